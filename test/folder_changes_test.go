@@ -108,15 +108,3 @@ func TestEachReplacementGetsTheBudgetInUse(t *testing.T) {
 	}
 	operator.command(argv("replace 2"), fmt.Sprint("budget is ", config.GiB))
 }
-
-func TestAReplacementBeforeFormat3CanBeRolledBack(t *testing.T) {
-	old := buildRelease(t, release2)
-	c := old.start(t)
-	_, backups := c.roles()
-	dead := backups[0]
-	c.must(dead.Kill())
-	c.command([]string{"replace", dead.Name, "--host", "localhost"}, "give each its new node.toml")
-	c.must(dead.Start())
-	c.status(dead)
-	old.run(c, "status")
-}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAnOldReplicaHoldsTheFormatOfEveryGroup(t *testing.T) {
-	today, release := localtest.Binary(t), buildRelease(t, release3)
+	today, release := localtest.Binary(t), buildRelease(t, release4)
 	c := release.startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	old := c.Group(1)[2]
 	restart := func(n *local.Node) {
@@ -36,13 +36,13 @@ func TestAnOldReplicaHoldsTheFormatOfEveryGroup(t *testing.T) {
 			return nil
 		}
 	}
-	c.throughout(7*time.Second, inFormat(wire.Format3))
+	c.throughout(7*time.Second, inFormat(wire.Format4))
 	c.must(old.Stop())
-	c.throughout(7*time.Second, inFormat(wire.Format3))
-	c.awaitStatus("group 0: 3; format 4 begins once an edge finds the other groups ready",
-		"group 1: 3; format 4 begins once this version runs on replica-1-2", "You can roll back")
+	c.throughout(7*time.Second, inFormat(wire.Format4))
+	c.awaitStatus("group 0: 4; format 5 begins once an edge finds the other groups ready",
+		"group 1: 4; format 5 begins once this version runs on replica-1-2", "You can roll back")
 
 	restart(old.Node)
-	c.eventually("every group has switched", inFormat(wire.Format4))
-	c.awaitStatus("Format 4.")
+	c.eventually("every group has switched", inFormat(wire.Format5))
+	c.awaitStatus("Format 5.")
 }

@@ -9,7 +9,6 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
-	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -77,26 +76,6 @@ func TestAPowerCutAfterChownIsNoRestore(t *testing.T) {
 		c.must(os.Chown(marker, os.Getuid(), os.Getgid()), os.Chmod(marker, 0o640), os.Chtimes(marker, time.Unix(1, 0), time.Unix(1, 0)))
 	}
 	c.must(c.EachReplica((*local.Replica).Start))
-	c.store("second", 1)
-	c.expectUnsure(false)
-}
-
-func TestStatusSettlesARestoreFromBeforeFormat4(t *testing.T) {
-	today, c := localtest.Binary(t), buildRelease(t, release3).start(t)
-	c.store("first", 1)
-	restore := c.backUp()
-	for _, r := range c.Replicas {
-		r.Command[0] = today
-		c.must(r.Kill(), r.Start())
-	}
-	c.ready()
-	restore()
-	c.command(argv("status --wait --timeout 1m"))
-	for _, e := range c.Edges { // which have kept the cluster in format 3
-		e.Command[0] = today
-		c.must(e.Kill(), e.Start())
-	}
-	c.eventually("the cluster is in format 4", (&upgrade{cluster: c}).format)
 	c.store("second", 1)
 	c.expectUnsure(false)
 }

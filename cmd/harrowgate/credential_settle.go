@@ -19,10 +19,7 @@ import (
 // that the cluster lacks, because it was out of reach when they were made, or has been restored since.
 func (op *operator) catchUpRevocations(ctx context.Context, stderr io.Writer) {
 	done, err := op.settleRevocations(ctx, false)
-	switch {
-	case done.committed > 0 && done.blind:
-		fmt.Fprintf(stderr, "harrowgate: repeated this folder's %d revocations, since a primary of an earlier version cannot say which it has.\n", done.committed)
-	case done.committed > 0:
+	if done.committed > 0 {
 		fmt.Fprintf(stderr, "harrowgate: committed %d revocations that this folder had recorded, and the cluster lacked.\n", done.committed)
 	}
 	if err != nil && ctx.Err() == nil {
@@ -47,7 +44,6 @@ type settlement struct {
 	names     int    // that have a recorded revocation
 	committed int    // of those, the most that one group lacked
 	commit    uint64 // in the first group, a number at or after them all
-	blind     bool   // some group could not say which it lacked
 }
 
 // settleRevocations gives each group the recorded revocations that it lacks, and records which
@@ -84,7 +80,7 @@ func (op *operator) settleRevocations(ctx context.Context, insist bool) (done se
 	})
 	done = settlement{names: len(recorded), commit: groups[0].commit}
 	for _, g := range groups {
-		done.committed, done.blind = max(done.committed, g.committed), done.blind || g.blind
+		done.committed = max(done.committed, g.committed)
 	}
 	if slices.ContainsFunc(groups, func(g groupSettlement) bool { return g.applied == nil }) {
 		return done, err
@@ -111,7 +107,6 @@ type groupSettlement struct {
 	limit     uint64   // the latest time that the group accepts
 	committed int
 	commit    uint64
-	blind     bool
 }
 
 func (op *operator) settleGroup(ctx context.Context, overview admin.Overview, recorded []config.RevokedName) (groupSettlement, error) {
@@ -120,14 +115,10 @@ func (op *operator) settleGroup(ctx context.Context, overview admin.Overview, re
 		names[i] = r.Name
 	}
 	has, err := op.client.Revoked(ctx, overview, names)
-	blind := errors.Is(err, admin.ErrUpgrading)
-	if blind { // it cannot say, and a revocation may be repeated
-		has, err = admin.Revoked{Before: make([]uint64, len(names)), Date: time.Now()}, nil
-	}
 	if err != nil {
 		return groupSettlement{}, err
 	}
-	g := groupSettlement{applied: has.Before, limit: latestRevocable(has.Date), commit: overview.Replicas[*overview.Primary].Commit, blind: blind}
+	g := groupSettlement{applied: has.Before, limit: latestRevocable(has.Date), commit: overview.Replicas[*overview.Primary].Commit}
 	unnamed := make(map[string]bool, len(has.Unnamed))
 	for _, name := range has.Unnamed {
 		unnamed[name] = op.client.Group.Index == 0 // which has the holds

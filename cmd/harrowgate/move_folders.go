@@ -11,7 +11,6 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func (op *operator) surveyGroups(ctx context.Context) []clusterStatus {
@@ -63,8 +62,6 @@ func (op *operator) remakeFolders(ctx context.Context, statuses []clusterStatus,
 		switch status := statuses[group.Index]; {
 		case status.Primary == nil:
 			return fmt.Errorf("the move of %s needs a primary (%s); for a replica that is dead, see \"harrowgate replace\"", m.Name, status.Problem)
-		case status.Format < int(wire.Format3):
-			return fmt.Errorf("the move of %s needs cluster format 3, and \"harrowgate status\" says what the cluster waits for", m.Name)
 		}
 		leaving[m.From]++
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +13,6 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func init() { register(newReplaceCommand) }
@@ -26,7 +24,6 @@ type replacement struct {
 	DiskBudget int64    `json:"disk_budget"`
 	Unasked    []string `json:"settings_unknown"` // nodes that did not report theirs
 
-	older        bool // some nodes may be of an earlier version
 	moved, blind bool // blind: no replica reported a budget, and none was given
 }
 
@@ -75,18 +72,13 @@ it votes or answers.`,
 		if err != nil {
 			return err
 		}
-		if status.Format < int(wire.Format3) { // it may yet be rolled back
-			if err := op.cluster.HideMove(op.place(index)); err != nil {
-				return err
-			}
-		}
 		folder, err := op.cluster.FitReplacement(op.place(index), cmp.Or(*budget, running.Budget()), running)
 		if err != nil {
 			return err
 		}
 		done := replacement{
 			nodeFolder: replicaFolder(op.cluster, op.place(index)), DiskBudget: int64(folder.DiskBudget), Unasked: orEmpty(unasked),
-			older: status.Format < int(wire.Format3), moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
+			moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
 		}
 		op.recordRevocations(cmd.ErrOrStderr(), config.RevocationAsked, []admin.Revocation{{Name: credential.Name, IssuedBefore: credential.Issued}})
 		if status.Primary != nil { // otherwise the cluster may be waiting for this very replacement
@@ -152,12 +144,6 @@ func (r replacement) write(w io.Writer, c config.Cluster) {
 	if r.moved {
 		fmt.Fprintf(w, "It answers at %s.\n", describeAddresses(r.Addresses.(config.ReplicaAddresses)))
 		fmt.Fprintln(w, "It tells the other nodes its address, so none needs a restart.")
-	}
-	if r.moved && r.older {
-		fmt.Fprintln(w, "Nodes of an earlier version cannot be told: give each its new node.toml, and restart them one at a time.")
-		if len(r.Unasked) > 0 {
-			fmt.Fprintf(w, "These did not report their settings, so change only the address in the node.toml on their hosts: %s.\n", strings.Join(r.Unasked, ", "))
-		}
 	}
 	if r.Revoked {
 		fmt.Fprintln(w, "The old machine's certificate is revoked.")

@@ -81,7 +81,7 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 		look := func(op *operator) (clusterStatus, error) {
 			if *wait {
 				status, err := op.awaitSound(ctx, except, end)
-				if err == nil && op.client.Group.Index == 0 && status.Format >= int(wire.Format3) {
+				if err == nil && op.client.Group.Index == 0 {
 					err = op.tellFollowers(ctx)
 				}
 				return status, err

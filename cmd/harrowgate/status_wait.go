@@ -31,10 +31,10 @@ type probe struct {
 	surveys    int // since it was committed
 }
 
-func (op *operator) probe(ctx context.Context, format int) (*probe, error) {
+func (op *operator) probe(ctx context.Context) (*probe, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	changed, err := op.client.Commit(ctx, admin.NoChange(format))
+	changed, err := op.client.Commit(ctx, admin.NoChange())
 	if err != nil {
 		return nil, fmt.Errorf("the cluster commits nothing: %w", err)
 	}
@@ -88,7 +88,7 @@ func (op *operator) awaitSound(ctx context.Context, except []string, end time.Ti
 			}
 			p = nil
 		default:
-			p, unsound = op.probe(ctx, status.Format)
+			p, unsound = op.probe(ctx)
 			if unsound == nil {
 				continue
 			}

@@ -5,7 +5,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
-// A barrier shows that its primary still led after it was sent. From format 3 none is logged: strangers
+// A barrier shows that its primary still led after it was sent. None is logged: strangers
 // can cause them, a full disk has no room for them, and a stalled one would hold up readers. The
 // primary waits until a quorum has answered a later heartbeat, and gives its present commit number.
 type unlogged struct {

@@ -152,9 +152,6 @@ func (n *Node) room() vsr.Room {
 		room.Left = min(room.Left, free-reserve(limit)/2)
 		room.Space, room.Margin = free, min(reserve(limit)/16, (free+max(0, b.used-b.usedWhenLow))/4)
 	}
-	if n.applied.Full && n.Format() < wire.Format4 {
-		room.Left = math.MaxInt64
-	}
 	return room
 }
 

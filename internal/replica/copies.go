@@ -63,7 +63,7 @@ func (e *Edge) copiedTo(b *wire.Batch) uint8 {
 
 // tellCopyCount goes with each regular State.
 func (n *Node) tellCopyCount(e *Edge) {
-	if e.speaks >= wire.Format3 && n.Format() >= wire.Format3 {
+	if n.Format() >= wire.OldestFormat {
 		e.send((&wire.CopyCount{Received: e.copies.received, Wanted: n.vsr.WantsCopies()}).Append(nil))
 	}
 }

@@ -35,7 +35,7 @@ func (n *Node) divide(from *Edge, b *wire.Batch, choose func(i int, cmd *wire.Co
 	}
 	var err error
 	switch {
-	case barrier && n.term.format >= wire.Format3:
+	case barrier:
 		err = n.confirmLater(from, &refused, d)
 	case len(refused.Commands) > 0 || len(b.Commands) == 0:
 		err = n.peek(from, &refused, d, (*broker.Broker).Peek)

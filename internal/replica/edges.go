@@ -33,10 +33,9 @@ type Edge struct {
 
 	queuedBytes int
 	peekBytes   int
-	appraising  int           // batches of writes that wait for their appraisal
-	confirmed   time.Duration // when a barrier of its last got a turn on a full disk, in format 2
-	share       *grant.Share  // nil until its first batch of a term
-	granted     wire.Grant    // as it was last told
+	appraising  int          // batches of writes that wait for their appraisal
+	share       *grant.Share // nil until its first batch of a term
+	granted     wire.Grant   // as it was last told
 	demand      demand
 	reads       fetches.Link
 	copies      linkCopies

@@ -76,16 +76,28 @@ func (n *Node) readyFor() wire.Format {
 	return n.config.Format
 }
 
+// termFormat returns the format in which a new primary proposes. A log from before wire.OldestFormat was
+// stopped for its upgrade, so it has no node to wait for. Nobody is served until it is in the newest format.
+func (n *Node) termFormat() wire.Format {
+	if n.Format() < wire.OldestFormat {
+		return n.config.Format
+	}
+	return n.Format()
+}
+
 // raiseFormat proposes the first entry of a newer format once nobody would be
 // left behind. If the view ends before that entry commits, nothing has changed.
 func (n *Node) raiseFormat() {
 	t := n.term
-	if t == nil || t.format >= n.config.Format {
+	if t == nil {
 		return
 	}
 	now := n.host.Now()
-	if n.Format() < wire.OldestFormat && n.vsr.InFlight() == 0 && n.vsr.CanPropose() {
-		n.seal(t.newProposal(now), now) // no edge is served until the log has left format 1
+	if t.format > n.Format() && t.unapplied == nil && len(t.queue) == 0 && n.vsr.CanPropose() {
+		n.seal(t.newProposal(now), now) // see termFormat
+	}
+	if t.format >= n.config.Format {
+		return
 	}
 	if replicas, edgeLinks := n.FormatLaggards(); len(replicas)+edgeLinks > 0 || n.awaitsOthers() {
 		t.heldBack = now

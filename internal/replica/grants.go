@@ -19,7 +19,7 @@ func (n *Node) enter(e *Edge, b *wire.Batch) grant.Batch {
 // costs no packet: an edge that awaits no answer is not held back by its grant.
 func (n *Node) sendGrant(e *Edge) {
 	t := n.term
-	if t == nil || e.share == nil || e.speaks < wire.Format3 {
+	if t == nil || e.share == nil {
 		return
 	}
 	m := wire.Grant{Bytes: uint32(t.grants.Bytes(e.share)), Pace: uint32(t.grants.Pace(n.sharing).Microseconds())}

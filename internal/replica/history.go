@@ -57,11 +57,9 @@ func skipToDate(head vsr.Header, clock uint64) wire.Commit {
 // beginNumbers has a new cluster's first command take a number of the present time. Its
 // folders may have been installed before, and clients may hold numbers from that run.
 func (n *Node) beginNumbers() {
-	if format := n.term.format; format >= wire.Format3 {
-		clock := n.clockMillis()
-		n.vsr.Mark(uint8(format), clock)
-		n.vsr.Skip(skipToDate(n.vsr.Head(), clock))
-	}
+	clock := n.clockMillis()
+	n.vsr.Mark(uint8(n.term.format), clock)
+	n.vsr.Skip(skipToDate(n.vsr.Head(), clock))
 }
 
 // coldView is vsr.Config.ColdView: the date in milliseconds, which rises faster than views change.

@@ -227,7 +227,7 @@ func (n *Node) isWorthLogging(from *Edge, cmd *wire.Command, a *broker.Appraisal
 	case !gains && n.quorumLeeway() == health.Spent:
 		return a.Covers && n.reserveLeft() > coversLeave && allowed()
 	case a.Use == broker.Confirms: // see barrier.go
-		return t.format < wire.Format3 && (overdraft < positionsShare || takeTurn(&from.confirmed, now, overdraft))
+		return false
 	case a.Use == broker.Frees:
 		logged := overdraft < readersShare || gains || n.mayOverrun() || allowed()
 		if logged {

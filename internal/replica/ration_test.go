@@ -335,28 +335,6 @@ func TestEveryBarrierPassesOnAFullDiskWhileThePrimaryLeads(t *testing.T) {
 	expect(t, "that of one at a primary that is cut off", passedAt(), 0)
 }
 
-// Replicas that speak only format 2 do not say which beat they follow, so a barrier needs the log.
-func TestOneEdgeDoesNotTakeEveryTurnForABarrierInFormat2(t *testing.T) {
-	c := newCluster(t, func(c *Config) { c.Format = wire.Format2 })
-	busy, other := c.connect(c.primary()), c.connect(c.primary())
-	expect(t, "billing opens", follower{name: "billing", prefix: "t/"}.do(busy, wire.PositionOpen, 0), wire.OK)
-	busy.fill()
-	for request := wire.RequestNum(1); busy.command(request, "valves/7") == wire.Applied; request++ {
-		busy.pass(TickInterval)
-	}
-	busy.pass(turnPause)
-	ask := func(l *link) (outcome [2]bool) {
-		head := l.node.Status().Head
-		id := l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindBarrier})
-		l.drain()
-		return [2]bool{l.node.Status().Head > head, l.outcome(id) == wire.RetryLater}
-	}
-	logged, refused := [2]bool{true, false}, [2]bool{false, true}
-	expect(t, "an edge's first barrier", ask(busy), logged)
-	expect(t, "its second", ask(busy), refused)
-	expect(t, "another edge's", ask(other), logged)
-}
-
 // Until it knows, it cannot start again, and release what the new position holds.
 func TestReaderLearnsOnAFullDiskThatItsPositionWasMadeAnew(t *testing.T) {
 	l, _ := stoppedConsumer(t, 2<<20, 0)

@@ -147,17 +147,3 @@ func TestCommandsStopWhenTheBackupsThatCommitThemHaveNoRoom(t *testing.T) {
 	c.pass(time.Second)
 	expect(t, "a command", l.command(1, "valves/7"), wire.RetryLater)
 }
-
-// Otherwise the first replica to be upgraded would never rejoin, though the others have no more room than it has.
-func TestABackupWithoutRoomKeepsUpWithAFullClusterOfTheLastRelease(t *testing.T) {
-	const budget = 4 << 20
-	c := newCluster(t, func(c *Config) { c.DiskBudget, c.Format = budget, wire.Format3 })
-	l := c.connect(c.primary())
-	l.fill()
-	c.disks[c.backup(1)].free = reserve(budget) / 10
-	c.pass(time.Second)
-	expect(t, "a change", l.operate(broker.AppendConfigure(nil, broker.Limits{}, 0)), nil)
-	c.pass(5 * time.Second)
-	expect(t, "the format", l.node.Format(), wire.Format3)
-	expect(t, "the backup's head", c.nodes[c.backup(1)].Status().Head, l.node.Status().Head)
-}

@@ -77,7 +77,7 @@ func (n *Node) followView() {
 		// A primary keeps the date that it has, so that must come from the log's last lead, which it may only just have applied.
 		n.tickDate(n.config.Elapsed())
 		now := n.host.Now()
-		n.term = &term{view: view, began: now, full: n.applied.Full, keepBytes: n.applied.Limits.KeepBytes, proposed: now, commanded: now, format: max(n.Format(), wire.OldestFormat), lead: n.applied.lead, heldBack: now}
+		n.term = &term{view: view, began: now, full: n.applied.Full, keepBytes: n.applied.Limits.KeepBytes, proposed: now, commanded: now, format: n.termFormat(), lead: n.applied.lead, heldBack: now}
 		n.term.grants.Most, n.term.grants.Pipeline = n.config.EdgeQueueBytes/2, int(n.config.PipelineBytes)
 		for _, e := range n.edges.list {
 			e.share, e.granted = nil, wire.Grant{}

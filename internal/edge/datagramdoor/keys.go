@@ -34,10 +34,10 @@ func (c *counter) unix() uint32 {
 func (d *Door) HasKeys() bool { return d.ring.Load().Len() > 0 }
 
 // AppendKeys implements links.Keys.
-func (d *Door) AppendKeys(frames []byte, speaks wire.Format) []byte {
+func (d *Door) AppendKeys(frames []byte) []byte {
 	ring := d.ring.Load()
 	frames = ring.Append(frames)
-	if speaks < wire.Format3 || ring.Len() == 0 {
+	if ring.Len() == 0 {
 		return frames
 	}
 	return d.Locker.Append(frames, ring, random)

@@ -35,7 +35,7 @@ func TestPingsSayHowManyGroupsShareAMachineAsReplicasMove(t *testing.T) {
 		var got []uint8
 		for _, l := range links {
 			var m wire.Sharing
-			frame, _, err := wire.Split(l.appendPing(nil, wire.LatestFormat), wire.MaxFrame)
+			frame, _, err := wire.Split(l.appendPing(nil), wire.MaxFrame)
 			if err != nil || frame.Type() != wire.TypeSharing || m.Decode(frame.Body()) != nil {
 				t.Fatalf("%s, a ping began with %x: %v", when, frame, err)
 			}

@@ -57,8 +57,8 @@ type Links struct {
 // Keys are an edge's ticket keys. The edge keeps sending them to every replica,
 // which answers with its own.
 type Keys interface {
-	// AppendKeys appends a TicketKeys frame, and a LockedKeys frame if the replica speaks of those.
-	AppendKeys(frames []byte, speaks wire.Format) []byte
+	// AppendKeys appends a TicketKeys frame and a LockedKeys frame.
+	AppendKeys(frames []byte) []byte
 	// TakeKeys takes either frame from a replica, with the hub locked.
 	TakeKeys(now time.Duration, replica int, frame wire.Frame) error
 	// HasKeys reports whether there are any.
@@ -151,7 +151,7 @@ func (s *Links) checkReplica(conn *tls.Conn, index int) error {
 		return fmt.Errorf("%s answered where the configuration has %s", id.Name, want)
 	}
 	if id.Speaks < wire.OldestFormat {
-		return fmt.Errorf("%s runs version 0.1.0, which this version does not work with: upgrade it", id.Name)
+		return fmt.Errorf("%s runs a version before 0.4.0, which this version does not work beside: stop every node, and upgrade them all", id.Name)
 	}
 	return s.CheckCurrent(index, id)
 }
@@ -262,15 +262,15 @@ func (l *link) learn(book []byte) {
 }
 
 // appendPing also tells the replica which revocations it need not send, and how many groups share its group's machines.
-func (l *link) appendPing(frames []byte, speaks wire.Format) []byte {
+func (l *link) appendPing(frames []byte) []byte {
 	if l.hub.Core.Group().Several() {
 		frames = (&wire.Sharing{Groups: uint8(l.hosts.groupsBeside(l.book))}).Append(frames)
-		frames = l.appendOthers(frames, speaks)
+		frames = l.appendOthers(frames)
 	}
 	now := l.hub.Lock()
 	defer l.hub.Unlock()
 	frames = l.hub.Core.Uplink.AppendClock(now, frames)
-	if speaks >= wire.Format4 && l.hub.Core.Uplink.Unfit(now, l.index) {
+	if l.hub.Core.Uplink.Unfit(now, l.index) {
 		frames = wire.AppendEmpty(frames, wire.TypeUnfit)
 	}
 	heard := l.hub.Core.Uplink.Heard()
@@ -281,11 +281,11 @@ func (l *link) appendPing(frames []byte, speaks wire.Format) []byte {
 }
 
 // appendOthers tells a group that has yet to reach the newest format whether the others are ready for it.
-func (l *link) appendOthers(frames []byte, speaks wire.Format) []byte {
+func (l *link) appendOthers(frames []byte) []byte {
 	l.hub.Lock()
 	format := l.hub.Core.Uplink.Format()
 	l.hub.Unlock()
-	if speaks < wire.Format4 || format == 0 || format >= wire.LatestFormat {
+	if format == 0 || format >= wire.LatestFormat {
 		return frames
 	}
 	m := wire.Others{Ready: wire.LatestFormat}
@@ -307,8 +307,7 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	defer pings.Stop()
 	var rest time.Duration
 	var pieces [][]byte // of copies
-	speaks := wire.FormatSpoken(conn.ConnectionState().NegotiatedProtocol)
-	for frames := l.appendPing(nil, speaks); ; {
+	for frames := l.appendPing(nil); ; {
 		pieces = append(pieces, frames)
 		if err := socket.Send(conn, pieces...); err != nil {
 			return err
@@ -320,7 +319,7 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 		case <-ctx.Done():
 			return nil
 		case <-pings.C:
-			frames, rest = l.appendKeys(l.appendPing(frames[:0], speaks), conn), 0
+			frames, rest = l.appendKeys(l.appendPing(frames[:0]), conn), 0
 		case <-l.keysDue:
 			frames, rest = l.appendKeys(frames[:0], conn), 0
 		case <-l.hub.Due(l.index):
@@ -337,7 +336,7 @@ func (l *link) appendKeys(frames []byte, conn *tls.Conn) []byte {
 	if l.Keys == nil {
 		return frames
 	}
-	withKeys := l.Keys.AppendKeys(frames, wire.FormatSpoken(conn.ConnectionState().NegotiatedProtocol))
+	withKeys := l.Keys.AppendKeys(frames)
 	// A revocation arrives before the keys that follow it, so a replica never gets those that replace its own.
 	if id, err := hub.Identify(conn); err != nil || l.CheckCurrent(l.index, id) != nil {
 		return frames

@@ -196,8 +196,6 @@ func (c *client) open(now time.Duration) *mqtt.Error {
 	core := c.home.hub.Core
 	c.home.learnFormat()
 	switch {
-	case core.Uplink.Commit() != 0 && core.Uplink.Format() < wire.Format3:
-		return mqtt.Errorf(mqtt.Unavailable, "MQTT needs cluster format 3, and the cluster's upgrade is not finished")
 	case c.identity.Role != edge.Gateway && len(c.door.groups) > 1:
 		return mqtt.Errorf(mqtt.NotAuthorized, "this cluster has %d groups, and a consumer can read only a cluster of one over MQTT", len(c.door.groups))
 	}

@@ -12,22 +12,15 @@ import (
 const (
 	// The count falls by at most a driftShare of the time that passes.
 	driftShare = 1000
-	// Before format 3 the clock may be set back. Readings that are more than lateReading behind
-	// are then believed once they have kept coming for setBackAfter.
-	lateReading  = 100 * time.Millisecond
-	setBackAfter = 3 * time.Second
 	// Readings that have waited are all taken at once. So the count is passed on only after they have come for vouchAfter.
 	vouchAfter = 20 * time.Millisecond
 )
 
 // A clock follows the cluster's time.
 type clock struct {
-	missed    time.Duration // see Correct; the other times here include it
-	origin    time.Time     // the cluster's time when the host's clock was 0
-	readAt    time.Duration
-	steady    bool // the cluster is in format 3, whose replicas keep up with this count
-	late      bool
-	lateSince time.Duration
+	missed time.Duration // see Correct; the other times here include it
+	origin time.Time     // the cluster's time when the host's clock was 0
+	readAt time.Duration
 
 	lead        int64 // of the clock over the date, in milliseconds
 	confirmed   bool  // by a primary, and not only guessed by a backup
@@ -37,16 +30,10 @@ type clock struct {
 func (c *clock) read(now time.Duration, reading time.Time) {
 	origin, gap := reading.Add(-now), now-c.readAt
 	c.readAt = now
-	switch behind := c.origin.Sub(origin); {
-	case behind <= 0:
-		c.origin, c.late = origin, false
-	case behind <= lateReading || c.steady:
-		c.origin, c.late = c.origin.Add(-min(behind, gap/driftShare)), false
-	case !c.late || gap >= SilentAfter:
-		c.late, c.lateSince = true, now
-	case now-c.lateSince >= setBackAfter:
-		c.origin, c.late = origin, false
+	if behind := c.origin.Sub(origin); behind > 0 {
+		origin = c.origin.Add(-min(behind, gap/driftShare))
 	}
+	c.origin = origin
 }
 
 // take reads a replica's State. A backup's serves only until a primary's comes.
@@ -59,7 +46,7 @@ func (c *clock) take(now time.Duration, m *wire.State, fromPrimary bool) {
 		c.origin, c.confirmedAt = time.Time{}, now
 	}
 	c.read(now, time.UnixMilli(int64(m.Clock)))
-	c.lead, c.confirmed, c.steady = m.Lead, fromPrimary, m.Format >= wire.Format3
+	c.lead, c.confirmed = m.Lead, fromPrimary
 }
 
 func (c *clock) isVouchedFor() bool { return c.confirmed && c.readAt-c.confirmedAt >= vouchAfter }
@@ -81,7 +68,7 @@ func (u *Uplink) Date(now time.Duration) uint64 {
 // AppendClock appends the edge's own count of the clock, if a replica can use it.
 // It goes first on every link.
 func (u *Uplink) AppendClock(now time.Duration, frames []byte) []byte {
-	if u.cluster.format < wire.Format3 || !u.cluster.clock.isVouchedFor() {
+	if !u.cluster.clock.isVouchedFor() {
 		return frames
 	}
 	return (&wire.Clock{Millis: u.Clock(now)}).Append(frames)

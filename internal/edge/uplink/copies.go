@@ -91,7 +91,7 @@ func (u *Uplink) noteShortage(now time.Duration) {
 
 // copyToBackups has copies of a batch's commands sent, and appends the frame that tells the primary so.
 func (u *Uplink) copyToBackups(now time.Duration, frames []byte, id uint64, b *batch) []byte {
-	if !u.worthCopying(now) || u.Format() < wire.Format3 {
+	if !u.worthCopying(now) {
 		return frames
 	}
 	copied := wire.Copied{ID: id}

@@ -26,7 +26,7 @@ type demand struct {
 // Demand says who waits first for a slot. The caller repeats it whenever the primary is heard.
 func (u *Uplink) Demand(now time.Duration, first Applicant) {
 	c := &u.demand
-	if u.cluster.format >= wire.Format3 && (first != c.first || first.Waits && now-c.sentAt >= demandEvery) {
+	if first != c.first || first.Waits && now-c.sentAt >= demandEvery {
 		c.first, c.due = first, true
 	}
 }

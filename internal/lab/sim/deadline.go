@@ -78,10 +78,7 @@ func (o *oracle) mayRunLate(wr *write) time.Duration {
 	slack := w.plan.Peers.Delay + 2*ms
 	// A monotonic clock that jumps adds as much to a count, and so to the deadlines that are set by it.
 	slack += w.jumped + wr.device.jumped
-	switch {
-	case w.plan.UpgradeBy != 0 && w.plan.UpgradeFrom < wire.Format3 && (o.countsFrom == 0 || wr.queued <= o.countsFrom):
-		slack += o.dateMayFall() // before format 3 the clock is the date
-	case wr.queued <= o.lostClockAt:
+	if wr.queued <= o.lostClockAt {
 		slack += o.setBack
 	}
 	return slack

@@ -69,7 +69,7 @@ func (m *machine) scheduleUpgrade() {
 	w := m.w
 	m.format = wire.LatestFormat
 	if w.plan.UpgradeBy > 0 {
-		m.format = max(wire.OldestFormat, w.plan.UpgradeFrom)
+		m.format = wire.OldestFormat
 		w.self.after(w.upTo(w.plan.UpgradeBy), m.upgrade)
 	}
 }
@@ -87,9 +87,6 @@ func (m *machine) upgrade() {
 func (o *oracle) checkFormat(e vsr.Entry, before wire.Format) {
 	if wire.Format(e.Format) <= before {
 		return
-	}
-	if o.countsFrom == 0 && wire.Format(e.Format) >= wire.Format3 {
-		o.countsFrom = o.w.now
 	}
 	for _, m := range o.w.machines {
 		if m.format < wire.Format(e.Format) {

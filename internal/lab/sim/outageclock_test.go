@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // outage stops the replicas for 25 s, and the gateway of a waiting command too. Their wall clocks are set meanwhile.
@@ -65,37 +64,5 @@ func TestClocksSetAheadInAnOutageEndNoDeadlineOfAGatewayThatRebooted(t *testing.
 	if !outage(t, 2*time.Minute, time.Hour, true) {
 		shown = errors.New("a command with a deadline of 2 minutes was refused after 25 s")
 	}
-	knownbug.Expect(t, shown)
-}
-
-// In format 2 the log's time stands still while the wall clocks are behind it, and nothing counts for how long.
-// See journal/bugs/count-began-at-a-clock-that-stood-still.md.
-func TestACountThatBeginsBehindTheLogStretchesNoDeadline(t *testing.T) {
-	t.Parallel()
-	p := calmPlan()
-	p.UpgradeBy, p.UpgradeFrom = year, wire.Format2
-	var shown error
-	script(t, p, func(w *World, cast []*machine) {
-		d, edge := w.devices[0], w.edges[0]
-		w.expect(w.runs(time.Second), "a command ran before")
-		each(cast, func(m *machine) { m.crash(true) })()
-		late := w.valve(15 * time.Second)
-		w.runFor(50 * ms)
-		d.powerOff()
-		edge.crash()
-		w.runFor(25 * time.Second)
-		w.setClocks(-time.Hour, cast...)
-		each(cast, func(m *machine) { m.format = wire.LatestFormat })()
-		each(cast, (*machine).start)()
-		w.until("the format was raised", func() bool { return w.oracle.countsFrom != 0 })
-		edge.start()
-		d.bootID = [16]byte{}
-		d.boot()
-		w.until("the command was answered", func() bool { return late.told })
-		if late.commit != 0 {
-			shown = errors.New("a command with a deadline of 15 s ran after 25 s")
-		}
-		w.expect(w.runs(time.Second), "a timely one ran")
-	})
 	knownbug.Expect(t, shown)
 }

@@ -27,10 +27,8 @@ type plan struct {
 	EntryBytes  int
 	BatchBytes  int // if it is 0, each edge draws its own
 
-	// UpgradeBy, if set, is when every replica has been upgraded from the format UpgradeFrom,
-	// which by default is the oldest that nodes work in.
-	UpgradeBy   time.Duration
-	UpgradeFrom wire.Format
+	// UpgradeBy, if set, is when every replica has been upgraded from the oldest format that nodes work in.
+	UpgradeBy time.Duration
 	// Marks is the chance that a write has a tag, and that it has a deadline.
 	Marks float64
 

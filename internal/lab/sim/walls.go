@@ -27,8 +27,6 @@ type clockFaults struct {
 	latestClock, latestAtLoss time.Duration
 	// longestJump is at least World.jumped.
 	longestJump time.Duration
-	// countsFrom is when the first entry of format 3 or later was committed.
-	countsFrom time.Duration
 }
 
 // A pulse is what a replica tells its peers of the time.
@@ -137,14 +135,10 @@ func (w *World) noteWalls() {
 	o.wallError, o.fastest = median, max(o.fastest, errors[len(errors)-1])
 }
 
-// dateMayFall returns how far a record's time may be behind an earlier one's. Before format 3 a step
-// ahead counts too, since a primary that has followed it may be replaced by one that has not.
+// dateMayFall returns how far a record's time may be behind an earlier one's.
 func (o *oracle) dateMayFall() time.Duration {
-	switch {
-	case !o.stepped:
+	if !o.stepped {
 		return 0
-	case o.w.plan.UpgradeBy != 0 && o.w.plan.UpgradeFrom < wire.Format3:
-		return o.setBack + o.setAhead + 2*broker.LeadTolerance
 	}
 	return o.setBack + 2*broker.LeadTolerance
 }

@@ -14,7 +14,6 @@ import (
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/lab/eventqueue"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // healLimit is how long a healed cluster may take to finish all work.
@@ -75,9 +74,6 @@ func run(seed uint64, trace io.Writer, moved bool) Result {
 	w := newWorld(r, drawPlan(r), trace)
 	if seed%5 == 0 {
 		w.mqttClients, w.plan.Limits.Topics = 1+r.IntN(3), 64
-	}
-	if seed%2 == 1 {
-		w.plan.UpgradeFrom = wire.Format3
 	}
 	shared, grouped := seed%7 == 3, seed%7 == 5
 	if moved || shared || grouped {

@@ -9,7 +9,6 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
@@ -42,11 +41,8 @@ func (f *Followers) validate() error {
 	return nil
 }
 
-// Why a cluster cannot be told of followers yet.
-var (
-	ErrNoPrimary = errors.New("it has no primary that answers")
-	ErrUpgrading = fmt.Errorf("%w: the cluster has yet to reach format 3", ErrInvalid)
-)
+// ErrNoPrimary is why a cluster cannot be told of followers yet.
+var ErrNoPrimary = errors.New("it has no primary that answers")
 
 // TellFollowers commits what a primary with this status lacks of a folder's register.
 // One that is unsure of its holds stays so, unless it is known to have its names.
@@ -60,9 +56,6 @@ func TellFollowers(cluster config.Cluster, primary *Status, hasNames bool, commi
 
 // tellPieces returns the mark that is still to be given to a primary that is unsure of its holds.
 func tellPieces(cluster config.Cluster, primary *Status, commit func(Change) error) (end config.RegisterMark, err error) {
-	if primary.Format < int(wire.Format3) {
-		return end, ErrUpgrading
-	}
 	err = cluster.Followers(primary.Register, func(from uint64, to config.RegisterMark, grants []config.Grant) error {
 		piece := &Followers{From: from, To: to}
 		if primary.UnsureOfHolds() { // which must last until it has every piece
@@ -130,14 +123,8 @@ func (c *Client) commitPiece(ctx context.Context, change Change) error {
 // noRegister is the From of a piece that leaves the cluster's mark where it is.
 const noRegister = math.MaxUint64
 
-// NoChange returns a change that does nothing in a cluster format. The one that
-// is left before format 3 counts as a change of the limits, and can overtake a real one.
-func NoChange(format int) Change {
-	if format < int(wire.Format3) {
-		return Change{Configure: &Configure{}}
-	}
-	return Change{Followers: &Followers{From: noRegister}}
-}
+// NoChange returns a change that does nothing.
+func NoChange() Change { return Change{Followers: &Followers{From: noRegister}} }
 
 // holdBytes is about the most names and prefixes in one change of Hold.
 const holdBytes = 64 << 10
@@ -146,10 +133,7 @@ const holdBytes = 64 << 10
 func (c *Client) CanHold(ctx context.Context, wait time.Duration) error {
 	finding, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	primary, err := c.Primary(finding)
-	if err == nil && primary.Format < int(wire.Format3) {
-		err = ErrUpgrading
-	}
+	_, err := c.Primary(finding)
 	return err
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // newMachineWait is how long an old machine's answer waits for the new one's.
@@ -124,18 +123,8 @@ func (c *Client) CallOffMove(ctx context.Context, replica string, since uint64) 
 	return err
 }
 
-// replicaRevokedBefore asks the primary. One of an earlier version answers only for names that hash to its group.
+// replicaRevokedBefore asks the primary.
 func (c *Client) replicaRevokedBefore(ctx context.Context, replica string) (uint64, error) {
-	primary, err := c.Primary(ctx)
-	switch {
-	case err != nil:
-		return 0, err
-	case wire.CheckOwn(c.Group, replica) == nil:
-		seen, err := c.InspectPrimary(ctx, replica)
-		return seen.RevokedBefore, err
-	case primary.LatestFormat < int(wire.Format4):
-		return 0, fmt.Errorf("the primary runs an earlier version, which cannot say whether %s has taken over; upgrade it, or let the move finish", replica)
-	}
 	seen, err := askPrimary[Revoked](ctx, c, pathRevoked, revokedRequest{[]string{replica}})
 	if err == nil && len(seen.Before) != 1 {
 		err = fmt.Errorf("the primary answered for %d names in place of one", len(seen.Before))

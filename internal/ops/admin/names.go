@@ -90,9 +90,9 @@ type testimony struct {
 // testify does not wait for a group that has no primary.
 func (c *Client) testify(ctx context.Context) (t testimony, err error) {
 	primary, err := c.primaryNow(ctx)
-	if err == nil && primary.Format >= int(wire.Format3) {
+	if err == nil {
 		// A primary that has only just started logs its doubt before this.
-		if err = c.commitPiece(ctx, NoChange(primary.Format)); err == nil {
+		if err = c.commitPiece(ctx, NoChange()); err == nil {
 			primary, err = c.primaryNow(ctx)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const pathRevoked = "/v1/revoked"
@@ -33,14 +32,10 @@ func (s *server) revoked(ctx context.Context, c call[revokedRequest]) (Revoked, 
 	return has, err
 }
 
-// Revoked asks the primary of an overview about any number of names. It returns
-// ErrUpgrading if that runs a version which cannot be asked.
+// Revoked asks the primary of an overview about any number of names.
 func (c *Client) Revoked(ctx context.Context, o Overview, names []string) (all Revoked, _ error) {
-	switch {
-	case o.Primary == nil:
+	if o.Primary == nil {
 		return all, ErrNoPrimary
-	case o.Replicas[*o.Primary].LatestFormat < int(wire.Format4):
-		return all, ErrUpgrading
 	}
 	for chunk := range slices.Chunk(names, MaxRevoke) {
 		answer, err := ask[Revoked](ctx, c.replicas, *o.Primary, workTimeout, pathRevoked, revokedRequest{chunk})

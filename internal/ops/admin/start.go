@@ -59,8 +59,6 @@ func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error 
 			return fmt.Errorf("only the new machine of replica %d answers, which has yet to take over; start the old one, or name it too", r.Index)
 		case r.Opening:
 			return fmt.Errorf("replica %d is still %s; try again when it has finished", r.Index, r.Waiting)
-		case r.Run == "":
-			return fmt.Errorf("replica %d runs an older version, which cannot start without a replica", r.Index)
 		case !r.Whole:
 			lacking = append(lacking, r.Index)
 		}

@@ -78,25 +78,6 @@ func (c *Cluster) remakeReplica(index int, host string, copyRate Size) (*pki.Cre
 	return credential, nil
 }
 
-// HideMove keeps a replacement's move in its own [Book], and not in node.toml and cluster.toml.
-// Versions from before format 3 can then read those files, and later ones still learn of the move.
-func (c *Cluster) HideMove(index int) error {
-	r, err := LoadReplica(c.ReplicaDir(index))
-	if err != nil || r.Moved == nil {
-		return err
-	}
-	book, err := r.OpenBook()
-	if err == nil {
-		err = book.Settle(r.Index, r.Residence())
-	}
-	if err != nil {
-		return err
-	}
-	r.Moved = nil
-	delete(c.MovedAt, c.ReplicaName(index))
-	return errors.Join(r.Save(), c.Save())
-}
-
 // CheckReplica reports an index that is not a replica's.
 func (c Cluster) CheckReplica(index int) error {
 	if index < 0 || index >= len(c.Replicas) {

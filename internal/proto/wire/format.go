@@ -15,9 +15,9 @@ const (
 	Format4
 	Format5
 
-	// OldestFormat is the lowest in which this build works with other nodes. It
-	// applies a stored log of an earlier one, and then turns to this one at once.
-	OldestFormat = Format2
+	// OldestFormat is the lowest in which this build works with other nodes and serves clients.
+	// It applies a stored log of an earlier one, and then turns to LatestFormat at once.
+	OldestFormat = Format4
 	// LatestFormat is the highest that this build understands.
 	LatestFormat = Format5
 )

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -220,25 +219,4 @@ func TestAClockThatIsBehindDoesNotLessenARevocation(t *testing.T) {
 			}
 		}
 	}
-}
-
-// Format 1 does not record when a position was made, and format 2 must apply as its release does.
-func TestALateDeleteSparesAPositionMadeAnewInFormat1(t *testing.T) {
-	p := newPrimary()
-	p.commitEntry(AppendInitialLimits(nil, DefaultLimits()))
-	inFormat1 := func(op wire.PositionOp) {
-		cmd := p.positionNow("r", op, "x", 0)
-		cmd.Heard = 0
-		p.positioned(t, cmd)
-	}
-	inFormat1(wire.PositionOpen)
-	late := p.positionNow("r", wire.PositionDelete, "x", 0)
-	inFormat1(wire.PositionDelete)
-	inFormat1(wire.PositionOpen)
-	p.head.Format, p.head.Clock = uint8(wire.Format2), uint64(time.Hour.Milliseconds())
-	var shown error
-	if p.positioned(t, late); p.Stats().Consumers == 0 {
-		shown = errors.New("the late delete removed the new position")
-	}
-	knownbug.Expect(t, shown)
 }

@@ -200,9 +200,6 @@ func (b backend) check(change admin.Change) error {
 	if !b.node.Status().IsPrimary || b.node.Format() < wire.OldestFormat {
 		return replica.ErrNotPrimary
 	}
-	if change.Followers != nil && b.node.Format() < wire.Format3 {
-		return admin.ErrUpgrading
-	}
 	now := b.node.Date()
 	for _, r := range change.Revoke {
 		if r.IssuedBefore > uint64(now.Add(broker.RevocationLead).UnixNano()) {

@@ -66,14 +66,12 @@ func (s *server) mendLog(ctx context.Context) {
 		var recalled []wire.Revocation
 		var leads bool
 		var limit uint64
-		var format wire.Format
 		s.enter(func() {
 			if len(s.node.Recalled()) == 0 {
 				return
 			}
 			if status := s.node.Status(); status.Serving {
 				recalled, leads, limit = s.node.Recalled(), status.IsPrimary, uint64(s.node.Date().UnixNano())
-				format = s.node.Format()
 			}
 		})
 		lacking := slices.DeleteFunc(slices.Clone(recalled), func(r wire.Revocation) bool { return r.IssuedBefore <= s.node.RevokedBefore(r.Key) })
@@ -86,12 +84,6 @@ func (s *server) mendLog(ctx context.Context) {
 			return
 		}
 		names := broker.NamesOf(due)
-		if format < wire.Format4 && s.config.Group().Index == 0 {
-			// Such a log would refuse the hold of a rotated gateway whose newer certificate it has lost.
-			if due = slices.DeleteFunc(due, func(r wire.Revocation) bool { return names[r.Key] == "" }); len(due) == 0 {
-				return
-			}
-		}
 		if err := s.commitAgain(ctx, due, names); err == nil {
 			s.log.Info("committed revocations that the log lacked", "names", len(due))
 		} else if ctx.Err() == nil {
@@ -115,7 +107,7 @@ func (s *server) commitAgain(ctx context.Context, list []wire.Revocation, names 
 
 // tellRevocations sends the peer that this replica has dialled what its blocklist lacks.
 func (s *server) tellRevocations(c *conn, r *route) error {
-	if c.speaks < wire.Format4 || r.channel != vsr.ChannelControl {
+	if r.channel != vsr.ChannelControl {
 		return nil
 	}
 	var theirs blocklist.Summary
@@ -135,7 +127,7 @@ func (s *server) tellRevocations(c *conn, r *route) error {
 // learnRevocations is the other end of tellRevocations. It comes before the peer's first vote,
 // so that vote is never counted together with that of a machine which the peer knows to be revoked.
 func (s *server) learnRevocations(c *conn, r *route) error {
-	if c.speaks < wire.Format4 || r.channel != vsr.ChannelControl {
+	if r.channel != vsr.ChannelControl {
 		return nil
 	}
 	own := s.revocations.list.Summary()

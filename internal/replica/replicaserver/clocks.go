@@ -94,11 +94,8 @@ func (s *server) endWith(ctx context.Context, last time.Time, end func()) {
 // Date implements [admin.Backend].
 func (b backend) Date() time.Time { return b.certificateTime() }
 
-func (s *server) pulse(c *conn) []byte {
+func (s *server) pulse() []byte {
 	pulse := binary.LittleEndian.AppendUint64(make([]byte, 0, 16), uint64(time.Now().UnixNano()))
-	if c.speaks < wire.Format3 {
-		return pulse
-	}
 	count := s.clocks.count.Load()
 	if count != 0 {
 		count += s.clocks.running()

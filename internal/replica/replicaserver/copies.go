@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -34,11 +33,7 @@ type sighting struct {
 }
 
 // tradeProcesses tells the other end which process this is, and learns which that is.
-// A replica of the last release names none, and is never taken for a copy.
 func (s *server) tradeProcesses(c *conn) error {
-	if c.speaks < wire.Format3 {
-		return nil
-	}
 	var theirs [8]byte
 	err := errors.Join(c.send(binary.LittleEndian.AppendUint64(nil, s.process)), c.socket.SetReadDeadline(time.Now().Add(handshakeTimeout)))
 	if err == nil {

@@ -32,7 +32,7 @@ func (s *server) watchRegister(ctx context.Context) {
 		s.enter(func() {
 			skips, _ = s.node.ServedSkips()
 			doubted = s.node.Doubted()
-			due = (size != told || doubted != answered) && s.node.Status().IsPrimary && s.node.Format() >= wire.Format3
+			due = (size != told || doubted != answered) && s.node.Status().IsPrimary && s.node.Format() >= wire.OldestFormat
 		})
 		if !due {
 			return

@@ -91,7 +91,7 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			if err = ping.Decode(frame.Body()); err == nil {
 				c.socket.LimitSilence(linkSilence)
 				s.enter(func() { s.node.Ping(edge, wire.Commit(ping.Token)) })
-				s.tellMoves(c, out, &bookSent)
+				s.tellMoves(out, &bookSent)
 			}
 			continue
 		}
@@ -109,7 +109,7 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 		}
 		if frame.Type() == wire.TypeTicketKeys {
 			if !traded {
-				s.offerLockedKeys(c, out)
+				s.offerLockedKeys(out)
 			}
 			traded, err = true, s.tradeKeys(c, out, frame)
 			continue

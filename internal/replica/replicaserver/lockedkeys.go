@@ -45,8 +45,8 @@ func (s *server) loadLockedKeys() {
 }
 
 // offerLockedKeys gives a new link what the file held, ahead of any newer keys.
-func (s *server) offerLockedKeys(c *conn, out *sendQueue) {
-	if found := s.lockedKeys.found; found != nil && c.speaks >= wire.Format3 {
+func (s *server) offerLockedKeys(out *sendQueue) {
+	if found := s.lockedKeys.found; found != nil {
 		s.enter(func() { s.post(out, wire.End(append(wire.Begin(nil, wire.TypeLockedKeys), found...), 0)) })
 	}
 }

@@ -105,9 +105,6 @@ func (s *server) checkDialled(id pki.Identity, peer int) error {
 // tradeBooks tells a peer where the replicas are, and learns the same. It cuts off the old
 // machine of each that has moved.
 func (s *server) tradeBooks(c *conn) error {
-	if c.speaks < wire.Format3 {
-		return nil
-	}
 	own, _ := s.book.Encode()
 	err := errors.Join(c.send(binary.LittleEndian.AppendUint32(nil, uint32(len(own))), own), c.socket.SetReadDeadline(time.Now().Add(handshakeTimeout)))
 	if err != nil {
@@ -134,10 +131,7 @@ func (s *server) tradeBooks(c *conn) error {
 }
 
 // tellMoves sends an edge the book, unless it has had this version.
-func (s *server) tellMoves(c *conn, out *sendQueue, sent *int) {
-	if c.speaks < wire.Format3 {
-		return
-	}
+func (s *server) tellMoves(out *sendQueue, sent *int) {
 	if book, version := s.book.Encode(); version != *sent {
 		*sent = version
 		s.enter(func() { s.post(out, wire.End(append(wire.Begin(nil, wire.TypeBook), book...), 0)) })

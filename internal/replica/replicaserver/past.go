@@ -76,7 +76,7 @@ func (s *server) savePast(ctx context.Context) {
 
 // tellStarts sends the peer that this replica has dialled the starts that it knows of.
 func (s *server) tellStarts(c *conn, r *route) error {
-	if c.speaks < wire.Format4 || r.channel != vsr.ChannelControl {
+	if r.channel != vsr.ChannelControl {
 		return nil
 	}
 	var starts past.Starts
@@ -88,7 +88,7 @@ func (s *server) tellStarts(c *conn, r *route) error {
 // learnStarts is the other end of tellStarts. It comes before the peer's first vote, so
 // the primary of a cold start knows of every history that one of its voters has served.
 func (s *server) learnStarts(c *conn, r *route) error {
-	if c.speaks < wire.Format4 || r.channel != vsr.ChannelControl {
+	if r.channel != vsr.ChannelControl {
 		return nil
 	}
 	_ = c.socket.SetReadDeadline(time.Now().Add(handshakeTimeout)) // if it fails, so does the read

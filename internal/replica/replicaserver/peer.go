@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -107,10 +106,8 @@ func (s *server) awaitPulses(c *conn, r *route) error {
 		if binary.LittleEndian.Uint64(pulse) == refusalPulse {
 			return s.noteRefusal(r.peer)
 		}
-		if c.speaks >= wire.Format3 {
-			if _, err := io.ReadFull(c, count); err != nil {
-				return err
-			}
+		if _, err := io.ReadFull(c, count); err != nil {
+			return err
 		}
 		c.pulses.Add(1)
 		if r.channel == vsr.ChannelControl {
@@ -155,7 +152,7 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 		signal(r.redial)
 	}
 	s.running.Go(func() {
-		for c.send(s.pulse(c)) == nil {
+		for c.send(s.pulse()) == nil {
 			select {
 			case <-ctx.Done():
 				return

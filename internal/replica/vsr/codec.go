@@ -164,18 +164,14 @@ func (m *Beat) fields(c *codec) {
 	number(c, &m.Note.Numbers[0])
 	number(c, &m.Hears)
 	number(c, &m.Transit)
-	for i := 1; c.version >= 3 && i < len(m.Note.Numbers); i++ {
+	for i := 1; i < len(m.Note.Numbers); i++ {
 		number(c, &m.Note.Numbers[i])
 	}
-	if c.version >= 3 {
-		number(c, &m.Follows)
-	}
-	if c.version >= 4 {
-		number(c, &m.WriteTime)
-		number(c, &m.Sent)
-		for i := range m.Echoes {
-			number(c, &m.Echoes[i])
-		}
+	number(c, &m.Follows)
+	number(c, &m.WriteTime)
+	number(c, &m.Sent)
+	for i := range m.Echoes {
+		number(c, &m.Echoes[i])
 	}
 }
 

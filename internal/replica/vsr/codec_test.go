@@ -37,10 +37,12 @@ func samples() []Message {
 	}
 }
 
-// newerSamples have the fields that version 2 adds.
+// newerSamples have the fields that samples leaves out.
 func newerSamples() []Message {
 	return []Message{
 		&Beat{Boot: 1, Far: true, Stalled: true, Done: 2, Note: Note{Numbers: [4]uint64{3}}, Hears: 5, Transit: 6},
+		&Beat{Boot: 1, Note: Note{Flags: [3]bool{2: true}, Numbers: [4]uint64{3, 4, 5, 6}}, Follows: 7, WriteTime: 8, Sent: 9},
+		&Outline{View: 1, Commit: 2, Relay: 3, Op: 4, Gaps: []Gap{{5, 6}}, Proof: Proof{[2]uint64{7, 8}, [2]uint64{9, 10}}, Rest: []byte("rest")},
 		&Fetch{From: 1, Through: 2, Bytes: 3},
 		&FetchChunk{Op: 1, Offset: 2, Bytes: 3},
 	}
@@ -48,14 +50,9 @@ func newerSamples() []Message {
 
 func flat(m Message) []byte { return bytes.Join(Encode(m, MessageVersion), nil) }
 
+// Version 4 is what release 0.4.0 speaks.
 func TestMessagesKeepTheirBytes(t *testing.T) {
-	for version, messages := range map[uint8][]Message{
-		2: append(samples(), newerSamples()...),
-		3: {
-			&Beat{Boot: 1, Note: Note{Flags: [3]bool{2: true}, Numbers: [4]uint64{3, 4, 5, 6}}, Follows: 7},
-			&Outline{View: 1, Commit: 2, Relay: 3, Op: 4, Gaps: []Gap{{5, 6}}, Proof: Proof{[2]uint64{7, 8}, [2]uint64{9, 10}}, Rest: []byte("rest")},
-		},
-	} {
+	for version, messages := range map[uint8][]Message{4: append(samples(), newerSamples()...)} {
 		var got strings.Builder
 		for _, m := range messages {
 			b := bytes.Join(Encode(m, version), nil)

@@ -252,7 +252,7 @@ var bugs = []bug{
 	},
 	{
 		"an edge does not carry the clock for deadlines through a power cut", "internal/edge/uplink/clock.go",
-		" || !u.cluster.clock.isVouchedFor() {", " || true {",
+		"if !u.cluster.clock.isVouchedFor() {", "if true {",
 	},
 	{
 		"an edge's count of the clock falls with a reading that has waited", "internal/edge/uplink/clock.go",

@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A command that an older edge has held back, such as a delete of a position, must never reach the log.
+func TestAnEdgeFromBeforeFormat4IsRefused(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.Format = wire.OldestFormat })
+	for speaks := wire.Format1; speaks <= wire.LatestFormat; speaks++ {
+		if _, err := c.primary().Connect(speaks, func([]byte) {}); errors.Is(err, ErrOldFormat) != (speaks < wire.Format4) {
+			t.Errorf("an edge that speaks format %d got %v", speaks, err)
+		}
+	}
+}
+
+func TestALogFromBeforeFormat4ServesNobodyUntilItIsInTheNewest(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.Format = wire.Format3 })
+	primary := c.nodes[slices.IndexFunc(c.nodes, func(n *Node) bool { return n.term != nil })]
+	l := c.connect(primary)
+	expect(t, "the old log's format", primary.Format(), wire.Format3)
+	expect(t, "whether it is served", l.state.Serving || l.state.Primary, false)
+
+	for _, n := range c.nodes {
+		n.config.Format = wire.LatestFormat
+	}
+	primary.term = nil // as after a restart
+	for end := c.now + time.Second; !l.state.Primary && c.now < end; c.pass(TickInterval) {
+		expect(t, "whether it is served", l.state.Serving, false)
+	}
+	expect(t, "the format in which it is first served", l.state.Format, wire.LatestFormat)
+}
