@@ -67,6 +67,7 @@ type state struct {
 	discards    logread.Discards
 	deletions   []deletion
 	writers     writers
+	lineage     lineage
 }
 
 // header is the replicated state of fixed size.

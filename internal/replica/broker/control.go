@@ -163,6 +163,8 @@ func (b *Broker) control() error {
 	case cmd.Kind == kindRestored && b.format >= wire.Format4 && c.Len() == 8:
 		b.restored(wire.Commit(c.U64()))
 		return nil
+	case cmd.Kind >= kindBeginHistory && cmd.Kind <= kindConfirmDisks && b.format >= wire.Format5:
+		return b.historyCommand()
 	case cmd.Kind > kindDisown:
 		b.stopAtUnknown()
 		return b.err

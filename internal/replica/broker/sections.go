@@ -45,6 +45,7 @@ var sections = []section{
 	deletionsSection,
 	unnamedSection,
 	unsureSection,
+	lineageSection,
 }
 
 func (b *Broker) captureSections() (images []image) {

@@ -1,0 +1,236 @@
+package broker
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A group goes back in time only by an operator's command, which begins a new history in its log.
+// The state here is what the log has been told of that. All of these commands need format 5.
+const (
+	kindBeginHistory  = wire.KindBroker + 40 + iota // | id 16 | parent 16 | shared 8 |
+	kindRemakeName                                  // the owner's key and name; | shares 2 | name length 1 | name | prefix |
+	kindFinishRestore                               // | began 8 | cancel 1 |
+	kindPutBack                                     // | shared 8 | seen 8 |
+	kindConfirmDisks                                // empty
+)
+
+// maxDeletedNames bounds lineage.deleted. A further name may be made again, which loses nothing.
+const maxDeletedNames = 1 << 14
+
+// Why one of those commands changed nothing.
+var (
+	ErrOtherRestore  = errors.New("the group has gone back in time again since this command began")
+	ErrDecided       = errors.New("the restore has already been finished, with the other decision on its commands")
+	ErrNoRoomForName = errors.New("its owner has as many positions as it may")
+)
+
+// A History is a log that goes on from an old copy of its parent's.
+type History struct {
+	ID, Parent [16]byte
+	// Shared is the last commit number that is known to be committed in both. The copy ended at End.
+	// The entries between the two are kept as they were, though the parent may have replaced them.
+	Shared, End wire.Commit
+	// Began is above all numbers of the copy, and below all that this history has given out. It is 0 if the log has never gone back.
+	Began wire.Commit
+}
+
+// A PutBack is proof that a group started from old disks without being told so.
+type PutBack struct {
+	Shared wire.Commit // the last number that those disks knew to be committed
+	Seen   wire.Commit // a later one, which an edge had heard of and the log has skipped; 0 if there is no proof
+}
+
+// A Lineage is all that the log has been told of going back in time.
+type Lineage struct {
+	History History // the latest
+	// Unfinished says that nothing is released, because newer names and holds may be missing.
+	Unfinished bool
+	Withheld   wire.Withheld
+	// PutBack stops the group, until an operator confirms its disks or takes it back in time.
+	PutBack PutBack
+	// Confirmed is the commit number at which an operator last did either. No earlier number counts as proof again.
+	Confirmed wire.Commit
+}
+
+// Frozen reports that no record may be released, whoever has read it and whatever the limits are.
+func (l *Lineage) Frozen() bool { return l.Unfinished || l.PutBack.Seen != 0 }
+
+type lineage struct {
+	Lineage
+	// deleted has the names that were deleted while the restore was unfinished, and must not be made
+	// again from older lists. Its elements never change, so a snapshot may share them.
+	deleted []string
+}
+
+// Lineage returns the present one.
+func (b *Broker) Lineage() Lineage { return b.lineage.Lineage }
+
+// AppendBeginHistory appends the command that begins a history. It must be the first of an entry that skips numbers.
+// It forgets every session and receipt, since those cannot show what ran in the part of the parent's log that is lost.
+func AppendBeginHistory(dst []byte, id, parent [16]byte, shared wire.Commit) []byte {
+	return (&wire.Command{Kind: kindBeginHistory, Body: wire.AppendU64(slices.Concat(id[:], parent[:]), shared)}).Append(dst)
+}
+
+// AppendRemake appends the command that gives an unfinished restore a name that it lacks, at the oldest record,
+// or replaces an older form of it. It leaves alone a name that has been made or deleted since the history began.
+func (n Name) AppendRemake(dst []byte) []byte {
+	body := append(wire.AppendText(le.AppendUint16(nil, n.Shares), n.Name), n.Prefix...)
+	return named(kindRemakeName, n.Owner, body).Append(dst)
+}
+
+// AppendFinishRestore appends the command that lets the history which began at a commit number release records.
+// It also delivers the commands that were waiting for gateways, or cancels them.
+func AppendFinishRestore(dst []byte, began wire.Commit, cancel bool) []byte {
+	return (&wire.Command{Kind: kindFinishRestore, Body: append(wire.AppendU64(nil, began), wire.Flag(cancel, 1))}).Append(dst)
+}
+
+// AppendPutBack appends the command that stops the group.
+func AppendPutBack(dst []byte, p PutBack) []byte {
+	return (&wire.Command{Kind: kindPutBack, Body: wire.AppendU64(wire.AppendU64(nil, p.Shared), p.Seen)}).Append(dst)
+}
+
+// AppendConfirmDisks appends the command by which an operator says that the group's disks are current.
+func AppendConfirmDisks(dst []byte) []byte { return (&wire.Command{Kind: kindConfirmDisks}).Append(dst) }
+
+// historyCommand runs one of those commands.
+func (b *Broker) historyCommand() (err error) {
+	cmd, at, l := &b.walk.command, b.walk.at, &b.lineage
+	switch c := wire.NewCursor(cmd.Body); {
+	case cmd.Kind == kindBeginHistory && c.Len() == 40 && len(b.skips) > 0 && b.skips[len(b.skips)-1].To == at-1:
+		b.beginHistory([16]byte(cmd.Body), [16]byte(cmd.Body[16:]), wire.Commit(le.Uint64(cmd.Body[32:])))
+	case cmd.Kind == kindRemakeName && c.Len() > 3 && c.Len() >= 3+int(cmd.Body[2]):
+		shares, name := c.U16(), c.Text()
+		err = b.remakeName(Name{Name: string(name), Prefix: string(cmd.Body[3+len(name):]), Owner: string(cmd.Name), Shares: shares})
+	case cmd.Kind == kindFinishRestore && c.Len() == 9:
+		err = l.finish(c.Commit(), c.U8() != 0)
+	case cmd.Kind == kindPutBack && c.Len() == 16:
+		if p := (PutBack{c.Commit(), c.Commit()}); p.Seen > l.Confirmed && p.Seen < at && p.Shared < p.Seen {
+			l.PutBack = p
+		}
+	case cmd.Kind == kindConfirmDisks && c.Len() == 0:
+		l.PutBack, l.Confirmed = PutBack{}, at
+	default:
+		b.malformed++
+		return fmt.Errorf("%w: a command of kind %d with a body of %d bytes", wire.ErrMalformed, cmd.Kind, len(cmd.Body))
+	}
+	b.fold(uint64(l.Withheld.Undecided^l.Withheld.Cancelled<<1), uint64(l.PutBack.Seen^l.Confirmed)+uint64(wire.Flag(l.Unfinished, 1)))
+	return err
+}
+
+func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit) {
+	b.skips = slices.Clone(b.skips)
+	skip, l := &b.skips[len(b.skips)-1], &b.lineage
+	shared = min(shared, skip.From)
+	skip.Unsure = skip.From - shared
+	l.History = History{ID: id, Parent: parent, Shared: shared, End: skip.From, Began: skip.To}
+	l.Unfinished, l.Withheld.Undecided, l.deleted = true, skip.To, nil
+	l.PutBack, l.Confirmed = PutBack{}, b.walk.at
+	b.table.Disown(b.walk.at)
+	b.disownMQTT()
+}
+
+func (l *lineage) finish(began wire.Commit, cancel bool) error {
+	switch {
+	case began != l.History.Began:
+		return ErrOtherRestore
+	case !l.Unfinished && cancel != (began != 0 && l.Withheld.Cancelled == began):
+		return ErrDecided
+	case cancel:
+		l.Withheld.Cancelled = max(l.Withheld.Cancelled, l.Withheld.Undecided)
+	}
+	l.Unfinished, l.Withheld.Undecided, l.deleted = false, 0, nil
+	return nil
+}
+
+// noteDeletion follows the deletion of a name.
+func (l *lineage) noteDeletion(n consumerName) {
+	if l.Unfinished && n.gateway == "" && len(l.deleted) < maxDeletedNames && !slices.Contains(l.deleted, n.name) {
+		l.deleted = append(l.deleted, n.name)
+	}
+}
+
+// remakeName runs a command of kindRemakeName.
+func (b *Broker) remakeName(n Name) error {
+	l, name := &b.lineage, consumerName{name: n.Name}
+	if len(n.Prefix) > wire.MaxTopic || n.Shares > wire.MaxShares {
+		return fmt.Errorf("%w: no position has such a prefix, or so many shares", wire.ErrMalformed)
+	}
+	if !l.Unfinished || slices.Contains(l.deleted, n.Name) {
+		return nil
+	}
+	if ref := b.consumers.byName[name]; ref != 0 {
+		c := b.consumers.pool.At(ref)
+		if l.History.Began != 0 && c.created > l.History.Began || n == (Name{c.name, c.prefix, c.owner, c.shares}) {
+			return nil
+		}
+		// The name was not deleted in this history, and its workers must not be told that it was.
+		deletion, abandoned, deleted := *b.changes.deletion(name), b.changes.abandoned, l.deleted
+		b.dropConsumer(ref)
+		*b.changes.deletion(name), b.changes.abandoned, l.deleted = deletion, abandoned, deleted
+	}
+	open := wire.Position{Op: wire.PositionOpen, Name: []byte(n.Name), Prefix: []byte(n.Prefix), Made: wire.MadeWhenever}
+	if n.Shares != 0 {
+		open.Claim = wire.Claim{Share: wire.Share{Count: n.Shares}, Holder: wire.Nobody}
+	}
+	b.walk.command.Heard = b.walk.at // lineage.deleted has said exactly whether this undoes a deletion
+	result, position := b.addConsumer(name, &open)
+	b.fold(xxh3.HashString(n.Name)+uint64(result), uint64(position))
+	if result != wire.OK {
+		return fmt.Errorf("consumer %q cannot be made: %w", n.Name, ErrNoRoomForName)
+	}
+	return nil
+}
+
+// adoptOldRestore runs on entering format 5. A group that 0.4.0 had found to be restored, and
+// that still releases nothing, now waits for the command that finishes any other restore.
+func (b *Broker) adoptOldRestore() {
+	if b.follows.told == Unsure {
+		b.follows.told, b.lineage.Unfinished = RegisterMark{}, true
+	}
+}
+
+// | id 16 | parent 16 | unfinished | shared | end | began | undecided | cancelled | put back: shared, seen | confirmed | deleted names |
+var lineageSection = section{
+	name: "lineage", since: wire.Format5,
+	capture: func(b *Broker) image {
+		l := b.lineage
+		if l.Lineage == (Lineage{}) {
+			return image{}
+		}
+		return image{write: func(e *flat.Encoder) {
+			e.Raw(l.History.ID[:])
+			e.Raw(l.History.Parent[:])
+			e.Bool(l.Unfinished)
+			for _, n := range l.numbers() {
+				e.Uint(uint64(*n))
+			}
+			e.Uint(uint64(len(l.deleted)))
+			for _, name := range l.deleted {
+				e.Bytes([]byte(name))
+			}
+		}}
+	},
+	load: func(b *Broker, d *flat.Decoder) {
+		l := &b.lineage
+		l.History.ID, l.History.Parent, l.Unfinished = d.Key(), d.Key(), d.Bool()
+		for _, n := range l.numbers() {
+			*n = wire.Commit(d.AtMost("a commit number of the lineage", uint64(b.commit)))
+		}
+		for range d.List("deleted names", maxDeletedNames) {
+			l.deleted = append(l.deleted, string(text(d)))
+		}
+	},
+}
+
+// numbers lists the commit numbers in the checkpoint's order.
+func (l *Lineage) numbers() []*wire.Commit {
+	h := &l.History
+	return []*wire.Commit{&h.Shared, &h.End, &h.Began, &l.Withheld.Undecided, &l.Withheld.Cancelled, &l.PutBack.Shared, &l.PutBack.Seen, &l.Confirmed}
+}
