@@ -113,7 +113,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 		Format: m.format, SwitchAfter: 100 * ms, Wall: m.wall, Preferred: m.preferred,
 		Witness: func(e vsr.Entry, digest uint64) {
 			if !m.abandoned {
-				w.oracle.applied(m.index, e, digest)
+				w.oracle.applied(m, e, digest)
 			}
 		},
 	}

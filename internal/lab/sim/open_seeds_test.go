@@ -21,12 +21,6 @@ func expectOfSeed(t *testing.T, run func(uint64, io.Writer) Result, seed uint64,
 	knownbug.Expect(t, shown)
 }
 
-// See journal/bugs/primary-mends-only-its-first-hole.md.
-func TestAPrimaryMendsALaterHoleWhileTheFirstMustWait(t *testing.T) {
-	t.Parallel()
-	expectOfSeed(t, Run, 280282425, "waiting for a quorum of others to admit it")
-}
-
 // See journal/bugs/write-ran-late-just-after-a-cold-start.md.
 func TestAWriteJustAfterAColdStartDoesNotRunLate(t *testing.T) {
 	t.Parallel()
@@ -44,7 +38,6 @@ func TestSeedsThatHaveNotBeenTraced(t *testing.T) {
 		symptom string
 	}{
 		{Run, 280587995, "is one more"},
-		{RunWithMoves, 280535708, "gave up op"},
 		{Run, 280706872, "took effect in an entry made at"},
 		{Run, 280709450, "took effect in an entry made at"},
 		{RunWithMoves, 280568496, "took effect in an entry made at"},

@@ -158,13 +158,14 @@ func (o *oracle) firstRetained() vsr.Op {
 	return vsr.Op(1 + at)
 }
 
-// applied checks an entry that a replica has applied (P1, P3, P9).
-func (o *oracle) applied(replica int, e vsr.Entry, digest uint64) {
+// applied checks an entry that a replica has applied (P1, P3, P9). During a move the machine may be the replica's old one.
+func (o *oracle) applied(m *machine, e vsr.Entry, digest uint64) {
+	replica := m.index
 	if next := int(e.Op) == len(o.log)+1; next && o.lost != nil {
 		o.extendRestored(e, digest)
 	} else if next {
 		o.extend(e)
-		o.log[e.Op-1].view = o.w.machines[replica].savedView
+		o.log[e.Op-1].view = m.savedView
 	}
 	if int(e.Op) > len(o.log) || o.log[e.Op-1].sum != e.Sum {
 		o.w.failf("P1: replica %d applied an entry of view %d at op %d, and another is committed there", replica, e.View, e.Op)

@@ -89,7 +89,7 @@ func (r *Replica) beat() {
 		Head: r.log.head().Stamp(), Acked: min(r.ackable(), r.backup.acked), Commit: r.commit, Checkpoint: r.saver.current,
 		Keep: r.meta.Keep, DigestOp: mark.op, Digest: mark.digest, Roster: r.logRoster(),
 		Far: r.backup.far, Stalled: r.diskStalled(), Roomless: r.roomless(), Done: r.done(), Asks: p.asks, Saving: !r.viewSaved(),
-		Proved: !r.member() && r.linked() && r.holdsRetainedLog(),
+		Proved: !r.member() && r.proved(),
 	}
 	if m.Leading {
 		m.Transit = min(r.primary.transit, 4*r.timeout())

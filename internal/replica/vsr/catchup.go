@@ -90,7 +90,7 @@ func (r *Replica) reach(i int, p *peer) uint64 {
 	switch {
 	case i == r.cfg.primaryOf(r.meta.View):
 		return uint64(r.backup.head) + 1
-	case p.View == r.meta.View && r.peerIsMember(i):
+	case p.View == r.meta.View && r.peerIsProved(i):
 		return uint64(p.Commit) + 1
 	}
 	return 0

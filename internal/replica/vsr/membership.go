@@ -56,6 +56,14 @@ func (r *Replica) linked() bool {
 	return r.mode == following && r.log.header(r.backup.match).View == r.meta.View
 }
 
+// proved reports whether all that this backup takes for committed is in its primary's log, and on its own disk.
+//
+// A replica that has lost its record of the view may start from a checkpoint with entries that a later view
+// committed, and that the primary which it now follows lacks. It is then not linked. If it is linked, the entry at
+// match was made by that primary, so the hash chain puts every earlier entry in the primary's log too. The
+// checkpoint is among those, since it never passes the commit point, and that never passes match.
+func (r *Replica) proved() bool { return r.linked() && r.holdsRetainedLog() }
+
 // checkMembership follows what the primary's log says of this run.
 func (r *Replica) checkMembership() {
 	if !r.linked() {

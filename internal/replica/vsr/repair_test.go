@@ -72,3 +72,19 @@ func TestADamagedPrimaryIsMendedByReplicasThatWaitToBeAdmitted(t *testing.T) {
 		})
 	}
 }
+
+// The primary lacks an entry and cannot mend that hole yet, as when an earlier hole comes first. The backups
+// that hold the entry have restarted, and cannot be admitted until the two that lack it have caught up.
+func TestReplicasThatWaitToBeAdmittedHelpABackupCatchUp(t *testing.T) {
+	c := newCluster(t)
+	c.do("start r0 r1 r2 r3 r4; wait 100ms")
+	c.lose = func(_, to int, m vsr.Message) bool { return to >= 3 && m.Channel() != vsr.ChannelControl }
+	c.do("propose first second third; wait 50ms; checkpoint r1; wait 50ms")
+	c.lose = func(from, _ int, m vsr.Message) bool {
+		fetch, fetches := m.(*vsr.Fetch)
+		_, invites := m.(*vsr.Invite)
+		return fetches && fetch.Repair && from == 1 || invites && from != 1
+	}
+	c.do("damage r1 first; crash r0 r2; start r0 r2; wait 5s; propose fourth; wait 1s")
+	c.expectApplied("first second third fourth", 0, 1, 2, 3, 4)
+}

@@ -5,10 +5,10 @@ package vsr
 const maxServing = 3 * Streams
 
 // onFetch serves repairs in any state, so that replicas can mend each other
-// before a cold start. Only a member helps a backup catch up: until then its
-// checkpoint may hold what a later view than its own committed.
+// before a cold start. A backup acknowledges what it fetches to catch up, so only
+// a replica whose log is known to be part of the primary's helps with that.
 func (r *Replica) onFetch(from int, m *Fetch) {
-	if !m.Repair && !r.member() {
+	if !m.Repair && !r.member() && !r.proved() {
 		return
 	}
 	reply := func(entries []Entry) {
