@@ -48,6 +48,7 @@ linters:
             - "**/internal/proto/mqtt/*.go"
             - "**/internal/edge/datagrams/*.go"
             - "**/internal/replica/logread/*.go"
+            - "**/internal/replica/views/*.go"
             - "**/internal/replica/fetches/*.go"
             - "**/internal/proto/seal/*.go"
             - "**/internal/gateway/*.go"

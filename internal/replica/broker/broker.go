@@ -19,6 +19,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/views"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
 )
@@ -61,6 +62,7 @@ type state struct {
 	changes     changes
 	dates       dates
 	skips       wire.Skips
+	views       views.Table
 	follows     follows
 	unnamed     unnamed
 	mqtt        mqttSessions
@@ -95,6 +97,7 @@ type visible struct {
 	gone    wire.Commit
 	ledger  *ledger
 	skips   wire.Skips
+	views   views.Table
 	parcels []logread.Parcel
 	dates   dates
 
@@ -131,6 +134,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	if b.err != nil {
 		return
 	}
+	b.followView(&e)
 	b.skipTo(&e)
 	if e.Op != b.op+1 || e.First() != b.commit+1 {
 		panic(fmt.Sprintf("broker: apply op %d from number %d, after op %d and number %d", e.Op, e.First(), b.op, b.commit))
@@ -227,7 +231,7 @@ func (b *Broker) fold(x, y uint64) { b.digest = flat.Mix(b.digest^x, y) }
 func (b *Broker) publish() {
 	b.visible = visible{
 		dates: b.dates,
-		op:    b.op, commit: b.commit, floor: b.retention.floor, skips: b.skips,
+		op:    b.op, commit: b.commit, floor: b.retention.floor, skips: b.skips, views: b.views,
 		gone: b.gone(), ledger: b.release.ledger, parcels: b.release.kept.parcels, discards: b.discards,
 	}
 }

@@ -97,7 +97,9 @@ func AppendPutBack(dst []byte, p PutBack) []byte {
 }
 
 // AppendConfirmDisks appends the command by which an operator says that the group's disks are current.
-func AppendConfirmDisks(dst []byte) []byte { return (&wire.Command{Kind: kindConfirmDisks}).Append(dst) }
+func AppendConfirmDisks(dst []byte) []byte {
+	return (&wire.Command{Kind: kindConfirmDisks}).Append(dst)
+}
 
 // historyCommand runs one of those commands.
 func (b *Broker) historyCommand() (err error) {
@@ -128,7 +130,7 @@ func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit) {
 	b.skips = slices.Clone(b.skips)
 	skip, l := &b.skips[len(b.skips)-1], &b.lineage
 	shared = min(shared, skip.From)
-	skip.Unsure = skip.From - shared
+	skip.Unsure, b.views = skip.From-shared, b.views.Doubt(shared)
 	l.History = History{ID: id, Parent: parent, Shared: shared, End: skip.From, Began: skip.To}
 	l.Unfinished, l.Withheld.Undecided, l.deleted = true, skip.To, nil
 	l.PutBack, l.Confirmed = PutBack{}, b.walk.at

@@ -1,0 +1,142 @@
+// Package views is the replicated table that says which view gave out each commit number.
+//
+// Two copies of a cluster that have parted can give one number to different records, but they do so in
+// views with different ids. So the table tells a reader's place in this history from one in another,
+// without a clock, and without knowing that there has been a restore.
+package views
+
+import (
+	"slices"
+	"sort"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// Max bounds the views that are remembered. A full table forgets its older half, in one step so that
+// the id of its oldest view, which stands in for all earlier ones, seldom changes.
+const Max = 1 << 14
+
+// A Table lists the views that have used commit numbers, oldest first. The zero Table is empty.
+// A Table never changes, so goroutines may share one. Only the newest may be extended.
+type Table struct {
+	list   []view
+	number uint64 // the replication protocol's number of the last view
+	doubts []doubt
+}
+
+// A view gave out the commit numbers above after, up to the next view's after.
+type view struct {
+	id    wire.ViewID
+	after wire.Commit
+}
+
+// A doubt covers the commit numbers above sure and through end, which another history may have used too.
+type doubt struct{ sure, end wire.Commit }
+
+// Continues reports whether a view of the replication protocol is the last one in the table.
+func (t Table) Continues(number uint64) bool { return len(t.list) > 0 && t.number == number }
+
+// Begin returns the table with a view that gives out the commit numbers above after.
+func (t Table) Begin(id wire.ViewID, number uint64, after wire.Commit) Table {
+	if len(t.list) == Max {
+		t.list = slices.Clone(t.list[Max/2:])
+		t.doubts = slices.DeleteFunc(slices.Clone(t.doubts), func(d doubt) bool { return d.end < t.list[0].after })
+	}
+	t.list, t.number = append(t.list, view{max(id, 1), after}), number
+	return t
+}
+
+// Doubt returns the table of a history that began with its last view, from a log whose entries above
+// commit number sure may have been replaced elsewhere. A place among those needs its view's id.
+func (t Table) Doubt(sure wire.Commit) Table {
+	if n := len(t.list); n > 0 && sure < t.list[n-1].after && len(t.doubts) < Max {
+		t.doubts = append(slices.Clip(t.doubts), doubt{sure, t.list[n-1].after})
+	}
+	return t
+}
+
+// A Span is the commit numbers of one view.
+type Span struct {
+	ID   wire.ViewID
+	Last wire.Commit // the highest number there is, if the view has not ended
+	// Earlier says that the numbers are from before the table's first view, whose id only vouches for them.
+	Earlier bool
+}
+
+// At returns the span that has a commit number. Its ID is 0 if the table is empty.
+func (t Table) At(number wire.Commit) Span {
+	next := sort.Search(len(t.list), func(i int) bool { return t.list[i].after >= number })
+	span := Span{Last: ^wire.Commit(0), Earlier: next == 0}
+	if next < len(t.list) {
+		span.Last = t.list[next].after
+	}
+	if len(t.list) > 0 {
+		span.ID = t.list[max(next, 1)-1].id
+	}
+	return span
+}
+
+// Place returns the place after a commit number of this history. Number 0 is in every history, and names no view.
+func (t Table) Place(number wire.Commit) wire.Place {
+	if number == 0 {
+		return wire.Place{}
+	}
+	return wire.Place{View: t.At(number).ID, After: number}
+}
+
+// Shared reports whether a place can be of this history. If it cannot, it returns a commit number
+// through which the two histories are sure to agree, which is 0 for a view that the table lacks.
+// A place without a view is refused only if Doubt has covered it.
+func (t Table) Shared(place wire.Place) (through wire.Commit, ok bool) {
+	through = place.After
+	if place.View == 0 {
+		for _, d := range slices.Backward(t.doubts) {
+			if d.sure < through && through <= d.end {
+				through = d.sure
+			}
+		}
+		return through, through == place.After
+	}
+	for _, v := range slices.Backward(t.list) {
+		if v.id == place.View {
+			return through, through == place.After
+		}
+		through = min(place.After, v.after)
+	}
+	return 0, place.After == 0
+}
+
+// Len returns how many views the table has.
+func (t Table) Len() int { return len(t.list) }
+
+// Encode writes the table for a checkpoint.
+//
+//	| the last view's number | (id 8 | after)... | (sure | end)... |
+func (t Table) Encode(e *flat.Encoder) {
+	e.Uints(t.number, uint64(len(t.list)))
+	for _, v := range t.list {
+		e.Word(uint64(v.id))
+		e.Uint(uint64(v.after))
+	}
+	e.Uint(uint64(len(t.doubts)))
+	for _, d := range t.doubts {
+		e.Uints(uint64(d.sure), uint64(d.end))
+	}
+}
+
+// Decode reads what Encode wrote of a log that has reached a commit number.
+func Decode(d *flat.Decoder, commit wire.Commit) (t Table) {
+	t.number = d.Uint()
+	for i := range d.List("views", Max) {
+		v := view{wire.ViewID(d.Word()), wire.Commit(d.AtMost("the start of a view", uint64(commit)))}
+		if v.id == 0 || i > 0 && v.after <= t.list[i-1].after {
+			d.Fail("view %016x, after commit %d, has no id or is out of order", uint64(v.id), v.after)
+		}
+		t.list = append(t.list, v)
+	}
+	for range d.List("doubted numbers", Max) {
+		t.doubts = append(t.doubts, doubt{wire.Commit(d.Uint()), wire.Commit(d.AtMost("a doubted number", uint64(commit)))})
+	}
+	return t
+}

@@ -1,0 +1,103 @@
+package views
+
+import (
+	"bufio"
+	"bytes"
+	"reflect"
+	"testing"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// threeViews has numbers 1 to 10 from before the table, 11 to 20 of view 0xa, 21 to 30 of 0xb, and the rest of 0xc.
+func threeViews() Table { return Table{}.Begin(0xa, 1, 10).Begin(0xb, 2, 20).Begin(0xc, 3, 30) }
+
+func TestAt(t *testing.T) {
+	for number, want := range map[wire.Commit]Span{
+		1: {0xa, 10, true}, 10: {0xa, 10, true}, 11: {0xa, 20, false}, 20: {0xa, 20, false},
+		21: {0xb, 30, false}, 31: {0xc, ^wire.Commit(0), false},
+	} {
+		if got := threeViews().At(number); got != want {
+			t.Errorf("number %d is in %+v, want %+v", number, got, want)
+		}
+	}
+}
+
+func TestShared(t *testing.T) {
+	table := threeViews().Doubt(27)
+	for _, c := range []struct {
+		why     string
+		view    wire.ViewID
+		after   wire.Commit
+		through wire.Commit
+	}{
+		{"the end of a view", 0xa, 20, 20},
+		{"a later view vouches for earlier numbers", 0xc, 5, 5},
+		{"the last view has no end", 0xc, 99, 99},
+		{"the view went on in another history", 0xa, 25, 20},
+		{"a view of another history", 0xd, 25, 0},
+		{"number 0 is in every history", 0xd, 0, 0},
+		{"a doubted number with its view", 0xb, 28, 28},
+		{"a doubted number alone", 0, 28, 27},
+		{"the last doubted number", 0, 30, 27},
+		{"the last number that is sure", 0, 27, 27},
+		{"a number of the new history", 0, 31, 31},
+	} {
+		through, ok := table.Shared(wire.Place{View: c.view, After: c.after})
+		if through != c.through || ok != (c.through == c.after) {
+			t.Errorf("%s: shared through %d, %v; want %d", c.why, through, ok, c.through)
+		}
+	}
+}
+
+func TestAForgottenViewIsUnknown(t *testing.T) {
+	var table Table
+	for i := range uint64(Max + 1) {
+		table = table.Begin(wire.ViewID(i+1), i, wire.Commit(10*i))
+	}
+	if table.Len() > Max {
+		t.Errorf("the table has %d views", table.Len())
+	}
+	if through, ok := table.Shared(wire.Place{View: 1, After: 5}); ok || through != 0 {
+		t.Errorf("a forgotten view is shared through %d, %v", through, ok)
+	}
+	if _, ok := table.Shared(table.Place(5)); !ok || !table.At(5).Earlier {
+		t.Errorf("the table refuses its own place %+v among forgotten views", table.Place(5))
+	}
+}
+
+func encoded(t testing.TB, table Table) []byte {
+	var out bytes.Buffer
+	e := flat.NewEncoder(&out)
+	table.Encode(e)
+	if _, err := e.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	return out.Bytes()
+}
+
+func decoded(data []byte) (Table, error) {
+	d := flat.NewDecoder(bufio.NewReader(bytes.NewReader(data)))
+	return Decode(d, 40), d.Err()
+}
+
+func TestACheckpointKeepsTheTable(t *testing.T) {
+	want := threeViews().Doubt(27)
+	if got, err := decoded(encoded(t, want)); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("read %+v, %v; want %+v", got, err, want)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(encoded(f, threeViews().Doubt(27)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		table, err := decoded(data)
+		if err != nil {
+			return
+		}
+		if again, err := decoded(encoded(t, table)); err != nil || !reflect.DeepEqual(again, table) {
+			t.Errorf("%+v was read again as %+v, %v", table, again, err)
+		}
+	})
+}
