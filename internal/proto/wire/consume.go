@@ -88,13 +88,23 @@ type Position struct {
 	// Late marks the open of a share by a reader of several groups, which may hear its rivals first. It
 	// does not take the share from a reader that began later: see GivesWayTo.
 	Late bool `format:"3"`
+	// Filter, if it is set, is an MQTT topic filter that begins with Prefix. The position then counts only for the topics that match.
+	Filter []byte `format:"5"`
+	// Unsubscribed marks the last advance of a gateway's MQTT subscription.
+	Unsubscribed bool `format:"5"`
 }
+
+// In a frame's operation, positionHasFilter says that a filter follows the prefix.
+const positionHasFilter, positionUnsubscribed = 0x40, 0x20
 
 // positionOpenLate is what a frame has for an open that is Late.
 const positionOpenLate = PositionSettle + 1
 
 // Format returns the lowest cluster format that understands the operation.
 func (m *Position) Format() Format {
+	if len(m.Filter) > 0 || m.Unsubscribed {
+		return Format5
+	}
 	if m.Share.Count != 0 || m.Op == PositionSettle {
 		return Format3
 	}
@@ -116,8 +126,12 @@ func (m *Position) Append(b []byte) []byte {
 	if m.Late {
 		op = positionOpenLate
 	}
-	out := AppendU64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(op)), m.Commit)
-	return End(m.append(appendMade(AppendText(AppendText(out, m.Name), m.Prefix), m.Made)), len(b))
+	flags := Flag(len(m.Filter) > 0, positionHasFilter) | Flag(m.Unsubscribed, positionUnsubscribed)
+	out := AppendU64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(op)|flags), m.Commit)
+	if out = AppendText(AppendText(out, m.Name), m.Prefix); len(m.Filter) > 0 {
+		out = AppendText(out, m.Filter)
+	}
+	return End(m.append(appendMade(out, m.Made)), len(b))
 }
 
 func appendMade(b []byte, made Commit) []byte {
@@ -138,8 +152,13 @@ func (c *Cursor) made() Commit {
 // Decode reads a body.
 func (m *Position) Decode(body []byte) error {
 	c := NewCursor(body)
-	*m = Position{ID: c.U64(), Op: PositionOp(c.U8()), Commit: c.Commit(), Name: c.Text(), Prefix: c.Text(), Made: c.made()}
-	if m.Made != 0 {
+	*m = Position{ID: c.U64(), Op: PositionOp(c.U8()), Commit: c.Commit(), Name: c.Text(), Prefix: c.Text()}
+	hasFilter := m.Op&positionHasFilter != 0
+	if hasFilter {
+		m.Filter = c.Text()
+	}
+	m.Op, m.Unsubscribed = m.Op&^(positionHasFilter|positionUnsubscribed), m.Op&positionUnsubscribed != 0
+	if m.Made = c.made(); m.Made != 0 {
 		m.Claim = c.claim()
 	}
 	if m.Op == positionOpenLate && m.Share.Count != 0 {
@@ -150,6 +169,8 @@ func (m *Position) Decode(body []byte) error {
 		return err
 	case m.Op < PositionOpen || m.Op > PositionSettle:
 		return fmt.Errorf("%w: unknown position operation %d", ErrMalformed, m.Op)
+	case hasFilter && (m.Share.Count != 0 || !isFilterOf(m.Filter, m.Prefix)):
+		return fmt.Errorf("%w: %q is not an MQTT filter for an undivided position on %q", ErrMalformed, m.Filter, m.Prefix)
 	case m.Share.Count != 0 && m.Holder == 0:
 		return fmt.Errorf("%w: an operation on a share names no holder", ErrMalformed)
 	case len(m.Name) == 0 || len(m.Name) > MaxName:

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/proto/mqtt"
 )
 
 // From format 3 on, an edge logs what an MQTT client does as submits that have an
@@ -351,3 +353,26 @@ var mqttPosition = regexp.MustCompile(`^mqtt-[0-9a-f]{16}$`)
 
 // IsMQTTPosition reports whether a name has the form that MQTTPosition gives.
 func IsMQTTPosition(name string) bool { return mqttPosition.MatchString(name) }
+
+const mqttSharedMark = "mqtt "
+
+// MQTTSharedPosition names the position that all the sessions of a gateway move for one filter.
+func MQTTSharedPosition(filter string) string {
+	if len(mqttSharedMark)+len(filter) > MaxName {
+		return fmt.Sprintf("mqtt-%x", xxh3.HashString(filter))
+	}
+	return mqttSharedMark + filter
+}
+
+var mqttHashedPosition = regexp.MustCompile(`^mqtt-[0-9a-f]{1,16}$`)
+
+// IsMQTTSharedPosition reports whether the name of a gateway's position has a form that MQTTSharedPosition gives.
+func IsMQTTSharedPosition(name string) bool {
+	return strings.HasPrefix(name, mqttSharedMark) || strings.HasPrefix(name, "mqtt-") && !IsMQTTSessionPosition(name) && mqttHashedPosition.MatchString(name)
+}
+
+// isFilterOf reports whether an MQTT filter is valid, and has a prefix before its first wildcard.
+func isFilterOf(filter, prefix []byte) bool {
+	begins, valid := mqtt.Prefix(string(filter))
+	return valid && begins == string(prefix)
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"strings"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -111,7 +110,7 @@ func (b *Broker) appraiseReader(near int64) Appraisal {
 	a := Appraisal{Use: b.appraiseHold(name)}
 	for _, ref := range b.consumers.ofGateway[name] {
 		switch c := b.consumers.pool.At(ref); {
-		case !b.holdsRecord(c):
+		case !b.holdsRecord(c) || c.standing == retired:
 		case b.bytesAt(c.position) <= near:
 			return Appraisal{Use: Unblocks}
 		default:
@@ -127,10 +126,10 @@ func (b *Broker) appraiseHold(gateway string) Use {
 	if ref == 0 {
 		return use
 	}
-	positions := b.consumers.prefixesOf(gateway)
+	positions := b.consumers.scopesOf(gateway)
 	for _, prefix := range b.follows.pool.At(ref).Prefixes {
 		switch {
-		case slices.ContainsFunc(positions, func(position string) bool { return strings.HasPrefix(prefix, position) }):
+		case slices.ContainsFunc(positions, func(position scope) bool { return position.coversAll(prefix) }):
 		case prefix != "" && prefix == b.pin().Followed:
 			return Unblocks
 		case b.hasRecord([]byte(prefix)):
@@ -251,7 +250,7 @@ func (b *Broker) ownPosition(p *wire.Position) *consumer {
 // that stays stored gives its reader the same records.
 func (b *Broker) isSettled(c *consumer, p *wire.Position) bool {
 	switch {
-	case b.format < wire.Format2 || p.Op == wire.PositionDelete:
+	case b.format < wire.Format2 || p.Op == wire.PositionDelete || p.Unsubscribed && !b.table.Frozen():
 		return false
 	case p.Op == wire.PositionOpen:
 		return b.table.Frozen() && c.opened == 0

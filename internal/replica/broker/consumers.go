@@ -37,6 +37,8 @@ func (a consumerName) compare(b consumerName) int {
 type consumer struct {
 	consumerName
 	prefix   string
+	filter   string // see scope
+	standing standing
 	owner    string // the credential that made it, and alone may use it; empty in a free element
 	position wire.Commit
 	updated  time.Duration
@@ -68,8 +70,9 @@ type consumers struct {
 	// a restart. So work on all of them can be spread over many entries.
 	shelves [][]flat.Ref
 
-	// followers has a heap, slowest first, of the positions of each prefix.
+	// followers has a heap, slowest first, of the positions of each prefix. Those that have a filter are in filtered.
 	followers map[string][]flat.Ref
+	filtered  filterIndex
 	place     []int32                  // in its heap, of element i+1
 	lengths   [wire.MaxTopic + 1]int32 // how many positions have a prefix of each length
 }
@@ -97,20 +100,13 @@ func (c *consumers) add(v consumer) flat.Ref {
 	}
 	c.owned[v.owner]++
 	c.lengths[len(v.prefix)]++
-	h := c.heapOf(v.prefix)
-	heap.Push(h, ref)
-	c.followers[v.prefix] = h.order
+	c.enlist(ref, true)
 	return ref
 }
 
 func (c *consumers) remove(ref flat.Ref) {
 	v := c.pool.Edit(ref)
-	h := c.heapOf(v.prefix)
-	heap.Remove(h, int(c.place[ref-1]))
-	c.followers[v.prefix] = h.order
-	if len(h.order) == 0 {
-		delete(c.followers, v.prefix)
-	}
+	c.enlist(ref, false)
 	delete(c.byName, v.consumerName)
 	c.shared.note(v, 0)
 	shelf := &c.shelves[v.shelf()]
@@ -148,7 +144,9 @@ func uncount[K comparable](counts map[K]int, key K) {
 func (c *consumers) advance(ref flat.Ref, position wire.Commit, now time.Duration) {
 	v := c.pool.Edit(ref)
 	v.position, v.updated = max(v.position, position), now
-	heap.Fix(c.heapOf(v.prefix), int(c.place[ref-1]))
+	if v.standing != retired {
+		heap.Fix(c.heapOf(v.scope()), int(c.place[ref-1]))
+	}
 }
 
 // all gives the positions, in an order that differs between replicas.
@@ -177,7 +175,7 @@ func (c *consumers) slowestOf(topic []byte) (slowest *consumer) {
 			slowest = c.pool.At(order[0])
 		}
 	}
-	return slowest
+	return c.slowestFiltered(topic, slowest)
 }
 
 // slowest returns the lowest position of all, or nil. It is for format 1, which has few.
@@ -195,8 +193,6 @@ type slowestFirst struct {
 	*consumers
 	order []flat.Ref
 }
-
-func (c *consumers) heapOf(prefix string) *slowestFirst { return &slowestFirst{c, c.followers[prefix]} }
 
 func (h *slowestFirst) Len() int { return len(h.order) }
 
@@ -236,7 +232,7 @@ func (v *consumersView) sorted(page ConsumerPage) []*consumer {
 	wanted := func(yield func(*consumer) bool) {
 		for i := range v.elements {
 			c := v.At(flat.Ref(i + 1))
-			if c.name != "" && (page.Wanted == nil || page.Wanted(c.name, c.owner)) && c.compare(after) > 0 && !yield(c) {
+			if c.name != "" && (c.standing == active || page.Ended) && (page.Wanted == nil || page.Wanted(c.name, c.owner)) && c.compare(after) > 0 && !yield(c) {
 				return
 			}
 		}
@@ -245,7 +241,7 @@ func (v *consumersView) sorted(page ConsumerPage) []*consumer {
 }
 
 func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
-	list := v.sorted(ConsumerPage{Limit: MaxConsumers})
+	list := v.sorted(ConsumerPage{Limit: MaxConsumers, Ended: true})
 	e.Uint(uint64(len(list)))
 	for _, c := range list {
 		e.Bytes([]byte(c.name))
@@ -258,6 +254,9 @@ func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
 		}
 		if format >= wire.Format3 {
 			c.encodeFormat3(e)
+		}
+		if format >= wire.Format5 {
+			c.encodeScope(e)
 		}
 	}
 }
@@ -277,6 +276,9 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 		if format >= wire.Format3 {
 			v.decodeFormat3(d)
 		}
+		if format >= wire.Format5 {
+			v.decodeScope(d)
+		}
 		if v.name == "" || c.byName[v.consumerName] != 0 {
 			d.Fail("consumer %q appears twice, or has no name", v.name)
 		}
@@ -288,6 +290,8 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 // A Consumer describes a named position to an operator.
 type Consumer struct {
 	Name, Prefix string
+	Filter       string // if it is set, the position counts only for the topics that match this MQTT filter
+	Retired      bool   // it counts for none
 	Share        wire.Share
 	Owner        string // the credential that made it
 	Gateway      bool   // the owner is a gateway
@@ -303,13 +307,14 @@ type Consumer struct {
 // A ConsumerPage is the first Limit positions that follow After, of those that are wanted.
 type ConsumerPage struct {
 	Wanted func(name, owner string) bool // nil for all
+	Ended  bool                          // also gateways' MQTT positions whose subscriptions have ended
 	After  Consumer
 	Limit  int
 }
 
 // Consumers is ConsumersIn a page that has them all.
 func (b *Broker) Consumers() func() []Consumer {
-	return b.ConsumersIn(ConsumerPage{Limit: MaxConsumers})
+	return b.ConsumersIn(ConsumerPage{Limit: MaxConsumers, Ended: true})
 }
 
 // ConsumersIn captures the named positions. The capture is cheap, and any goroutine
@@ -324,7 +329,7 @@ func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 		for _, c := range found {
 			v := Consumer{
 				Name: c.name, Share: c.share(), Prefix: c.prefix, Owner: c.owner, Gateway: c.gateway != "", Position: c.position, Idle: h.time - c.updated,
-				Truncated: truncated(c),
+				Truncated: truncated(c), Filter: c.filter, Retired: c.standing == retired,
 			}
 			if c.position < *newest.Get([]byte(c.prefix)) {
 				v.Lag, v.LagBytes = skips.Between(c.position, h.lastRecord), int64(h.bytes-r.before(c.position).bytes)

@@ -69,12 +69,6 @@ type follows struct {
 	lengths [wire.MaxTopic + 1]int32 // how many of those prefixes have each length
 }
 
-// waiting counts the followers of one prefix that have no position over all of it.
-type waiting struct {
-	gateways int
-	narrower map[string]int // how many of them have a position on each narrower prefix
-}
-
 // AppendFollow appends the command that tells of the followers in the register from
 // one size up to a mark. It needs format 3.
 func AppendFollow(dst []byte, from uint64, to RegisterMark, followers []Follower) []byte {
@@ -194,9 +188,9 @@ func (b *Broker) countWaiting(gateway string, sign int) {
 	if ref == 0 {
 		return
 	}
-	positions := b.consumers.prefixesOf(gateway)
+	positions := b.consumers.scopesOf(gateway)
 	for _, prefix := range s.pool.At(ref).Prefixes {
-		if slices.ContainsFunc(positions, func(position string) bool { return strings.HasPrefix(prefix, position) }) {
+		if slices.ContainsFunc(positions, func(position scope) bool { return position.coversAll(prefix) }) {
 			continue
 		}
 		w := s.waiting[prefix]
@@ -213,26 +207,8 @@ func (b *Broker) countWaiting(gateway string, sign int) {
 	}
 }
 
-func (w *waiting) count(prefix string, positions []string, sign int) {
-	w.gateways += sign
-	for i, position := range positions {
-		if !strings.HasPrefix(position, prefix) || slices.Contains(positions[:i], position) {
-			continue
-		}
-		if w.narrower == nil {
-			w.narrower = map[string]int{}
-		}
-		w.narrower[position] += sign
-		if w.narrower[position] == 0 {
-			delete(w.narrower, position)
-		}
-	}
-}
-
-// holding returns a followed prefix of a topic if one of its gateways has no position
-// over that topic, or else nil. Gateways that share a prefix and divide it in different
-// ways go on holding it, since telling more exactly would mean looking at each of them.
-func (s *follows) holding(topic []byte) (prefix []byte) {
+// holding returns a followed prefix of a topic if one of its gateways has no position over that topic, or else nil.
+func (s *follows) holding(topic []byte, format wire.Format) (prefix []byte) {
 	if len(s.waiting) == 0 {
 		return nil
 	}
@@ -240,22 +216,23 @@ func (s *follows) holding(topic []byte) (prefix []byte) {
 		if count == 0 {
 			continue
 		}
-		if w := s.waiting[string(topic[:length])]; w != nil && !w.allRead(topic, length) {
+		if w := s.waiting[string(topic[:length])]; w != nil && !w.allRead(topic, format) {
 			return topic[:length]
 		}
 	}
 	return nil
 }
 
-// allRead reports whether all the gateways have a position on one prefix of the topic,
-// which is longer than the one that they follow.
-func (w *waiting) allRead(topic []byte, followed int) bool {
-	for length := followed + 1; length <= len(topic) && len(w.narrower) > 0; length++ {
-		if w.narrower[string(topic[:length])] == w.gateways {
-			return true
+// followed returns a prefix that a gateway follows and that takes in the given one, or nil.
+func (s *follows) followed(gateway, prefix string) *string {
+	if ref := s.byName[gateway]; ref != 0 {
+		for _, followed := range s.pool.At(ref).Prefixes {
+			if strings.HasPrefix(prefix, followed) {
+				return &followed
+			}
 		}
 	}
-	return false
+	return nil
 }
 
 // | told: size | hash 8 | (name | issued | prefixes | since, from format 4 on)..., in the order of their first telling |

@@ -28,6 +28,7 @@ func (b *Broker) position(out *[]byte) {
 	a := wire.Positioned{ID: p.ID}
 	a.Result, a.Commit = b.movePosition(name, &p)
 	if a.Result == wire.OK && p.Op != wire.PositionDelete {
+		b.noteUse(b.consumers.byName[name], &p)
 		b.consumers.pool.At(b.consumers.byName[name]).describe(&a, &p)
 	}
 	if a.Result == wire.Fenced && p.Made == wire.MadeToOutbid {
@@ -123,7 +124,7 @@ func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 		return wire.Forbidden, 0
 	case !whole:
 		return wire.Truncated, b.gone()
-	case !b.hasPositionRoom(cmd, name, int(count)):
+	case !b.hasPositionRoom(cmd, name, int(count)) && !(b.makeRoom(name.gateway) && b.hasPositionRoom(cmd, name, int(count))):
 		return wire.Refused, 0
 	}
 	ref := b.makePosition(name, p, position, waived)

@@ -120,6 +120,7 @@ func (b *Broker) aim() {
 // commit number at or before its oldest unread record that is not a kept one.
 func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 	r, t := &b.release, *b.topics.pool.At(ref)
+	b.retireStale(b.topics.name(ref), min(t.last, r.bound.commit))
 	read := b.readThrough(b.topics.name(ref))
 	if t.first <= r.bound.commit {
 		e, _ := r.ledger.topic(ref)
@@ -158,7 +159,7 @@ func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 func (b *Broker) readThrough(topic []byte) wire.Commit {
 	var read wire.Commit
 	unsure := b.follows.told == Unsure && b.format >= wire.Format4
-	if slowest := b.consumers.slowestOf(topic); slowest != nil && !unsure && b.follows.holding(topic) == nil {
+	if slowest := b.consumers.slowestOf(topic); slowest != nil && !unsure && b.follows.holding(topic, b.format) == nil {
 		read = slowest.position
 	}
 	return max(read, b.discards.Of(topic))

@@ -156,8 +156,11 @@ func (b *Broker) pin() Pin {
 		pin = Pin{Commit: f.through, Topic: string(topic)}
 		if c := b.consumers.slowestOf(topic); c != nil && b.format >= wire.Format2 {
 			pin = Pin{Commit: f.through, Consumer: c.name}
+			if prefix := b.follows.followed(c.gateway, c.prefix); c.standing != active && prefix != nil {
+				pin = Pin{Commit: f.through, Followed: *prefix}
+			}
 		}
-		if prefix := b.follows.holding(topic); prefix != nil {
+		if prefix := b.follows.holding(topic, b.format); prefix != nil {
 			pin = Pin{Commit: f.through, Followed: string(prefix)}
 		}
 	}

@@ -101,7 +101,7 @@ func (b *Broker) waive(ref flat.Ref, through wire.Commit) {
 // waiversLike lists a position, and the others of its credential and prefix.
 func (b *Broker) waiversLike(ref flat.Ref) (list []waiver) {
 	c := b.consumers.pool.At(ref)
-	candidates := b.consumers.followers[c.prefix]
+	candidates := b.consumers.heapOf(c.scope()).order
 	if c.gateway != "" {
 		candidates = b.consumers.ofGateway[c.gateway]
 	} else if b.consumers.owned[c.owner] == 1 {

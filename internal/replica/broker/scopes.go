@@ -1,0 +1,238 @@
+package broker
+
+import (
+	"bytes"
+	"container/heap"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// From format 5 on, the position of an MQTT subscription has the subscription's filter, and counts
+// only for the topics that match. It neither holds nor releases any other record of its prefix.
+
+// A scope is the topics that a position counts for.
+type scope struct {
+	prefix string
+	filter string // an MQTT topic filter, or empty for every topic of the prefix
+}
+
+func (s scope) covers(topic []byte) bool {
+	return hasPrefix(topic, s.prefix) && (s.filter == "" || mqtt.Matches(s.filter, topic))
+}
+
+// coversAll reports whether the scope is sure to have every topic of a prefix.
+func (s scope) coversAll(prefix string) bool {
+	return s.filter == "" && strings.HasPrefix(prefix, s.prefix)
+}
+
+func (c *consumer) scope() scope { return scope{c.prefix, c.filter} }
+
+// A standing says what a gateway's MQTT position is still good for. Such a position outlasts its subscription,
+// so that the gateway's next subscription neither loses nor repeats a command. Using it makes it active again.
+type standing uint8
+
+const (
+	active standing = iota
+	// A position is unsubscribed once an edge has said that its subscription has ended. It then only marks
+	// where the gateway's hold begins: it is not listed, and gives way when the gateway needs another position.
+	unsubscribed
+	// A retired position also counts for no topic. The gateway's other positions and its hold take its place.
+	retired
+)
+
+// retireStep bounds the positions that one visit of the sweep to a topic retires.
+const retireStep = 256
+
+// isSharedMQTT reports whether all of a gateway's MQTT sessions move the position.
+func (c *consumer) isSharedMQTT() bool { return c.gateway != "" && wire.IsMQTTSharedPosition(c.name) }
+
+// filterIndex finds the positions whose filters match a topic, without looking at the other filters.
+type filterIndex struct {
+	heaps map[string][]flat.Ref // by filter, slowest first
+	stems map[string]int32      // how many filters begin with each run of whole levels, such as "a/+/"
+}
+
+// set replaces the heap of one filter.
+func (x *filterIndex) set(filter string, order []flat.Ref) {
+	_, had := x.heaps[filter]
+	if x.heaps == nil {
+		x.heaps, x.stems = map[string][]flat.Ref{}, map[string]int32{}
+	}
+	x.heaps[filter] = order
+	change := int32(1)
+	if len(order) == 0 {
+		delete(x.heaps, filter)
+		change = -1
+	} else if had {
+		return
+	}
+	for i := range len(filter) {
+		if stem := filter[:i+1]; filter[i] == '/' {
+			if x.stems[stem] += change; x.stems[stem] == 0 {
+				delete(x.stems, stem)
+			}
+		}
+	}
+}
+
+// visit passes on the heap of each filter that begins with a stem, and whose other levels match the rest of a topic.
+func (x *filterIndex) visit(stem, rest []byte, found func([]flat.Ref)) {
+	level, after, more := bytes.Cut(rest, []byte("/"))
+	try := func(filter []byte) {
+		if order := x.heaps[string(filter)]; order != nil {
+			found(order)
+		}
+	}
+	try(append(stem, '#'))
+	for i, want := range [...][]byte{[]byte("+"), level} {
+		next := append(append(stem, want...), '/')
+		switch {
+		case i > 0 && string(level) == "+":
+		case !more:
+			try(next[:len(next)-1])
+			try(append(next, '#'))
+		case x.stems[string(next)] > 0:
+			x.visit(next, after, found)
+		}
+	}
+}
+
+// slowestFiltered returns the lowest position whose filter matches a topic, or the given one if that is lower.
+func (c *consumers) slowestFiltered(topic []byte, slowest *consumer) *consumer {
+	if len(c.filtered.heaps) == 0 {
+		return slowest
+	}
+	var stem [2*wire.MaxTopic + 4]byte // an empty level becomes "+"
+	c.filtered.visit(stem[:0], topic, func(order []flat.Ref) {
+		if v := c.pool.At(order[0]); v.behind(slowest) && v.scope().covers(topic) {
+			slowest = v
+		}
+	})
+	return slowest
+}
+
+// heapOf returns the positions that have a scope.
+func (c *consumers) heapOf(s scope) *slowestFirst {
+	if s.filter != "" {
+		return &slowestFirst{c, c.filtered.heaps[s.filter]}
+	}
+	return &slowestFirst{c, c.followers[s.prefix]}
+}
+
+// enlist has a position count for its scope, or with false no longer.
+func (c *consumers) enlist(ref flat.Ref, counts bool) {
+	v := c.pool.At(ref)
+	if v.standing == retired {
+		return
+	}
+	h := c.heapOf(v.scope())
+	if counts {
+		heap.Push(h, ref)
+	} else {
+		heap.Remove(h, int(c.place[ref-1]))
+	}
+	switch {
+	case v.filter != "":
+		c.filtered.set(v.filter, h.order)
+	case len(h.order) == 0:
+		delete(c.followers, v.prefix)
+	default:
+		c.followers[v.prefix] = h.order
+	}
+}
+
+// scopesOf returns the scopes of those of a gateway's positions that count.
+func (c *consumers) scopesOf(gateway string) (scopes []scope) {
+	for _, ref := range c.ofGateway[gateway] {
+		if v := c.pool.At(ref); v.standing != retired {
+			scopes = append(scopes, v.scope())
+		}
+	}
+	return scopes
+}
+
+// rescope changes what a position counts for.
+func (b *Broker) rescope(ref flat.Ref, filter string, to standing) {
+	if c := b.consumers.pool.At(ref); c.filter == filter && c.standing == to {
+		return
+	}
+	c := b.consumers.pool.Edit(ref)
+	b.countWaiting(c.gateway, -1)
+	b.consumers.enlist(ref, false)
+	c.filter, c.standing = filter, to
+	b.consumers.enlist(ref, true)
+	b.countWaiting(c.gateway, +1)
+	b.fold(xxh3.HashString(c.name)+uint64(to), xxh3.HashString(filter))
+}
+
+// noteUse follows an operation on a position that has succeeded. One that was made before format 5 gets its filter here.
+func (b *Broker) noteUse(ref flat.Ref, p *wire.Position) {
+	c := b.consumers.pool.At(ref)
+	filter, to := c.filter, active
+	if len(p.Filter) > 0 && string(p.Filter) != filter {
+		filter = string(p.Filter)
+	}
+	if p.Unsubscribed && c.isSharedMQTT() {
+		to = max(c.standing, unsubscribed)
+	}
+	b.rescope(ref, filter, to)
+}
+
+// retireStale retires the MQTT positions that keep the sweep from releasing a topic through a commit
+// number, though their gateways do not need those records.
+func (b *Broker) retireStale(topic []byte, through wire.Commit) {
+	if b.format < wire.Format5 || len(b.consumers.ofGateway) == 0 {
+		return
+	}
+	for range retireStep {
+		c := b.consumers.slowestOf(topic)
+		if c == nil || c.position >= through || !c.isSharedMQTT() || !b.isStale(c, topic, through) {
+			return
+		}
+		b.rescope(b.consumers.byName[c.consumerName], c.filter, retired)
+	}
+}
+
+// isStale reports whether a position's gateway has acknowledged a topic through a commit number under another
+// position, or is no longer owed the topic. Its hold must then be there to keep whatever else the position held.
+func (b *Broker) isStale(c *consumer, topic []byte, through wire.Commit) bool {
+	if b.follows.followed(c.gateway, c.prefix) == nil {
+		return c.standing == unsubscribed
+	}
+	return slices.ContainsFunc(b.consumers.ofGateway[c.gateway], func(ref flat.Ref) bool {
+		other := b.consumers.pool.At(ref)
+		return other.standing != retired && other.position >= through && other.scope().covers(topic)
+	})
+}
+
+// makeRoom deletes the position that a gateway has left unused for longest, of those
+// whose subscriptions have ended. It reports whether there was one.
+func (b *Broker) makeRoom(gateway string) bool {
+	var oldest *consumer
+	for _, ref := range b.consumers.ofGateway[gateway] {
+		c := b.consumers.pool.At(ref)
+		if c.standing != active && (oldest == nil || c.updated < oldest.updated || c.updated == oldest.updated && c.name < oldest.name) {
+			oldest = c
+		}
+	}
+	if oldest != nil {
+		b.dropConsumer(b.consumers.byName[oldest.consumerName])
+	}
+	return oldest != nil
+}
+
+// | filter | standing |
+func (c *consumer) encodeScope(e *flat.Encoder) {
+	e.Bytes([]byte(c.filter))
+	e.Uint(uint64(c.standing))
+}
+
+func (c *consumer) decodeScope(d *flat.Decoder) {
+	c.filter, c.standing = string(text(d)), standing(d.AtMost("a position's standing", uint64(retired)))
+}

@@ -1,0 +1,163 @@
+package broker
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func filteringPrimary() *primary {
+	p := releasingPrimary()
+	p.head.Format = uint8(wire.Format5)
+	return p
+}
+
+// onFilter runs an operation as the MQTT door does for a subscription. Only "audit" is no gateway.
+func (p *primary) onFilter(t *testing.T, owner, filter string, m wire.Position) wire.Result {
+	t.Helper()
+	prefix, _ := mqtt.Prefix(filter)
+	m.Name, m.Prefix = []byte(wire.MQTTSharedPosition(filter)), []byte(prefix)
+	if filter != prefix+"#" && p.head.Format >= uint8(wire.Format5) {
+		m.Filter = []byte(filter)
+	}
+	cmd := command(owner, wire.KindPosition, m.Append(nil))
+	cmd.Heard, cmd.Gateway = p.commit, owner != "audit"
+	return p.positioned(t, cmd)
+}
+
+// readFilter has a subscription acknowledge all that is committed, and lets the sweep go round.
+func (p *primary) readFilter(t *testing.T, owner, filter string, unsubscribes bool) {
+	t.Helper()
+	for _, m := range []wire.Position{{Op: wire.PositionOpen}, {Op: wire.PositionAdvance, Commit: p.commit, Unsubscribed: unsubscribes}} {
+		if result := p.onFilter(t, owner, filter, m); result != wire.OK {
+			t.Fatalf("operation %d of %s on %s gave %v", m.Op, owner, filter, result)
+		}
+	}
+	p.pass(2 * time.Second)
+}
+
+func TestAFiltersPositionReleasesOnlyTheTopicsThatMatch(t *testing.T) {
+	for _, filter := range []string{"meters/+/energy", "meters/7/energy"} {
+		p := filteringPrimary()
+		energy, voltage, longer := p.put(t, "meters/7/energy"), p.put(t, "meters/7/voltage"), p.put(t, "meters/7/energy2")
+		p.readFilter(t, "audit", filter, false)
+		p.requireReleased(t, "meters/7/energy", energy, true)
+		p.requireReleased(t, "meters/7/voltage", voltage, false)
+		p.requireReleased(t, "meters/7/energy2", longer, false)
+	}
+}
+
+func TestAFiltersPositionHoldsOnlyTheTopicsThatMatch(t *testing.T) {
+	p := filteringPrimary()
+	p.readFilter(t, "audit", "prices/+/alarm", false)
+	price, alarm := p.put(t, "prices/now"), p.put(t, "prices/7/alarm")
+	p.readUp(t, "billing", false, "prices/")
+	p.requireReleased(t, "prices/now", price, true)
+	p.requireReleased(t, "prices/7/alarm", alarm, false)
+}
+
+func TestAPositionOfFormat4GetsItsFilterWhenItIsNextUsed(t *testing.T) {
+	p := releasingPrimary()
+	p.head.Format = uint8(wire.Format4)
+	p.readFilter(t, "audit", "meters/+/energy", false)
+	p.head.Format = uint8(wire.Format5)
+	energy, voltage := p.put(t, "meters/7/energy"), p.put(t, "meters/7/voltage")
+	p.onFilter(t, "audit", "meters/+/energy", wire.Position{Op: wire.PositionAdvance, Commit: p.commit})
+	p.pass(2 * time.Second)
+	p.requireReleased(t, "meters/7/energy", energy, true)
+	p.requireReleased(t, "meters/7/voltage", voltage, false)
+}
+
+func TestAGatewaysHoldKeepsWhatItsFiltersDoNotMatch(t *testing.T) {
+	p := filteringPrimary()
+	p.issue("gw-1", 1, "all/")
+	p.issue("gw-2", 2, "all/")
+	valves, firmware := p.put(t, "all/valves"), p.put(t, "all/firmware/2")
+	p.readUp(t, "audit", false, "all/")
+	p.readFilter(t, "gw-1", "all/+", false)
+	p.requireReleased(t, "all/valves", valves, false)
+	p.readFilter(t, "gw-2", "all/valves", false)
+	p.requireReleased(t, "all/valves", valves, true)
+	p.readFilter(t, "gw-2", "all/#", false)
+	p.requireReleased(t, "all/firmware/2", firmware, false)
+}
+
+func TestAFilterThatAGatewayHasGivenUpHoldsNothingThatItReadsOtherwise(t *testing.T) {
+	for old, present := range map[string]string{"prices/+": "prices/#", "prices/#": "prices/now"} {
+		p := filteringPrimary()
+		p.issue("gw", 1, "prices/")
+		p.readFilter(t, "gw", old, false) // a clean session ends without an UNSUBSCRIBE
+		now, later := p.put(t, "prices/now"), p.put(t, "prices/later")
+		p.readUp(t, "audit", false, "prices/")
+		p.readFilter(t, "gw", present, false)
+		p.requireReleased(t, "prices/now", now, true)
+		p.requireReleased(t, "prices/later", later, present == "prices/#")
+
+		p.onFilter(t, "gw", old, wire.Position{Op: wire.PositionOpen})
+		if list := p.ConsumersIn(ConsumerPage{Limit: 9})(); len(list) != 3 || list[1].Retired || list[2].Retired {
+			t.Errorf("once the filter is used again, the positions are %+v", list)
+		}
+	}
+}
+
+func TestAfterAnUnsubscribeOnlyTheGatewaysHoldIsLeft(t *testing.T) {
+	p := filteringPrimary()
+	p.issue("gw", 1, "commands/gw/")
+	read := p.put(t, "commands/gw/valve")
+	p.readFilter(t, "gw", "commands/gw/+", true)
+	unread := p.put(t, "commands/gw/valve")
+	p.readUp(t, "audit", false, "commands/")
+	p.requireReleased(t, "commands/gw/valve", read, true)
+	p.requireReleased(t, "commands/gw/valve", unread, false)
+	if list, pin := p.ConsumersIn(ConsumerPage{Limit: 9})(), p.Stats().Pin; len(list) != 1 || pin.Followed != "commands/gw/" {
+		t.Errorf("the positions are %+v, and the log is held by %+v", list, pin)
+	}
+	p.issue("gw", 2)
+	p.pass(2 * time.Second)
+	p.requireReleased(t, "commands/gw/valve", unread, true)
+}
+
+func TestOnlyEndedSubscriptionsGiveWayAtAGatewaysLimit(t *testing.T) {
+	p := filteringPrimary()
+	for i := range 3 * MaxGatewayConsumers {
+		p.readFilter(t, "gw", fmt.Sprint("replies/", i), i < 2*MaxGatewayConsumers)
+	}
+	if result := p.onFilter(t, "gw", "replies/more", wire.Position{Op: wire.PositionOpen}); result != wire.Refused {
+		t.Errorf("one more is answered %v", result)
+	}
+}
+
+func TestTheFilterIndexFindsWhatMatchingEachFilterWould(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	draw := func(levels ...string) string {
+		parts := make([]string, 1+r.IntN(3))
+		for i := range parts {
+			parts[i] = levels[r.IntN(len(levels))]
+		}
+		return strings.Join(parts, "/")
+	}
+	var c consumers
+	for i := range 3000 {
+		filter := draw("a", "b", "", "+", "#", "$")
+		if prefix, valid := mqtt.Prefix(filter); valid {
+			c.add(consumer{consumerName: consumerName{name: fmt.Sprint(i)}, prefix: prefix, filter: filter, position: wire.Commit(r.Uint32())})
+		}
+		topic := []byte(draw("a", "b", "", "+", "#", "$"))
+		var want *consumer
+		for ref, v := range c.all() {
+			if r.IntN(20) == 0 {
+				c.remove(ref)
+			} else if v.scope().covers(topic) && v.behind(want) {
+				want = v
+			}
+		}
+		if got := c.slowestOf(topic); (got == nil) != (want == nil) || got != nil && got.name != want.name {
+			t.Fatalf("the slowest position of %q is %+v, not %+v", topic, got, want)
+		}
+	}
+}
