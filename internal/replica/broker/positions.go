@@ -176,6 +176,7 @@ func (b *Broker) hasPositionRoom(cmd *wire.Command, name consumerName, count int
 }
 
 func (b *Broker) noteDeletion(name consumerName) {
+	b.lineage.noteDeletion(name)
 	if b.format >= wire.Format2 {
 		*b.changes.deletion(name), b.changes.position = b.walk.at, b.walk.at
 	}

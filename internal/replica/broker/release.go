@@ -96,12 +96,12 @@ func (b *Broker) aim() {
 			*m = list[count-1]
 		}
 	}
-	if limits.MaxAge > 0 {
+	if limits.MaxAge > 0 && !b.lineage.Frozen() {
 		for _, list := range [][]mark{r.past, {b.retention.floor}, marks} {
 			raise(&r.cut, list, sort.Search(len(list), func(i int) bool { return b.time-list[i].time < limits.MaxAge }))
 		}
 	}
-	if most := uint64(limits.MaxBytes); most > 0 && b.retained() > most {
+	if most := uint64(limits.MaxBytes); most > 0 && b.retained() > most && !b.lineage.Frozen() {
 		raise(&r.cut, marks, min(len(marks), 1+sort.Search(len(marks), func(i int) bool { return b.bytes-marks[i].bytes <= most })))
 	}
 	if r.cut.lastRecord != r.ledger.cut {
@@ -158,7 +158,7 @@ func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 // for has read it, or an operator has discarded it.
 func (b *Broker) readThrough(topic []byte) wire.Commit {
 	var read wire.Commit
-	unsure := b.follows.told == Unsure && b.format >= wire.Format4
+	unsure := b.follows.told == Unsure && b.format >= wire.Format4 || b.lineage.Frozen()
 	if slowest := b.consumers.slowestOf(topic); slowest != nil && !unsure && b.follows.holding(topic, b.format) == nil {
 		read = slowest.position
 	}
