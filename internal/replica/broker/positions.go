@@ -124,7 +124,7 @@ func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 		return wire.Forbidden, 0
 	case !whole:
 		return wire.Truncated, b.gone()
-	case !b.hasPositionRoom(cmd, name, int(count)) && !(b.makeRoom(name.gateway) && b.hasPositionRoom(cmd, name, int(count))):
+	case !b.hasPositionRoom(cmd, name, int(count)) && (!b.makeRoom(name.gateway) || !b.hasPositionRoom(cmd, name, int(count))):
 		return wire.Refused, 0
 	}
 	ref := b.makePosition(name, p, position, waived)

@@ -514,7 +514,7 @@ var bugs = []bug{
 	},
 	{
 		"unread: an auditor releases what a gateway was issued to follow", "internal/replica/broker/release.go",
-		" && b.follows.holding(topic) == nil {", " {",
+		" && b.follows.holding(topic, b.format) == nil {", " {",
 	},
 	{
 		"unread: a checkpoint forgets what gateways follow", "internal/replica/broker/follows.go",
