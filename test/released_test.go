@@ -89,9 +89,9 @@ func openReleased(t *testing.T, files fs.FS) *released {
 	r.must(json.Unmarshal(r.read("status.json"), &status), r.Close())
 
 	folder, edge := r.Config, r.Config.Edges[0]
+	r.must(os.RemoveAll(folder.EdgeDir(0)))
 	folder.Origin, folder.ID, folder.Edges = new(folder.AuthorityID()), status.Cluster, nil
 	authority := r.Authority.For(folder.ID)
-	r.must(os.RemoveAll(folder.EdgeDir(0)))
 	_, err := folder.AddEdge(authority, edge)
 	r.must(err)
 	_, err = folder.Renew(authority, "admin")

@@ -44,10 +44,10 @@ func newThrottledCommand() *cobra.Command {
 func (op *operator) throttled(ctx context.Context) (list []throttledOnAnEdge, err error) {
 	for i, answer := range admin.AskEdges[[]edge.Throttled](ctx, op.client, edgeThrottledPath) {
 		if answer.Err != nil {
-			err = errors.Join(err, fmt.Errorf("edge %d: %w", i, answer.Err))
+			err = errors.Join(err, fmt.Errorf("edge %d: %w", op.cluster.EdgeID(i), answer.Err))
 		}
 		for _, t := range answer.Value {
-			list = append(list, throttledOnAnEdge{i, t})
+			list = append(list, throttledOnAnEdge{op.cluster.EdgeID(i), t})
 		}
 	}
 	slices.SortStableFunc(list, func(a, b throttledOnAnEdge) int { return cmp.Compare(b.Refusals, a.Refusals) })

@@ -10,7 +10,6 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
-	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -160,7 +159,7 @@ func describeAddresses(r config.ReplicaAddresses) string {
 }
 
 func edgeFolder(c config.Cluster, i int) nodeFolder {
-	return nodeFolder{pki.EdgeName(i), c.EdgeDir(i), config.Host(c.Edges[i].Binary), c.Edges[i]}
+	return nodeFolder{c.EdgeName(i), c.EdgeDir(i), config.Host(c.Edges[i].Binary), c.Edges[i]}
 }
 
 func printCluster(out *output, c config.Cluster) error {

@@ -132,11 +132,11 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 		if errors.Is(answer.Err, admin.ErrNotServing) {
 			answer.Value = edgeserver.Status{NotReady: answer.Err.Error(), Stats: edge.Stats{Primary: -1}}
 		} else if answer.Err != nil {
-			s.Edges = append(s.Edges, edgeStatus{Index: i, Error: answer.Err.Error()})
+			s.Edges = append(s.Edges, edgeStatus{Index: op.cluster.EdgeID(i), Error: answer.Err.Error()})
 			continue
 		}
 		answer.Value = answer.Value.Of(s.group.Index)
-		s.Edges = append(s.Edges, edgeStatus{Index: i, Status: &answer.Value})
+		s.Edges = append(s.Edges, edgeStatus{Index: op.cluster.EdgeID(i), Status: &answer.Value})
 		s.Waiting += answer.Value.Waiting
 	}
 	if s.unseen = op.mayServeUnseen(s); s.unseen {

@@ -91,7 +91,7 @@ func (all groupsStatus) writeEdges(w io.Writer) {
 	tableRow(w, "EDGE", "READY FOR", "CONNECTIONS", "WAITING", "")
 	for index, first := range all.Groups[0].Edges {
 		if !slices.ContainsFunc(all.Groups, func(s clusterStatus) bool { return s.Edges[index].Status != nil }) {
-			tableRow(w, index, admin.Unreachable, "-", "-", first.Error)
+			tableRow(w, first.Index, admin.Unreachable, "-", "-", first.Error)
 			continue
 		}
 		var ready, connections, waiting int
@@ -107,6 +107,6 @@ func (all groupsStatus) writeEdges(w io.Writer) {
 				note += fmt.Sprintf("not for group %d. ", group)
 			}
 		}
-		tableRow(w, index, fmt.Sprintf("%d of %d groups", ready, len(all.Groups)), connections, waiting, strings.TrimSpace(note))
+		tableRow(w, first.Index, fmt.Sprintf("%d of %d groups", ready, len(all.Groups)), connections, waiting, strings.TrimSpace(note))
 	}
 }

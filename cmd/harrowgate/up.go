@@ -193,7 +193,7 @@ func (f upFlags) announce(w io.Writer, c *local.Cluster) error {
 		ready.Replicas = append(ready.Replicas, node)
 	}
 	for i, e := range c.Edges {
-		ready.Edges = append(ready.Edges, upNode{Index: i, Name: e.Name, PID: e.PID(), Command: e.Command, Log: e.Log})
+		ready.Edges = append(ready.Edges, upNode{Index: c.Config.EdgeID(i), Name: e.Name, PID: e.PID(), Command: e.Command, Log: e.Log})
 	}
 	if f.json {
 		return json.NewEncoder(w).Encode(ready)

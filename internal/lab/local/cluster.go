@@ -243,7 +243,7 @@ func (c *Cluster) addNodes() {
 		c.Replicas = append(c.Replicas, &Replica{Node: n, Index: i, Data: c.Config.DataDir(i), Peer: a.Peer})
 	}
 	for i := range c.Config.Edges {
-		n := node(pki.EdgeName(i), "edge", c.Config.EdgeDir(i))
+		n := node(c.Config.EdgeName(i), "edge", c.Config.EdgeDir(i))
 		n.defaults = []string{fmt.Sprint("GOMAXPROCS=", min(share, max(2, cores/len(c.Config.Edges))))}
 		c.Edges = append(c.Edges, n)
 	}

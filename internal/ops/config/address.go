@@ -22,6 +22,9 @@ type ReplicaAddresses struct {
 
 // EdgeAddresses are one edge's listeners, each as host:port.
 type EdgeAddresses struct {
+	// Name is set only in [Cluster.Edges].
+	Name string `toml:"name,omitempty" json:"-"`
+
 	Binary  string `toml:"binary" json:"binary"`
 	HTTPS   string `toml:"https" json:"https"`
 	Metrics string `toml:"metrics" json:"metrics"` // as for a replica

@@ -15,18 +15,22 @@ import (
 // Its addresses are the ones that others dial. Its methods know a replica by its
 // place in Replicas, which is its index only in the first group.
 type Cluster struct {
-	Format     int                         `toml:"format"`
-	ID         ID                          `toml:"id"`
-	Origin     *ID                         `toml:"origin,omitempty" comment:"This cluster was salvaged. Its authority was made for this one."`
-	ListenHost string                      `toml:"listen_host" comment:"The IP address that nodes bind. Empty: every interface, or loopback for a loopback host."`
-	DiskBudget Size                        `toml:"disk_budget"`
-	Limits     Limits                      `toml:"initial_limits"`
-	Groups     []ID                        `toml:"groups,multiline,omitempty" comment:"Each group's history. The replicas below are listed group by group."`
-	Commands   []string                    `toml:"commands,omitempty" comment:"The prefixes that gateways may follow. Only the first group takes writes to them."`
-	Sites      Sites                       `toml:"sites,omitempty"`
-	Replicas   []ReplicaAddresses          `toml:"replica"`
-	Edges      []EdgeAddresses             `toml:"edge"`
-	Former     map[string]ReplicaAddresses `toml:"former,omitempty" comment:"Where replicas were before they were told to move, and are until they have."`
+	Format     int      `toml:"format"`
+	ID         ID       `toml:"id"`
+	Origin     *ID      `toml:"origin,omitempty" comment:"This cluster was salvaged. Its authority was made for this one."`
+	ListenHost string   `toml:"listen_host" comment:"The IP address that nodes bind. Empty: every interface, or loopback for a loopback host."`
+	DiskBudget Size     `toml:"disk_budget"`
+	Limits     Limits   `toml:"initial_limits"`
+	Groups     []ID     `toml:"groups,multiline,omitempty" comment:"Each group's history. The replicas below are listed group by group."`
+	Commands   []string `toml:"commands,omitempty" comment:"The prefixes that gateways may follow. Only the first group takes writes to them."`
+	// These two are 0 in a file of release 0.4.0 or before.
+	ReplicasPerGroup int `toml:"replicas_per_group,omitempty" comment:"As the cluster was made. Editing this file cannot change it."`
+	NextEdgeID       int `toml:"next_edge,omitempty" comment:"Every lower number has been an edge's, and is never given out again."`
+
+	Sites    Sites                       `toml:"sites,omitempty"`
+	Replicas []ReplicaAddresses          `toml:"replica"`
+	Edges    []EdgeAddresses             `toml:"edge"`
+	Former   map[string]ReplicaAddresses `toml:"former,omitempty" comment:"Where replicas were before they were told to move, and are until they have."`
 	// MovedAt has the [Residence.Since] of each replica that has moved, so that a copy of this file can tell when it is out of date.
 	MovedAt map[string]uint64 `toml:"moved_at,omitempty"`
 
@@ -43,15 +47,21 @@ func LoadCluster(dir string) (Cluster, error) {
 	if errors.Is(err, os.ErrNotExist) {
 		err = fmt.Errorf("%w in %s: it has no %s; give the folder that \"harrowgate init\" or \"harrowgate up\" made", ErrNoCluster, dir, ClusterFile)
 	}
-	return c, err
+	if err != nil {
+		return c, err
+	}
+	if err := c.nameEdges(); err != nil {
+		return c, fmt.Errorf("%s: %w", filepath.Join(dir, ClusterFile), err)
+	}
+	return c, c.checkReplicasAsMade()
 }
 
 // Save rewrites cluster.toml, and no node's folder.
-func (c Cluster) Save() error { return save(filepath.Join(c.Dir, ClusterFile), c) }
+func (c Cluster) Save() error { return save(filepath.Join(c.Dir, ClusterFile), c.saved()) }
 
 // Validate reports everything that is wrong with c.
 func (c Cluster) Validate() error {
-	errs := []error{checkGroups(c.Groups, len(c.Replicas)), checkCommands(c.Commands), checkDiskBudget(c.DiskBudget), c.Limits.Validate()}
+	errs := []error{checkGroups(c.Groups, len(c.Replicas)), checkCommands(c.Commands), checkDiskBudget(c.DiskBudget), c.Limits.Validate(), c.checkEdgeNames()}
 	if len(c.Edges) == 0 {
 		errs = append(errs, errors.New("a cluster needs at least one edge"))
 	}
@@ -65,7 +75,7 @@ func (c Cluster) Validate() error {
 	}
 	for i, e := range c.Edges {
 		dialled = append(dialled, e.Binary, e.HTTPS)
-		errs = append(errs, checkMetrics(pki.EdgeName(i)+" metrics", e.Metrics), checkMQTT(pki.EdgeName(i)+" mqtt", e.MQTT))
+		errs = append(errs, checkMetrics(c.EdgeName(i)+" metrics", e.Metrics), checkMQTT(c.EdgeName(i)+" mqtt", e.MQTT))
 	}
 	return errors.Join(append(errs, checkDial("address", dialled))...)
 }
@@ -75,9 +85,6 @@ func (c Cluster) ReplicaDir(index int) string { return filepath.Join(c.Dir, c.Re
 
 // DataDir is the data folder of replica index.
 func (c Cluster) DataDir(index int) string { return filepath.Join(c.ReplicaDir(index), dataFolder) }
-
-// EdgeDir is the folder of edge index.
-func (c Cluster) EdgeDir(index int) string { return filepath.Join(c.Dir, pki.EdgeName(index)) }
 
 // BinaryAddresses lists where gateways and consumers reach the edges.
 func (c Cluster) BinaryAddresses() []string {

@@ -99,6 +99,8 @@ func TestCreateOverwritesNothing(t *testing.T) {
 func TestGoldenFiles(t *testing.T) {
 	c := create(t)
 	c.ID, c.Limits.Topics = ID{0xab}, 1<<20
+	c.NextEdgeID, c.ReplicasPerGroup = 0, 0 // as release 0.4.0 wrote it
+	c = c.saved()
 	replica, edge := c.replica(1), c.edge(1, TicketKey{0xcd})
 	c.Dir, replica.Dir, edge.Dir = "", "", ""
 	for name, want := range map[string]validator{"cluster.toml": &c, "replica.toml": &replica, "edge.toml": &edge} {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -42,7 +43,7 @@ func Create(dir string, spec Spec, fill func(Cluster) error) (Cluster, error) {
 		Limits:     cmp.Or(spec.Limits, DefaultLimits()),
 		Sites:      spec.Sites,
 		Replicas:   spec.Replicas,
-		Edges:      spec.Edges,
+		Edges:      slices.Clone(spec.Edges),
 		Dir:        dir,
 	}
 	if spec.Groups > 1 {
@@ -53,6 +54,10 @@ func Create(dir string, spec Spec, fill func(Cluster) error) (Cluster, error) {
 		for i := range c.Groups {
 			rand.Read(c.Groups[i][:])
 		}
+	}
+	c.ReplicasPerGroup, c.NextEdgeID = c.GroupSize(), len(c.Edges)
+	for id := range c.Edges {
+		c.Edges[id].Name = pki.EdgeName(id)
 	}
 	return c.create(authority, []byte(registerStart), fill)
 }
@@ -173,15 +178,15 @@ func (c Cluster) replica(place int) Replica {
 	}
 }
 
-func (c Cluster) edge(index int, key TicketKey) Edge {
-	own := c.Edges[index]
+func (c Cluster) edge(place int, key TicketKey) Edge {
+	own := c.Edges[place]
 	if own.MQTT != "" && own.MQTT != mqttOff {
 		own.MQTT = listenAddress(own.MQTT, c.ListenHost)
 	}
 	return Edge{
 		Format:    Format,
 		Cluster:   c.ID,
-		Index:     index,
+		Index:     c.EdgeID(place),
 		Groups:    c.Groups,
 		Replicas:  c.linkAddresses(),
 		Commands:  c.Commands,
@@ -193,7 +198,7 @@ func (c Cluster) edge(index int, key TicketKey) Edge {
 			Metrics: own.Metrics,
 			MQTT:    own.MQTT,
 		},
-		Dir: c.EdgeDir(index),
+		Dir: c.EdgeDir(place),
 	}
 }
 

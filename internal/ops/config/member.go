@@ -25,7 +25,7 @@ func (c Cluster) members() []member {
 		members = append(members, member{c.ReplicaName(i), pki.RoleReplica, Host(r.Admin), group})
 	}
 	for i, e := range c.Edges {
-		members = append(members, member{name: pki.EdgeName(i), role: pki.RoleEdge, host: Host(e.HTTPS)})
+		members = append(members, member{name: c.EdgeName(i), role: pki.RoleEdge, host: Host(e.HTTPS)})
 	}
 	return members
 }
@@ -65,29 +65,4 @@ func (c Cluster) Renew(authority *pki.Authority, name string) (*pki.Credential, 
 		return nil, err
 	}
 	return credential, WritePrivate(file, credential.PEM())
-}
-
-// AddEdge makes the folder of one more edge, records it in cluster.toml and
-// returns its index. No other node needs to know of it.
-func (c *Cluster) AddEdge(authority *pki.Authority, addresses EdgeAddresses) (int, error) {
-	key, err := c.ticketKey()
-	if err != nil {
-		return 0, err
-	}
-	index, next := len(c.Edges), *c
-	next.Edges = append(slices.Clip(c.Edges), addresses)
-	if err := next.Validate(); err != nil {
-		return 0, err
-	}
-	if _, err := next.Renew(authority, pki.EdgeName(index)); err != nil {
-		return 0, err
-	}
-	if err := next.edge(index, key).Save(); err != nil {
-		return 0, err
-	}
-	if err := next.Save(); err != nil {
-		return 0, err
-	}
-	*c = next
-	return index, nil
 }

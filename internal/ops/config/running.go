@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 )
 
-// Running is the settings that nodes report, by index. Operators change them on
+// Running is the settings that nodes report, by a replica's place or an edge's id. Operators change them on
 // the hosts, which the copies in the cluster's folder know nothing of.
 type Running struct {
 	Budgets  map[int]Size
@@ -37,8 +37,8 @@ func (c Cluster) Listeners(running Running) Running {
 	for i := range c.Edges {
 		var e Edge
 		_ = load(filepath.Join(c.EdgeDir(i), NodeFile), &e)
-		adopt(&e.Listen, running.Edges[i], c.edge(i, e.TicketKey).Listen)
-		listeners.Edges[i] = e.Listen
+		adopt(&e.Listen, running.Edges[c.EdgeID(i)], c.edge(i, e.TicketKey).Listen)
+		listeners.Edges[c.EdgeID(i)] = e.Listen
 	}
 	return listeners
 }
@@ -69,7 +69,7 @@ func (c *Cluster) Adopt(running Running) error {
 		e := Edge{Dir: c.EdgeDir(i)}
 		errs = append(errs, rewrite(e.Dir, &e, func() {
 			e.TicketKey = key // the one here may have been stolen and replaced
-			adopt(&e.Listen, running.Edges[i], c.edge(i, key).Listen)
+			adopt(&e.Listen, running.Edges[c.EdgeID(i)], c.edge(i, key).Listen)
 		}))
 	}
 	if err := errors.Join(errs...); err != nil || next.DiskBudget == c.DiskBudget {
