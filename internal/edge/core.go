@@ -130,7 +130,7 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	}
 	conn.heard = now
 	if r.needs > c.Uplink.Format() {
-		c.Fail(now, conn, ErrNoShares)
+		c.Fail(now, conn, r.tooNew())
 		return out
 	}
 	if c.config.Group.Several() && !c.applyGroupRules(now, conn, r, asker, &out) {
@@ -142,6 +142,9 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 			m := wire.Pong{Token: r.id, Commit: c.Uplink.Commit()}
 			if conn.identity.Speaks >= wire.Format2 {
 				m.Clock = c.Uplink.Clock(now)
+			}
+			if conn.identity.Speaks >= wire.Format5 && c.Uplink.Format() >= wire.Format5 {
+				m.ExpiryClock = c.Uplink.ExpiryClock(now)
 			}
 			asker.Answer(&m)
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -128,7 +129,7 @@ func TestOnlyTheLogPassesABarrier(t *testing.T) {
 	w := newWorld(t, 100, Config{})
 	var got []wire.Commit
 	ask := func() wire.Batch {
-		w.core.Barrier(w.now, func(commit wire.Commit) { got = append(got, commit) })
+		w.core.Barrier(w.now, func(c reads.Confirmation) { got = append(got, c.Commit) })
 		return w.take()[0]
 	}
 

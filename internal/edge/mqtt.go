@@ -20,6 +20,7 @@ func (r *Request) SetMQTT(id *Identity, m *wire.Submit) {
 	}
 	r.buffer = spare.Sized(size)
 	r.frameType, r.body, r.forbidden, r.submit = wire.TypeSubmit, m.AppendBody(*r.buffer), false, *m
+	r.needs = 0
 	r.noteSubmit(id)
 	r.checks = wire.IsMQTTCheck(m.MQTT)
 	if id.mayWrite() != nil {

@@ -39,6 +39,7 @@ func (c *Core) ReadsServed(conn *Conn, answers int) {
 // Cluster returns the edge's picture of the replicas, for reads.Core.Tick.
 func (c *Core) Cluster(now time.Duration) reads.Cluster {
 	cluster := reads.Cluster{Replicas: make([]reads.Replica, c.config.Replicas), Commit: c.Uplink.Commit(), CutOff: !c.Uplink.InTouch(now)}
+	cluster.ExpiryClock, cluster.Date = c.Uplink.ExpiryClock(now), c.Uplink.Date(now)
 	for i := range cluster.Replicas {
 		if s, serves := c.Uplink.Serving(now, i); serves {
 			cluster.Replicas[i] = reads.Replica{Serves: true, Primary: s.Primary, Commit: s.Commit, Load: s.Load}
@@ -47,15 +48,14 @@ func (c *Core) Cluster(now time.Duration) reads.Cluster {
 	return cluster
 }
 
-// Barrier sends the primary a [wire.KindBarrier], and then calls done with its
-// commit number, or with 0 if it did not pass. done must neither
-// block nor call the Core.
-func (c *Core) Barrier(now time.Duration, done func(commit wire.Commit)) {
+// Barrier sends the primary a [wire.KindBarrier], and then calls done with the answer, which is
+// zero if it did not pass. done must neither block nor call the Core.
+func (c *Core) Barrier(now time.Duration, done func(reads.Confirmation)) {
 	c.Errand(now, &wire.Command{Kind: wire.KindBarrier}, func(m wire.Message) {
 		if a, ok := m.(*wire.Answer); ok && a.Result != wire.RetryLater {
-			done(a.Commit)
+			done(reads.Confirmation{Commit: a.Commit, ExpiryClock: a.ExpiryClock})
 		} else {
-			done(0)
+			done(reads.Confirmation{})
 		}
 	})
 }

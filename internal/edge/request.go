@@ -47,7 +47,7 @@ type Request struct {
 	submit    wire.Submit
 	read      reads.Request
 	choice    wire.Choose
-	needs     wire.Format // of a read or a position
+	needs     wire.Format // the oldest cluster format that can serve it
 	buffer    *[]byte     // holds the body that SetSubmit made
 }
 
@@ -89,7 +89,7 @@ func (r *Request) Parse(id *Identity, frame wire.Frame) (err error) {
 	case wire.TypeFetch:
 		var m wire.Fetch
 		err = m.Decode(r.body)
-		r.noteRead(id, reads.Request{Fetch: m})
+		r.noteRead(id, reads.Request{Fetch: m, Plain: id.Speaks < wire.Format5})
 	}
 	return err
 }
@@ -162,10 +162,25 @@ func (r *Request) noteSubmit(id *Identity) {
 		if !id.covers(m.Writes[i].Topic) {
 			r.denied |= 1 << i
 		}
+		if m.Writes[i].HasExtras() {
+			r.needs = wire.Format5
+		}
 	}
 }
 
+// ErrNoExtras turns away a write with headers or an expiry while the cluster's upgrade is not finished.
+var ErrNoExtras = &wire.Error{Code: wire.CodeBusy, Text: "headers and expiries need cluster format 5, and the cluster has yet to turn to it"}
+
+// tooNew returns the refusal of a request that needs a later format than the cluster's.
+func (r *Request) tooNew() error {
+	if r.frameType == wire.TypeSubmit {
+		return ErrNoExtras
+	}
+	return ErrNoShares
+}
+
 func (r *Request) noteRead(id *Identity, read reads.Request) {
+	read.Gateway = id.Role == Gateway
 	r.read, r.forbidden = read, !id.coversReading(read.Prefix)
 	if read.Share.Count != 0 {
 		r.needs = wire.Format3

@@ -7,7 +7,7 @@ import (
 
 // A barrier shows that its primary still led after it was sent. None is logged: strangers
 // can cause them, a full disk has no room for them, and a stalled one would hold up readers. The
-// primary waits until a quorum has answered a later heartbeat, and gives its present commit number.
+// primary waits until a quorum has answered a later heartbeat, and gives its present commit number and expiry clock.
 type unlogged struct {
 	beat     uint64
 	from     *Edge
@@ -28,6 +28,8 @@ func (n *Node) confirmBarriers() {
 	for t := n.term; t != nil && len(t.unlogged) > 0 && n.vsr.LedAt(t.unlogged[0].beat); t.unlogged = t.unlogged[1:] {
 		u := &t.unlogged[0]
 		u.from.endPeek(&u.batch)
-		_ = n.peek(u.from, &u.batch, u.division, (*broker.Broker).PeekAsPrimary) // it takes the room that it has just left
+		clock := n.ExpiryClock()
+		answer := func(b *broker.Broker, dst, commands []byte) []byte { return b.PeekAsPrimary(dst, commands, clock) }
+		_ = n.peek(u.from, &u.batch, u.division, answer) // it takes the room that it has just left
 	}
 }

@@ -52,6 +52,9 @@ func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byt
 	a.identity = edge.Identity{
 		Name: h.Name, Role: edge.Gateway, Topics: h.Topics, Priority: h.Priority, Issued: h.Issued, Speaks: wire.Format2,
 	}
+	if h.Format5 {
+		a.identity.Speaks = wire.Format5
+	}
 	a.key, a.asker = wire.KeyOf(h.Name), &asker{route: route, back: a.sealed.Return, credit: amplification * a.size}
 	if a.isPiece() {
 		a.unfit = a.piece.Decode(a.sealed.Frame.Body())

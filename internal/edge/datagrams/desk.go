@@ -204,7 +204,7 @@ func (d *Desk) Tick(now time.Duration, unix uint32) {
 // those that its TLS connection exports, and expires is its certificate's end.
 func (d *Desk) Ticket(ring *seal.Ring, unix uint32, id *edge.Identity, expires uint32, keys *seal.Keys) *wire.Ticket {
 	m := &wire.Ticket{Time: unix, Edge: d.guard.Mark()}
-	holder := seal.Holder{Name: id.Name, Topics: id.Topics, Priority: id.Priority, Issued: id.Issued, Expires: expires}
+	holder := seal.Holder{Name: id.Name, Topics: id.Topics, Priority: id.Priority, Issued: id.Issued, Expires: expires, Format5: id.Speaks >= wire.Format5}
 	m.Sealed, m.End = ring.Issue(unix, &holder, keys, d.random)
 	if m.Sealed != nil {
 		d.Tickets++

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -85,7 +86,7 @@ func (s *sampler) send() {
 	s.mu.Unlock()
 
 	defer s.hub.Unlock()
-	s.hub.Core.Barrier(s.hub.Lock(), func(wire.Commit) {
+	s.hub.Core.Barrier(s.hub.Lock(), func(reads.Confirmation) {
 		close(returned)
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/base/spare"
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/links"
@@ -22,19 +23,19 @@ type Relay struct {
 	ctx     context.Context
 	hub     *hub.Hub
 	dialer  *links.Links
-	started time.Time
 	buffers spare.Buffers
 
 	barrierDue chan struct{}
 
 	mu    sync.Mutex
+	clock steady.Clock // counts suspends, as expiries do
 	core  *reads.Core
 	links map[reads.Link]*link
 }
 
 // NewRelay returns a relay that lasts until ctx ends. The caller calls Run.
 func NewRelay(ctx context.Context, h *hub.Hub, dialer *links.Links, seed uint64) *Relay {
-	r := &Relay{ctx: ctx, hub: h, dialer: dialer, started: time.Now(), barrierDue: make(chan struct{}, 1), links: map[reads.Link]*link{}}
+	r := &Relay{ctx: ctx, hub: h, dialer: dialer, clock: steady.New(steady.This()), barrierDue: make(chan struct{}, 1), links: map[reads.Link]*link{}}
 	r.core = reads.New(reads.Config{Replicas: dialer.Count(), Seed: seed}, host{r})
 	return r
 }
@@ -43,16 +44,16 @@ func NewRelay(ctx context.Context, h *hub.Hub, dialer *links.Links, seed uint64)
 func (r *Relay) Run(ctx context.Context) {
 	ticker := time.NewTicker(edge.TickInterval)
 	defer ticker.Stop()
-	confirmed := make(chan wire.Commit, 1) // there is one barrier at a time
+	confirmed := make(chan reads.Confirmation, 1) // there is one barrier at a time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.barrierDue:
-			r.hub.Core.Barrier(r.hub.Lock(), func(commit wire.Commit) { confirmed <- commit })
+			r.hub.Core.Barrier(r.hub.Lock(), func(answer reads.Confirmation) { confirmed <- answer })
 			r.hub.Unlock()
-		case commit := <-confirmed:
-			r.core.Confirmed(r.lock(), commit)
+		case answer := <-confirmed:
+			r.core.Confirmed(r.lock(), answer)
 			r.mu.Unlock()
 		case <-ticker.C:
 			cluster := r.hub.Core.Cluster(r.hub.Lock())
@@ -65,7 +66,7 @@ func (r *Relay) Run(ctx context.Context) {
 
 func (r *Relay) lock() time.Duration {
 	r.mu.Lock()
-	return time.Since(r.started)
+	return r.clock.Now()
 }
 
 // Ask is reads.Core.Ask.

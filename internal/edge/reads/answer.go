@@ -32,12 +32,15 @@ type Answer struct {
 	parts   [][]byte // its records, if it has no Buffer
 	midway  *midway  // nil unless it is Bookmarked
 	client  *Client
+	follows wire.Commit // where its client stood before it
 	bytes   int
 	since   time.Duration
 	untaken *list.Element // nil once its client has been dropped
 	slow    bool          // it is in the slow room
 	acked   uint64        // Sink.Acked at the last look
 	until   time.Duration // when it has stalled, unless more is acknowledged
+
+	unjudged bool // its door has yet to get it: see expiry.go
 }
 
 // Records returns the answer's records, in runs that Record.NextStamped reads.
@@ -66,6 +69,7 @@ func (a *Answer) Frame() wire.Frame {
 
 // answer sends a reader its records, if any, and where it now stands.
 func (c *Core) answer(r *reader, a *Answer) {
+	a.follows = r.told
 	a.Result, a.Through, a.CaughtUp = wire.OK, r.After, c.caughtUp(r)
 	if a.Count > 0 {
 		r.Since = 0 // it only says where to begin
@@ -97,12 +101,20 @@ func (c *Core) deliver(r *reader, a *Answer) {
 	if !a.More() || r.Ahead == 0 || r.reachedUntil() {
 		c.end(r)
 	}
-	a.client.sink.Deliver(a)
+	c.handOver(r, a)
 }
 
 // Taken reports that an answer has left the edge's memory, one way or another.
 func (c *Core) Taken(now time.Duration, a *Answer) {
 	defer c.begin(now)()
+	c.free(a)
+	if r := a.client.reader; r != nil {
+		c.step(r)
+	}
+}
+
+// free gives back an answer's room.
+func (c *Core) free(a *Answer) {
 	waits, bytes := &c.untaken, &c.held
 	if a.slow {
 		waits, bytes = &c.slow.answers, &c.slow.bytes
@@ -114,9 +126,6 @@ func (c *Core) Taken(now time.Duration, a *Answer) {
 	}
 	*bytes -= a.bytes
 	a.client.answer = nil
-	if r := a.client.reader; r != nil {
-		c.step(r)
-	}
 }
 
 // answerBytes returns the size at which a reader's answer is full.

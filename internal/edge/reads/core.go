@@ -6,6 +6,7 @@
 // No answer says that a reader has caught up until a barrier has gone through
 // the log (proof.go), since no replica can know that it is current. A client's
 // first records wait for one too, or they might have been discarded long before.
+// Whether a record has expired is judged here too, for every door (expiry.go).
 //
 // A Core is not safe for concurrent use. Every method takes the time on the
 // host's monotonic clock. The edge's own core has checked each reader's rights.
@@ -88,6 +89,7 @@ type Core struct {
 	proof     proof
 	feed      feed
 	scans     scans
+	expiry    expiry
 	bookmarks bookmarks
 	lastID    uint64 // of a link or a request on one
 
@@ -138,6 +140,11 @@ func NewClient(sink Sink) *Client { return &Client{sink: sink} }
 // A Request is a read that the edge has permitted. The Core keeps its prefix.
 type Request struct {
 	wire.Fetch
+	// Gateway says that the reader is a device, which is never given the payload of a record that has expired.
+	Gateway bool
+	// Plain says that its client knows neither headers nor expiries. NoNotices says that it could take
+	// a notice for a command. Either way, a gateway gets nothing for a record that has expired.
+	Plain, NoNotices bool
 	// Bookmarked says that its client cannot say Onward or Made, so the edge remembers them.
 	Bookmarked bool
 	// Unmarked says that the client was not left at a bookmark. One that is there is another caller's.
@@ -163,6 +170,7 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) {
 		return
 	}
 	client.fetchID = request.ID
+	c.withdraw(client)
 	if client.reader != nil {
 		c.end(client.reader)
 	}
@@ -195,6 +203,7 @@ func (c *Core) Continue(now time.Duration, client *Client, id uint64) {
 func (c *Core) Close(now time.Duration, client *Client) {
 	defer c.begin(now)()
 	client.closed = true
+	c.withdraw(client)
 	if client.reader != nil {
 		c.end(client.reader)
 	}
@@ -255,6 +264,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	wasCutOff := c.replicas.CutOff
 	wentBack := cluster.Commit < c.replicas.Commit
 	c.replicas.observe(now, cluster)
+	c.expiry.counted(now, &cluster)
 	if wentBack {
 		c.forgetHistory()
 	}
@@ -266,6 +276,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	for len(c.timers) > 0 && c.timers[0].due <= now {
 		c.step(c.timers[0]) // which sets a later time, or ends it
 	}
+	c.judgeWaiting()
 	c.dropStalled()
 }
 

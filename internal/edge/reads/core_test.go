@@ -33,6 +33,7 @@ type world struct {
 	mute          int    // a backup that announces itself and answers no read, unless 0
 	scans         [3]int // asked of each replica
 	fed, mostHeld int    // bytes
+	edgeLag       uint64 // milliseconds by which the edge's own count of the clock is behind
 	clients       []*client
 }
 
@@ -105,6 +106,7 @@ func (w *world) answer(l *link, f *wire.Fetch) wire.Frame {
 			break
 		}
 		frame = r.AppendStamped(frame)
+		m.Extended = m.Extended || r.HasExtras()
 		m.Count, m.Full = m.Count+1, len(frame) >= int(f.MaxBytes)
 	}
 	if l.Feed {
@@ -125,10 +127,11 @@ func (w *world) pass(d time.Duration) {
 		if w.lagging != 0 {
 			w.cluster.Replicas[w.lagging].Commit = 0
 		}
+		w.cluster.ExpiryClock, w.cluster.Date = w.clock()-w.edgeLag, w.clock()-w.edgeLag+dateOffset
 		w.core.Tick(w.now, w.cluster)
 		if w.barrier && !w.noQuorum && !w.stalled {
 			w.barrier, w.log = false, append(w.log, wire.Record{})
-			w.core.Confirmed(w.now, w.head())
+			w.core.Confirmed(w.now, Confirmation{Commit: w.head(), ExpiryClock: w.clock()})
 		}
 		for _, l := range slices.Clone(w.links) {
 			if asked := l.asked; (l.Feed || !w.holdScans) && w.cluster.Replicas[l.Replica].Serves && (w.mute == 0 || l.Replica != w.mute) {

@@ -173,7 +173,7 @@ func (f *feed) shareOut(data []byte) (takers []*subscription, err error) {
 		if err != nil {
 			return nil, err
 		}
-		kept = record{commit: r.Commit, time: r.Time, bytes: data[:len(data)-len(rest)]}
+		kept = record{commit: r.Commit, time: r.Time, extended: r.HasExtras(), bytes: data[:len(data)-len(rest)]}
 		f.subscriptions.Each(r.Topic, take)
 		data = rest
 	}

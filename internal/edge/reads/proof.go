@@ -39,11 +39,16 @@ type proof struct {
 	void uint64 // the barriers through this one were of a history that is lost
 }
 
-// Confirmed gives the commit number of the barrier that the host was last asked
-// for, or 0 if it did not pass.
-func (c *Core) Confirmed(now time.Duration, commit wire.Commit) {
+// A Confirmation is the primary's answer to a barrier. It is zero if the barrier did not pass.
+type Confirmation struct {
+	Commit      wire.Commit
+	ExpiryClock uint64 // as in wire.Answer
+}
+
+// Confirmed gives the answer to the barrier that the host was last asked for.
+func (c *Core) Confirmed(now time.Duration, answer Confirmation) {
 	defer c.begin(now)()
-	p := &c.proof
+	p, commit := &c.proof, answer.Commit
 	p.inFlight = false
 	// A number below one that the edge knew is of a log that has gone back. It says nothing
 	// of what the edge holds, which Tick will soon have it forget.
@@ -51,8 +56,10 @@ func (c *Core) Confirmed(now time.Duration, commit wire.Commit) {
 		p.resume = now + barrierPause
 	} else {
 		p.number, p.sentAt, p.commit = p.asked, p.askedAt, commit
+		c.expiry.confirmed(p.number, p.sentAt, answer.ExpiryClock)
 	}
 	p.wanted = false // until a reader finds this one lacking
+	c.judgeWaiting()
 	c.unblock()
 }
 

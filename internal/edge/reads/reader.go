@@ -25,15 +25,16 @@ const (
 type reader struct {
 	Request
 	client     *Client
-	allowed    uint64        // the highest ID that it may be sent
-	told       wire.Commit   // After, as its client knows it
-	head       wire.Commit   // where its latest source said that the log ends
-	floor      wire.Commit   // and where it begins
-	sourced    bool          // it has had such a source
-	foreign    bool          // its position is of another history
-	released   bool          // its next answer says wire.Delivery.Released
-	cameOnward bool          // its last piece began at 0, or went on from there, among released records
-	doubted    bool          // its client is, or a replica has said truncated, so only a current replica may serve it
+	allowed    uint64      // the highest ID that it may be sent
+	told       wire.Commit // After, as its client knows it
+	head       wire.Commit // where its latest source said that the log ends
+	floor      wire.Commit // and where it begins
+	sourced    bool        // it has had such a source
+	foreign    bool        // its position is of another history
+	released   bool        // its next answer says wire.Delivery.Released
+	cameOnward bool        // its last piece began at 0, or went on from there, among released records
+	doubted    bool        // its client is, or a replica has said truncated, so only a current replica may serve it
+	askedAt    time.Duration
 	deadline   time.Duration // the end of its wait
 	stalled    time.Duration // since when it has waited for its client; never while it does not
 	needsProof time.Duration // since when; never until then
@@ -50,7 +51,7 @@ type reader struct {
 
 func newReader(now time.Duration, client *Client, request *Request) *reader {
 	r := &reader{
-		Request: *request, client: client, allowed: request.ID + uint64(request.Ahead), told: request.After,
+		Request: *request, client: client, allowed: request.ID + uint64(request.Ahead), told: request.After, askedAt: now,
 		deadline: now + min(time.Duration(request.Wait)*time.Millisecond, MaxWait), stalled: never, needsProof: never,
 	}
 	r.doubted = client.doubted && r.Replica == 0

@@ -27,6 +27,8 @@ type Cluster struct {
 	Commit   wire.Commit // the highest heard of
 	// CutOff says that another edge may do better.
 	CutOff bool
+	// ExpiryClock and Date are the edge's own count of the cluster's times at one instant, in milliseconds. It may be behind.
+	ExpiryClock, Date uint64
 }
 
 // A Replica is what an edge last heard from one.

@@ -183,7 +183,7 @@ func (c *Core) takePiece(r *reader) {
 	c.readAhead(r, p)
 	if m.Count > 0 {
 		a := &Answer{Buffer: p.frame, bytes: p.bytes}
-		a.Count = m.Count
+		a.Count, a.Extended = m.Count, m.Extended
 		c.answer(r, a)
 	}
 }

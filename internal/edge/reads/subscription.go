@@ -13,7 +13,7 @@ const (
 	// probably about to ask again, and how long its records are kept.
 	linger = 10 * time.Second
 	// recordOverhead is the size of a record.
-	recordOverhead = 40
+	recordOverhead = 48
 )
 
 // A subscription is a prefix that the feed watches, with its recent records.
@@ -37,6 +37,8 @@ type record struct {
 	commit wire.Commit
 	time   int64
 	bytes  []byte // within a chunk
+
+	extended bool // it has headers or an expiry
 }
 
 // above returns the records above a commit number.
@@ -142,7 +144,7 @@ func (c *Core) takeFromFeed(r *reader) bool {
 	a, size := &Answer{}, min(c.answerBytes(r), c.share())
 	for ; len(records) > 0 && a.bytes < size && a.bytes+len(records[0].bytes) <= room && (a.Count < r.Limit || r.Limit == 0); records = records[1:] {
 		a.add(records[0].bytes)
-		r.After = records[0].commit
+		r.After, a.Extended = records[0].commit, a.Extended || records[0].extended
 	}
 	if len(records) == 0 {
 		r.After = f.position

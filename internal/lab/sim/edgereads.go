@@ -42,8 +42,8 @@ func (s *readSide) newClient(door reads.Sink, pinned bool) *reads.Client {
 // Barrier implements reads.Host.
 func (s *readSide) Barrier() {
 	s.proc.after(0, func() {
-		s.e.core.Barrier(s.proc.Now(), func(commit wire.Commit) {
-			s.proc.after(0, func() { s.core.Confirmed(s.proc.Now(), commit) })
+		s.e.core.Barrier(s.proc.Now(), func(answer reads.Confirmation) {
+			s.proc.after(0, func() { s.core.Confirmed(s.proc.Now(), answer) })
 		})
 		s.e.flush()
 	})

@@ -33,8 +33,8 @@ func (s *readSide) tick() { s.core.Tick(s.edge.w.now, s.edge.core.Cluster(s.edge
 func (s *readSide) Barrier() {
 	w := s.edge.w
 	s.process.later(0, func() {
-		s.edge.core.Barrier(w.now, func(commit wire.Commit) {
-			s.process.later(0, func() { s.core.Confirmed(w.now, commit) })
+		s.edge.core.Barrier(w.now, func(answer reads.Confirmation) {
+			s.process.later(0, func() { s.core.Confirmed(w.now, answer) })
 		})
 		s.edge.flush()
 	})

@@ -7,7 +7,7 @@ import (
 // A ticket is sealed with AES-256-GCM, under the ring's key of that id. The
 // cluster's id is authenticated with it.
 //
-//	| key id 4 | nonce 12 | keys 32 | issued 8 | expires 4 | flags 1: priority 1 | name text | topic text... | tag 16 |
+//	| key id 4 | nonce 12 | keys 32 | issued 8 | expires 4 | flags 1: priority 1, format 5 2 | name text | topic text... | tag 16 |
 const (
 	keyIDSize = 4
 	minTicket = keyIDSize + nonceSize + KeysSize + 8 + 4 + 1 + 2 + tagSize
@@ -22,6 +22,8 @@ type Holder struct {
 	Priority bool
 	Issued   uint64 // Unix nanoseconds
 	Expires  uint32
+	// Format5 says that the gateway's handshake chose wire.ALPN5 or a later protocol.
+	Format5 bool
 }
 
 // Issue returns a ticket and its end, or nil if the ring has no key for now or
@@ -33,7 +35,7 @@ func (ring *Ring) Issue(now uint32, h *Holder, keys *Keys, random Random) (ticke
 	}
 	b, plain := appendNonce(le.AppendUint32(ring.Cluster[:len(ring.Cluster):len(ring.Cluster)], k.id), random)
 	b = le.AppendUint32(le.AppendUint64(append(b, keys[:]...), h.Issued), h.Expires)
-	b = wire.AppendText(append(b, wire.Flag(h.Priority, 1)), h.Name)
+	b = wire.AppendText(append(b, wire.Flag(h.Priority, 1)|wire.Flag(h.Format5, 2)), h.Name)
 	for _, topic := range h.Topics {
 		b = wire.AppendText(b, topic)
 	}
@@ -57,7 +59,8 @@ func (ring *Ring) openTicket(now uint32, ticket []byte, h *Holder, keys *Keys) e
 	}
 	c := wire.NewCursor(text)
 	copy(keys[:], c.Bytes(KeysSize))
-	*h = Holder{Issued: c.U64(), Expires: c.U32(), Priority: c.U8()&1 != 0, Name: string(c.Text())}
+	issued, expires, flags := c.U64(), c.U32(), c.U8()
+	*h = Holder{Issued: issued, Expires: expires, Priority: flags&1 != 0, Format5: flags&2 != 0, Name: string(c.Text())}
 	for c.Len() > 0 {
 		h.Topics = append(h.Topics, string(c.Text()))
 	}

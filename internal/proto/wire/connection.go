@@ -51,13 +51,16 @@ func (m *Ping) Decode(body []byte) error {
 
 // A Pong answers a Ping.
 //
-//	| token 8 | commit 8 | [clock 8] |
+//	| token 8 | commit 8 | [clock 8 | [expiry clock 8]] |
 type Pong struct {
 	Token  uint64
 	Commit Commit // a recent commit number
 	// Clock is the cluster's time in Unix milliseconds, or a little earlier. It is
 	// sent only from format 2 on, to a client that understands that.
 	Clock uint64 `format:"2"`
+	// ExpiryClock is the time by which expiries are judged, at the same instant. It is Clock without the
+	// jumps that end deadlines. It is sent only from format 5 on, to a client that understands that.
+	ExpiryClock uint64 `format:"5"`
 }
 
 // Append appends the frame.
@@ -65,6 +68,9 @@ func (m *Pong) Append(b []byte) []byte {
 	out := AppendU64(le.AppendUint64(Begin(b, TypePong), m.Token), m.Commit)
 	if m.Clock != 0 {
 		out = le.AppendUint64(out, m.Clock)
+	}
+	if m.Clock != 0 && m.ExpiryClock != 0 {
+		out = le.AppendUint64(out, m.ExpiryClock)
 	}
 	return End(out, len(b))
 }
@@ -76,7 +82,18 @@ func (m *Pong) Decode(body []byte) error {
 	if c.Len() > 0 {
 		m.Clock = c.U64()
 	}
+	if m.Clock != 0 {
+		m.ExpiryClock = c.optional()
+	}
 	return c.Finish("pong")
+}
+
+// optional reads a last field of eight bytes that is left out if it is 0. It leaves a 0 for Finish to refuse.
+func (c *Cursor) optional() uint64 {
+	if len(c.b) < 8 || le.Uint64(c.b) == 0 {
+		return 0
+	}
+	return c.U64()
 }
 
 // ErrorCode says why a connection is being closed.

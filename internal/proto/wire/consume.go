@@ -6,49 +6,6 @@ import (
 	"math"
 )
 
-// A Record is a write that took effect.
-//
-//	| time 8 | tag 8 | commit 8 | offset 8 | session 8 | request 8 | payload length + 2^29 * has extras 4 |
-//	| [extras] | topic length 1 | topic | credential length 1 | credential | payload |
-type Record struct {
-	Commit                     Commit
-	Offset                     uint64
-	Session                    SessionID
-	Request                    RequestNum
-	Topic, Credential, Payload []byte
-
-	Time int64  // when it was logged, in Unix nanoseconds; 0 if that was in format 1
-	Tag  uint64 // as its writer gave it
-
-	Extras `format:"5"`
-}
-
-// StampedSize returns the bytes that AppendStamped adds.
-func (r *Record) StampedSize() int {
-	return 54 + r.extrasSize() + len(r.Topic) + len(r.Credential) + len(r.Payload)
-}
-
-// AppendStamped appends the record as a Delivery holds it.
-func (r *Record) AppendStamped(b []byte) []byte {
-	b = le.AppendUint64(le.AppendUint64(b, uint64(r.Time)), r.Tag)
-	b = AppendU64(AppendU64(le.AppendUint64(AppendU64(b, r.Commit), r.Offset), r.Session), r.Request)
-	b = AppendText(AppendText(r.appendExtras(le.AppendUint32(b, r.flagExtras(len(r.Payload)))), r.Topic), r.Credential)
-	return append(b, r.Payload...)
-}
-
-// NextStamped reads the first record of Delivery.Data and returns what follows it.
-func (r *Record) NextStamped(data []byte) (rest []byte, err error) {
-	c := NewCursor(data)
-	r.Time, r.Tag = int64(c.U64()), c.U64()
-	r.Commit, r.Offset, r.Session, r.Request = c.Commit(), c.U64(), c.SessionID(), c.RequestNum()
-	size := c.U32()
-	if r.Extras = (Extras{}); size&hasExtras != 0 {
-		r.Extras, size = c.extras(), size&^hasExtras
-	}
-	r.Topic, r.Credential, r.Payload = c.Text(), c.Text(), c.Bytes(int(size))
-	return c.Rest(), c.Finish("record")
-}
-
 // PositionOp is what a Position does. Each may be repeated safely.
 type PositionOp uint8
 

@@ -116,7 +116,7 @@ const DeliveryHeadSize = HeaderSize + 38
 
 // A Delivery answers a Fetch or a Tail.
 //
-//	| id 8 | result 1 | flags 1: caught up 1, full 2, elsewhere 4, released 8, onward 16, foreign 32 |
+//	| id 8 | result 1 | flags 1: caught up 1, full 2, elsewhere 4, released 8, onward 16, foreign 32, extended 128 |
 //	| through 8 | floor 8 | head 8 | count 4 | records |
 //
 // To build one in place, reserve DeliveryHeadSize bytes, add each record with
@@ -140,6 +140,9 @@ type Delivery struct {
 	// Foreign comes with Invalid if Fetch.After is of another history: see Skip. Floor
 	// is then the last commit number that the two can have in common.
 	Foreign bool
+	// Extended says that a record may have headers or an expiry. It spares an edge or a client the search.
+	Extended bool `format:"5"`
+
 	Through Commit // every matching record up to here is included: the next After
 	Floor   Commit // records at or below this commit number may be gone
 	Head    Commit // the highest commit number that the sender knows of
@@ -152,7 +155,7 @@ func (m *Delivery) More() bool { return m.Result == OK && !m.CaughtUp }
 
 func (m *Delivery) appendHead(b []byte) []byte {
 	b = le.AppendUint64(Begin(b, TypeDelivery), m.ID)
-	b = append(b, byte(m.Result), Flag(m.CaughtUp, 1)|Flag(m.Full, 2)|Flag(m.Elsewhere, 4)|Flag(m.Released, 8)|Flag(m.Onward, 16)|Flag(m.Foreign, 32))
+	b = append(b, byte(m.Result), Flag(m.CaughtUp, 1)|Flag(m.Full, 2)|Flag(m.Elsewhere, 4)|Flag(m.Released, 8)|Flag(m.Onward, 16)|Flag(m.Foreign, 32)|Flag(m.Extended, 128))
 	return le.AppendUint32(AppendU64(AppendU64(AppendU64(b, m.Through), m.Floor), m.Head), m.Count)
 }
 
@@ -171,7 +174,7 @@ func (m *Delivery) Decode(body []byte) error {
 	id, result, flags := c.U64(), Result(c.U8()), c.U8()
 	*m = Delivery{
 		ID: id, Result: result, CaughtUp: flags&1 != 0, Full: flags&2 != 0, Elsewhere: flags&4 != 0,
-		Released: flags&8 != 0, Onward: flags&16 != 0, Foreign: flags&32 != 0,
+		Released: flags&8 != 0, Onward: flags&16 != 0, Foreign: flags&32 != 0, Extended: flags&128 != 0,
 		Through: c.Commit(), Floor: c.Commit(), Head: c.Commit(), Count: c.U32(), Data: c.Rest(),
 	}
 	return c.Finish("delivery")

@@ -4,93 +4,135 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"unicode/utf8"
 )
 
-// MaxHeaders is the most bytes that one record's Headers may take.
-const MaxHeaders = 8 << 10
+const (
+	// MaxHeaders is the most bytes that one record's Headers may take. They also count towards MaxPayload.
+	MaxHeaders = 16 << 10
+	// HeaderOverhead is what each header takes beside its name and value.
+	HeaderOverhead = 4
+)
 
-// A Header is a name and a value that a writer stores beside a payload.
-type Header struct{ Name, Value []byte }
-
-// Headers is a record's headers in their writer's order, encoded. A name may repeat.
+// Headers is the names and values that a writer stores beside a payload, encoded in the writer's
+// order. A name is UTF-8, may be empty and may repeat. A value is any bytes.
 //
-//	| name length 1 | name | value length, a varint | value | and so on
+//	| name length 2 | name | value length 2 | value | and so on
 type Headers []byte
 
-// Add appends a header, whose name has 1 to 255 bytes.
+// Add appends a header. If a length overflows, the result is over MaxHeaders, and Check refuses it.
 func (h Headers) Add(name, value []byte) Headers {
-	return append(binary.AppendUvarint(AppendText(h, name), uint64(len(value))), value...)
+	h = append(le.AppendUint16(h, uint16(len(name))), name...)
+	return append(le.AppendUint16(h, uint16(len(value))), value...)
 }
 
-// All yields the headers, which alias h. It stops at one that is cut short.
-func (h Headers) All() iter.Seq[Header] {
-	return func(yield func(Header) bool) {
+// All yields the names and values, which alias h. It stops at a header that is cut short.
+func (h Headers) All() iter.Seq2[[]byte, []byte] {
+	return func(yield func(name, value []byte) bool) {
 		for c := NewCursor(h); c.Len() > 0; {
-			if header := c.header(); c.Short() || !yield(header) {
+			if name, value := c.header(); c.Short() || !yield(name, value) {
 				return
 			}
 		}
 	}
 }
 
-// Check returns an error unless h is whole headers, each with a name, within MaxHeaders.
+func (c *Cursor) header() (name, value []byte) {
+	name = c.Bytes(int(c.U16()))
+	return name, c.Bytes(int(c.U16()))
+}
+
+// Check returns an error unless h is whole headers with UTF-8 names, within MaxHeaders.
 func (h Headers) Check() error {
 	if len(h) > MaxHeaders {
-		return fmt.Errorf("%w: headers of %d bytes, and the limit is %d", ErrTooLarge, len(h), MaxHeaders)
+		return fmt.Errorf("headers of %d bytes, and the limit is %d", len(h), MaxHeaders)
 	}
 	c := NewCursor(h)
 	for c.Len() > 0 {
-		if header := c.header(); !c.Short() && len(header.Name) == 0 {
-			return fmt.Errorf("%w: a header has no name", ErrMalformed)
+		if name, _ := c.header(); !utf8.Valid(name) {
+			return fmt.Errorf("the header name %.40q is not UTF-8", name)
 		}
 	}
-	return c.Finish("a header")
-}
-
-func (c *Cursor) header() Header {
-	return Header{Name: c.Text(), Value: c.Bytes(int(min(c.Varint(), MaxFrame)))}
+	if c.Short() {
+		return fmt.Errorf("the last of %d bytes of headers is cut short", len(h))
+	}
+	return nil
 }
 
 // Extras is what a write or a record may have beside its payload, from format 5 on.
-// It is encoded only if it is not empty, and a flag in the write or record then says so.
+// Each is encoded only if it is set, and a bit beside the payload's length then says so.
 //
-//	| expiry, a varint | length of the headers, a varint | headers |
+//	| [expiry 8] | [length of the headers 2 | headers] |
 type Extras struct {
-	// Expiry is the time, in Unix milliseconds, after which no gateway is to be given the payload. 0 means never.
+	// Expiry is the time from which no gateway is given the payload, or 0 for never. It is in
+	// milliseconds on the cluster's expiry clock: see Pong.ExpiryClock.
 	Expiry  uint64
 	Headers Headers
 }
 
+// The bits beside the payload length of a write or a record that say which Extras follow.
+const (
+	hasHeaders = 1 << 28
+	hasExpiry  = 1 << 29
+)
+
 // HasExtras reports whether there is an expiry or a header.
 func (x *Extras) HasExtras() bool { return x.Expiry != 0 || len(x.Headers) > 0 }
 
-// flagExtras returns a payload's length with the flag that says whether extras follow.
-func (x *Extras) flagExtras(payload int) uint32 {
-	if x.HasExtras() {
-		payload |= hasExtras
+func (x *Extras) extrasFlags() (flags uint32) {
+	if x.Expiry != 0 {
+		flags = hasExpiry
 	}
-	return uint32(payload)
+	if len(x.Headers) > 0 {
+		flags |= hasHeaders
+	}
+	return flags
 }
 
-func (x *Extras) extrasSize() int {
-	if !x.HasExtras() {
-		return 0
+func (x *Extras) extrasSize() (size int) {
+	if x.Expiry != 0 {
+		size = 8
 	}
-	var room [2 * binary.MaxVarintLen64]byte
-	return len(binary.AppendUvarint(binary.AppendUvarint(room[:0], x.Expiry), uint64(len(x.Headers)))) + len(x.Headers)
+	if len(x.Headers) > 0 {
+		size += 2 + len(x.Headers)
+	}
+	return size
 }
 
 func (x *Extras) appendExtras(b []byte) []byte {
-	if !x.HasExtras() {
-		return b
+	if x.Expiry != 0 {
+		b = le.AppendUint64(b, x.Expiry)
 	}
+	if len(x.Headers) > 0 {
+		b = append(le.AppendUint16(b, uint16(len(x.Headers))), x.Headers...)
+	}
+	return b
+}
+
+func (c *Cursor) extras(flags uint32) (x Extras) {
+	if flags&hasExpiry != 0 {
+		x.Expiry = c.U64()
+	}
+	if flags&hasHeaders != 0 {
+		x.Headers = c.headers(uint64(c.U16()))
+	}
+	return x
+}
+
+func (c *Cursor) headers(size uint64) Headers {
+	if size == 0 {
+		return nil
+	}
+	return c.Bytes(int(min(size, MaxFrame)))
+}
+
+// appendPacked appends the form that the log has.
+//
+//	| expiry, a varint | length of the headers, a varint | headers |
+func (x *Extras) appendPacked(b []byte) []byte {
 	return append(binary.AppendUvarint(binary.AppendUvarint(b, x.Expiry), uint64(len(x.Headers))), x.Headers...)
 }
 
-func (c *Cursor) extras() (x Extras) {
-	x.Expiry = c.Varint()
-	if size := c.Varint(); size > 0 {
-		x.Headers = c.Bytes(int(min(size, MaxFrame)))
-	}
-	return x
+func (c *Cursor) packedExtras() Extras {
+	return Extras{Expiry: c.Varint(), Headers: c.headers(c.Varint())}
 }

@@ -2,9 +2,10 @@ package wire
 
 import (
 	"bytes"
-	"errors"
 	"reflect"
+	"strings"
 	"testing"
+	"time"
 )
 
 var someExtras = Extras{Expiry: 1_800_000_000_000, Headers: Headers(nil).Add([]byte("unit"), []byte("kWh")).Add([]byte("unit"), nil)}
@@ -33,9 +34,10 @@ func TestExtrasSurviveEachLayoutOfASubmit(t *testing.T) {
 }
 
 func TestExtrasSurviveInARecord(t *testing.T) {
-	for _, extras := range []Extras{someExtras, {}} {
-		sent := Record{Commit: 4, Topic: []byte("a"), Credential: []byte("g"), Payload: []byte("p"), Extras: extras}
-		data, got := sent.AppendStamped(nil), Record{Extras: Extras{Expiry: 1}}
+	judged := Judgement{Expires: 1_800_000_000_005, Life: time.Minute, Binding: true}
+	for _, sent := range []Record{{Extras: someExtras}, {Extras: someExtras, Judgement: judged}, {Extras: Extras{Headers: someExtras.Headers}}, {}} {
+		sent.Commit, sent.Topic, sent.Credential, sent.Payload = 4, []byte("a"), []byte("g"), []byte("p")
+		data, got := sent.AppendStamped(nil), Record{Extras: Extras{Expiry: 1}, Judgement: Judgement{Expired: true}}
 		if rest, err := got.NextStamped(data); err != nil || len(rest) > 0 || !reflect.DeepEqual(got, sent) || len(data) != sent.StampedSize() {
 			t.Errorf("got %+v from %d bytes, and sent %+v: %v", got, len(data), sent, err)
 		}
@@ -43,17 +45,27 @@ func TestExtrasSurviveInARecord(t *testing.T) {
 }
 
 func TestBadHeadersAreRefused(t *testing.T) {
-	for name, c := range map[string]struct {
-		headers Headers
-		want    error
-	}{
-		"cut short": {someExtras.Headers[:7], ErrMalformed},
-		"no name":   {Headers(nil).Add(nil, []byte("v")), ErrMalformed},
-		"too large": {Headers(nil).Add([]byte("n"), make([]byte, MaxHeaders)), ErrTooLarge},
+	for want, w := range map[string]Write{
+		"cut short":           {Extras: Extras{Headers: someExtras.Headers[:7]}},
+		"not UTF-8":           {Extras: Extras{Headers: Headers(nil).Add([]byte{0xff}, nil)}},
+		"headers of 16389":    {Extras: Extras{Headers: Headers(nil).Add([]byte("n"), make([]byte, MaxHeaders))}},
+		"headers of 65541":    {Extras: Extras{Headers: Headers(nil).Add([]byte("n"), make([]byte, 1<<16))}},
+		"payload and headers": {Payload: make([]byte, MaxPayload), Extras: someExtras},
 	} {
-		if err := c.headers.Check(); !errors.Is(err, c.want) {
-			t.Errorf("%s: %v", name, err)
+		w.Topic = []byte("t")
+		w.Checksum = w.Sum()
+		if err := (&Submit{Writes: []Write{w}}).Verify(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %v", want, err)
 		}
+	}
+}
+
+func TestHeadersAreInTheChecksumAndAnExpiryIsNot(t *testing.T) {
+	plain := Write{Topic: []byte("t"), Payload: []byte("p")}
+	expiring, marked, other := plain, plain, plain
+	expiring.Expiry, marked.Headers, other.Headers = 5, Headers(nil).Add([]byte("a"), nil), Headers(nil).Add(nil, []byte("a"))
+	if expiring.Sum() != Checksum(plain.Topic, plain.Payload) || marked.Sum() == plain.Sum() || marked.Sum() == other.Sum() {
+		t.Errorf("the sums are %x, %x, %x and %x", plain.Sum(), expiring.Sum(), marked.Sum(), other.Sum())
 	}
 }
 
@@ -61,12 +73,24 @@ func FuzzHeaders(f *testing.F) {
 	f.Add([]byte(someExtras.Headers))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var again Headers
-		for h := range Headers(data).All() {
-			again = again.Add(h.Name, h.Value)
+		for name, value := range Headers(data).All() {
+			again = again.Add(name, value)
 		}
-		// A length may have been padded, so only a copy of the same size must be the same.
-		if Headers(data).Check() == nil && (again.Check() != nil || len(again) == len(data) && !bytes.Equal(again, data)) {
+		if Headers(data).Check() == nil && !bytes.Equal(again, data) {
 			t.Errorf("%x was written again as %x", data, again)
+		}
+	})
+}
+
+func FuzzRecord(f *testing.F) {
+	f.Add((&Record{Extras: someExtras, Judgement: Judgement{Expires: 1, Life: time.Second}, Payload: []byte("p")}).AppendStamped(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var r, again Record
+		if _, err := r.NextStamped(data); err != nil {
+			return
+		}
+		if rest, err := again.NextStamped(r.AppendStamped(nil)); err != nil || len(rest) > 0 || r.Life < 0 || !reflect.DeepEqual(again.Extras, r.Extras) {
+			t.Errorf("%+v was read again as %+v: %v", r, again, err)
 		}
 	})
 }

@@ -66,7 +66,10 @@ func (m *Command) Pack(s *Submit, b []byte) {
 		if w.Deadline != 0 {
 			b = binary.AppendUvarint(b, w.Deadline)
 		}
-		b = append(w.appendExtras(b), w.Payload...)
+		if w.HasExtras() {
+			b = w.appendPacked(b)
+		}
+		b = append(b, w.Payload...)
 	}
 	m.Kind, m.Packed, m.Body = KindSubmit, true, b
 }
@@ -120,7 +123,7 @@ func (m *Command) DecodeSubmit(s *Submit) error {
 		}
 		if size >>= 2; extras {
 			if size&1 != 0 {
-				w.Extras = c.extras()
+				w.Extras = c.packedExtras()
 			}
 			size >>= 1
 		}

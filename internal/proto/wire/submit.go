@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ type Write struct {
 	// reaches the log after it is refused.
 	Deadline uint64 `format:"2"`
 
+	// The headers are in the checksum. The expiry is not, since each repeat may restate it.
 	Extras `format:"5"`
 }
 
@@ -34,9 +36,6 @@ const (
 	writeDeadline
 
 	writeShift = 30
-
-	// hasExtras is added to the payload length of a write or a record that has Extras.
-	hasExtras = 1 << 29
 )
 
 func (w *Write) optional() uint8 {
@@ -57,6 +56,35 @@ func Checksum(topic, payload []byte) uint64 {
 	h.Write(AppendText(head[:0], topic))
 	h.Write(payload)
 	return le.Uint64(h.Sum(sum[:0]))
+}
+
+// Sum returns the checksum of the write's topic, headers and payload. Without headers that is Checksum.
+// With them it hashes | 0 1 | length of the headers 2 | headers | first, and no topic's length is 0.
+func (w *Write) Sum() uint64 {
+	if len(w.Headers) == 0 {
+		return Checksum(w.Topic, w.Payload)
+	}
+	var head [1 + MaxTopic]byte
+	var sum [sha256.Size]byte
+	h := sha256.New()
+	h.Write(le.AppendUint16(head[:1], uint16(len(w.Headers))))
+	h.Write(w.Headers)
+	h.Write(AppendText(head[:0], w.Topic))
+	h.Write(w.Payload)
+	return le.Uint64(h.Sum(sum[:0]))
+}
+
+// CheckContent returns an error unless the write's topic, headers and size are valid.
+func (w *Write) CheckContent() error {
+	switch {
+	case len(w.Payload) > MaxPayload:
+		return fmt.Errorf("a payload of %d bytes, and the limit is %d", len(w.Payload), MaxPayload)
+	case len(w.Headers) == 0:
+		return CheckTopic(w.Topic)
+	case len(w.Headers) <= MaxHeaders && len(w.Payload)+len(w.Headers) > MaxPayload:
+		return fmt.Errorf("a payload and headers of %d bytes, and the limit is %d", len(w.Payload)+len(w.Headers), MaxPayload)
+	}
+	return cmp.Or(CheckTopic(w.Topic), w.Headers.Check())
 }
 
 // CheckTopic returns an error unless the topic is 1 to MaxTopic bytes of UTF-8
@@ -96,8 +124,8 @@ const (
 //
 //	| session 8 | registration, if session is 0 | first 8 | count 1 | writes |
 //	registration: | nonce 16 | since 8 | window + 32 * asks tag + 64 * tenure 1 | finished 16 |
-//	write:        | checksum 8 | payload length + 2^29 * has extras + 2^30 * has tag + 2^31 * has deadline 4 |
-//	              | [tag 8] | [deadline 8] | [extras] | topic length 1 | topic | payload |
+//	write:        | checksum 8 | payload length + 2^28 * has headers + 2^29 * has expiry + 2^30 * has tag + 2^31 * has deadline 4 |
+//	              | [tag 8] | [deadline 8] | extras | topic length 1 | topic | payload |
 type Submit struct {
 	Session SessionID
 
@@ -154,7 +182,7 @@ func (s *Submit) AppendBody(b []byte) []byte {
 	b = appendCount(AppendU64(b, s.First), len(s.Writes), s.MQTT)
 	for i := range s.Writes {
 		w := &s.Writes[i]
-		b = le.AppendUint32(le.AppendUint64(b, w.Checksum), w.flagExtras(len(w.Payload))|uint32(w.optional())<<writeShift)
+		b = le.AppendUint32(le.AppendUint64(b, w.Checksum), uint32(len(w.Payload))|w.extrasFlags()|uint32(w.optional())<<writeShift)
 		if w.Tag != 0 {
 			b = le.AppendUint64(b, w.Tag)
 		}
@@ -196,10 +224,10 @@ func (s *Submit) Decode(body []byte) error {
 		if size>>writeShift&writeDeadline != 0 {
 			w.Deadline = c.U64()
 		}
-		if size&hasExtras != 0 {
-			w.Extras = c.extras()
+		if size&(hasHeaders|hasExpiry) != 0 {
+			w.Extras = c.extras(size)
 		}
-		size &= hasExtras - 1
+		size &= hasHeaders - 1
 		if size > MaxPayload {
 			return fmt.Errorf("%w: a payload of %d bytes, and the limit is %d", ErrTooLarge, size, MaxPayload)
 		}
@@ -248,12 +276,9 @@ func (s *Submit) Verify() error {
 	}
 	for i := range s.Writes {
 		w := &s.Writes[i]
-		err := CheckTopic(w.Topic)
-		if err == nil {
-			err = w.Headers.Check()
-		}
-		if err == nil && w.Checksum != Checksum(w.Topic, w.Payload) {
-			err = errors.New("the checksum does not match the topic and payload")
+		err := w.CheckContent()
+		if err == nil && w.Checksum != w.Sum() {
+			err = errors.New("the checksum does not match the topic, headers and payload")
 		}
 		if err != nil {
 			return fmt.Errorf("%w: request %d: %w", ErrMalformed, s.First+RequestNum(i), err)

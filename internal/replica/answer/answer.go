@@ -107,9 +107,9 @@ func Closed(dst []byte, table *session.Table, key *wire.Key, id wire.SessionID, 
 	return a.Append(dst)
 }
 
-// Barrier appends the answer to a barrier that has this commit number.
-func Barrier(dst []byte, commit wire.Commit) []byte {
-	return (&wire.Answer{Result: wire.OK, Commit: commit}).Append(dst)
+// Barrier appends the answer to a barrier that has this commit number. The expiry clock is 0 before format 5.
+func Barrier(dst []byte, commit wire.Commit, expiryClock uint64) []byte {
+	return (&wire.Answer{Result: wire.OK, Commit: commit, ExpiryClock: expiryClock}).Append(dst)
 }
 
 // Later appends retry_later for a command that was not decided. For a close, s

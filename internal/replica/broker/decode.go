@@ -65,6 +65,7 @@ func (d *Decoder) Decode(writes []wire.Record, e *vsr.Entry, want func([]byte) b
 				r := &writes[len(writes)-1]
 				r.Commit, r.Session, r.Request = walk.firstWrite()+wire.Commit(i), submit.Session, submit.First+wire.RequestNum(i)
 				r.Topic, r.Credential, r.Payload, r.Time, r.Tag = write.Topic, walk.command.Name, write.Payload, at, write.Tag
+				r.Extras = write.Extras
 			}
 		}
 	}

@@ -32,12 +32,18 @@ func (b *Broker) Probe(dst, commands []byte) []byte {
 // Peek answers a batch that cannot be logged, and changes nothing. Repeats get
 // their original replies, ended sessions their receipts, and positions that need not
 // move their numbers; whatever needs the log is told to retry later. Its answers are right even on a deposed primary.
-func (b *Broker) Peek(dst, commands []byte) []byte { return b.peek(dst, commands, false) }
+func (b *Broker) Peek(dst, commands []byte) []byte { return b.peek(dst, commands, false, 0) }
 
-// PeekAsPrimary also lets barriers pass. It is for a primary that has led since the commands were sent.
-func (b *Broker) PeekAsPrimary(dst, commands []byte) []byte { return b.peek(dst, commands, true) }
+// PeekAsPrimary also lets barriers pass. It is for a primary that has led since the commands were sent,
+// and has read the expiry clock since they came.
+func (b *Broker) PeekAsPrimary(dst, commands []byte, expiryClock uint64) []byte {
+	if b.format < wire.Format5 {
+		expiryClock = 0 // an edge of an earlier version could not read it
+	}
+	return b.peek(dst, commands, true, expiryClock)
+}
 
-func (b *Broker) peek(dst, commands []byte, leads bool) []byte {
+func (b *Broker) peek(dst, commands []byte, leads bool, expiryClock uint64) []byte {
 	for b.ahead.over(commands); b.next(); {
 		w := b.walk
 		var c wire.Close
@@ -52,7 +58,7 @@ func (b *Broker) peek(dst, commands []byte, leads bool) []byte {
 				dst = answer.Closed(dst, b.table, key, c.Session, b.commit)
 			}
 		case kind == wire.KindBarrier && leads:
-			dst = answer.Barrier(dst, b.commit)
+			dst = answer.Barrier(dst, b.commit, expiryClock)
 		case kind == wire.KindBarrier:
 			dst = answer.Later(dst, key, &wire.Submit{}, b.commit)
 		case kind == wire.KindPosition && p.Decode(w.command.Body) == nil:

@@ -126,6 +126,6 @@ func (b *Broker) close(out *[]byte) {
 // barrier does nothing but use a commit number.
 func (b *Broker) barrier(out *[]byte) {
 	if out != nil {
-		*out = answer.Barrier(*out, b.walk.at)
+		*out = answer.Barrier(*out, b.walk.at, 0)
 	}
 }

@@ -114,7 +114,7 @@ func (q *Query) take(r *wire.Record) {
 		q.Frame = slices.Grow(q.Frame, q.limit+q.limit/16-len(q.Frame)) // append would copy it five times over
 	}
 	q.Frame, a.Through = r.AppendStamped(q.Frame), r.Commit
-	a.Count++
+	a.Count, a.Extended = a.Count+1, a.Extended || r.HasExtras()
 	a.Full = len(q.Frame) >= q.limit
 	q.done = a.Full || a.Count == q.Limit
 }
