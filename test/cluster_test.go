@@ -219,7 +219,10 @@ func (c *cluster) expectRecords(prefix string, want ...string) {
 func expectRefusal(t testing.TB, command []string, words ...string) {
 	t.Helper()
 	ctx := localtest.Context(t)
-	out, err := exec.CommandContext(ctx, command[0], command[1:]...).CombinedOutput()
+	out, err := localtest.Output(t, exec.CommandContext(ctx, command[0], command[1:]...))
+	if failed, ok := errors.AsType[*exec.ExitError](err); ok {
+		out = append(out, failed.Stderr...)
+	}
 	if err == nil || ctx.Err() != nil || strings.Contains(string(out), "panic") {
 		t.Fatalf("%q was not refused (%v):\n%s", command[1:], err, out)
 	}

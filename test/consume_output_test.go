@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/admin"
 )
@@ -152,18 +151,18 @@ func TestAFollowerThatSkipsIsToldOfEachLoss(t *testing.T) {
 func TestAFollowerOutlastsAnOutageWhileItsPositionWaits(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	last := c.publish(c.client("gw", 1), "t", strings.Repeat("x", 100))
+	line, notes := c.folderArgs(append(argv("consume --follow --name n --timeout 3s --exec"), `cat; read -r <&3`)...), &strings.Builder{}
 	in, out, err := os.Pipe()
-	c.must(err)
-	line, notes := c.folderArgs(argv("consume --follow --name n --timeout 3s")...), &strings.Builder{}
+	hold, release, piped := os.Pipe()
 	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
-	cmd.Stdout, cmd.Stderr = out, notes
-	c.must(cmd.Start(), out.Close())
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = out, notes, []*os.File{hold}
+	c.must(err, piped, cmd.Start(), out.Close(), hold.Close())
 
-	// The position is due only once the whole record has been taken, and by then the edge is gone.
-	_, err = in.Read(make([]byte, 1))
-	c.must(err, c.Edges[0].Kill())
+	// The position is due only once the command has ended, and by then the edge is gone.
 	_, err = bufio.NewReader(in).ReadString('\n')
-	c.must(err, in.SetReadDeadline(time.Now().Add(6*time.Second)))
+	c.must(err, c.Edges[0].Kill())
+	_, err = fmt.Fprintln(release)
+	c.must(err, release.Close(), in.SetReadDeadline(time.Now().Add(6*time.Second)))
 	if _, err = in.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("consume ended with %v: %s", cmd.Wait(), notes)
 	}
@@ -203,30 +202,6 @@ func TestASlowOutputIsNotTakenForASilentGroup(t *testing.T) {
 	if err, got := cmd.Wait(), len(before)+int(rest); err != nil || got != records*(size+1)+2*size+1 {
 		t.Errorf("consume printed %d bytes, and ended with %v: %s", got, err, notes)
 	}
-}
-
-// The script keeps the pipe open, so the importer sees its end only after consume has exited.
-// This bug is open: see journal/bugs/position-passes-failed-program.md.
-func TestAnImporterBehindAScriptThatFailsLeavesThePosition(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	c.store("r", 1)
-	if out, _ := c.pipeline(`{ "$@"; :; } | { cat; exit 1; }`, "--name n"); out != "r0\n" {
-		t.Fatalf("the importer read %q", out)
-	}
-	var shown error
-	if c.command(argv("consume --name n")) == "" {
-		shown = errors.New("the position has passed a record that the importer failed on")
-	}
-	knownbug.Expect(t, shown)
-}
-
-// pipeline runs a script in which "$@" is consume, and returns its output and its errors.
-func (c *cluster) pipeline(script, flags string) (out, notes string) {
-	var stdout, stderr strings.Builder
-	cmd := exec.CommandContext(c.ctx(), "sh", slices.Concat([]string{"-c", script + "; exit 0", "sh"}, c.folderArgs(argv("consume "+flags)...))...)
-	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	c.must(cmd.Run())
-	return stdout.String(), stderr.String()
 }
 
 func TestAFileThatIsNotOpenForAppendingIsSeenToBeCutShort(t *testing.T) {

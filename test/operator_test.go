@@ -29,7 +29,7 @@ func (c *cluster) folderArgs(args ...string) []string {
 // tryCommand runs an operator's command on the cluster, and returns its standard output.
 func (c *cluster) tryCommand(args ...string) (string, error) {
 	argv := c.folderArgs(args...)
-	out, err := exec.CommandContext(c.ctx(), argv[0], argv[1:]...).Output()
+	out, err := localtest.Output(c.t, exec.CommandContext(c.ctx(), argv[0], argv[1:]...))
 	if failed, ok := errors.AsType[*exec.ExitError](err); ok {
 		err = fmt.Errorf("%q: %w: %s%s", args, err, out, failed.Stderr)
 	}

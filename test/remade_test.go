@@ -61,7 +61,7 @@ var sleepers = map[string]sleeper{
 		}
 	},
 	"consume": func(c *cluster, name, prefix string) func() bool {
-		return c.sleepingProgram(c.folderArgs("consume", prefix, "--follow", "--name", name, "--credential", c.readerFile(name)))
+		return c.sleepingProgram(c.folderArgs("consume", prefix, "--follow", "--discard", "--name", name, "--credential", c.readerFile(name)))
 	},
 	"python": func(c *cluster, name, prefix string) func() bool {
 		return c.sleepingProgram([]string{"python3", "-uc", pythonFollower, c.Gateways()[0], c.readerFile(name), prefix, name})

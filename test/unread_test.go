@@ -1,13 +1,10 @@
 package test
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -64,27 +61,6 @@ func TestSinceMovesNoPositionOverUnreadRecords(t *testing.T) {
 	c.expectConsumed("--name other --discard"+since, "new0")
 	c.expectConsumed("--name other")
 	c.expectConsumed("--name other --after 0", "read0", "old0", "new0")
-}
-
-func TestAnImporterThatDiesLeavesThePositionWhereItWas(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	want := c.store("r", 3)
-	for _, reads := range []int{1, len(strings.Join(want, "\n")) + 1} {
-		importer, out, err := os.Pipe()
-		c.must(err)
-		line := c.folderArgs("consume", "--name", "n")
-		cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
-		var complaint bytes.Buffer
-		cmd.Stdout, cmd.Stderr = out, &complaint
-		c.must(cmd.Start(), out.Close())
-		_, err = io.ReadFull(importer, make([]byte, reads))
-		c.must(err, importer.Close())
-		if err := cmd.Wait(); err == nil || !strings.Contains(complaint.String(), "position stays") {
-			t.Errorf("with an importer that died after %d bytes, consume ended with %v: %s", reads, err, &complaint)
-		}
-	}
-	c.expectConsumed("--name n", want...)
-	c.expectConsumed("--name n")
 }
 
 func TestAStoppingEdgeSendsWaitingReadsElsewhere(t *testing.T) {

@@ -22,7 +22,7 @@ type follower struct {
 	cfg            client.ConsumerConfig
 	credentialFile string
 	after, since   string
-	share          string
+	share, exec    string
 	replica        int
 	limit          uint64
 	follow         bool
@@ -41,17 +41,19 @@ payload to a line. The command ends when it has caught up, unless --follow.
 
 With --name the position is kept in the cluster: the next run carries on from
 there, and the cluster retains what that name has yet to read. The position
-moves only over what has been synced to a file, or taken out of a pipe by a
-program that is still running. So a run that is killed may be followed by
-repeats, but never by a gap. If the file is renamed, deleted or cut short, the
-command ends with an error: start it again on the new file. In a plain
-pipeline on Linux 6.15 or later, without --follow, the position moves only once
-every later program has exited with 0. Elsewhere a pipe does not show whether
-its program went on to fail, so give a program that can fail a file.
+moves only over records that have been synced to a file, or that the command of
+--exec has confirmed. So a run that is killed may be followed by repeats, but
+never by a gap. If the file is renamed, deleted or cut short, consume ends with
+an error: start it again on the new file.
 
-The cluster may drop what a position has passed. So the position stays where it
-is, unless --discard, if the records go to a terminal or /dev/null, which keep
-no copy, or if --since passes over records that the name has yet to read.
+--exec runs a command in bash, with pipefail, for each batch of records, which
+it gets on standard input. It confirms them by reading them all and exiting
+with 0. Otherwise consume fails, and its next run begins with that batch.
+
+The cluster may drop what a position has passed. So, unless --discard is given,
+--name is refused if the records go to a pipe or a socket, which does not show
+whether its program succeeded. And the position stays where it is if they go to
+a terminal or /dev/null, or if --since passes over records that it has not read.
 
 With --share, several workers divide the gateways among them. Each share of a
 name has its own position, and a second worker on a share ends the first.
@@ -61,6 +63,7 @@ On a cluster of several groups each gateway's records keep their order, and
 		Example: `  harrowgate consume valves/ --dir demo
   harrowgate consume meters/ --dir demo --name billing --follow --json >> billing.jsonl
   harrowgate consume meters/ --dir demo --name billing --share 0/4 --follow >> billing-0.txt
+  harrowgate consume meters/ --dir demo --name archive --follow --exec 'gzip >> archive.gz && sync archive.gz'
   harrowgate consume alarms/ --dir demo --since 2h
   harrowgate consume --edges edge1:7500 --credential reader.pem --after 1200 --limit 10`,
 		Args: arguments(0, 1, "at most one topic prefix"),
@@ -71,8 +74,9 @@ On a cluster of several groups each gateway's records keep their order, and
 	flags.StringVar(&f.credentialFile, "credential", "", `the PEM file of a consumer, or of a gateway that may follow PREFIX (default: one named "consume", issued from --dir)`)
 	flags.StringVar(&f.cfg.Name, "name", "", "keep the position in the cluster under this name")
 	flags.StringVar(&f.share, "share", "", "read only share `I/N` of the gateways, with I from 0, so that N workers can divide the prefix")
+	flags.StringVar(&f.exec, "exec", "", "give each batch of records to this shell `command`, and move the position only if it reads them all and succeeds")
 	flags.BoolVar(&f.remove, "delete", false, "delete the position of --name, with all its shares, and print nothing")
-	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go only to a terminal, /dev/null, a network socket or a file without a name, their program fails, or --since passes over unread ones")
+	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go to a pipe, a socket, a terminal, /dev/null or a file without a name, or --since passes over unread ones")
 	flags.BoolVar(&f.cfg.SkipReleased, "skip-released", false, "if unread records have expired or were discarded, say so and go on with those that remain")
 	flags.StringVar(&f.after, "after", "", "start after this commit number or `cursor`; with --name, what lies before it counts as read")
 	flags.StringVar(&f.since, "since", "", "start at a time (2027-01-06T14:30:00Z), a date in UTC, or so long ago (90m)")
@@ -93,6 +97,9 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	if cmd.Flags().Changed("limit") && f.limit == 0 {
 		return errors.New("--limit is 0; for no limit, leave it out")
+	}
+	if f.exec != "" && (f.remove || strings.TrimSpace(f.exec) == "") {
+		return errors.New("--exec needs a command, and does not go with --delete")
 	}
 	if err := f.chooseStart(); err != nil {
 		return err
@@ -121,6 +128,13 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 		return consumer.DeletePosition(ctx)
 	}
 
+	position := &namedPosition{timeout: f.timeout, patient: f.follow}
+	if f.cfg.Name != "" {
+		position.consumer = consumer
+	}
+	if f.exec != "" {
+		return f.printToCommand(cmd, consumer, position)
+	}
 	out, err := asOutput(cmd.OutOrStdout(), cmd.ErrOrStderr())
 	if err != nil {
 		return err
@@ -128,16 +142,17 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 	if file, ok := out.(*outputFile); ok && !file.linked && f.cfg.Name != "" && !f.discard {
 		return errors.New("the output file has been deleted or never had a name, so the position stays; run this again with a new file, or give --discard")
 	}
-	if isRemote(out) && f.cfg.Name != "" && !f.discard {
-		return errors.New("the output is a network socket, which does not show whether a program has read the records, so the position stays; send them to a file or through a pipe, or give --discard")
+	if isPipe(out) && f.cfg.Name != "" && !f.discard {
+		return errors.New("the output is a pipe or a socket, which does not show whether its program has dealt with the records; " +
+			"run that program with --exec 'COMMAND', or send them to a file, or give --discard to move the position whatever becomes of them")
 	}
 	if f.cfg.Name != "" && (f.discard || !isDevice(out)) {
-		return f.printAndMove(cmd, consumer, out)
+		return f.printAndMove(cmd, consumer, &positionKeeper{Writer: out, position: position})
 	}
 	if f.cfg.Name != "" {
-		defer fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the position has not moved, since a terminal or other device keeps no copy of the records; send them to a file or a program, or give --discard")
+		defer fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the position has not moved, since a terminal or other device keeps no copy of the records; send them to a file, or use --exec, or give --discard")
 	}
-	return f.print(cmd.Context(), cmd, consumer, out, func(client.Cursor) {})
+	return f.print(cmd.Context(), cmd, consumer, plainOutput{out})
 }
 
 // chooseStart sets what is read, and from where. --after and --since take the place of a named position.
@@ -160,16 +175,15 @@ func (f *follower) chooseStart() (err error) {
 }
 
 // printAndMove prints, and has the named position follow.
-func (f *follower) printAndMove(cmd *cobra.Command, consumer *client.Consumer, out io.Writer) error {
-	keeper := &positionKeeper{out: out, notes: cmd.ErrOrStderr(), consumer: consumer, timeout: f.timeout, awaitsPrograms: !f.follow && !f.discard}
+func (f *follower) printAndMove(cmd *cobra.Command, consumer *client.Consumer, keeper *positionKeeper) error {
 	ctx, stop := context.WithCancel(cmd.Context())
 	kept := make(chan error)
 	go func() {
-		err := keeper.run(ctx, f.follow)
+		err := keeper.run(ctx)
 		stop()
 		kept <- err
 	}()
-	err := f.print(ctx, cmd, consumer, keeper, keeper.printed)
+	err := f.print(ctx, cmd, consumer, keeper)
 	stop()
 	if failed := <-kept; failed != nil {
 		return failed
@@ -177,12 +191,34 @@ func (f *follower) printAndMove(cmd *cobra.Command, consumer *client.Consumer, o
 	return errors.Join(err, keeper.finish(cmd.Context()))
 }
 
+// printToCommand has the command of --exec take the records.
+func (f *follower) printToCommand(cmd *cobra.Command, consumer *client.Consumer, position *namedPosition) error {
+	ctx, shell := cmd.Context(), shellCommand{text: f.exec, stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(), grace: f.timeout}
+	runner := &batchRunner{
+		run:    func(input []byte, through client.Cursor) error { return shell.run(ctx, input, through) },
+		commit: func(through client.Cursor) error { return position.store(ctx, through) },
+	}
+	return errors.Join(f.print(ctx, cmd, consumer, runner), runner.flush(), position.flush(ctx))
+}
+
+// A destination takes records as lines.
+type destination interface {
+	io.Writer
+	// endBatch says that it has been given every record up to a place, and whether more are waiting.
+	endBatch(through client.Cursor, caughtUp bool) error
+}
+
+// A plainOutput is a destination that moves no position.
+type plainOutput struct{ io.Writer }
+
+func (plainOutput) endBatch(client.Cursor, bool) error { return nil }
+
 // writeBytes is about how much is written at once. Each write ends with a record.
 const writeBytes = 256 << 10
 
-// print prints batches, and calls printed after each has been written.
-func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *client.Consumer, to io.Writer, printed func(client.Cursor)) error {
-	terminal, heard, told := isTerminal(cmd.OutOrStdout()), silences{last: map[int]time.Duration{}}, losses{}
+// print prints batches until the command is to end.
+func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *client.Consumer, to destination) error {
+	terminal, heard, told := f.exec == "" && isTerminal(cmd.OutOrStdout()), silences{last: map[int]time.Duration{}}, losses{}
 	var lines []byte
 	for count, patient := uint64(0), f.follow && !cmd.Flags().Changed("timeout"); ; patient = f.follow {
 		asked := time.Now()
@@ -223,7 +259,9 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 				lines = lines[:0]
 			}
 		}
-		printed(through)
+		if err := to.endBatch(through, batch.CaughtUp); err != nil {
+			return err
+		}
 		if full || batch.CaughtUp && !f.follow {
 			return nil
 		}

@@ -19,6 +19,7 @@ type outputFile struct {
 	// linked says that it had a name at first. One that had none may be a temporary file or a deleted one.
 	linked bool
 	end    atomic.Int64 // the least size that it has if nothing was cut off
+	synced int64        // end, at the last sync
 }
 
 // asOutput returns the writer that records go to. If an earlier run was killed
@@ -45,7 +46,8 @@ func asOutput(out, notes io.Writer) (io.Writer, error) {
 	if err = errors.Join(err, statErr); err != nil {
 		return nil, err
 	}
-	f.end.Store(info.Size())
+	f.synced = info.Size()
+	f.end.Store(f.synced)
 	f.linked = isLinked(info)
 	f.name, _ = os.Readlink(f.alias)
 	if f.endsInMidLine() {
@@ -89,6 +91,9 @@ func (f *outputFile) Write(records []byte) (int, error) {
 // A file that is rotated is renamed first, and may then be compressed and deleted at any moment.
 func (f *outputFile) secure() error {
 	end := f.end.Load()
+	if end == f.synced {
+		return nil
+	}
 	if err := f.file.Sync(); err != nil {
 		return err
 	}
@@ -106,6 +111,7 @@ func (f *outputFile) secure() error {
 	case info.Size() < end:
 		fate = "cut short"
 	default:
+		f.synced = end
 		return nil
 	}
 	return fmt.Errorf("the output file has been %s, so the position stays before the last records; run this again with a new file", fate)

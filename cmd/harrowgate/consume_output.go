@@ -45,27 +45,3 @@ func isDevice(out io.Writer) bool { return fileType(out)&fs.ModeCharDevice != 0 
 
 // isPipe reports whether out leads to another program, through a pipe or a socket.
 func isPipe(out io.Writer) bool { return fileType(out)&(fs.ModeNamedPipe|fs.ModeSocket) != 0 }
-
-// isRemote reports whether out is a socket to a network, which does not show what a program has read.
-func isRemote(out io.Writer) (remote bool) {
-	_ = control(out, func(fd int) error {
-		address, err := unix.Getsockname(fd)
-		_, local := address.(*unix.SockaddrUnix)
-		remote = err == nil && !local
-		return err
-	})
-	return remote
-}
-
-// readerGone reports whether the other end of a pipe or a socket has been closed.
-func readerGone(out io.Writer) bool {
-	var polled [1]unix.PollFd
-	_ = control(out, func(fd int) (err error) {
-		polled[0] = unix.PollFd{Fd: int32(fd), Events: unix.POLLOUT}
-		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-			_, err = unix.Poll(polled[:], 0)
-		}
-		return err
-	})
-	return polled[0].Revents&(unix.POLLERR|unix.POLLHUP) != 0
-}

@@ -59,8 +59,7 @@ func (op *operator) remakeFolders(ctx context.Context, statuses []clusterStatus,
 	leaving := map[string]config.Size{} // the replicas that leave each machine, which share its rate
 	for _, m := range moves {
 		group, _ := op.cluster.Seat(m.place)
-		switch status := statuses[group.Index]; {
-		case status.Primary == nil:
+		if status := statuses[group.Index]; status.Primary == nil {
 			return fmt.Errorf("the move of %s needs a primary (%s); for a replica that is dead, see \"harrowgate replace\"", m.Name, status.Problem)
 		}
 		leaving[m.From]++

@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// outputTimeouts is how many times --timeout the output may wait with nothing taken.
+const outputTimeouts = 360
+
 // outputChunk is the least that a reader must take to show that it is still reading,
 // after a signal or where unreadBytes cannot tell.
 const outputChunk = 4 << 10
@@ -23,10 +26,10 @@ type impatientWriter struct {
 	patience time.Duration
 }
 
-// outcomeWriter waits for a reader as long as consume does. --timeout is meant for the cluster,
+// outcomeWriter waits long for a reader. --timeout is meant for the cluster,
 // and a reader that fills a buffer, or a pager, takes nothing for far longer.
 func outcomeWriter(signal context.Context, out io.Writer, timeout time.Duration) impatientWriter {
-	return impatientWriter{out, signal, min(timeout, math.MaxInt64/programTimeouts) * programTimeouts}
+	return impatientWriter{out, signal, min(timeout, math.MaxInt64/outputTimeouts) * outputTimeouts}
 }
 
 func (w impatientWriter) Write(b []byte) (n int, err error) {

@@ -195,8 +195,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 func (c *client) open(now time.Duration) *mqtt.Error {
 	core := c.home.hub.Core
 	c.home.learnFormat()
-	switch {
-	case c.identity.Role != edge.Gateway && len(c.door.groups) > 1:
+	if c.identity.Role != edge.Gateway && len(c.door.groups) > 1 {
 		return mqtt.Errorf(mqtt.NotAuthorized, "this cluster has %d groups, and a consumer can read only a cluster of one over MQTT", len(c.door.groups))
 	}
 	conn, refusal := core.Open(now, c.identity, edge.MQTTTerms, c)

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"corvale.example/harrowgate/client"
+)
+
+// A consumer that is behind gathers records for one run of its command until it has execBytes, or for execDelay.
+const (
+	execBytes = 8 << 20
+	execDelay = time.Second
+)
+
+// A batchRunner is a destination that gives records to a shell command, and
+// moves the position once the command has read them all and succeeded.
+type batchRunner struct {
+	bytes.Buffer
+	through client.Cursor // the place after the buffer's records
+	since   time.Time     // when the first of them came
+	failed  bool
+
+	run    func(input []byte, through client.Cursor) error
+	commit func(client.Cursor) error
+}
+
+func (r *batchRunner) endBatch(through client.Cursor, caughtUp bool) error {
+	if r.through = through; r.since.IsZero() {
+		r.since = time.Now()
+	}
+	if caughtUp || r.Len() >= execBytes || time.Since(r.since) >= execDelay {
+		return r.flush()
+	}
+	return nil
+}
+
+// flush hands over what has been gathered. After a failure it does nothing.
+func (r *batchRunner) flush() (err error) {
+	if r.failed || r.since.IsZero() {
+		return nil
+	}
+	if r.Len() > 0 {
+		err = r.run(r.Bytes(), r.through)
+	}
+	if err == nil {
+		err = r.commit(r.through)
+	}
+	r.Reset()
+	r.since, r.failed = time.Time{}, err != nil
+	return err
+}
+
+// A shellCommand is what --exec runs.
+type shellCommand struct {
+	text           string
+	stdout, stderr io.Writer
+	grace          time.Duration // how long it may go on once consume has been told to stop
+}
+
+// run returns nil only if the command has read all its input and exited with 0.
+func (c shellCommand) run(ctx context.Context, input []byte, through client.Cursor) error {
+	pipe, feeder, err := feed(input)
+	if err != nil {
+		return fmt.Errorf("prepare the input of --exec: %w", err)
+	}
+	// CommandContext would refuse to start after a signal, though these records have been read.
+	stopping, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(c.grace, stop) })()
+	shell := exec.CommandContext(stopping, "bash", "-o", "pipefail", "-c", "--", c.text) //nolint:gosec // the user's own command
+	shell.Stdin, shell.Stdout, shell.Stderr = pipe, c.stdout, c.stderr
+	shell.Env = append(os.Environ(), "HARROWGATE_CURSOR="+string(through))
+	if err := shell.Run(); err != nil {
+		// Programs that the shell has left behind may still be reading, and must get their whole input.
+		go func() { _ = feeder.Wait() }()
+		return errors.Join(fmt.Errorf("the command of --exec failed (%w), so its records do not count as read", err), pipe.Close())
+	}
+	unread, err := io.Copy(io.Discard, pipe)
+	if err := errors.Join(err, pipe.Close(), feeder.Wait()); err != nil {
+		return fmt.Errorf("feed the command of --exec: %w", err)
+	}
+	if unread > 0 {
+		return fmt.Errorf("the command of --exec ended with %d of its %d bytes unread, so its records do not count as read", unread, len(input))
+	}
+	return nil
+}
+
+// feed returns a pipe that yields the input. Another process fills it from a file, so that
+// its reader does not get half a record and then an ordinary end if this one is killed.
+func feed(input []byte) (pipe *os.File, feeder *exec.Cmd, err error) {
+	file, err := os.CreateTemp("", "harrowgate-batch-")
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { _ = file.Close() }()
+	if err = os.Remove(file.Name()); err == nil {
+		_, err = file.WriteAt(input, 0)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	pipe, end, err := os.Pipe()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { _ = end.Close() }()
+	// It must also outlast a signal to the whole process group, which the command may choose to ignore.
+	feeder = exec.Command("cat") //nolint:noctx // it ends with its reader
+	feeder.Stdin, feeder.Stdout, feeder.SysProcAttr = file, end, &syscall.SysProcAttr{Setpgid: true}
+	if err := feeder.Start(); err != nil {
+		return nil, nil, errors.Join(err, pipe.Close())
+	}
+	return pipe, feeder, nil
+}

@@ -1,0 +1,111 @@
+package test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+)
+
+func TestANamedConsumeIntoAPipeIsRefusedBeforeItsFirstRecord(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	want := c.store("r", 2)
+	pipeline := func(script, flags string) (out, notes string) {
+		var stdout, stderr strings.Builder
+		cmd := exec.CommandContext(c.ctx(), "sh", slices.Concat([]string{"-c", script + "; exit 0", "sh"}, c.folderArgs(argv("consume "+flags)...))...)
+		cmd.Stdout, cmd.Stderr = &stdout, &stderr
+		c.must(cmd.Run())
+		return stdout.String(), stderr.String()
+	}
+	for _, script := range []string{`"$@" | cat`, `{ "$@"; :; } | { cat; exit 1; }`, `bash -c '"$@" > >(cat; exit 7)' bash "$@"`} {
+		if out, notes := pipeline(script, "--name kept"); out != "" || mentions(notes, []string{"--exec", "file", "--discard"}) != nil {
+			t.Errorf("%s printed %q, and said %q", script, out, notes)
+		}
+	}
+	c.expectConsumed("--name kept", want...)
+	for _, flags := range []string{"", "--name moved --discard"} {
+		if out, notes := pipeline(`"$@" | cat`, flags); out != "r0\nr1\n" || notes != "" {
+			t.Errorf("with %q it printed %q, and said %q", flags, out, notes)
+		}
+	}
+	c.expectConsumed("--name moved")
+}
+
+func TestExecMovesThePositionOnlyIfItsCommandReadsAllAndSucceeds(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	want := c.store("r", 2)
+	for i, run := range []struct{ command, failure string }{
+		{`cat; exit 1`, "exit status 1"},
+		{`cat; kill -9 $$`, "killed"},
+		{`{ cat; exit 3; } | sort`, "exit status 3"},
+		{`cat; seq 500000; exit 1`, "exit status 1"},
+		{`cat; sleep 1.5; exit 1`, "exit status 1"}, // longer than the period of a file's commits
+		{`no-such-program`, "exit status 127"},
+		{`true`, "6 of its 6 bytes unread"},
+		{`read -r line`, "3 of its 6 bytes unread"},
+		{`cat`, ""},
+		{`sort | cat`, ""},
+		{`cat /dev/stdin`, ""},
+		{`while read -r line; do echo "$line"; done`, ""},
+	} {
+		for _, flags := range []string{"", " --follow --limit 2 --discard"} {
+			name := fmt.Sprint("--name n", i, "-", len(flags))
+			out, err := c.tryCommand(append(argv("consume "+name+flags+" --exec"), run.command)...)
+			if run.failure == "" && (err != nil || out != "r0\nr1\n") || run.failure != "" && (err == nil || !strings.Contains(err.Error(), run.failure)) {
+				t.Errorf("%s%s printed %.40q, and ended with %.300v", run.command, flags, out, err)
+			}
+			if run.failure == "" {
+				c.expectConsumed(name)
+			} else {
+				c.expectConsumed(name, want...)
+			}
+		}
+	}
+}
+
+// startExec starts a follower, and returns what its commands print.
+func (c *cluster) startExec(command string) (*exec.Cmd, *bufio.Reader) {
+	line := c.folderArgs("consume", "--name", "n", "--follow", "--exec", command)
+	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+	in, out, err := os.Pipe()
+	cmd.Stdout = out
+	c.must(err, cmd.Start(), out.Close())
+	c.t.Cleanup(func() { _ = in.Close() })
+	return cmd, bufio.NewReader(in)
+}
+
+func TestExecKeepsTheBatchesThatSucceededBeforeAFailure(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	first := c.publish(c.client(inGroup("meter", 0), 1), "t", "$(good)")
+	cmd, out := c.startExec(`echo "$HARROWGATE_CURSOR"; ! grep bad`)
+	cursor, err := out.ReadString('\n')
+	c.must(err)
+	c.awaitStored("n", first)
+	c.publish(c.client(inGroup("meter", 1), 1), "t", "bad")
+	if cmd.Wait() == nil {
+		t.Error("consume succeeded")
+	}
+	c.expectConsumed("--after "+strings.TrimSpace(cursor), "bad")
+	c.expectConsumed("--name n", "bad")
+}
+
+func TestTheCommandOfExecGetsWholeRecordsHoweverConsumeEnds(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	record := strings.Repeat("x", 200<<10) // more than a pipe holds
+	c.publish(c.client("gw", 1), "t", record)
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
+		cmd, out := c.startExec(fmt.Sprintf(`kill -%d $PPID; wc -c`, signal))
+		failure := cmd.Wait()
+		if got, err := io.ReadAll(out); err != nil || strings.TrimSpace(string(got)) != fmt.Sprint(len(record)+1) || (failure == nil) != (signal == syscall.SIGTERM) {
+			t.Errorf("after %v the command counted %q, and consume ended with %v", signal, got, failure)
+		}
+	}
+	c.expectConsumed("--name n") // SIGTERM let the batch finish
+}
