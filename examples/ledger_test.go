@@ -1,6 +1,7 @@
 package examples_test
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -79,5 +80,36 @@ func TestALedgerThatLacksRecordsFailsInEveryRunUntilPartial(t *testing.T) {
 		}
 		check(t, b.command("consumer", "-credential", reader, "-partial").Run())
 		check(t, b.command("consumer", "-credential", reader).Run())
+	}
+}
+
+func TestANewerCopyOfTheConsumerStopsTheOlderOne(t *testing.T) {
+	b := &bench{Cluster: localtest.Start(t, local.Options{Replicas: 3, Edges: 1}), t: t, dir: t.TempDir()}
+	b.build("./consumer")
+	reader := b.credential("reader", pki.RoleConsumer)
+	publish := func() {
+		cmd := b.harrowgate("publish", "meters/1")
+		cmd.Stdin = strings.NewReader("reading\n")
+		check(t, cmd.Run())
+	}
+	publish()
+	var complaint strings.Builder
+	older := b.command("consumer", "-credential", reader, "-follow")
+	older.Stderr = &complaint
+	out, err := older.StdoutPipe()
+	check(t, errors.Join(err, older.Start()))
+	lines := bufio.NewScanner(out)
+	lines.Scan()
+
+	check(t, b.command("consumer", "-credential", reader).Run())
+	if publish(); lines.Scan() {
+		t.Errorf("the older copy went on: %s", lines.Text())
+		check(t, older.Process.Kill())
+	}
+	if err := older.Wait(); !strings.Contains(complaint.String(), "newer copy") {
+		t.Errorf("the older copy ended with %v: %s", err, &complaint)
+	}
+	if check(t, b.command("consumer", "-credential", reader).Run()); b.counted() != 2 {
+		t.Errorf("the ledger has %d of 2 records", b.counted())
 	}
 }

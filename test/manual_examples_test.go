@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -66,5 +67,51 @@ func TestTheManualTakesNoSinceFromAnError(t *testing.T) {
 		if out, err := exec.CommandContext(t.Context(), "sh", "-c", script).Output(); err != nil || string(out) != "12\n" {
 			t.Errorf("%s gave %q: %v", line, out, err)
 		}
+	}
+}
+
+func TestTheManualsExactlyOnceConsumerIsSafeWhenCopiesOverlap(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	gateway, database := c.client("gw", 1), filepath.Join(t.TempDir(), "billing.db")
+	program := quoted(t, "docs/manual/consume.md", "```python\n([^`]*import sqlite3[^`]*)```")[0]
+	program = strings.NewReplacer(`"edge1:7500", "edge2:7500"`, fmt.Sprintf("%q", c.Gateways()[0]),
+		"billing.pem", c.readerFile("billing"), "billing.db", database).Replace(program)
+	python := func(program string) *exec.Cmd {
+		cmd := exec.CommandContext(c.ctx(), "python3", "-E", "-c", program)
+		cmd.Dir, cmd.Stderr = "../clients/python", t.Output()
+		return cmd
+	}
+	query := func(sql string) string {
+		rows, err := python(fmt.Sprintf(`import sqlite3; print(*(r[0] for r in sqlite3.connect(%q).execute(%q)))`, database, sql)).Output()
+		c.must(err)
+		return string(rows)
+	}
+	ended := make(chan error, 2)
+	startCopy := func() *exec.Cmd {
+		cmd := python(program)
+		c.must(cmd.Start())
+		go func() { ended <- cmd.Wait() }()
+		return cmd
+	}
+
+	older := startCopy()
+	c.awaitStored("billing", c.publish(gateway, "meters/7", "1"))
+	first := query("SELECT owner FROM progress")
+	newer := startCopy()
+	c.eventually("the newer copy has started", func() error {
+		if query("SELECT owner FROM progress") == first {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	c.publish(gateway, "meters/7", "2") // which both copies are given
+	if err := <-ended; older.ProcessState == nil || older.ProcessState.ExitCode() != 1 {
+		t.Fatalf("a copy ended with %v, and the older one with %v", err, older.ProcessState)
+	}
+	c.awaitStored("billing", c.publish(gateway, "meters/7", "3"))
+	c.must(newer.Process.Kill())
+	<-ended
+	if rows := query("SELECT CAST(payload AS TEXT) FROM readings"); rows != "1 2 3\n" {
+		t.Errorf("the table has %q", rows)
 	}
 }

@@ -7,11 +7,15 @@
 // what it may discard. So a ledger that is lost is counted again from the oldest
 // record, wherever the named position is.
 //
+// Two copies may overlap, as during a deployment. Each writes a random owner into
+// the ledger when it starts, and saves only while the ledger still has that owner.
+//
 //	go run ./examples/consumer -edges HOST:PORT -credential reader.pem -ledger ledger.json
 package main
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -23,6 +27,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
 	"corvale.example/harrowgate/client"
@@ -41,6 +46,7 @@ var (
 type ledger struct {
 	Cursor client.Cursor    `json:"cursor"` // empty in a new ledger: before the oldest record
 	Topics map[string]total `json:"topics"`
+	Owner  string           `json:"owner"` // the copy of this program that started last
 
 	// On a cluster of one group, the same place as two fields. They are easier to read and
 	// to mend, and they count if they are set.
@@ -68,7 +74,10 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	book, err := load(*ledgerFile)
+	book, err := update(*ledgerFile, func(stored *ledger) (*ledger, error) {
+		stored.Owner = rand.Text()
+		return stored, nil
+	})
 	if err != nil {
 		return err
 	}
@@ -100,7 +109,7 @@ func run() error {
 		if batch.Groups == 1 {
 			book.Cluster, book.Position = batch.Cluster, batch.Through
 		}
-		if err := book.save(*ledgerFile); err != nil {
+		if _, err := update(*ledgerFile, book.replace); err != nil {
 			return err
 		}
 		if err := consumer.CommitCursor(ctx, batch.Cursor); err != nil {
@@ -113,6 +122,31 @@ func run() error {
 			return consumer.Flush(ctx)
 		}
 	}
+}
+
+// replace returns the ledger that is to follow the stored one.
+func (l *ledger) replace(stored *ledger) (*ledger, error) {
+	if stored.Owner != l.Owner {
+		return nil, errors.New("a newer copy of this program has taken over the ledger")
+	}
+	return l, nil
+}
+
+// update is one transaction: it loads the ledger and saves what change returns, under a lock.
+func update(file string, change func(stored *ledger) (*ledger, error)) (*ledger, error) {
+	lock := flock.New(file + ".lock")
+	if err := lock.Lock(); err != nil {
+		return nil, err
+	}
+	defer func() { _ = lock.Unlock() }()
+	book, err := load(file)
+	if err == nil {
+		book, err = change(book)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return book, book.save(file)
 }
 
 func load(file string) (*ledger, error) {
