@@ -39,6 +39,7 @@ linters:
             - "**/internal/proto/wire/*.go"
             - "**/internal/replica/*.go"
             - "**/internal/replica/vsr/*.go"
+            - "**/internal/replica/clock/*.go"
             - "**/internal/replica/health/*.go"
             - "**/internal/replica/broker/*.go"
             - "**/internal/edge/*.go"

@@ -13,7 +13,15 @@ from .batches import (
 )
 from .client import Client, Pending
 from .consumer import Consumer
-from .outcomes import Ack, DidNotRunError, LateError, MayHaveRunError, RefusedError, WriteError
+from .outcomes import (
+    Ack,
+    DidNotRunError,
+    LateError,
+    MayHaveRunError,
+    RefusedError,
+    TimeUnknownError,
+    WriteError,
+)
 
 __all__ = [
     "Ack",
@@ -31,6 +39,7 @@ __all__ = [
     "ReadError",
     "Record",
     "RefusedError",
+    "TimeUnknownError",
     "TruncatedError",
     "UnreadError",
     "WriteError",

@@ -18,7 +18,7 @@ from .publisher import Entry
 
 MAX_UNFINISHED = 256
 _HASTY_SECONDS = 2.0
-_FURTHEST_SECONDS = 1e9
+_FURTHEST_SECONDS = 7 * 24 * 3600  # The cluster refuses a deadline that is further off.
 
 
 class Pending:
@@ -118,8 +118,8 @@ class Client:
         """
         if not isinstance(tag, int) or not 0 <= tag <= wire.MAX_TAG:
             raise DidNotRunError(f"the tag is {tag!r}; it must be a whole number from 0 to 2**64 - 1")
-        if deadline is not None and not deadline < _FURTHEST_SECONDS:
-            raise DidNotRunError(f"the deadline is {deadline}; it counts seconds from now, and is not a date")
+        if deadline is not None and not deadline <= _FURTHEST_SECONDS:
+            raise DidNotRunError(f"the deadline is {deadline}; it counts seconds from now, up to 7 days")
         due = math.inf if deadline is None else due_in(deadline)
         try:
             entry = Entry(wire.write(topic, payload), tag, due)

@@ -30,6 +30,10 @@ class LateError(RefusedError):
     """The write's deadline passed before it could run."""
 
 
+class TimeUnknownError(RefusedError):
+    """The write's deadline may not have passed, but the cluster has lost count of the time since it was set."""
+
+
 class MayHaveRunError(WriteError):
     """The write runs at most once. Publishing it again may make a duplicate."""
 

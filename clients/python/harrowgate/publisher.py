@@ -8,7 +8,16 @@ from dataclasses import dataclass, field
 
 from . import receipts, wire
 from .clock import ClusterClock
-from .outcomes import Ack, DidNotRunError, LateError, MayHaveRunError, Outcome, RefusedError, WriteError
+from .outcomes import (
+    Ack,
+    DidNotRunError,
+    LateError,
+    MayHaveRunError,
+    Outcome,
+    RefusedError,
+    TimeUnknownError,
+    WriteError,
+)
 from .timers import Backoff, RoundTrip
 from .wire import Result, Tenure
 
@@ -25,10 +34,16 @@ _RELEASED = wire.Write(0, b"")
 _RIVAL = "another client is using this credential"
 _LOST_HISTORY = "the cluster has started from old copies of its disks"
 _FINAL = (Result.APPLIED, Result.REPLAYED, Result.ALREADY_APPLIED, Result.REFUSED)
-_REFUSALS = {1: "the credential has no right to the topic", 2: "there is no room for a new topic"}
+_REFUSALS = {
+    1: "the credential has no right to the topic",
+    2: "there is no room for a new topic",
+    5: "commits are slow, and too little time was left to store it by its deadline",
+}
 _REFUSED_LATE = 3
+_REFUSED_TIME_UNKNOWN = 4
 _EXPIRED = 1  # A deadline that has passed whatever the cluster's clock says.
 _LATE = "its deadline has passed"
+_TIME_UNKNOWN = "the time is unknown, so its deadline cannot be judged"
 
 
 @dataclass(slots=True, eq=False)
@@ -373,6 +388,8 @@ class Publisher:
             if reply.result in _FINAL:
                 entry.reply, sent_at = _outcome(reply), entry.sent_once_at
                 if isinstance(entry.reply, LateError) and now < entry.due:
+                    entry.reply = TimeUnknownError(_TIME_UNKNOWN)  # The cluster's clock is not what was read.
+                if isinstance(entry.reply, TimeUnknownError):
                     self._clock.forget()
             else:
                 not_final.add(reply.result)
@@ -445,12 +462,14 @@ def _retire(session: _Session) -> Entry:
 
 
 def _may_retry(entry: Entry, now: float) -> bool:
-    return isinstance(entry.reply, LateError) and now < entry.due and entry.retries < MAX_RETRIES
+    return isinstance(entry.reply, TimeUnknownError) and now < entry.due and entry.retries < MAX_RETRIES
 
 
 def _outcome(final: wire.Reply) -> Outcome:
     if final.result is Result.REFUSED and final.offset == _REFUSED_LATE:
         return LateError(_LATE)
+    if final.result is Result.REFUSED and final.offset == _REFUSED_TIME_UNKNOWN:
+        return TimeUnknownError(_TIME_UNKNOWN)
     if final.result is Result.REFUSED:
         return RefusedError(_REFUSALS.get(final.offset, f"cause {final.offset}"))
     return Ack(final.commit, final.offset)

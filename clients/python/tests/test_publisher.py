@@ -3,7 +3,7 @@
 import unittest
 from typing import Any
 
-from harrowgate import Ack, DidNotRunError, LateError, MayHaveRunError, wire
+from harrowgate import Ack, DidNotRunError, LateError, MayHaveRunError, TimeUnknownError, wire
 from harrowgate.publisher import Entry, Publisher
 from harrowgate.wire import Reply, Result
 
@@ -133,7 +133,17 @@ class PublisherTest(unittest.TestCase):
     def test_it_is_not_tried_again_behind_a_later_write(self) -> None:
         self.entries[0].due = 60
         self.answer(Result.REGISTERED, 1, Reply(Result.REFUSED, 102, 3), applied(2))
-        self.assertEqual(self.outcomes(), [LateError, Ack, type(None)])
+        self.assertEqual(self.outcomes(), [TimeUnknownError, Ack, type(None)])
+
+    def test_a_write_whose_deadline_a_lost_count_has_ended_is_tried_again(self) -> None:
+        self.entries[1].due = 60
+        self.answer(Result.REGISTERED, 1, applied(1), Reply(Result.REFUSED, 103, 4))
+        self.assertEqual(list(self.publisher.waiting), self.entries[1:])
+
+    def test_only_a_write_whose_time_has_passed_is_called_late(self) -> None:
+        self.entries[0].due = self.entries[1].due = -1
+        self.answer(Result.REGISTERED, 1, Reply(Result.REFUSED, 102, 3), Reply(Result.REFUSED, 103, 4))
+        self.assertEqual(self.outcomes(), [LateError, TimeUnknownError, type(None)])
 
     def test_a_conflict_leaves_the_session(self) -> None:
         self.answer(Result.REGISTERED, 1, Reply(Result.CONFLICT, 0, 0))

@@ -42,7 +42,13 @@ func (c *call) deadline() uint64 {
 			at = end
 		}
 	}
-	return uint64(max(1, at.UnixMilli()+lead))
+	if at.Sub(now) > wire.MaxDeadline {
+		c.complain("the deadline is more than %d days off; give a command that may wait longer an expiry", wire.MaxDeadline/(24*time.Hour))
+	}
+	if at.Before(now) {
+		return wire.Overdue
+	}
+	return uint64(at.UnixMilli() + lead)
 }
 
 // tellTime answers with the cluster's date, in which a call gives its deadline.

@@ -12,22 +12,23 @@ import (
 
 // A response is the JSON answer to any call but a successful read.
 type response struct {
-	Result     string          `json:"result"`
-	Error      string          `json:"error,omitempty"`
-	Session    wire.SessionID  `json:"session,omitempty"`
-	Commit     *wire.Commit    `json:"commit,omitempty"`
-	Offset     *uint64         `json:"offset,omitempty"`
-	Expected   wire.RequestNum `json:"expected,omitempty"`
-	Floor      wire.Commit     `json:"floor,omitempty"`
-	Shared     wire.Commit     `json:"shared_through,omitempty"`
-	Cursor     string          `json:"cursor,omitempty"`
-	Holder     string          `json:"holder,omitempty"`
-	Group      *int            `json:"group,omitempty"` // that refused, of several
-	Missing    []int           `json:"missing_groups,omitempty"`
-	RetryAfter uint32          `json:"retry_after_ms,omitempty"`
-	Pressure   bool            `json:"pressure,omitempty"`
-	Late       bool            `json:"late,omitempty"`
-	Time       uint64          `json:"time_ms,omitempty"`
+	Result      string          `json:"result"`
+	Error       string          `json:"error,omitempty"`
+	Session     wire.SessionID  `json:"session,omitempty"`
+	Commit      *wire.Commit    `json:"commit,omitempty"`
+	Offset      *uint64         `json:"offset,omitempty"`
+	Expected    wire.RequestNum `json:"expected,omitempty"`
+	Floor       wire.Commit     `json:"floor,omitempty"`
+	Shared      wire.Commit     `json:"shared_through,omitempty"`
+	Cursor      string          `json:"cursor,omitempty"`
+	Holder      string          `json:"holder,omitempty"`
+	Group       *int            `json:"group,omitempty"` // that refused, of several
+	Missing     []int           `json:"missing_groups,omitempty"`
+	RetryAfter  uint32          `json:"retry_after_ms,omitempty"`
+	Pressure    bool            `json:"pressure,omitempty"`
+	Late        bool            `json:"late,omitempty"`
+	TimeUnknown bool            `json:"time_unknown,omitempty"`
+	Time        uint64          `json:"time_ms,omitempty"`
 	*Ending
 	*LastTag
 }

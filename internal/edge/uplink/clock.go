@@ -22,8 +22,9 @@ type clock struct {
 	origin time.Time     // the cluster's time when the host's clock was 0
 	readAt time.Duration
 
-	lead        int64 // of the clock over the date, in milliseconds
-	confirmed   bool  // by a primary, and not only guessed by a backup
+	lead        int64  // of the clock over the date, in milliseconds
+	skipped     uint64 // see wire.State.Skipped
+	confirmed   bool   // by a primary, and not only by a backup
 	confirmedAt time.Duration
 }
 
@@ -37,8 +38,9 @@ func (c *clock) read(now time.Duration, reading time.Time) {
 }
 
 // take reads a replica's State. A backup's serves only until a primary's comes.
+// A primary that has missed a jump learns of it from this edge.
 func (c *clock) take(now time.Duration, m *wire.State, fromPrimary bool) {
-	if m.Clock == 0 || !fromPrimary && !c.origin.IsZero() {
+	if m.Clock == 0 || !fromPrimary && !c.origin.IsZero() || c.confirmed && m.Skipped < c.skipped {
 		return
 	}
 	now += c.missed
@@ -46,7 +48,7 @@ func (c *clock) take(now time.Duration, m *wire.State, fromPrimary bool) {
 		c.origin, c.confirmedAt = time.Time{}, now
 	}
 	c.read(now, time.UnixMilli(int64(m.Clock)))
-	c.lead, c.confirmed = m.Lead, fromPrimary
+	c.lead, c.skipped, c.confirmed = m.Lead, m.Skipped, fromPrimary
 }
 
 func (c *clock) isVouchedFor() bool { return c.confirmed && c.readAt-c.confirmedAt >= vouchAfter }
@@ -71,7 +73,7 @@ func (u *Uplink) AppendClock(now time.Duration, frames []byte) []byte {
 	if !u.cluster.clock.isVouchedFor() {
 		return frames
 	}
-	return (&wire.Clock{Millis: u.Clock(now)}).Append(frames)
+	return (&wire.Clock{Millis: u.Clock(now), Skipped: u.cluster.clock.skipped}).Append(frames)
 }
 
 // Clock returns the time by which deadlines are judged, in milliseconds, less its way
@@ -82,4 +84,11 @@ func (u *Uplink) Clock(now time.Duration) uint64 {
 		return 0
 	}
 	return uint64(origin.Add(now + u.cluster.clock.missed).UnixMilli())
+}
+
+// ExpiryClock returns the time by which expiries are judged, in milliseconds, less its way here.
+// That is Clock without its jumps. It is 0 until a serving replica has been heard.
+func (u *Uplink) ExpiryClock(now time.Duration) uint64 {
+	clock := u.Clock(now)
+	return clock - min(clock, u.cluster.clock.skipped)
 }

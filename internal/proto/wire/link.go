@@ -102,7 +102,7 @@ func NextAnswer(frames []byte) (f Frame, rest []byte, err error) {
 
 // State is what a replica tells each edge, regularly and when it changes.
 //
-//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | more flags 1 | clock 8 | [lead 8]] |
+//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | more flags 1 | clock 8 | [lead 8] | [skipped 8]] |
 //	flags: serving 1, primary 2, pressure 4, full 8, and the format in the high four bits
 //	more flags: leaderless 1, expired 2, and Ready in the high four bits
 type State struct {
@@ -125,6 +125,8 @@ type State struct {
 	Clock      uint64 `format:"2"` // the cluster's time, in Unix milliseconds
 	// Lead is how many milliseconds Clock is ahead of the cluster's date. It is sent from format 3 on.
 	Lead int64 `format:"3"`
+	// Skipped is the sum of Clock's jumps. Expiries are judged by the clock without them. It is sent from format 5 on.
+	Skipped uint64 `format:"5"`
 	// Ready, from a primary whose group is in an older format, is the one that nobody in that group holds back, or else 0.
 	Ready Format `format:"4"`
 }
@@ -138,6 +140,9 @@ func (m *State) Append(b []byte) []byte {
 		out = le.AppendUint64(append(out, m.Replicas, m.Load, Flag(m.Leaderless, 1)|Flag(m.Expired, 2)|byte(m.Ready)<<4), m.Clock)
 		if m.Format >= Format3 {
 			out = le.AppendUint64(out, uint64(m.Lead))
+		}
+		if m.Format >= Format5 {
+			out = le.AppendUint64(out, m.Skipped)
 		}
 	}
 	return End(out, len(b))
@@ -155,6 +160,9 @@ func (m *State) Decode(body []byte) error {
 		m.Leaderless, m.Expired, m.Ready = flags&1 != 0, flags&2 != 0, Format(flags>>4)
 		if m.Format >= Format3 {
 			m.Lead = int64(c.U64())
+		}
+		if m.Format >= Format5 {
+			m.Skipped = c.U64()
 		}
 		if m.Replicas == 0 {
 			return fmt.Errorf("%w: a state of a cluster without replicas", ErrMalformed)

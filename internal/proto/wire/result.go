@@ -46,4 +46,7 @@ const (
 	RefusedForbidden  = 1 // the credential has no right to the topic
 	RefusedTopicLimit = 2 // the topic is new, and the cluster or the credential has as many as it may
 	RefusedLate       = 3 // it reached the log after its deadline
+	// From format 5 on.
+	RefusedTimeUnknown = 4 // the cluster cannot tell whether its deadline has passed: see ClockJump and MaxDeadline
+	RefusedTooSlow     = 5 // commits are slow, and it had too little time left to be stored by its deadline
 )

@@ -154,6 +154,9 @@ func (b *Broker) control() error {
 		return b.follow(cmd.Body)
 	case cmd.Kind == kindKeep && b.format >= wire.Format2 && c.Len() >= keepHeadSize:
 		return b.keep(cmd.Body)
+	case (cmd.Kind == kindSkipped || cmd.Kind == kindMargin) && b.format >= wire.Format5 && c.Len() == 8:
+		b.setTiming(cmd.Kind, c.U64())
+		return nil
 	case cmd.Kind == kindLead && b.format >= wire.Format3 && c.Len() == 8:
 		b.setLead(int64(c.U64()))
 		return nil

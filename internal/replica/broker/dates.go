@@ -29,10 +29,11 @@ type era struct {
 	lead  time.Duration
 }
 
-// dates is never changed, only replaced.
+// The slices of dates are never changed, only replaced.
 type dates struct {
-	eras  []era // oldest first; none while the lead has always been 0
-	falls []wire.Commit
+	timing timing
+	eras   []era // oldest first; none while the lead has always been 0
+	falls  []wire.Commit
 }
 
 // AppendLead appends the command that gives the lead from its own entry on. It needs format 3.
@@ -61,18 +62,17 @@ func (b *Broker) setLead(millis int64) {
 		eras = []era{{}}
 	}
 	eras = append(slices.Clip(eras[max(0, len(eras)+1-maxEras):]), era{b.commit, time.Duration(b.clock.UnixNano()), lead})
-	b.dates = datesOf(eras)
+	b.dates.setEras(eras)
 	b.fold(uint64(millis), uint64(b.commit))
 }
 
-func datesOf(eras []era) dates {
-	d := dates{eras: eras}
+func (d *dates) setEras(eras []era) {
+	d.eras, d.falls = eras, nil
 	for i := 1; i < len(eras); i++ {
 		if e := eras[i]; e.lead > eras[i-1].lead {
 			d.falls = append(d.falls, e.after)
 		}
 	}
-	return d
 }
 
 // of returns an entry's date in Unix nanoseconds, or 0 if it has no clock.
@@ -108,6 +108,6 @@ var datesSection = section{
 		for range d.List("eras", maxEras) {
 			eras = append(eras, era{wire.Commit(d.Uint()), time.Duration(bounded(d)), time.Duration(d.Word())})
 		}
-		b.dates = datesOf(eras)
+		b.dates.setEras(eras)
 	},
 }

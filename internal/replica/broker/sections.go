@@ -46,6 +46,7 @@ var sections = []section{
 	unnamedSection,
 	unsureSection,
 	lineageSection,
+	timingSection,
 	viewsSection,
 }
 

@@ -1,0 +1,98 @@
+package broker
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// From format 5 on.
+const (
+	kindSkipped wire.Kind = 61 // | Timing.Skipped in milliseconds 8 |
+	kindMargin  wire.Kind = 62 // | Timing.Margin in milliseconds 8 |
+)
+
+// Timing is what the log says of the time, beside the clock in each entry's header.
+type Timing struct {
+	Lead    time.Duration // of the clock over the date
+	Skipped time.Duration // the sum of the clock's jumps: see wire.ClockJump
+	// Margin is the time that a write must have left until its deadline. It is 0 unless commits take longer than wire.MaxGrace.
+	Margin time.Duration
+}
+
+// timing is the part of Timing that format 5 added, in milliseconds.
+type timing struct {
+	skipped, margin uint64
+	countedFrom     uint64 // the clock at its last jump
+}
+
+// AppendTiming appends the commands that change the log's timing, and returns how many those are.
+func AppendTiming(dst []byte, from, to Timing) (_ []byte, commands int) {
+	add := func(kind wire.Kind, from, to time.Duration) {
+		if from != to {
+			dst = (&wire.Command{Kind: kind, Body: le.AppendUint64(nil, uint64(to.Milliseconds()))}).Append(dst)
+			commands++
+		}
+	}
+	add(kindLead, from.Lead, to.Lead)
+	add(kindSkipped, from.Skipped, to.Skipped)
+	add(kindMargin, from.Margin, to.Margin)
+	return dst, commands
+}
+
+// Timing returns it as of the last command.
+func (b *Broker) Timing() Timing {
+	return Timing{b.Lead(), time.Duration(b.dates.timing.skipped) * time.Millisecond, time.Duration(b.dates.timing.margin) * time.Millisecond}
+}
+
+// ExpiryClock returns the time by which expiries are judged, in milliseconds, as of the entry being applied.
+func (b *Broker) ExpiryClock() uint64 {
+	clock := uint64(b.clock.UnixMilli())
+	return clock - min(clock, b.dates.timing.skipped)
+}
+
+func (b *Broker) setTiming(kind wire.Kind, millis uint64) {
+	if t := &b.dates.timing; kind == kindMargin {
+		t.margin = millis
+	} else {
+		t.skipped, t.countedFrom = millis, uint64(b.clock.UnixMilli())
+	}
+	b.fold(millis, uint64(kind))
+}
+
+// judgeDeadline returns why a write with a deadline is refused, or 0.
+func (b *Broker) judgeDeadline(deadline uint64) (refusal uint64) {
+	now, t := uint64(b.clock.UnixMilli()), &b.dates.timing
+	if b.format >= wire.Format5 && deadline > wire.Overdue {
+		// One that is further off could outlast a jump, or was set in a history that had more of them.
+		tooFar := deadline > now+uint64((wire.MaxDeadline+wire.MaxGrace).Milliseconds())
+		if deadline < t.countedFrom || tooFar || now >= wire.LastJump {
+			return wire.RefusedTimeUnknown
+		}
+	}
+	switch {
+	case deadline < now:
+		return wire.RefusedLate
+	case deadline < now+t.margin:
+		return wire.RefusedTooSlow
+	}
+	return 0
+}
+
+// timingSection is the timing, unless all of it is 0.
+//
+//	| skipped | counted from | margin |
+var timingSection = section{
+	name: "timing", since: wire.Format5,
+	capture: func(b *Broker) image {
+		t := b.dates.timing
+		if t == (timing{}) {
+			return image{}
+		}
+		return image{write: func(e *flat.Encoder) { e.Uints(t.skipped, t.countedFrom, t.margin) }}
+	},
+	load: func(b *Broker, d *flat.Decoder) {
+		b.dates.timing = timing{skipped: d.Uint(), countedFrom: d.Uint(), margin: d.Uint()}
+	},
+}
