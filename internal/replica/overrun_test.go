@@ -118,7 +118,9 @@ func (l *link) shrink(free int64, replicas ...int) {
 	for _, i := range replicas {
 		d := l.disks[i]
 		d.free = realFree
-		d.fs.SetCapacity(d.Used() + d.Usage().Spare + free)
+		d.fs.LeaveFree(0)
+		allocated, _ := d.Free()
+		d.fs.LeaveFree(max(0, free-allocated))
 	}
 	l.pass(time.Second)
 }

@@ -178,7 +178,7 @@ func (m *Mem) Free() (int64, error) {
 func (m *Mem) free() int64 {
 	free := m.capacity
 	for _, file := range m.names {
-		free -= int64(len(file.cache))
+		free -= file.space()
 	}
 	return max(free, 0)
 }

@@ -65,7 +65,7 @@ func (m *Mem) survivors(rng *rand.Rand) map[string]*inode {
 	}
 	for _, name := range sortedNames(names) {
 		data := names[name].replayTorn(slices.Clone(names[name].durable), rng)
-		names[name] = &inode{cache: data, durable: slices.Clone(data)}
+		names[name] = &inode{cache: data, durable: slices.Clone(data), allocated: names[name].allocated}
 	}
 	return names
 }
@@ -85,6 +85,23 @@ func (m *Mem) SetCapacity(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.capacity = bytes
+}
+
+// LeaveFree acts as another program that takes all of the file system but so many bytes.
+func (m *Mem) LeaveFree(bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.capacity = bytes
+	for _, file := range m.names {
+		m.capacity += file.space()
+	}
+}
+
+// Capacity returns the limit on the total size of the files.
+func (m *Mem) Capacity() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.capacity
 }
 
 // FlipBit inverts one bit of a file, on the disk and in the cache. It reports

@@ -15,7 +15,12 @@ type inode struct {
 	ops     []fileOp // unsynced changes, oldest first
 	opData  []byte   // the bytes that they wrote, end to end
 	stale   bool     // a failed sync left writes in cache that are on no disk
+
+	allocated int64 // see File.Allocate
 }
+
+// space returns what the file takes of the capacity.
+func (f *inode) space() int64 { return max(int64(len(f.cache)), f.allocated) }
 
 // fileOp is a write of n bytes at off, or a truncation to off.
 type fileOp struct {
@@ -40,6 +45,9 @@ func (op fileOp) apply(b, data []byte) []byte {
 }
 
 func (f *inode) record(op fileOp, data ...byte) {
+	if op.truncate {
+		f.allocated = 0
+	}
 	f.cache = op.apply(f.cache, data)
 	f.ops = append(f.ops, op)
 	f.opData = append(f.opData, data...)
@@ -138,7 +146,7 @@ func (f *memFile) WriteAt(b []byte, off int64) (n int, err error) {
 	if err := f.change(b, off); err != nil {
 		return 0, err
 	}
-	if growth := off + int64(len(b)-len(f.inode.cache)); growth > 0 && f.m.capacity != memCapacity {
+	if growth := off + int64(len(b)) - f.inode.space(); growth > 0 && f.m.capacity != memCapacity {
 		if excess := growth - f.m.free(); excess > 0 {
 			b, err = b[:max(int64(len(b))-excess, 0)], syscall.ENOSPC
 		}
@@ -156,6 +164,19 @@ func (f *memFile) Truncate(size int64) error {
 		return err
 	}
 	f.inode.record(fileOp{off: int(size), truncate: true})
+	return nil
+}
+
+func (f *memFile) Allocate(size int64) error {
+	f.m.mu.Lock()
+	defer f.m.mu.Unlock()
+	if err := f.check(nil, 0); err != nil {
+		return err
+	}
+	if f.m.capacity != memCapacity && size-f.inode.space() > f.m.free() {
+		return syscall.ENOSPC
+	}
+	f.inode.allocated = max(f.inode.allocated, size)
 	return nil
 }
 

@@ -102,6 +102,29 @@ func (d osFS) Free() (int64, error) {
 
 type osFile struct{ *os.File }
 
+// Allocate checks the outcome, since some file systems accept the call and set nothing aside.
+func (f osFile) Allocate(size int64) error {
+	have, err := f.allocated()
+	if err == nil && have < size {
+		if err = allocate(f.Fd(), have, size); err == nil {
+			have, err = f.allocated()
+		}
+	}
+	if err == nil && have < size {
+		err = errors.ErrUnsupported
+	}
+	if err != nil {
+		return &fs.PathError{Op: "allocate", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
+func (f osFile) allocated() (int64, error) {
+	var s unix.Stat_t
+	err := unix.Fstat(int(f.Fd()), &s)
+	return s.Blocks * 512, err
+}
+
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

@@ -21,4 +21,8 @@ func openDirect(path string, flags int, perm fs.FileMode) (*os.File, error) {
 	return f, nil
 }
 
+func allocate(fd uintptr, have, size int64) error {
+	return unix.FcntlFstore(fd, unix.F_PREALLOCATE, &unix.Fstore_t{Flags: unix.F_ALLOCATEALL, Posmode: unix.F_PEOFPOSMODE, Length: size - have})
+}
+
 func adviseHugePages([]byte) {}

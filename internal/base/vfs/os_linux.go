@@ -25,5 +25,13 @@ func (f osFile) Sync() error {
 	return nil
 }
 
+func allocate(fd uintptr, _, size int64) error {
+	for {
+		if err := unix.Fallocate(int(fd), unix.FALLOC_FL_KEEP_SIZE, 0, size); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
+
 // adviseHugePages is only a hint, so a refusal does not matter.
 func adviseHugePages(b []byte) { _ = unix.Madvise(b, unix.MADV_HUGEPAGE) }

@@ -11,10 +11,21 @@ package vfs
 import (
 	"errors"
 	"io"
+	"syscall"
 )
 
 // ErrLocked reports that another process holds the folder.
 var ErrLocked = errors.New("in use by another process")
+
+// IsNoSpace reports whether an error says that the file system, or the user's quota, is full.
+func IsNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// IsNoFiles reports whether an error says that no more files can be opened.
+func IsNoFiles(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
 
 // Mode says how to open a file. The zero Mode opens an existing file for
 // cached reads and writes.
@@ -58,6 +69,10 @@ type File interface {
 	io.Closer
 	Size() (int64, error)
 	Truncate(size int64) error
+	// Allocate takes the space for the file's first size bytes from the file system, and leaves its
+	// size and contents alone. Truncate gives back what lies beyond the file's end.
+	// It returns errors.ErrUnsupported if the file system cannot do that.
+	Allocate(size int64) error
 	// Sync makes the file's contents and size durable. After a failure the
 	// unsynced writes may be lost even though reads still show them and a
 	// second Sync succeeds.

@@ -135,6 +135,14 @@ func (f *file) Truncate(size int64) error {
 	return f.edit(edit{offset: size, end: size, truncation: true}, func() error { return f.File.Truncate(size) })
 }
 
+// Allocate takes no space on a full disk.
+func (f *file) Allocate(size int64) error {
+	if f.disk.full.Load() {
+		return &fs.PathError{Op: "allocate", Path: f.disk.Path(), Err: syscall.ENOSPC}
+	}
+	return f.File.Allocate(size)
+}
+
 // Sync makes edits safe only as it returns, so that a power loss during the
 // flush still takes them.
 func (f *file) Sync() error {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/replica"
@@ -41,12 +42,14 @@ func (s *server) openStore(ctx context.Context) (*store.Store, vsr.Recovered, er
 			s.log.Info("still checking the log", "checked_bytes", s.opening.checked.Load(), "total_bytes", s.opening.total.Load())
 		})
 	})
-	return store.Open(waitForSpace(ctx, s.options.FS, s.log),
-		store.Identity{Cluster: s.config.History(), Replica: s.config.Index},
-		store.Options{SegmentSize: store.SegmentSizeFor(int64(s.config.DiskBudget)), Checked: func(bytes, total int64) {
+	return store.Open(s.options.FS, store.Identity{Cluster: s.config.History(), Replica: s.config.Index}, store.Options{
+		SegmentSize: store.SegmentSizeFor(int64(s.config.DiskBudget)),
+		Patient:     func(fs vfs.FS) vfs.FS { return waitForSpace(ctx, fs, s.log) },
+		Checked: func(bytes, total int64) {
 			s.opening.checked.Add(bytes)
 			s.opening.total.Store(total)
-		}})
+		},
+	})
 }
 
 // narrateRecovery logs the progress of a replica that has yet to serve.

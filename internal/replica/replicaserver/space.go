@@ -2,9 +2,7 @@ package replicaserver
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"syscall"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
@@ -28,7 +26,7 @@ func waitForSpace(ctx context.Context, fs vfs.FS, log *slog.Logger) vfs.FS {
 				}
 				return err
 			}
-			if !waited && noFiles(err) {
+			if !waited && vfs.IsNoFiles(err) {
 				log.Error("no more files can be opened; this replica waits until some are closed", "error", err)
 			} else if !waited {
 				log.Error("the disk has no space left; this replica waits until some is freed", "error", err)
@@ -42,11 +40,7 @@ func waitForSpace(ctx context.Context, fs vfs.FS, log *slog.Logger) vfs.FS {
 	}}
 }
 
-func noFiles(err error) bool { return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) }
-
-func noRoom(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || noFiles(err)
-}
+func noRoom(err error) bool { return vfs.IsNoSpace(err) || vfs.IsNoFiles(err) }
 
 // persistence repeats try for as long as short is true of its error.
 type persistence func(short func(error) bool, try func() error) error
@@ -72,7 +66,7 @@ func (p patientFS) Rename(from, to string) error {
 }
 
 // SyncDir has to open the folder first.
-func (p patientFS) SyncDir() error { return p.persist(noFiles, p.FS.SyncDir) }
+func (p patientFS) SyncDir() error { return p.persist(vfs.IsNoFiles, p.FS.SyncDir) }
 
 type patientFile struct {
 	vfs.File

@@ -48,11 +48,9 @@ func (s *Store) appendPiece(entries []vsr.Entry) error {
 		if err := s.applyCuts(); err != nil {
 			return err
 		}
-		fresh := s.log.seg == nil || s.log.end() >= s.opts.SegmentSize
-		if fresh {
-			if err := s.startSegment(&s.log, true); err != nil {
-				return err
-			}
+		fresh, err := s.prepareLog(entries)
+		if err != nil {
+			return err
 		}
 		start, err := s.write(&s.log, entries, func(*vsr.Entry) vsr.Op { return head.Op })
 		if err == nil && fresh {
@@ -105,7 +103,7 @@ func (s *Store) fillPiece(entries []vsr.Entry) error {
 		}
 		w := &s.patch
 		if w.seg == nil || w.end() >= s.opts.SegmentSize || entries[0].Op <= w.seg.last {
-			if err := s.startSegment(w, false); err != nil {
+			if err := s.startSegment(w, spare{}); err != nil {
 				return err
 			}
 		}
@@ -158,10 +156,15 @@ func (s *Store) write(w *segmentWriter, entries []vsr.Entry, synced func(*vsr.En
 	}
 	var ahead int64
 	if w.end()-start <= smallAppend {
-		ahead = min(zeroAhead, s.opts.SegmentSize/16)
+		ahead = s.zerosAhead()
+	}
+	if w.allocated > 0 {
+		ahead = min(ahead, max(0, w.allocated-roundUp(w.end(), w.block)))
 	}
 	return start, w.sync(ahead)
 }
+
+func (s *Store) zerosAhead() int64 { return min(zeroAhead, s.opts.SegmentSize/16) }
 
 // hold makes written entries readable. It needs Store.mu.
 func (s *Store) hold(w *segmentWriter, entries []vsr.Entry, off int64) {

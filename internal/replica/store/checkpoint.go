@@ -149,7 +149,10 @@ func (s *Store) writeCheckpoint(at vsr.Header, state io.WriterTo) error {
 	}
 	s.publishing.Lock()
 	defer s.publishing.Unlock()
-	return s.publish(scratchName, checkpoint{at, out.end()})
+	if err := s.publish(scratchName, checkpoint{at, out.end()}); err != nil {
+		return err
+	}
+	return s.prepareNextCheckpoint()
 }
 
 // publish makes a synced file the current checkpoint, unless a later one was

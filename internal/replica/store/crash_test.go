@@ -62,11 +62,14 @@ func (w *world) promise(entries []vsr.Entry) {
 
 func (w *world) append() error {
 	entries := w.extend(w.sizes(4)...)
-	spares := len(w.spares)
+	spares, reserve := len(w.spares), w.Reserve()
 	if err := w.Append(entries); err != nil {
 		return err
 	}
 	w.seen["recycled"] += spares - len(w.spares)
+	if w.Reserve() < reserve {
+		w.seen["appended to the reserve"]++
+	}
 	w.promise(entries)
 	w.acked = w.top()
 	w.committed = w.between(w.committed, w.acked)
@@ -203,8 +206,22 @@ func (w *world) step() error {
 		w.truncate, w.truncate, w.saveMeta, w.writeCheckpoint, w.writeCheckpoint,
 		w.install, w.trim, w.trim, w.fill, w.fill, w.fill,
 	}
+	if w.seed%3 == 2 && w.rng.IntN(10) == 0 {
+		return w.crowd()
+	}
 	w.read(w.between(1, w.acked+2))
 	return steps[w.rng.IntN(len(steps))]()
+}
+
+// crowd makes a reserve, and has another program take all other space.
+func (w *world) crowd() error {
+	w.mem.SetCapacity(1 << 40)
+	err := w.HoldReserve(8, 256<<w.rng.IntN(4))
+	w.mem.LeaveFree(0)
+	if err != nil {
+		return w.change("holding the reserve", func() error { return err })
+	}
+	return nil
 }
 
 func (w *world) arm() {
@@ -334,7 +351,7 @@ func TestRandomCrashes(t *testing.T) {
 	}
 	t.Log(seen)
 	for _, path := range []string{
-		"recycled", "filled", "crash in truncate", "crash in install", "crash in open", "damaged",
+		"recycled", "appended to the reserve", "filled", "crash in truncate", "crash in install", "crash in open", "damaged",
 		"lost to damage", "fell back to the older checkpoint", "part of an unfinished change kept",
 	} {
 		if seen[path] == 0 && *seeds >= 1000 {

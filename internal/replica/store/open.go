@@ -57,7 +57,11 @@ func claim(fsys vfs.FS) (io.Closer, []string, error) {
 // no entry by trying.
 func Open(fsys vfs.FS, id Identity, opts Options) (*Store, vsr.Recovered, error) {
 	var found vsr.Recovered
-	s := &Store{fs: fsys, id: id, opts: opts.withDefaults(), nextSeq: 1, readBuffers: make(chan []byte, maxReaders)}
+	s := &Store{id: id, opts: opts.withDefaults(), nextSeq: 1, readBuffers: make(chan []byte, maxReaders)}
+	s.reserve.fs, s.fs = fsys, spendingFS{fsys, &s.reserve}
+	if opts.Patient != nil {
+		s.fs = opts.Patient(s.fs)
+	}
 	for range maxReaders {
 		s.readBuffers <- nil
 	}
@@ -90,6 +94,7 @@ func withSyncedFile(fsys vfs.FS, name string, use func(f vfs.File, size int64) e
 }
 
 func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
+	names = slices.DeleteFunc(names, s.reserve.adopt)
 	if err := s.fs.SyncDir(); err != nil {
 		return found, err
 	}
@@ -158,7 +163,7 @@ func (s *Store) survey(names []string) (checkpoints []checkpoint, err error) {
 		case op != 0:
 			note = func(size int64) { checkpoints = append(checkpoints, checkpoint{vsr.Header{Op: op}, size}) }
 		case strings.HasPrefix(name, sparePrefix):
-			note = func(size int64) { s.spares = append(s.spares, spare{name, size}) }
+			note = func(size int64) { s.spares = append(s.spares, spare{name: name, size: size}) }
 		case name == scratchName:
 			note = func(size int64) { s.scratchSize = size }
 		default:

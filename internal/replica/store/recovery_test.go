@@ -322,7 +322,7 @@ func TestCrashRightAfterRecyclingRevivesNothing(t *testing.T) {
 	r := memRig(t)
 	r.add(10)
 	r.checkpoint(10, "state")
-	check(t, errors.Join(r.Trim(6), r.startSegment(&r.log, true)))
+	check(t, errors.Join(r.Trim(6), r.startSegment(&r.log, spare{})))
 	r.crash(10, false)
 	r.lacks(1, 5)
 }

@@ -10,11 +10,11 @@ import (
 const leanShare = 3
 
 // MakeRoom gives up the files that only save time, so far as they would take the
-// folder over its budget or leave the file system less than so many bytes free.
+// folder over its budget or leave Free below so many bytes.
 // It may be called from any one goroutine.
 func (s *Store) MakeRoom(budget, wantFree int64) error {
 	for {
-		free, err := s.fs.Free()
+		free, err := s.Free()
 		if err != nil {
 			return err
 		}

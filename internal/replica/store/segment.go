@@ -35,12 +35,15 @@ type segment struct {
 	size   int64  // of the file
 	stride int64  // between its index marks
 	busy   bool   // being written or cut, so Trim leaves it alone
+
+	allocated int64 // while the log is appended to it
 }
 
 // A spare is a trimmed segment whose blocks will be used again.
 type spare struct {
-	name string
-	size int64
+	name      string
+	size      int64
+	allocated int64 // for a piece of the reserve
 }
 
 // parseSegment returns nil if name is not a segment's.
@@ -61,12 +64,13 @@ func parseSegment(name string, cluster [16]byte) (*segment, error) {
 type segmentWriter struct {
 	seg *segment
 	appender
+	allocated int64 // appends up to here need not ask for space
 }
 
 func (s *Store) segmentBuffer() []byte { return newBuffer(s.fs, min(maxWrite, s.opts.SegmentSize)) }
 
-// startSegment gives w a new segment, in a spare file if recycle allows.
-func (s *Store) startSegment(w *segmentWriter, recycle bool) error {
+// startSegment gives w a new segment, in an old file if that has a name.
+func (s *Store) startSegment(w *segmentWriter, old spare) error {
 	if err := s.closeSegment(w); err != nil {
 		return err
 	}
@@ -77,11 +81,7 @@ func (s *Store) startSegment(w *segmentWriter, recycle bool) error {
 		key: newFrameKey(s.id.Cluster, salt), stride: s.stride(s.logBytes()), busy: true,
 	}
 	s.nextSeq++
-	var old spare
-	if recycle && len(s.spares) > 0 {
-		old, s.spares = s.spares[0], s.spares[1:]
-		seg.size = old.size
-	}
+	seg.size, seg.allocated = old.size, old.allocated
 	s.segments = append(s.segments, seg)
 	s.mu.Unlock()
 
@@ -101,7 +101,11 @@ func (s *Store) startSegment(w *segmentWriter, recycle bool) error {
 	if w.buf == nil {
 		w.buf = s.segmentBuffer()
 	}
-	w.seg, w.appender = seg, appender{file: f, block: s.fs.BlockSize(), buf: w.buf, size: old.size}
+	size, err := f.Size()
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	w.seg, w.appender, w.allocated = seg, appender{file: f, block: s.fs.BlockSize(), buf: w.buf, size: size}, 0
 	// Until the name is durable, a spare could come back as the segment it was.
 	return s.fs.SyncDir()
 }
@@ -111,7 +115,7 @@ func (s *Store) closeSegment(w *segmentWriter) error {
 		return nil
 	}
 	s.mu.Lock()
-	w.seg.busy = false
+	w.seg.busy, w.seg.allocated = false, 0
 	s.mu.Unlock()
 	w.seg = nil
 	return w.file.Close()
@@ -174,6 +178,6 @@ func (s *Store) retire(seg *segment) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.spares = append(s.spares, spare{name, seg.size})
+	s.spares = append(s.spares, spare{name: name, size: seg.size})
 	return nil
 }

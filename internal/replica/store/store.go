@@ -52,6 +52,9 @@ type Options struct {
 	// Checked, if set, is told of each so many bytes of log that Open has verified, and of how
 	// many there are. It is called from several goroutines.
 	Checked func(bytes, total int64)
+	// Patient, if set, returns a folder that waits for space where the one that it is given finds none.
+	// The store spends its reserve first.
+	Patient func(vfs.FS) vfs.FS
 }
 
 func (o Options) withDefaults() Options {
@@ -70,6 +73,8 @@ type Store struct {
 	id   Identity
 	opts Options
 	lock io.Closer
+
+	reserve reserve
 
 	// Owned by vsr.LaneLog.
 	meta metaRecord

@@ -34,8 +34,17 @@ func (s *Store) Used() int64 { return s.Usage().Used() }
 // Checkpoints is Usage().Checkpoints.
 func (s *Store) Checkpoints() int64 { return s.Usage().Checkpoints }
 
-// Free returns the room left on the file system, not counting Usage.Spare.
-func (s *Store) Free() (int64, error) { return s.fs.Free() }
+// Free returns how many more bytes the store could take: those that the file system has free, and
+// those that are allocated for the log and the reserve. It does not count Usage.Spare.
+func (s *Store) Free() (int64, error) {
+	free, err := s.fs.Free()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seg := range s.segments {
+		free += max(0, seg.allocated-seg.size)
+	}
+	return free + s.reserve.held(), err
+}
 
 // logBytes and spareBytes need Store.mu.
 func (s *Store) logBytes() (n int64) {

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// allocateAhead is how much more than it needs the log allocates at once, unless segments are small.
+const allocateAhead = 4 << 20
+
+// HoldReserve makes the reserve so many pieces of a size, or as many as the file system
+// has space for. It may be called from any one goroutine.
+func (s *Store) HoldReserve(pieces int, size int64) error {
+	if err := s.failure(); err != nil {
+		return err
+	}
+	return s.reserve.hold(pieces, size)
+}
+
+// Reserve returns, without waiting, the size of the reserve's pieces that are left.
+func (s *Store) Reserve() int64 { return s.reserve.held() }
+
+// prepareLog gives the log a segment in which the entries have their space, if there is any to be had.
+// An append that ran out of space halfway could not move to a piece of the reserve. It reports whether the segment is new.
+func (s *Store) prepareLog(entries []vsr.Entry) (fresh bool, err error) {
+	w, size := &s.log, int64(0)
+	for i := range entries {
+		size += frameSize(&entries[i].Header)
+	}
+	if w.seg != nil && w.end() < s.opts.SegmentSize {
+		if err := s.allocate(size); !vfs.IsNoSpace(err) || s.reserve.isEmpty() {
+			return false, unlessNoSpace(err)
+		}
+		if err := w.file.Truncate(w.size); err != nil { // gives back what is allocated beyond its end
+			return false, err
+		}
+	}
+	if err := s.startSegment(w, s.recycled(size)); err != nil {
+		return false, err
+	}
+	return true, unlessNoSpace(s.reserve.spend(func() error { return s.allocate(size) }))
+}
+
+// unlessNoSpace leaves a lack of space for the write to find, which may wait for it.
+func unlessNoSpace(err error) error {
+	if vfs.IsNoSpace(err) {
+		return nil
+	}
+	return err
+}
+
+// recycled returns the file for a new segment that begins with so many bytes: a spare, or a
+// piece of the reserve if the file system is full. It has no name if a new file is to be made.
+func (s *Store) recycled(size int64) (old spare) {
+	s.mu.Lock()
+	if len(s.spares) > 0 {
+		old, s.spares = s.spares[0], s.spares[1:]
+	}
+	s.mu.Unlock()
+	if old.name != "" || s.reserve.isEmpty() {
+		return old
+	}
+	if free, err := s.fs.Free(); err == nil && free < size+int64(s.fs.BlockSize()) {
+		if p, ok := s.reserve.take(); ok {
+			return spare{name: p.name, allocated: p.size}
+		}
+	}
+	return old
+}
+
+// allocate sees to it that the log's segment has space for so many more bytes.
+func (s *Store) allocate(size int64) error {
+	w := &s.log
+	need := roundUp(w.end()+size, w.block)
+	want := roundUp(need+s.zerosAhead(), w.block)
+	if need <= w.size || want <= w.allocated {
+		return nil
+	}
+	want = max(want, min(need+min(allocateAhead, s.opts.SegmentSize/8), s.opts.SegmentSize))
+	err := w.file.Allocate(want)
+	if vfs.IsNoSpace(err) && want > need {
+		want = max(need, w.allocated)
+		err = w.file.Allocate(want)
+	}
+	switch {
+	case errors.Is(err, errors.ErrUnsupported):
+		w.allocated = want // and its writes spend the reserve if they must
+		return nil
+	case err != nil:
+		return err
+	}
+	w.allocated = want
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w.seg.allocated = max(w.seg.allocated, want)
+	return nil
+}
+
+// prepareNextCheckpoint allocates the file that the next checkpoint overwrites if space is short by then,
+// for a state an eighth larger than the last. Where that fails, the checkpoint spends the reserve.
+func (s *Store) prepareNextCheckpoint() error {
+	if s.reserve.isEmpty() {
+		return nil
+	}
+	s.mu.Lock()
+	name, mode, size := scratchName, vfs.Direct|vfs.Create, s.current().size
+	if len(s.checkpoints) > 1 {
+		name, mode = checkpointName(s.checkpoints[1].at.Op), vfs.Direct
+	}
+	s.mu.Unlock()
+	f, err := s.reserve.fs.Open(name, mode)
+	if err == nil {
+		err = errors.Join(f.Allocate(size+size/8), f.Close())
+	}
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrNotExist) || vfs.IsNoFiles(err) {
+		return nil
+	}
+	if err == nil && name == scratchName {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.scratchSize = size
+	}
+	return unlessNoSpace(err)
+}
