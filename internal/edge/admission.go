@@ -127,7 +127,7 @@ func (ad *admission) apply(now time.Duration, cmd *command) (began bool) {
 	cred := cmd.conn.credential
 	a := &cred.applicant
 	if len(a.waiters) > 0 && !a.waitsWith(cmd.nonce) && cmd.since >= a.waiters[0].since {
-		ad.turnAway(cred, ad.hint(now, a))
+		ad.turnAway(now, cred, ad.hint(now, a))
 	}
 	began = len(a.waiters) == 0
 	if began && now >= a.keptUntil {
@@ -143,7 +143,7 @@ func (ad *admission) apply(now time.Duration, cmd *command) (began bool) {
 		kept = ad.commands.keepBare(now, cmd)
 	}
 	if !kept {
-		ad.commands.turnAway(cmd, ad.hint(now, a))
+		ad.commands.turnAway(now, cmd, ad.hint(now, a))
 		return false
 	}
 	a.waiters = append(ad.supersede(a.waiters, cmd), cmd)
@@ -209,7 +209,7 @@ func (ad *admission) probed(now time.Duration, cred *credential, nonce wire.Nonc
 		for _, w := range a.waiters {
 			w.taken = true
 		}
-		ad.turnAway(cred, time.Duration(refusal.RetryAfter)*time.Millisecond+ad.jitter.around(minHint))
+		ad.turnAway(now, cred, time.Duration(refusal.RetryAfter)*time.Millisecond+ad.jitter.around(minHint))
 	default:
 		ad.enqueue(cred)
 	}
@@ -267,9 +267,9 @@ func (ad *admission) forward(now time.Duration, cmd *command) {
 }
 
 // turnAway ends a credential's application with retry_later.
-func (ad *admission) turnAway(cred *credential, hint time.Duration) {
+func (ad *admission) turnAway(now time.Duration, cred *credential, hint time.Duration) {
 	for _, w := range ad.takeApplication(cred) {
-		ad.commands.turnAway(w, hint)
+		ad.commands.turnAway(now, w, hint)
 	}
 }
 
@@ -304,12 +304,12 @@ func (ad *admission) expire(now time.Duration, cred *credential) {
 		ad.grant(now)
 	case a.told || a.answersOnce() || a.waiters[0].offered:
 		// One that offered to yield may be allowed to when it asks again.
-		ad.turnAway(cred, ad.hint(now, a))
+		ad.turnAway(now, cred, ad.hint(now, a))
 	default:
 		hint := ad.hint(now, a)
 		a.told, a.due = true, a.keptUntil
 		latest := a.waiters[len(a.waiters)-1]
-		ad.commands.retryLater(latest.asker, &latest.summary, hint)
+		ad.commands.retryLater(now, latest.conn, latest.asker, &latest.summary, hint)
 		ad.timers.wake(cred, a.due)
 	}
 }

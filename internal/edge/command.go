@@ -222,18 +222,19 @@ func (cs *commands) probe(now time.Duration, cmd *command) {
 }
 
 // turnAway ends a registration's wait for a slot with retry_later.
-func (cs *commands) turnAway(cmd *command, after time.Duration) {
+func (cs *commands) turnAway(now time.Duration, cmd *command, after time.Duration) {
 	cmd.crowded = cmd.offered && !cmd.taken
-	cs.retryLater(cmd.asker, &cmd.summary, after)
+	cs.retryLater(now, cmd.conn, cmd.asker, &cmd.summary, after)
 	cs.finish(cmd)
 }
 
 // retryLater answers a request that this edge has not passed on.
-func (cs *commands) retryLater(asker Asker, s *summary, after time.Duration) {
+func (cs *commands) retryLater(now time.Duration, conn *Conn, asker Asker, s *summary, after time.Duration) {
 	switch {
 	case s.quiet:
 	case s.kind == wire.KindPosition:
 		asker.Answer(&wire.Positioned{ID: s.id, Result: wire.RetryLater})
+	case !mayAnswerAlone(now, cs.uplink, conn):
 	default:
 		cs.answer = wire.Answer{
 			Result: wire.RetryLater, RetryAfter: uint32(max(1, after.Milliseconds())),

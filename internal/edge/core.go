@@ -183,7 +183,7 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		c.stats.RetriesDropped++
 	case c.Uplink.Full() && conn.refused.covers(now, &r.summary):
 		c.stats.Overloaded++
-		c.commands.retryLater(asker, &r.summary, c.jitter.around(overloadHint))
+		c.commands.retryLater(now, conn, asker, &r.summary, c.jitter.around(overloadHint))
 	default:
 		return c.accept(now, conn, r, asker)
 	}
@@ -198,13 +198,13 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 	if wait := c.commands.shed(now, conn, r); wait > 0 {
 		c.stats.Overloaded++
 		c.sequencer.dropAfter(conn, &r.summary)
-		c.commands.retryLater(asker, &r.summary, wait-overloadHint+c.jitter.around(overloadHint))
+		c.commands.retryLater(now, conn, asker, &r.summary, wait-overloadHint+c.jitter.around(overloadHint))
 		return Outcome{Pause: cred.account.chargeChatter(now), Backlog: true}
 	}
 	if wait := cred.account.chargeCommand(now, &r.summary, cred.applicant.admitted); wait > 0 {
 		c.stats.Throttled++
 		r.taken = r.registers() && cred.account.contested(now)
-		c.commands.retryLater(asker, &r.summary, wait+c.jitter.around(throttledHint))
+		c.commands.retryLater(now, conn, asker, &r.summary, wait+c.jitter.around(throttledHint))
 		return Outcome{Pause: commandCost, Backlog: true}
 	}
 	c.sequencer.take(now, c.commands.accept(conn, r, asker))

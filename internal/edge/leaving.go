@@ -70,6 +70,18 @@ func (c *Core) silent(now time.Duration, conn *Conn) bool {
 	return now < conn.silentUntil
 }
 
+// mayAnswerAlone reports whether the edge may tell a client retry_later without having asked the primary.
+// A gateway takes any answer as proof that its edge reaches the cluster: it stops pinging, and starts
+// its patience anew. So while another edge may do better, a gateway gets only the primary's answers.
+// A client that is owed exactly one answer to each request always gets it, and is sent away by its door.
+func mayAnswerAlone(now time.Duration, up *uplink.Uplink, conn *Conn) bool {
+	if conn.identity.Role != Gateway || !conn.terms.Pipelined {
+		return true
+	}
+	outlook, _ := up.Outlook(now)
+	return outlook == uplink.AsGood
+}
+
 // closed notes the end of a connection.
 func (s *scouts) closed(now time.Duration, conn *Conn) {
 	if now >= conn.silentUntil || conn.round != s.began {

@@ -133,3 +133,37 @@ func TestTheLastFewGatewaysAreSentAfterScoutsThatHaveLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEdgeThatIsCutOffMakesUpNoAnswerForAWaitingGateway(t *testing.T) {
+	for name, c := range map[string]struct {
+		backups           int
+		leaderless, tells bool
+	}{
+		"it hears no replica":          {},
+		"it hears all but the primary": {backups: 4},
+		"nobody has a primary":         {backups: 3, leaderless: true, tells: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := &outage{world: newWorld(t, 1, Config{}), backups: c.backups, leaderless: c.leaderless}
+			o.registered("holder")
+			waiting, caller := o.gateway("waiting"), o.open(Identity{Name: "caller", Role: Gateway}, CallTerms)
+			waiting.submit()
+			o.pass(time.Second)
+			waiting.expect("retry_later")
+			o.core.Uplink.Down(0)
+			for range 3 {
+				o.ping()
+			}
+			caller.submit()
+			for range 60 {
+				waiting.submit()
+				o.ping()
+				o.core.Tick(o.now)
+			}
+			if told := waiting.heard() != ""; told != c.tells {
+				t.Errorf("the gateway was answered: %v", told)
+			}
+			caller.expect("retry_later")
+		})
+	}
+}

@@ -148,6 +148,9 @@ func (e *edgeHost) accept(replica int, receive func(wire.Frame), closed func()) 
 	if (e.strandedWith != nil && e.strandedWith.index != replica || e.cutFrom == e.w.machines[replica]) && !e.w.healed {
 		return nil
 	}
+	if e == e.w.enduring.cutEdge {
+		return nil
+	}
 	l := e.w.machines[replica].accept(e.proc, receive, closed)
 	if l != nil {
 		l.ping(e.core.Uplink.Unfit(e.proc.Now(), replica))

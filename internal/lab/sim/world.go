@@ -47,6 +47,7 @@ type World struct {
 	mqttFinished bool
 	jumped       time.Duration // the replicas' and edges' monotonic clocks, in all
 	network      network
+	enduring     enduring
 	air          air
 	machines     []*machine
 	edges        []*edgeHost
@@ -97,7 +98,7 @@ func run(seed uint64, trace io.Writer, moved bool) Result {
 			w.addCrew(pick(r, 0, 2)).work()
 		}
 		w.self.after(300*ms, w.misbehave)
-		w.runFor(w.plan.Length)
+		w.runFaults(seed)
 		w.finish()
 		w.restoreAll()
 	})
