@@ -98,7 +98,7 @@ func (c *Client) loadBacklog(file *FileOutbox, recovered func(Write, Result, err
 		case i < b.condemned:
 			lost++
 		case err == nil:
-			b.leftBytes += len(w.Topic) + len(w.Payload)
+			b.leftBytes += w.size()
 		case !errors.Is(err, ErrOutboxDamaged):
 			return nil, err
 		case i < session.Numbered:
@@ -137,7 +137,7 @@ func (c *Client) takeFiled(w Write) gateway.Write {
 	b := c.backlog
 	var k *call
 	if b.leftOver > 0 {
-		k = &call{done: recoveredCallback(b.recovered, w), size: len(w.Topic) + len(w.Payload)}
+		k = &call{done: recoveredCallback(b.recovered, w), size: w.size()}
 		b.leftOver--
 		if b.leftOver == 0 {
 			k.size = b.leftBytes // with those of any write that was lost since it was counted
@@ -155,7 +155,7 @@ func (c *Client) takeFiled(w Write) gateway.Write {
 	}
 	k.write, k.seq = w.onWire([]byte(w.Topic), w.Payload), b.next
 	b.next, b.held = b.next+1, b.held+k.size
-	return c.forCore(k, w.Deadline)
+	return c.forCore(k, w.Deadline, w.Expires)
 }
 
 // feed moves writes on: from the file to the core, and from the new ones to the
@@ -250,7 +250,8 @@ func (c *Client) feedFresh() {
 		b.newBytes -= k.size
 		switch {
 		case b.filed() == 0 && c.coreHasRoom():
-			c.core.Add(c.forCore(k, storedDeadline(content[i].Extra)))
+			extra := decodeExtra(content[i].Extra)
+			c.core.Add(c.forCore(k, extra.deadline, extra.expires))
 			b.next, b.held = b.next+1, b.held+k.size
 		case k.done == nil:
 			k.write = wire.Write{}

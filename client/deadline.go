@@ -1,7 +1,6 @@
 package client
 
 import (
-	"encoding/binary"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/steady"
@@ -23,7 +22,7 @@ func (c *Client) readClocks() (now, wall time.Duration) {
 	return now, wall
 }
 
-// toStore restates a deadline on the wall clock as it stood when the client was made,
+// toStore restates a deadline or an expiry on the wall clock as it stood when the client was made,
 // so that all its writes are on one clock however that is set meanwhile.
 func (c *Client) toStore(deadline time.Time) time.Time {
 	if deadline.IsZero() {
@@ -32,14 +31,20 @@ func (c *Client) toStore(deadline time.Time) time.Time {
 	return time.Unix(0, int64(c.timetable.Stored(gateway.DueIn(c.now(), c.steady.Until(deadline)))))
 }
 
-// forCore returns a call's write, given the deadline that toStore returned for it.
-func (c *Client) forCore(k *call, deadline time.Time) gateway.Write {
+// forCore returns a call's write, given the times that toStore returned for it.
+func (c *Client) forCore(k *call, deadline, expires time.Time) gateway.Write {
 	w := gateway.Write{Write: k.write, Ref: k}
 	if c.privateTags {
 		w.Tag = 0
 	}
 	if !deadline.IsZero() {
 		c.timetable.Schedule(&w, k.seq, time.Duration(deadline.UnixNano()))
+	}
+	if !expires.IsZero() {
+		c.timetable.ScheduleExpiry(&w, k.seq, time.Duration(expires.UnixNano()))
+	}
+	if c.timetable.GivenUp(k.seq) {
+		w.Deadline = gateway.Expired
 	}
 	return w
 }
@@ -50,21 +55,4 @@ func (c *Client) loadTimetable(writes int) {
 	present, former := steady.New(steady.Unslewed()), steady.New(steady.This())
 	c.timetable.Adopt(former.Start(), present.Start())
 	c.timetable.Found(uint64(writes))
-}
-
-// appendDeadline appends a stored write's extra bytes.
-//
-//	| [deadline 8, in Unix milliseconds] |
-func appendDeadline(b []byte, deadline time.Time) []byte {
-	if deadline.IsZero() {
-		return b
-	}
-	return binary.LittleEndian.AppendUint64(b, uint64(deadline.UnixMilli()))
-}
-
-func storedDeadline(extra []byte) (deadline time.Time) {
-	if len(extra) >= 8 {
-		deadline = time.UnixMilli(int64(binary.LittleEndian.Uint64(extra)))
-	}
-	return deadline
 }

@@ -39,10 +39,9 @@ var (
 	ErrBusy     = errors.New("the cluster said to retry later: it has no free slot or disk, or the credential is in use elsewhere")
 	// ErrLate is the [ErrRefused] of a write whose deadline passed before it could run.
 	ErrLate = fmt.Errorf("%w: its deadline has passed", ErrRefused)
-	// ErrOldCluster was the error of a cluster in format 1.
-	//
-	// Deprecated: nothing returns it, since no cluster serves in that format any more.
-	ErrOldCluster = errors.New("deadlines and tags need cluster format 2, and the cluster is in format 1")
+	// ErrOldCluster is the [ErrRefused] of a write with headers or an expiry while the cluster's upgrade is not finished.
+	// A [Transport] that does not offer the protocol "harrowgate/5" gets it for an expiry too.
+	ErrOldCluster = fmt.Errorf("%w: headers and expiries need cluster format 5, and the cluster has yet to turn to it", ErrRefused)
 	// ErrOutboxDamaged is the cause for a write that its outbox has lost, and for an outbox that cannot be opened.
 	ErrOutboxDamaged = outbox.ErrDamaged
 )

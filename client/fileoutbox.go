@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
 	"sync"
+	"time"
 
 	"corvale.example/harrowgate/internal/gateway/outbox"
 )
@@ -80,6 +83,9 @@ func (o *FileOutbox) Commit(c Change) error {
 		if len(w.Topic) > MaxTopic {
 			return o.explain("write", fmt.Errorf("%w: a topic of %d bytes", ErrInvalid, len(w.Topic)))
 		}
+		if size := headersSize(w.Headers); size > MaxHeaders {
+			return o.explain("write", fmt.Errorf("%w: headers of %d bytes", ErrInvalid, size))
+		}
 		change.Add = append(change.Add, toStored(w))
 	}
 	return o.explain("write", o.commit(change, nil))
@@ -119,10 +125,66 @@ func (o *FileOutbox) explain(verb string, err error) error {
 	return fmt.Errorf("%s outbox %s: %w", verb, o.path, err)
 }
 
+// An extra is what a stored write has beside its tag, topic and payload. Times are in Unix milliseconds, and 0 is none.
+//
+//	| [deadline 8] |
+//	| 0 8 | deadline 8 | expiry 8 | length of the headers 2 |
+//
+// The second is for a write with an expiry or headers, which then precede its payload. A client
+// of an earlier version takes the 0 for a deadline that has passed, and so never lets the write run without them.
+type extra struct {
+	deadline, expires time.Time
+	headers           int
+}
+
+const longExtra = 26
+
+func (x extra) encode() []byte {
+	le := binary.LittleEndian
+	millis := func(t time.Time) uint64 {
+		if t.IsZero() {
+			return 0
+		}
+		return uint64(cmp.Or(t.UnixMilli(), -1))
+	}
+	switch {
+	case !x.expires.IsZero() || x.headers > 0:
+		return le.AppendUint16(le.AppendUint64(le.AppendUint64(make([]byte, 8, longExtra), millis(x.deadline)), millis(x.expires)), uint16(x.headers))
+	case !x.deadline.IsZero():
+		return le.AppendUint64(nil, millis(x.deadline))
+	}
+	return nil
+}
+
+func decodeExtra(b []byte) (x extra) {
+	le := binary.LittleEndian
+	timeAt := func(offset int) (t time.Time) {
+		if millis := int64(le.Uint64(b[offset:])); millis != 0 {
+			t = time.UnixMilli(millis)
+		}
+		return t
+	}
+	switch {
+	case len(b) >= longExtra:
+		return extra{deadline: timeAt(8), expires: timeAt(16), headers: int(le.Uint16(b[24:]))}
+	case len(b) >= 8:
+		return extra{deadline: time.UnixMilli(int64(le.Uint64(b)))}
+	}
+	return x
+}
+
 func toStored(w Write) outbox.Write {
-	return outbox.Write{Tag: w.Tag, Topic: w.Topic, Extra: appendDeadline(nil, w.Deadline), Payload: w.Payload}
+	x := extra{deadline: w.Deadline, expires: w.Expires, headers: headersSize(w.Headers)}
+	if x.headers > 0 {
+		w.Payload = append(encodeHeaders(make([]byte, 0, x.headers+len(w.Payload)), w.Headers), w.Payload...)
+	}
+	return outbox.Write{Tag: w.Tag, Topic: w.Topic, Extra: x.encode(), Payload: w.Payload}
 }
 
 func fromStored(w outbox.Write) Write {
-	return Write{Tag: w.Tag, Topic: w.Topic, Payload: w.Payload, Deadline: storedDeadline(w.Extra)}
+	x := decodeExtra(w.Extra)
+	split := min(x.headers, len(w.Payload))
+	return Write{
+		Tag: w.Tag, Topic: w.Topic, Payload: w.Payload[split:], Deadline: x.deadline, Expires: x.expires, Headers: decodeHeaders(w.Payload[:split]),
+	}
 }

@@ -40,19 +40,24 @@ func newCall(w Write, done func(Result, error)) (*call, error) {
 	if len(w.Payload) > MaxPayload {
 		return nil, fmt.Errorf("%w: a payload of %d bytes, and the limit is %d", ErrInvalid, len(w.Payload), MaxPayload)
 	}
+	if size := headersSize(w.Headers); size > MaxHeaders {
+		return nil, fmt.Errorf("%w: headers of %d bytes, and the limit is %d", ErrInvalid, size, MaxHeaders)
+	}
 	k := calls.Get().(*call)
 	buf := append(append(slices.Grow(k.buf[:0], len(w.Topic)+len(w.Payload)), w.Topic...), w.Payload...)
-	topic, payload := buf[:len(w.Topic)], buf[len(w.Topic):]
-	if err := wire.CheckTopic(topic); err != nil {
+	*k = call{write: w.onWire(buf[:len(w.Topic)], buf[len(w.Topic):]), buf: buf, done: done}
+	if err := k.write.CheckContent(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	*k = call{write: w.onWire(topic, payload), buf: buf, done: done}
 	return k, nil
 }
 
 // onWire returns the write as it is sent, given lasting copies of its topic and payload.
 func (w *Write) onWire(topic, payload []byte) wire.Write {
-	return wire.Write{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload, Tag: w.Tag}
+	m := wire.Write{Topic: topic, Payload: payload, Tag: w.Tag}
+	m.Headers = encodeHeaders(nil, w.Headers)
+	m.Checksum = m.Sum()
+	return m
 }
 
 func (k *call) release() {
@@ -70,7 +75,7 @@ func (c *Client) Publish(ctx context.Context, topic string, payload []byte) (Res
 	return c.PublishWrite(ctx, Write{Topic: topic, Payload: payload})
 }
 
-// PublishWrite is [Client.Publish] for a write with a tag or a deadline.
+// PublishWrite is [Client.Publish] for a write with a tag, a deadline, an expiry or headers.
 func (c *Client) PublishWrite(ctx context.Context, w Write) (Result, error) {
 	k, err := c.enqueue(ctx, w, nil)
 	if err != nil {
@@ -161,7 +166,7 @@ func (c *Client) enqueue(ctx context.Context, w Write, done func(Result, error))
 		return nil, &Error{Outcome: DidNotRun, Err: err}
 	}
 	c.mu.Lock()
-	w.Deadline = c.toStore(w.Deadline)
+	w.Deadline, w.Expires = c.toStore(w.Deadline), c.toStore(w.Expires)
 	if err = c.await(ctx, c.hasRoom); err == nil && c.closing {
 		err = cmp.Or(c.cause, ErrClosed)
 	}
@@ -170,17 +175,18 @@ func (c *Client) enqueue(ctx context.Context, w Write, done func(Result, error))
 		return nil, &Error{Outcome: DidNotRun, Err: err}
 	}
 	c.count(k)
-	if !w.Deadline.IsZero() {
+	if !w.Deadline.IsZero() || !w.Expires.IsZero() {
 		c.timetable.Added(k.seq)
 	}
 	if c.backlog != nil {
 		c.backlog.push(k, w)
 		return k, nil
 	}
-	c.core.Add(c.forCore(k, w.Deadline))
+	c.core.Add(c.forCore(k, w.Deadline, w.Expires))
 	if c.outbox != nil {
 		k.buf = nil // the outbox may keep the payload
-		c.unsaved = append(c.unsaved, Write{Topic: w.Topic, Payload: k.write.Payload, Tag: w.Tag, Deadline: w.Deadline})
+		w.Payload, w.Headers = k.write.Payload, decodeHeaders(k.write.Headers)
+		c.unsaved = append(c.unsaved, w)
 	}
 	return k, nil
 }
@@ -260,6 +266,8 @@ func refusal(reason uint64) error {
 		return fmt.Errorf("%w: the topic is new, and the cluster or this credential has as many as it may", ErrRefused)
 	case wire.RefusedLate:
 		return ErrLate
+	case gateway.RefusedOldFormat:
+		return ErrOldCluster
 	}
 	return fmt.Errorf("%w by the broker, for a reason that is no longer held", ErrRefused)
 }

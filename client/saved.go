@@ -36,7 +36,7 @@ const (
 	ticketSection    = 3
 	routeSection     = 4 // | round trip in microseconds 4 | edge 2 | blocked 1 |
 	skewSection      = 5 // | nanoseconds 8 |; the second release's timetable
-	timetableSection = 6 // without it every deadline has passed
+	timetableSection = 6 // without it every deadline and expiry has passed
 	condemnedSection = 7 // | writes 4 |
 	routeSize        = 7
 )
@@ -130,7 +130,7 @@ func (c *Client) load(recovered func(Write, Result, error)) ([]gateway.Write, er
 			return nil, fmt.Errorf("outbox: %w", err)
 		}
 		c.count(k)
-		writes[i] = c.forCore(k, w.Deadline)
+		writes[i] = c.forCore(k, w.Deadline, w.Expires)
 	}
 	c.stored, c.lastTag = c.newest, content.LastTag
 	return writes, nil

@@ -14,7 +14,15 @@ type Write struct {
 	// [ErrLate]. Only its distance from time.Now matters, so this machine's clock
 	// may be wrong. An [Outbox] must keep it.
 	Deadline time.Time
+	// Expires, if set, is when a command becomes stale. The write still runs, however late, but from
+	// then on no listening gateway is given its payload. As with Deadline, only its distance from
+	// time.Now matters, and time in an [Outbox], which must keep it, counts.
+	Expires time.Time
+	// Headers go into the record. An [Outbox] must keep them.
+	Headers []Header
 }
+
+func (w *Write) size() int { return len(w.Topic) + len(w.Payload) + headersSize(w.Headers) }
 
 // A Result describes a write that took effect.
 type Result struct {

@@ -57,7 +57,7 @@ type Effects struct {
 	Remove int
 	// GivesUp says that writes are about to be reported as refused without having
 	// been sent. Only the save keeps them from running after a restart: it must
-	// make their deadlines Expired for the next core, and nothing may undo it.
+	// give them the deadline Expired for the next core, and nothing may undo it.
 	GivesUp bool
 	Frames  []byte  // the buffer given to Poll, with all that Sends holds
 	Sends   [4]Send // in order; most are empty
@@ -94,6 +94,7 @@ type Core struct {
 	stats Stats
 
 	clock     clock
+	extras    support
 	askingTag bool
 	lastTag   *wire.LastTag
 
@@ -148,13 +149,19 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 		if e.Due != 0 {
 			e.Deadline, c.visit.unstamped = unstamped, true
 		}
+		c.visit.unstamped = c.visit.unstamped || e.ExpiresAt != 0
 		c.visit.bytes += e.Size()
 	}
 	return c, nil
 }
 
 // Add queues a write. The core keeps its slices until the write is finished.
-func (c *Core) Add(w Write) { c.queue.push(entry{Write: w}) }
+func (c *Core) Add(w Write) {
+	if w.ExpiresAt != 0 {
+		w.Expiry = Expired // until it is stamped, so that its size is known
+	}
+	c.queue.push(entry{Write: w})
+}
 
 // Withdraw removes the write with this Ref if it is certain not to have run,
 // and reports whether it did. A host that saves writes must not use it.

@@ -33,6 +33,10 @@ type clock struct {
 	readAt time.Duration
 	ping   request // that asks for a reading
 
+	// If knowsExpiries, the expiry clock is skipped behind the other.
+	knowsExpiries bool
+	skipped       time.Duration
+
 	used     bool // a write has just been stamped
 	renewing bool // a ping has gone for the next reading
 }
@@ -47,22 +51,25 @@ func (k *clock) originAt(now time.Duration) time.Duration {
 }
 
 // read takes a reading that was made at some time between askedAt and now.
-func (k *clock) read(askedAt, now time.Duration, millis uint64) {
-	if millis == 0 || askedAt > now {
+func (k *clock) read(askedAt, now time.Duration, p *wire.Pong) {
+	if p.Clock == 0 || askedAt > now {
 		return // the transport did not offer wire.ALPN, or the pong answers no ping and may be of any age
 	}
-	reading := time.Duration(millis) * time.Millisecond
+	reading := time.Duration(p.Clock) * time.Millisecond
 	lowest, highest := reading-now, reading-askedAt+time.Millisecond
 	if earlier := k.originAt(now); k.fresh(now) && earlier <= highest {
 		lowest = max(lowest, earlier) // both may be right, and this one was delayed for longer
 	}
 	*k = clock{known: true, origin: lowest, doubt: highest - lowest, readAt: now}
+	if p.ExpiryClock != 0 {
+		k.knowsExpiries, k.skipped = true, reading-time.Duration(p.ExpiryClock)*time.Millisecond
+	}
 }
 
-// serves reports whether the reading is good enough for a write. One that was
-// delayed, say by a suspend, would refuse a write that still has time.
-func (k *clock) serves(now time.Duration, w *Write) bool {
-	return k.fresh(now) && (w.Due <= now || w.Due-now > k.doubt)
+// serves reports whether the reading is good enough for a deadline or an expiry at a time of the host's.
+// One that was delayed, say by a suspend, would end a write that still has time.
+func (k *clock) serves(now, at time.Duration) bool {
+	return k.fresh(now) && (at <= now || at-now > k.doubt)
 }
 
 // DoubtClock makes the next write with a deadline read the cluster's clock again.
@@ -95,23 +102,34 @@ func (c *Core) retryRefused(now time.Duration) {
 // DueIn returns the Due of a write that has so much time left. It allows for a host's clock that runs slow.
 func DueIn(now, left time.Duration) time.Duration { return now + left - max(left, 0)/driftShare }
 
-// origin returns the cluster's time since 1970 at the host's time 0, or a little
-// less, and whether that is known.
-func (c *Core) origin(now time.Duration) (time.Duration, bool) {
-	return c.clock.originAt(now), c.clock.origin != 0
+// origins returns the cluster's times since 1970 at the host's time 0, or a little less. One that is not known is 0.
+func (c *Core) origins(now time.Duration) (origins bothClocks) {
+	if k := &c.clock; k.origin != 0 {
+		origins[forDeadlines] = k.originAt(now)
+	}
+	if k := &c.clock; k.knowsExpiries {
+		origins[forExpiries] = k.originAt(now) - k.skipped
+	}
+	return origins
 }
 
 func (w *Write) timed() bool { return w.Due != 0 || w.Deadline != 0 }
 
-// stamp sets a write's Deadline from its Due, and reports whether it could. Each copy is stamped
-// anew, so that one which is sent after its time is refused whatever the cluster's clock says.
+// stamp puts a write's times on the cluster's clocks, and reports whether it could.
 func (c *Core) stamp(now time.Duration, w *Write) bool {
+	deadline, extras := c.stampDeadline(now, w), c.stampExtras(now, w)
+	return deadline && extras
+}
+
+// stampDeadline sets a write's Deadline from its Due, and reports whether it could. Each copy is stamped
+// anew, so that one which is sent after its time is refused whatever the cluster's clock says.
+func (c *Core) stampDeadline(now time.Duration, w *Write) bool {
 	switch {
 	case w.Due == 0:
 		return w.Deadline == 0 || c.clock.fresh(now)
 	case now >= w.Due:
 		w.Deadline = Expired
-	case c.clock.serves(now, w):
+	case c.clock.serves(now, w.Due):
 		w.Deadline = uint64(max(unstamped, (c.clock.originAt(now) + w.Due).Milliseconds()))
 		c.clock.used = true
 	default:
@@ -127,7 +145,7 @@ func (c *Core) stampRecovered(now time.Duration) {
 	}
 	c.visit.unstamped = false
 	for i := range c.state.Numbered {
-		if w := &c.queue.at(i).Write; w.Due != 0 && !c.stamp(now, w) {
+		if w := &c.queue.at(i).Write; (w.Due != 0 || w.ExpiresAt != 0) && !c.stamp(now, w) {
 			c.visit.unstamped = true
 		}
 	}
@@ -139,7 +157,7 @@ func (c *Core) expireAt() time.Duration {
 		return Never
 	}
 	switch w := c.queue.at(0); {
-	case w.Deadline == Expired:
+	case w.Deadline == Expired, c.oldestIsUnsupported():
 		return 0
 	case w.Due != 0:
 		return w.Due
@@ -151,14 +169,21 @@ func (c *Core) expireAt() time.Duration {
 func (c *Core) expire(now time.Duration) {
 	for now >= c.expireAt() {
 		outcome := Outcome{Status: Refused, Reason: wire.RefusedLate}
+		if c.oldestIsUnsupported() {
+			outcome.Reason = RefusedOldFormat
+		}
 		c.finished, c.dirty = append(c.finished, Finished{Write: c.queue.at(0).Write, Outcome: outcome}), true
 		c.queue.pop()
+	}
+	if c.extras == unsupported && c.state.Numbered == 0 {
+		c.extras = supportUnknown // the cluster may have been upgraded before the next such write
 	}
 }
 
 func (c *Core) wantsClock(now time.Duration) bool {
 	next := c.state.Numbered
-	return c.visit.unstamped || next < c.queue.len() && c.queue.at(next).timed() && !c.clock.serves(now, &c.queue.at(next).Write)
+	return c.visit.unstamped || c.extras != unsupported && c.nextAwaitsExtras(now) ||
+		next < c.queue.len() && c.queue.at(next).timed() && !c.clock.serves(now, c.queue.at(next).Due)
 }
 
 // askAgainAt returns when the ping for a reading is overdue.
@@ -192,5 +217,5 @@ func (c *Core) askClock(now time.Duration, buf []byte) []byte {
 
 func (c *Core) readClock(now time.Duration, p *wire.Pong) {
 	c.dirty = c.dirty || c.clock.ping.sends > 0 // a host saves its Timetable for the writes that wait for it
-	c.clock.read(time.Duration(p.Token), now, p.Clock)
+	c.clock.read(time.Duration(p.Token), now, p)
 }

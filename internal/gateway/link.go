@@ -158,7 +158,10 @@ func (c *Core) greeted(now time.Duration, edge int, g *wire.Greeting) {
 		return
 	}
 	c.setLease(time.Duration(g.Lease) * time.Millisecond)
-	c.format = g.Format
+	c.format, c.extras = g.Format, supportUnknown
+	if g.Format >= wire.Format5 {
+		c.extras = supported
+	}
 	if g.Format >= wire.Format3 {
 		c.route.WantPieces(now)
 	}

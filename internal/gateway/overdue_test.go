@@ -10,7 +10,7 @@ import (
 // Sent with the run's start as its deadline, it would run if the cluster's clock had been set back by a little.
 func TestAWriteThatWasDueBeforeARestartHasExpired(t *testing.T) {
 	boot := steady.Boot{1}
-	table := Timetable{start: steady.Start{Boot: boot, Uptime: time.Hour}, runs: []run{{through: 2, boot: boot}}}
+	table := Timetable{start: steady.Start{Boot: boot, Uptime: time.Hour}, runs: []run{{through: 2, boot: idOf(boot)}}}
 	var overdue, timely Write
 	table.Schedule(&overdue, 1, time.Minute)
 	table.Schedule(&timely, 2, time.Hour+time.Minute)
@@ -29,7 +29,7 @@ func TestAWriteThatWasDueBeforeItsClientBeganHasExpired(t *testing.T) {
 
 func TestARunOnTheFormerClockOfUptimeKeepsItsDeadlines(t *testing.T) {
 	former, present := steady.Start{Boot: steady.Boot{1}, Uptime: time.Hour}, steady.Start{Boot: steady.Boot{2}, Uptime: 2 * time.Hour}
-	table := Timetable{start: present, runs: []run{{through: 1, skew: unknownSkew, boot: former.Boot}}}
+	table := Timetable{start: present, runs: []run{{through: 1, skew: unknownSkews, boot: idOf(former.Boot)}}}
 	table.Adopt(former, present)
 	var w Write
 	if table.Schedule(&w, 1, time.Hour+time.Minute); w.Due != time.Minute {

@@ -64,6 +64,7 @@ func (c *Core) receive(now time.Duration, from route.Path, sentAt time.Duration,
 			c.route.Heard(now, from, route.Pong, time.Duration(p.Token))
 			c.sawCommit(p.Commit)
 			c.readClock(now, &p)
+			c.noteSupport(now, from, &p)
 		}
 	case wire.TypeHeld:
 		if trusted {

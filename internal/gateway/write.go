@@ -14,7 +14,10 @@ type Write struct {
 	// Due, if not 0, is the host's time after which it must not run. The core turns
 	// it into a Deadline.
 	Due time.Duration
-	Ref any // the host's own, comparable; returned with the outcome
+	// ExpiresAt, if not 0, is the host's time from which no gateway may be given its
+	// payload. The core turns it into an Expiry. It may be negative.
+	ExpiresAt time.Duration
+	Ref       any // the host's own, comparable; returned with the outcome
 }
 
 // Status is what became of a write. Zero means that it is not known yet.
@@ -37,7 +40,7 @@ type Outcome struct {
 	Request wire.RequestNum
 	Commit  wire.Commit
 	Offset  uint64
-	Reason  uint64 // with Refused: one of wire's reasons, or 0 if only a receipt told
+	Reason  uint64 // with Refused: one of wire's reasons, RefusedOldFormat, or 0 if only a receipt told
 }
 
 // Finished is a write with its outcome.

@@ -30,6 +30,7 @@ type Batch struct {
 	// Rewound says that the consumer has gone back to its named position: see history.go.
 	Rewound bool
 	arrived time.Duration
+	askedAt time.Duration // when its fetch was sent
 }
 
 type reading struct {
@@ -51,6 +52,8 @@ type reading struct {
 	expected, allowed uint64        // the ID of the next answer, or 0 if none is asked for; and the last that may come
 	awaited           time.Duration // since when the edge has had no reason to hold that answer back
 	answered          time.Duration // last
+	askedAt           time.Duration // when the last fetch was sent
+	askedAgain        bool          // see asksAgain
 	streak            int           // see briskStreak
 	atEnd             bool          // so the next fetch waits for a record
 	small             bool          // the fetch asked for slowLinkBytes
@@ -126,6 +129,7 @@ func (l *track) sendFetch() {
 		m.Limit, m.Ahead = 1, 0
 	}
 	l.expected, l.allowed, l.awaited = m.ID, m.ID+uint64(m.Ahead), l.now+wait
+	l.askedAt = l.now
 	l.send(&m)
 }
 
@@ -159,6 +163,8 @@ func (l *track) delivered(frame wire.Frame) error {
 		l.stopReading(fmt.Errorf("%w: reading prefix %q is %s", l.config.Rejected, l.config.Prefix, m.Result))
 	case m.CaughtUp && m.Head < l.origin:
 		l.lostHistory(fmt.Errorf("%w: it is %d, and this one has reached only %d", ErrOtherCluster, l.origin, m.Head))
+	case l.asksAgain(&m):
+		l.atEnd = false
 	default:
 		l.accept(&m, frame)
 	}
@@ -184,7 +190,7 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	if l.until != 0 {
 		m.Through, m.CaughtUp = min(m.Through, l.until), false
 	}
-	l.batches = append(l.batches, Batch{Delivery: *m, Frame: frame, After: l.position, Cluster: *l.config.Cluster, Rewound: l.rewound, arrived: l.now})
+	l.batches = append(l.batches, Batch{Delivery: *m, Frame: frame, After: l.position, Cluster: *l.config.Cluster, Rewound: l.rewound, arrived: l.now, askedAt: l.askedAt})
 	l.rewound = false
 	l.position, l.atEnd, l.onward, l.answered = m.Through, m.CaughtUp, m.Onward, l.now
 	if more && !l.finished() && (!l.small || l.timeouts > 0) { // or else it asks anew

@@ -19,6 +19,8 @@ type Cluster struct {
 	ID [16]byte
 	// Full makes it answer as a cluster whose disk is full does.
 	Full bool
+	// Format4 makes it greet and answer pings as a cluster in that format does.
+	Format4 bool
 }
 
 // NewCluster returns a cluster with the default limits as changed by adjust, which may be nil.
@@ -36,10 +38,17 @@ func (c *Cluster) EndSession(now time.Duration, name string) {
 	c.Control(broker.AppendEndSession(nil, name, 0))
 }
 
+func (c *Cluster) format() wire.Format {
+	if c.Format4 {
+		return wire.Format4
+	}
+	return c.Broker.Format()
+}
+
 // Greeting returns the first frame of a connection.
 func (c *Cluster) Greeting() []byte {
 	_, commit := c.Broker.Applied()
-	return (&wire.Greeting{Format: c.Broker.Format(), Cluster: c.ID, Commit: commit, Lease: uint32(c.Broker.Admission().Limits.Lease.Milliseconds())}).Append(nil)
+	return (&wire.Greeting{Format: c.format(), Cluster: c.ID, Commit: commit, Lease: uint32(c.Broker.Admission().Limits.Lease.Milliseconds())}).Append(nil)
 }
 
 // Handle takes a frame from a credential and returns its answer, if it has one.
@@ -53,7 +62,11 @@ func (c *Cluster) Handle(now time.Duration, name string, frame wire.Frame) wire.
 		var m wire.Ping
 		must(m.Decode(cmd.Body))
 		_, commit := c.Broker.Applied()
-		return (&wire.Pong{Token: m.Token, Commit: commit, Clock: c.clock()}).Append(nil)
+		pong := wire.Pong{Token: m.Token, Commit: commit, Clock: c.clock()}
+		if c.format() >= wire.Format5 {
+			pong.ExpiryClock = pong.Clock
+		}
+		return pong.Append(nil)
 	case wire.TypeFetch:
 		var q logread.Query
 		must(q.Decode(cmd.Body))

@@ -240,11 +240,11 @@ var bugs = []bug{
 	},
 	{
 		"a deadline stored offline trusts the gateway's wall clock", "internal/gateway/timetable.go",
-		"own.skew = passed - t.start.Wall", "own.skew = 0",
+		".skew[clock] = t.passed[clock] - t.start.Wall", ".skew[clock] = 0",
 	},
 	{
 		"a deadline's uptime is taken for another boot's", "internal/gateway/timetable.go",
-		" && r.boot == t.start.Boot }", " }",
+		" && r.boot == idOf(t.start.Boot) }", " }",
 	},
 	{
 		"the clock for deadlines follows wall clocks that are set", "internal/replica/clock.go",

@@ -1,0 +1,31 @@
+package consumer
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// driftShare of the time since a fetch is added to it, for a clock that runs slow.
+const driftShare = 5000
+
+func sinceFetch(askedAt, now time.Duration) time.Duration {
+	return now - askedAt + (now-askedAt)/driftShare
+}
+
+// SinceFetch returns what to give wire.Record.Age when one of the batch's records is handed over.
+func (b *Batch) SinceFetch(now time.Duration) time.Duration { return sinceFetch(b.askedAt, now) }
+
+// asksAgain reports that an answer is to be dropped and fetched once more, because a command that the edge took
+// for valid seems to have expired on its way. A record's life counts from the fetch, and a listener's fetch may have been
+// held up by a bad link minutes ago. A new one tells whether the command has really expired.
+func (l *track) asksAgain(m *wire.Delivery) bool {
+	again := false
+	var r wire.Record
+	for data := m.Data; m.Extended && !l.askedAgain && !l.looksOut && len(data) > 0 && !again; {
+		data, _ = r.NextStamped(data) // whoever takes the batch meets any error
+		again = r.Binding && !r.Expired && r.Age(sinceFetch(l.askedAt, l.now)) == 0
+	}
+	l.askedAgain = again
+	return again
+}
