@@ -186,19 +186,15 @@ func TestCommandsRunWhileAFullDiskHoldsUpTheirConfirmations(t *testing.T) {
 
 func TestACommandIsConfirmedOnceAfterEveryDiskIsRestored(t *testing.T) {
 	b := startValves(t, local.Options{Replicas: 3})
-	var copies []local.DiskCopy
-	for _, r := range b.Replicas {
-		disk, err := r.CopyDisk()
-		check(t, err)
-		copies = append(copies, disk)
-	}
-	b.runGateway(func() {}) // its outbox now has a session that the copies lack
-	for _, r := range b.Replicas {
-		check(t, r.Kill())
-	}
-	for i, r := range b.Replicas {
-		check(t, errors.Join(r.RestoreDisk(copies[i]), r.Start()))
-	}
+	survivor := b.Replicas[0]
+	check(t, b.harrowgate("status", "--wait").Run())
+	disk, err := survivor.CopyDisk()
+	check(t, err)
+	b.runGateway(func() {}) // its outbox now has a session that the copy lacks
+	check(t, errors.Join(b.EachReplica((*local.Replica).Kill), survivor.RestoreDisk(disk)))
+	_, err = b.Salvage(localtest.Context(t), survivor)
+	check(t, err)
+	check(t, b.harrowgate("restore", "finish", "--deliver-commands").Run())
 	check(t, b.WaitReady(localtest.Context(t)))
 
 	_, wait := b.send("open valve 7")

@@ -45,7 +45,7 @@ func TestAGroupIsSalvagedFromTheBackupAndAgainFromABetterDisk(t *testing.T) {
 
 	first := commandJSON[salvage.Report](operator, "salvage", lagging.Name, "--data", lagging.Data)
 	second := commandJSON[salvage.Report](operator, "salvage", best.Name, "--data", best.Data)
-	if second.Through+second.Renumbered <= first.Through+first.Renumbered {
+	if second.Last <= first.Last {
 		t.Errorf("after %+v came %+v", first, second)
 	}
 	operator.commandFails([]string{"salvage", best.Name, "--data", c.Group(0)[best.Index%3].Data}, "another cluster")
@@ -64,7 +64,7 @@ func TestAnInterruptedSalvageOfAGroupIsNotTakenForTheSurvivor(t *testing.T) {
 	// This is all that the command does before it reports.
 	folder, err := config.LoadCluster(c.Dir)
 	c.must(err)
-	first, err := salvage.RunGroup(&folder, folder.Place(1, survivor.Index%3), survivor.Data, salvage.Others{Unknown: true})
+	first, err := salvage.RunGroup(&folder, folder.Place(1, survivor.Index%3), survivor.Data, nil)
 	c.must(err)
 
 	original := filepath.Join(c.Dir, config.ReplacedFolder, survivor.Name+"-unfinished", "data")

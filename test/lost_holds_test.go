@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 )
@@ -53,55 +52,49 @@ func TestASalvageMakesTheHoldsThatItsDiskLacks(t *testing.T) {
 	}
 	c.must(c.Close(), os.Remove(filepath.Join(dir, "authority", "issued.txt"))) // which replicas on their own machines cannot read
 	next := c.launchSuccessor(dir)
-	next.ready()
+	next.finishRestore()
 	next.must(next.valveLosesCommand())
 }
 
+// The folder that salvages knows nothing of the gateway, and the replicas cannot read the one that finishes.
 func TestARestoredClusterHoldsCommandsForGatewaysIssuedSince(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
-	restore := c.backUp()
+	putBack := c.backUpMachines()
 	far := c.documentedBackup()
 	far.issueValve()
-	restore()
+	putBack()
+	c.goBack(0)
 	c.ready()
 	f := c.billedLoad()
 	c.publish(f.gateway, "commands/valve/1", "open")
 	audit, through := c.caughtUpAs("auditor", client.ConsumerConfig{Name: "audit", Prefix: "commands/"})
 	c.must(audit.Commit(c.ctx(), through))
-	c.expectUnsure(true)
-	far.command(argv("status"))
-	c.expectUnsure(false)
+
+	successor := c.documentedBackup()
+	register, err := os.ReadFile(filepath.Join(far.Dir, "authority", "issued.txt"))
+	c.must(err, os.WriteFile(filepath.Join(successor.Dir, "authority", "issued.txt"), register, 0o600))
+	successor.command(argv("status --wait --timeout 50s"), "restore finish")
+	c.must(c.checkUnfinished(0, true))
+	successor.command(argv("restore finish"), "holds it lacked: 1", `"valve"`, "is finished")
 	f.releaseMuch()
 	c.expectConsumed("commands/valve/", "open")
 }
 
-func (c *cluster) expectUnsure(want bool) {
-	c.t.Helper()
-	overview := c.Admin.Status(c.ctx())
-	if overview.Primary == nil || overview.Replicas[*overview.Primary].UnsureOfHolds() != want {
-		c.t.Fatalf("that the primary is unsure of its holds should be %t: %+v", want, overview)
-	}
-}
-
-func TestStatusLetsARestoredClusterWithoutFollowersReleaseForGood(t *testing.T) {
+func TestAFinishedRestoreStaysFinished(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	c.backUp()()
+	c.command(argv("status --wait --timeout 50s"))
+	c.must(c.EachReplica((*local.Replica).Kill), c.EachReplica((*local.Replica).Start))
 	c.ready()
-	c.store("r", 1)
-	c.expectUnsure(true)
-	c.command(argv("status"))
+	c.must(c.checkUnfinished(0, false))
+	c.command(argv("restore finish"), "No restore is unfinished")
+	c.billedLoad().releaseMuch()
+}
+
+func TestFinishFreesARestoredClusterThatHasFilledItsLog(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	c.agree()
-	primary, _ := c.roles()
-	c.must(primary.Stop(), primary.Start())
-	c.ready()
-	f := c.billedLoad()
-	c.expectUnsure(false)
-	f.releaseMuch()
-}
-
-func TestStatusFreesARestoredClusterThatHasFilledItsLog(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
-	c.backUp()()
+	c.goBack(0)
 	c.ready()
 	f, filler := c.billedLoad(), c.client("filler", 16)
 	c.eventually("the log is full", func() error {
@@ -120,56 +113,8 @@ func TestStatusFreesARestoredClusterThatHasFilledItsLog(t *testing.T) {
 		return nil
 	})
 	filler.Kill()
-	c.expectUnsure(true)
-	c.command(argv("status"))
+	c.finishRestore()
 	f.releaseMuch()
-}
-
-// The files beside the data are put back too, so only the edge knows that this was no power cut.
-func TestAnEdgeThatSawTheLostHistoryHasARolledBackClusterHoldCommands(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
-	restore, far := c.backUpMachines(), c.documentedBackup()
-	far.issueValve()
-	c.store("lost", 3)
-	restore()
-	c.ready()
-	f := c.billedLoad()
-	c.publish(f.gateway, "commands/valve/1", "open")
-	audit, through := c.caughtUpAs("auditor", client.ConsumerConfig{Name: "audit", Prefix: "commands/"})
-	c.must(audit.Commit(c.ctx(), through))
-	c.expectUnsure(true)
-	far.command(argv("status"))
-
-	// Neither a new primary nor a real power cut brings the doubt back.
-	primary, _ := c.roles()
-	c.must(primary.Stop(), primary.Start())
-	c.ready()
-	c.store("kept", 3)
-	c.must(c.EachReplica((*local.Replica).Kill), c.EachReplica((*local.Replica).Start))
-	c.ready()
-	f.releaseMuch()
-	c.expectUnsure(false)
-	c.expectConsumed("commands/valve/", "open")
-}
-
-// backUpEverything is backUpMachines for a restore that no edge outlasts.
-func (c *cluster) backUpEverything() (restore func()) {
-	restoreReplicas := c.backUpMachines()
-	return func() {
-		c.must(local.Each(c.Edges, (*local.Node).Kill))
-		restoreReplicas()
-		c.must(local.Each(c.Edges, (*local.Node).Start))
-	}
-}
-
-// This bug is open: see journal/bugs/lost-holds-return-late.md.
-func TestARolledBackClusterHoldsCommandsForGatewaysIssuedSince(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
-	restore := c.backUpEverything()
-	c.documentedBackup().issueValve()
-	restore()
-	c.ready()
-	knownbug.Expect(t, c.valveLosesCommand())
 }
 
 // The replicas commit the revocation again by themselves, and nothing tells them of the newer certificate.
@@ -177,7 +122,7 @@ func TestARevocationThatOutlastsARestoreLeavesARotatedGatewayItsHold(t *testing.
 	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	far := c.documentedBackup()
 	far.issueValve()
-	restore := c.backUpEverything()
+	restore := c.backUpAndConfirm()
 	far.rotateValve(far)
 	restore()
 	c.ready()

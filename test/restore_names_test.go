@@ -8,10 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
-	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/replica/past"
 )
 
@@ -21,24 +18,15 @@ func startTwoGroups(t *testing.T) *cluster {
 	return c
 }
 
-// backUpGroup is backUpWith for one of several groups.
+// backUpGroup copies a group's disks. Its result puts them back, does something to each replica, and salvages the group.
 func (c *cluster) backUpGroup(group int, restored func(*local.Replica)) (restore func()) {
-	replicas := c.Group(group)
-	var copies []local.DiskCopy
-	c.must(local.Each(replicas, (*local.Replica).Stop))
-	for _, r := range replicas {
-		copies = append(copies, c.copyDisk(r))
-	}
-	c.must(local.Each(replicas, (*local.Replica).Start))
-	c.ready()
+	putBack := c.copyGroup(group)
 	return func() {
-		c.must(local.Each(replicas, (*local.Replica).Kill))
-		for i, r := range replicas {
-			c.must(r.RestoreDisk(copies[i]))
+		putBack()
+		for _, r := range c.Group(group) {
 			restored(r)
 		}
-		c.must(local.Each(replicas, (*local.Replica).Start))
-		c.eventually("the restored group is unsure of its holds", func() error { return c.checkUnsure(group, true) })
+		c.goBack(group)
 	}
 }
 
@@ -64,29 +52,12 @@ func (c *cluster) awaitRecordOfName(name string) {
 	})
 }
 
-func (c *cluster) checkUnsure(group int, want bool) error {
+func (c *cluster) checkUnfinished(group int, want bool) error {
 	primary, err := c.Groups[group].Primary(c.ctx())
-	if err == nil && primary.UnsureOfHolds() != want {
-		err = fmt.Errorf("that group %d is unsure of its holds should be %t", group, want)
+	if err == nil && primary.RestoreUnfinished != want {
+		err = fmt.Errorf("that the restore of group %d is unfinished should be %t", group, want)
 	}
 	return err
-}
-
-// backUpSurvivor copies the data of a group's primary. Its result salvages the group from that, and starts it.
-func (c *cluster) backUpSurvivor(group int) (salvage func()) {
-	survivor, backup := c.Group(group)[c.primaryOf(group).Index], filepath.Join(c.t.TempDir(), "backup")
-	c.must(survivor.Stop(), os.CopyFS(backup, os.DirFS(survivor.Data)), survivor.Start())
-	c.ready()
-	return func() {
-		c.must(local.Each(c.Group(group), (*local.Replica).Kill))
-		c.command([]string{"salvage", survivor.Name, "--data", backup})
-		var err error
-		c.Config, err = config.LoadCluster(c.Dir)
-		c.must(err, local.Each(c.Group(group), (*local.Replica).Start))
-		c.Groups.Close()
-		c.Groups, err = admin.OpenGroups(c.Config)
-		c.must(err, c.Edges[0].Stop(), c.Edges[0].Start())
-	}
 }
 
 // makeOldNames makes those that changeNames finds.
@@ -113,7 +84,7 @@ func (c *cluster) expectNames(want ...string) {
 	c.t.Helper()
 	for group, client := range c.Groups {
 		positions, err := client.Consumers(c.ctx())
-		c.must(err, c.checkUnsure(group, false))
+		c.must(err, c.checkUnfinished(group, false))
 		var got []string
 		for _, p := range positions {
 			got = append(got, p.Name+" "+p.Share+" "+p.Prefix)
@@ -133,9 +104,9 @@ func TestARestoredGroupReleasesNothingUntilItHasTheOthersNames(t *testing.T) {
 			restore := c.backUpGroup(group, c.forgetNames)
 			c.changeNames()
 			restore()
-			c.command(argv("consumers")) // which tells of the register, and of no name
-			c.must(c.checkUnsure(group, true))
-			c.command(argv("status --wait --timeout 50s"))
+			c.command(argv("status --wait --timeout 50s"), "restore finish")
+			c.must(c.checkUnfinished(group, true))
+			c.finishRestore(`"new" on "m/"`, `"wider" on "m/"`)
 			c.expectNames(changedNames...)
 			c.expectConsumed("--name divided --share 0/2 m/")
 			c.expectConsumed("--name wider m/")
@@ -149,17 +120,20 @@ func TestGroupsThatAreAllRestoredPoolTheirNames(t *testing.T) {
 	older := c.backUpGroup(0, c.forgetNames)
 	c.changeNames()
 	newer := c.backUpGroup(1, c.forgetNames)
+	c.must(c.EachReplica((*local.Replica).Kill))
 	older()
+	c.must(local.Each(c.Group(0), (*local.Replica).Kill))
 	newer()
+	c.must(local.Each(c.Group(0), (*local.Replica).Start))
 
 	// Nobody can say which form of a name is the later, so the records stay until the operator has decided.
 	for _, name := range []string{"divided", "wider"} {
 		c.ready()
-		c.commandFails(argv("status --wait --timeout 50s"), fmt.Sprintf("consumer %q", name))
-		c.must(c.checkUnsure(0, true), c.checkUnsure(1, true))
+		c.commandFails(argv("restore finish --timeout 50s"), fmt.Sprintf("consumer %q", name))
+		c.must(c.checkUnfinished(0, true), c.checkUnfinished(1, true))
 		c.command(argv("consumers delete " + name))
 	}
-	c.command(argv("status --wait --timeout 50s"))
+	c.finishRestore()
 	c.expectNames("cut  m/\xc3", "new  m/", "same  m/")
 }
 
@@ -185,12 +159,15 @@ func TestARestoredClusterGetsTheNamesThatItsReplicasRemember(t *testing.T) {
 			c.changeNames()
 			c.awaitRecordOfName("cut")
 			for _, restore := range restores {
+				c.must(c.EachReplica((*local.Replica).Kill))
 				restore()
 			}
+			c.must(local.Each(c.Replicas[:3*(groups-1)], (*local.Replica).Start))
 			c.ready()
-			c.expectConsumed("--name again m/") // these two changes are newer than what is remembered
+			c.expectConsumed("--name again --delete m/") // these changes are newer than what is remembered
+			c.expectConsumed("--name again m/")
 			c.command(argv("consumers delete unwanted"))
-			c.command(argv("status --wait --timeout 50s"))
+			c.finishRestore()
 			c.expectNames(append([]string{"again  m/"}, changedNames...)...)
 		})
 	}
@@ -203,7 +180,7 @@ func TestANameOutlastsTheRestoreOfACopyOfANewCluster(t *testing.T) {
 	c.expectConsumed("--name kept m/")
 	c.awaitRecordOfName("kept")
 	restore()
-	c.command(argv("status --wait --timeout 50s"))
+	c.finishRestore()
 	positions, err := c.Admin.Consumers(c.ctx())
 	c.must(err)
 	if len(positions) == 0 {
@@ -211,84 +188,51 @@ func TestANameOutlastsTheRestoreOfACopyOfANewCluster(t *testing.T) {
 	}
 }
 
+// namesKeptAside takes a cluster back in time without its replicas' names, and returns a file that has them.
+func (c *cluster) namesKeptAside(putBack func(), last string) (file string) {
+	c.awaitRecordOfName(last)
+	file = c.keepCopy(filepath.Join(c.Replicas[0].Dir, past.NamesFile))
+	putBack()
+	c.goBack(0)
+	c.ready()
+	return file
+}
+
 func TestALostNameThatIsDeletedAfterTheRestoreStaysDeleted(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	restore := c.backUpGroup(0, func(*local.Replica) {})
+	putBack := c.backUpMachines()
 	for _, name := range []string{"absent", "remade", "kept"} {
 		c.expectConsumed("--name " + name + " m/")
 	}
-	c.awaitRecordOfName("kept")
-	restore()
-	c.ready()
+	file := c.namesKeptAside(putBack, "kept")
 	c.expectConsumed("--name absent --delete m/")
 	c.expectConsumed("--name remade m/")
-	c.agree()
 	c.command(argv("consumers delete remade"))
-	c.agree()
-	c.command(argv("status --wait --timeout 50s"))
-	positions, err := c.Admin.Consumers(c.ctx())
-	c.must(err)
-	var kept bool
-	var shown error
-	for _, p := range positions {
-		if p.Name == "kept" {
-			kept = true
-		} else {
-			shown = errors.Join(shown, fmt.Errorf("the deleted name %q is back", p.Name))
-		}
-	}
-	if !kept {
-		t.Fatal("the name that nobody deleted is gone")
-	}
-	knownbug.Expect(t, shown)
+	c.command([]string{"restore", "finish", "--names", file})
+	c.expectNames("kept  m/")
 }
 
-// Its replicas read the register themselves, and must not take that for all that they have lost.
-func TestTheRegisterAloneEndsNoDoubtOfAClusterThatHasLostNames(t *testing.T) {
+// Whole machines were put back, so the name is only in a file that the operator has saved.
+func TestFinishBringsBackTheNamesOfAFile(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	restore := c.backUpGroup(0, func(*local.Replica) {})
-	c.issueValve()
-	c.expectConsumed("--name new m/")
-	c.awaitRecordOfName("new")
-	restore()
-	c.ready()
-	c.command(argv("topics"))
-	c.expectNames("new  m/")
-}
-
-func TestARolledBackClusterHasTheNamesThatWereMadeSince(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
-	restore := c.backUpMachines()
+	putBack := c.backUpMachines()
 	c.expectConsumed("--name billing m/")
-	restore()
-	c.command(argv("status --wait --timeout 50s"))
-	knownbug.Expect(t, mentions(c.command(argv("consumers")), []string{"billing"}))
-}
-
-func TestASalvagedGroupGetsTheNamesThatTheOthersHave(t *testing.T) {
-	c := startTwoGroups(t)
-	c.makeOldNames()
-	salvage := c.backUpSurvivor(1)
-	c.changeNames()
-	salvage()
-	c.ready()
-	c.expectNames(changedNames...)
-	c.expectConsumed("--name divided --share 0/2 m/")
-	c.expectConsumed("--name wider m/")
+	file := c.namesKeptAside(putBack, "billing")
+	c.commandFails([]string{"restore", "finish", "--names", c.Config.CredentialPath(c.Replicas[0].Name)}, "not a list of consumers' names")
+	c.must(c.checkUnfinished(0, true))
+	c.command([]string{"restore", "finish", "--names", file}, `"billing" on "m/"`)
+	c.expectNames("billing  m/")
 }
 
 func TestAGroupThatIsSalvagedWhileTheOthersAreDownWaitsForTheirNames(t *testing.T) {
 	c := startTwoGroups(t)
 	c.makeOldNames()
-	salvage := c.backUpSurvivor(1)
+	restore := c.backUpGroup(1, c.forgetNames)
 	c.changeNames()
 	c.must(local.Each(c.Group(0), (*local.Replica).Stop))
-	salvage()
-	c.eventually("status says what the group waits for", func() error {
-		_, err := c.tryCommand(argv("status --group 1")...)
-		return errors.Join(c.checkUnsure(1, true), mentions(fmt.Sprint(err), []string{"the consumers that it lacks"}))
-	})
-	c.must(local.Each(c.Group(0), (*local.Replica).Start))
-	c.command(argv("status --wait --timeout 50s"))
+	restore()
+	c.commandFails(argv("restore finish --timeout 1s"), "NOT finished")
+	c.must(c.checkUnfinished(1, true), local.Each(c.Group(0), (*local.Replica).Start))
+	c.finishRestore()
 	c.expectNames(changedNames...)
 }

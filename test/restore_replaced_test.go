@@ -29,6 +29,7 @@ func TestStatusExplainsOldMachinesThatARestoreBroughtBack(t *testing.T) {
 		m.must(os.CopyFS(filepath.Join(dir, "data"), os.DirFS(r.Data)))
 		m.startArrival(r, dir)
 	}
+	m.operator.command(argv("start --disks-are-current --timeout 50s"))
 	if out := m.operator.command(argv("status --wait --timeout 50s")); mentions(out, []string{"was replaced"}) == nil {
 		t.Errorf("status still warns:\n%s", out)
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"strings"
 	"testing"
-	"time"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
@@ -56,16 +55,13 @@ func TestARestoredSessionDoesNotAwaitAFinishedRequest(t *testing.T) {
 	c.store("other", 1)
 	g.connect(0)
 	a := g.insist(g.writes(3, "new"))
-	for ctx := c.ctx(); len(a.Replies) == 1 && a.Replies[0].Result == wire.Gap && ctx.Err() == nil; a = g.insist(g.writes(3, "new")) {
-		time.Sleep(100 * time.Millisecond) // as those clients pause
-	}
-	// The receipt lacks a request that the gateway has finished, so it reports the rest as unknown and registers anew.
-	if a.Result != wire.SessionEnded || a.Receipt.Through != 1 {
+	// The cluster knows nothing of the session, so the gateway reports the write as unknown and registers anew.
+	if a.Result != wire.SessionEnded || a.Known {
 		t.Errorf("request 3 is answered %+v", a)
 	}
 }
 
-// The old worker's only edge is frozen, so it hears of the restore after its replacement has started.
+// The old worker's only edge is down, so it hears of the restore after its replacement has started.
 func TestAWorkerThatHungThroughARestoreSparesItsReplacement(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 2})
 	worker := func(name string, edge int) *client.Consumer {
@@ -85,18 +81,22 @@ func TestAWorkerThatHungThroughARestoreSparesItsReplacement(t *testing.T) {
 	}
 	behind, ahead, retired := worker("behind", 1), worker("ahead", 1), worker("retired", 1)
 	c.readUntil(ahead, kept[0])
-	restore := c.backUp()
+	putBack := c.copyGroup(0)
 	_, old := c.readUntil(behind, kept[0])
 	commit := old.Records[0].Commit
 	c.readUntil(retired, kept[0])
 	c.readUntil(ahead, c.store("lost", 1)[0])
-	c.must(c.Edges[1].Pause())
-	restore()
+	putBack()
+	edges := c.Edges
+	c.must(edges[1].Kill())
+	c.Edges = edges[:1]
+	c.goBack(0)
+	c.Edges = edges
 	replacements := []*client.Consumer{worker("behind", 0), worker("ahead", 0)}
 	for _, replacement := range replacements {
 		c.readUntil(replacement, kept[0])
 	}
-	c.must(worker("retired", 0).DeletePosition(c.ctx()), c.Edges[1].Resume())
+	c.must(worker("retired", 0).DeletePosition(c.ctx()), c.Edges[1].Start())
 
 	if err := behind.Commit(c.ctx(), commit); !errors.Is(err, client.ErrFenced) {
 		t.Errorf("a worker whose open was lost is told %v", err)

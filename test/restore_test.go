@@ -13,25 +13,75 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica/past"
 )
 
-// backUp copies every replica's disk, and returns what puts the copies back. The edges stay up.
-func (c *cluster) backUp() (restore func()) { return c.backUpWith(func(*local.Replica) {}) }
-
-// backUpWith also does something to each replica once its disk has been put back.
-func (c *cluster) backUpWith(restored func(*local.Replica)) (restore func()) {
-	c.agree()
+// copyGroup copies the disks of a group's replicas. Its result kills those, and puts the copies back.
+func (c *cluster) copyGroup(group int) (putBack func()) {
+	c.command(argv("status --wait --timeout 50s --except disk"))
+	replicas := c.Group(group)
 	var copies []local.DiskCopy
-	for _, r := range c.Replicas {
+	for _, r := range replicas {
 		copies = append(copies, c.copyDisk(r))
 	}
 	return func() {
-		c.must(c.EachReplica((*local.Replica).Kill))
-		for i, r := range c.Replicas {
+		c.must(local.Each(replicas, (*local.Replica).Kill))
+		for i, r := range replicas {
 			c.must(r.RestoreDisk(copies[i]))
-			restored(r)
 		}
-		c.must(c.EachReplica((*local.Replica).Start))
+	}
+}
+
+// goBack salvages a group from its first replica's data, and starts it. The restore is left unfinished.
+func (c *cluster) goBack(group int, flags ...string) string {
+	c.t.Helper()
+	printed, err := c.Salvage(c.ctx(), c.Group(group)[0], flags...)
+	c.must(err)
+	return string(printed)
+}
+
+func (c *cluster) finishRestore(words ...string) string {
+	c.t.Helper()
+	return c.command(argv("restore finish --deliver-commands --timeout 50s"), words...)
+}
+
+// backUp copies every replica's disk. Its result takes the cluster back to those copies, as the manual says.
+func (c *cluster) backUp() (restore func()) {
+	putBack := c.copyGroup(0)
+	return func() {
+		putBack()
+		c.goBack(0)
+		c.finishRestore()
+	}
+}
+
+// backUpAndConfirm is backUp for an operator who restarts the edges, and wrongly says that the copies are current.
+func (c *cluster) backUpAndConfirm() (restore func()) {
+	putBack := c.copyGroup(0)
+	return func() {
+		c.must(local.Each(c.Edges, (*local.Node).Kill))
+		putBack()
+		c.must(c.EachReplica((*local.Replica).Start), local.Each(c.Edges, (*local.Node).Start))
+		c.eventually("the copies are confirmed", func() error {
+			overview := c.Admin.Status(c.ctx())
+			if len(overview.Copies()) < len(c.Replicas) {
+				return errors.New("not every replica has started")
+			}
+			return c.Admin.ConfirmDisks(c.ctx(), overview)
+		})
+		c.ready()
+	}
+}
+
+// backUpMachines is copyGroup for snapshots of whole machines, which leave a replica no trace of their return.
+func (c *cluster) backUpMachines() (putBack func()) {
+	putDataBack := c.copyGroup(0)
+	return func() {
+		putDataBack()
+		for _, r := range c.Replicas {
+			c.must(past.MarkOriginal(r.Data))
+			c.forgetNames(r)
+		}
 	}
 }
 
@@ -66,12 +116,11 @@ func TestAPositionFromBeforeARestoreIsRefused(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.store("kept", 3)
 	_, early := c.readUntil(c.consumer(client.ConsumerConfig{}), "kept2")
-	restore := c.backUp()
+	restore := c.backUpAndConfirm()
 	c.store("lost", 100)
 	running := c.consumer(client.ConsumerConfig{})
 	_, late := c.readUntil(running, "lost99")
 	restore()
-	c.must(c.Edges[0].Kill(), c.Edges[0].Start())
 	c.ready()
 	fresh := c.store("new", 300)
 
@@ -95,22 +144,17 @@ func TestAPositionFromBeforeARestoreIsRefused(t *testing.T) {
 	c.awaitStatus("old copies")
 }
 
-func TestAnEdgeAndANamedConsumerGoOnAfterARestore(t *testing.T) {
+func TestANamedConsumerGoesOnAfterARestore(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	kept := c.store("kept", 3)
 	billing := c.consumer(client.ConsumerConfig{Name: "billing"})
 	_, batch := c.readUntil(billing, kept[2])
 	c.must(billing.Commit(c.ctx(), batch.Through))
 	restore := c.backUp()
-	for range 4 { // so that the edge has followed a later view than the copies will open
-		c.command(argv("handover"))
-		c.ready()
-	}
 	_, batch = c.readUntil(billing, c.store("lost", 100)[99])
 	restore()
 
 	fresh := c.store("new", 300)
-	c.awaitStatus("old copies")
 	c.must(billing.Commit(c.ctx(), batch.Through))
 	got, batch := c.readUntil(billing, fresh[299])
 	if !slices.Equal(got, fresh) {
@@ -135,7 +179,6 @@ func TestWritesFromBeforeARestoreEndAsUnknown(t *testing.T) {
 	call := fmt.Sprintf("writes/%032x?topic=valves/7&since=%d", 1, first.Commit)
 	c.expectBody(valve, http.MethodPut, call, "open", `"applied"`)
 	restore()
-	c.must(c.Edges[0].Kill(), c.Edges[0].Start())
 	c.ready()
 	c.store("new", 100)
 
@@ -197,7 +240,7 @@ func TestANamedConsumerAndRevocationsOutliveASalvage(t *testing.T) {
 func TestRevocationsThatARestoreLostAreCommittedAgain(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	stolen, thief := c.issueByCommand("thief --role gateway --all-topics")
-	restores := []func(){c.backUp(), c.backUp()}
+	restores := []func(){c.backUpAndConfirm(), c.backUpAndConfirm()}
 	c.command(argv("credential revoke thief"))
 	for _, command := range []string{"credential revoke --again", "status"} {
 		c.must(c.EachReplica((*local.Replica).Kill))
@@ -218,7 +261,7 @@ func TestAReplacedMachineIsShutOutAgainAfterARestore(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	_, backups := c.roles()
 	r := backups[0]
-	predecessor, restore := c.keepCopy(c.Config.CredentialPath(r.Name)), c.backUp()
+	predecessor, restore := c.keepCopy(c.Config.CredentialPath(r.Name)), c.backUpAndConfirm()
 	c.must(r.Kill())
 	c.command(argv("replace " + r.Name))
 	c.must(r.Start())

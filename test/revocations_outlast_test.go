@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/past"
 )
 
 // dropBlocklists deletes what replicas that are down keep of revocations beside their data.
@@ -105,6 +106,7 @@ func TestAReplacedMachineHasNoVoteInAColdStart(t *testing.T) {
 
 	// No log has the revocation, so this does not depend on how fast one is applied.
 	c.must(blank.EmptyDisk(), witness.RestoreDisk(witnessDisk), replaced.RestoreDisk(oldDisk), os.Rename(oldPEM, pem))
+	c.must(past.MarkOriginal(witness.Data), past.MarkOriginal(replaced.Data)) // or else the copies alone would keep the cluster from starting
 	c.dropBlocklists(blank)
 	c.must(blank.Start(), replaced.Start())
 	c.awaitColdStart([]*local.Replica{blank, replaced})
@@ -116,12 +118,11 @@ func TestAReplacedMachineHasNoVoteInAColdStart(t *testing.T) {
 func TestBlocklistsOutlastARestoreOfEveryDataFolder(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	stolen := c.issue("thief", pki.RoleGateway)
-	restore := c.backUp()
+	restore := c.backUpAndConfirm()
 	c.revokeUnrecorded(stolen)
 	c.must(c.Edges[0].Kill(), c.EachReplica((*local.Replica).Kill))
 	c.dropBlocklists(c.Replicas[0])
 	restore()
-	c.must(c.Edges[0].Start())
 	c.ready()
 	c.expectCode(stolen, "DELETE", "/v1/sessions/1", 403)
 	c.awaitApplied(stolen)

@@ -29,12 +29,12 @@ func TestAFolderFromBeforeARotationLeavesTheGatewayItsHold(t *testing.T) {
 	for _, variant := range []string{"the copy has the hold", "the copy is older than the gateway", "the folder has revoked the old certificate"} {
 		t.Run(variant, func(t *testing.T) {
 			c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
-			far, restore := c.documentedBackup(), c.backUp()
+			far, restore := c.documentedBackup(), c.backUpAndConfirm()
 			far.issueValve()
 			old, revoker := far.documentedBackup(), far
 			switch variant {
 			case "the copy has the hold":
-				restore = c.backUp()
+				restore = c.backUpAndConfirm()
 			case "the folder has revoked the old certificate":
 				revoker = old
 			}
@@ -42,7 +42,7 @@ func TestAFolderFromBeforeARotationLeavesTheGatewayItsHold(t *testing.T) {
 			restore()
 			c.ready()
 			c.awaitValveRevoked()
-			old.command(argv("status --wait --timeout 50s"))
+			old.finishRestore()
 			c.must(c.valveLosesCommand())
 		})
 	}
@@ -52,12 +52,12 @@ func TestARevokedGatewaysHoldEndsAfterARestore(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	far := c.documentedBackup()
 	far.issueValve()
-	restore := c.backUp()
+	restore := c.backUpAndConfirm()
 	far.command(argv("credential revoke valve"))
 	restore()
 	c.ready()
 	c.awaitValveRevoked()
-	far.command(argv("status --wait --timeout 50s"))
+	far.finishRestore()
 	if c.valveLosesCommand() == nil {
 		t.Error("its commands are still held")
 	}
@@ -68,7 +68,7 @@ func TestASalvageFromAFolderBeforeARotationLeavesTheGatewayItsHold(t *testing.T)
 	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	far, dir := c.documentedBackup(), filepath.Join(t.TempDir(), "successor")
 	far.issueValve()
-	old, restore := far.documentedBackup(), c.backUp()
+	old, restore := far.documentedBackup(), c.backUpAndConfirm()
 	far.rotateValve(far)
 	restore()
 	c.ready()
@@ -78,6 +78,6 @@ func TestASalvageFromAFolderBeforeARotationLeavesTheGatewayItsHold(t *testing.T)
 	old.command([]string{"salvage", "2", "--data", c.Replicas[2].Data, "--out", dir})
 	c.must(c.Close())
 	next := c.launchSuccessor(dir)
-	next.ready()
+	next.finishRestore()
 	next.must(next.valveLosesCommand())
 }

@@ -32,7 +32,7 @@ func TestASalvageGoesOnPastADamagedLineOfTheRegister(t *testing.T) {
 	}
 	c.must(c.Close(), os.Remove(filepath.Join(dir, "authority", "issued.txt"))) // which replicas on their own machines cannot read
 	next := c.launchSuccessor(dir)
-	next.ready()
+	next.finishRestore()
 	next.must(next.valveLosesCommand())
 }
 
@@ -63,6 +63,6 @@ func TestASecondSalvageHoldsCommandsForGatewaysIssuedFromTheFirst(t *testing.T) 
 	c.must(c.Close())
 
 	next := c.launchSuccessor(second)
-	next.ready()
+	next.finishRestore()
 	next.must(next.valveLosesCommand())
 }

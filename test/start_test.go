@@ -77,6 +77,7 @@ func TestStartWithoutAReplicaIsRefusedIfAnEdgeHasSeenMore(t *testing.T) {
 	c.commandFails(without(holder), "has seen commit", "would be lost")
 	c.expectNoPrimary()
 	c.must(holder.Start())
+	c.command(argv("start --disks-are-current --timeout 50s")) // the newest of them is
 	c.expectRecords("meter", "precious")
 }
 

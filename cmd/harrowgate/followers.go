@@ -12,45 +12,42 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
-// tellFollowers has the cluster hold records for the gateways that this folder has issued with
-// --follow. It lacks those that an earlier version issued without it, and those of a history that
-// a restore has lost. So every command that reaches the cluster ends with this.
+// tellFollowers has the cluster hold records for the gateways that this folder has issued with --follow.
+// It lacks those that version 0.3.0 or older issued without it, and those of a history that a restore has lost.
 func (op *operator) tellFollowers(ctx context.Context) error {
-	if found, err := op.cluster.HasFollowers(); err != nil || !found || op.salvaged {
+	if found, err := op.cluster.HasFollowers(); err != nil || !found {
 		return err
 	}
 	if err := op.groups[0].TellFollowers(ctx, op.cluster); err != nil {
-		return fmt.Errorf("the cluster could not be told which prefixes gateways follow (%w). "+
-			"If it has been restored or upgraded, a command for a gateway that has no position yet can be deleted once another consumer has read it. "+
-			"Before you send any, run \"harrowgate status --wait\" from this folder", err)
+		return fmt.Errorf("the cluster could not be told which prefixes gateways follow: %w", err)
 	}
 	return nil
 }
 
-// settleHolds lets the restored ones of these groups release records again. Unlike tellFollowers,
-// it also speaks for a register that has no followers, and for the names of other groups.
-func (op *operator) settleHolds(ctx context.Context, groups ...clusterStatus) (failures error) {
-	for _, s := range groups {
-		if s.Primary == nil || !s.Replicas[*s.Primary].UnsureOfHolds() {
-			continue
-		}
-		err := op.groups.SettleHolds(ctx, op.cluster, op.groups[s.group.Index])
-		if err != nil && op.severalGroups() {
-			err = fmt.Errorf("group %d was restored or salvaged, and releases no record that has been read until it is told of the consumers that it lacks. That failed: %w", s.group.Index, err)
-		} else if err != nil {
-			err = fmt.Errorf("the cluster was restored, and releases no record that has been read until it is told which prefixes gateways follow, and of the consumers that it lacks. That failed: %w", err)
-		}
-		failures = errors.Join(failures, err)
+var errUntold = errors.New("the register has a follower that the cluster has not been told of")
+
+// followerWarnings tells of gateways in the register whose commands the cluster may not hold.
+func (op *operator) followerWarnings(s clusterStatus) []string {
+	if s.Primary == nil || s.group.Index != 0 || s.mostAdvanced().RestoreUnfinished {
+		return nil
 	}
-	return failures
+	err := op.cluster.Followers(s.mostAdvanced().Register, func(_ uint64, _ config.RegisterMark, grants []config.Grant) error {
+		if slices.ContainsFunc(grants, func(g config.Grant) bool { return len(g.Follow) > 0 }) {
+			return errUntold
+		}
+		return nil
+	})
+	if errors.Is(err, errUntold) {
+		return []string{`the cluster has not been told of every gateway that this folder issued with --follow, so it may delete their commands unread; ` +
+			`run "harrowgate restore finish" before you send any`}
+	} else if err != nil {
+		return []string{fmt.Sprintf("commands may not be held for every gateway: %v", err)}
+	}
+	return nil
 }
 
-// catchUpFollowers is tellFollowers for a command with other work. One that has failed has said so itself if the cluster is down.
-func (op *operator) catchUpFollowers(ctx context.Context, stderr io.Writer, failed bool) {
-	err := op.tellFollowers(ctx)
-	if err != nil && ctx.Err() == nil && (!failed || !errors.Is(err, admin.ErrNoPrimary)) {
-		fmt.Fprintf(stderr, "harrowgate: %v.\n", err)
-	}
+// warnOfHolds ends a command that talks to the cluster.
+func (op *operator) warnOfHolds(stderr io.Writer) {
 	if names := op.abandonedHolds(); len(names) > 0 {
 		fmt.Fprintf(stderr, "harrowgate: \"credential issue\" has not finished for %d gateways, such as %q. %s.\n", len(names), names[:min(len(names), shownNames)], endAHold)
 	}
@@ -138,6 +135,6 @@ func (is *issuer) tell(ctx context.Context, stderr io.Writer) {
 		err = is.client.TellFollowers(ctx, is.cluster)
 	}
 	if err != nil {
-		fmt.Fprintf(stderr, "harrowgate: the cluster goes on holding any prefix that these names no longer follow, until a command from this folder reaches it (%v).\n", err)
+		fmt.Fprintf(stderr, "harrowgate: the cluster goes on holding any prefix that these names no longer follow, until you run \"harrowgate restore finish\" (%v).\n", err)
 	}
 }

@@ -24,8 +24,7 @@ type operator struct {
 	client  *admin.Client // of the group that is being worked on; at first, the first
 	timeout time.Duration
 
-	locked   bool // this command has the folder's lock
-	salvaged bool // a successor has taken the place of the cluster, and knows its followers
+	locked bool // this command has the folder's lock
 }
 
 type operation func(ctx context.Context, op *operator, args []string) error
@@ -90,7 +89,7 @@ func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
 		}
 		defer op.groups.Close()
 		err := run(ctx, op, args)
-		op.catchUpFollowers(ctx, cmd.ErrOrStderr(), err != nil)
+		op.warnOfHolds(cmd.ErrOrStderr())
 		op.catchUpRevocations(ctx, cmd.ErrOrStderr())
 		return err
 	})

@@ -21,13 +21,14 @@ func init() { register(newSalvageCommand) }
 func newSalvageCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "salvage INDEX --out FOLDER",
-		Short: "Make a new cluster from one replica's data, when most disks are lost",
-		Long: `Make a new cluster from one replica's data, when most disks are lost.
+		Short: "Go back in time: make a new cluster from one replica's data or its backup",
+		Long: `Go back in time: make a new cluster from one replica's data or its backup.
 
-This is the last resort: writes that the survivor lacks are lost, even if they
-were acknowledged. The new cluster has a new id and new node certificates, with
-the old addresses, records, named positions and gateways' credentials. Every
-old session ends, and its unfinished writes are reported as unknown.
+Use it when most disks are lost, or were put back to a backup or a snapshot.
+Writes that the data lacks are lost, even if they were acknowledged. The new cluster
+has a new id and new node certificates, with the old addresses, records, named
+positions and gateways' credentials. Every old session ends, and its unfinished
+writes are reported as unknown. Once it runs, run "harrowgate restore finish".
 
 The old data is only read. FOLDER needs room for twice the survivor's data.
 
@@ -79,23 +80,22 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		if err != nil {
 			return err
 		}
-		op.salvaged = true
 		return op.print(struct {
 			Cluster config.ID `json:"cluster"`
 			salvage.Report
 		}{successor.ID, report}, func(w io.Writer) {
 			fmt.Fprintf(w, "Made cluster %v in %s, with %d topics and %d named consumers.\n", successor.ID, *out, report.Topics, report.Consumers)
-			fmt.Fprintf(w, "It has the records after commit %d through commit %d. Later writes are lost.\n", report.Floor, report.Through)
+			fmt.Fprintf(w, "It has the records after commit %d through commit %d. Later writes are lost.\n", report.Floor, report.Last)
 			writeDamage(w, report, op.cluster.DiskBudget)
-			writeRenumbered(w, report)
 			fmt.Fprintf(w, "It has the %d revocations that this folder recorded. Repeat any later ones that were made from another.\n", report.Revocations)
 			writePostponed(w, report)
 			writeUnheld(w, report)
 			if report.Damaged {
 				fmt.Fprintln(w, "The survivor was damaged or still being rebuilt, so another replica's folder may hold more.")
 			}
-			fmt.Fprintf(w, "%d sessions were ended. New commit numbers are above %d.\n", report.Sessions, report.Resumes)
-			fmt.Fprintf(w, "A consumer that keeps its own position resumes after that or after %d, whichever is lower, with the new cluster id.\n", report.Through)
+			fmt.Fprintf(w, "%d sessions were ended.\n", report.Sessions)
+			fmt.Fprintf(w, "A consumer that keeps its own position, and has read past commit %d, goes on from this cursor:\n  %s\n", report.Through, report.Cursor)
+			fmt.Fprintf(w, "One that has not read that far goes on from its own commit number, in cluster %v.\n", successor.ID)
 			writeEarlier(w, report)
 			if report.Unrecorded != "" {
 				fmt.Fprintf(w, "This folder could not record the salvage (%s). If you salvage again, a consumer that has read from this one must resume no later than %d.\n",
@@ -103,6 +103,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			}
 			fmt.Fprintf(w, "The disk budget is %v.\n", successor.DiskBudget)
 			fmt.Fprintf(w, "Stop every old node, copy each new folder to its host, and start them all. %s holds the data.\n", successor.ReplicaDir(index))
+			fmt.Fprintf(w, "Then run: harrowgate restore finish --dir %s\n", shellWords(*out))
 		})
 	})
 }
@@ -110,37 +111,33 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 func (op *operator) salvageGroup(ctx context.Context, index int, survivor string, listeners config.Running) error {
 	group := op.client.Group.Index
 	names, err := op.groups.Names(ctx)
-	others := salvage.Others{Names: names, Unknown: err != nil}
-	report, err := salvage.RunGroup(&op.cluster, op.place(index), survivor, others)
+	unknown := err != nil
+	report, err := salvage.RunGroup(&op.cluster, op.place(index), survivor, names)
 	if err == nil {
 		err = op.cluster.Adopt(listeners)
 	}
 	if err != nil {
 		return err
 	}
-	op.salvaged = group == 0 // its new log has the followers, and its replicas are down
 	err = op.print(struct {
 		inGroup
 		salvage.Report
 		NamesUnknown bool `json:"names_unknown,omitempty"`
-	}{op.inGroup(), report, others.Unknown}, func(w io.Writer) {
-		fmt.Fprintf(w, "Group %d has its records after commit %d through commit %d. Its later writes are lost.\n", group, report.Floor, report.Through)
+	}{op.inGroup(), report, unknown}, func(w io.Writer) {
+		fmt.Fprintf(w, "Group %d has its records after commit %d through commit %d. Its later writes are lost.\n", group, report.Floor, report.Last)
 		writeDamage(w, report, op.cluster.DiskBudget)
-		writeRenumbered(w, report)
 		writePostponed(w, report)
 		writeUnheld(w, report)
 		if report.Damaged {
 			fmt.Fprintln(w, "The survivor was damaged or still being rebuilt, so another replica's folder may hold more.")
 		}
-		fmt.Fprintf(w, "%d sessions were ended. Its new commit numbers are above %d.\n", report.Sessions, report.Resumes)
-		fmt.Fprintf(w, "A consumer that had read past commit %d of this group is stopped, and told so.\n", report.Through)
+		fmt.Fprintf(w, "%d sessions were ended.\n", report.Sessions)
+		fmt.Fprintf(w, "A consumer that had read past commit %d of this group may be stopped, with an error that says where to go on.\n", report.Through)
 		writeEarlier(w, report)
-		if others.Unknown {
-			fmt.Fprintln(w, "No other group could say which named consumers there are, so this one keeps every record until you run \"harrowgate status --wait\".")
-		}
 		fmt.Fprintf(w, "Stop the group's old replicas, copy its %d new folders to their hosts, and start them all. %s holds the data.\n",
 			op.cluster.GroupSize(), op.cluster.ReplicaDir(op.place(index)))
 		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")
+		fmt.Fprintln(w, "Last, run: harrowgate restore finish")
 	})
 	if err != nil {
 		return err
@@ -198,18 +195,12 @@ func writePostponed(w io.Writer, report salvage.Report) {
 	}
 }
 
-func writeRenumbered(w io.Writer, report salvage.Report) {
-	if report.Renumbered > 0 {
-		fmt.Fprintf(w, "It also has the survivor's last %d operations, which may not have been committed, under new numbers. A consumer may get those records twice.\n", report.Renumbered)
-	}
-}
-
 func writeUnheld(w io.Writer, report salvage.Report) {
 	for _, folder := range report.Unread {
 		fmt.Fprintf(w, "An earlier salvage made %s, whose register cannot be read. Commands for gateways that were issued from there may NOT be held: issue those again.\n", folder)
 	}
 	if names := report.Unheld; len(names) > 0 {
 		fmt.Fprintf(w, "%d lines of authority/issued.txt are damaged, such as those of %q, so commands for those gateways may NOT be held. "+
-			"Before you send them any, mend the lines in the folder that you will use, and run \"harrowgate status --wait\".\n", len(names), names[:min(len(names), shownNames)])
+			"Before you send them any, mend the lines in the folder that you will use, and run \"harrowgate restore finish\".\n", len(names), names[:min(len(names), shownNames)])
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,26 +26,36 @@ type shortStart struct {
 
 func newStartCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "start --without N[,M]",
-		Short: "Start a stopped cluster without replicas that will not come back soon",
-		Long: `Start a stopped cluster without replicas that will not come back soon.
+		Use:   "start {--without N[,M] | --disks-are-current}",
+		Short: "Start a cluster that waits for absent replicas, or doubts its disks",
+		Long: `Start a cluster that waits for absent replicas, or doubts its disks.
 
 After a power cut a cluster waits for every replica, since a disk may have been
-put back to an older copy. This command tells the running ones not to wait.
+put back to an older copy. --without tells the running ones not to wait.
 
 No acknowledged write is lost if the replicas that are absent, have an empty or
 damaged disk, or run on an older copy of their disk are at most 2 of 5 (1 of 3).
-The command counts the first two kinds. Only you can rule out the third.
+The command counts the first two kinds, and copies of files. Only you can rule out
+a disk that was rolled back as a whole.
 
 It holds only for the processes that are running now. An absent replica may come
-back later, with its data, and rejoins by itself.`,
-		Example: "  harrowgate start --without 4 --dir grid\n  harrowgate start --without 1,4 --dir grid",
+back later, with its data, and rejoins by itself.
+
+A group also stops if most of its data folders are copies, or an edge has seen a
+commit that they lack. --disks-are-current says that nothing was written after the
+copies were made, as when a stopped cluster was moved to new disks. Start every
+replica first. If the disks are from a backup, use "harrowgate salvage" instead:
+confirming them would let unread records be deleted, and old commands run again.`,
+		Example: "  harrowgate start --without 4 --dir grid\n  harrowgate start --without 1,4 --dir grid\n  harrowgate start --disks-are-current --dir grid",
 		Args:    cobra.NoArgs,
 	}
 	without := cmd.Flags().StringSlice("without", nil, "the `replicas` to start without, such as 4 or 1,4")
+	current := cmd.Flags().Bool("disks-are-current", false, "confirm that the replicas' disks have everything that was ever acknowledged")
 	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
-		if len(*without) == 0 {
-			return errors.New("name the absent replicas with --without; to run a node, see \"harrowgate replica\", \"edge\" or \"up\"")
+		if len(*without) == 0 && *current {
+			return op.startOnCurrentDisks(ctx)
+		} else if len(*without) == 0 {
+			return errors.New("name the absent replicas with --without, or give --disks-are-current; to run a node, see \"harrowgate replica\", \"edge\" or \"up\"")
 		}
 		var absent []int
 		for _, text := range *without {
@@ -59,20 +70,83 @@ back later, with its data, and rejoins by itself.`,
 			absent = append(absent, index)
 		}
 		slices.Sort(absent)
-		return op.startWithout(ctx, slices.Compact(absent))
+		return op.startWithout(ctx, slices.Compact(absent), *current)
 	})
 }
 
-func (op *operator) startWithout(ctx context.Context, absent []int) error {
-	status := op.survey(ctx)
-	seen, by := uint64(0), ""
-	for _, e := range status.Edges {
+// seenByEdges returns the highest commit number that an edge has seen, and that edge.
+func (s clusterStatus) seenByEdges() (seen uint64, by string) {
+	for _, e := range s.Edges {
 		if e.Status != nil && uint64(e.Commit) > seen {
 			seen, by = uint64(e.Commit), pki.EdgeName(e.Index)
 		}
 	}
+	return seen, by
+}
+
+// startOnCurrentDisks confirms the disks of every group that doubts them, or of none.
+func (op *operator) startOnCurrentDisks(ctx context.Context) error {
+	statuses, err := eachGroup(op, func(op *operator) (clusterStatus, error) {
+		status := op.awaitOpened(ctx)
+		if status.Primary != nil && status.DoubtsDisks() == "" {
+			return status, nil
+		}
+		seen, by := status.seenByEdges()
+		return status, status.CheckConfirm(nil, seen, by)
+	})
+	if err != nil {
+		return err
+	}
+	confirmed := []int{}
+	for group, status := range statuses {
+		if status.DoubtsDisks() == "" {
+			continue
+		}
+		if err := op.groups[group].ConfirmDisks(ctx, status.Overview); err != nil {
+			return err
+		}
+		confirmed = append(confirmed, group)
+	}
+	for _, group := range confirmed {
+		if _, err := op.groups[group].Primary(ctx); err != nil {
+			return fmt.Errorf("the disks are confirmed, but group %d has yet to start; see \"harrowgate status\": %w", group, err)
+		}
+	}
+	return op.print(struct {
+		Confirmed []int `json:"confirmed_groups"`
+	}{confirmed}, func(w io.Writer) {
+		if len(confirmed) == 0 {
+			fmt.Fprintln(w, "No group doubts its disks, so nothing was changed.")
+		} else {
+			fmt.Fprintln(w, "Started from these disks. This assumes that nothing was acknowledged after they were copied.")
+		}
+	})
+}
+
+// awaitOpened surveys a group whose replicas may only just have been started. It waits for them for up to half of the timeout.
+func (op *operator) awaitOpened(ctx context.Context) clusterStatus {
+	for end := time.Now().Add(op.timeout / 2); ; time.Sleep(statusInterval) {
+		status := op.survey(ctx)
+		starting := slices.ContainsFunc(status.Replicas, func(r admin.Replica) bool { return r.Absent() || r.Opening })
+		if !starting || status.Primary != nil || time.Now().After(end) || ctx.Err() != nil {
+			return status
+		}
+	}
+}
+
+func (op *operator) startWithout(ctx context.Context, absent []int, current bool) error {
+	status := op.survey(ctx)
+	seen, by := status.seenByEdges()
 	if err := status.CheckStartWithout(absent, seen, by); err != nil {
 		return err
+	}
+	if doubt := status.DoubtsDisks(); doubt != "" && !current {
+		return fmt.Errorf("%s. If they are current, add --disks-are-current. If not, go back in time with \"harrowgate salvage\"", doubt)
+	} else if doubt != "" {
+		if err := op.client.ConfirmDisks(ctx, status.Overview); err != nil {
+			return err
+		}
+		time.Sleep(statusInterval * 4) // several beats, in which each replica hears that the others now count as whole
 	}
 	if err := op.client.StartWithout(ctx, status.Overview, absent); err != nil {
 		return err

@@ -80,11 +80,7 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 		end := time.Now().Add(op.timeout)
 		look := func(op *operator) (clusterStatus, error) {
 			if *wait {
-				status, err := op.awaitSound(ctx, except, end)
-				if err == nil && op.client.Group.Index == 0 {
-					err = op.tellFollowers(ctx)
-				}
-				return status, err
+				return op.awaitSound(ctx, except, end)
 			}
 			status := op.survey(ctx)
 			if status.Primary == nil {
@@ -96,23 +92,15 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 		if err != nil {
 			return err
 		}
-		// A wait begins again if it loses the primary in the steps that follow it.
-		again := func(err error) bool {
-			return *wait && errors.Is(err, admin.ErrNoPrimary) && time.Now().Before(end) && ctx.Err() == nil
-		}
-		for chosen || !op.severalGroups() {
+		if chosen || !op.severalGroups() {
 			status, err := look(op)
-			if err = cmp.Or(err, op.settleHolds(ctx, status)); !again(err) {
-				return errors.Join(op.print(status, status.write), err)
-			}
+			status.Warnings = append(status.Warnings, op.followerWarnings(status)...)
+			return errors.Join(op.print(status, status.write), err)
 		}
-		for {
-			groups, err := eachGroup(op, look)
-			if err = errors.Join(err, op.settleHolds(ctx, groups...)); !again(err) {
-				status := op.joinStatuses(groups)
-				return errors.Join(op.print(status, status.write), err)
-			}
-		}
+		groups, err := eachGroup(op, look)
+		groups[0].Warnings = append(groups[0].Warnings, op.followerWarnings(groups[0])...)
+		status := op.joinStatuses(groups)
+		return errors.Join(op.print(status, status.write), err)
 	})
 }
 
@@ -142,7 +130,7 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 	if s.unseen = op.mayServeUnseen(s); s.unseen {
 		s.Problem = "too few replicas answer at their present hosts, but the old machines of " + admin.ListReplicas(op.unjoined(s.Overview)) + " may be serving"
 	}
-	s.Warnings = orEmpty(slices.Concat(op.warnings(s), op.replacedWarnings(s), s.unansweredWrites(nil), startWarnings(s), moveWarnings(s), copyWarnings(s)))
+	s.Warnings = orEmpty(slices.Concat(restoreWarnings(s), op.warnings(s), op.replacedWarnings(s), s.unansweredWrites(nil), startWarnings(s), moveWarnings(s), copyWarnings(s)))
 	return s
 }
 
@@ -200,23 +188,10 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 	if o.Primary != nil && (normal <= len(o.Replicas)/2+1 || o.Margin != nil && *o.Margin <= 0) {
 		warnings = append(warnings, "one more replica down would stop the cluster; restart none until the others are back")
 	}
-	if i := slices.IndexFunc(o.Replicas, func(r admin.Replica) bool { return r.LostHistory != nil }); i >= 0 {
-		warnings = append(warnings, describeLost(*o.Replicas[i].LostHistory))
-	}
 	if o.Primary != nil && len(o.edgesDown()) == len(o.Edges) {
 		warnings = append(warnings, "no edge is ready, so no gateway or consumer is served")
 	}
 	return warnings
-}
-
-func describeLost(lost admin.LostHistory) string {
-	const remedy = `run "harrowgate credential revoke --again"`
-	if lost.SharedThrough == 0 {
-		return fmt.Sprintf("a client or an edge has brought commit %d, which is from before this cluster's first. That is harmless if the number was made up. "+
-			"If these replicas have run before and were installed again, that run's writes and revocations are lost; %s", lost.Seen, remedy)
-	}
-	return fmt.Sprintf("the cluster appears to have started from old copies of its disks, which end at commit %d: "+
-		"a client or an edge has seen commit %d, which it lacks. Writes and revocations after the copies are lost; %s", lost.SharedThrough, lost.Seen, remedy)
 }
 
 func (s clusterStatus) write(w io.Writer) {
@@ -257,6 +232,9 @@ func (s clusterStatus) write(w io.Writer) {
 func (s clusterStatus) noPrimary() error {
 	if s.unseen {
 		return errors.New("the primary is not known")
+	}
+	if doubt := s.DoubtsDisks(); doubt != "" {
+		return fmt.Errorf("the cluster has no primary, because %s. %s", doubt, bothRemedies)
 	}
 	return errors.New("the cluster has no primary")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,14 +13,11 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
-	"corvale.example/harrowgate/internal/replica/broker"
 )
 
-// A restoredGroup is sound, but for a moment after its second commit: the first that follows the probe of a wait.
+// A restoredGroup is one that version 0.4.0 has found to be restored.
 type restoredGroup struct {
 	mu      sync.Mutex
-	commits int
-	back    time.Time
 	settled bool
 }
 
@@ -33,23 +31,12 @@ func (restoredReplica) Date() time.Time           { return time.Now() }
 func (restoredReplica) Opening() bool             { return false }
 func (restoredReplica) Revoked(pki.Identity) bool { return false }
 
-func (restoredReplica) Consumers(context.Context, admin.ConsumerQuery) ([]admin.Consumer, error) {
-	return nil, nil
-}
-
-func (restoredReplica) LostNames(context.Context) (admin.LostNames, error) {
-	return admin.LostNames{}, nil
-}
-
 func (r restoredReplica) Status(context.Context) (admin.Status, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := admin.Status{Index: r.index, Status: admin.Normal, IsPrimary: r.index == 0, Whole: true, Format: int(wire.Format4)}
-	if time.Now().Before(r.back) {
-		s.Status = admin.Recovering
-	}
 	if !r.settled {
-		s.Register = config.RegisterMark(broker.Unsure)
+		s.Register, s.RestoreUnfinished = admin.UnsureRegister, true
 	}
 	return s, nil
 }
@@ -57,14 +44,11 @@ func (r restoredReplica) Status(context.Context) (admin.Status, error) {
 func (r restoredReplica) Commit(_ context.Context, change admin.Change) (admin.Changed, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.commits++; r.commits == 2 {
-		r.back = time.Now().Add(300 * time.Millisecond)
-	}
 	r.settled = r.settled || change.Followers.From == 0
 	return admin.Changed{}, nil
 }
 
-func TestAWaitGoesOnIfThePrimaryIsLostInItsLastStep(t *testing.T) {
+func TestStatusLeavesARestoreUnfinished(t *testing.T) {
 	enterNewCluster(t)
 	cluster, err := config.LoadCluster("grid")
 	if err != nil {
@@ -90,10 +74,12 @@ func TestAWaitGoesOnIfThePrimaryIsLostInItsLastStep(t *testing.T) {
 	if err := cluster.Save(); err != nil {
 		t.Fatal(err)
 	}
-	mustOffline(t, "status --dir grid --wait --timeout 1m --except edge-0,edge-1")
+	if out := mustOffline(t, "status --dir grid --wait --timeout 1m --except edge-0,edge-1"); !strings.Contains(out, "restore finish") {
+		t.Errorf("status says:\n%s", out)
+	}
 	group.mu.Lock()
 	defer group.mu.Unlock()
-	if !group.settled {
-		t.Error("the wait succeeded, and the group is still unsure of its holds")
+	if group.settled {
+		t.Error("status has let the group release records")
 	}
 }

@@ -64,7 +64,7 @@ func (n *Node) role() role {
 	view, _ := n.vsr.Leading()
 	begun := n.Format() >= wire.OldestFormat // so the limits are set, and the cluster has a clock
 	return role{
-		view: uint64(view), format: n.Format(), serving: begun && n.vsr.Serving(), primary: begun && n.term != nil && n.applied.Configured,
+		view: uint64(view), format: n.Format(), serving: begun && n.serving(), primary: begun && n.term != nil && n.applied.Configured && n.putBack().Seen == 0,
 		full: n.term != nil && n.term.refusing, news: n.applied.news,
 	}
 }

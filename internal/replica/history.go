@@ -101,7 +101,9 @@ func (n *Node) watchHistory() {
 	}
 	if skips := n.applied.skips; len(skips) > 0 && skips[len(skips)-1].To != h.skipped {
 		h.skipped = skips[len(skips)-1].To
-		n.watchRollback(n.edges.list...)
+		for _, e := range n.edges.list {
+			n.doubt.hear(skips, e.firstHeard)
+		}
 	}
 	if n.applied.foreign != h.foreign {
 		h.foreign = n.applied.foreign
@@ -109,9 +111,9 @@ func (n *Node) watchHistory() {
 	}
 }
 
-// LostHistory returns the latest evidence, which is zero if there has been none for a day.
+// LostHistory returns the latest evidence, which is zero if there has been none for a day, or an operator has dealt with it.
 func (n *Node) LostHistory() LostHistory {
-	if n.host.Now()-n.history.lostAt > foreignShown {
+	if n.host.Now()-n.history.lostAt > foreignShown || n.history.lost.Seen < n.applied.lineage.Confirmed {
 		return LostHistory{}
 	}
 	return n.history.lost

@@ -9,7 +9,6 @@ import (
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
-	"corvale.example/harrowgate/internal/replica/past"
 )
 
 // writeAndRead has a meter write so many bytes, which billing reads at once. A refusal may not last.
@@ -140,7 +139,7 @@ func TestCopiesLeaveSpaceForARemedyAfterRestarts(t *testing.T) {
 	}
 	var shown error
 	for restarts := 1; restarts <= 3 && shown == nil; restarts++ {
-		l.restartAll(past.Known{})
+		l.restartAll()
 		for end := l.now + 5*time.Second; l.now < end && shown == nil; l.pass(TickInterval) {
 			for d, capacity := range capacities {
 				if d.free = max(0, capacity-d.Used()); d.free < reserve(budget)/64 {

@@ -17,7 +17,6 @@ type machine struct {
 	passes   uint64 // of the sweep, since this process started
 	answered []*proposal
 	dates    loggedDates
-	loaded   wire.Commit // where the last checkpoint that it loaded ends
 	witness  func(vsr.Entry, uint64)
 }
 
@@ -33,11 +32,10 @@ type applied struct {
 	revocations       broker.Revocations
 	news, edgeRevoked wire.Commit
 	skips             wire.Skips
-	foreign, doubted  wire.Commit
-	restored, loaded  wire.Commit
+	foreign           wire.Commit
+	lineage           broker.Lineage
 	naming            broker.Naming
 	answered          []*proposal // by that job
-	endings           [][]byte    // that job has called for: see broker.TakeEndings
 	unreleased        []broker.Sample
 	passes            uint64
 	passBytes         int64
@@ -56,13 +54,13 @@ func (m *machine) report() applied {
 	a := applied{
 		Admission: m.broker.Admission(), op: op, commit: commit, floor: m.broker.Floor(), keeping: m.broker.Keeping(),
 		revocations: m.broker.Revocations(), news: m.broker.News(), edgeRevoked: m.broker.EdgeRevoked(),
-		skips: m.broker.Skips(), foreign: m.broker.Foreign(), doubted: m.broker.Doubted(), answered: m.answered, digest: m.digest,
+		skips: m.broker.Skips(), foreign: m.broker.Foreign(), answered: m.answered, digest: m.digest,
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}
 	a.lead, a.passBytes, a.fall = m.broker.Lead(), m.broker.PassBytes(), m.dates.fall
 	a.expiring, a.expiryMayFree, a.expiredMQTT = m.broker.Expiring(), m.broker.ExpiryMayFree(), m.broker.HasExpiredMQTT()
-	a.restored, a.loaded, a.naming = m.broker.Restored(), m.loaded, m.broker.Naming()
-	m.answered, a.endings = nil, m.broker.TakeEndings()
+	a.lineage, a.naming = m.broker.Lineage(), m.broker.Naming()
+	m.answered = nil
 	return a
 }
 
@@ -128,6 +126,5 @@ func (m *machine) Load(r io.Reader) (vsr.Loaded, error) {
 	return vsr.Loaded{MayFollow: state.MayHaveReached, Install: func() {
 		m.broker.Replace(state)
 		m.digest = digest
-		_, m.loaded = m.broker.Applied()
 	}}, err
 }

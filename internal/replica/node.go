@@ -15,7 +15,6 @@ import (
 	"corvale.example/harrowgate/internal/replica/fetches"
 	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/logread"
-	"corvale.example/harrowgate/internal/replica/past"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -72,10 +71,8 @@ type Config struct {
 	// OneOfSeveral says that the cluster has other groups, with which this one changes its format.
 	OneOfSeveral bool
 
-	// Past is what the host knows of earlier runs: see restored.go.
-	Past past.Known
-	// HasOperator says that somebody will give a restored group the holds that it has lost, so it may wait for those.
-	HasOperator bool
+	// OnCopy says that the disk is a copy of the one that the replica last ran on: see putback.go.
+	OnCopy bool
 
 	// Witness, if set, is shown each applied entry and the state's digest after it.
 	Witness func(e vsr.Entry, digest uint64)
@@ -109,14 +106,13 @@ type Node struct {
 	edges    edges
 	sharing  int // see wire.Sharing; 0 until an edge has said
 	formats  formats
-	rollback rollback
 	clock    clock
 	calendar calendar
 	reads    *fetches.Scheduler
 	budget   budget
 	counts   Counts
 	history  history
-	restore  restore
+	doubt    diskDoubt
 	recalled []wire.Revocation // see Recall
 }
 
@@ -139,14 +135,11 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 		n.config.Wall = func() time.Time { return time.Unix(0, int64(host.Now())) }
 	}
 	n.reads = fetches.New(fetches.Config{
-		EntryBytes: n.config.EntryBytes, CheckpointBytes: n.config.CheckpointBytes, Foreign: n.noteNumber, Shared: n.shared, Allowance: ownDisk{n},
-		NewDecoder: func() logread.Decoder { return n.machine.broker.NewDecoder() }, Serving: func() bool { return n.vsr.Serving() },
+		EntryBytes: n.config.EntryBytes, CheckpointBytes: n.config.CheckpointBytes, Foreign: n.noteNumber, Allowance: ownDisk{n},
+		NewDecoder: func() logread.Decoder { return n.machine.broker.NewDecoder() }, Serving: n.serving,
 	}, host, disk)
 	n.setApplied(n.machine.report())
-	if config.Past.Copied {
-		n.restore.end = found.Head.Last
-	}
-	n.config.Copied = func() bool { return n.restore.end != 0 }
+	n.doubt.copied, n.config.Copied = config.OnCopy, n.OnCopy
 	n.config.ColdSkip, n.config.ColdView = n.coldSkip, n.coldView
 	n.config.Deadline, n.config.Clock = broker.Deadline, n.presentClock
 	n.health = health.New(health.Config{
@@ -194,8 +187,7 @@ func (n *Node) PeerDown(peer int) {
 // proceed ends every event with whatever the new state allows.
 func (n *Node) proceed() {
 	n.followView()
-	n.watchRestore()
-	n.tellPast()
+	n.watchDisks()
 	n.confirmBarriers()
 	n.announceChanges()
 	n.propose()
@@ -236,7 +228,7 @@ func (o observed) Run(lane vsr.Lane, work, done func()) {
 }
 
 func (n *Node) setApplied(report applied) {
-	n.applied, n.applied.answered, n.applied.endings = report, nil, nil
+	n.applied, n.applied.answered = report, nil
 	n.reads.Advance(fetches.Applied{Op: report.op, Commit: report.commit, Floor: report.floor})
 }
 
@@ -247,10 +239,5 @@ func (n *Node) absorb(report applied) {
 	n.announceChanges() // so that whoever acts on an answer finds every edge up to date
 	for _, p := range report.answered {
 		n.deliver(p)
-	}
-	for _, command := range report.endings {
-		if n.term != nil {
-			n.enqueue(sender{numbers: 1}, command)
-		}
 	}
 }

@@ -95,9 +95,10 @@ type Status struct {
 	Number wire.Commit
 	Digest uint64
 
-	Lost LostHistory
-	// Doubting says that this primary has proposed broker.Unsure, and has yet to apply it.
-	Doubting bool
+	Lost    LostHistory
+	OnCopy  bool           // see Node.OnCopy
+	PutBack broker.PutBack // the proof of old disks that stops this replica, if any
+	Lineage broker.Lineage
 
 	// FormatAwaits lists the replicas that keep the cluster from a newer format,
 	// and OldEdgeLinks counts the links of edges that do.
@@ -130,9 +131,9 @@ func (n *Node) Status() Status {
 	}
 	s.Health, s.Lost = n.health.Status(), n.LostHistory()
 	s.FormatAwaits, s.OldEdgeLinks = n.FormatLaggards()
+	s.OnCopy, s.PutBack, s.Lineage = n.OnCopy(), n.putBack(), n.applied.lineage
 	s.AwaitsGroups = n.awaitsOthers()
 	if t := n.term; t != nil {
-		s.Doubting = t.toldDoubt && n.doubtsHolds()
 		s.Refusing, s.Holders = t.refusing, n.refusedHolders()
 		s.OthersRefused, s.PriorityRefused = t.full, t.full && n.space(0).overdraft >= priorityShare
 		s.QueuedBytes, s.KeptFull = n.term.queuedBytes, n.term.keeper.blocked

@@ -24,7 +24,7 @@ func (n *Node) Ping(e *Edge, heard wire.Commit) {
 	e.pinged = true
 	if first {
 		e.firstHeard = heard
-		n.watchRollback(e)
+		n.doubt.hear(n.applied.skips, heard)
 	}
 	// A number that this log has skipped, or has yet to reach, may be of another history.
 	if _, skipped := n.applied.skips.Find(heard); !skipped && heard <= n.applied.commit {

@@ -33,7 +33,7 @@ type term struct {
 	began   time.Duration
 	reached bool // a batch has come
 
-	toldDoubt, toldStarts, toldRestore bool // see tellPast
+	putBack wire.Commit // the last proof of old disks that was put in the queue
 
 	keeper keeper
 	heldUp wire.Commit // see makeWayFor

@@ -199,16 +199,23 @@ class GroupsTest(unittest.TestCase):
 
 
 def back_up(cluster: Cluster) -> Callable[[], None]:
-    """Copy the data of three replicas, and return a function that restores it."""
-    folders = [cluster.data(index) for index in range(3)]
+    """Copy the data of the primary, and return a function that takes the cluster back in time to it."""
+    index = cluster.primary()["index"]
+    copy, successor = cluster.folder / "copy", cluster.folder / "successor"
 
-    def put_back() -> None:
-        for folder in folders:
-            shutil.rmtree(folder)
-            folder.with_name("copy").rename(folder)
+    def salvage() -> None:
+        cluster.run("salvage", str(index), "--data", str(copy), "--out", str(successor))
+        for new in list(successor.iterdir()):
+            shutil.rmtree(cluster.folder / new.name, ignore_errors=True)
+            new.replace(cluster.folder / new.name)
 
-    cluster.restart(lambda: [shutil.copytree(folder, folder.with_name("copy")) for folder in folders])
-    return lambda: cluster.restart(put_back)
+    def restore() -> None:
+        cluster.restart(salvage)
+        cluster.run("restore", "finish", "--deliver-commands")
+
+    cluster.run("status", "--wait")
+    cluster.restart(lambda: shutil.copytree(cluster.data(index), copy))
+    return restore
 
 
 class RestoreTest(unittest.TestCase):

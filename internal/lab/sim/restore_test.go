@@ -50,8 +50,15 @@ func (w *World) restorePause(cast []*machine) (before wire.Commit, since []wire.
 	w.finish()
 	w.restore(restoring{replaced: true})
 	w.expect(w.Paths["restored every disk"] == 1, "the disks were restored")
-	skips, _ = w.primary().node.ServedSkips()
-	return before, since, skips
+	return before, since, w.skips()
+}
+
+// skips returns those of the primary's log.
+func (w *World) skips() (skips wire.Skips) {
+	asked := false
+	w.primary().node.Query(func(b *broker.Broker) { skips = b.Skips() }, func() { asked = true })
+	w.until("the primary has answered", func() bool { return asked })
+	return skips
 }
 
 func TestNoReaderPassesAnEntryThatOnlyTheRestoredCopiesKept(t *testing.T) {
@@ -106,7 +113,7 @@ func TestNoReaderPassesAnEntryOfCopiesFromAFailover(t *testing.T) {
 		lost := w.oracle.log
 		w.restore(restoring{replaced: true})
 		w.expect(w.Paths["restored every disk"] == 1, "the disks were restored")
-		skips, _ := w.primary().node.ServedSkips()
+		skips := w.skips()
 		for _, e := range lost {
 			if got := skips.Shared(e.last); got > before {
 				shown = fmt.Errorf("a reader at %d goes on after %d, and the histories part after %d", e.last, got, before)

@@ -108,7 +108,7 @@ func TestASalvageRefusesAPositionThatABackupOfADeposedPrimaryAlsoUsed(t *testing
 		_, found := backup.inspect(backup.fs)
 		position := w.oracle.lastRecord()
 		w.expect(position < found.Head.Last, "a record of the next primary had a number that the backup had logged")
-		w.expect(w.salvage(backup, backup.fs, time.Minute).state.Skips().Holds(position), "the successor took that for another history's")
+		w.salvage(backup, backup.fs, time.Minute).requireRefused(position)
 	})
 }
 
@@ -124,7 +124,7 @@ func TestASalvageRefusesAPositionThatADeposedPrimaryAlsoUsed(t *testing.T) {
 		_, found := deposed.inspect(deposed.fs)
 		position := w.oracle.lastRecord()
 		w.expect(position < found.Head.Last, "a record of the next primary had a number that the old one had logged")
-		w.expect(w.salvage(deposed, deposed.fs, time.Minute).state.Skips().Holds(position), "the successor took that for another history's")
+		w.salvage(deposed, deposed.fs, time.Minute).requireRefused(position)
 	})
 }
 
@@ -162,4 +162,12 @@ func TestTheCopiesThatASalvageMakesReleaseNothingUnderASizeLimit(t *testing.T) {
 		}
 		w.expect(checked > 3, "several holes were tried")
 	})
+}
+
+// requireRefused requires that a position of the cluster's log is taken for another history's, with its view's id or without.
+func (s *successor) requireRefused(position wire.Commit) {
+	for _, place := range []wire.Place{{After: position}, s.w.oracle.reference.Views().Place(position)} {
+		shared, ok := s.state.Views().Shared(place)
+		s.w.expect(!ok && shared <= s.state.Lineage().History.Shared, "the successor took that for another history's")
+	}
 }

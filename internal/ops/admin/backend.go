@@ -28,6 +28,7 @@ type Backend interface {
 	Topics(ctx context.Context, query TopicQuery) ([]Topic, error)
 	Consumers(ctx context.Context, query ConsumerQuery) ([]Consumer, error) // up to ConsumerPage
 	LostNames(ctx context.Context) (LostNames, error)
+	ReviewRestore(ctx context.Context) (RestoreReview, error)
 	Holders(ctx context.Context, query HolderQuery) (Holders, error)
 	Revocations(ctx context.Context, names []string) (Revoked, error) // without its Date
 
@@ -42,6 +43,9 @@ type Backend interface {
 	// StartWithout lets a cold start go ahead among these runs, by index. It goes without
 	// the replicas that have 0.
 	StartWithout(ctx context.Context, runs []uint64) error
+
+	// ConfirmDisks takes an operator's word that the group's disks are current.
+	ConfirmDisks(ctx context.Context) error
 
 	// Revoked reports whether the replica knows a certificate to be revoked.
 	Revoked(id pki.Identity) bool

@@ -14,7 +14,7 @@ import (
 // MaxRevoke bounds the revocations in one [Change].
 const MaxRevoke = 1000
 
-// A Change is an operator's command. Exactly one of its first seven fields is set.
+// A Change is an operator's command. Exactly one of the fields before DeleteConsumerBytes is set.
 // With Since it is safe to delay and to repeat.
 type Change struct {
 	Configure      *Configure    `json:"configure,omitempty"`
@@ -23,8 +23,9 @@ type Change struct {
 	DeleteConsumer string        `json:"delete_consumer,omitempty"`
 	DeleteTopics   *DeleteTopics `json:"delete_topics,omitempty"`
 	Followers      *Followers    `json:"followers,omitempty"`
-	// MakeName makes a name at the oldest record. It may do nothing, so the caller looks afterwards.
-	MakeName *Name `json:"make_name,omitempty"`
+	// MakeName gives an unfinished restore a name that it lacks. See broker.Name.AppendRemake.
+	MakeName      *Name          `json:"make_name,omitempty"`
+	FinishRestore *FinishRestore `json:"finish_restore,omitempty"`
 
 	// DeleteConsumerBytes stands for a DeleteConsumer that is not UTF-8.
 	DeleteConsumerBytes []byte `json:"delete_consumer_bytes,omitempty"`
@@ -126,6 +127,9 @@ func (c Change) Validate() error {
 	}
 	if c.MakeName != nil {
 		checks = append(checks, c.MakeName.validate())
+	}
+	if c.FinishRestore != nil {
+		checks = append(checks, nil)
 	}
 	if len(checks) != 1 {
 		return fmt.Errorf("%w: a change does one thing, not %d", ErrInvalid, len(checks))

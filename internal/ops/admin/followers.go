@@ -44,51 +44,21 @@ func (f *Followers) validate() error {
 // ErrNoPrimary is why a cluster cannot be told of followers yet.
 var ErrNoPrimary = errors.New("it has no primary that answers")
 
-// TellFollowers commits what a primary with this status lacks of a folder's register.
-// One that is unsure of its holds stays so, unless it is known to have its names.
-func TellFollowers(cluster config.Cluster, primary *Status, hasNames bool, commit func(Change) error) error {
-	end, err := tellPieces(cluster, primary, commit)
-	if err != nil || end.Size == 0 || !hasNames {
-		return err
-	}
-	return commit(Change{Followers: &Followers{To: end}})
-}
+// UnsureRegister is the mark of a group that version 0.4.0 has found to be restored. It stays until format 5.
+var UnsureRegister = config.RegisterMark(broker.Unsure)
 
-// tellPieces returns the mark that is still to be given to a primary that is unsure of its holds.
-func tellPieces(cluster config.Cluster, primary *Status, commit func(Change) error) (end config.RegisterMark, err error) {
-	err = cluster.Followers(primary.Register, func(from uint64, to config.RegisterMark, grants []config.Grant) error {
+// TellFollowers commits what a primary with this status lacks of a folder's register.
+func TellFollowers(cluster config.Cluster, primary *Status, commit func(Change) error) error {
+	return cluster.Followers(primary.Register, func(from uint64, to config.RegisterMark, grants []config.Grant) error {
 		piece := &Followers{From: from, To: to}
-		if primary.UnsureOfHolds() { // which must last until it has every piece
-			piece.From, end = noRegister, to
+		if primary.Register == UnsureRegister {
+			piece.From = noRegister
 		}
 		for _, g := range grants {
 			piece.Gateways = append(piece.Gateways, Follower{g.Name, g.Issued, g.Follow})
 		}
 		return commit(Change{Followers: piece})
 	})
-	return end, err
-}
-
-// UnsureOfHolds reports that the group was restored, and releases nothing that is read until [Groups.SettleHolds].
-func (s *Status) UnsureOfHolds() bool { return s.Register == config.RegisterMark(broker.Unsure) }
-
-// SettleHolds gives such a group the names that it lacks, and the first group the register too. It then releases records again.
-func (gs Groups) SettleHolds(ctx context.Context, cluster config.Cluster, c *Client) error {
-	primary, err := c.primaryNow(ctx)
-	if err != nil || !primary.UnsureOfHolds() {
-		return err
-	}
-	var end config.RegisterMark
-	if c.Group.Index == 0 {
-		end, err = tellPieces(cluster, primary, func(change Change) error { return c.commitPiece(ctx, change) })
-	}
-	if err == nil {
-		err = gs.GiveNames(ctx, c)
-	}
-	if err != nil {
-		return err
-	}
-	return c.commitPiece(ctx, Change{Followers: &Followers{To: end}})
 }
 
 // TellFollowers brings the cluster up to date with a folder's register. It does not
@@ -98,10 +68,7 @@ func (c *Client) TellFollowers(ctx context.Context, cluster config.Cluster) erro
 	if err != nil {
 		return err
 	}
-	if primary.UnsureOfHolds() && cluster.GroupCount() == 1 {
-		return Groups{c}.SettleHolds(ctx, cluster, c)
-	}
-	return TellFollowers(cluster, primary, false, func(change Change) error { return c.commitPiece(ctx, change) })
+	return TellFollowers(cluster, primary, func(change Change) error { return c.commitPiece(ctx, change) })
 }
 
 // primaryNow is Primary that waits only as long as Glance does.

@@ -77,32 +77,34 @@ func (c *Client) withLostNames(ctx context.Context, names []broker.Name) []broke
 	for _, n := range latest.Names {
 		lost = append(lost, n.InLog())
 	}
-	stale, lacking := broker.CompareNames(names, lost)
-	return append(slices.DeleteFunc(names, func(n broker.Name) bool { return slices.Contains(stale, n) }), lacking...)
+	return WithNewerNames(names, lost)
+}
+
+// WithNewerNames returns both lists, with only the newer form of a name that is in both.
+func WithNewerNames(names, newer []broker.Name) []broker.Name {
+	replaced := map[string]bool{}
+	for _, n := range newer {
+		replaced[n.Name] = true
+	}
+	return append(slices.DeleteFunc(names, func(n broker.Name) bool { return replaced[n.Name] }), newer...)
 }
 
 // A testimony is what one group says of the names.
 type testimony struct {
 	names []broker.Name
-	sure  bool // it has not been restored, or has had its names since
+	sure  bool // it has no unfinished restore
 }
 
 // testify does not wait for a group that has no primary.
 func (c *Client) testify(ctx context.Context) (t testimony, err error) {
 	primary, err := c.primaryNow(ctx)
 	if err == nil {
-		// A primary that has only just started logs its doubt before this.
-		if err = c.commitPiece(ctx, NoChange()); err == nil {
-			primary, err = c.primaryNow(ctx)
-		}
-	}
-	if err == nil {
 		t.names, err = c.names(ctx)
 	}
 	if err != nil {
 		return t, err
 	}
-	if t.sure = !primary.UnsureOfHolds(); !t.sure {
+	if t.sure = !primary.RestoreUnfinished; !t.sure {
 		t.names = c.withLostNames(ctx, t.names)
 	}
 	return t, nil
@@ -138,42 +140,16 @@ func agreeOnNames(all []testimony, unanswered error) (names []broker.Name, err e
 	return names, nil
 }
 
-// nameRounds is how often GiveNames tries. A round can be spoilt by a name that is made or deleted meanwhile.
-const nameRounds = 4
-
-// GiveNames gives one group those of them that it lacks.
-func (gs Groups) GiveNames(ctx context.Context, to *Client) error {
-	for round := 0; ; round++ {
-		before, err := to.primaryNow(ctx)
-		if err != nil {
+// GiveNames gives a group whose restore is unfinished those of the names that it lacks.
+func (c *Client) GiveNames(ctx context.Context, wanted []broker.Name) error {
+	has, err := c.names(ctx)
+	if err != nil {
+		return err
+	}
+	for _, n := range broker.LackingNames(has, wanted) {
+		if err := c.commitPiece(ctx, Change{MakeName: new(NameOf(n))}); err != nil {
 			return err
-		}
-		wanted, err := gs.Names(ctx)
-		if err != nil {
-			return err
-		}
-		has, err := to.names(ctx)
-		if err != nil {
-			return err
-		}
-		stale, lacking := broker.CompareNames(has, wanted)
-		if len(lacking) == 0 {
-			return nil
-		} else if round == nameRounds {
-			return fmt.Errorf("consumer %q cannot be made there; its owner may have as many positions as it may", lacking[0].Name)
-		}
-		var changes []Change
-		for _, n := range stale { // which the next round makes
-			changes = append(changes, Change{DeleteConsumerBytes: []byte(n.Name), Owner: n.Owner})
-		}
-		for _, n := range lacking {
-			changes = append(changes, Change{MakeName: new(NameOf(n))})
-		}
-		for _, change := range changes {
-			change.Since = before.Commit
-			if err := to.commitPiece(ctx, change); err != nil && !errors.Is(err, ErrNotFound) {
-				return err
-			}
 		}
 	}
+	return nil
 }

@@ -95,6 +95,8 @@ func (o Overview) Problem() string {
 		return fmt.Sprintf("replica %d is still the primary, in view %d", *o.Primary, o.View)
 	case len(down) == count:
 		return "no replica answers (replica 0: " + o.Replicas[0].Error + ")"
+	case o.DoubtsDisks() != "":
+		return o.DoubtsDisks()
 	}
 	awaited := slices.Clone(down)
 	var reasons []string

@@ -46,20 +46,12 @@ func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error 
 	if o.Primary != nil {
 		return fmt.Errorf("the cluster is running: replica %d is its primary", *o.Primary)
 	}
+	if err := o.checkPresent(absent); err != nil {
+		return err
+	}
 	lacking, newest := slices.Clone(absent), uint64(0)
 	for _, r := range o.Replicas {
-		named := slices.Contains(absent, r.Index)
-		switch {
-		case named && !r.Absent():
-			return fmt.Errorf("replica %d is running (its status is %s), so the cluster need not start without it", r.Index, r.Status.Status)
-		case named:
-		case r.Error != "":
-			return fmt.Errorf("replica %d does not answer either (%s); start it, or name it too", r.Index, r.Error)
-		case r.Arriving:
-			return fmt.Errorf("only the new machine of replica %d answers, which has yet to take over; start the old one, or name it too", r.Index)
-		case r.Opening:
-			return fmt.Errorf("replica %d is still %s; try again when it has finished", r.Index, r.Waiting)
-		case !r.Whole:
+		if !r.Absent() && !r.Whole {
 			lacking = append(lacking, r.Index)
 		}
 		newest = max(newest, r.LastNumber)
@@ -72,6 +64,26 @@ func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error 
 	if seen > newest {
 		return fmt.Errorf("%s has seen commit %d, and the newest log of the running replicas ends at %d, so acknowledged writes would be lost; "+
 			"bring back %s, or see \"harrowgate salvage\"", by, seen, newest, ListReplicas(absent))
+	}
+	return nil
+}
+
+// checkPresent requires that the absent replicas do not answer, and that all others are ready to start.
+func (o Overview) checkPresent(absent []int) error {
+	for _, r := range o.Replicas {
+		switch named := slices.Contains(absent, r.Index); {
+		case named && !r.Absent():
+			return fmt.Errorf("replica %d is running (its status is %s), so the cluster need not start without it", r.Index, r.Status.Status)
+		case named:
+		case r.Error != "" && len(absent) == 0:
+			return fmt.Errorf("replica %d does not answer (%s), and may have the newest disk; start it, or name it with --without", r.Index, r.Error)
+		case r.Error != "":
+			return fmt.Errorf("replica %d does not answer either (%s); start it, or name it too", r.Index, r.Error)
+		case r.Arriving:
+			return fmt.Errorf("only the new machine of replica %d answers, which has yet to take over; start the old one, or name it too", r.Index)
+		case r.Opening:
+			return fmt.Errorf("replica %d is still %s; try again when it has finished", r.Index, r.Waiting)
+		}
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ const (
 	ViewChange  = "view_change"
 	Recovering  = "recovering" // started, and not yet rejoined
 	ColdStart   = "cold_start" // no view can form without every replica
+	PutBack     = "put_back"   // stopped, because the group may have been put back to old disks
 	Unreachable = "unreachable"
 )
 
@@ -86,6 +87,13 @@ type Status struct {
 	// Register is how much of the authority's register the cluster has been told of. See [Followers].
 	Register config.RegisterMark `json:"register,omitzero"`
 
+	// OnCopy says that its data folder is a copy, which a cold start counts as damaged until an operator confirms it.
+	OnCopy bool `json:"on_copy,omitempty"`
+	// PutBack is the proof of old disks that has stopped it.
+	PutBack *LostHistory `json:"put_back,omitempty"`
+	// History is set once the group has gone back in time. While RestoreUnfinished, it releases no record.
+	History           *History `json:"history,omitempty"`
+	RestoreUnfinished bool     `json:"restore_unfinished,omitempty"`
 	// LostHistory is set for a day after the replica last met a commit number that its log has lost.
 	LostHistory *LostHistory `json:"lost_history,omitempty"`
 

@@ -7,6 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/past"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -15,14 +16,22 @@ const commandsPerEntry = 1024
 
 // A Seam is what a successor's log adds to the survivor's.
 type Seam struct {
+	ID, Parent  config.ID // of the group's new history, and of the one that it goes on from
 	Random      func() uint64
 	Now         time.Time
 	Revocations []config.RevokedName // which the survivor may lack
 	Earlier     []config.Salvage     // of the same group, whose histories readers may have seen
 	Follow      [][]byte             // the commands that tell of the register's followers, whose holds the survivor may lack
-	Others      Others
+	Names       []broker.Name        // that the other groups have now, if any could say
+	Remembered  past.Names           // the newest that one of the group's replicas kept beside its data
 
-	stale, lacking []broker.Name // see broker.CompareNames
+	shared  wire.Commit
+	lacking []broker.Name
+}
+
+// names returns those that the successor should have, if it shares the log through a commit number.
+func (s Seam) names(shared wire.Commit) []broker.Name {
+	return append(s.Remembered.MadeAfter(shared), s.Names...)
 }
 
 // clock returns the cluster's clock for the seam's entries. That is ahead of the date by the survivor's lead.
@@ -65,37 +74,25 @@ func following(head vsr.Header, skipped wire.Commit, numbers int, buf []byte) vs
 }
 
 // entries returns those that follow the survivor's last. The first skips so many commit numbers,
-// and disowns the survivor's sessions. A successor is in format 3, which knows of gaps.
+// and begins the history. A successor is in format 5, whatever its survivor was in.
 func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, revocations []config.Revocation) []vsr.Entry {
 	var entries []vsr.Entry
 	add := func(skipped wire.Commit, numbers int, buf []byte) {
-		head.Format, head.Clock = max(head.Format, uint8(wire.Format3)), s.clock(head, lead)
+		head.Format, head.Clock = max(head.Format, uint8(wire.Format5)), s.clock(head, lead)
 		e := following(head, skipped, numbers, buf)
 		entries, head = append(entries, e), e.Header
 	}
-	add(skip, 1, broker.AppendDisown(make([]byte, vsr.HeaderSize)))
+	add(skip, 1, broker.AppendBeginHistory(make([]byte, vsr.HeaderSize), s.ID, s.Parent, s.shared))
 	for _, earlier := range s.Earlier {
-		if wire.Format(head.Format) >= wire.Format4 {
-			add(0, 1, broker.AppendBranch(make([]byte, vsr.HeaderSize), wire.Commit(earlier.First), wire.Commit(earlier.Shared)))
-		}
+		add(0, 1, broker.AppendBranch(make([]byte, vsr.HeaderSize), wire.Commit(earlier.First), wire.Commit(earlier.Shared)))
 	}
 	for _, command := range s.Follow {
 		add(0, 1, append(make([]byte, vsr.HeaderSize), command...))
 	}
-	if s.Others.Unknown {
-		add(0, 1, broker.AppendFollow(make([]byte, vsr.HeaderSize), 0, broker.Unsure, nil))
-	}
-	for chunk := range slices.Chunk(s.stale, commandsPerEntry) {
-		buf := make([]byte, vsr.HeaderSize)
-		for _, name := range chunk {
-			buf = broker.AppendDropConsumer(buf, name.Name, name.Owner)
-		}
-		add(0, len(chunk), buf)
-	}
 	for chunk := range slices.Chunk(s.lacking, commandsPerEntry) {
 		buf := make([]byte, vsr.HeaderSize)
 		for _, name := range chunk {
-			buf = name.AppendOpen(buf, head.Last)
+			buf = name.AppendRemake(buf)
 		}
 		add(0, len(chunk), buf)
 	}

@@ -3,17 +3,26 @@ package salvage
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/past"
 )
 
 // This file has a successor hold records for readers that are newer than its survivor.
 
-// Others is what the other groups of a cluster have said of the consumers' names.
-type Others struct {
-	Names   []broker.Name
-	Unknown bool // none could say
+// remembered returns the newest names that these folders of replicas have. A file that cannot be read is reported.
+func remembered(dirs []string) (newest past.Names, unreadable []Unreadable) {
+	for _, dir := range dirs {
+		names, err := past.ReadNames(dir)
+		if err != nil {
+			unreadable = append(unreadable, Unreadable{File: filepath.Join(dir, past.NamesFile)})
+		} else if names.Commit > newest.Commit {
+			newest = names
+		}
+	}
+	return newest, unreadable
 }
 
 // namesOf returns the names that a state has, but for those of gateways.

@@ -1,10 +1,9 @@
-// Package salvage makes a new cluster from one replica's data folder, when too
-// many disks are lost for the old cluster to start again.
+// Package salvage takes a cluster, or one of its groups, back in time. It is the only code that does.
 //
-// The survivor may lack acknowledged writes, and the numbers that they used are
-// not known. So the new cluster continues the survivor's log after a gap in
-// commit numbers, and disowns every session: no old number ever means anything
-// new, and a gateway that asks after an old request is told "unknown".
+// It begins from one replica's data folder, the survivor, which may lack acknowledged writes. The new history
+// has that log byte for byte, so every record keeps its identity. A seam follows, which skips the commit numbers
+// that the parent may have used, forgets every session, and adds the newest revocations, holds and names that are known.
+// The group then serves, but releases no record and delivers no waiting command until an operator finishes the restore.
 package salvage
 
 import (
@@ -18,8 +17,11 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/views"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -31,13 +33,15 @@ type Report struct {
 	EarlierThrough *uint64 `json:"earlier_through,omitempty"`
 	// Unrecorded says why the old folder has no record of this salvage, which a later one needs.
 	Unrecorded string `json:"unrecorded,omitempty"`
-	// Renumbered counts the survivor's numbers after Through, which it did not know to be committed. Their records follow the gap.
-	Renumbered uint64 `json:"renumbered,omitempty"`
-	Resumes    uint64 `json:"resumes"` // new commit numbers are above this one
-	Damaged    bool   `json:"damaged"` // the survivor had lost part of what it once held
-	Topics     int    `json:"topics"`
-	Consumers  int    `json:"consumers"`
-	Sessions   int    `json:"sessions_ended"`
+	// Last is the survivor's last commit number. It did not know those after Through to be committed.
+	Last uint64 `json:"last"`
+	// Cursor, of a cluster of one group, is for a reader that has passed Through. It skips no record of the new history.
+	Cursor    string `json:"cursor,omitempty"`
+	Resumes   uint64 `json:"resumes"` // new commit numbers are above this one
+	Damaged   bool   `json:"damaged"` // the survivor had lost part of what it once held
+	Topics    int    `json:"topics"`
+	Consumers int    `json:"consumers"`
+	Sessions  int    `json:"sessions_ended"`
 	// Revocations counts those of the old folder, which the successor has whether or not the survivor did.
 	Revocations int `json:"revocations"`
 	// Postponed names the others, which no cluster has accepted and which are dated in the future. They stay pending.
@@ -53,6 +57,7 @@ type Report struct {
 
 	first   uint64            // the end of the gap
 	inForce []wire.Revocation // in the successor's log
+	views   views.Table       // of the successor
 	view    vsr.View          // of the successor's last entry
 }
 
@@ -63,7 +68,7 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 		return successor, report, err
 	}
 	successor, err = old.CreateSuccessor(dir, func(c config.Cluster) (err error) {
-		if report, err = fill(old, c, index, data, Others{}); err != nil {
+		if report, err = fill(old, c, index, data, nil); err != nil {
 			return err
 		}
 		return errors.Join(old.CopyRevocations(c), writeBlocklists(old, c, index, data, &report))
@@ -71,6 +76,8 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 	if err != nil {
 		return successor, report, err
 	}
+	id, after := [16]byte(successor.ID), wire.Commit(report.Through)
+	report.Cursor = cursor.Cursor{Cluster: &id, After: []wire.Commit{after}}.String()
 	folder, err := filepath.Abs(dir)
 	if err == nil {
 		err = old.RecordSalvage(config.Salvage{First: report.first, Shared: report.Through, Folder: folder})
@@ -82,14 +89,14 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 }
 
 // RunGroup is Run for one of several groups, which gets a new history and new folders
-// within the cluster's own. The other groups go on as they are.
-func RunGroup(c *config.Cluster, place int, data string, others Others) (report Report, err error) {
+// within the cluster's own. The other groups go on as they are, and have these names if any could say.
+func RunGroup(c *config.Cluster, place int, data string, names []broker.Name) (report Report, err error) {
 	if _, err := os.Stat(data); err != nil {
 		return report, err
 	}
 	group, _ := c.Seat(place)
 	err = c.RemakeGroup(group.Index, func(next config.Cluster) (err error) {
-		if report, err = fill(*c, next, place, data, others); err != nil {
+		if report, err = fill(*c, next, place, data, names); err != nil {
 			return err
 		}
 		if err := c.RecordSalvage(config.Salvage{Group: group.Index, First: report.first, Shared: report.Through}); err != nil {
@@ -101,17 +108,21 @@ func RunGroup(c *config.Cluster, place int, data string, others Others) (report 
 }
 
 // fill makes the data folders of the survivor's group in a successor.
-func fill(old, successor config.Cluster, place int, data string, others Others) (report Report, err error) {
+func fill(old, successor config.Cluster, place int, data string, names []broker.Name) (report Report, err error) {
 	lock, err := vfs.OS(data).Lock()
 	if err != nil {
 		return report, fmt.Errorf("%s: %w", data, err)
 	}
 	defer lock.Close()
-	seam := Seam{Others: others, Random: rand.Uint64, Now: time.Now()}
+	group, _ := old.Seat(place)
+	seam := Seam{ID: datadir.Identity(successor, place).Cluster, Names: names, Random: rand.Uint64, Now: time.Now()}
 	if seam.Revocations, err = old.Revocations(); err != nil {
 		return report, err
 	}
-	group, _ := old.Seat(place)
+	var unreadNames []Unreadable
+	if !group.Several() { // several groups keep their replicas' folders, whose names the restore is finished with
+		seam.Remembered, unreadNames = remembered(replicaFolders(old, data))
+	}
 	if seam.Earlier, err = old.Salvages(group.Index); err != nil {
 		return report, err
 	}
@@ -130,7 +141,7 @@ func fill(old, successor config.Cluster, place int, data string, others Others) 
 	if report, err = carryOver(scratch, datadir.Identity(old, place), successor, place, seam); err != nil {
 		return report, fmt.Errorf("salvage from %s: %w", data, err)
 	}
-	report.Unheld, report.Unread, report.Unreadable = unheld, unread, unreadable
+	report.Unheld, report.Unread, report.Unreadable = unheld, unread, append(unreadable, unreadNames...)
 	report.Damaged = report.Damaged || len(unreadable) > 0
 	return report, errors.Join(os.RemoveAll(scratch), formatJustEnough(successor, place, report.view))
 }
@@ -146,13 +157,7 @@ func writeBlocklists(old, successor config.Cluster, place int, data string, repo
 	for _, r := range recorded {
 		known = append(known, wire.Revocation{Key: wire.KeyOf(r.Name), IssuedBefore: r.Applied})
 	}
-	dirs := []string{filepath.Join(data, "..")}
-	for other := range old.Replicas {
-		if dir := old.ReplicaDir(other); dir != dirs[0] {
-			dirs = append(dirs, dir)
-		}
-	}
-	for _, dir := range dirs {
+	for _, dir := range replicaFolders(old, data) {
 		list, unreadable, err := rescueBlocklist(os.DirFS(dir), dir)
 		if err != nil {
 			return err
@@ -178,6 +183,17 @@ func writeBlocklists(old, successor config.Cluster, place int, data string, repo
 	return nil
 }
 
+// replicaFolders lists the folder that a survivor's data lies in, and the replicas' folders within the cluster's.
+func replicaFolders(old config.Cluster, data string) []string {
+	dirs := []string{filepath.Join(data, "..")}
+	for other := range old.Replicas {
+		if dir := old.ReplicaDir(other); dir != dirs[0] {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
+}
+
 // formatJustEnough formats the fewest other folders with which the cluster
 // starts. So it does not start, blank, if the salvaged folder goes astray.
 func formatJustEnough(c config.Cluster, place int, view vsr.View) (err error) {
@@ -200,8 +216,12 @@ func carryOver(from string, id store.Identity, c config.Cluster, place int, seam
 		return report, err
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
+	seam.Parent = id.Cluster
 	if found.Head.Op == 0 {
 		return report, errors.New("it holds no usable checkpoint or log")
+	}
+	if had := found.Meta.Replicas; had != 0 && had != c.GroupSize() {
+		return report, fmt.Errorf("it is of a group of %d replicas, and %s lists %d; undo any edit of that file", had, config.ClusterFile, c.GroupSize())
 	}
 	if err := datadir.Format(c, place); err != nil {
 		return report, err

@@ -17,8 +17,8 @@ import (
 
 const chunkBytes = 4 << 20
 
-// Transplant copies the checkpoint and the retained log, entry for entry but for its [ending],
-// and adds the seam. It applies the log on the way, to learn what is retained. If some of that is missing, it builds a [bridge].
+// Transplant copies the checkpoint and the retained log, byte for byte, and adds the seam.
+// It applies the log on the way, to learn what is retained. If some of that is missing, it builds a [bridge].
 func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, seam Seam) (Report, error) {
 	state, base := broker.New(), found.Checkpoint.Op
 	if base > 0 {
@@ -36,11 +36,14 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 			return Report{}, err
 		}
 	}
-	end := newEnding(found, seam)
+	// The survivor does not know whether its last entries were committed. They may have been acknowledged, so they are
+	// kept. A later primary may also have given their numbers to other records, so the histories share only those before.
+	shared := found.Checkpoint.Last
 	err := scan(source, base+1, found.Head.Op, func(entries []vsr.Entry) error {
-		for i := range entries {
-			entries[i] = end.take(entries[i], state.Lead())
-			state.Apply(entries[i], nil)
+		for _, e := range entries {
+			if state.Apply(e, nil); e.Op <= found.Head.Commit {
+				shared = e.Last
+			}
 		}
 		return target.Append(entries)
 	})
@@ -59,9 +62,9 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 			return Report{}, err
 		}
 	}
-	seam.stale, seam.lacking = broker.CompareNames(namesOf(state), seam.Others.Names)
-	due, later := seam.due(end.head, state.Lead())
-	added := seam.entries(end.head, end.skip(state.Lead()), state.Lead(), due)
+	seam.shared, seam.lacking = shared, broker.LackingNames(namesOf(state), seam.names(shared))
+	due, later := seam.due(found.Head, state.Lead())
+	added := seam.entries(found.Head, replica.SkipAfter(found.Head, seam.clock(found.Head, state.Lead()), seam.Random), state.Lead(), due)
 	head := added[len(added)-1].Header
 	var bridge *bridge
 	if hole > 0 && above.last > state.Spent() { // a replica need not keep an entry that only skips numbers
@@ -87,8 +90,8 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 		head = bridge.head
 	}
 	return Report{
-		EarlierThrough: seam.earlierThrough(skips, uint64(end.shared)), first: uint64(skips[len(skips)-1].To),
-		Floor: uint64(stats.Floor), Through: uint64(end.shared), Renumbered: uint64(found.Head.Last - end.shared),
+		EarlierThrough: seam.earlierThrough(skips, uint64(shared)), first: uint64(skips[len(skips)-1].To),
+		Floor: uint64(stats.Floor), Through: uint64(shared), Last: uint64(found.Head.Last), views: state.Views(),
 		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
 		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
 		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), view: found.Head.View,

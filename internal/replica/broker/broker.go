@@ -27,11 +27,8 @@ import (
 // Broker is the state machine. Make one with New or Load.
 type Broker struct {
 	state
-	err        error
-	foreign    wire.Commit // see Foreign
-	doubted    wire.Commit // see Doubted
-	restoredAt wire.Commit // see Restored
-	gaps       gaps
+	err     error
+	foreign wire.Commit // see Foreign
 
 	clock time.Time // of the entry being applied; see vsr.Header.Clock
 

@@ -44,12 +44,9 @@ type Follower struct {
 // broker only stores it.
 type RegisterMark struct{ Size, Hash uint64 }
 
-// Unsure is the mark of a restored group. It may have lost the hold of any prefix, a gateway's or a
-// name's, so readers' positions release nothing until it is told of a register from its start.
+// Unsure is the mark that version 0.4.0 gives a group which it finds to be restored. From format 4 on,
+// readers' positions then release nothing. Format 5 turns it into Lineage.Unfinished.
 var Unsure = RegisterMark{Hash: 1}
-
-// Doubted returns the commit number at which this process last saw the mark become Unsure, or 0.
-func (b *Broker) Doubted() wire.Commit { return b.doubted }
 
 // A hold is a gateway's claim on the prefixes that it follows.
 type hold struct {
@@ -105,9 +102,6 @@ func (b *Broker) follow(body []byte) error {
 	}
 	if from <= b.follows.told.Size {
 		b.follows.told = to
-		if to == Unsure {
-			b.doubted = b.walk.at
-		}
 	}
 	return nil
 }

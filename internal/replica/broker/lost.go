@@ -22,8 +22,11 @@ func (b *Broker) ReleaseRead(commit wire.Commit) (through wire.Commit) {
 	if end.commit > r.bound.commit {
 		r.bound = end
 	}
-	t.sweep.visited = 0
+	// The log cannot begin before its hole, so this is the one release that does not wait for the restore to be finished.
+	unfinished := b.lineage.Unfinished
+	t.sweep.visited, b.lineage.Unfinished = 0, false
 	b.releaseTopics(b.topics.slots)
+	b.lineage.Unfinished = unfinished
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.publish()

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -15,34 +17,19 @@ type Name struct {
 	Shares              uint16 // 0 if it is not divided
 }
 
-// AppendOpen appends the command that makes it at the oldest record, in a log that has reached a commit
-// number. A name that is made or deleted after that number is left as it is, and so is its worker.
-func (n Name) AppendOpen(dst []byte, reached wire.Commit) []byte {
-	open := wire.Position{Op: wire.PositionOpen, Name: []byte(n.Name), Prefix: []byte(n.Prefix), Made: wire.MadeWhenever}
-	if n.Shares != 0 {
-		open.Claim = wire.Claim{Share: wire.Share{Count: n.Shares}, Holder: wire.Nobody}
-	}
-	body := wire.Frame(open.Append(nil)).Body()
-	return (&wire.Command{Kind: wire.KindPosition, Heard: reached, Key: wire.KeyOf(n.Owner), Name: []byte(n.Owner), Body: body}).Append(dst)
-}
-
-// CompareNames returns those of a group's names that it must delete, because they have since been made anew
-// in another form, and those that it must then make. A name that only the group has stays: it may be the newest.
-func CompareNames(has, wanted []Name) (stale, lacking []Name) {
-	byName := map[string]Name{}
+// LackingNames returns the wanted names that a group lacks, or has in another form.
+// A name that only the group has is not wrong: it may be the newest.
+func LackingNames(has, wanted []Name) (lacking []Name) {
+	present := map[Name]bool{}
 	for _, n := range has {
-		byName[n.Name] = n
+		present[n] = true
 	}
 	for _, n := range wanted {
-		own, found := byName[n.Name]
-		if own == n {
-			continue // to open it would fence its worker
-		}
-		if lacking = append(lacking, n); found {
-			stale = append(stale, own)
+		if !present[n] {
+			lacking = append(lacking, n)
 		}
 	}
-	return stale, lacking
+	return lacking
 }
 
 // sharedNames indexes the names that are no gateway's, which may be a few among millions of positions.
@@ -74,7 +61,9 @@ type Naming struct {
 }
 
 // Naming returns the present one.
-func (b *Broker) Naming() Naming { return Naming{b.consumers.shared.sum, b.follows.told == Unsure} }
+func (b *Broker) Naming() Naming {
+	return Naming{b.consumers.shared.sum, b.follows.told == Unsure || b.lineage.Frozen()}
+}
 
 // A MadeName is a name, and the commit number at which one log made it.
 type MadeName struct {
@@ -94,8 +83,10 @@ func (b *Broker) Names(most int) (names []MadeName, changed wire.Commit) {
 	return names, b.changes.position
 }
 
-// MadeAfter reports whether such a name exists, and was made after a commit number.
-func (b *Broker) MadeAfter(name string, commit wire.Commit) bool {
-	ref := b.consumers.shared.first[name]
-	return ref != 0 && b.consumers.pool.At(ref).created > commit
+// ChangedAfter reports whether such a name was made after a commit number, or deleted during an unfinished restore.
+func (b *Broker) ChangedAfter(name string, commit wire.Commit) bool {
+	if ref := b.consumers.shared.first[name]; ref != 0 {
+		return b.consumers.pool.At(ref).created > commit
+	}
+	return slices.Contains(b.lineage.deleted, name)
 }

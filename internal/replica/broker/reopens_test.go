@@ -1,10 +1,8 @@
 package broker
 
 import (
-	"fmt"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -52,14 +50,19 @@ func TestAnOpenThatARestoreHasLostUndoesNothingThatCameSince(t *testing.T) {
 	}
 }
 
+// goBack begins a history, and returns a number that only its parent has given out.
+func (p *primary) goBack() (lost wire.Commit) {
+	lost, p.head.Format = p.commit+700, uint8(wire.Format5)
+	p.head.Last += 6_000_000
+	p.commitEntry(AppendBeginHistory(nil, [16]byte{2}, [16]byte{1}, p.commit))
+	return lost
+}
+
 func TestAnOperatorsLateOpenOfALostNameFencesNoWorker(t *testing.T) {
 	p := newPrimaryForShares()
-	p.head.Format = uint8(wire.Format4)
 	p.commitEntry((&wire.Command{Kind: wire.KindBarrier}).Append(nil))
-	lost := p.commit + 700
-	p.head.Last += 6_000_000
-	p.commitEntry((&wire.Command{Kind: wire.KindBarrier}).Append(nil))
-	late := Name{Name: "billing", Owner: "reader", Shares: 1}.AppendOpen(nil, p.commit)
+	lost := p.goBack()
+	late := Name{Name: "billing", Owner: "reader", Shares: 1}.AppendRemake(nil)
 
 	m := wire.Position{Op: wire.PositionOpen, Name: []byte("billing"), Made: lost, Claim: claimOf(0, 1, 7)}
 	cmd := command("reader", wire.KindPosition, m.Append(nil))
@@ -77,13 +80,8 @@ func TestAWorkerGoesOnThoughARestoreBroughtBackAnOlderFormOfItsName(t *testing.T
 	p := newPrimaryForShares()
 	p.head.Format = uint8(wire.Format4)
 	p.expectPositioned(t, p.shareNow(wire.PositionOpen, claimOf(0, 1, 5), 0), wire.OK)
-	lost := p.commit + 700
-	p.head.Last += 6_000_000
-	p.commitEntry((&wire.Command{Kind: wire.KindBarrier}).Append(nil))
-
-	// These are the two changes that an operator's tool makes.
-	p.commitEntry(p.operatorNow(AppendDropConsumer(nil, "billing", "reader")))
-	p.commitEntry(Name{Name: "billing", Owner: "reader", Shares: 2}.AppendOpen(nil, p.commit))
+	lost := p.goBack()
+	p.commitEntry(Name{Name: "billing", Owner: "reader", Shares: 2}.AppendRemake(nil))
 	if names, _ := p.Names(1); len(names) != 1 || names[0].Shares != 2 {
 		t.Fatalf("the names are %+v", names)
 	}
@@ -91,9 +89,5 @@ func TestAWorkerGoesOnThoughARestoreBroughtBackAnOlderFormOfItsName(t *testing.T
 	m := wire.Position{Op: wire.PositionOpen, Name: []byte("billing"), Made: lost, Claim: claimOf(0, 2, 7)}
 	cmd := command("reader", wire.KindPosition, m.Append(nil))
 	cmd.Heard = p.commit
-	var shown error
-	if got := p.positioned(t, cmd); got != wire.OK {
-		shown = fmt.Errorf("its open is answered %v", got)
-	}
-	knownbug.Expect(t, shown)
+	p.expectPositioned(t, cmd, wire.OK)
 }

@@ -48,9 +48,6 @@ func (b *Broker) submit(out *[]byte) {
 		}
 	}
 	if out != nil {
-		if len(o.Requests) > 0 && o.Requests[0].Verdict == session.Gap {
-			b.watchGap(id)
-		}
 		if s.AsksTag {
 			o.LastTag = new(b.lastTag(key))
 		}

@@ -178,12 +178,8 @@ func (s *Scheduler) passed(r *read) {
 }
 
 func (s *Scheduler) finishRead(r *read) {
-	if a := &r.Answer; a.Foreign {
-		if r.Until == 0 {
-			s.config.Foreign(r.After)
-		}
-		a.Floor = min(a.Floor, s.config.Shared(r.After))
-		a.Seal(r.Frame)
+	if r.Answer.Foreign && r.Until == 0 {
+		s.config.Foreign(r.After)
 	}
 	link := r.link
 	link.unanswered, link.room = link.unanswered-1, link.room-r.room()

@@ -45,9 +45,7 @@ type Config struct {
 	// Serving reports whether the replica may answer reads.
 	Serving func() bool
 	// Foreign is told of a position that a reader gave, and that this log has skipped.
-	Foreign func(wire.Commit)
-	// Shared bounds what this log has in common with such a position's history, by all that the replica knows.
-	Shared    func(wire.Commit) wire.Commit
+	Foreign   func(wire.Commit)
 	Allowance Allowance
 }
 

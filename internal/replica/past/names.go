@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -16,8 +15,8 @@ import (
 )
 
 const (
-	// namesFile lies in the replica's folder. It is not JSON, since a name need not be UTF-8.
-	namesFile = "names.bin"
+	// NamesFile lies in the replica's folder. It is not JSON, since a name need not be UTF-8.
+	NamesFile = "names.bin"
 	// MaxNames bounds the names that are remembered. Of a log that has more, none is.
 	MaxNames = 1 << 14
 )
@@ -29,18 +28,30 @@ type Names struct {
 }
 
 // ReadNames returns those of a replica's folder, if it has any.
-func ReadNames(dir string) (n Names, err error) {
-	file := filepath.Join(dir, namesFile)
-	saved, err := os.ReadFile(file)
+func ReadNames(dir string) (Names, error) {
+	n, err := ReadNamesFile(filepath.Join(dir, NamesFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return n, nil
-	} else if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(saved)).Decode(&n)
 	}
+	return n, err
+}
+
+// ReadNamesFile returns those of a file that Save has written.
+func ReadNamesFile(file string) (Names, error) {
+	saved, err := os.ReadFile(file)
 	if err != nil {
-		return Names{}, fmt.Errorf("%s: %w", file, err)
+		return Names{}, err
+	}
+	n, err := decodeNames(saved)
+	if err != nil {
+		return Names{}, fmt.Errorf("%s is not a list of consumers' names: %w", file, err)
 	}
 	return n, nil
+}
+
+func decodeNames(saved []byte) (n Names, err error) {
+	err = gob.NewDecoder(bytes.NewReader(saved)).Decode(&n)
+	return n, err
 }
 
 // Save stores them there, durably.
@@ -49,20 +60,15 @@ func (n Names) Save(dir string) error {
 	if err := gob.NewEncoder(&b).Encode(n); err != nil {
 		return err
 	}
-	return config.WritePrivate(filepath.Join(dir, namesFile), b.Bytes())
+	return config.WritePrivate(filepath.Join(dir, NamesFile), b.Bytes())
 }
 
-// LostBy returns those that were made after a log with these skips had branched off.
-func (n Names) LostBy(skips wire.Skips) (lost []broker.Name) {
-	// A copy is of this installation even if it knew none of its entries to be committed.
-	skips = slices.Clone(skips)
-	for i := range skips {
-		skips[i].Unsure = 0
-	}
+// MadeAfter returns the names that were made after a commit number.
+func (n Names) MadeAfter(commit wire.Commit) (newer []broker.Name) {
 	for _, name := range n.List {
-		if skips.Holds(name.Made) && skips.Shared(name.Made) != 0 { // or else it is of an earlier installation
-			lost = append(lost, name.Name)
+		if name.Made > commit {
+			newer = append(newer, name.Name)
 		}
 	}
-	return lost
+	return newer
 }

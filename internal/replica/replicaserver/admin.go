@@ -200,6 +200,9 @@ func (b backend) check(change admin.Change) error {
 	if !b.node.Status().IsPrimary || b.node.Format() < wire.OldestFormat {
 		return replica.ErrNotPrimary
 	}
+	if err := checkRestore(change, b.node.Format()); err != nil {
+		return err
+	}
 	now := b.node.Date()
 	for _, r := range change.Revoke {
 		if r.IssuedBefore > uint64(now.Add(broker.RevocationLead).UnixNano()) {
@@ -221,7 +224,9 @@ func commandsOf(change admin.Change) (commands []byte, count int) {
 	case change.Followers != nil:
 		return followCommand(change.Followers), 1
 	case change.MakeName != nil:
-		return change.MakeName.InLog().AppendOpen(nil, wire.Commit(change.Since)), 1
+		return change.MakeName.InLog().AppendRemake(nil), 1
+	case change.FinishRestore != nil:
+		return broker.AppendFinishRestore(nil, wire.Commit(change.FinishRestore.Began), change.FinishRestore.CancelCommands), 1
 	case change.DeleteTopics != nil:
 		return broker.AppendDropTopics(nil, change.DeleteTopics.Prefix, change.DeleteTopics.Discard), 1
 	}

@@ -22,26 +22,17 @@ func (s *server) watchRegister(ctx context.Context) {
 	if err != nil || cluster.ID != s.config.Cluster || s.config.Group().Index != 0 {
 		return
 	}
-	var told int64           // the register's size when it was last gone through
-	var answered wire.Commit // and the last doubt before that
+	var told int64 // the register's size when it was last gone through
 	every(ctx, registerPeriod, func() {
 		size := cluster.RegisterSize()
 		var due bool
-		var skips wire.Skips
-		var doubted wire.Commit
-		s.enter(func() {
-			skips, _ = s.node.ServedSkips()
-			doubted = s.node.Doubted()
-			due = (size != told || doubted != answered) && s.node.Status().IsPrimary && s.node.Format() >= wire.OldestFormat
-		})
+		s.enter(func() { due = size != told && s.node.Status().IsPrimary && s.node.Format() >= wire.OldestFormat })
 		if !due {
 			return
 		}
 		status, err := backend{s}.Status(ctx)
-		// Only an operator's command can gather names, and end the doubt of a group that may lack some.
-		hasNames := cluster.GroupCount() == 1 && len(s.names.saved.Load().LostBy(skips)) == 0
 		if err == nil {
-			err = admin.TellFollowers(cluster, &status, hasNames, func(change admin.Change) error {
+			err = admin.TellFollowers(cluster, &status, func(change admin.Change) error {
 				if err := change.Validate(); err != nil {
 					return err
 				}
@@ -50,7 +41,7 @@ func (s *server) watchRegister(ctx context.Context) {
 			})
 		}
 		if err == nil {
-			told, answered = size, doubted
+			told = size
 		} else if ctx.Err() == nil && s.warnings.Allow() {
 			s.log.Warn("the cluster has yet to learn which prefixes gateways follow", "error", err)
 		}

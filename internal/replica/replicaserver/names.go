@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/past"
 )
@@ -70,7 +69,7 @@ func (s *server) saveNames(ctx context.Context) {
 }
 
 // unsavedNames returns the log's names, if they are to take the place of the saved ones.
-// Those of a restored log are older at first, and then unsure until it has been given the saved ones.
+// Those of a restored log are older at first, and then unsure until the restore is finished.
 func (s *server) unsavedNames() (next past.Names, due bool) {
 	_, err := backend{s}.query(func(state *broker.Broker) {
 		if !state.Naming().Unsure {
@@ -83,17 +82,4 @@ func (s *server) unsavedNames() (next past.Names, due bool) {
 	slices.SortFunc(next.List, func(a, b broker.MadeName) int { return strings.Compare(a.Name.Name, b.Name.Name) })
 	saved := s.names.saved.Load()
 	return next, next.Commit > saved.Commit && !slices.Equal(next.List, saved.List)
-}
-
-func (b backend) LostNames(context.Context) (admin.LostNames, error) {
-	saved := b.names.saved.Load()
-	return served(b, func(state *broker.Broker) admin.LostNames {
-		lost := admin.LostNames{Commit: uint64(saved.Commit)}
-		for _, n := range saved.LostBy(state.Skips()) {
-			if !state.MadeAfter(n.Name, saved.Commit) {
-				lost.Names = append(lost.Names, admin.NameOf(n))
-			}
-		}
-		return lost
-	})
 }

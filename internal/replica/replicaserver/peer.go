@@ -81,7 +81,7 @@ func (s *server) dial(ctx context.Context, r *route, address string, config *tls
 		if err := s.checkDialled(c.peer, r.peer); err != nil {
 			return err
 		}
-		if err := errors.Join(c.send([]byte{peerVersion, r.number}), s.tradeProcesses(c), s.tellRevocations(c, r), s.tellStarts(c, r), s.tradeBooks(c)); err != nil {
+		if err := errors.Join(c.send([]byte{peerVersion, r.number}), s.tradeProcesses(c), s.tellRevocations(c, r), tellStarts(c, r), s.tradeBooks(c)); err != nil {
 			return err
 		}
 		out := newSendQueue(c, r.queue())
@@ -128,7 +128,7 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 		return nil
 	}
 	if err == nil {
-		err = errors.Join(s.tradeProcesses(c), s.learnRevocations(c, r), s.learnStarts(c, r), s.tradeBooks(c))
+		err = errors.Join(s.tradeProcesses(c), s.learnRevocations(c, r), skipStarts(c, r), s.tradeBooks(c))
 	}
 	if err == nil {
 		err = s.refuseCopy(ctx, c, r.peer)

@@ -145,7 +145,7 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	s.log.Info("replica started", "head", found.Head.Op, "checkpoint", found.Checkpoint.Op,
 		"whole", found.Meta.Whole, "damaged", found.Damaged, "peer_address", l.peer.Addr().String())
 	node := nodeConfig(cfg)
-	node.Past, node.HasOperator = s.openPast(), true
+	node.OnCopy = s.openPast()
 	s.openNames()
 	s.node = replica.New(node, s, disk, found)
 	s.revocations.node = s.node

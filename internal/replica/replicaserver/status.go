@@ -62,9 +62,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	b.describeCopies(&s)
 	s.Moves = b.book.Moves()
 	s.Register = config.RegisterMark(stats.Register)
-	if node.Doubting { // or else the register would be told as to a sure log, and end the doubt that comes first
-		s.Register = config.RegisterMark(broker.Unsure)
-	}
+	describeHistory(&s, &node)
 	s.Margin = &node.Health.Margin
 	if short := node.Health.Shortage; short != nil {
 		s.Shortage = &admin.Shortage{Of: short.Of, SinceMS: short.Since.Milliseconds(), WaitMS: short.Wait.Milliseconds()}
@@ -75,9 +73,6 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 			standing.CatchUpMS = new(own.CatchUp.Milliseconds())
 		}
 		s.Standings = append(s.Standings, standing)
-	}
-	if lost := node.Lost; lost.Seen != 0 {
-		s.LostHistory = &admin.LostHistory{SharedThrough: uint64(lost.Shared), Seen: uint64(lost.Seen)}
 	}
 	if clock := b.clocks.status.Load(); clock != nil {
 		s.Clock = *clock

@@ -188,7 +188,7 @@ func (m *Vote) fields(c *codec) {
 	number(c, &m.Boot)
 	number(c, &m.Candidate)
 	testifies := m.Vouched != Stamp{}
-	c.flags(&m.Whole, &testifies, &m.Copied)
+	c.flags(&m.Whole, &testifies) // version 0.4.0 may set the next flag
 	m.Head.fields(c)
 	m.Roster.fields(c)
 	if testifies {

@@ -39,7 +39,7 @@ func (r *Replica) able() bool {
 func (r *Replica) electorate() (members int, everyone bool, damaged int) {
 	everyone = true
 	for i := range r.cfg.Replicas {
-		member, whole, complains := r.member(), r.meta.Whole, true
+		member, whole, complains := r.member(), r.countsAsWhole(), true
 		switch p := &r.peers[i]; {
 		case r.absent(i):
 			member, whole = false, false
@@ -205,9 +205,8 @@ func (r *Replica) campaign() {
 	candidate := r.cfg.primaryOf(r.meta.View)
 	vote := &Vote{
 		View: r.meta.View, Boot: r.boot, Candidate: e.invite.Boots[candidate],
-		Whole: r.meta.Whole, Head: r.log.head().Stamp(), Roster: r.logRoster(),
+		Whole: r.countsAsWhole(), Head: r.log.head().Stamp(), Roster: r.logRoster(),
 	}
-	vote.Copied = e.invite.Cold && r.cfg.Copied != nil && r.cfg.Copied()
 	if e.invite.Inquires {
 		vote.Vouched = r.testimony()
 	}

@@ -42,8 +42,10 @@ func (r *Replica) StartedCold() bool {
 	return own.Boot == r.boot && own.Cold
 }
 
-// StartedRestored reports whether that cold start was from copies alone.
-func (r *Replica) StartedRestored() bool { return r.StartedCold() && r.roster[r.cfg.Index].Restored }
+// countsAsWhole reports whether a cold start may rely on this disk. A copy may lack what the replica has acknowledged, as a damaged disk may.
+func (r *Replica) countsAsWhole() bool {
+	return r.meta.Whole && (r.member() || r.cfg.Copied == nil || !r.cfg.Copied())
+}
 
 // Serving reports whether the replica may answer from its applied state.
 func (r *Replica) Serving() bool {

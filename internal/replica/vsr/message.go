@@ -37,7 +37,7 @@ type Beat struct {
 	Complaining bool // it has no working primary
 	Member      bool // it has rejoined
 	Able        bool // it could lead at once
-	Whole       bool // Meta.Whole
+	Whole       bool // Meta.Whole, and the disk is no unconfirmed copy
 	Far         bool // it is too far behind to use new entries
 	Roomless    bool // its disk may hold no more
 	Stalled     bool // a write to its disk has hung
@@ -91,8 +91,6 @@ type Vote struct {
 	Roster    Roster // of its log
 	// Vouched, unless it is zero, says that the replica has never acknowledged or committed a later entry.
 	Vouched Stamp
-	// Copied is Config.Copied. Earlier versions ignore that.
-	Copied bool
 }
 
 // A TakeOver tells a backup that the primary of View wants it to stand now.

@@ -47,7 +47,6 @@ type primary struct {
 // openView makes the winner of an election the primary.
 func (r *Replica) openView(invite *Invite) {
 	r.dropUncommitted(r.election.votes[:])
-	restored := !slices.ContainsFunc(r.election.votes[:], func(v *Vote) bool { return v != nil && v.Whole && !v.Copied }) && r.election.votes[r.cfg.Index].Copied
 	opening := Stamp{r.meta.View, r.log.head().Op + 1}
 	r.mode, r.election = leading, election{}
 	r.primary = primary{opening: opening.Op, roster: r.logRoster(), stamped: r.now, quorate: r.now, worked: r.now}
@@ -63,7 +62,7 @@ func (r *Replica) openView(invite *Invite) {
 	}
 	if invite.Cold {
 		for i := range r.cfg.Replicas {
-			r.primary.roster[i] = Incarnation{Boot: invite.Boots[i], Since: opening, Cold: true, Restored: restored}
+			r.primary.roster[i] = Incarnation{Boot: invite.Boots[i], Since: opening, Cold: true}
 		}
 		r.join(opening)
 		r.counts.ColdStarts++

@@ -10,8 +10,6 @@ type Incarnation struct {
 	Boot  uint64 // drawn at random by that run
 	Since Stamp  // the entry that admitted it
 	Cold  bool   // that entry opened a view on every replica's vote
-	// Restored says that no whole disk among those votes was an original. Earlier versions ignore that.
-	Restored bool
 }
 
 // A Roster holds each replica's newest incarnation. It is the body of a
@@ -55,7 +53,7 @@ func (r *Roster) fields(c *codec) {
 	for i := range r {
 		number(c, &r[i].Boot)
 		r[i].Since.fields(c)
-		c.flags(&r[i].Cold, &r[i].Restored)
+		c.flags(&r[i].Cold) // version 0.4.0 may set the next flag
 	}
 }
 

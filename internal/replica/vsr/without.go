@@ -33,7 +33,7 @@ func (r *Replica) StartWithout(runs Runs) error {
 			return fmt.Errorf("replica %d does not hear replica %d", r.cfg.Index, i)
 		case runs[i] != r.bootOf(i):
 			return fmt.Errorf("replica %d has restarted meanwhile", i)
-		case self && !r.meta.Whole || !self && !p.Whole:
+		case self && !r.countsAsWhole() || !self && !p.Whole:
 			lacking++
 		}
 		if runs[i] != 0 && newest.Before(p.Head) {

@@ -1,0 +1,262 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/past"
+)
+
+func init() {
+	register(func() *cobra.Command {
+		return commandGroup("restore", "Finish taking a cluster back in time", newRestoreFinishCommand())
+	})
+}
+
+// A groupRestore is what "restore finish" found and did in one group.
+type groupRestore struct {
+	Group    int            `json:"group"`
+	History  *admin.History `json:"history,omitempty"`
+	Finished bool           `json:"finished"`
+	// Names and Holds are those that the restored log lacked.
+	Names     []restoredName `json:"names"`
+	Holds     []string       `json:"holds"`
+	HoldCount int            `json:"hold_count"`
+	// Topics have commands that were waiting. Commands is "delivered", "cancelled" or "undecided", if there are any.
+	Topics     []string `json:"waiting_topics"`
+	TopicCount int      `json:"waiting_topic_count"`
+	Commands   string   `json:"commands,omitempty"`
+
+	client *admin.Client
+	status admin.Status
+}
+
+type restoredName struct {
+	Name   string `json:"name"`
+	Prefix string `json:"prefix"`
+	Owner  string `json:"owner"`
+	Shares int    `json:"shares,omitempty"`
+}
+
+// The values of groupRestore.Commands.
+const (
+	commandsDelivered = "delivered"
+	commandsCancelled = "cancelled"
+	commandsUndecided = "undecided"
+)
+
+var errUndecided = errors.New("the restore is NOT finished, because commands are waiting. " +
+	"Run this again with --cancel-commands, or with --deliver-commands if it is safe for them to run now")
+
+func newRestoreFinishCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "finish [--deliver-commands | --cancel-commands]",
+		Short: "Bring back newer names and holds, and let a salvaged cluster release records",
+		Long: `Bring back newer names and holds, and let a salvaged cluster release records.
+
+After "harrowgate salvage" a cluster takes writes and serves consumers, but deletes
+no record, and gives no gateway a record from before the salvage.
+
+This command gives it the named consumers and the gateways' holds that its log lacks,
+and lists them. It takes names from the other groups, from each replica's names.bin
+and from --names, and holds from this folder's register.
+
+Commands that were waiting may have been carried out or cancelled in the history that
+was lost. If there are any, it lists their topics, and finishes only when you say what
+to do with them. Cancelled commands stay readable by consumers, and each gateway is told
+that it has missed some. Until then, gateways with such commands get no newer ones.
+
+It is safe to repeat. In a cluster that waits for nothing it only brings the holds up to date.`,
+		Example: "  harrowgate restore finish --dir grid2\n  harrowgate restore finish --dir grid2 --cancel-commands",
+		Args:    cobra.NoArgs,
+	}
+	deliver := cmd.Flags().Bool("deliver-commands", false, "give gateways the commands that were waiting")
+	cancel := cmd.Flags().Bool("cancel-commands", false, "never give gateways the commands that were waiting")
+	files := cmd.Flags().StringArray("names", nil, "a names.bin `file` from an old replica's folder; may be repeated")
+	return onClusterInSteps(alone(cmd), func(ctx context.Context, op *operator, _ []string) error {
+		if *deliver && *cancel {
+			return errors.New("give --deliver-commands or --cancel-commands, not both")
+		}
+		var saved past.Names
+		for _, file := range *files {
+			names, err := past.ReadNamesFile(file)
+			if err != nil {
+				return err
+			}
+			if names.Commit >= saved.Commit {
+				saved = names
+			}
+		}
+		if len(*files) > 0 && op.severalGroups() {
+			return errors.New("the replicas of several groups keep their folders through a salvage, and their names.bin is read there; leave --names out")
+		}
+		groups, err := op.reviewRestores(ctx, saved)
+		if err != nil {
+			return fmt.Errorf("the restore is NOT finished: %w", err)
+		}
+		decision := commandsUndecided
+		if *deliver {
+			decision = commandsDelivered
+		} else if *cancel {
+			decision = commandsCancelled
+		}
+		err = finishRestores(ctx, groups, decision)
+		return errors.Join(op.print(struct {
+			Groups []*groupRestore `json:"groups"`
+		}{orEmpty(groups)}, func(w io.Writer) { op.writeRestores(w, groups) }), err)
+	})
+}
+
+// reviewRestores gives the groups whose restores are unfinished what they lack, and returns what they then have.
+func (op *operator) reviewRestores(ctx context.Context, saved past.Names) (groups []*groupRestore, _ error) {
+	primaries, err := eachGroup(op, func(op *operator) (admin.Status, error) {
+		ctx, cancel := context.WithTimeout(ctx, op.timeout)
+		defer cancel()
+		return op.client.Primary(ctx)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for index, status := range primaries {
+		if !status.RestoreUnfinished {
+			continue
+		}
+		if status.Format < int(wire.Format5) {
+			return nil, errors.New("that needs cluster format 5, so upgrade every node first")
+		}
+		groups = append(groups, &groupRestore{Group: index, History: status.History, client: op.groups[index], status: status})
+	}
+	// The holds come first: a revocation would end one if the log had yet to learn of its gateway's newer certificate.
+	if err := op.tellFollowers(ctx); err != nil || len(groups) == 0 {
+		return nil, err
+	}
+	if _, err := op.settleRevocations(ctx, true); err != nil {
+		return nil, err
+	}
+	names, err := op.groups.Names(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, g := range groups {
+		if err := g.review(ctx, names, saved); err != nil {
+			return nil, err
+		}
+	}
+	return groups, nil
+}
+
+func (g *groupRestore) review(ctx context.Context, names []broker.Name, saved past.Names) error {
+	var shared wire.Commit
+	if g.History != nil {
+		shared = wire.Commit(g.History.Shared)
+	}
+	if err := g.client.GiveNames(ctx, admin.WithNewerNames(slices.Clone(names), saved.MadeAfter(shared))); err != nil {
+		return err
+	}
+	found, err := g.client.ReviewRestore(ctx)
+	g.Names, g.Holds, g.HoldCount, g.Topics, g.TopicCount = []restoredName{}, orEmpty(found.Followers), found.FollowerCount, orEmpty(found.Topics), found.TopicCount
+	for _, n := range found.Names {
+		g.Names = append(g.Names, restoredName{string(n.Name), string(n.Prefix), n.Owner, int(n.Shares)})
+	}
+	if g.TopicCount > 0 {
+		g.Commands = commandsUndecided
+	}
+	return err
+}
+
+// finishRestores finishes none unless it can finish all, so that the groups' names can still be pooled.
+func finishRestores(ctx context.Context, groups []*groupRestore, decision string) error {
+	if decision == commandsUndecided && slices.ContainsFunc(groups, func(g *groupRestore) bool { return g.TopicCount > 0 }) {
+		return errUndecided
+	}
+	for _, g := range groups {
+		if err := g.client.FinishRestore(ctx, &g.status, decision == commandsCancelled); err != nil {
+			return fmt.Errorf("the restore may NOT be finished, so run this again: %w", err)
+		}
+		if g.Finished = true; g.TopicCount > 0 {
+			g.Commands = decision
+		}
+	}
+	return nil
+}
+
+func (op *operator) writeRestores(w io.Writer, groups []*groupRestore) {
+	if len(groups) == 0 {
+		fmt.Fprintln(w, "No restore is unfinished. The cluster holds commands for every gateway in this folder's register.")
+	}
+	for _, g := range groups {
+		subject := "The cluster"
+		if op.severalGroups() {
+			subject = fmt.Sprintf("Group %d", g.Group)
+		}
+		if g.History != nil {
+			fmt.Fprintf(w, "%s went back in time to commit %d.\n", subject, g.History.End)
+		}
+		fmt.Fprintf(w, "Named consumers that the restored log lacked: %d. They begin at the oldest record.\n", len(g.Names))
+		for _, n := range g.Names {
+			fmt.Fprintf(w, "  %q on %q, of %s\n", n.Name, n.Prefix, n.Owner)
+		}
+		writeSome(w, "Gateways whose holds it lacked", g.Holds, g.HoldCount)
+		writeSome(w, "Topics with commands that were waiting for gateways", g.Topics, g.TopicCount)
+		switch g.Commands {
+		case commandsDelivered:
+			fmt.Fprintln(w, "Those commands are now delivered.")
+		case commandsCancelled:
+			fmt.Fprintln(w, "Those commands are cancelled. Send again any that should still run.")
+		}
+		if g.Finished {
+			fmt.Fprintf(w, "The restore is finished. %s releases records again.\n", subject)
+		}
+	}
+}
+
+// writeSome writes the first elements of a list of count.
+func writeSome(w io.Writer, title string, first []string, count int) {
+	fmt.Fprintf(w, "%s: %d.\n", title, count)
+	for _, item := range first {
+		fmt.Fprintf(w, "  %q\n", item)
+	}
+	if count > len(first) {
+		fmt.Fprintf(w, "  and %d more\n", count-len(first))
+	}
+}
+
+const bothRemedies = `If these disks are current, as after a move to new disks, run "harrowgate start --disks-are-current". ` +
+	`If they were put back to a backup or a snapshot, stop every node, and go back in time with "harrowgate salvage"`
+
+// restoreWarnings tells of a group that doubts its disks, or whose restore is unfinished.
+func restoreWarnings(s clusterStatus) (warnings []string) {
+	if doubt := s.DoubtsDisks(); doubt != "" {
+		stopped := "the group has STOPPED"
+		if s.Primary != nil {
+			stopped = "a replica has stopped"
+		}
+		warnings = append(warnings, fmt.Sprintf("%s, because %s. %s", stopped, doubt, bothRemedies))
+	} else if i := slices.IndexFunc(s.Replicas, func(r admin.Replica) bool { return r.LostHistory != nil }); i >= 0 {
+		warnings = append(warnings, describeLost(*s.Replicas[i].LostHistory))
+	}
+	if s.mostAdvanced().RestoreUnfinished {
+		warnings = append(warnings, `the group has gone back in time, and waits for "harrowgate restore finish". `+
+			"Until then it releases no record, and gives gateways no command that was waiting")
+	}
+	return warnings
+}
+
+// describeLost tells of a client's number. That may be made up, so it stops nothing.
+func describeLost(lost admin.LostHistory) string {
+	const remedy = `stop every node, and go back in time with "harrowgate salvage"`
+	if lost.SharedThrough == 0 {
+		return fmt.Sprintf("a client has brought commit %d, which is from before this cluster's first. That is harmless if the number was made up. "+
+			"If these replicas have run before and were installed again, that run's writes and revocations are lost; %s", lost.Seen, remedy)
+	}
+	return fmt.Sprintf("the cluster may have started from old copies of its disks, which end at commit %d: a client has brought commit %d, which it lacks. "+
+		"That is harmless if the number was made up. If the disks were put back, %s", lost.SharedThrough, lost.Seen, remedy)
+}

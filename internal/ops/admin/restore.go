@@ -1,0 +1,135 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+const (
+	pathRestoreReview = "/v1/restore-review"
+	pathConfirmDisks  = "/v1/confirm-disks"
+)
+
+// A History says where a group last went back in time.
+type History struct {
+	ID     config.ID `json:"id"`
+	Parent config.ID `json:"parent"`
+	// Shared is the last commit number that is known to be committed in both. The restored log ended at End.
+	Shared uint64 `json:"shared_through"`
+	End    uint64 `json:"restored_through"`
+	Began  uint64 `json:"began"` // the new history's commit numbers are above this one
+}
+
+// FinishRestore lets a group that has gone back in time release records again.
+type FinishRestore struct {
+	Began          uint64 `json:"began"` // History.Began, or 0 if there is no History
+	CancelCommands bool   `json:"cancel_commands"`
+}
+
+// A RestoreReview is what a group has that its restored log lacked, and what it holds back.
+// The lists of gateways and topics have only the first thousand.
+type RestoreReview struct {
+	Names         []Name   `json:"names"`
+	Followers     []string `json:"followers"`
+	FollowerCount int      `json:"follower_count"`
+	// Topics have commands from before the restore that some gateway may have yet to read.
+	Topics     []string `json:"topics"`
+	TopicCount int      `json:"topic_count"`
+}
+
+func (s *server) reviewRestore(ctx context.Context, _ call[struct{}]) (RestoreReview, error) {
+	return s.backend.ReviewRestore(ctx)
+}
+
+func (s *server) confirmDisks(ctx context.Context, c call[struct{}]) (none struct{}, err error) {
+	if err = s.backend.ConfirmDisks(ctx); err == nil {
+		s.log.Warn("operator confirmed that the disks are current", "operator", c.by)
+	}
+	return none, err
+}
+
+// ReviewRestore asks the primary.
+func (c *Client) ReviewRestore(ctx context.Context) (RestoreReview, error) {
+	primary, err := c.Primary(ctx)
+	if err != nil {
+		return RestoreReview{}, err
+	}
+	return ask[RestoreReview](ctx, c.replicas, primary.Index, handlerTimeout, pathRestoreReview, nil)
+}
+
+// FinishRestore commits that change, for the history that a status of the group has shown.
+func (c *Client) FinishRestore(ctx context.Context, shown *Status, cancelCommands bool) error {
+	finish := &FinishRestore{CancelCommands: cancelCommands}
+	if shown.History != nil {
+		finish.Began = shown.History.Began
+	}
+	return c.commitPiece(ctx, Change{FinishRestore: finish})
+}
+
+// Copies lists the replicas whose data folders are copies that nobody has confirmed.
+func (o Overview) Copies() (copies []int) {
+	for _, r := range o.Replicas {
+		if r.OnCopy {
+			copies = append(copies, r.Index)
+		}
+	}
+	return copies
+}
+
+// DoubtsDisks says why the group, or one of its replicas, has stopped because it may have been put back
+// to old disks. It returns "" if none has.
+func (o Overview) DoubtsDisks() string {
+	unsound := 0
+	for _, r := range o.Replicas {
+		if p := r.PutBack; p != nil {
+			return fmt.Sprintf("it has started from disks that end at commit %d, and an edge has seen commit %d, which they lack", p.SharedThrough, p.Seen)
+		}
+		if r.OnCopy || r.Absent() || !r.Whole && !r.Opening {
+			unsound++
+		}
+	}
+	if copies := o.Copies(); o.Primary == nil && len(copies) > 0 && unsound >= o.majority() {
+		return fmt.Sprintf("the data folders of %s are copies, which may be old", ListReplicas(copies))
+	}
+	return ""
+}
+
+// CheckConfirm says why the disks of a group in this state must not be confirmed, given the replicas
+// that it is to start without. Seen and by are as for CheckStartWithout.
+func (o Overview) CheckConfirm(absent []int, seen uint64, by string) error {
+	if err := o.Refusal(); err != nil {
+		return err
+	}
+	var newest uint64
+	started := o.Primary != nil
+	for _, r := range o.Replicas {
+		newest, started = max(newest, r.LastNumber), started || r.PutBack != nil
+	}
+	if started {
+		return nil // the operator overrules the edge, and no absent disk can still be started from
+	}
+	if err := o.checkPresent(absent); err != nil {
+		return err
+	}
+	if seen > newest {
+		return fmt.Errorf("%s has seen commit %d, and the newest of these disks ends at %d, so they are not current; "+
+			"bring back the current ones, or go back in time with \"harrowgate salvage\". If that edge is of another installation, restart it", by, seen, newest)
+	}
+	return nil
+}
+
+// ConfirmDisks tells each replica that answers in an overview that the group's disks are current.
+func (c *Client) ConfirmDisks(ctx context.Context, o Overview) (err error) {
+	for _, r := range o.Replicas {
+		if r.Absent() {
+			continue
+		}
+		if _, refusal := ask[struct{}](ctx, c.replicas, r.Index, 2*workTimeout, pathConfirmDisks, struct{}{}); refusal != nil {
+			err = errors.Join(err, fmt.Errorf("replica %d refused: %w", r.Index, refusal))
+		}
+	}
+	return err
+}

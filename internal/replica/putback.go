@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+)
+
+// Old disks look like those of a power cut, but they may have lost acknowledged writes, names and holds.
+// A group that has cause to doubt its disks mends nothing. It stops until an operator confirms
+// them, or takes it back in time with package salvage. There are two causes:
+//
+//   - The host says that the disk is a copy. It then counts as a damaged one in a cold start, so
+//     a group with a majority of such disks does not start.
+//   - An edge has heard of a commit number that the log has skipped. The primary logs that, and no
+//     replica serves. A client's number would not do, since it may be made up.
+
+// diskDoubt holds those causes at one node, as far as they are not in the log.
+type diskDoubt struct {
+	copied    bool           // until the operator has confirmed the disk, or the replica has rejoined
+	proof     broker.PutBack // the highest that an edge has brought
+	confirmed wire.Commit    // the operator has told this node to overlook numbers through here
+}
+
+// hear takes a number that an edge had heard of before it connected.
+func (d *diskDoubt) hear(skips wire.Skips, number wire.Commit) {
+	if skip, found := skips.Find(number); found && number > d.proof.Seen {
+		d.proof = broker.PutBack{Shared: skip.Sure(), Seen: number}
+	}
+}
+
+// stop returns the proof that stops a replica whose log has this lineage. It is zero if there is none.
+func (d *diskDoubt) stop(l *broker.Lineage) broker.PutBack {
+	if l.PutBack.Seen == 0 && d.proof.Seen > max(d.confirmed, l.Confirmed) {
+		return d.proof
+	}
+	return l.PutBack
+}
+
+// putBack returns the proof that stops this replica, or zero.
+func (n *Node) putBack() broker.PutBack { return n.doubt.stop(&n.applied.lineage) }
+
+// serving reports whether edges may use this replica.
+func (n *Node) serving() bool { return n.vsr.Serving() && n.putBack().Seen == 0 }
+
+// watchDisks follows each event. Before format 5 a group stays stopped only while its replicas run.
+func (n *Node) watchDisks() {
+	n.doubt.copied = n.doubt.copied && !n.vsr.Serving()
+	t := n.term
+	if proof := n.putBack(); t != nil && t.format >= wire.Format5 && proof.Seen > t.putBack && n.applied.lineage.PutBack.Seen == 0 {
+		t.putBack = proof.Seen
+		n.enqueue(sender{numbers: 1}, broker.AppendPutBack(nil, proof))
+	}
+}
+
+// OnCopy reports that the disk is a copy which no operator has confirmed, and that the replica has yet to rejoin.
+func (n *Node) OnCopy() bool { return n.doubt.copied }
+
+// ConfirmDisks takes an operator's word that the group's disks are current. Every replica must be told.
+// That covers each start so far, so one edge can stop a group only once after each of them.
+// It calls done as Commit does.
+func (n *Node) ConfirmDisks(done func(err error)) {
+	defer n.proceed()
+	stopped := n.putBack().Seen != 0
+	n.doubt.copied, n.doubt.confirmed = false, n.applied.commit
+	if t := n.term; t == nil || t.format < wire.Format5 || !stopped {
+		done(nil)
+		return
+	}
+	n.Commit(broker.AppendConfirmDisks(nil), 1, func(_ wire.Commit, err error) { done(err) })
+}
+
+// Lineage is broker.Lineage, as far as the node has applied the log.
+func (n *Node) Lineage() broker.Lineage { return n.applied.lineage }
+
+// Naming is broker.Naming, likewise.
+func (n *Node) Naming() broker.Naming { return n.applied.naming }

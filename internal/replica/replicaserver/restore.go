@@ -1,0 +1,101 @@
+package replicaserver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/past"
+)
+
+// errRestoreFormat refuses what only format 5 can log.
+var errRestoreFormat = fmt.Errorf("%w: a restore can be finished only in cluster format 5; finish the upgrade first", admin.ErrInvalid)
+
+// describeHistory adds to a status what the replica knows of going back in time.
+func describeHistory(s *admin.Status, node *replica.Status) {
+	s.OnCopy, s.RestoreUnfinished = node.OnCopy, node.Lineage.Unfinished || s.Register == admin.UnsureRegister
+	s.History = historyOf(node.Lineage.History)
+	if lost := node.Lost; lost.Seen != 0 {
+		s.LostHistory = &admin.LostHistory{SharedThrough: uint64(lost.Shared), Seen: uint64(lost.Seen)}
+	}
+	if p := node.PutBack; p.Seen != 0 {
+		s.PutBack = &admin.LostHistory{SharedThrough: uint64(p.Shared), Seen: uint64(p.Seen)}
+		s.Status, s.Waiting = admin.PutBack, "it has stopped, because its disk may be an old one"
+	}
+}
+
+func historyOf(h broker.History) *admin.History {
+	if h.Began == 0 {
+		return nil
+	}
+	return &admin.History{ID: h.ID, Parent: h.Parent, Shared: uint64(h.Shared), End: uint64(h.End), Began: uint64(h.Began)}
+}
+
+func (b backend) ReviewRestore(ctx context.Context) (admin.RestoreReview, error) {
+	var found broker.RestoreReview
+	for from, more := 0, true; more; more = from != 0 { // in steps, since writes wait for each
+		var err error
+		if from, err = served(b, func(state *broker.Broker) int { return state.ReviewRestore(&found, from) }); err != nil {
+			return admin.RestoreReview{}, err
+		}
+		if err := ctx.Err(); err != nil {
+			return admin.RestoreReview{}, fmt.Errorf("%w: %w", admin.ErrNotServing, err)
+		}
+	}
+	review := admin.RestoreReview{Followers: found.Followers, FollowerCount: found.Held, Topics: found.Topics, TopicCount: found.Waiting}
+	newer, err := served(b, func(state *broker.Broker) []broker.MadeName {
+		names, _ := state.Names(broker.MaxConsumers)
+		began := state.Lineage().History.Began
+		return slices.DeleteFunc(names, func(n broker.MadeName) bool { return began == 0 || n.Made < began })
+	})
+	slices.SortFunc(newer, func(a, b broker.MadeName) int { return strings.Compare(a.Name.Name, b.Name.Name) })
+	for _, n := range newer {
+		review.Names = append(review.Names, admin.NameOf(n.Name))
+	}
+	slices.Sort(review.Followers)
+	slices.Sort(review.Topics)
+	return review, err
+}
+
+func (b backend) ConfirmDisks(ctx context.Context) error {
+	if err := b.markOriginal(); err != nil {
+		return err
+	}
+	outcome := make(chan error, 1)
+	b.enter(func() { b.node.ConfirmDisks(func(err error) { outcome <- err }) })
+	select {
+	case err := <-outcome:
+		return operatorError(err)
+	case <-ctx.Done():
+		return fmt.Errorf("%w: the confirmation may yet be committed: %w", admin.ErrNotServing, ctx.Err())
+	}
+}
+
+// checkRestore refuses the changes that finish a restore, in a format that cannot log them.
+func checkRestore(change admin.Change, format wire.Format) error {
+	if (change.MakeName != nil || change.FinishRestore != nil) && format < wire.Format5 {
+		return errRestoreFormat
+	}
+	return nil
+}
+
+func (b backend) LostNames(context.Context) (admin.LostNames, error) {
+	saved := b.names.saved.Load()
+	return served(b, func(state *broker.Broker) admin.LostNames { return lostNames(*saved, state) })
+}
+
+func lostNames(saved past.Names, state *broker.Broker) admin.LostNames {
+	lost, history := admin.LostNames{Commit: uint64(saved.Commit)}, state.Lineage().History
+	for _, n := range saved.List {
+		// A restore that version 0.4.0 found has no history, but the numbers that it lost were skipped.
+		if n.Made > history.Shared && (history.Began != 0 || state.Skips().Holds(n.Made)) && !state.ChangedAfter(n.Name.Name, saved.Commit) {
+			lost.Names = append(lost.Names, admin.NameOf(n.Name))
+		}
+	}
+	return lost
+}

@@ -1,0 +1,131 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// expectStopped requires that the cluster has stopped for this cause, and that status names both remedies.
+func (c *cluster) expectStopped(cause string) {
+	c.t.Helper()
+	c.eventually("status says why the cluster has stopped", func() error {
+		out, _ := c.tryCommand("status")
+		return mentions(out, []string{"NO PRIMARY", cause, "harrowgate start --disks-are-current", "harrowgate salvage"})
+	})
+	c.expectNoPrimary()
+}
+
+// awaitEdgeCommit waits until the first edge has heard of all that is committed.
+func (c *cluster) awaitEdgeCommit() {
+	type status struct{ Edges []struct{ Commit uint64 } }
+	committed := c.agree().Commit
+	c.eventually("the edge has heard of the last commit", func() error {
+		if heard := commandJSON[status](c, "status").Edges[0].Commit; heard < committed {
+			return fmt.Errorf("it has heard of %d", heard)
+		}
+		return nil
+	})
+}
+
+func TestAStoppedClusterMovesToNewDisksAndLosesNothing(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	meter := c.gateway("meter").register(1)
+	first := meter.write(1, "before", wire.Applied)
+	_, read := c.readUntil(c.consumer(client.ConsumerConfig{}), "before")
+	c.must(c.EachReplica((*local.Replica).Stop))
+	for _, r := range c.Replicas {
+		old := filepath.Join(t.TempDir(), "old")
+		c.must(os.Rename(r.Dir, old), os.CopyFS(r.Dir, os.DirFS(old)))
+	}
+	c.must(c.Replicas[0].Start(), c.Replicas[1].Start())
+	c.commandFails(argv("start --disks-are-current --timeout 2s"), "replica 2 does not answer")
+	c.must(c.Replicas[2].Start())
+	c.expectStopped("are copies")
+	c.command(argv("start --disks-are-current --timeout 50s"), "Started")
+
+	c.must(c.EachReplica((*local.Replica).Kill), c.EachReplica((*local.Replica).Start)) // which needs no operator again
+	c.ready()
+	meter.connect(0)
+	if again := meter.retry(1, "before"); again.Commit != first.Commit {
+		t.Errorf("the write of commit %d is now answered %+v", first.Commit, again)
+	}
+	meter.retry(2, "after")
+	if got, _ := c.readUntil(c.consumer(client.ConsumerConfig{After: read.Through, Cluster: read.Cluster}), "after"); len(got) != 1 {
+		t.Errorf("a reader went on with %q", got)
+	}
+	c.must(c.checkUnfinished(0, false))
+}
+
+func TestOneCopyAmongOriginalsNeedsNoOperator(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.store("first", 1)
+	c.agree()
+	for _, moved := range c.Replicas { // each is an original again once it has rejoined
+		c.must(c.EachReplica((*local.Replica).Kill), moved.RestoreDisk(c.copyDisk(moved)), c.EachReplica((*local.Replica).Start))
+		c.command(argv("status --wait --timeout 50s"))
+	}
+}
+
+func TestOldCopiesStopTheClusterAndCannotBeConfirmedAgainstAnEdge(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.store("kept", 1)
+	putBack := c.copyGroup(0)
+	c.store("lost", 3)
+	c.awaitEdgeCommit()
+	putBack()
+	c.must(c.Replicas[1].EmptyDisk(), c.EachReplica((*local.Replica).Start))
+	c.expectStopped("are copies")
+	c.commandFails(argv("start --disks-are-current"), "edge-0 has seen commit", "salvage")
+	c.expectNoPrimary()
+
+	c.goBack(0)
+	c.finishRestore()
+	c.store("new", 1)
+	c.expectConsumed("t", "kept0", "new0")
+}
+
+// Only the edge knows that this was no power cut.
+func TestAnEdgeThatSawTheLostHistoryStopsARolledBackCluster(t *testing.T) {
+	for _, remedy := range []string{"confirm", "go back"} {
+		t.Run(remedy, func(t *testing.T) {
+			c := start(t, local.Options{Replicas: 3, Edges: 1})
+			c.store("kept", 1)
+			putBack := c.backUpMachines()
+			c.store("lost", 3)
+			c.awaitEdgeCommit()
+			putBack()
+			c.must(c.EachReplica((*local.Replica).Start))
+			c.expectStopped("an edge has seen commit")
+			if remedy == "confirm" {
+				c.command(argv("start --disks-are-current --timeout 50s"), "Started")
+			} else {
+				c.goBack(0)
+				c.finishRestore()
+			}
+			c.command(argv("status --wait --timeout 50s"))
+			c.store("new", 1)
+			c.expectConsumed("t", "kept0", "new0")
+		})
+	}
+}
+
+// With no witness, every byte is as after a power cut. The first reader from the lost history exposes it, and stops nothing.
+func TestAReaderExposesARollbackThatNobodyElseSaw(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.store("kept", 1)
+	putBack := c.backUpMachines()
+	_, read := c.readUntil(c.consumer(client.ConsumerConfig{}), c.store("lost", 3)[2])
+	c.must(c.Edges[0].Kill())
+	putBack()
+	c.must(c.EachReplica((*local.Replica).Start), c.Edges[0].Start())
+	c.store("new", 1)
+	c.commandFails([]string{"consume", "--after", string(read.Cursor)}, "restored")
+	c.awaitStatus("old copies", "harrowgate salvage")
+	c.store("newer", 1)
+}
