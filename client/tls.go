@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -56,7 +57,7 @@ func (t *TLSTransport) open(ctx context.Context, addr string) (*tlsConn, error) 
 }
 
 // fallbackKey finds in a dial's context whether its hello is to offer wire.Fallback.
-type fallbackKey struct{}
+type fallbackKey = gateway.FallbackKey
 
 // shake makes the handshake, and closes raw if that fails.
 func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error) {

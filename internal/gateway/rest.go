@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"math"
+	"time"
+
+	"corvale.example/harrowgate/internal/gateway/route"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// Resting is an idle core in a few dozen bytes without pointers, for a host that plays millions of
+// gateways. A core that is woken from it sends the requests that it would have sent had it stayed
+// in memory. The ticket is kept apart: see [Sealed.AppendSaved]. The zero value is a new client.
+//
+// Any state that outlasts a write and changes the next one belongs here.
+type Resting struct {
+	commit         wire.Commit
+	finished       wire.Nonce
+	standingCommit wire.Commit
+	standingUntil  uint32 // milliseconds, as is stay
+	stay           uint32
+	route          route.Resting
+	emptyDue       uint8
+	vouched        bool
+}
+
+// never stands for Never, and for any time too long for a Resting.
+const never = math.MaxUint32
+
+// RestingSince returns the state of a client that has heard of a commit number over a link with this
+// round trip, and has never had a session.
+func RestingSince(commit wire.Commit, trip time.Duration) Resting {
+	return Resting{commit: commit, stay: never, route: route.RestingOn(trip)}
+}
+
+// Rest returns the core's state, given that no write will be added before until. It returns false while the core
+// has anything to do, or a session that it could still use by then. After true, the core must not be used again.
+func (c *Core) Rest(until time.Duration) (r Resting, ok bool) {
+	a := &c.state.Attempt
+	if c.Pending() > 0 || c.awaiting() || c.hold || c.leaving || c.askingTag || c.clock.ping.sends > 0 ||
+		a.active() && (!a.Yielded || !c.turnOver(until)) || c.standing.life != 0 || c.standing.until.Milliseconds() >= never {
+		return r, false
+	}
+	if r.route, ok = c.route.Rest(until); !ok {
+		return r, false
+	}
+	if a.active() {
+		c.endAttempt() // as the next write would make it
+	}
+	if c.standing.holds(until) {
+		r.standingCommit, r.standingUntil = c.standing.commit, uint32(c.standing.until.Milliseconds())
+	}
+	r.commit, r.finished, r.stay = c.state.Commit, c.state.Finished, uint32(min(c.forecast.stay.Milliseconds(), never))
+	r.emptyDue, r.vouched = uint8(c.emptyDue), c.vouched
+	return r, true
+}
+
+// Wake returns the core that Rest was called on. Its host's clock must be the same, and it has yet to be given its ticket.
+func Wake(cfg Config, cluster [16]byte, r Resting) (*Core, error) {
+	if r == (Resting{}) {
+		return New(cfg, State{}, nil)
+	}
+	c, err := New(cfg, State{Cluster: cluster, Commit: r.commit, Finished: r.finished}, nil)
+	if err != nil {
+		return nil, err
+	}
+	c.route.Wake(r.route)
+	c.standing = standing{commit: r.standingCommit, until: time.Duration(r.standingUntil) * time.Millisecond}
+	if r.stay != never {
+		c.forecast.stay = time.Duration(r.stay) * time.Millisecond
+	}
+	c.emptyDue, c.vouched = int(r.emptyDue), r.vouched
+	return c, nil
+}

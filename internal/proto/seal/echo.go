@@ -1,0 +1,19 @@
+package seal
+
+import "corvale.example/harrowgate/internal/proto/wire"
+
+// EchoOf returns what a request and the replies to it have in common, or 0 if the datagram is too
+// short. It lets many senders share a socket. Nothing about it is authentic until the reply has been opened.
+func EchoOf(datagram []byte) uint64 {
+	c := wire.NewCursor(datagram)
+	if c.U8() == kindRequest {
+		c.Bytes(int(c.U16()))
+	}
+	if echo := c.U64(); !c.Short() {
+		return echo
+	}
+	return 0
+}
+
+// Tap returns a tap for the sender's datagrams.
+func (s *Sender) Tap() *Tap { return &Tap{s.ciphers} }
