@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,13 +24,15 @@ func newDrillCommand() *cobra.Command {
 		Use:   "drill [SCENARIO]",
 		Short: "Run a fleet and its faults against a cluster, and audit the result",
 		Long: `Starts a cluster of its own, runs a scenario's gateways, consumers and faults against it,
-and checks every write against what the replicas and consumers hold. It fails on any violation.
+and checks every write against what the replicas and consumers hold. It fails on any violation,
+and if any write was rejected, unknown or still pending at the end.
 
 SCENARIO is a TOML file, or one that is built in: ` + strings.Join(scenarios.Names(), ", ") + `.
 The scenario "drawn" is made up from --seed: fleets, surges and slow or absent replicas.`,
 		Example: `  harrowgate drill
   harrowgate drill pipeline --scale 0.1 --html pipeline.html
   harrowgate drill my-fleet.toml --dir demo --report report.json
+  harrowgate drill ten-million --warm --scale 0.02
   harrowgate drill drawn --seed 17 --scale 0.05`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -44,8 +47,10 @@ The scenario "drawn" is made up from --seed: fleets, surges and slow or absent r
 	flags.IntVar(&options.Replicas, "replicas", 5, "replicas in each group of a new cluster: 5 or 3")
 	flags.IntVar(&options.ReplicationGroups, "groups", 1, "replication groups of a new cluster; an event on replicas happens in each")
 	flags.DurationVar(&options.Lease, "lease", 0, "session lease of a new cluster (default 30s)")
+	flags.IntVar(&options.Receipts, "receipts", 0, "receipts of a new cluster (default: those of init, times --scale)")
+	flags.IntVar(&options.Topics, "topics", 0, "most topics of a new cluster (default: those of init, times --scale)")
 	show := flags.Bool("show", false, "print the scenario's file, and do not run it")
-	for _, name := range []string{"edges", "replicas", "groups", "lease"} {
+	for _, name := range []string{"edges", "replicas", "groups", "lease", "receipts", "topics"} {
 		cmd.MarkFlagsMutuallyExclusive("dir", name)
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -57,8 +62,8 @@ The scenario "drawn" is made up from --seed: fleets, surges and slow or absent r
 		case *show:
 			_, err := fmt.Fprint(cmd.OutOrStdout(), p.Text())
 			return err
-		case options.Shards < 0 || options.Edges < 0:
-			return errors.New("--shards and --edges cannot be negative")
+		case options.Shards < 0 || options.Edges < 0 || options.Receipts < 0 || options.Topics < 0:
+			return errors.New("--shards, --edges, --receipts and --topics cannot be negative")
 		case options.Replicas != 3 && options.Replicas != 5:
 			return fmt.Errorf("--replicas is %d: a cluster has 5 or 3", options.Replicas)
 		case options.OutsideFaults && options.Dir == "":
@@ -70,7 +75,7 @@ The scenario "drawn" is made up from --seed: fleets, surges and slow or absent r
 		if options.Binary, err = os.Executable(); err != nil {
 			return err
 		}
-		options.Progress = cmd.ErrOrStderr()
+		options.Progress, options.WarmFor = cmd.ErrOrStderr(), warmFor(cmd)
 		result, err := drill.Run(cmd.Context(), p, options)
 		if err != nil {
 			return err
@@ -85,11 +90,16 @@ The scenario "drawn" is made up from --seed: fleets, surges and slow or absent r
 func addPlanFlags(cmd *cobra.Command) func(args []string) (*drill.Plan, error) {
 	var o scenario.Overrides
 	flags := cmd.Flags()
-	scale := flags.Float64("scale", 1, "multiply the number of gateways and slots by this")
+	scale := flags.Float64("scale", 1, "multiply the number of gateways and slots by this, and a new cluster's receipts and topics")
 	seed := flags.Uint64("seed", 0, "replace the scenario's seed")
 	flags.IntVar(&o.TableCap, "table-cap", 0, "replace the scenario's number of slots, after scaling")
 	flags.BoolVar(&o.IdealLinks, "ideal-links", false, "give every link no delay, loss or duplication")
+	flags.BoolVar(&o.Warm, "warm", false, "start with gateways that hold tickets and have written before, and keep only those that are awake in memory")
+	flags.Duration("warm-for", drill.DefaultWarmFor, "with --warm, the longest `time` that the writes before the run may take")
 	return func(args []string) (*drill.Plan, error) {
+		if warmFor(cmd) <= 0 {
+			return nil, errors.New("--warm-for must be above 0")
+		}
 		if *scale <= 0 || flags.Changed("table-cap") && o.TableCap <= 0 {
 			return nil, errors.New("--scale and --table-cap must be above 0")
 		}
@@ -101,6 +111,11 @@ func addPlanFlags(cmd *cobra.Command) func(args []string) (*drill.Plan, error) {
 		}
 		return drill.NewPlan(append(args, scenarios.Default)[0], o)
 	}
+}
+
+func warmFor(cmd *cobra.Command) time.Duration {
+	limit, _ := cmd.Flags().GetDuration("warm-for") // addPlanFlags has defined it
+	return limit
 }
 
 func addOutsideFaultsFlag(cmd *cobra.Command, value *bool) {
@@ -129,7 +144,7 @@ func addReportFlags(cmd *cobra.Command) *reportFiles {
 	return &files
 }
 
-// write prints the summary and saves the files. It fails if the audit did.
+// write prints the summary and saves the files. It fails unless the drill passed.
 func (files *reportFiles) write(cmd *cobra.Command, r *report.Report) error {
 	save := func(path string, encode func() ([]byte, error)) error {
 		if path == "" {
@@ -145,6 +160,8 @@ func (files *reportFiles) write(cmd *cobra.Command, r *report.Report) error {
 	err = errors.Join(err, save(files.json, r.JSON), save(files.html, r.HTML))
 	if len(r.Violations) > 0 {
 		err = errors.Join(err, errors.New("the audit found violations"))
+	} else if !r.Passed {
+		err = errors.Join(err, errors.New("some writes were rejected, unknown or pending"))
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -15,6 +16,9 @@ import (
 	"corvale.example/harrowgate/internal/lab/drill/report"
 	"corvale.example/harrowgate/internal/ops/config"
 )
+
+// warmGCPercent is low because most of a warm shard's heap is its sleeping gateways, which cost the collector nothing.
+const warmGCPercent = 60
 
 // drillPart runs a shard, a witness or the observer, given the text of the start time.
 type drillPart func(p *drill.Plan, cluster config.Cluster, start string) (*record.Record, error)
@@ -67,12 +71,23 @@ func newDrillShardCommand() *cobra.Command {
 		heap.PreferHugePages()
 		ctx, cancel := context.WithCancel(cmd.Context())
 		defer cancel()
-		return drill.Shard(ctx, p, cluster, index, of, func() (time.Time, error) {
-			if start == drill.FromParent {
+		if p.Warm {
+			debug.SetGCPercent(warmGCPercent)
+		}
+		warmBy := time.Now().Add(warmFor(cmd))
+		if start == drill.FromParent {
+			return drill.Shard(ctx, p, cluster, index, of, warmBy, func() (time.Time, error) {
 				return drill.AskParent(cmd.InOrStdin(), cmd.OutOrStdout(), cancel)
-			}
-			return drill.ParseStart(start)
-		})
+			})
+		}
+		at, err := drill.ParseStart(start)
+		if err != nil {
+			return nil, err
+		}
+		if at.Before(warmBy) {
+			warmBy = at
+		}
+		return drill.Shard(ctx, p, cluster, index, of, warmBy, func() (time.Time, error) { return at, nil })
 	})
 }
 

@@ -44,13 +44,18 @@ type saboteur struct {
 	group   int
 	start   time.Time
 	victims map[scenario.TargetKind][]*victim
+	first   *saboteur  // that of the first group, whose primary names a site
+	recent  func() int // the most recent primary that the observer has seen
+
+	mu        sync.Mutex
+	primaries map[float64]int // by the time of the events that asked
 
 	faults []record.Fault
 	gone   []int // replicas under an action that is never undone
 }
 
-func newSaboteur(p *Plan, cluster *local.Cluster, group int, start time.Time) *saboteur {
-	s := &saboteur{plan: p, cluster: cluster, group: group, start: start, victims: map[scenario.TargetKind][]*victim{}}
+func newSaboteur(p *Plan, cluster *local.Cluster, group int, start time.Time, recent func() int) *saboteur {
+	s := &saboteur{plan: p, cluster: cluster, group: group, start: start, recent: recent, primaries: map[float64]int{}, victims: map[scenario.TargetKind][]*victim{}}
 	for _, r := range cluster.Group(group) {
 		s.victims[scenario.OnReplicas] = append(s.victims[scenario.OnReplicas], &victim{node: r.Node, replica: r})
 	}
@@ -66,22 +71,21 @@ func (s *saboteur) until(ctx context.Context, t float64) error {
 }
 
 // run returns when every event has been performed and undone.
-func (s *saboteur) run(ctx context.Context, recentPrimary func() int) error {
+func (s *saboteur) run(ctx context.Context) error {
 	events := slices.DeleteFunc(s.plan.clusterEvents(), func(e scenario.Event) bool { return e.On == scenario.OnEdges && s.group > 0 })
 	slices.SortStableFunc(events, func(a, b scenario.Event) int { return cmp.Compare(a.At.Lo, b.At.Lo) })
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		primary := 0
 		for i := range events {
 			e := &events[i]
-			if i == 0 || e.At != events[i-1].At {
-				if err := s.until(ctx, e.At.Lo); err != nil {
-					return err
-				}
-				primary = s.primary(ctx, recentPrimary)
+			if err := s.until(ctx, e.At.Lo); err != nil {
+				return err
 			}
-			if err := s.begin(ctx, group, e, primary); err != nil {
-				return fmt.Errorf("%s at %g s: %w", e.Action, e.At.Lo, err)
+			primary := s.primaryAt(ctx, e.At.Lo)
+			for _, part := range s.partsOf(ctx, e) {
+				if err := s.begin(ctx, group, part, primary); err != nil {
+					return fmt.Errorf("%s at %g s: %w", e.Action, e.At.Lo, err)
+				}
 			}
 		}
 		return nil
@@ -89,13 +93,35 @@ func (s *saboteur) run(ctx context.Context, recentPrimary func() int) error {
 	return group.Wait()
 }
 
-func (s *saboteur) primary(ctx context.Context, recent func() int) int {
-	ctx, cancel := context.WithTimeout(ctx, primaryTimeout)
-	defer cancel()
-	if primary, err := s.cluster.Groups[s.group].Primary(ctx); err == nil {
-		return primary.Index
+// partsOf returns the event itself, or for one on a site what it does to this saboteur's nodes.
+func (s *saboteur) partsOf(ctx context.Context, e *scenario.Event) (parts []*scenario.Event) {
+	if e.On != scenario.OnSite {
+		return []*scenario.Event{e}
 	}
-	return recent()
+	replicas, edges := s.plan.AtSite(e, s.first.primaryAt(ctx, e.At.Lo), len(s.victims[scenario.OnReplicas]), len(s.victims[scenario.OnEdges]))
+	if len(replicas.Selectors) > 0 {
+		parts = append(parts, &replicas)
+	}
+	if len(edges.Selectors) > 0 && s.group == 0 {
+		parts = append(parts, &edges)
+	}
+	return parts
+}
+
+// primaryAt asks who leads once for all the events of one time, before any of them has begun.
+func (s *saboteur) primaryAt(ctx context.Context, at float64) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, asked := s.primaries[at]; !asked {
+		ctx, cancel := context.WithTimeout(ctx, primaryTimeout)
+		defer cancel()
+		if primary, err := s.cluster.Groups[s.group].Primary(ctx); err == nil {
+			s.primaries[at] = primary.Index
+		} else {
+			s.primaries[at] = s.recent()
+		}
+	}
+	return s.primaries[at]
 }
 
 func (s *saboteur) begin(ctx context.Context, group *errgroup.Group, e *scenario.Event, primary int) error {
@@ -176,7 +202,7 @@ func (s *saboteur) strike(ctx context.Context, e *scenario.Event, i int) error {
 	case scenario.SlowDisk:
 		err, undo = v.replica.SlowDisk(e.Rate), func() error { return v.replica.SlowDisk(0) }
 	case scenario.PowerLoss:
-		err = v.takeDown(v.replica.PowerLoss, nil)
+		err = v.cutPower()
 	case scenario.Restart:
 		err = v.takeDown(v.node.Stop, nil)
 		from = time.Since(s.start).Seconds()

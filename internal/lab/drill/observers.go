@@ -73,5 +73,5 @@ func (all observers) finish(r *record.Record, one func(i int, o *observe.Observe
 	}
 	wg.Wait()
 	r.Observer, r.Others = results[0], results[1:]
-	r.Observer.CPU = cpuTime()
+	r.Observer.CPU, r.Observer.PeakBytes = cpuTime(), peakMemory()
 }

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"corvale.example/harrowgate/internal/lab/drill/audit"
 	"corvale.example/harrowgate/internal/lab/drill/fleet"
 	"corvale.example/harrowgate/internal/lab/drill/link"
@@ -85,7 +87,10 @@ func NewPlan(name string, overrides scenario.Overrides) (*Plan, error) {
 // check refuses what the format allows and the cluster does not.
 func (p *Plan) check() error {
 	if p.TableCap > config.MaxSessions {
-		return fmt.Errorf("table_cap is %d, and a cluster has at most %d slots", p.TableCap, config.MaxSessions)
+		return fmt.Errorf("table_cap is %d, and a cluster has at most %d slots: pass --table-cap", p.TableCap, config.MaxSessions)
+	}
+	if p.Warm && scenario.Seconds(p.Duration+p.Drain) > fleet.LongestWarmRun {
+		return fmt.Errorf("duration and drain come to %g s, and a warm run can last %.0f s", p.Duration+p.Drain, fleet.LongestWarmRun.Seconds())
 	}
 	for _, g := range p.Groups {
 		if err := pki.CheckName(fmt.Sprintf("%s%s-%d", scenario.Root, g.Name, g.Count)); err != nil {
@@ -132,9 +137,11 @@ func steady(start time.Time) time.Time {
 	return now.Add(start.Round(0).Sub(now))
 }
 
-// Shard runs one shard against a running cluster. It asks for the start time once its credentials are issued.
-func Shard(ctx context.Context, p *Plan, cluster config.Cluster, index, of int, ready func() (time.Time, error)) (*record.Record, error) {
-	if need, room := fleet.Sockets(p.Scenario, index, of), socketsPerProcess(); need > room {
+// Shard runs one shard against a running cluster. It asks for the start time once its credentials are issued,
+// and in a warm run once its gateways have made their earlier writes, which they go on with until warmBy at the latest.
+func Shard(ctx context.Context, p *Plan, cluster config.Cluster, index, of int, warmBy time.Time, ready func() (time.Time, error)) (*record.Record, error) {
+	need, room := fleet.Sockets(p.Scenario, index, of), socketsPerProcess()
+	if need > room {
 		return nil, fmt.Errorf("shard %d of %d needs about %d sockets, and the open-file limit leaves it %d: use more shards", index, of, need, room)
 	}
 	authority, err := cluster.Authority()
@@ -144,6 +151,15 @@ func Shard(ctx context.Context, p *Plan, cluster config.Cluster, index, of int, 
 	shard, err := fleet.New(p.Scenario, index, of, authority, cluster.BinaryAddresses(), cluster.Group(0))
 	if err != nil {
 		return nil, err
+	}
+	if p.Warm {
+		var links []string
+		for _, replica := range cluster.Replicas[:cluster.GroupSize()] {
+			links = append(links, replica.Link)
+		}
+		if err := shard.Warm(ctx, links, room-need, warmBy.Add(-fleet.EarlierGrace)); err != nil {
+			return nil, err
+		}
 	}
 	start, err := ready()
 	if err != nil {
@@ -159,7 +175,7 @@ func Shard(ctx context.Context, p *Plan, cluster config.Cluster, index, of int, 
 		return nil, err
 	}
 	r := p.record(cluster, start)
-	r.Shard, result.CPU = result, cpuTime()-before
+	r.Shard, result.CPU, result.PeakBytes = result, cpuTime()-before, peakMemory()
 	return r, nil
 }
 
@@ -226,6 +242,16 @@ func cpuTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on bad arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// peakMemory is the most that this process has had resident, or 0 on other systems than Linux.
+func peakMemory() uint64 {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	status, _ := self.NewStatus()
+	return status.VmHWM
 }
 
 // socketsPerProcess is the open-file limit, less room for other files and for connections being replaced.

@@ -25,6 +25,8 @@ const (
 	startTimeout = time.Minute
 	// startLead lets the start time reach every shard before it comes.
 	startLead = 300 * time.Millisecond
+	// DefaultWarmFor is the longest that the earlier writes of a warm run take, unless the user says otherwise.
+	DefaultWarmFor = 10 * time.Minute
 )
 
 // Options says where and how Run plays a plan. All but Binary and Progress may be left zero.
@@ -34,11 +36,13 @@ type Options struct {
 	OutsideFaults bool   // with Dir: someone else performs the events on replicas and edges
 	Records       string // a folder to keep the records in
 	Shards        int
+	WarmFor       time.Duration // in a warm run: the longest that the earlier writes may take; DefaultWarmFor if 0
 	Progress      io.Writer
 
 	// These shape a new cluster.
 	ReplicationGroups, Replicas, Edges int
 	Lease                              time.Duration
+	Receipts, Topics                   int // the limits; by default they follow the scale
 }
 
 // Run plays a whole drill on this machine. If it goes wrong, it keeps the cluster's logs and says where.
@@ -99,7 +103,7 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 	defer cancel()
 	r.own, err = local.Start(starting, local.Options{
 		Binary: r.Binary, Dir: filepath.Join(r.work, "cluster"), Groups: r.ReplicationGroups, Commands: r.commands(), Replicas: r.Replicas, Edges: edges,
-		DiskBudget: r.wholeLog, Sessions: r.TableCap, Lease: r.Lease, Faults: r.needsInjection(), Seed: r.Seed,
+		DiskBudget: r.wholeLog, Sessions: r.TableCap, Lease: r.Lease, Limits: r.setLimits, Faults: r.needsInjection(), Seed: r.Seed,
 	})
 	if err != nil {
 		return nil, err
@@ -116,18 +120,35 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 	return r.playParts(ctx)
 }
 
+func (r *runner) setLimits(l *config.Limits) {
+	r.scaleLimits(l)
+	l.Receipts, l.Topics = cmp.Or(r.Receipts, l.Receipts), cmp.Or(r.Topics, l.Topics)
+}
+
 func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {
 	watching, err := newObservers(ctx, r.Plan, r.cluster, AllGroups)
 	if err != nil {
 		return nil, err
 	}
-	defer watching.close()
+	defer func() { watching.close() }()
+	if r.Warm {
+		_, _ = fmt.Fprintln(r.Progress, "Each gateway makes one write before the run.")
+	}
 	parts, running := errgroup.WithContext(ctx)
 	records := make([]*record.Record, r.Shards)
-	start, err := r.startShards(running, parts, records)
+	start, err := r.startShards(running, parts, records, func() (err error) {
+		if r.Warm { // the run begins after the earlier writes, which nobody needs to read
+			watching.close()
+			watching, err = newObservers(ctx, r.Plan, r.cluster, AllGroups)
+		}
+		return err
+	})
 	if err != nil {
-		cause := parts.Wait()
-		return nil, cmp.Or(ctx.Err(), cause, err)
+		if running.Err() != nil { // a shard has failed, and knows why
+			err = nil
+		}
+		cause := parts.Wait() // the shards end when they get no start time
+		return nil, cmp.Or(ctx.Err(), err, cause)
 	}
 	var saboteurs []*saboteur
 	for group, o := range watching {
@@ -136,9 +157,10 @@ func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {
 		}
 		o.Start(ctx, start)
 		if r.own != nil {
-			s := newSaboteur(r.Plan, r.own, group, start)
+			s := newSaboteur(r.Plan, r.own, group, start, func() int { return o.Progress().Primary })
 			saboteurs = append(saboteurs, s)
-			parts.Go(func() error { return s.run(running, func() int { return o.Progress().Primary }) })
+			s.first = saboteurs[0]
+			parts.Go(func() error { return s.run(running) })
 		}
 	}
 	defer showProgress(r.Progress, r.Plan, watching, start)()
@@ -166,13 +188,13 @@ func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {
 	return slices.Concat(records, []*record.Record{last}), cmp.Or(ctx.Err(), err)
 }
 
-// startShards returns the start time once every shard is ready for it.
-func (r *runner) startShards(ctx context.Context, parts *errgroup.Group, records []*record.Record) (start time.Time, err error) {
+// startShards returns the start time once every shard is ready for it, and prepare has returned.
+func (r *runner) startShards(ctx context.Context, parts *errgroup.Group, records []*record.Record, prepare func() error) (start time.Time, err error) {
 	file := filepath.Join(r.work, "scenario.toml")
 	if err := os.WriteFile(file, []byte(r.run.Text), 0o600); err != nil {
 		return start, err
 	}
-	args := append(r.flags(), "--dir", r.cluster.Dir, file)
+	args := append(r.flags(), "--warm-for", cmp.Or(r.WarmFor, DefaultWarmFor).String(), "--dir", r.cluster.Dir, file)
 	ready, decided := make(chan struct{}, r.Shards), make(chan struct{})
 	var common time.Time
 	defer close(decided)
@@ -195,6 +217,9 @@ func (r *runner) startShards(ctx context.Context, parts *errgroup.Group, records
 		case <-ctx.Done():
 			return start, ctx.Err()
 		}
+	}
+	if err := prepare(); err != nil {
+		return start, err
 	}
 	common = time.Now().Add(startLead)
 	return common, nil

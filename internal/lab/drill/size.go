@@ -2,6 +2,7 @@ package drill
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"slices"
 
@@ -9,6 +10,8 @@ import (
 	"corvale.example/harrowgate/internal/lab/drill/fleet"
 	"corvale.example/harrowgate/internal/lab/scenario"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/session"
 )
 
 // Good loads for a process, where there are cores to spare.
@@ -17,16 +20,26 @@ const (
 	gatewaysPerShard = 2000
 	writesPerEdge    = 500_000 // a second
 	writesPerShard   = 120_000
+	// In a warm run nearly every write is a gateway's only one for some time, and comes in datagrams of its own.
+	warmWritesPerEdge    = 50_000
+	warmWritesPerShard   = 20_000
+	warmGatewaysPerShard = 1_000_000
 )
 
 // shards is how many processes play the fleet on one machine.
 func (p *Plan) shards() int {
+	if p.Warm {
+		return max(p.forSockets(), min(max(p.Gateways()/warmGatewaysPerShard, p.peakRate()/warmWritesPerShard)+1, runtime.GOMAXPROCS(0)/2))
+	}
 	return max(p.forSockets(), min(max(p.Gateways()/gatewaysPerShard, p.peakRate()/writesPerShard), runtime.GOMAXPROCS(0)))
 }
 
 // edges is how many a cluster on the same machine is given.
 func (p *Plan) edges() int {
 	good := min(max(p.Gateways()/gatewaysPerEdge, p.peakRate()/writesPerEdge), runtime.GOMAXPROCS(0)/4)
+	if p.Warm {
+		good = min(p.peakRate()/warmWritesPerEdge, runtime.GOMAXPROCS(0)/4)
+	}
 	return max(2, p.forSockets(), p.EdgesNeeded(), good)
 }
 
@@ -47,11 +60,25 @@ func (p *Plan) peakRate() int {
 				surge = max(surge, e.Factor)
 			}
 		}
+		span := g.Interval
+		if g.Periodic && p.Warm {
+			span = min(span, max(g.Spread, 1))
+		}
 		if !g.Holder {
-			total += float64(g.Count) * g.Burst * surge / g.Interval
+			total += float64(g.Count) * g.Burst * surge / span
 		}
 	}
 	return int(min(total, 1e9))
+}
+
+// scaleLimits has a new cluster's receipts and topics follow the scale, so that a small run meets
+// them where the full one would. Topics whose number is the same at any scale keep their room.
+func (p *Plan) scaleLimits(l *config.Limits) {
+	scaled := func(n, most int) int {
+		return int(min(float64(most), max(1, math.Round(float64(n)*cmp.Or(p.run.Overrides.Scale, 1)))))
+	}
+	fixed := min(p.FixedTopics(), l.Topics-1)
+	l.Receipts, l.Topics = scaled(l.Receipts, session.MaxReceipts), fixed+scaled(l.Topics-fixed, broker.MaxTopics-fixed)
 }
 
 // heavyRate is the rate from which reading every replica during a run would slow the cluster on its machine.

@@ -36,6 +36,19 @@ func (v *victim) takeDown(stop func() error, revive func(context.Context) error)
 	return stop()
 }
 
+// cutPower leaves the process's peers to hear silence. An edge has no disk, so it is frozen, and killed on its return.
+func (v *victim) cutPower() error {
+	if v.replica != nil {
+		return v.takeDown(v.replica.PowerLoss, nil)
+	}
+	return v.takeDown(v.node.Pause, func(context.Context) error {
+		if err := v.node.Kill(); err != nil {
+			return err
+		}
+		return v.node.Start()
+	})
+}
+
 func (v *victim) bringBack(ctx context.Context) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -60,7 +60,7 @@ type worker struct {
 
 func (p *Plan) flags() []string {
 	o := p.run.Overrides
-	flags := []string{fmt.Sprintf("--ideal-links=%t", o.IdealLinks)}
+	flags := []string{fmt.Sprintf("--ideal-links=%t", o.IdealLinks), fmt.Sprintf("--warm=%t", o.Warm)}
 	if o.Scale != 0 {
 		flags = append(flags, fmt.Sprintf("--scale=%v", o.Scale))
 	}

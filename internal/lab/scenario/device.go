@@ -25,9 +25,23 @@ type Device struct {
 
 	s      *Scenario
 	weight float64
-	tick   uint64  // the next tick's number
-	last   float64 // Poisson: the time of the tick before it
+	place  Place
+	left   uint64 // writes that it may still make
 	phase  float64
+}
+
+// A Place is how far a device's ticks have been played.
+type Place struct {
+	tick uint64  // the next tick's number
+	last float64 // Poisson: the time of the tick before it
+}
+
+// Place returns how far NextTick has got.
+func (d *Device) Place() Place { return d.place }
+
+// Resume takes a device that has not been played to a place, by which it had made so many writes, backlog included.
+func (d *Device) Resume(p Place, made uint64) {
+	d.place, d.left = p, d.left-(max(made, uint64(d.Backlog))-uint64(d.Backlog))
 }
 
 // Name describes a device to a person.
@@ -53,9 +67,16 @@ func (s *Scenario) Has(id ID) bool {
 
 // Devices yields the gateways of one shard, and the clones that they get.
 func (s *Scenario) Devices(shard, shards int) iter.Seq[*Device] {
+	return s.devices(shard, shards, func(int, int) bool { return true })
+}
+
+func (s *Scenario) devices(shard, shards int, wanted func(group, i int) bool) iter.Seq[*Device] {
 	return func(yield func(*Device) bool) {
 		for g := range s.Groups {
 			for i := shard; i < s.Groups[g].Count; i += shards {
+				if !wanted(g, i) {
+					continue
+				}
 				d := s.Gateway(g, i)
 				if !yield(d) {
 					return
@@ -82,7 +103,8 @@ func (s *Scenario) Gateway(group, i int) *Device {
 	slices.SortStableFunc(d.Occurrences, func(a, b Occurrence) int { return cmp.Compare(a.Begin, b.Begin) })
 	vanished := slices.ContainsFunc(d.Occurrences, func(o Occurrence) bool { return o.Action == Vanish && o.Begin < d.Start })
 	if d.Start < s.Duration && !vanished {
-		d.Backlog = g.Backlog.integerAt(s.draws(tagDevice, id, 1).unit(0))
+		d.Backlog = int(min(d.left, uint64(g.Backlog.integerAt(s.draws(tagDevice, id, 1).unit(0)))))
+		d.left -= uint64(d.Backlog)
 	}
 	return d
 }
@@ -95,13 +117,13 @@ func (d *Device) clone(o Occurrence) *Device {
 
 func (s *Scenario) device(id ID, start float64) *Device {
 	g := &s.Groups[id.Group()]
-	d := &Device{ID: id, Start: start, s: s, weight: 1, last: start}
+	d := &Device{ID: id, Start: start, s: s, weight: 1, place: Place{last: start}, left: g.mostWrites(id.Index())}
 	if g.Skew != 1 {
 		d.weight = math.Pow(g.Skew, (float64(id.Index())+0.5)/float64(g.Count)) * math.Log(g.Skew) / (g.Skew - 1)
 	}
 	if g.Periodic {
-		d.phase = Range{0, g.Spread}.at(s.draws(tagDevice, id, 2).unit(0))
-		d.tick = uint64(max(0, (start-d.phase)/g.Interval-1))
+		d.phase = g.Offset + Range{0, g.Spread}.at(s.draws(tagDevice, id, 2).unit(0))
+		d.place.tick = uint64(max(0, (start-d.phase)/g.Interval-1))
 	}
 	return d
 }
@@ -130,18 +152,20 @@ func (d *Device) drawOccurrences(index int) {
 func (d *Device) NextTick() (at float64, writes int) {
 	g := &d.s.Groups[d.ID.Group()]
 	for {
-		draw := d.s.draws(tagTick, d.ID, d.tick)
+		draw := d.s.draws(tagTick, d.ID, d.place.tick)
 		if g.Periodic {
-			at = float64(float64(d.tick)*g.Interval) + d.phase
+			at = float64(float64(d.place.tick)*g.Interval) + d.phase
 		} else {
-			at = d.last + exponential(g.Interval, draw.unit(0))
+			at = d.place.last + exponential(g.Interval, draw.unit(0))
 		}
-		if at >= d.s.Duration || g.Holder {
+		if at >= d.s.Duration || g.Holder || d.left == 0 {
 			return math.Inf(1), 0
 		}
-		d.tick, d.last = d.tick+1, at
+		d.place = Place{d.place.tick + 1, at}
 		writes = int(float64(g.Burst*d.weight*d.factor(at)) + draw.unit(1))
 		if writes > 0 {
+			writes = int(min(uint64(writes), d.left))
+			d.left -= uint64(writes)
 			return at, writes
 		}
 	}

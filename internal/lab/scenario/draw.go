@@ -64,15 +64,6 @@ func pick(totals []float64, u float64) int {
 	return sort.Search(len(totals)-1, func(i int) bool { return totals[i] > x })
 }
 
-// Topic is the index, in its group's Topics, of the topic of a device's write n.
-func (s *Scenario) Topic(id ID, n uint64) int {
-	g, u := &s.Groups[id.Group()], s.draws(tagWrite, id, n).unit(0)
-	if g.topicSkew == 0 { // the totals are 1, 2, 3..., and searching them would miss the cache at each step
-		return min(int(u*float64(len(g.topicTotals))), len(g.topicTotals)-1)
-	}
-	return pick(g.topicTotals, u)
-}
-
 // Payload returns the bytes of a device's write n. It reuses buf if that is large enough.
 func (s *Scenario) Payload(buf []byte, id ID, n uint64) []byte {
 	g, d := &s.Groups[id.Group()], s.draws(tagWrite, id, n)

@@ -46,6 +46,7 @@ const (
 	OnConsumer TargetKind = "consumer"
 	OnReplicas TargetKind = "replica"
 	OnEdges    TargetKind = "edge"
+	OnSite     TargetKind = "site"
 )
 
 var actionsOn = map[TargetKind][]Action{
@@ -53,9 +54,10 @@ var actionsOn = map[TargetKind][]Action{
 	OnConsumer: {Outage, Reboot},
 	OnReplicas: {Kill, PowerLoss, Restart, Pause, Partition, Deafen, Wipe, OldDisk, Slow, Cap, SlowDisk},
 	OnEdges:    {Kill, Restart, Pause, Slow, Cap},
+	OnSite:     {Kill, PowerLoss, Pause},
 }
 
-// Event is something that happens to a group, a consumer, some replicas or some edges.
+// Event is something that happens to a group, a consumer, some replicas, some edges or a site.
 type Event struct {
 	At        Range
 	Action    Action
@@ -72,8 +74,8 @@ type Event struct {
 	Rate, StreamRate int64
 }
 
-// OnCluster reports whether the event acts on replicas or edges.
-func (e *Event) OnCluster() bool { return e.On == OnReplicas || e.On == OnEdges }
+// OnCluster reports whether the event acts on replicas, edges or a site.
+func (e *Event) OnCluster() bool { return e.On == OnReplicas || e.On == OnEdges || e.On == OnSite }
 
 var (
 	replicaSelector = regexp.MustCompile(`^(?:primary|all|(backup)([1-4])|(replica)([0-4]))$`)
@@ -115,9 +117,9 @@ func (e *Event) Resolve(primary int, busy []bool) ([]int, error) {
 	return slices.Compact(matched), nil
 }
 
-// EdgesNeeded is the fewest edges that the scenario's selectors need.
+// EdgesNeeded is the fewest edges that the scenario's sites and selectors need.
 func (s *Scenario) EdgesNeeded() int {
-	need := 0
+	need := s.Sites
 	for _, e := range s.Events {
 		for _, selector := range e.Selectors {
 			if m := edgeSelector.FindStringSubmatch(selector); m != nil && e.On == OnEdges {

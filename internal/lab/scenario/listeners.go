@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"fmt"
-	"math"
 	"slices"
 )
 
@@ -24,21 +23,6 @@ func (g *Group) ListenerPrefix(i int) string { return fmt.Sprintf("%s%d/", g.Pre
 
 // ListenerOf returns which listener follows a topic of a group that has listeners.
 func (g *Group) ListenerOf(topic int) int { return topic % g.Listeners }
-
-// nameTopics gives the group its topics, each listener topicsEach of them if it has any.
-func (g *Group) nameTopics() {
-	g.Topics, g.topicTotals = nil, nil
-	total := 0.0
-	for i := range g.topicsEach * max(1, g.Listeners) {
-		total += 1 / math.Pow(float64(i+1), g.topicSkew)
-		g.topicTotals = append(g.topicTotals, total)
-		if g.Listeners == 0 {
-			g.Topics = append(g.Topics, fmt.Sprint(g.Prefix(), i))
-		} else {
-			g.Topics = append(g.Topics, fmt.Sprint(g.ListenerPrefix(g.ListenerOf(i)), i/g.Listeners))
-		}
-	}
-}
 
 func (s *Scenario) parseListeners(t *table) Listeners {
 	defer t.done()
@@ -73,12 +57,12 @@ func (s *Scenario) shareTopics() error {
 		if l.Gateways >= 0 {
 			l.Count = s.Groups[l.Gateways].Count
 		}
-		g := &s.Groups[l.Source]
-		g.Listeners = l.Count
-		if g.topicsEach*g.Listeners > maxTopics {
-			return fmt.Errorf("listeners %q give group %q more than %d topics", l.Name, g.Name, maxTopics)
+		s.Groups[l.Source].Listeners = l.Count
+	}
+	for i := range s.Groups {
+		if err := s.Groups[i].weighTopics(); err != nil {
+			return err
 		}
-		g.nameTopics()
 	}
 	return nil
 }

@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	maxCount   = 1<<31 - 2 // a gateway's number has 32 bits of its id
-	maxTables  = 1<<16 - 1 // groups, and events: each has 16 bits of an id
-	maxTopics  = 1 << 20   // in a group
-	maxPayload = 1 << 30
+	maxCount       = 1<<31 - 2 // a gateway's number has 32 bits of its id
+	maxTables      = 1<<16 - 1 // groups, and events: each has 16 bits of an id
+	maxTopics      = 1 << 20   // in a group, or for each of its gateways or listeners
+	maxGroupTopics = 1 << 27
+	maxPayload     = 1 << 30
 
 	// IdentityBytes is the part of a payload that names the write.
 	IdentityBytes = 16
@@ -42,6 +43,7 @@ func Parse(text []byte) (*Scenario, error) {
 		Warmup:   top.number("warmup", 0, aTime),
 		Drain:    top.number("drain", 60, aTime),
 		TableCap: int(top.number("table_cap", 65536, integers(1, maxCount))),
+		Sites:    int(top.number("sites", 1, integers(1, maxSites))),
 	}
 	if v, ok := top.take("seed"); ok {
 		top.check("seed", v, integers(0, math.MaxInt64))
@@ -73,6 +75,7 @@ func Parse(text []byte) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.sample()
 	return s, nil
 }
 
@@ -133,8 +136,15 @@ func (s *Scenario) parseGroup(t *table) Group {
 		t.fail("spread", "%v is above the interval, %v", g.Spread, g.Interval)
 	}
 
+	t.onlyIf(g.Periodic, "offset", `arrival = "periodic"`)
+	g.Offset = t.number("offset", 0, aTime)
+	if g.Offset >= g.Interval {
+		t.fail("offset", "%v is not below the interval, %v", g.Offset, g.Interval)
+	}
+
+	g.TopicChoice = TopicChoice(t.text("topic_choice", string(AnyTopic), string(OwnTopic), string(EachTopic)))
+	t.onlyIf(g.TopicChoice != EachTopic, "topic_skew", "groups that draw their topics")
 	g.topicSkew, g.topicsEach = t.number("topic_skew", 0, aFactor), int(t.number("topics", 1, integers(1, maxTopics)))
-	g.nameTopics()
 
 	rows := list[any](t, "payload", "[weight, min, max] rows")
 	if rows == nil {
@@ -186,6 +196,9 @@ func (s *Scenario) parseEvent(t *table) Event {
 	if e.On == OnGroup && s.Groups[e.Index].Holder && e.Action == Clone {
 		t.fail("action", "a holder cannot be cloned")
 	}
+	if e.On == OnGroup && s.Groups[e.Index].TopicChoice == EachTopic && e.Action == Clone {
+		t.fail("action", "a clone would write a second time to topics that get one write each")
+	}
 	if e.On == OnGroup {
 		e.At, e.Length = t.span("at", aTime), t.span("length", aTime)
 	} else {
@@ -231,6 +244,13 @@ func (s *Scenario) parseTarget(t *table, e *Event) {
 			e.On, e.Index = OnConsumer, i
 			return
 		}
+		if siteSelector.MatchString(name) {
+			e.On = OnSite
+			if s.Sites == 1 || siteNamed(name) >= s.Sites {
+				t.fail("target", "%q needs more sites than %d: set \"sites\" at the top of the file", name, s.Sites)
+			}
+			return
+		}
 	} else {
 		e.Selectors = list[string](t, "target", "selectors")
 	}
@@ -239,7 +259,7 @@ func (s *Scenario) parseTarget(t *table, e *Event) {
 		if edgeSelector.MatchString(selector) {
 			on = OnEdges
 		} else if !replicaSelector.MatchString(selector) {
-			t.fail("target", "%q is not a selector, nor a lone group or consumer", selector)
+			t.fail("target", "%q is not a selector, nor a lone group, consumer or site", selector)
 		}
 		if i > 0 && on != e.On {
 			t.fail("target", "one event cannot act on both replicas and edges")

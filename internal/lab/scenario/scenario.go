@@ -17,6 +17,8 @@ type Scenario struct {
 	Warmup    float64
 	Drain     float64
 	TableCap  int
+	Sites     int
+	Warm      bool // see Overrides
 	Groups    []Group
 	Consumers []Consumer
 	Listeners []Listeners
@@ -34,6 +36,7 @@ type Group struct {
 	Backlog   Range
 	Periodic  bool
 	Interval  float64
+	Offset    float64
 	Spread    float64
 	Burst     float64
 	Skew      float64
@@ -41,15 +44,19 @@ type Group struct {
 	Holder    bool // kind = "holder"
 	Lease     bool // sessions = "lease"
 	TLSOnly   bool // transport = "tls"
-	Topics    []string
 	Payload   []Range
 	Depth     int
 	Link      Link
 	Listeners int // that share out its topics
 
+	TopicChoice TopicChoice
+
+	wholeStride, listenerStride int  // see sample
+	rivalled                    bool // some of its credentials may get a second client
+
 	topicsEach    int
 	topicSkew     float64
-	topicTotals   []float64 // running totals of the weights
+	topicTotals   []float64 // running totals of the weights, if they differ
 	payloadTotals []float64
 }
 
@@ -83,6 +90,8 @@ type Overrides struct {
 	Seed       *uint64 `json:"seed,omitempty"`
 	TableCap   int     `json:"table_cap,omitempty"` // taken as it is, not scaled
 	IdealLinks bool    `json:"ideal_links,omitempty"`
+	// Warm starts with a fleet that holds its tickets and has written before, and plays only a sample of it as whole clients.
+	Warm bool `json:"warm,omitempty"`
 }
 
 // With returns a copy of s with the overrides applied.
@@ -112,9 +121,11 @@ func (s *Scenario) With(o Overrides) (*Scenario, error) {
 		c.Consumers[i].Speed *= o.Scale
 	}
 	c.Listeners = slices.Clone(s.Listeners)
+	c.Warm = o.Warm
 	if err := c.shareTopics(); err != nil {
 		return nil, err
 	}
+	c.sample()
 	if o.Seed != nil {
 		c.Seed = *o.Seed
 	}

@@ -42,7 +42,7 @@ func TestCheckValues(t *testing.T) {
 	s := load(t, "steady.toml", 1)
 	d := s.Gateway(0, 0)
 	at, _ := d.NextTick()
-	first := fmt.Sprintf("%.6f %s %d", at, s.Groups[0].Topics[s.Topic(d.ID, 0)], len(s.Payload(nil, d.ID, 0)))
+	first := fmt.Sprintf("%.6f %s %d", at, s.Groups[0].TopicName(s.Topic(d.ID, 0)), len(s.Payload(nil, d.ID, 0)))
 	if first != "16.465769 $drill/meters/205 271" {
 		t.Errorf("first write: %s", first)
 	}
@@ -80,29 +80,36 @@ func event(keys string) string { return "[[event]]\n" + strings.ReplaceAll(keys,
 
 func TestErrorsNameTheCause(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                                                        "duration: is required",
-		"duration = 1":                                            "group: is required",
-		"duration = \n":                                           "line 1",
-		"sead = 1\n" + minimal:                                    `"sead": unknown key`,
-		"seed = -1\n" + minimal:                                   "seed: -1 is not an integer",
-		"drain = inf\n" + minimal:                                 "drain: +Inf is not",
-		"warmup = nan\n" + minimal:                                "warmup: NaN is not",
-		minimal + "colour = 1":                                    `[[group]] 1, "colour": unknown key`,
-		minimal + "depth = 1.5":                                   "depth: 1.5 is not an integer",
-		minimal + "rtt = [2, 1]":                                  "runs backwards",
-		minimal + "loss = 0.1":                                    "loss: 0.1 is not a list of 2",
-		minimal + "loss = [0, 2]":                                 "loss: 2 is not",
-		minimal + "interval = 0":                                  "interval: 0 is not",
-		minimal + "spread = 1":                                    "spread: is only for",
-		minimal + "kind = 'x'":                                    `kind: "x" is not one of`,
-		minimal + "payload = [[1,8,9]]":                           "payload: 8 is not",
-		minimal + "payload = []":                                  "payload: must be a list",
-		minimal + "[[consumer]]\nname='g'":                        "already taken",
-		minimal + "[[consumer]]\nname='all'":                      "replica selector",
-		minimal + "[[consumer]]\nname='c'\nsource=['h']":          `no group is named "h"`,
-		minimal + event("at=1; action='melt'; target='g'"):        `"melt" is not one of the group actions`,
-		minimal + event("at=1; action='wipe'; target='edge0'"):    "not one of the edge actions",
-		minimal + event("at=1; action='kill'; target='replica5'"): `"replica5" is not a selector`,
+		"":                                           "duration: is required",
+		"duration = 1":                               "group: is required",
+		"duration = \n":                              "line 1",
+		"sead = 1\n" + minimal:                       `"sead": unknown key`,
+		"seed = -1\n" + minimal:                      "seed: -1 is not an integer",
+		"drain = inf\n" + minimal:                    "drain: +Inf is not",
+		"warmup = nan\n" + minimal:                   "warmup: NaN is not",
+		minimal + "colour = 1":                       `[[group]] 1, "colour": unknown key`,
+		minimal + "depth = 1.5":                      "depth: 1.5 is not an integer",
+		minimal + "rtt = [2, 1]":                     "runs backwards",
+		minimal + "loss = 0.1":                       "loss: 0.1 is not a list of 2",
+		minimal + "loss = [0, 2]":                    "loss: 2 is not",
+		minimal + "interval = 0":                     "interval: 0 is not",
+		minimal + "spread = 1":                       "spread: is only for",
+		minimal + "offset = 1":                       "offset: is only for",
+		minimal + "arrival = 'periodic'\noffset = 2": "offset: 2 is not below",
+		minimal + "topic_choice = 'each'\ntopic_skew = 1":                              "topic_skew: is only for",
+		minimal + "topic_choice = 'own'\n[[listeners]]\nname='l'\nsource='g'\ncount=1": "cannot be \"own\"",
+		minimal + event("at=1; action='kill'; target='site0'"):                         "needs more sites than 1",
+		"sites = 3\n" + minimal + event("at=1; action='kill'; target='site3'"):         "needs more sites than 3",
+		"sites = 3\n" + minimal + event("at=1; action='wipe'; target='site1'"):         "not one of the site actions",
+		minimal + "kind = 'x'":                                             `kind: "x" is not one of`,
+		minimal + "payload = [[1,8,9]]":                                    "payload: 8 is not",
+		minimal + "payload = []":                                           "payload: must be a list",
+		minimal + "[[consumer]]\nname='g'":                                 "already taken",
+		minimal + "[[consumer]]\nname='all'":                               "replica selector",
+		minimal + "[[consumer]]\nname='c'\nsource=['h']":                   `no group is named "h"`,
+		minimal + event("at=1; action='melt'; target='g'"):                 `"melt" is not one of the group actions`,
+		minimal + event("at=1; action='wipe'; target='edge0'"):             "not one of the edge actions",
+		minimal + event("at=1; action='kill'; target='replica5'"):          `"replica5" is not a selector`,
 		minimal + event("at=1; action='kill'; target=['all','edge1']"):     "both replicas and edges",
 		minimal + event("at=[1,2]; action='kill'; target='all'"):           "at:",
 		minimal + event("at=1; action='outage'; target='g'; length=inf"):   "length: +Inf",
@@ -188,7 +195,7 @@ func TestResolve(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(minimal + "payload=[[1,16,20]]\n" + event("at=1; action='kill'; target=['all']; length=inf"))
 	f.Fuzz(func(t *testing.T, text string) {
-		if s, err := Parse([]byte(text)); err == nil && s.Topic(0, 0) >= len(s.Groups[0].Topics) {
+		if s, err := Parse([]byte(text)); err == nil && s.Topic(0, 0) >= s.Groups[0].TopicCount() {
 			t.Error("drew a topic that does not exist")
 		}
 	})

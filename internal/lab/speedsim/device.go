@@ -137,7 +137,7 @@ func (d *device) add(writes int) {
 func (d *device) handOver() {
 	s, id := d.w.scenario, d.schedule.ID
 	for ; d.handed < min(d.unfinished.len(), d.group.Depth); d.handed++ {
-		topic, payload := []byte(d.group.Topics[s.Topic(id, d.made)]), s.Payload(nil, id, d.made)
+		topic, payload := d.group.AppendTopic(nil, s.Topic(id, d.made)), s.Payload(nil, id, d.made)
 		d.core.Add(gateway.Write{Write: wire.Write{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload}})
 		d.made++
 	}

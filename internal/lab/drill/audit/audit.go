@@ -39,15 +39,16 @@ const (
 // Check returns every violation in a run.
 func Check(set *record.Set) record.Findings {
 	found := record.Findings{}
-	stored := make(map[scenario.ID]storedIn, len(set.Observer.Stored))
+	stored, made := newByDevice[storedIn](set.Scenario), newByDevice[*record.Device](set.Scenario)
 	for _, o := range set.Observers() {
 		checkLog(&found, set.Scenario, o)
-		for _, s := range o.Stored {
+		for i := range o.Stored {
+			s := &o.Stored[i]
 			// Its writes would have no one order, and a retry could run in both.
-			if other := stored[s.ID].log; other != nil {
+			if other := stored.at(s.ID).log; other != nil {
 				found.Add(Split, "%s has records in groups %d and %d", set.Scenario.Name(s.ID), other.Index, o.Index)
 			}
-			stored[s.ID] = storedIn{s, o}
+			*stored.at(s.ID) = storedIn{s, o}
 		}
 	}
 	for _, i := range set.Missing {
@@ -55,14 +56,15 @@ func Check(set *record.Set) record.Findings {
 	}
 	for _, shard := range set.Shards {
 		found.Merge(shard.Findings)
-		checkSchedule(&found, set.Scenario, shard)
-		for _, d := range shard.Devices {
-			checkDevice(&found, set, d, stored[d.ID])
-			delete(stored, d.ID)
+		for i := range shard.Devices {
+			d := &shard.Devices[i]
+			checkDevice(&found, set, d, *stored.at(d.ID))
+			*made.at(d.ID) = d
 		}
+		checkSchedule(&found, set.Scenario, shard, made)
 	}
 	for _, s := range set.Observer.Stored {
-		if _, left := stored[s.ID]; left && !slices.Contains(set.Missing, s.ID.Index()%set.Shards[0].Of) {
+		if *made.at(s.ID) == nil && !slices.Contains(set.Missing, s.ID.Index()%set.Shards[0].Of) {
 			found.Add(Phantom, "%s has records, but never ran", set.Scenario.Name(s.ID))
 		}
 	}
@@ -70,9 +72,34 @@ func Check(set *record.Set) record.Findings {
 	return found
 }
 
+// byDevice has a value for each of a scenario's devices. For ten million, a map would take several times the memory.
+type byDevice[T any] struct {
+	gateways [][]T // by group
+	clones   map[scenario.ID]*T
+}
+
+func newByDevice[T any](s *scenario.Scenario) *byDevice[T] {
+	all := &byDevice[T]{clones: map[scenario.ID]*T{}}
+	for i := range s.Groups {
+		all.gateways = append(all.gateways, make([]T, s.Groups[i].Count))
+	}
+	return all
+}
+
+// at takes an id that the scenario has.
+func (all *byDevice[T]) at(id scenario.ID) *T {
+	if id.Copy() == 0 {
+		return &all.gateways[id.Group()][id.Index()]
+	}
+	if all.clones[id] == nil {
+		all.clones[id] = new(T)
+	}
+	return all.clones[id]
+}
+
 // storedIn is a device's records, and the log that has them. It is zero if there are none.
 type storedIn struct {
-	record.Stored
+	*record.Stored
 	log *record.Observer
 }
 
@@ -95,14 +122,14 @@ func checkLog(all *record.Findings, s *scenario.Scenario, o *record.Observer) {
 }
 
 // checkSchedule checks the drill itself: a shard that skipped writes would pass too easily.
-func checkSchedule(found *record.Findings, s *scenario.Scenario, shard *record.Shard) {
-	made := make(map[scenario.ID]uint64, len(shard.Devices))
-	for _, d := range shard.Devices {
-		made[d.ID] = d.Writes
-	}
+func checkSchedule(found *record.Findings, s *scenario.Scenario, shard *record.Shard, devices *byDevice[*record.Device]) {
 	for d := range s.Devices(shard.Index, shard.Of) {
-		if due := d.Writes(); made[d.ID] != due {
-			found.Add(Unfinished, "%s made %d writes, and the scenario has %d", s.Name(d.ID), made[d.ID], due)
+		var made uint64
+		if told := *devices.at(d.ID); told != nil {
+			made = told.Writes
+		}
+		if due := d.Writes(); made != due {
+			found.Add(Unfinished, "%s made %d writes, and the scenario has %d", s.Name(d.ID), made, due)
 		}
 	}
 }
@@ -112,17 +139,22 @@ func checkSchedule(found *record.Findings, s *scenario.Scenario, shard *record.S
 func outOfReach(set *record.Set, d *record.Device, stored *storedIn, n uint64, replied bool) bool {
 	return slices.ContainsFunc(set.Observers(), func(o *record.Observer) bool {
 		cutShort := o.Unread > 0 || o.NoPrimary || set.ShardsEnded > set.ObserverEnded
-		return (stored.log == nil || stored.log == o) && cutShort && n >= extent(&stored.Stored) && (!replied || d.LastCommit > o.End-o.Unread)
+		return (stored.log == nil || stored.log == o) && cutShort && n >= extent(stored.Stored) && (!replied || d.LastCommit > o.End-o.Unread)
 	})
 }
 
-func checkDevice(found *record.Findings, set *record.Set, d record.Device, in storedIn) {
+var noRecords record.Stored
+
+func checkDevice(found *record.Findings, set *record.Set, d *record.Device, in storedIn) {
+	if in.Stored == nil {
+		in.Stored = &noRecords
+	}
 	s, stored := set.Scenario, in.Stored
 	var marks uint64
 	complete, onlyReplied := true, true
 	exceptions := d.Exceptions
-	for n := range max(d.Writes, extent(&stored)) {
-		mark := markOf(&stored, n)
+	for n := range max(d.Writes, extent(stored)) {
+		mark := markOf(stored, n)
 		if len(exceptions) > 0 && n >= exceptions[0].From+exceptions[0].Count {
 			exceptions = exceptions[1:]
 		}
@@ -133,7 +165,7 @@ func checkDevice(found *record.Findings, set *record.Set, d record.Device, in st
 		replied := outcome == "" && n < d.Writes
 		switch {
 		case mark == 0 && (replied || outcome == record.ReplyLost):
-			if outOfReach(set, &d, &in, n, replied) {
+			if outOfReach(set, d, &in, n, replied) {
 				found.Add(Unfinished, "write %d of %s was acknowledged, and the observer stopped short of it", n, s.Name(d.ID))
 			} else {
 				found.Add(Lost, "write %d of %s", n, s.Name(d.ID))

@@ -47,8 +47,10 @@ const maxLeap = 1 << 20
 type Ledger struct {
 	s        *scenario.Scenario
 	groups   []groupLedger
-	clones   map[scenario.ID]*record.Stored
+	clones   map[scenario.ID]*deviceLedger
+	spilled  [][]byte // the marks of devices that have more than fit a deviceLedger
 	commit   uint64
+	writers  int // devices that have a record
 	inverted uint64
 	found    record.Findings
 	scratch  []byte
@@ -62,16 +64,24 @@ type groupLedger struct {
 	offsets   []uint64 // by topic: the offset expected next, 0 before the first record
 }
 
+// A deviceLedger is a record.Stored without pointers, so that the collector need not visit millions.
+type deviceLedger struct {
+	replies uint64
+	first   [7]byte // the marks, while they fit
+	count   uint8   // of those
+	spill   uint32  // once they do not, one more than their index in Ledger.spilled
+}
+
 type gatewayLedger struct {
-	stored           record.Stored
+	deviceLedger
 	session, request uint64 // of the credential's last record, whichever device wrote it
 }
 
 // NewLedger returns an empty ledger.
 func NewLedger(s *scenario.Scenario) *Ledger {
-	l := &Ledger{s: s, groups: make([]groupLedger, len(s.Groups)), clones: map[scenario.ID]*record.Stored{}}
+	l := &Ledger{s: s, groups: make([]groupLedger, len(s.Groups)), clones: map[scenario.ID]*deviceLedger{}}
 	for i, g := range s.Groups {
-		l.groups[i] = groupLedger{gateways: make([]gatewayLedger, g.Count), offsets: make([]uint64, len(g.Topics))}
+		l.groups[i] = groupLedger{gateways: make([]gatewayLedger, g.Count), offsets: make([]uint64, g.TopicCount())}
 		l.groups[i].listeners = make([]record.Sequence, g.Listeners)
 	}
 	return l
@@ -81,6 +91,7 @@ func NewLedger(s *scenario.Scenario) *Ledger {
 func (l *Ledger) Count(group int) uint64 { return l.groups[group].sequence.Count }
 
 // Add takes the next record. It ignores one outside the groups' topics: a cluster may have other users.
+// It also ignores what a fleet wrote before a warm run.
 func (l *Ledger) Add(r *Record) {
 	if r.Commit <= l.commit {
 		l.found.Add(BadNumbering, "commit %d follows commit %d", r.Commit, l.commit)
@@ -88,7 +99,7 @@ func (l *Ledger) Add(r *Record) {
 	l.commit = r.Commit
 	id, n, ok := scenario.Identify(r.Payload)
 	inner, ours := strings.CutPrefix(r.Topic, scenario.Root)
-	if !ours {
+	if !ours || scenario.IsEarlier(r.Payload) {
 		return
 	}
 	name, _, _ := strings.Cut(inner, "/")
@@ -110,8 +121,8 @@ func (l *Ledger) Add(r *Record) {
 	}
 	group.offsets[topic] = r.Offset + 1
 	group.last = r.Commit
-	if len(group.listeners) > 0 {
-		Extend(&group.listeners[l.s.Groups[id.Group()].ListenerOf(topic)], r)
+	if g := &l.s.Groups[id.Group()]; g.Listeners > 0 && g.Listens(g.ListenerOf(topic)) {
+		Extend(&group.listeners[g.ListenerOf(topic)], r)
 	}
 
 	gateway := &group.gateways[id.Index()]
@@ -122,20 +133,20 @@ func (l *Ledger) Add(r *Record) {
 	}
 	gateway.session, gateway.request = r.Session, r.Request
 
-	stored := &gateway.stored
+	stored := &gateway.deviceLedger
 	if id.Copy() > 0 {
 		stored = l.clones[id]
 		if stored == nil {
-			stored = new(record.Stored)
+			stored = new(deviceLedger)
 			l.clones[id] = stored
 		}
 	}
-	stored.ID = id
-	l.mark(stored, n, r)
+	l.mark(stored, id, n, r)
 }
 
 func (l *Ledger) damage(r *Record, id scenario.ID, n uint64, topic int) (part string) {
-	if r.Topic != l.s.Groups[id.Group()].Topics[topic] {
+	l.scratch = l.s.Groups[id.Group()].AppendTopic(l.scratch[:0], topic)
+	if r.Topic != string(l.scratch) {
 		return "topic"
 	}
 	l.scratch = AppendCredential(l.scratch[:0], l.s, id)
@@ -149,21 +160,48 @@ func (l *Ledger) damage(r *Record, id scenario.ID, n uint64, topic int) (part st
 	return ""
 }
 
-func (l *Ledger) mark(d *record.Stored, n uint64, r *Record) {
-	switch next := uint64(len(d.Marks)); {
+// marks returns a device's marks, by write number.
+func (l *Ledger) marks(d *deviceLedger) []byte {
+	if d.spill > 0 {
+		return l.spilled[d.spill-1]
+	}
+	return d.first[:d.count:d.count]
+}
+
+// lengthen gives a device room for so many marks, and returns them.
+func (l *Ledger) lengthen(d *deviceLedger, count uint64) []byte {
+	marks := l.marks(d)
+	if len(marks) == 0 {
+		l.writers++
+	}
+	if count <= uint64(len(d.first)) {
+		d.count = uint8(count)
+		return l.marks(d)
+	}
+	if d.spill == 0 {
+		l.spilled = append(l.spilled, nil)
+		d.spill = uint32(len(l.spilled))
+	}
+	l.spilled[d.spill-1] = append(marks, make([]byte, count-uint64(len(marks)))...)
+	return l.marks(d)
+}
+
+func (l *Ledger) mark(d *deviceLedger, id scenario.ID, n uint64, r *Record) {
+	marks := l.marks(d)
+	switch next := uint64(len(marks)); {
 	case n > next+maxLeap:
-		l.found.Add(Phantom, "commit %d is write %d of %s", r.Commit, n, l.s.Name(d.ID))
+		l.found.Add(Phantom, "commit %d is write %d of %s", r.Commit, n, l.s.Name(id))
 		return
 	case n >= next:
-		d.Marks = append(d.Marks, make([]byte, n+1-next)...)
-	case d.Marks[n] != 0:
-		l.found.Add(Doubled, "write %d of %s, again at commit %d", n, l.s.Name(d.ID), r.Commit)
+		marks = l.lengthen(d, n+1)
+	case marks[n] != 0:
+		l.found.Add(Doubled, "write %d of %s, again at commit %d", n, l.s.Name(id), r.Commit)
 		return
 	default:
-		l.found.Add(Reordered, "write %d of %s took effect after write %d", n, l.s.Name(d.ID), next-1)
-		for later, topic := n+1, l.s.Topic(d.ID, n); later < next; later++ {
-			if l.s.Topic(d.ID, later) == topic {
-				if d.Marks[later] != 0 {
+		l.found.Add(Reordered, "write %d of %s took effect after write %d", n, l.s.Name(id), next-1)
+		for later, topic := n+1, l.s.Topic(id, n); later < next; later++ {
+			if l.s.Topic(id, later) == topic {
+				if marks[later] != 0 {
 					l.inverted++
 				}
 				break
@@ -171,12 +209,18 @@ func (l *Ledger) mark(d *record.Stored, n uint64, r *Record) {
 		}
 	}
 	hash, mark := Reply{r.Commit, r.Offset, r.Session, r.Request}.hash(n)
-	d.Replies, d.Marks[n] = d.Replies+hash, mark
+	d.replies, marks[n] = d.replies+hash, mark
 }
 
 // Close writes the ledger into an observer's record.
 func (l *Ledger) Close(o *record.Observer) {
-	for _, group := range l.groups {
+	o.Stored = make(record.StoredList, 0, l.writers)
+	store := func(id scenario.ID, d *deviceLedger) {
+		if marks := l.marks(d); len(marks) > 0 {
+			o.Stored = append(o.Stored, record.Stored{ID: id, Replies: d.replies, Marks: marks})
+		}
+	}
+	for g, group := range l.groups {
 		o.Groups = append(o.Groups, group.sequence)
 		if len(l.s.Listeners) > 0 {
 			heard := record.Heard{Last: group.last}
@@ -185,14 +229,12 @@ func (l *Ledger) Close(o *record.Observer) {
 			}
 			o.Heard = append(o.Heard, heard)
 		}
-		for _, gateway := range group.gateways {
-			if len(gateway.stored.Marks) > 0 {
-				o.Stored = append(o.Stored, gateway.stored)
-			}
+		for i := range group.gateways {
+			store(scenario.NewID(g, 0, i), &group.gateways[i].deviceLedger)
 		}
 	}
-	for _, clone := range l.clones {
-		o.Stored = append(o.Stored, *clone)
+	for id, clone := range l.clones {
+		store(id, clone)
 	}
 	slices.SortFunc(o.Stored, func(a, b record.Stored) int { return cmp.Compare(a.ID, b.ID) })
 	o.OutOfOrder = l.inverted

@@ -50,13 +50,13 @@ func markOf(d *record.Stored, n uint64) byte {
 // Uncompared counts the devices whose replies could not be compared with their records: they
 // missed a reply to a write that ran, and their marks were thinned away.
 func Uncompared(set *record.Set) (devices int) {
-	counts := map[scenario.ID]uint64{}
+	counts := newByDevice[uint64](set.Scenario)
 	for _, d := range set.Observer.Stored {
-		counts[d.ID] = d.Count
+		*counts.at(d.ID) = d.Count
 	}
 	for _, shard := range set.Shards {
 		for _, d := range shard.Devices {
-			if len(d.Exceptions) > 0 && d.Exceptions[0].From < counts[d.ID] {
+			if len(d.Exceptions) > 0 && d.Exceptions[0].From < *counts.at(d.ID) {
 				devices++
 			}
 		}

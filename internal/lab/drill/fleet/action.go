@@ -56,6 +56,23 @@ func (g *gateway) apply(c change) {
 	}
 }
 
+// skipChanges gives a gateway that wakes the power and the link that its first n changes left it with.
+func (g *gateway) skipChanges(n int) {
+	for _, c := range g.changes[:n] {
+		count := &g.down
+		if c.occurrence == nil || c.occurrence.Action.CutsPower() {
+			count = &g.off
+		}
+		if c.occurrence == nil || c.ends {
+			*count--
+		} else {
+			*count++
+		}
+	}
+	g.changes, g.changed = g.changes[n:], n
+	g.link.SetDown(g.down > 0)
+}
+
 func (g *gateway) disrupt(c change) {
 	if g.off == 0 && g.down == 0 {
 		g.interrupted(c.at)
@@ -66,6 +83,9 @@ func (g *gateway) disrupt(c change) {
 		g.powerOff()
 		if action != scenario.Reboot {
 			g.outbox = nil
+			if g.light != nil {
+				g.light.forget()
+			}
 			g.giveUpAll(record.Abandoned)
 		}
 	case action == scenario.Outage:
@@ -123,16 +143,18 @@ func (g *gateway) powerOn() {
 		g.stopHolder = g.hold()
 		return
 	}
-	config := client.Config{Window: min(g.group.Depth, wire.MaxWindow), Lease: g.group.Lease}
-	// Only a reboot reads an outbox, so the other gateways are spared its cost.
-	if slices.ContainsFunc(g.device.Occurrences, func(o scenario.Occurrence) bool { return o.Action == scenario.Reboot }) {
-		if g.outbox == nil {
-			g.outbox = new(client.MemoryOutbox)
-		}
-		config.Outbox = g.outbox
-		config.Recovered = func(w client.Write, r client.Result, err error) { g.finish(w.Tag, r, err) }
+	g.startClient()
+}
+
+func (g *gateway) startClient() {
+	var c publisher
+	if g.light == nil {
+		c = g.newWhole()
+	} else if err := g.light.boot(); err == nil {
+		c = g.light
+	} else {
+		g.shard.fail(err)
 	}
-	c := g.connect(g.link, config)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.client = c
@@ -148,14 +170,13 @@ func (g *gateway) powerOff() {
 	c := g.client
 	g.client = nil
 	g.mu.Unlock()
-	g.shard.kill(c, g.link)
+	if c != nil {
+		c.kill()
+	}
 }
 
 // kill ends a client with no goodbye.
 func (shard *Shard) kill(c *client.Client, l *link.Link) {
-	if c == nil {
-		return
-	}
 	l.Silence()
 	c.Kill()
 	stats := c.Stats()

@@ -1,9 +1,11 @@
 // Package fleet runs one shard of a scenario's gateways. Each is a real client with a credential
-// and sockets of its own, and its writes fall due whether or not the cluster keeps up.
+// and sockets of its own, and its writes fall due whether or not the cluster keeps up. In a warm run
+// only a sample are such whole clients. The others run the client's core while they are awake: see swarm.
 package fleet
 
 import (
 	"context"
+	"crypto/tls"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -22,13 +24,16 @@ import (
 
 // Shard is the gateways whose number, modulo the number of shards, is its index.
 type Shard struct {
-	s        *scenario.Scenario
-	edges    []string
-	first    wire.Group // of the cluster
-	gateways []*gateway
-	audience *audience
-	meter    meter
-	dials    map[string]map[string]*turns // by group, or "" for listeners, and by edge; see pacedTransport
+	s         *scenario.Scenario
+	edges     []string
+	first     wire.Group // of the cluster
+	authority *pki.Authority
+	prefixes  [][]string // by group: the topics that its credentials allow
+	gateways  []*gateway // the whole clients
+	swarm     *swarm     // the others, in a warm run
+	audience  *audience
+	meter     meter
+	dials     map[string]map[string]*turns // by group, or "" for listeners, and by edge; see pacedTransport
 
 	clock      link.Clock
 	sockets    *link.Sockets
@@ -39,36 +44,29 @@ type Shard struct {
 	throwaways sync.WaitGroup
 }
 
-// New issues the shard's credentials, in memory. Gateways of kind "command" get priority.
+// New issues the credentials of the shard's whole clients, in memory. For a warm run, Warm comes next.
 func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []string, first wire.Group) (*Shard, error) {
-	shard := &Shard{s: s, edges: edges, first: first, meter: newMeter(s, index, of), dials: map[string]map[string]*turns{"": turnsFor(edges)}}
+	shard := &Shard{s: s, edges: edges, first: first, authority: authority, meter: newMeter(s, index, of), dials: map[string]map[string]*turns{"": turnsFor(edges)}}
 	for i := range s.Groups {
 		shard.dials[s.Groups[i].Name] = turnsFor(edges)
+		shard.prefixes = append(shard.prefixes, []string{s.Groups[i].Prefix()})
 	}
 	if first.Several() {
 		shard.meter.result.Frontiers = make([]record.Frontier, first.Count)
 	}
 	var issuing errgroup.Group
 	issuing.SetLimit(runtime.GOMAXPROCS(0))
-	for d := range s.Devices(index, of) {
+	for d := range s.WholeDevices(index, of) {
 		g := newGateway(shard, d)
-		name := CredentialName(s, d.ID, first.Count)
 		shard.gateways = append(shard.gateways, g)
-		issuing.Go(func() error {
-			group := &s.Groups[d.ID.Group()]
-			credential, err := authority.Issue(pki.Identity{
-				Name: name, Role: pki.RoleGateway,
-				Topics: []string{group.Prefix()}, Follow: follows(s, d.ID), Priority: group.Command,
-			})
-			if err == nil {
-				g.tls = credential.ClientTLS(pki.RoleEdge)
-			}
+		issuing.Go(func() (err error) {
+			g.tls, err = shard.issue(d.ID)
 			return err
 		})
 	}
 	err := issuing.Wait()
 	if err == nil {
-		shard.audience, err = newAudience(shard, index, of, authority)
+		shard.audience, err = newAudience(shard, index, of)
 	}
 	return shard, err
 }
@@ -82,11 +80,40 @@ func CredentialName(s *scenario.Scenario, id scenario.ID, logs int) string {
 	return name
 }
 
-func (shard *Shard) attach(l *link.Link, g *gateway) {
-	l.Attach(&pacedTransport{shard: shard, group: g.group.Name, UDPTransport: client.UDPTransport{
-		TLSTransport: client.TLSTransport{Config: g.tls, DialContext: shard.sockets.Dial}, Listen: shard.sockets.Listen,
-	}})
+// logOf returns a device's replication group.
+func (shard *Shard) logOf(id scenario.ID) int {
+	if !shard.first.Several() {
+		return 0
+	}
+	return wire.GroupOf(CredentialName(shard.s, id, shard.first.Count), shard.first.Count)
 }
+
+// identity is what a device may do as a writer. Gateways of kind "command" get priority.
+func (shard *Shard) identity(id scenario.ID) pki.Identity {
+	return pki.Identity{
+		Name: CredentialName(shard.s, id, shard.first.Count), Role: pki.RoleGateway,
+		Topics: shard.prefixes[id.Group()], Priority: shard.s.Groups[id.Group()].Command,
+	}
+}
+
+// issue makes a certificate for a device.
+func (shard *Shard) issue(id scenario.ID) (*tls.Config, error) {
+	who := shard.identity(id)
+	who.Follow = follows(shard.s, id)
+	credential, err := shard.authority.Issue(who)
+	if err != nil {
+		return nil, err
+	}
+	return credential.ClientTLS(pki.RoleEdge), nil
+}
+
+func (shard *Shard) transport(id scenario.ID, credential *tls.Config) client.Transport {
+	return &pacedTransport{shard: shard, group: shard.s.Groups[id.Group()].Name, UDPTransport: client.UDPTransport{
+		TLSTransport: client.TLSTransport{Config: credential, DialContext: shard.sockets.Dial}, Listen: shard.sockets.Listen,
+	}}
+}
+
+func (shard *Shard) attach(l *link.Link, g *gateway) { l.Attach(shard.transport(g.device.ID, g.tls)) }
 
 // connect makes a client that has never seen the cluster, so that it has no TLS session to resume.
 func (g *gateway) connect(l *link.Link, config client.Config) *client.Client {
@@ -116,7 +143,13 @@ func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, er
 	shard.ctx, shard.fail = context.WithCancelCause(ctx)
 	shard.scheduled.Store(int64(len(shard.gateways)))
 	for _, g := range shard.gateways {
-		g.rearm()
+		g.start()
+	}
+	if shard.swarm != nil {
+		if err := shard.swarm.start(); err != nil {
+			shard.fail(err)
+			return nil, err
+		}
 	}
 	listening, stopListening := context.WithCancel(ctx)
 	if err := shard.audience.start(listening); err != nil {
@@ -124,7 +157,7 @@ func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, er
 	}
 	s := shard.s
 	err = link.Sleep(shard.ctx, scenario.Seconds(s.Duration)-shard.now())
-	for err == nil && (shard.scheduled.Load() > 0 || shard.unfinished.Load() > 0 && shard.now() < scenario.Seconds(s.Duration+s.Drain)) {
+	for err == nil && (shard.scheduled.Load() > 0 || shard.busy() && shard.now() < scenario.Seconds(s.Duration+s.Drain)) {
 		err = link.Sleep(shard.ctx, 20*time.Millisecond)
 	}
 	err = context.Cause(shard.ctx)
@@ -139,6 +172,9 @@ func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, er
 	}
 	shard.throwaways.Wait()
 	result := &shard.meter.result
+	if shard.swarm != nil && err == nil {
+		onClock(&shard.clock, shard.swarm.stop)
+	}
 	result.Listeners = shard.audience.finish(ctx, stopListening)
 	result.Findings.Merge(shard.audience.found)
 	for _, g := range shard.gateways {
@@ -147,15 +183,23 @@ func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, er
 		}
 		result.Devices = append(result.Devices, g.tally.Device)
 	}
+	if shard.swarm != nil && err == nil {
+		result.Devices, result.Warm = shard.swarm.appendDevices(result.Devices), new(shard.swarm.counts)
+	}
 	return result, err
 }
 
-// Sockets estimates the most sockets that a shard holds at once. A connection that dies
+// busy reports whether a write is unfinished, or a sleeper is still to be woken.
+func (shard *Shard) busy() bool {
+	return shard.swarm != nil && shard.swarm.scheduled.Load() > 0 || shard.unfinished.Load() > 0
+}
+
+// Sockets estimates the most sockets that a shard's whole clients hold at once. A connection that dies
 // in silence keeps its socket until the edge reaps it, which takes up to about reapedAfter.
 func Sockets(s *scenario.Scenario, index, of int) int {
 	const reapedAfter = 120 // seconds
 	total := 0
-	for d := range s.Devices(index, of) {
+	for d := range s.WholeDevices(index, of) {
 		most, first := 0, 0
 		var dead []float64
 		for _, o := range d.Occurrences {
@@ -169,7 +213,7 @@ func Sockets(s *scenario.Scenario, index, of int) int {
 		total += 1 + most
 	}
 	for _, l := range s.Listeners {
-		total += l.Count/of + 1
+		total += s.Groups[l.Source].Listening()/of + 1
 	}
 	return total
 }

@@ -21,20 +21,24 @@ type gateway struct {
 	group  *scenario.Group
 	tls    *tls.Config
 	link   *link.Link
-	play   func() // step, made once
+	play   func() // of a whole client: step and rearm, made once
+	light  *light // nil for a whole client
+	index  uint32 // with light: among the swarm's sleepers
 
 	// stepping is held while the schedule plays. Callbacks never take it, so the client can be killed under it.
 	stepping   sync.Mutex
 	tick       due
+	beforeTick scenario.Place // of the device
 	changes    []change
+	changed    int           // how many have been taken from changes
 	off, down  int           // how many occurrences keep it so
 	outbox     client.Outbox // changed only while there is no client
 	spareLinks []*link.Link  // of throwaway clients
 	stopHolder func()        // set while a holder is on
 
 	mu       sync.Mutex
-	client   *client.Client // nil while it is off
-	waiting  []due          // the unfinished writes, oldest first
+	client   publisher // nil while it is off
+	waiting  []due     // the unfinished writes, oldest first
 	made     uint64
 	handed   uint64      // to the client
 	tally    audit.Tally // whose Writes counts the finished ones
@@ -59,23 +63,35 @@ func newGateway(shard *Shard, d *scenario.Device) *gateway {
 		watch = func([]byte) {}
 	}
 	g.link, g.tally.ID = link.New(shard.s, &shard.clock, d.ID, watch), d.ID
-	g.play = g.step
 	g.changes = changesOf(d, shard.s.Duration)
 	g.nextTick()
 	return g
 }
 
 func (g *gateway) nextTick() {
+	g.beforeTick = g.device.Place()
 	at, count := g.device.NextTick()
 	g.tick = due{scenario.Seconds(at), count}
 }
 
 // next is the time of the next tick or change.
-func (g *gateway) next() time.Duration {
-	if len(g.changes) > 0 {
-		return min(g.tick.at, g.changes[0].at)
+func (g *gateway) next() time.Duration { return nextOf(g.tick.at, g.changes) }
+
+func nextOf(tick time.Duration, changes []change) time.Duration {
+	if len(changes) > 0 {
+		return min(tick, changes[0].at)
 	}
-	return g.tick.at
+	return tick
+}
+
+// start has the clock play a whole client's schedule.
+func (g *gateway) start() {
+	g.play = func() {
+		if g.step() {
+			g.rearm()
+		}
+	}
+	g.rearm()
 }
 
 func (g *gateway) rearm() {
@@ -86,24 +102,37 @@ func (g *gateway) rearm() {
 	}
 }
 
-func (g *gateway) step() {
+// step plays what is due, and reports whether the run goes on.
+func (g *gateway) step() bool {
 	g.stepping.Lock()
 	defer g.stepping.Unlock()
 	if g.shard.ctx.Err() != nil {
-		return
+		return false
 	}
 	now := g.shard.now()
 	g.shard.meter.behind(now - g.next())
 	for g.next() <= now {
 		if len(g.changes) > 0 && g.changes[0].at <= g.tick.at {
 			g.apply(g.changes[0])
-			g.changes = g.changes[1:]
+			g.changes, g.changed = g.changes[1:], g.changed+1
 		} else {
 			g.add(g.tick)
 			g.nextTick()
 		}
 	}
-	g.rearm()
+	return true
+}
+
+// addRest makes every write that is still to come, for a gateway without power at the end of the run.
+func (g *gateway) addRest() {
+	for _, c := range g.changes {
+		if c.occurrence == nil {
+			g.add(due{c.at, g.device.Backlog})
+		}
+	}
+	for ; g.tick.count > 0; g.nextTick() {
+		g.add(g.tick)
+	}
 }
 
 func (g *gateway) add(d due) {
@@ -121,17 +150,19 @@ func (g *gateway) add(d due) {
 // above the client's window, so a greater depth would send nothing sooner.
 const maxHanded = 128
 
-var payloads = sync.Pool{New: func() any { return new([]byte) }}
+// A draft is room for a write on its way to the client.
+type draft struct{ topic, payload []byte }
+
+var drafts = sync.Pool{New: func() any { return new(draft) }}
 
 // handOver gives the client the oldest waiting writes, up to the group's depth.
 func (g *gateway) handOver() {
-	s, id, payload := g.shard.s, g.device.ID, payloads.Get().(*[]byte)
-	defer payloads.Put(payload)
+	s, id, w := g.shard.s, g.device.ID, drafts.Get().(*draft)
+	defer drafts.Put(w)
 	for g.client != nil && g.handed < g.made && g.handed-g.tally.Writes < uint64(min(g.group.Depth, maxHanded)) {
 		n := g.handed
-		*payload = s.Payload(*payload, id, n)
-		w := client.Write{Topic: g.group.Topics[s.Topic(id, n)], Payload: *payload, Tag: n}
-		if err := g.client.PublishAsync(g.shard.ctx, w, func(r client.Result, err error) { g.finish(n, r, err) }); err != nil {
+		w.topic, w.payload = g.group.AppendTopic(w.topic[:0], s.Topic(id, n)), s.Payload(w.payload, id, n)
+		if err := g.client.publish(n, w.topic, w.payload); err != nil {
 			g.shard.fail(fmt.Errorf("write %d of %s: %w", n, s.Name(id), err))
 			return
 		}
@@ -153,8 +184,8 @@ func (g *gateway) oldest() time.Duration {
 	return at
 }
 
-// finish is the client's callback, which comes in the order of the writes.
-func (g *gateway) finish(n uint64, r client.Result, err error) {
+// ended is the client's callback, which comes in the order of the writes. A write that got its reply has no outcome.
+func (g *gateway) ended(n uint64, outcome record.Outcome, reply audit.Reply) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.client == nil && g.outbox == nil {
@@ -164,17 +195,15 @@ func (g *gateway) finish(n uint64, r client.Result, err error) {
 		g.shard.fail(fmt.Errorf("the client of %s finished write %d when write %d was next", g.shard.s.Name(g.device.ID), n, g.tally.Writes))
 		return
 	}
-	switch outcome := client.OutcomeOf(err); {
-	case outcome == client.DidNotRun:
-		g.giveUp(record.Rejected)
-	case outcome != client.Ran:
-		g.giveUp(record.Unknown)
-	case r.ReplyLost:
-		g.tally.Ended(n, record.ReplyLost)
+	switch outcome {
+	case "":
+		g.tally.Replied(n, reply)
+		g.acknowledged()
+	case record.ReplyLost:
+		g.tally.Ended(n, outcome)
 		g.acknowledged()
 	default:
-		g.tally.Replied(n, audit.Reply{Commit: r.Commit, Offset: r.Offset, Session: r.Session, Request: r.Request})
-		g.acknowledged()
+		g.giveUp(outcome)
 	}
 	g.handOver()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,11 +62,11 @@ func follows(s *scenario.Scenario, id scenario.ID) []string {
 }
 
 // newAudience must follow the issuing of the gateways' credentials.
-func newAudience(shard *Shard, index, of int, authority *pki.Authority) (*audience, error) {
+func newAudience(shard *Shard, index, of int) (*audience, error) {
 	s := shard.s
 	a := &audience{shard: shard, results: make([]record.Listeners, len(s.Listeners))}
 	issue := func(name string) (*tls.Config, error) {
-		credential, err := authority.Issue(pki.Identity{Name: name, Role: pki.RoleConsumer})
+		credential, err := shard.authority.Issue(pki.Identity{Name: name, Role: pki.RoleConsumer})
 		if err != nil {
 			return nil, err
 		}
@@ -78,12 +79,15 @@ func newAudience(shard *Shard, index, of int, authority *pki.Authority) (*audien
 	var err error
 	for table, spec := range s.Listeners {
 		for i := index; i < spec.Count && err == nil; i += of {
+			if !s.Groups[spec.Source].Listens(i) {
+				continue
+			}
 			l := &listener{table: table, index: i}
 			a.listeners = append(a.listeners, l)
-			if spec.Gateways >= 0 {
-				l.tls = gateways[scenario.NewID(spec.Gateways, 0, i)]
-			} else {
+			if spec.Gateways < 0 {
 				l.tls, err = issue(fmt.Sprintf("drill-%s-%d", spec.Name, i))
+			} else if l.tls = gateways[scenario.NewID(spec.Gateways, 0, i)]; l.tls == nil {
+				l.tls, err = shard.issue(scenario.NewID(spec.Gateways, 0, i))
 			}
 		}
 	}
@@ -160,6 +164,7 @@ func (a *audience) listen(ctx context.Context, l *listener, spec *scenario.Liste
 			break
 		}
 		arrived := time.Now()
+		batch.Records = slices.DeleteFunc(batch.Records, func(r client.Record) bool { return scenario.IsEarlier(r.Payload) })
 		for i := range batch.Records {
 			audit.Extend(&l.heard, (*audit.Record)(&batch.Records[i]))
 		}

@@ -26,7 +26,10 @@ type tap struct {
 
 func newTap(shard *Shard, d *scenario.Device) *tap {
 	t := &tap{shard: shard, id: d.ID, rivalAt: record.Forever}
-	t.log = wire.GroupOf(CredentialName(shard.s, d.ID, shard.first.Count), shard.first.Count)
+	t.log = shard.logOf(d.ID)
+	if shard.swarm != nil { // a gateway that holds a ticket may never be greeted
+		t.lease = time.Duration(shard.swarm.mint.greetings[t.log].Lease) * time.Millisecond
+	}
 	rival := slices.IndexFunc(d.Occurrences, func(o scenario.Occurrence) bool {
 		return o.Action == scenario.Clone || o.Action == scenario.Reregister
 	})

@@ -21,6 +21,14 @@ var errDisconnected = errors.New("the link was disconnected")
 // dialer sends no TCP keep-alives, which would pass beneath the emulated link.
 var dialer = net.Dialer{KeepAlive: -1}
 
+// sharedBuffer is what a socket that many gateways use asks for, each way.
+const sharedBuffer = 4 << 20
+
+// enlarge gives a shared socket its buffers. The system may grant less, and datagrams that do not fit are lost.
+func enlarge(conn *net.UDPConn) {
+	_, _ = conn.SetReadBuffer(sharedBuffer), conn.SetWriteBuffer(sharedBuffer)
+}
+
 // Link is one device's network. It is a client.DatagramTransport.
 type Link struct {
 	s     *scenario.Scenario

@@ -104,11 +104,23 @@ func sourceFor(addr string) net.IP {
 // Listen opens a socket for datagrams to addr and its like. It needs no goroutine: receive
 // is called on the clock's.
 func (s *Sockets) Listen(addr string, receive func(datagram []byte)) (client.PacketConn, error) {
+	return s.listen(addr, receive, false)
+}
+
+// Share is Listen for a socket that many gateways use.
+func (s *Sockets) Share(addr string, receive func(datagram []byte)) (client.PacketConn, error) {
+	return s.listen(addr, receive, true)
+}
+
+func (s *Sockets) listen(addr string, receive func(datagram []byte), shared bool) (client.PacketConn, error) {
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: sourceFor(addr)})
 	if err != nil {
 		return nil, err
 	}
-	c := &packetSocket{sockets: s, receive: receive}
+	if shared {
+		enlarge(conn)
+	}
+	c := &packetSocket{sockets: s, receive: receive, shared: shared}
 	if c.Socket, err = descriptor.Take(conn); err != nil {
 		return nil, err
 	}
@@ -123,13 +135,14 @@ type packetSocket struct {
 	*descriptor.Socket
 	sockets *Sockets
 	receive func(datagram []byte)
+	shared  bool
 	polled  int64 // the number of the last poll that found input
 }
 
 func (c *packetSocket) ready(uint32) {
 	// Input in two polls in a row may be a queue, which is then emptied.
 	s := c.sockets
-	queued := c.polled == s.polls-1
+	queued := c.shared || c.polled == s.polls-1
 	for c.polled = s.polls; ; {
 		n, err := c.Receive(s.buffer[:])
 		if err == nil {

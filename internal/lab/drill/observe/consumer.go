@@ -120,9 +120,14 @@ func (c *consumer) process(i int, records []client.Record) {
 		seen += s.Count
 	}
 	c.result.MostBehind = max(c.result.MostBehind, stored-min(stored, seen))
-	c.result.Lag.AddMany(lag, uint64(len(records)))
+	before := c.result.Sources[i].Count
 	for r := range records {
-		audit.Extend(&c.result.Sources[i], (*audit.Record)(&records[r]))
+		if !scenario.IsEarlier(records[r].Payload) {
+			audit.Extend(&c.result.Sources[i], (*audit.Record)(&records[r]))
+		}
+	}
+	if n := c.result.Sources[i].Count - before; n > 0 {
+		c.result.Lag.AddMany(lag, n)
 	}
 }
 

@@ -15,8 +15,9 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// Format is the version of the record files, which are gzipped JSON.
-const Format = 1
+// Format is the version of the record files, which are gzipped JSON. Format 1, which is still
+// read, differs only in that its lists of devices are not packed.
+const Format = 2
 
 // Extension ends the name of a record's file.
 const Extension = ".json.gz"
@@ -28,7 +29,7 @@ const maxBytes = 4 << 30
 func (r *Record) Encode() ([]byte, error) {
 	r.Format = Format
 	var file bytes.Buffer
-	zipper := gzip.NewWriter(&file)
+	zipper, _ := gzip.NewWriterLevel(&file, gzip.BestSpeed) // the level is valid; most of a large record is hashes
 	err := errors.Join(json.NewEncoder(zipper).Encode(r), zipper.Close())
 	return file.Bytes(), err
 }
@@ -55,8 +56,8 @@ func Decode(data []byte) (*Record, error) {
 	var r Record
 	err = json.Unmarshal(text, &r)
 	switch {
-	case r.Format != 0 && r.Format != Format:
-		return nil, fmt.Errorf("drill record of format %d: this build reads format %d", r.Format, Format)
+	case r.Format < 0 || r.Format > Format:
+		return nil, fmt.Errorf("drill record of format %d: this build reads formats up to %d", r.Format, Format)
 	case err != nil:
 		return nil, fmt.Errorf("not a drill record: %w", err)
 	case r.Format == 0 || r.parts() != 1:

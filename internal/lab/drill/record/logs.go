@@ -71,6 +71,7 @@ func (o *Observer) addFigures(more *Observer) {
 	t.Peak, t.Compared = max(t.Peak, more.Table.Peak), t.Compared+more.Table.Compared
 	t.Registrations, t.Evictions = t.Registrations+more.Table.Registrations, t.Evictions+more.Table.Evictions
 	o.OutOfOrder, o.CPU = o.OutOfOrder+more.OutOfOrder, o.CPU+more.CPU
+	o.PeakBytes += more.PeakBytes
 }
 
 func (o *Observer) addTimeline(more *Observer, replicasBefore int) {

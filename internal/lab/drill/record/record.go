@@ -44,7 +44,7 @@ func (r *Run) Scenario() (*scenario.Scenario, error) {
 type Shard struct {
 	Index, Of int
 	Groups    []Group
-	Devices   []Device
+	Devices   DeviceList  // those that made no write may be left out
 	Listeners []Listeners `json:",omitempty"`
 	Frontier  Frontier
 	Frontiers []Frontier `json:",omitempty"` // in its place, by log, if there are several
@@ -53,7 +53,31 @@ type Shard struct {
 	Traffic   Traffic
 	Behind    Histogram // how late the shard's own timers ran
 	CPU       time.Duration
+	PeakBytes uint64   `json:",omitempty"` // of resident memory
+	Warm      *Warm    `json:",omitempty"`
 	Findings  Findings `json:",omitempty"`
+}
+
+// Warm counts the gateways of a warm run that were not whole clients.
+type Warm struct {
+	Gateways int `json:"gateways"`
+	// Written is how many of them had a write acknowledged before the run.
+	Written int `json:"written_before"`
+	// MostAwake is the most that were awake at once. Over several shards it is the sum of each one's most.
+	MostAwake int `json:"most_awake"`
+	// WokenLate counts the times that one had to wait for another to fall asleep.
+	WokenLate int `json:"woken_late"`
+	// DialsNotMade counts the connections that they wanted while their shard had no socket to spare.
+	DialsNotMade int `json:"dials_not_made"`
+}
+
+// Add adds o to w.
+func (w *Warm) Add(o *Warm) {
+	w.Gateways += o.Gateways
+	w.Written += o.Written
+	w.MostAwake += o.MostAwake
+	w.WokenLate += o.WokenLate
+	w.DialsNotMade += o.DialsNotMade
 }
 
 // Group holds one group's waits. Writes due in the warm-up are left out.
@@ -135,7 +159,7 @@ type Observer struct {
 	After, End uint64 // the commit numbers that the run lies between
 	Unread     uint64 // how many of the last of them no replica was read for
 	NoPrimary  bool   // none answered at the end, so the run may have gone on past End
-	Stored     []Stored
+	Stored     StoredList
 	Groups     []Sequence // every group's records
 	Replicas   []Replica
 	Rereads    []Replica `json:",omitempty"` // of those that were away, after the run
@@ -153,6 +177,7 @@ type Observer struct {
 	Usage      []Process         `json:",omitempty"`
 	Edges      int
 	CPU        time.Duration
+	PeakBytes  uint64   `json:",omitempty"` // of its process's resident memory
 	Findings   Findings `json:",omitempty"`
 }
 

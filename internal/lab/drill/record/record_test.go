@@ -84,7 +84,8 @@ func TestDecodeRefusesOtherFiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	for want, data := range map[string][]byte{
-		"format 2":           zip(`{"Format": 2, "Shard": 5}`),
+		"cut short":          zip(`{"Format": 2, "Shard": {"Devices": "AgEB"}}`),
+		"format 3":           zip(`{"Format": 3, "Shard": 5}`),
 		"neither":            zip(`{"Format": 1}`),
 		"not a drill record": []byte("plain text"),
 		"damaged":            whole[:len(whole)-3],
@@ -117,6 +118,8 @@ func TestGatherRefusesMixedRecords(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
+	f.Add(`{"Format": 2, "Shard": {"Devices": "AQABAAAAAAAAAAAAAAEAAQE="}}`)
+	f.Add(`{"Format": 2, "Observer": {"Stored": "AQAAAAAAAAAAAAABBw=="}}`)
 	f.Add(`{"Format": 1, "Shard": {"Behind": {"First": 65535, "Counts": [1]}}}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		r, err := Decode(zip(text))

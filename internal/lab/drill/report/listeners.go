@@ -11,6 +11,7 @@ import (
 // Listeners are the figures of one [[listeners]] table.
 type Listeners struct {
 	Count   int        `json:"count"`
+	Played  int        `json:"played"` // fewer than Count in a large warm run; the other figures are of these
 	Records uint64     `json:"records"`
 	Lag     Quantiles  `json:"lag"`
 	CatchUp *Quantiles `json:"catch_up,omitempty"`
@@ -25,7 +26,7 @@ func mergeListeners(set *record.Set) map[string]Listeners {
 			sum.Lag.Merge(&shard.Listeners[i].Lag)
 			sum.CatchUp.Merge(&shard.Listeners[i].CatchUp)
 		}
-		figures := Listeners{Count: l.Count, Records: sum.Heard.Count, Lag: quantiles(&sum.Lag)}
+		figures := Listeners{Count: l.Count, Played: set.Scenario.Groups[l.Source].Listening(), Records: sum.Heard.Count, Lag: quantiles(&sum.Lag)}
 		if l.PauseLength > 0 {
 			figures.CatchUp = new(quantiles(&sum.CatchUp))
 		}
@@ -37,7 +38,11 @@ func mergeListeners(set *record.Set) map[string]Listeners {
 func (r *Report) listenerFacts() (facts []Fact) {
 	for _, name := range slices.Sorted(maps.Keys(r.Listeners)) {
 		l := r.Listeners[name]
-		text := fmt.Sprintf("%s: %s heard %s records, lag p50 %v, p99 %v, worst %v", name, number(l.Count), number(l.Records), l.Lag.P50, l.Lag.P99, l.Lag.Max)
+		who := number(l.Count)
+		if l.Played < l.Count {
+			who = fmt.Sprintf("a sample of %s out of %s", number(l.Played), who)
+		}
+		text := fmt.Sprintf("%s: %s heard %s records, lag p50 %v, p99 %v, worst %v", name, who, number(l.Records), l.Lag.P50, l.Lag.P99, l.Lag.Max)
 		if l.CatchUp != nil {
 			text += fmt.Sprintf("; after the pause half had caught up in %v, and all in %v", l.CatchUp.P50, l.CatchUp.Max)
 		}

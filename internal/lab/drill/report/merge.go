@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -43,6 +44,7 @@ func New(set *record.Set) *Report {
 	r.addGaps(set)
 	r.addLags(o)
 	r.addNotes(set)
+	r.Passed = len(r.Violations) == 0 && r.Writes.failed() == 0
 	return r
 }
 
@@ -124,7 +126,13 @@ func (r *Report) mergeTraffic(set *record.Set) {
 		traffic.Add(shard.Traffic)
 		behind.Merge(&shard.Behind)
 		r.Runner.ShardCPU += shard.CPU.Seconds()
+		r.Runner.ShardPeakBytes += shard.PeakBytes
+		if shard.Warm != nil {
+			r.Runner.Warm = cmp.Or(r.Runner.Warm, new(record.Warm))
+			r.Runner.Warm.Add(shard.Warm)
+		}
 	}
+	r.Runner.ObserverPeakBytes = set.Observer.PeakBytes
 	r.Runner.Shards, r.Runner.Behind, r.Runner.ObserverCPU = set.Shards[0].Of, quantiles(&behind), set.Observer.CPU.Seconds()
 	r.Table.Refusals, r.Table.EndsChecked = traffic.Refusals, traffic.EndsChecked
 	r.Clients = Clients{traffic.Connections, traffic.FailedDials, traffic.Datagrams, traffic.Registrations, traffic.SessionsLost, traffic.Retransmits}
@@ -230,6 +238,17 @@ func (r *Report) addNotes(set *record.Set) {
 			why = " Cloned credentials can cause that."
 		}
 		note(`Unknown writes ran at most once, but their gateways could not learn which; they count as "never".%s`, why)
+	}
+	if w := r.Runner.Warm; w != nil {
+		if w.Written < w.Gateways {
+			note("%s gateways had no write acknowledged before the run, so the cluster may have met them first during it.", number(w.Gateways-w.Written))
+		}
+		if w.WokenLate > 0 {
+			note("The drill had as many gateways awake as it allows, so %s times one had to wait to begin. The latencies include that.", number(w.WokenLate))
+		}
+		if w.DialsNotMade > 0 {
+			note("The drill had no socket for %s connections that gateways wanted, and those gateways saw their dials time out.", number(w.DialsNotMade))
+		}
 	}
 	if r.Runner.Behind.P99 > millis(laggingRunner) {
 		note("The drill itself ran late (p99 %v), and the latencies include that.", r.Runner.Behind.P99)

@@ -23,6 +23,8 @@ type Report struct {
 	Replicas          int                `json:"replicas"`
 	Edges             int                `json:"edges"`
 
+	// Passed is whether the audit found no violation, and no write was rejected, unknown or pending.
+	Passed     bool            `json:"passed"`
 	Violations record.Findings `json:"violations"`
 	Notes      []string        `json:"notes,omitempty"`
 	Writes     Writes          `json:"writes"`
@@ -62,6 +64,8 @@ type Writes struct {
 	Pending      uint64 `json:"pending"`
 	ByReceipt    uint64 `json:"acknowledged_by_receipt"`
 }
+
+func (w Writes) failed() uint64 { return w.Rejected + w.Unknown + w.Pending }
 
 // Table is the session table's part in the run.
 type Table struct {
@@ -132,6 +136,10 @@ type Runner struct {
 	Behind      Quantiles `json:"behind_ms"`
 	ShardCPU    float64   `json:"shard_cpu_s"`
 	ObserverCPU float64   `json:"observer_cpu_s"`
+	// Resident memory. The shards' is the sum of their peaks, and the observer's leaves out the final audit.
+	ShardPeakBytes    uint64       `json:"shard_peak_memory_bytes"`
+	ObserverPeakBytes uint64       `json:"observer_peak_memory_bytes"`
+	Warm              *record.Warm `json:"warm,omitempty"`
 }
 
 // Second is one second of the run.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -168,5 +169,32 @@ func TestVerdictCountsOnlyReplicasThatWereRead(t *testing.T) {
 	set.Observer.Faults = []record.Fault{{What: "kill replica 2", Forever: true}}
 	if conclusion := New(set).Conclusion(); !strings.Contains(conclusion, "the 4 replicas that were not lost") {
 		t.Error(conclusion)
+	}
+}
+
+func TestWritesThatFailedAreNoPass(t *testing.T) {
+	if r := New(golden(t)); !r.Passed || !strings.Contains(r.Summary(), "Audit passed") {
+		t.Fatal(r.Summary())
+	}
+	for outcome, passes := range map[record.Outcome]bool{record.Rejected: false, record.Unknown: false, record.Pending: false, record.Abandoned: true} {
+		// A gateway's last write ends so, and has no record.
+		set := golden(t)
+		d := &set.Shards[0].Devices[0]
+		stored := &set.Observer.Stored[slices.IndexFunc(set.Observer.Stored, func(s record.Stored) bool { return s.ID == d.ID })]
+		d.Exceptions = []record.Exception{{From: d.Writes - 1, Count: 1, Outcome: outcome}}
+		d.Marks, stored.Marks, stored.Replies = d.Marks-uint64(stored.Marks[d.Writes-1]), stored.Marks[:d.Writes-1], d.Replies
+		r := New(set)
+		page, err := r.HTML()
+		if err != nil || len(r.Violations) > 0 {
+			t.Fatal(err, r.Violations)
+		}
+		for _, text := range []string{r.Summary(), string(page)} {
+			if strings.Contains(text, "passed") != passes || strings.Contains(text, "DRILL FAILED") == passes {
+				t.Errorf("with one write %s: %s", outcome, r.Conclusion())
+			}
+		}
+		if field(t, r, "passed") != passes || strings.Contains(string(page), "conclusion failed") == passes {
+			t.Errorf("with one write %s, the JSON or the page's colour gives the wrong verdict", outcome)
+		}
 	}
 }

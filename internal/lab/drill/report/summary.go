@@ -48,6 +48,9 @@ func (r *Report) Title() string {
 	if o.IdealLinks {
 		title += ", ideal links"
 	}
+	if o.Warm {
+		title += ", warm"
+	}
 	return title
 }
 
@@ -115,13 +118,29 @@ func (r *Report) Facts(faults int) []Fact {
 		facts = append(facts, Fact{"Fault", text})
 	}
 	facts = append(facts, Fact{"Drill", fmt.Sprintf("behind its schedule by p99 %v, worst %v", r.Runner.Behind.P99, r.Runner.Behind.Max)})
+	facts = append(facts, r.runnerFacts()...)
 	for _, note := range r.Notes {
 		facts = append(facts, Fact{"Note", note})
 	}
 	return facts
 }
 
-// Conclusion is the audit in a sentence.
+// runnerFacts say how a warm fleet was played, and what that cost.
+func (r *Report) runnerFacts() []Fact {
+	run := &r.Runner
+	if run.Warm == nil {
+		return nil
+	}
+	perWrite := func(seconds float64) float64 { return 1e6 * seconds / float64(max(1, r.Writes.Acknowledged)) }
+	return []Fact{
+		{"Warm", fmt.Sprintf("%s whole clients; of the other %s gateways, %s had written before, and at most %s were awake at once",
+			number(r.Gateways-run.Warm.Gateways), number(run.Warm.Gateways), number(run.Warm.Written), number(run.Warm.MostAwake))},
+		{"Cost", fmt.Sprintf("%d shards took %s MiB and %.0f µs an acknowledged write; the observer %s MiB and %.0f µs",
+			run.Shards, number(run.ShardPeakBytes>>20), perWrite(run.ShardCPU), number(run.ObserverPeakBytes>>20), perWrite(run.ObserverCPU))},
+	}
+}
+
+// Conclusion says in a line whether the run passed.
 func (r *Report) Conclusion() string {
 	if len(r.Violations) > 0 {
 		return "AUDIT FAILED."
@@ -129,6 +148,11 @@ func (r *Report) Conclusion() string {
 	compared := "replicas"
 	if len(r.Unread) > 0 {
 		compared = fmt.Sprintf("the %d replicas that were not lost to a fault", r.Replicas-len(r.Unread))
+	}
+	if !r.Passed {
+		w := r.Writes
+		return fmt.Sprintf("DRILL FAILED: of %s writes, %s were rejected, %s unknown and %s still pending. None was lost, doubled or out of order.",
+			number(w.Acknowledged+w.Abandoned+w.failed()), number(w.Rejected), number(w.Unknown), number(w.Pending))
 	}
 	return fmt.Sprintf("Audit passed: %s records, none lost, doubled or out of order; %s and consumers agree.", number(r.Records), compared)
 }
