@@ -41,6 +41,7 @@ linters:
             - "**/internal/replica/vsr/*.go"
             - "**/internal/replica/clock/*.go"
             - "**/internal/replica/health/*.go"
+            - "**/internal/replica/directory/*.go"
             - "**/internal/replica/broker/*.go"
             - "**/internal/edge/*.go"
             - "**/internal/edge/uplink/*.go"

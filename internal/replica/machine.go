@@ -30,6 +30,7 @@ type applied struct {
 	fall              fall
 	keeping           broker.Keeping
 	revocations       broker.Revocations
+	shared            broker.Shared
 	news, edgeRevoked wire.Commit
 	skips             wire.Skips
 	foreign           wire.Commit
@@ -53,7 +54,7 @@ func (m *machine) report() applied {
 	op, commit := m.broker.Applied()
 	a := applied{
 		Admission: m.broker.Admission(), op: op, commit: commit, floor: m.broker.Floor(), keeping: m.broker.Keeping(),
-		revocations: m.broker.Revocations(), news: m.broker.News(), edgeRevoked: m.broker.EdgeRevoked(),
+		revocations: m.broker.Revocations(), shared: m.broker.Shared(), news: m.broker.News(), edgeRevoked: m.broker.EdgeRevoked(),
 		skips: m.broker.Skips(), foreign: m.broker.Foreign(), answered: m.answered, digest: m.digest,
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}

@@ -225,7 +225,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 		s.links, s.groups = append(s.links, l), append(s.groups, groups.Group{Hub: h, Relay: reading.NewRelay(ctx, h, l, rand.Uint64())})
 	}
 	for _, l := range s.links {
-		l.Groups = hubs
+		l.Groups = s.links
 	}
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, hubs...)
 	s.links[0].Keys, s.datagrams.OwnExpiry = s.datagrams, cfg.Credential.Expires

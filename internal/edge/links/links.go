@@ -43,8 +43,8 @@ const (
 type Links struct {
 	// Keys, if it is set before Run, is kept in step with the replicas' ticket keys.
 	Keys Keys
-	// Groups, if it is set before Run, has the hubs of all the cluster's groups.
-	Groups []*hub.Hub
+	// Groups, if it is set before Run, has the links of all the cluster's groups.
+	Groups []*Links
 
 	hub      *hub.Hub
 	book     *config.Book
@@ -52,6 +52,7 @@ type Links struct {
 	tls      *tls.Config
 	dial     Dialer
 	failures []atomic.Int64 // of dials, by replica
+	carried  []chan []byte  // Carry frames from other groups, by replica
 }
 
 // Keys are an edge's ticket keys. The edge keeps sending them to every replica,
@@ -73,7 +74,7 @@ func New(h *hub.Hub, book *config.Book, hosts *Hosts, credential *pki.Credential
 	hosts.add(book)
 	settings := credential.GroupTLS(h.Core.Group())
 	settings.DynamicRecordSizingDisabled, settings.Time = true, h.CertificateTime
-	return &Links{hub: h, book: book, hosts: hosts, tls: settings, dial: dial, failures: make([]atomic.Int64, book.Len())}
+	return &Links{hub: h, book: book, hosts: hosts, tls: settings, dial: dial, failures: make([]atomic.Int64, book.Len()), carried: newCarryQueues(book.Len())}
 }
 
 // Count returns the number of replicas.
@@ -226,6 +227,12 @@ func (l *link) read(conn *tls.Conn) error {
 			}
 			continue
 		}
+		if frame.Type() == wire.TypeCarry {
+			if err = l.CheckCurrent(l.index, id); err == nil {
+				err = l.carry(frame)
+			}
+			continue
+		}
 		var moved error
 		if frame.Type() == wire.TypeState {
 			moved = l.book.CheckCertificate(l.index, id.Issued)
@@ -290,9 +297,9 @@ func (l *link) appendOthers(frames []byte) []byte {
 	}
 	m := wire.Others{Ready: wire.LatestFormat}
 	for _, other := range l.Groups {
-		if other != l.hub {
-			m.Ready = min(m.Ready, other.Core.Uplink.ReadyFor(other.Lock()))
-			other.Unlock()
+		if h := other.hub; h != l.hub {
+			m.Ready = min(m.Ready, h.Core.Uplink.ReadyFor(h.Lock()))
+			h.Unlock()
 		}
 	}
 	return m.Append(frames)
@@ -322,6 +329,8 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 			frames, rest = l.appendKeys(l.appendPing(frames[:0]), conn), 0
 		case <-l.keysDue:
 			frames, rest = l.appendKeys(frames[:0], conn), 0
+		case frame := <-l.carried[l.index]:
+			frames, rest = append(frames[:0], frame...), 0
 		case <-l.hub.Due(l.index):
 			now := l.hub.Lock()
 			pieces = l.hub.Core.Uplink.TakeCopies(pieces, l.index)

@@ -15,7 +15,17 @@ import (
 // Only home says which group owns a gateway, and groups may be added at any time. So a fork
 // is one more World, and a change to home.
 type cluster struct {
-	groups []*World
+	groups   []*World
+	couriers couriers
+	orders   orders
+}
+
+// link makes the groups that have been added carry the directory to each other.
+func (c *cluster) link() {
+	c.couriers, c.orders = couriers{}, orders{edges: map[string]string{}, retired: map[string]bool{}, revoked: map[string]uint64{}}
+	for _, g := range c.groups {
+		g.startCouriers()
+	}
 }
 
 func (c *cluster) first() *World { return c.groups[0] }
@@ -50,6 +60,7 @@ func (w *World) addOtherGroups() {
 		g := w.addGroup(p)
 		g.self.after(300*ms, g.misbehave)
 	}
+	w.cluster.link()
 	w.self.after(300*ms, w.cluster.misbehave)
 }
 
@@ -86,6 +97,7 @@ func (c *cluster) finish() {
 	for _, g := range c.groups {
 		g.heal()
 	}
+	c.awaitShared() // a revocation that arrives makes more work
 	for _, g := range c.groups {
 		g.finishGroup()
 	}
@@ -94,6 +106,16 @@ func (c *cluster) finish() {
 	}
 	if c.several() {
 		c.auditOwners()
+	}
+	if c.couriers != nil {
+		c.awaitShared()
+		c.auditDirectory()
+	}
+}
+
+func (c *cluster) awaitShared() {
+	if c.couriers != nil {
+		c.first().await(healLimit, c.unshared)
 	}
 }
 

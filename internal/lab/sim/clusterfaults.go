@@ -32,6 +32,10 @@ var clusterFaults = []struct {
 	}},
 	{"edge crash in every group", (*cluster).crashEdge},
 	{"gateway at the wrong group", (*cluster).misroute},
+	{"limit in the directory", (*cluster).changeLimit},
+	{"edges added at once", (*cluster).addEdges},
+	{"edge removed", (*cluster).removeEdge},
+	{"revocation in one group", (*cluster).revokeSomewhere},
 }
 
 func (c *cluster) misbehave() {
@@ -43,7 +47,7 @@ func (c *cluster) misbehave() {
 	w.logf("fault: %s", f.name)
 	w.count("fault: "+f.name, 1)
 	f.inject(c)
-	w.self.after(w.upTo(6*w.plan.FaultEvery), c.misbehave)
+	w.self.after(w.upTo(3*w.plan.FaultEvery), c.misbehave)
 }
 
 // onHost does the same to each replica of one host.

@@ -76,7 +76,9 @@ func (e *edgeHost) ping() {
 
 func (e *edgeHost) dial(i int) {
 	e.links[i] = e.accept(i, func(f wire.Frame) {
-		if err := e.core.Uplink.Frame(e.proc.Now(), i, f); err != nil {
+		if f.Type() == wire.TypeCarry {
+			e.passOn(f)
+		} else if err := e.core.Uplink.Frame(e.proc.Now(), i, f); err != nil {
 			e.w.failf("an edge refused a frame from replica %d: %v", i, err)
 		}
 		e.flush()

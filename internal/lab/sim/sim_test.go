@@ -36,6 +36,10 @@ func TestSeeds(t *testing.T) {
 	for _, f := range faults {
 		rare = append(rare, "fault: "+f.name)
 	}
+	rare = append(rare, "groups: audited together", "replica: refused another group's gateway", "directory: fact carried", "directory: revocation carried", "directory: edge added")
+	for _, f := range clusterFaults {
+		rare = append(rare, "fault: "+f.name)
+	}
 	for _, path := range rare {
 		if sum.Paths[path] == 0 {
 			t.Errorf("no seed reached %q", path)

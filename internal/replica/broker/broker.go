@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
+	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/views"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -55,6 +56,7 @@ type state struct {
 	retention   retention
 	release     release
 	revocations revocations
+	directory   directory.Directory
 	tags        tags
 	changes     changes
 	dates       dates

@@ -168,6 +168,8 @@ func (b *Broker) control() error {
 		return nil
 	case cmd.Kind >= kindBeginHistory && cmd.Kind <= kindConfirmDisks && b.format >= wire.Format5:
 		return b.historyCommand()
+	case cmd.Kind >= kindDecide && cmd.Kind <= kindAdoptRevocation && b.format >= wire.Format5:
+		return b.directoryCommand()
 	case cmd.Kind > kindDisown:
 		b.stopAtUnknown()
 		return b.err

@@ -5,7 +5,10 @@ import (
 	"regexp"
 	"slices"
 	"sort"
+	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -72,6 +75,7 @@ type revocations struct {
 	latest map[wire.Key]revoked
 	newest wire.Commit // the last Commit in list
 	edge   wire.Commit // see EdgeRevoked
+	sum    uint64      // of latest: see Shared
 
 	// Once half of list has been replaced, each addition copies a little of the rest
 	// to fresh, which in the end takes its place.
@@ -89,6 +93,10 @@ func (r *revocations) add(v Revocation) {
 	if r.latest == nil {
 		r.latest = make(map[wire.Key]revoked)
 	}
+	if old, found := r.latest[v.Key]; found {
+		r.sum -= xxh3.HashSeed(v.Key[:], old.before)
+	}
+	r.sum += xxh3.HashSeed(v.Key[:], v.IssuedBefore)
 	r.list, r.latest[v.Key], r.newest = append(r.list, v), revoked{v.IssuedBefore, v.Commit, v.checked}, v.Commit
 }
 
@@ -106,6 +114,7 @@ func (r *revocations) sift() {
 	}
 }
 
+// revoke runs an operator's revocation.
 func (b *Broker) revoke(v wire.Revocation, name []byte) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -113,26 +122,47 @@ func (b *Broker) revoke(v wire.Revocation, name []byte) error {
 	switch before := r.latest[v.Key].before; {
 	case v.IssuedBefore == before && b.unnamed[v.Key]:
 		b.settleHold(v, name)
-		return nil
+	case b.format >= wire.Format5 && before == ForGood && edgeName.Match(name):
+		r.edge = b.walk.at // it was removed, and has since turned out to be stolen
+		b.fold(flat.Hash(&v.Key), uint64(r.edge))
 	case v.IssuedBefore <= before:
-		return nil
 	case b.format < wire.Format2:
 		if len(r.list) == maxRevocations1 {
 			return ErrTooManyRevocations
 		}
 		r.add(Revocation{v, r.newest + 1, false})
 		r.names = append(r.names, string(name))
+		b.fold(flat.Hash(&v.Key), v.IssuedBefore)
 	case v.IssuedBefore > uint64(b.date().Add(RevocationLead).UnixNano()):
 		return ErrFutureRevocation
-	case before == 0 && len(r.latest) == MaxRevokedNames:
-		return ErrTooManyRevocations
 	default:
-		r.add(Revocation{v, b.walk.at, true})
-		r.sift()
-		b.settleHold(v, name)
-		if edgeName.Match(name) || b.format >= wire.Format4 && firstGroupName.Match(name) {
-			r.edge = b.walk.at
-		}
+		return b.addRevocation(v, name)
+	}
+	return nil
+}
+
+// revokeChecked runs a revocation whose time needs no check.
+func (b *Broker) revokeChecked(v wire.Revocation, name []byte) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if v.IssuedBefore <= b.revocations.latest[v.Key].before {
+		return nil
+	}
+	return b.addRevocation(v, name)
+}
+
+// addRevocation takes one that is news. The caller holds b.mu.
+func (b *Broker) addRevocation(v wire.Revocation, name []byte) error {
+	r := &b.revocations
+	if r.latest[v.Key].before == 0 && len(r.latest) == MaxRevokedNames {
+		return ErrTooManyRevocations
+	}
+	r.add(Revocation{v, b.walk.at, true})
+	r.sift()
+	b.settleHold(v, name)
+	// An edge that is merely removed is not in a thief's hands, so the fleet may keep its tickets.
+	if edgeName.Match(name) && v.IssuedBefore != ForGood || b.format >= wire.Format4 && firstGroupName.Match(name) {
+		r.edge = b.walk.at
 	}
 	b.fold(flat.Hash(&v.Key), v.IssuedBefore)
 	return nil
@@ -184,23 +214,21 @@ func (list Revocations) Settled() (settled []wire.Revocation) {
 func NamesOf(list []wire.Revocation) map[wire.Key]string {
 	names := make(map[wire.Key]string, len(list))
 	for _, r := range list {
-		names[r.Key] = ""
-	}
-	try := func(name string) {
-		key := wire.KeyOf(name)
-		if _, wanted := names[key]; wanted {
-			names[key] = name
-		}
-	}
-	for i := range namedEdges {
-		try(fmt.Sprint("edge-", i))
-	}
-	for i := range vsr.MaxReplicas {
-		try(fmt.Sprint("replica-", i))
-		try(fmt.Sprint("replica-0-", i))
+		names[r.Key] = ticketHolders()[r.Key]
 	}
 	return names
 }
+
+var ticketHolders = sync.OnceValue(func() map[wire.Key]string {
+	names := make(map[wire.Key]string, namedEdges+2*vsr.MaxReplicas)
+	for prefix, count := range map[string]int{"edge-": namedEdges, "replica-": vsr.MaxReplicas, "replica-0-": vsr.MaxReplicas} {
+		for i := range count {
+			name := fmt.Sprint(prefix, i)
+			names[wire.KeyOf(name)] = name
+		}
+	}
+	return names
+})
 
 // AppendRevokeKey is [AppendRevoke] by key. With an empty name the certificates are refused all
 // the same, but a follower keeps its prefixes, and the ticket keys stay.

@@ -48,6 +48,7 @@ var sections = []section{
 	lineageSection,
 	timingSection,
 	viewsSection,
+	directorySection,
 }
 
 func (b *Broker) captureSections() (images []image) {

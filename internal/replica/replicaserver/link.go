@@ -114,6 +114,10 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			traded, err = true, s.tradeKeys(c, out, frame)
 			continue
 		}
+		if frame.Type() == wire.TypeCarry {
+			err = s.carrier.take(frame)
+			continue
+		}
 		if frame.Type() == wire.TypeLockedKeys {
 			err = s.takeLockedKeys(frame)
 			continue

@@ -74,6 +74,7 @@ type server struct {
 	book        *config.Book // where they are
 	source      moving.Source
 	revocations revocations
+	carrier     *carrier
 	past        pastKeeper
 	names       namesKeeper
 	ticketKeys  seal.Ring // guarded by mu
@@ -148,7 +149,7 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	node.OnCopy = s.openPast()
 	s.openNames()
 	s.node = replica.New(node, s, disk, found)
-	s.revocations.node = s.node
+	s.revocations.node, s.carrier = s.node, newCarrier(s)
 	s.node.Recall(revoked.All())
 	s.start(life, l, timings)
 	s.opening.over.Store(true)
@@ -226,6 +227,7 @@ func (s *server) start(ctx context.Context, l listeners, timings *prometheus.His
 	s.running.Go(func() { s.savePast(ctx) })
 	s.running.Go(func() { s.saveNames(ctx) })
 	s.running.Go(func() { s.mendLog(ctx) })
+	s.running.Go(func() { s.carrier.run(ctx) })
 	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })
 	s.running.Go(func() { s.accept(ctx, l.link, pki.RoleEdge, s.serveLink) })
 }

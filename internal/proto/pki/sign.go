@@ -1,0 +1,64 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A node signs a message that others pass on. The purpose keeps a signature from being of use anywhere else.
+//
+//	| length 2 | certificate | length 2 | ECDSA signature of the purpose, a zero byte and the message | message |
+
+// Sign returns a message with c's certificate and signature. The key must be one that Issue has made.
+func (c *Credential) Sign(purpose string, message []byte) ([]byte, error) {
+	key, ok := c.cert.PrivateKey.(crypto.Signer)
+	if !ok {
+		return nil, fmt.Errorf("the credential of %s has no key to sign with", c.Name)
+	}
+	digest := sha256.Sum256(signedText(purpose, message))
+	signature, err := key.Sign(rand.Reader, digest[:], crypto.SHA256)
+	var signed []byte
+	for _, part := range [][]byte{c.cert.Certificate[0], signature} {
+		signed = append(binary.LittleEndian.AppendUint16(signed, uint16(len(part))), part...)
+	}
+	return append(signed, message...), err
+}
+
+func signedText(purpose string, message []byte) []byte {
+	return slices.Concat([]byte(purpose), []byte{0}, message)
+}
+
+// Verify returns the message in what Sign made, and who signed it. That is a member of c's
+// cluster, whose certificate is valid at a time. It does not check revocation.
+func (c *Credential) Verify(purpose string, signed []byte, now time.Time) (signer Identity, message []byte, err error) {
+	parts := wire.NewCursor(signed)
+	der := parts.Bytes(int(parts.U16()))
+	signature := parts.Bytes(int(parts.U16()))
+	message = parts.Rest()
+	cert, err := x509.ParseCertificate(der)
+	if err == nil {
+		_, err = cert.Verify(x509.VerifyOptions{Roots: c.root.pool, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	}
+	if err == nil {
+		err = cert.CheckSignature(x509.ECDSAWithSHA256, signedText(purpose, message), signature)
+	}
+	if err == nil {
+		signer, err = IdentityOf(cert)
+	}
+	if err == nil && signer.Cluster != c.Cluster {
+		err = errors.New("its signer belongs to another cluster")
+	}
+	if err != nil {
+		return Identity{}, nil, fmt.Errorf("a signed message: %w", err)
+	}
+	return signer, message, nil
+}

@@ -1,0 +1,160 @@
+package broker
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/directory"
+)
+
+// The directory's commands, from format 5 on.
+const (
+	kindDecide          = wire.KindBroker + 60 + iota // | changes |, in the first group only
+	kindAdoptFact                                     // | fact |
+	kindAdoptRevocation                               // key, and a name if one is known; | issued before 8 |
+)
+
+// ForGood is the time of a revocation that refuses every certificate of a name, whenever it is issued.
+const ForGood = math.MaxUint64
+
+// limitNames has the directory's name for each field of Limits, in order.
+var limitNames = [len(limitValues{})]string{"sessions", "lease", "receipts", "topics", "keep-bytes", "max-age", "max-bytes"}
+
+// LimitChanges returns the changes to the directory that set some fields of the limits.
+func LimitChanges(limits Limits, fields Fields) (changes []directory.Change) {
+	for i, value := range limits.values() {
+		if fields>>i&1 == 1 {
+			changes = append(changes, directory.Change{Verb: directory.Set, Key: directory.Limit.Key(limitNames[i]), Value: strconv.FormatInt(value, 10)})
+		}
+	}
+	return changes
+}
+
+// AppendDecide appends the command that makes some changes to the directory, all or none. Only the first group may log it.
+func AppendDecide(dst []byte, changes []directory.Change) []byte {
+	return (&wire.Command{Kind: kindDecide, Body: directory.AppendChanges(nil, changes)}).Append(dst)
+}
+
+// AppendAdopt appends one command for each fact and each revocation that another group has logged.
+// That group has checked the revocations' times, so this one takes them whatever its clock says.
+func AppendAdopt(dst []byte, facts []directory.Fact, revocations []wire.Revocation) []byte {
+	for _, f := range facts {
+		dst = (&wire.Command{Kind: kindAdoptFact, Body: f.Append(nil)}).Append(dst)
+	}
+	if len(revocations) == 0 {
+		return dst
+	}
+	names := NamesOf(revocations)
+	for _, r := range revocations {
+		cmd := named(kindAdoptRevocation, names[r.Key], le.AppendUint64(nil, r.IssuedBefore))
+		cmd.Key = r.Key
+		dst = cmd.Append(dst)
+	}
+	return dst
+}
+
+// Shared is the part of the state that all groups come to have alike.
+type Shared struct {
+	Directory      directory.Directory
+	RevocationsSum uint64
+}
+
+// Shared returns it, in constant time. Any goroutine may read the result.
+func (b *Broker) Shared() Shared { return Shared{b.directory, b.revocations.sum} }
+
+// directoryCommand runs one of the three commands above.
+func (b *Broker) directoryCommand() error {
+	cmd, at := &b.walk.command, b.walk.at
+	var facts []directory.Fact
+	var err error
+	switch cmd.Kind {
+	case kindDecide:
+		var changes []directory.Change
+		if changes, err = directory.DecodeChanges(cmd.Body); err == nil {
+			facts, err = b.directory.Decide(changes, directory.Occasion{Commit: at, Clock: b.clock, Heard: cmd.Heard})
+		}
+	case kindAdoptFact:
+		var f directory.Fact
+		if f, err = directory.DecodeFact(cmd.Body); err == nil && b.directory.Lacks(f) {
+			f.Commit = at
+			facts = append(facts, f)
+		}
+	default:
+		c := wire.NewCursor(cmd.Body)
+		before := c.U64()
+		if err = c.Finish("an adopted revocation"); err == nil {
+			err = b.revokeChecked(wire.Revocation{Key: cmd.Key, IssuedBefore: before}, cmd.Name)
+		}
+	}
+	if err == nil && len(facts) > 0 {
+		err = b.enact(facts)
+	}
+	if errors.Is(err, wire.ErrMalformed) {
+		b.malformed++
+	}
+	return err
+}
+
+// enact puts new facts in the directory and in force, all or none. At most one of them retires something.
+func (b *Broker) enact(facts []directory.Fact) error {
+	next, err := b.directory.With(facts...)
+	if err != nil {
+		return err
+	}
+	values := b.limits.values()
+	for _, f := range facts {
+		name, isLimit := directory.Limit.Name(f.Key)
+		if field := slices.Index(limitNames[:], name); isLimit && field >= 0 {
+			if values[field], err = strconv.ParseInt(f.Value, 10, 64); err != nil {
+				return fmt.Errorf("%w: the limit %s is %.40q", wire.ErrMalformed, name, f.Value)
+			}
+		}
+	}
+	if values != b.limits.values() {
+		err = b.configure(values.limits())
+	}
+	if id, isEdge := directory.EdgeID(facts[0].Key); isEdge && facts[0].Retired() {
+		name := fmt.Sprint("edge-", id)
+		err = b.revokeChecked(wire.Revocation{Key: wire.KeyOf(name), IssuedBefore: ForGood}, []byte(name))
+	}
+	if err == nil {
+		b.directory = next
+		b.fold(next.Sum(), uint64(b.walk.at))
+	}
+	return err
+}
+
+// | count | commit | fact |..., by key
+var directorySection = section{
+	name: "directory", since: wire.Format5,
+	capture: func(b *Broker) image {
+		facts := b.directory.Facts()
+		if len(facts) == 0 {
+			return image{}
+		}
+		return image{write: func(e *flat.Encoder) {
+			e.Uint(uint64(len(facts)))
+			for _, f := range facts {
+				e.Uint(uint64(f.Commit))
+				e.Bytes(f.Append(nil))
+			}
+		}}
+	},
+	load: func(b *Broker, d *flat.Decoder) {
+		var facts []directory.Fact
+		for range d.List("facts", directory.MaxFacts) {
+			commit := wire.Commit(d.AtMost("the commit number of a fact", uint64(b.commit)))
+			f, err := directory.DecodeFact(d.Bytes("a fact", 2*directory.MaxValue))
+			if f.Commit = commit; err != nil {
+				d.Fail("%v", err)
+			}
+			facts = append(facts, f)
+		}
+		b.directory, _ = b.directory.With(facts...) // a fact that it refuses has failed above
+	},
+}

@@ -1,0 +1,178 @@
+// Package directory holds the facts that concern a whole cluster, and carries them between its groups.
+//
+// A fact is a key, a value and a stamp. Only the first group decides facts, in its log, and it gives each
+// a stamp above that of the fact it replaces. Every group logs a copy. Copies merge in any order, since the
+// higher stamp wins, so a group that was down or has been restored needs no special treatment.
+//
+// Revocations merge in the same way, but any group may be the first to log one, so that none waits for
+// the first group. They grow with the fleet, so the broker keeps them in a table of their own.
+//
+// The package does no I/O. A Directory is part of the broker's state, and a [Carrier] runs beside each replica.
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// The directory's limits.
+const (
+	MaxFacts   = 1 << 14
+	MaxKey     = 255
+	MaxValue   = 2048
+	MaxChanges = 16 // in one decision
+)
+
+// Final is the stamp of a fact that nothing can replace.
+const Final = math.MaxUint64
+
+// Why a decision is refused.
+var (
+	ErrOvertaken = errors.New("another operator changed it while this change was under way, so it was not made")
+	ErrTaken     = errors.New("it has been given out already")
+	ErrRetired   = errors.New("it has been removed for good")
+	ErrFull      = fmt.Errorf("the directory holds %d facts, which is the most", MaxFacts)
+)
+
+// A Fact is one entry of the directory. Its key is a kind, a slash and a name: see kinds.go.
+type Fact struct {
+	Key   string `json:"key"`
+	Value string `json:"value"`
+	Stamp uint64 `json:"stamp"`
+	// Commit is where this group logged it. It means nothing in another group.
+	Commit wire.Commit `json:"-"`
+}
+
+// Retired reports whether the fact says that its subject is gone for good.
+func (f Fact) Retired() bool { return f.Stamp == Final }
+
+// Validate reports why a fact cannot be in a directory, if it cannot.
+func (f Fact) Validate() error {
+	if f.Key == "" || len(f.Key) > MaxKey || len(f.Value) > MaxValue || f.Stamp == 0 {
+		return fmt.Errorf("%w: the fact %.40q has no key or stamp, or is too long", wire.ErrMalformed, f.Key)
+	}
+	return nil
+}
+
+// replaces orders the facts of one key. Two values share a stamp only if the first group has gone back in time.
+func (f Fact) replaces(old Fact) bool {
+	return f.Stamp > old.Stamp || f.Stamp == old.Stamp && f.Value > old.Value
+}
+
+func (f Fact) hash() uint64 {
+	return xxh3.HashStringSeed(f.Value, xxh3.HashStringSeed(f.Key, f.Stamp))
+}
+
+// A Directory is a set of facts. It never changes, so any goroutine may read it, and
+// a change costs a copy. The zero Directory is empty.
+type Directory struct {
+	facts []Fact // by key
+	sum   uint64
+}
+
+// Facts returns all of them, by key. The caller must not change the result.
+func (d Directory) Facts() []Fact { return slices.Clip(d.facts) }
+
+// Sum is a checksum, which is the same in all groups that have the same facts.
+func (d Directory) Sum() uint64 { return d.sum }
+
+// Get returns the fact of a key, or the zero Fact.
+func (d Directory) Get(key string) Fact {
+	if at, found := d.find(key); found {
+		return d.facts[at]
+	}
+	return Fact{}
+}
+
+func (d Directory) find(key string) (int, bool) {
+	return slices.BinarySearchFunc(d.facts, key, func(f Fact, key string) int { return strings.Compare(f.Key, key) })
+}
+
+// Lacks reports whether a fact is news.
+func (d Directory) Lacks(f Fact) bool { return f.replaces(d.Get(f.Key)) }
+
+// With returns d with those of some facts that it lacks.
+func (d Directory) With(facts ...Fact) (Directory, error) {
+	next := Directory{slices.Clone(d.facts), d.sum}
+	for _, f := range facts {
+		if err := f.Validate(); err != nil {
+			return d, err
+		}
+		switch at, found := next.find(f.Key); {
+		case found && f.replaces(next.facts[at]):
+			next.sum += f.hash() - next.facts[at].hash()
+			next.facts[at] = f
+		case found:
+		case len(next.facts) == MaxFacts:
+			return d, ErrFull
+		default:
+			next.sum += f.hash()
+			next.facts = slices.Insert(next.facts, at, f)
+		}
+	}
+	return next, nil
+}
+
+// A Verb says what a Change does.
+type Verb uint8
+
+// The verbs.
+const (
+	_      Verb = iota
+	Set         // give a key a value, unless it has changed since the operator looked
+	Create      // give a value to a key that has never had one
+	Retire      // end a key for good
+)
+
+// A Change is what an operator asks of one key.
+type Change struct {
+	Verb  Verb
+	Key   string
+	Value string
+}
+
+// An Occasion is the place and time of a decision in the first group's log.
+type Occasion struct {
+	Commit wire.Commit
+	Clock  time.Time
+	Heard  wire.Commit // how much of the log the operator had seen, or 0 if that is not known
+}
+
+// Decide returns the facts that some changes make, which are all of them or none. A command may
+// be delayed and repeated, so a change that has already been made makes no fact, and is no error.
+func (d Directory) Decide(changes []Change, at Occasion) (facts []Fact, err error) {
+	for _, c := range changes {
+		old := d.Get(c.Key)
+		// The clock matters only if the first group has gone back in time: its stamps
+		// are then still above those that the other groups have from the lost history.
+		f := Fact{Key: c.Key, Value: c.Value, Stamp: max(old.Stamp+1, uint64(max(at.Clock.UnixMilli(), 0))), Commit: at.Commit}
+		unseen := at.Heard != 0 && old.Commit > at.Heard
+		switch {
+		case c.Verb == Retire && old.Retired():
+			continue
+		case c.Verb == Retire:
+			f.Value, f.Stamp = "", Final
+		case old.Retired():
+			err = ErrRetired
+		case old.Stamp != 0 && old.Value == c.Value && (c.Verb == Create || unseen):
+			continue
+		case c.Verb == Create && old.Stamp != 0:
+			err = ErrTaken
+		case unseen:
+			err = ErrOvertaken
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", c.Key, err)
+		}
+		facts = append(facts, f)
+	}
+	return facts, nil
+}

@@ -1,0 +1,35 @@
+package directory
+
+import (
+	"strconv"
+	"strings"
+)
+
+// A Kind is the part of a key before its slash. The directory stores and carries facts of any
+// kind, so a new one needs only a name here, and an effect in the broker if it has one.
+type Kind string
+
+// The kinds.
+const (
+	// Edge is named by the edge's id. The value is its addresses, which only operators read.
+	// Every group refuses all certificates of one that is retired.
+	Edge Kind = "edge"
+	// Limit is named by a field of broker.Limits, and has that field's number.
+	Limit Kind = "limit"
+)
+
+// Key returns the key of one thing of this kind.
+func (k Kind) Key(name string) string { return string(k) + "/" + name }
+
+// Name is the reverse of Key. It reports false for a key of another kind.
+func (k Kind) Name(key string) (string, bool) { return strings.CutPrefix(key, string(k)+"/") }
+
+// EdgeKey returns the key of the edge with an id.
+func EdgeKey(id int) string { return Edge.Key(strconv.Itoa(id)) }
+
+// EdgeID is the reverse of EdgeKey.
+func EdgeID(key string) (int, bool) {
+	name, _ := Edge.Name(key)
+	id, err := strconv.ParseUint(name, 10, 31)
+	return int(id), err == nil && key == EdgeKey(int(id))
+}
