@@ -9,9 +9,11 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/promisecheck/rig"
 	"corvale.example/harrowgate/internal/lab/promisecheck/verify"
+	"corvale.example/harrowgate/internal/lab/slow"
 )
 
 func TestRealClusters(t *testing.T) {
+	slow.Skip(t)
 	binary, err := rig.Build(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)

@@ -49,6 +49,7 @@ func TestTheManualsPythonConsumerCommitsOnlyWhatItHasWritten(t *testing.T) {
 }
 
 func TestTheManualTakesNoSinceFromAnError(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("the manual's example needs curl")
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -24,14 +25,16 @@ const (
 // A release is an earlier version, built from the repository's history.
 type release struct{ source, binary string }
 
+// buildRelease trims paths, so that the build cache serves each release whichever folder it is unpacked in.
 func buildRelease(t *testing.T, commit string) release {
+	slow.Skip(t)
 	if exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run() != nil {
 		t.Skip("this copy lacks commit", commit, "; .ci/run requires it")
 	}
 	r := release{source: t.TempDir()}
 	r.binary = filepath.Join(r.source, "harrowgate")
 	build := exec.CommandContext(t.Context(), "sh", "-ec",
-		`git -C .. archive "$1" | tar -xC "$2"; cd "$2"; go build -buildvcs=false ./cmd/harrowgate`, "sh", commit, r.source)
+		`git -C .. archive "$1" | tar -xC "$2"; cd "$2"; go build -trimpath -buildvcs=false ./cmd/harrowgate`, "sh", commit, r.source)
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("build %s: %v\n%s", commit, err, out)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -163,6 +164,7 @@ func TestThoseWhoseRateHasNotGrownDoNotWaitForASurge(t *testing.T) {
 }
 
 func TestALongSurgeEarnsNoRight(t *testing.T) {
+	slow.Skip(t)
 	meters := &crew{prefix: "meters/", count: 4000, rate: 0.5}
 	overload(t, 4*usualSpan, meters, &crew{prefix: "video/", count: 100, rate: 1, surge: 40})
 	if p99 := meters.p99(); p99 > 50*time.Millisecond {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -131,6 +132,7 @@ func TestAWriteNeverOvertakesItsGatewaysBacklog(t *testing.T) {
 }
 
 func TestAFullEdgeRefusesBacklogsFirstAndSpreadsTheirReturn(t *testing.T) {
+	slow.Skip(t)
 	p := newSlowPrimary(t, Config{MaxPendingBytes: 4 << 20})
 	light, modest, uploaders := p.registered("light"), p.registered("modest"), p.uploaders(100, 50_000, 4)
 	logged, longest := p.primary.Logged, uint32(0)

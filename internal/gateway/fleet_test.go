@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/lab/standin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -15,6 +16,7 @@ import (
 // TestRandomFaults checks every outcome against what the cluster stored, under
 // loss, reordering, reboots, ended sessions and a table that is always full.
 func TestRandomFaults(t *testing.T) {
+	slow.Skip(t)
 	seen := map[Status]int{}
 	for seed := range uint64(300) {
 		receipts := []int{0, 1, 100}[seed%3]

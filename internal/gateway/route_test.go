@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -76,6 +77,7 @@ func eachTransport(t *testing.T, test func(t *testing.T, tickets bool)) {
 }
 
 func TestGatewaysLeaveBadEdges(t *testing.T) {
+	slow.Skip(t)
 	slow := fakeEdge{delay: time.Second, loss: 0.05}
 	for _, c := range []struct {
 		name               string
@@ -119,6 +121,7 @@ func TestGatewaysThatStartAtASlowEdgeFindAnother(t *testing.T) {
 }
 
 func TestALostDatagramCostsOneTimeout(t *testing.T) {
+	slow.Skip(t)
 	f := newFleet(t, true, 18, 1000, 2*time.Second, func(d *device) {
 		d.rttMin, d.rttMax, d.in.loss, d.out.loss = 80*ms, 84*ms, 0.02, 0.02
 	})
@@ -154,6 +157,7 @@ func TestASlowClusterMovesNobody(t *testing.T) {
 }
 
 func TestAClusterWithoutAPrimarySetsOffNoStorm(t *testing.T) {
+	slow.Skip(t)
 	for name, c := range map[string]struct {
 		fakeEdge
 		most float64

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -156,6 +157,7 @@ func TestAClientHearsThatItsSlowFrameIsArriving(t *testing.T) {
 }
 
 func TestABodyMayTakeAsLongAsItKeepsComing(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	const callPatience, pieces, piece = 2 * time.Second, 100, 2500
 	e := newCluster(t, 100).start(Options{CallPatience: callPatience})

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge/httpsdoor"
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -143,6 +144,7 @@ func TestAFullTableSaysRetryLater(t *testing.T) {
 }
 
 func TestALateAnswerNeverReachesTheNextCall(t *testing.T) {
+	slow.Skip(t)
 	e := startEdge(t)
 	g := e.web(e.credential("g", pki.RoleGateway))
 	s := g.register(1, "")

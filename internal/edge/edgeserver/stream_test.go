@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
+
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/internal/edge/streamdoor"
@@ -171,6 +173,7 @@ func TestATLSSessionResumesAtAnotherEdge(t *testing.T) {
 }
 
 func TestStalledHandshakesKeepNobodyOut(t *testing.T) {
+	slow.Skip(t)
 	for _, options := range []Options{{MaxHandshakes: 4}, {MaxConnections: 8}} {
 		e := newCluster(t, 100).start(options)
 		for i := range 7 {
@@ -202,6 +205,7 @@ func (l *slowLink) Read(p []byte) (int, error) {
 }
 
 func TestAStormOnSlowLinksEnds(t *testing.T) {
+	slow.Skip(t)
 	e := newCluster(t, 100).start(Options{MaxHandshakes: 4})
 	var group errgroup.Group
 	for i := range 10 {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -88,6 +89,7 @@ func survivors(seed uint64, format wire.Format, holder uint64, began ...time.Dur
 }
 
 func TestOneWorkerOfAShareSurvivesInWhateverOrderTheGroupsHearThem(t *testing.T) {
+	slow.Skip(t)
 	const now = time.Hour
 	ahead := wire.NewHolder((now + 10*time.Minute).Milliseconds(), 0)
 	for seed := range uint64(200) {

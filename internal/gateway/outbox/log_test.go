@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/lab/slow"
 )
 
 // A content is what an outbox holds. A write that is lost is the zero Write.
@@ -161,6 +162,7 @@ func sample(t testing.TB) (stored []byte, want content) {
 }
 
 func TestNoFlippedBitChangesAnything(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	stored, want := sample(t)
 	for bit := range 8 * len(stored) {
@@ -195,6 +197,7 @@ func wantNothingHidden(t *testing.T, l *Log, want content) (lost int) {
 }
 
 func TestEveryLengthIsRefusedOrReportsWhatItLost(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	stored, want := sample(t)
 	for size := range len(stored) - 1 {

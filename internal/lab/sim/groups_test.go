@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/groups"
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -169,6 +170,7 @@ func TestADoorLeadsARotatedGatewayToItsGroup(t *testing.T) {
 // A gateway of the second group reads its commands in the first, whose numbers are higher. With
 // one of those as its since, it would vouch for sessions of its own group that it has not heard of.
 func TestAGatewayTakesNoSinceFromAPosition(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	script(t, groupPlan(0), func(w *World, _ []*machine) {
 		own := w.addSecondGroup()[1]

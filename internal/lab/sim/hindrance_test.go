@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -23,6 +24,7 @@ func (w *World) starveOfEntries(from *machine, to ...*machine) {
 }
 
 func TestAPrimaryWhoseBareQuorumStoresNothingIsReplaced(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	stall := func(w *World, m *machine) { m.stalledTil = w.now + 10*time.Second }
 	for name, fault := range map[string]func(w *World, cast []*machine){

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -13,6 +14,7 @@ func (w *World) awaitMove(v *move) {
 }
 
 func TestMovesUnderRandomFaults(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	sum := Sweep(RunWithMoves, 1, 150, 1)
 	for _, f := range sum.Failures {
@@ -26,6 +28,7 @@ func TestMovesUnderRandomFaults(t *testing.T) {
 }
 
 func TestAMoveAlwaysRunsTheSame(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	for seed := range uint64(10) {
 		var first, second strings.Builder

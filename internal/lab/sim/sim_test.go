@@ -5,15 +5,24 @@ import (
 	"maps"
 	"strings"
 	"testing"
+
+	"corvale.example/harrowgate/internal/lab/slow"
 )
 
 var seeds = flag.Int("seeds", 1500, "how many seeds TestSeeds runs")
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	sum := Sweep(Run, 1, *seeds, 1)
+	count := *seeds
+	if testing.Short() {
+		count = 100
+	}
+	sum := Sweep(Run, 1, count, 1)
 	for _, f := range sum.Failures {
 		t.Fatalf("seed %d: %v\nreplay it with: go run ./cmd/harrowgate-sim -replay %[1]d", f.Seed, f.Err)
+	}
+	if testing.Short() {
+		return // so few seeds do not reach every path
 	}
 	rare := []string{
 		"cold start", "leave to start without a replica", "candidacy lost", "primary resigned", "handover", "rejoin", "log truncated", "wrong size refused",
@@ -48,6 +57,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedAlwaysRunsTheSame(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	for seed := range uint64(40) {
 		var first, second strings.Builder

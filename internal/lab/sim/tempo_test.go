@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -34,6 +35,7 @@ func (w *World) longestGap(d time.Duration) (gap time.Duration) {
 }
 
 func TestElectionsSettleOnSlowDisks(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	for name, change := range map[string]func(w *World){
 		"handover": func(w *World) {

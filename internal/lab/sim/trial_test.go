@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -28,6 +29,7 @@ func (w *World) narrowAll(rate int) {
 }
 
 func TestTrialsThatGainNothingSoonStop(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		trouble func(*World, *feed)
@@ -183,6 +185,7 @@ func TestBadTrialEnds(t *testing.T) {
 }
 
 func TestPreferredReplicaLeadsWhileNothingSpeaksAgainstIt(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	script(t, busyPlan(), func(w *World, _ []*machine) {
 		for _, m := range w.machines {

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // Seeds draw tables too small to have a reserve.
 func TestHoldersShutOutNeitherAPriorityLeaseNorAGatewayThatYields(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	p := calmPlan()
 	p.Gateways, p.Holders, p.Limits.Sessions, p.Limits.Receipts = 1, 70, 64, 128

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/scenario"
+	"corvale.example/harrowgate/internal/lab/slow"
 )
 
 const testScale = 0.01
@@ -49,6 +50,7 @@ func printed(r *Report) string {
 }
 
 func TestAHealthyClusterCarriesItsLoadInOneRoundTrip(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		scenario string
@@ -71,6 +73,7 @@ func TestAHealthyClusterCarriesItsLoadInOneRoundTrip(t *testing.T) {
 }
 
 func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	text := strings.Replace(smallFleet, "duration = 14", "duration = 8", 1) + `
 [[event]]
@@ -86,6 +89,7 @@ length = 1
 
 // No rule of the product can help when every machine is slow, so the run must come close to the model.
 func TestNoRunCarriesMoreThanItsMachinesAllow(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	for _, limit := range []string{`"slow_disk"` + "\nrate = 20e6", `"slow"` + "\nfactor = 0.1\nperiod = 0.002", `"cap"` + "\nrate = 25e6"} {
 		text := strings.Replace(smallFleet, "duration = 14", "duration = 10", 1)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -339,6 +340,7 @@ func (w *world) run() {
 }
 
 func TestRandomCrashes(t *testing.T) {
+	slow.Skip(t)
 	seen := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		rng := rand.New(rand.NewPCG(seed, 3))

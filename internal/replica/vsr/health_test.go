@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -31,6 +32,7 @@ func (c *cluster) gaveWay() (n uint64) {
 // A cluster that is offered too much in small writes carries fewer bytes than it once did in
 // large ones. That says nothing against its primary.
 func TestEarlierLargeWritesDoNotMakeAPrimaryLookSlow(t *testing.T) {
+	slow.Skip(t)
 	trials := map[int]uint64{}
 	for _, earlier := range []int{100, 1000} {
 		c := newCluster(t)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -73,6 +74,7 @@ func largeEntries(n int) string {
 
 // Each entry needs a second on the link, which is more than a piece may stay silent.
 func TestWhatIsFetchedOverASlowLinkCrossesItOnce(t *testing.T) {
+	slow.Skip(t)
 	const entries, perTick = 50, 1000
 	all := largeEntries(entries)
 	for name, story := range map[string]struct {
@@ -143,6 +145,7 @@ func TestAnAnswerThatStopsArrivingIsAskedForAgain(t *testing.T) {
 
 // One peer's answers take 10 s each, and the others' take no time.
 func TestOneSlowSourceDoesNotHoldUpCatchingUp(t *testing.T) {
+	slow.Skip(t)
 	all := largeEntries(50)
 	for slow := range 4 {
 		t.Run(fmt.Sprint("r", slow), func(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -57,8 +58,10 @@ var build = sync.OnceValues(func() (string, error) {
 })
 
 // Binary returns the path of a harrowgate executable built from this source.
+// Under -short it skips the test.
 func Binary(t testing.TB) string {
 	t.Helper()
+	slow.Skip(t)
 	binary, err := build()
 	if err != nil {
 		t.Fatal(err)
