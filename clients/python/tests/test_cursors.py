@@ -16,7 +16,6 @@ from harrowgate import (
     Consumer,
     FencedError,
     GroupsError,
-    HistoryError,
     OtherClusterError,
     ReadError,
 )
@@ -241,7 +240,7 @@ class RestoreTest(unittest.TestCase):
         fresh = publish(b"new", 30)
 
         with Consumer(cluster.edges, reader, cursor=lost.cursor) as own:
-            self.assertRaises(HistoryError, own.next, 60)
+            self.assertRaises(OtherClusterError, own.next, 60)
         named.commit(lost.cursor)
         got, batch = read(named, 30)
         self.assertEqual((got, batch.rewound), (fresh, True))
