@@ -23,12 +23,31 @@ type Record struct {
 	Time time.Time
 	// Tag is the [Write.Tag].
 	Tag uint64
+	// Headers are the [Write.Headers].
+	Headers []Header
+	// Expires is the [Write.Expires] by the cluster's calendar, as Time is, or zero. Do not compare it with
+	// this machine's clock, which may be wrong: use [Record.Stale].
+	Expires time.Time
+	// Expired says that it had expired when [Consumer.Next] returned.
+	Expired bool
+	// StaleAt is when it expires by this machine's clocks, or a little earlier. It is zero if Expires is.
+	StaleAt time.Time
+}
+
+// Stale reports whether the record has expired by now. A device that takes time over its commands asks just before it acts on each.
+func (r *Record) Stale() bool {
+	now := time.Now()
+	// Only the wall clock counts a suspend, and only the monotonic one is never set back.
+	return r.Expired || !r.StaleAt.IsZero() && (!now.Before(r.StaleAt) || !now.Round(0).Before(r.StaleAt))
 }
 
 // A Batch is a run of one group's records in commit order. Its slices, payloads included,
 // are valid until the next call of [Consumer.Next].
 type Batch struct {
 	Records []Record
+	// Expired holds a notice for each command that a gateway was not given because it had expired: the record
+	// without its payload. Through and Cursor pass those too. Any other consumer gets expired records whole, in Records.
+	Expired []Record
 	// Group is the group that the records and Through are of, and Groups how many there are.
 	// Commit numbers and offsets count within a group.
 	Group, Groups int
@@ -57,8 +76,9 @@ type Batch struct {
 	Hint string
 }
 
-// decodeRecords allocates once: all topics and names share one string.
-func decodeRecords(records []Record, m *wire.Delivery) ([]Record, error) {
+// decodeRecords allocates once, unless there are headers or notices: all topics and names share one string.
+// The answer's fetch was sent sinceFetch before now.
+func decodeRecords(records []Record, m *wire.Delivery, now time.Time, sinceFetch time.Duration) (_, notices []Record, err error) {
 	var names strings.Builder
 	names.Grow(min(int(m.Count)*32, len(m.Data)))
 	intern := func(b []byte) string {
@@ -69,9 +89,8 @@ func decodeRecords(records []Record, m *wire.Delivery) ([]Record, error) {
 	var stamp int64
 	var at time.Time
 	for data := m.Data; len(data) > 0; {
-		var err error
 		if data, err = r.NextStamped(data); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if r.Time != stamp {
 			stamp, at = r.Time, time.Unix(0, r.Time)
@@ -80,9 +99,20 @@ func decodeRecords(records []Record, m *wire.Delivery) ([]Record, error) {
 			Commit: uint64(r.Commit), Topic: intern(r.Topic), Offset: r.Offset, Credential: intern(r.Credential),
 			Session: uint64(r.Session), Request: uint64(r.Request), Payload: r.Payload, Time: at, Tag: r.Tag,
 		})
+		if !r.HasExtras() {
+			continue
+		}
+		last := &records[len(records)-1]
+		last.Headers = decodeHeaders(r.Headers)
+		if left := r.Age(sinceFetch); r.Expires != 0 {
+			last.Expires, last.StaleAt, last.Expired, last.Payload = time.UnixMilli(r.Expires), now.Add(left), r.Expired, r.Payload
+		}
+		if r.Withheld() {
+			records, notices = records[:len(records)-1], append(notices, *last)
+		}
 	}
-	if len(records) != int(m.Count) {
-		return nil, fmt.Errorf("%w: %d records where %d were announced", wire.ErrMalformed, len(records), m.Count)
+	if count := len(records) + len(notices); count != int(m.Count) {
+		return nil, nil, fmt.Errorf("%w: %d records where %d were announced", wire.ErrMalformed, count, m.Count)
 	}
-	return records, nil
+	return records, notices, nil
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/gateway/consumer"
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -96,10 +97,10 @@ type ConsumerConfig struct {
 // It reads ahead, over several connections while it is far behind, and reconnects by itself.
 // Calls of Next must not overlap; the other methods may be called at any time.
 type Consumer struct {
-	cfg  ConsumerConfig
-	born time.Time
+	cfg ConsumerConfig
 
 	mu      sync.Mutex
+	steady  steady.Clock
 	merge   *consumer.Merge
 	changed change // the core may have a batch or a finished operation
 	closed  bool
@@ -158,7 +159,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 			}
 		}
 	}
-	c := &Consumer{cfg: cfg, born: time.Now(), merge: consumer.NewMerge(config, start.After, cfg.AllGroups || cfg.Cursor != nil), hint: wire.WildcardHint(cfg.Prefix)}
+	c := &Consumer{cfg: cfg, steady: steady.New(steady.Unslewed()), merge: consumer.NewMerge(config, start.After, cfg.AllGroups || cfg.Cursor != nil), hint: wire.WildcardHint(cfg.Prefix)}
 	c.groups, c.bulk = []*tracks{{&track{edges: edges}}}, role == pki.RoleConsumer
 	c.addGroups()
 	return c, nil
@@ -175,9 +176,12 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 	}
 	var batch Batch
 	var taken consumer.Batch
+	var takenAt time.Time
+	var sinceFetch time.Duration
 	err := c.await(ctx, c.merge.Start, func() (ok bool, err error) {
 		taken, batch.Group, ok, err = c.merge.Take(c.now())
 		if ok {
+			takenAt, sinceFetch = time.Now(), taken.SinceFetch(c.now())
 			c.frame, batch.Groups = taken.Frame, c.merge.Groups()
 			batch.Cursor = Cursor(cursor.Cursor{Cluster: &taken.Cluster, After: c.merge.Place()}.String())
 		}
@@ -190,13 +194,13 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 	if err != nil {
 		return Batch{}, err
 	}
-	c.records, c.broken = decodeRecords(c.records[:0], &taken.Delivery)
+	c.records, batch.Expired, c.broken = decodeRecords(c.records[:0], &taken.Delivery, takenAt, sinceFetch)
 	if c.broken != nil {
 		return Batch{}, c.broken
 	}
 	batch.Records, batch.Through, batch.Cluster = c.records, uint64(taken.Through), hex.EncodeToString(taken.Cluster[:])
 	batch.CaughtUp, batch.Released, batch.Rewound = taken.CaughtUp, taken.Released, taken.Rewound
-	if len(batch.Records) > 0 {
+	if taken.Count > 0 {
 		c.hint = ""
 	} else if batch.CaughtUp {
 		batch.Hint, c.hint = c.hint, ""

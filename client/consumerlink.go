@@ -70,7 +70,8 @@ type stream struct {
 	sending      bool
 }
 
-func (c *Consumer) now() time.Duration { return time.Since(c.born) }
+// now counts suspends, as expiries do. The consumer is locked.
+func (c *Consumer) now() time.Duration { return c.steady.Now() }
 
 // drive is the host's duty after each event. The consumer is locked and open.
 func (c *Consumer) drive() {

@@ -39,6 +39,9 @@ func wrapCredential(inner *pki.Credential, err error) (*Credential, error) {
 // Name returns the name by which the cluster knows the credential.
 func (c *Credential) Name() string { return c.inner.Name }
 
+// IsGateway reports whether it is a gateway's, which is never given the payload of a record that has expired.
+func (c *Credential) IsGateway() bool { return c.inner.Role == pki.RoleGateway }
+
 // TLSConfig returns a configuration for talking to the cluster's edges.
 func (c *Credential) TLSConfig() *tls.Config {
 	config := c.inner.ClientTLS(pki.RoleEdge)

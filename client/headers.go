@@ -15,6 +15,16 @@ type Header struct {
 	Value []byte
 }
 
+// Header returns the value of the record's first header of this name, and whether there is one.
+func (r *Record) Header(name string) (value []byte, found bool) {
+	for _, h := range r.Headers {
+		if h.Name == name {
+			return h.Value, true
+		}
+	}
+	return nil, false
+}
+
 func encodeHeaders(encoded wire.Headers, headers []Header) wire.Headers {
 	for _, h := range headers {
 		encoded = encoded.Add([]byte(h.Name), h.Value)

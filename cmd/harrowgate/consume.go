@@ -55,6 +55,9 @@ The cluster may drop what a position has passed. So, unless --discard is given,
 whether its program succeeded. And the position stays where it is if they go to
 a terminal or /dev/null, or if --since passes over records that it has not read.
 
+With a gateway's credential, a command that has expired is left out, and named
+on standard error. Any other consumer gets it, and --json marks it as expired.
+
 With --share, several workers divide the gateways among them. Each share of a
 name has its own position, and a second worker on a share ends the first.
 
@@ -204,8 +207,8 @@ func (f *follower) printToCommand(cmd *cobra.Command, consumer *client.Consumer,
 // A destination takes records as lines.
 type destination interface {
 	io.Writer
-	// endBatch says that it has been given every record up to a place, and whether more are waiting.
-	endBatch(through client.Cursor, caughtUp bool) error
+	// endBatch says that it has been given every record up to a place, and whether it must not wait for more.
+	endBatch(through client.Cursor, urgent bool) error
 }
 
 // A plainOutput is a destination that moves no position.
@@ -216,10 +219,38 @@ func (plainOutput) endBatch(client.Cursor, bool) error { return nil }
 // writeBytes is about how much is written at once. Each write ends with a record.
 const writeBytes = 256 << 10
 
+// A lineWriter writes records as lines.
+type lineWriter struct {
+	to, stderr io.Writer
+	gateway    bool
+	lines      []byte // a buffer
+}
+
+// write reports whether it wrote a command that will expire, and so must not be kept waiting.
+func (w *lineWriter) write(records []client.Record, format recordFormat) (perishable bool, err error) {
+	for i := range records {
+		switch r := &records[i]; {
+		case !w.gateway || r.Expires.IsZero():
+			w.lines = format(w.lines, r)
+		case r.Stale(): // earlier lines were slow to write
+			tellExpired(w.stderr, r)
+		default:
+			w.lines, perishable = format(w.lines, r), true
+		}
+		if len(w.lines) >= writeBytes || i == len(records)-1 {
+			if _, err := w.to.Write(w.lines); err != nil {
+				return false, err
+			}
+			w.lines = w.lines[:0]
+		}
+	}
+	return perishable, nil
+}
+
 // print prints batches until the command is to end.
 func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *client.Consumer, to destination) error {
 	terminal, heard, told := f.exec == "" && isTerminal(cmd.OutOrStdout()), silences{last: map[int]time.Duration{}}, losses{}
-	var lines []byte
+	out := lineWriter{to: to, stderr: cmd.ErrOrStderr(), gateway: f.cfg.Credential.IsGateway()}
 	for count, patient := uint64(0), f.follow && !cmd.Flags().Changed("timeout"); ; patient = f.follow {
 		asked := time.Now()
 		batch, err := f.next(ctx, consumer, patient)
@@ -249,17 +280,14 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 			through = batch.CursorAt(&records[len(records)-1])
 		}
 		count += uint64(len(records))
-		format := chooseFormat(f.json, terminal, &batch)
-		for i := range records {
-			lines = format(lines, &records[i])
-			if len(lines) >= writeBytes || i == len(records)-1 {
-				if _, err := to.Write(lines); err != nil {
-					return err
-				}
-				lines = lines[:0]
-			}
+		for i := range batch.Expired {
+			tellExpired(cmd.ErrOrStderr(), &batch.Expired[i])
 		}
-		if err := to.endBatch(through, batch.CaughtUp); err != nil {
+		perishable, err := out.write(records, chooseFormat(f.json, terminal, &batch))
+		if err != nil {
+			return err
+		}
+		if err := to.endBatch(through, batch.CaughtUp || perishable); err != nil {
 			return err
 		}
 		if full || batch.CaughtUp && !f.follow {

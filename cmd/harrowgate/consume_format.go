@@ -20,12 +20,23 @@ func chooseFormat(asJSON, terminal bool, batch *client.Batch) recordFormat {
 		if place, err := cursor.Parse(string(batch.Cursor)); err == nil && batch.Groups > 1 {
 			lines.Place, lines.Group = &place, batch.Group
 		}
-		return func(b []byte, r *client.Record) []byte { return lines.Append(b, (*recordline.Record[string])(r)) }
+		return func(b []byte, r *client.Record) []byte { return lines.Append(b, new(asLine(r))) }
 	}
 	if terminal {
 		return appendPayloadForTerminal
 	}
 	return appendPayload
+}
+
+func asLine(r *client.Record) recordline.Record[string] {
+	line := recordline.Record[string]{
+		Commit: r.Commit, Topic: r.Topic, Offset: r.Offset, Credential: r.Credential, Session: r.Session, Request: r.Request,
+		Payload: r.Payload, Time: r.Time, Tag: r.Tag, Expires: r.Expires, Expired: r.Expired,
+	}
+	for _, h := range r.Headers {
+		line.Headers = line.Headers.Add([]byte(h.Name), h.Value)
+	}
+	return line
 }
 
 func appendPayload(b []byte, r *client.Record) []byte { return append(append(b, r.Payload...), '\n') }

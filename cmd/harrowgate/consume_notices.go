@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -23,6 +25,11 @@ func (l losses) note(batch *client.Batch, now time.Time) (tell bool) {
 		delete(l, batch.Group)
 	}
 	return tell
+}
+
+// tellExpired says that a gateway was not given a command.
+func tellExpired(stderr io.Writer, r *client.Record) {
+	fmt.Fprintf(stderr, "harrowgate: the command at commit %d on %q expired at %s, and is left out\n", r.Commit, r.Topic, r.Expires.UTC().Format(time.RFC3339))
 }
 
 // silences is when each group last gave a batch. Its clock runs only while consume

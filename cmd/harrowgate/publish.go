@@ -44,6 +44,8 @@ type publisher struct {
 	complete    bool
 	tag         firstTag
 	deadline    time.Duration
+	expires     time.Duration
+	headers     headerFlags
 	json        bool
 }
 
@@ -63,6 +65,36 @@ func (t *firstTag) String() string { return strconv.FormatUint(uint64(*t), 10) }
 
 func (*firstTag) Type() string { return "uint" }
 
+// headerFlags is the values of --header.
+type headerFlags []client.Header
+
+func (h *headerFlags) Set(text string) error {
+	name, value, found := strings.Cut(text, "=")
+	if !found {
+		return errors.New("a header is NAME=VALUE")
+	}
+	*h = append(*h, client.Header{Name: name, Value: []byte(value)})
+	return h.check()
+}
+
+func (h *headerFlags) check() error {
+	var encoded wire.Headers
+	for _, header := range *h {
+		encoded = encoded.Add([]byte(header.Name), header.Value)
+	}
+	return encoded.Check()
+}
+
+func (h *headerFlags) String() string {
+	var names []string
+	for _, header := range *h {
+		names = append(names, header.Name+"="+string(header.Value))
+	}
+	return strings.Join(names, " ")
+}
+
+func (*headerFlags) Type() string { return "NAME=VALUE" }
+
 func newPublishCommand() *cobra.Command {
 	var p publisher
 	cmd := &cobra.Command{
@@ -75,7 +107,7 @@ not part of a record. The command fails unless every line is acknowledged.
 One credential has at most 16 lines in flight. Several, from --parallel or from
 repeating --credential, share the lines out and go that much faster, but keep
 order only within each share.`,
-		Example: `  echo 'open valve 7' | harrowgate publish valves/7 --deadline 2s --dir demo
+		Example: `  echo 'open valve 7' | harrowgate publish valves/7 --expires 10m --header operator=ann --dir demo
   harrowgate publish meters/1 readings.txt --edges edge1:7500 --credential gw1.pem
   harrowgate publish meters/1 readings.txt --dir demo --credential gw1.pem --outbox gw1.outbox --resume
   harrowgate publish import/2026 huge.txt --dir demo --parallel 64`,
@@ -94,6 +126,8 @@ order only within each share.`,
 	flags.BoolVar(&p.complete, "complete", false, "the input is whole, so publish its last line even if that has no line end")
 	flags.Var(&p.tag, "tag", "tag the first line's record with this `number`, the second line's with the next, and so on")
 	flags.DurationVar(&p.deadline, "deadline", 0, "a line that has not taken effect this long after it was read never does")
+	flags.DurationVar(&p.expires, "expires", 0, "no listening gateway is given a line this long after it arrived (in a file: after the start), though it is still stored")
+	flags.Var(&p.headers, "header", "store this header with every line; may be repeated")
 	flags.BoolVar(&p.json, "json", false, "print each line's outcome as a line of JSON")
 	return cmd
 }
@@ -110,6 +144,8 @@ func (p *publisher) check(topic string) error {
 		return errors.New("an outbox belongs to one credential: give --credential once")
 	case p.deadline < 0:
 		return fmt.Errorf("--deadline %v has already passed", p.deadline)
+	case p.expires < 0:
+		return fmt.Errorf("--expires %v has already passed", p.expires)
 	case p.tag != 0 && (len(p.credentials) != 1 || p.outbox != ""):
 		return errors.New("tags are remembered by credential, and an outbox has its own: give --tag with one --credential and no --outbox")
 	case p.resume && p.outbox == "":
@@ -127,6 +163,9 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 	if cmd.Flags().Changed("deadline") && p.deadline == 0 {
 		return errors.New("--deadline 0 leaves no time; for none, leave it out")
 	}
+	if cmd.Flags().Changed("expires") && p.expires == 0 {
+		return errors.New("--expires 0 leaves no time; for none, leave it out")
+	}
 	if len(args) == 2 && args[1] != "-" {
 		file, err := os.Open(args[1])
 		if err != nil {
@@ -137,8 +176,8 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	reading, stopReading := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopReading(nil)
-	f, began := feeder{publisher: p, topic: topic, stderr: cmd.ErrOrStderr(), stopReading: stopReading}, time.Now()
-	if p.deadline > 0 && !isRegularFile(input) {
+	f := feeder{publisher: p, topic: topic, stderr: cmd.ErrOrStderr(), stopReading: stopReading, began: time.Now()}
+	if (p.deadline > 0 || p.expires > 0) && !isRegularFile(input) {
 		f.input = newStream(reading, input) // lines that arrive while the clients connect are timed
 	}
 	if cmd.Flags().Changed("timeout") {
@@ -168,7 +207,7 @@ func (p *publisher) run(cmd *cobra.Command, args []string) (err error) {
 		return err
 	}
 	if isRegularFile(input) {
-		f.input = &fileSource{file: input, timed: p.deadline > 0, connecting: time.Since(began)}
+		f.input = &fileSource{file: input, timed: p.deadline > 0, connecting: time.Since(f.began)}
 	} else if f.input == nil {
 		f.input = newStream(reading, input)
 	}

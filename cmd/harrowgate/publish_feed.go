@@ -15,6 +15,7 @@ import (
 type feeder struct {
 	*publisher
 	patience time.Duration // --timeout, if it was given
+	began    time.Time
 	topic    string
 	input    source
 	shares   *shares
@@ -112,7 +113,7 @@ func (f *feeder) checkWhole(lines *lineReader) error {
 
 func (f *feeder) queue(lines *lineReader) error {
 	line, clients, tally := lines.number, f.shares.clients, f.shares.tally
-	w := client.Write{Topic: f.topic, Payload: lines.text, Tag: lines.tag()}
+	w := client.Write{Topic: f.topic, Payload: lines.text, Tag: lines.tag(), Headers: f.headers}
 	if f.tag != 0 {
 		if line-1 > math.MaxUint64-uint64(f.tag) {
 			return fmt.Errorf("stopped at line %d: its tag would be above the highest, %d", line, uint64(math.MaxUint64))
@@ -121,6 +122,11 @@ func (f *feeder) queue(lines *lineReader) error {
 	}
 	if f.deadline > 0 {
 		w.Deadline = lines.at.Add(f.deadline)
+	}
+	if f.expires > 0 && f.isStream() {
+		w.Expires = lines.at.Add(f.expires)
+	} else if f.expires > 0 {
+		w.Expires = f.began.Add(f.expires) // a line that is read late, behind an outage, gets no longer life
 	}
 	if len(clients) > 1 {
 		f.shares.hold(line, w)

@@ -37,6 +37,7 @@ type listing struct {
 	left      uint64        // records still wanted
 	waitUntil time.Time
 	placed    bool // see reads.Request.Placed
+	notices   bool // a gateway wants a line for each command that has expired
 	released  bool
 	begun     bool
 	served    int // answers with records
@@ -70,6 +71,9 @@ func (c *call) records() error {
 
 func (c *call) newListing() *listing {
 	l := &listing{call: c, place: c.place("after"), left: c.queryNumber("limit", 1, math.MaxUint64), placed: c.positioned}
+	if l.notices = c.query.Get("notices") == "true"; c.query.Has("notices") && !l.notices && c.query.Get("notices") != "false" {
+		c.complain("notices is %.40q, neither true nor false", c.query.Get("notices"))
+	}
 	l.waitUntil = time.Now().Add(time.Duration(c.queryNumber("wait", 0, uint64(reads.MaxWait/time.Second))) * time.Second)
 	fetch := wire.Fetch{Prefix: c.prefix(), Since: c.since(), Made: wire.MadeWhenever, Resumed: true, Claim: c.claim()}
 	if l.left == 0 {
@@ -276,6 +280,14 @@ func (l *listing) write(group int, a *reads.Answer) (err error) {
 			}
 			if r.Time != 0 {
 				line.Time = time.Unix(0, r.Time)
+			}
+			if r.HasExtras() {
+				left := r.Age(time.Since(l.sources[group].askedAt)) // the lines before may have been slow to send
+				if r.Withheld() && !l.notices {
+					l.left++
+					continue
+				}
+				line.SetExtras(&r, left)
 			}
 			l.lines = l.writer.Append(l.lines, &line)
 			if len(l.lines) >= linesPiece {

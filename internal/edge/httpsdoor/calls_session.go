@@ -1,9 +1,11 @@
 package httpsdoor
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"math"
+	"strings"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -54,11 +56,37 @@ func (c *call) addWrite(m *wire.Submit) {
 	if err := wire.CheckTopic(topic); err != nil {
 		c.complain("parameter topic: %w", err)
 	}
-	tag, deadline := c.queryNumber("tag", 0, math.MaxUint64), c.deadline()
-	payload := c.body(wire.MaxPayload)
-	if c.err == nil {
-		m.Writes = []wire.Write{{Checksum: wire.Checksum(topic, payload), Topic: topic, Payload: payload, Tag: tag, Deadline: deadline}}
+	w := wire.Write{Topic: topic, Tag: c.queryNumber("tag", 0, math.MaxUint64), Deadline: c.deadline()}
+	w.Expiry, w.Headers = c.expiry(), c.headers()
+	if w.HasExtras() && c.err == nil && c.clusterFormat() < wire.Format5 {
+		c.err = cmp.Or(c.refusal, error(edge.ErrNoExtras))
 	}
+	w.Payload = c.body(int64(wire.MaxPayload - len(w.Headers)))
+	if c.err == nil {
+		w.Checksum = w.Sum()
+		m.Writes = []wire.Write{w}
+	}
+}
+
+func (c *call) clusterFormat() wire.Format {
+	c.hub.Lock()
+	defer c.hub.Unlock()
+	return c.hub.Core.Uplink.Format()
+}
+
+// headers returns the record's headers, which are the parameters named header in their order.
+func (c *call) headers() (headers wire.Headers) {
+	for _, text := range c.query["header"] {
+		name, value, found := strings.Cut(text, "=")
+		if !found {
+			c.complain("header is %.40q, not NAME=VALUE", text)
+		}
+		headers = headers.Add([]byte(name), []byte(value))
+	}
+	if err := headers.Check(); err != nil {
+		c.complain("parameter header: %w", err)
+	}
+	return headers
 }
 
 func (c *call) keepAlive() error {

@@ -7,13 +7,46 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// clusterTime returns the cluster's date, and how far the clock by which deadlines are judged is ahead of it.
-func (c *call) clusterTime() (date time.Time, leadMillis int64) {
+// clusterTime returns the cluster's date, and by how many milliseconds the clocks for deadlines and for expiries are ahead of it.
+func (c *call) clusterTime() (date time.Time, deadlineLead, expiryLead int64) {
 	h := c.hub
 	now := h.Lock()
 	defer h.Unlock()
 	millis := int64(h.Core.Uplink.Date(now))
-	return time.UnixMilli(millis), int64(h.Core.Uplink.Clock(now)) - millis
+	return time.UnixMilli(millis), int64(h.Core.Uplink.Clock(now)) - millis, int64(h.Core.Uplink.ExpiryClock(now)) - millis
+}
+
+// earlierOf returns the earlier of a parameter that gives a date and one that gives a duration from now.
+func (c *call) earlierOf(date, duration string, now time.Time) time.Time {
+	at := now.AddDate(100, 0, 0)
+	if text := c.query.Get(date); c.query.Has(date) {
+		var err error
+		// Unix seconds, a likely slip, would read as January 1970.
+		if millis, notNumber := strconv.ParseInt(text, 10, 64); notNumber == nil && millis > 1e11 {
+			at = time.UnixMilli(min(millis, at.UnixMilli()))
+		} else if at, err = time.Parse(time.RFC3339, text); err != nil {
+			c.complain("%s is %.40q, neither Unix milliseconds nor a time such as 2031-05-01T12:00:00Z", date, text)
+		}
+	}
+	if text := c.query.Get(duration); c.query.Has(duration) {
+		length, err := time.ParseDuration(text)
+		if err != nil || length <= 0 {
+			c.complain("%s is %.40q, not a duration such as 2s or 500ms", duration, text)
+		}
+		if end := now.Add(length); end.Before(at) {
+			at = end
+		}
+	}
+	return at
+}
+
+// expiry returns the call's expiry, or 0 if it has none. Call it before reading the body, which may be slow.
+func (c *call) expiry() uint64 {
+	if !c.query.Has("expires") && !c.query.Has("expires_in") {
+		return 0
+	}
+	now, _, lead := c.clusterTime()
+	return uint64(max(1, c.earlierOf("expires", "expires_in", now).UnixMilli()+lead))
 }
 
 // deadline returns the earlier of the call's deadline and the end of its timeout,
@@ -22,26 +55,8 @@ func (c *call) deadline() uint64 {
 	if !c.query.Has("deadline") && !c.query.Has("timeout") {
 		return 0
 	}
-	now, lead := c.clusterTime()
-	at := now.AddDate(100, 0, 0)
-	if text := c.query.Get("deadline"); c.query.Has("deadline") {
-		var err error
-		// Unix seconds, a likely slip, would read as January 1970.
-		if millis, notNumber := strconv.ParseInt(text, 10, 64); notNumber == nil && millis > 1e11 {
-			at = time.UnixMilli(millis)
-		} else if at, err = time.Parse(time.RFC3339, text); err != nil {
-			c.complain("deadline is %.40q, neither Unix milliseconds nor a time such as 2031-05-01T12:00:00Z", text)
-		}
-	}
-	if text := c.query.Get("timeout"); c.query.Has("timeout") {
-		timeout, err := time.ParseDuration(text)
-		if err != nil || timeout <= 0 {
-			c.complain("timeout is %.40q, not a duration such as 2s or 500ms", text)
-		}
-		if end := now.Add(timeout); end.Before(at) {
-			at = end
-		}
-	}
+	now, lead, _ := c.clusterTime()
+	at := c.earlierOf("deadline", "timeout", now)
 	if at.Sub(now) > wire.MaxDeadline {
 		c.complain("the deadline is more than %d days off; give a command that may wait longer an expiry", wire.MaxDeadline/(24*time.Hour))
 	}
@@ -53,7 +68,7 @@ func (c *call) deadline() uint64 {
 
 // tellTime answers with the cluster's date, in which a call gives its deadline.
 func (c *call) tellTime() error {
-	now, _ := c.clusterTime()
+	now, _, _ := c.clusterTime()
 	if c.refusal != nil {
 		return c.refusal
 	}

@@ -37,14 +37,14 @@ type route struct {
 }
 
 var allRoutes = []route{
-	{http.MethodPut, "/v1/writes/{nonce}", []string{"topic", "since", "finished", "tag", "deadline", "timeout"}, (*call).writeOnce},
+	{http.MethodPut, "/v1/writes/{nonce}", []string{"topic", "since", "finished", "tag", "deadline", "timeout", "expires", "expires_in", "header"}, (*call).writeOnce},
 	{http.MethodGet, "/v1/since", nil, (*call).firstSince},
 	{http.MethodGet, "/v1/time", nil, (*call).tellTime},
 	{http.MethodPost, "/v1/sessions", nil, (*call).register},
-	{http.MethodPut, "/v1/sessions/{session}/requests/{request}", []string{"topic", "tag", "deadline", "timeout"}, (*call).write},
+	{http.MethodPut, "/v1/sessions/{session}/requests/{request}", []string{"topic", "tag", "deadline", "timeout", "expires", "expires_in", "header"}, (*call).write},
 	{http.MethodPost, "/v1/sessions/{session}/keep-alive", nil, (*call).keepAlive},
 	{http.MethodDelete, "/v1/sessions/{session}", nil, (*call).closeSession},
-	{http.MethodGet, "/v1/records", []string{"prefix", "after", "since", "limit", "wait", "replica", "cluster", "cursor", "share", "holder"}, (*call).records},
+	{http.MethodGet, "/v1/records", []string{"prefix", "after", "since", "limit", "wait", "replica", "cluster", "cursor", "share", "holder", "notices"}, (*call).records},
 	{http.MethodPost, "/v1/positions/{name...}", []string{"prefix", "commit", "cursor", "share", "holder"}, (*call).openPosition},
 	{http.MethodPut, "/v1/positions/{name...}", []string{"prefix", "commit", "cursor", "share", "holder"}, (*call).advancePosition},
 	{http.MethodDelete, "/v1/positions/{name...}", nil, (*call).deletePosition},
@@ -139,7 +139,7 @@ func parseQuery(raw string, known []string) (url.Values, error) {
 		if !slices.Contains(known, key) {
 			return nil, fmt.Errorf("unknown parameter %q; this call takes %q", key, known)
 		}
-		if len(values) > 1 {
+		if len(values) > 1 && key != "header" {
 			return nil, fmt.Errorf("parameter %q is given %d times", key, len(values))
 		}
 	}

@@ -21,6 +21,7 @@ type source struct {
 	reads   *reads.Client
 	fetch   wire.Fetch
 
+	askedAt time.Time     // of the last fetch
 	after   wire.Commit   // as the call gave it
 	head    wire.Commit   // where the log ended when the first fetch was answered
 	held    *reads.Answer // its first records, until the response begins
@@ -75,6 +76,7 @@ func (s *source) ask() error {
 	default:
 		read.Fresh, read.Unmarked = s.head == 0, !l.place.Marked[s.group]
 		read.Placed = read.Placed || read.Fresh && l.placed
+		read.NoNotices, s.askedAt = !l.notices, time.Now()
 		s.relay.Ask(s.reads, read)
 	}
 	return nil

@@ -8,12 +8,13 @@ import (
 	"fmt"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// A Record is the fields of a line. A zero Time or Tag is left out.
+// A Record is the fields of a line. Those from Time on are left out if they are zero.
 type Record[Text string | []byte] struct {
 	Commit     uint64
 	Topic      Text
@@ -24,7 +25,27 @@ type Record[Text string | []byte] struct {
 	Payload    []byte
 	Time       time.Time
 	Tag        uint64
+
+	Headers wire.Headers `json:"-"`
+	Expires time.Time
+	Expired bool
+	// ExpiresIn is for a gateway, whose own clock may be wrong. Withheld leaves out the payload.
+	ExpiresIn time.Duration `json:"-"`
+	Withheld  bool          `json:"-"`
 }
+
+// SetExtras takes the headers and expiry of a record that has just been aged, and lasts for so long.
+func (r *Record[Text]) SetExtras(from *wire.Record, left time.Duration) {
+	r.Headers, r.Expired, r.Withheld = from.Headers, from.Expired, from.Withheld()
+	if from.Expires != 0 {
+		r.Expires = time.UnixMilli(from.Expires)
+	}
+	if from.Binding {
+		r.ExpiresIn = left
+	}
+}
+
+const timeLayout = "2006-01-02T15:04:05.000Z"
 
 // A Writer writes lines. It formats a time once for all the records that share it.
 type Writer[Text string | []byte] struct {
@@ -46,20 +67,48 @@ func (w *Writer[Text]) Append(b []byte, r *Record[Text]) []byte {
 	b = strconv.AppendUint(append(b, `,"request":`...), r.Request, 10)
 	if !r.Time.IsZero() {
 		if !r.Time.Equal(w.time) {
-			w.time, w.text = r.Time, r.Time.UTC().AppendFormat(w.text[:0], `,"time":"2006-01-02T15:04:05.000Z"`)
+			w.time, w.text = r.Time, r.Time.UTC().AppendFormat(w.text[:0], `,"time":"`+timeLayout+`"`)
 		}
 		b = append(b, w.text...)
 	}
 	if r.Tag != 0 {
 		b = strconv.AppendUint(append(b, `,"tag":`...), r.Tag, 10)
 	}
-	b = base64.StdEncoding.AppendEncode(append(b, `,"payload":"`...), r.Payload)
+	if len(r.Headers) > 0 {
+		b = appendHeaders(b, r.Headers)
+	}
+	if !r.Expires.IsZero() {
+		b = append(r.Expires.UTC().AppendFormat(append(b, `,"expires":"`...), timeLayout), '"')
+	}
+	if r.ExpiresIn > 0 {
+		b = strconv.AppendInt(append(b, `,"expires_in_ms":`...), r.ExpiresIn.Milliseconds(), 10)
+	}
+	if r.Expired {
+		b = append(b, `,"expired":true`...)
+	}
+	if !r.Withheld {
+		b = append(base64.StdEncoding.AppendEncode(append(b, `,"payload":"`...), r.Payload), '"')
+	}
 	if w.Place != nil {
 		w.Place.After[w.Group] = wire.Commit(r.Commit)
-		b = strconv.AppendInt(append(b, `","group":`...), int64(w.Group), 10)
-		b = w.Place.Append(append(b, `,"cursor":"`...))
+		b = strconv.AppendInt(append(b, `,"group":`...), int64(w.Group), 10)
+		b = append(w.Place.Append(append(b, `,"cursor":"`...)), '"')
 	}
-	return append(b, "\"}\n"...)
+	return append(b, "}\n"...)
+}
+
+// appendHeaders gives each value as text if it is UTF-8, and otherwise in base64.
+func appendHeaders(b []byte, headers wire.Headers) []byte {
+	before := `,"headers":[{"name":`
+	for name, value := range headers.All() {
+		b, before = appendText(append(b, before...), name), `},{"name":`
+		if utf8.Valid(value) {
+			b = appendText(append(b, `,"value":`...), value)
+		} else {
+			b = append(base64.StdEncoding.AppendEncode(append(b, `,"value_base64":"`...), value), '"')
+		}
+	}
+	return append(b, "}]"...)
 }
 
 func appendText[Text string | []byte](b []byte, text Text) []byte {
