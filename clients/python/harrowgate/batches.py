@@ -1,8 +1,11 @@
 """What a consumer gives its program: records, batches, cursors and errors."""
 
+import math
 import re
 from datetime import datetime
 from typing import NamedTuple, Self
+
+from .clock import real_time
 
 _CURSOR = re.compile(r"(?:([0-9a-f]{32})\.)?([0-9]{1,20}(?:\.[0-9]{1,20}){0,254})")
 
@@ -78,6 +81,15 @@ class Record(NamedTuple):
     payload: bytes
     time: datetime | None  # Never falls. None for a record from before cluster format 2.
     tag: int
+    headers: tuple[tuple[str, bytes], ...] = ()  # In their writer's order. A name may repeat.
+    expires: datetime | None = None  # By the cluster's calendar. Use stale(), not this machine's clock.
+    expired: bool = False  # It had expired when Consumer.next returned.
+    binding: bool = False  # It has an expiry, and its reader is a gateway.
+    stale_at: float = math.inf  # Its expiry as a real_time, or a little earlier.
+
+    def stale(self) -> bool:
+        """Tell whether it has expired by now. A device that takes time asks just before it acts."""
+        return self.expired or (self.expires is not None and real_time() >= self.stale_at)
 
 
 class Batch(NamedTuple):
@@ -92,7 +104,19 @@ class Batch(NamedTuple):
     cursor: str = ""  # The place after this batch: cluster, and every group's through.
     group: int = 0
     groups: int = 1
+    # A notice for each command that a gateway was not given because it had expired: the record without
+    # its payload. The cursor passes those too. Any other consumer gets expired records whole, in records.
+    expired: tuple[Record, ...] = ()
 
     def cursor_at(self, record: Record) -> str:
         """Return the place just after one of the records, for a reader that stops there."""
         return str(Place.parse(self.cursor).moved(self.group, record.commit))
+
+
+def aged(batch: Batch) -> Batch:
+    """Return a batch as it must be handed over now."""
+    if all(record.expires is None for record in batch.records):
+        return batch
+    records = [r._replace(expired=True) if r.stale() else r for r in batch.records]
+    notices = tuple(r._replace(payload=b"") for r in records if r.expired and r.binding)
+    return batch._replace(records=[r for r in records if not (r.expired and r.binding)], expired=notices)

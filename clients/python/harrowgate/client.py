@@ -19,6 +19,7 @@ from .publisher import Entry
 MAX_UNFINISHED = 256
 _HASTY_SECONDS = 2.0
 _FURTHEST_SECONDS = 7 * 24 * 3600  # The cluster refuses a deadline that is further off.
+_LONGEST_LIFE_SECONDS = 10 * 365 * 24 * 3600  # So that a time since 1970 is not taken for a length.
 
 
 class Pending:
@@ -96,10 +97,14 @@ class Client:
         *,
         tag: int = 0,
         deadline: float | None = None,
+        expires: float | None = None,
+        headers: wire.Headers = (),
     ) -> Ack:
         """Append one record to a topic and wait for it. See submit, and Pending.result for the errors."""
         started = time.monotonic()
-        pending = self.submit(topic, payload, timeout, tag=tag, deadline=deadline)
+        pending = self.submit(
+            topic, payload, timeout, tag=tag, deadline=deadline, expires=expires, headers=headers
+        )
         return pending.result(None if timeout is None else timeout - (time.monotonic() - started))
 
     def submit(
@@ -110,19 +115,26 @@ class Client:
         *,
         tag: int = 0,
         deadline: float | None = None,
+        expires: float | None = None,
+        headers: wire.Headers = (),
     ) -> Pending:
         """Queue one write. Block only while MAX_UNFINISHED are unfinished; any error means it did not run.
 
         tag goes into the record. deadline is in seconds from now: if the write has not run by then
-        it never does, and ends with LateError.
+        it never does, and ends with LateError. expires is in seconds from now too: the write still
+        runs after that, but no listening gateway is given its payload. headers go into the record,
+        as a mapping or as pairs of a name and a value. A value that is a str is stored as UTF-8.
         """
         if not isinstance(tag, int) or not 0 <= tag <= wire.MAX_TAG:
             raise DidNotRunError(f"the tag is {tag!r}; it must be a whole number from 0 to 2**64 - 1")
         if deadline is not None and not deadline <= _FURTHEST_SECONDS:
             raise DidNotRunError(f"the deadline is {deadline}; it counts seconds from now, up to 7 days")
+        if expires is not None and not abs(expires) <= _LONGEST_LIFE_SECONDS:
+            raise DidNotRunError(f"the expiry is {expires}; it counts seconds from now, up to 10 years")
+        expires_at = math.inf if expires is None else due_in(expires)
         due = math.inf if deadline is None else due_in(deadline)
         try:
-            entry = Entry(wire.write(topic, payload), tag, due)
+            entry = Entry(wire.write(topic, payload, headers), tag, due, expires_at=expires_at)
         except ValueError as error:
             raise DidNotRunError(str(error)) from None
         driver = self._live_driver()

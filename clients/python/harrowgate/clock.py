@@ -1,4 +1,4 @@
-"""Real time on this machine, and the cluster's time, by which deadlines are judged."""
+"""Real time on this machine, and the cluster's time, by which deadlines and expiries are judged."""
 
 import math
 import threading
@@ -49,8 +49,13 @@ def real_time() -> float:
 
 
 def due_in(seconds: float) -> float:
-    """Give the real_time of a deadline, allowing for a clock that runs slow."""
-    return real_time() + seconds * (1 - _DRIFT)
+    """Give the real_time of a deadline or an expiry, allowing for a clock that runs slow."""
+    return real_time_after(real_time(), seconds)
+
+
+def real_time_after(start: float, seconds: float) -> float:
+    """Give the real_time so long after another, allowing for a clock that runs slow."""
+    return start + seconds * (1 - _DRIFT)
 
 
 class ClusterClock:
@@ -65,19 +70,21 @@ class ClusterClock:
         self._origin: float | None = None  # The cluster's time at 0.
         self._doubt = 0.0  # How much too low the origin may be.
         self._read_at = -math.inf
+        self._skipped: int | None = None  # How far the expiry clock is behind, in milliseconds.
 
     def ask(self, now: float) -> None:
         if self.asked_at is None:
             self._first_asked_at = now
         self.asked_at = now
 
-    def read(self, millis: int, now: float) -> None:
+    def read(self, millis: int, now: float, expiry_millis: int = 0) -> None:
         if self.asked_at is not None:  # Nothing says how old any other pong is.
             lowest, highest = millis / 1000 - now, (millis + 1) / 1000 - self._first_asked_at
             earlier = self._origin_at(now)
             if earlier is not None and earlier <= highest:
                 lowest = max(lowest, earlier)  # Both may be right, and this one was delayed for longer.
             self._origin, self._doubt, self._read_at = lowest, highest - lowest, now
+            self._skipped = millis - expiry_millis if expiry_millis else None
         self.asked_at = None
 
     def forget(self) -> None:
@@ -99,3 +106,9 @@ class ClusterClock:
         if origin is None or now < moment <= now + self._doubt:
             return None
         return max(1, math.floor((origin + moment) * 1000))
+
+    def expiry_at(self, moment: float, now: float) -> int | None:
+        """Do as at does, on the clock for expiries, which lacks the jumps that end deadlines."""
+        if self._skipped is None or (millis := self.at(moment, now)) is None:
+            return None
+        return max(1, millis - self._skipped)

@@ -10,7 +10,7 @@ from types import TracebackType
 from typing import Self, TypeVar
 
 from . import wire
-from .batches import Batch, GroupsError, OtherClusterError, Place
+from .batches import Batch, GroupsError, OtherClusterError, Place, aged
 from .connection import load_credential, parse_address
 from .merge import Merge, OutrankedError
 from .reader import Reader, Terms
@@ -112,7 +112,7 @@ class Consumer:
     def next(self, timeout: float | None = None) -> Batch:
         """Return the next batch, which may be empty. After a TimeoutError nothing is skipped."""
         until = _deadline(timeout)
-        return self._discovering(lambda: self._source.next(until))
+        return aged(self._discovering(lambda: self._source.next(until)))
 
     def commit(self, through: int | str, timeout: float | None = 30) -> None:
         """Raise the named position to a cursor, or on one group a commit number. It is safe to repeat.

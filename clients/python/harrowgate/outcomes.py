@@ -23,7 +23,7 @@ class DidNotRunError(WriteError):
 
 
 class RefusedError(DidNotRunError):
-    """The cluster declined the write, for its topic or its deadline."""
+    """The cluster declined the write, for its topic or its deadline, or as too new for its format."""
 
 
 class LateError(RefusedError):
@@ -31,7 +31,7 @@ class LateError(RefusedError):
 
 
 class TimeUnknownError(RefusedError):
-    """The write's deadline may not have passed, but the cluster has lost count of the time since it was set."""
+    """The deadline may not have passed, but the cluster has lost count of the time since it was set."""
 
 
 class MayHaveRunError(WriteError):

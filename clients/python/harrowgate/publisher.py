@@ -42,6 +42,8 @@ _REFUSALS = {
 _REFUSED_LATE = 3
 _REFUSED_TIME_UNKNOWN = 4
 _EXPIRED = 1  # A deadline that has passed whatever the cluster's clock says.
+_EXTRAS_FORMAT = 5  # The first with headers and expiries.
+_OLD_CLUSTER = "headers and expiries need cluster format 5, and the cluster has yet to turn to it"
 _LATE = "its deadline has passed"
 _TIME_UNKNOWN = "the time is unknown, so its deadline cannot be judged"
 
@@ -54,6 +56,8 @@ class Entry:
     tag: int = 0
     due: float = math.inf  # The real_time after which it must not run.
     deadline: int = 0  # The same on the cluster's clock, once the write has been numbered.
+    expires_at: float = math.inf  # The real_time from which no gateway is to be given it.
+    expiry: int = 0  # The same on the cluster's expiry clock, once the write has been numbered.
     reply: Outcome | None = None  # Held back until all earlier writes are finished.
     outcome: Outcome | None = None
     sent_once_at: float | None = None
@@ -93,6 +97,7 @@ class Publisher:
         self.asking_tag = False  # The next registration is to bring last_tag.
         self.last_tag: wire.LastTag | None = None
         self._clock = ClusterClock()
+        self._takes_extras = False  # The cluster is known to take headers and expiries.
         self._window = window
         self._cluster = b""
         self._lease = 0.0
@@ -152,7 +157,7 @@ class Publisher:
             self._cluster, self._seen = greeting.cluster, 0
             self._finished, self._unconfirmed_close, self._vouched = wire.NO_NONCE, 0, False
         self._clock.forget()  # The cluster may have been restarted or restored.
-        self._lease = greeting.lease / 1000
+        self._lease, self._takes_extras = greeting.lease / 1000, greeting.format >= _EXTRAS_FORMAT
         self.round_trip = RoundTrip(round_trip)
         self._seen, self._standing_until = max(self._seen, greeting.commit), -math.inf
         if not self._holding:
@@ -160,13 +165,27 @@ class Publisher:
 
     def ponged(self, pong: wire.Pong, now: float) -> None:
         self._seen = max(self._seen, pong.commit)
-        self._clock.read(pong.clock, now)
+        if pong.expiry_clock:
+            self._takes_extras = True
+        elif self._clock.asked_at is not None:
+            while self.waiting and (
+                self.waiting[0].write.has_headers or self.waiting[0].expires_at < math.inf
+            ):
+                self._finish(self.waiting.popleft(), RefusedError(_OLD_CLUSTER))
+        self._clock.read(pong.clock, now, pong.expiry_clock)
+
+    def _stamps(self, entry: Entry, now: float) -> tuple[int, int] | None:
+        """Return a write's deadline and expiry on the cluster's clocks, or None if it must await a pong."""
+        deadline = self._clock.at(entry.due, now) if entry.due < math.inf else 0
+        expiry = self._clock.expiry_at(entry.expires_at, now) if entry.expires_at < math.inf else 0
+        if deadline is None or expiry is None or (entry.write.has_headers and not self._takes_extras):
+            return None
+        return deadline, expiry
 
     def asks_clock(self, now: float) -> bool:
         """Tell whether to send a ping now, for the cluster's time."""
         clock = self._clock
-        due = self.waiting[0].due if self.waiting else math.inf
-        if due == math.inf or clock.at(due, now):
+        if not self.waiting or self._stamps(self.waiting[0], now):
             clock.asked_at = None
         elif clock.asked_at is None or now >= clock.asked_at + self.round_trip.timeout():
             clock.ask(now)
@@ -269,14 +288,14 @@ class Publisher:
         if session.number and self.waiting and not session.in_flight and now >= self._standing_until:
             session.confirming |= self._clock.asked_at in (None, now)  # Or else it follows the pong.
         while self.waiting and not session.confirming and self._may_number(session, now):
-            if (entry := self.waiting[0]).due < math.inf:
-                if (deadline := self._clock.at(entry.due, now)) is None:
-                    break
-                entry.deadline = deadline
-            entry.sent_once_at = now
+            if (stamps := self._stamps(entry := self.waiting[0], now)) is None:
+                break
+            (entry.deadline, entry.expiry), entry.sent_once_at = stamps, now
             session.in_flight.append(self.waiting.popleft())
         unsent = [
-            wire.marked(entry.write, entry.tag, _EXPIRED if now >= entry.due else entry.deadline)
+            wire.marked(
+                entry.write, entry.tag, _EXPIRED if now >= entry.due else entry.deadline, entry.expiry
+            )
             for entry in list(session.in_flight)[session.sent :]
         ]
         if not unsent and ((session.number and not session.confirming) or self.awaits_answer()):

@@ -8,7 +8,7 @@ import struct
 import threading
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime, timedelta
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from . import wire
 from .batches import (
@@ -22,6 +22,7 @@ from .batches import (
     TruncatedError,
     UnreadError,
 )
+from .clock import real_time_after
 from .readlink import Question, ReadLink, RetryError, frame_of
 
 _POSITION, _POSITIONED, _FETCH, _DELIVERY = 10, 11, 24, 25
@@ -31,10 +32,13 @@ _SAYS_MADE, _RESUMED = 4, 8
 _MADE_WHENEVER, _MADE_TO_OUTBID = 2**64 - 1, 2**64 - 2
 _OK, _RETRY_LATER, _INVALID = wire.Result.OK, wire.Result.RETRY_LATER, wire.Result.INVALID
 _TRUNCATED, _FORBIDDEN, _NOT_FOUND, _FENCED = 14, 15, 16, 17
-_POSITIONED_SIZE = 25  # One more byte says that every group has the position.
+_POSITIONED_SIZE = 25  # If one more byte follows and is 1, every group has the position.
 _FETCH_BODY = struct.Struct("<QQQQqIIIIBBB")
 _DELIVERY_HEAD = struct.Struct("<QBBQQQI")
-_RECORD_HEAD = struct.Struct("<qQQQQQIB")
+_RECORD_HEAD = struct.Struct("<qQQQQQI")
+_JUDGEMENT = struct.Struct("<qQB")
+_JUDGED, _EXPIRED, _BINDING = 1 << 30, 1, 2
+_LAST_MILLISECOND = 253_402_300_799_999  # Of the year 9999, where datetime ends.
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 _log = logging.getLogger("harrowgate")
@@ -94,6 +98,7 @@ class Reader:
         self._opens = 0
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
         self._at_end = self._ever_caught_up = self._matched = self._onward = False
+        self._asked_again = False  # See _fetch.
         self._ids = itertools.count(1)
         self._opening, self._changing = threading.Lock(), threading.Lock()
         self.links = [
@@ -229,7 +234,7 @@ class Reader:
         with self._changing:
             frame = self._changes.insist(attempt, until)
         self._met.add(self._changes.cluster)
-        self.everywhere = self.everywhere or len(frame) > _POSITIONED_SIZE
+        self.everywhere = self.everywhere or frame[_POSITIONED_SIZE : _POSITIONED_SIZE + 1] == b"\1"
         return int.from_bytes(frame[9:17], "little"), int.from_bytes(frame[17:25], "little")
 
     def _fetch_body(self, since: int, wait: float, limit: int = 0) -> bytes:
@@ -266,7 +271,15 @@ class Reader:
             self._made = head  # Format 1 did not say, but any position that is made later is another one.
         if self._name and not self._witnessed and opens == self._opens:
             self._witness, self._witnessed = head, True
-        records = list(_records(frame, _DELIVERY_HEAD.size, count))
+        records = list(_records(frame, _DELIVERY_HEAD.size, count, self._reads.asked_at))
+        # A record's life counts from the fetch, which a bad link may have held up minutes ago. If a
+        # command seems to have expired on its way, one more fetch tells whether it really has.
+        self._asked_again = not self._asked_again and any(
+            r.binding and not r.expired and r.stale() for r in records
+        )
+        if self._asked_again:
+            self._at_end = False
+            return None
         if (end := self._screen(records, through)) is not None:
             records, through, caught_up = [r for r in records if r.commit <= end], end, False
         # The first to catch up speaks of when the reading started, which stays true.
@@ -342,13 +355,15 @@ _REFUSALS: dict[int, str] = {
 }
 
 
-def _records(frame: bytes, at: int, count: int) -> Iterator[Record]:
+def _records(frame: bytes, at: int, count: int, asked_at: float) -> Iterator[Record]:
     stamp, when = 0, None
     for _ in range(count):
-        nanoseconds, tag, commit, offset, session, request, size, topic_size = _RECORD_HEAD.unpack_from(
-            frame, at
-        )
-        at += _RECORD_HEAD.size + topic_size
+        nanoseconds, tag, commit, offset, session, request, size = _RECORD_HEAD.unpack_from(frame, at)
+        at, extras = at + _RECORD_HEAD.size, None
+        if size >= wire.HAS_HEADERS:
+            (extras, at), size = _extras(frame, at, size, asked_at), size % wire.HAS_HEADERS
+        (topic_size,) = struct.unpack_from("B", frame, at)
+        at += 1 + topic_size
         (name_size,) = struct.unpack_from("B", frame, at)
         topic, credential = frame[at - topic_size : at].decode(), frame[at + 1 : at + 1 + name_size].decode()
         at += 1 + name_size + size
@@ -356,4 +371,21 @@ def _records(frame: bytes, at: int, count: int) -> Iterator[Record]:
             raise wire.ProtocolError("a record that is cut short")
         if nanoseconds != stamp:
             stamp, when = nanoseconds, _EPOCH + timedelta(microseconds=nanoseconds // 1000)
-        yield Record(commit, topic, offset, credential, session, request, frame[at - size : at], when, tag)
+        record = Record(commit, topic, offset, credential, session, request, frame[at - size : at], when, tag)
+        yield record._replace(**extras) if extras else record
+
+
+def _extras(frame: bytes, at: int, flags: int, asked_at: float) -> tuple[dict[str, Any], int]:
+    """Return the fields of a record's headers and expiry, and where they end."""
+    fields: dict[str, Any] = {}
+    if flags & wire.HAS_EXPIRY:
+        at += 8  # The judgement says all that a reader needs.
+    if flags & wire.HAS_HEADERS:
+        (size,) = struct.unpack_from("<H", frame, at)
+        fields["headers"], at = wire.decode_headers(frame[at + 2 : at + 2 + size]), at + 2 + size
+    if flags & _JUDGED:
+        (expires, life, verdict), at = _JUDGEMENT.unpack_from(frame, at), at + _JUDGEMENT.size
+        fields["expires"] = _EPOCH + timedelta(milliseconds=min(max(expires, 0), _LAST_MILLISECOND))
+        fields["expired"], fields["binding"] = bool(verdict & _EXPIRED), bool(verdict & _BINDING)
+        fields["stale_at"] = real_time_after(asked_at, life / 1000)
+    return fields, at

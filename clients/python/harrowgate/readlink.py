@@ -16,6 +16,7 @@ from typing import NamedTuple, TypeVar
 
 from . import lookout, wire
 from .batches import OtherClusterError, ReadError
+from .clock import real_time
 from .connection import HASTY_SECONDS, Connection, EdgeError, WaitedError
 
 PATIENCE = 5.0  # Seconds without a byte, beyond the edge's wait, after which a connection counts as dead.
@@ -66,6 +67,7 @@ class Question(NamedTuple):
 class _Asked:
     question: Question
     held_until: float
+    sent_at: float  # A real_time.
     answer: bytes | None = None
     left_at: float = math.inf  # When a call last ended without the answer.
     neglected: bool = False
@@ -96,6 +98,7 @@ class ReadLink:
         self.fresh = False  # It has connected anew since its reader last cleared this.
         self.trouble = ""  # Why its last attempt failed, if it did.
         self.neglected = False  # Its last answer may have lain unread for over STALE_AFTER.
+        self.asked_at = 0.0  # The real_time at which the question of its last answer was sent.
         self._connection: Connection | None = None
         self._incoming = bytearray()  # Part of a frame.
         self._asked: dict[int, _Asked] = {}  # By the kind of the answer.
@@ -209,7 +212,9 @@ class ReadLink:
         assert self._connection is not None
         asked = self._asked.get(question.answer)
         if asked is None or asked.question.gist != question.gist:
-            asked = self._asked[question.answer] = _Asked(question, time.monotonic() + question.wait)
+            asked = self._asked[question.answer] = _Asked(
+                question, time.monotonic() + question.wait, real_time()
+            )
             self._connection.outgoing.append(memoryview(frame_of(question.kind, question.body)))
         self.neglected = asked.neglected = asked.neglected or time.monotonic() - asked.left_at > STALE_AFTER
         try:
@@ -221,6 +226,7 @@ class ReadLink:
         if asked.left_at - asked.held_until < self._patience() / 4:
             self._silences = max(0, self._silences - 1)
         del self._asked[question.answer]
+        self.asked_at = asked.sent_at
         return asked.answer
 
     def _await_bytes(self, asked: _Asked) -> None:

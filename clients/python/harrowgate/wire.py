@@ -3,22 +3,27 @@
 import hashlib
 import re
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
 VERSION = 1
-PROTOCOLS = ["harrowgate/3", "harrowgate/2"]
+PROTOCOLS = ["harrowgate/5", "harrowgate/3", "harrowgate/2"]
 MAX_WINDOW = 16
 MAX_TOPIC = 255
 MAX_PAYLOAD = 262_144
+MAX_HEADERS = 16_384
 MAX_TAG = 2**64 - 1
 MAX_FRAME_TO_EDGE = 266_240
 MAX_FRAME_FROM_EDGE = 4_194_304
 NO_NONCE = bytes(16)
+HAS_HEADERS, HAS_EXPIRY = 1 << 28, 1 << 29  # Beside the payload length of a write or a record.
+
+Headers = Mapping[str, bytes | str] | Iterable[tuple[str, bytes | str]]
 
 _GREETING, _SUBMIT, _CLOSE, _ANSWER, _PING, _PONG, _ERROR = range(1, 8)
 _DELIVERY, _WAIT = 25, 36
+_COUNT = slice(34, 38)  # Of a Delivery's records.
 _FIRST_COMMIT = slice(54, 62)  # In a Delivery, after its head and the first record's time and tag.
 _PRESSURE, _NONCE, _KNOWN, _TAKEN, _YIELDED, _ENDED, _ROOMY, _LAST_TAG = 1, 2, 4, 8, 16, 32, 64, 128
 _HEADER = struct.Struct("<IBB")
@@ -54,6 +59,7 @@ class Tenure(IntEnum):
 class Write(NamedTuple):
     checksum: int
     encoded: bytes
+    has_headers: bool = False
 
 
 class Registration(NamedTuple):
@@ -114,6 +120,7 @@ class Pong(NamedTuple):
     token: int
     commit: int
     clock: int = 0  # The cluster's time in Unix milliseconds; 0 in format 1.
+    expiry_clock: int = 0  # The time by which expiries are judged; 0 before format 5.
 
 
 class Error(NamedTuple):
@@ -136,7 +143,30 @@ class Delivery(NamedTuple):
 Frame = Greeting | Answer | Pong | Error | Wait | Delivery
 
 
-def write(topic: str, payload: bytes) -> Write:
+def _encode_headers(headers: Headers) -> bytes:
+    pairs = headers.items() if isinstance(headers, Mapping) else headers
+    texts = [
+        text
+        for name, value in pairs
+        for text in (name.encode(), value.encode() if isinstance(value, str) else bytes(memoryview(value)))
+    ]
+    if (size := sum(2 + len(text) for text in texts)) > MAX_HEADERS:
+        raise ValueError(f"the headers have {size} bytes; the limit is {MAX_HEADERS}")
+    return b"".join(struct.pack("<H", len(text)) + text for text in texts)
+
+
+def decode_headers(encoded: bytes) -> tuple[tuple[str, bytes], ...]:
+    texts, at = [], 0
+    while at < len(encoded):
+        start = at + 2
+        at = start + int.from_bytes(encoded[at:start], "little")
+        texts.append(encoded[start:at])
+    if at > len(encoded) or len(texts) % 2:
+        raise ProtocolError("a header that is cut short")
+    return tuple(zip((name.decode(errors="replace") for name in texts[::2]), texts[1::2], strict=True))
+
+
+def write(topic: str, payload: bytes, headers: Headers = ()) -> Write:
     """Encode one write. Raise ValueError if an edge would refuse it."""
     name = topic.encode()
     if not 1 <= len(name) <= MAX_TOPIC:
@@ -147,18 +177,24 @@ def write(topic: str, payload: bytes) -> Write:
     size = len(content) - 1 - len(name)  # len(payload) would count a buffer's items, not its bytes.
     if size > MAX_PAYLOAD:
         raise ValueError(f"the payload has {size} bytes; the limit is {MAX_PAYLOAD}")
-    checksum = int.from_bytes(hashlib.sha256(content).digest()[:8], "little")
-    return Write(checksum, struct.pack("<QI", checksum, size) + content)
+    if encoded := _encode_headers(headers) if headers else b"":
+        if size + len(encoded) > MAX_PAYLOAD:
+            raise ValueError(
+                f"the payload and headers have {size + len(encoded)} bytes; the limit is {MAX_PAYLOAD}"
+            )
+        content, size = struct.pack("<H", len(encoded)) + encoded + content, size | HAS_HEADERS
+    checksum = int.from_bytes(hashlib.sha256(b"\0" + content if encoded else content).digest()[:8], "little")
+    return Write(checksum, struct.pack("<QI", checksum, size) + content, bool(encoded))
 
 
-def marked(plain: Write, tag: int, deadline: int) -> Write:
-    """Add a tag and a deadline, where they are not 0, to what write returned."""
-    if not tag and not deadline:
+def marked(plain: Write, tag: int, deadline: int, expiry: int = 0) -> Write:
+    """Add a tag, a deadline and an expiry, where they are not 0, to what write returned."""
+    if not tag and not deadline and not expiry:
         return plain
     (size,) = struct.unpack_from("<I", plain.encoded, 8)
-    size |= bool(tag) << 30 | bool(deadline) << 31
-    fields = b"".join(struct.pack("<Q", field) for field in (tag, deadline) if field)
-    return Write(plain.checksum, struct.pack("<QI", plain.checksum, size) + fields + plain.encoded[12:])
+    size |= bool(tag) << 30 | bool(deadline) << 31 | bool(expiry) * HAS_EXPIRY
+    fields = b"".join(struct.pack("<Q", field) for field in (tag, deadline, expiry) if field)
+    return plain._replace(encoded=struct.pack("<QI", plain.checksum, size) + fields + plain.encoded[12:])
 
 
 def submit(to: int | Registration, first: int, writes: Sequence[Write]) -> Iterator[bytes]:
@@ -175,7 +211,7 @@ def submit(to: int | Registration, first: int, writes: Sequence[Write]) -> Itera
 
     batch: list[bytes] = []
     size = 0
-    for _, encoded in writes:
+    for _, encoded, _ in writes:
         if size + len(encoded) > room:
             yield frame(first, batch)
             first, batch, size = first + len(batch), [], 0
@@ -222,13 +258,13 @@ def _decode(kind: int, body: bytes) -> Frame:
     if kind == _GREETING:
         return Greeting(*struct.unpack("<16sQI" if len(body) == 28 else "<16sQIB", body))
     if kind == _PONG:
-        return Pong(*struct.unpack("<QQ" if len(body) == 16 else "<QQQ", body))
+        return Pong(*struct.unpack(f"<{min(max(len(body) // 8, 2), 4)}Q", body))
     if kind == _ERROR:
         return Error(body[0], body[1:].decode(errors="replace"))
     if kind == _WAIT:
         return Wait(body.decode(errors="replace"))
     if kind == _DELIVERY:
-        return Delivery(int.from_bytes(body[_FIRST_COMMIT], "little"))
+        return Delivery(int.from_bytes(body[_FIRST_COMMIT], "little") if any(body[_COUNT]) else 0)
     raise ProtocolError(f"a frame of unknown type {kind}")
 
 
