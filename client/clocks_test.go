@@ -121,8 +121,8 @@ func TestDeadlinesOutlastRebootsWithWrongClocks(t *testing.T) {
 }
 
 // writeAfterIdleHour stores a write offline, an hour after the last run that read the cluster's clock, and then reboots.
-// It reports whether the write ran, with most of its time left.
-func writeAfterIdleHour(t *testing.T, rebootBefore bool) (ran bool) {
+// It returns the outcomes of that write, which has most of its time left, and of one that is late.
+func writeAfterIdleHour(t *testing.T, rebootBefore bool) (timely, late error) {
 	synctest.Test(t, func(t *testing.T) {
 		f, box := newFake(t, nil), new(MemoryOutbox)
 		m := f.machine(1, 0)
@@ -137,28 +137,29 @@ func writeAfterIdleHour(t *testing.T, rebootBefore bool) (ran bool) {
 		brief, long := dueIn("brief", 9*time.Second), dueIn("long", time.Minute)
 		brief.Tag, long.Tag = 1, 2
 		f.storeOffline(Config{Outbox: box, machine: m}, long, brief)
-		c = f.client(Config{Outbox: box, machine: f.machine(3, 0)})
-		last, err := c.LastAppliedTag(t.Context())
-		check(t, err)
-		if ran = last == long.Tag; last == brief.Tag {
-			t.Error("a write ran late")
-		}
+		c = f.client(Config{Outbox: box, machine: f.machine(3, 0), Recovered: func(w Write, _ Result, err error) {
+			if w.Tag == long.Tag {
+				timely = err
+			} else {
+				late = err
+			}
+		}})
+		check(t, c.Close(t.Context()))
 	})
-	return ran
+	return timely, late
 }
 
 func TestTheTimeBetweenTwoRunsOfOneBootShortensNoDeadline(t *testing.T) {
-	if !writeAfterIdleHour(t, false) {
-		t.Error("a timely write was refused")
+	if timely, late := writeAfterIdleHour(t, false); timely != nil || OutcomeOf(late) != DidNotRun {
+		t.Errorf("the timely write ended with %v, and the late one with %v", timely, late)
 	}
 }
 
-func TestAWriteStoredOfflineBetweenTwoRebootsKeepsItsDeadline(t *testing.T) {
-	var shown error
-	if !writeAfterIdleHour(t, true) {
-		shown = errors.New("a timely write was refused")
-	}
-	knownbug.Expect(t, shown)
+// Nothing has counted the time without power, so the write may be an hour old.
+func TestAWriteStoredOfflineBetweenTwoRebootsIsNotCalledLate(t *testing.T) {
+	timely, late := writeAfterIdleHour(t, true)
+	wantError(t, timely, DidNotRun, ErrTimeUnknown)
+	wantError(t, late, DidNotRun, ErrTimeUnknown)
 }
 
 func TestDeadlinesOutlastARestartOfAProgramThatNeverReadTheClock(t *testing.T) {

@@ -83,7 +83,7 @@ func TestDeadlinesOutlastARestart(t *testing.T) {
 			f.set(faults{down: map[string]bool{"edge": true}})
 			restartAfter(dueIn("offline", time.Hour), dueIn("offline and short", 5*time.Second), Write{Topic: "t", Payload: []byte("any time")})
 
-			if !errors.Is(outcomes["short"], ErrLate) || !errors.Is(outcomes["offline and short"], ErrLate) {
+			if !errors.Is(outcomes["short"], ErrLate) || !errors.Is(outcomes["offline and short"], ErrTimeUnknown) {
 				t.Errorf("the outcomes are %v", outcomes)
 			}
 			f.wantStored("long", "offline", "any time")

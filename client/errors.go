@@ -39,6 +39,9 @@ var (
 	ErrBusy     = errors.New("the cluster said to retry later: it has no free slot or disk, or the credential is in use elsewhere")
 	// ErrLate is the [ErrRefused] of a write whose deadline passed before it could run.
 	ErrLate = fmt.Errorf("%w: its deadline has passed", ErrRefused)
+	// ErrTimeUnknown is the [ErrRefused] of a write whose deadline may not have passed, but cannot be judged:
+	// the cluster has lost count of the time since it was set, or this machine has, by a reboot while offline.
+	ErrTimeUnknown = fmt.Errorf("%w: the time is unknown, so its deadline cannot be judged", ErrRefused)
 	// ErrOldCluster is the [ErrRefused] of a write with headers or an expiry while the cluster's upgrade is not finished.
 	// A [Transport] that does not offer the protocol "harrowgate/5" gets it for an expiry too.
 	ErrOldCluster = fmt.Errorf("%w: headers and expiries need cluster format 5, and the cluster has yet to turn to it", ErrRefused)

@@ -55,7 +55,7 @@ func TestANewDeadlineIsSetByTheClockOfARestoredCluster(t *testing.T) {
 				meanwhile(c)
 				f.set(faults{holdWrites: 6 * time.Second})
 				_, err = c.PublishWrite(t.Context(), dueIn("held up", time.Second))
-				wantError(t, err, DidNotRun, ErrLate)
+				wantError(t, err, DidNotRun, ErrTimeUnknown) // the 6 s pass for the cluster alone
 			})
 		})
 	}
@@ -104,7 +104,17 @@ func TestATimelyWriteOutlastsAJumpOfTheClustersClock(t *testing.T) {
 		jumpUnder(dueIn("second", time.Minute), dueIn("third", time.Minute))
 		check(t, errors.Join(j.errs...))
 		jumpUnder(dueIn("overtaken", time.Minute), Write{Topic: "t", Payload: []byte("last")})
-		wantError(t, j.errs[2], DidNotRun, ErrLate)
+		wantError(t, j.errs[2], DidNotRun, ErrTimeUnknown)
 		f.wantStored("first", "second", "third", "last")
+	})
+}
+
+func TestADeadlineThatCouldOutlastAJumpIsInvalid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFake(t, nil).client(Config{})
+		_, err := c.PublishWrite(t.Context(), dueIn("too far", MaxDeadline+time.Second))
+		wantError(t, err, DidNotRun, ErrInvalid)
+		_, err = c.PublishWrite(t.Context(), dueIn("furthest", MaxDeadline))
+		check(t, err)
 	})
 }

@@ -162,7 +162,7 @@ func (c *Client) PublishAsync(ctx context.Context, w Write, done func(Result, er
 // enqueue hands a write to the core. Unless it fails, it returns with the lock.
 func (c *Client) enqueue(ctx context.Context, w Write, done func(Result, error)) (*call, error) {
 	k, err := newCall(w, done)
-	if err = cmp.Or(err, ctx.Err()); err != nil {
+	if err = cmp.Or(err, w.checkDeadline(), ctx.Err()); err != nil {
 		return nil, &Error{Outcome: DidNotRun, Err: err}
 	}
 	c.mu.Lock()
@@ -266,6 +266,10 @@ func refusal(reason uint64) error {
 		return fmt.Errorf("%w: the topic is new, and the cluster or this credential has as many as it may", ErrRefused)
 	case wire.RefusedLate:
 		return ErrLate
+	case wire.RefusedTimeUnknown:
+		return ErrTimeUnknown
+	case wire.RefusedTooSlow:
+		return fmt.Errorf("%w: commits are slow, and too little time was left to store it by its deadline", ErrRefused)
 	case gateway.RefusedOldFormat:
 		return ErrOldCluster
 	}

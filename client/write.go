@@ -1,6 +1,14 @@
 package client
 
-import "time"
+import (
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// MaxDeadline is how far off a [Write]'s Deadline may be: 7 days.
+const MaxDeadline = wire.MaxDeadline
 
 // A Write is one record to append to a topic.
 type Write struct {
@@ -10,9 +18,10 @@ type Write struct {
 	// It goes into the record. To resume after a crash, [Client.LastTag] gives the
 	// newest in the outbox, and [Client.LastAppliedTag] the newest in the cluster.
 	Tag uint64
-	// Deadline, if set, is when the write must no longer run. It then ends with
-	// [ErrLate]. Only its distance from time.Now matters, so this machine's clock
-	// may be wrong. An [Outbox] must keep it.
+	// Deadline, if set, is when the cluster stops accepting the write. It then ends with [ErrLate]. One
+	// that was accepted in time can be stored later, so give a command that must not be acted on late an
+	// expiry too. Only its distance from time.Now matters, so this machine's clock may be wrong. That is
+	// at most [MaxDeadline]. An [Outbox] must keep it.
 	Deadline time.Time
 	// Expires, if set, is when a command becomes stale. The write still runs, however late, but from
 	// then on no listening gateway is given its payload. As with Deadline, only its distance from
@@ -20,6 +29,13 @@ type Write struct {
 	Expires time.Time
 	// Headers go into the record. An [Outbox] must keep them.
 	Headers []Header
+}
+
+func (w *Write) checkDeadline() error {
+	if !w.Deadline.IsZero() && time.Until(w.Deadline) > MaxDeadline {
+		return fmt.Errorf("%w: its deadline is over %v off; give a command that may wait longer an expiry", ErrInvalid, MaxDeadline)
+	}
+	return nil
 }
 
 func (w *Write) size() int { return len(w.Topic) + len(w.Payload) + headersSize(w.Headers) }

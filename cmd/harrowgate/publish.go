@@ -125,7 +125,7 @@ order only within each share.`,
 	flags.BoolVar(&p.resume, "resume", false, "skip the lines of this same input and topic that --outbox has already taken")
 	flags.BoolVar(&p.complete, "complete", false, "the input is whole, so publish its last line even if that has no line end")
 	flags.Var(&p.tag, "tag", "tag the first line's record with this `number`, the second line's with the next, and so on")
-	flags.DurationVar(&p.deadline, "deadline", 0, "a line that has not taken effect this long after it was read never does")
+	flags.DurationVar(&p.deadline, "deadline", 0, "the cluster refuses a line that reaches it this long after it was read; at most 168h")
 	flags.DurationVar(&p.expires, "expires", 0, "no listening gateway is given a line this long after it arrived (in a file: after the start), though it is still stored")
 	flags.Var(&p.headers, "header", "store this header with every line; may be repeated")
 	flags.BoolVar(&p.json, "json", false, "print each line's outcome as a line of JSON")
@@ -142,6 +142,8 @@ func (p *publisher) check(topic string) error {
 		return errors.New("--parallel issues its own credentials: repeat --credential instead")
 	case p.outbox != "" && len(p.credentials) != 1:
 		return errors.New("an outbox belongs to one credential: give --credential once")
+	case p.deadline > client.MaxDeadline:
+		return fmt.Errorf("--deadline %v is over the limit of 168h; give a command that may wait longer --expires", p.deadline)
 	case p.deadline < 0:
 		return fmt.Errorf("--deadline %v has already passed", p.deadline)
 	case p.expires < 0:

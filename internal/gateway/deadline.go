@@ -16,13 +16,16 @@ const (
 	// driftShare of a reading's age is taken off it, for a clock that runs fast.
 	driftShare = 5000
 
+	// MostDoubt is the longest round trip of a reading by which a write is called late after a reboot.
+	MostDoubt = time.Second
+
 	// maxRetries bounds how often a write that was refused early is tried again.
 	maxRetries = 2
 
 	// Expired is a wire.Write.Deadline that has always passed.
 	Expired = 1
 	// unstamped is another that has, for a write that may yet get a later one.
-	unstamped = 2
+	unstamped = wire.Overdue
 )
 
 type clock struct {
@@ -77,10 +80,18 @@ func (k *clock) serves(now, at time.Duration) bool {
 // The core does at any sign that the cluster has been restarted or restored.
 func (c *Core) DoubtClock() { c.clock.known = false }
 
-// refusedEarly reports that the cluster has refused a write as late while it still has time.
-// So the reading was wrong, or the cluster's clock has jumped ahead since.
+// trueReason returns the reason for a refusal that the user is given. A write is not called late if it still
+// has time, or may have: then the reading of the cluster's clock was wrong, or that clock has jumped.
+func (w *Write) trueReason(now time.Duration, reason uint64) uint64 {
+	if reason == wire.RefusedLate && (now < w.Due || w.Unsure) {
+		return wire.RefusedTimeUnknown
+	}
+	return reason
+}
+
+// refusedEarly reports that the cluster has refused a write for its deadline while it still has time.
 func (e *entry) refusedEarly(now time.Duration) bool {
-	return e.outcome.Reason == wire.RefusedLate && now < e.Due
+	return e.outcome.Reason == wire.RefusedTimeUnknown && now < e.Due
 }
 
 // retryRefused puts the writes in flight back in the queue if all were refused early. None of
@@ -130,7 +141,8 @@ func (c *Core) stampDeadline(now time.Duration, w *Write) bool {
 	case now >= w.Due:
 		w.Deadline = Expired
 	case c.clock.serves(now, w.Due):
-		w.Deadline = uint64(max(unstamped, (c.clock.originAt(now) + w.Due).Milliseconds()))
+		due := min(w.Due, now+wire.MaxDeadline) // an outbox of version 0.4.0 may hold a later one
+		w.Deadline = uint64(max(unstamped, (c.clock.originAt(now) + due).Milliseconds()))
 		c.clock.used = true
 	default:
 		return false
@@ -168,7 +180,7 @@ func (c *Core) expireAt() time.Duration {
 // expire refuses the oldest writes while they cannot have run and never may.
 func (c *Core) expire(now time.Duration) {
 	for now >= c.expireAt() {
-		outcome := Outcome{Status: Refused, Reason: wire.RefusedLate}
+		outcome := Outcome{Status: Refused, Reason: c.queue.at(0).trueReason(now, wire.RefusedLate)}
 		if c.oldestIsUnsupported() {
 			outcome.Reason = RefusedOldFormat
 		}

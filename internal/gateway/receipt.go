@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/session"
 )
@@ -8,7 +10,7 @@ import (
 // ended settles every numbered write of a session that is over, or of a
 // registration that can no longer be granted. A write goes back in the queue,
 // to be numbered in the next session, only on proof that it did not run.
-func (c *Core) ended(m *wire.Answer) {
+func (c *Core) ended(now time.Duration, m *wire.Answer) {
 	a := &c.state.Attempt
 	yielded := a.Yielded || a.Session == 0 && c.visit.tenure != wire.Lease
 	if !yielded && (a.Session != 0 || m.Known && m.Receipt.Through > 0) {
@@ -32,6 +34,7 @@ func (c *Core) ended(m *wire.Answer) {
 		case e.outcome.Status != 0:
 		case !m.Ended && kept < wire.RequestNum(len(m.Replies)):
 			e.outcome = outcomeOf(m.Replies[kept])
+			e.outcome.Reason = e.trueReason(now, e.outcome.Reason)
 		case r.Refused>>(ran-1-i)&1 != 0:
 			e.outcome.Status = Refused
 		default:

@@ -98,7 +98,7 @@ func (c *Core) answered(now time.Duration, m *wire.Answer) {
 	if (m.Result == wire.OK || m.Result == wire.Registered) && m.Session != 0 {
 		c.live(now, m)
 		if m.Ended {
-			c.ended(m)
+			c.ended(now, m)
 		}
 		return
 	}
@@ -107,7 +107,7 @@ func (c *Core) answered(now time.Duration, m *wire.Answer) {
 	}
 	switch m.Result {
 	case wire.Stale, wire.SessionEnded, wire.Closed:
-		c.ended(m)
+		c.ended(now, m)
 	case wire.Gap:
 		c.fillGap(now)
 	case wire.Invalid:
@@ -167,6 +167,7 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 		switch r.Result {
 		case wire.Applied, wire.Replayed, wire.AlreadyApplied, wire.Refused:
 			e.outcome = outcomeOf(r)
+			e.outcome.Reason = e.trueReason(now, e.outcome.Reason)
 			if e.refusedEarly(now) {
 				c.DoubtClock()
 			}

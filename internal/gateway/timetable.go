@@ -141,6 +141,8 @@ func (t *Timetable) GivenUp(number uint64) bool { return number <= t.givenUp }
 
 // Schedule gives a write its Due or its Deadline, from what was stored.
 func (t *Timetable) Schedule(w *Write, number uint64, stored time.Duration) {
+	r := t.runOf(number)
+	w.Unsure = r != nil && !t.sameBoot(r) && (r.skew[forDeadlines] == unknownSkew || isOnlyBound(r.skew[forDeadlines]))
 	switch due, stamp := t.place(forDeadlines, number, stored); {
 	case t.GivenUp(number), stamp == 0 && due <= 0: // it may have passed long before this run began
 		w.Deadline = Expired
@@ -159,11 +161,9 @@ func (t *Timetable) ScheduleExpiry(w *Write, number uint64, stored time.Duration
 // place turns a stored time into one of the host's, or else into a stamp on one of the cluster's clocks.
 // Both are 0 if nothing is known of it.
 func (t *Timetable) place(clock int, number uint64, stored time.Duration) (host time.Duration, stamp uint64) {
-	at := slices.IndexFunc(t.runs, func(r run) bool { return number <= r.through })
-	if at < 0 {
+	switch r := t.runOf(number); {
+	case r == nil:
 		return stored - t.start.Wall, 0
-	}
-	switch r := &t.runs[at]; {
 	case t.sameBoot(r):
 		return stored + r.toUptime - t.start.LatestUptime(), 0
 	case r.skew[clock] == unknownSkew:
@@ -171,6 +171,25 @@ func (t *Timetable) place(clock int, number uint64, stored time.Duration) (host 
 	default:
 		return 0, uint64(max(Expired, (stored + r.skew[clock]).Milliseconds()))
 	}
+}
+
+// runOf returns the earlier run that stored a write, or nil.
+func (t *Timetable) runOf(number uint64) *run {
+	if at := slices.IndexFunc(t.runs, func(r run) bool { return number <= r.through }); at >= 0 {
+		return &t.runs[at]
+	}
+	return nil
+}
+
+// A skew's lowest bit says that it is only a bound: the true one may be higher by over MostDoubt.
+func isOnlyBound(skew time.Duration) bool { return skew&1 != 0 }
+
+// marked returns a skew with that bit set or cleared, which lowers it by a nanosecond at most.
+func marked(skew time.Duration, onlyBound bool) time.Duration {
+	if skew == unknownSkew || isOnlyBound(skew) == onlyBound {
+		return skew
+	}
+	return skew - 1
 }
 
 func (t *Timetable) sameBoot(r *run) bool { return r.boot != 0 && r.boot == idOf(t.start.Boot) }
@@ -193,7 +212,7 @@ func (t *Timetable) AppendSaved(b []byte, c *Core, now time.Duration, remove int
 	runs := append(slices.Clone(t.runs), run{through: t.newest, skew: unknownSkews, boot: boot, toUptime: t.start.Uptime - t.start.Wall})
 	for clock, origin := range c.origins(now) {
 		if t.passed[clock] != 0 {
-			runs[len(runs)-1].skew[clock] = t.passed[clock] - t.start.Wall
+			runs[len(runs)-1].skew[clock] = marked(t.passed[clock]-t.start.Wall, true)
 		}
 		if origin == 0 {
 			continue
@@ -201,7 +220,7 @@ func (t *Timetable) AppendSaved(b []byte, c *Core, now time.Duration, remove int
 		passed[clock] = origin + now
 		for i := range runs {
 			if r := &runs[i]; t.sameBoot(r) || i == len(runs)-1 {
-				r.skew[clock] = r.toUptime - t.start.LatestUptime() + origin
+				r.skew[clock] = marked(r.toUptime-t.start.LatestUptime()+origin, c.clock.doubt > MostDoubt)
 			}
 		}
 	}
@@ -231,7 +250,7 @@ func (t *Timetable) mergeClosest(runs []run) []run {
 		}
 	}
 	a, b := &runs[best], &runs[best+1]
-	b.skew, b.toUptime = bothClocks{min(a.skew[0], b.skew[0]), min(a.skew[1], b.skew[1])}, min(a.toUptime, b.toUptime)
+	b.skew, b.toUptime = bothClocks{marked(min(a.skew[0], b.skew[0]), true), min(a.skew[1], b.skew[1])}, min(a.toUptime, b.toUptime)
 	if a.boot != b.boot {
 		b.boot = 0
 	}

@@ -14,6 +14,8 @@ type Write struct {
 	// Due, if not 0, is the host's time after which it must not run. The core turns
 	// it into a Deadline.
 	Due time.Duration
+	// Unsure says that its true deadline is not known, and Deadline is only the earliest that it may be.
+	Unsure bool
 	// ExpiresAt, if not 0, is the host's time from which no gateway may be given its
 	// payload. The core turns it into an Expiry. It may be negative.
 	ExpiresAt time.Duration
