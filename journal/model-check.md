@@ -1,4 +1,4 @@
-# A model of rejoining, cold starts and checkpoints
+# A model of rejoining, cold starts, checkpoints and deadlines
 
 ## The problem
 
@@ -10,7 +10,7 @@ losing ones that we had found by hand need several restarts and votes in one exa
 | option | why or why not |
 |---|---|
 | More simulator seeds | They run the real code, but cannot show that no schedule is left. |
-| Spin, on a model written by hand | Chosen. It is one small package and a C compiler, so the check can run in CI. |
+| Spin, on a model written apart from the code | Chosen. It is one small package and a C compiler, so the check can run in CI. |
 
 The model (`internal/replica/vsr/model/rejoin.pml`) has no timers: anyone may stand at any moment. Messages stay in the network
 for ever, and a disk may come back empty or old. It leaves out damaged entries and unsynced writes. The property is that a committed entry is in the log of every
@@ -69,8 +69,44 @@ The third is the rule that [`10f34dc` replaced](catching-up.md#a-transfer-that-d
 
 We expected that installing a checkpoint from a later view would fail too. It did not with four entries, so it is not among the mistakes.
 
+## Dropping entries with deadlines
+
+`vsr/deadline.go` cuts entries from a log on the word of voters. It had [lost an acknowledged write](bugs/acknowledged-entry-dropped-on-a-later-runs-word.md) in the simulator before it was released,
+and was not in the model. The choice was to delete it, and have paused backups commit writes late again, or to model it. `deadlines.pml` models it, and found no hole, so it stays.
+
+The model has no clock. Every write may be overdue: a backup may hold back any acknowledgement, a primary may resign with a quorum in hand, and each permitted drop may happen or not.
+No replica remembers its commit point when it drops, and any run but an entry's maker may say anything of that entry. A third property says that no replica drops a write which its own view committed.
+
+| replicas | entries | candidacies | restarts | other bounds | states | result |
+|---|---|---|---|---|---|---|
+| 3 | 4 | 1 | 1 | | 1,513,267 | holds |
+| 3 | 4 | 2 | 0 | no cold start | 957,775 | holds |
+| 3 | 5 | 1 | 1 | no cold start; it begins with a deposed primary | 2,923,619 | holds |
+| 5 | 3 | 1 | 0 | | 3,231,719 | holds |
+
+| mistake | states until it fails |
+|---|---|
+| A primary does not vouch for what it commits | about 150 |
+| Judge the write alone, and not the entries after it | about 24,000 |
+| Take the word of any run of the entry's primary | about 12,000 |
+| Drop before the entry's view has ended | about 68,000 |
+| One witness too few | about 164,000 |
+| A witness that has not rejoined | about 327,000 |
+| Take the word of a later run that a deposed primary admitted, which is the bug that the simulator found | about 1,900,000 |
+
+The last needs five entries, two elections and a restart. From the usual start it was found after 10.8 million states, and the search of that size without the mistake had not ended after 7 minutes.
+Starting just after the first election (`-DDEPOSED=1`) makes both take under a minute.
+
+Three more mistakes were planted, and broke nothing at the sizes tried. Their rules are in the model, but it does not show that they are needed:
+
+| rule that was taken out | largest size tried |
+|---|---|
+| Keep every entry up to a cold opening | 4 entries, 2 candidacies, 1 restart: 40.8 million states |
+| A witness must be the newest run of its replica | 4 entries, 1 candidacy, 2 restarts: 8.8 million |
+| A witness vouches for all before its admission | the third row above |
+
 ## What it does not show
 
 The bounds are small: with five replicas there is only one candidacy, and no transfer. All replicas share one retention floor, and
 none fetches the entries that it skipped. [Barriers that beats confirm](full-disk.md#barriers-without-the-log) are not in it.
-Nor is the rule that [drops an uncommitted entry with a deadline](bugs/write-commits-after-deadline.md), or the votes that it relies on: the simulator checks those, and the model does not. Nothing ties the model to the Go code but reading both.
+Nothing ties the model to the Go code but reading both.

@@ -1,7 +1,7 @@
 /*
  * The rules by which replicas rejoin, elect a primary and start cold, on disks that
- * may come back empty or old. scripts/check-model runs it; docs/replication.md has the
- * rules in prose.
+ * may come back empty or old. scripts/check-model runs it; docs/internals/replication.md
+ * has the rules in prose, and deadlines.pml adds those that drop entries.
  *
  * The property: a committed entry is in the log of every later view's primary, and no
  * view has two primaries. It is checked when a view opens and when an entry commits.
@@ -31,6 +31,15 @@
 #endif
 #ifndef TRANSFERS
 #define TRANSFERS 0   /* how often a replica may begin to fetch a checkpoint */
+#endif
+#ifndef DEADLINES
+#define DEADLINES 0   /* whether entries may be dropped for their deadlines */
+#endif
+#ifndef COLD
+#define COLD 1        /* whether a candidate may try a cold start */
+#endif
+#ifndef DEPOSED
+#define DEPOSED 0     /* whether it begins just after an election of which the old primary knows nothing */
 #endif
 #ifndef MISTAKE
 #define MISTAKE 0
@@ -104,9 +113,20 @@ bool fetching[N];
 /* Scratch, which is zero between steps. */
 byte i, j, k, e, t, c, count, voters;
 
+#if DEADLINES
+#include "deadlines.pml"
+#define withDeadlines(step) step
+#else
+#define withDeadlines(step) skip
+#endif
+
 inline stepDown(r) {
 	if
-	:: standing[r] != NONE -> for (k : 0 .. N - 1) { voteHead[standing[r] * N + k] = NONE; voteWhole[standing[r] * N + k] = false };
+	:: standing[r] != NONE ->
+		for (k : 0 .. N - 1) {
+			voteHead[standing[r] * N + k] = NONE; voteWhole[standing[r] * N + k] = false;
+			withDeadlines(voteVouched[standing[r] * N + k] = 0)
+		};
 	:: else
 	fi;
 	leading[r] = false; standing[r] = NONE;
@@ -114,6 +134,7 @@ inline stepDown(r) {
 }
 
 inline join(r) {
+	withDeadlines(joinedBy[r] = (member[r] && !leading[r] -> joinedBy[r] : since[head[r] * N + r]));
 	member[r] = true; whole[r] = true;
 	emptied = emptied & ~bitOf(r); aged = aged & ~bitOf(r)
 }
@@ -123,6 +144,7 @@ inline append(r) {
 	made++;
 	viewOf[made] = view[r]; chain[made] = chain[head[r]] | bitOf(made);
 	for (k : 0 .. N - 1) { runs[made * N + k] = runs[head[r] * N + k]; since[made * N + k] = since[head[r] * N + k] };
+	withDeadlines(madeBy[made] = boot[r]);
 	head[r] = made; acked[r * N + r] = made
 }
 
@@ -142,6 +164,7 @@ inline overhang(r) {
 
 /* A new view proves nothing yet, so a transfer goes on only if it can drop nothing that is needed. */
 inline enterView(r, v) {
+	withDeadlines(disown(r));
 	if
 	:: TRANSFERS && v != view[r] ->
 		proved[r] = known[r];
@@ -184,24 +207,27 @@ inline countCopies() {
 inline vote(r) {
 	enterView(r, invitedView[c]);
 	if
-	:: standing[view[r] % N] == c -> voteHead[c * N + r] = head[r]; voteWhole[c * N + r] = whole[r]
+	:: standing[view[r] % N] == c ->
+		voteHead[c * N + r] = head[r]; voteWhole[c * N + r] = whole[r];
+		withDeadlines(voteVouched[c * N + r] = testimony(r))
 	:: else /* nobody is left to count it */
 	fi
 }
 
-/* The primary j commits entry e as soon as a quorum has it, which asks the most of later views. */
+/* The primary j commits entry e if a quorum has it. Without deadlines it does so at once, which asks the most of later views. */
 inline commit() {
 	count = 0;
 	for (k : 0 .. N - 1) { count = count + (acked[j * N + k] >= e) };
 	if
 	:: count >= QUORUM ->
 		committed = committed | chain[e]; counted = counted | bitOf(e);
+		withDeadlines(vouched[j] = (MISTAKE == PRIMARY_DOES_NOT_VOUCH -> vouched[j] : e));
 		for (k : 1 .. made) { assert(!(opens & bitOf(k)) || viewOf[k] <= view[j] || holds(k, e)) };
 	:: else
 	fi
 }
 
-/* Replica i takes the log of the primary that made entry t, as far as entry e. */
+/* Replica i takes the log of the primary that made entry t, as far as entry e. If c is set, it holds back its acknowledgement. */
 inline follow() {
 	enterView(i, viewOf[t]);
 	stepDown(i);
@@ -223,9 +249,13 @@ inline follow() {
 	fi;
 	j = view[i] % N;
 	if
-	:: member[i] && leading[j] && view[j] == view[i] && runs[head[j] * N + i] == boot[i] && viewOf[e] == view[i] && acked[j * N + i] < e ->
+	:: member[i] && leading[j] && view[j] == view[i] && runs[head[j] * N + i] == boot[i] && viewOf[e] == view[i] && acked[j * N + i] < e && !c ->
 		acked[j * N + i] = e;
+#if DEADLINES
+		vouched[i] = e
+#else
 		commit()
+#endif
 	:: else
 	fi
 }
@@ -288,6 +318,7 @@ inline openView() {
    disks may be bad in any way. More may be, if all of those are empty. */
 inline restart() {
 	restarts++;
+	withDeadlines(vouched[i] = 0; joinedBy[i] = 0);
 	stepDown(i);
 	if
 	:: MISTAKE != TRUST_THE_DISK -> boot[i]++; member[i] = false
@@ -342,7 +373,14 @@ active proctype cluster() {
 			admit(k, 1); join(k)
 		};
 		for (k : 0 .. CANDIDACIES * N - 1) { voteHead[k] = NONE };
-		leading[1] = true; k = 0
+		withDeadlines(madeBy[1] = 1);
+		leading[1] = true;
+#if DEPOSED
+		/* Replica 2 has opened view 2, on the votes of all but replica 1. */
+		for (k : 0 .. N - 1) { view[k] = (k == 1 -> 1 : 2) };
+		leading[2] = true; append(2); opens = opens | bitOf(2);
+#endif
+		k = 0
 	};
 	do
 	:: atomic {
@@ -350,7 +388,7 @@ active proctype cluster() {
 		/* Once the last entry is made, only following can still break the property. */
 		if
 		/* The primary takes a write, */
-		:: leading[i] && made < ENTRIES -> d_step { append(i); skip }
+		:: leading[i] && made < ENTRIES -> d_step { append(i); withDeadlines(writes = writes | bitOf(made)) }
 		/* or admits a run that has asked to rejoin. */
 		:: leading[i] && made < ENTRIES ->
 			select (j : 0 .. N - 1);
@@ -361,14 +399,16 @@ active proctype cluster() {
 		/* A replica follows a primary, whether or not that still leads. */
 		:: select (t : 1 .. made); select (e : 1 .. t);
 			if
-			:: viewOf[t] >= view[i] && viewOf[t] % N != i && holds(t, e) -> d_step { follow(); skip }
+			:: viewOf[t] >= view[i] && viewOf[t] % N != i && holds(t, e) ->
+				withDeadlines(select (c : 0 .. 1); skip);
+				d_step { follow(); skip }
 			:: else
 			fi
 		/* A replica stands in its next view, and invites the present run of each. */
-		:: candidacies < CANDIDACIES && made < ENTRIES ->
+		:: candidacies < CANDIDACIES && made < ENTRIES && (COLD || member[i]) ->
 			c = candidacies; candidacies++;
 			if
-			:: invitedCold[c] = true
+			:: COLD -> invitedCold[c] = true
 			:: member[i]
 			fi;
 			invitedView[c] = view[i] + 1 + (i + N - (view[i] + 1) % N) % N;
@@ -378,6 +418,7 @@ active proctype cluster() {
 			fi;
 			d_step {
 				leaveOut();
+				withDeadlines(disown(i));
 				stepDown(i); standing[i] = c; vote(i); skip
 			};
 		:: candidacies > 0 && made < ENTRIES ->
@@ -386,7 +427,7 @@ active proctype cluster() {
 			:: invitedView[c] > view[i] && invitedView[c] % N != i && voteHead[c * N + i] == NONE &&
 			   (invitedRun[c * N + i] == boot[i] || MISTAKE == INVITE_ANY_RUN) &&
 			   (invitedCold[c] || member[i] || MISTAKE == VOTE_BEFORE_REJOINING) ->
-				d_step { stepDown(i); vote(i); invitedRun[c * N + i] = boot[i] }
+				d_step { withDeadlines(disown(i)); stepDown(i); vote(i); invitedRun[c * N + i] = boot[i] }
 			:: else
 			fi
 		/* A candidate counts whichever votes have reached it. */
@@ -399,11 +440,26 @@ active proctype cluster() {
 			};
 			skip; d_step { tally(); skip }
 			if
-			:: e -> d_step { openView(); skip }
+			:: e ->
+				withDeadlines(select (e : 1 .. made); skip; d_step { drop(); skip });
+				d_step { openView(); skip }
 			:: else
 			fi
 		:: WITHOUT && !permitted && candidacies < CANDIDACIES && made < ENTRIES -> permit()
 		:: restarts < RESTARTS && made < ENTRIES -> restart()
+#if DEADLINES
+		/* The primary commits an entry of its view, */
+		:: leading[i] ->
+			select (e : 1 .. made);
+			if
+			:: viewOf[e] == view[i] && before(vouched[i], e) -> d_step { j = i; commit(); skip }
+			:: else
+			fi
+		/* or resigns. */
+		:: leading[i] && made < ENTRIES -> d_step { disown(i); stepDown(i); skip }
+		/* dropFromEndedView: a replica drops entries without waiting for the next view. */
+		:: !leading[i] && viewOf[head[i]] == view[i] && made < ENTRIES -> select (e : 1 .. made); skip; d_step { drop(); skip }
+#endif
 #if TRANSFERS
 		/* A replica hears that what it has proved is committed. */
 		:: committed & bitOf(proved[i]) -> known[i] = proved[i]
