@@ -251,10 +251,13 @@ func TestAnMQTTMessageAtQoS0IsStoredThoughItsSessionHasGivenWay(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3})
 	credential := c.issue("gw", pki.RoleGateway)
 	p := c.connectMQTTAs(credential, 0, "idle", false)
+	c.must(c.Edges[0].Pause()) // so that it cannot defend its session
 	for i := range wire.MaxMQTTClients {
-		c.connectMQTTAs(credential, 1, strconv.Itoa(i), true).leave()
+		c.connectMQTTAs(credential, 1, strconv.Itoa(i), true)
 	}
-	p.expectRefusal(p.Publish(nil, 0, 0, "t", []byte("kept")), mqtt.Disconnect, mqtt.TakenOver)
+	_, err := p.Write(p.Publish(nil, 0, 0, "t", []byte("kept")))
+	c.must(err, c.Edges[0].Resume())
+	p.expectRefusal(nil, mqtt.Disconnect, mqtt.TakenOver)
 	c.expectRecords("t", "kept")
 }
 

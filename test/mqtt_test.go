@@ -103,10 +103,8 @@ func TestMQTTQoS2IsExactlyOnceThroughEveryDeath(t *testing.T) {
 		for i, step := range []mqtt.Type{mqtt.PubRec, mqtt.PubRec, mqtt.PubComp, mqtt.PubComp} {
 			p := c.connectMQTT(credential, i%2)
 			switch message := p.Publish(nil, 2, 1, "t", []byte("same")); i {
-			case 0:
+			case 0, 1: // the repeat lacks DUP, as Paho for Python's can
 				p.ask(message, step)
-			case 1:
-				p.ask(mqttclient.MarkRepeat(message), step)
 			default:
 				p.ask(p.Ack(nil, mqtt.PubRel, 1), step)
 			}
@@ -292,22 +290,24 @@ func pahoInterpreter() string {
 	return "python3-with-paho"
 }
 
-func TestAStockClientThatStartsAgainHasAnEqualMessageStored(t *testing.T) {
+func TestAStockClientThatStartsCleanOrGivesATagHasAnEqualMessageStored(t *testing.T) {
 	if _, err := exec.LookPath("mosquitto_pub"); err != nil {
 		t.Skip("mosquitto_pub is not installed; .ci/run installs it")
 	}
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	credential, pem := c.issueByCommand("gw --role gateway --topics t")
-	died := c.connectMQTT(credential, 0)
-	died.ask(died.Publish(nil, 2, 1, "t", []byte("pulse")), mqtt.PubRec)
-	c.must(died.Close())
-
 	host, port, _ := net.SplitHostPort(c.Config.MQTTAddresses()[0])
-	publish := mosquitto("mosquitto_pub", argv("-c -i device -q 2 -t t -m pulse")...)(host, port, pem, "311")
-	if out, err := exec.CommandContext(c.ctx(), publish[0], publish[1:]...).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
+	tagged := "-c -D publish user-property harrowgate-tag 7"
+	for _, flags := range []string{"", tagged, tagged} {
+		died := c.connectMQTTAs(credential, 0, "device", true)
+		died.ask(died.Publish(nil, 2, 1, "t", []byte("pulse")), mqtt.PubRec)
+		c.must(died.Close())
+		publish := mosquitto("mosquitto_pub", argv("-i device -q 2 -t t -m pulse "+flags)...)(host, port, pem, "5")
+		if out, err := exec.CommandContext(c.ctx(), publish[0], publish[1:]...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
 	}
-	c.expectRecords("t", "pulse", "pulse")
+	c.expectRecords("t", slices.Repeat([]string{"pulse"}, 5)...) // the last run repeats a tag
 }
 
 func TestStockMQTTClients(t *testing.T) {

@@ -103,7 +103,9 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 	conn.readsGroup = c.firstReadsGroup(&identity)
 	cred.conns = append(cred.conns, conn)
 	c.stats.Connections++
-	c.limitConns(now, conn)
+	if refusal := c.limitConns(now, conn); refusal != nil {
+		return nil, refusal
+	}
 	if identity.Role == Gateway {
 		cred.account.connected(now, terms.ConnectionCost)
 	}
@@ -137,7 +139,8 @@ func (c *Core) Greeting(conn *Conn) *wire.Greeting {
 	return m
 }
 
-func (c *Core) limitConns(now time.Duration, newest *Conn) {
+// limitConns ends one of a credential's connections if it has too many. If that is the newest, it returns the refusal.
+func (c *Core) limitConns(now time.Duration, newest *Conn) *wire.Error {
 	limit := newest.terms.OtherConns * c.groupCount() // a consumer has a connection for each
 	if newest.identity.Role == Gateway {
 		limit = newest.terms.GatewayConns
@@ -152,13 +155,17 @@ func (c *Core) limitConns(now time.Duration, newest *Conn) {
 			}
 		}
 	}
-	if count > limit {
-		c.stats.Reaped++
-		c.disconnect(now, quietest, &wire.Error{
-			Code: wire.CodeBusy,
-			Text: fmt.Sprintf("credential %q has more than %d connections to this edge", newest.identity.Name, limit),
-		})
+	if count <= limit {
+		return nil
 	}
+	reason := &wire.Error{Code: wire.CodeBusy, Text: fmt.Sprintf("credential %q has more than %d connections to this edge", newest.identity.Name, limit)}
+	if newest.terms.RefusesExcess {
+		c.Closed(now, newest)
+		return reason
+	}
+	c.stats.Reaped++
+	c.disconnect(now, quietest, reason)
+	return nil
 }
 
 // Closed reports that a connection has ended. It may be repeated.

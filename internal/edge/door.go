@@ -67,6 +67,8 @@ type Terms struct {
 	// GatewayConns bounds a gateway's connections on these terms, and OtherConns
 	// any other credential's. One more closes the one that has been silent longest.
 	GatewayConns, OtherConns int
+	// RefusesExcess refuses one more instead. It is for a door that ends its dead connections by itself.
+	RefusesExcess bool
 	// Silence closes a connection that sends nothing. 0 leaves that to the door.
 	Silence time.Duration
 	// Superseded, if set, replaces Silence when another of the gateway's

@@ -7,9 +7,10 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// MQTTTerms are for the MQTT door, which has one command of a connection under way at a time.
+// MQTTTerms are for the MQTT door, which has one command of a connection under way at a time. The cluster decides
+// which of a gateway's clients have sessions, so there is room for those that wait for its answer.
 var MQTTTerms = &Terms{
-	Patience: 100 * time.Millisecond, GatewayConns: wire.MaxMQTTClients, OtherConns: 256, ConnectionCost: connectionCost,
+	Patience: 100 * time.Millisecond, GatewayConns: 8 * wire.MaxMQTTClients, OtherConns: 256, RefusesExcess: true, ConnectionCost: connectionCost,
 }
 
 // SetMQTT is SetSubmit for a submit with an MQTT part. Any role has MQTT sessions, and only a gateway writes.

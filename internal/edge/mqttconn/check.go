@@ -21,15 +21,27 @@ type checks struct {
 	submits, wanted, passed ticket
 	passedAt                time.Duration
 	nextCheck               time.Duration // none is sent before then
+	primaries               uint64        // Config.Primaries when it last sent a submit
 }
 
-// askCheck returns a ticket. Before format 4 the cluster cannot be asked.
 func (c *Conn) askCheck() ticket {
-	if c.config.Format() < wire.Format4 {
-		return 0
-	}
 	c.wanted = c.submits + 1
 	return c.wanted
+}
+
+// Summoned reports that the primary has named the connection in a wire.Summons: it has lost its session, or another client wants that.
+func (c *Conn) Summoned(now time.Duration) {
+	if c.now = now; c.session != 0 && !c.ending {
+		c.askCheck()
+	}
+}
+
+// makeUpForSummons follows a ping. An edge misses the summonses that are sent while it has no primary. Waiting
+// for each client's ping spreads the checks out.
+func (c *Conn) makeUpForSummons() {
+	if c.primaries != c.config.Primaries() {
+		c.Summoned(c.now)
+	}
 }
 
 func (c *Conn) checked(t ticket) bool { return t <= c.passed }

@@ -26,8 +26,8 @@ type commands struct {
 type command struct {
 	wire.Submit
 	released []uint16
-	messages []message // those that it acknowledges: its writes, and any refused among them
-	change   *change
+	messages []message       // those that it acknowledges: its writes, and any refused among them
+	changes  int             // how many of the first it stores
 	listed   []*subscription // those whose positions wait for it
 	swept    bool
 	putOff   bool          // it has been told to retry later
@@ -69,7 +69,7 @@ var (
 )
 
 func (c *Conn) submit(s *wire.Submit) {
-	c.submits++
+	c.submits, c.primaries = c.submits+1, c.config.Primaries()
 	c.awaited, c.sentAt, c.out.Submit = s, c.now, s
 }
 
@@ -77,27 +77,32 @@ func (c *Conn) nextCommand() {
 	part := wire.MQTTCommand{Swept: c.sweptAll(), Ends: c.saidLast && !c.persistent}
 	part.Released = c.takeReleases()
 	messages := c.takeMessages(part.Released)
-	change, listed := c.changeToStore(&part), c.listToStore(&part)
-	if len(part.Released) == 0 && len(messages) == 0 && change == nil && len(listed) == 0 && !part.Subscribes && !part.Swept {
+	changes, listed := c.changesToStore(&part), c.listToStore(&part)
+	if len(part.Released) == 0 && len(messages) == 0 && changes == 0 && len(listed) == 0 && !part.Subscribes && !part.Swept {
 		return
 	}
-	if c.wantsCheck() || change != nil || part.Ends {
+	if c.wantsCheck() || changes > 0 || part.Ends {
 		part.Marks = c.raiseMarks()
 	}
 	c.begin(&part, messages)
-	c.command.change, c.command.listed = change, listed
+	c.command.changes, c.command.listed = changes, listed
 }
 
 // begin makes a command.
 func (c *Conn) begin(part *wire.MQTTCommand, messages []message) {
 	cmd := &command{Submit: wire.Submit{Session: c.writesAs}, released: part.Released, messages: messages, swept: part.Swept, began: c.now}
-	holds := false
+	holds, tagged := false, false
 	for i := range messages {
 		if m := &messages[i]; m.refusal == nil {
 			cmd.Writes, part.IDs = append(cmd.Writes, m.Write), append(part.IDs, m.heldID())
-			holds = holds || m.heldID() != 0
-			part.Unconfirmed = part.Unconfirmed || m.qos == 0 && c.config.Format() >= wire.Format4
-		} else if m.qos == 2 && c.config.Format() >= wire.Format4 {
+			if m.tag != 0 && !tagged {
+				part.Tags, tagged = make([]uint64, len(cmd.Writes)-1, len(messages)), true
+			}
+			if tagged {
+				part.Tags = append(part.Tags, m.tag)
+			}
+			holds, part.Unconfirmed = holds || m.heldID() != 0, part.Unconfirmed || m.qos == 0
+		} else if m.qos == 2 {
 			part.Refuses = true
 		}
 	}
@@ -106,7 +111,7 @@ func (c *Conn) begin(part *wire.MQTTCommand, messages []message) {
 	}
 	if len(cmd.Writes) > 0 {
 		cmd.First = c.written + 1
-		part.NoLocal = c.config.Format() >= wire.Format4 && (c.bridge || slices.ContainsFunc(c.list, (*subscription).noLocal))
+		part.NoLocal = c.bridge || slices.ContainsFunc(c.list, (*subscription).noLocal)
 	}
 	c.number, c.written = c.number+1, c.written+wire.RequestNum(len(cmd.Writes))
 	part.Number = c.number
@@ -163,8 +168,8 @@ func (c *Conn) committed(cmd *command, a *wire.Answer) {
 	for _, s := range cmd.listed {
 		s.unlisted = false
 	}
-	if cmd.change != nil {
-		c.changeStored(cmd.change, a.Commit)
+	for range cmd.changes {
+		c.changeStored(a.Commit)
 	}
 }
 

@@ -57,6 +57,12 @@ type Config struct {
 	Nonce wire.Nonce
 	// Format returns a format that the group which it writes to has reached.
 	Format func() wire.Format
+	// ReadFormat does the same for the group that it reads.
+	ReadFormat func() wire.Format
+	// ExpiryClock returns the time by which the group that it writes to judges expiries: see wire.Extras.Expiry.
+	ExpiryClock func(now time.Duration) uint64
+	// Primaries counts the times that the edge has begun to follow a primary of that group: see Conn.Summoned.
+	Primaries func() uint64
 	// Waits reports whether the CONNECT of a client, by the hash of its identifier, should wait
 	// for another connection at this edge that is Storing. It is asked again and again.
 	Waits func(client uint64) bool
@@ -122,10 +128,11 @@ type Conn struct {
 	handOver
 	commands
 	inbox
-	orphans
+	inherited
 	subscriptions
 	checks
 	leftovers
+	abandonment
 	departure
 }
 
@@ -143,7 +150,7 @@ func (c *Conn) Session() wire.SessionID { return c.session }
 // WantsBytes reports whether the host should read from the client. Once the connection
 // takes no more packets, what it reads is ignored.
 func (c *Conn) WantsBytes() bool {
-	return c.deaf || len(c.out.Write) < maxUnsent && len(c.changes) < maxChanges && c.inboxHasRoom()
+	return c.deaf || len(c.out.Write) < maxUnsent && c.changesHaveRoom() && c.inboxHasRoom()
 }
 
 // Receive takes bytes from the client, and keeps none of them.
@@ -191,14 +198,10 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 		return nil // the client sends it again on its next connection
 	}
 	c.spoke = c.session != 0
-	if c.now >= c.began+orphanPatience {
-		c.dropOrphans()
-	}
 	switch p.Type {
 	case mqtt.Connect:
 		return c.connect(p)
 	case mqtt.Publish:
-		c.numbered++
 		return c.publish(p)
 	case mqtt.PubRel:
 		c.named(p.ID)
@@ -206,11 +209,10 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 	case mqtt.PubAck:
 		c.acknowledged(p)
 	case mqtt.Subscribe, mqtt.Unsubscribe:
-		c.numbered++
 		return c.queueChange(p)
 	case mqtt.PingReq:
 		c.pings++
-		c.dropOrphans()
+		c.makeUpForSummons()
 	case mqtt.Disconnect:
 		c.persistent = c.persistent && (!p.HasSessionExpiry || p.SessionExpiry > 0)
 		c.setExpiry(p)
@@ -249,9 +251,10 @@ func (c *Conn) Poll(now time.Duration) Effects {
 		c.changeSubscriptions()
 		c.runSubscriptions()
 		c.sweep()
+		c.deleteAbandoned()
 		c.stayInUse()
+		c.refuseAtLimit()
 		c.sendCommand()
-		c.watchOrphans()
 	}
 	for ; c.pings > 0 && c.session != 0; c.pings-- {
 		c.out.Write = c.writer.PingResp(c.out.Write)

@@ -18,10 +18,10 @@ import (
 
 var storyFormat wire.Format
 
-// TestMain tells every story in each format that has MQTT.
+// TestMain tells every story in each format in which clients are served.
 func TestMain(m *testing.M) {
 	flag.Parse()
-	for _, storyFormat = range []wire.Format{wire.Format4, wire.Format3} {
+	for _, storyFormat = range []wire.Format{wire.Format5, wire.Format4} {
 		if m.Run() != 0 {
 			fmt.Println("in format", storyFormat)
 			return
@@ -45,10 +45,14 @@ type rig struct {
 	fetches   []Fetch
 	last      Effects
 	hungUp    bool
-	format    wire.Format // unless set, it is storyFormat, and the rig answers what only format 4 asks
+	format    wire.Format // unless set, it is storyFormat, and the rig answers checks and what a session's own position needs
 	pushedOut bool
-	waits     bool // see Config.Waits
+	waits     bool   // see Config.Waits
+	primaries uint64 // see Config.Primaries
 }
+
+// rigClock is the expiry clock when a rig begins.
+const rigClock = 1_000_000
 
 func newRig(t testing.TB, version mqtt.Version) *rig {
 	own := func(topic []byte) bool { return bytes.HasPrefix(topic, []byte("own/")) }
@@ -57,7 +61,9 @@ func newRig(t testing.TB, version mqtt.Version) *rig {
 		Name: "gw", Gateway: true, MayWrite: own, MayRead: own, Since: 1, Nonce: wire.Nonce{1}, Room: &Room{Uploads: new(upload.Room)},
 		PushedOut: func() { r.pushedOut = true },
 		Format:    func() wire.Format { return cmp.Or(r.format, storyFormat) }, Waits: func(uint64) bool { return r.waits },
+		ExpiryClock: func(now time.Duration) uint64 { return rigClock + uint64(now.Milliseconds()) }, Primaries: func() uint64 { return r.primaries },
 	})
+	r.config.ReadFormat = r.config.Format
 	return r
 }
 
@@ -176,9 +182,9 @@ func TestNothingIsAcknowledgedBeforeItIsCommitted(t *testing.T) {
 
 func TestOnlyAHeldIDWithItsOwnMessageIsARepeat(t *testing.T) {
 	r := newRig(t, mqtt.V5)
-	r.send(r.Connect("c", true, 0), r.repeat(2, 1))
+	r.send(r.Connect("c", true, 0), r.message(2, 1))
 	r.grant(wire.MQTTSession{Present: true, Held: []wire.MQTTHeld{{ID: 1, Checksum: sameChecksum}, {ID: 2, Checksum: sameChecksum}, {ID: 3}}})
-	r.send(r.repeat(2, 2))
+	r.send(r.message(2, 2))
 	r.expect("connack, pubrec 1, pubrec 2")
 	r.send(r.message(2, 3), r.Ack(nil, mqtt.PubRel, 1))
 	if part, _ := r.commit(); !slices.Equal(part.IDs, []uint16{3}) || !slices.Equal(part.Released, []uint16{3, 1}) {
@@ -238,34 +244,6 @@ func TestReleasesOfOtherIDsAreNotReadWithoutEnd(t *testing.T) {
 	}
 }
 
-func TestIDsThatAClientHasForgottenAreReleasedOnlyAfterItsPing(t *testing.T) {
-	var found wire.MQTTSession
-	for id := range uint16(wire.MaxMQTTHeld) {
-		found.Held = append(found.Held, wire.MQTTHeld{ID: 100 + id, Checksum: sameChecksum})
-	}
-	r := connectedRig(t, mqtt.V5, found)
-	r.format = wire.Format3 // a later one has room for more ids
-	r.send(r.message(2, 1), r.message(2, 100), mqttclient.Ping)
-	r.now = 12 * time.Second
-	r.poll()
-	if r.expect("pubrec 100, pingresp"); r.submit != nil {
-		t.Fatalf("without a sign that the client has sent everything, the command is %+v", r.submit)
-	}
-	r.send(mqttclient.Ping)
-	if part, _ := r.commit(); len(part.Released) != wire.MaxMQTTHeld-1 || slices.Contains(part.Released, 100) {
-		t.Errorf("it releases %v", part.Released)
-	}
-	r.expect("pingresp, pubrec 1")
-
-	r = newRig(t, mqtt.V5)
-	r.format = wire.Format3
-	r.send(r.Connect("c", true, 0), r.message(2, 1))
-	r.grant(found)
-	r.now = r.last.Wake
-	r.poll()
-	r.expect("connack, disconnect (97)")
-}
-
 func TestAClientThatNeverReleasesIsSentAwayAndGivesItsMemoryBack(t *testing.T) {
 	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
 	for id := uint16(1); !r.hungUp && id < 200; id++ {
@@ -302,14 +280,19 @@ func TestWhatIsNotSupportedIsRefusedAndNoted(t *testing.T) {
 		{"authentication", true, func(r *rig) []byte { return with(r, 0x15, 0, 1, 'm').Connect("c", false, 0) }, "-", "connack (8c)."},
 		{"no identifier", true, func(r *rig) []byte { return r.Connect("", true, 0) }, "connack (02).", "-"},
 		{"retain", false, func(r *rig) []byte { return append([]byte{0x33}, r.message(1, 1)[1:]...) }, ".", "disconnect (9a)."},
-		{"alias", false, func(r *rig) []byte { return with(r, 0x23, 0, 1).Publish(nil, 1, 1, "own/t", nil) }, "-", "disconnect (94)."},
-		{"expiry", false, func(r *rig) []byte { return with(r, 2, 0, 0, 0, 9).Publish(nil, 2, 1, "own/t", nil) }, "-", "pubrec 1 (83)"},
+		{"alias", false, func(r *rig) []byte { return with(r, 0x23, 0, maxAliases+1).Publish(nil, 1, 1, "own/t", nil) }, "-", "disconnect (94)."},
+		{"tag", false, func(r *rig) []byte { return r.WithUser(tagProperty, "x").Publish(nil, 2, 1, "own/t", nil) }, "-", "pubrec 1 (83)"},
 		{"another's topic", false, func(r *rig) []byte { return r.Publish(nil, 1, 1, "t", nil) }, ".", "puback 1 (87)"},
 		{"another's topic at QoS 0", false, func(r *rig) []byte { return r.Publish(nil, 0, 0, "t", nil) }, ".", "disconnect (87)."},
 		{"wildcard topic", false, func(r *rig) []byte { return r.Publish(nil, 1, 1, "own/#", nil) }, ".", "puback 1 (90)"},
-		{"large", false, func(r *rig) []byte { return r.Publish(nil, 1, 1, "own/t", make([]byte, wire.MaxPayload+1)) }, ".", "disconnect (95)."},
+		{"large", false, func(r *rig) []byte { return r.Publish(nil, 1, 1, "own/t", make([]byte, wire.MaxPayload+1)) }, ".", "puback 1 (97)"},
+		{"large at QoS 0", false, func(r *rig) []byte { return r.Publish(nil, 0, 0, "own/t", make([]byte, wire.MaxPayload+1)) }, ".", ""},
+		{"large headers", false, func(r *rig) []byte {
+			return r.WithUser("n", strings.Repeat("x", wire.MaxHeaders)).Publish(nil, 0, 0, "own/t", nil)
+		}, "-", ""},
+		{"larger than the CONNACK allows", false, func(r *rig) []byte { return r.Publish(nil, 1, 1, "own/t", make([]byte, MaxPacket)) }, ".", "disconnect (95)."},
 		{"filters", false, func(r *rig) []byte { return r.Subscribe(1, 1, "$share/g/own/#", "#", "own/a#") }, "suback 1 (808080)", "suback 1 (9e878f)"},
-		{"identifier", false, func(r *rig) []byte { return with(r, 0x0b, 1).Subscribe(1, 1, "own/#") }, "-", "disconnect (a1)."},
+		{"identifier", false, func(r *rig) []byte { return with(r, 0x0b, 1).Subscribe(1, 1, "own/#") }, "-", "suback 1 (a1)"},
 		{"second connect", false, func(r *rig) []byte { return r.Connect("c", false, 0) }, ".", "disconnect (82)."},
 	} {
 		for version, want := range map[mqtt.Version]string{mqtt.V311: c.old, mqtt.V5: c.five} {
@@ -422,10 +405,8 @@ func TestAPositionPassesOnlyWhatTheClientHasAcknowledged(t *testing.T) {
 	}
 	r.send(r.Ack(nil, mqtt.PubAck, got[2].ID), mqttclient.Goodbye)
 	r.positioned(wire.PositionAdvance, 13)
-	if storyFormat >= wire.Format4 {
-		if part, _ := r.commit(); part.Expiry == 0 {
-			t.Errorf("its last word is %+v", part)
-		}
+	if part, _ := r.commit(); part.Expiry == 0 {
+		t.Errorf("its last word is %+v", part)
 	}
 	if !r.last.Done || len(r.last.Stopped) != 1 {
 		t.Errorf("it ends with %+v", r.last)

@@ -22,6 +22,7 @@ type greeting struct {
 	greeted    bool // the CONNECT has come
 	client     uint64
 	assigned   string // the client's identifier, if it gave none
+	label      string // the start of the client's identifier, for an operator
 	clean      bool
 	persistent bool
 	expiry     uint32 // see wire.MQTTCommand.Expiry
@@ -39,7 +40,7 @@ func (c *Conn) connect(p *mqtt.Packet) *mqtt.Error {
 	if err := cmp.Or(c.config.Refusal, c.checkConnect(p)); err != nil {
 		return err
 	}
-	c.client = xxh3.Hash(p.Client)
+	c.client, c.label = xxh3.Hash(p.Client), string(p.Client[:min(len(p.Client), wire.MaxMQTTLabel)])
 	if len(p.Client) == 0 {
 		c.assigned = hex.EncodeToString(c.config.Nonce[:])
 		c.client = xxh3.HashString(c.assigned)
@@ -47,13 +48,13 @@ func (c *Conn) connect(p *mqtt.Packet) *mqtt.Error {
 	c.persistent = p.Version == mqtt.V311 && !p.Clean || p.SessionExpiry > 0
 	c.setExpiry(p)
 	c.clean = p.Clean
-	c.register(c.config.Format() >= wire.Format4)
+	c.register(true)
 	return nil
 }
 
 // setExpiry takes the Session Expiry Interval of a CONNECT or a DISCONNECT.
 func (c *Conn) setExpiry(p *mqtt.Packet) {
-	if p.HasSessionExpiry && c.config.Format() >= wire.Format4 {
+	if p.HasSessionExpiry {
 		c.expiry = p.SessionExpiry
 	}
 }
@@ -61,6 +62,9 @@ func (c *Conn) setExpiry(p *mqtt.Packet) {
 // register asks for the client's session.
 func (c *Conn) register(defers bool) {
 	part := wire.MQTTCommand{Client: c.client, Clean: c.clean, Persistent: c.persistent, Expiry: c.expiry, Defers: defers}
+	if c.persistent && c.config.Format() >= wire.Format5 {
+		part.Label = c.label
+	}
 	c.command = c.registration(c.config.Nonce, c.config.Since, &part)
 }
 
@@ -72,8 +76,7 @@ func (c *Conn) rejoin() {
 }
 
 func (c *Conn) registration(nonce wire.Nonce, since wire.Commit, part *wire.MQTTCommand) *command {
-	part.Spares = c.config.Format() >= wire.Format4
-	part.Lapses = part.Spares
+	part.Spares, part.Lapses = true, true
 	return &command{Submit: wire.Submit{Nonce: nonce, Since: since, Window: wire.MaxWindow, Tenure: wire.Yield, MQTT: part.Append(nil)}}
 }
 
@@ -83,10 +86,8 @@ func (c *Conn) checkConnect(p *mqtt.Packet) *mqtt.Error {
 		return mqtt.Errorf(mqtt.Unsupported, "wills are not supported")
 	case p.HasPassword || len(p.User) > 0 && string(p.User) != c.config.Name:
 		return mqtt.Errorf(mqtt.BadPassword, "the certificate is the identity: give no password, and no user name other than %q", c.config.Name)
-	case p.Other == mqtt.AuthMethod:
+	case p.HasAuthMethod:
 		return mqtt.Errorf(mqtt.BadAuthMethod, "the certificate is the identity, and no authentication method is supported")
-	case p.Other != 0:
-		return mqtt.Errorf(mqtt.Unsupported, "the property %q is not supported", p.Other)
 	case len(p.Client) == 0 && !p.Clean && p.Version == mqtt.V311:
 		return mqtt.Errorf(mqtt.BadClient, "a persistent session needs a client identifier")
 	}
@@ -98,13 +99,13 @@ func (c *Conn) connected(a *wire.Answer) {
 	var found wire.MQTTSession
 	switch {
 	case a.Result == wire.Conflict && found.Decode(a.MQTT) == nil:
-		c.awaitHandOver(a.Next, found.Unconfirmed)
+		c.awaitHandOver(a.Next, found.Unconfirmed || found.Crowded)
 		return
 	case a.Result == wire.Stale && c.ousted:
 		c.abort(errOvertaken)
 		return
 	case a.Result == wire.Refused:
-		c.abort(mqtt.Errorf(mqtt.OverQuota, "%q has %d persistent sessions that are in use, or the cluster has as many as it may; use one of their client identifiers",
+		c.abort(mqtt.Errorf(mqtt.OverQuota, "%q has %d sessions that are in use, or the cluster has as many as it may; give this client a credential of its own",
 			c.config.Name, wire.MaxMQTTClients))
 		return
 	case a.Result != wire.Registered || found.Decode(a.MQTT) != nil:
@@ -123,7 +124,8 @@ func (c *Conn) connected(a *wire.Answer) {
 	// But the client would also forget its unfinished messages.
 	c.relist = (!c.resume(found.Subscriptions) || found.Doubted && c.config.Reads) && len(found.Held) == 0
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{
-		Present: found.Present && !c.relist, Persistent: c.persistent && (c.expiry == 0 || c.expiry == math.MaxUint32), Assigned: c.assigned, ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket,
+		Present: found.Present && !c.relist, Persistent: c.persistent && (c.expiry == 0 || c.expiry == math.MaxUint32), Assigned: c.assigned,
+		ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket, AliasMaximum: maxAliases,
 	})
 	c.answerEarlyRepeats()
 }

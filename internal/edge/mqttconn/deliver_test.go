@@ -77,14 +77,12 @@ func TestAPositionStaysBeforeAGapUntilWordOfItIsAcknowledged(t *testing.T) {
 
 func TestRecordsThatAClientCannotTakeArePassedOver(t *testing.T) {
 	const maxPacketSize = 0x27
-	for _, topic := range []string{"own/\u0096", "own/\ufffe", "own/" + string(bytes.Repeat([]byte("x"), 200))} {
-		r := listeningRig(t, 1, 10, maxPacketSize, 0, 0, 0, 150)
-		r.deliver(wire.Delivery{Result: wire.OK}, topic, "own/a")
-		got := r.got
-		r.expect("publish own/a")
-		if !bytes.Contains(got[0].Properties, []byte(releasedProperty)) || len(r.notes) != 1 {
-			t.Errorf("after %+q the client got %+v, and the log %v", topic, got, r.notes)
-		}
+	r := listeningRig(t, 1, 10, maxPacketSize, 0, 0, 0, 150)
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/"+strings.Repeat("x", 200), "own/a")
+	got := r.got
+	r.expect("publish own/a")
+	if !bytes.Contains(got[0].Properties, []byte(releasedProperty)) || len(r.notes) != 1 {
+		t.Errorf("the client got %+v, and the log %v", got, r.notes)
 	}
 }
 

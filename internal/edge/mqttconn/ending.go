@@ -124,10 +124,10 @@ func (c *Conn) finish() {
 
 // lastWord returns the command that ends a session which does not last, or leaves one to its next connection or its expiry.
 func (c *Conn) lastWord() wire.MQTTCommand {
-	if c.persistent && c.config.Format() >= wire.Format4 {
+	if c.persistent {
 		return wire.MQTTCommand{Expiry: cmp.Or(c.expiry, math.MaxUint32)}
 	}
-	return wire.MQTTCommand{Ends: !c.persistent}
+	return wire.MQTTCommand{Ends: true}
 }
 
 // noteDropped tells of the messages at QoS 0 that the connection takes with it.

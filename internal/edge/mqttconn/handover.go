@@ -13,8 +13,9 @@ import (
 // failed. The CONNECT then takes the session, and whatever the earlier connection has left is dropped.
 const (
 	// silentPatience is how long a CONNECT waits for the earlier connection's next command. It waits for
-	// unconfirmedPatience if the client is known to publish at QoS 0. Only its own pauses count, so a failover does not.
-	silentPatience, unconfirmedPatience = 200 * time.Millisecond, 2 * time.Second
+	// longPatience if the client is known to publish at QoS 0, or if it needs the session of another client, which
+	// has been summoned. Only its own pauses count, so a failover does not.
+	silentPatience, longPatience = 200 * time.Millisecond, 2 * time.Second
 	// Each of those pauses is as long as all before it, within these bounds.
 	leastPause, mostPause = 25 * time.Millisecond, 250 * time.Millisecond
 
@@ -41,8 +42,8 @@ func (c *Conn) holdsConnect() bool {
 	return holds
 }
 
-// awaitHandOver follows a CONNECT that the cluster has put off for an earlier connection.
-func (c *Conn) awaitHandOver(ran wire.RequestNum, unconfirmed bool) {
+// awaitHandOver follows a CONNECT that the cluster has put off for another connection.
+func (c *Conn) awaitHandOver(ran wire.RequestNum, long bool) {
 	if c.hungUp && len(c.waiting) == 0 {
 		return // its client has given up, and would find it in the way of the next try
 	}
@@ -50,8 +51,8 @@ func (c *Conn) awaitHandOver(ran wire.RequestNum, unconfirmed bool) {
 		c.earlierRan, c.silent = ran, 0
 	}
 	patience := silentPatience
-	if unconfirmed {
-		patience = unconfirmedPatience
+	if long {
+		patience = longPatience
 	}
 	defers := c.silent < patience
 	c.register(defers)

@@ -34,7 +34,7 @@ func TestAConnectWaitsForAConnectionThatIsStoring(t *testing.T) {
 
 func TestAConnectTakesTheSessionOnlyOnceTheEarlierConnectionIsSilent(t *testing.T) {
 	const storesFor = 10 * time.Second
-	for unconfirmed, patience := range map[bool]time.Duration{false: silentPatience, true: unconfirmedPatience} {
+	for unconfirmed, patience := range map[bool]time.Duration{false: silentPatience, true: longPatience} {
 		r := newRig(t, mqtt.V5)
 		r.format = wire.Format4
 		r.send(r.Connect("c", true, 0))

@@ -1,12 +1,9 @@
 package mqttconn
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -24,33 +21,33 @@ type position struct {
 	made    wire.Commit
 	commit  wire.Commit
 	asked   wire.Commit // by the last advance, which a full disk may grant without moving the position
-	request request
+	// unsubscribed says that the cluster has been told that the subscription has ended. asksThat is for the last advance.
+	unsubscribed, asksThat bool
+	request                request
 }
 
 // namePositions gives none to a subscription that begins at the present. A shared one comes first.
 func (c *Conn) namePositions(s *subscription) {
-	const mark = "mqtt "
-	switch {
-	case c.config.Gateway && len(mark)+len(s.Filter) <= wire.MaxName:
-		s.positions = []position{{name: mark + s.Filter}}
-	case c.config.Gateway:
-		s.positions = []position{{name: fmt.Sprintf("mqtt-%x", xxh3.HashString(s.Filter))}}
-	case s.stored:
-		s.positions, s.unlisted = []position{{name: wire.MQTTPosition(new(wire.KeyOf(c.config.Name)), c.client, s.Filter), own: true}}, true
+	own := wire.MQTTPosition(new(wire.KeyOf(c.config.Name)), c.client, s.Filter)
+	if c.config.Gateway {
+		s.positions, own = []position{{name: wire.MQTTSharedPosition(s.Filter)}}, wire.MQTTSessionPositionOf(c.client, s.Filter).Name()
 	}
-	c.addSessionPosition(s)
+	if s.stored {
+		s.positions, s.unlisted = append(s.positions, position{name: own, own: true}), true
+	}
 }
 
-// addSessionPosition gives a gateway's session its own position as soon as the format has them, which may be long after the SUBSCRIBE.
-func (c *Conn) addSessionPosition(s *subscription) {
-	if c.config.Gateway && s.stored && !s.ended && len(s.positions) == 1 && c.config.Format() >= wire.Format4 {
-		own := position{name: wire.MQTTSessionPositionOf(c.client, s.Filter).Name(), own: true}
-		if s.granted {
-			// A later connection may have ended the subscription in format 3, and then nothing would delete the position.
-			own.request.ticket = c.askCheck()
-		}
-		s.positions, s.unlisted = append(s.positions, own), !s.granted
+// narrowing returns the subscription's filter if some topic of its prefix does not match, and the cluster can be told.
+func (c *Conn) narrowing(s *subscription) []byte {
+	if len(s.prefix) > 0 && s.Filter[len(s.prefix):] == "#" || c.config.ReadFormat() < wire.Format5 {
+		return nil
 	}
+	return []byte(s.Filter)
+}
+
+// owesFarewell reports whether a gateway's shared position has yet to be told that its subscription has ended.
+func (c *Conn) owesFarewell(s *subscription, p *position) bool {
+	return s.ended && !p.unsubscribed && len(s.unacknowledged) == 0 && !c.ousted && c.find(s.Filter) == nil && c.config.ReadFormat() >= wire.Format5
 }
 
 const noMark = wire.Commit(math.MaxUint64)
@@ -63,7 +60,7 @@ func (c *Conn) recallMark(s *subscription) {
 
 // raiseMarks returns the marks for a command or a check. Nobody comes back for those of an identifier that the edge has assigned.
 func (c *Conn) raiseMarks() []wire.MQTTMark {
-	if !c.config.Gateway || c.config.Format() < wire.Format4 || c.ousted || c.saidLast && c.assigned != "" {
+	if !c.config.Gateway || c.ousted || c.saidLast && c.assigned != "" {
 		return nil
 	}
 	for _, s := range c.list {
@@ -89,7 +86,7 @@ func (s *subscription) start() {
 	} else {
 		s.after = min(s.after, s.mark)
 	}
-	s.settled = s.after
+	s.settled, s.from = s.after, s.after
 }
 
 // delivered returns how far the client has acknowledged the records, and any word of a gap among them.
@@ -105,7 +102,7 @@ func (s *subscription) delivered() wire.Commit {
 
 func (c *Conn) positionLags(s *subscription) bool {
 	return slices.ContainsFunc(s.positions, func(p position) bool {
-		return p.opened && (s.settled > p.commit || !c.ousted && s.delivered() > p.commit)
+		return p.opened && (s.settled > p.commit || !c.ousted && s.delivered() > p.commit || c.owesFarewell(s, &p))
 	})
 }
 
@@ -129,9 +126,13 @@ func (c *Conn) keepPositions(s *subscription) {
 		if !p.opened && i > 0 && !p.fromOld {
 			m.Commit = max(min(s.positions[0].commit, s.mark), s.settled)
 		}
-		wanted := p.opened && s.settled > p.commit || !p.opened && c.mayOpen(s, i)
+		if m.Unsubscribed = s.settled >= s.delivered() && c.owesFarewell(s, p); m.Unsubscribed {
+			m.Commit = max(m.Commit, p.commit)
+		}
+		wanted := p.opened && (s.settled > p.commit || m.Unsubscribed) || !p.opened && c.mayOpen(s, i)
 		if c.mayAsk(&p.request, wanted) {
-			m.ID, m.Name, m.Prefix, p.asked = c.send(&p.request), []byte(p.name), s.prefix, m.Commit
+			m.ID, m.Name, m.Prefix, m.Filter = c.send(&p.request), []byte(p.name), s.prefix, c.narrowing(s)
+			p.asked, p.asksThat = m.Commit, m.Unsubscribed
 			c.ask(&m)
 		}
 	}
@@ -144,7 +145,7 @@ func (c *Conn) mayOpen(s *subscription, i int) bool {
 	case i == 0:
 		return true
 	}
-	return s.positions[0].opened && (s.resumed || len(c.unswept) == 0)
+	return s.positions[0].opened && (s.resumed || len(c.unswept) == 0 && c.deleting.id == 0)
 }
 
 // mayAsk reports whether an operation on a position can be sent now. If the last has had no answer,
@@ -175,6 +176,10 @@ func (c *Conn) Positioned(now time.Duration, m *wire.Positioned) {
 		c.swept(m)
 		return
 	}
+	if c.deleting.id == m.ID {
+		c.deletedAbandoned(m)
+		return
+	}
 	for _, s := range c.list {
 		if i := slices.IndexFunc(s.positions, func(p position) bool { return p.request.id == m.ID }); i >= 0 {
 			c.positioned(s, i, m)
@@ -191,7 +196,7 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 		p.opened, p.made, p.commit = true, m.Made, m.Commit
 		s.start()
 	case m.Result == wire.OK:
-		p.commit = max(p.commit, p.asked)
+		p.commit, p.unsubscribed = max(p.commit, p.asked), p.asksThat
 	case i > 0 && !p.opened && (m.Result == wire.RetryLater || m.Result == wire.NotFound):
 		// The check is for a later connection, which may have deleted it for good.
 		s.putOff, p.request = true, request{at: c.now + retryPause, ticket: c.askCheck()}
@@ -234,4 +239,38 @@ func (c *Conn) swept(m *wire.Positioned) {
 	} else {
 		c.deleted++
 	}
+}
+
+// abandonment is the positions of a gateway's session whose UNSUBSCRIBEs have yet to be stored. Such a position may be what
+// fills the disk, while the UNSUBSCRIBE waits behind a message that needs room. The connection then deletes it first.
+type abandonment struct {
+	abandoned []wire.MQTTSessionPosition
+	deleting  request
+	deletes   wire.MQTTSessionPosition // by that request
+}
+
+func (c *Conn) deleteAbandoned() {
+	wanted := len(c.abandoned) > 0 && c.messagesPutOff() && !c.ending
+	if wanted && c.deleting == (request{}) {
+		c.deleting.ticket = c.askCheck() // a later connection may want the position
+	}
+	if c.mayAsk(&c.deleting, wanted) {
+		// It goes to the end, since the cluster may have room to delete another but not this one.
+		c.deletes, c.abandoned = c.abandoned[0], append(c.abandoned[1:], c.abandoned[0])
+		c.ask(&wire.Position{ID: c.send(&c.deleting), Op: wire.PositionDelete, Name: []byte(c.deletes.Name())})
+	}
+}
+
+func (c *Conn) deletedAbandoned(m *wire.Positioned) {
+	c.deleting = request{}
+	if m.Result == wire.RetryLater {
+		c.deleting = request{at: c.now + retryPause, ticket: c.askCheck()}
+	} else {
+		c.spare(c.deletes)
+	}
+}
+
+// spare takes a position off the list of those to delete.
+func (a *abandonment) spare(position wire.MQTTSessionPosition) {
+	a.abandoned = slices.DeleteFunc(a.abandoned, func(other wire.MQTTSessionPosition) bool { return other == position })
 }

@@ -27,13 +27,14 @@ type inbox struct {
 	unstored map[uint16]uint64
 	// refusedSome says that the session has had a message at QoS 2 refused.
 	refusedSome bool
+	aliases     map[uint16][]byte // see resolveAlias
 }
 
 type message struct {
 	wire.Write
 	id      uint16
 	qos     uint8
-	fresh   bool        // see isFresh
+	tag     uint64      // see tagProperty; 0 if it has none
 	refusal *mqtt.Error // it is not written, and keeps its place only for its acknowledgement
 }
 
@@ -45,47 +46,52 @@ func (m *message) heldID() uint16 {
 	return 0
 }
 
-func (m *message) size() int { return messageOverhead + len(m.Topic) + len(m.Payload) }
+func (m *message) size() int { return messageOverhead + len(m.Topic) + len(m.Payload) + len(m.Headers) }
+
+// held returns what the session holds for a message at QoS 2.
+func (m *message) held() wire.MQTTHeld {
+	return wire.MQTTHeld{ID: m.id, Checksum: wire.MQTTChecksum(m.Checksum, m.tag)}
+}
 
 func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
-	switch {
-	case p.Retain:
+	if p.Retain {
 		return mqtt.Errorf(mqtt.NoRetain, "retained messages are not supported")
-	case p.Other == mqtt.TopicAlias:
-		return mqtt.Errorf(mqtt.BadAlias, "topic aliases are not supported")
-	case len(p.Payload) > wire.MaxPayload:
-		return mqtt.Errorf(mqtt.TooLarge, "a payload of %d bytes, and the limit is %d", len(p.Payload), wire.MaxPayload)
 	}
-	m := message{id: p.ID, qos: p.QoS, fresh: c.isFresh(p), refusal: c.checkMessage(p)}
-	if m.refusal != nil && !c.canRefuse(&m) {
+	if err := c.resolveAlias(p); err != nil {
+		return err
+	}
+	m := message{id: p.ID, qos: p.QoS}
+	switch m.refusal = c.takeContent(&m, p); {
+	case m.refusal == nil:
+	case c.canRefuse(&m):
+		m.Write = wire.Write{}
+	case c.writer.Version == mqtt.V5 && (m.refusal.Reason == mqtt.OverQuota || m.refusal.Reason == mqtt.Unsupported):
+		// The CONNACK allowed this packet, and closing would lose the client's next messages at QoS 0 too.
+		c.noteLoss("dropped a message at QoS 0", m.refusal)
+		return nil
+	default:
 		return m.refusal
-	}
-	if m.refusal == nil {
-		text := slices.Concat(p.Topic, p.Payload)
-		m.Topic, m.Payload = text[:len(p.Topic)], text[len(p.Topic):]
-		m.Checksum = wire.Checksum(m.Topic, m.Payload)
 	}
 	if m.qos == 1 && p.Dup && c.awaitsStorage(&m) {
 		return nil // the first copy's PUBACK answers it
 	}
 	if m.heldID() != 0 {
-		reused := m.fresh && slices.Contains(c.unnamed, m.id)
 		c.named(m.id)
 		// A repeat must never wait: its PUBREL could overtake it, and it would then be stored again.
 		if _, known := c.unstored[m.id]; known {
 			return c.checkUnstoredRepeat(&m)
 		}
-		if !reused && c.holds(m.id) && slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum}) {
+		if c.holds(m.id) && slices.Contains(c.held, m.held()) {
 			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRec, m.id, nil)
 			return nil
 		}
 		if c.holds(m.id) {
-			c.drop(m.id)
+			c.reuse(m.id)
 		}
 		if c.unstored == nil {
 			c.unstored = map[uint16]uint64{}
 		}
-		c.unstored[m.id] = m.Checksum
+		c.unstored[m.id] = m.held().Checksum
 	}
 	c.waiting, c.waitingBytes = append(c.waiting, m), c.waitingBytes+m.size()
 	return nil
@@ -94,12 +100,13 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 // awaitsStorage reports whether a copy of a message is under way or waits.
 func (c *Conn) awaitsStorage(m *message) bool {
 	same := func(other message) bool {
-		return other.id == m.id && other.qos == m.qos && other.Checksum == m.Checksum
+		return other.qos == m.qos && other.held() == m.held()
 	}
 	return c.command != nil && slices.ContainsFunc(c.command.messages, same) || slices.ContainsFunc(c.waiting[:min(len(c.waiting), repeatSearch)], same)
 }
 
-func (c *Conn) checkMessage(p *mqtt.Packet) *mqtt.Error {
+// takeContent copies into a message what is to be stored, or says why that cannot be.
+func (c *Conn) takeContent(m *message, p *mqtt.Packet) *mqtt.Error {
 	switch err := wire.CheckTopic(p.Topic); {
 	case err != nil:
 		return mqtt.Errorf(mqtt.BadTopic, "%v", err)
@@ -107,9 +114,18 @@ func (c *Conn) checkMessage(p *mqtt.Packet) *mqtt.Error {
 		return mqtt.Errorf(mqtt.BadTopic, "topic %q has a wildcard", p.Topic)
 	case !c.config.MayWrite(p.Topic):
 		return c.forbidden(p.Topic)
-	case p.Other != 0:
-		return mqtt.Errorf(mqtt.Unsupported, "a record is a topic and a payload, so the property %q could not be kept", p.Other)
 	}
+	if err := c.takeProperties(m, p.List); err != nil {
+		return err
+	}
+	text := slices.Concat(p.Topic, p.Payload)
+	m.Topic, m.Payload = text[:len(p.Topic)], text[len(p.Topic):]
+	if len(m.Payload) > wire.MaxPayload || len(m.Headers) > 0 {
+		if err := m.CheckContent(); err != nil {
+			return mqtt.Errorf(mqtt.OverQuota, "%v", err) // an acknowledgement may not say "packet too large"
+		}
+	}
+	m.Checksum = m.Sum()
 	return nil
 }
 
@@ -121,7 +137,7 @@ func (c *Conn) forbidden(topic []byte) *mqtt.Error {
 func (c *Conn) canRefuse(m *message) bool { return m.qos > 0 && c.writer.Version == mqtt.V5 }
 
 func (c *Conn) checkUnstoredRepeat(m *message) *mqtt.Error {
-	if c.unstored[m.id] != m.Checksum {
+	if c.unstored[m.id] != m.held().Checksum {
 		return mqtt.Errorf(mqtt.ProtocolError, "packet id %d is used for two messages at once", m.id)
 	}
 	return nil // the first copy's PUBREC answers it
@@ -136,7 +152,7 @@ func (c *Conn) holds(id uint16) bool {
 // answerEarlyRepeats is for the messages that came before the CONNACK, when the held ids were not known.
 func (c *Conn) answerEarlyRepeats() {
 	c.waiting = slices.DeleteFunc(c.waiting, func(m message) bool {
-		repeat := m.heldID() != 0 && !m.fresh && slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum})
+		repeat := m.heldID() != 0 && slices.Contains(c.held, m.held())
 		if repeat {
 			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRec, m.id, nil)
 			c.waitingBytes -= m.size()
@@ -236,7 +252,7 @@ func (c *Conn) release(id uint16) *mqtt.Error {
 func (c *Conn) stored(cmd *command, replies []wire.Reply) {
 	for _, id := range cmd.released {
 		unknown := c.release(id)
-		if !c.wasDropped(id) {
+		if !c.wasReused(id) {
 			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubComp, id, unknown)
 		}
 	}
@@ -262,6 +278,8 @@ func (c *Conn) refusalOf(m *message, reply *wire.Reply) *mqtt.Error {
 		return nil
 	case reply.Offset == wire.RefusedForbidden:
 		return c.forbidden(m.Topic)
+	case reply.Offset == wire.RefusedMQTTTag:
+		return mqtt.Errorf(mqtt.Unsupported, "%s %d is that of another message, or is below the session's highest %d, so that it may be", tagProperty, m.tag, wire.MaxMQTTTags)
 	}
 	return mqtt.Errorf(mqtt.OverQuota, "topic %q is new, and the cluster or %q has as many topics as it may", m.Topic, c.config.Name)
 }
@@ -276,8 +294,7 @@ func (c *Conn) acknowledge(m *message) {
 		c.refusedSome = c.refusedSome || m.qos == 2
 		c.note("refused a message", m.refusal)
 	case m.qos == 2:
-		c.movedOn = true
-		c.held = append(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum})
+		c.held = append(c.held, m.held())
 	}
 	if m.qos > 0 {
 		c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubAck+mqtt.Type(m.qos-1), m.id, m.refusal)

@@ -1,12 +1,12 @@
 package mqttconn
 
 import (
-	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -14,7 +14,7 @@ import (
 
 func (r *rig) repeat(qos uint8, id uint16) []byte { return mqttclient.MarkRepeat(r.message(qos, id)) }
 
-// inheritingRig is in format 4, and its session holds so many packet ids from 100 on.
+// inheritingRig answers nothing by itself, and its session holds so many packet ids from 100 on.
 func inheritingRig(t *testing.T, held int) *rig {
 	t.Helper()
 	var found wire.MQTTSession
@@ -22,7 +22,7 @@ func inheritingRig(t *testing.T, held int) *rig {
 		found.Held = append(found.Held, wire.MQTTHeld{ID: 100 + id, Checksum: sameChecksum})
 	}
 	r := newRig(t, mqtt.V5)
-	r.format = wire.Format4
+	r.format = storyFormat
 	r.send(r.Connect("c", true, 60))
 	r.grant(found)
 	r.expect("connack")
@@ -59,11 +59,11 @@ func TestIDsOfEarlierConnectionsStayAndHoldNothingUp(t *testing.T) {
 	if part, writes := r.commit(); writes != 1 || len(part.Released) > 0 {
 		t.Fatalf("the command is %+v", part)
 	}
-	r.send(r.repeat(2, 100))
+	r.send(r.message(2, 100))
 	r.expect("pingresp, pubrec 1, pubrec 100")
-	r.send(r.message(2, 101))
+	r.send(r.Publish(nil, 2, 101, "own/t", []byte("other")))
 	if _, writes := r.commit(); writes != 1 {
-		t.Error("a first copy under a forgotten id was taken for a repeat")
+		t.Error("another message under a forgotten id was taken for a repeat")
 	}
 }
 
@@ -72,65 +72,58 @@ func holdsEqual(id uint16) wire.MQTTSession {
 	return wire.MQTTSession{Present: true, Held: []wire.MQTTHeld{{ID: id, Checksum: sameChecksum}}}
 }
 
-func TestAClientThatHasRestartedMayUseAHeldIDForAnEqualMessage(t *testing.T) {
-	stores := func(r *rig, id uint16, when string) {
-		t.Helper()
-		if part, writes := r.commit(); writes != 1 || !slices.Equal(part.Released, []uint16{id}) {
-			t.Errorf("%s the command is %+v, with %d writes", when, part, writes)
+// A client that has missed its PUBREC and one that has restarted without its state can send the same bytes, with DUP or
+// without. So a client must keep its state or start clean, and an equal message under a held id is always a repeat.
+func TestAnEqualMessageUnderAHeldIDIsARepeatUnlessTheClientStartsClean(t *testing.T) {
+	for _, id := range []uint16{1, 500} {
+		for _, dup := range []bool{false, true} {
+			r := newRig(t, mqtt.V311)
+			again := r.message(2, id)
+			if dup {
+				mqttclient.MarkRepeat(again)
+			}
+			r.send(r.Connect("c", true, 0), again)
+			r.grant(holdsEqual(id))
+			r.expect(fmt.Sprint("connack, pubrec ", id))
+
+			r = connectedRig(t, mqtt.V311, holdsEqual(id))
+			r.send(r.message(2, 499))
+			r.commit()
+			r.send(again)
+			if r.expect(fmt.Sprint("pubrec 499, pubrec ", id)); r.submit != nil {
+				t.Errorf("after a new message, the repeat under id %d is stored", id)
+			}
 		}
 	}
-	r := connectedRig(t, mqtt.V311, holdsEqual(1))
-	r.send(r.message(2, 1))
-	stores(r, 1, "for its first message")
-	r.send(r.message(2, 1))
-	r.expect("pubrec 1, pubrec 1")
-
-	r = newRig(t, mqtt.V311)
-	r.send(r.Connect("c", true, 0), r.message(2, 1))
-	r.grant(holdsEqual(1))
-	stores(r, 1, "before the CONNACK")
-	r.expect("connack, pubrec 1")
-
-	r = connectedRig(t, mqtt.V311, holdsEqual(2))
-	r.send(r.message(0, 0))
-	r.commit()
-	r.send(r.message(2, 2))
-	stores(r, 2, "after a message at QoS 0")
-
-	r = connectedRig(t, mqtt.V311, holdsEqual(500))
-	r.send(r.message(2, 499))
-	r.commit()
-	r.send(r.message(2, 500))
-	stores(r, 500, "after a new message")
-}
-
-func TestARepeatNeedsNoDUPUnlessItsClientSeemsToHaveRestarted(t *testing.T) {
-	r := connectedRig(t, mqtt.V311, holdsEqual(500))
-	r.send(r.message(2, 500))
-	r.expect("pubrec 500")
-
-	r = newRig(t, mqtt.V311)
-	r.send(r.Connect("c", true, 0), r.message(2, 500))
-	r.grant(holdsEqual(500))
-	r.expect("connack, pubrec 500")
-}
-
-// Two clients send the same bytes. One has missed its PUBREC. The other has restarted, and the link lost its first copy.
-func TestARestartedClientsEqualMessageIsStoredThoughItsFirstCopyWasLost(t *testing.T) {
-	r := connectedRig(t, mqtt.V311, holdsEqual(1))
-	if r.send(r.repeat(2, 1)); r.submit != nil {
-		t.Fatal("the first client's message is stored twice")
+	r := newRig(t, mqtt.V311)
+	r.send(r.Connect("c", false, 0), r.repeat(2, 1))
+	var connect wire.MQTTCommand
+	if err := connect.Decode(r.submit); err != nil || !connect.Clean {
+		t.Fatalf("the CONNECT is %+v: %v", connect, err)
 	}
-	knownbug.Expect(t, errors.New("the second client's message is acknowledged and not stored"))
+	r.grant(wire.MQTTSession{})
+	if _, writes := r.commit(); writes != 1 {
+		t.Error("after a clean start the message is not stored")
+	}
 }
 
-func TestAFullSessionDropsItsOldestIDsThoughNoPingComes(t *testing.T) {
-	r := inheritingRig(t, wire.MQTTHeldLimit(wire.Format4))
-	r.send(r.message(2, 1))
-	r.now = orphanPatience
-	r.send(r.message(2, 2))
-	if part, writes := r.commit(); writes != 2 || len(part.Released) != wire.MaxMQTTHeld || part.Released[0] != 100 {
-		t.Errorf("the command is %+v, with %d writes", part, writes)
+func TestAFullSessionRefusesAMessageAndForgetsNoID(t *testing.T) {
+	for version, want := range map[mqtt.Version]string{mqtt.V5: "pubrec 1 (97)", mqtt.V311: ""} {
+		r := inheritingRig(t, wire.MQTTHeldLimit(storyFormat))
+		r.writer.Version, r.Version = version, version
+		r.now = time.Minute
+		r.send(r.message(2, 1))
+		if part, writes := r.commit(); writes > 0 || len(part.Released) > 0 {
+			t.Errorf("the command is %+v, with %d writes", part, writes)
+		}
+		if r.expect(want); r.hungUp != (version == mqtt.V311) || !strings.Contains(r.notes[0].Why.Text, `client "c"`) {
+			t.Fatalf("it has hung up: %t, and noted %v", r.hungUp, r.notes)
+		}
+		if version == mqtt.V5 {
+			r.send(r.message(2, 100), r.Ack(nil, mqtt.PubRel, 100), r.message(2, 1))
+			r.commit()
+			r.expect("pubrec 100, pubcomp 100, pubrec 1")
+		}
 	}
 }
 
@@ -145,20 +138,37 @@ func TestABridgeIsAcceptedAndNotSentItsOwnMessages(t *testing.T) {
 	}
 }
 
-// Two clients send the same bytes. One has had its PUBCOMP and uses the id for an equal message. The other has missed
-// the PUBCOMP and publishes again. Paho does that without DUP. Mosquitto sets it, as the first does if the link lost a copy.
-func TestAPublishThatIsRepeatedAfterItsPubrelIsStoredOnce(t *testing.T) {
+// A client that has had its PUBCOMP may use the id for an equal message. One that has missed the PUBCOMP and publishes
+// again, as Paho for Python can, sends the same bytes. So that is a new message, and only a tag can show it to be a repeat.
+func TestAPublishAfterItsPubrelIsANewMessage(t *testing.T) {
 	r := inheritingRig(t, 1)
 	r.send(r.Ack(nil, mqtt.PubRel, 100))
 	r.commit()
 	for _, publish := range [][]byte{r.message(2, 100), r.repeat(2, 100)} {
 		next := newRig(t, mqtt.V5)
-		next.format = wire.Format4
 		next.send(next.Connect("c", true, 0), publish)
 		next.grant(wire.MQTTSession{Present: true, Held: slices.Clone(r.held)})
 		if _, writes := next.commit(); writes != 1 {
-			t.Fatal("the first client's message is lost")
+			t.Fatal("the message is lost")
 		}
 	}
-	knownbug.Expect(t, errors.New("the second client's message is stored twice"))
+}
+
+func TestATagTellsEqualMessagesUnderOneIDApart(t *testing.T) {
+	r := newRig(t, mqtt.V5)
+	r.format = wire.Format5
+	r.send(r.Connect("c", true, 0))
+	r.grant(wire.MQTTSession{Held: []wire.MQTTHeld{{ID: 1, Checksum: wire.MQTTChecksum(sameChecksum, 7)}}})
+	tagged := func(id uint16, tag string) []byte {
+		return r.WithUser(tagProperty, tag).Publish(nil, 2, id, "own/t", []byte("same"))
+	}
+	r.send(tagged(1, "7"))
+	r.expect("connack, pubrec 1")
+	r.send(r.message(1, 5), tagged(1, "8"), tagged(2, "3"))
+	var part wire.MQTTCommand
+	if err := part.Decode(r.submit); err != nil || !slices.Equal(part.Tags, []uint64{0, 8, 3}) || len(r.submit.Writes[1].Headers) > 0 {
+		t.Fatalf("the command is %+v: %v", part, err)
+	}
+	r.answer(&wire.Answer{Result: wire.OK, Replies: []wire.Reply{{Result: wire.Applied}, {Result: wire.Replayed}, {Result: wire.Refused, Offset: wire.RefusedMQTTTag}}})
+	r.expect("puback 5, pubrec 1, pubrec 2 (83)")
 }

@@ -9,13 +9,13 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// maxChanges is how many SUBSCRIBEs and UNSUBSCRIBEs may wait before reading pauses.
-const maxChanges = 8
+// Reading pauses while so many SUBSCRIBEs and UNSUBSCRIBEs await their answers, or the CONNACK.
+const maxChanges, maxEarlyChanges = 256, 8
 
 // subscriptions is what the client has asked to be sent.
 type subscriptions struct {
 	list       []*subscription
-	changes    []*change        // the first is under way
+	changes    []*change        // that have not been answered
 	marks      []wire.MQTTMark  // as the session has them, or will with the next command
 	writers    []wire.SessionID // see wire.MQTTSession.Writers
 	lastReader uint32
@@ -23,38 +23,37 @@ type subscriptions struct {
 	relist     bool   // the client has been told that its session is absent, and the list is yet to be stored again
 	requests   uint64 // reads and operations on positions so far
 
-	sendWindow int      // how many messages at QoS 1 may be unacknowledged
-	recentIDs  []uint16 // see newID
+	sendWindow  int         // how many messages at QoS 1 may be unacknowledged
+	recentIDs   []uint16    // see newID
+	highestSent wire.Commit // of the records that any subscription has sent
 
 	// The edge has said again and again that it is cut off, from the one time to the other.
 	cutOffFrom, cutOffUntil time.Duration
 }
 
-// A change is a SUBSCRIBE or an UNSUBSCRIBE. First the positions of its new subscriptions are
+// A change is a SUBSCRIBE or an UNSUBSCRIBE. It waits for no earlier one, since on a full disk the reading
+// that it begins may be what lets those go on. First the positions of its new subscriptions are
 // opened, then the session's new list is committed, and then it is answered. The list is
 // also committed before a position of the session's own is made, so that none exists which it does not know of.
 type change struct {
-	answer  mqtt.Type
-	id      uint16
-	filters []wire.MQTTSubscription
-	more    int             // filters after those, which are refused
-	reasons []mqtt.Reason   // for each filter, once it has begun
-	added   []*subscription // likewise; nil for one that is refused or removed
-	refusal string          // the last one's words
+	answer     mqtt.Type
+	id         uint16
+	filters    []wire.MQTTSubscription
+	more       int             // filters after those, which are refused
+	identified bool            // it asks for a subscription identifier
+	reasons    []mqtt.Reason   // for each filter, once it has begun
+	added      []*subscription // likewise; nil for one that is refused or removed
+	refusal    string          // the last one's words
 }
 
 func (c *Conn) queueChange(p *mqtt.Packet) *mqtt.Error {
 	switch {
-	case p.Other == mqtt.SubscriptionID:
-		return mqtt.Errorf(mqtt.NoIdentifiers, "subscription identifiers are not supported")
-	case p.Other != 0:
-		return mqtt.Errorf(mqtt.Unsupported, "the property %q is not supported", p.Other)
 	case p.MoreFilters > 0 && p.Type == mqtt.Unsubscribe:
 		return mqtt.Errorf(mqtt.OverQuota, "an UNSUBSCRIBE may have %d filters", len(p.Filters))
 	case !c.writer.SubAckFits(len(p.Filters) + p.MoreFilters):
 		return mqtt.Errorf(mqtt.TooLarge, "the answer to %d filters would be larger than the client's maximum packet size", len(p.Filters)+p.MoreFilters)
 	}
-	ch := &change{answer: p.Type + 1, id: p.ID, more: p.MoreFilters}
+	ch := &change{answer: p.Type + 1, id: p.ID, more: p.MoreFilters, identified: p.HasSubscriptionID}
 	for _, f := range p.Filters {
 		if c.bridge {
 			f.Options |= mqtt.OptionNoLocal
@@ -108,6 +107,8 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscripti
 	c.lastReader++
 	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix), began: c.now, stored: stored, mark: noMark}
 	c.namePositions(s)
+	c.expectRepeats(s)
+	c.spare(wire.MQTTSessionPositionOf(c.client, s.Filter))
 	if !stored {
 		c.recallMark(s)
 	}
@@ -144,22 +145,33 @@ func (c *Conn) stop(s *subscription) {
 	}
 }
 
-// changeSubscriptions begins the first change.
+// changeSubscriptions begins the changes that have come.
 func (c *Conn) changeSubscriptions() {
-	if len(c.changes) == 0 || c.session == 0 || c.changes[0].reasons != nil {
-		return
+	for _, ch := range c.changes {
+		if c.session != 0 && ch.reasons == nil {
+			c.beginChange(ch)
+		}
 	}
-	ch := c.changes[0]
+}
+
+func (c *Conn) changesHaveRoom() bool {
+	return len(c.changes) < maxEarlyChanges || c.session != 0 && len(c.changes) < maxChanges
+}
+
+func (c *Conn) beginChange(ch *change) {
 	ch.reasons, ch.added = make([]mqtt.Reason, len(ch.filters)), make([]*subscription, len(ch.filters))
 	for i, wanted := range ch.filters {
 		if ch.answer == mqtt.UnsubAck {
 			ch.reasons[i] = c.unsubscribe(wanted.Filter)
+		} else if ch.identified {
+			c.refuseFilter(ch, i, mqtt.Errorf(mqtt.NoIdentifiers, "subscription identifiers are not supported"))
 		} else if s, err := c.subscribe(wanted, c.persistent); err != nil {
 			c.refuseFilter(ch, i, err)
 		} else {
 			ch.added[i], ch.reasons[i] = s, mqtt.Reason(s.Options&mqtt.OptionQoS)
 		}
 	}
+	ch.filters = nil
 }
 
 func (c *Conn) unsubscribe(filter string) mqtt.Reason {
@@ -169,6 +181,9 @@ func (c *Conn) unsubscribe(filter string) mqtt.Reason {
 	}
 	// It stays in the list until the messages on their way are acknowledged, and a gateway's shared position has passed them.
 	s.ended, s.records, s.fetching, c.out.Stopped = true, nil, request{}, append(c.out.Stopped, s.reader)
+	if own := wire.MQTTSessionPositionOf(c.client, filter); c.config.Gateway && s.stored && !slices.Contains(c.abandoned, own) {
+		c.abandoned = append(c.abandoned, own)
+	}
 	s.positions = slices.DeleteFunc(s.positions, func(p position) bool { return p.own || !p.opened })
 	return mqtt.Success
 }
@@ -188,21 +203,24 @@ func (c *Conn) refuse(s *subscription, err *mqtt.Error) {
 		c.dismiss(err)
 		return
 	}
-	for i, added := range c.changes[0].added {
-		if added == s {
-			c.refuseFilter(c.changes[0], i, err)
+	for _, ch := range c.changes {
+		for i, added := range ch.added {
+			if added == s {
+				c.refuseFilter(ch, i, err)
+			}
 		}
 	}
 }
 
-// changeToStore puts the first change into a command, if all positions are open, and those of ended subscriptions are up to date.
-func (c *Conn) changeToStore(part *wire.MQTTCommand) *change {
+// changesToStore puts the changes into a command, if all positions are open, and those of ended
+// subscriptions are up to date. It returns how many those are.
+func (c *Conn) changesToStore(part *wire.MQTTCommand) int {
 	waits := func(s *subscription) bool { return !s.opened() || s.ended && c.positionLags(s) }
-	if len(c.changes) == 0 || c.changes[0].reasons == nil || slices.ContainsFunc(c.list, waits) {
-		return nil
+	if len(c.changes) == 0 || slices.ContainsFunc(c.list, waits) {
+		return 0
 	}
 	c.putList(part)
-	return c.changes[0]
+	return len(c.changes)
 }
 
 // listToStore puts the list into a command if positions wait for that, and returns their subscriptions.
@@ -222,11 +240,12 @@ func (c *Conn) putList(part *wire.MQTTCommand) {
 	part.Subscribes, part.Subscriptions, c.relist = c.persistent || c.resumed, c.current(), false
 }
 
-// changeStored answers a change. A new subscription without a position begins after its commit number.
-func (c *Conn) changeStored(ch *change, commit wire.Commit) {
+// changeStored answers the first change. A new subscription without a position begins after its commit number.
+func (c *Conn) changeStored(commit wire.Commit) {
 	if c.ending {
 		return
 	}
+	ch := c.changes[0]
 	reasons := slices.Concat(ch.reasons, slices.Repeat([]mqtt.Reason{mqtt.OverQuota}, ch.more))
 	c.out.Write = c.writer.SubAck(c.out.Write, ch.answer, ch.id, reasons, ch.refusal)
 	for _, s := range ch.added {
@@ -235,8 +254,10 @@ func (c *Conn) changeStored(ch *change, commit wire.Commit) {
 		}
 		s.granted = true
 		if len(s.positions) == 0 {
-			s.started, s.after = true, commit
+			s.started, s.after, s.from = true, commit, commit
 		}
 	}
-	c.changes = c.changes[1:]
+	if c.changes = c.changes[1:]; len(c.changes) == 0 {
+		c.changes, c.abandoned = nil, nil // the session has listed them as its leftovers
+	}
 }

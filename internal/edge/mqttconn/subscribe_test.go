@@ -68,35 +68,6 @@ func TestAConsumersSubscriptionIsStoredBeforeItsPositionIsMade(t *testing.T) {
 	r.expect("suback 1 (97)")
 }
 
-// turnedRig has subscribed in format 3, and has just learnt of format 4.
-func turnedRig(t *testing.T) *rig {
-	r := newRig(t, mqtt.V5)
-	r.format = wire.Format3
-	r.send(r.Connect("c", true, 0), r.Subscribe(1, 1, "own/#"))
-	r.grant(wire.MQTTSession{})
-	r.positioned(wire.PositionOpen, 10)
-	r.commit()
-	r.format = wire.Format4
-	r.poll()
-	return r
-}
-
-func TestAReplacedConnectionMakesNoPositionWhenTheFormatTurns(t *testing.T) {
-	r := turnedRig(t)
-	r.answer(&wire.Answer{Result: wire.SessionEnded})
-	if len(r.positions) > 0 || !r.hungUp {
-		t.Errorf("it asks for %+v, and has hung up: %t", r.positions, r.hungUp)
-	}
-}
-
-func TestASessionGetsItsOwnPositionWhenTheFormatTurns(t *testing.T) {
-	r := turnedRig(t)
-	r.answer(&wire.Answer{Result: wire.OK})
-	if want := wire.MQTTSessionPositionOf(r.Client(), "own/#").Name(); len(r.positions) != 1 || string(r.positions[0].Name) != want || r.positions[0].Commit != 10 {
-		t.Errorf("it asks for %+v", r.positions)
-	}
-}
-
 func TestEachFilterOfALongSubscribeIsAnswered(t *testing.T) {
 	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
 	r.send(r.Subscribe(1, 1, slices.Repeat([]string{"another's"}, 66)...))

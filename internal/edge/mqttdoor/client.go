@@ -261,7 +261,6 @@ func (c *client) fetch(m *mqttconn.Fetch) (pause time.Duration) {
 	c.served = 0
 	c.mu.Unlock()
 	now := c.home.hub.Lock()
-	c.home.learnFormat()
 	c.home.hub.Core.ReadsServed(c.conn, served)
 	out := c.home.hub.Core.Receive(now, c.conn, r, c)
 	c.home.hub.Unlock()

@@ -44,37 +44,60 @@ type Door struct {
 type home struct {
 	outlet
 	poller *polled.Poller[*client]
-	format atomic.Uint32 // that the group was last seen to have
+	door   *Door
+	// What was last seen of the group, for connections, which do not take the hub's lock.
+	format       atomic.Uint32
+	expiryOffset atomic.Int64 // its expiry clock less the door's, in milliseconds
+	primaries    atomic.Uint64
+
+	connections map[wire.SessionID]*client // guarded by the door's lock
 }
 
-// learnFormat is called with the hub locked.
-func (h *home) learnFormat() { h.format.Store(uint32(h.hub.Core.Uplink.Format())) }
+// learn is called with the hub locked.
+func (h *home) learn(now time.Duration) {
+	h.format.Store(uint32(h.hub.Core.Uplink.Format()))
+	h.expiryOffset.Store(int64(h.hub.Core.Uplink.ExpiryClock(now)) - h.door.now().Milliseconds())
+}
 
-// awaitFormat tells the clients when their group reaches format 4, since an idle one must then make its session's positions.
-func (d *Door) awaitFormat(ctx context.Context, h *home) {
-	const lookEvery = 100 * time.Millisecond
-	for wire.Format(h.format.Load()) < wire.Format4 {
+func (h *home) lastFormat() wire.Format { return wire.Format(h.format.Load()) }
+
+func (h *home) expiryClock(now time.Duration) uint64 {
+	return uint64(h.expiryOffset.Load() + now.Milliseconds())
+}
+
+// watch keeps what is known of the group up to date, until ctx ends.
+func (h *home) watch(ctx context.Context) {
+	ticker := time.NewTicker(100 * time.Millisecond)
+	defer ticker.Stop()
+	for {
+		h.learn(h.hub.Lock())
+		h.hub.Core.Uplink.Summoner = h
+		h.hub.Unlock()
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(lookEvery):
-		}
-		h.hub.Lock()
-		h.learnFormat()
-		h.hub.Unlock()
-	}
-	d.mu.Lock()
-	clients := slices.Collect(maps.Keys(d.clients))
-	d.mu.Unlock()
-	for _, c := range clients {
-		c.home.hub.Lock() // which admit holds while it makes the logic
-		admitted := c.logic != nil
-		c.home.hub.Unlock()
-		if admitted {
-			c.poke()
+		case <-ticker.C:
 		}
 	}
 }
+
+// Summon implements uplink.Summoner.
+func (h *home) Summon(connections []wire.SessionID) {
+	var summoned []*client
+	h.door.mu.Lock()
+	for _, connection := range connections {
+		if c := h.connections[connection]; c != nil {
+			summoned = append(summoned, c)
+		}
+	}
+	h.door.mu.Unlock()
+	for _, c := range summoned {
+		c.post(c.logic.Summoned)
+	}
+}
+
+// SummonsMissed implements uplink.Summoner.
+func (h *home) SummonsMissed() { h.primaries.Add(1) }
 
 type sessionKey struct {
 	credential string
@@ -90,6 +113,7 @@ func New(set groups.Set) *Door {
 	d.room.Uploads = set[0].Hub.Uploads
 	for i := range set {
 		d.homes[i].hub, d.samplers[i].hub = set[i].Hub, set[i].Hub
+		d.homes[i].door, d.homes[i].connections = d, map[wire.SessionID]*client{}
 	}
 	return d
 }
@@ -123,7 +147,7 @@ func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPL
 	defer stop()
 	context.AfterFunc(polling, stop)
 	for i := range d.homes {
-		pollers.Go(func() error { d.awaitFormat(polling, &d.homes[i]); return nil })
+		pollers.Go(func() error { d.homes[i].watch(polling); return nil })
 	}
 
 	config.MinVersion, config.NextProtos = tls.VersionTLS12, []string{"mqtt"}
@@ -170,8 +194,8 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		Reads:    identity.Reads(),
 		MayWrite: func(topic []byte) bool { return core.MayWrite(&c.identity, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(&c.identity, prefix) },
-		Format:   func() wire.Format { return wire.Format(c.home.format.Load()) },
-		Waits:    func(hash uint64) bool { return d.mustWait(identity.Name, hash) },
+		Format:   c.home.lastFormat, ReadFormat: d.homes[0].lastFormat, ExpiryClock: c.home.expiryClock, Primaries: c.home.primaries.Load,
+		Waits: func(hash uint64) bool { return d.mustWait(identity.Name, hash) },
 	}
 	rand.Read(config.Nonce[:])
 	d.workers.Add(2) // until its logic is done, and its socket closed
@@ -194,7 +218,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 // open has the core admit the client, or returns why its CONNECT must be refused. The hub is locked.
 func (c *client) open(now time.Duration) *mqtt.Error {
 	core := c.home.hub.Core
-	c.home.learnFormat()
+	c.home.learn(now)
 	if c.identity.Role != edge.Gateway && len(c.door.groups) > 1 {
 		return mqtt.Errorf(mqtt.NotAuthorized, "this cluster has %d groups, and a consumer can read only a cluster of one over MQTT", len(c.door.groups))
 	}
@@ -214,30 +238,18 @@ func reasonOf(err *wire.Error, busy mqtt.Reason) *mqtt.Error {
 	return &mqtt.Error{Reason: mqtt.NotAuthorized, Text: err.Text}
 }
 
-// mustWait reports whether a CONNECT would get in the way of a connection that is still storing: by replacing
-// it, or because the credential's next connection would leave it no room at this edge.
+// mustWait reports whether a CONNECT would replace a connection that is still storing.
 func (d *Door) mustWait(credential string, hash uint64) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	storing := 0
-	for _, other := range d.byName[credential] {
-		if !other.storing.Load() {
-			continue
-		}
-		if other.hash.Load() == hash {
-			return true
-		}
-		if other.identity.Role == edge.Gateway {
-			storing++
-		}
-	}
-	return storing >= wire.MaxMQTTClients-1
+	return slices.ContainsFunc(d.byName[credential], func(other *client) bool { return other.storing.Load() && other.hash.Load() == hash })
 }
 
 // takeOver ends whichever of two connections of one client the cluster has fenced. One
-// at another edge learns of that from its next command or check.
+// at another edge is summoned, and learns of that from its check.
 func (d *Door) takeOver(c *client) {
 	d.mu.Lock()
+	c.home.connections[c.session] = c
 	fenced := d.sessions[c.key]
 	if fenced != nil && fenced.session > c.session {
 		fenced = c
@@ -254,6 +266,7 @@ func (d *Door) forget(c *client) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.clients, c)
+	delete(c.home.connections, c.session)
 	name := c.identity.Name
 	d.byName[name] = slices.DeleteFunc(d.byName[name], func(other *client) bool { return other == c })
 	if len(d.byName[name]) == 0 {

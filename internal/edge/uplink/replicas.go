@@ -94,6 +94,9 @@ func (u *Uplink) followPrimary() {
 		cl.primary, cl.view = primary, view
 		u.stats.Resubmitted += uint64(u.batches.inFlight)
 		u.batches.rewind()
+		if u.Summoner != nil && primary != NoReplica {
+			u.Summoner.SummonsMissed()
+		}
 	}
 }
 

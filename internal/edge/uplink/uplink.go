@@ -44,6 +44,9 @@ type Config struct {
 
 // An Uplink is one edge's way to the replicas.
 type Uplink struct {
+	// Summoner, if set, is the MQTT door.
+	Summoner Summoner
+
 	clients Clients
 	cluster cluster
 	batches batches
@@ -108,6 +111,8 @@ func (u *Uplink) Frame(now time.Duration, from int, frame wire.Frame) error {
 			return err
 		}
 		u.cluster.replicas[from].copier.count(now, &m)
+	case wire.TypeSummons:
+		return u.summon(frame.Body())
 	case wire.TypeRevoked:
 		var m wire.Revoked
 		if err := m.Decode(frame.Body()); err != nil {

@@ -46,6 +46,17 @@ func (c Codec) Publish(b []byte, qos uint8, id uint16, topic string, payload []b
 	return mqtt.AppendPacket(b, byte(mqtt.Publish<<4)|qos<<1, head, c.properties(), payload)
 }
 
+// WithUser returns a codec whose packets also have a user property.
+func (c Codec) WithUser(name, value string) Codec {
+	return c.With(mqtt.Field{ID: mqtt.UserProperty, Name: []byte(name), Value: []byte(value)})
+}
+
+// With returns a codec whose packets also have a property of a message.
+func (c Codec) With(f mqtt.Field) Codec {
+	c.Properties = mqtt.PropertyList(slices.Clip(c.Properties)).Add(f)
+	return c
+}
+
 // MarkRepeat sets the DUP flag of a PUBLISH, and returns it.
 func MarkRepeat(publish []byte) []byte {
 	publish[0] |= 8
@@ -83,13 +94,13 @@ var (
 
 // A Packet is one that a server sends.
 type Packet struct {
-	Type       mqtt.Type
-	ID         uint16
-	Present    bool
-	Reasons    []byte // one, or one for each filter; none stands for success
-	Properties []byte
-	Topic      string
-	Payload    []byte
+	Type         mqtt.Type
+	ID           uint16
+	Present, Dup bool
+	Reasons      []byte // one, or one for each filter; none stands for success
+	Properties   mqtt.PropertyList
+	Topic        string
+	Payload      []byte
 }
 
 // Failed reports whether the packet refuses anything.
@@ -126,7 +137,7 @@ func (c Codec) Next(data []byte) (p Packet, rest []byte, whole bool) {
 		p.Present, p.Reasons = take(1)[0] == 1, take(1)
 		properties()
 	case mqtt.Publish:
-		p.Topic = string(take(int(be.Uint16(take(2)))))
+		p.Topic, p.Dup = string(take(int(be.Uint16(take(2))))), data[0]&8 != 0
 		if data[0]&6 != 0 {
 			p.ID = be.Uint16(take(2))
 		}

@@ -53,7 +53,7 @@ type follower struct {
 
 // newFollower gives the first every topic, so that retention can make room.
 func newFollower(w *World, i int) *follower {
-	f := &follower{w: w, identity: edge.Identity{Name: fmt.Sprint("consumer", i), Role: edge.Consumer}}
+	f := &follower{w: w, identity: edge.Identity{Name: fmt.Sprint("consumer", i), Role: edge.Consumer, Speaks: wire.LatestFormat}}
 	f.config = consumer.Config{
 		Prefix: []string{"", "a/", "a/0", "b/"}[i%4], KeepAlive: pick(w.rand, 100*ms, 500*ms, 3*time.Second, 15*time.Second),
 		MaxBytes: pick[uint32](w.rand, 0, 0, 1, 600), Edges: len(w.edges), Rejected: errors.New("rejected"), Random: w.rand.Uint64,

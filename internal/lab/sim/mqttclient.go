@@ -1,12 +1,13 @@
 package sim
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
@@ -29,19 +30,25 @@ type mqttClient struct {
 	shuffles  bool // what it sends again
 	eager     bool // it sends before the CONNACK
 	window    int
+	omitsDUP  bool // when it sends a message again, as Paho for Python can
+	// tags says that its messages have properties and a tag, once the cluster takes those. It then also
+	// publishes again after its PUBREL, as Paho for Python can.
+	tags bool
 
 	messages    []*mqttMessage // all that it has published
 	outstanding []*mqttMessage
 	stored      int // records
 	received    int // messages that have been acknowledged
 	lastStored  int
+	records     map[wire.Commit]*mqttMessage // unless they are identical
 
 	link    *mqttLink
 	open    bool // it may send
 	granted bool
 	heard   time.Duration
 	pinged  time.Duration
-	got     map[wire.Commit]bool // by its subscription, if it has one
+
+	mqttSubscriber
 }
 
 type mqttMessage struct {
@@ -49,9 +56,13 @@ type mqttMessage struct {
 	id           uint16
 	received     bool // it has had its PUBACK or PUBREC
 	sent, stored int
+	tagged       bool
+	properties   mqtt.PropertyList // that are to be stored
 }
 
-const mqttFilter, mqttPosition = "a/+", "mqtt a/+"
+const mqttClientID = "device"
+
+var mqttClientHash = xxh3.HashString(mqttClientID)
 
 // startMQTT adds the MQTT clients. The second also subscribes.
 func (w *World) startMQTT() {
@@ -60,8 +71,9 @@ func (w *World) startMQTT() {
 		c.Version, c.qos, c.window = pick(w.rand, mqtt.V311, mqtt.V5), pick[uint8](w.rand, 2, 2, 2, 1), pick(w.rand, 1, 4, 20, 40)
 		c.shuffles, c.eager, c.identical = w.chance(0.3), w.chance(0.5), c.qos == 2 && w.chance(0.5)
 		if i == 1 {
-			c.Version, c.identity.Follow, c.got = mqtt.V5, []string{"a/"}, map[wire.Commit]bool{}
+			c.becomeSubscriber()
 		}
+		c.omitsDUP, c.tags = w.chance(0.3), c.Version == mqtt.V5 && !c.identical && w.chance(0.5)
 		w.self.every(pick(w.rand, 30*ms, 100*ms, 300*ms), c.tick)
 	}
 }
@@ -69,6 +81,7 @@ func (w *World) startMQTT() {
 // addMQTTClient returns one that does nothing by itself.
 func (w *World) addMQTTClient() *mqttClient {
 	c := &mqttClient{w: w, Codec: mqttclient.Codec{Version: mqtt.V5}, identity: edge.Identity{Name: fmt.Sprint("mqtt", len(w.mqtt)), Role: edge.Gateway}, qos: 2}
+	c.records, c.filters = map[wire.Commit]*mqttMessage{}, []string{"a/+"}
 	c.device = &device{cred: &credential{name: c.identity.Name}}
 	c.template = w.oracle.newWrite(c.device, "a/0")
 	w.mqtt = append(w.mqtt, c)
@@ -97,7 +110,7 @@ func (c *mqttClient) tick() {
 		c.outstanding = nil
 	}
 	count := min(c.window-len(c.outstanding), pick(w.rand, 0, 1, 1, 3, 30))
-	if w.plan.DiskBudget > 1<<20 && w.chance(0.003) {
+	if w.plan.DiskBudget > 1<<20 && !c.tags && w.chance(0.003) {
 		w.count("mqtt: burst beyond what is read ahead", 1)
 		count = 400
 	}
@@ -110,6 +123,10 @@ func (c *mqttClient) publish() {
 	m := &mqttMessage{number: len(c.messages), id: 1}
 	for slices.ContainsFunc(c.outstanding, func(other *mqttMessage) bool { return other.id == m.id }) {
 		m.id++
+	}
+	// Every edge has heard of the format by the time that the cluster serves anybody, unless it is being upgraded.
+	if m.tagged = c.tags && c.w.plan.UpgradeBy == 0; m.tagged {
+		m.properties = mqttclient.Codec{}.WithUser("number", strconv.Itoa(m.number)).With(mqtt.Field{ID: mqtt.CorrelationData, Value: []byte{0, byte(m.number)}}).Properties
 	}
 	c.messages, c.outstanding = append(c.messages, m), append(c.outstanding, m)
 	if c.open {
@@ -127,15 +144,20 @@ func (c *mqttClient) send(m *mqttMessage) {
 		payload = binary.LittleEndian.AppendUint32(payload, uint32(m.number))
 	}
 	m.sent++
-	packet := c.Publish(nil, c.qos, m.id, "a/0", payload)
-	if m.sent > 1 {
+	codec := mqttclient.Codec{Version: c.Version, Properties: m.properties}
+	if m.tagged {
+		codec = codec.WithUser("harrowgate-tag", strconv.Itoa(m.number+1))
+	}
+	packet := codec.Publish(nil, c.qos, m.id, "a/0", payload)
+	if m.sent > 1 && !c.omitsDUP {
 		mqttclient.MarkRepeat(packet)
 	}
 	c.link.send(packet)
 }
 
 func (c *mqttClient) opened() {
-	c.link.send(c.Connect("device", true, 60))
+	c.link.send(c.Connect(mqttClientID, true, 60))
+	c.gotHere = map[wire.Commit]bool{}
 	if c.eager {
 		c.resume()
 	}
@@ -148,11 +170,14 @@ func (c *mqttClient) resume() {
 		c.w.rand.Shuffle(len(again), func(i, j int) { again[i], again[j] = again[j], again[i] })
 	}
 	for _, m := range again {
+		if m.tagged && m.received && c.w.chance(0.5) {
+			c.w.count("mqtt: published again after its PUBREL", 1)
+			m.received = false
+			c.received--
+		}
 		c.send(m)
 	}
-	if c.got != nil {
-		c.link.send(c.Subscribe(60000, 1, mqttFilter))
-	}
+	c.subscribe()
 }
 
 func (c *mqttClient) closed() {
@@ -202,19 +227,6 @@ func (c *mqttClient) acknowledged(p *mqttclient.Packet) {
 	}
 }
 
-// take notes a record by the first of its user properties, which is its commit number.
-func (c *mqttClient) take(p *mqttclient.Packet) {
-	_, value, _ := bytes.Cut(p.Properties, []byte("harrowgate-commit"))
-	commit, _ := strconv.ParseUint(string(value[2:2+value[1]]), 10, 64)
-	found := c.w.oracle.between([]byte(p.Topic), wire.Commit(commit-1), wire.Commit(commit))
-	if len(found) != 1 || !bytes.Equal(found[0].Payload, p.Payload) {
-		c.w.failf("%s was sent a record %d that did not take effect", c.identity.Name, commit)
-	}
-	c.w.count("mqtt: record delivered", 1)
-	c.got[wire.Commit(commit)] = true
-	c.link.send(c.Ack(nil, mqtt.PubAck, p.ID))
-}
-
 func (c *mqttClient) lacking() string {
 	switch {
 	case len(c.outstanding) > 0:
@@ -223,30 +235,4 @@ func (c *mqttClient) lacking() string {
 		c.w.failf("%s published %d messages, and %d are stored", c.identity.Name, len(c.messages), c.stored)
 	}
 	return ""
-}
-
-// finishMQTT requires that the subscriber has every record that it was owed, and then ends the clients.
-func (w *World) finishMQTT() {
-	w.await(w.readLimit(), func() string {
-		for _, c := range w.mqtt {
-			if wr := c.missed(0, w.oracle.lastRecord()); wr != nil {
-				return fmt.Sprintf("%s has not been sent record %d", c.identity.Name, wr.commit)
-			}
-		}
-		return ""
-	})
-	w.mqttFinished = true
-	for _, c := range w.mqtt {
-		c.closed()
-	}
-}
-
-// missed returns a record that a subscriber lacks and the cluster had no right to release, if there is one.
-func (c *mqttClient) missed(after, through wire.Commit) *write {
-	for _, wr := range c.w.oracle.between([]byte("a/"), after, through) {
-		if c.got != nil && !c.got[wr.commit] && !wr.read {
-			return wr
-		}
-	}
-	return nil
 }

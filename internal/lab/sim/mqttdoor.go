@@ -23,6 +23,7 @@ type mqttLink struct {
 	up, down pipe
 	left     bool // the client has
 
+	door    *mqttDoor
 	logic   *mqttconn.Conn
 	conn    *edge.Conn
 	unread  [][]byte // has arrived, and the logic wants no more yet; nil stands for the end
@@ -30,6 +31,26 @@ type mqttLink struct {
 	wake    time.Duration
 	done    bool
 }
+
+// An mqttDoor has the connections of one run of an edge.
+type mqttDoor struct {
+	links     []*mqttLink
+	primaries uint64
+}
+
+// Summon implements uplink.Summoner.
+func (d *mqttDoor) Summon(connections []wire.SessionID) {
+	for _, l := range d.links {
+		if !l.done && slices.Contains(connections, l.logic.Session()) {
+			l.w.count("mqtt: connection summoned", 1)
+			l.logic.Summoned(l.server.Now())
+			l.server.after(0, l.drive)
+		}
+	}
+}
+
+// SummonsMissed implements uplink.Summoner.
+func (d *mqttDoor) SummonsMissed() { d.primaries++ }
 
 // dialMQTT calls the client's opened once the handshake has been answered, or its closed.
 func (w *World) dialMQTT(client *mqttClient) *mqttLink {
@@ -65,16 +86,20 @@ func (l *mqttLink) toClient(f func()) {
 
 func (l *mqttLink) admit(since wire.Commit) {
 	core, id, now := l.edge.core, &l.client.identity, l.server.Now()
+	if core.Uplink.Summoner == nil {
+		core.Uplink.Summoner = new(mqttDoor)
+	}
+	l.door = core.Uplink.Summoner.(*mqttDoor)
+	l.door.links = append(slices.DeleteFunc(l.door.links, func(other *mqttLink) bool { return other.done }), l)
 	config := mqttconn.Config{
 		Name: id.Name, Gateway: true, Since: since, Nonce: wire.Nonce{1}, Room: &mqttconn.Room{Uploads: new(upload.Room)},
 		MayWrite: func(topic []byte) bool { return core.MayWrite(id, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(id, prefix) },
-		Format:   core.Uplink.Format, Waits: func(uint64) bool { return false },
+		Format:   core.Uplink.Format, ReadFormat: core.Uplink.Format, ExpiryClock: core.Uplink.ExpiryClock,
+		Primaries: func() uint64 { return l.door.primaries }, Waits: func(uint64) bool { return false },
 	}
 	wire.AppendU64(config.Nonce[:1], l.w.rand.Uint64())
-	if core.Uplink.Format() >= wire.Format3 {
-		l.conn, _ = core.Open(now, *id, edge.MQTTTerms, l)
-	}
+	l.conn, _ = core.Open(now, *id, edge.MQTTTerms, l)
 	if l.conn == nil {
 		config.Refusal = mqtt.Errorf(mqtt.Unavailable, "the edge is not ready")
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/proto/wire"
-	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -27,8 +26,9 @@ func (o *oracle) learnMQTT(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
 			continue
 		}
 		logged, c := submit.Writes[j], o.w.mqtt[i]
+		extras := wire.Extras{Expiry: logged.Expiry, Headers: slices.Clone(logged.Headers)}
 		wr := &write{
-			Write: wire.Write{Topic: slices.Clone(logged.Topic), Payload: slices.Clone(logged.Payload)}, device: c.device,
+			Write: wire.Write{Topic: slices.Clone(logged.Topic), Payload: slices.Clone(logged.Payload), Extras: extras}, device: c.device,
 			commit: reply.Commit, offset: reply.Offset, session: submit.Session, request: submit.First + wire.RequestNum(j), at: o.w.now, logTime: e.Time,
 		}
 		if reply.Commit <= o.lastRecord() || reply.Offset != o.nextOffset(string(wr.Topic), reply.Offset) {
@@ -40,7 +40,7 @@ func (o *oracle) learnMQTT(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
 	}
 }
 
-// checkStored requires that QoS 2 stores a message once and in order, and QoS 1 once for each time that it was sent.
+// checkStored requires that QoS 2 or a tag stores a message once, QoS 2 in order, and otherwise QoS 1 once for each time that it was sent.
 func (c *mqttClient) checkStored(wr *write) {
 	c.stored++
 	if c.identical {
@@ -50,23 +50,12 @@ func (c *mqttClient) checkStored(wr *write) {
 		return
 	}
 	m := c.messages[binary.LittleEndian.Uint32(wr.Payload[4:])]
-	m.stored++
-	if m.stored > m.sent || c.qos == 2 && m.stored > 1 {
+	m.stored, c.records[wr.commit] = m.stored+1, m
+	if m.stored > m.sent || (c.qos == 2 || m.tagged) && m.stored > 1 {
 		c.w.failf("message %d of %s is stored again as record %d", m.number, c.identity.Name, wr.commit)
 	}
 	if c.qos == 2 && !c.shuffles && m.number < c.lastStored {
 		c.w.failf("message %d of %s is stored after its message %d", m.number, c.identity.Name, c.lastStored)
 	}
 	c.lastStored = m.number
-}
-
-func isMQTTPosition(name string) bool {
-	return name == mqttPosition || wire.IsMQTTSessionPosition(name)
-}
-
-// checkSubscriber follows an entry, and requires that a subscription's position has passed only what its client has.
-func (o *oracle) checkSubscriber(position *broker.Consumer) {
-	if wr := o.w.mqtt[1].missed(o.positions[position.Name], position.Position); wr != nil {
-		o.w.failf("the position of an MQTT subscription passed record %d, which its client has not had", wr.commit)
-	}
 }

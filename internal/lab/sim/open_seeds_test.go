@@ -37,7 +37,6 @@ func TestSeedsThatHaveNotBeenTraced(t *testing.T) {
 		seed    uint64
 		symptom string
 	}{
-		{Run, 280587995, "is one more"},
 		{Run, 280706872, "took effect in an entry made at"},
 		{Run, 280709450, "took effect in an entry made at"},
 		{RunWithMoves, 280568496, "took effect in an entry made at"},

@@ -51,7 +51,7 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	for _, wr := range o.unread {
 		covered, passed := false, true
 		for _, c := range positions {
-			if bytes.HasPrefix(wr.Topic, []byte(c.Prefix)) {
+			if countsFor(&c, wr.Topic) {
 				covered, passed = true, passed && c.Position >= wr.commit
 			}
 		}
@@ -122,7 +122,7 @@ func (o *oracle) read(replica int, request *wire.Fetch, m *wire.Delivery, fromOl
 		}
 		want := wire.Record{
 			Commit: wr.commit, Offset: wr.offset, Session: wr.session, Request: wr.request,
-			Topic: wr.Topic, Credential: []byte(wr.device.cred.name), Payload: wr.Payload,
+			Topic: wr.Topic, Credential: []byte(wr.device.cred.name), Payload: wr.Payload, Extras: wr.Extras,
 		}
 		var got wire.Record
 		rest, _ := got.NextStamped(data)        // nothing shows as a zero record

@@ -90,6 +90,7 @@ type Welcome struct {
 	Assigned       string // the client identifier, if the client gave none
 	ReceiveMaximum uint16
 	MaxPacketSize  uint32
+	AliasMaximum   uint16
 }
 
 // Welcome appends a CONNACK that accepts.
@@ -97,6 +98,7 @@ func (w *Writer) Welcome(b []byte, m *Welcome) []byte {
 	properties := []byte{byte(retainAvailable), 0, byte(idsAvailable), 0, byte(sharesAvailable), 0}
 	properties = be.AppendUint16(append(properties, byte(receiveMaximum)), m.ReceiveMaximum)
 	properties = be.AppendUint32(append(properties, byte(maxPacketSize)), m.MaxPacketSize)
+	properties = be.AppendUint16(append(properties, byte(aliasMaximum)), m.AliasMaximum)
 	if m.Persistent {
 		properties = be.AppendUint32(append(properties, byte(sessionExpiry)), math.MaxUint32)
 	}
@@ -153,19 +155,25 @@ func (w *Writer) SubAck(b []byte, t Type, id uint16, reasons []Reason, text stri
 	return AppendPacket(b, byte(t<<4), body)
 }
 
-// Publish appends a message, at QoS 1 unless its id is 0. In MQTT 5 it has user properties, given
-// as names and values in turn. It appends nothing, and reports false, if the client cannot take its size.
-func (w *Writer) Publish(b []byte, id uint16, topic, payload []byte, user ...string) ([]byte, bool) {
-	var headRoom [320]byte
-	var propertyRoom [96]byte
-	first, head, properties := byte(Publish<<4), appendText(headRoom[:0], topic), propertyRoom[:0]
-	if id != 0 {
-		first, head = first|2, be.AppendUint16(head, id)
+// A Message is what a server publishes.
+type Message struct {
+	ID             uint16 // 0 at QoS 0; any other is sent at QoS 1
+	Dup            bool   // it may have been sent before
+	Topic, Payload []byte
+	Properties     PropertyList // are left out in MQTT 3.1.1
+}
+
+// Publish appends a message. It appends nothing, and reports false, if the client cannot take its size.
+func (w *Writer) Publish(b []byte, m *Message) ([]byte, bool) {
+	var headRoom [448]byte
+	first, head := byte(Publish<<4), appendText(headRoom[:0], m.Topic)
+	if m.ID != 0 {
+		first, head = first|2, be.AppendUint16(head, m.ID)
 	}
-	for i := 0; i < len(user); i += 2 {
-		properties = appendText(appendText(append(properties, byte(userProperty)), user[i]), user[i+1])
+	if m.ID != 0 && m.Dup {
+		first |= 8
 	}
-	longer := AppendPacket(b, first, w.appendProperties(head, properties), payload)
+	longer := AppendPacket(b, first, w.appendProperties(head, m.Properties), m.Payload)
 	if w.MaxSize != 0 && len(longer)-len(b) > int(w.MaxSize) {
 		return b, false
 	}

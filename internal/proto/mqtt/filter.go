@@ -2,8 +2,10 @@ package mqtt
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 // Prefix returns what every topic that matches a filter begins with: all that comes
@@ -45,10 +47,37 @@ func Matches(filter string, topic []byte) bool {
 // HasWildcard reports whether a topic has a character that only a filter may have.
 func HasWildcard(topic []byte) bool { return bytes.ContainsAny(topic, "+#") }
 
-// CanCarry reports whether a topic may be sent to any client. It may not have a wildcard, and a client
-// may close its connection at a control character or one of Unicode's noncharacters.
-func CanCarry(topic []byte) bool {
-	return !HasWildcard(topic) && !bytes.ContainsFunc(topic, func(r rune) bool {
-		return r >= 0x80 && (unicode.IsControl(r) || unicode.Is(unicode.Noncharacter_Code_Point, r))
-	})
+// cannotCarry reports whether a client may close its connection at a character in a string: one
+// of the control characters or of Unicode's noncharacters.
+func cannotCarry(r rune) bool {
+	return unicode.IsControl(r) || r >= 0xfdd0 && unicode.Is(unicode.Noncharacter_Code_Point, r)
+}
+
+// EscapeText returns a string that any client takes. It writes each byte of a character that
+// MQTT cannot carry, and each that is not UTF-8, as a percent sign and two hex digits.
+func EscapeText(text []byte) (carried []byte, escaped bool) { return escape(text, false) }
+
+// EscapeTopic is EscapeText for a topic, which may have no wildcard either.
+func EscapeTopic(topic []byte) (carried []byte, escaped bool) { return escape(topic, true) }
+
+func escape(text []byte, wildcards bool) (carried []byte, escaped bool) {
+	for i := 0; i < len(text); {
+		r, size := utf8.DecodeRune(text[i:])
+		switch {
+		case cannotCarry(r) || r == utf8.RuneError && size == 1 || wildcards && (r == '+' || r == '#'):
+			if !escaped {
+				carried, escaped = bytes.Clone(text[:i]), true
+			}
+			for _, b := range text[i : i+size] {
+				carried = fmt.Appendf(carried, "%%%02X", b)
+			}
+		case escaped:
+			carried = append(carried, text[i:i+size]...)
+		}
+		i += size
+	}
+	if !escaped {
+		return text, false
+	}
+	return carried, true
 }

@@ -1,33 +1,50 @@
 package mqtt
 
+import (
+	"bytes"
+	"iter"
+)
+
 // Properties is what the properties of an MQTT 5 packet say.
 type Properties struct {
 	SessionExpiry    uint32
 	HasSessionExpiry bool
 	ReceiveMaximum   uint16 // 0 if it is not given
 	MaxPacketSize    uint32 // likewise
+	Alias            uint16 // likewise
 	Terse            bool   // the client wants no reason strings in acknowledgements
-	// Other is a property that asks for something else, or 0.
-	Other Property
+	HasAuthMethod    bool
+	// HasSubscriptionID says that a SUBSCRIBE asks for an identifier on its messages.
+	HasSubscriptionID bool
+	// List is all of them, as they came.
+	List PropertyList
 }
 
 // A Property is the identifier of one.
 type Property uint8
 
-// The properties that are read or written by name.
+// The properties of a message.
 const (
-	SubscriptionID  Property = 0x0b
+	PayloadFormat   Property = 0x01
+	MessageExpiry   Property = 0x02
+	ContentType     Property = 0x03
+	ResponseTopic   Property = 0x08
+	CorrelationData Property = 0x09
+	UserProperty    Property = 0x26
+)
+
+// The other properties that are read or written by name.
+const (
+	subscriptionID  Property = 0x0b
 	sessionExpiry   Property = 0x11
 	assignedClient  Property = 0x12
-	AuthMethod      Property = 0x15
+	authMethod      Property = 0x15
 	problemInfo     Property = 0x17
-	responseInfo    Property = 0x19
 	reasonString    Property = 0x1f
 	receiveMaximum  Property = 0x21
 	aliasMaximum    Property = 0x22
-	TopicAlias      Property = 0x23
+	topicAlias      Property = 0x23
 	retainAvailable Property = 0x25
-	userProperty    Property = 0x26
 	maxPacketSize   Property = 0x27
 	idsAvailable    Property = 0x29
 	sharesAvailable Property = 0x2a
@@ -37,68 +54,109 @@ const (
 const (
 	asVarint = iota + 5
 	asBytes
+	asText
 	asPair
 )
 
-// known has every property that a client may send.
-var known = map[Property]struct {
-	name   string
-	layout int
-}{
-	0x01: {"payload format indicator", 1}, 0x02: {"message expiry interval", 4}, 0x03: {"content type", asBytes},
-	0x08: {"response topic", asBytes}, 0x09: {"correlation data", asBytes}, SubscriptionID: {"subscription identifier", asVarint},
-	sessionExpiry: {"session expiry interval", 4}, AuthMethod: {"authentication method", asBytes}, 0x16: {"authentication data", asBytes},
-	problemInfo: {"request problem information", 1}, 0x18: {"will delay interval", 4}, responseInfo: {"request response information", 1},
-	reasonString: {"reason string", asBytes}, receiveMaximum: {"receive maximum", 2}, aliasMaximum: {"topic alias maximum", 2},
-	TopicAlias: {"topic alias", 2}, userProperty: {"user property", asPair}, maxPacketSize: {"maximum packet size", 4},
+// layouts has every property that a client may send.
+var layouts = [256]uint8{
+	PayloadFormat: 1, MessageExpiry: 4, ContentType: asText, ResponseTopic: asText, CorrelationData: asBytes, UserProperty: asPair,
+	subscriptionID: asVarint, sessionExpiry: 4, authMethod: asText, problemInfo: 1, reasonString: asText, receiveMaximum: 2,
+	aliasMaximum: 2, topicAlias: 2, maxPacketSize: 4,
+	0x16: asBytes, // authentication data
+	0x18: 4,       // will delay interval
+	0x19: 1,       // request response information
 }
 
-func (p Property) String() string { return known[p].name }
+// A Field is one property with its value.
+type Field struct {
+	ID     Property
+	Number uint32
+	Name   []byte // of a user property
+	Value  []byte // of any that is not a number
+}
+
+// A PropertyList is properties as a packet has them, without their length.
+type PropertyList []byte
+
+// Add appends a property of a message. Its strings must be valid, and no longer than 65,535 bytes.
+func (l PropertyList) Add(f Field) PropertyList {
+	l = append(l, byte(f.ID))
+	switch layouts[f.ID] {
+	case 1:
+		return append(l, byte(f.Number))
+	case 4:
+		return be.AppendUint32(l, f.Number)
+	case asPair:
+		l = appendText(l, f.Name)
+	}
+	return appendText(l, f.Value)
+}
+
+// All yields the properties in their order, up to any that is malformed.
+func (l PropertyList) All() iter.Seq[Field] {
+	return func(yield func(Field) bool) {
+		for r := (reader{rest: l}); len(r.rest) > 0; {
+			if f := r.field(); r.bad || !yield(f) {
+				return
+			}
+		}
+	}
+}
+
+// User returns the value of the first user property that has a name.
+func (l PropertyList) User(name string) (value []byte, found bool) {
+	for f := range l.All() {
+		if f.ID == UserProperty && bytes.Equal(f.Name, []byte(name)) {
+			return f.Value, true
+		}
+	}
+	return nil, false
+}
 
 func (p *Properties) readProperties(packet *reader, v Version) {
 	if v != V5 {
 		return
 	}
-	r := reader{rest: packet.bytes(packet.varint())}
+	p.List = packet.bytes(packet.varint())
+	r := reader{rest: p.List}
 	for len(r.rest) > 0 && !r.bad {
-		id := Property(r.byte())
-		value := readValue(&r, known[id].layout)
-		switch id {
+		switch f := r.field(); f.ID {
 		case sessionExpiry:
-			p.SessionExpiry, p.HasSessionExpiry = value, true
+			p.SessionExpiry, p.HasSessionExpiry = f.Number, true
 		case receiveMaximum:
-			p.ReceiveMaximum, r.bad = uint16(value), r.bad || value == 0
+			p.ReceiveMaximum, r.bad = uint16(f.Number), r.bad || f.Number == 0
 		case maxPacketSize:
-			p.MaxPacketSize, r.bad = value, r.bad || value == 0
+			p.MaxPacketSize, r.bad = f.Number, r.bad || f.Number == 0
+		case topicAlias:
+			p.Alias, r.bad = uint16(f.Number), r.bad || f.Number == 0
 		case problemInfo:
-			p.Terse = value == 0
-		case aliasMaximum, responseInfo, reasonString:
-			// They offer what a server is free not to use.
-		case AuthMethod, TopicAlias, SubscriptionID:
-			p.Other = id // each has a refusal of its own
-		default:
-			if p.Other == 0 {
-				p.Other = id
-			}
+			p.Terse = f.Number == 0
+		case authMethod:
+			p.HasAuthMethod = true
+		case subscriptionID:
+			p.HasSubscriptionID = true
+		default: // a message's are read from the list, and a server is free not to use the rest
 		}
 	}
 	packet.bad = packet.bad || r.bad
 }
 
-// readValue returns the value of a number, and passes over any other.
-func readValue(r *reader, layout int) uint32 {
-	switch layout {
+func (r *reader) field() Field {
+	f := Field{ID: Property(r.byte())}
+	switch layout := layouts[f.ID]; layout {
 	case 1, 2, 4:
-		return r.number(layout)
+		f.Number = r.number(int(layout))
 	case asVarint:
-		return uint32(r.varint())
+		f.Number = uint32(r.varint())
 	case asPair:
-		r.text()
-		r.text()
+		f.Name, f.Value = r.text(), r.text()
+	case asText:
+		f.Value = r.text()
 	case asBytes:
-		r.binary()
+		f.Value = r.binary()
 	default:
 		r.bad = true
 	}
-	return 0
+	return f
 }

@@ -31,14 +31,24 @@ const (
 	MaxMQTTMarks         = 16 // as many as a gateway has shared positions
 	// MaxMQTTHeld bounds the packet ids of QoS 2 messages that one connection has stored and not yet released.
 	MaxMQTTHeld = 16
+	// MaxMQTTTags is how many of its highest tags a session remembers.
+	MaxMQTTTags = 128
+	// MaxMQTTLabel bounds MQTTCommand.Label.
+	MaxMQTTLabel = 64
 )
+
+// RefusedMQTTTag is why an MQTT message is refused whose tag another message has, or is too old to tell whether it has.
+const RefusedMQTTTag = 64
 
 // MQTTHeldLimit bounds a session's held packet ids, with those that earlier connections have left.
 func MQTTHeldLimit(format Format) int {
-	if format < Format4 {
+	switch {
+	case format < Format4:
 		return MaxMQTTHeld
+	case format < Format5:
+		return 15 * MaxMQTTHeld
 	}
-	return 15 * MaxMQTTHeld
+	return 64 * MaxMQTTHeld
 }
 
 // An MQTTCommand is the MQTT part of a Submit. Numbers without a size are varints.
@@ -47,6 +57,8 @@ func MQTTHeldLimit(format Format) int {
 //	  In a CONNECT, 8 means defers, 32 spares and 64 lapses. In a later command, 1 means unconfirmed and 2 no local.
 //	| client 8, in a CONNECT or a check, or else number | expiry 4, if it expires |
 //	| count 1 | released ids of 2 | count 1 | ids of 2 | subscriptions, if it subscribes | marks |
+//
+// From format 5 on, | 0xff | label length 1 | label | count 1 | tags | may come before the first count.
 type MQTTCommand struct {
 	// Of a CONNECT.
 	Client     uint64 // a hash of the client identifier
@@ -59,6 +71,8 @@ type MQTTCommand struct {
 	Spares bool
 	// Lapses, from format 4 on, applies Expiry to the whole session. Without it, only one that has subscriptions expires.
 	Lapses bool
+	// Label, from format 5 on, is the start of the client identifier, by which an operator is told of the client.
+	Label string
 
 	// Expiry, from format 4 on, is how many seconds a persistent session outlasts
 	// its connection, or 0 or the highest number for no limit. In a later command it says that the connection is ending.
@@ -76,6 +90,7 @@ type MQTTCommand struct {
 	NoLocal       bool     // from format 4 on: the connection is listed among the session's Writers
 	Released      []uint16 // packet ids that are no longer held
 	IDs           []uint16 // the packet id of each write at QoS 2, and 0 for any other; empty if all are 0
+	Tags          []uint64 // from format 5 on: likewise the tag that the client gave each write
 	Subscribes    bool     // Subscriptions replaces the session's
 	Subscriptions []MQTTSubscription
 	Ends          bool // the session is dropped, and only the Marks of this command are kept
@@ -138,7 +153,7 @@ type MQTTSubscription struct {
 	Options uint8
 }
 
-const mqttChecks = 16
+const mqttChecks, mqttExtended = 16, 0xff
 
 // IsMQTTCheck reports whether the MQTT part of a submit has Checks set.
 func IsMQTTCheck(part []byte) bool { return len(part) > 0 && part[0]&mqttChecks != 0 }
@@ -155,6 +170,12 @@ func (m *MQTTCommand) Append(b []byte) []byte {
 	if m.Expiry != 0 {
 		b = le.AppendUint32(b, m.Expiry)
 	}
+	if m.Label != "" || len(m.Tags) > 0 {
+		b = append(AppendText(append(b, mqttExtended), m.Label), byte(len(m.Tags)))
+		for _, tag := range m.Tags {
+			b = binary.AppendUvarint(b, tag)
+		}
+	}
 	for _, ids := range [...][]uint16{m.Released, m.IDs} {
 		b = append(b, byte(len(ids)))
 		for _, id := range ids {
@@ -167,8 +188,8 @@ func (m *MQTTCommand) Append(b []byte) []byte {
 	return appendMarks(b, m.Marks)
 }
 
-// Decode reads the MQTT part of a submit. It reuses the memory of Released and IDs.
-func (m *MQTTCommand) Decode(s *Submit) error { return m.DecodeIn(Format4, s) }
+// Decode reads the MQTT part of a submit. It reuses the memory of Released, IDs and Tags.
+func (m *MQTTCommand) Decode(s *Submit) error { return m.DecodeIn(Format5, s) }
 
 // DecodeIn reads it as a log of some format does. After a restore, an edge may send what is of a later one.
 func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
@@ -177,7 +198,7 @@ func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 	if format < Format4 {
 		flags, mostMarks = flags&(mqttChecks-1), 0
 	}
-	*m = MQTTCommand{Subscribes: flags&4 != 0, Released: m.Released[:0], IDs: m.IDs[:0]}
+	*m = MQTTCommand{Subscribes: flags&4 != 0, Released: m.Released[:0], IDs: m.IDs[:0], Tags: m.Tags[:0]}
 	m.Checks = flags&mqttChecks != 0
 	if s.Session == 0 || m.Checks {
 		m.Client, m.Clean, m.Persistent, m.Defers, m.Spares = c.U64(), flags&1 != 0, flags&2 != 0, flags&8 != 0, flags&32 != 0
@@ -189,6 +210,13 @@ func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 	if flags&128 != 0 {
 		m.Expiry = c.U32()
 	}
+	if format >= Format5 && c.Len() > 0 && c.b[0] == mqttExtended {
+		c.U8()
+		m.Label = string(c.Text())
+		for range c.U8() {
+			m.Tags = append(m.Tags, c.Varint())
+		}
+	}
 	for _, ids := range [...]*[]uint16{&m.Released, &m.IDs} {
 		for range c.U8() {
 			*ids = append(*ids, c.U16())
@@ -199,7 +227,7 @@ func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 	}
 	m.Marks = c.marks(min(c.Len()/mqttMarkSize, mostMarks))
 	if m.Number == 0 && len(s.Writes) > 0 || m.Checks != (s.Session != 0 && m.Number == 0) || len(m.IDs) != 0 && len(m.IDs) != len(s.Writes) ||
-		len(m.Released) > MaxMQTTReleases || len(m.Subscriptions) > MaxMQTTSubscriptions {
+		len(m.Tags) != 0 && len(m.Tags) != len(s.Writes) || len(m.Label) > MaxMQTTLabel || len(m.Released) > MaxMQTTReleases || len(m.Subscriptions) > MaxMQTTSubscriptions {
 		return fmt.Errorf("%w: an MQTT command does not fit its submit or its limits", ErrMalformed)
 	}
 	return c.Finish("MQTT command")
@@ -220,16 +248,20 @@ func (c *Cursor) subscriptions() (list []MQTTSubscription) {
 	return list
 }
 
-// An MQTTHeld is the packet id of a stored QoS 2 message, with that message's Checksum.
+// An MQTTHeld is the packet id of a stored QoS 2 message, with that message's MQTTChecksum.
 type MQTTHeld struct {
 	ID       uint16
 	Checksum uint64
 }
 
+// MQTTChecksum tells apart MQTT messages that differ in their writes' checksums or in their tags. No tag is 0.
+func MQTTChecksum(write, tag uint64) uint64 { return write + tag*0x9e3779b97f4a7c15 }
+
 // An MQTTSession is the MQTT part of the Answer that grants a CONNECT. The answer to
-// a later command has one only to tell of Leftovers or Wanted, and a Conflict to tell of Unconfirmed.
+// a later command has one only to tell of Leftovers or Wanted, and a Conflict to tell of Unconfirmed or Crowded.
 //
-//	| flags 1: present 1, refused 2, wanted 4, unconfirmed 8, marked 16, written 32 | count 1 | (id 2 | checksum 8)... |
+//	| flags 1: present 1, refused 2, wanted 4, unconfirmed 8, marked 16, written 32, doubted 64, more 128 |
+//	| if more: crowded 1 and the count's high byte | count 1 | (id 2 | checksum 8)... |
 //	| count 1 | subscriptions | count 1 and marks, if marked | count 1 and writers of 8, if written | leftovers of 8 |
 type MQTTSession struct {
 	Present       bool // an earlier connection left it
@@ -247,12 +279,20 @@ type MQTTSession struct {
 	Marks     []MQTTMark // of a gateway; they outlast a clean session
 	// Writers are the latest connections that have published beside a subscription with No Local. A record names its connection.
 	Writers []SessionID
+
+	// Crowded, from format 5 on, says that all the sessions of the client's credential may be in use. They have been summoned.
+	Crowded bool
 }
 
 // Append appends the part.
 func (m *MQTTSession) Append(b []byte) []byte {
+	more := m.Crowded || len(m.Held) > 0xff
 	b = append(b, Flag(m.Present, 1)|Flag(m.Refused, 2)|Flag(m.Wanted, 4)|Flag(m.Unconfirmed, 8)|
-		Flag(len(m.Marks) > 0, 16)|Flag(len(m.Writers) > 0, 32)|Flag(m.Doubted, 64), byte(len(m.Held)))
+		Flag(len(m.Marks) > 0, 16)|Flag(len(m.Writers) > 0, 32)|Flag(m.Doubted, 64)|Flag(more, 128))
+	if more {
+		b = append(b, Flag(m.Crowded, 1), byte(len(m.Held)>>8))
+	}
+	b = append(b, byte(len(m.Held)))
 	for _, h := range m.Held {
 		b = le.AppendUint64(le.AppendUint16(b, h.ID), h.Checksum)
 	}
@@ -288,7 +328,11 @@ func (m *MQTTSession) Decode(part []byte) error {
 	c := NewCursor(part)
 	flags := c.U8()
 	*m = MQTTSession{Present: flags&1 != 0, Refused: flags&2 != 0, Wanted: flags&4 != 0, Unconfirmed: flags&8 != 0, Doubted: flags&64 != 0}
-	for range c.U8() {
+	held := 0
+	if flags&128 != 0 {
+		m.Crowded, held = c.U8() != 0, int(c.U8())<<8
+	}
+	for held += int(c.U8()); held > 0 && !c.Short(); held-- {
 		m.Held = append(m.Held, MQTTHeld{c.U16(), c.U64()})
 	}
 	m.Subscriptions = c.subscriptions()

@@ -32,8 +32,10 @@ type mqttSessions struct {
 	horizon wire.SessionID
 	records uint64 // that MQTT clients have written
 
-	reviews mqttReviews
-	expired map[flat.Ref]struct{} // those in table that an edge should ask for: see mqttleftovers.go
+	reviews   mqttReviews
+	expired   map[flat.Ref]struct{} // those in table that an edge should ask for: see mqttleftovers.go
+	forgetful map[flat.Ref]struct{} // those in table that have a label
+	summoned  []wire.SessionID      // not replicated: see mqttsummons.go
 
 	command wire.MQTTCommand // scratch
 	replies [wire.MaxWindow]wire.Reply
@@ -46,6 +48,7 @@ type mqttSession struct {
 	horizon    wire.SessionID // the latest connection of the sessions that it has displaced, of those that fence
 	number     uint64         // of the connection's last command
 	refused    uint16         // bit i: write i of that command was refused
+	refusedTag uint16         // likewise, for its tag
 	used       time.Duration
 	ended      bool // from format 4 on: only its fence and its marks are left
 	persistent bool
@@ -56,6 +59,8 @@ type mqttSession struct {
 	// client's, its edge stores what is left of its messages in a new one, and must know whether its last command ran.
 	ousted mqttOusted
 	term   mqttTerm
+	tags   mqttTags
+	label  mqttLabel
 	// The slices are replaced and never changed, so a snapshot may share them.
 	wire.MQTTSession
 }
@@ -67,7 +72,12 @@ type mqttOusted struct {
 
 // pinned is also true in a session's last connection if that has subscriptions, whose positions would otherwise be left behind.
 func (s *mqttSession) pinned() bool {
-	return s.persistent && len(s.Held) > 0 || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0
+	return s.guardsRepeats() || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0
+}
+
+// guardsRepeats reports whether a message could be stored twice if the session were forgotten.
+func (s *mqttSession) guardsRepeats() bool {
+	return s.persistent && len(s.Held)+len(s.tags.recent) > 0
 }
 
 // fence returns the connection that a CONNECT must know of once s is forgotten.
@@ -119,6 +129,10 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 	if cmd.Spares && w.command.Gateway && b.format >= wire.Format4 && free == nil && victim != 0 && b.isConnected(m.table.At(victim)) {
 		free, victim = b.spareConnected(victim)
 	}
+	contested := own == 0 && free == nil && victim != 0 && b.isContested(victim)
+	if contested {
+		victim = b.contest()
+	}
 	var old mqttSession
 	if own != 0 {
 		old = *m.table.At(own)
@@ -138,6 +152,10 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 		a.Next, a.MQTT = wire.RequestNum(old.number), (&wire.MQTTSession{Unconfirmed: old.Unconfirmed}).Append(nil)
 		return wire.Conflict
 	case own != 0:
+		b.summon(&old)
+	case contested && cmd.Defers:
+		a.MQTT = (&wire.MQTTSession{Crowded: true}).Append(nil)
+		return wire.Conflict
 	case free == nil && victim == 0, free != nil && m.table.Len() >= MaxMQTTSessions && m.table.Oldest() == 0:
 		return wire.Refused
 	case free != nil:
@@ -153,7 +171,7 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 	}
 	if clean || !old.persistent {
 		b.setSubscriptions(&old, nil)
-		old.Held, old.Refused = nil, false
+		old.Held, old.Refused, old.tags = nil, false, mqttTags{}
 	}
 	old.Present, old.Wanted = old.persistent && !clean, false
 	s := m.table.Edit(own)
@@ -165,7 +183,10 @@ func (b *Broker) mqttConnect(a *wire.Answer) wire.Result {
 	*s = mqttSession{
 		ousted: ousted,
 		client: cmd.Client, nonce: w.submit.Nonce, connection: wire.SessionID(w.at), horizon: old.horizon,
-		persistent: cmd.Persistent, fences: old.fences || cmd.Persistent, MQTTSession: old.MQTTSession,
+		persistent: cmd.Persistent, fences: old.fences || cmd.Persistent, MQTTSession: old.MQTTSession, tags: old.tags,
+	}
+	if s.isForgetful() {
+		s.label = mqttLabel{string(w.command.Name), cmd.Label}
 	}
 	if b.format >= wire.Format4 {
 		s.term = mqttTerm{expiry: cmd.Expiry % math.MaxUint32, lapses: cmd.Lapses, review: old.term.review}
@@ -195,6 +216,9 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 			if s.refused>>i&1 == 1 {
 				a.Replies[i].Result = wire.Refused
 			}
+			if s.refusedTag>>i&1 == 1 {
+				a.Replies[i].Offset = wire.RefusedMQTTTag
+			}
 		}
 		a.MQTT = s.news()
 		return wire.OK
@@ -204,7 +228,7 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 		a.Next, a.Replies = 0, nil
 		return wire.Stale
 	}
-	s.number, s.refused, s.Held = cmd.Number, 0, held
+	s.number, s.refused, s.refusedTag, s.Held = cmd.Number, 0, 0, held
 	if b.format >= wire.Format4 {
 		s.Refused, s.Unconfirmed = s.Refused || cmd.Refuses, s.Unconfirmed || cmd.Unconfirmed
 		if cmd.Swept {
@@ -222,7 +246,7 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 	}
 	if cmd.Ends {
 		b.setSubscriptions(s, nil)
-		s.Held, s.persistent, s.Marks = nil, false, nil
+		s.Held, s.persistent, s.Marks, s.tags = nil, false, nil, mqttTags{}
 	}
 	b.fold(uint64(len(s.Held))<<8+uint64(len(s.Subscriptions)), s.number)
 	if b.format >= wire.Format4 && (cmd.Subscribes || cmd.Expiry != 0) {
@@ -236,6 +260,7 @@ func (b *Broker) mqttCommand(a *wire.Answer) wire.Result {
 	s.ended = ended && b.format >= wire.Format4
 	if ended && s.fence() == 0 && len(cmd.Marks) == 0 {
 		delete(m.expired, ref)
+		delete(m.forgetful, ref)
 		m.table.Remove(ref)
 	} else {
 		b.raiseMarks(ref)
@@ -285,23 +310,41 @@ func heldAfterReleases(held []wire.MQTTHeld, cmd *wire.MQTTCommand, limit int) (
 	return left, count <= limit
 }
 
-// mqttPublish stores write i, and with it the packet id if it has one. It is never a repeat:
-// the edge answers those by itself, from the ids that its CONNECT was told of.
+// mqttPublish stores write i, and with it the packet id if it has one. Only a tag can show it to be
+// a repeat: the edge answers a repeat under a held id by itself, from the ids that its CONNECT was told of.
 func (b *Broker) mqttPublish(s *mqttSession, i int) wire.Reply {
-	w, ids := b.walk, b.mqtt.command.IDs
-	at := w.firstWrite() + wire.Commit(i)
-	value, refused := b.write(at, s.connection, i)
-	if refused {
+	w, cmd := b.walk, &b.mqtt.command
+	var id uint16
+	message := mqttTag{checksum: w.submit.Writes[i].Checksum}
+	if len(cmd.IDs) > 0 {
+		id = cmd.IDs[i]
+	}
+	if len(cmd.Tags) > 0 {
+		message.tag = cmd.Tags[i]
+	}
+	reply, refused := wire.Reply{Result: wire.Applied, Commit: w.firstWrite() + wire.Commit(i)}, false
+	switch s.tags.classify(message) {
+	case tagNew:
+		if reply.Offset, refused = b.write(reply.Commit, s.connection, i); !refused {
+			b.mqtt.records++
+			s.tags.add(message)
+		}
+	case tagRepeat:
+		reply = wire.Reply{Result: wire.Replayed}
+	case tagUnusable:
+		reply.Offset, refused = wire.RefusedMQTTTag, true
+		s.refusedTag |= 1 << i
+	}
+	switch {
+	case refused:
+		reply.Result = wire.Refused
 		s.refused |= 1 << i
-		s.Refused = s.Refused || b.format >= wire.Format4 && len(ids) > 0 && ids[i] != 0
-		return wire.Reply{Result: wire.Refused, Commit: at, Offset: value}
+		s.Refused = s.Refused || b.format >= wire.Format4 && id != 0
+	case id != 0:
+		s.Held = slices.DeleteFunc(s.Held, func(h wire.MQTTHeld) bool { return h.ID == id })
+		s.Held = append(s.Held, wire.MQTTHeld{ID: id, Checksum: wire.MQTTChecksum(message.checksum, message.tag)})
 	}
-	b.mqtt.records++
-	if len(ids) > 0 && ids[i] != 0 {
-		s.Held = slices.DeleteFunc(s.Held, func(h wire.MQTTHeld) bool { return h.ID == ids[i] })
-		s.Held = append(s.Held, wire.MQTTHeld{ID: ids[i], Checksum: w.submit.Writes[i].Checksum})
-	}
-	return wire.Reply{Result: wire.Applied, Commit: at, Offset: value}
+	return reply
 }
 
 // setSubscriptions also deletes a consumer's positions for those that end, and lists a gateway's as leftovers.

@@ -26,17 +26,22 @@ func (b *Broker) mqttSeats(client uint64) (own flat.Ref, free *wire.Key, victim 
 		}
 		s := m.table.At(ref)
 		horizon = max(horizon, s.horizon)
-		// A gateway's subscriptions give way last, but they do: its shared positions outlast them, and it may draw a new identifier at each start.
-		needed := s.persistent && (len(s.Held) > 0 || len(s.Subscriptions) > 0 && !cmd.Gateway)
 		switch {
 		case s.client == client:
 			own = ref
-		case needed && b.time-s.used < mqttAbandoned:
+		case b.isNeeded(s):
 		case victim == 0 || b.givesWayBefore(s, m.table.At(victim)):
 			victim = ref
 		}
 	}
 	return own, free, victim, horizon
+}
+
+// isNeeded reports whether a session of the running command's credential may not give way. A gateway's subscriptions
+// give way last, but they do: its shared positions outlast them, and it may draw a new identifier at each start.
+func (b *Broker) isNeeded(s *mqttSession) bool {
+	needed := s.guardsRepeats() || s.persistent && len(s.Subscriptions) > 0 && !b.walk.command.Gateway
+	return needed && b.time-s.used < mqttAbandoned
 }
 
 // spareConnected is for a CONNECT that would end a connected session. While a gateway's subscribers that are away take
@@ -55,7 +60,7 @@ func (b *Broker) spareConnected(victim flat.Ref) (free *wire.Key, givesWay flat.
 		s := m.table.At(ref)
 		subscribers += min(len(s.Subscriptions), 1)
 		switch {
-		case len(s.Subscriptions) == 0 || len(s.Held) > 0 || b.isConnected(s):
+		case len(s.Subscriptions) == 0 || len(s.Held)+len(s.tags.recent) > 0 || b.isConnected(s):
 			others++
 		case longestAway == 0 || s.used < m.table.At(longestAway).used:
 			longestAway = ref
@@ -89,6 +94,9 @@ func (b *Broker) givesWayBefore(s, other *mqttSession) bool {
 	if b.format >= wire.Format4 && listens(s) != listens(other) {
 		return listens(other)
 	}
+	if b.format >= wire.Format5 && b.isConnected(s) != b.isConnected(other) {
+		return b.isConnected(other)
+	}
 	return s.used < other.used
 }
 
@@ -96,6 +104,7 @@ func (b *Broker) givesWayBefore(s, other *mqttSession) bool {
 func (b *Broker) mqttUsed(ref flat.Ref) {
 	m := &b.mqtt
 	m.noteLeftovers(ref)
+	m.noteForgetful(ref)
 	if m.table.At(ref).pinned() {
 		m.table.SetAside(ref).used = b.time
 	} else {
@@ -117,7 +126,8 @@ func (b *Broker) mqttUsed(ref flat.Ref) {
 
 // disownMQTT forgets every connection and packet id, for a cluster that has lost the end of its log. An
 // id that was released in the lost part would otherwise swallow the next message that is like it. From
-// format 4 on a session that has positions stays, since nothing else would ever delete them.
+// format 4 on a session that has positions stays, since nothing else would ever delete them. So does
+// one that has tags, which name records that the log still has.
 func (b *Broker) disownMQTT() {
 	if b.mqtt.table.Len() == 0 {
 		return
@@ -127,7 +137,7 @@ func (b *Broker) disownMQTT() {
 	var keys []wire.Key
 	var kept []mqttSession
 	for key, s := range view.All() {
-		if b.format >= wire.Format4 && len(s.Subscriptions)+len(s.Leftovers) > 0 {
+		if b.format >= wire.Format4 && len(s.Subscriptions)+len(s.Leftovers)+len(s.tags.recent) > 0 {
 			keys, kept = append(keys, *key), append(kept, *s)
 		}
 	}
@@ -144,6 +154,7 @@ func (m *mqttSessions) restore(key *wire.Key, s *mqttSession) {
 	ref, added := m.table.Add(key)
 	*added = *s
 	m.noteLeftovers(ref)
+	m.noteForgetful(ref)
 	if s.term.review != 0 {
 		heap.Push(&m.reviews, mqttReview{s.term.review, *key})
 	}

@@ -15,6 +15,7 @@ import (
 //	         | persistent | fences | the wire.MQTTSession |
 //	         | from format 4 on: ended | ousted connection | its number | expiry | review |
 //	         | flags: left 1, lapses 2 | owner | gateway | clock, if it lapses |
+//	         | from format 5 on: refused for their tags | tags | label: credential | client |
 var mqttSection = section{
 	name: "mqtt", since: wire.Format3,
 	capture: func(b *Broker) image {
@@ -45,6 +46,12 @@ var mqttSection = section{
 						e.Uint(uint64(s.term.clock))
 					}
 				}
+				if format >= wire.Format5 {
+					e.Uint(uint64(s.refusedTag))
+					s.tags.encode(e)
+					e.Bytes([]byte(s.label.credential))
+					e.Bytes([]byte(s.label.client))
+				}
 			}
 		}}
 	},
@@ -64,6 +71,11 @@ var mqttSection = section{
 			if b.format >= wire.Format4 {
 				s.ended, s.ousted = d.Bool(), mqttOusted{wire.SessionID(d.Uint()), d.Uint()}
 				s.term = loadMQTTTerm(d)
+			}
+			if b.format >= wire.Format5 {
+				s.refusedTag = uint16(d.AtMost("refusals", math.MaxUint16))
+				s.tags.decode(d)
+				s.label = mqttLabel{string(text(d)), string(text(d))}
 			}
 			m.restore(&key, &s)
 		}

@@ -199,15 +199,13 @@ func (b *Broker) retireStale(topic []byte, through wire.Commit) {
 	}
 }
 
-// isStale reports whether a position's gateway has acknowledged a topic through a commit number under another
-// position, or is no longer owed the topic. Its hold must then be there to keep whatever else the position held.
+// isStale reports whether a position's gateway has acknowledged a topic through a commit number under another position,
+// or is no longer owed the topic. The gateway's hold, or that other position, must keep whatever else this one held.
 func (b *Broker) isStale(c *consumer, topic []byte, through wire.Commit) bool {
-	if b.follows.followed(c.gateway, c.prefix) == nil {
-		return c.standing == unsubscribed
-	}
-	return slices.ContainsFunc(b.consumers.ofGateway[c.gateway], func(ref flat.Ref) bool {
+	held := b.follows.followed(c.gateway, c.prefix) != nil
+	return !held && c.standing == unsubscribed || slices.ContainsFunc(b.consumers.ofGateway[c.gateway], func(ref flat.Ref) bool {
 		other := b.consumers.pool.At(ref)
-		return other.standing != retired && other.position >= through && other.scope().covers(topic)
+		return other.standing != retired && other.position >= through && other.scope().covers(topic) && (held || other.scope().coversAll(c.prefix))
 	})
 }
 

@@ -14,10 +14,10 @@ var mqttBugs = []bug{
 		"\tif old.connection != 0 {\n\t\ts.connection, s.number = old.connection, 0\n\t}\n\ta.Session, a.MQTT = s.connection, s.Append(nil)\n",
 	},
 	{"mqtt: a repeated command runs again", mqttState, "\tif cmd.Number == s.number {\n", "\tif cmd.Number == s.number {\n\t\ts.number--\n\t}\n\tif false {\n"},
-	{"mqtt: a message is stored without its packet id", mqttState, "if len(ids) > 0 && ids[i] != 0 {", "if len(ids) > 16 {"},
+	{"mqtt: a message is stored without its packet id", mqttState, "\tcase id != 0:\n", "\tcase false:\n"},
 	{
 		"mqtt: any message with a held id is a repeat", mqttPublish,
-		"c.holds(m.id) && slices.Contains(c.held, wire.MQTTHeld{ID: m.id, Checksum: m.Checksum}) {", "c.holds(m.id) {",
+		"c.holds(m.id) && slices.Contains(c.held, m.held()) {", "c.holds(m.id) {",
 	},
 	{"mqtt: a repeat that comes before the CONNACK is stored", "internal/edge/mqttconn/connect.go", "\tc.answerEarlyRepeats()\n", ""},
 	{
@@ -27,12 +27,12 @@ var mqttBugs = []bug{
 	},
 	{
 		"mqtt: a PUBCOMP comes before the commit", "internal/edge/mqttconn/conn.go",
-		"\t\tc.named(p.ID)\n", "\t\tc.out.Write, c.dropped = c.writer.Ack(c.out.Write, mqtt.PubComp, p.ID, nil), append(c.dropped, p.ID)\n",
+		"\t\tc.named(p.ID)\n", "\t\tc.out.Write, c.reused = c.writer.Ack(c.out.Write, mqtt.PubComp, p.ID, nil), append(c.reused, p.ID)\n",
 	},
 	{"mqtt: an edge stops reading while messages wait for an id", mqttPublish, "c.waitsForAnID() && slices.", "false && slices."},
-	{"mqtt: a session that holds ids is forgotten", mqttState, "return s.persistent && len(s.Held) > 0 || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0", "return false"},
+	{"mqtt: a session that holds ids is forgotten", mqttState, "return s.guardsRepeats() || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0", "return false"},
 	{"mqtt: forgetting a session does not raise the horizon", "internal/replica/broker/mqttseats.go", "\t\tm.horizon = max(m.horizon, m.table.At(oldest).fence())\n", ""},
-	{"mqtt: ids that a client has forgotten are held for good", "internal/edge/mqttconn/orphans.go", "if len(c.unnamed) == 0 ||", "if true ||"},
+	{"mqtt: ids that a connection has not named are dropped", "internal/edge/mqttconn/inherited.go", "c.unnamed = append(c.unnamed, h.ID)", "c.reuse(h.ID)"},
 	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/ration.go", "case a.Use == broker.Unblocks:", "case a.Use == broker.Unblocks && cmd.Kind != wire.KindSubmit:"},
 	{"mqtt: a position passes a record that is not acknowledged", "internal/edge/mqttconn/position.go", "return s.unacknowledged[0].after", "return s.taken"},
 }

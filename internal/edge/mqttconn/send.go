@@ -1,0 +1,222 @@
+package mqttconn
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// This file sends the client the records that its subscriptions have read. A record that
+// several of them match is sent once, and its PUBACK counts for each.
+
+// A sent is a message that awaits its PUBACK.
+type sent struct {
+	id     uint16
+	commit wire.Commit
+	after  wire.Commit // how far the position may go until it is acknowledged
+	shared bool        // another subscription sent it
+}
+
+// next returns the lowest commit number that the subscription's next record can have.
+func (s *subscription) next() wire.Commit {
+	var r wire.Record
+	if _, err := r.NextStamped(s.records); err == nil {
+		return r.Commit
+	}
+	return s.after + 1
+}
+
+// awaits reports whether other subscriptions' records must keep their order with this one's. One whose position
+// a full disk cannot make is not waited for long, since reading the others may be what frees the disk.
+func (c *Conn) awaits(s *subscription) bool {
+	return !s.ended && (s.reading && s.started || !c.wakeAt(s.began+startPatience))
+}
+
+// sendInOrder merges the subscriptions' records by commit number. Of two that have the same record, one that has
+// a gap to tell of sends it. It returns the commit number of the first record which is left, or 0.
+func (c *Conn) sendInOrder() (left wire.Commit) {
+	for {
+		var first *subscription
+		for _, s := range c.list {
+			if s.reading && len(s.records) > 0 && (first == nil || s.next() < first.next() || s.next() == first.next() && s.gap.open) {
+				first = s
+			}
+		}
+		if first == nil {
+			return 0
+		}
+		through, before := wire.Commit(math.MaxUint64), len(first.records)
+		for _, s := range c.list {
+			if s != first && c.awaits(s) {
+				through = min(through, s.next())
+			}
+		}
+		if c.sendRecords(first, through); len(first.records) == before {
+			return first.next()
+		}
+	}
+}
+
+func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
+	if !c.checked(s.ticket) {
+		return
+	}
+	var r wire.Record
+	for room := c.sendRoom(); len(s.records) > 0; {
+		rest, err := r.NextStamped(s.records)
+		if err != nil {
+			c.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q: %v", s.prefix, err))
+			return
+		}
+		left := r.Age(c.now - s.askedAt)
+		switch {
+		case r.Commit > through:
+			return
+		case !c.isFor(s, &r), c.share(s, &r), r.Withheld():
+		case room <= 0 && c.needsAck(s, &r):
+			return
+		case !c.sendRecord(s, &r, left):
+			c.miss(s, fmt.Sprintf("record %d is larger than the client's maximum packet size", r.Commit))
+		case len(s.unacknowledged) > 0 && s.unacknowledged[len(s.unacknowledged)-1].commit == r.Commit:
+			room--
+		}
+		s.records, s.taken, s.gap.holds = rest, r.Commit, max(0, s.gap.holds-1)
+	}
+	s.records, s.taken = nil, s.after
+}
+
+// isFor reports whether a subscription delivers a record. Another group's sessions have numbers of their own.
+func (c *Conn) isFor(s *subscription, r *wire.Record) bool {
+	wrote := s.noLocal() && !c.config.ReadsElsewhere && (r.Session == c.session || slices.Contains(c.writers, r.Session))
+	return !wrote && bytes.HasPrefix(r.Topic, s.prefix) && mqtt.Matches(s.Filter, r.Topic)
+}
+
+// needsAck reports whether any subscription that a record is for is at QoS 1.
+func (c *Conn) needsAck(s *subscription, r *wire.Record) bool {
+	return s.Options&mqtt.OptionQoS > 0 || slices.ContainsFunc(c.list, func(other *subscription) bool {
+		return other.Options&mqtt.OptionQoS > 0 && !other.ended && other.from < r.Commit && c.isFor(other, r)
+	})
+}
+
+// share reports whether another subscription has sent a record. If its PUBACK is still to come, this one awaits that too.
+func (c *Conn) share(s *subscription, r *wire.Record) (shared bool) {
+	for _, other := range c.list {
+		if other == s || r.Commit <= other.from || r.Commit > other.lastSent || !c.isFor(other, r) {
+			continue
+		}
+		if i := slices.IndexFunc(other.unacknowledged, func(m sent) bool { return m.commit == r.Commit }); i >= 0 {
+			s.await(sent{id: other.unacknowledged[i].id, commit: r.Commit, shared: true})
+			return true
+		}
+		// Only a PUBACK lets a position pass a record.
+		shared = shared || other.Options&mqtt.OptionQoS > 0 || len(s.positions) == 0
+	}
+	return shared
+}
+
+func (s *subscription) await(m sent) {
+	if m.after = s.taken; s.gap.holds > 0 {
+		m.after = s.gap.after
+	}
+	s.unacknowledged = append(s.unacknowledged, m)
+}
+
+// sendRoom returns how many more messages at QoS 1 the client will take.
+func (c *Conn) sendRoom() int {
+	room := c.sendWindow
+	for _, s := range c.list {
+		for _, m := range s.unacknowledged {
+			if !m.shared {
+				room--
+			}
+		}
+	}
+	return room
+}
+
+// expectRepeats notes which of a new subscription's records an earlier connection may have sent: any that was committed
+// before the CONNECT. If they are in another group, whose numbers differ, it is any until a read has caught up.
+func (c *Conn) expectRepeats(s *subscription) {
+	switch {
+	case len(s.positions) == 0:
+	case c.config.ReadsElsewhere:
+		s.repeatsThrough = noMark
+	default:
+		s.repeatsThrough = wire.Commit(c.session)
+	}
+}
+
+// sendRecord reports false if the record is too large for the client. left is how long it lasts, if it has an expiry.
+func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (fits bool) {
+	topic, escaped := mqtt.EscapeTopic(r.Topic)
+	m := mqtt.Message{Dup: r.Commit <= max(s.repeatsThrough, c.highestSent), Topic: topic, Payload: r.Payload}
+	if c.needsAck(s, r) {
+		m.ID = c.newID(r.Commit)
+	}
+	// The record matters more than the commit number and word of a gap, so those are left out if they do not fit.
+	var room [96]byte
+	var plain, numbered, all mqtt.PropertyList
+	if c.writer.Version == mqtt.V5 {
+		plain = propertiesOf(room[:0], r, left, escaped)
+		numbered = appendOwn(plain, commitProperty, strconv.FormatUint(uint64(r.Commit), 10))
+	}
+	if all = numbered; s.gap.open {
+		all = appendOwn(numbered, releasedProperty, "true")
+	}
+	for _, m.Properties = range [...]mqtt.PropertyList{all, numbered, plain} {
+		if c.out.Write, fits = c.writer.Publish(c.out.Write, &m); fits {
+			break
+		}
+	}
+	if !fits {
+		return false
+	}
+	if m.ID != 0 {
+		s.await(sent{id: m.ID, commit: r.Commit})
+	}
+	if len(m.Properties) == len(all) {
+		s.gap = gap{}
+	}
+	s.lastSent, c.highestSent = r.Commit, max(c.highestSent, r.Commit)
+	return true
+}
+
+// newID returns the packet id for a record. It depends on the record alone, so a message that comes again
+// has the id that it had, and a PUBACK from before a reconnection means the same record. If a recent message had that id,
+// whose PUBACK may yet come twice, the record gets one from the upper half, which is used for nothing else.
+func (c *Conn) newID(commit wire.Commit) uint16 {
+	const half, recent = 1 << 15, 2 * maxUnacknowledged
+	id := uint16(1 + commit%(half-1))
+	inUse := func(s *subscription) bool { return s.awaits(id) >= 0 }
+	for seed := uint64(commit); slices.Contains(c.recentIDs, id) || slices.ContainsFunc(c.list, inUse); seed++ {
+		id = half | uint16(xxh3.HashSeed(nil, seed))
+	}
+	c.recentIDs = append(c.recentIDs[max(0, len(c.recentIDs)+1-recent):], id)
+	return id
+}
+
+func (s *subscription) awaits(id uint16) int {
+	return slices.IndexFunc(s.unacknowledged, func(m sent) bool { return m.id == id })
+}
+
+// acknowledged takes a PUBACK. One for an id that is not in use is a repeat, and means nothing.
+func (c *Conn) acknowledged(p *mqtt.Packet) {
+	for _, s := range c.list {
+		i := s.awaits(p.ID)
+		if i < 0 {
+			continue
+		}
+		if p.Reason.Failed() && !s.unacknowledged[i].shared {
+			c.note("a client refused a record", mqtt.Errorf(p.Reason, "its commit number is %d", s.unacknowledged[i].commit))
+		}
+		s.unacknowledged = slices.Delete(s.unacknowledged, i, i+1)
+	}
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+)
+
+// mqttFilters overlap, and lie in mqttPrefix. The last reads all of that, and matches no topic.
+var mqttFilters = []string{"a/#", "a/+", "a/0", "a/1", "a/+/none"}
+
+const mqttPrefix = "a/"
+
+// matches is the oracle's own idea of those filters.
+func matches(filter string, topic []byte) bool {
+	return filter == string(topic) || (filter == "a/#" || filter == "a/+") && bytes.HasPrefix(topic, []byte(mqttPrefix))
+}
+
+// An mqttSubscriber is the part of an mqttClient that gets records.
+type mqttSubscriber struct {
+	filters []string             // that it wants
+	givenUp []string             // that its session may still have
+	got     map[wire.Commit]bool // nil in a client that does not subscribe
+	// gotHere is what its connection has brought, or nil once that has ended a subscription.
+	gotHere map[wire.Commit]bool
+}
+
+func (c *mqttClient) becomeSubscriber() {
+	c.Version, c.identity.Follow, c.got = mqtt.V5, []string{mqttPrefix}, map[wire.Commit]bool{}
+}
+
+// subscribe brings the session's subscriptions up to date.
+func (c *mqttClient) subscribe() {
+	if c.got == nil {
+		return
+	}
+	for i, filter := range c.givenUp {
+		c.gotHere = nil
+		c.link.send(c.Unsubscribe(61000+uint16(i), filter))
+	}
+	for i, filter := range c.filters {
+		c.link.send(c.Subscribe(60000+uint16(i), 1, filter))
+	}
+}
+
+// take checks a message against its record, which it finds by the commit number.
+func (c *mqttClient) take(p *mqttclient.Packet) {
+	w, name := c.w, c.identity.Name
+	value, _ := p.Properties.User("harrowgate-commit")
+	number, _ := strconv.ParseUint(string(value), 10, 64)
+	commit := wire.Commit(number)
+	found := w.oracle.between([]byte(p.Topic), commit-1, commit)
+	switch {
+	case len(found) != 1 || !bytes.Equal(found[0].Payload, p.Payload):
+		w.failf("%s was sent a record %d that did not take effect", name, commit)
+	case c.gotHere[commit]:
+		w.failf("%s was sent record %d twice on one connection", name, commit)
+	case c.got[commit] && !p.Dup:
+		w.failf("%s was sent record %d again without DUP", name, commit)
+	}
+	for _, publisher := range w.mqtt {
+		if m := publisher.records[commit]; m != nil && !bytes.HasPrefix(p.Properties, m.properties) {
+			w.failf("%s was sent record %d with the properties %q, and it was published with %q", name, commit, p.Properties, m.properties)
+		}
+	}
+	w.count("mqtt: record delivered", 1)
+	if c.got[commit] = true; c.gotHere != nil {
+		c.gotHere[commit] = true
+	}
+	c.link.send(c.Ack(nil, mqtt.PubAck, p.ID))
+}
+
+// finishMQTT requires that the subscriber has every record that it was owed, and then ends the clients.
+func (w *World) finishMQTT() {
+	w.await(w.readLimit(), func() string {
+		for _, c := range w.mqtt {
+			for _, filter := range c.filters {
+				if wr := c.missed(filter, 0, w.oracle.lastRecord()); wr != nil && c.got != nil {
+					return fmt.Sprintf("%s has not been sent record %d", c.identity.Name, wr.commit)
+				}
+			}
+		}
+		return ""
+	})
+	w.mqttFinished = true
+	for _, c := range w.mqtt {
+		c.closed()
+	}
+}
+
+// missed returns a record of a filter that a subscriber lacks and the cluster had no right to release, if there is one.
+func (c *mqttClient) missed(filter string, after, through wire.Commit) *write {
+	for _, wr := range c.w.oracle.between([]byte(mqttPrefix), after, through) {
+		if matches(filter, wr.Topic) && !c.got[wr.commit] && !wr.read {
+			return wr
+		}
+	}
+	return nil
+}
+
+// filterOf returns the filter of one of the subscriber's positions.
+func filterOf(position string) string {
+	for _, filter := range mqttFilters {
+		if position == wire.MQTTSharedPosition(filter) || position == wire.MQTTSessionPositionOf(mqttClientHash, filter).Name() {
+			return filter
+		}
+	}
+	return ""
+}
+
+func isMQTTPosition(name string) bool { return filterOf(name) != "" }
+
+// countsFor reports whether a position may release a record. A subscription's does so only for what its filter matches.
+func countsFor(position *broker.Consumer, topic []byte) bool {
+	if filter := filterOf(position.Name); filter != "" {
+		return !position.Retired && matches(filter, topic)
+	}
+	return bytes.HasPrefix(topic, []byte(position.Prefix))
+}
+
+// checkSubscriber follows an entry, and requires that a subscription's position has passed only what its client has.
+func (o *oracle) checkSubscriber(position *broker.Consumer) {
+	if wr := o.w.mqtt[1].missed(filterOf(position.Name), o.positions[position.Name], position.Position); wr != nil {
+		o.w.failf("the position %q passed record %d, which its client has not had", position.Name, wr.commit)
+	}
+}
