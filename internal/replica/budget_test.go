@@ -65,7 +65,7 @@ func TestLargeStateFitsTwiceInTheBudgetAndIsThenNamed(t *testing.T) {
 		}
 	}
 	room := l.node.Status().Room
-	expect(t, "the cause", room.Shortage, CheckpointShortage)
+	expect(t, "the cause", room.Shortage, "checkpoints")
 	expect(t, "releasing records would not help", room.Beyond, true)
 	chunk, err := c.disks[l.node.config.Index].CheckpointChunk(0, 0, 4096)
 	if err != nil || chunk.Size < budget*38/100 {

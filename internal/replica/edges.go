@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/budget"
 	"corvale.example/harrowgate/internal/replica/fetches"
 	"corvale.example/harrowgate/internal/replica/grant"
 )
@@ -166,7 +167,7 @@ func (n *Node) tell(e *Edge) {
 	case !r.primary:
 	case !n.term.full:
 		m.Credits, m.PriorityCredits = s.ordinary.share(now, e, s.list, a.Room.Available-reserved), s.priority.share(now, e, s.list, reserved)
-	case n.space(0).overdraft < priorityShare:
+	case n.standing(0).Overdraft < budget.PriorityShare:
 		m.PriorityCredits = s.priority.share(now, e, s.list, a.Room.Available)
 	}
 	e.send(m.Append(make([]byte, 0, 64)))

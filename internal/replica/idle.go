@@ -1,10 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/replica/health"
-	"corvale.example/harrowgate/internal/replica/vsr"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/budget"
 	"corvale.example/harrowgate/session"
 )
 
@@ -14,8 +15,10 @@ const (
 	// idleEvery is the usual distance between them.
 	idleEvery = 250 * time.Millisecond
 	// linger is how long after a command the sweep may not yet take it into account. It
-	// is also the distance between entries that only age the records on a full disk.
+	// is also the least distance between entries that only move log time on a full disk.
 	linger = time.Second
+	// sparingEvery is the distance between the entries of a sweep that has no reason to hurry, once priority writes are refused.
+	sparingEvery = 5 * time.Second
 	// sweepPasses after any moment, one whole pass has begun and ended since.
 	sweepPasses = 2
 	// A reader's progress is a reason to hurry once it is worth the log of hurryPrice passes.
@@ -29,8 +32,6 @@ type sweeping struct {
 	hurry   uint64        // through this pass, entries follow each other without a pause
 	hurried time.Duration // when there was last a reason to
 	passed  int64         // the log that readers have let go since then
-	// allowance paces the sweep beyond priorityShare, where there is no such reason.
-	allowance allowance
 }
 
 // hurrySweep has the sweep finish at once, if there is a reason to: each entry takes
@@ -41,12 +42,12 @@ func (n *Node) hurrySweep(reason bool) {
 	}
 }
 
-// notePassed is told of log that the readers that hold it have let go. It hurries the sweep no
-// later than halfway to where those readers would no longer count as holding the log.
-func (n *Node) notePassed(bytes int64) {
+// notePassed is told of each command that is logged for its use. It hurries the sweep no
+// later than halfway to where the readers that let log go would no longer count as holding the log.
+func (n *Node) notePassed(a *broker.Appraisal) {
 	s := &n.term.sweep
-	s.passed += bytes
-	if s.passed >= min(hurryPrice*n.applied.passBytes, n.reach()/2) {
+	s.passed += a.Passes
+	if a.Passes > 0 && s.passed >= min(hurryPrice*n.applied.passBytes, n.reach()/2) {
 		s.passed = 0
 		n.hurrySweep(n.term.refusing)
 	}
@@ -69,36 +70,50 @@ func (n *Node) watchSweep(now time.Duration) {
 // would run out while nobody can renew them. On a full disk leases are frozen, but MQTT sessions still expire.
 func (n *Node) timeStandsStill() bool {
 	a := &n.applied
-	if a.expiryMayFree && (n.quorumLeeway() == health.Spent || n.space(0).overdraft >= readersShare) { // even consumers are kept out
-		return true
+	if len(a.due.Absent) > 0 {
+		s := n.standing(0)
+		if slices.ContainsFunc(a.due.Absent, func(c broker.AbsentConsumer) bool { return !n.term.ration.WouldAdmit(&s, c) }) {
+			return true
+		}
 	}
 	return (!a.Full && a.Sessions+a.Protected > 0 || a.expiring) && !n.hearsGateways()
+}
+
+// moveTime decides what the next entry does to log time.
+func (n *Node) moveTime() {
+	t, still := n.term, n.timeStandsStill()
+	n.vsr.HoldTime(still)
+	if still {
+		return
+	}
+	// Only with no entry under way is it certain that the leases are frozen when this one is applied.
+	if owed := t.ageing.Take(); t.full && n.applied.Full && t.unapplied == nil {
+		n.vsr.LeapTime(owed)
+	}
 }
 
 // wantsIdleEntry reports whether an empty entry is due. If so, the caller must propose one.
 func (n *Node) wantsIdleEntry(now time.Duration) bool {
 	t, a := n.term, &n.applied
 	s, waited := &t.sweep, now-t.proposed
-	ageing := a.Limits.MaxAge > 0 && a.floor < a.commit
+	takesPriority := func() bool { return n.standing(0).Overdraft < budget.PriorityShare }
 	switch {
 	case a.passes < s.hurry && a.sweeping || a.deleting:
 		return t.unapplied == nil
 	case a.passes < s.hurry:
 		return waited >= idleEvery
-	case n.timeStandsStill():
+	case waited < idleEvery || n.timeStandsStill():
 		return false
-	case a.passes < s.until && waited >= idleEvery && n.maySweep(now):
+	case a.passes < s.until && (waited >= sparingEvery || takesPriority()):
 		return true
-	case a.Full:
-		// A priority credential replaces its own idle session by log time.
-		takeover := a.Sessions+a.Protected > 0 && now-t.commanded < session.TakeoverIdle+2*linger && n.space(0).overdraft < priorityShare
-		// The wait for an MQTT session's end must leave room for priority writes.
-		expiry := a.expiryMayFree && n.space(0).overdraft < positionsShare
-		return (ageing || takeover || expiry) && waited >= linger
+	case !a.Full:
+		return a.Sessions > 0 || a.Protected > 0 || a.expiring || a.Limits.MaxAge > 0 && a.floor < a.commit
+	case waited < linger:
+		return false
+	case a.due.Pending && t.ageing.Due(a.due.In):
+		n.hurrySweep(len(a.due.Absent) > 0 && t.ageing.Reaches(a.due.In)) // for what the session releases
+		return true
 	}
-	return (a.Sessions > 0 || a.Protected > 0 || ageing || a.expiring) && waited >= idleEvery
-}
-
-func (n *Node) maySweep(now time.Duration) bool {
-	return n.space(0).overdraft < priorityShare || n.term.sweep.allowance.spend(now, vsr.HeaderSize, n.mostAtOnce(false))
+	// A priority credential replaces its own idle session by log time.
+	return a.Sessions+a.Protected > 0 && now-t.commanded < session.TakeoverIdle+2*linger && takesPriority()
 }

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/budget"
 	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -23,6 +24,9 @@ const (
 	smallestBudget = 1 << 20
 	// Copies take at least keepPace to fill what a crowded file system has free, so that beats can say when to stop.
 	keepPace = 500 * time.Millisecond
+
+	// overdraftBytes is the size of a step in a log that is over its budget.
+	overdraftBytes = 4 << 10
 
 	// One step copies about maxKeepStep bytes, and examines keepExamines times as many.
 	maxKeepStep  = 256 << 10
@@ -45,13 +49,13 @@ const (
 )
 
 // KeptLimit returns how many bytes of records may be kept within a disk budget.
-func KeptLimit(budget int64) int64 { return budget / keptShare }
+func KeptLimit(diskBudget int64) int64 { return diskBudget / keptShare }
 
 // leastBudget returns a disk budget that the quorum has at least. Backups do not say theirs. But if only
 // they are full, this log is about as long as theirs, and took at most nine tenths of it when they became so.
 func (n *Node) leastBudget() int64 {
 	b, limit := &n.budget, n.config.DiskBudget
-	if !n.term.full || b.full {
+	if !n.term.full || b.Full() {
 		return limit
 	}
 	return min(limit, max(b.usedWhenFull+b.usedWhenFull/9, smallestBudget))
@@ -68,21 +72,21 @@ func (n *Node) keepingBudget() int64 {
 
 // spaceToCopy returns about how many bytes the quorum's file systems have free at least, if one is within its reserve.
 func (n *Node) spaceToCopy() (free int64, crowded bool) {
-	if !n.term.full || n.quorumLeeway() == health.Ample {
+	if !n.term.full || n.standing(0).Leeway == health.Ample {
 		return 0, false
 	}
-	return max(int64(n.reserveLeft()*float64(reserve(n.leastBudget()))), 4*overdraftBytes), true
+	return max(int64(n.reserveLeft()*float64(budget.Reserve(n.leastBudget()))), 4*overdraftBytes), true
 }
 
 // reserveLeft returns the least share of its reserve that a replica of the quorum has left.
 func (n *Node) reserveLeft() float64 {
-	return 1 - max(n.ownSpace(0).overdraft, n.health.QuorumDisk().Overdraft)
+	return 1 - max(n.budget.Space(0).Overdraft, n.health.QuorumDisk().Overdraft)
 }
 
-// spentForCopies reports whether a file system has only what other remedies need. Copies
-// may end the shortage too, so they take half of what leeway keeps.
+// spentForCopies reports whether a file system has only what other remedies need, and
+// what a consumer of the records that hold the log needs in order to begin.
 func (n *Node) spentForCopies() bool {
-	return n.quorumLeeway() == health.Spent && n.reserveLeft() <= 1.0/16
+	return n.standing(0).Leeway != health.Ample && n.reserveLeft() <= 1.0/8
 }
 
 // A keeper is a primary's progress in keeping. It has one step under way at a time.
@@ -124,7 +128,7 @@ type keepStep struct {
 
 // affords reports whether so many bytes may be copied to get past so many.
 func (s *keepStep) affords(copied, examined int) bool {
-	return !s.spent || leastGain*copied <= examined
+	return !s.spent || budget.LeastGain*copied <= examined
 }
 
 // keep starts the next step, if one is due.
@@ -137,7 +141,7 @@ func (n *Node) keep() {
 	old := state.Reaching(limit / keepFromShare)
 	// A salvage can leave more kept records than the share allows. They too must not chase each other.
 	renew := len(state.Parcels) > 0 && state.Oldest <= min(old, state.Through) && state.Behind(0) >= 2*state.Bytes
-	if t.full || b.used >= limit-limit/4 || b.Free < 3*reserve(limit) {
+	if t.full || b.Used >= limit-limit/4 || b.Crowded() {
 		// With space short any gain counts, but the copies must not chase each other.
 		old = state.Swept
 		renew = renew || len(state.Parcels) > 0 && state.Oldest <= state.Through && state.Behind(0) >= 2*state.Bytes+limit/64
@@ -163,7 +167,7 @@ func (n *Node) runKeepStep(work func(*keepStep) error) {
 	t, b, limit := n.term, &n.budget, n.keepingBudget()
 	s := &keepStep{Keeping: n.applied.keeping, keeper: t.keeper, reader: n.machine.broker.NewReader(n.disk), heldUp: t.heldUp, random: n.host.Random()}
 	s.room, s.size = int(max(0, KeptLimit(limit)-s.Bytes)), int(min(maxKeepStep, limit/128))
-	if b.used >= limit { // then they wait their turn, as positions do
+	if b.Used >= limit { // then they wait their turn, as positions do
 		s.size = min(s.size, overdraftBytes)
 	}
 	free, crowded := n.spaceToCopy()

@@ -2,19 +2,21 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // writeAndRead has a meter write so many bytes, which billing reads at once. A refusal may not last.
 func (l *link) writeAndRead(billing follower, size, bytes int) {
+	l.writeAndReadAs("meter", billing, size, bytes)
+}
+
+func (l *link) writeAndReadAs(meter string, billing follower, size, bytes int) {
 	for request := range wire.RequestNum(bytes / size) {
-		for began := l.now; l.write("meter", request+1, size) != wire.Applied; l.pass(100 * time.Millisecond) {
+		for began := l.now; l.write(meter, request+1, size) != wire.Applied; l.pass(100 * time.Millisecond) {
 			if l.now-began > 10*time.Second {
 				l.t.Fatalf("write %d is still refused: %+v", request+1, l.node.Status().Holders)
 			}
@@ -52,9 +54,8 @@ func TestLargeUnreadRecordsAreKeptIfTheyFit(t *testing.T) {
 	l.writeAndRead(billing, 4000, budget)
 }
 
-// crowdedBackups returns a cluster whose log begins with so many bytes that nobody reads, and goes on with far more
-// that have been read. Another program has left so many bytes free on the backups' file systems.
-func crowdedBackups(t *testing.T, budget int64, unread, free int) *link {
+// readLogAfter returns a cluster whose log begins with so many bytes that nobody reads, and goes on with far more that have been read.
+func readLogAfter(t *testing.T, budget int64, unread int) (*link, follower) {
 	const size = 6000
 	c := newCluster(t, func(c *Config) { c.DiskBudget, c.Limits.KeepBytes = budget, budget/4 })
 	l, billing := c.connect(c.primary()), follower{name: "billing", prefix: "t/"}
@@ -63,6 +64,12 @@ func crowdedBackups(t *testing.T, budget int64, unread, free int) *link {
 		expect(t, "an unread record", l.outcome(l.settle(submitOf("firmware", request+1, size, "images/1"))), wire.Applied)
 	}
 	l.writeAndRead(billing, size, int(budget/6))
+	return l, billing
+}
+
+// crowdedBackups returns such a cluster, whose backups have only so many bytes left, their reserves included.
+func crowdedBackups(t *testing.T, budget int64, unread, free int) *link {
+	l, _ := readLogAfter(t, budget, unread)
 	l.shrink(int64(free), l.backup(1), l.backup(2))
 	l.pass(10 * time.Second)
 	return l
@@ -95,7 +102,6 @@ func TestCopiesLeaveTheBackupsSpaceForARemedy(t *testing.T) {
 	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
 }
 
-// See journal/bugs/no-remedy-without-any-space.md.
 func TestARemedyCommitsThoughAnotherProgramHasTakenAllTheSpace(t *testing.T) {
 	const size = 200_000
 	l, _ := stoppedConsumer(t, 32<<20, 0)
@@ -103,7 +109,7 @@ func TestARemedyCommitsThoughAnotherProgramHasTakenAllTheSpace(t *testing.T) {
 	for ; request <= 30; request++ {
 		expect(t, "a write", l.write("meter", request, size), wire.Applied)
 	}
-	l.shrink(0, l.backup(1), l.backup(2))
+	l.crowd(0, l.backup(1), l.backup(2))
 	for l.write("meter", request, size) == wire.Applied { // into files that the backups have already
 		request++
 		l.pass(200 * time.Millisecond)
@@ -113,7 +119,8 @@ func TestARemedyCommitsThoughAnotherProgramHasTakenAllTheSpace(t *testing.T) {
 	limit := broker.AppendConfigure(nil, broker.Limits{MaxBytes: 1 << 20}, broker.FieldMaxBytes)
 	l.node.Commit(limit, 1, func(_ wire.Commit, err error) { outcome = err })
 	l.pass(10 * time.Second)
-	knownbug.Expect(t, outcome)
+	expect(t, "the size limit", outcome, nil)
+	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
 }
 
 func TestCopiesThatFreeNothingLeaveSpaceForANewConsumer(t *testing.T) {
@@ -126,7 +133,6 @@ func TestCopiesThatFreeNothingLeaveSpaceForANewConsumer(t *testing.T) {
 	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
 }
 
-// See journal/bugs/copies-misjudge-the-last-space.md.
 func TestCopiesLeaveSpaceForARemedyAfterRestarts(t *testing.T) {
 	const budget = 32 << 20
 	l := crowdedBackups(t, budget, 1500<<10, 750<<10)
@@ -137,26 +143,26 @@ func TestCopiesLeaveSpaceForARemedyAfterRestarts(t *testing.T) {
 		capacities[d] = d.Used() + d.free
 		d.fs.SetCapacity(budget) // the fixture takes an append that finds no space for fatal
 	}
-	var shown error
-	for restarts := 1; restarts <= 3 && shown == nil; restarts++ {
+	for restarts := 1; restarts <= 3; restarts++ {
 		l.restartAll()
-		for end := l.now + 5*time.Second; l.now < end && shown == nil; l.pass(TickInterval) {
+		for end := l.now + 5*time.Second; l.now < end; l.pass(TickInterval) {
 			for d, capacity := range capacities {
 				if d.free = max(0, capacity-d.Used()); d.free < reserve(budget)/64 {
-					shown = fmt.Errorf("restart %d led to %d bytes of copies, and a backup has %d free", restarts, l.primary().counts.KeptCopied, d.free)
+					t.Fatalf("restart %d led to %d bytes of copies, and a backup has %d free", restarts, l.primary().counts.KeptCopied, d.free)
 				}
 			}
 		}
 	}
-	knownbug.Expect(t, shown)
 }
 
-// See journal/bugs/copies-misjudge-the-last-space.md.
+// The backups' reserves are 3.2 MiB each, and the copies may take seven eighths of that.
 func TestCopiesThatWouldJustFitAreMade(t *testing.T) {
-	l := crowdedBackups(t, 32<<20, 400<<10, 512<<10)
-	var shown error
-	if result := l.write("late", 1, 100); result != wire.Applied {
-		shown = fmt.Errorf("a write got %v, with %d bytes kept", result, l.node.applied.keeping.Bytes)
+	for _, c := range []struct{ unread, free int }{{400 << 10, 512 << 10}, {400 << 10, 0}, {2700 << 10, 0}} {
+		l, billing := readLogAfter(t, 32<<20, c.unread)
+		l.crowd(int64(c.free), l.backup(1), l.backup(2))
+		l.writeAndReadAs("late", billing, 6000, 2<<20)
+		if kept := l.node.applied.keeping.Bytes; kept < int64(c.unread)*9/10 {
+			t.Errorf("%+v: %d bytes are kept", c, kept)
+		}
 	}
-	knownbug.Expect(t, shown)
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/session"
@@ -85,7 +84,7 @@ func TestAPrioritySenderRestartsOnAFullDisk(t *testing.T) {
 	a := l.ask(restarted)
 	expect(t, "its registration", a.Result, wire.Registered)
 
-	l.useReserve(positionsShare)
+	l.useReserve(routineShare)
 	id := l.sendCommands(wire.Batch{Control: true}, wire.Command{
 		Kind: wire.KindClose, Priority: true, Name: restarted.Name, Body: wire.Frame((&wire.Close{Session: a.Session}).Append(nil)).Body(),
 	})
@@ -129,23 +128,17 @@ func TestNoMQTTSessionExpiresWhileNoEdgeIsLinked(t *testing.T) {
 		t.Run("the disk "+disk, func(t *testing.T) {
 			l, _ := stoppedConsumer(t, 2<<20, 0)
 			expect(t, "an age limit", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxAge: time.Hour}, broker.FieldMaxAge)), nil)
-			submit := func(s wire.Submit, part wire.MQTTCommand) wire.Answer {
-				s.MQTT = part.Append(nil)
-				return l.ask(wire.Command{Kind: wire.KindSubmit, Name: []byte("billing"), Body: s.AppendBody(nil)})
-			}
 			if disk == "is full" {
 				l.fill()
 			}
-			id := submit(wire.Submit{Nonce: wire.Nonce{1}, Since: l.node.Status().Number, Window: 1}, wire.MQTTCommand{Client: 1, Persistent: true, Expiry: expiry}).Session
-			leaves := wire.MQTTCommand{Number: 1, Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "t/#"}}, Expiry: expiry}
-			expect(t, "its last word", submit(wire.Submit{Session: id}, leaves).Result, wire.OK)
+			l.leaveSubscription("dashboard", "t/", expiry)
 
 			l.node.Disconnect(l.edge)
 			l.pass(5 * expiry * time.Second)
-			expect(t, "the session lasts", l.primary().applied.expiring, true)
+			expect(t, "the positions of it and of billing", l.primary().machine.broker.Stats().Consumers, 2)
 			l = l.connect(l.primary())
 			l.pass(2 * expiry * time.Second)
-			expect(t, "it lasts, once its client has had its time", l.primary().applied.expiring, false)
+			expect(t, "positions, once its client has had its time", l.primary().machine.broker.Stats().Consumers, 1)
 		})
 	}
 }
@@ -205,7 +198,7 @@ func TestTheWaitForAnMQTTSessionsEndLeavesRoomForPriorityWrites(t *testing.T) {
 	l, _ := stoppedConsumer(t, 2<<20, 0)
 	l.leaveSubscription("dashboard", "t/", 1_000_000)
 	l.fill()
-	l.useReserve(positionsShare)
+	l.useReserve(routineShare)
 	l.pass(30 * time.Second)
 	head := l.node.Status().Head
 	l.pass(30 * time.Second)
@@ -223,17 +216,40 @@ func TestAnMQTTSessionDoesNotExpireWhileASpentFileSystemRefusesItsConsumer(t *te
 	expect(t, "the positions of it and of billing", l.primary().machine.broker.Stats().Consumers, 2)
 }
 
-// See journal/bugs/mqtt-expiry-on-a-full-disk.md.
 func TestAnMQTTSessionThatHasFilledTheDiskExpiresThoughTheReserveIsInUse(t *testing.T) {
 	const expiry = 60
 	l, _ := stoppedConsumer(t, 2<<20, 0)
 	l.leaveSubscription("dashboard", "t/", expiry)
 	l.fill()
-	l.useReserve(positionsShare)
-	l.pass(2 * expiry * time.Second)
-	var shown error
-	if l.primary().machine.broker.Stats().Consumers == 2 {
-		shown = errors.New("a session of a minute lasts after two")
-	}
-	knownbug.Expect(t, shown)
+	l.useReserve(priorityShare)
+	l.pass(expiry * time.Second / 2)
+	expect(t, "positions before its time", l.primary().machine.broker.Stats().Consumers, 2)
+	l.pass(expiry * time.Second / 2)
+	expect(t, "positions after it", l.primary().machine.broker.Stats().Consumers, 1)
+}
+
+func TestAnAgeLimitClearsAFullDiskOnTimeAndAgesNoLease(t *testing.T) {
+	const maxAge = 2 * time.Minute
+	l, _ := stoppedConsumer(t, 2<<20, 0)
+	expect(t, "the limits", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxAge: maxAge, Lease: time.Minute}, broker.FieldMaxAge|broker.FieldLease)), nil)
+	l.fill()
+	l.useReserve(priorityShare)
+	l.pass(settleTime)
+	head, sessions := l.node.Status().Head, l.node.applied.Sessions
+	l.pass(maxAge / 2)
+	expect(t, "the head of the log before anything is due", l.node.Status().Head, head)
+	l.pass(maxAge / 2)
+	expect(t, "sessions", l.node.applied.Sessions, sessions)
+	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
+}
+
+func TestAnMQTTSessionDoesNotExpireWhileItsConsumersAllowanceIsUsedUp(t *testing.T) {
+	l, _ := stoppedConsumer(t, 2<<20, 0)
+	l.leaveSubscription("dashboard", "t/", 60)
+	l.fill()
+	l.useReserve(routineShare)
+	l.useConsumersAllowance()
+	expect(t, "its return", follower{name: "dashboard"}.connectMQTT(l), wire.RetryLater)
+	l.pass(2 * time.Minute)
+	expect(t, "the positions of it and of billing", l.primary().machine.broker.Stats().Consumers, 2)
 }

@@ -43,7 +43,7 @@ type applied struct {
 	sweeping, expired bool
 	deleting          bool
 	expiring          bool
-	expiryMayFree     bool
+	due               broker.Due
 	expiredMQTT       bool
 	// digest is of the state when it first reached commit, since idle entries
 	// move the clock and use no commit number.
@@ -59,7 +59,7 @@ func (m *machine) report() applied {
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}
 	a.lead, a.passBytes, a.fall = m.broker.Lead(), m.broker.PassBytes(), m.dates.fall
-	a.expiring, a.expiryMayFree, a.expiredMQTT = m.broker.Expiring(), m.broker.ExpiryMayFree(), m.broker.HasExpiredMQTT()
+	a.expiring, a.due, a.expiredMQTT = m.broker.Expiring(), m.broker.Due(), m.broker.HasExpiredMQTT()
 	a.lineage, a.naming = m.broker.Lineage(), m.broker.Naming()
 	m.answered = nil
 	return a

@@ -12,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/budget"
 	"corvale.example/harrowgate/internal/replica/fetches"
 	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/logread"
@@ -33,13 +34,17 @@ type Disk interface {
 	fetches.Disk
 	// Used returns, without waiting, the bytes that count against the budget.
 	Used() int64
-	// Free returns how many more bytes the file system has room for.
+	// Free returns how many more bytes it could take, its reserve among them.
 	Free() (int64, error)
 	// Checkpoints returns, without waiting, their part of Used.
 	Checkpoints() int64
 	// MakeRoom gives up files that only save time, so far as they would exceed
 	// the budget or leave the file system less than wantFree bytes.
 	MakeRoom(budget, wantFree int64) error
+	// HoldReserve allocates so many pieces of a size, or as many as there is space for.
+	HoldReserve(pieces int, size int64) error
+	// Reserve returns, without waiting, how much of that is left.
+	Reserve() int64
 }
 
 // Config describes a Node. The zero value of any field after DiskBudget takes
@@ -109,7 +114,7 @@ type Node struct {
 	clock    clock
 	calendar calendar
 	reads    *fetches.Scheduler
-	budget   budget
+	budget   diskUse
 	counts   Counts
 	history  history
 	doubt    diskDoubt
@@ -139,6 +144,7 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 		NewDecoder: func() logread.Decoder { return n.machine.broker.NewDecoder() }, Serving: n.serving,
 	}, host, disk)
 	n.setApplied(n.machine.report())
+	n.budget.Read(budget.Reading{Budget: config.DiskBudget})
 	n.doubt.copied, n.config.Copied = config.OnCopy, n.OnCopy
 	n.config.ColdSkip, n.config.ColdView = n.coldSkip, n.coldView
 	n.config.Deadline, n.config.Clock = broker.Deadline, n.presentClock
@@ -146,6 +152,7 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 		Index: config.Index, Replicas: config.Replicas, Preferred: config.Preferred, LeastRate: cmp.Or(config.ChunkBytes, vsr.MaxChunkBytes) / 2,
 	}, host.Now())
 	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, n.health, found)
+	n.vsr.SetRoom(n.budget.BackupRoom()) // entries may come before the first tick
 	n.view, _ = n.vsr.Leading()
 	n.calendar.datedClock = found.Head.Clock
 	return n

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/budget"
 	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -18,6 +19,8 @@ const maxChanges = 64
 var (
 	ErrNotPrimary = errors.New("this replica is not the primary")
 	ErrBusy       = errors.New("too many changes are waiting to be committed")
+	// ErrNoSpace is certain: the change was not made.
+	ErrNoSpace = errors.New("the replicas' file systems have space only for changes that free some: release records or free space first")
 )
 
 type change struct {
@@ -31,11 +34,16 @@ func (c *change) finish(commit wire.Commit, err error) {
 	}
 }
 
-// Commit logs count of the broker's own commands, even on a full disk. It calls
+// Commit logs count of the broker's own commands, even on a full disk, but only remedies
+// (broker.IsRemedy) when a file system has hardly any space. It calls
 // done once, perhaps at once, with a commit number at or after theirs. done
 // must neither wait nor call the node.
 func (n *Node) Commit(commands []byte, count int, done func(commit wire.Commit, err error)) {
 	if n.term != nil {
+		if s := n.standing(n.budget.unwritten + int64(len(commands))); !budget.AdmitsChange(&s, commands) {
+			done(0, ErrNoSpace)
+			return
+		}
 		n.hurrySweep(true) // it may release records
 	}
 	n.commit(sender{numbers: count}, commands, done)
@@ -111,9 +119,9 @@ type Status struct {
 	Refusing bool // this primary refuses some writes, or all, for lack of disk
 	// Holders are refused first. OthersRefused says that only priority writes are
 	// taken, and PriorityRefused that not even those are.
-	Holders                        []Holder
+	Holders                        []budget.Holder
 	OthersRefused, PriorityRefused bool
-	Room                           Room
+	Room                           budget.Report
 	KeptFull                       bool // unread records hold the log, and this primary has no room to keep them
 	Edges                          int
 	QueuedBytes                    int
@@ -127,7 +135,7 @@ func (n *Node) Status() Status {
 	r := n.role()
 	s := Status{
 		Status: n.vsr.Status(), Serving: r.serving, IsPrimary: r.primary, Number: n.applied.commit, Digest: n.applied.digest,
-		DiskUsed: n.budget.used, DiskFull: n.budget.full, Room: n.budget.Room, Edges: len(n.edges.list), Work: n.counts,
+		DiskUsed: n.budget.Used, DiskFull: n.budget.Full(), Room: n.budget.report, Edges: len(n.edges.list), Work: n.counts,
 	}
 	s.Health, s.Lost = n.health.Status(), n.LostHistory()
 	s.FormatAwaits, s.OldEdgeLinks = n.FormatLaggards()
@@ -135,7 +143,7 @@ func (n *Node) Status() Status {
 	s.AwaitsGroups = n.awaitsOthers()
 	if t := n.term; t != nil {
 		s.Refusing, s.Holders = t.refusing, n.refusedHolders()
-		s.OthersRefused, s.PriorityRefused = t.full, t.full && n.space(0).overdraft >= priorityShare
+		s.OthersRefused, s.PriorityRefused = t.full, t.full && n.standing(0).Overdraft >= budget.PriorityShare
 		s.QueuedBytes, s.KeptFull = n.term.queuedBytes, n.term.keeper.blocked
 	}
 	return s

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -72,7 +71,7 @@ func TestAConsumerDrainsFullBackupsUnderAPrimaryWithALargerBudget(t *testing.T) 
 	b.node.config.DiskBudget = 2 * tinyBudget
 	refused, _ := b.commitEach()
 	expect(t, "refused commits", refused, 0)
-	expect(t, "only the backups are full", b.state.Full && !b.node.budget.full, true)
+	expect(t, "only the backups are full", b.state.Full && !b.node.budget.Full(), true)
 	b.expectWritesOnceAllIsRead(t)
 }
 
@@ -95,17 +94,45 @@ func TestCommitsThatTakeMoreThanTheyFreeLeaveRoomForRemedies(t *testing.T) {
 }
 
 func TestCommitsOfSmallRecordsKeepTheLogWithinItsBudget(t *testing.T) {
-	_, most := newTinyBacklog(t, 0).commitEach()
-	knownbug.Expect(t, errorIf(most > tinyBudget, "the log took %d bytes of %d", most, tinyBudget))
+	b := newTinyBacklog(t, 0)
+	b.billing.optional = true
+	if _, most := b.commitEach(); most > tinyBudget {
+		t.Fatalf("the log took %d bytes of %d", most, tinyBudget)
+	}
+	b.expectWritesOnceAllIsRead(t)
 }
 
 func TestCommitsOfSmallRecordsDrainAFullFileSystem(t *testing.T) {
-	refused, _ := newTinyBacklog(t, tinyBudget).commitEach()
-	knownbug.Expect(t, errorIf(refused > 0, "%d of %d commits were refused", refused, tinyRecords))
+	b := newTinyBacklog(t, tinyBudget)
+	b.billing.optional = true
+	b.commitEach()
+	const slack = 100 // records, which take a few commits' worth of log
+	if stored := b.node.machine.broker.Consumers()()[0].Position; stored < b.first+tinyRecords-slack {
+		t.Fatalf("the position is at record %d of %d", stored-b.first, tinyRecords)
+	}
+	b.expectWritesOnceAllIsRead(t)
 }
 
-// shrink puts replicas on file systems that have so many bytes free, and hold both checkpoints of a replica that has run for a while.
+// shrink puts replicas on file systems that leave them so many bytes in all, as if another program had been there before they
+// could allocate their reserves.
 func (l *link) shrink(free int64, replicas ...int) {
+	l.leave(replicas, func(d *testDisk) {
+		if err := d.HoldReserve(0, 1); err != nil {
+			l.t.Fatal(err)
+		}
+		d.fs.LeaveFree(0)
+		allocated, _ := d.Free()
+		d.fs.LeaveFree(max(0, free-allocated))
+	})
+}
+
+// crowd has another program take all but so many bytes of the replicas' free space.
+func (l *link) crowd(free int64, replicas ...int) {
+	l.leave(replicas, func(d *testDisk) { d.fs.LeaveFree(free) })
+}
+
+// leave changes the file systems of replicas once they hold both checkpoints, as those of a replica that has run for a while do.
+func (l *link) leave(replicas []int, change func(*testDisk)) {
 	for range 2 {
 		if err := l.operate(broker.AppendConfigure(nil, broker.Limits{}, 0)); err != nil {
 			l.t.Fatal(err)
@@ -118,9 +145,7 @@ func (l *link) shrink(free int64, replicas ...int) {
 	for _, i := range replicas {
 		d := l.disks[i]
 		d.free = realFree
-		d.fs.LeaveFree(0)
-		allocated, _ := d.Free()
-		d.fs.LeaveFree(max(0, free-allocated))
+		change(d)
 	}
 	l.pass(time.Second)
 }
@@ -200,8 +225,7 @@ func TestADiskThatIsLeftFullDoesNotGrow(t *testing.T) {
 				return l.node.Status().DiskUsed - before
 			}
 			growth() // uses up what may be spent at once
-			grown := growth()
-			knownbug.Expect(t, errorIf(grown > 0, "the log grew by %d bytes in %d s", grown, seconds))
+			expect(t, "its growth in the next 100 s", growth(), 0)
 		})
 	}
 }
@@ -247,7 +271,7 @@ func newBystander(t *testing.T) (b *bystander, billing follower) {
 	b = &bystander{l, follower{name: "audit"}, l.state.Commit}
 	expect(t, "audit opens", b.audit.do(l, wire.PositionOpen, b.position), wire.OK)
 	l.useReserve(priorityShare)
-	expect(t, "positions are rationed", l.node.space(0).overdraft >= positionsShare, true)
+	expect(t, "positions are rationed", l.node.standing(0).Overdraft >= routineShare, true)
 	return b, billing
 }
 
@@ -274,7 +298,7 @@ func (b *bystander) shrinkBudget(overdraft float64) {
 	for _, n := range b.nodes {
 		n.config.DiskBudget = budget
 	}
-	b.pass(turnPause)
+	b.pass(settleTime)
 }
 
 func TestAConsumerCommitsOnAFullDiskWhileTheOneThatHoldsTheLogIsSilent(t *testing.T) {
@@ -285,13 +309,11 @@ func TestAConsumerCommitsOnAFullDiskWhileTheOneThatHoldsTheLogIsSilent(t *testin
 	}
 }
 
-func TestCommitsThatFreeNothingAreATrickleAndKeepNobodyFromOpening(t *testing.T) {
+func TestCommitsThatFreeNothingStopAtAnAllowanceAndKeepNobodyFromOpening(t *testing.T) {
 	b, billing := newBystander(t)
 	before := b.node.Status().DiskUsed
 	b.creep()
-	if taken := b.creepFor(2 * turnPause); taken == 0 || taken > 5 {
-		t.Fatalf("%d commits were taken after the allowance", taken)
-	}
+	expect(t, "commits after the allowance", b.creepFor(2*settleTime), 0)
 	if grown := b.node.Status().DiskUsed - before; grown > reserve(tinyBudget)/16 {
 		t.Fatalf("they took %d bytes", grown)
 	}
@@ -301,26 +323,26 @@ func TestCommitsThatFreeNothingAreATrickleAndKeepNobodyFromOpening(t *testing.T)
 
 func TestCommitsThatFreeNothingStopBeforeTheReserveIsGone(t *testing.T) {
 	b, _ := newBystander(t)
-	b.shrinkBudget(advancesShare)
-	b.creepFor(2 * turnPause)
-	expect(t, "later commits", b.creepFor(2*turnPause), 0)
+	b.shrinkBudget(0.85)
+	b.creepFor(2 * settleTime)
+	expect(t, "later commits", b.creepFor(2*settleTime), 0)
 	expect(t, "the log is within its budget", b.node.Status().DiskUsed <= b.node.config.DiskBudget, true)
 }
 
 func TestCommitsThatFreeNothingLeaveTheEndOfAFileSystemsReserve(t *testing.T) {
 	b, _ := newBystander(t)
 	b.shrink(reserve(tinyBudget)*14/100, 0, 1, 2)
-	expect(t, "commits", b.creepFor(2*turnPause), 0)
+	expect(t, "commits", b.creepFor(2*settleTime), 0)
 }
 
 func TestAConsumerThatCommitsOftenDoesNotWaitForTheOneThatHoldsTheLog(t *testing.T) {
 	b, _ := newBystander(t)
 	b.creep()
 	got := b.audit.do(b.link, wire.PositionAdvance, b.state.Commit)
-	knownbug.Expect(t, errorIf(got != wire.OK, "with the allowance used up, its commit got %v", got))
+	expect(t, "its commit of everything, with its allowance used up", got, wire.OK)
 }
 
-func TestAReaderOnAFullDiskNeedsNoTurnToHearThatItsPositionWasDeleted(t *testing.T) {
+func TestAReaderOnAFullDiskNeedsNoAllowanceToHearThatItsPositionWasDeleted(t *testing.T) {
 	l, _ := stoppedConsumer(t, tinyBudget, 0)
 	audit := follower{name: "audit"}
 	expect(t, "audit opens", audit.do(l, wire.PositionOpen, 0), wire.OK)
@@ -337,7 +359,7 @@ func TestAReaderOnAFullDiskNeedsNoTurnToHearThatItsPositionWasDeleted(t *testing
 	expect(t, "it leaves the log to billing", audit.do(l, wire.PositionAdvance, b.position), wire.OK)
 	l.useReserve(priorityShare)
 	b.creep()
-	expect(t, "another takes the turn", follower{name: "other"}.do(l, wire.PositionOpen, 0), wire.OK)
+	l.useConsumersAllowance()
 
 	advance := func(sender, name string, made wire.Commit) wire.Result {
 		p := wire.Position{Op: wire.PositionAdvance, Commit: l.state.Commit, Name: []byte(name), Made: made}
@@ -351,11 +373,4 @@ func TestAReaderOnAFullDiskNeedsNoTurnToHearThatItsPositionWasDeleted(t *testing
 	expect(t, "the reader of one that stays deleted", advance(gone.name, gone.name, later), wire.NotFound)
 	expect(t, "the reader of one that this log has yet to make", advance(gone.name, gone.name, l.state.Commit+1000), wire.RetryLater)
 	expect(t, "the head of the log", l.node.Status().Head, head)
-}
-
-func errorIf(wrong bool, format string, args ...any) error {
-	if !wrong {
-		return nil
-	}
-	return fmt.Errorf(format, args...)
 }

@@ -68,6 +68,6 @@ func (n *Node) deliver(p *proposal) {
 			s.change.finish(n.applied.commit, p.parts[i].Err)
 		}
 		n.budget.unwritten -= int64(s.size)
-		n.budget.written += int64(s.size)
+		n.budget.Unstored += int64(s.size)
 	}
 }

@@ -42,10 +42,11 @@ func (l *link) command(request wire.RequestNum, valve string) wire.Result {
 type follower struct {
 	name, prefix string
 	gateway      bool
+	optional     bool // its commits are
 }
 
 func (f follower) send(l *link, op wire.PositionOp, commit wire.Commit) uint64 {
-	p := wire.Position{Op: op, Commit: commit, Name: []byte(f.name), Prefix: []byte(f.prefix)}
+	p := wire.Position{Op: op, Commit: commit, Name: []byte(f.name), Prefix: []byte(f.prefix), Optional: f.optional && op == wire.PositionAdvance}
 	return l.sendCommands(wire.Batch{Control: true}, wire.Command{
 		Kind: wire.KindPosition, Gateway: f.gateway, Name: []byte(f.name), Body: wire.Frame(p.Append(nil)).Body(),
 	})
@@ -119,7 +120,7 @@ func TestListenersDoNotLockOutTheConsumerThatFreesTheDisk(t *testing.T) {
 	l, billing := stoppedConsumer(t, 16<<20, 0)
 	listeners := make([]follower, 2000)
 	for i := range listeners {
-		listeners[i] = follower{fmt.Sprint("valve-", i), fmt.Sprintf("valves/%d/", i), true}
+		listeners[i] = follower{name: fmt.Sprint("valve-", i), prefix: fmt.Sprintf("valves/%d/", i), gateway: true}
 		listeners[i].send(l, wire.PositionOpen, 0)
 	}
 	l.fill()
@@ -282,24 +283,33 @@ func TestAReaderWithoutAPositionCanBeginOnAFullDisk(t *testing.T) {
 	for request := wire.RequestNum(1); l.command(request, "t/valve") == wire.Applied; request++ {
 		l.pass(TickInterval)
 	}
-	if overdraft := l.node.space(0).overdraft; overdraft < positionsShare {
+	if overdraft := l.node.standing(0).Overdraft; overdraft < routineShare {
 		t.Fatalf("only %.2f of the reserve is used", overdraft)
 	}
 	late := follower{name: "late", prefix: "kept/"}
-	l.pass(turnPause)
+	l.pass(settleTime)
 	expect(t, "deleting a position that is gone", late.do(l, wire.PositionDelete, 1), wire.OK)
-	expect(t, "opening it in the same turn", late.do(l, wire.PositionOpen, 0), wire.OK)
+	expect(t, "opening it again", late.do(l, wire.PositionOpen, 0), wire.OK)
 
-	first, eager := follower{name: "first", prefix: "kept/"}, follower{name: "eager", prefix: "kept/"}
-	expect(t, "another consumer", first.do(l, wire.PositionOpen, 0), wire.RetryLater)
-	for waited := time.Second; waited <= turnPause; waited += time.Second {
-		l.pass(time.Second)
-		want := wire.RetryLater
-		if waited == turnPause {
-			want = wire.OK
+	// Consumers that restart without end use up only their own allowances.
+	for range 1000 {
+		follower{name: "eager"}.connectMQTT(l)
+	}
+	expect(t, "another consumer", follower{name: "first", prefix: "kept/"}.do(l, wire.PositionOpen, 0), wire.OK)
+
+	l.useConsumersAllowance()
+	last := follower{name: "last", prefix: "kept/"}
+	expect(t, "one after too many others", last.do(l, wire.PositionOpen, 0), wire.RetryLater)
+	l.pass(5 * time.Minute)
+	expect(t, "the same, after a pause", last.do(l, wire.PositionOpen, 0), wire.OK)
+}
+
+// useConsumersAllowance has new consumers connect until one is refused.
+func (l *link) useConsumersAllowance() {
+	for i := 0; (follower{name: fmt.Sprint("newcomer-", i)}).connectMQTT(l) == wire.Registered; i++ {
+		if i > 1000 {
+			l.t.Fatal("there is no end to the consumers that are let in")
 		}
-		expect(t, fmt.Sprint("the consumer that came later, after ", waited), eager.do(l, wire.PositionOpen, 0), wire.RetryLater)
-		expect(t, fmt.Sprint("the one that has waited longest, after ", waited), first.do(l, wire.PositionOpen, 0), want)
 	}
 }
 
@@ -317,7 +327,7 @@ func TestEveryBarrierPassesOnAFullDiskWhileThePrimaryLeads(t *testing.T) {
 	for request := wire.RequestNum(1); l.command(request, "valves/7") == wire.Applied; request++ {
 		l.pass(TickInterval)
 	}
-	l.pass(turnPause)
+	l.pass(settleTime)
 	passedAt := func() wire.Commit {
 		id := l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindBarrier})
 		l.pass(200 * time.Millisecond)
@@ -346,7 +356,7 @@ func TestReaderLearnsOnAFullDiskThatItsPositionWasMadeAnew(t *testing.T) {
 	for request := wire.RequestNum(1); l.command(request, "valves/7") == wire.Applied; request++ {
 		l.pass(TickInterval)
 	}
-	l.pass(turnPause)
+	l.pass(settleTime)
 	p := wire.Position{Op: wire.PositionAdvance, Commit: l.state.Commit, Name: []byte("audit"), Made: earlier}
 	id := l.sendCommands(wire.Batch{Control: true}, wire.Command{Kind: wire.KindPosition, Name: p.Name, Body: wire.Frame(p.Append(nil)).Body()})
 	l.drain()

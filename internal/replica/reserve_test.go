@@ -7,11 +7,20 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/budget"
 )
+
+// The tests have constants of their own called budget.
+const routineShare, priorityShare = budget.RoutineShare, budget.PriorityShare
+
+var reserve = budget.Reserve
+
+// settleTime is long enough for the entries that follow a command.
+const settleTime = 10 * time.Second
 
 // useReserve has a priority credential write until a share of the reserve is used, or it is refused.
 func (l *link) useReserve(share float64) {
-	for request := wire.RequestNum(1); l.node.space(0).overdraft < share; request++ {
+	for request := wire.RequestNum(1); l.node.standing(0).Overdraft < share; request++ {
 		c := submitOf("alarms", request, int(l.node.config.DiskBudget/4000), "t/alarm")
 		c.Priority = true
 		if l.outcome(l.settle(c)) != wire.Applied {
@@ -19,7 +28,7 @@ func (l *link) useReserve(share float64) {
 		}
 		l.pass(TickInterval)
 	}
-	l.pass(turnPause)
+	l.pass(settleTime)
 }
 
 // connectMQTT returns what the follower's CONNECT is told.
@@ -30,8 +39,8 @@ func (f follower) connectMQTT(l *link) wire.Result {
 
 func TestAGatewayGetsTheLastPriorityCommandThatIsTaken(t *testing.T) {
 	l, _ := stoppedConsumer(t, 4<<20, 0)
-	known, idle := follower{"known", "valves/1/", true}, follower{"idle", "valves/2/", true}
-	unknown, issued := follower{"unknown", "valves/3/", true}, follower{"issued", "valves/4/", true}
+	known, idle := follower{name: "known", prefix: "valves/1/", gateway: true}, follower{name: "idle", prefix: "valves/2/", gateway: true}
+	unknown, issued := follower{name: "unknown", prefix: "valves/3/", gateway: true}, follower{name: "issued", prefix: "valves/4/", gateway: true}
 	follows := broker.AppendFollow(nil, 0, broker.RegisterMark{}, []broker.Follower{{Name: issued.name, Issued: 1, Prefixes: []string{issued.prefix}}})
 	expect(t, "the register", l.operate(follows), nil)
 	l.fill()
@@ -70,11 +79,11 @@ func TestABurstLeavesRoomForCommandsThoughThePrimarysDiskLags(t *testing.T) {
 
 func TestAReaderThatReconnectsWithoutEndTakesOnlyItsAllowance(t *testing.T) {
 	l, billing := stoppedConsumer(t, 4<<20, 0)
-	valve := follower{"valve", "valves/", true}
+	valve := follower{name: "valve", prefix: "valves/", gateway: true}
 	l.fill()
 	expect(t, "an open", valve.do(l, wire.PositionOpen, l.state.Commit), wire.OK)
 	expect(t, "a command", l.command(1, "valves/open"), wire.Applied)
-	l.useReserve(positionsShare)
+	l.useReserve(routineShare)
 	for range 2000 {
 		billing.connectMQTT(l)
 		valve.connectMQTT(l)
@@ -87,11 +96,12 @@ func TestTheMQTTConsumerThatHoldsAFullDiskConnects(t *testing.T) {
 	l, billing := stoppedConsumer(t, 2<<20, 0)
 	l.fill()
 	l.useReserve(priorityShare)
-	expect(t, "another consumer, which takes the turn", follower{name: "audit"}.connectMQTT(l), wire.Registered)
+	expect(t, "another consumer", follower{name: "audit"}.connectMQTT(l), wire.Registered)
+	l.useConsumersAllowance()
 	expect(t, "billing", billing.connectMQTT(l), wire.Registered)
 }
 
-func TestAllSharesOpenInOneTurn(t *testing.T) {
+func TestAllSharesOpenWithinOneAllowance(t *testing.T) {
 	const shares = 16
 	l, _ := stoppedConsumer(t, 4<<20, 0)
 	l.fill()
@@ -146,4 +156,15 @@ func TestCommandsStopWhenTheBackupsThatCommitThemHaveNoRoom(t *testing.T) {
 	}
 	c.pass(time.Second)
 	expect(t, "a command", l.command(1, "valves/7"), wire.RetryLater)
+}
+
+func TestOnlyRemediesAreLoggedOnASpentFileSystem(t *testing.T) {
+	l, _ := stoppedConsumer(t, 32<<20, 0)
+	l.shrink(100<<10, 0, 1, 2)
+	follows := broker.AppendFollow(nil, 0, broker.RegisterMark{}, []broker.Follower{{Name: "valve", Issued: 1, Prefixes: []string{"valves/"}}})
+	expect(t, "a gateway's hold", l.operate(follows), ErrNoSpace)
+	expect(t, "a limit on sessions", l.operate(broker.AppendConfigure(nil, broker.Limits{Sessions: 9}, broker.FieldSessions)), ErrNoSpace)
+	expect(t, "a revocation", l.operate(broker.AppendRevoke(nil, "valve", 1)), nil)
+	expect(t, "a limit on age", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxAge: time.Hour}, broker.FieldMaxAge)), nil)
+	expect(t, "deleting a consumer", l.operate(broker.AppendDropConsumer(nil, "billing", "")), nil)
 }

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/budget"
 	"corvale.example/harrowgate/internal/replica/grant"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -42,11 +43,11 @@ type term struct {
 	sweep     sweeping
 	unapplied *proposal // the last to be proposed, until it is applied
 
-	full       bool  // as last put in the queue
-	refusing   bool  // it is full, or refuses the largest holders
-	keepBytes  int64 // Limits.KeepBytes, as last put in the queue
-	holders    holders
-	allowances allowances
+	full      bool  // as last put in the queue
+	refusing  bool  // it is full, or refuses the largest holders
+	keepBytes int64 // Limits.KeepBytes, as last put in the queue
+	ration    budget.Ration
+	ageing    budget.Ageing
 
 	proposed, commanded time.Duration // when any entry was last proposed, and one with commands
 	delivered           time.Duration // when one was last applied
@@ -183,8 +184,8 @@ func (n *Node) seal(p *proposal, now time.Duration) {
 		p.numbers++
 	}
 	t.verdicts, t.spare, t.proposed, p.buf = through, buf, now, nil
+	n.moveTime()
 	t.unapplied = p
 	n.counts.Entries++
-	n.vsr.HoldTime(n.timeStandsStill())
 	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)
 }

@@ -266,5 +266,9 @@ func (d *disk) Free() (int64, error) { return 1 << 50, nil }
 
 func (d *disk) MakeRoom(int64, int64) error { return nil }
 
+func (d *disk) HoldReserve(int, int64) error { return nil }
+
+func (d *disk) Reserve() int64 { return 0 }
+
 // Reread implements vsr.Disk.
 func (d *disk) Reread(from vsr.Op, maxBytes int) ([]vsr.Entry, error) { return d.Read(from, maxBytes) }

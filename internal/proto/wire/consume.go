@@ -49,6 +49,8 @@ type Position struct {
 	Filter []byte `format:"5"`
 	// Unsubscribed marks the last advance of a gateway's MQTT subscription.
 	Unsubscribed bool `format:"5"`
+	// Optional marks an advance that nobody waits for. A full disk refuses it unless it lets enough log go. Its sender then reads on, and offers a higher number.
+	Optional bool `format:"5"`
 }
 
 // In a frame's operation, positionHasFilter says that a filter follows the prefix.
@@ -57,9 +59,12 @@ const positionHasFilter, positionUnsubscribed = 0x40, 0x20
 // positionOpenLate is what a frame has for an open that is Late.
 const positionOpenLate = PositionSettle + 1
 
+// positionAdvanceOptional is what a frame has for an advance that is Optional.
+const positionAdvanceOptional = positionOpenLate + 1
+
 // Format returns the lowest cluster format that understands the operation.
 func (m *Position) Format() Format {
-	if len(m.Filter) > 0 || m.Unsubscribed {
+	if len(m.Filter) > 0 || m.Unsubscribed || m.Optional {
 		return Format5
 	}
 	if m.Share.Count != 0 || m.Op == PositionSettle {
@@ -82,6 +87,8 @@ func (m *Position) Append(b []byte) []byte {
 	op := m.Op
 	if m.Late {
 		op = positionOpenLate
+	} else if m.Optional {
+		op = positionAdvanceOptional
 	}
 	flags := Flag(len(m.Filter) > 0, positionHasFilter) | Flag(m.Unsubscribed, positionUnsubscribed)
 	out := AppendU64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(op)|flags), m.Commit)
@@ -120,6 +127,8 @@ func (m *Position) Decode(body []byte) error {
 	}
 	if m.Op == positionOpenLate && m.Share.Count != 0 {
 		m.Op, m.Late = PositionOpen, true
+	} else if m.Op == positionAdvanceOptional {
+		m.Op, m.Optional = PositionAdvance, true
 	}
 	switch err := c.Finish("position"); {
 	case err != nil:

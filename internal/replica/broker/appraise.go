@@ -25,12 +25,8 @@ const (
 	SomeUse
 	// Advances means that a consumer commits a position that holds a record, though not the oldest part of the log.
 	Advances
-	// Renews is the use of a keep-alive that would lengthen a lease.
-	Renews
 	// Begins means that a consumer cannot go on until it has the answer. It may be the one that would free kept records.
 	Begins
-	// Confirms is the use of a barrier.
-	Confirms
 	// Delivers means that a gateway that has an unread record cannot go on until it has the answer.
 	Delivers
 	// Acknowledges means that a gateway says that it has read a record.
@@ -46,8 +42,10 @@ type Appraisal struct {
 	Use Use
 	// Passes is about how many bytes of log a command that Frees lets go.
 	Passes int64
-	// Covers says that a command that Unblocks would make a position over the records that hold the log, which have none.
-	Covers bool
+	// Optional is wire.Position.Optional.
+	Optional bool
+	// Strides says that an advance passes the last record of its prefix, or more log than the reach. So few of them follow each other.
+	Strides bool
 	// Behind is a position of its sender that holds a record, though not the oldest part of the log; or 0.
 	Behind wire.Commit
 	// Waning is the session of a submit that is no keep-alive, if a third of its lease has passed.
@@ -66,9 +64,10 @@ func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
 		case b.walk.wellFormed:
 			a = b.appraiseSubmit(near)
 		case cmd.Kind == wire.KindBarrier:
-			a.Use = Confirms
+			a.Use = NoUse // the primary confirms it without the log
 		case cmd.Kind == wire.KindPosition && p.Decode(cmd.Body) == nil:
-			a = b.appraisePosition(&p, near)
+			a = b.appraisePosition(&p, near, reach)
+			a.Optional = p.Optional
 		case cmd.Kind == wire.KindClose && c.Decode(cmd.Body) == nil && c.Session <= wire.SessionID(b.commit) && !b.isLive(c.Session):
 			a.Use = NoUse
 		}
@@ -81,7 +80,7 @@ func (b *Broker) appraiseSubmit(near int64) Appraisal {
 	w, a := b.walk, Appraisal{Use: NoUse}
 	switch s := &w.submit; {
 	case s.MQTT == nil && b.needsRenewal():
-		a.Use = Renews
+		a.Use = SomeUse
 	case s.MQTT == nil:
 		id := s.Session
 		if id == 0 {
@@ -100,10 +99,8 @@ func (b *Broker) appraiseSubmit(near int64) Appraisal {
 func (b *Broker) appraiseReader(near int64) Appraisal {
 	name := string(b.walk.command.Name)
 	if !b.walk.command.Gateway {
-		if f := b.retention.sweep.done; f.topic != 0 {
-			if c := b.consumers.slowestOf(b.topics.name(f.topic)); c != nil && c.owner == name {
-				return Appraisal{Use: Unblocks}
-			}
+		if b.holdsLog(name) {
+			return Appraisal{Use: Unblocks}
 		}
 		return Appraisal{Use: Begins}
 	}
@@ -118,6 +115,16 @@ func (b *Broker) appraiseReader(near int64) Appraisal {
 		}
 	}
 	return a
+}
+
+// holdsLog reports whether a credential owns the position that has yet to pass the oldest record that holds the log.
+func (b *Broker) holdsLog(owner string) bool {
+	f := b.retention.sweep.done
+	if f.topic == 0 {
+		return false
+	}
+	c := b.consumers.slowestOf(b.topics.name(f.topic))
+	return c != nil && c.owner == owner
 }
 
 // appraiseHold rates a gateway by the prefixes that it follows and has no position over.
@@ -147,16 +154,14 @@ func (b *Broker) holdsRecord(c *consumer) bool {
 // hasRecord reports whether a prefix has a record that the sweep has seen and not released.
 func (b *Broker) hasRecord(prefix []byte) bool { return b.release.ledger.prefix(prefix).oldest != none }
 
-func (b *Broker) appraisePosition(p *wire.Position, near int64) Appraisal {
+func (b *Broker) appraisePosition(p *wire.Position, near, reach int64) Appraisal {
 	if b.format < wire.Format2 {
 		return Appraisal{Use: Frees, Passes: int64(b.retained())} // any position holds the whole log
 	}
 	c := b.ownPosition(p)
 	switch {
 	case c == nil && b.namesPin(p):
-		cmd := &b.walk.command
-		makes := p.Op == wire.PositionOpen && cmd.Denied == 0 && b.consumers.byName[positionName(cmd, p)] == 0
-		return Appraisal{Use: Unblocks, Covers: makes && b.pin().Consumer == ""}
+		return Appraisal{Use: Unblocks}
 	case c == nil:
 		a := b.appraiseReader(near)
 		if cmd := &b.walk.command; cmd.Gateway && cmd.Denied == 0 && p.Op == wire.PositionOpen && b.hasRecord(p.Prefix) {
@@ -177,11 +182,11 @@ func (b *Broker) appraisePosition(p *wire.Position, near int64) Appraisal {
 		a.Use = b.appraiseReader(near).Use
 	case !b.holdsRecord(c):
 	case isNear:
-		return Appraisal{Use: Frees, Passes: b.passes(c, p)}
+		return Appraisal{Use: Frees, Passes: b.passes(c, p), Strides: b.catchesUp(c, p)}
 	case c.gateway != "":
 		a.Use = Acknowledges
 	case p.Op == wire.PositionAdvance:
-		a.Use = Advances
+		a.Use, a.Strides = Advances, b.catchesUp(c, p) || b.passes(c, p) >= reach
 	}
 	if b.holdsRecord(c) {
 		a.Behind = c.position
@@ -192,10 +197,15 @@ func (b *Broker) appraisePosition(p *wire.Position, near int64) Appraisal {
 // passes returns about how many bytes of log a position would cease to hold.
 func (b *Broker) passes(c *consumer, p *wire.Position) int64 {
 	to := p.Commit
-	if p.Op == wire.PositionDelete || to >= b.release.ledger.prefix([]byte(c.prefix)).newest {
+	if p.Op == wire.PositionDelete || b.catchesUp(c, p) {
 		to = b.commit
 	}
 	return max(0, b.bytesAt(to)-b.bytesAt(max(c.position, b.heldFrom())))
+}
+
+// catchesUp reports whether an advance passes the last record of its prefix that the sweep has seen.
+func (b *Broker) catchesUp(c *consumer, p *wire.Position) bool {
+	return p.Commit >= b.release.ledger.prefix([]byte(c.prefix)).newest
 }
 
 // bytesAt estimates the bytes of log up to a commit number, from the marks on either side of it.

@@ -118,25 +118,6 @@ func (b *Broker) watchExpiry(s *mqttSession) {
 // Expiring reports whether some session may expire, which it does only as entries move log time on.
 func (b *Broker) Expiring() bool { return len(b.mqtt.reviews) > 0 }
 
-// ExpiryMayFree reports whether the disk is full, and some session that holds records is to expire meanwhile.
-func (b *Broker) ExpiryMayFree() bool {
-	if !b.table.Frozen() || !b.Expiring() {
-		return false
-	}
-	for name, position := range b.consumers.shared.first { // consumers are few, and gateways' sessions are many
-		if !wire.IsMQTTPosition(name) {
-			continue
-		}
-		owner := wire.KeyOf(b.consumers.pool.At(position).owner)
-		for seat := range wire.MaxMQTTSeats {
-			if ref := b.mqtt.table.Find(seatKey(&owner, seat)); ref != 0 && b.mqtt.table.At(ref).isAbsentConsumer() && b.leavesUnread(b.mqtt.table.At(ref)) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // expireMQTT follows each entry's commands. Void reviews are not counted, since a replica that has restarted lacks them.
 func (b *Broker) expireMQTT() {
 	m := &b.mqtt

@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/budget"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -50,7 +51,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 			YieldedMS: uint64(node.Health.Yielded.Milliseconds()),
 		},
 	}
-	if stats.Full && !node.DiskFull && node.Room.Shortage != replica.CheckpointShortage {
+	if stats.Full && !node.DiskFull && node.Room.Shortage != budget.CheckpointShortage {
 		s.Log.FullBecause = admin.FullElsewhere
 	}
 	s.Log.Refused, s.Log.Holders = refusals(&node)

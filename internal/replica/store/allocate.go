@@ -64,7 +64,8 @@ func (s *Store) recycled(size int64) (old spare) {
 		return old
 	}
 	if free, err := s.fs.Free(); err == nil && free < size+int64(s.fs.BlockSize()) {
-		if p, ok := s.reserve.take(); ok {
+		// Most of a larger piece would never be written.
+		if p, ok := s.reserve.takeIf(func(p piece) bool { return p.size <= s.opts.SegmentSize }); ok {
 			return spare{name: p.name, allocated: p.size}
 		}
 	}
@@ -111,6 +112,9 @@ func (s *Store) prepareNextCheckpoint() error {
 		name, mode = checkpointName(s.checkpoints[1].at.Op), vfs.Direct
 	}
 	s.mu.Unlock()
+	if free, err := s.fs.Free(); err != nil || free < size+s.reserve.held() {
+		return nil //nolint:nilerr // Space is short already, and the log may be counting on what there is.
+	}
 	f, err := s.reserve.fs.Open(name, mode)
 	if err == nil {
 		err = errors.Join(f.Allocate(size+size/8), f.Close())

@@ -35,13 +35,13 @@ func (s *Store) Used() int64 { return s.Usage().Used() }
 func (s *Store) Checkpoints() int64 { return s.Usage().Checkpoints }
 
 // Free returns how many more bytes the store could take: those that the file system has free, and
-// those that are allocated for the log and the reserve. It does not count Usage.Spare.
+// those that are allocated for the log and the reserve. It does not count spare segments.
 func (s *Store) Free() (int64, error) {
 	free, err := s.fs.Free()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, seg := range s.segments {
-		free += max(0, seg.allocated-seg.size)
+		free += max(0, seg.allocated-seg.end)
 	}
 	return free + s.reserve.held(), err
 }

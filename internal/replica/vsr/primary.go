@@ -32,6 +32,7 @@ type primary struct {
 	acked     [MaxReplicas]Op
 	stamped   time.Duration // when the head was made
 	holdsTime bool
+	leap      time.Duration // see LeapTime
 	quorate   time.Duration // when a quorum was last in touch
 	stored    Op            // by a quorum,
 	worked    time.Duration // and when that last rose, or nothing hindered it
@@ -126,14 +127,18 @@ func (r *Replica) Skip(numbers wire.Commit) { r.primary.skip = numbers }
 // HoldTime says whether the entries that this view proposes from now on leave log time as it is.
 func (r *Replica) HoldTime(hold bool) { r.primary.holdsTime = hold }
 
+// LeapTime has the next entry that this view proposes move log time on by at least so much, unless that is held.
+func (r *Replica) LeapTime(by time.Duration) { r.primary.leap = by }
+
 func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 	r.assert(r.mode == leading, "only a primary proposes")
 	head := r.log.head()
 	at := min(head.Time+r.now-r.primary.stamped, r.log.header(r.commit).Time+maxTimeLead)
+	at = max(at, head.Time+r.primary.leap)
 	if r.primary.holdsTime {
 		at = head.Time
 	}
-	r.primary.stamped = r.now
+	r.primary.stamped, r.primary.leap = r.now, 0
 	e := Seal(Header{
 		Parent: head.Sum, View: r.meta.View, Op: head.Op + 1, Commit: r.commit, Time: max(at, head.Time),
 		Last: head.Last + r.primary.skip + wire.Commit(numbers), Numbers: uint32(numbers), Kind: kind,

@@ -287,7 +287,7 @@ var bugs = []bug{
 		"min(now-b.sent, longestTrip)", "now - b.sent",
 	},
 	{
-		"the keeper and a reader wait for each other on a full disk", "internal/replica/ration.go",
+		"the keeper and a reader wait for each other on a full disk", "internal/replica/disk.go",
 		"n.makeWayFor(a.Behind)", "_ = a.Behind",
 	},
 	{
@@ -634,7 +634,7 @@ var bugs = []bug{
 		"return i != none && !r.dialer.dials[i].unwanted", "return i != none && !r.dialer.dials[i].unwanted && r.dialer.dials[i].waited < time.Nanosecond",
 	},
 	{
-		"a full disk refuses the commit that would free it", "internal/replica/ration.go",
-		"overdraft < readersShare || gains || n.mayOverrun() || allowed()", "overdraft < positionsShare",
+		"a full disk refuses the commit that would free it", "internal/replica/budget/ration.go",
+		"	case a.Use == broker.NoUse:\n", "	case a.Use == broker.NoUse || a.Use == broker.Frees && s.Overdraft >= RoutineShare:\n",
 	},
 }

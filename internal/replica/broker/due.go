@@ -1,0 +1,74 @@
+package broker
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// Due is what the passing of log time would do for a full disk.
+type Due struct {
+	// Pending says that an age limit, or the end of an MQTT session, is to release records after In.
+	Pending bool
+	In      time.Duration
+	// Absent are the consumers of those sessions. Time must not count against one that could not come back.
+	Absent []AbsentConsumer
+}
+
+// An AbsentConsumer has left an MQTT session that has unread records, and that will expire.
+type AbsentConsumer struct {
+	Name     string
+	HoldsLog bool // it has yet to read the oldest record that holds the log
+}
+
+// Due returns the zero Due unless the disk is full.
+func (b *Broker) Due() Due {
+	if !b.table.Frozen() {
+		return Due{}
+	}
+	d := Due{In: math.MaxInt64}
+	if b.limits.MaxAge > 0 && b.Floor() < b.commit {
+		d.Pending, d.In = true, b.untilAged()
+	}
+	if !b.Expiring() {
+		return d
+	}
+	for name, position := range b.consumers.shared.first { // consumers are few, and gateways' sessions are many
+		owner := b.consumers.pool.At(position).owner
+		if !wire.IsMQTTPosition(name) || slices.ContainsFunc(d.Absent, func(c AbsentConsumer) bool { return c.Name == owner }) {
+			continue
+		}
+		if in, found := b.untilExpiry(owner); found {
+			d.Pending, d.In = true, min(d.In, in)
+			d.Absent = append(d.Absent, AbsentConsumer{owner, b.holdsLog(owner)})
+		}
+	}
+	return d
+}
+
+// untilAged returns the log time until the age limit passes the next mark, or until an entry would leave one.
+func (b *Broker) untilAged() time.Duration {
+	r := &b.retention
+	if next := sort.Search(len(r.marks), func(i int) bool { return r.marks[i].commit > b.release.cut.commit }); next < len(r.marks) {
+		return b.limits.MaxAge - (b.time - r.marks[next].time)
+	}
+	return max(minMarkTime, (b.time-r.floor.time)/marksPerLog)
+}
+
+// untilExpiry returns the log time until the first of a consumer's absent sessions that have unread records ends.
+func (b *Broker) untilExpiry(consumer string) (in time.Duration, found bool) {
+	in, key := math.MaxInt64, wire.KeyOf(consumer)
+	for seat := range wire.MaxMQTTSeats {
+		ref := b.mqtt.table.Find(seatKey(&key, seat))
+		if ref == 0 {
+			continue
+		}
+		if s := b.mqtt.table.At(ref); s.isAbsentConsumer() && b.leavesUnread(s) {
+			in, found = min(in, max(b.logTimeLeft(s), s.term.review-b.time)), true
+		}
+	}
+	return in, found
+}

@@ -1,0 +1,30 @@
+package broker
+
+import "corvale.example/harrowgate/internal/proto/wire"
+
+// IsRemedy reports whether each of an operator's commands is a remedy for a full disk, and so is logged
+// however little space is left. Any other is refused when a file system has hardly any.
+//
+// A command belongs here if it is small, and either lets log go or must precede one that does.
+// A new kind of command is no remedy until it is listed.
+func IsRemedy(commands []byte) bool {
+	var cmd wire.Command
+	for len(commands) > 0 {
+		var err error
+		if commands, err = cmd.Next(commands); err != nil {
+			return false
+		}
+		switch cmd.Kind {
+		case kindDropConsumer, kindDropTopics:
+		case kindRevoke: // it ends a gateway's holds, and must never wait for space in any case
+		case kindRemakeName, kindFinishRestore, kindConfirmDisks: // nothing is released until a restore is finished
+		case kindConfigure:
+			if len(cmd.Body) == 0 || Fields(cmd.Body[0])&(FieldMaxAge|FieldMaxBytes) == 0 {
+				return false
+			}
+		default:
+			return false
+		}
+	}
+	return true
+}

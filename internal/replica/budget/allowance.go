@@ -1,0 +1,52 @@
+package budget
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// firstPause follows an allowance that is used up. Each later pause is twice as long, so a reader that
+	// restarts without end takes a dozen allowances in a week, and one that has been mended waits no longer than it was broken.
+	firstPause   = 5 * time.Minute
+	maxDoublings = 16
+	// maxAllowances bounds the credentials that are remembered. The one that has been silent longest starts afresh.
+	maxAllowances = 1 << 16
+)
+
+// An allowance is log for commands that free nothing by themselves. The zero allowance is whole.
+type allowance struct {
+	spent  int64
+	renews time.Duration // if it is used up
+	pauses uint8
+}
+
+func (a *allowance) has(now time.Duration) bool { return now >= a.renews }
+
+// spend takes so many bytes from an allowance of a size, unless it is used up.
+func (a *allowance) spend(now time.Duration, bytes, size int64) bool {
+	if !a.has(now) {
+		return false
+	}
+	if a.spent += bytes; a.spent >= size {
+		a.spent, a.renews, a.pauses = 0, now+firstPause<<a.pauses, min(a.pauses+1, maxDoublings)
+	}
+	return true
+}
+
+// allowances has one for each credential.
+type allowances struct{ list flat.LRU[allowance] }
+
+func (a *allowances) of(name string) *allowance {
+	key := wire.KeyOf(name)
+	if ref := a.list.Find(&key); ref != 0 {
+		return a.list.Use(ref)
+	}
+	if a.list.Len() == maxAllowances {
+		a.list.Remove(a.list.Oldest())
+	}
+	_, added := a.list.Add(&key)
+	return added
+}

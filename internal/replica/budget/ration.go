@@ -1,0 +1,120 @@
+package budget
+
+import (
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/health"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// Each sort of command stops at a share of the reserve. Ordinary writes stop where it begins, and remedies never.
+const (
+	// RoutineShare ends whatever neither is a priority credential's nor lets a reader go on.
+	RoutineShare = 0.3
+	// PriorityShare ends all that priority credentials send.
+	PriorityShare = 0.6
+	// deliveryShare ends what gateways need in order to read those writes.
+	deliveryShare = 0.7
+
+	// The later shares count only within a file system's reserve. Passing a budget harms nobody,
+	// and a budget that has been lowered may be far behind the log.
+
+	// consumersShare ends what consumers need in order to read, but for the one that holds the log.
+	consumersShare = 0.8
+	// operatorsShare ends operators' changes that are no remedies.
+	operatorsShare = 0.9
+)
+
+// LeastGain is how many times its own size a command must let go to be a remedy. It brings
+// entries of the sweep after it, and the log is trimmed only by whole segments.
+const LeastGain = 4
+
+// lastGain takes its place on a spent file system, where all the commits that free one segment must fit in what is left.
+const lastGain = 32
+
+// A Ration decides which commands one primary logs. The zero Ration is ready for use.
+type Ration struct {
+	holders holders
+
+	// Readers need the reserve for steps that free nothing by themselves, and that a broken one may repeat without end.
+	credentials allowances
+	consumers   allowance // of all that do not hold the log, so that they leave room for priority writes
+}
+
+// Renew makes every allowance whole. It is for the end of a shortage.
+func (r *Ration) Renew() { r.credentials, r.consumers = allowances{}, allowance{} }
+
+// Holders lists the credentials that are refused for what they hold, largest first.
+func (r *Ration) Holders(s *Standing, unreleased []broker.Sample) []Holder {
+	r.holders.count(unreleased)
+	return r.holders.refused(s.Space)
+}
+
+// AdmitsWrite reports whether a submit or a close is logged, whatever else it may achieve.
+func (r *Ration) AdmitsWrite(s *Standing, unreleased []broker.Sample, cmd *wire.Command) bool {
+	r.holders.count(unreleased)
+	room := !s.Full && s.Room > 0 || cmd.Priority && s.Overdraft < PriorityShare
+	return room && (cmd.Kind == wire.KindClose || !r.holders.tooMuch(r.holders.byName[string(cmd.Name)], s.Space))
+}
+
+// AdmitsChange reports whether an operator's change is logged. The Standing counts its bytes.
+func AdmitsChange(s *Standing, commands []byte) bool {
+	return !s.reaches(operatorsShare) || broker.IsRemedy(commands)
+}
+
+// Admits reports whether a client's command is logged for the use that it has apart from its writes, and charges it if so.
+func (r *Ration) Admits(s *Standing, cmd *wire.Command, a *broker.Appraisal) bool {
+	cost := int64(cmd.Size() + vsr.HeaderSize)
+	own := func() *allowance { return r.credentials.of(string(cmd.Name)) }
+	allowed := func() bool { return own().spend(s.Now, cost, allowanceSize(s.Reserve, cmd.Gateway)) }
+	switch {
+	case a.Use == broker.NoUse:
+		return false
+	case a.Use == broker.Frees && a.Passes >= LeastGain*cost && (s.Leeway != health.Spent || a.Passes >= lastGain*cost):
+		if s.Full {
+			*own() = allowance{}
+		}
+		return true
+	case s.Leeway == health.Spent:
+		return false
+	case s.Overdraft < RoutineShare || cmd.Priority && s.Overdraft < PriorityShare:
+		return true
+	case a.Optional && !a.Strides:
+		return false // its reader goes on, and will offer a higher number
+	}
+	switch a.Use {
+	case broker.Frees:
+		// Its reader waits for it. With records smaller than a commit, the log must then grow before it can shrink.
+		return !s.reaches(consumersShare) || allowed()
+	case broker.Unblocks:
+		return allowed()
+	case broker.Begins, broker.Advances:
+		return r.admitsConsumers(s) && (a.Strides || allowed()) && r.consumers.spend(s.Now, cost, s.Reserve/8)
+	case broker.Delivers:
+		return s.Overdraft < deliveryShare && allowed()
+	case broker.Acknowledges:
+		return s.Overdraft < deliveryShare
+	}
+	return false
+}
+
+func (r *Ration) admitsConsumers(s *Standing) bool {
+	return !s.reaches(consumersShare) && r.consumers.has(s.Now)
+}
+
+// WouldAdmit reports whether a consumer could connect now.
+func (r *Ration) WouldAdmit(s *Standing, c broker.AbsentConsumer) bool {
+	if s.Leeway == health.Spent {
+		return false
+	}
+	return s.Overdraft < RoutineShare || r.credentials.of(c.Name).has(s.Now) && (c.HoldsLog || r.admitsConsumers(s))
+}
+
+// allowanceSize is larger for a consumer, which may have to open hundreds of shares.
+func allowanceSize(reserve int64, gateway bool) int64 {
+	most := int64(64 << 10)
+	if gateway {
+		most = 4 << 10
+	}
+	return min(most, max(reserve/32, 1<<10))
+}
