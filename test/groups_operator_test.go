@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,7 +52,7 @@ func TestAChangeSucceedsOnlyWhenEveryGroupHasIt(t *testing.T) {
 	c.must(local.Each(c.Group(1), (*local.Replica).Stop))
 	c.commandFails(argv("status"), "group 1 has NO PRIMARY", "replica-1-0 is unreachable")
 	c.commandFails(argv("credential revoke stolen --allow-unknown --timeout 3s"), "group 1: found no primary")
-	c.commandFails(argv("limits --sessions 77 --timeout 3s"), "group 1: found no primary", "run this again")
+	c.commandFails(argv("limits --sessions 77 --timeout 3s"), "group 1: found no primary", "gets it from the others")
 	if s := c.primaryOf(2); s.Revocations != 1 || s.Limits.Sessions != 77 {
 		t.Errorf("a stopped group kept the changes from group 2: %+v", s)
 	}
@@ -62,13 +63,13 @@ func TestAChangeSucceedsOnlyWhenEveryGroupHasIt(t *testing.T) {
 		return mentions(err.Error(), []string{"start --without 1-2"})
 	})
 	c.command(argv("start --without 1-2"))
-	c.awaitStatus("the groups' limits differ")
-	c.commandFails(argv("limits"), "differ")
-	c.command(argv("limits --sessions 77"))
-	c.command(argv("credential revoke --again"))
-	if s := c.primaryOf(1); s.Revocations != 1 {
-		t.Errorf("group 1: %+v", s)
-	}
+	c.eventually("group 1 has both changes, with no further command", func() error {
+		if s := c.primaryOf(1); s.Revocations != 1 || s.Limits.Sessions != 77 {
+			return fmt.Errorf("it has %d revocations and %+v", s.Revocations, s.Limits)
+		}
+		return nil
+	})
+	c.command(argv("limits"), "77")
 }
 
 func TestOneGroupIsSalvagedWhileTheOthersGoOn(t *testing.T) {

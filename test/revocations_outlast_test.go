@@ -150,10 +150,12 @@ func TestAPendingRevocationIsShownAsSuchAndThenCommitted(t *testing.T) {
 	c.commandFails(argv("credential revoke thief --timeout 200ms"), "pending")
 	c.must(c.EachReplica((*local.Replica).Start))
 	c.ready()
-	if state := c.listedState("thief"); state != "pending" {
-		t.Errorf("a certificate that works is listed as %s", state)
-	}
+	c.command(argv("status"), "NOT in force", "thief", "--again")
 	c.command(argv("limits"))
+	if state := c.listedState("thief"); state != "pending" {
+		t.Errorf("after commands that only read, a certificate that worked is listed as %s", state)
+	}
+	c.command(argv("credential revoke --again"))
 	c.awaitApplied(stolen)
 	c.must(c.EachReplica((*local.Replica).Kill))
 	if state := c.listedState("thief"); state != "revoked" {
@@ -193,7 +195,7 @@ func TestAnAbandonedReplacementShutsNobodyOut(t *testing.T) {
 	c.must(c.Config.RecordRevocations(config.RevocationAsked, []config.Revocation{{Name: r.Name, IssuedBefore: uint64(time.Now().UnixNano())}}))
 	c.commandFails(argv("credential revoke --again"), "NOT revoked")
 	c.must(r.Kill())
-	c.command(argv("limits"))
+	c.command(argv("credential revoke --again"))
 	if seen, err := c.Admin.InspectPrimary(c.ctx(), r.Name); err != nil || seen.RevokedBefore != 0 {
 		t.Errorf("it is revoked before %d: %v", seen.RevokedBefore, err)
 	}
@@ -215,14 +217,16 @@ func (c *cluster) replaceInAnOutage() (old *pki.Credential, heal func()) {
 	return old, heal
 }
 
-func TestAReplicaThatIsRevokedByNameInAnOutageIsShutOutByTheNextCommand(t *testing.T) {
+func TestAReplicaThatIsRevokedByNameInAnOutageIsShutOutWhenThatIsRepeated(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, Faults: true})
 	old, heal := c.replaceInAnOutage()
-	c.commandFails(append(argv("credential revoke "+old.Name+" --timeout 1s --keep"), c.Config.CredentialPath(old.Name)), "next command")
+	revoke := append(argv("credential revoke "+old.Name+" --keep"), c.Config.CredentialPath(old.Name))
+	c.commandFails(append(revoke, "--timeout", "1s"), "NOT in force")
 	heal()
 	c.store("served", 1)
 
-	c.command(argv("limits"))
+	c.command(argv("status"), "NOT in force", old.Name)
+	c.command(revoke)
 	if seen, err := c.Admin.InspectPrimary(c.ctx(), old.Name); err != nil || seen.RevokedBefore <= old.Issued {
 		t.Fatalf("it is revoked only before %d: %v", seen.RevokedBefore, err)
 	}
@@ -238,7 +242,7 @@ func TestPuttingTheOldCertificateBackInTheFolderDoesNotRevokeIt(t *testing.T) {
 	heal()
 	c.store("served", 1)
 
-	c.command(argv("limits"))
+	c.commandFails(argv("credential revoke --again"), "NOT revoked")
 	if seen, err := c.Admin.InspectPrimary(c.ctx(), old.Name); err != nil || seen.RevokedBefore != 0 {
 		t.Fatalf("it is revoked before %d: %v", seen.RevokedBefore, err)
 	}
@@ -251,13 +255,13 @@ func TestAPendingReplacementWaitsForTheNewMachine(t *testing.T) {
 	heal()
 	c.store("served", 1)
 
-	c.command(argv("limits")) // the old machine may have been repaired, and be restarting
+	c.commandFails(argv("credential revoke --again"), "NOT revoked") // the old machine may have been repaired, and be restarting
 	if seen, err := c.Admin.InspectPrimary(c.ctx(), r.Name); err != nil || seen.RevokedBefore != 0 {
 		t.Fatalf("it is revoked before %d: %v", seen.RevokedBefore, err)
 	}
 	c.must(r.Start())
 	c.ready()
-	c.command(argv("limits"))
+	c.command(argv("credential revoke --again"))
 	c.awaitApplied(old)
 }
 

@@ -71,6 +71,8 @@ func (*double) Opening() bool { return false }
 
 func (*double) Date() time.Time { return time.Now() }
 
+func (*double) Directory(context.Context) (admin.Directory, error) { return admin.Directory{}, nil }
+
 func (d *double) Status(ctx context.Context) (admin.Status, error) {
 	s, err := d.c.Admin.ReplicaStatus(ctx, (d.index+1)%len(d.c.Replicas))
 	s.Index, s.IsPrimary = d.index, false

@@ -15,6 +15,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/revoking"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -98,6 +99,7 @@ Without a quorum, only what no later entry can change is given as an answer.`,
 // inspect also returns the memory of the most advanced replica.
 func (op *operator) inspect(ctx context.Context, name string) (*inspection, *admin.Credential, error) {
 	in := &inspection{Name: name, inGroup: op.inGroup()}
+	op.learnEdges(ctx)
 	var wg sync.WaitGroup
 	wg.Go(func() {
 		all, _ := op.throttled(ctx) // an edge that is down throttles nobody
@@ -180,7 +182,7 @@ func (op *operator) certificateFindings(name string, held *pki.Credential, seen 
 
 func (in *inspection) stateFindings(seen *admin.Credential, held *pki.Credential) (findings []string) {
 	if seen.RevokedBefore > 0 && held == nil {
-		findings = append(findings, "its certificates issued before "+formatIssued(seen.RevokedBefore)+" are revoked")
+		findings = append(findings, "its certificates issued before "+revoking.FormatTime(seen.RevokedBefore)+" are revoked")
 	}
 	if seen.DiskFull {
 		findings = append(findings, "the disk budget is used up, so every new write is told to retry later")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/revoking"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -31,9 +31,9 @@ issued later works, so a name can be given to a new device.
 A name that neither this folder nor the cluster knows is revoked too, but the
 command then fails, since the device that was meant may still be working.
 
-The folder records each revocation. If the cluster lacks one, because it was out
-of reach or has been restored, the next command that reaches it commits that.
-So does a salvage. --again does only this, and fails unless it succeeds.`,
+A group that is down gets it from the others when it is back. The folder also
+records each revocation. If the whole cluster was out of reach, "status" warns of
+that, and --again commits it. So do "salvage" and "restore finish".`,
 		Example: `  harrowgate credential revoke gw-17 --dir grid
   harrowgate credential revoke gw-17 --keep gw-17.pem --dir grid    # finish a rotation
   harrowgate credential revoke --list fleet.csv --keep fleet --dir grid    # or a fleet's
@@ -72,7 +72,7 @@ So does a salvage. --again does only this, and fails unless it succeeds.`,
 		if len(*keep) > 0 {
 			_ = op.tellFollowers(ctx) // so that the hold passes to the kept certificate; a failure is reported afterwards
 		}
-		changed, err := op.revoke(ctx, cmd.ErrOrStderr(), revocations)
+		commit, err := op.revoker().Revoke(ctx, revocations)
 		if err == nil && len(*keep) == 0 {
 			err = checkCovered(revocations, register)
 		}
@@ -82,70 +82,43 @@ So does a salvage. --again does only this, and fails unless it succeeds.`,
 		if err != nil {
 			return err
 		}
-		return printRevoked(op, revocations, changed)
+		return printRevoked(op, revocations, commit)
 	})
 }
 
-// recordRevocations only warns of a failure, which must not stand in the way of the revocation.
-func (op *operator) recordRevocations(warnings io.Writer, stage config.RevocationStage, revocations []admin.Revocation) {
-	list := make([]config.Revocation, len(revocations))
-	for i, r := range revocations {
-		list[i] = config.Revocation(r)
-	}
-	if err := op.cluster.RecordRevocations(stage, list); err != nil && (stage == config.RevocationAsked || stage == config.RevocationOrdered) {
-		fmt.Fprintln(warnings, "harrowgate: the folder cannot record this revocation, so repeat it after any restore or salvage:", err)
-	}
+func (op *operator) revoker() revoking.Revoker {
+	warn := func(err error) { fmt.Fprintln(op.cmd.ErrOrStderr(), "harrowgate:", err) }
+	return revoking.Revoker{Cluster: op.cluster, Groups: op.groups, Timeout: op.timeout, Warn: warn}
 }
 
-// revoke succeeds only when every group has all the revocations. It records them first, so that
-// even one which finds the cluster down is committed later, and then records what became of them.
-func (op *operator) revoke(ctx context.Context, warnings io.Writer, revocations []admin.Revocation) (admin.Changed, error) {
-	op.recordRevocations(warnings, config.RevocationOrdered, slices.DeleteFunc(slices.Clone(revocations), func(r admin.Revocation) bool {
-		_, _, isReplica := op.seatOf(r.Name)
-		return !isReplica
-	}))
-	op.recordRevocations(warnings, config.RevocationAsked, revocations)
-	results, err := eachGroup(op, func(op *operator) (revoking, error) { return op.revokeInGroup(ctx, revocations) })
-	everywhere, somewhere, refused := len(revocations), 0, true
-	for _, r := range results {
-		everywhere, somewhere, refused = min(everywhere, r.done), max(somewhere, r.done), refused && r.refused
+func (op *operator) revokeAgain(ctx context.Context, names []string) error {
+	if len(names) > 0 {
+		return errors.New("--again takes no names: it commits all that the folder has recorded")
 	}
-	op.recordRevocations(warnings, config.RevocationApplied, revocations[:everywhere])
+	done, err := op.revoker().Again(ctx, op.tellFollowers)
+	if err != nil {
+		return err
+	}
+	return op.printf(map[string]any{"revoked": done.Names, "commit": done.Commit},
+		"Committed the recorded revocations of %d names. The cluster had lacked %d.", done.Names, done.Committed)
+}
+
+// revocationWarnings names those of the folder's revocations that have never reached the group.
+func (op *operator) revocationWarnings(ctx context.Context, s clusterStatus) []string {
+	names, err := op.revoker().Pending(ctx, op.client, s.Overview)
 	switch {
-	case refused:
-		op.recordRevocations(warnings, config.RevocationRefused, revocations[somewhere:])
-	case everywhere < len(revocations):
-		err = fmt.Errorf("%w. The rest is pending: the next command from this folder that reaches the cluster commits it", err)
+	case err != nil:
+		return []string{"the folder's record of revocations cannot be checked: " + err.Error()}
+	case len(names) > 0:
+		return []string{fmt.Sprintf("%d revocations from this folder are NOT in force, such as those of %q: run \"harrowgate credential revoke --again\"",
+			len(names), names[:min(len(names), shownNames)])}
 	}
-	return admin.Changed{Commit: results[0].commit}, err
+	return nil
 }
 
-// revoking is how far one group has got with a list.
-type revoking struct {
-	done    int
-	commit  uint64
-	refused bool // it will not take the rest
-}
-
-func (op *operator) revokeInGroup(ctx context.Context, revocations []admin.Revocation) (r revoking, _ error) {
-	for chunk := range slices.Chunk(revocations, admin.MaxRevoke) {
-		step, cancel := context.WithTimeout(ctx, op.timeout)
-		changed, err := op.client.Commit(step, admin.Change{Revoke: chunk})
-		cancel()
-		if err != nil {
-			r.refused = errors.Is(err, admin.ErrInvalid)
-			return r, fmt.Errorf("%w (%d of %d names are known to be revoked; it is safe to run this again)", err, r.done, len(revocations))
-		}
-		r.done, r.commit = r.done+len(chunk), changed.Commit
-	}
-	step, cancel := context.WithTimeout(ctx, op.timeout)
-	defer cancel()
-	return r, op.client.AwaitRevocationsSaved(step, r.commit)
-}
-
-func printRevoked(op *operator, revocations []admin.Revocation, changed admin.Changed) error {
+func printRevoked(op *operator, revocations []admin.Revocation, commit uint64) error {
 	who, before := quote(revocations[0].Name), revocations[0].IssuedBefore
-	when := formatIssued(before)
+	when := revoking.FormatTime(before)
 	for _, r := range revocations[1:] {
 		if r.IssuedBefore != before {
 			before, when = min(before, r.IssuedBefore), "the kept ones"
@@ -154,12 +127,8 @@ func printRevoked(op *operator, revocations []admin.Revocation, changed admin.Ch
 	if len(revocations) > 1 {
 		who = fmt.Sprintf("%d names", len(revocations))
 	}
-	return op.printf(map[string]any{"revoked": len(revocations), "issued_before": before, "commit": changed.Commit},
+	return op.printf(map[string]any{"revoked": len(revocations), "issued_before": before, "commit": commit},
 		"Revoked the certificates of %s issued before %s.", who, when)
-}
-
-func formatIssued(unixNanos uint64) string {
-	return time.Unix(0, int64(unixNanos)).UTC().Format(time.RFC3339)
 }
 
 // checkLockout refuses to shut out a replica, or the operator, altogether.
@@ -186,7 +155,7 @@ func checkCovered(revocations []admin.Revocation, register config.Register) erro
 		for _, g := range register.Grants[r.Name] {
 			if g.Issued >= r.IssuedBefore {
 				return fmt.Errorf("a certificate of %s still works: it is dated %s, which this machine's clock has not reached. Check the clock, and run this again after that time",
-					quote(r.Name), formatIssued(g.Issued))
+					quote(r.Name), revoking.FormatTime(g.Issued))
 			}
 		}
 	}

@@ -30,6 +30,7 @@ func newThrottledCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
+		op.learnEdges(ctx)
 		list, unanswered := op.throttled(ctx)
 		return errors.Join(unanswered, op.print(map[string]any{"throttled": orEmpty(list)}, func(w io.Writer) {
 			tableRow(w, "CREDENTIAL", "EDGE", "CAUSE", "REFUSALS", "CONNECTIONS", "LAST OFFENCE")

@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/revoking"
 )
 
 // tellFollowers has the cluster hold records for the gateways that this folder has issued with --follow.
@@ -94,7 +95,7 @@ func (is *issuer) hold(ctx context.Context, grants []config.Grant) error {
 		before := is.rights.before[g.Name]
 		if before.Issued > now { // the cluster goes by a name's newest certificate
 			return fmt.Errorf("nothing was issued: the last certificate of %s is dated %s, which this machine's clock has not reached",
-				quote(g.Name), formatIssued(before.Issued))
+				quote(g.Name), revoking.FormatTime(before.Issued))
 		}
 		prefixes := slices.Concat(g.Follow, before.Follow)
 		slices.Sort(prefixes)

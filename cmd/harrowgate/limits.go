@@ -129,14 +129,14 @@ func fromMillis(ms int64) config.Duration {
 // statuses after it.
 func (op *operator) configure(ctx context.Context, change admin.Configure) ([]admin.Status, error) {
 	if change != (admin.Configure{}) {
-		if _, err := op.groups.Commit(ctx, admin.Change{Configure: &change}); err != nil {
+		if err := op.groups.Configure(ctx, change); err != nil {
 			return nil, err
 		}
 	}
 	return eachGroup(op, func(op *operator) (admin.Status, error) { return op.client.Primary(ctx) })
 }
 
-// checkAlike finds what is left of a change that reached only some groups.
+// checkAlike finds a limit that a salvage has raised in one group, or a change from before format 5 that reached only some.
 func checkAlike(primaries []admin.Status) error {
 	for _, s := range primaries {
 		switch {

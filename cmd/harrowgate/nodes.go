@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,41 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 func init() {
-	register(newAddEdgeCommand)
 	register(newRenewCommand)
-}
-
-func newAddEdgeCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "add-edge HOST",
-		Short:   "Make the folder of one more edge",
-		Long:    "Make the folder of one more edge. No running node needs to be told or restarted.",
-		Example: "  harrowgate add-edge e2.example.net --dir grid",
-		Args:    oneArgument("the edge's host"),
-	}
-	basePort := cmd.Flags().Int("base-port", 0, "as for init; the edge takes the host's first unused ports (default: the cluster's)")
-	return onFolder(alone(cmd), func(_ context.Context, op *operator, args []string) error {
-		if err := config.CheckHost(args[0]); err != nil {
-			return err
-		}
-		authority, err := op.cluster.Authority()
-		if err != nil {
-			return err
-		}
-		addresses := op.cluster.NextEdge(args[0], cmp.Or(*basePort, op.cluster.BasePort()))
-		index, err := op.cluster.AddEdge(authority, addresses)
-		if err != nil {
-			return err
-		}
-		node := edgeFolder(op.cluster, index)
-		return op.printf(node, "Copy %s to %s and run there: harrowgate edge --dir %s\nGateways reach it at %s and https://%s.",
-			node.Dir, node.Host, node.Name, addresses.Binary, addresses.HTTPS)
-	})
 }
 
 func newRenewCommand() *cobra.Command {

@@ -90,7 +90,6 @@ func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
 		defer op.groups.Close()
 		err := run(ctx, op, args)
 		op.warnOfHolds(cmd.ErrOrStderr())
-		op.catchUpRevocations(ctx, cmd.ErrOrStderr())
 		return err
 	})
 }

@@ -54,17 +54,17 @@ func writeText(t *testing.T, file, text string) {
 func TestInitAndAddEdgeReportTheirFolders(t *testing.T) {
 	enterNewCluster(t)
 	var made struct{ Replicas, Edges []nodeFolder }
-	out := mustOffline(t, "init --json --dir big --replicas a,b,c,d,e --edges x,y --edges-per-host 3 --sessions 9 --listen 127.0.0.1")
+	out := mustOffline(t, "init --json --dir big --replicas 127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5 --edges x,y --edges-per-host 3 --sessions 9 --listen 127.0.0.1")
 	if err := json.Unmarshal([]byte(out), &made); err != nil || len(made.Replicas) != 5 || len(made.Edges) != 6 || made.Edges[3].Host != "y" {
 		t.Fatalf("%v: %s", err, out)
 	}
-	if r, err := config.LoadReplica(made.Replicas[4].Dir); err != nil || r.Limits.Sessions != 9 || r.Listen.Peer != "127.0.0.1:7400" || r.Peers[4] != "e:7400" {
+	if r, err := config.LoadReplica(made.Replicas[4].Dir); err != nil || r.Limits.Sessions != 9 || r.Listen.Peer != "127.0.0.1:7400" || r.Peers[4] != "127.0.0.5:7440" {
 		t.Errorf("replica 4 is %+v, %v", r, err)
 	}
 	if out := mustOffline(t, "add-edge x --dir big"); !strings.Contains(out, "edge-6") || !strings.Contains(out, "x:7530") {
 		t.Errorf("add-edge printed %s", out)
 	}
-	mustOffline(t, "init --dir moved --replicas a,b,c --edges x --base-port 9400")
+	mustOffline(t, "init --dir moved --replicas 127.0.0.1,127.0.0.2,127.0.0.3 --edges x --base-port 9400")
 	if out := mustOffline(t, "add-edge x --dir moved"); !strings.Contains(out, "x:9510") {
 		t.Errorf("after init --base-port, add-edge printed %s", out)
 	}

@@ -80,7 +80,7 @@ it votes or answers.`,
 			nodeFolder: replicaFolder(op.cluster, op.place(index)), DiskBudget: int64(folder.DiskBudget), Unasked: orEmpty(unasked),
 			moved: *host != "", blind: *budget == 0 && running.Budget() == 0,
 		}
-		op.recordRevocations(cmd.ErrOrStderr(), config.RevocationAsked, []admin.Revocation{{Name: credential.Name, IssuedBefore: credential.Issued}})
+		op.revoker().Record(admin.Revocation{Name: credential.Name, IssuedBefore: credential.Issued})
 		if status.Primary != nil { // otherwise the cluster may be waiting for this very replacement
 			err = op.client.Supersede(ctx, credential)
 			done.Revoked = err == nil

@@ -138,7 +138,7 @@ func (op *operator) reviewRestores(ctx context.Context, saved past.Names) (group
 	if err := op.tellFollowers(ctx); err != nil || len(groups) == 0 {
 		return nil, err
 	}
-	if _, err := op.settleRevocations(ctx, true); err != nil {
+	if _, err := op.revoker().Again(ctx, op.tellFollowers); err != nil {
 		return nil, err
 	}
 	names, err := op.groups.Names(ctx)

@@ -55,9 +55,9 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the view, each node's state, the session table and the log",
 		Long: `Show the view, each node's state, the session table and the log.
 
-It works while nodes are down or frozen. It says how many more replicas can fail
-without a stall, and what a stalled cluster waits for. It exits non-zero if there
-is no primary.
+It changes nothing, and works while nodes are down or frozen. It says how many more
+replicas can fail without a stall, and what a stalled cluster waits for. It exits
+non-zero if there is no primary.
 
 With --wait it succeeds only once every replica is normal, has a whole disk and
 stores a new entry within a second, every edge is ready, and no writes are refused
@@ -73,20 +73,20 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 	given := cmd.Flags().StringSlice("except", nil, "the `nodes` not to wait for, such as 2, replica-2 or edge-0; \"disk\" overlooks a full disk")
 	chooseGroup := addGroupFlag(cmd, "show this `group` in full, and no other")
 	return onClusterInSteps(cmd, func(ctx context.Context, op *operator, _ []string) error {
+		op.learnEdges(ctx)
 		except, err := op.nodeNames(*given)
 		if err != nil {
 			return err
 		}
 		end := time.Now().Add(op.timeout)
-		look := func(op *operator) (clusterStatus, error) {
+		look := func(op *operator) (status clusterStatus, err error) {
 			if *wait {
-				return op.awaitSound(ctx, except, end)
+				status, err = op.awaitSound(ctx, except, end)
+			} else if status = op.survey(ctx); status.Primary == nil {
+				err = status.noPrimary()
 			}
-			status := op.survey(ctx)
-			if status.Primary == nil {
-				return status, status.noPrimary()
-			}
-			return status, nil
+			status.Warnings = append(status.Warnings, op.revocationWarnings(ctx, status)...)
+			return status, err
 		}
 		chosen, err := chooseGroup(op)
 		if err != nil {

@@ -31,6 +31,10 @@ func (restoredReplica) Date() time.Time           { return time.Now() }
 func (restoredReplica) Opening() bool             { return false }
 func (restoredReplica) Revoked(pki.Identity) bool { return false }
 
+func (restoredReplica) Directory(context.Context) (admin.Directory, error) {
+	return admin.Directory{}, nil
+}
+
 func (r restoredReplica) Status(context.Context) (admin.Status, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -159,7 +159,7 @@ func (f upFlags) applyLimits(ctx context.Context, c *local.Cluster, given func(f
 		change.LeaseMS = &lease
 	}
 	if change != (admin.Configure{}) {
-		_, err = c.Groups.Commit(ctx, admin.Change{Configure: &change})
+		err = c.Groups.Configure(ctx, change)
 	}
 	return err
 }

@@ -29,6 +29,7 @@ type Backend interface {
 	Consumers(ctx context.Context, query ConsumerQuery) ([]Consumer, error) // up to ConsumerPage
 	LostNames(ctx context.Context) (LostNames, error)
 	ReviewRestore(ctx context.Context) (RestoreReview, error)
+	Directory(ctx context.Context) (Directory, error)
 	Holders(ctx context.Context, query HolderQuery) (Holders, error)
 	Revocations(ctx context.Context, names []string) (Revoked, error) // without its Date
 

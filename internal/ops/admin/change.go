@@ -17,12 +17,13 @@ const MaxRevoke = 1000
 // A Change is an operator's command. Exactly one of the fields before DeleteConsumerBytes is set.
 // With Since it is safe to delay and to repeat.
 type Change struct {
-	Configure      *Configure    `json:"configure,omitempty"`
-	Revoke         []Revocation  `json:"revoke,omitempty"`
-	EndSession     *EndSession   `json:"end_session,omitempty"`
-	DeleteConsumer string        `json:"delete_consumer,omitempty"`
-	DeleteTopics   *DeleteTopics `json:"delete_topics,omitempty"`
-	Followers      *Followers    `json:"followers,omitempty"`
+	Configure      *Configure       `json:"configure,omitempty"`
+	Revoke         []Revocation     `json:"revoke,omitempty"`
+	EndSession     *EndSession      `json:"end_session,omitempty"`
+	DeleteConsumer string           `json:"delete_consumer,omitempty"`
+	DeleteTopics   *DeleteTopics    `json:"delete_topics,omitempty"`
+	Followers      *Followers       `json:"followers,omitempty"`
+	Directory      *DirectoryChange `json:"directory,omitempty"`
 	// MakeName gives an unfinished restore a name that it lacks. See broker.Name.AppendRemake.
 	MakeName      *Name          `json:"make_name,omitempty"`
 	FinishRestore *FinishRestore `json:"finish_restore,omitempty"`
@@ -124,6 +125,9 @@ func (c Change) Validate() error {
 	}
 	if c.Followers != nil {
 		checks = append(checks, c.Followers.validate())
+	}
+	if c.Directory != nil {
+		checks = append(checks, c.Directory.validate())
 	}
 	if c.MakeName != nil {
 		checks = append(checks, c.MakeName.validate())

@@ -24,8 +24,9 @@ type Cluster struct {
 	Groups     []ID     `toml:"groups,multiline,omitempty" comment:"Each group's history. The replicas below are listed group by group."`
 	Commands   []string `toml:"commands,omitempty" comment:"The prefixes that gateways may follow. Only the first group takes writes to them."`
 	// These two are 0 in a file of release 0.4.0 or before.
-	ReplicasPerGroup int `toml:"replicas_per_group,omitempty" comment:"As the cluster was made. Editing this file cannot change it."`
-	NextEdgeID       int `toml:"next_edge,omitempty" comment:"Every lower number has been an edge's, and is never given out again."`
+	ReplicasPerGroup int   `toml:"replicas_per_group,omitempty" comment:"As the cluster was made. Editing this file cannot change it."`
+	NextEdgeID       int   `toml:"next_edge,omitempty" comment:"Every lower number has been an edge's, and is never given out again."`
+	RemovedEdges     []int `toml:"removed_edges,omitempty" comment:"These are shut out for good."`
 
 	Sites    Sites                       `toml:"sites,omitempty"`
 	Replicas []ReplicaAddresses          `toml:"replica"`

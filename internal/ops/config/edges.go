@@ -62,6 +62,28 @@ func (c Cluster) edgeFolders() (ids []int) {
 	return ids
 }
 
+// WithEdge returns c with one more edge, which must have a name.
+func (c Cluster) WithEdge(addresses EdgeAddresses) (Cluster, error) {
+	place := len(c.Edges)
+	c.Edges = append(slices.Clip(c.Edges), addresses)
+	if c.NextEdgeID != 0 || c.EdgeID(place) != place {
+		c.NextEdgeID = c.UnusedEdgeID()
+	}
+	return c, c.Validate()
+}
+
+// WithoutEdge returns c after an edge's removal.
+func (c Cluster) WithoutEdge(id int) Cluster {
+	c.NextEdgeID = max(c.UnusedEdgeID(), id+1)
+	if place := c.EdgePlace(id); place >= 0 {
+		c.Edges = slices.Delete(slices.Clone(c.Edges), place, place+1)
+	}
+	if !slices.Contains(c.RemovedEdges, id) {
+		c.RemovedEdges = append(slices.Clip(c.RemovedEdges), id)
+	}
+	return c
+}
+
 // AddEdge makes the folder of one more edge, records it in cluster.toml and returns its place.
 // The edge's id is the one in its addresses' Name, or else UnusedEdgeID.
 func (c *Cluster) AddEdge(authority *pki.Authority, addresses EdgeAddresses) (int, error) {
@@ -72,14 +94,11 @@ func (c *Cluster) AddEdge(authority *pki.Authority, addresses EdgeAddresses) (in
 	if addresses.Name == "" {
 		addresses.Name = pki.EdgeName(c.UnusedEdgeID())
 	}
-	place, next := len(c.Edges), *c
-	next.Edges = append(slices.Clip(c.Edges), addresses)
-	if c.NextEdgeID != 0 || next.EdgeID(place) != place {
-		next.NextEdgeID = next.UnusedEdgeID()
-	}
-	if err := next.Validate(); err != nil {
+	next, err := c.WithEdge(addresses)
+	if err != nil {
 		return 0, err
 	}
+	place := len(c.Edges)
 	if _, err := next.Renew(authority, next.EdgeName(place)); err != nil {
 		return 0, err
 	}
@@ -101,6 +120,9 @@ func (c Cluster) checkEdgeNames() error {
 			return fmt.Errorf("the edge at %s has no name; take it out, and add it with \"harrowgate add-edge\"", e.Binary)
 		case !named:
 			return fmt.Errorf("an edge is named %q; want a name such as \"edge-2\"", e.Name)
+		}
+		if slices.Contains(c.RemovedEdges, id) {
+			return fmt.Errorf("%s is listed, but it has been removed", pki.EdgeName(id))
 		}
 		if seen[id] {
 			return fmt.Errorf("%s is listed twice", pki.EdgeName(id))

@@ -43,6 +43,11 @@ func (c Cluster) UnlessChanging(read func()) {
 }
 
 // folderLock is on the authority's folder: that needs no file to be made, and "harrowgate up" locks the whole.
+// Another operator's folder has no authority, and so cannot be one that "harrowgate up" runs.
 func (c Cluster) folderLock() *flock.Flock {
-	return flock.New(c.authorityFile(""), flock.SetFlag(os.O_RDONLY))
+	folder := c.authorityFile("")
+	if _, err := os.Stat(folder); errors.Is(err, os.ErrNotExist) {
+		folder = c.Dir
+	}
+	return flock.New(folder, flock.SetFlag(os.O_RDONLY))
 }

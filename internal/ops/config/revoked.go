@@ -23,13 +23,7 @@ const (
 	RevocationAsked   RevocationStage = "revoked.txt"
 	RevocationApplied RevocationStage = "revoked-applied.txt" // by every group
 	RevocationRefused RevocationStage = "revoked-refused.txt" // by every group, or struck out
-	// RevocationOrdered repeats those of replicas that "credential revoke" asked for. Unlike one
-	// that "replace" asked for, such a one does not wait for a new machine.
-	RevocationOrdered RevocationStage = "revoked-ordered.txt"
 )
-
-// revocationsCheckedFile names the runs of the primaries that were last found to have all the folder's revocations.
-const revocationsCheckedFile = "revoked-checked"
 
 // A Revocation refuses the certificates of a name that were issued before a time.
 type Revocation struct {
@@ -92,7 +86,7 @@ func (c Cluster) RecordRevocations(stage RevocationStage, list []Revocation) err
 
 // CopyRevocations gives a successor's folder all of this one's lists.
 func (c Cluster) CopyRevocations(successor Cluster) error {
-	for _, stage := range []RevocationStage{RevocationAsked, RevocationApplied, RevocationRefused, RevocationOrdered} {
+	for _, stage := range []RevocationStage{RevocationAsked, RevocationApplied, RevocationRefused} {
 		list, err := c.readRevocations(stage)
 		if err == nil {
 			err = successor.RecordRevocations(stage, list)
@@ -137,13 +131,6 @@ func (c Cluster) Revocations() ([]RevokedName, error) {
 	return list, nil
 }
 
-// DueOrdered is like [RevokedName.Due], but of the pending times it counts only those in [RevocationOrdered].
-func (c Cluster) DueOrdered(r RevokedName, limit uint64) (uint64, error) {
-	ordered, err := c.readRevocations(RevocationOrdered)
-	r.Pending = slices.DeleteFunc(slices.Clone(r.Pending), func(t uint64) bool { return !slices.Contains(ordered, Revocation{r.Name, t}) })
-	return r.Due(limit), err
-}
-
 func (c Cluster) readRevocations(stage RevocationStage) (list []Revocation, _ error) {
 	for _, path := range c.revokedPaths(string(stage)) {
 		text, err := os.ReadFile(path)
@@ -166,16 +153,4 @@ func (c Cluster) readRevocations(stage RevocationStage) (list []Revocation, _ er
 		}
 	}
 	return list, nil
-}
-
-// RevocationsChecked reports whether these runs of the primaries were found to have every applied revocation.
-// A cluster cannot be restored while its primary runs on.
-func (c Cluster) RevocationsChecked(runs string) bool {
-	noted, err := os.ReadFile(c.revokedPath(revocationsCheckedFile))
-	return err == nil && string(noted) == runs
-}
-
-// NoteRevocationsChecked records that they were.
-func (c Cluster) NoteRevocationsChecked(runs string) error {
-	return WritePrivate(c.revokedPath(revocationsCheckedFile), []byte(runs))
 }

@@ -150,7 +150,12 @@ func (b backend) Consumers(_ context.Context, query admin.ConsumerQuery) ([]admi
 }
 
 func (b backend) Commit(ctx context.Context, change admin.Change) (admin.Changed, error) {
-	commands, count := commandsOf(change)
+	commands, count, err := b.directoryCommands(change)
+	if err != nil {
+		return admin.Changed{}, err
+	} else if count == 0 {
+		commands, count = commandsOf(change)
+	}
 	if change.Since != 0 {
 		commands = broker.Knowing(wire.Commit(change.Since), commands)
 	}

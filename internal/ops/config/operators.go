@@ -1,0 +1,34 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// AddOperator makes a new folder with the cluster's addresses, and an admin credential of some name.
+func (c Cluster) AddOperator(name, dir string) (*pki.Credential, error) {
+	authority, err := c.Authority()
+	if err != nil {
+		return nil, err
+	}
+	credential, err := authority.Issue(pki.Identity{Name: name, Role: pki.RoleAdmin})
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(dir, folderMode); errors.Is(err, os.ErrExist) {
+		return nil, fmt.Errorf("%s already exists; an operator needs a new folder", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	theirs := c
+	theirs.Dir = dir
+	err = errors.Join(c.Record([]Grant{GrantOf(credential)}), WritePrivate(filepath.Join(dir, AdminFile), credential.PEM()), theirs.Save())
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(dir))
+	}
+	return credential, nil
+}

@@ -1,0 +1,46 @@
+package replicaserver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+)
+
+// Directory implements [admin.Backend].
+func (b backend) Directory(context.Context) (admin.Directory, error) {
+	d, err := served(b, func(state *broker.Broker) admin.Directory {
+		return admin.Directory{Facts: state.Shared().Directory.Facts()}
+	})
+	for key := range b.revocations.conns.Range {
+		if id, isEdge := pki.EdgeID(key.(*conn).peer.Name); isEdge && !slices.Contains(d.Linked, id) {
+			d.Linked = append(d.Linked, id)
+		}
+	}
+	return d, err
+}
+
+// directoryCommands returns the commands of a change that goes through the directory, or none for any other.
+// A format never falls, so they may be logged at any later time.
+func (b backend) directoryCommands(change admin.Change) (commands []byte, count int, _ error) {
+	var format wire.Format
+	b.enter(func() { format = b.node.Format() })
+	first := b.config.Group().Index == 0
+	switch d := change.Directory; {
+	case change.Configure != nil && first && format >= wire.Format5:
+		return broker.AppendDecide(nil, broker.LimitChanges(limitsOf(change.Configure))), 1, nil
+	case d == nil:
+		return nil, 0, nil
+	case format < wire.Format5:
+		return nil, 0, admin.ErrNoDirectory
+	case d.Decision() == nil:
+		return broker.AppendAdopt(nil, d.Adopt, nil), len(d.Adopt), nil
+	case !first:
+		return nil, 0, fmt.Errorf("%w: only group 0 decides changes to the directory", admin.ErrInvalid)
+	}
+	return broker.AppendDecide(nil, change.Directory.Decision()), 1, nil
+}
