@@ -260,7 +260,7 @@ func (b *Broker) ownPosition(p *wire.Position) *consumer {
 // that stays stored gives its reader the same records.
 func (b *Broker) isSettled(c *consumer, p *wire.Position) bool {
 	switch {
-	case b.format < wire.Format2 || p.Op == wire.PositionDelete || p.Unsubscribed && !b.table.Frozen():
+	case b.format < wire.Format2 || p.Op == wire.PositionDelete || p.Unsubscribed && (!b.table.Frozen() || c.standing == active && b.holdsRecord(c)):
 		return false
 	case p.Op == wire.PositionOpen:
 		return b.table.Frozen() && c.opened == 0

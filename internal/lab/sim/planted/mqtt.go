@@ -33,6 +33,6 @@ var mqttBugs = []bug{
 	{"mqtt: a session that holds ids is forgotten", mqttState, "return s.guardsRepeats() || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0", "return false"},
 	{"mqtt: forgetting a session does not raise the horizon", "internal/replica/broker/mqttseats.go", "\t\tm.horizon = max(m.horizon, m.table.At(oldest).fence())\n", ""},
 	{"mqtt: ids that a connection has not named are dropped", "internal/edge/mqttconn/inherited.go", "c.unnamed = append(c.unnamed, h.ID)", "c.reuse(h.ID)"},
-	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/ration.go", "case a.Use == broker.Unblocks:", "case a.Use == broker.Unblocks && cmd.Kind != wire.KindSubmit:"},
+	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/budget/ration.go", "Unblocks:\n\t\treturn allowed()", "Unblocks:\n\t\treturn cmd.Kind != wire.KindSubmit && allowed()"},
 	{"mqtt: a position passes a record that is not acknowledged", "internal/edge/mqttconn/position.go", "return s.unacknowledged[0].after", "return s.taken"},
 }
