@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -91,6 +92,9 @@ func New(cfg Config) (*Client, error) {
 	writes, err := c.load(cfg.Recovered)
 	if err != nil {
 		return nil, err
+	}
+	if c.edges.succession.replaced = c.saved.replaced; slices.Contains(c.saved.replaced, c.saved.session.Cluster) {
+		c.saved.ticket = nil
 	}
 	c.datagrams.transport, _ = c.edges.transport.(DatagramTransport)
 	c.core, err = gateway.New(gateway.Config{

@@ -18,12 +18,13 @@ var errSilent = errors.New("no answer in time")
 // A connection is one dial of a Client, and its [Receiver]. What it reports
 // once it has ended is ignored.
 type connection struct {
-	client *Client
-	edge   int
-	cancel context.CancelFunc // of the dial; nil once that is over
-	sender Conn               // nil until then
-	heard  bool               // it has brought a frame
-	ended  bool
+	client  *Client
+	edge    int
+	cancel  context.CancelFunc // of the dial; nil once that is over
+	sender  Conn               // nil until then
+	heard   bool               // it has brought a frame
+	cluster [16]byte           // of its greeting
+	ended   bool
 }
 
 // Frame implements [Receiver].
@@ -35,6 +36,10 @@ func (n *connection) Frame(frame []byte) {
 		return
 	}
 	n.heard = true
+	if wire.Frame(frame).Type() == wire.TypeGreeting && !n.greeted(frame) {
+		c.pumpHere(true)
+		return
+	}
 	err := c.core.Receive(c.now(), n.edge, frame)
 	switch {
 	case err != nil:
@@ -109,7 +114,7 @@ func (c *Client) tendConnections(now time.Duration) {
 			}
 		case route.Dial:
 			c.credential.learnTime(c.datagrams.Sender())
-			ctx, cancel := context.WithCancel(context.WithValue(context.Background(), fallbackKey{}, c.core.FallsBack()))
+			ctx, cancel := context.WithCancel(context.WithValue(c.edges.succession.within(context.Background()), fallbackKey{}, c.core.FallsBack()))
 			n := &connection{client: c, edge: edge, cancel: cancel}
 			c.conns = append(c.conns, n)
 			go n.dial(ctx, c.edges.transport, c.edges.addrs[edge])

@@ -149,7 +149,7 @@ func (c *Consumer) perform(group, i int, effects *consumer.Effects) {
 			addr = l.edges.next()
 		}
 		l.stream = &stream{consumer: c, group: group, track: i, cancel: cancel}
-		go l.stream.dial(ctx, l.edges.transport, addr)
+		go l.stream.dial(l.edges.succession.within(ctx), l.edges.transport, addr)
 	}
 	if len(effects.Frames) > 0 {
 		s := tracks[i].stream

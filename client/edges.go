@@ -20,10 +20,11 @@ const mismatchGrace = 4 * time.Second
 
 // edges is a list of edges, and judges what their failures mean.
 type edges struct {
-	transport Transport
-	addrs     []string
-	greeted   bool  // by any edge, ever
-	trouble   error // why the last connection failed, if none has been greeted since
+	transport  Transport
+	addrs      []string
+	succession *succession
+	greeted    bool  // by any edge, ever
+	trouble    error // why the last connection failed, if none has been greeted since
 
 	mismatches    map[int]bool // the edges whose last handshake failed on a certificate or version
 	mismatchSince time.Time
@@ -52,7 +53,7 @@ func newEdges(addrs []string, cred *Credential, role pki.Role, transport Transpo
 		}
 		transport = &UDPTransport{TLSTransport: TLSTransport{Config: cred.TLSConfig()}}
 	}
-	return edges{transport: transport, addrs: addrs}, nil
+	return edges{transport: transport, addrs: addrs, succession: new(succession)}, nil
 }
 
 func (e *edges) next() string {

@@ -22,9 +22,10 @@ type saved struct {
 	session   gateway.State
 	owner     string // the name of the credential that the session belongs to, if known
 	route     route.Memory
-	timetable []byte // see gateway.Timetable
-	condemned int    // see backlog
-	ticket    []byte // what datagrams need, if anything
+	timetable []byte     // see gateway.Timetable
+	condemned int        // see backlog
+	ticket    []byte     // what datagrams need, if anything
+	replaced  [][16]byte // see succession
 }
 
 const (
@@ -38,6 +39,7 @@ const (
 	skewSection      = 5 // | nanoseconds 8 |; the second release's timetable
 	timetableSection = 6 // without it every deadline and expiry has passed
 	condemnedSection = 7 // | writes 4 |
+	replacedSection  = 8 // | cluster 16 ... |
 	routeSize        = 7
 )
 
@@ -61,6 +63,13 @@ func (s *saved) encode() []byte {
 	}
 	if s.condemned > 0 {
 		section(condemnedSection, binary.LittleEndian.AppendUint32(nil, uint32(s.condemned)))
+	}
+	if len(s.replaced) > 0 {
+		var ids []byte
+		for _, id := range s.replaced {
+			ids = append(ids, id[:]...)
+		}
+		section(replacedSection, ids)
 	}
 	return b
 }
@@ -98,6 +107,9 @@ func (s *saved) decode(b []byte) (err error) {
 	s.ticket, s.timetable = sections[ticketSection], sections[timetableSection]
 	if n := sections[condemnedSection]; len(n) == 4 {
 		s.condemned = int(binary.LittleEndian.Uint32(n))
+	}
+	for ids := sections[replacedSection]; len(ids) >= 16; ids = ids[16:] {
+		s.replaced = append(s.replaced, [16]byte(ids))
 	}
 	if skew := sections[skewSection]; len(skew) == 8 {
 		s.timetable = gateway.AppendOneSkew(nil, time.Duration(binary.LittleEndian.Uint64(skew)))
@@ -148,7 +160,7 @@ func recoveredCallback(recovered func(Write, Result, error), w Write) func(Resul
 // are queued during one sync share the next. The caller holds the lock.
 func (c *Client) save(remove int, givesUp bool) {
 	before := c.saved.session
-	c.saved.session, c.saved.route = c.core.State(), c.core.Memory()
+	c.saved.session, c.saved.route, c.saved.replaced = c.core.State(), c.core.Memory(), c.edges.succession.list()
 	leaving := remove
 	if c.backlog != nil {
 		leaving += c.backlog.dropped

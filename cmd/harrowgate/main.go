@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"corvale.example/harrowgate/internal/ops/telemetry"
+	"corvale.example/harrowgate/internal/replica/replicaserver"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -81,7 +82,7 @@ func main() {
 		queue.Flush()
 	}
 	switch {
-	case errors.Is(err, vsr.ErrDiverged):
+	case errors.Is(err, vsr.ErrDiverged), errors.Is(err, replicaserver.ErrClusterReplaced):
 		os.Exit(exitDiverged)
 	case err != nil:
 		os.Exit(1)

@@ -30,15 +30,20 @@ has a new id and new node certificates, with the old addresses, records, named
 positions and gateways' credentials. Every old session ends, and its unfinished
 writes are reported as unknown. Once it runs, run "harrowgate restore finish".
 
+With --replace-parent the authority states that the new cluster replaces the old.
+Clients that have met the new one never use the old again, and an old cluster that
+is shown the statement stops. Leave it out only for a rehearsal.
+
 The old data is only read. FOLDER needs room for twice the survivor's data.
 
 Of several groups only the survivor's is salvaged, and the others go on. Its new
 folders take the place of the old, whose data goes to replaced/. It needs no --out.`,
-		Example: "  harrowgate salvage 2 --dir grid --data /mnt/rescued/data --out grid2\n  harrowgate salvage 1-2 --dir big --data /mnt/rescued/data",
+		Example: "  harrowgate salvage 2 --dir grid --data /mnt/rescued/data --out grid2 --replace-parent\n  harrowgate salvage 1-2 --dir big --data /mnt/rescued/data",
 		Args:    oneArgument("the index of the replica whose data survived"),
 	}
 	data := cmd.Flags().String("data", "", "that replica's data `folder` (default the one under --dir)")
 	out := cmd.Flags().String("out", "", "the new cluster's `folder`")
+	replace := cmd.Flags().Bool("replace-parent", false, "state that the new cluster replaces the old, which then stops if it comes back")
 	budget := addBudgetFlag(cmd, "the new replicas' disk budget (default the largest that the old ones are known to have had)")
 	return onCluster(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
 		index, err := op.replicaIndex(args[0])
@@ -48,6 +53,8 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		switch {
 		case *out == "" && !op.severalGroups():
 			return errors.New("give the new cluster's folder with --out")
+		case *replace && op.severalGroups():
+			return errors.New("one of several groups is salvaged within its cluster, whose edges then refuse the group's old replicas, so leave --replace-parent out")
 		case *out != "" && op.severalGroups():
 			return errors.New("one of several groups is salvaged within the cluster's own folder, so leave --out out")
 		}
@@ -73,7 +80,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		if op.severalGroups() {
 			return op.salvageGroup(ctx, index, survivor, listeners)
 		}
-		successor, report, err := salvage.Run(op.cluster, index, survivor, *out)
+		successor, report, err := salvage.Run(op.cluster, index, survivor, *out, *replace)
 		if err == nil {
 			err = successor.Adopt(listeners)
 		}
@@ -102,6 +109,11 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 					report.Unrecorded, report.Through)
 			}
 			fmt.Fprintf(w, "The disk budget is %v.\n", successor.DiskBudget)
+			if *replace {
+				fmt.Fprintf(w, "It replaces cluster %v. An old replica stops for good once a client shows it that, or you copy %s into its folder.\n", op.cluster.ID, successor.StatementPath())
+			} else {
+				fmt.Fprintln(w, "Without --replace-parent this is a rehearsal: if the old cluster runs again, both take writes. If it is not, salvage again with that flag.")
+			}
 			fmt.Fprintf(w, "Stop every old node, copy each new folder to its host, and start them all. %s holds the data.\n", successor.ReplicaDir(index))
 			fmt.Fprintf(w, "Then run: harrowgate restore finish --dir %s\n", shellWords(*out))
 		})

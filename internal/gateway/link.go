@@ -81,6 +81,9 @@ func (c *Core) SetTicket(now time.Duration, t Ticket) {
 	c.route.SetTicket(now, t.Ticket)
 }
 
+// DropTicket reports that the ticket's cluster must not be written to again.
+func (c *Core) DropTicket() { c.route.DropTicket() }
+
 // DoubtTicket reports an unsealed hint that the ticket is dead.
 func (c *Core) DoubtTicket(now time.Duration) { c.route.DoubtTicket(now) }
 

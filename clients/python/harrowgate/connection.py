@@ -17,6 +17,7 @@ from typing import Any
 
 from . import wire
 from .expiry import Context
+from .succession import ReplacedError, Succession
 
 _SERVER_NAME = "edge.harrowgate"
 _CERTIFICATE = re.compile(rb"-----BEGIN CERTIFICATE-----.+?-----END CERTIFICATE-----", re.DOTALL)
@@ -85,6 +86,8 @@ class Connection:
         self.opened = False  # The handshake is over, and the greeting is due.
         self.has_alternatives = False  # The name has other addresses.
         self.wait_reason: str | None = None  # The edge's, if it keeps the connection waiting.
+        self._succession = context.succession if isinstance(context, Context) else Succession()
+        self._cluster = ""  # The edge's, once its certificate has been seen.
         self._steps = self._dial(address, context)
         self.awaited = next(self._steps)  # The selector event that advance waits for, or 0 once greeted.
 
@@ -111,6 +114,7 @@ class Connection:
         self.opened = True
         if isinstance(context, Context):
             context.check_expiry(secure.getpeercert(binary_form=True) or b"")
+        self._cluster = self._succession.meet(secure)
         while not isinstance(frame := next(self.receive(), None), wire.Greeting):
             if isinstance(frame, wire.Wait):
                 self.wait_reason = frame.reason
@@ -118,6 +122,10 @@ class Connection:
                 yield selectors.EVENT_READ
             else:
                 raise wire.ProtocolError("a first frame that is not a greeting")
+        if statement := self._succession.statements.get(self._cluster):
+            with contextlib.suppress(OSError):  # Nothing is unread, so closing does not reset the connection.
+                secure.send(wire.replaced(statement))
+            raise ReplacedError
         self.greeting, self.wait_reason = frame, None
 
     def _look_up(self, address: tuple[str, int]) -> Generator[int, None, list[Any]]:
@@ -211,6 +219,8 @@ class Connection:
 
     def flush(self) -> None:
         """Send as much of outgoing as the socket takes."""
+        if self._cluster in self._succession.statements:
+            raise ReplacedError
         while self.outgoing:
             try:
                 sent = self.socket.send(self.outgoing[0])

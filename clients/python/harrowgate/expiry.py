@@ -9,6 +9,7 @@ import time
 from typing import Any
 
 from . import wire
+from .succession import Succession
 
 _NO_CHECK_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME.
 _TIME = rb"(\x17\x0d\d{12}|\x18\x0f\d{14})Z"
@@ -30,7 +31,7 @@ class Context(ssl.SSLContext):
     def take_own(self, own_certificate: bytes) -> None:
         """Take the client's own certificate, in DER."""
         self._own, self._certificate = _validity(own_certificate), own_certificate
-        self._labelling = threading.Lock()
+        self._labelling, self.succession = threading.Lock(), Succession()
         self.verify_flags |= _NO_CHECK_TIME
 
     def wrap_socket(self, *args: Any, **options: Any) -> ssl.SSLSocket:

@@ -22,7 +22,7 @@ HAS_HEADERS, HAS_EXPIRY = 1 << 28, 1 << 29  # Beside the payload length of a wri
 Headers = Mapping[str, bytes | str] | Iterable[tuple[str, bytes | str]]
 
 _GREETING, _SUBMIT, _CLOSE, _ANSWER, _PING, _PONG, _ERROR = range(1, 8)
-_DELIVERY, _WAIT = 25, 36
+_DELIVERY, _WAIT, _REPLACED = 25, 36, 38
 _COUNT = slice(34, 38)  # Of a Delivery's records.
 _FIRST_COMMIT = slice(54, 62)  # In a Delivery, after its head and the first record's time and tag.
 _PRESSURE, _NONCE, _KNOWN, _TAKEN, _YIELDED, _ENDED, _ROOMY, _LAST_TAG = 1, 2, 4, 8, 16, 32, 64, 128
@@ -226,6 +226,10 @@ def close(session: int, *, quiet: bool) -> bytes:
 
 def ping(token: int) -> bytes:
     return _frame(_PING, struct.pack("<Q", token))
+
+
+def replaced(statement: bytes) -> bytes:
+    return _frame(_REPLACED, statement)
 
 
 def _frame(kind: int, body: bytes) -> bytes:

@@ -100,13 +100,18 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	if mqtt != nil {
 		defer func() { _ = mqtt.Close() }()
 	}
-	streams := make([]*streamdoor.Door, len(s.groups))
+	streams, herald := make([]*streamdoor.Door, len(s.groups)), newHerald(cfg.Credential)
 	for home := range streams {
 		streams[home], err = streamdoor.New(ctx, s.groups, home, s.datagrams.Ticket)
 		if err != nil {
 			return err
 		}
+		streams[home].Replaced = herald.take
 	}
+	group.Go(func() error {
+		herald.run(ctx, s.links, s.hub.Log.Warn)
+		return nil
+	})
 	admit := func(conn *tls.Conn, socket *accept.Socket) { streams[s.home(conn)].Admit(conn, socket) }
 	// Another program may have had the UDP port since before edges used it.
 	if err := s.datagrams.Listen(ctx, binary.Addr().String()); err != nil {

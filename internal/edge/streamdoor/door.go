@@ -24,6 +24,8 @@ type Door struct {
 	home   int // the group of hub
 	poller *polled.Poller[*stream]
 	ticket Ticketer
+	// Replaced takes the body of a wire.TypeReplaced, and returns why its connection is closed. It is set before Run.
+	Replaced func(statement []byte) *wire.Error
 
 	outlets    [OutletCount]outlet
 	bulkOutlet outlet

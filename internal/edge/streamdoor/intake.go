@@ -57,6 +57,11 @@ func (in *intake) Feed(st *stream, data []byte) {
 
 // add checks a frame. last says that nothing has arrived after it.
 func (in *intake) add(st *stream, frame wire.Frame, last bool) error {
+	if frame.Type() == wire.TypeReplaced {
+		in.Flush()
+		st.turnAway(st.door.Replaced(frame.Body()))
+		return nil
+	}
 	r := &in.requests[in.count]
 	if err := r.Parse(&st.identity, frame); err != nil {
 		return err

@@ -56,7 +56,14 @@ func (c Cluster) Renew(authority *pki.Authority, name string) (*pki.Credential, 
 	if IsLoopback(m.host) {
 		hosts = slices.Compact([]string{"localhost", m.host, loopback})
 	}
-	credential, err := authority.Issue(pki.Identity{Name: m.name, Role: m.role, Group: m.group}, hosts...)
+	id := pki.Identity{Name: m.name, Role: m.role, Group: m.group}
+	if m.role == pki.RoleEdge {
+		var err error
+		if id.Replaces, err = c.Replaces(); err != nil {
+			return nil, err
+		}
+	}
+	credential, err := authority.Issue(id, hosts...)
 	if err != nil {
 		return nil, err
 	}

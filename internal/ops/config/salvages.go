@@ -20,6 +20,8 @@ type Salvage struct {
 	Shared uint64 `json:"shared"` // the last commit number that both have
 	// Folder is the successor's, if that is a whole cluster.
 	Folder string `json:"folder,omitempty"`
+	// Successor is its id, if the operator said that it replaces this cluster.
+	Successor *ID `json:"successor,omitempty"`
 }
 
 // RecordSalvage adds a salvage to the folder's list, durably.

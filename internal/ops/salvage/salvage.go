@@ -63,7 +63,8 @@ type Report struct {
 
 // Run makes a successor of old in dir, from the data folder of old's replica
 // index, which it only reads. The same replica of the successor gets the log.
-func Run(old config.Cluster, index int, data, dir string) (successor config.Cluster, report Report, err error) {
+// Only a successor that is to replace old has the authority's statement of that.
+func Run(old config.Cluster, index int, data, dir string, replace bool) (successor config.Cluster, report Report, err error) {
 	if _, err := os.Stat(data); err != nil {
 		return successor, report, err
 	}
@@ -71,7 +72,10 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 		if report, err = fill(old, c, index, data, nil); err != nil {
 			return err
 		}
-		return errors.Join(old.CopyRevocations(c), writeBlocklists(old, c, index, data, &report))
+		if replace {
+			err = stateReplacement(old, c)
+		}
+		return errors.Join(err, old.CopyRevocations(c), writeBlocklists(old, c, index, data, &report))
 	})
 	if err != nil {
 		return successor, report, err
@@ -79,13 +83,38 @@ func Run(old config.Cluster, index int, data, dir string) (successor config.Clus
 	id, after := [16]byte(successor.ID), wire.Commit(report.Through)
 	report.Cursor = cursor.Cursor{Cluster: &id, After: []wire.Commit{after}}.String()
 	folder, err := filepath.Abs(dir)
-	if err == nil {
-		err = old.RecordSalvage(config.Salvage{First: report.first, Shared: report.Through, Folder: folder})
+	if record := (config.Salvage{First: report.first, Shared: report.Through, Folder: folder}); err == nil {
+		if replace {
+			record.Successor = &successor.ID
+		}
+		err = old.RecordSalvage(record)
 	}
 	if err != nil {
 		report.Unrecorded = err.Error() // the old folder may be a backup that cannot be written
 	}
 	return successor, report, nil
+}
+
+// stateReplacement has a successor replace old, whatever old has replaced, and old's earlier successors but for rehearsals.
+func stateReplacement(old, successor config.Cluster) error {
+	authority, err := old.Authority()
+	if err != nil {
+		return err
+	}
+	replaced, err := old.Replaces()
+	if err != nil {
+		return err
+	}
+	earlier, err := old.Salvages(0)
+	if err != nil {
+		return err
+	}
+	for _, s := range earlier {
+		if s.Successor != nil {
+			replaced = append(replaced, *s.Successor)
+		}
+	}
+	return successor.State(authority, append(replaced, old.ID))
 }
 
 // RunGroup is Run for one of several groups, which gets a new history and new folders

@@ -63,6 +63,7 @@ type Identity struct {
 	Priority bool       // admitted ahead of others when the session table is full
 	Issued   uint64     // Unix nanoseconds; revocation is by name and this time
 	Group    wire.Group // of a replica, in a cluster of several
+	Replaces [][16]byte // the clusters that an edge's own has replaced: see statement.go
 }
 
 // ReplicaName is the credential and folder name of replica index.
@@ -126,6 +127,9 @@ func (id Identity) Validate() error {
 	if len(id.Follow) > 0 && id.Role != RoleGateway {
 		return fmt.Errorf("only a gateway has prefixes to follow; a %s reads its topics", id.Role)
 	}
+	if len(id.Replaces) > 0 && id.Role != RoleEdge || len(id.Replaces) > MaxReplaced || slices.Contains(id.Replaces, id.Cluster) {
+		return fmt.Errorf("only an edge's certificate names replaced clusters, at most %d, and never its own", MaxReplaced)
+	}
 	prefixes := slices.Concat(id.Topics, id.Follow)
 	if len(prefixes) > MaxTopics {
 		return fmt.Errorf("%d topic prefixes; the most is %d", len(prefixes), MaxTopics)
@@ -140,7 +144,7 @@ func (id Identity) Validate() error {
 
 // The name is the certificate's common name. The rest is its one URI:
 //
-//	harrowgate://CLUSTER/v1/ROLE?issued=NANOSECONDS[&priority=1][&topic=PREFIX]...[&follow=PREFIX]...[&group=INDEX-COUNT-ID]
+//	harrowgate://CLUSTER/v1/ROLE?issued=NANOSECONDS[&priority=1][&topic=PREFIX]...[&follow=PREFIX]...[&group=INDEX-COUNT-ID][&replaces=CLUSTER]...
 const (
 	uriScheme  = "harrowgate"
 	uriVersion = "v1"
@@ -153,6 +157,9 @@ func (id Identity) uri() *url.URL {
 	}
 	if g := id.Group; g.Several() {
 		query.Set("group", fmt.Sprintf("%d-%d-%x", g.Index, g.Count, g.ID))
+	}
+	for _, replaced := range id.Replaces {
+		query.Add("replaces", hex.EncodeToString(replaced[:]))
 	}
 	return &url.URL{
 		Scheme:   uriScheme,
@@ -208,6 +215,13 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 			return Identity{}, fmt.Errorf("certificate has a malformed group %q", query.Get("group"))
 		}
 		id.Group.ID = [16]byte(raw)
+	}
+	for _, text := range query["replaces"] {
+		raw, err := hex.DecodeString(text)
+		if err != nil || len(raw) != len(cluster) {
+			return Identity{}, fmt.Errorf("certificate names a malformed cluster %q as replaced", text)
+		}
+		id.Replaces = append(id.Replaces, [16]byte(raw))
 	}
 	return id, id.Validate()
 }

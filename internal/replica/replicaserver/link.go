@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/lobby"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/fetches"
@@ -50,7 +51,7 @@ func (s *server) serveLink(_ context.Context, c *conn) error {
 	defer s.enter(func() { s.node.Disconnect(edge) })
 
 	err = duplex(out, func() error { return s.readLink(c, out, edge, relieved) })
-	for _, fault := range []error{wire.ErrMalformed, wire.ErrTooLarge, wire.ErrVersion, wire.ErrWrongGroup, replica.ErrFlooded, replica.ErrOldFormat} {
+	for _, fault := range []error{wire.ErrMalformed, wire.ErrTooLarge, wire.ErrVersion, wire.ErrWrongGroup, replica.ErrFlooded, replica.ErrOldFormat, pki.ErrNoStatement} {
 		if errors.Is(err, fault) {
 			return fmt.Errorf("%s: %w", c.peer.Name, err)
 		}
@@ -94,6 +95,9 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 				s.tellMoves(out, &bookSent)
 			}
 			continue
+		}
+		if frame.Type() == wire.TypeReplaced {
+			return s.hearStatement(frame.Body())
 		}
 		if frame.Type() == wire.TypeUnfit {
 			s.enter(edge.Unfit)

@@ -98,6 +98,9 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	if options.Dial == nil {
 		options.Dial = new(net.Dialer).DialContext
 	}
+	if err := checkReplaced(cfg); errors.Is(err, ErrClusterReplaced) {
+		return err
+	}
 	book, err := cfg.OpenBook()
 	if err != nil {
 		return err
@@ -225,6 +228,7 @@ func (s *server) start(ctx context.Context, l listeners, timings *prometheus.His
 	s.running.Go(func() { s.watchRegister(ctx) })
 	s.running.Go(func() { s.saveBlocklist(ctx) })
 	s.running.Go(func() { s.savePast(ctx) })
+	s.running.Go(func() { s.watchStatement(ctx) })
 	s.running.Go(func() { s.saveNames(ctx) })
 	s.running.Go(func() { s.mendLog(ctx) })
 	s.running.Go(func() { s.carrier.run(ctx) })

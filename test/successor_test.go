@@ -1,0 +1,137 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// startParent starts a cluster whose replicas may exit.
+func startParent(t *testing.T) *cluster {
+	return start(t, local.Options{Replicas: 3, Edges: 1, OnCrash: func(local.Crash) {}})
+}
+
+// standby salvages a copy of one replica onto other addresses, and starts that beside the cluster.
+func (c *cluster) standby(flags ...string) *cluster {
+	c.command(argv("status --wait --timeout 50s"))
+	data, out := filepath.Join(c.t.TempDir(), "data"), filepath.Join(c.t.TempDir(), "standby")
+	c.must(c.Replicas[2].Stop(), os.CopyFS(data, os.DirFS(c.Replicas[2].Data)), c.Replicas[2].Start())
+	far, spare := c.documentedBackup(), localtest.Start(c.t, local.Options{Replicas: 3, Edges: 1})
+	moved, err := config.LoadCluster(far.Dir)
+	moved.Replicas, moved.Edges = spare.Config.Replicas, spare.Config.Edges
+	c.must(err, moved.Save(), spare.Close())
+	far.command(append([]string{"salvage", "2", "--data", data, "--out", out}, flags...))
+	next := c.launchSuccessor(out)
+	next.ready()
+	c.ready()
+	return next
+}
+
+// awaitReplaced requires that every replica has exited for good.
+func (c *cluster) awaitReplaced(times int) {
+	c.t.Helper()
+	c.eventually("the old replicas have stopped", func() error {
+		if crashes := c.Crashes(); len(crashes) < times*len(c.Replicas) {
+			return fmt.Errorf("%d have", len(crashes))
+		}
+		return nil
+	})
+	for _, crash := range c.Crashes() {
+		if crash.State != "exit status 3" || !strings.Contains(crash.LogTail, "an operator has replaced this cluster") {
+			c.t.Error(crash)
+		}
+	}
+}
+
+// writeOnce writes through a gateway with an outbox, and gives up after a time.
+func (c *cluster) writeOnce(outbox client.Outbox, patience time.Duration, payload string, edges ...string) error {
+	gateway, err := client.New(client.Config{Edges: edges, Credential: c.clientCredential("meter", pki.RoleGateway), Outbox: outbox})
+	c.must(err)
+	defer gateway.Kill()
+	ctx, cancel := context.WithTimeout(c.ctx(), patience)
+	defer cancel()
+	if _, err = gateway.Publish(ctx, "t", []byte(payload)); err == nil {
+		err = gateway.Close(ctx)
+	}
+	return err
+}
+
+func TestAClientThatHasMetTheSuccessorStopsTheParent(t *testing.T) {
+	parent := startParent(t)
+	next := parent.standby("--replace-parent")
+	next.command(argv("renew")) // whose certificates must repeat the statement
+	next.must(next.Edges[0].Stop(), next.Edges[0].Start(), parent.Edges[0].Kill())
+
+	// The gateway meets the successor while the parent's edge is away, and later finds only that edge.
+	gateway, err := client.New(client.Config{Edges: append(next.Gateways(), parent.Gateways()...), Credential: parent.clientCredential("meter", pki.RoleGateway)})
+	parent.must(err)
+	defer gateway.Kill()
+	next.publish(gateway, "t", "first")
+	next.must(next.Edges[0].Kill(), parent.Edges[0].Start())
+	stored := make(chan error, 1)
+	parent.must(gateway.PublishAsync(parent.ctx(), client.Write{Topic: "t", Payload: []byte("second")}, func(_ client.Result, err error) { stored <- err }))
+	parent.awaitReplaced(1)
+	next.must(next.Edges[0].Start(), <-stored)
+	next.expectConsumed("t", "first", "second")
+
+	_ = parent.EachReplica((*local.Replica).Start) // which reports a replica that exits at once
+	parent.awaitReplaced(2)
+}
+
+func TestAGatewayRemembersThroughARebootThatTheParentIsReplaced(t *testing.T) {
+	parent := startParent(t)
+	next, outbox := parent.standby("--replace-parent"), new(client.MemoryOutbox)
+	parent.must(parent.writeOnce(outbox, time.Minute, "before", parent.Gateways()...), parent.writeOnce(outbox, time.Minute, "after", next.Gateways()...))
+	if err := parent.writeOnce(outbox, 2*time.Second, "astray", parent.Gateways()...); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "replaced") {
+		t.Errorf("a write to the parent: %v", err)
+	}
+	parent.expectConsumed("t", "before")
+}
+
+// Half of the runs begin with the parent, and would never meet the successor.
+func TestGatewaysWithBothClustersEdgesSoonStopTheParent(t *testing.T) {
+	parent := startParent(t)
+	next := parent.standby("--replace-parent")
+	for len(next.topicNames()) == 0 {
+		parent.must(parent.writeOnce(nil, time.Minute, "reading", append(next.Gateways(), parent.Gateways()...)...))
+	}
+	parent.awaitReplaced(1)
+}
+
+func (c *cluster) topicNames() []struct{ Name string } {
+	return commandJSON[struct{ Topics []struct{ Name string } }](c, "topics").Topics
+}
+
+func TestAnOperatorCarriesTheStatementToTheParent(t *testing.T) {
+	parent := startParent(t)
+	statement, err := os.ReadFile(parent.standby("--replace-parent").Config.StatementPath())
+	parent.must(err, parent.EachReplica(func(r *local.Replica) error {
+		return os.WriteFile(filepath.Join(r.Dir, config.StatementFile), statement, 0o600)
+	}))
+	parent.awaitReplaced(1)
+}
+
+func TestARehearsalStopsNoParentAndMovesNoClient(t *testing.T) {
+	parent := startParent(t)
+	next, outbox := parent.standby(), new(client.MemoryOutbox)
+	certificate := next.issue("edge-7", pki.RoleEdge).Statement()
+	parent.must(parent.EachReplica(func(r *local.Replica) error {
+		return errors.Join(os.WriteFile(filepath.Join(r.Dir, config.StatementFile), certificate, 0o600), r.Kill(), r.Start())
+	}))
+	parent.must(parent.writeOnce(outbox, time.Minute, "rehearsed", next.Gateways()...), parent.writeOnce(outbox, time.Minute, "real", parent.Gateways()...))
+	parent.expectConsumed("t", "real")
+	if crashes := parent.Crashes(); len(crashes) > 0 {
+		t.Error(crashes)
+	}
+}
