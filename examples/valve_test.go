@@ -40,8 +40,8 @@ func startValves(t *testing.T, options local.Options) *bench {
 }
 
 // send starts the control program, and returns once its command is stored. wait gives all that it says afterwards.
-func (b *bench) send(command string) (commit uint64, wait func() (string, error)) {
-	control, said := b.command("control", "-command", command), &strings.Builder{}
+func (b *bench) send(command string, flags ...string) (commit uint64, wait func() (string, error)) {
+	control, said := b.command("control", append(flags, "-command", command)...), &strings.Builder{}
 	control.Stderr = said
 	pipe, err := control.StdoutPipe()
 	check(b.t, errors.Join(err, control.Start()))
@@ -122,6 +122,21 @@ func TestAnExpiredCommandIsReportedAndLaterOnesRun(t *testing.T) {
 	}
 	if printed = b.runGateway(func() {}); strings.Contains(printed, "expired") {
 		t.Errorf("at its next start the gateway printed %q", printed)
+	}
+}
+
+func TestAGatewayThatComesBackTooLateLeavesTheValveAlone(t *testing.T) {
+	b := startValves(t, local.Options{Replicas: 3})
+	_, before := b.send("open valve 6")
+	commit, wait := b.send("open valve 7", "-expires", "1ms")
+	printed := b.runGateway(func() {
+		b.wantConfirmed(before, "valve 6 is open")
+		if said, err := wait(); err == nil || !strings.Contains(said, fmt.Sprintf("command %d has expired", commit)) {
+			t.Errorf("the control room printed %q: %v", said, err)
+		}
+	})
+	if !strings.Contains(printed, fmt.Sprintf("command %d: it has expired", commit)) || strings.Contains(printed, "valve 7") {
+		t.Errorf("the gateway printed %q", printed)
 	}
 }
 

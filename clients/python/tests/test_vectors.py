@@ -16,7 +16,10 @@ def frames(*types: str) -> list[Any]:
 
 
 def write(fields: Any) -> wire.Write:
-    return wire.write(bytes.fromhex(fields["topic"]).decode(), bytes.fromhex(fields["payload"]))
+    extras = fields.get("extras", {"expiry": 0, "headers": ""})
+    headers = wire.decode_headers(bytes.fromhex(extras["headers"]))
+    plain = wire.write(bytes.fromhex(fields["topic"]).decode(), bytes.fromhex(fields["payload"]), headers)
+    return wire.marked(plain, 0, 0, extras["expiry"])
 
 
 def receipt(fields: Any) -> wire.Receipt:

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"time"
 
 	"corvale.example/harrowgate/client"
 )
@@ -19,6 +20,7 @@ var (
 	credential = flag.String("credential", "control.pem", "a credential that may write commands/ and follow reports/")
 	gateway    = flag.String("gateway", "gw-7", "the gateway's name")
 	command    = flag.String("command", "open valve 7", "what it should do")
+	expires    = flag.Duration("expires", 10*time.Minute, "after how long it must no longer do that")
 )
 
 func main() {
@@ -40,7 +42,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	sent, err := writer.Publish(ctx, "commands/"+*gateway+"/valves", []byte(*command))
+	sent, err := writer.PublishWrite(ctx, client.Write{Topic: "commands/" + *gateway + "/valves", Payload: []byte(*command), Expires: time.Now().Add(*expires)})
 	if err = errors.Join(err, writer.Close(ctx)); err != nil {
 		return err
 	}
@@ -69,7 +71,7 @@ func run() error {
 				fmt.Printf("%s confirmed at %s: %q\n", r.Credential, r.Time.Format("15:04:05.000"), r.Payload)
 				return nil
 			case r.Tag >= sent.Commit && (done || strings.HasSuffix(r.Topic, "/expired")):
-				return fmt.Errorf("command %d has expired: %s never got it", sent.Commit, r.Credential)
+				return fmt.Errorf("command %d has expired: %s did not carry it out", sent.Commit, r.Credential)
 			}
 		}
 	}

@@ -1,5 +1,5 @@
 // Gateway waits for commands on its own prefix, carries each out once, and confirms it once,
-// even if it is rebooted at any moment. One credential does both. See ../README.md.
+// even if it is rebooted at any moment. It skips any that has expired. One credential does both. See ../README.md.
 //
 // A command's commit number is its identity. The gateway stores it with each of
 // the two effects, so that a command that is delivered again changes nothing:
@@ -10,6 +10,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -114,24 +115,15 @@ func listen(ctx context.Context, p *plant, reports *reporter, commands *client.C
 			fmt.Println("commands have expired unread; going on with those that remain")
 			missed = true
 		}
-		for _, command := range batch.Records {
-			if command.Commit <= p.Command {
-				continue // it ran before a reboot
-			}
-			r := report{Commit: command.Commit, Topic: "done"}
-			err := p.change(func() {
-				r.Text = p.operate(string(command.Payload))
-				p.note(reports, r)
-			})
-			if err != nil {
-				return err
-			}
-			fmt.Printf("command %d: %s\n", command.Commit, r.Text)
-			if err := reports.add(ctx, r); err != nil {
+		// A command that has expired comes as a notice. It is reported in its turn.
+		due := slices.Concat(batch.Records, batch.Expired)
+		slices.SortFunc(due, func(a, b client.Record) int { return cmp.Compare(a.Commit, b.Commit) })
+		for i := range due {
+			if err := carryOut(ctx, p, reports, &due[i]); err != nil {
 				return err
 			}
 		}
-		if missed && !batch.CaughtUp || !missed && len(batch.Records) == 0 {
+		if missed && !batch.CaughtUp || !missed && len(due) == 0 {
 			continue // the position passes a loss only once its report is saved, so a reboot cannot hide it
 		}
 		if missed && batch.Through > p.Command {
@@ -149,6 +141,24 @@ func listen(ctx context.Context, p *plant, reports *reporter, commands *client.C
 			return err
 		}
 	}
+}
+
+func carryOut(ctx context.Context, p *plant, reports *reporter, command *client.Record) error {
+	if command.Commit <= p.Command {
+		return nil // it was dealt with before a reboot
+	}
+	r := report{Commit: command.Commit, Topic: "expired", Text: "it has expired"}
+	err := p.change(func() {
+		if !command.Stale() { // asked only now, since the commands before it took time
+			r.Topic, r.Text = "done", p.operate(string(command.Payload))
+		}
+		p.note(reports, r)
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Printf("command %d: %s\n", command.Commit, r.Text)
+	return reports.add(ctx, r)
 }
 
 // change saves all that do changes, such as the valves and a report, in one atomic write.
