@@ -1,6 +1,11 @@
 package broker
 
-import "corvale.example/harrowgate/internal/proto/wire"
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/directory"
+)
 
 // IsRemedy reports whether each of an operator's commands is a remedy for a full disk, and so is logged
 // however little space is left. Any other is refused when a file system has hardly any.
@@ -16,10 +21,15 @@ func IsRemedy(commands []byte) bool {
 		}
 		switch cmd.Kind {
 		case kindDropConsumer, kindDropTopics:
-		case kindRevoke: // it ends a gateway's holds, and must never wait for space in any case
+		case kindRevoke, kindAdoptRevocation: // it ends a gateway's holds, and must never wait for space in any case
 		case kindRemakeName, kindFinishRestore, kindConfirmDisks: // nothing is released until a restore is finished
 		case kindConfigure:
 			if len(cmd.Body) == 0 || Fields(cmd.Body[0])&(FieldMaxAge|FieldMaxBytes) == 0 {
+				return false
+			}
+		case kindAdoptFact: // it comes together with revocations, and with changes to the retention
+		case kindDecide:
+			if changes, _ := directory.DecodeChanges(cmd.Body); !slices.ContainsFunc(changes, isRemedyChange) {
 				return false
 			}
 		default:
@@ -27,4 +37,10 @@ func IsRemedy(commands []byte) bool {
 		}
 	}
 	return true
+}
+
+// isRemedyChange reports whether a change to the directory sets the retention, or is a revocation.
+func isRemedyChange(c directory.Change) bool {
+	sameKey := func(retention directory.Change) bool { return retention.Key == c.Key }
+	return c.Verb == directory.Retire || slices.ContainsFunc(LimitChanges(Limits{}, FieldMaxAge|FieldMaxBytes), sameKey)
 }
