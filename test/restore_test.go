@@ -242,17 +242,18 @@ func TestRevocationsThatARestoreLostAreCommittedAgain(t *testing.T) {
 	stolen, thief := c.issueByCommand("thief --role gateway --all-topics")
 	restores := []func(){c.backUpAndConfirm(), c.backUpAndConfirm()}
 	c.command(argv("credential revoke thief"))
-	for _, command := range []string{"credential revoke --again", "status"} {
+	for _, command := range []string{"credential revoke --again", "restore finish"} {
 		c.must(c.EachReplica((*local.Replica).Kill))
 		c.dropBlocklists(c.Replicas...) // whole machines are put back, so only the operator's folder knows
 		restores[0]()
 		restores = restores[1:]
 		c.ready()
+		c.command(argv("status --wait --timeout 50s"), "NOT in force", "thief") // and changes nothing
 		if seen, err := c.Admin.InspectPrimary(c.ctx(), stolen.Name); err != nil || seen.RevokedBefore != 0 {
 			t.Fatalf("before %q, the restored log revokes before %d: %v", command, seen.RevokedBefore, err)
 		}
 		c.command(argv(command))
-		c.awaitApplied(stolen) // before "inspect", which would commit it too
+		c.awaitApplied(stolen)
 		c.expectRevoked("thief", thief, true)
 	}
 }

@@ -103,9 +103,9 @@ func (op *operator) revokeAgain(ctx context.Context, names []string) error {
 		"Committed the recorded revocations of %d names. The cluster had lacked %d.", done.Names, done.Committed)
 }
 
-// revocationWarnings names those of the folder's revocations that have never reached the group.
+// revocationWarnings names those of the folder's revocations that the group lacks.
 func (op *operator) revocationWarnings(ctx context.Context, s clusterStatus) []string {
-	names, err := op.revoker().Pending(ctx, op.client, s.Overview)
+	names, err := op.revoker().Lacking(ctx, op.client, s.Overview)
 	switch {
 	case err != nil:
 		return []string{"the folder's record of revocations cannot be checked: " + err.Error()}

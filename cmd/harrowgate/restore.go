@@ -135,10 +135,10 @@ func (op *operator) reviewRestores(ctx context.Context, saved past.Names) (group
 		groups = append(groups, &groupRestore{Group: index, History: status.History, client: op.groups[index], status: status})
 	}
 	// The holds come first: a revocation would end one if the log had yet to learn of its gateway's newer certificate.
-	if err := op.tellFollowers(ctx); err != nil || len(groups) == 0 {
+	if err := op.tellFollowers(ctx); err != nil {
 		return nil, err
 	}
-	if _, err := op.revoker().Again(ctx, op.tellFollowers); err != nil {
+	if _, err := op.revoker().Again(ctx, op.tellFollowers); err != nil || len(groups) == 0 {
 		return nil, err
 	}
 	names, err := op.groups.Names(ctx)

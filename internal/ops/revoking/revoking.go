@@ -6,6 +6,7 @@
 package revoking
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,12 +87,17 @@ func (r Revoker) commit(ctx context.Context, c *admin.Client, list []admin.Revoc
 	return p, c.AwaitRevocationsSaved(step, p.commit)
 }
 
-// Pending names those whose revocation was asked for from the folder, has not been seen in
-// force, and is lacking in a group. It changes nothing, and names none if the group has no primary.
-func (r Revoker) Pending(ctx context.Context, c *admin.Client, overview admin.Overview) (names []string, _ error) {
+// Lacking names those whose revocation the folder has recorded, and a group lacks. It changes nothing, and names none if
+// the group has no primary. To stay quick it asks only about the pending ones and the newest others, which a restore loses first.
+func (r Revoker) Lacking(ctx context.Context, c *admin.Client, overview admin.Overview) (names []string, _ error) {
 	recorded, err := r.Cluster.Revocations()
+	slices.SortStableFunc(recorded, func(a, b config.RevokedName) int { return cmp.Compare(b.Latest(), a.Latest()) })
+	applied := 0
 	recorded = slices.DeleteFunc(recorded, func(n config.RevokedName) bool {
-		return len(n.Pending) == 0 || r.isOtherGroupsReplica(c.Group.Index, n.Name)
+		if len(n.Pending) == 0 {
+			applied++
+		}
+		return len(n.Pending) == 0 && applied > admin.MaxRevoke || r.isOtherGroupsReplica(c.Group.Index, n.Name)
 	})
 	if err != nil || len(recorded) == 0 || overview.Primary == nil {
 		return nil, err

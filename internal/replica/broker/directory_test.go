@@ -1,0 +1,84 @@
+package broker
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/directory"
+)
+
+func newPrimaryIn(format wire.Format) *primary {
+	p := newPrimary2(nil)
+	p.head.Format = uint8(format)
+	p.commitEntry(nil)
+	return p
+}
+
+func removal(edge int) []byte {
+	return AppendDecide(nil, []directory.Change{{Verb: directory.Retire, Key: directory.EdgeKey(edge)}})
+}
+
+func TestTheDirectoryNeedsFormat5(t *testing.T) {
+	p := newPrimaryIn(wire.Format4)
+	if p.commitEntry(removal(1)); p.Err() == nil {
+		t.Error("a log in format 4 took a command that release 0.4.0 does not know")
+	}
+}
+
+func TestADecisionOnLimitsIsMadeWholeOrNotAtAll(t *testing.T) {
+	p := newPrimaryIn(wire.Format5)
+	before := p.limits
+	part := p.commitEntry(AppendDecide(nil, LimitChanges(Limits{Sessions: 7, Topics: -1}, FieldSessions|FieldTopics)))
+	if part.Err == nil || p.limits != before || len(p.Shared().Directory.Facts()) > 0 {
+		t.Errorf("after %v, the limits are %+v, and the facts %v", part.Err, p.limits, p.Shared().Directory.Facts())
+	}
+}
+
+func TestSettingALimitAgainEndsWhatOneGroupHadOfItsOwn(t *testing.T) {
+	first, salvaged := newPrimaryIn(wire.Format5), newPrimaryIn(wire.Format5)
+	for range 2 {
+		salvaged.commitEntry(AppendConfigure(nil, Limits{MaxBytes: 2 << 30}, FieldMaxBytes))
+		first.commitEntry(AppendDecide(nil, LimitChanges(Limits{MaxBytes: 1 << 30}, FieldMaxBytes)))
+		salvaged.commitEntry(AppendAdopt(nil, first.Shared().Directory.Facts(), nil))
+		if salvaged.limits.MaxBytes != 1<<30 {
+			t.Errorf("the size limit is %d", salvaged.limits.MaxBytes)
+		}
+	}
+}
+
+func TestOnlyAStolenEdgeEndsTheTicketKeys(t *testing.T) {
+	p := newPrimaryIn(wire.Format5)
+	p.commitEntry(removal(1))
+	restart(t, p.Broker)
+	if before := p.RevokedBefore(wire.KeyOf("edge-1"), time.Time{}); before != ForGood || p.EdgeRevoked() != 0 {
+		t.Errorf("after its removal it is revoked before %d, and the keys ended at %d", before, p.EdgeRevoked())
+	}
+	if p.commitEntry(AppendRevoke(nil, "edge-1", 1)); p.EdgeRevoked() == 0 {
+		t.Error("the keys stay though it was then revoked by name")
+	}
+}
+
+func TestAGroupWhoseClockIsBehindTakesAnothersRevocation(t *testing.T) {
+	const tomorrow = uint64(25 * time.Hour)
+	p, key := newPrimaryIn(wire.Format5), wire.KeyOf("edge-3")
+	if err := p.commitEntry(AppendRevoke(nil, "edge-3", tomorrow)).Err; !errors.Is(err, ErrFutureRevocation) {
+		t.Fatalf("from an operator: %v", err)
+	}
+	p.commitEntry(AppendAdopt(nil, nil, []wire.Revocation{{Key: key, IssuedBefore: tomorrow}}))
+	if before := p.RevokedBefore(key, time.Time{}); before != tomorrow || p.EdgeRevoked() == 0 {
+		t.Errorf("it is revoked before %d, and the ticket keys ended at %d", before, p.EdgeRevoked())
+	}
+}
+
+func TestRetentionThroughTheDirectoryIsARemedyForAFullDisk(t *testing.T) {
+	for fields, want := range map[Fields]bool{FieldMaxAge: true, FieldMaxBytes | FieldSessions: true, FieldSessions: false} {
+		if got := IsRemedy(AppendDecide(nil, LimitChanges(Limits{}, fields))); got != want {
+			t.Errorf("a change to fields %b is a remedy: %v", fields, got)
+		}
+	}
+	if adopted := AppendAdopt(nil, []directory.Fact{{Key: "k", Stamp: 1}}, []wire.Revocation{{IssuedBefore: 1}}); !IsRemedy(adopted) || !IsRemedy(removal(1)) {
+		t.Error("a revocation has to wait for space")
+	}
+}
