@@ -63,7 +63,7 @@ type role struct {
 
 func (n *Node) role() role {
 	view, _ := n.vsr.Leading()
-	begun := n.Format() >= wire.OldestFormat // so the limits are set, and the cluster has a clock
+	begun := n.Format() >= wire.OldestFormat && n.clock.IsTold() // so the limits are set, and edges can be given the time
 	return role{
 		view: uint64(view), format: n.Format(), serving: begun && n.serving(), primary: begun && n.term != nil && n.applied.Configured && n.putBack().Seen == 0,
 		full: n.term != nil && n.term.refusing, news: n.applied.news,
@@ -157,8 +157,8 @@ func (n *Node) tell(e *Edge) {
 		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.health.Load(n.config.Index))
 		m.Leaderless, m.Expired, m.Ready = n.edges.leaderless, a.expiredMQTT, n.readyFor()
 	}
-	if r.format >= wire.OldestFormat {
-		m.Clock, m.Lead = n.toldClock()
+	if count := n.clock.Told(); r.serving {
+		m.Clock, m.Lead, m.Skipped = count.Millis(), n.clock.OverDate().Milliseconds(), uint64(count.Skipped.Milliseconds())
 	}
 	// A free slot is of no use while the disk is full. An edge would take each
 	// refusal for a lost race, and send the registration again at once.

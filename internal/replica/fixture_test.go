@@ -67,7 +67,10 @@ func (c *cluster) resume(d *testDisk) {
 
 func (h testHost) Send(to int, m vsr.Message) {
 	if !h.cut {
-		h.queue = append(h.queue, func() { h.nodes[to].Step(h.index, m) })
+		h.queue = append(h.queue, func() {
+			h.nodes[to].Clock().Hear(h.nodes[h.index].Clock().Told())
+			h.nodes[to].Step(h.index, m)
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -30,18 +31,22 @@ const (
 // foreignShown is how long a number from another history is reported to the operator.
 const foreignShown = 24 * time.Hour
 
-// coldSkip is vsr.Config.ColdSkip.
+// coldSkip is vsr.Config.ColdSkip. The numbers follow the clock without its jumps, which a restore can take back.
 func (n *Node) coldSkip(head vsr.Header) (numbers wire.Commit, clock uint64) {
 	if wire.Format(head.Format) < wire.Format3 {
 		return 0, 0
 	}
-	clock = n.clockMillis()
-	return SkipAfter(head, clock, n.host.Random), clock
+	timing := n.applied.timing
+	clock = n.clock.Now().Millis()
+	likely := cmp.Or(clock, uint64(max(0, n.Date().Add(timing.Lead).UnixMilli())))
+	return SkipAfter(head, likely, timing.Skipped, n.host.Random), clock
 }
 
 // SkipAfter returns how many commit numbers to pass over after an entry, in a history that
 // begins at a time of the cluster's clock. That is at least as many as could have been used since.
-func SkipAfter(head vsr.Header, clock uint64, random func() uint64) wire.Commit {
+func SkipAfter(head vsr.Header, clock uint64, skipped time.Duration, random func() uint64) wire.Commit {
+	jumps := uint64(skipped.Milliseconds())
+	head.Clock, clock = head.Clock-min(head.Clock, jumps), clock-min(clock, jumps)
 	if clock <= head.Clock {
 		return skipToDate(head, clock) + wire.Commit(blindSkipMillis+random()%(3*blindSkipMillis))*numbersPerMilli
 	}
@@ -57,7 +62,7 @@ func skipToDate(head vsr.Header, clock uint64) wire.Commit {
 // beginNumbers has a new cluster's first command take a number of the present time. Its
 // folders may have been installed before, and clients may hold numbers from that run.
 func (n *Node) beginNumbers() {
-	clock := n.clockMillis()
+	clock := n.clock.Now().Millis()
 	n.vsr.Mark(uint8(n.term.format), clock)
 	n.vsr.Skip(skipToDate(n.vsr.Head(), clock))
 }

@@ -26,7 +26,7 @@ type applied struct {
 	op                vsr.Op
 	commit            wire.Commit
 	floor             wire.Commit
-	lead              time.Duration
+	timing            broker.Timing
 	fall              fall
 	keeping           broker.Keeping
 	revocations       broker.Revocations
@@ -58,7 +58,7 @@ func (m *machine) report() applied {
 		skips: m.broker.Skips(), foreign: m.broker.Foreign(), answered: m.answered, digest: m.digest,
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}
-	a.lead, a.passBytes, a.fall = m.broker.Lead(), m.broker.PassBytes(), m.dates.fall
+	a.timing, a.passBytes, a.fall = m.broker.Timing(), m.broker.PassBytes(), m.dates.fall
 	a.expiring, a.due, a.expiredMQTT = m.broker.Expiring(), m.broker.Due(), m.broker.HasExpiredMQTT()
 	a.lineage, a.naming = m.broker.Lineage(), m.broker.Naming()
 	m.answered = nil
@@ -72,7 +72,7 @@ func (m *machine) Apply(e vsr.Entry, tag any) {
 	}
 	m.broker.Apply(e, parts)
 	if e.Kind == vsr.KindBatch { // no other has records, or can give a new lead
-		m.dates.note(time.Duration(e.Clock)*time.Millisecond, m.broker.Lead())
+		m.dates.note(time.Duration(e.Clock)*time.Millisecond, m.broker.Timing())
 	}
 	if e.Numbers > 0 {
 		m.digest = m.broker.Digest()

@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/budget"
+	"corvale.example/harrowgate/internal/replica/clock"
 	"corvale.example/harrowgate/internal/replica/fetches"
 	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/logread"
@@ -111,8 +112,7 @@ type Node struct {
 	edges    edges
 	sharing  int // see wire.Sharing; 0 until an edge has said
 	formats  formats
-	clock    clock
-	calendar calendar
+	clock    *clock.Keeper
 	reads    *fetches.Scheduler
 	budget   diskUse
 	counts   Counts
@@ -144,17 +144,17 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 		NewDecoder: func() logread.Decoder { return n.machine.broker.NewDecoder() }, Serving: n.serving,
 	}, host, disk)
 	n.setApplied(n.machine.report())
+	n.clock = clock.New(clock.Config{Replicas: config.Replicas, Wall: n.config.Wall, Elapsed: n.config.Elapsed, Log: n.loggedTime})
 	n.budget.Read(budget.Reading{Budget: config.DiskBudget})
 	n.doubt.copied, n.config.Copied = config.OnCopy, n.OnCopy
 	n.config.ColdSkip, n.config.ColdView = n.coldSkip, n.coldView
-	n.config.Deadline, n.config.Clock = broker.Deadline, n.presentClock
+	n.config.Deadline, n.config.Clock = broker.Deadline, n.deadlineClock
 	n.health = health.New(health.Config{
 		Index: config.Index, Replicas: config.Replicas, Preferred: config.Preferred, LeastRate: cmp.Or(config.ChunkBytes, vsr.MaxChunkBytes) / 2,
 	}, host.Now())
 	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, n.health, found)
 	n.vsr.SetRoom(n.budget.BackupRoom()) // entries may come before the first tick
 	n.view, _ = n.vsr.Leading()
-	n.calendar.datedClock = found.Head.Clock
 	return n
 }
 
@@ -163,7 +163,7 @@ func (n *Node) Err() error { return n.vsr.Err() }
 
 // Tick moves the timers.
 func (n *Node) Tick() {
-	n.tickClocks()
+	n.clock.Tick()
 	n.vsr.Tick()
 	n.watchDisk()
 	n.judgeHealth()
@@ -242,6 +242,9 @@ func (n *Node) setApplied(report applied) {
 // absorb takes in the broker's new state, and delivers the answers behind it.
 func (n *Node) absorb(report applied) {
 	n.setApplied(report)
+	if t := n.term; t != nil && t.first != 0 && report.op >= t.first {
+		n.clock.Logged()
+	}
 	n.watchHistory()
 	n.announceChanges() // so that whoever acts on an answer finds every edge up to date
 	for _, p := range report.answered {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,11 +29,12 @@ type term struct {
 	unlogged    []unlogged // barriers, oldest first
 
 	format   wire.Format   // of the next entry
-	lead     time.Duration // of the clock over the date, as of the last entry
+	timing   broker.Timing // as of the last entry
 	heldBack time.Duration // when somebody last lacked a newer one
 
 	began   time.Duration
-	reached bool // a batch has come
+	first   vsr.Op // its first entry with a time of its own, or 0
+	reached bool   // a batch has come
 
 	putBack wire.Commit // the last proof of old disks that was put in the queue
 
@@ -63,6 +65,7 @@ func (n *Node) followView() {
 	}
 	if t := n.term; t != nil && (!leading || view != t.view) {
 		n.term = nil
+		n.clock.Resign()
 		for _, p := range t.queue {
 			t.dequeued(p)
 		}
@@ -73,12 +76,10 @@ func (n *Node) followView() {
 			c.finish(0, ErrNotPrimary)
 		}
 	}
-	if n.term == nil && leading {
+	if n.term == nil && n.clock.Lead(leading, n.applied.Configured) {
 		n.budget.unwritten = 0 // every earlier proposal is applied or lost
-		// A primary keeps the date that it has, so that must come from the log's last lead, which it may only just have applied.
-		n.tickDate(n.config.Elapsed())
 		now := n.host.Now()
-		n.term = &term{view: view, began: now, full: n.applied.Full, keepBytes: n.applied.Limits.KeepBytes, proposed: now, commanded: now, format: n.termFormat(), lead: n.applied.lead, heldBack: now}
+		n.term = &term{view: view, began: now, full: n.applied.Full, keepBytes: n.applied.Limits.KeepBytes, proposed: now, commanded: now, format: n.termFormat(), timing: n.applied.timing, heldBack: now}
 		n.term.grants.Most, n.term.grants.Pipeline = n.config.EdgeQueueBytes/2, int(n.config.PipelineBytes)
 		for _, e := range n.edges.list {
 			e.share, e.granted = nil, wire.Grant{}
@@ -137,7 +138,7 @@ func (n *Node) propose() {
 	now := n.host.Now()
 	for len(t.queue) > 0 && n.vsr.CanPropose() && n.ripe(now) {
 		p := t.queue[0]
-		if !t.mayStamp(p, now) {
+		if !n.mayStamp(p, now) {
 			if n.vsr.InFlight() == 0 {
 				n.seal(t.newProposal(now), now)
 			}
@@ -149,7 +150,7 @@ func (n *Node) propose() {
 		n.seal(p, now)
 	}
 	n.watchSweep(now)
-	if n.vsr.InFlight() == 0 && n.vsr.CanPropose() && (n.leadIsWrong() || n.wantsIdleEntry(now)) {
+	if n.vsr.InFlight() == 0 && n.vsr.CanPropose() && (n.wantsTimingEntry() || n.wantsIdleEntry(now)) {
 		n.seal(t.newProposal(now), now)
 	}
 }
@@ -188,4 +189,5 @@ func (n *Node) seal(p *proposal, now time.Duration) {
 	t.unapplied = p
 	n.counts.Entries++
 	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)
+	t.first = cmp.Or(t.first, n.vsr.Head().Op)
 }

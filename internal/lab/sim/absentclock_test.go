@@ -2,12 +2,10 @@ package sim
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -51,7 +49,7 @@ func TestOneFastClockEndsNoDeadlineThatAnEdgeKeptCounting(t *testing.T) {
 		}
 		w.leaveOut(cast[0], cast[1])
 		w.until("the command was answered", func() bool { return command.told })
-		w.expect(command.commit != 0 && time.Duration(w.primary().node.Counted())-epoch-w.now < time.Second, "it ran, and the clock kept to real time")
+		w.expect(command.commit != 0 && w.primary().gain() < time.Second, "it ran, and the clock kept to real time")
 	})
 }
 
@@ -139,7 +137,7 @@ func TestACountThatIsAheadDoesNotLeaveOneFastClockToDecide(t *testing.T) {
 		each(cast[2:], (*machine).start)()
 		w.leaveOut(cast[0], cast[1])
 		w.put()
-		w.expect(time.Duration(w.primary().node.Counted())-epoch-w.now < 2*time.Minute, "the clock gained no more than the count had")
+		w.expect(w.primary().gain() < 2*time.Minute, "the clock gained no more than the count had")
 	})
 }
 
@@ -170,7 +168,7 @@ func TestAPrimaryThatIsFrozenInAColdStartDoesNotGoByItsOwnClock(t *testing.T) {
 			}
 			w.put()
 			w.settle()
-			w.expect(time.Duration(w.primary().node.Counted())-epoch-w.now < time.Second, "the clock kept to real time")
+			w.expect(w.primary().gain() < time.Second, "the clock kept to real time")
 		})
 	}
 }
@@ -178,7 +176,6 @@ func TestAPrimaryThatIsFrozenInAColdStartDoesNotGoByItsOwnClock(t *testing.T) {
 // Monotonic clocks jump, and date the log ahead of the right wall clocks. See journal/bugs/fast-clock-decides-behind-a-log-dated-ahead.md.
 func TestOneFastClockDoesNotDecideThoughTheLogIsDatedAhead(t *testing.T) {
 	t.Parallel()
-	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.runFor(2 * time.Second)
 		cast[4].wallError = 5 * time.Hour
@@ -190,11 +187,8 @@ func TestOneFastClockDoesNotDecideThoughTheLogIsDatedAhead(t *testing.T) {
 		each(cast[2:], (*machine).start)()
 		w.leaveOut(cast[0], cast[1])
 		w.put()
-		if gain := time.Duration(w.primary().node.Counted()) - epoch - w.now; gain > time.Hour {
-			shown = fmt.Errorf("the cluster's clock gained %v", gain)
-		}
+		w.expect(w.primary().gain() < 3*time.Second, "the expiry clock gained no more than the wall clocks had")
 	})
-	knownbug.Expect(t, shown)
 }
 
 // The replicas see what they see in the story above, but here the one clock that is ahead is right.
@@ -205,7 +199,7 @@ func TestTwoClocksBehindTheLogDoNotOutvoteTheRightOne(t *testing.T) {
 		waited, _ := w.stopPastADeadline(cast)
 		cast[2].wallError, cast[3].wallError = -time.Minute, -time.Minute
 		each(cast[2:], (*machine).start)()
-		cast[2].node.HearClock(waited)
+		cast[2].node.Clock().Hear(waited)
 		w.edges[0].start()
 		w.leaveOut(cast[0], cast[1])
 		w.put()

@@ -77,9 +77,12 @@ func (o *oracle) finished(wr *write, out gateway.Outcome) {
 		}
 		o.w.count("write: known by receipt", 1)
 	case gateway.Refused:
-		wr.not = true
+		wr.not, wr.refusal = true, out.Reason
 		if wr.commit != 0 {
 			o.w.failf("P7: write %d was reported as refused, and took effect at %d", wr.index, wr.commit)
+		}
+		if out.Reason == wire.RefusedLate {
+			o.checkCalledLate(wr)
 		}
 		o.w.count("write: refused", 1)
 	default:

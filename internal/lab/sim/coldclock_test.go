@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/replica/clock"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -21,8 +22,8 @@ func (w *World) awaitOpening() (first *machine) {
 }
 
 // stopPastADeadline keeps every node down until a command is overdue. It also returns the last count of the clock.
-func (w *World) stopPastADeadline(cast []*machine) (waited uint64, late *write) {
-	waited = cast[0].node.Counted()
+func (w *World) stopPastADeadline(cast []*machine) (waited clock.Count, late *write) {
+	waited = cast[0].node.Clock().Told()
 	for _, m := range cast {
 		m.crash(true)
 	}
@@ -44,7 +45,7 @@ func loseTheFirstPrimary(t *testing.T, before, apart func(w *World, cast []*mach
 		for _, m := range cast {
 			m.start()
 		}
-		cast[1].node.HearClock(waited)
+		cast[1].node.Clock().Hear(waited)
 		// Its apply lane is slow, so that the backups serve before it does.
 		first := w.awaitOpening()
 		first.lanes[vsr.LaneApply].work.put(first.process, 300*ms, func() {})
@@ -59,9 +60,16 @@ func loseTheFirstPrimary(t *testing.T, before, apart func(w *World, cast []*mach
 	})
 }
 
+// gain returns how far a replica's expiry clock is ahead of the true time.
+func (m *machine) gain() time.Duration {
+	m.w.until("it knew the clock", func() bool { return m.node.Clock().Told().Clock != 0 })
+	count := m.node.Clock().Told()
+	return count.Clock - count.Skipped - epoch - m.w.now
+}
+
 // expectNoTimeLost looks at the clock itself. A gateway that kept running hides a slow one, since it marks its overdue writes.
 func (w *World) expectNoTimeLost() {
-	w.expect(epoch+w.now-time.Duration(w.primary().node.Counted()) < time.Second, "the cluster's clock lost no time")
+	w.expect(-w.primary().gain() < time.Second, "the cluster's clock lost no time")
 }
 
 func TestCountThatWaitedLosesNoTimeIfTheFirstPrimaryDies(t *testing.T) {
@@ -126,7 +134,15 @@ func TestWallClocksThatStepDuringAColdStartRaiseNoBackupsClock(t *testing.T) {
 			w.runFor(100 * ms)
 			w.setClocks(2*time.Second, cast...)
 			w.runFor(time.Second)
-			w.expect(time.Duration(first.node.Counted())-epoch-w.now < time.Second, "the clock kept to real time")
+			w.expect(first.gain() < time.Second, "the clock kept to real time")
 		})
+	}
+}
+
+// See journal/bugs/write-ran-late-just-after-a-cold-start.md.
+func TestAWriteJustAfterAColdStartDoesNotRunLate(t *testing.T) {
+	t.Parallel()
+	if err := Run(280437015, nil).Err; err != nil {
+		t.Error(err)
 	}
 }

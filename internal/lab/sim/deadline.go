@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -39,12 +40,7 @@ func (d *device) drawMarks(wr *write) (within time.Duration) {
 func (o *oracle) checkDeadline(e vsr.Entry, wr *write, logged *wire.Write, reply wire.Reply) {
 	w, late := o.w, logged.Deadline != 0 && e.Clock > logged.Deadline
 	if reply.Result == wire.Refused {
-		if reply.Offset == wire.RefusedLate && !late {
-			w.failf("write %d was refused as late at %d, and its deadline is %d", wr.index, e.Clock, logged.Deadline)
-		}
-		if late {
-			w.count("write: refused as late", 1)
-		}
+		o.checkRefusal(e, wr, logged.Deadline, reply.Offset)
 		return
 	}
 	if wr.due == 0 {
@@ -52,13 +48,7 @@ func (o *oracle) checkDeadline(e vsr.Entry, wr *write, logged *wire.Write, reply
 	}
 	w.count("write: in time", 1)
 	slack := o.mayRunLate(wr)
-	// A start without some replicas may have to set the clock ahead, and the log then says by how much.
-	// A jump may count twice, as in checkClockGain, and slack has it once.
-	date := time.Duration(e.Clock)*ms - w.jumped
-	if o.lostClockAt != 0 {
-		date -= max(0, o.reference.Lead())
-	}
-	if logged.Deadline == 0 || late || !o.stepped && date > epoch+wr.due+slack {
+	if logged.Deadline == 0 || late {
 		w.failf("write %d took effect at time %d, past its deadline %d, which was set for %v", wr.index, e.Clock, logged.Deadline, wr.due)
 	}
 	made := o.made[e.Sum]
@@ -71,17 +61,40 @@ func (o *oracle) checkDeadline(e vsr.Entry, wr *write, logged *wire.Write, reply
 	o.checkCommitTime(made, wr, slack)
 }
 
+// checkRefusal requires each reason that concerns a deadline to have its cause.
+func (o *oracle) checkRefusal(e vsr.Entry, wr *write, deadline, reason uint64) {
+	var caused bool
+	switch reason {
+	case wire.RefusedLate:
+		caused = deadline != 0 && deadline < e.Clock
+		o.w.count("write: refused as late", 1)
+	case wire.RefusedTimeUnknown:
+		caused = deadline != 0 && o.lostCounts > 0
+		o.w.count("write: refused, since the time is unknown", 1)
+	case wire.RefusedTooSlow:
+		caused = deadline >= e.Clock && o.reference.Timing().Margin > 0
+		o.w.count("write: refused, since commits are slow", 1)
+	default:
+		return
+	}
+	if !caused {
+		o.w.failf("write %d was refused for reason %d at %d, and its deadline is %d", wr.index, reason, e.Clock, deadline)
+	}
+}
+
+// checkCalledLate requires that a write which its client calls late is late. After a reboot the client
+// knows its deadline only by a reading of the cluster's clock, which may be low by gateway.MostDoubt.
+func (o *oracle) checkCalledLate(wr *write) {
+	if left := wr.due - o.w.now; left > gateway.MostDoubt+o.mayRunLate(wr) {
+		o.w.failf("write %d was called late, and has %v left", wr.index, left)
+	}
+}
+
 // mayRunLate returns how long after its true deadline a write may be given its time.
 func (o *oracle) mayRunLate(wr *write) time.Duration {
-	w := o.w
-	// A peer's clock is read a message's delay late.
-	slack := w.plan.Peers.Delay + 2*ms
-	// A monotonic clock that jumps adds as much to a count, and so to the deadlines that are set by it.
-	slack += w.jumped + wr.device.jumped
-	if wr.queued <= o.lostClockAt {
-		slack += o.setBack
-	}
-	return slack
+	// A peer's clock is read a message's delay late. A monotonic clock that
+	// jumps adds as much to a count, and so to the deadlines that are set by it.
+	return o.w.plan.Peers.Delay + 2*ms + o.w.jumped + wr.device.jumped
 }
 
 // askTag has a device that has lost its outbox ask where its predecessors got to.

@@ -51,7 +51,7 @@ func TestClockLosesNoTimeThroughAnEdgeThatWasFrozen(t *testing.T) {
 				edge.proc.resume()
 				w.setClocks(-10*time.Second, cast...) // so that the date cannot make up for the edge's count
 				w.restartAll()
-				lost := epoch + w.now - time.Duration(w.primary().node.Counted())
+				lost := epoch + w.now - w.primary().node.Clock().Told().Clock
 				w.expect(lost < 5*ms, "the clock had lost no more than a few messages' delays, and not "+lost.String())
 			})
 		})
@@ -263,7 +263,7 @@ func TestHandoverThatFailsAfterAFreezeHoldsUpNoWriteForLong(t *testing.T) {
 			_, lost := m.(*vsr.TakeOver)
 			return lost
 		}
-		w.expect(primary.node.Handover(cast[1].index) == nil, "the handover began")
+		w.until("the handover began", func() bool { return primary.node.Handover(cast[1].index) == nil })
 		began := w.now
 		w.put()
 		w.expect(w.now-began < time.Second, "the next write waited under a second")

@@ -5,12 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// A write that was ordered in time may be committed after its deadline in two cases only: its entry took no
-// longer than entries usually do, or the next primary's voters could not show that it was never committed.
+// A write that was ordered in time may be committed after its deadline in two cases only: its entry took no longer than entries
+// usually do, and it is late by wire.MaxGrace at most; or the next primary's voters could not show that it was never committed.
 
 // commitHistory is what the oracle knows of how entries came to be committed.
 type commitHistory struct {
@@ -19,15 +20,6 @@ type commitHistory struct {
 	vouched map[*process]vsr.Stamp // the last entry that a run has acknowledged or committed
 	members map[uint64]*process    // that have voted, by boot id
 	ballots map[vsr.View][]ballot  // the votes that reached the candidate
-	newest  map[*process]*origin   // the last entry that a run has made
-	overran map[*process]overrun
-}
-
-// An overrun is the last time that a run left its view because an entry took too long.
-type overrun struct {
-	count   uint64
-	at      time.Duration
-	allowed time.Duration // for its entries of the next minute
 }
 
 // An origin is how an entry was made.
@@ -37,13 +29,12 @@ type origin struct {
 	by        *process
 	timed     bool          // it has a write with a deadline that it would not refuse
 	committed time.Duration // by the primary that made it, or 0
-	allowed   time.Duration // so long it may take, whatever its deadlines
+	usual     time.Duration // the longest that it should take, or 0 if its primary has had to drop an entry
 }
 
 func newCommitHistory() commitHistory {
 	return commitHistory{
 		made: map[uint64]*origin{}, slowest: map[vsr.View]time.Duration{},
-		newest: map[*process]*origin{}, overran: map[*process]overrun{},
 		vouched: map[*process]vsr.Stamp{}, members: map[uint64]*process{}, ballots: map[vsr.View][]ballot{},
 	}
 }
@@ -56,13 +47,10 @@ func (m *machine) noteProposed(entries []vsr.Entry) {
 			continue
 		}
 		made := &origin{Header: e.Header, at: m.w.now, by: m.process}
-		usual := min(2*o.slowest[e.View], 4*time.Second)
-		if last := o.overran[m.process]; m.w.now-last.at < time.Minute {
-			usual = max(usual, last.allowed)
+		if m.node.Status().Overruns == 0 {
+			made.usual = cmp.Or(m.w.plan.VSR.Suspect, 150*ms) + min(2*o.slowest[e.View], 4*time.Second)
 		}
-		made.allowed = cmp.Or(m.w.plan.VSR.Suspect, 150*ms) + usual
-		o.latestClock = max(o.latestClock, time.Duration(e.Clock)*ms)
-		o.made[e.Sum], o.newest[m.process] = made, made
+		o.made[e.Sum] = made
 		if last := o.made[e.Parent]; last != nil && last.View != e.View && !m.abandoned {
 			m.checkInheritance(e.View, last)
 		}
@@ -70,7 +58,6 @@ func (m *machine) noteProposed(entries []vsr.Entry) {
 }
 
 func (o *oracle) noteStored(e *vsr.Entry) {
-	o.latestClock = max(o.latestClock, time.Duration(e.Clock)*ms) // it may never leave its primary
 	if made := o.made[e.Sum]; made != nil {
 		made.timed = broker.Deadline(e) != 0
 	}
@@ -84,24 +71,6 @@ func (m *machine) noteCommitted(through vsr.Header) {
 		e.committed = m.w.now
 		o.slowest[e.View] = max(o.slowest[e.View], m.w.now-e.at)
 	}
-}
-
-// noteOverrun follows a candidate's invitation. Two overruns are in quick succession if the second entry was made
-// within about the time of an election after the first overrun. The oracle takes that to be 2 s and four commits at most.
-func (m *machine) noteOverrun() {
-	o := m.w.oracle
-	last, next := o.overran[m.process], overrun{count: m.node.Status().Overruns, at: m.w.now}
-	if next.count == last.count {
-		return
-	}
-	var late *origin // its oldest entry that is not committed
-	for e := o.newest[m.process]; e != nil && e.committed == 0 && (late == nil || e.View == late.View); e = o.made[e.Parent] {
-		late = e
-	}
-	if last.count > 0 && late != nil && late.at-last.at < 2*time.Second+4*o.slowest[late.View] {
-		next.allowed = min(2*(m.w.now-late.at), max(4*time.Second, 2*last.allowed))
-	}
-	o.overran[m.process] = next
 }
 
 func (m *machine) noteVote(vote *vsr.Vote) {
@@ -162,7 +131,8 @@ func (o *oracle) checkCommitTime(made *origin, wr *write, slack time.Duration) {
 		if o.w.now > wr.due+slack {
 			o.w.count("write: inherited, and committed late", 1)
 		}
-	case made.committed > max(wr.due, made.at+made.allowed)+slack:
+	case made.usual != 0 && made.committed > max(wr.due, made.at+made.usual)+slack,
+		wire.Format(made.Format) >= wire.Format5 && made.committed > wr.due+wire.MaxGrace+slack:
 		o.w.failf("write %d was due at %v, and its entry of %v was committed at %v", wr.index, wr.due, made.at, made.committed)
 	}
 }

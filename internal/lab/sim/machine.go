@@ -75,7 +75,6 @@ func (m *machine) identity() store.Identity {
 }
 
 func (m *machine) start() {
-	m.w.noteLostClock([vsr.MaxReplicas]bool{})
 	if !m.dead || m.retired {
 		return
 	}
@@ -226,9 +225,6 @@ func (m *machine) Send(to int, message vsr.Message) {
 	if !m.abandoned {
 		m.checkMessage(message)
 	}
-	if _, ok := message.(*vsr.Invite); ok {
-		m.noteOverrun()
-	}
 	if prepare, ok := message.(*vsr.Prepare); ok {
 		m.noteProposed(prepare.Entries)
 	}
@@ -322,7 +318,7 @@ func (m *machine) lacking() string {
 	if m.dead {
 		return fmt.Sprintf("replica %d is down", m.index)
 	}
-	if s := m.node.Status(); s.State != vsr.StateNormal || !s.Whole || s.Number < m.w.oracle.lastRecord() {
+	if s := m.node.Status(); s.State != vsr.StateNormal || !s.Whole || !m.node.Clock().IsTold() || s.Primary == m.index && !s.IsPrimary || s.Number < m.w.oracle.lastRecord() {
 		return fmt.Sprintf("replica %d is %s in view %d, with %d applied of %d: %s",
 			m.index, s.State, s.View, s.Applied, len(m.w.oracle.log), s.Reason)
 	}

@@ -15,7 +15,7 @@ import (
 // that never restarts, learns from that broker's answers which writes took
 // effect, and holds everything that anyone is told against that history.
 type oracle struct {
-	clockFaults
+	clockHistory
 	crewHistory
 	commitHistory
 
@@ -76,6 +76,7 @@ type write struct {
 	hiddenAt  time.Duration // when that entry was committed
 	hiddenIn  wire.Format   // and its format
 	told      bool          // the client has reported its outcome
+	refusal   uint64        // the reason that it gave, if the write was refused
 	not       bool          // and said that it did not run
 }
 
@@ -106,7 +107,8 @@ type sessionHistory struct {
 func newOracle(w *World) *oracle {
 	return &oracle{
 		w: w, reference: broker.New(), offsets: map[string]uint64{}, deletable: map[string]bool{}, commitHistory: newCommitHistory(),
-		sessions: map[wire.SessionID]*sessionHistory{}, lastWrite: map[int]int{}, views: map[vsr.View]viewHistory{},
+		clockHistory: clockHistory{heardWalls: map[*process]uint{}},
+		sessions:     map[wire.SessionID]*sessionHistory{}, lastWrite: map[int]int{}, views: map[vsr.View]viewHistory{},
 	}
 }
 
@@ -196,7 +198,7 @@ func (o *oracle) extend(e vsr.Entry) {
 	o.checkFormat(e, before.Format)
 	o.bytes += int64(e.Size())
 	o.reference.Apply(e, parts)
-	o.checkClockGain(e)
+	o.checkClocks(e)
 	o.log = append(o.log, committed{sum: e.Sum, digest: o.reference.Digest(), first: e.First(), last: e.Last})
 	known := len(o.records)
 	o.learnDeletions(e)

@@ -1,16 +1,15 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // outage stops the replicas for 25 s, and the gateway of a waiting command too. Their wall clocks are set meanwhile.
-// It reports whether the command then ran.
-func outage(t *testing.T, within, setBy time.Duration, edgeRuns bool) (ran bool) {
+// It returns why the command was then refused, or 0 if it ran.
+func outage(t *testing.T, within, setBy time.Duration, edgeRuns bool) (refusal uint64) {
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		d, edge := w.devices[0], w.edges[0]
 		w.expect(w.runs(time.Second), "a command ran before")
@@ -30,39 +29,108 @@ func outage(t *testing.T, within, setBy time.Duration, edgeRuns bool) (ran bool)
 		d.bootID = [16]byte{}
 		d.boot()
 		w.until("the command was answered", func() bool { return command.told })
-		ran = command.commit != 0
+		refusal = command.refusal
+		w.expect(command.not == (refusal != 0) && w.runs(time.Second), "it ran or was refused, and a new command ran")
 	})
-	return ran
+	return refusal
 }
 
-func TestDeadlinesOutlastAnOutageInWhichTheGatewayReboots(t *testing.T) {
+func TestDeadlinesOutlastAnOutageThatAnEdgeCounts(t *testing.T) {
 	t.Parallel()
-	for _, edgeRuns := range []bool{false, true} {
-		if outage(t, 15*time.Second, 0, edgeRuns) || !outage(t, time.Minute, 0, edgeRuns) {
-			t.Errorf("with right clocks, and the edge running %v, a deadline was misjudged", edgeRuns)
+	for _, setBy := range []time.Duration{0, -24 * time.Second} {
+		if late, timely := outage(t, 15*time.Second, setBy, true), outage(t, time.Minute, setBy, true); late != wire.RefusedLate || timely != 0 {
+			t.Errorf("with the wall clocks set by %v, the late command got reason %d, and the timely one %d", setBy, late, timely)
 		}
 	}
-	if outage(t, 15*time.Second, -24*time.Second, true) {
-		t.Error("a command ran late though an edge had kept counting")
+}
+
+func TestAnOutageThatNobodyCountsEndsEveryDeadline(t *testing.T) {
+	t.Parallel()
+	for _, within := range []time.Duration{15 * time.Second, time.Minute, wire.MaxDeadline} {
+		if got := outage(t, within, 0, false); got != wire.RefusedTimeUnknown {
+			t.Errorf("a command with a deadline of %v got reason %d", within, got)
+		}
 	}
 }
 
-// See journal/bugs/deadlines-outlived-a-fall-of-the-clock.md.
 func TestClocksSetBackWhileNothingRunsStretchNoDeadline(t *testing.T) {
 	t.Parallel()
-	var shown error
-	if outage(t, 15*time.Second, -24*time.Second, false) {
-		shown = errors.New("a command with a deadline of 15 s ran after 25 s")
+	if got := outage(t, 15*time.Second, -24*time.Second, false); got != wire.RefusedTimeUnknown {
+		t.Errorf("a command with a deadline of 15 s got reason %d after 25 s", got)
 	}
-	knownbug.Expect(t, shown)
 }
 
-// See journal/bugs/timely-write-refused-after-a-jump.md.
 func TestClocksSetAheadInAnOutageEndNoDeadlineOfAGatewayThatRebooted(t *testing.T) {
 	t.Parallel()
-	var shown error
-	if !outage(t, 2*time.Minute, time.Hour, true) {
-		shown = errors.New("a command with a deadline of 2 minutes was refused after 25 s")
+	if got := outage(t, 2*time.Minute, time.Hour, true); got != 0 {
+		t.Errorf("a command with a deadline of 2 minutes got reason %d after 25 s", got)
 	}
-	knownbug.Expect(t, shown)
+}
+
+// powerCut stops every replica and edge for a time.
+func (w *World) powerCut(length time.Duration, meanwhile func()) {
+	each(w.machines, func(m *machine) { m.crash(true) })()
+	w.edges[0].crash()
+	meanwhile()
+	w.runFor(length)
+	each(w.machines, (*machine).start)()
+	w.edges[0].start()
+}
+
+// The gateway keeps running, and sets the new command's deadline by what it read of the clock before the outage.
+func TestAReadingFromBeforeAnOutageStretchesNoNewDeadline(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.expect(w.runs(time.Second), "a command ran before")
+		stamp := w.oracle.lastClock - w.now
+		w.powerCut(3*time.Second, func() { w.setClocks(-2*time.Second, cast...) })
+		w.settle()
+		w.expect(w.primary().node.Clock().Told().Clock > stamp+w.now+wire.MaxDeadline, "no deadline that is set by that reading holds")
+	})
+}
+
+func TestARunningGatewayRetriesATimelyWriteAfterALostCount(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, _ []*machine) {
+		w.expect(w.runs(time.Second), "a command ran before")
+		var command *write
+		w.powerCut(2*time.Second, func() { command = w.valve(time.Minute) })
+		w.until("the command was answered", func() bool { return command.told })
+		w.expect(command.commit != 0 && w.oracle.lostCounts == 1, "the count was lost, and the command ran")
+	})
+}
+
+func TestTheExpiryClockCountsOutagesByTheWallClocksAndNeverFalls(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		cast[1].wallError, cast[2].wallError = year, -year
+		for range 2 {
+			w.powerCut(30*time.Second, func() {})
+			w.put()
+			told := time.Duration(w.edges[0].core.Uplink.ExpiryClock(w.edges[0].proc.Now())) * ms
+			w.expect((told-epoch-w.now).Abs() < time.Second, "the edge's expiry clock had the true time")
+		}
+		w.expect(w.oracle.reference.Timing().Skipped == 2*wire.ClockJump, "the log had both jumps")
+		before := w.oracle.lastExpiry
+		w.powerCut(time.Second, func() { w.setClocks(-time.Hour, cast...) })
+		w.put()
+		w.expect(w.oracle.lastExpiry >= before, "wall clocks that were set back did not take it back")
+	})
+}
+
+// The second edge is frozen throughout the first outage and the jump, and is the only node to outlast the second.
+func TestACountThatHasMissedAJumpIsNoCount(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Edges = 2
+	script(t, p, func(w *World, _ []*machine) {
+		w.runFor(time.Second)
+		w.edges[1].proc.paused = true
+		w.powerCut(time.Second, func() {})
+		w.settle()
+		w.powerCut(5*time.Second, w.edges[1].proc.resume)
+		w.settle()
+		w.expect(w.oracle.lostCounts == 2, "the count was lost twice")
+		w.expectNoTimeLost()
+	})
 }

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -22,7 +20,6 @@ func (w *World) stopAsTheDateSteps(cast []*machine, by time.Duration) {
 // See journal/bugs/cold-start-guessed-by-an-old-lead.md.
 func TestAPrimaryDoesNotTakeItsOwnGuessForAnUnknownOutage(t *testing.T) {
 	t.Parallel()
-	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.stopAsTheDateSteps(cast, 2*time.Second)
 		w.edges[0].crash()
@@ -31,17 +28,13 @@ func TestAPrimaryDoesNotTakeItsOwnGuessForAnUnknownOutage(t *testing.T) {
 		w.edges[0].start()
 		w.put()
 		w.expectNoTimeLost()
-		if gain := time.Duration(w.primary().node.Counted()) - epoch - w.now; gain >= 3*time.Second {
-			shown = fmt.Errorf("the cluster's clock gained %v", gain)
-		}
+		w.expect(w.primary().gain() < 3*time.Second, "the expiry clock gained no more than the wall clocks had")
 	})
-	knownbug.Expect(t, shown)
 }
 
 // The first primary dies before it has applied the log. See journal/bugs/cold-start-guessed-by-an-old-lead.md.
 func TestAPrimaryDoesNotTakeAnothersGuessForAnUnknownOutage(t *testing.T) {
 	t.Parallel()
-	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.stopAsTheDateSteps(cast, 2*time.Second)
 		w.edges[0].crash()
@@ -53,11 +46,8 @@ func TestAPrimaryDoesNotTakeAnothersGuessForAnUnknownOutage(t *testing.T) {
 		first.crash(true)
 		w.edges[0].start()
 		w.put()
-		if gain := time.Duration(w.primary().node.Counted()) - epoch - w.now; gain > time.Hour {
-			shown = fmt.Errorf("the cluster's clock gained %v", gain)
-		}
+		w.expect(w.primary().gain() < 3*time.Second, "the expiry clock gained no more than the wall clocks had")
 	})
-	knownbug.Expect(t, shown)
 }
 
 // One slow clock of three allows any earlier date, such as the one that the old lead gives.

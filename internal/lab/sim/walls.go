@@ -1,55 +1,52 @@
 package sim
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/clock"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// clockFaults are those after which the oracle expects less of times.
-type clockFaults struct {
-	stepped bool // a majority's wall clocks were set, so the cluster's clock may differ from true time
-	// wallError is that of the median wall clock. The other two are the sums of its falls and its rises.
-	wallError, setBack, setAhead time.Duration
-	// lostClockAt is the last time at which no replica knew the cluster's clock. Only
-	// the wall clocks may then have been left to say how much time had passed.
-	lostClockAt time.Duration
-	// mayGuessAhead says that some replicas were left out at such a time, or once the log was
-	// datedAhead of the right clocks. The fastest wall clock may then have decided.
-	mayGuessAhead, datedAhead bool
-	fastest                   time.Duration
-	// mayAddDays counts the times that the clock was lost while the log was dated ahead of the true time.
-	// latestClock is the highest of any entry, and latestAtLoss what it was at the last of those times.
-	mayAddDays                int
-	latestClock, latestAtLoss time.Duration
-	// longestJump is at least World.jumped.
+// clockHistory is what the oracle knows of the cluster's times, and of the faults that bear on them.
+type clockHistory struct {
+	stepped bool // a majority's wall clocks were set, so the date and the expiry clock may differ from true time
+	// wallError is that of the median wall clock, and setBack the sum of its falls.
+	wallError, setBack time.Duration
+	fastest            time.Duration     // the highest error of any one wall clock
+	heardWalls         map[*process]uint // a bit for each peer whose wall clock a run has read
+	// longestJump is the most that any monotonic clock has jumped, and at least World.jumped.
 	longestJump time.Duration
+
+	lastClock, lastExpiry time.Duration // of the last committed entry
+	lostCounts            int           // committed entries in which the clock has jumped
+	// blindGain is what those may have added to the expiry clock, whose primaries had not read every wall clock.
+	blindGain time.Duration
 }
 
 // A pulse is what a replica tells its peers of the time.
 type pulse struct {
 	wall  time.Time
-	count uint64
+	count clock.Count
 }
 
 func (m *machine) pulse() pulse {
 	p := pulse{wall: m.wall()}
-	if m.knowsClock() {
-		p.count = m.node.Counted()
+	if m.node != nil && !m.dead {
+		p.count = m.node.Clock().Told()
 	}
 	return p
 }
 
-func (m *machine) knowsClock() bool { return m.node != nil && !m.dead && m.node.Counted() != 0 }
-
 func (m *machine) hear(from int, p pulse) {
 	delay := m.w.upTo(m.w.plan.Peers.Delay)
-	m.node.PeerClock(from, p.wall.Add(-delay))
-	if p.count != 0 {
-		m.node.HearClock(p.count - uint64(delay))
+	m.node.Clock().HearWall(from, p.wall.Add(-delay))
+	m.w.oracle.heardWalls[m.process] |= 1 << from
+	if p.count.Clock != 0 {
+		m.node.Clock().Hear(clock.Count{Clock: p.count.Clock - delay, Skipped: p.count.Skipped})
 	}
 }
 
@@ -57,59 +54,56 @@ func (m *machine) hear(from int, p pulse) {
 func (l *link) tellClock(frame wire.Frame) {
 	var m wire.Clock
 	if len(frame) > 0 && m.Decode(frame.Body()) == nil {
-		l.up.put(l.server, 0, func() { l.node.HearClock(m.Millis * uint64(ms)) })
+		l.up.put(l.server, 0, func() { l.node.Clock().Hear(clock.CountOf(m)) })
 	}
 }
 
-// noteLostClock counts no replica that the others have leave to start without.
-func (w *World) noteLostClock(absent [vsr.MaxReplicas]bool) {
-	if w.now > 0 && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.knowsClock() && !absent[m.index] }) {
-		w.oracle.noteLoss()
-	}
-	if o := w.oracle; absent != [vsr.MaxReplicas]bool{} && (o.lostClockAt == w.now || o.datedAhead) {
-		o.mayGuessAhead = true
-	}
-}
-
-func (o *oracle) noteLoss() {
-	w := o.w
-	o.lostClockAt = w.now
-	// A peer's clock is read a message's delay late.
-	ahead := o.latestClock - o.reference.Lead() - epoch - w.now + w.plan.Peers.Delay
-	if ahead > broker.LeadTolerance && o.latestClock != o.latestAtLoss {
-		o.mayAddDays++
-		o.latestAtLoss = o.latestClock
-	}
-}
-
-// checkClockGain bounds how far the cluster's clock is ahead of the true time, unless most wall clocks were set.
-// A jump of a node's monotonic clock adds to its count, and as much to its readings of the others' wall clocks.
-func (o *oracle) checkClockGain(e vsr.Entry) {
-	w := o.w
-	o.longestJump = max(o.longestJump, w.jumped)
+// checkClocks requires the expiry clock never to fall, and to keep to the true time unless most wall clocks were set.
+func (o *oracle) checkClocks(e vsr.Entry) {
+	w, now := o.w, time.Duration(e.Clock)*ms
 	for _, m := range w.machines {
-		o.longestJump = max(o.longestJump, m.skew-m.began) // stories make their own
-		o.fastest = max(o.fastest, m.wallError)
+		o.fastest = max(o.fastest, m.wallError) // stories set their own
 	}
-	for _, edge := range w.edges {
-		o.longestJump = max(o.longestJump, edge.proc.skew-edge.proc.began)
+	if o.lastClock != 0 && now-o.lastClock >= wire.ClockJump {
+		o.lostCounts++
+		w.count("the count of the clock was lost", 1)
+		if made := o.made[e.Sum]; made == nil || bits.OnesCount(o.heardWalls[made.by]) < w.plan.Replicas-1 {
+			o.blindGain += o.fastest
+		}
 	}
-	gain := time.Duration(e.Clock)*ms - epoch - w.now
-	if w.jumped != 0 {
-		// A log that is ahead of the wall clocks makes an uncounted outage count as a day, in place of its length.
-		const day = 24 * time.Hour
-		gain -= time.Duration(min(int((gain+w.now)/day), o.mayAddDays)) * day
+	o.lastClock = now
+	if e.Kind != vsr.KindBatch {
+		return
 	}
-	allowed := 2*o.longestJump + broker.LeadTolerance
-	if o.mayGuessAhead {
-		allowed += o.fastest
+	expiry := time.Duration(o.reference.ExpiryClock()) * ms
+	if wire.Format(e.Format) >= wire.Format5 {
+		if expiry < o.lastExpiry {
+			w.failf("op %d sets the expiry clock back by %v", e.Op, o.lastExpiry-expiry)
+		}
+		o.lastExpiry = expiry
 	}
-	if !o.stepped && gain > allowed {
+	gain := expiry - epoch - w.now
+	if w.plan.UpgradeBy != 0 {
+		gain -= gain.Round(wire.ClockJump) // format 4 does not log its jumps, and has no expiries
+	}
+	// A jump of a node's monotonic clock adds to its count, and as much to its readings of the others' wall clocks.
+	if !o.stepped && gain > 2*o.monotonicJump()+broker.LeadTolerance+o.blindGain {
 		w.failf("op %d has a time that is %v ahead, and monotonic clocks have jumped by %v", e.Op, gain, o.longestJump)
 	}
-	if date := time.Duration(e.Clock)*ms - o.reference.Lead(); e.Kind == vsr.KindBatch && date-epoch-w.now > broker.LeadTolerance {
-		o.datedAhead = true
+	if made := o.made[e.Sum]; !o.stepped && made != nil && gain+w.now-made.at < -broker.LeadTolerance {
+		w.failf("op %d has a time that is %v behind", e.Op, made.at-w.now-gain)
 	}
+}
+
+func (o *oracle) monotonicJump() time.Duration {
+	o.longestJump = max(o.longestJump, o.w.jumped)
+	for _, m := range o.w.machines {
+		o.longestJump = max(o.longestJump, m.skew-m.began) // stories make their own
+	}
+	for _, edge := range o.w.edges {
+		o.longestJump = max(o.longestJump, edge.proc.skew-edge.proc.began)
+	}
+	return o.longestJump
 }
 
 // setClocks makes the wall clocks of some replicas wrong by so much.
@@ -129,9 +123,8 @@ func (w *World) noteWalls() {
 		errors = append(errors, m.wallError)
 	}
 	slices.Sort(errors)
-	o, median := &w.oracle.clockFaults, errors[len(errors)/2]
+	o, median := &w.oracle.clockHistory, errors[len(errors)/2]
 	o.setBack += max(0, o.wallError-median)
-	o.setAhead += max(0, median-o.wallError)
 	o.wallError, o.fastest = median, max(o.fastest, errors[len(errors)-1])
 }
 

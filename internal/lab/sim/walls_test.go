@@ -199,7 +199,7 @@ func TestCountThatWaitedLosesNoTimeAtAColdStart(t *testing.T) {
 		for _, m := range cast {
 			m.start()
 		}
-		cast[1].node.HearClock(waited)
+		cast[1].node.Clock().Hear(waited)
 		w.edges[0].start()
 		w.until("the late command was answered", func() bool { return late.told })
 		w.expect(late.commit == 0, "the late command did not run")
@@ -227,7 +227,7 @@ func TestMinorityOfWallClocksDoesNotSetTheClockAtAColdStart(t *testing.T) {
 		}
 		w.settle()
 		w.runFor(time.Second)
-		gained := time.Duration(w.primary().node.Counted()) - epoch - w.now
+		gained := w.primary().gain()
 		w.expect(gained.Abs() < 5*ms, "the clock was right, and had not gained "+gained.String())
 		w.isolate()
 	})
@@ -244,7 +244,7 @@ func TestLeadThatIsUndoneAtOnceMisdatesNoRecord(t *testing.T) {
 		w.runFor(ms)
 		w.setClocks(0, cast...)
 		for _, m := range cast[1:] {
-			cast[0].node.PeerClock(m.index, m.wall())
+			cast[0].node.Clock().HearWall(m.index, m.wall())
 		}
 		w.until("the date was right", func() bool { return cast[0].node.DateStatus().Off.Abs() < time.Second })
 		wr := w.devices[0].write(topics[0])

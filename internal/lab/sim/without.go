@@ -58,7 +58,6 @@ func (w *World) giveLeave(gone [vsr.MaxReplicas]bool) {
 		if runs[m.index] != 0 {
 			m.run(func() {
 				if m.node.StartWithout(runs) == nil {
-					w.noteLostClock(gone)
 					w.count("leave to start without a replica", 1)
 				}
 			})

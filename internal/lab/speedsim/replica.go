@@ -5,6 +5,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/clock"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -70,10 +71,19 @@ func (r *replicaHost) start() {
 	p.every(pulseEvery, func() {
 		for i, peer := range r.peers {
 			if peer != nil {
-				node.PeerClock(i, w.wall())
+				node.Clock().HearWall(i, w.wall())
+				node.Clock().Hear(w.replicas[i].count())
 			}
 		}
 	})
+}
+
+// count returns what the replica tells its peers of the cluster's clock.
+func (r *replicaHost) count() clock.Count {
+	if r.node == nil {
+		return clock.Count{}
+	}
+	return r.node.Clock().Told()
 }
 
 func (r *replicaHost) witness(e vsr.Entry, _ uint64) {

@@ -78,8 +78,8 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 		return wire.RefusedForbidden, true
 	}
 	write := &w.submit.Writes[i]
-	if write.Deadline != 0 && uint64(b.clock.UnixMilli()) > write.Deadline {
-		return wire.RefusedLate, true
+	if refusal := b.judgeDeadline(write.Deadline); refusal != 0 {
+		return refusal, true
 	}
 	name := write.Topic
 	ref := b.topicFor(name, b.likelyTopic(i))

@@ -61,8 +61,11 @@ func (b *Broker) setTiming(kind wire.Kind, millis uint64) {
 	b.fold(millis, uint64(kind))
 }
 
-// judgeDeadline returns why a write with a deadline is refused, or 0.
+// judgeDeadline returns why a write is refused for its deadline, or 0.
 func (b *Broker) judgeDeadline(deadline uint64) (refusal uint64) {
+	if deadline == 0 {
+		return 0
+	}
 	now, t := uint64(b.clock.UnixMilli()), &b.dates.timing
 	if b.format >= wire.Format5 && deadline > wire.Overdue {
 		// One that is further off could outlast a jump, or was set in a history that had more of them.

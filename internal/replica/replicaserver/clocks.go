@@ -10,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/clock"
 )
 
 // watchClocksEvery is how often the node's times are copied.
@@ -19,18 +20,18 @@ const (
 	expiryRecheck = time.Minute
 )
 
-// clocks are the node's times, for goroutines that must not wait for its lock. They are in nanoseconds, or 0 if not known.
+// clocks are the node's times, for goroutines that must not wait for its lock. They are zero if not known.
 type clocks struct {
-	date    atomic.Int64 // when the server began
-	count   atomic.Int64 // when the machine's running time was 0
+	date    atomic.Int64                // when the server began
+	count   atomic.Pointer[clock.Count] // when the machine's running time was 0
 	machine steady.Machine
 	status  atomic.Pointer[admin.Clock]
 }
 
 // running is not slewed. Peers keep the highest count, so what a slew added between two copies would add up.
-func (c *clocks) running() int64 {
+func (c *clocks) running() time.Duration {
 	running, _ := c.machine.Now()
-	return int64(running)
+	return running
 }
 
 // watchClocks keeps s.clocks current until ctx ends, and logs what is wrong with them.
@@ -40,9 +41,12 @@ func (s *server) watchClocks(ctx context.Context) {
 		var status replica.DateStatus
 		s.enter(func() {
 			s.clocks.date.Store(s.node.Date().UnixNano() - int64(time.Since(s.began)))
-			if count := int64(s.node.Counted()); count != 0 {
-				s.clocks.count.Store(count - s.clocks.running()) // read last, so that the count errs low, as it must
+			var origin *clock.Count
+			if count := s.node.Clock().Told(); count.Clock != 0 {
+				count.Clock -= s.clocks.running() // read last, so that the count errs low, as it must
+				origin = &count
 			}
+			s.clocks.count.Store(origin)
 			status = s.node.DateStatus()
 		})
 		now := admin.Clock{OffMS: status.Off.Milliseconds(), StepMS: status.Step.Milliseconds(), StepAgeMS: status.Ago.Milliseconds()}
@@ -94,13 +98,38 @@ func (s *server) endWith(ctx context.Context, last time.Time, end func()) {
 // Date implements [admin.Backend].
 func (b backend) Date() time.Time { return b.certificateTime() }
 
-func (s *server) pulse() []byte {
-	pulse := binary.LittleEndian.AppendUint64(make([]byte, 0, 16), uint64(time.Now().UnixNano()))
-	count := s.clocks.count.Load()
-	if count != 0 {
-		count += s.clocks.running()
+// pulseSize returns the size of a pulse on a connection.
+//
+//	| wall clock 8 | the cluster's clock, or 0 8 | from format 5 on, the sum of its jumps 8 |
+//
+// All are in nanoseconds.
+func pulseSize(c *conn) int {
+	if c.speaks < wire.Format5 {
+		return 16
 	}
-	return binary.LittleEndian.AppendUint64(pulse, uint64(count))
+	return 24
+}
+
+func (s *server) pulse(c *conn) []byte {
+	var count clock.Count
+	if origin := s.clocks.count.Load(); origin != nil {
+		count = clock.Count{Clock: origin.Clock + s.clocks.running(), Skipped: origin.Skipped}
+	}
+	le := binary.LittleEndian
+	pulse := le.AppendUint64(make([]byte, 0, 24), uint64(time.Now().UnixNano()))
+	return le.AppendUint64(le.AppendUint64(pulse, uint64(count.Clock)), uint64(count.Skipped))[:pulseSize(c)]
+}
+
+func (s *server) hearPulse(peer int, pulse []byte) {
+	c := wire.NewCursor(pulse)
+	wall, count := time.Unix(0, int64(c.U64())), clock.Count{Clock: time.Duration(c.U64())}
+	if c.Len() > 0 {
+		count.Skipped = time.Duration(c.U64())
+	}
+	s.enter(func() {
+		s.node.Clock().HearWall(peer, wall)
+		s.node.Clock().Hear(count)
+	})
 }
 
 // hearClock takes an edge's Clock frame.
@@ -108,7 +137,7 @@ func (s *server) hearClock(frame wire.Frame) error {
 	var m wire.Clock
 	err := m.Decode(frame.Body())
 	if err == nil {
-		s.enter(func() { s.node.HearClock(m.Millis * uint64(time.Millisecond)) })
+		s.enter(func() { s.node.Clock().Hear(clock.CountOf(m)) })
 	}
 	return err
 }

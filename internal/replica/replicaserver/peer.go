@@ -95,26 +95,23 @@ func (s *server) dial(ctx context.Context, r *route, address string, config *tls
 }
 
 func (s *server) awaitPulses(c *conn, r *route) error {
-	pulse, count := make([]byte, 8), make([]byte, 8)
+	pulse := make([]byte, pulseSize(c))
 	for {
 		if err := c.socket.SetReadDeadline(time.Now().Add(pulseTimeout)); err != nil {
 			return err
 		}
-		if _, err := io.ReadFull(c, pulse); err != nil {
+		if _, err := io.ReadFull(c, pulse[:8]); err != nil {
 			return err
 		}
 		if binary.LittleEndian.Uint64(pulse) == refusalPulse {
 			return s.noteRefusal(r.peer)
 		}
-		if _, err := io.ReadFull(c, count); err != nil {
+		if _, err := io.ReadFull(c, pulse[8:]); err != nil {
 			return err
 		}
 		c.pulses.Add(1)
 		if r.channel == vsr.ChannelControl {
-			s.enter(func() {
-				s.node.PeerClock(r.peer, time.Unix(0, int64(binary.LittleEndian.Uint64(pulse))))
-				s.node.HearClock(binary.LittleEndian.Uint64(count))
-			})
+			s.hearPulse(r.peer, pulse)
 		}
 	}
 }
@@ -152,7 +149,7 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 		signal(r.redial)
 	}
 	s.running.Go(func() {
-		for c.send(s.pulse()) == nil {
+		for c.send(s.pulse(c)) == nil {
 			select {
 			case <-ctx.Done():
 				return

@@ -20,7 +20,10 @@ import (
 const overrunMemory = time.Minute
 
 // An overrun is the last time that this replica left its view because an entry took too long.
-type overrun struct{ at, allowed time.Duration }
+type overrun struct {
+	at, allowed time.Duration
+	size        int // of that entry
+}
 
 // deadline returns that of an entry, on the scale of Header.Clock, or 0.
 func (r *Replica) deadline(s *slot) uint64 {
@@ -37,14 +40,25 @@ func (r *Replica) past(millis uint64) time.Duration {
 
 func (r *Replica) isOverdue(s *slot) bool { return r.deadline(s) != 0 && r.past(s.deadline) > 0 }
 
-// grace returns how long a new entry may take to commit, whatever its deadline. A change of view
+// Grace returns how long the next entry may take to commit, whatever its deadline. A change of view
 // holds up every writer, so neither a short deadline nor a cluster that is always slow may bring one about.
-func (r *Replica) grace() time.Duration {
-	usual := 2 * max(r.primary.transit, min(r.primary.quickest, longestTransit)) // only overruns allow for more
+// The proposer bounds how late that makes a write, by refusing those that have much less time left.
+func (r *Replica) Grace() time.Duration {
 	if r.now-r.overrun.at < overrunMemory {
-		usual = max(usual, r.overrun.allowed)
+		return max(r.usualGrace(), r.cfg.Suspect+r.overrun.allowed)
 	}
-	return r.cfg.Suspect + usual
+	return r.usualGrace()
+}
+
+func (r *Replica) usualGrace() time.Duration {
+	return r.cfg.Suspect + 2*max(r.primary.transit, min(r.primary.quickest, longestTransit))
+}
+
+// forgetOverrun ends the allowance for overruns once an entry like the last of them has committed in the usual time.
+func (r *Replica) forgetOverrun(committed *slot) {
+	if committed.Kind == KindBatch && 2*int(committed.Length) > r.overrun.size && r.now-committed.proposed <= r.usualGrace() {
+		r.overrun.allowed = 0
+	}
 }
 
 // lastTimely returns how far a primary may commit, if a quorum holds its log through op.
@@ -67,7 +81,7 @@ func (r *Replica) overran() {
 		// It may be that every such entry will take as long. Or these were two stalls, so the allowance grows by steps.
 		allowed = 2 * min(took, max(longestTransit, r.overrun.allowed))
 	}
-	r.overrun = overrun{r.now, allowed}
+	r.overrun = overrun{r.now, allowed, int(r.log.at(r.commit + 1).Length)}
 	r.counts.Overruns++
 	r.stand(false)
 }

@@ -147,7 +147,7 @@ func (r *Replica) propose(kind Kind, buf []byte, numbers int, tag any) {
 	r.primary.skip = 0
 	r.log.push(e, tag)
 	s := r.log.at(e.Op)
-	s.proposed, s.grace = r.now, r.grace()
+	s.proposed, s.grace = r.now, r.Grace()
 	r.spread(s)
 }
 
@@ -184,6 +184,7 @@ func (r *Replica) advanceCommit() {
 }
 
 func (r *Replica) commitAsPrimary(op Op) {
+	r.forgetOverrun(r.log.at(op))
 	r.commitThrough(op)
 	r.vouched = Stamp{r.meta.View, op}
 	if r.cfg.Committing != nil {

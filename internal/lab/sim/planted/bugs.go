@@ -3,27 +3,7 @@ package main
 // A bug is one replacement in one source file.
 type bug struct{ name, file, right, wrong string }
 
-var bugs = []bug{
-	{
-		"a backup checks its count against a few slow wall clocks", "internal/replica/clock.go",
-		" && n.wallClocksHeard() == n.config.Replicas", "",
-	},
-	{
-		"a backup takes a low count of the clock as checked", "internal/replica/clock.go",
-		" &&\n\t\t\tc.origin >= n.median(now).plausible+n.loggedLead()-broker.LeadTolerance\n", "\n",
-	},
-	{
-		"a cold start sets the clock by the date", "internal/replica/clock.go",
-		"max(n.dateOrigin(now), n.lastMedian(now).high)", "n.dateOrigin(now)",
-	},
-	{
-		"a backup raises the clock after a cold start", "internal/replica/clock.go",
-		"	case n.term != nil:\n", "	case n.dateMayRaiseClock():\n",
-	},
-	{
-		"the day of an unknown outage is told before it is committed", "internal/replica/clock.go",
-		"unsure > unknownOutage.Milliseconds()/2 {", "false {",
-	},
+var bugs = append(clockBugs, []bug{
 	{
 		"a scarce slot goes round by turns, whoever has waited", "internal/replica/rota.go",
 		"	if slots < count {", "	if false {",
@@ -219,36 +199,16 @@ var bugs = []bug{
 		"b.time-list[i].time < limits.MaxAge }", "b.time-list[i].time < limits.MaxAge/2 }",
 	},
 	{
-		"a write runs past its deadline", "internal/replica/broker/submit.go",
-		"> write.Deadline {", "> write.Deadline+100 {",
-	},
-	{
-		"a deadline does not count the time without a quorum", "internal/replica/clock.go",
-		"return now-t.delivered <= quorumSeen ||", "return true ||",
-	},
-	{
-		"records are dated by the primary's own clock", "internal/replica/date.go",
-		"	slices.Sort(origins)\n", "	origins = slices.Clip(origins[:1])\n",
-	},
-	{
-		"a dead peer's clock is forgotten, so that one wrong clock decides the date", "internal/replica/node.go",
-		"	n.vsr.PeerDown(peer)\n", "	n.calendar.peers[peer] = peerClock{}\n	n.vsr.PeerDown(peer)\n",
-	},
-	{
 		"a deadline does not count a gateway's suspend", "internal/base/steady/steady.go",
 		"return running - c.began + c.slept, wall", "return running - c.began, wall",
 	},
 	{
 		"a deadline stored offline trusts the gateway's wall clock", "internal/gateway/timetable.go",
-		".skew[clock] = t.passed[clock] - t.start.Wall", ".skew[clock] = 0",
+		".skew[clock] = marked(t.passed[clock]-t.start.Wall, true)", ".skew[clock] = 0",
 	},
 	{
 		"a deadline's uptime is taken for another boot's", "internal/gateway/timetable.go",
 		" && r.boot == idOf(t.start.Boot) }", " }",
-	},
-	{
-		"the clock for deadlines follows wall clocks that are set", "internal/replica/clock.go",
-		"	if n.clock.known {\n		return n.clock.origin\n	}\n", "",
 	},
 	{
 		"an edge does not carry the clock for deadlines through a power cut", "internal/edge/uplink/clock.go",
@@ -257,10 +217,6 @@ var bugs = []bug{
 	{
 		"an edge's count of the clock falls with a reading that has waited", "internal/edge/uplink/clock.go",
 		"min(behind, gap/driftShare)", "behind",
-	},
-	{
-		"a replica settles on a date from readings that have waited", "internal/replica/date.go",
-		"wasStale := c.ran < readingSpan &&", "wasStale := false &&",
 	},
 	{
 		"a laggard gives up its last entries for a short cut", "internal/replica/vsr/catchup.go",
@@ -291,16 +247,12 @@ var bugs = []bug{
 		"n.makeWayFor(a.Behind)", "_ = a.Behind",
 	},
 	{
-		"an outage of unknown length stretches a deadline", "internal/replica/clock.go",
-		"guess = last + unknownOutage", "guess = last",
-	},
-	{
 		"a wrong date is never put right", "internal/replica/broker/dates.go",
 		"if (lead - b.Lead()).Abs() <= LeadTolerance {", "if lead-b.Lead() >= -LeadTolerance {",
 	},
 	{
 		"a deadline begins again when its write is first sent", "internal/gateway/deadline.go",
-		"(c.clock.originAt(now) + w.Due)", "(c.clock.originAt(now) + max(w.Due, now+time.Second))",
+		"(c.clock.originAt(now) + due)", "(c.clock.originAt(now) + max(due, now+time.Second))",
 	},
 	{
 		"the last tag is that of a credential's first record", "internal/replica/broker/tags.go",
@@ -308,15 +260,7 @@ var bugs = []bug{
 	},
 	{
 		"the last tag is that of a refused write", "internal/replica/broker/submit.go",
-		"		return wire.RefusedLate, true\n", "		b.tags.set(&w.command.Key, lastTag{write.Tag, at})\n		return wire.RefusedLate, true\n",
-	},
-	{
-		"a cold start trusts a count of the clock that has waited", "internal/replica/clock.go",
-		"	case c.checked:\n", "	case true:\n",
-	},
-	{
-		"a lead that has yet to be applied is forgotten", "internal/replica/clock.go",
-		"n.lead() != n.term.lead", "n.lead() != n.applied.lead",
+		"		return refusal, true\n", "		b.tags.set(&w.command.Key, lastTag{write.Tag, at})\n		return refusal, true\n",
 	},
 	{
 		"a checkpoint is replaced while a peer fetches it", "internal/replica/vsr/checkpoint.go",
@@ -325,10 +269,6 @@ var bugs = []bug{
 	{
 		"a checkpoint is kept for a peer only once it asks for more of it", "internal/replica/vsr/checkpoint.go",
 		"s.olderLent, s.currentLent = s.currentLent, 0", "s.currentLent = 0",
-	},
-	{
-		"two wrong wall clocks set the clock at a cold start", "internal/replica/clock.go",
-		"	case n.term != nil:\n", "	case true:\n",
 	},
 	{
 		"a cold start goes ahead on a quorum", "internal/replica/vsr/election.go",
@@ -637,4 +577,4 @@ var bugs = []bug{
 		"a full disk refuses the commit that would free it", "internal/replica/budget/ration.go",
 		"	case a.Use == broker.NoUse:\n", "	case a.Use == broker.NoUse || a.Use == broker.Frees && s.Overdraft >= RoutineShare:\n",
 	},
-}
+}...)

@@ -1,0 +1,22 @@
+package main
+
+const keeperFile, dateFile, stampFile, timingFile = "internal/replica/clock/clock.go", "internal/replica/clock/date.go", "internal/replica/clock.go", "internal/replica/broker/timing.go"
+
+var clockBugs = []bug{
+	{"clock: a lost count is taken from the wall clocks", keeperFile, "if hasServed && k.Now().Millis() < wire.LastJump {", "if false {"},
+	{"clock: a jump is told before it is committed", keeperFile, "k.skipped+wire.ClockJump, true", "k.skipped+wire.ClockJump, false"},
+	{"clock: expiries take the jump", keeperFile, "k.skipped+wire.ClockJump, true", "k.skipped, true"},
+	{"clock: a new primary waits for no count", keeperFile, "k.waited < Patience", "false"},
+	{"clock: a count that has missed a jump is believed", keeperFile, "return c.Clock < log.Clock-broker.LeadTolerance || c.Skipped < log.Skipped", "return log.Clock < 0"},
+	{"clock: one count that has waited is believed", "internal/replica/clock/rumour.go", "	age := ", "	if r.first == 0 {\n		return true\n	}\n	age := "},
+	{"clock: slow wall clocks stretch expiries in an outage", keeperFile, "max(k.dateOrigin(now), k.median(now, true).high)", "k.dateOrigin(now)"},
+	{"clock: it follows wall clocks that are set", keeperFile, "	if off.Abs() <= broker.LeadTolerance {\n		k.origin -= min(max(off, -most), most)\n	}\n", "	k.origin -= off + 0*most\n"},
+	{"clock: records are dated by the primary's own clock", dateFile, "	slices.Sort(origins)\n", "	origins = slices.Clip(origins[:1])\n"},
+	{"clock: a replica settles on a date from readings that have waited", dateFile, "wasStale := c.ran < readingSpan &&", "wasStale := false &&"},
+	{"clock: one wrong wall clock decides the date of a replica that is left alone", dateFile, "case c.anchored && !m.majority:", "case false:"},
+	{"clock: a lead that has yet to be applied is forgotten", stampFile, "log.Lead, log.Leading = n.term.timing.Lead, true", "log.Leading = true"},
+	{"clock: a deadline does not count the time without a quorum", stampFile, "now-t.delivered <= quorumSeen &&", "now >= 0 &&"},
+	{"clock: the grace has no bound", stampFile, "n.vsr.Grace()-wire.MaxGrace", "n.vsr.Grace()-time.Hour"},
+	{"clock: a write runs past its deadline", timingFile, "	now, t := uint64(b.clock.UnixMilli()), ", "	now, t := uint64(b.clock.UnixMilli())-100, "},
+	{"clock: a deadline that a jump has ended is called late", timingFile, "deadline < t.countedFrom ||", ""},
+}

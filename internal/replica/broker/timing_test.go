@@ -1,0 +1,69 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// refusalOf returns why a write with a deadline is refused, or 0.
+func (p *primary) refusalOf(t *testing.T, deadline uint64) uint64 {
+	t.Helper()
+	w := newWrite("valves/7", "open")
+	w.Deadline = deadline
+	if reply := p.answered(t, p.visitNow("control", w)).Replies[0]; reply.Result == wire.Refused {
+		return reply.Offset
+	}
+	return 0
+}
+
+func (p *primary) retime(change func(*Timing)) {
+	to := p.Timing()
+	change(&to)
+	commands, _ := AppendTiming(nil, p.Timing(), to)
+	p.commitEntry(commands)
+}
+
+func millis(d time.Duration) uint64 { return uint64(d.Milliseconds()) }
+
+func TestEachRefusalOfADeadlineHasItsOwnReason(t *testing.T) {
+	p := newPrimary2(nil)
+	p.head.Format = uint8(wire.Format5)
+	before := p.head.Clock
+	p.head.Clock += millis(wire.ClockJump)
+	p.retime(func(t *Timing) { t.Skipped, t.Margin = wire.ClockJump, 2*time.Second })
+	if got := p.ExpiryClock(); got != before {
+		t.Errorf("the jump moved the expiry clock from %d to %d", before, got)
+	}
+	p.requireRestartChangesNothing(t)
+
+	p.head.Clock += millis(time.Minute)
+	now := p.head.Clock
+	for deadline, want := range map[uint64]uint64{
+		wire.Overdue:                      wire.RefusedLate,
+		before + millis(wire.MaxDeadline): wire.RefusedTimeUnknown,
+		now - 1:                           wire.RefusedLate,
+		now + 1999:                        wire.RefusedTooSlow,
+		now + 2000:                        0,
+		now + millis(wire.MaxDeadline):    0,
+		now + millis(wire.ClockJump):      wire.RefusedTimeUnknown,
+	} {
+		if got := p.refusalOf(t, deadline); got != want {
+			t.Errorf("at %d, a deadline of %d got reason %d, and not %d", now, deadline, got, want)
+		}
+	}
+
+	p.head.Clock = wire.LastJump
+	if got := p.refusalOf(t, wire.LastJump+5000); got != wire.RefusedTimeUnknown {
+		t.Errorf("once the clock can jump no more, a deadline got reason %d", got)
+	}
+}
+
+func TestFormat4LimitsNoDeadline(t *testing.T) {
+	p := newPrimary2(nil)
+	p.head.Format = uint8(wire.Format4)
+	if got := p.refusalOf(t, p.head.Clock+millis(2*wire.ClockJump)); got != 0 {
+		t.Errorf("a deadline that is far off got reason %d", got)
+	}
+}

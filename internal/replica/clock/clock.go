@@ -1,0 +1,195 @@
+// Package clock keeps a replica's part of the cluster's times. It does no I/O.
+//
+// The date follows the median of the replicas' wall clocks, and can step either way.
+//
+// The clock, by which deadlines are judged, counts real time however wall clocks are set. Every
+// replica and edge that knows it counts it on and tells the replicas, and the highest count holds.
+// So it outlasts any fault that leaves one of them running and in reach. If no count survives, nobody
+// can say how long the cluster was down. The next primary then starts the clock again, a
+// wire.ClockJump later than the wall clocks suggest, and so ends every earlier deadline.
+//
+// The expiry clock is the clock without those jumps.
+package clock
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+)
+
+const (
+	// Patience is how long a new primary that does not know the clock waits to be told it.
+	// That allows an edge to connect again and to send two counts.
+	Patience = time.Second
+
+	// slewShare of the time that passes may be gained or lost to keep step with the date.
+	slewShare = 10_000
+	// brakeShare may be lost once the clock is half way to a new lead. The fastest oscillator among the nodes
+	// sets the rate, and time daemons put up with one that is so much too fast.
+	brakeShare = 2000
+	// longestTick is the most that the time between two ticks counts for in a wait. In a longer one the node was frozen.
+	longestTick = 50 * time.Millisecond
+)
+
+// A Count is a reading of the cluster's clock. The zero Count says that the clock is not known.
+type Count struct {
+	Clock   time.Duration // since 1970
+	Skipped time.Duration // the sum of the clock's jumps
+}
+
+// CountOf returns the count in an edge's frame.
+func CountOf(m wire.Clock) Count {
+	return Count{time.Duration(m.Millis) * time.Millisecond, time.Duration(m.Skipped) * time.Millisecond}
+}
+
+// Millis returns the clock as entries and frames carry it.
+func (c Count) Millis() uint64 { return uint64(c.Clock.Milliseconds()) }
+
+// A Log is what a node's log says of the time.
+type Log struct {
+	Count                 // as of the last entry
+	Lead    time.Duration // of the clock over the date
+	Leading bool          // this node is the primary
+}
+
+// Config describes a Keeper.
+type Config struct {
+	Replicas int
+	Wall     func() time.Time     // the machine's wall clock
+	Elapsed  func() time.Duration // never goes back, and counts the machine's suspends
+	Log      func() Log
+}
+
+// A Keeper is one replica's knowledge of the clock and the date. It is not safe for concurrent use.
+type Keeper struct {
+	config   Config
+	calendar calendar
+
+	known    bool
+	origin   time.Duration // the clock when Config.Elapsed was 0
+	skipped  time.Duration
+	unlogged bool // the count began with a jump that is not yet committed
+	rumour   rumour
+
+	tickedAt time.Duration
+	waited   time.Duration // for a count, since the node was elected
+}
+
+// New returns a Keeper that does not know the clock.
+func New(config Config) *Keeper { return &Keeper{config: config, tickedAt: config.Elapsed()} }
+
+// Now returns the count by which a primary stamps its entries.
+func (k *Keeper) Now() Count {
+	if !k.known {
+		return Count{}
+	}
+	return Count{k.origin + k.config.Elapsed(), k.skipped}
+}
+
+// Told returns the count that others may be told. A jump is kept from them until it is committed:
+// another outage could lose it, and so add it to every deadline that had been set by it.
+func (k *Keeper) Told() Count {
+	if k.unlogged {
+		return Count{}
+	}
+	return k.Now()
+}
+
+// IsTold reports whether Told has a count.
+func (k *Keeper) IsTold() bool { return k.known && !k.unlogged }
+
+// Hear takes another node's count. Delay on the way only lowers it.
+func (k *Keeper) Hear(c Count) {
+	origin := c.Clock - k.config.Elapsed()
+	switch {
+	case c.Clock == 0:
+	case k.known:
+		k.origin, k.skipped = max(k.origin, origin), max(k.skipped, c.Skipped)
+	case !k.isBehindTheLog(c) && k.rumour.confirms(c, origin):
+		k.known, k.origin, k.skipped, k.rumour = true, k.rumour.highest, k.rumour.skipped, rumour{}
+	}
+}
+
+// isBehindTheLog reports whether a count has missed a jump or has lost time, and so says nothing of the present.
+func (k *Keeper) isBehindTheLog(c Count) bool {
+	log := k.config.Log()
+	return c.Clock < log.Clock-broker.LeadTolerance || c.Skipped < log.Skipped
+}
+
+// check forgets a count that the log has overtaken, as that of a node which was cut off while the others jumped.
+func (k *Keeper) check() {
+	if k.known && !k.config.Log().Leading && k.isBehindTheLog(k.Now()) {
+		k.forget()
+	}
+}
+
+func (k *Keeper) forget() { k.known, k.unlogged, k.rumour = false, false, rumour{} }
+
+// Tick follows the wall clocks. Small differences are slewed away, so that drift needs no new lead.
+func (k *Keeper) Tick() {
+	now := k.config.Elapsed()
+	passed := now - k.tickedAt
+	k.tickedAt, k.waited = now, k.waited+min(passed, longestTick)
+	k.check()
+	k.tickDate(now)
+	off, most := k.leadError(), passed/slewShare
+	if off > broker.LeadTolerance/2 {
+		most = passed / brakeShare
+	}
+	if off.Abs() <= broker.LeadTolerance {
+		k.origin -= min(max(off, -most), most)
+	}
+}
+
+// Lead reports whether a node may begin to lead, and if so makes the clock known to it. The node must be
+// elected, and have applied its whole log. It then waits for a count, unless its cluster has never served.
+func (k *Keeper) Lead(elected, hasServed bool) bool {
+	if !elected {
+		k.waited = 0
+		return false
+	}
+	k.check()
+	if !k.known && hasServed && k.waited < Patience {
+		return false
+	}
+	now, log := k.config.Elapsed(), k.config.Log()
+	k.tickDate(now) // a primary keeps its date, so that must come from the log's last lead
+	if !k.known {
+		// An expiry must be judged by the latest that the median of all the wall clocks can be.
+		byWalls := max(k.dateOrigin(now), k.median(now, true).high) + log.Lead
+		k.known, k.origin, k.skipped = true, max(byWalls, log.Clock-now, time.Millisecond-now), log.Skipped
+		if hasServed && k.Now().Millis() < wire.LastJump {
+			k.origin, k.skipped, k.unlogged = k.origin+wire.ClockJump, k.skipped+wire.ClockJump, true
+		}
+	}
+	k.origin = max(k.origin, log.Clock-now)
+	return true
+}
+
+// Logged says that an entry which was stamped since Lead has been committed.
+func (k *Keeper) Logged() { k.unlogged = false }
+
+// Resign ends this node's lead. A jump that it has not committed is void.
+func (k *Keeper) Resign() {
+	if k.unlogged {
+		k.forget()
+	}
+}
+
+// leadError returns how far the log's lead is from dating entries rightly.
+func (k *Keeper) leadError() time.Duration {
+	if !k.known {
+		return 0
+	}
+	return k.origin - k.dateOrigin(k.config.Elapsed()) - k.config.Log().Lead
+}
+
+// OverDate returns how far the clock is ahead of the date: the lead that the log has, or should be given.
+func (k *Keeper) OverDate() time.Duration {
+	lead := k.config.Log().Lead
+	if off := k.leadError().Truncate(time.Millisecond); off.Abs() > broker.LeadTolerance {
+		return lead + off
+	}
+	return lead
+}
