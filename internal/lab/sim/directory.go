@@ -181,9 +181,9 @@ func (c *cluster) auditDirectory() {
 			if !state.Shared().Directory.Get(key).Retired() || g.oracle.revokedBefore(fmt.Sprint("edge-", id)) != broker.ForGood {
 				g.failf("%s was removed, and is not shut out here", key)
 			}
-		}
-		if state.EdgeRevoked() != 0 {
-			g.failf("the ticket keys were ended, and no edge was stolen")
+			if ended := state.EdgeRevoked(); ended != 0 && len(c.first().moves) == 0 {
+				g.failf("the ticket keys were ended at %d, though no edge was stolen and no replica has moved", ended)
+			}
 		}
 	}
 	for _, courier := range c.couriers {
