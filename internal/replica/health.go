@@ -9,7 +9,7 @@ func (n *Node) judgeHealth() {
 	n.health.Tick(n.host.Now(), n.vsr, health.Local{
 		Linked: n.linked(), Doubted: n.doubted(), Full: n.budget.Full(), Cramped: n.budget.Cramped(), Waiting: n.waiting(),
 		Readers: n.reads.Stats().FarPasses, Crowded: n.budget.Full() && !n.budget.report.Beyond,
-		Disk: health.Disk{Overdraft: n.budget.Space(0).Overdraft, Leeway: n.budget.Leeway(0)},
+		Disk: health.Disk{Overdraft: n.budget.Space(0).Overdraft, Leeway: n.budget.Leeway(0), Budget: n.budget.Budget},
 	})
 }
 

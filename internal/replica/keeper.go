@@ -20,8 +20,6 @@ const (
 	keepFromShare = 2
 	// Kept records may take the budget over keptShare. Further ones hold the log.
 	keptShare = 8
-	// smallestBudget is the least that a backup is taken to have, however short the log.
-	smallestBudget = 1 << 20
 	// Copies take at least keepPace to fill what a crowded file system has free, so that beats can say when to stop.
 	keepPace = 500 * time.Millisecond
 
@@ -51,23 +49,12 @@ const (
 // KeptLimit returns how many bytes of records may be kept within a disk budget.
 func KeptLimit(diskBudget int64) int64 { return diskBudget / keptShare }
 
-// leastBudget returns a disk budget that the quorum has at least. Backups do not say theirs. But if only
-// they are full, this log is about as long as theirs, and took at most nine tenths of it when they became so.
-func (n *Node) leastBudget() int64 {
-	b, limit := &n.budget, n.config.DiskBudget
-	if !n.term.full || b.Full() {
-		return limit
-	}
-	return min(limit, max(b.usedWhenFull+b.usedWhenFull/9, smallestBudget))
-}
-
-// keepingBudget returns the budget that copies are sized by. Where it is the
-// backups' file systems that are short, the log's length says little of their budgets.
+// keepingBudget returns the disk budget that copies are sized by: the least of the replicas that commits need.
 func (n *Node) keepingBudget() int64 {
-	if n.health.QuorumDisk().Leeway == health.Ample {
-		return n.leastBudget()
+	if !n.term.full {
+		return n.config.DiskBudget
 	}
-	return n.config.DiskBudget
+	return n.health.QuorumDisk().Budget
 }
 
 // spaceToCopy returns about how many bytes the quorum's file systems have free at least, if one is within its reserve.
@@ -75,7 +62,7 @@ func (n *Node) spaceToCopy() (free int64, crowded bool) {
 	if !n.term.full || n.standing(0).Leeway == health.Ample {
 		return 0, false
 	}
-	return max(int64(n.reserveLeft()*float64(budget.Reserve(n.leastBudget()))), 4*overdraftBytes), true
+	return max(int64(n.reserveLeft()*float64(budget.Reserve(n.keepingBudget()))), 4*overdraftBytes), true
 }
 
 // reserveLeft returns the least share of its reserve that a replica of the quorum has left.
@@ -141,7 +128,12 @@ func (n *Node) keep() {
 	old := state.Reaching(limit / keepFromShare)
 	// A salvage can leave more kept records than the share allows. They too must not chase each other.
 	renew := len(state.Parcels) > 0 && state.Oldest <= min(old, state.Through) && state.Behind(0) >= 2*state.Bytes
-	if t.full || b.Used >= limit-limit/4 || b.Crowded() {
+	short := t.full || b.Used >= limit-limit/4 || b.Crowded()
+	// A backup with a smaller budget can catch up only when the log is short enough for it. The others' needs come first.
+	if backup := n.health.FullBackupsBudget(); !short && !renew && state.Through >= min(old, state.Swept) && state.Bytes < backup/2 {
+		short, limit = true, backup
+	}
+	if short {
 		// With space short any gain counts, but the copies must not chase each other.
 		old = state.Swept
 		renew = renew || len(state.Parcels) > 0 && state.Oldest <= state.Through && state.Behind(0) >= 2*state.Bytes+limit/64
@@ -160,14 +152,14 @@ func (n *Node) keep() {
 	default:
 		return
 	}
-	n.runKeepStep(work)
+	n.runKeepStep(work, limit)
 }
 
-func (n *Node) runKeepStep(work func(*keepStep) error) {
-	t, b, limit := n.term, &n.budget, n.keepingBudget()
+func (n *Node) runKeepStep(work func(*keepStep) error, limit int64) {
+	t := n.term
 	s := &keepStep{Keeping: n.applied.keeping, keeper: t.keeper, reader: n.machine.broker.NewReader(n.disk), heldUp: t.heldUp, random: n.host.Random()}
 	s.room, s.size = int(max(0, KeptLimit(limit)-s.Bytes)), int(min(maxKeepStep, limit/128))
-	if b.Used >= limit { // then they wait their turn, as positions do
+	if n.budget.Used >= n.keepingBudget() { // so that copies which free nothing add little
 		s.size = min(s.size, overdraftBytes)
 	}
 	free, crowded := n.spaceToCopy()

@@ -168,3 +168,20 @@ func TestOnlyRemediesAreLoggedOnASpentFileSystem(t *testing.T) {
 	expect(t, "a limit on age", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxAge: time.Hour}, broker.FieldMaxAge)), nil)
 	expect(t, "deleting a consumer", l.operate(broker.AppendDropConsumer(nil, "billing", "")), nil)
 }
+
+func TestABackupWhoseBudgetIsLoweredCatchesUpPastAnUnreadRecord(t *testing.T) {
+	const budget, lowered = 32 << 20, 4 << 20
+	c := newCluster(t, func(c *Config) { c.DiskBudget, c.Limits.KeepBytes = budget, budget/4 })
+	l, billing := c.connect(c.primary()), follower{name: "billing", prefix: "t/"}
+	expect(t, "billing opens", billing.do(l, wire.PositionOpen, 0), wire.OK)
+	expect(t, "a command that nobody reads", l.command(1, "valves/7"), wire.Applied)
+	l.writeAndRead(billing, 6000, 6<<20)
+	small := c.nodes[c.backup(1)]
+	small.config.DiskBudget = lowered
+	l.pass(time.Second)
+	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
+	l.pass(10 * time.Second)
+	if s := small.Status(); s.DiskFull || s.Head != l.node.Status().Head {
+		t.Fatalf("the backup uses %d bytes of %d, and is at op %d of %d", s.DiskUsed, lowered, s.Head, l.node.Status().Head)
+	}
+}

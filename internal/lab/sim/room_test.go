@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -22,16 +23,28 @@ func (w *World) shrink(machines ...*machine) {
 	}
 }
 
+// holdLog writes more unread records than a replica with this budget could keep apart from the log. Otherwise
+// the primary would copy them, and release the log after them to make room on that replica.
+func (w *World) holdLog(budget int64) {
+	pieced := w.plan.Pieced
+	w.plan.Pieced = 1
+	for left := replica.KeptLimit(budget); left > 0; {
+		left -= int64(len(w.devices[0].write(topics[0]).Payload))
+	}
+	w.plan.Pieced = pieced
+	w.put()
+}
+
 func (w *World) releaseAll() {
 	w.command(broker.AppendConfigure(nil, broker.Limits{MaxBytes: 4096}, broker.FieldMaxBytes))
 }
 
-// releaseAndHold releases the log so far, and then holds the floor with an unread record.
-func (w *World) releaseAndHold() {
+// releaseAndHold releases the log so far, and then holds the floor with unread records.
+func (w *World) releaseAndHold(budget int64) {
 	w.releaseAll()
 	w.churn(200)
 	w.command(broker.AppendConfigure(nil, broker.Limits{}, broker.FieldMaxBytes))
-	w.put()
+	w.holdLog(budget)
 }
 
 func TestABackupStopsAtItsBudgetAndCatchesUpAfterARelease(t *testing.T) {
@@ -41,6 +54,7 @@ func TestABackupStopsAtItsBudgetAndCatchesUpAfterARelease(t *testing.T) {
 	script(t, p, func(w *World, cast []*machine) {
 		small := cast[4]
 		w.shrink(small)
+		w.holdLog(smallBudget)
 		w.churn(1000)
 		s := small.node.Status()
 		w.expect(s.DiskUsed <= smallBudget && s.Head < cast[0].node.Status().Head/2, "it stopped within its budget")
@@ -48,7 +62,7 @@ func TestABackupStopsAtItsBudgetAndCatchesUpAfterARelease(t *testing.T) {
 		w.releaseAll()
 		w.put()
 		w.settle()
-		w.expect(small.node.Status().DiskUsed < smallBudget/2, "it had trimmed its log")
+		w.until("it had trimmed its log", func() bool { return small.node.Status().DiskUsed < smallBudget/2 })
 	})
 }
 
@@ -57,12 +71,13 @@ func TestABackupWithoutRoomSoonAsksAgainForACheckpointThatDidNotCome(t *testing.
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		small := cast[4]
 		w.shrink(small)
+		w.holdLog(smallBudget)
 		w.churn(1000)
 		w.network.intercept = func(_, to int, m vsr.Message) bool {
 			_, chunk := m.(*vsr.FetchedChunk)
 			return chunk && to == small.index
 		}
-		w.releaseAndHold()
+		w.releaseAndHold(smallBudget)
 		w.runFor(15 * time.Second)
 		w.network.intercept = nil
 		began := w.now
@@ -90,6 +105,7 @@ func TestAFullBackupThatIsLevelIsNotInTheMargin(t *testing.T) {
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		small := cast[4]
 		w.shrink(small)
+		w.holdLog(smallBudget)
 		for !small.node.Status().DiskFull {
 			w.churn(1)
 		}
@@ -110,6 +126,7 @@ func TestABackupWithoutRoomGoesOnWhenCommitsNeedIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			script(t, calmPlan(), func(w *World, cast []*machine) {
 				w.shrink(cast[3], cast[4])
+				w.holdLog(smallBudget)
 				w.churn(1000)
 				fault(w, cast[2])
 				w.releaseAll()
@@ -126,6 +143,7 @@ func TestASmallBackupStaysWithinItsBudgetWhileTwoOthersPause(t *testing.T) {
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		small := cast[4]
 		w.shrink(small)
+		w.holdLog(smallBudget)
 		w.churn(1000)
 		w.expect(small.node.Status().DiskUsed <= smallBudget, "it had stopped within its budget")
 		for _, m := range cast[2:4] {
@@ -154,11 +172,11 @@ func TestAReturningBackupNeverFillsItsFileSystem(t *testing.T) {
 				back.crash(false)
 				back.budget, back.capacity = budget, budget
 				back.start()
-				w.put()
+				w.holdLog(budget)
 				w.churn(1000)
 				back.crash(false)
 				if turnsOver {
-					w.releaseAndHold()
+					w.releaseAndHold(budget)
 				}
 				w.churn(2000)
 				// Its peers do not seem able to commit without it.

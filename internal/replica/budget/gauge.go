@@ -154,7 +154,8 @@ func (g *Gauge) Leeway(more int64) health.Leeway {
 // been refusing writes unless other backups have more room. If commits need it, it catches up as far as the remedies' part.
 func (g *Gauge) BackupRoom() vsr.Room {
 	reserve := Reserve(g.Budget)
-	room := vsr.Room{Left: g.Budget - reserve/8 - g.Used, Space: math.MaxInt64}
+	growth := min(g.Checkpoints/8, g.Budget/50) // of the checkpoints that it writes after it has stopped
+	room := vsr.Room{Left: g.Budget - reserve/8 - growth - g.Used, Space: math.MaxInt64}
 	switch free := g.freeAt(g.Used); {
 	case !g.checked:
 		room.Space = reserve/16 - (g.Used - g.usedAsked) // a guess, until the file system answers

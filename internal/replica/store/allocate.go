@@ -101,7 +101,7 @@ func (s *Store) allocate(size int64) error {
 }
 
 // prepareNextCheckpoint allocates the file that the next checkpoint overwrites if space is short by then,
-// for a state an eighth larger than the last. Where that fails, the checkpoint spends the reserve.
+// for a state an eighth larger than the last. Where that fails, the checkpoint spends the reserve. It needs Store.publishing.
 func (s *Store) prepareNextCheckpoint() error {
 	if s.reserve.isEmpty() {
 		return nil
@@ -122,10 +122,15 @@ func (s *Store) prepareNextCheckpoint() error {
 	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrNotExist) || vfs.IsNoFiles(err) {
 		return nil
 	}
-	if err == nil && name == scratchName {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.scratchSize = size
+	if err != nil {
+		return unlessNoSpace(err)
 	}
-	return unlessNoSpace(err)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if name == scratchName {
+		s.scratchSize = size
+	} else {
+		s.checkpoints[1].allocated = size
+	}
+	return nil
 }

@@ -23,6 +23,8 @@ const (
 type checkpoint struct {
 	at   vsr.Header // only Op is known for one that Open did not need
 	size int64
+
+	allocated int64 // for the checkpoint that is to overwrite it
 }
 
 func checkpointName(op vsr.Op) string { return fmt.Sprintf("%s%020d", checkpointPrefix, op) }
@@ -149,7 +151,7 @@ func (s *Store) writeCheckpoint(at vsr.Header, state io.WriterTo) error {
 	}
 	s.publishing.Lock()
 	defer s.publishing.Unlock()
-	if err := s.publish(scratchName, checkpoint{at, out.end()}); err != nil {
+	if err := s.publish(scratchName, checkpoint{at: at, size: out.end()}); err != nil {
 		return err
 	}
 	return s.prepareNextCheckpoint()

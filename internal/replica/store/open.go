@@ -161,7 +161,7 @@ func (s *Store) survey(names []string) (checkpoints []checkpoint, err error) {
 			s.segments, s.nextSeq = append(s.segments, seg), max(s.nextSeq, seg.seq+1)
 			note = func(size int64) { seg.size = size }
 		case op != 0:
-			note = func(size int64) { checkpoints = append(checkpoints, checkpoint{vsr.Header{Op: op}, size}) }
+			note = func(size int64) { checkpoints = append(checkpoints, checkpoint{at: vsr.Header{Op: op}, size: size}) }
 		case strings.HasPrefix(name, sparePrefix):
 			note = func(size int64) { s.spares = append(s.spares, spare{name: name, size: size}) }
 		case name == scratchName:

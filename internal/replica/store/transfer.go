@@ -114,7 +114,7 @@ func (s *Store) ReadReceived(load func(io.Reader) error) (vsr.Header, error) {
 	}
 	s.publishing.Lock()
 	defer s.publishing.Unlock()
-	s.received = &checkpoint{at, in.total}
+	s.received = &checkpoint{at: at, size: in.total}
 	return at, nil
 }
 

@@ -35,7 +35,7 @@ func (s *Store) Used() int64 { return s.Usage().Used() }
 func (s *Store) Checkpoints() int64 { return s.Usage().Checkpoints }
 
 // Free returns how many more bytes the store could take: those that the file system has free, and
-// those that are allocated for the log and the reserve. It does not count spare segments.
+// those that are allocated for the log and the reserve. It leaves out spare segments, and what the next checkpoint needs.
 func (s *Store) Free() (int64, error) {
 	free, err := s.fs.Free()
 	s.mu.Lock()
@@ -43,7 +43,16 @@ func (s *Store) Free() (int64, error) {
 	for _, seg := range s.segments {
 		free += max(0, seg.allocated-seg.end)
 	}
-	return free + s.reserve.held(), err
+	return max(0, free+s.reserve.held()-s.checkpointDebt()), err
+}
+
+// checkpointDebt returns how much more space the next checkpoint needs than the file that it can overwrite has. It needs Store.mu.
+func (s *Store) checkpointDebt() int64 {
+	have := s.scratchSize
+	if len(s.checkpoints) > 1 {
+		have = max(s.checkpoints[1].size, s.checkpoints[1].allocated)
+	}
+	return max(0, s.current().size-have)
 }
 
 // logBytes and spareBytes need Store.mu.
