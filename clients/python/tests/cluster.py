@@ -83,8 +83,8 @@ class Cluster:
         self._stop()
         self._temporary.cleanup()
 
-    def run(self, *arguments: str) -> bytes:
-        return subprocess.check_output([_binary(), *arguments, "--dir", self.folder])
+    def run(self, *arguments: str, folder: Path | None = None) -> bytes:
+        return subprocess.check_output([_binary(), *arguments, "--dir", folder or self.folder])
 
     def credential(self, name: str, *flags: str, role: str = "gateway") -> Path:
         path = self.folder / f"{name}.pem"

@@ -1,0 +1,64 @@
+"""A cluster that comes back after an operator has replaced it."""
+
+import re
+import shutil
+import socket
+import unittest
+from contextlib import ExitStack
+
+from harrowgate.connection import load_credential, parse_address
+from harrowgate.succession import ReplacedError
+
+from .cluster import Cluster, dial, wait_until
+
+
+class Standby(Cluster):
+    """A salvage of a stopped cluster, on other ports."""
+
+    def __init__(self, parent: Cluster, *flags: str) -> None:
+        super().__init__()
+        self._parent, self._salvage_flags = parent, flags
+
+    def _start(self) -> None:
+        self._parent.run("status", "--wait")
+        self._parent.restart(self._salvage)
+        super()._start()
+
+    def _salvage(self) -> None:
+        backup = self.folder.with_name("backup")
+        shutil.copytree(self._parent.folder / "authority", backup / "authority")
+        with ExitStack() as taken:
+
+            def free(_: re.Match[str]) -> str:
+                listener = taken.enter_context(socket.create_server(("127.0.0.1", 0)))
+                return f"127.0.0.1:{listener.getsockname()[1]}"
+
+            settings = (self._parent.folder / "cluster.toml").read_text()
+            (backup / "cluster.toml").write_text(re.sub(r"127\.0\.0\.1:\d+", free, settings))
+        data = shutil.copytree(self._parent.data(0), self.folder.with_name("data"))
+        arguments = ["--data", str(data), "--out", str(self.folder), *self._salvage_flags]
+        self._parent.run("salvage", "0", *arguments, folder=backup)
+
+
+class SuccessionTest(unittest.TestCase):
+    def test_a_client_that_has_met_the_successor_leaves_the_parent_and_stops_it(self) -> None:
+        parent = self.enterContext(Cluster("--replicas", "3", "--edges", "1"))
+        context = load_credential(parent.credential("meter"))
+        successor = self.enterContext(Standby(parent, "--replace-parent"))
+        earlier = dial(parse_address(parent.edges[0]), context)
+        self.addCleanup(earlier.socket.close)
+        dial(parse_address(successor.edges[0]), context).socket.close()
+
+        self.assertRaises(ReplacedError, earlier.flush)
+        self.assertRaises(ReplacedError, dial, parse_address(parent.edges[0]), context)
+        wait_until(lambda: len(list(parent.folder.glob("replica-*/replaced.pem"))) > 1)
+
+    def test_a_rehearsal_changes_nothing(self) -> None:
+        parent = self.enterContext(Cluster("--replicas", "3", "--edges", "1"))
+        context = load_credential(parent.credential("meter"))
+        rehearsal = self.enterContext(Standby(parent))
+        first, second = (dial(parse_address(c.edges[0]), context) for c in (rehearsal, parent))
+        for connection in (first, second):
+            connection.flush()
+            connection.socket.close()
+        self.assertNotEqual(first.greeting.cluster, second.greeting.cluster)
