@@ -21,14 +21,17 @@ import (
 
 type inspection struct {
 	inGroup
-	Name     string              `json:"name"`
-	Replicas []replicaMemory     `json:"replicas"`
-	Outcome  *admin.Outcome      `json:"outcome,omitempty"` // by the most advanced replica
-	Current  bool                `json:"current"`           // that replica has all that was acknowledged before the command
-	LastTag  *uint64             `json:"last_tag"`          // 0 if no record has one; null unless it is known and current
-	TagAt    uint64              `json:"last_tag_commit,omitempty"`
-	Findings []string            `json:"findings"` // reasons for which it may be refused
-	Edges    []throttledOnAnEdge `json:"throttled"`
+	Name     string          `json:"name"`
+	Replicas []replicaMemory `json:"replicas"`
+	Outcome  *admin.Outcome  `json:"outcome,omitempty"` // by the most advanced replica
+	Current  bool            `json:"current"`           // that replica has all that was acknowledged before the command
+	LastTag  *uint64         `json:"last_tag"`          // 0 if no record has one; null unless it is known and current
+	TagAt    uint64          `json:"last_tag_commit,omitempty"`
+	// LostAfter, unless 0, is the commit number to which its group last went back in time.
+	LostAfter     uint64              `json:"lost_after_commit,omitempty"`
+	TagBeforeLoss bool                `json:"last_tag_before_loss,omitempty"` // later ones may have been acknowledged, and lost
+	Findings      []string            `json:"findings"`                       // reasons for which it may be refused
+	Edges         []throttledOnAnEdge `json:"throttled"`
 }
 
 type replicaMemory struct {
@@ -46,6 +49,7 @@ func newInspectCommand() *cobra.Command {
 
 To learn whether batch 4411 landed, see the last tag: that of its latest record that
 has one. A gateway's writes run in order, so those before it have run or been refused.
+After a salvage some of those may be lost, and the command says so.
 
 Request numbers start again in each session. Without --session, --request means
 the live session, or else the last one that wrote anything, and the answer is
@@ -126,6 +130,7 @@ func (op *operator) inspect(ctx context.Context, name string) (*inspection, *adm
 	in.Current = newest.Current
 	if in.Current {
 		in.LastTag, in.TagAt = newest.LastTag, newest.LastTagCommit
+		in.LostAfter, in.TagBeforeLoss = newest.LostAfter, in.TagAt != 0 && in.TagAt <= newest.LostAfter
 	}
 	return in, newest, nil
 }
@@ -242,11 +247,18 @@ func (in *inspection) describeLastTag() string {
 	switch {
 	case in.LastTag == nil:
 		return "Its last tag is not known."
+	case *in.LastTag == 0 && in.LostAfter != 0:
+		return fmt.Sprintf("None of its records has a tag, but the cluster went back in time to commit %d, and any that it had after that are LOST.", in.LostAfter)
 	case *in.LastTag == 0:
 		return "None of its records has a tag."
-	default:
-		return fmt.Sprintf("Its last tag is %d, in the record at commit %d.", *in.LastTag, in.TagAt)
 	}
+	text := fmt.Sprintf("Its last tag is %d, in the record at commit %d.", *in.LastTag, in.TagAt)
+	if in.TagBeforeLoss {
+		text += fmt.Sprintf(" That is from before the cluster went back in time to commit %d, so later tags may have been acknowledged, and are LOST.", in.LostAfter)
+	} else if in.LostAfter != 0 {
+		text += fmt.Sprintf(" The cluster went back in time to commit %d before that, so earlier tags may have been acknowledged, and be LOST.", in.LostAfter)
+	}
+	return text
 }
 
 func describeOutcome(o admin.Outcome) string {

@@ -150,6 +150,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The cluster appears to have started from old copies of its disks, and has lost what followed them. See harrowgate status.
+          runbook: The cluster doubts its disks
+      - alert: HarrowgateRestoreUnfinished
+        expr: max(harrowgate_restore_unfinished) == 1
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: The cluster was salvaged, and deletes no record and delivers no waiting command until you run harrowgate restore finish.
+          runbook: Go back in time
       - alert: HarrowgateTopicsNearlyExhausted
         expr: max(harrowgate_topics / harrowgate_topics_limit) > 0.9
         labels: {severity: ticket}

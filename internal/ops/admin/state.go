@@ -23,6 +23,8 @@ type Credential struct {
 	// nil if that is not known.
 	LastTag       *uint64 `json:"last_tag"`
 	LastTagCommit uint64  `json:"last_tag_commit,omitempty"` // that record's
+	// LostAfter, unless 0, is the commit number to which its group last went back in time.
+	LostAfter uint64 `json:"lost_after_commit,omitempty"`
 	// Current says that the state includes everything acknowledged before the
 	// question. No replica can tell that of itself, so a [Client] sets it.
 	Current bool `json:"current"`

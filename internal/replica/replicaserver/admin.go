@@ -73,7 +73,7 @@ func (b backend) Inspect(_ context.Context, name string) (admin.Credential, erro
 		c := admin.Credential{
 			Commit: uint64(found.Commit), LastEnded: uint64(found.Latest), Horizon: uint64(found.Horizon), RevokedBefore: found.RevokedBefore,
 			TableFull: admission.Room.Available <= 0, DiskFull: admission.Full, Receipts: []admin.Receipt{},
-			LastTagCommit: uint64(found.LastTag.Commit), MQTT: found.MQTT,
+			LastTagCommit: uint64(found.LastTag.Commit), MQTT: found.MQTT, LostAfter: uint64(state.Lineage().History.End),
 		}
 		for _, s := range state.Skips() {
 			if uint64(s.To) > c.Horizon {

@@ -1,0 +1,107 @@
+package broker
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// run commits one of the primary's own commands, and returns why it changed nothing.
+func (p *primary) run(command []byte) error { return p.commitEntry(command).Err }
+
+func (p *primary) review() (r RestoreReview) {
+	for from := p.ReviewRestore(&r, 0); from != 0; from = p.ReviewRestore(&r, from) {
+	}
+	return r
+}
+
+func TestAnUnfinishedRestoreReleasesNothing(t *testing.T) {
+	p := releasingPrimary()
+	read := p.put(t, "meters/1")
+	p.goBack()
+	p.readUp(t, "billing", false, "meters/")
+	aged := p.put(t, "alarms/1")
+	p.commitEntry(AppendConfigure(nil, Limits{MaxAge: time.Second}, FieldMaxAge))
+	p.pass(4 * time.Second)
+	p.requireRestartChangesNothing(t)
+	p.requireReleased(t, "meters/1", read, false)
+	p.requireReleased(t, "alarms/1", aged, false)
+
+	p.commitEntry(AppendFinishRestore(nil, p.Lineage().History.Began, false))
+	p.pass(2 * time.Second)
+	p.requireReleased(t, "meters/1", read, true)
+	p.requireReleased(t, "alarms/1", aged, true)
+}
+
+func TestARestoreThatVersion040FoundWaitsForFinishInFormat5(t *testing.T) {
+	p := releasingPrimary()
+	p.head.Format = uint8(wire.Format4)
+	p.commitEntry(AppendFollow(nil, 0, Unsure, nil))
+	record := p.put(t, "meters/1")
+	p.readUp(t, "billing", false, "meters/")
+	p.head.Format = uint8(wire.Format5)
+	p.commitEntry(AppendFollow(nil, 0, RegisterMark{Size: 9}, nil))
+	p.pass(2 * time.Second)
+	p.requireReleased(t, "meters/1", record, false)
+	p.commitEntry(AppendFinishRestore(nil, 0, false))
+	p.pass(2 * time.Second)
+	p.requireReleased(t, "meters/1", record, true)
+}
+
+func TestADecisionOnCommandsIsFinalAndOutlastsTheNextRestore(t *testing.T) {
+	p := releasingPrimary()
+	p.put(t, "commands/gw-7/valves")
+	p.goBack()
+	first := p.Lineage().History.Began
+	for range 2 {
+		if err := p.run(AppendFinishRestore(nil, first, true)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := p.run(AppendFinishRestore(nil, first, false)); !errors.Is(err, ErrDecided) {
+		t.Errorf("the other decision: %v", err)
+	}
+	p.goBack()
+	if err := p.run(AppendFinishRestore(nil, first, true)); !errors.Is(err, ErrOtherRestore) {
+		t.Errorf("a late copy of the first decision: %v", err)
+	}
+	p.requireRestartChangesNothing(t)
+	if l := p.Lineage(); !l.Unfinished || l.Withheld != (wire.Withheld{Undecided: l.History.Began, Cancelled: first}) {
+		t.Errorf("the lineage is %+v", l)
+	}
+}
+
+func TestAReviewListsOnlyWhatGatewaysWaitForAndTheHoldsThatAreNew(t *testing.T) {
+	p := releasingPrimary()
+	for _, name := range []string{"absent", "behind", "done"} {
+		p.issue(name, 1, "commands/"+name+"/")
+		p.put(t, "commands/"+name+"/valves")
+	}
+	p.put(t, "meters/1")
+	p.operate(t, "behind", true, wire.PositionOpen, "commands/behind/", 0)
+	p.readUp(t, "done", true, "commands/done/")
+	p.goBack()
+	p.issue("newer", 1, "commands/newer/")
+	p.put(t, "commands/newer/valves")
+	if r := p.review(); !slices.Equal(r.Topics, []string{"commands/absent/valves", "commands/behind/valves"}) || !slices.Equal(r.Followers, []string{"newer"}) {
+		t.Errorf("the review is %+v", r)
+	}
+}
+
+func FuzzHistoryCommands(f *testing.F) {
+	for kind := range uint8(kindConfirmDisks - kindBeginHistory + 1) {
+		f.Add(kind, make([]byte, 16))
+	}
+	f.Add(uint8(1), []byte("\x02\x00\x01nprefix"))
+	f.Add(uint8(2), make([]byte, 9))
+	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
+		p := releasingPrimary()
+		p.put(t, "t")
+		p.goBack()
+		p.commitEntry(named(kindBeginHistory+wire.Kind(kind)%(kindConfirmDisks-kindBeginHistory+1), "owner", body[:min(len(body), 1024)]).Append(nil))
+		p.requireRestartChangesNothing(t)
+	})
+}
