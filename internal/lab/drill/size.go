@@ -21,8 +21,8 @@ const (
 	writesPerEdge    = 500_000 // a second
 	writesPerShard   = 120_000
 	// In a warm run nearly every write is a gateway's only one for some time, and comes in datagrams of its own.
-	warmWritesPerEdge    = 50_000
-	warmWritesPerShard   = 20_000
+	warmWritesPerEdge    = 30_000
+	warmWritesPerShard   = 12_000
 	warmGatewaysPerShard = 1_000_000
 )
 

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxAwake is how many gateways all the shards of a run have awake at most. Each takes about 4 kB,
-	// and against a cluster that has stalled all would be. Others wait their turn, with their clocks running.
-	maxAwake = 3_000_000
+	// maxAwake is how many gateways a shard has awake at most. Each takes about 13 kB with its garbage, and
+	// against a cluster that has stalled all would be. Others wait their turn, with their clocks running.
+	maxAwake = 125_000
 	// wakesPerTurn lets a shard that is behind read its sockets between wakings.
 	wakesPerTurn = 256
 )
@@ -59,7 +59,7 @@ type swarm struct {
 func newSwarm(shard *Shard, m *mint, streams int) *swarm {
 	s, index, of := shard.s, shard.meter.result.Index, shard.meter.result.Of
 	w := &swarm{
-		shard: shard, mint: m, streams: streams, mostAwake: max(1, maxAwake/of),
+		shard: shard, mint: m, streams: streams, mostAwake: maxAwake,
 		tickets: map[uint32][]byte{}, exceptions: map[uint32][]record.Exception{}, awake: map[uint32]*gateway{},
 	}
 	total := 0
@@ -126,6 +126,8 @@ func (w *swarm) turn() {
 	w.wheel.take(now, func(i uint32) {
 		if g := w.awake[i]; g != nil {
 			w.play(g)
+		} else if w.shard.s.Groups[w.idOf(i).Group()].Command && len(w.awake) < w.mostAwake {
+			w.rouse(i) // or a command's latency would be that of the drill's own queue of meters
 		} else {
 			w.due = append(w.due, i)
 		}
@@ -135,15 +137,20 @@ func (w *swarm) turn() {
 			w.counts.WokenLate, w.heldUp = w.counts.WokenLate+len(w.due)-w.heldUp, len(w.due)
 			break
 		}
-		g := w.wake(w.due[0])
+		w.rouse(w.due[0])
 		w.due, w.heldUp = w.due[1:], max(0, w.heldUp-1)
-		w.counts.MostAwake = max(w.counts.MostAwake, len(w.awake))
-		if g.off == 0 {
-			g.startClient()
-		}
-		w.play(g)
 	}
 	w.shard.clock.At(now+1, w.again)
+}
+
+// rouse wakes a sleeper whose time has come, and plays it.
+func (w *swarm) rouse(i uint32) {
+	g := w.wake(i)
+	w.counts.MostAwake = max(w.counts.MostAwake, len(w.awake))
+	if g.off == 0 {
+		g.startClient()
+	}
+	w.play(g)
 }
 
 func (w *swarm) play(g *gateway) {

@@ -18,6 +18,9 @@ const (
 	EarlierGrace = 5 * time.Second
 	// earlierAge is how long before the run the gateways believe that they wrote.
 	earlierAge = time.Hour
+	// shuffle is a prime above any number of sleepers. Turns are that far apart, so that every group has
+	// the same share of them if the time runs out.
+	shuffle = 2_654_435_761
 	// maxStreams bounds the connections of a shard's light clients.
 	maxStreams = 4096
 )
@@ -53,7 +56,7 @@ type past struct {
 	swarm    *swarm
 	x        *exchange
 	until    time.Duration
-	next     int // the sleeper whose turn it is
+	next     int // how many sleepers have had their turn
 	underWay map[*earlierWrite]bool
 	done     chan error
 }
@@ -62,8 +65,8 @@ func (p *past) turn(ctx context.Context) {
 	w, now, err := p.swarm, p.x.clock.Now(), ctx.Err()
 	more := func() bool { return p.next < len(w.sleepers) && now < p.until && err == nil }
 	for begun := 0; begun < wakesPerTurn && more() && len(p.underWay) <= earlierAtOnce/w.shard.meter.result.Of; p.next++ {
-		if !w.sleepers[p.next].whole {
-			begun, err = begun+1, p.begin(uint32(p.next))
+		if i := uint32(uint64(p.next) * shuffle % uint64(len(w.sleepers))); !w.sleepers[i].whole {
+			begun, err = begun+1, p.begin(i)
 		}
 	}
 	if !more() {

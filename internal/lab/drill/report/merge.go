@@ -253,7 +253,7 @@ func (r *Report) addNotes(set *record.Set) {
 	if r.Runner.Behind.P99 > millis(laggingRunner) {
 		note("The drill itself ran late (p99 %v), and the latencies include that.", r.Runner.Behind.P99)
 	}
-	if r.ArrivedPerSecond < 0.9*r.AckedPerSecond {
+	if r.ArrivedPerSecond < 0.9*r.AckedPerSecond && r.Writes.failed() == 0 { // otherwise more fell due, and the conclusion says so
 		note("The load was not carried: %s writes a second fell due, and the rest were acknowledged in the drain.", number(r.AckedPerSecond))
 	}
 }

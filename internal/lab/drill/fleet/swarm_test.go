@@ -1,0 +1,46 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+)
+
+// Only one gateway may be awake, and each needs two round trips of 0.2 s. So most never get their turn.
+func TestGatewaysThatFindNoRoomToWakeAreAccountedFor(t *testing.T) {
+	t.Parallel()
+	run := record.Run{Text: "duration = 2\ndrain = 0\n[[group]]\nname = 'g'\ncount = 100\nstart = [0, 1]\nbacklog = 1\ninterval = 1\nrtt = 0.2"}
+	run.Overrides.Warm = true
+	s, err := run.Scenario()
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := localtest.Start(t, local.Options{Replicas: 3})
+	shard, err := New(s, 0, 1, cluster.Authority, cluster.Gateways(), cluster.Config.Group(0))
+	if err == nil {
+		err = shard.Warm(t.Context(), []string{cluster.Config.Replicas[0].Link}, 0, time.Now())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	shard.swarm.mostAwake = 1
+	result, err := shard.Run(t.Context(), time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	unserved := 0
+	for _, d := range result.Devices {
+		if want := s.Gateway(0, d.ID.Index()).Writes(); d.Writes != want {
+			t.Errorf("%s accounts for %d writes of %d", s.Name(d.ID), d.Writes, want)
+		}
+		if len(d.Exceptions) == 1 && d.Exceptions[0] == (record.Exception{Count: d.Writes, Outcome: record.Pending}) {
+			unserved++
+		}
+	}
+	if w := result.Warm; len(result.Devices) != 100 || unserved < 80 || w.MostAwake != 1 || w.WokenLate < unserved-7 || w.Written != 0 {
+		t.Errorf("%d gateways, of which %d were never served; %+v", len(result.Devices), unserved, w)
+	}
+}
