@@ -10,13 +10,16 @@ import (
 
 // A Record is one write that took effect.
 type Record struct {
-	Commit     uint64
-	Topic      string
-	Offset     uint64
-	Credential string
-	Session    uint64
-	Request    uint64
-	Payload    []byte
+	// Commit, View and [Batch.Group] identify the record, and a restore or a salvage changes none of them. Two
+	// histories may give one commit number to different records, but not in one view. View is 0 if it is
+	// not known: before cluster format 5, and after at least 8,192 later changes of primary.
+	Commit, View uint64
+	Topic        string
+	Offset       uint64
+	Credential   string
+	Session      uint64
+	Request      uint64
+	Payload      []byte
 	// Time is when the cluster logged it, to the millisecond. It falls from one record
 	// to the next only when most replicas' clocks are set back. It is zero for a record
 	// from before cluster format 2.
@@ -64,16 +67,18 @@ type Batch struct {
 	// batch that said so. Awaited lists those that have yet to.
 	CaughtUp bool
 	Awaited  []int
-	// Released says that records of the prefix are gone which this consumer was not given.
-	// They were released before it began at the oldest retained record, or an operator has
-	// discarded a part of its prefix, or [ConsumerConfig.SkipReleased] has passed over them.
-	Released bool
+	// Released says that the consumer has passed over records of the prefix that are gone: they went before it
+	// began at the oldest retained record, or [ConsumerConfig.SkipReleased] has skipped them.
+	// With MayHaveMissed, the cluster cannot tell whether any of them was for this consumer.
+	Released, MayHaveMissed bool
 	// Rewound tells a consumer that goes by its name that the cluster was restored or
 	// salvaged, and has lost its position. It has gone back to the one that the cluster
 	// has for that name, so records may repeat, and some that it has read may be gone.
 	Rewound bool
 	// Hint is advice for a person, if the prefix has matched nothing and looks mistaken.
 	Hint string
+
+	accepted wire.Commit // see wire.Delivery
 }
 
 // decodeRecords allocates once, unless there are headers or notices: all topics and names share one string.
@@ -96,7 +101,7 @@ func decodeRecords(records []Record, m *wire.Delivery, now time.Time, sinceFetch
 			stamp, at = r.Time, time.Unix(0, r.Time)
 		}
 		records = append(records, Record{
-			Commit: uint64(r.Commit), Topic: intern(r.Topic), Offset: r.Offset, Credential: intern(r.Credential),
+			Commit: uint64(r.Commit), View: uint64(m.RecordsView()), Topic: intern(r.Topic), Offset: r.Offset, Credential: intern(r.Credential),
 			Session: uint64(r.Session), Request: uint64(r.Request), Payload: r.Payload, Time: at, Tag: r.Tag,
 		})
 		if !r.HasExtras() {

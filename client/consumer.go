@@ -37,6 +37,9 @@ var (
 	ErrGroups       = consumer.ErrGroups
 )
 
+// ErrMayHaveMissed is the [ErrTruncated] of a cluster that has dropped records, and no longer knows whether the consumer had read them all.
+var ErrMayHaveMissed = consumer.ErrMayHaveMissed
+
 // ErrUnread refuses a commit that would pass unread records: see [ConsumerConfig.Since].
 var ErrUnread = consumer.ErrUnread
 
@@ -159,7 +162,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 			}
 		}
 	}
-	c := &Consumer{cfg: cfg, steady: steady.New(steady.Unslewed()), merge: consumer.NewMerge(config, start.After, cfg.AllGroups || cfg.Cursor != nil), hint: wire.WildcardHint(cfg.Prefix)}
+	c := &Consumer{cfg: cfg, steady: steady.New(steady.Unslewed()), merge: consumer.NewMerge(config, start.Groups, cfg.AllGroups || cfg.Cursor != nil), hint: wire.WildcardHint(cfg.Prefix)}
 	c.groups, c.bulk = []*tracks{{&track{edges: edges}}}, role == pki.RoleConsumer
 	c.addGroups()
 	return c, nil
@@ -183,7 +186,7 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 		if ok {
 			takenAt, sinceFetch = time.Now(), taken.SinceFetch(c.now())
 			c.frame, batch.Groups = taken.Frame, c.merge.Groups()
-			batch.Cursor = Cursor(cursor.Cursor{Cluster: &taken.Cluster, After: c.merge.Place()}.String())
+			batch.Cursor = Cursor(cursor.Cursor{Cluster: &taken.Cluster, Groups: c.merge.Place()}.String())
 		}
 		if ok && !taken.CaughtUp && batch.Groups > 1 {
 			batch.Awaited = c.merge.Awaited()
@@ -200,6 +203,7 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 	}
 	batch.Records, batch.Through, batch.Cluster = c.records, uint64(taken.Through), hex.EncodeToString(taken.Cluster[:])
 	batch.CaughtUp, batch.Released, batch.Rewound = taken.CaughtUp, taken.Released, taken.Rewound
+	batch.MayHaveMissed, batch.accepted = taken.Released && !taken.Sure, taken.Accepted
 	if taken.Count > 0 {
 		c.hint = ""
 	} else if batch.CaughtUp {

@@ -116,7 +116,7 @@ func (e *edges) beside(steps int) *track {
 	if e.order == nil {
 		e.order = rand.Perm(len(e.addrs))
 	}
-	return &track{edges: edges{transport: e.transport, addrs: e.addrs, greeted: e.greeted, order: e.order, current: e.current + steps - 1}}
+	return &track{edges: edges{transport: e.transport, succession: e.succession, addrs: e.addrs, greeted: e.greeted, order: e.order, current: e.current + steps - 1}}
 }
 
 func (c *Consumer) tick() {

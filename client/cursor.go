@@ -11,8 +11,9 @@ import (
 )
 
 // A Cursor is a reader's place in a cluster, as text that is safe in a file, a URL or
-// a shell. The empty Cursor lies before the oldest retained record.
-type Cursor string
+// a shell. Beside commit numbers it says which history they are of, and which losses its reader has
+// been told of. The empty Cursor lies before the oldest retained record.
+type Cursor = cursor.Text
 
 // A Share is one of Count parts of the gateways, by a hash of their credentials' names.
 // Index counts from 0. The zero Share is all of them.
@@ -32,6 +33,13 @@ func (s Share) valid() bool { return s.Index >= 0 && s.Index < s.Count && s.Coun
 // has lost. It is an [ErrOtherCluster].
 type HistoryError = consumer.HistoryError
 
+// ResumeAt takes an error of [Consumer.Next] that refuses the position as another history's or another
+// cluster's. It returns a cursor from which reading skips no record, though it may repeat some.
+// The program must first undo or accept what it did with the records that the cluster has lost.
+//
+// The cursor mends one refusal. A salvaged cluster may refuse it once more for each group.
+func ResumeAt(err error) (at Cursor, ok bool) { return consumer.ResumeAt(err) }
+
 // start returns where the consumer begins.
 func (cfg *ConsumerConfig) start() (cursor.Cursor, error) {
 	if cfg.Cursor != nil {
@@ -42,7 +50,7 @@ func (cfg *ConsumerConfig) start() (cursor.Cursor, error) {
 	}
 	var start cursor.Cursor
 	if cfg.After != 0 {
-		start.After = []wire.Commit{wire.Commit(cfg.After)}
+		start.Groups = []wire.Place{{After: wire.Commit(cfg.After)}}
 	}
 	if cfg.Cluster != "" {
 		id, err := hex.DecodeString(cfg.Cluster)
@@ -57,9 +65,9 @@ func (cfg *ConsumerConfig) start() (cursor.Cursor, error) {
 // CursorAt returns the place just after one of the batch's records, for a reader that stops there.
 func (b *Batch) CursorAt(record *Record) Cursor {
 	place, err := cursor.Parse(string(b.Cursor))
-	if err != nil || b.Group >= len(place.After) {
+	if err != nil || b.Group >= len(place.Groups) {
 		return b.Cursor // it is not a batch that Next returned
 	}
-	place.After[b.Group] = wire.Commit(record.Commit)
+	place.Groups[b.Group] = wire.Place{View: place.Groups[b.Group].View, Accepted: b.accepted}.At(wire.Commit(record.Commit))
 	return Cursor(place.String())
 }

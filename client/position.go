@@ -18,11 +18,13 @@ var errNoName = errors.New("the consumer has no named position")
 // not have moved, and repeating the call is safe. A cluster of several groups
 // needs CommitCursor.
 func (c *Consumer) Commit(ctx context.Context, through uint64) error {
-	return c.commitIn(ctx, nil, wire.Commit(through))
+	return c.commitIn(ctx, nil, wire.Place{After: wire.Commit(through)})
 }
 
-func (c *Consumer) commitIn(ctx context.Context, cluster *[16]byte, through wire.Commit) error {
-	groups, err := c.operate(ctx, consumer.Operation{Op: wire.PositionAdvance, Commit: through, Cluster: cluster}, 1)
+func (c *Consumer) commitIn(ctx context.Context, cluster *[16]byte, through wire.Place) error {
+	op := consumer.Operation{Op: wire.PositionAdvance, Cluster: cluster}
+	op.SetPlace(through)
+	groups, err := c.operate(ctx, op, 1)
 	if err == nil && groups > 1 {
 		return fmt.Errorf("%w: one commit number cannot say where it is in %d, so use CommitCursor", ErrGroups, groups)
 	}
@@ -38,20 +40,20 @@ func (c *Consumer) commitIn(ctx context.Context, cluster *[16]byte, through wire
 func (c *Consumer) CommitCursor(ctx context.Context, through Cursor) error {
 	place, err := cursor.Parse(string(through))
 	switch {
-	case err != nil || len(place.After) == 0:
+	case err != nil || len(place.Groups) == 0:
 		return err
-	case len(place.After) == 1:
-		return c.commitIn(ctx, place.Cluster, place.After[0])
+	case len(place.Groups) == 1:
+		return c.commitIn(ctx, place.Cluster, place.Groups[0])
 	}
 	// This finds out how many groups there are, unless it is known that there are several.
 	groups, err := c.operate(ctx, consumer.Operation{Op: wire.PositionAdvance}, 1)
 	if err != nil {
 		return err
 	}
-	if groups != len(place.After) {
-		return fmt.Errorf("%w: it is of %d groups, and this one has %d", ErrOtherCluster, len(place.After), groups)
+	if groups != len(place.Groups) {
+		return fmt.Errorf("%w: it is of %d groups, and this one has %d", ErrOtherCluster, len(place.Groups), groups)
 	}
-	return c.await(ctx, func() { c.merge.Commit(place.Cluster, place.After) }, func() (bool, error) { return c.merge.Committed(c.now(), false) })
+	return c.await(ctx, func() { c.merge.Commit(place.Cluster, place.Groups) }, func() (bool, error) { return c.merge.Committed(c.now(), false) })
 }
 
 // Flush waits until every group has stored the last cursor that was committed.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -9,7 +10,6 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/recordline"
@@ -48,21 +48,38 @@ func TestAnHTTPSReaderFromZeroPassesTheNewestRecordsDiscardButNoLaterOne(t *test
 	c.publish(gateway, "alarms", "first")
 	c.publish(gateway, "junk", "lost")
 	c.command(argv("topics junk --delete --discard"))
-	_, last, _ := web.read(0, 0)
+	_, last, _ := web.page("0", 0)
 	c.publish(gateway, "alarms", "second")
-	if got, _, code := web.read(last, 0); code != http.StatusOK || !slices.Equal(got, []string{"second"}) {
+	if got, _, code := web.page(last, 0); code != http.StatusOK || !slices.Equal(got, []string{"second"}) {
 		t.Fatalf("after its last line it got %d and %q", code, got)
 	}
 
 	web = c.webReader("web", "a")
 	c.publish(gateway, "ash", "lost")
 	c.command(argv("topics ash --delete --discard"))
-	_, last, _ = web.read(0, 0)
+	_, last, _ = web.page("0", 0)
 	c.publish(gateway, "ash", "lost later")
 	c.command(argv("topics ash --delete --discard"))
-	if _, _, code := web.read(last, 0); code != http.StatusGone {
+	if _, _, code := web.page(last, 0); code != http.StatusGone {
 		t.Errorf("after a later discard it got %d", code)
 	}
+}
+
+// page reads after a cursor. It returns the last line's, or that of a refusal, or with neither the one that it was given.
+func (w *webReader) page(cursor string, limit int) (payloads []string, next string, code int) {
+	path := "records?prefix=" + w.prefix + "&cursor=" + cursor
+	if limit > 0 {
+		path += fmt.Sprint("&limit=", limit)
+	}
+	code, body := w.call(http.MethodGet, path)
+	for text := range bytes.Lines(body) {
+		var line webLine
+		w.must(json.Unmarshal(text, &line))
+		if cursor = line.Cursor; code == http.StatusOK {
+			payloads = append(payloads, string(line.Payload))
+		}
+	}
+	return payloads, cursor, code
 }
 
 // discardBehind discards the record that follows a reader's, and has another caller look at the oldest record.
@@ -102,11 +119,17 @@ func TestAnotherCallerHidesNoDiscardFromAnHTTPSReaderWithACursor(t *testing.T) {
 func TestAnotherCallerHidesNoDiscardFromAnHTTPSReaderWithANumber(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	web, first, _ := c.discardBehind(c.client("meter", 1), "after=0")
-	var shown error
-	if got, _, code := web.read(first.Commit, 0); code != http.StatusGone {
-		shown = fmt.Errorf("the reader that missed a record got %d and %q", code, got)
+	var refusal struct {
+		Cursor string
+		Unsure bool `json:"may_have_missed"`
 	}
-	knownbug.Expect(t, shown)
+	code, body := web.call(http.MethodGet, fmt.Sprint("records?prefix=m/&after=", first.Commit))
+	if code != http.StatusGone || json.Unmarshal(body, &refusal) != nil || refusal.Unsure {
+		t.Fatalf("the reader that missed a record got %d: %s", code, body)
+	}
+	if got, _, code := web.page(refusal.Cursor, 0); code != http.StatusOK || !slices.Equal(got, []string{"three"}) {
+		t.Errorf("with the refusal's cursor it got %d and %q", code, got)
+	}
 }
 
 func TestASinceOfAnotherGroupIsRefusedWithItsCause(t *testing.T) {

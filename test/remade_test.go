@@ -259,20 +259,25 @@ func TestANewPositionReadsOnAmongKeptRecords(t *testing.T) {
 	}
 	web := c.webReader("late", "")
 	for _, position := range []string{"a first position", "one that is made anew"} {
-		after, all := web.open(), []string{}
+		var opened struct{ Cursor string }
+		_, body := web.call(http.MethodPost, "positions/"+web.name+"?prefix=")
+		if c.must(json.Unmarshal(body, &opened)); opened.Cursor == "" {
+			t.Fatalf("the open was answered %s", body)
+		}
+		after, all := opened.Cursor, []string{}
 		for !slices.Contains(all, strays[2]) {
-			page, next, code := web.read(after, 1)
+			page, next, code := web.page(after, 1)
 			if all, after = append(all, page...), next; code != http.StatusOK {
 				t.Fatalf("a page of %s was answered %d", position, code)
 			}
 		}
-		rest, _, _ := web.read(after, 0)
+		rest, _, _ := web.page(after, 0)
 		expect("HTTPS with "+position, strays, append(all, rest...), nil)
 
 		got, _, _, err := payloadsToEnd(c.ctx(), c.consumerAs(web.name, client.ConsumerConfig{Name: web.name}))
 		expect("the client with "+position, strays, got, err)
 		if position == "a first position" {
-			got, _, _, err = payloadsToEnd(c.ctx(), c.consumerAs(web.name, client.ConsumerConfig{Name: web.name, After: after}))
+			got, _, _, err = payloadsToEnd(c.ctx(), c.consumerAs(web.name, client.ConsumerConfig{Name: web.name, Cursor: new(client.Cursor(after))}))
 			expect("a client that resumes ahead of "+position, strays[3:], got, err)
 		}
 		c.positionSucceeds(web.credential, 0, http.MethodDelete, web.name)

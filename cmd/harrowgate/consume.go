@@ -262,10 +262,13 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 			if errors.Is(err, client.ErrTruncated) {
 				return fmt.Errorf("%w; to go on with those that remain, run this again with --skip-released", err)
 			}
+			if at, ok := client.ResumeAt(err); ok {
+				return fmt.Errorf("%w; to go on without skipping a record, though some may repeat, run this again with --after %s", err, at)
+			}
 			return err
 		}
 		if told.note(&batch, time.Now()) {
-			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: retention or an operator has released earlier records of this prefix; reading those that remain")
+			fmt.Fprintln(cmd.ErrOrStderr(), releasedNotice(&batch))
 		}
 		if batch.Rewound {
 			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the cluster was restored or salvaged, and has lost the end of its log; going on from the position that it has, so records may repeat")

@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/recordline"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A recordFormat appends one record as one line.
@@ -17,7 +18,9 @@ type recordFormat func(b []byte, r *client.Record) []byte
 func chooseFormat(asJSON, terminal bool, batch *client.Batch) recordFormat {
 	if asJSON {
 		var lines recordline.Writer[string]
-		if place, err := cursor.Parse(string(batch.Cursor)); err == nil && batch.Groups > 1 {
+		// On one group, the commit number of a record from before format 5 says all that its cursor would.
+		if len(batch.Records) > 0 && (batch.Groups > 1 || batch.Records[0].View != 0) {
+			place, _ := cursor.Parse(string(batch.CursorAt(&batch.Records[0]))) // the client wrote it
 			lines.Place, lines.Group = &place, batch.Group
 		}
 		return func(b []byte, r *client.Record) []byte { return lines.Append(b, new(asLine(r))) }
@@ -31,7 +34,7 @@ func chooseFormat(asJSON, terminal bool, batch *client.Batch) recordFormat {
 func asLine(r *client.Record) recordline.Record[string] {
 	line := recordline.Record[string]{
 		Commit: r.Commit, Topic: r.Topic, Offset: r.Offset, Credential: r.Credential, Session: r.Session, Request: r.Request,
-		Payload: r.Payload, Time: r.Time, Tag: r.Tag, Expires: r.Expires, Expired: r.Expired,
+		Payload: r.Payload, Time: r.Time, Tag: r.Tag, View: wire.ViewID(r.View), Expires: r.Expires, Expired: r.Expired,
 	}
 	for _, h := range r.Headers {
 		line.Headers = line.Headers.Add([]byte(h.Name), h.Value)

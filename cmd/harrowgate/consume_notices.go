@@ -46,3 +46,10 @@ func (s *silences) note(batch *client.Batch, timeout time.Duration) (stopped boo
 		return s.waited-s.last[group] < timeout
 	})
 }
+
+func releasedNotice(batch *client.Batch) string {
+	if batch.MayHaveMissed {
+		return "harrowgate: this reader may have missed some: retention or an operator has released earlier records, perhaps of this prefix; reading those that remain"
+	}
+	return "harrowgate: retention or an operator has released earlier records of this prefix; reading those that remain"
+}

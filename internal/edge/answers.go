@@ -61,6 +61,9 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 		}
 	case *wire.Positioned:
 		conn.knew = c.Uplink.Heard()
+		if cmd.bare {
+			positionedAsInFormat4(m)
+		}
 		if m.Result == wire.OK {
 			cred.account.requests.refund(commandCost)
 			conn.positioned = true
@@ -70,6 +73,13 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 		cmd.asker.Answer(m)
 	}
 	c.commands.finish(cmd)
+}
+
+// positionedAsInFormat4 takes out of an answer what format 5 adds.
+func positionedAsInFormat4(m *wire.Positioned) {
+	if m.Answered = (wire.Place{}); m.Result != wire.OK {
+		m.Made = 0
+	}
 }
 
 // asInFormat1 takes out of an answer what format 2 adds unasked.

@@ -10,8 +10,8 @@ import (
 
 // This file is all that package reads, which serves readers, needs of the Core.
 
-// ErrNoShares turns away a reader of a share while the cluster's upgrade is not finished.
-var ErrNoShares = &wire.Error{Code: wire.CodeBusy, Text: "shares need cluster format 3, and the cluster has yet to turn to it"}
+// ErrNoCursors turns away a reader that brings more than a commit number while the cluster's upgrade is not finished.
+var ErrNoCursors = &wire.Error{Code: wire.CodeBusy, Text: "this cursor needs cluster format 5, and the cluster has yet to turn to it"}
 
 // read returns a read that is permitted, or else answers it.
 func (c *Core) read(conn *Conn, r *Request, asker Asker) *reads.Request {
@@ -24,6 +24,7 @@ func (c *Core) read(conn *Conn, r *Request, asker Asker) *reads.Request {
 		c.stats.Reads++
 		permitted := r.read
 		permitted.Placed, conn.listens = conn.positioned && !conn.listens, true
+		permitted.Filter = slices.Clone(permitted.Filter)
 		permitted.Prefix, permitted.Reader = slices.Clone(permitted.Prefix), wire.ReaderOf(conn.credential.key)
 		return &permitted
 	}

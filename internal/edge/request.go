@@ -20,6 +20,7 @@ type summary struct {
 	writes  uint8
 	kind    wire.Kind
 	quiet   bool
+	bare    bool        // a position whose client knows no places
 	checks  bool        // see wire.MQTTCommand.Checks
 	tenure  wire.Tenure // as the log will get it
 	taken   bool        // a registration that its credential's own session is known to be in the way of
@@ -80,6 +81,7 @@ func (r *Request) Parse(id *Identity, frame wire.Frame) (err error) {
 		var m wire.Position
 		err = m.Decode(r.body)
 		r.notePosition(id, &m)
+		r.bare = id.Speaks < wire.Format5
 	case wire.TypeContinue:
 		var m wire.Continue
 		err = m.Decode(r.body)
@@ -130,10 +132,10 @@ func (r *Request) SetPosition(id *Identity, m *wire.Position) error {
 	return err
 }
 
-// SetFetch makes r a read, for a client that says nothing of itself but where it is.
+// SetFetch makes r a read.
 func (r *Request) SetFetch(id *Identity, m *wire.Fetch) error {
 	err := r.begin(id, wire.TypeFetch, nil)
-	r.noteRead(id, reads.Request{Fetch: *m, Bookmarked: true})
+	r.noteRead(id, reads.Request{Fetch: *m})
 	return err
 }
 
@@ -176,15 +178,13 @@ func (r *Request) tooNew() error {
 	if r.frameType == wire.TypeSubmit {
 		return ErrNoExtras
 	}
-	return ErrNoShares
+	return ErrNoCursors
 }
 
 func (r *Request) noteRead(id *Identity, read reads.Request) {
 	read.Gateway = id.Role == Gateway
 	r.read, r.forbidden = read, !id.coversReading(read.Prefix)
-	if read.Share.Count != 0 {
-		r.needs = wire.Format3
-	}
+	r.needs = read.Format()
 }
 
 func (r *Request) noteClose(m *wire.Close) {

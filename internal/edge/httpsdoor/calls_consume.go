@@ -33,14 +33,14 @@ type listing struct {
 	sources  []*source
 	arrivals chan arrival // has room for every source's one answer
 
-	place     cursor.Cursor // after the lines so far
-	left      uint64        // records still wanted
-	waitUntil time.Time
-	placed    bool // see reads.Request.Placed
-	notices   bool // a gateway wants a line for each command that has expired
-	released  bool
-	begun     bool
-	served    int // answers with records
+	place          cursor.Cursor // after the lines so far
+	left           uint64        // records still wanted
+	waitUntil      time.Time
+	placed         bool // see reads.Request.Placed
+	notices        bool // a gateway wants a line for each command that has expired
+	released, sure bool // as in wire.Delivery
+	begun          bool
+	served         int // answers with records
 
 	writer recordline.Writer[[]byte]
 	lines  []byte // a buffer
@@ -89,9 +89,9 @@ func (c *call) newListing() *listing {
 	if c.query.Has("cursor") {
 		l.writer.Place = &l.place
 	}
-	for group, after := range l.place.After {
-		s := &source{listing: l, group: group, relay: c.door.Groups[group].Relay, fetch: fetch, after: after}
-		s.fetch.After, s.reads = after, reads.NewClient(s)
+	for group, from := range l.place.Groups {
+		s := &source{listing: l, group: group, relay: c.door.Groups[group].Relay, fetch: fetch, from: from}
+		s.reader, s.reads = c.readerAt(group, from), reads.NewClient(s)
 		l.sources = append(l.sources, s)
 	}
 	l.arrivals, c.positioned = make(chan arrival, len(l.sources)), false
@@ -228,11 +228,14 @@ func (l *listing) begin() {
 	if l.released {
 		header.Set("Harrowgate-Released", "true")
 	}
+	if l.released && !l.sure {
+		header.Set("Harrowgate-May-Have-Missed", "true")
+	}
 	if len(missing) > 0 {
 		header.Set("Harrowgate-Missing", strings.Join(missing, ","))
 	}
 	if len(l.sources) == 1 {
-		header.Set("Harrowgate-Through", strconv.FormatUint(uint64(l.place.After[0]), 10))
+		header.Set("Harrowgate-Through", strconv.FormatUint(uint64(l.place.Groups[0].After), 10))
 	}
 	header.Set("Harrowgate-Cursor", l.place.String())
 	header.Set("Content-Type", "application/x-ndjson")
@@ -240,17 +243,21 @@ func (l *listing) begin() {
 	l.begun = true
 }
 
+const skipHint = "; to go on with those that remain, use the cursor in this answer"
+
 func (l *listing) refuse(m *refusalError) {
 	var r response
-	switch m.Result {
+	// The caller has had no line and no header, so it stays where it was in the other groups.
+	resume := cursor.Cursor{Cluster: l.place.Cluster}
+	for _, s := range l.sources {
+		resume.Groups = append(resume.Groups, s.from)
+	}
+	switch from := resume.Groups[m.group].After; m.Result {
 	case wire.Truncated:
-		r.Floor, r.Error = m.Floor, "records after this position are no longer retained"
+		r.Floor, r.Unsure, r.Error = m.Floor, !m.Sure, cursor.Missed(m.Sure)+skipHint
+		r.Cursor = resume.With(m.group, placeIn(&m.Delivery, from)).String()
 	case wire.Invalid:
-		r.Shared = m.Floor
-		r.Error = fmt.Sprintf("the position is from a history that this cluster does not have: it was restored or salvaged from disks that end at commit %d", m.Floor)
-		if m.Floor == 0 {
-			r.Error = "the position is from a history that this cluster does not have: it is before the cluster's first commit, so it is made up or from an earlier installation"
-		}
+		r.Shared, r.Error, r.Cursor = m.Floor, cursor.Lost(from, m.Floor), resume.With(m.group, m.Place()).String()
 	case wire.Forbidden:
 		r.Error = fmt.Sprintf("%q may read only the prefixes %q", l.identity.Name, l.identity.Readable())
 	default:
@@ -265,18 +272,17 @@ func (l *listing) refuse(m *refusalError) {
 // write sends an answer's records, as far as they are wanted, and moves the place past it.
 func (l *listing) write(group int, a *reads.Answer) (err error) {
 	var r wire.Record
-	l.writer.Group, l.place.Marked[group] = group, a.Bookmarked()
+	if l.writer.Group = group; a.Count > 0 {
+		l.place.Groups[group] = placeIn(&a.Delivery, firstCommit(a))
+	}
 	for _, data := range a.Records() {
 		for ; len(data) > 0 && l.left > 0 && err == nil; l.left-- {
 			if data, err = r.NextStamped(data); err != nil {
 				return err
 			}
-			if l.left == 1 {
-				l.sources[group].relay.Bookmark(a, r.Commit)
-			}
 			line := recordline.Record[[]byte]{
 				Commit: uint64(r.Commit), Topic: r.Topic, Offset: r.Offset, Credential: r.Credential,
-				Session: uint64(r.Session), Request: uint64(r.Request), Payload: r.Payload, Tag: r.Tag,
+				Session: uint64(r.Session), Request: uint64(r.Request), Payload: r.Payload, Tag: r.Tag, View: a.RecordsView(),
 			}
 			if r.Time != 0 {
 				line.Time = time.Unix(0, r.Time)
@@ -295,7 +301,7 @@ func (l *listing) write(group int, a *reads.Answer) (err error) {
 			}
 		}
 	}
-	l.place.After[group] = a.Through // no line follows if the limit has cut this answer short
+	l.place.Groups[group] = placeIn(&a.Delivery, a.Through) // no line follows if the limit has cut this answer short
 	if a.Count == 0 || err != nil {
 		return err
 	}

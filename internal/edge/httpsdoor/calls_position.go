@@ -32,13 +32,13 @@ var positionErrors = map[wire.Result]string{
 	wire.Conflict:  "this position follows another prefix, or has another number of shares",
 	wire.Fenced:    "another reader has taken this share, or its name has been deleted",
 	wire.Invalid:   "commit is above every commit number so far, or from a history that a restore or a salvage has lost",
-	wire.Truncated: "records after this position are no longer retained",
+	wire.Truncated: cursor.Missed(false),
 	wire.Refused:   "the cluster has its most positions",
 }
 
 func (c *call) position(op wire.PositionOp) error {
-	m := wire.Position{Op: op, Name: []byte(c.r.PathValue("name")), Prefix: c.prefix(), Claim: c.claim()}
-	place := cursor.Cursor{After: make([]wire.Commit, c.groupsRead())}
+	m := wire.Position{Op: op, Name: []byte(c.r.PathValue("name")), Prefix: c.prefix(), Made: wire.MadeWhenever, Claim: c.claim()}
+	place := cursor.Cursor{Groups: make([]wire.Place, c.groupsRead())}
 	if op != wire.PositionDelete {
 		place = c.place("commit")
 	}
@@ -46,27 +46,20 @@ func (c *call) position(op wire.PositionOp) error {
 		c.complain("a position's name has 1 to %d bytes, not %d", wire.MaxName, len(m.Name))
 	}
 	if m.Share.Count != 0 {
-		m.Made, m.Holder = wire.MadeWhenever, cmp.Or(m.Holder, rand.Uint64()|1)
+		m.Holder = cmp.Or(m.Holder, rand.Uint64()|1)
 	}
-	given := slices.Clone(place.After)
-	result, r, err := c.inEveryGroup(m, place.After)
+	result, r, err := c.inEveryGroup(m, place)
 	if err != nil {
 		return err
 	}
-	for group, marked := range place.Marked {
-		place.Marked[group] = marked && place.After[group] == given[group]
-	}
-	if result == wire.OK && op == wire.PositionOpen && len(place.After) > 1 {
+	if result == wire.OK && op == wire.PositionOpen && len(place.Groups) > 1 {
 		m.Op = wire.PositionSettle // it only spares later readers a wait, so its outcome is not needed
-		_, _, _ = c.inEveryGroup(m, make([]wire.Commit, len(place.After)))
+		_, _, _ = c.inEveryGroup(m, cursor.Cursor{Groups: make([]wire.Place, len(place.Groups))})
 	}
 	if result == wire.OK && op != wire.PositionDelete {
-		c.positioned = len(place.After) > 1
-		if len(place.After) == 1 {
-			r.Commit = &place.After[0]
-		}
-		if c.query.Has("cursor") {
-			r.Cursor = place.String()
+		c.positioned, r.Cursor = len(place.Groups) > 1, place.String()
+		if len(place.Groups) == 1 {
+			r.Commit = &place.Groups[0].After
 		}
 		if m.Holder != 0 {
 			r.Holder = fmt.Sprintf("%016x", m.Holder)
@@ -76,13 +69,28 @@ func (c *call) position(op wire.PositionOp) error {
 	return nil
 }
 
-// inEveryGroup runs an operation in each group with that group's number, which it replaces by the
+// positionRefusal describes one group's refusal of a cursor, and gives the cursor to go on with if there is one.
+func positionRefusal(answer *wire.Positioned, given cursor.Cursor, group int) (r response) {
+	if r.Error = positionErrors[answer.Result]; len(given.Groups) > 1 {
+		r.Group = &group
+	}
+	from := given.Groups[group].After
+	switch {
+	case answer.Foreign():
+		r.Shared, r.Error, r.Cursor = answer.Commit, cursor.Lost(from, answer.Commit), given.With(group, answer.Place()).String()
+	case answer.Result == wire.Truncated && answer.View != 0:
+		r.Unsure, r.Error, r.Cursor = !answer.Sure, cursor.Missed(answer.Sure)+skipHint, given.With(group, answer.Place()).String()
+	}
+	return r
+}
+
+// inEveryGroup runs an operation in each group with that group's place, which it replaces by the
 // position there. A group that does not answer keeps none of the others from it.
-func (c *call) inEveryGroup(m wire.Position, numbers []wire.Commit) (result wire.Result, r response, err error) {
-	result, several := wire.OK, len(numbers) > 1
-	for c.group = range numbers {
+func (c *call) inEveryGroup(m wire.Position, place cursor.Cursor) (result wire.Result, r response, err error) {
+	result, several, given := wire.OK, len(place.Groups) > 1, cursor.Cursor{Cluster: place.Cluster, Groups: slices.Clone(place.Groups)}
+	for c.group = range place.Groups {
 		answer := &wire.Positioned{Result: wire.RetryLater}
-		m.Commit = numbers[c.group]
+		m.SetPlace(c.readerAt(c.group, place.Groups[c.group]).Place)
 		if !several || c.err != nil || !c.isStopped(c.group) {
 			answer, _, err = ask[wire.Positioned](c, (*edge.Request).SetPosition, &m)
 		}
@@ -94,11 +102,12 @@ func (c *call) inEveryGroup(m wire.Position, numbers []wire.Commit) (result wire
 		case err != nil:
 			return 0, r, err
 		case answer.Result == wire.OK:
-			numbers[c.group] = answer.Commit
-		case several:
-			return answer.Result, response{Error: positionErrors[answer.Result], Group: new(c.group)}, nil
+			place.Groups[c.group] = answer.Place()
+			if answer.View == 0 && answer.Commit == m.Commit { // format 4 keeps only the number
+				place.Groups[c.group] = given.Groups[c.group]
+			}
 		default:
-			return answer.Result, response{Error: positionErrors[answer.Result]}, nil
+			return answer.Result, positionRefusal(answer, given, c.group), nil
 		}
 	}
 	return result, r, nil

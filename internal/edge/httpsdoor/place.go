@@ -2,6 +2,7 @@ package httpsdoor
 
 import (
 	"encoding/hex"
+	"fmt"
 	"math"
 	"strconv"
 
@@ -25,31 +26,62 @@ func (c *caller) isStopped(group int) bool {
 	return h.Core.Uplink.Ready(h.Lock()) != nil
 }
 
-// place returns the call's cursor, with a number for each group that it reads. A cluster
+// keepsAccepted reports whether a group is in a format that judges a reader by wire.Place.Accepted.
+func (c *caller) keepsAccepted(group int) bool {
+	h := c.door.Groups[group].Hub
+	h.Lock()
+	defer h.Unlock()
+	return h.Core.Uplink.Format() >= wire.Format5
+}
+
+// An otherClusterError refuses a cursor, and has one that skips nothing in this cluster.
+type otherClusterError struct{ given, resume cursor.Cursor }
+
+func (e *otherClusterError) Error() string {
+	return fmt.Sprintf("this is cluster %x, where a cursor of cluster %x has no meaning", *e.resume.Cluster, *e.given.Cluster)
+}
+
+// place returns the call's cursor, with a place for each group that it reads. A cluster
 // of one group also takes a commit number, in the parameter of this name.
 func (c *call) place(number string) cursor.Cursor {
 	id, _ := hex.DecodeString(c.door.Cluster)
-	place := cursor.Cursor{Cluster: (*[16]byte)(id), After: make([]wire.Commit, c.groupsRead()), Marked: make([]bool, c.groupsRead())}
+	place := cursor.Cursor{Cluster: (*[16]byte)(id), Groups: make([]wire.Place, c.groupsRead())}
 	given, err := cursor.Parse(c.query.Get("cursor"))
-	switch oldest := len(given.After) == 0 || len(given.After) == 1 && given.After[0] == 0; {
-	case !c.query.Has("cursor") && len(place.After) > 1:
-		c.complain("this cluster has %d groups, so this call needs a cursor in place of %s: begin with cursor=0", len(place.After), number)
+	switch oldest := len(given.Groups) == 0 || len(given.Groups) == 1 && given.Groups[0].After == 0; {
+	case !c.query.Has("cursor") && len(place.Groups) > 1:
+		c.complain("this cluster has %d groups, so this call needs a cursor in place of %s: begin with cursor=0", len(place.Groups), number)
 	case !c.query.Has("cursor"):
-		place.After[0] = wire.Commit(c.queryNumber(number, 0, math.MaxUint64))
-		place.Marked[0] = place.After[0] != 0 // a bare number cannot say
+		place.Groups[0].After = wire.Commit(c.queryNumber(number, 0, math.MaxUint64))
 	case c.query.Has(number):
 		c.complain("give cursor or %s, but not both", number)
 	case err != nil:
 		c.complain("%w", err)
 	case given.Cluster != nil && *given.Cluster != *place.Cluster:
-		c.complain("this is cluster %s, where a cursor of cluster %x has no meaning", c.door.Cluster, *given.Cluster)
-	case !oldest && len(given.After) != len(place.After):
-		c.complain("the cursor is of %d groups, and this reader has %d", len(given.After), len(place.After))
+		c.complain("%w", &otherClusterError{given, given.In(*place.Cluster)})
+	case !oldest && len(given.Groups) != len(place.Groups):
+		c.complain("the cursor is of %d groups, and this reader has %d", len(given.Groups), len(place.Groups))
 	default:
-		copy(place.After, given.After)
-		copy(place.Marked, given.Marked)
+		copy(place.Groups, given.Groups)
 	}
 	return place
+}
+
+// placeIn returns the place after a commit number of an answer. A cluster in format 4 does not say what the
+// reader has accepted, and an HTTPS caller has only its cursor to remember that it passes over lost records.
+func placeIn(answer *wire.Delivery, after wire.Commit) wire.Place {
+	if answer.View == 0 && (answer.Released || answer.Result == wire.Truncated) {
+		return wire.Place{Accepted: max(answer.Head, answer.Floor)}.At(after)
+	}
+	return answer.PlaceAt(after)
+}
+
+// readerAt returns a reader of a group that goes on from such a place.
+func (c *caller) readerAt(group int, place wire.Place) (r cursor.Reader) {
+	if r.Place = place; place.View == 0 && place.Accepted != 0 && !c.keepsAccepted(group) {
+		r.Accepted = 0
+		r.Skip()
+	}
+	return r
 }
 
 // claim returns the share that the call names, and its holder. Either may be zero.

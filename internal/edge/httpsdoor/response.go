@@ -2,6 +2,7 @@ package httpsdoor
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -20,6 +21,7 @@ type response struct {
 	Expected    wire.RequestNum `json:"expected,omitempty"`
 	Floor       wire.Commit     `json:"floor,omitempty"`
 	Shared      wire.Commit     `json:"shared_through,omitempty"`
+	Unsure      bool            `json:"may_have_missed,omitempty"`
 	Cursor      string          `json:"cursor,omitempty"`
 	Holder      string          `json:"holder,omitempty"`
 	Group       *int            `json:"group,omitempty"` // that refused, of several
@@ -84,6 +86,9 @@ func (c *call) answer(result wire.Result, r *response) {
 func (c *call) fail(err error) {
 	reason := edge.Reason(err)
 	r := failure(wire.Invalid, reason.Text)
+	if other, ok := errors.AsType[*otherClusterError](err); ok {
+		r.Cursor = other.resume.String()
+	}
 	switch reason.Code {
 	case wire.CodeTooLarge:
 		c.respond(http.StatusRequestEntityTooLarge, r)

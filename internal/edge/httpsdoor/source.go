@@ -10,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -20,9 +21,10 @@ type source struct {
 	relay   *reading.Relay
 	reads   *reads.Client
 	fetch   wire.Fetch
+	reader  cursor.Reader
 
 	askedAt time.Time     // of the last fetch
-	after   wire.Commit   // as the call gave it
+	from    wire.Place    // as the call gave it
 	head    wire.Commit   // where the log ended when the first fetch was answered
 	held    *reads.Answer // its first records, until the response begins
 	waiting bool          // it has reached the end, and waits for a record
@@ -63,6 +65,7 @@ func (s *source) ask() error {
 	if s.waiting {
 		s.fetch.Wait = uint32(max(0, time.Until(l.waitUntil).Milliseconds()))
 	}
+	s.reader.Ask(&s.fetch)
 	l.group = s.group
 	refusal, read, err := ask[wire.Delivery](l.call, (*edge.Request).SetFetch, &s.fetch)
 	busy, _ := errors.AsType[*wire.Error](err)
@@ -74,7 +77,7 @@ func (s *source) ask() error {
 	case read == nil:
 		return s.refused(refusal)
 	default:
-		read.Fresh, read.Unmarked = s.head == 0, !l.place.Marked[s.group]
+		read.Fresh = s.head == 0
 		read.Placed = read.Placed || read.Fresh && l.placed
 		read.NoNotices, s.askedAt = !l.notices, time.Now()
 		s.relay.Ask(s.reads, read)
@@ -115,11 +118,13 @@ func (s *source) refused(m *wire.Delivery) error {
 // take acts on an answer, and gives it back unless it holds it.
 func (s *source) take(a *reads.Answer) error {
 	l := s.listing
-	if a.Result == wire.OK && s.after <= a.Head && !s.done {
+	if a.Result == wire.OK && s.from.After <= a.Head && !s.done {
 		if s.head == 0 {
 			s.head = a.Head
 		}
-		l.released = l.released || a.Released && !l.begun
+		if a.Released && !l.begun {
+			l.released, l.sure = true, l.sure || a.Sure
+		}
 		if a.Count > 0 && !l.begun {
 			s.held = a
 			return nil
@@ -131,15 +136,17 @@ func (s *source) take(a *reads.Answer) error {
 		return nil
 	case a.Result != wire.OK:
 		return s.refused(&a.Delivery)
-	case s.after > a.Head:
-		return fmt.Errorf("the position is %d, and this cluster has reached only %d", s.after, a.Head)
+	case s.from.After > a.Head:
+		return fmt.Errorf("the position is %d, and this cluster has reached only %d", s.from.After, a.Head)
 	case a.Released && !l.released:
 		return errUntold
 	}
 	if err := l.write(s.group, a); err != nil {
 		return err
 	}
-	s.fetch.After, s.fetch.Onward = a.Through, a.Onward
+	if s.reader.Take(&a.Delivery); a.Count > 0 {
+		s.fetch.Since = 0 // it only says where to begin
+	}
 	atEnd := a.Through >= s.head
 	switch {
 	case atEnd && !l.begun && !s.waiting && time.Now().Before(l.waitUntil):
@@ -153,17 +160,15 @@ func (s *source) take(a *reads.Answer) error {
 	return s.ask()
 }
 
-// placeBeforeHeld moves the listing's place up to the first record. Among released records that needs a
-// bookmark, which other callers might meet. So there it stays where it is, unless it must pass older records.
+// placeBeforeHeld moves the listing's place up to the first record.
 func (s *source) placeBeforeHeld() {
-	if s.held.Bookmarked() && s.fetch.Since == 0 {
-		return
-	}
+	s.listing.place.Groups[s.group] = placeIn(&s.held.Delivery, max(firstCommit(s.held), 1)-1)
+}
+
+func firstCommit(a *reads.Answer) wire.Commit {
 	var first wire.Record
-	_, _ = first.NextStamped(s.held.Records()[0]) // write meets any error
-	after := max(first.Commit, 1) - 1
-	s.listing.place.After[s.group], s.listing.place.Marked[s.group] = after, s.held.Bookmarked()
-	s.relay.Bookmark(s.held, after)
+	_, _ = first.NextStamped(a.Records()[0]) // write meets any error
+	return first.Commit
 }
 
 // heard reports whether the group has given its first answer, or has failed to.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -42,14 +43,14 @@ type subscription struct {
 	settled, claimed wire.Commit
 	claimTicket      ticket
 
-	started  bool // after and made are known
+	started  bool // at and made are known
 	made     wire.Commit
 	from     wire.Commit // where it began on this connection
 	reading  bool        // it is sent its records, once it has started
 	fetching request
 	prompt   bool          // that read does not wait for a record
-	after    wire.Commit   // the end of the last answer
-	onward   bool          // see wire.Delivery.Onward
+	at       cursor.Reader // the end of the last answer
+	accepted wire.Commit   // as that answer gave it
 	records  []byte        // of that answer, and not yet sent
 	askedAt  time.Duration // for that answer; its records' lives count from then
 	ticket   ticket        // which they wait for
@@ -103,7 +104,7 @@ func (c *Conn) runSubscriptions() {
 
 // fetch reads on. If another subscription's record waits for this one to pass its commit number, the read is answered at once.
 func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
-	prompt := awaited > s.after+1 || s.repeatsThrough == noMark
+	prompt := awaited > s.at.After+1 || s.repeatsThrough == noMark
 	if len(s.records) > 0 || s.fetching.id != 0 && (s.prompt || !prompt) || !c.wakeAt(s.fetching.at) {
 		return
 	}
@@ -117,9 +118,10 @@ func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
 		size = gatewayBytes
 	}
 	m := wire.Fetch{
-		ID: c.send(&s.fetching), After: s.after, MaxBytes: size, Wait: uint32(fetchWait.Milliseconds()),
-		Onward: s.onward, Made: s.made, Prefix: s.prefix,
+		ID: c.send(&s.fetching), MaxBytes: size, Wait: uint32(fetchWait.Milliseconds()),
+		Made: s.made, Prefix: s.prefix, Filter: c.narrowing(s),
 	}
+	s.at.Ask(&m)
 	if s.prompt = prompt; prompt {
 		m.Wait, m.AtLeast = 0, awaited
 	}
@@ -137,7 +139,9 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 	s.askedAt, s.fetching = s.fetching.at, request{}
 	switch m.Result {
 	case wire.OK:
-		s.records, s.after, s.onward = slices.Concat(records...), max(s.after, m.Through), m.Onward
+		s.records = slices.Concat(records...)
+		s.at.Take(m)
+		s.accepted = m.Accepted
 		if m.CaughtUp {
 			s.repeatsThrough = min(s.repeatsThrough, m.Through)
 		}
@@ -148,10 +152,10 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 			c.miss(s, "some of its records were gone before it had them")
 		}
 		if m.Released && len(s.records) == 0 {
-			s.taken = s.after
+			s.taken = s.at.After
 		}
 	case wire.Truncated:
-		s.onward = true // so the next answer passes over what is gone, and says so
+		s.at.Skip() // so the next answer passes over what is gone, and says so
 		c.miss(s, "some of its records were gone before it had them")
 	case wire.RetryLater:
 		s.fetching.at = now + retryPause
@@ -164,8 +168,8 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 }
 
 func (c *Conn) readRefused(s *subscription, m *wire.Delivery) {
-	if m.Foreign && s.after == s.mark { // a restore or a salvage has lost that part of the log
-		s.after, s.from, s.mark = m.Floor, m.Floor, noMark
+	if m.Foreign && s.at.After == s.mark { // a restore or a salvage has lost that part of the log
+		s.at.Place, s.from, s.mark = m.Place(), m.Floor, noMark
 		return
 	}
 	c.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q was answered %v", s.prefix, m.Result))
@@ -182,7 +186,8 @@ func (c *Conn) GiveBack(reader uint32) {
 	for _, s := range c.list {
 		var first wire.Record
 		if _, err := first.NextStamped(s.records); s.reader == reader && len(s.records) > 0 && err == nil {
-			s.records, s.after, s.gaveBack = nil, first.Commit-1, true
+			s.records, s.at.After, s.gaveBack = nil, first.Commit-1, true
+			s.at.Accepted = max(s.at.Accepted, s.accepted)
 		}
 	}
 }

@@ -20,6 +20,7 @@ type position struct {
 	fromOld bool // it is made at the oldest record, since some beyond the shared position are gone
 	made    wire.Commit
 	commit  wire.Commit
+	place   wire.Place  // at which it was opened
 	asked   wire.Commit // by the last advance, which a full disk may grant without moving the position
 	// unsubscribed says that the cluster has been told that the subscription has ended. asksThat is for the last advance.
 	unsubscribed, asksThat bool
@@ -80,13 +81,25 @@ func (s *subscription) start() {
 	if s.started || len(s.positions) == 0 || !s.positions[0].opened || s.resumed && !s.opened() {
 		return
 	}
-	s.started, s.after, s.made = true, s.positions[0].commit, s.positions[0].made
+	s.started, s.at.After, s.made = true, s.positions[0].commit, s.positions[0].made
 	if last := s.positions[len(s.positions)-1]; s.resumed && !last.fromOld {
-		s.after = min(s.after, last.commit)
+		s.at.After = min(s.at.After, last.commit)
 	} else {
-		s.after = min(s.after, s.mark)
+		s.at.After = min(s.at.After, s.mark)
 	}
-	s.settled, s.from = s.after, s.after
+	s.at.Place = s.placeAt(s.at.After)
+	s.settled, s.from = s.at.After, s.at.After
+}
+
+// placeAt adds to a commit number the view that vouches for it, if the subscription knows one.
+func (s *subscription) placeAt(number wire.Commit) wire.Place {
+	if number <= s.at.After && s.at.View != 0 {
+		return wire.Place{View: s.at.View}.At(number)
+	}
+	if i := slices.IndexFunc(s.positions, func(p position) bool { return p.place.After == number }); i >= 0 {
+		return s.positions[i].place
+	}
+	return wire.Place{After: number}
 }
 
 // delivered returns how far the client has acknowledged the records, and any word of a gap among them.
@@ -132,6 +145,7 @@ func (c *Conn) keepPositions(s *subscription) {
 		wanted := p.opened && (s.settled > p.commit || m.Unsubscribed) || !p.opened && c.mayOpen(s, i)
 		if c.mayAsk(&p.request, wanted) {
 			m.ID, m.Name, m.Prefix, m.Filter = c.send(&p.request), []byte(p.name), s.prefix, c.narrowing(s)
+			m.SetPlace(s.placeAt(m.Commit))
 			p.asked, p.asksThat = m.Commit, m.Unsubscribed
 			c.ask(&m)
 		}
@@ -193,7 +207,7 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 	p.request = request{}
 	switch {
 	case m.Result == wire.OK && !p.opened:
-		p.opened, p.made, p.commit = true, m.Made, m.Commit
+		p.opened, p.made, p.commit, p.place = true, m.Made, m.Commit, m.Place()
 		s.start()
 	case m.Result == wire.OK:
 		p.commit, p.unsubscribed = max(p.commit, p.asked), p.asksThat

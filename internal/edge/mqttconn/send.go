@@ -31,7 +31,7 @@ func (s *subscription) next() wire.Commit {
 	if _, err := r.NextStamped(s.records); err == nil {
 		return r.Commit
 	}
-	return s.after + 1
+	return s.at.After + 1
 }
 
 // awaits reports whether other subscriptions' records must keep their order with this one's. One whose position
@@ -90,7 +90,7 @@ func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
 		}
 		s.records, s.taken, s.gap.holds = rest, r.Commit, max(0, s.gap.holds-1)
 	}
-	s.records, s.taken = nil, s.after
+	s.records, s.taken = nil, s.at.After
 }
 
 // isFor reports whether a subscription delivers a record. Another group's sessions have numbers of their own.

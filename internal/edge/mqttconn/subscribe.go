@@ -254,7 +254,7 @@ func (c *Conn) changeStored(commit wire.Commit) {
 		}
 		s.granted = true
 		if len(s.positions) == 0 {
-			s.started, s.after, s.from = true, commit, commit
+			s.started, s.at.After, s.from = true, commit, commit
 		}
 	}
 	if c.changes = c.changes[1:]; len(c.changes) == 0 {

@@ -273,7 +273,6 @@ func (c *client) fetch(m *mqttconn.Fetch) (pause time.Duration) {
 	if c.readers[m.Reader] == nil {
 		c.readers[m.Reader] = reads.NewClient(sink{c, m.Reader})
 	}
-	out.Read.Bookmarked = false // the logic says for itself how it goes on
 	c.door.groups[0].Relay.Ask(c.readers[m.Reader], out.Read)
 	return out.Pause
 }

@@ -14,7 +14,6 @@ import (
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/links"
 	"corvale.example/harrowgate/internal/edge/reads"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A Relay serves the readers of all an edge's doors. Its methods must not be
@@ -79,12 +78,6 @@ func (r *Relay) Ask(client *reads.Client, request *reads.Request) {
 func (r *Relay) Continue(client *reads.Client, id uint64) {
 	defer r.mu.Unlock()
 	r.core.Continue(r.lock(), client, id)
-}
-
-// Bookmark is reads.Core.Bookmark.
-func (r *Relay) Bookmark(a *reads.Answer, after wire.Commit) {
-	defer r.mu.Unlock()
-	r.core.Bookmark(r.lock(), a, after)
 }
 
 // Taken is reads.Core.Taken. Nothing may refer to the answer's bytes afterwards.

@@ -30,7 +30,6 @@ type Answer struct {
 	Buffer []byte
 
 	parts   [][]byte // its records, if it has no Buffer
-	midway  *midway  // nil unless it is Bookmarked
 	client  *Client
 	follows wire.Commit // where its client stood before it
 	bytes   int
@@ -58,7 +57,7 @@ func (a *Answer) Small() bool { return a.bytes <= smallAnswer }
 func (a *Answer) Frame() wire.Frame {
 	frame := a.Buffer
 	if frame == nil {
-		frame = make([]byte, wire.DeliveryHeadSize, wire.DeliveryHeadSize+a.bytes)
+		frame = make([]byte, wire.DeliveryHeadSize, wire.DeliveryHeadSize+a.bytes+wire.DeliveryTailSize)
 		for _, part := range a.parts {
 			frame = append(frame, part...)
 		}
@@ -69,28 +68,36 @@ func (a *Answer) Frame() wire.Frame {
 
 // answer sends a reader its records, if any, and where it now stands.
 func (c *Core) answer(r *reader, a *Answer) {
-	a.follows = r.told
+	a.follows = r.told.After
 	a.Result, a.Through, a.CaughtUp = wire.OK, r.After, c.caughtUp(r)
 	if a.Count > 0 {
 		r.Since = 0 // it only says where to begin
 	}
-	a.Released, a.Onward, r.released = r.released, r.Onward, false
-	if r.Bookmarked && (r.Onward || a.Released) {
-		c.bookmarks.add(c.now, r, a)
-	}
-	r.told, r.deadline, r.client.doubted = r.After, c.now, r.client.doubted && r.doubted
+	a.View, a.Accepted, a.Onward = r.View, r.Accepted, r.Onward
+	a.Released, a.Sure, r.released, r.sure = r.released, r.sure, false, false
+	r.told, r.deadline, r.client.doubted = r.Place(), c.now, r.client.doubted && r.doubted
+	r.client.left = lastPlace{r.told, r.Prefix}
 	c.deliver(r, a)
 }
 
 func (c *Core) refuse(r *reader, result wire.Result) {
+	c.passRefusal(r, &wire.Delivery{Result: result})
+}
+
+// passRefusal gives a reader a replica's refusal, with the place from which it can go on.
+func (c *Core) passRefusal(r *reader, m *wire.Delivery) {
 	a := &Answer{}
-	a.Foreign, r.client.doubted = r.foreign, r.client.doubted || result == wire.Truncated
-	a.Result, a.Through, a.Elsewhere = result, r.told, result == wire.RetryLater && c.replicas.CutOff
+	a.Foreign, a.View, a.Accepted, a.Sure = m.Foreign, m.View, m.Accepted, m.Sure
+	a.Result, a.Through, a.Elsewhere = m.Result, r.told.After, m.Result == wire.RetryLater && c.replicas.CutOff
+	r.client.doubted = r.client.doubted || m.Result == wire.Truncated
 	c.deliver(r, a)
 }
 
 func (c *Core) deliver(r *reader, a *Answer) {
 	a.ID, a.Floor, a.Head = r.ID, r.floor, max(r.head, c.proof.commit)
+	if r.Plain {
+		a.View = 0 // so the frame has no tail
+	}
 	a.client, a.since, a.untaken = r.client, c.now, c.untaken.PushBack(a)
 	c.held += a.bytes
 	if !a.Small() {

@@ -85,13 +85,12 @@ type Core struct {
 	now    time.Duration
 	stats  Stats
 
-	replicas  replicas
-	proof     proof
-	feed      feed
-	scans     scans
-	expiry    expiry
-	bookmarks bookmarks
-	lastID    uint64 // of a link or a request on one
+	replicas replicas
+	proof    proof
+	feed     feed
+	scans    scans
+	expiry   expiry
+	lastID   uint64 // of a link or a request on one
 
 	timers  timers    // every reader
 	blocked []*reader // await a barrier, or the feed's reaching one
@@ -123,6 +122,7 @@ type Client struct {
 	answer  *Answer // not yet taken
 	barrier uint64  // the first that counts for it
 	fetchID uint64  // of its latest Fetch
+	left    lastPlace
 	closed  bool
 	// doubted says that it may start at a new position, or was refused as truncated, and that no
 	// replica has served it since. Only one can say what it skips: the feed does not know.
@@ -142,13 +142,9 @@ type Request struct {
 	wire.Fetch
 	// Gateway says that the reader is a device, which is never given the payload of a record that has expired.
 	Gateway bool
-	// Plain says that its client knows neither headers nor expiries. NoNotices says that it could take
+	// Plain says that its client knows neither headers, expiries nor places. NoNotices says that it could take
 	// a notice for a command. Either way, a gateway gets nothing for a record that has expired.
 	Plain, NoNotices bool
-	// Bookmarked says that its client cannot say Onward or Made, so the edge remembers them.
-	Bookmarked bool
-	// Unmarked says that the client was not left at a bookmark. One that is there is another caller's.
-	Unmarked bool
 	// Fresh holds back all records until a barrier sent after this request has returned,
 	// even if it is not its client's first.
 	Fresh bool
@@ -176,14 +172,12 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) {
 	}
 	// A new client's position may have been made on any connection.
 	client.doubted = client.doubted || request.Placed || client.barrier == 0 && request.Made != 0
+	client.left.complete(&request.Fetch)
 	r := newReader(now, client, request)
 	if client.barrier == 0 || r.Fresh {
 		client.barrier = c.proof.asked + 1
 		client.passed, client.began = 0, now
 		c.proof.wanted = true
-	}
-	if r.Bookmarked && !r.Unmarked {
-		c.bookmarks.recall(now, r)
 	}
 	client.reader = r
 	heap.Push(&c.timers, r)
@@ -286,8 +280,7 @@ func (c *Core) forgetHistory() {
 	c.proof.number, c.proof.commit, c.proof.knew = 0, 0, 0
 	c.restartFeed()
 	for _, r := range c.timers {
-		c.dropPieces(r)
-		r.After, r.head, r.sourced = r.told, 0, false
+		c.goBack(r)
 	}
 	c.stepAll(slices.Clone(c.timers))
 }

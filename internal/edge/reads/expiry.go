@@ -149,7 +149,7 @@ func (c *Core) judge(r *reader, a *Answer, clock uint64) {
 	if !r.Plain && !expiresWithin(a, 0, ^uint64(0)) {
 		return
 	}
-	size := wire.DeliveryHeadSize + int(a.Count)*wire.JudgementSize
+	size := wire.DeliveryHeadSize + int(a.Count)*wire.JudgementSize + wire.DeliveryTailSize
 	for _, data := range a.Records() {
 		size += len(data)
 	}

@@ -29,7 +29,8 @@ type feed struct {
 	askedAt time.Duration
 	resume  time.Duration // it makes no link before then
 
-	position    wire.Commit   // every active subscription has its records through here; 0 while closed
+	position    wire.Commit // every active subscription has its records through here; 0 while closed
+	views       feedViews
 	head, floor wire.Commit   // it holds no record that had been released or discarded by head, since it has none at or below floor
 	keptUp      time.Duration // when an answer last had room for all that there was
 
@@ -69,7 +70,7 @@ func (c *Core) askFeed() {
 		return
 	}
 	if f.position == 0 {
-		f.position, f.head, f.floor, f.keptUp = c.replicas.Commit, c.replicas.Commit, 0, c.now
+		f.position, f.head, f.floor, f.keptUp, f.views = c.replicas.Commit, c.replicas.Commit, 0, c.now, nil
 	}
 
 	frames := c.frames[:0]
@@ -94,7 +95,7 @@ func (c *Core) askFeed() {
 	}
 	c.lastID++
 	f.asked, f.askedAt, f.added, f.removed = c.lastID, c.now, nil, nil
-	tail := wire.Tail{ID: f.asked, After: f.position, MaxBytes: feedAnswer, Wait: uint32(feedWait / time.Millisecond)}
+	tail := wire.Tail{ID: f.asked, After: f.position, View: f.views.at(f.position).id, MaxBytes: feedAnswer, Wait: uint32(feedWait / time.Millisecond)}
 	c.frames = tail.Append(frames)
 	c.host.Send(f.link, c.frames)
 	for _, s := range added {
@@ -125,6 +126,7 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 	}
 	belowFloor := m.Floor > f.floor || f.position < f.floor
 	f.asked, f.position, f.head, f.floor = 0, max(f.position, m.Through), max(f.head, m.Head), max(f.floor, m.Floor)
+	f.views = f.views.add(m)
 	c.stats.FeedBytes += uint64(len(m.Data))
 	if len(takers) > 0 {
 		for _, s := range takers {
@@ -132,6 +134,7 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 		}
 		f.chunks, f.bytes = append(f.chunks, chunk{f.position, c.now, size, takers}), f.bytes+size
 	}
+	f.forgetViews()
 	if belowFloor {
 		f.forgetGone()
 	}

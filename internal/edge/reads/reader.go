@@ -26,13 +26,12 @@ type reader struct {
 	Request
 	client     *Client
 	allowed    uint64      // the highest ID that it may be sent
-	told       wire.Commit // After, as its client knows it
+	told       wire.Place  // as its client knows it
 	head       wire.Commit // where its latest source said that the log ends
 	floor      wire.Commit // and where it begins
 	sourced    bool        // it has had such a source
-	foreign    bool        // its position is of another history
 	released   bool        // its next answer says wire.Delivery.Released
-	cameOnward bool        // its last piece began at 0, or went on from there, among released records
+	sure       bool        // and wire.Delivery.Sure
 	doubted    bool        // its client is, or a replica has said truncated, so only a current replica may serve it
 	askedAt    time.Duration
 	deadline   time.Duration // the end of its wait
@@ -51,7 +50,7 @@ type reader struct {
 
 func newReader(now time.Duration, client *Client, request *Request) *reader {
 	r := &reader{
-		Request: *request, client: client, allowed: request.ID + uint64(request.Ahead), told: request.After, askedAt: now,
+		Request: *request, client: client, allowed: request.ID + uint64(request.Ahead), told: request.Place(), askedAt: now,
 		deadline: now + min(time.Duration(request.Wait)*time.Millisecond, MaxWait), stalled: never, needsProof: never,
 	}
 	r.doubted = client.doubted && r.Replica == 0
@@ -120,7 +119,7 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 	case c.replicas.CutOff && (atEnd || held || feedLags || c.now < r.resume):
 		c.refuse(r, wire.RetryLater)
 		return 0, true
-	case c.now >= giveUp && !atEnd && r.After > r.told:
+	case c.now >= giveUp && !atEnd && r.After > r.told.After:
 		c.answer(r, &Answer{})
 		return 0, true
 	case c.now >= giveUp:
@@ -160,6 +159,13 @@ func (c *Core) awaitClient(r *reader) (due time.Duration) {
 	c.dropPieces(r)
 	c.unsubscribe(r)
 	return never
+}
+
+// goBack undoes the progress that a reader's client has yet to hear of.
+func (c *Core) goBack(r *reader) {
+	c.dropPieces(r)
+	r.SetPlace(r.told)
+	r.head, r.sourced = 0, false
 }
 
 func (c *Core) end(r *reader) {

@@ -45,6 +45,7 @@ type scanning struct {
 type piece struct {
 	reader       *reader // nil if it is no longer wanted
 	after, until wire.Commit
+	view         wire.ViewID // of after; 0 if that lies ahead of the reader, or is not known
 	replica      int
 	bytes        int // counted in Core.held
 
@@ -108,8 +109,11 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	m.ID, m.Since, m.Limit, m.Prefix = c.lastID, r.Since, r.Limit, r.Prefix
 	least, _ := c.least(r)
 	m.Claim, m.AtLeast = r.Claim, max(m.AtLeast, least)
-	m.Onward, m.Made, m.Resumed, m.Reader = r.Onward, r.Made, r.Resumed, r.Reader
-	p := &piece{reader: r, after: m.After, until: m.Until, replica: index, bytes: int(m.Room)}
+	m.Onward, m.Made, m.Resumed, m.Reader, m.Filter = r.Onward, r.Made, r.Resumed, r.Reader, r.Filter
+	if m.Accepted = r.Accepted; m.After == r.After {
+		m.View = r.View
+	}
+	p := &piece{reader: r, after: m.After, until: m.Until, view: m.View, replica: index, bytes: int(m.Room)}
 	s.asked[m.ID] = p
 	c.held += p.bytes
 	c.stats.Scans++
@@ -138,13 +142,16 @@ func (c *Core) takePiece(r *reader) {
 	r.pieces[0], r.pieces = nil, r.pieces[1:]
 	c.held -= p.bytes
 	switch {
-	case m.Result == wire.OK:
-	case m.Result == wire.Truncated && r.told == 0: // it asked for the oldest that are retained
+	case m.Result == wire.OK && p.view == 0 && r.View != 0 && m.View != r.View:
+		// It was read ahead from a bare number, so nothing shows that it is of the reader's history.
 		c.dropPieces(r)
-		r.After = 0
 		return
-	case (m.Result == wire.Truncated || m.Result == wire.Fenced) && !r.doubted:
-		// The replica may have yet to apply the opening of this reader's named position.
+	case m.Result == wire.OK:
+	case m.Result == wire.Truncated && r.told.After == 0: // it asked for the oldest that are retained
+		c.goBack(r)
+		return
+	case (m.Result == wire.Truncated || m.Result == wire.Fenced || m.Foreign && p.view != 0) && !r.doubted:
+		// The replica may have yet to apply the opening of this reader's named position, or of its view.
 		c.dropPieces(r)
 		r.doubted, r.Fresh, r.client.barrier = true, true, c.proof.asked+1
 		return
@@ -152,10 +159,9 @@ func (c *Core) takePiece(r *reader) {
 		// The edge read ahead to a number that the log has skipped. A scan without a bound gets past it.
 		c.dropPieces(r)
 		return
-	case m.Foreign && r.After != r.told:
+	case m.Foreign && r.After != r.told.After:
 		// Only the edge had gone on in the history that was lost.
-		c.dropPieces(r)
-		r.After, r.head, r.sourced = r.told, 0, false
+		c.goBack(r)
 		return
 	case m.Result == wire.RetryLater:
 		c.replicas.shun(c.now, p.replica)
@@ -163,16 +169,12 @@ func (c *Core) takePiece(r *reader) {
 		r.resume = c.now + retryPause
 		return
 	default:
-		r.floor, r.foreign = m.Floor, m.Foreign
-		c.refuse(r, m.Result)
+		r.floor = m.Floor
+		c.passRefusal(r, m)
 		return
 	}
-	r.After, r.head, r.floor, r.sourced = max(r.After, m.Through), max(r.head, m.Head), max(r.floor, m.Floor), true
-	r.cameOnward = m.Released && (r.Onward || p.after == 0)
-	r.Onward, r.released, r.doubted = m.Onward, r.released || m.Released, false
-	if m.Released && r.Resumed {
-		r.Made, r.Resumed = min(r.Made, m.Head), false // it has been told of all that a position made by now can waive
-	}
+	r.follow(m)
+	r.head, r.floor, r.sourced, r.doubted = max(r.head, m.Head), max(r.floor, m.Floor), true, false
 	r.cramped, r.size = m.Full && m.Count == 0, max(2*len(m.Data), r.size/2, smallAnswer)
 	if m.Full {
 		r.size *= 2
@@ -182,8 +184,8 @@ func (c *Core) takePiece(r *reader) {
 	}
 	c.readAhead(r, p)
 	if m.Count > 0 {
-		a := &Answer{Buffer: p.frame, bytes: p.bytes}
-		a.Count, a.Extended = m.Count, m.Extended
+		a := &Answer{Buffer: p.frame[:wire.DeliveryHeadSize+len(m.Data)], bytes: p.bytes}
+		a.Count, a.Extended, a.Earlier = m.Count, m.Extended, m.Earlier
 		c.answer(r, a)
 	}
 }

@@ -64,7 +64,7 @@ func (c *Core) subscribed(r *reader) bool {
 	if s == nil && r.feedable() {
 		s = c.feed.subscriptions.Get(r.Prefix)
 	}
-	if s == nil || !s.active || r.After < s.since {
+	if s == nil || !s.active || r.After < s.since || !c.feed.mayServe(r) {
 		return false
 	}
 	c.attach(r, s)
@@ -131,23 +131,27 @@ func (c *Core) takeFromFeed(r *reader) bool {
 		records = records[1:]
 	}
 	if len(records) == 0 {
-		r.After = max(r.After, f.position)
+		f.raise(r, f.position)
 		return false
 	}
 	first, room := len(records[0].bytes), max(smallAnswer, maxHeld-c.held)
 	if first > room {
-		r.After = records[0].commit - 1
+		f.raise(r, records[0].commit-1)
 		c.enqueue(r)
 		return false
 	}
 
+	// An answer ends within the view of its records.
+	view := f.views.at(records[0].commit)
+	records = records[:len(records)-len(r.subscription.above(view.through))]
 	a, size := &Answer{}, min(c.answerBytes(r), c.share())
+	a.Earlier, r.View = view.earlier, view.id
 	for ; len(records) > 0 && a.bytes < size && a.bytes+len(records[0].bytes) <= room && (a.Count < r.Limit || r.Limit == 0); records = records[1:] {
 		a.add(records[0].bytes)
 		r.After, a.Extended = records[0].commit, a.Extended || records[0].extended
 	}
 	if len(records) == 0 {
-		r.After = f.position
+		r.After = view.through
 	}
 	c.answer(r, a)
 	return true
@@ -203,8 +207,8 @@ func (c *Core) deactivate(s *subscription) (readers []*reader) {
 	f := &c.feed
 	readers = slices.Clone(s.readers)
 	for _, r := range readers {
-		if s.active && len(r.pieces) == 0 && r.After >= s.since && len(s.above(r.After)) == 0 {
-			r.After = max(r.After, f.position)
+		if s.active && len(r.pieces) == 0 && r.After >= s.since && len(s.above(r.After)) == 0 && f.mayServe(r) {
+			f.raise(r, f.position)
 		}
 		c.unsubscribe(r)
 	}

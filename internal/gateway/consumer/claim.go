@@ -3,8 +3,6 @@ package consumer
 import (
 	"cmp"
 	"slices"
-
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // Two workers of a share may open it in several groups at once. If each group kept whichever came
@@ -66,7 +64,7 @@ func (l *track) claimAs(holder uint64) {
 		op.id = 0
 	}
 	if l.opened {
-		l.operations = slices.Insert(l.operations, 0, &Operation{Op: wire.PositionOpen, Commit: l.config.After, places: l.placed})
+		l.operations = slices.Insert(l.operations, 0, l.newOpen(l.placed))
 		l.opened, l.placed = false, false
 	}
 }

@@ -21,7 +21,7 @@ type rival struct {
 func newRival(groups int, began time.Duration) *rival {
 	claim := wire.Claim{Share: wire.Share{Count: 1}, Holder: wire.NewHolder(began.Milliseconds(), uint32(began.Milliseconds())<<1)}
 	config := Config{Name: "n", Claim: claim, KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }}
-	r := &rival{Merge: NewMerge(config, make([]wire.Commit, groups), true), sent: make([][]wire.Frame, groups), format: wire.Format4}
+	r := &rival{Merge: NewMerge(config, make([]wire.Place, groups), true), sent: make([][]wire.Frame, groups), format: wire.Format4}
 	r.Start()
 	for group := range groups {
 		r.Core(group).Poll(0)

@@ -14,6 +14,7 @@ import (
 	"math"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -29,9 +30,23 @@ const (
 
 // Errors that end the reading.
 var (
-	ErrTruncated    = errors.New("records that were not yet read have been dropped")
-	ErrOtherCluster = errors.New("the position belongs to another cluster")
+	ErrTruncated = errors.New(cursor.Missed(true))
+	// ErrMayHaveMissed is the ErrTruncated of a cluster that cannot tell.
+	ErrMayHaveMissed error = unsureError{}
+	ErrOtherCluster        = errors.New("the position belongs to another cluster")
 )
+
+type unsureError struct{}
+
+func (unsureError) Error() string { return cursor.Missed(false) }
+func (unsureError) Unwrap() error { return ErrTruncated }
+
+func missed(sure bool) error {
+	if sure {
+		return ErrTruncated
+	}
+	return ErrMayHaveMissed
+}
 
 // Why it leaves an edge.
 var (
@@ -48,6 +63,8 @@ type Config struct {
 	Claim        wire.Claim  // its Holder is set exactly if it has a share and a Name
 	Group        wire.Choose // zero if the cluster is taken to have one
 	After        wire.Commit
+	View         wire.ViewID // with Accepted, makes After a wire.Place
+	Accepted     wire.Commit
 	Own          bool      // After is the position even if it is 0, whatever the named one is
 	Rewinds      bool      // After only says where to begin: see history.go
 	SkipUnread   bool      // the named position may pass records that Since has passed over
@@ -69,6 +86,13 @@ type Config struct {
 	met *clusters // shared by the Cores of a Merge
 }
 
+func (c *Config) start() wire.Place {
+	return wire.Place{View: c.View, After: c.After, Accepted: c.Accepted}
+}
+
+// SetStart says where the consumer begins.
+func (c *Config) SetStart(p wire.Place) { c.View, c.After, c.Accepted = p.View, p.After, p.Accepted }
+
 // Effects is what the host must do for one connection, in this order.
 type Effects struct {
 	// HangUp, if set, is why the connection must be closed. The Core has forgotten it.
@@ -83,21 +107,27 @@ type Core struct {
 	tracks [Tracks]*track // all but the first are nil until they are needed
 	stretches
 	lookout lookout
+	given   givenViews
 }
 
 // New returns a consumer that does nothing until Start or Operate.
 func New(config Config) *Core {
 	config.met = cmp.Or(config.met, new(clusters))
-	first := &track{config: config, pinned: config.Cluster != nil, reading: reading{position: config.After, since: config.Since}}
+	first := &track{config: config, pinned: config.Cluster != nil, reading: reading{at: cursor.Reader{Place: config.start()}, since: config.Since}}
 	first.guard.looking = config.Name != "" && config.Since != 0 && !config.SkipUnread
-	return &Core{tracks: [Tracks]*track{first}}
+	return &Core{tracks: [Tracks]*track{first}, given: givenViews{config.start()}}
 }
 
 // Start begins the reading. It may be repeated.
 func (c *Core) Start() { c.tracks[0].start() }
 
 // Operate queues an operation.
-func (c *Core) Operate(op *Operation) { c.tracks[0].operate(op) }
+func (c *Core) Operate(op *Operation) {
+	if op.Op == wire.PositionAdvance && op.place().Bare() {
+		op.SetPlace(c.given.complete(op.Commit))
+	}
+	c.tracks[0].operate(op)
+}
 
 // Abandon stops repeating an operation. It may still take effect.
 func (c *Core) Abandon(op *Operation) { c.tracks[0].abandon(op) }
@@ -151,13 +181,14 @@ func (c *Core) Fail(err error) { c.tracks[0].fail(err) }
 func (c *Core) Take(now time.Duration) (batch Batch, ok bool, err error) {
 	c.collect(now)
 	if len(c.open) > 0 {
-		batch, ok = c.takeFromStretch()
-		return batch, ok, nil
-	}
-	if batch, ok, err = c.tracks[0].take(now); ok {
+		batch, ok = c.takeFromStretch(now)
+	} else if batch, ok, err = c.tracks[0].take(now); ok {
 		c.gauge(&batch)
 	} else if err == nil {
 		c.spreadIfBehind(now)
+	}
+	if ok {
+		c.given = c.given.add(&batch)
 	}
 	return batch, ok, err
 }

@@ -1,9 +1,10 @@
 package consumer
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -15,20 +16,48 @@ import (
 // A HistoryError is the ErrOtherCluster of a position that this cluster has lost.
 type HistoryError struct {
 	Position uint64
-	// Shared is the last commit number that the cluster had when it started again.
+	// Shared is a commit number through which the two histories are the same. It is 0 if the cluster cannot tell.
 	Shared uint64
 }
 
 func (e *HistoryError) Error() string {
-	if e.Shared == 0 {
-		return fmt.Sprintf("position %d is from a history that the cluster does not have: it is before the cluster's first commit, "+
-			"so it is made up or from an earlier installation. Position 0 is before every record", e.Position)
-	}
-	return fmt.Sprintf("position %d is from a history that the cluster does not have: it was restored or salvaged from disks that end at commit %d, "+
-		"so any records after that are gone, and its newer ones follow %[2]d", e.Position, e.Shared)
+	return cursor.Lost(wire.Commit(e.Position), wire.Commit(e.Shared))
 }
 
 func (e *HistoryError) Unwrap() error { return ErrOtherCluster }
+
+// A resumeError is an ErrOtherCluster with a place from which reading skips nothing.
+type resumeError struct {
+	error
+	place   wire.Place  // in the group that refused
+	cluster *[16]byte   // set instead if the edges serve another cluster
+	cursor  cursor.Text // over all groups, once a Merge has given the error out
+}
+
+func (e *resumeError) Unwrap() error { return e.error }
+
+func lostError(position wire.Commit, shared wire.Place) error {
+	return &resumeError{error: &HistoryError{Position: uint64(position), Shared: uint64(shared.After)}, place: shared}
+}
+
+// addCursor completes a group's error, if it is a resumeError, from the place that the owner has reached.
+func addCursor(err error, reached cursor.Cursor, group int) {
+	switch e, ok := errors.AsType[*resumeError](err); {
+	case !ok:
+	case e.cluster != nil:
+		e.cursor = cursor.Text(reached.In(*e.cluster).String())
+	default:
+		e.cursor = cursor.Text(reached.With(group, e.place).String())
+	}
+}
+
+// ResumeAt returns the cursor that skips nothing, for an error of Merge.Take that has one.
+func ResumeAt(err error) (cursor.Text, bool) {
+	if e, ok := errors.AsType[*resumeError](err); ok && e.cursor != "" {
+		return e.cursor, true
+	}
+	return "", false
+}
 
 // clusters are the ids that a consumer has been served under: one, and another after each salvage.
 type clusters [][16]byte
@@ -57,18 +86,18 @@ func (l *track) lostHistory(err error) {
 	if len(l.operations) > 0 {
 		l.openAgain()
 	}
-	l.placed, l.opened, l.made, l.onward, l.rewound = false, false, 0, false, true
+	l.placed, l.opened, l.made, l.rewound = false, false, 0, true
 	if l.config.SkipUnread { // otherwise the records above the restored position are owed, however old
 		l.since = l.config.Since
 	}
-	l.lost, l.lostThrough = max(l.witness, l.position), max(l.lostThrough, l.position)
+	l.lost, l.lostThrough = max(l.witness.After, l.at.After), max(l.lostThrough, l.at.After)
 	l.operations = append(l.operations, &Operation{Op: wire.PositionOpen, places: true})
 }
 
 // commitsLostHistory reports whether an operation that the cluster finds invalid only commits
 // records that it has lost. That leaves nothing to do, and the reading learns of it by itself.
 func (l *track) commitsLostHistory(op *Operation) bool {
-	return op.Op == wire.PositionAdvance && l.config.rewinds() && op.Commit <= max(l.position, l.lostThrough)
+	return op.Op == wire.PositionAdvance && l.config.rewinds() && op.Commit <= max(l.at.After, l.lostThrough)
 }
 
 // adoptsSuccessor reports whether the consumer goes on in a cluster with another id. Only one

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -61,7 +62,8 @@ func (o *lookout) poll(now time.Duration, main *track) (effects Effects, deadlin
 		if config.KeepAlive >= quietKeepAlive {
 			config.KeepAlive = lookoutWait
 		}
-		config.Name, config.After, config.SkipReleased = "", 0, false
+		config.Name, config.SkipReleased = "", false
+		config.SetStart(wire.Place{})
 		o.track = &track{config: config, looksOut: true}
 		o.start()
 	}
@@ -74,8 +76,8 @@ func (o *lookout) poll(now time.Duration, main *track) (effects Effects, deadlin
 
 // follow has the lookout wait for the record that the main track awaits.
 func (o *lookout) follow(main *track) {
-	if main.position >= o.position {
-		o.position, o.onward = main.position, main.onward
+	if main.at.After >= o.at.After {
+		o.at = main.at
 	}
 	o.since, o.made, o.resumed, o.atEnd = main.since, main.made, main.resumed, true
 }
@@ -92,12 +94,12 @@ func (o *lookout) report(now time.Duration, main *track) {
 			continue
 		}
 		rest = true
-		if first.Commit > main.position && main.expected != 0 {
+		if first.Commit > main.at.After && main.expected != 0 {
 			main.awaited = min(main.awaited, now)
 		}
 	}
 	if rest {
-		o.position, o.resume = 0, max(o.resume, now+lookoutRest)
+		o.at, o.resume = cursor.Reader{}, max(o.resume, now+lookoutRest)
 	}
 	o.batches, o.err, o.expected = nil, nil, 0
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -48,35 +49,36 @@ type Merge struct {
 // A part is one group's Core, and what the Merge knows of it.
 type part struct {
 	*Core
-	place    wire.Commit // after the last batch that was taken
-	taken    bool        // there has been one
-	caughtUp bool        // it has said so since the Merge last did
-	settled  bool        // it has been told that every group has the position
+	place    wire.Place // after the last batch that was taken
+	taken    bool       // there has been one
+	caughtUp bool       // it has said so since the Merge last did
+	settled  bool       // it has been told that every group has the position
 
-	wanted, stored wire.Commit // for the named position
-	cluster        *[16]byte   // of wanted
-	commit         *Operation  // under way
+	wanted, stored wire.Place // for the named position
+	storing        wire.Place // by commit
+	cluster        *[16]byte  // of wanted
+	commit         *Operation // under way
 	commitAt       time.Duration
 	refusal        error // of the last
 }
 
-// NewMerge returns a consumer that starts after a commit number for each group, or with none as
+// NewMerge returns a consumer that starts at a place in each group, or with none as
 // config says. It does nothing until Start, Operate or Commit.
-func NewMerge(config Config, after []wire.Commit, takesCursor bool) *Merge {
+func NewMerge(config Config, after []wire.Place, takesCursor bool) *Merge {
 	config.met = new(clusters)
 	m := &Merge{config: config, takesCursor: takesCursor}
 	if len(after) == 0 {
-		after = make([]wire.Commit, 1)
+		after = make([]wire.Place, 1)
 	}
 	m.divide(after)
 	return m
 }
 
-func (m *Merge) divide(after []wire.Commit) {
+func (m *Merge) divide(after []wire.Place) {
 	m.parts = nil
 	for group, place := range after {
 		config := m.config
-		config.After = place
+		config.SetStart(place)
 		if len(after) > 1 {
 			config.Group = wire.Choose{Index: uint8(group), Count: uint8(len(after))}
 		}
@@ -148,10 +150,10 @@ func (m *Merge) regroup() bool {
 	switch {
 	case !m.takesCursor:
 		m.fail(fmt.Errorf("%w: it has %d", ErrGroups, count))
-	case len(m.parts) > 1 || first.place != 0:
+	case len(m.parts) > 1 || first.place.After != 0:
 		m.fail(fmt.Errorf("%w: it is of %d groups, and this one has %d", ErrOtherCluster, len(m.parts), count))
 	default:
-		m.divide(make([]wire.Commit, count))
+		m.divide(make([]wire.Place, count))
 		return true
 	}
 	return false
@@ -207,11 +209,12 @@ func (m *Merge) Take(now time.Duration) (batch Batch, group int, ok bool, err er
 			batch, ok, err = p.Take(now)
 		}
 		if err != nil {
+			addCursor(err, cursor.Cursor{Cluster: p.tracks[0].config.Cluster, Groups: m.Place()}, m.turn)
 			m.ended = m.inGroup(m.turn, err)
 			return Batch{}, 0, false, m.ended
 		}
 		if ok {
-			p.place, p.taken, p.caughtUp = batch.Through, true, p.caughtUp || batch.CaughtUp
+			p.place, p.taken, p.caughtUp = batch.Place(), true, p.caughtUp || batch.CaughtUp
 			batch.CaughtUp = m.allCaughtUp()
 			return batch, m.turn, true, nil
 		}
@@ -251,13 +254,13 @@ func (m *Merge) inGroup(group int, err error) error {
 	return fmt.Errorf("group %d: %w", group, err)
 }
 
-// Place returns, for each group, the position after the batches that have been taken.
-func (m *Merge) Place() []wire.Commit {
-	place := make([]wire.Commit, len(m.parts))
+// Place returns, for each group, the place after the batches that have been taken.
+func (m *Merge) Place() []wire.Place {
+	place := make([]wire.Place, len(m.parts))
 	for group, p := range m.parts {
 		place[group] = p.place
 		if first := p.tracks[0]; !p.taken && first.config.byName() {
-			place[group] = first.guard.named
+			place[group] = first.named
 		}
 	}
 	return place
@@ -266,9 +269,9 @@ func (m *Merge) Place() []wire.Commit {
 // Commit has the named position raised in each of several groups. Each has one operation
 // under way at most, so a group that has stopped gathers no queue.
 // A number that has yet to be stored gives way only to a higher one.
-func (m *Merge) Commit(cluster *[16]byte, through []wire.Commit) {
+func (m *Merge) Commit(cluster *[16]byte, through []wire.Place) {
 	for group, p := range m.parts {
-		if through[group] > p.wanted || p.wanted == p.stored || p.refusal != nil {
+		if through[group].After > p.wanted.After || p.wanted == p.stored || p.refusal != nil {
 			p.wanted, p.cluster, p.refusal = through[group], cluster, nil
 		}
 	}
@@ -279,13 +282,14 @@ func (p *part) store(now time.Duration) bool {
 	if op := p.commit; op != nil && op.Done {
 		p.commit, p.refusal = nil, op.Err
 		if op.Err == nil {
-			p.stored = op.Commit
+			p.stored = p.storing
 		}
 	}
 	if p.commit != nil || p.refusal != nil || p.wanted == p.stored {
 		return false
 	}
-	p.commit, p.commitAt = &Operation{Op: wire.PositionAdvance, Commit: p.wanted, Cluster: p.cluster}, now
+	p.commit, p.storing, p.commitAt = &Operation{Op: wire.PositionAdvance, Cluster: p.cluster}, p.wanted, now
+	p.commit.SetPlace(p.wanted)
 	p.Operate(p.commit)
 	return true
 }

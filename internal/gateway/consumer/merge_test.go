@@ -9,16 +9,16 @@ import (
 )
 
 func TestALowerCursorDoesNotDisplaceOneThatWaitsToBeStored(t *testing.T) {
-	m := NewMerge(Config{Name: "n", KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }}, []wire.Commit{0, 0}, true)
-	m.Commit(nil, []wire.Commit{20, 5})
-	m.Commit(nil, []wire.Commit{10, 7})
+	m := NewMerge(Config{Name: "n", KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }}, make([]wire.Place, 2), true)
+	m.Commit(nil, []wire.Place{{After: 20}, {After: 5}})
+	m.Commit(nil, []wire.Place{{After: 10}, {After: 7}})
 	if m.Step(0); m.parts[0].commit.Commit != 20 || m.parts[1].commit.Commit != 7 {
 		t.Errorf("it stores %d and %d", m.parts[0].commit.Commit, m.parts[1].commit.Commit)
 	}
 }
 
 func TestNoBatchFollowsAGroupsFinalError(t *testing.T) {
-	m := NewMerge(Config{KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }}, []wire.Commit{1, 1}, true)
+	m := NewMerge(Config{KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }}, []wire.Place{{After: 1}, {After: 1}}, true)
 	m.Start()
 	for group, result := range []wire.Result{wire.OK, wire.Truncated} {
 		c := m.Core(group)
@@ -60,7 +60,7 @@ func TestASlowOwnerIsToldAgainThatItHasCaughtUp(t *testing.T) {
 	const keepAlive, step = 2 * time.Second, 10 * time.Millisecond
 	for groups := 1; groups <= 3; groups++ {
 		for _, work := range []time.Duration{1500 * time.Millisecond, 5 * time.Second} {
-			m := NewMerge(Config{KeepAlive: keepAlive, Edges: 1, Random: func() uint64 { return 0 }}, make([]wire.Commit, groups), true)
+			m := NewMerge(Config{KeepAlive: keepAlive, Edges: 1, Random: func() uint64 { return 0 }}, make([]wire.Place, groups), true)
 			m.Start()
 			edges := make([]idleEdge, groups)
 			var busyUntil time.Duration

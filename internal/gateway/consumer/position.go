@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -14,6 +15,9 @@ import (
 type Operation struct {
 	Op     wire.PositionOp
 	Commit wire.Commit
+	// View and Accepted make Commit a wire.Place. An advance without them gets those of the batches that have been taken.
+	View     wire.ViewID
+	Accepted wire.Commit
 	// Cluster, if set, is the one in which Commit has its meaning.
 	Cluster *[16]byte
 	// Done is set when it has finished, and Err if it failed.
@@ -27,6 +31,22 @@ type Operation struct {
 	serves      *Operation // it opens the position for this one
 }
 
+func (op *Operation) place() wire.Place {
+	return wire.Place{View: op.View, After: op.Commit, Accepted: op.Accepted}
+}
+
+// SetPlace gives the operation a place.
+func (op *Operation) SetPlace(p wire.Place) {
+	op.View, op.Commit, op.Accepted = p.View, p.After, p.Accepted
+}
+
+// newOpen returns an open at the place where the consumer began.
+func (l *track) newOpen(places bool) *Operation {
+	op := &Operation{Op: wire.PositionOpen, places: places}
+	op.SetPlace(l.config.start())
+	return op
+}
+
 func (l *track) operate(op *Operation) {
 	if op.Op == wire.PositionAdvance {
 		op.Err = l.checkUnread(op.Commit)
@@ -36,7 +56,8 @@ func (l *track) operate(op *Operation) {
 		}
 	}
 	if op.Op == wire.PositionAdvance && !l.opened {
-		l.operations = append(l.operations, &Operation{Op: wire.PositionOpen, Commit: l.config.After, serves: op})
+		open := l.newOpen(false)
+		open.serves, l.operations = op, append(l.operations, open)
 	}
 	if op.Op == wire.PositionDelete {
 		op.Commit = askWhenMade
@@ -68,11 +89,13 @@ func (l *track) sendOperation() {
 		op := l.operations[0]
 		op.id, op.sentAt = l.newID(), l.now
 		m := wire.Position{
-			ID: op.id, Op: op.Op, Commit: op.Commit, Name: []byte(l.config.Name), Prefix: []byte(l.config.Prefix), Made: cmp.Or(l.made, l.lost, wire.MadeWhenever),
+			ID: op.id, Op: op.Op, Name: []byte(l.config.Name), Prefix: []byte(l.config.Prefix), Made: cmp.Or(l.made, l.lost, wire.MadeWhenever),
 			Claim: l.config.Claim,
 		}
 		if m.Op == wire.PositionOpen && l.opened {
-			m.Op, m.Commit = wire.PositionAdvance, 0 // an open would make it anew if it has been deleted
+			m.Op = wire.PositionAdvance // an open would make it anew if it has been deleted
+		} else {
+			m.SetPlace(op.place())
 		}
 		m.Late = m.Op == wire.PositionOpen && m.Holder != 0 && l.config.Group.Count != 0
 		if m.Late && m.Made == wire.MadeWhenever {
@@ -89,7 +112,8 @@ func (l *track) positioned(body []byte) error {
 		return err
 	}
 	if m.Result == wire.Truncated && op.Commit != 0 && l.config.SkipReleased {
-		op.id, op.Commit = 0, 0 // the position is made at the oldest record that remains
+		op.id = 0
+		op.SetPlace(wire.Place{}) // the position is made at the oldest record that remains
 		return nil
 	}
 	if m.Result == wire.Invalid && l.commitsLostHistory(op) {
@@ -103,7 +127,7 @@ func (l *track) positioned(body []byte) error {
 			op.id, op.Commit = 0, m.Commit
 			break
 		}
-		if op.unlessMoved != nil && m.Commit <= l.position {
+		if op.unlessMoved != nil && m.Commit <= l.at.After {
 			if l.config.SkipReleased {
 				l.skipReleased()
 				op.unlessMoved = nil
@@ -121,7 +145,7 @@ func (l *track) positioned(body []byte) error {
 		op.id = 0
 		l.refused(false)
 	default:
-		l.finish(fmt.Errorf("position %q: %w", l.config.Name, l.positionError(m.Result, op.Commit)))
+		l.finish(fmt.Errorf("position %q: %w", l.config.Name, l.positionError(&m, op.Commit)))
 	}
 	return nil
 }
@@ -133,11 +157,11 @@ func (l *track) found(op *Operation, m *wire.Positioned) {
 		l.opened, l.made, l.lost = false, 0, 0
 	case op.Op == wire.PositionOpen && !l.opened:
 		l.opened, l.made, l.resumed = true, m.Made, l.config.After != 0
-		l.guard.named, l.everywhere = m.Commit, m.Everywhere
-		l.witness, l.witnessed, l.lost = m.Made, false, 0
+		l.guard.named, l.named, l.everywhere = m.Commit, m.Place(), m.Everywhere
+		l.witness, l.witnessed, l.lost = cmp.Or(m.Answered, wire.Place{After: m.Made}), m.Answered.View != 0, 0
 	}
 	if op.places && (l.config.byName() || l.rewound) {
-		l.position, l.origin = m.Commit, m.Commit
+		l.at, l.origin = cursor.Reader{Place: m.Place()}, m.Commit
 	}
 	l.placed = l.placed || op.places
 }
@@ -172,16 +196,19 @@ func (l *track) finish(err error) {
 	}
 }
 
-func (l *track) positionError(result wire.Result, commit wire.Commit) error {
-	switch result {
+func (l *track) positionError(m *wire.Positioned, commit wire.Commit) error {
+	if m.Foreign() {
+		return lostError(commit, m.Place())
+	}
+	switch m.Result {
 	case wire.Conflict:
 		return errors.New("it exists with another prefix, or another number of shares")
 	case wire.Invalid:
 		return fmt.Errorf("%w: this one has not reached commit number %d, or has lost it in a restore or a salvage", ErrOtherCluster, commit)
 	case wire.Truncated:
-		return ErrTruncated
+		return missed(m.Sure)
 	case wire.Refused:
 		return errors.New("the cluster, or this credential, holds as many positions as it may")
 	}
-	return fmt.Errorf("%w: %s", l.config.Rejected, result)
+	return fmt.Errorf("%w: %s", l.config.Rejected, m.Result)
 }

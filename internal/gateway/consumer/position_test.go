@@ -48,23 +48,3 @@ func TestACommitDoesNotRemakeADeletedPositionBeyondUnreadRecords(t *testing.T) {
 		t.Errorf("the reading ended with %v and the commit with %v, want an error from both", err, commit.Err)
 	}
 }
-
-// A cluster in format 1 does not say when a position was made.
-func TestAPositionOfFormat1IsNamedByWhenItsReaderCaughtUp(t *testing.T) {
-	c := New(Config{Name: "n", KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }})
-	sent := func() (p wire.Position) {
-		if effects, _ := c.Poll(0); p.Decode(wire.Frame(effects[0].Frames[0]).Body()) != nil {
-			t.Fatalf("it did %+v", effects[0])
-		}
-		return p
-	}
-	c.Start()
-	c.Poll(0)
-	c.Receive(0, 0, (&wire.Greeting{Commit: 60}).Append(nil))
-	c.Receive(0, 0, (&wire.Positioned{ID: sent().ID, Result: wire.OK, Commit: 10}).Append(nil))
-	c.Receive(0, 0, (&wire.Delivery{ID: fetchOn(t, c, 0, 0), Result: wire.OK, CaughtUp: true, Through: 62, Head: 62}).Append(nil))
-	c.Operate(&Operation{Op: wire.PositionAdvance, Commit: 62})
-	if made := sent().Made; made != 62 {
-		t.Errorf("its commit would move a position made as late as %d", made)
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -26,6 +27,7 @@ type Batch struct {
 	wire.Delivery
 	Frame   wire.Frame  // that Data lies in
 	After   wire.Commit // the position that it follows
+	follows wire.ViewID // the view of that, if the track knew it
 	Cluster [16]byte    // in which its numbers have their meaning
 	// Rewound says that the consumer has gone back to its named position: see history.go.
 	Rewound bool
@@ -34,17 +36,16 @@ type Batch struct {
 }
 
 type reading struct {
-	started  bool
-	placed   bool // position is known
-	position wire.Commit
-	until    wire.Commit // the end of its stretch; 0 if it follows the log
-	spoiled  bool        // the stretch cannot be read
-	origin   wire.Commit // the position when this connection began to read
-	since    int64
-	guard    sinceGuard
-	onward   bool // see wire.Delivery.Onward
-	resumed  bool // see wire.Fetch.Resumed
-	err      error
+	started bool
+	placed  bool // at is known
+	at      cursor.Reader
+	until   wire.Commit // the end of its stretch; 0 if it follows the log
+	spoiled bool        // the stretch cannot be read
+	origin  wire.Commit // the position when this connection began to read
+	since   int64
+	guard   sinceGuard
+	resumed bool // see wire.Fetch.Resumed
+	err     error
 
 	rewound     bool        // the next batch says so
 	lostThrough wire.Commit // the highest position that it has had in a history that was lost
@@ -72,17 +73,17 @@ func (l *track) start() {
 	}
 	l.started, l.placed = true, l.config.Name == ""
 	if !l.placed {
-		l.operations = append(l.operations, &Operation{Op: wire.PositionOpen, Commit: l.config.After, places: true})
+		l.operations = append(l.operations, l.newOpen(true))
 	}
 }
 
 // assign has the track read a stretch, or with until 0 follow the log. It forgets what it was reading.
-func (l *track) assign(after, until wire.Commit) {
+func (l *track) assign(from wire.Place, until wire.Commit) {
 	l.doubts, l.recheckBy = false, 0
-	l.position, l.until, l.spoiled, l.expected, l.atEnd, l.streak, l.batches = after, until, false, 0, false, 0, nil
+	l.at.Place, l.until, l.spoiled, l.expected, l.atEnd, l.streak, l.batches = from, until, false, 0, false, 0, nil
 }
 
-func (l *track) finished() bool { return l.until != 0 && l.position >= l.until }
+func (l *track) finished() bool { return l.until != 0 && l.at.After >= l.until }
 
 func (l *track) brisk() bool { return l.streak >= briskStreak && l.config.Edges > 1 && l.until == 0 }
 
@@ -114,10 +115,11 @@ func (l *track) sendFetch() {
 		wait = min(wait, briskGap)
 	}
 	m := wire.Fetch{
-		ID: l.newID(), After: l.position, Until: l.until, AtLeast: l.until, Since: l.sinceToAsk(), MaxBytes: l.config.MaxBytes, Wait: uint32(wait.Milliseconds()),
-		Ahead: uint8(ahead), Replica: l.config.Replica, Onward: l.onward, Made: l.made, Resumed: l.resumed, Prefix: []byte(l.config.Prefix),
+		ID: l.newID(), Until: l.until, AtLeast: l.until, Since: l.sinceToAsk(), MaxBytes: l.config.MaxBytes, Wait: uint32(wait.Milliseconds()),
+		Ahead: uint8(ahead), Replica: l.config.Replica, Made: l.made, Resumed: l.resumed, Prefix: []byte(l.config.Prefix),
 		Claim: l.config.Claim,
 	}
+	l.at.Ask(&m)
 	l.small = l.timeouts > 0
 	if l.small {
 		m.MaxBytes = slowLinkBytes
@@ -154,15 +156,15 @@ func (l *track) delivered(frame wire.Frame) error {
 	case m.Result == wire.Fenced:
 		l.unlessRestored(l.fenced)
 	case m.Foreign:
-		l.lostHistory(&HistoryError{Position: uint64(l.position), Shared: uint64(m.Floor)})
+		l.lostHistory(lostError(l.at.After, m.Place()))
 	case m.Result == wire.Truncated:
-		l.truncated(fmt.Errorf("%w: the position is %d, and retention has passed %d", ErrTruncated, l.position, m.Floor))
+		l.truncated(fmt.Errorf("%w: the position is %d, and retention has passed %d", missed(m.Sure), l.at.After, m.Floor))
 	case m.Result == wire.Invalid && l.config.Replica != 0:
 		l.stopReading(fmt.Errorf("the cluster has no replica %d", l.config.Replica-1))
 	case m.Result != wire.OK:
 		l.stopReading(fmt.Errorf("%w: reading prefix %q is %s", l.config.Rejected, l.config.Prefix, m.Result))
 	case m.CaughtUp && m.Head < l.origin:
-		l.lostHistory(fmt.Errorf("%w: it is %d, and this one has reached only %d", ErrOtherCluster, l.origin, m.Head))
+		l.lostHistory(&resumeError{error: fmt.Errorf("%w: it is %d, and this one has reached only %d", ErrOtherCluster, l.origin, m.Head)})
 	case l.asksAgain(&m):
 		l.atEnd = false
 	default:
@@ -173,10 +175,7 @@ func (l *track) delivered(frame wire.Frame) error {
 
 func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	l.succeeded(l.now - l.awaited)
-	if l.opened && l.made == 0 && m.CaughtUp {
-		l.made = m.Head // format 1 did not say, but any position that is made later is another one
-	}
-	l.witnessOpen(m.Head)
+	l.witnessOpen(m)
 	void := l.screen(m)
 	if m.Count > 0 {
 		l.since = 0 // times never fall
@@ -186,13 +185,16 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 		l.streak = 0
 	}
 	more := m.More() && !void
-	m.Through = max(l.position, m.Through)
+	m.Through = max(l.at.After, m.Through)
 	if l.until != 0 {
 		m.Through, m.CaughtUp = min(m.Through, l.until), false
 	}
-	l.batches = append(l.batches, Batch{Delivery: *m, Frame: frame, After: l.position, Cluster: *l.config.Cluster, Rewound: l.rewound, arrived: l.now, askedAt: l.askedAt})
+	l.batches = append(l.batches, Batch{
+		Delivery: *m, Frame: frame, After: l.at.After, follows: l.at.View, Cluster: *l.config.Cluster, Rewound: l.rewound, arrived: l.now, askedAt: l.askedAt,
+	})
 	l.rewound = false
-	l.position, l.atEnd, l.onward, l.answered = m.Through, m.CaughtUp, m.Onward, l.now
+	l.at.Take(m)
+	l.atEnd, l.answered = m.CaughtUp, l.now
 	if more && !l.finished() && (!l.small || l.timeouts > 0) { // or else it asks anew
 		l.expected, l.awaited = m.ID+1, l.now
 	}
@@ -215,7 +217,8 @@ func (l *track) truncated(err error) {
 
 // skipReleased has the next fetch pass over what is gone. Its answer says wire.Delivery.Released.
 func (l *track) skipReleased() {
-	l.placed, l.onward, l.atEnd = true, true, false
+	l.at.Skip()
+	l.placed, l.atEnd = true, false
 }
 
 func (l *track) stopReading(err error) {

@@ -8,15 +8,15 @@ import (
 
 // A restore can lose the open by which a reader made its name or took its share, while the reader is still
 // among records that the cluster has. It is then told that its position is deleted, or that it is fenced.
-// So before it believes either, it asks for the records after a commit number that followed its open.
+// So before it believes either, it asks for the records after the place at which its open was answered.
 // If that is refused as another history's, it opens the position again and reads on from where it is.
 // That open brings the number, so the cluster refuses it if the share was taken, or the name deleted, since.
 
 // reopening is a track's part in that.
 type reopening struct {
-	// witness is the head of the first answer since the open, or until that comes, when the position was made.
-	// It is 0 once it has been found to be of this history.
-	witness   wire.Commit
+	// witness is that place. A cluster in format 4 does not say it. There it is the head of the first answer since
+	// the open, or until that comes, when the position was made. It is zero once it has been found to be of this history.
+	witness   wire.Place
 	witnessed bool
 	// suspects is set while it asks, in the fetch whose ID is inquiry. It sends and gives out nothing else meanwhile.
 	suspects bool
@@ -27,9 +27,9 @@ type reopening struct {
 }
 
 // witnessOpen follows an answer to a fetch.
-func (l *track) witnessOpen(head wire.Commit) {
+func (l *track) witnessOpen(m *wire.Delivery) {
 	if l.opened && !l.witnessed {
-		l.witness, l.witnessed = head, true
+		l.witness, l.witnessed = wire.Place{After: m.Head}, true
 	}
 }
 
@@ -37,7 +37,7 @@ func (l *track) witnessOpen(head wire.Commit) {
 func (l *track) unlessRestored(believe func()) {
 	switch {
 	case l.suspects:
-	case !l.opened || l.witness <= wire.MadeInFormat1:
+	case !l.opened || l.witness.After <= wire.MadeInFormat1:
 		believe()
 	default:
 		l.suspects, l.believe, l.expected = true, believe, 0
@@ -46,7 +46,7 @@ func (l *track) unlessRestored(believe func()) {
 
 func (l *track) sendInquiry() {
 	if l.expected == 0 {
-		m := wire.Fetch{ID: l.newID(), After: l.witness, Limit: 1, Replica: l.config.Replica, Prefix: []byte(l.config.Prefix)}
+		m := wire.Fetch{ID: l.newID(), After: l.witness.After, View: l.witness.View, Limit: 1, Replica: l.config.Replica, Prefix: []byte(l.config.Prefix)}
 		l.inquiry, l.expected, l.allowed, l.awaited = m.ID, m.ID, m.ID, l.now
 		l.send(&m)
 	}
@@ -60,7 +60,7 @@ func (l *track) inquired(m *wire.Delivery) {
 		believe()
 		return
 	}
-	l.lost = witness
+	l.lost = witness.After
 	l.openAgain()
 }
 
@@ -69,7 +69,7 @@ func (l *track) openAgain() {
 	if op := l.sentOperation(); op != nil {
 		op.id = 0
 	}
-	l.opened, l.made, l.atEnd, l.reopen = false, 0, false, &Operation{Op: wire.PositionOpen, Commit: l.config.After}
+	l.opened, l.made, l.atEnd, l.reopen = false, 0, false, l.newOpen(false)
 	l.operations = slices.Insert(l.operations, 0, l.reopen)
 }
 

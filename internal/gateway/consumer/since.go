@@ -21,7 +21,7 @@ type sinceGuard struct {
 
 // sinceToAsk returns the wire.Fetch.Since for the present position.
 func (l *track) sinceToAsk() int64 {
-	if l.guard.looking && l.position >= l.guard.named {
+	if l.guard.looking && l.at.After >= l.guard.named {
 		return 0
 	}
 	return l.since
@@ -34,7 +34,7 @@ func (l *track) screen(m *wire.Delivery) (void bool) {
 	switch {
 	case !g.looking:
 		return false
-	case l.position < g.named:
+	case l.at.After < g.named:
 		void = m.Through >= g.named
 		if void {
 			cutAfter(m, g.named)

@@ -24,7 +24,7 @@ const (
 
 type stretches struct {
 	open  []*stretch  // consecutive
-	taken wire.Commit // the position after the last batch that was taken from them
+	taken wire.Place  // after the last batch that was taken from them
 	head  wire.Commit // of the log
 	span  uint64      // commit numbers that hold about Config.StretchBytes; 0 if that is not known
 	took  time.Duration
@@ -54,29 +54,34 @@ func (c *Core) spanOf(numbers uint64, bytes int) uint64 {
 
 func (c *Core) spreadIfBehind(now time.Duration) {
 	l := c.tracks[0]
-	if c.span == 0 || !l.placed || l.timeouts > 0 || l.position+wire.Commit(2*c.span) > c.head {
+	if c.span == 0 || !l.placed || l.timeouts > 0 || l.at.After+wire.Commit(2*c.span) > c.head {
 		return
 	}
 	config := l.config
-	config.Name, config.After = "", 0
+	config.Name = ""
+	config.SetStart(wire.Place{})
 	for i := range c.tracks {
 		if c.tracks[i] == nil {
-			c.tracks[i] = &track{config: config, reading: reading{started: true, placed: true, position: 1, until: 1}}
+			c.tracks[i] = &track{config: config, reading: reading{started: true, placed: true}}
+			c.tracks[i].rest()
 		}
 	}
-	c.taken, c.took = l.position, 0
-	c.begin(now, l, l.position)
+	c.taken, c.took = l.at.Place, 0
+	c.begin(now, l, l.at.Place)
 }
 
-func (c *Core) begin(now time.Duration, l *track, after wire.Commit) {
-	l.assign(after, after+wire.Commit(c.span))
-	c.open = append(c.open, &stretch{after: after, until: l.until, track: l, began: now})
+// rest leaves a track with nothing to read.
+func (l *track) rest() { l.assign(wire.Place{After: 1}, 1) }
+
+func (c *Core) begin(now time.Duration, l *track, from wire.Place) {
+	l.assign(from, from.After+wire.Commit(c.span))
+	c.open = append(c.open, &stretch{after: from.After, until: l.until, track: l, began: now})
 }
 
 // rejoin gives up the stretches, and has the first track follow the log.
 func (c *Core) rejoin(now time.Duration) {
 	for _, l := range c.tracks[1:] {
-		l.assign(1, 1)
+		l.rest()
 	}
 	c.tracks[0].assign(c.taken, 0)
 	c.open, c.span, c.ended = nil, 0, now
@@ -111,13 +116,18 @@ func (c *Core) collect(now time.Duration) {
 	}
 }
 
-func (c *Core) takeFromStretch() (batch Batch, ok bool) {
+func (c *Core) takeFromStretch(now time.Duration) (batch Batch, ok bool) {
 	s := c.open[0]
 	if len(s.batches) == 0 {
 		return Batch{}, false
 	}
+	// A stretch begins at a bare number. Only its view shows that it is of the same history as the last.
+	if next := &s.batches[0]; next.follows == 0 && c.taken.View != 0 && next.View != c.taken.View {
+		c.rejoin(now)
+		return Batch{}, false
+	}
 	batch, s.batches[0], s.batches = s.batches[0], Batch{}, s.batches[1:]
-	s.held, c.taken = s.held-len(batch.Data), batch.Through
+	s.held, c.taken = s.held-len(batch.Data), batch.Place()
 	return batch, true
 }
 
@@ -146,12 +156,12 @@ func (c *Core) shareOut(now time.Duration) (due time.Duration) {
 		}
 		switch {
 		case now >= due:
-			l.assign(s.track.position, s.until)
-			s.track.assign(1, 1)
+			l.assign(s.track.at.Place, s.until)
+			s.track.rest()
 			s.track.leave(now, ErrSlow)
 			s.track, s.began, c.took = l, now, 2*c.took+slowSlack // in case it is the consumer's own link
 		case len(c.open) < maxOpen && end+wire.Commit(c.span) <= c.head:
-			c.begin(now, l, end)
+			c.begin(now, l, wire.Place{Accepted: c.taken.Accepted}.At(end))
 		default:
 			return due
 		}

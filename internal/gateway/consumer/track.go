@@ -51,6 +51,7 @@ type track struct {
 	reopening
 	operations []*Operation // in order; only the first is sent
 	opened     bool         // the named position has been made or found
+	named      wire.Place   // where it was then
 	everywhere bool         // see wire.Positioned.Everywhere
 	groups     int          // how many an edge has said there are, if the configuration has it wrong
 	made       wire.Commit  // that one was made by then; 0 while that is not known
@@ -191,11 +192,11 @@ func (l *track) greet(body []byte) error {
 		err := fmt.Errorf("it serves cluster %x, not %x", m.Cluster, *want)
 		l.foreign++
 		if l.foreign >= l.config.Edges {
-			l.fail(fmt.Errorf("%w: the edges serve cluster %x, not %x", ErrOtherCluster, m.Cluster, *want))
+			l.fail(&resumeError{error: fmt.Errorf("%w: the edges serve cluster %x, not %x", ErrOtherCluster, m.Cluster, *want), cluster: &m.Cluster})
 		}
 		return err
 	}
-	l.config.Cluster, l.greeted, l.foreign, l.origin = &m.Cluster, true, 0, l.position
+	l.config.Cluster, l.greeted, l.foreign, l.origin = &m.Cluster, true, 0, l.at.After
 	l.waitReason = ""
 	l.config.met.add(m.Cluster)
 	if l.config.Group.Count != 0 {

@@ -21,7 +21,7 @@ type crew struct {
 	workers []*worker
 	newest  []*worker // by share
 	// taken is, by share and then by group, the cursor that its application has stored.
-	taken [][]wire.Commit
+	taken [][]wire.Place
 }
 
 // A worker is one run of a program that reads a share, on the client's real logic.
@@ -46,7 +46,7 @@ type worker struct {
 func (w *World) addCrew(shares int) *crew {
 	c := &crew{w: w, groups: w.cluster.groups, shares: shares, newest: make([]*worker, max(shares, 1))}
 	for range c.newest {
-		c.taken = append(c.taken, make([]wire.Commit, len(c.groups)))
+		c.taken = append(c.taken, make([]wire.Place, len(c.groups)))
 	}
 	for _, g := range c.groups {
 		g.crew = c
@@ -87,7 +87,7 @@ func (c *crew) hire(share int) *worker {
 		KeepAlive: pick(w.rand, 100*ms, 500*ms, 3*time.Second), MaxBytes: pick[uint32](w.rand, 0, 0, 600), StretchBytes: pick(w.rand, 0, 1500),
 		Rejected: errors.New("rejected"), Random: w.rand.Uint64,
 	}
-	after := make([]wire.Commit, len(c.groups))
+	after := make([]wire.Place, len(c.groups))
 	if config.Own {
 		copy(after, c.taken[share])
 	}
@@ -128,8 +128,8 @@ func (k *worker) tick() {
 	} else if op := k.commit; op != nil && op.Err != nil {
 		k.end(op.Err)
 		return
-	} else if place[0] != 0 && (op == nil || op.Done && place[0] > op.Commit) {
-		k.commit = &consumer.Operation{Op: wire.PositionAdvance, Commit: place[0]}
+	} else if place[0].After != 0 && (op == nil || op.Done && place[0].After > op.Commit) {
+		k.commit = &consumer.Operation{Op: wire.PositionAdvance, Commit: place[0].After}
 		k.merge.Core(0).Operate(k.commit)
 	}
 	k.drive()
@@ -224,8 +224,8 @@ func (c *crew) lacking() string {
 			return fmt.Sprintf("no worker of share %d has caught up", share)
 		}
 		for _, g := range c.groups {
-			if have, want := g.oracle.crewPositions[share], g.oracle.lastRecord(); !g.oracle.isStored(crewPrefix, have, c.taken[share][g.index]) {
-				return fmt.Sprintf("share %d has taken group %d through %d of %d, and its position is %d", share, g.index, c.taken[share][g.index], want, have)
+			if have, want := g.oracle.crewPositions[share], g.oracle.lastRecord(); !g.oracle.isStored(crewPrefix, have, c.taken[share][g.index].After) {
+				return fmt.Sprintf("share %d has taken group %d through %d of %d, and its position is %d", share, g.index, c.taken[share][g.index].After, want, have)
 			}
 		}
 	}

@@ -63,7 +63,7 @@ func (o *oracle) checkCrew(positions []broker.Consumer) {
 
 // requireTaken fails unless a share's records through a commit number have been taken, or may be released.
 func (o *oracle) requireTaken(what string, share wire.Share, through wire.Commit) {
-	for _, wr := range o.between([]byte(crewPrefix), o.w.crew.taken[share.Index][o.w.index], through) {
+	for _, wr := range o.between([]byte(crewPrefix), o.w.crew.taken[share.Index][o.w.index].After, through) {
 		if !wr.read && share.Has([]byte(wr.device.cred.name)) {
 			o.w.failf("%s of share %d passed over record %d, which is unread", what, share.Index, wr.commit)
 		}
@@ -89,15 +89,17 @@ func (k *worker) take(group int, b *consumer.Batch) {
 		}
 		g.count("crew: record taken", 1)
 	}
-	c.taken[share.Index][group] = max(c.taken[share.Index][group], b.Through)
+	if taken := &c.taken[share.Index][group]; b.Through > taken.After {
+		*taken = b.Place()
+	}
 	if !b.CaughtUp {
 		return
 	}
 	k.caughtUp = true
 	g.count("crew: caught up in several groups", uint64(len(c.groups)-1))
 	for i, place := range k.merge.Place() {
-		if want := c.groups[i].oracle.recordsBefore(k.started); place < want {
-			g.failf("a worker was told that it had caught up at %d in group %d, which had record %d when it started", place, i, want)
+		if want := c.groups[i].oracle.recordsBefore(k.started); place.After < want {
+			g.failf("a worker was told that it had caught up at %d in group %d, which had record %d when it started", place.After, i, want)
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (s *successor) checkReadable(log logread.Log, through wire.Commit) {
 			s.w.failf("a successor cannot be read after %d: %v, %v", q.After, q.Answer.Result, err)
 		}
 		a := q.Answer
-		a.Data, a.Through = q.Frame[wire.DeliveryHeadSize:], min(a.Through, through)
+		a.Data, a.Through = q.Answer.Data, min(a.Through, through)
 		s.w.oracle.read(-1, &wire.Fetch{After: q.After}, &a, a.Released)
 		q.After, q.Onward = a.Through, a.Onward
 	}

@@ -165,7 +165,6 @@ func (l *mqttLink) perform(now time.Duration, effects *mqttconn.Effects) {
 			l.readers[m.Reader] = l.edge.reads.newClient(l, false)
 		}
 		if read := core.Receive(now, l.conn, &r, l).Read; read != nil {
-			read.Bookmarked = false
 			side.Ask(now, l.readers[m.Reader], read)
 		}
 	}

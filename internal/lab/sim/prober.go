@@ -3,14 +3,15 @@ package sim
 import (
 	"fmt"
 
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A prober reads everything from one replica after another, with no edge between.
 type prober struct {
-	w        *World
-	position wire.Commit // it has every record through here
-	readers  []*reader
+	w       *World
+	at      cursor.Reader
+	readers []*reader
 }
 
 func newProber(w *World) *prober {
@@ -23,21 +24,20 @@ func newProber(w *World) *prober {
 }
 
 func (p *prober) read() {
-	after := p.position
+	at := p.at
 	from := pick(p.w.rand, p.readers...)
 	if from.waiting() && (p.w.healed || p.w.chance(0.7)) {
 		return
 	}
-	from.read(pick(p.w.rand, "", "a/"), after, func(r *wire.Delivery) {
+	from.read(pick(p.w.rand, "", "a/"), at, func(r *wire.Delivery) {
 		switch {
-		case after != p.position:
+		case at != p.at:
 		case r.Result == wire.OK:
-			p.position = r.Through
-			if r.Through > after && r.Through < r.Head {
+			if p.at.Take(r); r.Through > at.After && r.Through < r.Head {
 				p.read()
 			}
 		case r.Result == wire.Truncated:
-			p.position = 0
+			p.at = cursor.Reader{}
 		}
 	})
 }
@@ -65,12 +65,13 @@ type reader struct {
 func (r *reader) waiting() bool { return r.then != nil && r.link != nil && !r.link.broken }
 
 // read asks, and forgets any earlier question.
-func (r *reader) read(prefix string, after wire.Commit, then func(*wire.Delivery)) {
+func (r *reader) read(prefix string, at cursor.Reader, then func(*wire.Delivery)) {
 	r.request = wire.Fetch{
-		ID: r.request.ID + 1, After: after, Prefix: []byte(prefix), Made: wire.MadeWhenever, Resumed: true,
+		ID: r.request.ID + 1, Prefix: []byte(prefix), Made: wire.MadeWhenever, Resumed: true,
 		Limit: pick[uint32](r.w.rand, 0, 0, 1, 7), MaxBytes: pick[uint32](r.w.rand, 0, 0, 600),
 		Wait: pick[uint32](r.w.rand, 0, 0, 30, 400),
 	}
+	at.Ask(&r.request)
 	r.calm = r.w.healed
 	if r.waiting() {
 		r.link.sever() // or the replica would go on with the last read
@@ -89,7 +90,7 @@ func (r *reader) receive(f wire.Frame) {
 	if f.Type() != wire.TypeDelivery || m.Decode(f.Body()) != nil || m.ID != r.request.ID {
 		return
 	}
-	r.w.oracle.read(r.machine.index, &r.request, &m, r.request.After == 0)
+	r.w.oracle.read(r.machine.index, &r.request, &m, m.Released)
 	then := r.then
 	r.then = nil
 	then(&m)
@@ -97,25 +98,26 @@ func (r *reader) receive(f wire.Frame) {
 
 // auditReplica reads everything that a replica retains.
 func (w *World) auditReplica(m *machine) {
-	r, position, asked := &reader{w: w, machine: m}, wire.Commit(0), w.now-healLimit
+	r, at, asked := &reader{w: w, machine: m}, cursor.Reader{}, w.now-healLimit
 	var next func(*wire.Delivery)
 	next = func(records *wire.Delivery) {
 		if records.Result == wire.Truncated {
-			position = 0
+			at = cursor.Reader{}
 		}
-		if records.Result == wire.OK && records.Through > position {
-			position, asked = records.Through, w.now
-			r.read("", position, next)
+		if records.Result == wire.OK && records.Through > at.After {
+			at.Take(records)
+			asked = w.now
+			r.read("", at, next)
 		}
 	}
 	w.await(healLimit, func() string {
-		if position >= w.oracle.lastRecord() {
+		if at.After >= w.oracle.lastRecord() {
 			return ""
 		}
 		if w.now-asked > 200*ms && !r.waiting() {
 			asked = w.now
-			r.read("", position, next)
+			r.read("", at, next)
 		}
-		return fmt.Sprintf("replica %d can be read only through %d", m.index, position)
+		return fmt.Sprintf("replica %d can be read only through %d", m.index, at.After)
 	})
 }

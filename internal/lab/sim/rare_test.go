@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -176,7 +177,7 @@ func TestReplacedEntriesAreNotReadFromASlowDisk(t *testing.T) {
 		old.stalledTil = w.now + 3*time.Second
 		r := &reader{w: w, machine: old}
 		for range 50 {
-			r.read("", 0, func(*wire.Delivery) {})
+			r.read("", cursor.Reader{}, func(*wire.Delivery) {})
 			w.runFor(40 * ms)
 		}
 		s := old.node.Status()

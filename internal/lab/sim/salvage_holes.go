@@ -62,7 +62,7 @@ func (s *successor) checkLosses(log logread.Log, through wire.Commit, lost []sal
 		if serve(&q); q.Answer.Result != wire.OK {
 			w.failf("the successor of a damaged disk answers %v after %d to a reader that skips", q.Answer.Result, q.After)
 		}
-		for data := bytes.Clone(q.Frame[wire.DeliveryHeadSize:]); len(data) > 0; {
+		for data := bytes.Clone(q.Answer.Data); len(data) > 0; {
 			var r wire.Record
 			data, _ = r.NextStamped(data)
 			has[r.Commit] = r

@@ -167,7 +167,7 @@ func TestTheCopiesThatASalvageMakesReleaseNothingUnderASizeLimit(t *testing.T) {
 // requireRefused requires that a position of the cluster's log is taken for another history's, with its view's id or without.
 func (s *successor) requireRefused(position wire.Commit) {
 	for _, place := range []wire.Place{{After: position}, s.w.oracle.reference.Views().Place(position)} {
-		shared, ok := s.state.Views().Shared(place)
-		s.w.expect(!ok && shared <= s.state.Lineage().History.Shared, "the successor took that for another history's")
+		shared := s.state.Views().Shared(place, s.state.Skips())
+		s.w.expect(shared != position && shared <= s.state.Lineage().History.Shared, "the successor took that for another history's")
 	}
 }

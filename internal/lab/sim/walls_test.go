@@ -23,6 +23,9 @@ func (m *machine) since(date time.Time) (records []wire.Record) {
 	m.w.runFor(300 * ms) // for the verdicts to be logged
 	for after := wire.Commit(0); ; {
 		q := wire.Fetch{After: after, Since: date.UnixNano(), Onward: true}
+		if len(records) > 0 {
+			q.Since = 0 // it only says where to begin
+		}
 		var d wire.Delivery
 		l := m.accept(m.w.self, func(f wire.Frame) {
 			if f.Type() == wire.TypeDelivery {

@@ -72,7 +72,7 @@ func (c *Cluster) Handle(now time.Duration, name string, frame wire.Frame) wire.
 		must(q.Decode(cmd.Body))
 		must(c.Serve(&q))
 		q.Answer.CaughtUp = q.Answer.Through >= q.Answer.Head
-		return q.Answer.Seal(q.Frame)
+		return q.Answer.Append(nil)
 	case wire.TypeContinue:
 		return nil
 	case wire.TypeSubmit:
@@ -123,7 +123,7 @@ func (c *Cluster) Records() (records []wire.Record) {
 		q := logread.Query{Fetch: wire.Fetch{After: after}}
 		err := c.Broker.NewReader(&c.log).Serve(&q)
 		must(err)
-		for data := q.Frame[wire.DeliveryHeadSize:]; len(data) > 0; {
+		for data := q.Answer.Data; len(data) > 0; {
 			var r wire.Record
 			data, err = r.NextStamped(data)
 			must(err)

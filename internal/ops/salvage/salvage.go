@@ -81,7 +81,7 @@ func Run(old config.Cluster, index int, data, dir string, replace bool) (success
 		return successor, report, err
 	}
 	id, after := [16]byte(successor.ID), wire.Commit(report.Through)
-	report.Cursor = cursor.Cursor{Cluster: &id, After: []wire.Commit{after}}.String()
+	report.Cursor = cursor.Cursor{Cluster: &id, Groups: []wire.Place{report.views.Place(after)}}.String()
 	folder, err := filepath.Abs(dir)
 	if record := (config.Salvage{First: report.first, Shared: report.Through, Folder: folder}); err == nil {
 		if replace {

@@ -1,15 +1,18 @@
-// Package cursor is the text of a reader's place in a cluster: the cluster's id, and a
-// commit number for each of its groups, with dots between them.
+// Package cursor is a reader's place in a cluster, and the rules by which every kind of reader goes on from it.
 //
-//	5f0c3c1e9d7a4b0aa1c2d3e4f5061728.1200.988
+// As text, a cursor is the cluster's id and then a place for each group, with dots between them. A place
+// is a commit number. Its view's id, and then wire.Place.Accepted, follow after hyphens unless they are 0.
 //
-// A commit number names its own history (see wire.Skip), so the text needs nothing more for that.
-// A zero before a number marks it. Versions that know no marks read the same number.
+//	5f0c3c1e9d7a4b0aa1c2d3e4f5061728.1200-9c1185a5c5e9fc54.988-0d4c2e7a61b3f580-1311
+//
+// A group keeps its place in the list for good, so a cluster that gains a group can extend its readers' cursors.
 package cursor
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,12 +22,13 @@ import (
 // maxGroups is as many as a frame can name.
 const maxGroups = 255
 
+// Text is a cursor as text, which is safe in a file, a URL or a shell.
+type Text string
+
 // A Cursor is a place in every group's log. The zero Cursor lies before the oldest record of any cluster.
 type Cursor struct {
-	Cluster *[16]byte     // nil if the text left it out, and then any cluster is accepted
-	After   []wire.Commit // by group; 0 lies before its oldest record
-	// Marked says, by group, that an edge has left this very reader there among released records. It may be nil.
-	Marked []bool
+	Cluster *[16]byte    // nil if the text left it out, and then any cluster is accepted
+	Groups  []wire.Place // the zero Place lies before a group's oldest record
 }
 
 // Parse reads a cursor. The empty text is the zero Cursor.
@@ -32,22 +36,34 @@ func Parse(text string) (c Cursor, err error) {
 	if text == "" {
 		return c, nil
 	}
-	malformed := fmt.Errorf("%.80q is not a cursor, which is a cluster's id and then a commit number for each group, with dots between them", text)
 	fields := strings.SplitN(text, ".", maxGroups+2)
 	if id, err := hex.DecodeString(fields[0]); err == nil && len(id) == 16 {
 		c.Cluster, fields = (*[16]byte)(id), fields[1:]
 	}
-	if len(fields) == 0 || len(fields) > maxGroups {
-		return Cursor{}, malformed
-	}
+	ok := len(fields) > 0 && len(fields) <= maxGroups
 	for _, field := range fields {
-		number, err := strconv.ParseUint(field, 10, 64)
-		if err != nil {
-			return Cursor{}, malformed
-		}
-		c.After, c.Marked = append(c.After, wire.Commit(number)), append(c.Marked, number != 0 && field[0] == '0')
+		place, valid := parsePlace(field)
+		c.Groups, ok = append(c.Groups, place), ok && valid
+	}
+	if !ok {
+		return Cursor{}, fmt.Errorf("%.80q is not a cursor, which is a cluster's id and then a place in each group, with dots between them", text)
 	}
 	return c, nil
+}
+
+func parsePlace(text string) (place wire.Place, ok bool) {
+	parts, bases := strings.Split(text, "-"), [...]int{10, 16, 10}
+	var numbers [len(bases)]uint64
+	if len(parts) > len(bases) || len(parts) > 1 && len(parts[1]) != 16 { // a view that is cut short would pass for a lost one
+		return place, false
+	}
+	for i, part := range parts {
+		var err error
+		if numbers[i], err = strconv.ParseUint(part, bases[i], 64); err != nil {
+			return place, false
+		}
+	}
+	return wire.Place{View: wire.ViewID(numbers[1]), Accepted: wire.Commit(numbers[2])}.At(wire.Commit(numbers[0])), true
 }
 
 // Append appends the text.
@@ -55,16 +71,45 @@ func (c Cursor) Append(b []byte) []byte {
 	if c.Cluster != nil {
 		b = hex.AppendEncode(b, c.Cluster[:])
 	}
-	for group, after := range c.After {
+	for group, place := range c.Groups {
 		if group > 0 || c.Cluster != nil {
 			b = append(b, '.')
 		}
-		if group < len(c.Marked) && c.Marked[group] {
-			b = append(b, '0')
+		b = strconv.AppendUint(b, uint64(place.After), 10)
+		if !place.Bare() {
+			b = AppendView(append(b, '-'), place.View)
 		}
-		b = strconv.AppendUint(b, uint64(after), 10)
+		if place.Accepted != 0 {
+			b = strconv.AppendUint(append(b, '-'), uint64(place.Accepted), 10)
+		}
 	}
 	return b
 }
 
+// AppendView appends a view's id as 16 hex digits.
+func AppendView(b []byte, view wire.ViewID) []byte {
+	var id [8]byte
+	binary.BigEndian.PutUint64(id[:], uint64(view))
+	return hex.AppendEncode(b, id[:])
+}
+
 func (c Cursor) String() string { return string(c.Append(nil)) }
+
+// With returns the cursor with another place in one group.
+func (c Cursor) With(group int, place wire.Place) Cursor {
+	c.Groups = slices.Clone(c.Groups)
+	c.Groups[group] = place
+	return c
+}
+
+// In returns a cursor that skips nothing in another cluster, which may have been salvaged from this one's.
+// That cluster can judge a place by its view. A bare number could mean anything there, so it starts again.
+func (c Cursor) In(cluster [16]byte) Cursor {
+	moved := Cursor{Cluster: &cluster, Groups: make([]wire.Place, len(c.Groups))}
+	for group, place := range c.Groups {
+		if place.View != 0 {
+			moved.Groups[group] = place
+		}
+	}
+	return moved
+}

@@ -25,6 +25,7 @@ type Record[Text string | []byte] struct {
 	Payload    []byte
 	Time       time.Time
 	Tag        uint64
+	View       wire.ViewID `json:"-"`
 
 	Headers wire.Headers `json:"-"`
 	Expires time.Time
@@ -49,7 +50,7 @@ const timeLayout = "2006-01-02T15:04:05.000Z"
 
 // A Writer writes lines. It formats a time once for all the records that share it.
 type Writer[Text string | []byte] struct {
-	// Place, if set, is moved past each record. The line then ends with Group and that cursor.
+	// Place, if set, is moved past each record, for which its view must vouch. The line then ends with Group and that cursor.
 	Place *cursor.Cursor
 	Group int // that the next records are of
 
@@ -60,6 +61,9 @@ type Writer[Text string | []byte] struct {
 // Append appends the line and its end.
 func (w *Writer[Text]) Append(b []byte, r *Record[Text]) []byte {
 	b = strconv.AppendUint(append(b, `{"commit":`...), r.Commit, 10)
+	if r.View != 0 {
+		b = append(cursor.AppendView(append(b, `,"view":"`...), r.View), '"')
+	}
 	b = appendText(append(b, `,"topic":`...), r.Topic)
 	b = strconv.AppendUint(append(b, `,"offset":`...), r.Offset, 10)
 	b = appendText(append(b, `,"credential":`...), r.Credential)
@@ -90,7 +94,7 @@ func (w *Writer[Text]) Append(b []byte, r *Record[Text]) []byte {
 		b = append(base64.StdEncoding.AppendEncode(append(b, `,"payload":"`...), r.Payload), '"')
 	}
 	if w.Place != nil {
-		w.Place.After[w.Group] = wire.Commit(r.Commit)
+		w.Place.Groups[w.Group] = w.Place.Groups[w.Group].At(wire.Commit(r.Commit))
 		b = strconv.AppendInt(append(b, `,"group":`...), int64(w.Group), 10)
 		b = append(w.Place.Append(append(b, `,"cursor":"`...)), '"')
 	}

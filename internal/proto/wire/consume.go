@@ -51,7 +51,18 @@ type Position struct {
 	Unsubscribed bool `format:"5"`
 	// Optional marks an advance that nobody waits for. A full disk refuses it unless it lets enough log go. Its sender then reads on, and offers a higher number.
 	Optional bool `format:"5"`
+	// View and Accepted make Commit a Place. They follow the prefix and any filter, if the operation has the flag positionHasPlace.
+	View     ViewID `format:"5"`
+	Accepted Commit `format:"5"`
 }
+
+// Place returns the place that the operation brings.
+func (m *Position) Place() Place { return Place{m.View, m.Commit, m.Accepted} }
+
+// SetPlace gives the operation a place.
+func (m *Position) SetPlace(p Place) { m.View, m.Commit, m.Accepted = p.View, p.After, p.Accepted }
+
+const positionHasPlace = 0x80
 
 // In a frame's operation, positionHasFilter says that a filter follows the prefix.
 const positionHasFilter, positionUnsubscribed = 0x40, 0x20
@@ -64,7 +75,7 @@ const positionAdvanceOptional = positionOpenLate + 1
 
 // Format returns the lowest cluster format that understands the operation.
 func (m *Position) Format() Format {
-	if len(m.Filter) > 0 || m.Unsubscribed || m.Optional {
+	if !m.Place().Bare() || len(m.Filter) > 0 || m.Unsubscribed || m.Optional {
 		return Format5
 	}
 	if m.Share.Count != 0 || m.Op == PositionSettle {
@@ -90,10 +101,13 @@ func (m *Position) Append(b []byte) []byte {
 	} else if m.Optional {
 		op = positionAdvanceOptional
 	}
-	flags := Flag(len(m.Filter) > 0, positionHasFilter) | Flag(m.Unsubscribed, positionUnsubscribed)
+	flags := Flag(len(m.Filter) > 0, positionHasFilter) | Flag(m.Unsubscribed, positionUnsubscribed) | Flag(!m.Place().Bare(), positionHasPlace)
 	out := AppendU64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(op)|flags), m.Commit)
 	if out = AppendText(AppendText(out, m.Name), m.Prefix); len(m.Filter) > 0 {
 		out = AppendText(out, m.Filter)
+	}
+	if !m.Place().Bare() {
+		out = appendPlace(out, m.Place())
 	}
 	return End(m.append(appendMade(out, m.Made)), len(b))
 }
@@ -121,7 +135,10 @@ func (m *Position) Decode(body []byte) error {
 	if hasFilter {
 		m.Filter = c.Text()
 	}
-	m.Op, m.Unsubscribed = m.Op&^(positionHasFilter|positionUnsubscribed), m.Op&positionUnsubscribed != 0
+	if m.Op&positionHasPlace != 0 {
+		m.View, m.Accepted = c.place()
+	}
+	m.Op, m.Unsubscribed = m.Op&^(positionHasPlace|positionHasFilter|positionUnsubscribed), m.Op&positionUnsubscribed != 0
 	if m.Made = c.made(); m.Made != 0 {
 		m.Claim = c.claim()
 	}
@@ -148,6 +165,11 @@ func (m *Position) Decode(body []byte) error {
 // Positioned answers a Position.
 //
 //	| id 8 | result 1 | commit 8 | made 8 or holder 8, unless it is 0 | 1, if everywhere |
+//
+// From format 5 on, one that has Made ends as follows for a client that understands it. So does the refusal
+// of a place as Truncated or as another history's. That has MadeInFormat1, and the place to go on from.
+//
+//	| flags 1: everywhere 1, sure 2 | view 8 | accepted 8 | the answer's own view 8 and commit 8 |
 type Positioned struct {
 	ID uint64
 	// Result is OK, NotFound, Forbidden, Conflict (the name has another prefix
@@ -161,13 +183,29 @@ type Positioned struct {
 	Everywhere bool `format:"3"`
 	// Holder has the share, if an open with MadeToOutbid is Fenced. Earlier versions do not say.
 	Holder uint64 `format:"3"`
+	// View and Accepted make Commit a Place.
+	View     ViewID `format:"5"`
+	Accepted Commit `format:"5"`
+	// Sure comes with Truncated, as in a Delivery.
+	Sure bool `format:"5"`
+	// Answered is the end of the log when the operation was answered. A history that has this place has the operation too.
+	Answered Place `format:"5"`
 }
+
+// Foreign reports that the operation's place is of another history. Place is then one that the two have in common.
+func (m *Positioned) Foreign() bool { return m.Result == Invalid && m.Answered.View != 0 }
+
+// Place returns the position, or after a refusal the place to go on from.
+func (m *Positioned) Place() Place { return Place{View: m.View, Accepted: m.Accepted}.At(m.Commit) }
 
 // Append appends the frame.
 func (m *Positioned) Append(b []byte) []byte {
 	out := append(le.AppendUint64(Begin(b, TypePositioned), m.ID), byte(m.Result))
 	out = appendMade(AppendU64(out, m.Commit), cmp.Or(m.Made, Commit(m.Holder)))
-	if m.Everywhere {
+	if m.Answered.View != 0 {
+		out = appendPlace(append(out, Flag(m.Everywhere, 1)|Flag(m.Sure, 2)), Place{View: m.View, Accepted: m.Accepted})
+		out = AppendU64(AppendU64(out, m.Answered.View), m.Answered.After)
+	} else if m.Everywhere {
 		out = append(out, 1)
 	}
 	return End(out, len(b))
@@ -177,7 +215,14 @@ func (m *Positioned) Append(b []byte) []byte {
 func (m *Positioned) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Positioned{ID: c.U64(), Result: Result(c.U8()), Commit: c.Commit(), Made: c.made()}
-	m.Everywhere = m.Made != 0 && c.Len() > 0 && c.U8() != 0
+	if m.Made != 0 && c.Len() > 0 {
+		flags := c.U8()
+		m.Everywhere, m.Sure = flags&1 != 0, flags&2 != 0
+	}
+	if m.Made != 0 && m.Result != Fenced && c.Len() > 0 {
+		m.View, m.Accepted = c.place()
+		m.Answered = Place{View: ViewID(c.U64()), After: c.Commit()}
+	}
 	if m.Result == Fenced && !m.Everywhere {
 		m.Made, m.Holder = 0, uint64(m.Made)
 	}

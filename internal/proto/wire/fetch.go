@@ -27,8 +27,9 @@ const Unasked = math.MaxUint8
 // A Fetch asks for the records of a topic prefix, in commit order.
 //
 //	| id 8 | after 8 | until 8 | at least 8 | since 8 | limit 4 | max bytes 4 | room 4 | wait 4 |
-//	| ahead 1 | replica 1 | flags 1: onward 1, reader 2, made 4, resumed 8 | reader 8 and made 8, if flagged |
-//	| prefix length 1 | prefix | claim, if it has a share |
+//	| ahead 1 | replica 1 | flags 1: onward 1, reader 2, made 4, resumed 8, place 16, filter 32 |
+//	| reader 8, made 8, and view 8 with accepted 8, each if flagged |
+//	| prefix length 1 | prefix | filter length 1 and filter, if flagged | claim, if it has a share |
 type Fetch struct {
 	ID       uint64 // echoed in Delivery
 	After    Commit // records above this commit number; 0 starts at the oldest retained record
@@ -43,16 +44,38 @@ type Fetch struct {
 	// while the last one has More. Each Continue allows further ones.
 	Ahead   uint8
 	Replica uint8 // 0 for any replica, otherwise its index + 1
-	// Onward goes on with a read from 0: see Delivery.Onward.
+	// Onward agrees to skip whatever has been lost so far, as a read from 0 does.
 	Onward bool
-	// Made is the Positioned.Made of the reader's named position, or 0 if it has none. Records
-	// that were released before that position was made from 0 do not truncate it.
-	Made Commit
-	// Resumed says that it began at a number of its own, which may be from an earlier position.
+	// Made is the Positioned.Made of the reader's named position, or 0 if it has none. The reader
+	// has accepted what that position has, unless Resumed says that it began at a place of its own.
+	Made    Commit
 	Resumed bool
 	Reader  uint64 // the ReaderOf the credential that asks. Only a replica heeds it
 	Prefix  []byte
 	Claim   `format:"3"`
+
+	// View and Accepted make After a Place.
+	View     ViewID `format:"5"`
+	Accepted Commit `format:"5"`
+	// Filter, if it is set, is an MQTT topic filter. The reader does not care about the topics that do not match.
+	Filter []byte `format:"5"`
+}
+
+// Place returns where the reader stands.
+func (m *Fetch) Place() Place { return Place{m.View, m.After, m.Accepted} }
+
+// SetPlace says where the reader stands.
+func (m *Fetch) SetPlace(p Place) { m.View, m.After, m.Accepted = p.View, p.After, p.Accepted }
+
+// AcceptsAll reports whether the reader goes on past every loss so far.
+func (m *Fetch) AcceptsAll() bool { return m.After == 0 || m.Onward }
+
+// Format returns the lowest cluster format that understands the read.
+func (m *Fetch) Format() Format {
+	if !m.Place().Bare() || len(m.Filter) > 0 {
+		return Format5
+	}
+	return Format1
 }
 
 // Append appends the frame.
@@ -64,11 +87,18 @@ func (m *Fetch) Append(b []byte) []byte {
 	for _, v := range [...]uint32{m.Limit, m.MaxBytes, m.Room, m.Wait} {
 		out = le.AppendUint32(out, v)
 	}
-	out = append(out, m.Ahead, m.Replica, Flag(m.Onward, 1)|Flag(m.Reader != 0, 2)|Flag(m.Made != 0, 4)|Flag(m.Resumed, 8))
+	flags := Flag(m.Onward, 1) | Flag(m.Reader != 0, 2) | Flag(m.Made != 0, 4) | Flag(m.Resumed, 8)
+	out = append(out, m.Ahead, m.Replica, flags|Flag(!m.Place().Bare(), 16)|Flag(len(m.Filter) > 0, 32))
 	if m.Reader != 0 {
 		out = le.AppendUint64(out, m.Reader)
 	}
-	return End(m.append(AppendText(appendMade(out, m.Made), m.Prefix)), len(b))
+	if out = appendMade(out, m.Made); !m.Place().Bare() {
+		out = appendPlace(out, m.Place())
+	}
+	if out = AppendText(out, m.Prefix); len(m.Filter) > 0 {
+		out = AppendText(out, m.Filter)
+	}
+	return End(m.append(out), len(b))
 }
 
 // ReaderOf returns a credential's short name in a Fetch.
@@ -90,7 +120,13 @@ func (m *Fetch) Decode(body []byte) error {
 	if flags&4 != 0 {
 		m.Made = c.Commit()
 	}
-	m.Prefix, m.Claim = c.Text(), c.claim()
+	if flags&16 != 0 {
+		m.View, m.Accepted = c.place()
+	}
+	if m.Prefix = c.Text(); flags&32 != 0 {
+		m.Filter = c.Text()
+	}
+	m.Claim = c.claim()
 	return c.Finish("fetch")
 }
 
@@ -111,13 +147,17 @@ func (m *Continue) Decode(body []byte) error {
 	return c.Finish("continue")
 }
 
-// DeliveryHeadSize is the size of a Delivery frame without records.
-const DeliveryHeadSize = HeaderSize + 38
+// A Delivery frame has DeliveryHeadSize bytes before its records, and up to DeliveryTailSize after them.
+const (
+	DeliveryHeadSize = HeaderSize + 38
+	DeliveryTailSize = 17
+)
 
 // A Delivery answers a Fetch or a Tail.
 //
-//	| id 8 | result 1 | flags 1: caught up 1, full 2, elsewhere 4, released 8, onward 16, foreign 32, extended 128 |
+//	| id 8 | result 1 | flags 1: caught up 1, full 2, elsewhere 4, released 8, onward 16, foreign 32, tail 64, extended 128 |
 //	| through 8 | floor 8 | head 8 | count 4 | records |
+//	| view 8 | accepted 8 | flags 1: earlier 1, sure 2 |, if it has a tail
 //
 // To build one in place, reserve DeliveryHeadSize bytes, add each record with
 // Record.AppendStamped, and call Seal.
@@ -131,14 +171,12 @@ type Delivery struct {
 	Full bool
 	// Elsewhere comes with RetryLater from an edge that is cut off, so that another may do better.
 	Elsewhere bool
-	// Released tells a reader that began at the oldest retained record that some
-	// records of its prefix had been released by then.
+	// Released says that the answer passes over records which were lost by Fetch.Accepted.
 	Released bool
-	// Onward says that some of those lie above Through, between kept records.
-	// The next Fetch says Onward too, so that it is not truncated for them.
+	// Onward says that more of those lie above Through. A reader that has no Accepted to go on with says Fetch.Onward next.
 	Onward bool
-	// Foreign comes with Invalid if Fetch.After is of another history: see Skip. Floor
-	// is then the last commit number that the two can have in common.
+	// Foreign comes with Invalid if the reader's place is of another history. Floor is then
+	// a commit number through which the two are the same.
 	Foreign bool
 	// Extended says that a record may have headers or an expiry. It spares an edge or a client the search.
 	Extended bool `format:"5"`
@@ -148,6 +186,36 @@ type Delivery struct {
 	Head    Commit // the highest commit number that the sender knows of
 	Count   uint32
 	Data    []byte // the records; read them with Record.NextStamped
+
+	// The tail is there from format 5 on, for a client that understands it. View and Accepted make a Place of Through,
+	// of the commit number of any of the records, and with Foreign of Floor. With Truncated, that place skips the loss.
+	View     ViewID `format:"5"`
+	Accepted Commit `format:"5"`
+	// Earlier says that the records are from before any view that the cluster remembers. Otherwise they are all of View.
+	Earlier bool `format:"5"`
+	// Sure comes with Truncated or Released if the reader is known to lack a record. Without it, it may lack none.
+	Sure bool `format:"5"`
+}
+
+// Place returns the place from which the reader goes on: after the answer, or after agreeing to a refusal.
+func (m *Delivery) Place() Place {
+	if m.Foreign {
+		return Place{View: m.View}.At(m.Floor)
+	}
+	return m.PlaceAt(m.Through)
+}
+
+// PlaceAt returns the place after a commit number that is not above Through.
+func (m *Delivery) PlaceAt(after Commit) Place {
+	return Place{View: m.View, Accepted: m.Accepted}.At(after)
+}
+
+// RecordsView returns the view that is part of the records' identity, or 0 if that is not known.
+func (m *Delivery) RecordsView() ViewID {
+	if m.Earlier {
+		return 0
+	}
+	return m.View
 }
 
 // More reports whether an edge has more to say after this answer.
@@ -155,17 +223,26 @@ func (m *Delivery) More() bool { return m.Result == OK && !m.CaughtUp }
 
 func (m *Delivery) appendHead(b []byte) []byte {
 	b = le.AppendUint64(Begin(b, TypeDelivery), m.ID)
-	b = append(b, byte(m.Result), Flag(m.CaughtUp, 1)|Flag(m.Full, 2)|Flag(m.Elsewhere, 4)|Flag(m.Released, 8)|Flag(m.Onward, 16)|Flag(m.Foreign, 32)|Flag(m.Extended, 128))
+	b = append(b, byte(m.Result), Flag(m.CaughtUp, 1)|Flag(m.Full, 2)|Flag(m.Elsewhere, 4)|Flag(m.Released, 8)|Flag(m.Onward, 16)|Flag(m.Foreign, 32)|Flag(m.View != 0, 64)|Flag(m.Extended, 128))
 	return le.AppendUint32(AppendU64(AppendU64(AppendU64(b, m.Through), m.Floor), m.Head), m.Count)
 }
 
-// Append appends the frame.
-func (m *Delivery) Append(b []byte) []byte { return End(append(m.appendHead(b), m.Data...), len(b)) }
+func (m *Delivery) appendTail(b []byte) []byte {
+	if m.View == 0 {
+		return b
+	}
+	return append(appendPlace(b, Place{View: m.View, Accepted: m.Accepted}), Flag(m.Earlier, 1)|Flag(m.Sure, 2))
+}
 
-// Seal writes m, but for Data, over the first DeliveryHeadSize bytes of frame.
+// Append appends the frame.
+func (m *Delivery) Append(b []byte) []byte {
+	return End(m.appendTail(append(m.appendHead(b), m.Data...)), len(b))
+}
+
+// Seal completes a frame that ends with its last record. It overwrites the first DeliveryHeadSize bytes, and appends any tail.
 func (m *Delivery) Seal(frame []byte) Frame {
 	m.appendHead(frame[:0])
-	return End(frame, 0)
+	return End(m.appendTail(frame), 0)
 }
 
 // Decode reads a body.
@@ -175,7 +252,15 @@ func (m *Delivery) Decode(body []byte) error {
 	*m = Delivery{
 		ID: id, Result: result, CaughtUp: flags&1 != 0, Full: flags&2 != 0, Elsewhere: flags&4 != 0,
 		Released: flags&8 != 0, Onward: flags&16 != 0, Foreign: flags&32 != 0, Extended: flags&128 != 0,
-		Through: c.Commit(), Floor: c.Commit(), Head: c.Commit(), Count: c.U32(), Data: c.Rest(),
+		Through: c.Commit(), Floor: c.Commit(), Head: c.Commit(), Count: c.U32(),
+	}
+	if flags&64 == 0 {
+		m.Data = c.Rest()
+	} else {
+		m.Data = c.Bytes(c.Len() - DeliveryTailSize)
+		m.View, m.Accepted = c.place()
+		more := c.U8()
+		m.Earlier, m.Sure = more&1 != 0, more&2 != 0
 	}
 	return c.Finish("delivery")
 }
@@ -213,23 +298,30 @@ func (m *Watch) Decode(body []byte) error {
 // Floor covers every discard. Records at or below it, in this answer or any other,
 // are not to be passed on: only a Fetch tells which of them remain.
 //
-//	| id 8 | after 8 | max bytes 4 | wait 4 |
+//	| id 8 | after 8 | max bytes 4 | wait 4 | view 8, unless it is 0 |
 type Tail struct {
 	ID             uint64
 	After          Commit
 	MaxBytes, Wait uint32
+	View           ViewID // of After, as an earlier answer gave it
 }
 
 // Append appends the frame.
 func (m *Tail) Append(b []byte) []byte {
 	out := AppendU64(le.AppendUint64(Begin(b, TypeTail), m.ID), m.After)
-	return End(le.AppendUint32(le.AppendUint32(out, m.MaxBytes), m.Wait), len(b))
+	if out = le.AppendUint32(le.AppendUint32(out, m.MaxBytes), m.Wait); m.View != 0 {
+		out = AppendU64(out, m.View)
+	}
+	return End(out, len(b))
 }
 
 // Decode reads a body.
 func (m *Tail) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Tail{ID: c.U64(), After: c.Commit(), MaxBytes: c.U32(), Wait: c.U32()}
+	if c.Len() > 0 {
+		m.View = ViewID(c.U64())
+	}
 	return c.Finish("tail")
 }
 

@@ -1,15 +1,36 @@
 package wire
 
-// A ViewID is drawn at random when a view opens, from format 5 on. Two copies of a cluster that have
-// parted may use the same view numbers and commit numbers, but never the same ViewID, so a ViewID
-// and a commit number name one record of one history. 0 stands for any view before format 5.
+// A ViewID names a view, from format 5 on, and is random. Two copies of a cluster that have parted may use
+// the same view numbers and commit numbers, but never the same ViewID, so a ViewID and a commit number name
+// one record of one history. 0 is no view.
 type ViewID uint64
 
 // A Place is where a reader stands in one group's log. A cursor has one for each group.
 type Place struct {
-	View  ViewID // the view that gave out After; 0 if the reader does not know it
+	// View gave out After, or is a later view of the same history. It is 0 if the reader does not know it.
+	View  ViewID
 	After Commit // the reader has had every record through here
 	// Accepted is the commit number at which the reader began, or last agreed to skip records.
 	// It has been told of every loss that happened by then, and of no later one.
 	Accepted Commit
 }
+
+// At returns the place of the same reader after another commit number, for which View must vouch.
+// It leaves out what makes no difference there.
+func (p Place) At(after Commit) Place {
+	if after == 0 {
+		return Place{}
+	}
+	if p.After = after; p.Accepted <= after {
+		p.Accepted = 0 // no loss is earlier than the commit of its record
+	}
+	return p
+}
+
+// Bare reports whether the place is only a commit number, which is all that formats before 5 know.
+func (p Place) Bare() bool { return p.View == 0 && p.Accepted == 0 }
+
+// appendPlace appends what a frame adds to a commit number to make it a place.
+func appendPlace(b []byte, p Place) []byte { return AppendU64(AppendU64(b, p.View), p.Accepted) }
+
+func (c *Cursor) place() (view ViewID, accepted Commit) { return ViewID(c.U64()), c.Commit() }

@@ -244,7 +244,7 @@ func (b *Broker) ownPosition(p *wire.Position) *consumer {
 	switch {
 	case c.owner != string(cmd.Name) || c.created > cmd.Heard:
 		return nil
-	case p.Op != wire.PositionDelete && (c.prefix != string(p.Prefix) || p.Commit > b.commit):
+	case p.Op != wire.PositionDelete && (c.prefix != string(p.Prefix) || p.Commit > b.commit || b.isLost(p.Place())):
 		return nil
 	case p.Op == wire.PositionAdvance && p.Made != 0 && c.created > p.Made:
 		return nil
@@ -282,7 +282,7 @@ func (b *Broker) peekPosition(dst []byte, p *wire.Position) []byte {
 	}
 	if c := b.ownPosition(p); c != nil && b.isSettled(c, p) {
 		a.Result, a.Commit = wire.OK, c.position
-		c.describe(&a, p)
+		b.describe(c, &a, p, b.commit)
 	}
 	return a.Append(dst)
 }

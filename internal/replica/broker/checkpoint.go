@@ -25,7 +25,7 @@ import (
 //	| sections, from format 2 on |
 //
 //	topic:      | name | records | first | last | maker 8, from format 2 on |; first and last are a series
-//	consumer:   | name | prefix | owner | position | updated | created, waived, opened and gateway, from format 2 on |
+//	consumer:   | name | prefix | owner | position | updated | created, two lossFields and gateway, from format 2 on |
 //	revocation: | key 16 | issued before | name, or from format 2 on its commit |
 //	            from format 2 on, the list follows the last revocation of an edge
 //	mark:       | commit | last record | bytes | time |

@@ -43,8 +43,8 @@ type consumer struct {
 	position wire.Commit
 	updated  time.Duration
 	created  wire.Commit // a commit number; 0 if it was made in format 1
-	waived   wire.Commit // see waiver
-	opened   wire.Commit // likewise
+	acceptance
+	waiver // before format 5
 	sharing
 	everywhere bool // see wire.Positioned.Everywhere
 }
@@ -240,6 +240,14 @@ func (v *consumersView) sorted(page ConsumerPage) []*consumer {
 	return least.Of(wanted, page.Limit, func(a, b *consumer) int { return a.compare(b.consumerName) })
 }
 
+// lossFields returns the two numbers that a checkpoint has for what a position knows of losses.
+func (c *consumer) lossFields(format wire.Format) (first, second *wire.Commit) {
+	if format < wire.Format5 {
+		return &c.waived, &c.opened
+	}
+	return &c.accepted, &c.spared
+}
+
 func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
 	list := v.sorted(ConsumerPage{Limit: MaxConsumers, Ended: true})
 	e.Uint(uint64(len(list)))
@@ -249,7 +257,8 @@ func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
 		e.Bytes([]byte(c.owner))
 		e.Uints(uint64(c.position), uint64(c.updated))
 		if format >= wire.Format2 {
-			e.Uints(uint64(c.created), uint64(c.waived), uint64(c.opened))
+			first, second := c.lossFields(format)
+			e.Uints(uint64(c.created), uint64(*first), uint64(*second))
 			e.Bool(c.gateway != "")
 		}
 		if format >= wire.Format3 {
@@ -268,7 +277,8 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 			position: wire.Commit(d.Uint()), updated: time.Duration(bounded(d)),
 		}
 		if format >= wire.Format2 {
-			v.created, v.waived, v.opened = wire.Commit(d.Uint()), wire.Commit(d.Uint()), wire.Commit(d.Uint())
+			first, second := v.lossFields(format)
+			v.created, *first, *second = wire.Commit(d.Uint()), wire.Commit(d.Uint()), wire.Commit(d.Uint())
 			if d.Bool() {
 				v.gateway = v.owner
 			}

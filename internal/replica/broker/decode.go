@@ -33,7 +33,7 @@ func (d *Decoder) View() logread.View {
 	defer d.broker.mu.Unlock()
 	v := &d.broker.visible
 	view := logread.View{Op: v.op, Commit: v.commit, Floor: v.floor.commit, Released: v.floor.lastRecord, Gone: v.gone, Parcels: v.parcels, Discards: v.discards}
-	view.Skips, view.Holds = v.skips, d.broker.holds
+	view.Skips, view.Views, view.Holds = v.skips, v.views, d.broker.holds
 	view.Falls = v.dates.falls
 	if v.ledger != nil {
 		view.Ledger = v.ledger

@@ -17,6 +17,7 @@ type deletion struct {
 	discard  bool        // topics with retained records go too
 	through  wire.Commit // no topic goes that has a later record
 	released wire.Commit // the last record of those found so far
+	loss     lossMark    // goes with released
 	removing bool        // it is in its second pass
 	visited  int         // topics, in this pass
 	excused  int         // shelves of positions, between the passes
@@ -24,7 +25,7 @@ type deletion struct {
 
 const (
 	// One step looks at deletionStep topics, and one that is to go counts as deletedTopicCost of them.
-	// So does a position that needs a waiver, and any other counts as positionCost.
+	// So does a position that must be spared, and any other counts as positionCost.
 	// An entry that has commands takes an eighth of a step.
 	deletionStep     = 1 << 15
 	deletedTopicCost = 64
@@ -81,7 +82,7 @@ func (b *Broker) continueDeletions(work int) {
 // visitToDelete reports whether the topic is one of those that go.
 func (b *Broker) visitToDelete(d *deletion, ref flat.Ref) bool {
 	r, t := &b.release, *b.topics.pool.At(ref)
-	if t.name != 0 && t.last > d.through && !d.removing && b.format >= wire.Format4 && t.first <= b.discards.Of(b.topics.name(ref)) {
+	if t.name != 0 && t.last > d.through && !d.removing && b.format == wire.Format4 && t.first <= b.discards.Of(b.topics.name(ref)) {
 		e, _ := r.ledger.topic(ref) // it stays, and missesDiscarded must find it
 		e.oldest, e.newest = t.first, t.last
 		r.ledger.set(&b.topics, ref, e)
@@ -99,8 +100,17 @@ func (b *Broker) visitToDelete(d *deletion, ref flat.Ref) bool {
 		r.kept.releases++
 	}
 	r.silences.forget(ref, t.last)
-	b.topics.pool.Edit(ref).first, d.released = t.last+1, max(d.released, t.last)
-	r.ledger.set(&b.topics, ref, extent{began: 1, released: t.last, oldest: none, newest: t.last})
+	e, _ := r.ledger.topic(ref)
+	if !t.empty() {
+		e.loss = b.markRelease(b.topics.name(ref), e, t.last, true, b.moment(b.commit)+1)
+	} else if b.format >= wire.Format5 {
+		e.loss = markLoss(e.loss.moment(t.last), true)
+	}
+	b.topics.pool.Edit(ref).first, d.released, d.loss = t.last+1, max(d.released, t.last), max(d.loss, e.loss)
+	if d.loss != 0 {
+		d.loss = max(d.loss, markLoss(d.released, true)) // a topic that was found before format 5 has no mark
+	}
+	r.ledger.set(&b.topics, ref, extent{began: 1, released: t.last, oldest: none, newest: t.last, loss: e.loss})
 	return true
 }
 
@@ -140,7 +150,7 @@ func (b *Broker) forgetPrefix(d *deletion, work int) int {
 
 // vaguer returns what the ledger is to remember in the end, and those items of it that are new.
 func (d *deletion) vaguer(l *ledger) (all, changed forgottenList) {
-	all = l.forgotten.with(d.prefix, d.released)
+	all = l.forgotten.with(forgotten{d.prefix, d.released, d.loss})
 	changed = forgottenList{all[len(all)-1]}
 	if merged := len(all) == len(l.forgotten); merged {
 		changed = append(changed, all[0])
@@ -148,39 +158,23 @@ func (d *deletion) vaguer(l *ledger) (all, changed forgottenList) {
 	return all, changed
 }
 
-// excuse gives a position that has missed nothing a waiver for what the ledger is about to
+// excuse keeps a position that has missed nothing from suffering for what the ledger is about to
 // forget. It reports whether that concerned the position at all.
 func (b *Broker) excuse(ref flat.Ref, vaguer, changed forgottenList) bool {
-	l, c := b.release.ledger, b.consumers.pool.At(ref)
-	prefix := []byte(c.prefix)
-	if changed.widen(noRecords, prefix).released <= c.position {
+	c := b.consumers.pool.At(ref)
+	if changed.widen(noRecords, []byte(c.prefix)).released <= c.position {
 		return false
 	}
-	if exact := l.prefix(prefix); !l.misses(exact, c.position, c.waived) && !b.missesDiscarded(c) {
-		b.waive(ref, max(c.waived, vaguer.widen(exact, prefix).released))
+	if b.format < wire.Format5 {
+		b.waiveDeletion(ref, vaguer)
+		return true
 	}
+	var moment wire.Commit
+	for _, f := range changed {
+		moment = max(moment, f.loss.moment(f.released))
+	}
+	b.spare(ref, moment)
 	return true
-}
-
-// missesDiscarded reports whether a position may have yet to pass a discarded record of a topic that
-// stays. The ledger shows that as released only when the sweep has come to it. Format 3 did not look.
-func (b *Broker) missesDiscarded(c *consumer) bool {
-	l, passed, reach := b.release.ledger, max(c.position, c.waived), b.discards.Reach([]byte(c.prefix))
-	var within func(to link) bool
-	within = func(to link) bool {
-		switch n := l.at(to); {
-		case n.oldest > reach:
-			return false
-		case to&leafLink == 0:
-			return within(n.children[0]) || within(n.children[1])
-		default:
-			ref := flat.Ref(to &^ leafLink)
-			through := b.discards.Of(b.topics.name(ref))
-			return n.oldest <= through && b.release.silences.around(ref, through).from > passed
-		}
-	}
-	top := l.beneath([]byte(c.prefix))
-	return b.format >= wire.Format4 && reach > passed && top != 0 && within(top)
 }
 
 // excuseNewcomer is for a position that has just been made, perhaps on a shelf that a deletion has passed.
@@ -193,11 +187,11 @@ func (b *Broker) excuseNewcomer(ref flat.Ref) {
 
 // A deleted topic stays in the checkpoint's list, without a name. Its count of records is the number of the next free one.
 //
-//	| the first free topic | (prefix | discard | through | released | removing | visited | excused)... |
+//	| the first free topic | (prefix | discard | through | released | removing | visited | excused | loss, from format 5 on)... |
 var deletionsSection = section{
 	name: "deletions", since: wire.Format3,
 	capture: func(b *Broker) image {
-		free, list := b.topics.free, slices.Clone(b.deletions)
+		free, list, format := b.topics.free, slices.Clone(b.deletions), b.format
 		if free == 0 && len(list) == 0 {
 			return image{}
 		}
@@ -209,6 +203,7 @@ var deletionsSection = section{
 				e.Uints(uint64(d.through), uint64(d.released))
 				e.Bool(d.removing)
 				e.Uints(uint64(d.visited), uint64(d.excused))
+				d.loss.encode(e, format, d.released)
 			}
 		}}
 	},
@@ -226,6 +221,8 @@ var deletionsSection = section{
 				prefix: string(text(d)), discard: d.Bool(), through: wire.Commit(d.Uint()), released: wire.Commit(d.Uint()),
 				removing: d.Bool(), visited: int(d.AtMost("a topic number", uint64(t.slots))), excused: int(d.AtMost("a shelf", shelfCount)),
 			})
+			last := &b.deletions[len(b.deletions)-1]
+			last.loss = decodeLoss(d, b.format, last.released)
 		}
 	},
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
 )
 
 // manyTopics returns a primary in whose ledger are so many topics under each prefix, each with one unread record.
@@ -110,7 +111,11 @@ func BenchmarkLongestEntryOfADeletion(b *testing.B) {
 // overtaken returns a position whose reader would be told that records were released ahead of it, or nil.
 func (p *primary) overtaken() *consumer {
 	for _, c := range p.consumers.all() {
-		if l := p.release.ledger; l.misses(l.prefix([]byte(c.prefix)), c.position, c.waived) {
+		known := c.acceptance
+		if p.format < wire.Format5 {
+			known = c.waiverAsAcceptance()
+		}
+		if p.release.ledger.lacks(c.search(known)) != logread.LacksNone {
 			return c
 		}
 	}
@@ -131,13 +136,20 @@ func listeners(t *testing.T, count int) *primary {
 }
 
 func TestADeletionExcusesAFewPositionsWithEachEntry(t *testing.T) {
+	for _, format := range []wire.Format{wire.Format3, wire.Format5} {
+		testDeletionExcuses(t, format)
+	}
+}
+
+func testDeletionExcuses(t *testing.T, format wire.Format) {
 	const count = 5000
 	p := listeners(t, count)
+	p.head.Format = uint8(format)
 	backup, before := New(), p.commit-1
 	for commands, late := p.operatorNow(AppendDropTopics(nil, "commands/", true)), 0; commands != nil || p.Deleting(); commands, late = nil, late+1 {
-		waivers := len(p.release.ledger.waivers)
+		listed := len(p.release.ledger.positions)
 		p.commitEntry(commands)
-		if excused := len(p.release.ledger.waivers) - waivers; excused > 2*deletionStep/deletedTopicCost {
+		if excused := len(p.release.ledger.positions) - listed; excused > 2*deletionStep/deletedTopicCost {
 			t.Fatalf("one entry excused %d positions", excused)
 		}
 		loaded, err := Load(bytes.NewReader(checkpoint(t, p.Broker)))

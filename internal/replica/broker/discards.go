@@ -28,33 +28,34 @@ func (b *Broker) discard(prefix string) error {
 	if heard := b.walk.command.Heard; heard != 0 {
 		d.Through = min(heard, d.Through)
 	}
-	others := slices.DeleteFunc(slices.Clone(b.discards.List), func(old logread.Discard) bool {
-		return old.Through <= d.Through && hasPrefix([]byte(old.Prefix), prefix)
-	})
+	// An earlier discard that this one takes in still says when its records were lost, so it stays while there is room.
+	others := slices.Clone(b.discards.List)
+	if b.format < wire.Format5 || len(others) == maxDiscards {
+		others = slices.DeleteFunc(others, func(old logread.Discard) bool {
+			return old.Through <= d.Through && hasPrefix([]byte(old.Prefix), prefix)
+		})
+	}
 	if len(others) == maxDiscards {
 		return ErrTooManyDiscards
 	}
+	if d.Moment = d.Through; b.format >= wire.Format5 {
+		d.Moment = b.release.ledger.noteDiscard(b.walk.at)
+	}
 	b.discards = logread.NewDiscards(append(others, d))
 	if b.format < wire.Format4 {
-		b.excuseWiderPositions(d)
+		b.waiveDiscard(d)
 	}
 	b.fold(xxh3.HashString(prefix), uint64(d.Through))
 	return nil
 }
 
-// excuseWiderPositions is format 3's rule that a consumer of more than the discarded prefix
-// goes on with the rest. Its reader is only told "released".
-func (b *Broker) excuseWiderPositions(d logread.Discard) {
-	ledger := b.release.ledger
-	for length := range len(d.Prefix) {
-		wider := []byte(d.Prefix[:length])
-		for _, ref := range b.consumers.followers[string(wider)] {
-			c := b.consumers.pool.At(ref)
-			if c.position < d.Through && !ledger.misses(ledger.prefix(wider), c.position, c.waived) {
-				b.waive(ref, max(c.waived, d.Through))
-			}
-		}
-	}
+// noteDiscard returns the moment of a discard whose command has a commit number.
+func (l *ledger) noteDiscard(at wire.Commit) wire.Commit {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lastLoss = max(l.lastLoss+1, at)
+	l.lastDiscard = l.lastLoss
+	return l.lastLoss
 }
 
 // forgetDiscards drops those whose records the log no longer has, and the ledger
@@ -66,11 +67,11 @@ func (b *Broker) forgetDiscards() {
 	}
 }
 
-// | (prefix | through | at)... |
+// | (prefix | through | at | moment, from format 5 on)... |
 var discardsSection = section{
 	name: "discards", since: wire.Format3,
 	capture: func(b *Broker) image {
-		list := b.discards.List
+		list, format := b.discards.List, b.format
 		if len(list) == 0 {
 			return image{}
 		}
@@ -79,13 +80,20 @@ var discardsSection = section{
 			for _, d := range list {
 				e.Bytes([]byte(d.Prefix))
 				e.Uints(uint64(d.Through), uint64(d.At))
+				if format >= wire.Format5 {
+					e.Uint(uint64(d.Moment))
+				}
 			}
 		}}
 	},
 	load: func(b *Broker, d *flat.Decoder) {
 		var list []logread.Discard
 		for range d.List("discards", maxDiscards) {
-			list = append(list, logread.Discard{Prefix: string(text(d)), Through: wire.Commit(d.Uint()), At: wire.Commit(d.Uint())})
+			v := logread.Discard{Prefix: string(text(d)), Through: wire.Commit(d.Uint()), At: wire.Commit(d.Uint())}
+			if v.Moment = v.Through; b.format >= wire.Format5 {
+				v.Moment = wire.Commit(d.Uint())
+			}
+			list = append(list, v)
 		}
 		b.discards = logread.NewDiscards(list)
 	},

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -13,7 +12,7 @@ import (
 // fetchAll reads to the head as a client does, a record at a time.
 func (p *primary) fetchAll(t *testing.T, fetch wire.Fetch) (payloads string, last wire.Delivery) {
 	t.Helper()
-	for released := false; ; fetch.After, fetch.Onward = last.Through, last.Onward {
+	for released := false; ; fetch.Onward = last.Onward && last.View == 0 {
 		q := logread.Query{Fetch: fetch}
 		q.Limit = 1
 		if err := p.NewReader(&p.log).Serve(&q); err != nil {
@@ -23,11 +22,14 @@ func (p *primary) fetchAll(t *testing.T, fetch wire.Fetch) (payloads string, las
 		last.Released = released
 		if last.Count > 0 {
 			var r wire.Record
-			_, _ = r.NextStamped(q.Frame[wire.DeliveryHeadSize:])
+			_, _ = r.NextStamped(q.Answer.Data)
 			payloads += string(r.Payload) + " "
 		}
 		if last.Result != wire.OK || last.Through >= last.Head {
 			return payloads, last
+		}
+		if fetch.After = last.Through; last.View != 0 {
+			fetch.SetPlace(last.Place())
 		}
 	}
 }
@@ -72,47 +74,41 @@ func TestDiscardedRecordsAreNotReadFromTheLog(t *testing.T) {
 	}
 }
 
-func TestInFormat3AWiderConsumerGoesOnAfterADiscard(t *testing.T) {
+// Format 3 let such a consumer go on. That waiver also hid later losses, so it no longer counts.
+func TestAWiderConsumerIsToldOfADiscardOfFormat3(t *testing.T) {
 	p := releasingPrimary()
 	p.operate(t, "wide", false, wire.PositionOpen, "", 0)
-	p.operate(t, "same", false, wire.PositionOpen, "junk/", 0)
-	p.put(t, "junk/1")
-	p.put(t, "junk/busy")
-	p.put(t, "a/1")
-	discard := p.operatorNow(AppendDropTopics(nil, "junk/", true))
-	p.answered(t, p.visitNow("gw", newWrite("junk/busy", "unseen")))
-	p.commitEntry(discard)
-
-	check := func(when string) {
-		p.requireRestartChangesNothing(t)
-		as := func(owner, prefix string) wire.Fetch {
-			return wire.Fetch{After: 1, Made: p.commit, Reader: wire.ReaderOf(wire.KeyOf(owner)), Prefix: []byte(prefix)}
-		}
-		if got, last := p.fetchAll(t, as("wide", "")); got != "a/1 unseen " || last.Result != wire.OK || !last.Released {
-			t.Errorf("%s, the wider consumer gets %q and %+v", when, got, last)
-		}
-		if got, last := p.fetchAll(t, as("same", "junk/")); got != "" || last.Result != wire.Truncated {
-			t.Errorf("%s, the consumer of the discarded prefix gets %q and %v", when, got, last.Result)
-		}
-	}
-	check("at once")
-	p.dropLog(t)
-	check("once the log has gone")
-}
-
-func TestALimitThatTookNoRecordDoesNotTruncateAWiderConsumer(t *testing.T) {
-	p := releasingPrimary()
-	p.operate(t, "wide", false, wire.PositionOpen, "", 0)
-	p.commitEntry(p.operatorNow(AppendConfigure(nil, Limits{MaxAge: time.Second}, FieldMaxAge)))
-	p.pass(5 * time.Second)
-	p.commitEntry(p.operatorNow(AppendConfigure(nil, Limits{}, FieldMaxAge)))
 	p.put(t, "junk/1")
 	p.put(t, "a/1")
 	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "junk/", true)))
-	p.pass(2 * time.Second)
-	got, last := p.fetchAll(t, wire.Fetch{After: 1, Made: p.commit, Reader: wire.ReaderOf(wire.KeyOf("wide"))})
-	if got != "a/1 " || last.Result != wire.OK {
-		t.Errorf("it gets %q and %v", got, last.Result)
+	for _, format := range []wire.Format{wire.Format4, wire.Format5} {
+		p.head.Format = uint8(format)
+		p.pass(time.Second)
+		p.requireRestartChangesNothing(t)
+		read := p.readFrom("wide", false)
+		if got, last := p.fetchAll(t, read); got != "" || last.Result != wire.Truncated {
+			t.Errorf("in format %d it gets %q and %v", format, got, last.Result)
+		}
+		read.Onward = true
+		if got, last := p.fetchAll(t, read); got != "a/1 " || last.Result != wire.OK || !last.Released {
+			t.Errorf("in format %d, one that skips gets %q and %+v", format, got, last)
+		}
+	}
+}
+
+func TestALimitThatTookNoRecordDoesNotTruncateANewConsumer(t *testing.T) {
+	for _, format := range []wire.Format{wire.Format4, wire.Format5} {
+		p := releasingPrimary()
+		p.head.Format = uint8(format)
+		p.expire()
+		p.put(t, "junk/1")
+		p.put(t, "a/1")
+		p.commitEntry(p.operatorNow(AppendDropTopics(nil, "junk/", true)))
+		p.operate(t, "wide", false, wire.PositionOpen, "", 0)
+		p.pass(2 * time.Second)
+		if got, last := p.fetchAll(t, p.readFrom("wide", false)); got != "a/1 " || last.Result != wire.OK {
+			t.Errorf("in format %d it gets %q and %v", format, got, last.Result)
+		}
 	}
 }
 
@@ -143,8 +139,18 @@ func (p *primary) dropLog(t *testing.T) {
 }
 
 func TestADiscardStopsOnlyTheWiderConsumersThatMissedItsRecords(t *testing.T) {
+	inFormats4And5(t, testWiderConsumersOfADiscard)
+}
+
+func inFormats4And5(t *testing.T, test func(*testing.T, wire.Format)) {
+	for _, format := range []wire.Format{wire.Format4, wire.Format5} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { test(t, format) })
+	}
+}
+
+func testWiderConsumersOfADiscard(t *testing.T, format wire.Format) {
 	p := releasingPrimary()
-	p.head.Format = uint8(wire.Format4)
+	p.head.Format = uint8(format)
 	p.operate(t, "behind", false, wire.PositionOpen, "", 0)
 	p.operate(t, "ahead", false, wire.PositionOpen, "", 0)
 	p.operate(t, "ahead", false, wire.PositionAdvance, "", p.put(t, "junk/1"))
@@ -212,23 +218,32 @@ func TestAReadFromATimeIsToldOfNewerDiscardedRecordsOnly(t *testing.T) {
 }
 
 // Once the topics and their log are gone, one number stands for the last record of them all.
-func TestAReaderThatHadEveryRecordOfADeletedTopicIsNotTruncated(t *testing.T) {
+func TestAReaderOfADeletedTopicIsToldThatItMayHaveMissedRecords(t *testing.T) {
 	p := releasingPrimary()
-	p.head.Format = uint8(wire.Format4)
+	p.head.Format = uint8(wire.Format5)
 	after := p.put(t, "m/a")
-	p.put(t, "m/b")
+	last := p.put(t, "m/b")
 	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "m/", true)))
 	p.dropLog(t)
-	var shown error
-	if _, last := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte("m/a")}); last.Result != wire.OK {
-		shown = fmt.Errorf("a reader that missed nothing is told %v", last.Result)
+	p.requireRestartChangesNothing(t)
+	if _, got := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte("m/a")}); got.Result != wire.Truncated || got.Sure {
+		t.Errorf("a reader that missed nothing, which the cluster cannot know, is told %+v", got)
 	}
-	knownbug.Expect(t, shown)
+	if _, got := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte("m/")}); got.Result != wire.Truncated || !got.Sure {
+		t.Errorf("a reader that missed the last record is told %+v", got)
+	}
+	if _, got := p.fetchAll(t, wire.Fetch{After: last, Prefix: []byte("m/a")}); got.Result != wire.OK || got.Released {
+		t.Errorf("a reader that has passed them all is told %+v", got)
+	}
 }
 
 func TestADeletionsWaiverHidesNoDiscardedRecordOfATopicThatStays(t *testing.T) {
+	inFormats4And5(t, testDeletionBesideADiscard)
+}
+
+func testDeletionBesideADiscard(t *testing.T, format wire.Format) {
 	p := newPrimary2(nil)
-	p.head.Format = uint8(wire.Format4)
+	p.head.Format = uint8(format)
 	for _, name := range []string{"behind", "ahead"} {
 		p.operate(t, name, false, wire.PositionOpen, "c/busy", 0)
 	}
@@ -247,26 +262,23 @@ func TestADeletionsWaiverHidesNoDiscardedRecordOfATopicThatStays(t *testing.T) {
 		}
 		p.pass(2 * time.Second)
 	}
-	if p.consumers.pool.At(p.consumers.byName[consumerName{name: "ahead"}]).waived == 0 {
+	if c := p.consumers.pool.At(p.consumers.byName[consumerName{name: "ahead"}]); c.waived == 0 && c.spared == 0 {
 		t.Error("the one that missed nothing has no waiver for when the log has gone")
 	}
 }
 
-// See journal/bugs/waiver-of-format-3-hides-discard.md.
 func TestADiscardOfFormat3HidesNoLaterOneFromAWiderConsumer(t *testing.T) {
-	p := releasingPrimary()
-	p.operate(t, "r", false, wire.PositionOpen, "", 0)
-	p.put(t, "a/1")
-	p.put(t, "b/1")
-	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "b/", true)))
-	p.head.Format = uint8(wire.Format4)
-	p.commitEntry(nil)
-	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "a/", true)))
-	var shown error
-	if _, last := p.fetchAll(t, p.readFrom("r", false)); last.Result != wire.Truncated {
-		if shown = fmt.Errorf("its reader gets %v", last.Result); !last.Released {
-			t.Error("its reader is told nothing")
+	inFormats4And5(t, func(t *testing.T, format wire.Format) {
+		p := releasingPrimary()
+		p.operate(t, "r", false, wire.PositionOpen, "", 0)
+		p.put(t, "a/1")
+		p.put(t, "b/1")
+		p.commitEntry(p.operatorNow(AppendDropTopics(nil, "b/", true)))
+		p.head.Format = uint8(format)
+		p.commitEntry(nil)
+		p.commitEntry(p.operatorNow(AppendDropTopics(nil, "a/", true)))
+		if _, last := p.fetchAll(t, p.readFrom("r", false)); last.Result != wire.Truncated {
+			t.Errorf("its reader gets %v", last.Result)
 		}
-	}
-	knownbug.Expect(t, shown)
+	})
 }

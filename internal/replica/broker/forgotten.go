@@ -12,6 +12,11 @@ import (
 type forgotten struct {
 	prefix   string
 	released wire.Commit
+	loss     lossMark
+}
+
+func (f *forgotten) overlaps(prefix string) bool {
+	return strings.HasPrefix(prefix, f.prefix) || strings.HasPrefix(f.prefix, prefix)
 }
 
 // maxForgotten bounds those. Beyond it, the two oldest become their common prefix.
@@ -19,19 +24,22 @@ const maxForgotten = 64
 
 // forget is for a ledger that no other goroutine has seen.
 func (l *ledger) forget(prefix string, released wire.Commit) {
-	l.forgotten = l.forgotten.with(prefix, released)
+	l.forgotten = l.forgotten.with(forgotten{prefix: prefix, released: released})
 }
 
 // A forgottenList is never changed.
 type forgottenList []forgotten
 
-func (list forgottenList) with(prefix string, released wire.Commit) forgottenList {
-	if released == 0 {
+func (list forgottenList) with(f forgotten) forgottenList {
+	if f.released == 0 {
 		return list
 	}
-	list = append(slices.Clone(list), forgotten{prefix, released})
+	list = append(slices.Clone(list), f)
 	if len(list) > maxForgotten {
 		a, b := list[0], &list[1]
+		if a.loss|b.loss != 0 {
+			b.loss = markLoss(max(a.loss.moment(a.released), b.loss.moment(b.released)), a.loss.exact() && b.loss.exact())
+		}
 		for b.released = max(a.released, b.released); !strings.HasPrefix(a.prefix, b.prefix); {
 			b.prefix = b.prefix[:len(b.prefix)-1]
 		}

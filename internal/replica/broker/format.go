@@ -66,6 +66,7 @@ func (b *Broker) enterFormat4() {
 func (b *Broker) enterFormat5() {
 	b.format = wire.Format5
 	b.adoptOldRestore()
+	b.replaceWaivers()
 	b.fold(uint64(b.format), uint64(b.commit))
 }
 

@@ -59,7 +59,7 @@ func (l *memoryLog) trim(floor wire.Commit) {
 // seal makes the entry that follows previous.
 func seal(previous vsr.Header, now time.Duration, numbers int, body []byte) vsr.Entry {
 	h := vsr.Header{
-		Op: previous.Op + 1, Kind: vsr.KindBatch, Format: previous.Format, Clock: previous.Clock,
+		View: previous.View, Op: previous.Op + 1, Kind: vsr.KindBatch, Format: previous.Format, Clock: previous.Clock,
 		Time: now, Numbers: uint32(numbers), Last: previous.Last + wire.Commit(numbers),
 	}
 	return vsr.Seal(h, append(make([]byte, vsr.HeaderSize, vsr.HeaderSize+len(body)), body...))

@@ -8,7 +8,6 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
-	"corvale.example/harrowgate/internal/replica/logread"
 )
 
 // A ledger says which records have been released, topic by topic, and answers
@@ -28,7 +27,11 @@ type ledger struct {
 	swept     wire.Commit // the bound of the last whole pass of the sweep
 	cut       wire.Commit // the last record that the age and size limits have released, with all before it
 	forgotten forgottenList
-	waivers   map[waiverKey][]waiver
+	positions map[readerKey][]shownPosition
+
+	// From format 5 on: see losses.go.
+	hasMoments            bool
+	lastLoss, lastDiscard wire.Commit
 }
 
 // A link is a fork's number, or a topic's with leafLink set. 0 is neither.
@@ -50,6 +53,7 @@ type extent struct {
 	began, released wire.Commit
 	// Those that remain, as far as the ledger has swept, lie from oldest through newest.
 	oldest, newest wire.Commit
+	loss           lossMark // goes with released
 }
 
 const none = math.MaxUint64
@@ -57,7 +61,7 @@ const none = math.MaxUint64
 var noRecords = extent{began: none, oldest: none}
 
 func (a extent) join(b extent) extent {
-	return extent{min(a.began, b.began), max(a.released, b.released), min(a.oldest, b.oldest), max(a.newest, b.newest)}
+	return extent{min(a.began, b.began), max(a.released, b.released), min(a.oldest, b.oldest), max(a.newest, b.newest), max(a.loss, b.loss)}
 }
 
 // Each byte of a name counts as nine bits, of which the first says that it is there.
@@ -126,6 +130,7 @@ func (l *ledger) set(topics *topics, ref flat.Ref, e extent) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.lastLoss = max(l.lastLoss, e.loss.moment(0))
 	if !entered {
 		l.names = topics.names
 		l.enter(ref, topics.pool.At(ref).name)
@@ -231,26 +236,6 @@ func (l *ledger) prefix(prefix []byte) extent {
 		e = l.at(to).extent
 	}
 	return l.forgotten.widen(e, prefix)
-}
-
-// Account implements logread.Ledger.
-func (l *ledger) Account(read *wire.Fetch) logread.Account {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	e := l.prefix(read.Prefix)
-	a := logread.Account{Began: e.began, Released: e.released, Oldest: e.oldest, Newest: e.newest}
-	list, anonymous := l.waivers[waiverKey{read.Reader, string(read.Prefix)}], read.Made == wire.MadeWhenever
-	for _, w := range list {
-		if w.through == 0 || !w.admits(read) || anonymous && w.contested(list, read.After, e.oldest) {
-			continue
-		}
-		a.Lacking = a.Lacking || read.After == w.position || read.After < w.through
-		if !l.misses(e, read.After, w.through) {
-			a.Placed = a.Placed || !anonymous || read.After == w.position
-			a.Waived, a.WaivedThrough = true, max(a.WaivedThrough, w.through)
-		}
-	}
-	return a
 }
 
 // Released implements logread.Ledger.

@@ -69,12 +69,7 @@ func (b *Broker) RemainingThrough(commit wire.Commit) (list []Remaining) {
 // Lose records that a topic lacks a record at or below a commit number. Once the floor has passed that number, a
 // reader from before it is told "truncated". One that skips what is released still gets the topic's other records.
 func (b *Broker) Lose(topic string, through wire.Commit) {
-	b.release.ledger.forget(topic, through)
-	for length := range len(topic) + 1 {
-		for _, ref := range b.consumers.followers[topic[:length]] {
-			if b.consumers.pool.At(ref).position < through {
-				b.waive(ref, 0) // a waiver is only for what had gone before the position was made
-			}
-		}
-	}
+	l := b.release.ledger
+	l.lastLoss = b.moment(b.commit) + 1
+	l.lastDiscard, l.forgotten = l.lastLoss, l.forgotten.with(forgotten{topic, through, markLoss(l.lastLoss, false)})
 }

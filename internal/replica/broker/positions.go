@@ -1,12 +1,11 @@
 package broker
 
 import (
-	"slices"
-
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
 )
 
 // The limits on named positions. One more is refused.
@@ -29,23 +28,45 @@ func (b *Broker) position(out *[]byte) {
 	a.Result, a.Commit = b.movePosition(name, &p)
 	if a.Result == wire.OK && p.Op != wire.PositionDelete {
 		b.noteUse(b.consumers.byName[name], &p)
-		b.consumers.pool.At(b.consumers.byName[name]).describe(&a, &p)
+		b.showPosition(b.consumers.byName[name])
+		b.describe(b.consumers.pool.At(b.consumers.byName[name]), &a, &p, b.walk.at)
 	}
 	if a.Result == wire.Fenced && p.Made == wire.MadeToOutbid {
 		a.Holder = b.consumers.pool.At(b.consumers.byName[name]).holder
 	}
 	b.fold(xxh3.Hash(p.Name)+uint64(a.Result), uint64(a.Commit))
 	if out != nil {
+		b.describeRefusal(&a, &p)
 		*out = a.Append(*out)
 	}
 }
 
-// describe completes the answer to an operation that has succeeded.
-func (c *consumer) describe(a *wire.Positioned, p *wire.Position) {
+// describe completes the answer to an operation that has succeeded at a commit number.
+func (b *Broker) describe(c *consumer, a *wire.Positioned, p *wire.Position, at wire.Commit) {
 	if p.Made != 0 {
 		a.Made, a.Everywhere = max(c.created, wire.MadeInFormat1), c.everywhere
+		a.View, a.Accepted, a.Answered = b.views.At(c.position).ID, c.accepted, b.views.Place(at)
 	}
 }
+
+// describeRefusal gives a reader whose place is refused the one from which it can go on.
+func (b *Broker) describeRefusal(a *wire.Positioned, p *wire.Position) {
+	switch {
+	case p.Made == 0 || b.views.Len() == 0:
+		return
+	case a.Result == wire.Invalid && b.isLost(p.Place()):
+		a.Commit = b.views.Shared(p.Place(), b.skips)
+	case a.Result == wire.Truncated:
+		_, lack := b.startFor(p.Prefix, p.Place())
+		a.Commit, a.Accepted, a.Sure = p.Commit, b.moment(b.walk.at), lack == logread.Lacks && p.Share.Count <= 1
+	default:
+		return
+	}
+	a.Made, a.View, a.Answered = wire.MadeInFormat1, b.views.At(a.Commit).ID, b.views.Place(b.walk.at)
+}
+
+// isLost reports whether a place is of another history.
+func (b *Broker) isLost(place wire.Place) bool { return b.views.Shared(place, b.skips) != place.After }
 
 func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result, wire.Commit) {
 	// A name's shares have all in common that is checked here, so the first stands for them.
@@ -67,7 +88,7 @@ func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result,
 			b.dropConsumer(ref)
 		}
 		return wire.OK, 0
-	case p.Commit >= b.walk.at || b.isForeign(p.Commit):
+	case p.Commit >= b.walk.at || b.isForeign(p.Commit) || b.isLost(p.Place()):
 		return wire.Invalid, 0
 	case (ref == 0 || c.created > p.Made) && b.deletedSinceRestore(name, p):
 		return wire.NotFound, 0
@@ -96,7 +117,7 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 	case c.fences(p) && c.holder != 0 && c.created > b.walk.command.Heard && b.format >= wire.Format4:
 		return wire.RetryLater, 0 // the same, where takeShare has dated the holder in a lost history
 	case p.Op == wire.PositionAdvance:
-		b.advanceConsumer(ref, p.Commit)
+		b.advanceConsumer(ref, p.Place())
 		return wire.OK, max(c.position, p.Commit)
 	case p.Op == wire.PositionSettle:
 		for index := range max(c.shares, 1) {
@@ -113,45 +134,47 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 // addConsumer makes a position, and any other shares of its name. Those start at the oldest record.
 func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, wire.Commit) {
 	cmd, count := &b.walk.command, max(p.Share.Count, 1)
-	position, waived, whole := b.place(p.Prefix, p.Commit)
+	start, lack := b.startFor(p.Prefix, p.Place())
 	if since := b.heldSince(name.gateway, string(p.Prefix)); since != 0 && p.Commit == 0 && b.lostSince(p.Prefix, since) {
-		position, waived = min(position, since), min(waived, since) // so that its reader meets the loss
+		start.After, start.Accepted = min(start.After, since), min(start.Accepted, since) // so that its reader meets the loss
 	}
 	switch {
 	case *b.changes.deletion(name) > cmd.Heard:
 		return wire.RetryLater, 0 // it might bring back a position that nobody will ever advance
 	case b.lacksSubscription(name.name):
 		return wire.Forbidden, 0
-	case !whole:
+	case lack != logread.LacksNone:
 		return wire.Truncated, b.gone()
 	case !b.hasPositionRoom(cmd, name, int(count)) && (!b.makeRoom(name.gateway) || !b.hasPositionRoom(cmd, name, int(count))):
 		return wire.Refused, 0
 	}
-	ref := b.makePosition(name, p, position, waived)
+	ref := b.makePosition(name, p, start)
 	if p.Share.Count != 0 {
 		b.takeShare(ref, p)
-		oldest, waived, _ := b.place(p.Prefix, 0)
+		oldest, _ := b.startFor(p.Prefix, wire.Place{})
 		for index := range count {
 			if index != name.index {
-				b.makePosition(name.withIndex(index), p, oldest, waived)
+				b.makePosition(name.withIndex(index), p, oldest)
 			}
 		}
 	}
-	return wire.OK, position
+	return wire.OK, start.After
 }
 
-func (b *Broker) makePosition(name consumerName, p *wire.Position, position, waived wire.Commit) flat.Ref {
-	c := consumer{consumerName: name, prefix: string(p.Prefix), owner: string(b.walk.command.Name), position: position, updated: b.time}
+func (b *Broker) makePosition(name consumerName, p *wire.Position, start wire.Place) flat.Ref {
+	c := consumer{consumerName: name, prefix: string(p.Prefix), owner: string(b.walk.command.Name), position: start.After, updated: b.time}
 	c.shares = p.Share.Count
 	if b.format >= wire.Format2 {
 		c.created, b.changes.position = b.walk.at, b.walk.at
 	}
-	if waived != 0 && slices.Contains(b.changes.abandoned, c.following()) {
-		c.opened = position
+	if b.format < wire.Format5 {
+		c.waiver = b.firstWaiver(&c, start.Accepted)
+	} else {
+		c.accepted = start.Accepted
 	}
 	b.countWaiting(c.gateway, -1)
 	ref := b.consumers.add(c)
-	b.waive(ref, waived)
+	b.showPosition(ref)
 	b.excuseNewcomer(ref)
 	b.countWaiting(c.gateway, +1)
 	return ref
@@ -187,7 +210,7 @@ func (b *Broker) dropConsumer(ref flat.Ref) {
 	gone := *b.consumers.pool.At(ref)
 	b.fold(xxh3.HashString(gone.name), uint64(b.walk.at))
 	b.dropShares(&gone)
-	b.unfile(ref)
+	b.listPosition(ref)
 	b.countWaiting(gone.gateway, -1)
 	b.consumers.remove(ref)
 	b.countWaiting(gone.gateway, +1)

@@ -63,13 +63,14 @@ func (b *Broker) releaseTopics(n int) {
 		s.current = finding{through: b.commit}
 		b.aim()
 	}
+	now := b.moment(b.commit) + 1
 	for ; n > 0 && s.visited < b.topics.slots; n-- {
 		if s.visited%sweepBatch == 0 {
 			r.ledger.prefetch(flat.Ref(s.visited + 1))
 		}
 		s.visited++
 		if ref := flat.Ref(s.visited); !b.topics.pool.At(ref).empty() {
-			if unread := b.releaseTopic(ref); unread <= s.current.through {
+			if unread := b.releaseTopic(ref, now); unread <= s.current.through {
 				s.current = finding{through: unread - 1, topic: ref}
 			}
 		}
@@ -116,9 +117,9 @@ func (b *Broker) aim() {
 	}))
 }
 
-// releaseTopic releases what it can of a topic that is not empty. It returns a
+// releaseTopic releases what it can of a topic that is not empty, at a moment. It returns a
 // commit number at or before its oldest unread record that is not a kept one.
-func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
+func (b *Broker) releaseTopic(ref flat.Ref, now wire.Commit) (unread wire.Commit) {
 	r, t := &b.release, *b.topics.pool.At(ref)
 	b.retireStale(b.topics.name(ref), min(t.last, r.bound.commit))
 	read := b.readThrough(b.topics.name(ref))
@@ -127,15 +128,22 @@ func (b *Broker) releaseTopic(ref flat.Ref) (unread wire.Commit) {
 		if through := max(min(read, r.bound.commit), r.cut.commit); through >= t.first {
 			gap := r.silences.around(ref, through)
 			r.silences.forget(ref, through)
+			var exact wire.Commit // the last record that goes, if that is known
+			if gap.to > gap.from+1 {
+				exact = gap.from
+			}
 			if t.last <= through {
-				gap = silence{t.last, t.last + 1}
+				gap, exact = silence{t.last, t.last + 1}, t.last
 			} else if through == r.cut.commit {
 				gap.from = min(gap.from, r.cut.lastRecord)
 			}
 			if t.first <= r.kept.through {
 				r.kept.releases++
 			}
-			e.began, e.released = min(e.began, t.first), max(e.released, min(gap.from, r.bound.lastRecord))
+			if released := min(gap.from, r.bound.lastRecord); released > e.released {
+				e.released, e.loss = released, b.markRelease(b.topics.name(ref), e, released, released == exact, now)
+			}
+			e.began = min(e.began, t.first)
 			t.first, b.topics.pool.Edit(ref).first = gap.to, gap.to
 		}
 		e.oldest, e.newest = t.first, t.last
@@ -235,13 +243,15 @@ func (b *Broker) renumber(prefix string, left *topics, was []flat.Ref) {
 //	| bound | cut | past marks | swept | forgotten (prefix, released) | leaves | silences | kept |
 //
 //	leaf: | 1 | released | began + 1 | oldest + 1 |
+//
+// From format 5 on a lossMark follows each leaf and each forgotten prefix, and the moments of the last loss and discard end the section.
 var releaseSection = section{name: "release", capture: captureRelease, load: loadRelease}
 
 func captureRelease(b *Broker) image {
 	r, l := b.release, b.release.ledger
 	r.past, r.silences = slices.Clip(r.past), r.silences.clone()
 	swept, forgotten, count, leaves := l.swept, l.forgotten, l.count, l.leaves.Freeze()
-	numbers := seriesOf(b.format)
+	numbers, format, lastLoss, lastDiscard := seriesOf(b.format), b.format, l.lastLoss, l.lastDiscard
 	return image{release: leaves.Release, write: func(e *flat.Encoder) {
 		r.bound.encode(e)
 		r.cut.encode(e)
@@ -250,6 +260,7 @@ func captureRelease(b *Broker) image {
 		for _, f := range forgotten {
 			e.Bytes([]byte(f.prefix))
 			e.Uint(uint64(f.released))
+			f.loss.encode(e, format, f.released)
 		}
 		e.Uint(uint64(count))
 		for i := range count {
@@ -257,10 +268,14 @@ func captureRelease(b *Broker) image {
 			e.Bool(n.name != 0)
 			if n.name != 0 {
 				numbers.write(e, n.released, n.began+1, n.oldest+1)
+				n.loss.encode(e, format, n.released)
 			}
 		}
 		r.silences.encode(e)
 		r.kept.encode(e)
+		if format >= wire.Format5 {
+			e.Uints(uint64(lastLoss), uint64(lastDiscard))
+		}
 	}}
 }
 
@@ -269,20 +284,27 @@ func loadRelease(b *Broker, d *flat.Decoder) {
 	r.bound, r.cut, r.past = decodeMark(d), decodeMark(d), decodeMarks(d)
 	l := &ledger{swept: wire.Commit(d.AtMost("the swept commit number", uint64(b.commit))), cut: r.cut.lastRecord}
 	for range d.List("forgotten prefixes", maxForgotten) {
-		l.forget(string(text(d)), wire.Commit(d.Uint()))
+		f := forgotten{prefix: string(text(d)), released: wire.Commit(d.Uint())}
+		f.loss = decodeLoss(d, b.format, f.released)
+		l.forgotten = l.forgotten.with(f)
 	}
 	numbers := series{steps: r.loadsSteps}
 	for i := range d.List("leaves", uint64(b.topics.slots)) {
 		l.grow(i + 1)
 		if ref := flat.Ref(i + 1); d.Bool() && b.topics.pool.At(ref).name != 0 {
-			l.set(&b.topics, ref, extent{released: numbers.read(d), began: numbers.read(d) - 1, oldest: numbers.read(d) - 1, newest: b.topics.pool.At(ref).last})
+			e := extent{released: numbers.read(d), began: numbers.read(d) - 1, oldest: numbers.read(d) - 1, newest: b.topics.pool.At(ref).last}
+			e.loss = decodeLoss(d, b.format, e.released)
+			l.set(&b.topics, ref, e)
 		}
 	}
 	r.ledger = l
 	r.silences.decode(d, uint64(b.topics.slots))
 	r.kept.decode(d)
-	for ref, c := range b.consumers.all() {
-		b.waive(ref, c.waived)
+	if l.hasMoments = b.format >= wire.Format5; l.hasMoments {
+		l.lastLoss, l.lastDiscard = wire.Commit(bounded(d)), wire.Commit(bounded(d))
+	}
+	for ref := range b.consumers.all() {
+		b.showPosition(ref)
 	}
 }
 

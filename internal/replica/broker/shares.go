@@ -54,7 +54,7 @@ func (b *Broker) dropShares(first *consumer) {
 	for index := range first.shares {
 		ref := b.consumers.byName[first.withIndex(index)]
 		if b.fenceHolder(ref); index > 0 {
-			b.unfile(ref)
+			b.listPosition(ref)
 			b.consumers.remove(ref)
 		}
 	}

@@ -55,7 +55,7 @@ func (r *Request) Parse(frame wire.Frame) (err error) {
 	case wire.TypeTail:
 		var m wire.Tail
 		err = m.Decode(frame.Body())
-		r.fetch = wire.Fetch{ID: m.ID, After: m.After, MaxBytes: m.MaxBytes, Wait: m.Wait}
+		r.fetch = wire.Fetch{ID: m.ID, After: m.After, View: m.View, MaxBytes: m.MaxBytes, Wait: m.Wait}
 	default:
 		r.kind = 0
 	}
@@ -96,7 +96,7 @@ func (s *Scheduler) Begin(link *Link, request *Request) error {
 	}
 	r := &read{kind: request.kind, link: link, began: now}
 	r.Fetch, r.deadline = request.fetch, now+min(time.Duration(request.fetch.Wait)*time.Millisecond, maxWait)
-	r.Prefix = bytes.Clone(r.Prefix)
+	r.Prefix, r.Filter = bytes.Clone(r.Prefix), bytes.Clone(r.Filter)
 	if link.unanswered == wire.MaxFetches || link.room+r.room() > wire.MaxFetchRoom {
 		return ErrFlooded
 	}
@@ -167,8 +167,8 @@ func (s *Scheduler) passed(r *read) {
 	case a.Result != wire.OK || a.Count > 0 || a.Full || a.Released && a.Through > r.After || now >= r.deadline || r.kind == wire.TypeTail:
 		s.finishRead(r)
 	default:
-		r.Onward = a.Onward
-		r.After, r.caughtUp = a.Through, a.Through >= a.Head || r.Until != 0 && a.Through >= r.Until
+		r.GoOn()
+		r.caughtUp = a.Through >= a.Head || r.Until != 0 && a.Through >= r.Until
 		if r.caughtUp {
 			s.waiting = append(s.waiting, r)
 		} else {

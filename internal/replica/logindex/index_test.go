@@ -133,7 +133,7 @@ func (w *world) check(t *testing.T, fetches ...wire.Fetch) {
 		}
 		open = slices.DeleteFunc(open, func(q *logread.Query) bool {
 			var r wire.Record
-			for data := q.Frame[wire.DeliveryHeadSize:]; len(data) > 0; got[q.ID] = append(got[q.ID], r.Commit) {
+			for data := q.Answer.Data; len(data) > 0; got[q.ID] = append(got[q.ID], r.Commit) {
 				data, _ = r.NextStamped(data)
 			}
 			if q.Room != 0 && len(q.Frame) > int(q.Room) {

@@ -1,6 +1,9 @@
 package logread
 
 import (
+	"math"
+	"slices"
+
 	"corvale.example/harrowgate/internal/base/prefixes"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -11,12 +14,15 @@ type Discard struct {
 	Prefix  string
 	Through wire.Commit
 	At      wire.Commit // the commit number of the operator's command
+	// Moment is when the records were lost, as wire.Place.Accepted counts. Before format 5 it is Through.
+	Moment wire.Commit
 }
 
 // Discards is the discards that the log has yet to move past. It never changes.
 type Discards struct {
 	List     []Discard
 	byPrefix prefixes.Map[wire.Commit]
+	lists    prefixes.Map[[]Discard]
 	through  wire.Commit // the highest of them
 }
 
@@ -25,6 +31,7 @@ func NewDiscards(list []Discard) Discards {
 	s := Discards{List: list}
 	for _, d := range list {
 		s.byPrefix.Put(d.Prefix, max(d.Through, s.byPrefix.Get([]byte(d.Prefix))))
+		s.lists.Put(d.Prefix, append(s.lists.Get([]byte(d.Prefix)), d))
 		s.through = max(s.through, d.Through)
 	}
 	return s
@@ -36,26 +43,25 @@ func (s *Discards) Of(topic []byte) (through wire.Commit) {
 	return through
 }
 
+// When returns the moment of the first discard that took a topic's record, or 0 if none has.
+func (s *Discards) When(topic []byte, commit wire.Commit) (moment wire.Commit) {
+	s.lists.Each(topic, func(list []Discard) {
+		if i := slices.IndexFunc(list, func(d Discard) bool { return d.Through >= commit }); i >= 0 && (moment == 0 || list[i].Moment < moment) {
+			moment = list[i].Moment
+		}
+	})
+	return moment
+}
+
 // Reach returns the commit number above which no record of a prefix is discarded.
-func (s *Discards) Reach(prefix []byte) (through wire.Commit) {
+func (s *Discards) Reach(prefix []byte) wire.Commit { return s.ReachBetween(prefix, 0, math.MaxUint64) }
+
+// ReachBetween is Reach, for the discards after one moment and by another.
+func (s *Discards) ReachBetween(prefix []byte, after, by wire.Commit) (through wire.Commit) {
 	for _, d := range s.List {
-		if n := min(len(prefix), len(d.Prefix)); d.Prefix[:n] == string(prefix[:n]) {
+		if n := min(len(prefix), len(d.Prefix)); d.Prefix[:n] == string(prefix[:n]) && after < d.Moment && d.Moment <= by {
 			through = max(through, d.Through)
 		}
 	}
 	return through
-}
-
-// meetDiscarded deals with a discarded record that the query would otherwise take.
-// A reader that is not excused gets what lies before it, and then "truncated".
-func (q *Query) meetDiscarded(r *wire.Record) {
-	switch a := &q.Answer; {
-	case r.Commit <= q.excused:
-		a.Released = true
-	case a.Count > 0:
-		a.Through, q.done = r.Commit-1, true
-	default:
-		a.Floor = max(a.Floor, r.Commit)
-		q.refuse(wire.Truncated)
-	}
 }

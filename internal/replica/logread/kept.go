@@ -17,28 +17,13 @@ import (
 // A Ledger knows which records have been released. It is never older than the
 // View that it came with, and what it has released stays so.
 type Ledger interface {
-	// Account describes a read's prefix to its reader.
-	Account(read *wire.Fetch) Account
+	// Account judges a read of the log from above floor through commit.
+	Account(read *wire.Fetch, commit, floor wire.Commit) Account
 	// Released returns the commit number through which a topic's records are released.
 	Released(topic []byte) wire.Commit
 	// Topics lists those of a prefix that may have kept records, or returns nil
 	// if they are more than most.
 	Topics(prefix []byte, most int) [][]byte
-}
-
-// An Account bounds the commit numbers of a prefix's records.
-type Account struct {
-	Began, Released wire.Commit // of those that have been released; Released is 0 if none has
-	Oldest, Newest  wire.Commit // of those that are kept
-	// Waived says that the reader comes from a named position which began after they
-	// were released, so that it has not missed them.
-	Waived        bool
-	WaivedThrough wire.Commit
-	// Placed says that it names that position, or starts just there. Only then may it pass a discard.
-	Placed bool
-	// Lacking says that the reader is at a position with a waiver, or has yet to pass what it
-	// waives. It holds even if later records have been released too, which the log may still have.
-	Lacking bool
 }
 
 // A Parcel is kept records: copies, in a later entry, of those that remained in
@@ -117,31 +102,6 @@ func (r *Reader) unpack(p *Parcel) ([]wire.Record, error) {
 	return u.records, nil
 }
 
-// judge decides what a query that starts below View.Gone is owed, and where it starts.
-func (q *Query) judge(v *View) {
-	a, below := v.Ledger.Account(&q.Fetch), q.After < v.Floor
-	lost := a.Released > 0 && a.Began <= v.Floor // or else the log still has them
-	switch {
-	case a.Waived && (a.Placed || q.After >= q.discarded):
-		q.sift, q.excused, q.Answer.Released = a.Released, a.WaivedThrough, a.Lacking
-		if q.Onward { // it passes over later discards too
-			q.excused, q.Answer.Onward = max(q.excused, q.discarded), q.After < q.discarded
-		}
-	case q.After == 0 || q.Onward && (below || q.After < q.discarded):
-		lacks := lost || q.After < q.discarded
-		q.sift, q.excused, q.Answer.Released, q.Answer.Onward = v.Floor, q.discarded, lacks, lacks
-	case below && lost && q.After < a.Released:
-		q.refuse(wire.Truncated)
-		return
-	default:
-		q.Answer.Released = a.Lacking
-	}
-	q.ledger, q.newest = v.Ledger, a.Newest
-	if below {
-		q.Answer.Through = max(q.After, min(a.Oldest-1, v.Floor, q.end))
-	}
-}
-
 // serveKept takes the queries that start below the floor through the kept
 // records. Those that do not reach the floor are done.
 func (r *Reader) serveKept(queries []*Query) (err error) {
@@ -159,6 +119,7 @@ func (r *Reader) serveKept(queries []*Query) (err error) {
 			q.refuse(wire.RetryLater)
 			err = failed
 		}
+		q.judgeAgain(&r.view)
 		q.done = q.done || q.Answer.Through < r.view.Floor
 	}
 	return err

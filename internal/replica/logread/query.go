@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/prefixes"
+	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/views"
 )
 
 const (
@@ -22,7 +24,7 @@ type Query struct {
 	// of the log, and makes no use of the index.
 	Set *prefixes.Set
 
-	// Frame is the Delivery frame, and Answer its head. Serve reuses Frame's memory.
+	// Frame is the Delivery frame, and Answer what it says. Serve reuses Frame's memory.
 	Frame  []byte
 	Answer wire.Delivery
 
@@ -30,14 +32,18 @@ type Query struct {
 	limit, room int         // on len(Frame)
 	done        bool
 
-	// For one that starts among released records.
+	views    views.Table
+	viewEnds wire.Commit // the last commit number of its first record's view
+
+	// For one that starts among lost records.
 	ledger Ledger
-	sift   wire.Commit // through here it passes over those that the log or a parcel still has
+	now    wire.Commit // see Account
+	sift   wire.Commit // through here it passes over released records that a parcel still has
+	sifted bool        // it has done so
 	newest wire.Commit // no later kept record is of its prefix
 
 	discards  Discards
 	discarded wire.Commit // how far they reach into its prefix
-	excused   wire.Commit // through here it passes over their records
 }
 
 func (q *Query) begin(v *View) {
@@ -45,33 +51,33 @@ func (q *Query) begin(v *View) {
 	q.Answer = wire.Delivery{ID: q.ID, Result: wire.OK, Through: max(q.After, v.Floor), Floor: max(v.Floor, v.Gone), Head: v.Commit}
 	q.end, q.done = min(cmp.Or(q.Until, v.Commit), v.Commit), false
 	q.limit = int(min(cmp.Or(q.MaxBytes, DefaultBytes), maxBytes))
-	q.room = int(min(cmp.Or(q.Room, wire.MaxFrame), wire.MaxFrame))
-	q.sift, q.discards, q.discarded, q.excused = 0, v.Discards, 0, 0
+	q.room = int(min(cmp.Or(q.Room, wire.MaxFrame), wire.MaxFrame)) - wire.DeliveryTailSize
+	q.views, q.sift, q.sifted, q.discards, q.discarded = v.Views, 0, false, v.Discards, 0
 	if q.Set == nil {
 		q.discarded = v.Discards.Reach(q.Prefix)
 	} else {
 		q.Answer.Floor = max(q.Answer.Floor, v.Discards.through) // so that the edge serves none of them from its memory
 	}
-	switch {
+	switch q.checkHistory(v); {
+	case q.done:
 	case v.Ledger != nil && q.Set == nil && (q.After <= v.Gone || q.After < q.discarded):
 		q.judge(v)
 	case q.After != 0 && q.After < v.Released: // 0 stands for the oldest record that is retained
 		q.refuse(wire.Truncated)
-	}
-	if !q.done {
-		q.checkHistory(v)
 	}
 	if !q.Answer.Foreign && q.Holder != 0 && !v.Holds(&q.Fetch) {
 		q.refuse(wire.Fenced)
 	}
 }
 
-// checkHistory refuses a query that begins or ends at a number which the log has skipped.
+// checkHistory refuses a query that begins or ends in another history.
 func (q *Query) checkHistory(v *View) {
+	shared := v.Views.Shared(q.Place(), v.Skips)
 	switch {
-	case v.Skips.Holds(q.After):
+	case q.Set != nil && q.After > v.Commit: // a feed may have come from a replica that is ahead of this one
+	case shared != q.After:
 		q.refuse(wire.Invalid)
-		q.Answer.Foreign, q.Answer.Floor = true, v.Skips.Shared(q.After)
+		q.Answer.Foreign, q.Answer.Floor = true, shared
 	case v.Skips.Holds(q.Until): // the answer would leave its reader at a number that is refused
 		q.refuse(wire.Invalid)
 	case q.Set != nil && v.Skips.Between(q.After, v.Commit) < uint64(v.Commit-min(q.After, v.Commit)):
@@ -79,10 +85,27 @@ func (q *Query) checkHistory(v *View) {
 	}
 }
 
-// seal completes the frame.
+// seal completes the frame. An answer with records ends within their view, so that one id serves them all.
 func (q *Query) seal(v *View) {
-	q.Answer.Onward = q.Answer.Onward && q.Answer.Through < max(v.Floor, q.discarded)
-	q.Answer.Seal(q.Frame)
+	a := &q.Answer
+	if a.Count > 0 {
+		a.Through = min(a.Through, q.viewEnds)
+	}
+	span := v.Views.At(a.Place().After)
+	a.View, a.Earlier = span.ID, span.Earlier
+	if a.Through > v.Commit && !a.Foreign {
+		a.View = q.View // this replica cannot vouch for a number that it has yet to reach
+	}
+	a.Onward = a.Onward && a.Through < max(v.Floor, q.discarded)
+	size := len(q.Frame)
+	q.Frame = a.Seal(q.Frame)
+	a.Data = q.Frame[wire.DeliveryHeadSize:size]
+}
+
+// GoOn moves the query to where its answer has left it.
+func (q *Query) GoOn() {
+	q.SetPlace(q.Answer.Place())
+	q.Onward = q.Answer.Onward
 }
 
 func (q *Query) refuse(result wire.Result) {
@@ -98,8 +121,15 @@ func (q *Query) take(r *wire.Record) {
 	if q.done || !q.Share.Has(r.Credential) || r.Commit <= a.Through || r.Commit > q.end || q.tooOld(r.Time) {
 		return
 	}
+	if a.Count > 0 && r.Commit > q.viewEnds {
+		a.Through, q.done = q.viewEnds, true
+		return
+	}
+	if len(q.Filter) > 0 && !mqtt.Matches(string(q.Filter), r.Topic) {
+		return
+	}
 	if r.Commit <= q.sift && r.Commit <= q.ledger.Released(r.Topic) {
-		a.Released = true
+		q.sifted, a.Released = true, true
 		return
 	}
 	if r.Commit <= q.discarded && r.Commit <= q.discards.Of(r.Topic) {
@@ -109,6 +139,9 @@ func (q *Query) take(r *wire.Record) {
 	if len(q.Frame)+r.StampedSize() > q.room {
 		a.Through, a.Full, q.done = r.Commit-1, true, true
 		return
+	}
+	if a.Count == 0 {
+		q.viewEnds = q.views.At(r.Commit).Last
 	}
 	if cap(q.Frame) < q.limit && len(q.Frame) > max(q.limit/16, 32<<10) {
 		q.Frame = slices.Grow(q.Frame, q.limit+q.limit/16-len(q.Frame)) // append would copy it five times over

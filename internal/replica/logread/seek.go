@@ -27,7 +27,7 @@ func (r *Reader) bisect(q *Query, end wire.Commit) error {
 			return err
 		}
 		if old {
-			a.Through, a.Released = min(last, end), false
+			a.Through, a.Released, a.Sure = min(last, end), false, false
 		} else {
 			high = max(first, 1) - 1
 		}

@@ -7,6 +7,7 @@ package logread
 
 import (
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/views"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -25,6 +26,8 @@ type View struct {
 	Released wire.Commit
 	// Skips lists the numbers that the log has passed over.
 	Skips wire.Skips
+	// Views says which view gave out each number, from format 5 on.
+	Views views.Table
 	// Holds reports whether a reader has the share that it claims, by a state that is no older than the View.
 	Holds func(*wire.Fetch) bool
 

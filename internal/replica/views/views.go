@@ -85,26 +85,27 @@ func (t Table) Place(number wire.Commit) wire.Place {
 	return wire.Place{View: t.At(number).ID, After: number}
 }
 
-// Shared reports whether a place can be of this history. If it cannot, it returns a commit number
-// through which the two histories are sure to agree, which is 0 for a view that the table lacks.
-// A place without a view is refused only if Doubt has covered it.
-func (t Table) Shared(place wire.Place) (through wire.Commit, ok bool) {
-	through = place.After
+// Shared returns a commit number through which a place's history is the same as this one. That is the place's
+// own if it can be of this history, and 0 if the table lacks its view. A bare number is only known to
+// be of another history if this log has skipped it, or Doubt has covered it.
+func (t Table) Shared(place wire.Place, skips wire.Skips) wire.Commit {
+	through := place.After
 	if place.View == 0 {
+		through = skips.Shared(through)
 		for _, d := range slices.Backward(t.doubts) {
 			if d.sure < through && through <= d.end {
 				through = d.sure
 			}
 		}
-		return through, through == place.After
+		return through
 	}
 	for _, v := range slices.Backward(t.list) {
 		if v.id == place.View {
-			return through, through == place.After
+			return through
 		}
 		through = min(place.After, v.after)
 	}
-	return 0, place.After == 0
+	return 0
 }
 
 // Len returns how many views the table has.

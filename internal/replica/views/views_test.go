@@ -42,11 +42,11 @@ func TestShared(t *testing.T) {
 		{"a doubted number alone", 0, 28, 27},
 		{"the last doubted number", 0, 30, 27},
 		{"the last number that is sure", 0, 27, 27},
+		{"a skipped number alone", 0, 50, 40},
 		{"a number of the new history", 0, 31, 31},
 	} {
-		through, ok := table.Shared(wire.Place{View: c.view, After: c.after})
-		if through != c.through || ok != (c.through == c.after) {
-			t.Errorf("%s: shared through %d, %v; want %d", c.why, through, ok, c.through)
+		if through := table.Shared(wire.Place{View: c.view, After: c.after}, wire.Skips{{From: 40, To: 90}}); through != c.through {
+			t.Errorf("%s: shared through %d, want %d", c.why, through, c.through)
 		}
 	}
 }
@@ -59,10 +59,10 @@ func TestAForgottenViewIsUnknown(t *testing.T) {
 	if table.Len() > Max {
 		t.Errorf("the table has %d views", table.Len())
 	}
-	if through, ok := table.Shared(wire.Place{View: 1, After: 5}); ok || through != 0 {
-		t.Errorf("a forgotten view is shared through %d, %v", through, ok)
+	if through := table.Shared(wire.Place{View: 1, After: 5}, nil); through != 0 {
+		t.Errorf("a forgotten view is shared through %d", through)
 	}
-	if _, ok := table.Shared(table.Place(5)); !ok || !table.At(5).Earlier {
+	if table.Shared(table.Place(5), nil) != 5 || !table.At(5).Earlier {
 		t.Errorf("the table refuses its own place %+v among forgotten views", table.Place(5))
 	}
 }

@@ -10,7 +10,7 @@ var crewBugs = []bug{
 	{"shares: an open makes only its own position", positions, "if index != name.index {", "if index == 0 && name.index != 0 {"},
 	{
 		"shares: the other positions start where the first worker's does", positions,
-		"oldest, waived, _ := b.place(p.Prefix, 0)", "oldest, waived := b.walk.at-1, wire.Commit(0)",
+		"oldest, _ := b.startFor(p.Prefix, wire.Place{})", "oldest := wire.Place{After: b.walk.at - 1}",
 	},
 	{"shares: a replaced worker may commit", positions, "case c.fences(p) && p.Op != wire.PositionOpen:", "case false:"},
 	{"shares: a replaced worker may read", "internal/replica/logread/query.go", "q.Holder != 0 && !v.Holds(&q.Fetch)", "false"},
@@ -18,7 +18,7 @@ var crewBugs = []bug{
 	{"shares: an edge serves a share from its feed", "internal/edge/reads/reader.go", " && r.Share.Count == 0 }", " }"},
 	{
 		"shares: a replica that lags fences the new worker", "internal/edge/reads/scan.go",
-		"(m.Result == wire.Truncated || m.Result == wire.Fenced) && !r.doubted", "m.Result == wire.Truncated && !r.doubted",
+		"m.Result == wire.Truncated || m.Result == wire.Fenced ||", "m.Result == wire.Truncated ||",
 	},
 	{"cursors: records come before every group has the position", merge, `m.open = len(after) == 1 || m.config.Name == ""`, "m.open = true"},
 	{"cursors: one group's word that it has caught up stands for all", merge, "			batch.CaughtUp = m.allCaughtUp()\n", ""},

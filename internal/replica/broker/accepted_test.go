@@ -1,12 +1,10 @@
 package broker
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -19,8 +17,12 @@ func (p *primary) expire() {
 }
 
 func TestANewGatewayIsStoppedByTheLossOfACommandThatWasHeldForIt(t *testing.T) {
+	inFormats4And5(t, testLossOfAHeldCommand)
+}
+
+func testLossOfAHeldCommand(t *testing.T, format wire.Format) {
 	issue := func(p *primary) { p.issue("gw", p.follows.told.Size+1, "c/gw/") }
-	upgrade := func(p *primary) { p.head.Format = uint8(wire.Format4); p.commitEntry(nil) }
+	upgrade := func(p *primary) { p.head.Format = uint8(format); p.commitEntry(nil) }
 	send := func(p *primary) { p.put(t, "c/gw/1") }
 	expire := (*primary).expire
 	discard := func(p *primary) { p.commitEntry(p.operatorNow(AppendDropTopics(nil, "c/gw/", true))) }
@@ -62,7 +64,12 @@ func TestANewGatewayIsStoppedByTheLossOfACommandThatWasHeldForIt(t *testing.T) {
 }
 
 func TestANewPositionIsToldOfEarlierReleasesUntilItsReaderHasPassedThem(t *testing.T) {
+	inFormats4And5(t, testEarlierReleases)
+}
+
+func testEarlierReleases(t *testing.T, format wire.Format) {
 	p := releasingPrimary()
+	p.head.Format = uint8(format)
 	p.put(t, "a/1")
 	p.expire()
 	p.put(t, "b/1")
@@ -80,8 +87,12 @@ func TestANewPositionIsToldOfEarlierReleasesUntilItsReaderHasPassedThem(t *testi
 }
 
 func TestRaisingAndReopeningANewPositionHidesNoLoss(t *testing.T) {
+	inFormats4And5(t, testRaisingAndReopening)
+}
+
+func testRaisingAndReopening(t *testing.T, format wire.Format) {
 	p, commits := keptPrimary(t)
-	p.head.Format = uint8(wire.Format4)
+	p.head.Format = uint8(format)
 	p.commitEntry(position(wire.PositionOpen, "x", "b/", commits[1]))
 	p.pass(time.Second) // which releases b/1, between the other two
 	for _, op := range []wire.PositionOp{wire.PositionOpen, wire.PositionDelete, wire.PositionOpen} {
@@ -100,41 +111,14 @@ func TestRaisingAndReopeningANewPositionHidesNoLoss(t *testing.T) {
 	}
 }
 
-func TestAnotherNamesWaiverHidesNoDiscard(t *testing.T) {
-	p := newPrimary2(nil)
-	p.head.Format = uint8(wire.Format4)
-	do := func(op wire.PositionOp, name string, commit wire.Commit) {
-		t.Helper()
-		p.expectPositioned(t, p.positionNow("r", op, name, commit), wire.OK)
-	}
-	expect := func(who string, after wire.Commit, want wire.Result) {
-		t.Helper()
-		p.requireRestartChangesNothing(t)
-		q := logread.Query{Fetch: wire.Fetch{After: after, Made: wire.MadeWhenever, Resumed: true, Reader: wire.ReaderOf(wire.KeyOf("r"))}}
-		if err := p.NewReader(&p.log).Serve(&q); err != nil || q.Answer.Result != want {
-			t.Errorf("%s gets %v, want %v: %v", who, q.Answer.Result, want, err)
-		}
-	}
-	do(wire.PositionOpen, "billing", 0)
-	read := p.put(t, "m/1")
-	do(wire.PositionAdvance, "billing", read)
-	p.put(t, "m/2")
-	p.put(t, "m/1")
-	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "m/2", true)))
-	do(wire.PositionOpen, "report", 0)
-
-	expect("the new name's reader", p.consumers.pool.At(p.consumers.byName[consumerName{name: "report"}]).position, wire.OK)
-	expect("the old name's reader", read, wire.Truncated)
-	do(wire.PositionAdvance, "report", read)
-	expect("a reader that may be of either", read, wire.Truncated)
-	do(wire.PositionDelete, "billing", 0)
-	expect("the reader of the only name", read, wire.OK)
-	expect("a reader at no position", read+1, wire.Truncated)
-}
-
 // With many topics, a limit releases a topic's records some entries before the floor passes them.
 func TestANewPositionIsToldOfEarlierReleasesWhileALimitOvertakesIt(t *testing.T) {
+	inFormats4And5(t, testLimitOvertakes)
+}
+
+func testLimitOvertakes(t *testing.T, format wire.Format) {
 	p := releasingPrimary()
+	p.head.Format = uint8(format)
 	p.commitEntry(p.operatorNow(AppendConfigure(nil, Limits{Topics: 10_000}, FieldTopics)))
 	p.put(t, "a/1")
 	p.expire()
@@ -161,6 +145,7 @@ func TestANewPositionIsToldOfEarlierReleasesWhileALimitOvertakesIt(t *testing.T)
 
 func TestANewPositionThatIsCommittedBeforeItsFirstReadIsToldReleased(t *testing.T) {
 	p := releasingPrimary()
+	p.head.Format = uint8(wire.Format5)
 	p.put(t, "a/1")
 	p.expire()
 	p.put(t, "a/1")
@@ -176,9 +161,7 @@ func TestANewPositionThatIsCommittedBeforeItsFirstReadIsToldReleased(t *testing.
 		t.Fatal("it is not told even without a commit")
 	}
 	p.operate(t, "r", false, wire.PositionAdvance, "a/", 0)
-	var shown error
 	if !told() {
-		shown = errors.New("after a commit that moved nothing, its first read does not say released")
+		t.Error("after a commit that moved nothing, its first read does not say released")
 	}
-	knownbug.Expect(t, shown)
 }

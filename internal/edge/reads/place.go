@@ -1,0 +1,88 @@
+package reads
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A reader's place goes with it through every scan and every answer of the feed, and only a replica judges it.
+// The feed serves a place that it knows to be of its own history, and leaves any other to a scan.
+
+// maxFeedViews bounds the views that the feed remembers. A reader from an older one needs one scan.
+const maxFeedViews = 64
+
+// A feedView is a run of the feed's answers that were all of one view.
+type feedView struct {
+	id      wire.ViewID
+	earlier bool // see wire.Delivery.Earlier
+	through wire.Commit
+}
+
+// feedViews lists those, oldest first. The last ends at the feed's position.
+type feedViews []feedView
+
+func (v feedViews) add(m *wire.Delivery) feedViews {
+	if n := len(v); n > 0 && v[n-1].id == m.View && v[n-1].earlier == m.Earlier {
+		v[n-1].through = m.Through
+		return v
+	}
+	return append(v, feedView{m.View, m.Earlier, m.Through})
+}
+
+// at returns the view that vouches for a commit number, and gave it out if it is a record's. It is zero beyond the last.
+func (v feedViews) at(number wire.Commit) feedView {
+	if i := sort.Search(len(v), func(i int) bool { return v[i].through >= number }); i < len(v) {
+		return v[i]
+	}
+	return feedView{}
+}
+
+// has reports whether a place is known to be of the feed's history. A bare number is, since the feed spans no skip.
+func (v feedViews) has(place wire.Place) bool {
+	return place.View == 0 || slices.ContainsFunc(v, func(f feedView) bool { return f.id == place.View && place.After <= f.through })
+}
+
+// forgetViews drops the oldest views, with their records, while there are too many.
+func (f *feed) forgetViews() {
+	for ; len(f.views) > maxFeedViews; f.views = f.views[1:] {
+		for len(f.chunks) > 0 && f.chunks[0].through <= f.views[0].through {
+			f.dropChunk()
+		}
+	}
+}
+
+// mayServe reports whether the feed may take a reader on. One that a replica has just placed beyond the feed may wait for it.
+func (f *feed) mayServe(r *reader) bool {
+	return f.views.has(r.Place()) || r.sourced && r.After >= f.position
+}
+
+// raise moves a reader that the feed serves up to a commit number, unless it is there already.
+func (f *feed) raise(r *reader, to wire.Commit) {
+	if to > r.After {
+		r.After, r.View = to, f.views.at(to).id
+	}
+}
+
+// follow moves a reader to the end of a replica's answer.
+func (r *reader) follow(m *wire.Delivery) {
+	r.After, r.View, r.Accepted = max(r.After, m.Through), m.View, m.Accepted
+	// Onward accepts later losses too. It is only for a client that cannot go on with Accepted.
+	r.Onward = m.Onward && (m.View == 0 || r.Plain)
+	r.released, r.sure = r.released || m.Released, r.sure || m.Sure
+}
+
+// A lastPlace is where a client's last answer left it. It completes the next read of a client that brings
+// only a commit number, so that such a client is judged as exactly as any other while it keeps its connection.
+type lastPlace struct {
+	wire.Place
+	prefix []byte
+}
+
+func (l *lastPlace) complete(read *wire.Fetch) {
+	if read.Place().Bare() && read.After == l.After && bytes.Equal(read.Prefix, l.prefix) {
+		read.SetPlace(l.Place)
+	}
+}

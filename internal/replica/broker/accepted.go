@@ -1,0 +1,192 @@
+package broker
+
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
+)
+
+// An acceptance is what a named position knows of losses. Both fields are moments (see losses.go), and
+// are 0 when they would make no difference, as for nearly all positions.
+type acceptance struct {
+	// accepted is wire.Place.Accepted, for the readers that begin at the position.
+	accepted wire.Commit
+	// spared says that no record above the position had been released by then. That holds for any reader, and
+	// makes up for what the ledger forgets when the topics of a wider prefix are deleted.
+	spared wire.Commit
+}
+
+// startFor returns where a new position starts, given its first reader's place. It also reports
+// whether that reader lacks records which it has not agreed to skip.
+func (b *Broker) startFor(prefix []byte, from wire.Place) (start wire.Place, lack logread.Lack) {
+	// A read after 0 starts wherever the log does, so a position of 0 would hide
+	// records lost to an age or size limit. Commit number 1 is never a record.
+	floor, l := &b.retention.floor, b.release.ledger
+	if l == nil {
+		if floor.truncates(from.After) {
+			lack = logread.MayLack
+		}
+		return wire.Place{After: max(from.After, floor.commit, 1)}, lack
+	}
+	e := l.prefix(prefix)
+	start.After = max(from.After, min(e.oldest-1, l.swept, max(floor.commit, e.released)), 1)
+	lastLost := max(e.released, b.discards.Reach(prefix))
+	switch {
+	case from.After != 0:
+		if lastLost > from.After {
+			start.Accepted = min(from.Accepted, b.moment(b.walk.at))
+		}
+		return start, l.lacks(search{scope: scope{prefix: string(prefix)}, after: from.After, floor: none, accepted: start.Accepted})
+	case b.format < wire.Format5:
+		start.Accepted = lastLost // a waiver
+	case lastLost != 0:
+		start.Accepted = b.moment(b.walk.at)
+	}
+	return start, logread.LacksNone
+}
+
+// lostSince reports whether a record of a prefix above a commit number has been released, or
+// lies within a discard. That topics of a wider prefix were deleted is too vague to count.
+func (b *Broker) lostSince(prefix []byte, since wire.Commit) bool {
+	l := b.release.ledger
+	if to := l.beneath(prefix); to != 0 && l.at(to).released > since {
+		return true
+	}
+	return b.discards.Reach(prefix) > since || slices.ContainsFunc(l.forgotten, func(f forgotten) bool {
+		return f.released > since && hasPrefix([]byte(f.prefix), string(prefix))
+	})
+}
+
+// advanceConsumer raises a position to a reader's place.
+func (b *Broker) advanceConsumer(ref flat.Ref, to wire.Place) {
+	was := b.consumers.pool.At(ref).position
+	b.consumers.advance(ref, to.After, b.time)
+	c := b.consumers.pool.Edit(ref)
+	if c.position >= c.waived {
+		c.waiver = waiver{}
+	}
+	if c.position >= c.spared {
+		c.spared = 0
+	}
+	if accepted := max(c.accepted, min(to.Accepted, b.moment(b.walk.at))); accepted != 0 && to.After >= was {
+		prefix := []byte(c.prefix)
+		if max(b.release.ledger.prefix(prefix).released, b.discards.Reach(prefix)) > c.position && accepted > c.position {
+			c.accepted = accepted
+		} else if c.position > was {
+			c.accepted = 0
+		}
+	}
+}
+
+// search returns the search for what a position's reader lacks, even if the log still has it.
+func (c *consumer) search(a acceptance) search {
+	return search{scope: c.scope(), after: c.position, floor: none, accepted: a.accepted, spared: a.spared, held: c.gateway == ""}
+}
+
+// spare keeps a position from being taken to lack records just because the ledger is about to forget which topics had them.
+func (b *Broker) spare(ref flat.Ref, moment wire.Commit) {
+	l, c := b.release.ledger, b.consumers.pool.Edit(ref)
+	whatever := c.search(acceptance{spared: c.spared})
+	whatever.held = whatever.held && c.accepted == 0
+	switch {
+	case l.lacks(whatever) == logread.LacksNone:
+		c.spared = max(c.spared, moment)
+	case l.lacks(c.search(c.acceptance)) == logread.LacksNone && b.discards.ReachBetween([]byte(c.prefix), c.accepted, moment) <= c.position:
+		c.accepted = max(c.accepted, moment)
+	}
+	b.showPosition(ref)
+}
+
+// truncation returns a test of whether a limit has released records that a
+// position had yet to read. Any goroutine may use it.
+func (b *Broker) truncation() func(*consumer) bool {
+	floor, l := b.retention.floor, b.release.ledger
+	if l == nil {
+		return func(c *consumer) bool { return floor.truncates(c.position) }
+	}
+	cut := l.cut
+	return func(c *consumer) bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		// The ledger may be newer than the position, which only the limits can have passed.
+		return cut > c.position && l.lacks(c.search(c.acceptance)) != logread.LacksNone
+	}
+}
+
+// A read does not say which name it is of, and clients before format 5 carry only a commit number. So the
+// ledger lists the few positions that can add anything to a read's own word, by credential and prefix.
+
+type readerKey struct {
+	reader uint64 // see wire.ReaderOf
+	prefix string
+}
+
+type shownPosition struct {
+	consumer flat.Ref
+	acceptance
+	position, made wire.Commit
+	filter         string
+	share          wire.Share
+	holds          bool // it has held its records ever since it was made
+}
+
+func (c *consumer) reader() uint64 { return wire.ReaderOf(wire.KeyOf(c.owner)) }
+
+// showPosition brings the ledger's list up to date with a position.
+func (b *Broker) showPosition(ref flat.Ref) {
+	c := b.consumers.pool.At(ref)
+	shown := shownPosition{ref, c.acceptance, c.position, max(c.created, wire.MadeInFormat1), c.filter, c.share(), c.gateway == ""}
+	if b.format < wire.Format5 {
+		shown.acceptance = c.waiverAsAcceptance()
+	}
+	// The topics that a filter leaves out can be too many to search.
+	if shown.acceptance != (acceptance{}) || shown.filter != "" && shown.holds {
+		b.listPosition(ref, shown)
+	} else {
+		b.listPosition(ref)
+	}
+}
+
+// listPosition replaces what the ledger lists of a position.
+func (b *Broker) listPosition(ref flat.Ref, shown ...shownPosition) {
+	l, c := b.release.ledger, b.consumers.pool.At(ref)
+	if l == nil || len(l.positions)+len(shown) == 0 {
+		return
+	}
+	key := readerKey{c.reader(), c.prefix}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.positions == nil {
+		l.positions = map[readerKey][]shownPosition{}
+	}
+	l.positions[key] = append(slices.DeleteFunc(l.positions[key], func(p shownPosition) bool { return p.consumer == ref }), shown...)
+	if len(l.positions[key]) == 0 {
+		delete(l.positions, key)
+	}
+}
+
+// addPositions completes a read's search from the named positions. It reports whether the read
+// begins at one that was made after some records had gone. The caller holds l.mu.
+func (l *ledger) addPositions(s *search, read *wire.Fetch) (begins bool) {
+	for _, p := range l.positions[readerKey{read.Reader, s.prefix}] {
+		if read.After < p.position || p.filter != "" && p.filter != s.filter && s.filter != "" || p.share != read.Share {
+			continue
+		}
+		// A reader with a place of its own may have had it from before the position was made.
+		own := read.Made == p.made && !read.Resumed
+		begins = begins || p.accepted != 0 && read.After == p.position && (own || read.Made == wire.MadeWhenever)
+		if !l.hasMoments && l.cut > read.After {
+			continue // a limit's loss may be later than the waiver, whatever its records' numbers are
+		}
+		if own {
+			s.accepted = max(s.accepted, p.accepted)
+		}
+		if own || p.filter == "" {
+			s.spared = max(s.spared, p.spared)
+			s.held = s.held || p.holds && p.accepted <= s.accepted
+		}
+	}
+	return begins
+}
