@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/drill/audit"
+	"corvale.example/harrowgate/internal/lab/drill/audited"
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/drill/report"
 	"corvale.example/harrowgate/internal/lab/local"
@@ -238,7 +239,7 @@ func readLog(t *testing.T, cluster *local.Cluster) (log []audit.Record) {
 			t.Fatal(err)
 		}
 		for i := range batch.Records {
-			r := *(*audit.Record)(&batch.Records[i])
+			r := *audited.Record(&batch.Records[i])
 			r.Payload = slices.Clone(r.Payload)
 			log = append(log, r)
 		}

@@ -6,16 +6,26 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/scenario"
 )
 
 // Record is a write that took effect, as a reader gets it.
-type Record = client.Record
+type Record struct {
+	Commit     uint64
+	Topic      string
+	Offset     uint64
+	Credential string
+	Session    uint64
+	Request    uint64
+	Payload    []byte
+	Time       time.Time
+	Tag        uint64
+}
 
 // Extend adds r to the end of a sequence.
 func Extend(s *record.Sequence, r *Record) {

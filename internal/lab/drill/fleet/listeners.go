@@ -13,6 +13,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/drill/audit"
+	"corvale.example/harrowgate/internal/lab/drill/audited"
 	"corvale.example/harrowgate/internal/lab/drill/link"
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/scenario"
@@ -166,7 +167,7 @@ func (a *audience) listen(ctx context.Context, l *listener, spec *scenario.Liste
 		arrived := time.Now()
 		batch.Records = slices.DeleteFunc(batch.Records, func(r client.Record) bool { return scenario.IsEarlier(r.Payload) })
 		for i := range batch.Records {
-			audit.Extend(&l.heard, (*audit.Record)(&batch.Records[i]))
+			audit.Extend(&l.heard, audited.Record(&batch.Records[i]))
 		}
 		a.mu.Lock()
 		for i := 0; i < len(batch.Records) && !behind && now() >= scenario.Seconds(a.shard.s.Warmup); i++ {

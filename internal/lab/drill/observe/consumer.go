@@ -13,6 +13,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/drill/audit"
+	"corvale.example/harrowgate/internal/lab/drill/audited"
 	"corvale.example/harrowgate/internal/lab/drill/link"
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/scenario"
@@ -123,7 +124,7 @@ func (c *consumer) process(i int, records []client.Record) {
 	before := c.result.Sources[i].Count
 	for r := range records {
 		if !scenario.IsEarlier(records[r].Payload) {
-			audit.Extend(&c.result.Sources[i], (*audit.Record)(&records[r]))
+			audit.Extend(&c.result.Sources[i], audited.Record(&records[r]))
 		}
 	}
 	if n := c.result.Sources[i].Count - before; n > 0 {

@@ -9,6 +9,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/drill/audit"
+	"corvale.example/harrowgate/internal/lab/drill/audited"
 	"corvale.example/harrowgate/internal/lab/drill/link"
 	"corvale.example/harrowgate/internal/lab/drill/record"
 )
@@ -50,7 +51,7 @@ func (f *follower) read(ctx context.Context, replica int) error {
 		}
 		f.o.take(batch.Records, batch.Through, &f.through, func(records []client.Record, through uint64) {
 			for i := range records {
-				audit.ExtendReplica(&f.result, f.o.after, (*audit.Record)(&records[i]))
+				audit.ExtendReplica(&f.result, f.o.after, audited.Record(&records[i]))
 				f.last = records[i].Commit
 			}
 			if f.o.log.ledger != nil { // a witness has none
@@ -115,7 +116,7 @@ func (m *merged) extend(after uint64, records []client.Record, through uint64, n
 	}
 	for i := range records {
 		if records[i].Commit > m.through {
-			m.ledger.Add((*audit.Record)(&records[i]))
+			m.ledger.Add(audited.Record(&records[i]))
 		}
 	}
 	m.through = through
