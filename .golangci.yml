@@ -43,6 +43,7 @@ linters:
             - "**/internal/replica/health/*.go"
             - "**/internal/replica/directory/*.go"
             - "**/internal/replica/broker/*.go"
+            - "**/internal/replica/mqttsessions/*.go"
             - "**/internal/edge/*.go"
             - "**/internal/edge/uplink/*.go"
             - "**/internal/edge/reads/*.go"
@@ -65,7 +66,7 @@ linters:
             - { pkg: syscall, desc: a core does no I/O }
             - { pkg: crypto/rand, desc: a core is given its randomness }
         state-machine:
-          files: ["**/internal/replica/broker/*.go", "**/internal/gateway/*.go", "!$test"]
+          files: ["**/internal/replica/broker/*.go", "**/internal/replica/mqttsessions/*.go", "**/internal/gateway/*.go", "!$test"]
           deny:
             - { pkg: math/rand, desc: its state depends only on its inputs }
             - { pkg: runtime, desc: its state depends only on its inputs }

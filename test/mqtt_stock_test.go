@@ -1,13 +1,41 @@
 package test
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
+
+func TestAnIdleMQTTConnectionThatIsReplacedAtAnotherEdgeIsClosed(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	credential := c.issue("gw", pki.RoleGateway)
+	old := c.connectMQTT(credential, 0)
+	c.connectMQTT(credential, 1)
+	old.expectRefusal(nil, mqtt.Disconnect, mqtt.TakenOver)
+}
+
+func TestAGatewaysNinthMQTTClientIsRefusedUntilOneIsGone(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	credential := c.issue("gw", pki.RoleGateway)
+	var others []mqttPeer
+	for i := range wire.MaxMQTTClients - 1 {
+		others = append(others, c.connectMQTTAs(credential, 1, strconv.Itoa(i), false))
+	}
+	c.connectMQTTAs(credential, 0, "doomed", false) // the others have been unused for longer
+	ninth := c.dialMQTT(credential, 1)
+	ninth.expectRefusal(ninth.Connect("ninth", false, 0), mqtt.ConnAck, mqtt.OverQuota)
+
+	c.must(c.Edges[0].Kill())
+	for _, p := range append(others, c.connectMQTTAs(credential, 1, "ninth", false)) {
+		p.ask(p.Publish(nil, 1, 1, "t", nil), mqtt.PubAck)
+	}
+}
 
 func TestMQTTPropertiesAreKeptAndAGatewayGetsNoExpiredCommand(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3})
@@ -35,5 +63,28 @@ func TestMQTTPropertiesAreKeptAndAGatewayGetsNoExpiredCommand(t *testing.T) {
 	}
 	if by, _ := got.Properties.User("by"); string(got.Payload) != "fresh" || string(by) != "room" || left < 400 || left > 600 {
 		t.Errorf("the gateway first gets %+v", got)
+	}
+}
+
+func TestStatusNamesAnMQTTClientThatKeepsForgettingItsPacketIDs(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	credential, id := c.issue("gw", pki.RoleGateway), uint16(0)
+	for range wire.MQTTHeldLimit(wire.Format5) / wire.MaxMQTTHeld {
+		p := c.connectMQTT(credential, 0)
+		var packets []byte
+		for range wire.MaxMQTTHeld {
+			id++
+			packets = p.Publish(packets, 2, id, "t", nil)
+		}
+		for range wire.MaxMQTTHeld {
+			p.ask(packets, mqtt.PubRec)
+			packets = nil
+		}
+		p.leave()
+	}
+	p := c.connectMQTT(credential, 1)
+	p.expectRefusal(p.Publish(nil, 2, id+1, "t", nil), mqtt.PubRec, mqtt.OverQuota)
+	if status := c.command(argv("status")); !strings.Contains(status, `MQTT client "device" of "gw" has left 1024 packet ids`) {
+		t.Errorf("status says:\n%s", status)
 	}
 }

@@ -191,6 +191,9 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 	if o.Primary != nil && len(o.edgesDown()) == len(o.Edges) {
 		warnings = append(warnings, "no edge is ready, so no gateway or consumer is served")
 	}
+	if i := slices.IndexFunc(o.Replicas, func(r admin.Replica) bool { return r.IsPrimary }); i >= 0 {
+		warnings = append(warnings, o.Replicas[i].ForgetfulMQTT.Warnings()...)
+	}
 	return warnings
 }
 

@@ -61,6 +61,7 @@ func (n *Node) deliver(p *proposal) {
 		t.grants.Passed(now, now-p.begun-p.paused)
 	}
 	for i, s := range p.senders {
+		n.summon(p.parts[i].Summoned)
 		switch {
 		case s.edge != nil:
 			n.answer(s.edge, s.division.join(true, wire.End(p.parts[i].Answers, 0)))

@@ -101,6 +101,7 @@ func (c *mqttClient) tick() {
 		c.pinged = w.now
 		c.link.send(mqttclient.Ping)
 	}
+	c.changeFilters()
 	if w.healed {
 		return
 	}

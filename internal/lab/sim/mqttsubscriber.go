@@ -3,6 +3,8 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
 
 	"corvale.example/harrowgate/internal/lab/mqttclient"
@@ -25,6 +27,7 @@ func matches(filter string, topic []byte) bool {
 type mqttSubscriber struct {
 	filters []string             // that it wants
 	givenUp []string             // that its session may still have
+	holds   bool                 // the cluster is told that it follows mqttPrefix
 	got     map[wire.Commit]bool // nil in a client that does not subscribe
 	// gotHere is what its connection has brought, or nil once that has ended a subscription.
 	gotHere map[wire.Commit]bool
@@ -32,6 +35,39 @@ type mqttSubscriber struct {
 
 func (c *mqttClient) becomeSubscriber() {
 	c.Version, c.identity.Follow, c.got = mqtt.V5, []string{mqttPrefix}, map[wire.Commit]bool{}
+}
+
+// tellOfHold tells the cluster what the subscriber was issued to follow. It leaves the register's mark as it is.
+func (c *mqttClient) tellOfHold() {
+	c.holds = true
+	c.w.command(broker.AppendFollow(nil, math.MaxUint64, broker.RegisterMark{}, []broker.Follower{{Name: c.identity.Name, Issued: 1, Prefixes: c.identity.Follow}}))
+}
+
+// changeFilters now and then adds a filter or gives one up. In the end the subscriber reads all of its prefix, or the disk could stay full.
+func (c *mqttClient) changeFilters() {
+	w := c.w
+	switch filter := pick(w.rand, mqttFilters...); {
+	case c.got == nil || w.oracle.reference.Format() < wire.Format5:
+	case w.healed:
+		if !slices.Contains(c.filters, "a/#") {
+			c.setFilters(append(c.filters, "a/#"))
+		}
+	case !c.holds && w.chance(0.02):
+		c.tellOfHold()
+	case !w.chance(0.1):
+	case !slices.Contains(c.filters, filter):
+		c.setFilters(append(c.filters, filter))
+	case len(c.filters) > 1:
+		w.count("mqtt: filter given up", 1)
+		c.setFilters(slices.DeleteFunc(slices.Clone(c.filters), func(other string) bool { return other == filter }))
+	}
+}
+
+func (c *mqttClient) setFilters(filters []string) {
+	c.givenUp = slices.DeleteFunc(slices.Concat(c.givenUp, c.filters), func(filter string) bool { return slices.Contains(filters, filter) })
+	if c.filters = filters; c.open {
+		c.subscribe()
+	}
 }
 
 // subscribe brings the session's subscriptions up to date.
@@ -115,12 +151,13 @@ func filterOf(position string) string {
 
 func isMQTTPosition(name string) bool { return filterOf(name) != "" }
 
-// countsFor reports whether a position may release a record. A subscription's does so only for what its filter matches.
-func countsFor(position *broker.Consumer, topic []byte) bool {
+// countsFor reports whether a position holds or releases a record. A subscription's does so only for what its filter
+// matches. One that has been retired holds nothing, but may have released what it had passed in the same entry.
+func countsFor(position *broker.Consumer, wr *write) bool {
 	if filter := filterOf(position.Name); filter != "" {
-		return !position.Retired && matches(filter, topic)
+		return matches(filter, wr.Topic) && (!position.Retired || position.Position >= wr.commit)
 	}
-	return bytes.HasPrefix(topic, []byte(position.Prefix))
+	return bytes.HasPrefix(wr.Topic, []byte(position.Prefix))
 }
 
 // checkSubscriber follows an entry, and requires that a subscription's position has passed only what its client has.

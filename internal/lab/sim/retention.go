@@ -51,7 +51,7 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	for _, wr := range o.unread {
 		covered, passed := false, true
 		for _, c := range positions {
-			if countsFor(&c, wr.Topic) {
+			if countsFor(&c, wr) {
 				covered, passed = true, passed && c.Position >= wr.commit
 			}
 		}

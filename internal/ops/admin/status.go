@@ -83,6 +83,8 @@ type Status struct {
 	Consumers    int    `json:"consumers"`
 	Revocations  int    `json:"revocations"`
 	Limits       Limits `json:"limits"`
+	// ForgetfulMQTT is absent while there is no such client.
+	ForgetfulMQTT *ForgetfulMQTT `json:"forgetful_mqtt,omitempty"`
 
 	// Register is how much of the authority's register the cluster has been told of. See [Followers].
 	Register config.RegisterMark `json:"register,omitzero"`

@@ -1,7 +1,7 @@
 package wire
 
 // TypeSummons passes from a primary to every edge, from format 5 on.
-const TypeSummons Type = 110
+const TypeSummons Type = 98
 
 // MaxSummons bounds the connections in one Summons.
 const MaxSummons = 1 << 15

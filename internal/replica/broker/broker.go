@@ -20,6 +20,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/mqttsessions"
 	"corvale.example/harrowgate/internal/replica/views"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
@@ -64,7 +65,7 @@ type state struct {
 	views       views.Table
 	follows     follows
 	unnamed     unnamed
-	mqtt        mqttSessions
+	mqtt        mqttsessions.Table
 	discards    logread.Discards
 	deletions   []deletion
 	writers     writers
@@ -125,6 +126,8 @@ type Part struct {
 	Answers []byte
 	// Err is set if one of the primary's own commands changed nothing, to why.
 	Err error
+	// Summoned is set in the first part, to the MQTT connections that the entry has summoned: see wire.Summons.
+	Summoned []wire.SessionID
 }
 
 // Apply runs the next committed entry, of any kind. Parts receive the answers
@@ -145,7 +148,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.enterFormat(wire.Format(e.Format))
 	b.verdict.reset(b.commit)
 
-	partStart := 0
+	all, partStart := parts, 0
 	for b.ahead.start(&e, b.decoded.take(e.Op)); b.next(); {
 		for len(parts) > 0 && b.walk.offset >= partStart+parts[0].Size {
 			partStart, parts = partStart+parts[0].Size, parts[1:]
@@ -168,7 +171,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	} else {
 		b.continueDeletions(deletionStep / 8)
 	}
-	b.expireMQTT()
+	b.finishMQTT(all)
 	b.retain(elapsed, e.Size(), empty)
 	b.fold(uint64(b.commit+wire.Commit(b.time)), uint64(b.retention.floor.commit))
 

@@ -41,7 +41,7 @@ func (b *Broker) Due() Due {
 		if !wire.IsMQTTPosition(name) || slices.ContainsFunc(d.Absent, func(c AbsentConsumer) bool { return c.Name == owner }) {
 			continue
 		}
-		if in, found := b.untilExpiry(owner); found {
+		if in, found := b.mqtt.UntilExpiry(mqttHost{b}, owner); found {
 			d.Pending, d.In = true, min(d.In, in)
 			d.Absent = append(d.Absent, AbsentConsumer{owner, b.holdsLog(owner)})
 		}
@@ -56,19 +56,4 @@ func (b *Broker) untilAged() time.Duration {
 		return b.limits.MaxAge - (b.time - r.marks[next].time)
 	}
 	return max(minMarkTime, (b.time-r.floor.time)/marksPerLog)
-}
-
-// untilExpiry returns the log time until the first of a consumer's absent sessions that have unread records ends.
-func (b *Broker) untilExpiry(consumer string) (in time.Duration, found bool) {
-	in, key := math.MaxInt64, wire.KeyOf(consumer)
-	for seat := range wire.MaxMQTTSeats {
-		ref := b.mqtt.table.Find(seatKey(&key, seat))
-		if ref == 0 {
-			continue
-		}
-		if s := b.mqtt.table.At(ref); s.isAbsentConsumer() && b.leavesUnread(s) {
-			in, found = min(in, max(b.logTimeLeft(s), s.term.review-b.time)), true
-		}
-	}
-	return in, found
 }

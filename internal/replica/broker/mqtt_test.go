@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/mqttsessions"
 )
 
 // An mqttEdge stands for the edge's side of one MQTT connection.
@@ -146,7 +147,7 @@ func TestACredentialHasFewMQTTSessions(t *testing.T) {
 		t.Errorf("one credential has %d sessions", n)
 	}
 	p.dial(t, "gw", persistent).log(wire.Refused)
-	p.now += mqttAbandoned
+	p.now += mqttsessions.Abandoned
 	p.dial(t, "gw", persistent).log(wire.Registered)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/mqttsessions"
 )
 
 func (e *mqttEdge) check(connect wire.MQTTCommand) *wire.Command {
@@ -36,7 +37,7 @@ func TestAnMQTTSessionThatIsCheckedIsNotAbandoned(t *testing.T) {
 		e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}}), wire.OK, 0)
 		readers = append(readers, e)
 	}
-	p.now += mqttAbandoned
+	p.now += mqttsessions.Abandoned
 	for i, e := range readers {
 		e.run(e.check(wire.MQTTCommand{Client: 100 + uint64(i), Persistent: true}), wire.OK, 0)
 	}

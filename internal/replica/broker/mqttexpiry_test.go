@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/mqttsessions"
 )
 
 func TestAnMQTTSessionExpiresOnlyOnceItsConnectionIsGone(t *testing.T) {
@@ -39,7 +40,7 @@ func TestAnMQTTSessionExpiresOnlyOnceItsConnectionIsGone(t *testing.T) {
 	if subscribed().Present {
 		t.Error("the session that expired is present")
 	}
-	after(mqttVanished+61*time.Second, 0, "the edge has died")
+	after(mqttsessions.Vanished+61*time.Second, 0, "the edge has died")
 }
 
 func TestAnMQTTSessionWithoutSubscriptionsEndsJustAtItsInterval(t *testing.T) {
@@ -53,10 +54,10 @@ func TestAnMQTTSessionWithoutSubscriptionsEndsJustAtItsInterval(t *testing.T) {
 		{name: "just before", lapses: true, away: interval - time.Second, reviewed: true, remain: true},
 		{name: "just after", lapses: true, away: interval + time.Second, reviewed: true},
 		{name: "before its review", lapses: true, away: interval + time.Second},
-		{name: "a full disk kept it out", lapses: true, full: 2 * mqttVanished, away: interval - time.Second, reviewed: true, remain: true},
+		{name: "a full disk kept it out", lapses: true, full: 2 * mqttsessions.Vanished, away: interval - time.Second, reviewed: true, remain: true},
 		{name: "after a full disk", lapses: true, full: time.Hour, away: interval + time.Second, reviewed: true},
-		{name: "it may be connected", lapses: true, died: true, away: mqttVanished, reviewed: true, remain: true},
-		{name: "its edge has died", lapses: true, died: true, away: mqttVanished + interval + time.Second, reviewed: true},
+		{name: "it may be connected", lapses: true, died: true, away: mqttsessions.Vanished, reviewed: true, remain: true},
+		{name: "its edge has died", lapses: true, died: true, away: mqttsessions.Vanished + interval + time.Second, reviewed: true},
 		{name: "an earlier version logged it", away: time.Hour, reviewed: true, remain: true},
 	} {
 		t.Run(c.name, func(t *testing.T) {

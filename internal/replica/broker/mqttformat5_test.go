@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/mqttsessions"
 )
 
 func mqttPrimary5() *primary {
@@ -64,8 +65,7 @@ func TestATaggedMQTTMessageIsStoredOnceAndNeverLostInSilence(t *testing.T) {
 func TestAReplacedMQTTConnectionIsSummoned(t *testing.T) {
 	p := mqttPrimary5()
 	old := p.dial(t, "gateway", persistent).log(wire.Registered)
-	p.answered(t, p.dial(t, "gateway", persistent).connect)
-	if summoned := p.TakeSummons(); !slices.Equal(summoned, []wire.SessionID{old.session}) {
+	if summoned := p.commitEntry(p.dial(t, "gateway", persistent).connect.Append(nil)).Summoned; !slices.Equal(summoned, []wire.SessionID{old.session}) {
 		t.Errorf("the connections %v are summoned, not %d", summoned, old.session)
 	}
 }
@@ -82,10 +82,11 @@ func TestANinthMQTTClientGetsOnlyTheSessionOfOneThatIsGone(t *testing.T) {
 	const gone = 3
 	for _, want := range []wire.Result{wire.Refused, wire.Registered} {
 		p.now += time.Minute
-		p.TakeSummons()
-		if a := p.answered(t, p.dial(t, "gateway", hello(9, true)).connect); a.Result != wire.Conflict || len(p.TakeSummons()) != len(eight) {
-			t.Fatalf("the ninth is answered %v, or not all are summoned", a.Result)
+		ninth := p.dial(t, "gateway", hello(9, true))
+		if summoned := p.commitEntry(ninth.connect.Append(nil)).Summoned; len(summoned) != len(eight) {
+			t.Fatalf("the connections %v are summoned", summoned)
 		}
+		ninth.log(wire.Conflict)
 		for client, e := range eight {
 			if client != gone || want == wire.Refused {
 				e.run(e.check(wire.MQTTCommand{Client: uint64(client)}), wire.OK, 0)
@@ -113,7 +114,7 @@ func TestAnMQTTClientThatKeepsForgettingItsIDsIsNamed(t *testing.T) {
 		e.run(e.next(part), wire.OK, uint64(len(e.Held)+wire.MaxMQTTHeld))
 		e = p.dial(t, "gateway", hello).log(wire.Registered)
 	}
-	if _, named := p.ForgetfulClients(9); !slices.Equal(named, []ForgetfulClient{{"gateway", "meter", limit, limit}}) {
+	if _, named := p.ForgetfulClients(9); !slices.Equal(named, []mqttsessions.ForgetfulClient{{Credential: "gateway", Client: "meter", Held: limit, Limit: limit}}) {
 		t.Errorf("the clients are %+v", named)
 	}
 	hello.Clean = true

@@ -184,28 +184,30 @@ func (b *Broker) noteUse(ref flat.Ref, p *wire.Position) {
 	b.rescope(ref, filter, to)
 }
 
-// retireStale retires the MQTT positions that keep the sweep from releasing a topic through a commit
-// number, though their gateways do not need those records.
+// retireStale retires the MQTT positions that keep the sweep from releasing a topic through
+// a commit number, though their gateways do not need them for that.
 func (b *Broker) retireStale(topic []byte, through wire.Commit) {
 	if b.format < wire.Format5 || len(b.consumers.ofGateway) == 0 {
 		return
 	}
 	for range retireStep {
 		c := b.consumers.slowestOf(topic)
-		if c == nil || c.position >= through || !c.isSharedMQTT() || !b.isStale(c, topic, through) {
+		if c == nil || c.position >= through || !c.isSharedMQTT() || !b.isStale(c, topic) {
 			return
 		}
 		b.rescope(b.consumers.byName[c.consumerName], c.filter, retired)
 	}
 }
 
-// isStale reports whether a position's gateway has acknowledged a topic through a commit number under another position,
+// isStale reports whether a position's gateway has acknowledged more of a topic under another position,
 // or is no longer owed the topic. The gateway's hold, or that other position, must keep whatever else this one held.
-func (b *Broker) isStale(c *consumer, topic []byte, through wire.Commit) bool {
+//
+// The other position need not have caught up: a full disk lets it advance only once it is the one that holds the log.
+func (b *Broker) isStale(c *consumer, topic []byte) bool {
 	held := b.follows.followed(c.gateway, c.prefix) != nil
 	return !held && c.standing == unsubscribed || slices.ContainsFunc(b.consumers.ofGateway[c.gateway], func(ref flat.Ref) bool {
 		other := b.consumers.pool.At(ref)
-		return other.standing != retired && other.position >= through && other.scope().covers(topic) && (held || other.scope().coversAll(c.prefix))
+		return other.standing != retired && other.position > c.position && other.scope().covers(topic) && (held || other.scope().coversAll(c.prefix))
 	})
 }
 

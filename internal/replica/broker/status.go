@@ -62,10 +62,10 @@ type Stats struct {
 // Stats returns the state's figures, in about a microsecond.
 func (b *Broker) Stats() Stats {
 	table := b.table.Stats()
-	table.Counts.Applied += b.mqtt.records
+	table.Counts.Applied += b.mqtt.Records()
 	return Stats{
 		Format: b.format, Op: b.op, Commit: b.commit, Time: b.time, Digest: b.Digest(), Limits: b.limits,
-		Full: b.table.Frozen(), Table: table, MQTTSessions: b.mqtt.table.Len(),
+		Full: b.table.Frozen(), Table: table, MQTTSessions: b.mqtt.Len(),
 		Topics: b.topics.len(), Consumers: b.consumers.len(), Revocations: len(b.revocations.latest), Register: b.follows.told,
 		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.time - b.retention.floor.time, Pin: b.pin(),
 		KeptRecords: b.release.kept.records, KeptBytes: b.release.kept.bytes,
@@ -86,9 +86,7 @@ type Credential struct {
 // Inspect returns what is known of the credential called name.
 func (b *Broker) Inspect(name string) Credential {
 	key := wire.KeyOf(name)
-	c := Credential{Record: b.table.Inspect(key), Commit: b.commit, LastTag: b.lastTag(&key), RevokedBefore: b.revocations.latest[key].before}
-	for seat := range wire.MaxMQTTSeats {
-		c.MQTT = c.MQTT || b.mqtt.table.Find(seatKey(&key, seat)) != 0
+	return Credential{
+		Record: b.table.Inspect(key), Commit: b.commit, LastTag: b.lastTag(&key), RevokedBefore: b.revocations.latest[key].before, MQTT: b.mqtt.Remembers(&key),
 	}
-	return c
 }

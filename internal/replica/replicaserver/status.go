@@ -18,7 +18,8 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		return b.openingStatus(), nil
 	}
 	var stats broker.Stats
-	node, err := b.query(func(state *broker.Broker) { stats = state.Stats() })
+	var forgetful *admin.ForgetfulMQTT
+	node, err := b.query(func(state *broker.Broker) { stats, forgetful = state.Stats(), forgetfulMQTT(state) })
 	if err != nil {
 		return admin.Status{}, err
 	}
@@ -61,6 +62,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	}
 	b.enter(func() { s.RevocationsUnsaved = b.revocations.saved.Load() < uint64(b.node.LastRevocation()) })
 	b.describeCopies(&s)
+	s.ForgetfulMQTT = forgetful
 	s.Moves = b.book.Moves()
 	s.Register = config.RegisterMark(stats.Register)
 	describeHistory(&s, &node)
@@ -110,4 +112,17 @@ func stateOf(node *replica.Status) string {
 	default:
 		return admin.Recovering
 	}
+}
+
+func forgetfulMQTT(state *broker.Broker) *admin.ForgetfulMQTT {
+	const named = 5
+	count, fullest := state.ForgetfulClients(named)
+	if count == 0 {
+		return nil
+	}
+	found := &admin.ForgetfulMQTT{Count: count}
+	for _, c := range fullest {
+		found.Fullest = append(found.Fullest, admin.MQTTClient(c))
+	}
+	return found
 }

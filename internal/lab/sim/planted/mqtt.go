@@ -1,7 +1,9 @@
 package main
 
 const (
-	mqttState   = "internal/replica/broker/mqtt.go"
+	mqttState   = "internal/replica/mqttsessions/commands.go"
+	mqttSend    = "internal/edge/mqttconn/send.go"
+	mqttScopes  = "internal/replica/broker/scopes.go"
 	mqttPublish = "internal/edge/mqttconn/publish.go"
 )
 
@@ -30,9 +32,22 @@ var mqttBugs = []bug{
 		"\t\tc.named(p.ID)\n", "\t\tc.out.Write, c.reused = c.writer.Ack(c.out.Write, mqtt.PubComp, p.ID, nil), append(c.reused, p.ID)\n",
 	},
 	{"mqtt: an edge stops reading while messages wait for an id", mqttPublish, "c.waitsForAnID() && slices.", "false && slices."},
-	{"mqtt: a session that holds ids is forgotten", mqttState, "return s.guardsRepeats() || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0", "return false"},
-	{"mqtt: forgetting a session does not raise the horizon", "internal/replica/broker/mqttseats.go", "\t\tm.horizon = max(m.horizon, m.table.At(oldest).fence())\n", ""},
+	{"mqtt: a session that holds ids is forgotten", "internal/replica/mqttsessions/table.go", "return s.guardsRepeats() || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0", "return false"},
+	{"mqtt: forgetting a session does not raise the horizon", "internal/replica/mqttsessions/seats.go", "\t\tr.horizon = max(r.horizon, r.table.At(oldest).fence())\n", ""},
 	{"mqtt: ids that a connection has not named are dropped", "internal/edge/mqttconn/inherited.go", "c.unnamed = append(c.unnamed, h.ID)", "c.reuse(h.ID)"},
 	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/budget/ration.go", "Unblocks:\n\t\treturn allowed()", "Unblocks:\n\t\treturn cmd.Kind != wire.KindSubmit && allowed()"},
 	{"mqtt: a position passes a record that is not acknowledged", "internal/edge/mqttconn/position.go", "return s.unacknowledged[0].after", "return s.taken"},
+	{"mqtt: a position releases topics that its filter does not match", "internal/edge/mqttconn/position.go", "\treturn []byte(s.Filter)\n", "\treturn nil\n"},
+	{"mqtt: a filter that was given up holds the log", mqttScopes, "for range retireStep {", "for range 0 {"},
+	{"mqtt: overlapping filters each send a copy", mqttSend, "c.share(s, &r), ", ""},
+	{"mqtt: a filter's position passes a record that another has only sent", mqttSend, "s.await(sent{id: other.unacknowledged[i].id, commit: r.Commit, shared: true})", "_ = i"},
+	{"mqtt: a repeat lacks DUP", mqttSend, "max(s.repeatsThrough, c.highestSent)", "c.highestSent"},
+	{"mqtt: a repeat without DUP is stored", mqttPublish, "if c.holds(m.id) && slices.Contains(c.held, m.held()) {", "if p.Dup && c.holds(m.id) && slices.Contains(c.held, m.held()) {"},
+	{"mqtt: a user property is dropped", "internal/edge/mqttconn/properties.go", "m.Headers = m.Headers.Add(f.Name, f.Value)", ""},
+	{"mqtt: a tag is forgotten with its connection", mqttState, " tags: old.tags,", ""},
+	{"mqtt: a low tag is taken for a repeat", "internal/replica/mqttsessions/tags.go", "case found && t.recent[i] == m:", "case m.tag != 0 && i < len(t.recent):"},
+	{
+		"mqtt: on a full disk a SUBSCRIBE waits for an earlier one", "internal/edge/mqttconn/subscribe.go",
+		"if c.session != 0 && ch.reasons == nil {", "if c.session != 0 && ch.reasons == nil && (ch == c.changes[0] || !c.messagesPutOff()) {",
+	},
 }

@@ -1,4 +1,4 @@
-package broker
+package mqttsessions
 
 import (
 	"cmp"
@@ -8,15 +8,15 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// mqttTags remembers which tagged messages a session has stored, from format 5 on. A tag tells a repeat
+// tagWindow remembers which tagged messages a session has stored, from format 5 on. A tag tells a repeat
 // from a new message whatever the client does with packet ids. A message is never taken for a repeat on
 // the strength of a low tag alone, since a client may send its messages again in any order.
-type mqttTags struct {
-	recent []mqttTag // the highest, in rising order; replaced and never changed, so a snapshot may share it
-	floor  uint64    // the highest that has been dropped from those
+type tagWindow struct {
+	recent []taggedMessage // the highest, in rising order; replaced and never changed, so a snapshot may share it
+	floor  uint64          // the highest that has been dropped from those
 }
 
-type mqttTag struct{ tag, checksum uint64 }
+type taggedMessage struct{ tag, checksum uint64 }
 
 // A tagVerdict says what a message's tag shows it to be.
 type tagVerdict uint8
@@ -27,12 +27,12 @@ const (
 	tagUnusable            // another message has the tag, or it is too old to tell
 )
 
-func (t *mqttTags) search(tag uint64) (int, bool) {
-	return slices.BinarySearchFunc(t.recent, tag, func(known mqttTag, tag uint64) int { return cmp.Compare(known.tag, tag) })
+func (t *tagWindow) search(tag uint64) (int, bool) {
+	return slices.BinarySearchFunc(t.recent, tag, func(known taggedMessage, tag uint64) int { return cmp.Compare(known.tag, tag) })
 }
 
 // classify takes a message without a tag, which has 0, for new.
-func (t *mqttTags) classify(m mqttTag) tagVerdict {
+func (t *tagWindow) classify(m taggedMessage) tagVerdict {
 	switch i, found := t.search(m.tag); {
 	case found && t.recent[i] == m:
 		return tagRepeat
@@ -43,19 +43,19 @@ func (t *mqttTags) classify(m mqttTag) tagVerdict {
 }
 
 // add notes that a new message has been stored.
-func (t *mqttTags) add(m mqttTag) {
+func (t *tagWindow) add(m taggedMessage) {
 	if m.tag == 0 {
 		return
 	}
 	i, _ := t.search(m.tag)
-	t.recent = slices.Concat(t.recent[:i], []mqttTag{m}, t.recent[i:])
+	t.recent = slices.Concat(t.recent[:i], []taggedMessage{m}, t.recent[i:])
 	if len(t.recent) > wire.MaxMQTTTags {
 		t.floor, t.recent = t.recent[0].tag, t.recent[1:]
 	}
 }
 
 // | floor | count | (tag | checksum 8)... |
-func (t *mqttTags) encode(e *flat.Encoder) {
+func (t *tagWindow) encode(e *flat.Encoder) {
 	e.Uints(t.floor, uint64(len(t.recent)))
 	for _, m := range t.recent {
 		e.Uint(m.tag)
@@ -63,9 +63,9 @@ func (t *mqttTags) encode(e *flat.Encoder) {
 	}
 }
 
-func (t *mqttTags) decode(d *flat.Decoder) {
+func (t *tagWindow) decode(d *flat.Decoder) {
 	t.floor = d.Uint()
 	for range d.List("an MQTT session's tags", wire.MaxMQTTTags) {
-		t.recent = append(t.recent, mqttTag{d.Uint(), d.Word()})
+		t.recent = append(t.recent, taggedMessage{d.Uint(), d.Word()})
 	}
 }

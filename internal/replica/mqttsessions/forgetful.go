@@ -1,4 +1,4 @@
-package broker
+package mqttsessions
 
 import (
 	"cmp"
@@ -18,39 +18,39 @@ type ForgetfulClient struct {
 	Held, Limit        int
 }
 
-// mqttLabel names the client of such a session. It is empty in any other.
-type mqttLabel struct{ credential, client string }
+// label names the client of such a session. It is empty in any other.
+type label struct{ credential, client string }
 
-func (s *mqttSession) isForgetful() bool {
+func (s *session) isForgetful() bool {
 	return s.persistent && len(s.Held) >= wire.MQTTHeldLimit(wire.Format5)/2
 }
 
 // noteForgetful follows each change to a session.
-func (m *mqttSessions) noteForgetful(ref flat.Ref) {
-	switch s := m.table.At(ref); {
+func (t *Table) noteForgetful(ref flat.Ref) {
+	switch s := t.table.At(ref); {
 	case s.label.credential == "":
-		delete(m.forgetful, ref)
+		delete(t.forgetful, ref)
 	case !s.isForgetful():
-		m.table.Edit(ref).label = mqttLabel{}
-		delete(m.forgetful, ref)
-	case m.forgetful == nil:
-		m.forgetful = map[flat.Ref]struct{}{ref: {}}
+		t.table.Edit(ref).label = label{}
+		delete(t.forgetful, ref)
+	case t.forgetful == nil:
+		t.forgetful = map[flat.Ref]struct{}{ref: {}}
 	default:
-		m.forgetful[ref] = struct{}{}
+		t.forgetful[ref] = struct{}{}
 	}
 }
 
 // ForgetfulClients returns how many such clients there are, and at most so many of them, with the fullest session first.
-func (b *Broker) ForgetfulClients(most int) (count int, fullest []ForgetfulClient) {
+func (t *Table) ForgetfulClients(most int) (count int, fullest []ForgetfulClient) {
 	all := func(yield func(ForgetfulClient) bool) {
-		for ref := range b.mqtt.forgetful {
-			s := b.mqtt.table.At(ref)
-			if !yield(ForgetfulClient{s.label.credential, s.label.client, len(s.Held), wire.MQTTHeldLimit(b.format)}) {
+		for ref := range t.forgetful {
+			s := t.table.At(ref)
+			if !yield(ForgetfulClient{s.label.credential, s.label.client, len(s.Held), wire.MQTTHeldLimit(wire.Format5)}) {
 				return
 			}
 		}
 	}
-	return len(b.mqtt.forgetful), least.Of(all, most, func(a, b ForgetfulClient) int {
+	return len(t.forgetful), least.Of(all, most, func(a, b ForgetfulClient) int {
 		return cmp.Or(cmp.Compare(b.Held, a.Held), strings.Compare(a.Credential, b.Credential), strings.Compare(a.Client, b.Client))
 	})
 }

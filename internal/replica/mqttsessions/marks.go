@@ -1,4 +1,4 @@
-package broker
+package mqttsessions
 
 import (
 	"slices"
@@ -12,19 +12,18 @@ import (
 
 // raiseMarks takes those of the running command. Any other session that has such a subscription and no
 // mark has not been heard from since format 3. It gets the same mark, before the shared position leaves that behind.
-func (b *Broker) raiseMarks(ref flat.Ref) {
-	m := &b.mqtt
-	for _, mark := range m.command.Marks {
+func (r *run) raiseMarks(ref flat.Ref) {
+	for _, mark := range r.command.Marks {
 		for seat := range wire.MaxMQTTSeats {
-			if other := m.table.Find(seatKey(&b.walk.command.Key, seat)); other == ref || other != 0 && m.table.At(other).lacksMark(mark.Filter) {
-				s := m.table.Edit(other)
+			if other := r.table.Find(seatKey(&r.Command.Key, seat)); other == ref || other != 0 && r.table.At(other).lacksMark(mark.Filter) {
+				s := r.table.Edit(other)
 				s.Marks = wire.RaiseMQTTMark(s.Marks, mark)
 			}
 		}
 	}
 }
 
-func (s *mqttSession) lacksMark(filter uint64) bool {
+func (s *session) lacksMark(filter uint64) bool {
 	_, found := wire.FindMQTTMark(s.Marks, filter)
 	return !found && slices.ContainsFunc(s.Subscriptions, func(sub wire.MQTTSubscription) bool { return wire.MQTTFilterHash(sub.Filter) == filter })
 }

@@ -1,0 +1,44 @@
+package mqttsessions
+
+import (
+	"slices"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// This file tells an MQTT connection what has become of its session, also when the log has no room for the question.
+
+// check answers a check, and returns the connection's session if it still has one. A session that
+// would not outlast its connection is not needed for reading, so one that has only been forgotten passes.
+func (r *run) check() (wire.Result, flat.Ref) {
+	if ref := r.find(&r.Command.Key, r.Submit.Session); ref != 0 {
+		return wire.OK, ref
+	}
+	if successor, _, _, _ := r.findSeats(r.command.Client); successor != 0 || r.command.Persistent {
+		return wire.SessionEnded, 0
+	}
+	return wire.OK, 0
+}
+
+// Peek answers a check on a full disk without the log, since the reading that waits
+// for it may be what frees space. It reports false for any other submit, which must wait.
+func (t *Table) Peek(host Host, request Request) (wire.Result, bool) {
+	r := t.begin(host, request)
+	if !r.DiskFull || r.Submit.Session > wire.SessionID(r.Commit) || t.command.Decode(r.Submit) != nil || !t.command.Checks {
+		return 0, false
+	}
+	result, _ := r.check()
+	return result, true
+}
+
+// refuseOusted answers the command of a connection that has lost its session. If that command
+// ran before, the answer has a reply for each write.
+func (r *run) refuseOusted(a *wire.Answer) wire.Result {
+	for seat := range wire.MaxMQTTSeats {
+		if ref := r.table.Find(seatKey(&r.Command.Key, seat)); ref != 0 && r.table.At(ref).ousted == (oustedConnection{r.Submit.Session, r.command.Number}) {
+			a.Replies = slices.Repeat([]wire.Reply{{Result: wire.Replayed}}, len(r.Submit.Writes))
+		}
+	}
+	return wire.SessionEnded
+}

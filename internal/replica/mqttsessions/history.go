@@ -1,0 +1,53 @@
+package mqttsessions
+
+import "corvale.example/harrowgate/internal/proto/wire"
+
+// Disown forgets every connection and packet id, for a cluster that has lost the end of its log. An id that was
+// released in the lost part would otherwise swallow the next message that is like it. at is the running command's number.
+//
+// From format 4 on a session that has positions stays, since nothing else would ever delete them. From format 5
+// on so does every persistent one: its tags name records that the log still has, and its client may have subscribed since.
+func (t *Table) Disown(format wire.Format, at wire.Commit) {
+	if t.table.Len() == 0 {
+		return
+	}
+	view := t.table.Freeze()
+	var keys []wire.Key
+	var kept []session
+	for key, s := range view.All() {
+		if format >= wire.Format4 && len(s.Subscriptions)+len(s.Leftovers) > 0 || format >= wire.Format5 && s.persistent {
+			keys, kept = append(keys, *key), append(kept, *s)
+		}
+	}
+	view.Release()
+	*t = Table{horizon: wire.SessionID(at), records: t.records}
+	for i, s := range kept {
+		s.nonce, s.connection, s.ousted, s.Held, s.Doubted = wire.Nonce{}, t.horizon, oustedConnection{}, nil, true
+		t.restore(&keys[i], &s)
+	}
+}
+
+// Doubt forgets the packet ids of the MQTT sessions that have not connected since the copy. Their clients
+// may have released those ids in the lost history, and a new message would then be taken for a repeat.
+// They may also have subscribed there, so such a session is doubted until its list is stored again.
+// The copy ended at a commit number. It returns how many sessions those are.
+func (t *Table) Doubt(end wire.Commit) int {
+	table := &t.table
+	view := table.Freeze()
+	var keys []wire.Key
+	for key, s := range view.All() {
+		if (s.persistent || len(s.Held) > 0) && wire.Commit(s.connection) <= end {
+			keys = append(keys, *key)
+		}
+	}
+	view.Release()
+	for i := range keys {
+		ref := table.Find(&keys[i])
+		s := table.Edit(ref)
+		pinned := s.pinned()
+		if s.Held, s.Doubted = nil, true; pinned && !s.pinned() {
+			table.Use(ref)
+		}
+	}
+	return len(keys)
+}
