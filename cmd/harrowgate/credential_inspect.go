@@ -92,7 +92,7 @@ Without a quorum, only what no later entry can change is given as an answer.`,
 		certificates := expiryFindings(register.Grants[in.Name], newest)
 		if held != nil {
 			certificates = op.certificateFindings(in.Name, held, newest)
-		} else if in.Current && !op.isRecorded(in.Name, register) && !hasRegistered(*newest) && in.TagAt == 0 {
+		} else if in.Current && !revoking.IsRecorded(op.cluster, in.Name, register) && !newest.HasRegistered() && in.TagAt == 0 {
 			certificates = []string{"no credential is known to have this name, which is matched exactly, case included"}
 		}
 		in.Findings = orEmpty(slices.Concat(certificates, in.stateFindings(newest, held)))

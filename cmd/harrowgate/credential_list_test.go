@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"corvale.example/harrowgate/internal/ops/issuing"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -27,7 +28,7 @@ func TestListGivesEachCertificatesEnd(t *testing.T) {
 		"other":          {"other", "valid", end("other")},
 		"--expiring 90d": {"gw-1", "replaced", end("old"), "gw-2", "valid", end("gw-2")},
 	} {
-		var result struct{ Certificates []listedCertificate }
+		var result struct{ Certificates []issuing.Certificate }
 		if err := json.Unmarshal([]byte(mustOffline(t, "credential list --dir grid --json "+args)), &result); err != nil {
 			t.Fatal(err)
 		}

@@ -4,20 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/revoking"
-	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // shownNames bounds the names in an error.
 const shownNames = 10
+
+// askTimeout is how long a command that can do without the cluster waits for it.
+const askTimeout = 3 * time.Second
 
 func newRevokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -53,32 +52,7 @@ that, and --again commits it. So do "salvage" and "restore finish".`,
 		if err != nil {
 			return err
 		}
-		register, err := op.cluster.Register(list.Names)
-		if err != nil {
-			return err
-		}
-		revocations := make([]admin.Revocation, len(list.Names))
-		for i, now := 0, uint64(time.Now().UnixNano()); i < len(revocations); i++ {
-			revocations[i] = admin.Revocation{Name: list.Names[i], IssuedBefore: now}
-		}
-		if len(*keep) > 0 {
-			if err := op.spareKept(ctx, revocations, register, *keep); err != nil {
-				return err
-			}
-		}
-		if err := op.checkLockout(revocations, len(*keep) > 0); err != nil {
-			return err
-		}
-		if len(*keep) > 0 {
-			_ = op.tellFollowers(ctx) // so that the hold passes to the kept certificate; a failure is reported afterwards
-		}
-		commit, err := op.revoker().Revoke(ctx, revocations)
-		if err == nil && len(*keep) == 0 {
-			err = checkCovered(revocations, register)
-		}
-		if err == nil && len(*keep) == 0 && !*allowUnknown {
-			err = op.checkKnown(ctx, list.Names, register)
-		}
+		revocations, commit, err := op.revoker().Execute(ctx, revoking.Order{Names: list.Names, Keep: *keep, AllowUnknown: *allowUnknown}, op.tellFollowers)
 		if err != nil {
 			return err
 		}
@@ -87,8 +61,7 @@ that, and --again commits it. So do "salvage" and "restore finish".`,
 }
 
 func (op *operator) revoker() revoking.Revoker {
-	warn := func(err error) { fmt.Fprintln(op.cmd.ErrOrStderr(), "harrowgate:", err) }
-	return revoking.Revoker{Cluster: op.cluster, Groups: op.groups, Timeout: op.timeout, Warn: warn}
+	return revoking.Revoker{Cluster: op.cluster, Groups: op.groups, Timeout: op.timeout, Warn: op.warn}
 }
 
 func (op *operator) revokeAgain(ctx context.Context, names []string) error {
@@ -129,52 +102,4 @@ func printRevoked(op *operator, revocations []admin.Revocation, commit uint64) e
 	}
 	return op.printf(map[string]any{"revoked": len(revocations), "issued_before": before, "commit": commit},
 		"Revoked the certificates of %s issued before %s.", who, when)
-}
-
-// checkLockout refuses to shut out a replica, or the operator, altogether.
-func (op *operator) checkLockout(revocations []admin.Revocation, keeping bool) error {
-	own, err := op.cluster.Admin()
-	if err != nil {
-		return err
-	}
-	for _, r := range revocations {
-		if r.Name == own.Name && (!keeping || r.IssuedBefore > own.Issued) {
-			return fmt.Errorf("that would revoke the certificate this command is using; run \"harrowgate renew %s\", then revoke with --keep %s",
-				pki.AdminName, op.cluster.CredentialPath(pki.AdminName))
-		}
-		if _, err := op.replicaPlace(r.Name); err == nil && strings.HasPrefix(r.Name, "replica-") && !keeping {
-			return fmt.Errorf("that would shut a replica out of the cluster; use \"harrowgate replace %s\", or --keep", strings.TrimPrefix(r.Name, "replica-"))
-		}
-	}
-	return nil
-}
-
-// checkCovered fails if a recorded certificate is dated after its revocation, and so still works.
-func checkCovered(revocations []admin.Revocation, register config.Register) error {
-	for _, r := range revocations {
-		for _, g := range register.Grants[r.Name] {
-			if g.Issued >= r.IssuedBefore {
-				return fmt.Errorf("a certificate of %s still works: it is dated %s, which this machine's clock has not reached. Check the clock, and run this again after that time",
-					quote(r.Name), revoking.FormatTime(g.Issued))
-			}
-		}
-	}
-	return nil
-}
-
-// checkKnown fails for names that may be mistyped. It runs after the revocation,
-// so that one wrong name in a list of stolen devices holds up none of the others.
-func (op *operator) checkKnown(ctx context.Context, names []string, register config.Register) error {
-	unknown := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return op.isRecorded(name, register) })
-	used, err := op.rolesInUse(ctx, unknown)
-	if err != nil {
-		return errors.Join(errors.New("the revocation is committed, but its names could not be checked"), err)
-	}
-	unknown = slices.DeleteFunc(unknown, func(name string) bool { return len(used[name]) > 0 })
-	if len(unknown) == 0 {
-		return nil
-	}
-	return fmt.Errorf("no credential is known to have the name %q (%d of %d names), so the device that was meant may still be working. "+
-		"Names are matched exactly, case included. The revocation is committed as given; if the names are right, --allow-unknown accepts them",
-		unknown[:min(len(unknown), shownNames)], len(unknown), len(names))
 }

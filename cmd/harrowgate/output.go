@@ -5,11 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/ops/namelist"
 )
 
 // output prints a command's result for a person or, with --json, for a program.
@@ -53,13 +54,10 @@ func tableRow(w io.Writer, cells ...any) {
 	fmt.Fprintln(w, strings.Join(words, "\t"))
 }
 
-// quote keeps a name that a client chose from acting on a terminal or a table.
-func quote(name string) string {
-	if quoted := strconv.Quote(name); name == "" || quoted != `"`+name+`"` || strings.Contains(name, " ") {
-		return quoted
-	}
-	return name
-}
-
 // orEmpty makes a list that is empty in JSON, not null.
 func orEmpty[T any](list []T) []T { return append([]T{}, list...) }
+
+var quote = namelist.Quote
+
+// warn tells of a failure that does not end the command.
+func (o *output) warn(err error) { fmt.Fprintln(o.cmd.ErrOrStderr(), "harrowgate:", err) }

@@ -1,4 +1,4 @@
-package main
+package revoking
 
 import (
 	"context"
@@ -13,62 +13,63 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/namelist"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // spareKept sets each revocation's time so that it ends the predecessors of the
 // kept certificates and nothing else. A revocation is a name and a time, whatever
 // the role, so it fails for a name where no time does that.
-func (op *operator) spareKept(ctx context.Context, revocations []admin.Revocation, register config.Register, paths []string) error {
-	kept, err := op.loadKept(revocations, paths)
+func (r Revoker) spareKept(ctx context.Context, revocations []admin.Revocation, register config.Register, paths []string) error {
+	kept, err := r.loadKept(revocations, paths)
 	if err != nil {
 		return err
 	}
 	var unrecorded []string
 	for i := range revocations {
-		r := &revocations[i]
-		grants := slices.DeleteFunc(slices.Clone(register.Grants[r.Name]), config.Grant.Expired)
-		if r.IssuedBefore, err = cutBetween(kept[i], grants); err != nil {
+		each := &revocations[i]
+		grants := slices.DeleteFunc(slices.Clone(register.Grants[each.Name]), config.Grant.Expired)
+		if each.IssuedBefore, err = cutBetween(kept[i], grants); err != nil {
 			// What is in the way may have been revoked already.
-			step, cancel := context.WithTimeout(ctx, op.timeout)
-			seen, askErr := op.groups.Of(r.Name).InspectPrimary(step, r.Name)
+			step, cancel := context.WithTimeout(ctx, r.Timeout)
+			seen, askErr := r.Groups.Of(each.Name).InspectPrimary(step, each.Name)
 			cancel()
 			if askErr != nil {
 				return askErr
 			}
 			grants = slices.DeleteFunc(grants, func(g config.Grant) bool { return g.Issued < seen.RevokedBefore })
-			if r.IssuedBefore, err = cutBetween(kept[i], grants); err != nil {
+			if each.IssuedBefore, err = cutBetween(kept[i], grants); err != nil {
 				return err
 			}
 		}
 		if role := kept[i][0].Role; !register.Complete && len(kept[i]) == 1 && (role == pki.RoleGateway || role == pki.RoleConsumer) {
-			unrecorded = append(unrecorded, r.Name)
+			unrecorded = append(unrecorded, each.Name)
 		}
 	}
-	used, err := op.rolesInUse(ctx, unrecorded)
+	used, err := r.rolesInUse(ctx, unrecorded)
 	if err != nil {
 		return err
 	}
-	for i, r := range revocations {
-		for _, role := range used[r.Name] {
+	for i, each := range revocations {
+		for _, role := range used[each.Name] {
 			hasRole := func(g config.Grant) bool { return g.Role == role }
-			if !slices.ContainsFunc(kept[i], hasRole) && !slices.ContainsFunc(register.Grants[r.Name], hasRole) {
-				return otherRoleError(r.Name, role)
+			if !slices.ContainsFunc(kept[i], hasRole) && !slices.ContainsFunc(register.Grants[each.Name], hasRole) {
+				return otherRoleError(each.Name, role)
 			}
 		}
 	}
-	op.recordKept(slices.Concat(kept...), register)
+	r.recordKept(slices.Concat(kept...), register)
 	return nil
 }
 
 // recordKept adds to the register the followers' certificates that another folder has issued since
 // this one's. Otherwise, after a restore, this folder would know only of their predecessors' end.
-func (op *operator) recordKept(kept []config.Grant, register config.Register) {
+func (r Revoker) recordKept(kept []config.Grant, register config.Register) {
 	kept = slices.DeleteFunc(kept, func(k config.Grant) bool {
 		return len(k.Follow) == 0 || slices.ContainsFunc(register.Grants[k.Name], func(g config.Grant) bool { return g.Issued >= k.Issued })
 	})
-	if len(kept) > 0 && op.cluster.RegisterSize() > 0 {
-		_ = op.cluster.Record(kept) // a folder that cannot be written does not record the revocation either
+	if len(kept) > 0 && r.Cluster.RegisterSize() > 0 {
+		_ = r.Cluster.Record(kept) // a folder that cannot be written does not record the revocation either
 	}
 }
 
@@ -85,7 +86,7 @@ func cutBetween(kept, grants []config.Grant) (uint64, error) {
 		}
 	}
 	if lastToEnd == 0 && slices.ContainsFunc(grants, func(g config.Grant) bool { return g.Role == kept[0].Role && g.Issued > kept[0].Issued }) {
-		return 0, fmt.Errorf("nothing was revoked: the kept certificate of %s is its oldest, and there is a newer; give --keep the new one", quote(spared.Name))
+		return 0, fmt.Errorf("nothing was revoked: the kept certificate of %s is its oldest, and there is a newer; give --keep the new one", namelist.Quote(spared.Name))
 	}
 	isKept := slices.ContainsFunc(kept, func(k config.Grant) bool { return k.Issued == spared.Issued })
 	// With no predecessor on record, only the kept certificate's own time is sure to follow it.
@@ -97,11 +98,11 @@ func cutBetween(kept, grants []config.Grant) (uint64, error) {
 
 func otherRoleError(name string, role pki.Role) error {
 	return fmt.Errorf("nothing was revoked: that would also end the %s certificate of %s, since revocation goes by name. "+
-		"Issue and install a new one of that role too, and give each role's file with --keep", role, quote(name))
+		"Issue and install a new one of that role too, and give each role's file with --keep", role, namelist.Quote(name))
 }
 
 // loadKept returns the kept certificates of each revocation's name, one for each path.
-func (op *operator) loadKept(revocations []admin.Revocation, paths []string) ([][]config.Grant, error) {
+func (r Revoker) loadKept(revocations []admin.Revocation, paths []string) ([][]config.Grant, error) {
 	kept := make([][]config.Grant, len(revocations))
 	for _, path := range paths {
 		info, err := os.Stat(path)
@@ -113,20 +114,20 @@ func (op *operator) loadKept(revocations []admin.Revocation, paths []string) ([]
 		}
 		var group errgroup.Group
 		group.SetLimit(runtime.GOMAXPROCS(0))
-		for i, r := range revocations {
+		for i, each := range revocations {
 			group.Go(func() error {
 				file := path
 				if info.IsDir() {
-					file = filepath.Join(path, fileName(r.Name))
+					file = filepath.Join(path, namelist.FileName(each.Name))
 				}
 				c, err := pki.LoadCertificate(file)
 				switch {
 				case err != nil:
 					return err
-				case c.Authority() != op.cluster.AuthorityID():
+				case c.Authority() != r.Cluster.AuthorityID():
 					return fmt.Errorf("%s belongs to another cluster", file)
-				case c.Name != r.Name:
-					return fmt.Errorf("%s is the credential of %q, not of %q", file, c.Name, r.Name)
+				case c.Name != each.Name:
+					return fmt.Errorf("%s is the credential of %q, not of %q", file, c.Name, each.Name)
 				case config.GrantOf(c).Expired():
 					return fmt.Errorf("%s has expired, so keeping it would keep nothing", file)
 				case slices.ContainsFunc(kept[i], func(g config.Grant) bool { return g.Role == c.Role }):

@@ -1,4 +1,4 @@
-package main
+package issuing
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/namelist"
 )
 
 // nameField stands for the credential's name in a prefix.
@@ -46,11 +47,11 @@ func (c claim) sharesHead(other claim) bool {
 // checkApart refuses names that a pattern such as "meters/{name}/" would not keep apart, from
 // each other or from the devices that have it already: "meters/PS12/" covers "meters/PS12/1/".
 // A prefix that is kept from an earlier certificate counts as new unless its name still has it.
-func (op *operator) checkApart(given, kept []claim) error {
+func (is *Issuer) checkApart(given, kept []claim) error {
 	if len(given)+len(kept) == 0 {
 		return nil
 	}
-	grants, err := op.grantsInForce()
+	grants, err := is.grantsInForce()
 	if err != nil {
 		return err
 	}
@@ -71,8 +72,8 @@ func (op *operator) checkApart(given, kept []claim) error {
 }
 
 // grantsInForce returns the recorded certificates that are not known to have ended.
-func (op *operator) grantsInForce() ([]config.Grant, error) {
-	revocations, err := op.cluster.Revocations()
+func (is *Issuer) grantsInForce() ([]config.Grant, error) {
+	revocations, err := is.Cluster.Revocations()
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +81,7 @@ func (op *operator) grantsInForce() ([]config.Grant, error) {
 	for _, r := range revocations {
 		revokedBefore[r.Name] = r.Applied
 	}
-	grants, _, err := op.cluster.Grants("")
+	grants, _, err := is.Cluster.Grants("")
 	return slices.DeleteFunc(grants, func(g config.Grant) bool { return g.Expired() || g.Issued < revokedBefore[g.Name] }), err
 }
 
@@ -92,7 +93,7 @@ func checkClaims(claims []claim) error {
 		for _, wider := range covering {
 			if wider.name != c.name && (wider.asked || c.asked) && wider.sharesHead(c) {
 				return fmt.Errorf("nothing was issued: %s would have %q, which covers the %q of %s. Rename one of them, or follow %s with a character that no name has",
-					quote(wider.name), wider.prefix, c.prefix, quote(c.name), nameField)
+					namelist.Quote(wider.name), wider.prefix, c.prefix, namelist.Quote(c.name), nameField)
 			}
 		}
 		covering = append(covering, c)

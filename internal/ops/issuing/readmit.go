@@ -1,4 +1,4 @@
-package main
+package issuing
 
 import (
 	"context"
@@ -7,16 +7,17 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/namelist"
 )
 
 // checkNoneShutOut fails if a list has a name whose every certificate is revoked. A fleet's
 // list is seldom edited when a device is stolen, and rotating the fleet would let that name back in.
-func (op *operator) checkNoneShutOut(ctx context.Context, names []string) error {
-	register, err := op.cluster.Register(names)
+func (is *Issuer) checkNoneShutOut(ctx context.Context, names []string) error {
+	register, err := is.Cluster.Register(names)
 	if err != nil {
 		return err
 	}
-	revokedBefore, err := op.revocationsOf(ctx, names, register)
+	revokedBefore, err := is.revocationsOf(ctx, names, register)
 	if err != nil {
 		return err
 	}
@@ -28,13 +29,13 @@ func (op *operator) checkNoneShutOut(ctx context.Context, names []string) error 
 		return nil
 	}
 	return fmt.Errorf("nothing was issued: %d of the list's names were revoked, such as %q. Take them out of the list, or let them back in with --readmit",
-		len(shutOut), shutOut[:min(len(shutOut), shownNames)])
+		len(shutOut), namelist.Some(shutOut))
 }
 
 // revocationsOf returns the time before which each name is revoked. The folder lacks revocations that
 // were made from another one, so a cluster that is running is asked about the names that may have been issued.
-func (op *operator) revocationsOf(ctx context.Context, names []string, register config.Register) (map[string]uint64, error) {
-	recorded, err := op.cluster.Revocations()
+func (is *Issuer) revocationsOf(ctx context.Context, names []string, register config.Register) (map[string]uint64, error) {
+	recorded, err := is.Cluster.Revocations()
 	if err != nil {
 		return nil, err
 	}
@@ -46,12 +47,13 @@ func (op *operator) revocationsOf(ctx context.Context, names []string, register 
 	if len(issued) == 0 {
 		return revokedBefore, nil
 	}
-	if err := op.connect(askTimeout); err != nil {
+	groups, err := admin.OpenGroups(is.Cluster)
+	if err != nil {
 		return nil, err
 	}
-	defer op.groups.Close()
-	primaries, _ := eachGroup(op, func(op *operator) (*int, error) { return op.client.Glance(ctx).Primary, nil })
-	err = op.inspectEach(ctx, primaries, issued, func(name string, seen admin.Credential) {
+	defer groups.Close()
+	primaries, _ := admin.AskGroups(groups, func(c *admin.Client) (*int, error) { return c.Glance(ctx).Primary, nil })
+	err = groups.InspectEach(ctx, primaries, issued, func(name string, seen admin.Credential) {
 		revokedBefore[name] = max(revokedBefore[name], seen.RevokedBefore)
 	})
 	return revokedBefore, err

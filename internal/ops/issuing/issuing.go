@@ -1,0 +1,131 @@
+// Package issuing decides what a new credential may do, writes it, and records it in the authority's register.
+package issuing
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// An Issuer serves one call of One or All. The caller holds the lock of the cluster's folder.
+type Issuer struct {
+	Cluster config.Cluster
+	Rights  Rights
+	Out     string // a file for One, and a new folder for All
+	// Requests, if set, is a certificate signing request's file for One, and a folder with a NAME.csr for each name for All.
+	Requests string
+	Readmit  bool        // All also issues names that have been revoked
+	Warn     func(error) // is told of what failed after the credentials were written
+
+	authority *pki.Authority
+	keys      map[string]crypto.PublicKey // by name, from the requests
+	began     time.Time                   // not after any of its certificates
+
+	affectsFollowing bool                    // some grant has prefixes to follow, or its name may have a hold
+	before           map[string]config.Grant // the last grant of each name that is to follow something
+}
+
+func (is *Issuer) begin(names []string, inFolder bool) (err error) {
+	is.began, is.before = time.Now(), map[string]config.Grant{}
+	if is.authority, err = is.Cluster.Authority(); err != nil {
+		return err
+	}
+	return is.loadRequests(names, inFolder)
+}
+
+// One issues one name.
+func (is *Issuer) One(ctx context.Context, name string) (*pki.Credential, error) {
+	list := namelist.List{Names: []string{name}}
+	if err := is.begin(list.Names, false); err != nil {
+		return nil, err
+	}
+	replaced, err := checkReplaceable(is.Out, name)
+	if err != nil {
+		return nil, err
+	}
+	grants, _, err := is.grants(list, replaced)
+	if err != nil {
+		return nil, err
+	}
+	c, err := is.issue(&grants[0])
+	if err != nil {
+		return nil, err
+	}
+	if err := is.writeOne(ctx, c, grants); err != nil {
+		return nil, err
+	}
+	if err := is.Cluster.Record(grants); err != nil {
+		return nil, fmt.Errorf("%s was written but not recorded, so run this again: %w", is.Out, err)
+	}
+	is.tell(ctx)
+	return c, nil
+}
+
+// All issues each name of a list, and counts those that had been issued before.
+func (is *Issuer) All(ctx context.Context, list namelist.List) (rotated int, _ error) {
+	if err := is.begin(list.Names, true); err != nil {
+		return 0, err
+	}
+	grants, rotated, err := is.grants(list, nil)
+	if err == nil && !is.Readmit {
+		err = is.checkNoneShutOut(ctx, list.Names)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if files, err := os.ReadDir(is.Out); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return 0, err
+	} else if len(files) > 0 {
+		return 0, fmt.Errorf("%s is not empty; give --out a new folder", is.Out)
+	}
+	if err := vfs.MakeDir(is.Out); err != nil {
+		return 0, err
+	}
+	if err := is.writeAll(ctx, grants); err != nil {
+		if files, _ := os.ReadDir(is.Out); len(files) == 0 {
+			return 0, err
+		}
+		return 0, fmt.Errorf("%w; %s is incomplete, so remove it and run this again", err, is.Out)
+	}
+	is.tell(ctx)
+	return rotated, nil
+}
+
+// loadRequests reads all the signing requests, if there are any, before anything is written.
+func (is *Issuer) loadRequests(names []string, inFolder bool) (err error) {
+	is.keys = map[string]crypto.PublicKey{}
+	for i := 0; i < len(names) && is.Requests != "" && err == nil; i++ {
+		file := is.Requests
+		if inFolder {
+			file = filepath.Join(file, strings.TrimSuffix(namelist.FileName(names[i]), ".pem")+".csr")
+		}
+		is.keys[names[i]], err = pki.LoadRequest(file)
+	}
+	return err
+}
+
+// issue makes the credential of a grant, and fills in the grant's time and the lifetime that it really has.
+func (is *Issuer) issue(g *config.Grant) (c *pki.Credential, err error) {
+	if key := is.keys[g.Name]; key != nil {
+		c, err = is.authority.Certify(key, g.Lifetime.Duration, identityOf(*g))
+	} else {
+		c, err = is.authority.IssueFor(g.Lifetime.Duration, identityOf(*g))
+	}
+	if err == nil {
+		g.Issued = c.Issued
+		if cut := config.GrantOf(c).Lifetime; cut.Duration < g.Lifetime.Duration-time.Second {
+			g.Lifetime = cut // by the authority's own end
+		}
+	}
+	return c, err
+}

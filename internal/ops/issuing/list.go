@@ -1,0 +1,89 @@
+package issuing
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// A Certificate is one that the register lists.
+type Certificate struct {
+	Name     string    `json:"name"`
+	Role     pki.Role  `json:"role"`
+	Topics   []string  `json:"topics"`
+	Follow   []string  `json:"follow,omitempty"`
+	Priority bool      `json:"priority"`
+	Issued   time.Time `json:"issued"`
+	Expires  time.Time `json:"expires"`
+	// State is valid, expired, revoked, pending if the cluster has yet to apply its revocation, or replaced if it is valid and there is a newer one.
+	State string `json:"state"`
+}
+
+// List returns the certificates of the names that have a prefix, by name and then oldest first, and whether the register is complete.
+// With expiring it returns only those that are not revoked, and end within a time or have ended.
+func List(ctx context.Context, cluster config.Cluster, prefix string, expiring bool, within time.Duration) (list []Certificate, complete bool, err error) {
+	revocations, err := cluster.Revocations()
+	if err != nil {
+		return nil, false, err
+	}
+	applied, asked := make(map[string]uint64, len(revocations)), make(map[string]uint64, len(revocations))
+	for _, r := range revocations {
+		applied[r.Name], asked[r.Name] = r.Applied, r.Latest()
+	}
+	grants, complete, err := cluster.Grants(prefix)
+	if err != nil {
+		return nil, false, err
+	}
+	askApplied(ctx, cluster, grants, applied)
+	slices.SortFunc(grants, func(a, b config.Grant) int {
+		return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role), cmp.Compare(a.Issued, b.Issued))
+	})
+	for i, g := range grants {
+		issued := time.Unix(0, int64(g.Issued)).UTC()
+		c := Certificate{g.Name, g.Role, append([]string{}, g.Topics...), g.Follow, g.Priority, issued, issued.Add(g.Lifetime.Duration).Truncate(time.Second), "valid"}
+		newest := i == len(grants)-1 || grants[i+1].Name != g.Name || grants[i+1].Role != g.Role
+		switch {
+		case g.Issued < applied[g.Name]:
+			c.State = "revoked"
+		case g.Issued < asked[g.Name]:
+			c.State = "pending"
+		case g.Expired():
+			c.State = "expired"
+		case !newest:
+			c.State = "replaced"
+		}
+		if !expiring || c.State != "revoked" && time.Until(c.Expires) <= within {
+			list = append(list, c)
+		}
+	}
+	return list, complete, nil
+}
+
+// askApplied replaces the folder's word on the names of some grants by the cluster's, if every group answers.
+func askApplied(ctx context.Context, cluster config.Cluster, grants []config.Grant, applied map[string]uint64) {
+	if len(grants) == 0 {
+		return
+	}
+	clients, err := admin.OpenGroups(cluster)
+	if err != nil {
+		return
+	}
+	defer clients.Close()
+	names := make([]string, len(grants))
+	for i, g := range grants {
+		names[i] = g.Name
+	}
+	groups, err := admin.AskGroups(clients, func(c *admin.Client) (admin.Revoked, error) { return c.Revoked(ctx, c.Glance(ctx), names) })
+	for i := 0; i < len(names) && err == nil; i++ {
+		applied[names[i]] = groups[0].Before[i]
+		for _, g := range groups[1:] {
+			applied[names[i]] = min(applied[names[i]], g.Before[i])
+		}
+	}
+}
