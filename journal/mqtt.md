@@ -1,7 +1,7 @@
 # MQTT
 
 Gateways already have MQTT libraries, and nothing but `curl` could talk to the cluster. The aim was one more door on the same rights, queues and log,
-with a QoS 2 that holds when a node dies. [The reference](../docs/reference/mqtt.md) says what it does.
+with a QoS 2 that holds when a node dies. [The reference](../docs/reference/mqtt.md) says what it does. [Positions](mqtt-positions.md) and [stock clients](mqtt-stock-clients.md) have pages of their own.
 
 ## Choices
 
@@ -10,7 +10,7 @@ with a QoS 2 that holds when a node dies. [The reference](../docs/reference/mqtt
 | Where a session lives | In a table of the broker, by credential and client identifier. A message and its packet id are one command. | A slot of the client table: a connected client that is idle would hold it, or lose its packet ids with it. |
 | When PUBCOMP is sent | After the release is committed. | Before, which saves a round trip: the client may then reuse an id that the cluster still holds, and lose a message. It is a planted bug. |
 | Where `since` comes from | A barrier before the handshake, shared by the sockets that came together. | The edge's last commit number, which can lag by longer than a client takes to change edges. Its CONNECT was then refused. |
-| Ids that a restarted client never releases | [Kept, up to 240](bugs/mqtt-held-ids-dropped-or-blocking.md), and beyond that dropped at a sign that the link works. | A timer: the link may have died before the client could name them, and the message would be stored twice. |
+| Ids that a restarted client never releases | [Kept, up to 1,024](bugs/mqtt-held-ids-dropped-or-blocking.md), and then new messages are refused. | A timer: the link may have died before the client could name them, and the message would be stored twice. |
 | A gateway's position | It outlasts the session. | Ending with a clean session, as the standard has it: commands that were held for the gateway would never be delivered. |
 | When a consumer's position is made | After its subscription is committed, and only while a session has that. | Before, which saves a commit but [leaves positions behind](#positions-that-were-left-behind). |
 | Reading sockets | The TLS door's poller, with up to 32 clients in one turn at the core. | A goroutine for each connection and for each event, which was built first. It took [twice the edges' processor time](#a-hundred-thousand-clients). |

@@ -6,8 +6,12 @@
 
 **Cause.** The 16 ids of an earlier connection filled the session, and only a ping could drop them. A ping proves nothing about what a client has yet to resend.
 
-**Fix.** Ids that a connection has not named do not count against its 16, and a session holds 240. Only beyond that are the oldest dropped, at a ping or at any packet after 30 s. A PUBLISH without DUP under one of them [may be a new message](mqtt-restarted-client-taken-for-a-repeat.md). The simulator's client now sets DUP when it resends, as the standard requires.
+**First fix.** Ids that a connection has not named do not count against its 16, and a session held 240. Beyond that the oldest were dropped, at a ping or at any packet after 30 s.
 
-**Test.** `TestIDsOfEarlierConnectionsStayAndHoldNothingUp` and `TestAFullSessionDropsItsOldestIDsThoughNoPingComes` in `internal/edge/mqttconn`.
+**That doubled a message too.** In simulator seed 280587995 an edge's clock jumped, so a connection 154 ms old seemed over 30 s old, and 16 ids were dropped that its client had yet to repeat.
 
-**Cost.** Format 4. Up to 4 KiB for a session whose client keeps forgetting its messages.
+**Fix.** No id is dropped. A session holds 1,024, and then refuses new messages at QoS 2. `status` names a client that has left 512.
+
+**Test.** `TestIDsOfEarlierConnectionsStayAndHoldNothingUp` and `TestAFullSessionRefusesAMessageAndForgetsNoID` in `internal/edge/mqttconn`, and `TestStatusNamesAnMQTTClientThatKeepsForgettingItsPacketIDs` in `test`.
+
+**Cost.** Up to 16 KiB for a session whose client keeps forgetting its messages. Such a client is shut out of QoS 2 in the end, until it starts clean.

@@ -6,8 +6,8 @@
 
 **Cause.** Only topics with wildcards were passed over.
 
-**Fix.** Such records, and topics with noncharacters, are passed over, logged and reported as a gap.
+**Fix.** A record that is too large is passed over, logged and reported as a gap. At first such topics were too, but MQTT 3.1.1 cannot tell of a gap, so a command on `commands/v7/a+b` was skipped in silence. They are now delivered escaped.
 
-**Test.** `TestRecordsThatAClientCannotTakeArePassedOver` in `internal/edge/mqttconn`.
+**Test.** `TestRecordsThatAClientCannotTakeArePassedOver` and `TestATopicThatMQTTCannotCarryIsEscaped` in `internal/edge/mqttconn`.
 
-**Cost.** MQTT subscribers do not get those records.
+**Cost.** A subscriber does not get a record that is larger than it has asked for.

@@ -8,6 +8,6 @@
 
 **Fix.** The connection first checks that it still has its session.
 
-**Test.** `TestAReplacedConnectionMakesNoPositionWhenTheFormatTurns` in `internal/edge/mqttconn`.
+**Test.** None is left: no client is served in format 3 any more, so the code and its test were deleted.
 
 **Cost.** One check for each such connection, at the turn.

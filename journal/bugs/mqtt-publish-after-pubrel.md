@@ -17,9 +17,9 @@ Both keep each message's id and payload, keep the order, and count their ids up.
 
 **Fix.** Level 0x84 is accepted, as 3.1.1 with No Local, so a bridge's first try succeeds and its restart doubles nothing.
 
-**For a bridge whose link is cut it is open.** One fix was built and undone. It kept a bridge's last 128 ids held after their PUBCOMP, and took a PUBLISH with DUP, a kept id and the same checksum for a repeat. That ended the doubles. But an independent tester (a model) restarted a stock bridge, which then counts from 1 again, and lost its first copies at a stalled edge: 10 new messages that equalled 10 old ones were acknowledged and not stored. The edge sees the same bytes in both cases. Eight bridges that had finished also kept their credential's seats for 7 days.
+**For a bridge whose link is cut, no fix is possible.** One fix was built and undone. It kept a bridge's last 128 ids held after their PUBCOMP, and took a PUBLISH with DUP, a kept id and the same checksum for a repeat. That ended the doubles. But an independent tester (a model) restarted a stock bridge, which then counts from 1 again, and lost its first copies at a stalled edge: 10 new messages that equalled 10 old ones were acknowledged and not stored. The edge sees the same bytes in both cases. Eight bridges that had finished also kept their credential's seats for 7 days.
 
-**For Paho it is open too.** No server can store each of its repeats once without losing some other message:
+**Nor for Paho.** No server can store each of its repeats once without losing some other message:
 
 | | a correct client | Paho |
 |---|---|---|
@@ -42,8 +42,8 @@ For a higher n, Paho is not in the first column, but the standard lets any clien
 | The edge knows that it never sent the PUBCOMP | A client that has restarted without its state sends the same. And an edge that dies takes that knowledge with it. |
 | A later message that is still held comes again too, like c | For a client that has kept its state this does prove it, if c's PUBREC came before the PUBCOMP on one connection. One that has restarted can send the same. It is not used. It needs each session's released ids in the replicated state, and a wait for c, and it never helps a client whose messages have all been released, as with one in flight. |
 
-So the message is stored twice, and not lost. If its PUBREL was never committed, its id is still held and it is stored once, unless the client [seems to have restarted](mqtt-restarted-client-taken-for-a-repeat.md).
+So the message is stored twice, and not lost. If its PUBREL was never committed, its id is still held and it is stored once. In MQTT 5 a client that gives each message a [tag](../../docs/reference/mqtt.md#tags) has it stored once.
 
-**Test.** `TestABridgeIsAcceptedAndNotSentItsOwnMessages` in `internal/edge/mqttconn`. `TestAPublishThatIsRepeatedAfterItsPubrelIsStoredOnce` there is expected to fail.
+**Test.** `TestABridgeIsAcceptedAndNotSentItsOwnMessages` in `internal/edge/mqttconn`. `TestAPublishAfterItsPubrelIsANewMessage` there states the rule. The simulator's clients that use tags publish again after their PUBRELs.
 
 **Cost.** None.

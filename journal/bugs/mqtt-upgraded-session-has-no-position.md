@@ -8,6 +8,6 @@
 
 **Fix.** The door wakes its connections when the format turns, and they make the position then. A session that is away at the turn gets it when it returns.
 
-**Test.** `TestASessionGetsItsOwnPositionWhenTheFormatTurns` in `internal/edge/mqttconn`.
+**Test.** None is left: no client is served in format 3 any more, so the code and its test were deleted.
 
 **Cost.** One commit for each such subscription, at the turn.

@@ -4,7 +4,6 @@
 
 | seed | what failed | what is known |
 |---|---|---|
-| 280587995 | An MQTT client that sends equal messages had one more stored than it published. | The run has an upgrade from format 3 and a table of three slots. It also fails at `3c489f64`. |
 | 280535708, `-moves` | A replica dropped its copy of a committed entry. | It was still in the old view. The moving replica's old machine seems to have committed the entry in a later one, and the oracle reads that view from the new machine. With that one check off the run ends, and no other check finds a loss. So it may be a false alarm. |
 | 280706872, 280709450, and 280568496 with `-moves` | A write took effect 6 to 184 ms late. | Nothing more. |
 | 280582237 | A record was dated 20 s before the one before it. | Nothing more. |
