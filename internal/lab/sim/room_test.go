@@ -224,3 +224,38 @@ func TestOldEntriesAreFetchedWhenNobodyHasRoom(t *testing.T) {
 		w.releaseAll()
 	})
 }
+
+func TestWritesGoOnAfterARemedyThoughAnotherProgramKeepsAllTheSpace(t *testing.T) {
+	t.Parallel()
+	for name, crowded := range map[string][]int{"every replica": {0, 1, 2, 3, 4}, "most backups": {2, 3, 4}} {
+		t.Run(name, func(t *testing.T) {
+			p := calmPlan()
+			p.DiskBudget, p.SegmentSize, p.Pieced = 1<<20, 32<<10, 1
+			script(t, p, func(w *World, cast []*machine) {
+				for range 200 {
+					w.put()
+				}
+				w.runFor(time.Second)
+				for _, i := range crowded {
+					cast[i].crowd()
+				}
+				var refused *write
+				for refused == nil || refused.told {
+					refused = w.devices[0].write(topics[0])
+					w.runFor(200 * ms)
+				}
+				for _, m := range cast {
+					m.crash(true)
+				}
+				for _, m := range cast {
+					m.start()
+				}
+				w.runFor(5 * time.Second)
+				w.expect(!refused.told, "writes had stopped")
+				w.awaitLimit(16 << 10)
+				w.until("the write was acknowledged", func() bool { return refused.told })
+				w.settle()
+			})
+		})
+	}
+}
