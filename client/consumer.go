@@ -236,7 +236,9 @@ func (c *Consumer) await(ctx context.Context, begin func(), done func() (bool, e
 }
 
 // Close disconnects. It leaves a named position where it was last committed.
+// If a full disk has declined the last commit, it first waits up to two seconds for that, and fails if it is not stored.
 func (c *Consumer) Close() error {
+	err := c.flushDeclined()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
@@ -251,5 +253,5 @@ func (c *Consumer) Close() error {
 		c.timer.Stop()
 	}
 	c.changed.broadcast()
-	return nil
+	return err
 }

@@ -5,11 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"corvale.example/harrowgate/internal/gateway/consumer"
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
+
+// closePatience is how long Close waits for a commit that a full disk has declined.
+const closePatience = 2 * time.Second
 
 var errNoName = errors.New("the consumer has no named position")
 
@@ -17,12 +21,15 @@ var errNoName = errors.New("the consumer has no named position")
 // [Record.Commit]. It never lowers it. After an error the position may or may
 // not have moved, and repeating the call is safe. A cluster of several groups
 // needs CommitCursor.
+//
+// It returns nil only once the position is stored. On a full disk, a program that calls it after each small
+// record makes the log grow, and may have to wait. CommitCursor does neither.
 func (c *Consumer) Commit(ctx context.Context, through uint64) error {
-	return c.commitIn(ctx, nil, wire.Place{After: wire.Commit(through)})
+	return c.commitIn(ctx, nil, wire.Place{After: wire.Commit(through)}, false)
 }
 
-func (c *Consumer) commitIn(ctx context.Context, cluster *[16]byte, through wire.Place) error {
-	op := consumer.Operation{Op: wire.PositionAdvance, Cluster: cluster}
+func (c *Consumer) commitIn(ctx context.Context, cluster *[16]byte, through wire.Place, optional bool) error {
+	op := consumer.Operation{Op: wire.PositionAdvance, Cluster: cluster, Optional: optional}
 	op.SetPlace(through)
 	groups, err := c.operate(ctx, op, 1)
 	if err == nil && groups > 1 {
@@ -36,14 +43,15 @@ func (c *Consumer) commitIn(ctx context.Context, cluster *[16]byte, through wire
 //
 // One of several groups may have stopped, and must not hold up the reading of the others.
 // So it waits only two seconds for each, and the consumer goes on trying any that has not
-// answered. Until that succeeds, a later run may repeat that group's records. Flush waits for it.
+// answered. A full disk may decline a commit that would free too little, and the consumer goes on trying that too.
+// Until it succeeds, a later run may repeat that group's records. Flush waits for it.
 func (c *Consumer) CommitCursor(ctx context.Context, through Cursor) error {
 	place, err := cursor.Parse(string(through))
 	switch {
 	case err != nil || len(place.Groups) == 0:
 		return err
 	case len(place.Groups) == 1:
-		return c.commitIn(ctx, place.Cluster, place.Groups[0])
+		return c.commitIn(ctx, place.Cluster, place.Groups[0], true)
 	}
 	// This finds out how many groups there are, unless it is known that there are several.
 	groups, err := c.operate(ctx, consumer.Operation{Op: wire.PositionAdvance}, 1)
@@ -58,7 +66,7 @@ func (c *Consumer) CommitCursor(ctx context.Context, through Cursor) error {
 
 // Flush waits until every group has stored the last cursor that was committed.
 func (c *Consumer) Flush(ctx context.Context) error {
-	return c.await(ctx, func() {}, func() (bool, error) { return c.merge.Committed(c.now(), true) })
+	return c.await(ctx, c.merge.Flush, func() (bool, error) { return c.merge.Committed(c.now(), true) })
 }
 
 // DeletePosition removes the named position, with all its shares and from every group.
@@ -92,10 +100,38 @@ func (c *Consumer) operate(ctx context.Context, model consumer.Operation, most i
 		}
 		return done, err
 	})
+	if err == nil && len(ops) == 1 && ops[0].Deferred {
+		c.keep(ops[0])
+	}
 	if err != nil {
 		c.abandon(ops)
 	}
 	return groups, err
+}
+
+func (c *Consumer) keep(op *consumer.Operation) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closed {
+		c.merge.Keep(c.now(), op)
+		c.drive()
+	}
+}
+
+// flushDeclined gives a commit that a full disk has declined a last chance.
+func (c *Consumer) flushDeclined() error {
+	c.mu.Lock()
+	declined := !c.closed && c.merge.Declined()
+	c.mu.Unlock()
+	if !declined {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closePatience)
+	defer cancel()
+	if err := c.Flush(ctx); err != nil {
+		return fmt.Errorf("the cluster's disk is full and the last commit is not stored, so a later run will repeat records: %w", err)
+	}
+	return nil
 }
 
 func (c *Consumer) abandon(ops []*consumer.Operation) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -35,21 +37,77 @@ func (c *cluster) flood(name string) (stop func()) {
 	return stop
 }
 
-func TestOneGatewayThatFillsTheDiskIsNamedAndStopsNobodyElse(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
-	c.command(argv("consume meters/ --name billing"))
-	stop := c.flood("junk")
-	c.awaitStatus("FULL", "largest holders", "credential junk holds", "pinned by consumer billing")
-
+func (c *cluster) priorityClient() *client.Client {
 	issued, err := c.Authority.Issue(pki.Identity{Name: "control", Role: pki.RoleGateway, Priority: true})
 	c.must(err)
 	credential, err := client.ParseCredential(issued.PEM())
 	c.must(err)
 	control, err := client.New(client.Config{Edges: c.Gateways(), Credential: credential})
 	c.must(err)
-	defer control.Kill()
-	for _, gateway := range []*client.Client{control, c.client("meter", 1)} {
-		_, err = gateway.Publish(c.ctx(), "meters/7", []byte("41.9 kWh"))
+	c.t.Cleanup(func() { control.Kill() })
+	return control
+}
+
+// fillDisk writes until not even a priority credential may. No writer is a holder, since each writes little.
+func (c *cluster) fillDisk() {
+	payload := make([]byte, 64<<10)
+	primary, _ := c.roles()
+	writes := func(gateway *client.Client, payload []byte) bool {
+		ctx, cancel := context.WithTimeout(c.ctx(), time.Second)
+		defer cancel()
+		_, err := gateway.Publish(ctx, "meters/bulk", payload)
+		return err == nil
+	}
+	for i := 0; c.status(primary).Log.Refused != admin.RefusedOrdinary; i++ {
+		gateway := c.client(fmt.Sprint("bulk-", i), 1)
+		writes(gateway, payload)
+		gateway.Kill()
+	}
+	for control := c.priorityClient(); c.status(primary).Log.Refused != admin.RefusedAll; {
+		writes(control, payload[:16<<10])
+	}
+}
+
+func TestOnAFullDiskAConsumerReadsOnAndItsLastCommitIsStored(t *testing.T) {
+	const small = 300
+	c := start(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
+	consumer := c.consumer(client.ConsumerConfig{Name: "billing", Prefix: "meters/"})
+	batch, err := consumer.Next(c.ctx())
+	c.must(err)
+	meter := c.client("meter", 16)
+	for range small {
+		c.must(meter.PublishAsync(c.ctx(), client.Write{Topic: "meters/7"}, func(client.Result, error) {}))
+	}
+	c.must(meter.Flush(c.ctx()))
+	c.fillDisk()
+
+	primary, _ := c.roles()
+	before, last := c.status(primary).Op, uint64(0)
+	for read := 0; read < small; {
+		batch, err = consumer.Next(c.ctx())
+		c.must(err)
+		for i := 0; i < len(batch.Records) && read < small; i, read = i+1, read+1 {
+			last = batch.Records[i].Commit
+			c.must(consumer.CommitCursor(c.ctx(), batch.CursorAt(&batch.Records[i])))
+		}
+	}
+	if entries := c.status(primary).Op - before; entries > small/2 {
+		t.Errorf("%d commits took %d entries", small, entries)
+	}
+	c.must(consumer.Close())
+	if stored := c.positionsIn(0, "billing")[0].Position; stored != last {
+		t.Errorf("the position is %d after a commit of %d", stored, last)
+	}
+}
+
+func TestOneGatewayThatFillsTheDiskIsNamedAndStopsNobodyElse(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
+	c.command(argv("consume meters/ --name billing"))
+	stop := c.flood("junk")
+	c.awaitStatus("FULL", "largest holders", "credential junk holds", "pinned by consumer billing")
+
+	for _, gateway := range []*client.Client{c.priorityClient(), c.client("meter", 1)} {
+		_, err := gateway.Publish(c.ctx(), "meters/7", []byte("41.9 kWh"))
 		c.must(err)
 	}
 

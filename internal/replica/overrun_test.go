@@ -374,3 +374,15 @@ func TestAReaderOnAFullDiskNeedsNoAllowanceToHearThatItsPositionWasDeleted(t *te
 	expect(t, "the reader of one that this log has yet to make", advance(gone.name, gone.name, l.state.Commit+1000), wire.RetryLater)
 	expect(t, "the head of the log", l.node.Status().Head, head)
 }
+
+func TestAFullDiskSaysThatItHasDeferredAnOptionalCommit(t *testing.T) {
+	b := newTinyBacklog(t, 0)
+	b.useReserve(routineShare)
+	optional, position := b.billing, func() wire.Commit { return b.node.machine.broker.Consumers()()[0].Position }
+	optional.optional = true
+	expect(t, "a commit that is awaited", b.billing.do(b.link, wire.PositionAdvance, b.first+5), wire.OK)
+	expect(t, "an optional one", optional.do(b.link, wire.PositionAdvance, b.first+6), wire.Deferred)
+	expect(t, "the position", position(), b.first+5)
+	expect(t, "one that passes more", optional.do(b.link, wire.PositionAdvance, b.first+1000), wire.OK)
+	expect(t, "the position", position(), b.first+1000)
+}

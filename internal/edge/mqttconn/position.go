@@ -142,6 +142,8 @@ func (c *Conn) keepPositions(s *subscription) {
 		if m.Unsubscribed = s.settled >= s.delivered() && c.owesFarewell(s, p); m.Unsubscribed {
 			m.Commit = max(m.Commit, p.commit)
 		}
+		// A gateway's advance acknowledges a command, and the end of a connection or a subscription waits for its last.
+		m.Optional = p.opened && !c.config.Gateway && !c.ending && !s.ended && c.config.Format() >= wire.Format5
 		wanted := p.opened && (s.settled > p.commit || m.Unsubscribed) || !p.opened && c.mayOpen(s, i)
 		if c.mayAsk(&p.request, wanted) {
 			m.ID, m.Name, m.Prefix, m.Filter = c.send(&p.request), []byte(p.name), s.prefix, c.narrowing(s)
@@ -218,7 +220,7 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 			s.resumed = false
 			s.start()
 		}
-	case m.Result == wire.RetryLater:
+	case m.Result == wire.RetryLater || m.Result == wire.Deferred:
 		p.request.at = c.now + retryPause
 	case m.Result == wire.Invalid && i > 0 && s.mark != noMark:
 		s.mark = noMark // a restore or a salvage has lost that part of the log

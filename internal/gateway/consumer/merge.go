@@ -54,12 +54,7 @@ type part struct {
 	caughtUp bool       // it has said so since the Merge last did
 	settled  bool       // it has been told that every group has the position
 
-	wanted, stored wire.Place // for the named position
-	storing        wire.Place // by commit
-	cluster        *[16]byte  // of wanted
-	commit         *Operation // under way
-	commitAt       time.Duration
-	refusal        error // of the last
+	kept
 }
 
 // NewMerge returns a consumer that starts at a place in each group, or with none as
@@ -116,19 +111,19 @@ func (m *Merge) Step(now time.Duration) (again bool, deadline time.Duration) {
 		return true, Never
 	}
 	deadline = Never
-	if len(m.parts) == 1 {
-		return false, deadline
-	}
-	again = m.watchOpening(now)
-	again = m.watchClaim() || again
-	if !m.open && m.openBy != 0 {
-		deadline = m.openBy
-	}
 	for _, p := range m.parts {
 		again = p.store(now) || again
-		if due := p.commitAt + stoppedAfter; p.commit != nil && due > now {
-			deadline = min(deadline, due)
-		}
+		deadline = min(deadline, p.deadline(now))
+	}
+	if len(m.parts) == 1 {
+		return again, deadline
+	}
+	again = m.watchOpening(now) || again
+	again = m.watchClaim() || again
+	if !m.open && m.openBy != 0 {
+		deadline = min(deadline, m.openBy)
+	}
+	for _, p := range m.parts {
 		if due := p.tracks[0].recheckBy; due > now {
 			deadline = min(deadline, due)
 		}
@@ -264,45 +259,4 @@ func (m *Merge) Place() []wire.Place {
 		}
 	}
 	return place
-}
-
-// Commit has the named position raised in each of several groups. Each has one operation
-// under way at most, so a group that has stopped gathers no queue.
-// A number that has yet to be stored gives way only to a higher one.
-func (m *Merge) Commit(cluster *[16]byte, through []wire.Place) {
-	for group, p := range m.parts {
-		if through[group].After > p.wanted.After || p.wanted == p.stored || p.refusal != nil {
-			p.wanted, p.cluster, p.refusal = through[group], cluster, nil
-		}
-	}
-}
-
-// store notes the outcome of the part's commit, and reports whether it has begun another.
-func (p *part) store(now time.Duration) bool {
-	if op := p.commit; op != nil && op.Done {
-		p.commit, p.refusal = nil, op.Err
-		if op.Err == nil {
-			p.stored = p.storing
-		}
-	}
-	if p.commit != nil || p.refusal != nil || p.wanted == p.stored {
-		return false
-	}
-	p.commit, p.storing, p.commitAt = &Operation{Op: wire.PositionAdvance, Cluster: p.cluster}, p.wanted, now
-	p.commit.SetPlace(p.wanted)
-	p.Operate(p.commit)
-	return true
-}
-
-// Committed reports whether the last Commit has finished in every group. Unless everywhere is
-// set, it leaves out any group that has kept a commit waiting for too long.
-func (m *Merge) Committed(now time.Duration, everywhere bool) (done bool, err error) {
-	done = true
-	for group, p := range m.parts {
-		if p.refusal != nil {
-			return true, m.inGroup(group, p.refusal)
-		}
-		done = done && (p.commit == nil || !everywhere && now >= p.commitAt+stoppedAfter)
-	}
-	return done, m.err
 }

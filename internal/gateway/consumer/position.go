@@ -20,9 +20,11 @@ type Operation struct {
 	Accepted wire.Commit
 	// Cluster, if set, is the one in which Commit has its meaning.
 	Cluster *[16]byte
-	// Done is set when it has finished, and Err if it failed.
-	Done bool
-	Err  error
+	// Optional lets a full disk decline an advance: see wire.Position.
+	Optional bool
+	// Done is set when it has finished, Err if it failed, and Deferred if it was declined.
+	Done, Deferred bool
+	Err            error
 
 	id          uint64 // 0 while it is not sent
 	sentAt      time.Duration
@@ -97,6 +99,7 @@ func (l *track) sendOperation() {
 		} else {
 			m.SetPlace(op.place())
 		}
+		m.Optional = op.Optional && l.witness.View != 0 // the open has shown that the cluster is in format 5
 		m.Late = m.Op == wire.PositionOpen && m.Holder != 0 && l.config.Group.Count != 0
 		if m.Late && m.Made == wire.MadeWhenever {
 			m.Made = wire.MadeToOutbid
@@ -136,6 +139,10 @@ func (l *track) positioned(body []byte) error {
 			break
 		}
 		l.found(op, &m)
+		l.finish(nil)
+	case wire.Deferred:
+		l.succeeded(l.now - op.sentAt)
+		op.Deferred = true
 		l.finish(nil)
 	case wire.Fenced:
 		l.refusedShare(m.Holder)

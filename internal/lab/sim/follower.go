@@ -169,10 +169,14 @@ func (f *follower) tick() {
 		if op.Err != nil {
 			f.w.failf("%s cannot store position %d: %v", f.identity.Name, op.Commit, op.Err)
 		}
-		f.named, f.commit = max(f.named, op.Commit), nil
+		if f.commit = nil; op.Deferred {
+			f.w.count("consumer: commit deferred", 1)
+		} else {
+			f.named = max(f.named, op.Commit)
+		}
 	}
 	if f.config.Name != "" && f.commit == nil && f.position > f.named {
-		f.commit = &consumer.Operation{Op: wire.PositionAdvance, Commit: f.position}
+		f.commit = &consumer.Operation{Op: wire.PositionAdvance, Commit: f.position, Optional: f.position%4 != 0}
 		f.core.Operate(f.commit)
 	}
 	if !f.w.healed && f.w.chance(0.05) {

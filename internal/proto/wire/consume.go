@@ -174,7 +174,7 @@ type Positioned struct {
 	ID uint64
 	// Result is OK, NotFound, Forbidden, Conflict (the name has another prefix
 	// or number of shares), Invalid (Commit is not committed), Truncated, Refused
-	// (too many positions), Fenced or RetryLater.
+	// (too many positions), Fenced, RetryLater or Deferred.
 	Result Result
 	Commit Commit // the position now
 	Made   Commit `format:"2"` // when it was made, if the Position asked

@@ -24,13 +24,14 @@ const (
 	Forbidden                        // the credential has no right to this
 	NotFound                         // no position has this name
 	Fenced                           // another reader has taken this share
+	Deferred                         // a full disk has not stored an advance that is Optional
 )
 
 var resultNames = [...]string{
 	OK: "ok", Registered: "registered", Closed: "closed", Applied: "applied", Refused: "refused",
 	Replayed: "replayed", AlreadyApplied: "already_applied", Conflict: "conflict", Stale: "stale",
 	Gap: "gap", SessionEnded: "session_ended", RetryLater: "retry_later", Invalid: "invalid",
-	Truncated: "truncated", Forbidden: "forbidden", NotFound: "not_found", Fenced: "fenced",
+	Truncated: "truncated", Forbidden: "forbidden", NotFound: "not_found", Fenced: "fenced", Deferred: "deferred",
 }
 
 // String returns the name that the HTTPS interface and the docs use.

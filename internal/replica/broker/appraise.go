@@ -67,7 +67,7 @@ func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
 			a.Use = NoUse // the primary confirms it without the log
 		case cmd.Kind == wire.KindPosition && p.Decode(cmd.Body) == nil:
 			a = b.appraisePosition(&p, near, reach)
-			a.Optional = p.Optional
+			a.Optional = p.Optional && b.ownPosition(&p) != nil // any other's sender must learn why it fails
 		case cmd.Kind == wire.KindClose && c.Decode(cmd.Body) == nil && c.Session <= wire.SessionID(b.commit) && !b.isLive(c.Session):
 			a.Use = NoUse
 		}
@@ -283,6 +283,8 @@ func (b *Broker) peekPosition(dst []byte, p *wire.Position) []byte {
 	if c := b.ownPosition(p); c != nil && b.isSettled(c, p) {
 		a.Result, a.Commit = wire.OK, c.position
 		b.describe(c, &a, p, b.commit)
+	} else if c != nil && p.Optional && b.table.Frozen() {
+		a.Result = wire.Deferred
 	}
 	return a.Append(dst)
 }
