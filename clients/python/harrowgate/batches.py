@@ -7,7 +7,51 @@ from typing import NamedTuple, Self
 
 from .clock import real_time
 
-_CURSOR = re.compile(r"(?:([0-9a-f]{32})\.)?([0-9]{1,20}(?:\.[0-9]{1,20}){0,254})")
+_PLACE = re.compile(r"([0-9]{1,20})(?:-([0-9a-f]{16})(?:-([0-9]{1,20}))?)?")
+_CLUSTER = re.compile(r"[0-9a-f]{32}")
+_MAX_GROUPS = 255
+
+
+class Place(NamedTuple):
+    """Where a reader stands in one group."""
+
+    after: int = 0  # It has had every record through this commit number.
+    view: int = 0  # Says which history that number is of; 0 if that is not known.
+    accepted: int = 0  # It has been told of every loss that happened by this commit number.
+
+    def at(self, after: int) -> "Place":
+        """Return the same reader's place after another number, without what makes no difference there."""
+        return Place(after, self.view, self.accepted if self.accepted > after else 0) if after else Place()
+
+    def __str__(self) -> str:
+        view = f"-{self.view:016x}" if self.view or self.accepted else ""
+        return f"{self.after}{view}" + (f"-{self.accepted}" if self.accepted else "")
+
+
+class Cursor(NamedTuple):
+    """A cursor, taken apart."""
+
+    cluster: str  # Empty if any is accepted.
+    places: tuple[Place, ...]  # By group. Empty before the oldest record of any cluster.
+
+    @classmethod
+    def parse(cls, cursor: str) -> Self:
+        fields = cursor.split(".", _MAX_GROUPS + 1) if cursor else []
+        cluster = fields.pop(0) if fields and _CLUSTER.fullmatch(fields[0]) else ""
+        places = [
+            Place(int(found[1]), int(found[2] or "0", 16), int(found[3] or "0"))
+            for field in fields
+            if (found := _PLACE.fullmatch(field))
+        ]
+        if cursor and (not 0 < len(places) == len(fields) <= _MAX_GROUPS or max(map(max, places)) >= 2**64):
+            raise ValueError(f"{cursor[:80]!r} is not a cursor: a cluster's id and a place in each group")
+        return cls(cluster, tuple(place.at(place.after) for place in places))
+
+    def moved(self, group: int, place: Place) -> Self:
+        return self._replace(places=(*self.places[:group], place, *self.places[group + 1 :]))
+
+    def __str__(self) -> str:
+        return ".".join(filter(None, (self.cluster, *map(str, self.places))))
 
 
 class ReadError(Exception):
@@ -18,22 +62,44 @@ class TruncatedError(ReadError):
     """Records that were not yet read have been dropped."""
 
 
+class MayHaveMissedError(TruncatedError):
+    """Records have been dropped, and the cluster no longer knows whether the consumer had read them all."""
+
+
 class OtherClusterError(ReadError):
-    """The position belongs to another cluster."""
+    """The position belongs to another cluster.
+
+    If Consumer.next raises it, cursor is usually one from which reading skips no record, though it may
+    repeat some. That mends this refusal. A salvaged cluster may refuse it once more for each group.
+    """
+
+    def __init__(self, message: str, resume: Place | None = None, cluster: str = "") -> None:
+        super().__init__(message)
+        self.cursor: str | None = None
+        self._resume, self._cluster = resume, cluster  # The place to go on from, or else the edges' cluster.
+
+    def add_cursor(self, reached: Cursor, group: int) -> None:
+        """Complete a group's refusal, from the place that the consumer's program has reached."""
+        if self._resume is not None:
+            self.cursor = str(reached.moved(group, self._resume))
+        elif self._cluster:  # It can judge a place by its view. A bare number could mean anything there.
+            self.cursor = str(Cursor(self._cluster, tuple(p if p.view else Place() for p in reached.places)))
 
 
 class HistoryError(OtherClusterError):
     """The position is from the part of the log that a restore or a salvage has lost."""
 
-    def __init__(self, position: int, shared: int) -> None:
+    def __init__(self, position: int, shared: Place) -> None:
         cause = (
-            f"it was restored or salvaged from disks that end at commit {shared}, "
+            f"it was restored or salvaged from disks that end at commit {shared.after}, "
             "so any records after that are gone"
-            if shared
-            else "it is before the cluster's first commit, so it is made up or from an earlier installation"
+            if shared.after
+            else "a restore or a salvage has lost it, or it is from an earlier installation or made up. "
+            "Only a read from the oldest record is sure to skip nothing"
         )
-        super().__init__(f"position {position} is from a history that the cluster does not have: {cause}")
-        self.shared = shared  # The last commit number that the cluster had when it started again.
+        what = f"position {position} is from a history that the cluster does not have"
+        super().__init__(f"{what}: {cause}", shared)
+        self.shared = shared.after  # The two histories are the same through here; 0 if that is not known.
 
 
 class UnreadError(ReadError):
@@ -46,29 +112,6 @@ class FencedError(ReadError):
 
 class GroupsError(ReadError):
     """The cluster has several groups, and this reader does not take a cursor."""
-
-
-class Place(NamedTuple):
-    """A cursor, taken apart."""
-
-    cluster: str  # Empty if any is accepted.
-    after: tuple[int, ...]  # By group. Empty before the oldest record of any cluster.
-
-    @classmethod
-    def parse(cls, cursor: str) -> Self:
-        if not cursor:
-            return cls("", ())
-        found = _CURSOR.fullmatch(cursor)
-        after = tuple(map(int, found[2].split("."))) if found else ()
-        if not found or max(after) >= 2**64:
-            raise ValueError(f"{cursor[:80]!r} is not a cursor: a cluster's id and a number for each group")
-        return cls(found[1] or "", after)
-
-    def moved(self, group: int, through: int) -> Self:
-        return self._replace(after=(*self.after[:group], through, *self.after[group + 1 :]))
-
-    def __str__(self) -> str:
-        return ".".join(filter(None, (self.cluster, *map(str, self.after))))
 
 
 class Record(NamedTuple):
@@ -86,6 +129,7 @@ class Record(NamedTuple):
     expired: bool = False  # It had expired when Consumer.next returned.
     binding: bool = False  # It has an expiry, and its reader is a gateway.
     stale_at: float = math.inf  # Its expiry as a real_time, or a little earlier.
+    view: int = 0  # With commit and its batch's group, its identity in every history; 0 if not known.
 
     def stale(self) -> bool:
         """Tell whether it has expired by now. A device that takes time asks just before it acts."""
@@ -107,10 +151,14 @@ class Batch(NamedTuple):
     # A notice for each command that a gateway was not given because it had expired: the record without
     # its payload. The cursor passes those too. Any other consumer gets expired records whole, in records.
     expired: tuple[Record, ...] = ()
+    may_have_missed: bool = False  # With released: the cluster cannot tell if any was for this consumer.
+    accepted: int = 0  # For cursor_at: see Place.
 
     def cursor_at(self, record: Record) -> str:
         """Return the place just after one of the records, for a reader that stops there."""
-        return str(Place.parse(self.cursor).moved(self.group, record.commit))
+        cursor = Cursor.parse(self.cursor)
+        place = cursor.places[self.group]._replace(accepted=self.accepted)
+        return str(cursor.moved(self.group, place.at(record.commit)))
 
 
 def aged(batch: Batch) -> Batch:

@@ -10,7 +10,7 @@ from types import TracebackType
 from typing import Self, TypeVar
 
 from . import wire
-from .batches import Batch, GroupsError, OtherClusterError, Place, aged
+from .batches import Batch, Cursor, GroupsError, OtherClusterError, Place, aged
 from .connection import load_credential, parse_address
 from .merge import Merge, OutrankedError
 from .reader import Reader, Terms
@@ -74,15 +74,17 @@ class Consumer:
             after = _commit_number("after", after)
         if share is not None:
             share = (operator.index(share[0]), operator.index(share[1]))
-        place = Place.parse(cursor or "")
-        self._after = after if cursor is None else (*place.after, 0)[0]
+        start = Cursor.parse(cursor or "")
+        self._after = None if after is None else Place(after)
+        if cursor is not None:
+            self._after = (*start.places, Place())[0]
         self._takes_cursor = all_groups or cursor is not None
         self._terms = Terms(
             edges=[parse_address(edge) for edge in edges],
             context=load_credential(credential),
             prefix=prefix,
             name=name,
-            cluster=cluster or place.cluster,
+            cluster=cluster or start.cluster,
             share=share,
             holder=_new_holder() if name else 0,
             since=since,
@@ -91,10 +93,10 @@ class Consumer:
             keep_alive=keep_alive,
             met=set(),
         )
-        self._start: Sequence[int | None] = place.after  # In each group, once several are known.
+        self._start: Sequence[Place | None] = start.places  # In each group, once several are known.
         self._claims = 0  # Of its share, after the first.
         self._source: Reader | Merge = (
-            Merge(self._terms, place.after) if len(place.after) > 1 else Reader(self._terms, self._after)
+            Merge(self._terms, start.places) if len(start.places) > 1 else Reader(self._terms, self._after)
         )
 
     def __enter__(self) -> Self:
@@ -112,7 +114,12 @@ class Consumer:
     def next(self, timeout: float | None = None) -> Batch:
         """Return the next batch, which may be empty. After a TimeoutError nothing is skipped."""
         until = _deadline(timeout)
-        return aged(self._discovering(lambda: self._source.next(until)))
+        try:
+            return aged(self._discovering(lambda: self._source.next(until)))
+        except OtherClusterError as refusal:
+            if isinstance(reader := self._source, Reader):
+                refusal.add_cursor(Cursor(reader.links[0].cluster, (reader.place,)), 0)
+            raise
 
     def commit(self, through: int | str, timeout: float | None = 30) -> None:
         """Raise the named position to a cursor, or on one group a commit number. It is safe to repeat.
@@ -123,22 +130,22 @@ class Consumer:
         until = _deadline(timeout)
         if not isinstance(through, str):
             through = _commit_number("a position that is no cursor", through)
-        cluster, numbers = Place.parse(through) if isinstance(through, str) else Place("", (through,))
+        cluster, places = Cursor.parse(through) if isinstance(through, str) else ("", (Place(through),))
         self._require_name()
 
         def attempt() -> None:
             source = self._source
             if isinstance(source, Reader):
                 # A cursor of several groups only serves to find out whether there are several.
-                source.commit(numbers[0] if len(numbers) == 1 else 0, cluster, until)
+                source.commit(places[0] if len(places) == 1 else Place(), cluster, until)
             count = 1 if isinstance(source, Reader) else len(source)
-            if len(numbers) != count:
+            if len(places) != count:
                 kind = GroupsError if isinstance(through, int) else OtherClusterError
-                raise kind(f"the position is of {len(numbers)} groups, and this cluster has {count}")
+                raise kind(f"the position is of {len(places)} groups, and this cluster has {count}")
             if isinstance(source, Merge):
-                source.commit(numbers, cluster, until)
+                source.commit(places, cluster, until)
 
-        if numbers:
+        if places:
             self._discovering(attempt)
 
     def flush(self, timeout: float | None = 30) -> None:
@@ -167,7 +174,7 @@ class Consumer:
         except GroupCountError as found:
             if not self._takes_cursor:
                 raise GroupsError(f"{found}, so give the consumer a cursor, or all_groups=True") from None
-            if self._after:
+            if self._after and self._after.after:
                 raise OtherClusterError(f"the position is of one group, and {found}") from None
             self._start = [self._after] * found.count
             self._source = Merge(self._terms, self._start)

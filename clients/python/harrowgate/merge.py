@@ -5,7 +5,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 
-from .batches import Batch, FencedError, OtherClusterError, Place
+from .batches import Batch, Cursor, FencedError, OtherClusterError, Place
 from .monitor import Monitor
 from .reader import Reader, Terms
 from .readlink import STALE_AFTER, GroupCountError, InterruptedReadError
@@ -29,7 +29,7 @@ class OutrankedError(FencedError):
 class _Part:
     """One group's reader, and what the merge knows of it."""
 
-    def __init__(self, reader: Reader, place: int | None) -> None:
+    def __init__(self, reader: Reader, place: Place | None) -> None:
         self.reader = reader
         self.place = place  # After the last batch that was taken. None stands for the named position.
         self.batch: Batch | None = None  # Read, and not yet taken.
@@ -42,7 +42,7 @@ class _Part:
         self.doubts = False
         self.recheck_by = 0.0  # Until when the answer is then awaited before other groups' batches.
         self.reading = self.storing = self.settled = False
-        self.wanted = self.stored = 0  # For the named position.
+        self.wanted = self.stored = Place()  # For the named position.
         self.cluster = ""  # Of wanted.
         self.storing_since = 0.0
         self.refusal: Exception | None = None  # Of the last commit.
@@ -51,7 +51,7 @@ class _Part:
 class Merge:
     """One thread at a time may use it. Times are monotonic deadlines."""
 
-    def __init__(self, terms: Terms, after: Sequence[int | None]) -> None:
+    def __init__(self, terms: Terms, after: Sequence[Place | None]) -> None:
         terms = terms._replace(keep_alive=min(terms.keep_alive, _LONGEST_WAIT))
         self._parts = [_Part(Reader(terms, at, (group, len(after))), at) for group, at in enumerate(after)]
         self._named, self._shared = bool(terms.name), bool(terms.share)
@@ -68,7 +68,9 @@ class Merge:
     def next(self, until: float) -> Batch:
         with self._changed:
             while True:
-                for part in self._parts:
+                for group, part in enumerate(self._parts):
+                    if isinstance(part.error, OtherClusterError):
+                        part.error.add_cursor(self._cursor(part.reader.links[0].cluster), group)
                     if part.error is not None:
                         raise part.error
                     if part.doubts:
@@ -84,7 +86,7 @@ class Merge:
                     return batch
                 self._wait(until, self._open_by if time.monotonic() < self._open_by else math.inf)
 
-    def commit(self, through: Sequence[int], cluster: str, until: float) -> None:
+    def commit(self, through: Sequence[Place], cluster: str, until: float) -> None:
         """Raise the named position in every group that answers in good time. The others go on trying."""
         with self._changed:
             for part, wanted in zip(self._parts, through, strict=True):
@@ -151,16 +153,19 @@ class Merge:
             if batch.caught_up and not stale:
                 part.caught_up = part.ever_caught_up = True
             part.doubts, part.recheck_by = batch.caught_up and not part.caught_up, 0.0
-            part.batch, part.place = None, batch.through
+            part.batch, part.place = None, Cursor.parse(batch.cursor).places[0]
             if not part.doubts:
                 self._read(part)
             caught_up = all(other.caught_up for other in self._parts)
             for other in self._parts:
                 other.caught_up = other.caught_up and not caught_up
-            after = tuple(other.reader.named if other.place is None else other.place for other in self._parts)
-            cursor = str(Place(batch.cluster, after))
+            cursor = str(self._cursor(batch.cluster))
             return batch._replace(caught_up=caught_up, cursor=cursor, group=group, groups=len(self))
         return None
+
+    def _cursor(self, cluster: str) -> Cursor:
+        """Return the place after the batches that have been taken."""
+        return Cursor(cluster, tuple(p.reader.named if p.place is None else p.place for p in self._parts))
 
     def _awaited(self, since: float) -> list[_Part]:
         """Return the parts whose commits are under way and began after a time, or raise a refusal."""

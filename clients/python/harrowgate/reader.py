@@ -8,13 +8,15 @@ import struct
 import threading
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime, timedelta
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 from . import wire
 from .batches import (
     Batch,
+    Cursor,
     FencedError,
     HistoryError,
+    MayHaveMissedError,
     OtherClusterError,
     Place,
     ReadError,
@@ -27,12 +29,16 @@ from .readlink import Question, ReadLink, RetryError, frame_of
 
 _POSITION, _POSITIONED, _FETCH, _DELIVERY = 10, 11, 24, 25
 _OPEN, _ADVANCE, _DELETE, _SETTLE, _OPEN_LATE = 1, 2, 3, 4, 5
-_CAUGHT_UP, _RELEASED, _ONWARD, _FOREIGN = 1, 8, 16, 32
-_SAYS_MADE, _RESUMED = 4, 8
+_CAUGHT_UP, _RELEASED, _ONWARD, _FOREIGN, _HAS_TAIL = 1, 8, 16, 32, 64
+_EARLIER, _SURE = 1, 2  # In a Delivery's tail. A Positioned has _EVERYWHERE and _SURE.
+_EVERYWHERE = 1
+_SAYS_MADE, _RESUMED, _FETCH_HAS_PLACE, _POSITION_HAS_PLACE = 4, 8, 16, 128
+_MAX_GIVEN = 16
 _MADE_WHENEVER, _MADE_TO_OUTBID = 2**64 - 1, 2**64 - 2
 _OK, _RETRY_LATER, _INVALID = wire.Result.OK, wire.Result.RETRY_LATER, wire.Result.INVALID
 _TRUNCATED, _FORBIDDEN, _NOT_FOUND, _FENCED = 14, 15, 16, 17
-_POSITIONED_SIZE = 25  # If one more byte follows and is 1, every group has the position.
+_POSITIONED_BODY = struct.Struct("<QBQQBQQQQ")  # An answer may end early, and the rest is then 0.
+_DELIVERY_TAIL = struct.Struct("<QQB")
 _FETCH_BODY = struct.Struct("<QQQQqIIIIBBB")
 _DELIVERY_HEAD = struct.Struct("<QBBQQQI")
 _RECORD_HEAD = struct.Struct("<qQQQQQI")
@@ -61,18 +67,34 @@ class Terms(NamedTuple):
     met: set[str]  # The ids that the consumer has been served under: one, and another after each salvage.
 
 
+class _Positioned(NamedTuple):
+    """The answer to an operation on a named position."""
+
+    result: int
+    place: Place
+    made: int  # When the position was made. With fenced, the holder that has the share.
+    flags: int
+    answered: Place  # The end of the log then; empty before format 5.
+
+    @classmethod
+    def decode(cls, frame: bytes) -> Self:
+        fields = _POSITIONED_BODY.unpack_from(frame.ljust(_POSITIONED_BODY.size, b"\0"))
+        _, result, commit, made, flags, view, accepted, end_view, end = fields
+        return cls(result, Place(commit, view, accepted).at(commit), made, flags, Place(end, end_view))
+
+
 class _DeletedError(ReadError):
     """The named position is gone."""
 
 
 class Reader:
-    """Reads one group after a position, or with None after the named one. Times are monotonic deadlines.
+    """Reads one group from a place, or with None after the named one. Times are monotonic deadlines.
 
     With a choice among several groups, one thread may read while another changes the named position.
     """
 
-    def __init__(self, terms: Terms, after: int | None, choice: tuple[int, int] | None = None) -> None:
-        self._prefix, self._name, self._after = terms.prefix, terms.name, after or 0
+    def __init__(self, terms: Terms, after: Place | None, choice: tuple[int, int] | None = None) -> None:
+        self._prefix, self._name, self._after = terms.prefix, terms.name, after or Place()
         self._met = terms.met
         self._claim = struct.pack("<HHQ", *terms.share, terms.holder) if terms.share else b""
         self._by_name = bool(terms.name) and after is None  # It has no position but the named one.
@@ -82,18 +104,19 @@ class Reader:
         self._origin = 0  # The position when this connection began to read.
         # Above the named position it asks without since, until a record shows whether since passes over it.
         self._looking = bool(terms.name) and terms.since is not None and not terms.skip_unread
-        self.named = self._passed_over = 0
+        self.named, self._passed_over = Place(), 0
         self._since = 0 if terms.since is None else _nanoseconds(terms.since)
         # After a restore it asks by time again, unless the records above the restored position are owed.
         self._since_again = self._since if terms.skip_unread else 0
         self._keep_alive, self._skip_released = terms.keep_alive, terms.skip_released
-        self._position, self.opened = self._after, not terms.name
+        self.place, self.opened = self._after, not terms.name
+        self._given = [self._after]  # The last place in each view that its program has had: see commit.
         self._gives_way = bool(terms.share and choice)  # Its opens do, to a later holder: see merge.py.
         self.rival = 0  # The holder for which an open was refused, if the refusal named it.
         self.everywhere = False  # Every group is known to have the named position.
         self._made = 0  # When the named position was made, which tells it from a later one of its name.
-        # A commit number that followed its open, and whether an answer to a fetch gave it: see _reopens.
-        self._witness, self._witnessed = 0, False
+        # A place that followed its open: see _reopens. Before format 5, the first answer to a fetch gives it.
+        self._witness, self._witnessed = Place(), False
         self._lost = 0  # A number of a lost history, until an open has succeeded: see _reopens.
         self._opens = 0
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
@@ -130,9 +153,11 @@ class Reader:
         """Have the next fetch answered without waiting for a record."""
         self._at_end = False
 
-    def commit(self, through: int, cluster: str, until: float) -> None:
-        """Raise the named position to a number of a cluster, or with "" of any."""
-        if 0 < self._passed_over <= through:
+    def commit(self, through: Place, cluster: str, until: float) -> None:
+        """Raise the named position to a place in a cluster, or with "" in any."""
+        if not through.view and not through.accepted:  # So that it is refused if its history has been lost.
+            through = next((p for p in self._given if p.after >= through.after), through).at(through.after)
+        if 0 < self._passed_over <= through.after:
             raise UnreadError(
                 f"position {self._name!r}: it would pass unread records, which are older than since; "
                 f"the first is commit {self._passed_over}"
@@ -146,23 +171,23 @@ class Reader:
             self._advance(through, until)
         except OtherClusterError:
             # To commit records that the cluster has lost leaves nothing to do. The reading learns of it.
-            if self._pinned or through > max(self._position, self._lost_through):
+            if self._pinned or through.after > max(self.place.after, self._lost_through):
                 raise
 
     def settle(self, until: float) -> None:
         """Tell the group that every group has the named position."""
-        self._operate(_SETTLE, 0, until)
+        self._operate(_SETTLE, Place(), until)
 
     def delete_position(self, until: float) -> None:
         # The first only asks when it was made, so that no late copy can delete one that is made later.
-        if made := self._operate(_DELETE, 1, until)[0]:
-            self._operate(_DELETE, made, until)
+        if made := self._operate(_DELETE, Place(1), until).place.after:
+            self._operate(_DELETE, Place(made), until)
 
     def close(self) -> None:
         for link in self.links:
             link.close()
 
-    def _advance(self, through: int, until: float) -> None:
+    def _advance(self, through: Place, until: float) -> None:
         opens = self._opens
         try:
             self._operate(_ADVANCE, through, until)
@@ -179,99 +204,108 @@ class Reader:
         """
 
         def attempt(_: float) -> bytes:
-            body = _FETCH_BODY.pack(next(self._ids), self._witness, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0)
-            body += _text(self._prefix)
+            after, more = self._witness.after, _more_than_a_number(self._witness)
+            flags = _FETCH_HAS_PLACE if more else 0
+            body = _FETCH_BODY.pack(next(self._ids), after, 0, 0, 0, 0, 1, 0, 0, 0, 0, flags)
+            body += more + _text(self._prefix)
             frame = link.ask(Question(_FETCH, body, _DELIVERY, body[8:]))
             if _DELIVERY_HEAD.unpack_from(frame)[1] == _RETRY_LATER:
                 _check(_RETRY_LATER, "")
             return frame
 
         with self._opening:
-            if opens == self._opens and self._witness > 1:
+            if opens == self._opens and self._witness.after > 1:
                 with self._changing:
                     frame = link.insist(attempt, until)
                 if _DELIVERY_HEAD.unpack_from(frame)[2] & _FOREIGN:
-                    self._lost = self._witness
+                    self._lost = self._witness.after
                     self._take_position(until)
             return opens != self._opens
 
-    def _take_position(self, until: float) -> int:
+    def _take_position(self, until: float) -> Place:
         try:
-            stored, self._made = self._operate(_OPEN, self._after, until)
+            answer = self._operate(_OPEN, self._after, until)
         except TruncatedError:
             if not self._skip_released:
                 raise
-            stored, self._made = self._operate(_OPEN, 0, until)
-        self._witness, self._witnessed, self._opens = self._made, False, self._opens + 1
-        self._lost = 0
-        return stored
+            answer = self._operate(_OPEN, Place(), until)
+        self._witnessed = answer.answered.view != 0
+        self._witness = answer.answered if self._witnessed else Place(answer.made)
+        self._made, self._lost, self._opens = answer.made, 0, self._opens + 1
+        return answer.place
 
     def _open(self, until: float) -> None:
         with self._opening:
             if self.opened:
                 return
-            stored = self._take_position(until)
-            self._position = self._origin = stored if self._by_name else self._after
-            self.named, self._resumed, self.opened = stored, self._after != 0, True
+            self.named = self._take_position(until)
+            self.place = self.named if self._by_name else self._after
+            self._origin, self._resumed, self.opened = self.place.after, self._after.after != 0, True
 
-    def _operate(self, operation: int, commit: int, until: float) -> tuple[int, int]:
-        """Return the answer's commit, and when the position was made, or 0 if it does not say."""
-
+    def _operate(self, operation: int, place: Place, until: float) -> _Positioned:
         def attempt(_: float) -> bytes:
-            late = operation == _OPEN and self._gives_way
-            body = struct.pack("<QBQ", next(self._ids), _OPEN_LATE if late else operation, commit)
-            body += _text(self._name) + _text(self._prefix)
+            late, more = operation == _OPEN and self._gives_way, _more_than_a_number(place)
+            op = (_OPEN_LATE if late else operation) | (_POSITION_HAS_PLACE if more else 0)
+            body = struct.pack("<QBQ", next(self._ids), op, place.after)
+            body += _text(self._name) + _text(self._prefix) + more
             made = self._lost or self._made or (_MADE_TO_OUTBID if late else _MADE_WHENEVER)
             body += struct.pack("<Q", made) + self._claim
             gist = body if operation == _DELETE else body[8:]  # An old answer may be of an older position.
             frame = self._changes.ask(Question(_POSITION, body, _POSITIONED, gist))
-            result = struct.unpack_from("<QBQ", frame)[1]
-            if late and result == _FENCED:
-                self.rival = int.from_bytes(frame[17:25], "little")
-            _check(result, f"position {self._name!r}")
+            answer = _Positioned.decode(frame)
+            if late and answer.result == _FENCED:
+                self.rival = answer.made
+            if answer.result == _INVALID and answer.answered.view:
+                raise HistoryError(place.after, answer.place)
+            _check(answer.result, f"position {self._name!r}", sure=bool(answer.flags & _SURE))
             return frame
 
         with self._changing:
-            frame = self._changes.insist(attempt, until)
+            answer = _Positioned.decode(self._changes.insist(attempt, until))
         self._met.add(self._changes.cluster)
-        self.everywhere = self.everywhere or frame[_POSITIONED_SIZE : _POSITIONED_SIZE + 1] == b"\1"
-        return int.from_bytes(frame[9:17], "little"), int.from_bytes(frame[17:25], "little")
+        self.everywhere = self.everywhere or bool(answer.flags & _EVERYWHERE)
+        return answer
 
     def _fetch_body(self, since: int, wait: float, limit: int = 0) -> bytes:
+        place = self.place
+        more = _more_than_a_number(place)
         flags = self._onward | (_SAYS_MADE if self._made else 0) | (_RESUMED if self._resumed else 0)
+        flags |= _FETCH_HAS_PLACE if more else 0
         body = _FETCH_BODY.pack(
-            next(self._ids), self._position, 0, 0, since, 0, limit, 0, int(wait * 1000), 0, 0, flags
+            next(self._ids), place.after, 0, 0, since, 0, limit, 0, int(wait * 1000), 0, 0, flags
         )
         if self._made:
             body += struct.pack("<Q", self._made)
-        return body + _text(self._prefix) + self._claim
+        return body + more + _text(self._prefix) + self._claim
 
     def _fetch(self, left: float) -> Batch | None:
         """Return the next batch, or None if it must be asked for in another way."""
         if self._reads.fresh:
-            self._reads.fresh, self._origin, self._at_end = False, self._position, False
-        since = 0 if self._looking and self._position >= self.named else self._since
+            self._reads.fresh, self._origin, self._at_end = False, self.place.after, False
+        since = 0 if self._looking and self.place.after >= self.named.after else self._since
         wait = min(self._keep_alive * random.uniform(7 / 8, 1), left * 0.9) if self._at_end else 0
         body, gist, opens = self._fetch_body(since, wait), self._fetch_body(since, 0)[8:], self._opens
-        frame = self._reads.ask(Question(_FETCH, body, _DELIVERY, gist, wait, self._position))
+        frame = self._reads.ask(Question(_FETCH, body, _DELIVERY, gist, wait, self.place.after))
         _, result, flags, through, floor, head, count = _DELIVERY_HEAD.unpack_from(frame)
-        caught_up = bool(flags & _CAUGHT_UP)
+        tail = frame[-_DELIVERY_TAIL.size :] if flags & _HAS_TAIL else bytes(_DELIVERY_TAIL.size)
+        view, accepted, more = _DELIVERY_TAIL.unpack(tail)
+        caught_up, sure = bool(flags & _CAUGHT_UP), bool(more & _SURE)
         if flags & _FOREIGN:
-            self._rewind(HistoryError(self._position, floor))
+            self._rewind(HistoryError(self.place.after, Place(view=view).at(floor)))
             return None
         if result == _TRUNCATED and self._skip_released and not self._onward:
             self._onward, self._at_end = True, False
             return None
-        _check(result, f"reading {self._prefix!r} after {self._position}")
+        _check(result, f"reading {self._prefix!r} after {self.place.after}", sure=sure)
         if caught_up and head < self._origin:
             why = f"the position is {self._origin}, and this cluster has reached only {head}"
-            self._rewind(OtherClusterError(why))
+            self._rewind(OtherClusterError(why, Place()))
             return None
-        if self._name and caught_up and not self._made:
-            self._made = head  # Format 1 did not say, but any position that is made later is another one.
         if self._name and not self._witnessed and opens == self._opens:
-            self._witness, self._witnessed = head, True
-        records = list(_records(frame, _DELIVERY_HEAD.size, count, self._reads.asked_at))
+            self._witness, self._witnessed = Place(head), True
+        records = list(
+            _records(frame, _DELIVERY_HEAD.size, count, self._reads.asked_at, 0 if more & _EARLIER else view)
+        )
         # A record's life counts from the fetch, which a bad link may have held up minutes ago. If a
         # command seems to have expired on its way, one more fetch tells whether it really has.
         self._asked_again = not self._asked_again and any(
@@ -291,30 +325,39 @@ class Reader:
             self._matched = True
             if any(level == "+" or level.endswith(("#", "*")) for level in self._prefix.split("/")):
                 _log.warning("no records: a prefix has no wildcards, so %r is taken literally", self._prefix)
-        self._position, self._at_end = max(self._position, through), caught_up
+        given = Place(max(self.place.after, through), view, accepted)
+        self.place, self._at_end = given.at(given.after), caught_up
         self._onward = bool(flags & _ONWARD)
         rewound, self._rewound = self._rewound, False
         cluster, released = self._reads.cluster, bool(flags & _RELEASED)
         self._met.add(cluster)
-        cursor = str(Place(cluster, (self._position,)))
-        return Batch(records, self._position, cluster, caught_up, released, rewound, cursor)
+        self._note_given(given, rewound=rewound)
+        cursor = str(Cursor(cluster, (self.place,)))
+        batch = Batch(records, given.after, cluster, caught_up, released, rewound, cursor)
+        return batch._replace(may_have_missed=released and not sure, accepted=accepted)
+
+    def _note_given(self, place: Place, *, rewound: bool) -> None:
+        earlier = [] if rewound else self._given
+        if earlier and earlier[-1].view == place.view:
+            earlier, place = earlier[:-1], place._replace(accepted=max(place.accepted, earlier[-1].accepted))
+        self._given = [*earlier, place][-_MAX_GIVEN:]  # A later view vouches for an earlier one's numbers.
 
     def _rewind(self, refusal: OtherClusterError) -> None:
         """Go back to the named position, since the cluster has lost this one. Others must stop."""
         if not self._by_name:
             raise refusal
         self._since = self._since_again or self._since
-        self._lost = max(self._witness, self._position)
-        self._lost_through = max(self._lost_through, self._position)
+        self._lost = max(self._witness.after, self.place.after)
+        self._lost_through = max(self._lost_through, self.place.after)
         self.opened, self._made, self._onward, self._at_end, self._rewound = False, 0, False, False, True
 
     def _screen(self, records: list[Record], through: int) -> int | None:
         """Return where an answer must end, if what follows has to be asked for with or without since."""
         if not self._looking:
             return None
-        if self._position < self.named:
-            self._looking = not records or records[0].commit > self.named
-            return self.named if through >= self.named else None
+        if self.place.after < (named := self.named.after):
+            self._looking = not records or records[0].commit > named
+            return named if through >= named else None
         if not records:
             return None
         self._looking = False
@@ -333,11 +376,21 @@ def _text(text: str) -> bytes:
     return bytes([len(encoded)]) + encoded
 
 
-def _check(result: int, what: str) -> None:
+def _more_than_a_number(place: Place) -> bytes:
+    """Return what a frame adds to a commit number to make it this place, which may be nothing."""
+    return struct.pack("<QQ", place.view, place.accepted) if place.view or place.accepted else b""
+
+
+def _check(result: int, what: str, *, sure: bool = False) -> None:
     if result == _RETRY_LATER:
         raise RetryError("it cannot show that its records are current, or is too busy")
-    if result == _TRUNCATED:
+    if result == _TRUNCATED and sure:
         raise TruncatedError(f"{what}: records that were not yet read have been dropped")
+    if result == _TRUNCATED:
+        raise MayHaveMissedError(
+            f"{what}: the reader may have missed records: some have been dropped, "
+            "and the cluster no longer knows whether it had read them all"
+        )
     if result == _FENCED:
         raise FencedError(f"{what}: another reader has taken this share, or its name has been deleted")
     if result == _NOT_FOUND:
@@ -355,7 +408,7 @@ _REFUSALS: dict[int, str] = {
 }
 
 
-def _records(frame: bytes, at: int, count: int, asked_at: float) -> Iterator[Record]:
+def _records(frame: bytes, at: int, count: int, asked_at: float, view: int) -> Iterator[Record]:
     stamp, when = 0, None
     for _ in range(count):
         nanoseconds, tag, commit, offset, session, request, size = _RECORD_HEAD.unpack_from(frame, at)
@@ -371,7 +424,8 @@ def _records(frame: bytes, at: int, count: int, asked_at: float) -> Iterator[Rec
             raise wire.ProtocolError("a record that is cut short")
         if nanoseconds != stamp:
             stamp, when = nanoseconds, _EPOCH + timedelta(microseconds=nanoseconds // 1000)
-        record = Record(commit, topic, offset, credential, session, request, frame[at - size : at], when, tag)
+        payload = frame[at - size : at]
+        record = Record(commit, topic, offset, credential, session, request, payload, when, tag, view=view)
         yield record._replace(**extras) if extras else record
 
 

@@ -201,7 +201,8 @@ class ReadLink:
         if self._pinned and self.cluster and cluster != self.cluster:
             self._foreign = foreign + 1
             if self._foreign >= len(self._edges):
-                raise OtherClusterError(f"the edges serve cluster {cluster}, not {self.cluster}")
+                why = f"the edges serve cluster {cluster}, not {self.cluster}"
+                raise OtherClusterError(why, cluster=cluster)
             raise RetryError(f"it serves cluster {cluster}")
         self.cluster = cluster
         if self._choice is not None:

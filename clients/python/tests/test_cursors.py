@@ -16,8 +16,10 @@ from harrowgate import (
     Consumer,
     FencedError,
     GroupsError,
+    HistoryError,
     OtherClusterError,
     ReadError,
+    TruncatedError,
 )
 
 from .cluster import Cluster
@@ -107,13 +109,30 @@ class GroupsTest(unittest.TestCase):
         self.consumer("whole").delete_position()
         self.assertNotIn(b"whole", self.cluster.run("consumers"))
 
+    def test_a_cursor_passes_the_losses_that_it_was_told_of_and_no_later_one(self) -> None:
+        with Client(self.cluster.edges, self.cluster.folder / f"{self.names([1])[0]}.pem") as client:
+            for topic in ("a", "early", "a", "late", "a"):
+                client.publish(f"{self.id()}/{topic}", topic.encode())
+
+        def discard(topic: str) -> None:
+            self.cluster.run("topics", f"{self.id()}/{topic}", "--delete", "--discard")
+
+        discard("early")
+        batch = next(batch for batch in self.consumer(cursor="") if batch.records)
+        self.assertEqual((batch.released, batch.may_have_missed), (True, False))
+        cursor = batch.cursor_at(batch.records[0])
+        self.assertEqual(list(read(self.consumer(cursor=cursor))[0].values()), [[b"a", b"late", b"a"]])
+        discard("late")
+        with self.assertRaisesRegex(TruncatedError, "not yet read"):
+            read(self.consumer(cursor=cursor))
+
     def test_a_reader_without_a_cursor_is_given_no_part(self) -> None:
         with Consumer(self.cluster.edges, self.cluster.folder / "reader.pem") as consumer:
             self.assertRaises(GroupsError, consumer.next, 60)
         self.assertRaises(GroupsError, self.consumer("numbers").commit, 3)
         for cursor in ("3", "1.1.1", "0" * 32 + ".1.1"):
             self.assertRaises(OtherClusterError, self.consumer(cursor=cursor).next, 60)
-        for cursor in ("1..1", "x", "1." + "9" * 20):
+        for cursor in ("1..1", "x", "1-ab.1", "1." + "9" * 20):
             self.assertRaises(ValueError, self.consumer, cursor=cursor)
 
     def test_another_clusters_cursor_moves_no_position(self) -> None:
@@ -228,9 +247,17 @@ class RestoreTest(unittest.TestCase):
                     client.publish("t", text)
             return {"meter": [text] * count}
 
+        def refusal(cursor: str | None) -> OtherClusterError:
+            with Consumer(cluster.edges, reader, cursor=cursor) as own:
+                with self.assertRaises(OtherClusterError) as raised:
+                    own.next(60)
+            self.assertIsNotNone(raised.exception.cursor)
+            return raised.exception
+
         named = self.enterContext(Consumer(cluster.edges, reader, name="billing"))
         publish(b"kept", 2)
-        cursor = read(named)[1].cursor
+        batch = read(named, 2)[1]
+        first, cursor = batch.records[0], batch.cursor
         self.assertRaises(OtherClusterError, named.commit, "f" * 32 + cursor[32:])
         named.commit(cursor)
         restore = back_up(cluster)
@@ -241,6 +268,17 @@ class RestoreTest(unittest.TestCase):
 
         with Consumer(cluster.edges, reader, cursor=lost.cursor) as own:
             self.assertRaises(OtherClusterError, own.next, 60)
+        # The first refusal is of the old cluster's id, and the second of the place.
+        with Consumer(cluster.edges, reader, cursor=refusal(lost.cursor).cursor) as own:
+            self.assertRaises(HistoryError, own.next, 60)
+        resume = refusal(refusal(lost.cursor).cursor).cursor
+        with Consumer(cluster.edges, reader, cursor=resume) as own:
+            self.assertEqual(read(own)[0]["meter"][-30:], fresh["meter"])
+        with Consumer(cluster.edges, reader, cursor=refusal(cursor).cursor) as behind:
+            self.assertEqual(read(behind)[0], fresh)
+        with Consumer(cluster.edges, reader) as everything:
+            again = next(batch for batch in everything if batch.records).records[0]
+        self.assertEqual((again.commit, again.view, again.view != 0), (first.commit, first.view, True))
         named.commit(lost.cursor)
         got, batch = read(named, 30)
         self.assertEqual((got, batch.rewound), (fresh, True))
