@@ -50,11 +50,11 @@ func TestTheResumePointAfterASecondSalvageSkipsNothing(t *testing.T) {
 	resume := func(cursor, want string) {
 		t.Helper()
 		_, err := c.tryCommand("consume", "--after", cursor)
-		told := regexp.MustCompile(`newer ones follow (\d+)`).FindStringSubmatch(fmt.Sprint(err))
+		told := regexp.MustCompile(`run this again with --after (\S+)`).FindStringSubmatch(fmt.Sprint(err))
 		if told == nil {
 			t.Fatalf("a cursor from a lost history gave %v", err)
 		}
-		if got := c.command([]string{"consume", "--after", cursor[:strings.LastIndex(cursor, ".")+1] + told[1]}); got != want {
+		if got := c.command([]string{"consume", "--after", told[1]}); got != want {
 			t.Errorf("resuming after %s gave %q, want %q", told[1], got, want)
 		}
 	}
@@ -70,6 +70,6 @@ func TestTheResumePointAfterASecondSalvageSkipsNothing(t *testing.T) {
 	between := cursor()
 	salvage(better, betterData)
 	write("after")
-	resume(between, "tuesday\nafter\n")
+	resume(between, "monday\ntuesday\nafter\n") // this log knows nothing of that history
 	resume(original, "after\n")
 }

@@ -248,9 +248,9 @@ class RestoreTest(unittest.TestCase):
             return {"meter": [text] * count}
 
         def refusal(cursor: str | None) -> OtherClusterError:
-            with Consumer(cluster.edges, reader, cursor=cursor) as own:
-                with self.assertRaises(OtherClusterError) as raised:
-                    own.next(60)
+            own = Consumer(cluster.edges, reader, cursor=cursor)
+            with own, self.assertRaises(OtherClusterError) as raised:
+                own.next(60)
             self.assertIsNotNone(raised.exception.cursor)
             return raised.exception
 

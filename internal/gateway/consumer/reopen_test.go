@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -69,7 +68,7 @@ func TestAWorkerWhoseOpenIsLostBeforeItsFirstReadIsNotFenced(t *testing.T) {
 			switch frame := wire.Frame(frame); {
 			case frame.Type() == wire.TypePosition && p.Decode(frame.Body()) == nil:
 				opens++
-				c.Receive(0, 0, (&wire.Positioned{ID: p.ID, Result: wire.OK, Commit: 10, Made: 5}).Append(nil))
+				c.Receive(0, 0, (&wire.Positioned{ID: p.ID, Result: wire.OK, Commit: 10, Made: 5, View: 1, Answered: wire.Place{View: 2, After: openedAt}}).Append(nil))
 			case frame.Type() != wire.TypeFetch || f.Decode(frame.Body()) != nil || opens > 1:
 			case f.After > copyEnds:
 				c.Receive(0, 0, (&wire.Delivery{ID: f.ID, Result: wire.Invalid, Foreign: true, Floor: copyEnds}).Append(nil))
@@ -81,8 +80,7 @@ func TestAWorkerWhoseOpenIsLostBeforeItsFirstReadIsNotFenced(t *testing.T) {
 		}
 	}
 	_, _, err := c.Take(0)
-	if err == nil && opens < 2 {
-		t.Error("it has neither failed nor opened its share again")
+	if err != nil || opens < 2 {
+		t.Errorf("it has opened its share %d times, and ends with %v", opens, err)
 	}
-	knownbug.Expect(t, err)
 }

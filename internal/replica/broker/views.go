@@ -11,17 +11,18 @@ import (
 func (b *Broker) Views() views.Table { return b.views }
 
 // followView gives a view its id at the first of its entries that uses or skips a commit number. It runs
-// before the entry is applied. An entry that skips numbers begins a new id in any case, since a salvage
-// adds such an entry to the survivor's last view.
+// before the entry is applied. Only a cold start or a salvage skips numbers, and so begins a run.
 //
-// The id is the entry's checksum. Through the chain of checksums that covers the view's opening, which
+// The id is drawn from the entry's checksum. Through the chain of checksums that covers the view's opening, which
 // holds the numbers that the replicas drew at random when they started.
 func (b *Broker) followView(e *vsr.Entry) {
 	if wire.Format(e.Format) < wire.Format5 || e.Last == b.commit {
 		return
 	}
-	if skips := e.First() > b.commit+1; skips || !b.views.Continues(uint64(e.View)) {
-		b.views = b.views.Begin(wire.ViewID(e.Sum), uint64(e.View), b.commit)
+	if e.First() > b.commit+1 {
+		b.views = b.views.BeginRun(e.Sum, uint64(e.View), b.commit, b.commit-min(e.Unsure(), b.commit))
+	} else if !b.views.Continues(uint64(e.View)) {
+		b.views = b.views.Begin(e.Sum, uint64(e.View), b.commit)
 	}
 }
 

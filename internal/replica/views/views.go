@@ -3,6 +3,10 @@
 // Two copies of a cluster that have parted can give one number to different records, but they do so in
 // views with different ids. So the table tells a reader's place in this history from one in another,
 // without a clock, and without knowing that there has been a restore.
+//
+// Copies part only at a cold start or a salvage. From one of those to the next, which is called a run, there
+// is one committed log. The upper half of a view's id names its run, so that the table can also say where a
+// history parted whose last views it never saw.
 package views
 
 import (
@@ -29,7 +33,12 @@ type Table struct {
 type view struct {
 	id    wire.ViewID
 	after wire.Commit
+	// sure is the last number that was known to be committed before the view began. Only a run's first can have it below after.
+	sure wire.Commit
 }
+
+const runBits wire.ViewID = 0xffffffff << 32
+
 
 // A doubt covers the commit numbers above sure and through end, which another history may have used too.
 type doubt struct{ sure, end wire.Commit }
@@ -37,13 +46,27 @@ type doubt struct{ sure, end wire.Commit }
 // Continues reports whether a view of the replication protocol is the last one in the table.
 func (t Table) Continues(number uint64) bool { return len(t.list) > 0 && t.number == number }
 
-// Begin returns the table with a view that gives out the commit numbers above after.
-func (t Table) Begin(id wire.ViewID, number uint64, after wire.Commit) Table {
+// Begin returns the table with a further view of the same run, which gives out the commit numbers above after.
+func (t Table) Begin(random, number uint64, after wire.Commit) Table {
+	id := wire.ViewID(random)
+	if n := len(t.list); n > 0 {
+		id = t.list[n-1].id&runBits | id&^runBits
+	}
+	return t.add(view{id, after, after}, number)
+}
+
+// BeginRun is Begin for the first view of a run, whose disks knew that the log was committed through sure.
+func (t Table) BeginRun(random, number uint64, after, sure wire.Commit) Table {
+	return t.add(view{wire.ViewID(random), after, min(sure, after)}, number)
+}
+
+func (t Table) add(v view, number uint64) Table {
 	if len(t.list) == Max {
 		t.list = slices.Clone(t.list[Max/2:])
 		t.doubts = slices.DeleteFunc(slices.Clone(t.doubts), func(d doubt) bool { return d.end < t.list[0].after })
 	}
-	t.list, t.number = append(t.list, view{max(id, 1), after}), number
+	v.id = max(v.id, 1)
+	t.list, t.number = append(t.list, v), number
 	return t
 }
 
@@ -51,7 +74,8 @@ func (t Table) Begin(id wire.ViewID, number uint64, after wire.Commit) Table {
 // commit number sure may have been replaced elsewhere. A place among those needs its view's id.
 func (t Table) Doubt(sure wire.Commit) Table {
 	if n := len(t.list); n > 0 && sure < t.list[n-1].after && len(t.doubts) < Max {
-		t.doubts = append(slices.Clip(t.doubts), doubt{sure, t.list[n-1].after})
+		t.list, t.doubts = slices.Clone(t.list), append(slices.Clip(t.doubts), doubt{sure, t.list[n-1].after})
+		t.list[n-1].sure = sure
 	}
 	return t
 }
@@ -86,7 +110,7 @@ func (t Table) Place(number wire.Commit) wire.Place {
 }
 
 // Shared returns a commit number through which a place's history is the same as this one. That is the place's
-// own if it can be of this history, and 0 if the table lacks its view. A bare number is only known to
+// own if it can be of this history, and 0 if the table knows nothing of its run. A bare number is only known to
 // be of another history if this log has skipped it, or Doubt has covered it.
 func (t Table) Shared(place wire.Place, skips wire.Skips) wire.Commit {
 	through := place.After
@@ -105,6 +129,14 @@ func (t Table) Shared(place wire.Place, skips wire.Skips) wire.Commit {
 		}
 		through = min(place.After, v.after)
 	}
+	// In the last run, no view is missing but one that has been forgotten or is yet to be applied.
+	through = 0
+	for _, v := range slices.Backward(t.list) {
+		if v.id&runBits == place.View&runBits {
+			return through
+		}
+		through = min(place.After, v.sure)
+	}
 	return 0
 }
 
@@ -113,12 +145,12 @@ func (t Table) Len() int { return len(t.list) }
 
 // Encode writes the table for a checkpoint.
 //
-//	| the last view's number | (id 8 | after)... | (sure | end)... |
+//	| the last view's number | (id 8 | after | after - sure)... | (sure | end)... |
 func (t Table) Encode(e *flat.Encoder) {
 	e.Uints(t.number, uint64(len(t.list)))
 	for _, v := range t.list {
 		e.Word(uint64(v.id))
-		e.Uint(uint64(v.after))
+		e.Uints(uint64(v.after), uint64(v.after-v.sure))
 	}
 	e.Uint(uint64(len(t.doubts)))
 	for _, d := range t.doubts {
@@ -130,7 +162,8 @@ func (t Table) Encode(e *flat.Encoder) {
 func Decode(d *flat.Decoder, commit wire.Commit) (t Table) {
 	t.number = d.Uint()
 	for i := range d.List("views", Max) {
-		v := view{wire.ViewID(d.Word()), wire.Commit(d.AtMost("the start of a view", uint64(commit)))}
+		v := view{id: wire.ViewID(d.Word()), after: wire.Commit(d.AtMost("the start of a view", uint64(commit)))}
+		v.sure = v.after - wire.Commit(d.AtMost("the unsure numbers before a view", uint64(v.after)))
 		if v.id == 0 || i > 0 && v.after <= t.list[i-1].after {
 			d.Fail("view %016x, after commit %d, has no id or is out of order", uint64(v.id), v.after)
 		}

@@ -51,10 +51,26 @@ func TestShared(t *testing.T) {
 	}
 }
 
+func TestAnUnknownViewIsJudgedByItsRun(t *testing.T) {
+	const first, second, other = 1 << 32, 2 << 32, 3 << 32
+	table := Table{}.Begin(first|1, 1, 0).Begin(other|2, 2, 10).BeginRun(second|1, 3, 20, 17)
+	if got := table.At(15).ID; got != first|2 {
+		t.Errorf("the second view's id is %x", got)
+	}
+	for view, want := range map[wire.ViewID]wire.Commit{first | 3: 17, second | 2: 0, other | 1: 0} {
+		if got := table.Shared(wire.Place{View: view, After: 19}, nil); got != want {
+			t.Errorf("view %x is shared through %d, want %d", view, got, want)
+		}
+	}
+	if got := table.Doubt(12).Shared(wire.Place{View: first | 3, After: 19}, nil); got != 12 {
+		t.Errorf("after a salvage it is shared through %d", got)
+	}
+}
+
 func TestAForgottenViewIsUnknown(t *testing.T) {
 	var table Table
 	for i := range uint64(Max + 1) {
-		table = table.Begin(wire.ViewID(i+1), i, wire.Commit(10*i))
+		table = table.Begin(i+1, i, wire.Commit(10*i))
 	}
 	if table.Len() > Max {
 		t.Errorf("the table has %d views", table.Len())
