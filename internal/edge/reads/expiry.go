@@ -19,6 +19,7 @@ const (
 	// If a barrier took longer than slowBarrier, and that alone would end a command's life, one more is awaited.
 	slowBarrier = 20 * time.Millisecond
 	// An answer waits for barriers no longer than it may keep its room. Its reader is then told to retry.
+	// That also bounds how early a command can be called expired.
 	longestJudging = dropAfter
 	// The cluster's clock may gain on the edge's by a driftShare of the time that passes.
 	driftShare = 1000
@@ -92,10 +93,10 @@ func (c *Core) judgeWaiting() {
 		switch {
 		case !a.unjudged:
 			return true
-		case e.barrier > u.barrier, e.barrier == u.barrier && (!slow || !expiresWithin(a, e.clock, latest)):
-			c.judge(u.reader, a, latest)
 		case c.replicas.CutOff || c.now-a.since >= longestJudging:
 			c.giveUpJudging(u.reader, a)
+		case e.barrier > u.barrier, e.barrier == u.barrier && (!slow || !expiresWithin(a, e.clock, latest)):
+			c.judge(u.reader, a, latest)
 		default:
 			c.proof.wanted = c.proof.wanted || c.proof.asked < u.barrier || !c.proof.inFlight
 			return false

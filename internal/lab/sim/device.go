@@ -35,7 +35,7 @@ type device struct {
 	fenced     bool      // a successor has been told that
 
 	saved  gateway.State
-	outbox []gateway.Write // saved, oldest first; Due is what the timetable has it store
+	outbox []gateway.Write // saved, oldest first; Due and ExpiresAt are what the timetable has it store
 	added  []gateway.Write // not saved yet
 	// undo takes back the last save, if that was revocable. A file outbox writes
 	// such a save to one page only, so damage may do the same.
@@ -96,6 +96,7 @@ func (d *device) tick() {
 
 func (d *device) write(topic string) *write {
 	wr := d.w.oracle.newWrite(d, topic)
+	d.drawExtras(wr)
 	return d.queue(wr, d.drawMarks(wr))
 }
 
@@ -110,6 +111,7 @@ func (d *device) queue(wr *write, within time.Duration) *write {
 		d.timetable.Added(d.numbered)
 		d.timetable.Schedule(&queued, d.numbered, stored.Due)
 	}
+	d.scheduleExpiry(wr, &queued, &stored)
 	d.added = append(d.added, stored)
 	d.core.Add(queued)
 	d.proc.after(0, d.drive)

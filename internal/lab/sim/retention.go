@@ -125,8 +125,12 @@ func (o *oracle) read(replica int, request *wire.Fetch, m *wire.Delivery, fromOl
 			Topic: wr.Topic, Credential: []byte(wr.device.cred.name), Payload: wr.Payload, Extras: wr.Extras,
 		}
 		var got wire.Record
-		rest, _ := got.NextStamped(data)        // nothing shows as a zero record
-		want.Time, want.Tag = got.Time, got.Tag // its caller checks these
+		rest, _ := got.NextStamped(data)                                  // nothing shows as a zero record
+		want.Time, want.Tag = got.Time, got.Tag                           // its caller checks these
+		if got.Commit == wr.commit && (replica >= 0 || got.HasExtras()) { // an edge takes them out for an old client
+			o.checkExtras(wr, &got)
+			want.Extras, want.Judgement = got.Extras, got.Judgement
+		}
 		found := bytes.HasPrefix(data, want.AppendStamped(nil))
 		if found {
 			data = rest

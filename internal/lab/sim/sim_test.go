@@ -38,6 +38,7 @@ func TestSeeds(t *testing.T) {
 		"restored every disk", "mqtt: message finished", "mqtt: record delivered", "mqtt: write replayed", "mqtt: command answered stale", "mqtt: command answered session_ended",
 		"crew: record taken", "crew: share taken over", "crew: fenced", "crew: caught up in several groups",
 		"topics: record discarded", "topics: begun anew", "revoked", "position deleted", "retention limit reached", "format raised under faults",
+		"expiry: handed over in time", "expiry: notice from an edge", "expiry: ran out in the client", "expiry: marked for the back office", "expiry: left out for an old gateway",
 		"write: in time", "write: refused as late", "client: learned its last tag",
 		"table: eviction", "table: takeover", "table: receipts forgotten", "verdict: gap", "verdict: stale",
 		"verdict: replayed", "verdict: already_applied", "write: unknown",

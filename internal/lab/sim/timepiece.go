@@ -54,6 +54,12 @@ func (d *device) restoreDeadlines() []gateway.Write {
 			writes[i].Due = 0
 			d.timetable.Schedule(&writes[i], uint64(i+1), stored)
 		}
+		if stored := writes[i].ExpiresAt; stored != 0 {
+			d.timetable.ScheduleExpiry(&writes[i], uint64(i+1), stored)
+		}
+		if d.timetable.GivenUp(uint64(i + 1)) {
+			writes[i].Due, writes[i].Deadline = 0, gateway.Expired
+		}
 	}
 	return writes
 }

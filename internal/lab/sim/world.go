@@ -54,6 +54,7 @@ type World struct {
 	devices      []*device
 	consumers    []*follower
 	mqtt         []*mqttClient
+	expiries     expiries
 	prober       *prober  // nil if there is no consumer
 	crew         *crew    // nil in most runs
 	cluster      *cluster // all the groups
@@ -87,6 +88,9 @@ func run(seed uint64, trace io.Writer, moved bool) Result {
 	w.guard(func() {
 		w.logf("plan %+v", w.plan)
 		w.start()
+		if seed%3 == 1 && w.mqttClients == 0 && !grouped {
+			w.addExpiries(seed)
+		}
 		if moved {
 			w.moveReplicas()
 		}
@@ -252,6 +256,7 @@ func (w *World) finishGroup() {
 	})
 	w.finishMQTT()
 	w.finishReading()
+	w.finishListening()
 	for _, m := range w.machines {
 		w.auditReplica(m)
 		m.tally()
