@@ -79,7 +79,7 @@ func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error
 		_ = raw.Close()
 		return nil, err
 	}
-	if s, known := ctx.Value(successionKey{}).(*succession); known && s != nil {
+	if s, known := ctx.Value(successionKey{}).(*succession); known {
 		if err := s.admit(&conn); err != nil {
 			return nil, err
 		}

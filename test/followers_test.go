@@ -39,7 +39,9 @@ func TestCommandsAreHeldForGatewaysThatWereIssuedWithoutTheCluster(t *testing.T)
 	far.Dir = t.TempDir()
 	c.must(os.CopyFS(filepath.Join(far.Dir, "authority"), os.DirFS(filepath.Join(c.Dir, "authority"))), far.Save())
 	c.recordFollower(far, "far")
-	c.must(exec.CommandContext(c.ctx(), c.folderArgs("status")[0], "status", "--wait", "--dir", far.Dir).Run())
+	operator := &cluster{&local.Cluster{Dir: far.Dir, Admin: c.Admin}, t}
+	operator.commandFails(argv("status --wait --timeout 50s"), "may delete their commands", "harrowgate restore finish")
+	operator.command(argv("restore finish"), "holds commands for every gateway")
 
 	f := c.billedLoad()
 	for _, name := range []string{"near", "far", "nobody"} {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/issuing"
@@ -23,10 +24,11 @@ func (op *operator) tellFollowers(ctx context.Context) error {
 	return nil
 }
 
-var errUntold = errors.New("the register has a follower that the cluster has not been told of")
+var errUntold = errors.New(`the cluster has not been told of every gateway that this folder issued with --follow, so it may delete their commands unread; ` +
+	`run "harrowgate restore finish" before you send any`)
 
-// followerWarnings tells of gateways in the register whose commands the cluster may not hold.
-func (op *operator) followerWarnings(s clusterStatus) []string {
+// checkHolds reports gateways in the register whose commands the cluster may not hold.
+func (op *operator) checkHolds(s clusterStatus) error {
 	if s.Primary == nil || s.group.Index != 0 || s.mostAdvanced().RestoreUnfinished {
 		return nil
 	}
@@ -36,13 +38,22 @@ func (op *operator) followerWarnings(s clusterStatus) []string {
 		}
 		return nil
 	})
-	if errors.Is(err, errUntold) {
-		return []string{`the cluster has not been told of every gateway that this folder issued with --follow, so it may delete their commands unread; ` +
-			`run "harrowgate restore finish" before you send any`}
-	} else if err != nil {
-		return []string{fmt.Sprintf("commands may not be held for every gateway: %v", err)}
+	if err != nil && !errors.Is(err, errUntold) {
+		return fmt.Errorf("the cluster could not be told which prefixes every gateway follows: %w", err)
 	}
-	return nil
+	return err
+}
+
+// awaitHolds is checkHolds after a wait. It gives a moment to a "credential issue" that is running, or a primary that reads the register itself.
+func (op *operator) awaitHolds(ctx context.Context, s clusterStatus) error {
+	err := op.checkHolds(s)
+	for end := time.Now().Add(2 * time.Second); errors.Is(err, errUntold) && time.Now().Before(end) && ctx.Err() == nil; {
+		time.Sleep(statusInterval)
+		if s = op.survey(ctx); s.Primary != nil {
+			err = op.checkHolds(s)
+		}
+	}
+	return err
 }
 
 // warnOfHolds ends a command that talks to the cluster.

@@ -85,6 +85,11 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 			} else if status = op.survey(ctx); status.Primary == nil {
 				err = status.noPrimary()
 			}
+			if *wait && err == nil {
+				err = op.awaitHolds(ctx, status)
+			} else if unheld := op.checkHolds(status); unheld != nil {
+				status.Warnings = append(status.Warnings, unheld.Error())
+			}
 			status.Warnings = append(status.Warnings, op.revocationWarnings(ctx, status)...)
 			return status, err
 		}
@@ -94,11 +99,9 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 		}
 		if chosen || !op.severalGroups() {
 			status, err := look(op)
-			status.Warnings = append(status.Warnings, op.followerWarnings(status)...)
 			return errors.Join(op.print(status, status.write), err)
 		}
 		groups, err := eachGroup(op, look)
-		groups[0].Warnings = append(groups[0].Warnings, op.followerWarnings(groups[0])...)
 		status := op.joinStatuses(groups)
 		return errors.Join(op.print(status, status.write), err)
 	})

@@ -43,7 +43,7 @@ func (c *Core) Cluster(now time.Duration) reads.Cluster {
 	cluster.ExpiryClock, cluster.Date = c.Uplink.ExpiryClock(now), c.Uplink.Date(now)
 	for i := range cluster.Replicas {
 		if s, serves := c.Uplink.Serving(now, i); serves {
-			cluster.Replicas[i] = reads.Replica{Serves: true, Primary: s.Primary, Commit: s.Commit, Load: s.Load}
+			cluster.Replicas[i] = reads.Replica{Serves: true, Primary: s.Primary, Commit: s.Commit, Load: s.Load, Withheld: s.Withheld}
 		}
 	}
 	return cluster

@@ -108,6 +108,7 @@ func (c *Core) deliver(r *reader, a *Answer) {
 	if !a.More() || r.Ahead == 0 || r.reachedUntil() {
 		c.end(r)
 	}
+	c.withhold(r, a)
 	c.handOver(r, a)
 }
 

@@ -90,6 +90,7 @@ type Core struct {
 	feed     feed
 	scans    scans
 	expiry   expiry
+	withheld wire.Withheld
 	lastID   uint64 // of a link or a request on one
 
 	timers  timers    // every reader
@@ -259,6 +260,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	wentBack := cluster.Commit < c.replicas.Commit
 	c.replicas.observe(now, cluster)
 	c.expiry.counted(now, &cluster)
+	c.learnWithheld(&cluster)
 	if wentBack {
 		c.forgetHistory()
 	}

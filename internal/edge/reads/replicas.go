@@ -36,6 +36,7 @@ type Replica struct {
 	Serves, Primary bool
 	Commit          wire.Commit
 	Load            uint8 // a balance.Load
+	Withheld        wire.Withheld
 }
 
 // replicas decides where reads go.

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
@@ -170,7 +171,7 @@ func fill(old, successor config.Cluster, place int, data string, names []broker.
 	if report, err = carryOver(scratch, datadir.Identity(old, place), successor, place, seam); err != nil {
 		return report, fmt.Errorf("salvage from %s: %w", data, err)
 	}
-	report.Unheld, report.Unread, report.Unreadable = unheld, unread, append(unreadable, unreadNames...)
+	report.Unheld, report.Unread, report.Unreadable = unheld, unread, slices.Concat(unreadable, unreadNames)
 	report.Damaged = report.Damaged || len(unreadable) > 0
 	return report, errors.Join(os.RemoveAll(scratch), formatJustEnough(successor, place, report.view))
 }

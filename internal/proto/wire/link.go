@@ -102,9 +102,9 @@ func NextAnswer(frames []byte) (f Frame, rest []byte, err error) {
 
 // State is what a replica tells each edge, regularly and when it changes.
 //
-//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | more flags 1 | clock 8 | [lead 8] | [skipped 8]] |
+//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | more flags 1 | clock 8 | [lead 8] | [skipped 8] | [undecided 8 | cancelled 8]] |
 //	flags: serving 1, primary 2, pressure 4, full 8, and the format in the high four bits
-//	more flags: leaderless 1, expired 2, and Ready in the high four bits
+//	more flags: leaderless 1, expired 2, withheld 4, and Ready in the high four bits
 type State struct {
 	Format          Format // the cluster's, as far as the replica has applied the log
 	View            uint64
@@ -129,6 +129,8 @@ type State struct {
 	Skipped uint64 `format:"5"`
 	// Ready, from a primary whose group is in an older format, is the one that nobody in that group holds back, or else 0.
 	Ready Format `format:"4"`
+	// Withheld is sent unless it is zero, which it is before format 5.
+	Withheld Withheld `format:"5"`
 }
 
 // Append appends the frame.
@@ -137,12 +139,16 @@ func (m *State) Append(b []byte) []byte {
 	out = le.AppendUint32(le.AppendUint32(le.AppendUint32(out, m.Credits), m.PriorityCredits), m.Lease)
 	out = append(out, Flag(m.Serving, 1)|Flag(m.Primary, 2)|Flag(m.Pressure, 4)|Flag(m.Full, 8)|byte(m.Format)<<4)
 	if m.Replicas != 0 {
-		out = le.AppendUint64(append(out, m.Replicas, m.Load, Flag(m.Leaderless, 1)|Flag(m.Expired, 2)|byte(m.Ready)<<4), m.Clock)
+		withholds := m.Withheld != Withheld{}
+		out = le.AppendUint64(append(out, m.Replicas, m.Load, Flag(m.Leaderless, 1)|Flag(m.Expired, 2)|Flag(withholds, 4)|byte(m.Ready)<<4), m.Clock)
 		if m.Format >= Format3 {
 			out = le.AppendUint64(out, uint64(m.Lead))
 		}
 		if m.Format >= Format5 {
 			out = le.AppendUint64(out, m.Skipped)
+		}
+		if withholds {
+			out = AppendU64(AppendU64(out, m.Withheld.Undecided), m.Withheld.Cancelled)
 		}
 	}
 	return End(out, len(b))
@@ -163,6 +169,9 @@ func (m *State) Decode(body []byte) error {
 		}
 		if m.Format >= Format5 {
 			m.Skipped = c.U64()
+		}
+		if flags&4 != 0 {
+			m.Withheld = Withheld{c.Commit(), c.Commit()}
 		}
 		if m.Replicas == 0 {
 			return fmt.Errorf("%w: a state of a cluster without replicas", ErrMalformed)

@@ -43,7 +43,7 @@ const TooMuch = "roll-back-all"
 var faults = map[string]func(e *episode) []step{
 	TooMuch: func(e *episode) []step {
 		ready, spoil := e.spoil(rollBack, e.order)
-		return []step{ready, e.progress, e.killAll, spoil, e.startAll}
+		return []step{ready, e.progress, e.killAll, spoil, e.startAll, e.confirmOldDisks}
 	},
 	"kill-primary":           func(e *episode) []step { return e.restart((*local.Replica).Kill, nil, e.order[:1]) },
 	"kill-two":               func(e *episode) []step { return e.restart((*local.Replica).Kill, nil, e.order[:2]) },
@@ -162,4 +162,23 @@ func (b *Breaker) apply(ctx context.Context, name string) (healed bool) {
 	}
 	b.Log.Add(history.Event{Fault: &fault})
 	return err == nil
+}
+
+// confirmOldDisks is an operator who says that old disks are current, and says so again when an edge has stopped the cluster.
+func (e *episode) confirmOldDisks() error {
+	const calm = 2 * time.Second // by when every edge has connected
+	for doubted, end := time.Now(), time.Now().Add(patience); time.Since(doubted) < calm; Sleep(e.ctx, 50*time.Millisecond) {
+		if time.Now().After(end) || e.ctx.Err() != nil {
+			return errors.New("the cluster does not start from its old disks")
+		}
+		for _, group := range e.nodes.Groups {
+			if overview := group.Status(e.ctx); overview.DoubtsDisks() != "" {
+				_ = group.ConfirmDisks(e.ctx, overview) // it is repeated
+				doubted = time.Now()
+			} else if overview.Primary == nil {
+				doubted = time.Now()
+			}
+		}
+	}
+	return nil
 }

@@ -1,0 +1,38 @@
+package reads
+
+import "corvale.example/harrowgate/internal/proto/wire"
+
+// After a group has gone back in time, its log has commands that the lost history may have carried out or
+// cancelled. No gateway gets one until an operator has decided, whichever door it reads at.
+
+// learnWithheld keeps the latest word on that. It stays while no replica serves, since answers may still arrive.
+func (c *Core) learnWithheld(cluster *Cluster) {
+	var newest wire.Commit
+	for _, r := range cluster.Replicas {
+		if r.Serves && r.Commit >= newest {
+			newest, c.withheld = r.Commit, r.Withheld
+		}
+	}
+}
+
+// withhold turns a gateway's answer into a refusal if it has a command that waits for the operator, so
+// that later commands do not overtake it. It takes cancelled ones out, and has the answer say so.
+func (c *Core) withhold(r *reader, a *Answer) {
+	w := c.withheld
+	if !r.Gateway || a.Count == 0 || a.follows >= max(w.Undecided, w.Cancelled) {
+		return
+	}
+	frame, count, waits := make([]byte, wire.DeliveryHeadSize), uint32(0), false
+	whole := eachRecord(a, func(record *wire.Record) {
+		if record.Commit > w.Cancelled {
+			frame, count, waits = record.AppendStamped(frame), count+1, waits || record.Commit <= w.Undecided
+		}
+	})
+	switch {
+	case waits || !whole:
+		c.giveUpJudging(r, a)
+	case count < a.Count:
+		c.replaceRecords(a, frame, count)
+		a.Released, a.Sure = true, true
+	}
+}
