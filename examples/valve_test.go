@@ -219,6 +219,42 @@ func TestACommandIsConfirmedOnceAfterEveryDiskIsRestored(t *testing.T) {
 	}
 }
 
+// The copy is taken under load, so its replica does not know that its last commands were committed.
+func TestNoCommandRunsAgainAfterASalvage(t *testing.T) {
+	const commands = 300
+	b := startValves(t, local.Options{Replicas: 3})
+	ctx := localtest.Context(t)
+	credential, err := client.LoadCredential(filepath.Join(b.dir, "control.pem"))
+	check(t, err)
+	control, err := client.Dial(ctx, client.Config{Edges: b.Gateways(), Credential: credential, Window: 2})
+	check(t, err)
+	defer control.Kill()
+	primary, err := b.Admin.Primary(ctx)
+	check(t, err)
+	survivor := b.Replicas[(primary.Index+1)%3]
+	b.runGateway(func() {
+		for n := range commands {
+			_, err := control.Publish(ctx, "commands/gw-7/main", fmt.Append(nil, "open valve ", n))
+			check(t, err)
+			if n == commands/2 {
+				check(t, survivor.Kill())
+			}
+		}
+		check(t, control.Close(ctx))
+	})
+	_, err = b.Salvage(ctx, survivor)
+	check(t, err)
+	check(t, b.harrowgate("restore", "finish", "--deliver-commands").Run())
+	b.runGateway(func() {})
+
+	var plant struct{ Operations int }
+	saved, err := os.ReadFile(filepath.Join(b.dir, "gw-7.json"))
+	check(t, errors.Join(err, json.Unmarshal(saved, &plant)))
+	if plant.Operations != commands+2 { // each run of the gateway ends with a command
+		t.Errorf("%d commands made %d operations", commands+2, plant.Operations)
+	}
+}
+
 func TestCommandsAreConfirmedThoughTheCredentialOnceHadAHigherTag(t *testing.T) {
 	b := startValves(t, local.Options{Replicas: 3})
 	publish := b.harrowgate("publish", "reports/gw-7/energy", "--tag", "4000000000", "--credential", filepath.Join(b.dir, "gw-7.pem"))

@@ -1,9 +1,9 @@
 // Gateway waits for commands on its own prefix, carries each out once, and confirms it once,
 // even if it is rebooted at any moment. It skips any that has expired. One credential does both. See ../README.md.
 //
-// A command's commit number is its identity. The gateway stores it with each of
-// the two effects, so that a command that is delivered again changes nothing:
-// in the file that stands for the valves, and as the tag of the confirmation.
+// A command's commit number and view are its identity. The gateway stores that with each of
+// the two effects, so that a command that is delivered again changes nothing: in the
+// file that stands for the valves, and its commit number as the tag of the confirmation.
 //
 // Confirmations are sent in the background, because a cluster whose disk is full
 // still takes the control room's commands, but not this gateway's writes.
@@ -41,8 +41,8 @@ var (
 type plant struct {
 	Open       map[string]bool `json:"open"`
 	Operations int             `json:"operations"`
-	Command    uint64          `json:"command"` // the commands through this commit number have run or expired
-	Reports    []report        `json:"reports"` // those that the cluster may not have yet
+	memory
+	Reports []report `json:"reports"` // those that the cluster may not have yet
 	// Fresh says that no report has been sent, so the credential's last tag is some other program's.
 	Fresh bool `json:"fresh,omitempty"`
 
@@ -106,29 +106,36 @@ func listen(ctx context.Context, p *plant, reports *reporter, commands *client.C
 			return err
 		}
 	}
-	for missed := false; ; {
+	for missed := ""; ; {
 		batch, err := commands.Next(ctx)
 		if err != nil {
 			return err
 		}
-		if batch.Released && !missed {
-			fmt.Println("commands have expired unread; going on with those that remain")
-			missed = true
+		if batch.Released && missed == "" {
+			missed = "commands have expired unread"
+			fmt.Printf("%s; going on with those that remain\n", missed)
 		}
 		// A command that has expired comes as a notice. It is reported in its turn.
 		due := slices.Concat(batch.Records, batch.Expired)
 		slices.SortFunc(due, func(a, b client.Record) int { return cmp.Compare(a.Commit, b.Commit) })
 		for i := range due {
-			if err := carryOut(ctx, p, reports, &due[i]); err != nil {
-				return err
+			switch p.judge(&due[i]) {
+			case isRepeat: // it was dealt with before a reboot or a restore
+			case isOvertaken:
+				missed = "commands that a restore brought back were not run, since later ones have"
+				fmt.Printf("command %d: not run, since a later one has\n", due[i].Commit)
+			case isNew:
+				if err := carryOut(ctx, p, reports, &due[i]); err != nil {
+					return err
+				}
 			}
 		}
-		if missed && !batch.CaughtUp || !missed && len(due) == 0 {
+		if missed != "" && !batch.CaughtUp || missed == "" && len(due) == 0 {
 			continue // the position passes a loss only once its report is saved, so a reboot cannot hide it
 		}
-		if missed && batch.Through > p.Command {
+		if missed != "" && batch.Through > p.Command {
 			// Every command through here has now run, or never will.
-			r := report{Commit: batch.Through, Topic: "expired", Text: "commands have expired unread"}
+			r := report{Commit: batch.Through, Topic: "expired", Text: missed}
 			if err := p.change(func() { p.note(reports, r) }); err != nil {
 				return err
 			}
@@ -136,7 +143,7 @@ func listen(ctx context.Context, p *plant, reports *reporter, commands *client.C
 				return err
 			}
 		}
-		missed = false
+		missed = ""
 		if err := commands.Commit(ctx, batch.Through); err != nil {
 			return err
 		}
@@ -144,14 +151,12 @@ func listen(ctx context.Context, p *plant, reports *reporter, commands *client.C
 }
 
 func carryOut(ctx context.Context, p *plant, reports *reporter, command *client.Record) error {
-	if command.Commit <= p.Command {
-		return nil // it was dealt with before a reboot
-	}
 	r := report{Commit: command.Commit, Topic: "expired", Text: "it has expired"}
 	err := p.change(func() {
 		if !command.Stale() { // asked only now, since the commands before it took time
 			r.Topic, r.Text = "done", p.operate(string(command.Payload))
 		}
+		p.add(command)
 		p.note(reports, r)
 	})
 	if err != nil {

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"slices"
+
+	"corvale.example/harrowgate/client"
+)
+
+// maxViews is how many views a memory tells apart.
+const maxViews = 16
+
+// A memory knows which commands have been dealt with. A commit number alone would do, until the cluster goes back in
+// time. The restored log may then end in commands that a later primary had replaced, whose numbers went to others.
+// So it also keeps the last command of each recent view, since one view never uses a number twice.
+type memory struct {
+	Command uint64 `json:"command"` // the commands through this commit number have run, or never will
+	Views   []view `json:"views,omitempty"`
+	// Before is the commit number through which the commands' views are not known.
+	Before uint64 `json:"before,omitempty"`
+}
+
+type view struct {
+	ID   uint64 `json:"id"`
+	Last uint64 `json:"last"`
+}
+
+type verdict int
+
+const (
+	isNew verdict = iota
+	isRepeat
+	// isOvertaken: it has not run here, though a later command has. Its sender was never told that it
+	// was stored, and may have sent it again, so to run it now could run it twice or undo the later one.
+	isOvertaken
+)
+
+func (m *memory) judge(command *client.Record) verdict {
+	at := slices.IndexFunc(m.Views, func(v view) bool { return v.ID == command.View })
+	switch earlier := command.Commit <= m.Command; {
+	case earlier && (command.View == 0 || len(m.Views) == 0 || command.Commit <= m.Before):
+		return isRepeat
+	case at >= 0 && command.Commit <= m.Views[at].Last:
+		return isRepeat
+	case earlier || at >= 0 && at < len(m.Views)-1:
+		return isOvertaken
+	}
+	return isNew
+}
+
+// add notes a command that judge has called new.
+func (m *memory) add(command *client.Record) {
+	switch last := len(m.Views) - 1; {
+	case command.View == 0:
+		m.Views = nil
+	case last >= 0 && m.Views[last].ID == command.View:
+		m.Views[last].Last = command.Commit
+	default:
+		if last < 0 {
+			m.Before = m.Command
+		} else if len(m.Views) == maxViews {
+			m.Before, m.Views = m.Views[0].Last, m.Views[1:]
+		}
+		m.Views = append(m.Views, view{command.View, command.Commit})
+	}
+	m.Command = command.Commit
+}
