@@ -24,6 +24,8 @@ type follower struct {
 	identity edge.Identity
 	config   consumer.Config
 	position wire.Commit // it has every record through here
+	place    wire.Place  // that position, as its cursor
+	agreed   agreement
 	named    wire.Commit // as the cluster last confirmed
 	lastTime int64
 	highest  wire.Commit   // position, ever
@@ -81,9 +83,12 @@ func newFollower(w *World, i int) *follower {
 
 func (f *follower) start() {
 	w, config := f.w, f.config
-	config.After = f.position
+	config.SetStart(f.place.At(f.position))
 	if config.Name != "" && w.chance(0.3) {
-		config.After = 0 // and it goes on from the named position
+		config.SetStart(wire.Place{}) // and it goes on from the named position
+	}
+	if f.agreed.byName = config.Name != "" && config.After == 0; config.After == 0 || config.SkipReleased {
+		f.agreed.from = 0
 	}
 	f.from = cmp.Or(config.After, f.named)
 	f.proc, f.core, f.commit = w.spawn(), consumer.New(config), nil
@@ -238,7 +243,14 @@ func (f *follower) perform(track int, effects *consumer.Effects) {
 		f.hangUp(track)
 	}
 	if effects.Dial {
+		watched := track == 0 && !f.deleting
+		if watched {
+			f.agreed.dialled = w.oracle.settledOp()
+		}
 		f.conns[track] = w.connect(f.proc, f.identity, func(frame wire.Frame) {
+			if watched {
+				f.heard(frame)
+			}
 			f.core.Receive(f.proc.Now(), track, frame)
 			f.drive()
 		}, func() {
@@ -255,6 +267,7 @@ func (f *follower) perform(track int, effects *consumer.Effects) {
 				w.count("consumer: kept a lookout", 1)
 			case m.Until == 0:
 				f.asked[m.ID>>32] = w.now
+				f.agreed.sent(&m)
 			default:
 				w.count("consumer: fetched a stretch", 1)
 			}
@@ -286,15 +299,15 @@ func (f *follower) take(b *consumer.Batch) {
 			w.failf("record %d has time %d, after one with time %d", r.Commit, r.Time, f.lastTime)
 		}
 		f.lastTime = max(f.lastTime, r.Time)
+		if view := w.oracle.reference.Views().At(r.Commit); view.Earlier == (b.RecordsView() != 0) || !view.Earlier && b.RecordsView() != view.ID {
+			w.failf("record %d came with view %x, and is of %+v", r.Commit, b.RecordsView(), view)
+		}
 		if wr := w.oracle.writes[binary.LittleEndian.Uint32(r.Payload)]; r.Tag != wr.loggedTag {
 			w.failf("record %d has tag %d, and its write had %d", r.Commit, r.Tag, wr.loggedTag)
 		}
 	}
 	for _, wr := range w.oracle.read(-1, &wire.Fetch{After: b.After, Prefix: []byte(f.config.Prefix)}, &b.Delivery, b.Released) {
-		skipped := f.config.SkipReleased && f.mayHaveMissed()
-		if f.config.Name != "" && wr.readAt > f.firstRead && wr.commit > f.position && !skipped && !f.spared(wr) {
-			w.failf("%s went on past record %d, which was released while it was reading", name, wr.commit)
-		}
+		f.passed(wr)
 		if f.position > 0 {
 			w.count("consumer: went on past released records", 1)
 		}
@@ -307,14 +320,11 @@ func (f *follower) take(b *consumer.Batch) {
 			w.failf("%s was told that it had caught up at %d, long after record %d was committed", name, b.Through, want)
 		}
 	}
-	f.position, f.from = max(f.position, b.Through), b.Through
+	if b.Through >= f.position {
+		f.position, f.place = b.Through, b.Place()
+	}
+	f.from = b.Through
 	f.highest = max(f.highest, f.position)
-}
-
-// spared reports whether the follower may be told only "released" of a discarded record: by the
-// rules of format 3, or because the record may lie among those from before its position was made.
-func (f *follower) spared(wr *write) bool {
-	return wr.discarded != 0 && (wr.hiddenIn < wire.Format4 || wr.at <= f.firstRead)
 }
 
 // recordsBefore returns the last record that was committed before a time.

@@ -18,6 +18,7 @@ type oracle struct {
 	clockHistory
 	crewHistory
 	commitHistory
+	lossHistory
 
 	w            *World
 	reference    *broker.Broker
@@ -74,7 +75,6 @@ type write struct {
 	readAt    time.Duration
 	discarded wire.Commit   // the end of the entry in which an operator discarded it
 	hiddenAt  time.Duration // when that entry was committed
-	hiddenIn  wire.Format   // and its format
 	told      bool          // the client has reported its outcome
 	refusal   uint64        // the reason that it gave, if the write was refused
 	not       bool          // and said that it did not run
@@ -208,6 +208,7 @@ func (o *oracle) extend(e vsr.Entry) {
 	}
 	// Any entry advances the table, and so may evict a lapsed session while it is over a lowered limit.
 	o.checkEvictions(e, gaveUp, &before)
+	o.learnLosses(e, known)
 	o.learnPositions(e, known)
 	o.learnRevocations()
 	after := o.reference.Stats()

@@ -72,9 +72,6 @@ func (w *World) restore(how restoring) {
 	// Copies whose last entries were never committed hold numbers that both histories use.
 	common := head.Op
 	if old.log[common-1].sum != head.Sum {
-		if !how.replaced {
-			return
-		}
 		common = head.Commit
 	}
 	sure := head.Last
@@ -112,6 +109,14 @@ func (w *World) restore(how restoring) {
 		w.bringBack(absent, how)
 	} else {
 		w.askAfterRestore(sure, old.log[common-1].last)
+		// Every place after the common part is refused, even one whose number the copies have too.
+		history, shared := old.reference.Views(), old.log[common-1].last
+		for _, number := range []wire.Commit{old.reference.Skips().Next(shared), pick(w.rand, old.log[common:]...).last} {
+			if lost := history.Place(number); number > shared && !history.At(number).Earlier {
+				sameRun := wire.Format(head.Format) >= wire.Format5 && !history.At(sure).Earlier && old.reference.Skips().Between(sure, number) == uint64(number-sure)
+				w.bringLostPlace(lost, sameRun, sure, shared)
+			}
+		}
 	}
 	w.runFor(2 * time.Second)
 	for _, m := range w.machines {
@@ -136,6 +141,8 @@ func (w *World) writeAfterRestore() {
 	})
 }
 
+var latecomer = edge.Identity{Name: "latecomer", Role: edge.Consumer, Speaks: wire.LatestFormat}
+
 // askAfterRestore brings a lost number to each edge, as a position and as a since.
 // The histories part after shared. The newest entry of the copies shows that they were committed through sure,
 // and a replica may know of more.
@@ -144,11 +151,10 @@ func (w *World) askAfterRestore(sure, shared wire.Commit) {
 	if lost == shared {
 		return
 	}
-	reader := edge.Identity{Name: "latecomer", Role: edge.Consumer, Speaks: wire.LatestFormat}
 	writer := edge.Identity{Name: w.gatewayName("latecomer"), Role: edge.Gateway, Speaks: wire.LatestFormat}
 	for _, e := range w.edges {
 		var d wire.Delivery
-		w.insist(e, reader, &wire.Fetch{ID: 1, After: lost}, func(f wire.Frame) bool {
+		w.insist(e, latecomer, &wire.Fetch{ID: 1, After: lost}, func(f wire.Frame) bool {
 			return f.Type() == wire.TypeDelivery && d.Decode(f.Body()) == nil && d.Result != wire.RetryLater && !d.More()
 		})
 		// A lost number is above all the new ones only if a wrong clock has made it so.

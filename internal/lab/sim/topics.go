@@ -23,9 +23,6 @@ type deletion struct {
 // deleteTopics sends such a command, which may come late, and again later still.
 func (w *World) deleteTopics() {
 	o := w.oracle
-	if o.reference.Format() < wire.Format3 {
-		return
-	}
 	command := o.newDeletion(pick(w.rand, "a/0", "a/", "b/1", "b/"), w.chance(0.6))
 	for _, delay := range []time.Duration{pick(w.rand, 0, 0, w.while()), 3 * w.while()} {
 		w.self.after(delay, func() {
@@ -55,7 +52,8 @@ func (o *oracle) learnDeletions(e vsr.Entry) {
 		for _, wr := range o.between([]byte(d.prefix), 0, e.Last) {
 			if d.discard && wr.commit <= d.heard && wr.discarded == 0 {
 				o.w.count("topics: record discarded", 1)
-				wr.read, wr.readAt, wr.discarded, wr.hiddenAt, wr.hiddenIn = true, o.w.now, e.Last, o.w.now, wire.Format(e.Format)
+				wr.read, wr.readAt, wr.discarded, wr.hiddenAt = true, o.w.now, e.Last, o.w.now
+				o.noteDiscard(wr, e)
 			}
 			so, seen := deletable[string(wr.Topic)]
 			deletable[string(wr.Topic)] = (so || !seen) && wr.read && wr.commit <= d.heard
@@ -69,12 +67,10 @@ func (o *oracle) learnDeletions(e vsr.Entry) {
 	}
 }
 
-// exposeToDiscard notes who may be told "truncated". In format 3 a position on a wider prefix
-// may not, unless it had lost records already.
+// exposeToDiscard notes who may be told "truncated".
 func (o *oracle) exposeToDiscard(d *deletion) {
 	for _, f := range o.w.consumers {
-		wider := o.reference.Format() >= wire.Format4 && strings.HasPrefix(d.prefix, f.config.Prefix)
-		if wider || strings.HasPrefix(f.config.Prefix, d.prefix) || o.positions[f.config.Name] < f.exposed {
+		if strings.HasPrefix(d.prefix, f.config.Prefix) || strings.HasPrefix(f.config.Prefix, d.prefix) || o.positions[f.config.Name] < f.exposed {
 			f.expose(d.heard)
 		}
 	}
