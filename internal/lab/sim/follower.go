@@ -30,8 +30,7 @@ type follower struct {
 	lastTime int64
 	highest  wire.Commit   // position, ever
 	deleting bool          // it has asked to delete its named position, and has no answer
-	guarded  bool          // that position was made in format 2, which knows when
-	robbed   bool          // a late delete has taken one of format 1, and it may yet be told so
+	robbed   bool          // a twin has deleted that position, and it may yet be told so
 	unplaced bool          // the position has been deleted, and not yet made anew
 	outrun   bool          // it has been truncated, and has taken no batch since
 	exposed  wire.Commit   // through here its records have been without that position's protection
@@ -140,17 +139,17 @@ func (f *follower) mayHaveMissed() bool { return f.from < f.exposed }
 // lostPosition checks an entry that has deleted the named position.
 func (f *follower) lostPosition(e vsr.Entry) {
 	f.w.count("position deleted", 1)
-	if !f.deleting && f.guarded && (f.twin == nil || !f.twin.deleting) {
+	if !f.deleting && (f.twin == nil || !f.twin.deleting) {
 		f.w.failf("op %d deleted the position of %s, which had been made after its delete was answered", e.Op, f.identity.Name)
 	}
 	f.robbed, f.unplaced = f.robbed || !f.deleting, true
 }
 
-// deletedLate reports whether err tells of the delete of a twin that lived in this run, or a late one
-// that format 1 may have let through. The oracle does not see one that shares an entry with the position's making.
+// deletedLate reports whether err tells of the delete of a twin that lived in this run.
+// The oracle does not see one that shares an entry with the position's making.
 func (f *follower) deletedLate(err error) bool {
 	return err != nil && strings.HasSuffix(err.Error(), "it has been deleted") &&
-		(f.robbed || f.twin != nil && (!f.twin.proc.dead || f.twin.ended >= f.started) || f.w.plan.UpgradeBy > 0 && f.exposed != 0 && !f.guarded)
+		(f.robbed || f.twin != nil && (!f.twin.proc.dead || f.twin.ended >= f.started))
 }
 
 func (w *World) follower(name string) *follower {

@@ -128,6 +128,23 @@ func (f *follower) passed(wr *write) {
 	}
 }
 
+// bringLostPlaces follows a restore from copies that knew the old log to be committed through sure. It tries
+// the first place that was lost, whose number the copies may have too, and another.
+func (w *World) bringLostPlaces(old *oracle, sure wire.Commit) {
+	common := 0
+	for common < min(len(old.log), len(w.oracle.log)) && old.log[common].sum == w.oracle.log[common].sum {
+		common++
+	}
+	views, skips, shared := old.reference.Views(), old.reference.Skips(), old.log[common-1].last
+	_, end := old.reference.Applied()
+	for _, number := range []wire.Commit{skips.Next(shared), pick(w.rand, old.log[common-1:]...).last} {
+		if number > shared && number <= end && views.Len() > 0 {
+			sameRun := !views.At(sure).Earlier && skips.Between(sure, number) == uint64(number-sure)
+			w.bringLostPlace(views.Place(number), sameRun, sure, shared)
+		}
+	}
+}
+
 // bringLostPlace asks each edge for the records after a place that a restore has lost. The histories part
 // after shared. If the place is of the run in which the copies were taken, reading goes on from sure or later.
 func (w *World) bringLostPlace(lost wire.Place, sameRun bool, sure, shared wire.Commit) {

@@ -109,14 +109,7 @@ func (w *World) restore(how restoring) {
 		w.bringBack(absent, how)
 	} else {
 		w.askAfterRestore(sure, old.log[common-1].last)
-		// Every place after the common part is refused, even one whose number the copies have too.
-		history, shared := old.reference.Views(), old.log[common-1].last
-		for _, number := range []wire.Commit{old.reference.Skips().Next(shared), pick(w.rand, old.log[common:]...).last} {
-			if lost := history.Place(number); number > shared && !history.At(number).Earlier {
-				sameRun := wire.Format(head.Format) >= wire.Format5 && !history.At(sure).Earlier && old.reference.Skips().Between(sure, number) == uint64(number-sure)
-				w.bringLostPlace(lost, sameRun, sure, shared)
-			}
-		}
+		w.bringLostPlaces(old, sure)
 	}
 	w.runFor(2 * time.Second)
 	for _, m := range w.machines {

@@ -24,7 +24,6 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 		if isMQTTPosition(c.Name) {
 			o.checkSubscriber(&c)
 		} else if o.positions[c.Name] == 0 && c.Name != crewName {
-			o.w.follower(c.Name).guarded = wire.Format(e.Format) >= wire.Format2
 			o.requireRead("the making of position "+c.Name, c.Prefix, o.w.follower(c.Name).highest, c.Position)
 		}
 	}
@@ -40,7 +39,7 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	limits := o.reference.Stats().Limits
 	o.positions = known
 	// A limit may also take a record that was read before a position was made over it,
-	// and in format 1 one of another prefix. Either truncates that position.
+	// which truncates that position.
 	for _, c := range positions {
 		next := sort.Search(len(o.records), func(i int) bool { return o.records[i].commit > c.Position })
 		if !isMQTTPosition(c.Name) && c.Name != crewName && next < len(o.records) && o.overLimit(e, &limits, o.records[next]) {

@@ -32,6 +32,7 @@ func TestSeeds(t *testing.T) {
 		"client: save undone", "client: tried another edge", "datagram: taken", "datagram: stale", "datagram: duplicate", "datagram: dead ticket", "datagram: held",
 		"edge: scan", "edge: stretch read ahead", "edge: fed", "consumer: caught up", "consumer: left an edge", "consumer: truncated",
 		"kept: records copied", "kept: parcel renewed", "kept: records freed", "kept: salvaged", "read: a record below the floor",
+		"consumer: passed a loss that it had accepted", "consumer: surely missed records", "consumer: may have missed records", "a lost place was refused",
 		"consumer: went on past released records", "consumer: fetched a stretch", "consumer: took a stretch from a slow edge",
 		"table: slot yielded", "table: session without a slot", "table: lease in place of yield",
 		"table: replies from a protected receipt",

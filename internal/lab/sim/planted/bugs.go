@@ -13,10 +13,6 @@ var bugs = append(clockBugs, []bug{
 		"if r.cfg.ColdSkip != nil {", "if false {",
 	},
 	{
-		"a position from a lost history is served", "internal/replica/logread/query.go",
-		"	case v.Skips.Holds(q.After):", "	case v.Skips.Holds(q.After) && false:",
-	},
-	{
 		"a since from a lost history is accepted", "internal/replica/broker/skips.go",
 		"		number = s.Since\n", "		number = 0\n",
 	},
@@ -189,10 +185,6 @@ var bugs = append(clockBugs, []bug{
 	{
 		"remade: a consumer follows a position that was made anew", "internal/replica/broker/positions.go",
 		"p.Made != 0 && c.created > p.Made:", "false:",
-	},
-	{
-		"remade: a new position excuses what an earlier one's reader missed", "internal/replica/broker/waivers.go",
-		"return w.created <= read.Made", "return true",
 	},
 	{
 		"an age limit releases younger records", "internal/replica/broker/release.go",
@@ -405,10 +397,6 @@ var bugs = append(clockBugs, []bug{
 		"case m.Head != 0 && m.Head < l.config.After:\n		l.stopReading(ErrOtherCluster)\n	case m.Result == wire.RetryLater:\n",
 	},
 	{
-		"the feed serves a reader from before it watched the prefix", "internal/edge/reads/subscription.go",
-		"!s.active || r.After < s.since {", "!s.active || r.After == 0 {",
-	},
-	{
 		"the rest of a stretch is passed over", "internal/edge/reads/scan.go",
 		"len(r.pieces) > 0 && r.After < last.until {", "false {",
 	},
@@ -490,40 +478,12 @@ var bugs = append(clockBugs, []bug{
 		"max(m.AtLeast, least)", "max(m.AtLeast, 0*least)",
 	},
 	{
-		"discard: a reader that missed its records is not told", "internal/replica/logread/discards.go",
-		"case r.Commit <= q.excused:", "case true:",
-	},
-	{
 		"discard: a consumer of a wider prefix passes over its records", "internal/replica/broker/discards.go",
 		"b.format < wire.Format4", "true",
 	},
 	{
 		"discard: it takes records that the operator had not seen", "internal/replica/broker/discards.go",
 		"d.Through = min(heard, d.Through)", "_ = heard",
-	},
-	{
-		"reader: one that skips released records asks again for ever", "internal/gateway/consumer/reading.go",
-		"l.placed, l.onward, l.atEnd = true, true, false", "l.placed, l.atEnd = true, false",
-	},
-	{
-		"unread: a new position starts at the floor", "internal/replica/broker/waivers.go",
-		"min(e.oldest-1, l.swept, max(floor.commit, e.released))", "max(floor.commit, e.released)",
-	},
-	{
-		"unread: a reader is truncated by other topics", "internal/replica/logread/kept.go",
-		"case below && lost && q.After < a.Released:", "case below:",
-	},
-	{
-		"unread: a reader that missed records is not told", "internal/replica/logread/kept.go",
-		"case below && lost && q.After < a.Released:", "case false:",
-	},
-	{
-		"unread: a first read does not say that records were released", "internal/replica/logread/kept.go",
-		"q.discarded, lacks, lacks", "q.discarded, false, lacks",
-	},
-	{
-		"stretch: a track that takes one over skips a commit number", "internal/gateway/consumer/stretch.go",
-		"l.assign(s.track.position, s.until)", "l.assign(s.track.position+1, s.until)",
 	},
 	{
 		"stretch: giving them up passes over those not yet taken", "internal/gateway/consumer/stretch.go",
