@@ -212,3 +212,14 @@ func TestACertificateThatHasEndedIsRefusedAndNotClosed(t *testing.T) {
 		t.Errorf("admitted: %t, refused with %v, closed with %v", conn != nil, refusal, c.reason)
 	}
 }
+
+func TestTheMQTTDoorRefusesOneConnectionTooManyAndKeepsTheOthers(t *testing.T) {
+	w := newWorld(t, 100, Config{})
+	first := new(client)
+	for i := range MQTTTerms.GatewayConns + 1 {
+		_, refusal := w.core.Open(w.now, Identity{Name: "g", Role: Gateway}, MQTTTerms, first)
+		if (refusal != nil) != (i == MQTTTerms.GatewayConns) || first.reason != nil {
+			t.Fatalf("connection %d is refused with %v, and another is closed with %v", i, refusal, first.reason)
+		}
+	}
+}

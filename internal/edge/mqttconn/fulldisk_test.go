@@ -81,3 +81,24 @@ func TestAConnectDoesNotWaitForMessagesThatArePutOffAndWillComeAgain(t *testing.
 		t.Error("it does not wait for a message at QoS 0")
 	}
 }
+
+func TestOnAFullDiskSubscriptionsChangeThoughAMessageWaits(t *testing.T) {
+	r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/old", Options: 1}}})
+	r.positioned(wire.PositionOpen, 10)
+	r.format = wire.Format5
+	r.send(r.message(1, 1))
+	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 1000})
+	for id := range uint16(2 * maxEarlyChanges) {
+		r.send(r.Unsubscribe(2+id, "own/old"))
+	}
+	r.send(r.Subscribe(99, 1, "own/new"))
+	r.commit() // the check that comes before a deletion
+	operations := map[string]wire.PositionOp{}
+	for _, p := range r.positions {
+		operations[string(p.Name)] = p.Op
+	}
+	own := wire.MQTTSessionPositionOf(r.Client(), "own/old").Name()
+	if operations["mqtt own/new"] != wire.PositionOpen || operations[own] != wire.PositionDelete || !r.WantsBytes() {
+		t.Errorf("it asks for %v, and reads on: %t", operations, r.WantsBytes())
+	}
+}

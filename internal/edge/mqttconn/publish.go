@@ -65,7 +65,7 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 	case m.refusal == nil:
 	case c.canRefuse(&m):
 		m.Write = wire.Write{}
-	case c.writer.Version == mqtt.V5 && (m.refusal.Reason == mqtt.OverQuota || m.refusal.Reason == mqtt.Unsupported):
+	case c.writer.Version == mqtt.V5 && m.refusal.Reason == mqtt.OverQuota:
 		// The CONNACK allowed this packet, and closing would lose the client's next messages at QoS 0 too.
 		c.noteLoss("dropped a message at QoS 0", m.refusal)
 		return nil

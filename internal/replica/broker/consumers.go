@@ -335,13 +335,14 @@ func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 	return func() []Consumer {
 		defer view.Release()
 		found := view.sorted(page)
+		topics, matching := watchMatching(found, topics)
 		list, newest := make([]Consumer, 0, len(found)), newestRecords(found, topics)
 		for _, c := range found {
 			v := Consumer{
 				Name: c.name, Share: c.share(), Prefix: c.prefix, Owner: c.owner, Gateway: c.gateway != "", Position: c.position, Idle: h.time - c.updated,
 				Truncated: truncated(c), Filter: c.filter, Retired: c.standing == retired,
 			}
-			if c.position < *newest.Get([]byte(c.prefix)) {
+			if c.position < *newest.Get([]byte(c.prefix)) && (c.filter == "" || c.position < matching[c.filter]) {
 				v.Lag, v.LagBytes = skips.Between(c.position, h.lastRecord), int64(h.bytes-r.before(c.position).bytes)
 			}
 			list = append(list, v)

@@ -3,6 +3,7 @@ package broker
 import (
 	"bytes"
 	"container/heap"
+	"iter"
 	"slices"
 	"strings"
 
@@ -58,6 +59,9 @@ type filterIndex struct {
 	stems map[string]int32      // how many filters begin with each run of whole levels, such as "a/+/"
 }
 
+// maxStem is room for any filter that matches a topic, in which an empty level may become "+".
+const maxStem = 2*wire.MaxTopic + 4
+
 // set replaces the heap of one filter.
 func (x *filterIndex) set(filter string, order []flat.Ref) {
 	_, had := x.heaps[filter]
@@ -108,7 +112,7 @@ func (c *consumers) slowestFiltered(topic []byte, slowest *consumer) *consumer {
 	if len(c.filtered.heaps) == 0 {
 		return slowest
 	}
-	var stem [2*wire.MaxTopic + 4]byte // an empty level becomes "+"
+	var stem [maxStem]byte
 	c.filtered.visit(stem[:0], topic, func(order []flat.Ref) {
 		if v := c.pool.At(order[0]); v.behind(slowest) && v.scope().covers(topic) {
 			slowest = v
@@ -155,6 +159,30 @@ func (c *consumers) scopesOf(gateway string) (scopes []scope) {
 		}
 	}
 	return scopes
+}
+
+// watchMatching returns topics that, once they have been gone through, leave the latest record of each of these positions' filters in a map.
+func watchMatching(positions []*consumer, topics iter.Seq[Topic]) (_ iter.Seq[Topic], newest map[string]wire.Commit) {
+	var index filterIndex
+	for i, c := range positions {
+		if c.filter != "" {
+			index.set(c.filter, []flat.Ref{flat.Ref(i)})
+		}
+	}
+	if len(index.heaps) == 0 {
+		return topics, nil
+	}
+	newest, stem := map[string]wire.Commit{}, make([]byte, 0, maxStem)
+	return func(yield func(Topic) bool) {
+		topics(func(t Topic) bool {
+			index.visit(stem, []byte(t.Name), func(one []flat.Ref) {
+				if c := positions[one[0]]; c.scope().covers([]byte(t.Name)) {
+					newest[c.filter] = max(newest[c.filter], t.Last)
+				}
+			})
+			return yield(t)
+		})
+	}, newest
 }
 
 // rescope changes what a position counts for.

@@ -55,7 +55,14 @@ func TestAFiltersPositionReleasesOnlyTheTopicsThatMatch(t *testing.T) {
 func TestAFiltersPositionHoldsOnlyTheTopicsThatMatch(t *testing.T) {
 	p := filteringPrimary()
 	p.readFilter(t, "audit", "prices/+/alarm", false)
-	price, alarm := p.put(t, "prices/now"), p.put(t, "prices/7/alarm")
+	price := p.put(t, "prices/now")
+	if lag := p.Consumers()()[0].Lag; lag != 0 {
+		t.Errorf("it lags by %d, though no record matches", lag)
+	}
+	alarm := p.put(t, "prices/7/alarm")
+	if p.Consumers()()[0].Lag == 0 {
+		t.Error("it does not lag behind a record that matches")
+	}
 	p.readUp(t, "billing", false, "prices/")
 	p.requireReleased(t, "prices/now", price, true)
 	p.requireReleased(t, "prices/7/alarm", alarm, false)
