@@ -85,9 +85,6 @@ func (c *Conn) takeProperties(m *message, list mqtt.PropertyList) *mqtt.Error {
 			m.Headers = m.Headers.Add(f.Name, f.Value)
 		}
 	}
-	if (m.HasExtras() || m.tag != 0) && c.config.Format() < wire.Format5 {
-		return mqtt.Errorf(mqtt.Unsupported, "storing a message's properties needs cluster format 5, and the cluster's upgrade is not finished")
-	}
 	return nil
 }
 

@@ -125,6 +125,9 @@ func (c *Conn) takeContent(m *message, p *mqtt.Packet) *mqtt.Error {
 			return mqtt.Errorf(mqtt.OverQuota, "%v", err) // an acknowledgement may not say "packet too large"
 		}
 	}
+	if (m.HasExtras() || m.tag != 0) && c.config.Format() < wire.Format5 {
+		return mqtt.Errorf(mqtt.Unsupported, "storing a message's properties needs cluster format 5, and the cluster's upgrade is not finished")
+	}
 	m.Checksum = m.Sum()
 	return nil
 }
