@@ -61,8 +61,8 @@ func checkEdges(given []string) (edges []string, err error) {
 }
 
 // credential reads file or, if there is none, has the folder's authority issue
-// a credential that is kept only in memory.
-func (a *access) credential(file, name string, role pki.Role) (*client.Credential, error) {
+// a credential that is kept only in memory. It has every topic, unless some are given.
+func (a *access) credential(file, name string, role pki.Role, topics ...string) (*client.Credential, error) {
 	if file != "" {
 		return client.LoadCredential(file)
 	}
@@ -82,7 +82,7 @@ func (a *access) credential(file, name string, role pki.Role) (*client.Credentia
 	} else if groups := cluster.GroupCount(); a.ordered && groups > 1 {
 		name += fmt.Sprint(wire.GroupSuffix, wire.GroupOf(a.writes, groups))
 	}
-	issued, err := authority.Issue(pki.Identity{Name: name, Role: role})
+	issued, err := authority.Issue(pki.Identity{Name: name, Role: role, Topics: topics})
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/recordline"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func init() { register(newConsumeCommand) }
@@ -117,7 +118,11 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 	if f.cfg.Edges, err = f.addresses(); err != nil {
 		return err
 	}
-	if f.cfg.Credential, err = f.credential(f.credentialFile, "consume", pki.RoleConsumer); err != nil {
+	var topics []string
+	if wire.IsAudit(f.cfg.Prefix) {
+		topics = []string{wire.AuditPrefix} // whoever has the authority could issue that right
+	}
+	if f.cfg.Credential, err = f.credential(f.credentialFile, "consume", pki.RoleConsumer, topics...); err != nil {
 		return err
 	}
 	consumer, err := client.NewConsumer(f.cfg)

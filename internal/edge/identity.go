@@ -1,6 +1,9 @@
 package edge
 
 import (
+	"slices"
+	"strings"
+
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -34,7 +37,13 @@ type Identity struct {
 func (id *Identity) covers(prefix []byte) bool { return within(prefix, id.Topics) }
 
 // coversReading is covers for a read. The identity must have passed mayRead.
-func (id *Identity) coversReading(prefix []byte) bool { return within(prefix, id.Readable()) }
+// Only a right that names the audit trail covers it: that to every topic does not.
+func (id *Identity) coversReading(prefix []byte) bool {
+	if wire.IsAudit(prefix) {
+		return slices.ContainsFunc(id.Readable(), func(allowed string) bool { return wire.IsAudit(allowed) && strings.HasPrefix(string(prefix), allowed) })
+	}
+	return within(prefix, id.Readable())
+}
 
 // Reads reports whether the identity may read any prefix.
 func (id *Identity) Reads() bool { return id.Role != Gateway || len(id.Follow) > 0 }

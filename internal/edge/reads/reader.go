@@ -71,8 +71,11 @@ func (c *Core) stepAll(readers []*reader) {
 }
 
 // feedable reports whether the feed may serve the reader. A share is left to the replicas, which
-// send only its records and know who holds it.
-func (r *reader) feedable() bool { return r.Replica == 0 && r.Until == 0 && r.Share.Count == 0 }
+// send only its records and know who holds it. So is the audit trail, which is not in the log.
+func (r *reader) feedable() bool { return r.Replica == 0 && r.ofOpenLog() && r.Share.Count == 0 }
+
+// ofOpenLog reports whether it reads the log, with no end.
+func (r *reader) ofOpenLog() bool { return r.Until == 0 && !wire.IsAudit(r.Prefix) }
 
 // step does all that can be done for a reader now. It may be called at any time.
 func (c *Core) step(r *reader) {

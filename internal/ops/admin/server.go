@@ -125,7 +125,7 @@ func handle[In, Out any](s *server, do func(context.Context, call[In]) (Out, err
 				return nil, err
 			}
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), handlerTimeout)
+		ctx, cancel := context.WithTimeout(context.WithValue(r.Context(), operatorKey{}, operator.Name), handlerTimeout)
 		defer cancel()
 		return do(ctx, c)
 	}

@@ -67,6 +67,7 @@ type state struct {
 	unnamed     unnamed
 	mqtt        mqttsessions.Table
 	discards    logread.Discards
+	trail       auditTrail
 	deletions   []deletion
 	writers     writers
 	lineage     lineage
@@ -102,6 +103,7 @@ type visible struct {
 	dates   dates
 
 	discards logread.Discards // from format 3 on
+	trail    logread.Trail    // from format 5 on
 }
 
 // New returns the state before the first entry.
@@ -205,8 +207,11 @@ func (b *Broker) command(part *Part) {
 	case kind == wire.KindPosition:
 		b.position(out)
 	case kind >= wire.KindBroker:
-		if err := b.control(); err != nil && part != nil {
-			part.Err = err
+		if err := b.control(); err != nil {
+			b.trail.refusedAt = w.at
+			if part != nil {
+				part.Err = err
+			}
 		}
 	case kind == wire.KindSubmit:
 		b.skip(out)
@@ -234,7 +239,7 @@ func (b *Broker) publish() {
 	b.visible = visible{
 		dates: b.dates,
 		op:    b.op, commit: b.commit, floor: b.retention.floor, skips: b.skips, views: b.views,
-		gone: b.gone(), ledger: b.release.ledger, parcels: b.release.kept.parcels, discards: b.discards,
+		gone: b.gone(), ledger: b.release.ledger, parcels: b.release.kept.parcels, discards: b.discards, trail: b.trail.Trail,
 	}
 }
 

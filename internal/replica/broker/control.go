@@ -170,6 +170,8 @@ func (b *Broker) control() error {
 		return b.historyCommand()
 	case cmd.Kind >= kindDecide && cmd.Kind <= kindAdoptRevocation && b.format >= wire.Format5:
 		return b.directoryCommand()
+	case cmd.Kind == kindAudit && b.format >= wire.Format5:
+		return b.audit()
 	case cmd.Kind > kindDisown:
 		b.stopAtUnknown()
 		return b.err

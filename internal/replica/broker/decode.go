@@ -32,7 +32,7 @@ func (d *Decoder) View() logread.View {
 	d.broker.mu.Lock()
 	defer d.broker.mu.Unlock()
 	v := &d.broker.visible
-	view := logread.View{Op: v.op, Commit: v.commit, Floor: v.floor.commit, Released: v.floor.lastRecord, Gone: v.gone, Parcels: v.parcels, Discards: v.discards}
+	view := logread.View{Op: v.op, Commit: v.commit, Floor: v.floor.commit, Released: v.floor.lastRecord, Gone: v.gone, Parcels: v.parcels, Discards: v.discards, Trail: v.trail}
 	view.Skips, view.Views, view.Holds = v.skips, v.views, d.broker.holds
 	view.Falls = v.dates.falls
 	if v.ledger != nil {

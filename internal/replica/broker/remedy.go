@@ -27,6 +27,7 @@ func IsRemedy(commands []byte) bool {
 			if len(cmd.Body) == 0 || Fields(cmd.Body[0])&(FieldMaxAge|FieldMaxBytes) == 0 {
 				return false
 			}
+		case kindAudit: // it follows every operator's change
 		case kindAdoptFact: // it comes together with revocations, and with changes to the retention
 		case kindDecide:
 			if changes, _ := directory.DecodeChanges(cmd.Body); !slices.ContainsFunc(changes, isRemedyChange) {

@@ -49,6 +49,7 @@ var sections = []section{
 	timingSection,
 	viewsSection,
 	directorySection,
+	auditSection,
 }
 
 func (b *Broker) captureSections() (images []image) {

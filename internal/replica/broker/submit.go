@@ -82,6 +82,9 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 		return refusal, true
 	}
 	name := write.Topic
+	if wire.IsAudit(name) && b.format >= wire.Format5 {
+		return wire.RefusedForbidden, true
+	}
 	ref := b.topicFor(name, b.likelyTopic(i))
 	if ref == 0 {
 		return wire.RefusedTopicLimit, true

@@ -48,7 +48,11 @@ func New(decoder Decoder, log Log, index Index) *Reader {
 func (r *Reader) Serve(queries ...*Query) (err error) {
 	r.view = r.viewport.decoder.View()
 	for _, q := range queries {
-		q.begin(&r.view)
+		if q.Set == nil && wire.IsAudit(q.Prefix) {
+			q.serveTrail(&r.view)
+		} else {
+			q.begin(&r.view)
+		}
 	}
 	err = r.serveKept(queries)
 	for _, q := range queries {

@@ -39,6 +39,7 @@ type View struct {
 	Falls   []wire.Commit // the last commit numbers before the date fell, oldest first
 
 	Discards Discards
+	Trail    Trail
 }
 
 // A Decoder is all that a Reader knows of the state machine and of what it puts

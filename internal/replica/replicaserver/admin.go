@@ -159,6 +159,9 @@ func (b backend) Commit(ctx context.Context, change admin.Change) (admin.Changed
 	if change.Since != 0 {
 		commands = broker.Knowing(wire.Commit(change.Since), commands)
 	}
+	if !change.ChangesNothing() {
+		commands, count = b.audited(ctx, change, commands, count)
+	}
 	changed, err := b.commit(ctx, func() error { return b.check(change) }, commands, count)
 	if err == nil && change.DeleteTopics != nil {
 		err = b.awaitDeletions(ctx)
@@ -258,7 +261,8 @@ func limitsOf(c *admin.Configure) (broker.Limits, broker.Fields) {
 	}, fields
 }
 
-func (b backend) Handover(_ context.Context, to int) (err error) {
+func (b backend) Handover(ctx context.Context, to int) (err error) {
+	b.auditHandover(ctx, to)
 	b.enter(func() { err = b.node.Handover(to) })
 	return operatorError(err)
 }

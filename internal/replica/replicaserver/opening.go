@@ -76,12 +76,14 @@ func (b backend) openingStatus() admin.Status {
 }
 
 // StartWithout implements [admin.Backend].
-func (b backend) StartWithout(_ context.Context, runs []uint64) (err error) {
+func (b backend) StartWithout(ctx context.Context, runs []uint64) (err error) {
 	var named vsr.Runs
 	if len(runs) != len(b.config.Peers) {
 		return fmt.Errorf("%w: %d replicas are listed, and the cluster has %d", admin.ErrInvalid, len(runs), len(b.config.Peers))
 	}
 	copy(named[:], runs)
-	b.enter(func() { err = b.node.StartWithout(named) })
+	if b.enter(func() { err = b.node.StartWithout(named) }); err == nil {
+		b.auditStart(ctx, "start_without", absentFrom(runs))
+	}
 	return operatorError(err)
 }

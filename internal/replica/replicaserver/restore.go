@@ -70,6 +70,9 @@ func (b backend) ConfirmDisks(ctx context.Context) error {
 	b.enter(func() { b.node.ConfirmDisks(func(err error) { outcome <- err }) })
 	select {
 	case err := <-outcome:
+		if err == nil {
+			b.auditStart(ctx, "disks_are_current", true)
+		}
 		return operatorError(err)
 	case <-ctx.Done():
 		return fmt.Errorf("%w: the confirmation may yet be committed: %w", admin.ErrNotServing, ctx.Err())

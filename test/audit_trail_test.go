@@ -1,0 +1,96 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// auditTrail returns each record's operator and kind of change, as the command reads them.
+func (c *cluster) auditTrail() (trail []string) {
+	c.t.Helper()
+	for line := range strings.Lines(c.command([]string{"consume", wire.AuditPrefix})) {
+		var record struct {
+			Operator string
+			Change   map[string]any
+		}
+		c.must(json.Unmarshal([]byte(line), &record))
+		trail = append(trail, fmt.Sprint(record.Operator, slices.Sorted(maps.Keys(record.Change))))
+	}
+	return slices.Compact(trail) // a request that is repeated is recorded again
+}
+
+func TestEveryOperatorsChangeIsInTheAuditTrailAndStaysThere(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	_, auditor := c.issueByCommand("auditor --role consumer --topics " + wire.AuditPrefix)
+	night := c.anotherOperator("night")
+	night.command(argv("limits --sessions 77"))
+	c.command([]string{"consume", wire.AuditPrefix, "--credential", auditor, "--name", "idle", "--exec", "cat"}, `"sessions":77`)
+	c.command(argv("credential revoke thief --allow-unknown"))
+	night.command(argv("handover"))
+	c.publish(c.client("other", 1), "$other", "x")
+	night.command([]string{"topics", "$", "--delete", "--discard"})
+	c.command(argv("status --wait --timeout 50s"))
+
+	c.billedLoad().releaseMuch() // which an idle reader of the trail must not prevent
+	c.must(c.EachReplica((*local.Replica).Kill), local.Each(c.Replicas[:2], (*local.Replica).Start))
+	c.eventually("the cluster starts without the third", func() error {
+		_, err := c.tryCommand(argv("start --without 2")...)
+		return err
+	})
+	want := "[night[configure] admin[revoke] night[handover] night[delete_topics] admin[start_without]]"
+	c.eventually("the trail is whole", func() error {
+		if got := fmt.Sprint(c.auditTrail()); got != want {
+			return fmt.Errorf("it is %s", got)
+		}
+		return nil
+	})
+	if rest := c.command([]string{"consume", wire.AuditPrefix, "--credential", auditor, "--name", "idle", "--exec", "cat"}, "thief"); strings.Contains(rest, "sessions") {
+		t.Errorf("the named reader began again:\n%s", rest)
+	}
+}
+
+func TestOnlyTheClusterWritesTheAuditTrailAndOnlyARightToItReads(t *testing.T) {
+	c := start(t, smallCluster)
+	c.command(argv("limits --sessions 77"))
+	if _, err := c.client("forger", 1).Publish(c.ctx(), wire.AuditTopic, []byte("{}")); err == nil {
+		t.Error("a gateway with the right to every topic wrote to the audit trail")
+	}
+	for _, rights := range []string{"--all-topics", "--topics $"} {
+		_, file := c.issueByCommand("reader --role consumer " + rights)
+		c.commandFails([]string{"consume", wire.AuditPrefix, "--credential", file}, "forbidden")
+		if wider := c.command([]string{"consume", "$", "--credential", file}); wider != "" {
+			t.Errorf("with %s, a wider prefix gives %q", rights, wider)
+		}
+	}
+}
+
+func TestAWaitingReaderGetsEachGroupsAuditRecord(t *testing.T) {
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	credential, err := client.ParseCredential(c.issue("auditor", pki.RoleConsumer, wire.AuditPrefix).PEM())
+	c.must(err)
+	reader, err := client.NewConsumer(client.ConsumerConfig{Edges: c.Gateways(), Credential: credential, Prefix: wire.AuditPrefix, AllGroups: true})
+	c.must(err)
+	defer reader.Close()
+	for _, name := range []string{"first", "second"} {
+		c.command(argv("credential revoke --allow-unknown " + name))
+		for seen := 0; seen < 2; {
+			batch, err := reader.Next(c.ctx())
+			c.must(err)
+			for _, r := range batch.Records {
+				if r.Credential == pki.AdminName && strings.Contains(string(r.Payload), name) {
+					seen++
+				}
+			}
+		}
+	}
+}
