@@ -1,6 +1,6 @@
 # Large writes stall when every replica's link is slow
 
-**Open.**
+Not mended: such links are not supported.
 
 **Found by** an independent tester (a model).
 
@@ -24,4 +24,7 @@ At 4 Mbit/s, ten such records took 30 s and about ten views, and small writes wa
 In a second run of the last, primaries gave way 14 times in 17 views. Why writes stall even with 9 views was not traced.
 A fix needs beats, timeouts and trials that all follow the speed of the links, without slowing failover on fast ones.
 
-**Test.** `TestBeatsLeaveRoomForEntriesOnASlowLink` in `internal/replica/vsr/beat_test.go` shows the first cause only. The simulator's narrow links do not delay beats.
+**The rule.** Links between replicas must carry 100 Mbit/s, which is a quarter of what 150,000 writes a second need. With all traffic between replicas squeezed through one link of that speed, 20 records of 250 kB were stored in 3 s, in one view.
+At 1 Mbit/s `status` said nothing, since no primary lasted long enough to measure a shortage. It now warns when a replica has entered eight views in 15 s, and names the least speed.
+
+**Tests.** `TestBeatsLeaveRoomForEntriesOnTheSlowestSupportedLink` and `TestAPrimaryThatKeepsChangingIsReported` in `internal/replica/vsr`. The simulator's narrow links do not delay beats.

@@ -30,10 +30,13 @@ type Standing struct {
 
 // A Shortage says that writes queue because the cluster carries less than it is offered.
 type Shortage struct {
-	Of      string `json:"of"` // "processor", "disk", "network" or "edges"
+	Of      string `json:"of"` // "processor", "disk", "network", "edges" or "elections"
 	SinceMS int64  `json:"since_ms"`
 	WaitMS  int64  `json:"wait_ms"`
 }
+
+// LeastLinkMbits is the speed, in Mbit/s, that the links between replicas must have.
+const LeastLinkMbits = 100
 
 // shortages says what each value of [Shortage.Of] means.
 var shortages = []struct{ of, meaning string }{
@@ -41,10 +44,15 @@ var shortages = []struct{ of, meaning string }{
 	{"disk", "the disks of the replicas that make the quorum"},
 	{"network", "the network between the primary and the backups"},
 	{"edges", "the edges, or their links to the primary"},
+	{"elections", "one election after another"},
 }
 
 // Describe says in a phrase how long writes wait, and for what.
 func (s Shortage) Describe() string {
+	if s.Of == "elections" {
+		return fmt.Sprintf("the primary has kept changing for %v; look at the links between replicas, which must carry %d Mbit/s at least, "+
+			"and at their disks and processors", rounded(s.SinceMS), LeastLinkMbits)
+	}
 	what := s.Of
 	for _, known := range shortages {
 		if known.of == s.Of {

@@ -58,6 +58,7 @@ type Monitor struct {
 	staysTo    time.Duration // until then it keeps a part that it wins in an election
 	background allowance
 	shortage   shortage
+	churn      churn
 }
 
 // A replica is what is known of one.
@@ -112,6 +113,7 @@ func (m *Monitor) Tick(now time.Duration, r *vsr.Replica, local Local) {
 	m.rank()
 	m.pace()
 	m.shortage.profile(m)
+	m.churn.note(m.outlook.View, now)
 	m.considerGivingWay(r)
 }
 

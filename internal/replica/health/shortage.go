@@ -20,6 +20,13 @@ const (
 	OfDisk      = "disk"      // of the replicas that make the quorum
 	OfNetwork   = "network"   // from the primary to the backups
 	OfEdges     = "edges"     // or their links to the primary, whose own pipeline has no queue
+	OfElections = "elections" // no primary lasts, as on links that are too slow for the replicas' own beats
+)
+
+// So many views within churnSpan are more than any one fault, or the trials of a shortage, bring about.
+const (
+	churnViews = 8
+	churnSpan  = 15 * time.Second
 )
 
 // idleWait is how much longer than the quickest an entry takes, in a pipeline that has no queue.
@@ -29,6 +36,18 @@ const idleWait = 3 * time.Millisecond
 type shortage struct {
 	applying, syncing, travelling average
 	wait                          average // inside the pipeline, in nanoseconds
+}
+
+// churn is when this replica entered its latest views, oldest first.
+type churn struct {
+	view    vsr.View
+	entered []time.Duration
+}
+
+func (c *churn) note(view vsr.View, now time.Duration) {
+	if view != c.view {
+		c.view, c.entered = view, append(c.entered[max(0, len(c.entered)+1-churnViews):], now)
+	}
 }
 
 func (s *shortage) profile(m *Monitor) {
@@ -69,6 +88,10 @@ func (m *Monitor) shortOf() string {
 // describeShortage returns nil until writes have queued for longer than a failover or a handover makes them,
 // and until this primary has seen enough of its pipeline to say why.
 func (m *Monitor) describeShortage() *Shortage {
+	if views := m.churn.entered; len(views) == churnViews && m.now-views[0] < churnSpan && m.outlook.View%vsr.View(len(m.replicas)) == vsr.View(m.self) {
+		// The replica whose view it is reports this, even while it only stands.
+		return &Shortage{Since: m.now - views[0], Wait: m.own.wait, Of: OfElections}
+	}
 	h := &m.history
 	began := h.calmAt + h.outages // time without a primary says nothing of capacity
 	if !m.leading() || h.queuedAt-began < slowly || m.now-m.term.began < quickly {

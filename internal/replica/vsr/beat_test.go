@@ -1,12 +1,12 @@
 package vsr_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -88,9 +88,9 @@ func TestARunThatHasYetToRejoinFollowsNoBeat(t *testing.T) {
 }
 
 // See journal/bugs/large-writes-stall-when-every-link-is-slow.md.
-func TestBeatsLeaveRoomForEntriesOnASlowLink(t *testing.T) {
+func TestBeatsLeaveRoomForEntriesOnTheSlowestSupportedLink(t *testing.T) {
 	const (
-		linkBytes = 1_000_000 / 8
+		linkBytes = admin.LeastLinkMbits * 1_000_000 / 8
 		perPacket = 4 + 22 + 66 // the length, TLS, and TCP, IP and Ethernet
 	)
 	c, cast := roles(t)
@@ -102,9 +102,34 @@ func TestBeatsLeaveRoomForEntriesOnASlowLink(t *testing.T) {
 		return false
 	}
 	c.do("wait 1s")
-	var shown error
-	if sent > linkBytes/2 {
-		shown = fmt.Errorf("an idle primary's beats take %d%% of a link of 1 Mbit/s", 100*sent/linkBytes)
+	if sent == 0 || sent > linkBytes/50 {
+		t.Errorf("an idle primary's beats take %d of the link's %d bytes a second", sent, linkBytes)
 	}
-	knownbug.Expect(t, shown)
+}
+
+// Beats are lost whenever a primary has led for a moment, as when they queue behind its entries on a slow link.
+func TestAPrimaryThatKeepsChangingIsReported(t *testing.T) {
+	c, _ := roles(t)
+	reported := func() bool {
+		return slices.ContainsFunc(c.members, func(m *member) bool {
+			s := m.health.Status().Shortage
+			return s != nil && s.Of == health.OfElections
+		})
+	}
+	for round := range 10 {
+		if round == 3 && reported() {
+			t.Error("three elections were reported")
+		}
+		leader := c.primary().Status().Primary
+		c.lose = func(from, _ int, _ vsr.Message) bool { return from == leader }
+		c.do("wait 500ms")
+		c.lose = nil
+		c.do("wait 500ms")
+	}
+	if !reported() {
+		t.Error("ten elections in 10 s were not reported")
+	}
+	if c.do("wait 15s"); reported() {
+		t.Error("they are still reported 15 s later")
+	}
 }
