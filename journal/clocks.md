@@ -1,5 +1,7 @@
 # Clocks
 
+What this page says of cold starts was later replaced by [one rule](lost-count.md).
+
 ## The problem
 
 A deadline was a time on one clock, the median of the replicas' wall clocks, which also dated records and never fell in the log. Six faults came from that,

@@ -7,6 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/clock"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // Clock returns the node's knowledge of the cluster's times. Its host passes on what peers and edges say of them.
@@ -23,6 +24,8 @@ func (n *Node) loggedTime() clock.Log {
 	log := clock.Log{Count: clock.Count{Skipped: n.applied.timing.Skipped}, Lead: n.applied.timing.Lead}
 	if n.vsr != nil {
 		log.Clock = time.Duration(n.vsr.Head().Clock) * time.Millisecond
+		log.Following = n.term == nil && n.vsr.Serving()
+		log.Cold = n.applied.dates.op < n.vsr.ColdOpening()
 	}
 	if n.term != nil {
 		log.Lead, log.Leading = n.term.timing.Lead, true
@@ -90,6 +93,7 @@ func (n *Node) mayStamp(p *proposal, now time.Duration) bool {
 
 // loggedDates watches the dates of the entries that a node applies. They show a step that no node ran through.
 type loggedDates struct {
+	op   vsr.Op // of the last entry that has a date, or 0 if none has been applied
 	last time.Duration
 	fall fall // the latest
 }
@@ -97,12 +101,13 @@ type loggedDates struct {
 // A fall is an entry that is dated before the one before it. It was made at a time of the expiry clock.
 type fall struct{ by, at time.Duration }
 
-func (d *loggedDates) note(clock time.Duration, timing broker.Timing) {
+func (d *loggedDates) note(h *vsr.Header, timing broker.Timing) {
+	clock := time.Duration(h.Clock) * time.Millisecond
 	date := clock - timing.Lead
 	if by := d.last - date; by > broker.LeadTolerance {
 		d.fall = fall{by, clock - timing.Skipped}
 	}
-	d.last = date
+	d.op, d.last = h.Op, date
 }
 
 // A DateStatus is what an operator should know of a node's clocks.
@@ -117,7 +122,7 @@ func (n *Node) DateStatus() DateStatus {
 	s := DateStatus{Off: n.config.Wall().Sub(n.Date())}
 	if step, ago := n.clock.LastStep(); step != 0 {
 		s.Step, s.Ago = step, ago
-	} else if f, now := n.applied.fall, n.clock.Now().Clock; f.by != 0 && now != 0 {
+	} else if f, now := n.applied.dates.fall, n.clock.Now().Clock; f.by != 0 && now != 0 {
 		s.Step, s.Ago = -f.by, max(0, now-n.applied.timing.Skipped-f.at)
 	}
 	return s

@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"io"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -27,7 +26,7 @@ type applied struct {
 	commit            wire.Commit
 	floor             wire.Commit
 	timing            broker.Timing
-	fall              fall
+	dates             loggedDates
 	keeping           broker.Keeping
 	revocations       broker.Revocations
 	shared            broker.Shared
@@ -58,7 +57,7 @@ func (m *machine) report() applied {
 		skips: m.broker.Skips(), foreign: m.broker.Foreign(), answered: m.answered, digest: m.digest,
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}
-	a.timing, a.passBytes, a.fall = m.broker.Timing(), m.broker.PassBytes(), m.dates.fall
+	a.timing, a.passBytes, a.dates = m.broker.Timing(), m.broker.PassBytes(), m.dates
 	a.expiring, a.due, a.expiredMQTT = m.broker.Expiring(), m.broker.Due(), m.broker.HasExpiredMQTT()
 	a.lineage, a.naming = m.broker.Lineage(), m.broker.Naming()
 	m.answered = nil
@@ -72,7 +71,7 @@ func (m *machine) Apply(e vsr.Entry, tag any) {
 	}
 	m.broker.Apply(e, parts)
 	if e.Kind == vsr.KindBatch { // no other has records, or can give a new lead
-		m.dates.note(time.Duration(e.Clock)*time.Millisecond, m.broker.Timing())
+		m.dates.note(&e.Header, m.broker.Timing())
 	}
 	if e.Numbers > 0 {
 		m.digest = m.broker.Digest()

@@ -1,4 +1,4 @@
-# Open: after an upgrade, the cluster's clock began at a time that had stood still
+# After an upgrade, the cluster's clock began at a time that had stood still
 
 - **Found by:** the simulator: seed 7730550 at `881e14dd`.
 - **How it showed:** A write took effect 24 ms after its deadline, just after the cluster had left format 2. It could have been as late as the clock had stood still.
@@ -7,5 +7,6 @@
   An independent tester (a model) saw clients of 0.2.0 have every timely write refused. They keep a reading of the clock for 5 minutes, and no connection breaks at the switch.
   And records were dated a day ahead: seeds 280242428 and 280258932 at `f56541ea`. The likely cause is a view that begins in format 2 after the day was added, where no lead can be logged.
 - **What no such fix covers:** Format 2 judges deadlines by the date. If the wall clocks fell before the switch and the log is not ahead of them, a deadline that was set by a reading from before the fall is longer by as much.
-- **Test:** `TestACountThatBeginsBehindTheLogStretchesNoDeadline` in `internal/lab/sim`, which is expected to fail.
+- **Fix:** A cluster in formats 1 to 3 is now stopped for its upgrade, and serves nobody until it is in format 5. No count survives that. [A lost count now ends every earlier deadline](../lost-count.md).
+- **Test:** `TestACountThatBeginsBehindTheLogStretchesNoDeadline` in `internal/replica`.
 - **Cost:** None.

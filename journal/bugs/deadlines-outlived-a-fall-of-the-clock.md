@@ -13,9 +13,9 @@ the boot lasts, so writes that were in flight at a restart wait for a new readin
 
 **What remains.** A copy that was sent in time, and waits in an edge or a link while the clock falls, has only its stamp.
 
-So has a write whose gateway rebooted, or an HTTPS call's `deadline`. That is **open**, if every replica and edge was down too and most wall clocks were set back by less than the outage.
+So has a write whose gateway rebooted, or an HTTPS call's `deadline`. Such a write ran late if every replica and edge was down too and most wall clocks were set back by less than the outage.
 An outage of 25 s with clocks set back by 24 s leaves the same disks, counts and readings as one of 1 s with right clocks, and a deadline of 15 s must hold in the second. The gateway's wall clock is no witness, since many start with a wrong one.
-The only safe rule would end every pending deadline after every power cut. `TestClocksSetBackWhileNothingRunsStretchNoDeadline` in `internal/lab/sim` is expected to fail, and `TestDeadlinesOutlastAnOutageInWhichTheGatewayReboots` shows that one running edge is enough.
+The only safe rule ends every pending deadline after every such outage. That was first rejected, and [is now the rule](../lost-count.md). `TestClocksSetBackWhileNothingRunsStretchNoDeadline` in `internal/lab/sim` shows it. An HTTPS `deadline` is a date, so its repeats still go by the wall clocks.
 
 **Tests.** `client/lateness_test.go`, `TestAWriteThatWasDueBeforeItsClientBeganHasExpired`, and Python's `test_a_reading_is_soon_too_old` and `test_a_repeat_after_its_deadline_cannot_run_by_any_clock`.
 

@@ -8,3 +8,5 @@
 - **Cost:** None.
 - **Found by the stricter oracle:** After two steps within 5 s, a backup that doubted both kept a date that neither the log nor any clock had, and logged it when it led. It now doubts a step only while its own date is the log's.
 - **Oracle:** The stricter rule then failed about one seed in 700 with `-moves`. In each, a replica whose clock had been set moved to a machine with a right one. That sets the median back, which the oracle had not counted, and now does.
+- **Found by seed 280582237 at `c38d5cd4`:** A majority's clocks ruled the log's date out only by a backup's readings, some of which were from just before the step. It led half a second later, and dated records 20 s back. A backup now takes every step that the primary logs,
+  and its own readings must then deny that for 5 s. `TestNoRecordsTimeFallsAfterAStepThatOldReadingsDeny` shows it.

@@ -1,6 +1,6 @@
 # A salvage ran a write that was reported as late
 
-**Found by** an independent tester (a model). Fixed for a replica that kept running. For one that stopped first it is **open**.
+**Found by** an independent tester (a model). Fixed for a replica that kept running. For one that stopped first it cannot be, and an expiry keeps devices from acting on the write.
 
 **How it showed.** A primary logs a timely write and is cut off. The next primary gets the repeat after its deadline and refuses it, so the client reports `ErrLate`. A salvage from the first primary's disk made the write a record.
 
@@ -24,6 +24,6 @@ A start that dropped the entry would lose an acknowledged write in the second ca
 Only something outside the copies can tell. Replicas could note each dropped entry beside `data/`, before any client is told, and a cold start could honour those notes. That was not built: snapshots of whole machines and new machines lack the notes,
 and a wrong one, such as of an entry that a later view or an earlier restore did commit, would cut acknowledged writes from the log.
 
-**Tests.** In `internal/lab/sim`: `TestASalvageDoesNotRunAWriteThatWasReportedLate`, and `TestASalvageKeepsAnAcknowledgedWriteWhoseDeadlineHasSincePassed` for the other side. `TestASalvageOfAPrimaryThatDiedDoesNotRunAWriteThatWasReportedLate` and `TestARestoreDoesNotRunAWriteThatWasReportedLate` are expected to fail.
+**Tests.** In `internal/lab/sim`: `TestASalvageDoesNotRunAWriteThatWasReportedLate`, and `TestASalvageKeepsAnAcknowledgedWriteWhoseDeadlineHasSincePassed` for the other side. `TestACommandThatASalvageStoresLateHasExpired` and `TestACommandThatARestoreStoresLateHasExpired` show the stated rule.
 
 **Cost.** If the next primary did keep and commit those entries, a salvage of the old one lacks them, as it lacks all else that was committed after it was cut off.

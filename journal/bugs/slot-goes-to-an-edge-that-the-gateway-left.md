@@ -1,6 +1,6 @@
 # A slot goes to a registration at an edge that its gateway has left (open)
 
-**Found by** the simulator: seed 910001485 at `a1a01ab`.
+**Found by** the simulator: seed 910001485 at `a1a01ab`, and 280410283 with `-moves` at `c38d5cd4`.
 
 **How it showed.** The table had one slot and a lease of 2 s. Four gateways in turn were given that slot and never used it, so no gateway that wanted a lease was served for 10 s.
 

@@ -1,6 +1,6 @@
 # A write that was ordered in time committed after its deadline
 
-**Found by** a review of the design, and shown by an independent tester (a model). Fixed wherever the replicas can know. One case is **open**.
+**Found by** a review of the design, and shown by an independent tester (a model). Fixed wherever the replicas can know. In the other cases an expiry keeps devices from acting on the write.
 
 **How it showed.** Every backup was paused for 4 s. Writes with a deadline of 1 s that were on their way to the backups ran when those woke.
 
@@ -24,8 +24,12 @@ That had no limit at first, so two stalls of an hour would have let a write be t
 What commits have lately taken had no limit either, as another review noticed: a view whose first entries spanned long stalls gave the next write twice as long. That now counts for at most 4 s too.
 So where every commit takes over 4 s, a write that misses its deadline costs an election. With syncs of 5 s, that held up writers for about a minute in the simulator.
 
-**Tests.** In `internal/lab/sim`: `TestAWriteInFlightAsTheQuorumGoesDoesNotRunLate` has six outages, `TestTwoStallsDoNotLetAWriteOutlastAThird` and `TestAViewThatBeganSlowlyDoesNotLetAWriteOutlastAStall` show the limits, and `TestAWriteThatWasAcknowledgedOutlastsItsDeadline` and `TestShortDeadlinesOnSlowDisksChangeNoPrimary` guard the other side.
-`TestAWriteThatAQuorumStoredAsThePrimaryDiedDoesNotRunLate` is expected to fail. The oracle used to judge only when a write was ordered. It now judges its commit too, and every new view by what its voters knew (`lateness.go`).
+**A bound.** That left no limit to state: after two stalls, a third let a write run 2.5 s late with nothing crashed. Capping the allowance would stop a cluster whose commits are slower than the cap, if writes with deadlines keep coming.
+So the allowance stays, and the primary logs what it has beyond a second as a margin. A write with less time left than the margin is refused, and none is committed over a second late. The allowance for stalls also ends once a like entry commits quickly,
+or a healthy cluster would refuse short deadlines for a minute. A bound of 150 ms was considered: it would refuse writes that could have been in time whenever a commit takes over a few milliseconds.
+
+**Tests.** `TestAStallAfterTwoOthersMakesNoWriteLate` and `TestWhileCommitsAreSlowAWriteWithTooLittleTimeIsRefused` show the bound. In `internal/lab/sim`: `TestAWriteInFlightAsTheQuorumGoesDoesNotRunLate` has six outages, `TestTwoStallsDoNotLetAWriteOutlastAThird` and `TestAViewThatBeganSlowlyDoesNotLetAWriteOutlastAStall` show the limits, and `TestAWriteThatWasAcknowledgedOutlastsItsDeadline` and `TestShortDeadlinesOnSlowDisksChangeNoPrimary` guard the other side.
+`TestACommandThatIsCommittedLateIsAcknowledgedAndReachesNoDevice` shows the stated rule for what remains. The oracle used to judge only when a write was ordered. It now judges its commit too, and every new view by what its voters knew (`lateness.go`).
 
 **Cost.** [A change of view](missed-deadlines-hold-up-other-writers.md) after a stall that outlasts a deadline in flight. Up to 150 ms more for an election with such a write in the log. The primary reads its clock once more for each entry.
 No stored format changes. A vote has one more field, only if the invitation asks for it. Replicas of 0.3.0 give no such vote, and as primaries commit as before.

@@ -5,4 +5,4 @@
 - **Cause:** Since `79358de8` a primary [left its own guess out](cold-start-guessed-by-an-old-lead.md) when it judged whether clocks had been set back. The seed passes with that one rule off. Why the guess was needed here has not been traced further.
 - **Fix:** That rule is undone.
 - **Test:** `TestAWriteJustAfterAColdStartDoesNotRunLate` in `internal/lab/sim` replays the seed.
-- **Cost:** A step of the clocks just before a power cut again makes the outage count as a day.
+- **Later:** [A lost count now ends every earlier deadline](../lost-count.md), and the guess is gone.

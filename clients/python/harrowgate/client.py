@@ -120,8 +120,8 @@ class Client:
     ) -> Pending:
         """Queue one write. Block only while MAX_UNFINISHED are unfinished; any error means it did not run.
 
-        tag goes into the record. deadline is in seconds from now: if the write has not run by then
-        it never does, and ends with LateError. expires is in seconds from now too: the write still
+        tag goes into the record. deadline is in seconds from now: the cluster refuses the write
+        after that, with LateError. expires is in seconds from now too: the write still
         runs after that, but no listening gateway is given its payload. headers go into the record,
         as a mapping or as pairs of a name and a value. A value that is a str is stored as UTF-8.
         """

@@ -113,6 +113,36 @@ func TestNoRecordsTimeFallsAfterAStepThatSomeReplicasMissed(t *testing.T) {
 	})
 }
 
+// The next primary last read two of the three clocks just before they were set, and those readings still count.
+func TestNoRecordsTimeFallsAfterAStepThatOldReadingsDeny(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.runFor(time.Second)
+		w.setClocks(time.Minute, cast[0], cast[3], cast[4])
+		// So that it keeps reading them as they were.
+		stale := func() {
+			for _, m := range cast[3:] {
+				cast[1].node.Clock().HearWall(m.index, w.wall())
+			}
+		}
+		for _, m := range cast[3:] {
+			w.network.cut[m.index][cast[1].index] = true
+		}
+		for range 55 {
+			stale()
+			w.runFor(100 * ms)
+		}
+		w.put()
+		w.expect(w.oracle.reference.Lead() != 0, "the first primary had followed the step")
+		w.until("the handover began", func() bool { return cast[0].node.Handover(cast[1].index) == nil })
+		w.until("the next primary led", cast[1].leads)
+		w.put()
+		w.isolate()
+		records := w.primary().since(time.Unix(0, 1))
+		w.expect(slices.IsSortedFunc(records, func(a, b wire.Record) int { return cmp.Compare(a.Time, b.Time) }), "no time fell")
+	})
+}
+
 func TestAReadFromATimeFindsRecordsThatWereDatedAhead(t *testing.T) {
 	t.Parallel()
 	script(t, calmPlan(), func(w *World, cast []*machine) {

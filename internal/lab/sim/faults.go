@@ -15,6 +15,7 @@ var faults = []struct {
 }{
 	{"crash", func(w *World) { w.bounce(w.victim(), func(*machine) {}) }},
 	{"crash of all", (*World).crashAll},
+	{"power cut of every node", (*World).cutAllPower},
 	{"crash in a write", (*World).crashInWrite},
 	{"failed sync", func(w *World) { w.sabotage((*vfs.Mem).FailNextSync) }},
 	{"full device", func(w *World) {
@@ -145,6 +146,23 @@ func (w *World) crashAll() {
 	for _, m := range w.machines {
 		m.crash(true)
 		w.self.after(w.upTo(200*ms), m.start)
+	}
+}
+
+// cutAllPower leaves nobody to count the cluster's clock. Most wall clocks may be set meanwhile.
+func (w *World) cutAllPower() {
+	if w.chance(0.5) {
+		return // each costs over a second, and would leave little time for other faults
+	}
+	w.crashAll()
+	for _, e := range w.edges {
+		if !e.proc.dead {
+			e.crash()
+			w.self.after(w.upTo(200*ms), e.start)
+		}
+	}
+	if w.chance(0.5) {
+		w.stepClocks()
 	}
 }
 

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// order hands over a command, and calls strike as the primary first sends the entry that has it.
+// order hands over a command that has a deadline, and expires then too. It calls strike as the primary first sends the entry that has it.
 func (w *World) order(within time.Duration, strike func()) *write {
 	w.expect(w.runs(time.Second), "a command ran")
 	w.runFor(100 * ms)
@@ -22,7 +24,9 @@ func (w *World) order(within time.Duration, strike func()) *write {
 		}
 		return w.network.cut[from][to]
 	}
-	command := d.queue(w.oracle.newWrite(d, topics[1]), within)
+	command := w.oracle.newWrite(d, topics[1])
+	d.expireIn(command, within)
+	d.queue(command, within)
 	w.until("the command was ordered", func() bool { return struck })
 	w.network.intercept = nil
 	return command
@@ -161,6 +165,37 @@ func TestTwoStallsDoNotLetAWriteOutlastAThird(t *testing.T) {
 	})
 }
 
+func TestAStallAfterTwoOthersMakesNoWriteLate(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, _ []*machine) {
+		for _, stall := range []time.Duration{3 * time.Second, 3 * time.Second, 3500 * ms} {
+			w.expect(w.stallCommand(stall).not, "the command did not run")
+		}
+		w.expect(w.runs(100*ms), "a command with a short deadline ran once commits were quick again")
+	})
+}
+
+// The oracle requires that none is committed over wire.MaxGrace late.
+func TestWhileCommitsAreSlowAWriteWithTooLittleTimeIsRefused(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.slowView(cast, 1500*ms)
+		view, outcomes := w.primary().node.Status().View, map[uint64]int{}
+		for within := 2 * time.Second; within < 10*time.Second; within += 400 * ms {
+			command := w.valve(within)
+			w.until("the command was answered", func() bool { return command.told })
+			outcomes[command.refusal]++
+		}
+		w.expect(outcomes[0] > 0 && outcomes[wire.RefusedTooSlow] > 0, fmt.Sprintf("some ran and some had too little time: %v", outcomes))
+		w.expect(w.primary().node.Status().View == view, "the view lasted")
+		each(cast, func(m *machine) { m.syncTime = 0 })()
+		for range 10 {
+			w.put()
+		}
+		w.expect(w.runs(100*ms), "a command with a short deadline ran once commits were quick again")
+	})
+}
+
 // slowView opens a view in which every sync takes so long.
 func (w *World) slowView(cast []*machine, sync time.Duration) {
 	cast[0].crash(true)
@@ -227,20 +262,27 @@ func TestWritesThatMissTheirDeadlinesChangeNoView(t *testing.T) {
 }
 
 // The backups are as they would be had their acknowledgements arrived: see journal/bugs/write-commits-after-deadline.md.
-func TestAWriteThatAQuorumStoredAsThePrimaryDiedDoesNotRunLate(t *testing.T) {
+func TestACommandThatIsCommittedLateIsAcknowledgedAndReachesNoDevice(t *testing.T) {
 	t.Parallel()
-	var shown error
-	script(t, calmPlan(), func(w *World, cast []*machine) {
-		command := w.order(time.Second, func() { cast[0].paused = true })
-		w.runFor(20 * ms)
-		cast[0].crash(true)
-		each(cast[1:], freeze)()
-		w.runFor(4 * time.Second)
-		w.expect(command.commit == 0, "the command waited")
-		each(cast[1:], (*machine).resume)()
-		if w.until("the command was answered", func() bool { return command.told }); command.commit != 0 {
-			shown = fmt.Errorf("a write with a deadline of 1 s committed after 4 s, as number %d", command.commit)
-		}
-	})
-	knownbug.Expect(t, shown)
+	for name, outage := range map[string]func(w *World, cast []*machine){
+		"the primary dies": func(w *World, cast []*machine) {
+			cast[0].crash(true)
+			each(cast[1:], freeze)()
+			w.runFor(4 * time.Second)
+			each(cast[1:], (*machine).resume)()
+		},
+		"every node loses power": func(w *World, _ []*machine) { w.powerCut(time.Minute, func() {}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, calmPlan(), func(w *World, cast []*machine) {
+				command := w.order(time.Second, func() { cast[0].paused = true })
+				w.runFor(20 * ms)
+				outage(w, cast)
+				w.until("the command was answered", func() bool { return command.told })
+				w.expect(command.commit != 0 && !command.not && command.at > command.due+2*time.Second, "it was committed late, and acknowledged")
+				w.addListener(edge.Gateway, wire.Format5).expectHeard(2, 1)
+				w.addListener(edge.Gateway, wire.Format4).expectHeard(2, 1)
+			})
+		})
+	}
 }

@@ -60,11 +60,35 @@ func TestClocksSetBackWhileNothingRunsStretchNoDeadline(t *testing.T) {
 	}
 }
 
-func TestClocksSetAheadInAnOutageEndNoDeadlineOfAGatewayThatRebooted(t *testing.T) {
+// The replicas see just what they see in the next story.
+func TestClocksSetAheadInAnOutageCallNoTimelyWriteLate(t *testing.T) {
 	t.Parallel()
-	if got := outage(t, 2*time.Minute, time.Hour, true); got != 0 {
+	if got := outage(t, 2*time.Minute, time.Hour, true); got != wire.RefusedTimeUnknown {
 		t.Errorf("a command with a deadline of 2 minutes got reason %d after 25 s", got)
 	}
+}
+
+// The edge's whole machine is frozen, with its clocks, and its count is the only one to survive.
+func TestACountFromAFrozenMachineStretchesNoDeadline(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		d, edge := w.devices[0], w.edges[0]
+		w.expect(w.runs(time.Second), "a command ran before")
+		each(cast, func(m *machine) { m.crash(true) })()
+		late := w.valve(15 * time.Second)
+		w.runFor(50 * ms)
+		d.powerOff()
+		edge.proc.paused = true
+		w.runFor(25 * time.Second)
+		edge.proc.skew -= 25 * time.Second
+		edge.proc.resume()
+		each(cast, (*machine).start)()
+		d.bootID = [16]byte{}
+		d.boot()
+		w.until("the command was answered", func() bool { return late.told })
+		w.expect(late.refusal == wire.RefusedTimeUnknown, "it was refused, since the time is unknown")
+		w.expectNoTimeLost()
+	})
 }
 
 // powerCut stops every replica and edge for a time.

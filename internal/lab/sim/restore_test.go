@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,20 +74,19 @@ func TestNoReaderPassesAnEntryThatOnlyTheRestoredCopiesKept(t *testing.T) {
 }
 
 // The copies are as they would be had the write been acknowledged: see journal/bugs/salvage-runs-a-write-reported-late.md.
-func TestARestoreDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
+func TestACommandThatARestoreStoresLateHasExpired(t *testing.T) {
 	t.Parallel()
-	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		w.restorePause(cast)
-		asked := false
-		w.primary().node.Query(func(b *broker.Broker) {
-			for range b.Topics(topics[1]) {
-				shown = errors.New("the restored log has a record of a write that was reported as late")
-			}
-		}, func() { asked = true })
-		w.until("the primary answered", func() bool { return asked })
+		w.expectExpired(w.primary().since(time.Unix(0, 1)), w.primary().node.ExpiryClock())
 	})
-	knownbug.Expect(t, shown)
+}
+
+// expectExpired requires that the records have the command of World.order, and that it has expired by a time of the expiry clock.
+func (w *World) expectExpired(records []wire.Record, now uint64) {
+	at := slices.IndexFunc(records, func(r wire.Record) bool { return string(r.Topic) == topics[1] })
+	w.expect(at >= 0, "the command was kept, since it may have been acknowledged")
+	w.expect(records[at].Expiry != 0 && records[at].Expiry < now, "it had expired")
 }
 
 // See journal/bugs/restores-that-cannot-be-told-apart.md.

@@ -1,17 +1,17 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/logread"
 )
 
 func TestASalvageKeepsAnAcknowledgedWriteWhoseDeadlineHasSincePassed(t *testing.T) {
@@ -60,20 +60,27 @@ func TestASalvageDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
 }
 
 // The survivor's disk is as it would be had the write been acknowledged: see journal/bugs/salvage-runs-a-write-reported-late.md.
-func TestASalvageOfAPrimaryThatDiedDoesNotRunAWriteThatWasReportedLate(t *testing.T) {
+func TestACommandThatASalvageStoresLateHasExpired(t *testing.T) {
 	t.Parallel()
-	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		late := w.order(100*ms, func() { w.isolate(cast[0].index) })
 		w.runFor(50 * ms)
 		cast[0].crash(true)
 		w.until("the write was reported", func() bool { return late.told })
 		w.expect(late.not, "it was too late")
-		if w.salvage(cast[0], cast[0].fs, time.Minute).records(topics[1]) > 0 {
-			shown = errors.New("the successor has a record of a write that was reported as late")
+		fs, _ := w.transplant(cast[0], cast[0].fs, time.Second, w.rand.Uint64)
+		s, disk := w.openSuccessor(cast[0], fs)
+		var records []wire.Record
+		for q := new(logread.Query); q.After < s.head.Last; q.SetPlace(q.Answer.Place()) {
+			w.expect(s.state.NewReader(disk).Serve(q) == nil && q.Answer.Through > q.After, "the successor was read")
+			for data := bytes.Clone(q.Answer.Data); len(data) > 0; {
+				var r wire.Record
+				data, _ = r.NextStamped(data)
+				records = append(records, r)
+			}
 		}
+		w.expectExpired(records, s.state.ExpiryClock())
 	})
-	knownbug.Expect(t, shown)
 }
 
 func TestALaterSuccessorHasHigherNumbersWhicheverCopyItBeginsFrom(t *testing.T) {

@@ -4,8 +4,8 @@
 //
 // The clock, by which deadlines are judged, counts real time however wall clocks are set. Every
 // replica and edge that knows it counts it on and tells the replicas, and the highest count holds.
-// So it outlasts any fault that leaves one of them running and in reach. If no count survives, nobody
-// can say how long the cluster was down. The next primary then starts the clock again, a
+// So it outlasts any fault that leaves one of them running and in reach. If no count survives, or most wall clocks
+// say that more time has passed, nobody can tell how long the cluster was down. The next primary then starts the clock again, a
 // wire.ClockJump later than the wall clocks suggest, and so ends every earlier deadline.
 //
 // The expiry clock is the clock without those jumps.
@@ -22,6 +22,9 @@ const (
 	// Patience is how long a new primary that does not know the clock waits to be told it.
 	// That allows an edge to connect again and to send two counts.
 	Patience = time.Second
+
+	// disputeBeyond is how far a count may be behind most wall clocks at a cold start. The log's lead may be off by half of that.
+	disputeBeyond = 2 * broker.LeadTolerance
 
 	// slewShare of the time that passes may be gained or lost to keep step with the date.
 	slewShare = 10_000
@@ -51,6 +54,9 @@ type Log struct {
 	Count                 // as of the last entry
 	Lead    time.Duration // of the clock over the date
 	Leading bool          // this node is the primary
+	// Following says that it is a backup that has rejoined, and so applies entries as they are made.
+	Following bool
+	Cold      bool // no primary has dated an entry since the cluster started cold
 }
 
 // Config describes a Keeper.
@@ -155,9 +161,12 @@ func (k *Keeper) Lead(elected, hasServed bool) bool {
 	}
 	now, log := k.config.Elapsed(), k.config.Log()
 	k.tickDate(now) // a primary keeps its date, so that must come from the log's last lead
-	if !k.known {
+	walls := k.median(now, true)
+	// A count has lost time if its machine was frozen, and the wall clocks may have been set. Nobody can tell which is wrong.
+	disputed := k.known && log.Cold && walls.low+log.Lead-k.origin > disputeBeyond
+	if !k.known || disputed {
 		// An expiry must be judged by the latest that the median of all the wall clocks can be.
-		byWalls := max(k.dateOrigin(now), k.median(now, true).high) + log.Lead
+		byWalls := max(k.dateOrigin(now), walls.high) + log.Lead
 		k.known, k.origin, k.skipped = true, max(byWalls, log.Clock-now, time.Millisecond-now), log.Skipped
 		if hasServed && k.Now().Millis() < wire.LastJump {
 			k.origin, k.skipped, k.unlogged = k.origin+wire.ClockJump, k.skipped+wire.ClockJump, true

@@ -29,6 +29,8 @@ type calendar struct {
 	origin   time.Duration
 	agreed   time.Duration // when the median was last near it
 
+	lead time.Duration // the log's, at the last tick
+
 	step      time.Duration // the last one that was believed
 	steppedAt time.Duration
 	undone    bool // it undid the one before, and so was believed at once
@@ -115,7 +117,22 @@ func (k *Keeper) dateOrigin(now time.Duration) time.Duration {
 	return origin
 }
 
+// followLead has a backup take a step that the primary has just logged. Its own readings of the wall clocks may
+// deny that step only because they are old. If they still do after believeAfter, they count as another step.
+func (k *Keeper) followLead(now time.Duration) {
+	c, log := &k.calendar, k.config.Log()
+	changed := log.Lead != c.lead
+	c.lead = log.Lead
+	if !changed || !log.Following || !k.known || k.skipped != log.Skipped {
+		return
+	}
+	if step := k.origin - log.Lead - c.origin; step.Abs() > broker.LeadTolerance {
+		c.origin, c.agreed, c.step, c.steppedAt, c.undone = c.origin+step, now, step, now, true
+	}
+}
+
 func (k *Keeper) tickDate(now time.Duration) {
+	k.followLead(now)
 	c, m := &k.calendar, k.median(now, false)
 	wanted, atOnce := k.wantedOrigin(m)
 	c.ran += min(now-c.agreed, longestTick)

@@ -36,10 +36,12 @@ func (r *Replica) join(since Stamp) {
 	r.since, r.meta.Whole, r.meta.Replicas = since, true, r.cfg.Replicas
 }
 
-// StartedCold reports whether a cold start admitted this run.
-func (r *Replica) StartedCold() bool {
-	own := r.roster[r.cfg.Index]
-	return own.Boot == r.boot && own.Cold
+// ColdOpening returns the entry that admitted this run, if that opened a cold start, or else 0.
+func (r *Replica) ColdOpening() Op {
+	if own := r.roster[r.cfg.Index]; own.Boot == r.boot && own.Cold {
+		return own.Since.Op
+	}
+	return 0
 }
 
 // countsAsWhole reports whether a cold start may rely on this disk. A copy may lack what the replica has acknowledged, as a damaged disk may.
