@@ -23,5 +23,5 @@ var crewBugs = []bug{
 	{"cursors: records come before every group has the position", merge, `m.open = len(after) == 1 || m.config.Name == ""`, "m.open = true"},
 	{"cursors: one group's word that it has caught up stands for all", merge, "			batch.CaughtUp = m.allCaughtUp()\n", ""},
 	{"cursors: a stopped group holds up a reader that restarts", merge, "if p.tracks[0].everywhere && m.openBy == 0 {", "if false {"},
-	{"cursors: one group's commit number is stored in another", merge, "p.refusal = through[group], cluster", "p.refusal = through[min(group, 0)], cluster"},
+	{"cursors: one group's commit number is stored in another", "internal/gateway/consumer/kept.go", "= through[group], cluster", "= through[min(group, 0)], cluster"},
 }
