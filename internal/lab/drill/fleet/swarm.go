@@ -213,7 +213,8 @@ func (w *swarm) stop() {
 		g.giveUpAll(record.Pending)
 		w.sleep(g)
 	}
-	w.wheel.take(scenario.Seconds(w.shard.s.Duration)+link.Grain, func(i uint32) { w.due = append(w.due, i) })
+	// One that was woken as the run ended has played nothing, and is back in the wheel for the next Grain.
+	w.wheel.take(max(w.shard.now(), scenario.Seconds(w.shard.s.Duration))+link.Grain, func(i uint32) { w.due = append(w.due, i) })
 	for _, i := range w.due {
 		if w.awake[i] == nil {
 			end(w.wake(i))

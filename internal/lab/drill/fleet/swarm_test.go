@@ -1,12 +1,15 @@
 package fleet
 
 import (
+	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // Only one gateway may be awake, and each needs two round trips of 0.2 s. So most never get their turn.
@@ -42,5 +45,30 @@ func TestGatewaysThatFindNoRoomToWakeAreAccountedFor(t *testing.T) {
 	}
 	if w := result.Warm; len(result.Devices) != 100 || unserved < 80 || w.MostAwake != 1 || w.WokenLate < unserved-7 || w.Written != 0 {
 		t.Errorf("%d gateways, of which %d were never served; %+v", len(result.Devices), unserved, w)
+	}
+}
+
+// A shard that is far behind is still waking gateways when the run ends, and those play nothing.
+func TestGatewaysWokenAsTheRunEndsAreAccountedFor(t *testing.T) {
+	run := record.Run{Text: "duration = 5\n[[group]]\nname = 'g'\ncount = 17\narrival = 'periodic'\ninterval = 1"}
+	run.Overrides.Warm = true
+	s, err := run.Scenario()
+	if err != nil {
+		t.Fatal(err)
+	}
+	shard := &Shard{s: s, meter: newMeter(s, 0, 1)}
+	shard.clock.Start = time.Now().Add(-time.Minute)
+	shard.ctx, shard.fail = context.WithCancelCause(t.Context())
+	shard.fail(nil)
+	w := newSwarm(shard, &mint{greetings: make([]wire.Greeting, 1)}, 0)
+	shard.swarm, w.x = w, &exchange{shard: shard, clock: &shard.clock}
+	w.wheel.take(shard.now(), func(i uint32) { w.due = append(w.due, i) })
+	for ; len(w.due) > 8; w.due = w.due[1:] {
+		w.play(w.wake(w.due[0]))
+	}
+	w.stop()
+	devices := w.appendDevices(nil)
+	if len(devices) != 16 || slices.ContainsFunc(devices, func(d record.Device) bool { return d.Writes != 5 }) {
+		t.Errorf("got %+v", devices)
 	}
 }
