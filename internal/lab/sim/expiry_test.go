@@ -31,6 +31,16 @@ func (l *listener) expectHeard(payloads, notices int) {
 	}
 }
 
+// idleListener returns a gateway that has just sent a fetch which waits for a minute.
+func (w *World) idleListener() *listener {
+	l := w.addListener(edge.Gateway, wire.Format5)
+	l.stop()
+	l.keepAlive = time.Minute
+	l.start()
+	w.until("the listener had its first answer", func() bool { return l.position > 0 })
+	return l
+}
+
 func TestAGatewayThatWasAwayPassesAnExpiredCommand(t *testing.T) {
 	t.Parallel()
 	script(t, calmPlan(), func(w *World, _ []*machine) {
@@ -47,8 +57,8 @@ func TestAGatewayThatWasAwayPassesAnExpiredCommand(t *testing.T) {
 func TestACommandExpiresInAClientThatIsSlowToTakeIt(t *testing.T) {
 	t.Parallel()
 	script(t, calmPlan(), func(w *World, _ []*machine) {
-		l := w.addListener(edge.Gateway, wire.Format5)
-		l.expectHeard(1, 0)
+		l := w.idleListener()
+		w.runFor(5 * time.Second) // so the edge's last barrier is old
 		l.busyUntil = w.now + 2*time.Second
 		w.expiring(time.Second)
 		l.expectHeard(1, 1)
@@ -59,18 +69,28 @@ func TestACommandExpiresInAClientThatIsSlowToTakeIt(t *testing.T) {
 func TestAFetchThatWasHeldUpEndsNoCommandEarly(t *testing.T) {
 	t.Parallel()
 	script(t, calmPlan(), func(w *World, _ []*machine) {
-		l := w.addListener(edge.Gateway, wire.Format5)
-		l.expectHeard(1, 0)
-		l.stop()
-		l.keepAlive, l.payloads = time.Minute, 0
-		l.start()
-		w.until("the listener had its first answer", func() bool { return l.position > 0 })
+		l := w.idleListener()
 		w.edges[0].proc.paused = true
 		w.runFor(3 * time.Second)
 		w.edges[0].proc.resume()
 		w.runFor(time.Second)
 		w.expiring(2 * time.Second)
 		l.expectHeard(2, 0)
+	})
+}
+
+func TestACommandExpiresWhileItsEdgeIsFrozenWithABarrierUnderWay(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, _ []*machine) {
+		l, e := w.idleListener(), w.edges[0]
+		w.runFor(time.Second)
+		barriers := e.reads.core.Stats().Barriers
+		w.queueCommand(time.Second)
+		w.until("the edge sent a barrier", func() bool { return e.reads.core.Stats().Barriers > barriers })
+		e.proc.paused = true
+		w.runFor(1500 * ms)
+		e.proc.resume()
+		l.expectHeard(1, 1)
 	})
 }
 
@@ -115,5 +135,18 @@ func TestATotalOutageCountsTowardsAnExpiryAndEndsNoLongerOne(t *testing.T) {
 		w.expiring(longLife)
 		w.runFor(200 * ms)
 		w.addListener(edge.Gateway, wire.Format5).expectHeard(4, 3)
+
+		// The two clocks now differ, and an outbox must carry the right one through a reboot.
+		w.edges[0].crash()
+		w.queueCommand(time.Second)
+		w.queueCommand(longLife)
+		w.runFor(100 * ms)
+		d.powerOff()
+		w.runFor(time.Second)
+		w.edges[0].start()
+		d.bootID = [16]byte{}
+		d.boot()
+		w.put()
+		w.addListener(edge.Gateway, wire.Format5).expectHeard(6, 4)
 	})
 }

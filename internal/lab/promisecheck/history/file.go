@@ -42,6 +42,8 @@ type Event struct {
 	Shift        *Shift        `json:",omitzero"`
 	Discard      *Discard      `json:",omitzero"`
 	OldTicket    *OldTicket    `json:",omitzero"`
+	Order        *Order        `json:",omitzero"`
+	Hearing      *Hearing      `json:",omitzero"`
 	End          *End          `json:",omitzero"`
 }
 
@@ -213,6 +215,8 @@ func (h *History) add(e Event) error {
 	keep(&h.Shifts, e.Shift)
 	keep(&h.Discards, e.Discard)
 	keep(&h.OldTickets, e.OldTicket)
+	keep(&h.Orders, e.Order)
+	keep(&h.Hearings, e.Hearing)
 	if e.End != nil {
 		h.End = e.End
 	}

@@ -37,6 +37,8 @@ type History struct {
 	Shifts        []Shift
 	Discards      []Discard
 	OldTickets    []OldTicket
+	Orders        []Order
+	Hearings      []Hearing
 	End           *End
 }
 

@@ -200,6 +200,7 @@ func (r *run) drive(ctx context.Context, gateways []gateway, reader *raw.HTTPS) 
 	for _, g := range gateways {
 		launch(g.name, func() error { return g.run(ctx, load) })
 	}
+	launch("the commands that expire", func() error { return r.sendOrders(ctx, load) })
 	launch("the named position", func() error { return r.movePosition(ctx, load, reader) })
 	for i := range 6 { // so that some call is on its way when an edge is cut off
 		launch("the reopened positions", func() error { return r.reopenPositions(ctx, load, reader, fmt.Sprint(r.name, "-", i, "-")) })

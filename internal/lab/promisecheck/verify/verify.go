@@ -49,6 +49,9 @@ const (
 	Outbox       Rule = "P7: a damaged outbox loses nothing, or reports each write that it lost"
 	Deadlines    Rule = "deadlines: no record is made after its deadline, and none is refused before"
 	Tags         Rule = "tags: a record has its write's, and the last tag is the log's"
+	Headers      Rule = "headers: a record has its write's, in their order"
+	NotStale     Rule = "expiry: a gateway is handed no command after its expiry"
+	PassesStale  Rule = "expiry: a gateway gets each command, or a notice once it has expired"
 	Times        Rule = "reading: a record's time never falls, and lies between its write and its answer"
 	CaughtUp     Rule = "reading: a consumer that has caught up has every write acknowledged before it began"
 	Resumes      Rule = "reading: resuming from the header of a broken HTTPS answer skips nothing"
@@ -80,7 +83,7 @@ const (
 // Rules lists every rule.
 var Rules = []Rule{
 	Kept, Recovers, Once, Remembered, KeptReplies, OneCall, OneNumber, Present, StaysEnded, Outdated, Foreign, OldRequest, NeverRan,
-	Active, Tenure, Capped, RequestOrder, HandedOrder, TrueReceipt, Known, HeldOff, Settled, Outbox, Turns, Served, Deadlines, Tags,
+	Active, Tenure, Capped, RequestOrder, HandedOrder, TrueReceipt, Known, HeldOff, Settled, Outbox, Turns, Served, Deadlines, Tags, Headers, NotStale, PassesStale,
 	SameRecords, SameState, CatchesUp, Fresh, CaughtUp, Resumes, Numbering, Times, Genuine, PositionKept, Retained, Remade, Sealed, Replays, Lasts,
 	ExactlyOnce, AtLeastOnce, Persistent, Delivered, Held, Shared, Fenced, Discarded, Hidden,
 	Rights, NoWider, StaysRevoked, StaysOut, Expires, NotLate, Published, KnownName, Sound, Documented, Complete,
@@ -119,6 +122,7 @@ func Check(h *history.History) *Report {
 	c.checkSubscriptions()
 	c.checkShifts()
 	c.checkDiscards()
+	c.checkOrders()
 	c.checkReadings()
 	c.findStalls()
 	return c.Report

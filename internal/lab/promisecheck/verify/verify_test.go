@@ -112,6 +112,7 @@ func newStory() *story {
 	s.Records[5].Time = 2030
 	s.addYielding()
 	s.addFormat3()
+	s.addOrders()
 	s.Readings = append(s.Readings, history.Reading{Reader: "the primary", Asked: 55 * ms, After: 11, Through: 14, Records: []int{1}, Fresh: true})
 	s.Readings = append(s.Readings, history.Reading{Reader: "the follower", Through: 76, Records: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}, Follows: true})
 	s.Inspections = []history.Inspection{{At: 120 * ms, Credential: "raw", Commit: 16, Session: 10, Nonce: "n1"}}
@@ -231,7 +232,7 @@ func TestStallsAreListed(t *testing.T) {
 
 func TestEveryRuleCatchesADoctoredRecord(t *testing.T) {
 	tried := map[Rule]bool{}
-	for _, d := range slices.Concat(doctorings, format2Doctorings, format3Doctorings) {
+	for _, d := range slices.Concat(doctorings, format2Doctorings, format3Doctorings, orderDoctorings) {
 		tried[d.rule] = true
 		s := newStory()
 		d.doctor(s)
