@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/directory"
+	"corvale.example/harrowgate/internal/replica/logread"
 )
 
 // couriers has the courier of each run of a replica.
@@ -76,20 +79,35 @@ type orders struct {
 	revoked   map[string]uint64 // by name, as some group has confirmed
 	receipts  int               // the last value asked for
 	confirmed int               // the highest such value that was confirmed
+	sent      int               // requests
+	audited   []auditedRequest
 }
 
-// instruct sends the group an operator's commands. Copies of them come again, much later. confirmed is called for each that succeeds.
+// An auditedRequest is one that was committed, and what its operator was told.
+type auditedRequest struct {
+	group   *World
+	number  int
+	refused bool
+}
+
+// instruct sends the group one command of an operator, with its audit record. Copies come again, much later. confirmed is called for each that succeeds.
 func (w *World) instruct(commands []byte, confirmed func()) {
 	_, heard := w.oracle.reference.Applied()
 	if heard == 0 {
 		return
 	}
-	commands = broker.Knowing(heard, commands)
+	o := &w.cluster.orders
+	o.sent++
+	request := auditedRequest{group: w, number: o.sent}
+	commands = broker.AppendAudit(broker.Knowing(heard, commands), "operator", 1, fmt.Appendf(nil, `{"request":%d}`, o.sent))
 	for _, delay := range []time.Duration{0, w.while(), 3 * w.while()} {
 		w.self.after(delay, func() {
 			if m := w.primary(); m != nil && !w.healed {
 				m.run(func() {
-					m.node.Commit(commands, 1, func(_ wire.Commit, err error) {
+					m.node.Commit(commands, 2, func(_ wire.Commit, err error) {
+						if request.refused = errors.Is(err, directory.ErrTaken) || errors.Is(err, directory.ErrOvertaken); err == nil || request.refused {
+							o.audited = append(o.audited, request)
+						}
 						if err == nil {
 							confirmed()
 						}
@@ -186,8 +204,40 @@ func (c *cluster) auditDirectory() {
 			}
 		}
 	}
+	for _, g := range c.groups {
+		c.auditTrail(g)
+	}
 	for _, courier := range c.couriers {
 		c.first().count("directory: fact carried", uint64(courier.Stats().Facts))
 		c.first().count("directory: revocation carried", uint64(courier.Stats().Revocations))
+	}
+}
+
+// auditTrail requires that a reader finds a record of each request that was answered, with that answer, on every replica.
+func (c *cluster) auditTrail(g *World) {
+	for _, m := range g.machines {
+		var trail []byte
+		read := false
+		m.node.Query(func(state *broker.Broker) {
+			q := logread.Query{Fetch: wire.Fetch{Prefix: []byte(wire.AuditPrefix)}}
+			for reader := state.NewReader(nil); q.After == 0 || q.After < q.Answer.Head; q.GoOn() {
+				if err := reader.Serve(&q); err != nil || q.Answer.Result != wire.OK {
+					g.failf("the audit trail of replica %d cannot be read: %v, %v", m.index, q.Answer.Result, err)
+				}
+				trail = append(trail, q.Answer.Data...)
+			}
+		}, func() { read = true })
+		g.await(healLimit, func() string {
+			if read {
+				return ""
+			}
+			return fmt.Sprintf("replica %d answers no query", m.index)
+		})
+		for _, r := range c.orders.audited {
+			if r.group == g && !bytes.Contains(trail, fmt.Appendf(nil, `"refused":%t,"request":%d}`, r.refused, r.number)) {
+				g.failf("replica %d has no audit record of request %d, which was refused: %v", m.index, r.number, r.refused)
+			}
+			g.count("audit: record found", 1)
+		}
 	}
 }
