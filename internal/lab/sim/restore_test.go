@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -48,7 +46,7 @@ func (w *World) restorePause(cast []*machine) (before wire.Commit, since []wire.
 		}
 	}
 	w.finish()
-	w.restore(restoring{replaced: true})
+	w.restore(restoring{})
 	w.expect(w.Paths["restored every disk"] == 1, "the disks were restored")
 	return before, since, w.skips()
 }
@@ -92,7 +90,6 @@ func (w *World) expectExpired(records []wire.Record, now uint64) {
 // See journal/bugs/restores-that-cannot-be-told-apart.md.
 func TestNoReaderPassesAnEntryOfCopiesFromAFailover(t *testing.T) {
 	t.Parallel()
-	var shown error
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		late := w.order(500*ms, func() { w.isolate(cast[0].index) })
 		w.runFor(20 * ms)
@@ -109,15 +106,13 @@ func TestNoReaderPassesAnEntryOfCopiesFromAFailover(t *testing.T) {
 		cast[0].resume()
 		w.isolate()
 		w.finish()
-		lost := w.oracle.log
-		w.restore(restoring{replaced: true})
+		old := w.oracle
+		w.restore(restoring{})
 		w.expect(w.Paths["restored every disk"] == 1, "the disks were restored")
-		skips := w.skips()
-		for _, e := range lost {
-			if got := skips.Shared(e.last); got > before {
-				shown = fmt.Errorf("a reader at %d goes on after %d, and the histories part after %d", e.last, got, before)
+		for _, e := range old.log {
+			if e.last > before {
+				w.bringLostPlace(old.reference.Views().Place(e.last), true, before-1, before)
 			}
 		}
 	})
-	knownbug.Expect(t, shown)
 }

@@ -135,7 +135,8 @@ func (m *Position) Decode(body []byte) error {
 	if hasFilter {
 		m.Filter = c.Text()
 	}
-	if m.Op&positionHasPlace != 0 {
+	hasPlace := m.Op&positionHasPlace != 0
+	if hasPlace {
 		m.View, m.Accepted = c.place()
 	}
 	m.Op, m.Unsubscribed = m.Op&^(positionHasPlace|positionHasFilter|positionUnsubscribed), m.Op&positionUnsubscribed != 0
@@ -152,6 +153,8 @@ func (m *Position) Decode(body []byte) error {
 		return err
 	case m.Op < PositionOpen || m.Op > PositionSettle:
 		return fmt.Errorf("%w: unknown position operation %d", ErrMalformed, m.Op)
+	case hasPlace && m.Place().Bare(): // Format would let it into a log of format 4, whose older replicas would skip it
+		return fmt.Errorf("%w: a position's place has neither a view nor an accepted loss", ErrMalformed)
 	case hasFilter && (m.Share.Count != 0 || !isFilterOf(m.Filter, m.Prefix)):
 		return fmt.Errorf("%w: %q is not an MQTT filter for an undivided position on %q", ErrMalformed, m.Filter, m.Prefix)
 	case m.Share.Count != 0 && m.Holder == 0:

@@ -39,7 +39,6 @@ type view struct {
 
 const runBits wire.ViewID = 0xffffffff << 32
 
-
 // A doubt covers the commit numbers above sure and through end, which another history may have used too.
 type doubt struct{ sure, end wire.Commit }
 
