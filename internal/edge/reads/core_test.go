@@ -22,6 +22,7 @@ type world struct {
 	log     []wire.Record // by commit number, from 1; a barrier has no topic
 
 	released   wire.Commit // a replica no longer has these records, though the feed may
+	view       wire.ViewID // of the whole log, unless 0
 	remembered wire.Commit // the edge takes the log to reach at least this far
 
 	links         []*link
@@ -89,7 +90,11 @@ func (w *world) Send(id Link, frames []byte) {
 }
 
 func (w *world) answer(l *link, f *wire.Fetch) wire.Frame {
-	m, frame := wire.Delivery{ID: f.ID, Result: wire.OK, Through: f.After, Head: w.head()}, make([]byte, wire.DeliveryHeadSize)
+	m, frame := wire.Delivery{ID: f.ID, Result: wire.OK, Through: f.After, Head: w.head(), View: w.view}, make([]byte, wire.DeliveryHeadSize)
+	if f.View != 0 && f.View != w.view {
+		m.Result, m.Foreign = wire.Invalid, true
+		return m.Seal(frame)
+	}
 	if !l.Feed && f.After != 0 && f.After < w.released {
 		if m.Released = f.Onward; !f.Onward {
 			m.Result = wire.Truncated
