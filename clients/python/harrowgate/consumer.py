@@ -19,8 +19,7 @@ from .readlink import GroupCountError
 _MAX_KEEP_ALIVE = 1500
 _MAX_NAME = 128
 _MAX_SHARES = 256
-_HOLDER_STEP = 2**49  # About two minutes: how much later a holder is taken to be if a refusal names none.
-_MAX_CLAIMS = 8  # After so many steps, no holder that refused the first claim is later.
+_MAX_CLAIMS = 8  # How often a worker claims its share again, after a later holder.
 
 _T = TypeVar("_T")
 
@@ -186,9 +185,9 @@ class Consumer:
             try:
                 return call()
             except OutrankedError as refusal:
-                if self._claims == _MAX_CLAIMS:
+                if self._claims == _MAX_CLAIMS or not refusal.rival:
                     raise
-                rival = refusal.rival or self._terms.holder + _HOLDER_STEP
+                rival = refusal.rival
             self._source.close()
             self._terms = self._terms._replace(holder=_outbid(self._terms.holder, rival))
             self._source, self._claims = Merge(self._terms, self._start), self._claims + 1

@@ -23,7 +23,7 @@ class OutrankedError(FencedError):
 
     def __init__(self, message: str, rival: int = 0) -> None:
         super().__init__(message)
-        self.rival = rival  # That holder, or 0 if the replica is of an earlier version and does not say.
+        self.rival = rival  # That holder, or 0 if the refusal had another cause.
 
 
 class _Part:

@@ -1,22 +1,14 @@
 package consumer
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // Two workers of a share may open it in several groups at once. If each group kept whichever came
 // last, each worker could fence the other somewhere, and both would end. So on several groups every
 // open gives way to a later holder (wire.Position.Late), and the latest wins them all.
 //
 // A worker must still be able to replace one whose clock was ahead. So if it is refused before it has
-// begun to read, it claims the share again, just after the holder that the refusal names.
-const (
-	// A replica of an earlier version names none. The worker then goes holderStep further, about two
-	// minutes. After maxClaims steps, no holder that such a replica preferred to the first is later.
-	holderStep = 1 << 49
-	maxClaims  = 8
-)
+// begun to read, it claims the share again, just after the holder that the refusal names, up to maxClaims times.
+const maxClaims = 8
 
 // contest is a track's part in that.
 type contest struct {
@@ -26,8 +18,8 @@ type contest struct {
 
 // refusedShare follows an answer of fenced to an operation.
 func (l *track) refusedShare(holder uint64) {
-	if l.claiming && !l.opened {
-		l.rival = cmp.Or(holder, l.config.Claim.Holder+holderStep)
+	if l.claiming && !l.opened && holder != 0 {
+		l.rival = holder
 	} else {
 		l.unlessRestored(l.fenced)
 	}

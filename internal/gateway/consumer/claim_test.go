@@ -13,15 +13,14 @@ import (
 // A rival is a worker of the share, with what it has sent to each group and is yet to be answered.
 type rival struct {
 	*Merge
-	sent   [][]wire.Frame
-	read   bool        // it has been given a batch
-	format wire.Format // of the replicas that answer it
+	sent [][]wire.Frame
+	read bool // it has been given a batch
 }
 
 func newRival(groups int, began time.Duration) *rival {
 	claim := wire.Claim{Share: wire.Share{Count: 1}, Holder: wire.NewHolder(began.Milliseconds(), uint32(began.Milliseconds())<<1)}
 	config := Config{Name: "n", Claim: claim, KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }}
-	r := &rival{Merge: NewMerge(config, make([]wire.Place, groups), true), sent: make([][]wire.Frame, groups), format: wire.Format4}
+	r := &rival{Merge: NewMerge(config, make([]wire.Place, groups), true), sent: make([][]wire.Frame, groups)}
 	r.Start()
 	for group := range groups {
 		r.Core(group).Poll(0)
@@ -53,13 +52,13 @@ func (r *rival) step(group int, holder *uint64) {
 	var f wire.Fetch
 	switch {
 	case frame.Type() == wire.TypePosition && p.Decode(frame.Body()) == nil:
-		if p.Op == wire.PositionOpen && !p.GivesWayTo(*holder, r.format) {
+		if p.Op == wire.PositionOpen && !p.GivesWayTo(*holder, wire.LatestFormat) {
 			*holder = p.Holder
 		}
 		a := wire.Positioned{ID: p.ID, Result: result[*holder == p.Holder]}
 		if a.Result == wire.OK {
 			a.Commit, a.Made = 1, 1
-		} else if p.Made == wire.MadeToOutbid && r.format >= wire.Format4 {
+		} else if p.Made == wire.MadeToOutbid {
 			a.Holder = *holder
 		}
 		r.Core(group).Receive(0, 0, a.Append(nil))
@@ -69,12 +68,11 @@ func (r *rival) step(group int, holder *uint64) {
 }
 
 // survivors runs workers in a random order, on a share that a holder had, and returns how many are reading in the end.
-func survivors(seed uint64, format wire.Format, holder uint64, began ...time.Duration) (reading int) {
+func survivors(seed uint64, holder uint64, began ...time.Duration) (reading int) {
 	random, holders := rand.New(rand.NewPCG(seed, 0)), []uint64{holder, holder, holder}
 	var rivals []*rival
 	for _, at := range began {
-		r := newRival(len(holders), at)
-		r.format, rivals = format, append(rivals, r)
+		rivals = append(rivals, newRival(len(holders), at))
 	}
 	for range 2000 {
 		group := random.IntN(len(holders))
@@ -93,13 +91,13 @@ func TestOneWorkerOfAShareSurvivesInWhateverOrderTheGroupsHearThem(t *testing.T)
 	const now = time.Hour
 	ahead := wire.NewHolder((now + 10*time.Minute).Milliseconds(), 0)
 	for seed := range uint64(200) {
-		format, random := wire.Format3+wire.Format(seed%2), rand.New(rand.NewPCG(seed, 1)).Uint64()
+		random := rand.New(rand.NewPCG(seed, 1)).Uint64()
 		for story, reading := range map[string]int{
-			"two start together":                     survivors(seed, format, 0, now, now+time.Millisecond),
-			"three start together":                   survivors(seed, format, 0, now, now+time.Millisecond, now+time.Second),
-			"one follows a worker whose clock leads": survivors(seed, format, ahead, now),
-			"two follow such a worker":               survivors(seed, format, ahead, now, now+time.Second),
-			"two follow a random holder":             survivors(seed, format, random, now, now+time.Second),
+			"two start together":                     survivors(seed, 0, now, now+time.Millisecond),
+			"three start together":                   survivors(seed, 0, now, now+time.Millisecond, now+time.Second),
+			"one follows a worker whose clock leads": survivors(seed, ahead, now),
+			"two follow such a worker":               survivors(seed, ahead, now, now+time.Second),
+			"two follow a random holder":             survivors(seed, random, now, now+time.Second),
 		} {
 			if reading != 1 {
 				t.Fatalf("with seed %d, when %s, %d are left", seed, story, reading)
