@@ -35,6 +35,13 @@ A new primary that does not know the clock waits a second for a count. If none c
 But the edge of a virtual machine that was frozen for an hour confirms its count just as well, and then writes run an hour late. The replicas see the same in both cases, so this too is a lost count.
 Only a majority of all the wall clocks can raise that doubt, and only after a cold start. Doubting at every election would end all expiries whenever a failover met a step of the clocks.
 
+## Two things that broke
+
+Choosing the date had ignored wall clocks that are behind the log, which let one fast clock decide. With that gone, a start with two replicas of three took the date from the one that was in 1970, and refused every certificate.
+It now ignores only those that are over 30 days behind.
+
+In 3,500 seeds the new check that no timely write is called late failed once. Format 4 has no reason but "late", and the gateway had rebooted. It now compares the deadline with its own reading of the clock.
+
 ## Cost
 
 A start after a power cut of every node takes a second longer. With an edge that kept running it takes up to half a second longer, for its two counts. A replica that restarts serves edges once it has had two pulses, 200 ms apart.

@@ -149,7 +149,7 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 		if e.Due != 0 {
 			e.Deadline, c.visit.unstamped = unstamped, true
 		}
-		c.visit.unstamped = c.visit.unstamped || e.ExpiresAt != 0
+		c.visit.unstamped = c.visit.unstamped || e.needsReading()
 		c.visit.bytes += e.Size()
 	}
 	return c, nil

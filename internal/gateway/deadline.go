@@ -82,11 +82,18 @@ func (c *Core) DoubtClock() { c.clock.known = false }
 
 // trueReason returns the reason for a refusal that the user is given. A write is not called late if it still
 // has time, or may have: then the reading of the cluster's clock was wrong, or that clock has jumped.
-func (w *Write) trueReason(now time.Duration, reason uint64) uint64 {
-	if reason == wire.RefusedLate && (now < w.Due || w.Unsure) {
+func (c *Core) trueReason(now time.Duration, w *Write, reason uint64) uint64 {
+	if reason == wire.RefusedLate && (now < w.Due || w.Unsure || w.Due == 0 && c.clock.mayHaveJumpedPast(now, w.Deadline)) {
 		return wire.RefusedTimeUnknown
 	}
 	return reason
+}
+
+// mayHaveJumpedPast reports whether a deadline from before a reboot, which the cluster has called late, may have been
+// ended by a jump: by this reading it is still well ahead, or as far behind as a jump leaves it. Format 4 does not say.
+func (k *clock) mayHaveJumpedPast(now time.Duration, deadline uint64) bool {
+	behind := k.originAt(now) + now - wire.Milliseconds(deadline)
+	return deadline > wire.Overdue && (behind < -k.doubt || behind >= wire.ClockJump-wire.MaxDeadline)
 }
 
 // refusedEarly reports that the cluster has refused a write for its deadline while it still has time.
@@ -150,6 +157,11 @@ func (c *Core) stampDeadline(now time.Duration, w *Write) bool {
 	return true
 }
 
+// needsReading reports whether a write's times, or the reason for its refusal, depend on a reading of the cluster's clock.
+func (w *Write) needsReading() bool {
+	return w.Due != 0 || w.ExpiresAt != 0 || w.Deadline > wire.Overdue
+}
+
 // stampRecovered stamps the writes that were in flight at a restart. They are not repeated until it has.
 func (c *Core) stampRecovered(now time.Duration) {
 	if !c.visit.unstamped {
@@ -157,7 +169,7 @@ func (c *Core) stampRecovered(now time.Duration) {
 	}
 	c.visit.unstamped = false
 	for i := range c.state.Numbered {
-		if w := &c.queue.at(i).Write; (w.Due != 0 || w.ExpiresAt != 0) && !c.stamp(now, w) {
+		if w := &c.queue.at(i).Write; w.needsReading() && !c.stamp(now, w) {
 			c.visit.unstamped = true
 		}
 	}
@@ -180,7 +192,7 @@ func (c *Core) expireAt() time.Duration {
 // expire refuses the oldest writes while they cannot have run and never may.
 func (c *Core) expire(now time.Duration) {
 	for now >= c.expireAt() {
-		outcome := Outcome{Status: Refused, Reason: c.queue.at(0).trueReason(now, wire.RefusedLate)}
+		outcome := Outcome{Status: Refused, Reason: c.trueReason(now, &c.queue.at(0).Write, wire.RefusedLate)}
 		if c.oldestIsUnsupported() {
 			outcome.Reason = RefusedOldFormat
 		}

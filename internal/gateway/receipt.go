@@ -34,7 +34,7 @@ func (c *Core) ended(now time.Duration, m *wire.Answer) {
 		case e.outcome.Status != 0:
 		case !m.Ended && kept < wire.RequestNum(len(m.Replies)):
 			e.outcome = outcomeOf(m.Replies[kept])
-			e.outcome.Reason = e.trueReason(now, e.outcome.Reason)
+			e.outcome.Reason = c.trueReason(now, &e.Write, e.outcome.Reason)
 		case r.Refused>>(ran-1-i)&1 != 0:
 			e.outcome.Status = Refused
 		default:

@@ -167,7 +167,7 @@ func (c *Core) takeReplies(now time.Duration, m *wire.Answer) {
 		switch r.Result {
 		case wire.Applied, wire.Replayed, wire.AlreadyApplied, wire.Refused:
 			e.outcome = outcomeOf(r)
-			e.outcome.Reason = e.trueReason(now, e.outcome.Reason)
+			e.outcome.Reason = c.trueReason(now, &e.Write, e.outcome.Reason)
 			if e.refusedEarly(now) {
 				c.DoubtClock()
 			}

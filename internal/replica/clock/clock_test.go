@@ -105,3 +105,13 @@ func TestTheClockStopsJumpingBeforeItOverflows(t *testing.T) {
 		t.Errorf("its clock is %+v", r.Told())
 	}
 }
+
+// The third replica is absent, so either of the two could have the median.
+func TestAWallClockThatHasBeenResetDoesNotSetTheDate(t *testing.T) {
+	r := newRig()
+	r.config.Replicas = 3
+	r.HearWall(1, time.Unix(60, 0))
+	if r.pass(time.Second); r.Date().Sub(r.config.Wall()).Abs() > time.Second {
+		t.Errorf("the date is %v", r.Date())
+	}
+}

@@ -16,6 +16,9 @@ const (
 	readingLife = 3 * time.Second
 	// believeAfter is how long a step of the wall clocks must last before the date follows it.
 	believeAfter = 5 * time.Second
+	// A wall clock that is resetBehind the log has been reset, as by a dead battery. The log's date
+	// may seem a few jumps ahead, until the node has applied their leads.
+	resetBehind = 3 * wire.ClockJump
 )
 
 // A calendar follows the median of all the replicas' wall clocks, so that no minority of them can set the
@@ -66,7 +69,7 @@ func (k *Keeper) HearWall(peer int, wall time.Time) {
 // low to high, whatever those say that are not heard. Without a majority, they span those that are.
 type median struct {
 	low, high time.Duration
-	heard     time.Duration // the median of those that are heard
+	heard     time.Duration // the median of those that are heard, but for some that have been reset
 	majority  bool
 }
 
@@ -85,6 +88,10 @@ func (k *Keeper) median(now time.Duration, oldToo bool) median {
 	m := median{low: origins[0], high: origins[len(origins)-1], majority: unheard <= middle}
 	if m.majority {
 		m.low, m.high = origins[middle-unheard], origins[middle]
+	}
+	log := k.config.Log()
+	if reset, _ := slices.BinarySearch(origins, log.Clock-log.Lead-resetBehind-now); reset < len(origins) {
+		origins = origins[reset:]
 	}
 	m.heard = m.nearest(origins[(len(origins)-1)/2])
 	return m
