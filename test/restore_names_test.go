@@ -82,16 +82,22 @@ var changedNames = []string{"cut  m/\xc3", "divided 0/2 m/", "divided 1/2 m/", "
 // expectNames requires that every group has these positions, and releases records.
 func (c *cluster) expectNames(want ...string) {
 	c.t.Helper()
-	for group, client := range c.Groups {
-		positions, err := client.Consumers(c.ctx())
-		c.must(err, c.checkUnfinished(group, false))
-		var got []string
-		for _, p := range positions {
-			got = append(got, p.Name+" "+p.Share+" "+p.Prefix)
-		}
-		if !slices.Equal(got, want) {
-			c.t.Fatalf("group %d has the positions %q, want %q", group, got, want)
-		}
+	for group := range c.Groups {
+		c.must(c.checkUnfinished(group, false))
+		c.expectNamesIn(group, want...)
+	}
+}
+
+func (c *cluster) expectNamesIn(group int, want ...string) {
+	c.t.Helper()
+	positions, err := c.Groups[group].Consumers(c.ctx())
+	c.must(err)
+	var got []string
+	for _, p := range positions {
+		got = append(got, p.Name+" "+p.Share+" "+p.Prefix)
+	}
+	if !slices.Equal(got, want) {
+		c.t.Fatalf("group %d has the positions %q, want %q", group, got, want)
 	}
 }
 
@@ -106,6 +112,7 @@ func TestARestoredGroupReleasesNothingUntilItHasTheOthersNames(t *testing.T) {
 			restore()
 			c.command(argv("status --wait --timeout 50s"), "restore finish")
 			c.must(c.checkUnfinished(group, true))
+			c.expectNamesIn(group, changedNames...) // the salvage itself has given it those
 			c.finishRestore(`"new" on "m/"`, `"wider" on "m/"`)
 			c.expectNames(changedNames...)
 			c.expectConsumed("--name divided --share 0/2 m/")

@@ -8,8 +8,8 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
-// A restore of whole machines brings back those that "replace --host" has shut out since. They may have
-// been stolen, so commands do not ask them, and revoke them again. Status says what that leaves to do.
+// The old machine of a replica that "replace --host" has replaced may come back before the cluster has heard of that.
+// It may have been stolen, so commands do not ask it, and may then find no primary though there is one.
 
 // unjoined lists the replicas that were replaced onto hosts which do not answer, and which no replica has heard of.
 func (op *operator) unjoined(o admin.Overview) (indexes []int) {
@@ -23,13 +23,13 @@ func (op *operator) unjoined(o admin.Overview) (indexes []int) {
 }
 
 func (op *operator) replacedWarnings(s clusterStatus) (warnings []string) {
-	if !knowsOfMoves(s) && !s.unseen {
-		return nil // the cluster is down, and the replacements may be long done
+	if !s.unseen {
+		return nil
 	}
 	for _, index := range op.unjoined(s.Overview) {
 		warnings = append(warnings, fmt.Sprintf("%s was replaced onto %s, which does not answer, and no replica that answers has heard of that. Start it there. "+
-			"If the cluster was put back to snapshots from before then, its old machine does not count: it is shut out again once a command finds the primary. "+
-			"In that case stop all the replicas, put the old machine's data/ in place of that on %[2]s, and start them without the old machine",
+			"Its old machine may be serving. Stop that, and then run \"harrowgate credential revoke --again\". "+
+			"If the cluster was put back to snapshots from before then, go back in time with \"harrowgate salvage\" instead",
 			s.name(index), config.Host(op.cluster.Replicas[op.place(index)].Peer)))
 	}
 	return warnings

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"errors"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 )
@@ -21,9 +19,7 @@ func TestStatusOverlooksAReplacementFromBeforeAnOlderSalvage(t *testing.T) {
 		s.Replicas[i].Index = i
 	}
 	s.Replicas[0].Error = "connection refused"
-	var shown error
-	for _, warning := range op.replacedWarnings(s) {
-		shown = errors.Join(shown, errors.New(warning))
+	if warnings := op.replacedWarnings(s); len(warnings) > 0 {
+		t.Error(warnings)
 	}
-	knownbug.Expect(t, shown)
 }

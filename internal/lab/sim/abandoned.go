@@ -10,11 +10,16 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// A restoring is how an operator goes about a restore. In all but the plainest, a replica of the
-// history that is abandoned meets those of the one that remains. It must do them no harm.
+// A restoring is how an operator goes about a restore. The cluster stops, and the operator salvages it, or wrongly confirms its disks.
+// A replica of the history that is abandoned may then meet those of the one that remains. It must do them no harm.
 type restoring struct {
+	salvage  bool
+	survivor *machine // whose copy is salvaged, or nil for any
+	cancel   bool     // the commands that were waiting, after a salvage
+
 	staggered bool // one restored replica starts before the last of the old ones has stopped
 	absent    bool // one is left out, and returns on its own disk, which it must keep
+	copied    bool // files are copied, so the replicas can tell; otherwise whole machines are put back
 	replaced  bool // the copies may end in entries that the lost history replaced
 
 	retention bool // the log is trimmed beyond the fork before that
@@ -37,6 +42,7 @@ func (w *World) putBack(how restoring, absent *machine) {
 		m.wallError, m.abandoned = 0, m == absent
 		if m != absent {
 			m.fs, m.bad, m.rotten = w.backup[m.index], false, false // The copies were made while no disk was bad.
+			m.onCopy = how.copied
 			w.self.after(pause, m.start)
 		}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -20,8 +21,10 @@ type edgeHost struct {
 	core  *edge.Core
 	group wire.Group // that it takes the replicas to be
 	links []*link
-	conns []*connection
-	reads *readSide
+	// lostAt is what it had heard of when each link ended, until its next ping there.
+	lostAt []wire.Commit
+	conns  []*connection
+	reads  *readSide
 	// strandedWith, if set, is the only replica that it can reach.
 	strandedWith *machine
 	// blockedFrom, if set, is a replica to which its links work until they carry a batch.
@@ -40,6 +43,7 @@ func newEdge(w *World) *edgeHost {
 func (e *edgeHost) start() {
 	w := e.w
 	e.proc, e.conns, e.links = w.spawn(), nil, make([]*link, w.plan.Replicas)
+	e.lostAt = make([]wire.Commit, w.plan.Replicas)
 	config := edge.Config{
 		Cluster: clusterID, Replicas: w.plan.Replicas, Seed: w.rand.Uint64(), Group: e.group, Commands: []string{"commands/"},
 		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: cmp.Or(w.plan.BatchBytes, pick(w.rand, 0, 256)),
@@ -67,11 +71,17 @@ const pingEvery = 250 * ms
 func (e *edgeHost) ping() {
 	for i, l := range e.links {
 		if l != nil && !l.broken && !l.jammed {
-			l.ping(e.core.Uplink.Unfit(e.proc.Now(), i))
+			l.ping(e.core.Uplink.Unfit(e.proc.Now(), i), e.heard(i))
+			e.lostAt[i] = 0
 			l.tellClock(e.core.Uplink.AppendClock(e.proc.Now(), nil))
 		}
 	}
 	e.proc.after(pingEvery, e.ping)
+}
+
+// heard returns the commit number for a ping.
+func (e *edgeHost) heard(replica int) wire.Commit {
+	return min(e.core.Uplink.Heard(), cmp.Or(e.lostAt[replica], math.MaxUint64))
 }
 
 func (e *edgeHost) dial(i int) {
@@ -83,7 +93,7 @@ func (e *edgeHost) dial(i int) {
 		}
 		e.flush()
 	}, func() {
-		e.links[i] = nil
+		e.links[i], e.lostAt[i] = nil, cmp.Or(e.lostAt[i], e.core.Uplink.Heard())
 		e.core.Uplink.Down(i)
 		e.flush()
 	})

@@ -153,7 +153,7 @@ func (e *edgeHost) accept(replica int, receive func(wire.Frame), closed func()) 
 	}
 	l := e.w.machines[replica].accept(e.proc, receive, closed)
 	if l != nil {
-		l.ping(e.core.Uplink.Unfit(e.proc.Now(), replica))
+		l.ping(e.core.Uplink.Unfit(e.proc.Now(), replica), e.heard(replica))
 		l.tellClock(e.core.Uplink.AppendClock(e.proc.Now(), nil))
 	}
 	return l

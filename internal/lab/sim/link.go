@@ -44,12 +44,12 @@ func (m *machine) accept(client *process, receive func(wire.Frame), closed func(
 }
 
 // ping stands for the frames with which an edge shows that it is there.
-func (l *link) ping(unfit bool) {
+func (l *link) ping(unfit bool, heard wire.Commit) {
 	l.up.put(l.server, 0, func() {
 		if unfit {
 			l.edge.Unfit()
 		}
-		l.node.Ping(l.edge, 0)
+		l.node.Ping(l.edge, heard)
 	})
 }
 

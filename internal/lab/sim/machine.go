@@ -49,6 +49,7 @@ type machine struct {
 	rotten    bool // it went bad during this run
 	sabotaged bool // a disk error is planted
 	abandoned bool // its log is of a history that a restore has left, of which the oracle knows nothing
+	onCopy    bool // its disk is a copy of files, which nobody has confirmed
 	borrowed  bool // it is one of a quorum that runs on empty disks
 	miscounts bool // its configuration has the other size of cluster
 	owed      int  // ops that were committed when this run began
@@ -109,7 +110,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 	m.savedView = found.Meta.View
 	config := replica.Config{
 		Config: p.VSR, Limits: p.Limits, DiskBudget: cmp.Or(m.budget, p.DiskBudget), EntryBytes: p.EntryBytes,
-		Format: m.format, SwitchAfter: 100 * ms, Wall: m.wall, Preferred: m.preferred,
+		Format: m.format, SwitchAfter: 100 * ms, Wall: m.wall, Preferred: m.preferred, OnCopy: m.onCopy,
 		Witness: func(e vsr.Entry, digest uint64) {
 			if !m.abandoned {
 				w.oracle.applied(m, e, digest)
@@ -128,6 +129,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 	last := ""
 	m.every(20*ms, func() {
 		m.node.Tick()
+		m.onCopy = m.onCopy && m.node.OnCopy()
 		if err := m.node.Err(); err != nil {
 			m.stopped(err)
 		} else if m.bad && !m.abandoned {

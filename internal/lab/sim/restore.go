@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -14,7 +15,7 @@ import (
 
 // To put every disk back to an old copy loses acknowledged writes, so the oracle's history
 // cannot go on through it. A run that has taken such copies restores them last of all, while its
-// edges and gateways stay up. Then no lost commit number may be used again or accepted from a
+// gateways stay up: see putback.go and goback.go. Then no lost commit number may be used again or accepted from a
 // client, and every gateway must finish a write.
 
 // backUpAll copies every disk at one instant.
@@ -51,8 +52,11 @@ func (w *World) newestEntry(except *machine) (newest vsr.Header) {
 
 // restoreAll follows finish.
 func (w *World) restoreAll() {
-	w.restore(pick(w.rand, restoring{}, restoring{staggered: true},
-		restoring{absent: true, retention: w.chance(0.5), again: w.chance(0.5), powerCut: w.chance(0.5)}))
+	salvage := restoring{salvage: true, cancel: w.chance(0.5)}
+	how := pick(w.rand, salvage, salvage, restoring{}, restoring{staggered: true},
+		restoring{absent: true, retention: w.chance(0.5), again: w.chance(0.5), powerCut: w.chance(0.5)})
+	how.copied = w.chance(0.5)
+	w.restore(how)
 }
 
 func (w *World) restore(how restoring) {
@@ -65,7 +69,14 @@ func (w *World) restore(how restoring) {
 		absent = pick(w.rand, w.machines...)
 	}
 	head, old := w.newestEntry(absent), w.oracle
-	if wire.Format(head.Format) < wire.Format3 || int(head.Op) >= len(old.log) ||
+	var back *goingBack
+	if how.salvage {
+		if back = w.planSalvage(cmp.Or(how.survivor, pick(w.rand, w.machines...))); back == nil {
+			return
+		}
+		head = back.head
+	}
+	if head.Commit == 0 || int(head.Op) >= len(old.log) ||
 		old.log[len(old.log)-1].last <= head.Last || how.absent && !absent.wouldNotice(head) {
 		return
 	}
@@ -74,10 +85,7 @@ func (w *World) restore(how restoring) {
 	if old.log[common-1].sum != head.Sum {
 		common = head.Commit
 	}
-	sure := head.Last
-	if wire.Format(head.Format) >= wire.Format4 && head.Commit > 0 {
-		sure = old.log[head.Commit-1].last
-	}
+	sure := old.log[head.Commit-1].last
 	w.logf("every disk goes back to commit %d", head.Last)
 	w.count("restored every disk", 1)
 	w.self.dead = true // with the prober
@@ -87,22 +95,31 @@ func (w *World) restore(how restoring) {
 			f.proc.dead = true
 		}
 	}
+	if back != nil && how.copied { // the operator puts all the copies back first, and is told to salvage them
+		w.putBack(how, nil)
+		w.requireStopOnCopies()
+	}
 	w.oracle = newOracle(w)
 	w.oracle.log, w.oracle.lost = slices.Clone(old.log[:common]), old.log[common:]
-	for common < head.Op && w.oracle.lost[0].first <= head.Last {
+	for common < head.Op && len(w.oracle.lost) > 0 && w.oracle.lost[0].first <= head.Last {
 		w.oracle.lost = w.oracle.lost[1:]
 	}
 	w.oracle.credentials, w.oracle.writes = old.credentials, old.writes
-	w.putBack(how, absent)
+	var heard wire.Commit
 	for _, e := range w.edges {
 		e.strandedWith = nil
 		e.proc.resume()
 		if e.proc.dead {
 			e.start()
 		}
+		heard = max(heard, e.core.Uplink.Heard())
 	}
-	if how.absent {
-		w.startAround(absent)
+	if back != nil {
+		back.common = old.log[common-1].last
+		back.install()
+	} else {
+		w.putBack(how, absent)
+		w.startOnOldDisks(how, absent, heard)
 	}
 	w.writeAfterRestore()
 	if how.absent {
@@ -111,10 +128,36 @@ func (w *World) restore(how restoring) {
 		w.askAfterRestore(sure, old.log[common-1].last)
 		w.bringLostPlaces(old, sure)
 	}
+	if back != nil {
+		back.finish(how.cancel)
+	}
 	w.runFor(2 * time.Second)
 	for _, m := range w.machines {
 		m.checkRetained()
 	}
+}
+
+func (w *World) requireStopOnCopies() {
+	w.runFor(3 * time.Second)
+	w.requireNoStartOnCopies()
+	w.count("stopped on copies", 1)
+}
+
+// startOnOldDisks requires that the cluster stops, and then has an operator confirm its disks.
+func (w *World) startOnOldDisks(how restoring, absent *machine, heard wire.Commit) {
+	if how.copied {
+		w.requireStopOnCopies()
+	}
+	w.confirmUntil(func() bool {
+		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.onCopy && !m.abandoned })
+	})
+	if how.absent {
+		w.startAround(absent)
+	}
+	if !how.copied { // or else a late confirmation of the copies may cover the edge's number too
+		w.requireStop(heard, absent == nil)
+	}
+	w.confirmUntil(func() bool { return false })
 }
 
 func (w *World) writeAfterRestore() {
@@ -140,6 +183,9 @@ var latecomer = edge.Identity{Name: "latecomer", Role: edge.Consumer, Speaks: wi
 // The histories part after shared. The newest entry of the copies shows that they were committed through sure,
 // and a replica may know of more.
 func (w *World) askAfterRestore(sure, shared wire.Commit) {
+	if len(w.oracle.lost) == 0 {
+		return
+	}
 	lost := pick(w.rand, w.oracle.lost...).last
 	if lost == shared {
 		return
@@ -161,8 +207,8 @@ func (w *World) askAfterRestore(sure, shared wire.Commit) {
 		if a.Result != wire.Invalid && (a.Result != wire.Stale || a.Known) {
 			w.failf("P7: since %d, which was lost with all after %d, was answered %+v", lost, shared, a)
 		}
-		if d.Foreign && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.node.LostHistory().Seen != 0 }) {
-			w.failf("no replica tells of the restore")
+		if warns := slices.ContainsFunc(w.machines, warnsOfOldDisks); warns && w.oracle.lost[len(w.oracle.lost)-1].last < w.primaryLineage().History.Began {
+			w.failf("a replica warns of old disks, though a salvage has passed all the numbers that were lost")
 		}
 	}
 }
@@ -198,3 +244,5 @@ func (o *oracle) extendRestored(e vsr.Entry, digest uint64) {
 	}
 	o.log = append(o.log, committed{sum: e.Sum, digest: digest, first: e.First(), last: e.Last})
 }
+
+func warnsOfOldDisks(m *machine) bool { return !m.dead && m.node.LostHistory().Seen != 0 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"time"
 
@@ -69,7 +70,7 @@ func (w *World) transplant(m *machine, survivor *vfs.Mem, delay time.Duration, r
 	if err != nil {
 		w.failf("salvage cannot open a disk: %v", err)
 	}
-	report, err := salvage.Transplant(source, found, target, salvage.Seam{Now: w.wall().Add(delay), Random: random})
+	report, err := salvage.Transplant(source, found, target, salvage.Seam{ID: [16]byte(wire.KeyOf(fmt.Sprint(random()))), Parent: clusterID, Now: w.wall().Add(delay), Random: random})
 	if found.Head.Op == 0 {
 		return nil, report
 	}
@@ -127,9 +128,8 @@ func (s *successor) checkRecords(disk *store.Store, survived vsr.Header, through
 	if !o.committed(survived) {
 		return // its last entries were never committed, and salvage keeps them too
 	}
-	// The records after through have new numbers, so they can only be counted.
 	if survived.Commit > 0 && through < o.log[survived.Commit-1].last {
-		s.w.failf("a successor has renumbered the records after %d, though its survivor knew them to be committed", through)
+		s.w.failf("a successor doubts the records after %d, though its survivor knew them to be committed", through)
 	}
 	s.checkReadable(disk, through)
 	for t := range s.state.Topics("") {

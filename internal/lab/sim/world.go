@@ -101,6 +101,9 @@ func run(seed uint64, trace io.Writer, moved bool) Result {
 			w.addOtherGroups()
 			w.addCrew(pick(r, 0, 2)).work()
 		}
+		if seed%11 == 4 && !moved {
+			w.self.after(w.upTo(w.plan.Length), w.moveDisks)
+		}
 		w.self.after(300*ms, w.misbehave)
 		w.runFaults(seed)
 		w.finish()

@@ -2,6 +2,8 @@ package main
 
 const vsrDir, storeChain = "internal/replica/vsr/", "internal/replica/store/chain.go"
 
+const putBack, lineage, withheld = "internal/replica/putback.go", "internal/replica/broker/history.go", "internal/edge/reads/withheld.go"
+
 var historyBugs = []bug{
 	{"history: old entries wait for room that nobody has", vsrDir + "room.go", "primary != nil && r.hasMoreRoom(r.cfg.primaryOf(r.meta.View))", "(primary == nil || primary.Boot != 0)"},
 	{"history: the scrub reads the cache", vsrDir + "scrub.go", "r.disk.Reread(", "r.disk.Read("},
@@ -9,6 +11,16 @@ var historyBugs = []bug{
 	{"history: first folders begin with number 1", "internal/replica/term.go", "			n.beginNumbers()\n", ""},
 	{"history: a skip depends on the copy", "internal/replica/history.go", "numbersPerMilli, skipToDate(head, clock))", "numbersPerMilli, 0)"},
 	{"history: a salvage shares a deposed primary's numbers", "internal/ops/salvage/transplant.go", "e.Op <= found.Head.Commit", "true"},
+	{"history: a cold start relies on copies", vsrDir + "membership.go", "r.cfg.Copied == nil || !r.cfg.Copied()", "true"},
+	{"history: an edge's proof stops nothing", putBack, "found && number > d.proof.Seen", "found && false"},
+	{"history: a stop is not logged", putBack, "t.format >= wire.Format5 && proof.Seen > t.putBack", "false"},
+	{"history: a confirmation is not logged", putBack, "t == nil || t.format < wire.Format5 || !stopped", "t == nil || stopped || !stopped"},
+	{"history: an unfinished restore releases records", lineage, "return l.Unfinished || l.PutBack.Seen != 0", "return l.PutBack.Seen != 0"},
+	{"history: a checkpoint forgets the lineage", lineage, "l.Lineage == (Lineage{})", "true"},
+	{"history: a salvage trusts its sessions", lineage, "	b.table.Disown(b.walk.at)\n", ""},
+	{"history: undecided commands are delivered", withheld, "waits || record.Commit <= w.Undecided", "false"},
+	{"history: cancelled commands are delivered", withheld, "record.Commit > w.Cancelled", "true"},
+	{"history: cancelled commands go unmentioned", withheld, "		a.Released, a.Sure = true, true\n", ""},
 	{"history: a primary asks for released entries for ever", vsrDir + "retention.go", "r.mode != leading && !r.linked()", "!r.linked()"},
 	{"history: a backup without room never learns of a release", vsrDir + "catchup.go", "		r.seekRoom()\n", ""},
 	{"history: a backup outgrows its budget", vsrDir + "room.go", "r.room.known && r.room.Left <= 0 || ", ""},
