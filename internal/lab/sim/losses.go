@@ -68,15 +68,12 @@ type agreement struct {
 	from, by vsr.Op
 	byName   bool   // its run begins at the named position
 	dialled  vsr.Op // the settledOp when its main connection began
-	agreeing uint64 // the ID of its last fetch, if that accepts every loss so far
+	fetch    uint64 // the ID of its last fetch
+	agreeing bool   // that accepts every loss so far
 }
 
 // sent follows a fetch on the main connection.
-func (a *agreement) sent(m *wire.Fetch) {
-	if a.agreeing = 0; m.AcceptsAll() {
-		a.agreeing = m.ID
-	}
-}
+func (a *agreement) sent(m *wire.Fetch) { a.fetch, a.agreeing = m.ID, m.AcceptsAll() }
 
 // heard follows a frame on a follower's main connection.
 func (f *follower) heard(frame wire.Frame) {
@@ -85,11 +82,11 @@ func (f *follower) heard(frame wire.Frame) {
 	if frame.Type() == wire.TypePositioned && a.byName && !f.placed {
 		a.by = max(a.by, o.madeIn[f.config.Name])
 	}
-	if frame.Type() != wire.TypeDelivery || m.Decode(frame.Body()) != nil {
-		return
+	if frame.Type() != wire.TypeDelivery || m.Decode(frame.Body()) != nil || m.ID>>32 != a.fetch>>32 {
+		return // the follower ignores a late answer to an earlier fetch
 	}
 	// A cluster in format 4 cannot say what has been accepted, so there each answer of such a fetch agrees anew.
-	if m.Result == wire.OK && (m.ID == a.agreeing || m.ID>>32 == a.agreeing>>32 && (m.View == 0 || m.Onward)) {
+	if m.Result == wire.OK && a.agreeing && (m.ID == a.fetch || m.View == 0 || m.Onward) {
 		if a.from, a.by = 0, vsr.Op(len(o.log)); m.View != 0 && f.config.Replica == 0 {
 			a.from = a.dialled
 		}

@@ -41,5 +41,6 @@ func (g Groups) Opening() string {
 
 // CommitIn returns the commit number that a cursor has for the last group.
 func CommitIn(cursor string) (uint64, error) {
-	return strconv.ParseUint(cursor[strings.LastIndex(cursor, ".")+1:], 10, 64)
+	number, _, _ := strings.Cut(cursor[strings.LastIndex(cursor, ".")+1:], "-")
+	return strconv.ParseUint(number, 10, 64)
 }
