@@ -1,5 +1,7 @@
 # Telling one history from another
 
+The skips described here remain. What the cluster inferred from them has been replaced: see [Going back in time is a command](going-back-in-time.md).
+
 ## The problem
 
 Put every replica back to an old snapshot, as a backup team would, and the cluster starts as if after a power cut.

@@ -12,3 +12,5 @@ The other marks of a restore have no such gap. MQTT packet ids, holds and names 
 **Test.** `TestTheFirstReaderAfterASecondRestoreIsToldWhatItShares` (`internal/replica`).
 
 **Cost.** None. No format change.
+
+**Since format 5.** The list of starts and this test are deleted. A cursor names its view, and a bare number is judged by what [each salvage records](second-salvage-skipped-records.md). See [going back in time](../going-back-in-time.md).

@@ -6,8 +6,6 @@
 
 **Cause.** That release's `salvage` copies `moved_at` into the successor's `cluster.toml`, but the successor's replicas know of no move. `status` takes the difference for [a restore that undid the replacement](restore-after-replace-host.md).
 
-**Fix.** None: this is open, and none was tried, for lack of time. Today's `salvage` clears `moved_at`, so only folders from older ones are affected. Start the replica, and ignore the advice about snapshots.
+**Fix.** `status` no longer infers a restore. It speaks of a replacement only when it can find no primary, and an old machine may be serving.
 
-**Test.** `TestStatusOverlooksAReplacementFromBeforeAnOlderSalvage` is expected to fail. It builds such a folder's settings by hand.
-
-**Cost.** A false warning while that replica is down.
+**Test.** `TestStatusOverlooksAReplacementFromBeforeAnOlderSalvage`. It builds such a folder's settings by hand.

@@ -6,3 +6,5 @@
 - **Fix:** The cold start decides. A vote says whether its disk is a copy, and the opening roster says `Restored` if the winner's is and no whole disk is an original. Its voters keep that in mind until they apply the declaration, whoever logged it (`replica/restored.go`).
 - **Test:** `TestOneCopyAmongOriginalsIsNoRestore`, `TestARestoreIsDeclaredOnce` and `TestCopiesBesideAnEmptyDiskAreARestore` in `test`.
 - **Cost:** Two flags that older versions ignore. A restore is not declared if one voter has a whole original that is older than the copies, or runs an older version. Nor is it if, before the declaration, the lead passes to a replica that has restarted or fetched a checkpoint.
+
+**Since format 5.** Nothing is declared any more. A copy counts as a damaged disk, so a minority rejoins and a majority waits for the operator. See [going back in time](../going-back-in-time.md). The tests are `TestOneCopyAmongOriginalsNeedsNoOperator` and `TestOldCopiesStopTheClusterAndCannotBeConfirmedAgainstAnEdge`.

@@ -14,3 +14,5 @@ If it finds no primary though a replica or an edge serves, it says that the prim
 
 **Cost.** The steps stop the cluster for a moment. While a majority runs on old machines, no command finds the primary, so later revocations and holds wait for those steps.
 The folder has no date for a `replace` that ran before format 3 or while no replica answered, so `status` does not name that one. Nor does it name any while no replica answers and no edge is ready.
+
+**Since format 5.** A salvage gives every replica a new certificate, so the old machines are refused, and these steps are not needed. See [going back in time](../going-back-in-time.md).

@@ -8,3 +8,5 @@
   If every group was restored, [their replicas' memory](restore-lost-a-name.md) is gone, and two have different forms of a name, neither is known to be the later: commit numbers of two groups cannot be compared. The records then stay until the operator has deleted the name.
 - **Test:** Those of `test/restore_names_test.go`.
 - **Cost:** Every restored group's log grows until an operator runs `status`, under `harrowgate up` too. A consumer whose name is made anew may repeat that group's records.
+
+**Since format 5.** `restore finish` does what `status` did here. See [going back in time](../going-back-in-time.md).

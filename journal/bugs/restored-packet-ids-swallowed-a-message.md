@@ -13,3 +13,5 @@ Sessions that have not connected since then forget their packet ids. Forgetting 
 
 **Cost.** A command in format 4, and two small files for each replica. A message that was unfinished when the copy was taken may be stored twice.
 So may one that is unfinished at a cold start, if every folder was moved to another disk just before. [Snapshots of file systems](restores-that-cannot-be-told-apart.md) leave no such trace.
+
+**Since format 5.** A cluster no longer declares its own restore. It stops, and a salvage forgets the ids. See [going back in time](../going-back-in-time.md).

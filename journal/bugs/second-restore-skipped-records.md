@@ -12,3 +12,5 @@ Sending every doubtful reader back to the oldest record was rejected: it would f
 **Test.** `TestTheResumePointAfterASecondRestoreSkipsNothing` in `test`.
 
 **Cost.** A small file is written after each cold start. It needs format 4. It does not help if [that file is put back too on every replica](restores-that-cannot-be-told-apart.md).
+
+**Since format 5.** The list of starts and this test are deleted. A cursor names its view, and a bare number is judged by what [each salvage records](second-salvage-skipped-records.md). See [going back in time](../going-back-in-time.md).

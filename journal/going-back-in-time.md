@@ -1,0 +1,70 @@
+# Going back in time is a command
+
+## The problem
+
+Restores caused 52 of the 349 notes in `bugs/`. The cluster guessed that it had been restored: from a file's birth time, from an edge's first ping, and from a gap that lasted three seconds.
+It then repaired itself, and `status` fetched what was lost from five files. Each guess had a case in which a power cut looked like a restore, or a restore like a power cut.
+
+A trial as a new user found four more faults, in `salvage` itself:
+
+- It renumbered its survivor's last entries. The valve example ran 1,502 operations for 1,500 commands.
+- A successor and its parent took 450 and 550 of 1,000 writes, and both said that they were healthy.
+- A `disconnect` that had been cancelled after the copy was delivered.
+- The last tag implied that lost writes had run.
+
+## The decision
+
+Only `salvage` takes a log back. It logs that, so the state is told and guesses nothing. A group that has cause to doubt its disks stops and asks.
+
+### The survivor's last entries
+
+| option | why not, or why |
+|---|---|
+| Drop them | They have usually been acknowledged. |
+| Renumber them, as before | It stops a reader from [skipping records](bugs/salvage-committed-a-replaced-tail.md), but changes the identity of records in almost every salvage of a disk that stopped under load. |
+| **Keep them byte for byte, and doubt bare numbers among them** | Chosen. A cursor has its view's id, which tells the two histories apart exactly. |
+
+A device keeps the last command of each recent view. One case is left. A deposed primary holds a command that no other replica got, its sender repeats it, and the device runs the repeat.
+If that primary's disk is salvaged, the device has seen no other command of its view, and the first copy has the higher number, then `--deliver-commands` runs it again.
+Comparing the records' times would catch that, and was rejected: after clocks are set back it would refuse every new command. Session and request numbers do not help, since the registration may be among the same entries.
+
+### Stopping on old disks
+
+| option | why not, or why |
+|---|---|
+| Start, and log a doubt before any client's command | That was the old design. The doubt had to survive a change of primary before it was logged, and [was declared twice or not at all](bugs/one-copy-declared-a-restore.md). A start also changes the disks. |
+| A new flag in beats and votes | The beat's byte of flags is full, and 0.4.0 would ignore it. |
+| **A copy counts as a damaged disk** | Chosen. A cold start already refuses a majority of those, so `vsr` gained one function and lost two flags. It only withholds a start that the model allows, and drops no entry, so the model is unchanged. |
+
+The old rule needed every whole disk to be a copy. The new one stops at a majority, which is where the promise about old disks ends.
+
+An edge's proof comes only after the start, so that stop is in the log. A stop that lasted only while the edge was connected was rejected: restarting the edges would then be a silent repair.
+A confirmation covers every skip so far, so a faulty edge can stop a group once after each cold start, and no more.
+
+### Waiting commands
+
+| option | why not, or why |
+|---|---|
+| Refuse gateways' reads until the restore is finished | It also cuts off every gateway that has nothing waiting. |
+| Cancel by discarding the topics | Auditors lose the records, and so do commands that were sent after the salvage. |
+| Cancel by moving gateways' positions | It visits millions of positions, and misses gateways that keep their own. |
+| **Two numbers in each replica's state frame, judged at the edge** | Chosen. One function serves every door. Only an answer that has such a record is refused or cut. |
+
+The price is that every record which a gateway reads counts as a command, also the reports that a control room reads with a gateway's credential.
+
+### The statement
+
+| option | why not, or why |
+|---|---|
+| A signed message in the log, sent in a new frame | It could be made after the salvage. But a client would have it only once an edge hears the cluster, and each door and client needs the frame. |
+| **In the edges' certificates** | Chosen. Every handshake carries it, older clients ignore it, and the standard library checks the signature. The operator must decide at the salvage. |
+
+A client that had only refused the parent would never stop it: gateways that began there would stay. So a Go gateway that learns of the statement tries one other edge of its list, once.
+That costs each gateway one more handshake after a salvage, which is resumed if the edge is a new one. Trying every edge would multiply the reconnect storm by the length of the list.
+
+## What went wrong on the way
+
+- The change added about 1,190 lines to the product and removed 920. The review had expected to save 1,000: it had not counted `restore finish`, or the second remedy.
+- With `status` no longer telling the cluster of gateways that old releases had issued, `status --wait` said that all was well while their commands could be released. It now fails, and names the command.
+- A consumer's further connections were made without the client's knowledge of statements, and their handshakes panicked.
+- The simulator's edges had always pinged with commit number 0, so no seed had ever tried an edge's proof, or shown that a power cut gives none.
