@@ -66,7 +66,7 @@ func (o *oracle) checkRefusal(e vsr.Entry, wr *write, deadline, reason uint64) {
 	var caused bool
 	switch reason {
 	case wire.RefusedLate:
-		caused = deadline != 0 && deadline < e.Clock
+		caused = deadline != 0 && deadline < e.Clock && (deadline <= wire.Overdue || wire.Milliseconds(deadline) >= o.jumpedTo)
 		o.w.count("write: refused as late", 1)
 	case wire.RefusedTimeUnknown:
 		caused = deadline != 0 && o.lostCounts > 0

@@ -27,6 +27,23 @@ func TestDeadlineCountsTheTimeWithoutAQuorum(t *testing.T) {
 	})
 }
 
+// Had the primary logged the command, the cold start would have to commit it.
+func TestADeadlineHoldsThoughAPrimaryWithoutAQuorumLosesPower(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.expect(w.runs(time.Second), "a command ran before")
+		each(cast[1:], func(m *machine) { m.crash(true) })()
+		w.runFor(20 * ms)
+		late := w.valve(time.Second)
+		w.runFor(50 * ms)
+		cast[0].crash(true)
+		w.runFor(3 * time.Second)
+		each(cast, (*machine).start)()
+		w.until("the command was answered", func() bool { return late.told })
+		w.expect(late.not, "it did not run")
+	})
+}
+
 // A primary whose peers have all died must not be left with its own clock.
 func TestOneWrongClockDoesNotSetTheLogsTime(t *testing.T) {
 	t.Parallel()

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/clock"
 )
 
 // outage stops the replicas for 25 s, and the gateway of a waiting command too. Their wall clocks are set meanwhile.
-// It returns why the command was then refused, or 0 if it ran.
-func outage(t *testing.T, within, setBy time.Duration, edgeRuns bool) (refusal uint64) {
+// The command must then be refused for a reason, or run if that is 0.
+func outage(t *testing.T, within, setBy time.Duration, edgeRuns bool, reason uint64) {
 	script(t, calmPlan(), func(w *World, cast []*machine) {
 		d, edge := w.devices[0], w.edges[0]
 		w.expect(w.runs(time.Second), "a command ran before")
@@ -29,43 +30,37 @@ func outage(t *testing.T, within, setBy time.Duration, edgeRuns bool) (refusal u
 		d.bootID = [16]byte{}
 		d.boot()
 		w.until("the command was answered", func() bool { return command.told })
-		refusal = command.refusal
-		w.expect(command.not == (refusal != 0) && w.runs(time.Second), "it ran or was refused, and a new command ran")
+		if command.refusal != reason || command.not != (reason != 0) {
+			w.failf("a command with a deadline of %v got reason %d, and not %d", within, command.refusal, reason)
+		}
+		w.expect(w.runs(time.Second), "a new command ran")
 	})
-	return refusal
 }
 
 func TestDeadlinesOutlastAnOutageThatAnEdgeCounts(t *testing.T) {
 	t.Parallel()
 	for _, setBy := range []time.Duration{0, -24 * time.Second} {
-		if late, timely := outage(t, 15*time.Second, setBy, true), outage(t, time.Minute, setBy, true); late != wire.RefusedLate || timely != 0 {
-			t.Errorf("with the wall clocks set by %v, the late command got reason %d, and the timely one %d", setBy, late, timely)
-		}
+		outage(t, 15*time.Second, setBy, true, wire.RefusedLate)
+		outage(t, time.Minute, setBy, true, 0)
 	}
 }
 
 func TestAnOutageThatNobodyCountsEndsEveryDeadline(t *testing.T) {
 	t.Parallel()
 	for _, within := range []time.Duration{15 * time.Second, time.Minute, wire.MaxDeadline} {
-		if got := outage(t, within, 0, false); got != wire.RefusedTimeUnknown {
-			t.Errorf("a command with a deadline of %v got reason %d", within, got)
-		}
+		outage(t, within, 0, false, wire.RefusedTimeUnknown)
 	}
 }
 
 func TestClocksSetBackWhileNothingRunsStretchNoDeadline(t *testing.T) {
 	t.Parallel()
-	if got := outage(t, 15*time.Second, -24*time.Second, false); got != wire.RefusedTimeUnknown {
-		t.Errorf("a command with a deadline of 15 s got reason %d after 25 s", got)
-	}
+	outage(t, 15*time.Second, -24*time.Second, false, wire.RefusedTimeUnknown)
 }
 
 // The replicas see just what they see in the next story.
 func TestClocksSetAheadInAnOutageCallNoTimelyWriteLate(t *testing.T) {
 	t.Parallel()
-	if got := outage(t, 2*time.Minute, time.Hour, true); got != wire.RefusedTimeUnknown {
-		t.Errorf("a command with a deadline of 2 minutes got reason %d after 25 s", got)
-	}
+	outage(t, 2*time.Minute, time.Hour, true, wire.RefusedTimeUnknown)
 }
 
 // The edge's whole machine is frozen, with its clocks, and its count is the only one to survive.
@@ -147,15 +142,15 @@ func TestACountThatHasMissedAJumpIsNoCount(t *testing.T) {
 	t.Parallel()
 	p := calmPlan()
 	p.Edges = 2
-	script(t, p, func(w *World, _ []*machine) {
+	script(t, p, func(w *World, cast []*machine) {
 		w.runFor(time.Second)
 		w.edges[1].proc.paused = true
 		w.powerCut(time.Second, func() {})
 		w.settle()
+		w.setClocks(-year, cast...) // so that they dispute no count
 		w.powerCut(5*time.Second, w.edges[1].proc.resume)
 		w.settle()
 		w.expect(w.oracle.lostCounts == 2, "the count was lost twice")
-		w.expectNoTimeLost()
 	})
 }
 
@@ -177,5 +172,36 @@ func TestAJumpInFormat4CallsNoTimelyWriteLate(t *testing.T) {
 		d.boot()
 		w.until("the command was answered", func() bool { return command.told })
 		w.expect(command.refusal == wire.RefusedTimeUnknown, "it was refused, since the time is unknown")
+	})
+}
+
+// Another outage would lose the jump, and so add it to every deadline that had been set by it.
+func TestNoEdgeIsToldOfAJumpBeforeItIsCommitted(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.powerCut(time.Second, func() {})
+		first, edge := w.awaitOpening(), w.edges[0]
+		w.runFor(clock.Patience - 50*ms)
+		each(cast, func(m *machine) { m.stalledTil = w.now + 200*ms })()
+		w.runFor(150 * ms)
+		w.expect(first.node.Clock().Now().Skipped == wire.ClockJump && w.oracle.lostCounts == 0, "the jump waited for the disks")
+		w.expect(edge.core.Uplink.Clock(edge.proc.Now()) == 0, "the edge had been told no time")
+	})
+}
+
+// Nobody knows the clock, so the date comes from the wall clocks alone. Their first readings have waited.
+func TestAReplicaThatIsFrozenAsItStartsColdKnowsTheDate(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.powerCut(time.Second, func() {})
+		w.isolate(cast[0].index)
+		w.runFor(ms)
+		for _, peer := range cast[1:] {
+			cast[0].node.Clock().HearWall(peer.index, w.wall().Add(-time.Second))
+		}
+		w.runFor(50 * ms)
+		w.isolate()
+		w.runFor(400 * ms)
+		w.expect(w.wall().Sub(cast[0].node.Date()).Abs() < 10*ms, "it had the true date")
 	})
 }

@@ -22,6 +22,7 @@ type clockHistory struct {
 	longestJump time.Duration
 
 	lastClock, lastExpiry time.Duration // of the last committed entry
+	jumpedTo              time.Duration // the clock after its last jump in format 5
 	lostCounts            int           // committed entries in which the clock has jumped
 	// blindGain is what those may have added to the expiry clock, whose primaries had not read every wall clock.
 	blindGain time.Duration
@@ -66,6 +67,9 @@ func (o *oracle) checkClocks(e vsr.Entry) {
 	}
 	if o.lastClock != 0 && now-o.lastClock >= wire.ClockJump {
 		o.lostCounts++
+		if wire.Format(e.Format) >= wire.Format5 && e.Kind == vsr.KindBatch {
+			o.jumpedTo = now
+		}
 		w.count("the count of the clock was lost", 1)
 		if made := o.made[e.Sum]; made == nil || bits.OnesCount(o.heardWalls[made.by]) < w.plan.Replicas-1 {
 			o.blindGain += o.fastest

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 const year = 365 * 24 * time.Hour
@@ -244,6 +245,7 @@ func TestLeadThatIsUndoneAtOnceMisdatesNoRecord(t *testing.T) {
 	script(t, p, func(w *World, cast []*machine) {
 		w.setClocks(-time.Hour, cast...)
 		w.until("the date followed", func() bool { return cast[0].node.DateStatus().Step != 0 })
+		cast[0].lanes[vsr.LaneApply].work.put(cast[0].process, 300*ms, func() {}) // so that the entry is not applied meanwhile
 		w.runFor(ms)
 		w.setClocks(0, cast...)
 		for _, m := range cast[1:] {
