@@ -72,8 +72,12 @@ type agreement struct {
 	agreeing bool   // that accepts every loss so far
 }
 
-// sent follows a fetch on the main connection.
-func (a *agreement) sent(m *wire.Fetch) { a.fetch, a.agreeing = m.ID, m.AcceptsAll() }
+// sent follows a fetch on the main connection. One with a limit only asks whether a restore has lost the open.
+func (a *agreement) sent(m *wire.Fetch) {
+	if m.Limit == 0 {
+		a.fetch, a.agreeing = m.ID, m.AcceptsAll()
+	}
+}
 
 // heard follows a frame on a follower's main connection.
 func (f *follower) heard(frame wire.Frame) {

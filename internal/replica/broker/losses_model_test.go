@@ -123,6 +123,7 @@ func TestAReaderPassesJustTheLossesThatItHasAccepted(t *testing.T) {
 		m := lossModel{primary: releasingPrimary(), Rand: rand.New(rand.NewPCG(seed, 0)), t: t, paths: paths}
 		m.head.Format = uint8(wire.Format5)
 		m.put(t, "other")
+		m.release.silences.shift = uint(seed%2) * maxShift // as on a busy cluster, which remembers few gaps between records
 		for step := range 300 {
 			if m.change(); m.IntN(15) == 0 {
 				m.readers = append(m.readers, &modelReader{prefix: m.pick(modelPrefixes[1:])})

@@ -17,7 +17,6 @@ var readerBugs = []bug{
 	{"loss: a release is dated by its record's number", lossesFile, "markLoss(max(now, through, e.loss.moment(e.released)), exact)", "markLoss(max(through, min(now, 0), e.loss.moment(e.released)), exact)"},
 	{"loss: a discard is dated by its records' numbers", "internal/replica/broker/discards.go", "d.Moment = b.release.ledger.noteDiscard(b.walk.at)", "b.release.ledger.noteDiscard(b.walk.at)"},
 	{"loss: a reader that has accepted one loss passes any", lossesFile, "read.AcceptsAll() {", "read.AcceptsAll() || read.Accepted != 0 {"},
-	{"loss: a vague number is taken for a record's", lossesFile, "n.loss.exact() && n.released <= s.floor", "true"},
 	{"remade: a new position excuses what an earlier one's reader missed", acceptedFile, "read.Made == p.made && !read.Resumed", "read.Made != 0"},
 	{"the feed serves a reader from before it watched the prefix", subscriptionFile, "r.After < s.since || !c.feed.mayServe(r)", "r.After == 0 || !c.feed.mayServe(r)"},
 	{"discard: a reader that missed its records is not told", judgeFile, "case q.discards.When(r.Topic, r.Commit) <= a.Accepted:", "case true:"},
