@@ -20,7 +20,6 @@ type restoring struct {
 	staggered bool // one restored replica starts before the last of the old ones has stopped
 	absent    bool // one is left out, and returns on its own disk, which it must keep
 	copied    bool // files are copied, so the replicas can tell; otherwise whole machines are put back
-	replaced  bool // the copies may end in entries that the lost history replaced
 
 	retention bool // the log is trimmed beyond the fork before that
 	again     bool // and there is a second cold start

@@ -48,8 +48,8 @@ func (w *World) confirmUntil(done func() bool) {
 }
 
 // requireStop waits until the group has started, and requires that it then stops if its log has skipped a number that an edge had heard.
-// If a replica can be spared, the primary may be restarted meanwhile.
-func (w *World) requireStop(heard wire.Commit, spare bool) {
+// If no replica is absent, the power is cut meanwhile.
+func (w *World) requireStop(heard wire.Commit, complete bool) {
 	var skips wire.Skips
 	w.await(healLimit, func() string {
 		m := w.primary()
@@ -72,13 +72,13 @@ func (w *World) requireStop(heard wire.Commit, spare bool) {
 		return ""
 	}
 	w.await(healLimit, serving)
-	if spare && w.chance(0.5) { // the stop outlasts the edge that caused it
+	if complete { // the stop outlasts the edges and the replicas that knew its cause
 		w.runFor(time.Second)
 		for _, e := range w.edges {
 			e.crash()
 			e.start()
 		}
-		w.bounce(w.primary(), func(*machine) {})
+		w.crashAll()
 	}
 	if w.runFor(3 * time.Second); serving() != "" {
 		w.failf("%s", serving())
