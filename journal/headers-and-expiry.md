@@ -63,3 +63,22 @@ the second for a repeat would lose it in silence. The cost is that a caller who 
 The expiry stays outside, since a client restates it from each new reading.
 
 Headers count towards the payload's limit. A limit of their own on top would have raised the largest frame, which edges of 0.4.0 and firmware have built in.
+
+## What a plain record pays
+
+No bytes, and no allocations in the broker's benchmarks. The structures that hold a decoded write and record have grown. The best of 25 short runs on a busy machine, alternating with 0.4.0, in nanoseconds:
+
+| | 0.4.0 | now |
+|---|---|---|
+| decode a submit of 16 writes | 210 | 198 |
+| pack it | 171 | 179 |
+| unpack it | 193 | 198 |
+| encode and decode one record | 32 | 27 |
+
+`BenchmarkRead/all` took 59 to 76 ms against 54 to 59 ms, but with a load average of 80 and with other changes to the read path in the same build. That needs a quiet machine to settle.
+
+## What the checks found
+
+The first stories caught 9 of 13 planted bugs. Three needed new stories: a listener whose edge has sent no barrier for seconds, an edge that freezes with a barrier under way, and a
+reboot after the two clocks have parted. The fourth did not compile. Writing the oracle for finality showed that an edge which froze during its second barrier could call a command expired early without a bound.
+It now gives up after 2 s whatever has arrived.

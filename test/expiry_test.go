@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -128,7 +129,7 @@ func TestHeadersAndExpiriesGoFromEveryWriterToEveryReader(t *testing.T) {
 	c.expectRead(valve.listen(),
 		byGo+"[] expired", byGo+"[go valid]", byPublish+"[] expired", byPublish+"[publish 1h]", byWeb+"[] expired", "[https valid]")
 
-	office := c.expectBody(c.issue("office", pki.RoleConsumer), http.MethodGet, "records?prefix="+commandPrefix, "",
+	office := c.expectBody(c.issue("office", pki.RoleConsumer), http.MethodGet, "records?cursor=0&prefix="+commandPrefix, "",
 		`"headers":[{"name":"by","value_base64":"/wA="}],"expires":"2020-01-01T00:00:00.000Z","expired":true,"payload":"aHR0cHMgc3RhbGU="`)
 	if lines := c.command(argv("consume --json " + commandPrefix)); lines != office {
 		t.Errorf("consume gives\n%sand HTTPS\n%s", lines, office)
@@ -256,5 +257,27 @@ func TestHeadersAndExpiriesBesideVersion040(t *testing.T) {
 	run(today, append(argv("credential issue valve --role gateway --topics reports/ --follow "+commandPrefix), "--out", file)...)
 	if office, valve := run(old.binary, "consume", commandPrefix), run(old.binary, "consume", commandPrefix, "--credential", file); office != "stale\nvalid\n" || valve != "valid\n" {
 		t.Errorf("a consumer of version 0.4.0 got %q, and a gateway %q", office, valve)
+	}
+}
+
+func TestALineExpiresInTheOutboxOfPublish(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	valve, outbox := c.valve(), filepath.Join(t.TempDir(), "outbox")
+	_, control := c.issueByCommand("control --role gateway --topics commands/")
+	publish := func(line string, flags ...string) *piped {
+		return c.pipe(append([]string{"publish", commandPrefix + "7", "--credential", control, "--outbox", outbox}, flags...)...).send(line).end()
+	}
+	c.must(c.Edges[0].Kill())
+	publish("stale\n", "--expires", "300ms", "--header", "n=1", "--timeout", "500ms").exits(1)
+	publish("valid\n", "--expires", "1h", "--header", "n=2", "--timeout", "500ms").exits(1)
+	c.must(c.Edges[0].Start())
+	c.ready()
+	publish("").exits(0)
+	c.expectRead(valve.listen(), `n="1" [] expired`, `n="2" [valid]`)
+
+	listen := []string{"consume", commandPrefix, "--credential", valve.file, "--name", "commands", "--exec", "sed 's/^/ran /'"}
+	c.pipe(listen...).end().exits(0, "ran valid\n", "and is left out")
+	if out := c.command(listen); out != "" {
+		t.Errorf("its position has passed both, and it was then given %q", out)
 	}
 }
