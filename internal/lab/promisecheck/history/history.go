@@ -160,8 +160,10 @@ type Reply struct {
 
 // The causes of a refusal, which its reply gives as the offset.
 const (
-	NoRight = 1
-	TooLate = 3
+	NoRight     = 1
+	TooLate     = 3
+	TimeUnknown = 4
+	TooSlow     = 5
 )
 
 // Ran reports whether the reply says that the write took effect.

@@ -15,6 +15,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/promisecheck/history"
@@ -70,6 +71,8 @@ type httpAnswer struct {
 	RefusedRequests []uint64 `json:"refused_requests"`
 	Digest, Cursor  string
 	Late            bool
+	Error           string
+	TimeUnknown     bool    `json:"time_unknown"`
 	LastTag         *uint64 `json:"last_tag"`
 	LastTagCommit   uint64  `json:"last_tag_commit"`
 	Replies         []struct{ Request, Commit, Offset uint64 }
@@ -145,6 +148,10 @@ func (got httpAnswer) offset() uint64 {
 	switch {
 	case got.Late:
 		return history.TooLate
+	case got.TimeUnknown:
+		return history.TimeUnknown
+	case got.Result == "refused" && strings.HasPrefix(got.Error, "commits are slow"):
+		return history.TooSlow
 	case got.Result == "refused":
 		return history.NoRight
 	}

@@ -108,6 +108,9 @@ var format2Doctorings = []doctoring{
 	{"a lost write is not reported", Outbox, func(s *story) { s.Damages = s.Damages[:2] }},
 	{"a write runs late", Deadlines, func(s *story) { s.Records[7].Time = 10_101 }},
 	{"a write is refused early", Deadlines, func(s *story) { s.call("late").Writes[0].Deadline = 11_000 }},
+	{"the time is unknown without an outage", Deadlines, func(s *story) {
+		s.reply("late").Offset, s.Faults = history.TimeUnknown, []history.Fault{{Name: "pause"}}
+	}},
 	{"a write without a deadline is late", Deadlines, func(s *story) { s.Outcomes[2].Late = true }},
 	{"a late write runs after all", NeverRan, func(s *story) { s.append(record(61, 51, 3, "yielder", "late")) }},
 	{"a record loses its tag", Tags, func(s *story) { s.Records[3].Tag = 0 }},

@@ -45,6 +45,18 @@ func (c *checker) checkRefusal(credential string, w history.Write, cause uint64,
 		c.require(Deadlines, w.Deadline != 0 && w.Deadline < c.Header.Clock(at)+c.slack(), "%s at %d, but its deadline is %d", what, c.Header.Clock(at), w.Deadline)
 		return
 	}
+	if cause == history.TimeUnknown {
+		c.Seen["write refused since the time is unknown"]++
+		// A record of somebody else's cluster has no faults.
+		lost := len(c.Faults) == 0 || slices.ContainsFunc(c.Faults, func(f history.Fault) bool { return f.Outage[1] != 0 && f.From < at })
+		c.require(Deadlines, w.Deadline != 0 && lost, "%s since the time is unknown, but it has no deadline, or some replica has always run", what)
+		return
+	}
+	if cause == history.TooSlow {
+		c.Seen["write refused since commits are slow"]++
+		c.require(Deadlines, w.Deadline != 0, "%s for lack of time, but it has no deadline", what)
+		return
+	}
 	c.require(Rights, w.Forbidden && cause == history.NoRight, "%s, but %q is allowed, or the cause is wrong", what, w.Topic)
 	if slices.Contains(c.Header.Reissued, credential) {
 		c.Checked[NoWider]++
