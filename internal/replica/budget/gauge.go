@@ -160,7 +160,8 @@ func (g *Gauge) BackupRoom() vsr.Room {
 	case !g.checked:
 		room.Space = reserve/16 - (g.Used - g.usedAsked) // a guess, until the file system answers
 	case g.measured():
-		room.Left, room.Space, room.Margin = min(room.Left, free-reserve/2), free, reserve/remediesPart
+		room.Left, room.Margin = min(room.Left, free-reserve/2), reserve/remediesPart
+		room.Space = free - min(growth, room.Margin/2)
 	}
 	return room
 }

@@ -21,7 +21,8 @@ func (s *Store) MakeRoom(budget, wantFree int64) error {
 		usage := s.Usage()
 		var surplus spare
 		s.mu.Lock()
-		s.lean = free < wantFree || (keptCheckpoints+1)*s.current().size > budget/leanShare
+		size := s.current().size
+		s.lean = free < wantFree || s.scratchSize == 0 && usage.Used()+size > budget || (keptCheckpoints+1)*size > budget/leanShare
 		if len(s.spares) > 0 && (free < wantFree || usage.Used()+usage.Spare > budget) {
 			surplus, s.spares = s.spares[0], s.spares[1:]
 		}

@@ -7,7 +7,7 @@ func SegmentSizeFor(budget int64) int64 { return min(max(budget/32, 64<<10), Def
 // Usage is the size of the folder's files, in bytes.
 type Usage struct {
 	Log         int64 // entries and their frames
-	Checkpoints int64 // the last two, and the file that the next will overwrite
+	Checkpoints int64 // the last two, the file that the next will overwrite, and what that one is known to lack
 	Spare       int64 // files, and ends of files, that hold nothing: the log grows into them first
 }
 
@@ -18,7 +18,7 @@ func (u Usage) Used() int64 { return u.Log + u.Checkpoints }
 func (s *Store) Usage() Usage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	u := Usage{Log: s.logBytes(), Checkpoints: s.scratchSize, Spare: s.spareBytes()}
+	u := Usage{Log: s.logBytes(), Checkpoints: s.scratchSize + s.checkpointDebt(), Spare: s.spareBytes()}
 	for _, seg := range s.segments {
 		u.Spare += seg.size - seg.end
 	}

@@ -14,15 +14,13 @@ const (
 	neededTimeouts = 4
 	// A checkpoint is not asked for again for so many timeouts, or far more if one came and the floor stays.
 	roomTimeouts, sameFloorTimeouts = 2 * freshTimeouts, 200
-	// A new entry of up to remedyBytes may be what frees space, and may fit in a file that exists. It is always tried.
-	remedyBytes = 1 << 10
 )
 
 // Room says how many more bytes a disk may hold.
 type Room struct {
 	Left  int64 // while commits do not need it
-	Space int64 // what its file system has free
-	// Margin is the part of Space that catching up leaves, for the checkpoint that trimming needs.
+	Space int64 // what it has space for on its file system, and still for the checkpoint that trimming needs
+	// Margin is the part of Space that catching up leaves, for the entries that free space.
 	Margin int64
 }
 
@@ -80,11 +78,8 @@ func (r *Replica) outOfSpace() bool { return r.backup.wants > 0 && !r.room.fits(
 // hasRoomFor reports whether this backup may add an entry to its log, and notes what it wants if not.
 func (r *Replica) hasRoomFor(e *Entry) bool {
 	b := &r.backup
-	switch b.wants = int64(e.Size()); {
-	case e.Op <= b.commit:
+	if b.wants = int64(e.Size()); e.Op <= b.commit {
 		b.wants += r.room.Margin
-	case b.wants <= remedyBytes:
-		b.wants = 0
 	}
 	if r.waitsForRoom() {
 		return false

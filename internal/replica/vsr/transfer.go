@@ -231,5 +231,6 @@ func (r *Replica) installed() {
 	r.saver.current, r.saver.previous, r.saver.owed = at.Op, at.Op, 0
 	r.counts.Transfers++
 	r.repair.history, r.room.came = true, true
+	r.room.Space = min(r.room.Space, 0) // until SetRoom has counted this checkpoint, and the next
 	r.replaceState(at, install)
 }
