@@ -250,6 +250,8 @@ func TestAnMQTTSessionDoesNotExpireWhileItsConsumersAllowanceIsUsedUp(t *testing
 	l.useReserve(routineShare)
 	l.useConsumersAllowance()
 	expect(t, "its return", follower{name: "dashboard"}.connectMQTT(l), wire.RetryLater)
-	l.pass(2 * time.Minute)
+	for end := l.now + 2*time.Minute; l.now < end; l.pass(time.Second) {
+		l.useConsumersAllowance()
+	}
 	expect(t, "the positions of it and of billing", l.primary().machine.broker.Stats().Consumers, 2)
 }

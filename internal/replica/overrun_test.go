@@ -224,7 +224,8 @@ func TestADiskThatIsLeftFullDoesNotGrow(t *testing.T) {
 				}
 				return l.node.Status().DiskUsed - before
 			}
-			growth() // uses up what may be spent at once
+			growth() // uses up the allowance, and the renewals that come soon
+			l.pass(settleTime)
 			expect(t, "its growth in the next 100 s", growth(), 0)
 		})
 	}
@@ -313,6 +314,7 @@ func TestCommitsThatFreeNothingStopAtAnAllowanceAndKeepNobodyFromOpening(t *test
 	b, billing := newBystander(t)
 	before := b.node.Status().DiskUsed
 	b.creep()
+	b.creepFor(2 * settleTime) // its first renewals come soon
 	expect(t, "commits after the allowance", b.creepFor(2*settleTime), 0)
 	if grown := b.node.Status().DiskUsed - before; grown > reserve(tinyBudget)/16 {
 		t.Fatalf("they took %d bytes", grown)

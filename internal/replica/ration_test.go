@@ -300,7 +300,7 @@ func TestAReaderWithoutAPositionCanBeginOnAFullDisk(t *testing.T) {
 	l.useConsumersAllowance()
 	last := follower{name: "last", prefix: "kept/"}
 	expect(t, "one after too many others", last.do(l, wire.PositionOpen, 0), wire.RetryLater)
-	l.pass(5 * time.Minute)
+	l.pass(settleTime)
 	expect(t, "the same, after a pause", last.do(l, wire.PositionOpen, 0), wire.OK)
 }
 

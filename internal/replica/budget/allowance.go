@@ -8,10 +8,13 @@ import (
 )
 
 const (
-	// firstPause follows an allowance that is used up. Each later pause is twice as long, so a reader that
-	// restarts without end takes a dozen allowances in a week, and one that has been mended waits no longer than it was broken.
-	firstPause   = 5 * time.Minute
-	maxDoublings = 16
+	// firstPause follows an allowance that is used up, and each later pause is four times as long. So a reader that restarts
+	// without end gets ten renewals in a week, and one that has been mended waits at most three times as long as it was broken.
+	firstPause = 2 * time.Second
+	maxPauses  = 10
+	// A renewal is the allowance over renewalPart, but at least leastAllowance, which is a few commands.
+	renewalPart    = 8
+	leastAllowance = 1 << 10
 	// maxAllowances bounds the credentials that are remembered. The one that has been silent longest starts afresh.
 	maxAllowances = 1 << 16
 )
@@ -30,8 +33,11 @@ func (a *allowance) spend(now time.Duration, bytes, size int64) bool {
 	if !a.has(now) {
 		return false
 	}
-	if a.spent += bytes; a.spent >= size {
-		a.spent, a.renews, a.pauses = 0, now+firstPause<<a.pauses, min(a.pauses+1, maxDoublings)
+	if a.pauses > 0 {
+		size /= renewalPart
+	}
+	if a.spent += bytes; a.spent >= max(size, leastAllowance) {
+		a.spent, a.renews, a.pauses = 0, now+firstPause<<(2*a.pauses), min(a.pauses+1, maxPauses)
 	}
 	return true
 }

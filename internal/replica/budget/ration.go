@@ -116,5 +116,5 @@ func allowanceSize(reserve int64, gateway bool) int64 {
 	if gateway {
 		most = 4 << 10
 	}
-	return min(most, max(reserve/32, 1<<10))
+	return min(most, reserve/32)
 }

@@ -34,9 +34,6 @@ func (s *Store) prepareLog(entries []vsr.Entry) (fresh bool, err error) {
 		if err := s.allocate(size); !vfs.IsNoSpace(err) || s.reserve.isEmpty() {
 			return false, unlessNoSpace(err)
 		}
-		if err := w.file.Truncate(w.size); err != nil { // gives back what is allocated beyond its end
-			return false, err
-		}
 	}
 	if err := s.startSegment(w, s.recycled(size)); err != nil {
 		return false, err

@@ -114,11 +114,15 @@ func (s *Store) closeSegment(w *segmentWriter) error {
 	if w.seg == nil {
 		return nil
 	}
+	var err error
+	if w.seg.allocated > w.size && s.failure() == nil {
+		err = w.file.Truncate(w.size) // gives back what is allocated beyond its end
+	}
 	s.mu.Lock()
 	w.seg.busy, w.seg.allocated = false, 0
 	s.mu.Unlock()
 	w.seg = nil
-	return w.file.Close()
+	return errors.Join(err, w.file.Close())
 }
 
 // Trim implements vsr.Disk. It drops whole segments, oldest first. They need
