@@ -56,8 +56,9 @@ type Router struct {
 	dialer    dialer
 	datagrams datagrams
 
-	stallAt time.Duration // when to give up an edge that answers no request, or Never
-	stalls  uint8
+	stallAt     time.Duration // when to give up an edge that answers no request, or Never
+	awaitedFrom time.Duration // when stallAt was set
+	stalls      uint8
 
 	corrected bool // see Correct
 }
@@ -137,7 +138,7 @@ func (r *Router) Sent(now time.Duration, size, writes, inFlight int) {
 	r.need.Bytes = inFlight
 	if r.stallAt == Never {
 		stall := doubled(leastStall, r.stalls)
-		r.stallAt = now + stall + r.jitter(stall)
+		r.stallAt, r.awaitedFrom = now+stall+r.jitter(stall), now
 	}
 	r.countRun(now, writes)
 	if r.path.Datagram {

@@ -85,7 +85,8 @@ func (r *Router) heardStream(now time.Duration, reply Reply, sentAt time.Duratio
 	if reply != Pong {
 		return
 	}
-	if s.uploading() { // no answer is due before the edge has the whole window
+	// No answer is due before the edge has the whole window. Uploading a repeat of it is no progress.
+	if s.uploading() && s.uploadedAt <= r.awaitedFrom {
 		r.stallAt = max(r.stallAt, now+leastStall)
 	}
 	d.silences = min(d.silences, 1)
