@@ -38,3 +38,4 @@ Its subscriber now moves among five overlapping filters, and is sometimes issued
 - Changes of subscriptions ran one after another, behind a message that was waiting for room. So the SUBSCRIBE whose reading would have made room never began, and after eight the edge stopped reading PUBACKs. A change now begins when it arrives.
 - For the same reason an UNSUBSCRIBE could not delete the session's position that filled the disk. The connection now deletes it first.
 - The first rule retired a position only once the other had caught up. But a full disk logs an advance only of the position that holds the log. Being ahead is now enough.
+- CONNECTs that a later one had overtaken were logged, and used up the allowance that a full disk gives the reader that holds it. They are now refused without the log.

@@ -79,8 +79,11 @@ func listConsumers(ctx context.Context, op *operator, _ []string) error {
 		tableRow(w, op.heading("CONSUMER", "PREFIX", "OWNER", "POSITION", "LAG", "LAG SIZE", "LAST MOVED", "")...)
 		for _, c := range consumers {
 			var note string
-			if c.Truncated {
+			switch {
+			case c.Truncated:
 				note = "retention dropped records that it had not read"
+			case c.Filter != "":
+				note = "only " + quote(c.Filter)
 			}
 			tableRow(w, c.row(strings.TrimSpace(quote(c.Name)+" "+c.Share), quote(c.Prefix), quote(c.Owner), c.Position, c.Lag,
 				config.Size(c.LagBytes).Rounded(), fromMillis(c.IdleMS).Round(time.Second).String()+" ago", note)...)

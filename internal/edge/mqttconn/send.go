@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -66,9 +67,6 @@ func (c *Conn) sendInOrder() (left wire.Commit) {
 }
 
 func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
-	if !c.checked(s.ticket) {
-		return
-	}
 	var r wire.Record
 	for room := c.sendRoom(); len(s.records) > 0; {
 		rest, err := r.NextStamped(s.records)
@@ -81,7 +79,7 @@ func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
 		case r.Commit > through:
 			return
 		case !c.isFor(s, &r), c.share(s, &r), r.Withheld():
-		case room <= 0 && c.needsAck(s, &r):
+		case !c.checked(s.ticket), room <= 0 && c.needsAck(s, &r):
 			return
 		case !c.sendRecord(s, &r, left):
 			c.miss(s, fmt.Sprintf("record %d is larger than the client's maximum packet size", r.Commit))
@@ -161,12 +159,15 @@ func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (
 	if c.needsAck(s, r) {
 		m.ID = c.newID(r.Commit)
 	}
-	// The record matters more than the commit number and word of a gap, so those are left out if they do not fit.
-	var room [96]byte
+	// The record matters more than its identity and word of a gap, so those are left out if they do not fit.
+	var room [128]byte
 	var plain, numbered, all mqtt.PropertyList
 	if c.writer.Version == mqtt.V5 {
 		plain = propertiesOf(room[:0], r, left, escaped)
 		numbered = appendOwn(plain, commitProperty, strconv.FormatUint(uint64(r.Commit), 10))
+		if s.at.View != 0 { // an answer's records are all of one view
+			numbered = appendOwn(numbered, viewProperty, string(cursor.AppendView(nil, s.at.View)))
+		}
 	}
 	if all = numbered; s.gap.open {
 		all = appendOwn(numbered, releasedProperty, "true")

@@ -108,6 +108,14 @@ func TestWhatAnEarlierConnectionMayHaveSentHasDUP(t *testing.T) {
 	}
 }
 
+func TestAMessageHasItsRecordsWholeIdentity(t *testing.T) {
+	r := listeningRig(t, 1, 10)
+	r.deliverTo(1, wire.Delivery{View: 0xabc}, record(11, "own/a"))
+	if got := describe(r.got[0].Properties); got != `[harrowgate-commit="11" harrowgate-view="0000000000000abc"]` {
+		t.Errorf("it has %s", got)
+	}
+}
+
 func TestATopicThatMQTTCannotCarryIsEscaped(t *testing.T) {
 	r := listeningRig(t, 1, 10)
 	r.deliver(wire.Delivery{Result: wire.OK}, "own/a+b#", "own/\u0096", "own/\ufffe", "own/50%é")

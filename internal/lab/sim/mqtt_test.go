@@ -29,3 +29,26 @@ func TestAStalledMQTTMessageOutlastsItsSession(t *testing.T) {
 		w.expect(stalled.done && c.stored == 1, "the stalled connection was refused")
 	})
 }
+
+// The gateway's first message finds no room, and its changes of subscription come after that.
+func TestAnMQTTGatewayWithANewFilterFreesTheDiskThatItsOldOneHasFilled(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Gateways, p.DiskBudget, p.SegmentSize = 8, 96<<10, 1024
+	script(t, p, func(w *World, _ []*machine) {
+		w.addMQTTClient()
+		c := w.addMQTTClient()
+		c.becomeSubscriber()
+		c.tellOfHold()
+		c.link = w.dialMQTT(c)
+		w.writeStrays()
+		w.put()
+		w.runFor(3 * time.Second)
+		c.closed()
+		w.fillReserve()
+		c.setFilters([]string{"a/#"})
+		c.publish()
+		w.heal()
+		w.self.every(100*ms, c.tick)
+	})
+}

@@ -58,6 +58,7 @@ type mqttMessage struct {
 	sent, stored int
 	tagged       bool
 	properties   mqtt.PropertyList // that are to be stored
+	lasts        time.Duration     // its Message Expiry Interval, if it has one
 }
 
 const mqttClientID = "device"
@@ -82,7 +83,7 @@ func (w *World) startMQTT() {
 func (w *World) addMQTTClient() *mqttClient {
 	c := &mqttClient{w: w, Codec: mqttclient.Codec{Version: mqtt.V5}, identity: edge.Identity{Name: fmt.Sprint("mqtt", len(w.mqtt)), Role: edge.Gateway}, qos: 2}
 	c.records, c.filters = map[wire.Commit]*mqttMessage{}, []string{"a/+"}
-	c.device = &device{cred: &credential{name: c.identity.Name}}
+	c.device = &device{w: w, cred: &credential{name: c.identity.Name}}
 	c.template = w.oracle.newWrite(c.device, "a/0")
 	w.mqtt = append(w.mqtt, c)
 	return c
@@ -129,6 +130,10 @@ func (c *mqttClient) publish() {
 	if m.tagged = c.tags && c.w.plan.UpgradeBy == 0; m.tagged {
 		m.properties = mqttclient.Codec{}.WithUser("number", strconv.Itoa(m.number)).With(mqtt.Field{ID: mqtt.CorrelationData, Value: []byte{0, byte(m.number)}}).Properties
 	}
+	// Only listeners and the MQTT subscriber expect to lack a record that has expired.
+	if m.tagged && c.w.expiries.dice != nil && !slices.ContainsFunc(c.w.consumers, func(f *follower) bool { return f.identity.Role == edge.Gateway }) {
+		m.lasts = pick(c.w.expiries.dice, 0, time.Second, 2*time.Second, longLife)
+	}
 	c.messages, c.outstanding = append(c.messages, m), append(c.outstanding, m)
 	if c.open {
 		c.send(m)
@@ -148,6 +153,9 @@ func (c *mqttClient) send(m *mqttMessage) {
 	codec := mqttclient.Codec{Version: c.Version, Properties: m.properties}
 	if m.tagged {
 		codec = codec.WithUser("harrowgate-tag", strconv.Itoa(m.number+1))
+	}
+	if m.lasts != 0 {
+		codec = codec.With(mqtt.Field{ID: mqtt.MessageExpiry, Number: uint32(m.lasts / time.Second)})
 	}
 	packet := codec.Publish(nil, c.qos, m.id, "a/0", payload)
 	if m.sent > 1 && !c.omitsDUP {

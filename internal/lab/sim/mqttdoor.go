@@ -174,6 +174,7 @@ func (l *mqttLink) perform(now time.Duration, effects *mqttconn.Effects) {
 		}
 	}
 	if packets := effects.Write; len(packets) > 0 {
+		l.client.checkHandedOver(packets)
 		l.toClient(func() { l.client.receive(packets) })
 	}
 	if effects.HangUp {

@@ -51,6 +51,9 @@ func (c *mqttClient) checkStored(wr *write) {
 	}
 	m := c.messages[binary.LittleEndian.Uint32(wr.Payload[4:])]
 	m.stored, c.records[wr.commit] = m.stored+1, m
+	if m.lasts != 0 {
+		c.device.expireIn(wr, m.lasts) // the edge had it by now
+	}
 	if m.stored > m.sent || (c.qos == 2 || m.tagged) && m.stored > 1 {
 		c.w.failf("message %d of %s is stored again as record %d", m.number, c.identity.Name, wr.commit)
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/proto/mqtt"
@@ -84,16 +85,59 @@ func (c *mqttClient) subscribe() {
 	}
 }
 
-// take checks a message against its record, which it finds by the commit number.
+// recordOf finds the record of a message by its commit number.
+func (c *mqttClient) recordOf(p *mqttclient.Packet) *write {
+	value, _ := p.Properties.User("harrowgate-commit")
+	commit, _ := strconv.ParseUint(string(value), 10, 64)
+	found := c.w.oracle.between([]byte(p.Topic), wire.Commit(commit-1), wire.Commit(commit))
+	if len(found) != 1 || !bytes.Equal(found[0].Payload, p.Payload) {
+		c.w.failf("%s was sent a record %d that did not take effect", c.identity.Name, commit)
+	}
+	return found[0]
+}
+
+// checkHandedOver requires that packets which an edge is writing have no expired record, and say which records will expire.
+func (c *mqttClient) checkHandedOver(packets []byte) {
+	w := c.w
+	for p, rest, whole := c.Next(packets); whole; p, rest, whole = c.Next(rest) {
+		if p.Type != mqtt.Publish {
+			continue
+		}
+		wr, says := c.recordOf(&p), time.Duration(0)
+		for f := range p.Properties.All() {
+			if f.ID == mqtt.MessageExpiry {
+				says = time.Duration(f.Number) * time.Second
+			}
+		}
+		life := w.expiries.lives[wr]
+		if (life != nil) != (says != 0) {
+			w.failf("%s is told that record %d lasts for %v, and its life is %+v", c.identity.Name, wr.commit, says, life)
+		}
+		if life == nil {
+			continue
+		}
+		w.count("mqtt: handed over in time", 1)
+		if left := life.ends + w.oracle.mayOutlive(wr) - w.now; left < 0 || says > max(left, time.Second) {
+			w.failf("%s is sent record %d to last for %v, and it has %v left", c.identity.Name, wr.commit, says, left)
+		}
+	}
+}
+
+// mayHaveExpired reports whether an edge may withhold a record. Only wall clocks that are ahead in a total outage can move the cluster's time by hours.
+func (o *oracle) mayHaveExpired(wr *write) bool {
+	life := o.w.expiries.lives[wr]
+	if life == nil {
+		return false
+	}
+	trusted := o.lostCounts == 0 || !o.stepped && o.blindGain == 0
+	return !trusted || min(life.ends, wire.Milliseconds(life.logged)-epoch)-o.w.now <= 2*time.Hour
+}
+
+// take checks a message that has arrived.
 func (c *mqttClient) take(p *mqttclient.Packet) {
 	w, name := c.w, c.identity.Name
-	value, _ := p.Properties.User("harrowgate-commit")
-	number, _ := strconv.ParseUint(string(value), 10, 64)
-	commit := wire.Commit(number)
-	found := w.oracle.between([]byte(p.Topic), commit-1, commit)
+	commit := c.recordOf(p).commit
 	switch {
-	case len(found) != 1 || !bytes.Equal(found[0].Payload, p.Payload):
-		w.failf("%s was sent a record %d that did not take effect", name, commit)
 	case c.gotHere[commit]:
 		w.failf("%s was sent record %d twice on one connection", name, commit)
 	case c.got[commit] && !p.Dup:
@@ -111,15 +155,23 @@ func (c *mqttClient) take(p *mqttclient.Packet) {
 	c.link.send(c.Ack(nil, mqtt.PubAck, p.ID))
 }
 
-// finishMQTT requires that the subscriber has every record that it was owed, and then ends the clients.
+// finishMQTT requires that the subscriber gets every record that it is owed, without standing still, and then ends the clients.
+// It has two round trips for each record where other readers have one, since its edge checks the session before it sends an answer on.
 func (w *World) finishMQTT() {
-	w.await(w.readLimit(), func() string {
+	var awaited *write
+	since := w.now
+	w.await(2*w.readLimit()-comebackLimit, func() string {
 		for _, c := range w.mqtt {
-			for _, filter := range c.filters {
-				if wr := c.missed(filter, 0, w.oracle.lastRecord()); wr != nil && c.got != nil {
-					return fmt.Sprintf("%s has not been sent record %d", c.identity.Name, wr.commit)
-				}
+			wr := c.firstMissed()
+			switch {
+			case wr == nil:
+				continue
+			case wr != awaited:
+				awaited, since = wr, w.now
+			case w.now-since > comebackLimit:
+				w.failf("%s has waited %v for record %d", c.identity.Name, w.now-since, wr.commit)
 			}
+			return fmt.Sprintf("%s has not been sent record %d", c.identity.Name, wr.commit)
 		}
 		return ""
 	})
@@ -129,10 +181,20 @@ func (w *World) finishMQTT() {
 	}
 }
 
+// firstMissed returns the oldest record that a subscriber lacks, if there is one.
+func (c *mqttClient) firstMissed() (first *write) {
+	for _, filter := range c.filters {
+		if wr := c.missed(filter, 0, c.w.oracle.lastRecord()); wr != nil && c.got != nil && (first == nil || wr.commit < first.commit) {
+			first = wr
+		}
+	}
+	return first
+}
+
 // missed returns a record of a filter that a subscriber lacks and the cluster had no right to release, if there is one.
 func (c *mqttClient) missed(filter string, after, through wire.Commit) *write {
 	for _, wr := range c.w.oracle.between([]byte(mqttPrefix), after, through) {
-		if matches(filter, wr.Topic) && !c.got[wr.commit] && !wr.read {
+		if matches(filter, wr.Topic) && !c.got[wr.commit] && !wr.read && !c.w.oracle.mayHaveExpired(wr) {
 			return wr
 		}
 	}

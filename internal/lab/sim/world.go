@@ -88,7 +88,7 @@ func run(seed uint64, trace io.Writer, moved bool) Result {
 	w.guard(func() {
 		w.logf("plan %+v", w.plan)
 		w.start()
-		if seed%3 == 1 && w.mqttClients == 0 && !grouped {
+		if seed%3 == 1 && !grouped {
 			w.addExpiries(seed)
 		}
 		if moved {

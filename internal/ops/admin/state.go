@@ -81,6 +81,7 @@ type Consumer struct {
 	Name     string `json:"name"`
 	Share    string `json:"share,omitempty"` // I/N, if the name is divided
 	Prefix   string `json:"prefix"`
+	Filter   string `json:"filter,omitempty"` // of an MQTT subscription that reads only some topics of the prefix
 	Position uint64 `json:"position"`
 	Lag      uint64 `json:"lag"` // commit numbers from Position to the newest record of any topic; 0 if its prefix has nothing unread
 

@@ -89,8 +89,10 @@ func (b *Broker) appraiseSubmit(near int64) Appraisal {
 		if used, leased := b.table.LeaseUsed(w.command.Key, id); leased && used >= b.limits.Lease/3 {
 			a.Waning = id
 		}
-	case len(s.Writes) == 0 && (!b.table.Frozen() || !wire.IsMQTTCheck(s.MQTT)):
-		return b.appraiseReader(near)
+	case len(s.Writes) == 0:
+		if _, known := b.settleMQTT(); !known {
+			return b.appraiseReader(near)
+		}
 	}
 	return a
 }

@@ -54,11 +54,16 @@ func (b *Broker) mqttSubmit(out *[]byte) {
 	}
 }
 
+// settleMQTT returns the result of such a submit, if that is known without the log.
+func (b *Broker) settleMQTT() (_ wire.Result, known bool) {
+	return b.mqtt.Peek(mqttHost{b}, mqttsessions.Request{Command: &b.walk.command, Submit: &b.walk.submit})
+}
+
 // peekMQTT answers such a submit without the log.
 func (b *Broker) peekMQTT(dst []byte) []byte {
 	w := b.walk
-	if result, known := b.mqtt.Peek(mqttHost{b}, mqttsessions.Request{Command: &w.command, Submit: &w.submit}); known {
-		return (&wire.Answer{Result: result, Session: w.submit.Session, Commit: b.commit}).Append(dst)
+	if result, known := b.settleMQTT(); known {
+		return (&wire.Answer{Result: result, Session: w.submit.Session, Nonce: w.submit.Nonce, Commit: b.commit}).Append(dst)
 	}
 	return answer.Later(dst, &w.command.Key, &w.submit, b.commit)
 }

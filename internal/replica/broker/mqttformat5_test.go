@@ -123,3 +123,16 @@ func TestAnMQTTClientThatKeepsForgettingItsIDsIsNamed(t *testing.T) {
 		t.Error("it is still named after a clean start")
 	}
 }
+
+func TestAnMQTTConnectThatHasBeenOvertakenNeedsNoLog(t *testing.T) {
+	p := mqttPrimary5()
+	overtaken := p.dial(t, "gateway", persistent)
+	granted := p.dial(t, "gateway", persistent).log(wire.Registered)
+	for e, useless := range map[*mqttEdge]bool{overtaken: true, granted: false, p.dial(t, "gateway", persistent): false} {
+		command := e.connect.Append(nil)
+		var a wire.Answer
+		if err := a.Decode(wire.Frame(p.Peek(nil, command)).Body()); err != nil || (a.Result == wire.Stale) != useless || (p.Appraise(command, 0)[0].Use == NoUse) != useless {
+			t.Errorf("a CONNECT that is useless (%t) is answered %v and appraised as %+v", useless, a.Result, p.Appraise(command, 0))
+		}
+	}
+}

@@ -21,15 +21,20 @@ func (r *run) check() (wire.Result, flat.Ref) {
 	return wire.OK, 0
 }
 
-// Peek answers a check on a full disk without the log, since the reading that waits
-// for it may be what frees space. It reports false for any other submit, which must wait.
+// Peek answers a submit without the log, or reports false if it must wait. It answers a CONNECT that a later one has
+// overtaken, which would waste a full disk's reserve. On a full disk it answers a check, since the reading that waits for that may free space.
 func (t *Table) Peek(host Host, request Request) (wire.Result, bool) {
 	r := t.begin(host, request)
-	if !r.DiskFull || r.Submit.Session > wire.SessionID(r.Commit) || t.command.Decode(r.Submit) != nil || !t.command.Checks {
-		return 0, false
+	switch {
+	case r.Submit.Session > wire.SessionID(r.Commit) || t.command.DecodeIn(r.Format, r.Submit) != nil:
+	case r.Submit.Session == 0:
+		own, _, _, _ := r.findSeats(t.command.Client)
+		return wire.Stale, own != 0 && t.table.At(own).nonce != r.Submit.Nonce && wire.SessionID(r.Submit.Since) < t.table.At(own).connection
+	case r.DiskFull && t.command.Checks:
+		result, _ := r.check()
+		return result, true
 	}
-	result, _ := r.check()
-	return result, true
+	return 0, false
 }
 
 // refuseOusted answers the command of a connection that has lost its session. If that command

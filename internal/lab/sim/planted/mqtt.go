@@ -48,6 +48,9 @@ var mqttBugs = []bug{
 	{"mqtt: a low tag is taken for a repeat", "internal/replica/mqttsessions/tags.go", "case found && t.recent[i] == m:", "case m.tag != 0 && i < len(t.recent):"},
 	{
 		"mqtt: on a full disk a SUBSCRIBE waits for an earlier one", "internal/edge/mqttconn/subscribe.go",
-		"if c.session != 0 && ch.reasons == nil {", "if c.session != 0 && ch.reasons == nil && (ch == c.changes[0] || !c.messagesPutOff()) {",
+		"if c.session != 0 && ch.reasons == nil {", "if c.session != 0 && ch.reasons == nil && ch == c.changes[0] {",
 	},
+	{"mqtt: a record does not age while it waits at the edge", mqttSend, "r.Age(c.now - s.askedAt)", "r.Age(0)"},
+	{"mqtt: the notice of an expired record is published", mqttSend, ", r.Withheld():", ":"},
+	{"mqtt: a message's expiry is not stored", "internal/edge/mqttconn/properties.go", "m.Expiry = max(1, ", "_ = max(1, "},
 }
