@@ -32,9 +32,24 @@ None of the other options was built. They were rejected by the reasoning above.
 - A removed edge is revoked for all time. A later revocation of it would then have changed nothing, and left the ticket keys with a thief. So that case still ends the keys.
 - A group that is put back may run on certificates that it had since replaced. If the others handed those revocations back, it would shut its own replicas out.
 
+## The audit trail
+
+An operator's change was only in the log file of the primary of the moment. Its record had to resist discards, have a size limit of its own, and hold no log.
+
+| option | |
+|---|---|
+| An ordinary topic, with exceptions | Not built. Release, discards, retention, kept records and the ledger of losses would each need a case for it, and unread audit records would use the room that is meant for unread readings. |
+| **Records in the replicated state, served through the ordinary read** | Chosen. One branch where a query begins, and one that keeps such a reader off the edge's feed. Cursors, named positions and every door work unchanged. A full trail adds 4 MiB to each checkpoint. |
+| A size that operators can set | Not built. Lowering it would be a discard. |
+
+Lists of more than 100 names are cut to three, or rotating ten million gateways would write 500 MB of audit records. An operator can still push old records out by making some 15,000 changes, each of which is recorded.
+The first version also recorded the empty change with which `status --wait` tries the disks. The process test showed that.
+
 ## Wrong guesses
 
 - The simulator seemed to run two groups already. Its seeds never told the groups of each other, so none of the rules about groups was in force there. With the rules on, two of its clients proved to be impossible in such a cluster: a gateway and an MQTT subscriber that follow a prefix which is not one of commands. Those seeds now leave them out.
+- `restore finish` seemed to commit the folder's revocations by itself. For a group with nothing to finish it had relied on the repair at the end of each command, and a test of holds failed once that was deleted.
+- Two seeds with several groups stopped on a full disk, and that looked like too many records that nobody reads. Counting them showed otherwise: workers of a share could not open their positions on the full disk.
 - A list of ids beside the list of edges in `cluster.toml` would have caught every hand edit. But the drill's reference tells people to list only one edge in a copy of the file, so the name went into each edge's own table.
 
 ## Not in the directory
