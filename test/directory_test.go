@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
@@ -159,4 +160,16 @@ func TestNoLimitChangesWhileTheFirstGroupIsDown(t *testing.T) {
 	if s := c.primaryOf(1); s.Limits.Sessions == 77 {
 		t.Error("group 1 has the new limit")
 	}
+}
+
+func TestAChangeThatIsOnItsWayIsNoDifferenceBetweenGroups(t *testing.T) {
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	for sessions := 70; sessions < 75; sessions++ { // as by another operator's command, which has yet to reach group 1
+		_, err := c.Admin.Commit(c.ctx(), admin.Change{Configure: &admin.Configure{Sessions: &sessions}})
+		c.must(err)
+		c.command(argv("limits"), fmt.Sprint(sessions))
+	}
+	_, err := c.Groups[1].Commit(c.ctx(), admin.Change{Configure: &admin.Configure{Sessions: new(9)}}) // as by release 0.4.0
+	c.must(err)
+	c.commandFails(argv("limits --timeout 1h"), "differ")
 }

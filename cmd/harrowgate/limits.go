@@ -133,7 +133,7 @@ func (op *operator) configure(ctx context.Context, change admin.Configure) ([]ad
 			return nil, err
 		}
 	}
-	return eachGroup(op, func(op *operator) (admin.Status, error) { return op.client.Primary(ctx) })
+	return op.groups.Primaries(ctx)
 }
 
 // checkAlike finds a limit that a salvage has raised in one group, or a change from before format 5 that reached only some.

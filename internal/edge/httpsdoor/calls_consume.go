@@ -260,6 +260,9 @@ func (l *listing) refuse(m *refusalError) {
 		r.Shared, r.Error, r.Cursor = m.Floor, cursor.Lost(from, m.Floor), resume.With(m.group, m.Place()).String()
 	case wire.Forbidden:
 		r.Error = fmt.Sprintf("%q may read only the prefixes %q", l.identity.Name, l.identity.Readable())
+		if len(l.identity.Readable()) == 0 {
+			r.Error = fmt.Sprintf("%q has the right to every topic, which does not include %q; issue it with that prefix", l.identity.Name, wire.AuditPrefix)
+		}
 	default:
 		r.Error = positionErrors[m.Result]
 	}

@@ -199,3 +199,32 @@ func (gs Groups) UseEdges(cluster config.Cluster) {
 		}
 	}
 }
+
+// Primaries returns the status of each group's primary. If their limits differ because a change is on its way
+// from one to another, it waits for that to arrive, for as long as ctx lets it.
+func (gs Groups) Primaries(ctx context.Context) (primaries []Status, _ error) {
+	var before [][]directory.Fact
+	for {
+		latest, err := AskGroups(gs, func(c *Client) (Status, error) { return c.Primary(ctx) })
+		if err != nil && (primaries == nil || ctx.Err() == nil) {
+			return nil, err
+		} else if err != nil {
+			return primaries, nil
+		}
+		primaries = latest
+		differs := func(s Status) bool { return s.Limits != latest[0].Limits || s.Retention != latest[0].Retention }
+		if !slices.ContainsFunc(latest, differs) {
+			return latest, nil
+		}
+		after, err := AskGroups(gs, func(c *Client) ([]directory.Fact, error) {
+			d, err := c.Directory(ctx)
+			return d.Facts, err
+		})
+		// If all had the same facts both before and after they were asked, the difference is there to stay.
+		moving := func(facts []directory.Fact) bool { return !slices.Equal(facts, after[0]) }
+		if err == nil && before != nil && !slices.ContainsFunc(slices.Concat(before, after), moving) || !pause(ctx) {
+			return latest, nil
+		}
+		before = after
+	}
+}
