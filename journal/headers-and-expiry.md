@@ -75,7 +75,8 @@ No bytes, and no allocations in the broker's benchmarks. The structures that hol
 | unpack it | 193 | 198 |
 | encode and decode one record | 32 | 27 |
 
-`BenchmarkRead/all` took 59 to 76 ms against 54 to 59 ms, but with a load average of 80 and with other changes to the read path in the same build. That needs a quiet machine to settle.
+That missed a cost. In `BenchmarkRead`, best of 24, reading every record took 45.5 ms against 40.3, and 100 topics 29.0 against 26.2. A profile pointed to the copy of the larger
+write in `Submit.Decode`. Filled in place, the best of 36 were 40.6 against 41.7, and 27.1 against 25.9. The machine's load average was over 100, and the build had other changes to the read path.
 
 ## What the checks found
 

@@ -217,7 +217,10 @@ func (s *Submit) Decode(body []byte) error {
 		return fmt.Errorf("%w: %d writes in one submit, and the limit is %d", ErrMalformed, count, MaxWindow)
 	}
 	for range count {
-		w, size := Write{Checksum: c.U64()}, c.U32()
+		s.Writes = append(s.Writes, Write{}) // filled in place, which spares a copy
+		w := &s.Writes[len(s.Writes)-1]
+		w.Checksum = c.U64()
+		size := c.U32()
 		if size>>writeShift&writeTag != 0 {
 			w.Tag = c.U64()
 		}
@@ -232,7 +235,6 @@ func (s *Submit) Decode(body []byte) error {
 			return fmt.Errorf("%w: a payload of %d bytes, and the limit is %d", ErrTooLarge, size, MaxPayload)
 		}
 		w.Topic, w.Payload = c.Text(), c.Bytes(int(size))
-		s.Writes = append(s.Writes, w)
 	}
 	if err := c.Finish("submit"); err != nil {
 		return err
