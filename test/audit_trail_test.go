@@ -80,7 +80,7 @@ func TestAWaitingReaderGetsEachGroupsAuditRecord(t *testing.T) {
 	c.must(err)
 	reader, err := client.NewConsumer(client.ConsumerConfig{Edges: c.Gateways(), Credential: credential, Prefix: wire.AuditPrefix, AllGroups: true})
 	c.must(err)
-	defer reader.Close()
+	defer func() { c.must(reader.Close()) }()
 	for _, name := range []string{"first", "second"} {
 		c.command(argv("credential revoke --allow-unknown " + name))
 		for seen := 0; seen < 2; {
