@@ -124,7 +124,9 @@ class Consumer:
         """Raise the named position to a cursor, or on one group a commit number. It is safe to repeat.
 
         One of several groups may have stopped, so it waits only two seconds for each. The consumer goes
-        on trying any that has not answered, and flush waits for that.
+        on trying any that has not answered, and flush waits for that. A full disk may decline a cursor
+        that would free too little: the consumer offers it again as it reads on, and flush and close wait
+        for it. A commit number is always stored before this returns.
         """
         until = _deadline(timeout)
         if not isinstance(through, str):
@@ -136,7 +138,8 @@ class Consumer:
             source = self._source
             if isinstance(source, Reader):
                 # A cursor of several groups only serves to find out whether there are several.
-                source.commit(places[0] if len(places) == 1 else Place(), cluster, until)
+                optional = isinstance(through, str) and len(places) == 1
+                source.commit(places[0] if len(places) == 1 else Place(), cluster, until, optional=optional)
             count = 1 if isinstance(source, Reader) else len(source)
             if len(places) != count:
                 kind = GroupsError if isinstance(through, int) else OtherClusterError
@@ -149,8 +152,7 @@ class Consumer:
 
     def flush(self, timeout: float | None = 30) -> None:
         """Wait until every group has stored the last cursor that was committed."""
-        if isinstance(self._source, Merge):
-            self._source.flush(_deadline(timeout))
+        self._source.flush(_deadline(timeout))
 
     def delete_position(self, timeout: float | None = 30) -> None:
         """Remove the named position, with all its shares. It then holds back retention no more."""
@@ -159,8 +161,15 @@ class Consumer:
         self._discovering(lambda: self._source.delete_position(until))
 
     def close(self) -> None:
-        """Disconnect. The next call connects again."""
-        self._source.close()
+        """Disconnect. The next call connects again.
+
+        It first waits two seconds for a commit that a full disk has declined, and then raises TimeoutError.
+        """
+        try:
+            if isinstance(self._source, Reader):
+                self._source.flush(_deadline(2))
+        finally:
+            self._source.close()
 
     def _require_name(self) -> None:
         if not self._terms.name:

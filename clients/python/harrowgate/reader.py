@@ -6,6 +6,7 @@ import random
 import ssl
 import struct
 import threading
+import time
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime, timedelta
 from typing import Any, NamedTuple, Self
@@ -28,7 +29,7 @@ from .clock import real_time_after
 from .readlink import Question, ReadLink, RetryError, frame_of
 
 _POSITION, _POSITIONED, _FETCH, _DELIVERY = 10, 11, 24, 25
-_OPEN, _ADVANCE, _DELETE, _SETTLE, _OPEN_LATE = 1, 2, 3, 4, 5
+_OPEN, _ADVANCE, _DELETE, _SETTLE, _OPEN_LATE, _ADVANCE_OPTIONAL = 1, 2, 3, 4, 5, 6
 _CAUGHT_UP, _RELEASED, _ONWARD, _FOREIGN, _HAS_TAIL = 1, 8, 16, 32, 64
 _EARLIER, _SURE = 1, 2  # In a Delivery's tail. A Positioned has _EVERYWHERE and _SURE.
 _EVERYWHERE = 1
@@ -36,7 +37,8 @@ _SAYS_MADE, _RESUMED, _FETCH_HAS_PLACE, _POSITION_HAS_PLACE = 4, 8, 16, 128
 _MAX_GIVEN = 16
 _MADE_WHENEVER, _MADE_TO_OUTBID = 2**64 - 1, 2**64 - 2
 _OK, _RETRY_LATER, _INVALID = wire.Result.OK, wire.Result.RETRY_LATER, wire.Result.INVALID
-_TRUNCATED, _FORBIDDEN, _NOT_FOUND, _FENCED = 14, 15, 16, 17
+_TRUNCATED, _FORBIDDEN, _NOT_FOUND, _FENCED, _DEFERRED = 14, 15, 16, 17, 18
+_OFFER_EVERY = 1.0  # Seconds between the offers of a commit that a full disk has declined.
 _POSITIONED_BODY = struct.Struct("<QBQQBQQQQ")  # An answer may end early, and the rest is then 0.
 _DELIVERY_TAIL = struct.Struct("<QQB")
 _FETCH_BODY = struct.Struct("<QQQQqIIIIBBB")
@@ -119,6 +121,8 @@ class Reader:
         self._witness, self._witnessed = Place(), False
         self._lost = 0  # A number of a lost history, until an open has succeeded: see _reopens.
         self._opens = 0
+        self.kept: Place | None = None  # The highest commit that a full disk has declined.
+        self._offered = 0.0  # When that was last offered.
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
         self._at_end = self._ever_caught_up = self._matched = self._onward = False
         self._asked_again = False  # See _fetch.
@@ -141,6 +145,8 @@ class Reader:
     def next(self, until: float) -> Batch:
         while True:
             self._open(until)
+            if self.kept and time.monotonic() >= self._offered + _OFFER_EVERY:
+                self._advance(self.kept, until, optional=True)
             opens = self._opens
             try:
                 if (batch := self._reads.insist(self._fetch, until)) is not None:
@@ -153,8 +159,11 @@ class Reader:
         """Have the next fetch answered without waiting for a record."""
         self._at_end = False
 
-    def commit(self, through: Place, cluster: str, until: float) -> None:
-        """Raise the named position to a place in a cluster, or with "" in any."""
+    def commit(self, through: Place, cluster: str, until: float, *, optional: bool = False) -> None:
+        """Raise the named position to a place in a cluster, or with "" in any.
+
+        A full disk may decline an optional commit. The reader then keeps it, and offers it as it reads on.
+        """
         if not through.view and not through.accepted:  # So that it is refused if its history has been lost.
             through = next((p for p in self._given if p.after >= through.after), through).at(through.after)
         if 0 < self._passed_over <= through.after:
@@ -168,17 +177,23 @@ class Reader:
                 f"the cursor is of cluster {cluster}, and this is {self._changes.cluster}"
             )
         try:
-            self._advance(through, until)
+            self._advance(through, until, optional=optional)
         except OtherClusterError:
             # To commit records that the cluster has lost leaves nothing to do. The reading learns of it.
             if self._pinned or through.after > max(self.place.after, self._lost_through):
                 raise
+
+    def flush(self, until: float) -> None:
+        """Wait until the commit that a full disk has declined is stored."""
+        if self.kept:
+            self._advance(self.kept, until, optional=False)
 
     def settle(self, until: float) -> None:
         """Tell the group that every group has the named position."""
         self._operate(_SETTLE, Place(), until)
 
     def delete_position(self, until: float) -> None:
+        self.kept = None
         # The first only asks when it was made, so that no late copy can delete one that is made later.
         if made := self._operate(_DELETE, Place(1), until).place.after:
             self._operate(_DELETE, Place(made), until)
@@ -187,14 +202,22 @@ class Reader:
         for link in self.links:
             link.close()
 
-    def _advance(self, through: Place, until: float) -> None:
-        opens = self._opens
+    def _advance(self, through: Place, until: float, *, optional: bool) -> None:
+        # The view in the answer to its open has shown that the cluster is in format 5.
+        operation = _ADVANCE_OPTIONAL if optional and self._witness.view else _ADVANCE
+        opens, kept = self._opens, self.kept
         try:
-            self._operate(_ADVANCE, through, until)
-        except (FencedError, _DeletedError):
-            if not self._reopens(self._changes, opens, until):
-                raise
-            self._operate(_ADVANCE, through, until)
+            try:
+                answer = self._operate(operation, through, until)
+            except (FencedError, _DeletedError):
+                if not self._reopens(self._changes, opens, until):
+                    raise
+                answer = self._operate(operation, through, until)
+        except ReadError:
+            self.kept = None  # No repeat would be stored either.
+            raise
+        if kept is None or through.after >= kept.after:
+            self.kept, self._offered = through if answer.result == _DEFERRED else None, time.monotonic()
 
     def _reopens(self, link: ReadLink, opens: int, until: float) -> bool:
         """Open the position again if a restore has lost its open, and say whether there has been another.
@@ -257,7 +280,8 @@ class Reader:
                 self.rival = answer.made
             if answer.result == _INVALID and answer.answered.view:
                 raise HistoryError(place.after, answer.place)
-            _check(answer.result, f"position {self._name!r}", sure=bool(answer.flags & _SURE))
+            if answer.result != _DEFERRED:
+                _check(answer.result, f"position {self._name!r}", sure=bool(answer.flags & _SURE))
             return frame
 
         with self._changing:
