@@ -53,6 +53,7 @@ linters:
             - "**/internal/replica/logread/*.go"
             - "**/internal/replica/views/*.go"
             - "**/internal/replica/fetches/*.go"
+            - "**/internal/replica/budget/*.go"
             - "**/internal/proto/seal/*.go"
             - "**/internal/gateway/*.go"
             - "**/internal/gateway/consumer/*.go"

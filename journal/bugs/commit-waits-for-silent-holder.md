@@ -1,4 +1,4 @@
-# On a full disk a consumer's commit waits for another consumer that is silent (partly open)
+# On a full disk a consumer's commit waits for another consumer that is silent
 
 **Found by** the simulator: `harrowgate-sim -moves -replay 386000936` at 2d24f66, seed 280161131 at 3c489f64, and later seed 215 of `TestSeeds`.
 
@@ -10,8 +10,6 @@
 
 The allowance up to 85% alone cured seeds 215 and 386000936, but not 280161131. The holder was left as it is: it cannot tell a lost fetch from a lack of records without more traffic while idle, and it may as well be stopped.
 
-**What is open.** Once the allowance is used up, these commits get about one in 7 s between them, in no order, and beyond 85% none. Each takes space and frees none, so they cannot all be logged on a disk of bounded size.
+**Second fix.** Once that allowance was used up, such commits waited. Now one that passes the last record of its prefix needs no allowance of its own, and a client that keeps its highest commit reads on meanwhile. See [owning the reserve](../owning-the-reserve.md), which also replaced the turns.
 
-**Test.** In `internal/replica`: `TestAConsumerCommitsOnAFullDiskWhileTheOneThatHoldsTheLogIsSilent`, and the three `TestCommitsThatFreeNothing…` for the bounds. `TestAConsumerThatCommitsOftenDoesNotWaitForTheOneThatHoldsTheLog` is expected to fail.
-
-**Cost.** Up to 64 KiB of the reserve at once (a thirty-second of a small one, and at least 1 KiB), and 20 bytes a second up to 85%. Priority writes and gateways' reads have that much less. Beyond 85%, as much again at once for each primary, which can take the log past its budget.
+**Test.** In `internal/replica`: `TestAConsumerThatCommitsOftenDoesNotWaitForTheOneThatHoldsTheLog`, and the three `TestCommitsThatFreeNothing…` for the bounds.

@@ -1,4 +1,4 @@
-# Open: copies misjudge the last space on a crowded file system
+# Copies misjudged the last space on a crowded file system
 
 **Found by** an independent tester (a model).
 
@@ -10,9 +10,8 @@
 **Cause.** The primary does not know how much it must copy before a segment is freed, so it stops at a [fixed share of the reserve](kept-copies-filled-backups-file-systems.md).
 The second cause is from reading the code: `usedWhenLow` is only in memory. A restarted replica takes earlier copies for another program's files, and offers half of what is left again.
 
-**Fix.** None was tried. Without the stop, copies take the space that a remedy needs. Without the offer of a half, a few unread records stop writes on a file system that has hardly any space.
-A fix needs to know beforehand whether the copies would free a segment, or to keep `usedWhenLow` on a disk that is nearly full.
+**Fix.** The reserve is [allocated](../owning-the-reserve.md), so copies have seven eighths of it whatever another program leaves. They stop at a fixed share, and `usedWhenLow` is gone.
 
-**Test.** `TestCopiesThatWouldJustFitAreMade` and `TestCopiesLeaveSpaceForARemedyAfterRestarts` (`internal/replica`) are expected to fail.
+**Test.** `TestCopiesThatWouldJustFitAreMade` and `TestCopiesLeaveSpaceForARemedyAfterRestarts` (`internal/replica`).
 
-**Cost.** In the first case writes wait for a reader or an operator. In the second, somebody must free space.
+**Cost.** Copies that need more than that still stop short, and writes then wait for a reader or an operator.

@@ -10,9 +10,6 @@
 
 **Test.** `TestAConsumerThatCommitsEachSmallRecordDrainsAFullDisk` (`internal/replica`). `TestCommitsThatTakeMoreThanTheyFreeLeaveRoomForRemedies` used to hold the log to its budget on an unbounded file system, which only the stall achieved. It now runs on bounded ones, and the old assertion is the first test below.
 
-**Cost, and what is open.** A commit must be durable before it is answered, takes about 150 bytes, and cannot be trimmed before the unread records ahead of it. So with smaller records the log must grow before it shrinks, and no rationing both drains it and keeps to the budget. That takes positions that are stored outside the log, or a log that can be trimmed in the middle, and neither was attempted. Copying the unread records past the commits would do too, but it rewrites the whole log for each few hundredths of the budget that it wins. Two tests are expected to fail:
+**Second fix.** A commit takes about 150 bytes, and cannot be trimmed before the unread records ahead of it, so that first fix took the log past its budget. Now a client may mark its commits as optional, and the primary [defers those that free too little](../owning-the-reserve.md): both `TestCommitsOfSmallRecords…` tests.
 
-- `TestCommitsOfSmallRecordsKeepTheLogWithinItsBudget`: the log passes the budget until the backlog is read, as in the last release. It [leaves every file system room for a remedy](small-commits-fill-backups.md).
-- `TestCommitsOfSmallRecordsDrainAFullFileSystem`: where the file system is the limit, the consumer still falls to one commit in 7 s. Committing less often or freeing space ends that.
-
-No format change.
+**Cost.** A program that waits for each commit (Go's `Commit`, HTTPS, an older client) still takes the log past the budget while the file systems have room, and has only its allowance where they have none.

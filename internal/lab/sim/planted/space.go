@@ -1,0 +1,20 @@
+package main
+
+var spaceBugs = []bug{
+	{
+		"space: an edge that is cut off makes up answers", "internal/edge/leaving.go",
+		"	return outlook == uplink.AsGood\n", "	return outlook != 0\n",
+	},
+	{
+		"space: the reserve is only free space", "internal/replica/store/reserve.go",
+		"f.Allocate(p.size)", "f.Allocate(0)",
+	},
+	{
+		"space: a remedy is refused like any other change", "internal/replica/budget/ration.go",
+		"!s.reaches(operatorsShare) || broker.IsRemedy(commands)", "!s.Full",
+	},
+	{
+		"space: nothing is copied for a backup with a smaller budget", "internal/replica/keeper.go",
+		"&& state.Bytes < backup/2", "&& state.Bytes < backup*0",
+	},
+}
