@@ -24,9 +24,17 @@ Only `salvage` takes a log back. It logs that, so the state is told and guesses 
 | Renumber them, as before | It stops a reader from [skipping records](bugs/salvage-committed-a-replaced-tail.md), but changes the identity of records in almost every salvage of a disk that stopped under load. |
 | **Keep them byte for byte, and doubt bare numbers among them** | Chosen. A cursor has its view's id, which tells the two histories apart exactly. |
 
-A device keeps the last command of each recent view. One case is left. A deposed primary holds a command that no other replica got, its sender repeats it, and the device runs the repeat.
-If that primary's disk is salvaged, the device has seen no other command of its view, and the first copy has the higher number, then `--deliver-commands` runs it again.
-Comparing the records' times would catch that, and was rejected: after clocks are set back it would refuse every new command. Session and request numbers do not help, since the registration may be among the same entries.
+The first design had a device keep only the last command of each recent view, and took the remaining case for rare. An independent tester (a model) made it happen to 8 valves of 8.
+A deposed primary alone holds a command, its sender's repeat gets a lower number in the next view, and the device runs that. The salvaged first copy then looks new, unless the device has had another command in its view.
+
+| option | why not, or why |
+|---|---|
+| Compare the records' times | After clocks are set back it would refuse every new command. |
+| Compare session and request numbers | The registration may be among the dropped entries too, as it is for a sender with one command. |
+| Never deliver those last commands | They have usually been acknowledged, and most devices have run nothing since. |
+| **The edge marks them with the last shared number** | Chosen. A device whose last command is not above it cannot have run the repeat. The mark is a header, so no frame changes and every door carries it. |
+
+A device that knows no headers can still run such a command twice, if the operator chooses to deliver.
 
 ### Stopping on old disks
 

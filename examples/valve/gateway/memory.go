@@ -17,6 +17,8 @@ type memory struct {
 	Views   []view `json:"views,omitempty"`
 	// Before is the commit number through which the commands' views are not known.
 	Before uint64 `json:"before,omitempty"`
+	// Trusted is the last client.Record.Uncertain number of a command that has run.
+	Trusted uint64 `json:"trusted,omitempty"`
 }
 
 type view struct {
@@ -29,8 +31,8 @@ type verdict int
 const (
 	isNew verdict = iota
 	isRepeat
-	// isOvertaken: it has not run here, though a later command has. Its sender was never told that it
-	// was stored, and may have sent it again, so to run it now could run it twice or undo the later one.
+	// isOvertaken: the cluster that this gateway last heard had dropped it, and a later command has run.
+	// That may have been its sender's repeat, so to run it now could run it twice, or undo the later one.
 	isOvertaken
 )
 
@@ -41,7 +43,12 @@ func (m *memory) judge(command *client.Record) verdict {
 		return isRepeat
 	case at >= 0 && command.Commit <= m.Views[at].Last:
 		return isRepeat
-	case earlier || at >= 0 && at < len(m.Views)-1:
+	case earlier:
+		return isOvertaken
+	}
+	// A last command that is after the shared part, and not of this one's view, is of a branch that lacked this one.
+	inLastView := at >= 0 && at == len(m.Views)-1
+	if shared, uncertain := command.Uncertain(); uncertain && m.Command > shared && !inLastView && m.Trusted != shared {
 		return isOvertaken
 	}
 	return isNew
@@ -61,6 +68,9 @@ func (m *memory) add(command *client.Record) {
 			m.Before, m.Views = m.Views[0].Last, m.Views[1:]
 		}
 		m.Views = append(m.Views, view{command.View, command.Commit})
+	}
+	if shared, uncertain := command.Uncertain(); uncertain {
+		m.Trusted = shared
 	}
 	m.Command = command.Commit
 }

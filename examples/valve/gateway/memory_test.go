@@ -1,35 +1,52 @@
 package main
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"corvale.example/harrowgate/client"
 )
 
-func TestAMemoryTellsARepeatFromAnotherCommandOfTheSameNumber(t *testing.T) {
-	const deposed, next, restored = 0xa, 0xb, 0xc
-	m := memory{Command: 5} // as an older gateway has saved it
-	for _, step := range []struct {
-		view, commit uint64
-		want         verdict
-	}{
-		{deposed, 5, isRepeat},
-		{deposed, 10, isNew},
-		{next, 20, isNew},
-		// The cluster goes back to the deposed primary's disk.
-		{deposed, 4, isRepeat},
-		{deposed, 10, isRepeat},
-		{deposed, 20, isOvertaken},
-		{deposed, 25, isOvertaken},
-		{0xd, 15, isOvertaken},
-		{restored, 9000, isNew},
-		{restored, 9000, isRepeat},
+type step struct {
+	view, commit uint64
+	want         verdict
+}
+
+// The salvaged disk knew its entries to be committed through shared, and ends at 100.
+const shared, older, deposed, next, restored = 10, 0x9, 0xa, 0xb, 0xc
+
+func TestAMemoryRunsACommandOfASalvagedLogOnlyIfItCannotHaveRun(t *testing.T) {
+	for name, story := range map[string]struct{ before, after []step }{
+		"the parent gave its number to another": {
+			[]step{{deposed, 5, isRepeat}, {deposed, 10, isNew}, {next, 20, isNew}},
+			[]step{{deposed, 4, isRepeat}, {deposed, 10, isRepeat}, {deposed, 20, isOvertaken}, {deposed, 25, isOvertaken}},
+		},
+		"its repeat ran under a lower number": {
+			[]step{{older, 7, isNew}, {next, 15, isNew}},
+			[]step{{older, 7, isRepeat}, {deposed, 30, isOvertaken}},
+		},
+		"nothing ran in the lost history": {
+			[]step{{older, 7, isNew}},
+			[]step{{deposed, 30, isNew}, {deposed, 30, isRepeat}, {deposed, 31, isNew}},
+		},
+		"some of the last entries ran": {
+			[]step{{deposed, 20, isNew}},
+			[]step{{deposed, 20, isRepeat}, {deposed, 21, isNew}},
+		},
+		"the log has no views": {nil, []step{{0, 30, isNew}, {0, 31, isNew}, {0, 31, isRepeat}}},
 	} {
-		command := &client.Record{View: step.view, Commit: step.commit}
-		if got := m.judge(command); got != step.want {
-			t.Errorf("command %d of view %x is judged %d, want %d", step.commit, step.view, got, step.want)
-		} else if got == isNew {
-			m.add(command)
+		m := memory{Command: 5} // as an older gateway has saved it
+		for i, s := range slices.Concat(story.before, story.after, []step{{restored, 9000, isNew}, {restored, 9000, isRepeat}}) {
+			command := &client.Record{View: s.view, Commit: s.commit}
+			if i >= len(story.before) && s.commit > shared && s.commit <= 100 {
+				command.Headers = []client.Header{{Name: "harrowgate-uncertain-after", Value: fmt.Append(nil, shared)}}
+			}
+			if got := m.judge(command); got != s.want {
+				t.Errorf("%s: command %d of view %x is judged %d, want %d", name, s.commit, s.view, got, s.want)
+			} else if got == isNew {
+				m.add(command)
+			}
 		}
 	}
 }

@@ -94,7 +94,7 @@ func (s *source) fail(why error) {
 	}
 }
 
-var errNotCurrent = &wire.Error{Code: wire.CodeBusy, Text: "this edge cannot confirm that its records are current; try again, or try another edge"}
+var errNotCurrent = &wire.Error{Code: wire.CodeBusy, Text: "this edge cannot confirm that its records are current, or a gateway's commands wait for a restore to be finished; try again, or try another edge"}
 
 // errUntold breaks a response whose headers did not tell of a loss. The next call is told.
 var errUntold = errors.New("records were found to be gone after the response began")

@@ -1,6 +1,10 @@
 package reads
 
-import "corvale.example/harrowgate/internal/proto/wire"
+import (
+	"strconv"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
 
 // After a group has gone back in time, its log has commands that the lost history may have carried out or
 // cancelled. No gateway gets one until an operator has decided, whichever door it reads at.
@@ -15,24 +19,32 @@ func (c *Core) learnWithheld(cluster *Cluster) {
 	}
 }
 
-// withhold turns a gateway's answer into a refusal if it has a command that waits for the operator, so
-// that later commands do not overtake it. It takes cancelled ones out, and has the answer say so.
+// withhold turns a gateway's answer into a refusal if it has a command that waits for the operator, so that later
+// commands do not overtake it. It takes cancelled ones out, and has the answer say so. It marks uncertain ones.
 func (c *Core) withhold(r *reader, a *Answer) {
 	w := c.withheld
-	if !r.Gateway || a.Count == 0 || a.follows >= max(w.Undecided, w.Cancelled) {
+	if !r.Gateway || a.Count == 0 || a.follows >= max(w.Undecided, w.Cancelled, w.End) {
 		return
 	}
-	frame, count, waits := make([]byte, wire.DeliveryHeadSize), uint32(0), false
+	frame, count, waits, marked := make([]byte, wire.DeliveryHeadSize), uint32(0), false, false
 	whole := eachRecord(a, func(record *wire.Record) {
-		if record.Commit > w.Cancelled {
-			frame, count, waits = record.AppendStamped(frame), count+1, waits || record.Commit <= w.Undecided
+		if record.Commit <= w.Cancelled {
+			return
 		}
+		if w.Shared < record.Commit && record.Commit <= w.End {
+			mark := wire.Headers(nil).Add([]byte(wire.UncertainHeader), strconv.AppendUint(nil, uint64(w.Shared), 10))
+			record.Headers, marked = append(mark, record.Headers...), true
+		}
+		frame, count, waits = record.AppendStamped(frame), count+1, waits || record.Commit <= w.Undecided
 	})
 	switch {
 	case waits || !whole:
 		c.giveUpJudging(r, a)
-	case count < a.Count:
+	case marked || count < a.Count:
+		if count < a.Count {
+			a.Released, a.Sure = true, true
+		}
+		a.Extended = a.Extended || marked
 		c.replaceRecords(a, frame, count)
-		a.Released, a.Sure = true, true
 	}
 }

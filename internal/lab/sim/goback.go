@@ -22,6 +22,7 @@ import (
 //   - Each record that both histories have is served under the number and the view id that it had.
 //   - Until the restore is finished no record is released, and no gateway gets one from before it.
 //   - Then a gateway gets all of those or none, as the operator has decided, and is told if it gets none.
+//     Those that the survivor did not know to be committed are marked.
 
 // A goingBack is one salvage.
 type goingBack struct {
@@ -183,7 +184,9 @@ func (g *goingBack) checkIdentities(r reading) {
 func (g *goingBack) checkDecision(heard, kept reading, cancel bool) {
 	w := g.w
 	for _, commit := range slices.Sorted(maps.Keys(kept.records)) {
-		switch _, got := heard.records[commit]; {
+		switch record, got := heard.records[commit]; {
+		case got && isMarked(&record) != (uint64(commit) > g.report.Through):
+			w.failf("O13: the histories are known to share all through %d, and that command %d is marked as uncertain is %t", g.report.Through, commit, isMarked(&record))
 		case cancel && got:
 			w.failf("O13: a gateway got command %d, which was cancelled", commit)
 		case cancel && !heard.released:
@@ -196,6 +199,8 @@ func (g *goingBack) checkDecision(heard, kept reading, cancel bool) {
 		w.count(fmt.Sprint("salvage: commands cancelled: ", cancel), 1)
 	}
 }
+
+func isMarked(r *wire.Record) bool { return bytes.Contains(r.Headers, []byte(wire.UncertainHeader)) }
 
 // A reading is what a reader got of the records from before the salvage.
 type reading struct {

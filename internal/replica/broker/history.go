@@ -51,8 +51,8 @@ type PutBack struct {
 type Lineage struct {
 	History History // the latest
 	// Unfinished says that nothing is released, because newer names and holds may be missing.
-	Unfinished bool
-	Withheld   wire.Withheld
+	Unfinished           bool
+	Undecided, Cancelled wire.Commit // see wire.Withheld
 	// PutBack stops the group, until an operator confirms its disks or takes it back in time.
 	PutBack PutBack
 	// Confirmed is the commit number at which an operator last did either. No earlier number counts as proof again.
@@ -61,6 +61,15 @@ type Lineage struct {
 
 // Frozen reports that no record may be released, whoever has read it and whatever the limits are.
 func (l *Lineage) Frozen() bool { return l.Unfinished || l.PutBack.Seen != 0 }
+
+// Withheld returns what edges must know of it.
+func (l *Lineage) Withheld() wire.Withheld {
+	w := wire.Withheld{Undecided: l.Undecided, Cancelled: l.Cancelled}
+	if h := &l.History; h.Shared < h.End {
+		w.Shared, w.End = h.Shared, h.End
+	}
+	return w
+}
 
 type lineage struct {
 	Lineage
@@ -122,7 +131,7 @@ func (b *Broker) historyCommand() (err error) {
 		b.malformed++
 		return fmt.Errorf("%w: a command of kind %d with a body of %d bytes", wire.ErrMalformed, cmd.Kind, len(cmd.Body))
 	}
-	b.fold(uint64(l.Withheld.Undecided^l.Withheld.Cancelled<<1), uint64(l.PutBack.Seen^l.Confirmed)+uint64(wire.Flag(l.Unfinished, 1)))
+	b.fold(uint64(l.Undecided^l.Cancelled<<1), uint64(l.PutBack.Seen^l.Confirmed)+uint64(wire.Flag(l.Unfinished, 1)))
 	return err
 }
 
@@ -132,7 +141,7 @@ func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit) {
 	shared = min(shared, skip.From)
 	skip.Unsure, b.views = skip.From-shared, b.views.Doubt(shared)
 	l.History = History{ID: id, Parent: parent, Shared: shared, End: skip.From, Began: skip.To}
-	l.Unfinished, l.Withheld.Undecided, l.deleted = true, skip.To, nil
+	l.Unfinished, l.Undecided, l.deleted = true, skip.To, nil
 	l.PutBack, l.Confirmed = PutBack{}, b.walk.at
 	b.table.Disown(b.walk.at)
 	b.disownMQTT()
@@ -142,12 +151,12 @@ func (l *lineage) finish(began wire.Commit, cancel bool) error {
 	switch {
 	case began != l.History.Began:
 		return ErrOtherRestore
-	case !l.Unfinished && cancel != (began != 0 && l.Withheld.Cancelled == began):
+	case !l.Unfinished && cancel != (began != 0 && l.Cancelled == began):
 		return ErrDecided
 	case cancel:
-		l.Withheld.Cancelled = max(l.Withheld.Cancelled, l.Withheld.Undecided)
+		l.Cancelled = max(l.Cancelled, l.Undecided)
 	}
-	l.Unfinished, l.Withheld.Undecided, l.deleted = false, 0, nil
+	l.Unfinished, l.Undecided, l.deleted = false, 0, nil
 	return nil
 }
 
@@ -234,5 +243,5 @@ var lineageSection = section{
 // numbers lists the commit numbers in the checkpoint's order.
 func (l *Lineage) numbers() []*wire.Commit {
 	h := &l.History
-	return []*wire.Commit{&h.Shared, &h.End, &h.Began, &l.Withheld.Undecided, &l.Withheld.Cancelled, &l.PutBack.Shared, &l.PutBack.Seen, &l.Confirmed}
+	return []*wire.Commit{&h.Shared, &h.End, &h.Began, &l.Undecided, &l.Cancelled, &l.PutBack.Shared, &l.PutBack.Seen, &l.Confirmed}
 }

@@ -69,7 +69,7 @@ func TestADecisionOnCommandsIsFinalAndOutlastsTheNextRestore(t *testing.T) {
 		t.Errorf("a late copy of the first decision: %v", err)
 	}
 	p.requireRestartChangesNothing(t)
-	if l := p.Lineage(); !l.Unfinished || l.Withheld != (wire.Withheld{Undecided: l.History.Began, Cancelled: first}) {
+	if l := p.Lineage(); !l.Unfinished || l.Undecided != l.History.Began || l.Cancelled != first {
 		t.Errorf("the lineage is %+v", l)
 	}
 }

@@ -27,7 +27,7 @@ const (
 func (b *Broker) ReviewRestore(r *RestoreReview, from int) (next int) {
 	h, end := &b.lineage.History, from+reviewStep
 	for ref := flat.Ref(from + 1); int(ref) <= min(end, b.topics.slots); ref++ {
-		if t := b.topics.pool.At(ref); !t.empty() && b.awaitedByGateway(b.topics.name(ref), t.first, min(t.last, b.lineage.Withheld.Undecided)) {
+		if t := b.topics.pool.At(ref); !t.empty() && b.awaitedByGateway(b.topics.name(ref), t.first, min(t.last, b.lineage.Undecided)) {
 			if r.Waiting++; len(r.Topics) < reviewNames {
 				r.Topics = append(r.Topics, string(b.topics.name(ref)))
 			}
@@ -48,7 +48,7 @@ func (b *Broker) ReviewRestore(r *RestoreReview, from int) (next int) {
 
 // awaitedByGateway reports whether a gateway may have yet to read a topic's records from first through last.
 func (b *Broker) awaitedByGateway(topic []byte, first, last wire.Commit) bool {
-	if first > last || last <= max(b.lineage.Withheld.Cancelled, b.discards.Of(topic)) {
+	if first > last || last <= max(b.lineage.Cancelled, b.discards.Of(topic)) {
 		return false
 	}
 	if b.follows.holding(topic, b.format) != nil {
