@@ -192,7 +192,8 @@ func (o *oracle) extend(e vsr.Entry) {
 		parts = nil
 	}
 	before := o.reference.Stats()
-	if step := e.Time - before.Time; step < 0 || step > time.Second {
+	// A full disk freezes the leases, and logs its time in one entry.
+	if step := e.Time - before.Time; step < 0 || step > time.Second && !before.Table.Frozen {
 		o.w.failf("P5: op %d moves log time by %v", e.Op, step)
 	}
 	o.checkFormat(e, before.Format)
