@@ -50,3 +50,19 @@ func TestAWriteThatAwaitsAReadingLeavesADeadEdge(t *testing.T) {
 	w.run(2 * time.Second)
 	d.wantOutcomes(Acknowledged, Acknowledged)
 }
+
+// The earlier run may have given them up for another reason, such as a header that the cluster cannot yet store.
+func TestAWriteThatWasGivenUpBeforeARestartIsCalledLateOnlyIfItIs(t *testing.T) {
+	for _, storedIn := range []steady.Boot{{1}, {2}} {
+		table := Timetable{
+			start: steady.Start{Boot: steady.Boot{2}, Uptime: time.Hour}, passed: bothClocks{time.Hour},
+			runs: []run{{through: 2, boot: idOf(storedIn)}}, givenUp: 2,
+		}
+		var overdue, timely Write
+		table.Schedule(&overdue, 1, time.Minute)
+		table.Schedule(&timely, 2, time.Hour+time.Minute)
+		if overdue.Deadline != Expired || overdue.Unsure || timely.Deadline != Expired || !timely.Unsure {
+			t.Errorf("from boot %d they are scheduled as %+v and %+v", storedIn[0], overdue, timely)
+		}
+	}
+}

@@ -144,7 +144,9 @@ func (t *Timetable) Schedule(w *Write, number uint64, stored time.Duration) {
 	r := t.runOf(number)
 	w.Unsure = r != nil && !t.sameBoot(r) && (r.skew[forDeadlines] == unknownSkew || isOnlyBound(r.skew[forDeadlines]))
 	switch due, stamp := t.place(forDeadlines, number, stored); {
-	case t.GivenUp(number), stamp == 0 && due <= 0: // it may have passed long before this run began
+	case t.GivenUp(number): // perhaps not for its deadline
+		w.Deadline, w.Unsure = Expired, w.Unsure || due > 0 || wire.Milliseconds(stamp) > t.passed[forDeadlines]
+	case stamp == 0 && due <= 0: // it may have passed long before this run began
 		w.Deadline = Expired
 	default:
 		w.Due, w.Deadline = due, stamp
