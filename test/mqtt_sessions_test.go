@@ -252,9 +252,11 @@ func TestAnMQTTMessageAtQoS0IsStoredThoughItsSessionHasGivenWay(t *testing.T) {
 	credential := c.issue("gw", pki.RoleGateway)
 	p := c.connectMQTTAs(credential, 0, "idle", false)
 	c.must(c.Edges[0].Pause()) // so that it cannot defend its session
+	var last mqttPeer
 	for i := range wire.MaxMQTTClients {
-		c.connectMQTTAs(credential, 1, strconv.Itoa(i), true)
+		last = c.connectMQTTAs(credential, 1, strconv.Itoa(i), true)
 	}
+	last.leave() // or it would be the ninth
 	_, err := p.Write(p.Publish(nil, 0, 0, "t", []byte("kept")))
 	c.must(err, c.Edges[0].Resume())
 	p.expectRefusal(nil, mqtt.Disconnect, mqtt.TakenOver)
