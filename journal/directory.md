@@ -14,7 +14,7 @@ Each primary pulls from every other group, through the edges, in signed messages
 
 | question | chosen | not chosen, and why |
 |---|---|---|
-| What is compared? | A stamp on each fact. | One version for the whole directory. After group 0 goes back in time it gives out the same versions again, and the others would take different contents for equal. Stamps come from the log's clock, so they go on rising. |
+| What is compared? | A stamp on each fact. | One version for the whole directory. After group 0 goes back in time it gives out the same versions again, and the others would take different contents for equal. A stamp is the commit number, which goes on rising. |
 | Who talks to whom? | All pairs, and the one that lacks something asks. | Group 0 pushes. With group 0 down, a group that returns would never hear of a revocation that a third has. It also needs two roles in the code, where this has one. The price is 63 questions and 63 answers for each primary in 3.45 s, at the most groups. |
 | By which path? | Through the edges, signed by the replica. | Straight to the other groups' admin ports. A replica's `node.toml` has no other group's addresses, so an upgraded cluster would share nothing until an operator had supplied them, they would have to follow every move, and a firewall that suits today's manual would stop it silently. Edges already have a link to every replica. |
 | | | Unsigned. A stolen edge could then revoke the operator, or set a retention of a millisecond. |
@@ -50,6 +50,7 @@ The first version also recorded the empty change with which `status --wait` trie
 - The simulator seemed to run two groups already. Its seeds never told the groups of each other, so none of the rules about groups was in force there. With the rules on, two of its clients proved to be impossible in such a cluster: a gateway and an MQTT subscriber that follow a prefix which is not one of commands. Those seeds now leave them out.
 - `restore finish` seemed to commit the folder's revocations by itself. For a group with nothing to finish it had relied on the repair at the end of each command, and a test of holds failed once that was deleted.
 - Two seeds with several groups stopped on a full disk, and that looked like too many records that nobody reads. Counting them showed otherwise: workers of a share could not open their positions on the full disk.
+- Stamps first came from the log's clock. An independent test showed that a power cut moves that clock days ahead, and a salvage from before it takes it back. A limit that was set after the salvage then lost to one from the lost history, when a group that had it returned. Counting salvages was no cure either: going back to an older copy a second time lowers the count.
 - A list of ids beside the list of edges in `cluster.toml` would have caught every hand edit. But the drill's reference tells people to list only one edge in a copy of the file, so the name went into each edge's own table.
 
 ## Not in the directory

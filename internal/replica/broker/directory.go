@@ -76,7 +76,7 @@ func (b *Broker) directoryCommand() error {
 	case kindDecide:
 		var changes []directory.Change
 		if changes, err = directory.DecodeChanges(cmd.Body); err == nil {
-			facts, err = b.directory.Decide(changes, directory.Occasion{Commit: at, Clock: b.clock, Heard: cmd.Heard})
+			facts, err = b.directory.Decide(changes, directory.Occasion{Commit: at, Heard: cmd.Heard})
 		}
 	case kindAdoptFact:
 		var f directory.Fact

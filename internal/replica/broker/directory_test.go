@@ -82,3 +82,17 @@ func TestRetentionThroughTheDirectoryIsARemedyForAFullDisk(t *testing.T) {
 		t.Error("a revocation has to wait for space")
 	}
 }
+
+// A power cut moves the log's clock days ahead, and a salvage from before it takes that back. Commit numbers go on rising.
+func TestAChangeAfterGoingBackInTimeOutranksTheLostHistorys(t *testing.T) {
+	lost, restored := newPrimaryIn(wire.Format5), newPrimaryIn(wire.Format5)
+	lost.head.Clock += uint64(30 * 24 * time.Hour.Milliseconds())
+	lost.commitEntry(AppendDecide(nil, LimitChanges(Limits{MaxAge: time.Hour}, FieldMaxAge)))
+	for restored.commit <= lost.commit {
+		restored.commitEntry(AppendFull(nil, false))
+	}
+	restored.commitEntry(AppendDecide(nil, LimitChanges(Limits{MaxAge: 720 * time.Hour}, FieldMaxAge)))
+	if restored.commitEntry(AppendAdopt(nil, lost.Shared().Directory.Facts(), nil)); restored.limits.MaxAge != 720*time.Hour {
+		t.Errorf("the age limit is back at %v", restored.limits.MaxAge)
+	}
+}

@@ -16,7 +16,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -139,10 +138,9 @@ type Change struct {
 	Value string
 }
 
-// An Occasion is the place and time of a decision in the first group's log.
+// An Occasion is the place of a decision in the first group's log.
 type Occasion struct {
 	Commit wire.Commit
-	Clock  time.Time
 	Heard  wire.Commit // how much of the log the operator had seen, or 0 if that is not known
 }
 
@@ -151,9 +149,9 @@ type Occasion struct {
 func (d Directory) Decide(changes []Change, at Occasion) (facts []Fact, err error) {
 	for _, c := range changes {
 		old := d.Get(c.Key)
-		// The clock matters only if the first group has gone back in time: its stamps
-		// are then still above those that the other groups have from the lost history.
-		f := Fact{Key: c.Key, Value: c.Value, Stamp: max(old.Stamp+1, uint64(max(at.Clock.UnixMilli(), 0))), Commit: at.Commit}
+		// Commit numbers go on rising when the first group goes back in time, which its clock does not.
+		// So its stamps are then still above those that the other groups have from the lost history.
+		f := Fact{Key: c.Key, Value: c.Value, Stamp: max(old.Stamp+1, uint64(at.Commit)), Commit: at.Commit}
 		unseen := at.Heard != 0 && old.Commit > at.Heard
 		switch {
 		case c.Verb == Retire && old.Retired():

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -37,8 +36,7 @@ func TestDecisions(t *testing.T) {
 		if i == 0 {
 			continue
 		}
-		// The clock runs backwards, which must not matter.
-		facts, err := d.Decide([]Change{step.change}, Occasion{Commit: wire.Commit(i), Clock: time.UnixMilli(int64(100 - i)), Heard: step.heard})
+		facts, err := d.Decide([]Change{step.change}, Occasion{Commit: wire.Commit(i), Heard: step.heard})
 		d, _ = d.With(facts...)
 		if got := d.Get(step.change.Key).Value; !errors.Is(err, step.err) || got != step.want {
 			t.Errorf("%s: the value is %q, and the error %v", step.what, got, err)
