@@ -259,3 +259,13 @@ func TestWritesGoOnAfterARemedyThoughAnotherProgramKeepsAllTheSpace(t *testing.T
 		})
 	}
 }
+
+func TestOneUnreadRecordDoesNotKeepASmallBackupBehind(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.churn(1000)
+		w.shrink(cast[4])
+		w.put()
+		w.until("it had room", func() bool { return cast[4].lacking() == "" && !cast[4].node.Status().DiskFull })
+	})
+}
