@@ -89,7 +89,7 @@ class OtherClusterError(ReadError):
 class HistoryError(OtherClusterError):
     """The position is from the part of the log that a restore or a salvage has lost."""
 
-    def __init__(self, position: int, shared: Place) -> None:
+    def __init__(self, position: int, shared: Place, *, sure: bool = True) -> None:
         cause = (
             f"it was restored or salvaged from disks that end at commit {shared.after}, "
             "so any records after that are gone"
@@ -98,6 +98,9 @@ class HistoryError(OtherClusterError):
             "Only a read from the oldest record is sure to skip nothing"
         )
         what = f"position {position} is from a history that the cluster does not have"
+        if not sure:
+            what = f"position {position} is a bare commit number among the last entries of a salvaged disk"
+            cause = "the old cluster may have given it to another record, so go on with this error's cursor"
         super().__init__(f"{what}: {cause}", shared)
         self.shared = shared.after  # The two histories are the same through here; 0 if that is not known.
 

@@ -279,7 +279,7 @@ class Reader:
             if late and answer.result == _FENCED:
                 self.rival = answer.made
             if answer.result == _INVALID and answer.answered.view:
-                raise HistoryError(place.after, answer.place)
+                raise HistoryError(place.after, answer.place, sure=bool(answer.flags & _SURE))
             if answer.result != _DEFERRED:
                 _check(answer.result, f"position {self._name!r}", sure=bool(answer.flags & _SURE))
             return frame
@@ -315,7 +315,7 @@ class Reader:
         view, accepted, more = _DELIVERY_TAIL.unpack(tail)
         caught_up, sure = bool(flags & _CAUGHT_UP), bool(more & _SURE)
         if flags & _FOREIGN:
-            self._rewind(HistoryError(self.place.after, Place(view=view).at(floor)))
+            self._rewind(HistoryError(self.place.after, Place(view=view).at(floor), sure=sure or not view))
             return None
         if result == _TRUNCATED and self._skip_released and not self._onward:
             self._onward, self._at_end = True, False

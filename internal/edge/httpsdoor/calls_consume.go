@@ -257,7 +257,7 @@ func (l *listing) refuse(m *refusalError) {
 		r.Floor, r.Unsure, r.Error = m.Floor, !m.Sure, cursor.Missed(m.Sure)+skipHint
 		r.Cursor = resume.With(m.group, placeIn(&m.Delivery, from)).String()
 	case wire.Invalid:
-		r.Shared, r.Error, r.Cursor = m.Floor, cursor.Lost(from, m.Floor), resume.With(m.group, m.Place()).String()
+		r.Shared, r.Error, r.Cursor = m.Floor, cursor.Lost(from, m.Floor, m.SurelyForeign()), resume.With(m.group, m.Place()).String()
 	case wire.Forbidden:
 		r.Error = fmt.Sprintf("%q may read only the prefixes %q", l.identity.Name, l.identity.Readable())
 		if len(l.identity.Readable()) == 0 {

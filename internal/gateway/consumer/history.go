@@ -18,10 +18,12 @@ type HistoryError struct {
 	Position uint64
 	// Shared is a commit number through which the two histories are the same. It is 0 if the cluster cannot tell.
 	Shared uint64
+
+	unsure bool // see cursor.Lost
 }
 
 func (e *HistoryError) Error() string {
-	return cursor.Lost(wire.Commit(e.Position), wire.Commit(e.Shared))
+	return cursor.Lost(wire.Commit(e.Position), wire.Commit(e.Shared), !e.unsure)
 }
 
 func (e *HistoryError) Unwrap() error { return ErrOtherCluster }
@@ -36,8 +38,8 @@ type resumeError struct {
 
 func (e *resumeError) Unwrap() error { return e.error }
 
-func lostError(position wire.Commit, shared wire.Place) error {
-	return &resumeError{error: &HistoryError{Position: uint64(position), Shared: uint64(shared.After)}, place: shared}
+func lostError(position wire.Commit, shared wire.Place, sure bool) error {
+	return &resumeError{error: &HistoryError{Position: uint64(position), Shared: uint64(shared.After), unsure: !sure}, place: shared}
 }
 
 // addCursor completes a group's error, if it is a resumeError, from the place that the owner has reached.

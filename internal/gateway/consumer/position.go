@@ -205,7 +205,7 @@ func (l *track) finish(err error) {
 
 func (l *track) positionError(m *wire.Positioned, commit wire.Commit) error {
 	if m.Foreign() {
-		return lostError(commit, m.Place())
+		return lostError(commit, m.Place(), m.Sure)
 	}
 	switch m.Result {
 	case wire.Conflict:

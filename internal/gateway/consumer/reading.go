@@ -156,7 +156,7 @@ func (l *track) delivered(frame wire.Frame) error {
 	case m.Result == wire.Fenced:
 		l.unlessRestored(l.fenced)
 	case m.Foreign:
-		l.lostHistory(lostError(l.at.After, m.Place()))
+		l.lostHistory(lostError(l.at.After, m.Place(), m.SurelyForeign()))
 	case m.Result == wire.Truncated:
 		l.truncated(fmt.Errorf("%w: the position is %d, and retention has passed %d", missed(m.Sure), l.at.After, m.Floor))
 	case m.Result == wire.Invalid && l.config.Replica != 0:

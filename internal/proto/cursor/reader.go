@@ -40,7 +40,12 @@ func Missed(sure bool) string {
 }
 
 // Lost describes the refusal of a place as another history's, given the commit number through which the two agree.
-func Lost(after, shared wire.Commit) string {
+// Unless sure is set, the place is a bare number among a salvaged disk's last entries.
+func Lost(after, shared wire.Commit, sure bool) string {
+	if !sure {
+		return fmt.Sprintf("position %d is a bare commit number among the last entries of a salvaged disk. The old cluster may have given that number to another record, "+
+			"so only a cursor can say which was read. Go on with cursors, from one after commit %d: any bare number among those entries is refused again", after, shared)
+	}
 	const lost = "position %d is from a history that the cluster does not have: "
 	if shared == 0 {
 		return fmt.Sprintf(lost+"it is from a part of the log that a restore or a salvage has lost, from an earlier installation, or made up. "+

@@ -189,7 +189,7 @@ type Positioned struct {
 	// View and Accepted make Commit a Place.
 	View     ViewID `format:"5"`
 	Accepted Commit `format:"5"`
-	// Sure comes with Truncated, as in a Delivery.
+	// Sure comes with a refusal, as in a Delivery.
 	Sure bool `format:"5"`
 	// Answered is the end of the log when the operation was answered. A history that has this place has the operation too.
 	Answered Place `format:"5"`

@@ -194,6 +194,7 @@ type Delivery struct {
 	// Earlier says that the records are from before any view that the cluster remembers. Otherwise they are all of View.
 	Earlier bool `format:"5"`
 	// Sure comes with Truncated or Released if the reader is known to lack a record. Without it, it may lack none.
+	// It comes with Foreign unless the place is a bare number that both histories may have.
 	Sure bool `format:"5"`
 }
 
@@ -209,6 +210,9 @@ func (m *Delivery) Place() Place {
 func (m *Delivery) PlaceAt(after Commit) Place {
 	return Place{View: m.View, Accepted: m.Accepted}.At(after)
 }
+
+// SurelyForeign reports whether a place that is refused as Foreign cannot be of this history.
+func (m *Delivery) SurelyForeign() bool { return m.Sure || m.View == 0 }
 
 // RecordsView returns the view that is part of the records' identity, or 0 if that is not known.
 func (m *Delivery) RecordsView() ViewID {

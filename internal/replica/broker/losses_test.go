@@ -206,6 +206,25 @@ func TestAnAnswersRecordsAreOfOneView(t *testing.T) {
 	}
 }
 
+func TestABareNumberAmongASalvagedDisksLastEntriesIsRefusedAsUnsure(t *testing.T) {
+	p := newPrimary2(nil)
+	p.head.Format = uint8(wire.Format5)
+	sure, last := p.put(t, "a/1"), p.put(t, "a/2")
+	p.head.Last += 1000
+	p.commitEntry(AppendBeginHistory(nil, [16]byte{2}, [16]byte{1}, sure))
+	refusal := p.readOne(t, "", wire.Place{After: last})
+	if !refusal.Foreign || refusal.SurelyForeign() || refusal.Floor != sure {
+		t.Fatalf("the bare number gets %+v", refusal)
+	}
+	again := p.readOne(t, "", refusal.Place())
+	if next := p.readOne(t, "", again.Place()); again.Through != last || next.Result != wire.OK {
+		t.Errorf("with the refusal's place its reader gets %+v, and then %+v", again, next)
+	}
+	if skipped := p.readOne(t, "", wire.Place{After: last + 1}); !skipped.Foreign || !skipped.SurelyForeign() {
+		t.Errorf("a number that the log has skipped gets %+v", skipped)
+	}
+}
+
 func TestAPlaceOfAnotherHistoryIsRefused(t *testing.T) {
 	p := newPrimary2(nil)
 	p.head.Format = uint8(wire.Format5)

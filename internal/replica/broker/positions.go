@@ -55,7 +55,7 @@ func (b *Broker) describeRefusal(a *wire.Positioned, p *wire.Position) {
 	case p.Made == 0 || b.views.Len() == 0:
 		return
 	case a.Result == wire.Invalid && b.isLost(p.Place()):
-		a.Commit = b.views.Shared(p.Place(), b.skips)
+		a.Commit, a.Sure = b.views.Shared(p.Place(), b.skips), p.View != 0 || b.skips.Holds(p.Commit)
 	case a.Result == wire.Truncated:
 		_, lack := b.startFor(p.Prefix, p.Place())
 		a.Commit, a.Accepted, a.Sure = p.Commit, b.moment(b.walk.at), lack == logread.Lacks && p.Share.Count <= 1

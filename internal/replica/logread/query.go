@@ -77,7 +77,7 @@ func (q *Query) checkHistory(v *View) {
 	case q.Set != nil && q.After > v.Commit: // a feed may have come from a replica that is ahead of this one
 	case shared != q.After:
 		q.refuse(wire.Invalid)
-		q.Answer.Foreign, q.Answer.Floor = true, shared
+		q.Answer.Foreign, q.Answer.Floor, q.Answer.Sure = true, shared, q.View != 0 || v.Skips.Holds(q.After)
 	case v.Skips.Holds(q.Until): // the answer would leave its reader at a number that is refused
 		q.refuse(wire.Invalid)
 	case q.Set != nil && v.Skips.Between(q.After, v.Commit) < uint64(v.Commit-min(q.After, v.Commit)):
