@@ -35,12 +35,17 @@ A new primary that does not know the clock waits a second for a count. If none c
 But the edge of a virtual machine that was frozen for an hour confirms its count just as well, and then writes run an hour late. The replicas see the same in both cases, so this too is a lost count.
 Only a majority of all the wall clocks can raise that doubt, and only after a cold start. Doubting at every election would end all expiries whenever a failover met a step of the clocks.
 
-## Two things that broke
+## What broke
 
 Choosing the date had ignored wall clocks that are behind the log, which let one fast clock decide. With that gone, a start with two replicas of three took the date from the one that was in 1970, and refused every certificate.
 It now ignores only those that are over 30 days behind.
 
 In 3,500 seeds the new check that no timely write is called late failed once. Format 4 has no reason but "late", and the gateway had rebooted. It now compares the deadline with its own reading of the clock.
+
+A mix of power cuts and reboots, with deadlines on nine writes in ten, failed 5 seeds of 1,100. In each, a write had been given up in format 4, probably for its headers, and was called late when its gateway restarted.
+
+Two other seeds handed over a command after its expiry, just as the cluster turned to format 5. The clock had jumped in format 4, which tells edges no sum of the jumps. An edge heard of the new format from a backup, and gave a gateway an expiry clock that was 10 days ahead.
+It now has none until it has read the clock in format 5.
 
 ## Cost
 

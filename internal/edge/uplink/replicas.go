@@ -62,7 +62,10 @@ func (u *Uplink) state(now time.Duration, from int, m *wire.State) {
 		r.leaderless = now
 	}
 	r.State, r.heard, r.up = *m, now, true
-	cl.format, cl.informed = max(cl.format, m.Format), max(cl.informed, m.Commit)
+	cl.informed = max(cl.informed, m.Commit)
+	if m.Clock != 0 || cl.clock.origin.IsZero() { // a newer format needs the clock as that format tells it
+		cl.format = max(cl.format, m.Format)
+	}
 	if m.Serving && m.Commit >= cl.commit {
 		cl.commit, cl.lease = m.Commit, m.Lease
 	}

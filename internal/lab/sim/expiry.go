@@ -286,7 +286,7 @@ func (l *listener) expired(wr *write) {
 	}
 	// Only wall clocks that are ahead in a total outage can move the cluster's time by hours.
 	trusted := o.lostCounts == 0 || !o.stepped && o.blindGain == 0
-	if left := min(life.ends, wire.Milliseconds(life.logged)-epoch) - w.now; trusted && left > 2*time.Hour {
+	if left := min(life.ends, wire.Milliseconds(life.logged)-epoch-o.unloggedJumps) - w.now; trusted && left > 2*time.Hour {
 		w.failf("%s was told that record %d has expired, %v before its time", l.identity.Name, wr.commit, left)
 	}
 }

@@ -23,6 +23,7 @@ type clockHistory struct {
 
 	lastClock, lastExpiry time.Duration // of the last committed entry
 	jumpedTo              time.Duration // the clock after its last jump in format 5
+	unloggedJumps         time.Duration // of format 4, which has no expiries; the expiry clock begins ahead by those
 	lostCounts            int           // committed entries in which the clock has jumped
 	// blindGain is what those may have added to the expiry clock, whose primaries had not read every wall clock.
 	blindGain time.Duration
@@ -88,7 +89,8 @@ func (o *oracle) checkClocks(e vsr.Entry) {
 	}
 	gain := expiry - epoch - w.now
 	if w.plan.UpgradeBy != 0 {
-		gain -= gain.Round(wire.ClockJump) // format 4 does not log its jumps, and has no expiries
+		o.unloggedJumps = gain.Round(wire.ClockJump)
+		gain -= o.unloggedJumps
 	}
 	// A jump of a node's monotonic clock adds to its count, and as much to its readings of the others' wall clocks.
 	if !o.stepped && gain > 2*o.monotonicJump()+broker.LeadTolerance+o.blindGain {
