@@ -8,6 +8,7 @@ package main
 import (
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"runtime/debug"
@@ -38,12 +39,15 @@ func main() {
 		return
 	}
 	start := time.Now()
-	sum := sim.Sweep(run, *first, *seeds, *failures)
+	sum := sim.Sweep(func(seed uint64, trace io.Writer) sim.Result {
+		result := run(seed, trace)
+		if result.Err != nil { // at once, so that it can be traced while a long sweep goes on
+			fmt.Printf("seed %d FAILED %v\n", seed, result.Err)
+		}
+		return result
+	}, *first, *seeds, *failures)
 	for _, path := range slices.Sorted(maps.Keys(sum.Paths)) {
 		fmt.Printf("%12d  %s\n", sum.Paths[path], path)
-	}
-	for _, f := range sum.Failures {
-		fmt.Printf("seed %d FAILED %v\n", f.Seed, f.Err)
 	}
 	fmt.Printf("%d seeds from %d, %d failed, %d steps a seed, %v\n",
 		sum.Seeds, *first, len(sum.Failures), sum.Steps/max(1, sum.Seeds), time.Since(start).Round(time.Second))
