@@ -93,7 +93,8 @@ func New(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.edges.succession.replaced = c.saved.replaced; slices.Contains(c.saved.replaced, c.saved.session.Cluster) {
+	c.edges.succession.replaced, c.edges.succession.statement = c.saved.replaced, slices.Clone(c.saved.statement)
+	if slices.Contains(c.saved.replaced, c.saved.session.Cluster) {
 		c.saved.ticket = nil
 	}
 	c.datagrams.transport, _ = c.edges.transport.(DatagramTransport)

@@ -26,6 +26,7 @@ type saved struct {
 	condemned int        // see backlog
 	ticket    []byte     // what datagrams need, if anything
 	replaced  [][16]byte // see succession
+	statement []byte
 }
 
 const (
@@ -40,6 +41,7 @@ const (
 	timetableSection = 6 // without it every deadline and expiry has passed
 	condemnedSection = 7 // | writes 4 |
 	replacedSection  = 8 // | cluster 16 ... |
+	statementSection = 9
 	routeSize        = 7
 )
 
@@ -70,6 +72,7 @@ func (s *saved) encode() []byte {
 			ids = append(ids, id[:]...)
 		}
 		section(replacedSection, ids)
+		section(statementSection, s.statement)
 	}
 	return b
 }
@@ -108,6 +111,7 @@ func (s *saved) decode(b []byte) (err error) {
 	if n := sections[condemnedSection]; len(n) == 4 {
 		s.condemned = int(binary.LittleEndian.Uint32(n))
 	}
+	s.statement = sections[statementSection]
 	for ids := sections[replacedSection]; len(ids) >= 16; ids = ids[16:] {
 		s.replaced = append(s.replaced, [16]byte(ids))
 	}
@@ -160,7 +164,8 @@ func recoveredCallback(recovered func(Write, Result, error), w Write) func(Resul
 // are queued during one sync share the next. The caller holds the lock.
 func (c *Client) save(remove int, givesUp bool) {
 	before := c.saved.session
-	c.saved.session, c.saved.route, c.saved.replaced = c.core.State(), c.core.Memory(), c.edges.succession.list()
+	c.saved.session, c.saved.route = c.core.State(), c.core.Memory()
+	c.saved.replaced, c.saved.statement = c.edges.succession.known()
 	leaving := remove
 	if c.backlog != nil {
 		leaving += c.backlog.dropped

@@ -30,7 +30,7 @@ var errReplaced = errors.New("its cluster has been replaced by another")
 type succession struct {
 	mu        sync.Mutex
 	replaced  [][16]byte // its elements never change
-	statement []byte     // the latest; nil after a restart, until an edge has shown it again
+	statement []byte     // the latest, in DER
 	news      bool       // a cluster has been added since takeNews
 }
 
@@ -55,7 +55,8 @@ func (s *succession) admit(conn *tlsConn) error {
 		return errReplaced
 	}
 	for _, id := range edge.Replaces {
-		if s.statement = state.PeerCertificates[0].Raw; !slices.Contains(s.replaced, id) {
+		if !slices.Contains(s.replaced, id) {
+			s.statement = state.PeerCertificates[0].Raw
 			s.replaced, s.news = append(s.replaced[max(0, len(s.replaced)+1-maxReplaced):], id), true
 		}
 	}
@@ -66,15 +67,15 @@ func (s *succession) admit(conn *tlsConn) error {
 func show(conn *tlsConn, statement []byte) {
 	defer closeConn(conn)
 	_ = conn.stream.SetDeadline(time.Now().Add(showTimeout))
-	if statement != nil && conn.Send(wire.AppendReplaced(nil, statement)) == nil {
+	if len(statement) > 0 && conn.Send(wire.AppendReplaced(nil, statement)) == nil {
 		_, _ = io.Copy(io.Discard, conn.stream) // closing first could reset the connection before the frame is read
 	}
 }
 
-func (s *succession) list() [][16]byte {
+func (s *succession) known() (replaced [][16]byte, statement []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.replaced
+	return s.replaced, s.statement
 }
 
 func (s *succession) takeNews() (news bool) {
@@ -93,7 +94,7 @@ func (n *connection) greeted(frame wire.Frame) bool {
 		return true // the core reports that
 	}
 	n.cluster = g.Cluster
-	replaced := c.edges.succession.list()
+	replaced, _ := c.edges.succession.known()
 	if slices.Contains(replaced, c.core.State().Cluster) {
 		c.core.DropTicket()
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -65,4 +66,26 @@ func TestASecondSalvageHoldsCommandsForGatewaysIssuedFromTheFirst(t *testing.T) 
 	next := c.launchSuccessor(second)
 	next.finishRestore()
 	next.must(next.valveLosesCommand())
+}
+
+func TestASecondSalvageKnowsWhatWasIssuedAndRevokedInTheFirst(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	first, second := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
+	_, thief := c.issueByCommand("thief --role gateway --all-topics")
+	c.agree()
+	c.must(c.EachReplica((*local.Replica).Kill))
+	c.command([]string{"salvage", "1", "--out", first})
+	c.must(c.Edges[0].Kill())
+	earlier, err := config.LoadCluster(first)
+	c.must(err)
+	revocation := []config.Revocation{{Name: "thief", IssuedBefore: uint64(time.Now().UnixNano())}}
+	c.must(earlier.RecordRevocations(config.RevocationAsked, revocation), earlier.RecordRevocations(config.RevocationApplied, revocation))
+	c.must(earlier.Record([]config.Grant{{Name: "newcomer", Role: pki.RoleGateway, Issued: 1}}))
+	c.command([]string{"salvage", "2", "--out", second})
+	c.must(c.Close())
+
+	next := c.launchSuccessor(second)
+	next.ready()
+	next.expectRevoked("thief", thief, true)
+	next.command(argv("credential list"), "newcomer")
 }

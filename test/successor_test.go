@@ -27,7 +27,7 @@ func (c *cluster) standby(flags ...string) *cluster {
 	c.command(argv("status --wait --timeout 50s"))
 	data, out := filepath.Join(c.t.TempDir(), "data"), filepath.Join(c.t.TempDir(), "standby")
 	c.must(c.Replicas[2].Stop(), os.CopyFS(data, os.DirFS(c.Replicas[2].Data)), c.Replicas[2].Start())
-	far, spare := c.documentedBackup(), localtest.Start(c.t, local.Options{Replicas: 3, Edges: 1})
+	far, spare := c.copyFolder("cluster.toml", "authority/*", "*/node.toml"), localtest.Start(c.t, local.Options{Replicas: 3, Edges: 1})
 	moved, err := config.LoadCluster(far.Dir)
 	moved.Replicas, moved.Edges = spare.Config.Replicas, spare.Config.Edges
 	c.must(err, moved.Save(), spare.Close())
@@ -93,10 +93,13 @@ func TestAGatewayRemembersThroughARebootThatTheParentIsReplaced(t *testing.T) {
 	parent := startParent(t)
 	next, outbox := parent.standby("--replace-parent"), new(client.MemoryOutbox)
 	parent.must(parent.writeOnce(outbox, time.Minute, "before", parent.Gateways()...), parent.writeOnce(outbox, time.Minute, "after", next.Gateways()...))
-	if err := parent.writeOnce(outbox, 2*time.Second, "astray", parent.Gateways()...); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "replaced") {
+	parent.expectConsumed("t", "before")
+	if err := parent.writeOnce(outbox, 2*time.Second, "astray", parent.Gateways()...); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("a write to the parent: %v", err)
 	}
-	parent.expectConsumed("t", "before")
+	parent.awaitReplaced(1)
+	parent.must(parent.writeOnce(outbox, time.Minute, "last", next.Gateways()...)) // the outbox has kept the other
+	next.expectConsumed("t", "after", "astray", "last")
 }
 
 // Half of the runs begin with the parent, and would never meet the successor.

@@ -70,6 +70,8 @@ func TestWaitingCommandsAreNeitherDeliveredNorOvertakenUntilTheOperatorDecides(t
 			c.must(c.checkUnfinished(0, true))
 
 			c.command(argv("restore finish --"+decision+"-commands"), "is finished")
+			c.command(argv("restore finish --"+decision+"-commands"), "No restore is unfinished")
+			c.commandFails(argv("restore finish --"+map[string]string{"deliver": "cancel", "cancel": "deliver"}[decision]+"-commands"), "the other decision")
 			var got []string
 			var told bool
 			for !slices.Contains(got, "new") {
@@ -89,7 +91,7 @@ func TestWaitingCommandsAreNeitherDeliveredNorOvertakenUntilTheOperatorDecides(t
 				}
 			}
 			body := c.expectBody(c.credentials["web"], http.MethodGet, "records?prefix=commands/web/", "", "bmV3") // "new"
-			if strings.Contains(body, "b2xk") != (decision == "deliver") { // "old"
+			if strings.Contains(body, "b2xk") != (decision == "deliver") {                                         // "old"
 				t.Errorf("over HTTPS: %s", body)
 			}
 			c.expectConsumed("commands/stream/", "old", "new")

@@ -108,7 +108,11 @@ It is safe to repeat. In a cluster that waits for nothing it only brings the hol
 		} else if *cancel {
 			decision = commandsCancelled
 		}
-		err = finishRestores(ctx, groups, decision)
+		if err = finishRestores(ctx, groups, decision); len(groups) == 0 && decision != commandsUndecided {
+			if err := op.checkDecided(ctx, decision); err != nil {
+				return err
+			}
+		}
 		return errors.Join(op.print(struct {
 			Groups []*groupRestore `json:"groups"`
 		}{orEmpty(groups)}, func(w io.Writer) { op.writeRestores(w, groups) }), err)
@@ -186,6 +190,23 @@ func finishRestores(ctx context.Context, groups []*groupRestore, decision string
 		}
 	}
 	return nil
+}
+
+// checkDecided fails if the latest restore has been finished with the other decision.
+func (op *operator) checkDecided(ctx context.Context, decision string) error {
+	ctx, cancel := context.WithTimeout(ctx, op.timeout)
+	defer cancel()
+	primaries, err := eachGroup(op, func(op *operator) (admin.Status, error) { return op.client.Primary(ctx) })
+	latest := -1
+	for index, s := range primaries {
+		if s.History != nil && (latest < 0 || s.History.Began > primaries[latest].History.Began) {
+			latest = index
+		}
+	}
+	if err != nil || latest < 0 {
+		return err
+	}
+	return op.groups[latest].FinishRestore(ctx, &primaries[latest], decision == commandsCancelled) // which changes nothing
 }
 
 func (op *operator) writeRestores(w io.Writer, groups []*groupRestore) {

@@ -76,7 +76,10 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		survivor := cmp.Or(*data, op.cluster.DataDir(op.place(index)))
 		running, _ := op.runningSettings(status, index)
 		op.cluster.DiskBudget = cmp.Or(*budget, max(running.Budget(), config.BudgetBeside(survivor)), op.cluster.DiskBudget)
-		listeners := op.cluster.Listeners(running)
+		var listeners config.Running
+		if !op.cluster.Readdressed() {
+			listeners = op.cluster.Listeners(running)
+		}
 		if op.severalGroups() {
 			return op.salvageGroup(ctx, index, survivor, listeners)
 		}
@@ -210,7 +213,7 @@ func writePostponed(w io.Writer, report salvage.Report) {
 
 func writeUnheld(w io.Writer, report salvage.Report) {
 	for _, folder := range report.Unread {
-		fmt.Fprintf(w, "An earlier salvage made %s, whose register cannot be read. Commands for gateways that were issued from there may NOT be held: issue those again.\n", folder)
+		fmt.Fprintf(w, "An earlier salvage made %s, which cannot be read. Commands for gateways that were issued from there may NOT be held: issue those again. Repeat the revocations that were made from there.\n", folder)
 	}
 	if names := report.Unheld; len(names) > 0 {
 		fmt.Fprintf(w, "%d lines of authority/issued.txt are damaged, such as those of %q, so commands for those gateways may NOT be held. "+

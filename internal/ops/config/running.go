@@ -43,6 +43,18 @@ func (c Cluster) Listeners(running Running) Running {
 	return listeners
 }
 
+// Readdressed reports that cluster.toml has been given other addresses since this folder's replicas got their
+// settings. Where those listen then says nothing of the new machines.
+func (c Cluster) Readdressed() bool {
+	for place := range c.Replicas {
+		var r Replica
+		if _, index := c.Seat(place); load(filepath.Join(c.ReplicaDir(place), NodeFile), &r) == nil && index < len(r.Peers) && r.Peers[index] != c.Replicas[place].Peer {
+			return true
+		}
+	}
+	return false
+}
+
 // Adopt brings the cluster's folder up to the hosts' settings, so that copying a
 // node.toml from it undoes nothing. Every command that rewrites one calls it. A setting that a host has not changed keeps its
 // value here, which may be an edit that is yet to be deployed.

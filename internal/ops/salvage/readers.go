@@ -2,7 +2,6 @@ package salvage
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -34,15 +33,14 @@ func namesOf(state *broker.Broker) (names []broker.Name) {
 	return names
 }
 
-// followers puts in a seam those of a folder's register, and of the folders that earlier salvages
-// made from it, whose credentials the successor accepts too. It reports what it could not read.
-func followers(old config.Cluster, seam *Seam) (unheld, unread []string, err error) {
-	for _, earlier := range seam.Earlier {
-		if earlier.Folder == "" {
-			continue
-		}
-		if err := followersOfEarlier(old, earlier.Folder, seam); err != nil {
-			unread = append(unread, earlier.Folder)
+// followers puts in a seam those of a folder's register, and of its earlier successors'. It reports what it could not read.
+func followers(old config.Cluster, earlier []config.Cluster, seam *Seam) (unheld, unread []string, err error) {
+	for _, c := range earlier {
+		err := c.Followers(config.RegisterMark{}, func(_ uint64, _ config.RegisterMark, grants []config.Grant) error {
+			return seam.follow(0, config.RegisterMark{}, grants) // its marks are of no use with the successor's register
+		})
+		if err != nil {
+			unread = append(unread, c.Dir)
 		}
 	}
 	err = old.Followers(config.RegisterMark{}, seam.follow)
@@ -50,19 +48,6 @@ func followers(old config.Cluster, seam *Seam) (unheld, unread []string, err err
 		return damaged.Names, unread, nil
 	}
 	return nil, unread, err
-}
-
-func followersOfEarlier(old config.Cluster, folder string, seam *Seam) error {
-	c, err := config.LoadCluster(folder)
-	if err != nil {
-		return err
-	}
-	if c.AuthorityID() != old.AuthorityID() {
-		return fmt.Errorf("%s has another authority", folder)
-	}
-	return c.Followers(config.RegisterMark{}, func(_ uint64, _ config.RegisterMark, grants []config.Grant) error {
-		return seam.follow(0, config.RegisterMark{}, grants) // its marks are of no use with the successor's register
-	})
 }
 
 // follow adds the command that tells of a piece of a register.

@@ -49,7 +49,7 @@ type Report struct {
 	Postponed []string `json:"revocations_pending,omitempty"`
 	// Unheld names the followers whose lines of the register are damaged. They have only the holds that the survivor had.
 	Unheld []string `json:"unheld,omitempty"`
-	// Unread lists the folders of earlier salvages whose registers could not be read. The same goes for their followers.
+	// Unread lists the folders of earlier salvages whose registers could not be read. The same goes for their followers, and their revocations may be missing.
 	Unread []string `json:"folders_unread,omitempty"`
 	// Unreadable lists the survivor's files that could not be read whole.
 	Unreadable []Unreadable `json:"unreadable,omitempty"`
@@ -69,18 +69,37 @@ func Run(old config.Cluster, index int, data, dir string, replace bool) (success
 	if _, err := os.Stat(data); err != nil {
 		return successor, report, err
 	}
+	earlier, unread, err := earlierSuccessors(old)
+	if err != nil {
+		return successor, report, err
+	}
+	from := source{old, earlier, index, data}
 	successor, err = old.CreateSuccessor(dir, func(c config.Cluster) (err error) {
-		if report, err = fill(old, c, index, data, nil); err != nil {
+		if err := old.CopyRevocations(c); err != nil {
 			return err
 		}
-		if replace {
+		for _, e := range earlier {
+			if err := inheritRevocations(c, e); err != nil {
+				return err
+			}
+		}
+		if report, err = from.fill(c, c, nil); err == nil && replace {
 			err = stateReplacement(old, c)
 		}
-		return errors.Join(err, old.CopyRevocations(c), writeBlocklists(old, c, index, data, &report))
+		if err != nil {
+			return err
+		}
+		return from.writeBlocklists(c, &report)
 	})
 	if err != nil {
 		return successor, report, err
 	}
+	for _, e := range earlier {
+		if inheritGrants(successor, e) != nil {
+			unread = append(unread, e.Dir)
+		}
+	}
+	report.Unread = slices.Compact(slices.Sorted(slices.Values(append(unread, report.Unread...))))
 	id, after := [16]byte(successor.ID), wire.Commit(report.Through)
 	report.Cursor = cursor.Cursor{Cluster: &id, Groups: []wire.Place{report.views.Place(after)}}.String()
 	folder, err := filepath.Abs(dir)
@@ -125,20 +144,30 @@ func RunGroup(c *config.Cluster, place int, data string, names []broker.Name) (r
 		return report, err
 	}
 	group, _ := c.Seat(place)
+	from := source{old: *c, place: place, data: data}
 	err = c.RemakeGroup(group.Index, func(next config.Cluster) (err error) {
-		if report, err = fill(*c, next, place, data, names); err != nil {
+		if report, err = from.fill(next, *c, names); err != nil {
 			return err
 		}
 		if err := c.RecordSalvage(config.Salvage{Group: group.Index, First: report.first, Shared: report.Through}); err != nil {
 			return err
 		}
-		return writeBlocklists(*c, *c, place, data, &report) // the replicas keep their folders
+		return from.writeBlocklists(*c, &report) // the replicas keep their folders
 	})
 	return report, err
 }
 
-// fill makes the data folders of the survivor's group in a successor.
-func fill(old, successor config.Cluster, place int, data string, names []broker.Name) (report Report, err error) {
+// A source is what a salvage reads.
+type source struct {
+	old     config.Cluster
+	earlier []config.Cluster // its earlier successors
+	place   int              // of the survivor
+	data    string           // the survivor's data folder
+}
+
+// fill makes the data folders of the survivor's group in a successor, with the revocations that a folder has recorded.
+func (s source) fill(successor, recorder config.Cluster, names []broker.Name) (report Report, err error) {
+	old, place, data := s.old, s.place, s.data
 	lock, err := vfs.OS(data).Lock()
 	if err != nil {
 		return report, fmt.Errorf("%s: %w", data, err)
@@ -146,19 +175,19 @@ func fill(old, successor config.Cluster, place int, data string, names []broker.
 	defer lock.Close()
 	group, _ := old.Seat(place)
 	seam := Seam{ID: datadir.Identity(successor, place).Cluster, Names: names, Random: rand.Uint64, Now: time.Now()}
-	if seam.Revocations, err = old.Revocations(); err != nil {
+	if seam.Revocations, err = recorder.Revocations(); err != nil {
 		return report, err
 	}
 	var unreadNames []Unreadable
 	if !group.Several() { // several groups keep their replicas' folders, whose names the restore is finished with
-		seam.Remembered, unreadNames = remembered(replicaFolders(old, data))
+		seam.Remembered, unreadNames = remembered(s.replicaFolders())
 	}
 	if seam.Earlier, err = old.Salvages(group.Index); err != nil {
 		return report, err
 	}
 	var unheld, unread []string
 	if group.Index == 0 { // which has all that gateways follow
-		if unheld, unread, err = followers(old, &seam); err != nil {
+		if unheld, unread, err = followers(old, s.earlier, &seam); err != nil {
 			return report, err
 		}
 	}
@@ -177,17 +206,17 @@ func fill(old, successor config.Cluster, place int, data string, names []broker.
 }
 
 // writeBlocklists gives each replica of the survivor's group in a successor every revocation that is known to be
-// in force: by the new log, by the old folder, and by the blocklists beside the survivor's data and in that folder.
-func writeBlocklists(old, successor config.Cluster, place int, data string, report *Report) error {
+// in force: by the new log, by the successor's folder, and by the blocklists in the source's replicas' folders.
+func (s source) writeBlocklists(successor config.Cluster, report *Report) error {
 	known := report.inForce
-	recorded, err := old.Revocations()
+	recorded, err := successor.Revocations()
 	if err != nil {
 		return err
 	}
 	for _, r := range recorded {
 		known = append(known, wire.Revocation{Key: wire.KeyOf(r.Name), IssuedBefore: r.Applied})
 	}
-	for _, dir := range replicaFolders(old, data) {
+	for _, dir := range s.replicaFolders() {
 		list, unreadable, err := rescueBlocklist(os.DirFS(dir), dir)
 		if err != nil {
 			return err
@@ -195,7 +224,7 @@ func writeBlocklists(old, successor config.Cluster, place int, data string, repo
 		report.Unreadable = append(report.Unreadable, unreadable...)
 		known = append(known, list.All()...)
 	}
-	group, _ := successor.Seat(place)
+	group, _ := successor.Seat(s.place)
 	for index := range successor.GroupSize() {
 		dir := successor.ReplicaDir(successor.Place(group.Index, index))
 		if err := vfs.MakeDir(dir); err != nil { // a folder from a backup has none
@@ -213,12 +242,14 @@ func writeBlocklists(old, successor config.Cluster, place int, data string, repo
 	return nil
 }
 
-// replicaFolders lists the folder that a survivor's data lies in, and the replicas' folders within the cluster's.
-func replicaFolders(old config.Cluster, data string) []string {
-	dirs := []string{filepath.Join(data, "..")}
-	for other := range old.Replicas {
-		if dir := old.ReplicaDir(other); dir != dirs[0] {
-			dirs = append(dirs, dir)
+// replicaFolders lists the folder that the survivor's data lies in, and the replicas' folders within the clusters'.
+func (s source) replicaFolders() []string {
+	dirs := []string{filepath.Join(s.data, "..")}
+	for _, c := range append([]config.Cluster{s.old}, s.earlier...) {
+		for other := range c.Replicas {
+			if dir := c.ReplicaDir(other); dir != dirs[0] {
+				dirs = append(dirs, dir)
+			}
 		}
 	}
 	return dirs
