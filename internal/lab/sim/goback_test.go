@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
+	"time"
 )
 
 func TestASalvagedClusterWithholdsCommandsUntilItIsTold(t *testing.T) {
@@ -37,5 +39,34 @@ func TestAClusterThatWasPutBackStops(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The checkpoint follows the entry that opens the first view, which has no commit number. Nothing has been released,
+// so the other replicas wait for that entry.
+func TestASalvageKeepsTheEntriesBeforeACheckpointWithoutNumbers(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.VSR.CheckpointBytes, p.Limits.KeepBytes = 1, 1<<20
+	w := newWorld(rand.New(rand.NewPCG(1, 2)), p, nil)
+	w.guard(func() {
+		w.start()
+		for w.now < time.Second {
+			w.runFor(ms / 10)
+			for _, m := range w.machines {
+				if _, found := m.inspect(m.fs); found.Checkpoint.Op > 0 && found.Checkpoint.Last == 0 {
+					fs, report := w.transplant(m, m.fs, 0, w.rand.Uint64)
+					w.expect(report.Floor == 0, "nothing had been released")
+					disk, _ := m.inspect(fs)
+					_, _, hole := disk.Hole(1, found.Head.Op)
+					w.expect(!hole, "the successor had the whole log")
+					return
+				}
+			}
+		}
+		w.failf("no replica had such a checkpoint")
+	})
+	if w.Err != nil {
+		t.Fatal(w.Err)
 	}
 }

@@ -56,8 +56,10 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	if err != nil {
 		return Report{}, err
 	}
-	if stats.Floor < found.Checkpoint.Last {
-		keep = max(hole+1, source.Locate(stats.Floor+1))
+	if stats.Floor == 0 || stats.Floor < found.Checkpoint.Last {
+		if keep = hole + 1; stats.Floor > 0 { // until then a replica needs even the entries that have no numbers
+			keep = max(keep, source.Locate(stats.Floor+1))
+		}
 		if err := scan(source, keep, base, target.Fill); err != nil {
 			return Report{}, err
 		}
