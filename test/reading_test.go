@@ -64,7 +64,7 @@ func TestSinceSeeksByTimeInEveryInterface(t *testing.T) {
 	lines := c.command([]string{"consume", "--json", "--since", since}, `"time":"`+since+`"`)
 	web := http.Client{Transport: &http.Transport{TLSClientConfig: c.issue("reader", pki.RoleConsumer).ClientTLS(pki.RoleEdge)}}
 	defer web.CloseIdleConnections()
-	response, err := web.Get(c.HTTP()[0] + "/v1/records?since=" + since)
+	response, err := web.Get(c.HTTP()[0] + "/v1/records?cursor=0&since=" + since)
 	c.must(err)
 	var page strings.Builder
 	_, err = io.Copy(&page, response.Body)

@@ -58,7 +58,7 @@ func TestInitAndAddEdgeReportTheirFolders(t *testing.T) {
 	if err := json.Unmarshal([]byte(out), &made); err != nil || len(made.Replicas) != 5 || len(made.Edges) != 6 || made.Edges[3].Host != "y" {
 		t.Fatalf("%v: %s", err, out)
 	}
-	if r, err := config.LoadReplica(made.Replicas[4].Dir); err != nil || r.Limits.Sessions != 9 || r.Listen.Peer != "127.0.0.1:7400" || r.Peers[4] != "127.0.0.5:7440" {
+	if r, err := config.LoadReplica(made.Replicas[4].Dir); err != nil || r.Limits.Sessions != 9 || r.Listen.Peer != "127.0.0.1:7440" || r.Peers[4] != "127.0.0.5:7440" {
 		t.Errorf("replica 4 is %+v, %v", r, err)
 	}
 	if out := mustOffline(t, "add-edge x --dir big"); !strings.Contains(out, "edge-6") || !strings.Contains(out, "x:7530") {

@@ -140,6 +140,9 @@ func (n *Node) Status() Status {
 	s.Health, s.Lost = n.health.Status(), n.LostHistory()
 	s.FormatAwaits, s.OldEdgeLinks = n.FormatLaggards()
 	s.OnCopy, s.PutBack, s.Lineage = n.OnCopy(), n.putBack(), n.applied.lineage
+	if s.State == vsr.StateNormal && !s.Serving && s.PutBack.Seen == 0 {
+		s.Reason = "waiting for the primary's first entry, and for its count of the cluster's clock"
+	}
 	s.AwaitsGroups = n.awaitsOthers()
 	if t := n.term; t != nil {
 		s.Refusing, s.Holders = t.refusing, n.refusedHolders()

@@ -8,7 +8,6 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/groups"
-	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -170,14 +169,15 @@ func TestADoorLeadsARotatedGatewayToItsGroup(t *testing.T) {
 // A gateway of the second group reads its commands in the first, whose numbers are higher. With
 // one of those as its since, it would vouch for sessions of its own group that it has not heard of.
 func TestAGatewayTakesNoSinceFromAPosition(t *testing.T) {
-	slow.Skip(t)
 	t.Parallel()
-	script(t, groupPlan(0), func(w *World, _ []*machine) {
+	script(t, groupPlan(0), func(w *World, cast []*machine) {
 		own := w.addSecondGroup()[1]
 		d := own.devices[0]
-		for w.oracle.lastRecord() < own.oracle.reference.Stats().Commit+50 {
-			w.put()
-		}
+		// A cold start skips to the numbers of the present time.
+		each(cast, func(m *machine) { m.crash(false) })()
+		each(cast, (*machine).start)()
+		w.put()
+		w.expect(w.oracle.lastRecord() >= own.oracle.reference.Stats().Commit+50, "the first group's numbers are higher")
 		position := wire.Positioned{ID: 1, Result: wire.OK, Commit: w.oracle.lastRecord()}
 		_ = d.core.Receive(d.now(), 0, position.Append(nil)) // It may refuse what is the reader's.
 		w.expect(d.core.State().Commit <= own.oracle.reference.Stats().Commit, "a gateway's since is a number of its own group")

@@ -103,7 +103,7 @@ func refusals(node *replica.Status) (refused string, holders []admin.LogHolder) 
 
 func stateOf(node *replica.Status) string {
 	switch {
-	case node.State == vsr.StateNormal:
+	case node.State == vsr.StateNormal && (node.Serving || node.PutBack.Seen != 0):
 		return admin.Normal
 	case node.State == vsr.StateViewChange:
 		return admin.ViewChange
