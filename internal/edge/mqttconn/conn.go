@@ -59,6 +59,8 @@ type Config struct {
 	Format func() wire.Format
 	// ReadFormat does the same for the group that it reads.
 	ReadFormat func() wire.Format
+	// ReadsFull reports whether that group's disk is full.
+	ReadsFull func() bool
 	// ExpiryClock returns the time by which the group that it writes to judges expiries: see wire.Extras.Expiry.
 	ExpiryClock func(now time.Duration) uint64
 	// Primaries counts the times that the edge has begun to follow a primary of that group: see Conn.Summoned.

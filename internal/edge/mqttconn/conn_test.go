@@ -47,6 +47,7 @@ type rig struct {
 	hungUp    bool
 	format    wire.Format // unless set, it is storyFormat, and the rig answers checks and what a session's own position needs
 	pushedOut bool
+	full      bool   // see Config.ReadsFull
 	waits     bool   // see Config.Waits
 	primaries uint64 // see Config.Primaries
 }
@@ -63,7 +64,7 @@ func newRig(t testing.TB, version mqtt.Version) *rig {
 		Format:    func() wire.Format { return cmp.Or(r.format, storyFormat) }, Waits: func(uint64) bool { return r.waits },
 		ExpiryClock: func(now time.Duration) uint64 { return rigClock + uint64(now.Milliseconds()) }, Primaries: func() uint64 { return r.primaries },
 	})
-	r.config.ReadFormat = r.config.Format
+	r.config.ReadFormat, r.config.ReadsFull = r.config.Format, func() bool { return r.full }
 	return r
 }
 

@@ -22,6 +22,8 @@ const (
 	startPatience = 5 * time.Second
 	// gapHold bounds gap.holds, or a filter that seldom matches could hold the whole log.
 	gapHold = 4096
+	// gapRecheck is how often a gap that holds records looks whether the disk is full.
+	gapRecheck = time.Second
 )
 
 // A subscription is a reader of what its filter's topics begin with.
@@ -97,9 +99,22 @@ func (c *Conn) runSubscriptions() {
 		if s.reading && s.started {
 			c.fetch(s, first)
 		}
+		c.spareFullDisk(&s.gap)
 		c.keepPositions(s)
 	}
 	c.list = slices.DeleteFunc(c.list, func(s *subscription) bool { return s.ended && len(s.unacknowledged) == 0 && !c.positionLags(s) })
+}
+
+// spareFullDisk lets the position pass a gap behind which it holds records, once the disk is full.
+// Those records may be what fills it, and then none can be written that would tell of the gap.
+func (c *Conn) spareFullDisk(g *gap) {
+	switch {
+	case g.holds == 0 || g.holds == gapHold:
+	case c.config.ReadsFull():
+		g.holds = 0
+	default:
+		c.wakeAt(c.now + gapRecheck)
+	}
 }
 
 // fetch reads on. If another subscription's record waits for this one to pass its commit number, the read is answered at once.

@@ -75,6 +75,23 @@ func TestAPositionStaysBeforeAGapUntilWordOfItIsAcknowledged(t *testing.T) {
 	r.positioned(wire.PositionAdvance, 21)
 }
 
+func TestAGapHoldsNoRecordsOnAFullDisk(t *testing.T) {
+	const maxPacketSize = 0x27
+	r := listeningRig(t, 1, 10, maxPacketSize, 0, 0, 0, 150)
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/"+strings.Repeat("x", 200))
+	r.expectNoAdvance("no message has told of the gap")
+	if r.full = true; r.last.Wake > r.now+gapRecheck {
+		t.Errorf("the connection sleeps for %v", r.last.Wake-r.now)
+	}
+	r.now += gapRecheck
+	r.poll()
+	r.positioned(wire.PositionAdvance, 11)
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/a")
+	if len(r.got) != 1 || !bytes.Contains(r.got[0].Properties, []byte(releasedProperty)) {
+		t.Errorf("the client got %+v", r.got)
+	}
+}
+
 func TestRecordsThatAClientCannotTakeArePassedOver(t *testing.T) {
 	const maxPacketSize = 0x27
 	r := listeningRig(t, 1, 10, maxPacketSize, 0, 0, 0, 150)

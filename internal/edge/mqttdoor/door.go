@@ -49,6 +49,7 @@ type home struct {
 	format       atomic.Uint32
 	expiryOffset atomic.Int64 // its expiry clock less the door's, in milliseconds
 	primaries    atomic.Uint64
+	full         atomic.Bool
 
 	connections map[wire.SessionID]*client // guarded by the door's lock
 }
@@ -56,6 +57,7 @@ type home struct {
 // learn is called with the hub locked.
 func (h *home) learn(now time.Duration) {
 	h.format.Store(uint32(h.hub.Core.Uplink.Format()))
+	h.full.Store(h.hub.Core.Uplink.Full())
 	h.expiryOffset.Store(int64(h.hub.Core.Uplink.ExpiryClock(now)) - h.door.now().Milliseconds())
 }
 
@@ -195,7 +197,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		MayWrite: func(topic []byte) bool { return core.MayWrite(&c.identity, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(&c.identity, prefix) },
 		Format:   c.home.lastFormat, ReadFormat: d.homes[0].lastFormat, ExpiryClock: c.home.expiryClock, Primaries: c.home.primaries.Load,
-		Waits: func(hash uint64) bool { return d.mustWait(identity.Name, hash) },
+		ReadsFull: d.homes[0].full.Load, Waits: func(hash uint64) bool { return d.mustWait(identity.Name, hash) },
 	}
 	rand.Read(config.Nonce[:])
 	d.workers.Add(2) // until its logic is done, and its socket closed

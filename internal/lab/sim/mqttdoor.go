@@ -95,7 +95,7 @@ func (l *mqttLink) admit(since wire.Commit) {
 		Name: id.Name, Gateway: true, Since: since, Nonce: wire.Nonce{1}, Room: &mqttconn.Room{Uploads: new(upload.Room)},
 		MayWrite: func(topic []byte) bool { return core.MayWrite(id, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(id, prefix) },
-		Format:   core.Uplink.Format, ReadFormat: core.Uplink.Format, ExpiryClock: core.Uplink.ExpiryClock,
+		Format:   core.Uplink.Format, ReadFormat: core.Uplink.Format, ReadsFull: core.Uplink.Full, ExpiryClock: core.Uplink.ExpiryClock,
 		Primaries: func() uint64 { return l.door.primaries }, Waits: func(uint64) bool { return false },
 	}
 	wire.AppendU64(config.Nonce[:1], l.w.rand.Uint64())
