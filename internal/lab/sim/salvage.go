@@ -70,7 +70,7 @@ func (w *World) transplant(m *machine, survivor *vfs.Mem, delay time.Duration, r
 	if err != nil {
 		w.failf("salvage cannot open a disk: %v", err)
 	}
-	report, err := salvage.Transplant(source, found, target, salvage.Seam{ID: [16]byte(wire.KeyOf(fmt.Sprint(random()))), Parent: clusterID, Now: w.wall().Add(delay), Random: random})
+	report, err := salvage.Transplant(source, found, target, salvage.Seam{ID: wire.KeyOf(fmt.Sprint(random())), Parent: clusterID, Now: w.wall().Add(delay), Random: random})
 	if found.Head.Op == 0 {
 		return nil, report
 	}
