@@ -78,5 +78,5 @@ func TestLoopingDevicesDoNotDelayNewcomers(t *testing.T) {
 	if longest := slices.Max(waits); longest > 3*time.Second {
 		shown = fmt.Errorf("a newcomer's first write took %v", longest.Round(time.Second))
 	}
-	knownbug.Expect(t, shown)
+	knownbug.Allow(t, shown)
 }

@@ -366,5 +366,5 @@ func TestAnMQTTSessionExpiresAfterItsEdgeWasStopped(t *testing.T) {
 	if connect(1).Present {
 		shown = errors.New("a session of 1 s is present after 3 s")
 	}
-	knownbug.Expect(t, shown)
+	knownbug.Allow(t, shown)
 }

@@ -1,16 +1,26 @@
-// Package knownbug marks the tests of bugs that are still open. The README's known issues name each of them.
+// Package knownbug marks the tests of bugs that are still open. docs/known-issues.md names each of them.
 package knownbug
 
 import "testing"
 
-// Expect takes the verdict of a test that is expected to fail: shown describes
-// what went wrong, or is nil if the bug did not show. Neither fails the run.
-// The test is reported as skipped while the bug shows, and as passed, with a
-// message, once it no longer does.
+const didNotShow = "KNOWN BUG DID NOT SHOW: if it has been fixed, make this an ordinary test and take it out of the known issues"
+
+// Expect takes the verdict of a test that always shows its bug: shown describes what went wrong.
+// The test is reported as skipped while the bug shows, and fails once shown is nil.
 func Expect(t testing.TB, shown error) {
 	t.Helper()
-	if shown != nil {
-		t.Skip("KNOWN BUG, as expected:", shown)
+	if shown == nil {
+		t.Fatal(didNotShow)
 	}
-	t.Log("KNOWN BUG DID NOT SHOW: if it has been fixed, make this an ordinary test and take it out of the README")
+	t.Skip("KNOWN BUG, as expected:", shown)
+}
+
+// Allow is Expect for a bug that shows on some runs or machines only. If shown is nil, the test passes with a message.
+func Allow(t testing.TB, shown error) {
+	t.Helper()
+	if shown == nil {
+		t.Log(didNotShow)
+		return
+	}
+	Expect(t, shown)
 }
