@@ -1,4 +1,4 @@
-"""Marks the tests of bugs that are still open. The README's known issues name each of them."""
+"""Marks the tests of bugs that are still open. docs/known-issues.md names each of them."""
 
 import sys
 import unittest
@@ -12,5 +12,5 @@ def expect(test: unittest.TestCase, shown: str | None) -> None:
     """
     if shown is not None:
         test.skipTest(f"KNOWN BUG, as expected: {shown}")
-    advice = "if it has been fixed, make this an ordinary test and take it out of the README"
+    advice = "if it has been fixed, make this an ordinary test and take it out of docs/known-issues.md"
     print(f"{test.id()}: KNOWN BUG DID NOT SHOW: {advice}", file=sys.stderr)
