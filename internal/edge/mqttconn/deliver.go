@@ -90,7 +90,7 @@ func (c *Conn) send(r *request) uint64 {
 
 func (c *Conn) runSubscriptions() {
 	// Records may come before their SUBACK. They must if that is put off, since reading them may be what frees the disk.
-	putOff := c.command != nil && c.command.putOff
+	putOff := c.command != nil && c.command.putOff || c.config.ReadsFull()
 	for _, s := range c.list {
 		s.reading = (s.granted || putOff || s.putOff) && !s.ended && !c.ending
 	}

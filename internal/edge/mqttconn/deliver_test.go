@@ -92,6 +92,22 @@ func TestAGapHoldsNoRecordsOnAFullDisk(t *testing.T) {
 	}
 }
 
+// The subscription's own position waits for a deletion that the full disk puts off, and its shared one may be what fills the disk.
+func TestANewSubscriptionReadsAFullDiskWhateverItsSubackWaitsFor(t *testing.T) {
+	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
+	r.format, r.full = wire.Format5, true
+	r.unswept = []wire.MQTTSessionPosition{wire.MQTTSessionPositionOf(r.client, "own/old")}
+	r.poll()
+	r.Positioned(r.now, &wire.Positioned{ID: r.positions[0].ID, Result: wire.RetryLater})
+	r.positions = nil
+	r.send(r.Subscribe(1, 1, "own/#"))
+	r.positioned(wire.PositionOpen, 0)
+	r.commit()
+	if r.expect(""); len(r.fetches) == 0 {
+		t.Error("the subscription does not read")
+	}
+}
+
 func TestRecordsThatAClientCannotTakeArePassedOver(t *testing.T) {
 	const maxPacketSize = 0x27
 	r := listeningRig(t, 1, 10, maxPacketSize, 0, 0, 0, 150)
