@@ -20,6 +20,15 @@ type commitHistory struct {
 	vouched map[*process]vsr.Stamp // the last entry that a run has acknowledged or committed
 	members map[uint64]*process    // that have voted, by boot id
 	ballots map[vsr.View][]ballot  // the votes that reached the candidate
+	newest  map[*process]*origin   // the last entry that a run has made
+	overran map[*process]overrun
+}
+
+// An overrun is the last time that a run left its view because an entry took too long.
+type overrun struct {
+	count   uint64
+	at      time.Duration
+	allowed time.Duration // for its entries of the next minute
 }
 
 // An origin is how an entry was made.
@@ -29,12 +38,13 @@ type origin struct {
 	by        *process
 	timed     bool          // it has a write with a deadline that it would not refuse
 	committed time.Duration // by the primary that made it, or 0
-	usual     time.Duration // the longest that it should take, or 0 if its primary has had to drop an entry
+	allowed   time.Duration // so long it may take, whatever its deadlines
 }
 
 func newCommitHistory() commitHistory {
 	return commitHistory{
 		made: map[uint64]*origin{}, slowest: map[vsr.View]time.Duration{},
+		newest: map[*process]*origin{}, overran: map[*process]overrun{},
 		vouched: map[*process]vsr.Stamp{}, members: map[uint64]*process{}, ballots: map[vsr.View][]ballot{},
 	}
 }
@@ -47,10 +57,12 @@ func (m *machine) noteProposed(entries []vsr.Entry) {
 			continue
 		}
 		made := &origin{Header: e.Header, at: m.w.now, by: m.process}
-		if m.node.Status().Overruns == 0 {
-			made.usual = cmp.Or(m.w.plan.VSR.Suspect, 150*ms) + min(2*o.slowest[e.View], 4*time.Second)
+		usual := min(2*o.slowest[e.View], 4*time.Second)
+		if last := o.overran[m.process]; m.w.now-last.at < time.Minute {
+			usual = max(usual, last.allowed)
 		}
-		o.made[e.Sum] = made
+		made.allowed = cmp.Or(m.w.plan.VSR.Suspect, 150*ms) + usual
+		o.made[e.Sum], o.newest[m.process] = made, made
 		if last := o.made[e.Parent]; last != nil && last.View != e.View && !m.abandoned {
 			m.checkInheritance(e.View, last)
 		}
@@ -71,6 +83,24 @@ func (m *machine) noteCommitted(through vsr.Header) {
 		e.committed = m.w.now
 		o.slowest[e.View] = max(o.slowest[e.View], m.w.now-e.at)
 	}
+}
+
+// noteOverrun follows a candidate's invitation. Two overruns are in quick succession if the second entry was made
+// within about the time of an election after the first overrun. The oracle takes that to be 2 s and four commits at most.
+func (m *machine) noteOverrun() {
+	o := m.w.oracle
+	last, next := o.overran[m.process], overrun{count: m.node.Status().Overruns, at: m.w.now}
+	if next.count == last.count {
+		return
+	}
+	var late *origin // its oldest entry that is not committed
+	for e := o.newest[m.process]; e != nil && e.committed == 0 && (late == nil || e.View == late.View); e = o.made[e.Parent] {
+		late = e
+	}
+	if last.count > 0 && late != nil && late.at-last.at < 2*time.Second+4*o.slowest[late.View] {
+		next.allowed = min(2*(m.w.now-late.at), max(4*time.Second, 2*last.allowed))
+	}
+	o.overran[m.process] = next
 }
 
 func (m *machine) noteVote(vote *vsr.Vote) {
@@ -131,7 +161,7 @@ func (o *oracle) checkCommitTime(made *origin, wr *write, slack time.Duration) {
 		if o.w.now > wr.due+slack {
 			o.w.count("write: inherited, and committed late", 1)
 		}
-	case made.usual != 0 && made.committed > max(wr.due, made.at+made.usual)+slack,
+	case made.committed > max(wr.due, made.at+made.allowed)+slack,
 		wire.Format(made.Format) >= wire.Format5 && made.committed > wr.due+wire.MaxGrace+slack:
 		o.w.failf("write %d was due at %v, and its entry of %v was committed at %v", wr.index, wr.due, made.at, made.committed)
 	}

@@ -227,6 +227,9 @@ func (m *machine) Send(to int, message vsr.Message) {
 	if !m.abandoned {
 		m.checkMessage(message)
 	}
+	if _, ok := message.(*vsr.Invite); ok {
+		m.noteOverrun()
+	}
 	if prepare, ok := message.(*vsr.Prepare); ok {
 		m.noteProposed(prepare.Entries)
 	}

@@ -71,7 +71,7 @@ func (w *World) startMQTT() {
 		c := w.addMQTTClient()
 		c.Version, c.qos, c.window = pick(w.rand, mqtt.V311, mqtt.V5), pick[uint8](w.rand, 2, 2, 2, 1), pick(w.rand, 1, 4, 20, 40)
 		c.shuffles, c.eager, c.identical = w.chance(0.3), w.chance(0.5), c.qos == 2 && w.chance(0.5)
-		if i == 1 {
+		if i == 1 && !w.plan.Group.Several() { // with several groups a gateway may follow only commands
 			c.becomeSubscriber()
 		}
 		c.omitsDUP, c.tags = w.chance(0.3), c.Version == mqtt.V5 && !c.identical && w.chance(0.5)
@@ -81,7 +81,7 @@ func (w *World) startMQTT() {
 
 // addMQTTClient returns one that does nothing by itself.
 func (w *World) addMQTTClient() *mqttClient {
-	c := &mqttClient{w: w, Codec: mqttclient.Codec{Version: mqtt.V5}, identity: edge.Identity{Name: fmt.Sprint("mqtt", len(w.mqtt)), Role: edge.Gateway}, qos: 2}
+	c := &mqttClient{w: w, Codec: mqttclient.Codec{Version: mqtt.V5}, identity: edge.Identity{Name: w.gatewayName(fmt.Sprint("mqtt", len(w.mqtt))), Role: edge.Gateway}, qos: 2}
 	c.records, c.filters = map[wire.Commit]*mqttMessage{}, []string{"a/+"}
 	c.device = &device{w: w, cred: &credential{name: c.identity.Name}}
 	c.template = w.oracle.newWrite(c.device, "a/0")
@@ -112,7 +112,7 @@ func (c *mqttClient) tick() {
 		c.outstanding = nil
 	}
 	count := min(c.window-len(c.outstanding), pick(w.rand, 0, 1, 1, 3, 30))
-	if w.plan.DiskBudget > 1<<20 && !c.tags && w.chance(0.003) {
+	if w.plan.DiskBudget > 1<<20 && !c.tags && w.chance(0.003) { // a session remembers too few tags for such a burst
 		w.count("mqtt: burst beyond what is read ahead", 1)
 		count = 400
 	}

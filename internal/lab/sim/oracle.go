@@ -19,6 +19,7 @@ type oracle struct {
 	crewHistory
 	commitHistory
 	lossHistory
+	logTimeHistory
 
 	w            *World
 	reference    *broker.Broker
@@ -192,10 +193,7 @@ func (o *oracle) extend(e vsr.Entry) {
 		parts = nil
 	}
 	before := o.reference.Stats()
-	// A full disk freezes the leases, and logs its time in one entry.
-	if step := e.Time - before.Time; step < 0 || step > time.Second && !before.Table.Frozen {
-		o.w.failf("P5: op %d moves log time by %v", e.Op, step)
-	}
+	o.checkLogTime(e, &before)
 	o.checkFormat(e, before.Format)
 	o.bytes += int64(e.Size())
 	o.reference.Apply(e, parts)

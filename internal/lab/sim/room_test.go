@@ -62,7 +62,8 @@ func TestABackupStopsAtItsBudgetAndCatchesUpAfterARelease(t *testing.T) {
 		w.releaseAll()
 		w.put()
 		w.settle()
-		w.until("it had trimmed its log", func() bool { return small.node.Status().DiskUsed < smallBudget/2 })
+		w.runFor(replica.TickInterval) // in which its status is renewed
+		w.expect(small.node.Status().DiskUsed < smallBudget/2, "it had trimmed its log")
 	})
 }
 

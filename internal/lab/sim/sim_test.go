@@ -37,7 +37,7 @@ func TestSeeds(t *testing.T) {
 		"table: slot yielded", "table: session without a slot", "table: lease in place of yield",
 		"table: replies from a protected receipt",
 		"restored every disk", "moved to new disks", "stopped on copies", "stopped by an edge", "salvaged and ran", "salvage: commands withheld",
-		"mqtt: message finished", "mqtt: record delivered", "mqtt: write replayed", "mqtt: command answered stale", "mqtt: command answered session_ended",
+		"mqtt: message finished", "mqtt: handed over in time", "mqtt: record delivered", "mqtt: write replayed", "mqtt: command answered stale", "mqtt: command answered session_ended",
 		"crew: record taken", "crew: share taken over", "crew: fenced", "crew: caught up in several groups",
 		"topics: record discarded", "topics: begun anew", "revoked", "position deleted", "retention limit reached", "format raised under faults",
 		"expiry: handed over in time", "expiry: notice from an edge", "expiry: ran out in the client", "expiry: marked for the back office", "expiry: left out for an old gateway",

@@ -83,7 +83,6 @@ func run(seed uint64, trace io.Writer, moved bool) Result {
 	}
 	if grouped {
 		w.plan.joinCluster(0, pick(r, 2, 2, 3))
-		w.mqttClients = 0 // they follow "a/", which a gateway may not if other groups hold it too
 	}
 	w.guard(func() {
 		w.logf("plan %+v", w.plan)
