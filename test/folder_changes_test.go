@@ -108,3 +108,15 @@ func TestEachReplacementGetsTheBudgetInUse(t *testing.T) {
 	}
 	operator.command(argv("replace 2"), fmt.Sprint("budget is ", config.GiB))
 }
+
+func TestAReplacementBeforeFormat5CanBeRolledBack(t *testing.T) {
+	old := buildRelease(t, release4)
+	c := old.start(t)
+	_, backups := c.roles()
+	dead := backups[0]
+	c.must(dead.Kill())
+	c.command([]string{"replace", dead.Name, "--host", "localhost"})
+	c.must(dead.Start())
+	c.status(dead)
+	old.run(c, "status")
+}

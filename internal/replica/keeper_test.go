@@ -2,9 +2,11 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -165,4 +167,14 @@ func TestCopiesThatWouldJustFitAreMade(t *testing.T) {
 			t.Errorf("%+v: %d bytes are kept", c, kept)
 		}
 	}
+}
+
+// The other program was there first, so the backups could not allocate their reserves.
+func TestCopiesThatWouldJustFitAreMadeWithoutAReserve(t *testing.T) {
+	l := crowdedBackups(t, 32<<20, 400<<10, 512<<10)
+	var shown error
+	if result := l.write("late", 1, 100); result != wire.Applied {
+		shown = fmt.Errorf("a write got %v, with %d bytes kept", result, l.node.applied.keeping.Bytes)
+	}
+	knownbug.Expect(t, shown)
 }

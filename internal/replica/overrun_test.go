@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -100,6 +101,23 @@ func TestCommitsOfSmallRecordsKeepTheLogWithinItsBudget(t *testing.T) {
 		t.Fatalf("the log took %d bytes of %d", most, tinyBudget)
 	}
 	b.expectWritesOnceAllIsRead(t)
+}
+
+// Go's Commit, HTTPS and older clients wait for each commit, so none can be deferred.
+func TestAwaitedCommitsOfSmallRecordsKeepTheLogWithinItsBudget(t *testing.T) {
+	var shown error
+	if _, most := newTinyBacklog(t, 0).commitEach(); most > tinyBudget {
+		shown = fmt.Errorf("the log took %d bytes of %d", most, tinyBudget)
+	}
+	knownbug.Expect(t, shown)
+}
+
+func TestAwaitedCommitsOfSmallRecordsDrainAFullFileSystem(t *testing.T) {
+	var shown error
+	if refused, _ := newTinyBacklog(t, tinyBudget).commitEach(); refused > 0 {
+		shown = fmt.Errorf("%d of %d commits were refused", refused, tinyRecords)
+	}
+	knownbug.Expect(t, shown)
 }
 
 func TestCommitsOfSmallRecordsDrainAFullFileSystem(t *testing.T) {
@@ -203,32 +221,40 @@ func TestReadersThatFreeNothingLeaveRoomForRemedies(t *testing.T) {
 	}
 }
 
-func TestADiskThatIsLeftFullDoesNotGrow(t *testing.T) {
-	const seconds = 100
-	for name, c := range map[string]struct {
-		maxAge time.Duration
-		reader bool
-	}{"with an age limit": {maxAge: 24 * time.Hour}, "with a reader that reconnects": {reader: true}} {
-		t.Run(name, func(t *testing.T) {
-			l, billing := stoppedConsumer(t, 2<<20, 0)
-			expect(t, "the limit", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxAge: c.maxAge}, broker.FieldMaxAge)), nil)
-			l.fill()
-			l.useReserve(priorityShare)
-			growth := func() int64 {
-				before := l.node.Status().DiskUsed
-				for range seconds {
-					if c.reader {
-						billing.connectMQTT(l)
-					}
-					l.pass(time.Second)
-				}
-				return l.node.Status().DiskUsed - before
+// leaveFull returns by how much a disk that has been full for 100 s grows in the time that follows.
+func leaveFull(t *testing.T, maxAge time.Duration, reader bool, length time.Duration) int64 {
+	l, billing := stoppedConsumer(t, 2<<20, 0)
+	expect(t, "the limit", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxAge: maxAge}, broker.FieldMaxAge)), nil)
+	l.fill()
+	l.useReserve(priorityShare)
+	growth := func(length time.Duration) int64 {
+		before := l.node.Status().DiskUsed
+		for range length / time.Second {
+			if reader {
+				billing.connectMQTT(l)
 			}
-			growth() // uses up the allowance, and the renewals that come soon
-			l.pass(settleTime)
-			expect(t, "its growth in the next 100 s", growth(), 0)
-		})
+			l.pass(time.Second)
+		}
+		return l.node.Status().DiskUsed - before
 	}
+	growth(100 * time.Second) // uses up what may be spent at once
+	return growth(length)
+}
+
+func TestADiskThatIsLeftFullDoesNotGrow(t *testing.T) {
+	expect(t, "its growth under an age limit", leaveFull(t, 24*time.Hour, false, 1000*time.Second), 0)
+}
+
+// Its allowance is renewed, though ever more rarely.
+func TestAReaderThatReconnectsDoesNotGrowAFullDisk(t *testing.T) {
+	var shown error
+	grown := leaveFull(t, 0, true, 1000*time.Second)
+	if grown > reserve(2<<20)/64 {
+		t.Errorf("the log grew by %d bytes, which is more than two renewals", grown)
+	} else if grown > 0 {
+		shown = fmt.Errorf("the log grew by %d bytes", grown)
+	}
+	knownbug.Expect(t, shown)
 }
 
 func TestAPrimaryWithALargerBudgetKeepsRecordsWithinTheBackupsBudgets(t *testing.T) {

@@ -15,3 +15,4 @@ The second cause is from reading the code: `usedWhenLow` is only in memory. A re
 **Test.** `TestCopiesThatWouldJustFitAreMade` and `TestCopiesLeaveSpaceForARemedyAfterRestarts` (`internal/replica`).
 
 **Cost.** Copies that need more than that still stop short, and writes then wait for a reader or an operator.
+A backup that could never allocate its reserve still stops too early: `TestCopiesThatWouldJustFitAreMadeWithoutAReserve` is expected to fail.

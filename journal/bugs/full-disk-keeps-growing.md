@@ -6,6 +6,9 @@
 
 **Cause.** Log time moves only with entries, and by at most a second with each, so ageing takes an empty entry every second. A reader's allowance refills without end.
 
-**Why it is open.** Both are what ends a shortage. Without the entries no record would reach its age, and without the allowance the consumer that holds the log could be shut out for good. Larger steps of log time would cut the first, but change the rule that keeps an outage from ageing leases. No fix was attempted.
+**Fix.** A full disk now logs its time in one entry, when something is due, so an age limit adds nothing. A reader's allowance is renewed ever more rarely: see [the reserve](../owning-the-reserve.md).
 
-**Test.** `TestADiskThatIsLeftFullDoesNotGrow` (`internal/replica`), which is expected to fail.
+**Why it is still open.** Each renewal grows the log, by under three allowances in a month. Without any, the consumer that holds the log could be shut out for good.
+
+**Test.** In `internal/replica`: `TestADiskThatIsLeftFullDoesNotGrow`, and `TestAReaderThatReconnectsDoesNotGrowAFullDisk`, which is expected to fail.
+The second once passed, but only because it measured 100 s between two renewals. In 1,000 s the log grows by 2,924 bytes.

@@ -12,4 +12,4 @@
 
 **Second fix.** A commit takes about 150 bytes, and cannot be trimmed before the unread records ahead of it, so that first fix took the log past its budget. Now a client may mark its commits as optional, and the primary [defers those that free too little](../owning-the-reserve.md): both `TestCommitsOfSmallRecords…` tests.
 
-**Cost.** A program that waits for each commit (Go's `Commit`, HTTPS, an older client) still takes the log past the budget while the file systems have room, and has only its allowance where they have none.
+**Cost.** A program that waits for each commit (Go's `Commit`, HTTPS, an older client) still takes the log past the budget while the file systems have room, and has only its allowance where they have none. Both `TestAwaitedCommitsOfSmallRecords…` tests show that, and are expected to fail.

@@ -33,6 +33,19 @@ func TestParse(t *testing.T) {
 	}
 }
 
+func TestTextSurvivesAndDamageIsRefused(t *testing.T) {
+	for text, groups := range map[string]int{"": 0, "12": 1, "0.7": 2, id + ".1200": 1, id + ".1.0.18446744073709551615": 3} {
+		if c, err := Parse(text); err != nil || len(c.Groups) != groups || c.String() != text {
+			t.Errorf("%q was read as %q, with %d groups: %v", text, c, len(c.Groups), err)
+		}
+	}
+	for _, text := range []string{"." + id, id[1:] + ".4", "1..2", "-1", "+1", " 1", "18446744073709551616", strings.Repeat("1.", maxGroups) + "1"} {
+		if c, err := Parse(text); err == nil {
+			t.Errorf("%q was read as %q", text, c)
+		}
+	}
+}
+
 func TestInAnotherClusterOnlyPlacesWithViewsStay(t *testing.T) {
 	from, _ := Parse("12-00000000000000ab.34")
 	if got, want := from.In([16]byte{15: 1}).String(), "00000000000000000000000000000001.12-00000000000000ab.0"; got != want {
