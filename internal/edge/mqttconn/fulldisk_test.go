@@ -1,6 +1,7 @@
 package mqttconn
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -100,5 +101,40 @@ func TestOnAFullDiskSubscriptionsChangeThoughAMessageWaits(t *testing.T) {
 	own := wire.MQTTSessionPositionOf(r.Client(), "own/old").Name()
 	if operations["mqtt own/new"] != wire.PositionOpen || operations[own] != wire.PositionDelete || !r.WantsBytes() {
 		t.Errorf("it asks for %v, and reads on: %t", operations, r.WantsBytes())
+	}
+}
+
+// The new subscription cannot use the position until the session lists it, which waits behind the message.
+func TestOnAFullDiskAFilterThatIsTakenUpAgainLeavesNoPositionStanding(t *testing.T) {
+	r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#", Options: 1}}})
+	r.positioned(wire.PositionOpen, 10)
+	r.format = wire.Format5
+	r.send(r.message(1, 1))
+	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 1000})
+	r.send(r.Unsubscribe(2, "own/#"), r.Subscribe(3, 1, "own/#"))
+	if r.submit != nil {
+		r.commit() // the check that comes before a deletion
+	}
+	own := wire.MQTTSessionPositionOf(r.Client(), "own/#").Name()
+	if !slices.ContainsFunc(r.positions, func(p wire.Position) bool { return string(p.Name) == own && p.Op == wire.PositionDelete }) {
+		t.Errorf("it asks for %+v", r.positions)
+	}
+}
+
+func TestAFilterThatIsTakenUpAgainKeepsThePositionThatItHasOpened(t *testing.T) {
+	r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#", Options: 1}}})
+	r.positioned(wire.PositionOpen, 10)
+	r.format = wire.Format5
+	r.send(r.Unsubscribe(2, "own/#"), r.Subscribe(3, 1, "own/#"))
+	r.positioned(wire.PositionOpen, 10)
+	r.commit() // the list
+	r.send(r.message(1, 1))
+	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 1000})
+	if r.submit != nil {
+		r.commit()
+	}
+	r.positioned(wire.PositionOpen, 10)
+	if r.submit != nil || len(r.positions) > 0 {
+		t.Errorf("it asks for %+v and %+v", r.submit, r.positions)
 	}
 }

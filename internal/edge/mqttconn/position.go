@@ -149,6 +149,9 @@ func (c *Conn) keepPositions(s *subscription) {
 			m.ID, m.Name, m.Prefix, m.Filter = c.send(&p.request), []byte(p.name), s.prefix, c.narrowing(s)
 			m.SetPlace(s.placeAt(m.Commit))
 			p.asked, p.asksThat = m.Commit, m.Unsubscribed
+			if p.own && !p.opened { // until now nothing moved the position of an earlier subscription with this filter
+				c.spare(wire.MQTTSessionPositionOf(c.client, s.Filter))
+			}
 			c.ask(&m)
 		}
 	}

@@ -108,7 +108,6 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscripti
 	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix), began: c.now, stored: stored, mark: noMark}
 	c.namePositions(s)
 	c.expectRepeats(s)
-	c.spare(wire.MQTTSessionPositionOf(c.client, s.Filter))
 	if !stored {
 		c.recallMark(s)
 	}
