@@ -17,4 +17,5 @@ var spaceBugs = []bug{
 		"space: nothing is copied for a backup with a smaller budget", "internal/replica/keeper.go",
 		"&& state.Bytes < backup/2", "&& state.Bytes < backup*0",
 	},
+	{"space: a full disk logs more time than has passed", "internal/replica/idle.go", "LeapTime(owed)", "LeapTime(2 * owed)"},
 }
