@@ -5,8 +5,8 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
-	"corvale.example/harrowgate/internal/replica/clock"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/clock"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
