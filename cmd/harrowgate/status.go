@@ -57,7 +57,7 @@ func newStatusCommand() *cobra.Command {
 
 It changes nothing, and works while nodes are down or frozen. It says how many more
 replicas can fail without a stall, and what a stalled cluster waits for. It exits
-non-zero if there is no primary.
+non-zero if there is no primary, after giving an election that is under way 2 s to end.
 
 With --wait it succeeds only once every replica is normal, has a whole disk and
 stores a new entry within a second, every edge is ready, and no writes are refused
@@ -112,7 +112,7 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 	var edges []admin.Answer[edgeserver.Status]
 	var wg sync.WaitGroup
 	wg.Go(func() { edges = admin.AskEdges[edgeserver.Status](ctx, op.client, edgeStatusPath) })
-	s.Overview = op.client.Status(ctx)
+	s.Overview = op.client.Settled(ctx)
 	s.IdleHolders = op.idleHolders(ctx, s.Overview)
 	wg.Wait()
 	s.Format = max(1, s.mostAdvanced().Format)

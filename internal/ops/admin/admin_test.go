@@ -339,6 +339,17 @@ func TestAStepThatDoesNotWaitForAPrimaryStillOutlastsAViewChange(t *testing.T) {
 	}
 }
 
+func TestAHandoverIsNotTakenForAClusterWithoutAPrimary(t *testing.T) {
+	f := serve(t)
+	f.client.Timeout = time.Hour
+	f.enter(5, 0, 1, 2, 3, 4)
+	f.replicas[0].edit(func(s *scripted) { s.status.View, s.status.IsPrimary = 6, false })
+	defer time.AfterFunc(200*time.Millisecond, func() { f.enter(6, 0, 1, 2, 3, 4) }).Stop()
+	if o := f.client.Settled(t.Context()); o.Primary == nil || *o.Primary != 1 || len(o.with(Unreachable)) > 0 {
+		t.Fatalf("got %+v", o)
+	}
+}
+
 func TestAGlanceGivesUpOnAClusterThatGetsNoPrimary(t *testing.T) {
 	for status, timeout := range map[string]time.Duration{Recovering: time.Hour, ViewChange: 100 * time.Millisecond} {
 		f := serve(t)

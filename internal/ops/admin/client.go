@@ -89,13 +89,20 @@ func (c *Client) Status(ctx context.Context) Overview {
 	return c.surveyMoved(ctx, func(Overview) bool { return false })
 }
 
-// Glance is Status that stops waiting for the other replicas once it has found the primary.
-// It does not wait for a cluster that is down, but gives a change of view one Timeout to end.
+// Settled is Status that gives a change of view one Timeout to end. It does not wait for a cluster that is down.
+func (c *Client) Settled(ctx context.Context) Overview {
+	return c.surveySettled(ctx, func(Overview) bool { return false })
+}
+
+// Glance is Settled that stops waiting for the other replicas once it has found the primary.
 func (c *Client) Glance(ctx context.Context) Overview {
-	found := func(o Overview) bool { return o.Primary != nil }
-	overview := c.surveyMoved(ctx, found)
+	return c.surveySettled(ctx, func(o Overview) bool { return o.Primary != nil })
+}
+
+func (c *Client) surveySettled(ctx context.Context, enough func(Overview) bool) Overview {
+	overview := c.surveyMoved(ctx, enough)
 	for end := time.Now().Add(c.Timeout); overview.changingView() && time.Now().Before(end) && pause(ctx); {
-		overview = c.surveyMoved(ctx, found)
+		overview = c.surveyMoved(ctx, enough)
 	}
 	return overview
 }
