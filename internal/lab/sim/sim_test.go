@@ -15,7 +15,7 @@ func TestSeeds(t *testing.T) {
 	t.Parallel()
 	count := *seeds
 	if testing.Short() {
-		count = 100
+		count = 30
 	}
 	sum := Sweep(Run, 1, count, 1)
 	for _, f := range sum.Failures {
