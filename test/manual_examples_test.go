@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/slow"
 )
 
 // quoted returns the first group of each match in a page of the documents.
@@ -49,6 +50,7 @@ func TestTheManualsPythonConsumerCommitsOnlyWhatItHasWritten(t *testing.T) {
 }
 
 func TestTheManualTakesNoSinceFromAnError(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("the manual's example needs curl")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -170,6 +171,7 @@ func (l *link) leave(replicas []int, change func(*testDisk)) {
 
 // The fixture takes an append that finds no space for fatal.
 func TestCommitsOfSmallRecordsLeaveBackupsRoomForRemedies(t *testing.T) {
+	slow.Skip(t)
 	for _, free := range []int64{reserve(tinyBudget) / 2, reserve(tinyBudget) * 5 / 4} {
 		for backups := 1; backups <= 2; backups++ {
 			t.Run(fmt.Sprint(backups, " with ", free), func(t *testing.T) {
@@ -196,6 +198,7 @@ func TestPriorityWritesStopByTheBackupsReserveThoughThePrimaryIsFullToo(t *testi
 }
 
 func TestReadersThatFreeNothingLeaveRoomForRemedies(t *testing.T) {
+	slow.Skip(t)
 	for name, small := range map[string][]int{"all": {0, 1, 2}, "the backups": {1, 2}} {
 		t.Run(name, func(t *testing.T) {
 			l, billing := stoppedConsumer(t, tinyBudget, 0)

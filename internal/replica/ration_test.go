@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -150,6 +151,7 @@ func TestListenersDoNotLockOutTheConsumerThatFreesTheDisk(t *testing.T) {
 }
 
 func TestEveryRemedyWorksOnAFullFileSystem(t *testing.T) {
+	slow.Skip(t)
 	for name, remedy := range map[string]func(*link, follower) error{
 		"the consumer reads": func(l *link, billing follower) error {
 			if got := billing.do(l, wire.PositionAdvance, l.state.Commit); got != wire.OK {
@@ -267,6 +269,7 @@ func (l *link) makeTopics(topics int) {
 }
 
 func TestALimitClearsAFullDiskOfManyTopicsAtOnce(t *testing.T) {
+	slow.Skip(t)
 	const topics = 200_000
 	l, _ := stoppedConsumer(t, 64<<20, 0)
 	l.makeTopics(topics)

@@ -190,6 +190,7 @@ func TestRecordsOverHTTPS(t *testing.T) {
 
 // A primary that has been deposed still serves reads, but commits nothing.
 func TestAReadIsNotAnsweredWithoutTheLog(t *testing.T) {
+	slow.Skip(t)
 	e := startEdge(t)
 	c := e.web(e.credential("c", pki.RoleConsumer))
 	e.locked(func() { e.mute = true })

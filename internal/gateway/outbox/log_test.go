@@ -109,6 +109,7 @@ func randomChange(random *rand.Rand, c content) Change {
 }
 
 func TestACommitCutAtAnyPointHappensWhollyOrNotAtAll(t *testing.T) {
+	slow.Skip(t)
 	var kept, undone int
 	for seed := range uint64(40) {
 		random, disk := rand.New(rand.NewPCG(seed, 0)), vfs.NewMem(seed)

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge/uplink"
+	"corvale.example/harrowgate/internal/lab/slow"
 )
 
 // Every batch is too large for these paths, and a handshake or a ping is not.
 
 func TestPrimaryThatNoBatchReachesGivesWayForGood(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	p := tempoPlan()
 	p.Edges = 2

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -225,6 +226,7 @@ func TestFailedSyncIsNeverRetried(t *testing.T) {
 // A replica that has missed a view change fetches a checkpoint, and crashes at
 // each step of storing it and the view.
 func TestCheckpointIsNeverAheadOfTheSavedView(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	p := calmPlan()
 	p.Consumers = 1
@@ -333,6 +335,7 @@ func TestReplicaStopsOnlyWhenAQuorumDisagrees(t *testing.T) {
 }
 
 func TestDistantReplicasKeepTheirView(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	p := calmPlan()
 	p.Peers, p.WriteEvery = weather{Delay: 20 * ms, Loss: 0.001}, 50*ms

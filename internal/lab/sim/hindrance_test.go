@@ -85,6 +85,7 @@ func TestAPrimaryStaysWhileItsBareQuorumIsMerelySlow(t *testing.T) {
 
 // The primary hears all, but only one backup that it would choose as its heir can store entries.
 func TestThreeReplicasGoOnThoughOnePathAmongThemLosesEntries(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	for starved := 3; starved <= 4; starved++ {
 		script(t, tempoPlan(), func(w *World, cast []*machine) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/health"
@@ -160,6 +161,7 @@ func TestEntryThatIsLateComesByAnotherWay(t *testing.T) {
 }
 
 func TestNoWriteWaitsForABackupThatTheQuorumDoesNotNeed(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	for name, slow := range map[string]func(*World, *machine){
 		"one that nearly keeps up": func(w *World, m *machine) { w.network.narrow[m.index] = feedRate * 98 / 100 },

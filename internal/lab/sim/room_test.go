@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -162,6 +163,7 @@ func TestASmallBackupStaysWithinItsBudgetWhileTwoOthersPause(t *testing.T) {
 
 // A write that finds no space fails the story. On a real disk it would wait, and all trimming behind it.
 func TestAReturningBackupNeverFillsItsFileSystem(t *testing.T) {
+	slow.Skip(t)
 	t.Parallel()
 	const budget = 4 * smallBudget
 	for name, turnsOver := range map[string]bool{"with new entries": false, "with old entries, after a checkpoint": true} {

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -143,6 +144,7 @@ func TestDeposedPrimaryIsNotBelieved(t *testing.T) {
 }
 
 func TestFrozenReplicas(t *testing.T) {
+	slow.Skip(t)
 	f := serve(t)
 	f.enter(2, 2, 3, 4)
 	for _, r := range f.replicas[:2] {
