@@ -34,7 +34,10 @@ A deposed primary alone holds a command, its sender's repeat gets a lower number
 | Never deliver those last commands | They have usually been acknowledged, and most devices have run nothing since. |
 | **The edge marks them with the last shared number** | Chosen. A device whose last command is not above it cannot have run the repeat. The mark is a header, so no frame changes and every door carries it. |
 
-A device that knows no headers can still run such a command twice, if the operator chooses to deliver.
+The same tester then salvaged twice. So the log keeps the last entries of four salvages, and the valve also remembers its last commands by their senders' numbers, since a better disk can bring the repeat as an ordinary record.
+If the operator chooses to deliver, a command can still run twice on a device that knows no headers, or after a second salvage if its sender registered anew for the repeat.
+
+A successor's numbers must also be above its parent's, or a device refuses every new command. In format 4 an outage moves the parent's ten days ahead of the date, so a salvage now skips to sixty days ahead.
 
 ### Stopping on old disks
 

@@ -155,7 +155,7 @@ func (n *Node) tell(e *Edge) {
 	}
 	if r.serving {
 		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.health.Load(n.config.Index))
-		m.Withheld = a.lineage.Withheld()
+		m.Withheld = a.lineage.Withheld
 		m.Leaderless, m.Expired, m.Ready = n.edges.leaderless, a.expiredMQTT, n.readyFor()
 	}
 	if count := n.clock.Told(); r.serving {

@@ -53,6 +53,16 @@ func SkipAfter(head vsr.Header, clock uint64, skipped time.Duration, random func
 	return max(wire.Commit(min(clock-head.Clock, longestSkipMillis))*numbersPerMilli, skipToDate(head, clock))
 }
 
+// salvageLead is how far ahead of the date a salvage puts its commit numbers. Its parent's may be ahead too: by up to
+// six days after a start with a clock that was behind, and in format 4 by a wire.ClockJump for each outage of all its nodes.
+const salvageLead = 6 * wire.ClockJump
+
+// SkipInSalvage is SkipAfter for a history that a salvage begins.
+func SkipInSalvage(head vsr.Header, clock uint64, skipped time.Duration, random func() uint64) wire.Commit {
+	ahead := clock - min(clock, uint64(skipped.Milliseconds())) + uint64(salvageLead.Milliseconds())
+	return max(SkipAfter(head, clock, skipped, random), skipToDate(head, ahead))
+}
+
 // skipToDate returns how many commit numbers lie between an entry's and those of a time.
 func skipToDate(head vsr.Header, clock uint64) wire.Commit {
 	dated := wire.Commit(min(max(clock, firstMillis), lastMillis)-firstMillis) * numbersPerMilli

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"hash/fnv"
 	"slices"
 
 	"corvale.example/harrowgate/client"
@@ -8,6 +10,9 @@ import (
 
 // maxViews is how many views a memory tells apart.
 const maxViews = 16
+
+// maxWrites is how many of the last commands it knows by their senders' numbers.
+const maxWrites = 16
 
 // A memory knows which commands have been dealt with. A commit number alone would do, until the cluster goes back in
 // time. The restored log may then end in commands that a later primary had replaced, whose numbers went to others.
@@ -19,6 +24,20 @@ type memory struct {
 	Before uint64 `json:"before,omitempty"`
 	// Trusted is the last client.Record.Uncertain number of a command that has run.
 	Trusted uint64 `json:"trusted,omitempty"`
+	// Writes has the last commands. Two histories can each have a copy of one, under different numbers.
+	Writes []write `json:"writes,omitempty"`
+}
+
+// A write is a command as its sender numbered it. A later command of the same history has a higher offset.
+type write struct {
+	Sum    uint64 `json:"sum"`
+	Offset uint64 `json:"offset"`
+}
+
+func writeOf(r *client.Record) write {
+	sum := fnv.New64a()
+	fmt.Fprintf(sum, "%q %d %d %q %q", r.Credential, r.Session, r.Request, r.Topic, r.Payload)
+	return write{sum.Sum64(), r.Offset}
 }
 
 type view struct {
@@ -46,6 +65,10 @@ func (m *memory) judge(command *client.Record) verdict {
 	case earlier:
 		return isOvertaken
 	}
+	this := writeOf(command)
+	if command.Session != 0 && slices.ContainsFunc(m.Writes, func(w write) bool { return w.Sum == this.Sum && this.Offset <= w.Offset }) {
+		return isRepeat
+	}
 	// A last command that is after the shared part, and not of this one's view, is of a branch that lacked this one.
 	inLastView := at >= 0 && at == len(m.Views)-1
 	if shared, uncertain := command.Uncertain(); uncertain && m.Command > shared && !inLastView && m.Trusted != shared {
@@ -72,5 +95,5 @@ func (m *memory) add(command *client.Record) {
 	if shared, uncertain := command.Uncertain(); uncertain {
 		m.Trusted = shared
 	}
-	m.Command = command.Commit
+	m.Command, m.Writes = command.Commit, append(m.Writes[max(0, len(m.Writes)+1-maxWrites):], writeOf(command))
 }

@@ -51,6 +51,19 @@ func TestAMemoryRunsACommandOfASalvagedLogOnlyIfItCannotHaveRun(t *testing.T) {
 	}
 }
 
+// A first salvage had the dead primary's copy of a command, and a second one, from a better disk, has its sender's repeat.
+func TestAMemoryKnowsASendersRepeatThatAnotherHistoryStored(t *testing.T) {
+	var m memory
+	command := client.Record{View: deposed, Commit: 20, Credential: "control", Session: 3, Request: 2, Offset: 1, Payload: []byte("open valve 7")}
+	m.add(&command)
+	if command.View, command.Commit = next, 30; m.judge(&command) != isRepeat {
+		t.Error("the repeat is not taken for one")
+	}
+	if command.Offset++; m.judge(&command) != isNew {
+		t.Error("a later command that looks the same is not new")
+	}
+}
+
 func TestAMemoryRunsNothingAgainOnceItHasForgottenAView(t *testing.T) {
 	var m memory
 	for n := uint64(1); n <= 3*maxViews; n++ {

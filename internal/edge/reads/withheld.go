@@ -23,7 +23,7 @@ func (c *Core) learnWithheld(cluster *Cluster) {
 // commands do not overtake it. It takes cancelled ones out, and has the answer say so. It marks uncertain ones.
 func (c *Core) withhold(r *reader, a *Answer) {
 	w := c.withheld
-	if !r.Gateway || a.Count == 0 || a.follows >= max(w.Undecided, w.Cancelled, w.End) {
+	if !r.Gateway || a.Count == 0 || a.follows >= max(w.Undecided, w.Cancelled, w.Uncertain[0].End) {
 		return
 	}
 	frame, count, waits, marked := make([]byte, wire.DeliveryHeadSize), uint32(0), false, false
@@ -31,8 +31,8 @@ func (c *Core) withhold(r *reader, a *Answer) {
 		if record.Commit <= w.Cancelled {
 			return
 		}
-		if w.Shared < record.Commit && record.Commit <= w.End {
-			mark := wire.Headers(nil).Add([]byte(wire.UncertainHeader), strconv.AppendUint(nil, uint64(w.Shared), 10))
+		if shared, uncertain := w.Uncertain.Find(record.Commit); uncertain {
+			mark := wire.Headers(nil).Add([]byte(wire.UncertainHeader), strconv.AppendUint(nil, uint64(shared), 10))
 			record.Headers, marked = append(mark, record.Headers...), true
 		}
 		frame, count, waits = record.AppendStamped(frame), count+1, waits || record.Commit <= w.Undecided

@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica"
 )
 
 func TestASalvagedClusterWithholdsCommandsUntilItIsTold(t *testing.T) {
@@ -69,4 +72,16 @@ func TestASalvageKeepsTheEntriesBeforeACheckpointWithoutNumbers(t *testing.T) {
 	if w.Err != nil {
 		t.Fatal(w.Err)
 	}
+}
+
+// In format 4 each outage of the whole cluster moves its numbers ahead of the date, by a jump of its clock.
+func TestASuccessorsNumbersAreAboveThoseOfAParentThatRanAhead(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.put()
+		head := w.salvage(cast[0], cast[0].fs, 0).head
+		_, found := cast[0].inspect(cast[0].fs)
+		twoJumps := found.Head.Last + replica.SkipAfter(found.Head, found.Head.Clock+uint64(2*wire.ClockJump.Milliseconds()), 0, w.rand.Uint64)
+		w.expect(head.Last > twoJumps, "the successor's numbers were the higher")
+	})
 }

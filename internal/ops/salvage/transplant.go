@@ -66,7 +66,7 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	}
 	seam.shared, seam.lacking = shared, broker.LackingNames(namesOf(state), seam.names(shared))
 	due, later := seam.due(found.Head, state.Lead())
-	added := seam.entries(found.Head, replica.SkipAfter(found.Head, seam.clock(found.Head, state.Lead()), state.Timing().Skipped, seam.Random), state.Lead(), due)
+	added := seam.entries(found.Head, replica.SkipInSalvage(found.Head, seam.clock(found.Head, state.Lead()), state.Timing().Skipped, seam.Random), state.Lead(), due)
 	head := added[len(added)-1].Header
 	var bridge *bridge
 	if hole > 0 && above.last > state.Spent() { // a replica need not keep an entry that only skips numbers

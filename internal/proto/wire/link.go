@@ -102,7 +102,7 @@ func NextAnswer(frames []byte) (f Frame, rest []byte, err error) {
 
 // State is what a replica tells each edge, regularly and when it changes.
 //
-//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | more flags 1 | clock 8 | [lead 8] | [skipped 8] | [undecided 8 | cancelled 8 | shared 8 | end 8]] |
+//	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | more flags 1 | clock 8 | [lead 8] | [skipped 8] | [undecided 8 | cancelled 8 | (shared 8 | end 8) x 4]] |
 //	flags: serving 1, primary 2, pressure 4, full 8, and the format in the high four bits
 //	more flags: leaderless 1, expired 2, withheld 4, and Ready in the high four bits
 type State struct {
@@ -148,8 +148,7 @@ func (m *State) Append(b []byte) []byte {
 			out = le.AppendUint64(out, m.Skipped)
 		}
 		if withholds {
-			out = AppendU64(AppendU64(out, m.Withheld.Undecided), m.Withheld.Cancelled)
-			out = AppendU64(AppendU64(out, m.Withheld.Shared), m.Withheld.End)
+			out = m.Withheld.append(out)
 		}
 	}
 	return End(out, len(b))
@@ -172,7 +171,7 @@ func (m *State) Decode(body []byte) error {
 			m.Skipped = c.U64()
 		}
 		if flags&4 != 0 {
-			m.Withheld = Withheld{c.Commit(), c.Commit(), c.Commit(), c.Commit()}
+			m.Withheld.decode(&c)
 		}
 		if m.Replicas == 0 {
 			return fmt.Errorf("%w: a state of a cluster without replicas", ErrMalformed)

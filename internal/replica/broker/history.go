@@ -51,8 +51,8 @@ type PutBack struct {
 type Lineage struct {
 	History History // the latest
 	// Unfinished says that nothing is released, because newer names and holds may be missing.
-	Unfinished           bool
-	Undecided, Cancelled wire.Commit // see wire.Withheld
+	Unfinished bool
+	wire.Withheld
 	// PutBack stops the group, until an operator confirms its disks or takes it back in time.
 	PutBack PutBack
 	// Confirmed is the commit number at which an operator last did either. No earlier number counts as proof again.
@@ -61,15 +61,6 @@ type Lineage struct {
 
 // Frozen reports that no record may be released, whoever has read it and whatever the limits are.
 func (l *Lineage) Frozen() bool { return l.Unfinished || l.PutBack.Seen != 0 }
-
-// Withheld returns what edges must know of it.
-func (l *Lineage) Withheld() wire.Withheld {
-	w := wire.Withheld{Undecided: l.Undecided, Cancelled: l.Cancelled}
-	if h := &l.History; h.Shared < h.End {
-		w.Shared, w.End = h.Shared, h.End
-	}
-	return w
-}
 
 type lineage struct {
 	Lineage
@@ -142,6 +133,7 @@ func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit) {
 	skip.Unsure, b.views = skip.From-shared, b.views.Doubt(shared)
 	l.History = History{ID: id, Parent: parent, Shared: shared, End: skip.From, Began: skip.To}
 	l.Unfinished, l.Undecided, l.deleted = true, skip.To, nil
+	l.Uncertain = l.Uncertain.With(wire.RestoredTail{Shared: shared, End: skip.From})
 	l.PutBack, l.Confirmed = PutBack{}, b.walk.at
 	b.table.Disown(b.walk.at)
 	b.disownMQTT()
@@ -207,7 +199,7 @@ func (b *Broker) adoptOldRestore() {
 	}
 }
 
-// | id 16 | parent 16 | unfinished | shared | end | began | undecided | cancelled | put back: shared, seen | confirmed | deleted names |
+// | id 16 | parent 16 | unfinished | shared | end | began | undecided | cancelled | put back: shared, seen | confirmed | (shared | end) x 4 | deleted names |
 var lineageSection = section{
 	name: "lineage", since: wire.Format5,
 	capture: func(b *Broker) image {
@@ -243,5 +235,9 @@ var lineageSection = section{
 // numbers lists the commit numbers in the checkpoint's order.
 func (l *Lineage) numbers() []*wire.Commit {
 	h := &l.History
-	return []*wire.Commit{&h.Shared, &h.End, &h.Began, &l.Undecided, &l.Cancelled, &l.PutBack.Shared, &l.PutBack.Seen, &l.Confirmed}
+	list := []*wire.Commit{&h.Shared, &h.End, &h.Began, &l.Undecided, &l.Cancelled, &l.PutBack.Shared, &l.PutBack.Seen, &l.Confirmed}
+	for i := range l.Uncertain {
+		list = append(list, &l.Uncertain[i].Shared, &l.Uncertain[i].End)
+	}
+	return list
 }

@@ -74,6 +74,24 @@ func TestADecisionOnCommandsIsFinalAndOutlastsTheNextRestore(t *testing.T) {
 	}
 }
 
+func TestASecondSalvageLeavesTheFirstOnesLastEntriesUncertain(t *testing.T) {
+	p := releasingPrimary()
+	p.put(t, "commands/gw-7/valves")
+	shared := p.commit
+	last := p.put(t, "commands/gw-7/valves")
+	p.head.Format, p.head.Last = uint8(wire.Format5), p.head.Last+1000
+	p.commitEntry(AppendBeginHistory(nil, [16]byte{2}, [16]byte{1}, shared))
+	p.goBack()
+	p.requireRestartChangesNothing(t)
+	l := p.Lineage()
+	if _, found := l.Uncertain.Find(shared); found {
+		t.Error("a number that both histories have is uncertain")
+	}
+	if got, _ := l.Uncertain.Find(last); got != shared {
+		t.Errorf("the uncertain entries are %+v", l.Uncertain)
+	}
+}
+
 func TestAReviewListsOnlyWhatGatewaysWaitForAndTheHoldsThatAreNew(t *testing.T) {
 	p := releasingPrimary()
 	for _, name := range []string{"absent", "behind", "done"} {

@@ -20,7 +20,7 @@ var historyBugs = []bug{
 	{"history: a salvage trusts its sessions", lineage, "	b.table.Disown(b.walk.at)\n", ""},
 	{"history: undecided commands are delivered", withheld, "waits || record.Commit <= w.Undecided", "false"},
 	{"history: cancelled commands are delivered", withheld, "record.Commit <= w.Cancelled", "false"},
-	{"history: uncertain commands are not marked", withheld, "w.Shared < record.Commit && record.Commit <= w.End", "false"},
+	{"history: uncertain commands are not marked", withheld, "record.Commit); uncertain {", "record.Commit); uncertain && false {"},
 	{"history: cancelled commands go unmentioned", withheld, "			a.Released, a.Sure = true, true\n", ""},
 	{"history: a primary asks for released entries for ever", vsrDir + "retention.go", "r.mode != leading && !r.linked()", "!r.linked()"},
 	{"history: a backup without room never learns of a release", vsrDir + "catchup.go", "		r.seekRoom()\n", ""},
