@@ -45,12 +45,17 @@ func (n *Node) coldSkip(head vsr.Header) (numbers wire.Commit, clock uint64) {
 // SkipAfter returns how many commit numbers to pass over after an entry, in a history that
 // begins at a time of the cluster's clock. That is at least as many as could have been used since.
 func SkipAfter(head vsr.Header, clock uint64, skipped time.Duration, random func() uint64) wire.Commit {
+	return skipAhead(head, clock, skipped, 0, random)
+}
+
+func skipAhead(head vsr.Header, clock uint64, skipped, lead time.Duration, random func() uint64) wire.Commit {
 	jumps := uint64(skipped.Milliseconds())
 	head.Clock, clock = head.Clock-min(head.Clock, jumps), clock-min(clock, jumps)
+	dated := skipToDate(head, clock+uint64(lead.Milliseconds()))
 	if clock <= head.Clock {
-		return skipToDate(head, clock) + wire.Commit(blindSkipMillis+random()%(3*blindSkipMillis))*numbersPerMilli
+		return dated + wire.Commit(blindSkipMillis+random()%(3*blindSkipMillis))*numbersPerMilli
 	}
-	return max(wire.Commit(min(clock-head.Clock, longestSkipMillis))*numbersPerMilli, skipToDate(head, clock))
+	return max(wire.Commit(min(clock-head.Clock, longestSkipMillis))*numbersPerMilli, dated)
 }
 
 // salvageLead is how far ahead of the date a salvage puts its commit numbers. Its parent's may be ahead too: by up to
@@ -59,8 +64,7 @@ const salvageLead = 6 * wire.ClockJump
 
 // SkipInSalvage is SkipAfter for a history that a salvage begins.
 func SkipInSalvage(head vsr.Header, clock uint64, skipped time.Duration, random func() uint64) wire.Commit {
-	ahead := clock - min(clock, uint64(skipped.Milliseconds())) + uint64(salvageLead.Milliseconds())
-	return max(SkipAfter(head, clock, skipped, random), skipToDate(head, ahead))
+	return skipAhead(head, clock, skipped, salvageLead, random)
 }
 
 // skipToDate returns how many commit numbers lie between an entry's and those of a time.

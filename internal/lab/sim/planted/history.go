@@ -9,7 +9,7 @@ var historyBugs = []bug{
 	{"history: the scrub reads the cache", vsrDir + "scrub.go", "r.disk.Reread(", "r.disk.Read("},
 	{"history: the scrub leaves the checkpoint out", vsrDir + "scrub.go", "s.rounds%checkpointTurn == 0", "false"},
 	{"history: first folders begin with number 1", "internal/replica/term.go", "			n.beginNumbers()\n", ""},
-	{"history: a skip depends on the copy", "internal/replica/history.go", "numbersPerMilli, skipToDate(head, clock))", "numbersPerMilli, 0)"},
+	{"history: a skip depends on the copy", "internal/replica/history.go", "numbersPerMilli, dated)", "numbersPerMilli, 0)"},
 	{"history: a salvage shares a deposed primary's numbers", "internal/ops/salvage/transplant.go", "e.Op <= found.Head.Commit", "true"},
 	{"history: a cold start relies on copies", vsrDir + "membership.go", "r.cfg.Copied == nil || !r.cfg.Copied()", "true"},
 	{"history: an edge's proof stops nothing", putBack, "found && number > d.proof.Seen", "found && false"},
