@@ -87,7 +87,7 @@ func (o *oracle) checkExtras(wr *write, r *wire.Record) {
 	}
 	l.logged = r.Expiry
 	// Only a restart or a clock that jumps can take more from a life than the delay of a pong.
-	if lost := epoch + l.ends - wire.Milliseconds(r.Expiry); lost > time.Minute+wr.device.jumped && wr.device.proc == l.run && !o.stepped {
+	if lost := l.ends - o.trueTimeOf(r.Expiry); lost > time.Minute+wr.device.jumped && wr.device.proc == l.run && !o.stepped {
 		w.failf("record %d expires %v before its writer meant it to", r.Commit, lost)
 	}
 }
@@ -284,11 +284,24 @@ func (l *listener) expired(wr *write) {
 	if l.notices++; life == nil {
 		w.failf("%s lacks the payload of record %d, which has no expiry", l.identity.Name, wr.commit)
 	}
-	// Only wall clocks that are ahead in a total outage can move the cluster's time by hours.
-	trusted := o.lostCounts == 0 || !o.stepped && o.blindGain == 0
-	if left := min(life.ends, wire.Milliseconds(life.logged)-epoch-o.unloggedJumps) - w.now; trusted && left > 2*time.Hour {
-		w.failf("%s was told that record %d has expired, %v before its time", l.identity.Name, wr.commit, left)
+	if !o.mayHaveExpired(wr) {
+		w.failf("%s was told that record %d has expired, %v before its time", l.identity.Name, wr.commit, life.ends-w.now)
 	}
+}
+
+// mayHaveExpired reports whether an edge may withhold a record. Only wall clocks that are ahead in a total outage can move the cluster's time by hours.
+func (o *oracle) mayHaveExpired(wr *write) bool {
+	life := o.w.expiries.lives[wr]
+	if life == nil {
+		return false
+	}
+	trusted := o.lostCounts == 0 || !o.stepped && o.blindGain == 0
+	return !trusted || min(life.ends, o.trueTimeOf(life.logged))-o.w.now <= 2*time.Hour
+}
+
+// trueTimeOf returns when the expiry clock shows a time, if no fault moves it.
+func (o *oracle) trueTimeOf(expiry uint64) time.Duration {
+	return wire.Milliseconds(expiry) - epoch - o.unloggedJumps
 }
 
 // finishListening requires that every listener gets past every record, expired or not, and then ends them.

@@ -123,16 +123,6 @@ func (c *mqttClient) checkHandedOver(packets []byte) {
 	}
 }
 
-// mayHaveExpired reports whether an edge may withhold a record. Only wall clocks that are ahead in a total outage can move the cluster's time by hours.
-func (o *oracle) mayHaveExpired(wr *write) bool {
-	life := o.w.expiries.lives[wr]
-	if life == nil {
-		return false
-	}
-	trusted := o.lostCounts == 0 || !o.stepped && o.blindGain == 0
-	return !trusted || min(life.ends, wire.Milliseconds(life.logged)-epoch)-o.w.now <= 2*time.Hour
-}
-
 // take checks a message that has arrived.
 func (c *mqttClient) take(p *mqttclient.Packet) {
 	w, name := c.w, c.identity.Name
