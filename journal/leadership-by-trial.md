@@ -67,3 +67,4 @@ Resigning lets the newest log win, which may not be the heir. So only the first 
 - **That a backup which seems to lag is no candidate.** News of commits crosses the primary's slow link, so all of them seem to. Each now says for itself whether it keeps up.
 - **That what is carried with ease shows a quarter more.** On separate machines the first queue of a surge then counted as the primary's fall. It now shows a tenth more.
 - **That passing on a won election needs no back-off.** With every link slow the handover ended in another election, which the same two won in turn, 19 times without a commit. Each now does it once in 10 s.
+- **That an untried backup's promise should stand until it is tried.** A handover may end in an election that the heir loses, so [the trials never stopped](bugs/fruitless-trials-did-not-stop.md).

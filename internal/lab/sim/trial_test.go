@@ -35,14 +35,15 @@ func TestTrialsThatGainNothingSoonStop(t *testing.T) {
 		trouble func(*World, *feed)
 		most    uint64 // in the first 20 s
 		of      string
+		starts  int
 	}{
-		"too much is offered": {func(w *World, f *feed) { w.narrowAll(2 * feedRate); f.commands *= 8 }, 5, health.OfNetwork},
-		"every link is slow":  {func(w *World, _ *feed) { w.narrowAll(feedRate / 2) }, 7, health.OfNetwork},
+		"too much is offered": {func(w *World, f *feed) { w.narrowAll(2 * feedRate); f.commands *= 8 }, 5, health.OfNetwork, 2},
+		"every link is slow":  {func(w *World, _ *feed) { w.narrowAll(feedRate / 2) }, 7, health.OfNetwork, 16},
 		"every processor is slow": {func(w *World, _ *feed) {
 			for _, m := range w.machines {
 				w.starve(m.process, 60*time.Second)
 			}
-		}, 0, ""},
+		}, 0, "", 1},
 		"every log is slow to sync": {func(w *World, _ *feed) {
 			for at := time.Duration(0); at < time.Minute; at += 200 * ms {
 				w.self.after(at, func() {
@@ -51,22 +52,28 @@ func TestTrialsThatGainNothingSoonStop(t *testing.T) {
 					}
 				})
 			}
-		}, 1, health.OfDisk},
+		}, 1, health.OfDisk, 1},
 	} {
-		t.Run(name, func(t *testing.T) {
-			script(t, busyPlan(), func(w *World, _ []*machine) {
-				c.trouble(w, w.feed(4))
-				w.runFor(20 * time.Second)
-				early := w.gaveWay()
-				w.expect(early <= c.most, fmt.Sprintf("%d primaries gave way at most, not %d", c.most, early))
-				w.runFor(40 * time.Second)
-				w.expect(w.gaveWay() <= early+3, fmt.Sprintf("3 more did at most, not %d", w.gaveWay()-early))
-				if c.of != "" {
-					short := w.primary().node.Status().Health.Shortage
-					w.expect(short != nil && short.Of == c.of, fmt.Sprintf("the cluster was short of %s, not %+v", c.of, short))
-				}
+		// Who wins each election, and how the rates waver, depends on the moment at which the trouble begins.
+		for start := range c.starts {
+			delay := time.Duration(start) * 37 * ms
+			t.Run(fmt.Sprintf("%s after %v", name, delay), func(t *testing.T) {
+				t.Parallel()
+				script(t, busyPlan(), func(w *World, _ []*machine) {
+					w.runFor(delay)
+					c.trouble(w, w.feed(4))
+					w.runFor(20 * time.Second)
+					early := w.gaveWay()
+					w.expect(early <= c.most, fmt.Sprintf("%d primaries gave way at most, not %d", c.most, early))
+					w.runFor(40 * time.Second)
+					w.expect(w.gaveWay() <= early+3, fmt.Sprintf("3 more did at most, not %d", w.gaveWay()-early))
+					if c.of != "" {
+						short := w.primary().node.Status().Health.Shortage
+						w.expect(short != nil && short.Of == c.of, fmt.Sprintf("the cluster was short of %s, not %+v", c.of, short))
+					}
+				})
 			})
-		})
+		}
 	}
 }
 

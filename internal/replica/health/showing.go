@@ -72,10 +72,8 @@ func (m *Monitor) recordShowings() {
 	tested := m.writesQueue() && h.queuedAt == m.now && m.now-h.changedAt >= hurry
 	for i := range m.replicas {
 		s := &m.replicas[i].showing
-		// The promise of one that has yet to be tried in this shortage stands until it is.
-		if m.calm() || s.recordedAt > h.calmAt {
-			s.promise.add(0, m.elapsed, promiseMemory)
-		}
+		// It fades even if its owner has yet to be tried, since a trial may never bring that one to lead.
+		s.promise.add(0, m.elapsed, promiseMemory)
 		switch {
 		case i == h.primary && tested:
 			*s = showing{record: rate, recordedAt: m.now, promise: average(rate)}

@@ -108,7 +108,7 @@ func (m *Monitor) chooseHeir() (heir int, cause string) {
 
 	// An election goes to the newest log. A winner that has shown itself slow passes its part on at once,
 	// while its pipeline is still short. That may end in another election, so it does not soon do so again.
-	if m.outlook.Elected && m.now-t.began < hurry && m.recorded(m.self) && m.now >= m.staysTo {
+	if m.outlook.Elected && m.now-t.began < hurry && m.recorded(m.self) && m.now >= m.staysTo && m.trialIsDue() {
 		own := m.replicas[m.self].showing.promise
 		heir = m.firstCandidate(func(i int) bool { return own < fallShare*m.replicas[i].showing.promise })
 		if heir >= 0 {
@@ -145,9 +145,29 @@ func (m *Monitor) backupToTry() int {
 		return -1
 	}
 	return m.firstCandidate(func(i int) bool {
-		return m.fallsShortOf(i) && t.falling.lasted(m.haste(i)) || t.queued.lasted(m.patience(i))
+		wanted := m.fallsShortOf(i) && t.falling.lasted(m.haste(i)) || t.queued.lasted(m.patience(i))
+		return wanted && (m.trialIsDue() || m.hasNewTrouble(i))
 	})
 }
+
+// trialIsDue reports whether this shortage has lasted long enough for one more trial: as long as if each
+// so far had waited its doubled time. Records and promises may bring a trial forward, but they waver
+// and grow stale, so they must not add to the number of trials.
+func (m *Monitor) trialIsDue() bool {
+	return m.now-m.history.calmAt >= 2*(m.backOff()-hurry)
+}
+
+// backOff doubles with each trial, so that a trouble which all replicas share causes few handovers.
+func (m *Monitor) backOff() time.Duration { return hurry << min(m.history.successors, mostDoublings) }
+
+// hasNewTrouble reports whether this primary has settled in, and then lost half of what a backup has
+// lately kept up with. One dip of its rate does not show that.
+func (m *Monitor) hasNewTrouble(i int) bool {
+	return m.now-m.history.changedAt > promiseMemory && m.steadyRate() < float64(m.replicas[i].showing.promise)/2
+}
+
+// steadyRate is what this primary carries, leaving out the dips that every rate has in an overload.
+func (m *Monitor) steadyRate() float64 { return max(m.own.rate, float64(m.history.rate)) }
 
 // firstCandidate returns the best candidate of which something is true, or -1.
 func (m *Monitor) firstCandidate(ok func(i int) bool) int {
@@ -173,14 +193,12 @@ func (m *Monitor) fallsShortOf(i int) bool {
 	return m.own.rate < fallShare*float64(m.replicas[i].showing.promise)
 }
 
-// haste returns for how long a primary may fall short. It doubles with each trial, so that a trouble
-// which all replicas share causes few handovers. One that has settled in and then loses half of its rate
-// has a new trouble, and starts afresh.
+// haste returns for how long a primary may fall short. One that has a new trouble starts afresh.
 func (m *Monitor) haste(i int) time.Duration {
-	if m.now-m.history.changedAt > promiseMemory && m.own.rate < float64(m.replicas[i].showing.promise)/2 {
+	if m.hasNewTrouble(i) {
 		return hurry
 	}
-	return hurry << min(m.history.successors, mostDoublings)
+	return m.backOff()
 }
 
 // patience returns for how long writes must queue before a backup is tried, if the primary carries
@@ -191,8 +209,7 @@ func (m *Monitor) patience(i int) time.Duration {
 	if m.recorded(i) {
 		doublings += 4
 	}
-	// Rates waver in an overload, so one dip of this primary's does not make a backup better.
-	if m.recorded(i) && m.replicas[i].showing.record > betterFactor*max(m.own.rate, float64(m.history.rate)) {
+	if m.recorded(i) && m.replicas[i].showing.record > betterFactor*m.steadyRate() {
 		doublings = m.history.successors / 2
 	}
 	return leisure << min(doublings, mostDoublings)

@@ -131,6 +131,18 @@ var bugs = append(clockBugs, []bug{
 		"mostDoublings = 8", "mostDoublings = 0",
 	},
 	{
+		"health: a backup's figures add to the number of trials", "internal/replica/health/trial.go",
+		">= 2*(m.backOff()-hurry)", ">= 0",
+	},
+	{
+		"health: the promise of an untried backup never fades", "internal/replica/health/showing.go",
+		"s.promise.add(0, m.elapsed, promiseMemory)", "if m.calm() || s.recordedAt > h.calmAt {\ns.promise.add(0, m.elapsed, promiseMemory)\n}",
+	},
+	{
+		"health: one dip is a new trouble", "internal/replica/health/trial.go",
+		"promiseMemory && m.steadyRate() <", "promiseMemory && m.own.rate <",
+	},
+	{
 		"health: a back-off outlives its cause", "internal/replica/health/showing.go",
 		"calmAfter = 2 * time.Second", "calmAfter = time.Hour",
 	},
