@@ -138,3 +138,30 @@ func TestAFilterThatIsTakenUpAgainKeepsThePositionThatItHasOpened(t *testing.T) 
 		t.Errorf("it asks for %+v and %+v", r.submit, r.positions)
 	}
 }
+
+// A full disk has room only for the deletion of the position that holds its log.
+func TestALeftoverPositionThatMustWaitHoldsUpNoOther(t *testing.T) {
+	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
+	idle, holder := wire.MQTTSessionPositionOf(r.client, "own/idle"), wire.MQTTSessionPositionOf(r.client, "own/busy")
+	r.format, r.unswept = wire.Format5, []wire.MQTTSessionPosition{idle, holder}
+	r.poll()
+	for _, step := range []struct {
+		position wire.MQTTSessionPosition
+		result   wire.Result
+	}{{idle, wire.RetryLater}, {holder, wire.OK}, {idle, wire.OK}} {
+		if r.submit != nil {
+			r.commit() // the check that comes before a deletion is repeated
+			r.now += retryPause
+			r.poll()
+		}
+		if len(r.positions) != 1 || string(r.positions[0].Name) != step.position.Name() {
+			t.Fatalf("it asks for %+v, and not to delete %s", r.positions, step.position.Name())
+		}
+		r.Positioned(r.now, &wire.Positioned{ID: r.positions[0].ID, Result: step.result})
+		r.positions = nil
+		r.poll()
+	}
+	if part, _ := r.commit(); !part.Swept {
+		t.Errorf("the command is %+v", part)
+	}
+}

@@ -239,15 +239,21 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 // leftovers are the positions that the connection must delete: see wire.MQTTSession.Leftovers.
 type leftovers struct {
 	unswept  []wire.MQTTSessionPosition // as the session lists them
-	deleted  int                        // how many of the first are gone
+	queued   int                        // how many of the first have joined the queue
+	queue    []wire.MQTTSessionPosition // those of them that are not gone yet
 	sweeping request
 }
 
-func (c *Conn) sweptAll() bool { return c.deleted > 0 && c.deleted == len(c.unswept) }
+func (c *Conn) sweptAll() bool {
+	return c.queued > 0 && c.queued == len(c.unswept) && len(c.queue) == 0
+}
 
 func (c *Conn) sweep() {
-	if c.mayAsk(&c.sweeping, c.deleted < len(c.unswept)) {
-		c.ask(&wire.Position{ID: c.send(&c.sweeping), Op: wire.PositionDelete, Name: []byte(c.unswept[c.deleted].Name())})
+	if c.queued < len(c.unswept) {
+		c.queue, c.queued = append(c.queue, c.unswept[c.queued:]...), len(c.unswept)
+	}
+	if c.mayAsk(&c.sweeping, len(c.queue) > 0) {
+		c.ask(&wire.Position{ID: c.send(&c.sweeping), Op: wire.PositionDelete, Name: []byte(c.queue[0].Name())})
 	}
 }
 
@@ -255,9 +261,10 @@ func (c *Conn) swept(m *wire.Positioned) {
 	c.sweeping = request{}
 	if m.Result == wire.RetryLater {
 		c.sweeping = request{at: c.now + retryPause, ticket: c.askCheck()} // a later connection may have made it anew
-	} else {
-		c.deleted++
+		// It goes to the end, since the cluster may have room to delete another but not this one.
+		c.queue = append(c.queue, c.queue[0])
 	}
+	c.queue = c.queue[1:]
 }
 
 // abandonment is the positions of a gateway's session whose UNSUBSCRIBEs have yet to be stored. Such a position may be what
