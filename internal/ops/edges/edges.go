@@ -40,6 +40,8 @@ func Known(c config.Cluster, d admin.Directory) config.Cluster {
 type List struct {
 	Cluster config.Cluster // as the last change left it
 	Groups  admin.Groups
+
+	seen uint64 // the first group had committed this much when its directory was last read
 }
 
 // Added is the result of Add.
@@ -128,6 +130,10 @@ func (l *List) exchange(ctx context.Context) (kept bool, err error) {
 			return true, err
 		}
 	}
+	if primary, err = l.Groups[0].Primary(ctx); err != nil {
+		return true, err
+	}
+	l.seen = primary.Commit
 	d, err = l.Groups[0].Directory(ctx)
 	l.Cluster = Known(l.Cluster, d)
 	return true, err
@@ -178,7 +184,7 @@ func (l *List) Remove(ctx context.Context, id int) error {
 	if err != nil {
 		return fmt.Errorf("no edge was removed: %w", err)
 	}
-	if _, err := l.decide(ctx, admin.DirectoryChange{RemoveEdge: &id}); err != nil {
+	if _, err := l.Groups[0].Commit(ctx, admin.Change{Directory: &admin.DirectoryChange{RemoveEdge: &id}, Since: l.seen}); err != nil {
 		return fmt.Errorf("%w; it is safe to run this again", err)
 	}
 	l.Cluster = l.Cluster.WithoutEdge(id)

@@ -144,6 +144,10 @@ type Occasion struct {
 	Heard  wire.Commit // how much of the log the operator had seen, or 0 if that is not known
 }
 
+func (d Directory) retiredAfter(commit wire.Commit) bool {
+	return slices.ContainsFunc(d.facts, func(f Fact) bool { return f.Retired() && f.Commit > commit })
+}
+
 // Decide returns the facts that some changes make, which are all of them or none. A command may
 // be delayed and repeated, so a change that has already been made makes no fact, and is no error.
 func (d Directory) Decide(changes []Change, at Occasion) (facts []Fact, err error) {
@@ -156,6 +160,8 @@ func (d Directory) Decide(changes []Change, at Occasion) (facts []Fact, err erro
 		switch {
 		case c.Verb == Retire && old.Retired():
 			continue
+		case c.Verb == Retire && at.Heard != 0 && d.retiredAfter(at.Heard):
+			err = ErrOvertaken // the two together might leave none, which each operator had ruled out
 		case c.Verb == Retire:
 			f.Value, f.Stamp = "", Final
 		case old.Retired():

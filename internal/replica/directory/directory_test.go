@@ -32,6 +32,8 @@ func TestDecisions(t *testing.T) {
 		10: {"a repeat of that", Change{Retire, "id", ""}, 1, nil, ""},
 		11: {"the same id again", Change{Create, "id", "a"}, 10, ErrRetired, ""},
 		12: {"or a value for it", Change{Set, "id", "a"}, 10, ErrRetired, ""},
+		13: {"another end by an operator who has not seen that one", Change{Retire, "k", ""}, 8, ErrOvertaken, "b"},
+		14: {"and by one who has", Change{Retire, "k", ""}, 9, nil, ""},
 	} {
 		if i == 0 {
 			continue
