@@ -115,8 +115,8 @@ func isValid(id mqtt.Property, value, payload []byte) bool {
 	case mqtt.ContentType:
 		_, escaped = mqtt.EscapeText(value)
 	case mqtt.ResponseTopic:
-		_, escaped = mqtt.EscapeTopic(value)
-		escaped = escaped || len(value) == 0
+		_, escaped = mqtt.EscapeText(value)
+		escaped = escaped || mqtt.HasWildcard(value) || len(value) == 0
 	default:
 	}
 	return !escaped

@@ -63,6 +63,17 @@ func TestNoHeaderMakesAPacketThatAClientMustRefuse(t *testing.T) {
 	}
 }
 
+func TestNoPropertyHasAByteOrderMark(t *testing.T) {
+	var headers wire.Headers
+	for _, name := range []string{"mqtt-response-topic", "mqtt-content-type", "\ufeffby"} {
+		headers = headers.Add([]byte(name), []byte("\ufeffa"))
+	}
+	got := describe(propertiesOf(nil, &wire.Record{Extras: wire.Extras{Headers: headers}}, 0, false))
+	if got != `[mqtt-response-topic="%EF%BB%BFa" mqtt-content-type="%EF%BB%BFa" %EF%BB%BFby="%EF%BB%BFa" harrowgate-escaped="true"]` {
+		t.Errorf("the properties are %s", got)
+	}
+}
+
 func TestAPropertyThatNeedsNoStoringEndsNoConnection(t *testing.T) {
 	r := newRig(t, mqtt.V5)
 	client := r.WithUser("harrowgate-commit", "1")

@@ -5,41 +5,6 @@ import (
 	"math"
 )
 
-// A Reason is a reason code of MQTT 5. For MQTT 3.1.1 the nearest thing that it has is sent.
-type Reason uint8
-
-// The reasons that a server gives.
-const (
-	Success         Reason = 0x00
-	NoSubscription  Reason = 0x11
-	Malformed       Reason = 0x81
-	ProtocolError   Reason = 0x82
-	Unsupported     Reason = 0x83
-	BadVersion      Reason = 0x84
-	BadClient       Reason = 0x85
-	BadPassword     Reason = 0x86
-	NotAuthorized   Reason = 0x87
-	Unavailable     Reason = 0x88
-	Busy            Reason = 0x89
-	ShuttingDown    Reason = 0x8b
-	BadAuthMethod   Reason = 0x8c
-	Silent          Reason = 0x8d
-	TakenOver       Reason = 0x8e
-	BadFilter       Reason = 0x8f
-	BadTopic        Reason = 0x90
-	UnknownID       Reason = 0x92
-	TooManyInFlight Reason = 0x93
-	BadAlias        Reason = 0x94
-	TooLarge        Reason = 0x95
-	OverQuota       Reason = 0x97
-	NoRetain        Reason = 0x9a
-	NoShared        Reason = 0x9e
-	NoIdentifiers   Reason = 0xa1
-)
-
-// Failed reports whether the reason refuses something.
-func (r Reason) Failed() bool { return r >= 0x80 }
-
 // A Writer appends a server's packets, as one client can take them.
 type Writer struct {
 	Version Version
@@ -75,9 +40,10 @@ func (w *Writer) appendProperties(b, properties []byte) []byte {
 }
 
 // explain returns the property with an error's words, if the client has room for it.
-func (w *Writer) explain(text string) []byte {
+func (w *Writer) explain(words string) []byte {
 	const otherFields = 80
-	if text == "" || len(text) > math.MaxUint16 || w.MaxSize != 0 && len(text)+otherFields > int(w.MaxSize) {
+	text, _ := EscapeText([]byte(words))
+	if len(text) == 0 || len(text) > math.MaxUint16 || w.MaxSize != 0 && len(text)+otherFields > int(w.MaxSize) {
 		return nil
 	}
 	return appendText([]byte{byte(reasonString)}, text)
@@ -117,9 +83,9 @@ var returnCodes = map[Reason]byte{BadVersion: 1, BadClient: 2, Unavailable: 3, B
 
 // Refuse appends a CONNACK that refuses, if the version has one for the reason.
 func (w *Writer) Refuse(b []byte, err *Error) []byte {
-	code := byte(err.Reason)
+	code := byte(err.Reason.in(ConnAck))
 	if w.Version != V5 {
-		code = returnCodes[err.Reason]
+		code = returnCodes[Reason(code)]
 	}
 	if code == 0 {
 		return b
@@ -132,7 +98,7 @@ func (w *Writer) Ack(b []byte, t Type, id uint16, err *Error) []byte {
 	if err == nil {
 		return be.AppendUint16(append(b, byte(t<<4), 2), id)
 	}
-	body := append(be.AppendUint16(nil, id), byte(err.Reason))
+	body := append(be.AppendUint16(nil, id), byte(err.Reason.in(t)))
 	if !w.Terse {
 		body = w.appendProperties(body, w.explain(err.Text))
 	}
@@ -141,13 +107,14 @@ func (w *Writer) Ack(b []byte, t Type, id uint16, err *Error) []byte {
 
 // SubAck appends a SUBACK or an UNSUBACK. A granted subscription's reason is its QoS.
 func (w *Writer) SubAck(b []byte, t Type, id uint16, reasons []Reason, text string) []byte {
-	if w.Terse || !w.SubAckFits(len(reasons)+len(text)+reasonStringOverhead) {
-		text = ""
+	why := w.explain(text)
+	if w.Terse || !w.SubAckFits(len(reasons)+len(why)+propertiesLengthGrowth) {
+		why = nil
 	}
-	body := w.appendProperties(be.AppendUint16(nil, id), w.explain(text))
+	body := w.appendProperties(be.AppendUint16(nil, id), why)
 	for _, reason := range reasons {
 		if w.Version == V5 {
-			body = append(body, byte(reason))
+			body = append(body, byte(reason.in(t)))
 		} else if t == SubAck {
 			body = append(body, byte(min(reason, 0x80)))
 		}
@@ -188,15 +155,11 @@ func (w *Writer) Disconnect(b []byte, err *Error) []byte {
 	if w.Version != V5 {
 		return b
 	}
-	reason := err.Reason
-	if reason == Unavailable {
-		reason = Busy // a DISCONNECT may not have the other
-	}
-	return AppendPacket(b, byte(Disconnect<<4), w.appendProperties([]byte{byte(reason)}, w.explain(err.Text)))
+	return AppendPacket(b, byte(Disconnect<<4), w.appendProperties([]byte{byte(err.Reason.in(Disconnect))}, w.explain(err.Text)))
 }
 
-// reasonStringOverhead is a reason string's identifier and length, and the most that it adds to the length of the properties.
-const reasonStringOverhead = 5
+// propertiesLengthGrowth is the most bytes that a reason string adds to the field with the properties' length.
+const propertiesLengthGrowth = 2
 
 // SubAckFits reports whether the client can take a SUBACK or an UNSUBACK for so many filters.
 func (w *Writer) SubAckFits(filters int) bool {

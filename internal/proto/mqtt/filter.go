@@ -53,18 +53,20 @@ func cannotCarry(r rune) bool {
 	return unicode.IsControl(r) || r >= 0xfdd0 && unicode.Is(unicode.Noncharacter_Code_Point, r)
 }
 
-// EscapeText returns a string that any client takes. It writes each byte of a character that
+// EscapeText returns a property's string as any client takes it. It writes each byte of a character that
 // MQTT cannot carry, and each that is not UTF-8, as a percent sign and two hex digits.
-func EscapeText(text []byte) (carried []byte, escaped bool) { return escape(text, false) }
+// So it does for a byte order mark: the standard allows that, but Paho for Python fails at one in a property.
+func EscapeText(text []byte) (carried []byte, escaped bool) { return escape(text, "\ufeff") }
 
-// EscapeTopic is EscapeText for a topic, which may have no wildcard either.
-func EscapeTopic(topic []byte) (carried []byte, escaped bool) { return escape(topic, true) }
+// EscapeTopic does the same for a message's topic, which may have a byte order mark but no wildcard.
+func EscapeTopic(topic []byte) (carried []byte, escaped bool) { return escape(topic, "+#") }
 
-func escape(text []byte, wildcards bool) (carried []byte, escaped bool) {
+func escape(text []byte, also string) (carried []byte, escaped bool) {
 	for i := 0; i < len(text); {
 		r, size := utf8.DecodeRune(text[i:])
 		switch {
-		case cannotCarry(r) || r == utf8.RuneError && size == 1 || wildcards && (r == '+' || r == '#'):
+		case r > '+' && r <= '~' && !escaped: // most text needs no further look
+		case cannotCarry(r) || r == utf8.RuneError && size == 1 || strings.ContainsRune(also, r):
 			if !escaped {
 				carried, escaped = bytes.Clone(text[:i]), true
 			}
