@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"time"
 
@@ -57,7 +56,9 @@ whether its program succeeded. And the position stays where it is if they go to
 a terminal or /dev/null, or if --since passes over records that it has not read.
 
 With a gateway's credential, a command that has expired is left out, and named
-on standard error. Any other consumer gets it, and --json marks it as expired.
+on standard error. One that will expire is handed over alone: to a run of --exec
+of its own, or to a pipe once that is empty. Any other consumer gets an expired
+command, and --json marks it.
 
 With --share, several workers divide the gateways among them. Each share of a
 name has its own position, and a second worker on a share ends the first.
@@ -209,68 +210,19 @@ func (f *follower) printToCommand(cmd *cobra.Command, consumer *client.Consumer,
 	return errors.Join(f.print(ctx, cmd, consumer, runner), runner.flush(), position.flush(ctx))
 }
 
-// A destination takes records as lines.
-type destination interface {
-	io.Writer
-	// endBatch says that it has been given every record up to a place, and whether it must not wait for more.
-	endBatch(through client.Cursor, urgent bool) error
-}
-
-// A plainOutput is a destination that moves no position.
-type plainOutput struct{ io.Writer }
-
-func (plainOutput) endBatch(client.Cursor, bool) error { return nil }
-
-// writeBytes is about how much is written at once. Each write ends with a record.
-const writeBytes = 256 << 10
-
-// A lineWriter writes records as lines.
-type lineWriter struct {
-	to, stderr io.Writer
-	gateway    bool
-	lines      []byte // a buffer
-}
-
-// write reports whether it wrote a command that will expire, and so must not be kept waiting.
-func (w *lineWriter) write(records []client.Record, format recordFormat) (perishable bool, err error) {
-	for i := range records {
-		switch r := &records[i]; {
-		case !w.gateway || r.Expires.IsZero():
-			w.lines = format(w.lines, r)
-		case r.Stale(): // earlier lines were slow to write
-			tellExpired(w.stderr, r)
-		default:
-			w.lines, perishable = format(w.lines, r), true
-		}
-		if len(w.lines) >= writeBytes || i == len(records)-1 {
-			if _, err := w.to.Write(w.lines); err != nil {
-				return false, err
-			}
-			w.lines = w.lines[:0]
-		}
-	}
-	return perishable, nil
-}
-
 // print prints batches until the command is to end.
 func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *client.Consumer, to destination) error {
 	terminal, heard, told := f.exec == "" && isTerminal(cmd.OutOrStdout()), silences{last: map[int]time.Duration{}}, losses{}
 	out := lineWriter{to: to, stderr: cmd.ErrOrStderr(), gateway: f.cfg.Credential.IsGateway()}
+	if f.exec == "" {
+		out.stdout = cmd.OutOrStdout()
+	}
 	for count, patient := uint64(0), f.follow && !cmd.Flags().Changed("timeout"); ; patient = f.follow {
 		asked := time.Now()
 		batch, err := f.next(ctx, consumer, patient)
 		heard.waited += time.Since(asked)
 		if err != nil {
-			if f.follow && ctx.Err() != nil {
-				return nil // the only way to end --follow
-			}
-			if errors.Is(err, client.ErrTruncated) {
-				return fmt.Errorf("%w; to go on with those that remain, run this again with --skip-released", err)
-			}
-			if at, ok := client.ResumeAt(err); ok {
-				return fmt.Errorf("%w; to go on without skipping a record, though some may repeat, run this again with --after %s", err, at)
-			}
-			return err
+			return f.explain(ctx, err)
 		}
 		if told.note(&batch, time.Now()) {
 			fmt.Fprintln(cmd.ErrOrStderr(), releasedNotice(&batch))
@@ -291,11 +243,13 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 		for i := range batch.Expired {
 			tellExpired(cmd.ErrOrStderr(), &batch.Expired[i])
 		}
-		perishable, err := out.write(records, chooseFormat(f.json, terminal, &batch))
-		if err != nil {
+		if err := out.write(ctx, &batch, records, chooseFormat(f.json, terminal, &batch)); err != nil {
+			if f.follow && errors.Is(err, context.Canceled) {
+				return nil
+			}
 			return err
 		}
-		if err := to.endBatch(through, batch.CaughtUp || perishable); err != nil {
+		if err := out.endBatch(through, batch.CaughtUp); err != nil {
 			return err
 		}
 		if full || batch.CaughtUp && !f.follow {
@@ -305,6 +259,20 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 			return fmt.Errorf("no answer in %v from group %s, so there may be more records", f.timeout, strings.Trim(fmt.Sprint(batch.Awaited), "[]"))
 		}
 	}
+}
+
+// explain adds the next step to the error that has ended reading.
+func (f *follower) explain(ctx context.Context, err error) error {
+	if f.follow && ctx.Err() != nil {
+		return nil // the only way to end --follow
+	}
+	if errors.Is(err, client.ErrTruncated) {
+		return fmt.Errorf("%w; to go on with those that remain, run this again with --skip-released", err)
+	}
+	if at, ok := client.ResumeAt(err); ok {
+		return fmt.Errorf("%w; to go on without skipping a record, though some may repeat, run this again with --after %s", err, at)
+	}
+	return err
 }
 
 // next gives up after the timeout, unless it is patient.
