@@ -16,7 +16,7 @@ const (
 	// driftShare of a reading's age is taken off it, for a clock that runs fast.
 	driftShare = 5000
 
-	// MostDoubt is the longest round trip of a reading by which a write is called late after a reboot.
+	// MostDoubt is the most time that a write which is called late may have left, for the doubt in a reading.
 	MostDoubt = time.Second
 
 	// maxRetries bounds how often a write that was refused early is tried again.
@@ -53,6 +53,12 @@ func (k *clock) originAt(now time.Duration) time.Duration {
 	return k.origin - (now-k.readAt)/driftShare
 }
 
+// earlyBy returns how much too early a deadline by this reading may end, up to MostDoubt. The host's clock
+// may run slow by as much as was allowed for its running fast, and the cluster counts whole milliseconds.
+func (k *clock) earlyBy(due time.Duration) time.Duration {
+	return min(k.doubt+2*(due-k.readAt)/driftShare+time.Millisecond, MostDoubt)
+}
+
 // read takes a reading that was made at some time between askedAt and now.
 func (k *clock) read(askedAt, now time.Duration, p *wire.Pong) {
 	if p.Clock == 0 || askedAt > now {
@@ -80,10 +86,10 @@ func (k *clock) serves(now, at time.Duration) bool {
 // The core does at any sign that the cluster has been restarted or restored.
 func (c *Core) DoubtClock() { c.clock.known = false }
 
-// trueReason returns the reason for a refusal that the user is given. A write is not called late if it still
-// has time, or may have: then the reading of the cluster's clock was wrong, or that clock has jumped.
+// trueReason returns the reason for a refusal that the user is given. A write is not called late if it has more
+// time left than the doubt in its Deadline explains, or may have: then the cluster's clock has jumped.
 func (c *Core) trueReason(now time.Duration, w *Write, reason uint64) uint64 {
-	if reason == wire.RefusedLate && (now < w.Due || w.Unsure || w.Due == 0 && c.clock.mayHaveJumpedPast(now, w.Deadline)) {
+	if reason == wire.RefusedLate && (now+wire.Milliseconds(uint64(w.earlyMillis)) < w.Due || w.Unsure || w.Due == 0 && c.clock.mayHaveJumpedPast(now, w.Deadline)) {
 		return wire.RefusedTimeUnknown
 	}
 	return reason
@@ -98,7 +104,7 @@ func (k *clock) mayHaveJumpedPast(now time.Duration, deadline uint64) bool {
 
 // refusedEarly reports that the cluster has refused a write for its deadline while it still has time.
 func (e *entry) refusedEarly(now time.Duration) bool {
-	return e.outcome.Reason == wire.RefusedTimeUnknown && now < e.Due
+	return (e.outcome.Reason == wire.RefusedTimeUnknown || e.outcome.Reason == wire.RefusedLate) && now < e.Due
 }
 
 // retryRefused puts the writes in flight back in the queue if all were refused early. None of
@@ -150,6 +156,7 @@ func (c *Core) stampDeadline(now time.Duration, w *Write) bool {
 	case c.clock.serves(now, w.Due):
 		due := min(w.Due, now+wire.MaxDeadline) // an outbox of version 0.4.0 may hold a later one
 		w.Deadline = uint64(max(unstamped, (c.clock.originAt(now) + due).Milliseconds()))
+		w.earlyMillis = max(w.earlyMillis, uint16(c.clock.earlyBy(due).Milliseconds()))
 		c.clock.used = true
 	default:
 		return false

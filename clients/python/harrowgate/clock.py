@@ -6,6 +6,7 @@ import time
 
 _READING_SECONDS = 10.0  # On a quick link. A restore can set the cluster's clock back at any time.
 _DRIFT = 1 / 5000  # Of a reading's age, taken off it for a clock that runs fast.
+_MOST_DOUBT_SECONDS = 1.0  # The most time that a write which is called late may have left.
 _NOISE_SECONDS = 0.05  # Two clocks that are read one after the other may seem to move this far apart.
 
 
@@ -106,6 +107,14 @@ class ClusterClock:
         if origin is None or now < moment <= now + self._doubt:
             return None
         return max(1, math.floor((origin + moment) * 1000))
+
+    def early_by(self, moment: float) -> float:
+        """Say how much too early a deadline by this reading may end.
+
+        This clock may run slow by as much as was allowed for its running fast, and the cluster counts
+        whole milliseconds.
+        """
+        return min(self._doubt + 2 * (moment - self._read_at) * _DRIFT + 0.001, _MOST_DOUBT_SECONDS)
 
     def expiry_at(self, moment: float, now: float) -> int | None:
         """Do as at does, on the clock for expiries, which lacks the jumps that end deadlines."""

@@ -56,6 +56,7 @@ class Entry:
     tag: int = 0
     due: float = math.inf  # The real_time after which it must not run.
     deadline: int = 0  # The same on the cluster's clock, once the write has been numbered.
+    early_by: float = 0.0  # The most by which that may lie before due.
     expires_at: float = math.inf  # The real_time from which no gateway is to be given it.
     expiry: int = 0  # The same on the cluster's expiry clock, once the write has been numbered.
     reply: Outcome | None = None  # Held back until all earlier writes are finished.
@@ -291,6 +292,8 @@ class Publisher:
             if (stamps := self._stamps(entry := self.waiting[0], now)) is None:
                 break
             (entry.deadline, entry.expiry), entry.sent_once_at = stamps, now
+            if entry.deadline:
+                entry.early_by = self._clock.early_by(entry.due)
             session.in_flight.append(self.waiting.popleft())
         unsent = [
             wire.marked(
@@ -406,9 +409,9 @@ class Publisher:
                 continue
             if reply.result in _FINAL:
                 entry.reply, sent_at = _outcome(reply), entry.sent_once_at
-                if isinstance(entry.reply, LateError) and now < entry.due:
+                if isinstance(entry.reply, LateError) and now + entry.early_by < entry.due:
                     entry.reply = TimeUnknownError(_TIME_UNKNOWN)  # The cluster's clock is not what was read.
-                if isinstance(entry.reply, TimeUnknownError):
+                if isinstance(entry.reply, TimeUnknownError) or _may_retry(entry, now):
                     self._clock.forget()
             else:
                 not_final.add(reply.result)
@@ -481,7 +484,8 @@ def _retire(session: _Session) -> Entry:
 
 
 def _may_retry(entry: Entry, now: float) -> bool:
-    return isinstance(entry.reply, TimeUnknownError) and now < entry.due and entry.retries < MAX_RETRIES
+    for_its_deadline = isinstance(entry.reply, (LateError, TimeUnknownError))
+    return for_its_deadline and now < entry.due and entry.retries < MAX_RETRIES
 
 
 def _outcome(final: wire.Reply) -> Outcome:

@@ -145,6 +145,21 @@ class PublisherTest(unittest.TestCase):
         self.answer(Result.REGISTERED, 1, Reply(Result.REFUSED, 102, 3), Reply(Result.REFUSED, 103, 4))
         self.assertEqual(self.outcomes(), [LateError, TimeUnknownError, type(None)])
 
+    def test_a_deadline_that_only_the_readings_doubt_has_ended_is_called_late(self) -> None:
+        for refused_at, outcome in ((9.017, LateError), (9.010, TimeUnknownError)):
+            publisher, timed = Publisher(window=2), Entry(self.writes[0], due=9.020)
+            publisher.connected(GREETING, 0.01, now=0)
+            publisher.waiting.extend([timed, Entry(self.writes[1])])
+            self.assertTrue(publisher.asks_clock(0))
+            publisher._clock.read(1_000_000, now=0.001)  # After 9 s, drift may have cost 3.6 ms more.
+            nonce = publisher.poll(9)[0][NONCE]
+            answer = wire.Answer(Result.REGISTERED, False, False, SESSION, 110, 0, 0, nonce, None, 0, [])
+            publisher.answered(answer, now=9)
+            publisher.poll(9)
+            replies = [Reply(Result.REFUSED, 102, 3), applied(2)]
+            publisher.answered(answer._replace(first=1, replies=replies), now=refused_at)
+            self.assertIs(type(timed.outcome), outcome)
+
     def test_a_conflict_leaves_the_session(self) -> None:
         self.answer(Result.REGISTERED, 1, Reply(Result.CONFLICT, 0, 0))
         self.assertEqual(self.outcomes(), [MayHaveRunError, MayHaveRunError, type(None)])
