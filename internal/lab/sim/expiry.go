@@ -289,14 +289,15 @@ func (l *listener) expired(wr *write) {
 	}
 }
 
-// mayHaveExpired reports whether an edge may withhold a record. Only wall clocks that are ahead in a total outage can move the cluster's time by hours.
+// mayHaveExpired reports whether an edge may withhold a record. The expiry clock gains only by jumps of
+// monotonic clocks, as checkClocks requires, and by wall clocks that are ahead in a total outage.
 func (o *oracle) mayHaveExpired(wr *write) bool {
 	life := o.w.expiries.lives[wr]
 	if life == nil {
 		return false
 	}
 	trusted := o.lostCounts == 0 || !o.stepped && o.blindGain == 0
-	return !trusted || min(life.ends, o.trueTimeOf(life.logged))-o.w.now <= 2*time.Hour
+	return !trusted || min(life.ends, o.trueTimeOf(life.logged))-o.w.now <= time.Minute+2*o.monotonicJump()
 }
 
 // trueTimeOf returns when the expiry clock shows a time, if no fault moves it.
