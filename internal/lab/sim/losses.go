@@ -70,12 +70,13 @@ type agreement struct {
 	dialled  vsr.Op // the settledOp when its main connection began
 	fetch    uint64 // the ID of its last fetch
 	agreeing bool   // that accepts every loss so far
+	onward   uint64 // the ID of the answer after the last one of format 4 that had lost records ahead
 }
 
 // sent follows a fetch on the main connection. One with a limit only asks whether a restore has lost the open.
 func (a *agreement) sent(m *wire.Fetch) {
 	if m.Limit == 0 {
-		a.fetch, a.agreeing = m.ID, m.AcceptsAll()
+		a.fetch, a.agreeing, a.onward = m.ID, m.AcceptsAll(), 0
 	}
 }
 
@@ -90,7 +91,11 @@ func (f *follower) heard(frame wire.Frame) {
 		return // the follower ignores a late answer to an earlier fetch
 	}
 	// A cluster in format 4 cannot say what has been accepted, so there each answer of such a fetch agrees anew.
-	if m.Result == wire.OK && a.agreeing && (m.ID == a.fetch || m.View == 0 || m.Onward) {
+	// So does the next, which the edge has asked for in the same way, though it may come after the switch.
+	if m.Result == wire.OK && m.View == 0 && m.Onward {
+		a.onward = m.ID + 1
+	}
+	if m.Result == wire.OK && a.agreeing && (m.ID == a.fetch || m.View == 0 || m.Onward || m.ID == a.onward) {
 		if a.from, a.by = 0, vsr.Op(len(o.log)); m.View != 0 && f.config.Replica == 0 {
 			a.from = a.dialled
 		}
