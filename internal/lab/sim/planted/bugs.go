@@ -220,7 +220,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"an edge's count of the clock falls with a reading that has waited", "internal/edge/uplink/clock.go",
-		"min(behind, gap/driftShare)", "behind",
+		"min(behind, gap/driftShare)", "max(behind, 0*gap)",
 	},
 	{
 		"a laggard gives up its last entries for a short cut", "internal/replica/vsr/catchup.go",
@@ -499,7 +499,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"stretch: giving them up passes over those not yet taken", "internal/gateway/consumer/stretch.go",
-		"c.tracks[0].assign(c.taken, 0)", "c.tracks[0].assign(max(c.taken, c.tracks[0].position), 0)",
+		"c.tracks[0].assign(c.taken, 0)", "if c.tracks[0].at.After > c.taken.After {\nc.taken = c.tracks[0].at.Place\n}\nc.tracks[0].assign(c.taken, 0)",
 	},
 	{
 		"stretch: an edge reads past its end", "internal/edge/reads/scan.go",

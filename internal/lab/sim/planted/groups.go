@@ -34,6 +34,6 @@ var groupBugs = []bug{
 	{"directory: removing an edge ends the tickets", "internal/replica/broker/revocations.go", " && v.IssuedBefore != ForGood", ""},
 	{
 		"groups: a gateway takes its since from a position", "internal/gateway/receive.go", "\tcase wire.TypeCutOff:",
-		"\tcase wire.TypePositioned:\n\t\tvar p wire.Positioned\n\t\terr = p.Decode(f.Body())\n\t\tc.sawCommit(now, p.Commit)\n\tcase wire.TypeCutOff:",
+		"\tcase wire.TypePositioned:\n\t\tvar p wire.Positioned\n\t\terr = p.Decode(f.Body())\n\t\tc.sawCommit(p.Commit)\n\tcase wire.TypeCutOff:",
 	},
 }
