@@ -30,6 +30,13 @@ func start(t *testing.T, options local.Options) *cluster {
 	return &cluster{localtest.Start(t, options), t}
 }
 
+// startCalm is start for a test that neither causes nor examines a change of primary.
+func startCalm(t *testing.T, options local.Options) *cluster {
+	t.Helper()
+	options.FailureTimeout = localtest.Calm
+	return start(t, options)
+}
+
 func (c *cluster) ctx() context.Context { return localtest.Context(c.t) }
 
 func (c *cluster) must(errs ...error) {

@@ -151,6 +151,7 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	n.config.Deadline, n.config.Clock = broker.Deadline, n.deadlineClock
 	n.health = health.New(health.Config{
 		Index: config.Index, Replicas: config.Replicas, Preferred: config.Preferred, LeastRate: cmp.Or(config.ChunkBytes, vsr.MaxChunkBytes) / 2,
+		Forbearance: config.Forbearance(),
 	}, host.Now())
 	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, n.health, found)
 	n.vsr.SetRoom(n.budget.BackupRoom()) // entries may come before the first tick

@@ -44,6 +44,9 @@ type Options struct {
 	Lease      time.Duration
 	DiskBudget config.Size
 	Limits     func(*config.Limits) // changes the other limits
+	// FailureTimeout is the replicas' failure_timeout. If it is set, no node may be paused and Faults
+	// may not be set, since what a fault does is to be seen with the timing that users have.
+	FailureTimeout time.Duration
 
 	// Faults makes a drill-only cluster whose replicas can lose power, be cut
 	// off and meet disk errors. It slows their writes a little. Signals, and
@@ -162,6 +165,9 @@ func (c *Cluster) open() (err error) {
 
 func (c *Cluster) create() (config.Cluster, error) {
 	o := c.options
+	if o.Faults && o.FailureTimeout != 0 {
+		return config.Cluster{}, errFaultTiming
+	}
 	spec := config.Spec{
 		Groups:     o.Groups,
 		Replicas:   make([]config.ReplicaAddresses, max(1, o.Groups)*cmp.Or(o.Replicas, 5)),
@@ -187,7 +193,27 @@ func (c *Cluster) create() (config.Cluster, error) {
 			return config.Cluster{}, err
 		}
 	}
-	return config.Create(c.Dir, spec, datadir.FormatAll)
+	made, err := config.Create(c.Dir, spec, datadir.FormatAll)
+	if err != nil || o.FailureTimeout == 0 {
+		return made, err
+	}
+	return made, setFailureTimeout(made, o.FailureTimeout)
+}
+
+var errFaultTiming = errors.New("a cluster that meets faults must keep the default FailureTimeout")
+
+func setFailureTimeout(cluster config.Cluster, timeout time.Duration) error {
+	for i := range cluster.Replicas {
+		r, err := config.LoadReplica(cluster.ReplicaDir(i))
+		if err != nil {
+			return err
+		}
+		r.FailureTimeout = &config.Duration{Duration: timeout}
+		if err := r.Save(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) reclaimPorts() error {

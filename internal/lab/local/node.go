@@ -145,7 +145,12 @@ func (n *Node) Stop() error {
 }
 
 // Pause freezes the process, with its memory and connections.
-func (n *Node) Pause() error { return n.turn(awake, paused, syscall.SIGSTOP) }
+func (n *Node) Pause() error {
+	if n.cluster.options.FailureTimeout != 0 {
+		return errFaultTiming
+	}
+	return n.turn(awake, paused, syscall.SIGSTOP)
+}
 
 // Resume undoes Pause.
 func (n *Node) Resume() error { return n.turn(paused, awake, syscall.SIGCONT) }

@@ -145,6 +145,10 @@ func TestEditedFiles(t *testing.T) {
 		{"index = 1", "index = 2", "node.toml is for replica-2"},
 		{"index = 1", "index = '1'", "line 3: index has the wrong kind of value"},
 		{"index = 1", "index =\u00a01", `line 3: the character '\u00a0'`},
+		{"index = 1", "index = 1\nfailure_timeout = '149ms'", "failure_timeout is 149ms; it must be from 150ms to 10s"},
+		{"index = 1", "index = 1\nfailure_timeout = '0s'", "failure_timeout is 0s"},
+		{"index = 1", "index = 1\nfailure_timeout = '11s'", "failure_timeout is 11s"},
+		{"index = 1", "index = 1\nfailure_timeout = 2", "not a duration"},
 		{"index = 1", "index = 5", "index is 5"},
 		{c.ID.String(), ID{}.String(), "of cluster 0000"},
 		{"'4GiB'", "'4 gallons'", "not a size"},
@@ -209,6 +213,23 @@ func TestReplaceReplicaOnAnotherHost(t *testing.T) {
 	peer, edge := must(LoadReplica(c.ReplicaDir(0))), must(LoadEdge(c.EdgeDir(0)))
 	if peer.Peers[1] != "r9:7400" || peer.DiskBudget != TiB || edge.Replicas[1] != "r9:7401" || must(LoadCluster(c.Dir)).Replicas[1].Admin != "r9:7402" {
 		t.Errorf("after the move: %+v, %+v", peer, edge)
+	}
+}
+
+func TestAReplacementKeepsTheFailureTimeout(t *testing.T) {
+	c := create(t)
+	edited := must(LoadReplica(c.ReplicaDir(1)))
+	edited.FailureTimeout = &Duration{2 * time.Second}
+	if err := edited.Save(); err != nil {
+		t.Fatal(err)
+	}
+	must(c.ReplaceReplica(1, "r9"))
+	if got := must(LoadReplica(c.ReplicaDir(1))).Silence(); got != 2*time.Second {
+		t.Errorf("the replacement has %v", got)
+	}
+	// Earlier versions refuse a key that they do not know.
+	if text := string(must(os.ReadFile(filepath.Join(c.ReplicaDir(0), NodeFile)))); strings.Contains(text, "failure_timeout") {
+		t.Errorf("a replica that was never given the key has it:\n%s", text)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -21,8 +22,24 @@ type Replica struct {
 	Limits     Limits           `toml:"initial_limits" comment:"Read only when the cluster first starts. Afterwards use: harrowgate limits"`
 	Moved      *Moved           `toml:"moved,omitempty" comment:"This replica tells the other nodes that it is now here."`
 
+	FailureTimeout *Duration `toml:"failure_timeout,omitempty" comment:"How long the primary may be silent or slow before another takes its place."`
+
 	Dir        string          `toml:"-"`
 	Credential *pki.Credential `toml:"-"`
+}
+
+// The bounds of failure_timeout. The lower one is its default.
+const (
+	MinFailureTimeout = 150 * time.Millisecond
+	MaxFailureTimeout = 10 * time.Second
+)
+
+// Silence returns failure_timeout, or its default.
+func (r Replica) Silence() time.Duration {
+	if r.FailureTimeout == nil {
+		return MinFailureTimeout
+	}
+	return r.FailureTimeout.Duration
 }
 
 // LoadReplica reads and checks the replica's folder dir.
@@ -50,6 +67,7 @@ func (r Replica) Validate() error {
 		checkFormer(r.Former, r.Peers),
 		within("index", r.Index, 0, len(r.Peers)-1),
 		checkDiskBudget(r.DiskBudget),
+		within("failure_timeout", r.Silence(), MinFailureTimeout, MaxFailureTimeout),
 		r.Listen.validate("listen"),
 		r.Limits.Validate(),
 	)

@@ -62,7 +62,7 @@ func (c *Cluster) remakeReplica(index int, host string, copyRate Size) (*pki.Cre
 		if host == "" && old.Moved == nil {
 			return credential, nil
 		}
-		folder.DiskBudget = old.DiskBudget
+		folder.DiskBudget, folder.FailureTimeout = old.DiskBudget, old.FailureTimeout
 	}
 	if host != "" || old.Moved != nil {
 		at := next.Replicas[index]

@@ -39,6 +39,8 @@ type Monitor struct {
 	preferred int // or -1
 	replicas  []replica
 
+	forbearance time.Duration
+
 	now       time.Duration
 	elapsed   time.Duration // since the tick before, but at most longestTick
 	outlook   vsr.Outlook
@@ -82,11 +84,13 @@ type Config struct {
 	Preferred *int
 	// LeastRate is the bytes a second that background work gets, however little the primary carries.
 	LeastRate int
+	// Forbearance is added to the time for which a primary must be slow or unfit before it gives way.
+	Forbearance time.Duration
 }
 
 // New returns a replica's monitor.
 func New(config Config, now time.Duration) *Monitor {
-	m := &Monitor{self: config.Index, preferred: -1, replicas: make([]replica, config.Replicas), now: now}
+	m := &Monitor{self: config.Index, preferred: -1, replicas: make([]replica, config.Replicas), now: now, forbearance: config.Forbearance}
 	m.background.rate, m.background.credit = mostRate, mostRate*backgroundWait.Seconds()
 	m.history.queuedAt, m.history.calmAt = now-calmAfter, now
 	m.own.firstLaggard, m.ofPrimary.firstLaggard = -1, -1

@@ -102,7 +102,7 @@ func (m *Monitor) chooseHeir() (heir int, cause string) {
 	}
 	heir, cause = m.fitterBackup()
 	t.unfit.add(heir >= 0, m.elapsed)
-	if heir >= 0 && t.unfit.lasted(unfitFor) {
+	if heir >= 0 && t.unfit.lasted(unfitFor+m.forbearance) {
 		return heir, cause
 	}
 
@@ -145,7 +145,7 @@ func (m *Monitor) backupToTry() int {
 		return -1
 	}
 	return m.firstCandidate(func(i int) bool {
-		wanted := m.fallsShortOf(i) && t.falling.lasted(m.haste(i)) || t.queued.lasted(m.patience(i))
+		wanted := m.fallsShortOf(i) && t.falling.lasted(m.haste(i)+m.forbearance) || t.queued.lasted(m.patience(i)+m.forbearance)
 		return wanted && (m.trialIsDue() || m.hasNewTrouble(i))
 	})
 }

@@ -96,8 +96,9 @@ func (s *server) dial(ctx context.Context, r *route, address string, config *tls
 
 func (s *server) awaitPulses(c *conn, r *route) error {
 	pulse := make([]byte, pulseSize(c))
+	wait := max(pulseTimeout, s.config.Silence()+pulsePeriod) // the peer takes a closed connection for a failure
 	for {
-		if err := c.socket.SetReadDeadline(time.Now().Add(pulseTimeout)); err != nil {
+		if err := c.socket.SetReadDeadline(time.Now().Add(wait)); err != nil {
 			return err
 		}
 		if _, err := io.ReadFull(c, pulse[:8]); err != nil {

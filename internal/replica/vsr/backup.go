@@ -48,7 +48,7 @@ func (r *Replica) onPrimaryBeat(from int, m *Beat) {
 		return
 	}
 	b := &r.backup
-	b.patience = r.now + r.timeout()
+	b.patience = r.now + r.silence()
 	// A beat may overtake entries. Only a silence of a whole beat, and of as long as
 	// entries now take, shows a loss.
 	b.head, b.transit = max(b.head, m.Head.Op), m.Transit

@@ -20,7 +20,7 @@ type pulse struct {
 	due    time.Duration
 	asks   bool // the next beat asks for answers
 	ticked time.Duration
-	slack  time.Duration // added to Suspect while this process is short of processor time
+	slack  time.Duration // added to Suspect and Silence while this process is short of processor time
 }
 
 // A late tick adds lateFactor times its lateness to the timeout, which falls
@@ -33,6 +33,9 @@ const (
 // timeout is the silence after which a peer counts as down. Where this process
 // is kept waiting, so are its sockets' readers and probably its peers.
 func (r *Replica) timeout() time.Duration { return r.cfg.Suspect + r.pulse.slack }
+
+// silence is how long a backup waits for its primary before it complains.
+func (r *Replica) silence() time.Duration { return r.cfg.Silence + r.pulse.slack }
 
 // live reports whether another replica has been heard lately.
 func (r *Replica) live(i int) bool { return r.peers[i].up && r.now-r.peers[i].heard <= r.timeout() }
@@ -61,7 +64,7 @@ func (r *Replica) watchClock() {
 			r.peers[i].heard = min(r.now, r.peers[i].heard+gap)
 		}
 		if r.backup.patience > r.pulse.ticked {
-			r.backup.patience = min(r.now+r.timeout(), r.backup.patience+gap)
+			r.backup.patience = min(r.now+r.silence(), r.backup.patience+gap)
 		}
 		r.primary.quorate = min(r.now, r.primary.quorate+gap)
 		r.primary.worked = min(r.now, r.primary.worked+gap)
@@ -162,7 +165,7 @@ func (r *Replica) onBeat(from int, m *Beat) {
 		r.onPrimaryBeat(from, m)
 	case m.View > r.meta.View:
 	case m.Standing:
-		r.backup.patience = r.now + r.timeout()
+		r.backup.patience = r.now + r.silence()
 	default:
 		r.backup.patience = r.now // it gave up, or restarted
 		r.dropFromEndedView()

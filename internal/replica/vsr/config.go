@@ -17,6 +17,9 @@ type Config struct {
 
 	Heartbeat time.Duration // between beats; 20 ms
 	Suspect   time.Duration // silence after which a peer counts as down; 150 ms
+	// Silence between a primary and its quorum ends the view after this long. It is at least Suspect, its
+	// default, and lengthens no other wait in this package: a peer that counts as down is still not asked or chosen.
+	Silence time.Duration
 
 	// PipelineBytes and PipelineEntries bound what a replica holds that is not
 	// yet synced, committed or applied: a primary stops proposing, and a backup
@@ -57,6 +60,7 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.Heartbeat = cmp.Or(c.Heartbeat, 20*time.Millisecond)
 	c.Suspect = cmp.Or(c.Suspect, 150*time.Millisecond)
+	c.Silence = max(c.Silence, c.Suspect)
 	c.PipelineBytes = cmp.Or(c.PipelineBytes, 32<<20)
 	c.PipelineEntries = cmp.Or(c.PipelineEntries, 256)
 	c.TailBytes = cmp.Or(c.TailBytes, 16<<20)
@@ -65,6 +69,12 @@ func (c Config) withDefaults() Config {
 	c.Scrub = cmp.Or(c.Scrub, 250*time.Millisecond)
 	c.DigestEvery = cmp.Or(c.DigestEvery, 8)
 	return c
+}
+
+// Forbearance returns by how much Silence exceeds its default.
+func (c Config) Forbearance() time.Duration {
+	c = c.withDefaults()
+	return c.Silence - c.Suspect
 }
 
 func (c *Config) quorum() int { return c.Replicas/2 + 1 }

@@ -25,6 +25,9 @@ import (
 // machine needs: tests check what happens, and benchmarks how fast.
 const Patience = 60 * time.Second
 
+// Calm is a failure timeout that a busy machine does not reach, for tests that want no change of primary.
+const Calm = config.MaxFailureTimeout
+
 // build puts the executable in the module's ignored bin folder, where every
 // test package finds it. The go command relinks it only if it is out of date.
 var build = sync.OnceValues(func() (string, error) {
