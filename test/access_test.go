@@ -60,7 +60,7 @@ func (g *gateway) expectHangUp(want wire.ErrorCode) {
 }
 
 func TestGatewayKeepsToItsOwnSessionAndTopics(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	owner := c.gateway("owner").register(1)
 	original := owner.write(1, "mine", wire.Applied)
 	credential, _ := c.issueByCommand("other --role gateway --topics {name}")
@@ -85,7 +85,7 @@ func TestGatewayKeepsToItsOwnSessionAndTopics(t *testing.T) {
 }
 
 func TestEachRoleDoesOnlyItsOwnJob(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	meter, _ := c.issueByCommand("meter --role gateway --all-topics")
 	billing, _ := c.issueByCommand("billing --role consumer --topics meters/")
 	operator, _ := c.issueByCommand("second-operator --role admin")
@@ -132,7 +132,7 @@ func TestEachRoleDoesOnlyItsOwnJob(t *testing.T) {
 }
 
 func TestRotationKeepsTheSessionAndRevocationCutsConnections(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	first, firstFile := c.issueByCommand("meter --role gateway --all-topics")
 	old := c.gatewayWith(first, 0).register(1)
 	original := old.write(1, "one", wire.Applied)

@@ -60,7 +60,7 @@ func TestEveryOperatorsChangeIsInTheAuditTrailAndStaysThere(t *testing.T) {
 }
 
 func TestOnlyTheClusterWritesTheAuditTrailAndOnlyARightToItReads(t *testing.T) {
-	c := start(t, smallCluster)
+	c := startCalm(t, smallCluster)
 	c.command(argv("limits --sessions 77"))
 	if _, err := c.client("forger", 1).Publish(c.ctx(), wire.AuditTopic, []byte("{}")); err == nil {
 		t.Error("a gateway with the right to every topic wrote to the audit trail")
@@ -75,7 +75,7 @@ func TestOnlyTheClusterWritesTheAuditTrailAndOnlyARightToItReads(t *testing.T) {
 }
 
 func TestAWaitingReaderGetsEachGroupsAuditRecord(t *testing.T) {
-	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	credential, err := client.ParseCredential(c.issue("auditor", pki.RoleConsumer, wire.AuditPrefix).PEM())
 	c.must(err)
 	reader, err := client.NewConsumer(client.ConsumerConfig{Edges: c.Gateways(), Credential: credential, Prefix: wire.AuditPrefix, AllGroups: true})

@@ -15,7 +15,7 @@ import (
 )
 
 func TestANamedConsumeIntoAPipeIsRefusedBeforeItsFirstRecord(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	want := c.store("r", 2)
 	pipeline := func(script, flags string) (out, notes string) {
 		var stdout, stderr strings.Builder
@@ -39,7 +39,7 @@ func TestANamedConsumeIntoAPipeIsRefusedBeforeItsFirstRecord(t *testing.T) {
 }
 
 func TestExecMovesThePositionOnlyIfItsCommandReadsAllAndSucceeds(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	want := c.store("r", 2)
 	for i, run := range []struct{ command, failure string }{
 		{`cat; exit 1`, "exit status 1"},
@@ -82,7 +82,7 @@ func (c *cluster) startExec(command string) (*exec.Cmd, *bufio.Reader) {
 }
 
 func TestExecKeepsTheBatchesThatSucceededBeforeAFailure(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
 	first := c.publish(c.client(inGroup("meter", 0), 1), "t", "$(good)")
 	cmd, out := c.startExec(`echo "$HARROWGATE_CURSOR"; ! grep bad`)
 	cursor, err := out.ReadString('\n')
@@ -97,7 +97,7 @@ func TestExecKeepsTheBatchesThatSucceededBeforeAFailure(t *testing.T) {
 }
 
 func TestTheCommandOfExecGetsWholeRecordsHoweverConsumeEnds(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	record := strings.Repeat("x", 200<<10) // more than a pipe holds
 	c.publish(c.client("gw", 1), "t", record)
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {

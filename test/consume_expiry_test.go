@@ -29,7 +29,7 @@ func (d *valve) consumeCommands(flags ...string) (cmd *exec.Cmd, out *os.File, n
 }
 
 func TestNoCommandExpiresBehindAnotherInThePipeOfConsume(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	valve, large := c.valve(), strings.Repeat("x", 200<<10) // more than a pipe holds by default
 	short := commandFor("short", 3*time.Second)
 	c.send(c.client("control", 4), commandFor(large, time.Hour), short, commandFor("long", time.Hour))
@@ -52,7 +52,7 @@ func TestNoCommandExpiresBehindAnotherInThePipeOfConsume(t *testing.T) {
 }
 
 func TestNoCommandExpiresBehindAnotherInTheInputOfExec(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	valve, gate := c.valve(), t.TempDir()+"/gate"
 	short := commandFor("short", 3*time.Second)
 	plain := client.Write{Topic: short.Topic, Payload: []byte("plain")}

@@ -53,7 +53,7 @@ func (c *cluster) awaitStored(name string, record client.Result) {
 }
 
 func TestARotatedFileStopsConsumeBeforeThePositionMoves(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	gateway := c.client("gw", 1)
 	for fate, rotate := range map[string]func(string) error{
 		"deleted": os.Remove,
@@ -72,7 +72,7 @@ func TestARotatedFileStopsConsumeBeforeThePositionMoves(t *testing.T) {
 }
 
 func TestTheNullDeviceMovesAPositionOnlyWithDiscard(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	want := c.store("r", 2)
 	c.must(c.consumeInto(os.DevNull, ":", "--name kept").Wait(), c.consumeInto(os.DevNull, ":", "--name moved --discard").Wait())
 	c.expectConsumed("--name kept", want...)
@@ -81,7 +81,7 @@ func TestTheNullDeviceMovesAPositionOnlyWithDiscard(t *testing.T) {
 
 // The other kernel acknowledges what no program has read.
 func TestANetworkSocketMovesAPositionOnlyWithDiscard(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	want := c.store("r", 2)
 	deaf, err := net.Listen("tcp", "127.0.0.1:0")
 	c.must(err)
@@ -106,7 +106,7 @@ func TestANetworkSocketMovesAPositionOnlyWithDiscard(t *testing.T) {
 }
 
 func TestNoRecordIsJoinedToHalfALine(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	record, path := strings.Repeat("x", 3000), filepath.Join(t.TempDir(), "saved")
 	c.publish(c.client("gw", 1), "t", record)
 	if err := c.consumeInto(path, "ulimit -f 1", "--name full").Wait(); err == nil {
@@ -124,7 +124,7 @@ func TestNoRecordIsJoinedToHalfALine(t *testing.T) {
 }
 
 func TestAFollowerThatSkipsIsToldOfEachLoss(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	gateway := c.client("gw", 1)
 	lose := func(topic string) client.Result {
 		c.publish(gateway, topic, "lost")
@@ -149,7 +149,7 @@ func TestAFollowerThatSkipsIsToldOfEachLoss(t *testing.T) {
 }
 
 func TestAFollowerOutlastsAnOutageWhileItsPositionWaits(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	last := c.publish(c.client("gw", 1), "t", strings.Repeat("x", 100))
 	line, notes := c.folderArgs(append(argv("consume --follow --name n --timeout 3s --exec"), `cat; read -r <&3`)...), &strings.Builder{}
 	in, out, err := os.Pipe()
@@ -172,7 +172,7 @@ func TestAFollowerOutlastsAnOutageWhileItsPositionWaits(t *testing.T) {
 }
 
 func TestAFollowerThatStartsInAnOutageWaitsForItsEnd(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	last := c.publish(c.client("gw", 1), "t", "waiting")
 	c.must(c.Edges[0].Kill())
 	r := c.consumeInto(filepath.Join(t.TempDir(), "saved"), ":", "--follow --name n")
@@ -185,7 +185,7 @@ func TestAFollowerThatStartsInAnOutageWaitsForItsEnd(t *testing.T) {
 
 func TestASlowOutputIsNotTakenForASilentGroup(t *testing.T) {
 	const records, size, timeout = 200, 100 << 10, 3 * time.Second
-	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
 	c.publish(c.client(inGroup("meter", 0), 1), "t", strings.Repeat("x", 2*size))
 	c.publishAt(c.Gateways()[0], inGroup("meter", 1), records, size)
 	line, notes := c.folderArgs("consume", "--timeout", timeout.String()), &strings.Builder{}
@@ -205,7 +205,7 @@ func TestASlowOutputIsNotTakenForASilentGroup(t *testing.T) {
 }
 
 func TestAFileThatIsNotOpenForAppendingIsSeenToBeCutShort(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	gateway, line, notes := c.client("gw", 1), c.folderArgs(argv("consume --follow --limit 2 --name n")...), &strings.Builder{}
 	file, err := os.Create(filepath.Join(t.TempDir(), "saved"))
 	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
@@ -220,7 +220,7 @@ func TestAFileThatIsNotOpenForAppendingIsSeenToBeCutShort(t *testing.T) {
 }
 
 func TestAFileWithoutANameMovesThePositionOnlyWithDiscard(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	c.store("r", 2)
 	line := c.folderArgs(argv("consume --name n")...)
 	file, err := os.Create(filepath.Join(t.TempDir(), "temporary"))
@@ -243,7 +243,7 @@ func TestAFileWithoutANameMovesThePositionOnlyWithDiscard(t *testing.T) {
 }
 
 func TestAFollowerThatBeganAtATimeGoesOnAfterARestore(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	r := c.consumeInto(filepath.Join(t.TempDir(), "saved"), ":", "--follow --name n --since 1h")
 	c.awaitStored("n", c.publish(c.client("first", 1), "t", "kept"))
 	restore := c.backUp()

@@ -33,7 +33,7 @@ func (c *cluster) expectRevoked(name, file string, want bool) {
 }
 
 func TestRotationWidensNothing(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	first, file := c.issueByCommand("gw --role gateway --topics meters/{name}/ --priority --lifetime 30d")
 	expectSame := func(next *pki.Credential) {
 		t.Helper()
@@ -66,7 +66,7 @@ func TestRotationWidensNothing(t *testing.T) {
 }
 
 func TestRevokeFailsForANameThatNobodyHas(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	credential, _ := c.issueByCommand("gw --role gateway --all-topics")
 	g := c.gatewayWith(credential, 0).register(1)
 	c.commandFails(argv("credential revoke GW"), `"GW"`, "may still be working")
@@ -83,7 +83,7 @@ func TestRevokeFailsForANameThatNobodyHas(t *testing.T) {
 }
 
 func TestKeepEndsOnlyPredecessors(t *testing.T) {
-	shared := start(t, local.Options{Replicas: 3, Edges: 1}).Cluster
+	shared := startCalm(t, local.Options{Replicas: 3, Edges: 1}).Cluster
 	keep := func(name string, files ...string) []string {
 		args := []string{"credential", "revoke", name}
 		for _, file := range files {
@@ -144,7 +144,7 @@ func TestKeepEndsOnlyPredecessors(t *testing.T) {
 }
 
 func TestLeavingSomethingOutDestroysNothing(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	c.commandFails(argv("retention --max-size 300"), "needs a unit")
 	c.commandFails(argv("retention --max-age 500us"), "the least is 1ms")
 	c.command(argv("retention"), "no age or size limit")
@@ -155,7 +155,7 @@ func TestLeavingSomethingOutDestroysNothing(t *testing.T) {
 }
 
 func TestRotatingAListReadmitsNoRevokedName(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	list := c.writeList("kept\nstolen\n")
 	issue := func(flags ...string) []string {
 		return append(argv("credential issue --role gateway --topics meters/{name}/ --list "+list+" --out "+filepath.Join(t.TempDir(), "fleet")), flags...)
@@ -174,7 +174,7 @@ func TestRotatingAListReadmitsNoRevokedName(t *testing.T) {
 }
 
 func TestAnMQTTGatewayIsKnownWithoutTheRegister(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	c.connectMQTT(c.issue("meter", pki.RoleGateway), 0)
 	c.command(argv("credential revoke meter"))
 }

@@ -148,7 +148,7 @@ func (c *cluster) positionsIn(group int, name string) []admin.Consumer {
 }
 
 func TestOneCursorReadsEveryGroupOnce(t *testing.T) {
-	c := start(t, threeGroups)
+	c := startCalm(t, threeGroups)
 	want := fleetLedger{}.addAll(c.report("a", 0, 1, 2)...)
 
 	// Each run of this program takes seven records, and keeps nothing but a cursor.
@@ -205,7 +205,7 @@ func TestOneCursorReadsEveryGroupOnce(t *testing.T) {
 }
 
 func TestAReaderWithoutACursorIsGivenNoPart(t *testing.T) {
-	c := start(t, threeGroups)
+	c := startCalm(t, threeGroups)
 	c.report("a", 0, 1)
 	for want, config := range map[error][]client.ConsumerConfig{
 		client.ErrGroups:       {{}, {Name: "n"}, {After: 3}},
@@ -299,7 +299,7 @@ func TestAStoppedGroupHoldsUpOnlyItsOwnRecords(t *testing.T) {
 }
 
 func TestAWaitingCallGetsTheNextRecordOfAnyGroup(t *testing.T) {
-	c := start(t, threeGroups)
+	c := startCalm(t, threeGroups)
 	cursor := c.webOK(http.MethodPost, "positions/n?cursor=0").fields.Cursor
 	for group := range c.Groups {
 		gateway, got := c.client(inGroup("meter", group), 1), fleetLedger{}
@@ -428,7 +428,7 @@ func TestAnotherClustersCursorMovesNoPosition(t *testing.T) {
 }
 
 func TestAnHTTPSWorkerWithOneHolderForTwoNamesIsFenced(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	for _, open := range []string{"billing?share=0/2&holder=a", "alerts?share=0/2&holder=a", "billing?share=0/2&holder=b"} {
 		c.webOK(http.MethodPost, "positions/"+open)
 	}
@@ -439,7 +439,7 @@ func TestAnHTTPSWorkerWithOneHolderForTwoNamesIsFenced(t *testing.T) {
 }
 
 func TestAHolderOfTwoSharesIsFencedFromTheOneThatIsTaken(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	for _, claim := range []string{"share=0/2&holder=a", "share=1/2&holder=a", "share=1/2&holder=b"} {
 		c.webOK(http.MethodPost, "positions/billing?"+claim)
 	}

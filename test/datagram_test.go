@@ -109,7 +109,7 @@ func (s *sealer) submit(edge int, m *wire.Submit) (a wire.Answer) {
 }
 
 func TestAnyEdgeAnswersATicketWithinItsRights(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	s := c.sealer(c.issue("meter", pki.RoleGateway, "meter"))
 	s.session = s.submit(1, s.registration(1)).Session
 	first := s.submit(0, s.writes(1, "a")).Replies[0]
@@ -127,7 +127,7 @@ func TestAnyEdgeAnswersATicketWithinItsRights(t *testing.T) {
 }
 
 func TestRevocationAndExpiryReachTickets(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	revoked, other := c.sealer(c.issue("stolen", pki.RoleGateway)), c.sealer(c.issue("meter", pki.RoleGateway))
 	revoked.awaitReply(1, seal.Answered, wire.TypePong)
 	c.command(argv("credential revoke stolen --allow-unknown"))
@@ -147,7 +147,7 @@ func TestRevocationAndExpiryReachTickets(t *testing.T) {
 }
 
 func TestTicketsOutlastRestartsButNotTheRevocationOfAnEdge(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	credential := c.issue("meter", pki.RoleGateway)
 	s := c.sealer(credential)
 	for _, r := range c.Replicas { // then only the edges have the keys that were drawn first

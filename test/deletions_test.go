@@ -9,7 +9,7 @@ import (
 )
 
 func TestDeletingSharesTakesOneCommandThatCannotReachASuccessor(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	c.command(argv("consume m/ --name split --share 0/64"))
 	before := c.agree().Commit
 	c.command(argv("consumers delete split"), "with all its shares")
@@ -19,7 +19,7 @@ func TestDeletingSharesTakesOneCommandThatCannotReachASuccessor(t *testing.T) {
 }
 
 func TestADiscardLeavesWhatIsWrittenWhileItWaitsForAnotherGroup(t *testing.T) {
-	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	control := c.client(inGroup("control", 0), 1)
 	c.publish(control, "commands/old", "old")
 

@@ -48,7 +48,7 @@ func (c *cluster) takesLink(place, edge int) bool {
 }
 
 func TestARevocationReachesAGroupThatWasDownWhileTheFirstStillIs(t *testing.T) {
-	c := start(t, threeGroups)
+	c := startCalm(t, threeGroups)
 	thief := inGroup("thief", 2)
 	c.must(local.Each(slices.Concat(c.Group(0), c.Group(2)), (*local.Replica).Kill))
 	c.commandFails(argv("credential revoke "+thief+" --allow-unknown --timeout 2s"), "in force in the other groups")
@@ -64,7 +64,7 @@ func TestARevocationReachesAGroupThatWasDownWhileTheFirstStillIs(t *testing.T) {
 }
 
 func TestOperatorsWithCopiesOfTheAuthorityNeverGiveOutOneName(t *testing.T) {
-	c := start(t, smallCluster)
+	c := startCalm(t, smallCluster)
 	folders := []*cluster{c.copyWithAuthority(), c.copyWithAuthority(), c.copyWithAuthority()}
 	c.must(local.Each(folders, func(operator *cluster) error {
 		_, err := operator.tryCommand("add-edge", "127.0.1.1")
@@ -84,7 +84,7 @@ func TestOperatorsWithCopiesOfTheAuthorityNeverGiveOutOneName(t *testing.T) {
 
 // Nothing but the running edge shows that its name is in use.
 func TestAnEdgeThatAFileOfAnEarlierReleaseHasLostKeepsItsName(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 2})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 2})
 	c.command(argv("status --wait --timeout 50s"))
 	operator, file := c.copyWithAuthority(), c.Config
 	file.Dir, file.NextEdgeID, file.Edges = operator.Dir, 0, file.Edges[:1]
@@ -93,7 +93,7 @@ func TestAnEdgeThatAFileOfAnEarlierReleaseHasLostKeepsItsName(t *testing.T) {
 }
 
 func TestARemovedEdgeIsShutOutForGoodAndTheFleetKeepsItsTickets(t *testing.T) {
-	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 2})
+	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 2})
 	night, stale := c.anotherOperator("night"), c.copyWithAuthority()
 	s := c.sealer(c.issue("meter", pki.RoleGateway))
 	s.awaitReply(0, seal.Answered, wire.TypePong)
@@ -135,7 +135,7 @@ func TestASalvagedClusterRefusesAnEdgeThatWasRemovedAfterItsBackup(t *testing.T)
 }
 
 func TestTwoOperatorsWorkAtOnceAndOneCanBeRevoked(t *testing.T) {
-	c := start(t, threeGroups)
+	c := startCalm(t, threeGroups)
 	night := c.anotherOperator("night")
 	lines := map[*cluster]string{c: "limits --sessions 77", night: "retention --max-age 9d"}
 	c.must(local.Each([]*cluster{c, night}, func(operator *cluster) error {
@@ -153,7 +153,7 @@ func TestTwoOperatorsWorkAtOnceAndOneCanBeRevoked(t *testing.T) {
 }
 
 func TestNoLimitChangesWhileTheFirstGroupIsDown(t *testing.T) {
-	c := start(t, threeGroups)
+	c := startCalm(t, threeGroups)
 	c.must(local.Each(c.Group(0), (*local.Replica).Kill))
 	c.commandFails(argv("limits --sessions 77 --timeout 1s"), "nothing was changed")
 	c.gateway(inGroup("meter", 1)).register(1).write(1, "x", wire.Applied)
@@ -163,7 +163,7 @@ func TestNoLimitChangesWhileTheFirstGroupIsDown(t *testing.T) {
 }
 
 func TestAChangeThatIsOnItsWayIsNoDifferenceBetweenGroups(t *testing.T) {
-	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	for sessions := 70; sessions < 75; sessions++ { // as by another operator's command, which has yet to reach group 1
 		_, err := c.Admin.Commit(c.ctx(), admin.Change{Configure: &admin.Configure{Sessions: &sessions}})
 		c.must(err)

@@ -15,7 +15,7 @@ import (
 // A live reader keeps the edge's feed on the prefix, so the edge has the record in its memory.
 func TestNoReadThatBeginsAfterADiscardHasItsRecords(t *testing.T) {
 	const prefix = "commands/gw/"
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	control, live := c.client("control", 1), c.consumer(client.ConsumerConfig{Prefix: prefix})
 	send := func(payload string) uint64 {
 		sent := c.publish(control, prefix+"valve", payload)

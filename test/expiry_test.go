@@ -103,7 +103,7 @@ func (c *cluster) firstSince(web *pki.Credential) uint64 {
 }
 
 func TestHeadersAndExpiriesGoFromEveryWriterToEveryReader(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	valve, web := c.valve(), c.issue("web", pki.RoleGateway)
 	c.send(c.client("control", 4), commandFor("go stale", 200*time.Millisecond), commandFor("go valid", time.Hour))
 	for _, life := range []string{"200ms", "1h"} {
@@ -147,7 +147,7 @@ func TestHeadersAndExpiriesGoFromEveryWriterToEveryReader(t *testing.T) {
 }
 
 func TestACommandDoesNotOutliveItsExpiryInAClientThatHoldsIt(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	listener, control := c.valve().listen(), c.client("control", 4)
 	c.expectRead(listener)
 	short := commandFor("short", time.Second)
@@ -201,7 +201,7 @@ func TestExpiriesHoldThroughAFailoverAndATotalOutage(t *testing.T) {
 }
 
 func TestKeptCopiesHaveHeadersAndExpiries(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	valve := c.valve()
 	c.send(c.client("control", 4), commandFor("stale", time.Millisecond), commandFor("valid", time.Hour))
 	c.billedLoad().write(2 * config.MinDiskBudget)
@@ -261,7 +261,7 @@ func TestHeadersAndExpiriesBesideVersion040(t *testing.T) {
 }
 
 func TestALineExpiresInTheOutboxOfPublish(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	valve, outbox := c.valve(), filepath.Join(t.TempDir(), "outbox")
 	_, control := c.issueByCommand("control --role gateway --topics commands/")
 	publish := func(line string, flags ...string) *piped {

@@ -27,7 +27,7 @@ func (w helloWatcher) Write(p []byte) (int, error) {
 }
 
 func TestAGatewayWhoseDatagramsAreBlockedSaysWhyItDialsAndIsServed(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	credential, err := client.ParseCredential(c.issue("meter", pki.RoleGateway).PEM())
 	c.must(err)
 	d, seen := &device{cluster: c, firewall: new(firewall)}, new(atomic.Bool)

@@ -14,7 +14,7 @@ import (
 
 func TestDatagramsWorkWithOnlyApprovedCryptography(t *testing.T) {
 	only := "GODEBUG=fips140=only"
-	c := start(t, local.Options{Replicas: 3, Edges: 1, Env: []string{only}})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Env: []string{only}})
 	_, credential := c.issueByCommand("gw --role gateway --topics valves/")
 	line := c.folderArgs("publish", "valves/7", "--credential", credential, "--outbox", filepath.Join(t.TempDir(), "outbox"))
 	c.eventually("a run with a saved ticket has written by datagram", func() error {

@@ -34,7 +34,7 @@ func (c *cluster) copyFolder(patterns ...string) *cluster {
 }
 
 func TestReplaceKeepsSettingsChangedOnTheHosts(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB})
 	inPlace, moved := c.copyFolder("*.*", "*/*.pem", "*/*.toml", "*/*.key"), c.copyFolder("*.*", "*/*.pem", "*/*.toml", "*/*.key")
 	c.must(c.EachReplica((*local.Replica).Kill))
 	for _, r := range c.Replicas {
@@ -112,7 +112,7 @@ func TestWhatIsReportedAsWrittenIsSynced(t *testing.T) {
 }
 
 func TestARefusedOperatorDoesNotTakeReplicasForDead(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	stale := c.copyFolder("*.*", "authority/*")
 	c.command(argv("renew admin"))
 	c.command([]string{"credential", "revoke", "admin", "--keep", filepath.Join(c.Dir, config.AdminFile)})
@@ -151,7 +151,7 @@ func TestRewrittenFoldersBringBackNoKeyOrPort(t *testing.T) {
 }
 
 func TestAnExpiredAdminTakesNoRunningReplicaForDead(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	operator := c.copyFolder("*.*", "*/*.pem", "*/*.toml", "*/*.key")
 	expired, err := c.Authority.IssueFor(time.Second, pki.Identity{Name: pki.AdminName, Role: pki.RoleAdmin})
 	c.must(err, config.WritePrivate(filepath.Join(operator.Dir, config.AdminFile), expired.PEM()))

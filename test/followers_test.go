@@ -25,7 +25,7 @@ func (c *cluster) recordFollower(folder config.Cluster, name string) {
 }
 
 func TestCommandsAreHeldForGatewaysThatWereIssuedWithoutTheCluster(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	c.recordFollower(c.Config, "near")
 	c.eventually("the primary has read the register beside it", func() error {
 		if primary, _ := c.roles(); c.status(primary).Register.Size == 0 {
@@ -59,7 +59,7 @@ func TestCommandsAreHeldForGatewaysThatWereIssuedWithoutTheCluster(t *testing.T)
 func (c *cluster) documentedBackup() *cluster { return c.copyFolder("cluster.toml", "authority/*") }
 
 func TestAFollowerIsIssuedOnlyOnceTheClusterHoldsItsRecords(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	far, unused, out := c.documentedBackup(), c.documentedBackup(), t.TempDir() // no replica can read their registers
 	issue := func(name, file string, more ...string) []string {
 		return append(argv("credential issue --role gateway --topics reports/ --follow commands/{name}/ "+name), append(more, "--out", filepath.Join(out, file))...)
@@ -94,7 +94,7 @@ func TestAFollowerIsIssuedOnlyOnceTheClusterHoldsItsRecords(t *testing.T) {
 }
 
 func TestAnIssueThatFailsLeavesNoHoldThatCannotBeEnded(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	far, out := c.documentedBackup(), t.TempDir()
 	const issue = "credential issue --role gateway --topics reports/ "
 	list := filepath.Join(out, "list")
@@ -156,14 +156,14 @@ func TestAFolderFromBeforeThePrimaryMovedTellsOfFollowers(t *testing.T) {
 }
 
 func TestStatusDoesNotSayAllIsWellWhileAHoldIsMissing(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	far := c.documentedBackup()
 	c.must(os.WriteFile(filepath.Join(far.Dir, "authority", "issued.txt"), []byte("gw\t{\"role\":\"gateway\",\"follow\":[\n"), 0o600))
 	far.commandFails(argv("status --wait --timeout 50s"), "could not be told", "line 1")
 }
 
 func TestAfterADiscardConsumersStopUnlessTheySkip(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	gateway := c.client("gw", 1)
 	publish := func(topic string) {
 		_, err := gateway.Publish(c.ctx(), topic, []byte(topic))

@@ -70,7 +70,7 @@ func (c *cluster) fillDisk() {
 
 func TestOnAFullDiskAConsumerReadsOnAndItsLastCommitIsStored(t *testing.T) {
 	const small = 300
-	c := start(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
+	c := startCalm(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
 	consumer := c.consumer(client.ConsumerConfig{Name: "billing", Prefix: "meters/"})
 	batch, err := consumer.Next(c.ctx())
 	c.must(err)
@@ -101,7 +101,7 @@ func TestOnAFullDiskAConsumerReadsOnAndItsLastCommitIsStored(t *testing.T) {
 }
 
 func TestOneGatewayThatFillsTheDiskIsNamedAndStopsNobodyElse(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
+	c := startCalm(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
 	c.command(argv("consume meters/ --name billing"))
 	stop := c.flood("junk")
 	c.awaitStatus("FULL", "largest holders", "credential junk holds", "pinned by consumer billing")
@@ -138,7 +138,7 @@ func folderBytes(dir string) (total int64) {
 
 func TestARebuiltReplicaKeepsWithinItsBudget(t *testing.T) {
 	const budget = config.MinDiskBudget
-	c := start(t, local.Options{Replicas: 3, DiskBudget: budget})
+	c := startCalm(t, local.Options{Replicas: 3, DiskBudget: budget})
 	c.command(argv("retention --max-size 10MiB"))
 	c.flood("meter")
 	for range 3 {

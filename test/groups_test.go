@@ -57,7 +57,7 @@ func (c *cluster) expectCall(caller *raceSession, method, path, want string) (a 
 }
 
 func TestEveryDoorTakesAGatewayToItsOwnGroup(t *testing.T) {
-	c := start(t, threeGroups)
+	c := startCalm(t, threeGroups)
 	var written [3]uint64
 	for n := range 12 {
 		name := fmt.Sprint("meter-", n)
@@ -108,7 +108,7 @@ func TestEveryDoorTakesAGatewayToItsOwnGroup(t *testing.T) {
 }
 
 func TestAGroupNeverAnswersForAnothersGateway(t *testing.T) {
-	c := start(t, threeGroups)
+	c := startCalm(t, threeGroups)
 	stranger := c.gateway(inGroup("meter", 0)).register(1)
 	primary := c.primaryOf(1)
 	for _, probe := range []bool{false, true} {
@@ -164,7 +164,7 @@ func TestAStoppedGroupHoldsUpOnlyItsOwnGateways(t *testing.T) {
 }
 
 func TestAGatewayOfAnyGroupGetsItsCommandsInOneOrder(t *testing.T) {
-	c := start(t, threeGroups)
+	c := startCalm(t, threeGroups)
 	issued, err := c.Authority.Issue(pki.Identity{Name: inGroup("valve", 2), Role: pki.RoleGateway, Follow: []string{"commands/valve/", "meters/"}})
 	c.must(err)
 	credential, err := client.ParseCredential(issued.PEM())

@@ -42,7 +42,7 @@ func (w *webReader) lines(query string) (told bool, commits []uint64, whole bool
 }
 
 func TestAnHTTPSReaderGetsWhatLiesBeforeADiscardAndIsThenTruncated(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	gateway, web := c.client("gw", 1), c.webReader("web", "")
 	after := web.open()
 	before := c.publish(gateway, "kept", "before")
@@ -60,7 +60,7 @@ func TestAnHTTPSReaderGetsWhatLiesBeforeADiscardAndIsThenTruncated(t *testing.T)
 
 // The loss lies beyond the first answer from the cluster, which is all that the headers can speak of.
 func TestAnHTTPSResponseDoesNotPassALossThatItsHeadersLack(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	gateway, web := c.client("gw", 1), c.webReader("web", "")
 	c.publish(gateway, "t", "old")
 	time.Sleep(50 * time.Millisecond)
@@ -122,7 +122,7 @@ func (c *cluster) distant(to string, delay time.Duration) string {
 
 // Each read of group 1 needs two round trips of 300 ms, while group 0 has its records at once.
 func TestAnHTTPSReaderWaitsForAGroupThatIsSlowToAnswer(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
 	want := len(c.report("a", 0, 1))
 	file := filepath.Join(c.Config.EdgeDir(0), "node.toml")
 	text := fileText(file)
@@ -141,7 +141,7 @@ func TestAnHTTPSReaderWaitsForAGroupThatIsSlowToAnswer(t *testing.T) {
 }
 
 func TestAStoredWriteIsNoConflictThoughItsSessionWentOn(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	caller := c.caller(c.issue("gw", pki.RoleGateway))
 	write := fmt.Sprintf("/v1/writes/%032x?topic=t&since=%d", 1, c.expectCall(caller, http.MethodGet, "/v1/since", "ok").Commit)
 	session := fmt.Sprint("/v1/sessions/", c.expectCall(caller, http.MethodPut, write, "applied").Session)
@@ -151,7 +151,7 @@ func TestAStoredWriteIsNoConflictThoughItsSessionWentOn(t *testing.T) {
 }
 
 func TestAPartOfABodyIsNotStoredAsAWholeRecord(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	credential := c.issue("gw", pki.RoleGateway)
 	write := fmt.Sprintf("%s/v1/writes/%032x?topic=t&since=%d", c.HTTP()[0], 1, c.expectCall(c.caller(credential), http.MethodGet, "/v1/since", "ok").Commit)
 	request, err := http.NewRequestWithContext(c.ctx(), http.MethodPut, write, strings.NewReader("1.5 kWh"))

@@ -17,7 +17,7 @@ import (
 )
 
 func TestAnHTTPSReaderPagesFromZeroThroughSeveralGroupsPastADiscard(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
 	var want []string
 	for group := range 2 {
 		gateway := c.client(inGroup("meter", group), 1)
@@ -43,7 +43,7 @@ func TestAnHTTPSReaderPagesFromZeroThroughSeveralGroupsPastADiscard(t *testing.T
 }
 
 func TestAnHTTPSReaderFromZeroPassesTheNewestRecordsDiscardButNoLaterOne(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	gateway, web := c.client("gw", 1), c.webReader("web", "")
 	c.publish(gateway, "alarms", "first")
 	c.publish(gateway, "junk", "lost")
@@ -105,7 +105,7 @@ func (c *cluster) discardBehind(gateway *client.Client, start string) (web *webR
 func TestAnotherCallerHidesNoDiscardFromAnHTTPSReaderWithACursor(t *testing.T) {
 	for groups := 1; groups <= 2; groups++ {
 		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
-			c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: groups})
+			c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: groups})
 			web, _, cursors := c.discardBehind(c.client(inGroup("meter", groups-1), 1), "cursor=0")
 			for i, want := range []int{http.StatusGone, http.StatusOK} {
 				if code, body := web.call(http.MethodGet, "records?prefix=m/&cursor="+cursors[i]); code != want {
@@ -117,7 +117,7 @@ func TestAnotherCallerHidesNoDiscardFromAnHTTPSReaderWithACursor(t *testing.T) {
 }
 
 func TestAnotherCallerHidesNoDiscardFromAnHTTPSReaderWithANumber(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	web, first, _ := c.discardBehind(c.client("meter", 1), "after=0")
 	var refusal struct {
 		Cursor string
@@ -133,7 +133,7 @@ func TestAnotherCallerHidesNoDiscardFromAnHTTPSReaderWithANumber(t *testing.T) {
 }
 
 func TestASinceOfAnotherGroupIsRefusedWithItsCause(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
 	web := &webReader{cluster: c, credential: c.issue(inGroup("valve", 1), pki.RoleGateway)}
 	code, body := web.call(http.MethodPut, fmt.Sprintf("writes/%x?topic=t&since=%d", wire.KeyOf("nonce"), uint64(1)<<60))
 	if code != http.StatusBadRequest || !strings.Contains(string(body), "another group's") {

@@ -42,7 +42,7 @@ func TestInspectDeniesNothingFromAStaleReplica(t *testing.T) {
 }
 
 func TestInspectDoesNotTakeABatchNumberForARequest(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	meter := c.gateway("meter").register(2)
 	meter.expectReplies(meter.insist(meter.writes(1, "batch 4410", "batch 4411")), wire.Applied, wire.Applied)
 	meter.since = meter.insist(&wire.Close{Session: meter.session}).Commit
@@ -53,7 +53,7 @@ func TestInspectDoesNotTakeABatchNumberForARequest(t *testing.T) {
 }
 
 func TestInspectFindsAnExpiredCredentialWithoutItsFile(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	c.issueByCommand("meter --role gateway --topics meters/ --lifetime 1s")
 	c.eventually("the certificate's second has passed", func() error {
 		return mentions(c.command(argv("credential inspect meter")), []string{"its certificate expired"})
@@ -64,7 +64,7 @@ func TestInspectFindsAnExpiredCredentialWithoutItsFile(t *testing.T) {
 }
 
 func TestInspectDoesNotClearAMistypedName(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	c.issueByCommand("gw-7 --role gateway --topics meters/")
 	c.gateway("unrecorded").register(1)
 	for _, name := range []string{"gw-7", "unrecorded", "edge-0"} {

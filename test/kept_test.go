@@ -76,7 +76,7 @@ func payloadsToEnd(ctx context.Context, consumer *client.Consumer) (payloads []s
 
 func TestUnreadRecordsOutliveTwentyBudgetsAndEveryDisk(t *testing.T) {
 	const budget = config.MinDiskBudget
-	c := start(t, local.Options{DiskBudget: budget})
+	c := startCalm(t, local.Options{DiskBudget: budget})
 	// The install guide's steps leave a record that no named consumer covers.
 	publish := c.folderArgs("publish", "test/1")
 	hello := exec.CommandContext(c.ctx(), publish[0], publish[1:]...)
@@ -124,7 +124,7 @@ func TestUnreadRecordsOutliveTwentyBudgetsAndEveryDisk(t *testing.T) {
 }
 
 func TestAFirstReadSaysThatRecordsWereReleased(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
+	c := startCalm(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
 	f := c.billedLoad()
 	f.write(2*config.MinDiskBudget, "stray")
 	web := http.Client{Transport: &http.Transport{TLSClientConfig: c.issue("reader", pki.RoleConsumer).ClientTLS(pki.RoleEdge)}}

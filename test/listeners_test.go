@@ -72,7 +72,7 @@ func insistOnPosition(conn *tls.Conn, in *bufio.Reader, m *wire.Position) error 
 }
 
 func TestManyPositionsAreListedInPages(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	shared := admin.ConsumerPage - 1
 	c.must(c.operateAll(shared, wire.PositionOpen, 0))
 	var want []string

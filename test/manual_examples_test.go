@@ -31,7 +31,7 @@ func quoted(t *testing.T, page, pattern string) (found []string) {
 }
 
 func TestTheManualsPythonConsumerCommitsOnlyWhatItHasWritten(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	gateway := c.client("gw", 1)
 	for _, page := range []string{"docs/manual/consume.md", "clients/python/README.md"} {
 		program := quoted(t, page, "```python\n([^`]*import Consumer[^`]*)```")[0]
@@ -74,7 +74,7 @@ func TestTheManualTakesNoSinceFromAnError(t *testing.T) {
 }
 
 func TestTheManualsExactlyOnceConsumerIsSafeWhenCopiesOverlap(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	gateway, database := c.client("gw", 1), filepath.Join(t.TempDir(), "billing.db")
 	program := quoted(t, "docs/manual/consume.md", "```python\n([^`]*import sqlite3[^`]*)```")[0]
 	program = strings.NewReplacer(`"edge1:7500", "edge2:7500"`, fmt.Sprintf("%q", c.Gateways()[0]),

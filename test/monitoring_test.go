@@ -26,7 +26,7 @@ func (c *cluster) scrape(address, path string) (code int, body string) {
 }
 
 func TestAlertsDashboardAndDocsNameRealMetrics(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	c.gateway("meter").register(1).write(1, "x", wire.Applied)
 	c.agree()
 	_, fromReplica := c.scrape(c.Config.Replicas[0].Metrics, "/metrics")

@@ -61,7 +61,7 @@ func (c *cluster) awaitOnlyTheSharedPosition() {
 func TestMQTTConnectionThatIsReplacedElsewhereGetsNothing(t *testing.T) {
 	for _, groups := range []int{1, 2} {
 		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
-			c := start(t, local.Options{Replicas: 3, Groups: groups})
+			c := startCalm(t, local.Options{Replicas: 3, Groups: groups})
 			valve, send := c.valveAndControl(groups)
 			old := c.connectMQTT(valve, 0)
 			old.ask(old.Subscribe(1, 1, valveFilter), mqtt.SubAck)
@@ -76,7 +76,7 @@ func TestMQTTConnectionThatIsReplacedElsewhereGetsNothing(t *testing.T) {
 func TestMQTTSessionsOfOneGatewayEachGetEveryCommand(t *testing.T) {
 	for _, groups := range []int{1, 2} {
 		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
-			c := start(t, local.Options{Replicas: 3, Groups: groups})
+			c := startCalm(t, local.Options{Replicas: 3, Groups: groups})
 			valve, send := c.valveAndControl(groups)
 			subscribed := func(client string, persistent bool) mqttPeer {
 				p := c.connectMQTTAs(valve, 0, client, persistent)
@@ -104,7 +104,7 @@ func TestMQTTSessionsOfOneGatewayEachGetEveryCommand(t *testing.T) {
 }
 
 func TestMQTTMessagesAtQoS0OutlastTheNextConnect(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	credential := c.issue("gw", pki.RoleGateway)
 	for next, topic := range []string{"here", "elsewhere"} {
 		p, want, packets := c.connectMQTTAs(credential, 0, "gw", false), []string(nil), []byte(nil)
@@ -125,7 +125,7 @@ func TestMQTTMessagesAtQoS0OutlastTheNextConnect(t *testing.T) {
 }
 
 func TestMQTTPositionsEndWhenTheirSessionExpires(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	valve, _ := c.valveAndControl(1)
 	for _, credential := range []*pki.Credential{valve, c.issue("screen", pki.RoleConsumer)} {
 		p := c.connectMQTT(credential, 0)
@@ -137,7 +137,7 @@ func TestMQTTPositionsEndWhenTheirSessionExpires(t *testing.T) {
 }
 
 func TestMQTTPositionsOfAGatewayInAnotherGroupEndWhenTheirSessionExpires(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 2, Groups: 2})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 2, Groups: 2})
 	valve, _ := c.valveAndControl(2)
 	for _, client := range []string{"a", "b"} {
 		p := c.connectMQTTAs(valve, 0, client, true)
@@ -149,7 +149,7 @@ func TestMQTTPositionsOfAGatewayInAnotherGroupEndWhenTheirSessionExpires(t *test
 }
 
 func TestMQTTRefusalsOfEachCredentialAreLogged(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	names := []string{"refused-1", "refused-2", "refused-3"}
 	for _, name := range names {
 		p := c.connectMQTT(c.issue(name, pki.RoleConsumer), 0)
@@ -166,7 +166,7 @@ func TestMQTTRefusalsOfEachCredentialAreLogged(t *testing.T) {
 }
 
 func TestAnMQTTSessionExpiresWhileTheClusterIsIdle(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	p := c.connectMQTT(c.issue("billing", pki.RoleConsumer), 0)
 	p.ask(p.Subscribe(1, 1, "a/#"), mqtt.SubAck)
 	p.leaveFor(5) // longer than the entries that follow any command go on
@@ -177,7 +177,7 @@ func TestAnMQTTSessionExpiresWhileTheClusterIsIdle(t *testing.T) {
 }
 
 func TestAnExpiredMQTTSessionSwallowsNoMessage(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	credential := c.issue("gw", pki.RoleGateway)
 	publisher := c.connectMQTT(credential, 0)
 	message := publisher.Publish(nil, 2, 700, "t", []byte("open"))
@@ -212,7 +212,7 @@ func (c *cluster) awaitNoMQTTPosition() {
 }
 
 func TestMQTTMessagesAtQoS0KeepTheirOrderWhenAClientMovesBetweenEdges(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	credential, want := c.issue("gw", pki.RoleGateway), []string(nil)
 	for visit := range 8 {
 		p, packets := c.connectMQTTAs(credential, visit%2, "gw", visit < 4), []byte(nil)
@@ -266,7 +266,7 @@ func TestAnMQTTMessageAtQoS0IsStoredThoughItsSessionHasGivenWay(t *testing.T) {
 func TestCleanMQTTSessionsOfOneGatewayEachGetEveryCommand(t *testing.T) {
 	for _, groups := range []int{1, 2} {
 		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
-			c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: groups})
+			c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: groups})
 			valve, send := c.valveAndControl(groups)
 			subscribed := func(client string) mqttPeer {
 				p := c.connectMQTTAs(valve, 0, client, false)
@@ -297,7 +297,7 @@ func TestCleanMQTTSessionsOfOneGatewayEachGetEveryCommand(t *testing.T) {
 }
 
 func TestNoLocalCoversASessionsEarlierConnections(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	valve, send := c.valveAndControl(1)
 	p := c.connectMQTT(valve, 0)
 	p.ask(p.Subscribe(1, 1|mqtt.OptionNoLocal, valveFilter), mqtt.SubAck)
@@ -313,7 +313,7 @@ func TestNoLocalCoversASessionsEarlierConnections(t *testing.T) {
 }
 
 func TestWaitingCommandsKeepTheirOrderAcrossMQTTFilters(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	valve, _ := c.valveAndControl(1)
 	control := c.connectMQTT(c.issue("panel", pki.RoleGateway), 0)
 	topics := []string{"commands/gw/open", "commands/gw/close", "commands/gw/idle"}
@@ -343,7 +343,7 @@ func TestWaitingCommandsKeepTheirOrderAcrossMQTTFilters(t *testing.T) {
 // See journal/bugs/mqtt-expiry-late-after-edge-stop.md.
 func TestAnMQTTSessionExpiresAfterItsEdgeWasStopped(t *testing.T) {
 	const sessionExpiry = "\x11"
-	c := start(t, local.Options{Replicas: 3, Edges: 2})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 2})
 	credential := c.issue("gw", pki.RoleGateway)
 	connect := func(edge int) (answer mqttclient.Packet) {
 		c.eventually("it is connected", func() (err error) {

@@ -13,7 +13,7 @@ import (
 )
 
 func TestAnIdleMQTTConnectionThatIsReplacedAtAnotherEdgeIsClosed(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	credential := c.issue("gw", pki.RoleGateway)
 	old := c.connectMQTT(credential, 0)
 	c.connectMQTT(credential, 1)
@@ -21,7 +21,7 @@ func TestAnIdleMQTTConnectionThatIsReplacedAtAnotherEdgeIsClosed(t *testing.T) {
 }
 
 func TestAGatewaysNinthMQTTClientIsRefusedUntilOneIsGone(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	credential := c.issue("gw", pki.RoleGateway)
 	var others []mqttPeer
 	for i := range wire.MaxMQTTClients - 1 {
@@ -38,7 +38,7 @@ func TestAGatewaysNinthMQTTClientIsRefusedUntilOneIsGone(t *testing.T) {
 }
 
 func TestMQTTPropertiesAreKeptAndAGatewayGetsNoExpiredCommand(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	valve, _ := c.issueByCommand("valve --role gateway --topics valve/ --follow commands/valve/")
 	room, audit := c.connectMQTT(c.issue("room", pki.RoleGateway), 0), c.connectMQTT(c.issue("audit", pki.RoleConsumer), 1)
 	lasting := func(seconds uint32) mqttclient.Codec {
@@ -67,7 +67,7 @@ func TestMQTTPropertiesAreKeptAndAGatewayGetsNoExpiredCommand(t *testing.T) {
 }
 
 func TestStatusNamesAnMQTTClientThatKeepsForgettingItsPacketIDs(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	credential, id := c.issue("gw", pki.RoleGateway), uint16(0)
 	for range wire.MQTTHeldLimit(wire.Format5) / wire.MaxMQTTHeld {
 		p := c.connectMQTT(credential, 0)

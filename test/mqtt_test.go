@@ -119,7 +119,7 @@ func TestMQTTQoS2IsExactlyOnceThroughEveryDeath(t *testing.T) {
 }
 
 func TestALaterMQTTConnectionFencesEarlierOnes(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	credential := c.issue("gw", pki.RoleGateway)
 	abandoned, elsewhere := c.dialMQTT(credential, 0), c.connectMQTT(credential, 0)
 	beside := c.connectMQTT(credential, 1)
@@ -137,7 +137,7 @@ func TestALaterMQTTConnectionFencesEarlierOnes(t *testing.T) {
 func TestMQTTSubscriberGetsWhatWaited(t *testing.T) {
 	for _, groups := range []int{1, 3} {
 		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
-			c := start(t, local.Options{Replicas: 3, Groups: groups})
+			c := startCalm(t, local.Options{Replicas: 3, Groups: groups})
 			inGroup := func(base string, group int) (name string) {
 				for i := 0; name == "" || wire.GroupOf(name, groups) != group; i++ {
 					name = fmt.Sprint(base, i)
@@ -179,7 +179,7 @@ func TestMQTTSubscriberGetsWhatWaited(t *testing.T) {
 }
 
 func TestMQTTConsumerKeepsAPositionOnlyWithAPersistentSession(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	reader, writer := c.issue("billing", pki.RoleConsumer), c.connectMQTT(c.issue("gw", pki.RoleGateway), 0)
 	send := func(payload string) { writer.ask(writer.Publish(nil, 1, 1, "meters/1", []byte(payload)), mqtt.PubAck) }
 	positions := func(want int) {
@@ -206,7 +206,7 @@ func TestMQTTConsumerKeepsAPositionOnlyWithAPersistentSession(t *testing.T) {
 
 // The door must stop reading a client that is ahead of the cluster and go on later, and wait for one that is slow to read.
 func TestMQTTCarriesMoreThanItsBuffersHold(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	reader, writer := c.connectMQTT(c.issue("billing", pki.RoleConsumer), 0), c.connectMQTT(c.issue("gw", pki.RoleGateway), 0)
 	reader.ask(reader.Subscribe(1, 0, "big"), mqtt.SubAck)
 	const count = 200 // which is more than a connection may have waiting
@@ -226,7 +226,7 @@ func TestMQTTCarriesMoreThanItsBuffersHold(t *testing.T) {
 }
 
 func TestAnEdgeStartsThoughItsDefaultMQTTPortIsTaken(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	text, err := os.ReadFile(filepath.Join(c.Config.EdgeDir(0), "node.toml"))
 	if c.must(err); strings.Contains(string(text), "mqtt") {
 		t.Errorf("MQTT needs a key that earlier versions' files lack:\n%s", text)
@@ -242,7 +242,7 @@ func TestAnEdgeStartsThoughItsDefaultMQTTPortIsTaken(t *testing.T) {
 }
 
 func TestOnlyTheMQTTDoorTakesTLS12(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	config := c.issue("gw", pki.RoleGateway).ClientTLS(pki.RoleEdge)
 	config.MinVersion, config.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
 	for address, want := range map[string]bool{c.Config.MQTTAddresses()[0]: true, c.Gateways()[0]: false} {
@@ -294,7 +294,7 @@ func TestAStockClientThatStartsCleanOrGivesATagHasAnEqualMessageStored(t *testin
 	if _, err := exec.LookPath("mosquitto_pub"); err != nil {
 		t.Skip("mosquitto_pub is not installed; .ci/run installs it")
 	}
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	credential, pem := c.issueByCommand("gw --role gateway --topics t")
 	host, port, _ := net.SplitHostPort(c.Config.MQTTAddresses()[0])
 	tagged := "-c -D publish user-property harrowgate-tag 7"
@@ -311,7 +311,7 @@ func TestAStockClientThatStartsCleanOrGivesATagHasAnEqualMessageStored(t *testin
 }
 
 func TestStockMQTTClients(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	host, port, _ := net.SplitHostPort(c.Config.MQTTAddresses()[0])
 	python := pahoPython(pahoInterpreter())
 	for name, client := range map[string]stockClient{

@@ -172,7 +172,7 @@ func TestStatusWithReplicasDownFrozenAndWaitedFor(t *testing.T) {
 }
 
 func TestStatusSaysWhetherADiskIsWhole(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	c.gateway("meter").register(1).write(1, "x", wire.Applied)
 	c.agree()
 	emptied := c.Replicas[1]
@@ -193,7 +193,7 @@ func TestStatusSaysWhetherADiskIsWhole(t *testing.T) {
 }
 
 func TestInspectAndEndASession(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	g := c.gateway("meter", "meter").register(2)
 	first := g.write(1, "one", wire.Applied)
 	outside := g.writes(2, "two")
@@ -224,7 +224,7 @@ func TestInspectAndEndASession(t *testing.T) {
 }
 
 func TestLimitsChangeOnARunningClusterAndSurviveARestart(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Sessions: 1, Lease: time.Hour})
+	c := startCalm(t, local.Options{Replicas: 3, Sessions: 1, Lease: time.Hour})
 	c.gateway("first").register(1)
 	second := c.gateway("second")
 	registration := second.registration(1)
@@ -256,7 +256,7 @@ func TestLimitsChangeOnARunningClusterAndSurviveARestart(t *testing.T) {
 }
 
 func TestTopicsConsumersAndWhatPinsTheLog(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	const hostile = "b/\u202ex y" // reverses the rest of a line
 	gateway, reader := c.client("meter", 1), c.consumer(client.ConsumerConfig{Name: "billing"})
 	publish := func(topic string) client.Result {
@@ -393,7 +393,7 @@ func TestRenewEveryCertificateUnderLoad(t *testing.T) {
 }
 
 func TestThrottledListsTheBabblerAlone(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	c.gateway("honest").register(1).write(1, "x", wire.Applied)
 	babbler := c.gateway("babbler").register(wire.MaxWindow)
 	for n := range uint64(wire.MaxWindow) {

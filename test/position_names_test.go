@@ -9,7 +9,7 @@ import (
 
 // JSON turns the Latin-1 byte of the first name into the character that the second has.
 func TestAnOperatorDeletesThePositionMeantWhateverBytesItsNameHas(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	const latin1, lookalike = "z\xe4hler", "z\ufffdhler"
 	for _, name := range []string{latin1, lookalike} {
 		c.must(c.consumer(client.ConsumerConfig{Name: name, Prefix: "meters/"}).Commit(c.ctx(), 0))

@@ -15,7 +15,7 @@ import (
 )
 
 func TestPublishingAFileThroughAnOutbox(t *testing.T) {
-	c := start(t, local.Options{})
+	c := startCalm(t, local.Options{})
 	// setUp returns the arguments that publish a file to a topic, with a credential and an outbox of its own.
 	setUp := func(t *testing.T, topic string) (args []string, file, outbox string) {
 		dir := t.TempDir()

@@ -15,7 +15,7 @@ import (
 )
 
 func TestPublishEndsThoughItsOutputIsNotRead(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	in, out, err := os.Pipe()
 	c.must(err)
 	line, notes := c.folderArgs(argv("publish t --json")...), &strings.Builder{}
@@ -48,7 +48,7 @@ func TestPublishWaitsForAReaderThatPausesLongerThanItsTimeout(t *testing.T) {
 }
 
 func TestPublishEndsThoughItsErrorsGoToAFullPipe(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	in, out, err := os.Pipe()
 	c.must(err, out.SetWriteDeadline(time.Now().Add(time.Second)))
 	if _, err := out.Write(make([]byte, 4<<20)); !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -68,7 +68,7 @@ func TestPublishWaitsForASlowReaderOfItsOutput(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux tells the writer of a pipe how much it holds")
 	}
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	line, notes := c.folderArgs(argv("publish t --json --timeout 3s")...), &strings.Builder{}
 	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
 	cmd.Stdin, cmd.Stderr = strings.NewReader(strings.Repeat("line\n", 5000)), notes

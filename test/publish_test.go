@@ -72,7 +72,7 @@ func (c *cluster) awaitPayloads(prefix, want string) {
 }
 
 func TestResumeSucceedsOnlyIfEveryLineIsStored(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	_, credential := c.issueByCommand("gw --role gateway --topics valves/")
 	resume := func(t *testing.T, outbox, topic, input string, more ...string) *piped {
 		c := &cluster{c.Cluster, t}
@@ -120,7 +120,7 @@ func TestResumeRemembersLinesThatEndedUnknown(t *testing.T) {
 }
 
 func TestPublishFromAPipeThatStaysOpen(t *testing.T) {
-	shared := start(t, local.Options{Replicas: 3, Edges: 1}).Cluster
+	shared := startCalm(t, local.Options{Replicas: 3, Edges: 1}).Cluster
 	t.Run("each line goes as it arrives", func(t *testing.T) {
 		c := &cluster{shared, t}
 		p := c.pipe("publish", "slow").send("1\n")
@@ -187,7 +187,7 @@ func TestAParallelRunConnectsBesideASilentEdge(t *testing.T) {
 }
 
 func TestRunsOfPublishToOneTopicStayInOrderOnSeveralGroups(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
 	var want string
 	for i := range 16 {
 		line := fmt.Sprintln("step", i)
@@ -200,7 +200,7 @@ func TestRunsOfPublishToOneTopicStayInOrderOnSeveralGroups(t *testing.T) {
 }
 
 func TestAPlusInATopicIsNeverStoredAsASpace(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	g := c.gateway("meter").register(1)
 	write := fmt.Sprintf("/v1/sessions/%d/requests/1?topic=", g.session)
 	c.expectCode(g.credential, http.MethodPut, write+"a/+44", http.StatusBadRequest)
@@ -211,7 +211,7 @@ func TestAPlusInATopicIsNeverStoredAsASpace(t *testing.T) {
 }
 
 func TestAnInterruptedParallelRunLeavesNoLineOut(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	p := c.pipe("publish", "many", "--parallel", "4").send("0\n")
 	c.awaitPayloads("many", "0\n") // a line does not wait for the next
 	var text strings.Builder

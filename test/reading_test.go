@@ -104,7 +104,7 @@ func (m meteredConn) Write(b []byte) (int, error) { return m.count(m.Conn.Write(
 
 func TestAnIdleListenerUsesLittleData(t *testing.T) {
 	const cycles, headers = 10, 72 // of IPv6 and TCP, for each packet and for its acknowledgement
-	c := start(t, local.Options{})
+	c := startCalm(t, local.Options{})
 	credential, err := c.Authority.Issue(pki.Identity{Name: "gw-123456", Role: pki.RoleGateway, Follow: []string{"commands/gw-123456/"}})
 	c.must(err)
 	var bytes, packets atomic.Int64
@@ -159,7 +159,7 @@ func (c *cluster) cappedTransport(capOf func(addr string) int) client.Transport 
 // The slow edge answers in time, but would take longer than the test's patience.
 func TestAConsumerThatIsFarBehindLeavesAnEdgeThatTrickles(t *testing.T) {
 	const records, size = 1600, 64 << 10
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	c.publishAt(c.Gateways()[0], "meter", records, size)
 	var slow atomic.Pointer[string]
 	consumer := c.consumer(client.ConsumerConfig{Transport: c.cappedTransport(func(addr string) int {

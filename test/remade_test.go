@@ -223,7 +223,7 @@ func (f *billedLoad) releaseMuch(quiet ...string) {
 // Under "busy/" the new position starts beyond the sleeper. Under "" it starts
 // before it, at a record that has been kept.
 func TestAPositionThatIsMadeAnewHidesNoLoss(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	f := c.billedLoad()
 	for _, write := range [][2]string{{"stray", "kept"}, {"busy/1", "early"}} {
 		_, err := f.gateway.Publish(c.ctx(), write[0], []byte(write[1]))
@@ -247,7 +247,7 @@ func TestAPositionThatIsMadeAnewHidesNoLoss(t *testing.T) {
 
 // Released records lie between the kept ones, and a position that began later has missed none.
 func TestANewPositionReadsOnAmongKeptRecords(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	f := c.billedLoad()
 	f.releaseMuch("stray")
 	strays := f.unread["stray"]

@@ -20,7 +20,7 @@ import (
 )
 
 func TestADeviceKeepsItsOwnKey(t *testing.T) {
-	c, dir := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
+	c, dir := startCalm(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
 	request := func(key crypto.Signer, err error) (keyPEM []byte) {
 		c.must(err)
 		der, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{Subject: pkix.Name{CommonName: "admin"}}, key)

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAStockClientsPacketsFitEveryPath(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	c.checkSegmentSize(t, strings.TrimPrefix(c.HTTP()[0], "https://"))
 	c.checkSegmentSize(t, c.Config.MQTTAddresses()[0])
 }

@@ -49,7 +49,7 @@ func TestEveryReplicaReportsTheSameSession(t *testing.T) {
 }
 
 func TestEveryAnswerToARequest(t *testing.T) {
-	c := start(t, local.Options{})
+	c := startCalm(t, local.Options{})
 	g := c.gateway("meter", "meter").register(2)
 
 	g.write(1, "one", wire.Applied)
@@ -85,7 +85,7 @@ func TestEveryAnswerToARequest(t *testing.T) {
 
 func TestFullTableRefusesAndEvictsNobodyActive(t *testing.T) {
 	const lease = 3 * time.Second
-	c := start(t, local.Options{Sessions: 2, Lease: lease})
+	c := startCalm(t, local.Options{Sessions: 2, Lease: lease})
 	writer, idler := c.gateway("writer").register(1), c.gateway("idler").register(1)
 	newcomers := []*gateway{c.gateway("new-1"), c.gateway("new-2"), c.gateway("new-3")}
 
@@ -108,7 +108,7 @@ func TestFullTableRefusesAndEvictsNobodyActive(t *testing.T) {
 }
 
 func TestEvictedSessionIsRejectedWithItsReceipt(t *testing.T) {
-	c := start(t, local.Options{Sessions: 1, Lease: 500 * time.Millisecond})
+	c := startCalm(t, local.Options{Sessions: 1, Lease: 500 * time.Millisecond})
 	quiet := c.gateway("quiet").register(1)
 	quiet.write(1, "once", wire.Applied)
 	c.gateway("newcomer").register(1)

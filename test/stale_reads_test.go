@@ -146,7 +146,7 @@ func TestAnEdgeCutOffWithABackupCallsNothingFinal(t *testing.T) {
 
 func TestResumingAfterABrokenResponseSkipsNothing(t *testing.T) {
 	const written, linesPerCall = 20_000, 1_500
-	c := start(t, local.Options{})
+	c := startCalm(t, local.Options{})
 	c.publishAt(c.Gateways()[0], "meter", written, 100)
 	web := http.Client{Transport: &http.Transport{TLSClientConfig: c.issue("reader", pki.RoleConsumer).ClientTLS(pki.RoleEdge)}}
 	defer web.CloseIdleConnections()

@@ -28,7 +28,7 @@ func (c *cluster) onTerminal(args ...string) {
 }
 
 func TestRecordsShownOnATerminalAreNotReleased(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	g := c.gateway("meter").register(1)
 	g.write(1, "unread", wire.Applied)
 	c.onTerminal("consume", "meter", "--name", "rescue")

@@ -37,7 +37,7 @@ func (c *cluster) cutPower(meanwhile func()) {
 }
 
 func TestTicketsOutlastAPowerCutToEveryNode(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	s := c.sealer(c.issue("meter", pki.RoleGateway))
 	c.storedKeys(nil)
 	for range 2 {
@@ -58,7 +58,7 @@ func TestTicketsOutlastAPowerCutToEveryNode(t *testing.T) {
 }
 
 func TestStoredKeysDoNotUndoTheRevocationOfAnEdge(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	s, old := c.sealer(c.issue("meter", pki.RoleGateway)), c.storedKeys(nil)
 	c.command(argv("credential revoke edge-1"))
 	c.storedKeys(old)

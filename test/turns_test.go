@@ -11,7 +11,7 @@ import (
 // A gateway with a backlog sends its next registration right behind its close.
 // That must not let it keep the slot while another waits.
 func TestGatewayThatGivesUpItsSlotJoinsTheBackOfTheQueue(t *testing.T) {
-	c := start(t, local.Options{Sessions: 1, Edges: 1})
+	c := startCalm(t, local.Options{Sessions: 1, Edges: 1})
 	holder, waiter := c.gateway("a"), c.gateway("b")
 	held := holder.registration(1)
 	holder.session = holder.insist(held).Session

@@ -131,7 +131,7 @@ func TestUpRefusesBadFlagsAndMakesNothing(t *testing.T) {
 }
 
 func TestNodesRefuseBadSurroundingsAndHarmNobody(t *testing.T) {
-	c := start(t, local.Options{})
+	c := startCalm(t, local.Options{})
 	g := c.gateway("meter").register(1)
 	g.write(1, "before", wire.Applied)
 	_, backups := c.roles()
@@ -162,7 +162,7 @@ func TestNodesRefuseBadSurroundingsAndHarmNobody(t *testing.T) {
 }
 
 func TestBadFramesEndOnlyTheirOwnConnection(t *testing.T) {
-	c := start(t, local.Options{Edges: 1})
+	c := startCalm(t, local.Options{Edges: 1})
 	bystander := c.gateway("bystander").register(1)
 	forged := bystander.writes(1, "forged")
 	forged.Writes[0].Checksum++

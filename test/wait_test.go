@@ -17,7 +17,7 @@ import (
 )
 
 func TestWaitFailsWithEdgesDown(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
+	c := startCalm(t, local.Options{Replicas: 3})
 	c.must(c.Edges[0].Kill(), c.Edges[1].Kill())
 	c.waitFails("200ms", "edge-0, edge-1", "no edge is ready")
 	c.must(c.Edges[0].Start())
@@ -81,7 +81,7 @@ func (d *double) Status(ctx context.Context) (admin.Status, error) {
 }
 
 func TestWaitFailsForANormalReplicaThatIsNotWholeOrLags(t *testing.T) {
-	c := start(t, local.Options{Edges: 1})
+	c := startCalm(t, local.Options{Edges: 1})
 	_, backups := c.roles()
 	r := backups[0]
 	// The replica runs on, so that the primary counts it, and the operator asks its double.
