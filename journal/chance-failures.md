@@ -27,8 +27,31 @@ The stalls were a goroutine that `local.Launch` started, added with `go test -ov
 | `status` did not name the expected cause | It was reporting an election. | The tests ask again only if the view has really changed. `status --wait` must fail every time. |
 | The tests' own gateway got `busy`, an unasked pong, or `replayed` for a first write | All three are in the protocol. | It redials, skips the pong, and takes `replayed` only if an edge has resubmitted. |
 
+## Keeping one primary
+
+`./test`, `./examples` and `./client` ran twice, 32 tests at once and at low priority, on 32 cores that other work also filled: the load average reached 480 in the
+first run, and 730 in the second. The figures are from the replicas' logs, for the 126 clusters whose tests restart no replica and ask for no change of primary.
+
+| `failure_timeout` | clusters whose primary changed | changes | of which handovers | failed, of all tests |
+|---|---|---|---|---|
+| 150 ms, the default | 37 | 147 | 145, of which 143 because writes queued | 1 of 555 |
+| 10 s | 1 | 1 | 1, back to a group's preferred replica | 2 of 559 |
+
+So silence was not the cause: replicas already stretch that timeout when they are kept waiting. The primary gave way because writes queued, as they would have for any other.
+Two runs say nothing about the rate of failures.
+
+| option | verdict |
+|---|---|
+| Set `vsr.Config.Suspect` from the file | Not built. It is the unit of some thirty waits, among them a deadline's grace, the candidates' turns and the pace of retention, so tests would have run another product. |
+| Lengthen the time for which a peer counts as live | Tried in the simulator. A primary whose backups had frozen took them for fit heirs, and left its view after 0.45 s. |
+| Lengthen only the waits that end a view by silence | It would have prevented at most 2 of the 147. |
+| Those, and the time for which a primary must be slow or unfit | Chosen. About 200 process tests use it, through `startCalm`. `local.Options` refuses it together with injected faults or a pause. |
+
+The first run's failure was a `status` that met a handover and said `NO PRIMARY`. A user's check would have failed too, so `status` now gives a change of view 2 s to end.
+
 ## Wrong guesses
 
+- **That a busy machine changes the primary through the 150 ms of silence.** Nearly every change was a handover.
 - **That a flood of one request is the surest babbling.** The edge drops copies of a request in flight and reads the connection slowly, so the
   sender is hardly ever told to retry later. That test failed 9 times in 10.
 - **That an election nearly always turns `applied` into `replayed`.** One of 18 runs met it, each with eight stops of the primary under
@@ -38,3 +61,6 @@ The stalls were a goroutine that `local.Launch` started, added with `go test -ov
 ## What remains
 
 A stall of 2 s or more still fails some tests: an operator's question to a node times out, and leases of 3 s run out.
+
+Two tests need commits to take under about 240 ms, and failed in the second run above, where they took longer. `TestThrottledListsTheBabblerAlone` cannot
+then repeat fast enough to be babbling. In `TestHandoverUnderLoad`, as in any test under load, a gateway with a window of one must store its queue of 256 writes in 60 s.
