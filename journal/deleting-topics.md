@@ -1,5 +1,7 @@
 # Deleting topics without a stall
 
+The waivers described here were the rule up to format 4. From format 5, [a reader's cursor](one-cursor.md) says which losses it has accepted.
+
 ## The problem
 
 Deleting one topic among a million stalled every write for 0.7-2.4 s. The command built the table of topics and its ledger anew, since names lay in one array that other goroutines read.

@@ -1,5 +1,7 @@
 # Records that are held for a gateway, and records that are discarded
 
+The waivers described here were the rule up to format 4. From format 5, [a reader's cursor](one-cursor.md) says which losses it has accepted.
+
 ## A command that an auditor released
 
 A record was released once every named position over it had passed it. A gateway that had never connected had no position, so an

@@ -1,5 +1,7 @@
 # A read should cost what it returns
 
+The waivers described here were the rule up to format 4. From format 5, [a reader's cursor](one-cursor.md) says which losses it has accepted.
+
 ## The problem
 
 At `0f406fd` each read was its own scan of the log, on a link of its own, and an edge had 432 links. So 300 narrow consumers that paused for 10 s at

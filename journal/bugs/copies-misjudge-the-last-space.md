@@ -1,4 +1,4 @@
-# Copies misjudged the last space on a crowded file system
+# Copies misjudged the last space on a crowded file system (partly open)
 
 **Found by** an independent tester (a model).
 

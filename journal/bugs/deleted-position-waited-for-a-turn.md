@@ -11,3 +11,5 @@
 **Test.** `TestAReaderOnAFullDiskNeedsNoTurnToHearThatItsPositionWasDeleted`. The seed passes with the fix.
 
 **Cost.** None. A commit that does not say when its position was made still waits for a turn.
+
+**Since 0.5.0.** [Allowances](../owning-the-reserve.md) have replaced turns. The test is now `TestAReaderOnAFullDiskNeedsNoAllowanceToHearThatItsPositionWasDeleted`.

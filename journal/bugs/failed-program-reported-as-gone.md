@@ -6,3 +6,5 @@
 - **Fix:** When the pipe has lost its reader, a program's known failure is reported.
 - **Test:** The pipeline that exits with 8 in `TestAnImporterThatFailsAfterItsInputEndedLeavesThePosition`, in `test`.
 - **Cost:** None.
+
+**Since 0.5.0.** `consume --name` refuses a pipe, and [`--exec`](position-passes-failed-program.md) runs the program instead. The code that watched pipelines is deleted, and so are the tests named here.

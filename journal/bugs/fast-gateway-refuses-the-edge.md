@@ -1,4 +1,4 @@
-# A gateway whose clock is years ahead refuses a valid edge
+# A gateway whose clock is years ahead refuses a valid edge (open)
 
 **Found by** a review, and shown on real processes by an independent tester (a model). **It is open.**
 

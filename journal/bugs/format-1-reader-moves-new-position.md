@@ -6,3 +6,5 @@
 - **Fix:** The Go and Python consumers name the end of the log at which they first caught up. Their position is no newer than that.
 - **Test:** `TestAPositionOfFormat1IsNamedByWhenItsReaderCaughtUp` in `internal/gateway/consumer`.
 - **Cost:** None. A reader that has never caught up still names none.
+
+**Since 0.5.0.** No client is served in format 1, and the test is deleted.

@@ -6,3 +6,5 @@
 - **Fix:** Among released records a group's cursor stays where it was until the group has a line, or gets a bookmark if `since` must move it. A cut gets a bookmark. The last record's bookmark leads to the answer's end, so it excuses no later discard.
 - **Test:** `TestAnHTTPSReaderPagesFromZeroThroughSeveralGroupsPastADiscard` and `TestAnHTTPSReaderFromZeroPassesTheNewestRecordsDiscardButNoLaterOne` in `test`.
 - **Cost:** The call after the last line can say *released* once more. A response that breaks within an answer still leaves no bookmark.
+
+**Since format 5.** A reader's cursor says which losses it has accepted. That replaces waivers and bookmarks, and waivers remain only for applying older logs. See [one cursor](../one-cursor.md).

@@ -1,4 +1,4 @@
-# Writes that miss their deadlines hold up other writers
+# Writes that miss their deadlines hold up other writers (open)
 
 **Found by** an independent tester (a model). **Open.**
 

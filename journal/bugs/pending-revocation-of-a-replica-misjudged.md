@@ -16,3 +16,5 @@ only those are committed. One that would shut out a replica which answers is sti
 `TestPuttingTheOldCertificateBackInTheFolderDoesNotRevokeIt` in `test`.
 
 **Cost.** One more file in the operator's folder, which earlier versions ignore.
+
+**Since 0.5.0.** No command commits pending revocations on the side, and `revoked-ordered.txt` is not used. The operator repeats the revocation. The first test is now `TestAReplicaThatIsRevokedByNameInAnOutageIsShutOutWhenThatIsRepeated`. See [the directory](../directory.md).

@@ -11,3 +11,5 @@
 **Test.** `TestAGatewayGetsTheLastPriorityCommandThatIsTaken`, `TestTheMQTTConsumerThatHoldsAFullDiskConnects`, `TestAllSharesOpenInOneTurn` and `TestAReaderThatReconnectsWithoutEndTakesOnlyItsAllowance` (`internal/replica`). `TestAReaderWithoutAPositionCanBeginOnAFullDisk` required a turn for each command. It now requires one for each credential, in order.
 
 **Cost.** No format change. A new primary begins all allowances afresh.
+
+**Since 0.5.0.** [Allowances](../owning-the-reserve.md) have replaced turns, so new consumers are no longer served in order. `TestAllSharesOpenInOneTurn` is now `TestAllSharesOpenWithinOneAllowance`.

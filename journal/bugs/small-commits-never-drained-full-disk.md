@@ -1,4 +1,4 @@
-# A consumer that committed each small record could not drain a full disk
+# A consumer that committed each small record could not drain a full disk (partly open)
 
 **Found by** an independent tester (a model). It came with the fix of [commits that overran a full disk](commits-overran-full-disk.md).
 

@@ -11,3 +11,5 @@
 **Tests.** `TestStatusWarnsThatAnEdgesCertificateEnds`, `TestWaitingForTheClusterOvertakesNoChangeOfLimits`, `TestEachReplacementGetsTheBudgetInUse`, `TestAReplacementBeforeFormat3CanBeRolledBack` and `TestTheVariableNamesTheFolderForEveryCommand`.
 
 **Cost.** Without a primary, `replace` asks the nodes twice.
+
+**Since 0.5.0.** No node works beside 0.2.0. The fourth test is now `TestAReplacementBeforeFormat5CanBeRolledBack`, against 0.4.0.

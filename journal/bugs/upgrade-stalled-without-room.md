@@ -11,3 +11,5 @@
 **Test.** `TestABackupWithoutRoomKeepsUpWithAFullClusterOfTheLastRelease` (`internal/replica`).
 
 **Cost.** Until the upgrade is complete, a backup of a full cluster can pass its budget, as in the last release. No format change.
+
+**Since 0.5.0.** No node works beside 0.3.0, so this rule and its test are deleted.

@@ -6,3 +6,5 @@
 - **Fix:** Format 4 gives no such waiver, so the reader is `truncated` at the first discarded record that is its own. Two faults behind that were mended too: a reader that skips could not pass a discard beyond an earlier waiver, and a waiver said *released* to a reader that had passed it.
 - **Test:** `TestADiscardStopsOnlyTheWiderConsumersThatMissedItsRecords` and `TestAReaderThatSkipsPassesADiscardBeyondItsWaiver` in `internal/replica/broker`, and `TestAfterADiscardConsumersStopUnlessTheySkip` in `test`. The last replaces a test that required the old rule. The simulator's oracle now lets a wider consumer be truncated, and no longer lets it pass a record that was committed and discarded while it read.
 - **Cost:** Format 4. A discard stops a lagging consumer until it is told to skip. A kept record from before a position was made, and discarded later, is still told only as *released*.
+
+**Since format 5.** A reader's cursor says which losses it has accepted. That replaces waivers and bookmarks, and waivers remain only for applying older logs. See [one cursor](../one-cursor.md).
