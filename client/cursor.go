@@ -37,7 +37,7 @@ type HistoryError = consumer.HistoryError
 // cluster's. It returns a cursor from which reading skips no record, though it may repeat some.
 // The program must first undo or accept what it did with the records that the cluster has lost.
 //
-// The cursor mends one refusal. A salvaged cluster may refuse it once more for each group.
+// The cursor answers only this refusal. A salvaged cluster may refuse it once more for each group.
 func ResumeAt(err error) (at Cursor, ok bool) { return consumer.ResumeAt(err) }
 
 // start returns where the consumer begins.

@@ -118,7 +118,7 @@ func (c *Consumer) keep(op *consumer.Operation) {
 	}
 }
 
-// flushDeclined gives a commit that a full disk has declined a last chance.
+// flushDeclined tries once more to store a commit that a full disk has declined.
 func (c *Consumer) flushDeclined() error {
 	c.mu.Lock()
 	declined := !c.closed && c.merge.Declined()

@@ -26,7 +26,7 @@ const (
 
 var errReplaced = errors.New("its cluster has been replaced by another")
 
-// A succession is what one client knows of that. It is safe for concurrent use.
+// A succession is what one client knows of which clusters have been replaced. It is safe for concurrent use.
 type succession struct {
 	mu        sync.Mutex
 	replaced  [][16]byte // its elements never change

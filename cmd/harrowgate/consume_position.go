@@ -40,7 +40,7 @@ func (p *namedPosition) store(ctx context.Context, cursor client.Cursor) error {
 	return nil
 }
 
-// flush waits for any group that store has left behind.
+// flush waits for any group whose commit store did not wait for.
 func (p *namedPosition) flush(ctx context.Context) error {
 	if p.consumer == nil {
 		return nil

@@ -13,7 +13,8 @@ import (
 )
 
 // tellFollowers has the cluster hold records for the gateways that this folder has issued with --follow.
-// It lacks those that version 0.3.0 or older issued without it, and those of a history that a restore has lost.
+// The cluster does not know of those that version 0.3.0 or older issued while it
+// was out of reach, or that were issued in a history which a restore has lost.
 func (op *operator) tellFollowers(ctx context.Context) error {
 	if found, err := op.cluster.HasFollowers(); err != nil || !found {
 		return err

@@ -271,7 +271,8 @@ func restoreWarnings(s clusterStatus) (warnings []string) {
 	return warnings
 }
 
-// describeLost tells of a client's number. That may be made up, so it stops nothing.
+// describeLost warns that a client has brought a commit number which the log has
+// skipped. A client can make such a number up, so it does not stop the group.
 func describeLost(lost admin.LostHistory) string {
 	const remedy = `stop every node, and go back in time with "harrowgate salvage"`
 	if lost.SharedThrough == 0 {

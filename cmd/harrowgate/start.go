@@ -84,7 +84,7 @@ func (s clusterStatus) seenByEdges() (seen uint64, by string) {
 	return seen, by
 }
 
-// startOnCurrentDisks confirms the disks of every group that doubts them, or of none.
+// startOnCurrentDisks confirms the disks of every group that has stopped because they may be old, or else of none.
 func (op *operator) startOnCurrentDisks(ctx context.Context) error {
 	statuses, err := eachGroup(op, func(op *operator) (clusterStatus, error) {
 		status := op.awaitOpened(ctx)

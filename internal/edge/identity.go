@@ -37,7 +37,7 @@ type Identity struct {
 func (id *Identity) covers(prefix []byte) bool { return within(prefix, id.Topics) }
 
 // coversReading is covers for a read. The identity must have passed mayRead.
-// Only a right that names the audit trail covers it: that to every topic does not.
+// Reading the audit trail needs a right that names its prefix. The right to every topic is not enough.
 func (id *Identity) coversReading(prefix []byte) bool {
 	if wire.IsAudit(prefix) {
 		return slices.ContainsFunc(id.Readable(), func(allowed string) bool { return wire.IsAudit(allowed) && strings.HasPrefix(string(prefix), allowed) })

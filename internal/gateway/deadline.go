@@ -16,7 +16,8 @@ const (
 	// driftShare of a reading's age is taken off it, for a clock that runs fast.
 	driftShare = 5000
 
-	// MostDoubt is the most time that a write which is called late may have left, for the doubt in a reading.
+	// MostDoubt is the most time that a write may have left when it is reported as late.
+	// A reading of the cluster's clock arrives with a delay, which makes deadlines early.
 	MostDoubt = time.Second
 
 	// maxRetries bounds how often a write that was refused early is tried again.
@@ -36,7 +37,7 @@ type clock struct {
 	readAt time.Duration
 	ping   request // that asks for a reading
 
-	// If knowsExpiries, the expiry clock is skipped behind the other.
+	// If knowsExpiries is set, skipped is how far the expiry clock is behind the clock for deadlines.
 	knowsExpiries bool
 	skipped       time.Duration
 
@@ -86,8 +87,8 @@ func (k *clock) serves(now, at time.Duration) bool {
 // The core does at any sign that the cluster has been restarted or restored.
 func (c *Core) DoubtClock() { c.clock.known = false }
 
-// trueReason returns the reason for a refusal that the user is given. A write is not called late if it has more
-// time left than the doubt in its Deadline explains, or may have: then the cluster's clock has jumped.
+// trueReason returns the reason for a refusal that the user is given. A write is not called late if it has, or
+// may have, more time left than the delay in reading the clock explains: then the cluster's clock has jumped.
 func (c *Core) trueReason(now time.Duration, w *Write, reason uint64) uint64 {
 	if reason == wire.RefusedLate && (now+wire.Milliseconds(uint64(w.earlyMillis)) < w.Due || w.Unsure || w.Due == 0 && c.clock.mayHaveJumpedPast(now, w.Deadline)) {
 		return wire.RefusedTimeUnknown

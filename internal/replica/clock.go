@@ -50,7 +50,7 @@ func (n *Node) wantedTiming() broker.Timing {
 	}
 	if t.format >= wire.Format5 {
 		wanted.Skipped = n.clock.Now().Skipped
-		// The spare quarter lets commits slow down further without a new command each time.
+		// The margin is a quarter more than is needed, so that commits can slow down further without a new command each time.
 		if needed := max(0, n.vsr.Grace()-wire.MaxGrace); needed > wanted.Margin || needed < wanted.Margin/2 {
 			wanted.Margin = (needed + needed/4 + time.Millisecond - 1).Truncate(time.Millisecond)
 		}

@@ -130,7 +130,8 @@ func (n *Node) watchHistory() {
 	}
 }
 
-// LostHistory returns the latest evidence, which is zero if there has been none for a day, or an operator has dealt with it.
+// LostHistory returns the latest sign that a client has seen a history which this log
+// lacks. It is zero if there has been none for a day, or an operator has dealt with it.
 func (n *Node) LostHistory() LostHistory {
 	if n.host.Now()-n.history.lostAt > foreignShown || n.history.lost.Seen < n.applied.lineage.Confirmed {
 		return LostHistory{}

@@ -42,8 +42,8 @@ func (n *Node) hurrySweep(reason bool) {
 	}
 }
 
-// notePassed is told of each command that is logged for its use. It hurries the sweep no
-// later than halfway to where the readers that let log go would no longer count as holding the log.
+// notePassed is told of each command that is logged for its use. It hurries the sweep once the readers
+// that are freeing log are halfway to the point at which they would no longer count as holding it.
 func (n *Node) notePassed(a *broker.Appraisal) {
 	s := &n.term.sweep
 	s.passed += a.Passes

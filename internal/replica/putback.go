@@ -6,8 +6,8 @@ import (
 )
 
 // Old disks look like those of a power cut, but they may have lost acknowledged writes, names and holds.
-// A group that has cause to doubt its disks mends nothing. It stops until an operator confirms
-// them, or takes it back in time with package salvage. There are two causes:
+// A group whose disks may be old does not try to repair itself. It stops until an operator
+// confirms them, or takes it back in time with package salvage. There are two causes:
 //
 //   - The host says that the disk is a copy. It then counts as a damaged one in a cold start, so
 //     a group with a majority of such disks does not start.
@@ -42,7 +42,7 @@ func (n *Node) putBack() broker.PutBack { return n.doubt.stop(&n.applied.lineage
 // serving reports whether edges may use this replica.
 func (n *Node) serving() bool { return n.vsr.Serving() && n.putBack().Seen == 0 }
 
-// watchDisks follows each event. Before format 5 a group stays stopped only while its replicas run.
+// watchDisks runs after each event. Before format 5 a group stays stopped only while its replicas run.
 func (n *Node) watchDisks() {
 	n.doubt.copied = n.doubt.copied && !n.vsr.Serving()
 	t := n.term
@@ -55,7 +55,7 @@ func (n *Node) watchDisks() {
 // OnCopy reports that the disk is a copy which no operator has confirmed, and that the replica has yet to rejoin.
 func (n *Node) OnCopy() bool { return n.doubt.copied }
 
-// ConfirmDisks takes an operator's word that the group's disks are current. Every replica must be told.
+// ConfirmDisks records an operator's confirmation that the group's disks are current. Every replica must be told.
 // That covers each start so far, so one edge can stop a group only once after each of them.
 // It calls done as Commit does.
 func (n *Node) ConfirmDisks(done func(err error)) {

@@ -12,7 +12,8 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// statementRepeat is how often each replica is shown the statement. One that is down must not come back and serve.
+// statementRepeat is how often each replica is shown the statement. It is
+// repeated so that a replica which is down now does not serve when it returns.
 const statementRepeat = time.Second
 
 // A herald passes on to every replica the statement that the cluster has been replaced, which stops them.

@@ -36,8 +36,8 @@ func (c *Conn) Summoned(now time.Duration) {
 	}
 }
 
-// makeUpForSummons follows a ping. An edge misses the summonses that are sent while it has no primary. Waiting
-// for each client's ping spreads the checks out.
+// makeUpForSummons runs after a client's ping, and checks the session in case a summons was missed. An edge
+// misses those that are sent while it has no primary. Waiting for each client's ping spreads the checks out.
 func (c *Conn) makeUpForSummons() {
 	if c.primaries != c.config.Primaries() {
 		c.Summoned(c.now)

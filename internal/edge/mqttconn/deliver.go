@@ -22,7 +22,7 @@ const (
 	startPatience = 5 * time.Second
 	// gapHold bounds gap.holds, or a filter that seldom matches could hold the whole log.
 	gapHold = 4096
-	// gapRecheck is how often a gap that holds records looks whether the disk is full.
+	// gapRecheck is how often the connection checks for a full disk while a position waits before a gap.
 	gapRecheck = time.Second
 )
 
@@ -105,8 +105,8 @@ func (c *Conn) runSubscriptions() {
 	c.list = slices.DeleteFunc(c.list, func(s *subscription) bool { return s.ended && len(s.unacknowledged) == 0 && !c.positionLags(s) })
 }
 
-// spareFullDisk lets the position pass a gap behind which it holds records, once the disk is full.
-// Those records may be what fills it, and then none can be written that would tell of the gap.
+// spareFullDisk lets a position pass a gap of which the client has not been told, once the disk is full. The records that
+// the position holds may be what fills the disk, and then no new record can come whose message would tell of the gap.
 func (c *Conn) spareFullDisk(g *gap) {
 	switch {
 	case g.holds == 0 || g.holds == gapHold:

@@ -8,9 +8,9 @@ import (
 )
 
 // A client that restarts without its state never releases the packet ids that its session holds.
-// Nothing tells it from one that has yet to send those messages again: a client may do so in any
+// The edge cannot tell it from a client that has yet to send those messages again: a client may do so in any
 // order, and slowly. So an id stays until the client releases it, uses it for another message, or starts
-// clean. Those that a connection has not named do not stand in its way until the session can hold no more.
+// clean. Ids from earlier connections do not delay the present one until the session can hold no more.
 type inherited struct {
 	unnamed []uint16 // held since an earlier connection, and not yet named by this one
 	reused  []uint16 // being released because the client has used them for other messages, so no PUBCOMP is owed

@@ -91,7 +91,7 @@ func (s *subscription) start() {
 	s.settled, s.from = s.at.After, s.at.After
 }
 
-// placeAt adds to a commit number the view that vouches for it, if the subscription knows one.
+// placeAt adds to a commit number the id of a view of its history, if the subscription knows one.
 func (s *subscription) placeAt(number wire.Commit) wire.Place {
 	if number <= s.at.After && s.at.View != 0 {
 		return wire.Place{View: s.at.View}.At(number)

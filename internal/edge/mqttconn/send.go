@@ -159,7 +159,8 @@ func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (
 	if c.needsAck(s, r) {
 		m.ID = c.newID(r.Commit)
 	}
-	// The record matters more than its identity and word of a gap, so those are left out if they do not fit.
+	// The record matters more than the properties that give its identity
+	// or tell of a gap, so those are left out if they do not fit.
 	var room [128]byte
 	var plain, numbered, all mqtt.PropertyList
 	if c.writer.Version == mqtt.V5 {

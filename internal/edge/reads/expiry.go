@@ -9,10 +9,11 @@ import (
 
 // Every door's records pass through here, and leave with a wire.Judgement if they have an expiry.
 //
-// A gateway must never get a payload late, so the edge needs the latest that the cluster's time can be. Its own
-// count does not give that: it is behind by however long the primary's messages took. A round trip does. So an
-// answer with a command that may still be valid waits for a barrier, and is judged by the clock in that barrier's
-// answer plus the whole round trip. An edge that is cut off from the primary therefore hands out no such command.
+// A gateway must never get a payload late, so the edge needs an upper bound on the cluster's time. The
+// edge's own count of that time is no such bound, since it is behind by however long the primary's
+// messages took. A round trip to the primary gives one. So an answer with a command that may still be
+// valid waits for a barrier, and is judged by the clock in that barrier's answer plus the whole round
+// trip. An edge that is cut off from the primary therefore hands out no such command.
 //
 // A back-office consumer gets every payload, and only a mark depends on the time. The edge's own count serves for that.
 const (
@@ -21,7 +22,7 @@ const (
 	// An answer waits for barriers no longer than it may keep its room. Its reader is then told to retry.
 	// That also bounds how early a command can be called expired.
 	longestJudging = dropAfter
-	// The cluster's clock may gain on the edge's by a driftShare of the time that passes.
+	// The cluster's clock may run faster than the edge's, by up to one part in driftShare.
 	driftShare = 1000
 )
 

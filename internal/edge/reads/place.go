@@ -14,7 +14,7 @@ import (
 // maxFeedViews bounds the views that the feed remembers. A reader from an older one needs one scan.
 const maxFeedViews = 64
 
-// A feedView is a run of the feed's answers that were all of one view.
+// A feedView is a series of the feed's answers that were all of one view.
 type feedView struct {
 	id      wire.ViewID
 	earlier bool // see wire.Delivery.Earlier
@@ -32,7 +32,8 @@ func (v feedViews) add(m *wire.Delivery) feedViews {
 	return append(v, feedView{m.View, m.Earlier, m.Through})
 }
 
-// at returns the view that vouches for a commit number, and gave it out if it is a record's. It is zero beyond the last.
+// at returns the id of a view whose history has a commit number. For a record's number,
+// that is the view which gave it out. The id is zero beyond the feed's last view.
 func (v feedViews) at(number wire.Commit) feedView {
 	if i := sort.Search(len(v), func(i int) bool { return v[i].through >= number }); i < len(v) {
 		return v[i]

@@ -9,7 +9,8 @@ import (
 // After a group has gone back in time, its log has commands that the lost history may have carried out or
 // cancelled. No gateway gets one until an operator has decided, whichever door it reads at.
 
-// learnWithheld keeps the latest word on that. It stays while no replica serves, since answers may still arrive.
+// learnWithheld notes which commands are withheld, from the replicas' latest states.
+// The edge keeps that while no replica serves, since answers may still arrive.
 func (c *Core) learnWithheld(cluster *Cluster) {
 	var newest wire.Commit
 	for _, r := range cluster.Replicas {

@@ -81,8 +81,8 @@ func (u *Uplink) AppendClock(now time.Duration, frames []byte) []byte {
 	return (&wire.Clock{Millis: u.Clock(now), Skipped: u.cluster.clock.skipped}).Append(frames)
 }
 
-// Clock returns the time by which deadlines are judged, in milliseconds, less its way
-// here. It is 0 until a serving replica has been heard.
+// Clock returns the time by which deadlines are judged, in milliseconds. It is behind by the
+// time that the reading took to arrive. It is 0 until a serving replica has been heard.
 func (u *Uplink) Clock(now time.Duration) uint64 {
 	origin := u.cluster.clock.origin
 	if origin.IsZero() {

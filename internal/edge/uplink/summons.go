@@ -6,7 +6,7 @@ import "corvale.example/harrowgate/internal/proto/wire"
 type Summoner interface {
 	// Summon names connections of any edge. The list may not be kept.
 	Summon(connections []wire.SessionID)
-	// SummonsMissed says that the edge has begun to follow a primary, and may have missed some before.
+	// SummonsMissed says that the edge has begun to follow a primary, and may have missed summonses before that.
 	SummonsMissed()
 }
 

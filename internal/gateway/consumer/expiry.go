@@ -6,7 +6,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// driftShare of the time since a fetch is added to it, for a clock that runs slow.
+// The time since a fetch is lengthened by one part in driftShare, in case the host's clock runs slow.
 const driftShare = 5000
 
 func sinceFetch(askedAt, now time.Duration) time.Duration {

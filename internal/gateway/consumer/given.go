@@ -6,11 +6,12 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// maxGivenViews bounds givenViews. A later view vouches for the numbers of an earlier one.
+// maxGivenViews bounds givenViews. A dropped view loses nothing, since
+// the id of a later view also identifies the history of earlier numbers.
 const maxGivenViews = 16
 
-// givenViews has the last place in each view that a Core has given its owner. An owner that commits
-// a bare number so commits the whole place, which the cluster refuses if it has lost that history.
+// givenViews has the last place in each view that a Core has given its owner. When the owner commits a commit
+// number alone, the Core adds the view, so that the cluster refuses the commit if it has lost that history.
 type givenViews []wire.Place
 
 func (g givenViews) add(b *Batch) givenViews {

@@ -45,7 +45,7 @@ type Backend interface {
 	// the replicas that have 0.
 	StartWithout(ctx context.Context, runs []uint64) error
 
-	// ConfirmDisks takes an operator's word that the group's disks are current.
+	// ConfirmDisks records an operator's confirmation that the group's disks are current.
 	ConfirmDisks(ctx context.Context) error
 
 	// Revoked reports whether the replica knows a certificate to be revoked.

@@ -44,7 +44,8 @@ func (f *Followers) validate() error {
 // ErrNoPrimary is why a cluster cannot be told of followers yet.
 var ErrNoPrimary = errors.New("it has no primary that answers")
 
-// UnsureRegister is the mark of a group that version 0.4.0 has found to be restored. It stays until format 5.
+// UnsureRegister says that a group's list of gateways may be incomplete, because
+// version 0.4.0 found the group to be restored. It stays until format 5.
 var UnsureRegister = config.RegisterMark(broker.Unsure)
 
 // TellFollowers commits what a primary with this status lacks of a folder's register.

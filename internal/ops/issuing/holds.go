@@ -78,7 +78,8 @@ func (is *Issuer) hold(ctx context.Context, grants []config.Grant) error {
 	return nil
 }
 
-// tell follows the issuing. It ends the holds on prefixes that are no longer followed, which is safe to leave to a later command.
+// tell runs once the certificates are issued. It ends the holds on prefixes
+// that are no longer followed, which is safe to leave to a later command.
 func (is *Issuer) tell(ctx context.Context) {
 	if !is.affectsFollowing {
 		return

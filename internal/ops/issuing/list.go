@@ -65,7 +65,8 @@ func List(ctx context.Context, cluster config.Cluster, prefix string, expiring b
 	return list, complete, nil
 }
 
-// askApplied replaces the folder's word on the names of some grants by the cluster's, if every group answers.
+// askApplied asks the cluster which of some grants' names are revoked.
+// If every group answers, that replaces what the folder has recorded.
 func askApplied(ctx context.Context, cluster config.Cluster, grants []config.Grant, applied map[string]uint64) {
 	if len(grants) == 0 {
 		return

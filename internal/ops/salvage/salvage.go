@@ -1,8 +1,9 @@
 // Package salvage takes a cluster, or one of its groups, back in time. It is the only code that does.
 //
 // It begins from one replica's data folder, the survivor, which may lack acknowledged writes. The new history
-// has that log byte for byte, so every record keeps its identity. A seam follows, which skips the commit numbers
-// that the parent may have used, forgets every session, and adds the newest revocations, holds and names that are known.
+// has that log byte for byte, so every record keeps its identity. Further entries follow,
+// called the seam. The seam skips the commit numbers that the parent may have used,
+// forgets every session, and adds the newest revocations, holds and names that are known.
 // The group then serves, but releases no record and delivers no waiting command until an operator finishes the restore.
 package salvage
 

@@ -4,7 +4,8 @@ package wire
 // that replica's group is one of several and in an older format.
 const TypeOthers Type = 91
 
-// An Others tells a group how far the others could follow it. The edges pass this on, since groups have no links to each other.
+// An Others tells a group which cluster format the other groups are ready
+// for. The edges pass this on, since groups have no links to each other.
 //
 //	| ready 1 |
 type Others struct {

@@ -48,9 +48,9 @@ const (
 // Withheld reports that the record is only a notice: it has expired, and its payload has been taken out.
 func (j *Judgement) Withheld() bool { return j.Expired && j.Binding }
 
-// Age is for whoever has held a record, just before it hands the record on. It takes the time since the
-// Fetch was sent, and returns how long the record still lasts. If it has run out, it becomes Expired, and
-// for a gateway a notice. A record without an expiry is left as it is, and gives 0.
+// Age is called by a door or a client just before it hands a record on. It takes the time since
+// the Fetch was sent, and returns how long the record still lasts. If it has run out, it becomes
+// Expired, and for a gateway a notice. A record without an expiry is left as it is, and gives 0.
 func (r *Record) Age(sinceFetch time.Duration) (left time.Duration) {
 	if r.Expires == 0 {
 		return 0

@@ -15,8 +15,8 @@ type Place struct {
 	Accepted Commit
 }
 
-// At returns the place of the same reader after another commit number, for which View must vouch.
-// It leaves out what makes no difference there.
+// At returns the place of the same reader after another commit number, which must be
+// of View's history. It leaves out any field that no longer matters at that number.
 func (p Place) At(after Commit) Place {
 	if after == 0 {
 		return Place{}

@@ -48,7 +48,8 @@ func (b *Broker) startFor(prefix []byte, from wire.Place) (start wire.Place, lac
 }
 
 // lostSince reports whether a record of a prefix above a commit number has been released, or
-// lies within a discard. That topics of a wider prefix were deleted is too vague to count.
+// lies within a discard. The deletion of topics under a wider prefix
+// does not count, since it does not show which records were lost.
 func (b *Broker) lostSince(prefix []byte, since wire.Commit) bool {
 	l := b.release.ledger
 	if to := l.beneath(prefix); to != 0 && l.at(to).released > since {
@@ -116,7 +117,7 @@ func (b *Broker) truncation() func(*consumer) bool {
 }
 
 // A read does not say which name it is of, and clients before format 5 carry only a commit number. So the
-// ledger lists the few positions that can add anything to a read's own word, by credential and prefix.
+// ledger lists the few positions that have accepted losses that a read may not mention, by credential and prefix.
 
 type readerKey struct {
 	reader uint64 // see wire.ReaderOf

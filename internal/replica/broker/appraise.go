@@ -44,7 +44,8 @@ type Appraisal struct {
 	Passes int64
 	// Optional is wire.Position.Optional.
 	Optional bool
-	// Strides says that an advance passes the last record of its prefix, or more log than the reach. So few of them follow each other.
+	// Strides says that an advance passes the last record of its prefix, or a long stretch
+	// of log (the reach). Such advances are rare enough to be logged on a full disk.
 	Strides bool
 	// Behind is a position of its sender that holds a record, though not the oldest part of the log; or 0.
 	Behind wire.Commit

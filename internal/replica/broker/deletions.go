@@ -158,8 +158,9 @@ func (d *deletion) vaguer(l *ledger) (all, changed forgottenList) {
 	return all, changed
 }
 
-// excuse keeps a position that has missed nothing from suffering for what the ledger is about to
-// forget. It reports whether that concerned the position at all.
+// excuse records that a position has missed nothing, if that is so, before the ledger
+// forgets which deleted topics had which records. Its reader would otherwise be told that
+// it may have missed some. It reports whether the deletion concerned the position at all.
 func (b *Broker) excuse(ref flat.Ref, vaguer, changed forgottenList) bool {
 	c := b.consumers.pool.At(ref)
 	if changed.widen(noRecords, []byte(c.prefix)).released <= c.position {

@@ -44,8 +44,8 @@ type Follower struct {
 // broker only stores it.
 type RegisterMark struct{ Size, Hash uint64 }
 
-// Unsure is the mark that version 0.4.0 gives a group which it finds to be restored. From format 4 on,
-// readers' positions then release nothing. Format 5 turns it into Lineage.Unfinished.
+// Unsure says that the list of gateways may be incomplete, because version 0.4.0 found the group to be restored.
+// From format 4 on, records are then kept even after they have been read. Format 5 turns it into Lineage.Unfinished.
 var Unsure = RegisterMark{Hash: 1}
 
 // A hold is a gateway's claim on the prefixes that it follows.

@@ -41,7 +41,7 @@ type History struct {
 	Began wire.Commit
 }
 
-// A PutBack is proof that a group started from old disks without being told so.
+// A PutBack is proof that a group has started from old disks without a salvage.
 type PutBack struct {
 	Shared wire.Commit // the last number that those disks knew to be committed
 	Seen   wire.Commit // a later one, which an edge had heard of and the log has skipped; 0 if there is no proof
@@ -152,7 +152,7 @@ func (l *lineage) finish(began wire.Commit, cancel bool) error {
 	return nil
 }
 
-// noteDeletion follows the deletion of a name.
+// noteDeletion is called when a consumer's name is deleted.
 func (l *lineage) noteDeletion(n consumerName) {
 	if l.Unfinished && n.gateway == "" && len(l.deleted) < maxDeletedNames && !slices.Contains(l.deleted, n.name) {
 		l.deleted = append(l.deleted, n.name)

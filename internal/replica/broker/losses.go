@@ -21,7 +21,7 @@ func markLoss(moment wire.Commit, exact bool) lossMark {
 	return lossMark(moment)<<1 | lossMark(wire.Flag(exact, 1))
 }
 
-// moment takes the commit number that is kept beside the mark.
+// moment returns the mark's moment, given the commit number that is kept beside it.
 func (m lossMark) moment(released wire.Commit) wire.Commit { return max(wire.Commit(m>>1), released) }
 
 func (m lossMark) exact() bool { return m&1 != 0 }

@@ -10,8 +10,8 @@ import (
 // IsRemedy reports whether each of an operator's commands is a remedy for a full disk, and so is logged
 // however little space is left. Any other is refused when a file system has hardly any.
 //
-// A command belongs here if it is small, and either lets log go or must precede one that does.
-// A new kind of command is no remedy until it is listed.
+// A command belongs here if it is small, and either allows log to be deleted or must precede one that does.
+// A new kind of command is not a remedy until it is listed.
 func IsRemedy(commands []byte) bool {
 	var cmd wire.Command
 	for len(commands) > 0 {

@@ -9,7 +9,8 @@ import (
 
 // This file says what an operator needs to know to finish a restore.
 
-// A RestoreReview is a part of that. Each list has at most its first reviewNames elements.
+// A RestoreReview is the broker's part of what the operator is
+// shown. Each list has at most its first reviewNames elements.
 type RestoreReview struct {
 	Topics    []string // with commands from before the restore that some gateway may have yet to read
 	Waiting   int      // how many such topics there are

@@ -151,7 +151,7 @@ func (b *Broker) revokeChecked(v wire.Revocation, name []byte) error {
 	return b.addRevocation(v, name)
 }
 
-// addRevocation takes one that is news. The caller holds b.mu.
+// addRevocation adds a revocation that the broker lacks. The caller holds b.mu.
 func (b *Broker) addRevocation(v wire.Revocation, name []byte) error {
 	r := &b.revocations
 	if r.latest[v.Key].before == 0 && len(r.latest) == MaxRevokedNames {
@@ -160,7 +160,7 @@ func (b *Broker) addRevocation(v wire.Revocation, name []byte) error {
 	r.add(Revocation{v, b.walk.at, true})
 	r.sift()
 	b.settleHold(v, name)
-	// An edge that is merely removed is not in a thief's hands, so the fleet may keep its tickets.
+	// An edge that is merely removed has not been stolen, so the gateways may keep their tickets.
 	if edgeName.Match(name) && v.IssuedBefore != ForGood || b.format >= wire.Format4 && firstGroupName.Match(name) {
 		r.edge = b.walk.at
 	}

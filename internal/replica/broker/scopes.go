@@ -34,8 +34,9 @@ func (s scope) coversAll(prefix string) bool {
 
 func (c *consumer) scope() scope { return scope{c.prefix, c.filter} }
 
-// A standing says what a gateway's MQTT position is still good for. Such a position outlasts its subscription,
-// so that the gateway's next subscription neither loses nor repeats a command. Using it makes it active again.
+// A standing says whether a gateway's MQTT position is active, unsubscribed or
+// retired. Such a position outlasts its subscription, so that the gateway's next
+// subscription neither loses nor repeats a command. Using it makes it active again.
 type standing uint8
 
 const (

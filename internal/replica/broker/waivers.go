@@ -13,7 +13,7 @@ import (
 // Before format 5, a position had a waiver in place of an acceptance. This file keeps the waivers up
 // to date while such a log is applied, since a checkpoint of format 4 must suit version 0.4.0.
 
-// A waiver excuses a position the lost records through a commit number.
+// A waiver lets a position's reader pass over lost records, up to a commit number, without being truncated.
 type waiver struct {
 	waived wire.Commit
 	opened wire.Commit // where the position was made, if it follows a deleted one; or else 0

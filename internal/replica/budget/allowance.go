@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// firstPause follows an allowance that is used up, and each later pause is four times as long. So a reader that restarts
-	// without end gets ten renewals in a week, and one that has been mended waits at most three times as long as it was broken.
+	// firstPause is the wait before an allowance that is used up is renewed, and each later
+	// wait is four times as long. So a reader that restarts without end gets ten renewals in a
+	// week, and one that has been mended waits at most three times as long as it was broken.
 	firstPause = 2 * time.Second
 	maxPauses  = 10
 	// A renewal is the allowance over renewalPart, but at least leastAllowance, which is a few commands.
@@ -19,7 +20,8 @@ const (
 	maxAllowances = 1 << 16
 )
 
-// An allowance is log for commands that free nothing by themselves. The zero allowance is whole.
+// An allowance is the bytes of log that may go to commands which
+// free nothing by themselves. The zero allowance is unspent.
 type allowance struct {
 	spent  int64
 	renews time.Duration // if it is used up

@@ -9,27 +9,29 @@ import (
 
 // Each sort of command stops at a share of the reserve. Ordinary writes stop where it begins, and remedies never.
 const (
-	// RoutineShare ends whatever neither is a priority credential's nor lets a reader go on.
+	// From RoutineShare on, a command is refused unless it is a priority credential's or a reader needs it to go on.
 	RoutineShare = 0.3
-	// PriorityShare ends all that priority credentials send.
+	// From PriorityShare on, priority credentials are refused too.
 	PriorityShare = 0.6
-	// deliveryShare ends what gateways need in order to read those writes.
+	// From deliveryShare on, so are the commands that gateways need in order to read priority writes.
 	deliveryShare = 0.7
 
 	// The later shares count only within a file system's reserve. Passing a budget harms nobody,
 	// and a budget that has been lowered may be far behind the log.
 
-	// consumersShare ends what consumers need in order to read, but for the one that holds the log.
+	// From consumersShare on, consumers' commands are refused, except
+	// those of the consumer whose unread record is the oldest.
 	consumersShare = 0.8
-	// operatorsShare ends operators' changes that are no remedies.
+	// From operatorsShare on, operators' changes are refused unless they are remedies.
 	operatorsShare = 0.9
 )
 
-// LeastGain is how many times its own size a command must let go to be a remedy. It brings
-// entries of the sweep after it, and the log is trimmed only by whole segments.
+// LeastGain is how many times its own size a command must free to be a remedy. Releasing
+// the records takes further entries, and the log is trimmed only by whole segments.
 const LeastGain = 4
 
-// lastGain takes its place on a spent file system, where all the commits that free one segment must fit in what is left.
+// lastGain replaces LeastGain in the last part of a file system's reserve,
+// where all the commits that free one segment must fit in what is left.
 const lastGain = 32
 
 // A Ration decides which commands one primary logs. The zero Ration is ready for use.

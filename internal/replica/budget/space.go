@@ -1,9 +1,10 @@
 // Package budget decides, without I/O, how a replica's disk is used as it fills.
 //
 // A [Gauge] says how one replica's disk stands. A [Ration] says which commands a primary logs.
-// Both go by one rule: a remedy needs no free space. A remedy is a command that lets log go. The last part of
-// each disk is a reserve, which the store allocates so that no other program can take it. Everything
-// but a remedy stops at a fixed share of that reserve, and nothing waits for room, so nothing stands in a remedy's way.
+// Both go by one rule: a remedy needs no free space. A remedy is a command that allows log to be deleted. The last
+// part of each disk is a reserve, which the store allocates so that no other program can take it. Everything but a
+// remedy stops at a fixed share of that reserve, and is then
+// refused, not queued. So no other command can block a remedy.
 package budget
 
 import (

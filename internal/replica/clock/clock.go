@@ -3,7 +3,7 @@
 // The date follows the median of the replicas' wall clocks, and can step either way.
 //
 // The clock, by which deadlines are judged, counts real time however wall clocks are set. Every
-// replica and edge that knows it counts it on and tells the replicas, and the highest count holds.
+// replica and edge that knows it keeps counting it and tells the replicas, and the highest count holds.
 // So it outlasts any fault that leaves one of them running and in reach. If no count survives, or most wall clocks
 // say that more time has passed, nobody can tell how long the cluster was down. The next primary then starts the clock again, a
 // wire.ClockJump later than the wall clocks suggest, and so ends every earlier deadline.
@@ -93,7 +93,7 @@ func (k *Keeper) Now() Count {
 	return Count{k.origin + k.config.Elapsed(), k.skipped}
 }
 
-// Told returns the count that others may be told. A jump is kept from them until it is committed:
+// Told returns the count that other nodes may be told. They are not told of a jump until it is committed:
 // another outage could lose it, and so add it to every deadline that had been set by it.
 func (k *Keeper) Told() Count {
 	if k.unlogged {
@@ -179,7 +179,7 @@ func (k *Keeper) Lead(elected, hasServed bool) bool {
 // Logged says that an entry which was stamped since Lead has been committed.
 func (k *Keeper) Logged() { k.unlogged = false }
 
-// Resign ends this node's lead. A jump that it has not committed is void.
+// Resign is called when this node stops being the primary. A jump that it has not committed is void.
 func (k *Keeper) Resign() {
 	if k.unlogged {
 		k.forget()

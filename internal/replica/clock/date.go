@@ -101,7 +101,8 @@ func (k *Keeper) median(now time.Duration, oldToo bool) median {
 func (m median) nearest(origin time.Duration) time.Duration { return min(max(origin, m.low), m.high) }
 
 // wantedOrigin returns the origin that the wall clocks allow and that is nearest to the cluster's date.
-// It also reports whether to take it at once: a step is doubted only in favour of the date that the log has.
+// It also reports whether to take it at once: a step of the wall clocks must
+// last for believeAfter only while the node has the log's date to prefer.
 func (k *Keeper) wantedOrigin(m median) (origin time.Duration, atOnce bool) {
 	c, log := &k.calendar, k.config.Log()
 	theirs := k.origin - log.Lead

@@ -37,7 +37,8 @@ type Config struct {
 }
 
 // A Carrier brings its group the facts and revocations that other groups have. While its replica leads, it
-// asks each other group's primary for what that group has logged since the last answer, and logs what is news.
+// asks each other group's primary for what that group has logged
+// since the last answer, and logs what its own group lacks.
 //
 // Messages may be lost, repeated and delayed, but the host must prove who sent each. An answer depends only on
 // its question, and a group that is down costs only one question in each period. Nothing waits for a Carrier.
@@ -157,7 +158,7 @@ func (c *Carrier) answer(t *term, q Message) Message {
 	return a
 }
 
-// adopt logs the news in an answer. Only then has the asker taken it.
+// adopt logs what an answer has that this group lacks. The carrier moves past the answer only after that.
 func (c *Carrier) adopt(t *term, a Message) {
 	directory := c.log.Directory()
 	facts := slices.DeleteFunc(slices.Clone(a.Facts), func(f Fact) bool { return !directory.Lacks(f) })

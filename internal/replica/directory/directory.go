@@ -95,7 +95,7 @@ func (d Directory) find(key string) (int, bool) {
 	return slices.BinarySearchFunc(d.facts, key, func(f Fact, key string) int { return strings.Compare(f.Key, key) })
 }
 
-// Lacks reports whether a fact is news.
+// Lacks reports whether a fact would add to d, or replace one of its facts.
 func (d Directory) Lacks(f Fact) bool { return f.replaces(d.Get(f.Key)) }
 
 // With returns d with those of some facts that it lacks.

@@ -72,7 +72,7 @@ func (m *Monitor) recordShowings() {
 	tested := m.writesQueue() && h.queuedAt == m.now && m.now-h.changedAt >= hurry
 	for i := range m.replicas {
 		s := &m.replicas[i].showing
-		// It fades even if its owner has yet to be tried, since a trial may never bring that one to lead.
+		// The estimate fades even if its replica has yet to be tried as the primary, since that replica may lose every election.
 		s.promise.add(0, m.elapsed, promiseMemory)
 		switch {
 		case i == h.primary && tested:

@@ -10,7 +10,8 @@ import (
 // An idle MQTT connection says nothing to the cluster. So from format 5 on the primary summons a connection
 // when it must learn something or show that it lives, and its edge then sends a check: see wire.Summons.
 const (
-	// A connection is summoned to defend its session once it has been unused for quietTime.
+	// When another client wants a session, its connection is summoned
+	// to show that it lives, if it has been unused for quietTime.
 	quietTime = time.Second
 	// One that has been used within heardTime keeps its session. That is longer than quietTime and a CONNECT's wait together.
 	heardTime = 5 * time.Second
@@ -30,7 +31,7 @@ func (r *run) summon(s *session) {
 }
 
 // isContested reports whether a gateway's CONNECT could only have the seat of a session that may be in use.
-// A full disk logs no checks, so no connection could defend its session then.
+// A full disk logs no checks, so no connection could show then that it lives.
 func (r *run) isContested(victim flat.Ref) bool {
 	return r.Format >= wire.Format5 && r.Command.Gateway && !r.DiskFull && r.isConnected(r.table.At(victim))
 }

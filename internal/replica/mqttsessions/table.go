@@ -68,8 +68,8 @@ const (
 
 // A Table is all the sessions of one group. Its zero value has none. It is not safe for concurrent use.
 type Table struct {
-	// table has each credential's sessions under the keys that seatKey gives. Those
-	// that may not be forgotten are set aside.
+	// table has each credential's sessions under the keys that seatKey gives.
+	// A seat is one such key. Those that may not be forgotten are set aside.
 	table flat.LRU[session]
 	// horizon is the latest connection that has been forgotten, of those that fence.
 	horizon wire.SessionID

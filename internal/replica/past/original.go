@@ -1,5 +1,5 @@
-// Package past keeps, in a replica's folder, what its log cannot say of itself once it has been put
-// back to a copy: that it is a copy, and which names of consumers were made since.
+// Package past keeps two facts outside a replica's log, because an old copy of the log cannot
+// have them: whether the data folder is a copy, and which named consumers were made since.
 package past
 
 import (

@@ -83,7 +83,8 @@ func (t Table) Doubt(sure wire.Commit) Table {
 type Span struct {
 	ID   wire.ViewID
 	Last wire.Commit // the highest number there is, if the view has not ended
-	// Earlier says that the numbers are from before the table's first view, whose id only vouches for them.
+	// Earlier says that the numbers are from before the table's
+	// first view, whose id shows only that they are of this history.
 	Earlier bool
 }
 

@@ -43,7 +43,7 @@ type Replica struct {
 	since Stamp // the entry that admitted this run; zero until it is a member
 	// lastAdmitted is the boot id of this process that a committed entry last named.
 	lastAdmitted uint64
-	inherited    View // the last that it began at its predecessor's wish
+	inherited    View // the last view that this replica began because the primary handed over to it
 	leave        Runs // from StartWithout
 
 	// vouched is the last entry that this process has acknowledged or committed, in a view whose opening it held.
