@@ -23,6 +23,9 @@ type deletion struct {
 // deleteTopics sends such a command, which may come late, and again later still.
 func (w *World) deleteTopics() {
 	o := w.oracle
+	if _, heard := o.reference.Applied(); heard == 0 {
+		return // in a command, 0 stands for a tool that does not say what it has seen
+	}
 	command := o.newDeletion(pick(w.rand, "a/0", "a/", "b/1", "b/"), w.chance(0.6))
 	for _, delay := range []time.Duration{pick(w.rand, 0, 0, w.while()), 3 * w.while()} {
 		w.self.after(delay, func() {
