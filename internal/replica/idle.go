@@ -42,8 +42,8 @@ func (n *Node) hurrySweep(reason bool) {
 	}
 }
 
-// notePassed is told of each command that is logged for its use. It hurries the sweep once the readers
-// that are freeing log are halfway to the point at which they would no longer count as holding it.
+// notePassed is told of each command that is logged for its use. It hurries the sweep at the latest when
+// the readers that are freeing log are halfway to the point at which they would no longer count as holding it.
 func (n *Node) notePassed(a *broker.Appraisal) {
 	s := &n.term.sweep
 	s.passed += a.Passes
