@@ -45,7 +45,7 @@ Two runs say nothing about the rate of failures.
 | Set `vsr.Config.Suspect` from the file | Not built. It is the unit of some thirty waits, among them a deadline's grace, the candidates' turns and the pace of retention, so tests would have run another product. |
 | Lengthen the time for which a peer counts as live | Tried in the simulator. A primary whose backups had frozen took them for fit heirs, and left its view after 0.45 s. |
 | Lengthen only the waits that end a view by silence | It would have prevented at most 2 of the 147. |
-| Those, and the time for which a primary must be slow or unfit | Chosen. About 200 process tests use it, through `startCalm`. `local.Options` refuses it together with injected faults or a pause. |
+| Those, and the time for which a primary must be slow or unfit | Chosen. About 120 process tests use it, through `startCalm`. Those that stop a node or restore a disk are fault tests, and keep the default. `local.Options` refuses it together with injected faults or a pause. |
 
 The first run's failure was a `status` that met a handover and said `NO PRIMARY`. A user's check would have failed too, so `status` now gives a change of view 2 s to end.
 

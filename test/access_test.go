@@ -132,7 +132,7 @@ func TestEachRoleDoesOnlyItsOwnJob(t *testing.T) {
 }
 
 func TestRotationKeepsTheSessionAndRevocationCutsConnections(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3})
+	c := start(t, local.Options{Replicas: 3})
 	first, firstFile := c.issueByCommand("meter --role gateway --all-topics")
 	old := c.gatewayWith(first, 0).register(1)
 	original := old.write(1, "one", wire.Applied)

@@ -17,7 +17,7 @@ const carryPurpose = "harrowgate: a message between groups, version 1"
 
 // The test is the only edge of group 1, and answers its primary's questions in the name of group 0.
 func TestAGroupTakesNewsOnlyFromAReplicaOfTheGroupThatItAsked(t *testing.T) {
-	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	load := func(name string) *pki.Credential {
 		credential, err := pki.Load(c.Config.CredentialPath(name))
 		c.must(err)

@@ -30,7 +30,7 @@ func start(t *testing.T, options local.Options) *cluster {
 	return &cluster{localtest.Start(t, options), t}
 }
 
-// startCalm is start for a test that neither causes nor examines a change of primary.
+// startCalm is start for a test that stops no node, and neither causes nor examines a change of primary.
 func startCalm(t *testing.T, options local.Options) *cluster {
 	t.Helper()
 	options.FailureTimeout = localtest.Calm

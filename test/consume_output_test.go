@@ -124,7 +124,7 @@ func TestNoRecordIsJoinedToHalfALine(t *testing.T) {
 }
 
 func TestAFollowerThatSkipsIsToldOfEachLoss(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	gateway := c.client("gw", 1)
 	lose := func(topic string) client.Result {
 		c.publish(gateway, topic, "lost")
@@ -149,7 +149,7 @@ func TestAFollowerThatSkipsIsToldOfEachLoss(t *testing.T) {
 }
 
 func TestAFollowerOutlastsAnOutageWhileItsPositionWaits(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	last := c.publish(c.client("gw", 1), "t", strings.Repeat("x", 100))
 	line, notes := c.folderArgs(append(argv("consume --follow --name n --timeout 3s --exec"), `cat; read -r <&3`)...), &strings.Builder{}
 	in, out, err := os.Pipe()
@@ -172,7 +172,7 @@ func TestAFollowerOutlastsAnOutageWhileItsPositionWaits(t *testing.T) {
 }
 
 func TestAFollowerThatStartsInAnOutageWaitsForItsEnd(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	last := c.publish(c.client("gw", 1), "t", "waiting")
 	c.must(c.Edges[0].Kill())
 	r := c.consumeInto(filepath.Join(t.TempDir(), "saved"), ":", "--follow --name n")
@@ -243,7 +243,7 @@ func TestAFileWithoutANameMovesThePositionOnlyWithDiscard(t *testing.T) {
 }
 
 func TestAFollowerThatBeganAtATimeGoesOnAfterARestore(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	r := c.consumeInto(filepath.Join(t.TempDir(), "saved"), ":", "--follow --name n --since 1h")
 	c.awaitStored("n", c.publish(c.client("first", 1), "t", "kept"))
 	restore := c.backUp()

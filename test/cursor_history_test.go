@@ -12,7 +12,7 @@ import (
 
 // Nothing on the disks shows either restore, and the second copy is the newer.
 func TestTheResumePointSkipsNothingAfterASecondRestoreOfWholeMachines(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	restore := func(putBack func()) {
 		c.must(c.Edges[0].Kill())
 		putBack()
@@ -47,7 +47,7 @@ func TestTheResumePointSkipsNothingAfterASecondRestoreOfWholeMachines(t *testing
 }
 
 func TestARecordKeepsItsIdentityThroughASalvage(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	type identity struct {
 		Commit uint64
 		View   string

@@ -147,7 +147,7 @@ func TestRevocationAndExpiryReachTickets(t *testing.T) {
 }
 
 func TestTicketsOutlastRestartsButNotTheRevocationOfAnEdge(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3})
+	c := start(t, local.Options{Replicas: 3})
 	credential := c.issue("meter", pki.RoleGateway)
 	s := c.sealer(credential)
 	for _, r := range c.Replicas { // then only the edges have the keys that were drawn first

@@ -19,7 +19,7 @@ func TestDeletingSharesTakesOneCommandThatCannotReachASuccessor(t *testing.T) {
 }
 
 func TestADiscardLeavesWhatIsWrittenWhileItWaitsForAnotherGroup(t *testing.T) {
-	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	control := c.client(inGroup("control", 0), 1)
 	c.publish(control, "commands/old", "old")
 

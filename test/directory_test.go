@@ -48,7 +48,7 @@ func (c *cluster) takesLink(place, edge int) bool {
 }
 
 func TestARevocationReachesAGroupThatWasDownWhileTheFirstStillIs(t *testing.T) {
-	c := startCalm(t, threeGroups)
+	c := start(t, threeGroups)
 	thief := inGroup("thief", 2)
 	c.must(local.Each(slices.Concat(c.Group(0), c.Group(2)), (*local.Replica).Kill))
 	c.commandFails(argv("credential revoke "+thief+" --allow-unknown --timeout 2s"), "in force in the other groups")
@@ -153,7 +153,7 @@ func TestTwoOperatorsWorkAtOnceAndOneCanBeRevoked(t *testing.T) {
 }
 
 func TestNoLimitChangesWhileTheFirstGroupIsDown(t *testing.T) {
-	c := startCalm(t, threeGroups)
+	c := start(t, threeGroups)
 	c.must(local.Each(c.Group(0), (*local.Replica).Kill))
 	c.commandFails(argv("limits --sessions 77 --timeout 1s"), "nothing was changed")
 	c.gateway(inGroup("meter", 1)).register(1).write(1, "x", wire.Applied)

@@ -261,7 +261,7 @@ func TestHeadersAndExpiriesBesideVersion040(t *testing.T) {
 }
 
 func TestALineExpiresInTheOutboxOfPublish(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	valve, outbox := c.valve(), filepath.Join(t.TempDir(), "outbox")
 	_, control := c.issueByCommand("control --role gateway --topics commands/")
 	publish := func(line string, flags ...string) *piped {

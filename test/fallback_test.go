@@ -99,7 +99,7 @@ func (d *device) writeUntilDatagrams() {
 }
 
 func TestDatagramsNeedNoHandshakeAfterARebootOrTheLossOfAnEdge(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3})
+	c := start(t, local.Options{Replicas: 3})
 	d, credential := &device{cluster: c}, c.issue("meter", pki.RoleGateway)
 	d.boot(credential, false, false)
 	d.writeUntilDatagrams()
@@ -137,7 +137,7 @@ func TestDatagramsGiveWayToTLSAndComeBack(t *testing.T) {
 }
 
 func TestDatagramsOutlastRotationAndNewKeysButNotRevocation(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3})
+	c := start(t, local.Options{Replicas: 3})
 	d := &device{cluster: c}
 	d.boot(c.issue("meter", pki.RoleGateway, "other/"), false, false)
 	c.eventually("the client has a ticket", func() error {

@@ -32,7 +32,7 @@ func TestCommandsSideBySideUndoNothingOfEachOther(t *testing.T) {
 }
 
 func TestAGroupIsSalvagedFromTheBackupAndAgainFromABetterDisk(t *testing.T) {
-	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	operator, group := c.documentedBackup(), c.Group(1)
 	meter := c.gateway(inGroup("meter", 1)).register(1)
 	meter.write(1, "older", wire.Applied)
@@ -57,7 +57,7 @@ func TestAGroupIsSalvagedFromTheBackupAndAgainFromABetterDisk(t *testing.T) {
 }
 
 func TestAnInterruptedSalvageOfAGroupIsNotTakenForTheSurvivor(t *testing.T) {
-	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	c.command(argv("status --wait --timeout 50s"))
 	survivor := c.Group(1)[c.primaryOf(1).Index]
 	c.must(local.Each(c.Group(1), (*local.Replica).Kill), local.Each(c.Group(0), (*local.Replica).Kill))
@@ -78,7 +78,7 @@ func TestAnInterruptedSalvageOfAGroupIsNotTakenForTheSurvivor(t *testing.T) {
 }
 
 func TestARefusedSalvageMovesNoData(t *testing.T) {
-	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	group := c.Group(1)
 	c.must(local.Each(group[:2], (*local.Replica).Kill))
 	c.commandFails([]string{"salvage", group[0].Name}, "stop that replica first")
@@ -96,7 +96,7 @@ func TestWaitingForTheClusterOvertakesNoChangeOfLimits(t *testing.T) {
 }
 
 func TestEachReplacementGetsTheBudgetInUse(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB})
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB})
 	operator, folder := c.copyFolder("*.*", "*/*.pem", "*/*.toml", "*/*.key"), c.Config
 	folder.Dir, folder.DiskBudget = operator.Dir, config.GiB // as an earlier replacement leaves it
 	c.must(folder.Save(), c.EachReplica((*local.Replica).Kill))

@@ -34,7 +34,7 @@ func (c *cluster) copyFolder(patterns ...string) *cluster {
 }
 
 func TestReplaceKeepsSettingsChangedOnTheHosts(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB})
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB})
 	inPlace, moved := c.copyFolder("*.*", "*/*.pem", "*/*.toml", "*/*.key"), c.copyFolder("*.*", "*/*.pem", "*/*.toml", "*/*.key")
 	c.must(c.EachReplica((*local.Replica).Kill))
 	for _, r := range c.Replicas {

@@ -59,7 +59,7 @@ func TestCommandsAreHeldForGatewaysThatWereIssuedWithoutTheCluster(t *testing.T)
 func (c *cluster) documentedBackup() *cluster { return c.copyFolder("cluster.toml", "authority/*") }
 
 func TestAFollowerIsIssuedOnlyOnceTheClusterHoldsItsRecords(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	far, unused, out := c.documentedBackup(), c.documentedBackup(), t.TempDir() // no replica can read their registers
 	issue := func(name, file string, more ...string) []string {
 		return append(argv("credential issue --role gateway --topics reports/ --follow commands/{name}/ "+name), append(more, "--out", filepath.Join(out, file))...)
@@ -163,7 +163,7 @@ func TestStatusDoesNotSayAllIsWellWhileAHoldIsMissing(t *testing.T) {
 }
 
 func TestAfterADiscardConsumersStopUnlessTheySkip(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	gateway := c.client("gw", 1)
 	publish := func(topic string) {
 		_, err := gateway.Publish(c.ctx(), topic, []byte(topic))

@@ -138,7 +138,7 @@ func folderBytes(dir string) (total int64) {
 
 func TestARebuiltReplicaKeepsWithinItsBudget(t *testing.T) {
 	const budget = config.MinDiskBudget
-	c := startCalm(t, local.Options{Replicas: 3, DiskBudget: budget})
+	c := start(t, local.Options{Replicas: 3, DiskBudget: budget})
 	c.command(argv("retention --max-size 10MiB"))
 	c.flood("meter")
 	for range 3 {

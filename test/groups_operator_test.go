@@ -48,7 +48,7 @@ func TestOperatorsCommandsCoverEveryGroup(t *testing.T) {
 }
 
 func TestAChangeSucceedsOnlyWhenEveryGroupHasIt(t *testing.T) {
-	c := startCalm(t, threeGroups)
+	c := start(t, threeGroups)
 	c.must(local.Each(c.Group(1), (*local.Replica).Stop))
 	c.commandFails(argv("status"), "group 1 has NO PRIMARY", "replica-1-0 is unreachable")
 	c.commandFails(argv("credential revoke stolen --allow-unknown --timeout 3s"), "group 1: found no primary")
@@ -73,7 +73,7 @@ func TestAChangeSucceedsOnlyWhenEveryGroupHasIt(t *testing.T) {
 }
 
 func TestOneGroupIsSalvagedWhileTheOthersGoOn(t *testing.T) {
-	c := startCalm(t, threeGroups)
+	c := start(t, threeGroups)
 	bystander := c.gateway(inGroup("bystander", 0)).register(1)
 	bystander.write(1, "before", wire.Applied)
 	meter := c.gateway(inGroup("meter", 1)).register(1)

@@ -122,7 +122,7 @@ func (c *cluster) distant(to string, delay time.Duration) string {
 
 // Each read of group 1 needs two round trips of 300 ms, while group 0 has its records at once.
 func TestAnHTTPSReaderWaitsForAGroupThatIsSlowToAnswer(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
 	want := len(c.report("a", 0, 1))
 	file := filepath.Join(c.Config.EdgeDir(0), "node.toml")
 	text := fileText(file)

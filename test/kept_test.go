@@ -76,7 +76,7 @@ func payloadsToEnd(ctx context.Context, consumer *client.Consumer) (payloads []s
 
 func TestUnreadRecordsOutliveTwentyBudgetsAndEveryDisk(t *testing.T) {
 	const budget = config.MinDiskBudget
-	c := startCalm(t, local.Options{DiskBudget: budget})
+	c := start(t, local.Options{DiskBudget: budget})
 	// The install guide's steps leave a record that no named consumer covers.
 	publish := c.folderArgs("publish", "test/1")
 	hello := exec.CommandContext(c.ctx(), publish[0], publish[1:]...)

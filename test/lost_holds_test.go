@@ -58,7 +58,7 @@ func TestASalvageMakesTheHoldsThatItsDiskLacks(t *testing.T) {
 
 // The folder that salvages knows nothing of the gateway, and the replicas cannot read the one that finishes.
 func TestARestoredClusterHoldsCommandsForGatewaysIssuedSince(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	putBack := c.backUpMachines()
 	far := c.documentedBackup()
 	far.issueValve()
@@ -81,7 +81,7 @@ func TestARestoredClusterHoldsCommandsForGatewaysIssuedSince(t *testing.T) {
 }
 
 func TestAFinishedRestoreStaysFinished(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	c.backUp()()
 	c.command(argv("status --wait --timeout 50s"))
 	c.must(c.EachReplica((*local.Replica).Kill), c.EachReplica((*local.Replica).Start))
@@ -92,7 +92,7 @@ func TestAFinishedRestoreStaysFinished(t *testing.T) {
 }
 
 func TestFinishFreesARestoredClusterThatHasFilledItsLog(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	c.agree()
 	c.goBack(0)
 	c.ready()
@@ -119,7 +119,7 @@ func TestFinishFreesARestoredClusterThatHasFilledItsLog(t *testing.T) {
 
 // The replicas commit the revocation again by themselves, and nothing tells them of the newer certificate.
 func TestARevocationThatOutlastsARestoreLeavesARotatedGatewayItsHold(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	far := c.documentedBackup()
 	far.issueValve()
 	restore := c.backUpAndConfirm()

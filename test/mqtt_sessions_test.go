@@ -343,7 +343,7 @@ func TestWaitingCommandsKeepTheirOrderAcrossMQTTFilters(t *testing.T) {
 // See journal/bugs/mqtt-expiry-late-after-edge-stop.md.
 func TestAnMQTTSessionExpiresAfterItsEdgeWasStopped(t *testing.T) {
 	const sessionExpiry = "\x11"
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 2})
+	c := start(t, local.Options{Replicas: 3, Edges: 2})
 	credential := c.issue("gw", pki.RoleGateway)
 	connect := func(edge int) (answer mqttclient.Packet) {
 		c.eventually("it is connected", func() (err error) {

@@ -21,7 +21,7 @@ func TestAnIdleMQTTConnectionThatIsReplacedAtAnotherEdgeIsClosed(t *testing.T) {
 }
 
 func TestAGatewaysNinthMQTTClientIsRefusedUntilOneIsGone(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3})
+	c := start(t, local.Options{Replicas: 3})
 	credential := c.issue("gw", pki.RoleGateway)
 	var others []mqttPeer
 	for i := range wire.MaxMQTTClients - 1 {

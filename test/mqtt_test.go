@@ -226,7 +226,7 @@ func TestMQTTCarriesMoreThanItsBuffersHold(t *testing.T) {
 }
 
 func TestAnEdgeStartsThoughItsDefaultMQTTPortIsTaken(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	text, err := os.ReadFile(filepath.Join(c.Config.EdgeDir(0), "node.toml"))
 	if c.must(err); strings.Contains(string(text), "mqtt") {
 		t.Errorf("MQTT needs a key that earlier versions' files lack:\n%s", text)

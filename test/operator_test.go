@@ -172,7 +172,7 @@ func TestStatusWithReplicasDownFrozenAndWaitedFor(t *testing.T) {
 }
 
 func TestStatusSaysWhetherADiskIsWhole(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3})
+	c := start(t, local.Options{Replicas: 3})
 	c.gateway("meter").register(1).write(1, "x", wire.Applied)
 	c.agree()
 	emptied := c.Replicas[1]
@@ -224,7 +224,7 @@ func TestInspectAndEndASession(t *testing.T) {
 }
 
 func TestLimitsChangeOnARunningClusterAndSurviveARestart(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Sessions: 1, Lease: time.Hour})
+	c := start(t, local.Options{Replicas: 3, Sessions: 1, Lease: time.Hour})
 	c.gateway("first").register(1)
 	second := c.gateway("second")
 	registration := second.registration(1)
@@ -393,7 +393,7 @@ func TestRenewEveryCertificateUnderLoad(t *testing.T) {
 }
 
 func TestThrottledListsTheBabblerAlone(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.gateway("honest").register(1).write(1, "x", wire.Applied)
 	babbler := c.gateway("babbler").register(wire.MaxWindow)
 	for n := range uint64(wire.MaxWindow) {

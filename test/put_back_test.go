@@ -34,7 +34,7 @@ func (c *cluster) awaitEdgeCommit() {
 }
 
 func TestAStoppedClusterMovesToNewDisksAndLosesNothing(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	meter := c.gateway("meter").register(1)
 	first := meter.write(1, "before", wire.Applied)
 	_, read := c.readUntil(c.consumer(client.ConsumerConfig{}), "before")
@@ -63,7 +63,7 @@ func TestAStoppedClusterMovesToNewDisksAndLosesNothing(t *testing.T) {
 }
 
 func TestOneCopyAmongOriginalsNeedsNoOperator(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.store("first", 1)
 	c.agree()
 	for _, moved := range c.Replicas { // each is an original again once it has rejoined
@@ -73,7 +73,7 @@ func TestOneCopyAmongOriginalsNeedsNoOperator(t *testing.T) {
 }
 
 func TestOldCopiesStopTheClusterAndCannotBeConfirmedAgainstAnEdge(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.store("kept", 1)
 	putBack := c.copyGroup(0)
 	c.store("lost", 3)
@@ -94,7 +94,7 @@ func TestOldCopiesStopTheClusterAndCannotBeConfirmedAgainstAnEdge(t *testing.T) 
 func TestAnEdgeThatSawTheLostHistoryStopsARolledBackCluster(t *testing.T) {
 	for _, remedy := range []string{"confirm", "go back"} {
 		t.Run(remedy, func(t *testing.T) {
-			c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+			c := start(t, local.Options{Replicas: 3, Edges: 1})
 			c.store("kept", 1)
 			putBack := c.backUpMachines()
 			c.store("lost", 3)
@@ -117,7 +117,7 @@ func TestAnEdgeThatSawTheLostHistoryStopsARolledBackCluster(t *testing.T) {
 
 // With no witness, every byte is as after a power cut. The first reader from the lost history exposes it, and stops nothing.
 func TestAReaderExposesARollbackThatNobodyElseSaw(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.store("kept", 1)
 	putBack := c.backUpMachines()
 	_, read := c.readUntil(c.consumer(client.ConsumerConfig{}), c.store("lost", 3)[2])

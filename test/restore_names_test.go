@@ -148,7 +148,7 @@ func TestGroupsThatAreAllRestoredPoolTheirNames(t *testing.T) {
 func TestARestoredClusterGetsTheNamesThatItsReplicasRemember(t *testing.T) {
 	for groups := 1; groups <= 2; groups++ {
 		t.Run(fmt.Sprint(groups), func(t *testing.T) {
-			c := startCalm(t, local.Options{Groups: groups, Replicas: 3, Edges: 1})
+			c := start(t, local.Options{Groups: groups, Replicas: 3, Edges: 1})
 			c.command(argv("status --wait --timeout 50s"))
 			c.makeOldNames()
 			c.expectConsumed("--name unwanted m/")
@@ -182,7 +182,7 @@ func TestARestoredClusterGetsTheNamesThatItsReplicasRemember(t *testing.T) {
 
 // Such a copy may not know any of its entries to be committed.
 func TestANameOutlastsTheRestoreOfACopyOfANewCluster(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	restore := c.backUpGroup(0, func(*local.Replica) {})
 	c.expectConsumed("--name kept m/")
 	c.awaitRecordOfName("kept")
@@ -206,7 +206,7 @@ func (c *cluster) namesKeptAside(putBack func(), last string) (file string) {
 }
 
 func TestALostNameThatIsDeletedAfterTheRestoreStaysDeleted(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	putBack := c.backUpMachines()
 	for _, name := range []string{"absent", "remade", "kept"} {
 		c.expectConsumed("--name " + name + " m/")
@@ -221,7 +221,7 @@ func TestALostNameThatIsDeletedAfterTheRestoreStaysDeleted(t *testing.T) {
 
 // Whole machines were put back, so the name is only in a file that the operator has saved.
 func TestFinishBringsBackTheNamesOfAFile(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	putBack := c.backUpMachines()
 	c.expectConsumed("--name billing m/")
 	file := c.namesKeptAside(putBack, "billing")

@@ -12,13 +12,13 @@ import (
 )
 
 func TestAQoS2MessageThatReusesARestoredIDIsStored(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.must(c.reuseRestoredID(c.backUp))
 }
 
 // Snapshots of whole machines leave the replicas no trace, so the operator must say that they went back.
 func TestAQoS2MessageIsStoredAfterWholeMachinesAreTakenBackInTime(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.must(c.reuseRestoredID(func() func() {
 		putBack := c.backUpMachines()
 		return func() { putBack(); c.goBack(0) }
@@ -49,7 +49,7 @@ func (c *cluster) reuseRestoredID(backUp func() (restore func())) error {
 
 // The same bytes after a power cut are a repeat, whose PUBREC was lost.
 func TestAQoS2MessageThatIsRepeatedAfterAPowerCutIsStoredOnce(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.backUp()() // an earlier restore makes no difference
 	c.ready()
 	credential := c.issue("gw", pki.RoleGateway)
@@ -71,7 +71,7 @@ func TestAQoS2MessageThatIsRepeatedAfterAPowerCutIsStoredOnce(t *testing.T) {
 
 // Only an absent session makes a client subscribe again. It also makes it drop unfinished messages, so a mere publisher keeps its own.
 func TestAnMQTTClientThatMayHaveLostASubscriptionIsToldToSubscribeAgain(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	meter := c.issue("meter", pki.RoleGateway)
 	valve, err := c.Authority.Issue(pki.Identity{Name: "valve", Role: pki.RoleGateway, Follow: []string{"commands/valve/"}})
 	c.must(err)

@@ -13,7 +13,7 @@ import (
 
 // The position was made after the copy, and its reader is still among records that the copy has.
 func TestAConsumerThatIsBehindGoesOnAfterARestore(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	kept := c.store("kept", 3)
 	restore := c.backUp()
 	billing := c.consumer(client.ConsumerConfig{Name: "billing"})
@@ -27,7 +27,7 @@ func TestAConsumerThatIsBehindGoesOnAfterARestore(t *testing.T) {
 
 // The copy has the share's earlier worker. A real successor must still fence the one that has gone on.
 func TestAWorkerThatTookItsShareAfterTheCopyGoesOn(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	config := client.ConsumerConfig{Name: "billing", Share: client.Share{Index: 0, Count: 1}}
 	kept := c.store("kept", 3)
 	c.readUntil(c.consumer(config), kept[0])
@@ -46,7 +46,7 @@ func TestAWorkerThatTookItsShareAfterTheCopyGoesOn(t *testing.T) {
 
 // Clients of 0.1.0 and 0.2.0 answer "gap" by repeating what they have yet to finish, for ever.
 func TestARestoredSessionDoesNotAwaitAFinishedRequest(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	g := c.gateway("meter").register(1)
 	g.write(1, "kept", wire.Applied)
 	restore := c.backUp()
@@ -63,7 +63,7 @@ func TestARestoredSessionDoesNotAwaitAFinishedRequest(t *testing.T) {
 
 // The old worker's only edge is down, so it hears of the restore after its replacement has started.
 func TestAWorkerThatHungThroughARestoreSparesItsReplacement(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 2})
+	c := start(t, local.Options{Replicas: 3, Edges: 2})
 	worker := func(name string, edge int) *client.Consumer {
 		w, err := client.NewConsumer(client.ConsumerConfig{
 			Edges: c.Gateways()[edge : edge+1], Credential: c.clientCredential("reader", pki.RoleConsumer),

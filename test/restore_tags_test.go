@@ -9,7 +9,7 @@ import (
 )
 
 func TestALastTagSaysThatASalvageHasLostOthers(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	write := func(tag uint64) {
 		meter := c.client("meter", 1)
 		_, err := meter.PublishWrite(c.ctx(), client.Write{Topic: "t", Tag: tag})
@@ -25,7 +25,7 @@ func TestALastTagSaysThatASalvageHasLostOthers(t *testing.T) {
 }
 
 func TestTheCursorThatASalvagePrintsSkipsNothing(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.store("kept", 2)
 	putBack := c.copyGroup(0)
 	c.store("lost", 2)

@@ -113,7 +113,7 @@ func failure(ctx context.Context, consumer *client.Consumer) error {
 }
 
 func TestAPositionFromBeforeARestoreIsRefused(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.store("kept", 3)
 	_, early := c.readUntil(c.consumer(client.ConsumerConfig{}), "kept2")
 	restore := c.backUpAndConfirm()
@@ -145,7 +145,7 @@ func TestAPositionFromBeforeARestoreIsRefused(t *testing.T) {
 }
 
 func TestANamedConsumerGoesOnAfterARestore(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	kept := c.store("kept", 3)
 	billing := c.consumer(client.ConsumerConfig{Name: "billing"})
 	_, batch := c.readUntil(billing, kept[2])
@@ -164,7 +164,7 @@ func TestANamedConsumerGoesOnAfterARestore(t *testing.T) {
 }
 
 func TestWritesFromBeforeARestoreEndAsUnknown(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	meter := c.client("meter", 1)
 	publish := func() error {
 		_, err := meter.Publish(c.ctx(), "t", nil)
@@ -191,7 +191,7 @@ func TestWritesFromBeforeARestoreEndAsUnknown(t *testing.T) {
 }
 
 func TestAPowerCutRefusesNoPositionAndWarnsOfNothing(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	want := c.store("before", 3)
 	billing := c.consumer(client.ConsumerConfig{Name: "billing", Prefix: "t"})
 	_, batch := c.readUntil(billing, want[2])
@@ -238,7 +238,7 @@ func TestANamedConsumerAndRevocationsOutliveASalvage(t *testing.T) {
 }
 
 func TestRevocationsThatARestoreLostAreCommittedAgain(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	stolen, thief := c.issueByCommand("thief --role gateway --all-topics")
 	restores := []func(){c.backUpAndConfirm(), c.backUpAndConfirm()}
 	c.command(argv("credential revoke thief"))
@@ -259,7 +259,7 @@ func TestRevocationsThatARestoreLostAreCommittedAgain(t *testing.T) {
 }
 
 func TestAReplacedMachineIsShutOutAgainAfterARestore(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	_, backups := c.roles()
 	r := backups[0]
 	predecessor, restore := c.keepCopy(c.Config.CredentialPath(r.Name)), c.backUpAndConfirm()

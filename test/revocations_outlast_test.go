@@ -55,7 +55,7 @@ func (c *cluster) appendToFolder(file, line string) {
 }
 
 func TestARevokedAdminIsRefusedBeforeTheClusterHasStarted(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 5, Edges: 1})
+	c := start(t, local.Options{Replicas: 5, Edges: 1})
 	stolen, _ := c.issueByCommand("ann --role admin")
 	thief := admin.NewClient(c.Config, stolen)
 	defer thief.Close()
@@ -75,7 +75,7 @@ func TestARevokedAdminIsRefusedBeforeTheClusterHasStarted(t *testing.T) {
 
 // This is also a replica's first start after an upgrade.
 func TestAReplicaWithoutABlocklistTakesItFromItsLog(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	stolen := c.issue("ann", pki.RoleAdmin)
 	c.revokeUnrecorded(stolen)
 	c.store("later", 2)
@@ -116,7 +116,7 @@ func TestAReplacedMachineHasNoVoteInAColdStart(t *testing.T) {
 }
 
 func TestBlocklistsOutlastARestoreOfEveryDataFolder(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	stolen := c.issue("thief", pki.RoleGateway)
 	restore := c.backUpAndConfirm()
 	c.revokeUnrecorded(stolen)
@@ -129,7 +129,7 @@ func TestBlocklistsOutlastARestoreOfEveryDataFolder(t *testing.T) {
 }
 
 func TestAnEdgeLearnsRevocationsThatANewerSnapshotHas(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.revokeUnrecorded(c.issue("thief", pki.RoleGateway))
 	before := c.agree().Commit
 	c.must(c.EachReplica((*local.Replica).Kill), c.EachReplica((*local.Replica).Start))
@@ -144,7 +144,7 @@ func TestAnEdgeLearnsRevocationsThatANewerSnapshotHas(t *testing.T) {
 }
 
 func TestAPendingRevocationIsShownAsSuchAndThenCommitted(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	stolen, _ := c.issueByCommand("thief --role gateway --all-topics")
 	c.must(c.EachReplica((*local.Replica).Kill))
 	c.commandFails(argv("credential revoke thief --timeout 200ms"), "pending")
@@ -189,7 +189,7 @@ func TestARevocationFromAFastClockHidesNoOther(t *testing.T) {
 }
 
 func TestAnAbandonedReplacementShutsNobodyOut(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	_, backups := c.roles()
 	r := backups[0]
 	c.must(c.Config.RecordRevocations(config.RevocationAsked, []config.Revocation{{Name: r.Name, IssuedBefore: uint64(time.Now().UnixNano())}}))
@@ -266,7 +266,7 @@ func TestAPendingReplacementWaitsForTheNewMachine(t *testing.T) {
 }
 
 func TestReplacingAReplicaEndsTheTicketKeysThatItHad(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3})
+	c := start(t, local.Options{Replicas: 3})
 	s := c.sealer(c.issue("meter", pki.RoleGateway))
 	s.awaitReply(0, seal.Answered, wire.TypePong)
 	_, backups := c.roles()

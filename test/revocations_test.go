@@ -34,7 +34,7 @@ func (c *cluster) revocationsSent(r *local.Replica, frame []byte, want wire.Type
 
 func TestALinkIsSentOnlyTheRevocationsThatItLacks(t *testing.T) {
 	const fleet = 10 * admin.MaxRevoke
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	stolen := c.issue(fmt.Sprint("gw-", fleet-1), pki.RoleGateway)
 	var commits []uint64
 	for first := 0; first < fleet; first += admin.MaxRevoke {

@@ -28,7 +28,7 @@ func (c *cluster) awaitValveRevoked() {
 func TestAFolderFromBeforeARotationLeavesTheGatewayItsHold(t *testing.T) {
 	for _, variant := range []string{"the copy has the hold", "the copy is older than the gateway", "the folder has revoked the old certificate"} {
 		t.Run(variant, func(t *testing.T) {
-			c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+			c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 			far, restore := c.documentedBackup(), c.backUpAndConfirm()
 			far.issueValve()
 			old, revoker := far.documentedBackup(), far
@@ -49,7 +49,7 @@ func TestAFolderFromBeforeARotationLeavesTheGatewayItsHold(t *testing.T) {
 }
 
 func TestARevokedGatewaysHoldEndsAfterARestore(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
 	far := c.documentedBackup()
 	far.issueValve()
 	restore := c.backUpAndConfirm()

@@ -38,7 +38,7 @@ func TestASalvageGoesOnPastADamagedLineOfTheRegister(t *testing.T) {
 }
 
 func TestASalvageOfTheFirstGroupDoesNotWarnOfHoldsThatItHasMade(t *testing.T) {
-	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	far, survivor := c.documentedBackup(), c.Group(0)[c.primaryOf(0).Index]
 	far.issueValve()
 	c.must(local.Each(c.Group(0), (*local.Replica).Kill))

@@ -12,7 +12,7 @@ import (
 )
 
 func TestASalvageLeavesLostAndFoundAlone(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.store("first", 1)
 	c.agree()
 	c.must(c.EachReplica((*local.Replica).Kill))

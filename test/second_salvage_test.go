@@ -15,7 +15,7 @@ import (
 )
 
 func TestTheResumePointAfterASecondSalvageSkipsNothing(t *testing.T) {
-	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	group, name := c.Group(1), inGroup("meter", 1)
 	write := func(payload string) {
 		gateway := c.client(name, 1)

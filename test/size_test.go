@@ -36,7 +36,7 @@ func TestPeersInAFileChangeNoQuorum(t *testing.T) {
 
 // An edge that lists three replicas of five would be lost whenever one of the others led.
 func TestEdgeAndOperatorWithAShortListAreRefused(t *testing.T) {
-	c := startCalm(t, local.Options{})
+	c := start(t, local.Options{})
 	edge, err := config.LoadEdge(c.Edges[0].Dir)
 	c.must(err, c.Edges[0].Stop())
 	edge.Replicas = edge.Replicas[:3]

@@ -64,7 +64,7 @@ func TestSinceMovesNoPositionOverUnreadRecords(t *testing.T) {
 }
 
 func TestAStoppingEdgeSendsWaitingReadsElsewhere(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	const readers = 20
 	transport := &http.Transport{TLSClientConfig: c.issue("web", pki.RoleConsumer).ClientTLS(pki.RoleEdge)}
 	codes := make(chan int, readers)
@@ -104,7 +104,7 @@ func TestAStoppingEdgeSendsWaitingReadsElsewhere(t *testing.T) {
 }
 
 func TestARestoreGivesAFollowerNoRecordsThatItsSinceHadDiscarded(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.store("old", 1)
 	time.Sleep(50 * time.Millisecond) // so that the records' times differ
 	kept := c.publish(c.client("first", 1), "t", "kept")

@@ -131,7 +131,7 @@ func TestUpRefusesBadFlagsAndMakesNothing(t *testing.T) {
 }
 
 func TestNodesRefuseBadSurroundingsAndHarmNobody(t *testing.T) {
-	c := startCalm(t, local.Options{})
+	c := start(t, local.Options{})
 	g := c.gateway("meter").register(1)
 	g.write(1, "before", wire.Applied)
 	_, backups := c.roles()

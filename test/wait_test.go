@@ -17,7 +17,7 @@ import (
 )
 
 func TestWaitFailsWithEdgesDown(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3})
+	c := start(t, local.Options{Replicas: 3})
 	c.must(c.Edges[0].Kill(), c.Edges[1].Kill())
 	c.waitFails("200ms", "edge-0, edge-1", "no edge is ready")
 	c.must(c.Edges[0].Start())
