@@ -390,6 +390,21 @@ func TestAnUploadLeavesADeadEdge(t *testing.T) {
 	}
 }
 
+func TestALargeWindowLeavesAnEdgeThatAnswersOnlyPings(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	w.edges = make([]fakeEdge, 3)
+	d := w.connected("gw")
+	d.dropSubmits = true
+	d.write(strings.Repeat("x", 20_000))
+	if w.run(90 * time.Second); d.dials == 1 {
+		t.Fatal("it has tried no other edge")
+	}
+	d.dropSubmits = false
+	if w.run(time.Minute); len(w.cluster.Records()) != 1 {
+		t.Errorf("%d records are stored", len(w.cluster.Records()))
+	}
+}
+
 // As in the scenario worst-links, the gateways are new, so their first handshakes count.
 func TestNewGatewaysOnAwfulLinks(t *testing.T) {
 	const trip = 6 * time.Second
