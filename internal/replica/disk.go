@@ -50,6 +50,7 @@ func (n *Node) watchDisk() {
 func (n *Node) checkDisk(c budget.Check) {
 	var free int64
 	var err error
+	c.Budget -= min(n.reads.Stats().IndexBytes, c.Budget/2) // the store does not count the index's files
 	n.host.Spawn(func() {
 		// A disk that fails here fails the next append.
 		_ = n.disk.MakeRoom(c.Budget, c.WantFree)

@@ -81,7 +81,7 @@ func (g *Gauge) Read(r Reading) {
 
 // A Check is work for the store, which ends with a look at the file system.
 type Check struct {
-	// Files that only save time go, so far as they would pass Budget or leave less than WantFree.
+	// Files that only save time go, so far as they would pass nine tenths of Budget or leave less than WantFree.
 	// That is well before they could make the disk full.
 	Budget, WantFree int64
 	// The reserve is to be so many pieces of a size.
@@ -96,7 +96,7 @@ func (g *Gauge) BeginCheck(now time.Duration) (c Check, due bool) {
 	}
 	g.checking, g.checkDue, g.usedAsked = true, now+checkEvery, g.Used
 	reserve := Reserve(g.Budget)
-	c = Check{Budget: g.Budget - g.Budget/10, WantFree: 2*reserve + g.Space(0).Capacity/9, PieceSize: max(1, reserve/pieces)}
+	c = Check{Budget: g.Budget, WantFree: 2*reserve + g.Space(0).Capacity/9, PieceSize: max(1, reserve/pieces)}
 	c.Pieces = int(min(max(min(g.Used, g.Budget-g.Used)/c.PieceSize, leastPieces), pieces))
 	return c, true
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"math"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -11,13 +12,56 @@ import (
 // allocateAhead is how much more than it needs the log allocates at once, unless segments are small.
 const allocateAhead = 4 << 20
 
+// keptPieces of the reserve stay even if they pass the budget, since a remedy needs them.
+const keptPieces = 2
+
 // HoldReserve makes the reserve so many pieces of a size, or as many as the file system
-// has space for. It may be called from any one goroutine.
+// and the budget of the last MakeRoom have space for. It may be called from any one goroutine.
 func (s *Store) HoldReserve(pieces int, size int64) error {
 	if err := s.failure(); err != nil {
 		return err
 	}
-	return s.reserve.hold(pieces, size)
+	return s.reserve.hold(min(pieces, s.piecesThatFit(size, 0)), size)
+}
+
+// piecesThatFit returns how many pieces of a size the budget has room for, once the log has allocated so many more bytes.
+func (s *Store) piecesThatFit(size, more int64) int {
+	usage, block := s.Usage(), int64(s.fs.BlockSize())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.budget == 0 {
+		return math.MaxInt
+	}
+	// Checkpoints are allocated an eighth larger, and the room of one piece is left for the small files.
+	room := s.budget - usage.Used() - usage.Spare - usage.Checkpoints/8 - size - more
+	for _, seg := range s.segments {
+		room -= max(0, seg.allocated-seg.size)
+	}
+	return int(max(keptPieces, room/((size+block-1)/block*block)))
+}
+
+// shrinkReserve deletes the pieces that would pass the budget beside so many more bytes of log. It
+// deletes none if the file system lacks those bytes: the log then goes on in the pieces themselves.
+func (s *Store) shrinkReserve(more int64) error {
+	count, size := s.reserve.count()
+	if count <= keptPieces {
+		return nil
+	}
+	surplus := count - s.piecesThatFit(size, more)
+	if surplus <= 0 {
+		return nil
+	}
+	if free, err := s.fs.Free(); err != nil || free < more {
+		return err
+	}
+	for range surplus {
+		if p, ok := s.reserve.take(); ok {
+			if err := s.reserve.remove(p); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Reserve returns, without waiting, the size of the reserve's pieces that are left.
@@ -78,6 +122,9 @@ func (s *Store) allocate(size int64) error {
 		return nil
 	}
 	want = max(want, min(need+min(allocateAhead, s.opts.SegmentSize/8), s.opts.SegmentSize))
+	if err := s.shrinkReserve(want - max(w.size, w.allocated)); err != nil {
+		return err
+	}
 	err := w.file.Allocate(want)
 	if vfs.IsNoSpace(err) && want > need {
 		want = max(need, w.allocated)

@@ -60,6 +60,16 @@ func (r *reserve) held() (bytes int64) {
 	return bytes
 }
 
+// count returns how many pieces there are, and the size of one.
+func (r *reserve) count() (pieces int, size int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.pieces) == 0 {
+		return 0, 0
+	}
+	return len(r.pieces), max(1, r.pieces[0].size)
+}
+
 // take removes a piece from the reserve, and leaves its file to the caller.
 func (r *reserve) take() (p piece, ok bool) { return r.takeIf(func(piece) bool { return true }) }
 

@@ -136,7 +136,7 @@ func TestTheReserveIsFoundAgainAndFollowsWhatIsAsked(t *testing.T) {
 	r.mem.LeaveFree(0)
 	r.mem.Kill()
 	r.open()
-	check(t, r.MakeRoom(1, 1<<20))
+	check(t, r.MakeRoom(1<<30, 1<<20))
 	check(t, r.HoldReserve(testPieces, testPiece))
 	expect("after a restart on a full file system", 3, testPiece)
 
@@ -167,5 +167,28 @@ func TestTheReserveTakesSpaceOnTheRealFileSystem(t *testing.T) {
 	}
 	if r.Reserve() != 2*piece {
 		t.Errorf("the reserve is %d bytes", r.Reserve())
+	}
+}
+
+func TestTheReserveGivesWayToTheLogWithinTheBudget(t *testing.T) {
+	const budget, space = 80 * testPiece, 1 << 20
+	fs := vfs.NewMem(1)
+	r := newRig(t, fs, 1, Options{SegmentSize: 4 * testPiece, CacheSize: -1})
+	fs.LeaveFree(space)
+	check(t, r.MakeRoom(budget, 0))
+	check(t, r.HoldReserve(testPieces, testPiece))
+	for round := 0; r.Used()+r.Usage().Spare < budget-4*testPiece; round++ {
+		if r.add(1); round%40 == 0 { // the log grows faster than its disk is checked
+			check(t, r.HoldReserve(testPieces, testPiece))
+		}
+		if taken := space - must(fs.Free()); taken > budget {
+			t.Fatalf("with %d bytes of log and %d of reserve, the folder takes %d", r.Used(), r.Reserve(), taken)
+		}
+	}
+	for r.Used() < 2*budget {
+		r.add(1)
+	}
+	if check(t, r.HoldReserve(testPieces, testPiece)); r.Reserve() != 2*testPiece {
+		t.Errorf("beyond the budget, remedies have a reserve of %d bytes", r.Reserve())
 	}
 }

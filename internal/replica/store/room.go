@@ -10,9 +10,13 @@ import (
 const leanShare = 3
 
 // MakeRoom gives up the files that only save time, so far as they would take the
-// folder over its budget or leave Free below so many bytes.
+// folder into the last tenth of its budget or leave Free below so many bytes.
 // It may be called from any one goroutine.
 func (s *Store) MakeRoom(budget, wantFree int64) error {
+	s.mu.Lock()
+	s.budget = budget
+	s.mu.Unlock()
+	budget -= budget / 10
 	for {
 		free, err := s.Free()
 		if err != nil {

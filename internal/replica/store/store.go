@@ -94,6 +94,7 @@ type Store struct {
 
 	mu          sync.Mutex // never held during I/O
 	err         error
+	budget      int64 // of the last MakeRoom, or 0
 	head        vsr.Header
 	index       index
 	cache       cache

@@ -1,0 +1,13 @@
+# The allocated reserve took a replica's folder past its budget
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With writes alone, `data/` stayed at 32,964 KiB under a budget of 32,768, after a peak of 34,212.
+
+**Cause.** The reserve was cut to the rest of the budget only every 100 ms, and that rest left out the unused ends of the log's files.
+
+**Fix.** The store counts those ends, and deletes pieces before the log allocates their room.
+
+**Test.** `TestTheReserveGivesWayToTheLogWithinTheBudget` in `internal/replica/store`.
+
+**Cost.** Two pieces stay whatever the budget says, since a remedy needs them. In four runs under the least budget the peaks were 32,648 to 32,780 KiB, so one was still 12 KiB over. Its cause was not traced.
