@@ -48,6 +48,8 @@ Two runs say nothing about the rate of failures.
 | Those, and the time for which a primary must be slow or unfit | Chosen. About 120 process tests use it, through `startCalm`. Those that stop a node or restore a disk are fault tests, and keep the default. `local.Options` refuses it together with injected faults or a pause. |
 
 The first run's failure was a `status` that met a handover and said `NO PRIMARY`. A user's check would have failed too, so `status` now gives a change of view 2 s to end.
+A third run, with the long timeout, failed once in 561. A first `start --without` had reached only one of two replicas. The second try completed the leave, and then reported as a refusal
+that the cluster had a primary. That too was the product's fault, and is fixed.
 
 ## Wrong guesses
 
@@ -62,5 +64,5 @@ The first run's failure was a `status` that met a handover and said `NO PRIMARY`
 
 A stall of 2 s or more still fails some tests: an operator's question to a node times out, and leases of 3 s run out.
 
-Two tests need commits to take under about 240 ms, and failed in the second run above, where they took longer. `TestThrottledListsTheBabblerAlone` cannot
+By their arithmetic, two tests need commits to take under about 240 ms. Both failed in the second run above, at its highest load; the commits were not timed. `TestThrottledListsTheBabblerAlone` cannot
 then repeat fast enough to be babbling. In `TestHandoverUnderLoad`, as in any test under load, a gateway with a window of one must store its queue of 256 writes in 60 s.

@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // scripted is a replica that says what the test tells it to.
@@ -29,6 +30,7 @@ type scripted struct {
 	onCommit func() error
 	changes  []Change
 	giveWay  func(to int)
+	leave    error // its answer to a leave to start
 }
 
 func (s *scripted) edit(change func(*scripted)) {
@@ -72,6 +74,11 @@ func (s *scripted) Handover(_ context.Context, to int) error {
 	s.edit(func(s *scripted) { hook = s.giveWay })
 	hook(to)
 	return nil
+}
+
+func (s *scripted) StartWithout(context.Context, []uint64) (err error) {
+	s.edit(func(s *scripted) { err = s.leave })
+	return err
 }
 
 type fixture struct {
@@ -349,6 +356,26 @@ func TestAHandoverIsNotTakenForAClusterWithoutAPrimary(t *testing.T) {
 	defer time.AfterFunc(200*time.Millisecond, func() { f.enter(6, 0, 1, 2, 3, 4) }).Stop()
 	if o := f.client.Settled(t.Context()); o.Primary == nil || *o.Primary != 1 || len(o.with(Unreachable)) > 0 {
 		t.Fatalf("got %+v", o)
+	}
+}
+
+// Replicas that took their leave in an earlier try start as soon as the last one has it.
+func TestAStartThatOvertakesItsLeaveIsNoFailure(t *testing.T) {
+	f := serve(t)
+	overview := f.client.Status(t.Context())
+	for _, c := range []struct {
+		first, second error
+		fails         bool
+	}{
+		{nil, vsr.ErrHasPrimary, false},
+		{vsr.ErrHasPrimary, vsr.ErrHasPrimary, true},
+		{nil, errors.New("replica 1 does not hear replica 0"), true},
+	} {
+		f.replicas[0].edit(func(s *scripted) { s.leave = c.first })
+		f.replicas[1].edit(func(s *scripted) { s.leave = c.second })
+		if err := f.client.StartWithout(t.Context(), overview, []int{4}); (err != nil) != c.fails {
+			t.Errorf("after the answers %v and %v: %v", c.first, c.second, err)
+		}
 	}
 }
 

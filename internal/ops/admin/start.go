@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 const pathStart = "/v1/start"
@@ -96,11 +99,17 @@ func (c *Client) StartWithout(ctx context.Context, o Overview, absent []int) err
 		request.Runs[r.Index] = r.Run
 	}
 	var errs []error
+	accepted := false
 	for i := range o.Replicas {
 		if slices.Contains(absent, i) {
 			continue
 		}
-		if _, err := ask[struct{}](ctx, c.replicas, i, c.Timeout, pathStart, request); err != nil {
+		switch _, err := ask[struct{}](ctx, c.replicas, i, c.Timeout, pathStart, request); {
+		case err == nil:
+			accepted = true
+		case accepted && strings.Contains(err.Error(), vsr.ErrHasPrimary.Error()):
+			// This one had its leave from an earlier try, so the start did not wait for it to be asked again.
+		default:
 			errs = append(errs, fmt.Errorf("replica %d refused: %w", i, err))
 		}
 	}

@@ -12,6 +12,9 @@ import (
 // Runs names one run of each replica by its boot id, or none by 0.
 type Runs [MaxReplicas]uint64
 
+// ErrHasPrimary refuses a leave that is not needed. Operators' commands know it by its text.
+var ErrHasPrimary = errors.New("the cluster has a primary")
+
 // StartWithout lets a cold start go ahead among these runs, without the replicas of which
 // none is named. Every named run must be told so. The leave ends when any of them does.
 func (r *Replica) StartWithout(runs Runs) error {
@@ -19,7 +22,7 @@ func (r *Replica) StartWithout(runs Runs) error {
 		return r.err
 	}
 	if r.hasPrimary() {
-		return errors.New("the cluster has a primary")
+		return ErrHasPrimary
 	}
 	newest, lacking := r.log.head().Stamp(), 0
 	for i := range r.cfg.Replicas {
