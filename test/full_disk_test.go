@@ -51,19 +51,18 @@ func (c *cluster) priorityClient() *client.Client {
 // fillDisk writes until not even a priority credential may. No writer is a holder, since each writes little.
 func (c *cluster) fillDisk() {
 	payload := make([]byte, 64<<10)
-	primary, _ := c.roles()
 	writes := func(gateway *client.Client, payload []byte) bool {
 		ctx, cancel := context.WithTimeout(c.ctx(), time.Second)
 		defer cancel()
 		_, err := gateway.Publish(ctx, "meters/bulk", payload)
 		return err == nil
 	}
-	for i := 0; c.status(primary).Log.Refused != admin.RefusedOrdinary; i++ {
+	for i := 0; c.primaryOf(0).Log.Refused != admin.RefusedOrdinary; i++ {
 		gateway := c.client(fmt.Sprint("bulk-", i), 1)
 		writes(gateway, payload)
 		gateway.Kill()
 	}
-	for control := c.priorityClient(); c.status(primary).Log.Refused != admin.RefusedAll; {
+	for control := c.priorityClient(); c.primaryOf(0).Log.Refused != admin.RefusedAll; {
 		writes(control, payload[:16<<10])
 	}
 }

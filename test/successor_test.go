@@ -27,7 +27,7 @@ func (c *cluster) standby(flags ...string) *cluster {
 	c.command(argv("status --wait --timeout 50s"))
 	data, out := filepath.Join(c.t.TempDir(), "data"), filepath.Join(c.t.TempDir(), "standby")
 	c.must(c.Replicas[2].Stop(), os.CopyFS(data, os.DirFS(c.Replicas[2].Data)), c.Replicas[2].Start())
-	far, spare := c.copyFolder("cluster.toml", "authority/*", "*/node.toml"), localtest.Start(c.t, local.Options{Replicas: 3, Edges: 1})
+	far, spare := c.copyFolder("cluster.toml", "authority/*", "*/node.toml"), localtest.Start(c.t, local.Options{Replicas: 3, Edges: 1, Dir: c.t.TempDir()}) // with Dir its ports stay set aside
 	moved, err := config.LoadCluster(far.Dir)
 	moved.Replicas, moved.Edges = spare.Config.Replicas, spare.Config.Edges
 	c.must(err, moved.Save(), spare.Close())
