@@ -218,7 +218,9 @@ func (c *cluster) auditTrail(g *World) {
 	for _, m := range g.machines {
 		var trail []byte
 		read := false
-		m.node.Query(func(state *broker.Broker) {
+		var asked *process
+		query := func(state *broker.Broker) {
+			trail = nil
 			q := logread.Query{Fetch: wire.Fetch{Prefix: []byte(wire.AuditPrefix)}}
 			for reader := state.NewReader(nil); q.After == 0 || q.After < q.Answer.Head; q.GoOn() {
 				if err := reader.Serve(&q); err != nil || q.Answer.Result != wire.OK {
@@ -226,10 +228,14 @@ func (c *cluster) auditTrail(g *World) {
 				}
 				trail = append(trail, q.Answer.Data...)
 			}
-		}, func() { read = true })
+		}
 		g.await(healLimit, func() string {
 			if read {
 				return ""
+			}
+			if asked != m.process && m.lacking() == "" { // a fault that was planned long ago may yet restart it
+				asked = m.process
+				m.node.Query(query, func() { read = true })
 			}
 			return fmt.Sprintf("replica %d answers no query", m.index)
 		})
