@@ -41,6 +41,7 @@ type follower struct {
 	proc      *process
 	core      *consumer.Core
 	conns     [consumer.Connections]*connection
+	dialled   [consumer.Connections]*edgeHost
 	wake      time.Duration
 	started   time.Duration
 	asked     map[uint64]time.Duration // when each fetch was sent
@@ -246,7 +247,7 @@ func (f *follower) perform(track int, effects *consumer.Effects) {
 		if watched {
 			f.agreed.dialled = w.oracle.settledOp()
 		}
-		f.conns[track] = w.connect(f.proc, f.identity, func(frame wire.Frame) {
+		f.conns[track] = w.connectTo(f.nextEdge(track), f.proc, f.identity, func(frame wire.Frame) {
 			if watched {
 				f.heard(frame)
 			}
@@ -279,6 +280,17 @@ func (f *follower) perform(track int, effects *consumer.Effects) {
 			}
 		}
 	}
+}
+
+// nextEdge draws an edge. The real client takes them in turn, and so never tries one that is cut off twice running.
+func (f *follower) nextEdge(track int) *edgeHost {
+	edges := f.w.edges
+	i := f.w.rand.IntN(len(edges))
+	if edges[i] == f.w.enduring.cutEdge && edges[i] == f.dialled[track] {
+		i = (i + 1) % len(edges)
+	}
+	f.dialled[track] = edges[i]
+	return edges[i]
 }
 
 // take checks a batch against the history.
