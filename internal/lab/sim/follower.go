@@ -286,7 +286,7 @@ func (f *follower) perform(track int, effects *consumer.Effects) {
 func (f *follower) nextEdge(track int) *edgeHost {
 	edges := f.w.edges
 	i := f.w.rand.IntN(len(edges))
-	if edges[i] == f.w.enduring.cutEdge && edges[i] == f.dialled[track] {
+	if again := edges[i] == f.dialled[track]; again && edges[i] == f.w.enduring.cutEdge {
 		i = (i + 1) % len(edges)
 	}
 	f.dialled[track] = edges[i]
