@@ -184,6 +184,10 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"the format is raised before every replica understands it", "internal/replica/format.go",
+		"len(replicas)+edgeLinks > 0 || n.awaitsOthers()", "len(replicas)+edgeLinks > 1 || n.awaitsOthers()",
+	},
+	{
+		"a group with an old replica says that it is ready for the new format", "internal/replica/format.go",
 		"len(replicas)+edgeLinks > 0 {", "len(replicas)+edgeLinks > 1 {",
 	},
 	{
@@ -490,8 +494,8 @@ var bugs = append(clockBugs, []bug{
 		"max(m.AtLeast, least)", "max(m.AtLeast, 0*least)",
 	},
 	{
-		"discard: a consumer of a wider prefix passes over its records", "internal/replica/broker/discards.go",
-		"b.format < wire.Format4", "true",
+		"discard: a consumer of a wider prefix passes over its records", lossesFile,
+		"f.overlaps(s.prefix) &&", "hasPrefix([]byte(s.prefix), f.prefix) &&",
 	},
 	{
 		"discard: it takes records that the operator had not seen", "internal/replica/broker/discards.go",
