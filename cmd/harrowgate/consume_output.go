@@ -33,9 +33,9 @@ func isTerminal(out io.Writer) bool {
 	}) == nil
 }
 
-// fileType returns the type of out, which is 0 for a regular file.
-func fileType(out io.Writer) fs.FileMode {
-	if file, ok := out.(*os.File); ok {
+// fileType returns the type of an input or an output, which is 0 for a regular file.
+func fileType(out any) fs.FileMode {
+	if file, ok := out.(fs.File); ok {
 		if info, err := file.Stat(); err == nil {
 			return info.Mode().Type()
 		}
@@ -47,7 +47,7 @@ func fileType(out io.Writer) fs.FileMode {
 func isDevice(out io.Writer) bool { return fileType(out)&fs.ModeCharDevice != 0 }
 
 // isPipe reports whether out leads to another program, through a pipe or a socket.
-func isPipe(out io.Writer) bool { return fileType(out)&(fs.ModeNamedPipe|fs.ModeSocket) != 0 }
+func isPipe(out any) bool { return fileType(out)&(fs.ModeNamedPipe|fs.ModeSocket) != 0 }
 
 // awaitReader waits until the reader of out has taken all that was written, so that a line of this size
 // need not wait. It also returns once the line is stale, or the reader is gone. No call waits for a

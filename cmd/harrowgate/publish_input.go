@@ -2,8 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
-	"os"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -18,6 +18,8 @@ const (
 	leastChunk = 16
 	// timedReadSize keeps the lines of a file from waiting long between their read and the queue.
 	timedReadSize = 4 << 10
+	// signalPoll is how often the wait for a silent pipe looks whether it is to end.
+	signalPoll = 50 * time.Millisecond
 )
 
 // A source is publish's input.
@@ -27,14 +29,7 @@ type source interface {
 	arrived() time.Time
 }
 
-func isRegularFile(input io.Reader) bool {
-	file, isFile := input.(*os.File)
-	if !isFile {
-		return false
-	}
-	info, err := file.Stat()
-	return err == nil && info.Mode().IsRegular()
-}
+func isRegularFile(input io.Reader) bool { return fileType(input) == 0 }
 
 // A fileSource is a regular file. Its lines were all there while the clients
 // connected, so that time counts for each.
@@ -58,6 +53,7 @@ func (f *fileSource) arrived() time.Time { return f.readAt.Add(-f.connecting) }
 // arrived is known even while the lines wait, and so that the wait for more can be interrupted.
 type stream struct {
 	ctx    context.Context
+	pipe   bool // fill reads only what has arrived, so it can always end the stream itself
 	chunks chan chunk
 	ahead  atomic.Int64  // the weight of those
 	taken  chan struct{} // signalled when that falls
@@ -73,9 +69,9 @@ type chunk struct {
 func (c *chunk) weight() int64 { return int64(max(len(c.data), leastChunk)) }
 
 // newStream begins to read at once. When ctx ends, the stream gives what it has read, and then fails
-// with the cause. It leaves a goroutine behind if the input stays silent, since a read cannot be interrupted.
+// with the cause. It leaves a goroutine behind if a terminal stays silent, since a read cannot be interrupted.
 func newStream(ctx context.Context, input io.Reader) *stream {
-	s := &stream{ctx: ctx, chunks: make(chan chunk, aheadBytes/leastChunk+1), taken: make(chan struct{}, 1)}
+	s := &stream{ctx: ctx, pipe: isPipe(input), chunks: make(chan chunk, aheadBytes/leastChunk+2), taken: make(chan struct{}, 1)}
 	go s.fill(input)
 	return s
 }
@@ -83,7 +79,8 @@ func newStream(ctx context.Context, input io.Reader) *stream {
 func (s *stream) fill(input io.Reader) {
 	buf := make([]byte, readSize) // so that each read empties a pipe
 	var stalled time.Duration
-	for {
+	defer func() { s.chunks <- chunk{err: context.Cause(s.ctx)} }() // never taken if the input has ended
+	for s.awaitInput(input) {
 		n, err := input.Read(buf)
 		// What came while nothing was read may have waited for all of that time.
 		c := chunk{slices.Clone(buf[:n]), err, time.Now().Add(-stalled)}
@@ -93,22 +90,33 @@ func (s *stream) fill(input io.Reader) {
 		if err != nil || !s.awaitRoom() {
 			return
 		}
-		if stalled = time.Since(began); isDrained(input) {
+		if stalled = time.Since(began); isDrained(input, 0) {
 			stalled = 0
 		}
 	}
 }
 
-// isDrained reports that a read would have to wait, so that what it gives has not arrived yet.
-func isDrained(input io.Reader) (drained bool) {
+// awaitInput reports whether to read. What is taken out of a pipe is owed an outcome,
+// so no read of one may be under way when the stream ends.
+func (s *stream) awaitInput(input io.Reader) bool {
+	for s.pipe && isDrained(input, signalPoll) {
+		if s.ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// isDrained reports that a read would have to wait, so that what it gives has not arrived yet. It waits up to patience for that to change.
+func isDrained(input io.Reader, patience time.Duration) (drained bool) {
 	file, isFile := input.(syscall.Conn)
 	if !isFile {
 		return false
 	}
 	if raw, err := file.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
-			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-			drained = err == nil && ready == 0
+			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, int(patience.Milliseconds()))
+			drained = err == nil && ready == 0 || patience > 0 && errors.Is(err, unix.EINTR)
 		})
 	}
 	return drained
@@ -128,7 +136,7 @@ func (s *stream) take() (c chunk) {
 	select {
 	case c = <-s.chunks:
 	case <-s.ctx.Done():
-		if len(s.chunks) == 0 {
+		if len(s.chunks) == 0 && !s.pipe {
 			return chunk{err: context.Cause(s.ctx)}
 		}
 		c = <-s.chunks

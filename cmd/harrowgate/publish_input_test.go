@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -85,4 +86,31 @@ func TestALineThatComesAfterAStallIsNotBackdated(t *testing.T) {
 			t.Errorf("the last of %d lines is timed at %v", lines.number-1, at)
 		}
 	})
+}
+
+// A slowPipe lets something happen between a read and its return.
+type slowPipe struct {
+	*os.File
+	afterRead func()
+}
+
+func (p slowPipe) Read(b []byte) (int, error) {
+	defer p.afterRead()
+	return p.File.Read(b)
+}
+
+func TestWhatWasTakenFromAPipeAsASignalCameIsStillGiven(t *testing.T) {
+	in, out, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = in.Close(), out.Close() }()
+	ctx, interrupt := context.WithCancel(t.Context())
+	s := newStream(ctx, slowPipe{in, func() { interrupt(); time.Sleep(50 * time.Millisecond) }})
+	if _, err := out.WriteString("line\n"); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := io.ReadAll(s); string(got) != "line\n" || !errors.Is(err, context.Canceled) {
+		t.Errorf("the stream gave %q, and ended with %v", got, err)
+	}
 }
