@@ -254,3 +254,5 @@ Each fix began a new sweep, so no one commit has had a million seeds.
 In 150136515 a gateway stored a write at 0.654 s, due at 0.724 s. Most wall clocks had been set back by 2 s at 0.3 s, in format 2. The write ran at 4.27 s with a deadline of 3.16 s, just after the switch to format 3.
 The gateway had restarted at about 3.1 s, and its timetable gave a write that was already overdue the start of the new run as its deadline. It now marks such a write as expired (`7c5f674`).
 By reading, a new write whose deadline is from before its client started is still given that start. That was not reproduced, and is not mended.
+
+The 345,000 seeds at `b23b453` had 57,878,969 acknowledged writes, 1,804,473 views, 1,076,892 cold starts, 572,093 times two bad disks at once, 336,375 checkpoints transferred and 466,801 shares taken over.
