@@ -4,19 +4,27 @@ import base64
 import functools
 import json
 import os
+import re
 import selectors
 import signal
+import socket
 import ssl
 import subprocess
 import tempfile
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 from harrowgate.connection import Connection
 
 REPOSITORY = Path(__file__).resolve().parents[3]
+ADDRESS = re.compile(r"127\.0\.0\.1:\d+")
+
+# `harrowgate up` gives no new cluster a port whose lock, in this range, has a listener.
+# See internal/lab/local/ports.go.
+_FIRST_LOCK, _LOCKS = 21384, 11384
 
 
 class Record(NamedTuple):
@@ -60,6 +68,7 @@ def dial(address: tuple[str, int], context: ssl.SSLContext) -> Connection:
 class Cluster:
     def __init__(self, *flags: str) -> None:
         self._flags = flags
+        self._aside: ExitStack | None = None
 
     def __enter__(self) -> Self:
         self._temporary = tempfile.TemporaryDirectory()
@@ -74,6 +83,15 @@ class Cluster:
         assert self._up.stdout
         self._nodes = json.loads(self._up.stdout.readline())
         self.edges: list[str] = self._nodes["binary"]
+        if self._aside is None:  # so that no other test takes the ports during a restart
+            self._aside = ExitStack()
+            for address in self.addresses() + self._nodes["mqtt"]:
+                lock = _FIRST_LOCK + int(address.rpartition(":")[2]) % _LOCKS
+                self._aside.enter_context(socket.create_server(("127.0.0.1", lock)))
+
+    def addresses(self) -> list[str]:
+        """Return those in cluster.toml, in its order."""
+        return ADDRESS.findall((self.folder / "cluster.toml").read_text())
 
     def _stop(self) -> None:
         self._up.terminate()
@@ -82,6 +100,8 @@ class Cluster:
     def __exit__(self, *_: object) -> None:
         self._stop()
         self._temporary.cleanup()
+        if self._aside:
+            self._aside.close()
 
     def run(self, *arguments: str, folder: Path | None = None) -> bytes:
         return subprocess.check_output([_binary(), *arguments, "--dir", folder or self.folder])

@@ -1,15 +1,12 @@
 """A cluster that comes back after an operator has replaced it."""
 
-import re
 import shutil
-import socket
 import unittest
-from contextlib import ExitStack
 
 from harrowgate.connection import load_credential, parse_address
 from harrowgate.succession import ReplacedError
 
-from .cluster import Cluster, dial, wait_until
+from .cluster import ADDRESS, Cluster, dial, wait_until
 
 
 class Standby(Cluster):
@@ -27,14 +24,10 @@ class Standby(Cluster):
     def _salvage(self) -> None:
         backup = self.folder.with_name("backup")
         shutil.copytree(self._parent.folder / "authority", backup / "authority")
-        with ExitStack() as taken:
-
-            def free(_: re.Match[str]) -> str:
-                listener = taken.enter_context(socket.create_server(("127.0.0.1", 0)))
-                return f"127.0.0.1:{listener.getsockname()[1]}"
-
-            settings = (self._parent.folder / "cluster.toml").read_text()
-            (backup / "cluster.toml").write_text(re.sub(r"127\.0\.0\.1:\d+", free, settings))
+        with Cluster(*self._parent._flags) as spare:  # whose ports stay set aside
+            free, self._aside, spare._aside = iter(spare.addresses()), spare._aside, None
+        settings = (self._parent.folder / "cluster.toml").read_text()
+        (backup / "cluster.toml").write_text(ADDRESS.sub(lambda _: next(free), settings))
         data = shutil.copytree(self._parent.data(0), self.folder.with_name("data"))
         arguments = ["--data", str(data), "--out", str(self.folder), *self._salvage_flags]
         self._parent.run("salvage", "0", *arguments, folder=backup)
