@@ -13,6 +13,7 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/sim"
@@ -24,12 +25,25 @@ func main() {
 	failures := flag.Int("failures", 10, "stop after this many failing seeds")
 	replay := flag.Uint64("replay", 0, "run this seed alone, and print what happens")
 	moves := flag.Bool("moves", false, "also move replicas to new machines; a seed then runs differently")
+	focus := flag.String("focus", "", "make these themes dominate each run, such as mqtt,full-disk or any,any; a seed then runs differently.\n"+
+		"The themes are "+strings.Join(sim.Themes(), ", ")+", and any, for which each seed draws one")
 	flag.Parse()
 	debug.SetGCPercent(1600) // a run's live heap is a few megabytes
 
 	run := sim.Run
 	if *moves {
 		run = sim.RunWithMoves
+	}
+	if *focus != "" {
+		names := strings.Split(*focus, ",")
+		if *moves {
+			names = append(names, "moves")
+		}
+		var err error
+		if run, err = sim.Focused(names...); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(2)
+		}
 	}
 	if *replay != 0 {
 		if result := run(*replay, os.Stdout); result.Err != nil {

@@ -73,11 +73,18 @@ func RunWithMoves(seed uint64, trace io.Writer) Result { return run(seed, trace,
 
 func run(seed uint64, trace io.Writer, moved bool) Result {
 	r := rand.New(rand.NewPCG(seed, 0x4861_7272_6f77))
-	w := newWorld(r, drawPlan(r), trace)
-	if seed%5 == 0 {
+	with := featuresOf(seed)
+	with.moved = moved
+	return newWorld(r, drawPlan(r), trace).play(seed, with)
+}
+
+// play runs the world's plan to its end.
+func (w *World) play(seed uint64, with features) Result {
+	r := w.rand
+	if with.mqtt {
 		w.mqttClients, w.plan.Limits.Topics = 1+r.IntN(3), 64
 	}
-	shared, grouped := seed%7 == 3, seed%7 == 5
+	moved, shared, grouped := with.moved, with.shared && !with.grouped, with.grouped
 	if moved || shared || grouped {
 		w.plan.UpgradeBy = 0
 	}
@@ -87,7 +94,7 @@ func run(seed uint64, trace io.Writer, moved bool) Result {
 	w.guard(func() {
 		w.logf("plan %+v", w.plan)
 		w.start()
-		if seed%3 == 1 && !grouped {
+		if with.expiries && !grouped {
 			w.addExpiries(seed)
 		}
 		if moved {

@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+// An ordinary seed spreads its few dozen faults over many kinds, so a bug that needs one feature and two particular
+// faults is rare in a sweep. A focused run starts from the same plan, and makes a few themes dominate it.
+
+// features says which optional parts of the simulator a run uses.
+type features struct {
+	mqtt, expiries, shared, grouped, moved bool
+}
+
+func featuresOf(seed uint64) features {
+	return features{mqtt: seed%5 == 0, expiries: seed%3 == 1, shared: seed%7 == 3, grouped: seed%7 == 5}
+}
+
+// A theme is a feature, and the faults that bear on it.
+type theme struct {
+	name   string
+	enable func(*features, *plan, *rand.Rand) // may be nil
+	faults []string
+}
+
+var themes = []theme{
+	{"mqtt", func(f *features, _ *plan, _ *rand.Rand) { f.mqtt = true },
+		[]string{"edge crash", "edge pause", "retention limit", "topics deleted"}},
+	{"full-disk", func(_ *features, p *plan, r *rand.Rand) {
+		p.addStrays(r)
+		p.Pieced = 0 // such large writes do not fit the disk
+	}, []string{"full device", "consumer restart", "position deleted", "crash"}},
+	{"salvage", func(_ *features, p *plan, _ *rand.Rand) {
+		if p.Strays == 0 {
+			p.DiskBudget = 1 << 30 // a run on a small disk does not end with a restore
+		}
+		p.favour("backup of every disk")
+	}, []string{"salvage", "crash of all", "handover", "partition", "retention limit", "topics deleted"}},
+	{"clocks", func(f *features, p *plan, _ *rand.Rand) { f.expiries, p.Marks = true, 0.9 },
+		[]string{"power cut of every node", "stepped clocks", "wrong wall clock", "clock jump", "gateway reboot", "suspended gateway", "start without some replicas"}},
+	{"gateways", func(_ *features, p *plan, r *rand.Rand) { p.Silence, p.ClockRate = 0.3, pick(r, 0, 1, 20) },
+		[]string{"gateway reboot", "gateway silence", "gateway reset", "gateway clone", "suspended gateway", "old frame", "operator", "edge crash"}},
+	{"readers", func(f *features, p *plan, r *rand.Rand) { f.shared, p.Consumers = r.IntN(2) == 0, max(2, p.Consumers) },
+		[]string{"retention limit", "topics deleted", "consumer restart", "position deleted", "position made anew by a twin", "revocation"}},
+	{"disks", nil,
+		[]string{"crash in a write", "failed sync", "wiped disk", "old disk", "bit flip at rest", "bit flip in use", "lagging minority", "crash of all"}},
+	{"upgrade", func(_ *features, p *plan, _ *rand.Rand) { p.UpgradeBy = p.Length / 2 },
+		[]string{"crash", "handover", "edge crash", "gateway reboot"}},
+	{"moves", func(f *features, _ *plan, _ *rand.Rand) { f.moved = true },
+		[]string{"crash", "partition", "handover", "wiped disk"}},
+	{"groups", func(f *features, _ *plan, _ *rand.Rand) { f.grouped = true },
+		[]string{"revocation", "edge crash", "stranded edge"}},
+}
+
+// Themes returns the names that Focused accepts.
+func Themes() (names []string) {
+	for _, t := range themes {
+		names = append(names, t.name)
+	}
+	return names
+}
+
+// Focused returns a function like Run, in whose runs the named themes dominate.
+// Each "any" among the names stands for a theme that the seed draws.
+func Focused(names ...string) (func(seed uint64, trace io.Writer) Result, error) {
+	known := Themes()
+	for _, name := range names {
+		if name != "any" && !slices.Contains(known, name) {
+			return nil, fmt.Errorf("there is no theme %q: choose from any, %s", name, strings.Join(known, ", "))
+		}
+	}
+	return func(seed uint64, trace io.Writer) Result {
+		r := rand.New(rand.NewPCG(seed, 0x666f_6375_73))
+		w, with := newWorld(r, drawPlan(r), trace), featuresOf(seed)
+		with.shared, with.grouped = false, false // they would rule out an upgrade, and groups rule out expiries
+		if r.IntN(2) == 0 {
+			w.plan.Faults = nil // only the themes' faults, and the one below
+		}
+		w.plan.favour(pick(r, faults...).name)
+		for _, name := range names {
+			t := pick(r, themes...)
+			if name != "any" {
+				t = themes[slices.Index(known, name)]
+			}
+			w.logf("theme: %s", t.name)
+			w.count("theme: "+t.name, 1)
+			t.apply(&with, &w.plan, r)
+		}
+		return w.play(seed, with)
+	}, nil
+}
+
+func (t theme) apply(with *features, p *plan, r *rand.Rand) {
+	if t.enable != nil {
+		t.enable(with, p, r)
+	}
+	for _, name := range t.faults {
+		if r.IntN(3) > 0 {
+			p.favour(name)
+		}
+	}
+}
+
+// favour makes a fault four times as likely as one that the plan merely includes.
+func (p *plan) favour(fault string) { p.Faults = append(p.Faults, fault, fault, fault, fault) }
