@@ -10,7 +10,7 @@ A position was a prefix and a commit number, and a subscription used the prefix 
 | option | why it was or was not chosen |
 |---|---|
 | The broker takes the filter from the session | A gateway's session may be in another group than its positions, and a clean session stores no subscriptions. |
-| **The edge sends the filter with each operation** | Chosen. A position of format 4 gets its filter at its next use, so entering format 5 visits nothing. |
+| **The edge sends the filter with each operation** | Chosen. A position of format 4 gets its filter at its next use: see [below](#positions-that-040-made). |
 | The sweep matches a topic against each filter of its prefixes | A fleet can have a filter for each gateway under one prefix, and the sweep visits every topic. |
 | **The sweep follows the topic's levels through a map of the filters' stems** | Chosen. It costs the levels of the filters that could match. A test compares it with matching every filter. |
 
@@ -30,6 +30,22 @@ They are now grouped by the set of scopes that they have, and up to 64 such grou
 | **The sweep retires it once it is in the way, and another position of the gateway is ahead on that topic** | Chosen. Each is passed over once. It keeps its number, so using it again neither repeats nor skips, and the hold keeps its other topics. |
 
 None of the rejected options was built.
+
+## Positions that 0.4.0 made
+
+The first design left them alone until their next use. That was wrong: a subscriber that never returned went on releasing records that it had passed over.
+
+| option | why it was or was not chosen |
+|---|---|
+| It counts as having read nothing | It would hold the oldest part of the log from a high number, and a full disk lets in only readers whose number is low. |
+| Take the filter from the session | A gateway's session may be in another group. |
+| **Take the filter from the name where that shows it. Any other position holds what follows it, and counts as no reader.** | Chosen. Another reader of the same topics still releases them. A full disk logs the open that brings the filter. |
+
+## A gap that no message has told of
+
+A position once stayed before such a gap, so that the next connection would meet it again. The records behind it could fill the disk, and then no message could come to tell of it: all writes stopped.
+The first fix let the position pass on a full disk, which lost the notice if the connection ended. Now the advance carries one bit, "a notice is owed", which the position keeps and the next open returns.
+It needs no waiting, so the limit of 4,096 records remains only in format 4.
 
 ## What the simulator found
 

@@ -45,19 +45,20 @@ type subscription struct {
 	settled, claimed wire.Commit
 	claimTicket      ticket
 
-	started  bool // at and made are known
-	made     wire.Commit
-	from     wire.Commit // where it began on this connection
-	reading  bool        // it is sent its records, once it has started
-	fetching request
-	prompt   bool          // that read does not wait for a record
-	at       cursor.Reader // the end of the last answer
-	accepted wire.Commit   // as that answer gave it
-	records  []byte        // of that answer, and not yet sent
-	askedAt  time.Duration // for that answer; its records' lives count from then
-	ticket   ticket        // which they wait for
-	gaveBack bool          // see GiveBack; until the client keeps up again
-	gap      gap
+	started   bool // at and made are known
+	made      wire.Commit
+	from      wire.Commit // where it began on this connection
+	reading   bool        // it is sent its records, once it has started
+	fetching  request
+	prompt    bool          // that read does not wait for a record
+	at        cursor.Reader // the end of the last answer
+	accepted  wire.Commit   // as that answer gave it
+	records   []byte        // of that answer, and not yet sent
+	askedAt   time.Duration // for that answer; its records' lives count from then
+	ticket    ticket        // which they wait for
+	gaveBack  bool          // see GiveBack; until the client keeps up again
+	gap       gap
+	toldAfter wire.Commit // see sent.tells
 	// taken is how far the records have been sent or passed over. Answers without records
 	// leave it alone, so that an idle subscription costs the log nothing.
 	taken          wire.Commit
@@ -67,12 +68,12 @@ type subscription struct {
 	repeatsThrough wire.Commit
 }
 
-// A gap is records that the client will not get, while no message has said so. The position stays
-// before it, so that a later connection finds it again.
+// A gap is records that the client will not get, while no message has said so. A position that passes it
+// keeps the notice for a later connection: see wire.Position.Untold. One of format 4 cannot, and stays before the gap for a while.
 type gap struct {
 	open  bool
 	after wire.Commit // where it begins
-	holds int         // for how many more records that do not tell of it the position stays
+	holds int         // in format 4, for how many more records that do not tell of it the position stays
 }
 
 // A request is a subscription's read, or an operation on a position.
@@ -105,7 +106,7 @@ func (c *Conn) runSubscriptions() {
 	c.list = slices.DeleteFunc(c.list, func(s *subscription) bool { return s.ended && len(s.unacknowledged) == 0 && !c.positionLags(s) })
 }
 
-// spareFullDisk lets a position pass a gap of which the client has not been told, once the disk is full. The records that
+// spareFullDisk lets a position of format 4 pass a gap of which the client has not been told, once the disk is full. The records that
 // the position holds may be what fills the disk, and then no new record can come whose message would tell of the gap.
 func (c *Conn) spareFullDisk(g *gap) {
 	switch {
@@ -223,8 +224,8 @@ func (c *Conn) miss(s *subscription, why string) {
 		return
 	}
 	c.noteLoss("a subscription has missed records", mqtt.Errorf(mqtt.Success, "%q goes on, though %s", s.Filter, why))
-	s.gap = gap{open: true, after: s.taken}
-	if c.writer.Version == mqtt.V5 { // or no message can tell of it
+	s.gap = gap{open: true, after: max(s.taken, s.from)}
+	if c.writer.Version == mqtt.V5 && c.config.ReadFormat() < wire.Format5 {
 		s.gap.holds = gapHold
 	}
 }

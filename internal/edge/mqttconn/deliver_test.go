@@ -65,6 +65,9 @@ func TestAPositionWaitsForAPubackThoughQoS0WasAskedFor(t *testing.T) {
 }
 
 func TestAPositionStaysBeforeAGapUntilWordOfItIsAcknowledged(t *testing.T) {
+	if storyFormat >= wire.Format5 {
+		t.Skip("from format 5 on, a position keeps the notice instead")
+	}
 	r := listeningRig(t, 1, 10)
 	r.Delivered(r.now, &wire.Delivery{ID: r.fetches[0].ID, Result: wire.OK, Released: true, Through: 20})
 	r.poll()
@@ -75,16 +78,55 @@ func TestAPositionStaysBeforeAGapUntilWordOfItIsAcknowledged(t *testing.T) {
 	r.positioned(wire.PositionAdvance, 21)
 }
 
+// advanced answers an advance, which must say whether the client has yet to be told of a gap.
+func (r *rig) advanced(commit wire.Commit, untold bool) {
+	r.t.Helper()
+	if len(r.positions) > 0 && r.positions[0].Untold != untold {
+		r.t.Errorf("the advance to %d says that a notice is owed: %t", r.positions[0].Commit, !untold)
+	}
+	r.positioned(wire.PositionAdvance, commit)
+}
+
+func TestAGapThatAPositionHasPassedIsToldOnALaterConnection(t *testing.T) {
+	if storyFormat < wire.Format5 {
+		t.Skip("a position of format 4 cannot keep a notice")
+	}
+	const maxPacketSize = 0x27
+	r := listeningRig(t, 1, 10, maxPacketSize, 0, 0, 0, 150)
+	r.full = true
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/"+strings.Repeat("x", 200))
+	r.advanced(11, true)
+
+	r = newRig(t, mqtt.V5)
+	r.send(r.Connect("c", false, 0), r.Subscribe(1, 1, "own/+/v"))
+	r.grant(wire.MQTTSession{})
+	open := r.positions[0]
+	r.positions = nil
+	r.Positioned(r.now, &wire.Positioned{ID: open.ID, Result: wire.OK, Commit: 11, Made: 3, Untold: true})
+	r.poll()
+	r.commit()
+	r.got = nil
+	r.deliver(wire.Delivery{Result: wire.OK}, "own/other", "own/a/v", "own/b/v")
+	if len(r.got) != 2 || !bytes.Contains(r.got[0].Properties, []byte(releasedProperty)) || bytes.Contains(r.got[1].Properties, []byte(releasedProperty)) {
+		t.Fatalf("the client got %+v", r.got)
+	}
+	r.advanced(12, true) // the message that tells of the gap may not have arrived
+	r.send(r.Ack(nil, mqtt.PubAck, r.got[0].ID))
+	r.advanced(13, false)
+}
+
 func TestAGapHoldsNoRecordsOnAFullDisk(t *testing.T) {
 	const maxPacketSize = 0x27
 	r := listeningRig(t, 1, 10, maxPacketSize, 0, 0, 0, 150)
 	r.deliver(wire.Delivery{Result: wire.OK}, "own/"+strings.Repeat("x", 200))
-	r.expectNoAdvance("no message has told of the gap")
-	if r.full = true; r.last.Wake > r.now+gapRecheck {
-		t.Errorf("the connection sleeps for %v", r.last.Wake-r.now)
+	if r.full = true; storyFormat < wire.Format5 {
+		r.expectNoAdvance("no message has told of the gap")
+		if r.last.Wake > r.now+gapRecheck {
+			t.Errorf("the connection sleeps for %v", r.last.Wake-r.now)
+		}
+		r.now += gapRecheck
+		r.poll()
 	}
-	r.now += gapRecheck
-	r.poll()
 	r.positioned(wire.PositionAdvance, 11)
 	r.deliver(wire.Delivery{Result: wire.OK}, "own/a")
 	if len(r.got) != 1 || !bytes.Contains(r.got[0].Properties, []byte(releasedProperty)) {

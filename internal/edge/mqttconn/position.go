@@ -18,6 +18,7 @@ type position struct {
 	own     bool // it ends with the session's subscription
 	opened  bool
 	fromOld bool // it is made at the oldest record, since some beyond the shared position are gone
+	untold  bool // when it was opened, it had passed a gap of which no client had been told
 	made    wire.Commit
 	commit  wire.Commit
 	place   wire.Place  // at which it was opened
@@ -51,6 +52,11 @@ func (c *Conn) owesFarewell(s *subscription, p *position) bool {
 	return s.ended && !p.unsubscribed && len(s.unacknowledged) == 0 && !c.ousted && c.find(s.Filter) == nil && c.config.ReadFormat() >= wire.Format5
 }
 
+// owesNotice reports whether the client has yet to learn of a gap that begins before a commit number. MQTT 3.1.1 has no way to tell it.
+func (c *Conn) owesNotice(s *subscription, through wire.Commit) bool {
+	return c.writer.Version == mqtt.V5 && s.untoldAfter() < through && c.config.ReadFormat() >= wire.Format5
+}
+
 const noMark = wire.Commit(math.MaxUint64)
 
 func (c *Conn) recallMark(s *subscription) {
@@ -66,7 +72,11 @@ func (c *Conn) raiseMarks() []wire.MQTTMark {
 	}
 	for _, s := range c.list {
 		if s.started {
-			c.marks = wire.RaiseMQTTMark(c.marks, wire.MQTTMark{Filter: wire.MQTTFilterHash(s.Filter), Commit: max(s.settled, s.delivered())})
+			commit := max(s.settled, s.delivered())
+			if c.owesNotice(s, commit) {
+				commit = s.untoldAfter() // a mark holds no record, so it can wait there
+			}
+			c.marks = wire.RaiseMQTTMark(c.marks, wire.MQTTMark{Filter: wire.MQTTFilterHash(s.Filter), Commit: commit})
 		}
 	}
 	return c.marks
@@ -89,6 +99,9 @@ func (s *subscription) start() {
 	}
 	s.at.Place = s.placeAt(s.at.After)
 	s.settled, s.from = s.at.After, s.at.After
+	if slices.ContainsFunc(s.positions, func(p position) bool { return p.untold }) {
+		s.gap = gap{open: true, after: s.from}
+	}
 }
 
 // placeAt adds to a commit number the id of a view of its history, if the subscription knows one.
@@ -147,7 +160,11 @@ func (c *Conn) keepPositions(s *subscription) {
 		wanted := p.opened && (s.settled > p.commit || m.Unsubscribed) || !p.opened && c.mayOpen(s, i)
 		if c.mayAsk(&p.request, wanted) {
 			m.ID, m.Name, m.Prefix, m.Filter = c.send(&p.request), []byte(p.name), s.prefix, c.narrowing(s)
+			if !p.opened && c.config.ReadFormat() >= wire.Format5 {
+				m.Filter = []byte(s.Filter) // a position of format 4 must learn even that the filter leaves nothing out
+			}
 			m.SetPlace(s.placeAt(m.Commit))
+			m.Untold = c.owesNotice(s, m.Commit)
 			p.asked, p.asksThat = m.Commit, m.Unsubscribed
 			if p.own && !p.opened { // until now nothing moved the position of an earlier subscription with this filter
 				c.spare(wire.MQTTSessionPositionOf(c.client, s.Filter))
@@ -212,7 +229,7 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 	p.request = request{}
 	switch {
 	case m.Result == wire.OK && !p.opened:
-		p.opened, p.made, p.commit, p.place = true, m.Made, m.Commit, m.Place()
+		p.opened, p.made, p.commit, p.place, p.untold = true, m.Made, m.Commit, m.Place(), m.Untold
 		s.start()
 	case m.Result == wire.OK:
 		p.commit, p.unsubscribed = max(p.commit, p.asked), p.asksThat

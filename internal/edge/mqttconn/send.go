@@ -24,6 +24,7 @@ type sent struct {
 	commit wire.Commit
 	after  wire.Commit // how far the position may go until it is acknowledged
 	shared bool        // another subscription sent it
+	tells  bool        // it tells of the gap that begins after subscription.toldAfter
 }
 
 // next returns the lowest commit number that the subscription's next record can have.
@@ -184,11 +185,31 @@ func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (
 	if m.ID != 0 {
 		s.await(sent{id: m.ID, commit: r.Commit})
 	}
-	if len(m.Properties) == len(all) {
-		s.gap = gap{}
+	if len(m.Properties) == len(all) && s.gap.open {
+		s.told(m.ID)
 	}
 	s.lastSent, c.highestSent = r.Commit, max(c.highestSent, r.Commit)
 	return true
+}
+
+// told closes the gap, of which the latest message has told. If that has a packet id, the notice is owed until its PUBACK.
+func (s *subscription) told(id uint16) {
+	if id != 0 {
+		s.toldAfter = s.untoldAfter()
+		s.unacknowledged[len(s.unacknowledged)-1].tells = true
+	}
+	s.gap = gap{}
+}
+
+// untoldAfter returns where the first gap begins of which the client may not know, or noMark.
+func (s *subscription) untoldAfter() wire.Commit {
+	switch {
+	case slices.ContainsFunc(s.unacknowledged, func(m sent) bool { return m.tells }):
+		return s.toldAfter
+	case s.gap.open:
+		return s.gap.after
+	}
+	return noMark
 }
 
 // newID returns the packet id for a record. It depends on the record alone, so a message that comes again

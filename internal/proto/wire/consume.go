@@ -49,6 +49,9 @@ type Position struct {
 	Filter []byte `format:"5"`
 	// Unsubscribed marks the last advance of a gateway's MQTT subscription.
 	Unsubscribed bool `format:"5"`
+	// Untold says that an MQTT client has missed records at or below Commit, and that no message has told it so. If the operation
+	// makes or raises the position, the position keeps this in place of what it had. So the notice stays owed, and holds no record.
+	Untold bool `format:"5"`
 	// Optional marks an advance that nobody waits for. A full disk refuses it unless it lets enough log go. Its sender then reads on, and offers a higher number.
 	Optional bool `format:"5"`
 	// View and Accepted make Commit a Place. They follow the prefix and any filter, if the operation has the flag positionHasPlace.
@@ -65,7 +68,7 @@ func (m *Position) SetPlace(p Place) { m.View, m.Commit, m.Accepted = p.View, p.
 const positionHasPlace = 0x80
 
 // In a frame's operation, positionHasFilter says that a filter follows the prefix.
-const positionHasFilter, positionUnsubscribed = 0x40, 0x20
+const positionHasFilter, positionUnsubscribed, positionUntold = 0x40, 0x20, 0x10
 
 // positionOpenLate is what a frame has for an open that is Late.
 const positionOpenLate = PositionSettle + 1
@@ -75,7 +78,7 @@ const positionAdvanceOptional = positionOpenLate + 1
 
 // Format returns the lowest cluster format that understands the operation.
 func (m *Position) Format() Format {
-	if !m.Place().Bare() || len(m.Filter) > 0 || m.Unsubscribed || m.Optional {
+	if !m.Place().Bare() || len(m.Filter) > 0 || m.Unsubscribed || m.Untold || m.Optional {
 		return Format5
 	}
 	if m.Share.Count != 0 || m.Op == PositionSettle {
@@ -101,7 +104,8 @@ func (m *Position) Append(b []byte) []byte {
 	} else if m.Optional {
 		op = positionAdvanceOptional
 	}
-	flags := Flag(len(m.Filter) > 0, positionHasFilter) | Flag(m.Unsubscribed, positionUnsubscribed) | Flag(!m.Place().Bare(), positionHasPlace)
+	flags := Flag(len(m.Filter) > 0, positionHasFilter) | Flag(m.Unsubscribed, positionUnsubscribed) |
+		Flag(m.Untold, positionUntold) | Flag(!m.Place().Bare(), positionHasPlace)
 	out := AppendU64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(op)|flags), m.Commit)
 	if out = AppendText(AppendText(out, m.Name), m.Prefix); len(m.Filter) > 0 {
 		out = AppendText(out, m.Filter)
@@ -139,7 +143,8 @@ func (m *Position) Decode(body []byte) error {
 	if hasPlace {
 		m.View, m.Accepted = c.place()
 	}
-	m.Op, m.Unsubscribed = m.Op&^(positionHasPlace|positionHasFilter|positionUnsubscribed), m.Op&positionUnsubscribed != 0
+	m.Unsubscribed, m.Untold = m.Op&positionUnsubscribed != 0, m.Op&positionUntold != 0
+	m.Op &^= positionHasPlace | positionHasFilter | positionUnsubscribed | positionUntold
 	if m.Made = c.made(); m.Made != 0 {
 		m.Claim = c.claim()
 	}
@@ -172,7 +177,7 @@ func (m *Position) Decode(body []byte) error {
 // From format 5 on, one that has Made ends as follows for a client that understands it. So does the refusal
 // of a place as Truncated or as another history's. That has MadeInFormat1, and the place to go on from.
 //
-//	| flags 1: everywhere 1, sure 2 | view 8 | accepted 8 | the answer's own view 8 and commit 8 |
+//	| flags 1: everywhere 1, sure 2, untold 4 | view 8 | accepted 8 | the answer's own view 8 and commit 8 |
 type Positioned struct {
 	ID uint64
 	// Result is OK, NotFound, Forbidden, Conflict (the name has another prefix
@@ -191,6 +196,8 @@ type Positioned struct {
 	Accepted Commit `format:"5"`
 	// Sure comes with a refusal, as in a Delivery.
 	Sure bool `format:"5"`
+	// Untold is the Position.Untold that the position keeps.
+	Untold bool `format:"5"`
 	// Answered is the end of the log when the operation was answered. A history that has this place has the operation too.
 	Answered Place `format:"5"`
 }
@@ -206,7 +213,7 @@ func (m *Positioned) Append(b []byte) []byte {
 	out := append(le.AppendUint64(Begin(b, TypePositioned), m.ID), byte(m.Result))
 	out = appendMade(AppendU64(out, m.Commit), cmp.Or(m.Made, Commit(m.Holder)))
 	if m.Answered.View != 0 {
-		out = appendPlace(append(out, Flag(m.Everywhere, 1)|Flag(m.Sure, 2)), Place{View: m.View, Accepted: m.Accepted})
+		out = appendPlace(append(out, Flag(m.Everywhere, 1)|Flag(m.Sure, 2)|Flag(m.Untold, 4)), Place{View: m.View, Accepted: m.Accepted})
 		out = AppendU64(AppendU64(out, m.Answered.View), m.Answered.After)
 	} else if m.Everywhere {
 		out = append(out, 1)
@@ -220,7 +227,7 @@ func (m *Positioned) Decode(body []byte) error {
 	*m = Positioned{ID: c.U64(), Result: Result(c.U8()), Commit: c.Commit(), Made: c.made()}
 	if m.Made != 0 && c.Len() > 0 {
 		flags := c.U8()
-		m.Everywhere, m.Sure = flags&1 != 0, flags&2 != 0
+		m.Everywhere, m.Sure, m.Untold = flags&1 != 0, flags&2 != 0, flags&4 != 0
 	}
 	if m.Made != 0 && m.Result != Fenced && c.Len() > 0 {
 		m.View, m.Accepted = c.place()

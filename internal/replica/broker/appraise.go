@@ -266,7 +266,7 @@ func (b *Broker) isSettled(c *consumer, p *wire.Position) bool {
 	case b.format < wire.Format2 || p.Op == wire.PositionDelete || p.Unsubscribed && (!b.table.Frozen() || c.standing == active && b.holdsRecord(c)):
 		return false
 	case p.Op == wire.PositionOpen:
-		return b.table.Frozen() && c.opened == 0
+		return b.table.Frozen() && c.opened == 0 && (!c.unscoped || len(p.Filter) == 0)
 	case p.Commit <= c.position:
 		return p.Commit != 0 || b.table.Frozen()
 	case !b.table.Frozen():

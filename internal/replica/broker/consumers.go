@@ -39,6 +39,8 @@ type consumer struct {
 	prefix   string
 	filter   string // see scope
 	standing standing
+	unscoped bool   // its filter is not known: see adoptFilters
+	untold   bool   // see wire.Position.Untold
 	owner    string // the credential that made it, and alone may use it; empty in a free element
 	position wire.Commit
 	updated  time.Duration
@@ -73,6 +75,7 @@ type consumers struct {
 	// followers has a heap, slowest first, of the positions of each prefix. Those that have a filter are in filtered.
 	followers map[string][]flat.Ref
 	filtered  filterIndex
+	unscoped  map[string]int           // how many of each prefix's followers are unscoped
 	place     []int32                  // in its heap, of element i+1
 	lengths   [wire.MaxTopic + 1]int32 // how many positions have a prefix of each length
 }
@@ -82,6 +85,7 @@ func (c *consumers) len() int { return len(c.byName) }
 func (c *consumers) add(v consumer) flat.Ref {
 	if c.byName == nil {
 		c.byName, c.owned, c.followers = map[consumerName]flat.Ref{}, map[string]int{}, map[string][]flat.Ref{}
+		c.unscoped = map[string]int{}
 		c.ofGateway, c.ofSessions, c.shelves = map[string][]flat.Ref{}, map[string]int{}, make([][]flat.Ref, shelfCount)
 	}
 	if v.ofSession() {

@@ -67,6 +67,7 @@ func (b *Broker) enterFormat5() {
 	b.format = wire.Format5
 	b.adoptOldRestore()
 	b.replaceWaivers()
+	b.adoptFilters()
 	b.fold(uint64(b.format), uint64(b.commit))
 }
 

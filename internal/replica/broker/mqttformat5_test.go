@@ -136,3 +136,26 @@ func TestAnMQTTConnectThatHasBeenOvertakenNeedsNoLog(t *testing.T) {
 		}
 	}
 }
+
+func TestOnAFullDiskANinthMQTTClientIsRefused(t *testing.T) {
+	p := mqttPrimary5()
+	hello := func(client uint64) wire.MQTTCommand {
+		return wire.MQTTCommand{Client: client, Clean: true, Spares: true, Lapses: true, Defers: true}
+	}
+	var eight []*mqttEdge
+	for client := range uint64(wire.MaxMQTTClients) {
+		eight = append(eight, p.dial(t, "gateway", hello(client)).log(wire.Registered))
+	}
+	p.commitEntry(AppendFull(nil, true))
+	for _, wait := range []time.Duration{time.Minute, 2 * mqttsessions.Vanished} {
+		p.now += wait
+		ninth := p.dial(t, "gateway", hello(9)).log(wire.Refused)
+		if use := p.Appraise(ninth.connect.Append(nil), 0)[0].Use; use != NoUse {
+			t.Errorf("its CONNECT is rated %d, and so uses up the disk's reserve", use)
+		}
+	}
+	for _, e := range eight {
+		e.run(e.next(wire.MQTTCommand{Ends: true}), wire.OK, 0)
+	}
+	p.dial(t, "gateway", hello(9)).log(wire.Registered)
+}

@@ -44,7 +44,7 @@ func (b *Broker) position(out *[]byte) {
 // describe completes the answer to an operation that has succeeded at a commit number.
 func (b *Broker) describe(c *consumer, a *wire.Positioned, p *wire.Position, at wire.Commit) {
 	if p.Made != 0 {
-		a.Made, a.Everywhere = max(c.created, wire.MadeInFormat1), c.everywhere
+		a.Made, a.Everywhere, a.Untold = max(c.created, wire.MadeInFormat1), c.everywhere, c.untold
 		a.View, a.Accepted, a.Answered = b.views.At(c.position).ID, c.accepted, b.views.Place(at)
 	}
 }
@@ -118,6 +118,9 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 		return wire.RetryLater, 0 // the same, where takeShare has dated the holder in a lost history
 	case p.Op == wire.PositionAdvance:
 		b.advanceConsumer(ref, p.Place())
+		if p.Commit > c.position {
+			b.consumers.pool.Edit(ref).untold = p.Untold
+		}
 		return wire.OK, max(c.position, p.Commit)
 	case p.Op == wire.PositionSettle:
 		for index := range max(c.shares, 1) {
@@ -163,7 +166,7 @@ func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 
 func (b *Broker) makePosition(name consumerName, p *wire.Position, start wire.Place) flat.Ref {
 	c := consumer{consumerName: name, prefix: string(p.Prefix), owner: string(b.walk.command.Name), position: start.After, updated: b.time}
-	c.shares = p.Share.Count
+	c.shares, c.untold = p.Share.Count, p.Untold
 	if b.format >= wire.Format2 {
 		c.created, b.changes.position = b.walk.at, b.walk.at
 	}

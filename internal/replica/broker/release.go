@@ -167,7 +167,8 @@ func (b *Broker) releaseTopic(ref flat.Ref, now wire.Commit) (unread wire.Commit
 func (b *Broker) readThrough(topic []byte) wire.Commit {
 	var read wire.Commit
 	unsure := b.follows.told == Unsure && b.format >= wire.Format4 || b.lineage.Frozen()
-	if slowest := b.consumers.slowestOf(topic); slowest != nil && !unsure && b.follows.holding(topic, b.format) == nil {
+	slowest := b.consumers.slowestOf(topic)
+	if slowest != nil && !unsure && b.follows.holding(topic, b.format) == nil && (!slowest.unscoped || b.consumers.hasReader(topic)) {
 		read = slowest.position
 	}
 	return max(read, b.discards.Of(topic))

@@ -142,6 +142,11 @@ func (c *consumers) enlist(ref flat.Ref, counts bool) {
 	} else {
 		heap.Remove(h, int(c.place[ref-1]))
 	}
+	if v.unscoped && counts {
+		c.unscoped[v.prefix]++
+	} else if v.unscoped {
+		uncount(c.unscoped, v.prefix)
+	}
 	switch {
 	case v.filter != "":
 		c.filtered.set(v.filter, h.order)
@@ -155,7 +160,7 @@ func (c *consumers) enlist(ref flat.Ref, counts bool) {
 // scopesOf returns the scopes of those of a gateway's positions that count.
 func (c *consumers) scopesOf(gateway string) (scopes []scope) {
 	for _, ref := range c.ofGateway[gateway] {
-		if v := c.pool.At(ref); v.standing != retired {
+		if v := c.pool.At(ref); v.standing != retired && !v.unscoped {
 			scopes = append(scopes, v.scope())
 		}
 	}
@@ -186,31 +191,73 @@ func watchMatching(positions []*consumer, topics iter.Seq[Topic]) (_ iter.Seq[To
 	}, newest
 }
 
+// hasReader reports whether some position is known to be given the records of a topic.
+func (c *consumers) hasReader(topic []byte) bool {
+	for length, count := range c.lengths[:len(topic)+1] {
+		if count > 0 && len(c.followers[string(topic[:length])]) > c.unscoped[string(topic[:length])] {
+			return true
+		}
+	}
+	return c.slowestFiltered(topic, nil) != nil
+}
+
+// adoptFilters runs as format 5 begins. An earlier MQTT position has passed records that its filter left out, and does
+// not have that filter. If its name does not show it, the position is unscoped until its client next uses it:
+// it holds all later records of its prefix, and releases none by itself.
+func (b *Broker) adoptFilters() {
+	var found []consumerName
+	for _, c := range b.consumers.all() {
+		if c.isSharedMQTT() || c.ofSession() || c.gateway == "" && wire.IsMQTTPosition(c.name) {
+			found = append(found, c.consumerName)
+		}
+	}
+	slices.SortFunc(found, consumerName.compare)
+	for _, name := range found {
+		ref := b.consumers.byName[name]
+		c := b.consumers.pool.At(ref)
+		filter, named := strings.CutPrefix(c.name, wire.MQTTSharedPosition(""))
+		if prefix, valid := mqtt.Prefix(filter); !named {
+			b.rescope(ref, "", true, active)
+		} else if valid && prefix == c.prefix {
+			b.rescope(ref, c.narrowing(filter), false, active)
+		}
+	}
+}
+
+// narrowing returns a filter of the position's prefix, or "" if it matches every topic of that prefix.
+func (c *consumer) narrowing(filter string) string {
+	if c.prefix != "" && filter[len(c.prefix):] == "#" {
+		return ""
+	}
+	return filter
+}
+
 // rescope changes what a position counts for.
-func (b *Broker) rescope(ref flat.Ref, filter string, to standing) {
-	if c := b.consumers.pool.At(ref); c.filter == filter && c.standing == to {
+func (b *Broker) rescope(ref flat.Ref, filter string, unscoped bool, to standing) {
+	if c := b.consumers.pool.At(ref); c.filter == filter && c.unscoped == unscoped && c.standing == to {
 		return
 	}
 	c := b.consumers.pool.Edit(ref)
 	b.countWaiting(c.gateway, -1)
 	b.consumers.enlist(ref, false)
-	c.filter, c.standing = filter, to
+	c.filter, c.unscoped, c.standing = filter, unscoped, to
 	b.consumers.enlist(ref, true)
 	b.countWaiting(c.gateway, +1)
 	b.fold(xxh3.HashString(c.name)+uint64(to), xxh3.HashString(filter))
 }
 
-// noteUse follows an operation on a position that has succeeded. One that was made before format 5 gets its filter here.
+// noteUse follows an operation on a position that has succeeded. An unscoped position gets its filter here:
+// an operation that needs format 5 brings the filter, unless that matches the whole prefix.
 func (b *Broker) noteUse(ref flat.Ref, p *wire.Position) {
 	c := b.consumers.pool.At(ref)
 	filter, to := c.filter, active
 	if len(p.Filter) > 0 && string(p.Filter) != filter {
-		filter = string(p.Filter)
+		filter = c.narrowing(string(p.Filter))
 	}
 	if p.Unsubscribed && c.isSharedMQTT() {
 		to = max(c.standing, unsubscribed)
 	}
-	b.rescope(ref, filter, to)
+	b.rescope(ref, filter, c.unscoped && p.Format() < wire.Format5, to)
 }
 
 // retireStale retires the MQTT positions that keep the sweep from releasing a topic through
@@ -224,7 +271,7 @@ func (b *Broker) retireStale(topic []byte, through wire.Commit) {
 		if c == nil || c.position >= through || !c.isSharedMQTT() || !b.isStale(c, topic) {
 			return
 		}
-		b.rescope(b.consumers.byName[c.consumerName], c.filter, retired)
+		b.rescope(b.consumers.byName[c.consumerName], c.filter, c.unscoped, retired)
 	}
 }
 
@@ -236,7 +283,8 @@ func (b *Broker) isStale(c *consumer, topic []byte) bool {
 	held := b.follows.followed(c.gateway, c.prefix) != nil
 	return !held && c.standing == unsubscribed || slices.ContainsFunc(b.consumers.ofGateway[c.gateway], func(ref flat.Ref) bool {
 		other := b.consumers.pool.At(ref)
-		return other.standing != retired && other.position > c.position && other.scope().covers(topic) && (held || other.scope().coversAll(c.prefix))
+		return other.standing != retired && !other.unscoped && other.position > c.position &&
+			other.scope().covers(topic) && (held || other.scope().coversAll(c.prefix))
 	})
 }
 
@@ -256,12 +304,15 @@ func (b *Broker) makeRoom(gateway string) bool {
 	return oldest != nil
 }
 
-// | filter | standing |
+// | filter | standing | unscoped | untold |
 func (c *consumer) encodeScope(e *flat.Encoder) {
 	e.Bytes([]byte(c.filter))
 	e.Uint(uint64(c.standing))
+	e.Bool(c.unscoped)
+	e.Bool(c.untold)
 }
 
 func (c *consumer) decodeScope(d *flat.Decoder) {
 	c.filter, c.standing = string(text(d)), standing(d.AtMost("a position's standing", uint64(retired)))
+	c.unscoped, c.untold = d.Bool(), d.Bool()
 }

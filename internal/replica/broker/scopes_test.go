@@ -168,3 +168,72 @@ func TestTheFilterIndexFindsWhatMatchingEachFilterWould(t *testing.T) {
 		}
 	}
 }
+
+func TestAPositionOfFormat4ReleasesNothingThatItsFilterMayHaveLeftOut(t *testing.T) {
+	const filter = "meters/+/energy"
+	for _, tc := range []struct {
+		owner, name string
+		showsFilter bool
+	}{
+		{"audit", wire.MQTTPosition(new(wire.KeyOf("audit")), 1, filter), false},
+		{"gw", wire.MQTTSessionPositionOf(1, filter).Name(), false},
+		{"gw", wire.MQTTSharedPosition(filter + strings.Repeat("/long", 40)), false},
+		{"gw", wire.MQTTSharedPosition(filter), true},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			p := releasingPrimary()
+			p.head.Format = uint8(wire.Format4)
+			p.onFilter(t, "other", "meters/#", wire.Position{Op: wire.PositionOpen}) // so format 4 releases nothing
+			run := func(m wire.Position) {
+				t.Helper()
+				m.Name, m.Prefix = []byte(tc.name), []byte("meters/")
+				cmd := command(tc.owner, wire.KindPosition, m.Append(nil))
+				cmd.Heard, cmd.Gateway = p.commit, tc.owner == "gw"
+				if result := p.positioned(t, cmd); result != wire.OK {
+					t.Fatalf("operation %d gave %v", m.Op, result)
+				}
+			}
+			e := p.dial(t, "audit", persistent).log(wire.Registered)
+			e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: filter}}}), wire.OK, 0)
+			energy, voltage := p.put(t, "meters/7/energy"), p.put(t, "meters/7/voltage")
+			run(wire.Position{Op: wire.PositionOpen})
+			run(wire.Position{Op: wire.PositionAdvance, Commit: p.commit})
+
+			p.head.Format = uint8(wire.Format5)
+			p.onFilter(t, "other", "meters/#", wire.Position{Op: wire.PositionDelete})
+			p.pass(2 * time.Second)
+			p.requireRestartChangesNothing(t)
+			p.requireReleased(t, "meters/7/voltage", voltage, false)
+			p.requireReleased(t, "meters/7/energy", energy, tc.showsFilter)
+
+			run(wire.Position{Op: wire.PositionOpen, Filter: []byte(filter)})
+			p.pass(2 * time.Second)
+			p.requireReleased(t, "meters/7/voltage", voltage, false)
+			p.requireReleased(t, "meters/7/energy", energy, true)
+		})
+	}
+}
+
+func TestAPositionKeepsAnOwedNoticeUntilAnAdvanceSaysThatItWasGiven(t *testing.T) {
+	p := filteringPrimary()
+	p.onFilter(t, "gw", "own/#", wire.Position{Op: wire.PositionOpen})
+	advance := func(to wire.Commit, untold, want bool) {
+		t.Helper()
+		p.onFilter(t, "gw", "own/#", wire.Position{Op: wire.PositionAdvance, Commit: to, Untold: untold})
+		p.requireRestartChangesNothing(t)
+		var a wire.Positioned
+		for _, c := range p.consumers.all() {
+			p.describe(c, &a, &wire.Position{Made: wire.MadeWhenever}, p.commit)
+		}
+		if a.Untold != want {
+			t.Errorf("after the advance to %d, a notice is owed: %t", to, a.Untold)
+		}
+	}
+	first, skipped, telling := p.put(t, "own/a"), p.put(t, "own/b"), p.put(t, "own/c")
+	advance(skipped, true, true)
+	p.pass(2 * time.Second)
+	p.requireReleased(t, "own/b", skipped, true)
+	advance(first, false, true) // a late copy
+	advance(telling, false, false)
+	advance(skipped, true, false)
+}

@@ -22,13 +22,17 @@ func (r *run) check() (wire.Result, flat.Ref) {
 }
 
 // Peek answers a submit without the log, or reports false if it must wait. It answers a CONNECT that a later one has
-// overtaken, which would waste a full disk's reserve. On a full disk it answers a check, since the reading that waits for that may free space.
+// overtaken, or that is one too many, since those would waste a full disk's reserve.
+// On a full disk it answers a check, since the reading that waits for that may free space.
 func (t *Table) Peek(host Host, request Request) (wire.Result, bool) {
 	r := t.begin(host, request)
 	switch {
 	case r.Submit.Session > wire.SessionID(r.Commit) || t.command.DecodeIn(r.Format, r.Submit) != nil:
 	case r.Submit.Session == 0:
-		own, _, _, _ := r.findSeats(t.command.Client)
+		own, _, _, _, contested := r.chooseSeat()
+		if contested && r.DiskFull {
+			return wire.Refused, true
+		}
 		return wire.Stale, own != 0 && t.table.At(own).nonce != r.Submit.Nonce && wire.SessionID(r.Submit.Since) < t.table.At(own).connection
 	case r.DiskFull && t.command.Checks:
 		result, _ := r.check()

@@ -36,11 +36,7 @@ func (t *Table) Apply(host Host, request Request, a *wire.Answer) bool {
 func (r *run) connect(a *wire.Answer) wire.Result {
 	cmd := &r.command
 	since := wire.SessionID(r.Submit.Since)
-	own, free, victim, horizon := r.findSeats(cmd.Client)
-	if cmd.Spares && r.Command.Gateway && r.Format >= wire.Format4 && free == nil && victim != 0 && r.isConnected(r.table.At(victim)) {
-		free, victim = r.spareConnected(victim)
-	}
-	contested := own == 0 && free == nil && victim != 0 && r.isContested(victim)
+	own, free, victim, horizon, contested := r.chooseSeat()
 	if contested {
 		victim = r.contest()
 	}
@@ -64,7 +60,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 		return wire.Conflict
 	case own != 0:
 		r.summon(&old)
-	case contested && cmd.Defers:
+	case contested && cmd.Defers && !r.DiskFull:
 		a.MQTT = (&wire.MQTTSession{Crowded: true}).Append(nil)
 		return wire.Conflict
 	case free == nil && victim == 0, free != nil && r.table.Len() >= MaxSessions && r.table.Oldest() == 0:

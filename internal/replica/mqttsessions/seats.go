@@ -37,6 +37,18 @@ func (r *run) findSeats(client uint64) (own flat.Ref, free *wire.Key, victim fla
 	return own, free, victim, horizon
 }
 
+// chooseSeat is findSeats for a CONNECT. It also reports whether a gateway's client could only have the seat of a session that may be in use.
+func (r *run) chooseSeat() (own flat.Ref, free *wire.Key, victim flat.Ref, horizon wire.SessionID, contested bool) {
+	own, free, victim, horizon = r.findSeats(r.command.Client)
+	endsConnection := func() bool {
+		return r.Command.Gateway && free == nil && victim != 0 && r.isConnected(r.table.At(victim))
+	}
+	if r.command.Spares && r.Format >= wire.Format4 && endsConnection() {
+		free, victim = r.spareConnected(victim)
+	}
+	return own, free, victim, horizon, own == 0 && r.Format >= wire.Format5 && endsConnection()
+}
+
 // isNeeded reports whether a session of the running command's credential may not give way. A gateway's subscriptions
 // give way last, but they do: its shared positions outlast them, and it may draw a new identifier at each start.
 func (r *run) isNeeded(s *session) bool {
@@ -75,8 +87,13 @@ func (r *run) spareConnected(victim flat.Ref) (free *wire.Key, givesWay flat.Ref
 }
 
 // isConnected reports whether a session's connection is not known to have ended.
+// A full disk logs no hourly checks, so from format 5 on that time does not count as silence.
 func (r *run) isConnected(s *session) bool {
-	return !s.ended && !s.term.left && r.Time-s.used < Vanished
+	silence := r.Time - s.used
+	if r.Format >= wire.Format5 && s.term.lapses {
+		silence = r.LeaseClock - s.term.clock
+	}
+	return !s.ended && !s.term.left && silence < Vanished
 }
 
 func (r *run) givesWayBefore(s, other *session) bool {

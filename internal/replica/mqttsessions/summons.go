@@ -30,15 +30,12 @@ func (r *run) summon(s *session) {
 	}
 }
 
-// isContested reports whether a gateway's CONNECT could only have the seat of a session that may be in use.
-// A full disk logs no checks, so no connection could show then that it lives.
-func (r *run) isContested(victim flat.Ref) bool {
-	return r.Format >= wire.Format5 && r.Command.Gateway && !r.DiskFull && r.isConnected(r.table.At(victim))
-}
-
 // contest summons the quiet connections of the running command's credential. It
 // returns the session that can best give way of those whose connections have not answered, or 0.
 func (r *run) contest() (silent flat.Ref) {
+	if r.DiskFull {
+		return 0 // it logs no checks, so no connection could answer
+	}
 	for seat := range wire.MaxMQTTSeats {
 		ref := r.table.Find(seatKey(&r.Command.Key, seat))
 		if ref == 0 || !r.isConnected(r.table.At(ref)) {
