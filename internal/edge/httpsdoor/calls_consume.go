@@ -258,6 +258,9 @@ func (l *listing) refuse(m *refusalError) {
 		r.Cursor = resume.With(m.group, placeIn(&m.Delivery, from)).String()
 	case wire.Invalid:
 		r.Shared, r.Error, r.Cursor = m.Floor, cursor.Lost(from, m.Floor, m.SurelyForeign()), resume.With(m.group, m.Place()).String()
+		if !m.SurelyForeign() {
+			r.Shared = 0 // a program that went on from that number would be refused at the same place, for ever
+		}
 	case wire.Forbidden:
 		r.Error = fmt.Sprintf("%q may read only the prefixes %q", l.identity.Name, l.identity.Readable())
 		if len(l.identity.Readable()) == 0 {
