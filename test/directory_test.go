@@ -16,6 +16,8 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/directory"
+	"corvale.example/harrowgate/internal/replica/past"
 )
 
 // anotherOperator returns the cluster as it is worked from the folder that add-operator makes.
@@ -172,4 +174,29 @@ func TestAChangeThatIsOnItsWayIsNoDifferenceBetweenGroups(t *testing.T) {
 	_, err := c.Groups[1].Commit(c.ctx(), admin.Change{Configure: &admin.Configure{Sessions: new(9)}}) // as by release 0.4.0
 	c.must(err)
 	c.commandFails(argv("limits --timeout 1h"), "differ")
+}
+
+// The backup has a short retention, which would delete records, and the folder knows of neither later change.
+func TestASalvagedClusterKeepsTheLimitsAndEdgesThatItsReplicasRemember(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 2})
+	c.command(argv("retention --max-age 1h"))
+	putBack := c.copyGroup(0)
+	night := c.anotherOperator("night")
+	night.command(argv("retention --max-age 9d"))
+	night.command(argv("remove-edge 1"))
+	c.eventually("a replica has saved the removal", func() error {
+		saved, err := past.ReadNames(c.Config.ReplicaDir(0))
+		if err == nil && !slices.ContainsFunc(saved.Facts, directory.Fact.Retired) {
+			return fmt.Errorf("it has the facts %v", saved.Facts)
+		}
+		return err
+	})
+	putBack()
+	dir, _ := c.salvaged("0")
+	next := c.launchSuccessor(dir)
+	next.ready()
+	next.command(argv("retention"), "9d")
+	if listed := next.listedEdges(); !slices.Equal(listed, []int{0}) || len(next.Config.Edges) != 1 {
+		t.Errorf("the successor lists the edges %v, and its file has %d", listed, len(next.Config.Edges))
+	}
 }

@@ -44,7 +44,7 @@ answers, as before the first start, the number comes from this folder.`,
 		}
 		node, addresses := edgeFolder(list.Cluster, added.Place), list.Cluster.Edges[added.Place]
 		if added.Unconfirmed {
-			fmt.Fprintf(cmd.ErrOrStderr(), "harrowgate: no replica answers, so %s is only the next name that this folder knows of. "+
+			fmt.Fprintf(cmd.ErrOrStderr(), "harrowgate: no replica answers in cluster format 5, so %s is only the next name that this folder knows of. "+
 				"If edges have been added from another copy of authority/, do not start it.\n", node.Name)
 		}
 		return op.printf(node, "Copy %s to %s and run there: harrowgate edge --dir %s\nGateways reach it at %s and https://%s.",

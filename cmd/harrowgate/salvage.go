@@ -98,6 +98,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			fmt.Fprintf(w, "It has the records after commit %d through commit %d. Later writes are lost.\n", report.Floor, report.Last)
 			writeDamage(w, report, op.cluster.DiskBudget)
 			fmt.Fprintf(w, "It has the %d revocations that this folder recorded. Repeat any later ones that were made from another.\n", report.Revocations)
+			fmt.Fprintf(w, "It keeps records %s. If that was changed after the newest names.bin, set it again before you finish.\n", describeRetention(report.Retention))
 			writePostponed(w, report)
 			writeUnheld(w, report)
 			if report.Damaged {

@@ -47,7 +47,7 @@ type List struct {
 // Added is the result of Add.
 type Added struct {
 	Place int // in Cluster.Edges
-	// Unconfirmed says that no replica answered, so the id is one that only this folder has never seen.
+	// Unconfirmed says that no replica answered, or the cluster has no directory yet, so the id is one that only this folder has never seen.
 	Unconfirmed bool
 }
 
@@ -66,7 +66,7 @@ func (l *List) Add(ctx context.Context, host string, basePort int) (added Added,
 		return added, fmt.Errorf("no edge was added: %w", err)
 	}
 	added.Place, err = l.Cluster.AddEdge(authority, addresses)
-	added.Unconfirmed = !running
+	added.Unconfirmed = l.seen == 0
 	return added, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/past"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -17,6 +18,7 @@ const commandsPerEntry = 1024
 // A Seam is what a successor's log adds to the survivor's.
 type Seam struct {
 	ID, Parent  config.ID // of the group's new history, and of the one that it goes on from
+	Group       int
 	Random      func() uint64
 	Now         time.Time
 	Revocations []config.RevokedName // which the survivor may lack
@@ -24,6 +26,7 @@ type Seam struct {
 	Follow      [][]byte             // the commands that tell of the register's followers, whose holds the survivor may lack
 	Names       []broker.Name        // that the other groups have now, if any could say
 	Remembered  past.Names           // the newest that one of the group's replicas kept beside its data
+	Facts       []directory.Fact     // of the directory, which its replicas kept likewise
 
 	shared  wire.Commit
 	lacking []broker.Name
@@ -85,6 +88,9 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, rev
 	add(skip, 1, broker.AppendBeginHistory(make([]byte, vsr.HeaderSize), s.ID, s.Parent, s.shared))
 	for _, earlier := range s.Earlier {
 		add(0, 1, broker.AppendBranch(make([]byte, vsr.HeaderSize), wire.Commit(earlier.First), wire.Commit(earlier.Shared)))
+	}
+	for chunk := range slices.Chunk(s.Facts, commandsPerEntry/8) {
+		add(0, len(chunk), broker.AppendAdopt(make([]byte, vsr.HeaderSize), chunk, nil))
 	}
 	for _, command := range s.Follow {
 		add(0, 1, append(make([]byte, vsr.HeaderSize), command...))

@@ -3,9 +3,11 @@ package salvage
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/past"
 )
 
@@ -22,6 +24,20 @@ func remembered(dirs []string) (newest past.Names, unreadable []Unreadable) {
 		}
 	}
 	return newest, unreadable
+}
+
+// rememberedFacts returns the directory as the group's replicas last saved it beside their data.
+// A rehearsal's limits are not wanted, so an earlier successor counts only if it replaced its parent.
+func (s source) rememberedFacts() (d directory.Directory) {
+	s.earlier = slices.DeleteFunc(slices.Clone(s.earlier), func(c config.Cluster) bool {
+		replaced, _ := c.Replaces()
+		return !slices.Contains(replaced, [16]byte(s.old.ID))
+	})
+	for _, dir := range s.replicaFolders() {
+		names, _ := past.ReadNames(dir) // remembered reports a file that cannot be read
+		d, _ = d.With(names.Facts...)   // it takes none of a file that is not sound
+	}
+	return d
 }
 
 // namesOf returns the names that a state has, but for those of gateways.

@@ -17,8 +17,10 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
+	"corvale.example/harrowgate/internal/ops/edges"
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -44,6 +46,8 @@ type Report struct {
 	Topics    int    `json:"topics"`
 	Consumers int    `json:"consumers"`
 	Sessions  int    `json:"sessions_ended"`
+	// Retention comes into force when the restore is finished.
+	Retention admin.Retention `json:"retention"`
 	// Revocations counts those of the old folder, which the successor has whether or not the survivor did.
 	Revocations int `json:"revocations"`
 	// Postponed names the others, which no cluster has accepted and which are dated in the future. They stay pending.
@@ -75,7 +79,8 @@ func Run(old config.Cluster, index int, data, dir string, replace bool) (success
 		return successor, report, err
 	}
 	from := source{old, earlier, index, data}
-	successor, err = old.CreateSuccessor(dir, func(c config.Cluster) (err error) {
+	known := edges.Known(old, admin.Directory{Facts: from.rememberedFacts().Facts()})
+	successor, err = known.CreateSuccessor(dir, func(c config.Cluster) (err error) {
 		if err := old.CopyRevocations(c); err != nil {
 			return err
 		}
@@ -175,7 +180,7 @@ func (s source) fill(successor, recorder config.Cluster, names []broker.Name) (r
 	}
 	defer lock.Close()
 	group, _ := old.Seat(place)
-	seam := Seam{ID: datadir.Identity(successor, place).Cluster, Names: names, Random: rand.Uint64, Now: time.Now()}
+	seam := Seam{ID: datadir.Identity(successor, place).Cluster, Group: group.Index, Names: names, Facts: s.rememberedFacts().Facts(), Random: rand.Uint64, Now: time.Now()}
 	if seam.Revocations, err = recorder.Revocations(); err != nil {
 		return report, err
 	}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
@@ -65,6 +67,13 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 		}
 	}
 	seam.shared, seam.lacking = shared, broker.LackingNames(namesOf(state), seam.names(shared))
+	known, err := state.Shared().Directory.With(seam.Facts...)
+	if err != nil {
+		return Report{}, err
+	}
+	if seam.Group == 0 { // which alone decides facts
+		seam.Facts = append(slices.Clip(seam.Facts), known.NextEra(len(seam.Earlier)))
+	}
 	due, later := seam.due(found.Head, state.Lead())
 	added := seam.entries(found.Head, replica.SkipInSalvage(found.Head, seam.clock(found.Head, state.Lead()), state.Timing().Skipped, seam.Random), state.Lead(), due)
 	head := added[len(added)-1].Header
@@ -91,11 +100,13 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 		}
 		head = bridge.head
 	}
+	limits := state.Stats().Limits
 	return Report{
 		EarlierThrough: seam.earlierThrough(skips, uint64(shared)), first: uint64(skips[len(skips)-1].To),
 		Floor: uint64(stats.Floor), Through: uint64(shared), Last: uint64(found.Head.Last), views: state.Views(),
 		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
-		Topics: stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
+		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes},
+		Topics:    stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
 		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), view: found.Head.View,
 	}, target.SaveMeta(vsr.Meta{View: found.Head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
 }

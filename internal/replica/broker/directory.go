@@ -86,9 +86,10 @@ func (b *Broker) directoryCommand() error {
 		}
 	default:
 		c := wire.NewCursor(cmd.Body)
-		before := c.U64()
+		v := wire.Revocation{Key: cmd.Key, IssuedBefore: c.U64()}
 		if err = c.Finish("an adopted revocation"); err == nil {
-			err = b.revokeChecked(wire.Revocation{Key: cmd.Key, IssuedBefore: before}, cmd.Name)
+			err = b.revokeChecked(v, cmd.Name)
+			b.nameAdopted(v)
 		}
 	}
 	if err == nil && len(facts) > 0 {

@@ -96,3 +96,48 @@ func TestAChangeAfterGoingBackInTimeOutranksTheLostHistorys(t *testing.T) {
 		t.Errorf("the age limit is back at %v", restored.limits.MaxAge)
 	}
 }
+
+func TestARevocationFromAnotherGroupEndsAHoldUnlessANewerCertificateMayBeLost(t *testing.T) {
+	const revoked = uint64(time.Hour)
+	for name, c := range map[string]struct {
+		issued   uint64
+		doubted  time.Duration // when an operator confirmed disks that may have been old, if ever
+		released bool
+	}{
+		"its only certificate":          {10, 0, true},
+		"an older certificate":          {revoked, 0, false},
+		"disks confirmed since":         {10, 2 * time.Hour, false},
+		"disks confirmed before it all": {10, time.Minute, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := releasingPrimary()
+			p.head.Format = uint8(wire.Format5)
+			p.issue("gw", c.issued, "commands/")
+			record := p.put(t, "commands/valves")
+			if c.doubted > 0 {
+				p.head.Clock = uint64(c.doubted.Milliseconds())
+				p.commitEntry(AppendConfirmDisks(nil))
+			}
+			p.requireRestartChangesNothing(t)
+			p.commitEntry(AppendAdopt(nil, nil, []wire.Revocation{{Key: wire.KeyOf("gw"), IssuedBefore: revoked}}))
+			p.readUp(t, "audit", false, "commands/")
+			p.pass(2 * time.Second)
+			p.requireReleased(t, "commands/valves", record, c.released)
+		})
+	}
+}
+
+// The lost history's commit numbers are the higher ones here, as after a clock that ran ahead.
+func TestAChangeAfterASalvageOutranksTheLostHistorysWhateverItsNumber(t *testing.T) {
+	lost, restored := newPrimaryIn(wire.Format5), newPrimaryIn(wire.Format5)
+	for range 10 {
+		lost.commitEntry(AppendDecide(nil, LimitChanges(Limits{MaxAge: time.Hour}, FieldMaxAge)))
+	}
+	restored.commitEntry(AppendAdopt(nil, []directory.Fact{directory.Directory{}.NextEra(0)}, nil))
+	restored.commitEntry(AppendDecide(nil, LimitChanges(Limits{MaxAge: 720 * time.Hour}, FieldMaxAge)))
+	old := lost.Shared().Directory.Facts()
+	lost.commitEntry(AppendAdopt(nil, restored.Shared().Directory.Facts(), nil))
+	if restored.commitEntry(AppendAdopt(nil, old, nil)); restored.limits.MaxAge != 720*time.Hour || lost.limits != restored.limits {
+		t.Errorf("the age limit is %v in the salvaged group, and %v in the one that was away", restored.limits.MaxAge, lost.limits.MaxAge)
+	}
+}

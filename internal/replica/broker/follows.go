@@ -59,6 +59,7 @@ type hold struct {
 type follows struct {
 	pool   flat.Pool[hold] // none is ever removed, so that a late command cannot bring back its prefixes
 	byName map[string]flat.Ref
+	byKey  map[wire.Key]flat.Ref // for revocations that come from another group, without names
 	told   RegisterMark
 
 	// waiting has the followed prefixes that some gateway has no position over.
@@ -120,10 +121,10 @@ func (b *Broker) setFollower(f hold) error {
 		return ErrTooManyFollowers
 	default:
 		if s.byName == nil {
-			s.byName, s.waiting = map[string]flat.Ref{}, map[string]*waiting{}
+			s.byName, s.byKey, s.waiting = map[string]flat.Ref{}, map[wire.Key]flat.Ref{}, map[string]*waiting{}
 		}
 		ref = s.pool.Alloc()
-		s.byName[f.Name], *s.pool.Edit(ref) = ref, f
+		s.byName[f.Name], s.byKey[wire.KeyOf(f.Name)], *s.pool.Edit(ref) = ref, ref, f
 	}
 	h := s.pool.Edit(ref)
 	if slices.ContainsFunc(f.Prefixes, func(prefix string) bool { return !slices.Contains(h.Prefixes, prefix) }) {

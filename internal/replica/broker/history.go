@@ -67,6 +67,8 @@ type lineage struct {
 	// deleted has the names that were deleted while the restore was unfinished, and must not be made
 	// again from older lists. Its elements never change, so a snapshot may share them.
 	deleted []string
+	// doubted is the date of the last of these commands, in Unix nanoseconds. The log may lack what was done before.
+	doubted uint64
 }
 
 // Lineage returns the present one.
@@ -121,6 +123,9 @@ func (b *Broker) historyCommand() (err error) {
 	default:
 		b.malformed++
 		return fmt.Errorf("%w: a command of kind %d with a body of %d bytes", wire.ErrMalformed, cmd.Kind, len(cmd.Body))
+	}
+	if l.Lineage != (Lineage{}) {
+		l.doubted = max(l.doubted, uint64(max(0, b.date().UnixNano())))
 	}
 	b.fold(uint64(l.Undecided^l.Cancelled<<1), uint64(l.PutBack.Seen^l.Confirmed)+uint64(wire.Flag(l.Unfinished, 1)))
 	return err
@@ -199,7 +204,7 @@ func (b *Broker) adoptOldRestore() {
 	}
 }
 
-// | id 16 | parent 16 | unfinished | shared | end | began | undecided | cancelled | put back: shared, seen | confirmed | (shared | end) x 4 | deleted names |
+// | id 16 | parent 16 | unfinished | doubted | shared | end | began | undecided | cancelled | put back: shared, seen | confirmed | (shared | end) x 4 | deleted names |
 var lineageSection = section{
 	name: "lineage", since: wire.Format5,
 	capture: func(b *Broker) image {
@@ -211,6 +216,7 @@ var lineageSection = section{
 			e.Raw(l.History.ID[:])
 			e.Raw(l.History.Parent[:])
 			e.Bool(l.Unfinished)
+			e.Uint(l.doubted)
 			for _, n := range l.numbers() {
 				e.Uint(uint64(*n))
 			}
@@ -222,7 +228,7 @@ var lineageSection = section{
 	},
 	load: func(b *Broker, d *flat.Decoder) {
 		l := &b.lineage
-		l.History.ID, l.History.Parent, l.Unfinished = d.Key(), d.Key(), d.Bool()
+		l.History.ID, l.History.Parent, l.Unfinished, l.doubted = d.Key(), d.Key(), d.Bool(), d.Uint()
 		for _, n := range l.numbers() {
 			*n = wire.Commit(d.AtMost("a commit number of the lineage", uint64(b.commit)))
 		}

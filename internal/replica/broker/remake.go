@@ -54,7 +54,7 @@ func (s *sharedNames) note(c *consumer, ref flat.Ref) {
 	s.first[c.name] = ref
 }
 
-// A Naming changes whenever a replica has cause to look at the Names again.
+// A Naming changes whenever a replica has cause to look at the Names or the directory again.
 type Naming struct {
 	Sum    uint64
 	Unsure bool // the log may have lost some
@@ -62,7 +62,7 @@ type Naming struct {
 
 // Naming returns the present one.
 func (b *Broker) Naming() Naming {
-	return Naming{b.consumers.shared.sum, b.follows.told == Unsure || b.lineage.Frozen()}
+	return Naming{b.consumers.shared.sum + b.directory.Sum(), b.follows.told == Unsure || b.lineage.Frozen()}
 }
 
 // A MadeName is a name, and the commit number at which one log made it.

@@ -11,8 +11,10 @@ var le = binary.LittleEndian
 
 // Append appends a fact, without its Commit.
 //
-//	| stamp 8 | key's length 1 | key | value's length 2 | value |
-func (f Fact) Append(b []byte) []byte { return appendPair(le.AppendUint64(b, f.Stamp), f.Key, f.Value) }
+//	| era 4 | stamp 8 | key's length 1 | key | value's length 2 | value |
+func (f Fact) Append(b []byte) []byte {
+	return appendPair(le.AppendUint64(le.AppendUint32(b, f.Era), f.Stamp), f.Key, f.Value)
+}
 
 func appendPair(b []byte, key, value string) []byte {
 	return append(le.AppendUint16(wire.AppendText(b, key), uint16(len(value))), value...)
@@ -24,7 +26,7 @@ func readPair(c *wire.Cursor) (key, value string) {
 }
 
 func readFact(c *wire.Cursor) (f Fact) {
-	f.Stamp = c.U64()
+	f.Era, f.Stamp = c.U32(), c.U64()
 	f.Key, f.Value = readPair(c)
 	return f
 }

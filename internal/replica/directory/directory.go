@@ -45,6 +45,8 @@ var (
 type Fact struct {
 	Key   string `json:"key"`
 	Value string `json:"value"`
+	// Era is how often the first group had gone back in time when it decided the fact. It counts before Stamp.
+	Era   uint32 `json:"era,omitempty"`
 	Stamp uint64 `json:"stamp"`
 	// Commit is where this group logged it. It means nothing in another group.
 	Commit wire.Commit `json:"-"`
@@ -63,11 +65,14 @@ func (f Fact) Validate() error {
 
 // replaces orders the facts of one key. Two values share a stamp only if the first group has gone back in time.
 func (f Fact) replaces(old Fact) bool {
+	if f.Era != old.Era && !f.Retired() && !old.Retired() {
+		return f.Era > old.Era
+	}
 	return f.Stamp > old.Stamp || f.Stamp == old.Stamp && f.Value > old.Value
 }
 
 func (f Fact) hash() uint64 {
-	return xxh3.HashStringSeed(f.Value, xxh3.HashStringSeed(f.Key, f.Stamp))
+	return xxh3.HashStringSeed(f.Value, xxh3.HashStringSeed(f.Key, f.Stamp)+uint64(f.Era))
 }
 
 // A Directory is a set of facts. It never changes, so any goroutine may read it, and
@@ -75,6 +80,14 @@ func (f Fact) hash() uint64 {
 type Directory struct {
 	facts []Fact // by key
 	sum   uint64
+	era   uint32 // the highest of any fact
+}
+
+// NextEra returns the fact that the first group logs when it goes back in time to a log with this directory.
+// Its later decisions then outrank those of every lost history, whatever their commit numbers were.
+// That log may be older than some earlier salvages, so the caller says how many it knows of.
+func (d Directory) NextEra(salvages int) Fact {
+	return Fact{Key: Era.Key("0"), Era: max(d.era, uint32(salvages)) + 1, Stamp: 1}
 }
 
 // Facts returns all of them, by key. The caller must not change the result.
@@ -100,11 +113,12 @@ func (d Directory) Lacks(f Fact) bool { return f.replaces(d.Get(f.Key)) }
 
 // With returns d with those of some facts that it lacks.
 func (d Directory) With(facts ...Fact) (Directory, error) {
-	next := Directory{slices.Clone(d.facts), d.sum}
+	next := Directory{slices.Clone(d.facts), d.sum, d.era}
 	for _, f := range facts {
 		if err := f.Validate(); err != nil {
 			return d, err
 		}
+		next.era = max(next.era, f.Era)
 		switch at, found := next.find(f.Key); {
 		case found && f.replaces(next.facts[at]):
 			next.sum += f.hash() - next.facts[at].hash()
@@ -153,9 +167,8 @@ func (d Directory) retiredAfter(commit wire.Commit) bool {
 func (d Directory) Decide(changes []Change, at Occasion) (facts []Fact, err error) {
 	for _, c := range changes {
 		old := d.Get(c.Key)
-		// Commit numbers go on rising when the first group goes back in time, which its clock does not.
-		// So its stamps are then still above those that the other groups have from the lost history.
-		f := Fact{Key: c.Key, Value: c.Value, Stamp: max(old.Stamp+1, uint64(at.Commit)), Commit: at.Commit}
+		// Two histories share an era if the second salvage did not know of the first. Commit numbers still order those.
+		f := Fact{Key: c.Key, Value: c.Value, Era: d.era, Stamp: max(old.Stamp+1, uint64(at.Commit)), Commit: at.Commit}
 		unseen := at.Heard != 0 && old.Commit > at.Heard
 		switch {
 		case c.Verb == Retire && old.Retired():
@@ -163,7 +176,7 @@ func (d Directory) Decide(changes []Change, at Occasion) (facts []Fact, err erro
 		case c.Verb == Retire && at.Heard != 0 && d.retiredAfter(at.Heard):
 			err = ErrOvertaken // the two together might leave none, which each operator had ruled out
 		case c.Verb == Retire:
-			f.Value, f.Stamp = "", Final
+			f.Value, f.Era, f.Stamp = "", 0, Final
 		case old.Retired():
 			err = ErrRetired
 		case old.Stamp != 0 && old.Value == c.Value && (c.Verb == Create || unseen):

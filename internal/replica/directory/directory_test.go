@@ -47,7 +47,7 @@ func TestDecisions(t *testing.T) {
 }
 
 func TestCopiesMergeInAnyOrder(t *testing.T) {
-	facts := []Fact{{"a", "1", 5, 0}, {"a", "2", 6, 0}, {"a", "3", 6, 0}, {"b", "1", 7, 0}, {"b", "", Final, 0}, {"c", "1", 1, 0}}
+	facts := []Fact{{"a", "1", 0, 5, 0}, {"a", "2", 0, 6, 0}, {"a", "3", 0, 6, 0}, {"b", "1", 1, 7, 0}, {"b", "", 0, Final, 0}, {"c", "1", 1, 1, 0}, {"c", "2", 0, 9, 0}}
 	want, _ := Directory{}.With(facts[2], facts[4], facts[5])
 	for seed := range uint64(50) {
 		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(facts), reflect.Swapper(facts))

@@ -16,6 +16,8 @@ const (
 	Edge Kind = "edge"
 	// Limit is named by a field of broker.Limits, and has that field's number.
 	Limit Kind = "limit"
+	// Era has one fact, with no value: see Directory.NextEra.
+	Era Kind = "era"
 )
 
 // Key returns the key of one thing of this kind.

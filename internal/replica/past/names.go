@@ -12,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/directory"
 )
 
 const (
@@ -21,10 +22,11 @@ const (
 	MaxNames = 1 << 14
 )
 
-// Names are the consumers' names that a log had at a commit number. They outlast a restore of the data folder.
+// Names are the consumers' names, and the directory, that a log had at a commit number. They outlast a restore of the data folder.
 type Names struct {
 	Commit wire.Commit
 	List   []broker.MadeName // by name; its elements never change
+	Facts  []directory.Fact
 }
 
 // ReadNames returns those of a replica's folder, if it has any.

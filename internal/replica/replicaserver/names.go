@@ -74,6 +74,10 @@ func (s *server) unsavedNames() (next past.Names, due bool) {
 	_, err := backend{s}.query(func(state *broker.Broker) {
 		if !state.Naming().Unsure {
 			next.List, next.Commit = state.Names(past.MaxNames)
+			next.Facts = state.Shared().Directory.Facts()
+			for _, f := range next.Facts {
+				next.Commit = max(next.Commit, f.Commit)
+			}
 		}
 	})
 	if err != nil {
@@ -81,5 +85,5 @@ func (s *server) unsavedNames() (next past.Names, due bool) {
 	}
 	slices.SortFunc(next.List, func(a, b broker.MadeName) int { return strings.Compare(a.Name.Name, b.Name.Name) })
 	saved := s.names.saved.Load()
-	return next, next.Commit > saved.Commit && !slices.Equal(next.List, saved.List)
+	return next, next.Commit > saved.Commit && (!slices.Equal(next.List, saved.List) || !slices.Equal(next.Facts, saved.Facts))
 }

@@ -27,7 +27,7 @@ var groupBugs = []bug{
 	{"directory: only the first group is asked", carrier, "group != c.config.Group && now", "group == 0 && group != c.config.Group && now"},
 	{"directory: a late change undoes a newer", facts, "unseen := at.Heard != 0 && old.Commit > at.Heard", "unseen := false"},
 	{"directory: an id is given out twice", facts, "case c.Verb == Create && old.Stamp != 0:", "case false:"},
-	{"directory: a removed edge comes back", facts, `f.Value, f.Stamp = "", Final`, `f.Value = ""`},
+	{"directory: a removed edge comes back", facts, `f.Value, f.Era, f.Stamp = "", 0, Final`, `f.Value = ""`},
 	{"directory: a checkpoint lacks it", "internal/replica/broker/directory.go", "if len(facts) == 0 {\n\t\t\treturn image{}", "if true {\n\t\t\treturn image{}"},
 	{"audit: a checkpoint lacks the trail", "internal/replica/broker/audit.go", "if len(records) == 0 {", "if true {"},
 	{"audit: a change that was refused is recorded as made", "internal/replica/broker/audit.go", "t.refusedAt >= at-count", "t.refusedAt >= at"},
