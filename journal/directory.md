@@ -51,6 +51,9 @@ The first version also recorded the empty change with which `status --wait` trie
 - `restore finish` seemed to commit the folder's revocations by itself. For a group with nothing to finish it had relied on the repair at the end of each command, and a test of holds failed once that was deleted.
 - Two seeds with several groups stopped on a full disk, and that looked like too many records that nobody reads. Counting them showed otherwise: workers of a share could not open their positions on the full disk.
 - Stamps first came from the log's clock. An independent test showed that a power cut moves that clock days ahead, and a salvage from before it takes it back. A limit that was set after the salvage then lost to one from the lost history, when a group that had it returned. Counting salvages was no cure either: going back to an older copy a second time lowers the count.
+- Commit numbers were no cure in the end: a clock that ran ahead gives a lost history higher ones. Each fact now has an *era* before its stamp. A salvage of group 0 takes the next era after the highest that its data, any `names.bin` or the folder's list of salvages knows, so a second salvage from an older copy does not lower it. The other option was for group 0 to decide its value again when it met a higher stamp. A third group could then have held the old retention for a moment, and deleted by it.
+- A revocation from another group first ended no hold, because it comes without a name, and a restored log may lack a newer certificate. But that certificate was issued after the revocation's time, and with group 0's consent. So only a revocation from before the last restore is in doubt.
+- The other groups seemed to be enough of a copy outside the log. A cluster of one group has none, so its salvage brought back an old retention. The directory is now in `names.bin` too.
 - A list of ids beside the list of edges in `cluster.toml` would have caught every hand edit. But the drill's reference tells people to list only one edge in a copy of the file, so the name went into each edge's own table.
 
 ## Not in the directory
