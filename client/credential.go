@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +14,9 @@ import (
 // A Credential is a certificate, its key and the cluster's authority, as
 // written by "harrowgate credential issue".
 type Credential struct {
-	inner *pki.Credential
-	known *atomic.Pointer[knownTime]
+	inner  *pki.Credential
+	known  *atomic.Pointer[knownTime]
+	folder string // that its file is in, if it has one
 }
 
 // knownTime is what a gateway's ticket says of the cluster's time.
@@ -23,8 +25,15 @@ type knownTime struct {
 	passed time.Time     // it is no earlier than this
 }
 
-// LoadCredential reads a credential from a PEM file.
-func LoadCredential(path string) (*Credential, error) { return wrapCredential(pki.Load(path)) }
+// LoadCredential reads a credential from a PEM file. If a client learns that its
+// cluster has been replaced by another, it notes that in a small file in the same folder.
+func LoadCredential(path string) (*Credential, error) {
+	c, err := wrapCredential(pki.Load(path))
+	if err == nil {
+		c.folder, _ = filepath.Abs(filepath.Dir(path)) // without it, only the state folders are used
+	}
+	return c, err
+}
 
 // ParseCredential reads a credential from PEM text.
 func ParseCredential(pem []byte) (*Credential, error) { return wrapCredential(pki.Parse(pem)) }
@@ -33,7 +42,7 @@ func wrapCredential(inner *pki.Credential, err error) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Credential{inner, new(atomic.Pointer[knownTime])}, nil
+	return &Credential{inner: inner, known: new(atomic.Pointer[knownTime])}, nil
 }
 
 // Name returns the name by which the cluster knows the credential.

@@ -53,7 +53,7 @@ func newEdges(addrs []string, cred *Credential, role pki.Role, transport Transpo
 		}
 		transport = &UDPTransport{TLSTransport: TLSTransport{Config: cred.TLSConfig()}}
 	}
-	return edges{transport: transport, addrs: addrs, succession: new(succession)}, nil
+	return edges{transport: transport, addrs: addrs, succession: &succession{files: newStatementFiles(transport, cred)}}, nil
 }
 
 func (e *edges) next() string {

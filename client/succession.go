@@ -28,6 +28,8 @@ var errReplaced = errors.New("its cluster has been replaced by another")
 
 // A succession is what one client knows of which clusters have been replaced. It is safe for concurrent use.
 type succession struct {
+	files statementFiles
+
 	mu        sync.Mutex
 	replaced  [][16]byte // its elements never change
 	statement []byte     // the latest, in DER
@@ -54,13 +56,23 @@ func (s *succession) admit(conn *tlsConn) error {
 		go show(conn, s.statement)
 		return errReplaced
 	}
+	if statement, replaced := s.files.find(edge.Cluster); replaced {
+		s.add(edge.Cluster, statement)
+		go show(conn, statement)
+		return errReplaced
+	}
 	for _, id := range edge.Replaces {
 		if !slices.Contains(s.replaced, id) {
-			s.statement = state.PeerCertificates[0].Raw
-			s.replaced, s.news = append(s.replaced[max(0, len(s.replaced)+1-maxReplaced):], id), true
+			s.add(id, state.PeerCertificates[0].Raw)
+			s.files.keep(id, s.statement)
+			s.news = true
 		}
 	}
 	return nil
+}
+
+func (s *succession) add(replaced [16]byte, statement []byte) {
+	s.replaced, s.statement = append(s.replaced[max(0, len(s.replaced)+1-maxReplaced):], replaced), statement
 }
 
 // show sends an edge a statement, if there is one, and closes the connection. A failure leaves that to the next client.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -136,5 +137,37 @@ func TestARehearsalStopsNoParentAndMovesNoClient(t *testing.T) {
 	parent.expectConsumed("t", "real")
 	if crashes := parent.Crashes(); len(crashes) > 0 {
 		t.Error(crashes)
+	}
+}
+
+// The tests' clients would otherwise tell each other of statements through the user's state folder.
+func init() { _ = errors.Join(os.Setenv("XDG_STATE_HOME", os.DevNull), os.Unsetenv("STATE_DIRECTORY")) }
+
+func TestAProgramWithoutAnOutboxRemembersThatTheParentIsReplaced(t *testing.T) {
+	for _, kept := range []string{"beside the credential", "XDG_STATE_HOME", "STATE_DIRECTORY"} {
+		t.Run(kept, func(t *testing.T) {
+			parent := startParent(t)
+			next, folder := parent.standby("--replace-parent"), t.TempDir()
+			args, env := parent.folderArgs("publish", "t"), os.Environ()
+			if file := filepath.Join(folder, "meter.pem"); kept == "beside the credential" {
+				parent.must(os.WriteFile(file, parent.issue("meter", pki.RoleGateway).PEM(), 0o600))
+				args = append(args, "--credential", file)
+			} else {
+				env = append(env, kept+"="+folder)
+			}
+			publish := func(to *cluster, timeout string) (string, error) {
+				command := exec.CommandContext(parent.ctx(), args[0], append(args[1:], "--edges", to.Gateways()[0], "--timeout", timeout)...)
+				command.Env, command.Stdin = env, strings.NewReader("reading\n")
+				out, err := command.CombinedOutput()
+				return string(out), err
+			}
+			if out, err := publish(next, "1m"); err != nil {
+				t.Fatal(out, err)
+			}
+			if out, err := publish(parent, "2s"); err == nil {
+				t.Fatalf("the next run wrote to the parent: %s", out)
+			}
+			parent.awaitReplaced(1)
+		})
 	}
 }

@@ -61,6 +61,7 @@ def load_credential(path: str | os.PathLike[str]) -> ssl.SSLContext:
         context.load_verify_locations(cadata=certificates[1].decode("ascii"))
         own = ssl.PEM_cert_to_DER_cert(certificates[0].decode("ascii"))
         context.take_own(own)
+        context.succession.use_files(Path(path), ssl.PEM_cert_to_DER_cert(certificates[1].decode("ascii")))
     except ssl.SSLError as error:
         raise ValueError(f"{path} has a missing or damaged key or certificate: {error}") from error
     return context

@@ -2,10 +2,21 @@
 
 The new edges' certificates state that. A client that has seen one uses the old cluster no more, and
 shows the certificate to any old edge that it meets, which makes that cluster stop.
+
+Later programs find each statement in the file harrowgate-AUTHORITY-CLUSTER.replaced, which the Go client
+uses too. The name alone says that the cluster is replaced, so a file that a power cut left empty counts.
 """
 
+import contextlib
+import hashlib
+import os
+import re
 import ssl
+from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
+
+_MAX_STATEMENT = 8 << 10
+_CLUSTER = re.compile("[0-9a-f]{32}")
 
 
 class ReplacedError(OSError):
@@ -16,15 +27,62 @@ class ReplacedError(OSError):
 
 
 class Succession:
-    """What one client knows of that."""
+    """What one client knows of which clusters have been replaced."""
 
     def __init__(self) -> None:
         self.statements: dict[str, bytes] = {}  # In DER, by the id of the cluster that each replaces.
+        self._folders: list[Path] = []
+        self._authority = ""
+
+    def use_files(self, credential: Path, authority: bytes) -> None:
+        """Keep statements in the credential's folder, the service's state folder and the user's."""
+        user = Path(os.environ.get("XDG_STATE_HOME", ""))
+        if not user.is_absolute():
+            with contextlib.suppress(RuntimeError):  # The user has no home.
+                user = Path.home() / ".local" / "state"
+        service = Path(os.environ.get("STATE_DIRECTORY", "").partition(":")[0])
+        folders = (credential.absolute().parent, service, user / "harrowgate")
+        self._folders = [folder for folder in folders if folder.is_absolute()]
+        self._authority = hashlib.sha256(authority).hexdigest()[:16]
 
     def meet(self, secure: ssl.SSLSocket) -> str:
         """Take what a verified edge's certificate states, and return the id of its cluster."""
         names = (secure.getpeercert() or {}).get("subjectAltName", ())
         uri = urlsplit(next((str(name[1]) for name in names if name[0] == "URI"), ""))
         for replaced in parse_qs(uri.query).get("replaces", ()):
-            self.statements[replaced] = secure.getpeercert(binary_form=True) or b""
+            if not self.statements.get(replaced):
+                self.statements[replaced] = secure.getpeercert(binary_form=True) or b""
+                for path in self._paths(replaced):
+                    with contextlib.suppress(OSError):  # A device that can store nothing must still work.
+                        _create(path, self.statements[replaced])
+        copies = [_read(path) for path in self._paths(uri.netloc) if os.path.isfile(path)]
+        if copies:
+            self.statements.setdefault(uri.netloc, max(copies, key=len))
         return uri.netloc
+
+    def _paths(self, cluster: str) -> list[Path]:
+        name = f"harrowgate-{self._authority}-{cluster}.replaced"
+        return [folder / name for folder in self._folders] if _CLUSTER.fullmatch(cluster) else []
+
+
+def _read(path: Path) -> bytes:
+    try:
+        with path.open("rb") as file:
+            return file.read(_MAX_STATEMENT)
+    except OSError:
+        return b""
+
+
+def _create(path: Path, content: bytes) -> None:
+    changed = [path.parent, *(folder.parent for folder in path.parents if not folder.exists())]
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("xb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    for folder in changed:
+        descriptor = os.open(folder, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)

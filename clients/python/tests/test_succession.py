@@ -1,7 +1,10 @@
 """A cluster that comes back after an operator has replaced it."""
 
+import os
 import shutil
+import tempfile
 import unittest
+from unittest import mock
 
 from harrowgate.connection import load_credential, parse_address
 from harrowgate.succession import ReplacedError
@@ -34,6 +37,23 @@ class Standby(Cluster):
 
 
 class SuccessionTest(unittest.TestCase):
+    def setUp(self) -> None:
+        state = self.enterContext(tempfile.TemporaryDirectory())
+        self.enterContext(mock.patch.dict(os.environ, XDG_STATE_HOME=state, STATE_DIRECTORY=""))
+
+    def test_a_later_program_knows_that_the_parent_is_replaced(self) -> None:
+        parent = self.enterContext(Cluster("--replicas", "3", "--edges", "1"))
+        credential, old_edge = parent.credential("meter"), parse_address(parent.edges[0])
+        elsewhere = shutil.copy(credential, self.enterContext(tempfile.TemporaryDirectory()))
+        successor = self.enterContext(Standby(parent, "--replace-parent"))
+        dial(parse_address(successor.edges[0]), load_credential(credential)).socket.close()
+
+        with mock.patch("harrowgate.wire.replaced", return_value=b""):  # The parent goes on greeting.
+            self.assertRaises(ReplacedError, dial, old_edge, load_credential(elsewhere))
+        os.environ["XDG_STATE_HOME"] = os.devnull  # Only the credential's folder is left.
+        self.assertRaises(ReplacedError, dial, old_edge, load_credential(credential))
+        wait_until(lambda: len(list(parent.folder.glob("replica-*/replaced.pem"))) > 1)
+
     def test_a_client_that_has_met_the_successor_leaves_the_parent_and_stops_it(self) -> None:
         parent = self.enterContext(Cluster("--replicas", "3", "--edges", "1"))
         context = load_credential(parent.credential("meter"))

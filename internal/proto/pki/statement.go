@@ -50,6 +50,9 @@ func (c *Credential) ReplacedBy(statement []byte) (successor [16]byte, err error
 // Statement returns c's certificate alone, in PEM.
 func (c *Credential) Statement() []byte { return certificatePEM(c.cert.Certificate[0]) }
 
+// AuthorityCertificate returns, in DER, the certificate by which c checks statements and peers.
+func (c *Credential) AuthorityCertificate() []byte { return c.root.cert.Raw }
+
 // StatementPEM returns a statement in PEM.
 func StatementPEM(statement []byte) []byte { return certificatePEM(statementDER(statement)) }
 
