@@ -96,7 +96,7 @@ linters:
           files:
             - "**/client/**"
             - "**/session/**"
-            - "**/internal/{base,proto,replica,edge,gateway,ops}/**"
+            - "**/internal/{base,proto,replica,edge,gateway,ops,sink}/**"
             - "!$test"
           deny:
             - { pkg: corvale.example/harrowgate/internal/lab, desc: the product does not depend on its test tooling }

@@ -4,31 +4,28 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/ops/consuming"
 	"corvale.example/harrowgate/internal/proto/recordline"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func init() { register(newConsumeCommand) }
 
 type follower struct {
-	access
-	cfg            client.ConsumerConfig
-	credentialFile string
-	after, since   string
-	share, exec    string
-	replica        int
-	limit          uint64
-	follow         bool
-	remove         bool
-	discard        bool
-	json           bool
+	reading
+	after, since string
+	exec         string
+	replica      int
+	limit        uint64
+	remove       bool
+	discard      bool
+	json         bool
 }
 
 func newConsumeCommand() *cobra.Command {
@@ -76,27 +73,19 @@ On a cluster of several groups each gateway's records keep their order, and
 	}
 	f.addFlags(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&f.credentialFile, "credential", "", `the PEM file of a consumer, or of a gateway that may follow PREFIX (default: one named "consume", issued from --dir)`)
-	flags.StringVar(&f.cfg.Name, "name", "", "keep the position in the cluster under this name")
-	flags.StringVar(&f.share, "share", "", "read only share `I/N` of the gateways, with I from 0, so that N workers can divide the prefix")
 	flags.StringVar(&f.exec, "exec", "", "give each batch of records to this shell `command`, and move the position only if it reads them all and succeeds")
 	flags.BoolVar(&f.remove, "delete", false, "delete the position of --name, with all its shares, and print nothing")
 	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go to a pipe, a socket, a terminal, /dev/null or a file without a name, or --since passes over unread ones")
-	flags.BoolVar(&f.cfg.SkipReleased, "skip-released", false, "if unread records have expired or were discarded, say so and go on with those that remain")
 	flags.StringVar(&f.after, "after", "", "start after this commit number or `cursor`; with --name, what lies before it counts as read")
 	flags.StringVar(&f.since, "since", "", "start at a time (2027-01-06T14:30:00Z), a date in UTC, or so long ago (90m)")
 	flags.DurationVar(&f.cfg.KeepAlive, "keep-alive", 0, "the longest that an idle connection stays silent (default 2s, or 3m for a gateway)")
 	flags.Uint64Var(&f.limit, "limit", 0, "stop after this many records")
-	flags.BoolVarP(&f.follow, "follow", "f", false, "keep waiting for new records")
 	flags.IntVar(&f.replica, "replica", 0, "read only from the replica with this index")
 	flags.BoolVar(&f.json, "json", false, "print each record as a line of JSON, with its payload in base64")
 	return cmd
 }
 
-func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
-	if len(args) > 0 {
-		f.cfg.Prefix = args[0]
-	}
+func (f *follower) run(cmd *cobra.Command, args []string) error {
 	if cmd.Flags().Changed("replica") {
 		f.cfg.Replica = &f.replica
 	}
@@ -109,21 +98,7 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 	if err := f.chooseStart(); err != nil {
 		return err
 	}
-	f.cfg.OnTrouble = func(err error) {
-		if err == nil {
-			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: reading again")
-		} else {
-			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: still trying:", err)
-		}
-	}
-	if f.cfg.Edges, err = f.addresses(); err != nil {
-		return err
-	}
-	var topics []string
-	if wire.IsAudit(f.cfg.Prefix) {
-		topics = []string{wire.AuditPrefix} // whoever has the authority could issue that right
-	}
-	if f.cfg.Credential, err = f.credential(f.credentialFile, "consume", pki.RoleConsumer, topics...); err != nil {
+	if err := f.configure(cmd, args); err != nil {
 		return err
 	}
 	consumer, err := client.NewConsumer(f.cfg)
@@ -164,7 +139,7 @@ func (f *follower) run(cmd *cobra.Command, args []string) (err error) {
 	return f.print(cmd.Context(), cmd, consumer, plainOutput{out})
 }
 
-// chooseStart sets what is read, and from where. --after and --since take the place of a named position.
+// chooseStart sets where reading begins. --after and --since take the place of a named position.
 func (f *follower) chooseStart() (err error) {
 	if f.after != "" || f.since != "" {
 		f.cfg.Cursor, f.cfg.Rewind = new(client.Cursor(f.after)), f.after == ""
@@ -172,11 +147,6 @@ func (f *follower) chooseStart() (err error) {
 	if f.since != "" {
 		if f.cfg.Since, err = recordline.ParseSince(f.since, time.Now()); err != nil {
 			return fmt.Errorf("--since: %w", err)
-		}
-	}
-	if f.share != "" {
-		if f.cfg.Share, err = client.ParseShare(f.share); err != nil {
-			return fmt.Errorf("--share: %w", err)
 		}
 	}
 	f.cfg.SkipUnread, f.cfg.AllGroups = f.discard, true
@@ -212,7 +182,7 @@ func (f *follower) printToCommand(cmd *cobra.Command, consumer *client.Consumer,
 
 // print prints batches until the command is to end.
 func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *client.Consumer, to destination) error {
-	terminal, heard, told := f.exec == "" && isTerminal(cmd.OutOrStdout()), silences{last: map[int]time.Duration{}}, losses{}
+	terminal, heard, told := f.exec == "" && isTerminal(cmd.OutOrStdout()), consuming.Silences{}, consuming.Losses{}
 	out := lineWriter{to: to, stderr: cmd.ErrOrStderr(), gateway: f.cfg.Credential.IsGateway()}
 	if f.exec == "" {
 		out.stdout = cmd.OutOrStdout()
@@ -220,12 +190,13 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 	for count, patient := uint64(0), f.follow && !cmd.Flags().Changed("timeout"); ; patient = f.follow {
 		asked := time.Now()
 		batch, err := f.next(ctx, consumer, patient)
-		heard.waited += time.Since(asked)
+		heard.Wait(time.Since(asked))
 		if err != nil {
 			return f.explain(ctx, err)
 		}
-		if told.note(&batch, time.Now()) {
-			fmt.Fprintln(cmd.ErrOrStderr(), releasedNotice(&batch))
+		heard.Hear(batch.Group)
+		if notice := told.Notice(&batch, time.Now()); notice != "" {
+			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate:", notice)
 		}
 		if batch.Rewound {
 			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the cluster was restored or salvaged, and has lost the end of its log; going on from the position that it has, so records may repeat")
@@ -255,7 +226,7 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 		if full || batch.CaughtUp && !f.follow {
 			return nil
 		}
-		if heard.note(&batch, f.timeout) && !f.follow {
+		if heard.Stopped(batch.Awaited, f.timeout) && !f.follow {
 			return fmt.Errorf("no answer in %v from group %s, so there may be more records", f.timeout, strings.Trim(fmt.Sprint(batch.Awaited), "[]"))
 		}
 	}
@@ -267,7 +238,7 @@ func (f *follower) explain(ctx context.Context, err error) error {
 		return nil // the only way to end --follow
 	}
 	if errors.Is(err, client.ErrTruncated) {
-		return fmt.Errorf("%w; to go on with those that remain, run this again with --skip-released", err)
+		return adviseSkipping(err)
 	}
 	if at, ok := client.ResumeAt(err); ok {
 		return fmt.Errorf("%w; to go on without skipping a record, though some may repeat, run this again with --after %s", err, at)
@@ -287,4 +258,9 @@ func (f *follower) next(ctx context.Context, consumer *client.Consumer, patient 
 		err = fmt.Errorf("no answer in %v, so there may be more records: %w", f.timeout, err)
 	}
 	return batch, err
+}
+
+// tellExpired says that a gateway was not given a command.
+func tellExpired(stderr io.Writer, r *client.Record) {
+	fmt.Fprintf(stderr, "harrowgate: the command at commit %d on %q expired at %s, and is left out\n", r.Commit, r.Topic, r.Expires.UTC().Format(time.RFC3339))
 }

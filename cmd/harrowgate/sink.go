@@ -1,0 +1,74 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/sink/postgres"
+)
+
+func init() {
+	register(func() *cobra.Command {
+		return commandGroup("sink", "Copy records into a database, each exactly once", newSinkPostgresCommand())
+	})
+}
+
+func newSinkPostgresCommand() *cobra.Command {
+	var source reading
+	var dsn, table string
+	var cfg postgres.Config
+	cmd := &cobra.Command{
+		Use:   "postgres [PREFIX]",
+		Short: "Copy the records of the topics that begin with a prefix into a PostgreSQL table",
+		Long: `Copy the records of every topic that begins with PREFIX into a PostgreSQL table,
+which is created if it does not exist. The command ends when it has caught up,
+unless --follow.
+
+Each record becomes one row, however the sink, the database or the cluster
+fails: rows and their cursor are stored in one transaction. The cursor is in the
+table harrowgate_sinks. A second copy of a sink takes over, and ends the first.
+
+The cluster retains the records that --name has yet to store. With --share,
+several workers divide the gateways among them.`,
+		Example: `  harrowgate sink postgres meters/ --dir demo --name billing --dsn postgres://sink@db/meters --table readings
+  harrowgate sink postgres meters/ --edges edge1:7500 --credential billing.pem --name billing --table readings --share 0/4 --follow`,
+		Args: arguments(0, 1, "at most one topic prefix"),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if source.cfg.Name == "" || table == "" {
+				return errors.New("a sink needs --name and --table")
+			}
+			if cfg.Table, err = postgres.ParseTable(table); err != nil {
+				return fmt.Errorf("--table: %w", err)
+			}
+			if cfg.Database, err = pgx.ParseConfig(dsn); err != nil {
+				return fmt.Errorf("--dsn: %w", err)
+			}
+			if err := source.configure(cmd, args); err != nil {
+				return err
+			}
+			cfg.Consumer, cfg.Follow, cfg.Timeout = source.cfg, source.follow, source.timeout
+			cfg.Tell = func(notice string) { fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate:", notice) }
+			rows, err := postgres.Run(cmd.Context(), cfg)
+			switch {
+			case errors.Is(err, postgres.ErrUnrelated):
+				return fmt.Errorf("%w; check --edges and --dir, and if its records do belong there, run this again with --other-cluster", err)
+			case errors.Is(err, client.ErrTruncated):
+				return adviseSkipping(err)
+			case err != nil && (!cfg.Follow || cmd.Context().Err() == nil):
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Rows added to %s: %d\n", table, rows)
+			return nil
+		},
+	}
+	source.addFlags(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&dsn, "dsn", "", "the database's `URL`, or its settings as key=value; PGHOST, PGPASSWORD, ~/.pgpass and the like give what it leaves out")
+	flags.StringVar(&table, "table", "", "the table, as `NAME` or SCHEMA.NAME; capitals count")
+	flags.BoolVar(&cfg.OtherCluster, "other-cluster", false, "add this cluster's records though the table has those of another")
+	return cmd
+}

@@ -1,0 +1,181 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/ops/consuming"
+)
+
+const (
+	// A transaction takes batches for so long. One that rereads scans the table, so it takes more.
+	transactionSpan = time.Second
+	rereadingSpan   = 30 * time.Second
+	// batchGap is how long a transaction waits for one more batch.
+	batchGap = 100 * time.Millisecond
+	// leastSpan keeps a sink that follows a busy cluster from making a transaction of every few records.
+	leastSpan = 50 * time.Millisecond
+	// releasePeriod is how often the named position follows the stored cursor.
+	releasePeriod = time.Second
+)
+
+// copyRecords reads from the progress's cursor with a new consumer, until that or the connection fails.
+func (s *sink) copyRecords(ctx context.Context, conn *pgx.Conn) error {
+	config := s.Consumer
+	config.Cursor = new(s.progress.cursor)
+	consumer, err := client.NewConsumer(config)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = consumer.Close() }()
+
+	stored := make(chan client.Cursor, 1)
+	group, running := errgroup.WithContext(ctx)
+	releasing, stop := context.WithCancel(running)
+	group.Go(func() error { return release(releasing, consumer, stored) })
+	group.Go(func() error {
+		defer stop()
+		return s.storeBatches(running, conn, consumer, stored)
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	if err = consumer.CommitCursor(ctx, s.progress.cursor); err == nil {
+		err = consumer.Flush(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("the rows are stored, but the cluster keeps their records until the next run: %w", err)
+	}
+	return nil
+}
+
+// release moves the named position, which only tells the cluster what it may delete.
+func release(ctx context.Context, consumer *client.Consumer, stored <-chan client.Cursor) error {
+	for tick := time.Tick(releasePeriod); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tick:
+		}
+		select {
+		case cursor := <-stored:
+			// After a restore the reading fails too, and only that error says where to go on.
+			if err := consumer.CommitCursor(ctx, cursor); err != nil && ctx.Err() == nil && !errors.Is(err, client.ErrOtherCluster) {
+				return err
+			}
+		default:
+		}
+	}
+}
+
+// storeBatches makes one transaction after another, and leaves the newest cursor in stored.
+func (s *sink) storeBatches(ctx context.Context, conn *pgx.Conn, consumer *client.Consumer, stored chan client.Cursor) error {
+	feed := feed{consumer: consumer, tell: s.Tell}
+	for {
+		patience := s.Timeout
+		if s.Follow {
+			patience = time.Hour
+		}
+		first, ok := feed.next(ctx, patience)
+		if ok {
+			rows := s.rowsFrom(ctx, first, &feed)
+			if err := s.transact(ctx, conn, rows); err != nil {
+				return err
+			}
+			select {
+			case <-stored:
+			default:
+			}
+			stored <- s.progress.cursor
+			if rows.batch.CaughtUp && !s.Follow {
+				return nil
+			}
+			first = rows.batch
+		}
+		if feed.err != nil {
+			return feed.err
+		}
+		if !s.Follow && (!ok || feed.silences.Stopped(first.Awaited, s.Timeout)) {
+			return fmt.Errorf("no answer in %v from the cluster, or from one of its groups, so there may be more records", s.Timeout)
+		}
+	}
+}
+
+// rowsFrom returns the rows of one transaction.
+func (s *sink) rowsFrom(ctx context.Context, first client.Batch, feed *feed) *rowSource {
+	began, span := time.Now(), transactionSpan
+	if s.progress.rereading {
+		span = rereadingSpan
+	}
+	return &rowSource{batch: first, more: func(last *client.Batch) (client.Batch, bool) {
+		left := span - time.Since(began)
+		if last.CaughtUp {
+			left = leastSpan - time.Since(began)
+		}
+		if left <= 0 || last.CaughtUp && (!s.Follow || s.progress.rereading) {
+			return client.Batch{}, false
+		}
+		return feed.next(ctx, min(left, batchGap))
+	}}
+}
+
+// transact stores the rows with the cursor that follows them. After an error, the progress must be taken again.
+func (s *sink) transact(ctx context.Context, conn *pgx.Conn, rows *rowSource) error {
+	var count int64
+	p := &s.progress
+	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) (err error) {
+		if p.rereading {
+			count, err = p.target.insertAbsent(ctx, tx, rows)
+		} else {
+			count, err = tx.CopyFrom(ctx, p.target.identifier(), columnNames(), rows)
+		}
+		if err != nil {
+			return fmt.Errorf("copy into table %s: %w", p.target, err)
+		}
+		p.cursor, p.rereading = rows.batch.Cursor, p.rereading && !rows.batch.CaughtUp
+		return p.save(ctx, tx)
+	})
+	if err == nil {
+		s.committed(count)
+	}
+	return err
+}
+
+// A feed reads batches, and keeps the error that ends them.
+type feed struct {
+	consumer *client.Consumer
+	tell     func(string)
+	silences consuming.Silences
+	losses   consuming.Losses
+	err      error
+}
+
+func (f *feed) next(ctx context.Context, patience time.Duration) (client.Batch, bool) {
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	asked := time.Now()
+	batch, err := f.consumer.Next(waiting)
+	f.silences.Wait(time.Since(asked))
+	if err != nil {
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			f.err = err
+		}
+		return batch, false
+	}
+	f.silences.Hear(batch.Group)
+	if notice := f.losses.Notice(&batch, time.Now()); notice != "" {
+		f.tell(notice)
+	}
+	if batch.Hint != "" {
+		f.tell("no records: " + batch.Hint)
+	}
+	return batch, true
+}

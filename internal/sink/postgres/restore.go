@@ -1,0 +1,51 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/proto/cursor"
+)
+
+// ErrUnrelated refuses a cluster whose records may not belong in the table: see [Config.OtherCluster].
+var ErrUnrelated = errors.New("the table has another cluster's records, and this one cannot show that it was salvaged from that one")
+
+// copyThroughRestores copies records, and goes on wherever a restored cluster says that nothing is skipped.
+func (s *sink) copyThroughRestores(ctx context.Context, conn *pgx.Conn) error {
+	p := &s.progress
+	for stored := p.cursor; ; {
+		began := p.cursor
+		refusal := s.copyRecords(ctx, conn)
+		resume, ok := client.ResumeAt(refusal)
+		if !ok || resume == p.cursor {
+			return refusal
+		}
+		if p.cursor != began {
+			stored = p.cursor
+		}
+		from, err := cursor.Parse(string(stored))
+		to, err2 := cursor.Parse(string(resume))
+		if err := errors.Join(err, err2); err != nil {
+			return err
+		}
+		for group, place := range from.Groups[:min(len(from.Groups), len(to.Groups))] {
+			if to.Groups[group].After >= place.After {
+				continue
+			}
+			if to.Groups[group].After == 0 && !sameCluster(from, to) && !s.OtherCluster {
+				return ErrUnrelated
+			}
+			p.rereading = true
+		}
+		s.Tell(fmt.Sprintf("%v; going on from %s. Rows of records that the cluster has lost stay in the table, and none is stored twice", refusal, resume))
+		p.cursor = resume
+	}
+}
+
+func sameCluster(a, b cursor.Cursor) bool {
+	return a.Cluster == nil || b.Cluster == nil || *a.Cluster == *b.Cluster
+}

@@ -1,0 +1,132 @@
+// Package postgres copies records into a PostgreSQL table, each exactly once.
+//
+// Every transaction stores rows together with the cursor that follows them, and every
+// connection begins at the stored cursor. So nothing depends on how a transaction seemed to end.
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"corvale.example/harrowgate/client"
+)
+
+const (
+	reconnectPause = 500 * time.Millisecond
+	// troublePeriod is how often a lasting outage of the database is reported.
+	troublePeriod = time.Minute
+)
+
+// sessionSettings make a commit durable, since the cluster may delete the records once it returns,
+// and keep a frozen copy of the sink from holding its row for good.
+const sessionSettings = `
+	SET client_encoding = 'UTF8';
+	SET default_transaction_isolation = 'read committed';
+	SET idle_in_transaction_session_timeout = '20s';
+	SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'`
+
+// Config describes a sink.
+type Config struct {
+	Database *pgx.ConnConfig
+	Table    Table
+	// Consumer says what is copied. It has a Name, and the sink sets its Cursor.
+	Consumer client.ConsumerConfig
+	// Follow keeps the sink running when it has caught up, and through any outage.
+	Follow bool
+	// Timeout is how long a sink that does not follow waits out an outage.
+	Timeout time.Duration
+	// OtherCluster lets it go on in a cluster that cannot show that it was salvaged from the cursor's.
+	OtherCluster bool
+	// Tell gets notices for a person.
+	Tell func(notice string)
+}
+
+// A sink outlasts its connections.
+type sink struct {
+	Config
+	progress progress
+	rows     int64
+	toldAt   time.Time // of the present outage
+	failing  time.Time // since when nothing could be stored
+}
+
+// Run copies until it has caught up or, with Follow, until ctx ends. It returns the number of rows that it saw committed.
+func Run(ctx context.Context, cfg Config) (rows int64, err error) {
+	s := &sink{Config: cfg, progress: progress{name: cfg.Consumer.Name, prefix: cfg.Consumer.Prefix, share: cfg.Consumer.Share, target: cfg.Table}}
+	for fenced := false; ; {
+		outage, err := s.connectAndCopy(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return s.rows, ctx.Err()
+		case errors.Is(err, client.ErrFenced) && !fenced:
+			// Two copies may reach the cluster and the database in different orders. The database's counts.
+			fenced = true
+		case !outage:
+			return s.rows, err
+		default:
+			if err := s.waitOut(ctx, err); err != nil {
+				return s.rows, err
+			}
+		}
+	}
+}
+
+// connectAndCopy works on one connection, and reports whether its error is an outage of the database.
+func (s *sink) connectAndCopy(ctx context.Context) (outage bool, err error) {
+	connecting, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	conn, err := pgx.ConnectConfig(connecting, s.Database)
+	if err != nil {
+		return isOutage(err, true), err
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	if _, err = conn.Exec(ctx, sessionSettings); err == nil {
+		err = s.progress.take(ctx, conn)
+	}
+	if err == nil {
+		err = s.copyThroughRestores(ctx, conn)
+	}
+	return err != nil && isOutage(err, conn.IsClosed()), err
+}
+
+func isOutage(err error, disconnected bool) bool {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok {
+		return disconnected
+	}
+	// The classes of SQLSTATE for connections, transactions' states (a standby is read-only), rollbacks, resources and shutdowns.
+	return slices.Contains([]string{"08", "25", "40", "53", "57"}, fmt.Sprintf("%.2s", refusal.Code))
+}
+
+// waitOut pauses before the next connection, or gives up.
+func (s *sink) waitOut(ctx context.Context, outage error) error {
+	if s.failing.IsZero() {
+		s.failing = time.Now()
+	}
+	if !s.Follow && time.Since(s.failing) >= s.Timeout {
+		return fmt.Errorf("the database has failed for %v: %w", s.Timeout, outage)
+	}
+	if time.Since(s.toldAt) >= troublePeriod {
+		s.toldAt = time.Now()
+		s.Tell("still trying the database: " + outage.Error())
+	}
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(reconnectPause):
+		return nil
+	}
+}
+
+func (s *sink) committed(rows int64) {
+	if !s.failing.IsZero() {
+		s.Tell("writing to the database again")
+	}
+	s.rows, s.failing, s.toldAt = s.rows+rows, time.Time{}, time.Time{}
+}
