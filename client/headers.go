@@ -1,10 +1,6 @@
 package client
 
-import (
-	"strconv"
-
-	"corvale.example/harrowgate/internal/proto/wire"
-)
+import "corvale.example/harrowgate/internal/proto/wire"
 
 // MaxHeaders is the most bytes that a write's headers may take, counting 4 for each beside its name
 // and value. They also count towards [MaxPayload].
@@ -25,15 +21,6 @@ func (r *Record) Header(name string) (value []byte, found bool) {
 		}
 	}
 	return nil, false
-}
-
-// Uncertain reports whether a gateway's command is among the last entries of a log that was salvaged. The old cluster
-// may have dropped it, and delivered its sender's repeat instead, under another number above shared. So a device
-// that has carried out a command above shared in another [Record.View] may have carried out this one already.
-func (r *Record) Uncertain() (shared uint64, uncertain bool) {
-	value, _ := r.Header(wire.UncertainHeader)
-	shared, err := strconv.ParseUint(string(value), 10, 64)
-	return shared, err == nil
 }
 
 func encodeHeaders(encoded wire.Headers, headers []Header) wire.Headers {

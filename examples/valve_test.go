@@ -209,7 +209,7 @@ func TestACommandIsConfirmedOnceAfterEveryDiskIsRestored(t *testing.T) {
 	check(t, errors.Join(b.EachReplica((*local.Replica).Kill), survivor.RestoreDisk(disk)))
 	_, err = b.Salvage(localtest.Context(t), survivor)
 	check(t, err)
-	check(t, b.harrowgate("restore", "finish", "--deliver-commands").Run())
+	check(t, b.harrowgate("restore", "finish", "--deliver-commands", "--reports", "reports/").Run())
 	check(t, b.WaitReady(localtest.Context(t)))
 
 	_, wait := b.send("open valve 7")
@@ -244,7 +244,7 @@ func TestNoCommandRunsAgainAfterASalvage(t *testing.T) {
 	})
 	_, err = b.Salvage(ctx, survivor)
 	check(t, err)
-	check(t, b.harrowgate("restore", "finish", "--deliver-commands").Run())
+	check(t, b.harrowgate("restore", "finish", "--deliver-commands", "--reports", "reports/").Run())
 	b.runGateway(func() {})
 
 	var plant struct{ Operations int }

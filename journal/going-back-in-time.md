@@ -31,11 +31,13 @@ A deposed primary alone holds a command, its sender's repeat gets a lower number
 |---|---|
 | Compare the records' times | After clocks are set back it would refuse every new command. |
 | Compare session and request numbers | The registration may be among the dropped entries too, as it is for a sender with one command. |
-| Never deliver those last commands | They have usually been acknowledged, and most devices have run nothing since. |
-| **The edge marks them with the last shared number** | Chosen. A device whose last command is not above it cannot have run the repeat. The mark is a header, so no frame changes and every door carries it. |
+| **Never deliver those last commands** | Chosen in the end: see below. At first rejected, since they have usually been acknowledged, and most devices have run nothing since. |
+| The edge marks them with the last shared number | Built, and removed (commit c33f10ec has it). A device whose last command is not above it cannot have run the repeat. The mark is a header, so no frame changes and every door carries it. |
 
-The same tester then salvaged twice. So the log keeps the last entries of four salvages, and the valve also remembers its last commands by their senders' numbers, since a better disk can bring the repeat as an ordinary record.
-If the operator chooses to deliver, a command can still run twice on a device that knows no headers, or after a second salvage if its sender registered anew for the repeat.
+The same tester then salvaged twice. The valve grew a memory of 16 views and of its last commands by their senders' numbers, and a command could still run twice on a device that knew no headers, or after a second salvage if its sender had registered anew.
+Every case needed a command that one history had and the other had dropped. Only the last entries can hold one, so no gateway is now given those, and `restore finish` lists their topics. That costs an operator the commands of a few milliseconds, and a commit number is again all that a device need keep.
+
+A program that pages over HTTPS by bare numbers met the same entries from the other side: each refusal offered the last shared number, from which it read up to the same refusal. That refusal now offers only a cursor.
 
 A successor's numbers must also be above its parent's, or a device refuses every new command. In format 4 an outage moves the parent's ten days ahead of the date, so a salvage now skips to sixty days ahead.
 
@@ -61,7 +63,8 @@ A confirmation covers every skip so far, so a faulty edge can stop a group once 
 | Cancel by moving gateways' positions | It visits millions of positions, and misses gateways that keep their own. |
 | **Two numbers in each replica's state frame, judged at the edge** | Chosen. One function serves every door. Only an answer that has such a record is refused or cut. |
 
-The price is that every record which a gateway reads counts as a command, also the reports that a control room reads with a gateway's credential.
+At first every record that a gateway reads counted as a command, also the reports that a control room reads with a gateway's credential. Withholding only `commands/` would deliver the stale commands of a cluster that uses another prefix, and a reader's rights do not say which side it is on.
+So `finish` refuses to withhold a topic outside the prefixes for commands until the operator has said which kind it is.
 
 ### The statement
 

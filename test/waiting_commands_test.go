@@ -98,3 +98,22 @@ func TestWaitingCommandsAreNeitherDeliveredNorOvertakenUntilTheOperatorDecides(t
 		})
 	}
 }
+
+func TestCancellingCommandsWithholdsNoReportFromAControlRoom(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	control, _ := c.issueByCommand("control --role gateway --topics commands/ --follow reports/")
+	valve, _ := c.issueByCommand("valve --role gateway --topics reports/ --follow commands/{name}/")
+	writer := c.client("writer", 1)
+	c.publish(writer, "commands/valve/main", "old")
+	c.publish(writer, "reports/valve/main", "old")
+	c.copyGroup(0)()
+	c.goBack(0)
+	c.commandFails(argv("restore finish --cancel-commands"), `"reports/valve/main"`, "--reports PREFIX")
+	c.commandFails(argv("restore finish --cancel-commands --reports c"), `takes in the commands under "commands/"`)
+	c.command(argv("restore finish --cancel-commands --reports reports/"), "waiting for gateways: 1", "is finished")
+	c.expectBody(control, http.MethodGet, "records?prefix=reports/", "", "b2xk") // "old"
+	c.publish(c.client("later", 1), "commands/valve/main", "new")
+	if body := c.expectBody(valve, http.MethodGet, "records?prefix=commands/valve/", "", "bmV3"); strings.Contains(body, "b2xk") {
+		t.Errorf("the valve got %s", body)
+	}
+}

@@ -34,7 +34,11 @@ type groupRestore struct {
 	Topics     []string `json:"waiting_topics"`
 	TopicCount int      `json:"waiting_topic_count"`
 	Commands   string   `json:"commands,omitempty"`
+	// Uncertain are those of Topics that have a command which no gateway is given, whatever the decision.
+	Uncertain      []string `json:"uncertain_topics"`
+	UncertainCount int      `json:"uncertain_topic_count"`
 
+	found  admin.RestoreReview
 	client *admin.Client
 	status admin.Status
 }
@@ -74,6 +78,12 @@ was lost. If there are any, it lists their topics, and finishes only when you sa
 to do with them. Cancelled commands stay readable by consumers, and each gateway is told
 that it has missed some. Until then, gateways with such commands get no newer ones.
 
+Commands among the restored log's last entries are never delivered, since a gateway may
+have run them under other numbers. Their topics are listed, for you to send them again.
+
+Topics under the cluster's prefixes for commands, by default commands/, are commands. If
+it would withhold any other, it asks you to name that with --reports or --commands.
+
 It is safe to repeat. In a cluster that waits for nothing it only brings the holds up to date.`,
 		Example: "  harrowgate restore finish --dir grid2\n  harrowgate restore finish --dir grid2 --cancel-commands",
 		Args:    cobra.NoArgs,
@@ -81,9 +91,16 @@ It is safe to repeat. In a cluster that waits for nothing it only brings the hol
 	deliver := cmd.Flags().Bool("deliver-commands", false, "give gateways the commands that were waiting")
 	cancel := cmd.Flags().Bool("cancel-commands", false, "never give gateways the commands that were waiting")
 	files := cmd.Flags().StringArray("names", nil, "a names.bin `file` from an old replica's folder; may be repeated")
+	var kinds admin.TopicKinds
+	cmd.Flags().StringArrayVar(&kinds.Reports, "reports", nil, "a `prefix` that gateways read, and whose records are not commands; may be repeated")
+	cmd.Flags().StringArrayVar(&kinds.Commands, "commands", nil, "a further `prefix` whose records are commands; may be repeated")
 	return onClusterInSteps(alone(cmd), func(ctx context.Context, op *operator, _ []string) error {
 		if *deliver && *cancel {
 			return errors.New("give --deliver-commands or --cancel-commands, not both")
+		}
+		kinds.Commands = append(kinds.Commands, op.cluster.CommandPrefixes()...)
+		if err := kinds.Validate(); err != nil {
+			return err
 		}
 		var saved past.Names
 		for _, file := range *files {
@@ -98,7 +115,7 @@ It is safe to repeat. In a cluster that waits for nothing it only brings the hol
 		if len(*files) > 0 && op.severalGroups() {
 			return errors.New("the replicas of several groups keep their folders through a salvage, and their names.bin is read there; leave --names out")
 		}
-		groups, err := op.reviewRestores(ctx, saved)
+		groups, err := op.reviewRestores(ctx, saved, kinds)
 		if err != nil {
 			return fmt.Errorf("the restore is NOT finished: %w", err)
 		}
@@ -108,8 +125,8 @@ It is safe to repeat. In a cluster that waits for nothing it only brings the hol
 		} else if *cancel {
 			decision = commandsCancelled
 		}
-		if err = finishRestores(ctx, groups, decision); len(groups) == 0 && decision != commandsUndecided {
-			if err := op.checkDecided(ctx, decision); err != nil {
+		if err = finishRestores(ctx, groups, decision, kinds.Reports); len(groups) == 0 && decision != commandsUndecided {
+			if err := op.checkDecided(ctx, decision, kinds.Reports); err != nil {
 				return err
 			}
 		}
@@ -120,7 +137,7 @@ It is safe to repeat. In a cluster that waits for nothing it only brings the hol
 }
 
 // reviewRestores gives the groups whose restores are unfinished what they lack, and returns what they then have.
-func (op *operator) reviewRestores(ctx context.Context, saved past.Names) (groups []*groupRestore, _ error) {
+func (op *operator) reviewRestores(ctx context.Context, saved past.Names, kinds admin.TopicKinds) (groups []*groupRestore, _ error) {
 	primaries, err := eachGroup(op, func(op *operator) (admin.Status, error) {
 		ctx, cancel := context.WithTimeout(ctx, op.timeout)
 		defer cancel()
@@ -150,14 +167,14 @@ func (op *operator) reviewRestores(ctx context.Context, saved past.Names) (group
 		return nil, err
 	}
 	for _, g := range groups {
-		if err := g.review(ctx, names, saved); err != nil {
+		if err := g.review(ctx, names, saved, kinds); err != nil {
 			return nil, err
 		}
 	}
 	return groups, nil
 }
 
-func (g *groupRestore) review(ctx context.Context, names []broker.Name, saved past.Names) error {
+func (g *groupRestore) review(ctx context.Context, names []broker.Name, saved past.Names, kinds admin.TopicKinds) error {
 	var shared wire.Commit
 	if g.History != nil {
 		shared = wire.Commit(g.History.Shared)
@@ -165,8 +182,9 @@ func (g *groupRestore) review(ctx context.Context, names []broker.Name, saved pa
 	if err := g.client.GiveNames(ctx, admin.WithNewerNames(slices.Clone(names), saved.MadeAfter(shared))); err != nil {
 		return err
 	}
-	found, err := g.client.ReviewRestore(ctx)
-	g.Names, g.Holds, g.HoldCount, g.Topics, g.TopicCount = []restoredName{}, orEmpty(found.Followers), found.FollowerCount, orEmpty(found.Topics), found.TopicCount
+	found, err := g.client.ReviewRestore(ctx, kinds)
+	g.found, g.Uncertain, g.UncertainCount = found, orEmpty(found.Uncertain.First), found.Uncertain.Count
+	g.Names, g.Holds, g.HoldCount, g.Topics, g.TopicCount = []restoredName{}, orEmpty(found.Followers), found.FollowerCount, orEmpty(found.Waiting.First), found.Waiting.Count
 	for _, n := range found.Names {
 		g.Names = append(g.Names, restoredName{string(n.Name), string(n.Prefix), n.Owner, int(n.Shares)})
 	}
@@ -177,12 +195,18 @@ func (g *groupRestore) review(ctx context.Context, names []broker.Name, saved pa
 }
 
 // finishRestores finishes none unless it can finish all, so that the groups' names can still be pooled.
-func finishRestores(ctx context.Context, groups []*groupRestore, decision string) error {
+func finishRestores(ctx context.Context, groups []*groupRestore, decision string, reports []string) error {
 	if decision == commandsUndecided && slices.ContainsFunc(groups, func(g *groupRestore) bool { return g.TopicCount > 0 }) {
 		return errUndecided
 	}
 	for _, g := range groups {
-		if err := g.client.FinishRestore(ctx, &g.status, decision == commandsCancelled); err != nil {
+		if topic := g.found.Unclear(decision == commandsCancelled); topic != "" {
+			return fmt.Errorf("the restore is NOT finished, because it would withhold records of %q from a gateway, and they may not be commands. "+
+				"Run this again with --reports PREFIX if they are to be delivered in any case, or --commands PREFIX if they are commands", topic)
+		}
+	}
+	for _, g := range groups {
+		if err := g.client.FinishRestore(ctx, &g.status, decision == commandsCancelled, reports); err != nil {
 			return fmt.Errorf("the restore may NOT be finished, so run this again: %w", err)
 		}
 		if g.Finished = true; g.TopicCount > 0 {
@@ -193,7 +217,7 @@ func finishRestores(ctx context.Context, groups []*groupRestore, decision string
 }
 
 // checkDecided fails if the latest restore has been finished with the other decision.
-func (op *operator) checkDecided(ctx context.Context, decision string) error {
+func (op *operator) checkDecided(ctx context.Context, decision string, reports []string) error {
 	ctx, cancel := context.WithTimeout(ctx, op.timeout)
 	defer cancel()
 	primaries, err := eachGroup(op, func(op *operator) (admin.Status, error) { return op.client.Primary(ctx) })
@@ -206,7 +230,7 @@ func (op *operator) checkDecided(ctx context.Context, decision string) error {
 	if err != nil || latest < 0 {
 		return err
 	}
-	return op.groups[latest].FinishRestore(ctx, &primaries[latest], decision == commandsCancelled) // which changes nothing
+	return op.groups[latest].FinishRestore(ctx, &primaries[latest], decision == commandsCancelled, reports) // which changes nothing
 }
 
 func (op *operator) writeRestores(w io.Writer, groups []*groupRestore) {
@@ -232,6 +256,11 @@ func (op *operator) writeRestores(w io.Writer, groups []*groupRestore) {
 			fmt.Fprintln(w, "Those commands are now delivered.")
 		case commandsCancelled:
 			fmt.Fprintln(w, "Those commands are cancelled. Send again any that should still run.")
+		}
+		if g.UncertainCount > 0 && g.Commands != commandsCancelled {
+			fmt.Fprintf(w, "No gateway is given the commands after commit %d and through %d, since it may have run them under other numbers. "+
+				"Consumers can read them. Send again any that should still run.\n", g.History.Shared, g.History.End)
+			writeSome(w, "Topics with such commands", g.Uncertain, g.UncertainCount)
 		}
 		if g.Finished {
 			fmt.Fprintf(w, "The restore is finished. %s releases records again.\n", subject)

@@ -1,9 +1,9 @@
 // Gateway waits for commands on its own prefix, carries each out once, and confirms it once,
 // even if it is rebooted at any moment. It skips any that has expired. One credential does both. See ../README.md.
 //
-// A command's commit number and view are its identity. The gateway stores that with each of
+// A command's commit number is its identity. The gateway stores that with each of
 // the two effects, so that a command that is delivered again changes nothing: in the
-// file that stands for the valves, and its commit number as the tag of the confirmation.
+// file that stands for the valves, and as the tag of the confirmation.
 //
 // Confirmations are sent in the background, because a cluster whose disk is full
 // still takes the control room's commands, but not this gateway's writes.
@@ -41,8 +41,8 @@ var (
 type plant struct {
 	Open       map[string]bool `json:"open"`
 	Operations int             `json:"operations"`
-	memory
-	Reports []report `json:"reports"` // those that the cluster may not have yet
+	Command    uint64          `json:"command"` // the commands through this commit number have run, or never will
+	Reports    []report        `json:"reports"` // those that the cluster may not have yet
 	// Fresh says that no report has been sent, so the credential's last tag is some other program's.
 	Fresh bool `json:"fresh,omitempty"`
 
@@ -119,15 +119,11 @@ func listen(ctx context.Context, p *plant, reports *reporter, commands *client.C
 		due := slices.Concat(batch.Records, batch.Expired)
 		slices.SortFunc(due, func(a, b client.Record) int { return cmp.Compare(a.Commit, b.Commit) })
 		for i := range due {
-			switch p.judge(&due[i]) {
-			case isRepeat: // it was dealt with before a reboot or a restore
-			case isOvertaken:
-				missed = "commands that a restore brought back were not run, since later ones have"
-				fmt.Printf("command %d: not run, since a later one has\n", due[i].Commit)
-			case isNew:
-				if err := carryOut(ctx, p, reports, &due[i]); err != nil {
-					return err
-				}
+			if due[i].Commit <= p.Command {
+				continue // it was dealt with before a reboot or a restore
+			}
+			if err := carryOut(ctx, p, reports, &due[i]); err != nil {
+				return err
 			}
 		}
 		if missed != "" && !batch.CaughtUp || missed == "" && len(due) == 0 {
@@ -156,7 +152,6 @@ func carryOut(ctx context.Context, p *plant, reports *reporter, command *client.
 		if !command.Stale() { // asked only now, since the commands before it took time
 			r.Topic, r.Text = "done", p.operate(string(command.Payload))
 		}
-		p.add(command)
 		p.note(reports, r)
 	})
 	if err != nil {

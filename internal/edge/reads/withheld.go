@@ -1,10 +1,6 @@
 package reads
 
-import (
-	"strconv"
-
-	"corvale.example/harrowgate/internal/proto/wire"
-)
+import "corvale.example/harrowgate/internal/proto/wire"
 
 // After a group has gone back in time, its log has commands that the lost history may have carried out or
 // cancelled. No gateway gets one until an operator has decided, whichever door it reads at.
@@ -21,31 +17,25 @@ func (c *Core) learnWithheld(cluster *Cluster) {
 }
 
 // withhold turns a gateway's answer into a refusal if it has a command that waits for the operator, so that later
-// commands do not overtake it. It takes cancelled ones out, and has the answer say so. It marks uncertain ones.
+// commands do not overtake it. It takes cancelled and uncertain ones out, and has the answer say so.
 func (c *Core) withhold(r *reader, a *Answer) {
-	w := c.withheld
+	w := &c.withheld
 	if !r.Gateway || a.Count == 0 || a.follows >= max(w.Undecided, w.Cancelled, w.Uncertain[0].End) {
 		return
 	}
-	frame, count, waits, marked := make([]byte, wire.DeliveryHeadSize), uint32(0), false, false
+	frame, count, waits := make([]byte, wire.DeliveryHeadSize), uint32(0), false
 	whole := eachRecord(a, func(record *wire.Record) {
-		if record.Commit <= w.Cancelled {
+		isCommand := !w.Reports.Cover(record.Topic)
+		if isCommand && (record.Commit <= w.Cancelled || w.Uncertain.Have(record.Commit)) {
 			return
 		}
-		if shared, uncertain := w.Uncertain.Find(record.Commit); uncertain {
-			mark := wire.Headers(nil).Add([]byte(wire.UncertainHeader), strconv.AppendUint(nil, uint64(shared), 10))
-			record.Headers, marked = append(mark, record.Headers...), true
-		}
-		frame, count, waits = record.AppendStamped(frame), count+1, waits || record.Commit <= w.Undecided
+		frame, count, waits = record.AppendStamped(frame), count+1, waits || isCommand && record.Commit <= w.Undecided
 	})
 	switch {
 	case waits || !whole:
 		c.giveUpJudging(r, a)
-	case marked || count < a.Count:
-		if count < a.Count {
-			a.Released, a.Sure = true, true
-		}
-		a.Extended = a.Extended || marked
+	case count < a.Count:
+		a.Released, a.Sure = true, true
 		c.replaceRecords(a, frame, count)
 	}
 }

@@ -22,7 +22,7 @@ import (
 //   - Each record that both histories have is served under the number and the view id that it had.
 //   - Until the restore is finished no record is released, and no gateway gets one from before it.
 //   - Then a gateway gets all of those or none, as the operator has decided, and is told if it gets none.
-//     Those that the survivor did not know to be committed are marked.
+//     Those that the survivor did not know to be committed it never gets.
 
 // A goingBack is one salvage.
 type goingBack struct {
@@ -184,14 +184,18 @@ func (g *goingBack) checkIdentities(r reading) {
 func (g *goingBack) checkDecision(heard, kept reading, cancel bool) {
 	w := g.w
 	for _, commit := range slices.Sorted(maps.Keys(kept.records)) {
-		switch record, got := heard.records[commit]; {
-		case got && isMarked(&record) != (uint64(commit) > g.report.Through):
-			w.failf("O13: the histories are known to share all through %d, and that command %d is marked as uncertain is %t", g.report.Through, commit, isMarked(&record))
+		uncertain := uint64(commit) > g.report.Through
+		if uncertain && !cancel {
+			w.count("salvage: an uncertain command was not delivered", 1)
+		}
+		switch _, got := heard.records[commit]; {
+		case uncertain && got:
+			w.failf("O13: a gateway got command %d, and the histories are known to share only those through %d", commit, g.report.Through)
 		case cancel && got:
 			w.failf("O13: a gateway got command %d, which was cancelled", commit)
-		case cancel && !heard.released:
-			w.failf("O13: a gateway passed command %d, which was cancelled, and was not told", commit)
-		case !cancel && !got && kept.records[commit].Expiry == 0:
+		case (cancel || uncertain) && !heard.released:
+			w.failf("O13: a gateway passed command %d, which was withheld, and was not told", commit)
+		case !cancel && !uncertain && !got && kept.records[commit].Expiry == 0:
 			w.failf("O13: a gateway did not get command %d, which was to be delivered", commit)
 		}
 	}
@@ -199,8 +203,6 @@ func (g *goingBack) checkDecision(heard, kept reading, cancel bool) {
 		w.count(fmt.Sprint("salvage: commands cancelled: ", cancel), 1)
 	}
 }
-
-func isMarked(r *wire.Record) bool { return bytes.Contains(r.Headers, []byte(wire.UncertainHeader)) }
 
 // A reading is what a reader got of the records from before the salvage.
 type reading struct {

@@ -28,7 +28,7 @@ type Backend interface {
 	Topics(ctx context.Context, query TopicQuery) ([]Topic, error)
 	Consumers(ctx context.Context, query ConsumerQuery) ([]Consumer, error) // up to ConsumerPage
 	LostNames(ctx context.Context) (LostNames, error)
-	ReviewRestore(ctx context.Context) (RestoreReview, error)
+	ReviewRestore(ctx context.Context, kinds TopicKinds) (RestoreReview, error)
 	Directory(ctx context.Context) (Directory, error)
 	Holders(ctx context.Context, query HolderQuery) (Holders, error)
 	Revocations(ctx context.Context, names []string) (Revoked, error) // without its Date

@@ -133,7 +133,7 @@ func (c Change) Validate() error {
 		checks = append(checks, c.MakeName.validate())
 	}
 	if c.FinishRestore != nil {
-		checks = append(checks, nil)
+		checks = append(checks, wire.CheckReports(c.FinishRestore.Reports))
 	}
 	if len(checks) != 1 {
 		return fmt.Errorf("%w: a change does one thing, not %d", ErrInvalid, len(checks))

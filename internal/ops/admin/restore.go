@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -28,6 +29,37 @@ type History struct {
 type FinishRestore struct {
 	Began          uint64 `json:"began"` // History.Began, or 0 if there is no History
 	CancelCommands bool   `json:"cancel_commands"`
+	// Reports is as in TopicKinds. If it is empty, those of the last restore stay.
+	Reports []string `json:"reports,omitempty"`
+}
+
+// TopicKinds says which of the prefixes that gateways read have commands, and which have reports, which are never withheld.
+type TopicKinds struct {
+	Commands []string `json:"commands"`
+	Reports  []string `json:"reports"`
+}
+
+// Validate returns an error if a prefix is invalid, or is of both kinds.
+func (k TopicKinds) Validate() error {
+	for _, commands := range k.Commands {
+		if err := wire.CheckTopic([]byte(commands)); err != nil {
+			return fmt.Errorf("a prefix of commands: %w", err)
+		}
+		for _, reports := range k.Reports {
+			if strings.HasPrefix(commands, reports) {
+				return fmt.Errorf("the prefix of reports %q takes in the commands under %q", reports, commands)
+			}
+		}
+	}
+	return wire.CheckReports(k.Reports)
+}
+
+// A TopicList has the first of Count topics.
+type TopicList struct {
+	First []string `json:"first"`
+	Count int      `json:"count"`
+	// Unclear, if set, is one of them that is of neither of the TopicKinds.
+	Unclear string `json:"unclear,omitempty"`
 }
 
 // A RestoreReview is what a group has that its restored log lacked, and what it holds back.
@@ -36,13 +68,25 @@ type RestoreReview struct {
 	Names         []Name   `json:"names"`
 	Followers     []string `json:"followers"`
 	FollowerCount int      `json:"follower_count"`
-	// Topics have commands from before the restore that some gateway may have yet to read.
-	Topics     []string `json:"topics"`
-	TopicCount int      `json:"topic_count"`
+	// Waiting have commands from before the restore that some gateway may have yet to read.
+	Waiting TopicList `json:"waiting"`
+	// Uncertain have such commands among the restored log's last entries, which no gateway is ever given.
+	Uncertain TopicList `json:"uncertain"`
 }
 
-func (s *server) reviewRestore(ctx context.Context, _ call[struct{}]) (RestoreReview, error) {
-	return s.backend.ReviewRestore(ctx)
+// Unclear returns a topic of unknown kind whose records a decision would withhold, or "".
+func (r *RestoreReview) Unclear(cancelCommands bool) string {
+	if cancelCommands {
+		return r.Waiting.Unclear
+	}
+	return r.Uncertain.Unclear
+}
+
+func (s *server) reviewRestore(ctx context.Context, c call[TopicKinds]) (RestoreReview, error) {
+	if err := c.body.Validate(); err != nil {
+		return RestoreReview{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return s.backend.ReviewRestore(ctx, c.body)
 }
 
 func (s *server) confirmDisks(ctx context.Context, c call[struct{}]) (none struct{}, err error) {
@@ -53,17 +97,17 @@ func (s *server) confirmDisks(ctx context.Context, c call[struct{}]) (none struc
 }
 
 // ReviewRestore asks the primary.
-func (c *Client) ReviewRestore(ctx context.Context) (RestoreReview, error) {
+func (c *Client) ReviewRestore(ctx context.Context, kinds TopicKinds) (RestoreReview, error) {
 	primary, err := c.Primary(ctx)
 	if err != nil {
 		return RestoreReview{}, err
 	}
-	return ask[RestoreReview](ctx, c.replicas, primary.Index, handlerTimeout, pathRestoreReview, nil)
+	return ask[RestoreReview](ctx, c.replicas, primary.Index, handlerTimeout, pathRestoreReview, kinds)
 }
 
 // FinishRestore commits that change, for the history that a status of the group has shown.
-func (c *Client) FinishRestore(ctx context.Context, shown *Status, cancelCommands bool) error {
-	finish := &FinishRestore{CancelCommands: cancelCommands}
+func (c *Client) FinishRestore(ctx context.Context, shown *Status, cancelCommands bool, reports []string) error {
+	finish := &FinishRestore{CancelCommands: cancelCommands, Reports: reports}
 	if shown.History != nil {
 		finish.Began = shown.History.Began
 	}

@@ -68,7 +68,7 @@ func Serve(ctx context.Context, listener net.Listener, own *pki.Credential, back
 	mux.Handle("POST "+pathHandover, handle(s, s.handover))
 	mux.Handle("POST "+pathStart, handle(s, s.start))
 	mux.Handle("POST "+pathConfirmDisks, handle(s, s.confirmDisks))
-	mux.Handle("GET "+pathRestoreReview, handle(s, inTurn(s, s.reviewRestore)))
+	mux.Handle("POST "+pathRestoreReview, handle(s, inTurn(s, s.reviewRestore)))
 	settings := own.ServerTLS(pki.RoleAdmin)
 	settings.Time = backend.Date
 	return telemetry.ServeHTTP(ctx, tls.NewListener(listener, settings), mux, s.welcome, log)

@@ -31,6 +31,14 @@ func (c Cluster) CheckGrant(g Grant) error {
 	return nil
 }
 
+// CommandPrefixes returns the prefixes that are known to have commands. On one group, gateways may follow others too.
+func (c Cluster) CommandPrefixes() []string {
+	if len(c.Commands) == 0 {
+		return []string{DefaultCommands}
+	}
+	return c.Commands
+}
+
 func checkCommands(prefixes []string) error {
 	for _, prefix := range prefixes {
 		if err := wire.CheckTopic([]byte(prefix)); err != nil {

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,7 +17,7 @@ import (
 const (
 	kindBeginHistory  = wire.KindBroker + 40 + iota // | id 16 | parent 16 | shared 8 |
 	kindRemakeName                                  // the owner's key and name; | shares 2 | name length 1 | name | prefix |
-	kindFinishRestore                               // | began 8 | cancel 1 |
+	kindFinishRestore                               // | began 8 | cancel 1 | wire.Prefixes of reports |
 	kindPutBack                                     // | shared 8 | seen 8 |
 	kindConfirmDisks                                // empty
 )
@@ -69,6 +70,13 @@ type lineage struct {
 	deleted []string
 	// doubted is the date of the last of these commands, in Unix nanoseconds. The log may lack what was done before.
 	doubted uint64
+	// lastWritten has the topics with a record among the uncertain last entries, until the restore is finished. Its elements never change.
+	lastWritten []lastWrite
+}
+
+type lastWrite struct {
+	name string
+	last wire.Commit
 }
 
 // Lineage returns the present one.
@@ -88,9 +96,10 @@ func (n Name) AppendRemake(dst []byte) []byte {
 }
 
 // AppendFinishRestore appends the command that lets the history which began at a commit number release records.
-// It also delivers the commands that were waiting for gateways, or cancels them.
-func AppendFinishRestore(dst []byte, began wire.Commit, cancel bool) []byte {
-	return (&wire.Command{Kind: kindFinishRestore, Body: append(wire.AppendU64(nil, began), wire.Flag(cancel, 1))}).Append(dst)
+// It also delivers the commands that were waiting for gateways, or cancels them. Topics under reports are not commands.
+func AppendFinishRestore(dst []byte, began wire.Commit, cancel bool, reports ...string) []byte {
+	body := append(append(wire.AppendU64(nil, began), wire.Flag(cancel, 1)), wire.PrefixesOf(reports)...)
+	return (&wire.Command{Kind: kindFinishRestore, Body: body}).Append(dst)
 }
 
 // AppendPutBack appends the command that stops the group.
@@ -112,8 +121,8 @@ func (b *Broker) historyCommand() (err error) {
 	case cmd.Kind == kindRemakeName && c.Len() > 3 && c.Len() >= 3+int(cmd.Body[2]):
 		shares, name := c.U16(), c.Text()
 		err = b.remakeName(Name{Name: string(name), Prefix: string(cmd.Body[3+len(name):]), Owner: string(cmd.Name), Shares: shares})
-	case cmd.Kind == kindFinishRestore && c.Len() == 9:
-		err = l.finish(c.Commit(), c.U8() != 0)
+	case cmd.Kind == kindFinishRestore && c.Len() >= 9 && c.Len() <= 9+wire.MaxReportsSize:
+		err = l.finish(c.Commit(), c.U8() != 0, wire.Prefixes(cmd.Body[9:]))
 	case cmd.Kind == kindPutBack && c.Len() == 16:
 		if p := (PutBack{c.Commit(), c.Commit()}); p.Seen > l.Confirmed && p.Seen < at && p.Shared < p.Seen {
 			l.PutBack = p
@@ -139,21 +148,26 @@ func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit) {
 	l.History = History{ID: id, Parent: parent, Shared: shared, End: skip.From, Began: skip.To}
 	l.Unfinished, l.Undecided, l.deleted = true, skip.To, nil
 	l.Uncertain = l.Uncertain.With(wire.RestoredTail{Shared: shared, End: skip.From})
+	for t := range b.Topics("") {
+		if t.Last > shared {
+			l.lastWritten = append(l.lastWritten, lastWrite{t.Name, t.Last})
+		}
+	}
 	l.PutBack, l.Confirmed = PutBack{}, b.walk.at
 	b.table.Disown(b.walk.at)
 	b.disownMQTT()
 }
 
-func (l *lineage) finish(began wire.Commit, cancel bool) error {
+func (l *lineage) finish(began wire.Commit, cancel bool, reports wire.Prefixes) error {
 	switch {
 	case began != l.History.Began:
 		return ErrOtherRestore
-	case !l.Unfinished && cancel != (began != 0 && l.Cancelled == began):
+	case !l.Unfinished && cancel != (began != 0 && l.Cancelled == began), !l.Unfinished && reports != "" && reports != l.Reports:
 		return ErrDecided
 	case cancel:
 		l.Cancelled = max(l.Cancelled, l.Undecided)
 	}
-	l.Unfinished, l.Undecided, l.deleted = false, 0, nil
+	l.Unfinished, l.Undecided, l.deleted, l.lastWritten, l.Reports = false, 0, nil, nil, cmp.Or(reports, l.Reports)
 	return nil
 }
 
@@ -205,6 +219,7 @@ func (b *Broker) adoptOldRestore() {
 }
 
 // | id 16 | parent 16 | unfinished | doubted | shared | end | began | undecided | cancelled | put back: shared, seen | confirmed | (shared | end) x 4 | deleted names |
+// | reports | (topic | last)... |
 var lineageSection = section{
 	name: "lineage", since: wire.Format5,
 	capture: func(b *Broker) image {
@@ -224,6 +239,12 @@ var lineageSection = section{
 			for _, name := range l.deleted {
 				e.Bytes([]byte(name))
 			}
+			e.Bytes([]byte(l.Reports))
+			e.Uint(uint64(len(l.lastWritten)))
+			for _, t := range l.lastWritten {
+				e.Bytes([]byte(t.name))
+				e.Uint(uint64(t.last))
+			}
 		}}
 	},
 	load: func(b *Broker, d *flat.Decoder) {
@@ -234,6 +255,10 @@ var lineageSection = section{
 		}
 		for range d.List("deleted names", maxDeletedNames) {
 			l.deleted = append(l.deleted, string(text(d)))
+		}
+		l.Reports = wire.Prefixes(d.Bytes("the prefixes of reports", wire.MaxReportsSize))
+		for range d.List("topics of the last entries", uint64(b.commit)) {
+			l.lastWritten = append(l.lastWritten, lastWrite{string(text(d)), wire.Commit(d.Uint())})
 		}
 	},
 }

@@ -79,16 +79,58 @@ func TestASecondSalvageLeavesTheFirstOnesLastEntriesUncertain(t *testing.T) {
 	p.put(t, "commands/gw-7/valves")
 	shared := p.commit
 	last := p.put(t, "commands/gw-7/valves")
-	p.head.Format, p.head.Last = uint8(wire.Format5), p.head.Last+1000
-	p.commitEntry(AppendBeginHistory(nil, [16]byte{2}, [16]byte{1}, shared))
+	p.salvageAfter(shared)
 	p.goBack()
 	p.requireRestartChangesNothing(t)
-	l := p.Lineage()
-	if _, found := l.Uncertain.Find(shared); found {
-		t.Error("a number that both histories have is uncertain")
+	if l := p.Lineage(); l.Uncertain.Have(shared) || !l.Uncertain.Have(last) {
+		t.Errorf("of %d and %d, the uncertain entries are %+v", shared, last, l.Uncertain)
 	}
-	if got, _ := l.Uncertain.Find(last); got != shared {
-		t.Errorf("the uncertain entries are %+v", l.Uncertain)
+}
+
+// salvageAfter begins a history whose survivor knew its log to be committed through shared.
+func (p *primary) salvageAfter(shared wire.Commit) {
+	p.head.Format, p.head.Last = uint8(wire.Format5), p.head.Last+1000
+	p.commitEntry(AppendBeginHistory(nil, [16]byte{2}, [16]byte{1}, shared))
+}
+
+func TestLastEntriesStayUncertainAfterAnyNumberOfSalvages(t *testing.T) {
+	p := releasingPrimary()
+	var lasts []wire.Commit
+	for range 2 * len(wire.Tails{}) {
+		shared := p.put(t, "commands/gw-7/valves")
+		lasts = append(lasts, p.put(t, "commands/gw-7/valves"))
+		p.salvageAfter(shared)
+	}
+	for _, last := range lasts {
+		if l := p.Lineage(); !l.Uncertain.Have(last) {
+			t.Errorf("command %d is not among the uncertain entries %+v", last, l.Uncertain)
+		}
+	}
+}
+
+func TestAReviewListsUncertainCommandsAndLeavesOutReports(t *testing.T) {
+	p := releasingPrimary()
+	p.issue("gateways", 1, "commands/")
+	p.issue("control", 1, "reports/")
+	shared := p.put(t, "commands/sure")
+	p.put(t, "commands/unsure")
+	p.put(t, "reports/7")
+	p.put(t, "meters/7")
+	p.salvageAfter(shared)
+	p.put(t, "commands/sure")
+	p.requireRestartChangesNothing(t)
+	r := RestoreReview{Commands: wire.PrefixesOf([]string{"commands/"})}
+	if p.ReviewRestore(&r, 0); r.Waiting.Unclear != "reports/7" || r.Uncertain.Unclear != "reports/7" {
+		t.Errorf("without a word on reports, the review is %+v", r)
+	}
+	r = RestoreReview{Commands: r.Commands, Reports: wire.PrefixesOf([]string{"alarms/", "reports/"})}
+	if p.ReviewRestore(&r, 0); r.Waiting.Count != 2 || r.Waiting.Unclear != "" || !slices.Equal(r.Uncertain.First, []string{"commands/unsure"}) {
+		t.Errorf("the review is %+v", r)
+	}
+	p.commitEntry(AppendFinishRestore(nil, p.Lineage().History.Began, true, "reports/"))
+	p.requireRestartChangesNothing(t)
+	if !p.Lineage().Reports.Cover([]byte("reports/7")) {
+		t.Errorf("the lineage is %+v", p.Lineage())
 	}
 }
 
@@ -104,7 +146,7 @@ func TestAReviewListsOnlyWhatGatewaysWaitForAndTheHoldsThatAreNew(t *testing.T) 
 	p.goBack()
 	p.issue("newer", 1, "commands/newer/")
 	p.put(t, "commands/newer/valves")
-	if r := p.review(); !slices.Equal(r.Topics, []string{"commands/absent/valves", "commands/behind/valves"}) || !slices.Equal(r.Followers, []string{"newer"}) {
+	if r := p.review(); !slices.Equal(r.Waiting.First, []string{"commands/absent/valves", "commands/behind/valves"}) || !slices.Equal(r.Followers, []string{"newer"}) {
 		t.Errorf("the review is %+v", r)
 	}
 }

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -12,10 +13,30 @@ import (
 // A RestoreReview is the broker's part of what the operator is
 // shown. Each list has at most its first reviewNames elements.
 type RestoreReview struct {
-	Topics    []string // with commands from before the restore that some gateway may have yet to read
-	Waiting   int      // how many such topics there are
-	Followers []string // gateways whose holds the restored log lacked
-	Held      int      // how many such gateways there are
+	// The operator sets these two, which say what kind of record the topics that gateways read have.
+	Commands, Reports wire.Prefixes
+
+	Waiting   TopicList // with commands from before the restore that some gateway may have yet to read
+	Uncertain TopicList // those in which such a command is among the restored log's last entries
+	Followers []string  // gateways whose holds the restored log lacked
+	Held      int       // how many such gateways there are
+}
+
+// A TopicList has the first of Count topics.
+type TopicList struct {
+	First []string
+	Count int
+	// Unclear, if set, is one of them that the operator has called neither commands nor reports.
+	Unclear string
+}
+
+func (l *TopicList) add(topic []byte, commands wire.Prefixes) {
+	if l.Count++; len(l.First) < reviewNames {
+		l.First = append(l.First, string(topic))
+	}
+	if l.Unclear == "" && !commands.Cover(topic) {
+		l.Unclear = string(topic)
+	}
 }
 
 const (
@@ -26,12 +47,17 @@ const (
 
 // ReviewRestore adds to a review. It is called with 0, and then with its result until that is 0 again.
 func (b *Broker) ReviewRestore(r *RestoreReview, from int) (next int) {
-	h, end := &b.lineage.History, from+reviewStep
+	h, end, reports := &b.lineage.History, from+reviewStep, cmp.Or(r.Reports, b.lineage.Reports)
 	for ref := flat.Ref(from + 1); int(ref) <= min(end, b.topics.slots); ref++ {
-		if t := b.topics.pool.At(ref); !t.empty() && b.awaitedByGateway(b.topics.name(ref), t.first, min(t.last, b.lineage.Undecided)) {
-			if r.Waiting++; len(r.Topics) < reviewNames {
-				r.Topics = append(r.Topics, string(b.topics.name(ref)))
-			}
+		t := b.topics.pool.At(ref)
+		if name := b.topics.name(ref); !t.empty() && !reports.Cover(name) && b.awaitedByGateway(name, t.first, min(t.last, b.lineage.Undecided)) {
+			r.Waiting.add(name, r.Commands)
+		}
+	}
+	for i := from; i < min(end, len(b.lineage.lastWritten)); i++ {
+		t := b.lineage.lastWritten[i]
+		if name := []byte(t.name); !reports.Cover(name) && b.awaitedByGateway(name, t.last, t.last) {
+			r.Uncertain.add(name, r.Commands)
 		}
 	}
 	for ref := flat.Ref(from + 1); int(ref) <= min(end, len(b.follows.byName)); ref++ {
@@ -41,7 +67,7 @@ func (b *Broker) ReviewRestore(r *RestoreReview, from int) (next int) {
 			}
 		}
 	}
-	if end >= max(b.topics.slots, len(b.follows.byName)) {
+	if end >= max(b.topics.slots, len(b.follows.byName), len(b.lineage.lastWritten)) {
 		return 0
 	}
 	return end

@@ -234,7 +234,7 @@ func commandsOf(change admin.Change) (commands []byte, count int) {
 	case change.MakeName != nil:
 		return change.MakeName.InLog().AppendRemake(nil), 1
 	case change.FinishRestore != nil:
-		return broker.AppendFinishRestore(nil, wire.Commit(change.FinishRestore.Began), change.FinishRestore.CancelCommands), 1
+		return broker.AppendFinishRestore(nil, wire.Commit(change.FinishRestore.Began), change.FinishRestore.CancelCommands, change.FinishRestore.Reports...), 1
 	case change.DeleteTopics != nil:
 		return broker.AppendDropTopics(nil, change.DeleteTopics.Prefix, change.DeleteTopics.Discard), 1
 	}

@@ -36,8 +36,8 @@ func historyOf(h broker.History) *admin.History {
 	return &admin.History{ID: h.ID, Parent: h.Parent, Shared: uint64(h.Shared), End: uint64(h.End), Began: uint64(h.Began)}
 }
 
-func (b backend) ReviewRestore(ctx context.Context) (admin.RestoreReview, error) {
-	var found broker.RestoreReview
+func (b backend) ReviewRestore(ctx context.Context, kinds admin.TopicKinds) (admin.RestoreReview, error) {
+	found := broker.RestoreReview{Commands: wire.PrefixesOf(kinds.Commands), Reports: wire.PrefixesOf(kinds.Reports)}
 	for from, more := 0, true; more; more = from != 0 { // in steps, since writes wait for each
 		var err error
 		if from, err = served(b, func(state *broker.Broker) int { return state.ReviewRestore(&found, from) }); err != nil {
@@ -47,7 +47,7 @@ func (b backend) ReviewRestore(ctx context.Context) (admin.RestoreReview, error)
 			return admin.RestoreReview{}, fmt.Errorf("%w: %w", admin.ErrNotServing, err)
 		}
 	}
-	review := admin.RestoreReview{Followers: found.Followers, FollowerCount: found.Held, Topics: found.Topics, TopicCount: found.Waiting}
+	review := admin.RestoreReview{Followers: found.Followers, FollowerCount: found.Held, Waiting: admin.TopicList(found.Waiting), Uncertain: admin.TopicList(found.Uncertain)}
 	newer, err := served(b, func(state *broker.Broker) []broker.MadeName {
 		names, _ := state.Names(broker.MaxConsumers)
 		began := state.Lineage().History.Began
@@ -58,7 +58,8 @@ func (b backend) ReviewRestore(ctx context.Context) (admin.RestoreReview, error)
 		review.Names = append(review.Names, admin.NameOf(n.Name))
 	}
 	slices.Sort(review.Followers)
-	slices.Sort(review.Topics)
+	slices.Sort(review.Waiting.First)
+	slices.Sort(review.Uncertain.First)
 	return review, err
 }
 
