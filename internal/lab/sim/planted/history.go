@@ -21,7 +21,7 @@ var historyBugs = []bug{
 	{"history: undecided commands are delivered", withheld, "waits || isCommand && record.Commit <= w.Undecided", "false"},
 	{"history: cancelled commands are delivered", withheld, "record.Commit <= w.Cancelled", "false"},
 	{"history: uncertain commands are delivered", withheld, " || w.Uncertain.Have(record.Commit)", ""},
-	{"history: cancelled commands go unmentioned", withheld, "			a.Released, a.Sure = true, true\n", ""},
+	{"history: cancelled commands go unmentioned", withheld, "		a.Released, a.Sure = true, true\n", ""},
 	{"history: a primary asks for released entries for ever", vsrDir + "retention.go", "r.mode != leading && !r.linked()", "!r.linked()"},
 	{"history: a backup without room never learns of a release", vsrDir + "catchup.go", "		r.seekRoom()\n", ""},
 	{"history: a backup outgrows its budget", vsrDir + "room.go", "r.room.known && r.room.Left <= 0 || ", ""},
