@@ -1,0 +1,25 @@
+package reads
+
+import (
+	"testing"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func TestNoGatewayGetsACommandOfARestoredLogsLastEntries(t *testing.T) {
+	for want, request := range map[string]Request{"a=a c=c": {Gateway: true}, "=a =c": {Gateway: true, Plain: true}, "a=a b=b c=c": {}} {
+		w := newWorld(t)
+		request.After = w.head()
+		for _, payload := range []string{"a", "b", "c"} {
+			w.command(payload, 0)
+		}
+		for i := range w.cluster.Replicas {
+			w.cluster.Replicas[i].Withheld.Uncertain[0] = wire.RestoredTail{Shared: request.After + 1, End: request.After + 2}
+		}
+		w.pass(tick)
+		l := w.listen(request)
+		if w.pass(5 * tick); l.String() != want || l.answers[0].Released != request.Gateway {
+			t.Errorf("got %q, want %q; that it was told of a loss is %t", l, want, l.answers[0].Released)
+		}
+	}
+}
