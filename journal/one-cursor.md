@@ -51,6 +51,23 @@ An edge also completes a bare number from the last answer on the same connection
 
 A position made from 0 could start before the lost records, and need no special word *released*. But a program that opens over HTTPS and reads with `after` would then get 410 at once, so it still starts after them.
 
+## The flag *onward*
+
+The first version kept 0.4.0's flag for readers that carry no place: an answer with lost records ahead asked the client to say *onward* next. That flag accepts every loss so far, so each read accepted whatever had gone since the last.
+Now an edge never asks for it. It means only that the reader agrees to skip, and the edge keeps the acceptance with the connection. The price is a needless `truncated` for an unnamed old client that reconnects among lost records.
+
+Format 4 stores when each discard was made, so discards are judged exactly there too. The edge sends what the reader has accepted in the place of `made`, under a flag that 0.4.0 ignores, and so need not know a replica's version.
+Releases have no time in format 4:
+
+| option | why not |
+|---|---|
+| Date each in the replica's memory | A restart loses the dates, and the switch must make them equal on all replicas. So it would help only in the minutes of an upgrade. |
+| Date each by its record's number | That was the bug. |
+| **Date all at the switch** | Chosen. A reader that began earlier is told that it may have missed records. |
+
+Two things that 0.4.0 left cannot be dated, and are trusted for losses from before the switch: a position's waiver, and an HTTPS cursor with a leading zero. Refusing them would stop readers that have missed nothing, among them every idle gateway whose position was made just after a deletion.
+A waiver no longer counts while a later discard is remembered.
+
 ## Wrong guesses
 
 - The edge first dropped *accepted* as soon as its reader had passed the loss. A cursor for a record in the middle of that answer then lacked it, and the HTTPS test that pages through two groups broke off.

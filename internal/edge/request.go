@@ -184,6 +184,9 @@ func (r *Request) tooNew() error {
 func (r *Request) noteRead(id *Identity, read reads.Request) {
 	read.Gateway = id.Role == Gateway
 	r.read, r.forbidden = read, !id.coversReading(read.Prefix)
+	if read.View == 0 {
+		read.Accepted = 0 // a replica in any format takes it: see wire.Fetch.Early
+	}
 	r.needs = read.Format()
 }
 

@@ -91,7 +91,7 @@ func (c *call) newListing() *listing {
 	}
 	for group, from := range l.place.Groups {
 		s := &source{listing: l, group: group, relay: c.door.Groups[group].Relay, fetch: fetch, from: from}
-		s.reader, s.reads = c.readerAt(group, from), reads.NewClient(s)
+		s.reader.Place, s.reads = from, reads.NewClient(s)
 		l.sources = append(l.sources, s)
 	}
 	l.arrivals, c.positioned = make(chan arrival, len(l.sources)), false

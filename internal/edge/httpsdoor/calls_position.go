@@ -90,7 +90,7 @@ func (c *call) inEveryGroup(m wire.Position, place cursor.Cursor) (result wire.R
 	result, several, given := wire.OK, len(place.Groups) > 1, cursor.Cursor{Cluster: place.Cluster, Groups: slices.Clone(place.Groups)}
 	for c.group = range place.Groups {
 		answer := &wire.Positioned{Result: wire.RetryLater}
-		m.SetPlace(c.readerAt(c.group, place.Groups[c.group]).Place)
+		m.SetPlace(c.storable(c.group, place.Groups[c.group]))
 		if !several || c.err != nil || !c.isStopped(c.group) {
 			answer, _, err = ask[wire.Positioned](c, (*edge.Request).SetPosition, &m)
 		}

@@ -26,7 +26,7 @@ func (c *caller) isStopped(group int) bool {
 	return h.Core.Uplink.Ready(h.Lock()) != nil
 }
 
-// keepsAccepted reports whether a group is in a format that judges a reader by wire.Place.Accepted.
+// keepsAccepted reports whether a group is in a format whose positions keep wire.Place.Accepted.
 func (c *caller) keepsAccepted(group int) bool {
 	h := c.door.Groups[group].Hub
 	h.Lock()
@@ -46,7 +46,7 @@ func (e *otherClusterError) Error() string {
 func (c *call) place(number string) cursor.Cursor {
 	id, _ := hex.DecodeString(c.door.Cluster)
 	place := cursor.Cursor{Cluster: (*[16]byte)(id), Groups: make([]wire.Place, c.groupsRead())}
-	given, err := cursor.Parse(c.query.Get("cursor"))
+	given, err := cursor.ParseMarked(c.query.Get("cursor"))
 	switch oldest := len(given.Groups) == 0 || len(given.Groups) == 1 && given.Groups[0].After == 0; {
 	case !c.query.Has("cursor") && len(place.Groups) > 1:
 		c.complain("this cluster has %d groups, so this call needs a cursor in place of %s: begin with cursor=0", len(place.Groups), number)
@@ -66,22 +66,20 @@ func (c *call) place(number string) cursor.Cursor {
 	return place
 }
 
-// placeIn returns the place after a commit number of an answer. A cluster in format 4 does not say what the
-// reader has accepted, and an HTTPS caller has only its cursor to remember that it passes over lost records.
+// placeIn returns the place after a commit number of an answer. A refusal in format 4 has no place that skips its loss.
 func placeIn(answer *wire.Delivery, after wire.Commit) wire.Place {
-	if answer.View == 0 && (answer.Released || answer.Result == wire.Truncated) {
-		return wire.Place{Accepted: max(answer.Head, answer.Floor)}.At(after)
+	if answer.View == 0 && answer.Result == wire.Truncated {
+		return wire.Place{Accepted: wire.BeforeFormat5}.At(after)
 	}
 	return answer.PlaceAt(after)
 }
 
-// readerAt returns a reader of a group that goes on from such a place.
-func (c *caller) readerAt(group int, place wire.Place) (r cursor.Reader) {
-	if r.Place = place; place.View == 0 && place.Accepted != 0 && !c.keepsAccepted(group) {
-		r.Accepted = 0
-		r.Skip()
+// storable returns as much of a place as a group's named positions can keep.
+func (c *caller) storable(group int, place wire.Place) wire.Place {
+	if place.View == 0 && place.Accepted != 0 && !c.keepsAccepted(group) {
+		place.Accepted = 0
 	}
-	return r
+	return place
 }
 
 // claim returns the share that the call names, and its holder. Either may be zero.

@@ -73,10 +73,10 @@ func (c *Core) answer(r *reader, a *Answer) {
 	if a.Count > 0 {
 		r.Since = 0 // it only says where to begin
 	}
-	a.View, a.Accepted, a.Onward = r.View, r.Accepted, r.Onward
+	a.View, a.Accepted, r.passed, r.Onward = r.View, max(r.Accepted, r.passed), 0, false
 	a.Released, a.Sure, r.released, r.sure = r.released, r.sure, false, false
 	r.told, r.deadline, r.client.doubted = r.Place(), c.now, r.client.doubted && r.doubted
-	r.client.left = lastPlace{r.told, r.Prefix}
+	r.client.left.move(a.follows, r.told, r.Prefix)
 	c.deliver(r, a)
 }
 

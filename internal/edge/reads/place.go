@@ -69,9 +69,18 @@ func (f *feed) raise(r *reader, to wire.Commit) {
 
 // follow moves a reader to the end of a replica's answer.
 func (r *reader) follow(m *wire.Delivery) {
-	r.After, r.View, r.Accepted = max(r.After, m.Through), m.View, m.Accepted
-	// Onward accepts later losses too. It is only for a client that cannot go on with Accepted.
-	r.Onward = m.Onward && (m.View == 0 || r.Plain)
+	r.passed = m.Accepted
+	if m.View == 0 && m.Released { // format 4 does not say what the reader has accepted
+		if r.passed = r.Accepted; r.AcceptsAll() || r.Accepted == wire.BeforeFormat5 {
+			r.passed, r.Onward = m.Head, true
+		}
+	}
+	r.After, r.View, r.Accepted = max(r.After, m.Through), m.View, r.passed
+	if m.View == 0 && !m.Onward {
+		r.Accepted = 0
+	}
+	// Format 4 cannot date a release, so there the agreement to skip stays open until the client is answered.
+	r.Onward = r.Onward && m.Onward && m.View == 0
 	r.released, r.sure = r.released || m.Released, r.sure || m.Sure
 }
 
@@ -80,10 +89,23 @@ func (r *reader) follow(m *wire.Delivery) {
 type lastPlace struct {
 	wire.Place
 	prefix []byte
+	told   wire.Commit // the client has been told of the losses that Accepted covers above here
+}
+
+// move follows an answer to a client that stood after a commit number.
+func (l *lastPlace) move(after wire.Commit, to wire.Place, prefix []byte) {
+	if to.Accepted != l.Accepted || !bytes.Equal(prefix, l.prefix) {
+		l.told = after
+	}
+	l.Place, l.prefix = to, prefix
 }
 
 func (l *lastPlace) complete(read *wire.Fetch) {
-	if read.Place().Bare() && read.After == l.After && bytes.Equal(read.Prefix, l.prefix) {
+	switch {
+	case !read.Place().Bare() || !bytes.Equal(read.Prefix, l.prefix):
+	case read.After == l.After:
 		read.SetPlace(l.Place)
+	case read.After >= l.told: // it has dropped an answer, or read a stretch on another connection
+		read.SetPlace(wire.Place{Accepted: l.Accepted}.At(read.After))
 	}
 }

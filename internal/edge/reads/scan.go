@@ -34,11 +34,12 @@ type scans struct {
 
 // scanning is a reader's part in that.
 type scanning struct {
-	pieces   []*piece // consecutive; the first starts at the reader's position
-	replica  int      // that served it last, or -1
-	size     int      // of the answers that it needs; 0 until that is known
-	cramped  bool     // its next record did not fit
-	admitted bool     // it has waited its turn for room
+	passed   wire.Commit // the wire.Place.Accepted of a place within its last piece
+	pieces   []*piece    // consecutive; the first starts at the reader's position
+	replica  int         // that served it last, or -1
+	size     int         // of the answers that it needs; 0 until that is known
+	cramped  bool        // its next record did not fit
+	admitted bool        // it has waited its turn for room
 }
 
 // A piece is one read at a replica.
@@ -113,6 +114,10 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	if m.Accepted = r.Accepted; m.After == r.After {
 		m.View = r.View
 	}
+	if r.View == 0 && m.AcceptsAll() {
+		m.Accepted = 0
+	}
+	m.Early = r.View == 0 && m.Accepted != 0
 	p := &piece{reader: r, after: m.After, until: m.Until, view: m.View, replica: index, bytes: int(m.Room)}
 	s.asked[m.ID] = p
 	c.held += p.bytes

@@ -48,9 +48,8 @@ type follower struct {
 	commit    *consumer.Operation
 	busyUntil time.Duration // it takes no batch before then
 	caughtUp  bool
-	from      wire.Commit   // it reads after here, or further on
-	placed    bool          // it began after a position of its own, or has taken a batch
-	firstRead time.Duration // when it took its first batch, or 0
+	from      wire.Commit // it reads after here, or further on
+	placed    bool        // it began after a position of its own, or has taken a batch
 }
 
 // newFollower gives the first every topic, so that retention can make room.
@@ -93,7 +92,6 @@ func (f *follower) start() {
 	f.from = cmp.Or(config.After, f.named)
 	f.proc, f.core, f.commit = w.spawn(), consumer.New(config), nil
 	f.wake, f.started, f.asked, f.caughtUp = consumer.Never, w.now, map[uint64]time.Duration{}, false
-	f.firstRead = 0
 	f.placed = config.After > 0
 	if f.deleting {
 		f.commit = &consumer.Operation{Op: wire.PositionDelete}
@@ -302,7 +300,7 @@ func (f *follower) take(b *consumer.Batch) {
 		}
 		w.oracle.requireRead(name, f.config.Prefix, f.highest, b.After)
 	}
-	f.placed, f.outrun, f.firstRead = true, false, cmp.Or(f.firstRead, w.now)
+	f.placed, f.outrun = true, false
 	var r wire.Record
 	for data := b.Data; len(data) > 0; {
 		data, _ = r.NextStamped(data)

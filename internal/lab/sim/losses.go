@@ -20,8 +20,7 @@ type lossHistory struct {
 }
 
 type loss struct {
-	op     vsr.Op
-	format wire.Format
+	op vsr.Op
 	// last is a later entry that discarded the record, which the log may still have served, or else op.
 	last vsr.Op
 }
@@ -38,7 +37,7 @@ func (o *oracle) learnLosses(e vsr.Entry, records int) {
 	for topic, list := range o.remaining {
 		at := slices.IndexFunc(left, func(r broker.Remaining) bool { return r.Topic == topic })
 		for ; len(list) > 0 && (at < 0 || list[0].commit < left[at].First || list[0].discarded != 0); list = list[1:] {
-			o.losses[list[0]] = loss{e.Op, wire.Format(e.Format), e.Op}
+			o.losses[list[0]] = loss{e.Op, e.Op}
 		}
 		o.remaining[topic] = list
 	}
@@ -70,13 +69,12 @@ type agreement struct {
 	dialled  vsr.Op // the settledOp when its main connection began
 	fetch    uint64 // the ID of its last fetch
 	agreeing bool   // that accepts every loss so far
-	onward   uint64 // the ID of the answer after the last one of format 4 that had lost records ahead
 }
 
 // sent follows a fetch on the main connection. One with a limit only asks whether a restore has lost the open.
 func (a *agreement) sent(m *wire.Fetch) {
 	if m.Limit == 0 {
-		a.fetch, a.agreeing, a.onward = m.ID, m.AcceptsAll(), 0
+		a.fetch, a.agreeing = m.ID, m.AcceptsAll()
 	}
 }
 
@@ -90,12 +88,10 @@ func (f *follower) heard(frame wire.Frame) {
 	if frame.Type() != wire.TypeDelivery || m.Decode(frame.Body()) != nil || m.ID>>32 != a.fetch>>32 {
 		return // the follower ignores a late answer to an earlier fetch
 	}
-	// A cluster in format 4 cannot say what has been accepted, so there each answer of such a fetch agrees anew.
-	// So does the next, which the edge has asked for in the same way, though it may come after the switch.
-	if m.Result == wire.OK && m.View == 0 && m.Onward {
-		a.onward = m.ID + 1
+	if m.Onward {
+		f.w.failf("%s was asked to pass over losses that have yet to happen", f.identity.Name)
 	}
-	if m.Result == wire.OK && a.agreeing && (m.ID == a.fetch || m.View == 0 || m.Onward || m.ID == a.onward) {
+	if m.Result == wire.OK && a.agreeing && m.ID == a.fetch {
 		if a.from, a.by = 0, vsr.Op(len(o.log)); m.View != 0 && f.config.Replica == 0 {
 			a.from = a.dialled
 		}
@@ -124,13 +120,8 @@ func (f *follower) passed(wr *write) {
 		w.failf("%s went on past record %d, which remains", f.identity.Name, wr.commit)
 	case l.op <= f.agreed.by:
 		w.count("consumer: passed a loss that it had accepted", 1)
-	case l.format >= wire.Format5:
+	default:
 		w.failf("%s went on past record %d, which went in op %d. It last agreed to skip by op %d", f.identity.Name, wr.commit, l.op, f.agreed.by)
-	case wr.discarded == 0 || wr.at > f.firstRead:
-		// Format 4 goes by the record's number, and so hides the discard of one from before the reader began.
-		if f.config.Name != "" && wr.readAt > f.firstRead && wr.commit > f.position {
-			w.failf("%s went on past record %d, which was released while it was reading", f.identity.Name, wr.commit)
-		}
 	}
 }
 

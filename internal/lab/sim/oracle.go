@@ -72,8 +72,7 @@ type write struct {
 	at, logTime time.Duration
 	loggedTag   uint64
 
-	read      bool // so the cluster may release it
-	readAt    time.Duration
+	read      bool          // so the cluster may release it
 	discarded wire.Commit   // the end of the entry in which an operator discarded it
 	hiddenAt  time.Duration // when that entry was committed
 	told      bool          // the client has reported its outcome

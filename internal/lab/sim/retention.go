@@ -57,9 +57,9 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 		switch {
 		case wr.discarded != 0:
 		case covered && passed && !awaits(awaited, wr):
-			wr.read, wr.readAt = true, o.w.now
+			wr.read = true
 		case o.overLimit(e, &limits, wr):
-			wr.read, wr.readAt = true, o.w.now
+			wr.read = true
 			o.w.count("retention limit reached", 1)
 			for _, f := range o.w.consumers {
 				f.expose(e.Last)

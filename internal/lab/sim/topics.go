@@ -55,7 +55,7 @@ func (o *oracle) learnDeletions(e vsr.Entry) {
 		for _, wr := range o.between([]byte(d.prefix), 0, e.Last) {
 			if d.discard && wr.commit <= d.heard && wr.discarded == 0 {
 				o.w.count("topics: record discarded", 1)
-				wr.read, wr.readAt, wr.discarded, wr.hiddenAt = true, o.w.now, e.Last, o.w.now
+				wr.read, wr.discarded, wr.hiddenAt = true, e.Last, o.w.now
 				o.noteDiscard(wr, e)
 			}
 			so, seen := deletable[string(wr.Topic)]

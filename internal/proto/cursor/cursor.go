@@ -5,6 +5,8 @@
 //
 //	5f0c3c1e9d7a4b0aa1c2d3e4f5061728.1200-9c1185a5c5e9fc54.988-0d4c2e7a61b3f580-1311
 //
+// Over HTTPS, a zero before a bare number stands for wire.BeforeFormat5. An edge of 0.4.0 marks a place among lost records in that way.
+//
 // A group keeps its place in the list for good, so a cluster that gains a group can extend its readers' cursors.
 package cursor
 
@@ -32,7 +34,12 @@ type Cursor struct {
 }
 
 // Parse reads a cursor. The empty text is the zero Cursor.
-func Parse(text string) (c Cursor, err error) {
+func Parse(text string) (Cursor, error) { return parse(text, false) }
+
+// ParseMarked is Parse, but heeds a zero before a bare number.
+func ParseMarked(text string) (Cursor, error) { return parse(text, true) }
+
+func parse(text string, marks bool) (c Cursor, err error) {
 	if text == "" {
 		return c, nil
 	}
@@ -43,6 +50,9 @@ func Parse(text string) (c Cursor, err error) {
 	ok := len(fields) > 0 && len(fields) <= maxGroups
 	for _, field := range fields {
 		place, valid := parsePlace(field)
+		if marks && place.Bare() && place.After != 0 && field[0] == '0' {
+			place.Accepted = wire.BeforeFormat5
+		}
 		c.Groups, ok = append(c.Groups, place), ok && valid
 	}
 	if !ok {
@@ -74,6 +84,9 @@ func (c Cursor) Append(b []byte) []byte {
 	for group, place := range c.Groups {
 		if group > 0 || c.Cluster != nil {
 			b = append(b, '.')
+		}
+		if place.View == 0 && place.Accepted == wire.BeforeFormat5 {
+			b, place.Accepted = append(b, '0'), 0
 		}
 		b = strconv.AppendUint(b, uint64(place.After), 10)
 		if !place.Bare() {

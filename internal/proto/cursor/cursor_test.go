@@ -65,3 +65,11 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAZeroMarksOnlyABareNumber(t *testing.T) {
+	got, err := ParseMarked(id + ".012.0.12.012-00000000000000ab")
+	want := []wire.Place{{After: 12, Accepted: wire.BeforeFormat5}, {}, {After: 12}, {View: 0xab, After: 12}}
+	if err != nil || !reflect.DeepEqual(got.Groups, want) || got.String() != id+".012.0.12.12-00000000000000ab" {
+		t.Errorf("got %+v, which is %s: %v", got.Groups, got, err)
+	}
+}

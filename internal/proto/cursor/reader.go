@@ -9,7 +9,7 @@ import (
 // A Reader is one reader's progress through one group. The Go client and the edge's doors all go on by it.
 type Reader struct {
 	wire.Place
-	// skips says that its next read passes over every loss so far. A cluster in format 4 cannot say
+	// skips says that its next read passes over every loss so far. An edge of 0.4.0 cannot say
 	// what the reader has accepted, and asks for this instead while lost records lie ahead.
 	skips bool
 }

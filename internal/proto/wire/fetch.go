@@ -27,9 +27,11 @@ const Unasked = math.MaxUint8
 // A Fetch asks for the records of a topic prefix, in commit order.
 //
 //	| id 8 | after 8 | until 8 | at least 8 | since 8 | limit 4 | max bytes 4 | room 4 | wait 4 |
-//	| ahead 1 | replica 1 | flags 1: onward 1, reader 2, made 4, resumed 8, place 16, filter 32 |
+//	| ahead 1 | replica 1 | flags 1: onward 1, reader 2, made 4, resumed 8, place 16, filter 32, early 64 |
 //	| reader 8, made 8, and view 8 with accepted 8, each if flagged |
 //	| prefix length 1 | prefix | filter length 1 and filter, if flagged | claim, if it has a share |
+//
+// With the flag early, made holds Accepted and the flag onward is set only for a replica of 0.4.0.
 type Fetch struct {
 	ID       uint64 // echoed in Delivery
 	After    Commit // records above this commit number; 0 starts at the oldest retained record
@@ -57,6 +59,9 @@ type Fetch struct {
 	// View and Accepted make After a Place.
 	View     ViewID `format:"5"`
 	Accepted Commit `format:"5"`
+	// Early says that the place is from format 4, and sends it in a form that a replica of 0.4.0 takes
+	// for Onward. That form has no room for Made. Only an edge sets it.
+	Early bool `format:"5"`
 	// Filter, if it is set, is an MQTT topic filter. The reader does not care about the topics that do not match.
 	Filter []byte `format:"5"`
 }
@@ -80,6 +85,11 @@ func (m *Fetch) Format() Format {
 
 // Append appends the frame.
 func (m *Fetch) Append(b []byte) []byte {
+	if m.Early {
+		old := *m
+		old.Onward, old.Made, old.Resumed, old.View, old.Accepted = true, m.Accepted, true, 0, 0
+		m = &old
+	}
 	out := Begin(b, TypeFetch)
 	for _, v := range [...]uint64{m.ID, uint64(m.After), uint64(m.Until), uint64(m.AtLeast), uint64(m.Since)} {
 		out = le.AppendUint64(out, v)
@@ -87,7 +97,7 @@ func (m *Fetch) Append(b []byte) []byte {
 	for _, v := range [...]uint32{m.Limit, m.MaxBytes, m.Room, m.Wait} {
 		out = le.AppendUint32(out, v)
 	}
-	flags := Flag(m.Onward, 1) | Flag(m.Reader != 0, 2) | Flag(m.Made != 0, 4) | Flag(m.Resumed, 8)
+	flags := Flag(m.Onward, 1) | Flag(m.Reader != 0, 2) | Flag(m.Made != 0, 4) | Flag(m.Resumed, 8) | Flag(m.Early, 64)
 	out = append(out, m.Ahead, m.Replica, flags|Flag(!m.Place().Bare(), 16)|Flag(len(m.Filter) > 0, 32))
 	if m.Reader != 0 {
 		out = le.AppendUint64(out, m.Reader)
@@ -122,6 +132,9 @@ func (m *Fetch) Decode(body []byte) error {
 	}
 	if flags&16 != 0 {
 		m.View, m.Accepted = c.place()
+	}
+	if m.Early = flags&64 != 0; m.Early {
+		m.Onward, m.Made, m.Resumed, m.View, m.Accepted = false, 0, true, 0, m.Made
 	}
 	if m.Prefix = c.Text(); flags&32 != 0 {
 		m.Filter = c.Text()
@@ -173,7 +186,8 @@ type Delivery struct {
 	Elsewhere bool
 	// Released says that the answer passes over records which were lost by Fetch.Accepted.
 	Released bool
-	// Onward says that more of those lie above Through. A reader that has no Accepted to go on with says Fetch.Onward next.
+	// Onward says that more of those lie above Through. Only an edge of 0.4.0 passes it on, and its
+	// client then says Fetch.Onward next, which would pass over a later loss too.
 	Onward bool
 	// Foreign comes with Invalid if the reader's place is of another history. Floor is then
 	// a commit number through which the two are the same.

@@ -15,6 +15,9 @@ type Place struct {
 	Accepted Commit
 }
 
+// BeforeFormat5, as a Place's Accepted, agrees to skip whatever was lost before the cluster turned to format 5.
+const BeforeFormat5 = ^Commit(0)
+
 // At returns the place of the same reader after another commit number, which must be
 // of View's history. It leaves out any field that no longer matters at that number.
 func (p Place) At(after Commit) Place {

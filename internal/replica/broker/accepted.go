@@ -36,7 +36,7 @@ func (b *Broker) startFor(prefix []byte, from wire.Place) (start wire.Place, lac
 	switch {
 	case from.After != 0:
 		if lastLost > from.After {
-			start.Accepted = min(from.Accepted, b.moment(b.walk.at))
+			start.Accepted = l.accepted(from.Accepted, b.moment(b.walk.at))
 		}
 		return start, l.lacks(search{scope: scope{prefix: string(prefix)}, after: from.After, floor: none, accepted: start.Accepted})
 	case b.format < wire.Format5:
@@ -71,7 +71,7 @@ func (b *Broker) advanceConsumer(ref flat.Ref, to wire.Place) {
 	if c.position >= c.spared {
 		c.spared = 0
 	}
-	if accepted := max(c.accepted, min(to.Accepted, b.moment(b.walk.at))); accepted != 0 && to.After >= was {
+	if accepted := max(c.accepted, b.release.ledger.accepted(to.Accepted, b.moment(b.walk.at))); accepted != 0 && to.After >= was {
 		prefix := []byte(c.prefix)
 		if max(b.release.ledger.prefix(prefix).released, b.discards.Reach(prefix)) > c.position && accepted > c.position {
 			c.accepted = accepted
@@ -130,7 +130,8 @@ type shownPosition struct {
 	position, made wire.Commit
 	filter         string
 	share          wire.Share
-	holds          bool // it has held its records ever since it was made
+	holds          bool        // it has held its records ever since it was made
+	discards       wire.Commit // what accepted is for discards. The two differ only before format 5
 }
 
 func (c *consumer) reader() uint64 { return wire.ReaderOf(wire.KeyOf(c.owner)) }
@@ -138,9 +139,9 @@ func (c *consumer) reader() uint64 { return wire.ReaderOf(wire.KeyOf(c.owner)) }
 // showPosition brings the ledger's list up to date with a position.
 func (b *Broker) showPosition(ref flat.Ref) {
 	c := b.consumers.pool.At(ref)
-	shown := shownPosition{ref, c.acceptance, c.position, max(c.created, wire.MadeInFormat1), c.filter, c.share(), c.gateway == ""}
+	shown := shownPosition{ref, c.acceptance, c.position, max(c.created, wire.MadeInFormat1), c.filter, c.share(), c.gateway == "", c.accepted}
 	if b.format < wire.Format5 {
-		shown.acceptance = c.waiverAsAcceptance()
+		shown.acceptance, shown.discards = c.waiverAsAcceptance(), b.waivedDiscards(c)
 	}
 	// The topics that a filter leaves out can be too many to search.
 	if shown.acceptance != (acceptance{}) || shown.filter != "" && shown.holds {
@@ -168,9 +169,9 @@ func (b *Broker) listPosition(ref flat.Ref, shown ...shownPosition) {
 	}
 }
 
-// addPositions completes a read's search from the named positions. It reports whether the read
-// begins at one that was made after some records had gone. The caller holds l.mu.
-func (l *ledger) addPositions(s *search, read *wire.Fetch) (begins bool) {
+// addPositions completes a read's search from the named positions. It returns what the reader's own has accepted, and whether
+// the read begins at one that was made after some records had gone. The caller holds l.mu.
+func (l *ledger) addPositions(s *search, read *wire.Fetch, discards *logread.Discards) (accepted wire.Commit, begins bool) {
 	for _, p := range l.positions[readerKey{read.Reader, s.prefix}] {
 		if read.After < p.position || p.filter != "" && p.filter != s.filter && s.filter != "" || p.share != read.Share {
 			continue
@@ -182,6 +183,10 @@ func (l *ledger) addPositions(s *search, read *wire.Fetch) (begins bool) {
 			continue // a limit's loss may be later than the waiver, whatever its records' numbers are
 		}
 		if own {
+			accepted = max(accepted, p.discards)
+		}
+		// A waiver goes by the records' numbers, so it would also excuse what a later discard has released.
+		if own && (l.hasMoments || discards.ReachBetween(read.Prefix, p.discards, none) <= read.After) {
 			s.accepted = max(s.accepted, p.accepted)
 		}
 		if own || p.filter == "" {
@@ -189,5 +194,5 @@ func (l *ledger) addPositions(s *search, read *wire.Fetch) (begins bool) {
 			s.held = s.held || p.holds && p.accepted <= s.accepted
 		}
 	}
-	return begins
+	return accepted, begins
 }

@@ -38,7 +38,7 @@ func (b *Broker) discard(prefix string) error {
 	if len(others) == maxDiscards {
 		return ErrTooManyDiscards
 	}
-	if d.Moment = d.Through; b.format >= wire.Format5 {
+	if d.Moment = d.At; b.format >= wire.Format5 {
 		d.Moment = b.release.ledger.noteDiscard(b.walk.at)
 	}
 	b.discards = logread.NewDiscards(append(others, d))
@@ -90,7 +90,7 @@ var discardsSection = section{
 		var list []logread.Discard
 		for range d.List("discards", maxDiscards) {
 			v := logread.Discard{Prefix: string(text(d)), Through: wire.Commit(d.Uint()), At: wire.Commit(d.Uint())}
-			if v.Moment = v.Through; b.format >= wire.Format5 {
+			if v.Moment = v.At; b.format >= wire.Format5 {
 				v.Moment = wire.Commit(d.Uint())
 			}
 			list = append(list, v)

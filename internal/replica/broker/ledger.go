@@ -32,6 +32,7 @@ type ledger struct {
 	// From format 5 on: see losses.go.
 	hasMoments            bool
 	lastLoss, lastDiscard wire.Commit
+	undated               wire.Commit // the moment of the turn to format 5, or 0 if nothing was lost before it
 }
 
 // A link is a fork's number, or a topic's with leafLink set. 0 is neither.

@@ -11,7 +11,9 @@ import (
 //
 // A moment is a commit number. Entries without commands use none, but can release records. So the moments of
 // losses rise by at least one each time, and run a little ahead of the commit number while the log is idle.
-// A loss from before format 5 has the number of its last record for a moment.
+//
+// Before format 5 only a discard has a moment, which is its command's commit number. A release of that time came after
+// its last record and by ledger.undated. So a reader that began in between is told that it may have missed records.
 
 // A lossMark is the moment of the latest loss among some records, and whether the commit number that is kept
 // beside it is exactly that of a lost record. It is 0 before format 5. Later moments have higher marks.
@@ -85,6 +87,10 @@ type search struct {
 
 // lacks runs a search. The caller holds l.mu, or is the goroutine that applies.
 func (l *ledger) lacks(s search) logread.Lack {
+	if s.accepted != 0 && s.accepted < l.undated {
+		s.accepted = 0
+		return min(l.lacks(s), logread.MayLack)
+	}
 	for _, f := range l.forgotten {
 		moment, within := f.loss.moment(f.released), s.coversAll(f.prefix)
 		if f.overlaps(s.prefix) && f.released > s.after && moment > s.accepted && (within || moment > s.spared) {
@@ -124,15 +130,26 @@ func (s *search) visit(l *ledger, to link) {
 	}
 }
 
+// accepted returns the moment that a reader's wire.Place.Accepted stands for, given the present one.
+func (l *ledger) accepted(said, now wire.Commit) wire.Commit {
+	if said == wire.BeforeFormat5 && l.hasMoments {
+		return l.undated
+	}
+	return min(said, now)
+}
+
 // Account implements logread.Ledger.
-func (l *ledger) Account(read *wire.Fetch, commit, floor wire.Commit) logread.Account {
+func (l *ledger) Account(read *wire.Fetch, v *logread.View) logread.Account {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e := l.prefix(read.Prefix)
-	a := logread.Account{Released: e.released, Oldest: e.oldest, Newest: e.newest, Now: max(commit, l.lastLoss)}
-	s := search{scope: scope{string(read.Prefix), string(read.Filter)}, after: read.After, floor: floor, accepted: read.Accepted}
-	begins := l.addPositions(&s, read)
-	if a.Accepted = min(s.accepted, a.Now); read.AcceptsAll() {
+	e, floor := l.prefix(read.Prefix), v.Floor
+	a := logread.Account{Released: e.released, Oldest: e.oldest, Newest: e.newest, Now: max(v.Commit, l.lastLoss)}
+	s := search{scope: scope{string(read.Prefix), string(read.Filter)}, after: read.After, floor: floor}
+	if a.Accepted = l.accepted(read.Accepted, a.Now); l.hasMoments || read.Accepted == wire.BeforeFormat5 {
+		s.accepted = a.Accepted
+	}
+	accepted, begins := l.addPositions(&s, read, &v.Discards)
+	if a.Accepted = min(max(a.Accepted, accepted), a.Now); read.AcceptsAll() {
 		a.Accepted = a.Now
 	} else if read.After < floor {
 		a.Unaccepted = l.lacks(s)

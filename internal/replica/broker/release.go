@@ -252,7 +252,7 @@ func captureRelease(b *Broker) image {
 	r, l := b.release, b.release.ledger
 	r.past, r.silences = slices.Clip(r.past), r.silences.clone()
 	swept, forgotten, count, leaves := l.swept, l.forgotten, l.count, l.leaves.Freeze()
-	numbers, format, lastLoss, lastDiscard := seriesOf(b.format), b.format, l.lastLoss, l.lastDiscard
+	numbers, format, lastLoss, lastDiscard, undated := seriesOf(b.format), b.format, l.lastLoss, l.lastDiscard, l.undated
 	return image{release: leaves.Release, write: func(e *flat.Encoder) {
 		r.bound.encode(e)
 		r.cut.encode(e)
@@ -275,7 +275,7 @@ func captureRelease(b *Broker) image {
 		r.silences.encode(e)
 		r.kept.encode(e)
 		if format >= wire.Format5 {
-			e.Uints(uint64(lastLoss), uint64(lastDiscard))
+			e.Uints(uint64(lastLoss), uint64(lastDiscard), uint64(undated))
 		}
 	}}
 }
@@ -302,7 +302,7 @@ func loadRelease(b *Broker, d *flat.Decoder) {
 	r.silences.decode(d, uint64(b.topics.slots))
 	r.kept.decode(d)
 	if l.hasMoments = b.format >= wire.Format5; l.hasMoments {
-		l.lastLoss, l.lastDiscard = wire.Commit(bounded(d)), wire.Commit(bounded(d))
+		l.lastLoss, l.lastDiscard, l.undated = wire.Commit(bounded(d)), wire.Commit(bounded(d)), wire.Commit(bounded(d))
 	}
 	for ref := range b.consumers.all() {
 		b.showPosition(ref)

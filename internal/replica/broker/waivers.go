@@ -28,9 +28,27 @@ func (c *consumer) waiverAsAcceptance() acceptance {
 	return acceptance{accepted: min(c.waived, c.created), spared: c.waived}
 }
 
-// replaceWaivers runs on entering format 5.
+// waivedDiscards returns a moment by which every discard that lies ahead of a position is one that its waiver was given for.
+func (b *Broker) waivedDiscards(c *consumer) wire.Commit {
+	if c.waived == 0 {
+		return 0
+	}
+	moment := c.created
+	for _, d := range b.discards.List {
+		if lost := (forgotten{prefix: d.Prefix}); d.Through > c.waived && lost.overlaps(c.prefix) {
+			moment = min(moment, d.At-1)
+		}
+	}
+	return moment
+}
+
+// replaceWaivers runs on entering format 5. A position whose waiver covers all that it lacks accepts every loss so far.
 func (b *Broker) replaceWaivers() {
 	l := b.release.ledger
+	var undated wire.Commit
+	if l.prefix(nil).released != 0 || len(b.discards.List) > 0 {
+		undated = b.commit + 1
+	}
 	var refs []flat.Ref
 	for _, list := range l.positions {
 		for _, p := range list {
@@ -39,15 +57,18 @@ func (b *Broker) replaceWaivers() {
 	}
 	for _, ref := range refs {
 		c := b.consumers.pool.Edit(ref)
-		if l.cut <= c.position {
-			c.acceptance = c.waiverAsAcceptance()
+		if old := c.waiverAsAcceptance(); l.cut <= c.position {
+			c.acceptance = acceptance{b.waivedDiscards(c), old.spared}
+			if c.waived != 0 && l.lacks(c.search(old)) == logread.LacksNone && b.discards.ReachBetween([]byte(c.prefix), c.accepted, none) <= c.position {
+				c.accepted = undated
+			}
 		}
 		c.waiver = waiver{}
 		b.showPosition(ref)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.hasMoments = true
+	l.hasMoments, l.undated, l.lastLoss = true, undated, undated
 }
 
 // following returns a hash of a position's credential and prefix.

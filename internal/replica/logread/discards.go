@@ -14,7 +14,7 @@ type Discard struct {
 	Prefix  string
 	Through wire.Commit
 	At      wire.Commit // the commit number of the operator's command
-	// Moment is when the records were lost, as wire.Place.Accepted counts. Before format 5 it is Through.
+	// Moment is when the records were lost, as wire.Place.Accepted counts. Before format 5 it is At.
 	Moment wire.Commit
 }
 

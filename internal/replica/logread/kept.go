@@ -17,8 +17,8 @@ import (
 // A Ledger knows which records have been released. It is never older than the
 // View that it came with, and what it has released stays so.
 type Ledger interface {
-	// Account judges a read of the log from above floor through commit.
-	Account(read *wire.Fetch, commit, floor wire.Commit) Account
+	// Account judges a read of a view of the log.
+	Account(read *wire.Fetch, v *View) Account
 	// Released returns the commit number through which a topic's records are released.
 	Released(topic []byte) wire.Commit
 	// Topics lists those of a prefix that may have kept records, or returns nil

@@ -27,7 +27,7 @@ type Account struct {
 
 // judge decides what a query that starts among lost records is told, and where it starts.
 func (q *Query) judge(v *View) {
-	a, answer := v.Ledger.Account(&q.Fetch, v.Commit, v.Floor), &q.Answer
+	a, answer := v.Ledger.Account(&q.Fetch, v), &q.Answer
 	q.ledger, q.newest, q.now = v.Ledger, a.Newest, a.Now
 	if a.Unaccepted != LacksNone {
 		q.truncate(a.Unaccepted)
@@ -37,7 +37,7 @@ func (q *Query) judge(v *View) {
 		answer.Accepted = a.Accepted
 	}
 	answer.Released = a.Passed != LacksNone || q.After < v.Discards.ReachBetween(q.Prefix, 0, a.Accepted)
-	answer.Sure, answer.Onward = q.isSure(a.Passed), answer.Released && q.AcceptsAll()
+	answer.Sure, answer.Onward = q.isSure(a.Passed), answer.Released && (q.AcceptsAll() || q.Early)
 	if q.After < v.Floor {
 		q.sift, answer.Through = v.Floor, max(q.After, min(a.Oldest-1, v.Floor, q.end))
 	}
@@ -48,7 +48,7 @@ func (q *Query) judgeAgain(v *View) {
 	if !q.sifted || q.AcceptsAll() {
 		return
 	}
-	if a := v.Ledger.Account(&q.Fetch, v.Commit, v.Floor); a.Unaccepted != LacksNone {
+	if a := v.Ledger.Account(&q.Fetch, v); a.Unaccepted != LacksNone {
 		q.Frame, q.Answer.Count, q.Answer.Full, q.now = q.Frame[:wire.DeliveryHeadSize], 0, false, a.Now
 		q.truncate(a.Unaccepted)
 	}
