@@ -48,6 +48,9 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 		if conn.terms.Pipelined && conn.identity.Speaks < wire.Format2 {
 			asInFormat1(m, cmd)
 		}
+		if conn.terms.Pipelined && conn.identity.Speaks < wire.Format5 {
+			m.AnswerTail = wire.AnswerTail{}
+		}
 		c.stats.Logged += uint64(cmd.writes)
 		c.stats.Applied += cred.account.refund(m, conn.terms)
 		if cmd.checks && m.Result == wire.OK {

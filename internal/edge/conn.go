@@ -136,6 +136,9 @@ func (c *Core) Greeting(conn *Conn) *wire.Greeting {
 	if conn.identity.Speaks >= wire.Format2 {
 		m.Format = c.Uplink.Format()
 	}
+	if conn.identity.Speaks >= wire.Format5 {
+		m.Uptime = uint64(conn.heard.Milliseconds()) // a core's time counts from the start of its process
+	}
 	return m
 }
 

@@ -76,6 +76,7 @@ class Greeting(NamedTuple):
     commit: int
     lease: int
     format: int = 0  # 0 from an edge that chose none of PROTOCOLS.
+    uptime: int = 0  # For how many milliseconds the edge has been running.
 
 
 class Receipt(NamedTuple):
@@ -114,6 +115,8 @@ class Answer(NamedTuple):
     stay: int = 0
     roomy: bool = False
     last_tag: LastTag | None = None
+    voucher: int = 0  # For how many more seconds the cluster keeps the voucher of the nonce's writer.
+    refused_for: int = 0  # For how many milliseconds it has refused every registration with this since.
 
 
 class Pong(NamedTuple):
@@ -260,7 +263,7 @@ def _decode(kind: int, body: bytes) -> Frame:
     if kind == _ANSWER:
         return _answer(body)
     if kind == _GREETING:
-        return Greeting(*struct.unpack("<16sQI" if len(body) == 28 else "<16sQIB", body))
+        return Greeting(*struct.unpack({28: "<16sQI", 29: "<16sQIB"}.get(len(body), "<16sQIBQ"), body))
     if kind == _PONG:
         return Pong(*struct.unpack(f"<{min(max(len(body) // 8, 2), 4)}Q", body))
     if kind == _ERROR:
@@ -284,7 +287,8 @@ def _answer(body: bytes) -> Answer:
     if flags & _LAST_TAG:
         last_tag, at = LastTag(*struct.unpack_from("<QQ?", body, at)), at + 17
     first, count = struct.unpack_from("<QB", body, at)
-    replies = [Reply(Result(r), c, o) for r, c, o in struct.iter_unpack("<BQQ", body[at + 9 :])]
+    end = at + 9 + count * struct.calcsize("<BQQ")
+    replies = [Reply(Result(r), c, o) for r, c, o in struct.iter_unpack("<BQQ", body[at + 9 : end])]
     if len(replies) != count:
         raise ValueError(f"{len(replies)} replies where the count is {count}")
     pressure, taken = bool(flags & _PRESSURE), bool(flags & _TAKEN)
@@ -305,4 +309,13 @@ def _answer(body: bytes) -> Answer:
         stay,
         bool(flags & _ROOMY),
         last_tag,
+        *_answer_tail(body[end:]),
     )
+
+
+def _answer_tail(tail: bytes) -> tuple[int, int]:
+    """Return voucher and refused_for. The first byte has a bit for each part that follows."""
+    parts = tail[0] if tail else 0
+    layout = "".join(code for bit, code in enumerate("IIQQ") if parts >> bit & 1)
+    values = iter(struct.unpack("<" + layout, tail[1:]))
+    return next(values) if parts & 1 else 0, next(values) if parts & 2 else 0

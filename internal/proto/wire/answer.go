@@ -30,7 +30,7 @@ type LastTag struct {
 //
 //	| result 1 | flags 1 | session 8 | commit 8 | retry after 4 | next 8 |
 //	| nonce 16, if flagged | receipt, if flagged | stay 4, if yielded |
-//	| last tag, if flagged | first 8 | count 1 | replies | [expiry clock 8] |
+//	| last tag, if flagged | first 8 | count 1 | replies | tail |
 //	flags:   pressure 1, nonce 2, receipt 4, taken 8, yielded 16, ended 32, roomy 64, last tag 128
 //	last tag: | tag 8 | commit 8 | forgotten 1 |
 //	receipt: | session 8 | through 8 | refused 2 | digest 8 |
@@ -72,8 +72,7 @@ type Answer struct {
 	// MQTT is the MQTTSession for an edge's CONNECT. It follows the count, as in a Submit.
 	MQTT []byte `format:"3"`
 
-	// ExpiryClock is only in the answer to a barrier. The primary read it after the barrier had arrived.
-	ExpiryClock uint64 `format:"5"`
+	AnswerTail `format:"5"`
 }
 
 const (
@@ -112,10 +111,7 @@ func (a *Answer) Append(b []byte) []byte {
 	for _, r := range a.Replies {
 		b = le.AppendUint64(AppendU64(append(b, byte(r.Result)), r.Commit), r.Offset)
 	}
-	if a.ExpiryClock != 0 {
-		b = le.AppendUint64(b, a.ExpiryClock)
-	}
-	return End(b, start)
+	return End(a.appendTail(b), start)
 }
 
 // Decode reads a body.
@@ -149,6 +145,8 @@ func (a *Answer) Decode(body []byte) error {
 	for range count {
 		a.Replies = append(a.Replies, Reply{Result: Result(c.U8()), Commit: c.Commit(), Offset: c.U64()})
 	}
-	a.ExpiryClock = c.optional()
+	if !a.decodeTail(&c) {
+		return fmt.Errorf("%w: the end of an answer does not have the parts that it names", ErrMalformed)
+	}
 	return c.Finish("answer")
 }

@@ -4,12 +4,15 @@ import "fmt"
 
 // A Greeting is an edge's first frame on a connection.
 //
-//	| cluster 16 | commit 8 | lease 4 | format 1, only if the handshake chose ALPN |
+//	| cluster 16 | commit 8 | lease 4 | format 1, only if the handshake chose ALPN | [uptime 8] |
 type Greeting struct {
 	Cluster [16]byte
 	Commit  Commit // a recent commit number, above 0
 	Lease   uint32 // milliseconds
 	Format  Format `format:"2"` // the cluster's; 0 leaves it out, and stands for Format1
+	// Uptime is for how many milliseconds the edge has been running, all of them for this cluster.
+	// It is sent only to a client that chose ALPN5.
+	Uptime uint64 `format:"5"`
 }
 
 // Append appends the frame.
@@ -18,6 +21,9 @@ func (m *Greeting) Append(b []byte) []byte {
 	out = le.AppendUint32(AppendU64(out, m.Commit), m.Lease)
 	if m.Format != 0 {
 		out = append(out, byte(m.Format))
+	}
+	if m.Format != 0 && m.Uptime != 0 {
+		out = le.AppendUint64(out, m.Uptime)
 	}
 	return End(out, len(b))
 }
@@ -28,6 +34,9 @@ func (m *Greeting) Decode(body []byte) error {
 	*m = Greeting{Cluster: c.ID(), Commit: c.Commit(), Lease: c.U32()}
 	if c.Len() > 0 {
 		m.Format = Format(c.U8())
+	}
+	if m.Format != 0 {
+		m.Uptime = c.optional()
 	}
 	return c.Finish("greeting")
 }

@@ -323,20 +323,23 @@ func (s *Submit) Numbers() int {
 
 // A Close ends a session. A quiet one is not answered.
 //
-//	| session 8 | flags 1: quiet 1 |
+//	| session 8 | flags 1: quiet 1, last 2 |
 type Close struct {
 	Session SessionID
 	Quiet   bool
+	// Last gives up the voucher of the session's writer, which will not write again. Earlier versions ignore it.
+	Last bool `format:"5"`
 }
 
 // Append appends the frame.
 func (m *Close) Append(b []byte) []byte {
-	return End(append(AppendU64(Begin(b, TypeClose), m.Session), Flag(m.Quiet, 1)), len(b))
+	return End(append(AppendU64(Begin(b, TypeClose), m.Session), Flag(m.Quiet, 1)|Flag(m.Last, 2)), len(b))
 }
 
 // Decode reads a body.
 func (m *Close) Decode(body []byte) error {
 	c := NewCursor(body)
-	*m = Close{Session: c.SessionID(), Quiet: c.U8()&1 != 0}
+	id, flags := c.SessionID(), c.U8()
+	*m = Close{Session: id, Quiet: flags&1 != 0, Last: flags&2 != 0}
 	return c.Finish("close")
 }
