@@ -31,6 +31,22 @@ Appends now allocate 4 MiB ahead. `BenchmarkAppend`, run twice for each version 
 Answering every commit at once and storing it later would lose an acknowledged commit in a failover. Refusing all small ones would stop for good any client that waits for each, as those of 0.4.0 do.
 The primary could guess who waits, from repeats. It is told instead: a commit is optional or awaited.
 
+## Awaited commits
+
+An awaited commit must be on a majority's disks before it is answered. It took about 170 bytes, and the sweep's empty entries 100 each, to pass a record of 30.
+
+| option | outcome |
+|---|---|
+| A register of positions beside the log, overwritten in place | Not built. It is a second replication protocol, with its own recovery and fencing. |
+| Drop the commits from the middle of the log after a checkpoint | Not built. Every user of the hash chain would have to trust gaps. |
+| Copy the unread records to the end, until the commits reach the front | Not built. It copies the whole budget for each reserve's worth of commits. |
+| Store each as its difference from the one before | Chosen. Only the store changes, and it gives back the same bytes. A commit takes 18 to 21 bytes. |
+
+Three of an entry's sums follow from its other fields, and two commits of one consumer differ in about three bytes. The writer expands each short frame again and compares it, and uses an ordinary frame if they differ.
+
+The first version shortened every operation on a position. `TestEveryRemedyWorksOnAFullFileSystem` then kept 113 kB of a reserve of 1.6 MB, apparently because opens had become cheap in the log while each still enlarged the checkpoints. With only commits shortened it passes.
+A short frame whose predecessor is damaged cannot be read, so such damage could pass for a torn write. The tag therefore gives the frame's op by itself.
+
 ## Allowances
 
 A trickle makes a disk grow for as long as it is left full. An allowance that is never renewed locks out the reader that could free it.

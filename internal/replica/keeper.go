@@ -44,6 +44,10 @@ const (
 	minSample = 512
 	// They must seem to exceed the room by surveyDoubt: a wrong no stops every write, and a wrong yes only costs some copying.
 	surveyDoubt = 1.5
+
+	// Copies may use the end of a file system's reserve if they free the next stretch of log of the reserve over
+	// payingPart. That is long enough to hold a whole segment. They leave the reserve over untouchedPart.
+	payingPart, untouchedPart = 2, 40
 )
 
 // KeptLimit returns how many bytes of records may be kept within a disk budget.
@@ -83,6 +87,8 @@ type keeper struct {
 	blocked   bool          // unread records hold the log, and there is no room to keep them
 	retry     time.Duration // when they are looked at again
 	surveyed  wire.Commit   // the unread records through here seemed to fit
+	paid      wire.Commit   // the unread records through here are known to fit the file systems, and to free more than they take
+	countDue  time.Duration // when they may be counted again
 	tidyDue   time.Duration
 	tidyAfter wire.Commit // the parcels through this commit number have been looked at in this round; 0 between rounds
 	releases  uint64      // broker.Keeping.Releases when the last round began
@@ -101,12 +107,13 @@ func (n *Node) makeWayFor(position wire.Commit) {
 // A keepStep works off the node's goroutine, on a state that may be a little old.
 type keepStep struct {
 	broker.Keeping
-	reader       *logread.Reader
-	size, parcel int // bytes to copy in all, and for each parcel
-	room         int // for more kept bytes
-	heldUp       wire.Commit
-	random       uint64
-	spent        bool // see spentForCopies
+	reader        *logread.Reader
+	size, parcel  int // bytes to copy in all, and for each parcel
+	room          int // for more kept bytes
+	heldUp        wire.Commit
+	random        uint64
+	spent         bool // see spentForCopies
+	free, reserve int  // of the fullest file system, if spent
 
 	keeper  // as it is to be after the step
 	remains []logread.Remains
@@ -165,6 +172,7 @@ func (n *Node) runKeepStep(work func(*keepStep) error, limit int64) {
 	free, crowded := n.spaceToCopy()
 	if crowded {
 		s.size, s.spent = int(min(int64(s.size), free/4)), n.spentForCopies()
+		s.free, s.reserve = int(free), int(budget.Reserve(n.keepingBudget()))
 	}
 	s.parcel = min(max(int(s.Bytes/wantedParcels), s.size/8, minParcel), s.size)
 	var commands []byte
@@ -221,7 +229,13 @@ func (s *keepStep) extend(until wire.Commit, now time.Duration) error {
 		s.add(r)
 		after, examined = r.Through, examined+r.Examined
 	}
-	s.blocked = after == s.Through || !s.affords(s.copied, examined)
+	affords := s.affords(s.copied, examined)
+	if !affords && after > s.paid && now >= s.countDue {
+		if err := s.countCopies(now); err != nil {
+			return err
+		}
+	}
+	s.blocked = after == s.Through || !affords && after > s.paid
 	makesWay := s.heldUp > s.Through && s.Behind(s.Through)-s.Behind(s.heldUp) <= 2*int64(s.room)
 	if !s.blocked && 2*s.copied > examined && after > s.surveyed && !makesWay {
 		fits, err := s.survey()
@@ -234,6 +248,18 @@ func (s *keepStep) extend(until wire.Commit, now time.Duration) error {
 		s.remains, s.copied, s.retry = nil, 0, now+keepPause
 	}
 	return nil
+}
+
+// countCopies finds out whether a step that frees too little by itself begins a run of them that
+// is a remedy: all its copies fit in the space that is left, and then more than that can be trimmed.
+func (s *keepStep) countCopies(now time.Duration) error {
+	room, length := s.free-s.reserve/untouchedPart, s.reserve/payingPart
+	s.countDue = now + 5*keepPause // it reads far more than a step does
+	r, err := s.reader.LogRemains(s.Through, s.Swept, room, room, length)
+	if err == nil && r.Examined >= length && len(r.Records) <= s.room {
+		s.paid = r.Through
+	}
+	return err
 }
 
 // survey estimates whether the unread records of the stretch ahead, which is twice

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -172,9 +172,16 @@ func TestCopiesThatWouldJustFitAreMade(t *testing.T) {
 // The other program was there first, so the backups could not allocate their reserves.
 func TestCopiesThatWouldJustFitAreMadeWithoutAReserve(t *testing.T) {
 	l := crowdedBackups(t, 32<<20, 400<<10, 512<<10)
-	var shown error
-	if result := l.write("late", 1, 100); result != wire.Applied {
-		shown = fmt.Errorf("a write got %v, with %d bytes kept", result, l.node.applied.keeping.Bytes)
+	expect(t, "a write", l.write("late", 1, 100), wire.Applied)
+}
+
+// Whether or not the copies fit, they must leave what a remedy needs.
+func TestARemedyCommitsAfterCopiesThatNearlyFit(t *testing.T) {
+	slow.Skip(t)
+	for unread := 380 << 10; unread <= 520<<10; unread += 20 << 10 {
+		l := crowdedBackups(t, 32<<20, unread, 512<<10)
+		expect(t, "a size limit", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxBytes: 1 << 20}, broker.FieldMaxBytes)), nil)
+		l.pass(5 * time.Second)
+		expect(t, fmt.Sprint("a write after ", unread, " unread bytes"), l.write("late", 1, 100), wire.Applied)
 	}
-	knownbug.Expect(t, shown)
 }

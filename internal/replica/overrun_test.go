@@ -106,19 +106,15 @@ func TestCommitsOfSmallRecordsKeepTheLogWithinItsBudget(t *testing.T) {
 
 // Go's Commit, HTTPS and older clients wait for each commit, so none can be deferred.
 func TestAwaitedCommitsOfSmallRecordsKeepTheLogWithinItsBudget(t *testing.T) {
-	var shown error
 	if _, most := newTinyBacklog(t, 0).commitEach(); most > tinyBudget {
-		shown = fmt.Errorf("the log took %d bytes of %d", most, tinyBudget)
+		t.Fatalf("the log took %d bytes of %d", most, tinyBudget)
 	}
-	knownbug.Expect(t, shown)
 }
 
 func TestAwaitedCommitsOfSmallRecordsDrainAFullFileSystem(t *testing.T) {
-	var shown error
 	if refused, _ := newTinyBacklog(t, tinyBudget).commitEach(); refused > 0 {
-		shown = fmt.Errorf("%d of %d commits were refused", refused, tinyRecords)
+		t.Fatalf("%d of %d commits were refused", refused, tinyRecords)
 	}
-	knownbug.Expect(t, shown)
 }
 
 func TestCommitsOfSmallRecordsDrainAFullFileSystem(t *testing.T) {

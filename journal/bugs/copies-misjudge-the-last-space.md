@@ -1,4 +1,4 @@
-# Copies misjudged the last space on a crowded file system (partly open)
+# Copies misjudged the last space on a crowded file system
 
 **Found by** an independent tester (a model).
 
@@ -15,4 +15,6 @@ The second cause is from reading the code: `usedWhenLow` is only in memory. A re
 **Test.** `TestCopiesThatWouldJustFitAreMade` and `TestCopiesLeaveSpaceForARemedyAfterRestarts` (`internal/replica`).
 
 **Cost.** Copies that need more than that still stop short, and writes then wait for a reader or an operator.
-A backup that could never allocate its reserve still stops too early: `TestCopiesThatWouldJustFitAreMadeWithoutAReserve` is expected to fail.
+
+**Second fix.** A backup that could never allocate its reserve still stopped at the fixed share, with 146 of 400 KiB copied and room for the rest. The primary now counts the copies that the next half a reserve of log needs, and makes them if they all fit.
+`TestCopiesThatWouldJustFitAreMadeWithoutAReserve` failed before, and is unchanged. `TestARemedyCommitsAfterCopiesThatNearlyFit` tries sizes on both sides of the limit.

@@ -1,4 +1,4 @@
-# A consumer that committed each small record could not drain a full disk (partly open)
+# A consumer that committed each small record could not drain a full disk
 
 **Found by** an independent tester (a model). It came with the fix of [commits that overran a full disk](commits-overran-full-disk.md).
 
@@ -12,4 +12,7 @@
 
 **Second fix.** A commit takes about 150 bytes, and cannot be trimmed before the unread records ahead of it, so that first fix took the log past its budget. Now a client may mark its commits as optional, and the primary [defers those that free too little](../owning-the-reserve.md): both `TestCommitsOfSmallRecords…` tests.
 
-**Cost.** A program that waits for each commit (Go's `Commit`, HTTPS, an older client) still takes the log past the budget while the file systems have room, and has only its allowance where they have none. Both `TestAwaitedCommitsOfSmallRecords…` tests show that, and are expected to fail.
+**Third fix.** A program that waits for each commit (Go's `Commit`, HTTPS, an older client) still took 2.87 MB of a budget of 2 MiB, and on a full file system 3,234 of its 4,000 commits were refused.
+The store now [keeps a commit in about 20 bytes](../owning-the-reserve.md#awaited-commits). Both `TestAwaitedCommitsOfSmallRecords…` tests pass with their workloads and limits unchanged.
+
+**Cost.** Records of under about 20 bytes in all, each with its own awaited commit, still grow the log faster than they free it.

@@ -144,15 +144,12 @@ func (s *Store) lacking(entries []vsr.Entry) (lacking []vsr.Entry) {
 // write frames and syncs entries, and returns the offset of the first.
 func (s *Store) write(w *segmentWriter, entries []vsr.Entry, synced func(*vsr.Entry) vsr.Op) (int64, error) {
 	start := w.end()
+	w.ends = w.ends[:0]
 	for i := range entries {
-		e := &entries[i]
-		header := w.seg.key.header(w.end(), synced(e), e.Sum)
-		if err := w.append(header[:]); err != nil {
+		if err := w.appendFrame(&entries[i], synced(&entries[i])); err != nil {
 			return 0, err
 		}
-		if err := w.append(e.Bytes); err != nil {
-			return 0, err
-		}
+		w.ends = append(w.ends, w.end())
 	}
 	var ahead int64
 	if w.end()-start <= smallAppend {
@@ -164,14 +161,26 @@ func (s *Store) write(w *segmentWriter, entries []vsr.Entry, synced func(*vsr.En
 	return start, w.sync(ahead)
 }
 
+func (w *segmentWriter) appendFrame(e *vsr.Entry, synced vsr.Op) error {
+	if short := w.series.shorten(w.seg.key, e, w.end(), synced); short != nil {
+		w.series.extend(e)
+		return w.append(short)
+	}
+	w.series.begin(e, w.end())
+	header := w.seg.key.header(w.end(), synced, e.Sum)
+	if err := w.append(header[:]); err != nil {
+		return err
+	}
+	return w.append(e.Bytes)
+}
+
 func (s *Store) zerosAhead() int64 { return min(zeroAhead, s.opts.SegmentSize/16) }
 
 // hold makes written entries readable. It needs Store.mu.
 func (s *Store) hold(w *segmentWriter, entries []vsr.Entry, off int64) {
-	for i := range entries {
-		h := &entries[i].Header
-		s.index.add(w.seg, h, off)
-		off += frameSize(h)
+	for i, end := range w.ends {
+		s.index.add(w.seg, &entries[i].Header, off, end)
+		off = end
 	}
 	w.seg.last, w.seg.end, w.seg.size = entries[len(entries)-1].Op, off, w.size
 }

@@ -194,11 +194,19 @@ func (w *world) read(op vsr.Op) {
 			}
 		}
 		if e := entries[0]; e.Numbers > 0 {
-			if at := w.Locate(e.Last); at == 0 || at > op || op-at > 16 {
+			if at := w.Locate(e.Last); at == 0 || at > op || op-at > w.entriesInSpan() {
 				w.Fatalf("op %d is located at op %d", op, at)
 			}
 		}
 	}
+}
+
+// entriesInSpan returns how many entries may lie between two marks of the index.
+func (w *world) entriesInSpan() vsr.Op {
+	if w.commits {
+		return 16 * (frameHeaderSize + vsr.HeaderSize) / (shortHeadSize + 2)
+	}
+	return 16
 }
 
 func (w *world) step() error {
@@ -339,8 +347,13 @@ func (w *world) run() {
 	w.restart()
 }
 
-func TestRandomCrashes(t *testing.T) {
+func TestRandomCrashes(t *testing.T) { crashAtRandom(t, false) }
+
+func TestRandomCrashesAmongShortFrames(t *testing.T) { crashAtRandom(t, true) }
+
+func crashAtRandom(t *testing.T, commits bool) {
 	slow.Skip(t)
+	t.Parallel()
 	seen := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		rng := rand.New(rand.NewPCG(seed, 3))
@@ -349,6 +362,7 @@ func TestRandomCrashes(t *testing.T) {
 			rig: newRig(t, vfs.NewMem(seed), seed, opts), seed: seed, decay: seed%2 == 1, seen: seen,
 			held: map[vsr.Op]bool{}, states: map[vsr.Op][]byte{}, metas: []vsr.Meta{{Whole: true}}, points: []vsr.Op{0},
 		}
+		w.commits = commits
 		w.run()
 	}
 	t.Log(seen)

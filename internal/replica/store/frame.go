@@ -9,7 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// A segment is frames end to end, in rising order of op.
+// A segment is frames end to end, in rising order of op. See series.go for short frames. An ordinary one is:
 //
 //	| marker 4 | tag 8 | synced 8 | entry |
 //
@@ -58,38 +58,102 @@ type frameScanner struct {
 	key    frameKey
 	data   []byte // what is left
 	off    int64  // of data in the file
+	from   int64  // earlier frames are read only for the short frames that depend on them
 	synced vsr.Op // the highest seen
 	err    error  // an entry of an unknown version
+
+	series  series
+	lastOp  vsr.Op // of the last good frame
+	lastEnd int64
 }
 
 // next returns the next good entry whose frame starts before stop, and the
-// frame's offset. The entry aliases data.
+// frame's offset. The frame ends at f.off. The entry may alias data.
 func (f *frameScanner) next(stop int64) (vsr.Entry, int64, bool) {
-	for f.off < stop && len(f.data) >= frameHeaderSize+8 {
-		if [4]byte(f.data) != f.key.marker {
-			i := bytes.Index(f.data, f.key.marker[:])
-			if i < 0 {
-				i = len(f.data)
-			}
-			f.skip(min(int64(i), stop-f.off))
+	for f.off < stop && len(f.data) > 0 && f.err == nil {
+		off := f.off
+		e, ok := f.takeOrdinary()
+		if !ok {
+			e, ok = f.takeShort()
+		}
+		if !ok {
+			f.skipToMarker(stop)
 			continue
 		}
-		off, synced, entry := f.off, vsr.Op(le.Uint64(f.data[12:])), f.data[frameHeaderSize:]
-		if le.Uint64(f.data[4:]) == f.key.tag(off, synced, le.Uint64(entry)) {
-			f.synced = max(f.synced, synced)
-			e, err := vsr.DecodeEntry(entry)
-			if err == nil {
-				f.skip(frameSize(&e.Header))
-				return e, off, true
-			}
-			if !errors.Is(err, vsr.ErrDamaged) {
-				f.err = err
-				break
-			}
+		f.lastOp, f.lastEnd = e.Op, f.off
+		if off >= f.from {
+			return e, off, true
 		}
-		f.skip(1)
 	}
 	return vsr.Entry{}, 0, false
+}
+
+func (f *frameScanner) takeOrdinary() (vsr.Entry, bool) {
+	if len(f.data) < frameHeaderSize+8 || [4]byte(f.data) != f.key.marker {
+		return vsr.Entry{}, false
+	}
+	synced, entry := vsr.Op(le.Uint64(f.data[12:])), f.data[frameHeaderSize:]
+	if le.Uint64(f.data[4:]) != f.key.tag(f.off, synced, le.Uint64(entry)) {
+		return vsr.Entry{}, false
+	}
+	f.synced = max(f.synced, synced)
+	e, err := vsr.DecodeEntry(entry)
+	if err != nil {
+		if !errors.Is(err, vsr.ErrDamaged) {
+			f.err = err
+		}
+		return vsr.Entry{}, false
+	}
+	f.series.begin(&e, f.off)
+	f.skip(frameSize(&e.Header))
+	return e, true
+}
+
+func (f *frameScanner) takeShort() (vsr.Entry, bool) {
+	frame, op := f.key.shortFrame(f.data, f.off)
+	if f.series.last.Op == 0 || op != f.series.last.Op+1 {
+		return vsr.Entry{}, false
+	}
+	e, ok := f.series.expand(frame)
+	if ok {
+		f.synced = max(f.synced, syncedBefore(frame, op))
+		f.series.extend(&e)
+		f.skip(int64(len(frame)))
+	}
+	return e, ok
+}
+
+// skipToMarker passes bytes that are no good frame. Short frames among them have lost
+// what they depend on, but still show that it was synced, and so was not a torn write.
+func (f *frameScanner) skipToMarker(stop int64) {
+	f.series.end()
+	n := int64(len(f.data))
+	if i := bytes.Index(f.data[1:], f.key.marker[:]); i >= 0 {
+		n = int64(i) + 1
+	}
+	n = min(n, stop-f.off)
+	for i := range min(n, f.lastEnd+maxFrameSize+maxSeriesBytes-f.off) {
+		if f.data[i]&shortSignMask == shortSign {
+			f.noteOrphan(f.data[i:], f.off+i)
+		}
+	}
+	f.skip(n)
+}
+
+// noteOrphan believes a short frame whose op lies just after the last good one, or just before that of the next frame.
+func (f *frameScanner) noteOrphan(data []byte, off int64) {
+	frame, op := f.key.shortFrame(data, off)
+	if frame == nil {
+		return
+	}
+	following, next := f.key.shortFrame(data[len(frame):], off+int64(len(frame)))
+	isNear := f.lastOp != 0 && off-f.lastEnd < maxSeriesBytes && op > f.lastOp && int64(op-f.lastOp) <= 1+(off-f.lastEnd)/shortHeadSize
+	switch {
+	case next == op+1:
+		f.synced = max(f.synced, syncedBefore(frame, op), syncedBefore(following, next))
+	case isNear:
+		f.synced = max(f.synced, syncedBefore(frame, op))
+	}
 }
 
 func (f *frameScanner) skip(n int64) { f.data, f.off = f.data[n:], f.off+n }

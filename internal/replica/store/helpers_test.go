@@ -63,6 +63,8 @@ type rig struct {
 	rng  *rand.Rand
 	view vsr.View
 	want []vsr.Entry // by op, from the zero entry
+
+	commits bool // most entries are consumers' commits
 }
 
 func newRig(t testing.TB, fsys vfs.FS, seed uint64, opts Options) *rig {
@@ -106,6 +108,10 @@ func (r *rig) top() vsr.Op { return vsr.Op(len(r.want) - 1) }
 // extend adds entries with bodies of the given sizes to the expected log.
 func (r *rig) extend(sizes ...int) []vsr.Entry {
 	for _, size := range sizes {
+		if r.commits && size%8 != 7 {
+			r.extendByCommit(size)
+			continue
+		}
 		r.want = append(r.want, child(r.want[r.top()].Header, r.view, noise(r.rng, size)))
 	}
 	return r.want[len(r.want)-len(sizes):]

@@ -81,8 +81,8 @@ func (x index) find(op vsr.Op) *run {
 	return nil
 }
 
-// add records an entry that x does not hold.
-func (x *index) add(seg *segment, h *vsr.Header, off int64) {
+// add records an entry that x does not hold, and where its frame begins and ends.
+func (x *index) add(seg *segment, h *vsr.Header, off, end int64) {
 	i, m := x.search(h.Op), mark{h.Op, h.First(), off}
 	var r *run
 	if i > 0 {
@@ -95,7 +95,7 @@ func (x *index) add(seg *segment, h *vsr.Header, off int64) {
 	case off-r.marks[len(r.marks)-1].off >= seg.stride:
 		r.marks = append(r.marks, m)
 	}
-	r.last, r.lastSum, r.end = h.Op, h.Sum, off+frameSize(h)
+	r.last, r.lastSum, r.end = h.Op, h.Sum, end
 }
 
 // Hole implements vsr.Disk.

@@ -102,9 +102,20 @@ func collect(frames *frameScanner, from vsr.Op, maxBytes int) (entries []vsr.Ent
 	return entries
 }
 
-// readFrames reads part of a segment into new memory. Bytes that the file no
-// longer has, if it is there at all, are left out.
+// readFrames reads the frames in part of a segment.
 func (s *Store) readFrames(seg *segment, start, end int64) (frameScanner, error) {
+	off := start
+	data, err := s.readBytes(seg, off, end)
+	if len(data) > 0 && data[0]&shortSignMask == shortSign {
+		off = max(0, start-maxSeriesBytes)
+		data, err = s.readBytes(seg, off, end)
+	}
+	return frameScanner{key: seg.key, data: data, off: off, from: start}, err
+}
+
+// readBytes reads part of a segment into new memory. Bytes that the file no
+// longer has, if it is there at all, are left out.
+func (s *Store) readBytes(seg *segment, start, end int64) ([]byte, error) {
 	buf := <-s.readBuffers
 	if buf == nil {
 		buf = s.segmentBuffer()
@@ -124,9 +135,9 @@ func (s *Store) readFrames(seg *segment, start, end int64) (frameScanner, error)
 		return nil
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return frameScanner{}, fmt.Errorf("reading the log in %s: %w", s.fs.Path(), err)
+		return nil, fmt.Errorf("reading the log in %s: %w", s.fs.Path(), err)
 	}
-	return frameScanner{key: seg.key, data: data, off: start}, nil
+	return data, nil
 }
 
 // reindex reads the span that holds op, if any, and keeps in the index only
@@ -166,7 +177,7 @@ func (s *Store) rescan(r *run, op, split vsr.Op) (index, error) {
 		if !ok {
 			return append(pieces, after...), frames.err
 		}
-		pieces.add(r.seg, &e.Header, off)
+		pieces.add(r.seg, &e.Header, off, frames.off)
 		pieces[len(pieces)-1].closed = e.Op == split
 	}
 }

@@ -86,7 +86,7 @@ func (sc *segmentScan) scan(seg *segment, f vfs.File, buf []byte, block int) err
 				break
 			}
 			if e.Op > seg.last {
-				sc.runs.add(seg, &e.Header, off)
+				sc.runs.add(seg, &e.Header, off, frames.off)
 				seg.last, seg.end = e.Op, frames.off
 				sc.replicas = max(sc.replicas, e.ClusterSize())
 			}

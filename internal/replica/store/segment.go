@@ -65,6 +65,8 @@ type segmentWriter struct {
 	seg *segment
 	appender
 	allocated int64 // appends up to here need not ask for space
+	series    series
+	ends      []int64 // of the frames of the last write
 }
 
 func (s *Store) segmentBuffer() []byte { return newBuffer(s.fs, min(maxWrite, s.opts.SegmentSize)) }
@@ -106,6 +108,7 @@ func (s *Store) startSegment(w *segmentWriter, old spare) error {
 		return errors.Join(err, f.Close())
 	}
 	w.seg, w.appender, w.allocated = seg, appender{file: f, block: s.fs.BlockSize(), buf: w.buf, size: size}, 0
+	w.series.end()
 	// Until the name is durable, a spare could come back as the segment it was.
 	return s.fs.SyncDir()
 }
