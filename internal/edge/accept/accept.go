@@ -49,6 +49,9 @@ type Acceptor struct {
 	// Dropping, if it is set before Serve, reports that the edge is dropping datagrams. That explains the
 	// silence for which a gateway falls back, and a handshake would take the time of dozens more.
 	Dropping func() bool
+	// Line, if it is set before Serve, takes over a connection that carries sealed datagrams in place of TLS.
+	// It is given what has been read after seal.LineMark, which includes a whole datagram.
+	Line func(s *Socket, received []byte)
 
 	maxSockets    int64
 	maxHandshakes int64
@@ -226,10 +229,11 @@ func (a *Acceptor) awaitTurn(ctx context.Context, turns chan struct{}) bool {
 	}
 }
 
-// shake returns nil, with the socket closed, if the handshake fails.
+// shake returns nil if the handshake fails, and has then closed the socket, or if the connection is a line.
 func (a *Acceptor) shake(ctx context.Context, s *Socket, config *tls.Config) *tls.Conn {
 	defer a.handshakes.Add(-1)
-	defer context.AfterFunc(ctx, func() { _ = s.TCPConn.Close() })()
+	tcp := s.TCPConn
+	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
 
 	_ = s.SetDeadline(time.Now().Add(handshakeTimeout))
 	h := &handshake{acceptor: a, socket: s}
@@ -238,6 +242,13 @@ func (a *Acceptor) shake(ctx context.Context, s *Socket, config *tls.Config) *tl
 	err := conn.Handshake()
 	h.yield()
 	s.transport = s.TCPConn
+	if h.line != nil {
+		if err = h.finishLine(); err == nil {
+			_ = s.SetDeadline(time.Time{})
+			a.Line(s, h.line)
+			return nil
+		}
+	}
 	if err != nil {
 		if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
 			_, _ = s.Write([]byte(useTLS))

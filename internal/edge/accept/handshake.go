@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"corvale.example/harrowgate/internal/base/segment"
+	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -49,6 +50,7 @@ type handshake struct {
 	received     int
 	waited       time.Duration // for the peer, in all; trickling bytes does not reset it
 	waitingSince time.Time
+	line         []byte // what has come, if the connection is a line: see Acceptor.Line
 }
 
 // paced returns config for handshakes that wait at the gate, between the hello and any work on it.
@@ -132,10 +134,29 @@ func (h *handshake) Read(p []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	if n > 0 && n == h.received && p[0] == seal.LineMark && a.Line != nil {
+		h.line = append([]byte{}, p[1:n]...)
+		return 0, io.EOF // which ends TLS without an alert
+	}
 	if h.stage == awaitingFinished {
 		h.claim()
 	}
 	return n, nil
+}
+
+// finishLine reads until a line's first datagram is whole.
+func (h *handshake) finishLine() error {
+	for {
+		if first, _, err := seal.SplitLine(h.line); first != nil || err != nil {
+			return err
+		}
+		more := make([]byte, seal.MaxDatagram)
+		n, err := h.Read(more)
+		if err != nil {
+			return err
+		}
+		h.line = append(h.line, more[:n]...)
+	}
 }
 
 // hungUp reports that the peer has closed a connection, and that all it sent has been read.

@@ -7,6 +7,7 @@
 // the log (proof.go), since no replica can know that it is current. A client's
 // first records wait for one too, or they might have been discarded long before.
 // Whether a record has expired is judged here too, for every door (expiry.go).
+// A gateway may also wait without reading, and be woken when it has a record (listener.go, stem.go).
 //
 // A Core is not safe for concurrent use. Every method takes the time on the
 // host's monotonic clock. The edge's own core has checked each reader's rights.
@@ -66,15 +67,17 @@ type Config struct {
 	AnswerBytes int
 }
 
-// Stats describe a Core. The last five are totals since it started.
+// Stats describe a Core. The last six are totals since it started.
 type Stats struct {
 	Readers   int    `json:"readers"`          // unanswered reads
 	Watched   int    `json:"watched_prefixes"` // that the edge follows
+	Listeners int    `json:"listeners"`        // registrations of gateways that wait to be woken
 	HeldBytes int    `json:"read_bytes"`       // for scans and answers not yet taken
 	Scans     uint64 `json:"scans"`
 	ReadAhead uint64 `json:"scans_ahead"`
 	FeedBytes uint64 `json:"feed_bytes"`
 	Barriers  uint64 `json:"barriers"`
+	Woken     uint64 `json:"listeners_woken"`
 	Dropped   uint64 `json:"readers_dropped"`
 }
 
@@ -92,6 +95,10 @@ type Core struct {
 	expiry   expiry
 	withheld wire.Withheld
 	lastID   uint64 // of a link or a request on one
+
+	board     Board
+	stems     stems
+	listeners listeners
 
 	timers  timers    // every reader
 	blocked []*reader // await a barrier, or the feed's reaching one
@@ -152,6 +159,8 @@ type Request struct {
 	// Placed says that it may start at a named position that was just made. Only a
 	// replica that has applied that knows whether to say wire.Delivery.Released.
 	Placed bool
+	// Once says that its client will ask nothing else: see wire.Collect.
+	Once bool
 }
 
 // Refusal returns the answer that refuses the request.
@@ -174,6 +183,9 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) {
 	// A new client's position may have been made on any connection.
 	client.doubted = client.doubted || request.Placed || client.barrier == 0 && request.Made != 0
 	client.left.complete(&request.Fetch)
+	if request.Once {
+		c.deriveIfQuiet(request)
+	}
 	r := newReader(now, client, request)
 	if client.barrier == 0 || r.Fresh {
 		client.barrier = c.proof.asked + 1
@@ -264,6 +276,8 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	if wentBack {
 		c.forgetHistory()
 	}
+	c.reviewStems()
+	c.tendListeners(cluster.Revoked)
 	c.watchFeed()
 	c.watchScans()
 	if c.replicas.CutOff && !wasCutOff {
@@ -290,7 +304,8 @@ func (c *Core) forgetHistory() {
 // Stats describes the core.
 func (c *Core) Stats() Stats {
 	s := c.stats
-	s.Readers, s.Watched, s.HeldBytes, s.Barriers = len(c.timers), c.feed.subscriptions.Len(), c.held+c.slow.bytes, c.proof.asked
+	s.Readers, s.Watched, s.HeldBytes, s.Barriers = len(c.timers), c.feed.watching(), c.held+c.slow.bytes, c.proof.asked
+	s.Listeners = len(c.listeners.timers)
 	return s
 }
 

@@ -40,6 +40,18 @@ type feed struct {
 	unused        []*subscription // may have no reader; oldest first
 	chunks        []chunk         // oldest first
 	bytes         int             // in chunks
+	derived       int             // how many subscriptions have a source
+}
+
+// watching returns how many prefixes the replica is asked for.
+func (f *feed) watching() int { return f.subscriptions.Len() - f.derived }
+
+// add has the replica watch a prefix, from the next Tail on.
+func (f *feed) add(prefix string) *subscription {
+	s := &subscription{prefix: prefix}
+	f.subscriptions.Put(prefix, s)
+	f.added = append(f.added, s)
+	return s
 }
 
 // A chunk is one answer of the feed, which subscriptions' records point into.
@@ -78,7 +90,7 @@ func (c *Core) askFeed() {
 		c.leaveFeedLink()
 		f.link = c.newLink(index, true)
 		for prefix, s := range f.subscriptions.All() {
-			if s.active {
+			if s.active && s.source == nil {
 				frames = (&wire.Watch{Prefix: []byte(prefix)}).Append(frames)
 			}
 		}
@@ -99,6 +111,9 @@ func (c *Core) askFeed() {
 	c.frames = tail.Append(frames)
 	c.host.Send(f.link, c.frames)
 	for _, s := range added {
+		if s.stem != nil {
+			c.stemBegins(s.stem)
+		}
 		c.wake(s)
 	}
 }
@@ -119,7 +134,7 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 		c.fail(f.link)
 		return nil
 	}
-	takers, err := f.shareOut(m.Data)
+	takers, err := f.shareOut(m.Data, c.noteRecord)
 	if err != nil {
 		c.restartFeed() // some have taken records beyond its position
 		return err
@@ -140,11 +155,14 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 	}
 	var heaviest *subscription
 	for _, s := range takers {
-		if heaviest == nil || s.freshBytes > heaviest.freshBytes {
+		if (heaviest == nil || s.freshBytes > heaviest.freshBytes) && (s.stem == nil || s.stem.users() < fleetUsers) && s.source == nil {
 			heaviest = s
 		}
 	}
 	for _, s := range takers {
+		if s.stem != nil {
+			c.weigh(s.stem, s.freshBytes)
+		}
 		s.fresh, s.freshBytes = 0, 0
 		c.wake(s)
 	}
@@ -155,12 +173,12 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 		c.ban(heaviest)
 	}
 	c.unblock()
-	f.forget(c.now, c.config.FeedBytes)
+	f.forget(c.now, c.feedBytes())
 	return nil
 }
 
-// shareOut adds each record to the subscriptions that it matches, and returns those.
-func (f *feed) shareOut(data []byte) (takers []*subscription, err error) {
+// shareOut shows each record to note, adds it to the subscriptions that it matches, and returns those.
+func (f *feed) shareOut(data []byte, note func(*wire.Record)) (takers []*subscription, err error) {
 	var r wire.Record
 	var kept record
 	take := func(s *subscription) {
@@ -177,10 +195,15 @@ func (f *feed) shareOut(data []byte) (takers []*subscription, err error) {
 			return nil, err
 		}
 		kept = record{commit: r.Commit, time: r.Time, extended: r.HasExtras(), bytes: data[:len(data)-len(rest)]}
+		note(&r)
 		f.subscriptions.Each(r.Topic, take)
 		data = rest
 	}
 	return takers, nil
+}
+
+func (c *Core) feedBytes() int {
+	return c.config.FeedBytes + listenerFeedBytes*max(len(c.listeners.timers), c.feed.derived)
 }
 
 // forget drops the oldest records, down to maxBytes and the age of linger.
@@ -232,7 +255,7 @@ func (c *Core) watchFeed() {
 	if f.asked != 0 && (!c.replicas.serves(f.link.Replica) || c.now-f.askedAt > feedSilence) {
 		c.fail(f.link)
 	}
-	f.forget(c.now, c.config.FeedBytes)
+	f.forget(c.now, c.feedBytes())
 	c.expireSubscriptions()
 }
 

@@ -29,6 +29,8 @@ type Cluster struct {
 	CutOff bool
 	// ExpiryClock and Date are the edge's own count of the cluster's times at one instant, in milliseconds. It may be behind.
 	ExpiryClock, Date uint64
+	// Revoked has the wire.ReaderOf each credential of which a certificate has been revoked since the last Tick.
+	Revoked []uint64
 }
 
 // A Replica is what an edge last heard from one.

@@ -25,6 +25,8 @@ type subscription struct {
 	since   wire.Commit
 	records []record
 	readers []*reader
+	stem    *stem // that it is watched for, or nil
+	source  *stem // whose watch brings its records, or nil if it has its own
 
 	fresh, freshBytes int // from the answer being shared out
 	used              time.Duration
@@ -80,12 +82,10 @@ func (c *Core) subscribe(r *reader) bool {
 	}
 	s := f.subscriptions.Get(r.Prefix)
 	if s == nil {
-		if f.subscriptions.Len() >= wire.MaxWatched {
+		if f.watching() >= wire.MaxWatched {
 			return false
 		}
-		s = &subscription{prefix: string(r.Prefix)}
-		f.subscriptions.Put(s.prefix, s)
-		f.added = append(f.added, s)
+		s = f.add(string(r.Prefix))
 	}
 	if s.banned {
 		return false
@@ -174,13 +174,13 @@ func (c *Core) expireSubscriptions() {
 	f := &c.feed
 	for range len(f.unused) {
 		s := f.unused[0]
-		lingering := c.now-s.used < linger && f.subscriptions.Len() < wire.MaxWatched*7/8
+		lingering := c.now-s.used < linger && f.watching() < wire.MaxWatched*7/8
 		if lingering && len(s.readers) == 0 && !s.ended && len(f.unused) > 64 {
 			return // most of those behind it are younger
 		}
 		f.unused[0], f.unused, s.listed = nil, f.unused[1:], false
 		switch {
-		case s.ended || len(s.readers) > 0:
+		case s.ended || len(s.readers) > 0 || s.stem != nil:
 		case lingering:
 			s.listed, f.unused = true, append(f.unused, s)
 		default:
@@ -191,6 +191,12 @@ func (c *Core) expireSubscriptions() {
 
 // cancel ends a subscription. Its readers go on from the feed's position.
 func (c *Core) cancel(s *subscription) {
+	if s.ended {
+		return
+	}
+	if s.source != nil {
+		c.feed.derived, s.source.derived = c.feed.derived-1, s.source.derived-1
+	}
 	c.feed.subscriptions.Delete(s.prefix)
 	s.ended = true
 	c.stepAll(c.deactivate(s))
@@ -212,9 +218,12 @@ func (c *Core) deactivate(s *subscription) (readers []*reader) {
 		}
 		c.unsubscribe(r)
 	}
-	if s.active && f.link.ID != 0 {
+	if s.active && s.source == nil && f.link.ID != 0 {
 		f.removed = append(f.removed, s.prefix)
 	}
 	s.active, s.records = false, nil
+	if s.stem != nil {
+		c.endStem(s.stem, s.banned)
+	}
 	return readers
 }

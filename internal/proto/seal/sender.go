@@ -27,9 +27,10 @@ type Clock struct {
 type Sender struct {
 	pass Pass
 	*ciphers
-	random  Random
-	marks   []uint16  // by edge; 0 until known
-	waiting []waiting // oldest first
+	random   Random
+	marks    []uint16  // by edge; 0 until known
+	waiting  []waiting // oldest first
+	standing []waiting // see Stand
 	// The edges' time was known, or first guessed, to be time at timeAt.
 	time   uint32
 	timeAt time.Duration
@@ -89,6 +90,27 @@ func (s *Sender) Seal(b []byte, clock Clock, edge int, frame []byte) []byte {
 	return out
 }
 
+// Stand has the sender accept replies to its last request for any length of time, in place of
+// the request that had this slot. That is only for replies whose lateness can do no harm.
+func (s *Sender) Stand(slot int) {
+	s.standing = append(s.standing, make([]waiting, max(0, slot+1-len(s.standing)))...)
+	last := len(s.waiting) - 1
+	s.standing[slot], s.waiting = s.waiting[last], s.waiting[:last]
+}
+
+// find returns the request that has an echo, and its slot or -1.
+func (s *Sender) find(now time.Duration, echo uint64) (_ *waiting, slot int) {
+	for i := len(s.waiting) - 1; i >= 0; i-- {
+		if w := &s.waiting[i]; w.echo == echo && now-w.sentAt <= waitFor {
+			return w, -1
+		}
+	}
+	if slot = slices.IndexFunc(s.standing, func(w waiting) bool { return w.echo == echo }); slot < 0 || echo == 0 {
+		return nil, -1
+	}
+	return &s.standing[slot], slot
+}
+
 // Kind is what a datagram turned out to be.
 type Kind uint8
 
@@ -105,6 +127,7 @@ type Reply struct {
 	Kind   Kind
 	Edge   int           // to which the request went
 	SentAt time.Duration // and when
+	Slot   int           // that the request has by Sender.Stand, or -1
 	Frame  wire.Frame    // it lies in the datagram
 }
 
@@ -113,16 +136,11 @@ func (s *Sender) Open(clock Clock, datagram []byte) Reply {
 	if len(datagram) < hintSize {
 		return Reply{}
 	}
-	echo := le.Uint64(datagram[1:])
-	i := len(s.waiting) - 1
-	for i >= 0 && s.waiting[i].echo != echo {
-		i--
-	}
-	if i < 0 || clock.Now-s.waiting[i].sentAt > waitFor {
+	w, slot := s.find(clock.Now, le.Uint64(datagram[1:]))
+	if w == nil {
 		return Reply{}
 	}
-	w := &s.waiting[i]
-	r := Reply{Edge: int(w.edge), SentAt: w.sentAt}
+	r := Reply{Edge: int(w.edge), SentAt: w.sentAt, Slot: slot}
 	if datagram[0] == kindHint && len(datagram) == hintSize && w.seen == 0 {
 		w.seen, r.Kind = hinted, Hint
 		return r

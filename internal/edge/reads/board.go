@@ -1,0 +1,124 @@
+package reads
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// boardGeneration is how many prefixes a Board notes before it forgets as many older ones.
+	boardGeneration = 1 << 23
+	// maxAskedStems bounds the stems that are watched only for the sake of Board.Newest.
+	maxAskedStems = 4096
+)
+
+// StemOf returns the prefix that an edge watches for a gateway which follows one prefix and writes to others.
+// That is the shortest run of the followed prefix's levels under which the gateway does not write.
+// So one watch of "commands/" serves a whole fleet, and brings none of its readings.
+func StemOf(followed string, writes []string) string {
+	for end := 1; end < len(followed) && strings.HasSuffix(followed, "/"); end++ {
+		stem := followed[:end]
+		if stem[end-1] == '/' && !slices.ContainsFunc(writes, func(w string) bool { return strings.HasPrefix(w, stem) }) {
+			return stem
+		}
+	}
+	return followed
+}
+
+// A Board has the commit number of the newest record of each prefix under the watched stems.
+// Unlike the Core that fills it, any goroutine may use it.
+type Board struct {
+	mu     sync.Mutex
+	stems  map[string]*stem
+	wanted []*stem // made by Newest, and not yet taken up by the Core
+
+	// By the prefix's hash. A collision can only raise a number, which costs a needless read.
+	recent, older           map[uint64]wire.Commit
+	olderThrough, forgotten wire.Commit
+}
+
+// Newest returns a commit number above which the edge knows of no record for a gateway.
+// It returns 0 if the edge cannot tell, and then begins to watch what it needs for that.
+func (b *Board) Newest(follows, writes []string) (newest wire.Commit) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	known := true
+	for _, prefix := range follows {
+		name := b.choose(prefix, StemOf(prefix, writes))
+		s := b.stems[name]
+		if s == nil && len(b.stems) < maxAskedStems {
+			s = b.add(name)
+			b.wanted = append(b.wanted, s)
+		}
+		if s == nil {
+			return 0
+		}
+		s.asks++
+		commit, _ := b.lookUp(s, xxh3.HashString(prefix))
+		newest, known = max(newest, commit), known && s.from != 0
+	}
+	if !known {
+		return 0
+	}
+	return newest
+}
+
+// choose returns the prefix itself if its stem brings too many records of others.
+func (b *Board) choose(prefix, stem string) string {
+	if s := b.stems[stem]; s != nil && s.crowded {
+		return prefix
+	}
+	return stem
+}
+
+func (b *Board) add(name string) *stem {
+	if b.stems == nil {
+		b.stems, b.recent = map[string]*stem{}, map[uint64]wire.Commit{}
+	}
+	s := &stem{prefix: strings.Clone(name)}
+	b.stems[s.prefix] = s
+	return s
+}
+
+func (b *Board) lookUp(s *stem, hash uint64) (newest wire.Commit, seen bool) {
+	newest, found := b.recent[hash]
+	if !found {
+		newest = b.older[hash]
+	}
+	bound := max(s.from, b.forgotten)
+	return max(newest, bound), newest > bound
+}
+
+// newest is as in wire.News, for a prefix under a stem that is being watched.
+func (b *Board) newest(s *stem, prefix []byte) (newest wire.Commit, seen bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.lookUp(s, xxh3.Hash(prefix))
+}
+
+// note takes a record of a prefix. Records come in order.
+func (b *Board) note(prefix []byte, commit wire.Commit) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.recent) >= boardGeneration {
+		b.recent, b.older, b.forgotten, b.olderThrough = map[uint64]wire.Commit{}, b.recent, b.olderThrough, commit
+	}
+	b.recent[xxh3.Hash(prefix)] = commit
+}
+
+// change runs f, which changes what Newest reads.
+func (b *Board) change(f func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	f()
+}
+
+// clear forgets every record, once no stem is watched. Their numbers may be of a history that is lost.
+func (b *Board) clear() {
+	b.change(func() { b.recent, b.older, b.forgotten, b.olderThrough = map[uint64]wire.Commit{}, nil, 0, 0 })
+}

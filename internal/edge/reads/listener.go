@@ -1,0 +1,238 @@
+package reads
+
+import (
+	"container/heap"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A listener is a gateway that waits for a record without reading: see wire.Listen. It costs a few hundred
+// bytes here and nothing at the replicas. It is never given a record, so no promise depends on this file.
+
+const (
+	maxListeners = 1 << 22
+	// maxOwnListeners bounds one credential's. One more replaces the oldest.
+	maxOwnListeners = 32
+	// listenerFeedBytes is added to Config.FeedBytes for each listener, so that a
+	// command to every one of them stays in memory while they come for it.
+	listenerFeedBytes = 1 << 10
+)
+
+// wakeGaps lie between the copies of a wake-up that may be lost. The gateway ends them by registering again.
+var wakeGaps = [...]time.Duration{time.Second, 3 * time.Second / 2, 4 * time.Second, 15 * time.Second, time.Minute, 4 * time.Minute}
+
+// A Waker is a door's way to a listener.
+type Waker interface {
+	// Tell sends news, and reports whether it may be lost on the way. It must neither block nor call the Core.
+	Tell(wire.News) (unreliable bool)
+}
+
+// A Registration is a wire.Listen that the edge has permitted.
+type Registration struct {
+	Reader       uint64 // the wire.ReaderOf its credential
+	ID           uint32
+	After        wire.Commit
+	Lasts        time.Duration
+	Prefix, Stem string
+}
+
+// A registered is one listener.
+type registered struct {
+	reader uint64
+	prefix string
+	after  wire.Commit
+	waker  Waker
+	stem   *stem // nil once it has been woken
+
+	previous, next *registered // of the same prefix, until it is woken
+	older          *registered // of the same credential
+	news           wire.News   // with which it was woken
+	due            time.Duration
+	timer          int32 // its place in listeners.timers
+	id             uint32
+	copies         uint8 // of the news, so far
+}
+
+type listeners struct {
+	byPrefix map[string]*registered
+	byReader map[uint64]*registered // the newest
+	timers   listenerTimers         // has them all
+}
+
+// Listen registers a listener, or tells it why not.
+func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
+	defer c.begin(now)()
+	ls := &c.listeners
+	ls.makeWay(r.Reader, r.ID)
+	if c.replicas.CutOff {
+		waker.Tell(wire.News{Result: wire.RetryLater})
+		return
+	}
+	s := c.stemFor(r.Prefix, r.Stem)
+	if s == nil || len(ls.timers) >= maxListeners {
+		waker.Tell(wire.News{Result: wire.Refused})
+		return
+	}
+	l := &registered{reader: r.Reader, id: r.ID, prefix: r.Prefix, after: r.After, waker: waker, stem: s, due: now + min(r.Lasts, wire.MaxListen)}
+	if ls.add(l); s.from != 0 {
+		c.answerListener(l)
+	}
+}
+
+// answerListener gives a listener its first news, once its stem is watched.
+func (c *Core) answerListener(l *registered) {
+	m := wire.News{Result: wire.OK}
+	m.Newest, m.Seen = c.board.newest(l.stem, []byte(l.prefix))
+	m.Registered = m.Newest <= l.after && c.now < l.due
+	if l.waker.Tell(m); !m.Registered {
+		c.listeners.remove(l) // its gateway repeats the request until it has an answer
+	}
+}
+
+// wakeListeners wakes those who wait for a record of exactly this prefix.
+func (c *Core) wakeListeners(s *stem, prefix []byte, commit wire.Commit) {
+	quietSince := commit
+	for l := c.listeners.byPrefix[string(prefix)]; l != nil; {
+		next := l.next
+		if l.stem == s && l.after < commit {
+			quietSince = min(quietSince, l.after)
+			c.wakeListener(l, wire.News{Result: wire.OK, Newest: commit, Seen: true})
+		}
+		l = next
+	}
+	if quietSince < commit {
+		c.derive(s, prefix, quietSince)
+	}
+}
+
+// wakeListener ends a registration.
+func (c *Core) wakeListener(l *registered, news wire.News) {
+	c.stats.Woken++
+	c.listeners.stopWaiting(l)
+	l.news = news
+	c.repeatNews(l)
+}
+
+func (c *Core) repeatNews(l *registered) {
+	if !l.waker.Tell(l.news) || int(l.copies) == len(wakeGaps) {
+		c.listeners.remove(l)
+		return
+	}
+	l.due, l.copies = c.now+wakeGaps[l.copies], l.copies+1
+	heap.Fix(&c.listeners.timers, int(l.timer))
+}
+
+// tendListeners repeats wake-ups, and ends the registrations whose time is up or whose credentials were revoked.
+func (c *Core) tendListeners(revoked []uint64) {
+	ls := &c.listeners
+	for _, reader := range revoked {
+		for l := ls.byReader[reader]; l != nil; l = l.older {
+			c.wakeListener(l, wire.News{Result: wire.OK}) // its next request shows whether its own certificate is meant
+		}
+	}
+	for len(ls.timers) > 0 && ls.timers[0].due <= c.now {
+		if l := ls.timers[0]; l.stem == nil {
+			c.repeatNews(l)
+		} else {
+			l.waker.Tell(wire.News{Result: wire.OK})
+			ls.remove(l)
+		}
+	}
+}
+
+// makeWay removes the registration that a new one replaces, if any.
+func (ls *listeners) makeWay(reader uint64, id uint32) {
+	count := 0
+	for l := ls.byReader[reader]; l != nil; l = l.older {
+		if count++; l.id == id || count == maxOwnListeners {
+			ls.remove(l)
+			return
+		}
+	}
+}
+
+func (ls *listeners) add(l *registered) {
+	if ls.byPrefix == nil {
+		ls.byPrefix, ls.byReader = map[string]*registered{}, map[uint64]*registered{}
+	}
+	if l.next = ls.byPrefix[l.prefix]; l.next != nil {
+		l.next.previous = l
+	}
+	l.older = ls.byReader[l.reader]
+	ls.byPrefix[l.prefix], ls.byReader[l.reader] = l, l
+	l.stem.listeners++
+	heap.Push(&ls.timers, l)
+}
+
+func (ls *listeners) stopWaiting(l *registered) {
+	switch {
+	case l.stem == nil:
+		return
+	case l.previous != nil:
+		l.previous.next = l.next
+	case l.next != nil:
+		ls.byPrefix[l.prefix] = l.next
+	default:
+		delete(ls.byPrefix, l.prefix)
+	}
+	if l.next != nil {
+		l.next.previous = l.previous
+	}
+	l.stem.listeners--
+	l.stem, l.previous, l.next = nil, nil, nil
+}
+
+func (ls *listeners) remove(l *registered) {
+	ls.stopWaiting(l)
+	heap.Remove(&ls.timers, int(l.timer))
+	switch newer := ls.byReader[l.reader]; {
+	case newer != l:
+		for newer.older != l {
+			newer = newer.older
+		}
+		newer.older = l.older
+	case l.older != nil:
+		ls.byReader[l.reader] = l.older
+	default:
+		delete(ls.byReader, l.reader)
+	}
+}
+
+// of returns the listeners that wait under a stem.
+func (ls *listeners) of(s *stem) (found []*registered) {
+	for l := ls.byPrefix[s.prefix]; l != nil; l = l.next {
+		if l.stem == s {
+			found = append(found, l)
+		}
+	}
+	// Those of a new stem are mostly at the end of the heap.
+	for i := len(ls.timers) - 1; len(found) < s.listeners; i-- {
+		if l := ls.timers[i]; l.stem == s && l.prefix != s.prefix {
+			found = append(found, l)
+		}
+	}
+	return found
+}
+
+// listenerTimers is a heap by when each listener is next due.
+type listenerTimers []*registered
+
+func (t listenerTimers) Len() int           { return len(t) }
+func (t listenerTimers) Less(i, j int) bool { return t[i].due < t[j].due }
+
+func (t listenerTimers) Swap(i, j int) {
+	t[i], t[j] = t[j], t[i]
+	t[i].timer, t[j].timer = int32(i), int32(j)
+}
+
+func (t *listenerTimers) Push(x any) {
+	l := x.(*registered)
+	l.timer, *t = int32(len(*t)), append(*t, l)
+}
+
+func (t *listenerTimers) Pop() any {
+	last := len(*t) - 1
+	(*t)[last], *t = nil, (*t)[:last]
+	return nil
+}

@@ -1,0 +1,133 @@
+package reads
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A sleeper is a listener's gateway.
+type sleeper struct {
+	news  []wire.News
+	lossy bool
+}
+
+func (s *sleeper) Tell(m wire.News) bool {
+	s.news = append(s.news, m)
+	return s.lossy
+}
+
+func (s *sleeper) last() wire.News { return s.news[len(s.news)-1] }
+
+// register registers a gateway that has read all that there is, and writes to "meters/".
+func (w *world) register(reader uint64, prefix string) *sleeper {
+	w.t.Helper()
+	s := new(sleeper)
+	w.core.Listen(w.now, &Registration{Reader: reader, After: w.head(), Lasts: time.Hour, Prefix: prefix, Stem: StemOf(prefix, []string{"meters/"})}, s)
+	if len(s.news) == 0 {
+		w.pass(2 * tick)
+	}
+	if len(s.news) != 1 || !s.last().Registered {
+		w.t.Fatalf("a listener of %q is told %+v", prefix, s.news)
+	}
+	return s
+}
+
+func TestAStemIsTheWidestPrefixWithoutTheGatewaysWrites(t *testing.T) {
+	for _, tc := range []struct{ followed, writes, stem string }{
+		{"commands/7/", "meters/7/", "commands/"},
+		{"acme/commands/7/", "acme/meters/7/", "acme/commands/"},
+		{"site/7/in/", "site/7/out/", "site/7/in/"},
+		{"commands/7", "meters/7/", "commands/7"},
+		{"", "meters/7/", ""},
+	} {
+		if got := StemOf(tc.followed, []string{tc.writes}); got != tc.stem {
+			t.Errorf("the stem of %q beside %q is %q", tc.followed, tc.writes, got)
+		}
+	}
+}
+
+func TestAFleetListensWithOneWatchAndOnlyTheRecipientIsWoken(t *testing.T) {
+	w := newWorld(t)
+	var fleet []*sleeper
+	for i := range uint64(1000) {
+		fleet = append(fleet, w.register(i, fmt.Sprintf("commands/%d/", i)))
+	}
+	w.write("commands/7/valve", 10)
+	w.pass(3 * tick)
+	for i, s := range fleet {
+		if woken := s.last() == (wire.News{Result: wire.OK, Newest: w.head(), Seen: true}); woken != (i == 7) {
+			t.Errorf("listener %d is told %+v", i, s.news)
+		}
+	}
+	if s := w.core.Stats(); s.Watched != 1 || s.Listeners != 999 || s.Scans != 0 {
+		t.Errorf("the core has %+v", s)
+	}
+}
+
+func TestAListenerThatHasMissedARecordIsToldAtOnce(t *testing.T) {
+	w := newWorld(t)
+	w.write("commands/7/early", 10)
+	w.pass(tick)
+	w.register(1, "commands/1/")
+	watchedFrom := w.head()
+	w.write("commands/8/late", 10)
+	w.pass(3 * tick)
+	for prefix, want := range map[string]wire.News{
+		"commands/7/": {Result: wire.OK, Newest: watchedFrom},
+		"commands/8/": {Result: wire.OK, Newest: w.head(), Seen: true},
+	} {
+		s := new(sleeper)
+		w.core.Listen(w.now, &Registration{Reader: 2, After: watchedFrom - 1, Lasts: time.Hour, Prefix: prefix, Stem: "commands/"}, s)
+		if board := w.core.Board().Newest([]string{prefix}, nil); s.last() != want || board != want.Newest {
+			t.Errorf("a listener of %q is told %+v, and a writer %d", prefix, s.news, board)
+		}
+	}
+}
+
+func TestAWakeUpThatMayBeLostIsRepeatedUntilTheGatewayRegistersAgain(t *testing.T) {
+	w := newWorld(t)
+	away, back := w.register(1, "commands/all/"), w.register(2, "commands/all/")
+	away.lossy, back.lossy = true, true
+	w.write("commands/all/shed", 10)
+	w.pass(2 * time.Second)
+	w.register(2, "commands/all/")
+	w.pass(6 * time.Minute)
+	if len(away.news) != 8 || len(back.news) != 3 || w.core.Stats().Listeners != 1 {
+		t.Errorf("they are told %d and %d times, and %d listen", len(away.news), len(back.news), w.core.Stats().Listeners)
+	}
+}
+
+func TestAStemThatBringsMuchForFewIsWatchedInParts(t *testing.T) {
+	w := newWorld(t)
+	s := w.register(1, "video/1/")
+	for range 2 * stemBytes / wire.MaxPayload {
+		w.write("video/2/frame", wire.MaxPayload)
+		w.pass(2 * tick)
+	}
+	if s.last().Result != wire.RetryLater {
+		t.Fatalf("the listener is told %+v", s.news)
+	}
+	w.pass(linger + time.Second)
+	s, fed := w.register(1, "video/1/"), w.fed
+	w.write("video/2/frame", wire.MaxPayload)
+	w.write("video/1/stop", 10)
+	if w.pass(3 * tick); s.last().Newest != w.head() || w.fed-fed > 1000 {
+		t.Errorf("the listener is told %+v, and the feed has brought %d bytes", s.news, w.fed-fed)
+	}
+}
+
+func TestACredentialHasFewRegistrationsAndEachEnds(t *testing.T) {
+	w := newWorld(t)
+	for id := range uint32(3 * maxOwnListeners) {
+		w.core.Listen(w.now, &Registration{ID: id, After: w.head(), Lasts: time.Minute, Prefix: "a/", Stem: "a/"}, new(sleeper))
+	}
+	if got := w.core.Stats().Listeners; got != maxOwnListeners {
+		t.Errorf("it has %d", got)
+	}
+	if w.pass(2 * time.Minute); w.core.Stats().Listeners+w.core.Stats().Watched > 0 {
+		t.Errorf("the core still has %+v", w.core.Stats())
+	}
+}

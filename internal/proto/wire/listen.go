@@ -1,0 +1,99 @@
+package wire
+
+import (
+	"fmt"
+	"time"
+)
+
+// Frames with which a gateway gets its commands without a TLS connection. They travel only in sealed datagrams, from format 5 on.
+const (
+	TypeListen Type = iota + 48
+	TypeNews
+	TypeCollect
+	// TypeTooLarge has no body. It answers a Collect whose next record does not fit a reply, and must be fetched over TLS.
+	TypeTooLarge
+)
+
+// MaxListen bounds Listen.Seconds.
+const MaxListen = 12 * time.Hour
+
+// A Listen asks an edge to say when a prefix has a record above a commit number. The edge answers with News
+// at once. If that reports no such record, it keeps the registration, and sends News again when the registration ends.
+//
+//	| id 4 | after 8 | seconds 2 | prefix length 1 | prefix |
+type Listen struct {
+	ID      uint32 // it replaces the credential's earlier registration with this ID
+	After   Commit
+	Seconds uint16 // how long the registration lasts
+	Prefix  []byte
+}
+
+// Append appends the frame.
+func (m *Listen) Append(b []byte) []byte {
+	out := AppendU64(le.AppendUint32(Begin(b, TypeListen), m.ID), m.After)
+	return End(AppendText(le.AppendUint16(out, m.Seconds), m.Prefix), len(b))
+}
+
+// Decode reads a body.
+func (m *Listen) Decode(body []byte) error {
+	c := NewCursor(body)
+	*m = Listen{ID: c.U32(), After: c.Commit(), Seconds: c.U16(), Prefix: c.Text()}
+	return c.Finish("listen")
+}
+
+// News answers a Listen. It is only a reason to read, and never moves a reader's place.
+//
+//	| result 1 | flags 1: registered 1, seen 2 | newest 8 |
+type News struct {
+	// Result is OK, RetryLater (another edge may do better), Refused (the edge cannot watch the prefix) or Forbidden.
+	Result Result
+	// Registered says that the edge keeps the registration. Any other News ends it.
+	Registered bool
+	// Newest is a commit number above which the edge knows of no record of the prefix.
+	// Seen says that it saw a record with that number. Otherwise it has only been watching since then.
+	Newest Commit
+	Seen   bool
+}
+
+// Append appends the frame.
+func (m *News) Append(b []byte) []byte {
+	out := append(Begin(b, TypeNews), byte(m.Result), Flag(m.Registered, 1)|Flag(m.Seen, 2))
+	return End(AppendU64(out, m.Newest), len(b))
+}
+
+// Decode reads a body.
+func (m *News) Decode(body []byte) error {
+	c := NewCursor(body)
+	result, flags := Result(c.U8()), c.U8()
+	*m = News{Result: result, Registered: flags&1 != 0, Seen: flags&2 != 0, Newest: c.Commit()}
+	return c.Finish("news")
+}
+
+// A Collect is a Fetch for one record, which does not wait. A reply by UDP may be only
+// three times as large as its request, so the frame may be padded.
+//
+//	| length 2 | the body of a Fetch | padding |
+type Collect struct {
+	Fetch
+	Size int // the least size of the frame
+}
+
+// Append appends the frame.
+func (m *Collect) Append(b []byte) []byte {
+	body := Frame(m.Fetch.Append(make([]byte, 0, 256))).Body()
+	out := append(le.AppendUint16(Begin(b, TypeCollect), uint16(len(body))), body...)
+	return End(append(out, make([]byte, max(0, m.Size-(len(out)-len(b))))...), len(b))
+}
+
+// Decode reads a body.
+func (m *Collect) Decode(body []byte) error {
+	c := NewCursor(body)
+	m.Size = HeaderSize + len(body)
+	if err := m.Fetch.Decode(c.Bytes(int(c.U16()))); err != nil {
+		return err
+	}
+	if m.Limit != 1 || m.Wait != 0 || m.Ahead != 0 {
+		return fmt.Errorf("%w: a collect has a limit of 1, and neither waits nor reads ahead", ErrMalformed)
+	}
+	return nil
+}
