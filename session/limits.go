@@ -11,7 +11,7 @@ const (
 	// MaxSlots is the largest Limits.Slots.
 	MaxSlots = 1 << 20
 	// MaxReceipts is the largest Limits.Receipts.
-	MaxReceipts = 1 << 24
+	MaxReceipts = 1 << 26
 	// MinLease and MaxLease bound Limits.Lease.
 	MinLease = time.Millisecond
 	MaxLease = 30 * 24 * time.Hour
@@ -44,6 +44,9 @@ func (l Limits) Validate() error {
 	}
 	return nil
 }
+
+// Remembered returns the number of credentials that count against Limits.Receipts.
+func (t *Table) Remembered() int { return t.history.Len() }
 
 // Limits returns the limits in force.
 func (t *Table) Limits() Limits { return t.limits }

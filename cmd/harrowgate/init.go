@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -11,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/capacity"
 )
 
 func init() { register(newInitCommand) }
@@ -33,10 +35,14 @@ Copy each replica-N and edge-N folder to its host. Keep the rest, above all
 authority/, on the operator's machine. Host names are better than addresses:
 a replacement machine can take over its predecessor's name.
 
+With --gateways it also says what hardware the fleet needs. With no folder and
+no hosts it says only that, and makes nothing.
+
 One group of replicas carries what one log can. With --groups the fleet is divided
 among several, which are dealt over the hosts. They may share machines at first,
 and "harrowgate spread" moves them to more. Their number cannot change.`,
-		Example: `  harrowgate init --dir grid --replicas r0,r1,r2,r3,r4 --edges e0,e1 --disk-budget 400GiB
+		Example: `  harrowgate init --gateways 10000000 --write-every 15m
+  harrowgate init --dir grid --replicas r0,r1,r2,r3,r4 --edges e0,e1 --disk-budget 400GiB
   harrowgate init --dir big --replicas r0,r1,r2,r3,r4 --edges e0,e1,e2,e3 --edges-per-host 6
   harrowgate init --dir wide --groups 8 --site a=r0,r1 --site b=r2,r3 --site c=r4,r5 --edges e0,e1`,
 		Args: cobra.NoArgs,
@@ -56,8 +62,18 @@ and "harrowgate spread" moves them to more. Their number cannot change.`,
 	flags.Var(&spec.DiskBudget, "disk-budget", "most that each replica keeps on disk")
 	flags.BoolVar(&spec.DrillOnly, "drill-only", false, "allow fault injection for the cluster's whole life; never for production")
 	addLimitFlags(cmd, &spec.Limits)
+	flags.IntVar(&spec.Limits.Receipts, "receipts", spec.Limits.Receipts, "credentials whose ended sessions are remembered; unless it is given, it grows with the fleet")
+	flags.IntVar(&spec.Limits.Topics, "topics", spec.Limits.Topics, "most topics; unless it is given, it grows with the fleet")
+	fleet := addFleetFlags(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
-		var err error
+		onlyAsking := !slices.ContainsFunc([]string{"dir", "replicas", "site", "edges"}, flags.Changed)
+		needs, err := fleet.size(&spec, onlyAsking)
+		if err != nil {
+			return err
+		}
+		if needs != nil && onlyAsking {
+			return out.print(map[string]any{"needs": needs}, func(w io.Writer) { fleet.writeNeeds(w, needs, nil) })
+		}
 		if replicaHosts, spec.Sites, err = readSites(replicaHosts); err != nil {
 			return err
 		}
@@ -77,7 +93,7 @@ and "harrowgate spread" moves them to more. Their number cannot change.`,
 		if err != nil {
 			return err
 		}
-		return printCluster(out, cluster)
+		return printCluster(out, cluster, fleet, needs)
 	}
 	return cmd
 }
@@ -138,8 +154,6 @@ func deal(spec config.Spec, hosts []string, size int) ([]string, error) {
 func addLimitFlags(cmd *cobra.Command, limits *config.Limits) {
 	cmd.Flags().IntVar(&limits.Sessions, "sessions", limits.Sessions, "slots in the session table, up to 1048576")
 	cmd.Flags().Var(&limits.Lease, "lease", "how long a silent session is safe from eviction")
-	cmd.Flags().IntVar(&limits.Receipts, "receipts", limits.Receipts, "credentials whose ended sessions are remembered")
-	cmd.Flags().IntVar(&limits.Topics, "topics", limits.Topics, "most topics")
 }
 
 // A nodeFolder is a node's folder and where it goes.
@@ -162,12 +176,13 @@ func edgeFolder(c config.Cluster, i int) nodeFolder {
 	return nodeFolder{c.EdgeName(i), c.EdgeDir(i), config.Host(c.Edges[i].Binary), c.Edges[i]}
 }
 
-func printCluster(out *output, c config.Cluster) error {
+func printCluster(out *output, c config.Cluster, fleet *fleetFlags, needs *capacity.Needs) error {
 	result := struct {
-		Cluster  config.ID    `json:"cluster"`
-		Replicas []nodeFolder `json:"replicas"`
-		Edges    []nodeFolder `json:"edges"`
-	}{Cluster: c.ID}
+		Cluster  config.ID       `json:"cluster"`
+		Replicas []nodeFolder    `json:"replicas"`
+		Edges    []nodeFolder    `json:"edges"`
+		Needs    *capacity.Needs `json:"needs,omitempty"`
+	}{Cluster: c.ID, Needs: needs}
 	for i := range c.Replicas {
 		result.Replicas = append(result.Replicas, replicaFolder(c, i))
 	}
@@ -188,5 +203,9 @@ func printCluster(out *output, c config.Cluster) error {
 			fmt.Fprintf(w, "\nEach replica has its own disk budget of %v, so a host needs that for each of its replicas.\n", c.DiskBudget)
 		}
 		fmt.Fprintf(w, "\nKeep the rest here, and back up authority/ and cluster.toml. The cluster starts once all %d replicas are up.\n", len(c.Replicas))
+		if needs != nil {
+			fmt.Fprintln(w)
+			fleet.writeNeeds(w, needs, &c)
+		}
 	})
 }

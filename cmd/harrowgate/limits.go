@@ -14,6 +14,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/replica/capacity"
 )
 
 func init() {
@@ -23,14 +24,19 @@ func init() {
 
 func newLimitsCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "limits",
-		Short:   "Show or change the session cap, the lease and the other limits",
-		Long:    "Show or change the limits. A change is committed, so it holds on every replica and across restarts.",
+		Use:   "limits",
+		Short: "Show or change the session cap, the lease and the other limits",
+		Long: `Show or change the limits. A change is committed, so it holds on every replica and across restarts.
+
+All but the sessions and the lease grow with the fleet, as far as the smallest replica's
+memory allows. A limit that you set stays as it is, until you set it to "auto".`,
 		Example: "  harrowgate limits --dir grid\n  harrowgate limits --dir grid --sessions 400000 --lease 1m",
 		Args:    cobra.NoArgs,
 	}
 	var limits config.Limits
 	addLimitFlags(cmd, &limits)
+	cmd.Flags().Var((*growableLimit)(&limits.Receipts), "receipts", "credentials whose ended sessions are remembered")
+	cmd.Flags().Var((*growableLimit)(&limits.Topics), "topics", "most topics")
 	cmd.Flags().Lookup("lease").DefValue = "0"
 	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
 		all, err := op.configure(ctx, admin.Configure{
@@ -45,15 +51,22 @@ func newLimitsCommand() *cobra.Command {
 		s := all[0]
 		for _, other := range all {
 			s.Sessions, s.Receipts, s.Topics = max(s.Sessions, other.Sessions), max(s.Receipts, other.Receipts), max(s.Topics, other.Topics)
+			s.Limits.Receipts, s.Limits.Topics = max(s.Limits.Receipts, other.Limits.Receipts), max(s.Limits.Topics, other.Limits.Topics)
 		}
 		return errors.Join(checkAlike(all), op.print(s.Limits, func(w io.Writer) {
-			tableRow(w, "LIMIT", "VALUE", "IN USE")
-			tableRow(w, "sessions", s.Limits.Sessions, s.Sessions)
-			tableRow(w, "receipts", s.Limits.Receipts, s.Receipts)
-			tableRow(w, "topics", s.Limits.Topics, s.Topics)
+			tableRow(w, "LIMIT", "VALUE", "IN USE", "GROWS")
+			grows := map[bool]string{true: "yes", false: "no"}
+			tableRow(w, "sessions", s.Limits.Sessions, s.Sessions, "no")
+			tableRow(w, "receipts", s.Limits.Receipts, s.Receipts, grows[s.Capacity.Table(capacity.Receipts).Automatic])
+			tableRow(w, "topics", s.Limits.Topics, s.Topics, grows[s.Capacity.Table(capacity.Topics).Automatic])
+			for t := capacity.Tags; t < capacity.Tables && s.Capacity != nil; t++ {
+				fullest := slices.MaxFunc(all, func(a, b admin.Status) int { return a.Capacity.Table(t).Used - b.Capacity.Table(t).Used })
+				table := fullest.Capacity.Table(t)
+				tableRow(w, t, table.Limit, table.Used, grows[table.Automatic])
+			}
 			tableRow(w, "lease", fromMillis(s.Limits.LeaseMS))
 			if op.severalGroups() {
-				fmt.Fprintln(w, "\nEach group has these limits. The use is that of the fullest.")
+				fmt.Fprintln(w, "\nEach group has its own limits. These figures are of the fullest.")
 			}
 		}))
 	})
@@ -140,7 +153,7 @@ func (op *operator) configure(ctx context.Context, change admin.Configure) ([]ad
 func checkAlike(primaries []admin.Status) error {
 	for _, s := range primaries {
 		switch {
-		case s.Limits != primaries[0].Limits:
+		case s.FixedLimits() != primaries[0].FixedLimits():
 			return errors.New(`the groups' limits differ; set them again with "harrowgate limits"`)
 		case s.Retention != primaries[0].Retention:
 			return retentionDiffers(primaries)

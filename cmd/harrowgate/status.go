@@ -196,6 +196,7 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 	}
 	if i := slices.IndexFunc(o.Replicas, func(r admin.Replica) bool { return r.IsPrimary }); i >= 0 {
 		warnings = append(warnings, o.Replicas[i].ForgetfulMQTT.Warnings()...)
+		warnings = append(warnings, o.Replicas[i].CapacityWarnings()...)
 	}
 	return warnings
 }

@@ -158,11 +158,18 @@ groups:
         annotations:
           summary: The cluster was salvaged, and deletes no record and delivers no waiting command until you run harrowgate restore finish.
           runbook: Go back in time
-      - alert: HarrowgateTopicsNearlyExhausted
-        expr: max(harrowgate_topics / harrowgate_topics_limit) > 0.9
+      - alert: HarrowgateLimitCannotGrow
+        expr: max by (table) (harrowgate_table_used / harrowgate_table_limit) > 0.75
+        for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: Writes to new topics will soon be refused. Raise the limit with harrowgate limits --topics.
+          summary: "The {{ $labels.table }} are near a limit that cannot grow. Run harrowgate status for the cause and the remedy."
+      - alert: HarrowgateTablesNeedMemory
+        expr: max(harrowgate_tables_bytes / harrowgate_tables_limit_bytes) > 0.75
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The fleet will soon outgrow a replica's memory. Run harrowgate status to see which.
       - alert: HarrowgateClockWrong
         expr: abs(harrowgate_clock_off_seconds) > 2
         for: 5m

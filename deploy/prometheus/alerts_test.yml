@@ -95,3 +95,14 @@ tests:
     input_series: [{series: 'harrowgate_view_changes_total{instance="r0"}', values: 0+1x30}]
     promql_expr_test:
       - {expr: *flapping, eval_time: 4m, exp_samples: [{labels: '{}', value: 1}]}
+  - name: one limit grows and another cannot
+    interval: 10s
+    input_series:
+      - {series: 'harrowgate_table_used{instance="r0", table="topics"}', values: 80x30}
+      - {series: 'harrowgate_table_limit{instance="r0", table="topics"}', values: 100 320x29}
+      - {series: 'harrowgate_table_used{instance="r0", table="receipts"}', values: 80x30}
+      - {series: 'harrowgate_table_limit{instance="r0", table="receipts"}', values: 100x30}
+    promql_expr_test:
+      - expr: count by (table) (ALERTS{alertname="HarrowgateLimitCannotGrow", alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{table="receipts"}', value: 1}]

@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -35,6 +36,7 @@ type applied struct {
 	foreign           wire.Commit
 	lineage           broker.Lineage
 	naming            broker.Naming
+	gauges            capacity.Gauges
 	answered          []*proposal // by that job
 	unreleased        []broker.Sample
 	passes            uint64
@@ -60,6 +62,7 @@ func (m *machine) report() applied {
 	a.timing, a.passBytes, a.dates = m.broker.Timing(), m.broker.PassBytes(), m.dates
 	a.expiring, a.due, a.expiredMQTT = m.broker.Expiring(), m.broker.Due(), m.broker.HasExpiredMQTT()
 	a.lineage, a.naming = m.broker.Lineage(), m.broker.Naming()
+	a.gauges = m.broker.Gauges()
 	m.answered = nil
 	return a
 }

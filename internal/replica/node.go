@@ -55,6 +55,11 @@ type Config struct {
 	Limits     broker.Limits // committed if this node is a new cluster's first primary
 	DiskBudget int64
 
+	// Growth is committed with Limits.
+	Growth broker.Growth
+	// TableMemory returns, without waiting, the bytes that the tables may take on this machine; 0, for not known.
+	TableMemory func() int64
+
 	// Format is the newest cluster format that the node turns to; the latest.
 	Format wire.Format
 	// SwitchAfter is how long every replica and every connected edge must have
@@ -91,6 +96,9 @@ func (c Config) withDefaults() Config {
 	c.Format = cmp.Or(c.Format, wire.LatestFormat)
 	c.SwitchAfter = cmp.Or(c.SwitchAfter, 5*time.Second)
 	c.EdgeQueueBytes = cmp.Or(c.EdgeQueueBytes, 16<<20)
+	if c.TableMemory == nil {
+		c.TableMemory = func() int64 { return 0 }
+	}
 	if c.CheckpointBytes == 0 {
 		c.CheckpointBytes, c.MostCheckpointBytes = min(256<<20, c.DiskBudget/16), c.DiskBudget/8
 	}
@@ -153,7 +161,7 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 		Index: config.Index, Replicas: config.Replicas, Preferred: config.Preferred, LeastRate: cmp.Or(config.ChunkBytes, vsr.MaxChunkBytes) / 2,
 		Forbearance: config.Forbearance(),
 	}, host.Now())
-	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, n.health, found)
+	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, memoryReporter{n.health, n.config.TableMemory}, found)
 	n.vsr.SetRoom(n.budget.BackupRoom()) // entries may come before the first tick
 	n.view, _ = n.vsr.Leading()
 	return n
@@ -170,6 +178,7 @@ func (n *Node) Tick() {
 	n.judgeHealth()
 	n.keep()
 	n.raiseFormat()
+	n.growTables()
 	n.reads.Tick()
 	n.proceed()
 	n.catchUpEdges()

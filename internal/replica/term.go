@@ -38,6 +38,8 @@ type term struct {
 
 	putBack wire.Commit // the last proof of old disks that was put in the queue
 
+	growing bool // higher limits are on their way through the log
+
 	keeper keeper
 	heldUp wire.Commit // see makeWayFor
 
@@ -87,7 +89,7 @@ func (n *Node) followView() {
 		if !n.applied.Configured {
 			n.term.format = n.config.Format // a new cluster has nothing to roll back to
 			n.beginNumbers()
-			n.enqueue(sender{numbers: 1}, broker.AppendInitialLimits(nil, n.config.Limits))
+			n.enqueue(sender{numbers: 1}, broker.AppendFirstLimits(nil, n.config.Limits, n.config.Growth))
 			n.term.keepBytes = n.config.Limits.KeepBytes
 		}
 	}

@@ -122,7 +122,13 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 
 func (r *runner) setLimits(l *config.Limits) {
 	r.scaleLimits(l)
-	l.Receipts, l.Topics = cmp.Or(r.Receipts, l.Receipts), cmp.Or(r.Topics, l.Topics)
+	l.ReceiptsMode, l.TopicsMode = config.Automatic, config.Automatic
+	if r.Receipts != 0 {
+		l.Receipts, l.ReceiptsMode = r.Receipts, config.Fixed
+	}
+	if r.Topics != 0 {
+		l.Topics, l.TopicsMode = r.Topics, config.Fixed
+	}
 }
 
 func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {

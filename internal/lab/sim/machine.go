@@ -118,6 +118,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 		},
 	}
 	config.Index, config.Replicas = m.index, p.Replicas
+	config.Growth, config.TableMemory = p.Growth, p.memoryOf(m.index)
 	if m.miscounts {
 		config.Replicas = otherSize(p.Replicas)
 	}

@@ -211,6 +211,7 @@ func (o *oracle) extend(e vsr.Entry) {
 	o.learnRevocations()
 	after := o.reference.Stats()
 	o.tallyKept(&before, &after)
+	o.checkGrowth(&before, &after)
 	if after.Full {
 		o.fullAt = after.Commit
 	}

@@ -27,6 +27,10 @@ type plan struct {
 	EntryBytes  int
 	BatchBytes  int // if it is 0, each edge draws its own
 
+	// Memory, if set, is what each replica has for its tables, and Growth says which limits grow: see growth.go.
+	Memory []int64
+	Growth broker.Growth
+
 	// UpgradeBy, if set, is when every replica has been upgraded from the oldest format that nodes work in.
 	UpgradeBy time.Duration
 	// Marks is the chance that a write has a tag, and that it has a deadline.

@@ -13,11 +13,11 @@ import (
 
 // features says which optional parts of the simulator a run uses.
 type features struct {
-	mqtt, expiries, shared, grouped, moved bool
+	mqtt, growth, expiries, shared, grouped, moved bool
 }
 
 func featuresOf(seed uint64) features {
-	return features{mqtt: seed%5 == 0, expiries: seed%3 == 1, shared: seed%7 == 3, grouped: seed%7 == 5}
+	return features{mqtt: seed%5 == 0, growth: seed%13 == 6, expiries: seed%3 == 1, shared: seed%7 == 3, grouped: seed%7 == 5}
 }
 
 // A theme is a feature, and the faults that bear on it.
@@ -52,6 +52,8 @@ var themes = []theme{
 		[]string{"crash", "handover", "edge crash", "gateway reboot"}},
 	{"moves", func(f *features, _ *plan, _ *rand.Rand) { f.moved = true },
 		[]string{"crash", "partition", "handover", "wiped disk"}},
+	{"growth", func(f *features, _ *plan, _ *rand.Rand) { f.growth = true },
+		[]string{"crash", "crash of all", "handover", "partition", "wiped disk", "topics deleted"}},
 	{"groups", func(f *features, _ *plan, _ *rand.Rand) { f.grouped = true },
 		[]string{"revocation", "edge crash", "stranded edge"}},
 }

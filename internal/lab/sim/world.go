@@ -91,9 +91,15 @@ func (w *World) play(seed uint64, with features) Result {
 	if grouped {
 		w.plan.joinCluster(0, pick(r, 2, 2, 3))
 	}
+	if with.growth && !grouped && w.plan.UpgradeBy == 0 {
+		w.plan.addGrowth(r)
+	}
 	w.guard(func() {
 		w.logf("plan %+v", w.plan)
 		w.start()
+		if w.plan.Memory != nil && r.IntN(2) == 0 {
+			w.meddleWithLimits()
+		}
 		if with.expiries && !grouped {
 			w.addExpiries(seed)
 		}
@@ -113,6 +119,7 @@ func (w *World) play(seed uint64, with features) Result {
 		w.self.after(300*ms, w.misbehave)
 		w.runFaults(seed)
 		w.finish()
+		w.finishGrowth()
 		w.restoreAll()
 	})
 	return w.Result

@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // MaxRevoke bounds the revocations in one [Change].
@@ -100,6 +101,12 @@ func (c Configure) validate() error {
 	l, r := c.Apply(Limits{valid.Sessions, valid.Lease.Milliseconds(), valid.Receipts, valid.Topics}, Retention{})
 	if min(l.LeaseMS, r.MaxAgeMS, r.MaxBytes) < 0 || max(l.LeaseMS, r.MaxAgeMS) > maxAge.Milliseconds() {
 		return errors.New("a time or size is negative, or a time is over 100 years")
+	}
+	if l.Receipts == broker.Automatic {
+		l.Receipts = valid.Receipts
+	}
+	if l.Topics == broker.Automatic {
+		l.Topics = valid.Topics
 	}
 	lease := config.Duration{Duration: time.Duration(l.LeaseMS) * time.Millisecond}
 	return config.Limits{Sessions: l.Sessions, Lease: lease, Receipts: l.Receipts, Topics: l.Topics}.Validate()

@@ -212,7 +212,9 @@ func (gs Groups) Primaries(ctx context.Context) (primaries []Status, _ error) {
 			return primaries, nil
 		}
 		primaries = latest
-		differs := func(s Status) bool { return s.Limits != latest[0].Limits || s.Retention != latest[0].Retention }
+		differs := func(s Status) bool {
+			return s.FixedLimits() != latest[0].FixedLimits() || s.Retention != latest[0].Retention
+		}
 		if !slices.ContainsFunc(latest, differs) {
 			return latest, nil
 		}

@@ -83,6 +83,8 @@ type Status struct {
 	Consumers    int    `json:"consumers"`
 	Revocations  int    `json:"revocations"`
 	Limits       Limits `json:"limits"`
+	// Capacity is absent from a replica of 0.4.0.
+	Capacity *Capacity `json:"capacity,omitempty"`
 	// ForgetfulMQTT is absent while there is no such client.
 	ForgetfulMQTT *ForgetfulMQTT `json:"forgetful_mqtt,omitempty"`
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/session"
 )
 
@@ -24,6 +25,54 @@ type Limits struct {
 	Lease    Duration `toml:"lease" comment:"How long a silent session is safe from eviction."`
 	Receipts int      `toml:"receipts" comment:"Credentials whose ended sessions are remembered."`
 	Topics   int      `toml:"topics" comment:"Most topics."`
+
+	ReceiptsMode Mode `toml:"receipts_mode,omitempty"`
+	TopicsMode   Mode `toml:"topics_mode,omitempty"`
+	Gateways     int  `toml:"gateways,omitempty" comment:"The size of the fleet, from which the limits on tags, positions and holds begin."`
+}
+
+// A Mode says whether a limit grows by itself. Without one it does so if it has its default value.
+type Mode string
+
+// The modes.
+const (
+	Fixed     Mode = "fixed"
+	Automatic Mode = "auto"
+)
+
+func (m Mode) validate(key string) error {
+	if m != "" && m != Fixed && m != Automatic {
+		return fmt.Errorf("%s is %q; it must be %q or %q", key, m, Fixed, Automatic)
+	}
+	return nil
+}
+
+// SizeFor gives the limits that are not fixed the first values that suit a fleet.
+func (l *Limits) SizeFor(fleet capacity.Fleet) {
+	sizes := fleet.Limits()
+	l.Gateways = fleet.Gateways
+	if l.ReceiptsMode != Fixed {
+		l.Receipts, l.ReceiptsMode = sizes[capacity.Receipts], Automatic
+	}
+	if l.TopicsMode != Fixed {
+		l.Topics, l.TopicsMode = sizes[capacity.Topics], Automatic
+	}
+}
+
+// Growth returns what the first primary commits of the modes and of Gateways.
+func (l Limits) Growth() (g broker.Growth) {
+	for field, mode := range map[broker.Fields]Mode{broker.FieldReceipts: l.ReceiptsMode, broker.FieldTopics: l.TopicsMode} {
+		switch mode {
+		case Fixed:
+			g.Fixed |= field
+		case Automatic:
+			g.Automatic |= field
+		}
+	}
+	if l.Gateways > 0 {
+		g.Others = capacity.Fleet{Gateways: l.Gateways, Groups: 1}.Limits()
+	}
+	return g
 }
 
 // DefaultLimits returns the limits of a cluster that was given no others.
@@ -39,6 +88,9 @@ func (l Limits) Validate() error {
 		within("lease", l.Lease.Duration, session.MinLease, session.MaxLease),
 		within("receipts", l.Receipts, 0, session.MaxReceipts),
 		within("topics", l.Topics, 1, broker.MaxTopics),
+		within("gateways", l.Gateways, 0, capacity.MaxGateways),
+		l.ReceiptsMode.validate("receipts_mode"),
+		l.TopicsMode.validate("topics_mode"),
 	)
 }
 

@@ -22,6 +22,7 @@ type Replica struct {
 	Limits     Limits           `toml:"initial_limits" comment:"Read only when the cluster first starts. Afterwards use: harrowgate limits"`
 	Moved      *Moved           `toml:"moved,omitempty" comment:"This replica tells the other nodes that it is now here."`
 
+	TableMemory    Size      `toml:"table_memory,omitempty" comment:"Most memory that the tables may grow to."`
 	FailureTimeout *Duration `toml:"failure_timeout,omitempty" comment:"How long the primary may be silent or slow before another takes its place."`
 
 	Dir        string          `toml:"-"`
@@ -67,6 +68,7 @@ func (r Replica) Validate() error {
 		checkFormer(r.Former, r.Peers),
 		within("index", r.Index, 0, len(r.Peers)-1),
 		checkDiskBudget(r.DiskBudget),
+		within("table_memory", r.TableMemory, 0, 1<<20*GiB),
 		within("failure_timeout", r.Silence(), MinFailureTimeout, MaxFailureTimeout),
 		r.Listen.validate("listen"),
 		r.Limits.Validate(),

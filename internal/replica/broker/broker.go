@@ -71,6 +71,7 @@ type state struct {
 	deletions   []deletion
 	writers     writers
 	lineage     lineage
+	growth      Growth
 }
 
 // header is the replicated state of fixed size.

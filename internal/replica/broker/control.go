@@ -122,7 +122,11 @@ func (b *Broker) control() error {
 		if initial && b.configured {
 			return nil
 		}
-		return b.changeLimits(b.limits.With(v.limits(), fields))
+		limits := b.limits.With(v.limits(), fields)
+		if initial {
+			fields = 0 // they may be the defaults
+		}
+		return b.changeLimits(limits, fields)
 	case cmd.Kind == kindFull && c.Len() == 1:
 		b.table.SetFrozen(c.U8() != 0)
 		return nil
@@ -170,6 +174,8 @@ func (b *Broker) control() error {
 		return b.historyCommand()
 	case cmd.Kind >= kindDecide && cmd.Kind <= kindAdoptRevocation && b.format >= wire.Format5:
 		return b.directoryCommand()
+	case (cmd.Kind == kindGrow || cmd.Kind == kindFirstLimits) && b.format >= wire.Format5:
+		return b.growthCommand()
 	case cmd.Kind == kindAudit && b.format >= wire.Format5:
 		return b.audit()
 	case cmd.Kind > kindDisown:

@@ -107,17 +107,18 @@ func (b *Broker) enact(facts []directory.Fact) error {
 	if err != nil {
 		return err
 	}
-	values := b.limits.values()
+	values, set := b.limits.values(), Fields(0)
 	for _, f := range facts {
 		name, isLimit := directory.Limit.Name(f.Key)
 		if field := slices.Index(limitNames[:], name); isLimit && field >= 0 {
+			set |= 1 << field
 			if values[field], err = strconv.ParseInt(f.Value, 10, 64); err != nil {
 				return fmt.Errorf("%w: the limit %s is %.40q", wire.ErrMalformed, name, f.Value)
 			}
 		}
 	}
-	if values != b.limits.values() {
-		err = b.configure(values.limits())
+	if set != 0 {
+		err = b.setLimits(values.limits(), set)
 	}
 	if id, isEdge := directory.EdgeID(facts[0].Key); isEdge && facts[0].Retired() {
 		name := fmt.Sprint("edge-", id)

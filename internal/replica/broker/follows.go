@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/capacity"
 )
 
 // A gateway that was issued the right to follow a prefix is a reader of that prefix
@@ -26,9 +27,6 @@ import (
 const kindFollow = wire.KindBroker + 24
 
 const followHeadSize = 24
-
-// MaxFollowers bounds the gateways that have ever been issued a prefix to follow.
-const MaxFollowers = 1 << 22
 
 // ErrTooManyFollowers is why a follow command was carried out only in part.
 var ErrTooManyFollowers = errors.New("the cluster knows of as many gateways that follow a prefix as it may")
@@ -67,6 +65,8 @@ type follows struct {
 	lengths [wire.MaxTopic + 1]int32 // how many of those prefixes have each length
 }
 
+func (s *follows) len() int { return len(s.byName) }
+
 // AppendFollow appends the command that tells of the followers in the register from
 // one size up to a mark. It needs format 3.
 func AppendFollow(dst []byte, from uint64, to RegisterMark, followers []Follower) []byte {
@@ -96,7 +96,7 @@ func (b *Broker) follow(body []byte) error {
 		if b.endsHold(f) {
 			f.Prefixes = nil
 		}
-		if err := b.setFollower(hold{f, b.walk.at}); err != nil {
+		if err := b.setFollower(hold{f, b.walk.at}, b.limitOf(capacity.Holds)); err != nil {
 			return err
 		}
 		b.fold(xxh3.HashString(f.Name), f.Issued)
@@ -109,7 +109,7 @@ func (b *Broker) follow(body []byte) error {
 
 // setFollower records a certificate, unless a newer one of its name is known.
 // A hold goes on from when it began, unless the certificate adds a prefix.
-func (b *Broker) setFollower(f hold) error {
+func (b *Broker) setFollower(f hold, limit int) error {
 	s := &b.follows
 	ref := s.byName[f.Name]
 	switch {
@@ -117,7 +117,7 @@ func (b *Broker) setFollower(f hold) error {
 		return nil
 	case ref != 0:
 		b.countWaiting(f.Name, -1)
-	case len(s.byName) == MaxFollowers:
+	case s.len() >= limit:
 		return ErrTooManyFollowers
 	default:
 		if s.byName == nil {
@@ -257,7 +257,7 @@ var followsSection = section{
 	},
 	load: func(b *Broker, d *flat.Decoder) {
 		b.follows.told = RegisterMark{d.Uint(), d.Word()}
-		for range d.List("followers", MaxFollowers) {
+		for range d.List("followers", capacity.MaxGateways) {
 			f := Follower{Name: string(text(d)), Issued: d.Uint()}
 			for range d.List("followed prefixes", 255) {
 				f.Prefixes = append(f.Prefixes, string(text(d)))
@@ -266,7 +266,7 @@ var followsSection = section{
 			if b.format >= wire.Format4 {
 				since = wire.Commit(d.Uint())
 			}
-			if err := b.setFollower(hold{f, since}); err != nil {
+			if err := b.setFollower(hold{f, since}, capacity.MaxGateways); err != nil {
 				d.Fail("%w", err)
 			}
 		}

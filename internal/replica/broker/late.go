@@ -77,7 +77,7 @@ func (b *Broker) unseen(event wire.Commit) bool {
 }
 
 // changeLimits sets the limits, unless that would undo a later change.
-func (b *Broker) changeLimits(limits Limits) error {
+func (b *Broker) changeLimits(limits Limits, fields Fields) error {
 	switch {
 	case !b.unseen(b.changes.limits):
 	case limits == b.limits:
@@ -85,7 +85,7 @@ func (b *Broker) changeLimits(limits Limits) error {
 	default:
 		return ErrOvertaken
 	}
-	err := b.configure(limits)
+	err := b.setLimits(limits, fields)
 	if err == nil && b.walk.command.Heard != 0 {
 		b.changes.limits = b.walk.at
 	}

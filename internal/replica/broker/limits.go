@@ -6,11 +6,15 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/session"
 )
 
 // MaxTopics is the largest Limits.Topics.
-const MaxTopics = 1 << 24
+const MaxTopics = capacity.MaxTopics
+
+// MaxBeforeFormat5 was the largest Limits.Receipts and Limits.Topics until format 5.
+const MaxBeforeFormat5 = 1 << 24
 
 // defaultTopics1 was the default of Limits.Topics in format 1.
 const defaultTopics1 = 1 << 20
@@ -35,7 +39,7 @@ type Limits struct {
 // DefaultLimits returns the limits before the first Configure command.
 func DefaultLimits() Limits {
 	l := session.DefaultLimits()
-	return Limits{Sessions: l.Slots, Lease: l.Lease, Receipts: l.Receipts, Topics: 1 << 21, KeepBytes: 1 << 30}
+	return Limits{Sessions: l.Slots, Lease: l.Lease, Receipts: l.Receipts, Topics: capacity.Defaults()[capacity.Topics], KeepBytes: 1 << 30}
 }
 
 func (l Limits) table() session.Limits {
@@ -80,7 +84,7 @@ func (l Limits) values() limitValues {
 
 func (v *limitValues) limits() Limits {
 	// Clamping keeps a count out of range, rather than wrapped, where int has 32 bits.
-	count := func(n int64) int { return int(min(max(n, -1), math.MaxInt32)) }
+	count := func(n int64) int { return int(min(max(n, math.MinInt32), math.MaxInt32)) }
 	return Limits{count(v[0]), time.Duration(v[1]), count(v[2]), count(v[3]), v[4], time.Duration(v[5]), v[6]}
 }
 

@@ -5,14 +5,15 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
 
 // The limits on named positions. One more is refused.
 const (
-	MaxConsumers        = 1 << 22 // in all; the upper half is only for a credential's first
-	MaxOwnedConsumers   = 1024    // of one consumer or admin, and in all in format 1
-	MaxGatewayConsumers = 16      // of one gateway
+	MaxConsumers        = capacity.MaxGateways // in all, however far their limit grows
+	MaxOwnedConsumers   = 1024                 // of one consumer or admin, and in all in format 1
+	MaxGatewayConsumers = 16                   // of one gateway
 	// From format 4 on, those of a gateway's MQTT sessions are counted apart. Half may await their deletion.
 	maxSessionPositions = 2 * wire.MaxMQTTClients * wire.MaxMQTTSubscriptions
 )
@@ -198,7 +199,12 @@ func (b *Broker) hasPositionRoom(cmd *wire.Command, name consumerName, count int
 			most = owned - count - ofSessions + maxSessionPositions
 		}
 	}
-	return owned == 1 && all <= MaxConsumers || owned <= most && all <= MaxConsumers/2
+	limit := b.limitOf(capacity.Positions)
+	shared := lessReserve(limit) // the rest is only for a credential's first
+	if b.format < wire.Format5 {
+		shared = limit / 2
+	}
+	return owned == 1 && all <= limit || owned <= most && all <= shared
 }
 
 func (b *Broker) noteDeletion(name consumerName) {

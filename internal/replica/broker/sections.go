@@ -50,6 +50,7 @@ var sections = []section{
 	viewsSection,
 	directorySection,
 	auditSection,
+	growthSection,
 }
 
 func (b *Broker) captureSections() (images []image) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
 )
@@ -40,6 +41,7 @@ type Stats struct {
 	Full   bool
 	Table  session.Stats // Table.Counts.Applied is the number of records ever written
 
+	Tables       capacity.Gauges
 	Topics       int
 	Consumers    int
 	Revocations  int
@@ -65,7 +67,7 @@ func (b *Broker) Stats() Stats {
 	table.Counts.Applied += b.mqtt.Records()
 	return Stats{
 		Format: b.format, Op: b.op, Commit: b.commit, Time: b.time, Digest: b.Digest(), Limits: b.limits,
-		Full: b.table.Frozen(), Table: table, MQTTSessions: b.mqtt.Len(),
+		Full: b.table.Frozen(), Table: table, Tables: b.Gauges(), MQTTSessions: b.mqtt.Len(),
 		Topics: b.topics.len(), Consumers: b.consumers.len(), Revocations: len(b.revocations.latest), Register: b.follows.told,
 		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.time - b.retention.floor.time, Pin: b.pin(),
 		KeptRecords: b.release.kept.records, KeptBytes: b.release.kept.bytes,

@@ -3,6 +3,7 @@ package broker
 import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
+	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/session"
 )
 
@@ -95,7 +96,7 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 	t.records, t.last, b.lastRecord = offset+1, at, at
 
 	if write.Tag != 0 {
-		b.tags.set(&w.command.Key, lastTag{write.Tag, at})
+		b.tags.set(&w.command.Key, lastTag{write.Tag, at}, b.limitOf(capacity.Tags))
 		b.fold(write.Tag, uint64(at))
 	}
 

@@ -5,12 +5,9 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/session"
 )
-
-// MaxTagged bounds the credentials whose last tag is remembered. One more displaces
-// the one that has gone longest without a tagged record.
-const MaxTagged = 1 << 22
 
 // tags holds the tag of each credential's latest record that has one.
 type tags struct {
@@ -24,12 +21,13 @@ type lastTag struct {
 	commit wire.Commit
 }
 
-func (t *tags) set(key *wire.Key, v lastTag) {
+// set records a credential's last tag. At the limit, a newcomer displaces the one that has gone longest without a tagged record.
+func (t *tags) set(key *wire.Key, v lastTag, limit int) {
 	if ref := t.last.Find(key); ref != 0 {
 		*t.last.Use(ref) = v
 		return
 	}
-	if t.last.Len() == MaxTagged {
+	if t.last.Len() >= limit {
 		t.last.Remove(t.last.Oldest())
 		t.forgotten = true
 	}
@@ -69,8 +67,8 @@ var tagsSection = section{
 	},
 	load: func(b *Broker, d *flat.Decoder) {
 		b.tags.forgotten, b.tags.began = d.Bool(), wire.Commit(d.AtMost("the end of format 1", uint64(b.commit)))
-		for range d.List("tags", MaxTagged) {
-			b.tags.set(new(d.Key()), lastTag{d.Uint(), wire.Commit(d.Uint())})
+		for range d.List("tags", capacity.MaxGateways) {
+			b.tags.set(new(d.Key()), lastTag{d.Uint(), wire.Commit(d.Uint())}, capacity.MaxGateways)
 		}
 	},
 }

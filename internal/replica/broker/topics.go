@@ -14,6 +14,7 @@ import (
 // FirstTopics is how many topics a credential may make while any are left. Its
 // further ones come from half of Limits.Topics, and only while it holds fewer of
 // that half than remain. So no few credentials can use up a fleet's topics.
+// A limit that grows by itself allows more: see furtherTopicsEach.
 const FirstTopics = 4
 
 // topicSeed keeps gateways from choosing names that collide. It differs from one
@@ -108,7 +109,7 @@ func (b *Broker) topicFor(name []byte, guess flat.Ref) flat.Ref {
 		return t.add(name, topic{})
 	}
 	maker := flat.Hash(&b.walk.command.Key) | 1
-	if further := t.made[maker] - FirstTopics; further >= 0 && further >= b.limits.Topics/2-t.further {
+	if further := t.made[maker] - FirstTopics; further >= 0 && further >= b.limits.Topics/2-t.further && !b.fleetExplainsTopic() {
 		return 0
 	}
 	return t.add(name, topic{maker: maker})

@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/capacity"
 )
 
 // Capture returns what writes the sessions into a checkpoint, on any goroutine, and what to call afterwards. Both are nil if there is nothing to write.
@@ -57,7 +58,7 @@ func (t *Table) Capture(format wire.Format) (write func(*flat.Encoder), release 
 // Load reads what Capture wrote into an empty table.
 func (t *Table) Load(d *flat.Decoder, format wire.Format) {
 	t.horizon, t.records = wire.SessionID(d.Uint()), d.Uint()
-	for range d.List("MQTT sessions", MaxSessions+1) {
+	for range d.List("MQTT sessions", capacity.MaxGateways+1) {
 		key := d.Key()
 		s := session{
 			client: d.Word(), nonce: d.Key(), connection: wire.SessionID(d.Uint()), horizon: wire.SessionID(d.Uint()), number: d.Uint(),

@@ -63,7 +63,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 	case contested && cmd.Defers && !r.DiskFull:
 		a.MQTT = (&wire.MQTTSession{Crowded: true}).Append(nil)
 		return wire.Conflict
-	case free == nil && victim == 0, free != nil && r.table.Len() >= MaxSessions && r.table.Oldest() == 0:
+	case free == nil && victim == 0, free != nil && r.table.Len() >= r.mostSessions() && r.table.Oldest() == 0:
 		return wire.Refused
 	case free != nil:
 		own, _ = r.table.Add(free)

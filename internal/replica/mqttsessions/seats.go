@@ -131,7 +131,7 @@ func (r *run) use(ref flat.Ref) {
 	// Two at a time, so that a lowered limit is reached in the end.
 	for range 2 {
 		oldest := r.table.Oldest()
-		if r.table.Len() <= min(r.Receipts, MaxSessions) || oldest == 0 || oldest == ref {
+		if r.table.Len() <= min(r.Receipts, r.mostSessions()) || oldest == 0 || oldest == ref {
 			return
 		}
 		r.horizon = max(r.horizon, r.table.At(oldest).fence())

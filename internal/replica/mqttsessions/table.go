@@ -56,8 +56,15 @@ type run struct {
 
 func (t *Table) begin(host Host, request Request) run { return run{t, host.Now(), request, host} }
 
+func (m *Moment) mostSessions() int {
+	if m.Format < wire.Format5 {
+		return MaxSessions
+	}
+	return max(MaxSessions, m.Receipts)
+}
+
 const (
-	// MaxSessions bounds the sessions in all. Beyond Moment.Receipts, those that
+	// MaxSessions bounds the sessions in all, unless from format 5 on Moment.Receipts is higher. Beyond Moment.Receipts, those that
 	// hold no packet id, tag or subscription are forgotten.
 	MaxSessions = 1 << 22
 	// Abandoned is how long a session is unused before it gives way to another client of its

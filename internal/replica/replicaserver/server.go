@@ -149,7 +149,9 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	s.log.Info("replica started", "head", found.Head.Op, "checkpoint", found.Checkpoint.Op,
 		"whole", found.Meta.Whole, "damaged", found.Damaged, "peer_address", l.peer.Addr().String())
 	node := nodeConfig(cfg)
-	node.OnCopy = s.openPast()
+	memory := newMemoryGauge(cfg.TableMemory)
+	s.running.Go(func() { memory.watch(life) })
+	node.OnCopy, node.TableMemory = s.openPast(), memory.bytes.Load
 	s.openNames()
 	s.node = replica.New(node, s, disk, found)
 	s.revocations.node, s.carrier = s.node, newCarrier(s)
@@ -183,6 +185,7 @@ func nodeConfig(cfg config.Replica) replica.Config {
 	return replica.Config{
 		Config:     vsr.Config{Index: cfg.Index, Replicas: len(cfg.Peers), Silence: cfg.Silence()},
 		DiskBudget: int64(cfg.DiskBudget), Wall: time.Now, Elapsed: elapsed.Now, Preferred: preferred, OneOfSeveral: cfg.Group().Several(),
+		Growth: l.Growth(),
 		Limits: broker.Limits{
 			Sessions: l.Sessions, Lease: l.Lease.Duration, Receipts: l.Receipts, Topics: l.Topics,
 			KeepBytes: int64(cfg.DiskBudget) / 4,

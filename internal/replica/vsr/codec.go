@@ -173,6 +173,9 @@ func (m *Beat) fields(c *codec) {
 	for i := range m.Echoes {
 		number(c, &m.Echoes[i])
 	}
+	if c.version >= uint8(wire.Format5) {
+		number(c, &m.Note.TableMemory)
+	}
 }
 
 func (m *Invite) fields(c *codec) {

@@ -36,6 +36,8 @@ type Health interface {
 type Note struct {
 	Flags   [3]bool
 	Numbers [4]uint64
+	// TableMemory is the bytes that the sender's tables may take, or 0. It is sent from version 5 on.
+	TableMemory int64
 }
 
 // A Sight is what a replica knows of another, or of itself.

@@ -1,0 +1,78 @@
+package broker
+
+import (
+	"fmt"
+	"testing"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/capacity"
+)
+
+func newSizedPrimary(format wire.Format, limits Limits, g Growth) *primary {
+	p := newPrimary()
+	p.head.Format = uint8(format)
+	p.commitEntry(AppendFirstLimits(nil, limits, g))
+	return p
+}
+
+func (p *primary) requireLimits(t *testing.T, want capacity.Sizes) {
+	t.Helper()
+	p.requireRestartChangesNothing(t)
+	restart(t, p.Broker)
+	for table, g := range p.Gauges() {
+		if g.Limit != want[table] {
+			t.Fatalf("the limit of the %v is %d, want %d", capacity.Table(table), g.Limit, want[table])
+		}
+	}
+}
+
+func allAt(n int) capacity.Sizes { return capacity.Sizes{n, n, n, n, n} }
+
+func TestAnUpgradedClusterGrowsOnlyItsDefaultLimits(t *testing.T) {
+	const many = 30_000_000
+	limits := DefaultLimits()
+	limits.Topics = 5000
+	p := newSizedPrimary(wire.Format4, limits, Growth{})
+	for _, receipts := range []int{MaxBeforeFormat5 + 1, Automatic} {
+		if p.run(AppendConfigure(nil, Limits{Receipts: receipts}, FieldReceipts)) == nil {
+			t.Fatalf("format 4 took %d receipts, which version 0.4.0 refuses", receipts)
+		}
+	}
+	p.head.Format = uint8(wire.Format5)
+	p.commitEntry(AppendGrow(nil, allAt(many)))
+	p.requireLimits(t, capacity.Sizes{many, 5000, many, many, many})
+}
+
+func TestALimitThatAnOperatorSetStaysUntilItIsFreed(t *testing.T) {
+	const many = 30_000_000
+	p := newSizedPrimary(wire.Format5, DefaultLimits(), Growth{})
+	p.commitEntry(AppendDecide(nil, LimitChanges(DefaultLimits(), FieldReceipts))) // the value that it has already
+	p.commitEntry(AppendGrow(nil, allAt(many)))
+	p.requireLimits(t, capacity.Sizes{DefaultLimits().Receipts, many, many, many, many})
+
+	p.commitEntry(AppendDecide(nil, LimitChanges(Limits{Receipts: Automatic}, FieldReceipts)))
+	p.commitEntry(AppendGrow(nil, allAt(many)))
+	p.requireLimits(t, allAt(many))
+	if p.limits.Sessions != DefaultLimits().Sessions {
+		t.Errorf("the slots became %d", p.limits.Sessions)
+	}
+
+	p.commitEntry(AppendFirstLimits(nil, DefaultLimits(), Growth{Fixed: FieldTopics})) // from a primary that had not applied the log
+	p.requireLimits(t, allAt(many))
+}
+
+func TestOneCredentialMayMakeTopicsInProportionToTheFleet(t *testing.T) {
+	const gateways = 50
+	limits := DefaultLimits()
+	limits.Topics = 500
+	p := newSizedPrimary(wire.Format5, limits, Growth{Automatic: FieldTopics})
+	for i := range gateways {
+		p.issue(fmt.Sprint("gw", i), 1, fmt.Sprint("commands/", i, "/"))
+	}
+	if made := p.makeTopics(t, "control", 1000); made != FirstTopics+furtherTopicsEach*gateways {
+		t.Errorf("it made %d topics for %d gateways", made, gateways)
+	}
+	if made := p.makeTopics(t, "gw0", 1000); made != FirstTopics {
+		t.Errorf("a gateway then made %d", made)
+	}
+}

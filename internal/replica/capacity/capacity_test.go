@@ -1,0 +1,97 @@
+package capacity
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+const gib = 1 << 30
+
+func empty() (gs Gauges) {
+	for t, limit := range Defaults() {
+		gs[t].Limit = limit
+	}
+	return gs
+}
+
+// fill adds elements in steps, as far as the limits allow, and follows each plan. It returns how many there were.
+func (gs *Gauges) fill(to Sizes, memory int64) (plans int) {
+	for step := 1; step <= 1000; step++ {
+		for t := range gs {
+			gs[t].Used = max(gs[t].Used, min(gs[t].Limit, to[t]/1000*step))
+		}
+		if limits, ok := gs.Plan(memory); ok {
+			plans++
+			for t := range gs {
+				gs[t].Limit = limits[t]
+			}
+		}
+	}
+	return plans
+}
+
+func TestDefaultsGrowToTenMillionInTheMemoryThatInitAsksFor(t *testing.T) {
+	fleet := Fleet{Gateways: 10_000_000, Groups: 1, WriteEvery: time.Minute}
+	memory, use := ForTables(fleet.Needs().ReplicaMemory), fleet.use()
+	together, inTurn := empty(), empty()
+	plans := together.fill(use, memory)
+	for table := range Tables {
+		var one Sizes
+		one[Tables-1-table] = use[Tables-1-table]
+		plans = max(plans, inTurn.fill(one, memory))
+	}
+	for table := range Tables {
+		if together[table].Used != use[table] || inTurn[table].Used != use[table] {
+			t.Errorf("%v: %+v when all tables fill together, and %+v when they fill in turn", table, together[table], inTurn[table])
+		}
+	}
+	if plans > 20 {
+		t.Errorf("it took %d commands", plans)
+	}
+}
+
+func TestAnExcessEarnsNoRoom(t *testing.T) {
+	gs := empty()
+	gs[Topics].Used, gs[Topics].Excess = gs[Topics].Limit/2+100, gs[Topics].Limit/2
+	if limits, ok := gs.Plan(100 * gib); ok {
+		t.Errorf("the limits became %v", limits)
+	}
+}
+
+func TestPlansKeepTheirRules(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var gs Gauges
+		for table := range gs {
+			g := &gs[table]
+			g.Limit = rapid.IntRange(0, Largest()[table]).Draw(t, "limit")
+			g.Used = g.Limit * rapid.IntRange(0, 8).Draw(t, "eighths") / 8
+			g.Fixed = rapid.Bool().Draw(t, "fixed")
+		}
+		memory := gs.Bytes() * rapid.Int64Range(0, 50).Draw(t, "tenths") / 10
+		limits, ok := gs.Plan(memory)
+		if !ok {
+			return
+		}
+		var reachable Sizes
+		for table, g := range gs {
+			if limit := limits[table]; g.Fixed && limit != g.Limit || limit < g.Used || limit > Largest()[table] {
+				t.Fatalf("%v: %+v got the limit %d", Table(table), g, limit)
+			}
+			if reachable[table] = g.Used; limits[table] > max(g.Limit, 4) {
+				reachable[table] = limits[table]
+			}
+			gs[table].Limit = limits[table]
+			if Table(table) == Receipts && limits[table] < g.Limit {
+				t.Fatalf("the receipts fell from %d to %d", g.Limit, limits[table])
+			}
+		}
+		if reachable.Bytes() > memory {
+			t.Fatalf("the limits %v need %d bytes of %d", limits, reachable.Bytes(), memory)
+		}
+		if again, ok := gs.Plan(memory); ok {
+			t.Fatalf("the plan %v was at once followed by %v", limits, again)
+		}
+	})
+}

@@ -1,0 +1,72 @@
+package capacity
+
+import "time"
+
+// A Fleet is what an operator expects a new cluster to serve.
+type Fleet struct {
+	Gateways   int
+	Groups     int           // among which they are divided
+	WriteEvery time.Duration // the average time between one gateway's writes
+}
+
+// What an estimate assumes of a fleet.
+const (
+	PayloadBytes = 200
+	PeakFactor   = 5 // the highest rate of writes, as a multiple of the average
+	topicsEach   = 2 // one for its readings and one for its commands
+)
+
+// What machines of MachineCores have carried: see docs/reference/settings.md.
+const (
+	MachineCores     = 8
+	writesPerGroup   = 450_000 // a second
+	writesPerEdge    = 60_000
+	gatewaysPerGroup = 16_000_000
+	logBytesPerWrite = PayloadBytes + 80
+	checkpointBytes  = 400 // for each gateway
+)
+
+// use returns how full the tables of the first group get. It has all the positions and holds, and the topics of commands.
+func (f Fleet) use() Sizes {
+	share := (f.Gateways + f.Groups - 1) / f.Groups
+	return Sizes{Receipts: share, Topics: share + (topicsEach-1)*f.Gateways, Tags: share, Positions: f.Gateways, Holds: f.Gateways}
+}
+
+// Limits returns each group's first limits, which the fleet fills by less than half. None is below its default.
+func (f Fleet) Limits() (limits Sizes) {
+	for t, used := range f.use() {
+		limits[t] = max(Defaults()[t], int(min(int64(used)*5/2, int64(Largest()[t]))))
+	}
+	return limits
+}
+
+// Needs is an estimate of the hardware for a fleet.
+type Needs struct {
+	WritesPerSecond int   `json:"writes_per_second"`
+	Groups          int   `json:"groups"`
+	EdgeMachines    int   `json:"edge_machines"`
+	ReplicaMemory   int64 `json:"replica_memory_bytes"`
+	// ReplicaDisk holds the checkpoints and an hour of unread records. Each further hour takes DiskPerHour.
+	ReplicaDisk int64 `json:"replica_disk_bytes"`
+	DiskPerHour int64 `json:"disk_bytes_per_hour"`
+}
+
+// Needs estimates what the fleet needs. A replica's memory and disk are for f.Groups, or if that is 0 for the groups that are needed.
+func (f Fleet) Needs() Needs {
+	const gib = 1 << 30
+	divide := func(a, b int64) int64 { return (a + b - 1) / b }
+	rate := divide(int64(f.Gateways)*int64(time.Second), int64(f.WriteEvery))
+	n := Needs{
+		WritesPerSecond: int(rate),
+		Groups:          int(max(divide(rate*PeakFactor, writesPerGroup), divide(int64(f.Gateways), gatewaysPerGroup))),
+		EdgeMachines:    int(max(2, divide(rate*PeakFactor*3/2, writesPerEdge))), // so that one site of three can be lost
+	}
+	if f.Groups == 0 {
+		f.Groups = n.Groups
+	}
+	tables := f.use().Bytes() * 4 / 3 // at which status begins to warn
+	n.ReplicaMemory = max(2, divide((tables+reservedBytes)*4/3, gib)) * gib
+	n.DiskPerHour = divide(rate*3600*logBytesPerWrite, int64(f.Groups))
+	n.ReplicaDisk = divide((n.DiskPerHour+3*checkpointBytes*int64(f.Gateways))*5/4, gib) * gib // writes are refused from four fifths
+	return n
+}
