@@ -68,11 +68,12 @@ type Core struct {
 	jitter jitter
 	stats  Stats
 
-	credentials map[wire.Key]*credential
-	unconnected int            // credentials that are remembered without a connection
-	timers      credentialHeap // when Tick must next look at each credential
-	revoked     map[wire.Key]uint64
-	lastConn    uint64
+	credentials  map[wire.Key]*credential
+	unconnected  int            // credentials that are remembered without a connection
+	timers       credentialHeap // when Tick must next look at each credential
+	revoked      map[wire.Key]uint64
+	newlyRevoked []uint64 // see reads.Cluster.Revoked
+	lastConn     uint64
 
 	scouts    scouts
 	sequencer sequencer

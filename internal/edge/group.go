@@ -91,7 +91,7 @@ func (c *Core) isCommand(prefix []byte) bool {
 func (c *Core) applyGroupRules(now time.Duration, conn *Conn, r *Request, asker Asker, out *Outcome) bool {
 	reads := r.frameType == wire.TypeFetch || r.frameType == wire.TypePosition
 	switch {
-	case conn.terms.Guest && r.frameType != wire.TypePosition:
+	case conn.terms.Guest && !reads:
 		c.Fail(now, conn, wire.ErrWrongGroup)
 		return false
 	case r.frameType == wire.TypeSubmit:

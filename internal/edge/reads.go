@@ -41,6 +41,7 @@ func (c *Core) ReadsServed(conn *Conn, answers int) {
 func (c *Core) Cluster(now time.Duration) reads.Cluster {
 	cluster := reads.Cluster{Replicas: make([]reads.Replica, c.config.Replicas), Commit: c.Uplink.Commit(), CutOff: !c.Uplink.InTouch(now)}
 	cluster.ExpiryClock, cluster.Date = c.Uplink.ExpiryClock(now), c.Uplink.Date(now)
+	cluster.Revoked, c.newlyRevoked = c.newlyRevoked, nil
 	for i := range cluster.Replicas {
 		if s, serves := c.Uplink.Serving(now, i); serves {
 			cluster.Replicas[i] = reads.Replica{Serves: true, Primary: s.Primary, Commit: s.Commit, Load: s.Load, Withheld: s.Withheld}

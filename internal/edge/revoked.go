@@ -13,7 +13,7 @@ func (c *Core) revoke(now time.Duration, r wire.Revocation) {
 	if r.IssuedBefore <= c.revoked[r.Key] {
 		return
 	}
-	c.revoked[r.Key] = r.IssuedBefore
+	c.revoked[r.Key], c.newlyRevoked = r.IssuedBefore, append(c.newlyRevoked, wire.ReaderOf(r.Key))
 	if cred := c.credentials[r.Key]; cred != nil {
 		for _, conn := range slices.Clone(cred.conns) {
 			if conn.identity.Issued < r.IssuedBefore {

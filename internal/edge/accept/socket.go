@@ -27,6 +27,15 @@ type Socket struct {
 // must come before the socket is shared.
 func (s *Socket) Divert(t io.ReadWriteCloser) { s.transport, s.closer = t, t }
 
+// Keep is for a door that has taken the connection over, and uses the Socket only to have it counted. Until
+// Charge, the socket is among the first to make room: evict is then called, and must close it.
+func (s *Socket) Keep(connection io.Closer, evict func()) {
+	s.acceptor.mu.Lock()
+	s.TCPConn, s.transport, s.closer, s.evict = nil, nil, connection, evict
+	s.acceptor.mu.Unlock()
+	s.Dismiss()
+}
+
 // Charge counts the socket as a credential's. If the edge is full and that
 // credential holds the most, evict may be called, and must close the socket.
 func (s *Socket) Charge(credential string, evict func()) {

@@ -68,6 +68,12 @@ func (r *Relay) lock() time.Duration {
 	return r.clock.Now()
 }
 
+// With calls f with the core locked.
+func (r *Relay) With(f func(now time.Duration, core *reads.Core)) {
+	defer r.mu.Unlock()
+	f(r.lock(), r.core)
+}
+
 // Ask is reads.Core.Ask.
 func (r *Relay) Ask(client *reads.Client, request *reads.Request) {
 	defer r.mu.Unlock()

@@ -35,6 +35,7 @@ func StemOf(followed string, writes []string) string {
 type Board struct {
 	mu     sync.Mutex
 	stems  map[string]*stem
+	stale  bool    // the feed has not shown lately that it is current
 	wanted []*stem // made by Newest, and not yet taken up by the Core
 
 	// By the prefix's hash. A collision can only raise a number, which costs a needless read.
@@ -47,7 +48,7 @@ type Board struct {
 func (b *Board) Newest(follows, writes []string) (newest wire.Commit) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	known := true
+	known := !b.stale
 	for _, prefix := range follows {
 		name := b.choose(prefix, StemOf(prefix, writes))
 		s := b.stems[name]

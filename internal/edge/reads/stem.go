@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// staleBoard is how long the feed may lag before the Board stops saying that no command waits.
+	staleBoard = 3 * time.Second
 	// stemReview is how often stems are looked over.
 	stemReview = 10 * time.Second
 	// In that time a stem may bring stemBytes, and userBytes more for each gateway that needs it.
@@ -42,9 +44,10 @@ type stem struct {
 func (s *stem) users() int { return s.listeners + s.derived + s.askers }
 
 type stems struct {
-	all      []*stem
-	watched  prefixes.Map[*stem]
-	reviewAt time.Duration
+	all       []*stem
+	watched   prefixes.Map[*stem]
+	reviewAt  time.Duration
+	currentAt time.Duration // when the feed was last at about the end of the log
 }
 
 // Board returns the Core's board.
@@ -141,6 +144,10 @@ func (c *Core) endStem(s *stem, crowded bool) {
 }
 
 func (c *Core) reviewStems() {
+	if !c.replicas.CutOff && c.feed.position >= c.replicas.older {
+		c.stems.currentAt = c.now
+	}
+	c.board.change(func() { c.board.stale = c.now-c.stems.currentAt > staleBoard })
 	c.takeUpStems()
 	if c.now < c.stems.reviewAt {
 		return
