@@ -157,6 +157,12 @@ func SurveyCommands(commands []byte) (s Survey, err error) {
 			if len(cmd.Body) > 0 {
 				err = new(MQTTExpired).Decode(cmd.Body)
 			}
+		case KindFleet:
+			var m FleetRequest
+			err = m.Decode(cmd.Body)
+			used, s.Format = m.Numbers(), max(s.Format, Format5)
+		case KindHandOver:
+			s.Format = max(s.Format, Format5)
 		default:
 			err = fmt.Errorf("%w: an edge cannot send command kind %d", ErrMalformed, cmd.Kind)
 		}

@@ -27,7 +27,7 @@ type Record struct {
 // A Judgement is what an edge tells one reader of a record that has an expiry.
 // It is zero in any other record, and in what replicas store and send.
 //
-//	| expires 8 | life in milliseconds 8 | flags 1: expired 1, binding 2 |
+//	| expires 8 | life in milliseconds 8 | flags 1: expired 1, binding 2, cancelled 4 |
 type Judgement struct {
 	// Expires is the expiry on the cluster's calendar, in Unix milliseconds. It is at least 1, and only for display.
 	Expires int64
@@ -37,6 +37,8 @@ type Judgement struct {
 	Expired bool
 	// Binding says that the reader is a gateway, which must not be handed the payload once Life has passed.
 	Binding bool
+	// Cancelled comes with Expired, for a fleet command that was withdrawn: see PermitWithdrawn.
+	Cancelled bool
 }
 
 const (
@@ -88,7 +90,7 @@ func (r *Record) appendExtended(b []byte) []byte {
 	}
 	b = r.appendExtras(le.AppendUint32(b, size|isJudged))
 	b = le.AppendUint64(le.AppendUint64(b, uint64(r.Expires)), uint64(r.Life.Milliseconds()))
-	return append(b, Flag(r.Expired, 1)|Flag(r.Binding, 2))
+	return append(b, Flag(r.Expired, 1)|Flag(r.Binding, 2)|Flag(r.Cancelled, 4))
 }
 
 // NextStamped reads the first record of Delivery.Data and returns what follows it.
@@ -111,7 +113,7 @@ func (r *Record) NextStamped(data []byte) (rest []byte, err error) {
 
 func (c *Cursor) judgement() Judgement {
 	expires, life, flags := int64(c.U64()), c.U64(), c.U8()
-	return Judgement{Expires: expires, Life: Milliseconds(life), Expired: flags&1 != 0, Binding: flags&2 != 0}
+	return Judgement{Expires: expires, Life: Milliseconds(life), Expired: flags&1 != 0, Binding: flags&2 != 0, Cancelled: flags&4 != 0}
 }
 
 // Milliseconds returns so many milliseconds, but at most about 146 years, so that sums of times do not overflow.

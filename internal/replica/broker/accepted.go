@@ -65,6 +65,7 @@ func (b *Broker) advanceConsumer(ref flat.Ref, to wire.Place) {
 	was := b.consumers.pool.At(ref).position
 	b.consumers.advance(ref, to.After, b.time)
 	c := b.consumers.pool.Edit(ref)
+	b.confirmCommands(c.gateway, c.scope(), was, c.position)
 	if c.position >= c.waived {
 		c.waiver = waiver{}
 	}

@@ -19,6 +19,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/internal/replica/directory"
+	"corvale.example/harrowgate/internal/replica/fates"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/mqttsessions"
 	"corvale.example/harrowgate/internal/replica/views"
@@ -71,6 +72,7 @@ type state struct {
 	deletions   []deletion
 	writers     writers
 	lineage     lineage
+	fates       fates.Table
 	growth      Growth
 }
 
@@ -207,6 +209,10 @@ func (b *Broker) command(part *Part) {
 		b.mqttExpired(out)
 	case kind == wire.KindPosition:
 		b.position(out)
+	case kind == wire.KindFleet && b.format >= wire.Format5:
+		b.fleetRequest(out)
+	case kind == wire.KindHandOver && b.format >= wire.Format5:
+		b.handOver(out)
 	case kind >= wire.KindBroker:
 		if err := b.control(); err != nil {
 			b.trail.refusedAt = w.at

@@ -59,6 +59,9 @@ func (d *Decoder) Decode(writes []wire.Record, e *vsr.Entry, want func([]byte) b
 				carried(op, verdicts)
 			}
 		}
+		if walk.command.Kind == wire.KindFleet {
+			writes = d.decodePart(writes, at, want)
+		}
 		for i := 0; walk.wellFormed && i < len(submit.Writes); i++ {
 			if write := &submit.Writes[i]; want(write.Topic) {
 				writes = append(writes, wire.Record{})

@@ -123,6 +123,9 @@ func (b *Broker) historyCommand() (err error) {
 		err = b.remakeName(Name{Name: string(name), Prefix: string(cmd.Body[3+len(name):]), Owner: string(cmd.Name), Shares: shares})
 	case cmd.Kind == kindFinishRestore && c.Len() >= 9 && c.Len() <= 9+wire.MaxReportsSize:
 		err = l.finish(c.Commit(), c.U8() != 0, wire.Prefixes(cmd.Body[9:]))
+		if err == nil && l.Cancelled == l.History.Began {
+			b.fates.CancelSalvaged(at)
+		}
 	case cmd.Kind == kindPutBack && c.Len() == 16:
 		if p := (PutBack{c.Commit(), c.Commit()}); p.Seen > l.Confirmed && p.Seen < at && p.Shared < p.Seen {
 			l.PutBack = p
@@ -154,6 +157,7 @@ func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit) {
 		}
 	}
 	l.PutBack, l.Confirmed = PutBack{}, b.walk.at
+	b.fates.Salvage(shared)
 	b.table.Disown(b.walk.at)
 	b.disownMQTT()
 }

@@ -57,6 +57,8 @@ func (b *Broker) peek(dst, commands []byte, leads bool, expiryClock uint64) []by
 			} else {
 				dst = answer.Closed(dst, b.table, key, c.Session, b.commit)
 			}
+		case kind == wire.KindFleet || kind == wire.KindHandOver:
+			dst = b.peekFleet(dst)
 		case kind == wire.KindBarrier && leads:
 			dst = answer.Barrier(dst, b.commit, expiryClock)
 		case kind == wire.KindBarrier:

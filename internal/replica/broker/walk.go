@@ -59,6 +59,8 @@ func (w *walker) read(s *step) bool {
 	s.wellFormed = s.command.Kind == wire.KindSubmit && s.command.DecodeSubmit(&s.submit) == nil
 	if s.wellFormed {
 		s.numbers = uint64(s.submit.Numbers())
+	} else if s.command.Kind == wire.KindFleet {
+		s.numbers = fleetNumbers(&s.command)
 	}
 	w.used = s.end()
 	if w.used > w.last {

@@ -1,0 +1,189 @@
+package broker
+
+import (
+	"fmt"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/fates"
+)
+
+// This file joins package fates to the log, the topics and the positions.
+
+const (
+	// Names of commands that have ended may take a sixteenth of the disk budget, and at least leastFleetBytes.
+	leastFleetBytes = 1 << 20
+	// No page of recipients is added to a batch's answers beyond mostPageBytes, so that those fit a frame.
+	mostPageBytes = 1 << 20
+)
+
+// fleetCall returns the running command, if it is a fleet request.
+func (b *Broker) fleetCall() (call fates.Call, wellFormed bool) {
+	call = fates.Call{FleetRequest: new(wire.FleetRequest), Sender: b.walk.command.Name, At: b.walk.at}
+	return call, call.Decode(b.walk.command.Body) == nil
+}
+
+// fleetNumbers returns how many commit numbers a command of wire.KindFleet uses.
+func fleetNumbers(cmd *wire.Command) uint64 {
+	var m wire.FleetRequest
+	if m.Decode(cmd.Body) != nil {
+		return 1
+	}
+	return uint64(m.Numbers())
+}
+
+// fleetRequest runs a command of wire.KindFleet.
+func (b *Broker) fleetRequest(out *[]byte) {
+	call, wellFormed := b.fleetCall()
+	if !wellFormed {
+		b.skip(out)
+		return
+	}
+	b.fates.Advance(b.ExpiryClock(), call.At)
+	b.verdict.needed = b.verdict.needed || call.Op == wire.FleetSend
+	result, reason := wire.OK, ""
+	switch {
+	case b.uncheckedRevocation():
+		result = wire.RetryLater
+	case call.Op == wire.FleetSend:
+		b.sampleWriter()
+		result, reason = b.fates.Send(call, max(leastFleetBytes, b.limits.KeepBytes/4), func() string { return b.storePart(&call.Part) })
+	case call.Op == wire.FleetCancel:
+		result, reason = b.fates.Cancel(call)
+	}
+	b.fold(uint64(result), uint64(call.At))
+	if out != nil {
+		*out = b.answerFleet(*out, call, result, reason)
+	}
+}
+
+func (b *Broker) answerFleet(dst []byte, call fates.Call, result wire.Result, reason string) []byte {
+	if call.List != 0 && len(dst) > mostPageBytes {
+		result = wire.RetryLater
+	}
+	return new(b.fates.Describe(call, result, reason)).Append(dst)
+}
+
+// storePart makes a record for each recipient, or for none.
+func (b *Broker) storePart(p *wire.FleetPart) (refusal string) {
+	var space [wire.MaxTopic]byte
+	var refs [wire.MaxPartRecipients]flat.Ref
+	var made []flat.Ref
+	for i, name := range p.Names.All() {
+		topic, before := p.Topic.AppendTopic(space[:0], name), b.topics.len()
+		if refs[i] = b.topicFor(topic, 0); refs[i] == 0 {
+			for _, ref := range made {
+				b.topics.remove(ref)
+			}
+			return fmt.Sprintf("the topic %q is new, and the cluster or the credential has as many topics as it may", topic)
+		}
+		if b.topics.len() > before {
+			made = append(made, refs[i])
+		}
+	}
+	for i, ref := range refs[:p.Count] {
+		at, t := b.walk.at+wire.Commit(i), b.topics.pool.Edit(ref)
+		b.noteRecord(ref, t, at)
+		b.verdict.add(verdict{commit: at, offset: t.records})
+		b.fold(uint64(ref)<<40+t.records, uint64(at))
+		t.records, t.last, b.lastRecord = t.records+1, at, at
+	}
+	return ""
+}
+
+// decodePart is Decode for a command of wire.KindFleet. A recipient's record has no
+// session, and its request number is the recipient's place in the list.
+func (d *Decoder) decodePart(writes []wire.Record, time int64, want func([]byte) bool) []wire.Record {
+	var m wire.FleetRequest
+	if m.Decode(d.walk.command.Body) != nil {
+		return writes
+	}
+	p, topics := &m.Part, make([]byte, 0, wire.MaxTopic)
+	for i, name := range p.Names.All() {
+		if i == int(p.Count) {
+			break
+		}
+		start := len(topics)
+		if topics = p.Topic.AppendTopic(topics, name); !want(topics[start:]) {
+			topics = topics[:start]
+			continue
+		}
+		writes = append(writes, wire.Record{})
+		r := &writes[len(writes)-1]
+		r.Commit, r.Request, r.Time = d.walk.at+wire.Commit(i), wire.RequestNum(p.First)+wire.RequestNum(i+1), time
+		r.Topic, r.Credential, r.Payload, r.Expiry, r.Headers = topics[start:len(topics):len(topics)], d.walk.command.Name, p.Payload, p.Expiry, m.Headers
+	}
+	return writes
+}
+
+// handOver runs a command of wire.KindHandOver.
+func (b *Broker) handOver(out *[]byte) {
+	list := wire.HandOver(b.walk.command.Body)
+	a := wire.FleetAnswer{Result: wire.OK, Clock: b.ExpiryClock(), Data: make([]byte, list.Len())}
+	b.fates.Advance(a.Clock, b.walk.at)
+	for i := range a.Data {
+		a.Data[i] = byte(b.fates.HandOver(list.At(i)))
+		b.fold(uint64(a.Data[i]), uint64(i))
+	}
+	if out != nil {
+		*out = a.Append(*out)
+	}
+}
+
+// appraiseFleet rates a command of either kind. Gateways must be able to read their commands
+// on a full disk, which that helps to empty, and an operator to call one off.
+func (b *Broker) appraiseFleet() Use {
+	if b.walk.command.Kind == wire.KindFleet {
+		if call, wellFormed := b.fleetCall(); wellFormed && call.Op == wire.FleetCancel {
+			return Unblocks
+		}
+		return SomeUse
+	}
+	list := wire.HandOver(b.walk.command.Body)
+	for i := range list.Len() {
+		if b.fates.WouldChange(list.At(i)) {
+			return Frees
+		}
+	}
+	return Unblocks
+}
+
+// peekFleet answers a command of either kind that is not being logged. Only a full disk has a status answered so,
+// since that is as of the table's last change.
+func (b *Broker) peekFleet(dst []byte) []byte {
+	call, wellFormed := b.fleetCall()
+	if b.walk.command.Kind == wire.KindFleet && wellFormed && call.Op == wire.FleetStatus && b.table.Frozen() && !b.uncheckedRevocation() {
+		return b.answerFleet(dst, call, wire.OK, "")
+	}
+	return (&wire.FleetAnswer{Token: call.Token, Result: wire.RetryLater}).Append(dst)
+}
+
+// confirmCommands is called when a gateway's position has risen from one commit number to another.
+func (b *Broker) confirmCommands(gateway string, over scope, from, to wire.Commit) {
+	if gateway == "" || !b.fates.Awaits() {
+		return
+	}
+	b.fates.Advance(b.ExpiryClock(), b.walk.at)
+	settled := b.fates.Confirm([]byte(gateway), from, to, func(topic []byte, commit wire.Commit) fates.Passage {
+		if !over.covers(topic) {
+			return fates.NotCovered
+		}
+		ref, l := b.topics.find(topic), &b.lineage
+		if ref == 0 || b.topics.pool.At(ref).first > commit || commit <= max(b.discards.Of(topic), l.Cancelled) || l.Uncertain.Have(commit) {
+			return fates.MayBeLost
+		}
+		return fates.Read
+	})
+	b.fold(uint64(settled), uint64(to))
+}
+
+var fleetSection = section{
+	name: "fleet", since: wire.Format5,
+	capture: func(b *Broker) image {
+		if s := b.fates.Snapshot(); s != nil {
+			return image{write: s.Encode}
+		}
+		return image{}
+	},
+	load: func(b *Broker, d *flat.Decoder) { b.fates.Decode(d) },
+}

@@ -1,0 +1,164 @@
+package fates
+
+import (
+	"encoding/binary"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// closeCall is how near to its expiry a command's confirmation no longer proves that the gateway had the payload.
+// An edge that is unsure of the time gives a notice instead, by up to this much too early.
+const closeCall = 2000
+
+func readerOf(name []byte) uint64 { return wire.ReaderOf(wire.KeyOf(string(name))) }
+
+// WouldChange reports whether HandOver would change the table.
+func (t *Table) WouldChange(commit wire.Commit, reader uint64) bool {
+	p, i := t.find(commit)
+	_, next := t.decide(p, i, reader)
+	return p != nil && next != p.stages[i]
+}
+
+// HandOver decides whether an edge may give a gateway the payload of the record with a commit number.
+func (t *Table) HandOver(commit wire.Commit, reader uint64) wire.Permit {
+	p, i := t.find(commit)
+	permit, next := t.decide(p, i, reader)
+	if p == nil || next == p.stages[i] {
+		return permit
+	}
+	if t.setStage(p, i, next); next == handed {
+		t.awaited.add(reader, commit)
+	} else {
+		t.awaited.remove(reader, commit)
+	}
+	return permit
+}
+
+func (t *Table) decide(p *part, i int, reader uint64) (_ wire.Permit, next stage) {
+	if p == nil {
+		return wire.PermitWithdrawn, waiting // only commands that have ended are forgotten
+	}
+	c, next := p.command, p.stages[i]
+	switch {
+	case readerOf(p.name(i)) != reader:
+		return wire.PermitWithdrawn, next
+	case c.live(t.now):
+		return wire.PermitGranted, max(next, handed)
+	case next == handed:
+		next = unknowable
+	}
+	if c.cancelled != 0 {
+		return wire.PermitWithdrawn, next
+	}
+	return wire.PermitExpired, next
+}
+
+// A Passage says what a position's advance means for one record.
+type Passage uint8
+
+// The passages.
+const (
+	NotCovered Passage = iota + 1 // the position is not over its topic
+	Read
+	MayBeLost // the record may have been taken away before the reader came to it
+)
+
+// Confirm notes that a gateway's position has risen from one commit number to another, and returns how many commands it has settled.
+func (t *Table) Confirm(gateway []byte, from, to wire.Commit, judge func(topic []byte, commit wire.Commit) Passage) (settled int) {
+	var topic []byte
+	t.awaited.removeWhere(readerOf(gateway), func(commit wire.Commit) (remove, more bool) {
+		if commit <= from || commit > to {
+			return false, true
+		}
+		p, i := t.find(commit)
+		c := p.command
+		topic = append(append(append(topic[:0], c.before...), gateway...), c.after...)
+		switch passage := judge(topic, commit); {
+		case passage == NotCovered:
+			return false, true
+		case passage == MayBeLost || c.expiry != 0 && t.now+closeCall >= c.expiry:
+			t.setStage(p, i, unknowable)
+		default:
+			t.setStage(p, i, delivered)
+		}
+		c.changed = t.now
+		settled++
+		return true, true
+	})
+	return settled
+}
+
+// Awaits reports whether Confirm could do anything.
+func (t *Table) Awaits() bool { return t.awaited.gateways.Len() > 0 }
+
+// awaited lists, for each gateway, the commit numbers of its records that are in the stage handed.
+// It is made anew from a checkpoint, so the order of a list differs between replicas.
+type awaited struct {
+	gateways flat.LRU[chain]
+	links    flat.Pool[link]
+}
+
+type chain struct{ first, last flat.Ref }
+
+type link struct {
+	commit wire.Commit
+	next   flat.Ref
+}
+
+func keyOf(reader uint64) (key flat.Key) {
+	binary.LittleEndian.PutUint64(key[:], reader)
+	binary.LittleEndian.PutUint64(key[8:], flat.Mix(reader, 1))
+	return key
+}
+
+func (a *awaited) add(reader uint64, commit wire.Commit) {
+	key, ref := keyOf(reader), a.links.Alloc()
+	*a.links.Edit(ref) = link{commit: commit}
+	if gateway := a.gateways.Find(&key); gateway != 0 {
+		c := a.gateways.Edit(gateway)
+		a.links.Edit(c.last).next = ref
+		c.last = ref
+		return
+	}
+	_, c := a.gateways.Add(&key)
+	*c = chain{ref, ref}
+}
+
+func (a *awaited) remove(reader uint64, commit wire.Commit) {
+	a.removeWhere(reader, func(other wire.Commit) (remove, more bool) { return other == commit, other != commit })
+}
+
+func (a *awaited) removeWhere(reader uint64, visit func(wire.Commit) (remove, more bool)) {
+	key := keyOf(reader)
+	gateway := a.gateways.Find(&key)
+	if gateway == 0 {
+		return
+	}
+	c, previous := a.gateways.Edit(gateway), flat.Ref(0)
+	for ref, more := c.first, true; ref != 0 && more; {
+		var remove bool
+		l := *a.links.At(ref)
+		if remove, more = visit(l.commit); remove {
+			a.unlink(c, previous, ref)
+		} else {
+			previous = ref
+		}
+		ref = l.next
+	}
+	if c.first == 0 {
+		a.gateways.Remove(gateway)
+	}
+}
+
+func (a *awaited) unlink(c *chain, previous, ref flat.Ref) {
+	if next := a.links.At(ref).next; previous == 0 {
+		c.first = next
+	} else {
+		a.links.Edit(previous).next = next
+	}
+	if c.last == ref {
+		c.last = previous
+	}
+	a.links.Free(ref)
+}

@@ -1,0 +1,321 @@
+// Package fates is the replicated table of fleet commands: who each is for, and what has become of it there.
+//
+// An edge gives a gateway a command's payload only after this table has permitted that, in log order with
+// cancellations. So a cancellation is final once it is committed, whatever any edge or backup has heard, and
+// the table knows every gateway that may have had the command.
+//
+// A recipient takes its name and two bytes, in blocks without pointers. Fates are counted as they change.
+// All times are on the cluster's expiry clock, in milliseconds.
+package fates
+
+import (
+	"slices"
+	"sort"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A Table belongs to the goroutine that applies the log. The zero Table is empty.
+type Table struct {
+	now      uint64
+	nowAt    wire.Commit // at which it was told that
+	byID     map[string]*command
+	commands []*command // oldest first
+	parts    []*part    // by commit number
+	bytes    int64      // the sum of the parts' sizes
+	awaited  awaited
+	// epoch counts snapshots. A part's stages are shared with one unless the part is of this epoch.
+	epoch uint64
+}
+
+// A stage is how far one recipient has come. Its fate depends also on how its command stands.
+type stage = byte
+
+const (
+	waiting    stage = iota // no edge has been permitted to hand it the payload
+	handed                  // one has
+	delivered               // and then its position passed the command
+	unknowable              // or else it may have been given a notice since, so its position proves nothing
+	stageCount
+)
+
+// A summary is all of a command but its recipients.
+type summary struct {
+	id, sender    string
+	before, after string // its wire.Template
+	digest        [16]byte
+	total         uint32 // 0 if it was cancelled before any part came
+	expiry        uint64
+	cancelled     wire.Commit // at which it was, or 0
+	salvaged      bool        // a history that was lost may have sent and delivered any of it
+	changed       uint64      // when it was last sent, cancelled or confirmed
+	counts        [stageCount]uint32
+	dropped       uint32 // parts that have been forgotten
+}
+
+type command struct {
+	summary
+	parts  []*part  // by commit number
+	firsts []uint32 // those of its parts, sorted
+}
+
+// A part is consecutive recipients, with consecutive commit numbers.
+type part struct {
+	command *command
+	commit  wire.Commit // of its first recipient
+	first   uint32      // that one's index in the command's list
+	names   wire.Names  // never changed
+	marks   []uint32    // where every markStep-th name begins
+	stages  []stage
+	epoch   uint64
+}
+
+const markStep = 32
+
+func (p *part) name(i int) []byte {
+	rest := p.names[p.marks[i/markStep]:]
+	for range i % markStep {
+		rest = rest[1+int(rest[0]):]
+	}
+	return rest[1 : 1+int(rest[0])]
+}
+
+// sizeOf returns what a part counts against the limits.
+func sizeOf(names wire.Names, count int) int64 { return int64(128 + len(names) + count) }
+
+func (c *summary) stored() (n uint32) {
+	for _, count := range c.counts {
+		n += count
+	}
+	return n
+}
+
+func (c *summary) expired(now uint64) bool {
+	return c.cancelled == 0 && c.expiry != 0 && now >= c.expiry
+}
+
+// live reports whether recipients can still be given the payload.
+func (c *summary) live(now uint64) bool { return c.cancelled == 0 && !c.expired(now) }
+
+func (c *summary) fate(s stage, now uint64) wire.Fate {
+	switch {
+	case s == delivered:
+		return wire.FateDelivered
+	case s == unknowable:
+		return wire.FateMayHaveHad
+	case c.live(now):
+		return wire.FatePending
+	case s == handed || c.salvaged:
+		return wire.FateMayHaveHad
+	case c.cancelled != 0:
+		return wire.FateCancelled
+	}
+	return wire.FateExpired
+}
+
+func (c *summary) state(now uint64) wire.CommandState {
+	s := wire.CommandState{
+		Cancelled: c.cancelled != 0, Expired: c.expired(now), Salvaged: c.salvaged,
+		Expiry: c.expiry, Digest: c.digest, Total: c.total, Stored: c.stored(),
+	}
+	s.Counts[c.fate(waiting, now)] = s.Total - s.Stored
+	for at, count := range c.counts {
+		s.Counts[c.fate(stage(at), now)] += count
+	}
+	return s
+}
+
+// allows reports whether a credential may operate on the command: it is its sender, or has the right to every topic that it could have.
+func (c *summary) allows(sender []byte, rights wire.Prefixes) bool {
+	return c.total == 0 || c.sender == string(sender) || rights.Cover([]byte(c.before))
+}
+
+// Advance tells the table the time at a commit number. It never goes back.
+func (t *Table) Advance(now uint64, at wire.Commit) { t.now, t.nowAt = max(t.now, now), at }
+
+// A Call is a client's request, at its place in the log.
+type Call struct {
+	*wire.FleetRequest
+	Sender []byte
+	At     wire.Commit
+}
+
+// Send adds a part to its command, unless it is there already. It calls store to make the part's
+// records, which returns why it has made none, or "". Ended commands' names are kept up to keepBytes.
+func (t *Table) Send(call Call, keepBytes int64, store func() (refusal string)) (_ wire.Result, reason string) {
+	p, c := &call.Part, t.byID[string(call.ID)]
+	switch {
+	case c == nil:
+	case !c.allows(call.Sender, call.Rights):
+		return wire.Forbidden, notAllowed
+	case c.total != 0 && (c.digest != p.Digest || c.total != p.Total || c.before != string(p.Topic.Before) || c.after != string(p.Topic.After)):
+		return wire.Conflict, "its id is that of a command with another topic, list or payload"
+	case c.total != 0 && c.stored() == c.total || c.has(p.First):
+		return wire.OK, ""
+	case c.cancelled != 0:
+		return wire.Closed, "it has been cancelled"
+	case c.expired(t.now):
+		return wire.Closed, "it has expired"
+	case c.salvaged:
+		return wire.Closed, "the cluster has gone back in time, and the history that was lost may have sent the rest"
+	case c.expiry != p.Expiry || c.stored()+uint32(p.Count) > c.total:
+		return wire.Conflict, "this part does not fit its others"
+	}
+	if err := p.Check(); err != nil {
+		return wire.Invalid, err.Error()
+	}
+	if reason = t.makeRoom(c == nil, sizeOf(p.Names, int(p.Count)), keepBytes); reason == "" {
+		reason = store()
+	}
+	if reason != "" {
+		return wire.Refused, reason
+	}
+	if c == nil {
+		c = t.add(summary{
+			id: string(call.ID), sender: string(call.Sender), before: string(p.Topic.Before), after: string(p.Topic.After),
+			digest: p.Digest, total: p.Total, expiry: p.Expiry,
+		})
+	}
+	t.addPart(&part{command: c, commit: call.At, first: p.First, names: slices.Clone(p.Names), stages: make([]stage, p.Count)})
+	c.counts[waiting], c.changed = c.counts[waiting]+uint32(p.Count), t.now
+	return wire.OK, ""
+}
+
+const notAllowed = "another credential has sent it, and this one lacks the right to its topics"
+
+func (c *command) has(first uint32) bool {
+	_, found := slices.BinarySearch(c.firsts, first)
+	return found
+}
+
+func (t *Table) add(s summary) *command {
+	if t.byID == nil {
+		t.byID = map[string]*command{}
+	}
+	c := &command{summary: s}
+	t.byID[s.id], t.commands = c, append(t.commands, c)
+	return c
+}
+
+func (t *Table) addPart(p *part) {
+	c, offset := p.command, 0
+	for i, name := range p.names.All() {
+		if i%markStep == 0 {
+			p.marks = append(p.marks, uint32(offset))
+		}
+		offset += 1 + len(name)
+	}
+	at, _ := slices.BinarySearch(c.firsts, p.first)
+	c.parts, c.firsts = append(c.parts, p), slices.Insert(c.firsts, at, p.first)
+	p.epoch, t.parts, t.bytes = t.epoch, append(t.parts, p), t.bytes+sizeOf(p.names, len(p.stages))
+}
+
+// Cancel ends a command, unless it has ended. An id that is unknown is remembered, since its first part may be on its way.
+func (t *Table) Cancel(call Call) (_ wire.Result, reason string) {
+	c := t.byID[string(call.ID)]
+	if c == nil {
+		if reason = t.makeRoom(true, 0, MaxBytes); reason != "" {
+			return wire.Refused, reason
+		}
+		c = t.add(summary{id: string(call.ID), sender: string(call.Sender)})
+	}
+	if !c.allows(call.Sender, call.Rights) {
+		return wire.Forbidden, notAllowed
+	}
+	if c.live(t.now) {
+		c.cancelled, c.changed = call.At, t.now
+	}
+	return wire.OK, ""
+}
+
+// A page of recipients ends with the part that brings it to pageBytes, or after pageParts.
+const pageBytes, pageParts = 128 << 10, 128
+
+// Describe fills in the answer to a call that has had a result, with a page of recipients if it asks for one. It changes nothing.
+func (t *Table) Describe(call Call, result wire.Result, reason string) (a wire.FleetAnswer) {
+	a = wire.FleetAnswer{Token: call.Token, Result: result, Clock: t.now, Data: []byte(reason)}
+	c := t.byID[string(call.ID)]
+	if c != nil && c.allows(call.Sender, call.Rights) {
+		a.CommandState = c.state(t.now)
+	}
+	switch {
+	case result != wire.OK:
+	case c == nil:
+		a.Result, a.Data = wire.NotFound, []byte("no command has this id")
+	case !c.allows(call.Sender, call.Rights):
+		a.Result, a.Data = wire.Forbidden, []byte(notAllowed)
+	case c.total == 0:
+		a.Result, a.Data = wire.NotFound, []byte("no command has been sent with this id, and since it is cancelled none will be")
+	case !anyOf(call.List, &a.Counts):
+	case c.dropped > 0:
+		a.Result, a.Data = wire.Truncated, []byte("it has ended, and the cluster has forgotten its recipients' names to make room")
+	default:
+		a.Data, a.NextPage = c.page(call.List, int(call.Page), t.now)
+	}
+	return a
+}
+
+func anyOf(fates wire.Fates, counts *[wire.FateCount]uint32) bool {
+	for f, count := range counts {
+		if count > 0 && fates.Has(wire.Fate(f)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *command) page(fates wire.Fates, from int, now uint64) (page []byte, next uint32) {
+	for at := from; at < len(c.parts); at++ {
+		if len(page) >= pageBytes || at == from+pageParts {
+			return page, uint32(at)
+		}
+		p := c.parts[at]
+		for i, name := range p.names.All() {
+			if fate := c.fate(p.stages[i], now); fates.Has(fate) {
+				page = wire.AppendRecipient(page, fate, name)
+			}
+		}
+	}
+	return page, 0
+}
+
+// find returns the recipient whose record has a commit number, or nil.
+func (t *Table) find(commit wire.Commit) (*part, int) {
+	after := sort.Search(len(t.parts), func(i int) bool { return t.parts[i].commit > commit })
+	if after == 0 || commit-t.parts[after-1].commit >= wire.Commit(len(t.parts[after-1].stages)) {
+		return nil, 0
+	}
+	return t.parts[after-1], int(commit - t.parts[after-1].commit)
+}
+
+func (t *Table) setStage(p *part, i int, s stage) {
+	if p.epoch != t.epoch {
+		p.stages, p.epoch = slices.Clone(p.stages), t.epoch
+	}
+	p.command.counts[p.stages[i]]--
+	p.command.counts[s]++
+	p.stages[i] = s
+}
+
+// Salvage notes that the log has gone back in time, and is known to share its parent's history through a commit number.
+// The parent may have delivered any command that is not known to have ended by then.
+func (t *Table) Salvage(shared wire.Commit) {
+	sharedTime := t.now
+	if t.nowAt > shared {
+		sharedTime = 0
+	}
+	for _, c := range t.commands {
+		if (c.cancelled == 0 || c.cancelled > shared) && (c.expiry == 0 || c.expiry > sharedTime) {
+			c.salvaged = true
+		}
+	}
+}
+
+// CancelSalvaged cancels the commands that were live at a salvage.
+func (t *Table) CancelSalvaged(at wire.Commit) {
+	for _, c := range t.commands {
+		if c.salvaged && c.live(t.now) {
+			c.cancelled, c.changed = at, t.now
+		}
+	}
+}
