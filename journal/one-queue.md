@@ -38,9 +38,29 @@ The same in the simulator of speed, with real clients: the p99 in ms of the wors
 We tried two allowances, and each failed one way. **Fleets** know nothing of history, so they fail where a fleet is mixed, or is larger than its equal share.
 Cohorts use history only where it is sound: coarsely for one credential, and as a sum for many.
 
+## Fleets without a naming rule
+
+A fleet was first the first segment of a credential's rights. When the drill's topics all gained the prefix `$drill/`, steady telemetry waited 7.4 s beside meters' bursts, as it would at any utility whose topics begin with its own name.
+The usual rate did not save it: the quieter telemetry sends under 8 KiB in 16 s, like a meter.
+
+| option | why not |
+|---|---|
+| Look at more segments | Any fixed rule has a naming that defeats it, and one that makes a fleet of each gateway. |
+| Each gateway's own history | It failed above, and an edge cannot keep one for ten million. An alarm has none. |
+| A tree of busy topic prefixes | It cannot tell `acme/ID/alarm` from `acme/ID/energy`. |
+| **The words that many requests share, with the payload's size and the burst** | Chosen. It is the surge that gets a name, so the bystander needs neither a history nor a name. |
+
+Rare writers' p99 in the same test was 2.8 to 3.8 s in five new cases, and is now within the test's limit of 50 ms. They are: one first segment, numbered fleets, a street in each topic, equal names with smaller payloads, and equal names and sizes beside bursts of three.
+
+Finer cohorts broke three older tests, and each showed a real flaw:
+
+- A credential that always had a backlog kept the fleet that it had before its words were common, and had that cohort to itself: 12 times the least share. It now moves after each turn.
+- Every small cohort could use the reserve of memory, so several together filled it. The more a cohort has waiting, the less of the reserve it now gets.
+- The rest of a registration's window went first only within its cohort. It now goes before all.
+
 ## What remains
 
-A busy gateway that is new to an edge, during a surge of its own fleet, has no history there, and waits with that fleet. Its history would have to travel in its ticket. That was not built.
+A gateway that is like a surge in words, rate, size and burst waits with it. So does a busy one that is new to an edge and differs only in rate. Its history would have to travel in its ticket. That was not built.
 
 ## Wrong guesses
 

@@ -2,11 +2,12 @@ package edge
 
 import (
 	"math/bits"
-	"strings"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// A cohort is the credentials of one fleet that usually write at about the same rate. When
+// A cohort is the credentials of one fleet (fleet.go) that write alike. When
 // the cluster is short of capacity, each cohort has a share by what it usually sends. So
 // one that has not grown is served at once, however many credentials the others have.
 type cohort struct {
@@ -24,8 +25,10 @@ type cohort struct {
 }
 
 type cohortKey struct {
-	fleet    string
+	fleet    uint32
 	pace     uint8 // see habit.pace
+	size     uint8 // of a payload: under 100 bytes, under 1,000, or more
+	burst    uint8 // the unanswered writes of one that sends little: one, up to four, or more
 	priority bool
 }
 
@@ -40,19 +43,6 @@ const (
 
 func (co *cohort) isStanding(now time.Duration) bool {
 	return co.bytes > 0 && now-co.waitingSince > standingAfter
-}
-
-// fleetOf returns the first segment of a credential's first topic prefix, or else of its name, up
-// to any digit. So "meters/7/" and "meters/8/" are one fleet, and so are "gw-7" and "gw-8".
-func fleetOf(id *Identity) string {
-	text := id.Name
-	if len(id.Topics) > 0 {
-		text = id.Topics[0]
-	}
-	if end := strings.IndexAny(text, "/0123456789"); end >= 0 {
-		return text[:end]
-	}
-	return text
 }
 
 // A habit is how much a credential usually sends.
@@ -77,51 +67,89 @@ func (h *habit) add(now time.Duration, size int) {
 
 // cohorts are those that have had traffic lately.
 type cohorts struct {
-	byKey map[cohortKey]*cohort
-	list  []*cohort
+	byKey      map[cohortKey]*cohort
+	list       []*cohort
+	vocabulary vocabulary
 	// whole is what they usually send together, or half of what they have just sent if that is more.
 	whole    float64
 	reviewed time.Duration
 }
 
-// place counts a command towards its credential's habit, and sees that the credential is in
-// the right cohort. It stays in its old one while it has commands in the queue.
-func (cs *cohorts) place(now time.Duration, conn *Conn, size int) {
-	f := &conn.credential.flow
-	h := &f.habit
-	if f.cohort != nil && f.cohort.isStanding(now) {
-		h.moved = now
-	} else {
-		h.add(now, size)
+// keyOf returns the cohort for a credential's request, with which it has so many writes unanswered.
+func keyOf(conn *Conn, kind *kindOfWrite, writes int) cohortKey {
+	key := cohortKey{fleet: kind.fleet, pace: conn.credential.flow.habit.pace, priority: conn.identity.Priority}
+	if key.priority {
+		return key // each priority cohort has a large share, so there must be few
 	}
-	h.noted = now
-	key := cohortKey{fleet: conn.fleet, pace: h.pace, priority: conn.identity.Priority}
-	if f.first == nil && (f.cohort == nil || f.cohort.retired || f.cohort.cohortKey != key) {
-		if co := cs.find(key); co != f.cohort {
-			f.cohort, f.served = co, 0
-		}
+	if key.size = kind.size; key.pace == 0 && key.size < 2 {
+		key.burst = wire.Flag(writes > 1, 1) + wire.Flag(writes > 4, 1)
 	}
+	return key
 }
 
-// waitingBytes returns how much of the queue belongs to a connection's cohort.
-func (cs *cohorts) waitingBytes(conn *Conn) int {
-	co := conn.credential.flow.cohort
-	if co == nil {
-		co = cs.byKey[cohortKey{fleet: conn.fleet, priority: conn.identity.Priority}]
+// A kindOfWrite is the part of a cohortKey that a request's content decides.
+type kindOfWrite struct {
+	fleet uint32
+	size  uint8
+}
+
+// classify returns a request's kind.
+func (cs *cohorts) classify(now time.Duration, r *Request) kindOfWrite {
+	if r.kind != wire.KindSubmit {
+		return kindOfWrite{}
 	}
-	if co == nil {
+	kind := kindOfWrite{fleet: cs.vocabulary.fleet(now, &r.words)}
+	if r.writes > 0 {
+		size := len(r.submit.Writes[0].Payload)
+		kind.size = wire.Flag(size >= 100, 1) + wire.Flag(size >= 1000, 1)
+	}
+	return kind
+}
+
+// cohortFor returns the cohort that a credential is in once it has sent a further request. Commands
+// in the queue keep it where it is, unless its burst has grown.
+func (cs *cohorts) cohortFor(conn *Conn, kind *kindOfWrite, writes int) *cohort {
+	f, key := &conn.credential.flow, keyOf(conn, kind, writes)
+	if f.first != nil {
+		burst := max(key.burst, f.cohort.burst)
+		key = f.cohort.cohortKey
+		key.burst = burst
+	}
+	if f.cohort != nil && !f.cohort.retired && f.cohort.cohortKey == key {
+		return f.cohort
+	}
+	return cs.find(key)
+}
+
+// place counts a command towards its credential's habit, and sees that the credential is in the right cohort.
+func (q *queue) place(now time.Duration, cmd *command) {
+	cred := cmd.conn.credential
+	f := &cred.flow
+	if f.cohort == nil || f.cohort.retired || !f.inTurn(now, cmd) {
+		q.move(now, cred, q.cohorts.cohortFor(cmd.conn, &cmd.class, cred.pendingWrites))
+	}
+	if f.cohort.isStanding(now) {
+		f.habit.moved = now
+	} else {
+		f.habit.add(now, cmd.size)
+	}
+	f.habit.noted = now
+}
+
+// waitingBytes returns how much of the queue belongs to the cohort that a request would join.
+func (q *queue) waitingBytes(conn *Conn, r *Request) int {
+	if q.bytes == 0 {
 		return 0
 	}
-	return co.bytes
+	return q.cohorts.cohortFor(conn, &r.class, conn.credential.pendingWrites+int(r.writes)).bytes
 }
 
 func (cs *cohorts) find(key cohortKey) *cohort {
 	if cs.byKey[key] == nil && len(cs.list) >= maxCohorts {
-		key.fleet = ""
+		key.fleet = 0
 	}
 	co := cs.byKey[key]
 	if co == nil {
-		key.fleet = strings.Clone(key.fleet)
 		co = &cohort{cohortKey: key, flows: credentialHeap{which: flowHeap}, level: 2 * placeBytes}
 		cs.byKey[key], cs.list = co, append(cs.list, co)
 	}

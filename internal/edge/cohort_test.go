@@ -20,6 +20,9 @@ type crew struct {
 	surge    float64 // replaces rate from surgeAt on, if it is set
 	late     bool    // they come to this edge only in the midst of the surge, as from one that has died
 	priority bool
+	topic    func(member int) string // what follows the prefix, if anything
+	burst    int                     // writes that fall due together, if more than one
+	small    bool                    // its payloads have 40 bytes, not about 200
 
 	members []*member
 	waits   []time.Duration // of the writes that fell due after judgedFrom
@@ -29,6 +32,7 @@ type crew struct {
 type member struct {
 	*client
 	crew          *crew
+	topic         string
 	due           []time.Duration // of the writes that are not acknowledged
 	sent, applied wire.RequestNum
 }
@@ -81,6 +85,9 @@ func overload(t *testing.T, length time.Duration, crews ...*crew) {
 			for len(c.members) < c.count && (!c.late || elapsed > surgeAt+time.Second) {
 				named++
 				m := &member{crew: c, client: w.open(Identity{Name: fmt.Sprint("gw-", named), Role: Gateway, Topics: []string{c.prefix}, Priority: c.priority}, StreamTerms)}
+				if m.topic = c.prefix; c.topic != nil {
+					m.topic += c.topic(named)
+				}
 				m.asker, c.members = m, append(c.members, m)
 			}
 			rate := c.rate
@@ -89,14 +96,19 @@ func overload(t *testing.T, length time.Duration, crews ...*crew) {
 			}
 			for at, mean := random.ExpFloat64(), rate*float64(len(c.members))/1000; at < mean; at += random.ExpFloat64() {
 				m := c.members[random.IntN(c.count)]
-				if m.due = append(m.due, w.now); len(m.due) == int(m.sent-m.applied)+1 {
+				if len(m.due) == int(m.sent-m.applied) {
 					ready = append(ready, m)
 				}
+				m.due = append(m.due, slices.Repeat([]time.Duration{w.now}, max(1, c.burst))...)
 			}
 		}
 		ready = slices.DeleteFunc(ready, func(m *member) bool {
 			for ; int(m.sent-m.applied) < min(8, len(m.due)); m.sent++ {
-				m.submitWrites(m.sent+1, writeOf(m.crew.prefix, strings.Repeat("x", 150+random.IntN(100))))
+				size := 150 + random.IntN(100)
+				if m.crew.small {
+					size = 40
+				}
+				m.submitWrites(m.sent+1, writeOf(m.topic, strings.Repeat("x", size)))
 			}
 			return int(m.sent-m.applied) == len(m.due)
 		})
@@ -111,6 +123,20 @@ func overload(t *testing.T, length time.Duration, crews ...*crew) {
 			room -= w.primary.Logged - before
 		}
 	}
+}
+
+// report returns meters that write seldom, and in the surge more than the capacity, but still seldom each.
+func report(prefix string, topic func(int) string) *crew {
+	return &crew{prefix: prefix, topic: topic, count: 40_000, rate: 0.005, surge: 0.15}
+}
+
+// inStreet gives each member a segment of letters that no other has.
+func inStreet(rest string) func(int) string {
+	return func(member int) string { return letters(member) + rest }
+}
+
+func letters(n int) string {
+	return strings.Map(func(digit rune) rune { return digit - '0' + 'k' }, fmt.Sprint(n))
 }
 
 func TestThoseWhoseRateHasNotGrownDoNotWaitForASurge(t *testing.T) {
@@ -137,6 +163,21 @@ func TestThoseWhoseRateHasNotGrownDoNotWaitForASurge(t *testing.T) {
 		},
 		"meters beside a publisher that doubles its usual rate": func() []*crew {
 			return []*crew{{prefix: "meters/", count: 3000, rate: 0.5}, {prefix: "video/", count: 10, rate: 200, surge: 400}}
+		},
+		"rare alarms beside a report, under one first segment": func() []*crew {
+			return []*crew{{prefix: "acme/alarms/", count: 5000, rate: 0.005}, report("acme/meters/", nil)}
+		},
+		"rare alarms beside a report, in numbered fleets": func() []*crew {
+			return []*crew{{prefix: "acme/fleet1/", count: 5000, rate: 0.005}, report("acme/fleet2/", nil)}
+		},
+		"rare alarms beside a report, with each street's name in the topics": func() []*crew {
+			return []*crew{{prefix: "acme/", topic: inStreet("/alarm"), count: 5000, rate: 0.005}, report("acme/", inStreet("/energy"))}
+		},
+		"rare small alarms beside a report of the same names": func() []*crew {
+			return []*crew{{prefix: "acme/", count: 5000, rate: 0.005, small: true}, report("acme/", nil)}
+		},
+		"rare single writes beside bursts of the same names and size": func() []*crew {
+			return []*crew{{prefix: "acme/", count: 5000, rate: 0.005}, {prefix: "acme/", count: 10_000, rate: 0.001, surge: 0.3, burst: 3}}
 		},
 		"new priority commands at a quarter of the capacity": func() []*crew {
 			return []*crew{{prefix: "valves/", count: 100, surge: 10, priority: true}, surging("meters/")}
@@ -172,27 +213,34 @@ func TestALongSurgeEarnsNoRight(t *testing.T) {
 	}
 }
 
-func TestFleetsComeFromRightsOrElseFromNames(t *testing.T) {
-	for want, ids := range map[string][]Identity{
-		"meters":  {{Name: "a", Topics: []string{"meters/7/"}}, {Name: "b", Topics: []string{"meters/", "alarms/"}}, {Name: "meters/north"}},
-		"gw-":     {{Name: "gw-7"}, {Name: "gw-80"}, {Name: "pump", Topics: []string{"gw-9/readings"}}},
-		"billing": {{Name: "billing"}},
-	} {
-		for _, id := range ids {
-			if got := fleetOf(&id); got != want {
-				t.Errorf("%+v is of fleet %q, want %q", id, got, want)
-			}
-		}
+func TestAFleetIsTheWordsThatManyRequestsShare(t *testing.T) {
+	var v vocabulary
+	fleetOf := func(name, topic string) uint32 {
+		var w words
+		addWords(&w, topic, true)
+		addWords(&w, name, false)
+		return v.fleet(time.Hour, &w)
+	}
+	for i := range 3 * roundRequests {
+		fleetOf(fmt.Sprint("meter", i), "acme/"+letters(i)+"/energy")
+	}
+	meters := fleetOf("meter7", "acme/elm/energy")
+	if fleetOf("meter8", "acme/oak/12/energy") != meters {
+		t.Error("a street or a number makes another fleet")
+	}
+	if fleetOf("pump7", "acme/elm/energy") == meters || fleetOf("meter7", "acme/elm/alarm") == meters {
+		t.Error("a request that lacks a common word is of the same fleet")
 	}
 }
 
 func TestCohortsAreBoundedAndForgotten(t *testing.T) {
 	w := newWorld(t, 10_000, Config{})
-	for i := range 2 * maxCohorts {
-		w.gateway(strings.Repeat("a", 1+i/32) + "-" + strings.Repeat("b", 1+i%32)).submit(1)
+	random := rand.New(rand.NewPCG(1, 2))
+	for i := range 4 * roundRequests {
+		w.gateway(fmt.Sprint("a", letters(random.IntN(20)), "-b", letters(random.IntN(20)), "-c", letters(random.IntN(20)), "-", i)).submit(1)
 	}
 	w.settle()
-	if n := len(w.core.commands.queue.cohorts.list); n != maxCohorts+1 {
+	if n := len(w.core.commands.queue.cohorts.list); n < maxCohorts || n > maxCohorts+1 {
 		t.Errorf("there are %d cohorts", n)
 	}
 	w.pass(10 * usualSpan)

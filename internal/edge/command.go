@@ -15,6 +15,7 @@ const maxSpareCommands = 1 << 14
 // until finish. It says where the answer goes and what the request has taken.
 type command struct {
 	summary
+	class kindOfWrite
 	conn  *Conn
 	asker Asker
 	// body is borrowed unless the command waits, and nil while the uplink has it.
@@ -70,7 +71,7 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) (cmd *command) {
 	}
 	cred := conn.credential
 	*cmd = command{
-		summary: r.summary, conn: conn, asker: asker, body: r.body, heard: cs.uplink.Heard(),
+		summary: r.summary, class: r.class, conn: conn, asker: asker, body: r.body, heard: cs.uplink.Heard(),
 		size: len(r.body) + uplink.CommandOverhead, slots: cred.inFlight.mark(conn, r),
 	}
 	if r.kind == wire.KindPosition {
@@ -79,6 +80,7 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) (cmd *command) {
 		cmd.heard = max(conn.knew, 1)
 	}
 	cred.pending++
+	cred.pendingWrites += int(r.writes)
 	if r.writes > 0 {
 		cred.link(cmd)
 	}
@@ -92,6 +94,7 @@ func (cs *commands) finish(cmd *command) {
 	cred := cmd.conn.credential
 	cred.inFlight.clear(cmd.slots)
 	cred.pending--
+	cred.pendingWrites -= int(cmd.writes)
 	cred.unlink(cmd)
 	cred.pendingBytes -= cmd.size
 	*cmd = (command{})
@@ -145,6 +148,7 @@ func (cs *commands) keepBare(now time.Duration, cmd *command) bool {
 		return false
 	}
 	cmd.conn.credential.pendingBytes -= cmd.size - bare.size
+	cmd.conn.credential.pendingWrites -= int(cmd.writes)
 	*cmd = bare
 	return true
 }

@@ -32,7 +32,6 @@ type Conn struct {
 	terms       *Terms
 	closer      Closer // nil for a visit
 	credential  *credential
-	fleet       string
 	id          uint64
 	heard       time.Duration
 	knew        wire.Commit   // what the uplink had heard when it opened, or was last answered about a position
@@ -59,6 +58,7 @@ type credential struct {
 	conns []*Conn // oldest first
 
 	pending, pendingBytes int           // its commands
+	pendingWrites         int           // in those
 	disconnected          time.Duration // when its last connection ended
 
 	inFlight  inFlight
@@ -99,7 +99,6 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 	}
 	c.lastConn++
 	conn := &Conn{identity: identity, terms: terms, closer: closer, credential: cred, id: c.lastConn, heard: now, knew: c.Uplink.Heard()}
-	conn.fleet = fleetOf(&identity)
 	conn.readsGroup = c.firstReadsGroup(&identity)
 	cred.conns = append(cred.conns, conn)
 	c.stats.Connections++

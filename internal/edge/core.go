@@ -196,6 +196,7 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Outcome {
 	cred := conn.credential
 	c.commands.trim(conn, r)
+	r.class = c.commands.queue.cohorts.classify(now, r)
 	if wait := c.commands.shed(now, conn, r); wait > 0 {
 		c.stats.Overloaded++
 		c.sequencer.dropAfter(conn, &r.summary)

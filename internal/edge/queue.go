@@ -22,6 +22,7 @@ type queue struct {
 	bytes   int
 	flows   int    // credentials that have commands here
 	waited  uint64 // commands, so far
+	turns   bool   // the rest of some turn may be here
 }
 
 // A flow is one credential's commands on their way to the log.
@@ -81,7 +82,7 @@ func (cs *commands) forward(now time.Duration, cmd *command) {
 		return
 	}
 	q, f := &cs.queue, &cmd.conn.credential.flow
-	q.cohorts.place(now, cmd.conn, cmd.size)
+	q.place(now, cmd)
 	if q.bytes == 0 && cs.uplink.HasRoom() || f.cohort.bytes == 0 && q.spendLead(f.cohort, cmd.size, cs.uplink.Grant()) {
 		f.went(now, cmd)
 		cs.send(uplink.WriteClass, cmd)
@@ -116,18 +117,56 @@ func (q *queue) add(now time.Duration, cmd *command) {
 	}
 	q.waited++
 	if f.first == nil {
-		f.first, f.served, f.arrival = cmd, max(f.served, co.level-2*placeBytes), q.waited
-		place := f.place()
-		if f.inTurn(now, cmd) {
-			place = -1
-		}
-		co.flows.set(cred, place)
+		f.first, f.arrival = cmd, q.waited
+		q.join(now, cred)
 		q.flows++
 	} else {
 		f.last.next = cmd
 	}
 	f.last = cmd
 	f.bytes, co.bytes, q.bytes = f.bytes+cmd.size, co.bytes+cmd.size, q.bytes+cmd.size
+}
+
+// move puts a credential into another cohort, with any commands that it has in the queue.
+func (q *queue) move(now time.Duration, cred *credential, to *cohort) {
+	f := &cred.flow
+	from := f.cohort
+	if to == from {
+		return
+	}
+	if f.cohort = to; from != nil {
+		f.served += to.level - from.level
+	}
+	if f.first == nil {
+		return
+	}
+	from.bytes -= f.bytes
+	q.leave(from, cred)
+	if to.bytes == 0 {
+		q.waiting, to.waitingSince = append(q.waiting, to), now
+		to.served = max(to.served, q.level)
+	}
+	to.bytes += f.bytes
+	q.join(now, cred)
+}
+
+// join gives a credential a place in its cohort's part of the queue. The rest of a turn goes before all others.
+func (q *queue) join(now time.Duration, cred *credential) {
+	f := &cred.flow
+	f.served = max(f.served, f.cohort.level-2*placeBytes)
+	place := f.place()
+	if f.inTurn(now, f.first) {
+		place, q.turns = -1, true
+	}
+	f.cohort.flows.set(cred, place)
+}
+
+// leave takes a credential out of a cohort's part of the queue.
+func (q *queue) leave(co *cohort, cred *credential) {
+	co.flows.remove(cred)
+	if co.bytes == 0 {
+		q.waiting = slices.DeleteFunc(q.waiting, func(other *cohort) bool { return other == co })
+	}
 }
 
 // takeFirst takes a credential's first command out of the queue. settle must follow.
@@ -149,26 +188,35 @@ func (cs *commands) settle(cred *credential) {
 		return
 	}
 	f.last = nil
-	co.flows.remove(cred)
+	q.leave(co, cred)
 	q.flows--
-	if co.bytes == 0 {
-		q.waiting = slices.DeleteFunc(q.waiting, func(other *cohort) bool { return other == co })
-	}
 	if q.bytes == 0 {
 		q.level += float64(cs.uplink.Grant()) // nobody is ahead any more
 		cs.uplink.Drained()
 	}
 }
 
+// next returns the cohort to serve: one with the rest of a turn, or else the one that is furthest behind.
+func (q *queue) next() *cohort {
+	for i := 0; q.turns && i < len(q.waiting); i++ {
+		if co := q.waiting[i]; co.flows.first().heaps[flowHeap].key < 0 {
+			return co
+		}
+	}
+	q.turns = false
+	co := q.waiting[0]
+	for _, other := range q.waiting[1:] {
+		if other.served < co.served {
+			co = other
+		}
+	}
+	return co
+}
+
 // drain gives the uplink as much of the queue as the grant has room for.
 func (cs *commands) drain(now time.Duration) {
 	for q := &cs.queue; q.bytes > 0 && cs.uplink.HasRoom(); {
-		co := q.waiting[0]
-		for _, other := range q.waiting[1:] {
-			if other.served < co.served {
-				co = other
-			}
-		}
+		co := q.next()
 		cred := co.flows.first()
 		f := &cred.flow
 		co.level = max(co.level, int64(cred.heaps[flowHeap].key+1)*placeBytes)
@@ -184,7 +232,11 @@ func (cs *commands) drain(now time.Duration) {
 		f.served += int64(turn)
 		q.level = max(q.level, co.served)
 		co.served += float64(turn) / q.weight(co)
-		cs.settle(cred)
+		if cs.settle(cred); f.first != nil && f.last.class.fleet != co.fleet {
+			key := co.cohortKey
+			key.fleet = f.last.class.fleet
+			q.move(now, cred, q.cohorts.find(key))
+		}
 	}
 }
 

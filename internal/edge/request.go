@@ -46,6 +46,8 @@ type Request struct {
 	forbidden bool   // a read or position outside the credential's topics
 	body      []byte // of a command, as the log takes it
 	submit    wire.Submit
+	words     words       // of a submit
+	class     kindOfWrite // set by the Core
 	read      reads.Request
 	choice    wire.Choose
 	needs     wire.Format // the oldest cluster format that can serve it
@@ -160,6 +162,12 @@ func (r *Request) noteSubmit(id *Identity) {
 		kind: wire.KindSubmit, session: m.Session, nonce: m.Nonce, since: m.Since, tenure: m.Tenure, offered: m.Tenure != wire.Lease,
 		first: m.First, writes: uint8(len(m.Writes)),
 	}
+	if r.words.count = 0; len(m.Writes) > 0 {
+		addWords(&r.words, m.Writes[0].Topic, true)
+	} else if len(id.Topics) > 0 {
+		addWords(&r.words, id.Topics[0], true)
+	}
+	addWords(&r.words, id.Name, false)
 	for i := range m.Writes {
 		if !id.covers(m.Writes[i].Topic) {
 			r.denied |= 1 << i

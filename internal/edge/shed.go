@@ -47,7 +47,7 @@ func (cs *commands) shed(now time.Duration, conn *Conn, r *Request) (wait time.D
 		cs.book(now, &f.booking, r, size)
 		return f.shed.until - now
 	}
-	if cs.hasRoom(conn, r.kind, size) {
+	if cs.hasRoom(conn, r, size) {
 		if r.writes > 0 {
 			f.shed = shedding{}
 		}
@@ -83,13 +83,14 @@ func (cs *commands) book(now time.Duration, b *booking, r *Request, size int) ti
 // hasRoom keeps the last eighth for what frees resources and for priority cohorts that have
 // little waiting, and the one before for any such cohort. Of the one before that, a credential may use the more, the less it has
 // waiting compared with the others, and all of it for the rest of a small window that has been let in.
-func (cs *commands) hasRoom(conn *Conn, kind wire.Kind, size int) bool {
+func (cs *commands) hasRoom(conn *Conn, r *Request, size int) bool {
 	cred, q, eighth := conn.credential, &cs.queue, cs.maxPendingBytes/8
-	limit, modest := cs.maxPendingBytes, q.cohorts.waitingBytes(conn)+size <= eighth/4
+	waiting := q.waitingBytes(conn, r)
+	limit, modest := cs.maxPendingBytes, waiting+size <= eighth/4
 	switch {
-	case kind != wire.KindSubmit || modest && conn.identity.Priority:
+	case r.kind != wire.KindSubmit || modest && conn.identity.Priority:
 	case modest:
-		limit -= eighth
+		limit -= eighth + 4*waiting // so that many such cohorts leave room for one that has nothing waiting
 	case q.bytes == 0 || cred.pending > 0 && cred.pendingBytes+size <= turnBytes:
 		limit -= 2 * eighth
 	default:
