@@ -35,6 +35,7 @@ type memory struct {
 	latest  ID      // the last session to end
 	horizon ID      // above this, every ended session that ran anything is in kept
 	kept    [2]stub // newest first; id is 0 where there is none
+	voucher voucher // of the last writer with one whose session ended; any others are in Table.spilled
 	refused [2]uint16
 
 	// Of kept[0].
@@ -117,6 +118,7 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 		m = t.history.Use(r)
 	}
 	m.latest = s.id
+	t.noteInVoucher(credential, m, s)
 	if s.watermark > 0 {
 		t.dropReplies(m)
 		m.horizon = max(m.horizon, m.kept[1].id)
@@ -144,6 +146,7 @@ func (t *Table) forgetOldest() {
 	m := t.history.Edit(r)
 	t.horizon = max(t.horizon, m.latest)
 	t.dropReplies(m)
+	t.spareVoucher(t.history.KeyAt(r), m)
 	t.history.Remove(r)
 	t.counts.Forgotten++
 	t.fold(uint64(t.horizon), t.counts.Forgotten)

@@ -16,6 +16,9 @@ type Registration struct {
 	Abridged   bool   // Finished has only four bytes of a hash of that nonce, as from Abridge
 	Priority   bool   // the credential carries control traffic; see Room
 	Tenure     Tenure
+	// Voucher, if not 0, asks the table to promise for so long that it can prove a later registration of this writer
+	// never to have run, however many receipts it drops. A writer's nonces all begin with the same four bytes.
+	Voucher time.Duration
 
 	// The requests that follow the registration in its command: Requests of them,
 	// numbered from First. They matter only to a session that gets no slot.
@@ -59,6 +62,7 @@ type Admission struct {
 	Yielded    bool          // Opened, TookOver, Resumed: it ends whenever its slot is wanted
 	Receipt    Receipt       // Outdated: what ran under this nonce
 	RetryAfter time.Duration // Busy, Full: when the session in the way could be displaced
+	Voucher    time.Duration // with a session, or Outdated: what is left of the term of a voucher that was asked for
 }
 
 // A ruling is the heart of an Admission, and small enough to stay in registers.
@@ -92,10 +96,12 @@ func (t *Table) RegisterInto(a *Admission, at Commit, r *Registration) {
 		t.renew(o.own)
 	case Opened, TookOver:
 		t.makeRoom(r, o)
+		a.Voucher = t.grantVoucher(r, o.memory)
 		a.Session = t.open(r, a.Yielded)
 		t.slots.Edit(t.opened).memory = o.memory
 	case Passing:
 		t.makeRoom(r, o)
+		a.Voucher = t.grantVoucher(r, o.memory)
 		a.Session = t.pass(r)
 	case Outdated:
 		t.askedAfter(&r.Credential, a.Receipt.Session)
@@ -152,8 +158,10 @@ func (t *Table) admit(a *Admission, committed Commit, r *Registration) occupants
 	case Resumed:
 		s := t.slots.At(o.own)
 		a.Session, a.Window = s.id, int(s.window)
+		t.vouch(a, r)
 	case Outdated:
 		a.Receipt = t.memoryAt(o.memory).byNonce(r.Nonce, r.Since)
+		t.vouch(a, r)
 	case Busy, Full, SinceAhead, BadWindow, NeedsFirst:
 	}
 	return o

@@ -37,10 +37,18 @@ import (
 //	the counts:             | revised at |
 //	a session:              | used at | priority |
 //	a protected credential: | used at |
+//
+// A table that holds any voucher writes version 4, which adds to the end of:
+//
+//	the counts:   | vouchers |
+//	a credential: | voucher, with last xor the credential's latest |
+//	the whole:    | v | v times: key 16, number, voucher (see spill.go) |
+//	voucher:      | end, or 0 for none and nothing more | writer | last |
 const (
 	firstVersion    = 1
 	upgradedVersion = 2
 	revisedVersion  = 3
+	voucherVersion  = 4
 )
 
 // Snapshot is an unchanging image of a Table. Any one goroutine may use it.
@@ -51,6 +59,7 @@ type Snapshot struct {
 	names   flat.View[name]
 	history flat.LRUView[memory]
 	earlier flat.LRUView[piece]
+	spilled flat.LRUView[spilledVoucher]
 }
 
 // Snapshot returns an image of the table without copying its records: the
@@ -60,7 +69,7 @@ func (t *Table) Snapshot() *Snapshot {
 	t.requireNonePassing()
 	return &Snapshot{
 		header: t.header, slots: t.slots.Freeze(), rings: t.rings.Freeze(), names: t.names.Freeze(),
-		history: t.history.Freeze(), earlier: t.earlier.Freeze(),
+		history: t.history.Freeze(), earlier: t.earlier.Freeze(), spilled: t.spilled.Freeze(),
 	}
 }
 
@@ -71,6 +80,7 @@ func (s *Snapshot) Release() {
 	s.names.Release()
 	s.history.Release()
 	s.earlier.Release()
+	s.spilled.Release()
 }
 
 // WriteTo writes the snapshot in the form that Load reads.
@@ -99,9 +109,15 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 		if s.revised && m.protected {
 			e.Uint(uint64(m.usedAt))
 		}
+		if s.vouchers > 0 {
+			m.voucher.encode(e, m.latest)
+		}
 	}
 	if s.upgraded {
 		s.encodeEarlier(e)
+	}
+	if s.vouchers > 0 {
+		s.encodeSpilled(e)
 	}
 	return e.Flush()
 }
@@ -129,6 +145,7 @@ func Load(r *bufio.Reader) (*Table, error) {
 		}
 		previous = *s
 	}
+	vouchers := 0
 	for range d.List("remembered credentials", MaxReceipts) {
 		r, m := add(d, &t.history)
 		m.decode(d)
@@ -138,9 +155,16 @@ func Load(r *bufio.Reader) (*Table, error) {
 		if t.revised && m.protected {
 			m.usedAt = duration(d)
 		}
+		if t.vouchers > 0 {
+			m.voucher.decode(d, m.latest)
+			vouchers += int(min(m.voucher.end, 1))
+		}
 	}
 	if t.upgraded {
 		t.decodeEarlier(d)
+	}
+	if t.vouchers > 0 {
+		t.decodeSpilled(d, vouchers)
 	}
 	if err := d.Err(); err != nil {
 		return nil, fmt.Errorf("session table: %w", err)
@@ -168,6 +192,8 @@ func refusals(d *flat.Decoder) uint16 { return uint16(d.AtMost("a set of refusal
 
 func (h *header) encode(e *flat.Encoder) {
 	switch {
+	case h.vouchers > 0:
+		e.Uint(voucherVersion)
 	case h.revised:
 		e.Uint(revisedVersion)
 	case h.upgraded:
@@ -194,14 +220,17 @@ func (h *header) encode(e *flat.Encoder) {
 	if h.revised {
 		e.Uint(uint64(h.revisedAt))
 	}
+	if h.vouchers > 0 {
+		e.Uint(uint64(h.vouchers))
+	}
 }
 
 func (h *header) decode(d *flat.Decoder) {
 	version := d.Uint()
-	h.revised = version == revisedVersion
+	h.revised = version == revisedVersion || version == voucherVersion
 	h.upgraded = version == upgradedVersion || h.revised
 	if !h.upgraded && version != firstVersion {
-		d.Fail("format version %d is not supported; this build reads versions %d to %d", version, firstVersion, revisedVersion)
+		d.Fail("format version %d is not supported; this build reads versions %d to %d", version, firstVersion, voucherVersion)
 	}
 	h.limits.Slots = int(d.AtMost("the slot limit", MaxSlots))
 	h.limits.Lease = duration(d)
@@ -224,6 +253,11 @@ func (h *header) decode(d *flat.Decoder) {
 	}
 	if h.revised {
 		h.revisedAt = duration(d)
+	}
+	if version == voucherVersion {
+		if h.vouchers = int(d.AtMost("the number of vouchers", math.MaxInt32)); h.vouchers == 0 {
+			d.Fail("version %d has no vouchers", version)
+		}
 	}
 }
 

@@ -30,6 +30,7 @@ type Table struct {
 	names   flat.Pool[name]  // of the credentials that hold leases
 	history flat.LRU[memory] // credentials, by when a session last ended; those with a protected receipt are set aside
 	earlier flat.LRU[piece]  // the receipts' replies before the last
+	spilled spill            // the vouchers that are not in history
 	lapse   lapseCount
 
 	yielded, protected int // how many are set aside in slots, and in history
@@ -51,6 +52,7 @@ type header struct {
 	horizon  ID   // applies to credentials that are not in history
 	digest   uint64
 	counts   Counts
+	vouchers int // in history and spilled
 
 	upgraded   bool
 	upgradedAt time.Duration // on the table's clock
@@ -198,14 +200,14 @@ func (t *Table) End(at Commit, credential Key, id ID) bool {
 	return r != 0
 }
 
-// Disown forgets every session and receipt, so that the outcome of any earlier
+// Disown forgets every session, receipt and voucher, so that the outcome of any earlier
 // session is unknown and no earlier nonce can register. It is for a log that
 // continues after losing committed entries, whose receipts could be wrong. The
 // lost entries' commit numbers must be below at.
 func (t *Table) Disown(at Commit) {
 	t.beginOther(at)
 	*t = Table{header: t.header}
-	t.horizon = ID(at)
+	t.horizon, t.vouchers = ID(at), 0
 	t.fold(uint64(t.horizon), 0)
 }
 

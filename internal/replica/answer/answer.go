@@ -3,6 +3,7 @@
 package answer
 
 import (
+	"math"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -12,11 +13,12 @@ import (
 
 // An Outcome is what became of a submit.
 type Outcome struct {
-	Commit    wire.Commit       // a number that is committed
-	Admission session.Admission // of a registration
-	Ended     bool              // the session that the submit names by number is not live
-	LastTag   *wire.LastTag     // if the submit asks for it and was logged
-	Requests  []session.Answer  // for its writes, as far as they were decided
+	Commit     wire.Commit       // a number that is committed
+	Admission  session.Admission // of a registration
+	Ended      bool              // the session that the submit names by number is not live
+	LastTag    *wire.LastTag     // if the submit asks for it and was logged
+	Requests   []session.Answer  // for its writes, as far as they were decided
+	RefusedFor time.Duration     // see wire.AnswerTail
 }
 
 // A Writer appends answers. The zero Writer is ready.
@@ -54,7 +56,7 @@ func (w *Writer) Submit(dst []byte, table *session.Table, key *wire.Key, s *wire
 	case session.NeedsFirst:
 		a.Result, a.Next = wire.Gap, 1
 	case session.Outdated:
-		a.Result = wire.Stale
+		a.Result, a.RefusedFor = wire.Stale, whole(o.RefusedFor, time.Millisecond)
 		w.attachEnding(&a, table, key, admission.Receipt)
 	case session.Busy:
 		a.Result, a.RetryAfter, a.Taken = wire.RetryLater, milliseconds(min(admission.RetryAfter, retryBusy)), true
@@ -64,6 +66,7 @@ func (w *Writer) Submit(dst []byte, table *session.Table, key *wire.Key, s *wire
 	default:
 		a.Result = wire.Invalid
 	}
+	a.Voucher = whole(o.Admission.Voucher, time.Second)
 	if o.LastTag != nil && a.Result == wire.Registered {
 		a.HasLastTag, a.LastTag = true, *o.LastTag
 	}
@@ -135,6 +138,9 @@ func spread(id *[16]byte) time.Duration {
 func milliseconds(d time.Duration) uint32 {
 	return uint32((d + time.Millisecond - 1) / time.Millisecond)
 }
+
+// whole rounds down, to at most what 32 bits hold.
+func whole(d, unit time.Duration) uint32 { return uint32(min(d/unit, math.MaxUint32)) }
 
 var results = [...]wire.Result{
 	session.Applied: wire.Applied, session.Replayed: wire.Replayed, session.AlreadyApplied: wire.AlreadyApplied,

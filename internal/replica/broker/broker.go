@@ -30,8 +30,9 @@ import (
 // Broker is the state machine. Make one with New or Load.
 type Broker struct {
 	state
-	err     error
-	foreign wire.Commit // see Foreign
+	err      error
+	foreign  wire.Commit // see Foreign
+	unbroken unbrokenRun
 
 	clock time.Time // of the entry being applied; see vsr.Header.Clock
 

@@ -99,7 +99,7 @@ func (b *Broker) peekSubmit(dst []byte) []byte {
 	// A session above the commit number may have been registered in a view that this replica has not seen.
 	undecided := id > wire.SessionID(b.commit)
 	if id == 0 {
-		o.Admission = b.table.PeekRegister(applied, *w.registration(new(session.Registration)))
+		o.Admission, o.RefusedFor = b.table.PeekRegister(applied, *b.registration(new(session.Registration))), b.refusedFor()
 		id, undecided = o.Admission.Session, o.Admission.Decision != session.Resumed && o.Admission.Decision != session.Outdated
 	}
 	if undecided || b.needsRenewal() {

@@ -16,6 +16,9 @@ const maxSkips = 1024
 // skipTo passes over the commit numbers that lie before an entry's first, which it may
 // have from format 3 on. Position From stays as good as any: it only has further to go.
 func (b *Broker) skipTo(e *vsr.Entry) {
+	if !b.unbroken.begun || e.First() > b.commit+1 {
+		b.unbroken = unbrokenRun{true, max(e.Time, b.time)}
+	}
 	if wire.Format(e.Format) < wire.Format3 || e.First() <= b.commit+1 {
 		return
 	}
@@ -87,7 +90,7 @@ func (b *Broker) refuseForeign(out *[]byte, commit wire.Commit) bool {
 		return false
 	}
 	if out != nil {
-		*out = answer.Unknown(*out, s, commit)
+		*out = answer.Unknown(*out, s, commit, b.refusedFor())
 	}
 	return true
 }

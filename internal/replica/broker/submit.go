@@ -29,10 +29,10 @@ func (b *Broker) submit(out *[]byte) {
 	id, writes := s.Session, len(s.Writes)
 	switch {
 	case id == 0:
-		b.table.RegisterInto(&o.Admission, w.at, w.registration(new(session.Registration)))
+		b.table.RegisterInto(&o.Admission, w.at, b.registration(new(session.Registration)))
 		id = o.Admission.Session
 		if id == 0 {
-			writes = 0
+			writes, o.RefusedFor = 0, b.refusedFor()
 		} else if !o.Admission.Yielded && o.Admission.Decision != session.Passing {
 			b.table.NameHolder(*key, w.command.Name)
 		}
@@ -115,6 +115,9 @@ func (b *Broker) close(out *[]byte) {
 	if c.Decode(w.command.Body) != nil {
 		b.skip(out)
 		return
+	}
+	if c.Last {
+		b.table.ReturnVoucher(w.command.Key, c.Session) // there is none before format 5
 	}
 	b.table.Close(w.at, w.command.Key, c.Session)
 	if c.Quiet {

@@ -1,0 +1,38 @@
+package broker
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/session"
+)
+
+// registration is the running submit's. From format 5 on, its nonce can ask for a voucher.
+func (b *Broker) registration(r *session.Registration) *session.Registration {
+	b.walk.registration(r).Voucher = b.voucherAsked()
+	return r
+}
+
+func (b *Broker) voucherAsked() time.Duration {
+	if b.format < wire.Format5 {
+		return 0
+	}
+	return wire.VoucherTerm(&b.walk.submit.Nonce)
+}
+
+// An unbrokenRun is the part of the log that this process has applied since the last skip of commit numbers,
+// and so since the cluster can last have gone back in time. It is not replicated, and bears only on answers.
+type unbrokenRun struct {
+	begun bool
+	since time.Duration // in log time, which never runs ahead of real time
+}
+
+// refusedFor returns a time for which the running registration would always have been refused, because its since is
+// from before the cluster went back in time. It is 0 for any other, and for one that does not ask for a voucher.
+func (b *Broker) refusedFor() time.Duration {
+	since := b.walk.submit.Since
+	if b.voucherAsked() == 0 || !b.unbroken.begun || since >= b.lineage.History.Began && !b.skips.Holds(since) {
+		return 0
+	}
+	return b.time - b.unbroken.since
+}

@@ -1,0 +1,153 @@
+package session
+
+import (
+	"bufio"
+	"bytes"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+// voucherWorld holds a table to the promises of its vouchers, and keeps a twin that is often reloaded from a snapshot.
+type voucherWorld struct {
+	*rapid.T
+	table, twin *Table
+	now         time.Duration
+	sent        []Registration
+	ran         map[Nonce]bool
+	writers     map[[2]byte]*voucherHolder // by credential and writer
+}
+
+type voucherHolder struct {
+	session ID
+	since   Commit
+	until   time.Duration
+}
+
+func (w *voucherWorld) both(do func(*Table)) { do(w.twin); do(w.table) }
+
+// submit sends a registration with one request.
+func (w *voucherWorld) submit(r Registration) (a Admission) {
+	w.both(func(t *Table) {
+		if a = t.Register(t.Commit()+1, r); a.Session != 0 {
+			t.Request(t.Commit()+1, Request{Credential: r.Credential, Session: a.Session, Number: 1}, func() (uint64, bool) { return 0, false })
+		}
+	})
+	if a.Decision == Outdated && a.Receipt.Known && (a.Receipt.Watermark > 0) != w.ran[r.Nonce] {
+		w.Fatalf("nonce %x ran: %v, and its receipt is %+v", r.Nonce, w.ran[r.Nonce], a.Receipt)
+	}
+	if a.Session != 0 && a.Decision != Resumed && w.ran[r.Nonce] {
+		w.Fatalf("nonce %x opened a second session", r.Nonce)
+	}
+	w.ran[r.Nonce] = w.ran[r.Nonce] || a.Session != 0
+	return a
+}
+
+func (w *voucherWorld) draw() ([2]byte, *voucherHolder) {
+	id := [2]byte{rapid.ByteRange(1, 3).Draw(w.T, "credential"), rapid.ByteRange(1, MaxVouchers+2).Draw(w.T, "writer")}
+	if w.writers[id] == nil {
+		w.writers[id] = new(voucherHolder)
+	}
+	return id, w.writers[id]
+}
+
+func (w *voucherWorld) write(*rapid.T) {
+	id, h := w.draw()
+	r := Registration{
+		Credential: Key{id[0]}, Nonce: Nonce{0: id[1], 4: byte(len(w.sent)), 5: byte(len(w.sent) >> 8)}, Since: w.table.Commit(),
+		Window: 1, Tenure: Yield, First: 1, Requests: 1, Voucher: rapid.SampledFrom([]time.Duration{time.Hour, time.Minute, 0}).Draw(w.T, "term"),
+	}
+	relies := w.now < h.until && r.Voucher > 0
+	if relies {
+		r.Since = h.since
+	}
+	w.sent = append(w.sent, r)
+	a := w.submit(r)
+	switch {
+	case a.Session == 0 && a.Decision != Outdated:
+		return
+	case relies && a.Decision == Outdated && !a.Receipt.Known:
+		w.Fatalf("writer %v holds a voucher, and its new registration is unknown", id)
+	case relies && w.now+a.Voucher < h.until:
+		w.Fatalf("the term of writer %v was to end at %v, and now ends at %v", id, h.until, w.now+a.Voucher)
+	}
+	h.session, h.since, h.until = a.Session, w.table.Commit(), max(h.until, w.now+a.Voucher)
+	w.pass(TakeoverIdle)
+}
+
+func (w *voucherWorld) pass(d time.Duration) {
+	w.now += d
+	w.both(func(t *Table) { t.Advance(w.now) })
+}
+
+func imageOf(t *Table) []byte {
+	var b bytes.Buffer
+	s := t.Snapshot()
+	defer s.Release()
+	_, _ = s.WriteTo(&b)
+	return b.Bytes()
+}
+
+func TestVouchersKeepTheirPromises(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		limits := Limits{Slots: rapid.IntRange(1, 3).Draw(t, "slots"), Lease: time.Second, Receipts: rapid.SampledFrom([]int{0, 1, 2, 16}).Draw(t, "receipts")}
+		w := &voucherWorld{T: t, ran: map[Nonce]bool{}, writers: map[[2]byte]*voucherHolder{}}
+		w.table, _ = New(limits)
+		w.twin, _ = New(limits)
+		w.write(t)
+		t.Repeat(map[string]func(*rapid.T){
+			"writes":    func(*rapid.T) { w.write(t); w.write(t); w.write(t); w.write(t) },
+			"write":     w.write,
+			"late copy": func(*rapid.T) { w.submit(rapid.SampledFrom(w.sent).Draw(t, "copy")) },
+			"time":      func(*rapid.T) { w.pass(40 * time.Second) },
+			"leave": func(*rapid.T) {
+				id, h := w.draw()
+				w.both(func(t *Table) { t.ReturnVoucher(Key{id[0]}, h.session); t.Close(t.Commit()+1, Key{id[0]}, h.session) })
+				h.until = 0
+			},
+			"reload": func(*rapid.T) {
+				var err error
+				if w.twin, err = Load(bufio.NewReader(bytes.NewReader(imageOf(w.twin)))); err != nil {
+					t.Fatal(err)
+				}
+			},
+			"": func(*rapid.T) {
+				if !bytes.Equal(imageOf(w.table), imageOf(w.twin)) || w.table.Vouchers() > limits.Vouchers() {
+					t.Fatalf("the reloaded table differs, or %d vouchers are over the limit", w.table.Vouchers())
+				}
+			},
+		})
+	})
+}
+
+func TestVouchersAreLimitedAndTheirRoomIsUsedAgain(t *testing.T) {
+	table, _ := New(Limits{Slots: 8, Lease: time.Second, Receipts: 1})
+	var last Admission
+	granted := func(credential, writer byte, term time.Duration) bool {
+		at := table.Commit()
+		last = table.Register(at+1, Registration{Credential: Key{credential}, Nonce: Nonce{0: writer, 4: byte(at)}, Since: at, Window: 1, Voucher: term})
+		return last.Voucher >= term
+	}
+	require := func(ok bool, what string) {
+		if t.Helper(); !ok {
+			t.Fatalf("not so: %s (%+v)", what, last)
+		}
+	}
+	for writer := range byte(MaxVouchers) {
+		require(granted(1, writer+1, time.Hour), "a credential's first writers get vouchers")
+	}
+	require(!granted(1, 99, time.Hour) && last.Session != 0, "one more gets only a session")
+	require(granted(1, 3, time.Hour), "a holder renews")
+	table.ReturnVoucher(Key{1}, last.Session)
+	require(granted(1, 99, time.Hour), "a returned voucher makes room")
+	require(granted(2, 1, time.Minute) && granted(3, 1, time.Hour) && !granted(4, 1, time.Hour), "the table holds ten")
+	table.Advance(2 * time.Minute)
+	tries := 1
+	for ; !granted(4, 1, time.Hour); tries++ {
+		require(tries < 3, "an expired voucher is found among those that stand")
+	}
+	table.Disown(table.Commit() + 1)
+	a := table.PeekRegister(table.Commit(), Registration{Credential: Key{4}, Nonce: Nonce{1}, Since: table.Commit() - 1, Window: 1, Voucher: time.Hour})
+	require(table.Vouchers() == 0 && a.Decision == Outdated && !a.Receipt.Known && a.Voucher == 0, "a restored voucher proves nothing")
+}
