@@ -3,16 +3,28 @@ package main
 import (
 	"crypto/rand"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
+
+	"corvale.example/harrowgate/internal/base/vfs"
 )
 
 // disk measures the disk that holds the temporary directory.
-func disk([]string) error {
+func disk(args []string) error {
+	fs := flag.NewFlagSet("disk", flag.ExitOnError)
+	length := fs.Duration("sustain", 0, "only write five logs as fast as the disk takes them, for so long")
+	if err := fs.Parse(args); err != nil {
+		return err
+	}
+	if *length > 0 {
+		return sustain(*length)
+	}
 	fmt.Println("| append + fdatasync | writers | p50 ms | p99 ms | max ms | syncs/s | MiB/s |\n|---|--:|--:|--:|--:|--:|--:|")
 	for _, kib := range []int{4, 64, 1024} {
 		for _, writers := range []int{1, 5} {
@@ -42,6 +54,37 @@ func disk([]string) error {
 	}
 	fmt.Printf("\nSequential: 4 GiB in 1 MiB writes, then one fdatasync: %.0f MiB/s\n", 4096/total(t).Seconds())
 	return nil
+}
+
+// sustain prints what the disk takes in each period from five writers of large, direct, synced appends.
+func sustain(length time.Duration) (err error) {
+	const appendBytes, fileBytes = 2 << 20, 1 << 30
+	dir, err := os.MkdirTemp("", "peers-disk-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	folder, start := vfs.OS(dir), time.Now()
+	block := vfs.Aligned(appendBytes, folder.BlockSize())
+	rand.Read(block)
+	errs := make([]error, replicas)
+	var wg sync.WaitGroup
+	for i := range errs {
+		wg.Go(func() {
+			f, err := folder.Open(strconv.Itoa(i), vfs.Create|vfs.Direct)
+			if errs[i] = err; err != nil {
+				return
+			}
+			for off := int64(0); err == nil && time.Since(start) < length; off += appendBytes {
+				_, err = f.WriteAt(block, off%fileBytes)
+				err = errors.Join(err, f.Sync())
+			}
+			errs[i] = errors.Join(err, f.Close())
+		})
+	}
+	fmt.Printf("MiB/s in each %v: %v\n", period, watchMachine(start, int(length/period)).DiskMiBs)
+	wg.Wait()
+	return errors.Join(errs...)
 }
 
 // timeAppends times rounds of perSync appends and one fdatasync on a new file.

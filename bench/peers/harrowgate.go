@@ -32,6 +32,7 @@ type harrowgatePeer struct {
 	maxLogBytes  int64
 	settle       time.Duration
 	readBack     bool
+	readRate     int64 // MB a second
 
 	cluster *local.Cluster
 	admin   *admin.Client
@@ -54,6 +55,7 @@ func (p *harrowgatePeer) flags(fs *flag.FlagSet) {
 	fs.DurationVar(&p.lease, "lease", 0, "harrowgate's lease (default 30s)")
 	fs.Int64Var(&p.maxLogBytes, "max-log-bytes", 0, "let harrowgate drop records beyond this, for long runs")
 	fs.DurationVar(&p.settle, "settle", 0, "a pause before the load; one as long as the lease lets the idle sessions lapse")
+	fs.Int64Var(&p.readRate, "read-rate", 0, "read the records back from disks of so many MB/s, before and after a restart")
 	fs.BoolVar(&p.readBack, "read-back", true, "count harrowgate's records by reading them all; if false, by its status")
 }
 
@@ -66,7 +68,7 @@ func (p *harrowgatePeer) start(c *cluster) error {
 	defer cancel()
 	options := local.Options{
 		Binary: binary, Dir: filepath.Join(c.dir, "cluster"), Edges: p.edges, DiskBudget: 12 * config.GiB, Env: c.env,
-		Sessions: p.slots, Lease: p.lease,
+		Sessions: p.slots, Lease: p.lease, Faults: p.readRate > 0,
 	}
 	if p.slots == 0 && p.idleSessions > 0 {
 		options.Sessions = config.MaxSessions
@@ -158,6 +160,9 @@ func (p *harrowgatePeer) stored(server int) (int64, error) {
 	if !p.readBack {
 		status, err := p.primary()
 		return int64(status.Counters.Writes), err
+	}
+	if p.readRate > 0 {
+		return p.readBehind()
 	}
 	return p.readAll(&server, "records/s read afterwards")
 }

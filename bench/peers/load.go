@@ -42,6 +42,9 @@ type result struct {
 	Unsent         int64   // open loop: due, but the connection never had a free slot
 	Errors         int64   // attempts that failed and were retried
 	FirstError     string  `json:",omitempty"`
+
+	Thousands []int64 `json:",omitempty"` // of acknowledgements a second, in each period of the window
+	timeline
 }
 
 // connect dials w.Conns connections, each of which yields w.Depth writers.
@@ -85,7 +88,7 @@ type generator struct {
 
 	mu        sync.Mutex
 	res       result
-	inWindow  int64
+	inWindow  []int64            // by period
 	latencies [3][]time.Duration // of writes due before eventAt; from then on; and, again, those sent during the event
 }
 
@@ -94,6 +97,7 @@ func generate(w workload, conns [][]writer) result {
 		workload: w,
 		start:    time.Now().Add(startUp),
 		ackedAt:  make([]atomic.Bool, (w.Window + maxFailover + time.Minute).Milliseconds()),
+		inWindow: make([]int64, (w.Window+period-1)/period),
 	}
 	var wg sync.WaitGroup
 	var cancels []context.CancelFunc
@@ -106,6 +110,7 @@ func generate(w workload, conns [][]writer) result {
 			wg.Go(func() { g.slot(ctx, i, next, write) })
 		}
 	}
+	machine := watchMachine(g.start.Add(warmUp), int(w.Window/period))
 	time.Sleep(time.Until(g.start.Add(warmUp + w.Window)))
 	for w.failover() && time.Since(g.start) < maxFailover {
 		if now := time.Since(g.start); g.longestGap(now-time.Second, now) < 500 {
@@ -123,7 +128,13 @@ func generate(w workload, conns [][]writer) result {
 	wg.Wait()
 
 	r := g.res
-	r.PerSec = float64(g.inWindow) / w.Window.Seconds()
+	r.timeline = machine
+	for i, count := range g.inWindow {
+		r.PerSec += float64(count) / w.Window.Seconds()
+		if i < len(machine.BusyCores) {
+			r.Thousands = append(r.Thousands, count/period.Milliseconds())
+		}
+	}
 	r.MaxGapMs = g.longestGap(warmUp, end)
 	r.EventGapMs = g.longestGap(eventAt, min(end, eventAt+time.Second/2))
 	if w.Rate > 0 {
@@ -146,7 +157,8 @@ func (g *generator) planned() int64 {
 // slot sends writes one at a time. In an open loop write number id is due at
 // id/Rate and its latency counts from then, however late it is sent.
 func (g *generator) slot(ctx context.Context, conn int, next *atomic.Int64, write writer) {
-	var acked, inWindow, inDoubt int64
+	var acked, inDoubt int64
+	inWindow := make([]int64, len(g.inWindow))
 	var latencies [3][]time.Duration
 	payload := make([]byte, g.Payload)
 	crand.Read(payload)
@@ -174,7 +186,7 @@ func (g *generator) slot(ctx context.Context, conn int, next *atomic.Int64, writ
 			mark.Store(true)
 		}
 		if now >= warmUp && now < warmUp+g.Window {
-			inWindow++
+			inWindow[(now-warmUp)/period]++
 		}
 		if during {
 			latencies[2] = append(latencies[2], now-due)
@@ -189,7 +201,9 @@ func (g *generator) slot(ctx context.Context, conn int, next *atomic.Int64, writ
 	defer g.mu.Unlock()
 	g.res.Acked += acked
 	g.res.InDoubt += inDoubt
-	g.inWindow += inWindow
+	for i, count := range inWindow {
+		g.inWindow[i] += count
+	}
 	for i := range latencies {
 		g.latencies[i] = append(g.latencies[i], latencies[i]...)
 	}

@@ -30,6 +30,7 @@ type Settings struct {
 	Rate       int64 // of all connections with other nodes together
 	StreamRate int64 // of each of them
 	DiskRate   int64 // of writes
+	ReadRate   int64 // of reads from the disk
 }
 
 // Order is one message from the harness.

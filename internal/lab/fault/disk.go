@@ -28,6 +28,8 @@ type Disk struct {
 	failSync atomic.Bool
 	rate     atomic.Int64 // bytes a second
 	writes   pace
+	readRate atomic.Int64
+	reads    pace
 
 	// power is read-locked for every change. A power loss locks it for good.
 	power sync.RWMutex
@@ -58,6 +60,7 @@ func (d *Disk) apply(o Order) {
 	d.stall.set(o.Settings.StallDisk)
 	d.full.Store(o.Settings.FullDisk)
 	d.rate.Store(o.Settings.DiskRate)
+	d.readRate.Store(o.Settings.ReadRate)
 	if o.FailSync {
 		d.failSync.Store(true)
 	}

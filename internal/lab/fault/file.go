@@ -122,6 +122,12 @@ func (f *file) contents(from, to int64) ([]byte, error) {
 	return buf[from-start : to-start], nil
 }
 
+func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	done := time.Now().Add(f.disk.reads.take(len(p), f.disk.readRate.Load()))
+	defer func() { time.Sleep(time.Until(done)) }()
+	return f.File.ReadAt(p, offset)
+}
+
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	time.Sleep(f.disk.writes.take(len(p), f.disk.rate.Load()))
 	err = f.edit(edit{offset: offset, end: offset + int64(len(p))}, func() error {

@@ -50,3 +50,8 @@ func (n *Node) Cap(total, stream int64) error {
 func (r *Replica) SlowDisk(rate int64) error {
 	return r.order(func(o *fault.Order) { o.Settings.DiskRate = rate })
 }
+
+// SlowReads limits the replica's disk reads to so many bytes a second. 0 lifts the limit.
+func (r *Replica) SlowReads(rate int64) error {
+	return r.order(func(o *fault.Order) { o.Settings.ReadRate = rate })
+}
