@@ -13,7 +13,6 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/past"
 )
@@ -263,16 +262,4 @@ func TestAPendingReplacementWaitsForTheNewMachine(t *testing.T) {
 	c.ready()
 	c.command(argv("credential revoke --again"))
 	c.awaitApplied(old)
-}
-
-func TestReplacingAReplicaEndsTheTicketKeysThatItHad(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3})
-	s := c.sealer(c.issue("meter", pki.RoleGateway))
-	s.awaitReply(0, seal.Answered, wire.TypePong)
-	_, backups := c.roles()
-	c.must(backups[0].Kill())
-	c.command(argv("replace " + backups[0].Name))
-	for edge := range c.Edges {
-		s.awaitReply(edge, seal.Hint, 0)
-	}
 }

@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -74,4 +76,90 @@ func TestStoredKeysDoNotUndoTheRevocationOfAnEdge(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// forger makes a ticket from all that a replica knows of the ticket keys.
+func (c *cluster) forger() *sealer {
+	c.t.Helper()
+	s := c.sealer(c.issue("victim", pki.RoleGateway))
+	config := c.issue("edge-9", pki.RoleEdge).ClientTLS(pki.RoleReplica)
+	config.NextProtos = wire.Protocols()
+	primary, _ := c.roles()
+	conn, err := tls.Dial("tcp", c.Config.Replicas[primary.Index].Link, config)
+	c.must(err)
+	defer conn.Close()
+	var seeds *seal.Ring
+	_, err = conn.Write(new(seal.Ring).Append(nil))
+	for seeds == nil && err == nil {
+		var frame wire.Frame
+		if frame, err = wire.ReadFrame(conn, nil, wire.MaxFrame); err == nil && frame.Type() == wire.TypeTicketKeys {
+			seeds, err = seal.DecodeRing(frame.Body())
+		}
+	}
+	c.must(err)
+	now, keys := wallClock().Unix, new(seal.Keys)
+	ring := (&seal.Ring{Cluster: c.Config.ID, Epoch: seeds.Epoch}).Merge(now, seeds)
+	ring.Use = seal.SealBare
+	ticket := wire.Ticket{Time: now}
+	ticket.Sealed, ticket.End = ring.Issue(now, &seal.Holder{Name: "victim", Issued: 1, Expires: now + seal.Period}, keys, fillRandom)
+	pass, err := seal.NewPass(now, &wire.Greeting{Cluster: c.Config.ID}, &ticket, keys, fillRandom)
+	c.must(err)
+	s.sender = seal.NewSender(pass, len(c.Edges), fillRandom)
+	return s
+}
+
+// replaceABackup waits until every edge knows of the replacement.
+func (c *cluster) replaceABackup() {
+	later := c.sealer(c.issue("later", pki.RoleGateway))
+	_, backups := c.roles()
+	c.must(backups[0].Kill())
+	c.command(argv("replace " + backups[0].Name))
+	c.command(argv("credential revoke later --allow-unknown"))
+	for edge := range c.Edges {
+		later.awaitReply(edge, seal.Answered, wire.TypeError)
+	}
+}
+
+func TestAReplicaKnowsNoTicketKeyAndItsReplacementEndsNoTicket(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	meter := c.sealer(c.issue("meter", pki.RoleGateway))
+	c.forger().awaitReply(0, seal.Hint, 0)
+	c.replaceABackup()
+	c.throughout(time.Second, func() error { // edges and replicas trade seeds four times a second
+		for edge := range c.Edges {
+			if meter.exchange(edge, new(wire.Ping)).Kind != seal.Answered {
+				return errors.New("the gateway's ticket has ended")
+			}
+		}
+		return nil
+	})
+}
+
+func TestTicketsOutlastTheUpgradeButAReplacementEndsThoseThatAReplicaCouldMake(t *testing.T) {
+	c := buildRelease(t, release4).startAs(t, local.Options{Replicas: 3, Edges: 2})
+	c.store("reading", 1)
+	old, forged := c.sealer(c.issue("old", pki.RoleGateway)), c.forger()
+	c.storedKeys(nil)
+	c.cutPower(func() {
+		for _, edge := range c.Edges {
+			edge.Command[0] = localtest.Binary(t)
+		}
+		for _, replica := range c.Replicas {
+			replica.Command[0] = localtest.Binary(t)
+		}
+	})
+	c.eventually("the cluster has switched", func() error {
+		return mentions(c.command(argv("status --wait --timeout 50s --json")), []string{`"format":5`})
+	})
+	c.throughout(time.Second, func() error {
+		old.awaitReply(1, seal.Answered, wire.TypePong)
+		forged.awaitReply(1, seal.Answered, wire.TypePong)
+		return nil
+	})
+	fresh := c.sealer(c.issue("fresh", pki.RoleGateway))
+	c.replaceABackup()
+	for edge := range c.Edges {
+		forged.awaitReply(edge, seal.Hint, 0)
+		fresh.awaitReply(edge, seal.Answered, wire.TypePong)
+	}
 }

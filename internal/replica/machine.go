@@ -31,7 +31,8 @@ type applied struct {
 	keeping           broker.Keeping
 	revocations       broker.Revocations
 	shared            broker.Shared
-	news, edgeRevoked wire.Commit
+	news              wire.Commit
+	tickets           broker.Tickets
 	skips             wire.Skips
 	foreign           wire.Commit
 	lineage           broker.Lineage
@@ -55,7 +56,7 @@ func (m *machine) report() applied {
 	op, commit := m.broker.Applied()
 	a := applied{
 		Admission: m.broker.Admission(), op: op, commit: commit, floor: m.broker.Floor(), keeping: m.broker.Keeping(),
-		revocations: m.broker.Revocations(), shared: m.broker.Shared(), news: m.broker.News(), edgeRevoked: m.broker.EdgeRevoked(),
+		revocations: m.broker.Revocations(), shared: m.broker.Shared(), news: m.broker.News(), tickets: m.broker.Tickets(),
 		skips: m.broker.Skips(), foreign: m.broker.Foreign(), answered: m.answered, digest: m.digest,
 		unreleased: m.broker.Unreleased(), passes: m.passes, sweeping: m.broker.Sweeping(), expired: m.broker.Expired(), deleting: m.broker.Deleting(),
 	}

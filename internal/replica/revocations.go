@@ -110,6 +110,5 @@ func (n *Node) LastRevocation() wire.Commit {
 	return 0
 }
 
-// EdgeRevoked returns the commit number of the latest revocation that ended the ticket keys, or 0.
-// Revoked never lags behind it.
-func (n *Node) EdgeRevoked() wire.Commit { return n.applied.edgeRevoked }
+// Tickets returns what the applied log says of the ticket keys. Revoked never lags behind it.
+func (n *Node) Tickets() broker.Tickets { return n.applied.tickets }

@@ -28,14 +28,13 @@ const (
 type Door struct {
 	// OwnExpiry is when the edge's certificate ends. It must be set before Ticket is called.
 	OwnExpiry time.Time
-	// Locker must be set before the door is given keys.
-	Locker *seal.Locker
 
 	hub      *hub.Hub   // of the first group, which has the ticket keys
 	counters []*counter // by group
 	sockets  []*socket
 	drops    drops
 
+	locker *seal.Locker
 	ring   atomic.Pointer[seal.Ring] // changed only with the hub locked
 	epochs map[int]uint64            // that each serving replica last named; guarded by the hub
 	stored map[int]*seal.Ring        // by each replica, and not yet merged; guarded by the hub
@@ -54,14 +53,14 @@ type counter struct {
 }
 
 // New returns a door for each group's hub. It has no keys and no socket yet.
-func New(cluster [16]byte, hubs ...*hub.Hub) *Door {
-	d := &Door{hub: hubs[0], epochs: make(map[int]uint64), stored: make(map[int]*seal.Ring)}
+func New(cluster [16]byte, secret [32]byte, hubs ...*hub.Hub) *Door {
+	d := &Door{hub: hubs[0], locker: seal.NewLocker(secret, cluster), epochs: make(map[int]uint64), stored: make(map[int]*seal.Ring)}
 	for _, h := range hubs {
 		c := &counter{door: d, hub: h}
 		c.desk = datagrams.NewDesk(h.Core, random, func() { h.Flush(c) })
 		d.counters = append(d.counters, c)
 	}
-	d.ring.Store(&seal.Ring{Cluster: cluster})
+	d.ring.Store(seal.NewRing(cluster, secret))
 	d.parcels.New = func() any { return new(datagrams.Parcel) }
 	d.drafts.New = func() any { return newBatch() }
 	return d

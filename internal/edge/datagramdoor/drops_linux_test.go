@@ -16,7 +16,7 @@ func TestADoorIsDroppingOnlyJustAfterItsSocketHasOverflowed(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	d := New([16]byte{}, hub.New(edge.Config{Replicas: 1}, slog.New(slog.DiscardHandler)))
+	d := New([16]byte{}, [32]byte{}, hub.New(edge.Config{Replicas: 1}, slog.New(slog.DiscardHandler)))
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(err)
 	must(d.adopt(conn))

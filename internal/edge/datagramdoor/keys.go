@@ -40,12 +40,12 @@ func (d *Door) AppendKeys(frames []byte) []byte {
 	if ring.Len() == 0 {
 		return frames
 	}
-	return d.Locker.Append(frames, ring, random)
+	return d.locker.Append(frames, ring, random)
 }
 
 // unlock keeps the keys that a replica had stored, until the replicas have agreed on the epoch.
 func (d *Door) unlock(replica int, frame wire.Frame) {
-	stored, err := d.Locker.Open(frame.Body())
+	stored, err := d.locker.Open(frame.Body())
 	if err != nil {
 		d.hub.Log.Info("a replica's stored ticket keys are of no use", "replica", replica, "error", err)
 		return

@@ -33,7 +33,7 @@ func exchange(t *testing.T, network string, own, dialled net.IP) {
 			t.Fatal(err)
 		}
 	}
-	d := New([16]byte{}, hub.New(edge.Config{Replicas: 1}, slog.New(slog.DiscardHandler)))
+	d := New([16]byte{}, [32]byte{}, hub.New(edge.Config{Replicas: 1}, slog.New(slog.DiscardHandler)))
 	conn, err := net.ListenUDP(network, &net.UDPAddr{IP: own})
 	must(err)
 	must(d.adopt(conn))

@@ -28,7 +28,6 @@ import (
 	"corvale.example/harrowgate/internal/edge/streamdoor"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/seal"
 )
 
 const (
@@ -232,10 +231,9 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	for _, l := range s.links {
 		l.Groups = s.links
 	}
-	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, hubs...)
+	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, cfg.TicketKey, hubs...)
 	s.links[0].Keys, s.datagrams.OwnExpiry = s.datagrams, cfg.Credential.Expires
 	s.mqtt = mqttdoor.New(s.groups)
-	s.datagrams.Locker = seal.NewLocker(cfg.TicketKey, cfg.Cluster)
 	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.groups.Behind, s.hub.Sparse)
 	s.acceptor.Dropping = s.datagrams.Dropping
 	return s, nil

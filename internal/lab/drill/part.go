@@ -157,7 +157,11 @@ func Shard(ctx context.Context, p *Plan, cluster config.Cluster, index, of int, 
 		for _, replica := range cluster.Replicas[:cluster.GroupSize()] {
 			links = append(links, replica.Link)
 		}
-		if err := shard.Warm(ctx, links, room-need, warmBy.Add(-fleet.EarlierGrace)); err != nil {
+		secret, err := cluster.TicketKey()
+		if err != nil {
+			return nil, err
+		}
+		if err := shard.Warm(ctx, links, secret, room-need, warmBy.Add(-fleet.EarlierGrace)); err != nil {
 			return nil, err
 		}
 	}

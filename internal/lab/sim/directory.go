@@ -199,7 +199,7 @@ func (c *cluster) auditDirectory() {
 			if !state.Shared().Directory.Get(key).Retired() || g.oracle.revokedBefore(fmt.Sprint("edge-", id)) != broker.ForGood {
 				g.failf("%s was removed, and is not shut out here", key)
 			}
-			if ended := state.EdgeRevoked(); ended != 0 && len(c.first().moves) == 0 {
+			if ended := state.Tickets().Epoch; ended != 0 && len(c.first().moves) == 0 {
 				g.failf("the ticket keys were ended at %d, though no edge was stolen and no replica has moved", ended)
 			}
 		}

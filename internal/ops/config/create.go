@@ -214,7 +214,8 @@ func (c Cluster) formerLinks() []string {
 	return c.former(0, len(c.Replicas), func(r ReplicaAddresses) string { return r.Link })
 }
 
-func (c Cluster) ticketKey() (TicketKey, error) {
+// TicketKey reads the secret that the cluster's edges share.
+func (c Cluster) TicketKey() (TicketKey, error) {
 	var key TicketKey
 	file := c.authorityFile(ticketKeyFile)
 	text, err := os.ReadFile(file)

@@ -87,7 +87,7 @@ func (c Cluster) WithoutEdge(id int) Cluster {
 // AddEdge makes the folder of one more edge, records it in cluster.toml and returns its place.
 // The edge's id is the one in its addresses' Name, or else UnusedEdgeID.
 func (c *Cluster) AddEdge(authority *pki.Authority, addresses EdgeAddresses) (int, error) {
-	key, err := c.ticketKey()
+	key, err := c.TicketKey()
 	if err != nil {
 		return 0, err
 	}

@@ -84,7 +84,7 @@ type Edge struct {
 	Replicas  []string      `toml:"replicas,multiline" comment:"Every replica's link address, by index."`
 	Former    []string      `toml:"former,multiline,omitempty" comment:"Where those that were told to move may still be."`
 	Commands  []string      `toml:"commands,omitempty" comment:"The prefixes that gateways may follow. Only the first group takes writes to them."`
-	TicketKey TicketKey     `toml:"ticket_key" comment:"Secret. The same on every edge, so that TLS sessions resume at any of them."`
+	TicketKey TicketKey     `toml:"ticket_key" comment:"Secret. The same on every edge, so that tickets and TLS sessions work at any of them."`
 	Listen    EdgeAddresses `toml:"listen" comment:"Metrics are plain HTTP with no authentication."`
 
 	Dir        string          `toml:"-"`

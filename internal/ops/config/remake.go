@@ -27,7 +27,7 @@ func (c *Cluster) RemakeGroup(group int, fill func(next Cluster) error) (err err
 	if err != nil {
 		return err
 	}
-	key, err := c.ticketKey()
+	key, err := c.TicketKey()
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func (c Cluster) Readdressed() bool {
 // node.toml from it undoes nothing. Every command that rewrites one calls it. A setting that a host has not changed keeps its
 // value here, which may be an edit that is yet to be deployed.
 func (c *Cluster) Adopt(running Running) error {
-	key, err := c.ticketKey()
+	key, err := c.TicketKey()
 	if err != nil {
 		return err
 	}

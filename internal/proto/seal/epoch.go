@@ -16,7 +16,7 @@ func (ring *Ring) InAgreedEpoch(named []uint64, replicas int) *Ring {
 	reached := named[(len(named)-1)/2] // by more than half
 	lower, _ := slices.BinarySearch(named, ring.Epoch)
 	if reached > ring.Epoch || lower > replicas/2 {
-		return &Ring{Cluster: ring.Cluster, Epoch: reached}
+		return ring.emptied(reached)
 	}
 	return ring
 }

@@ -2,7 +2,6 @@ package seal
 
 import (
 	"cmp"
-	"crypto/cipher"
 	"fmt"
 	"slices"
 
@@ -23,37 +22,31 @@ const (
 	secretSize = 32
 )
 
-// A Ring is the keys that seal and open tickets. Replicas and edges keep
-// merging theirs, so a key outlasts any restart that one of them outlasts, and a
+// A Ring has the seeds of the keys that seal and open tickets. Replicas and edges keep
+// merging theirs, so a seed outlasts any restart that one of them outlasts, and a
 // Locker's copy outlasts them all. A Ring never changes: its methods return another.
 type Ring struct {
 	Cluster [16]byte
 	// Epoch rises when an edge is revoked. No key passes from one epoch to another.
 	Epoch uint64
-	keys  []key        // by period, then id
-	cache *cipherCache // shared with the rings before it, since the last key was dropped
+	// Use is set by replicas, and an edge keeps the highest that it has heard.
+	Use    Use
+	secret [32]byte     // of the edges; a replica's ring has none
+	keys   []key        // by period, then id
+	cache  *cipherCache // shared with the rings before it, since the last key was dropped
 }
 
 type key struct {
-	period uint32 // it seals from period*Period
-	id     uint32
-	secret [secretSize]byte
-	aead   cipher.AEAD
+	period    uint32           // it seals from period*Period
+	secret    [secretSize]byte // the seed
+	ticketKey                  // the bare one, whose id is also the seed's
+	mixed     ticketKey
 }
 
 func (k *key) end() uint32 { return (k.period + keyPeriods) * Period }
 
 // Len returns the number of keys.
 func (ring *Ring) Len() int { return len(ring.keys) }
-
-func (ring *Ring) find(id uint32) *key {
-	for i := range ring.keys {
-		if ring.keys[i].id == id {
-			return &ring.keys[i]
-		}
-	}
-	return nil
-}
 
 // sealing returns the key that every ring with the same keys would choose.
 func (ring *Ring) sealing(now uint32) *key {
@@ -70,7 +63,7 @@ func (ring *Ring) InEpoch(epoch uint64) *Ring {
 	if epoch <= ring.Epoch {
 		return ring
 	}
-	return &Ring{Cluster: ring.Cluster, Epoch: epoch}
+	return ring.emptied(epoch)
 }
 
 // Draw returns the ring with a key for this period and one for the next.
@@ -80,7 +73,7 @@ func (ring *Ring) Draw(now uint32, random Random) *Ring {
 		if ring.sealing(at) == nil {
 			var b [keyIDSize + secretSize]byte
 			random(b[:])
-			drawn = append(drawn, key{period: at / Period, id: le.Uint32(b[:]), secret: [secretSize]byte(b[keyIDSize:])})
+			drawn = append(drawn, key{period: at / Period, ticketKey: ticketKey{id: le.Uint32(b[:])}, secret: [secretSize]byte(b[keyIDSize:])})
 		}
 	}
 	return ring.with(now, drawn)
@@ -89,28 +82,30 @@ func (ring *Ring) Draw(now uint32, random Random) *Ring {
 // Merge returns the ring with the keys of other, if that is of the same epoch,
 // and without those whose tickets have ended.
 func (ring *Ring) Merge(now uint32, other *Ring) *Ring {
+	more := other.keys
 	if other.Epoch != ring.Epoch {
-		other = ring
+		more = nil
 	}
-	return ring.with(now, other.keys)
+	next := ring.with(now, more)
+	next.Use = max(ring.Use, other.Use)
+	return next
 }
 
 func (ring *Ring) with(now uint32, more []key) *Ring {
 	keys := slices.Clone(ring.keys)
 	for _, k := range more {
 		if k.period <= now/Period+maxEarly && !slices.ContainsFunc(keys, func(old key) bool { return old.id == k.id }) {
+			k.aead, k.mixed = newAEAD(k.secret[:]), ring.mix(k.secret[:])
 			keys = append(keys, k)
 		}
 	}
 	slices.SortFunc(keys, func(a, b key) int { return cmp.Or(cmp.Compare(a.period, b.period), cmp.Compare(a.id, b.id)) })
-	next := &Ring{Cluster: ring.Cluster, Epoch: ring.Epoch, cache: ring.cache}
+	next := ring.emptied(ring.Epoch)
+	next.cache = ring.cache
 	for i, k := range keys {
 		crowded := i >= maxPerPeriod && keys[i-maxPerPeriod].period == k.period
 		if now >= k.end() || crowded || len(next.keys) == maxKeys {
 			continue
-		}
-		if k.aead == nil {
-			k.aead = newAEAD(k.secret[:])
 		}
 		next.keys = append(next.keys, k)
 	}
@@ -124,11 +119,14 @@ func (ring *Ring) with(now uint32, more []key) *Ring {
 
 // Append appends the ring as a frame for a link.
 //
-//	| epoch 8 | (period 4 | id 4 | secret 32)... |
+//	| epoch 8 | (period 4 | id 4 | secret 32)... | use 1, unless it is SealBare |
 func (ring *Ring) Append(b []byte) []byte {
 	out := le.AppendUint64(wire.Begin(b, wire.TypeTicketKeys), ring.Epoch)
 	for _, k := range ring.keys {
 		out = append(le.AppendUint32(le.AppendUint32(out, k.period), k.id), k.secret[:]...)
+	}
+	if ring.Use != SealBare {
+		out = append(out, byte(ring.Use))
 	}
 	return wire.End(out, len(b))
 }
@@ -137,13 +135,16 @@ func (ring *Ring) Append(b []byte) []byte {
 func DecodeRing(body []byte) (*Ring, error) {
 	c := wire.NewCursor(body)
 	ring := &Ring{Epoch: c.U64()}
-	for c.Len() > 0 {
+	for c.Len() > 1 {
 		if len(ring.keys) == maxKeys {
 			return nil, fmt.Errorf("%w: more than %d ticket keys", wire.ErrTooLarge, maxKeys)
 		}
-		k := key{period: c.U32(), id: c.U32()}
+		k := key{period: c.U32(), ticketKey: ticketKey{id: c.U32()}}
 		copy(k.secret[:], c.Bytes(secretSize))
 		ring.keys = append(ring.keys, k)
+	}
+	if c.Len() == 1 {
+		ring.Use = Use(c.U8())
 	}
 	return ring, c.Finish("ticket keys")
 }

@@ -33,13 +33,17 @@ func (ring *Ring) Issue(now uint32, h *Holder, keys *Keys, random Random) (ticke
 	if k == nil {
 		return nil, 0
 	}
-	b, plain := appendNonce(le.AppendUint32(ring.Cluster[:len(ring.Cluster):len(ring.Cluster)], k.id), random)
+	under := &k.mixed
+	if ring.Use == SealBare {
+		under = &k.ticketKey
+	}
+	b, plain := appendNonce(le.AppendUint32(ring.Cluster[:len(ring.Cluster):len(ring.Cluster)], under.id), random)
 	b = le.AppendUint32(le.AppendUint64(append(b, keys[:]...), h.Issued), h.Expires)
 	b = wire.AppendText(append(b, wire.Flag(h.Priority, 1)|wire.Flag(h.Format5, 2)), h.Name)
 	for _, topic := range h.Topics {
 		b = wire.AppendText(b, topic)
 	}
-	ticket = encrypt(k.aead, b, 0, plain)[len(ring.Cluster):]
+	ticket = encrypt(under.aead, b, 0, plain)[len(ring.Cluster):]
 	if len(ticket) > MaxTicket {
 		return nil, 0
 	}
@@ -47,8 +51,8 @@ func (ring *Ring) Issue(now uint32, h *Holder, keys *Keys, random Random) (ticke
 }
 
 func (ring *Ring) openTicket(now uint32, ticket []byte, h *Holder, keys *Keys) error {
-	k := ring.find(le.Uint32(ticket))
-	if k == nil || now >= k.end() {
+	k := ring.opening(now, le.Uint32(ticket))
+	if k == nil {
 		return ErrDeadTicket
 	}
 	// The ticket itself stays as it is, since the request's tag covers it.

@@ -52,10 +52,10 @@ func TestOnlyAStolenEdgeEndsTheTicketKeys(t *testing.T) {
 	p := newPrimaryIn(wire.Format5)
 	p.commitEntry(removal(1))
 	restart(t, p.Broker)
-	if before := p.RevokedBefore(wire.KeyOf("edge-1"), time.Time{}); before != ForGood || p.EdgeRevoked() != 0 {
-		t.Errorf("after its removal it is revoked before %d, and the keys ended at %d", before, p.EdgeRevoked())
+	if before := p.RevokedBefore(wire.KeyOf("edge-1"), time.Time{}); before != ForGood || p.Tickets().Epoch != 0 {
+		t.Errorf("after its removal it is revoked before %d, and the keys ended at %d", before, p.Tickets().Epoch)
 	}
-	if p.commitEntry(AppendRevoke(nil, "edge-1", 1)); p.EdgeRevoked() == 0 {
+	if p.commitEntry(AppendRevoke(nil, "edge-1", 1)); p.Tickets().Epoch == 0 {
 		t.Error("the keys stay though it was then revoked by name")
 	}
 }
@@ -67,8 +67,8 @@ func TestAGroupWhoseClockIsBehindTakesAnothersRevocation(t *testing.T) {
 		t.Fatalf("from an operator: %v", err)
 	}
 	p.commitEntry(AppendAdopt(nil, nil, []wire.Revocation{{Key: key, IssuedBefore: tomorrow}}))
-	if before := p.RevokedBefore(key, time.Time{}); before != tomorrow || p.EdgeRevoked() == 0 {
-		t.Errorf("it is revoked before %d, and the ticket keys ended at %d", before, p.EdgeRevoked())
+	if before := p.RevokedBefore(key, time.Time{}); before != tomorrow || p.Tickets().Epoch == 0 {
+		t.Errorf("it is revoked before %d, and the ticket keys ended at %d", before, p.Tickets().Epoch)
 	}
 }
 

@@ -57,7 +57,7 @@ var replicaKeys = func() (keys []wire.Key) {
 	return keys
 }()
 
-// The ticket keys are known to the edges, and to the replicas of the first group.
+// The ticket keys' seeds are known to the edges, and to the replicas of the first group.
 var (
 	edgeName       = regexp.MustCompile(`^edge-[0-9]+$`)
 	firstGroupName = regexp.MustCompile(`^replica-(0-)?[0-9]+$`)
@@ -72,10 +72,11 @@ type revocations struct {
 	list  []Revocation
 	names []string // of each in list, in format 1, whose checkpoint holds them
 	// latest is written under Broker.mu.
-	latest map[wire.Key]revoked
-	newest wire.Commit // the last Commit in list
-	edge   wire.Commit // see EdgeRevoked
-	sum    uint64      // of latest: see Shared
+	latest    map[wire.Key]revoked
+	newest    wire.Commit   // the last Commit in list
+	edge      wire.Commit   // see Tickets.Epoch
+	bareUntil time.Duration // the log's time until which edges open tickets with bare keys
+	sum       uint64        // of latest: see Shared
 
 	// Once half of list has been replaced, each addition copies a little of the rest
 	// to fresh, which in the end takes its place.
@@ -160,10 +161,7 @@ func (b *Broker) addRevocation(v wire.Revocation, name []byte) error {
 	r.add(Revocation{v, b.walk.at, true})
 	r.sift()
 	b.settleHold(v, name)
-	// An edge that is merely removed has not been stolen, so the gateways may keep their tickets.
-	if edgeName.Match(name) && v.IssuedBefore != ForGood || b.format >= wire.Format4 && firstGroupName.Match(name) {
-		r.edge = b.walk.at
-	}
+	b.endTicketKeys(v, name)
 	b.fold(flat.Hash(&v.Key), v.IssuedBefore)
 	return nil
 }
@@ -189,10 +187,6 @@ type Revocations []Revocation
 
 // Revocations returns the revocations, in constant time.
 func (b *Broker) Revocations() Revocations { return slices.Clip(b.revocations.list) }
-
-// EdgeRevoked returns the commit number of the latest revocation that ended the ticket keys, or 0:
-// from format 2 that of an edge, and from format 4 also that of a replica of the first group.
-func (b *Broker) EdgeRevoked() wire.Commit { return b.revocations.edge }
 
 // After returns those whose Commit is above a number.
 func (list Revocations) After(commit wire.Commit) Revocations {
@@ -260,6 +254,9 @@ func (r *revocations) encode(e *flat.Encoder, format wire.Format) {
 		list = slices.DeleteFunc(slices.Clone(list), func(v Revocation) bool { return last[v.Key] != v.Commit })
 		e.Uint(uint64(r.edge))
 	}
+	if format >= wire.Format5 {
+		e.Uint(uint64(r.bareUntil))
+	}
 	e.Uint(uint64(len(list)))
 	for i, v := range list {
 		e.Raw(v.Key[:])
@@ -275,6 +272,9 @@ func (r *revocations) encode(e *flat.Encoder, format wire.Format) {
 func (r *revocations) decode(d *flat.Decoder, format wire.Format) {
 	if format >= wire.Format2 {
 		r.edge = wire.Commit(d.Uint())
+	}
+	if format >= wire.Format5 {
+		r.bareUntil = time.Duration(bounded(d))
 	}
 	for range d.List("revocations", MaxRevokedNames) {
 		v := Revocation{wire.Revocation{Key: d.Key(), IssuedBefore: d.Uint()}, r.newest + 1, format >= wire.Format2}

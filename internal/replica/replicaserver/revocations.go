@@ -42,10 +42,6 @@ func (r *revocations) revoked(id pki.Identity) bool {
 	return r.list.Refuses(id.Name, id.Issued) || r.node.Revoked(id.Name, id.Issued)
 }
 
-// edgeEpoch rises with each revocation that ends the ticket keys, alike on every replica.
-// The caller holds the node's lock.
-func (r *revocations) edgeEpoch() wire.Commit { return r.node.EdgeRevoked() }
-
 // shutOutRevoked closes the connections of revoked certificates. The caller holds the node's
 // lock, so from its next event on the node neither hears nor counts such a peer.
 func (s *server) shutOutRevoked() {

@@ -9,7 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// Ticket keys never touch the log, and a disk only when locked. The first group's primary draws them, and each
+// The seeds of ticket keys never touch the log, and a disk only when locked. The first group's primary draws them, and each
 // edge keeps sending every replica the keys that it has, and takes that replica's
 // in return. So they outlast a failover, and a restart of either sort of node.
 
@@ -27,7 +27,8 @@ func (s *server) tradeKeys(c *conn, out *sendQueue, frame wire.Frame) (err error
 			return
 		}
 		now := uint32(s.node.Date().Unix())
-		ring := s.ticketKeys.InEpoch(uint64(s.revocations.edgeEpoch())).Merge(now, theirs)
+		ring := s.ticketKeys.InEpoch(uint64(s.node.Tickets().Epoch)).Merge(now, theirs)
+		ring.Use = s.node.Tickets().Use
 		if s.node.Status().IsPrimary && s.config.Group().Index == 0 && s.node.Format() >= wire.OldestFormat {
 			ring = ring.Draw(now, func(b []byte) { rand.Read(b) })
 		}

@@ -22,9 +22,13 @@ func TestGatewaysThatFindNoRoomToWakeAreAccountedFor(t *testing.T) {
 		t.Fatal(err)
 	}
 	cluster := localtest.Start(t, local.Options{Replicas: 3})
+	secret, err := cluster.Config.TicketKey()
+	if err != nil {
+		t.Fatal(err)
+	}
 	shard, err := New(s, 0, 1, cluster.Authority, cluster.Gateways(), cluster.Config.Group(0))
 	if err == nil {
-		err = shard.Warm(t.Context(), []string{cluster.Config.Replicas[0].Link}, 0, time.Now())
+		err = shard.Warm(t.Context(), []string{cluster.Config.Replicas[0].Link}, secret, 0, time.Now())
 	}
 	if err != nil {
 		t.Fatal(err)

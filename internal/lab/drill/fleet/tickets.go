@@ -42,8 +42,8 @@ type mint struct {
 }
 
 // newMint asks the edges for a greeting in each replication group, and the first group's replicas for the
-// ticket keys. It asks for those as an edge does, with an edge's credential from the cluster's authority.
-func newMint(ctx context.Context, shard *Shard, replicaLinks []string) (*mint, error) {
+// ticket keys' seeds. It asks for those as an edge does, with an edge's credential from the cluster's authority.
+func newMint(ctx context.Context, shard *Shard, replicaLinks []string, edgesSecret [32]byte) (*mint, error) {
 	m := &mint{shard: shard, greetings: make([]wire.Greeting, max(1, shard.first.Count))}
 	m.random = func(b []byte) { m.unused = m.unused[copy(b, m.unused):] }
 	var secret [16]byte
@@ -56,6 +56,7 @@ func newMint(ctx context.Context, shard *Shard, replicaLinks []string) (*mint, e
 			return nil, fmt.Errorf("a warm run needs an edge that gives tickets: %w", err)
 		}
 	}
+	m.ring = seal.NewRing(m.greetings[0].Cluster, edgesSecret)
 	if err := shard.ask(ctx, pki.Identity{Name: "drill-tickets", Role: pki.RoleEdge}, pki.RoleReplica, replicaLinks, m.takeKeys); err != nil {
 		return nil, fmt.Errorf("a warm run needs the ticket keys from a replica: %w", err)
 	}
@@ -124,7 +125,7 @@ func (m *mint) takeKeys(conn net.Conn) error {
 		return err
 	}
 	m.at = time.Now()
-	m.ring = (&seal.Ring{Cluster: m.greetings[0].Cluster, Epoch: theirs.Epoch}).Merge(uint32(m.at.Unix()), theirs)
+	m.ring = m.ring.InEpoch(theirs.Epoch).Merge(uint32(m.at.Unix()), theirs)
 	_, err = m.appendSaved(nil, 0)
 	return err
 }

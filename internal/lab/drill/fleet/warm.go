@@ -27,8 +27,8 @@ const (
 
 // Warm gives tickets to the gateways that are not whole clients, and has each make one real write, so that the
 // cluster remembers it. None begins that write after until. In the run they may have spareSockets connections open.
-func (shard *Shard) Warm(ctx context.Context, replicaLinks []string, spareSockets int, until time.Time) error {
-	m, err := newMint(ctx, shard, replicaLinks)
+func (shard *Shard) Warm(ctx context.Context, replicaLinks []string, edgesSecret [32]byte, spareSockets int, until time.Time) error {
+	m, err := newMint(ctx, shard, replicaLinks, edgesSecret)
 	if err != nil {
 		return err
 	}

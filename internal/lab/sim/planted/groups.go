@@ -31,7 +31,7 @@ var groupBugs = []bug{
 	{"directory: a checkpoint lacks it", "internal/replica/broker/directory.go", "if len(facts) == 0 {\n\t\t\treturn image{}", "if true {\n\t\t\treturn image{}"},
 	{"audit: a checkpoint lacks the trail", "internal/replica/broker/audit.go", "if len(records) == 0 {", "if true {"},
 	{"audit: a change that was refused is recorded as made", "internal/replica/broker/audit.go", "t.refusedAt >= at-count", "t.refusedAt >= at"},
-	{"directory: removing an edge ends the tickets", "internal/replica/broker/revocations.go", " && v.IssuedBefore != ForGood", ""},
+	{"directory: removing an edge ends the tickets", "internal/replica/broker/tickets.go", " && v.IssuedBefore != ForGood", ""},
 	{
 		"groups: a gateway takes its since from a position", "internal/gateway/receive.go", "\tcase wire.TypeCutOff:",
 		"\tcase wire.TypePositioned:\n\t\tvar p wire.Positioned\n\t\terr = p.Decode(f.Body())\n\t\tc.sawCommit(p.Commit)\n\tcase wire.TypeCutOff:",
