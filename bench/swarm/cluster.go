@@ -1,0 +1,131 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"time"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const stepTimeout = 2 * time.Minute
+
+func startCluster(ctx context.Context, o *options) (*local.Cluster, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	binary, err := exec.LookPath(o.binary)
+	if err != nil {
+		return nil, err
+	}
+	c, err := local.Start(ctx, local.Options{
+		Binary: binary, Replicas: o.replicas, Edges: 1, DiskBudget: 12 * config.GiB,
+		Limits: func(l *config.Limits) { l.Receipts = max(l.Receipts, o.gateways+o.gateways/4) },
+	})
+	if err != nil || o.edgeCores == "" {
+		return c, err
+	}
+	edge := c.Edges[0]
+	if err = edge.Stop(); err == nil {
+		edge.Command = append([]string{"taskset", "-c", o.edgeCores}, edge.Command...)
+		err = errors.Join(edge.Start(), c.WaitReady(ctx))
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// ticketKeys gets the keys from a replica, with the edge's own folder.
+func ticketKeys(ctx context.Context, c *local.Cluster) (*seal.Ring, error) {
+	edge, err := config.LoadEdge(c.Edges[0].Dir)
+	if err != nil {
+		return nil, err
+	}
+	dialer := tls.Dialer{Config: edge.Credential.ClientTLS(pki.RoleReplica)}
+	dialer.Config.NextProtos = wire.Protocols()
+	conn, err := dialer.DialContext(ctx, "tcp", c.Config.Replicas[0].Link)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = conn.Close() }()
+	ring := seal.NewRing(edge.Cluster, edge.TicketKey)
+	for err = conn.SetDeadline(time.Now().Add(stepTimeout)); err == nil && ring.Len() == 0; {
+		if _, err = conn.Write(new(seal.Ring).Append(nil)); err != nil {
+			break
+		}
+		var frame wire.Frame
+		if frame, err = wire.ReadFrame(conn, nil, wire.MaxFrame); err == nil && frame.Type() == wire.TypeTicketKeys {
+			var theirs *seal.Ring
+			if theirs, err = seal.DecodeRing(frame.Body()); err == nil {
+				ring = ring.InEpoch(theirs.Epoch).Merge(uint32(time.Now().Unix()), theirs)
+			}
+		}
+	}
+	return ring, err
+}
+
+func saveProfile(ctx context.Context, c *local.Cluster, o *options) error {
+	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", c.Config.Edges[0].Metrics, o.length.Seconds())
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	data, err := io.ReadAll(response.Body)
+	return errors.Join(err, response.Body.Close(), os.WriteFile(o.profile, data, 0o600))
+}
+
+// A digest stands for a set of records, in any order.
+type digest struct{ count, sum uint64 }
+
+func (d *digest) add(commit, checksum uint64) {
+	d.count++
+	d.sum += (2*commit + 1) * checksum
+}
+
+// audit requires the log to hold just the acknowledged writes, each under the commit number of its answer.
+func audit(ctx context.Context, c *local.Cluster, acknowledged digest) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	issued, err := c.Authority.Issue(pki.Identity{Name: "audit", Role: pki.RoleConsumer})
+	if err != nil {
+		return err
+	}
+	credential, err := client.ParseCredential(issued.PEM())
+	if err != nil {
+		return err
+	}
+	consumer, err := client.NewConsumer(client.ConsumerConfig{Edges: c.Gateways(), Credential: credential})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = consumer.Close() }()
+	var stored digest
+	for batch := (client.Batch{}); !batch.CaughtUp; {
+		if batch, err = consumer.Next(ctx); err != nil {
+			return err
+		}
+		for i := range batch.Records {
+			r := &batch.Records[i]
+			stored.add(r.Commit, wire.Checksum([]byte(r.Topic), r.Payload))
+		}
+	}
+	if stored != acknowledged {
+		return fmt.Errorf("the log holds %+v, and the answers were for %+v", stored, acknowledged)
+	}
+	return nil
+}
