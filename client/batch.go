@@ -33,6 +33,8 @@ type Record struct {
 	Expires time.Time
 	// Expired says that it had expired when [Consumer.Next] returned.
 	Expired bool
+	// Cancelled marks the notice of a [Command] that was called off, or is not for this gateway. Expired is set too.
+	Cancelled bool
 	// StaleAt is when it expires by this machine's clocks, or a little earlier. It is zero if Expires is.
 	StaleAt time.Time
 }
@@ -112,7 +114,7 @@ func decodeRecords(records []Record, m *wire.Delivery, now time.Time, sinceFetch
 		if left := r.Age(sinceFetch); r.Expires != 0 {
 			last.Expires, last.StaleAt, last.Expired, last.Payload = time.UnixMilli(r.Expires), now.Add(left), r.Expired, r.Payload
 		}
-		if r.Withheld() {
+		if last.Cancelled = r.Cancelled; r.Withheld() {
 			records, notices = records[:len(records)-1], append(notices, *last)
 		}
 	}

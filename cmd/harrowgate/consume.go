@@ -262,5 +262,9 @@ func (f *follower) next(ctx context.Context, consumer *client.Consumer, patient 
 
 // tellExpired says that a gateway was not given a command.
 func tellExpired(stderr io.Writer, r *client.Record) {
+	if r.Cancelled {
+		fmt.Fprintf(stderr, "harrowgate: the command at commit %d on %q was cancelled or is for another gateway, and is left out\n", r.Commit, r.Topic)
+		return
+	}
 	fmt.Fprintf(stderr, "harrowgate: the command at commit %d on %q expired at %s, and is left out\n", r.Commit, r.Topic, r.Expires.UTC().Format(time.RFC3339))
 }

@@ -62,6 +62,10 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 		if conn.terms.Pipelined && conn.identity.Speaks >= wire.Format2 {
 			c.commands.dropEnded(cmd, m)
 		}
+	case *wire.FleetAnswer:
+		if m.Result == wire.OK && (cmd.bulk || m.NextPage != 0) {
+			cred.account.requests.refund(commandCost)
+		}
 	case *wire.Positioned:
 		conn.knew = c.Uplink.Heard()
 		if cmd.bare {

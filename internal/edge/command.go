@@ -238,6 +238,8 @@ func (cs *commands) retryLater(now time.Duration, conn *Conn, asker Asker, s *su
 	case s.quiet:
 	case s.kind == wire.KindPosition:
 		asker.Answer(&wire.Positioned{ID: s.id, Result: wire.RetryLater})
+	case s.kind == wire.KindFleet:
+		asker.Answer(&wire.FleetAnswer{Token: s.id, Result: wire.RetryLater})
 	case !mayAnswerAlone(now, cs.uplink, conn):
 	default:
 		cs.answer = wire.Answer{

@@ -157,6 +157,10 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		out.Chosen = c.choose(now, conn, r.choice, asker)
 	case wire.TypeContinue:
 		out.Continue = r.id
+	case wire.TypeFleet:
+		if !c.refusesFleet(now, conn, r, asker) {
+			return c.command(now, conn, r, asker)
+		}
 	default:
 		return c.command(now, conn, r, asker)
 	}

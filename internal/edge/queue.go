@@ -77,7 +77,7 @@ func (f *flow) place() time.Duration {
 // forward sends a command on to the log, at once if there is room or its cohort is within its share.
 func (cs *commands) forward(now time.Duration, cmd *command) {
 	cmd.arrived = now
-	if cmd.kind == wire.KindPosition || cmd.kind == wire.KindClose && cs.uplink.Full() {
+	if cmd.kind == wire.KindPosition || cmd.kind == wire.KindFleet && !cmd.bulk || cmd.kind == wire.KindClose && cs.uplink.Full() {
 		cs.send(uplink.ControlClass, cmd)
 		return
 	}

@@ -20,6 +20,7 @@ type summary struct {
 	writes  uint8
 	kind    wire.Kind
 	quiet   bool
+	bulk    bool        // a part of a fleet command, which takes its turn with the writes
 	bare    bool        // a position whose client knows no places
 	checks  bool        // see wire.MQTTCommand.Checks
 	tenure  wire.Tenure // as the log will get it
@@ -50,6 +51,7 @@ type Request struct {
 	class     kindOfWrite // set by the Core
 	read      reads.Request
 	choice    wire.Choose
+	fleet     *fleetRequest
 	needs     wire.Format // the oldest cluster format that can serve it
 	buffer    *[]byte     // holds the body that SetSubmit made
 }
@@ -84,6 +86,8 @@ func (r *Request) Parse(id *Identity, frame wire.Frame) (err error) {
 		err = m.Decode(r.body)
 		r.notePosition(id, &m)
 		r.bare = id.Speaks < wire.Format5
+	case wire.TypeFleet:
+		err = r.parseFleet(id)
 	case wire.TypeContinue:
 		var m wire.Continue
 		err = m.Decode(r.body)
@@ -145,7 +149,7 @@ func (r *Request) SetFetch(id *Identity, m *wire.Fetch) error {
 func (r *Request) begin(id *Identity, t wire.Type, body []byte) error {
 	r.summary, r.frameType, r.body, r.forbidden, r.needs = summary{}, t, body, false, 0
 	switch t {
-	case wire.TypePing:
+	case wire.TypePing, wire.TypeFleet:
 		return nil
 	case wire.TypeSubmit, wire.TypeClose, wire.TypeAskTicket:
 		return id.mayWrite()

@@ -57,6 +57,10 @@ func (c *caller) Answer(m wire.Message) {
 		kept := *own
 		kept.Replies = slices.Clone(own.Replies)
 		m = &kept
+	case *wire.FleetAnswer:
+		kept := *own
+		kept.Data = slices.Clone(own.Data)
+		m = &kept
 	case *wire.Positioned:
 		m = new(*own)
 	case *wire.Delivery:

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge/accept"
@@ -38,6 +39,8 @@ type Door struct {
 	Patience time.Duration
 	// Status returns the answer to GET /v1/admin/status.
 	Status func() any
+
+	listCalls atomic.Int32 // see maxListCalls
 }
 
 // Serve takes connections from l until ctx ends, which must also close l.

@@ -48,6 +48,9 @@ var allRoutes = []route{
 	{http.MethodPost, "/v1/positions/{name...}", []string{"prefix", "commit", "cursor", "share", "holder"}, (*call).openPosition},
 	{http.MethodPut, "/v1/positions/{name...}", []string{"prefix", "commit", "cursor", "share", "holder"}, (*call).advancePosition},
 	{http.MethodDelete, "/v1/positions/{name...}", nil, (*call).deletePosition},
+	{http.MethodPut, "/v1/commands/{id}", []string{"expires", "expires_in"}, (*call).sendCommand},
+	{http.MethodGet, "/v1/commands/{id}", []string{"list"}, (*call).commandStatus},
+	{http.MethodDelete, "/v1/commands/{id}", nil, (*call).cancelCommand},
 	{http.MethodGet, "/v1/admin/status", nil, (*call).status},
 	{http.MethodGet, "/v1/admin/throttled", nil, (*call).throttled},
 }

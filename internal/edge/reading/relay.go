@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/links"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A Relay serves the readers of all an edge's doors. Its methods must not be
@@ -25,6 +26,7 @@ type Relay struct {
 	buffers spare.Buffers
 
 	barrierDue chan struct{}
+	handOvers  chan wire.HandOver // there is one at a time
 
 	mu    sync.Mutex
 	clock steady.Clock // counts suspends, as expiries do
@@ -35,6 +37,7 @@ type Relay struct {
 // NewRelay returns a relay that lasts until ctx ends. The caller calls Run.
 func NewRelay(ctx context.Context, h *hub.Hub, dialer *links.Links, seed uint64) *Relay {
 	r := &Relay{ctx: ctx, hub: h, dialer: dialer, clock: steady.New(steady.This()), barrierDue: make(chan struct{}, 1), links: map[reads.Link]*link{}}
+	r.handOvers = make(chan wire.HandOver, 1)
 	r.core = reads.New(reads.Config{Replicas: dialer.Count(), Seed: seed}, host{r})
 	return r
 }
@@ -44,6 +47,7 @@ func (r *Relay) Run(ctx context.Context) {
 	ticker := time.NewTicker(edge.TickInterval)
 	defer ticker.Stop()
 	confirmed := make(chan reads.Confirmation, 1) // there is one barrier at a time
+	permitted := make(chan *wire.FleetAnswer, 1)
 	for {
 		select {
 		case <-ctx.Done():
@@ -53,6 +57,12 @@ func (r *Relay) Run(ctx context.Context) {
 			r.hub.Unlock()
 		case answer := <-confirmed:
 			r.core.Confirmed(r.lock(), answer)
+			r.mu.Unlock()
+		case list := <-r.handOvers:
+			r.hub.Core.HandOver(r.hub.Lock(), list, func(answer *wire.FleetAnswer) { permitted <- answer })
+			r.hub.Unlock()
+		case answer := <-permitted:
+			r.core.Permitted(r.lock(), answer)
 			r.mu.Unlock()
 		case <-ticker.C:
 			cluster := r.hub.Core.Cluster(r.hub.Lock())
@@ -112,6 +122,8 @@ func (r *Relay) Stats() reads.Stats {
 type host struct{ relay *Relay }
 
 func (h host) Barrier() { nowait.Send(h.relay.barrierDue) }
+
+func (h host) HandOver(list wire.HandOver) { h.relay.handOvers <- list }
 
 func (h host) Send(id reads.Link, frames []byte) {
 	r := h.relay

@@ -43,6 +43,8 @@ type Host interface {
 	Close(link Link)
 	// Barrier sends the primary a barrier, and later calls Confirmed.
 	Barrier()
+	// HandOver asks the log for permits, and later calls Permitted. It may keep the list.
+	HandOver(list wire.HandOver)
 }
 
 // A Sink is a door's side of a Client. Its methods must neither block nor call the Core.
@@ -93,6 +95,7 @@ type Core struct {
 	feed     feed
 	scans    scans
 	expiry   expiry
+	permits  permits
 	withheld wire.Withheld
 	lastID   uint64 // of a link or a request on one
 
@@ -287,6 +290,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 		c.step(c.timers[0]) // which sets a later time, or ends it
 	}
 	c.judgeWaiting()
+	c.giveUpOnPermits()
 	c.dropStalled()
 }
 
@@ -320,6 +324,7 @@ func (c *Core) finish() {
 	c.askFeed()
 	c.admitQueued()
 	c.askBarrier()
+	c.askPermits()
 }
 
 func (c *Core) newLink(replica int, feed bool) Link {

@@ -15,6 +15,8 @@ const tick = 10 * time.Millisecond
 
 // A world is a Core's host, with three replicas that share one log. Replica 0 is the primary.
 type world struct {
+	handOver wire.HandOver // unanswered
+
 	t       *testing.T
 	core    *Core
 	now     time.Duration
@@ -59,6 +61,8 @@ func (w *world) write(topic string, size int) {
 }
 
 func (w *world) Barrier() { w.barrier = true }
+
+func (w *world) HandOver(list wire.HandOver) { w.handOver = list }
 
 func (w *world) Close(id Link) {
 	w.links = slices.DeleteFunc(w.links, func(l *link) bool { return l.Link == id })

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -75,6 +76,8 @@ func (c *Core) handOver(r *reader, a *Answer) {
 	case !a.Extended:
 	case !r.Gateway:
 		c.judge(r, a, e.earliest(c.now))
+	case c.applyForPermits(r, a):
+		return
 	case expiresWithin(a, e.clock, ^uint64(0)):
 		e.waiting, c.proof.wanted = append(e.waiting, unjudged{a, r, c.proof.asked + 1}), true
 		a.unjudged = true
@@ -102,8 +105,7 @@ func (c *Core) judgeWaiting() {
 			c.proof.wanted = c.proof.wanted || c.proof.asked < u.barrier || !c.proof.inFlight
 			return false
 		}
-		a.unjudged = false
-		a.client.sink.Deliver(a)
+		a.release()
 		return true
 	})
 }
@@ -147,8 +149,9 @@ func eachRecord(a *Answer, visit func(*wire.Record)) (whole bool) {
 }
 
 // judge rewrites an answer for its reader, taking the cluster's time to be clock.
-func (c *Core) judge(r *reader, a *Answer, clock uint64) {
-	if !r.Plain && !expiresWithin(a, 0, ^uint64(0)) {
+// A gateway's answer comes with a permit for each fleet command.
+func (c *Core) judge(r *reader, a *Answer, clock uint64, permits ...wire.Permit) {
+	if !r.Plain && len(permits) == 0 && !expiresWithin(a, 0, ^uint64(0)) {
 		return
 	}
 	size := wire.DeliveryHeadSize + int(a.Count)*wire.JudgementSize + wire.DeliveryTailSize
@@ -163,6 +166,13 @@ func (c *Core) judge(r *reader, a *Answer, clock uint64) {
 				record.Life = wire.Milliseconds(record.Expiry-clock) + c.now - r.askedAt
 			}
 			record.Age(c.now - r.askedAt)
+		}
+		if len(permits) > 0 && record.IsFleetCommand() {
+			if permits[0] != wire.PermitGranted {
+				ended := cmp.Or(record.Expires, max(1, int64(clock)+c.expiry.dateOffset))
+				record.Judgement, record.Payload = wire.Judgement{Expires: ended, Expired: true, Binding: true, Cancelled: permits[0] != wire.PermitExpired}, nil
+			}
+			permits = permits[1:]
 		}
 		if record.Withheld() && (r.Plain || r.NoNotices) {
 			return

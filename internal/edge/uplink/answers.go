@@ -16,6 +16,7 @@ type answer struct {
 	frameType  wire.Type // 0 if the command has no answer
 	session    wire.Answer
 	positioned wire.Positioned
+	fleet      *wire.FleetAnswer
 }
 
 func (a *answer) decode(frame wire.Frame) error {
@@ -29,6 +30,9 @@ func (a *answer) decode(frame wire.Frame) error {
 		return a.session.Decode(frame.Body())
 	case wire.TypePositioned:
 		return a.positioned.Decode(frame.Body())
+	case wire.TypeFleetAnswer:
+		a.fleet = new(wire.FleetAnswer)
+		return a.fleet.Decode(frame.Body())
 	default:
 		return fmt.Errorf("%w: frame type %d is not the answer to a command", wire.ErrMalformed, a.frameType)
 	}
@@ -61,6 +65,8 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 			}
 		case wire.TypePositioned:
 			message = &a.positioned
+		case wire.TypeFleetAnswer:
+			message = a.fleet
 		default:
 		}
 		u.clients.Answered(now, it.waiter, b.frame[it.body:it.end], message)

@@ -49,6 +49,16 @@ func (s *readSide) Barrier() {
 	})
 }
 
+// HandOver implements reads.Host.
+func (s *readSide) HandOver(list wire.HandOver) {
+	s.proc.after(0, func() {
+		s.e.core.HandOver(s.proc.Now(), list, func(answer *wire.FleetAnswer) {
+			s.proc.after(0, func() { s.core.Permitted(s.proc.Now(), answer) })
+		})
+		s.e.flush()
+	})
+}
+
 // Send implements reads.Host.
 func (s *readSide) Send(id reads.Link, frames []byte) {
 	w := s.e.w

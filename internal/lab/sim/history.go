@@ -29,6 +29,8 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 		var answer wire.Answer
 		switch {
 		case cmd.Kind >= wire.KindBroker:
+		case cmd.Kind == wire.KindFleet:
+			o.w.controlRoom.learn(e, len(e.Body())-len(commands), &cmd, frame)
 		case cred == nil:
 			o.learnMQTT(e, &cmd, frame)
 			o.learnHolder(e, &cmd, frame)

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -16,7 +18,7 @@ import (
 // learnPositions follows an entry, before which there were so many records.
 func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	o.unread = append(o.unread, o.records[records:]...)
-	positions := o.reference.Consumers()()
+	positions := slices.DeleteFunc(o.reference.Consumers()(), func(c broker.Consumer) bool { return c.Name == valvePosition })
 	o.checkCrew(positions)
 	known := map[string]wire.Commit{}
 	for _, c := range positions {
@@ -114,7 +116,7 @@ func (o *oracle) read(replica int, request *wire.Fetch, m *wire.Delivery, fromOl
 	if _, commit := o.reference.Applied(); m.Through > max(commit, request.After) {
 		o.w.failf("replica %d says that it was read through %d, and only %d is committed", replica, m.Through, commit)
 	}
-	data := m.Data
+	data := o.w.controlRoom.withoutOrders(m.Data)
 	for _, wr := range o.between(request.Prefix, request.After, m.Through) {
 		if !request.Share.Has([]byte(wr.device.cred.name)) {
 			continue

@@ -13,6 +13,7 @@ import (
 
 // features says which optional parts of the simulator a run uses.
 type features struct {
+	orders                                         bool // fleet commands
 	mqtt, growth, expiries, shared, grouped, moved bool
 }
 
@@ -42,6 +43,8 @@ var themes = []theme{
 	}, []string{"salvage", "crash of all", "handover", "partition", "retention limit", "topics deleted"}},
 	{"clocks", func(f *features, p *plan, _ *rand.Rand) { f.expiries, p.Marks = true, 0.9 },
 		[]string{"power cut of every node", "stepped clocks", "wrong wall clock", "clock jump", "gateway reboot", "suspended gateway", "start without some replicas"}},
+	{"commands", func(f *features, _ *plan, _ *rand.Rand) { f.orders = true },
+		[]string{"edge crash", "edge pause", "stranded edge", "partition", "crash", "crash of all", "lagging minority", "retention limit"}},
 	{"gateways", func(_ *features, p *plan, r *rand.Rand) { p.Silence, p.ClockRate = 0.3, pick(r, 0, 1, 20) },
 		[]string{"gateway reboot", "gateway silence", "gateway reset", "gateway clone", "suspended gateway", "old frame", "operator", "edge crash"}},
 	{"readers", func(f *features, p *plan, r *rand.Rand) { f.shared, p.Consumers = r.IntN(2) == 0, max(2, p.Consumers) },

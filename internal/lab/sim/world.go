@@ -55,10 +55,11 @@ type World struct {
 	consumers    []*follower
 	mqtt         []*mqttClient
 	expiries     expiries
-	prober       *prober  // nil if there is no consumer
-	crew         *crew    // nil in most runs
-	cluster      *cluster // all the groups
-	index        int      // among the groups
+	controlRoom  *controlRoom // nil in most runs
+	prober       *prober      // nil if there is no consumer
+	crew         *crew        // nil in most runs
+	cluster      *cluster     // all the groups
+	index        int          // among the groups
 	oracle       *oracle
 	backup       []*vfs.Mem // of every disk: see restore.go
 	moves        []*move
@@ -81,6 +82,9 @@ func run(seed uint64, trace io.Writer, moved bool) Result {
 // play runs the world's plan to its end.
 func (w *World) play(seed uint64, with features) Result {
 	r := w.rand
+	if with.orders {
+		w.plan.Limits.Topics = max(w.plan.Limits.Topics, 64)
+	}
 	if with.mqtt {
 		w.mqttClients, w.plan.Limits.Topics = 1+r.IntN(3), 64
 	}
@@ -102,6 +106,9 @@ func (w *World) play(seed uint64, with features) Result {
 		}
 		if with.expiries && !grouped {
 			w.addExpiries(seed)
+		}
+		if with.orders && !grouped && w.plan.DiskBudget >= 1<<30 {
+			w.addControlRoom(seed).work()
 		}
 		if moved {
 			w.moveReplicas()
@@ -273,6 +280,7 @@ func (w *World) finishGroup() {
 	w.finishMQTT()
 	w.finishReading()
 	w.finishListening()
+	w.controlRoom.finish()
 	for _, m := range w.machines {
 		w.auditReplica(m)
 		m.tally()

@@ -47,9 +47,9 @@ func CheckCommandID(id []byte) error {
 }
 
 // IsFleetCommand reports whether the record is one recipient's copy of a fleet command.
-// A writer can copy the header, but its records have a session.
+// A writer can copy the header, but its session is older than its record.
 func (r *Record) IsFleetCommand() bool {
-	if r.Session != 0 || len(r.Headers) == 0 {
+	if r.Session != SessionID(r.Commit) || len(r.Headers) == 0 {
 		return false
 	}
 	c := NewCursor(r.Headers)

@@ -91,8 +91,8 @@ func (b *Broker) storePart(p *wire.FleetPart) (refusal string) {
 	return ""
 }
 
-// decodePart is Decode for a command of wire.KindFleet. A recipient's record has no
-// session, and its request number is the recipient's place in the list.
+// decodePart is Decode for a command of wire.KindFleet. A recipient's record has its own commit
+// number for a session, which Judge fills in. Its request number is the recipient's place in the list.
 func (d *Decoder) decodePart(writes []wire.Record, time int64, want func([]byte) bool) []wire.Record {
 	var m wire.FleetRequest
 	if m.Decode(d.walk.command.Body) != nil {

@@ -1,0 +1,180 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// A commander leaves an edge that sends it nothing for commandSilence, and doubles that time
+	// up to longestCommandSilence until it has an answer, in case the link is merely slow.
+	commandSilence        = 2 * time.Second
+	longestCommandSilence = time.Minute
+	// commandPause precedes a repeat.
+	commandPause = 100 * time.Millisecond
+)
+
+var errCommandLater = errors.New("the cluster said to retry later: it is overloaded, or its disks are full")
+
+// A commandCaller has a commander's requests answered, over one connection at a time.
+type commandCaller struct {
+	mu       sync.Mutex
+	edges    edges
+	current  *commandLink
+	patience time.Duration
+	token    uint64
+	err      error // why no further connection is made
+}
+
+// A commandLink is one connection.
+type commandLink struct {
+	caller  *commandCaller
+	ctx     context.Context // ends with the connection
+	cancel  context.CancelFunc
+	frames  chan []byte
+	waiting map[uint64]chan *wire.FleetAnswer // by token; guarded by the caller, as is heard
+	heard   time.Time
+}
+
+// ask implements commanding.Asker.
+func (l *commandCaller) ask(ctx context.Context, m *wire.FleetRequest) (*wire.FleetAnswer, error) {
+	for {
+		a, trouble, err := l.try(ctx, *m)
+		if err != nil || a != nil && a.Result != wire.RetryLater {
+			return a, err
+		}
+		if a != nil {
+			trouble = errCommandLater
+		}
+		select {
+		case <-ctx.Done():
+			return nil, explain(context.Cause(ctx), trouble)
+		case <-time.After(commandPause):
+		}
+	}
+}
+
+// try sends a request once. It returns no answer if the context or the connection ends first.
+func (l *commandCaller) try(ctx context.Context, m wire.FleetRequest) (a *wire.FleetAnswer, trouble, err error) {
+	answers := make(chan *wire.FleetAnswer, 1)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err != nil {
+		return nil, nil, l.err
+	}
+	if l.current == nil {
+		l.connect()
+	}
+	l.token++
+	link, patience := l.current, max(l.patience, commandSilence)
+	m.Token, link.waiting[l.token] = l.token, answers
+	l.mu.Unlock()
+	a = link.exchange(ctx, m.Append(nil), answers, patience)
+	l.mu.Lock()
+	delete(link.waiting, m.Token)
+	return a, l.edges.trouble, nil
+}
+
+func (l *commandCaller) connect() {
+	link := &commandLink{caller: l, frames: make(chan []byte), waiting: map[uint64]chan *wire.FleetAnswer{}}
+	link.ctx, link.cancel = context.WithCancel(l.edges.succession.within(context.Background()))
+	l.current = link
+	go link.run(l.edges.transport, l.edges.next())
+}
+
+func (l *commandCaller) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.current != nil {
+		l.current.cancel()
+	}
+	l.current, l.err = nil, ErrClosed
+}
+
+func (k *commandLink) run(transport Transport, addr string) {
+	conn, err := transport.Dial(k.ctx, addr, k)
+	if err == nil {
+		context.AfterFunc(k.ctx, func() { closeConn(conn) })
+	}
+	for err == nil {
+		select {
+		case <-k.ctx.Done():
+			return
+		case frame := <-k.frames:
+			err = conn.Send(frame)
+		}
+	}
+	k.Closed(err)
+}
+
+func (k *commandLink) exchange(ctx context.Context, frame []byte, answers chan *wire.FleetAnswer, patience time.Duration) *wire.FleetAnswer {
+	check := time.NewTicker(patience / 4)
+	defer check.Stop()
+	for frames, began := k.frames, time.Now(); ; {
+		select {
+		case frames <- frame:
+			frames = nil
+		case a := <-answers:
+			return a
+		case <-ctx.Done():
+			return nil
+		case <-k.ctx.Done():
+			return nil
+		case <-check.C:
+			k.leaveIfSilent(began, patience)
+		}
+	}
+}
+
+func (k *commandLink) leaveIfSilent(asked time.Time, patience time.Duration) {
+	k.caller.mu.Lock()
+	silent := min(time.Since(k.heard), time.Since(asked)) >= patience
+	if silent {
+		k.caller.patience = min(2*patience, longestCommandSilence)
+	}
+	k.caller.mu.Unlock()
+	if silent {
+		k.Closed(fmt.Errorf("no answer for %v", patience))
+	}
+}
+
+// Frame implements [Receiver].
+func (k *commandLink) Frame(frame []byte) {
+	switch f := wire.Frame(frame); f.Type() {
+	case wire.TypeError:
+		refusal := new(wire.Error)
+		k.Closed(errors.Join(refusal.Decode(f.Body()), refusal))
+	case wire.TypeFleetAnswer:
+		a := new(wire.FleetAnswer)
+		if err := a.Decode(slices.Clone(f.Body())); err != nil {
+			k.Closed(err)
+			return
+		}
+		k.caller.mu.Lock()
+		defer k.caller.mu.Unlock()
+		k.heard, k.caller.patience = time.Now(), 0
+		k.caller.edges.succeeded()
+		if answers := k.waiting[a.Token]; answers != nil {
+			answers <- a
+			delete(k.waiting, a.Token)
+		}
+	default:
+	}
+}
+
+// Closed implements [Receiver].
+func (k *commandLink) Closed(err error) {
+	l := k.caller
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.current == k {
+		l.current, l.err = nil, l.edges.failed(err)
+	}
+	k.cancel()
+}

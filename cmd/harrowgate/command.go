@@ -1,0 +1,300 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/proto/commanding"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func init() {
+	register(func() *cobra.Command {
+		return commandGroup("command", "Send a command to many gateways, see who has it, and call it off",
+			newCommandSendCommand(), newCommandStatusCommand(), newCommandCancelCommand())
+	})
+}
+
+const (
+	// followEvery is how often "command status --follow" asks.
+	followEvery = 500 * time.Millisecond
+	// progressCells is the width of its bar.
+	progressCells = 20
+	// recipientsPerTimeout is how many recipients must be sent or listed in each --timeout.
+	recipientsPerTimeout = 50_000
+)
+
+// A controlRoom has the flags that the three commands share.
+type controlRoom struct {
+	access
+	credentialFile string
+	json           bool
+}
+
+func (r *controlRoom) addFlags(cmd *cobra.Command) {
+	r.access.addFlags(cmd)
+	cmd.Flags().StringVar(&r.credentialFile, "credential", "", "a PEM file with the right to the command's topics (default: one issued for this run from --dir)")
+	cmd.Flags().BoolVar(&r.json, "json", false, "print JSON")
+}
+
+func (r *controlRoom) connect() (*client.Commander, error) {
+	edges, err := r.addresses()
+	if err != nil {
+		return nil, err
+	}
+	credential, err := r.credential(r.credentialFile, "command"+wire.GroupSuffix+"0", pki.RoleGateway)
+	if err != nil {
+		return nil, err
+	}
+	return client.NewCommander(client.CommanderConfig{Edges: edges, Credential: credential})
+}
+
+// within bounds one step, which concerns so many recipients.
+func (r *controlRoom) within(ctx context.Context, recipients int) (context.Context, context.CancelFunc) {
+	limit := r.timeout * time.Duration(1+recipients/recipientsPerTimeout)
+	return context.WithTimeoutCause(ctx, limit, fmt.Errorf("the cluster has not done this within %v", limit))
+}
+
+// A commandReport is what the commands print.
+type commandReport struct {
+	client.CommandStatus
+	Gateways map[client.Fate][]string `json:"gateways,omitempty"`
+}
+
+func (r *controlRoom) print(out io.Writer, report commandReport) error {
+	w := bufio.NewWriter(out)
+	if r.json {
+		return cmp.Or(json.NewEncoder(w).Encode(report), w.Flush())
+	}
+	s := report.CommandStatus
+	fmt.Fprintf(w, "Command %s is %s, and has %d recipients.", s.ID, s.State, s.Recipients)
+	if s.ExpiresInMillis != 0 {
+		fmt.Fprintf(w, " It expires in %v.", wire.Milliseconds(s.ExpiresInMillis).Round(time.Second))
+	}
+	if s.Unsent > 0 {
+		fmt.Fprintf(w, " Its sender has not stored %d of them, so those are in no list.", s.Unsent)
+	}
+	fmt.Fprintln(w)
+	for fate, count := range []int{s.Pending, s.Delivered, s.Expired, s.Cancelled, s.MayHaveHad} {
+		name := wire.Fate(fate).String()
+		fmt.Fprintf(w, "%-12s %d\n", name, count)
+		for _, gateway := range report.Gateways[name] {
+			fmt.Fprintf(w, "  %s\n", namelist.Quote(gateway))
+		}
+	}
+	return w.Flush()
+}
+
+func newCommandSendCommand() *cobra.Command {
+	var r controlRoom
+	var command client.Command
+	cmd := &cobra.Command{
+		Use:   "send TOPIC --list FILE",
+		Short: "Send standard input to each gateway in a list",
+		Long: `Send standard input, less one final line end, to each gateway in a list.
+
+TOPIC has {name} once, which stands for each gateway's name. The command's id is printed
+before anything is sent, and each record has it in the header harrowgate-command.
+
+If this fails or is interrupted, run it again with --id and the same topic, list and
+input. That sends nothing twice, and keeps the first expiry.`,
+		Example: `  echo 'shed 20%' | harrowgate command send 'commands/{name}/shed' --list feeder.csv --expires 10m --dir grid`,
+		Args:    arguments(1, 1, "a topic"),
+	}
+	r.addFlags(cmd)
+	flags := cmd.Flags()
+	list := flags.String("list", "", "a `file` with the gateways' names: one on each line, or a sheet saved as CSV")
+	column := flags.String("column", "", "the `heading` of the column that has the names")
+	life := flags.Duration("expires", 0, "no gateway is given the command this long after the start (default: never)")
+	flags.StringVar(&command.ID, "id", "", "the command's id (default: a random one)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		switch {
+		case *list == "":
+			return errors.New("say which gateways the command is for, with --list")
+		case flags.Changed("expires") && *life <= 0:
+			return fmt.Errorf("--expires %v leaves no time; for none, leave it out", *life)
+		case flags.Changed("expires"):
+			command.Expires = time.Now().Add(*life)
+		}
+		if command.Topic = args[0]; !flags.Changed("id") {
+			command.ID = client.NewCommandID()
+		}
+		_, err = wire.ParseTemplate(command.Topic)
+		if err = cmp.Or(err, wire.CheckCommandID([]byte(command.ID))); err != nil {
+			return err
+		}
+		names, err := namelist.Read(*list, *column)
+		if err != nil {
+			return err
+		}
+		command.Recipients = names.Names
+		if command.Payload, err = readPayload(cmd.InOrStdin()); err != nil {
+			return err
+		}
+		return r.send(cmd, command)
+	}
+	return cmd
+}
+
+func readPayload(input io.Reader) ([]byte, error) {
+	payload, err := io.ReadAll(io.LimitReader(input, wire.MaxPayload+1))
+	if err != nil {
+		return nil, fmt.Errorf("read the payload from standard input: %w", err)
+	}
+	if len(payload) > wire.MaxPayload {
+		return nil, fmt.Errorf("standard input has over %d bytes, which is too much for a payload", wire.MaxPayload)
+	}
+	if line, ended := bytes.CutSuffix(payload, []byte("\n")); ended {
+		payload = bytes.TrimSuffix(line, []byte("\r"))
+	}
+	return payload, nil
+}
+
+func (r *controlRoom) send(cmd *cobra.Command, command client.Command) error {
+	commander, err := r.connect()
+	if err != nil {
+		return err
+	}
+	defer commander.Close()
+	format := "%s\n"
+	if r.json {
+		format = `{"id":%q}` + "\n"
+	}
+	if _, err := fmt.Fprintf(cmd.OutOrStdout(), format, command.ID); err != nil {
+		return fmt.Errorf("nothing was sent, since the id could not be printed: %w", err)
+	}
+	ctx, cancel := r.within(cmd.Context(), len(command.Recipients))
+	defer cancel()
+	status, err := commander.Send(ctx, command)
+	switch {
+	case errors.Is(err, client.ErrInvalid):
+		return fmt.Errorf("nothing was sent: %w", err)
+	case errors.Is(err, client.ErrRefused):
+		return fmt.Errorf(`%w; "harrowgate command status %s" shows whether any of it was sent`, err, command.ID)
+	case err != nil:
+		return fmt.Errorf("some gateways may have the command, so run this again with --id %s, or cancel it: %w", command.ID, err)
+	case status.State == "cancelled":
+		return fmt.Errorf("command %s had been stored for all its recipients, and has been cancelled", command.ID)
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "The command is stored for %d gateways, and is %s.\n", status.Recipients, status.State)
+	return nil
+}
+
+func newCommandStatusCommand() *cobra.Command {
+	var r controlRoom
+	cmd := &cobra.Command{
+		Use:   "status ID",
+		Short: "Count or list a command's recipients by what has become of it",
+		Long: `Count or list a command's recipients by what has become of it.
+
+  pending       It has yet to confirm the command, and can still get it.
+  delivered     It was given the payload, and its named position has passed it.
+  expired       It was never given the payload, and never will be.
+  cancelled     The same.
+  may_have_had  It may have been given the payload, and did not confirm that in time.`,
+		Example: "  harrowgate command status 7k2mq4xw5hc3tzra --follow --dir grid\n  harrowgate command status 7k2mq4xw5hc3tzra --list pending,may_have_had --dir grid",
+		Args:    arguments(1, 1, "a command's id"),
+	}
+	r.addFlags(cmd)
+	fates := cmd.Flags().StringSlice("list", nil, "also name the gateways that have these `fates`, or all")
+	follow := cmd.Flags().Bool("follow", false, "show progress on standard error, and print the result once none is pending")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if _, err := commanding.ParseFates(*fates); err != nil {
+			return fmt.Errorf("--list: %w", err)
+		}
+		commander, err := r.connect()
+		if err != nil {
+			return err
+		}
+		defer commander.Close()
+		var report commandReport
+		if report.CommandStatus, err = r.watch(cmd, commander, args[0], *follow); err == nil && len(*fates) > 0 {
+			ctx, cancel := r.within(cmd.Context(), report.Recipients)
+			defer cancel()
+			report.Gateways, err = commander.Recipients(ctx, args[0], *fates...)
+		}
+		if err != nil {
+			return err
+		}
+		return r.print(cmd.OutOrStdout(), report)
+	}
+	return cmd
+}
+
+// watch returns a command's status. To follow, it first shows a bar until no recipient is pending.
+func (r *controlRoom) watch(cmd *cobra.Command, commander *client.Commander, id string, follow bool) (client.CommandStatus, error) {
+	format, shown := "%s\n", ""
+	if follow && isTerminal(cmd.ErrOrStderr()) {
+		format = "\r%s\x1b[K"
+		defer fmt.Fprintln(cmd.ErrOrStderr())
+	}
+	for {
+		ctx, cancel := r.within(cmd.Context(), 0)
+		s, err := commander.Status(ctx, id)
+		cancel()
+		if err != nil || !follow {
+			return s, err
+		}
+		bar := fmt.Sprintf("[%-*s] %d of %d delivered, %d pending", progressCells,
+			strings.Repeat("#", progressCells*(s.Recipients-s.Pending)/s.Recipients), s.Delivered, s.Recipients, s.Pending)
+		if bar != shown {
+			fmt.Fprintf(cmd.ErrOrStderr(), format, bar)
+		}
+		if shown = bar; s.Pending == 0 {
+			return s, nil
+		}
+		select {
+		case <-cmd.Context().Done():
+			return s, errInterrupted
+		case <-time.After(followEvery):
+		}
+	}
+}
+
+func newCommandCancelCommand() *cobra.Command {
+	var r controlRoom
+	cmd := &cobra.Command{
+		Use:   "cancel ID",
+		Short: "Call a command off, and name the gateways that had it or may have",
+		Long: `Call a command off, and name the gateways that had it or may have.
+
+Once this has succeeded no other gateway gets the command, and its id sends nothing more.
+It is safe to repeat.`,
+		Example: "  harrowgate command cancel 7k2mq4xw5hc3tzra --dir grid",
+		Args:    arguments(1, 1, "a command's id"),
+	}
+	r.addFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		commander, err := r.connect()
+		if err = cmp.Or(err, wire.CheckCommandID([]byte(args[0]))); err != nil {
+			return err
+		}
+		defer commander.Close()
+		ctx, cancel := r.within(cmd.Context(), 0)
+		defer cancel()
+		status, reached, err := commander.Cancel(ctx, args[0])
+		switch {
+		case errors.Is(err, client.ErrNoCommand):
+			return err
+		case err != nil && status.ID != "":
+			return fmt.Errorf("the command is %s, but the gateways that had it are not listed: %w", status.State, err)
+		case err != nil:
+			return fmt.Errorf("the command may NOT be cancelled: %w", err)
+		}
+		return r.print(cmd.OutOrStdout(), commandReport{status, reached})
+	}
+	return cmd
+}

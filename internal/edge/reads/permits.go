@@ -1,0 +1,115 @@
+package reads
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A gateway is given a fleet command's payload only once the log has permitted that. So a cancellation
+// needs no word from any edge: a gateway that it does not name can get no permit afterwards.
+//
+// An answer with such a record waits for its permits in place of a barrier, and its expiries are judged by the clock that
+// comes with them. All readers share the requests, of which one is under way at a time.
+type permits struct {
+	waiting []*applicant // oldest first
+	wanted  []application
+	asked   []application // empty unless a request is under way
+	askedAt time.Duration
+}
+
+// An applicant is an answer that waits for permits.
+type applicant struct {
+	answer  *Answer
+	reader  *reader
+	needs   int
+	permits []wire.Permit // so far, in the order of its fleet commands
+}
+
+// An application is one record of an applicant.
+type application struct {
+	*applicant
+	commit wire.Commit
+}
+
+// applyForPermits reports whether a gateway's answer has fleet commands, and has it wait if so.
+func (c *Core) applyForPermits(r *reader, a *Answer) bool {
+	p := &c.permits
+	var own *applicant
+	eachRecord(a, func(record *wire.Record) {
+		if !record.IsFleetCommand() {
+			return
+		}
+		if own == nil {
+			own = &applicant{answer: a, reader: r}
+			p.waiting, a.unjudged = append(p.waiting, own), true
+		}
+		own.needs++
+		p.wanted = append(p.wanted, application{own, record.Commit})
+	})
+	return own != nil
+}
+
+func (c *Core) askPermits() {
+	p := &c.permits
+	if len(p.asked) > 0 || len(p.wanted) == 0 {
+		return
+	}
+	var list wire.HandOver
+	for ; len(p.wanted) > 0 && list.Len() < wire.MaxHandOvers; p.wanted[0], p.wanted = (application{}), p.wanted[1:] {
+		if next := p.wanted[0]; next.answer.unjudged {
+			p.asked, list = append(p.asked, next), list.Add(next.commit, next.reader.Reader)
+		}
+	}
+	if len(p.asked) > 0 {
+		p.askedAt = c.now
+		c.host.HandOver(list)
+	}
+}
+
+// Permitted gives the answer to the HandOver that the host was last asked for.
+func (c *Core) Permitted(now time.Duration, m *wire.FleetAnswer) {
+	defer c.begin(now)()
+	c.giveUpOnPermits()
+	p := &c.permits
+	latest := (&expiry{sentAt: p.askedAt, clock: m.Clock}).latest(now)
+	for i, asked := range p.asked {
+		switch a := asked.answer; {
+		case !a.unjudged:
+		case m.Result != wire.OK || len(m.Data) != len(p.asked):
+			c.giveUpJudging(asked.reader, a)
+			a.release()
+		default:
+			if asked.permits = append(asked.permits, wire.Permit(m.Data[i])); len(asked.permits) == asked.needs {
+				c.judge(asked.reader, a, latest, asked.permits...)
+				a.release()
+			}
+		}
+	}
+	clear(p.asked)
+	p.asked = p.asked[:0]
+}
+
+// giveUpOnPermits refuses the answers that have waited too long.
+func (c *Core) giveUpOnPermits() {
+	p := &c.permits
+	for ; len(p.waiting) > 0; p.waiting[0], p.waiting = nil, p.waiting[1:] {
+		oldest := p.waiting[0]
+		if a := oldest.answer; a.unjudged {
+			if !c.replicas.CutOff && c.now-a.since < longestJudging {
+				break
+			}
+			c.giveUpJudging(oldest.reader, a)
+			a.release()
+		}
+	}
+	for len(p.wanted) > 0 && !p.wanted[0].answer.unjudged {
+		p.wanted[0], p.wanted = application{}, p.wanted[1:]
+	}
+}
+
+// release gives an answer that has waited to its door.
+func (a *Answer) release() {
+	a.unjudged = false
+	a.client.sink.Deliver(a)
+}

@@ -1,0 +1,55 @@
+package reads
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// awaitPermits writes three fleet commands, of which the second expires in a second, and has a gateway ask for them.
+func awaitPermits(t *testing.T, request Request) (*world, *listener) {
+	w := newWorld(t)
+	request.After, request.Gateway = w.head(), true
+	for i, id := range []string{"a", "b", "c"} {
+		w.command(id, time.Duration(i%2)*time.Second)
+		w.log[len(w.log)-1].Headers = wire.Headers(nil).Add([]byte(wire.CommandHeader), []byte(id))
+		w.log[len(w.log)-1].Session = wire.SessionID(w.head())
+	}
+	l := w.listen(request)
+	if w.pass(5 * tick); len(l.answers) > 0 || w.handOver.Len() != 3 {
+		t.Fatalf("without permits the gateway got %q, and the edge asks for %d", l, w.handOver.Len())
+	}
+	return w, l
+}
+
+func permitting(clock uint64, first wire.Permit) *wire.FleetAnswer {
+	return &wire.FleetAnswer{Result: wire.OK, Clock: clock, Data: []byte{byte(first), byte(wire.PermitGranted), byte(wire.PermitGranted)}}
+}
+
+func TestAGatewayGetsOnlyThePayloadsThatTheLogPermits(t *testing.T) {
+	for want, request := range map[string]Request{"a=(expired) b=b c=c": {}, "b=b c=c": {NoNotices: true}, "=b =c": {Plain: true}} {
+		w, l := awaitPermits(t, request)
+		if w.core.Permitted(w.now, permitting(w.clock(), wire.PermitWithdrawn)); l.String() != want {
+			t.Errorf("got %q, want %q", l, want)
+		}
+	}
+}
+
+func TestACommandExpiresWhileItsPermitIsOnItsWay(t *testing.T) {
+	w, l := awaitPermits(t, Request{})
+	answer := permitting(w.clock(), wire.PermitGranted)
+	w.pass(time.Second)
+	if w.core.Permitted(w.now, answer); l.String() != "a=a b=(expired) c=c" {
+		t.Errorf("got %q", l)
+	}
+}
+
+func TestAGatewayIsToldToRetryIfNoPermitComes(t *testing.T) {
+	w, l := awaitPermits(t, Request{})
+	w.pass(longestJudging)
+	w.core.Permitted(w.now, permitting(w.clock(), wire.PermitGranted))
+	if len(l.answers) != 1 || l.answers[0].Result != wire.RetryLater || l.String() != "" {
+		t.Errorf("got %d answers with %q", len(l.answers), l)
+	}
+}

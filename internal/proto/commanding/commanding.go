@@ -1,0 +1,173 @@
+// Package commanding sends, watches and cancels fleet commands by way of any function that
+// has a request answered. The Go client and an edge's HTTPS interface both use it.
+package commanding
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// An Asker has a request answered by the first group. It repeats one that is answered with RetryLater, or fails.
+type Asker func(context.Context, *wire.FleetRequest) (*wire.FleetAnswer, error)
+
+// A RefusalError is an answer other than OK.
+type RefusalError struct {
+	Result wire.Result
+	Reason string
+}
+
+func (r *RefusalError) Error() string { return r.Reason }
+
+func (ask Asker) call(ctx context.Context, m *wire.FleetRequest) (*wire.FleetAnswer, error) {
+	if err := wire.CheckCommandID(m.ID); err != nil {
+		return nil, err
+	}
+	a, err := ask(ctx, m)
+	if err == nil && a.Result != wire.OK {
+		err = &RefusalError{a.Result, fmt.Sprintf("command %s: %s", m.ID, a.Data)}
+	}
+	return a, err
+}
+
+// A Status counts a command's recipients by their fates.
+type Status struct {
+	ID         string `json:"id"`
+	Recipients int    `json:"recipients"` // the sum of the five fates
+	// Pending recipients have yet to confirm the command, and can still get it.
+	Pending int `json:"pending"`
+	// Delivered ones were given the payload, and their named positions have passed it.
+	Delivered int `json:"delivered"`
+	// Expired and Cancelled ones were never given the payload, and never will be.
+	Expired   int `json:"expired"`
+	Cancelled int `json:"cancelled"`
+	// MayHaveHad ones may have been given it, and the cluster has no proof of that.
+	MayHaveHad int `json:"may_have_had"`
+	// Unsent is how many of all these the sender has not stored. The cluster does not know their names.
+	Unsent int `json:"unsent"`
+	// State is "live" until it is "cancelled" or "expired".
+	State string `json:"state"`
+	// ExpiresInMillis is the life that a live command has left, or 0 if it has no expiry.
+	ExpiresInMillis uint64 `json:"expires_in_ms,omitempty"`
+}
+
+func statusOf(id string, a *wire.FleetAnswer) Status {
+	s := Status{
+		ID: id, Recipients: int(a.Total), Unsent: int(a.Total - a.Stored), State: "live",
+		Pending: int(a.Counts[wire.FatePending]), Delivered: int(a.Counts[wire.FateDelivered]), Expired: int(a.Counts[wire.FateExpired]),
+		Cancelled: int(a.Counts[wire.FateCancelled]), MayHaveHad: int(a.Counts[wire.FateMayHaveHad]),
+	}
+	switch {
+	case a.Cancelled:
+		s.State = "cancelled"
+	case a.Expired:
+		s.State = "expired"
+	case a.Expiry != 0:
+		s.ExpiresInMillis = a.Expiry - a.Clock
+	}
+	return s
+}
+
+// Send stores the parts that the cluster lacks, so many at a time. Expiry is given a reading of the cluster's
+// expiry clock, and returns the command's expiry or 0. A command that the cluster knows keeps the one that it has.
+func (ask Asker) Send(ctx context.Context, p *Plan, window int, expiry func(clock uint64) uint64) (Status, error) {
+	status := &wire.FleetRequest{Op: wire.FleetStatus, ID: p.ID}
+	a, err := ask.call(ctx, status)
+	switch {
+	case a != nil && a.Result == wire.NotFound:
+		a.Expiry = expiry(a.Clock)
+	case err != nil:
+		return Status{}, err
+	}
+	send := func(ctx context.Context, part wire.FleetPart, expiry uint64) (*wire.FleetAnswer, error) {
+		part.Expiry = expiry
+		return ask.call(ctx, &wire.FleetRequest{Op: wire.FleetSend, ID: p.ID, Part: part})
+	}
+	first, err := send(ctx, p.Parts[0], a.Expiry)
+	if err != nil {
+		return Status{}, err
+	}
+	if first.Stored == first.Total {
+		return statusOf(string(p.ID), first), nil
+	}
+	rest, sending := errgroup.WithContext(ctx)
+	rest.SetLimit(window)
+	for i := 1; i < len(p.Parts) && sending.Err() == nil; i++ {
+		rest.Go(func() error {
+			_, err := send(sending, p.Parts[i], first.Expiry)
+			return err
+		})
+	}
+	if err := rest.Wait(); err != nil {
+		return Status{}, err
+	}
+	if err := ctx.Err(); err != nil {
+		return Status{}, err
+	}
+	return ask.Status(ctx, string(p.ID))
+}
+
+// Status describes a command.
+func (ask Asker) Status(ctx context.Context, id string) (Status, error) {
+	return ask.operate(ctx, wire.FleetStatus, id)
+}
+
+// Cancel ends a command. From then on only the recipients that are in Reached can have had it.
+func (ask Asker) Cancel(ctx context.Context, id string) (Status, error) {
+	return ask.operate(ctx, wire.FleetCancel, id)
+}
+
+// Reached is the fates of the recipients that had a command, or may have. Once it has ended, no recipient enters or leaves them.
+const Reached wire.Fates = 1<<wire.FateDelivered | 1<<wire.FateMayHaveHad
+
+func (ask Asker) operate(ctx context.Context, op wire.FleetOp, id string) (Status, error) {
+	a, err := ask.call(ctx, &wire.FleetRequest{Op: op, ID: []byte(id)})
+	if err != nil {
+		return Status{}, err
+	}
+	return statusOf(id, a), nil
+}
+
+// List returns the names of the stored recipients that have some fates, under the name of each of those fates.
+// Each recipient is looked at once, but not all at the same moment.
+func (ask Asker) List(ctx context.Context, id string, fates wire.Fates) (map[string][]string, error) {
+	var names [wire.FateCount][]string
+	for page, more := uint32(0), true; more; more = page != 0 {
+		a, err := ask.call(ctx, &wire.FleetRequest{Op: wire.FleetStatus, ID: []byte(id), List: fates, Page: page})
+		if err != nil {
+			return nil, err
+		}
+		for name, fate := range a.Recipients() {
+			if fate >= wire.FateCount {
+				return nil, fmt.Errorf("%w: a recipient has %v", wire.ErrMalformed, fate)
+			}
+			names[fate] = append(names[fate], string(name))
+		}
+		page = a.NextPage
+	}
+	lists := map[string][]string{}
+	for fate := range wire.FateCount {
+		if fates.Has(fate) {
+			lists[fate.String()] = append([]string{}, names[fate]...)
+		}
+	}
+	return lists, nil
+}
+
+// ParseFates reads names of fates, of which "all" stands for every one.
+func ParseFates(names []string) (fates wire.Fates, _ error) {
+	for _, name := range names {
+		if name == "all" {
+			return 1<<wire.FateCount - 1, nil
+		}
+		fate, err := wire.ParseFate(name)
+		if err != nil {
+			return 0, err
+		}
+		fates |= wire.FatesOf(fate)
+	}
+	return fates, nil
+}
