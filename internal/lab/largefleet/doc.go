@@ -1,0 +1,8 @@
+// Package largefleet has the benchmarks of a replica that holds ten million gateways. Each gateway has a receipt,
+// a topic, a last tag, a hold on its commands and a position on them.
+//
+//	go test ./internal/lab/largefleet -run - -bench State -benchtime 1x -timeout 0      # the state machine alone
+//	go test ./internal/lab/largefleet -run - -bench Replicas -benchtime 1x -timeout 0   # three real replicas
+//
+// At full size the first needs about 16 GiB of memory, and the second 32 GiB and 50 GB of disk. -gateways makes them smaller.
+package largefleet
