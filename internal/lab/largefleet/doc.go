@@ -1,5 +1,5 @@
 // Package largefleet has the benchmarks of a replica that holds ten million gateways. Each gateway has a receipt,
-// a topic, a last tag, a hold on its commands and a position on them.
+// a voucher, a topic, a last tag, a hold on its commands and a position on them.
 //
 //	go test ./internal/lab/largefleet -run - -bench State -benchtime 1x -timeout 0      # the state machine alone
 //	go test ./internal/lab/largefleet -run - -bench Replicas -benchtime 1x -timeout 0   # three real replicas

@@ -93,10 +93,10 @@ func (m *meters) name(meter int) string { return string(m.appendName(nil, "", me
 
 func (m *meters) prefix(meter int) string { return string(m.appendName(nil, "commands/", meter, "/")) }
 
-func nonce(id, visit uint32) (n wire.Nonce) {
-	binary.LittleEndian.PutUint64(n[:], flat.Mix(uint64(id), 0))
-	binary.LittleEndian.PutUint64(n[8:], flat.Mix(uint64(id), uint64(visit)+1))
-	return n
+func nonce(id, visit uint32) wire.Nonce {
+	var writer [4]byte
+	binary.LittleEndian.PutUint32(writer[:], uint32(flat.Mix(uint64(id), 0)))
+	return wire.VoucherNonce(writer, wire.MaxVoucherDays, flat.Mix(uint64(id), uint64(visit)+1))
 }
 
 // appendReading appends a meter's registration with one tagged write. heard is a commit number since its last.

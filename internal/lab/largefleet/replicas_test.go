@@ -43,7 +43,7 @@ func (g *group) primary() admin.Status {
 
 func (g *group) await(replica int, is func(admin.Status) bool) {
 	for ; ; time.Sleep(5 * time.Millisecond) {
-		if status, err := g.operator.Status(g.b.Context(), replica); err == nil && is(status) {
+		if status, err := g.operator.ReplicaStatus(g.b.Context(), replica); err == nil && is(status) {
 			return
 		}
 	}

@@ -57,7 +57,7 @@ func (o *oracle) checkGrowth(before, after *broker.Stats) {
 		was, is := before.Tables[t], after.Tables[t]
 		switch {
 		case is.Limit == was.Limit || t == capacity.Topics && is.Limit == operatorsTopics:
-		case was.Fixed && is.Fixed:
+		case was.Fixed && is.Fixed, t == capacity.Receipts && o.w.plan.Growth.Automatic&broker.FieldReceipts == 0:
 			o.w.failf("the limit of the %v was set by an operator, and went from %d to %d", t, was.Limit, is.Limit)
 		case is.Limit < was.Limit && (t == capacity.Receipts || is.Limit < was.Used):
 			o.w.failf("the limit of the %v fell by itself, from %d to %d", t, was.Limit, is.Limit)

@@ -4,5 +4,5 @@ package main
 var growthBugs = []bug{
 	{"growth: the primary goes by its own memory", "internal/replica/growth.go", "(memory == 0 || theirs < memory)", "memory == 0"},
 	{"growth: a primary raises the limits only once", "internal/replica/growth.go", "{ t.growing = false }", "{}"},
-	{"growth: a plan overrules the operator", "internal/replica/broker/growth.go", "\t\tif g.Fixed {\n", "\t\tif false {\n"},
+	{"growth: a limit that an operator gave grows", "internal/replica/broker/growth.go", " && !isDefault", " && false"},
 }
