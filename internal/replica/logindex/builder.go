@@ -197,7 +197,8 @@ func (b *Builder) note(e *vsr.Entry) {
 	var previous []byte
 	b.decoder.Decode(nil, e, func(topic []byte) bool {
 		if previous == nil || !bytes.Equal(topic, previous) {
-			previous, b.text = topic, append(b.text, topic...)
+			b.text = append(b.text, topic...)
+			previous = b.text[len(b.text)-len(topic):]
 			b.writes = append(b.writes, write{start: uint32(len(b.text) - len(topic)), end: uint32(len(b.text)), op: e.Op})
 		}
 		return false

@@ -52,7 +52,7 @@ type Decoder interface {
 	Time(e *vsr.Entry) (int64, bool)
 	// Decode appends the entry's writes whose topics are wanted, and passes on
 	// the verdicts that it carries for earlier entries. The writes lack what
-	// Judge adds. Their bytes stay valid.
+	// Judge adds. Their bytes stay valid, but want must not keep a topic.
 	Decode(writes []wire.Record, e *vsr.Entry, want func(topic []byte) bool, carried func(op vsr.Op, verdicts []byte)) []wire.Record
 	// Parcel returns the records of the parcel whose command has commit number at.
 	// Their bytes stay valid.
