@@ -311,6 +311,9 @@ func (f *follower) take(b *consumer.Batch) {
 		if view := w.oracle.reference.Views().At(r.Commit); view.Earlier == (b.RecordsView() != 0) || !view.Earlier && b.RecordsView() != view.ID {
 			w.failf("record %d came with view %x, and is of %+v", r.Commit, b.RecordsView(), view)
 		}
+		if w.controlRoom.has(r.Commit) {
+			continue
+		}
 		if wr := w.oracle.writes[binary.LittleEndian.Uint32(r.Payload)]; r.Tag != wr.loggedTag {
 			w.failf("record %d has tag %d, and its write had %d", r.Commit, r.Tag, wr.loggedTag)
 		}

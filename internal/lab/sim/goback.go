@@ -166,7 +166,9 @@ func (g *goingBack) checkIdentities(r reading) {
 			continue // the parent never committed its entry
 		}
 		same, view := g.parent.between(nil, commit-1, commit), g.parent.reference.Views().Place(commit).View
-		if len(same) != 1 || !bytes.Equal(same[0].Payload, r.records[commit].Payload) {
+		if record := r.records[commit]; g.w.controlRoom.has(commit) {
+			g.w.controlRoom.recipientOf(&record)
+		} else if len(same) != 1 || !bytes.Equal(same[0].Payload, r.records[commit].Payload) {
 			g.w.failf("O13: a successor has a record at commit %d, and its parent had none or another", commit)
 		}
 		if got := r.views[commit]; got != 0 && view != 0 && got != view {
@@ -195,7 +197,7 @@ func (g *goingBack) checkDecision(heard, kept reading, cancel bool) {
 			w.failf("O13: a gateway got command %d, which was cancelled", commit)
 		case (cancel || uncertain) && !heard.released:
 			w.failf("O13: a gateway passed command %d, which was withheld, and was not told", commit)
-		case !cancel && !uncertain && !got && kept.records[commit].Expiry == 0:
+		case !cancel && !uncertain && !got && kept.records[commit].Expiry == 0 && !w.controlRoom.has(commit):
 			w.failf("O13: a gateway did not get command %d, which was to be delivered", commit)
 		}
 	}

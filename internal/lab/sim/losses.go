@@ -100,13 +100,14 @@ func (f *follower) heard(frame wire.Frame) {
 	switch {
 	case m.Result == wire.Truncated && m.Sure:
 		f.w.count("consumer: surely missed records", 1)
-		if !slices.ContainsFunc(ahead, func(wr *write) bool { return o.losses[wr].last > a.from }) {
+		if !slices.ContainsFunc(ahead, func(wr *write) bool { return o.losses[wr].last > a.from }) && !f.w.controlRoom.released(f.config.Prefix, m.Through) {
 			f.w.failf("%s was told that it has missed records after %d, and none has gone since op %d", f.identity.Name, m.Through, a.from)
 		}
 	case m.Result == wire.Truncated && m.View != 0:
 		f.w.count("consumer: may have missed records", 1)
 	case m.Released && m.Sure:
-		if !slices.ContainsFunc(o.between([]byte(f.config.Prefix), 0, ^wire.Commit(0)), func(wr *write) bool { return o.losses[wr].op != 0 }) {
+		if !slices.ContainsFunc(o.between([]byte(f.config.Prefix), 0, ^wire.Commit(0)), func(wr *write) bool { return o.losses[wr].op != 0 }) &&
+			!f.w.controlRoom.released(f.config.Prefix, 0) {
 			f.w.failf("%s was told that records of its prefix are gone, and none is", f.identity.Name)
 		}
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/gateway/consumer"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // This file is a control room that sends, watches and cancels fleet commands, and the valves that listen for them.
@@ -64,6 +66,11 @@ func (w *World) addControlRoom(seed uint64) *controlRoom {
 			Name: name, Role: edge.Gateway, Follow: []string{"commands/" + name + "/"}, Speaks: pick(c.dice, wire.Format4, wire.Format5, wire.Format5),
 		}})
 	}
+	var holds []broker.Follower
+	for _, v := range c.valves {
+		holds = append(holds, broker.Follower{Name: v.identity.Name, Issued: 1, Prefixes: v.identity.Follow})
+	}
+	w.commit(broker.AppendFollow(nil, math.MaxUint64, broker.RegisterMark{}, holds))
 	c.valves[0].identity.Follow = []string{"commands/"} // and so meets the others' commands
 	w.controlRoom = c
 	w.self.every(100*ms, c.repeat)

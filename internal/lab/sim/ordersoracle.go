@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway/consumer"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -52,8 +54,40 @@ func (c *controlRoom) learn(e vsr.Entry, end int, cmd *wire.Command, frame wire.
 	for i, r := range o.recipients[m.Part.First:][:m.Part.Count] {
 		r.commit = next - wire.Commit(m.Part.Count) + wire.Commit(i)
 		c.copies[r.commit] = r
+		c.w.logf("%s for %s is record %d, with the expiry %d at clock %d", o.id, r.valve.identity.Name, r.commit, o.expiry, a.Clock)
 	}
 }
+
+// has reports whether a commit number is that of a fleet command's record.
+func (c *controlRoom) has(commit wire.Commit) bool { return c != nil && c.copies[commit] != nil }
+
+// count returns how many of those a topic has, through a commit number.
+func (c *controlRoom) count(topic string, through wire.Commit) (n uint64) {
+	for commit, r := range c.all() {
+		n += uint64(wire.Flag(commit <= through && r.topic() == topic, 1))
+	}
+	return n
+}
+
+// released reports whether one of them has gone that lies under a prefix, and after a commit number.
+func (c *controlRoom) released(prefix string, after wire.Commit) bool {
+	for commit, r := range c.all() {
+		remains := func(left broker.Remaining) bool { return left.Topic == r.topic() && left.First <= commit }
+		if commit > after && strings.HasPrefix(r.topic(), prefix) && !slices.ContainsFunc(c.w.oracle.reference.RemainingThrough(commit), remains) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *controlRoom) all() map[wire.Commit]*recipient {
+	if c == nil {
+		return nil
+	}
+	return c.copies
+}
+
+func (r *recipient) topic() string { return "commands/" + r.valve.identity.Name + "/shed" }
 
 // withoutOrders checks the fleet commands among some records, and returns the other records.
 func (c *controlRoom) withoutOrders(data []byte) (others []byte) {
@@ -78,7 +112,7 @@ func (c *controlRoom) withoutOrders(data []byte) (others []byte) {
 
 func (c *controlRoom) recipientOf(record *wire.Record) *recipient {
 	r := c.copies[record.Commit]
-	if r == nil || string(record.Topic) != "commands/"+r.valve.identity.Name+"/shed" || (string(record.Payload) == r.order.id) == record.Withheld() ||
+	if r == nil || string(record.Topic) != r.topic() || (string(record.Payload) == r.order.id) == record.Withheld() ||
 		record.HasExtras() && (record.Expiry != r.order.expiry || !bytes.HasSuffix(record.Headers, []byte(r.order.id))) {
 		c.w.failf("a reader got %+v, and the log has %+v there", record, r)
 	}
@@ -93,6 +127,7 @@ func (v *valve) arrived(frame wire.Frame) {
 	}
 	for data, record := m.Data, new(wire.Record); len(data) > 0; {
 		data, _ = record.NextStamped(data)
+		v.room.w.logf("%s receives record %d: %q, %+v", v.identity.Name, record.Commit, record.Payload, record.Judgement)
 		switch r := v.room.recipientOf(record); {
 		case len(record.Payload) == 0:
 			v.room.w.count(fmt.Sprint("orders: a notice, cancelled: ", record.Cancelled), 1)

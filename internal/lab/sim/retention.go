@@ -99,7 +99,9 @@ func (o *oracle) truncated(prefix []byte, after, floor wire.Commit) {
 			return
 		}
 	}
-	o.w.failf("a read of %q after %d was truncated at %d, and had missed nothing", prefix, after, floor)
+	if !o.w.controlRoom.released(string(prefix), after) {
+		o.w.failf("a read of %q after %d was truncated at %d, and had missed nothing", prefix, after, floor)
+	}
 }
 
 // read checks that a replica returned exactly the records that took effect. A

@@ -133,7 +133,7 @@ func (s *successor) checkRecords(disk *store.Store, survived vsr.Header, through
 	}
 	s.checkReadable(disk, through)
 	for t := range s.state.Topics("") {
-		var want uint64
+		want := s.w.controlRoom.count(t.Name, survived.Last)
 		for _, wr := range o.records {
 			if wr.commit <= survived.Last && bytes.Equal(wr.Topic, []byte(t.Name)) {
 				want = wr.offset + 1

@@ -65,7 +65,9 @@ func (s *successor) checkLosses(log logread.Log, through wire.Commit, lost []sal
 		for data := bytes.Clone(q.Answer.Data); len(data) > 0; {
 			var r wire.Record
 			data, _ = r.NextStamped(data)
-			has[r.Commit] = r
+			if !w.controlRoom.has(r.Commit) {
+				has[r.Commit] = r
+			}
 		}
 	}
 	for _, wr := range w.oracle.between(nil, 0, through) {
