@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/issuing"
@@ -31,6 +32,8 @@ The cluster holds the records of a --follow prefix until that gateway has read
 them under a named position, is revoked, or is issued again without the prefix.
 So a gateway that follows a prefix is issued only while the cluster is running.
 Any other credential needs no cluster.
+
+If --list is interrupted, run the same command again, and it goes on.
 
 For a device whose key never leaves it, give its certificate signing request with
 --csr. Only its key is used, and the file that is written has no private key.`,
@@ -89,6 +92,12 @@ func issueOne(ctx context.Context, out *output, is *issuing.Issuer, name string)
 }
 
 func issueAll(ctx context.Context, out *output, is *issuing.Issuer, list namelist.List) error {
+	report := rate.Sometimes{Interval: 5 * time.Second}
+	is.Progress = func(done, of int) {
+		report.Do(func() {
+			fmt.Fprintf(out.cmd.ErrOrStderr(), "harrowgate: issued %d of %d (%d%%)\n", done, of, 100*done/of)
+		})
+	}
 	rotated, err := is.All(ctx, list)
 	if err != nil {
 		return err

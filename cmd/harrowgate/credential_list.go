@@ -28,18 +28,27 @@ which are revoked. A certificate whose revocation is "pending" may still work.`,
 	}
 	var within config.Duration
 	cmd.Flags().Var(&within, "expiring", "only certificates that are not revoked, and end within this time or have ended")
+	var page config.Page
+	cmd.Flags().IntVar(&page.Limit, "limit", 0, "look at only this `many` names (default: all)")
+	cmd.Flags().StringVar(&page.After, "after", "", "begin after this `name`")
 	return onFolder(cmd, func(ctx context.Context, op *operator, args []string) error {
-		list, complete, err := issuing.List(ctx, op.cluster, strings.Join(args, ""), cmd.Flags().Changed("expiring"), within.Duration)
+		if page.Prefix = strings.Join(args, ""); page.Limit < 0 {
+			return fmt.Errorf("--limit is %d, which is below 0", page.Limit)
+		}
+		list, err := issuing.List(ctx, op.cluster, page, cmd.Flags().Changed("expiring"), within.Duration)
 		if err != nil {
 			return err
 		}
-		return op.print(map[string]any{"certificates": orEmpty(list), "complete": complete}, func(w io.Writer) {
+		return op.print(list, func(w io.Writer) {
 			tableRow(w, "NAME", "ROLE", "ISSUED", "EXPIRES", "STATE", "TOPICS", "FOLLOWS")
-			for _, c := range list {
+			for _, c := range list.Certificates {
 				tableRow(w, quote(c.Name), c.Role, c.Issued.Format(time.DateOnly), c.Expires.Format(time.RFC3339), c.State,
 					listPrefixes(c.Topics, "all"), listPrefixes(c.Follow, "-"))
 			}
-			if !complete {
+			if list.Next != "" {
+				fmt.Fprintf(w, "There may be more: add --after %s\n", quote(list.Next))
+			}
+			if !list.Complete {
 				fmt.Fprintln(w, "This folder's record is younger than its authority, so earlier certificates are missing.")
 			}
 		})

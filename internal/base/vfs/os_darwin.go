@@ -26,3 +26,6 @@ func allocate(fd uintptr, have, size int64) error {
 }
 
 func adviseHugePages([]byte) {}
+
+// SyncFileSystem writes out every file system, and flushes the cache of a folder's drive.
+func SyncFileSystem(dir string) error { return errors.Join(unix.Sync(), OS(dir).SyncDir()) }

@@ -35,3 +35,12 @@ func allocate(fd uintptr, _, size int64) error {
 
 // adviseHugePages is only a hint, so a refusal does not matter.
 func adviseHugePages(b []byte) { _ = unix.Madvise(b, unix.MADV_HUGEPAGE) }
+
+// SyncFileSystem makes all of a folder's file system durable.
+func SyncFileSystem(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(f.Fd()))), f.Close())
+}

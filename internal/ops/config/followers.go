@@ -2,8 +2,6 @@ package config
 
 import (
 	"bytes"
-	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -51,37 +49,45 @@ func parseHoldNote(line []byte) (name string, since uint64, ok bool) {
 	return string(rest), since, err == nil
 }
 
+// unfinishedHolds has the time of each noted hold that no gateway's certificate has followed, by name.
+type unfinishedHolds map[string]uint64
+
+// gatewayField is in the line of every gateway's grant.
+var gatewayField = []byte(`"role":"gateway"`)
+
+func (h unfinishedHolds) take(line []byte) {
+	if name, since, ok := parseHoldNote(line); ok {
+		h[name] = since
+	} else if name, text, _ := bytes.Cut(line, []byte("\t")); h[string(name)] != 0 && bytes.Contains(text, gatewayField) {
+		delete(h, string(name))
+	}
+}
+
 // UnfinishedHolds returns the time of each noted hold that no gateway's certificate has followed, by name.
 func (c Cluster) UnfinishedHolds() (map[string]uint64, error) {
-	holds := map[string]uint64{}
-	err := c.eachRegisterLine(func(line []byte) error {
-		if name, since, ok := parseHoldNote(line); ok {
-			holds[name] = since
-		} else if name, text, _ := bytes.Cut(line, []byte("\t")); holds[string(name)] != 0 {
-			g, err := parseGrant(name, text)
-			if g.Role == pki.RoleGateway {
-				delete(holds, g.Name)
-			}
-			return err
-		}
-		return nil
+	var holds unfinishedHolds
+	err := c.readRegister(func(r *registerReader) error {
+		holds = r.index.holds()
+		return r.eachUnindexed(func(line []byte) error {
+			holds.take(line)
+			return nil
+		})
 	})
 	return holds, err
 }
 
 // HasFollowers reports whether the register has a gateway with a prefix to follow, or the note of a hold.
-func (c Cluster) HasFollowers() (bool, error) {
-	found := errors.New("found")
-	err := c.eachRegisterLine(func(line []byte) error {
-		if bytes.Contains(line, followField) || bytes.HasPrefix(line, []byte(holdNote)) {
-			return found
-		}
-		return nil
+func (c Cluster) HasFollowers() (found bool, err error) {
+	err = c.readRegister(func(r *registerReader) error {
+		found = r.index.Followed > 0 || len(r.index.holds()) > 0
+		return r.eachUnindexed(func(line []byte) error {
+			if found = found || bytes.Contains(line, followField) || bytes.HasPrefix(line, []byte(holdNote)); found {
+				return io.EOF
+			}
+			return nil
+		})
 	})
-	if errors.Is(err, found) {
-		return true, nil
-	}
-	return false, err
+	return found, err
 }
 
 // Followers goes through the grants that give a gateway prefixes to follow, or take
@@ -91,29 +97,35 @@ func (c Cluster) HasFollowers() (bool, error) {
 // It goes on past damaged lines, and then returns a *DamagedFollowersError. No mark
 // passes such a line, so it is met again until it is mended.
 func (c Cluster) Followers(told RegisterMark, tell func(from uint64, to RegisterMark, grants []Grant) error) error {
-	from, complete, err := c.resumeAt(told)
-	if err != nil || complete {
-		return err
+	return c.readRegister(func(r *registerReader) error { return r.followers(told, tell) })
+}
+
+func (r *registerReader) followers(told RegisterMark, tell func(from uint64, to RegisterMark, grants []Grant) error) error {
+	// The lines before start are neither told nor hashed, unless a later one is told.
+	start, mark := r.index.Size, told
+	if told != r.index.Mark || int64(told.Size) < r.index.Followed {
+		if hashOf(r, 0, int64(told.Size)).Sum64() != told.Hash {
+			mark = RegisterMark{}
+		}
+		if int64(mark.Size) < r.index.Followed {
+			start = int64(mark.Size)
+		}
 	}
-	var at, mark RegisterMark
-	if from > 0 {
-		mark = told
-	}
+	from, at := mark.Size, uint64(start)
 	var damaged DamagedFollowersError
 	var grants []Grant
-	hash, following, pending, number := xxh3.New(), map[string]bool{}, 0, 0
+	hash, hashed, following, pending := xxh3.New(), int64(0), map[string]bool{}, 0
 	flush := func() error {
 		if damaged.first == nil {
-			mark = RegisterMark{Size: at.Size, Hash: hash.Sum64()}
+			hashMore(hash, r, hashed, int64(at))
+			mark, hashed = RegisterMark{Size: at, Hash: hash.Sum64()}, int64(at)
 		}
 		err := tell(from, mark, grants)
 		from, grants, pending = mark.Size, nil, 0
 		return err
 	}
-	err = c.eachRegisterLine(func(line []byte) error {
-		number++
-		_, _ = hash.Write(line)
-		at.Size += uint64(len(line))
+	err := r.each(start, func(line []byte) error {
+		at += uint64(len(line))
 		if name, _, ok := parseHoldNote(line); ok {
 			following[name] = true
 			return nil
@@ -122,13 +134,15 @@ func (c Cluster) Followers(told RegisterMark, tell func(from uint64, to Register
 		if bytes.Contains(text, followField) {
 			following[string(name)] = true
 		}
-		if at.Size <= from || !following[string(name)] {
+		if at <= from || !following[string(name)] && !r.index.hasFollowed(name, start) {
 			return nil
 		}
 		g, err := parseGrant(name, text)
 		if err != nil {
 			damaged.Names = append(damaged.Names, g.Name)
-			damaged.first = cmp.Or(damaged.first, fmt.Errorf("%s: line %d %w", c.authorityFile(registerFile), number, err))
+			if damaged.first == nil {
+				damaged.first = r.explain(int64(at)-int64(len(line)), err)
+			}
 		}
 		if err != nil || g.Role != pki.RoleGateway {
 			return nil
@@ -157,24 +171,3 @@ type DamagedFollowersError struct {
 func (e *DamagedFollowersError) Error() string { return e.first.Error() }
 
 func (e *DamagedFollowersError) Unwrap() error { return e.first }
-
-// resumeAt returns how much of the register a mark stands for, and whether that is all of it.
-func (c Cluster) resumeAt(told RegisterMark) (size uint64, complete bool, err error) {
-	hash, complete := xxh3.New(), true
-	err = c.eachRegisterLine(func(line []byte) error {
-		if size >= told.Size {
-			complete = false
-			return io.EOF
-		}
-		size += uint64(len(line))
-		_, _ = hash.Write(line)
-		return nil
-	})
-	if err != nil && !errors.Is(err, io.EOF) {
-		return 0, false, err
-	}
-	if size != told.Size || hash.Sum64() != told.Hash {
-		return 0, false, nil
-	}
-	return size, complete, nil
-}

@@ -3,6 +3,7 @@ package config
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -59,38 +61,117 @@ type Register struct {
 
 // Register reads the grants of these names.
 func (c Cluster) Register(names []string) (Register, error) {
-	r := Register{Grants: make(map[string][]Grant, len(names))}
-	for _, name := range names {
-		r.Grants[name] = nil
-	}
-	first := true
-	err := c.eachRegisterLine(func(line []byte) error {
-		r.Complete, first = r.Complete || first && string(line) == registerStart, false
+	found := Register{Grants: make(map[string][]Grant, len(names))}
+	add := func(line []byte) error {
 		name, text, _ := bytes.Cut(line, []byte("\t"))
-		grants, wanted := r.Grants[string(name)]
+		grants, wanted := found.Grants[string(name)]
 		if !wanted {
 			return nil
 		}
 		g, err := parseGrant(name, text)
-		r.Grants[g.Name] = append(grants, g)
+		found.Grants[g.Name] = append(grants, g)
 		return err
+	}
+	err := c.readRegister(func(r *registerReader) error {
+		found.Complete = r.complete()
+		for _, name := range names {
+			found.Grants[name] = nil
+			if err := r.eachIndexed(name+"\t", "", add); err != nil {
+				return err
+			}
+		}
+		return r.eachUnindexed(add)
 	})
-	return r, err
+	return found, err
 }
 
-// Grants reads those of the names that begin with a prefix, and whether the register is complete.
-func (c Cluster) Grants(prefix string) (grants []Grant, complete bool, err error) {
-	err = c.eachRegisterLine(func(line []byte) error {
-		name, text, isGrant := bytes.Cut(line, []byte("\t"))
-		if !isGrant || !bytes.HasPrefix(name, []byte(prefix)) {
-			complete = complete || string(line) == registerStart
-			return nil
+// A Page chooses names in the register. The zero Page has them all.
+type Page struct {
+	Prefix string
+	After  string // only later names
+	Limit  int    // of names, unless it is 0
+}
+
+type grantList []Grant
+
+func (l *grantList) add(line []byte) error {
+	name, text, isGrant := bytes.Cut(line, []byte("\t"))
+	if !isGrant {
+		return nil
+	}
+	g, err := parseGrant(name, text)
+	*l = append(*l, g)
+	return err
+}
+
+// Grants reads those of a page, by name and then in the register's order, and whether the register is complete.
+func (c Cluster) Grants(page Page) (_ []Grant, complete bool, err error) {
+	var grants grantList
+	// isBeyond takes the grants in order, and reports whether one is of a name beyond the limit.
+	names := 0
+	isBeyond := func(i int) bool {
+		if i == 0 || grants[i].Name != grants[i-1].Name {
+			names++
 		}
-		g, err := parseGrant(name, text)
-		grants = append(grants, g)
-		return err
+		return page.Limit > 0 && names > page.Limit
+	}
+	err = c.readRegister(func(r *registerReader) error {
+		complete = r.complete()
+		err := r.eachIndexed(page.Prefix, page.After+"\n", func(line []byte) error {
+			if err := grants.add(line); err != nil || !isBeyond(len(grants)-1) {
+				return err
+			}
+			return io.EOF
+		})
+		return errors.Join(err, r.eachUnindexed(func(line []byte) error {
+			if name, _, _ := bytes.Cut(line, []byte("\t")); !bytes.HasPrefix(name, []byte(page.Prefix)) || string(name) <= page.After {
+				return nil
+			}
+			return grants.add(line)
+		}))
+	})
+	slices.SortStableFunc(grants, func(a, b Grant) int { return strings.Compare(a.Name, b.Name) })
+	names = 0
+	for i := range grants {
+		if isBeyond(i) {
+			return grants[:i], complete, err
+		}
+	}
+	return grants, complete, err
+}
+
+// GrantsButGateways reads those of every other role, and whether the register is complete.
+func (c Cluster) GrantsButGateways() (_ []Grant, complete bool, err error) {
+	var grants grantList
+	err = c.readRegister(func(r *registerReader) error {
+		complete = r.complete()
+		return r.each(0, func(line []byte) error {
+			if bytes.Contains(line, gatewayField) {
+				return nil
+			}
+			return grants.add(line)
+		})
 	})
 	return grants, complete, err
+}
+
+// RelatedGrants reads at least the grants of every name that begins with one of these, or with which one of these begins.
+func (c Cluster) RelatedGrants(names []string) ([]Grant, error) {
+	var grants grantList
+	err := c.readRegister(func(r *registerReader) (err error) {
+		last := "\t"
+		for _, name := range slices.Sorted(slices.Values(names)) {
+			if strings.HasPrefix(name, last) {
+				continue
+			}
+			for end := len(name) - 1; !strings.HasPrefix(last, name[:end]); end-- {
+				err = cmp.Or(err, r.eachIndexed(name[:end]+"\t", "", grants.add))
+			}
+			err, last = cmp.Or(err, r.eachIndexed(name, "", grants.add)), name
+		}
+		return cmp.Or(err, r.eachUnindexed(grants.add))
+	})
+	return grants, err
 }
 
 // RegisterSize returns the register's length in bytes, or 0 if there is none.
@@ -110,34 +191,6 @@ func parseGrant(name, text []byte) (Grant, error) {
 		return g, fmt.Errorf("%w: %w", errDamagedLine, err)
 	}
 	return g, nil
-}
-
-// eachRegisterLine calls visit with each line and its end, until that returns an error.
-func (c Cluster) eachRegisterLine(visit func(line []byte) error) error {
-	file, err := os.Open(c.authorityFile(registerFile))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
-	lines := bufio.NewReaderSize(file, 1<<20)
-	for number := 1; ; number++ {
-		line, err := lines.ReadSlice('\n')
-		if errors.Is(err, io.EOF) && isWhole(line) {
-			line, err = slices.Concat(line, []byte("\n")), nil
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("%s: line %d: %w", file.Name(), number, err)
-		}
-		if err := visit(line); errors.Is(err, errDamagedLine) {
-			return fmt.Errorf("%s: line %d %w", file.Name(), number, err)
-		} else if err != nil {
-			return err
-		}
-	}
 }
 
 // Record adds grants to the register, durably.

@@ -43,7 +43,7 @@ func TestALastLineThatAnEditorLeftWithoutItsEndIsKept(t *testing.T) {
 			}
 		}
 		for added := range 2 {
-			grants, _, err := c.Grants("")
+			grants, _, err := c.Grants(Page{})
 			if revoked := must(c.Revocations()); err != nil || len(grants) != want+added || len(revoked) != want+added {
 				t.Errorf("cut by %d, with %d more, there are %v and %v: %v", cut, added, grants, revoked, err)
 			}

@@ -4,14 +4,11 @@ package issuing
 import (
 	"context"
 	"crypto"
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/namelist"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -26,6 +23,8 @@ type Issuer struct {
 	Requests string
 	Readmit  bool        // All also issues names that have been revoked
 	Warn     func(error) // is told of what failed after the credentials were written
+	// Progress is told how many names of a list are issued, after each part of it but the last.
+	Progress func(done, of int)
 
 	authority *pki.Authority
 	keys      map[string]crypto.PublicKey // by name, from the requests
@@ -40,7 +39,14 @@ func (is *Issuer) begin(names []string, inFolder bool) (err error) {
 	if is.authority, err = is.Cluster.Authority(); err != nil {
 		return err
 	}
+	is.index()
 	return is.loadRequests(names, inFolder)
+}
+
+func (is *Issuer) index() {
+	if err := is.Cluster.IndexRegister(); err != nil {
+		is.Warn(fmt.Errorf("the register's index is not up to date, so commands may be slow: %w", err))
+	}
 }
 
 // One issues one name.
@@ -67,38 +73,9 @@ func (is *Issuer) One(ctx context.Context, name string) (*pki.Credential, error)
 	if err := is.Cluster.Record(grants); err != nil {
 		return nil, fmt.Errorf("%s was written but not recorded, so run this again: %w", is.Out, err)
 	}
+	is.index()
 	is.tell(ctx)
 	return c, nil
-}
-
-// All issues each name of a list, and counts those that had been issued before.
-func (is *Issuer) All(ctx context.Context, list namelist.List) (rotated int, _ error) {
-	if err := is.begin(list.Names, true); err != nil {
-		return 0, err
-	}
-	grants, rotated, err := is.grants(list, nil)
-	if err == nil && !is.Readmit {
-		err = is.checkNoneShutOut(ctx, list.Names)
-	}
-	if err != nil {
-		return 0, err
-	}
-	if files, err := os.ReadDir(is.Out); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return 0, err
-	} else if len(files) > 0 {
-		return 0, fmt.Errorf("%s is not empty; give --out a new folder", is.Out)
-	}
-	if err := vfs.MakeDir(is.Out); err != nil {
-		return 0, err
-	}
-	if err := is.writeAll(ctx, grants); err != nil {
-		if files, _ := os.ReadDir(is.Out); len(files) == 0 {
-			return 0, err
-		}
-		return 0, fmt.Errorf("%w; %s is incomplete, so remove it and run this again", err, is.Out)
-	}
-	is.tell(ctx)
-	return rotated, nil
 }
 
 // loadRequests reads all the signing requests, if there are any, before anything is written.

@@ -25,26 +25,39 @@ type Certificate struct {
 	State string `json:"state"`
 }
 
-// List returns the certificates of the names that have a prefix, by name and then oldest first, and whether the register is complete.
-// With expiring it returns only those that are not revoked, and end within a time or have ended.
-func List(ctx context.Context, cluster config.Cluster, prefix string, expiring bool, within time.Duration) (list []Certificate, complete bool, err error) {
+// A Listing is one page of certificates, by name and then oldest first.
+type Listing struct {
+	Certificates []Certificate `json:"certificates"`
+	Complete     bool          `json:"complete"`       // see config.Register
+	Next         string        `json:"next,omitempty"` // the After of the next page, if this one is full
+}
+
+// List returns a page. With expiring it has only the certificates that are not revoked, and end within a time or have ended.
+func List(ctx context.Context, cluster config.Cluster, page config.Page, expiring bool, within time.Duration) (Listing, error) {
 	revocations, err := cluster.Revocations()
 	if err != nil {
-		return nil, false, err
+		return Listing{}, err
 	}
 	applied, asked := make(map[string]uint64, len(revocations)), make(map[string]uint64, len(revocations))
 	for _, r := range revocations {
 		applied[r.Name], asked[r.Name] = r.Applied, r.Latest()
 	}
-	grants, complete, err := cluster.Grants(prefix)
+	grants, complete, err := cluster.Grants(page)
 	if err != nil {
-		return nil, false, err
+		return Listing{}, err
 	}
 	askApplied(ctx, cluster, grants, applied)
 	slices.SortFunc(grants, func(a, b config.Grant) int {
 		return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role), cmp.Compare(a.Issued, b.Issued))
 	})
+	list, names := Listing{Certificates: []Certificate{}, Complete: complete}, 0
 	for i, g := range grants {
+		if i == 0 || grants[i-1].Name != g.Name {
+			names++
+		}
+		if names == page.Limit {
+			list.Next = g.Name
+		}
 		issued := time.Unix(0, int64(g.Issued)).UTC()
 		c := Certificate{g.Name, g.Role, append([]string{}, g.Topics...), g.Follow, g.Priority, issued, issued.Add(g.Lifetime.Duration).Truncate(time.Second), "valid"}
 		newest := i == len(grants)-1 || grants[i+1].Name != g.Name || grants[i+1].Role != g.Role
@@ -59,10 +72,10 @@ func List(ctx context.Context, cluster config.Cluster, prefix string, expiring b
 			c.State = "replaced"
 		}
 		if !expiring || c.State != "revoked" && time.Until(c.Expires) <= within {
-			list = append(list, c)
+			list.Certificates = append(list.Certificates, c)
 		}
 	}
-	return list, complete, nil
+	return list, nil
 }
 
 // askApplied asks the cluster which of some grants' names are revoked.

@@ -47,11 +47,11 @@ func (c claim) sharesHead(other claim) bool {
 // checkApart refuses names that a pattern such as "meters/{name}/" would not keep apart, from
 // each other or from the devices that have it already: "meters/PS12/" covers "meters/PS12/1/".
 // A prefix that is kept from an earlier certificate counts as new unless its name still has it.
-func (is *Issuer) checkApart(given, kept []claim) error {
+func (is *Issuer) checkApart(names []string, given, kept []claim) error {
 	if len(given)+len(kept) == 0 {
 		return nil
 	}
-	grants, err := is.grantsInForce()
+	grants, err := is.grantsInForce(names)
 	if err != nil {
 		return err
 	}
@@ -71,8 +71,9 @@ func (is *Issuer) checkApart(given, kept []claim) error {
 	return checkClaims(claims)
 }
 
-// grantsInForce returns the recorded certificates that are not known to have ended.
-func (is *Issuer) grantsInForce() ([]config.Grant, error) {
+// grantsInForce returns the recorded certificates that are not known to have ended. It may leave out those
+// whose claims cannot share a head with these names', since that takes one name that begins with the other.
+func (is *Issuer) grantsInForce(names []string) ([]config.Grant, error) {
 	revocations, err := is.Cluster.Revocations()
 	if err != nil {
 		return nil, err
@@ -81,7 +82,7 @@ func (is *Issuer) grantsInForce() ([]config.Grant, error) {
 	for _, r := range revocations {
 		revokedBefore[r.Name] = r.Applied
 	}
-	grants, _, err := is.Cluster.Grants("")
+	grants, err := is.Cluster.RelatedGrants(names)
 	return slices.DeleteFunc(grants, func(g config.Grant) bool { return g.Expired() || g.Issued < revokedBefore[g.Name] }), err
 }
 

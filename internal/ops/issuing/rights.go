@@ -95,7 +95,7 @@ func (is *Issuer) grants(list namelist.List, replaced *pki.Credential) (grants [
 		grants = append(grants, g)
 		given, kept = append(given, r.claimsGiven(name)...), append(kept, r.claimsKept(g)...)
 	}
-	if err := is.checkApart(given, kept); err != nil {
+	if err := is.checkApart(list.Names, given, kept); err != nil {
 		return nil, 0, err
 	}
 	switch {
@@ -164,7 +164,7 @@ func prefixesFor(name string, patterns []string) (prefixes []string) {
 // are known to have that. Otherwise it may be a narrower one that is mistyped, or older than the register.
 func (r *Rights) checkNoneNarrower(cluster config.Cluster, name string) error {
 	const fix = "give --topics, or --all-topics"
-	grants, complete, err := cluster.Grants("")
+	grants, complete, err := cluster.GrantsButGateways()
 	if err != nil {
 		return err
 	}

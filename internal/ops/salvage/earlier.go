@@ -52,8 +52,8 @@ func inheritRevocations(successor, from config.Cluster) error {
 
 // inheritGrants records in a successor's register the certificates of another that are newer than its own of their names.
 func inheritGrants(successor, from config.Cluster) error {
-	has, _, hasErr := successor.Grants("")
-	theirs, _, err := from.Grants("")
+	has, _, hasErr := successor.Grants(config.Page{})
+	theirs, _, err := from.Grants(config.Page{})
 	if err := errors.Join(hasErr, err); err != nil {
 		return err
 	}
