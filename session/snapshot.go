@@ -38,7 +38,8 @@ import (
 //	a session:              | used at | priority |
 //	a protected credential: | used at |
 //
-// A table that holds any voucher writes version 4, which adds to the end of:
+// A table that has granted a voucher writes version 4. In a credential, it has the latest as a distance from that of the
+// credential before, and the other session and commit numbers as distances from the latest (see commitCoder). It adds to the end of:
 //
 //	the counts:   | vouchers |
 //	a credential: | voucher, with last xor the credential's latest |
@@ -100,11 +101,12 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 		}
 	}
 	e.Uint(uint64(s.history.Len()))
+	commits := commitCoder{relative: s.compact}
 	for key, m := range s.history.All() {
 		e.Raw(key[:])
-		m.encode(e)
+		m.encode(e, &commits)
 		if s.upgraded {
-			m.encodeProtection(e)
+			m.encodeProtection(e, &commits)
 		}
 		if s.revised && m.protected {
 			e.Uint(uint64(m.usedAt))
@@ -145,12 +147,12 @@ func Load(r *bufio.Reader) (*Table, error) {
 		}
 		previous = *s
 	}
-	vouchers := 0
+	vouchers, commits := 0, commitCoder{relative: t.compact}
 	for range d.List("remembered credentials", MaxReceipts) {
-		r, m := add(d, &t.history)
-		m.decode(d)
-		if t.upgraded && r != 0 {
-			t.decodeProtection(d, r, m)
+		r, m := t.history.Load(new(d.Key()))
+		m.decode(d, &commits)
+		if t.upgraded {
+			t.decodeProtection(d, r, m, &commits)
 		}
 		if t.revised && m.protected {
 			m.usedAt = duration(d)
@@ -160,6 +162,7 @@ func Load(r *bufio.Reader) (*Table, error) {
 			vouchers += int(min(m.voucher.end, 1))
 		}
 	}
+	t.checkHistory(d)
 	if t.upgraded {
 		t.decodeEarlier(d)
 	}
@@ -169,9 +172,48 @@ func Load(r *bufio.Reader) (*Table, error) {
 	if err := d.Err(); err != nil {
 		return nil, fmt.Errorf("session table: %w", err)
 	}
+	d.Rest()
 	t.lapse.next = t.slots.Oldest()
 	t.countLapsed(MaxSlots)
 	return t, nil
+}
+
+// checkHistory follows the loading of the last credential.
+func (t *Table) checkHistory(d *flat.Decoder) {
+	if r := t.history.Loaded(); r != 0 {
+		d.Fail("credential %x appears twice", t.history.Key(r))
+	}
+	for _, r := range []flat.Ref{t.slots.Oldest(), t.slots.OldestAside()} {
+		for ; r != 0; r = t.slots.Newer(r) {
+			if t.recall(t.slots.KeyAt(r)).protected {
+				d.Fail("credential %x has a session and a protected receipt", t.slots.Key(r))
+			}
+		}
+	}
+}
+
+// A commitCoder writes and reads a credential's session and commit numbers. Those may have
+// 15 digits, and five whole ones would be a third of the credential's bytes.
+type commitCoder struct {
+	relative bool
+	latest   uint64 // of the credential; before that has been read, of the one before
+}
+
+// write writes 0 as itself, and any other number as one more than its zigzag distance.
+func (c *commitCoder) write(e *flat.Encoder, n uint64) {
+	if distance := int64(n - c.latest); c.relative && n != 0 {
+		n = uint64(distance<<1^distance>>63) + 1
+	}
+	e.Uint(n)
+}
+
+func (c *commitCoder) read(d *flat.Decoder) uint64 {
+	n := d.Uint()
+	if c.relative && n != 0 {
+		n--
+		return c.latest + (n>>1 ^ -(n & 1))
+	}
+	return n
 }
 
 // add reads a key and adds it to l. After a failure the Ref is 0.
@@ -192,7 +234,7 @@ func refusals(d *flat.Decoder) uint16 { return uint16(d.AtMost("a set of refusal
 
 func (h *header) encode(e *flat.Encoder) {
 	switch {
-	case h.vouchers > 0:
+	case h.compact:
 		e.Uint(voucherVersion)
 	case h.revised:
 		e.Uint(revisedVersion)
@@ -220,7 +262,7 @@ func (h *header) encode(e *flat.Encoder) {
 	if h.revised {
 		e.Uint(uint64(h.revisedAt))
 	}
-	if h.vouchers > 0 {
+	if h.compact {
 		e.Uint(uint64(h.vouchers))
 	}
 }
@@ -254,10 +296,8 @@ func (h *header) decode(d *flat.Decoder) {
 	if h.revised {
 		h.revisedAt = duration(d)
 	}
-	if version == voucherVersion {
-		if h.vouchers = int(d.AtMost("the number of vouchers", math.MaxInt32)); h.vouchers == 0 {
-			d.Fail("version %d has no vouchers", version)
-		}
+	if h.compact = version == voucherVersion; h.compact {
+		h.vouchers = int(d.AtMost("the number of vouchers", math.MaxInt32))
 	}
 }
 
@@ -305,9 +345,10 @@ func (s *slot) decode(d *flat.Decoder, rings *flat.Pool[ring]) {
 	}
 }
 
-func (m *memory) encode(e *flat.Encoder) {
-	e.Uint(uint64(m.latest))
-	e.Uint(uint64(m.horizon))
+func (m *memory) encode(e *flat.Encoder, commits *commitCoder) {
+	commits.write(e, uint64(m.latest))
+	commits.latest = uint64(m.latest)
+	commits.write(e, uint64(m.horizon))
 	n := 0
 	for n < len(m.kept) && m.kept[n].id != 0 {
 		n++
@@ -316,20 +357,20 @@ func (m *memory) encode(e *flat.Encoder) {
 	for i := range n {
 		s := &m.kept[i]
 		e.Raw(s.nonce[:])
-		e.Uint(uint64(s.id))
+		commits.write(e, uint64(s.id))
 		e.Uint(uint64(s.watermark))
 		e.Uint(uint64(m.refused[i]))
 		e.Word(uint64(s.digest))
 	}
 }
 
-func (m *memory) decode(d *flat.Decoder) {
-	m.latest = ID(d.Uint())
-	m.horizon = ID(d.Uint())
+func (m *memory) decode(d *flat.Decoder, commits *commitCoder) {
+	commits.latest = commits.read(d)
+	m.latest, m.horizon = ID(commits.latest), ID(commits.read(d))
 	for i := range d.AtMost("a credential's number of receipts", uint64(len(m.kept))) {
 		s := &m.kept[i]
 		s.nonce = d.Key()
-		s.id = ID(d.Uint())
+		s.id = ID(commits.read(d))
 		if s.id == 0 {
 			d.Fail("a receipt has no session number")
 		}

@@ -29,30 +29,28 @@ func (t *Table) decodeTenure(d *flat.Decoder, r flat.Ref, s *slot) {
 	}
 }
 
-func (m *memory) encodeProtection(e *flat.Encoder) {
+func (m *memory) encodeProtection(e *flat.Encoder, commits *commitCoder) {
 	e.Bool(m.protected)
 	if m.protected {
 		e.Uint(uint64(m.lastUse))
 	}
 	e.Uint(uint64(m.replies))
 	if m.replies > 0 {
-		m.last.encode(e)
+		commits.write(e, uint64(m.last.commit))
+		e.Uint(m.last.value)
 	}
 }
 
-func (t *Table) decodeProtection(d *flat.Decoder, r flat.Ref, m *memory) {
+func (t *Table) decodeProtection(d *flat.Decoder, r flat.Ref, m *memory, commits *commitCoder) {
 	m.protected = d.Bool()
 	if m.protected {
 		m.lastUse = duration(d)
 		t.history.SetAside(r)
 		t.protected++
-		if credential := t.history.Key(r); t.slots.Find(&credential) != 0 {
-			d.Fail("credential %x has a session and a protected receipt", credential)
-		}
 	}
 	m.replies = uint8(d.AtMost("a receipt's replies", uint64(min(MaxWindow, m.kept[0].watermark))))
 	if m.replies > 0 {
-		m.last = decodeOutcome(d)
+		m.last = outcome{Commit(commits.read(d)), d.Uint()}
 	}
 }
 
@@ -77,7 +75,3 @@ func (t *Table) decodeEarlier(d *flat.Decoder) {
 		d.Raw(p.bytes())
 	}
 }
-
-func (o outcome) encode(e *flat.Encoder) { e.Uints(uint64(o.commit), o.value) }
-
-func decodeOutcome(d *flat.Decoder) outcome { return outcome{Commit(d.Uint()), d.Uint()} }

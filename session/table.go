@@ -59,6 +59,8 @@ type header struct {
 
 	revised   bool          // it follows the rules of snapshot version 3
 	revisedAt time.Duration // in log time
+
+	compact bool // its snapshots are of version 4
 }
 
 // slot is a live session.

@@ -124,6 +124,7 @@ func (t *Table) placeVoucher(credential *Key, inMemory *voucher) *voucher {
 		return nil
 	}
 	t.vouchers++
+	t.compact = true
 	if inMemory != nil && inMemory.end == 0 {
 		return inMemory
 	}

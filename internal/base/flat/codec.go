@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 )
 
 // flushBytes is how much an Encoder gathers before it writes.
@@ -24,7 +25,18 @@ type Encoder struct {
 func NewEncoder(w io.Writer) *Encoder { return &Encoder{w: w} }
 
 // Uint writes v as an unsigned LEB128 varint.
-func (e *Encoder) Uint(v uint64) { e.buf = binary.AppendUvarint(e.buf, v) }
+func (e *Encoder) Uint(v uint64) {
+	if len(e.buf) >= flushBytes {
+		e.flush()
+	}
+	e.buf = binary.AppendUvarint(e.buf, v)
+}
+
+// Near writes v as its distance from a number that the reader has, which is shorter if they are close.
+func (e *Encoder) Near(v, known uint64) {
+	distance := int64(v - known)
+	e.Uint(uint64(distance<<1 ^ distance>>63))
+}
 
 // Uints writes several varints.
 func (e *Encoder) Uints(values ...uint64) {
@@ -59,6 +71,21 @@ func (e *Encoder) Bytes(b []byte) {
 	e.Raw(b)
 }
 
+// Like writes b as its difference from bytes that the reader has, which is shorter if they begin or end alike.
+//
+//	| how many bytes they share at the start | how many at the end | length | the bytes between |
+func (e *Encoder) Like(b, known []byte) {
+	start, end, most := 0, 0, min(len(b), len(known))
+	for start < most && b[start] == known[start] {
+		start++
+	}
+	for start+end < most && b[len(b)-1-end] == known[len(known)-1-end] {
+		end++
+	}
+	e.Uints(uint64(start), uint64(end))
+	e.Bytes(b[start : len(b)-end])
+}
+
 func (e *Encoder) flush() {
 	if e.err == nil {
 		var n int
@@ -76,13 +103,24 @@ func (e *Encoder) Flush() (int64, error) {
 
 // Decoder reads what an Encoder wrote. After the first error it returns zeros.
 type Decoder struct {
-	r   *bufio.Reader
-	key Key // scratch
-	err error
+	r     *bufio.Reader
+	ahead []byte // what r has buffered
+	taken int    // how much of that has been decoded
+	key   Key    // scratch
+	err   error
 }
 
-// NewDecoder returns a Decoder that takes from r only the bytes it decodes.
+// NewDecoder returns a Decoder that reads from r.
 func NewDecoder(r *bufio.Reader) *Decoder { return &Decoder{r: r} }
+
+// Rest returns the reader, at the first byte that has not been decoded. Decoding goes on after whatever is then read from it.
+func (d *Decoder) Rest() *bufio.Reader {
+	_, _ = d.r.Discard(d.taken) // it has that many buffered
+	d.ahead, d.taken = nil, 0
+	return d.r
+}
+
+func (d *Decoder) lookAhead() { d.ahead, _ = d.r.Peek(d.r.Buffered()) }
 
 // Err returns the first error.
 func (d *Decoder) Err() error { return d.err }
@@ -106,12 +144,34 @@ func (d *Decoder) Uint() uint64 {
 	if d.err != nil {
 		return 0
 	}
-	v, err := binary.ReadUvarint(d.r)
+	if v, n := binary.Uvarint(d.ahead[d.taken:]); n > 0 {
+		d.taken += n
+		return v
+	}
+	v, err := binary.ReadUvarint(d.Rest())
 	if err != nil {
 		d.note(err)
 		return 0
 	}
+	d.lookAhead()
 	return v
+}
+
+// Near reads what Encoder.Near wrote.
+func (d *Decoder) Near(known uint64) uint64 {
+	v := d.Uint()
+	return known + (v>>1 ^ -(v & 1))
+}
+
+// Like reads what Encoder.Like wrote, of at most limit bytes. It uses the memory of dst, which must not be known's.
+func (d *Decoder) Like(dst, known []byte, limit int) []byte {
+	most := uint64(min(len(known), limit))
+	start := d.AtMost("a shared beginning", most)
+	end := d.AtMost("a shared end", most-start)
+	between := int(d.AtMost("a length", uint64(limit)-start-end))
+	dst = slices.Grow(append(dst[:0], known[:start]...), between)[:int(start)+between]
+	d.Raw(dst[start:])
+	return append(dst, known[len(known)-int(end):]...)
 }
 
 // AtMost reads a varint, and fails in the name of what if it is above limit.
@@ -154,10 +214,13 @@ func (d *Decoder) Key() Key {
 
 // Raw fills b.
 func (d *Decoder) Raw(b []byte) {
-	if d.err == nil {
-		if _, err := io.ReadFull(d.r, b); err != nil {
+	if len(b) <= len(d.ahead)-d.taken {
+		d.taken += copy(b, d.ahead[d.taken:])
+	} else if d.err == nil {
+		if _, err := io.ReadFull(d.Rest(), b); err != nil {
 			d.note(err)
 		}
+		d.lookAhead()
 	}
 	if d.err != nil {
 		clear(b)

@@ -2,6 +2,7 @@ package flat
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 )
 
@@ -58,17 +59,67 @@ func TestOverlappingViewsKeepTheirContents(t *testing.T) {
 	}
 }
 
-func TestCopiesReusePages(t *testing.T) {
+func TestAViewCostsOnlyTheElementsThatChangeBeforeItReadsThem(t *testing.T) {
 	var p Pool[int]
-	const n = 1000 * pageLen
+	const n = 100 * pageLen
 	fill(&p, n, 0)
-	allocs := testing.AllocsPerRun(5, func() {
+	alone, view := p.Bytes(), p.Freeze()
+	for r := range view.Drain() {
+		if *p.Edit(r) = 1; r%pageLen == 1 {
+			*p.Edit(r + pageLen/2) = 2
+			*p.Edit(r + pageLen/2) = 3
+		}
+	}
+	if copies := (p.Bytes() - alone) / 8; copies != n/pageLen {
+		t.Errorf("it made %d copies of %d elements", copies, n/pageLen)
+	}
+}
+
+func TestAViewIsDrainedWhileItsPoolChanges(t *testing.T) {
+	var p Pool[int]
+	var readers sync.WaitGroup
+	const n = 5*pageLen + 7
+	for round := range 50 {
+		fill(&p, n, round)
 		view := p.Freeze()
-		fill(&p, n, 1)
-		view.Release()
-	})
-	// The view's own list of pages, and at first a longer list of spare ones.
-	if allocs > 2 || p.Bytes() > 2*(n+pageLen)*8*11/10 {
-		t.Errorf("%v allocations a view, and %d bytes", allocs, p.Bytes())
+		readers.Go(func() {
+			defer view.Release()
+			count := Ref(0)
+			for r, value := range view.Drain() {
+				if count++; r != count || *value != round {
+					t.Errorf("view %d gave %d for element %d, as its number %d", round, *value, r, count)
+					return
+				}
+			}
+			if count != n {
+				t.Errorf("view %d has %d elements", round, count)
+			}
+		})
+	}
+	readers.Wait()
+}
+
+func TestShardsGrowAtDifferentTimes(t *testing.T) {
+	var x Index
+	for r := Ref(1); r <= 1_000_000; {
+		before := x.Bytes()
+		for end := r + 1 + r/50; r < end; r++ {
+			x.Add(Mix(uint64(r), 0), r)
+		}
+		if r > 100_000 && x.Bytes() > before+before/12 {
+			t.Fatalf("2%% more elements took the index from %d to %d bytes", before, x.Bytes())
+		}
+	}
+}
+
+func TestCountsAgainstMap(t *testing.T) {
+	var c Counts
+	want, random := map[uint64]int{}, rand.New(rand.NewPCG(1, 2))
+	for range 50_000 {
+		word := uint64(1) << random.IntN(65) // so that every bit must be kept
+		change := max(random.IntN(41)-20, -want[word])
+		if want[word] += change; c.Add(word, change) != want[word] || c.Get(word) != want[word] {
+			t.Fatalf("the count of %x is %d, want %d", word, c.Get(word), want[word])
+		}
 	}
 }

@@ -17,7 +17,7 @@ type Index struct {
 }
 
 type shard struct {
-	buckets []bucket // a power of two
+	buckets []bucket
 	count   int
 }
 
@@ -41,7 +41,7 @@ const (
 	manyPast = 255 * onePast
 )
 
-func tagOf(hash uint32) uint64 { return uint64(hash>>25 | 0x80) }
+func tagOf(hash uint32) uint64 { return uint64(uint8(hash) | 0x80) }
 
 // candidates has a bit in byte i for each cell i that has hash, and for a few others in use.
 func (b *bucket) candidates(hash uint32) uint64 {
@@ -55,7 +55,11 @@ func (x *Index) shard(hash uint64) *shard { return &x.shards[hash>>(64-shardBits
 
 // bucket returns the one that lies so many past the home of hash.
 func (s *shard) bucket(hash uint32, past int) *bucket {
-	return &s.buckets[(int(hash)+past)&(len(s.buckets)-1)]
+	i := int(uint64(hash)*uint64(len(s.buckets))>>32) + past
+	if i >= len(s.buckets) {
+		i -= len(s.buckets)
+	}
+	return &s.buckets[i]
 }
 
 // Find returns the Ref stored under hash that match accepts, or 0. A nil match accepts any.
@@ -81,7 +85,7 @@ func (x *Index) Add(hash uint64, r Ref) {
 	s.count++
 	if s.count > len(s.buckets)*bucketLoad {
 		old := s.buckets
-		s.buckets = make([]bucket, max(1, 2*len(old)))
+		s.buckets = make([]bucket, nextSize(len(old), int(hash>>(64-shardBits))))
 		for i := range old {
 			for set := old[i].tags & highBits; set != 0; set &= set - 1 {
 				s.place(old[i].cells[firstOf(set)])
@@ -89,6 +93,43 @@ func (x *Index) Add(hash uint64, r Ref) {
 		}
 	}
 	s.place(cell{uint32(hash), r})
+}
+
+// nextSize returns the number of buckets that a shard grows to. The shards fill at the same pace,
+// so each has a factor of its own, from 1.25 to 1.31. Otherwise they would all be rehashed at once.
+func nextSize(buckets, shard int) int { return buckets + 1 + buckets*(256+shard)/1024 }
+
+// Build fills an empty index with those Refs from 1 to last for which hashOf gives a hash, of which there are about count.
+// It is several times as quick as Add. It leaves out a Ref if repeats says so, of an earlier one that may have the same hash.
+func (x *Index) Build(count int, last Ref, hashOf func(Ref) (hash uint64, wanted bool), repeats func(earlier, r Ref) bool) {
+	x.Reserve(count)
+	var hashes [64]uint64
+	var refs [len(hashes)]Ref
+	for next := Ref(1); next <= last; {
+		n := 0
+		for ; next <= last && n < len(refs); next++ {
+			if hash, wanted := hashOf(next); wanted {
+				hashes[n], refs[n], n = hash, next, n+1
+			}
+		}
+		x.Fetch(hashes[:n])
+		for i, r := range refs[:n] {
+			if x.Find(hashes[i], func(earlier Ref) bool { return repeats(earlier, r) }) == 0 {
+				x.Add(hashes[i], r)
+			}
+		}
+	}
+}
+
+// Reserve gives an empty index the size that adding so many Refs would.
+func (x *Index) Reserve(count int) {
+	for i := range x.shards {
+		size := 0
+		for size*bucketLoad < count>>shardBits {
+			size = nextSize(size, i)
+		}
+		x.shards[i].buckets = make([]bucket, size)
+	}
 }
 
 func (s *shard) place(c cell) {
@@ -112,7 +153,7 @@ func (x *Index) Remove(hash uint64, r Ref) {
 	for past := range s.buckets {
 		b := s.bucket(uint32(hash), past)
 		for set := b.candidates(uint32(hash)); set != 0; set &= set - 1 {
-			if i := firstOf(set); b.cells[i].ref == r {
+			if i := firstOf(set); b.cells[i] == (cell{uint32(hash), r}) {
 				b.tags &^= 0xff << (8 * i)
 				return
 			}

@@ -33,7 +33,7 @@ func TestLRUAndItsViewsAgainstLists(t *testing.T) {
 		if held := slices.ContainsFunc(slices.Concat(lists[:]...), is); held != (r != 0) {
 			t.Fatalf("step %d: found %d, held %t", step, r, held)
 		}
-		for likely := Ref(step % 16); int(likely) < len(l.links); likely += 16 { // in use or not
+		for likely := Ref(step % 16); likely <= l.links.Last(); likely += 16 { // in use or not
 			if got := l.FindLikely(&key, likely); got != r {
 				t.Fatalf("step %d: found %d, but %d when %d was likely", step, r, got, likely)
 			}
@@ -79,13 +79,13 @@ func TestLRUAndItsViewsAgainstLists(t *testing.T) {
 	readers.Wait()
 }
 
-func TestCellsAreUsedAgainOnceTheirViewsEnd(t *testing.T) {
+func TestCopiesEndWithTheirViews(t *testing.T) {
 	var l LRU[int]
-	const n = 10 * cellsPerPage
+	const n = 10*pageLen - 1
 	for i := range n {
 		l.Add(&Key{byte(i), byte(i >> 8)})
 	}
-	older := l.Freeze()
+	alone, older := l.Bytes(), l.Freeze()
 	for range 20 { // some view is always open
 		newer := l.Freeze()
 		older.Release()
@@ -96,7 +96,30 @@ func TestCellsAreUsedAgainOnceTheirViewsEnd(t *testing.T) {
 			l.Use(l.OldestAside())
 		}
 	}
-	if l.cells.used > 2*n {
-		t.Errorf("%d elements have used %d cells", n, l.cells.used)
+	if l.Bytes() > 2*alone-l.index.Bytes() {
+		t.Errorf("%d bytes have become %d", alone, l.Bytes())
+	}
+	older.Release()
+	if l.Use(l.Oldest()); l.Bytes() != alone {
+		t.Errorf("without a view, %d bytes have become %d", alone, l.Bytes())
+	}
+}
+
+func TestLoadingFindsEveryKeyAndAnyRepeat(t *testing.T) {
+	const n = 5000
+	for _, keys := range []int{n, n - 1} {
+		var l LRU[int]
+		key := func(i int) *Key { return &Key{byte(i % keys), byte(i % keys >> 8)} }
+		for i := range n {
+			l.Load(key(i))
+		}
+		if repeated := l.Loaded(); repeated != Ref((n-keys)*n) {
+			t.Errorf("of %d keys, element %d is called a repeat", keys, repeated)
+		}
+		for i := range keys {
+			if r := l.Find(key(i)); r != Ref(i+1) {
+				t.Fatalf("key %d is at %d", i, r)
+			}
+		}
 	}
 }

@@ -2,7 +2,7 @@ package flat
 
 // An order is an LRU's two doubly linked lists.
 type order struct {
-	links       []link // by Ref; the first is unused
+	links       Pool[link]
 	main, aside ends
 	unused      Ref // a list, through newer; each is its own older
 	count       int
@@ -10,11 +10,7 @@ type order struct {
 
 type ends struct{ oldest, newest Ref }
 
-type link struct {
-	older, newer Ref
-	cell         Ref
-	epoch        uint32 // in which it got that cell
-}
+type link struct{ older, newer Ref }
 
 // Len returns the number of elements.
 func (o *order) Len() int { return o.count }
@@ -26,54 +22,72 @@ func (o *order) Oldest() Ref { return o.main.oldest }
 func (o *order) OldestAside() Ref { return o.aside.oldest }
 
 // Newer returns the element used next after r, or 0.
-func (o *order) Newer(r Ref) Ref { return o.links[r].newer }
+func (o *order) Newer(r Ref) Ref { return o.links.At(r).newer }
 
-func (o *order) insert(to *ends, n link) Ref {
+func (o *order) insert(to *ends) Ref {
 	r := o.unused
 	if r != 0 {
-		o.unused, o.links[r] = o.links[r].newer, n
+		o.unused = o.links.At(r).newer
 	} else {
-		if o.links == nil {
-			o.links = make([]link, 1)
-		}
-		r, o.links = Ref(len(o.links)), append(o.links, n)
+		r = o.links.Alloc()
 	}
+	o.willChange(r, to)
 	o.link(to, r)
 	o.count++
 	return r
 }
 
 func (o *order) remove(r Ref) {
+	o.willChange(r, &o.main)
 	o.unlink(r)
-	o.links[r].older, o.links[r].newer, o.unused = r, o.unused, r
+	*o.links.At(r), o.unused = link{older: r, newer: o.unused}, r
 	o.count--
 }
 
-func (o *order) inUse(r Ref) bool { return o.links[r].older != r }
+func (o *order) inUse(r Ref) bool { return o.links.At(r).older != r }
 
 func (o *order) move(to *ends, r Ref) {
 	if r != to.newest {
+		o.willChange(r, to)
 		o.unlink(r)
 		o.link(to, r)
 	}
 }
 
+// willChange does what Pool.Edit does, at once for every link that moving r to the end of a list can change.
+func (o *order) willChange(r Ref, to *ends) {
+	if len(o.links.views) > 0 {
+		o.saveAround(r, to.newest)
+	}
+}
+
+func (o *order) saveAround(r, newest Ref) {
+	for _, changed := range [...]Ref{r, o.links.At(r).older, o.links.At(r).newer, newest} {
+		if changed != 0 {
+			o.links.save(changed)
+		}
+	}
+}
+
 func (o *order) link(to *ends, r Ref) {
-	n := &o.links[r]
+	links := o.links.pages
+	n := links.at(r)
 	n.older, n.newer = to.newest, 0
 	if to.newest == 0 {
 		to.oldest = r
 	} else {
-		o.links[to.newest].newer = r
+		links.at(to.newest).newer = r
 	}
 	to.newest = r
 }
 
 func (o *order) unlink(r Ref) {
-	older, newer := o.links[r].older, o.links[r].newer
+	links := o.links.pages
+	n := links.at(r)
+	older, newer := n.older, n.newer
 	switch {
 	case older != 0:
-		o.links[older].newer = newer
+		links.at(older).newer = newer
 	case r == o.main.oldest:
 		o.main.oldest = newer
 	default:
@@ -81,12 +95,10 @@ func (o *order) unlink(r Ref) {
 	}
 	switch {
 	case newer != 0:
-		o.links[newer].older = older
+		links.at(newer).older = older
 	case r == o.main.newest:
 		o.main.newest = older
 	default:
 		o.aside.newest = older
 	}
 }
-
-func (o *order) bytes() int64 { return int64(cap(o.links)) * 16 }

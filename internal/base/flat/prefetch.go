@@ -9,8 +9,26 @@ import "unsafe"
 // Call them in short loops. A prefetch does not wait for its memory, but it does
 // wait for its address to be translated, and only neighbours overlap in that.
 
-// Fetch asks for a value of up to three cache lines.
-func Fetch[T any](v *T) { fetchSpan(unsafe.Pointer(v), unsafe.Sizeof(*v)) }
+// Fetch asks for a value of up to 192 bytes, which may lie in four cache lines.
+func Fetch[T any](v *T) {
+	p, size := unsafe.Pointer(v), unsafe.Sizeof(*v)
+	if size > 128 {
+		fetchLine(p)
+		p, size = unsafe.Add(p, 64), size-64
+	}
+	fetchSpan(p, size)
+}
+
+// FetchSaved asks for what changing these elements will read while a view is open. It ignores a Ref of 0.
+func (p *Pool[T]) FetchSaved(refs []Ref) {
+	for _, f := range p.views {
+		for _, r := range refs {
+			if r != 0 && r <= f.last && f.guards[r/pageLen].copyOf != nil {
+				fetchLine(unsafe.Add(unsafe.Pointer(f.guards[r/pageLen].copyOf), r%pageLen*4))
+			}
+		}
+	}
+}
 
 // FetchBytes asks for the first 128 bytes of b.
 func FetchBytes(b []byte) {
@@ -61,26 +79,24 @@ func (of *Lookups) AddLikely(k *Key, likely Ref) {
 // It returns the elements that they probably are, in a list that is valid until of is next used.
 func (l *LRU[T]) Prefetch(of *Lookups) []Ref {
 	l.index.Fetch(of.hashes)
-	refs := of.refs
+	refs, links := of.refs, l.links.pages
 	for _, r := range refs {
-		fetchLine(unsafe.Pointer(&l.links[r]))
+		fetchLine(unsafe.Pointer(links.at(r)))
 	}
 	for _, hash := range of.hashes {
 		if r := l.index.Guess(hash); r != 0 {
-			fetchLine(unsafe.Pointer(&l.links[r]))
+			fetchLine(unsafe.Pointer(links.at(r)))
 			refs = append(refs, r)
 		}
 	}
 	for _, r := range refs {
-		n := &l.links[r]
-		Fetch(l.cells.at(n.cell))
-		fetchLine(unsafe.Pointer(&l.links[n.older]))
-		fetchLine(unsafe.Pointer(&l.links[n.newer]))
+		Fetch(l.elements.At(r))
 	}
-	if free := l.cells.free; len(l.views.open) > 0 {
-		for _, to := range free[max(0, len(free)-len(refs)):] { // where they will move
-			Fetch(l.cells.at(to))
-		}
+	l.elements.FetchSaved(refs)
+	for _, r := range refs {
+		n := links.at(r)
+		fetchLine(unsafe.Pointer(links.at(n.older)))
+		fetchLine(unsafe.Pointer(links.at(n.newer)))
 	}
 	of.hashes, of.refs = of.hashes[:0], refs[:0]
 	return refs
@@ -89,8 +105,8 @@ func (l *LRU[T]) Prefetch(of *Lookups) []Ref {
 // PrefetchRemovals asks for what removing n elements in their order will touch,
 // from next on. It appends them to removed, which must be empty.
 func (l *LRU[T]) PrefetchRemovals(removed []Ref, next Ref, n int) []Ref {
-	for ; next != 0 && len(removed) < n; next = l.links[next].newer {
-		Fetch(l.cells.at(l.links[next].cell))
+	for ; next != 0 && len(removed) < n; next = l.Newer(next) {
+		Fetch(l.elements.At(next))
 		removed = append(removed, next)
 	}
 	for _, r := range removed {

@@ -2,16 +2,17 @@
 package heap
 
 import (
+	"math"
 	"runtime"
 	"syscall"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 )
 
-// PreferHugePages covers this much of the heap at most. Less than the least is not worth having.
-const mostHugeBytes, leastHugeBytes = 1 << 30, 64 << 20
+// PreferHugePages covers this much of the heap at most, which holds the tables of ten million gateways. Less than the least is not worth having.
+const mostHugeBytes, leastHugeBytes = min(8<<30, math.MaxInt/4), 64 << 20
 
-// PreferHugePages asks for huge pages under the heap's next gibibyte, without
+// PreferHugePages asks for huge pages under the heap's next 8 GiB, without
 // using any of it. A process that serves thousands of connections in turn
 // touches cold memory for each, and in a virtual machine the page walks and
 // first faults of small pages cost more than its own work. Call it at start-up.
@@ -21,8 +22,13 @@ const mostHugeBytes, leastHugeBytes = 1 << 30, 64 << 20
 func PreferHugePages() {
 	for size := mostHugeBytes; size >= leastHugeBytes; size /= 2 {
 		if hostGrants(2 * size) {
+			// Go clears all of a new buffer if any of its memory has been used before. A smaller one takes that memory first.
+			var heap runtime.MemStats
+			runtime.ReadMemStats(&heap)
+			used := vfs.Aligned(int(heap.HeapIdle), 1)
 			vfs.Aligned(size, 1) // A buffer this large comes with the advice.
-			runtime.GC()         // The heap grows into what this frees, and the advice stays.
+			runtime.KeepAlive(used)
+			runtime.GC() // The heap grows into what this frees, and the advice stays.
 			return
 		}
 	}

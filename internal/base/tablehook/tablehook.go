@@ -28,6 +28,8 @@ type Hooks interface {
 	// Revise gives an upgraded table the rules of cluster format 4, likewise: a priority credential's
 	// takeover goes by log time, and a lapsed lease gives no ordinary credential a reserved slot.
 	Revise()
+	// CompactSnapshots makes a revised table write the snapshots of cluster format 5, as granting a voucher does.
+	CompactSnapshots()
 }
 
 // Of returns the hooks of a *session.Table. Package session sets it.

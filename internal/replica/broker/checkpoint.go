@@ -149,7 +149,7 @@ func (b *Broker) load(r *bufio.Reader) (err error) {
 	if d.Err() != nil {
 		return d.Err()
 	}
-	if b.table, err = session.Load(r); err != nil {
+	if b.table, err = session.Load(d.Rest()); err != nil {
 		return err
 	}
 	if b.table.Limits() != b.limits.table() || b.table.Commit() > b.commit {
@@ -161,7 +161,7 @@ func (b *Broker) load(r *bufio.Reader) (err error) {
 			return d.Err()
 		}
 	}
-	switch _, err := r.ReadByte(); {
+	switch _, err := d.Rest().ReadByte(); {
 	case err == nil:
 		return errors.New("there are bytes after its end")
 	case !errors.Is(err, io.EOF):

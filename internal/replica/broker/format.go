@@ -65,6 +65,7 @@ func (b *Broker) enterFormat4() {
 // It carries the state of format 4 over to the new rules.
 func (b *Broker) enterFormat5() {
 	b.format = wire.Format5
+	tablehook.Of(b.table).CompactSnapshots()
 	b.letBareTicketsRunOut()
 	b.adoptOldRestore()
 	b.replaceWaivers()

@@ -49,6 +49,6 @@ var tableBugs = []bug{
 	},
 	{
 		"a change shows in a snapshot that is being written", "internal/base/flat/lru.go",
-		"		old := n.cell\n", "		old := n.cell\n		return &l.cells.at(old).value\n",
+		"		l.elements.save(r)\n", "",
 	},
 }
