@@ -51,3 +51,8 @@ It now has none until it has read the clock in format 5.
 
 A start after a power cut of every node takes a second longer. With an edge that kept running it takes up to half a second longer, for its two counts. A replica that restarts serves edges once it has had two pulses, 200 ms apart.
 A plain write costs nothing more.
+
+## A jump before the switch to format 5
+
+An upgraded primary counted a jump that it made in format 4, but edges pass that format's clock on without its jumps. After the switch some nodes therefore had an expiry clock ten days ahead, and a command outlived its expiry (`-focus upgrade,readers -replay 301`).
+Checking each count against the log before telling it would have closed that one way. Instead no jump is counted before format 5, when no expiry exists.

@@ -56,7 +56,9 @@ type Log struct {
 	Leading bool          // this node is the primary
 	// Following says that it is a backup that has rejoined, and so applies entries as they are made.
 	Following bool
-	Cold      bool // no primary has dated an entry since the cluster started cold
+	// HasExpiries says that it is in format 5. Earlier nodes and frames do not count jumps, so nobody does until then.
+	HasExpiries bool
+	Cold        bool // no primary has dated an entry since the cluster started cold
 }
 
 // Config describes a Keeper.
@@ -169,7 +171,10 @@ func (k *Keeper) Lead(elected, hasServed bool) bool {
 		byWalls := max(k.dateOrigin(now), walls.high) + log.Lead
 		k.known, k.origin, k.skipped = true, max(byWalls, log.Clock-now, time.Millisecond-now), log.Skipped
 		if hasServed && k.Now().Millis() < wire.LastJump {
-			k.origin, k.skipped, k.unlogged = k.origin+wire.ClockJump, k.skipped+wire.ClockJump, true
+			k.origin, k.unlogged = k.origin+wire.ClockJump, true
+			if log.HasExpiries {
+				k.skipped += wire.ClockJump
+			}
 		}
 	}
 	k.origin = max(k.origin, log.Clock-now)
