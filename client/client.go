@@ -45,6 +45,7 @@ type Client struct {
 	slept   time.Duration // by steady, as the core has been told
 
 	datagrams datagrams
+	consumers []*Consumer // whose Publisher it is
 
 	pumping bool // a goroutine is in pump, which it leaves only with nothing to do
 	spare   []gateway.Finished

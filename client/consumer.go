@@ -82,12 +82,17 @@ type ConsumerConfig struct {
 	SkipReleased bool
 	// Replica, if set, is the index of the only replica to read from.
 	Replica *int
-	// KeepAlive is the longest that an idle connection stays silent. It sets what
-	// an idle consumer costs in data, and how soon it notices a link that has died
-	// without a word. Records come at once, whatever it is. Above 14 seconds, a second
-	// connection to another edge notices within seconds that a record is being missed. The default is
-	// [DefaultKeepAlive], or [DefaultGatewayKeepAlive] with a gateway's credential.
+	// KeepAlive is the longest that an idle consumer goes without reading. It sets what that costs in data, and
+	// how soon it notices a link that has died without a word. Records come at once, whatever it is. The default is
+	// [DefaultKeepAlive]. A gateway that can be woken needs none: by default it only checks its link, every seven minutes,
+	// and Next returns an empty batch that has not caught up in each [DefaultGatewayKeepAlive].
+	// With 14 seconds or less, a gateway keeps its TLS connection.
 	KeepAlive time.Duration
+	// Wake is how a gateway's consumer learns of a record while it is idle.
+	Wake Wake
+	// Publisher, if set, is the same gateway's client. The consumer borrows its ticket, which
+	// spares a handshake, and learns from the answers to its writes whether records wait.
+	Publisher *Client
 	// OnTrouble is told why, when no edge has served the consumer for five seconds,
 	// and then once a minute. It gets nil when that is over. The consumer goes
 	// on trying meanwhile. The default writes to [slog.Default].
@@ -108,6 +113,7 @@ type Consumer struct {
 	changed change // the core may have a batch or a finished operation
 	closed  bool
 	consumerLink
+	sealedLink
 
 	// Next's own.
 	frame   []byte // behind the last batch
@@ -131,7 +137,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 		return nil, fmt.Errorf("a keep-alive is from %v to %v, not %v", MinKeepAlive, MaxKeepAlive, cfg.KeepAlive)
 	}
 	role, keepAlive, stretch := pki.RoleConsumer, DefaultKeepAlive, stretchBytes
-	if cred := cfg.Credential; cred != nil && len(cred.inner.Follow) > 0 {
+	if len(identityOf(cfg.Transport, cfg.Credential).Follow) > 0 {
 		role, keepAlive, stretch = pki.RoleGateway, DefaultGatewayKeepAlive, 0
 	}
 	edges, err := newEdges(cfg.Edges, cfg.Credential, role, cfg.Transport)
@@ -143,6 +149,10 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 		KeepAlive: cmp.Or(cfg.KeepAlive, keepAlive), Edges: len(cfg.Edges), StretchBytes: stretch, Rejected: ErrRejected, Random: rand.Uint64,
 		SkipReleased: cfg.SkipReleased, Rewinds: cfg.Rewind,
 	}
+	if config.Wake, err = cfg.wakeConfig(edges.transport); err != nil {
+		return nil, err
+	}
+	config.Thrifty = cfg.KeepAlive == 0
 	if cfg.Replica != nil {
 		config.Replica = uint8(*cfg.Replica + 1)
 	}
@@ -165,6 +175,9 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	c := &Consumer{cfg: cfg, steady: steady.New(steady.Unslewed()), merge: consumer.NewMerge(config, start.Groups, cfg.AllGroups || cfg.Cursor != nil), hint: wire.WildcardHint(cfg.Prefix)}
 	c.groups, c.bulk = []*tracks{{&track{edges: edges}}}, role == pki.RoleConsumer
 	c.addGroups()
+	if cfg.Publisher != nil {
+		cfg.Publisher.follow(c, true)
+	}
 	return c, nil
 }
 
@@ -239,9 +252,13 @@ func (c *Consumer) await(ctx context.Context, begin func(), done func() (bool, e
 // If a full disk has declined the last commit, it first waits up to two seconds for that, and fails if it is not stored.
 func (c *Consumer) Close() error {
 	err := c.flushDeclined()
+	if c.cfg.Publisher != nil {
+		c.cfg.Publisher.follow(c, false)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
+	c.closeSealed()
 	for _, tracks := range c.groups {
 		for _, l := range tracks {
 			if l != nil {

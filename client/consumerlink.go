@@ -11,6 +11,7 @@ import (
 	"corvale.example/harrowgate/internal/base/segment"
 	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/gateway/consumer"
+	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -131,7 +132,12 @@ func (c *Consumer) tick() {
 
 func (c *Consumer) perform(group, i int, effects *consumer.Effects) {
 	tracks := c.groups[group]
-	if effects.HangUp != nil {
+	for i := range effects.Sealed {
+		c.performSealed(&effects.Sealed[i])
+	}
+	if errors.Is(effects.HangUp, consumer.ErrAsleep) {
+		tracks[i].hangUp()
+	} else if effects.HangUp != nil {
 		c.failed(group, i, effects.HangUp)
 	}
 	if effects.Dial {
@@ -145,6 +151,9 @@ func (c *Consumer) perform(group, i int, effects *consumer.Effects) {
 			ctx = context.WithValue(ctx, wideSegments{}, true)
 		}
 		addr := l.edges.next()
+		for effects.Prefers && addr != l.edges.addrs[effects.Edge] {
+			addr = l.edges.next()
+		}
 		if i == consumer.Lookout && addr == tracks[0].edges.addr() {
 			addr = l.edges.next()
 		}
@@ -276,6 +285,11 @@ func (s *stream) Frame(frame []byte) {
 	}
 	core := c.merge.Core(s.group)
 	core.Receive(c.now(), s.track, buf)
+	if exporter, able := s.conn.(KeyExporter); able && wire.Frame(frame).Type() == wire.TypeTicket {
+		if keys, err := exporter.ExportKeyingMaterial(seal.ExporterLabel, nil, seal.KeysSize); err == nil {
+			core.TakeTicket(c.now(), buf, (*seal.Keys)(keys))
+		}
+	}
 	if len(frame) > segment.Narrow {
 		c.groups[s.group][s.track].silences, c.gotLarge = 0, true
 	}

@@ -55,7 +55,8 @@ func (c *Client) receiveDatagram(datagram []byte) {
 	if c.cause != nil {
 		return
 	}
-	if c.datagrams.Receive(c.clock(), datagram) != nil {
+	if frame := c.datagrams.Receive(c.clock(), datagram); frame != nil {
+		c.tellConsumers(frame)
 		c.edges.succeeded()
 	}
 	if !c.core.HasFinished() {

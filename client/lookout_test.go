@@ -94,8 +94,8 @@ func (c *holdingConn) Close() error {
 	return nil
 }
 
-// listen starts a listener, and returns what it hears.
-func listen(t *testing.T, e *holdingEdges, edges ...string) <-chan time.Time {
+// startListener starts a listener, and returns what it hears.
+func startListener(t *testing.T, e *holdingEdges, edges ...string) <-chan time.Time {
 	c, err := NewConsumer(ConsumerConfig{Edges: edges, Transport: e, KeepAlive: DefaultGatewayKeepAlive, OnTrouble: func(error) {}})
 	check(t, err)
 	t.Cleanup(func() { _ = c.Close(); time.Sleep(time.Second) })
@@ -122,7 +122,7 @@ func TestAListenerWhoseEdgeFreezesHearsItsNextCommandWithinSeconds(t *testing.T)
 		for _, quiet := range []time.Duration{100 * time.Millisecond, 3 * time.Second, time.Hour} {
 			synctest.Test(t, func(t *testing.T) {
 				e := &holdingEdges{fake: newFake(t, nil)}
-				operator, heard := e.client(Config{}), listen(t, e, edges...)
+				operator, heard := e.client(Config{}), startListener(t, e, edges...)
 				time.Sleep(10 * time.Second)
 				command(t, operator, heard)
 				time.Sleep(quiet)
@@ -140,7 +140,7 @@ func TestAnIdleListenerCostsUnderNineMegabytesAMonth(t *testing.T) {
 		const hours = 6
 		const tcpKeepAlives = hours * 15 * 2 * 72 // an edge's, every four minutes on the quieter connection
 		e := &holdingEdges{fake: newFake(t, nil)}
-		listen(t, e, "a", "b", "c")
+		startListener(t, e, "a", "b", "c")
 		time.Sleep(hours * time.Hour)
 		e.change(func() {
 			month := (e.bytes + tcpKeepAlives) * 30 * 24 / hours
@@ -155,7 +155,7 @@ func TestAListenerHearsACommandWithinSecondsOfALongOutage(t *testing.T) {
 	for extra := range 8 {
 		synctest.Test(t, func(t *testing.T) {
 			e := &holdingEdges{fake: newFake(t, nil), away: true}
-			operator, heard := e.client(Config{}), listen(t, e, "a", "b", "c")
+			operator, heard := e.client(Config{}), startListener(t, e, "a", "b", "c")
 			time.Sleep(5*time.Minute + time.Duration(extra)*time.Second)
 			e.change(func() { e.away = false })
 			if took := command(t, operator, heard); took > 3*time.Second {

@@ -33,6 +33,7 @@ type Door struct {
 	counters []*counter // by group
 	sockets  []*socket
 	drops    drops
+	commands *Commands
 
 	locker *seal.Locker
 	ring   atomic.Pointer[seal.Ring] // changed only with the hub locked
@@ -71,13 +72,14 @@ func random(b []byte) { rand.Read(b) }
 // Status describes a door.
 type Status struct {
 	Listening bool `json:"listening"`
-	Keys      int  `json:"keys"` // for tickets
+	Keys      int  `json:"keys"`  // for tickets
+	Lines     int  `json:"lines"` // TCP connections that carry datagrams
 	datagrams.Counts
 }
 
 // Status gives the counts of one group, whose hub must be locked.
 func (d *Door) Status(group int) Status {
-	return Status{len(d.sockets) > 0, d.ring.Load().Len(), d.counters[group].desk.Counts}
+	return Status{len(d.sockets) > 0, d.ring.Load().Len(), d.commands.Lines.Len(), d.counters[group].desk.Counts}
 }
 
 // Run serves until ctx ends, and closes the sockets.
@@ -140,13 +142,21 @@ func (c *counter) send(p *datagrams.Parcel, from, to int) {
 	d := c.door
 	out, unix := d.drafts.Get().(*batch), c.unix()
 	defer d.drafts.Put(out)
-	for i := range to - from {
-		datagram, route := p.Append(out.buffer(i)[:0], from+i, unix, random)
-		out.address(i, datagram, route)
+	count := 0
+	for i := from; i < to; i++ {
+		if datagram, route := p.Append(out.buffer(count)[:0], i, unix, random); route.Line != nil {
+			route.Line.Send(datagram)
+		} else {
+			out.address(count, datagram, route)
+			count++
+		}
+	}
+	if count == 0 {
+		return
 	}
 	// All the sockets have the same port, and senders that share one contend in the kernel.
 	s := d.sockets[int(d.turn.Add(1)%uint32(len(d.sockets)))]
-	if err := s.transmit(out, to-from); err != nil && !errors.Is(err, net.ErrClosed) {
+	if err := s.transmit(out, count); err != nil && !errors.Is(err, net.ErrClosed) {
 		d.hub.Sparse.Warn("cannot send a datagram", "error", err)
 	}
 }

@@ -163,6 +163,7 @@ func (d *Door) serve(in *intake) {
 		datagram, route := in.sockets[i].arrival(in.batch, i)
 		a := &in.arrivals[i]
 		a.Open(ring, unix, route, datagram)
+		a.LookUp(d.commands.board)
 		group := a.Group(len(d.counters))
 		in.sorted[group] = append(in.sorted[group], a)
 	}
@@ -176,11 +177,17 @@ func (d *Door) serve(in *intake) {
 }
 
 func (c *counter) serve(arrivals []*datagrams.Arrival) {
+	if reads := c.receive(arrivals); len(reads) > 0 {
+		c.door.commands.start(reads)
+	}
+}
+
+func (c *counter) receive(arrivals []*datagrams.Arrival) []datagrams.Read {
 	now := c.hub.Lock()
 	defer c.hub.Unlock()
 	unix := c.unix() // read under the lock, it never seems to have been set back
 	if unix == 0 && c.hub.Core.Group().Several() {
-		return // this edge has never heard the group, so the gateways should try another
+		return nil // this edge has never heard the group, so the gateways should try another
 	}
 	c.clients.Store(int64(c.hub.Core.Connections()))
 	c.leeway.Store(int64(c.hub.Core.Uplink.Leeway()))
@@ -188,4 +195,5 @@ func (c *counter) serve(arrivals []*datagrams.Arrival) {
 	for _, a := range arrivals {
 		c.desk.Receive(now, unix, a)
 	}
+	return c.desk.TakeReads()
 }

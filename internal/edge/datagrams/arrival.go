@@ -2,6 +2,7 @@ package datagrams
 
 import (
 	"net/netip"
+	"strings"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/proto/seal"
@@ -12,7 +13,11 @@ import (
 type Route struct {
 	Gateway netip.AddrPort
 	Edge    netip.Addr // the address that was dialled, if the edge has several
+	Line    Line       // in place of both, if it came over TCP
 }
+
+// A Line is a TCP connection that carries datagrams: see seal.LineMark.
+type Line interface{ Send(datagram []byte) }
 
 // An Arrival is a datagram that has been decrypted and checked. It may be reused.
 type Arrival struct {
@@ -24,13 +29,16 @@ type Arrival struct {
 	key      wire.Key
 	asker    *asker
 	request  edge.Request
-	piece    wire.Piece // in place of the request
-	unfit    error      // why its frame is refused
+	piece    wire.Piece  // in place of the request
+	listen   wire.Listen // beside the request
+	newest   wire.Commit // see LookUp
+	fresh    bool        // it has passed the guard against replays
+	unfit    error       // why its frame is refused
 }
 
-// Group returns the group, of so many, whose Desk is to receive the arrival. The first takes those that could not be opened.
+// Group returns the group, of so many, whose Desk is to receive the arrival. The first takes those that could not be opened, and reads.
 func (a *Arrival) Group(count int) int {
-	if a.unopened != nil {
+	if a.unopened != nil || a.reads() {
 		return 0
 	}
 	return wire.GroupOf(a.identity.Name, count)
@@ -39,7 +47,7 @@ func (a *Arrival) Group(count int) int {
 // Open does most of a datagram's work, and may run at the same time as any other
 // call. It decrypts in place, and the datagram must not change before Receive.
 func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byte) {
-	a.route, a.size = route, len(datagram)
+	a.route, a.size, a.newest, a.fresh = route, len(datagram), 0, false
 	a.unopened = ring.Open(unix, datagram, &a.sealed)
 	if a.unopened != nil {
 		if ring.Len() == 0 {
@@ -50,17 +58,28 @@ func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byt
 	}
 	h := &a.sealed.Holder
 	a.identity = edge.Identity{
-		Name: h.Name, Role: edge.Gateway, Topics: h.Topics, Priority: h.Priority, Issued: h.Issued, Speaks: wire.Format2,
+		Name: h.Name, Role: edge.Gateway, Topics: h.Topics, Follow: h.Follow, Priority: h.Priority, Issued: h.Issued, Speaks: wire.Format2,
 	}
 	if h.Format5 {
 		a.identity.Speaks = wire.Format5
 	}
 	a.key, a.asker = wire.KeyOf(h.Name), &asker{route: route, back: a.sealed.Return, credit: amplification * a.size}
+	if route.Line != nil {
+		a.asker.credit = seal.MaxReplies * seal.MaxDatagram // TCP has shown that the address is not forged
+	}
 	if a.isPiece() {
 		a.unfit = a.piece.Decode(a.sealed.Frame.Body())
 	} else {
-		a.unfit = a.request.Parse(&a.identity, a.sealed.Frame)
+		a.unfit = a.parse()
 	}
+}
+
+// Sender returns the name of the gateway, if Desk.Receive has found the datagram genuine and no replay.
+func (a *Arrival) Sender() string {
+	if !a.fresh {
+		return ""
+	}
+	return strings.Clone(a.identity.Name)
 }
 
 func (a *Arrival) isPiece() bool { return a.sealed.Frame.Type() == wire.TypePiece }

@@ -57,6 +57,7 @@ type Desk struct {
 	young      []*asker // the requests of the last heldAfter that may get an answer, oldest first
 	assemblies assemblies
 	parcel     Parcel
+	reads      []Read
 	keys       []wire.Key // scratch space
 }
 
@@ -72,13 +73,17 @@ type asker struct {
 	route    Route
 	back     seal.Return
 	arrived  time.Duration
-	credit   int // bytes
+	credit   int         // bytes
+	newest   wire.Commit // for wire.Answer.Newest
 	answered bool
 }
 
 // Answer implements edge.Asker.
 func (k *asker) Answer(m wire.Message) {
 	k.answered = true
+	if a, isAnswer := m.(*wire.Answer); isAnswer {
+		a.Newest = k.newest
+	}
 	k.desk.stage(k, m)
 }
 
@@ -106,12 +111,12 @@ func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
 		return
 	}
 	k := a.asker
-	k.desk, k.arrived = d, now
+	k.desk, k.arrived, k.newest = d, now, a.newest
 	switch d.guard.Check(unix, &a.sealed) {
 	case seal.Fresh:
 		// What a throttled credential sends reaches no further, and must not fill the guard.
 		throttled := d.serve(now, a, k)
-		if throttled {
+		if a.fresh = !throttled; throttled {
 			d.guard.TurnAway(&a.sealed)
 		} else {
 			d.guard.Remember(&a.sealed)
@@ -126,7 +131,11 @@ func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
 }
 
 func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
-	conn, refusal := d.core.Visit(now, a.key, &a.identity, terms)
+	itsTerms := terms
+	if a.reads() {
+		itsTerms = readerTerms
+	}
+	conn, refusal := d.core.Visit(now, a.key, &a.identity, itsTerms)
 	if refusal == nil && a.unfit == nil && a.isPiece() {
 		whole, throttled := d.assemble(now, conn, a)
 		if !whole {
@@ -146,7 +155,7 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 		}
 		k.Answer(edge.Reason(a.unfit))
 		return throttled
-	case a.sealed.Frame.Type() == wire.TypeSubmit && !d.core.Uplink.InTouch(now):
+	case (a.sealed.Frame.Type() == wire.TypeSubmit || a.sealed.Frame.Type() == wire.TypePosition) && !d.core.Uplink.InTouch(now):
 		// Its gateway will try one edge after another. If each kept a copy, all
 		// of those would reach the log when the cluster came back.
 		d.stage(k, word(wire.TypeCutOff))
@@ -156,6 +165,10 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 	out := d.core.Receive(now, conn, &a.request, k)
 	switch {
 	case k.answered || a.request.Quiet() || out.Ticket || a.sealed.Frame.Type() == wire.TypePing:
+	case out.Read != nil:
+		if out.Pause == 0 {
+			d.permit(a, k, out.Read)
+		}
 	case out.Repeat:
 		d.hold(now, k)
 	default:
@@ -205,7 +218,13 @@ func (d *Desk) Tick(now time.Duration, unix uint32) {
 func (d *Desk) Ticket(ring *seal.Ring, unix uint32, id *edge.Identity, expires uint32, keys *seal.Keys) *wire.Ticket {
 	m := &wire.Ticket{Time: unix, Edge: d.guard.Mark()}
 	holder := seal.Holder{Name: id.Name, Topics: id.Topics, Priority: id.Priority, Issued: id.Issued, Expires: expires, Format5: id.Speaks >= wire.Format5}
-	m.Sealed, m.End = ring.Issue(unix, &holder, keys, d.random)
+	if holder.Format5 && d.core.Uplink.Format() >= wire.Format5 { // an earlier edge would take them for topics to write
+		holder.Follow = id.Follow
+	}
+	if m.Sealed, m.End = ring.Issue(unix, &holder, keys, d.random); m.Sealed == nil {
+		holder.Follow = nil // a ticket that is only for writing may still fit
+		m.Sealed, m.End = ring.Issue(unix, &holder, keys, d.random)
+	}
 	if m.Sealed != nil {
 		d.Tickets++
 	}

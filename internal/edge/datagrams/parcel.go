@@ -20,23 +20,30 @@ type reply struct {
 }
 
 // stage adds a reply, with a message or without, if the request has paid for it.
-func (d *Desk) stage(k *asker, m wire.Message) {
-	p := &d.parcel
-	r := reply{route: k.route, start: len(p.frames), mark: d.guard.Mark()}
+func (p *Parcel) stage(w *way, m wire.Message) (staged bool) {
+	r := reply{route: w.route, start: len(p.frames), mark: w.mark}
 	if m != nil {
 		p.frames = m.Append(p.frames)
 	}
 	r.end = len(p.frames)
-	size, allowed := seal.ReplyOverhead+r.end-r.start, false
-	if size <= min(k.credit, seal.MaxDatagram) {
-		r.back, allowed = k.back.Next()
+	size := seal.ReplyOverhead + r.end - r.start
+	if size <= min(w.credit, seal.MaxDatagram) {
+		r.back, staged = w.back.Next()
 	}
-	if !allowed {
+	if !staged {
 		p.frames = p.frames[:r.start]
-		return
+		return false
 	}
-	k.credit -= size
-	d.add(r)
+	w.credit, p.replies = w.credit-size, append(p.replies, r)
+	return true
+}
+
+func (d *Desk) stage(k *asker, m wire.Message) {
+	w := way{route: k.route, back: k.back, credit: k.credit, mark: d.guard.Mark()}
+	if d.parcel.stage(&w, m) && d.parcel.Len() == 1 {
+		d.staged()
+	}
+	k.back, k.credit = w.back, w.credit
 }
 
 func (d *Desk) add(r reply) {
@@ -47,8 +54,10 @@ func (d *Desk) add(r reply) {
 }
 
 // Take moves the staged replies into p, whose old contents are dropped.
-func (d *Desk) Take(p *Parcel) {
-	*p, d.parcel = d.parcel, Parcel{frames: p.frames[:0], replies: p.replies[:0]}
+func (d *Desk) Take(p *Parcel) { d.parcel.moveTo(p) }
+
+func (p *Parcel) moveTo(other *Parcel) {
+	*other, *p = *p, Parcel{frames: other.frames[:0], replies: other.replies[:0]}
 }
 
 // Len returns the number of replies.

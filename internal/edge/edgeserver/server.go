@@ -116,6 +116,11 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	if err := s.datagrams.Listen(ctx, binary.Addr().String()); err != nil {
 		s.hub.Log.Error("this edge serves TLS alone", "error", err)
 	}
+	commands, err := s.datagrams.ServeCommands(s.groups[0].Relay)
+	if err != nil {
+		return err
+	}
+	s.acceptor.Line = commands.Lines.Admit
 	calls := httpsdoor.Door{
 		Groups: s.groups, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: s.links[0].Count(),
 		Patience: cmp.Or(options.CallPatience, DefaultCallPatience),
@@ -142,6 +147,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		}
 	}
 	start(s.datagrams.Run)
+	start(commands.Run)
 	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, admit) })
 	group.Go(func() error { return calls.Serve(ctx, https, s.clientTLS()) })
 	if mqtt != nil {

@@ -146,6 +146,9 @@ func (ls *listeners) makeWay(reader uint64, id uint32) {
 	count := 0
 	for l := ls.byReader[reader]; l != nil; l = l.older {
 		if count++; l.id == id || count == maxOwnListeners {
+			if l.id != id {
+				l.waker.Tell(wire.News{Result: wire.RetryLater})
+			}
 			ls.remove(l)
 			return
 		}

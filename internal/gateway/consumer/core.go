@@ -2,7 +2,8 @@
 // what to ask for, when an edge has failed it, and what is final. Connection 0
 // carries its reads and the operations on its named position (track.go). The
 // others help while it is far behind (stretch.go), or watch that its edge has not
-// frozen (lookout.go). A Merge has one such Core for each of a cluster's groups.
+// frozen (lookout.go). A gateway's does without any while it is idle (sleep.go).
+// A Merge has one such Core for each of a cluster's groups.
 //
 // After each call on a Core the host calls Poll, and does what that returns. A
 // Core is not safe for concurrent use. Times are on the host's monotonic clock.
@@ -14,6 +15,7 @@ import (
 	"math"
 	"time"
 
+	"corvale.example/harrowgate/internal/gateway/listen"
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -82,6 +84,10 @@ type Config struct {
 	// Rejected is wrapped by the errors that say that the client has no right to what it asks.
 	Rejected error
 	Random   func() uint64
+	// Wake, if it has a Way, lets the consumer sleep. Its Edges, Prefix and Random are taken from here.
+	Wake listen.Config
+	// Thrifty spares a sleeping consumer the read in each KeepAlive. Its owner then gets an empty batch that has not caught up.
+	Thrifty bool
 
 	met *clusters // shared by the Cores of a Merge
 }
@@ -100,6 +106,11 @@ type Effects struct {
 	// Dial asks for a connection to the next edge.
 	Dial   bool
 	Frames [][]byte
+	// Prefers says that Edge is to be dialled in place of the next.
+	Prefers bool
+	Edge    int
+	// Sealed is set only for connection 0, and has no order with the rest.
+	Sealed []listen.Action
 }
 
 // A Core is one consumer.
@@ -114,6 +125,7 @@ type Core struct {
 func New(config Config) *Core {
 	config.met = cmp.Or(config.met, new(clusters))
 	first := &track{config: config, pinned: config.Cluster != nil, reading: reading{at: cursor.Reader{Place: config.start()}, since: config.Since}}
+	first.sleeper = newSleeper(&config)
 	first.guard.looking = config.Name != "" && config.Since != 0 && !config.SkipUnread
 	return &Core{tracks: [Tracks]*track{first}, given: givenViews{config.start()}}
 }
@@ -145,11 +157,13 @@ func (c *Core) Poll(now time.Duration) (effects [Connections]Effects, deadline t
 	c.lookout.report(now, c.tracks[0])
 	deadline = c.shareOut(now)
 	for i, l := range c.tracks {
-		if l != nil {
-			var due time.Duration
+		due := Never
+		if l != nil && l.sleeper != nil {
+			effects[i], due = l.sleeper.poll(now, l)
+		} else if l != nil {
 			effects[i], due = l.poll(now)
-			deadline = min(deadline, due)
 		}
+		deadline = min(deadline, due)
 	}
 	var due time.Duration
 	effects[Lookout], due = c.lookout.poll(now, c.tracks[0])
@@ -165,6 +179,9 @@ func (c *Core) track(connection int) *track {
 
 // Receive takes a frame of a track's present connection, and may keep it as a Batch's.
 func (c *Core) Receive(now time.Duration, track int, frame wire.Frame) {
+	if s := c.track(track).sleeper; s != nil {
+		s.heardStream(now, frame)
+	}
 	c.track(track).receive(now, frame)
 }
 

@@ -12,6 +12,7 @@ import (
 // lack of records. It therefore keeps a lookout: a second connection, to another edge,
 // that waits for the same next record. When the lookout sees one, the first edge has
 // no more reason to hold its answer back, and is left if that answer is late.
+// Only a consumer that cannot be woken needs one: see sleep.go.
 const (
 	// Lookout is the lookout's number among a consumer's connections.
 	Lookout = Tracks
@@ -41,7 +42,7 @@ func (o *lookout) poll(now time.Duration, main *track) (effects Effects, deadlin
 	if config.KeepAlive <= lookoutAbove || config.Edges < 2 || config.Replica != 0 {
 		return effects, Never
 	}
-	if !main.greeted || main.err != nil {
+	if !main.greeted || main.err != nil || main.sealed || main.sleeper != nil && main.sleeper.Usable(now) {
 		// Its link may have died too, and the main track may now take its edge.
 		// The host has the connection until it is told to hang up, even if the lookout has left it.
 		if o.track != nil && (o.connected || o.effects.HangUp != nil) {

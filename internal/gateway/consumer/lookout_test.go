@@ -1,11 +1,9 @@
 package consumer
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -65,16 +63,4 @@ func TestALookoutKeepsTryingAnEdgeThatIsDown(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestAListenerWhoseTwoEdgesFreezeTriesAThird(t *testing.T) {
-	c, now := listening(t)
-	c.tracks[0].config.Edges = 3
-	c.Receive(now, Lookout, (&wire.Greeting{Commit: 1}).Append(nil))
-	fetchOn(t, c, now, Lookout)
-	var shown error
-	if _, due := c.Poll(now); due-now > 20*time.Second {
-		shown = errors.New("it waits for its whole keep-alive")
-	}
-	knownbug.Expect(t, shown)
 }

@@ -170,7 +170,7 @@ func (l *track) found(op *Operation, m *wire.Positioned) {
 	if op.places && (l.config.byName() || l.rewound) {
 		l.at, l.origin = cursor.Reader{Place: m.Place()}, m.Commit
 	}
-	l.placed = l.placed || op.places
+	l.placed, l.served = l.placed || op.places, l.served && !op.places
 }
 
 // deleted ends an operation whose position is gone, unless it has been abandoned.

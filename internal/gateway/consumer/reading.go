@@ -45,6 +45,7 @@ type reading struct {
 	since   int64
 	guard   sinceGuard
 	resumed bool // see wire.Fetch.Resumed
+	served  bool // it has had an answer since it learned where to begin
 	err     error
 
 	rewound     bool        // the next batch says so
@@ -85,14 +86,16 @@ func (l *track) assign(from wire.Place, until wire.Commit) {
 
 func (l *track) finished() bool { return l.until != 0 && l.at.After >= l.until }
 
-func (l *track) brisk() bool { return l.streak >= briskStreak && l.config.Edges > 1 && l.until == 0 }
+func (l *track) brisk() bool {
+	return l.streak >= briskStreak && l.config.Edges > 1 && l.until == 0 && !l.sealed
+}
 
 func (l *track) wantsRecords() bool {
 	return l.placed && !l.reopens() && !l.claiming && !l.doubts && l.err == nil && len(l.batches) < window && !l.finished()
 }
 
 func (l *track) sendFetch() {
-	if !l.wantsRecords() {
+	if !l.wantsRecords() || l.sealed && (l.atEnd || l.expected != 0) {
 		return
 	}
 	ahead := uint64(window - 1 - len(l.batches))
@@ -127,8 +130,11 @@ func (l *track) sendFetch() {
 	if ahead == 0 {
 		m.Ahead = 1 // with none the edge would end the fetch, rather than wait for a Continue
 	}
-	if l.looksOut {
+	if l.looksOut || l.sealed {
 		m.Limit, m.Ahead = 1, 0
+	}
+	if l.sealed && l.served {
+		m.Made = 0 // its place now has all that the position had accepted, so the edge need not ask a replica
 	}
 	l.expected, l.allowed, l.awaited = m.ID, m.ID+uint64(m.Ahead), l.now+wait
 	l.askedAt = l.now
@@ -184,7 +190,7 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	if m.Count == 0 || l.now-l.answered > briskGap {
 		l.streak = 0
 	}
-	more := m.More() && !void
+	more := m.More() && !void && !l.sealed
 	m.Through = max(l.at.After, m.Through)
 	if l.until != 0 {
 		m.Through, m.CaughtUp = min(m.Through, l.until), false
@@ -194,7 +200,7 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	})
 	l.rewound = false
 	l.at.Take(m)
-	l.atEnd, l.answered = m.CaughtUp, l.now
+	l.atEnd, l.answered, l.served = m.CaughtUp, l.now, true
 	if more && !l.finished() && (!l.small || l.timeouts > 0) { // or else it asks anew
 		l.expected, l.awaited = m.ID+1, l.now
 	}

@@ -35,6 +35,10 @@ type track struct {
 	now      time.Duration
 	effects  Effects
 
+	sleeper  *sleeper // nil unless it may sleep
+	sealed   bool     // it counts as connected and greeted, and its requests go in datagrams
+	unsealed error    // why it has given that up, until the sleeper has seen it
+
 	connected, greeted bool
 	greetingDue        time.Duration
 	waitReason         string // why the edge keeps it waiting for that; empty if it does not
@@ -126,7 +130,13 @@ func (l *track) timeOut() {
 	l.hangUp(ErrSilent)
 }
 
-func (l *track) send(m wire.Message) { l.effects.Frames = append(l.effects.Frames, m.Append(nil)) }
+func (l *track) send(m wire.Message) {
+	if l.sealed {
+		l.sendSealed(m)
+	} else {
+		l.effects.Frames = append(l.effects.Frames, m.Append(nil))
+	}
+}
 
 // newID leaves room for the answers that follow the first.
 func (l *track) newID() uint64 {
@@ -212,17 +222,25 @@ func (l *track) closed(now time.Duration) {
 }
 
 func (l *track) hangUp(why error) {
-	l.effects = Effects{HangUp: why}
+	if l.sealed {
+		l.unsealed = why
+	} else {
+		l.effects = Effects{HangUp: why}
+	}
 	l.disconnect()
 }
 
 func (l *track) disconnect() {
+	l.forgetConnection()
+	l.pause()
+}
+
+func (l *track) forgetConnection() {
 	if op := l.sentOperation(); op != nil {
 		op.id = 0
 	}
 	l.connected, l.greeted, l.expected, l.refusals, l.atEnd, l.streak = false, false, 0, 0, false, 0
-	l.waitReason = ""
-	l.pause()
+	l.waitReason, l.sealed = "", false
 }
 
 func (l *track) pause() {

@@ -7,7 +7,8 @@ import (
 // A ticket is sealed with AES-256-GCM, under the ring's key of that id. The
 // cluster's id is authenticated with it.
 //
-//	| key id 4 | nonce 12 | keys 32 | issued 8 | expires 4 | flags 1: priority 1, format 5 2 | name text | topic text... | tag 16 |
+//	| key id 4 | nonce 12 | keys 32 | issued 8 | expires 4 | flags 1: priority 1, format 5 2, follows 4 | name text |
+//	| count 1 and followed prefix text..., if flagged | topic text... | tag 16 |
 const (
 	keyIDSize = 4
 	minTicket = keyIDSize + nonceSize + KeysSize + 8 + 4 + 1 + 2 + tagSize
@@ -19,6 +20,7 @@ const (
 type Holder struct {
 	Name     string
 	Topics   []string
+	Follow   []string // only from format 5 on
 	Priority bool
 	Issued   uint64 // Unix nanoseconds
 	Expires  uint32
@@ -39,7 +41,13 @@ func (ring *Ring) Issue(now uint32, h *Holder, keys *Keys, random Random) (ticke
 	}
 	b, plain := appendNonce(le.AppendUint32(ring.Cluster[:len(ring.Cluster):len(ring.Cluster)], under.id), random)
 	b = le.AppendUint32(le.AppendUint64(append(b, keys[:]...), h.Issued), h.Expires)
-	b = wire.AppendText(append(b, wire.Flag(h.Priority, 1)|wire.Flag(h.Format5, 2)), h.Name)
+	b = wire.AppendText(append(b, wire.Flag(h.Priority, 1)|wire.Flag(h.Format5, 2)|wire.Flag(len(h.Follow) > 0, 4)), h.Name)
+	if len(h.Follow) > 0 {
+		b = append(b, byte(len(h.Follow))) // more would not fit
+	}
+	for _, prefix := range h.Follow {
+		b = wire.AppendText(b, prefix)
+	}
 	for _, topic := range h.Topics {
 		b = wire.AppendText(b, topic)
 	}
@@ -65,6 +73,11 @@ func (ring *Ring) openTicket(now uint32, ticket []byte, h *Holder, keys *Keys) e
 	copy(keys[:], c.Bytes(KeysSize))
 	issued, expires, flags := c.U64(), c.U32(), c.U8()
 	*h = Holder{Issued: issued, Expires: expires, Priority: flags&1 != 0, Format5: flags&2 != 0, Name: string(c.Text())}
+	if flags&4 != 0 {
+		for range c.U8() {
+			h.Follow = append(h.Follow, string(c.Text()))
+		}
+	}
 	for c.Len() > 0 {
 		h.Topics = append(h.Topics, string(c.Text()))
 	}

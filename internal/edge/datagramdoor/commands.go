@@ -1,0 +1,79 @@
+package datagramdoor
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/edge/datagrams"
+	"corvale.example/harrowgate/internal/edge/lines"
+	"corvale.example/harrowgate/internal/edge/reading"
+	"corvale.example/harrowgate/internal/edge/reads"
+)
+
+// Commands is the part of a door at which gateways listen for their commands and collect them.
+type Commands struct {
+	// Lines are the TCP connections whose datagrams the door serves.
+	Lines *lines.Lines
+
+	door     *Door
+	relay    *reading.Relay
+	board    *reads.Board
+	readers  *datagrams.Readers // guarded by the relay
+	staged   chan struct{}
+	arrivals sync.Pool
+}
+
+// ServeCommands joins the door to the first group's relay. It must come before Run, and the caller runs its result too.
+func (d *Door) ServeCommands(relay *reading.Relay) (_ *Commands, err error) {
+	c := &Commands{door: d, relay: relay, staged: make(chan struct{}, 1)}
+	c.arrivals.New = func() any { return new(datagrams.Arrival) }
+	relay.With(func(_ time.Duration, core *reads.Core) {
+		c.board, c.readers = core.Board(), datagrams.NewReaders(core, func() { nowait.Send(c.staged) })
+	})
+	d.commands = c
+	c.Lines, err = lines.New(c.serveLine)
+	return c, err
+}
+
+// Run sends the replies until ctx ends.
+func (c *Commands) Run(ctx context.Context) {
+	var senders errgroup.Group
+	defer func() { _ = senders.Wait() }() // none fails
+	senders.SetLimit(1 + runtime.GOMAXPROCS(0))
+	senders.Go(func() error { c.Lines.Run(ctx); return nil })
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.staged:
+		}
+		p := new(datagrams.Parcel)
+		c.relay.With(func(now time.Duration, _ *reads.Core) { c.readers.Take(now, p) })
+		for from := 0; from < p.Len(); from += batchSize {
+			senders.Go(func() error { c.door.counters[0].send(p, from, min(from+batchSize, p.Len())); return nil })
+		}
+	}
+}
+
+// start begins the reads that the first group's desk has permitted. No hub may be locked.
+func (c *Commands) start(list []datagrams.Read) {
+	c.relay.With(func(now time.Duration, _ *reads.Core) {
+		for i := range list {
+			c.readers.Start(now, &list[i])
+		}
+	})
+}
+
+func (c *Commands) serveLine(from *lines.Line, datagram []byte) (credential string) {
+	d, a := c.door, c.arrivals.Get().(*datagrams.Arrival)
+	defer c.arrivals.Put(a)
+	a.Open(d.ring.Load(), d.unix(), datagrams.Route{Line: from}, datagram)
+	a.LookUp(c.board)
+	d.counters[a.Group(len(d.counters))].serve([]*datagrams.Arrival{a})
+	return a.Sender()
+}

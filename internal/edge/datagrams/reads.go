@@ -1,0 +1,158 @@
+package datagrams
+
+import (
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A gateway may listen for its commands, collect them and confirm them by datagram. Commands are in
+// the first group, so that group's Desk checks these requests, whichever group the gateway writes to.
+
+var readerTerms = &edge.Terms{Guest: true, Pipelined: true, GatewayConns: terms.GatewayConns, Silence: 3 * time.Second}
+
+func (a *Arrival) reads() bool {
+	t := a.sealed.Frame.Type()
+	return t == wire.TypeListen || t == wire.TypeCollect || t == wire.TypePosition
+}
+
+// parse is edge.Request.Parse for the frames that a datagram may carry.
+func (a *Arrival) parse() error {
+	frame := a.sealed.Frame
+	switch frame.Type() {
+	case wire.TypeListen:
+		if err := a.listen.Decode(frame.Body()); err != nil {
+			return err
+		}
+		return a.request.SetFetch(&a.identity, &wire.Fetch{Prefix: a.listen.Prefix}) // it needs the same rights
+	case wire.TypeCollect:
+		var m wire.Collect
+		if err := m.Decode(frame.Body()); err != nil {
+			return err
+		}
+		return a.request.SetFetch(&a.identity, &m.Fetch)
+	case wire.TypePosition:
+		var m wire.Position
+		if m.Decode(frame.Body()) == nil && m.Op != wire.PositionOpen && m.Op != wire.PositionAdvance {
+			return fmt.Errorf("%w: a datagram can only open or advance a position", wire.ErrMalformed)
+		}
+	case wire.TypeFetch, wire.TypeContinue, wire.TypeChoose:
+		return fmt.Errorf("%w: a datagram cannot carry frame type %d", wire.ErrMalformed, frame.Type())
+	}
+	return a.request.Parse(&a.identity, frame)
+}
+
+// LookUp prepares the answer to a write to say whether commands wait. It may follow Open, and needs no lock either.
+func (a *Arrival) LookUp(board *reads.Board) {
+	if a.unopened == nil && len(a.identity.Follow) > 0 && !a.reads() {
+		a.newest = board.Newest(a.identity.Follow, a.identity.Topics)
+	}
+}
+
+// A Read is a Listen or a Collect that a Desk has permitted.
+type Read struct {
+	way          way
+	collect      *reads.Request // nil for a Listen
+	registration reads.Registration
+}
+
+func (d *Desk) permit(a *Arrival, k *asker, request *reads.Request) {
+	r := Read{way: way{route: k.route, back: k.back, credit: k.credit, mark: d.guard.Mark()}}
+	if m := &a.listen; a.sealed.Frame.Type() == wire.TypeListen {
+		prefix := string(m.Prefix)
+		r.registration = reads.Registration{
+			Reader: request.Reader, ID: m.ID, After: m.After, Lasts: time.Duration(m.Seconds) * time.Second,
+			Prefix: prefix, Stem: reads.StemOf(prefix, a.identity.Topics),
+		}
+	} else {
+		r.collect, request.Once = request, true
+	}
+	d.reads = append(d.reads, r)
+}
+
+// TakeReads returns the reads that Receive has permitted. They are for the Readers of the first group.
+func (d *Desk) TakeReads() (list []Read) {
+	list, d.reads = d.reads, nil
+	return list
+}
+
+// Readers stands before an edge's reads.Core as a Desk does before its edge.Core, and is used under the same lock.
+type Readers struct {
+	core      *reads.Core
+	staged    func()
+	parcel    Parcel
+	delivered []*reads.Answer
+}
+
+// NewReaders returns readers that call staged whenever Take has come to have work.
+func NewReaders(core *reads.Core, staged func()) *Readers {
+	return &Readers{core: core, staged: staged}
+}
+
+// Start begins a read.
+func (r *Readers) Start(now time.Duration, read *Read) {
+	c := &caller{readers: r, way: read.way}
+	if read.collect == nil {
+		r.core.Listen(now, &read.registration, c)
+	} else {
+		r.core.Ask(now, reads.NewClient(c), read.collect)
+	}
+}
+
+// Take is as for a Desk.
+func (r *Readers) Take(now time.Duration, p *Parcel) {
+	delivered := r.delivered
+	r.delivered = nil
+	for _, a := range delivered {
+		r.core.Taken(now, a)
+	}
+	r.parcel.moveTo(p)
+}
+
+// A caller is the gateway of one Read.
+type caller struct {
+	readers *Readers
+	way     way
+}
+
+// A way is all that it takes to reply to a request.
+type way struct {
+	route  Route
+	back   seal.Return
+	credit int
+	mark   uint16
+}
+
+func (c *caller) send(m wire.Message) (sent bool) {
+	defer c.readers.staged()
+	return c.readers.parcel.stage(&c.way, m)
+}
+
+// Tell implements reads.Waker.
+func (c *caller) Tell(m wire.News) (unreliable bool) {
+	c.send(&m)
+	return c.way.route.Line == nil
+}
+
+// Deliver implements reads.Sink.
+func (c *caller) Deliver(a *reads.Answer) {
+	c.readers.delivered = append(c.readers.delivered, a)
+	if !c.send(encoded(a.Frame())) {
+		c.send(word(wire.TypeTooLarge))
+	}
+}
+
+// Drop implements reads.Sink. Take gives every answer back without waiting for the gateway.
+func (*caller) Drop() {}
+
+// Acked implements reads.Sink.
+func (*caller) Acked() uint64 { return 0 }
+
+type encoded wire.Frame
+
+// Append copies no more than it takes to see that a frame does not fit.
+func (f encoded) Append(b []byte) []byte { return append(b, f[:min(len(f), seal.MaxDatagram)]...) }

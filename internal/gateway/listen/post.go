@@ -1,0 +1,218 @@
+package listen
+
+import (
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// One of the posts is checked in each checkEvery, by a few bytes on its line or by registering
+	// again. That is how soon a link that has died without a word is noticed, and most of what the SIM pays for.
+	checkEveryByTCP = 7 * time.Minute
+	checkEveryByUDP = 10 * time.Minute
+	// A registration by UDP lasts a little longer than that takes. One on a line lasts wire.MaxListen.
+	udpLife = (posts + 1) * checkEveryByUDP
+
+	// A post that fails pauses for a quarter of the time for which it has been failing, within these bounds.
+	// While no edge can wake the gateway, the bounds are a tenth of these.
+	leastPause, longestPause = 2 * time.Second, 5 * time.Minute
+)
+
+// A post is a registration at one edge.
+type post struct {
+	number, edge int
+	state        state
+	due          time.Duration // when its state next changes by itself
+	dialled      bool          // it has a line
+	sound        bool          // its edge has answered well since it came there
+	renews       bool          // it asks only to keep its registration
+	repeats      int           // of the unanswered request
+	failingSince time.Duration // 0 unless its last try failed
+}
+
+type state uint8
+
+const (
+	unregistered state = iota
+	asking
+	registered
+	checking // registered, and awaiting the answer to a check of its line
+)
+
+func (l *Listener) sound() (count int) {
+	for i := range l.posts {
+		if l.posts[i].sound {
+			count++
+		}
+	}
+	return count
+}
+
+// postAt returns the post at an edge, or nil.
+func (l *Listener) postAt(edge int) *post {
+	if i := slices.IndexFunc(l.posts, func(p post) bool { return p.edge == edge }); i >= 0 {
+		return &l.posts[i]
+	}
+	return nil
+}
+
+func (l *Listener) timeOut(p *post) {
+	switch {
+	case l.now < p.due:
+	case p.state == asking && l.config.Way == ByUDP && p.repeats < 2:
+		p.state, p.repeats = unregistered, p.repeats+1
+	case p.state == asking, p.state == checking:
+		l.fail(p)
+	}
+}
+
+// tend sends what a post needs, and returns when it is next due.
+func (l *Listener) tend(p *post) time.Duration {
+	switch {
+	case l.now < p.due:
+	case p.state == registered && l.config.Way == ByTCP:
+		l.actions = append(l.actions, Action{Line: p.number, Edge: p.edge, Send: seal.AppendToLine(nil, nil)})
+		p.state, p.due = checking, l.now+l.linePatience()
+	case l.after == 0:
+		return never
+	case l.config.Way == ByTCP:
+		l.register(p, l.after, wire.MaxListen)
+	default:
+		p.renews = p.renews || p.state == registered
+		l.register(p, l.after, udpLife)
+		p.due = l.now + l.Patience()
+	}
+	return p.due
+}
+
+// linePatience leaves TCP time to connect, and to repeat what is lost.
+func (l *Listener) linePatience() time.Duration { return 5 * l.Patience() }
+
+func (l *Listener) register(p *post, after wire.Commit, life time.Duration) {
+	if !p.dialled && !p.sound && p.repeats == 0 {
+		l.sender.Met(p.edge, 0) // it may have restarted, or the address may now lead to another
+	}
+	m := wire.Listen{ID: l.id + uint32(p.number), After: after, Seconds: uint16(life / time.Second), Prefix: []byte(l.config.Prefix)}
+	l.send(p, p.edge, m.Append(nil))
+	l.sender.Stand(p.number)
+	p.state, p.due = asking, l.now+l.linePatience()
+}
+
+// answered takes a reply to a post's latest request.
+func (l *Listener) answered(p *post, r *seal.Reply) (news News) {
+	var m wire.News
+	switch {
+	case p.state == unregistered && !p.sound:
+	case r.Kind == seal.Again && p.state == asking && p.repeats < 2:
+		p.state, p.due, p.repeats = unregistered, l.now, p.repeats+1
+		if p.sound {
+			l.Check(l.now) // its edge has restarted, and the others may have too
+		}
+	case r.Kind == seal.Again || r.Frame.Type() == wire.TypeHeld:
+	case r.Frame.Type() != wire.TypeNews || m.Decode(r.Frame.Body()) != nil || m.Result != wire.OK:
+		l.fail(p)
+	default:
+		l.told(p, &m, r.SentAt)
+		if !m.Registered {
+			news = News{m.Newest, m.Seen}
+		}
+	}
+	return news
+}
+
+func (l *Listener) told(p *post, m *wire.News, sentAt time.Duration) {
+	if p.state == asking {
+		l.sample(sentAt)
+	}
+	first, renewed := p.state != unregistered, p.renews
+	p.sound, p.renews, p.repeats, p.failingSince = true, false, 0, 0
+	switch {
+	case m.Registered && p.state == asking && renewed:
+		p.state, p.due = registered, l.now+l.checkEvery()
+	case m.Registered && p.state == asking: // the posts take turns to be checked
+		p.state, p.due = registered, l.now+l.checkEvery()*time.Duration(p.number+1)/time.Duration(len(l.posts))
+	case m.Registered || !first: // it was overtaken, or is a copy
+	default:
+		p.state, p.due = unregistered, l.now
+		if m.Seen && l.after != 0 {
+			l.edge = p.edge // it works, and has the record at hand
+		} else if !m.Seen && m.Newest != 0 && l.edge == p.edge {
+			l.MoveOn() // an edge that has watched for longer can answer without asking a replica
+		}
+	}
+}
+
+// checkEvery returns how long each post may be silent.
+func (l *Listener) checkEvery() time.Duration {
+	if l.config.Way == ByUDP {
+		return checkEveryByUDP * time.Duration(len(l.posts))
+	}
+	return min(checkEveryByTCP*time.Duration(len(l.posts)), l.silence.safe())
+}
+
+// echoed takes the answer to a check.
+func (l *Listener) echoed(p *post) {
+	if p.state == checking {
+		p.state, p.due, l.silence.lost = registered, l.now+l.checkEvery(), 0
+	}
+}
+
+// Check has every registration checked now, since the link may have changed.
+func (l *Listener) Check(now time.Duration) {
+	for i := range l.posts {
+		if p := &l.posts[i]; p.state == registered {
+			p.due = now
+		}
+	}
+}
+
+// Hasten ends the pauses of posts that have failed, since an edge has been reached.
+func (l *Listener) Hasten(now time.Duration) {
+	for i := range l.posts {
+		if p := &l.posts[i]; p.state == unregistered {
+			p.due = min(p.due, now+l.upTo(leastPause))
+		}
+	}
+}
+
+// fail moves a post to the next edge that has none.
+func (l *Listener) fail(p *post) {
+	if p.state == checking {
+		l.lostLine()
+	}
+	wasSound := p.sound
+	if l.leave(p); wasSound {
+		l.Check(l.now)
+		l.Hasten(l.now)
+	}
+	for range l.order {
+		if edge := l.nextEdge(); l.postAt(edge) == nil {
+			p.edge = edge
+			break
+		}
+	}
+	if p.failingSince == 0 {
+		p.failingSince = l.now
+	}
+	least, longest := leastPause, longestPause
+	if l.sound() == 0 {
+		least, longest = least/10, longest/10
+	}
+	p.due = l.now + l.upTo(min(max((l.now-p.failingSince)/4, least), longest))
+}
+
+// leave gives up a post's registration, and its line.
+func (l *Listener) leave(p *post) {
+	if p.dialled {
+		l.actions = append(l.actions, Action{Line: p.number, Close: true})
+	}
+	for i := range l.errands {
+		if e := &l.errands[i]; e.edge == p.edge && p.sound {
+			e.due = l.now
+		}
+	}
+	p.state, p.dialled, p.sound, p.repeats = unregistered, false, false, 0
+}
