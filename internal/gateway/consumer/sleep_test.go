@@ -112,7 +112,7 @@ func (f *field) drive() {
 	effects, f.due = f.core.Poll(f.now)
 	for track, e := range effects {
 		if e.HangUp != nil {
-			f.streams[track] = nil
+			f.streams[track].forgets, f.streams[track] = new(time.Duration), nil // so its edge sends no more
 		}
 		if e.Dial {
 			f.dial(track, &e)
