@@ -41,6 +41,9 @@
 #ifndef DEPOSED
 #define DEPOSED 0     /* whether it begins just after an election of which the old primary knows nothing */
 #endif
+#ifndef FORK
+#define FORK 0        /* whether these replicas begin at a fork in another lineup's log: see vsr/lineup.go */
+#endif
 #ifndef MISTAKE
 #define MISTAKE 0
 #endif
@@ -58,6 +61,10 @@
 #define SKIP_WHILE_UNPROVED     10
 #define SKIP_WHAT_IS_RETAINED   11
 #define TRANSFER_ACROSS_VIEWS   12
+#define ANY_RUN_IS_A_MEMBER     20
+#define ANY_FOLDER_IS_WHOLE     21
+#define BEGIN_AGAIN             22
+#define STAND_BEFORE_THE_FORK   23
 
 #define QUORUM (N / 2 + 1)
 #define NONE   255
@@ -78,6 +85,7 @@ byte counted;                 /* bit e: its own view committed it */
 /* On a replica's disk. */
 byte view[N], head[N];
 bool whole[N];
+bool named[N];                /* the fork names this folder */
 
 /* In its memory. */
 byte boot[N];                 /* counts its runs */
@@ -327,7 +335,8 @@ inline restart() {
 	members(emptied | aged | bitOf(i));
 	if
 	:: skip
-	:: count < QUORUM || aged == 0 -> emptied = emptied | bitOf(i); view[i] = 0; head[i] = 0; whole[i] = false; member[i] = false
+	:: count < QUORUM || aged == 0 -> emptied = emptied | bitOf(i); view[i] = 0; head[i] = 0; whole[i] = false; member[i] = false; named[i] = false
+	:: FORK && count < QUORUM -> aged = aged | bitOf(i); view[i] = 0; head[i] = 0; whole[i] = false; named[i] = true
 	:: count < QUORUM ->
 		select (e : 1 .. made); /* any log at all, which is more than an old copy could hold */
 		aged = aged | bitOf(i); head[i] = e; view[i] = viewOf[e]; whole[i] = true
@@ -337,6 +346,16 @@ inline restart() {
 	:: else
 	fi;
 	proved[i] = known[i]; fetching[i] = false
+}
+
+/* Replica i reaches the fork, which is entry 1, in its copy of the earlier lineup's log. That entry names the first runs. */
+inline begin() {
+	head[i] = 1;
+	whole[i] = whole[i] || named[i] || MISTAKE == ANY_FOLDER_IS_WHOLE;
+	if
+	:: boot[i] == 1 || MISTAKE == ANY_RUN_IS_A_MEMBER -> boot[i] = 1; member[i] = true; whole[i] = true
+	:: else
+	fi
 }
 
 /* The operator names absent replicas, which may well be running out of reach. The replicas
@@ -375,6 +394,11 @@ active proctype cluster() {
 		for (k : 0 .. CANDIDACIES * N - 1) { voteHead[k] = NONE };
 		withDeadlines(madeBy[1] = 1);
 		leading[1] = true;
+#if FORK
+		/* Or entry 1 is a committed fork, which none of them has reached yet. */
+		viewOf[1] = 0; opens = 0; cold = 0; leading[1] = false;
+		for (k : 0 .. N - 1) { view[k] = 0; head[k] = 0; member[k] = false; whole[k] = false; named[k] = true };
+#endif
 #if DEPOSED
 		/* Replica 2 has opened view 2, on the votes of all but replica 1. */
 		for (k : 0 .. N - 1) { view[k] = (k == 1 -> 1 : 2) };
@@ -399,13 +423,13 @@ active proctype cluster() {
 		/* A replica follows a primary, whether or not that still leads. */
 		:: select (t : 1 .. made); select (e : 1 .. t);
 			if
-			:: viewOf[t] >= view[i] && viewOf[t] % N != i && holds(t, e) ->
+			:: viewOf[t] > 0 && viewOf[t] >= view[i] && viewOf[t] % N != i && holds(t, e) ->
 				withDeadlines(select (c : 0 .. 1); skip);
 				d_step { follow(); skip }
 			:: else
 			fi
 		/* A replica stands in its next view, and invites the present run of each. */
-		:: candidacies < CANDIDACIES && made < ENTRIES && (COLD || member[i]) ->
+		:: candidacies < CANDIDACIES && made < ENTRIES && (COLD || member[i]) && (!FORK || head[i] > 0 || MISTAKE == STAND_BEFORE_THE_FORK) ->
 			c = candidacies; candidacies++;
 			if
 			:: COLD -> invitedCold[c] = true
@@ -445,6 +469,9 @@ active proctype cluster() {
 				d_step { openView(); skip }
 			:: else
 			fi
+		:: FORK && (head[i] == 0 || MISTAKE == BEGIN_AGAIN && !leading[i]) -> d_step { begin(); skip }
+		/* A replica hears from a peer that the fork names its folder. */
+		:: FORK && named[i] && head[i] == 0 -> whole[i] = true
 		:: WITHOUT && !permitted && candidacies < CANDIDACIES && made < ENTRIES -> permit()
 		:: restarts < RESTARTS && made < ENTRIES -> restart()
 #if DEADLINES
