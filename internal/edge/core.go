@@ -33,6 +33,7 @@ const TickInterval = 10 * time.Millisecond
 type Config struct {
 	Cluster  [16]byte
 	Replicas int // in the group
+	Lineups  uplink.Lineups
 	Group    wire.Group
 	// Commands are the prefixes that gateways may follow in a cluster of several groups.
 	Commands []string
@@ -93,7 +94,7 @@ func New(config Config) *Core {
 		revoked:     make(map[wire.Key]uint64),
 	}
 	c.Uplink = uplink.New(uplink.Config{
-		Replicas: config.Replicas, FirstID: random.Uint64() >> 1,
+		Replicas: config.Replicas, Lineups: config.Lineups, FirstID: random.Uint64() >> 1,
 		MaxBatchBytes: cmp.Or(config.MaxBatchBytes, DefaultMaxBatchBytes), Grant: config.Grant, AlwaysCopy: config.AlwaysCopy,
 	}, downlink{c})
 	c.commands = commands{

@@ -18,7 +18,7 @@ func (c *Core) read(conn *Conn, r *Request, asker Asker) *reads.Request {
 	switch {
 	case r.forbidden:
 		asker.Answer(r.read.Refusal(wire.Forbidden))
-	case int(r.read.Replica) > c.config.Replicas:
+	case int(r.read.Replica) > c.Uplink.Size():
 		asker.Answer(r.read.Refusal(wire.Invalid))
 	default:
 		c.stats.Reads++
@@ -39,8 +39,9 @@ func (c *Core) ReadsServed(conn *Conn, answers int) {
 
 // Cluster returns the edge's picture of the replicas, for reads.Core.Tick.
 func (c *Core) Cluster(now time.Duration) reads.Cluster {
-	cluster := reads.Cluster{Replicas: make([]reads.Replica, c.config.Replicas), Commit: c.Uplink.Commit(), CutOff: !c.Uplink.InTouch(now)}
+	cluster := reads.Cluster{Replicas: make([]reads.Replica, c.Uplink.Size()), Commit: c.Uplink.Commit(), CutOff: !c.Uplink.InTouch(now)}
 	cluster.ExpiryClock, cluster.Date = c.Uplink.ExpiryClock(now), c.Uplink.Date(now)
+	cluster.Lineup = c.Uplink.Lineups().Current.Number
 	cluster.Revoked, c.newlyRevoked = c.newlyRevoked, nil
 	for i := range cluster.Replicas {
 		if s, serves := c.Uplink.Serving(now, i); serves {

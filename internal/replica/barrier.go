@@ -25,7 +25,7 @@ func (n *Node) confirmLater(from *Edge, b *wire.Batch, d *division) error {
 }
 
 func (n *Node) confirmBarriers() {
-	for t := n.term; t != nil && len(t.unlogged) > 0 && n.vsr.LedAt(t.unlogged[0].beat); t.unlogged = t.unlogged[1:] {
+	for t := n.term; t != nil && !t.forking.proposed && len(t.unlogged) > 0 && n.vsr.LedAt(t.unlogged[0].beat); t.unlogged = t.unlogged[1:] {
 		u := &t.unlogged[0]
 		u.from.endPeek(&u.batch)
 		clock := n.ExpiryClock()

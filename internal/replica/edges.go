@@ -25,6 +25,7 @@ type Edge struct {
 	speaks wire.Format        // the newest format that the edge understands
 	place  int                // in edges.list
 
+	lineup      wire.Lineup // as it was last told
 	pinged      bool
 	firstHeard  wire.Commit // what it had heard of before this link
 	fitness     fitness
@@ -65,7 +66,7 @@ func (n *Node) role() role {
 	view, _ := n.vsr.Leading()
 	begun := n.Format() >= wire.OldestFormat && n.clock.IsTold() // so the limits are set, and edges can be given the time
 	return role{
-		view: uint64(view), format: n.Format(), serving: begun && n.serving(), primary: begun && n.term != nil && n.applied.Configured && n.putBack().Seen == 0,
+		view: uint64(view), format: n.Format(), serving: begun && n.serving(), primary: begun && n.term != nil && n.applied.Configured && n.putBack().Seen == 0 && !n.ended(),
 		full: n.term != nil && n.term.refusing, news: n.applied.news,
 	}
 }
@@ -172,6 +173,7 @@ func (n *Node) tell(e *Edge) {
 		m.PriorityCredits = s.priority.share(now, e, s.list, a.Room.Available)
 	}
 	e.send(m.Append(make([]byte, 0, 64)))
+	n.tellLineup(e, r.serving)
 }
 
 // answer sends an Answers frame. When slots are scarce fresh credits go first,

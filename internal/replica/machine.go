@@ -7,6 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/capacity"
+	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -36,6 +37,7 @@ type applied struct {
 	skips             wire.Skips
 	foreign           wire.Commit
 	lineage           broker.Lineage
+	lineups           lineup.State
 	naming            broker.Naming
 	gauges            capacity.Gauges
 	answered          []*proposal // by that job
@@ -64,11 +66,14 @@ func (m *machine) report() applied {
 	a.expiring, a.due, a.expiredMQTT = m.broker.Expiring(), m.broker.Due(), m.broker.HasExpiredMQTT()
 	a.lineage, a.naming = m.broker.Lineage(), m.broker.Naming()
 	a.gauges = m.broker.Gauges()
-	m.answered = nil
+	a.lineups, m.answered = m.broker.Lineups(), nil
 	return a
 }
 
 func (m *machine) Apply(e vsr.Entry, tag any) {
+	if e.View.Lineup() < m.broker.Lineups().Current.Number {
+		return // it follows a fork, so the edges send its commands to the next lineup
+	}
 	var parts []broker.Part
 	if p, ok := tag.(*proposal); ok {
 		parts, m.answered = p.beginAnswers(), append(m.answered, p)

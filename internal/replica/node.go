@@ -255,6 +255,7 @@ func (n *Node) absorb(report applied) {
 	if t := n.term; t != nil && t.first != 0 && report.op >= t.first {
 		n.clock.Logged()
 	}
+	n.followLineups()
 	n.watchHistory()
 	n.announceChanges() // so that whoever acts on an answer finds every edge up to date
 	for _, p := range report.answered {

@@ -40,8 +40,9 @@ type term struct {
 
 	growing bool // higher limits are on their way through the log
 
-	keeper keeper
-	heldUp wire.Commit // see makeWayFor
+	forking forking
+	keeper  keeper
+	heldUp  wire.Commit // see makeWayFor
 
 	verdicts  vsr.Op // the log carries those of entries through here
 	sweep     sweeping
@@ -61,6 +62,7 @@ type term struct {
 // followView begins and ends terms.
 func (n *Node) followView() {
 	view, leading := n.vsr.Leading()
+	leading = leading && !n.ended()
 	if view != n.view {
 		n.view = view
 		n.counts.Views++

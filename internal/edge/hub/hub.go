@@ -56,7 +56,7 @@ type Hub struct {
 func New(config edge.Config, log *slog.Logger) *Hub {
 	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log), Uploads: new(upload.Room)}
 	h.real.clock = steady.New(steady.Unslewed())
-	for range config.Replicas {
+	for range wire.MaxReplicas {
 		h.due = append(h.due, make(chan struct{}, 1))
 	}
 	return h

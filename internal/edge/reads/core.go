@@ -117,11 +117,11 @@ type Core struct {
 func New(config Config, host Host) *Core {
 	config.FeedBytes, config.AnswerBytes = cmp.Or(config.FeedBytes, 32<<20), cmp.Or(config.AnswerBytes, usualAnswer)
 	c := &Core{config: config, host: host}
-	c.replicas.shunned, c.replicas.mutes = make([]time.Duration, config.Replicas), make([]mute, config.Replicas)
+	c.replicas.shunned, c.replicas.mutes = make([]time.Duration, wire.MaxReplicas), make([]mute, wire.MaxReplicas)
 	c.replicas.turn = int(config.Seed % uint64(config.Replicas))
 	c.scans = scans{
-		links: make([]Link, config.Replicas), load: make([]int, config.Replicas),
-		heard: make([]time.Duration, config.Replicas), asked: map[uint64]*piece{},
+		links: make([]Link, wire.MaxReplicas), load: make([]int, wire.MaxReplicas),
+		heard: make([]time.Duration, wire.MaxReplicas), asked: map[uint64]*piece{},
 	}
 	return c
 }
@@ -273,7 +273,11 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	defer c.begin(now)()
 	wasCutOff := c.replicas.CutOff
 	wentBack := cluster.Commit < c.replicas.Commit
+	resized := cluster.Lineup != c.replicas.Lineup
 	c.replicas.observe(now, cluster)
+	if resized {
+		c.leaveLineup()
+	}
 	c.expiry.counted(now, &cluster)
 	c.learnWithheld(&cluster)
 	if wentBack {
@@ -292,6 +296,18 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	c.judgeWaiting()
 	c.giveUpOnPermits()
 	c.dropStalled()
+}
+
+// leaveLineup ends the links to replicas that others have replaced, and forgets what was held against them.
+func (c *Core) leaveLineup() {
+	clear(c.replicas.shunned)
+	clear(c.replicas.mutes)
+	c.leaveFeedLink()
+	for index, link := range slices.Clone(c.scans.links) {
+		if link.ID != 0 {
+			c.leaveScanLink(index)
+		}
+	}
 }
 
 // forgetHistory follows a log that has gone back. All that the edge knew of its end is void.

@@ -23,6 +23,7 @@ const (
 
 // A Cluster is what an edge knows of the replicas.
 type Cluster struct {
+	Lineup   uint16 // whose they are
 	Replicas []Replica
 	Commit   wire.Commit // the highest heard of
 	// CutOff says that another edge may do better.

@@ -30,7 +30,8 @@ type Clients interface {
 
 // Config describes an Uplink.
 type Config struct {
-	Replicas int
+	Replicas int     // of the current lineup
+	Lineups  Lineups // zero in a group that has never been resized
 	// FirstID numbers the first batch. It should be random, so that an answer
 	// meant for an earlier run of this edge matches no batch.
 	FirstID uint64
@@ -48,6 +49,7 @@ type Uplink struct {
 	Summoner Summoner
 
 	clients Clients
+	lineups Lineups
 	cluster cluster
 	batches batches
 
@@ -71,7 +73,9 @@ type Uplink struct {
 
 // New returns an uplink that has not heard from any replica.
 func New(config Config, clients Clients) *Uplink {
+	config.Lineups.Current.Size = uint8(config.Replicas)
 	return &Uplink{
+		lineups: config.Lineups,
 		clients: clients, fixedGrant: config.Grant, alwaysCopy: config.AlwaysCopy, unfitUntil: make([]time.Duration, config.Replicas),
 		cluster: cluster{replicas: make([]replica, config.Replicas), primary: NoReplica},
 		batches: batches{firstID: config.FirstID, maxBytes: min(config.MaxBatchBytes, wire.MaxBatch)},

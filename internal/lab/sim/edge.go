@@ -2,12 +2,12 @@ package sim
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -16,15 +16,15 @@ var clusterID = [16]byte{'s', 'i', 'm'}
 
 // An edgeHost runs an edge's logic.
 type edgeHost struct {
-	w     *World
-	proc  *process
-	core  *edge.Core
-	group wire.Group // that it takes the replicas to be
-	links []*link
-	// lostAt is what it had heard of when each link ended, until its next ping there.
-	lostAt []wire.Commit
-	conns  []*connection
-	reads  *readSide
+	w              *World
+	proc           *process
+	core           *edge.Core
+	group          wire.Group // that it takes the replicas to be
+	*linkSet                  // to the current lineup,
+	standby        *linkSet   // and to the next
+	lineups, saved uplink.Lineups
+	conns          []*connection
+	reads          *readSide
 	// strandedWith, if set, is the only replica that it can reach.
 	strandedWith *machine
 	// blockedFrom, if set, is a replica to which its links work until they carry a batch.
@@ -42,22 +42,18 @@ func newEdge(w *World) *edgeHost {
 
 func (e *edgeHost) start() {
 	w := e.w
-	e.proc, e.conns, e.links = w.spawn(), nil, make([]*link, w.plan.Replicas)
-	e.lostAt = make([]wire.Commit, w.plan.Replicas)
+	e.proc, e.conns, e.linkSet, e.standby = w.spawn(), nil, nil, nil
 	config := edge.Config{
-		Cluster: clusterID, Replicas: w.plan.Replicas, Seed: w.rand.Uint64(), Group: e.group, Commands: []string{"commands/"},
+		Cluster: clusterID, Replicas: len(w.machinesOf(e.saved.Current.Number)), Lineups: e.saved, Seed: w.rand.Uint64(), Group: e.group, Commands: []string{"commands/"},
 		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: cmp.Or(w.plan.BatchBytes, pick(w.rand, 0, 256)),
 	}
 	config.AlwaysCopy = config.MaxBatchBytes != 0
 	e.core = edge.New(config)
+	e.followLineups()
 	e.openDesk()
 	e.reads = newReadSide(e)
 	e.proc.every(25*ms, func() {
-		for i, l := range e.links {
-			if l == nil {
-				e.dial(i)
-			}
-		}
+		e.dialAll()
 		e.core.Tick(e.proc.Now())
 		e.reads.tick()
 		e.flush()
@@ -65,44 +61,10 @@ func (e *edgeHost) start() {
 	e.proc.after(pingEvery, e.ping)
 }
 
-const pingEvery = 250 * ms
-
-// ping also tells every replica the edge's count of the clock.
-func (e *edgeHost) ping() {
-	for i, l := range e.links {
-		if l != nil && !l.broken && !l.jammed {
-			l.ping(e.core.Uplink.Unfit(e.proc.Now(), i), e.heard(i))
-			e.lostAt[i] = 0
-			l.tellClock(e.core.Uplink.AppendClock(e.proc.Now(), nil))
-		}
-	}
-	e.proc.after(pingEvery, e.ping)
-}
-
-// heard returns the commit number for a ping.
-func (e *edgeHost) heard(replica int) wire.Commit {
-	return min(e.core.Uplink.Heard(), cmp.Or(e.lostAt[replica], math.MaxUint64))
-}
-
-func (e *edgeHost) dial(i int) {
-	e.links[i] = e.accept(i, func(f wire.Frame) {
-		if f.Type() == wire.TypeCarry {
-			e.passOn(f)
-		} else if err := e.core.Uplink.Frame(e.proc.Now(), i, f); err != nil {
-			e.w.failf("an edge refused a frame from replica %d: %v", i, err)
-		}
-		e.flush()
-	}, func() {
-		e.links[i], e.lostAt[i] = nil, cmp.Or(e.lostAt[i], e.core.Uplink.Heard())
-		e.core.Uplink.Down(i)
-		e.flush()
-	})
-}
-
 func (e *edgeHost) flush() {
 	defer e.sendReplies()
 	for i, ok := e.core.Uplink.Due(); ok; i, ok = e.core.Uplink.Due() {
-		if e.blockedFrom == e.w.machines[i] && !e.w.healed {
+		if e.blockedFrom == e.w.machinesOf(e.number)[i] && !e.w.healed {
 			e.links[i].jam()
 		}
 		e.w.eachFrame(e.core.Uplink.AppendOutbound(e.proc.Now(), nil, i), e.links[i].send)
@@ -113,11 +75,8 @@ func (e *edgeHost) flush() {
 func (e *edgeHost) crash() {
 	e.tally()
 	e.proc.dead = true
-	for _, l := range e.links {
-		if l != nil {
-			l.sever()
-		}
-	}
+	e.sever()
+	e.standby.sever()
 	e.reads.sever(func(reads.Link) bool { return true })
 	for _, c := range e.conns {
 		c.reset()

@@ -153,22 +153,6 @@ func (s *sink) Deliver(a *reads.Answer) {
 // Drop implements reads.Sink.
 func (s *sink) Drop() { s.reset() }
 
-// accept links the edge to a replica, unless that is down or out of its reach.
-func (e *edgeHost) accept(replica int, receive func(wire.Frame), closed func()) *link {
-	if (e.strandedWith != nil && e.strandedWith.index != replica || e.cutFrom == e.w.machines[replica]) && !e.w.healed {
-		return nil
-	}
-	if e == e.w.enduring.cutEdge {
-		return nil
-	}
-	l := e.w.machines[replica].accept(e.proc, receive, closed)
-	if l != nil {
-		l.ping(e.core.Uplink.Unfit(e.proc.Now(), replica), e.heard(replica))
-		l.tellClock(e.core.Uplink.AppendClock(e.proc.Now(), nil))
-	}
-	return l
-}
-
 // strandEdge cuts an edge and one replica off from all the rest.
 func (w *World) strandEdge() {
 	e, m := pick(w.rand, w.edges...), w.victim()

@@ -179,12 +179,12 @@ func (w *World) sabotage(plant func(*vfs.Mem)) {
 // condemn marks a replica's disk as bad, if P9 allows one more.
 func (w *World) condemn(m *machine) bool {
 	others := 0
-	for _, other := range w.machines {
+	for _, other := range m.peers() {
 		if other.bad && other != m {
 			others++
 		}
 	}
-	if others >= w.plan.Replicas/2 {
+	if others >= m.size()/2 {
 		return false
 	}
 	w.logf("the disk of replica %d goes bad", m.index)
@@ -247,7 +247,7 @@ func (w *World) rot() {
 // lag lets a bare quorum commit, and then takes the disks of some of it and
 // cuts off the rest, so that those who missed the entries are the majority.
 func (w *World) lag() {
-	order, half := w.rand.Perm(w.plan.Replicas), w.plan.Replicas/2
+	machines, order, half := w.machines, w.rand.Perm(w.plan.Replicas), w.plan.Replicas/2
 	w.keepCopies(w.machines...)
 	w.isolate(order[:half]...)
 	w.self.after(w.upTo(400*ms), func() {
@@ -257,7 +257,7 @@ func (w *World) lag() {
 		lost := 1 + w.rand.IntN(half)
 		w.isolate(order[half+lost:]...)
 		for _, i := range order[half : half+lost] {
-			w.spoil(w.machines[i], w.rollBack)
+			w.spoil(machines[i], w.rollBack)
 		}
 		w.self.after(w.while(), func() { w.isolate() })
 	})

@@ -74,7 +74,7 @@ func newFollower(w *World, i int) *follower {
 		f.becomeLateGateway()
 	}
 	if i > 0 && w.chance(0.2) {
-		f.config.Replica = uint8(1 + w.rand.IntN(w.plan.Replicas))
+		f.config.Replica = uint8(1 + w.rand.IntN(w.lastingReplicas()))
 	}
 	f.start()
 	return f

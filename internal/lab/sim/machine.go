@@ -25,6 +25,8 @@ type machine struct {
 	fs    *vfs.Mem
 
 	residence
+	cast      *cast      // nil until the group is first resized
+	following *following // set if its log comes from other machines first
 	*process
 	node       *replica.Node
 	lanes      [vsr.Lanes]struct{ work, done pipe }
@@ -72,11 +74,15 @@ func (m *machine) formatDisk() {
 }
 
 func (m *machine) identity() store.Identity {
-	return store.Identity{Cluster: clusterID, Replica: m.index, Replicas: m.w.plan.Replicas}
+	return store.Identity{Cluster: clusterID, Replica: m.index, Replicas: m.size()}
 }
 
 func (m *machine) start() {
 	if !m.dead || m.retired {
+		return
+	}
+	if m.following != nil {
+		m.following.start()
 		return
 	}
 	m.begin()
@@ -117,7 +123,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 			}
 		},
 	}
-	config.Index, config.Replicas = m.index, p.Replicas
+	config.Index, config.Replicas, config.Lineup = m.index, m.size(), m.lineupNumber()
 	config.Growth, config.TableMemory = p.Growth, p.memoryOf(m.index)
 	if m.miscounts {
 		config.Replicas = otherSize(p.Replicas)
@@ -133,7 +139,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 		m.onCopy = m.onCopy && m.node.OnCopy()
 		if err := m.node.Err(); err != nil {
 			m.stopped(err)
-		} else if m.bad && !m.abandoned {
+		} else if m.bad && !m.superseded() {
 			m.watchRecovery()
 		}
 		if w.trace != nil {
@@ -171,8 +177,11 @@ func (m *machine) watchRecovery() {
 
 // stopped restarts a replica that has stopped itself for a cause that a fault gave it.
 func (m *machine) stopped(err error) {
+	if m.leaves(err) {
+		return
+	}
 	// The old machine of a replica that has moved may hear of its successor from a peer that has yet to shut it out.
-	if m.reportsFork(err) || m.w.machines[m.index] != m && errors.Is(err, vsr.ErrReplaced) {
+	if m.reportsFork(err) || m.peers()[m.index] != m && errors.Is(err, vsr.ErrReplaced) {
 		m.crash(false)
 		return
 	}
@@ -194,7 +203,7 @@ func (m *machine) stopped(err error) {
 // crash kills the process. With the power goes what was not synced, and the
 // peers hear only silence.
 func (m *machine) crash(power bool) {
-	if m.dead {
+	if m.following.interrupt(); m.dead {
 		return
 	}
 	m.w.logf("replica %d crashes, power lost: %v", m.index, power)
@@ -208,8 +217,8 @@ func (m *machine) crash(power bool) {
 		return
 	}
 	m.fs.Kill()
-	for _, peer := range m.w.machines {
-		if !m.w.network.cut[m.index][peer.index] {
+	for _, peer := range m.peers() {
+		if !m.arriving && !m.w.network.cut[m.index][peer.index] {
 			peer.after(m.w.upTo(m.w.plan.Peers.Delay), func() {
 				if !peer.refuses(m) {
 					peer.node.PeerDown(m.index)
@@ -225,7 +234,10 @@ func (m *machine) Random() uint64 { return m.w.rand.Uint64() }
 // Send implements vsr.Host. A message may reach a later run of its recipient.
 func (m *machine) Send(to int, message vsr.Message) {
 	w := m.w
-	if !m.abandoned {
+	if m.arriving {
+		return
+	}
+	if !m.superseded() {
 		m.checkMessage(message)
 	}
 	if _, ok := message.(*vsr.Invite); ok {
@@ -238,11 +250,11 @@ func (m *machine) Send(to int, message vsr.Message) {
 		header, _ := vsr.DecodeHeader(outline.Rest) // no gap comes before it
 		m.noteProposed([]vsr.Entry{{Header: header}})
 	}
-	if to >= len(w.machines) || w.network.cut[m.index][to] || w.network.choked[m.index] && message.Channel() != vsr.ChannelControl ||
+	if to >= len(m.peers()) || w.network.cut[m.index][to] || w.network.choked[m.index] && message.Channel() != vsr.ChannelControl ||
 		w.network.intercept != nil && w.network.intercept(m.index, to, message) {
 		return
 	}
-	version := uint8(min(m.format, w.machines[to].format))
+	version := uint8(min(m.format, m.peers()[to].format))
 	if version < vsr.MessageVersion || w.chance(0.05) {
 		var err error
 		if message, err = vsr.Decode(bytes.Join(vsr.Encode(message, version), nil)); err != nil {

@@ -4,24 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/moving"
-	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// A move brings a replica to a new machine, with the real moving.Mover and moving.Source.
+// A move brings a replica to a new machine, with the real moving.Follower and moving.Source.
 // The old machine runs on afterwards, and may restart. Each peer listens to it until that
 // peer has applied its revocation or has met the new machine.
 type move struct {
 	w         *World
 	old, next *machine
-	task      *task // the mover's present run
-	doing     string
 	done      bool
 }
 
@@ -42,58 +39,27 @@ func (w *World) startMove(old *machine) *move {
 	next.former, next.issued = old, old.issued+1
 	v := &move{w: w, old: old, next: next}
 	w.moves = append(w.moves, v)
-	v.start()
-	return v
-}
-
-// start runs the mover on whatever its disk holds. During the faults it may lose power.
-func (v *move) start() {
-	w, next := v.w, v.next
-	disk, found, err := next.openDisk()
-	if err != nil || found.Damaged || found.Meta.Whole {
-		w.failf("P9: a copy that has been cut short holds %+v: %v", found, err)
+	next.arriving, next.following = true, &following{
+		m: next, speed: moveClockRate, sources: next.peers, reached: v.takeOver, goal: func(*task) moving.Goal { return moving.Move{Since: next.issued} },
 	}
+	next.start()
 	if w.plan.Faults != nil && !w.healed && w.chance(0.3) {
 		next.fs.HaltAfter(w.rand.IntN(60))
 		next.sabotaged = true
 	}
-	v.task = &task{w: w}
-	mover := moving.Mover{
-		Index: next.index, Since: next.issued, Rate: pick[int64](w.rand, 50_000, 1<<20), Book: fixedBook(w.plan.Replicas),
-		Disk: disk, Clock: moveClock{w, v.task}, Dial: v.dial, Tell: func(doing string) {
-			if doing != v.doing {
-				w.logf("the new machine of replica %d is %s", next.index, doing)
-				v.doing = doing
-			}
-		},
-	}
-	v.task.start(func() { found, err = mover.Run(context.Background(), found) }, func() {
-		switch {
-		case err == nil:
-			v.takeOver(disk, found)
-		case next.sabotaged && errors.Is(err, vfs.ErrHalted):
-			w.count("move: copy cut short", 1)
-			next.sabotaged = false
-			next.fs.PowerCut()
-			w.self.after(w.upTo(300*ms), v.start)
-		default:
-			w.failf("the move of replica %d failed: %v", next.index, err)
-		}
-	})
+	return v
 }
 
-// takeOver starts the replica on what the mover says that it has copied, as the server does.
-func (v *move) takeOver(disk *store.Store, found vsr.Recovered) {
+// takeOver lets the new machine meet its peers.
+func (v *move) takeOver() {
 	w, next := v.w, v.next
 	if w.oracle.revokedBefore(replicaName(next.index)) < next.issued {
 		w.failf("P9: replica %d runs on its new machine, and the old one has not been shut out", next.index)
 	}
-	if head := found.Head; int(head.Op) > len(w.oracle.log) || head.Op > 0 && w.oracle.log[head.Op-1].sum != head.Sum {
-		w.failf("P1: the new machine of replica %d has copied op %d, which is not committed", next.index, head.Op)
-	}
-	if found.Meta.Whole {
+	if s := next.node.Status(); s.Whole || s.Member {
 		w.failf("P9: the new machine of replica %d takes its copy to be whole", next.index)
 	}
+	next.following, next.arriving, next.owed = nil, false, len(w.oracle.log)
 	w.logf("replica %d takes over on its new machine", next.index)
 	w.count("move: taken over", 1)
 	if !w.healed {
@@ -104,8 +70,6 @@ func (v *move) takeOver(disk *store.Store, found vsr.Recovered) {
 	for i, m := range w.machines {
 		next.book[i] = m.issued
 	}
-	next.begin()
-	next.runNode(disk, found)
 	w.self.every(100*ms, next.introduce)
 	w.self.after(w.while(), func() { // the edges learn of it
 		for _, l := range v.old.links {
@@ -122,19 +86,20 @@ func (v *move) lacking() string {
 	if v.done {
 		return ""
 	}
-	return fmt.Sprintf("the new machine of replica %d is %s", v.next.index, v.doing)
+	return fmt.Sprintf("the new machine of replica %d is %s", v.next.index, v.next.following.doing)
 }
 
 func replicaName(index int) string { return fmt.Sprint("replica-", index) }
 
 // residence is what a machine has to do with moves.
 type residence struct {
-	issued  uint64                  // its certificate, or 0 if the replica began here
-	former  *machine                // that it took over from
-	book    [vsr.MaxReplicas]uint64 // the certificate of each peer's newest machine that it has met
-	leaving bool                    // its revocation has been proposed, so its disk counts as lost
-	retired bool                    // it is never started again
-	source  *moving.Source
+	issued   uint64                  // its certificate, or 0 if the replica began here
+	former   *machine                // that it took over from
+	book     [vsr.MaxReplicas]uint64 // the certificate of each peer's newest machine that it has met
+	arriving bool                    // it follows, and has yet to meet its peers
+	leaving  bool                    // its revocation has been proposed, so its disk counts as lost
+	retired  bool                    // it is never started again
+	source   *moving.Source
 }
 
 // introduce stands for the connections that a new machine keeps dialling.
@@ -165,7 +130,7 @@ func (m *machine) shutsOut(index int, issued uint64) bool {
 
 // find returns the machine at which this one takes a replica to be.
 func (m *machine) find(index int) *machine {
-	peer := m.w.machines[index]
+	peer := m.peers()[index]
 	for peer.issued > m.book[index] {
 		peer = peer.former
 	}
@@ -174,43 +139,11 @@ func (m *machine) find(index int) *machine {
 
 func (w *World) joined(a, b int) bool { return !w.network.cut[a][b] && !w.network.cut[b][a] }
 
-// dial joins the mover to a replica's source.
-func (v *move) dial(_ context.Context, replica int, _ string) (net.Conn, error) {
-	m := v.w.machines[replica]
-	if m.dead {
-		return nil, errors.New("connection refused")
-	}
-	run, source := m.process, m.source
-	return v.task.call(
-		func(conn *callEnd) { source.Serve(context.Background(), conn, v.next.index) },
-		func() bool { return !run.dead && !run.paused && v.w.joined(v.next.index, replica) },
-	), nil
-}
-
-// fixedBook is the address book of so many replicas, who are dialled by their indexes.
-type fixedBook int
-
-func (b fixedBook) Len() int                  { return int(b) }
-func (fixedBook) Address(_, _ int) string     { return "" }
-func (fixedBook) Learn([]byte) ([]int, error) { return nil, nil }
-
 // moveClockRate shortens a move's pauses and turns, which would otherwise outlast the faults.
 const moveClockRate = 10
 
-// A moveClock is a moving.Clock. Only one with a task may sleep.
-type moveClock struct {
-	w    *World
-	task *task
-}
-
-func (c moveClock) Now() time.Time { return time.Unix(0, int64(c.w.now)*moveClockRate) }
-
-func (c moveClock) Sleep(_ context.Context, d time.Duration) error {
-	return c.task.sleep(max(d, 0) / moveClockRate)
-}
-
 func (m *machine) serveMovers(disk vsr.Disk) {
-	m.source = &moving.Source{Index: m.index, Replica: moveHost{m}, Disk: smallPieces{disk, m.w.plan.VSR.ChunkBytes}, Clock: moveClock{w: m.w}}
+	m.source = &moving.Source{Index: m.index, Replica: moveHost{m}, Disk: smallPieces{disk, m.w.plan.VSR.ChunkBytes}, Clock: taskClock{w: m.w, speed: moveClockRate}}
 }
 
 // smallPieces makes a copy of a tiny log take many requests.
@@ -228,10 +161,12 @@ func (d smallPieces) CheckpointChunk(op vsr.Op, offset int64, _ int) (vsr.Chunk,
 // A moveHost is a moving.Replica.
 type moveHost struct{ m *machine }
 
-func (h moveHost) State() moving.State {
-	s := h.m.node.Status()
-	return moving.State{Serving: s.Serving && s.Whole, View: s.View, Primary: s.Primary, Applied: s.Applied, Checkpoint: s.Checkpoint, Keep: s.Keep}
-}
+func (h moveHost) State() moving.State { return moving.StateOf(h.m.node) }
+
+func (h moveHost) HearOffer(index int, offer lineup.Offer) error { return h.m.hearOffer(index, offer) }
+
+// Retire is not asked for: see World.dismissParent.
+func (moveHost) Retire(string) error { return errors.ErrUnsupported }
 
 func (h moveHost) IsShutOut(replica int, since uint64) bool { return h.m.shutsOut(replica, since-1) }
 

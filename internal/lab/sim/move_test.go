@@ -20,7 +20,7 @@ func TestMovesUnderRandomFaults(t *testing.T) {
 	for _, f := range sum.Failures {
 		t.Fatalf("%v\nreplay it with: go run ./cmd/harrowgate-sim -moves -replay %d", f.Err, f.Seed)
 	}
-	for _, path := range []string{"move: taken over under faults", "move: copy cut short", "move: old machine refused"} {
+	for _, path := range []string{"move: taken over under faults", "follower: copy cut short", "move: old machine refused"} {
 		if sum.Paths[path] == 0 {
 			t.Errorf("no seed reached %q", path)
 		}
@@ -109,12 +109,12 @@ func TestAMoverLeavesASourceThatIsBehindItsCopy(t *testing.T) {
 		}
 		old.paused = true
 		v := w.startMove(old)
-		w.until("it was copying old records from another", func() bool { return strings.HasPrefix(v.doing, "copying old records") })
+		w.until("it was copying old records from another", func() bool { return strings.HasPrefix(v.next.following.doing, "copying old records") })
 		old.resume()
 		v.next.fs.HaltAfter(0) // after its restart it turns to its old machine
 		v.next.sabotaged = true
 		w.awaitMove(v)
-		w.expect(w.Paths["move: copy cut short"] == 1, "the mover had restarted")
+		w.expect(w.Paths["follower: copy cut short"] == 1, "the mover had restarted")
 		w.network.intercept = nil
 	})
 }

@@ -198,6 +198,7 @@ func (o *oracle) extend(e vsr.Entry) {
 	o.reference.Apply(e, parts)
 	o.checkClocks(e)
 	o.log = append(o.log, committed{sum: e.Sum, digest: o.reference.Digest(), first: e.First(), last: e.Last})
+	o.followFork(e)
 	known := len(o.records)
 	o.learnDeletions(e)
 	var gaveUp map[*credential]bool

@@ -47,7 +47,7 @@ func (m *machine) checkMessage(message vsr.Message) {
 		}
 	case *vsr.Fetched:
 		for _, e := range message.Entries {
-			if e.Op > message.Commit && int(message.View)%w.plan.Replicas != m.index ||
+			if e.Op > message.Commit && int(message.View)%m.size() != m.index ||
 				e.Op <= message.Commit && int(e.Op) <= len(w.oracle.log) && w.oracle.log[e.Op-1].sum != e.Sum {
 				w.failf("P1: replica %d served an uncommitted op %d as part of view %d", m.index, e.Op, message.View)
 			}

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"iter"
 	"net"
+	"os"
 	"time"
 )
 
@@ -17,8 +19,8 @@ type task struct {
 	yield func(time.Duration) bool
 }
 
-// start runs body, and then done, unless the run ends first.
-func (t *task) start(body, done func()) {
+// start runs body in a process, and then done, unless that process or the run ends first.
+func (t *task) start(in *process, body, done func()) {
 	next, stop := iter.Pull(func(yield func(time.Duration) bool) {
 		t.yield = yield
 		body()
@@ -28,12 +30,12 @@ func (t *task) start(body, done func()) {
 	resume = func() {
 		d, sleeping := next()
 		if sleeping {
-			t.w.self.after(d, resume)
+			in.after(d, resume)
 		} else {
 			done()
 		}
 	}
-	t.w.self.after(0, resume)
+	in.after(0, resume)
 }
 
 func (t *task) sleep(d time.Duration) error {
@@ -45,13 +47,15 @@ func (t *task) sleep(d time.Duration) error {
 
 // A call is a task's connection to a server that answers one request at a time.
 type call struct {
-	net.Conn // nil: a mover uses only the methods below
+	net.Conn // nil: a follower uses only the methods below
 
-	task      *task
-	reachable func() bool
-	server    callEnd
-	serve     func() (struct{}, bool) // runs the server until it has read everything
-	stop      func()
+	task            *task
+	reachable       func() bool
+	silent          func() bool   // the server does not hang up when it cannot be reached
+	speed, deadline time.Duration // of the task's clock; by the world's
+	server          callEnd
+	serve           func() (struct{}, bool) // runs the server until it has read everything
+	stop            func()
 }
 
 // A callEnd is the server's end of a call.
@@ -90,13 +94,19 @@ func (c *call) travel() error {
 	if err := c.task.sleep(w.upTo(w.plan.Peers.Delay)); err != nil {
 		return err
 	}
+	if !c.reachable() && c.silent() {
+		return cmp.Or(c.task.sleep(max(0, c.deadline-w.now)), os.ErrDeadlineExceeded)
+	}
 	if !c.reachable() || !w.healed && w.chance(w.plan.Peers.Loss/4) {
 		return io.ErrUnexpectedEOF
 	}
 	return nil
 }
 
-func (c *call) SetDeadline(time.Time) error { return nil }
+func (c *call) SetDeadline(at time.Time) error {
+	c.deadline = time.Duration(at.UnixNano()) / c.speed
+	return nil
+}
 
 func (c *call) Close() error {
 	c.stop()

@@ -13,12 +13,12 @@ import (
 
 // features says which optional parts of the simulator a run uses.
 type features struct {
-	orders                                         bool // fleet commands
-	mqtt, growth, expiries, shared, grouped, moved bool
+	orders                                                  bool // fleet commands
+	mqtt, growth, expiries, shared, grouped, moved, resized bool
 }
 
 func featuresOf(seed uint64) features {
-	return features{mqtt: seed%5 == 0, growth: seed%13 == 6, expiries: seed%3 == 1, shared: seed%7 == 3, grouped: seed%7 == 5}
+	return features{mqtt: seed%5 == 0, growth: seed%13 == 6, expiries: seed%3 == 1, shared: seed%7 == 3, grouped: seed%7 == 5, resized: seed%13 == 9}
 }
 
 // A theme is a feature, and the faults that bear on it.
@@ -57,6 +57,8 @@ var themes = []theme{
 		[]string{"crash", "partition", "handover", "wiped disk"}},
 	{"growth", func(f *features, _ *plan, _ *rand.Rand) { f.growth = true },
 		[]string{"crash", "crash of all", "handover", "partition", "wiped disk", "topics deleted"}},
+	{"resize", func(f *features, _ *plan, _ *rand.Rand) { f.resized = true },
+		[]string{"crash", "pause", "partition", "handover", "wiped disk", "old disk", "edge crash"}},
 	{"groups", func(f *features, _ *plan, _ *rand.Rand) { f.grouped = true },
 		[]string{"revocation", "edge crash", "stranded edge"}},
 }

@@ -62,6 +62,8 @@ type World struct {
 	index        int          // among the groups
 	oracle       *oracle
 	backup       []*vfs.Mem // of every disk: see restore.go
+	resizes      bool       // it is resized at random
+	casts        []*cast    // by lineup; none until the group is first resized
 	moves        []*move
 	cleanups     []func() // for the end of the run
 }
@@ -89,7 +91,7 @@ func (w *World) play(seed uint64, with features) Result {
 		w.mqttClients, w.plan.Limits.Topics = 1+r.IntN(3), 64
 	}
 	moved, shared, grouped := with.moved, with.shared && !with.grouped, with.grouped
-	if moved || shared || grouped {
+	if w.resizes = with.resized && !moved; moved || w.resizes || shared || grouped {
 		w.plan.UpgradeBy = 0
 	}
 	if grouped {
@@ -113,6 +115,9 @@ func (w *World) play(seed uint64, with features) Result {
 		if moved {
 			w.moveReplicas()
 		}
+		if w.resizes {
+			w.resizeOften()
+		}
 		if shared {
 			w.addCrew(pick(r, 2, 3)).work()
 		}
@@ -120,7 +125,7 @@ func (w *World) play(seed uint64, with features) Result {
 			w.addOtherGroups()
 			w.addCrew(pick(r, 0, 2)).work()
 		}
-		if seed%11 == 4 && !moved {
+		if seed%11 == 4 && !moved && !w.resizes {
 			w.self.after(w.upTo(w.plan.Length), w.moveDisks)
 		}
 		w.self.after(300*ms, w.misbehave)
@@ -252,6 +257,9 @@ func (w *World) finishGroup() {
 	checkComebacks := w.watchComebacks()
 	w.await(healLimit, func() string {
 		checkComebacks()
+		if what := w.resizing(); what != "" {
+			return what
+		}
 		for _, v := range w.moves {
 			if what := v.lacking(); what != "" {
 				return what

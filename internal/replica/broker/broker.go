@@ -20,6 +20,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/fates"
+	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/mqttsessions"
 	"corvale.example/harrowgate/internal/replica/views"
@@ -73,6 +74,7 @@ type state struct {
 	deletions   []deletion
 	writers     writers
 	lineage     lineage
+	lineups     lineup.State
 	fates       fates.Table
 	growth      Growth
 }
@@ -138,8 +140,9 @@ type Part struct {
 
 // Apply runs the next committed entry, of any kind. Parts receive the answers
 // and have no effect on the state; a backup passes none. Check Err afterwards.
+// It passes over the entries that a lineup has logged after its fork.
 func (b *Broker) Apply(e vsr.Entry, parts []Part) {
-	if b.err != nil {
+	if b.err != nil || !b.lineups.Admit(e.View) {
 		return
 	}
 	b.followView(&e)

@@ -176,6 +176,8 @@ func (b *Broker) control() error {
 		return b.directoryCommand()
 	case (cmd.Kind == kindGrow || cmd.Kind == kindFirstLimits) && b.format >= wire.Format5:
 		return b.growthCommand()
+	case cmd.Kind >= kindPlan && cmd.Kind <= kindFork && b.format >= wire.Format5:
+		return b.lineupCommand()
 	case cmd.Kind == kindAudit && b.format >= wire.Format5:
 		return b.audit()
 	case cmd.Kind > kindDisown:

@@ -160,6 +160,7 @@ func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit) {
 	b.fates.Salvage(shared)
 	b.table.Disown(b.walk.at)
 	b.disownMQTT()
+	_ = b.lineups.CallOff(b.lineups.Given) // it fails if none is planned
 }
 
 func (l *lineage) finish(began wire.Commit, cancel bool, reports wire.Prefixes) error {

@@ -50,6 +50,7 @@ var sections = []section{
 	viewsSection,
 	directorySection,
 	auditSection,
+	lineupSection,
 	fleetSection,
 	growthSection,
 }

@@ -10,7 +10,10 @@ import (
 )
 
 // An oldPrimary is replica 0, whose move nothing holds up.
-type oldPrimary struct{ aside bool }
+type oldPrimary struct {
+	Replica // nil: a move needs only the methods below
+	aside   bool
+}
 
 func (*oldPrimary) State() State                                         { return State{Serving: true, View: 1} }
 func (*oldPrimary) IsShutOut(int, uint64) bool                           { return false }

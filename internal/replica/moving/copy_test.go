@@ -11,15 +11,18 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// move runs a Mover against the stage's Source in the test's own time, which is not the machine's.
+// move runs a Follower against the stage's Source in the test's own time, which is not the machine's.
 // It gives up after the limit.
 func (s *stage) move(t *testing.T, limit time.Duration) (took time.Duration, err error) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), limit)
 		defer cancel()
 		s.began = time.Now()
-		s.mover = &Mover{Index: 1, Since: 1, Rate: s.rate, Book: s, Clock: SystemClock{}, Disk: &newDisk{stage: s}, Dial: s.dial, Tell: func(string) {}}
-		_, err = s.mover.Run(ctx, s.found)
+		s.mover = &Follower{Home: 1, Goal: Move{Since: 1}, Rate: s.rate, Book: s, Clock: SystemClock{}, Disk: &newDisk{stage: s}, Dial: s.dial, Tell: func(string) {}}
+		var held vsr.Recovered
+		if held, err = s.mover.Copy(ctx, s.found); err == nil && s.ended {
+			err = s.mover.Follow(ctx, &node{head: held.Head})
+		}
 		took = time.Since(s.began)
 		s.serving.Wait()
 	})

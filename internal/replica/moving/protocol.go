@@ -1,19 +1,22 @@
-// Package moving brings a replica to a new machine while the old one still serves.
+// Package moving brings a group's log to new machines while the old ones still serve.
 //
-// The new machine first copies the committed log from a backup, and is no replica yet:
-// it has no vote, and nobody counts on it. When it has caught up it asks the primary to
-// shut the old machine out. It then rejoins as a replica with an old disk does, and lacks
-// only the last moments. Its disk is not whole until then, since the old machine may have
-// acknowledged entries that it has not copied.
+// A [Follower] copies the committed log from a [Source], and then keeps a node up to date that applies it.
+// That node has no vote, and nobody counts on it. What ends this is the follower's [Goal].
 //
-// Several replicas of a group may copy at once, each from its own old machine if it can.
-// They take over one at a time, and the primary gives the turns.
+// In a [Move] it asks the primary to shut one old machine out, and rejoins as a replica with an
+// old disk does. Its disk is not whole until then, since the old machine may have acknowledged
+// entries that it has not copied. Several replicas of a group may copy at once, each from its own
+// old machine if it can. They take over one at a time, and the primary gives the turns.
+//
+// In a [Fork] a whole new lineup takes over at one entry: see package lineup.
 package moving
 
 import (
 	"encoding/gob"
 	"io"
 
+	"corvale.example/harrowgate/internal/replica/clock"
+	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -29,6 +32,8 @@ const (
 	wantCheckpoint      // that of Op, or the newest for 0, from Offset
 	wantTakeOver        // of the primary
 	wantNext            // the piece after the last that this connection carried
+	wantFork            // of the primary
+	wantRetirement
 )
 
 type request struct {
@@ -36,8 +41,10 @@ type request struct {
 	Op     vsr.Op
 	Offset int64
 	Since  uint64 // of the asker's move
-	// Address is where its peers will dial the asker. Version 0.3.0 gives none.
-	Address string
+	// Address is where its peers will dial the asker.
+	Address   string
+	Offer     lineup.Offer // for wantFork
+	Successor string       // for wantRetirement
 }
 
 // following returns the request for the piece after the one that answered r.
@@ -58,7 +65,7 @@ type answer struct {
 	Chunk   vsr.Chunk
 }
 
-// State is what a replica says of itself to one that is moving.
+// State is what a replica says of itself to a follower.
 type State struct {
 	Serving bool
 	View    vsr.View
@@ -66,6 +73,12 @@ type State struct {
 	// The log is committed through Applied, and retained from Keep.
 	Applied, Checkpoint, Keep vsr.Op
 	Book                      []byte // where the replicas are
+	Clock                     clock.Count
+
+	Current, Next, Given vsr.Lineup // as in lineup.State
+	Fork                 vsr.Fork   // likewise
+	Elected              bool       // its own lineup has had a primary
+	Ended                bool       // its own lineup has ended, at Applied
 }
 
 // A line carries requests, and their answers in the same order.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -37,9 +38,13 @@ type Replica interface {
 	StepDown(aside time.Duration) error
 	// StepBack ends that time.
 	StepBack()
+	// HearOffer is that of replica.Succession.
+	HearOffer(index int, offer lineup.Offer) error
+	// Retire ends the replica for good, since a later lineup has committed an entry.
+	Retire(successor string) error
 }
 
-// A Source serves the replicas that are moving.
+// A Source serves followers.
 type Source struct {
 	Index   int // its own
 	Replica Replica
@@ -54,7 +59,7 @@ type Source struct {
 	viewSeen  time.Time // when it first was
 }
 
-// Serve answers the new machine of a replica until the connection fails.
+// Serve answers the follower with an index until the connection fails.
 func (s *Source) Serve(ctx context.Context, conn io.ReadWriter, mover int) {
 	var next request
 	var steppedDown bool
@@ -87,6 +92,10 @@ func (s *Source) grant(ctx context.Context, mover int, r *request, a *answer) (e
 	switch {
 	case r.Want == wantState:
 		return nil
+	case r.Want == wantRetirement:
+		return s.Replica.Retire(r.Successor)
+	case r.Want == wantFork:
+		return s.Replica.HearOffer(mover, r.Offer)
 	case !a.Serving:
 		return fmt.Errorf("replica %d is not serving", s.Index)
 	case r.Want == wantEntries:

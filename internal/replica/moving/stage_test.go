@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/replica/clock"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -20,7 +21,7 @@ const (
 	networkRate = 250e6                // bytes a second
 )
 
-// A stage is all that surrounds a Mover and its Source: a log that is being written, two disks
+// A stage is all that surrounds a Follower and its Source: a log that is being written, two disks
 // and a network. It tells the mover that it may take over as soon as that asks.
 type stage struct {
 	Replica // nil: a backup is asked only for the methods below
@@ -33,7 +34,7 @@ type stage struct {
 	found           vsr.Recovered // on the mover's disk at first
 	checkpointEvery time.Duration // or 0 for none
 
-	mover   *Mover
+	mover   *Follower
 	began   time.Time
 	serving sync.WaitGroup
 	sums    []uint64 // of the entries that have been made
@@ -139,6 +140,21 @@ func (*newDisk) WriteCheckpoint(vsr.Header, io.WriterTo) error     { return nil 
 func (*newDisk) InstallCheckpoint() error                          { return nil }
 func (*newDisk) SaveMeta(vsr.Meta) error                           { return nil }
 func (*newDisk) Trim(vsr.Op) error                                 { return nil }
+
+// A node applies at once what it is given.
+type node struct {
+	Node // nil: a move needs only the methods below
+	head vsr.Header
+}
+
+func (*node) HearClock(clock.Count) {}
+
+func (n *node) Inherit(entries []vsr.Entry) (vsr.Header, vsr.Op) {
+	for _, e := range entries {
+		n.head = e.Header
+	}
+	return n.head, n.head.Op
+}
 
 // dial reaches the Source at replica 1. Replica 0 is the primary.
 func (s *stage) dial(ctx context.Context, replica int, _ string) (net.Conn, error) {

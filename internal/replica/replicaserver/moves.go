@@ -2,11 +2,9 @@ package replicaserver
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -22,35 +21,15 @@ import (
 // moverRoute is the route's number in the hello of a replica that is moving. See package moving.
 const moverRoute = 255
 
-// arrive comes before the node exists. If node.toml says that the replica has moved here, it
-// waits for the old machine to be shut out, and from then on tells the others.
-func (s *server) arrive(ctx context.Context, disk vsr.Disk, found vsr.Recovered) (vsr.Recovered, error) {
+// mover returns the follower of a replica whose node.toml says that it is moving here, or nil.
+func (s *server) mover(disk vsr.Disk, found vsr.Recovered) *moving.Follower {
 	own := s.config.Residence()
-	if own.Since > s.book.Residence(s.config.Index).Since && s.config.Moved.CopyRate > 0 && !found.Meta.Whole {
-		var told time.Time
-		mover := moving.Mover{
-			Index: s.config.Index, Since: own.Since, Rate: int64(s.config.Moved.CopyRate), Book: s.book, Disk: disk, Dial: s.dialAsMover,
-			Address: own.Peer, Clock: moving.SystemClock{},
-			Tell: func(doing string) {
-				s.opening.moving.Store(&doing)
-				if time.Since(told) > progressEvery {
-					told = time.Now()
-					s.log.Info("moving here", "doing", doing)
-				}
-			},
-		}
-		stop, err := acceptProbes(ctx, s.config.Listen.Peer)
-		if err != nil {
-			return found, err
-		}
-		found, err = mover.Run(ctx, found)
-		stop()
-		if err != nil {
-			return found, err
-		}
-		s.log.Info("the old machine is shut out, and this one takes over")
+	if own.Since <= s.book.Residence(s.config.Index).Since || s.config.Moved.CopyRate == 0 || found.Meta.Whole {
+		return nil
 	}
-	return found, s.book.Settle(s.config.Index, own)
+	f := s.newFollower(disk, moving.Move{Since: own.Since, Address: own.Peer}, s.book, s.config.Moved.CopyRate)
+	f.Dial = s.dialPeerAsFollower
+	return f
 }
 
 // acceptProbes hangs up on all who connect to an address, until stop. That shows the primary that it can reach this machine.
@@ -69,30 +48,6 @@ func acceptProbes(ctx context.Context, address string) (stop func(), err error) 
 		_ = listener.Close()
 		accepting.Wait()
 	}, nil
-}
-
-func (s *server) dialAsMover(ctx context.Context, peer int, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, pulseTimeout)
-	defer cancel()
-	raw, err := s.options.Dial(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	conn := tls.Client(raw, s.config.Credential.ClientTLS(pki.RoleReplica))
-	var id pki.Identity
-	if err = conn.HandshakeContext(ctx); err == nil {
-		id, err = pki.PeerIdentity(conn.ConnectionState())
-	}
-	if err == nil {
-		err = s.checkDialled(id, peer)
-	}
-	if err == nil {
-		_, err = conn.Write([]byte{peerVersion, moverRoute})
-	}
-	if err != nil {
-		return nil, errors.Join(err, raw.Close())
-	}
-	return conn, nil
 }
 
 func (s *server) checkDialled(id pki.Identity, peer int) error {
@@ -141,15 +96,18 @@ func (s *server) tellMoves(out *sendQueue, sent *int) {
 // host is the replica as one that is moving sees it.
 type host struct{ *server }
 
-func (h host) State() moving.State {
-	status := h.status()
-	state := moving.State{
-		Serving: status.Serving && status.Whole, View: status.View, Primary: status.Primary,
-		Applied: status.Applied, Checkpoint: status.Checkpoint, Keep: status.Keep,
-	}
+func (h host) State() (state moving.State) {
+	h.enter(func() { state = moving.StateOf(h.node) })
 	state.Book, _ = h.book.Encode()
 	return state
 }
+
+func (h host) HearOffer(index int, offer lineup.Offer) (err error) {
+	h.enter(func() { err = h.node.Succession().HearOffer(index, offer) })
+	return err
+}
+
+func (host) Retire(string) error { return errors.ErrUnsupported }
 
 func (h host) name(replica int) string { return pki.ReplicaNameIn(h.config.Group(), replica) }
 

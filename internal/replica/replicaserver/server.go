@@ -32,6 +32,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/moving"
+	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -98,6 +99,17 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	if options.Dial == nil {
 		options.Dial = new(net.Dialer).DialContext
 	}
+	for {
+		err := runOnce(ctx, cfg, options)
+		if !errors.Is(err, moving.ErrLeftBehind) {
+			return err
+		}
+		options.Logger.Warn("copying again", "because", err)
+	}
+}
+
+// runOnce is one run of a node.
+func runOnce(ctx context.Context, cfg config.Replica, options Options) error {
 	if err := checkReplaced(cfg); errors.Is(err, ErrClusterReplaced) {
 		return err
 	}
@@ -128,44 +140,22 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	if err != nil {
 		return abandon(err)
 	}
-	// The ports stay closed while it moves here, so that others turn at once to its old machine.
-	if found, err = s.arrive(ctx, disk, found); err != nil {
-		if ctx.Err() != nil {
-			err = nil // it was asked to stop
-		}
-		return abandon(errors.Join(err, disk.Close()))
+	asked, stop := context.WithCancel(ctx)
+	defer stop()
+	context.AfterFunc(life, stop)
+	err = s.begin(asked, life, disk, found, sound, timings)
+	if err == nil {
+		<-asked.Done()
 	}
-	if !sound {
-		s.rebuildBlocklist(disk, found)
-	}
-	l, err := listen(ctx, cfg.Listen, options.WrapLink)
-	if err != nil {
-		return abandon(errors.Join(err, disk.Close()))
-	}
-	s.source = moving.Source{Index: cfg.Index, Replica: host{s}, Disk: disk, Clock: moving.SystemClock{}}
-	if options.WrapPeer != nil {
-		l.peer = options.WrapPeer(l.peer)
-	}
-	s.log.Info("replica started", "head", found.Head.Op, "checkpoint", found.Checkpoint.Op,
-		"whole", found.Meta.Whole, "damaged", found.Damaged, "peer_address", l.peer.Addr().String())
-	node := nodeConfig(cfg)
-	memory := newMemoryGauge(cfg.TableMemory)
-	s.running.Go(func() { memory.watch(life) })
-	node.OnCopy, node.TableMemory = s.openPast(), memory.bytes.Load
-	s.openNames()
-	s.node = replica.New(node, s, disk, found)
-	s.revocations.node, s.carrier = s.node, newCarrier(s)
-	s.node.Recall(revoked.All())
-	s.start(life, l, timings)
-	s.opening.over.Store(true)
-	select {
-	case <-ctx.Done():
-		s.handOver(life)
-	case <-life.Done():
+	switch {
+	case life.Err() != nil:
 		err = context.Cause(life)
+	case err == nil:
+		s.handOver(life)
+	case ctx.Err() != nil:
+		err = nil // it was asked to stop before it served
 	}
 	halt(nil)
-	l.close()
 	if !s.await(stopTimeout) {
 		return errors.Join(err, fmt.Errorf("the disk has not answered for %v, so the log was not closed", stopTimeout))
 	}
@@ -206,14 +196,75 @@ func newServer(cfg config.Replica, options Options) *server {
 	return s
 }
 
-// start starts the node's goroutines. They end with ctx, and once l is closed.
-func (s *server) start(ctx context.Context, l listeners, timings *prometheus.HistogramVec) {
+// begin returns once the replica serves its ports, which it does until life ends. It gives up when asked ends.
+func (s *server) begin(asked, life context.Context, disk *store.Store, found vsr.Recovered, blocklistSound bool, timings *prometheus.HistogramVec) (err error) {
+	// The ports stay closed while it moves here, so that others turn at once to its old machine.
+	mover, stopProbes := s.mover(disk, found), func() {}
+	if mover != nil {
+		if stopProbes, err = acceptProbes(asked, s.config.Listen.Peer); err != nil {
+			return err
+		}
+		defer stopProbes()
+		if found, err = mover.Copy(asked, found); err != nil {
+			return err
+		}
+	}
+	if !blocklistSound {
+		s.rebuildBlocklist(disk, found)
+	}
+	s.makeNode(life, disk, found)
+	s.startWork(life, timings)
+	if mover != nil {
+		if err := mover.Follow(asked, fedNode{s}); err != nil {
+			return err
+		}
+		s.log.Info("the old machine is shut out, and this one takes over")
+	}
+	stopProbes()
+	if err := s.book.Settle(s.config.Index, s.config.Residence()); err != nil {
+		return err
+	}
+	l, err := listen(asked, s.config.Listen, s.options.WrapLink)
+	if err != nil {
+		return err
+	}
+	if s.options.WrapPeer != nil {
+		l.peer = s.options.WrapPeer(l.peer)
+	}
+	s.log.Info("replica started", "head", found.Head.Op, "checkpoint", found.Checkpoint.Op,
+		"whole", found.Meta.Whole, "damaged", found.Damaged, "peer_address", l.peer.Addr().String())
+	s.start(life, l)
+	s.opening.over.Store(true)
+	return nil
+}
+
+func (s *server) makeNode(life context.Context, disk *store.Store, found vsr.Recovered) {
+	s.source = moving.Source{Index: s.config.Index, Replica: host{s}, Disk: disk, Clock: moving.SystemClock{}}
+	node, memory := nodeConfig(s.config), newMemoryGauge(s.config.TableMemory)
+	s.running.Go(func() { memory.watch(life) })
+	node.OnCopy, node.TableMemory = s.openPast(), memory.bytes.Load
+	s.openNames()
+	s.node = replica.New(node, s, disk, found)
+	s.revocations.node, s.carrier = s.node, newCarrier(s)
+	s.node.Recall(s.revocations.list.All())
+	s.loadLockedKeys()
+}
+
+// startWork starts the goroutines by which the node stores and applies its log. They end with ctx.
+func (s *server) startWork(ctx context.Context, timings *prometheus.HistogramVec) {
 	for i, lane := range s.lanes {
 		s.running.Go(func() { lane.run(ctx, s.enter, timings.WithLabelValues(laneNames[i])) })
 	}
 	for range poolWorkers {
 		s.running.Go(func() { s.pool.run(ctx, s.enter) })
 	}
+	s.running.Go(func() { s.tick(ctx) })
+	s.running.Go(func() { s.saveBlocklist(ctx) })
+}
+
+// start starts the node's other goroutines. They end with ctx, which also closes l.
+func (s *server) start(ctx context.Context, l listeners) {
+	context.AfterFunc(ctx, l.close)
 	for peer := range s.peers {
 		for _, r := range s.peers[peer].routes {
 			if peer != s.config.Index {
@@ -221,15 +272,12 @@ func (s *server) start(ctx context.Context, l listeners, timings *prometheus.His
 			}
 		}
 	}
-	s.running.Go(func() { s.tick(ctx) })
 	s.running.Go(func() { s.narrate(ctx) })
 	s.running.Go(func() { s.narrateRecovery(ctx) })
-	s.loadLockedKeys()
 	s.running.Go(func() { s.saveLockedKeys(ctx) })
 	s.running.Go(func() { s.eraseKeys(ctx) })
 	s.running.Go(func() { s.watchClocks(ctx) })
 	s.running.Go(func() { s.watchRegister(ctx) })
-	s.running.Go(func() { s.saveBlocklist(ctx) })
 	s.running.Go(func() { s.savePast(ctx) })
 	s.running.Go(func() { s.watchStatement(ctx) })
 	s.running.Go(func() { s.saveNames(ctx) })

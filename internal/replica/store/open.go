@@ -138,6 +138,9 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 	metaLost := meta.generation == 0 && (slices.Contains(names, metaNames[1]) || len(s.segments)+len(checkpoints) > 0)
 	found.Damaged = metaLost || ambiguous || len(badCheckpoints) > 0 || max(scanned.synced, meta.sealed) > found.Head.Op
 	meta.id, meta.Whole = s.id, meta.Whole && !found.Damaged
+	if found.Damaged {
+		meta.Folder = 0
+	}
 	meta.Replicas = cmp.Or(meta.Replicas, scanned.replicas)
 	meta.sealed, meta.capped = found.Head.Op, len(s.cuts) > 0
 	s.meta, found.Meta = meta, meta.Meta

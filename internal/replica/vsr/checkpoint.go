@@ -88,6 +88,8 @@ func (r *Replica) saveCheckpoint() {
 		limit /= staleShare // an empty peer asks for a checkpoint only if there is one
 	}
 	switch {
+	case r.succession.ended:
+		s.wanted, s.freshUntil = false, r.now+r.timeout()
 	case s.state != nil && s.at.Op <= r.writer.synced:
 		at, state := s.at, &measured{state: s.state}
 		s.state = nil

@@ -10,10 +10,11 @@ import (
 // MaxChunkBytes is the default of Config.ChunkBytes, and its limit.
 const MaxChunkBytes = 2 << 20
 
-// Config sets up a Replica. Zero fields, but for the first two, take defaults.
+// Config sets up a Replica. Zero fields, but for the first three, take defaults.
 type Config struct {
 	Index    int
 	Replicas int // 3 or 5
+	Lineup   Lineup
 
 	Heartbeat time.Duration // between beats; 20 ms
 	Suspect   time.Duration // silence after which a peer counts as down; 150 ms

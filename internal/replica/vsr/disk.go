@@ -22,6 +22,9 @@ type Meta struct {
 	Unused bool
 	// Replicas is the cluster's size, or 0 until the disk is formatted or has joined.
 	Replicas int
+	// Folder is drawn at random by a replica of a later lineup than the first, so that a fork can name its disk.
+	// Damage makes it 0, as it clears Whole.
+	Folder uint64
 }
 
 // Recovered is what a Disk held when it was opened. All of it is synced.

@@ -64,7 +64,7 @@ func (r *Replica) considerStanding() {
 	if r.hasPrimary() {
 		e.governed = r.now
 	}
-	if !r.complaining() || r.transfer.installing {
+	if !r.complaining() || r.transfer.installing || r.awaitsFork() {
 		e.agreed = false
 		return
 	}
@@ -144,7 +144,7 @@ func (r *Replica) highestView() View {
 func (r *Replica) stand(cold bool) {
 	v := r.highestView() + 1
 	if cold && r.cfg.ColdView != nil {
-		v = max(v, r.cfg.ColdView())
+		v = max(v, r.cfg.Lineup.FirstView()+r.cfg.ColdView())
 	}
 	for r.cfg.primaryOf(v) != r.cfg.Index {
 		v++

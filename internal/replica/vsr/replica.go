@@ -52,6 +52,8 @@ type Replica struct {
 	overrun   overrun
 	hindrance hindrance
 
+	succession succession
+
 	log    tail
 	commit Op
 	roster Roster // of the committed log, as far as this run has seen it
@@ -91,13 +93,14 @@ func New(cfg Config, host Host, disk Disk, machine Machine, health Health, found
 	r.writer = writer{saved: found.Meta, written: found.Head.Op, synced: found.Head.Op}
 	r.saver.current, r.saver.previous = found.Checkpoint.Op, found.Checkpoint.Op
 	r.pulse.ticked, r.election.governed = r.now, r.now
-	if !r.fits(found.Meta.Replicas) {
+	if !r.enterLineup() {
 		return r
 	}
 	if err := r.loadTail(found); err != nil {
 		r.stop(fmt.Errorf("read the end of the log: %w", err))
 		return r
 	}
+	r.commitInherited()
 	r.loadCheckpoint(found.Checkpoint)
 	return r
 }
@@ -186,7 +189,7 @@ var proceedSteps []func(*Replica)
 
 func init() {
 	proceedSteps = []func(*Replica){
-		(*Replica).checkMembership, (*Replica).considerStanding, (*Replica).campaign,
+		(*Replica).reachFork, (*Replica).checkMembership, (*Replica).considerStanding, (*Replica).campaign,
 		(*Replica).advanceCommit, (*Replica).handOver, (*Replica).fillOutlines, (*Replica).catchUp, (*Replica).advanceTransfer,
 		(*Replica).acknowledge, (*Replica).flush, (*Replica).apply, (*Replica).saveCheckpoint,
 		(*Replica).evict, (*Replica).beat, (*Replica).checkInvariants,
@@ -227,6 +230,9 @@ func (r *Replica) commitThrough(op Op) {
 	r.assert(op <= r.log.head().Op, "only an entry that is held is committed")
 	for ; r.commit < op; r.commit++ {
 		e := &r.log.at(r.commit + 1).Entry
+		if r.isInherited(&e.Header) {
+			continue // its rosters are of other replicas
+		}
 		r.roster.absorb(e)
 		if e.Kind == KindRoster && r.roster[r.cfg.Index].Boot == r.boot {
 			r.lastAdmitted, r.leave = r.boot, Runs{}
@@ -239,7 +245,9 @@ func (r *Replica) logRoster() Roster {
 	roster := r.roster
 	if r.log.lastRoster > r.commit {
 		for op := r.commit + 1; op <= r.log.head().Op; op++ {
-			roster.absorb(&r.log.at(op).Entry)
+			if e := &r.log.at(op).Entry; !r.isInherited(&e.Header) {
+				roster.absorb(e)
+			}
 		}
 	}
 	return roster

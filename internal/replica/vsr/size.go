@@ -12,7 +12,7 @@ type SizeError struct{ Configured, Actual int }
 
 func (e *SizeError) Error() string {
 	return fmt.Sprintf("this replica is configured for %d replicas, and its cluster has %d: "+
-		"a cluster never changes its size, so list all its replicas as peers, and no others", e.Configured, e.Actual)
+		"editing node.toml cannot change that, so list all its replicas as peers, and no others", e.Configured, e.Actual)
 }
 
 // size returns how many replicas the roster admits: all of them, or none if it is unknown.

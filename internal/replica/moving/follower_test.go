@@ -6,7 +6,7 @@ import (
 )
 
 func TestAMoverCopiesFromItsOldMachineUnlessThatLeads(t *testing.T) {
-	m := Mover{Index: 1, Clock: SystemClock{}, source: 1, peers: make([]peer, 5)}
+	m := Follower{Home: 1, Clock: SystemClock{}, source: 1, peers: make([]peer, 5)}
 	for _, step := range []struct {
 		later         time.Duration
 		primary, want int

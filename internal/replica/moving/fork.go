@@ -1,0 +1,118 @@
+package moving
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const (
+	// pollPause is the time between two requests of a follower that has caught up.
+	pollPause = 5 * time.Millisecond
+	// closeEnough is how far a node may be behind when it takes over, beside the round trips. It is also the time between offers.
+	closeEnough = 50 * time.Millisecond
+)
+
+// ErrCalledOff stops a replica of a lineup that will never take over, or that has been replaced in its turn.
+var ErrCalledOff = errors.New("the resize for which this folder was made has been called off, or another has followed it: delete the folder")
+
+// A Fork is the goal of a replica of a new lineup: to have the fork logged, and to reach it.
+type Fork struct {
+	Lineup      vsr.Lineup
+	Index, Size int
+	// DialPeer connects to another replica of the new lineup, as a follower.
+	DialPeer func(ctx context.Context, replica int) (net.Conn, error)
+
+	offered time.Time
+	wanted  vsr.Op // the primary had applied this much then, or 0 if it did not answer
+	peer    int    // the last that was asked
+}
+
+func (*Fork) sign(*request) {}
+
+func (k *Fork) judge(a *answer) error {
+	if a.Given >= k.Lineup && a.Current != k.Lineup && a.Next != k.Lineup {
+		return ErrCalledOff
+	}
+	return nil
+}
+
+// stranded asks a peer, since the old replicas go once the new ones have a primary. A replica that is late then rejoins as any other.
+func (k *Fork) stranded(ctx context.Context, f *Follower, node Node) error {
+	if node != nil && k.reached(node) != nil {
+		return errReached
+	}
+	if f.haste.on {
+		return nil // another source is quicker
+	}
+	if k.peer = (k.peer + 1) % k.Size; k.peer == k.Index {
+		k.peer = (k.peer + 1) % k.Size
+	}
+	if a := k.askPeer(ctx, f.Clock); a.Elected && a.Current == k.Lineup {
+		if node != nil {
+			node.BeginLate(a.Fork)
+		}
+		return errReached
+	}
+	return nil
+}
+
+// askPeer returns the zero answer if there is none.
+func (k *Fork) askPeer(ctx context.Context, clock Clock) (a answer) {
+	if conn, err := k.DialPeer(ctx, k.peer); err == nil {
+		a, _ = askOnce(conn, clock, request{})
+	}
+	return a
+}
+
+func (k *Fork) reached(node Node) error {
+	if node.Lineups().Current.Number == k.Lineup || node.Elected() {
+		return errReached
+	}
+	return nil
+}
+
+// pursue keeps offering the node to the primary.
+func (k *Fork) pursue(ctx context.Context, f *Follower, node Node) (time.Duration, error) {
+	if err := k.reached(node); err != nil || f.Clock.Now().Sub(k.offered) < closeEnough {
+		return pollPause, err
+	}
+	k.offered = f.Clock.Now()
+	if f.primary < 0 {
+		f.nextSource() // this one may be cut off from a primary that has logged the fork
+		return pollPause, nil
+	}
+	offer := node.Offer()
+	if _, done := node.Inherit(nil); k.wanted == 0 || done < k.wanted {
+		offer.Lacks = "is catching up"
+	}
+	f.haste.on = f.haste.on || offer.Lacks == ""
+	a, err := f.ask(ctx, f.primary, request{Want: wantFork, Offer: offer})
+	if k.offered, k.wanted = f.Clock.Now(), a.Applied; isSetback(err) {
+		f.Tell("waiting: " + err.Error())
+		return 0, nil
+	}
+	return 0, err
+}
+
+// Dismiss tells a replica that a later lineup has committed an entry, so that it retires.
+// The successor is as lineup.Plan.Addresses has it. It closes the connection.
+func Dismiss(conn net.Conn, clock Clock, successor string) error {
+	a, err := askOnce(conn, clock, request{Want: wantRetirement, Successor: successor})
+	if err == nil && a.Refusal != "" {
+		err = errors.New(a.Refusal)
+	}
+	return err
+}
+
+func askOnce(conn net.Conn, clock Clock, r request) (a answer, err error) {
+	defer conn.Close()
+	l := newLine(conn)
+	if err = errors.Join(conn.SetDeadline(clock.Now().Add(answerTimeout)), l.Encode(&r)); err == nil {
+		err = l.Decode(&a)
+	}
+	return a, err
+}
