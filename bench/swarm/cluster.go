@@ -37,7 +37,7 @@ func startCluster(ctx context.Context, o *options) (*local.Cluster, error) {
 	}
 	edge := c.Edges[0]
 	if err = edge.Stop(); err == nil {
-		edge.Command = append([]string{"taskset", "-c", o.edgeCores}, edge.Command...)
+		edge.Command = append([]string{"env", "-u", "GOMAXPROCS", "taskset", "-c", o.edgeCores}, edge.Command...)
 		err = errors.Join(edge.Start(), c.WaitReady(ctx))
 	}
 	if err != nil {

@@ -106,7 +106,9 @@ func report(o *options, t *tally, before, after []local.Usage) error {
 	}
 	slices.Sort(t.waits)
 	wait := func(percent int) float64 { return t.waits[(len(t.waits)-1)*percent/100].Seconds() * 1000 }
-	cost := func(node int) float64 { return (after[node].CPU - before[node].CPU).Seconds() * 1e6 / float64(t.measured) }
+	cost := func(node int) float64 {
+		return (after[node].CPU - before[node].CPU).Seconds() * 1e6 / float64(t.measured)
+	}
 	edge, replicas := len(after)-1, 0.0
 	for node := range edge {
 		replicas += cost(node)

@@ -147,7 +147,7 @@ func (w *worker) run(ctx context.Context, began time.Time) (err error) {
 func (w *worker) next() int {
 	busy := len(w.visits) / busyShare
 	for {
-		gateway := 0
+		var gateway int
 		if w.source.Uint64()%busyWrites == 0 {
 			w.busy++
 			gateway = w.busy % busy

@@ -183,6 +183,10 @@ func (ad *admission) heardFromApplicant(now time.Duration, conn *Conn, r *Reques
 		return
 	}
 	ad.bePatient(now, conn.credential)
+	if conn.credential.probes == 0 { // an edge that its gateway has left may have got it a session since
+		a.unprobed = true
+		ad.probeApplication(now, conn.credential)
+	}
 	if latest := a.waiters[len(a.waiters)-1]; latest.conn == conn && asker != nil {
 		latest.asker = asker
 	}
@@ -210,7 +214,7 @@ func (ad *admission) probed(now time.Duration, cred *credential, nonce wire.Nonc
 			w.taken = true
 		}
 		ad.turnAway(now, cred, time.Duration(refusal.RetryAfter)*time.Millisecond+ad.jitter.around(minHint))
-	default:
+	case !cred.heaps[queueHeap].present():
 		ad.enqueue(cred)
 	}
 }

@@ -78,11 +78,9 @@ func TestAGatewayLearnsOfTheSessionThatItsFormerEdgeGotForIt(t *testing.T) {
 		here.submit(1)
 		present.pass(time.Second)
 	}
-	var shown error
 	if heard := here.heard(); !strings.Contains(heard, "1:replayed") {
-		shown = fmt.Errorf("the gateway holds the slot, and is told %q", heard)
+		t.Errorf("the gateway holds the slot, and is told %q", heard)
 	}
-	knownbug.Expect(t, shown)
 }
 
 func TestThePrimaryIsToldOfTheLongestWait(t *testing.T) {

@@ -29,6 +29,8 @@ func (c downlink) Answered(now time.Duration, waiter any, body []byte, m wire.Me
 			answer = nil
 		}
 		c.admission.probed(now, waiter.credential, waiter.nonce, answer)
+		waiter.credential.probes--
+		c.commands.visits.mayEnd(waiter.credential)
 	case *command:
 		if answer != nil && answer.Result == wire.RetryLater {
 			waiter.body = c.commands.unpack(waiter, body) // it may wait for another try
@@ -100,6 +102,7 @@ func asInFormat1(m *wire.Answer, cmd *command) {
 func (c downlink) BatchAnswered(now time.Duration) {
 	c.commands.drain(now)
 	c.admission.grant(now)
+	c.endQuietVisits(now)
 }
 
 func (c downlink) PrimaryHeard(now time.Duration, state *wire.State) {

@@ -54,8 +54,13 @@ type habit struct {
 	noted, moved time.Duration
 }
 
+// recent returns what is left of bytes by now.
+func (h *habit) recent(now time.Duration) float32 {
+	return h.bytes * float32(usualSpan) / float32(usualSpan+now-h.noted)
+}
+
 func (h *habit) add(now time.Duration, size int) {
-	h.bytes = h.bytes * float32(usualSpan) / float32(usualSpan+now-h.noted)
+	h.bytes = h.recent(now)
 	switch pace := uint8(bits.Len64(uint64(h.bytes)>>12) / 2); {
 	case pace <= h.pace:
 		h.pace, h.moved = pace, now

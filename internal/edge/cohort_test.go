@@ -20,6 +20,7 @@ type crew struct {
 	surge    float64 // replaces rate from surgeAt on, if it is set
 	late     bool    // they come to this edge only in the midst of the surge, as from one that has died
 	priority bool
+	visit    bool                    // they have no connections
 	topic    func(member int) string // what follows the prefix, if anything
 	burst    int                     // writes that fall due together, if more than one
 	small    bool                    // its payloads have 40 bytes, not about 200
@@ -84,7 +85,11 @@ func overload(t *testing.T, length time.Duration, crews ...*crew) {
 		for _, c := range crews {
 			for len(c.members) < c.count && (!c.late || elapsed > surgeAt+time.Second) {
 				named++
-				m := &member{crew: c, client: w.open(Identity{Name: fmt.Sprint("gw-", named), Role: Gateway, Topics: []string{c.prefix}, Priority: c.priority}, StreamTerms)}
+				id := Identity{Name: fmt.Sprint("gw-", named), Role: Gateway, Topics: []string{c.prefix}, Priority: c.priority}
+				m := &member{crew: c, client: w.visitorAs(id)}
+				if !c.visit {
+					m.client = w.open(id, StreamTerms)
+				}
 				if m.topic = c.prefix; c.topic != nil {
 					m.topic += c.topic(named)
 				}
@@ -147,6 +152,9 @@ func TestThoseWhoseRateHasNotGrownDoNotWaitForASurge(t *testing.T) {
 		},
 		"telemetry in the meters' own fleet": func() []*crew {
 			return []*crew{{prefix: "meters/", count: 10, rate: 50}, surging("meters/")}
+		},
+		"telemetry in the meters' own fleet, all by datagram": func() []*crew {
+			return []*crew{{prefix: "meters/", count: 10, rate: 50, visit: true}, {prefix: "meters/", count: 40_000, rate: 0.005, surge: 0.15, visit: true}}
 		},
 		"telemetry from an edge that has died": func() []*crew {
 			return []*crew{{prefix: "telemetry/", count: 10, rate: 50, late: true}, surging("meters/")}

@@ -8,9 +8,6 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// maxSpareCommands bounds the finished commands kept for reuse.
-const maxSpareCommands = 1 << 14
-
 // A command is a request for the log, from the moment that the edge accepts it
 // until finish. It says where the answer goes and what the request has taken.
 type command struct {
@@ -49,10 +46,12 @@ type commands struct {
 	uplink                           *uplink.Uplink
 	maxPendingBytes, maxWaitingBytes int
 	waitingBytes                     int
-	spare                            []*command
+	spare                            spares[command]
+	visits                           visits
 
-	queue  queue
-	booked time.Duration // the latest time at which a request was told to return
+	queue        queue
+	booked       time.Duration // the latest time at which a request was told to return
+	bookingSince time.Duration // since when that has been in the future
 
 	// Scratch space.
 	trimmed          []byte
@@ -63,13 +62,8 @@ type commands struct {
 }
 
 // accept makes a command, which borrows the request's body.
-func (cs *commands) accept(conn *Conn, r *Request, asker Asker) (cmd *command) {
-	if last := len(cs.spare) - 1; last >= 0 {
-		cmd, cs.spare = cs.spare[last], cs.spare[:last]
-	} else {
-		cmd = new(command)
-	}
-	cred := conn.credential
+func (cs *commands) accept(conn *Conn, r *Request, asker Asker) *command {
+	cmd, cred := cs.spare.take(), conn.credential
 	*cmd = command{
 		summary: r.summary, class: r.class, conn: conn, asker: asker, body: r.body, heard: cs.uplink.Heard(),
 		size: len(r.body) + uplink.CommandOverhead, slots: cred.inFlight.mark(conn, r),
@@ -97,10 +91,11 @@ func (cs *commands) finish(cmd *command) {
 	cred.pendingWrites -= int(cmd.writes)
 	cred.unlink(cmd)
 	cred.pendingBytes -= cmd.size
-	*cmd = (command{})
-	if len(cs.spare) < maxSpareCommands {
-		cs.spare = append(cs.spare, cmd)
+	if cred.pending == 0 {
+		cs.visits.mayEnd(cred)
 	}
+	*cmd = (command{})
+	cs.spare.give(cmd)
 }
 
 func (cred *credential) link(cmd *command) {
@@ -222,6 +217,7 @@ func (cs *commands) unpack(cmd *command, body []byte) []byte {
 // probe sends a probe for a waiting registration.
 func (cs *commands) probe(now time.Duration, cmd *command) {
 	m := cs.forPrimary(cmd, cs.withoutWrites(cmd.body))
+	cmd.conn.credential.probes++
 	cs.uplink.Add(now, uplink.ProbeClass, &m, &probe{credential: cmd.conn.credential, nonce: cmd.nonce})
 }
 

@@ -15,10 +15,6 @@ const (
 	// outlive its last connection, for at most maxUnconnected credentials.
 	remembered     = time.Minute
 	maxUnconnected = 1 << 16
-	// Beyond maxVisits connections, a new visit is remembered only for briefVisit. In an
-	// overload every gateway of a fleet may try every edge.
-	maxVisits  = 100_000
-	briefVisit = 3 * time.Second
 	// expiryRecheck is how often a silent connection's certificate is checked, since the date may be corrected.
 	expiryRecheck = 10 * time.Minute
 )
@@ -42,6 +38,7 @@ type Conn struct {
 	listens     bool // it has read, and so may be silent for as long as it waits
 	positioned  bool // it has been answered about a named position
 	closed      bool
+	visits      bool // see visit.go
 }
 
 // sign adds to a command what the edge knows of its sender.
@@ -59,6 +56,9 @@ type credential struct {
 
 	pending, pendingBytes int           // its commands
 	pendingWrites         int           // in those
+	probes                int           // that await their answers
+	quiet                 bool          // it is in visits.quiet
+	lent                  bool          // a door has had one of its Conns, and may still use it
 	disconnected          time.Duration // when its last connection ended
 
 	inFlight  inFlight
@@ -74,60 +74,61 @@ type credential struct {
 // and closes the connection. It never calls closer itself.
 func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer Closer) (*Conn, *wire.Error) {
 	key := wire.KeyOf(identity.Name)
-	switch {
-	case identity.Role != Gateway && identity.Role != Consumer && identity.Role != Admin:
-		return nil, forbidden("an edge serves gateways, consumers and admins, and %q has the role %s", identity.Name, identity.Role)
-	case c.Uplink.Commit() == 0:
-		// Until then the edge knows neither a commit number nor who is revoked.
-		return nil, &wire.Error{Code: wire.CodeBusy, Text: "this edge has not yet heard from a serving replica"}
-	case identity.Issued < c.revoked[key]:
-		return nil, revokedError(identity.Name)
-	case c.hasEnded(now, &identity):
-		return nil, expiredError(identity.Name)
-	}
-
-	if refusal := cmp.Or(c.checkHome(&identity, terms), c.checkWelcome(now, &identity, terms)); refusal != nil {
+	if refusal := c.refusal(now, key, &identity, terms); refusal != nil {
 		return nil, refusal
 	}
+	conn := &Conn{identity: identity, terms: terms, closer: closer}
+	if refusal := c.attach(now, key, c.credentials[key], conn); refusal != nil {
+		return nil, refusal
+	}
+	conn.credential.lent = true
+	c.reap(now, conn.credential)
+	return conn, nil
+}
 
-	cred := c.credentials[key]
-	if cred == nil {
-		cred = &credential{key: key, name: []byte(identity.Name)}
-		c.credentials[key] = cred
+// refusal returns why a client may not connect or visit, or nil.
+func (c *Core) refusal(now time.Duration, key wire.Key, identity *Identity, terms *Terms) *wire.Error {
+	switch {
+	case identity.Role != Gateway && identity.Role != Consumer && identity.Role != Admin:
+		return forbidden("an edge serves gateways, consumers and admins, and %q has the role %s", identity.Name, identity.Role)
+	case c.Uplink.Commit() == 0:
+		// Until then the edge knows neither a commit number nor who is revoked.
+		return &wire.Error{Code: wire.CodeBusy, Text: "this edge has not yet heard from a serving replica"}
+	case identity.Issued < c.revoked[key]:
+		return revokedError(identity.Name)
+	case c.hasEnded(now, identity):
+		return expiredError(identity.Name)
+	}
+	return cmp.Or(c.checkHome(identity, terms), c.checkWelcome(now, identity, terms))
+}
+
+// attach adds a connection to its credential, which it makes if that is nil.
+func (c *Core) attach(now time.Duration, key wire.Key, cred *credential, conn *Conn) *wire.Error {
+	if v := &c.commands.visits; cred == nil {
+		cred = v.credentials.take()
+		name, conns := cred.name[:0], cred.conns[:0]
+		*cred = credential{key: key, name: name, conns: conns}
+		cred.name, c.credentials[key] = append(cred.name, conn.identity.Name...), cred
+		v.traces.recall(now, cred)
 	} else if len(cred.conns) == 0 {
 		c.unconnected--
 	}
 	c.lastConn++
-	conn := &Conn{identity: identity, terms: terms, closer: closer, credential: cred, id: c.lastConn, heard: now, knew: c.Uplink.Heard()}
-	conn.readsGroup = c.firstReadsGroup(&identity)
+	conn.credential, conn.id, conn.heard, conn.knew = cred, c.lastConn, now, c.Uplink.Heard()
+	conn.readsGroup = c.firstReadsGroup(&conn.identity)
 	cred.conns = append(cred.conns, conn)
 	c.stats.Connections++
 	if refusal := c.limitConns(now, conn); refusal != nil {
-		return nil, refusal
+		return refusal
 	}
-	if identity.Role == Gateway {
-		cred.account.connected(now, terms.ConnectionCost)
+	if conn.identity.Role == Gateway {
+		cred.account.connected(now, conn.terms.ConnectionCost)
 	}
-	c.reap(now, cred)
-	return conn, nil
+	return nil
 }
 
 // Backdate says that the client may have sent requests since the uplink had heard of a commit number.
 func (conn *Conn) Backdate(knew wire.Commit) { conn.knew = min(conn.knew, knew) }
-
-// Visit is Open for a door without connections, which calls it for each request.
-// It returns the same Conn to the same certificate, until that has been silent
-// for terms.Silence. The door keeps nothing, and never calls Closed. key is that of the name.
-func (c *Core) Visit(now time.Duration, key wire.Key, identity *Identity, terms *Terms) (*Conn, *wire.Error) {
-	if cred := c.credentials[key]; cred != nil {
-		for _, conn := range cred.conns {
-			if conn.terms == terms && conn.identity.Issued == identity.Issued {
-				return conn, nil
-			}
-		}
-	}
-	return c.Open(now, *identity, terms, nil)
-}
 
 // Greeting returns what a client must be told before its first request.
 func (c *Core) Greeting(conn *Conn) *wire.Greeting {
@@ -235,7 +236,7 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 	}
 	for i := len(cred.conns) - 1; i >= 0; i-- {
 		conn := cred.conns[i]
-		if c.expire(now, conn) {
+		if conn.visits || c.expire(now, conn) {
 			continue
 		}
 		if conn.identity.Expires > 0 {
@@ -247,9 +248,6 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 		}
 		if conn != latest && conn.identity.Role == Gateway && !conn.listens {
 			timeout = cmp.Or(conn.terms.Superseded, timeout)
-		}
-		if conn.closer == nil && cred.pending == 0 && c.stats.Connections > maxVisits {
-			timeout = min(timeout, briefVisit)
 		}
 		if deadline := conn.heard + timeout; deadline > now {
 			c.timers.wake(cred, deadline)
@@ -265,6 +263,7 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 	default:
 		c.forget(cred)
 	}
+	c.endVisits(now, cred)
 }
 
 // lifeLeft returns how long a certificate lasts, by the cluster's date.

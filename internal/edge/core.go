@@ -173,6 +173,7 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (out Outcome) {
 	cred := conn.credential
 	c.stats.Requests++
+	cred.recognise(&r.summary)
 	switch {
 	case r.forbidden:
 		asker.Answer(&wire.Positioned{ID: r.id, Result: wire.Forbidden})
@@ -222,6 +223,8 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 // registrations that they still wait, and reaps silent connections.
 func (c *Core) Tick(now time.Duration) {
 	c.commands.queue.cohorts.review(now)
+	c.commands.visits.traces.tick(now)
+	c.endQuietVisits(now)
 	for {
 		cred := c.timers.first()
 		if cred == nil || cred.heaps[timerHeap].key > now {

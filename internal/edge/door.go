@@ -69,7 +69,7 @@ type Terms struct {
 	GatewayConns, OtherConns int
 	// RefusesExcess refuses one more instead. It is for a door that ends its dead connections by itself.
 	RefusesExcess bool
-	// Silence closes a connection that sends nothing. 0 leaves that to the door.
+	// Silence closes a connection that sends nothing. 0 leaves that to the door. A visit needs none.
 	Silence time.Duration
 	// Superseded, if set, replaces Silence when another of the gateway's
 	// connections has been heard since: this one most likely died without a goodbye.

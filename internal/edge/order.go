@@ -14,6 +14,7 @@ const maxHeld = wire.MaxWindow
 // expects. A wrong guess costs a hold or a gap answer.
 type order struct {
 	nonce   wire.Nonce
+	print   uint32 // stands for the nonce, if that is known only from a trace
 	since   wire.Commit
 	session wire.SessionID  // 0 until known
 	next    wire.RequestNum // 0 if unknown
@@ -27,9 +28,9 @@ func (o *order) follows(s *summary) bool {
 	case s.kind != wire.KindSubmit || o.superseded(s):
 		return false
 	case s.registers() && s.nonce != o.nonce:
-		o.nonce, o.since, o.session, o.next = s.nonce, s.since, 0, 1
+		o.nonce, o.print, o.since, o.session, o.next = s.nonce, 0, s.since, 0, 1
 	case !s.registers() && s.session != o.session:
-		o.nonce, o.since, o.session, o.next = wire.Nonce{}, 0, s.session, 0
+		o.nonce, o.print, o.since, o.session, o.next = wire.Nonce{}, 0, 0, s.session, 0
 	}
 	return s.writes > 0
 }
@@ -131,7 +132,7 @@ func (q *sequencer) learn(now time.Duration, cred *credential, a *wire.Answer) {
 	o := &cred.order
 	if a.Result == wire.Registered && a.Session > o.session && (a.Nonce == o.nonce || a.Session > wire.SessionID(o.since)) {
 		if a.Nonce != o.nonce {
-			o.nonce, o.since, o.next = a.Nonce, 0, 0
+			o.nonce, o.print, o.since, o.next = a.Nonce, 0, 0, 0
 		}
 		o.session = a.Session
 	}

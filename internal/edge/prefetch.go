@@ -22,7 +22,11 @@ func load[T any](p *prefetcher, v *T) {
 
 // Prefetch makes the next requests of these credentials quicker.
 func (c *Core) Prefetch(keys []wire.Key) {
-	p := &c.prefetcher
+	p, v := &c.prefetcher, &c.commands.visits
+	for i := range keys {
+		pair, _ := v.traces.pair(&keys[i])
+		load(p, pair)
+	}
 	for _, key := range keys {
 		if cred := c.credentials[key]; cred != nil {
 			p.credentials = append(p.credentials, cred)
@@ -37,8 +41,13 @@ func (c *Core) Prefetch(keys []wire.Key) {
 			load(p, conn)
 		}
 	}
-	spare := c.commands.spare
-	for _, cmd := range spare[max(0, len(spare)-len(keys)):] {
+	for _, cred := range v.credentials.next(len(keys) - len(p.credentials)) {
+		load(p, cred)
+	}
+	for _, conn := range v.conns.next(len(keys) - len(p.credentials)) {
+		load(p, conn)
+	}
+	for _, cmd := range c.commands.spare.next(len(keys)) {
 		load(p, cmd)
 	}
 	clear(p.credentials)

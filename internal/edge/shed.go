@@ -16,6 +16,9 @@ const (
 	// A request that finds no room is told to wait from overloadHint to maxOverloadHint.
 	overloadHint    = 100 * time.Millisecond
 	maxOverloadHint = 15 * time.Second
+	// A stall looks like an overload, but may end at any moment, and nothing calls a client back. So the
+	// longest wait begins at firstOverloadHint, and grows by a quarter of the time for which there has been no room.
+	firstOverloadHint = 5 * time.Second
 
 	// A connection is left unread while its credential has pauseBytes in the
 	// queue, if those will take minPause, and for at most maxPause at a time.
@@ -72,7 +75,11 @@ func (cs *commands) book(now time.Duration, b *booking, r *Request, size int) ti
 	if now < b.until && last <= b.through {
 		return b.until - now
 	}
-	cs.booked = min(max(cs.booked, now)+cs.uplink.Takes(min(size, cs.uplink.Grant())), now+maxOverloadHint)
+	if cs.booked < now {
+		cs.bookingSince = now
+	}
+	longest := min(firstOverloadHint+(now-cs.bookingSince)/4, maxOverloadHint)
+	cs.booked = min(max(cs.booked, now)+cs.uplink.Takes(min(size, cs.uplink.Grant())), now+longest)
 	b.through = last
 	if now >= b.until {
 		b.until = cs.booked

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -94,9 +93,7 @@ func TestRefusalsDuringAStallDoNotKeepAGatewayAwayLongAfterIt(t *testing.T) {
 	}
 	w.settle() // the stall is over
 	w.requireIdle()
-	var shown error
 	if last := gateways[len(gateways)-1]; hint > 10*time.Second && len(last.answers()) == 0 {
-		shown = fmt.Errorf("the edge is idle, and a gateway still has to wait for %v", hint)
+		t.Errorf("the edge is idle, and a gateway still has to wait for %v", hint)
 	}
-	knownbug.Expect(t, shown)
 }

@@ -117,7 +117,8 @@ func (w *world) requireIdle() {
 type client struct {
 	w      *world
 	conn   *Conn
-	asker  Asker // the client itself, also in a copy of it
+	visits *Identity // if it has no connection
+	asker  Asker     // the client itself, also in a copy of it
 	frames []wire.Frame
 	reads  []wire.Fetch
 	reason *wire.Error
@@ -165,6 +166,9 @@ func (c *client) redraw() {
 }
 
 func (c *client) send(frame []byte) time.Duration {
+	if c.visits != nil {
+		c.conn, _ = c.w.core.Visit(c.w.now, wire.KeyOf(c.visits.Name), c.visits, visitTerms)
+	}
 	out := c.w.core.Frame(c.w.now, c.conn, frame, c.asker)
 	if out.Read != nil {
 		c.reads = append(c.reads, out.Read.Fetch)

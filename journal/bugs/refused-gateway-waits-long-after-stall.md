@@ -1,4 +1,4 @@
-# A refused gateway can wait for 15 s, long after the cluster is free (open)
+# A refused gateway can wait for 15 s, long after the cluster is free
 
 **Found by** the simulator: seed 372002372, two commits before b067981, and seed 391001581 with `-moves` at `5fb6720`.
 
@@ -6,8 +6,9 @@
 
 **Cause.** A full edge books a time for each request that it turns away (`book` in `edge/shed.go`), up to 15 s ahead. It reckons by the grant and the round trip of the moment, which a stall makes poor. Nothing calls the gateway back when the queue clears sooner.
 
-**Fix.** [Repeats are no longer booked](repeats-lengthened-every-wait.md), which was the cause in the seven later seeds that were traced. What remains takes many different requests. A shorter limit on the wait would change how a truly overloaded edge spreads its gateways, so it needs measuring under overload, and has not been tried.
+**Fix.** [Repeats are no longer booked](repeats-lengthened-every-wait.md), which was the cause in the seven later seeds that were traced.
+Calling gateways back would not help those in the field, which ignore a second `retry_later`. So the longest wait now follows the length of the shortage: 5 s at first, and a quarter of its age more, up to 15 s. A client adds up to half.
 
-**Test.** `TestRefusalsDuringAStallDoNotKeepAGatewayAwayLongAfterIt`, which is expected to fail. It shows the long wait with 30 gateways.
+**Test.** `TestRefusalsDuringAStallDoNotKeepAGatewayAwayLongAfterIt`.
 
 **Cost.** A delay. Nothing is lost.

@@ -29,8 +29,6 @@ var heldCredit = 2*seal.ReplyOverhead + wire.HeaderSize +
 var terms = &edge.Terms{
 	Pipelined: true, Hold: edge.StreamTerms.Hold, Patience: edge.StreamTerms.Patience,
 	GatewayConns: edge.StreamTerms.GatewayConns,
-	// A registration that waits for a slot is repeated well within this.
-	Silence: 30 * time.Second,
 }
 
 // Counts are what a Desk has done.
@@ -70,6 +68,7 @@ func NewDesk(core *edge.Core, random seal.Random, staged func()) *Desk {
 type asker struct {
 	desk     *Desk
 	conn     *edge.Conn
+	visit    uint64 // the ID of conn
 	route    Route
 	back     seal.Return
 	arrived  time.Duration
@@ -161,7 +160,7 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 		d.stage(k, word(wire.TypeCutOff))
 		return d.core.Wasted(now, conn) > 0
 	}
-	k.conn = conn
+	k.conn, k.visit = conn, conn.ID()
 	out := d.core.Receive(now, conn, &a.request, k)
 	switch {
 	case k.answered || a.request.Quiet() || out.Ticket || a.sealed.Frame.Type() == wire.TypePing:
@@ -186,7 +185,7 @@ func (w word) Append(b []byte) []byte { return wire.AppendEmpty(b, wire.Type(w))
 // hold asks a gateway to stay, unless another edge might serve it better. One word serves
 // for all its requests that had come by then, or were just about to.
 func (d *Desk) hold(now time.Duration, k *asker) {
-	if k.arrived < k.conn.HeldUntil {
+	if k.conn.ID() != k.visit || k.arrived < k.conn.HeldUntil {
 		return
 	}
 	k.conn.HeldUntil = now + edge.TickInterval

@@ -13,7 +13,7 @@ import (
 // A gateway may listen for its commands, collect them and confirm them by datagram. Commands are in
 // the first group, so that group's Desk checks these requests, whichever group the gateway writes to.
 
-var readerTerms = &edge.Terms{Guest: true, Pipelined: true, GatewayConns: terms.GatewayConns, Silence: 3 * time.Second}
+var readerTerms = &edge.Terms{Guest: true, Pipelined: true, GatewayConns: terms.GatewayConns}
 
 func (a *Arrival) reads() bool {
 	t := a.sealed.Frame.Type()

@@ -10,13 +10,12 @@
 package seal
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
-	"crypto/fips140"
 	"encoding/binary"
 	"errors"
 	"slices"
 
+	"corvale.example/harrowgate/internal/base/gcm128"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -76,22 +75,6 @@ const KeysSize = 32
 // Keys are the key of a ticket's requests, and then that of its replies.
 type Keys [KeysSize]byte
 
-func newAEAD(key []byte) cipher.AEAD {
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		panic(err) // the sizes of keys are fixed
-	}
-	newGCM := cipher.NewGCM
-	if fips140.Enforced() {
-		newGCM = cipher.NewGCMWithRandomNonce // the only kind that GODEBUG=fips140=only allows
-	}
-	aead, err := newGCM(block)
-	if err != nil {
-		panic(err)
-	}
-	return aead
-}
-
 // appendNonce appends a random nonce, and returns where the plain text begins.
 func appendNonce(b []byte, random Random) (_ []byte, plain int) {
 	b = append(b, make([]byte, nonceSize)...)
@@ -129,21 +112,20 @@ func wholeFrame(b []byte) wire.Frame {
 	return nil
 }
 
-// A Request is a datagram that an edge has opened.
+// A Request is a datagram that an edge has opened. Opening another in its place reuses its slices.
 type Request struct {
 	Holder
 	Return
-	Time  uint32     // the sender's estimate of the edges' clock
-	Edge  uint16     // the mark of the edge that it is meant for, or 0 for any
-	Frame wire.Frame // it lies in the datagram
+	Time   uint32     // the sender's estimate of the edges' clock
+	Edge   uint16     // the mark of the edge that it is meant for, or 0 for any
+	Frame  wire.Frame // it lies in the datagram
+	ticket []byte     // scratch space
 }
 
 // Return is what it takes to reply to a request.
 type Return struct {
 	Echo    uint64
 	keys    Keys
-	cache   *cipherCache
-	slot    uint16
 	replies uint8
 }
 
@@ -155,11 +137,11 @@ func (ring *Ring) Open(now uint32, datagram []byte, r *Request) error {
 		len(datagram) > MaxDatagram || len(datagram) < requestOverhead+len(ticket)+wire.HeaderSize {
 		return ErrForged
 	}
-	r.Return = Return{Echo: le.Uint64(id), cache: ring.cache, slot: le.Uint16(ticket[keyIDSize:])}
-	if err := ring.openTicket(now, ticket, &r.Holder, &r.keys); err != nil {
+	r.Return = Return{Echo: le.Uint64(id)}
+	if err := ring.openTicket(now, ticket, r); err != nil {
 		return err
 	}
-	text, genuine := decrypt(r.cache.get(r.slot, &r.keys).request, datagram, len(datagram)-c.Len())
+	text, genuine := decrypt(gcm128.Once(r.keys.request()), datagram, len(datagram)-c.Len())
 	if !genuine {
 		return ErrForged
 	}
@@ -188,5 +170,5 @@ func (r *Return) Next() (Return, bool) {
 func (r *Return) AppendReply(b []byte, now uint32, edge uint16, frame []byte, random Random) []byte {
 	out, plain := appendNonce(le.AppendUint64(append(b, kindReply), r.Echo), random)
 	out = append(le.AppendUint16(le.AppendUint32(out, now), edge), r.replies-1)
-	return encrypt(r.cache.get(r.slot, &r.keys).reply, append(out, frame...), len(b), plain)
+	return encrypt(gcm128.Once(r.keys.reply()), append(out, frame...), len(b), plain)
 }

@@ -31,9 +31,8 @@ type Ring struct {
 	Epoch uint64
 	// Use is set by replicas, and an edge keeps the highest that it has heard.
 	Use    Use
-	secret [32]byte     // of the edges; a replica's ring has none
-	keys   []key        // by period, then id
-	cache  *cipherCache // shared with the rings before it, since the last key was dropped
+	secret [32]byte // of the edges; a replica's ring has none
+	keys   []key    // by period, then id
 }
 
 type key struct {
@@ -101,18 +100,12 @@ func (ring *Ring) with(now uint32, more []key) *Ring {
 	}
 	slices.SortFunc(keys, func(a, b key) int { return cmp.Or(cmp.Compare(a.period, b.period), cmp.Compare(a.id, b.id)) })
 	next := ring.emptied(ring.Epoch)
-	next.cache = ring.cache
 	for i, k := range keys {
 		crowded := i >= maxPerPeriod && keys[i-maxPerPeriod].period == k.period
 		if now >= k.end() || crowded || len(next.keys) == maxKeys {
 			continue
 		}
 		next.keys = append(next.keys, k)
-	}
-	if len(next.keys) == 0 {
-		next.cache = nil
-	} else if len(ring.keys) == 0 || next.keys[0].id != ring.keys[0].id {
-		next.cache = new(cipherCache)
 	}
 	return next
 }

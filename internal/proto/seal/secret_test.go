@@ -36,7 +36,7 @@ func TestOnlyTheEdgesSecretMakesAKeyOfASeed(t *testing.T) {
 		"when one replica lies":           {edge(0, SealBare), edge(1, MixedOnly, SealBare), ErrDeadTicket},
 	} {
 		ticket, _ := c.sealer.Issue(now, &Holder{Name: "gw", Expires: now + 1}, new(Keys), random)
-		if err := c.opener.openTicket(now, ticket, new(Holder), new(Keys)); !errors.Is(err, c.want) {
+		if err := c.opener.openTicket(now, ticket, new(Request)); !errors.Is(err, c.want) {
 			t.Errorf("a ticket %s gave %v, want %v", name, err, c.want)
 		}
 	}

@@ -58,28 +58,33 @@ func (ring *Ring) Issue(now uint32, h *Holder, keys *Keys, random Random) (ticke
 	return ticket, min(k.end(), h.Expires)
 }
 
-func (ring *Ring) openTicket(now uint32, ticket []byte, h *Holder, keys *Keys) error {
+func (ring *Ring) openTicket(now uint32, ticket []byte, r *Request) error {
 	k := ring.opening(now, le.Uint32(ticket))
 	if k == nil {
 		return ErrDeadTicket
 	}
 	// The ticket itself stays as it is, since the request's tag covers it.
-	b := append(append(make([]byte, 0, len(ring.Cluster)+len(ticket)), ring.Cluster[:]...), ticket...)
-	text, genuine := decrypt(k.aead, b, len(ring.Cluster)+keyIDSize+nonceSize)
+	r.ticket = append(append(r.ticket[:0], ring.Cluster[:]...), ticket...)
+	text, genuine := decrypt(k.aead, r.ticket, len(ring.Cluster)+keyIDSize+nonceSize)
 	if !genuine {
 		return ErrForged
 	}
 	c := wire.NewCursor(text)
-	copy(keys[:], c.Bytes(KeysSize))
+	copy(r.keys[:], c.Bytes(KeysSize))
 	issued, expires, flags := c.U64(), c.U32(), c.U8()
-	*h = Holder{Issued: issued, Expires: expires, Priority: flags&1 != 0, Format5: flags&2 != 0, Name: string(c.Text())}
+	h, texts := &r.Holder, string(text[len(text)-c.Len():]) // one allocation serves them all
+	next := func() string {
+		size := len(c.Text())
+		return texts[len(texts)-c.Len()-size:][:size]
+	}
+	*h = Holder{Issued: issued, Expires: expires, Priority: flags&1 != 0, Format5: flags&2 != 0, Name: next(), Topics: h.Topics[:0], Follow: h.Follow[:0]}
 	if flags&4 != 0 {
 		for range c.U8() {
-			h.Follow = append(h.Follow, string(c.Text()))
+			h.Follow = append(h.Follow, next())
 		}
 	}
 	for c.Len() > 0 {
-		h.Topics = append(h.Topics, string(c.Text()))
+		h.Topics = append(h.Topics, next())
 	}
 	switch {
 	case c.Short():
