@@ -57,7 +57,7 @@ func (s *Scenario) shareTopics() error {
 		if l.Gateways >= 0 {
 			l.Count = s.Groups[l.Gateways].Count
 		}
-		s.Groups[l.Source].Listeners = l.Count
+		s.Groups[l.Source].Listeners, s.Groups[l.Source].gatewaysListen = l.Count, l.Gateways >= 0
 	}
 	for i := range s.Groups {
 		if err := s.Groups[i].weighTopics(); err != nil {

@@ -52,6 +52,7 @@ type Group struct {
 	TopicChoice TopicChoice
 
 	wholeStride, listenerStride int  // see sample
+	gatewaysListen              bool // its listeners are gateways
 	rivalled                    bool // some of its credentials may get a second client
 
 	topicsEach    int

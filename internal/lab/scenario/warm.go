@@ -13,7 +13,7 @@ const (
 	// wholeSample is the most gateways of a group that are sampled, and leastStride how far apart they are at least.
 	wholeSample = 256
 	leastStride = 17
-	// listenerSample is the most listeners of one table that listen. Each needs a connection.
+	// listenerSample is the most listeners of one table that listen, unless they are gateways. Each needs a connection.
 	listenerSample = 2000
 )
 
@@ -38,6 +38,9 @@ func (s *Scenario) sample() {
 		if s.Warm && g.Listeners > 0 {
 			g.listenerStride = strideFor(g.Listeners, listenerSample)
 		}
+		if s.Warm && g.gatewaysListen {
+			g.listenerStride = max(leastStride, strideFor(g.Listeners, wholeSample))
+		}
 		g.rivalled = slices.ContainsFunc(s.Events, func(e Event) bool { return e.On == OnGroup && e.Index == i && e.Action.makesRival() })
 	}
 }
@@ -58,10 +61,21 @@ func (s *Scenario) WholeDevices(shard, shards int) iter.Seq[*Device] {
 }
 
 // Listens reports whether the group's listener i is played.
-func (g *Group) Listens(i int) bool { return i%g.listenerStride == 0 }
+func (g *Group) Listens(i int) bool { return g.gatewaysListen || g.WholeListener(i) }
+
+// WholeListener reports whether a whole client plays it.
+func (g *Group) WholeListener(i int) bool { return i%g.listenerStride == 0 }
+
+// WholeListeners is how many of the group's listeners whole clients play.
+func (g *Group) WholeListeners() int { return (g.Listeners + g.listenerStride - 1) / g.listenerStride }
 
 // Listening is how many of the group's listeners are played.
-func (g *Group) Listening() int { return (g.Listeners + g.listenerStride - 1) / g.listenerStride }
+func (g *Group) Listening() int {
+	if g.gatewaysListen {
+		return g.Listeners
+	}
+	return g.WholeListeners()
+}
 
 // Earlier stands in place of a write's number for the one that a gateway makes before a warm run.
 const Earlier uint64 = math.MaxUint64

@@ -38,7 +38,8 @@ type exchange struct {
 	frames, bytes []byte
 }
 
-func newExchange(shard *Shard, m *mint, clock *link.Clock, sockets *link.Sockets) (*exchange, error) {
+// newExchange gives the sockets' datagrams to receive, or with nil to the light clients.
+func newExchange(shard *Shard, m *mint, clock *link.Clock, sockets *link.Sockets, receive func([]byte)) (*exchange, error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // it never fails
 	source := rand.NewChaCha8(seed)
@@ -53,8 +54,11 @@ func newExchange(shard *Shard, m *mint, clock *link.Clock, sockets *link.Sockets
 		}
 		x.addrs[edge] = netip.AddrPortFrom(addr.AddrPort().Addr().Unmap(), addr.AddrPort().Port())
 	}
+	if receive == nil {
+		receive = x.receive
+	}
 	for range sharedSockets {
-		socket, err := sockets.Share(shard.edges[0], x.receive)
+		socket, err := sockets.Share(shard.edges[0], receive)
 		if err != nil {
 			x.close()
 			return nil, err

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/gateway/listen"
 	"corvale.example/harrowgate/internal/lab/drill/audit"
 	"corvale.example/harrowgate/internal/lab/drill/link"
 	"corvale.example/harrowgate/internal/lab/drill/record"
@@ -32,6 +33,7 @@ type Shard struct {
 	gateways  []*gateway // the whole clients
 	swarm     *swarm     // the others, in a warm run
 	audience  *audience
+	crowd     *crowd // the other listeners, in a warm run
 	meter     meter
 	dials     map[string]map[string]*turns // by group, or "" for listeners, and by edge; see pacedTransport
 
@@ -146,6 +148,7 @@ func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, er
 		g.start()
 	}
 	if shard.swarm != nil {
+		shard.crowd.begin()
 		if err := shard.swarm.start(); err != nil {
 			shard.fail(err)
 			return nil, err
@@ -177,6 +180,9 @@ func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, er
 	}
 	result.Listeners = shard.audience.finish(ctx, stopListening)
 	result.Findings.Merge(shard.audience.found)
+	if shard.crowd != nil {
+		shard.crowd.finish(ctx, result.Listeners, &result.Findings)
+	}
 	for _, g := range shard.gateways {
 		for _, l := range append(g.spareLinks, g.link) {
 			shard.meter.addTraffic(l.Close())
@@ -213,7 +219,11 @@ func Sockets(s *scenario.Scenario, index, of int) int {
 		total += 1 + most
 	}
 	for _, l := range s.Listeners {
-		total += s.Groups[l.Source].Listening()/of + 1
+		each := 1
+		if l.Gateways >= 0 {
+			each += listen.Lines
+		}
+		total += each*s.Groups[l.Source].WholeListeners()/of + 1
 	}
 	return total
 }

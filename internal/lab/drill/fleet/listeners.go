@@ -31,7 +31,7 @@ const (
 	tidyTime = 10 * time.Second
 )
 
-// An audience is a shard's share of the scenario's listeners. Their links add no
+// An audience is a shard's share of the listeners that are whole clients. Their links add no
 // delay, so their lag is all the cluster's.
 type audience struct {
 	shard     *Shard
@@ -80,7 +80,7 @@ func newAudience(shard *Shard, index, of int) (*audience, error) {
 	var err error
 	for table, spec := range s.Listeners {
 		for i := index; i < spec.Count && err == nil; i += of {
-			if !s.Groups[spec.Source].Listens(i) {
+			if !s.Groups[spec.Source].WholeListener(i) {
 				continue
 			}
 			l := &listener{table: table, index: i}
@@ -99,11 +99,10 @@ func newAudience(shard *Shard, index, of int) (*audience, error) {
 }
 
 func (a *audience) connect(credential *tls.Config, gateway bool, config client.ConsumerConfig) (*client.Consumer, error) {
-	// The wrapper hides the datagrams, which a consumer does not use.
 	config.Edges, config.OnTrouble = a.shard.edges, func(error) {}
-	config.Transport = struct{ client.Transport }{&pacedTransport{shard: a.shard, UDPTransport: client.UDPTransport{
+	config.Transport = &pacedTransport{shard: a.shard, UDPTransport: client.UDPTransport{
 		TLSTransport: client.TLSTransport{Config: credential, DialContext: a.shard.sockets.Dial},
-	}}}
+	}}
 	if !gateway {
 		config.Transport = link.OneGroup(config.Transport, a.shard.first)
 	}
@@ -138,9 +137,6 @@ func (a *audience) start(ctx context.Context) error {
 		l := a.listeners[i]
 		spec := &s.Listeners[l.table]
 		config := client.ConsumerConfig{Prefix: s.Groups[spec.Source].ListenerPrefix(l.index), Name: fmt.Sprintf("%s%s/%d", scenario.Root, spec.Name, l.index), After: after}
-		if spec.Gateways >= 0 {
-			config.KeepAlive = client.DefaultGatewayKeepAlive
-		}
 		if l.consumer, err = a.connect(l.tls, spec.Gateways >= 0, config); err == nil {
 			a.running.Go(func() { a.listen(ctx, l, spec) })
 		}

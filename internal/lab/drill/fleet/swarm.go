@@ -111,7 +111,7 @@ func (w *swarm) schedule(i uint32, at time.Duration) {
 
 // start plays the swarm on the shard's clock.
 func (w *swarm) start() (err error) {
-	if w.x, err = newExchange(w.shard, w.mint, &w.shard.clock, w.shard.sockets); err == nil {
+	if w.x, err = newExchange(w.shard, w.mint, &w.shard.clock, w.shard.sockets, nil); err == nil {
 		w.x.epoch, w.x.spareStreams = w.epoch, w.streams
 		w.shard.clock.At(0, w.again)
 	}

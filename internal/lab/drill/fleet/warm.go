@@ -39,7 +39,7 @@ func (shard *Shard) Warm(ctx context.Context, replicaLinks []string, edgesSecret
 		return err
 	}
 	defer sockets.Close()
-	x, err := newExchange(shard, m, clock, sockets)
+	x, err := newExchange(shard, m, clock, sockets, nil)
 	if err != nil {
 		return err
 	}
@@ -47,6 +47,9 @@ func (shard *Shard) Warm(ctx context.Context, replicaLinks []string, edgesSecret
 	p := &past{swarm: w, x: x, until: until.Sub(clock.Start), underWay: map[*earlierWrite]bool{}, done: make(chan error, 1)}
 	clock.At(0, func() { p.turn(ctx) })
 	err = <-p.done
+	if err == nil {
+		shard.crowd, err = newCrowd(ctx, shard, m, until)
+	}
 	w.epoch, shard.swarm = clock.Now()+earlierAge, w
 	return err
 }
