@@ -104,6 +104,7 @@ func (c *Client) loadBacklog(file *FileOutbox, recovered func(Write, Result, err
 		case i < session.Numbered:
 			// No receipt can be checked without it.
 			b.unsure, session.Attempt = min(session.Numbered, b.leftOver), gateway.Attempt{}
+			c.saved.voucher = nil // its since may be below that attempt's session
 			fallthrough
 		default:
 			lost++
@@ -136,7 +137,8 @@ func (b *backlog) read(seq uint64) (Write, error) {
 func (c *Client) takeFiled(w Write) gateway.Write {
 	b := c.backlog
 	var k *call
-	if b.leftOver > 0 {
+	leftOver := b.leftOver > 0
+	if leftOver {
 		k = &call{done: recoveredCallback(b.recovered, w), size: w.size()}
 		b.leftOver--
 		if b.leftOver == 0 {
@@ -155,7 +157,9 @@ func (c *Client) takeFiled(w Write) gateway.Write {
 	}
 	k.write, k.seq = w.onWire([]byte(w.Topic), w.Payload), b.next
 	b.next, b.held = b.next+1, b.held+k.size
-	return c.forCore(k, w.Deadline, w.Expires)
+	write := c.forCore(k, w.Deadline, w.Expires)
+	write.Offered = leftOver
+	return write
 }
 
 // feed moves writes on: from the file to the core, and from the new ones to the

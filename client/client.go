@@ -101,13 +101,14 @@ func New(cfg Config) (*Client, error) {
 	c.datagrams.transport, _ = c.edges.transport.(DatagramTransport)
 	c.core, err = gateway.New(gateway.Config{
 		Window: cmp.Or(cfg.Window, wire.MaxWindow), Random: rand.Uint64, Edges: len(cfg.Edges), Memory: c.saved.route,
-		Datagrams: c.datagrams.transport != nil, Lease: cfg.Lease,
+		Datagrams: c.datagrams.transport != nil, Lease: cfg.Lease, Transient: cfg.Outbox == nil,
 	}, c.saved.session, writes)
 	if err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.core.RestoreVoucher(c.saved.voucher, c.steady.Start(), steady.KeepsDate)
 	c.restoreTicket(identity.Issued)
 	c.kick()
 	return c, nil

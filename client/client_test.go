@@ -149,8 +149,8 @@ func TestClientMovesBetweenEdges(t *testing.T) {
 		f.conns[len(f.conns)-1].receiver.Closed(errors.New("reset"))
 		second, err := c.Publish(t.Context(), "t", []byte("2"))
 		check(t, err)
-		if last := f.dialled[len(f.dialled)-1]; last != "b" || first.Session != second.Session {
-			t.Errorf("at edge %s, with sessions %d and %d", last, first.Session, second.Session)
+		if last := f.dialled[len(f.dialled)-1]; last != "b" || second.Offset != first.Offset+1 || c.Stats().Refusals+c.Stats().SessionsLost > 0 {
+			t.Errorf("at edge %s, with offsets %d and %d, after %+v", last, first.Offset, second.Offset, c.Stats())
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/gateway/outbox"
 	"corvale.example/harrowgate/internal/gateway/route"
 )
 
@@ -27,6 +28,7 @@ type saved struct {
 	ticket    []byte     // what datagrams need, if anything
 	replaced  [][16]byte // see succession
 	statement []byte
+	voucher   []byte // see gateway.Core.AppendVoucher
 }
 
 const (
@@ -42,6 +44,7 @@ const (
 	condemnedSection = 7 // | writes 4 |
 	replacedSection  = 8 // | cluster 16 ... |
 	statementSection = 9
+	voucherSection   = 10
 	routeSize        = 7
 )
 
@@ -50,9 +53,14 @@ func (s *saved) encode() []byte {
 	section := func(kind byte, content []byte) {
 		b = append(binary.LittleEndian.AppendUint16(append(b, kind), uint16(len(content))), content...)
 	}
+	// A client does without these rather than fail to save.
+	optional := func(kind byte, content []byte) {
+		if len(content) > 0 && len(b)+3+len(content) <= outbox.MaxState {
+			section(kind, content)
+		}
+	}
 	section(sessionSection, s.session.Append(make([]byte, 0, 128)))
 	section(ownerSection, []byte(s.owner))
-	section(ticketSection, s.ticket)
 	var m [routeSize]byte
 	binary.LittleEndian.PutUint32(m[:], uint32(s.route.Trip.Microseconds()))
 	binary.LittleEndian.PutUint16(m[4:], uint16(s.route.Edge))
@@ -72,8 +80,10 @@ func (s *saved) encode() []byte {
 			ids = append(ids, id[:]...)
 		}
 		section(replacedSection, ids)
-		section(statementSection, s.statement)
 	}
+	optional(ticketSection, s.ticket)
+	optional(voucherSection, s.voucher)
+	optional(statementSection, s.statement)
 	return b
 }
 
@@ -111,7 +121,7 @@ func (s *saved) decode(b []byte) (err error) {
 	if n := sections[condemnedSection]; len(n) == 4 {
 		s.condemned = int(binary.LittleEndian.Uint32(n))
 	}
-	s.statement = sections[statementSection]
+	s.statement, s.voucher = sections[statementSection], sections[voucherSection]
 	for ids := sections[replacedSection]; len(ids) >= 16; ids = ids[16:] {
 		s.replaced = append(s.replaced, [16]byte(ids))
 	}
@@ -171,6 +181,7 @@ func (c *Client) save(remove int, givesUp bool) {
 		leaving += c.backlog.dropped
 	}
 	c.saved.timetable = c.timetable.AppendSaved(nil, c.core, c.now(), leaving, givesUp)
+	c.saved.voucher = c.core.AppendVoucher(nil, c.steady.Start(), c.now())
 	c.saved.ticket = c.datagrams.AppendSaved(c.saved.ticket[:0:0])
 	var err error
 	if c.backlog != nil {

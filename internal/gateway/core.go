@@ -33,6 +33,8 @@ type Config struct {
 	Datagrams bool          // the host can use a ticket, so the core asks for one
 	Memory    route.Memory
 	Lease     bool // never yield: keep each session until it is closed, and take turns
+	// Transient says that the host saves nothing. The core then asks for a short voucher, and returns it when it leaves.
+	Transient bool
 }
 
 // Stats counts what a core has done.
@@ -107,8 +109,10 @@ type Core struct {
 
 	forecast forecast
 	standing standing
+	voucher  voucher
+	writer   [4]byte     // begins each of its nonces; zero until it is drawn
 	format   wire.Format // as in the last greeting
-	vouched  bool        // the last visit was granted, and ended before it could write
+	lapsed   bool        // the last visit was granted, and ended before it could write
 
 	emptyDue  int     // registrations still to be made without writes
 	hold      bool    // Register wants a session, even with nothing to write
@@ -132,7 +136,7 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 	if cfg.Edges < 0 || cfg.Edges > math.MaxUint16 {
 		return nil, fmt.Errorf("%d edges are not from 1 to %d", cfg.Edges, math.MaxUint16)
 	}
-	c := &Core{cfg: cfg, state: saved, lease: defaultLease, forecast: forecast{stay: Never}}
+	c := &Core{cfg: cfg, state: saved, writer: saved.writer(), lease: defaultLease, forecast: forecast{stay: Never}}
 	c.visit.tenure = wire.Yield
 	if cfg.Lease {
 		c.visit.tenure = wire.Lease
@@ -140,6 +144,7 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 	c.visit.spoiled = saved.Session != 0 // its close may be on the way, if damage undid the last save
 	c.route.Init(max(cfg.Edges, 1), cfg.Datagrams, cfg.Memory, cfg.Random)
 	for _, w := range writes {
+		w.Offered = true
 		c.Add(w)
 	}
 	for i := range saved.Numbered {

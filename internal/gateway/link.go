@@ -169,7 +169,7 @@ func (c *Core) greeted(now time.Duration, edge int, g *wire.Greeting) {
 		c.route.WantPieces(now)
 	}
 	if g.Cluster != c.state.Cluster {
-		c.changeCluster(g.Cluster)
+		c.changeCluster(now, g)
 		c.clock = clock{}
 		c.route.DropTicket()
 	}

@@ -73,6 +73,7 @@ func (d *device) dial(edge int) {
 // greet greets a connection, or has it wait until the edge can.
 func (d *device) greet(edge, conn int, waited time.Duration) {
 	const poll = 500 * time.Millisecond
+	d.cluster.Now = d.now
 	switch {
 	case conn != d.conns[edge]:
 	case d.edges[edge].waits:
@@ -118,19 +119,26 @@ func (d *device) sendOn(to route.Path, frame wire.Frame) {
 	case d.byteTime > 0:
 		upload = d.upload(to.Edge, conn, len(frame))
 	}
+	isSubmit := frame.Type() == wire.TypeSubmit || frame.Type() == wire.TypePiece
+	turnedBack := func(hint bool) {
+		if isSubmit {
+			d.core.TurnedBack(d.now, sentAt, hint)
+		}
+		isSubmit = false
+	}
 	d.carry(conn, d.out, upload, func() {
 		if d.edges[to.Edge].work(d.now, 1) > socketHolds {
 			return
 		}
 		if e := d.edges[to.Edge]; to.Datagram && (d.deadTicket || e.keyless) {
 			if !e.mute {
-				d.carry(conn, d.in, 0, func() { d.core.DoubtTicket(d.now); d.step() })
+				d.carry(conn, d.in, 0, func() { turnedBack(true); d.core.DoubtTicket(d.now); d.step() })
 			}
 			return
 		}
 		if to.Datagram && d.refusals > 0 {
 			d.refusals--
-			d.carry(conn, d.in, 0, func() { d.core.Resend(d.now, to.Edge); d.step() })
+			d.carry(conn, d.in, 0, func() { turnedBack(false); d.core.Resend(d.now, to.Edge); d.step() })
 		} else if e := d.edges[to.Edge]; e.refuses && to.Datagram && frame.Type() == wire.TypeSubmit {
 			d.answer(to.Edge, conn, sentAt, wire.AppendEmpty(nil, wire.TypeCutOff))
 		} else if !e.dead && !e.mute && (upload == 0 || conn == d.conns[to.Edge]) {

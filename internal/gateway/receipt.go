@@ -16,6 +16,10 @@ func (c *Core) ended(now time.Duration, m *wire.Answer) {
 	if !yielded && (a.Session != 0 || m.Known && m.Receipt.Through > 0) {
 		c.stats.SessionsLost++
 	}
+	if m.RefusedFor != 0 {
+		c.loseHistory(c.visit.alibi.clearsAtRefusal(now, wire.Milliseconds(uint64(m.RefusedFor))))
+		return
+	}
 	if !m.Known && a.Session == 0 && a.Numbered > 0 {
 		c.emptyDue = emptyRegistrations
 	}
@@ -57,7 +61,7 @@ func (c *Core) ended(now time.Duration, m *wire.Answer) {
 	}
 	c.finishAnswered()
 	c.endAttempt()
-	c.vouched = c.vouched || unused
+	c.lapsed = c.lapsed || unused
 }
 
 // agrees reports whether a receipt describes exactly what this client sent,
@@ -87,19 +91,19 @@ func (c *Core) giveUp() {
 	}
 	c.finishAnswered()
 	c.endAttempt()
-	c.standing = standing{}
+	c.standing, c.voucher = standing{}, voucher{}
 	c.DoubtClock()
 }
 
 // changeCluster forgets everything that another cluster said. A cluster that
 // was restored or salvaged has a new id, and may or may not hold the writes
 // that were in flight.
-func (c *Core) changeCluster(id [16]byte) {
+func (c *Core) changeCluster(now time.Duration, g *wire.Greeting) {
 	if c.state.active() {
-		c.giveUp()
+		c.loseHistory(c.visit.alibi.clearsAtGreeting(now, wire.Milliseconds(g.Uptime)))
 	}
-	c.state, c.open = State{Cluster: id}, 0
-	c.forecast, c.vouched = forecast{stay: Never}, false
+	c.state, c.open, c.voucher = State{Cluster: g.Cluster}, 0, voucher{}
+	c.forecast, c.lapsed = forecast{stay: Never}, false
 }
 
 func extendDigest(digest, checksum uint64) uint64 {

@@ -95,6 +95,7 @@ func (c *Core) answered(now time.Duration, m *wire.Answer) {
 		return
 	}
 	c.takeTag(m)
+	c.voucher.hear(c.visit.alibi.began, m)
 	if (m.Result == wire.OK || m.Result == wire.Registered) && m.Session != 0 {
 		c.live(now, m)
 		if m.Ended {

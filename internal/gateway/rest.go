@@ -14,14 +14,15 @@ import (
 //
 // Any state that outlasts a write and changes the next one belongs here.
 type Resting struct {
-	commit         wire.Commit
-	finished       wire.Nonce
-	standingCommit wire.Commit
-	standingUntil  uint32 // milliseconds, as is stay
-	stay           uint32
-	route          route.Resting
-	emptyDue       uint8
-	vouched        bool
+	commit        wire.Commit
+	finished      wire.Nonce
+	since         wire.Commit // of the voucher, or else of the standing
+	voucherUntil  uint32      // seconds
+	standingUntil uint32      // milliseconds, as is stay
+	stay          uint32
+	route         route.Resting
+	emptyDue      uint8
+	lapsed        bool
 }
 
 // never stands for Never, and for any time too long for a Resting.
@@ -38,7 +39,7 @@ func RestingSince(commit wire.Commit, trip time.Duration) Resting {
 func (c *Core) Rest(until time.Duration) (r Resting, ok bool) {
 	a := &c.state.Attempt
 	if c.Pending() > 0 || c.awaiting() || c.hold || c.leaving || c.askingTag || c.clock.ping.sends > 0 ||
-		a.active() && (!a.Yielded || !c.turnOver(until)) || c.standing.life != 0 || c.standing.until.Milliseconds() >= never {
+		a.active() && (!a.Yielded || !c.turnOver(until) && (c.standing.holds(until) || !c.voucher.holds(until))) || c.standing.life != 0 || c.standing.until.Milliseconds() >= never {
 		return r, false
 	}
 	if r.route, ok = c.route.Rest(until); !ok {
@@ -48,10 +49,13 @@ func (c *Core) Rest(until time.Duration) (r Resting, ok bool) {
 		c.endAttempt() // as the next write would make it
 	}
 	if c.standing.holds(until) {
-		r.standingCommit, r.standingUntil = c.standing.commit, uint32(c.standing.until.Milliseconds())
+		r.since, r.standingUntil = c.standing.commit, uint32(c.standing.until.Milliseconds())
+	}
+	if c.voucher.until != 0 {
+		r.since, r.voucherUntil = c.voucher.since, uint32(c.voucher.until/time.Second)
 	}
 	r.commit, r.finished, r.stay = c.state.Commit, c.state.Finished, uint32(min(c.forecast.stay.Milliseconds(), never))
-	r.emptyDue, r.vouched = uint8(c.emptyDue), c.vouched
+	r.emptyDue, r.lapsed = uint8(c.emptyDue), c.lapsed
 	return r, true
 }
 
@@ -65,10 +69,11 @@ func Wake(cfg Config, cluster [16]byte, r Resting) (*Core, error) {
 		return nil, err
 	}
 	c.route.Wake(r.route)
-	c.standing = standing{commit: r.standingCommit, until: time.Duration(r.standingUntil) * time.Millisecond}
+	c.standing = standing{commit: r.since, until: time.Duration(r.standingUntil) * time.Millisecond}
+	c.voucher = voucher{since: r.since, until: time.Duration(r.voucherUntil) * time.Second}
 	if r.stay != never {
 		c.forecast.stay = time.Duration(r.stay) * time.Millisecond
 	}
-	c.emptyDue, c.vouched = int(r.emptyDue), r.vouched
+	c.emptyDue, c.lapsed = int(r.emptyDue), r.lapsed
 	return c, nil
 }

@@ -48,6 +48,7 @@ func (h *restingHost) write(t *testing.T, now time.Duration) time.Duration {
 		a := wire.Answer{Result: wire.OK, Session: m.Session, Commit: h.commit, Yielded: true, Stay: 3000, First: m.First, Next: max(1, m.First+1)}
 		if m.Session == 0 {
 			a.Result, a.Nonce, a.Session = wire.Registered, m.Nonce, wire.SessionID(h.commit)
+			a.Voucher = uint32(wire.Flag(h.commit%70 != 0, 1)) << 20
 		}
 		for range m.Writes {
 			a.Replies = append(a.Replies, wire.Reply{Result: wire.Applied, Commit: h.commit})

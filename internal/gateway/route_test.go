@@ -214,7 +214,7 @@ func TestEveryGatewayIsServedOnAwfulLinks(t *testing.T) {
 			q := f.measure(time.Hour)
 			p50, p99 := float64(q(0.5))/float64(trip), float64(q(0.99))/float64(trip)
 			t.Logf("at %v: p50 %.1f and p99 %.1f round trips", trip, p50, p99)
-			if p50 > 2.5 || p99 > 12 { // after a pause, a write follows a request without writes
+			if p50 > 1.5 || p99 > 12 {
 				t.Errorf("at %v: p50 is %.1f round trips and p99 %.1f", trip, p50, p99)
 			}
 		}
@@ -418,8 +418,8 @@ func TestNewGatewaysOnAwfulLinks(t *testing.T) {
 	}
 	t.Logf("p50 %.2f and p99 %.1f round trips; %.2f dials and %.2f handshakes a gateway; %.2f submits a write",
 		p50, p99, float64(dials)/2000, float64(f.handshakes)/2000, float64(f.submits)/float64(f.made))
-	if p50 > 2.8 || p99 > 10 { // after a pause, a write follows a request without writes
-		t.Error("the targets are 2.8 and 10")
+	if p50 > 1.5 || p99 > 10 {
+		t.Error("the targets are 1.5 and 10")
 	}
 }
 

@@ -78,6 +78,9 @@ func (s *Sealed) Receive(clock seal.Clock, datagram []byte) wire.Frame {
 		c.dirty = true
 		s.use(clock, s.sender) // its end was reckoned by a wrong clock
 	}
+	if r.Submit && (r.Kind == seal.Again || r.Kind == seal.Hint) {
+		c.TurnedBack(clock.Now, r.SentAt, r.Kind == seal.Hint)
+	}
 	switch r.Kind {
 	case seal.Answered:
 		if c.ReceiveDatagram(clock.Now, r.Edge, r.SentAt, r.Frame) == nil {

@@ -60,7 +60,7 @@ func (c *Core) transmit(now time.Duration, buf []byte) []byte {
 	}
 	from := a.Numbered
 	if repeat {
-		from = 0
+		from, v.alibi.blind = 0, v.alibi.blind || v.alibi.missing > 0
 		v.retrying, v.paused, v.repeatedAt = false, false, now
 	}
 	c.number(now)
@@ -85,6 +85,8 @@ func (c *Core) number(now time.Duration) {
 		if c.path.Datagram && !c.fitsDatagrams(size) {
 			break
 		}
+		e := c.queue.at(a.Numbered)
+		v.alibi.fresh, e.Offered = v.alibi.fresh && !e.Offered, true
 		v.bytes += size
 		a.Numbered++
 		c.dirty = true
@@ -167,6 +169,7 @@ func (c *Core) submitIn(writes []wire.Write, now time.Duration, buf []byte, from
 		c.visit.used, c.visit.usedAt = true, now
 	}
 	frames := c.sent(now, buf, m.Append(buf), end-from)
+	c.visit.alibi.missing += int32(wire.PiecesOf(len(frames)-len(buf), c.maxFrame()))
 	if whole := frames[len(buf):]; len(whole) > c.maxFrame() {
 		pieces := wire.AppendPieces(frames, c.cfg.Random(), whole, c.maxFrame())[len(frames):]
 		return append(buf, pieces...)

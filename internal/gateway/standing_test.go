@@ -66,13 +66,13 @@ func TestAWriteMadeAfterARestoreOrASalvageIsStored(t *testing.T) {
 	for _, salvaged := range []bool{false, true} {
 		for name, meanwhile := range map[string]func(*device){
 			"it keeps running":   func(d *device) { d.run(5 * time.Second) },
-			"it is started anew": (*device).reboot,
+			"it is started anew": func(d *device) { d.run(time.Second); d.reboot() },
 		} {
 			t.Run(fmt.Sprint(name, "/salvaged=", salvaged), func(t *testing.T) {
 				w := newWorld(t, 1, nil)
 				d := w.withTicket("gw")
 				d.timed("lost")
-				if w.cluster = standin.NewCluster(nil); salvaged {
+				if w.cluster = w.cluster.Successor(w.now); salvaged {
 					w.cluster.ID[0]++
 					w.edges[0].keyless = true
 				}
@@ -116,7 +116,7 @@ func TestANewClientThatHasBeenIdleWritesInTwoRoundTrips(t *testing.T) {
 				w.run(time.Second)
 				d.reboot()
 			}
-			d.saved, d.ticket = nil, Ticket{}
+			d.saved, d.voucher, d.ticket = nil, nil, Ticket{}
 			d.reboot()
 			w.run(10 * time.Second)
 			d.write("new")

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"encoding/binary"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -33,6 +32,8 @@ type visit struct {
 	unstamped  bool          // see stampRecovered
 	bytes      int           // of the numbered writes
 
+	alibi alibi
+
 	asksTag bool // it began after the latest AskTag, so its answer is recent enough for that
 
 	tenure wire.Tenure   // as asked
@@ -57,18 +58,18 @@ func (c *Core) beginTurn(now time.Duration) {
 	if c.state.active() || c.queue.len() == 0 && !c.hold && !c.askingTag {
 		return
 	}
-	a := Attempt{Since: c.state.Commit, Window: uint8(c.cfg.Window)}
-	for !a.active() {
-		binary.LittleEndian.PutUint64(a.Nonce[:], c.cfg.Random())
-		binary.LittleEndian.PutUint64(a.Nonce[8:], c.cfg.Random())
-	}
+	a := Attempt{Nonce: c.drawNonce(), Since: c.state.Commit, Window: uint8(c.cfg.Window)}
 	c.state.Attempt, c.visit, c.dirty = a, visit{tenure: c.chooseTenure(), asksTag: c.askingTag}, true
-	if c.emptyDue > 0 && !c.vouched {
+	if c.emptyDue > 0 && !c.lapsed {
 		c.emptyDue--
 	} else if c.standing.holds(now) {
 		c.state.Since, c.visit.trustUntil = c.standing.commit, c.standing.until
 	}
-	c.vouched = false
+	if c.reliesOnVoucher(now) {
+		// Later writes follow only while the answer is not yet due, so that an outage leaves them unsent.
+		c.state.Since, c.visit.trustUntil = c.voucher.since, max(c.visit.trustUntil, now+max(c.route.Trip(), minPause))
+	}
+	c.lapsed, c.visit.alibi = false, alibi{began: now, fresh: true}
 }
 
 // turnOver reports that the session must take no more writes.
@@ -92,7 +93,8 @@ func (c *Core) endTurn(now time.Duration, buf []byte) []byte {
 	case c.queue.len() == 0:
 		stay = stay && !c.visit.pressure && !c.leaving && (c.hold || now < c.idleAt())
 	}
-	if stay && !c.askingTag {
+	replaced := stay && c.outlivedStanding(now) // the next registration takes over its slot
+	if stay && !replaced && !c.askingTag {
 		return buf
 	}
 	c.open, c.goodbye = a.Session, request{}
@@ -101,7 +103,7 @@ func (c *Core) endTurn(now time.Duration, buf []byte) []byte {
 	}
 	yielded := a.Yielded
 	c.endAttempt()
-	if yielded || c.leaving && c.queue.len() == 0 {
+	if yielded || replaced || c.leaving && c.queue.len() == 0 {
 		return buf // sayGoodbye sends any close that is needed
 	}
 	c.stats.FramesSent++
@@ -113,7 +115,7 @@ func (c *Core) endTurn(now time.Duration, buf []byte) []byte {
 // of the one before.
 func (c *Core) endAttempt() {
 	if a := &c.state.Attempt; a.Session != 0 {
-		c.state.Finished, c.vouched = a.Nonce, a.Yielded && a.Done == 0
+		c.state.Finished, c.lapsed = a.Nonce, a.Yielded && a.Done == 0
 	}
 	c.state.Attempt, c.visit, c.dirty = Attempt{}, visit{}, true
 }
@@ -153,5 +155,5 @@ func (c *Core) sayGoodbye(now time.Duration, buf []byte) []byte {
 		return buf
 	}
 	c.goodbye.sent(now)
-	return c.sent(now, buf, (&wire.Close{Session: c.open}).Append(buf), 0)
+	return c.sent(now, buf, (&wire.Close{Session: c.open, Last: c.returnVoucher()}).Append(buf), 0)
 }

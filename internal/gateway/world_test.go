@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/gateway/route"
 	"corvale.example/harrowgate/internal/lab/standin"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -25,6 +26,7 @@ type world struct {
 
 	edges      []fakeEdge
 	leases     bool          // devices never yield
+	transient  bool          // devices return their vouchers
 	tickets    bool          // devices ask for tickets, and use datagrams
 	commitTime time.Duration // that every answer takes
 	submits    int           // that reached the cluster
@@ -134,6 +136,7 @@ type device struct {
 	alarm    time.Duration
 
 	saved    []byte
+	voucher  []byte
 	memory   route.Memory
 	ticket   Ticket
 	stored   []Write
@@ -168,11 +171,12 @@ func (d *device) giveStanding() {
 func (d *device) reboot() {
 	state, err := DecodeState(d.saved)
 	if err == nil {
-		d.core, err = New(Config{Window: d.window, Random: d.random.Uint64, Edges: len(d.edges), Datagrams: d.tickets, Memory: d.memory, Lease: d.leases}, state, d.stored)
+		d.core, err = New(Config{Window: d.window, Random: d.random.Uint64, Edges: len(d.edges), Datagrams: d.tickets, Memory: d.memory, Lease: d.leases, Transient: d.transient}, state, d.stored)
 	}
 	if err != nil {
 		d.t.Fatal(err)
 	}
+	d.core.RestoreVoucher(d.voucher, steady.Start{Boot: steady.Boot{1}, Uptime: d.now}, nil) // its time 0 is earlier, which only shortens the term
 	if d.conn, d.conns = 0, map[int]int{}; d.ticket.End > 0 {
 		d.core.SetTicket(d.now, d.ticket)
 	}
@@ -222,7 +226,7 @@ func (d *device) step() {
 	if effects.Save || len(d.unsaved) > 0 {
 		state := d.core.State()
 		d.stored, d.unsaved, d.saved = append(d.stored, d.unsaved...)[effects.Remove:], nil, state.Append(nil)
-		d.memory = d.core.Memory()
+		d.memory, d.voucher = d.core.Memory(), d.core.AppendVoucher(nil, steady.Start{Boot: steady.Boot{1}}, d.now)
 	}
 	for path, frame := range effects.Each {
 		d.sendOn(path, frame)

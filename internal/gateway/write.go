@@ -16,6 +16,8 @@ type Write struct {
 	Due time.Duration
 	// Unsure says that its true deadline is not known, and Deadline is only the earliest that it may be.
 	Unsure bool
+	// Offered says that it may have been sent before, under whichever nonce. A host sets it for a write of an earlier run.
+	Offered bool
 	// earlyMillis is the most by which the Deadline of any of its copies may lie before Due.
 	earlyMillis uint16
 	// ExpiresAt, if not 0, is the host's time from which no gateway may be given its

@@ -34,9 +34,10 @@ type device struct {
 	asksAfter  []*device // its predecessors, while it asks for its last tag
 	fenced     bool      // a successor has been told that
 
-	saved  gateway.State
-	outbox []gateway.Write // saved, oldest first; Due and ExpiresAt are what the timetable has it store
-	added  []gateway.Write // not saved yet
+	saved   gateway.State
+	voucher []byte          // saved
+	outbox  []gateway.Write // saved, oldest first; Due and ExpiresAt are what the timetable has it store
+	added   []gateway.Write // not saved yet
 	// undo takes back the last save, if that was revocable. A file outbox writes
 	// such a save to one page only, so damage may do the same.
 	undo func()
@@ -72,6 +73,7 @@ func (d *device) boot() {
 	if err != nil {
 		w.failf("device %d cannot start from its outbox: %v", d.id, err)
 	}
+	d.core.RestoreVoucher(d.voucher, d.steady.Start(), func() bool { return d.id%4 != 3 })
 	d.bootRadio(d.issued)
 	if w.plan.WriteEvery > 0 {
 		d.proc.after(w.upTo(w.plan.WriteEvery), d.tick)
@@ -173,16 +175,17 @@ func (d *device) drive() {
 
 func (d *device) perform(effects gateway.Effects) {
 	if effects.Save {
-		saved, outbox, times, next := d.saved, d.outbox, d.savedTimes, d.core.State()
+		saved, outbox, times, voucher, next := d.saved, d.outbox, d.savedTimes, d.voucher, d.core.State()
 		d.undo = nil
 		if len(d.added) == 0 && !effects.GivesUp && !next.StakesMoreThan(&saved) {
-			d.undo = func() { d.saved, d.outbox, d.savedTimes = saved, outbox, times }
+			d.undo = func() { d.saved, d.outbox, d.savedTimes, d.voucher = saved, outbox, times, voucher }
 		}
 		for _, queued := range d.added {
 			queued.Ref.(*write).saved = true
 		}
 		d.outbox, d.added = append(d.outbox, d.added...)[effects.Remove:], nil
 		d.savedTimes = d.timetable.AppendSaved(nil, d.core, d.now(), effects.Remove, effects.GivesUp)
+		d.voucher = d.core.AppendVoucher(nil, d.steady.Start(), d.now())
 		d.saved, d.memory, d.ticket = d.core.State(), d.core.Memory(), d.sealed.AppendSaved(nil)
 	}
 	for path, f := range effects.Each {

@@ -63,8 +63,9 @@ func TestABackupStopsAtItsBudgetAndCatchesUpAfterARelease(t *testing.T) {
 		w.releaseAll()
 		w.put()
 		w.settle()
-		w.runFor(replica.TickInterval) // in which its status is renewed
-		w.expect(small.node.Status().DiskUsed < smallBudget/2, "it had trimmed its log")
+		caughtUp := w.now
+		w.until("it had trimmed its log", func() bool { return small.node.Status().DiskUsed < smallBudget/2 })
+		w.expect(w.now-caughtUp < time.Second/2, "it had trimmed its log at once")
 	})
 }
 

@@ -57,8 +57,7 @@ func TestAHealthyClusterCarriesItsLoadInOneRoundTrip(t *testing.T) {
 		limit    time.Duration
 	}{
 		"periodic": {strings.Replace(smallFleet, "interval = 1", "interval = 1\narrival = \"periodic\"", 1), 60 * ms},
-		// A write that follows a pause of some seconds takes a second trip, of at most 40 ms.
-		"random": {smallFleet, 100 * ms},
+		"random":   {smallFleet, 60 * ms},
 	} {
 		for _, replicas := range []int{3, 5} {
 			r := run(t, c.scenario, Options{Replicas: replicas})

@@ -21,6 +21,8 @@ type Cluster struct {
 	Full bool
 	// Format4 makes it greet and answer pings as a cluster in that format does.
 	Format4 bool
+
+	began time.Duration
 }
 
 // NewCluster returns a cluster with the default limits as changed by adjust, which may be nil.
@@ -30,6 +32,14 @@ func NewCluster(adjust func(*broker.Limits)) *Cluster {
 	c.clock = func() uint64 { return uint64((1000*time.Hour + c.Now).Milliseconds()) }
 	c.start(adjust)
 	return c
+}
+
+// Successor returns a cluster that begins now, from a copy of c's disks that was made before any write.
+func (c *Cluster) Successor(now time.Duration) *Cluster {
+	next := NewCluster(nil)
+	next.ID, next.Now, next.began, next.skip = c.ID, now, now, c.last.Last+1<<20
+	next.EndSession(now, "nobody")
+	return next
 }
 
 // EndSession ends a credential's session, as an operator would.
@@ -48,7 +58,10 @@ func (c *Cluster) format() wire.Format {
 // Greeting returns the first frame of a connection.
 func (c *Cluster) Greeting() []byte {
 	_, commit := c.Broker.Applied()
-	return (&wire.Greeting{Format: c.format(), Cluster: c.ID, Commit: commit, Lease: uint32(c.Broker.Admission().Limits.Lease.Milliseconds())}).Append(nil)
+	return (&wire.Greeting{
+		Format: c.format(), Cluster: c.ID, Commit: commit, Lease: uint32(c.Broker.Admission().Limits.Lease.Milliseconds()),
+		Uptime: uint64((c.Now - c.began).Milliseconds()),
+	}).Append(nil)
 }
 
 // Handle takes a frame from a credential and returns its answer, if it has one.

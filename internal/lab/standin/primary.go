@@ -30,6 +30,7 @@ type Primary struct {
 	last   vsr.Header
 	buffer []byte
 	logged vsr.Op
+	skip   wire.Commit // before the next entry
 }
 
 // NewPrimary returns a primary whose table has the given number of slots.
@@ -54,11 +55,11 @@ func (p *Primary) Control(command []byte) { p.commit(command, 1, nil) }
 func (p *Primary) commit(commands []byte, numbers int, parts []broker.Part) {
 	header := vsr.Header{
 		Parent: p.last.Sum, Op: p.last.Op + 1, Time: p.Now, Kind: vsr.KindBatch, Format: uint8(wire.LatestFormat),
-		Clock: p.clock(), Last: p.last.Last + wire.Commit(numbers), Numbers: uint32(numbers),
+		Clock: p.clock(), Last: p.last.Last + p.skip + wire.Commit(numbers), Numbers: uint32(numbers),
 	}
 	p.buffer = append(append(p.buffer[:0], make([]byte, vsr.HeaderSize)...), commands...)
 	entry := vsr.Seal(header, p.buffer)
-	p.last = entry.Header
+	p.last, p.skip = entry.Header, 0
 	if !p.Forget {
 		p.log.add(entry)
 		p.buffer = nil

@@ -41,6 +41,7 @@ type waiting struct {
 	sentAt time.Duration
 	edge   int32
 	seen   uint16 // a bit for each reply's count, and hinted
+	submit bool
 }
 
 const hinted = 1 << MaxReplies
@@ -86,7 +87,8 @@ func (s *Sender) Seal(b []byte, clock Clock, edge int, frame []byte) []byte {
 	for old < len(s.waiting) && clock.Now-s.waiting[old].sentAt > waitFor {
 		old++
 	}
-	s.waiting = append(slices.Delete(s.waiting, 0, old), waiting{echo: le.Uint64(out[plain-nonceSize:]), sentAt: clock.Now, edge: int32(edge)})
+	submit := len(frame) >= wire.HeaderSize && (wire.Frame(frame).Type() == wire.TypeSubmit || wire.Frame(frame).Type() == wire.TypePiece)
+	s.waiting = append(slices.Delete(s.waiting, 0, old), waiting{echo: le.Uint64(out[plain-nonceSize:]), sentAt: clock.Now, edge: int32(edge), submit: submit})
 	return out
 }
 
@@ -129,6 +131,7 @@ type Reply struct {
 	SentAt time.Duration // and when
 	Slot   int           // that the request has by Sender.Stand, or -1
 	Frame  wire.Frame    // it lies in the datagram
+	Submit bool          // it is the first reply to a Submit, or to a piece of one
 }
 
 // Open decrypts a datagram in place.
@@ -140,7 +143,7 @@ func (s *Sender) Open(clock Clock, datagram []byte) Reply {
 	if w == nil {
 		return Reply{}
 	}
-	r := Reply{Edge: int(w.edge), SentAt: w.sentAt, Slot: slot}
+	r := Reply{Edge: int(w.edge), SentAt: w.sentAt, Slot: slot, Submit: w.submit && w.seen == 0}
 	if datagram[0] == kindHint && len(datagram) == hintSize && w.seen == 0 {
 		w.seen, r.Kind = hinted, Hint
 		return r

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/base/steady"
 	core "corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/gateway/route"
 	"corvale.example/harrowgate/internal/lab/drill/audit"
@@ -60,9 +61,10 @@ type flash struct {
 }
 
 type lightOutbox struct {
-	state  core.State
-	memory route.Memory
-	writes []core.Write
+	state   core.State
+	memory  route.Memory
+	voucher []byte
+	writes  []core.Write
 }
 
 func (x *exchange) newLight(id scenario.ID, l *link.Link, f flash, user lightUser) *light {
@@ -81,7 +83,9 @@ func (l *light) boot() (err error) {
 	if o := f.outbox; o != nil {
 		config := l.config
 		config.Memory, f.outbox = o.memory, nil
-		l.sealed.Core, err = core.New(config, o.state, o.writes)
+		if l.sealed.Core, err = core.New(config, o.state, o.writes); err == nil {
+			l.sealed.Core.RestoreVoucher(o.voucher, steady.Start{Wall: x.now().Now}, func() bool { return true })
+		}
 	} else {
 		l.sealed.Core, err = core.Wake(l.config, x.mint.greetings[0].Cluster, f.resting)
 	}
@@ -118,7 +122,7 @@ func (l *light) rest(until time.Duration) bool {
 func (l *light) kill() {
 	l.link.Silence()
 	if c := l.sealed.Core; c != nil && !l.rest(core.Never) {
-		l.flash.outbox = &lightOutbox{state: c.State(), memory: c.Memory()}
+		l.flash.outbox = &lightOutbox{state: c.State(), memory: c.Memory(), voucher: c.AppendVoucher(nil, steady.Start{}, l.x.now().Now)}
 		for _, f := range c.Abandon() {
 			l.flash.outbox.writes = append(l.flash.outbox.writes, f.Write)
 		}

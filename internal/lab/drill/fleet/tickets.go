@@ -145,7 +145,7 @@ func (m *mint) appendSaved(b []byte, id scenario.ID) ([]byte, error) {
 	m.unused = m.drawn[seal.KeysSize:]
 
 	now, who := uint32(m.at.Unix()), m.shard.identity(id)
-	holder := seal.Holder{Name: who.Name, Topics: who.Topics, Priority: who.Priority, Issued: m.issued(), Expires: now + mintedLife}
+	holder := seal.Holder{Name: who.Name, Topics: who.Topics, Priority: who.Priority, Issued: m.issued(), Expires: now + mintedLife, Format5: true}
 	ticket := wire.Ticket{Time: now}
 	ticket.Sealed, ticket.End = m.ring.Issue(now, &holder, keys, m.random)
 	pass, err := seal.NewPass(now, &m.greetings[0], &ticket, keys, m.random)

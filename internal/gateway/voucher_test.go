@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/steady"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/session"
+)
+
+const day = 24 * time.Hour
+
+// trips makes a write, and returns how many submits it took.
+func (d *device) trips(payload string) (submits int) {
+	d.t.Helper()
+	before := len(d.sent)
+	d.timed(payload)
+	for _, frame := range d.sent[before:] {
+		submits += int(wire.Flag(frame.Type() == wire.TypeSubmit, 1))
+	}
+	return submits
+}
+
+func TestAWriteAfterAPauseOrARebootTakesOneRoundTrip(t *testing.T) {
+	eachTransport(t, func(t *testing.T, tickets bool) {
+		for _, leases := range []bool{false, true} {
+			w := newWorld(t, 1, nil)
+			w.tickets, w.leases = tickets, leases
+			d := w.connected("gw")
+			d.timed("first")
+			for i, pause := range []time.Duration{5 * time.Second, 15 * time.Second, 15 * time.Minute, 0, time.Hour} {
+				if w.run(pause); i >= 3 {
+					d.reboot()
+				}
+				if trips := d.trips(pause.String()); trips != 1 {
+					t.Errorf("with leases %v, after %v a write took %d submits", leases, pause, trips)
+				}
+			}
+			d.wantOutcomes(times(6, Acknowledged)...)
+		}
+	})
+}
+
+func TestAClientAsksFirstUnlessItsVoucherStands(t *testing.T) {
+	for name, spoil := range map[string]func(*device){
+		"the cluster gives none": func(d *device) { d.tamper = func(a *wire.Answer) { a.Voucher = 0 } },
+		"half the term has gone": func(d *device) { d.tamper = func(a *wire.Answer) { a.Voucher = 119 } },
+	} {
+		w := newWorld(t, 1, nil)
+		d := w.connected("gw")
+		d.timed("first")
+		w.run(time.Minute)
+		spoil(d)
+		d.timed("second")
+		if w.run(time.Minute); d.trips("third") != 2 {
+			t.Errorf("it did not ask first, though %s", name)
+		}
+	}
+}
+
+func TestAVoucherOutlastsTheReceipts(t *testing.T) {
+	w := newWorld(t, 1, func(l *broker.Limits) { l.Sessions, l.Receipts = 1, 1 })
+	d := w.connected("gw")
+	d.timed("first")
+	for _, name := range numbered("other", 4) {
+		w.run(time.Minute)
+		w.oneOff(name, name)
+	}
+	d.timed("last")
+	d.wantOutcomes(Acknowledged, Acknowledged)
+}
+
+func TestProgramsThatLeaveReturnTheirVouchers(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	w.transient = true
+	for _, payload := range numbered("other", session.MaxVouchers) {
+		w.oneOff("gw", payload)
+	}
+	d := w.connected("gw")
+	d.timed("first")
+	if w.run(time.Minute); d.trips("second") != 1 {
+		t.Error("a later program got no voucher")
+	}
+}
+
+func TestASavedVoucherServesOnlyIfTheTimeSinceCanBeCounted(t *testing.T) {
+	saved := (&Core{voucher: voucher{since: 7, until: 11 * day}}).AppendVoucher(nil, steady.Start{Wall: 1000 * day, Boot: steady.Boot{1}}, day)
+	for name, c := range map[string]struct {
+		start     steady.Start
+		keepsDate bool
+		until     time.Duration
+	}{
+		"the same boot":               {steady.Start{Boot: steady.Boot{1}, Uptime: 3 * day}, false, 8 * day},
+		"the same boot, much later":   {steady.Start{Wall: 1001 * day, Boot: steady.Boot{1}, Uptime: 12 * day}, true, 0},
+		"a reboot":                    {steady.Start{Wall: 1005 * day, Boot: steady.Boot{2}}, true, 6 * day},
+		"a reboot, much later":        {steady.Start{Wall: 1012 * day, Boot: steady.Boot{2}}, true, 0},
+		"a reboot that lost the date": {steady.Start{Boot: steady.Boot{2}}, true, 0},
+		"a reboot without a clock":    {steady.Start{Wall: 1001 * day, Boot: steady.Boot{2}}, false, 0},
+	} {
+		var core Core
+		if core.RestoreVoucher(saved, c.start, func() bool { return c.keepsDate }); core.voucher.until != c.until {
+			t.Errorf("after %s it serves for %v, want %v", name, core.voucher.until, c.until)
+		}
+	}
+}
+
+func FuzzRestoreVoucher(f *testing.F) {
+	f.Add((&Core{voucher: voucher{since: 7, until: day}}).AppendVoucher(nil, steady.Start{}, 0))
+	f.Fuzz(func(t *testing.T, saved []byte) {
+		var c Core
+		if c.RestoreVoucher(saved, steady.Start{}, func() bool { return true }); c.voucher.holds(0) && c.voucher.since == 0 {
+			t.Error("writes would go with a since of 0, which an edge refuses")
+		}
+	})
+}
+
+// In each case the write runs in the old cluster, whose answer is lost.
+func TestAWriteThatTheLostHistoryMayHaveTakenIsNotSentAgain(t *testing.T) {
+	for _, newID := range []bool{false, true} {
+		w := newWorld(t, 1, nil)
+		d := w.withTicket("gw")
+		d.timed("first")
+		standby := w.cluster.Successor(w.now)
+		w.run(time.Minute)
+		d.in.loss = 1
+		d.write("taken")
+		w.run(d.rttMax)
+		w.wantStored("first", "taken")
+		if w.cluster, d.in.loss = standby, 0; newID {
+			w.cluster.ID[0]++
+			w.edges[0].keyless = true
+		}
+		w.run(time.Minute)
+		d.wantOutcomes(Acknowledged, Unknown)
+		w.wantStored()
+	}
+}
+
+func TestAHintDoesNotClearAWriteThatIsOlderThanTheNewCluster(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.withTicket("gw")
+	d.timed("first")
+	w.run(time.Minute)
+	d.in.loss = 1
+	d.write("taken")
+	sentAt := w.now
+	w.run(d.rttMax)
+	w.wantStored("first", "taken")
+	w.cluster, d.in.loss, w.edges[0].keyless = w.cluster.Successor(w.now), 0, true
+	w.cluster.ID[0]++
+	d.core.TurnedBack(w.now, sentAt, true) // for a second delivery of the same datagram
+	d.core.DoubtTicket(w.now)
+	d.step()
+	w.run(time.Minute)
+	d.wantOutcomes(Acknowledged, Unknown)
+}
