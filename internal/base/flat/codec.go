@@ -86,6 +86,15 @@ func (e *Encoder) Like(b, known []byte) {
 	e.Bytes(b[start : len(b)-end])
 }
 
+// Embed writes what another encoding makes.
+func (e *Encoder) Embed(other io.WriterTo) {
+	if e.flush(); e.err == nil {
+		var n int64
+		n, e.err = other.WriteTo(e.w)
+		e.written += n
+	}
+}
+
 func (e *Encoder) flush() {
 	if e.err == nil {
 		var n int

@@ -56,3 +56,11 @@ func (c *Counts) Fetch(word uint64) { c.index.fetch(word) }
 
 // Bytes returns about the memory held.
 func (c *Counts) Bytes() int64 { return c.index.Bytes() + int64(len(c.large))*32 }
+
+// Len returns how many words have a count above 0.
+func (c *Counts) Len() (n int) {
+	for i := range c.index.shards {
+		n += c.index.shards[i].count
+	}
+	return n
+}

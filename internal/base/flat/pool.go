@@ -42,6 +42,13 @@ func (p *Pool[T]) Alloc() Ref {
 	return p.used
 }
 
+// Extend gives out every Ref up to last that the pool has yet to use.
+func (p *Pool[T]) Extend(last Ref) {
+	for p.used = max(p.used, last); p.used > 0 && len(p.pages) <= int(p.used/pageLen); {
+		p.pages = append(p.pages, newPage[T]())
+	}
+}
+
 // Free returns r to the pool.
 func (p *Pool[T]) Free(r Ref) { p.free = append(p.free, r) }
 

@@ -62,9 +62,10 @@ func (b *Broker) lostSince(prefix []byte, since wire.Commit) bool {
 
 // advanceConsumer raises a position to a reader's place.
 func (b *Broker) advanceConsumer(ref flat.Ref, to wire.Place) {
-	was := b.consumers.pool.At(ref).position
+	was := b.consumers.at(ref).position
 	b.consumers.advance(ref, to.After, b.time)
-	c := b.consumers.pool.Edit(ref)
+	c := b.consumers.at(ref)
+	defer b.consumers.edit(ref, c)
 	b.confirmCommands(c.gateway, c.scope(), was, c.position)
 	if c.position >= c.waived {
 		c.waiver = waiver{}
@@ -89,7 +90,7 @@ func (c *consumer) search(a acceptance) search {
 
 // spare keeps a position from being taken to lack records just because the ledger is about to forget which topics had them.
 func (b *Broker) spare(ref flat.Ref, moment wire.Commit) {
-	l, c := b.release.ledger, b.consumers.pool.Edit(ref)
+	l, c := b.release.ledger, b.consumers.at(ref)
 	whatever := c.search(acceptance{spared: c.spared})
 	whatever.held = whatever.held && c.accepted == 0
 	switch {
@@ -98,6 +99,7 @@ func (b *Broker) spare(ref flat.Ref, moment wire.Commit) {
 	case l.lacks(c.search(c.acceptance)) == logread.LacksNone && b.discards.ReachBetween([]byte(c.prefix), c.accepted, moment) <= c.position:
 		c.accepted = max(c.accepted, moment)
 	}
+	b.consumers.edit(ref, c)
 	b.showPosition(ref)
 }
 
@@ -139,7 +141,7 @@ func (c *consumer) reader() uint64 { return wire.ReaderOf(wire.KeyOf(c.owner)) }
 
 // showPosition brings the ledger's list up to date with a position.
 func (b *Broker) showPosition(ref flat.Ref) {
-	c := b.consumers.pool.At(ref)
+	c := b.consumers.at(ref)
 	shown := shownPosition{ref, c.acceptance, c.position, max(c.created, wire.MadeInFormat1), c.filter, c.share(), c.gateway == "", c.accepted}
 	if b.format < wire.Format5 {
 		shown.acceptance, shown.discards = c.waiverAsAcceptance(), b.waivedDiscards(c)
@@ -154,7 +156,7 @@ func (b *Broker) showPosition(ref flat.Ref) {
 
 // listPosition replaces what the ledger lists of a position.
 func (b *Broker) listPosition(ref flat.Ref, shown ...shownPosition) {
-	l, c := b.release.ledger, b.consumers.pool.At(ref)
+	l, c := b.release.ledger, b.consumers.at(ref)
 	if l == nil || len(l.positions)+len(shown) == 0 {
 		return
 	}

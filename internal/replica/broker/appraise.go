@@ -110,8 +110,8 @@ func (b *Broker) appraiseReader(near int64) Appraisal {
 		return Appraisal{Use: Begins}
 	}
 	a := Appraisal{Use: b.appraiseHold(name)}
-	for _, ref := range b.consumers.ofGateway[name] {
-		switch c := b.consumers.pool.At(ref); {
+	for ref := range b.consumers.ofGateway(name) {
+		switch c := b.consumers.at(ref); {
 		case !b.holdsRecord(c) || c.standing == retired:
 		case b.bytesAt(c.position) <= near:
 			return Appraisal{Use: Unblocks}
@@ -134,12 +134,12 @@ func (b *Broker) holdsLog(owner string) bool {
 
 // appraiseHold rates a gateway by the prefixes that it follows and has no position over.
 func (b *Broker) appraiseHold(gateway string) Use {
-	ref, use := b.follows.byName[gateway], SomeUse
+	ref, use := b.follows.find(gateway), SomeUse
 	if ref == 0 {
 		return use
 	}
 	positions := b.consumers.scopesOf(gateway)
-	for _, prefix := range b.follows.pool.At(ref).Prefixes {
+	for prefix := range b.follows.prefixes(ref) {
 		switch {
 		case slices.ContainsFunc(positions, func(position scope) bool { return position.coversAll(prefix) }):
 		case prefix != "" && prefix == b.pin().Followed:
@@ -241,11 +241,11 @@ func (b *Broker) namesPin(p *wire.Position) bool {
 // that exists and the command would be allowed to use it.
 func (b *Broker) ownPosition(p *wire.Position) *consumer {
 	cmd := &b.walk.command
-	ref := b.consumers.byName[positionName(cmd, p)]
+	ref := b.consumers.find(positionName(cmd, p))
 	if ref == 0 || cmd.Denied != 0 || b.uncheckedRevocation() {
 		return nil
 	}
-	c := b.consumers.pool.At(ref)
+	c := b.consumers.at(ref)
 	switch {
 	case c.owner != string(cmd.Name) || c.created > cmd.Heard:
 		return nil
@@ -302,11 +302,11 @@ func (b *Broker) advancesDeletedPosition(p *wire.Position) bool {
 	if p.Op != wire.PositionAdvance || p.Made <= wire.MadeInFormat1 || !isPast(p.Made) || !isPast(p.Commit) || cmd.Denied != 0 || b.uncheckedRevocation() {
 		return false
 	}
-	ref := b.consumers.byName[positionName(cmd, p).withIndex(0)]
+	ref := b.consumers.find(positionName(cmd, p).withIndex(0))
 	if ref == 0 {
 		return true
 	}
-	c := b.consumers.pool.At(ref)
+	c := b.consumers.at(ref)
 	return c.owner == string(cmd.Name) && c.created > p.Made && c.created <= cmd.Heard
 }
 

@@ -24,8 +24,11 @@ import (
 //	| topics | consumers | revocations | floor | marks | sweep | pending | client table |
 //	| sections, from format 2 on |
 //
+// From format 5 on, the parts that grow with the fleet come first, as the strands of a braid: see strands.go.
+//
 //	topic:      | name | records | first | last | maker 8, from format 2 on |; first and last are a series
-//	consumer:   | name | prefix | owner | position | updated | created, two lossFields and gateway, from format 2 on |
+//	consumer:   | name | prefix | owner | position | updated | created, waived, opened and gateway, from format 2 on |
+//	            from format 5 on, see consumersView.encodePacked
 //	revocation: | key 16 | issued before | name, or from format 2 on its commit |
 //	            from format 2 on, the list follows the last revocation of an edge
 //	mark:       | commit | last record | bytes | time |
@@ -36,23 +39,21 @@ const checkpointMagic = "HGBROKER"
 // A Snapshot is an unchanging image of the state. Any one goroutine may use it.
 type Snapshot struct {
 	header
-	table       *session.Snapshot
-	names       names
-	topics      flat.View[topic]
-	topicSlots  int
-	consumers   consumersView
-	revocations revocations
-	retention   retention
-	pending     pending
-	sections    []image
+	fixed, sections []image // those that follow one another
+	strands         []image // one for each of strandSections, from format 5 on
+	released        bool
 }
 
-// Snapshot captures the state without copying the client table or the topics.
+// Snapshot captures the state without copying any large table.
 func (b *Broker) Snapshot() *Snapshot {
-	s := &Snapshot{
-		header: b.header, table: b.table.Snapshot(), names: b.topics.names, topics: b.topics.pool.Freeze(), topicSlots: b.topics.slots,
-		consumers: b.consumers.freeze(), revocations: b.revocations, retention: b.retention,
-		pending: pending{items: slices.Clone(b.pending.items), logged: b.pending.logged, voided: b.pending.voided},
+	s := &Snapshot{header: b.header}
+	for _, part := range fixedParts {
+		if !part.isStrand(b.format) {
+			s.fixed = append(s.fixed, part.capture(b))
+		}
+	}
+	for _, part := range strandSections(b.format) {
+		s.strands = append(s.strands, part.capture(b))
 	}
 	if b.format >= wire.Format2 {
 		s.sections = b.captureSections()
@@ -60,24 +61,63 @@ func (b *Broker) Snapshot() *Snapshot {
 	return s
 }
 
+// fixedParts are those of format 1. Unlike sections they have no names in a checkpoint, and are never left out.
+var fixedParts = []section{{
+	name: "topics", share: 3,
+	capture: func(b *Broker) image { return b.topics.capture(b.format) },
+	load:    func(b *Broker, d *flat.Decoder) { b.topics.decode(d, b.format, series{steps: b.release.loadsSteps}) },
+}, {
+	name: "consumers", share: 2,
+	capture: func(b *Broker) image {
+		view, format := b.consumers.freeze(), b.format
+		return image{release: view.Release, write: func(e *flat.Encoder) { view.encode(e, format) }}
+	},
+	load: func(b *Broker, d *flat.Decoder) { b.consumers.decode(d, b.format) },
+}, {
+	name: "revocations, retention and verdicts",
+	capture: func(b *Broker) image {
+		revocations, retention, format := b.revocations, b.retention, b.format
+		verdicts := pending{items: slices.Clone(b.pending.items), logged: b.pending.logged, voided: b.pending.voided}
+		return image{write: func(e *flat.Encoder) {
+			revocations.encode(e, format)
+			retention.encode(e)
+			verdicts.encode(e)
+		}}
+	},
+	load: func(b *Broker, d *flat.Decoder) {
+		b.revocations.decode(d, b.format)
+		b.retention.decode(d, uint64(b.topics.slots))
+		b.pending.decode(d, b.op)
+	},
+}, {
+	name: "client table", share: 6,
+	capture: func(b *Broker) image {
+		table := b.table.Snapshot()
+		return image{release: table.Release, write: func(e *flat.Encoder) { e.Embed(table) }}
+	},
+	load: func(b *Broker, d *flat.Decoder) {
+		var err error
+		if b.table, err = session.Load(d.Rest()); err != nil {
+			d.Fail("%w", err)
+		} else if b.table.Limits() != b.limits.table() || b.table.Commit() > b.commit {
+			d.Fail("the client table belongs to another state")
+		}
+	},
+}}
+
 // Release ends a snapshot that will not be written. Repeats do nothing.
 func (s *Snapshot) Release() {
-	if s.table != nil {
-		s.table.Release()
-	}
-	s.topics.Release()
-	s.consumers.Release()
-	for _, im := range s.sections {
+	for _, im := range slices.Concat(s.fixed, s.sections, s.strands) {
 		if im.release != nil {
 			im.release()
 		}
 	}
-	s.table, s.sections = nil, nil
+	*s = Snapshot{released: true}
 }
 
 // WriteTo writes the checkpoint and releases the snapshot.
 func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
-	if s.table == nil {
+	if s.released {
 		return 0, errors.New("the snapshot has been released")
 	}
 	defer s.Release()
@@ -85,23 +125,14 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	e.Raw([]byte(checkpointMagic))
 	e.Uint(uint64(s.format) | uint64(wire.Flag(seriesOf(s.format).steps, stepsFlag)))
 	s.encode(e)
-
-	encodeTopics(e, s.format, &s.names, &s.topics, s.topicSlots)
-	s.consumers.encode(e, s.format)
-	s.revocations.encode(e, s.format)
-	s.retention.encode(e)
-	s.pending.encode(e)
-
-	n, err := e.Flush()
-	if err != nil {
-		return n, err
+	e.Embed(strands{strandSections(s.format), s.strands})
+	for _, im := range s.fixed {
+		im.write(e)
 	}
-	more, err := s.table.WriteTo(w)
-	if err == nil && s.format >= wire.Format2 {
+	if s.format >= wire.Format2 {
 		writeSections(e, s.sections)
-		n, err = e.Flush()
 	}
-	return n + more, err
+	return e.Flush()
 }
 
 // Load reads a checkpoint, which must be all that r holds, into a new Broker.
@@ -123,7 +154,7 @@ func (b *Broker) Replace(loaded *Broker) {
 	b.publish()
 }
 
-func (b *Broker) load(r *bufio.Reader) (err error) {
+func (b *Broker) load(r *bufio.Reader) error {
 	d := flat.NewDecoder(r)
 	var magic [len(checkpointMagic)]byte
 	d.Raw(magic[:])
@@ -141,25 +172,20 @@ func (b *Broker) load(r *bufio.Reader) (err error) {
 	}
 	b.format = wire.Format(format)
 	b.decode(d)
-	b.topics.decode(d, b.format, series{steps: steps})
-	b.consumers.decode(d, b.format)
-	b.revocations.decode(d, b.format)
-	b.retention.decode(d, uint64(b.topics.slots))
-	b.pending.decode(d, b.op)
+	b.loadStrands(d)
+	for _, part := range fixedParts {
+		if d.Err() == nil && !part.isStrand(b.format) {
+			part.load(b, d)
+		}
+	}
+	if d.Err() == nil && b.format >= wire.Format2 {
+		b.loadSections(d)
+	}
+	if d.Err() == nil && b.format >= wire.Format2 {
+		together(b.follows.len(), b.countAllWaiting, func() { b.linkRelease(d) })
+	}
 	if d.Err() != nil {
 		return d.Err()
-	}
-	if b.table, err = session.Load(d.Rest()); err != nil {
-		return err
-	}
-	if b.table.Limits() != b.limits.table() || b.table.Commit() > b.commit {
-		return errors.New("the client table belongs to another state")
-	}
-	if b.format >= wire.Format2 {
-		b.loadSections(d)
-		if d.Err() != nil {
-			return d.Err()
-		}
 	}
 	switch _, err := d.Rest().ReadByte(); {
 	case err == nil:

@@ -3,6 +3,7 @@ package broker
 import (
 	"cmp"
 	"container/heap"
+	"hash/maphash"
 	"iter"
 	"slices"
 	"strings"
@@ -41,7 +42,7 @@ type consumer struct {
 	standing standing
 	unscoped bool   // its filter is not known: see adoptFilters
 	untold   bool   // see wire.Position.Untold
-	owner    string // the credential that made it, and alone may use it; empty in a free element
+	owner    string // the credential that made it, and alone may use it
 	position wire.Commit
 	updated  time.Duration
 	created  wire.Commit // a commit number; 0 if it was made in format 1
@@ -51,7 +52,7 @@ type consumer struct {
 	everywhere bool // see wire.Positioned.Everywhere
 }
 
-// shelfCount keeps a shelf to about a thousand positions when there are as many as there may be.
+// shelfCount keeps a shelf to a few thousand positions when there are ten million.
 const shelfCount = 4096
 
 func (a consumerName) shelf() uint64 {
@@ -61,79 +62,211 @@ func (a consumerName) shelf() uint64 {
 // consumers holds the named positions. No operation's cost grows faster than the
 // logarithm of their number, apart from the search of one shelf.
 type consumers struct {
-	pool       flat.Pool[consumer]
-	byName     map[consumerName]flat.Ref
-	owned      map[string]int           // how many each owner has
-	ofSessions map[string]int           // how many of those are of a gateway's MQTT sessions
-	holders    map[wire.Claim][]holding // of which names each reader has each share; written under Broker.mu
-	ofGateway  map[string][]flat.Ref    // each gateway's positions
-	shared     sharedNames
+	positionStore
+	count int
+
+	byGateway flat.Index                // one position of each gateway, from which the others follow
+	others    map[consumerName]flat.Ref // the positions that are no gateway's
+	owners    map[string]int            // how many of those each credential has
+	shared    sharedNames
+	holders   map[wire.Claim][]holding // of which names each reader has each share; written under Broker.mu
 	// shelves divides the positions alike on every replica, though their numbers differ after
 	// a restart. So work on all of them can be spread over many entries.
 	shelves [][]flat.Ref
 
-	// followers has a heap, slowest first, of the positions of each prefix. Those that have a filter are in filtered.
-	followers map[string][]flat.Ref
-	filtered  filterIndex
-	unscoped  map[string]int           // how many of each prefix's followers are unscoped
-	place     []int32                  // in its heap, of element i+1
-	lengths   [wire.MaxTopic + 1]int32 // how many positions have a prefix of each length
+	// A position that has its prefix to itself is in lone. Otherwise crowds has a heap, slowest
+	// first, of all the positions of the prefix. Those that have a filter are in filtered instead.
+	lone       flat.Index
+	crowds     map[string][]flat.Ref
+	filtered   filterIndex
+	place      flat.Pool[int32] // of each position in its heap
+	lengths    prefixLengths    // of the positions' prefixes
+	unscoped   map[string]int   // how many of each prefix's positions are unscoped
+	sharedMQTT int              // how many positions are those of isSharedMQTT
 }
 
-func (c *consumers) len() int { return len(c.byName) }
+func (c *consumers) len() int { return c.count }
+
+// textHash is topicHash for a string.
+func textHash(text string) uint64 { return maphash.String(topicSeed, text) }
+
+func (c *consumers) prefixOf(ref flat.Ref) string {
+	prefix, _ := c.prefixAndOwner(ref)
+	return prefix
+}
+
+func (c *consumers) ownerOf(ref flat.Ref) string {
+	_, owner := c.prefixAndOwner(ref)
+	return owner
+}
+
+func (c *consumers) firstOf(gateway string) flat.Ref {
+	return c.byGateway.Find(textHash(gateway), func(ref flat.Ref) bool { return c.ownerOf(ref) == gateway })
+}
+
+// ofGateway yields a gateway's positions, in an order that differs between replicas.
+func (c *consumers) ofGateway(gateway string) iter.Seq[flat.Ref] {
+	return func(yield func(flat.Ref) bool) {
+		for ref := c.firstOf(gateway); ref != 0 && yield(ref); {
+			ref = c.pool.At(ref).sibling
+		}
+	}
+}
+
+// find returns the position with a name, or 0.
+func (c *consumers) find(name consumerName) flat.Ref {
+	if name.gateway == "" || name.index != 0 { // a gateway has no shares
+		return c.others[name]
+	}
+	for ref := range c.ofGateway(name.gateway) {
+		if own, _ := splitLabel(c.texts.of(c.pool.At(ref).label)); own == name.name {
+			return ref
+		}
+	}
+	return 0
+}
+
+// owned returns how many positions a credential has, and how many of those are of a gateway's MQTT sessions.
+func (c *consumers) owned(owner string) (all, ofSessions int) {
+	for ref := range c.ofGateway(owner) {
+		if all++; c.at(ref).ofSession() {
+			ofSessions++
+		}
+	}
+	return all + c.owners[owner], ofSessions
+}
+
+// change edits a position in a way that does not bear on its scope.
+func (c *consumers) change(ref flat.Ref, edit func(*consumer)) {
+	v := c.at(ref)
+	edit(v)
+	c.edit(ref, v)
+}
 
 func (c *consumers) add(v consumer) flat.Ref {
-	if c.byName == nil {
-		c.byName, c.owned, c.followers = map[consumerName]flat.Ref{}, map[string]int{}, map[string][]flat.Ref{}
-		c.unscoped = map[string]int{}
-		c.ofGateway, c.ofSessions, c.shelves = map[string][]flat.Ref{}, map[string]int{}, make([][]flat.Ref, shelfCount)
-	}
-	if v.ofSession() {
-		c.ofSessions[v.owner]++
-	}
-	ref := c.pool.Alloc()
+	ref := c.store(&v)
+	c.list(ref, &v)
 	if v.gateway != "" {
-		c.ofGateway[v.gateway] = append(c.ofGateway[v.gateway], ref)
+		c.joinSiblings(ref, v.gateway)
 	}
-	*c.pool.Edit(ref), c.byName[v.consumerName] = v, ref
-	c.shared.note(&v, ref)
-	shelf := &c.shelves[v.shelf()]
-	*shelf = append(*shelf, ref)
-	if int(ref) > len(c.place) {
-		c.place = append(c.place, 0)
-	}
-	c.owned[v.owner]++
-	c.lengths[len(v.prefix)]++
 	c.enlist(ref, true)
 	return ref
 }
 
+// list enters a position in all but the indexes by gateway and by scope.
+func (c *consumers) list(ref flat.Ref, v *consumer) {
+	if c.shelves == nil {
+		c.others, c.owners, c.crowds, c.unscoped = map[consumerName]flat.Ref{}, map[string]int{}, map[string][]flat.Ref{}, map[string]int{}
+		c.shelves = make([][]flat.Ref, shelfCount)
+	}
+	if v.gateway == "" {
+		c.others[v.consumerName] = ref
+		c.owners[v.owner]++
+		c.shared.note(v, ref)
+	}
+	shelf := &c.shelves[v.shelf()]
+	*shelf = append(*shelf, ref)
+	c.tally(v, +1)
+}
+
+func (c *consumers) tally(v *consumer, change int) {
+	c.count += change
+	c.lengths.add(len(v.prefix), change)
+	if v.isSharedMQTT() {
+		c.sharedMQTT += change
+	}
+}
+
+func (c *consumers) joinSiblings(ref flat.Ref, gateway string) {
+	if first := c.firstOf(gateway); first == 0 {
+		c.byGateway.Add(textHash(gateway), ref)
+	} else {
+		c.pool.Edit(ref).sibling = c.pool.At(first).sibling
+		c.pool.Edit(first).sibling = ref
+	}
+}
+
+func (c *consumers) leaveSiblings(ref flat.Ref, gateway string) {
+	next := c.pool.At(ref).sibling
+	for other := range c.ofGateway(gateway) {
+		if c.pool.At(other).sibling == ref {
+			c.pool.Edit(other).sibling = next
+			return
+		}
+	}
+	if c.byGateway.Remove(textHash(gateway), ref); next != 0 {
+		c.byGateway.Add(textHash(gateway), next)
+	}
+}
+
 func (c *consumers) remove(ref flat.Ref) {
-	v := c.pool.Edit(ref)
+	v := c.at(ref)
 	c.enlist(ref, false)
-	delete(c.byName, v.consumerName)
-	c.shared.note(v, 0)
+	if v.gateway != "" {
+		c.leaveSiblings(ref, v.gateway)
+	} else {
+		delete(c.others, v.consumerName)
+		uncount(c.owners, v.owner)
+		c.shared.note(v, 0)
+	}
 	shelf := &c.shelves[v.shelf()]
 	*shelf = slices.DeleteFunc(*shelf, func(other flat.Ref) bool { return other == ref })
-	if refs := c.ofGateway[v.gateway]; len(refs) > 1 {
-		i := slices.Index(refs, ref)
-		c.ofGateway[v.gateway] = slices.Delete(refs, i, i+1)
-	} else {
-		delete(c.ofGateway, v.gateway)
+	c.tally(v, -1)
+	c.free(ref)
+}
+
+// reindex does for positions that have been loaded what add does for a new one.
+func (c *consumers) reindex(d *flat.Decoder) {
+	last := c.pool.Last()
+	var laterSiblings, notLone []flat.Ref
+	alike := func(part func(flat.Ref) string, later *[]flat.Ref) func(a, b flat.Ref) bool {
+		return func(earlier, ref flat.Ref) bool {
+			if part(earlier) != part(ref) {
+				return false
+			}
+			*later = append(*later, ref)
+			return true
+		}
 	}
-	uncount(c.owned, v.owner)
-	if v.ofSession() {
-		uncount(c.ofSessions, v.owner)
+	together(int(last), func() {
+		c.byGateway.Build(int(last), last, func(ref flat.Ref) (uint64, bool) {
+			return textHash(c.ownerOf(ref)), c.pool.At(ref).bits&ofGatewayFlag != 0
+		}, alike(c.ownerOf, &laterSiblings))
+	}, func() {
+		c.lone.Build(int(last), last, func(ref flat.Ref) (uint64, bool) {
+			p := c.pool.At(ref)
+			if _, filter := splitLabel(c.texts.of(p.label)); filter != "" || p.standing() == retired || p.bits&unscopedFlag != 0 {
+				notLone = append(notLone, ref)
+				return 0, false
+			}
+			return textHash(c.prefixOf(ref)), true
+		}, alike(c.prefixOf, &notLone))
+	}, func() {
+		for ref, v := range c.all() {
+			if v.name == "" || v.gateway == "" && c.others[v.consumerName] != 0 || v.gateway != "" && v.shares != 0 {
+				d.Fail("consumer %q appears twice, or is malformed", v.name)
+			}
+			if c.list(ref, v); v.holder != 0 {
+				c.listHolder(ref)
+			}
+		}
+	})
+	for _, ref := range laterSiblings {
+		if v := c.at(ref); c.find(v.consumerName) != 0 {
+			d.Fail("consumer %q appears twice", v.name)
+		}
+		c.joinSiblings(ref, c.ownerOf(ref))
 	}
-	c.lengths[len(v.prefix)]--
-	*v = consumer{}
-	c.pool.Free(ref)
+	for _, ref := range notLone {
+		c.enlist(ref, true)
+	}
+	c.checkShares(d)
 }
 
 // prefixesOf returns the prefixes of a gateway's positions.
 func (c *consumers) prefixesOf(gateway string) (prefixes []string) {
-	for _, ref := range c.ofGateway[gateway] {
-		prefixes = append(prefixes, c.pool.At(ref).prefix)
+	for ref := range c.ofGateway(gateway) {
+		prefixes = append(prefixes, c.prefixOf(ref))
 	}
 	return prefixes
 }
@@ -146,50 +279,70 @@ func uncount[K comparable](counts map[K]int, key K) {
 }
 
 func (c *consumers) advance(ref flat.Ref, position wire.Commit, now time.Duration) {
-	v := c.pool.Edit(ref)
-	v.position, v.updated = max(v.position, position), now
-	if v.standing != retired {
-		heap.Fix(c.heapOf(v.scope()), int(c.place[ref-1]))
+	p := c.pool.Edit(ref)
+	p.position, p.updated = max(p.position, position), now
+	if order := c.heapOf(c.at(ref).scope()); p.standing() != retired && len(order) > 1 {
+		heap.Fix(&slowestFirst{c, order}, int(*c.place.At(ref)))
 	}
 }
 
-// all gives the positions, in an order that differs between replicas.
-func (c *consumers) all() iter.Seq2[flat.Ref, *consumer] {
-	return func(yield func(flat.Ref, *consumer) bool) {
-		for i := range c.place {
-			if v := c.pool.At(flat.Ref(i + 1)); v.name != "" && !yield(flat.Ref(i+1), v) {
-				return
-			}
-		}
+// behind reports whether one position is slower than another, which may be 0.
+func (c *consumers) behind(ref, other flat.Ref) bool {
+	if other == 0 {
+		return true
 	}
+	own, others := c.pool.At(ref).position, c.pool.At(other).position
+	return own < others || own == others && c.at(ref).compare(c.at(other).consumerName) < 0
 }
 
-// behind reports whether c is slower than other, which may be nil.
-func (c *consumer) behind(other *consumer) bool {
-	return other == nil || c.position < other.position || c.position == other.position && c.compare(other.consumerName) < 0
+func (c *consumers) loneOn(prefix string) flat.Ref {
+	return c.lone.Find(textHash(prefix), func(ref flat.Ref) bool { return c.prefixOf(ref) == prefix })
 }
 
-// slowestOf returns the lowest position that follows a topic, or nil if none does.
-func (c *consumers) slowestOf(topic []byte) (slowest *consumer) {
-	for length, count := range c.lengths[:len(topic)+1] {
-		if count == 0 {
-			continue
+// followers returns the positions that count for all of a prefix, and have no wider one. The first is the slowest.
+func (c *consumers) followers(prefix string) []flat.Ref {
+	if ref := c.loneOn(prefix); ref != 0 {
+		return []flat.Ref{ref}
+	}
+	return c.crowds[prefix]
+}
+
+// slowestOn returns the lowest position that follows a topic, or 0 if none does.
+func (c *consumers) slowestOn(topic []byte) (slowest flat.Ref) {
+	for prefix := range c.lengths.prefixes(topic) {
+		var first flat.Ref
+		if order := c.crowds[prefix]; order != nil {
+			first = order[0]
+		} else {
+			first = c.loneOn(prefix)
 		}
-		if order := c.followers[string(topic[:length])]; order != nil && c.pool.At(order[0]).behind(slowest) {
-			slowest = c.pool.At(order[0])
+		if first != 0 && c.behind(first, slowest) {
+			slowest = first
 		}
 	}
 	return c.slowestFiltered(topic, slowest)
 }
 
+// slowestOf is slowestOn for a copy of the position, or nil.
+func (c *consumers) slowestOf(topic []byte) *consumer {
+	if ref := c.slowestOn(topic); ref != 0 {
+		return c.at(ref)
+	}
+	return nil
+}
+
 // slowest returns the lowest position of all, or nil. It is for format 1, which has few.
-func (c *consumers) slowest() (slowest *consumer) {
-	for _, v := range c.all() {
-		if v.behind(slowest) {
-			slowest = v
+func (c *consumers) slowest() *consumer {
+	var slowest flat.Ref
+	for ref := range c.all() {
+		if c.behind(ref, slowest) {
+			slowest = ref
 		}
 	}
-	return slowest
+	if slowest == 0 {
+		return nil
+	}
+	return c.at(slowest)
 }
 
 // slowestFirst implements heap.Interface.
@@ -201,17 +354,18 @@ type slowestFirst struct {
 func (h *slowestFirst) Len() int { return len(h.order) }
 
 func (h *slowestFirst) Less(i, j int) bool {
-	return h.pool.At(h.order[i]).behind(h.pool.At(h.order[j]))
+	return h.behind(h.order[i], h.order[j])
 }
 
 func (h *slowestFirst) Swap(i, j int) {
 	h.order[i], h.order[j] = h.order[j], h.order[i]
-	h.place[h.order[i]-1], h.place[h.order[j]-1] = int32(i), int32(j)
+	*h.place.Edit(h.order[i]), *h.place.Edit(h.order[j]) = int32(i), int32(j)
 }
 
 func (h *slowestFirst) Push(x any) {
 	ref := x.(flat.Ref)
-	h.place[ref-1], h.order = int32(len(h.order)), append(h.order, ref)
+	h.place.Extend(ref)
+	*h.place.Edit(ref), h.order = int32(len(h.order)), append(h.order, ref)
 }
 
 func (h *slowestFirst) Pop() any {
@@ -219,40 +373,32 @@ func (h *slowestFirst) Pop() any {
 	return nil
 }
 
-// A consumersView is an unchanging image of the positions.
-type consumersView struct {
-	flat.View[consumer]
-	elements int
-}
-
-func (c *consumers) freeze() consumersView { return consumersView{c.pool.Freeze(), len(c.place)} }
-
-// sorted returns a page of the positions in order of name. They are valid until Release.
+// sorted returns a page of the positions in order of name.
 func (v *consumersView) sorted(page ConsumerPage) []*consumer {
 	after := consumerName{name: page.After.Name, index: page.After.Share.Index}
 	if page.After.Gateway {
 		after.gateway = page.After.Owner
 	}
-	wanted := func(yield func(*consumer) bool) {
-		for i := range v.elements {
-			c := v.At(flat.Ref(i + 1))
-			if c.name != "" && (c.standing == active || page.Ended) && (page.Wanted == nil || page.Wanted(c.name, c.owner)) && c.compare(after) > 0 && !yield(c) {
+	wanted := func(yield func(consumer) bool) {
+		var c consumer
+		for ref := flat.Ref(1); ref <= v.pool.Last(); ref++ {
+			if v.read(ref, &c) && (c.standing == active || page.Ended) && (page.Wanted == nil || page.Wanted(c.name, c.owner)) && c.compare(after) > 0 && !yield(c) {
 				return
 			}
 		}
 	}
-	return least.Of(wanted, page.Limit, func(a, b *consumer) int { return a.compare(b.consumerName) })
-}
-
-// lossFields returns the two numbers that a checkpoint has for what a position knows of losses.
-func (c *consumer) lossFields(format wire.Format) (first, second *wire.Commit) {
-	if format < wire.Format5 {
-		return &c.waived, &c.opened
+	var list []*consumer
+	for _, c := range least.Of(wanted, page.Limit, func(a, b consumer) int { return a.compare(b.consumerName) }) {
+		list = append(list, &c)
 	}
-	return &c.accepted, &c.spared
+	return list
 }
 
 func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
+	if format >= wire.Format5 {
+		v.encodePacked(e)
+		return
+	}
 	list := v.sorted(ConsumerPage{Limit: MaxConsumers, Ended: true})
 	e.Uint(uint64(len(list)))
 	for _, c := range list {
@@ -261,28 +407,28 @@ func (v *consumersView) encode(e *flat.Encoder, format wire.Format) {
 		e.Bytes([]byte(c.owner))
 		e.Uints(uint64(c.position), uint64(c.updated))
 		if format >= wire.Format2 {
-			first, second := c.lossFields(format)
-			e.Uints(uint64(c.created), uint64(*first), uint64(*second))
+			e.Uints(uint64(c.created), uint64(c.waived), uint64(c.opened))
 			e.Bool(c.gateway != "")
 		}
 		if format >= wire.Format3 {
 			c.encodeFormat3(e)
 		}
-		if format >= wire.Format5 {
-			c.encodeScope(e)
-		}
 	}
 }
 
 func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
+	defer c.reindex(d)
+	if format >= wire.Format5 {
+		c.decodePacked(d)
+		return
+	}
 	for range d.List("consumers", MaxConsumers) {
 		v := consumer{
 			consumerName: consumerName{name: string(text(d))}, prefix: string(text(d)), owner: string(text(d)),
 			position: wire.Commit(d.Uint()), updated: time.Duration(bounded(d)),
 		}
 		if format >= wire.Format2 {
-			first, second := v.lossFields(format)
-			v.created, *first, *second = wire.Commit(d.Uint()), wire.Commit(d.Uint()), wire.Commit(d.Uint())
+			v.created, v.waived, v.opened = wire.Commit(d.Uint()), wire.Commit(d.Uint()), wire.Commit(d.Uint())
 			if d.Bool() {
 				v.gateway = v.owner
 			}
@@ -290,15 +436,8 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 		if format >= wire.Format3 {
 			v.decodeFormat3(d)
 		}
-		if format >= wire.Format5 {
-			v.decodeScope(d)
-		}
-		if v.name == "" || c.byName[v.consumerName] != 0 {
-			d.Fail("consumer %q appears twice, or has no name", v.name)
-		}
-		c.listHolder(c.add(v))
+		c.store(&v)
 	}
-	c.checkShares(d)
 }
 
 // A Consumer describes a named position to an operator.

@@ -129,7 +129,7 @@ func (s *sweep) forget(ref flat.Ref) {
 func (b *Broker) forgetPrefix(d *deletion, work int) int {
 	l := b.release.ledger
 	vaguer, changed := d.vaguer(l)
-	narrower := slices.ContainsFunc(b.consumers.lengths[min(len(d.prefix), wire.MaxTopic)+1:], func(count int32) bool { return count > 0 })
+	narrower := slices.ContainsFunc(b.consumers.lengths.counts[min(len(d.prefix), wire.MaxTopic)+1:], func(count int32) bool { return count > 0 })
 	for ; (narrower || len(changed) > 1) && d.excused < len(b.consumers.shelves); d.excused++ {
 		if work <= 0 {
 			return 0
@@ -162,7 +162,7 @@ func (d *deletion) vaguer(l *ledger) (all, changed forgottenList) {
 // forgets which deleted topics had which records. Its reader would otherwise be told that
 // it may have missed some. It reports whether the deletion concerned the position at all.
 func (b *Broker) excuse(ref flat.Ref, vaguer, changed forgottenList) bool {
-	c := b.consumers.pool.At(ref)
+	c := b.consumers.at(ref)
 	if changed.widen(noRecords, []byte(c.prefix)).released <= c.position {
 		return false
 	}

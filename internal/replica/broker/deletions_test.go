@@ -84,8 +84,8 @@ func TestDeletedTopicsGiveBackTheMemoryOfTheirNames(t *testing.T) {
 	for p.Deleting() {
 		p.commitEntry(nil)
 	}
-	if left := p.topics.names.bytes(); left > nameChunk || p.topics.len() != 0 || len(p.topics.made) != 0 || p.topics.further != 0 {
-		t.Errorf("%d bytes of names are left, for %d topics of %d makers", left, p.topics.len(), len(p.topics.made))
+	if left := p.topics.names.bytes(); left > nameChunk || p.topics.len() != 0 || p.topics.made.Len() != 0 || p.topics.further != 0 {
+		t.Errorf("%d bytes of names are left, for %d topics of %d makers", left, p.topics.len(), p.topics.made.Len())
 	}
 }
 

@@ -118,7 +118,7 @@ func (p *primary) readFrom(owner string, gateway bool) wire.Fetch {
 	if gateway {
 		name.gateway = owner
 	}
-	c := p.consumers.pool.At(p.consumers.byName[name])
+	c := p.consumers.at(p.consumers.find(name))
 	return wire.Fetch{After: c.position, Made: c.created, Reader: wire.ReaderOf(wire.KeyOf(owner)), Prefix: []byte(c.prefix)}
 }
 
@@ -262,7 +262,7 @@ func testDeletionBesideADiscard(t *testing.T, format wire.Format) {
 		}
 		p.pass(2 * time.Second)
 	}
-	if c := p.consumers.pool.At(p.consumers.byName[consumerName{name: "ahead"}]); c.waived == 0 && c.spared == 0 {
+	if c := p.consumers.at(p.consumers.find(consumerName{name: "ahead"})); c.waived == 0 && c.spared == 0 {
 		t.Error("the one that missed nothing has no waiver for when the log has gone")
 	}
 }

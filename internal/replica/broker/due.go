@@ -37,7 +37,7 @@ func (b *Broker) Due() Due {
 		return d
 	}
 	for name, position := range b.consumers.shared.first { // consumers are few, and gateways' sessions are many
-		owner := b.consumers.pool.At(position).owner
+		owner := b.consumers.at(position).owner
 		if !wire.IsMQTTPosition(name) || slices.ContainsFunc(d.Absent, func(c AbsentConsumer) bool { return c.Name == owner }) {
 			continue
 		}

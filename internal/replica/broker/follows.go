@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,17 +56,15 @@ type hold struct {
 }
 
 type follows struct {
-	pool   flat.Pool[hold] // none is ever removed, so that a late command cannot bring back its prefixes
-	byName map[string]flat.Ref
-	byKey  map[wire.Key]flat.Ref // for revocations that come from another group, without names
-	told   RegisterMark
+	holdStore
+	told RegisterMark
 
-	// waiting has the followed prefixes that some gateway has no position over.
+	// A gateway waits for each followed prefix that it has no position over. lone has, by prefix, one hold
+	// whose gateway waits and has no position on any part of it. waiting counts all the other gateways that wait.
+	lone    flat.Index
 	waiting map[string]*waiting
-	lengths [wire.MaxTopic + 1]int32 // how many of those prefixes have each length
+	lengths prefixLengths // of the prefixes in both
 }
-
-func (s *follows) len() int { return len(s.byName) }
 
 // AppendFollow appends the command that tells of the followers in the register from
 // one size up to a mark. It needs format 3.
@@ -111,40 +110,35 @@ func (b *Broker) follow(body []byte) error {
 // A hold goes on from when it began, unless the certificate adds a prefix.
 func (b *Broker) setFollower(f hold, limit int) error {
 	s := &b.follows
-	ref := s.byName[f.Name]
+	ref := s.find(f.Name)
 	switch {
-	case ref != 0 && s.pool.At(ref).Issued > f.Issued:
+	case ref != 0 && s.pool.At(ref).issued > f.Issued:
 		return nil
 	case ref != 0:
-		b.countWaiting(f.Name, -1)
+		b.countHold(ref, -1)
+		if had := s.at(ref).Prefixes; slices.ContainsFunc(f.Prefixes, func(prefix string) bool { return !slices.Contains(had, prefix) }) {
+			s.pool.Edit(ref).since = f.since
+		}
 	case s.len() >= limit:
 		return ErrTooManyFollowers
 	default:
-		if s.byName == nil {
-			s.byName, s.byKey, s.waiting = map[string]flat.Ref{}, map[wire.Key]flat.Ref{}, map[string]*waiting{}
-		}
-		ref = s.pool.Alloc()
-		s.byName[f.Name], s.byKey[wire.KeyOf(f.Name)], *s.pool.Edit(ref) = ref, ref, f
+		ref = s.add(f.Name, f.since)
 	}
-	h := s.pool.Edit(ref)
-	if slices.ContainsFunc(f.Prefixes, func(prefix string) bool { return !slices.Contains(h.Prefixes, prefix) }) {
-		h.since = f.since
-	}
-	h.Follower = f.Follower
-	b.countWaiting(f.Name, +1)
+	s.set(ref, &f.Follower)
+	b.countHold(ref, +1)
 	return nil
 }
 
 // beginHold notes that a gateway is owed nothing from before the running command.
 func (b *Broker) beginHold(gateway string) {
-	if ref := b.follows.byName[gateway]; ref != 0 {
+	if ref := b.follows.find(gateway); ref != 0 {
 		b.follows.pool.Edit(ref).since = b.walk.at
 	}
 }
 
 // beginAll begins every hold at one commit number.
 func (s *follows) beginAll(since wire.Commit) {
-	for i := range len(s.byName) {
+	for i := range s.len() {
 		s.pool.Edit(flat.Ref(i + 1)).since = since
 	}
 }
@@ -152,67 +146,152 @@ func (s *follows) beginAll(since wire.Commit) {
 // heldSince returns the commit number after which a prefix's records have been held for
 // a gateway and cannot have been read by it, or 0 if there is none.
 func (b *Broker) heldSince(gateway, prefix string) wire.Commit {
-	ref := b.follows.byName[gateway]
+	ref := b.follows.find(gateway)
 	overlaps := func(position string) bool {
 		return strings.HasPrefix(prefix, position) || strings.HasPrefix(position, prefix)
 	}
 	if b.format < wire.Format4 || ref == 0 || slices.ContainsFunc(b.consumers.prefixesOf(gateway), overlaps) {
 		return 0
 	}
-	h := b.follows.pool.At(ref)
-	if !slices.ContainsFunc(h.Prefixes, func(followed string) bool { return strings.HasPrefix(prefix, followed) }) {
-		return 0
+	for followed := range b.follows.prefixes(ref) {
+		if strings.HasPrefix(prefix, followed) {
+			return b.follows.pool.At(ref).since
+		}
 	}
-	return h.since
+	return 0
 }
 
 // revokeFollower ends a gateway's holds if its newest certificate is now revoked.
 func (b *Broker) revokeFollower(name []byte, issuedBefore uint64) {
 	s := &b.follows
-	if ref := s.byName[string(name)]; ref != 0 && s.pool.At(ref).Issued < issuedBefore {
-		b.countWaiting(string(name), -1)
-		s.pool.Edit(ref).Prefixes = nil
+	if ref := s.find(string(name)); ref != 0 && s.pool.At(ref).issued < issuedBefore {
+		b.countHold(ref, -1)
+		s.set(ref, &Follower{Name: string(name), Issued: s.pool.At(ref).issued})
 	}
 }
 
 // countWaiting adds a gateway to the counts, or with -1 takes it out. It is taken
 // out before its prefixes or its positions change, and added again afterwards.
 func (b *Broker) countWaiting(gateway string, sign int) {
-	s := &b.follows
-	ref := s.byName[gateway]
-	if ref == 0 {
-		return
+	if ref := b.follows.find(gateway); ref != 0 {
+		b.countHold(ref, sign)
 	}
-	positions := b.consumers.scopesOf(gateway)
-	for _, prefix := range s.pool.At(ref).Prefixes {
-		if slices.ContainsFunc(positions, func(position scope) bool { return position.coversAll(prefix) }) {
+}
+
+func (b *Broker) countHold(ref flat.Ref, sign int) {
+	s := &b.follows
+	positions := b.consumers.scopesOf(s.text(ref).name())
+	place := -1
+	for prefix := range s.prefixes(ref) {
+		if place++; slices.ContainsFunc(positions, func(position scope) bool { return position.coversAll(prefix) }) {
+			continue
+		}
+		s.lengths.add(len(prefix), sign)
+		reading := slices.ContainsFunc(positions, func(position scope) bool { return position.overlaps(prefix) })
+		if !reading && place < lonePlaces && s.countLone(flat.Ref(place)<<holdBits|ref, prefix, sign) {
 			continue
 		}
 		w := s.waiting[prefix]
 		if w == nil {
-			w = new(waiting)
+			if w = new(waiting); s.waiting == nil {
+				s.waiting = map[string]*waiting{}
+			}
 			s.waiting[prefix] = w
-			s.lengths[len(prefix)]++
 		}
-		w.count(prefix, positions, sign)
-		if w.gateways == 0 {
+		if w.count(prefix, positions, sign); w.gateways == 0 {
 			delete(s.waiting, prefix)
-			s.lengths[len(prefix)]--
 		}
 	}
 }
 
-// holding returns a followed prefix of a topic if one of its gateways has no position over that topic, or else nil.
-func (s *follows) holding(topic []byte, format wire.Format) (prefix []byte) {
-	if len(s.waiting) == 0 {
-		return nil
+func (s scope) overlaps(prefix string) bool {
+	return strings.HasPrefix(s.prefix, prefix) || strings.HasPrefix(prefix, s.prefix)
+}
+
+// An entry of follows.lone has the number of a hold in holdBits, and above that the place of the prefix in the hold's list.
+const holdBits, lonePlaces = 27, 32
+
+func (s *follows) lonePrefix(entry flat.Ref) string {
+	list := s.text(entry % (1 << holdBits)).list()
+	for range entry >> holdBits {
+		list = list[1+int(list[0]):]
 	}
-	for length, count := range s.lengths[:len(topic)+1] {
-		if count == 0 {
-			continue
+	return string(list[1:][:list[0]])
+}
+
+// countLone makes an entry the lone one of a prefix, or with -1 no longer. It reports false if another is that, or with -1 none.
+func (s *follows) countLone(entry flat.Ref, prefix string, sign int) bool {
+	switch lone := s.loneOn(prefix); {
+	case sign > 0 && lone == 0:
+		s.lone.Add(textHash(prefix), entry)
+	case sign < 0 && lone == entry:
+		s.lone.Remove(textHash(prefix), entry)
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *follows) loneOn(prefix string) flat.Ref {
+	return s.lone.Find(textHash(prefix), func(entry flat.Ref) bool { return s.lonePrefix(entry) == prefix })
+}
+
+// countAllWaiting follows the loading of the holds and the positions. It is countHold for each
+// hold, but is quicker for the usual ones, which have one prefix and either no position or one over all of it.
+func (b *Broker) countAllWaiting() {
+	const unusual, covered, waits = 0, 1, 2
+	s, c := &b.follows, &b.consumers
+	kinds := make([]byte, s.len()+1)
+	inParts(s.len(), func(from, to int) {
+		for first := from + 1; first <= to; first += updateBatch {
+			var buffer [updateBatch]uint64
+			hashes := buffer[:min(updateBatch, to+1-first)]
+			for i := range hashes {
+				hashes[i] = textHash(s.text(flat.Ref(first + i)).name())
+			}
+			c.fetch(&c.byGateway, hashes)
+			for ref := flat.Ref(first); int(ref) < first+len(hashes); ref++ {
+				text := s.text(ref)
+				if list := text.list(); len(list) == 0 || len(list) != 1+int(list[0]) {
+					continue
+				}
+				if position := c.firstOf(text.name()); position == 0 {
+					kinds[ref] = waits
+				} else if c.at(position).countsForAll(s.lonePrefix(ref)) {
+					kinds[ref] = covered
+				}
+			}
 		}
-		if w := s.waiting[string(topic[:length])]; w != nil && !w.allRead(topic, format) {
-			return topic[:length]
+	})
+	s.lone.Build(bytes.Count(kinds, []byte{waits}), s.pool.Last(), func(ref flat.Ref) (uint64, bool) {
+		if kinds[ref] != waits {
+			return 0, false
+		}
+		s.lengths.add(len(s.lonePrefix(ref)), +1)
+		return textHash(s.lonePrefix(ref)), true
+	}, func(earlier, ref flat.Ref) bool {
+		if s.lonePrefix(earlier) == s.lonePrefix(ref) {
+			kinds[ref] = unusual
+			s.lengths.add(len(s.lonePrefix(ref)), -1)
+		}
+		return kinds[ref] == unusual
+	})
+	for ref := flat.Ref(1); ref <= s.pool.Last(); ref++ {
+		if kinds[ref] == unusual {
+			b.countHold(ref, +1)
+		}
+	}
+}
+
+func (c *consumer) countsForAll(prefix string) bool {
+	return c.standing != retired && !c.unscoped && c.scope().coversAll(prefix)
+}
+
+// holding returns a followed prefix of a topic if one of its gateways has no position over that topic, or else nil.
+func (s *follows) holding(topic []byte, format wire.Format) []byte {
+	for prefix := range s.lengths.prefixes(topic) {
+		if w := s.waiting[prefix]; w != nil && !w.allRead(topic, format) || s.loneOn(prefix) != 0 {
+			return topic[:len(prefix)]
 		}
 	}
 	return nil
@@ -220,55 +299,33 @@ func (s *follows) holding(topic []byte, format wire.Format) (prefix []byte) {
 
 // followed returns a prefix that a gateway follows and that takes in the given one, or nil.
 func (s *follows) followed(gateway, prefix string) *string {
-	if ref := s.byName[gateway]; ref != 0 {
-		for _, followed := range s.pool.At(ref).Prefixes {
-			if strings.HasPrefix(prefix, followed) {
-				return &followed
-			}
+	for followed := range s.prefixes(s.find(gateway)) {
+		if strings.HasPrefix(prefix, followed) {
+			return &followed
 		}
 	}
 	return nil
 }
 
-// | told: size | hash 8 | (name | issued | prefixes | since, from format 4 on)..., in the order of their first telling |
+// | told: size | hash 8 | holds: see holdStore.capture |
 var followsSection = section{
-	name: "follows", since: wire.Format3,
+	name: "follows", since: wire.Format3, share: 2,
 	capture: func(b *Broker) image {
-		if len(b.follows.byName) == 0 && b.follows.told == (RegisterMark{}) {
+		if b.follows.len() == 0 && b.follows.told == (RegisterMark{}) {
 			return image{}
 		}
-		view, count, told, format := b.follows.pool.Freeze(), len(b.follows.byName), b.follows.told, b.format
-		return image{release: view.Release, write: func(e *flat.Encoder) {
+		holds, told := b.follows.capture(b.format), b.follows.told
+		return image{release: holds.release, write: func(e *flat.Encoder) {
 			e.Uint(told.Size)
 			e.Word(told.Hash)
-			e.Uint(uint64(count))
-			for i := range count {
-				f := view.At(flat.Ref(i + 1))
-				e.Bytes([]byte(f.Name))
-				e.Uints(f.Issued, uint64(len(f.Prefixes)))
-				for _, prefix := range f.Prefixes {
-					e.Bytes([]byte(prefix))
-				}
-				if format >= wire.Format4 {
-					e.Uint(uint64(f.since))
-				}
-			}
+			holds.write(e)
 		}}
 	},
 	load: func(b *Broker, d *flat.Decoder) {
 		b.follows.told = RegisterMark{d.Uint(), d.Word()}
-		for range d.List("followers", capacity.MaxGateways) {
-			f := Follower{Name: string(text(d)), Issued: d.Uint()}
-			for range d.List("followed prefixes", 255) {
-				f.Prefixes = append(f.Prefixes, string(text(d)))
-			}
-			var since wire.Commit
-			if b.format >= wire.Format4 {
-				since = wire.Commit(d.Uint())
-			}
-			if err := b.setFollower(hold{f, since}, capacity.MaxGateways); err != nil {
-				d.Fail("%w", err)
-			}
+		b.follows.load(d, b.format)
+		if ref := b.follows.reindex(); ref != 0 {
+			d.Fail("follower %q appears twice", b.follows.at(ref).Name)
 		}
 	},
 }

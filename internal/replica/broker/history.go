@@ -186,14 +186,14 @@ func (l *lineage) noteDeletion(n consumerName) {
 // remakeName runs a command of kindRemakeName.
 func (b *Broker) remakeName(n Name) error {
 	l, name := &b.lineage, consumerName{name: n.Name}
-	if len(n.Prefix) > wire.MaxTopic || n.Shares > wire.MaxShares {
-		return fmt.Errorf("%w: no position has such a prefix, or so many shares", wire.ErrMalformed)
+	if n.Name == "" || len(n.Prefix) > wire.MaxTopic || n.Shares > wire.MaxShares {
+		return fmt.Errorf("%w: no position has such a name or prefix, or so many shares", wire.ErrMalformed)
 	}
 	if !l.Unfinished || slices.Contains(l.deleted, n.Name) {
 		return nil
 	}
-	if ref := b.consumers.byName[name]; ref != 0 {
-		c := b.consumers.pool.At(ref)
+	if ref := b.consumers.find(name); ref != 0 {
+		c := b.consumers.at(ref)
 		if l.History.Began != 0 && c.created > l.History.Began || n == (Name{c.name, c.prefix, c.owner, c.shares}) {
 			return nil
 		}

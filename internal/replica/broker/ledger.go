@@ -20,9 +20,9 @@ type ledger struct {
 	mu     sync.Mutex
 	names  names
 	leaves flat.Pool[node] // by topic number
-	count  int             // of leaves, entered or not
 	forks  flat.Pool[node]
 	root   link
+	staged []leafUpdate
 
 	swept     wire.Commit // the bound of the last whole pass of the sweep
 	cut       wire.Commit // the last record that the age and size limits have released, with all before it
@@ -117,47 +117,14 @@ func (l *ledger) beneath(prefix []byte) link {
 
 // topic returns a topic's extent. It is for the goroutine that applies.
 func (l *ledger) topic(ref flat.Ref) (e extent, entered bool) {
-	if int(ref) > l.count || l.leaves.At(ref).name == 0 {
+	if ref > l.leaves.Last() || l.leaves.At(ref).name == 0 {
 		return noRecords, false
 	}
 	return l.leaves.At(ref).extent, true
 }
 
-// set records a topic's extent.
-func (l *ledger) set(topics *topics, ref flat.Ref, e extent) {
-	old, entered := l.topic(ref)
-	if entered && e == old {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.lastLoss = max(l.lastLoss, e.loss.moment(0))
-	if !entered {
-		l.names = topics.names
-		l.enter(ref, topics.pool.At(ref).name)
-	}
-	for n := l.leaves.Edit(ref); ; {
-		n.extent = e
-		if n.parent == 0 {
-			return
-		}
-		n = l.edit(n.parent)
-		e = l.at(n.children[0]).join(l.at(n.children[1]).extent)
-		if e == n.extent {
-			return
-		}
-	}
-}
-
-// grow adds leaves that are not entered, until there are so many.
-func (l *ledger) grow(count int) {
-	for ; l.count < count; l.count++ {
-		*l.leaves.Edit(l.leaves.Alloc()) = node{}
-	}
-}
-
 func (l *ledger) enter(ref flat.Ref, text nameRef) {
-	l.grow(int(ref))
+	l.leaves.Extend(ref)
 	leaf, name := link(ref)|leafLink, l.names.of(text)
 	*l.edit(leaf) = (node{extent: noRecords, name: text})
 	if l.root == 0 {

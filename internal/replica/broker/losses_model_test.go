@@ -51,7 +51,7 @@ func (m *lossModel) change() {
 		m.records = append(m.records, modelRecord{topic: topic, commit: m.put(m.t, topic)})
 	case n < 40:
 		m.operate(m.t, "c"+name, false, wire.PositionOpen, name, 0)
-	case n < 52 && m.consumers.byName[consumerName{name: "c" + name}] != 0:
+	case n < 52 && m.consumers.find(consumerName{name: "c" + name}) != 0:
 		m.operate(m.t, "c"+name, false, wire.PositionAdvance, name, m.commit-min(m.commit-1, wire.Commit(m.IntN(20))))
 	case n < 54:
 		m.commitEntry(m.operatorNow(AppendDropTopics(nil, name, m.IntN(2) == 0)))

@@ -27,8 +27,8 @@ func (b mqttHost) DropPosition(owner string, gateway bool, name string) bool {
 	if gateway {
 		key.gateway = owner
 	}
-	ref := b.consumers.byName[key]
-	found := ref != 0 && b.consumers.pool.At(ref).owner == owner
+	ref := b.consumers.find(key)
+	found := ref != 0 && b.consumers.at(ref).owner == owner
 	if found {
 		b.dropConsumer(ref)
 	}
@@ -36,8 +36,8 @@ func (b mqttHost) DropPosition(owner string, gateway bool, name string) bool {
 }
 
 func (b mqttHost) HasUnread(name string) bool {
-	ref := b.consumers.byName[consumerName{name: name}]
-	return ref != 0 && b.holdsRecord(b.consumers.pool.At(ref))
+	ref := b.consumers.find(consumerName{name: name})
+	return ref != 0 && b.holdsRecord(b.consumers.at(ref))
 }
 
 func (b mqttHost) Fold(x, y uint64) { b.fold(x, y) }
@@ -111,11 +111,11 @@ func (b *Broker) lacksSubscription(position string) bool {
 // on a full disk. Its edge is told so, and reads from the gateway's shared position meanwhile.
 func (b *Broker) lacksSessionPosition(p *wire.Position) bool {
 	name := positionName(&b.walk.command, p)
-	return b.format >= wire.Format4 && b.table.Frozen() && p.Op == wire.PositionOpen && name.ofSession() && b.consumers.byName[name] == 0
+	return b.format >= wire.Format4 && b.table.Frozen() && p.Op == wire.PositionOpen && name.ofSession() && b.consumers.find(name) == 0
 }
 
 var mqttSection = section{
-	name: "mqtt", since: wire.Format3,
+	name: "mqtt", since: wire.Format3, share: 6,
 	capture: func(b *Broker) image {
 		write, release := b.mqtt.Capture(b.format)
 		return image{write: write, release: release}

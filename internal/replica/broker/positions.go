@@ -11,9 +11,9 @@ import (
 
 // The limits on named positions. One more is refused.
 const (
-	MaxConsumers        = capacity.MaxGateways // in all, however far their limit grows
-	MaxOwnedConsumers   = 1024                 // of one consumer or admin, and in all in format 1
-	MaxGatewayConsumers = 16                   // of one gateway
+	MaxConsumers        = capacity.MaxGateways - 1 // in all, however far their limit grows
+	MaxOwnedConsumers   = 1024                     // of one consumer or admin, and in all in format 1
+	MaxGatewayConsumers = 16                       // of one gateway
 	// From format 4 on, those of a gateway's MQTT sessions are counted apart. Half may await their deletion.
 	maxSessionPositions = 2 * wire.MaxMQTTClients * wire.MaxMQTTSubscriptions
 )
@@ -28,12 +28,13 @@ func (b *Broker) position(out *[]byte) {
 	a := wire.Positioned{ID: p.ID}
 	a.Result, a.Commit = b.movePosition(name, &p)
 	if a.Result == wire.OK && p.Op != wire.PositionDelete {
-		b.noteUse(b.consumers.byName[name], &p)
-		b.showPosition(b.consumers.byName[name])
-		b.describe(b.consumers.pool.At(b.consumers.byName[name]), &a, &p, b.walk.at)
+		ref := b.consumers.find(name)
+		b.noteUse(ref, &p)
+		b.showPosition(ref)
+		b.describe(b.consumers.at(ref), &a, &p, b.walk.at)
 	}
 	if a.Result == wire.Fenced && p.Made == wire.MadeToOutbid {
-		a.Holder = b.consumers.pool.At(b.consumers.byName[name]).holder
+		a.Holder = b.consumers.at(b.consumers.find(name)).holder
 	}
 	b.fold(xxh3.Hash(p.Name)+uint64(a.Result), uint64(a.Commit))
 	if out != nil {
@@ -71,10 +72,10 @@ func (b *Broker) isLost(place wire.Place) bool { return b.views.Shared(place, b.
 
 func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result, wire.Commit) {
 	// A name's shares have all in common that is checked here, so the first stands for them.
-	cmd, ref := &b.walk.command, b.consumers.byName[name.withIndex(0)]
+	cmd, ref := &b.walk.command, b.consumers.find(name.withIndex(0))
 	var c consumer
 	if ref != 0 {
-		c = *b.consumers.pool.At(ref)
+		c = *b.consumers.at(ref)
 	}
 	switch {
 	case cmd.Denied != 0 || ref != 0 && c.owner != string(cmd.Name) || cmd.Gateway && p.Share.Count != 0:
@@ -100,12 +101,12 @@ func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result,
 	case c.prefix != string(p.Prefix) || c.shares != p.Share.Count:
 		return wire.Conflict, c.position
 	}
-	return b.usePosition(b.consumers.byName[name], p)
+	return b.usePosition(b.consumers.find(name), p)
 }
 
 // usePosition runs an operation on a position that exists, and is the one that it means.
 func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.Commit) {
-	c := *b.consumers.pool.At(ref)
+	c := *b.consumers.at(ref)
 	switch {
 	case c.fences(p) && p.Op != wire.PositionOpen:
 		return wire.Fenced, 0
@@ -119,13 +120,13 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 		return wire.RetryLater, 0 // the same, where takeShare has dated the holder in a lost history
 	case p.Op == wire.PositionAdvance:
 		b.advanceConsumer(ref, p.Place())
-		if p.Commit > c.position {
-			b.consumers.pool.Edit(ref).untold = p.Untold
+		if p.Commit > c.position && c.untold != p.Untold {
+			b.consumers.change(ref, func(c *consumer) { c.untold = p.Untold })
 		}
 		return wire.OK, max(c.position, p.Commit)
 	case p.Op == wire.PositionSettle:
 		for index := range max(c.shares, 1) {
-			b.consumers.pool.Edit(b.consumers.byName[c.withIndex(index)]).everywhere = true
+			b.consumers.change(b.consumers.find(c.withIndex(index)), func(c *consumer) { c.everywhere = true })
 		}
 		return wire.OK, c.position
 	case c.fences(p):
@@ -186,20 +187,21 @@ func (b *Broker) makePosition(name consumerName, p *wire.Position, start wire.Pl
 
 // hasPositionRoom reports whether the running command's credential may make so many positions.
 func (b *Broker) hasPositionRoom(cmd *wire.Command, name consumerName, count int) bool {
-	all, owned, most := b.consumers.len()+count, b.consumers.owned[string(cmd.Name)]+count, MaxOwnedConsumers
+	had, ofSessions := b.consumers.owned(string(cmd.Name))
+	all, owned, most := b.consumers.len()+count, had+count, MaxOwnedConsumers
 	if b.format < wire.Format2 {
 		return all <= MaxOwnedConsumers
 	}
 	if cmd.Gateway {
 		most = MaxGatewayConsumers
 	}
-	if ofSessions := b.consumers.ofSessions[name.gateway]; b.format >= wire.Format4 {
+	if name.gateway != "" && b.format >= wire.Format4 {
 		most += ofSessions
 		if name.ofSession() {
 			most = owned - count - ofSessions + maxSessionPositions
 		}
 	}
-	limit := b.limitOf(capacity.Positions)
+	limit := min(b.limitOf(capacity.Positions), MaxConsumers)
 	shared := lessReserve(limit) // the rest is only for a credential's first
 	if b.format < wire.Format5 {
 		shared = limit / 2
@@ -216,7 +218,7 @@ func (b *Broker) noteDeletion(name consumerName) {
 
 // dropConsumer deletes the first position of a name, and any other shares.
 func (b *Broker) dropConsumer(ref flat.Ref) {
-	gone := *b.consumers.pool.At(ref)
+	gone := *b.consumers.at(ref)
 	b.fold(xxh3.HashString(gone.name), uint64(b.walk.at))
 	b.dropShares(&gone)
 	b.listPosition(ref)
@@ -237,14 +239,14 @@ func (b *Broker) dropConsumer(ref flat.Ref) {
 // dropNamed deletes the position that an operator names: a shared name, or with
 // an owner also a gateway's. It spares one that the operator cannot have seen.
 func (b *Broker) dropNamed(name, owner string) error {
-	ref := b.consumers.byName[consumerName{gateway: owner, name: name}]
+	ref := b.consumers.find(consumerName{gateway: owner, name: name})
 	if ref == 0 {
-		ref = b.consumers.byName[consumerName{name: name}]
+		ref = b.consumers.find(consumerName{name: name})
 	}
 	if ref == 0 {
 		return ErrNoConsumer
 	}
-	if c := b.consumers.pool.At(ref); owner != "" && c.owner != owner || b.unseen(c.created) {
+	if c := b.consumers.at(ref); owner != "" && c.owner != owner || b.unseen(c.created) {
 		return ErrNoConsumer
 	}
 	b.dropConsumer(ref)

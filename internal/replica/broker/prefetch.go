@@ -2,7 +2,6 @@ package broker
 
 import (
 	"math"
-	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/tablehook"
@@ -22,6 +21,7 @@ type lookahead struct {
 	guesses []flat.Ref
 	guessed int
 	tags    flat.Lookups
+	readers []uint64 // the hashes of the gateways that use their positions
 }
 
 // start begins an entry, with its agenda if it was decoded ahead.
@@ -75,6 +75,8 @@ func (b *Broker) prefetchGroup() {
 		switch {
 		case s.command.Kind == wire.KindClose:
 			table.Expect(tablehook.WillClose, key)
+		case s.command.Kind == wire.KindPosition && s.command.Gateway:
+			a.readers = append(a.readers, topicHash(s.command.Name))
 		case s.wellFormed && s.submit.Session == 0:
 			table.Expect(tablehook.WillRegister, key)
 		case s.wellFormed:
@@ -92,6 +94,10 @@ func (b *Broker) prefetchGroup() {
 	a.guesses = b.topics.prefetch(a.guesses[:0], a.topics[a.guessed:][:writes])
 	b.tags.last.Prefetch(&a.tags)
 	table.Prefetch()
+	if len(a.readers) > 0 {
+		b.consumers.fetch(&b.consumers.byGateway, a.readers)
+		a.readers = a.readers[:0]
+	}
 }
 
 // prefetch asks for the topics with these hashes, and appends its guess at each, or 0.
@@ -102,9 +108,9 @@ func (t *topics) prefetch(guesses []flat.Ref, hashes []uint64) []flat.Ref {
 		guesses = append(guesses, ref)
 		if ref != 0 {
 			flat.Fetch(t.pool.At(ref))
-			flat.Fetch(&t.pool.At(ref).last) // it may lie in the next cache line
 		}
 	}
+	t.pool.FetchSaved(guesses)
 	for _, ref := range guesses {
 		if ref != 0 {
 			flat.FetchBytes(t.name(ref))
@@ -113,30 +119,43 @@ func (t *topics) prefetch(guesses []flat.Ref, hashes []uint64) []flat.Ref {
 	return guesses
 }
 
-const (
-	// sweepBatch is how many topics the sweep loads at a time.
-	sweepBatch = 16
-	// climbLevels is how far up the ledger a change to a topic usually goes.
-	climbLevels = 5
-)
+// fetch asks for what finding the positions with these hashes, in one of c's indexes, will read.
+func (c *consumers) fetch(index *flat.Index, hashes []uint64) {
+	index.Fetch(hashes)
+	var buffer [updateBatch]flat.Ref
+	refs := buffer[:0]
+	for _, hash := range hashes {
+		if ref := index.Guess(hash); ref != 0 {
+			refs = append(refs, ref)
+			flat.Fetch(c.pool.At(ref))
+		}
+	}
+	for _, ref := range refs {
+		flat.FetchBytes(c.texts.of(c.pool.At(ref).text))
+	}
+}
 
-// prefetch loads what set will read for the topics from first on, of which there are up to sweepBatch.
-func (l *ledger) prefetch(first flat.Ref) {
-	var buffer [sweepBatch]link
-	forks := buffer[:0]
-	for ref := first; int(ref) <= l.count && len(forks) < len(buffer); ref++ {
-		forks = append(forks, l.leaves.At(ref).parent)
+// fetchReaders asks for the memory in which readThrough begins to look for the readers of some topics.
+func (b *Broker) fetchReaders(topics []flat.Ref) {
+	const fitsCache = 1 << 14
+	if b.consumers.len() > fitsCache {
+		b.fetchPrefixes(topics, &b.consumers.lengths, &b.consumers.lone)
 	}
-	for range climbLevels {
-		forks = slices.DeleteFunc(forks, func(to link) bool { return to == 0 })
-		for _, to := range forks {
-			flat.Fetch(l.at(to))
-		}
-		for i, to := range forks {
-			n := l.at(to)
-			flat.Fetch(l.at(n.children[0]))
-			flat.Fetch(l.at(n.children[1]))
-			forks[i] = n.parent
+	if b.follows.len() > fitsCache {
+		b.fetchPrefixes(topics, &b.follows.lengths, &b.follows.lone)
+	}
+}
+
+func (b *Broker) fetchPrefixes(topics []flat.Ref, lengths *prefixLengths, index *flat.Index) {
+	const few = 256
+	var buffer [updateBatch]uint64
+	hashes := buffer[:0]
+	for _, ref := range topics {
+		for prefix := range lengths.prefixes(b.topics.name(ref)) {
+			if lengths.counts[len(prefix)] > few {
+				hashes = append(hashes, textHash(prefix))
+			}
 		}
 	}
+	index.Fetch(hashes)
 }

@@ -64,17 +64,22 @@ func (b *Broker) releaseTopics(n int) {
 		b.aim()
 	}
 	now := b.moment(b.commit) + 1
-	for ; n > 0 && s.visited < b.topics.slots; n-- {
-		if s.visited%sweepBatch == 0 {
-			r.ledger.prefetch(flat.Ref(s.visited + 1))
+	var buffer [updateBatch]flat.Ref
+	for end := min(s.visited+n, b.topics.slots); s.visited < end; {
+		due := buffer[:0]
+		for s.visited < end && len(due) < len(buffer) {
+			if s.visited++; b.concernsSweep(b.topics.pool.At(flat.Ref(s.visited))) {
+				due = append(due, flat.Ref(s.visited))
+			}
 		}
-		s.visited++
-		if ref := flat.Ref(s.visited); !b.topics.pool.At(ref).empty() {
+		b.fetchReaders(due)
+		for _, ref := range due {
 			if unread := b.releaseTopic(ref, now); unread <= s.current.through {
 				s.current = finding{through: unread - 1, topic: ref}
 			}
 		}
 	}
+	r.ledger.flush(&b.topics)
 	if s.visited == b.topics.slots {
 		s.done, s.visited = s.current, 0
 		r.ledger.passed(r.bound.commit)
@@ -87,6 +92,11 @@ func (b *Broker) releaseTopics(n int) {
 		b.passFloor()
 		t.floor, t.marks = t.marks[0], t.marks[1:]
 	}
+}
+
+// concernsSweep reports whether a visit to a topic could release a record, find an older unread one, or retire a position.
+func (b *Broker) concernsSweep(t *topic) bool {
+	return !t.empty() && (t.first <= max(b.release.bound.commit, b.retention.sweep.current.through) || b.consumers.sharedMQTT > 0)
 }
 
 // aim sets the bound and the cut of a new pass. Neither ever falls.
@@ -150,7 +160,7 @@ func (b *Broker) releaseTopic(ref flat.Ref, now wire.Commit) (unread wire.Commit
 		if t.empty() {
 			e.oldest = none
 		}
-		r.ledger.set(&b.topics, ref, e)
+		r.ledger.stage(&b.topics, ref, e)
 	}
 	unread = max(t.first, read+1)
 	if t.first <= r.kept.through {
@@ -167,9 +177,10 @@ func (b *Broker) releaseTopic(ref flat.Ref, now wire.Commit) (unread wire.Commit
 func (b *Broker) readThrough(topic []byte) wire.Commit {
 	var read wire.Commit
 	unsure := b.follows.told == Unsure && b.format >= wire.Format4 || b.lineage.Frozen()
-	slowest := b.consumers.slowestOf(topic)
-	if slowest != nil && !unsure && b.follows.holding(topic, b.format) == nil && (!slowest.unscoped || b.consumers.hasReader(topic)) {
-		read = slowest.position
+	if ref := b.consumers.slowestOn(topic); ref != 0 && !unsure && b.follows.holding(topic, b.format) == nil {
+		if slowest := b.consumers.pool.At(ref); slowest.bits&unscopedFlag == 0 || b.consumers.hasReader(topic) {
+			read = slowest.position
+		}
 	}
 	return max(read, b.discards.Of(topic))
 }
@@ -246,12 +257,12 @@ func (b *Broker) renumber(prefix string, left *topics, was []flat.Ref) {
 //	leaf: | 1 | released | began + 1 | oldest + 1 |
 //
 // From format 5 on a lossMark follows each leaf and each forgotten prefix, and the moments of the last loss and discard end the section.
-var releaseSection = section{name: "release", capture: captureRelease, load: loadRelease}
+var releaseSection = section{name: "release", share: 2, capture: captureRelease, load: loadRelease}
 
 func captureRelease(b *Broker) image {
 	r, l := b.release, b.release.ledger
 	r.past, r.silences = slices.Clip(r.past), r.silences.clone()
-	swept, forgotten, count, leaves := l.swept, l.forgotten, l.count, l.leaves.Freeze()
+	swept, forgotten, leaves := l.swept, l.forgotten, l.leaves.Freeze()
 	numbers, format, lastLoss, lastDiscard, undated := seriesOf(b.format), b.format, l.lastLoss, l.lastDiscard, l.undated
 	return image{release: leaves.Release, write: func(e *flat.Encoder) {
 		r.bound.encode(e)
@@ -263,9 +274,8 @@ func captureRelease(b *Broker) image {
 			e.Uint(uint64(f.released))
 			f.loss.encode(e, format, f.released)
 		}
-		e.Uint(uint64(count))
-		for i := range count {
-			n := leaves.At(flat.Ref(i + 1))
+		e.Uint(uint64(leaves.Last()))
+		for _, n := range leaves.Drain() {
 			e.Bool(n.name != 0)
 			if n.name != 0 {
 				numbers.write(e, n.released, n.began+1, n.oldest+1)
@@ -280,6 +290,7 @@ func captureRelease(b *Broker) image {
 	}}
 }
 
+// loadRelease leaves to linkRelease what depends on the topics and the positions.
 func loadRelease(b *Broker, d *flat.Decoder) {
 	r := &b.release
 	r.bound, r.cut, r.past = decodeMark(d), decodeMark(d), decodeMarks(d)
@@ -290,22 +301,35 @@ func loadRelease(b *Broker, d *flat.Decoder) {
 		l.forgotten = l.forgotten.with(f)
 	}
 	numbers := series{steps: r.loadsSteps}
-	for i := range d.List("leaves", uint64(b.topics.slots)) {
-		l.grow(i + 1)
-		if ref := flat.Ref(i + 1); d.Bool() && b.topics.pool.At(ref).name != 0 {
-			e := extent{released: numbers.read(d), began: numbers.read(d) - 1, oldest: numbers.read(d) - 1, newest: b.topics.pool.At(ref).last}
-			e.loss = decodeLoss(d, b.format, e.released)
-			l.set(&b.topics, ref, e)
+	for range d.List("leaves", MaxTopics) {
+		if n := l.leaves.Edit(l.leaves.Alloc()); d.Bool() {
+			n.name, n.released, n.began, n.oldest = 1, numbers.read(d), numbers.read(d)-1, numbers.read(d)-1
+			n.loss = decodeLoss(d, b.format, n.released)
 		}
 	}
 	r.ledger = l
-	r.silences.decode(d, uint64(b.topics.slots))
+	r.silences.decode(d, MaxTopics)
 	r.kept.decode(d)
 	if l.hasMoments = b.format >= wire.Format5; l.hasMoments {
 		l.lastLoss, l.lastDiscard, l.undated = wire.Commit(bounded(d)), wire.Commit(bounded(d)), wire.Commit(bounded(d))
 	}
-	for ref := range b.consumers.all() {
-		b.showPosition(ref)
+}
+
+func (b *Broker) linkRelease(d *flat.Decoder) {
+	r, last := &b.release, b.release.ledger.leaves.Last()
+	for ref := range r.silences.byTopic {
+		last = max(last, ref)
+	}
+	if int(last) > b.topics.slots {
+		d.Fail("the sweep knows of topic %d, and there are %d", last, b.topics.slots)
+		return
+	}
+	r.ledger.build(&b.topics)
+	c := &b.consumers
+	for ref := flat.Ref(1); ref <= c.pool.Last(); ref++ {
+		if p := c.pool.At(ref); p.extra() != 0 || p.bits&ofGatewayFlag == 0 { // the ledger lists no other
+			b.showPosition(ref)
+		}
 	}
 }
 

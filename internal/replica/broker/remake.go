@@ -76,7 +76,7 @@ type MadeName struct {
 func (b *Broker) Names(most int) (names []MadeName, changed wire.Commit) {
 	if first := b.consumers.shared.first; len(first) <= most {
 		for _, ref := range first {
-			c := b.consumers.pool.At(ref)
+			c := b.consumers.at(ref)
 			names = append(names, MadeName{Name{c.name, c.prefix, c.owner, c.shares}, c.created})
 		}
 	}
@@ -86,7 +86,7 @@ func (b *Broker) Names(most int) (names []MadeName, changed wire.Commit) {
 // ChangedAfter reports whether such a name was made after a commit number, or deleted during an unfinished restore.
 func (b *Broker) ChangedAfter(name string, commit wire.Commit) bool {
 	if ref := b.consumers.shared.first[name]; ref != 0 {
-		return b.consumers.pool.At(ref).created > commit
+		return b.consumers.at(ref).created > commit
 	}
 	return slices.Contains(b.lineage.deleted, name)
 }

@@ -60,14 +60,14 @@ func (b *Broker) ReviewRestore(r *RestoreReview, from int) (next int) {
 			r.Uncertain.add(name, r.Commands)
 		}
 	}
-	for ref := flat.Ref(from + 1); int(ref) <= min(end, len(b.follows.byName)); ref++ {
-		if f := b.follows.pool.At(ref); h.Began != 0 && f.since > h.Began && len(f.Prefixes) > 0 {
+	for ref := flat.Ref(from + 1); int(ref) <= min(end, b.follows.len()); ref++ {
+		if f := b.follows.at(ref); h.Began != 0 && f.since > h.Began && len(f.Prefixes) > 0 {
 			if r.Held++; len(r.Followers) < reviewNames {
 				r.Followers = append(r.Followers, f.Name)
 			}
 		}
 	}
-	if end >= max(b.topics.slots, len(b.follows.byName), len(b.lineage.lastWritten)) {
+	if end >= max(b.topics.slots, b.follows.len(), len(b.lineage.lastWritten)) {
 		return 0
 	}
 	return end
@@ -84,14 +84,12 @@ func (b *Broker) awaitedByGateway(topic []byte, first, last wire.Commit) bool {
 	var awaited bool
 	look := func(positions []flat.Ref) {
 		awaited = awaited || slices.ContainsFunc(positions, func(ref flat.Ref) bool {
-			c := b.consumers.pool.At(ref)
+			c := b.consumers.at(ref)
 			return c.gateway != "" && c.position < last && c.scope().covers(topic)
 		})
 	}
-	for length, count := range b.consumers.lengths[:len(topic)+1] {
-		if count > 0 {
-			look(b.consumers.followers[string(topic[:length])])
-		}
+	for prefix := range b.consumers.lengths.prefixes(topic) {
+		look(b.consumers.followers(prefix))
 	}
 	if len(b.consumers.filtered.heaps) > 0 {
 		b.consumers.filtered.visit(nil, topic, look)

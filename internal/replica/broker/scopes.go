@@ -109,58 +109,71 @@ func (x *filterIndex) visit(stem, rest []byte, found func([]flat.Ref)) {
 }
 
 // slowestFiltered returns the lowest position whose filter matches a topic, or the given one if that is lower.
-func (c *consumers) slowestFiltered(topic []byte, slowest *consumer) *consumer {
+func (c *consumers) slowestFiltered(topic []byte, slowest flat.Ref) flat.Ref {
 	if len(c.filtered.heaps) == 0 {
 		return slowest
 	}
 	var stem [maxStem]byte
 	c.filtered.visit(stem[:0], topic, func(order []flat.Ref) {
-		if v := c.pool.At(order[0]); v.behind(slowest) && v.scope().covers(topic) {
-			slowest = v
+		if c.behind(order[0], slowest) && c.at(order[0]).scope().covers(topic) {
+			slowest = order[0]
 		}
 	})
 	return slowest
 }
 
-// heapOf returns the positions that have a scope.
-func (c *consumers) heapOf(s scope) *slowestFirst {
+// heapOf returns the positions that have a scope, slowest first, unless that is a lone one's.
+func (c *consumers) heapOf(s scope) []flat.Ref {
 	if s.filter != "" {
-		return &slowestFirst{c, c.filtered.heaps[s.filter]}
+		return c.filtered.heaps[s.filter]
 	}
-	return &slowestFirst{c, c.followers[s.prefix]}
+	return c.crowds[s.prefix]
 }
 
 // enlist has a position count for its scope, or with false no longer.
 func (c *consumers) enlist(ref flat.Ref, counts bool) {
-	v := c.pool.At(ref)
+	v := c.at(ref)
 	if v.standing == retired {
 		return
-	}
-	h := c.heapOf(v.scope())
-	if counts {
-		heap.Push(h, ref)
-	} else {
-		heap.Remove(h, int(c.place[ref-1]))
 	}
 	if v.unscoped && counts {
 		c.unscoped[v.prefix]++
 	} else if v.unscoped {
 		uncount(c.unscoped, v.prefix)
 	}
+	order, lone := c.heapOf(v.scope()), flat.Ref(0)
+	if hash := textHash(v.prefix); order == nil && v.filter == "" {
+		if lone = c.loneOn(v.prefix); lone == 0 {
+			c.lone.Add(hash, ref)
+			return
+		}
+		if c.lone.Remove(hash, lone); !counts {
+			return
+		}
+	}
+	h := &slowestFirst{c, order}
+	if lone != 0 {
+		heap.Push(h, lone)
+	}
+	if counts {
+		heap.Push(h, ref)
+	} else {
+		heap.Remove(h, int(*c.place.At(ref)))
+	}
 	switch {
 	case v.filter != "":
 		c.filtered.set(v.filter, h.order)
 	case len(h.order) == 0:
-		delete(c.followers, v.prefix)
+		delete(c.crowds, v.prefix)
 	default:
-		c.followers[v.prefix] = h.order
+		c.crowds[v.prefix] = h.order
 	}
 }
 
 // scopesOf returns the scopes of those of a gateway's positions that count.
 func (c *consumers) scopesOf(gateway string) (scopes []scope) {
-	for _, ref := range c.ofGateway[gateway] {
-		if v := c.pool.At(ref); v.standing != retired && !v.unscoped {
+	for ref := range c.ofGateway(gateway) {
+		if v := c.at(ref); v.standing != retired && !v.unscoped {
 			scopes = append(scopes, v.scope())
 		}
 	}
@@ -193,12 +206,12 @@ func watchMatching(positions []*consumer, topics iter.Seq[Topic]) (_ iter.Seq[To
 
 // hasReader reports whether some position is known to be given the records of a topic.
 func (c *consumers) hasReader(topic []byte) bool {
-	for length, count := range c.lengths[:len(topic)+1] {
-		if count > 0 && len(c.followers[string(topic[:length])]) > c.unscoped[string(topic[:length])] {
+	for prefix := range c.lengths.prefixes(topic) {
+		if len(c.followers(prefix)) > c.unscoped[prefix] {
 			return true
 		}
 	}
-	return c.slowestFiltered(topic, nil) != nil
+	return c.slowestFiltered(topic, 0) != 0
 }
 
 // adoptFilters runs as format 5 begins. An earlier MQTT position has passed records that its filter left out, and does
@@ -213,8 +226,8 @@ func (b *Broker) adoptFilters() {
 	}
 	slices.SortFunc(found, consumerName.compare)
 	for _, name := range found {
-		ref := b.consumers.byName[name]
-		c := b.consumers.pool.At(ref)
+		ref := b.consumers.find(name)
+		c := b.consumers.at(ref)
 		filter, named := strings.CutPrefix(c.name, wire.MQTTSharedPosition(""))
 		if prefix, valid := mqtt.Prefix(filter); !named {
 			b.rescope(ref, "", true, active)
@@ -234,13 +247,14 @@ func (c *consumer) narrowing(filter string) string {
 
 // rescope changes what a position counts for.
 func (b *Broker) rescope(ref flat.Ref, filter string, unscoped bool, to standing) {
-	if c := b.consumers.pool.At(ref); c.filter == filter && c.unscoped == unscoped && c.standing == to {
+	c := b.consumers.at(ref)
+	if c.filter == filter && c.unscoped == unscoped && c.standing == to {
 		return
 	}
-	c := b.consumers.pool.Edit(ref)
 	b.countWaiting(c.gateway, -1)
 	b.consumers.enlist(ref, false)
 	c.filter, c.unscoped, c.standing = filter, unscoped, to
+	b.consumers.edit(ref, c)
 	b.consumers.enlist(ref, true)
 	b.countWaiting(c.gateway, +1)
 	b.fold(xxh3.HashString(c.name)+uint64(to), xxh3.HashString(filter))
@@ -249,7 +263,7 @@ func (b *Broker) rescope(ref flat.Ref, filter string, unscoped bool, to standing
 // noteUse follows an operation on a position that has succeeded. An unscoped position gets its filter here:
 // an operation that needs format 5 brings the filter, unless that matches the whole prefix.
 func (b *Broker) noteUse(ref flat.Ref, p *wire.Position) {
-	c := b.consumers.pool.At(ref)
+	c := b.consumers.at(ref)
 	filter, to := c.filter, active
 	if len(p.Filter) > 0 && string(p.Filter) != filter {
 		filter = c.narrowing(string(p.Filter))
@@ -263,7 +277,7 @@ func (b *Broker) noteUse(ref flat.Ref, p *wire.Position) {
 // retireStale retires the MQTT positions that keep the sweep from releasing a topic through
 // a commit number, though their gateways do not need them for that.
 func (b *Broker) retireStale(topic []byte, through wire.Commit) {
-	if b.format < wire.Format5 || len(b.consumers.ofGateway) == 0 {
+	if b.format < wire.Format5 || b.consumers.sharedMQTT == 0 {
 		return
 	}
 	for range retireStep {
@@ -271,7 +285,7 @@ func (b *Broker) retireStale(topic []byte, through wire.Commit) {
 		if c == nil || c.position >= through || !c.isSharedMQTT() || !b.isStale(c, topic) {
 			return
 		}
-		b.rescope(b.consumers.byName[c.consumerName], c.filter, c.unscoped, retired)
+		b.rescope(b.consumers.find(c.consumerName), c.filter, c.unscoped, retired)
 	}
 }
 
@@ -281,8 +295,8 @@ func (b *Broker) retireStale(topic []byte, through wire.Commit) {
 // The other position need not have caught up: a full disk lets it advance only once it is the one that holds the log.
 func (b *Broker) isStale(c *consumer, topic []byte) bool {
 	held := b.follows.followed(c.gateway, c.prefix) != nil
-	return !held && c.standing == unsubscribed || slices.ContainsFunc(b.consumers.ofGateway[c.gateway], func(ref flat.Ref) bool {
-		other := b.consumers.pool.At(ref)
+	return !held && c.standing == unsubscribed || slices.ContainsFunc(slices.Collect(b.consumers.ofGateway(c.gateway)), func(ref flat.Ref) bool {
+		other := b.consumers.at(ref)
 		return other.standing != retired && !other.unscoped && other.position > c.position &&
 			other.scope().covers(topic) && (held || other.scope().coversAll(c.prefix))
 	})
@@ -292,27 +306,14 @@ func (b *Broker) isStale(c *consumer, topic []byte) bool {
 // whose subscriptions have ended. It reports whether there was one.
 func (b *Broker) makeRoom(gateway string) bool {
 	var oldest *consumer
-	for _, ref := range b.consumers.ofGateway[gateway] {
-		c := b.consumers.pool.At(ref)
+	for ref := range b.consumers.ofGateway(gateway) {
+		c := b.consumers.at(ref)
 		if c.standing != active && (oldest == nil || c.updated < oldest.updated || c.updated == oldest.updated && c.name < oldest.name) {
 			oldest = c
 		}
 	}
 	if oldest != nil {
-		b.dropConsumer(b.consumers.byName[oldest.consumerName])
+		b.dropConsumer(b.consumers.find(oldest.consumerName))
 	}
 	return oldest != nil
-}
-
-// | filter | standing | unscoped | untold |
-func (c *consumer) encodeScope(e *flat.Encoder) {
-	e.Bytes([]byte(c.filter))
-	e.Uint(uint64(c.standing))
-	e.Bool(c.unscoped)
-	e.Bool(c.untold)
-}
-
-func (c *consumer) decodeScope(d *flat.Decoder) {
-	c.filter, c.standing = string(text(d)), standing(d.AtMost("a position's standing", uint64(retired)))
-	c.unscoped, c.untold = d.Bool(), d.Bool()
 }

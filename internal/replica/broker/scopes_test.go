@@ -159,8 +159,8 @@ func TestTheFilterIndexFindsWhatMatchingEachFilterWould(t *testing.T) {
 		for ref, v := range c.all() {
 			if r.IntN(20) == 0 {
 				c.remove(ref)
-			} else if v.scope().covers(topic) && v.behind(want) {
-				want = v
+			} else if v.scope().covers(topic) && (want == nil || v.position < want.position || v.position == want.position && v.compare(want.consumerName) < 0) {
+				want = c.at(ref)
 			}
 		}
 		if got := c.slowestOf(topic); (got == nil) != (want == nil) || got != nil && got.name != want.name {

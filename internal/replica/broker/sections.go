@@ -15,6 +15,9 @@ type section struct {
 	// since is the format that added the section, if that was after format 2. Such
 	// a section is optional: a checkpoint that lacks it leaves its state zero.
 	since wire.Format
+	// share is above 0 for a section that grows with the fleet, and is about its bytes for each gateway, divided by 16. From
+	// format 5 on such a section is written and loaded beside the others, so its load may read only the header: see strands.go.
+	share int
 	// capture runs between two entries and must be quick. Its write runs later,
 	// on another goroutine, so it may use only what applying no longer changes.
 	capture func(*Broker) image
@@ -57,7 +60,7 @@ var sections = []section{
 
 func (b *Broker) captureSections() (images []image) {
 	for _, s := range sections {
-		if b.format < s.since {
+		if b.format < s.since || s.isStrand(b.format) {
 			continue
 		}
 		im := s.capture(b)
@@ -78,7 +81,7 @@ func writeSections(e *flat.Encoder, images []image) {
 }
 
 func (b *Broker) loadSections(d *flat.Decoder) {
-	awaited := sections
+	awaited := slices.DeleteFunc(slices.Clone(sections), func(s section) bool { return s.isStrand(b.format) })
 	for range d.List("sections", uint64(len(sections))) {
 		name := string(text(d))
 		at := slices.IndexFunc(awaited, func(s section) bool { return s.name == name && s.since <= b.format })

@@ -41,8 +41,8 @@ const datedNumber = 450_000_000_000_000
 func TestLongCommitNumbersDoNotSwellACheckpoint(t *testing.T) {
 	const topics = 1000
 	b := sweptTopics(datedNumber, topics)
-	if b.topics.len() != topics || b.release.ledger.count != topics {
-		t.Fatalf("it has %d topics, and has swept %d", b.topics.len(), b.release.ledger.count)
+	if b.topics.len() != topics || b.release.ledger.leaves.Last() != topics {
+		t.Fatalf("it has %d topics, and has swept %d", b.topics.len(), b.release.ledger.leaves.Last())
 	}
 	// Marks and the like have whole numbers.
 	if more := len(checkpoint(t, b)) - len(checkpoint(t, sweptTopics(0, topics))); more > 6*topics {

@@ -44,7 +44,7 @@ func (b *Broker) takeShare(ref flat.Ref, p *wire.Position) {
 	b.fenceHolder(ref)
 	b.setHolder(ref, p.Holder)
 	if b.reopens(p) {
-		b.consumers.pool.Edit(ref).heldAt = p.Made // so its successor in the lost history can still take it
+		b.consumers.change(ref, func(c *consumer) { c.heldAt = p.Made }) // so its successor in the lost history can still take it
 	}
 	b.fold(p.Holder, uint64(b.walk.at))
 }
@@ -52,7 +52,7 @@ func (b *Broker) takeShare(ref flat.Ref, p *wire.Position) {
 // dropShares deletes the positions of a name's shares, but for the first, and fences all their readers.
 func (b *Broker) dropShares(first *consumer) {
 	for index := range first.shares {
-		ref := b.consumers.byName[first.withIndex(index)]
+		ref := b.consumers.find(first.withIndex(index))
 		if b.fenceHolder(ref); index > 0 {
 			b.listPosition(ref)
 			b.consumers.remove(ref)
@@ -63,7 +63,7 @@ func (b *Broker) dropShares(first *consumer) {
 // fenceHolder takes a share from its reader. A read does not say which name it is of, so from
 // format 4 on the reader also loses the share of any other name that would vouch for the same reads.
 func (b *Broker) fenceHolder(ref flat.Ref) {
-	c := *b.consumers.pool.At(ref)
+	c := *b.consumers.at(ref)
 	for _, h := range slices.Clone(b.consumers.holders[c.claim()]) {
 		if h.position == ref || b.format >= wire.Format4 && h.vouchesFor(c.reader(), []byte(c.prefix)) {
 			b.setHolder(h.position, 0)
@@ -75,8 +75,9 @@ func (b *Broker) setHolder(ref flat.Ref, holder uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.consumers.unlistHolder(ref)
-	c := b.consumers.pool.Edit(ref)
+	c := b.consumers.at(ref)
 	c.holder, c.heldAt, b.changes.position = holder, b.walk.at, b.walk.at
+	b.consumers.edit(ref, c)
 	b.consumers.listHolder(ref)
 }
 
@@ -84,13 +85,13 @@ func (c *consumers) listHolder(ref flat.Ref) {
 	if c.holders == nil {
 		c.holders = map[wire.Claim][]holding{}
 	}
-	if v := c.pool.At(ref); v.holder != 0 {
+	if v := c.at(ref); v.holder != 0 {
 		c.holders[v.claim()] = append(c.holders[v.claim()], holding{ref, v.reader(), v.prefix})
 	}
 }
 
 func (c *consumers) unlistHolder(ref flat.Ref) {
-	claim := c.pool.At(ref).claim()
+	claim := c.at(ref).claim()
 	if rest := slices.DeleteFunc(c.holders[claim], func(h holding) bool { return h.position == ref }); len(rest) > 0 {
 		c.holders[claim] = rest
 	} else {
@@ -127,12 +128,13 @@ func (c *consumer) decodeFormat3(d *flat.Decoder) {
 
 // checkShares fails unless every name that was loaded has all its shares.
 func (c *consumers) checkShares(d *flat.Decoder) {
-	for _, v := range c.all() {
+	for _, ref := range c.others {
+		v := c.at(ref)
 		if v.shares == 0 {
 			continue
 		}
-		next := c.byName[v.withIndex((v.index+1)%v.shares)]
-		if next == 0 || c.pool.At(next).shares != v.shares {
+		next := c.others[v.withIndex((v.index+1)%v.shares)]
+		if next == 0 || c.at(next).shares != v.shares {
 			d.Fail("consumer %q lacks some of its %d shares", v.name, v.shares)
 			return
 		}

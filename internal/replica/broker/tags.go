@@ -51,24 +51,31 @@ func wroteBy(r session.Record, last session.ID) bool {
 		slices.ContainsFunc(r.Receipts, func(r session.Receipt) bool { return r.Session <= last && r.Watermark > 0 })
 }
 
-// | forgotten | began | (key 16 | tag | commit)..., oldest first |
+// | forgotten | began | (key 16 | tag | commit)..., oldest first |; from format 5 on, the commits are a series
 var tagsSection = section{
-	name: "tags",
+	name: "tags", share: 2,
 	capture: func(b *Broker) image {
 		view, forgotten, began := b.tags.last.Freeze(), b.tags.forgotten, b.tags.began
+		commits := series{steps: b.format >= wire.Format5}
 		return image{release: view.Release, write: func(e *flat.Encoder) {
 			e.Bool(forgotten)
 			e.Uints(uint64(began), uint64(view.Len()))
 			for key, v := range view.All() {
 				e.Raw(key[:])
-				e.Uints(v.tag, uint64(v.commit))
+				e.Uint(v.tag)
+				commits.write(e, v.commit)
 			}
 		}}
 	},
 	load: func(b *Broker, d *flat.Decoder) {
 		b.tags.forgotten, b.tags.began = d.Bool(), wire.Commit(d.AtMost("the end of format 1", uint64(b.commit)))
+		commits := series{steps: b.format >= wire.Format5}
 		for range d.List("tags", capacity.MaxGateways) {
-			b.tags.set(new(d.Key()), lastTag{d.Uint(), wire.Commit(d.Uint())}, capacity.MaxGateways)
+			_, v := b.tags.last.Load(new(d.Key()))
+			v.tag, v.commit = d.Uint(), commits.read(d)
+		}
+		if ref := b.tags.last.Loaded(); ref != 0 {
+			d.Fail("credential %x has two last tags", b.tags.last.Key(ref))
 		}
 	},
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 	"iter"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -32,8 +33,8 @@ type topics struct {
 	slots int      // the highest number so far
 	free  flat.Ref // the last to be deleted; its records is the number of the one before
 
-	made    map[uint64]int // how many each maker has
-	further int            // topics beyond their maker's FirstTopics
+	made    flat.Counts // how many each maker has
+	further int         // topics beyond their maker's FirstTopics
 }
 
 type topic struct {
@@ -64,16 +65,14 @@ func (t *topics) add(name []byte, v topic) flat.Ref {
 	*t.pool.Edit(ref) = v
 	t.count++
 	t.index.Add(topicHash(name), ref)
-	if v.maker != 0 {
-		if t.made == nil {
-			t.made = make(map[uint64]int)
-		}
-		t.made[v.maker]++
-		if t.made[v.maker] > FirstTopics {
-			t.further++
-		}
-	}
+	t.countMaker(v.maker)
 	return ref
+}
+
+func (t *topics) countMaker(maker uint64) {
+	if maker != 0 && t.made.Add(maker, +1) > FirstTopics {
+		t.further++
+	}
 }
 
 func (t *topics) addSlot() flat.Ref {
@@ -87,11 +86,8 @@ func (t *topics) remove(ref flat.Ref) {
 	t.names.remove(v.name)
 	*t.pool.Edit(ref), t.free = topic{records: uint64(t.free)}, ref
 	t.count--
-	if t.made[v.maker] > FirstTopics {
+	if v.maker != 0 && t.made.Add(v.maker, -1) >= FirstTopics {
 		t.further--
-	}
-	if v.maker != 0 {
-		uncount(t.made, v.maker)
 	}
 }
 
@@ -109,7 +105,7 @@ func (b *Broker) topicFor(name []byte, guess flat.Ref) flat.Ref {
 		return t.add(name, topic{})
 	}
 	maker := flat.Hash(&b.walk.command.Key) | 1
-	if further := t.made[maker] - FirstTopics; further >= 0 && further >= b.limits.Topics/2-t.further && !b.fleetExplainsTopic() {
+	if further := t.made.Get(maker) - FirstTopics; further >= 0 && further >= b.limits.Topics/2-t.further && !b.fleetExplainsTopic() {
 		return 0
 	}
 	return t.add(name, topic{maker: maker})
@@ -141,38 +137,71 @@ func (b *Broker) dropTopics(prefix string, discard bool) {
 }
 
 func (t *topics) bytes() int64 {
-	return t.names.bytes() + int64(24*len(t.made)) + t.pool.Bytes() + t.index.Bytes()
+	return t.names.bytes() + t.made.Bytes() + t.pool.Bytes() + t.index.Bytes()
 }
 
-func encodeTopics(e *flat.Encoder, format wire.Format, names *names, view *flat.View[topic], slots int) {
-	e.Uint(uint64(slots))
-	numbers := seriesOf(format)
-	for i := range slots {
-		t := view.At(flat.Ref(i + 1))
-		e.Bytes(names.of(t.name))
-		e.Uint(t.records)
-		numbers.write(e, t.first, t.last)
-		if format >= wire.Format2 {
-			e.Word(t.maker)
+// capture returns the image of the topics. From format 5 on each name is written as its difference from the one before.
+func (t *topics) capture(format wire.Format) image {
+	names, view := t.names, t.pool.Freeze()
+	return image{release: view.Release, write: func(e *flat.Encoder) {
+		e.Uint(uint64(view.Last()))
+		numbers, before := seriesOf(format), []byte(nil)
+		for _, t := range view.Drain() {
+			if name := names.of(t.name); format >= wire.Format5 {
+				e.Like(name, before)
+				before = name
+			} else {
+				e.Bytes(name)
+			}
+			e.Uint(t.records)
+			numbers.write(e, t.first, t.last)
+			if format >= wire.Format2 {
+				e.Word(t.maker)
+			}
 		}
-	}
+	}}
 }
 
 func (t *topics) decode(d *flat.Decoder, format wire.Format, numbers series) {
+	var name []byte
+	var v topic
 	for range d.List("topics", MaxTopics) {
-		name := text(d)
-		if t.find(name) != 0 {
-			d.Fail("topic %q appears twice", name)
+		if format >= wire.Format5 {
+			name = d.Like(name, t.names.of(v.name), math.MaxUint8)
+		} else {
+			name = text(d)
 		}
-		v := topic{records: d.Uint(), first: numbers.read(d), last: numbers.read(d)}
+		v = topic{records: d.Uint(), first: numbers.read(d), last: numbers.read(d)}
 		if format >= wire.Format2 {
 			v.maker = d.Word()
 		}
-		if len(name) == 0 && v.last == 0 && format >= wire.Format3 {
-			*t.pool.Edit(t.addSlot()) = v
-			continue
+		if deleted := len(name) == 0 && v.last == 0 && format >= wire.Format3; !deleted {
+			v.name = t.names.add(name)
+			t.count++
 		}
-		t.add(name, v)
+		*t.pool.Edit(t.addSlot()) = v
+	}
+	together(t.count, t.countMakers, func() {
+		t.index.Build(t.count, t.pool.Last(),
+			func(ref flat.Ref) (uint64, bool) { return topicHash(t.name(ref)), t.pool.At(ref).name != 0 },
+			func(earlier, ref flat.Ref) bool {
+				repeats := bytes.Equal(t.name(earlier), t.name(ref))
+				if repeats {
+					d.Fail("topic %q appears twice", t.name(ref))
+				}
+				return repeats
+			})
+	})
+}
+
+// countMakers follows the loading of the topics.
+func (t *topics) countMakers() {
+	const ahead = 16
+	for ref, last := flat.Ref(1), t.pool.Last(); ref <= last; ref++ {
+		t.made.Fetch(t.pool.At(min(ref+ahead, last)).maker)
+		if v := t.pool.At(ref); v.name != 0 {
+			t.countMaker(v.maker)
+		}
 	}
 }
 
@@ -186,11 +215,10 @@ type Topic struct {
 // Topics captures the topics that begin with prefix.
 // The capture is cheap, and any goroutine may range over it, once.
 func (b *Broker) Topics(prefix string) iter.Seq[Topic] {
-	names, view, slots := b.topics.names, b.topics.pool.Freeze(), b.topics.slots
+	names, view := b.topics.names, b.topics.pool.Freeze()
 	return func(yield func(Topic) bool) {
 		defer view.Release()
-		for i := range slots {
-			t := view.At(flat.Ref(i + 1))
+		for _, t := range view.Drain() {
 			if name := names.of(t.name); t.name != 0 && hasPrefix(name, prefix) && !yield(Topic{string(name), t.records, t.last}) {
 				return
 			}

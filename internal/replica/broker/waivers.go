@@ -56,7 +56,7 @@ func (b *Broker) replaceWaivers() {
 		}
 	}
 	for _, ref := range refs {
-		c := b.consumers.pool.Edit(ref)
+		c := b.consumers.at(ref)
 		if old := c.waiverAsAcceptance(); l.cut <= c.position {
 			c.acceptance = acceptance{b.waivedDiscards(c), old.spared}
 			if c.waived != 0 && l.lacks(c.search(old)) == logread.LacksNone && b.discards.ReachBetween([]byte(c.prefix), c.accepted, none) <= c.position {
@@ -64,6 +64,7 @@ func (b *Broker) replaceWaivers() {
 			}
 		}
 		c.waiver = waiver{}
+		b.consumers.edit(ref, c)
 		b.showPosition(ref)
 	}
 	l.mu.Lock()
@@ -86,9 +87,7 @@ func (b *Broker) firstWaiver(c *consumer, through wire.Commit) waiver {
 
 // waive gives a position a waiver, or with 0 takes it away.
 func (b *Broker) waive(ref flat.Ref, through wire.Commit) {
-	if b.consumers.pool.At(ref).waived != through {
-		b.consumers.pool.Edit(ref).waived = through
-	}
+	b.consumers.change(ref, func(c *consumer) { c.waived = through })
 	b.showPosition(ref)
 }
 
@@ -99,8 +98,9 @@ func (l *ledger) misses(e extent, after, waived wire.Commit) bool {
 
 // reopened notes, before format 4, that an open has been answered with a position that was there already.
 func (b *Broker) reopened(ref flat.Ref) {
-	if c := b.consumers.pool.At(ref); b.format < wire.Format4 && c.opened != 0 && c.waived != 0 {
-		b.consumers.pool.Edit(ref).opened = c.position
+	if c := b.consumers.at(ref); b.format < wire.Format4 && c.opened != 0 && c.waived != 0 {
+		c.opened = c.position
+		b.consumers.edit(ref, c)
 	}
 }
 
@@ -109,8 +109,8 @@ func (b *Broker) waiveDiscard(d logread.Discard) {
 	ledger := b.release.ledger
 	for length := range len(d.Prefix) {
 		wider := []byte(d.Prefix[:length])
-		for _, ref := range b.consumers.followers[string(wider)] {
-			c := b.consumers.pool.At(ref)
+		for _, ref := range b.consumers.followers(string(wider)) {
+			c := b.consumers.at(ref)
 			if c.position < d.Through && !ledger.misses(ledger.prefix(wider), c.position, c.waived) {
 				b.waive(ref, max(c.waived, d.Through))
 			}
@@ -120,7 +120,7 @@ func (b *Broker) waiveDiscard(d logread.Discard) {
 
 // waiveDeletion gives a position that has missed nothing a waiver for what the ledger is about to forget.
 func (b *Broker) waiveDeletion(ref flat.Ref, vaguer forgottenList) {
-	l, c := b.release.ledger, b.consumers.pool.At(ref)
+	l, c := b.release.ledger, b.consumers.at(ref)
 	prefix := []byte(c.prefix)
 	if exact := l.prefix(prefix); !l.misses(exact, c.position, c.waived) && !b.missesDiscarded(c) {
 		b.waive(ref, max(c.waived, vaguer.widen(exact, prefix).released))

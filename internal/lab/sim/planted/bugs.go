@@ -438,7 +438,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"unread: the fastest consumer of a topic releases it", "internal/replica/broker/consumers.go",
-		"c.pool.At(order[0]).behind(slowest) {", "(slowest == nil || !c.pool.At(order[0]).behind(slowest)) {",
+		"c.behind(first, slowest) {", "(slowest == 0 || !c.behind(first, slowest)) {",
 	},
 	{
 		"unread: a checkpoint forgets the kept records", "internal/replica/broker/kept.go",
@@ -462,7 +462,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"unread: a checkpoint forgets what gateways follow", "internal/replica/broker/follows.go",
-		"f.Prefixes = append(f.Prefixes, string(text(d)))", "_ = text(d)",
+		"kinds[ref] = waits", "kinds[ref] = covered",
 	},
 	{
 		"unread: a gateway that deletes its position is no longer waited for", "internal/replica/broker/positions.go",

@@ -1,0 +1,96 @@
+package broker
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"corvale.example/harrowgate/internal/base/braid"
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// From format 5 on, each part of a checkpoint that grows with the fleet is a strand of a braid, so that they are
+// written and loaded in parallel. The fixed parts come first, then the sections. One that is left out is an empty strand.
+
+// shareBytes is the block size of a strand whose section.share is 1.
+const shareBytes = 64 << 10
+
+func (s *section) isStrand(format wire.Format) bool {
+	return s.share > 0 && format >= max(s.since, wire.Format5)
+}
+
+func strandSections(format wire.Format) []section {
+	return slices.DeleteFunc(slices.Concat(fixedParts, sections), func(s section) bool { return !s.isStrand(format) })
+}
+
+// strands writes the images of some sections as a braid. It releases each as soon as it has been written.
+type strands struct {
+	sections []section
+	images   []image
+}
+
+func (s strands) WriteTo(w io.Writer) (int64, error) {
+	var list []braid.Strand
+	for i := range s.images {
+		im := &s.images[i]
+		list = append(list, braid.Strand{BlockSize: s.sections[i].share * shareBytes, Write: func(w io.Writer) error {
+			e := flat.NewEncoder(w)
+			if im.write != nil {
+				im.write(e)
+			}
+			if im.release != nil {
+				im.release()
+			}
+			*im = image{}
+			_, err := e.Flush()
+			return err
+		}})
+	}
+	return braid.Write(w, list)
+}
+
+func (b *Broker) loadStrands(d *flat.Decoder) {
+	if d.Err() != nil {
+		return
+	}
+	var readers []func(io.Reader) error
+	for _, s := range strandSections(b.format) {
+		readers = append(readers, func(strand io.Reader) error {
+			if err := b.loadStrand(&s, bufio.NewReaderSize(strand, 8<<10)); err != nil {
+				return fmt.Errorf("%s: %w", s.name, err)
+			}
+			return nil
+		})
+	}
+	if err := braid.Read(d.Rest(), readers); err != nil {
+		d.Fail("%w", err)
+	}
+}
+
+func (b *Broker) loadStrand(s *section, r *bufio.Reader) error {
+	if _, err := r.Peek(1); err != nil && s.since != 0 {
+		return nil
+	}
+	d := flat.NewDecoder(r)
+	s.load(b, d)
+	if _, err := d.Rest().Peek(1); err == nil {
+		d.Fail("there are bytes after its end")
+	}
+	return d.Err()
+}
+
+// together runs some steps of loading that share nothing that they change. It runs them at once if they are about many elements.
+func together(elements int, steps ...func()) {
+	var running sync.WaitGroup
+	for _, step := range steps {
+		if elements < goroutineTopics {
+			step()
+		} else {
+			running.Go(step)
+		}
+	}
+	running.Wait()
+}
