@@ -29,7 +29,7 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 		var answer wire.Answer
 		switch {
 		case cmd.Kind >= wire.KindBroker:
-		case cmd.Kind == wire.KindFleet:
+		case cmd.Kind == wire.KindFleet || cmd.Kind == wire.KindHandOver:
 			o.w.controlRoom.learn(e, len(e.Body())-len(commands), &cmd, frame)
 		case cred == nil:
 			o.learnMQTT(e, &cmd, frame)

@@ -25,6 +25,8 @@ const (
 
 // A controlRoom repeats each request until it is answered, on one connection after another.
 type controlRoom struct {
+	permits int // requests for them in the log
+
 	w                  *World
 	dice               *rand.Rand
 	valves             []*valve
@@ -50,6 +52,8 @@ type order struct {
 
 // A recipient is what is known of one order at one valve.
 type recipient struct {
+	logTime time.Duration
+	exposed bool // a retention limit has let its record go unread
 	order   *order
 	valve   *valve
 	commit  wire.Commit // of its record, or 0

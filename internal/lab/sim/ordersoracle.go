@@ -32,6 +32,7 @@ func (c *controlRoom) order(id []byte) *order {
 func (c *controlRoom) learn(e vsr.Entry, end int, cmd *wire.Command, frame wire.Frame) {
 	var m wire.FleetRequest
 	var a wire.FleetAnswer
+	c.permits += int(wire.Flag(cmd.Kind == wire.KindHandOver, 1))
 	if cmd.Kind != wire.KindFleet || m.Decode(cmd.Body) != nil || a.Decode(frame.Body()) != nil || c.order(m.ID) == nil {
 		return
 	}
@@ -53,7 +54,7 @@ func (c *controlRoom) learn(e vsr.Entry, end int, cmd *wire.Command, frame wire.
 	}
 	for i, r := range o.recipients[m.Part.First:][:m.Part.Count] {
 		r.commit = next - wire.Commit(m.Part.Count) + wire.Commit(i)
-		c.copies[r.commit] = r
+		c.copies[r.commit], r.logTime = r, e.Time
 		c.w.logf("%s for %s is record %d, with the expiry %d at clock %d", o.id, r.valve.identity.Name, r.commit, o.expiry, a.Clock)
 	}
 }
@@ -159,7 +160,7 @@ func (v *valve) check(b *consumer.Batch, sinceFetch time.Duration) {
 	}
 	for _, o := range c.orders {
 		for _, r := range o.recipients {
-			if r.valve == v && b.After < r.commit && r.commit <= b.Through && !r.had && !o.cancelled && o.expiry == 0 && !w.limitsRetention() {
+			if r.valve == v && b.After < r.commit && r.commit <= b.Through && !r.had && !o.cancelled && o.expiry == 0 && !r.exposed {
 				w.failf("%s passed %s without its payload", v.identity.Name, o.id)
 			}
 		}
@@ -174,7 +175,17 @@ func (o *oracle) orderSlack() time.Duration {
 	return o.w.plan.Peers.Delay + 2*ms + o.w.jumped
 }
 
-func (w *World) limitsRetention() bool { return slices.Contains(w.plan.Faults, "retention limit") }
+// learnLimits follows an entry, after which the cluster has some limits.
+func (c *controlRoom) learnLimits(e vsr.Entry, limits *broker.Limits) {
+	for _, r := range c.all() {
+		if !r.exposed && c.w.oracle.overLimit(e, limits, &write{logTime: r.logTime}) {
+			r.exposed = true
+			for _, f := range c.w.consumers {
+				f.expose(e.Last)
+			}
+		}
+	}
+}
 
 func (c *controlRoom) checkAnswer(m *wire.FleetRequest, a *wire.FleetAnswer) {
 	w, o := c.w, c.order(m.ID)
@@ -247,7 +258,7 @@ func (c *controlRoom) finish() {
 	c.listAll()
 	for _, o := range c.orders {
 		for _, r := range o.recipients {
-			if r.had && !o.cancelled && o.expiry == 0 && r.told != wire.FateDelivered && !c.w.limitsRetention() {
+			if r.had && !o.cancelled && o.expiry == 0 && r.told != wire.FateDelivered && !r.exposed {
 				c.w.failf("%s has confirmed %s, and its fate is given as %v", r.valve.identity.Name, o.id, r.told)
 			}
 		}

@@ -40,6 +40,7 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	}
 	limits := o.reference.Stats().Limits
 	o.positions = known
+	o.w.controlRoom.learnLimits(e, &limits)
 	// A limit may also take a record that was read before a position was made over it,
 	// which truncates that position.
 	for _, c := range positions {

@@ -169,7 +169,7 @@ func (b *Broker) confirmCommands(gateway string, over scope, from, to wire.Commi
 			return fates.NotCovered
 		}
 		ref, l := b.topics.find(topic), &b.lineage
-		if ref == 0 || b.topics.pool.At(ref).first > commit || commit <= max(b.discards.Of(topic), l.Cancelled) || l.Uncertain.Have(commit) {
+		if ref == 0 || b.topics.pool.At(ref).first > commit || commit <= max(b.release.cut.commit, b.discards.Of(topic), l.Cancelled) || l.Uncertain.Have(commit) {
 			return fates.MayBeLost
 		}
 		return fates.Read

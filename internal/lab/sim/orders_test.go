@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// readyControlRoom returns a control room that has read the cluster's clock, and whose first two valves listen.
+func (w *World) readyControlRoom() *controlRoom {
+	c := w.addControlRoom(1)
+	for _, v := range c.valves[:2] {
+		v.identity.Speaks = wire.Format5
+		v.start()
+	}
+	c.ask(&wire.FleetRequest{Op: wire.FleetStatus, ID: []byte("none")})
+	c.settle()
+	return c
+}
+
+func TestACancellationOutlastsItsPrimary(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		c := w.readyControlRoom()
+		c.valves[1].slow = true
+		o := c.send(0)
+		w.until("two valves have the command", func() bool { return o.recipients[0].had && o.recipients[1].had })
+		c.cancel(o)
+		c.settle()
+		cast[0].crash(true)
+		c.valves[1].stop()
+		w.cleanups = append(w.cleanups, func() {
+			for i, want := range []wire.Fate{wire.FateDelivered, wire.FateMayHaveHad, wire.FateCancelled, wire.FateCancelled} {
+				if got := o.recipients[i].told; got != want {
+					t.Errorf("the fate at valve %d is %v, want %v", i, got, want)
+				}
+			}
+		})
+	})
+}
+
+func TestACommandExpiresWhileAFrozenEdgeHoldsItsPermit(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, _ []*machine) {
+		c := w.readyControlRoom()
+		o, edge := c.send(time.Second), w.edges[0].proc
+		w.until("the edge asks for a permit", func() bool { return c.permits > 0 })
+		edge.paused = true
+		w.runFor(1200 * ms)
+		o.expiredAt = w.now - 100*ms
+		edge.resume()
+		w.runFor(time.Second)
+		w.expect(!o.recipients[0].had && !o.recipients[1].had, "no valve had the command")
+	})
+}
