@@ -43,6 +43,7 @@ linters:
             - "**/internal/replica/health/*.go"
             - "**/internal/replica/directory/*.go"
             - "**/internal/replica/broker/*.go"
+            - "**/internal/replica/fates/*.go"
             - "**/internal/replica/mqttsessions/*.go"
             - "**/internal/edge/*.go"
             - "**/internal/edge/uplink/*.go"

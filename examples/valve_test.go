@@ -345,3 +345,23 @@ func TestEachCommandMovesItsValveOnceThroughReboots(t *testing.T) {
 		t.Errorf("%d confirmations of %d: %v", strings.Count(string(reports), "\n"), backlog+1, err)
 	}
 }
+
+func TestAGatewayPassesACancelledCommandAndConfirmsTheNext(t *testing.T) {
+	b := startValves(t, local.Options{Replicas: 3})
+	list := filepath.Join(b.dir, "feeder.csv")
+	check(t, os.WriteFile(list, []byte("gw-7\n"), 0o600))
+	for _, valve := range []string{"7", "8"} {
+		send := b.harrowgate("command", "send", "commands/{name}/valves", "--list", list, "--expires", "10m", "--id", "open-"+valve)
+		send.Stdin = strings.NewReader("open valve " + valve + "\n")
+		check(t, send.Run())
+	}
+	check(t, b.harrowgate("command", "cancel", "open-7").Run())
+	printed := b.runGateway(func() {
+		if out, err := b.harrowgate("command", "status", "open-8", "--follow", "--json").Output(); err != nil || !strings.Contains(string(out), `"delivered":1`) {
+			t.Errorf("the status is %s: %v", out, err)
+		}
+	})
+	if !strings.Contains(printed, "it was cancelled") || strings.Contains(printed, "valve 7") || !strings.Contains(printed, "valve 8 is open") {
+		t.Errorf("the gateway printed %q", printed)
+	}
+}

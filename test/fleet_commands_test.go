@@ -210,3 +210,14 @@ func TestASendThatIsRepeatedStoresOnlyWhatWasMissing(t *testing.T) {
 	c.command(argv("command cancel peak"), "cancelled    2500")
 	c.command(argv("command status peak --follow --list cancelled"), "  gw-0\n", "  gw-2499\n")
 }
+
+func TestAClusterOfOneGroupMayHaveItsOwnPrefixForCommands(t *testing.T) {
+	c := controlRoom{waitingCommands: waitingCommands{start(t, local.Options{Replicas: 3, Edges: 1, Commands: []string{"down/"}}), map[string]*pki.Credential{}}}
+	c.control = c.commander("control", "--role gateway --all-topics")
+	command := shed("one", "a")
+	if _, err := c.control.Send(c.ctx(), command); !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "down/") {
+		t.Errorf("under another prefix: %v", err)
+	}
+	command.Topic = "down/{name}/shed"
+	c.order(command)
+}

@@ -31,7 +31,6 @@ func TestInitDealsGroupsOverHostsAndSites(t *testing.T) {
 		"init --dir x --edges e --groups 2 --replicas a,b,c,d --group-size 4":                 "5 or 3",
 		"init --dir x --edges e --groups 2 --site a=a,b,c --site b=d,e,f":                     "room for 4",
 		"init --dir x --edges e --site a":                                                     "NAME=HOST",
-		"init --dir x --edges e --replicas a,b,c --commands c/":                               "only for several groups",
 		"credential issue v --dir wide --out x --role gateway --topics t --follow m":          "only commands",
 		"credential issue gw-17@group-1 --dir wide --out x --role gateway --topics commands/": `name it "gw-17@group-1@group-0"`,
 		"credential issue replica-1-2 --dir wide --out x --role consumer":                     "reserved",

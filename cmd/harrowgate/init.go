@@ -54,7 +54,7 @@ and "harrowgate spread" moves them to more. Their number cannot change.`,
 	readSites := addSiteFlag(cmd)
 	flags.IntVar(&spec.Groups, "groups", 1, "replication groups, for the cluster's whole life")
 	flags.IntVar(&groupSize, "group-size", 0, "replicas in each group: 5 or 3 (default 5, or 3 on three hosts)")
-	flags.StringSliceVar(&spec.Commands, "commands", nil, "with --groups, the `prefixes` that gateways may follow (default "+config.DefaultCommands+")")
+	flags.StringSliceVar(&spec.Commands, "commands", nil, "the `prefixes` of commands; with --groups, gateways may follow only those (default "+config.DefaultCommands+")")
 	flags.StringSliceVar(&edgeHosts, "edges", nil, "the `hosts` of the edges, as gateways reach them")
 	flags.IntVar(&edgesPerHost, "edges-per-host", 1, "edge processes on each of those hosts")
 	flags.IntVar(&basePort, "base-port", config.DefaultBasePort, "replicas listen from this port up, and edges from 100 above it")
@@ -134,8 +134,6 @@ func checkGroupCount(groups int) error {
 // deal returns the host of each replica.
 func deal(spec config.Spec, hosts []string, size int) ([]string, error) {
 	switch {
-	case spec.Groups == 1 && len(spec.Commands) > 0:
-		return nil, errors.New("--commands is only for several groups; with one, a gateway may follow any prefix")
 	case spec.Groups == 1 && spec.Sites == nil && size == 0:
 		return hosts, nil
 	case size == 0 && len(hosts) == 3:

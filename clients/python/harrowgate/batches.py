@@ -133,6 +133,7 @@ class Record(NamedTuple):
     binding: bool = False  # It has an expiry, and its reader is a gateway.
     stale_at: float = math.inf  # Its expiry as a real_time, or a little earlier.
     view: int = 0  # With commit and its batch's group, its identity in every history; 0 if not known.
+    cancelled: bool = False  # The notice of a fleet command that was called off, or is for another gateway.
 
     def stale(self) -> bool:
         """Tell whether it has expired by now. A device that takes time asks just before it acts."""

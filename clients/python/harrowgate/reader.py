@@ -45,7 +45,7 @@ _FETCH_BODY = struct.Struct("<QQQQqIIIIBBB")
 _DELIVERY_HEAD = struct.Struct("<QBBQQQI")
 _RECORD_HEAD = struct.Struct("<qQQQQQI")
 _JUDGEMENT = struct.Struct("<qQB")
-_JUDGED, _EXPIRED, _BINDING = 1 << 30, 1, 2
+_JUDGED, _EXPIRED, _BINDING, _CANCELLED = 1 << 30, 1, 2, 4
 _LAST_MILLISECOND = 253_402_300_799_999  # Of the year 9999, where datetime ends.
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
@@ -465,5 +465,6 @@ def _extras(frame: bytes, at: int, flags: int, asked_at: float) -> tuple[dict[st
         (expires, life, verdict), at = _JUDGEMENT.unpack_from(frame, at), at + _JUDGEMENT.size
         fields["expires"] = _EPOCH + timedelta(milliseconds=min(max(expires, 0), _LAST_MILLISECOND))
         fields["expired"], fields["binding"] = bool(verdict & _EXPIRED), bool(verdict & _BINDING)
+        fields["cancelled"] = bool(verdict & _CANCELLED)
         fields["stale_at"] = real_time_after(asked_at, life / 1000)
     return fields, at

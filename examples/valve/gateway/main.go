@@ -1,5 +1,5 @@
 // Gateway waits for commands on its own prefix, carries each out once, and confirms it once,
-// even if it is rebooted at any moment. It skips any that has expired. One credential does both. See ../README.md.
+// even if it is rebooted at any moment. It skips any that has expired or been cancelled. One credential does both. See ../README.md.
 //
 // A command's commit number is its identity. The gateway stores that with each of
 // the two effects, so that a command that is delivered again changes nothing: in the
@@ -115,7 +115,7 @@ func listen(ctx context.Context, p *plant, reports *reporter, commands *client.C
 			missed = "commands have expired unread"
 			fmt.Printf("%s; going on with those that remain\n", missed)
 		}
-		// A command that has expired comes as a notice. It is reported in its turn.
+		// A command that has expired or been cancelled comes as a notice. It is reported in its turn.
 		due := slices.Concat(batch.Records, batch.Expired)
 		slices.SortFunc(due, func(a, b client.Record) int { return cmp.Compare(a.Commit, b.Commit) })
 		for i := range due {
@@ -148,6 +148,9 @@ func listen(ctx context.Context, p *plant, reports *reporter, commands *client.C
 
 func carryOut(ctx context.Context, p *plant, reports *reporter, command *client.Record) error {
 	r := report{Commit: command.Commit, Topic: "expired", Text: "it has expired"}
+	if command.Cancelled {
+		r.Text = "it was cancelled"
+	}
 	err := p.change(func() {
 		if !command.Stale() { // asked only now, since the commands before it took time
 			r.Topic, r.Text = "done", p.operate(string(command.Payload))

@@ -111,6 +111,7 @@ type Note struct {
 type Fetch struct {
 	Reader uint32
 	wire.Fetch
+	MaxPacket int // the largest that the client takes, or 0
 }
 
 // A Conn is one connection.

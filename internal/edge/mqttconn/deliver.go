@@ -141,7 +141,7 @@ func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
 	if s.prompt = prompt; prompt {
 		m.Wait, m.AtLeast = 0, awaited
 	}
-	c.out.Fetches = append(c.out.Fetches, Fetch{s.reader, m})
+	c.out.Fetches = append(c.out.Fetches, Fetch{s.reader, m, int(c.writer.MaxSize)})
 }
 
 // Delivered takes the answer to one of Effects.Fetches, with its records in runs, and keeps none of it.

@@ -273,6 +273,7 @@ func (c *client) fetch(m *mqttconn.Fetch) (pause time.Duration) {
 	if c.readers[m.Reader] == nil {
 		c.readers[m.Reader] = reads.NewClient(sink{c, m.Reader})
 	}
+	out.Read.MaxPacket = m.MaxPacket
 	c.door.groups[0].Relay.Ask(c.readers[m.Reader], out.Read)
 	return out.Pause
 }

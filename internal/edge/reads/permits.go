@@ -18,6 +18,9 @@ type permits struct {
 	askedAt time.Duration
 }
 
+// packetOverhead is more than an MQTT packet needs beside a command's header, payload and topic, which escapes can make three times as long.
+const packetOverhead = 64
+
 // An applicant is an answer that waits for permits.
 type applicant struct {
 	answer  *Answer
@@ -29,7 +32,7 @@ type applicant struct {
 // An application is one record of an applicant.
 type application struct {
 	*applicant
-	commit wire.Commit
+	record wire.Handing
 }
 
 // applyForPermits reports whether a gateway's answer has fleet commands, and has it wait if so.
@@ -45,7 +48,8 @@ func (c *Core) applyForPermits(r *reader, a *Answer) bool {
 			p.waiting, a.unjudged = append(p.waiting, own), true
 		}
 		own.needs++
-		p.wanted = append(p.wanted, application{own, record.Commit})
+		unsure := r.MaxPacket != 0 && packetOverhead+3*len(record.Topic)+len(record.Headers)+len(record.Payload) > r.MaxPacket
+		p.wanted = append(p.wanted, application{own, wire.Handing{Commit: record.Commit, Reader: r.Reader, Unsure: unsure}})
 	})
 	return own != nil
 }
@@ -58,7 +62,7 @@ func (c *Core) askPermits() {
 	var list wire.HandOver
 	for ; len(p.wanted) > 0 && list.Len() < wire.MaxHandOvers; p.wanted[0], p.wanted = (application{}), p.wanted[1:] {
 		if next := p.wanted[0]; next.answer.unjudged {
-			p.asked, list = append(p.asked, next), list.Add(next.commit, next.reader.Reader)
+			p.asked, list = append(p.asked, next), list.Add(next.record)
 		}
 	}
 	if len(p.asked) > 0 {

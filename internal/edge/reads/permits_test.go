@@ -53,3 +53,11 @@ func TestAGatewayIsToldToRetryIfNoPermitComes(t *testing.T) {
 		t.Errorf("got %d answers with %q", len(l.answers), l)
 	}
 }
+
+func TestTheLogIsToldOfACommandThatMayNotFitItsClient(t *testing.T) {
+	for limit, want := range map[int]bool{0: false, 30: true, 300: false} {
+		if w, _ := awaitPermits(t, Request{MaxPacket: limit}); w.handOver.At(0).Unsure != want {
+			t.Errorf("with packets of up to %d bytes the edge asks for %+v", limit, w.handOver.At(0))
+		}
+	}
+}

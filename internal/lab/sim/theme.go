@@ -18,7 +18,7 @@ type features struct {
 }
 
 func featuresOf(seed uint64) features {
-	return features{mqtt: seed%5 == 0, growth: seed%13 == 6, expiries: seed%3 == 1, shared: seed%7 == 3, grouped: seed%7 == 5, resized: seed%13 == 9}
+	return features{mqtt: seed%5 == 0, growth: seed%13 == 6, expiries: seed%3 == 1, orders: seed%8 == 2, shared: seed%7 == 3, grouped: seed%7 == 5, resized: seed%13 == 9}
 }
 
 // A theme is a feature, and the faults that bear on it.

@@ -17,7 +17,7 @@ import (
 // A Spec describes a cluster to be made. Zero values mean the defaults.
 type Spec struct {
 	Groups     int
-	Commands   []string // see [Cluster]; only with several groups, and by default DefaultCommands
+	Commands   []string // see [Cluster]; by default DefaultCommands
 	Sites      Sites
 	Replicas   []ReplicaAddresses // 5 or 3 for each group in turn, as others dial them
 	Edges      []EdgeAddresses
@@ -44,10 +44,11 @@ func Create(dir string, spec Spec, fill func(Cluster) error) (Cluster, error) {
 		Sites:      spec.Sites,
 		Replicas:   spec.Replicas,
 		Edges:      slices.Clone(spec.Edges),
+		Commands:   spec.Commands,
 		Dir:        dir,
 	}
 	if spec.Groups > 1 {
-		c.Groups, c.Commands = make([]ID, spec.Groups), spec.Commands
+		c.Groups = make([]ID, spec.Groups)
 		if len(c.Commands) == 0 {
 			c.Commands = []string{DefaultCommands}
 		}

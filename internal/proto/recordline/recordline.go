@@ -27,9 +27,10 @@ type Record[Text string | []byte] struct {
 	Tag        uint64
 	View       wire.ViewID `json:"-"`
 
-	Headers wire.Headers `json:"-"`
-	Expires time.Time
-	Expired bool
+	Headers   wire.Headers `json:"-"`
+	Expires   time.Time
+	Expired   bool
+	Cancelled bool
 	// ExpiresIn is for a gateway, whose own clock may be wrong. Withheld leaves out the payload.
 	ExpiresIn time.Duration `json:"-"`
 	Withheld  bool          `json:"-"`
@@ -38,7 +39,7 @@ type Record[Text string | []byte] struct {
 // SetExtras takes the headers and expiry of a record that has just been aged, and lasts for so long.
 func (r *Record[Text]) SetExtras(from *wire.Record, left time.Duration) {
 	r.Headers, r.Expired, r.Withheld = from.Headers, from.Expired, from.Withheld()
-	if from.Expires != 0 {
+	if r.Cancelled = from.Cancelled; from.Expires != 0 {
 		r.Expires = time.UnixMilli(from.Expires)
 	}
 	if from.Binding {
@@ -89,6 +90,9 @@ func (w *Writer[Text]) Append(b []byte, r *Record[Text]) []byte {
 	}
 	if r.Expired {
 		b = append(b, `,"expired":true`...)
+	}
+	if r.Cancelled {
+		b = append(b, `,"cancelled":true`...)
 	}
 	if !r.Withheld {
 		b = append(base64.StdEncoding.AppendEncode(append(b, `,"payload":"`...), r.Payload), '"')

@@ -321,7 +321,7 @@ func (m *FleetAnswer) Recipients() iter.Seq2[[]byte, Fate] {
 // A HandOver lists records of fleet commands that an edge is about to give to gateways. The edge does so only
 // once the log has permitted it, so the log always knows which gateways may have had a command.
 //
-//	| commit 8 | ReaderOf the gateway 8 | and so on
+//	| commit + 2^63 * unsure 8 | reader 8 | and so on
 type HandOver []byte
 
 // MaxHandOvers bounds the records in one HandOver.
@@ -329,17 +329,26 @@ const MaxHandOvers = MaxPayload / handOverSize
 
 const handOverSize = 16
 
+// A Handing is one record of a HandOver.
+type Handing struct {
+	Commit Commit
+	Reader uint64 // ReaderOf the gateway
+	// Unsure says that the record may be too large for the gateway, whose position would then pass it unread.
+	Unsure bool
+}
+
 // Add appends a record.
-func (h HandOver) Add(commit Commit, reader uint64) HandOver {
-	return le.AppendUint64(AppendU64(h, commit), reader)
+func (h HandOver) Add(r Handing) HandOver {
+	return le.AppendUint64(AppendU64(h, r.Commit|Commit(Flag(r.Unsure, 1))<<63), r.Reader)
 }
 
 // Len returns the number of records.
 func (h HandOver) Len() int { return len(h) / handOverSize }
 
 // At returns record i.
-func (h HandOver) At(i int) (commit Commit, reader uint64) {
-	return Commit(le.Uint64(h[i*handOverSize:])), le.Uint64(h[i*handOverSize+8:])
+func (h HandOver) At(i int) Handing {
+	first := le.Uint64(h[i*handOverSize:])
+	return Handing{Commit(first &^ (1 << 63)), le.Uint64(h[i*handOverSize+8:]), first>>63 != 0}
 }
 
 // A Permit is the log's decision on one record of a HandOver. Unless it is PermitGranted, the gateway gets a notice.

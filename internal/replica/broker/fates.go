@@ -149,10 +149,10 @@ func (b *Broker) appraiseFleet() Use {
 }
 
 // peekFleet answers a command of either kind that is not being logged. Only a full disk has a status answered so,
-// since that is as of the table's last change.
+// since that is as of the table's last change. A sender must not take that time for the present, so it waits.
 func (b *Broker) peekFleet(dst []byte) []byte {
 	call, wellFormed := b.fleetCall()
-	if b.walk.command.Kind == wire.KindFleet && wellFormed && call.Op == wire.FleetStatus && b.table.Frozen() && !b.uncheckedRevocation() {
+	if b.walk.command.Kind == wire.KindFleet && wellFormed && call.Op == wire.FleetStatus && b.table.Frozen() && b.fates.Has(call.ID) && !b.uncheckedRevocation() {
 		return b.answerFleet(dst, call, wire.OK, "")
 	}
 	return (&wire.FleetAnswer{Token: call.Token, Result: wire.RetryLater}).Append(dst)

@@ -14,35 +14,37 @@ const closeCall = 2000
 func readerOf(name []byte) uint64 { return wire.ReaderOf(wire.KeyOf(string(name))) }
 
 // WouldChange reports whether HandOver would change the table.
-func (t *Table) WouldChange(commit wire.Commit, reader uint64) bool {
-	p, i := t.find(commit)
-	_, next := t.decide(p, i, reader)
+func (t *Table) WouldChange(r wire.Handing) bool {
+	p, i := t.find(r.Commit)
+	_, next := t.decide(p, i, r)
 	return p != nil && next != p.stages[i]
 }
 
-// HandOver decides whether an edge may give a gateway the payload of the record with a commit number.
-func (t *Table) HandOver(commit wire.Commit, reader uint64) wire.Permit {
-	p, i := t.find(commit)
-	permit, next := t.decide(p, i, reader)
+// HandOver decides whether an edge may give a gateway the payload of a record.
+func (t *Table) HandOver(r wire.Handing) wire.Permit {
+	p, i := t.find(r.Commit)
+	permit, next := t.decide(p, i, r)
 	if p == nil || next == p.stages[i] {
 		return permit
 	}
 	if t.setStage(p, i, next); next == handed {
-		t.awaited.add(reader, commit)
+		t.awaited.add(r.Reader, r.Commit)
 	} else {
-		t.awaited.remove(reader, commit)
+		t.awaited.remove(r.Reader, r.Commit)
 	}
 	return permit
 }
 
-func (t *Table) decide(p *part, i int, reader uint64) (_ wire.Permit, next stage) {
+func (t *Table) decide(p *part, i int, r wire.Handing) (_ wire.Permit, next stage) {
 	if p == nil {
 		return wire.PermitWithdrawn, waiting // only commands that have ended are forgotten
 	}
 	c, next := p.command, p.stages[i]
 	switch {
-	case readerOf(p.name(i)) != reader:
+	case readerOf(p.name(i)) != r.Reader:
 		return wire.PermitWithdrawn, next
+	case r.Unsure && next != delivered && c.live(t.now):
+		return wire.PermitGranted, unknowable
 	case c.live(t.now):
 		return wire.PermitGranted, max(next, handed)
 	case next == handed:

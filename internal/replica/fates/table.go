@@ -228,6 +228,9 @@ func (t *Table) Cancel(call Call) (_ wire.Result, reason string) {
 	return wire.OK, ""
 }
 
+// Has reports whether an id is known.
+func (t *Table) Has(id []byte) bool { return t.byID[string(id)] != nil }
+
 // A page of recipients ends with the part that brings it to pageBytes, or after pageParts.
 const pageBytes, pageParts = 128 << 10, 128
 

@@ -37,7 +37,7 @@ func (h *history) send(id string, expiry uint64, total, first int, names ...stri
 }
 
 func (h *history) hand(commit wire.Commit, name string) wire.Permit {
-	return h.HandOver(commit, readerOf([]byte(name)))
+	return h.HandOver(wire.Handing{Commit: commit, Reader: readerOf([]byte(name))})
 }
 
 func (h *history) confirm(name string, passage Passage) {
@@ -82,6 +82,7 @@ func TestTheFateOfOneRecipient(t *testing.T) {
 		"get confirm-another-prefix":   "pending",
 		"get confirm-after-discard":    "may_have_had",
 		"get confirm cancel notice":    "delivered",
+		"get-if-it-fits confirm":       "may_have_had",
 		"get cancel":                   "may_have_had",
 		"get cancel confirm":           "delivered",
 		"get cancel notice confirm":    "may_have_had",
@@ -107,6 +108,8 @@ func TestTheFateOfOneRecipient(t *testing.T) {
 					}
 				case "confirm", "confirm-another-prefix", "confirm-after-discard":
 					h.confirm("a", map[string]Passage{"confirm": Read, "confirm-another-prefix": NotCovered, "confirm-after-discard": MayBeLost}[step])
+				case "get-if-it-fits":
+					h.HandOver(wire.Handing{Commit: at, Reader: readerOf([]byte("a")), Unsure: true})
 				case "cancel":
 					h.Cancel(h.call("c", 1))
 				case "expire", "nearly-expire":

@@ -16,7 +16,7 @@ var orderBugs = []bug{
 	{"orders: an unconfirmed command is called cancelled", fatesTable, "case s == handed || c.salvaged:", "case c.salvaged:"},
 	{"orders: a checkpoint sees later stages", fatesTable, "if p.epoch != t.epoch {", "if false {"},
 	{"orders: a cancelled command is permitted", fatesHandOver, "case c.live(t.now):", "case !c.expired(t.now):"},
-	{"orders: any gateway is permitted", fatesHandOver, "case readerOf(p.name(i)) != reader:", "case reader == 0:"},
+	{"orders: any gateway is permitted", fatesHandOver, "case readerOf(p.name(i)) != r.Reader:", "case r.Reader == 0:"},
 	{"orders: passing a notice counts as delivery", fatesHandOver, "		next = unknowable\n", ""},
 	{"orders: a late confirmation counts as delivery", fatesHandOver, " || c.expiry != 0 && t.now+closeCall >= c.expiry", ""},
 	{"orders: a restart forgets who has yet to confirm", "internal/replica/fates/snapshot.go", "if p.stages[i] == handed {", "if false {"},
