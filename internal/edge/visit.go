@@ -14,6 +14,9 @@ const (
 	// Beyond maxVisits, a gateway that a full edge or disk has turned away is remembered
 	// only for turnTime. In an overload every gateway of a fleet may try every edge.
 	maxVisits = 1 << 16
+	// Up to fewVisits fit the processor's caches. Among so few, a busy gateway's lasts for busyVisit after its last request.
+	fewVisits = 1 << 12
+	busyVisit = time.Second
 	// maxSpares bounds each kind of record that is kept for reuse.
 	maxSpares = 1 << 14
 )
@@ -141,8 +144,11 @@ func (c *Core) neededUntil(cred *credential) time.Duration {
 	for _, conn := range cred.conns {
 		useful, heard = max(useful, conn.refused.until), max(heard, conn.heard)
 	}
-	if c.commands.visits.open > maxVisits {
+	switch open := c.commands.visits.open; {
+	case open > maxVisits:
 		useful = min(useful, heard+turnTime)
+	case open <= fewVisits && f.habit.pace > 0:
+		useful = max(useful, heard+busyVisit)
 	}
 	return max(until, useful)
 }

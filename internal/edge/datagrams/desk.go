@@ -92,6 +92,7 @@ func (d *Desk) Prefetch(arrivals []*Arrival) {
 	for _, a := range arrivals {
 		if a.unopened == nil {
 			d.keys = append(d.keys, a.key)
+			d.guard.Prefetch(&a.sealed)
 		}
 	}
 	d.core.Prefetch(d.keys)

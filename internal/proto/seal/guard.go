@@ -1,5 +1,7 @@
 package seal
 
+import "corvale.example/harrowgate/internal/base/flat"
+
 const (
 	// Window is how far a request's time may be behind the edge's, in seconds. A
 	// sender's estimate is a round trip old by the time that it arrives.
@@ -31,20 +33,13 @@ type Guard struct {
 	// mark tells this run of this edge from others, which would take a copy of a
 	// request for new.
 	mark    uint16
-	latest  uint32                     // the highest time that it has been given
-	floor   uint32                     // earlier requests are stale
-	seconds map[uint32]map[id]struct{} // the ids taken, by their requests' time
+	latest  uint32            // the highest time that it has been given
+	floor   uint32            // earlier requests are stale
+	seconds map[uint32]*idSet // the ids taken, by their requests' time
 	count   int
 	// turnedAway has the newer and the older ids of requests that were answered without being taken.
-	turnedAway [2]map[id]struct{}
-}
-
-// An id is an echo as bytes. A map would pad an integer to twice its size.
-type id [echoSize]byte
-
-func idOf(r *Request) (b id) {
-	le.PutUint64(b[:], r.Echo)
-	return b
+	turnedAway [2]*idSet
+	prefetcher flat.Prefetcher
 }
 
 // NewGuard returns a guard with a new mark.
@@ -55,7 +50,7 @@ func NewGuard(random Random) *Guard {
 }
 
 func (g *Guard) restart() {
-	*g = Guard{random: g.random, mark: g.mark, seconds: make(map[uint32]map[id]struct{})}
+	*g = Guard{random: g.random, mark: g.mark, seconds: make(map[uint32]*idSet)}
 	for old := g.mark; g.mark == 0 || g.mark == old; {
 		var b [2]byte
 		g.random(b[:])
@@ -87,24 +82,26 @@ func (g *Guard) forget(floor uint32) {
 	g.floor = floor
 	for second, ids := range g.seconds {
 		if second < g.floor {
-			g.count -= len(ids)
+			g.count -= ids.count
 			delete(g.seconds, second)
 		}
 	}
 }
 
+// Prefetch makes the Check of a request quicker.
+func (g *Guard) Prefetch(r *Request) { g.prefetcher.Keep(uint64(g.seconds[r.Time].peek(idOf(r)))) }
+
 // Check judges a request, and changes nothing but by the passing of time.
 func (g *Guard) Check(now uint32, r *Request) Freshness {
 	g.Tick(now)
-	for _, ids := range g.turnedAway {
-		if _, seen := ids[idOf(r)]; seen {
-			return Duplicate
-		}
+	x := idOf(r)
+	if g.turnedAway[0].has(x) || g.turnedAway[1].has(x) {
+		return Duplicate
 	}
 	if r.Time < g.floor || r.Time > now+maxAhead || r.Edge != 0 && r.Edge != g.mark {
 		return Stale
 	}
-	if _, seen := g.seconds[r.Time][idOf(r)]; seen {
+	if g.seconds[r.Time].has(x) {
 		return Duplicate
 	}
 	return Fresh
@@ -114,10 +111,10 @@ func (g *Guard) Check(now uint32, r *Request) Freshness {
 func (g *Guard) Remember(r *Request) {
 	ids := g.seconds[r.Time]
 	if ids == nil {
-		ids = make(map[id]struct{})
+		ids = new(idSet)
 		g.seconds[r.Time] = ids
 	}
-	ids[idOf(r)] = struct{}{}
+	ids.add(idOf(r))
 	g.count++
 	if g.count > maxRemembered {
 		g.forget(min(g.floor+1, g.latest-maxAhead/2))
@@ -127,8 +124,8 @@ func (g *Guard) Remember(r *Request) {
 // TurnAway makes a request that was not taken a Duplicate, until many others have been turned
 // away. So whoever has recorded it cannot have the edge seal reply after reply under one key.
 func (g *Guard) TurnAway(r *Request) {
-	if g.turnedAway[0] == nil || len(g.turnedAway[0]) == maxTurnedAway {
-		g.turnedAway = [2]map[id]struct{}{{}, g.turnedAway[0]}
+	if g.turnedAway[0] == nil || g.turnedAway[0].count == maxTurnedAway {
+		g.turnedAway = [2]*idSet{{}, g.turnedAway[0]}
 	}
-	g.turnedAway[0][idOf(r)] = struct{}{}
+	g.turnedAway[0].add(idOf(r))
 }

@@ -527,7 +527,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"an edge forgets the datagrams that it has taken", "internal/proto/seal/guard.go",
-		"[r.Time][idOf(r)]; seen {", "[r.Time][idOf(r)]; seen && false {",
+		"[r.Time].has(x) {", "[r.Time].has(x) && false {",
 	},
 	{
 		"an edge takes a datagram that was meant for another", "internal/proto/seal/guard.go",
