@@ -34,6 +34,12 @@ func RestingSince(commit wire.Commit, trip time.Duration) Resting {
 	return Resting{commit: commit, stay: never, route: route.RestingOn(trip)}
 }
 
+// RestingHolder returns the state of a client that has just been given a voucher, for a simulation
+// that leaves out its fleet's first writes. A real cluster would not honour it.
+func RestingHolder(commit wire.Commit) Resting {
+	return Resting{commit: commit, since: commit, voucherUntil: lastingDays * 24 * 3600 / 2, stay: never}
+}
+
 // Rest returns the core's state, given that no write will be added before until. It returns false while the core
 // has anything to do, or a session that it could still use by then. After true, the core must not be used again.
 func (c *Core) Rest(until time.Duration) (r Resting, ok bool) {

@@ -61,13 +61,13 @@ func newDevice(w *world, schedule *scenario.Device) *device {
 // so that a short run is not about first contacts.
 func (d *device) powerOn(ranBefore bool) {
 	w, e := d.w, d.w.edges[0]
-	var saved gateway.State
+	var saved gateway.Resting
 	if ranBefore {
-		saved.Cluster, saved.Commit = clusterID, e.core.Uplink.Commit()
+		saved = gateway.RestingHolder(e.core.Uplink.Commit())
 	}
-	core, err := gateway.New(gateway.Config{
+	core, err := gateway.Wake(gateway.Config{
 		Window: d.window(), Lease: d.group.Lease, Random: w.rand.Uint64, Edges: len(w.edges), Datagrams: !d.group.TLSOnly,
-	}, saved, nil)
+	}, clusterID, saved)
 	if err != nil {
 		w.failf("a gateway cannot start: %w", err)
 	}
