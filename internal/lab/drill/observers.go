@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/drill/observe"
 	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/scenario"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -44,6 +45,9 @@ func newObservers(ctx context.Context, p *Plan, cluster config.Cluster, only int
 func (p *Plan) commands() (prefixes []string) {
 	for _, l := range p.Listeners {
 		prefixes = append(prefixes, p.Groups[l.Source].Prefix())
+	}
+	if len(p.Orders) > 0 {
+		prefixes = append(prefixes, scenario.OrderPrefix)
 	}
 	return prefixes
 }

@@ -62,6 +62,9 @@ func Parse(text []byte) (*Scenario, error) {
 	for _, t := range top.tables("listeners") {
 		s.Listeners = append(s.Listeners, s.parseListeners(t))
 	}
+	for _, t := range top.tables("orders") {
+		s.Orders = append(s.Orders, s.parseOrders(t))
+	}
 	for _, t := range top.tables("event") {
 		s.Events = append(s.Events, s.parseEvent(t))
 	}

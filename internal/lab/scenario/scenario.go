@@ -22,6 +22,7 @@ type Scenario struct {
 	Groups    []Group
 	Consumers []Consumer
 	Listeners []Listeners
+	Orders    []Orders `json:",omitempty"`
 	Events    []Event
 }
 

@@ -54,3 +54,16 @@ func TestACommandExpiresWhileAFrozenEdgeHoldsItsPermit(t *testing.T) {
 		w.expect(!o.recipients[0].had && !o.recipients[1].had, "no valve had the command")
 	})
 }
+
+func TestFleetCommandsUnderFaults(t *testing.T) {
+	t.Parallel()
+	run, err := Focused("commands")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for seed := range uint64(24) {
+		if result := run(seed, nil); result.Err != nil {
+			t.Fatalf("-focus commands -replay %d: %v", seed, result.Err)
+		}
+	}
+}

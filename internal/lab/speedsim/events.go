@@ -17,7 +17,7 @@ var supported = map[scenario.TargetKind][]scenario.Action{
 }
 
 func checkSupported(s *scenario.Scenario) error {
-	if len(s.Listeners) > 0 || slices.ContainsFunc(s.Groups, func(g scenario.Group) bool { return g.Holder }) {
+	if len(s.Listeners)+len(s.Orders) > 0 || slices.ContainsFunc(s.Groups, func(g scenario.Group) bool { return g.Holder }) {
 		return errors.New("the simulator of speed has no listeners or holders")
 	}
 	for i, e := range s.Events {

@@ -178,7 +178,7 @@ func (b *Broker) confirmCommands(gateway string, over scope, from, to wire.Commi
 }
 
 var fleetSection = section{
-	name: "fleet", since: wire.Format5,
+	name: "fleet", since: wire.Format5, share: 1,
 	capture: func(b *Broker) image {
 		if s := b.fates.Snapshot(); s != nil {
 			return image{write: s.Encode}

@@ -33,6 +33,7 @@ type Shard struct {
 	gateways  []*gateway // the whole clients
 	swarm     *swarm     // the others, in a warm run
 	audience  *audience
+	valves    []*valves
 	crowd     *crowd // the other listeners, in a warm run
 	meter     meter
 	dials     map[string]map[string]*turns // by group, or "" for listeners, and by edge; see pacedTransport
@@ -69,6 +70,9 @@ func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []
 	err := issuing.Wait()
 	if err == nil {
 		shard.audience, err = newAudience(shard, index, of)
+	}
+	if err == nil {
+		shard.valves, err = newValves(shard, index, of)
 	}
 	return shard, err
 }
@@ -158,6 +162,9 @@ func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, er
 	if err := shard.audience.start(listening); err != nil {
 		shard.fail(err)
 	}
+	for _, v := range shard.valves {
+		v.start(ctx)
+	}
 	s := shard.s
 	err = link.Sleep(shard.ctx, scenario.Seconds(s.Duration)-shard.now())
 	for err == nil && (shard.scheduled.Load() > 0 || shard.busy() && shard.now() < scenario.Seconds(s.Duration+s.Drain)) {
@@ -177,6 +184,9 @@ func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, er
 	result := &shard.meter.result
 	if shard.swarm != nil && err == nil {
 		onClock(&shard.clock, shard.swarm.stop)
+	}
+	for _, v := range shard.valves {
+		v.finish(ctx, result)
 	}
 	result.Listeners = shard.audience.finish(ctx, stopListening)
 	result.Findings.Merge(shard.audience.found)
@@ -217,6 +227,9 @@ func Sockets(s *scenario.Scenario, index, of int) int {
 			}
 		}
 		total += 1 + most
+	}
+	for _, o := range s.Orders {
+		total += 2 * (o.Count/of + 1)
 	}
 	for _, l := range s.Listeners {
 		each := 1

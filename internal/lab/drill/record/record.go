@@ -46,6 +46,7 @@ type Shard struct {
 	Groups    []Group
 	Devices   DeviceList  // those that made no write may be left out
 	Listeners []Listeners `json:",omitempty"`
+	Orders    []Orders    `json:",omitempty"`
 	Frontier  Frontier
 	Frontiers []Frontier `json:",omitempty"` // in its place, by log, if there are several
 	Acked     Instants   `json:",omitempty"` // when acknowledgements arrived, in a record that has no Frontier

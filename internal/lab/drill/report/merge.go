@@ -37,7 +37,7 @@ func New(set *record.Set) *Report {
 		}
 		r.Consumers[s.Consumers[i].Name] = figures
 	}
-	r.Listeners = mergeListeners(set)
+	r.Listeners, r.Orders = mergeListeners(set), mergeOrders(set)
 	r.listEvents(s)
 	r.mergeTraffic(set)
 	r.mergeTimeline(set)

@@ -47,6 +47,7 @@ type Report struct {
 	Groups    map[string]*Group    `json:"groups"`
 	Consumers map[string]Consumer  `json:"consumers"`
 	Listeners map[string]Listeners `json:"listeners,omitempty"`
+	Orders    map[string]Orders    `json:"orders,omitempty"`
 	Faults    []record.Fault       `json:"faults"`
 	Events    []record.Fault       `json:"events,omitempty"` // on gateways and consumers
 	Observed  []record.Change      `json:"observed"`

@@ -101,6 +101,7 @@ func (r *Report) Facts(faults int) []Fact {
 		facts = append(facts, Fact{"Consumer", fmt.Sprintf("%s: %s records, lag p99 %v", name, number(c.Records), c.Lag.P99)})
 	}
 	facts = append(facts, r.listenerFacts()...)
+	facts = append(facts, r.orderFacts()...)
 	for i, f := range r.Faults {
 		if i == faults {
 			facts = append(facts, Fact{"Fault", fmt.Sprintf("and %d more", len(r.Faults)-i)})
