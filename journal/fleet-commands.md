@@ -1,0 +1,44 @@
+# Commands for a whole fleet
+
+## The problem
+
+A trial as a new user took 8.9 s to store 50,000 commands, because one credential has 16 writes in flight. It could tell who had a command only by comparing positions, which left out 42,000 gateways that had never listened.
+Its only way to cancel was a discard, which a gateway that is already reading does not see in time. The target is a million recipients in 10 s, each with a known fate.
+
+## Sending
+
+Only the chosen option was built. The others' figures are arithmetic, for a million names of 14 bytes and a payload of 192.
+
+| option | |
+|---|---|
+| Many credentials, each with its window | A control room would need hundreds over a link of 60 ms, and an outbox for each to send nothing twice. |
+| The edge turns a list into ordinary writes | About 280 MB of log, on every replica. |
+| One record on a shared topic, and a list beside it | Every gateway would have to follow that topic, and a 0.4.0 or MQTT client could not be told that it is not meant. |
+| **One log command for up to 1,024 names, which uses a commit number for each** | Chosen. About 15 MB of log. Readers see ordinary records, so the index, the feed, retention and every client are as they were. |
+
+A part is known by its command's id and its place in the list, so a repeat needs no session, and may come from another credential or machine. A digest of the topic, payload and list fixes the recipients with the first part.
+
+## Cancelling
+
+| option | |
+|---|---|
+| Tell every edge, and wait for each to confirm or for its lease to end | A frozen edge delays the answer by a lease. A dead one takes with it the list of gateways that it had served, so every gateway would have to be named. |
+| Let the barrier that already precedes a hand-over bring the cancelled ids | It stops delivery at once, and costs no log. But nobody knows who had the command and has not confirmed it. |
+| **Log each hand-over before it happens** | Chosen. A cancellation is one entry, and the log has the exact list of those who may have had the command. Expiry is final for the same reason. |
+
+The price is 16 bytes of log for each hand-over, and a commit where an expiring command waited for a barrier. While the disks of a majority are stalled, no fleet command is delivered.
+An edge has one such request under way, for all its readers, so a command waits for at most two commits.
+
+## What "delivered" can prove
+
+My first rule was "permitted, and then the position passed". It is wrong whenever the gateway passes something other than the payload: the first answer is lost and the second is a notice, the payload expires in a client's queue, a limit releases the record, or an MQTT client's packets are too small.
+The log sees the first and third, and the edge tells it of the fourth. It cannot see the second, since gateways in the field report nothing but a position. So a confirmation that comes later than 2 s before the expiry, which is the most by which an edge can be early, gives `may_have_had`.
+
+## What went wrong
+
+- The decoder built each recipient's topic in one buffer. The log's index kept a pointer to the previous topic to skip repeats, so it saw every name of equal length as a repeat, and indexed only the first. A gateway that read from the log passed its command without a word. Five process tests missed it, and the simulator's 11th seed found it.
+- I marked a recipient's record by having no session. Verdicts give such a record its own commit number as one, so at first no edge asked for any permit.
+- The simulator's first oracle took the fault list to say whether a retention limit had been set. Another part of the simulator sets one too, so it now follows the limits in the log.
+
+## Figures
+
