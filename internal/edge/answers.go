@@ -32,6 +32,9 @@ func (c downlink) Answered(now time.Duration, waiter any, body []byte, m wire.Me
 		waiter.credential.probes--
 		c.commands.visits.mayEnd(waiter.credential)
 	case *command:
+		if waiter.brief && c.commands.spellOut(now, waiter, m) {
+			return
+		}
 		if answer != nil && answer.Result == wire.RetryLater {
 			waiter.body = c.commands.unpack(waiter, body) // it may wait for another try
 		}

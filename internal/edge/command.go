@@ -17,6 +17,7 @@ type command struct {
 	asker Asker
 	// body is borrowed unless the command waits, and nil while the uplink has it.
 	body    []byte
+	whole   []byte // the body of a brief advance, while the uplink has that
 	size    int
 	heard   wire.Commit   // what the uplink had heard when it arrived
 	arrived time.Duration // when it began to wait
@@ -72,6 +73,7 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) *command {
 		// It may have lain unread since then, while its client went elsewhere. Even if the
 		// uplink had heard nothing it is not 0, since such a command cannot say that it is a gateway's.
 		cmd.heard = max(conn.knew, 1)
+		cmd.brief = cmd.brief && cs.uplink.Format() >= wire.Format5
 	}
 	cred.pending++
 	cred.pendingWrites += int(r.writes)
@@ -188,7 +190,27 @@ func (cs *commands) forPrimary(cmd *command, body []byte) wire.Command {
 		m.Pack(cs.decode(body), cs.packed[:0])
 		cs.packed = m.Body
 	}
+	if cmd.brief {
+		var p wire.Position
+		_ = p.Decode(body) // the request has been checked
+		m.PackAdvance(&p, cs.packed[:0])
+		cs.packed, cmd.whole = m.Body, slices.Clone(body)
+	}
 	return m
+}
+
+// spellOut follows the answer to a brief advance. It reports whether the cluster needs the whole operation, and has then sent that.
+func (cs *commands) spellOut(now time.Duration, cmd *command, m wire.Message) bool {
+	answer, answered := m.(*wire.Positioned)
+	if !answered {
+		return false
+	}
+	if answer.ID = cmd.id; answer.Result != wire.Gap {
+		return false
+	}
+	cmd.brief, cmd.body, cmd.arrived = false, cmd.whole, now
+	cs.send(uplink.ControlClass, cmd)
+	return true
 }
 
 // decode returns a submit, or a run of its writes, in the scratch space. Every door's submits

@@ -21,6 +21,7 @@ type summary struct {
 	kind    wire.Kind
 	quiet   bool
 	bulk    bool        // a part of a fleet command, which takes its turn with the writes
+	brief   bool        // an advance that goes to the log briefly: see wire.Command.PackAdvance
 	bare    bool        // a position whose client knows no places
 	checks  bool        // see wire.MQTTCommand.Checks
 	tenure  wire.Tenure // as the log will get it
@@ -207,7 +208,7 @@ func (r *Request) noteClose(m *wire.Close) {
 }
 
 func (r *Request) notePosition(id *Identity, m *wire.Position) {
-	r.summary = summary{kind: wire.KindPosition, id: m.ID}
+	r.summary = summary{kind: wire.KindPosition, id: m.ID, brief: id.Role == Gateway && m.MayBeBrief()}
 	r.needs = m.Format()
 	// A deletion names no prefix; the cluster allows it only to the owner.
 	r.forbidden = m.Op != wire.PositionDelete && !id.coversReading(m.Prefix)

@@ -51,7 +51,7 @@ type Command struct {
 	Kind     Kind
 	Priority bool   // the credential may use the slots kept for control traffic
 	Gateway  bool   // the credential is a gateway's; only with Heard
-	Packed   bool   // see Pack, DecodeSubmit and FillKey
+	Packed   bool   // see Pack, PackAdvance, DecodeSubmit and FillKey
 	Denied   uint16 // bit i: the credential has no right to the topic of write i
 	// Heard is a commit number. When the command reached its edge, that edge had
 	// checked it against every revocation through here, and nothing that was
@@ -148,8 +148,10 @@ func SurveyCommands(commands []byte) (s Survey, err error) {
 			err = new(Close).Decode(cmd.Body)
 		case KindPosition:
 			var p Position
-			err = p.Decode(cmd.Body)
-			s.Format = max(s.Format, p.Format())
+			err = cmd.DecodePosition(&p)
+			if s.Format = max(s.Format, p.Format()); cmd.Packed {
+				s.Format = max(s.Format, Format5)
+			}
 		case KindBarrier:
 			err = new(NewCursor(cmd.Body)).Finish("barrier")
 		case KindMQTTExpired:

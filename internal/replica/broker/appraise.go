@@ -68,7 +68,7 @@ func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
 			a.Use = b.appraiseFleet()
 		case cmd.Kind == wire.KindBarrier:
 			a.Use = NoUse // the primary confirms it without the log
-		case cmd.Kind == wire.KindPosition && p.Decode(cmd.Body) == nil:
+		case cmd.Kind == wire.KindPosition && b.decodePosition(&p) == nil:
 			a = b.appraisePosition(&p, near, reach)
 			a.Optional = p.Optional && b.ownPosition(&p) != nil // any other's sender must learn why it fails
 		case cmd.Kind == wire.KindClose && c.Decode(cmd.Body) == nil && c.Session <= wire.SessionID(b.commit) && !b.isLive(c.Session):
@@ -165,6 +165,8 @@ func (b *Broker) appraisePosition(p *wire.Position, near, reach int64) Appraisal
 	}
 	c := b.ownPosition(p)
 	switch {
+	case len(p.Name) == 0:
+		return Appraisal{Use: NoUse} // see decodePosition
 	case c == nil && b.namesPin(p):
 		return Appraisal{Use: Unblocks}
 	case c == nil:
@@ -284,6 +286,8 @@ func (b *Broker) peekPosition(dst []byte, p *wire.Position) []byte {
 	a := wire.Positioned{ID: p.ID, Result: wire.RetryLater}
 	if b.lacksSessionPosition(p) || b.advancesDeletedPosition(p) {
 		a.Result = wire.NotFound
+	} else if len(p.Name) == 0 {
+		a.Result = wire.Gap
 	}
 	if c := b.ownPosition(p); c != nil && b.isSettled(c, p) {
 		a.Result, a.Commit = wire.OK, c.position

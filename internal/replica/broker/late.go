@@ -115,7 +115,7 @@ func (b *Broker) putOff(out *[]byte) {
 		*out = answer.Later(*out, &w.command.Key, &w.submit, w.end())
 	case kind == wire.KindClose && c.Decode(w.command.Body) == nil && !c.Quiet:
 		*out = answer.Later(*out, &w.command.Key, &wire.Submit{Session: c.Session}, w.end())
-	case kind == wire.KindPosition && p.Decode(w.command.Body) == nil:
+	case kind == wire.KindPosition && b.decodePosition(&p) == nil:
 		*out = (&wire.Positioned{ID: p.ID, Result: wire.RetryLater}).Append(*out)
 	default:
 		noAnswer(out)

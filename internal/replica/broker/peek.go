@@ -63,7 +63,7 @@ func (b *Broker) peek(dst, commands []byte, leads bool, expiryClock uint64) []by
 			dst = answer.Barrier(dst, b.commit, expiryClock)
 		case kind == wire.KindBarrier:
 			dst = answer.Later(dst, key, &wire.Submit{}, b.commit)
-		case kind == wire.KindPosition && p.Decode(w.command.Body) == nil:
+		case kind == wire.KindPosition && b.decodePosition(&p) == nil:
 			dst = b.peekPosition(dst, &p)
 		default:
 			dst = wire.AppendNoAnswer(dst)

@@ -20,7 +20,7 @@ const (
 
 func (b *Broker) position(out *[]byte) {
 	var p wire.Position
-	if p.Decode(b.walk.command.Body) != nil || p.Made != 0 && b.format < wire.Format2 || b.format < p.Format() {
+	if b.decodePosition(&p) != nil || p.Made != 0 && b.format < wire.Format2 || b.format < p.Format() {
 		b.skip(out)
 		return
 	}
@@ -78,6 +78,8 @@ func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result,
 		c = *b.consumers.at(ref)
 	}
 	switch {
+	case len(p.Name) == 0:
+		return wire.Gap, 0 // a brief advance that fits no position
 	case cmd.Denied != 0 || ref != 0 && c.owner != string(cmd.Name) || cmd.Gateway && p.Share.Count != 0:
 		return wire.Forbidden, 0
 	case p.Op == wire.PositionDelete && p.Commit != 0 && c.created > p.Commit:

@@ -57,7 +57,7 @@ func mayJoinSeries(e *vsr.Entry) bool {
 	var p wire.Position
 	var err error
 	for rest := e.Body(); len(rest) > 0; {
-		if rest, err = cmd.Next(rest); err != nil || cmd.Kind != wire.KindPosition || p.Decode(cmd.Body) != nil || p.Op != wire.PositionAdvance {
+		if rest, err = cmd.Next(rest); err != nil || cmd.Kind != wire.KindPosition || cmd.DecodePosition(&p) != nil || p.Op != wire.PositionAdvance {
 			return false
 		}
 	}
