@@ -87,6 +87,9 @@ type desk struct {
 	*datagrams.Desk
 	ring   *seal.Ring
 	byEcho map[uint64]*request
+	// Made at a valve's first datagram.
+	readers  *datagrams.Readers
+	toValves map[uint64]func(reply []byte) // by echo
 }
 
 // mark is what the desk tells a gateway, even when it has no ticket to give.
@@ -97,7 +100,7 @@ func (e *edgeHost) openDesk() {
 	if w.plan.ClockRate == 0 {
 		return
 	}
-	e.desk = desk{datagrams.NewDesk(e.core, w.fill, func() {}), &seal.Ring{Cluster: clusterID}, map[uint64]*request{}}
+	e.desk = desk{datagrams.NewDesk(e.core, w.fill, func() {}), &seal.Ring{Cluster: clusterID}, map[uint64]*request{}, nil, nil}
 	e.proc.every(25*ms, func() {
 		if w.chance(0.5) {
 			e.desk.ring = e.desk.ring.InEpoch(w.air.ring.Epoch).Merge(w.unix(), w.air.ring)
@@ -153,14 +156,22 @@ func (e *edgeHost) carry(r *request) {
 
 // sendReplies sends what the desk has staged.
 func (e *edgeHost) sendReplies() {
-	w := e.w
 	if e.desk.Desk == nil {
 		return
 	}
 	var p datagrams.Parcel
 	e.desk.Take(&p)
+	e.send(&p)
+}
+
+func (e *edgeHost) send(p *datagrams.Parcel) {
+	w := e.w
 	for i := range p.Len() {
 		reply, route := p.Append(nil, i, w.unix(), w.fill)
+		if toValve := e.desk.toValves[seal.EchoOf(reply)]; toValve != nil {
+			toValve(reply)
+			continue
+		}
 		r := e.desk.byEcho[binary.LittleEndian.Uint64(reply[1:])]
 		d := w.devices[route.Gateway.Port()]
 		r.returned += len(reply)

@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/gateway/consumer"
+	"corvale.example/harrowgate/internal/gateway/listen"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -85,6 +86,9 @@ func (w *World) addControlRoom(seed uint64) *controlRoom {
 func (c *controlRoom) work() {
 	w := c.w
 	for _, v := range c.valves[:valveCount-1] {
+		if w.plan.ClockRate > 0 && v.identity.Speaks >= wire.Format5 {
+			v.way = pick(c.dice, 0, listen.ByTCP, listen.ByTCP, listen.ByUDP, listen.ByWrites)
+		}
 		w.self.after(pick(c.dice, 0, 0, time.Second), v.start)
 	}
 	w.self.every(250*ms, func() {
@@ -184,6 +188,7 @@ type valve struct {
 	started  bool
 	slow     bool // it confirms nothing for now
 
+	bedside
 	proc       *process
 	core       *consumer.Core
 	conns      [consumer.Connections]*connection
@@ -199,10 +204,12 @@ func (v *valve) start() {
 		return
 	}
 	v.proc, v.started, v.place, v.owes, v.confirming = w.spawn(), true, wire.Place{}, false, nil
-	v.core = consumer.New(consumer.Config{
+	config := consumer.Config{
 		Prefix: v.identity.Follow[0], Name: valvePosition, KeepAlive: pick(dice, 300*ms, 3*time.Second),
 		Edges: len(w.edges), Rejected: errors.New("rejected"), Random: dice.Uint64, SkipReleased: true,
-	})
+	}
+	v.prepareToSleep(&config)
+	v.core = consumer.New(config)
 	v.core.Start()
 	v.proc.every(20*ms, func() {
 		switch roll := dice.Float64(); {
@@ -216,6 +223,7 @@ func (v *valve) start() {
 		case roll < 0.06:
 			v.slow = !v.slow
 		}
+		v.tendSleep()
 		v.drive()
 	})
 }
@@ -260,6 +268,9 @@ func (v *valve) drive() {
 		if e.Dial {
 			v.dial(track)
 		}
+		for _, a := range e.Sealed {
+			v.act(a)
+		}
 		for _, frame := range e.Frames {
 			v.conns[track].send(frame)
 		}
@@ -270,6 +281,7 @@ func (v *valve) dial(track int) {
 	v.conns[track] = v.room.w.connect(v.proc, v.identity, func(frame wire.Frame) {
 		v.arrived(frame)
 		v.core.Receive(v.proc.Now(), track, frame)
+		v.takeTicket(frame, v.conns[track])
 		v.drive()
 	}, func() {
 		v.conns[track] = nil

@@ -35,7 +35,7 @@ func main() {
 	var group errgroup.Group
 	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	caught, missed := 0, 0
-	all := slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, moveBugs, forkBugs, historyBugs, readerBugs, expiryBugs, orderBugs, growthBugs, spaceBugs, tableBugs)
+	all := slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, moveBugs, forkBugs, historyBugs, readerBugs, expiryBugs, orderBugs, sleepBugs, growthBugs, spaceBugs, tableBugs)
 	for i, b := range all {
 		if !strings.Contains(b.name, strings.Join(flag.Args(), " ")) {
 			continue

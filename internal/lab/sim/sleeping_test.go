@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/gateway/listen"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// sleepingValves returns a control room whose valves have all fallen asleep, and the first of which is woken by its writes.
+func (w *World) sleepingValves() *controlRoom {
+	w.air.calm = true
+	c := w.addControlRoom(1)
+	for i, v := range c.valves {
+		v.identity.Speaks, v.way = wire.Format5, []listen.Way{listen.ByWrites, listen.ByTCP, listen.ByUDP, listen.ByTCP}[i]
+		v.start()
+	}
+	w.runFor(5 * time.Second)
+	return c
+}
+
+func (c *controlRoom) requireHeardWithin(d time.Duration) {
+	o := c.send(0)
+	c.w.until("the command is stored", func() bool { return o.recipients[0].commit != 0 && o.recipients[valveCount-1].commit != 0 })
+	c.w.runFor(d)
+	for _, r := range o.recipients {
+		c.w.expect(r.had, r.valve.identity.Name+" had its command in time")
+	}
+}
+
+func TestNoTwoEdgesDelayACommandByFiveSeconds(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Edges, p.ClockRate = 3, 1
+	freeze := func(e *edgeHost) { e.proc.paused = true }
+	for _, faults := range [][2]func(*edgeHost){{freeze, freeze}, {freeze, (*edgeHost).cutOff}, {(*edgeHost).crash, (*edgeHost).cutOff}} {
+		script(t, p, func(w *World, _ []*machine) {
+			c := w.sleepingValves()
+			faults[0](w.edges[0])
+			faults[1](w.edges[1])
+			c.requireHeardWithin(5 * time.Second)
+			c.requireHeardWithin(5 * time.Second)
+			w.enduring.cutEdge = nil
+		})
+	}
+}
+
+func TestSleepingValvesAreWokenThroughTheDeathOfEachReplica(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.ClockRate = 1
+	script(t, p, func(w *World, cast []*machine) {
+		c := w.sleepingValves()
+		for _, m := range cast {
+			m.restartOn(func(*machine) {})
+			c.requireHeardWithin(3 * time.Second)
+		}
+	})
+}
+
+func TestAValveIsWokenForACommandFromBeforeItsEdgeRestarted(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.ClockRate = 1
+	script(t, p, func(w *World, _ []*machine) {
+		c := w.sleepingValves()
+		for _, v := range c.valves {
+			if v.proc.paused = true; v.lines[0] != nil {
+				v.lines[0].down.free = w.now + time.Hour // its wake-up never arrives
+			}
+		}
+		c.send(0)
+		w.runFor(time.Second)
+		w.edges[0].crash()
+		w.edges[0].start()
+		w.runFor(time.Second)
+		for _, v := range c.valves {
+			v.proc.resume()
+		}
+	})
+}
