@@ -103,7 +103,7 @@ func (n *Node) Receive(from *Edge, r *Request) error {
 
 // log sends a batch, or the logged part of a division, on its way into the log.
 func (n *Node) log(from *Edge, b *wire.Batch, survey wire.Survey, d *division) {
-	s := sender{edge: from, id: b.ID, division: d, batch: n.enter(from, b), numbers: survey.Numbers, deadlines: survey.Deadlines}
+	s := sender{edge: from, id: b.ID, division: d, batch: n.enter(from, b), numbers: survey.Numbers, deadlines: survey.Deadlines, patience: b.Patience}
 	if d == nil {
 		s.copiedTo = from.copiedTo(b)
 	}

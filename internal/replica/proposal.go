@@ -6,16 +6,18 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/grant"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // A proposal is the commands of one entry, and who waits for their answers.
 type proposal struct {
-	buf     []byte // room for the header, then the commands; nil once proposed
-	numbers int
-	begun   time.Duration // when its first command came
-	paused  time.Duration // how much of its wait was a pause, which is no sign of a queue
-	senders []sender
-	parts   []broker.Part // one for each sender
+	buf      []byte // room for the header, then the commands; nil once proposed
+	numbers  int
+	begun    time.Duration // when its first command came
+	paused   time.Duration // how much of its wait was a pause, which is no sign of a queue
+	patience time.Duration // the least of its senders'
+	senders  []sender
+	parts    []broker.Part // one for each sender
 }
 
 // A sender is an edge's batch, an operator's change, or neither.
@@ -27,9 +29,15 @@ type sender struct {
 	change   *change
 
 	size, numbers int
-	copiedTo      uint8 // bit i: the edge sent replica i a copy
-	deadlines     bool  // some of its writes have one
+	copiedTo      uint8         // bit i: the edge sent replica i a copy
+	deadlines     bool          // some of its writes have one
+	patience      time.Duration // see wire.Batch
 }
+
+func (p *proposal) commandBytes() int { return len(p.buf) - vsr.HeaderSize }
+
+// ExpectsSuccessor implements vsr.Streamed.
+func (p *proposal) ExpectsSuccessor() bool { return p.patience > 0 }
 
 // answerBytes is about what one commit number adds to a batch's answers.
 const answerBytes = 64

@@ -13,10 +13,6 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// An entry takes no further batch beyond fullBytes. Each stage of the pipeline takes
-// an entry whole, so only many small ones keep all the stages busy.
-const fullBytes = 96 << 10
-
 // A term is what a primary holds for the length of its view. What is queued
 // when the view ends is dropped, and the edges send it to the next primary.
 type term struct {
@@ -100,11 +96,14 @@ func (n *Node) followView() {
 // enqueue copies commands into the next entry that has room for them.
 func (n *Node) enqueue(s sender, commands []byte) {
 	t := n.term
-	if last := len(t.queue) - 1; last < 0 || len(t.queue[last].buf)+len(commands) > vsr.HeaderSize+min(n.config.EntryBytes, fullBytes) {
+	s.size = len(commands)
+	if last := len(t.queue) - 1; last < 0 || !t.queue[last].hasRoom(&s, n.config.EntryBytes) {
 		t.queue = append(t.queue, t.newProposal(n.host.Now()))
 	}
 	p := t.queue[len(t.queue)-1]
-	s.size = len(commands)
+	if len(p.senders) == 0 || s.patience < p.patience {
+		p.patience = s.patience
+	}
 	p.buf, p.numbers, p.senders = append(p.buf, commands...), p.numbers+s.numbers, append(p.senders, s)
 	n.countQueued(&s, s.size)
 }
@@ -150,34 +149,13 @@ func (n *Node) propose() {
 		}
 		t.queue, t.commanded = slices.Delete(t.queue, 0, 1), now
 		t.dequeued(p)
-		p.paused, t.joined = min(now-p.begun, n.pause()), len(p.senders) > 1
+		p.paused, t.joined = min(now-p.begun, n.pause(p)), len(p.senders) > 1
 		n.seal(p, now)
 	}
 	n.watchSweep(now)
 	if n.vsr.InFlight() == 0 && n.vsr.CanPropose() && (n.wantsTimingEntry() || n.wantsIdleEntry(now)) {
 		n.seal(t.newProposal(now), now)
 	}
-}
-
-// ripe reports whether the first proposal has waited enough for more commands. An entry costs each
-// replica packets and a sync, however small it is, so a busy primary keeps to the pace that it gives the edges.
-// Where commits are quick that would be much of a write's wait, so it never waits for over half of one.
-func (n *Node) ripe(now time.Duration) bool {
-	t := n.term
-	since := now - t.proposed
-	paced := n.vsr.InFlight() == 0 || since > min(t.grants.Pace(n.sharing), n.vsr.Quickest()/2)
-	return len(t.queue) > 1 || paced && since >= n.pause()
-}
-
-// pause returns the least time between entries that are not full. A group that is alone may as well use
-// the time in which its pipeline is empty, but on a shared machine that time is the other groups'.
-// A writer whose batches come one at a time has no company to wait for, and meets no pause.
-// There is no timer for it: it ends at the next event or tick.
-func (n *Node) pause() time.Duration {
-	if n.sharing <= 1 || !n.term.joined {
-		return 0
-	}
-	return min(n.term.grants.Pace(n.sharing), grant.Slack)
 }
 
 // seal adds the verdicts that the log has yet to carry, and proposes the entry.

@@ -312,7 +312,8 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	}
 	pings := time.NewTicker(linkPing)
 	defer pings.Stop()
-	var rest time.Duration
+	rested := time.NewTimer(0)
+	defer rested.Stop()
 	var pieces [][]byte // of copies
 	for frames := l.appendPing(nil); ; {
 		pieces = append(pieces, frames)
@@ -321,24 +322,36 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 		}
 		clear(pieces)
 		pieces = pieces[:0]
-		time.Sleep(rest)
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-pings.C:
-			frames, rest = l.appendKeys(l.appendPing(frames[:0]), conn), 0
+			frames = l.appendKeys(l.appendPing(frames[:0]), conn)
 		case <-l.keysDue:
-			frames, rest = l.appendKeys(frames[:0], conn), 0
+			frames = l.appendKeys(frames[:0], conn)
 		case frame := <-l.carried[l.index]:
-			frames, rest = append(frames[:0], frame...), 0
+			frames = append(frames[:0], frame...)
 		case <-l.hub.Due(l.index):
-			now := l.hub.Lock()
-			pieces = l.hub.Core.Uplink.TakeCopies(pieces, l.index)
-			frames = l.hub.Core.Uplink.AppendOutbound(now, frames[:0], l.index)
-			rest = l.hub.Core.Uplink.Rest(now, l.index, len(frames))
-			l.hub.Unlock()
+			pieces, frames = l.takeDue(pieces, frames[:0], rested)
+		case <-rested.C:
+			pieces, frames = l.takeDue(pieces, frames[:0], rested)
 		}
 	}
+}
+
+// takeDue appends the copies and batches that are due, and sets a timer if more will be.
+func (l *link) takeDue(pieces [][]byte, frames []byte, rested *time.Timer) ([][]byte, []byte) {
+	now, u := l.hub.Lock(), l.hub.Core.Uplink
+	pieces = u.TakeCopies(pieces, l.index)
+	if u.Rest(now, l.index) == 0 {
+		frames = u.AppendOutbound(now, frames, l.index)
+	}
+	rest := u.Rest(now, l.index)
+	l.hub.Unlock()
+	if rest > 0 {
+		rested.Reset(rest)
+	}
+	return pieces, frames
 }
 
 func (l *link) appendKeys(frames []byte, conn *tls.Conn) []byte {

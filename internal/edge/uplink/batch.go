@@ -30,11 +30,12 @@ const (
 
 // A batch is commands for the primary.
 type batch struct {
-	class  Class
-	oldest time.Duration // when the command that has waited longest reached the edge
-	sent   time.Duration // to the present primary
-	frame  []byte        // wire.BatchHeadSize bytes, then the commands
-	items  []item
+	class    Class
+	oldest   time.Duration // when the command that has waited longest reached the edge
+	sent     time.Duration // to the present primary
+	patience time.Duration // the least of its commands'
+	frame    []byte        // wire.BatchHeadSize bytes, then the commands
+	items    []item
 
 	copyHead []byte // what goes before the commands in a copy
 	lent     int    // to so many copiers
@@ -62,6 +63,7 @@ type batches struct {
 	writeBytes int      // the commands of those in WriteClass
 	spare      []*batch
 	spareBytes int // the capacity of their frames
+	pacing     pacing
 }
 
 // Add copies a command, which reached the edge at the given time, into a batch.
@@ -79,6 +81,7 @@ func (u *Uplink) Add(arrived time.Duration, class Class, cmd *wire.Command, wait
 		b = s.begin(class, arrived)
 	}
 	b.frame, b.oldest = cmd.Append(b.frame), min(b.oldest, arrived)
+	b.patience = min(b.patience, s.pacing.senders.patience(arrived, cmd))
 	end := len(b.frame)
 	b.items = append(b.items, item{waiter: waiter, body: int32(end - len(cmd.Body)), end: int32(end)})
 	s.count(class, cmd.Size(), 1)
@@ -102,7 +105,7 @@ func (s *batches) begin(class Class, arrived time.Duration) *batch {
 	} else {
 		b = &batch{frame: make([]byte, wire.BatchHeadSize)}
 	}
-	b.class, b.oldest = class, arrived
+	b.class, b.oldest, b.patience = class, arrived, wire.MaxPatience
 	s.open[class] = b
 	return b
 }
@@ -116,8 +119,16 @@ func (s *batches) close() {
 	}
 }
 
-// rewind has every unanswered batch sent again, in its first order.
-func (s *batches) rewind() { s.sent, s.inFlight = 0, 0 }
+// rewind has every unanswered batch sent again, in its first order and without a wait.
+func (s *batches) rewind() {
+	s.sent, s.inFlight = 0, 0
+	s.pacing.earliest, s.pacing.alarm = 0, 0
+	for _, b := range s.numbered {
+		if b != nil {
+			b.patience = 0
+		}
+	}
+}
 
 // find returns the index of an unanswered batch that has been sent, or -1.
 func (s *batches) find(id uint64) int {

@@ -72,10 +72,10 @@ func (c *copier) count(now time.Duration, m *wire.CopyCount) {
 	}
 }
 
-// worthCopying reports whether to spend packets on sparing the replicas' links. They are few while the
-// primary's pace holds. Otherwise they cost more than relaying does, unless capacity is short.
-func (u *Uplink) worthCopying(now time.Duration) bool {
-	return u.alwaysCopy || u.paced() || now < u.shortage.ends
+// worthCopying reports whether to spend packets on sparing the replicas' links. They are few while the primary's
+// pace holds, and few enough for a heavy load. Otherwise they cost more than relaying does, unless capacity is short.
+func (u *Uplink) worthCopying(now time.Duration, b *batch) bool {
+	return u.alwaysCopy || now < u.shortage.ends || u.paced() && b.patience == 0 || u.grant.Heavy && u.pace() >= time.Millisecond
 }
 
 // noteShortage follows the queue, whenever batches are sent.
@@ -91,7 +91,7 @@ func (u *Uplink) noteShortage(now time.Duration) {
 
 // copyToBackups has copies of a batch's commands sent, and appends the frame that tells the primary so.
 func (u *Uplink) copyToBackups(now time.Duration, frames []byte, id uint64, b *batch) []byte {
-	if !u.worthCopying(now) {
+	if !u.worthCopying(now, b) {
 		return frames
 	}
 	copied := wire.Copied{ID: id}

@@ -57,10 +57,11 @@ func (u *Uplink) Takes(bytes int) time.Duration {
 	return time.Duration(float64(max(u.trip, leastTrip)) * float64(bytes) / float64(u.Grant()))
 }
 
-// Due returns the replica that AppendOutbound has frames for, if any.
+// Due returns the replica that AppendOutbound has frames for, if any, unless they can wait for the end of the host's Rest.
 func (u *Uplink) Due() (replica int, ok bool) {
 	s := &u.batches
 	due := s.sent < len(s.numbered) || s.open != [classCount]*batch{} || u.demand.due
+	due = due && (s.pacing.alarm == 0 || u.sendAt() < s.pacing.alarm)
 	return u.cluster.primary, due && u.cluster.primary != NoReplica
 }
 
@@ -71,15 +72,23 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 		return frames
 	}
 	s, start, waited := &u.batches, len(frames), u.queue.waited(now)
-	u.wasBusy, u.sentAt = s.inFlight > 0, now
+	if s.close(); s.sent < len(s.numbered) {
+		u.wasBusy, u.sentAt = s.inFlight > 0, now
+	}
 	u.noteShortage(now)
-	for s.close(); s.sent < len(s.numbered) && len(frames)-start < maxOutbound; s.sent++ {
+	s.pacing.patience, s.pacing.earliest, s.pacing.alarm = 0, 0, 0
+	for ; s.sent < len(s.numbered) && len(frames)-start < maxOutbound; s.sent++ {
 		b := s.numbered[s.sent]
 		if b == nil {
 			continue
 		}
+		if waited > 0 {
+			b.patience = 0 // any wait would use up more of the grant
+		}
+		s.pacing.patience = b.patience
 		head := wire.Batch{
-			ID: s.firstID + uint64(s.sent), View: u.cluster.view, Probe: b.class == ProbeClass, Control: b.class == ControlClass, Waited: waited,
+			ID: s.firstID + uint64(s.sent), View: u.cluster.view, Probe: b.class == ProbeClass, Control: b.class == ControlClass,
+			Waited: waited, Patience: b.patience,
 		}
 		if b.class == WriteClass {
 			frames = u.copyToBackups(now, frames, head.ID, b)
@@ -89,21 +98,56 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 		u.stats.Batches++
 		u.queue.formed = false
 	}
+	if size := len(frames) - start; size > 0 && size < ampleBytes && u.paced() {
+		s.pacing.earliest = now + u.pace()
+	}
 	return u.demand.appendDue(now, frames)
 }
 
-// Rest returns how long a host should leave a replica's link alone after
-// AppendOutbound has given it so many bytes. A link that was idle need not rest.
-func (u *Uplink) Rest(now time.Duration, replica, sent int) time.Duration {
-	if replica != u.cluster.primary || sent == 0 || sent >= ampleBytes || !u.paced() {
+// pacing decides when the link to the primary next sends.
+type pacing struct {
+	senders  senders
+	patience time.Duration // of the last batch that was sent
+	earliest time.Duration // by the primary's pace
+	alarm    time.Duration // when the host's rest ends, or 0
+}
+
+// sendAt returns when the commands that wait are to be sent, or would be if they were like the last.
+func (u *Uplink) sendAt() time.Duration {
+	s := &u.batches
+	patience := s.pacing.patience
+	if s.open != [classCount]*batch{} {
+		patience = wire.MaxPatience
+	}
+	for _, b := range s.open {
+		if b != nil {
+			patience = min(patience, b.patience)
+		}
+	}
+	if s.sent < len(s.numbered) || u.queue.stands {
+		patience = 0
+	}
+	return max(s.pacing.earliest, u.sentAt+patience)
+}
+
+// Rest returns how long a host should wait before it calls AppendOutbound for a replica's link, so that
+// batches grow. The host must call Rest again when that time is up, or sooner if Due says so.
+func (u *Uplink) Rest(now time.Duration, replica int) time.Duration {
+	if replica != u.cluster.primary {
 		return 0
 	}
-	return max(0, u.sentAt+u.pace()-now)
+	p := &u.batches.pacing
+	if p.alarm = u.sendAt(); p.alarm <= now {
+		p.alarm = 0
+	}
+	return max(0, p.alarm-now)
 }
 
 // Leeway returns how long a door may hold a write back to save work, without its client noticing:
-// a small part of the usual trip, or half of the pause that it would meet between batches anyway.
-func (u *Uplink) Leeway() time.Duration { return max(u.trip/tripParts, u.pace()/2) }
+// a small part of the usual trip, or of the pause that it would meet between batches anyway.
+func (u *Uplink) Leeway() time.Duration {
+	return max(u.trip/tripParts, u.pace()/2, u.batches.pacing.senders.least/4)
+}
 
 func (u *Uplink) pace() time.Duration { return time.Duration(u.grant.Pace) * time.Microsecond }
 

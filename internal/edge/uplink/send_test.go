@@ -45,11 +45,15 @@ func TestOnlyThePrimarysGrantCountsAndOnlyABusyLinkRests(t *testing.T) {
 		}
 	}
 	send(0)
-	if !u.HasRoom() || u.Rest(0, u.cluster.primary, 100) != 0 {
-		t.Errorf("after the first batch, room is %t and the rest %v", u.HasRoom(), u.Rest(0, u.cluster.primary, 100))
+	if !u.HasRoom() || u.Rest(0, 0) != 0 {
+		t.Errorf("after the first batch, room is %t and the rest %v", u.HasRoom(), u.Rest(0, 0))
 	}
 	send(0)
-	if u.HasRoom() || u.Rest(0, u.cluster.primary, 100) != 2*time.Millisecond || u.Rest(0, u.cluster.primary, ampleBytes) != 0 {
-		t.Errorf("after the second, room is %t and the rests %v and %v", u.HasRoom(), u.Rest(0, u.cluster.primary, 100), u.Rest(0, u.cluster.primary, ampleBytes))
+	if u.HasRoom() || u.Rest(0, 0) != 2*time.Millisecond {
+		t.Errorf("after the second, room is %t and the rest %v", u.HasRoom(), u.Rest(0, 0))
+	}
+	u.Add(0, WriteClass, &wire.Command{Kind: wire.KindSubmit, Body: make([]byte, ampleBytes)}, nil)
+	if send(0); u.Rest(0, 0) != 0 {
+		t.Errorf("after a large one, the rest is %v", u.Rest(0, 0))
 	}
 }

@@ -25,8 +25,9 @@ type edgeHost struct {
 	*machine
 	core    *edge.Core
 	desk    *datagrams.Desk
-	links   []*link // nil while not connected
-	resting bool    // the link to the primary is being left alone, so that batches grow
+	links   []*link       // nil while not connected
+	resting bool          // the link to the primary is being left alone, so that batches grow
+	wakeAt  time.Duration // the end of the last rest that the uplink asked for
 	reads   *readSide
 
 	// These are scratch space.
@@ -106,9 +107,12 @@ func (e *edgeHost) flush() {
 			e.rest(ms)
 			break
 		}
-		frames := uplink.AppendOutbound(w.now, nil, i)
-		l.send(frames)
-		e.rest(max(writeTime, uplink.Rest(w.now, i, len(frames))))
+		if rest := uplink.Rest(w.now, i); rest > 0 {
+			e.wakeIn(rest, i)
+			break
+		}
+		l.send(uplink.AppendOutbound(w.now, nil, i))
+		e.rest(writeTime)
 	}
 	for i, l := range e.links {
 		if uplink.CopiesDue()&(1<<i) != 0 && l != nil && l.up.backlog() == 0 {
@@ -120,6 +124,20 @@ func (e *edgeHost) flush() {
 // writeTime is the least time between two writes to a link. At scale 1 an edge is seen to
 // make about 1,850 a second.
 const writeTime = 500 * time.Microsecond
+
+// rested ends a rest that the uplink asked for, unless a later one has replaced it.
+func (e *edgeHost) rested(replica int) {
+	if rest := e.core.Uplink.Rest(e.w.now, replica); rest == 0 {
+		e.flush()
+	} else if e.wakeAt != e.w.now+rest {
+		e.wakeIn(rest, replica)
+	}
+}
+
+func (e *edgeHost) wakeIn(rest time.Duration, replica int) {
+	e.wakeAt = e.w.now + rest
+	e.process.later(rest, func() { e.rested(replica) })
+}
 
 func (e *edgeHost) rest(d time.Duration) {
 	e.resting = true

@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"math/bits"
+	"time"
 )
 
 // MaxBatch bounds the commands of one Batch, in bytes.
@@ -31,11 +32,26 @@ type Batch struct {
 	// in its Grant, or 0 if none has waited since the batch before.
 	// It arrives rounded down to a power of two, and at most as 16,384.
 	Waited uint32 `format:"2"`
+	// Patience is how long after its last entry the primary may wait for other batches to join
+	// this one. It arrives as RoundPatience gives it. A primary of format 4 ignores it.
+	Patience time.Duration `format:"5"`
 }
+
+// MaxPatience is the longest Batch.Patience.
+const MaxPatience = 4 * time.Millisecond
+
+// RoundPatience rounds down to 0, 1, 2 or 4 ms.
+func RoundPatience(d time.Duration) time.Duration { return unpackPatience(packPatience(d)) }
+
+func packPatience(d time.Duration) byte {
+	return byte(bits.Len64(uint64(min(d, MaxPatience).Milliseconds())))
+}
+
+func unpackPatience(packed byte) time.Duration { return 1 << packed >> 1 * time.Millisecond }
 
 func (m *Batch) appendHead(b []byte) []byte {
 	b = le.AppendUint64(le.AppendUint64(Begin(b, TypeBatch), m.ID), m.View)
-	return append(b, Flag(m.Probe, 1)|Flag(m.Control, 2)|byte(min(bits.Len32(m.Waited), 15))<<4)
+	return append(b, Flag(m.Probe, 1)|Flag(m.Control, 2)|packPatience(m.Patience)<<2|byte(min(bits.Len32(m.Waited), 15))<<4)
 }
 
 // Append appends the frame.
@@ -53,7 +69,7 @@ func (m *Batch) Decode(body []byte) error {
 	id, view, flags := c.U64(), c.U64(), c.U8()
 	*m = Batch{
 		ID: id, View: view, Probe: flags&1 != 0, Control: flags&2 != 0, Commands: c.Rest(),
-		Waited: 1 << (flags >> 4) >> 1,
+		Waited: 1 << (flags >> 4) >> 1, Patience: unpackPatience(flags >> 2 & 3),
 	}
 	if len(m.Commands) > MaxBatch {
 		return fmt.Errorf("%w: a batch of %d bytes, and the limit is %d", ErrTooLarge, len(m.Commands), MaxBatch)

@@ -42,6 +42,10 @@ const (
 
 	// The primary takes about one small batch in each batchEvery, from all edges together.
 	batchEvery = 200 * time.Microsecond
+
+	// The load is heavy from heavyRate bytes a second, until it has fallen to three quarters of that.
+	// The primary must send each byte twice unless edges send copies, and twice that rate fills 1 Gbit/s.
+	heavyRate = 48 << 20
 )
 
 // A Share is what the Controller knows of one edge. The zero Share has no grant yet.
@@ -85,6 +89,8 @@ type Controller struct {
 	// measuring is how many rounds of a new measurement are left, and measured its result so far.
 	measuring int
 	measured  time.Duration
+
+	heavy bool
 }
 
 // Add returns the share of a new edge.
@@ -186,11 +192,24 @@ func (c *Controller) resize(now time.Duration) {
 			s.bytes = min(max(s.bytes, least/float64(len(c.shares))), float64(c.Most))
 		}
 	}
+	c.weigh()
 	// A queue that stood for good would pass for the length of the empty pipeline.
 	if c.slow >= slowRounds || busy && c.empty > Slack/2 && c.rounds >= remeasureRounds {
 		c.measuring, c.measured = drainRounds+echoRounds, c.quickest
 	}
 }
+
+func (c *Controller) weigh() {
+	var recent float64
+	for _, s := range c.shares {
+		recent += s.recent
+	}
+	rate := recent / longestLoop.Seconds()
+	c.heavy = rate >= heavyRate || c.heavy && rate >= heavyRate*3/4
+}
+
+// Heavy reports whether so many bytes pass that edges should send the backups copies.
+func (c *Controller) Heavy() bool { return c.heavy }
 
 // resizeBusy sets the grant of an edge that has writes waiting. The round's trips tell of
 // the grant that its batches came under, and not of any later one.

@@ -193,10 +193,14 @@ func (r *Replica) commitAsPrimary(op Op) {
 	p, took := &r.primary, r.now-r.log.at(op).proposed
 	p.quickest = min(cmp.Or(p.quickest, took), took)
 	p.transit += (min(took, longestTransit) - p.transit) / 4
-	if r.InFlight() == 0 {
+	if tag, ok := r.log.at(op).tag.(Streamed); r.InFlight() == 0 && (!ok || !tag.ExpectsSuccessor()) {
 		r.broadcast(&Prepare{View: r.meta.View, Commit: op}) // no entry may follow to carry it
 	}
 }
+
+// A Streamed is the tag of a proposal that knows whether another is likely within milliseconds.
+// The backups then learn of its commit from that one, or else from the next beat, and need no message for it.
+type Streamed interface{ ExpectsSuccessor() bool }
 
 // onRejoin admits a new run. That run is silent until the entry commits, so it
 // commits on a quorum of the others.

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/grant"
+)
+
+// An entry takes no further batch beyond fullBytes. Each stage of the pipeline takes an entry whole, so only
+// many small ones keep all the stages busy. Batches have patience only while the pipeline has time to spare.
+const fullBytes, fullPatientBytes = 96 << 10, 384 << 10
+
+// hasRoom reports whether a proposal takes a sender's commands.
+func (p *proposal) hasRoom(s *sender, entryBytes int) bool {
+	limit := fullBytes
+	if min(p.patience, s.patience) > 0 {
+		limit = fullPatientBytes
+	}
+	return p.commandBytes()+s.size <= min(entryBytes, limit)
+}
+
+// ripe reports whether the first proposal has waited enough for more commands. An entry costs each
+// replica packets and a sync, however small it is, so a busy primary keeps to the pace that it gives the edges.
+// Where commits are quick that would be much of a write's wait, so it never waits for over half of one.
+// A pause comes beside that, and ends at the first event or tick after its time.
+func (n *Node) ripe(now time.Duration) bool {
+	t := n.term
+	since := now - t.proposed
+	paced := n.vsr.InFlight() == 0 || since > min(t.grants.Pace(n.sharing), n.vsr.Quickest()/2)
+	return len(t.queue) > 1 || paced && since >= n.pause(t.queue[0])
+}
+
+// pause returns the least time between the last entry and that of a proposal which is not full.
+func (n *Node) pause(p *proposal) time.Duration {
+	// Edges keep their batches as far apart, and one that comes a little early must not wait a second time.
+	pause := p.patience - p.patience/8
+	if p.patience < wire.MaxPatience && n.vsr.InFlight() == 0 {
+		pause = 0 // no event need come before the next tick, which is too late
+	}
+	// On a shared machine, the time in which this group's pipeline is empty is the other groups'.
+	// A writer whose batches come one at a time has no company to wait for.
+	if n.sharing > 1 && n.term.joined {
+		pause = max(pause, min(n.term.grants.Pace(n.sharing), grant.Slack))
+	}
+	return pause
+}

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func (l *link) submitPatiently(name string) uint64 {
+	id := l.sendCommands(wire.Batch{Patience: wire.MaxPatience}, submitOf(name, 1, 10, "t"))
+	l.drain()
+	return id
+}
+
+func TestPatientBatchesShareAnEntryEveryFourMilliseconds(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.DiskBudget = 1 << 30 })
+	l := c.connect(c.primary())
+	before := l.node.counts.Entries
+	for i := range 400 {
+		c.now += 250 * time.Microsecond
+		l.submitPatiently(strconv.Itoa(i))
+	}
+	if entries := l.node.counts.Entries - before; entries < 25 || entries > 30 {
+		t.Errorf("%d entries in 100 ms", entries)
+	}
+	c.pass(2 * TickInterval)
+	expect(t, "the last write, a tick later", l.outcome(l.lastID), wire.Applied)
+	c.pass(30 * time.Millisecond)
+	expect(t, "a backup's commit number, a beat later", c.nodes[c.backup(1)].applied.commit, l.node.applied.commit)
+}
+
+func TestABatchWithoutPatienceTakesThoseThatWaitWithIt(t *testing.T) {
+	c := newCluster(t, nil)
+	l := c.connect(c.primary())
+	c.now += wire.MaxPatience
+	expect(t, "a patient write to an idle primary", l.outcome(l.submitPatiently("a")), wire.Applied)
+	waiting := l.submitPatiently("b")
+	expect(t, "the next, with no time passing", l.outcome(waiting), 0)
+	expect(t, "a write without patience", l.write("fast", 1, 10), wire.Applied)
+	expect(t, "the one that waited", l.outcome(waiting), wire.Applied)
+}
