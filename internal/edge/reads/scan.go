@@ -11,8 +11,8 @@ import (
 
 const (
 	// maxPieces is how many stretches of the log are read at once for a reader
-	// that is far behind, each from the backup that has the least to do.
-	maxPieces = 6
+	// that is far behind, each from the backup that should have it soonest.
+	maxPieces = 8
 	// largestScan is the most room that a reader needs in order to go on.
 	largestScan = usualAnswer + 2*wire.MaxClientFrame
 	// maxScanWait bounds a wait at a replica, for a reader that the feed does not serve.
@@ -26,10 +26,11 @@ const (
 // scans are the reads under way at replicas. All those at one replica share a
 // link, and the replica serves those that lie close together in one pass.
 type scans struct {
-	links []Link          // by replica; zero until it is needed
-	load  []int           // by replica: pieces asked for
-	heard []time.Duration // by replica: when it last answered, or began to owe an answer
-	asked map[uint64]*piece
+	links  []Link          // by replica; zero until it is needed
+	load   []int           // by replica: pieces asked for
+	heard  []time.Duration // by replica: when it last answered, or began to owe an answer
+	asked  map[uint64]*piece
+	speeds speeds
 }
 
 // scanning is a reader's part in that.
@@ -93,7 +94,9 @@ func (c *Core) scan(r *reader, wait bool) {
 func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	s := &c.scans
 	index, ok := int(r.Replica)-1, r.Replica != 0 && c.replicas.serves(int(r.Replica)-1)
-	if r.Replica == 0 {
+	if r.Replica == 0 && m.Until != r.Until {
+		index, ok = c.replicas.choose(c.now, preferred, s.speeds.waits(c.now, s.load))
+	} else if r.Replica == 0 {
 		index, ok = c.replicas.choose(c.now, preferred, s.load)
 	}
 	if !ok {
@@ -131,6 +134,9 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 func (c *Core) scanned(p *piece, m *wire.Delivery, frame []byte) {
 	delete(c.scans.asked, m.ID)
 	c.scans.load[p.replica]--
+	if p.until != 0 && len(m.Data) >= c.config.AnswerBytes {
+		c.scans.speeds.note(c.now, p.replica, c.now-c.scans.heard[p.replica])
+	}
 	c.scans.heard[p.replica] = c.now
 	c.held -= p.bytes
 	if p.reader != nil {

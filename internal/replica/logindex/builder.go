@@ -32,10 +32,11 @@ type Builder struct {
 	trail   trail
 
 	// The run that is being gathered.
-	open   stretch
-	text   []byte
-	writes []write
-	spare  []write // for sorting them
+	open     stretch
+	text     []byte
+	writes   []write
+	spare    []write // for sorting them
+	verdicts []byte  // items
 }
 
 // A write is a topic, in Builder.text, and the entry that names it.
@@ -132,8 +133,9 @@ func (b *Builder) mergeSome() bool {
 			start = i
 		}
 		if parts := runs[start : i+1]; len(parts) == fanIn && r.level < topLevel {
-			if merged := merge(b.index.fs, parts); merged != nil {
-				b.finish(parts, merged)
+			verdicts, ok := verdictItems(b.index.fs, parts)
+			if merged := merge(b.index.fs, parts); ok && merged != nil {
+				b.finish(parts, merged, verdicts)
 			}
 			return true
 		}
@@ -142,13 +144,15 @@ func (b *Builder) mergeSome() bool {
 }
 
 // finish puts a new run in the place of its parts.
-func (b *Builder) finish(parts []*run, r *run) {
-	r.unlisted = r.unlisted || int64(len(r.data)) > r.logBytes/maxShare
-	if !r.unlisted && r.level >= fileLevel {
-		r.unlisted = r.save(b.index.fs) != nil // the disk may be full, and memory is no place for it
+func (b *Builder) finish(parts []*run, r *run, verdicts []byte) {
+	if r.unlisted || int64(len(r.data)) > r.logBytes/maxShare {
+		r.unlisted, r.pages, r.data = true, nil, nil
 	}
-	if r.unlisted {
-		r.pages, r.data = nil, nil
+	if int64(len(r.data)+len(verdicts)) <= r.logBytes/maxShare {
+		r.addVerdicts(verdicts)
+	}
+	if (!r.unlisted || len(r.verdicts) > 0) && r.level >= fileLevel && r.save(b.index.fs) != nil {
+		r.unlisted, r.pages, r.verdicts, r.data = true, nil, nil, nil // the disk may be full, and memory is no place for it
 	}
 	b.replace(parts, r)
 }
@@ -169,7 +173,10 @@ func (b *Builder) gather(from, applied vsr.Op) (more bool) {
 	}
 	if from != b.open.from {
 		b.reset(from)
-		b.trail = trail{first: from}
+		b.trail = trail{unjudged: from}
+		if i := search(runs, from) - 1; i >= 0 && runs[i].until == from {
+			b.trail.unjudged = cmp.Or(runs[i].unjudged, from)
+		}
 	}
 	for b.open.until < end && b.open.logBytes < b.unit {
 		entries, err := b.log.Read(b.open.until, int(min(b.unit, 1<<20)))
@@ -188,7 +195,7 @@ func (b *Builder) gather(from, applied vsr.Op) (more bool) {
 }
 
 func (b *Builder) reset(from vsr.Op) {
-	b.open, b.text, b.writes = stretch{from: from, until: from}, b.text[:0], b.writes[:0]
+	b.open, b.text, b.writes, b.verdicts = stretch{from: from, until: from}, b.text[:0], b.writes[:0], b.verdicts[:0]
 }
 
 // note adds the next entry. Writes that did not become records are listed too.
@@ -203,11 +210,12 @@ func (b *Builder) note(e *vsr.Entry) {
 		}
 		return false
 	}, func(op vsr.Op, verdicts []byte) {
-		if b.trail.far(op, e.Op) {
-			b.index.NoteVerdicts(op, verdicts)
+		if b.trail.isFirstWord(op) && b.trail.far(op, e.Op) {
+			b.verdicts = appendVerdictItem(b.verdicts, op, verdicts)
+			b.index.NoteVerdicts(op, verdicts) // the run may stay open for long
 		}
 	})
-	b.open.until, b.open.last, b.open.sum = e.Op+1, e.Last, e.Sum
+	b.open.until, b.open.last, b.open.sum, b.open.unjudged = e.Op+1, e.Last, e.Sum, b.trail.unjudged
 	b.open.logBytes += int64(e.Size())
 }
 
@@ -226,6 +234,6 @@ func (b *Builder) seal() {
 			ops = ops[:0]
 		}
 	}
-	b.finish(nil, w.run)
+	b.finish(nil, w.run, b.verdicts)
 	b.reset(b.open.until)
 }

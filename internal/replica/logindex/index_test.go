@@ -276,6 +276,55 @@ func TestVerdictsThatComeLateAreNotSoughtInEveryPass(t *testing.T) {
 	}
 }
 
+// lateVerdicts returns a world whose verdicts come 6 MB late, and whose index is nearly all in files.
+func lateVerdicts(topic func(i int) string) *world {
+	w := newWorld(256 << 10)
+	w.lag = 300
+	for range 3650 {
+		topics := make([]string, 100)
+		for i := range topics {
+			topics[i] = topic(len(w.topics) + i)
+		}
+		w.add(topics...)
+	}
+	w.build()
+	return w
+}
+
+func TestVerdictsThatComeLateAreKnownAfterARestart(t *testing.T) {
+	for name, topic := range map[string]func(int) string{
+		"one topic":                    func(int) string { return "t" },
+		"too many topics to be listed": func(i int) string { return fmt.Sprintf("%d/%080d", i, i) },
+	} {
+		w := lateVerdicts(topic)
+		w.restart()
+		w.read = 0
+		w.build()
+		w.check(t, wire.Fetch{})
+		if times := float64(w.read) / float64(len(w.topics)*writeBytes); times > 1.2 {
+			t.Errorf("%s: the log was read %.1f times", name, times)
+		}
+	}
+}
+
+func TestDamagedVerdictsInTheIndexAreNotBelieved(t *testing.T) {
+	w := lateVerdicts(func(int) string { return "t" })
+	w.restart()
+	w.build()
+	r := w.index.list()[0]
+	f, err := w.fs.Open(r.name(), 0)
+	if err == nil {
+		_, err = f.WriteAt([]byte("x"), r.verdicts[0].end-1)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.check(t, wire.Fetch{})
+	if !r.damaged.Load() {
+		t.Error("no damage was met")
+	}
+}
+
 func TestAnotherLogsFilesAreNotBelieved(t *testing.T) {
 	old, w := fleet(600), newWorld(32<<10)
 	for range 600 {

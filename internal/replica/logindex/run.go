@@ -30,8 +30,9 @@ var errDamaged = errors.New("a page of the index is damaged")
 // They and their length are LEB128 varints.
 type run struct {
 	stretch
-	pages []page
-	data  []byte // the pages, if it is not a file
+	pages    []page
+	verdicts []page // see runverdicts.go
+	data     []byte // the pages of both sorts, if it is not a file
 	// fileBytes is 0 unless it is a file.
 	fileBytes int64
 	damaged   atomic.Bool
@@ -43,8 +44,9 @@ type stretch struct {
 	last        wire.Commit // commit number
 	sum         uint64      // of its last entry, which vouches for all before it
 	logBytes    int64
-	level       int // how many times it has been merged
-	// unlisted says that the run has no pages, because they would be too large.
+	unjudged    vsr.Op // no entry before until carries the verdicts of this op or a later one; 0 if not known
+	level       int    // how many times it has been merged
+	// unlisted says that the run has no pages of topics, because they would be too large.
 	unlisted bool
 }
 
@@ -142,13 +144,17 @@ func (c *cursor) next() bool {
 }
 
 func (c *cursor) loadPage() bool {
-	r := c.run
-	if c.nextPage == len(r.pages) {
+	if c.nextPage == len(c.run.pages) {
 		return false
 	}
-	p := &r.pages[c.nextPage]
-	size := int(p.end - p.offset)
-	c.nextPage, c.read = c.nextPage+1, c.read+size
+	c.nextPage++
+	return c.load(&c.run.pages[c.nextPage-1])
+}
+
+// load makes a page of the run c.rest.
+func (c *cursor) load(p *page) bool {
+	r, size := c.run, int(p.end-p.offset)
+	c.read += size
 	if r.fileBytes == 0 {
 		c.rest = r.data[p.offset:p.end]
 		return true

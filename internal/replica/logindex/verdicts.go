@@ -8,14 +8,15 @@ import (
 )
 
 const (
-	// maxVerdictBytes holds the verdicts of about twelve million writes.
-	maxVerdictBytes = 64 << 20
+	// maxVerdictBytes holds the verdicts of about three million writes.
+	maxVerdictBytes = 16 << 20
 	verdictOverhead = 64
+	// maxVerdictDistance is more log than a full pipeline puts between an entry and its verdicts.
+	maxVerdictDistance = 128 << 20
 )
 
-// farVerdicts remembers verdicts that the log carries long after their entries,
-// as it does in overload. Every pass over a few entries would otherwise read a
-// whole pipeline of further ones. The first to be noted are the first to go.
+// farVerdicts remembers verdicts that the log carries long after their entries, for stretches
+// that have no run yet. The first to be noted are the first to go.
 type farVerdicts struct {
 	mu    sync.Mutex
 	byOp  map[vsr.Op][]byte
@@ -26,9 +27,12 @@ type farVerdicts struct {
 // Verdicts implements logread.Index.
 func (x *Index) Verdicts(op vsr.Op) (verdicts []byte, found bool) {
 	x.far.mu.Lock()
-	defer x.far.mu.Unlock()
 	verdicts, found = x.far.byOp[op]
-	return verdicts, found
+	x.far.mu.Unlock()
+	if found {
+		return verdicts, true
+	}
+	return x.findVerdicts(op)
 }
 
 // NoteVerdicts implements logread.Index.
@@ -64,11 +68,11 @@ func (f *farVerdicts) dropFirst() {
 }
 
 // farShare of a builder's unit lies between an entry and verdicts that are far.
-const farShare = 8
+const farShare = 32
 
 // A trail is the entries that a builder has read last, without a break.
 type trail struct {
-	first vsr.Op // the first of them all
+	unjudged vsr.Op // see stretch
 	// sizes are those of the newest, which hold less than the distance that is far.
 	sizes []int
 	bytes int64
@@ -81,5 +85,12 @@ func (t *trail) add(e *vsr.Entry, distance int64) {
 	}
 }
 
-// far reports whether op is on the trail, and far before its last entry.
-func (t *trail) far(op, last vsr.Op) bool { return op >= t.first && op+vsr.Op(len(t.sizes)) < last }
+// isFirstWord notes that the last entry carries an op's verdicts, and reports whether no earlier entry can have.
+func (t *trail) isFirstWord(op vsr.Op) bool {
+	first := op >= t.unjudged
+	t.unjudged = max(t.unjudged, op+1)
+	return first
+}
+
+// far reports whether op is far before the trail's last entry, or before the trail.
+func (t *trail) far(op, last vsr.Op) bool { return op+vsr.Op(len(t.sizes)) < last }

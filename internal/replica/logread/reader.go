@@ -95,6 +95,7 @@ func (r *Reader) reset() {
 // plan prepares to match topics against the open queries.
 func (r *Reader) plan() {
 	for _, q := range r.open {
+		r.viewport.end = max(r.viewport.end, q.end)
 		switch {
 		case q.Set != nil:
 			r.bySet = append(r.bySet, q)

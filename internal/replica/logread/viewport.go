@@ -1,6 +1,7 @@
 package logread
 
 import (
+	"cmp"
 	"fmt"
 	"sort"
 
@@ -27,7 +28,9 @@ type viewport struct {
 
 	entries []vsr.Entry // consecutive and applied
 	chunk   int
-	cost    int // bytes read, until the Reader has counted them
+	end     wire.Commit // no record above it is wanted; 0 if that is not known
+	toEnd   int         // about how many bytes of log are left until then; 0 if that is not known
+	cost    int         // bytes read, until the Reader has counted them
 
 	decoded  vsr.Op // entries up to this one have given what they hold to writes and carried
 	unbroken vsr.Op // it has decoded every entry from this one on
@@ -76,13 +79,11 @@ func (w *viewport) moveTo(op, applied vsr.Op) (vsr.Entry, error) {
 func (w *viewport) entry(op, applied vsr.Op) (vsr.Entry, error) {
 	if n := len(w.entries); n == 0 || op > w.entries[n-1].Op {
 		w.chunk = min(max(2*w.chunk, firstChunk), lastChunk)
-		entries, err := w.read(op, w.chunk, applied)
+		entries, err := w.read(op, min(w.chunk, cmp.Or(w.toEnd, w.chunk)), applied)
 		if err != nil {
 			return vsr.Entry{}, err
 		}
-		for i := range entries {
-			w.cost += entries[i].Size()
-		}
+		w.measure(entries)
 		w.entries = append(w.entries, entries...)
 	}
 	e := w.entries[op-w.entries[0].Op]
@@ -97,6 +98,18 @@ func (w *viewport) entry(op, applied vsr.Op) (vsr.Entry, error) {
 		w.writes = w.decoder.Decode(w.writes, &e, w.want, w.carry)
 	}
 	return e, nil
+}
+
+// measure counts entries that have just been read, and judges by them how far the end is.
+func (w *viewport) measure(entries []vsr.Entry) {
+	size, last := 0, entries[len(entries)-1].Last
+	for i := range entries {
+		size += entries[i].Size()
+	}
+	w.cost, w.toEnd = w.cost+size, 0
+	if numbers := last + 1 - entries[0].First(); last < w.end && numbers > 0 {
+		w.toEnd = 1 + int(min(float64(size)*float64(w.end-last)/float64(numbers), lastChunk))
+	}
 }
 
 func (w *viewport) carry(op vsr.Op, verdicts []byte) {
