@@ -33,8 +33,9 @@ type Socket struct {
 	// Patience, if set, is how long the peer may take no bytes before Flush gives up. That can take twice as long to notice.
 	Patience time.Duration
 
-	raw syscall.RawConn // nil unless Conn is plain TCP
-	in  *bufio.Reader   // nil until ReadAhead
+	raw      syscall.RawConn // nil unless Conn is plain TCP
+	receiver *receiver       // likewise
+	in       *bufio.Reader   // nil until ReadAhead
 
 	silence  time.Duration // see LimitSilence
 	extended time.Time     // when the deadline for reading was last set
@@ -50,6 +51,7 @@ func (s *Socket) Gather() (err error) {
 	s.gathering = true
 	if tcp, ok := s.Conn.(*net.TCPConn); ok {
 		s.raw, err = tcp.SyscallConn()
+		s.receiver = newReceiver(s.raw)
 	}
 	return err
 }
@@ -80,6 +82,9 @@ func (s network) Read(b []byte) (int, error) {
 		s.extended = time.Now()
 		_ = s.SetReadDeadline(s.extended.Add(s.silence)) // if it fails, so does the read
 	}
+	if s.receiver != nil {
+		return s.receiver.Read(b)
+	}
 	return s.Conn.Read(b)
 }
 
@@ -100,7 +105,7 @@ func (s *Socket) Write(b []byte) (int, error) {
 func (s *Socket) Flush(least int) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.out) < least {
+	if len(s.out) < least || s.tryFlush() {
 		return nil
 	}
 	err := s.send(s.out)
@@ -134,9 +139,14 @@ func (s *Socket) send(b []byte) error {
 func (s *Socket) TryFlush() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.tryFlush()
+}
+
+// tryFlush needs s.mu.
+func (s *Socket) tryFlush() bool {
 	if s.raw != nil {
 		_ = s.raw.Write(func(fd uintptr) bool {
-			if n, _ := syscall.Write(int(fd), s.out); n > 0 {
+			if n, _ := sendNow(fd, s.out); n > 0 {
 				s.out = append(s.out[:0], s.out[n:]...)
 			}
 			return true

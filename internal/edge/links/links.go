@@ -195,6 +195,9 @@ func (l *link) run(ctx context.Context) error {
 
 // serve runs one connection until it fails.
 func (l *link) serve(ctx context.Context, conn *tls.Conn) error {
+	if err := conn.NetConn().(*gather.Socket).Gather(); err != nil {
+		return errors.Join(err, conn.NetConn().Close())
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
 	written := make(chan struct{})
@@ -307,9 +310,6 @@ func (l *link) appendOthers(frames []byte) []byte {
 
 func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	socket := conn.NetConn().(*gather.Socket)
-	if err := socket.Gather(); err != nil {
-		return err
-	}
 	pings := time.NewTicker(linkPing)
 	defer pings.Stop()
 	rested := time.NewTimer(0)

@@ -57,7 +57,7 @@ func (c *carrier) run(ctx context.Context) {
 	if !s.config.Group().Several() {
 		return
 	}
-	ticks := time.NewTicker(carryTick)
+	ticks := time.NewTimer(untilNext(carryTick))
 	defer ticks.Stop()
 	for {
 		select {
@@ -65,6 +65,7 @@ func (c *carrier) run(ctx context.Context) {
 			return
 		case <-ticks.C:
 			c.tick()
+			ticks.Reset(untilNext(carryTick))
 		case signed := <-c.arrived:
 			if err := c.receive(signed); err != nil {
 				s.warn("refused a message from another group", "error", err)

@@ -154,7 +154,7 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(pulsePeriod):
+			case <-time.After(untilNext(pulsePeriod)):
 			}
 		}
 	})

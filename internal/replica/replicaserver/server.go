@@ -322,19 +322,6 @@ func (s *server) tick(ctx context.Context) {
 	every(ctx, replica.TickInterval, func() { s.enter(s.node.Tick) })
 }
 
-func every(ctx context.Context, period time.Duration, do func()) {
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			do()
-		}
-	}
-}
-
 // handOver returns once another replica leads, or none will. This one stays
 // until then, since its vote may be needed.
 func (s *server) handOver(ctx context.Context) {
