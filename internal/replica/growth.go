@@ -3,22 +3,9 @@ package replica
 import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
-	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // Package capacity decides how far the tables grow. This file gives it the replicas' memory, and logs what it says.
-
-// memoryReporter adds a replica's memory to what its beats say of its health.
-type memoryReporter struct {
-	vsr.Health
-	memory func() int64
-}
-
-func (m memoryReporter) Note() vsr.Note {
-	note := m.Health.Note()
-	note.TableMemory = m.memory()
-	return note
-}
 
 // SmallestMemory returns the replica that has the least memory for its tables, and how much. One that is down
 // counts with its last report, and not at all if this process has had none. The result is 0 if no replica has said.

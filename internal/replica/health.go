@@ -2,6 +2,7 @@ package replica
 
 import (
 	"corvale.example/harrowgate/internal/replica/health"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // judgeHealth tells the monitor what only the node knows, and has it form its verdict.
@@ -11,6 +12,18 @@ func (n *Node) judgeHealth() {
 		Readers: n.reads.Stats().FarPasses, Crowded: n.budget.Full() && !n.budget.report.Beyond,
 		Disk: health.Disk{Overdraft: n.budget.Space(0).Overdraft, Leeway: n.budget.Leeway(0), Budget: n.budget.Budget},
 	})
+}
+
+// reporter adds what only the node knows to what its beats say of its health.
+type reporter struct {
+	vsr.Health
+	node *Node
+}
+
+func (r reporter) Note() vsr.Note {
+	note := r.Health.Note()
+	note.TableMemory, note.Unchecked = r.node.config.TableMemory(), r.node.disk.Unchecked() > 0
+	return note
 }
 
 // ownDisk is the allowance for background work, as the reads of the node's own disk draw on it.

@@ -46,6 +46,10 @@ type Disk interface {
 	HoldReserve(pieces int, size int64) error
 	// Reserve returns, without waiting, how much of that is left.
 	Reserve() int64
+	// Unchecked returns, without waiting, how many bytes of log it has yet to verify.
+	Unchecked() int64
+	// CheckNext verifies some of those, and returns how many.
+	CheckNext() (int64, error)
 }
 
 // Config describes a Node. The zero value of any field after DiskBudget takes
@@ -126,6 +130,7 @@ type Node struct {
 	counts   Counts
 	history  history
 	doubt    diskDoubt
+	checker  logChecker
 	recalled []wire.Revocation // see Recall
 }
 
@@ -155,13 +160,15 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	n.clock = clock.New(clock.Config{Replicas: config.Replicas, Wall: n.config.Wall, Elapsed: n.config.Elapsed, Log: n.loggedTime})
 	n.budget.Read(budget.Reading{Budget: config.DiskBudget})
 	n.doubt.copied, n.config.Copied = config.OnCopy, n.OnCopy
+	n.config.Preloaded, n.config.PreloadedBytes = n.machine.adopt(found)
+	n.config.Unchecked, n.checker.began = disk.Unchecked, host.Now()
 	n.config.ColdSkip, n.config.ColdView = n.coldSkip, n.coldView
 	n.config.Deadline, n.config.Clock = broker.Deadline, n.deadlineClock
 	n.health = health.New(health.Config{
 		Index: config.Index, Replicas: config.Replicas, Preferred: config.Preferred, LeastRate: cmp.Or(config.ChunkBytes, vsr.MaxChunkBytes) / 2,
 		Forbearance: config.Forbearance(),
 	}, host.Now())
-	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, memoryReporter{n.health, n.config.TableMemory}, found)
+	n.vsr = vsr.New(n.config.Config, observed{host, n}, disk, &n.machine, reporter{n.health, n}, found)
 	n.vsr.SetRoom(n.budget.BackupRoom()) // entries may come before the first tick
 	n.view, _ = n.vsr.Leading()
 	return n
@@ -179,6 +186,7 @@ func (n *Node) Tick() {
 	n.keep()
 	n.raiseFormat()
 	n.growTables()
+	n.checkLog()
 	n.reads.Tick()
 	n.proceed()
 	n.catchUpEdges()

@@ -49,7 +49,7 @@ func (g *group) await(replica int, is func(admin.Status) bool) {
 	}
 }
 
-// each commits an action for a share of the meters, as fast as the primary answers. It stops early once done, if that is not nil, is set.
+// each commits an action for a share of the meters, as fast as the primary answers. If done is not nil, it keeps to the usual rate and stops once that is set.
 // It returns the longest time for which a link had no answer.
 func (g *group) each(name string, share float64, control bool, do action, done *atomic.Bool) (longest time.Duration) {
 	primary, start := g.primary(), time.Now()
@@ -72,6 +72,9 @@ func (g *group) each(name string, share float64, control bool, do action, done *
 				must(conn.Write((&wire.Batch{ID: uint64(from + 1), View: primary.View, Control: control}).Seal(frame)))
 				commands.Add(int64(min(entryCommands, count-from)))
 				sent <- struct{}{}
+				if done != nil {
+					time.Sleep(time.Duration(from*links)*time.Second/rate - time.Since(start))
+				}
 			}
 		})
 		running.Go(func() { gaps[i] = receive(conn, primary.View, sent, &heard) })

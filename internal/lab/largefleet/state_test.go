@@ -19,12 +19,13 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
+	"corvale.example/harrowgate/session"
 )
 
 var (
-	budgetMiB = flag.Int64("budget", 0, "the disk budget in MiB (default 2 KiB for each gateway, which is small)")
-	usual     = flag.Int("writes", 0, "how many writes the usual traffic has (default one for each gateway)")
-	keptFile  = flag.String("keep", "", "a `file` that keeps the checkpoint for BenchmarkLoad")
+	budgetMiB = flag.Int64("budget", 0, "the disk budget in MiB (default 1 KiB for each gateway, which is small)")
+	usual     = flag.Int("writes", 0, "how many writes the usual traffic has (default one for every two gateways)")
+	keptFile  = flag.String("keep", "", "a `file` that keeps the checkpoint for BenchmarkResume")
 )
 
 const (
@@ -36,6 +37,7 @@ const (
 type primary struct {
 	*broker.Broker
 	meters   *meters
+	slowest  time.Duration // entry of any stage
 	head     vsr.Header
 	verdicts vsr.Op // are logged through here
 	buf      []byte
@@ -103,42 +105,18 @@ func (p *primary) issue(count int) int {
 	return count
 }
 
-// BenchmarkState installs the fleet, and then applies its usual traffic and writes a checkpoint meanwhile.
-// For each stage it reports the apply loop's time for a command, the slowest entry, and the longest wait at 200,000 commands a second.
-func BenchmarkState(b *testing.B) {
-	heap.PreferHugePages()
-	heap.LimitGarbage()
-	m, limits := newMeters(0, 1), broker.DefaultLimits()
-	if limits.KeepBytes = *budgetMiB << 20 / 4; *budgetMiB == 0 {
-		limits.KeepBytes = int64(*gateways) * 2048 / 4
-	}
-	if *usual == 0 {
-		*usual = *gateways
-	}
-	p := &primary{Broker: broker.New(), meters: m, head: vsr.Header{Last: 450e12}} // commit numbers begin at the date
-	p.commit(1, func(dst []byte) ([]byte, int) {
-		return appendBilling(broker.AppendInitialLimits(dst, limits), wire.PositionOpen, 0, p.head.Last), 2
-	})
-	var pause time.Duration
-	stage := func(name string, run func() (commands int)) {
-		p.spent, p.pause, p.late, p.wait = 0, 0, 0, 0
-		var commands int
-		pprof.Do(b.Context(), pprof.Labels("stage", name), func(context.Context) { commands = max(1, run()) })
-		pause = max(pause, p.pause)
-		b.Logf("%-10s %5d ns a command; slowest entry %5.1f ms; longest wait %6.1f ms; peak %d MiB",
-			name, int(p.spent)/commands, p.pause.Seconds()*1e3, p.wait.Seconds()*1e3, telemetry.PeakMemory()>>20)
-	}
-	stage("hold", func() int { return p.issue(m.share(*listening)) })
-	stage("listen", func() int { return p.each(m.share(*listening), 1, (*meters).appendListen) })
-	stage("install", func() int {
-		return p.each(*gateways, 2, (*meters).appendReading) + p.each(m.share(*commanded), 2, (*meters).appendCommand)
-	})
-	stage("confirm", func() int { return p.each(m.share(min(*commanded, *listening)), 1, (*meters).appendConfirm) })
-	stage("usual", func() int { return p.each(*usual, 2, usualTraffic) })
-	b.ReportMetric(float64(p.spent)/float64(*usual), "ns/op")
+func (p *primary) stage(b *testing.B, name string, run func() (commands int)) {
+	p.spent, p.pause, p.late, p.wait = 0, 0, 0, 0
+	var commands int
+	pprof.Do(b.Context(), pprof.Labels("stage", name), func(context.Context) { commands = max(1, run()) })
+	p.slowest = max(p.slowest, p.pause)
+	b.Logf("%-10s %5d ns a command; slowest entry %5.1f ms; longest wait %6.1f ms; peak %d MiB",
+		name, int(p.spent)/commands, p.pause.Seconds()*1e3, p.wait.Seconds()*1e3, telemetry.PeakMemory()>>20)
+}
 
-	file := must(os.Create(cmp.Or(*keptFile, filepath.Join(b.TempDir(), "checkpoint"))))
-	stage("checkpoint", func() (commands int) {
+// checkpoint writes one while the usual traffic goes on.
+func (p *primary) checkpoint(b *testing.B, file io.Writer) {
+	p.stage(b, "checkpoint", func() (commands int) {
 		start, written := time.Now(), make(chan int64, 1)
 		snapshot := p.Snapshot()
 		p.pause, p.late = time.Since(start), time.Since(start)
@@ -151,11 +129,47 @@ func BenchmarkState(b *testing.B) {
 		b.ReportMetric(float64(<-written>>20), "file-MiB")
 		return commands
 	})
+}
+
+// BenchmarkState installs the fleet, and then applies its usual traffic and writes a checkpoint meanwhile.
+// For each stage it reports the apply loop's time for a command, the slowest entry, and the longest wait at 200,000 commands a second.
+func BenchmarkState(b *testing.B) {
+	heap.PreferHugePages()
+	heap.LimitGarbage()
+	m, limits := newMeters(0, 1), broker.DefaultLimits()
+	if limits.KeepBytes = *budgetMiB << 20 / 4; *budgetMiB == 0 {
+		limits.KeepBytes = int64(*gateways) * 1024 / 4
+	}
+	if *usual == 0 {
+		*usual = *gateways / 2
+	}
+	p := &primary{Broker: broker.New(), meters: m, head: vsr.Header{Last: 450e12}} // commit numbers begin at the date
+	p.commit(1, func(dst []byte) ([]byte, int) {
+		return appendBilling(broker.AppendInitialLimits(dst, limits), wire.PositionOpen, 0, p.head.Last), 2
+	})
+	stage := func(name string, run func() int) { p.stage(b, name, run) }
+	stage("hold", func() int { return p.issue(m.share(*listening)) })
+	stage("listen", func() int { return p.each(m.share(*listening), 1, (*meters).appendListen) })
+	stage("install", func() int {
+		return p.each(*gateways, 2, (*meters).appendReading) + p.each(m.share(*commanded), 2, (*meters).appendCommand)
+	})
+	stage("confirm", func() int { return p.each(m.share(min(*commanded, *listening)), 1, (*meters).appendConfirm) })
+	stage("release", func() (commands int) { // the sweep takes memory for a topic when it first releases a record of it
+		for installed := p.head.Last; p.Floor() < installed && commands < 10**gateways; {
+			commands += p.each(10*entryCommands, 2, usualTraffic)
+		}
+		return commands
+	})
+	stage("usual", func() int { return p.each(*usual, 2, usualTraffic) })
+	b.ReportMetric(float64(p.spent)/float64(*usual), "ns/op")
+
+	file := must(os.Create(cmp.Or(*keptFile, filepath.Join(b.TempDir(), "checkpoint"))))
+	p.checkpoint(b, file)
 	s := p.Stats()
 	if s.Table.Counts.Applied != uint64(m.writes) || s.Table.Counts.Forgotten != 0 || s.Consumers != m.share(*listening)+1 || s.Topics != *gateways+m.share(*commanded) {
 		b.Fatalf("after %d writes: %+v", m.writes, s)
 	}
-	b.ReportMetric(pause.Seconds()*1e3, "pause-ms")
+	b.ReportMetric(p.slowest.Seconds()*1e3, "pause-ms")
 	b.ReportMetric(float64(telemetry.PeakMemory()>>20), "peak-MiB")
 	b.ReportMetric(float64(s.RetainedBytes>>20), "log-MiB")
 
@@ -165,18 +179,32 @@ func BenchmarkState(b *testing.B) {
 	load(b, file)
 }
 
-// BenchmarkLoad repeats the last step of a BenchmarkState that was given -keep.
-func BenchmarkLoad(b *testing.B) {
+// BenchmarkResume goes on from the checkpoint of a BenchmarkState that was given -keep, which is much quicker than installing the fleet again.
+func BenchmarkResume(b *testing.B) {
 	if *keptFile == "" {
 		b.Skip("it needs -keep")
 	}
 	heap.PreferHugePages()
 	heap.LimitGarbage()
-	load(b, must(os.Open(*keptFile)))
+	p := &primary{Broker: load(b, must(os.Open(*keptFile))), meters: newMeters(0, 1)}
+	before, writes := p.Stats(), cmp.Or(*usual, *gateways/2)
+	p.head, p.verdicts = vsr.Header{Op: before.Op, Last: before.Commit, Time: before.Time + session.TakeoverIdle}, 0
+	if *budgetMiB != 0 {
+		p.commit(1, func(dst []byte) ([]byte, int) {
+			return broker.AppendConfigure(dst, broker.Limits{KeepBytes: *budgetMiB << 20 / 4}, broker.FieldKeepBytes), 1
+		})
+	}
+	p.stage(b, "usual", func() int { return p.each(writes, 2, usualTraffic) })
+	b.ReportMetric(float64(p.spent)/float64(writes), "ns/op")
+	b.Logf("the digest is %x", p.Digest())
+	p.checkpoint(b, io.Discard)
+	if applied := p.Stats().Table.Counts.Applied - before.Table.Counts.Applied; applied != uint64(p.meters.writes) {
+		b.Fatalf("%d of %d writes were applied", applied, p.meters.writes)
+	}
 	b.ReportMetric(float64(telemetry.PeakMemory()>>20), "peak-MiB")
 }
 
-func load(b *testing.B, file *os.File) {
+func load(b *testing.B, file *os.File) *broker.Broker {
 	start := time.Now()
 	loaded := must(broker.Load(file))
 	b.ReportMetric(time.Since(start).Seconds(), "load-s")
@@ -188,4 +216,5 @@ func load(b *testing.B, file *os.File) {
 	if topics := loaded.Stats().Topics; topics < *gateways {
 		b.Fatalf("it loaded %d topics", topics)
 	}
+	return loaded
 }

@@ -103,7 +103,11 @@ func (m *machine) begin() {
 func (m *machine) openDisk() (*store.Store, vsr.Recovered, error) {
 	p := &m.w.plan
 	m.fs.SetCapacity(cmp.Or(m.capacity, roomyDisk))
-	return store.Open(m.fs, m.identity(), store.Options{SegmentSize: p.SegmentSize, CacheSize: p.CacheSize, Random: m.w.rand.Uint64})
+	options := store.Options{SegmentSize: p.SegmentSize, CacheSize: p.CacheSize, Random: m.w.rand.Uint64, CheckLater: true}
+	if p.Preloads {
+		options.Load = replica.Preload
+	}
+	return store.Open(m.fs, m.identity(), options)
 }
 
 func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
@@ -114,6 +118,7 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 		w.failf("replica %d took a crash for damage", m.index)
 	}
 	m.savedView = found.Meta.View
+	w.count("started with unchecked log", uint64(min(disk.Unchecked(), 1)))
 	config := replica.Config{
 		Config: p.VSR, Limits: p.Limits, DiskBudget: cmp.Or(m.budget, p.DiskBudget), EntryBytes: p.EntryBytes,
 		Format: m.format, SwitchAfter: 100 * ms, Wall: m.wall, Preferred: m.preferred, OnCopy: m.onCopy,

@@ -23,6 +23,7 @@ type plan struct {
 	VSR         vsr.Config
 	SegmentSize int64
 	CacheSize   int
+	Preloads    bool // a replica loads its checkpoint while it opens its disk, and not afterwards
 	DiskBudget  int64
 	EntryBytes  int
 	BatchBytes  int // if it is 0, each edge draws its own
@@ -87,7 +88,7 @@ func drawPlan(r *rand.Rand) plan {
 			CheckpointBytes: pick[int64](r, 1024, 4096, 16384, 1<<20),
 		},
 		SegmentSize: pick[int64](r, 1024, 4096, 32768), CacheSize: pick(r, -1, 2048),
-		DiskBudget: 1 << 30, EntryBytes: pick(r, 0, 256),
+		Preloads: true, DiskBudget: 1 << 30, EntryBytes: pick(r, 0, 256),
 		Peers: drawWeather(r, pick(r, 1*ms, 5*ms, 20*ms)), Clients: drawWeather(r, pick(r, 1*ms, 20*ms, 80*ms)),
 		Disk:       pick(r, 200*time.Microsecond, 2*ms, 10*ms),
 		Silence:    pick(r, 0, 0.05, 0.3),

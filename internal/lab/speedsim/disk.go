@@ -272,3 +272,7 @@ func (d *disk) Reserve() int64 { return 0 }
 
 // Reread implements vsr.Disk.
 func (d *disk) Reread(from vsr.Op, maxBytes int) ([]vsr.Entry, error) { return d.Read(from, maxBytes) }
+
+func (*disk) Unchecked() int64 { return 0 }
+
+func (*disk) CheckNext() (int64, error) { return 0, nil }

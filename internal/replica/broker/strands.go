@@ -14,6 +14,8 @@ import (
 
 // From format 5 on, each part of a checkpoint that grows with the fleet is a strand of a braid, so that they are
 // written and loaded in parallel. The fixed parts come first, then the sections. One that is left out is an empty strand.
+//
+//	| the number of strands 1 | braid |
 
 // shareBytes is the block size of a strand whose section.share is 1.
 const shareBytes = 64 << 10
@@ -49,7 +51,14 @@ func (s strands) WriteTo(w io.Writer) (int64, error) {
 			return err
 		}})
 	}
-	return braid.Write(w, list)
+	if len(list) == 0 {
+		return 0, nil
+	}
+	if _, err := w.Write([]byte{byte(len(list))}); err != nil {
+		return 0, err
+	}
+	written, err := braid.Write(w, list)
+	return 1 + written, err
 }
 
 func (b *Broker) loadStrands(d *flat.Decoder) {
@@ -65,7 +74,12 @@ func (b *Broker) loadStrands(d *flat.Decoder) {
 			return nil
 		})
 	}
-	if err := braid.Read(d.Rest(), readers); err != nil {
+	if len(readers) == 0 {
+		return
+	}
+	if count := d.Uint(); count != uint64(len(readers)) {
+		d.Fail("it has %d strands, and this build reads %d", count, len(readers))
+	} else if err := braid.Read(d.Rest(), readers); err != nil {
 		d.Fail("%w", err)
 	}
 }

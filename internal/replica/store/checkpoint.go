@@ -71,20 +71,24 @@ func (s *Store) loadCheckpoint(name string, op vsr.Op, load func(io.Reader) erro
 }
 
 // chooseCheckpoint makes the newest checkpoint that verifies the current one,
-// and returns those that it passed over. Falling back saves the log, which
+// and returns those that it passed over, and what Options.Load made of it. Falling back saves the log, which
 // would otherwise be cut at its first hole.
-func (s *Store) chooseCheckpoint(all []checkpoint) (bad []checkpoint, err error) {
+func (s *Store) chooseCheckpoint(all []checkpoint) (bad []checkpoint, state any, err error) {
+	var load func(io.Reader) error
+	if s.opts.Load != nil {
+		load = func(r io.Reader) error { state = s.opts.Load(r); return nil }
+	}
 	for i, c := range all {
 		name := checkpointName(c.at.Op)
-		switch at, err := s.loadCheckpoint(name, c.at.Op, nil); {
+		switch at, err := s.loadCheckpoint(name, c.at.Op, load); {
 		case err == nil:
 			all[i].at, s.checkpoints = at, all[i:]
-			return all[:i:i], nil
+			return all[:i:i], state, nil
 		case !errors.Is(err, vsr.ErrMissing):
-			return nil, fmt.Errorf("%s: %w", name, err)
+			return nil, nil, fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	return all, nil
+	return all, nil, nil
 }
 
 // WriteCheckpoint implements vsr.Disk. It overwrites the file of the third
@@ -154,7 +158,10 @@ func (s *Store) writeCheckpoint(at vsr.Header, state io.WriterTo) error {
 	if err := s.publish(scratchName, checkpoint{at: at, size: out.end()}); err != nil {
 		return err
 	}
-	return s.prepareNextCheckpoint()
+	if err := s.prepareNextCheckpoint(); err != nil {
+		return err
+	}
+	return s.summarise()
 }
 
 // publish makes a synced file the current checkpoint, unless a later one was

@@ -36,6 +36,7 @@ type run struct {
 	parent, lastSum uint64
 	end             int64
 	closed          bool // it will not grow
+	unchecked       bool // it is taken from the summary, and has one mark: see unchecked.go
 }
 
 func (r *run) first() vsr.Op { return r.marks[0].op }

@@ -49,7 +49,7 @@ func claim(fsys vfs.FS) (io.Closer, []string, error) {
 	return lock, names, nil
 }
 
-// Open claims a folder, verifies every byte of its log and checkpoint, and says
+// Open claims a folder, verifies its checkpoint and, but for Options.CheckLater, every byte of its log, and says
 // what it holds. An empty or missing folder opens as empty and not whole.
 //
 // What lies after the head is hidden at once, but stays in the files until the
@@ -81,10 +81,16 @@ func Open(fsys vfs.FS, id Identity, opts Options) (*Store, vsr.Recovered, error)
 // withSyncedFile syncs a file before use reads it: a process that was killed
 // leaves writes that can be read but would not survive a power cut.
 func withSyncedFile(fsys vfs.FS, name string, use func(f vfs.File, size int64) error) error {
-	return withFile(fsys, name, func(f vfs.File) error {
+	return withSizedFile(fsys, name, func(f vfs.File, size int64) error {
 		if err := f.Sync(); err != nil {
 			return err
 		}
+		return use(f, size)
+	})
+}
+
+func withSizedFile(fsys vfs.FS, name string, use func(f vfs.File, size int64) error) error {
+	return withFile(fsys, name, func(f vfs.File) error {
 		size, err := f.Size()
 		if err != nil {
 			return err
@@ -102,15 +108,17 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 	if err != nil {
 		return found, err
 	}
-	checkpoints, err := s.survey(names)
+	var summary map[uint64]segmentSummary
+	if s.opts.CheckLater && meta.generation > 0 && slices.Contains(names, summaryName) {
+		if summary, err = s.readSummary(); err != nil {
+			return found, err
+		}
+	}
+	checkpoints, err := s.survey(names, summary)
 	if err != nil {
 		return found, err
 	}
-	badCheckpoints, err := s.chooseCheckpoint(checkpoints)
-	if err != nil {
-		return found, err
-	}
-	scanned, err := s.scanLog()
+	badCheckpoints, scanned, err := s.readFolder(checkpoints, summary, &found)
 	if err != nil {
 		return found, err
 	}
@@ -152,7 +160,8 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 
 // survey syncs and lists the segments and spares, and returns the checkpoints,
 // unverified and newest first. It ignores files that are not the store's.
-func (s *Store) survey(names []string) (checkpoints []checkpoint, err error) {
+func (s *Store) survey(names []string, summary map[uint64]segmentSummary) (checkpoints []checkpoint, err error) {
+	var logBytes int64
 	for _, name := range names {
 		seg, err := parseSegment(name, s.id.Cluster)
 		if err != nil {
@@ -162,7 +171,7 @@ func (s *Store) survey(names []string) (checkpoints []checkpoint, err error) {
 		switch op := parseCheckpointName(name); {
 		case seg != nil:
 			s.segments, s.nextSeq = append(s.segments, seg), max(s.nextSeq, seg.seq+1)
-			note = func(size int64) { seg.size = size }
+			note = func(size int64) { seg.size, logBytes = size, logBytes+size }
 		case op != 0:
 			note = func(size int64) { checkpoints = append(checkpoints, checkpoint{at: vsr.Header{Op: op}, size: size}) }
 		case strings.HasPrefix(name, sparePrefix):
@@ -172,9 +181,16 @@ func (s *Store) survey(names []string) (checkpoints []checkpoint, err error) {
 		default:
 			continue
 		}
-		if err := withSyncedFile(s.fs, name, func(_ vfs.File, size int64) error { note(size); return nil }); err != nil {
+		with := withSyncedFile
+		if seg != nil && summary[seg.seq].seed == seg.key.seed {
+			with = withSizedFile // it was synced before it was listed
+		}
+		if err := with(s.fs, name, func(_ vfs.File, size int64) error { note(size); return nil }); err != nil {
 			return nil, err
 		}
+	}
+	for _, seg := range s.segments {
+		seg.stride = s.stride(logBytes)
 	}
 	slices.Reverse(checkpoints)
 	return checkpoints, nil

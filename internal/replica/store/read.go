@@ -42,6 +42,13 @@ func (s *Store) read(from vsr.Op, maxBytes int, cached bool) ([]vsr.Entry, error
 			s.mu.Unlock()
 			return nil, err
 		}
+		if r.unchecked {
+			s.mu.Unlock()
+			if err := s.check(r); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		if entries := s.cache.read(from, maxBytes); cached && entries != nil {
 			s.mu.Unlock()
 			return entries, nil

@@ -17,60 +17,65 @@ const (
 	parallelScanSize = 1 << 20
 )
 
-// scanLog verifies every segment, and returns what they hold together. Their runs may overlap.
-func (s *Store) scanLog() (all segmentScan, err error) {
+// inParallel runs some jobs at once, or in turn if the store may start no goroutines.
+func (s *Store) inParallel(jobs int, do func(job int) error) error {
+	var group errgroup.Group
+	for job := range jobs {
+		if s.opts.SegmentSize >= parallelScanSize {
+			group.Go(func() error { return do(job) })
+		} else if err := do(job); err != nil {
+			return err
+		}
+	}
+	return group.Wait()
+}
+
+// scanSegments verifies some segments, and adds what they hold to all. Their runs may overlap.
+func (s *Store) scanSegments(segments []*segment, all *segmentScan) error {
 	var total int64
-	for _, seg := range s.segments {
+	for _, seg := range segments {
 		total += seg.size
 	}
-	scans := make([]segmentScan, len(s.segments))
-	work := func(worker, workers int) error {
+	scans := make([]segmentScan, len(segments))
+	err := s.inParallel(scanWorkers, func(worker int) error {
 		var buf []byte
-		for i := worker; i < len(scans); i += workers {
-			seg := s.segments[i]
-			seg.stride = s.stride(total)
+		for i := worker; i < len(scans); i += scanWorkers {
+			seg := segments[i]
 			if want := min(seg.size+1, scanWindow); int64(len(buf)) < want {
 				buf = newBuffer(s.fs, want)
 			}
-			err := withFile(s.fs, seg.name, func(f vfs.File) error { return scans[i].scan(seg, f, buf, s.fs.BlockSize()) })
+			err := withFile(s.fs, seg.name, func(f vfs.File) error { return scans[i].scan(seg, f, buf, s.fs.BlockSize(), len(buf)) })
 			if err != nil {
 				return fmt.Errorf("%s: %w", seg.name, err)
 			}
-			if s.opts.Checked != nil {
+			if seg.last, seg.end = scans[i].last, scans[i].end; s.opts.Checked != nil {
 				s.opts.Checked(seg.size, total)
 			}
 		}
 		return nil
-	}
-	if s.opts.SegmentSize < parallelScanSize {
-		err = work(0, 1)
-	} else {
-		var group errgroup.Group
-		for worker := range scanWorkers {
-			group.Go(func() error { return work(worker, scanWorkers) })
-		}
-		err = group.Wait()
-	}
+	})
 	for _, scan := range scans {
 		all.runs = append(all.runs, scan.runs...)
 		all.synced, all.replicas = max(all.synced, scan.synced), max(all.replicas, scan.replicas)
 	}
-	return all, err
+	return err
 }
 
 // A segmentScan is what one segment holds.
 type segmentScan struct {
 	runs     index
+	last     vsr.Op // the highest op in it
+	end      int64  // of that entry's frame
 	synced   vsr.Op // the highest op that any frame says was synced
 	replicas int    // the cluster's size, if any entry shows it
 }
 
-// scan reads the file through buf, which is longer than it or than any frame.
-func (sc *segmentScan) scan(seg *segment, f vfs.File, buf []byte, block int) error {
+// scan reads the file through buf, which is longer than it or than any frame, a piece at a time.
+func (sc *segmentScan) scan(seg *segment, f vfs.File, buf []byte, block, piece int) error {
 	frames := frameScanner{key: seg.key}
 	var base int64
 	for have := 0; ; {
-		data, err := readAt(f, buf[have:], base+int64(have), len(buf))
+		data, err := readAt(f, buf[have:], base+int64(have), piece)
 		if err != nil {
 			return err
 		}
@@ -85,9 +90,9 @@ func (sc *segmentScan) scan(seg *segment, f vfs.File, buf []byte, block int) err
 			if !ok {
 				break
 			}
-			if e.Op > seg.last {
+			if e.Op > sc.last {
 				sc.runs.add(seg, &e.Header, off, frames.off)
-				seg.last, seg.end = e.Op, frames.off
+				sc.last, sc.end = e.Op, frames.off
 				sc.replicas = max(sc.replicas, e.ClusterSize())
 			}
 		}

@@ -24,11 +24,13 @@ const (
 	maxSpares = 16
 )
 
-// A segment is one log file. Store.mu guards the fields after key.
+// A segment is one log file. Store.mu guards the fields from last on.
 type segment struct {
 	name string
 	seq  uint64
 	key  frameKey
+
+	summarised bool // the summary lists it; guarded by Store.publishing
 
 	last   vsr.Op // the highest op written to it, readable or not
 	end    int64  // of its last frame

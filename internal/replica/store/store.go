@@ -49,6 +49,10 @@ type Options struct {
 	// Random draws the secrets that key the segments, and must not repeat
 	// itself over a folder's life. Only a simulation needs to set it.
 	Random func() uint64
+	// CheckLater lets Open leave most of the log that the checkpoint covers unread: see unchecked.go.
+	CheckLater bool
+	// Load, if set, is given the checkpoint's state as Open verifies it, so that it need not be read twice. Its result is vsr.Recovered.State.
+	Load func(io.Reader) any
 	// Checked, if set, is told of each so many bytes of log that Open has verified, and of how
 	// many there are. It is called from several goroutines.
 	Checked func(bytes, total int64)
@@ -89,6 +93,9 @@ type Store struct {
 	publishing sync.Mutex
 	received   *checkpoint // verified and synced, but not yet installed
 
+	// checking is held while an unchecked segment is read. Take it before mu.
+	checking sync.Mutex
+
 	// A log read takes one of these while it uses the device. Each is nil until needed.
 	readBuffers chan []byte
 
@@ -97,6 +104,7 @@ type Store struct {
 	budget      int64 // of the last MakeRoom, or 0
 	head        vsr.Header
 	index       index
+	allChecked  bool // no run in it is unchecked
 	cache       cache
 	segments    []*segment // oldest first
 	spares      []spare

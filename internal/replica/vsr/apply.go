@@ -38,6 +38,11 @@ func (r *Replica) loadCheckpoint(at Header) {
 		return
 	}
 	r.applier.loading = true
+	if r.cfg.Preloaded != nil {
+		r.saver.size = r.cfg.PreloadedBytes
+		r.replaceState(at, r.cfg.Preloaded)
+		return
+	}
 	var loaded Loaded
 	r.run(LaneBulk, "load the checkpoint", func() error {
 		return r.disk.ReadCheckpoint(func(state io.Reader) (err error) {

@@ -18,13 +18,18 @@ const (
 // so that a large state does not take much of the disk's time.
 const logPerCheckpoint = 8
 
+// A restart replays the log since the last checkpoint. So a very large one is followed by only replayBytes, or two thirds of
+// its size, provided that the replica has since rested for restFactor times as long as it took to write that one.
+const replayBytes, restFactor = 1 << 30, 2
+
 // A saver takes checkpoints.
 type saver struct {
 	current, previous Op
-	damaged           Op          // a checkpoint that no longer reads well
-	owed              int64       // bytes applied since the last snapshot
-	size              int64       // of the last that it wrote
-	floor             wire.Commit // the last snapshot has at least this one
+	damaged           Op            // a checkpoint that no longer reads well
+	owed              int64         // bytes applied since the last snapshot
+	size              int64         // of the last that it wrote
+	rested            time.Duration // when it will have rested from that
+	floor             wire.Commit   // the last snapshot has at least this one
 	urgent            bool
 	urgentThrough     Op            // what had been applied when that was asked
 	wanted            bool          // a peer waits for a new one
@@ -82,7 +87,11 @@ func (r *Replica) lend(op Op) {
 // writing one at the same time by design.
 func (r *Replica) saveCheckpoint() {
 	s, a := &r.saver, &r.applier
-	limit := max(r.cfg.CheckpointBytes, min(logPerCheckpoint*s.size, r.cfg.MostCheckpointBytes))
+	limit := logPerCheckpoint * s.size
+	if r.now >= s.rested {
+		limit = min(limit, max(replayBytes, s.size*2/3))
+	}
+	limit = max(r.cfg.CheckpointBytes, min(limit, r.cfg.MostCheckpointBytes))
 	limit += limit * int64(r.cfg.Index) / 16
 	if s.current == 0 {
 		limit /= staleShare // an empty peer asks for a checkpoint only if there is one
@@ -91,11 +100,12 @@ func (r *Replica) saveCheckpoint() {
 	case r.succession.ended:
 		s.wanted, s.freshUntil = false, r.now+r.timeout()
 	case s.state != nil && s.at.Op <= r.writer.synced:
-		at, state := s.at, &measured{state: s.state}
+		at, state, began := s.at, &measured{state: s.state}, r.now
 		s.state = nil
 		r.run(LaneBulk, "write a checkpoint", func() error { return r.disk.WriteCheckpoint(at, state) }, func() {
 			s.previous, s.current, s.size, s.busy = s.current, at.Op, state.size, false
 			s.olderLent, s.currentLent = s.currentLent, 0
+			s.rested = r.now + restFactor*(r.now-began)
 			r.retention.due = 0 // a small disk can fill between two timed releases
 			s.promised, s.wanted, s.freshUntil = s.promised || s.wanted, false, r.now+freshTimeouts*r.timeout()
 			if s.urgent {

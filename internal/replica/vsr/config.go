@@ -46,6 +46,11 @@ type Config struct {
 	// ColdView, if set, gives the lowest view that a cold start may open. If it rises with
 	// real time, a log from before that start is older than every log after it, whatever the disks forgot.
 	ColdView func() View
+	// Preloaded, if set, gives the machine the state of Recovered.Checkpoint, which then need not be read. It had PreloadedBytes.
+	Preloaded      func()
+	PreloadedBytes int64
+	// Unchecked, if set, returns how many bytes of its log the disk has yet to verify. Until then it is not whole.
+	Unchecked func() int64
 	// Copied, if set, reports whether the disk is a copy that may lack what the replica has acknowledged.
 	Copied func() bool
 	// Deadline, if set, returns the time on the scale of Header.Clock after which an entry should not be

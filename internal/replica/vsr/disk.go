@@ -42,6 +42,8 @@ type Recovered struct {
 	// The store must not forget damage across a second crash: it clears
 	// Meta.Whole on disk before it removes the evidence.
 	Damaged bool
+	// State is what the opener made of the checkpoint while that was verified, or nil. It means nothing here.
+	State any
 }
 
 // A Disk holds a replica's durable state. Every change is synced before its

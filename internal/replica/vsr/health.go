@@ -38,6 +38,8 @@ type Note struct {
 	Numbers [4]uint64
 	// TableMemory is the bytes that the sender's tables may take, or 0. It is sent from version 5 on.
 	TableMemory int64
+	// Unchecked says that the sender has yet to verify some of its log. It is sent from version 5 on.
+	Unchecked bool
 }
 
 // A Sight is what a replica knows of another, or of itself.

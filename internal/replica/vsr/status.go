@@ -43,7 +43,9 @@ type Status struct {
 	Primary int    // -1 while none is known to work
 	Run     uint64 // its boot id
 	Member  bool
-	Whole   bool // its disk lacks nothing that it should hold
+	Whole   bool // its disk is known to lack nothing that it should hold
+	// Unchecked is how many bytes of log it has yet to verify, if nothing else keeps its disk from being whole.
+	Unchecked int64
 
 	Head, Synced, Commit, Applied, Checkpoint, Keep Op
 
@@ -89,6 +91,10 @@ func (r *Replica) Status() Status {
 	first, last, hole := r.hole()
 	_, _, lacking := r.holeFrom(r.keep())
 	s.State, s.Whole = StateRecovering, r.writer.saved.Whole && !lacking
+	if s.Whole && r.cfg.Unchecked != nil {
+		s.Unchecked = r.cfg.Unchecked()
+		s.Whole = s.Unchecked == 0
+	}
 	switch {
 	case r.err != nil:
 		s.State, s.Reason = StateStopped, r.err.Error()

@@ -11,7 +11,7 @@
  * Entries form a tree, and a log is named by its last entry. Invitations, votes and
  * entries stay in the network for ever, so each may be lost, late or repeated. There
  * are no timers: anyone may stand at any moment, warm or cold. Left out are damaged
- * entries, their repair, and writes that are not yet synced; the simulator has those.
+ * entries, but for those of UNCHECKED, and writes that are not yet synced; the simulator has those.
  */
 
 #ifndef N
@@ -44,6 +44,9 @@
 #ifndef FORK
 #define FORK 0        /* whether these replicas begin at a fork in another lineup's log: see vsr/lineup.go */
 #endif
+#ifndef UNCHECKED
+#define UNCHECKED 0   /* whether a replica may start, rejoin and vote with a damaged committed entry that it has yet to check */
+#endif
 #ifndef MISTAKE
 #define MISTAKE 0
 #endif
@@ -61,6 +64,7 @@
 #define SKIP_WHILE_UNPROVED     10
 #define SKIP_WHAT_IS_RETAINED   11
 #define TRANSFER_ACROSS_VIEWS   12
+#define WHOLE_BEFORE_THE_CHECK  30
 #define ANY_RUN_IS_A_MEMBER     20
 #define ANY_FOLDER_IS_WHOLE     21
 #define BEGIN_AGAIN             22
@@ -95,6 +99,9 @@ byte acked[N * N];            /* by primary and backup */
 
 /* A disk is bad from when it loses synced data until its replica has rejoined. */
 byte emptied, aged;
+/* One with a damaged entry is bad until its replica has checked its log and mended that, though it may have rejoined long before. */
+byte unchecked;               /* bit r */
+byte damaged[N];              /* the entry, or 0 */
 byte restarts;
 
 /* An operator's permit names the run of each replica that is up, and 0 for each that is absent. */
@@ -144,7 +151,8 @@ inline stepDown(r) {
 inline join(r) {
 	withDeadlines(joinedBy[r] = (member[r] && !leading[r] -> joinedBy[r] : since[head[r] * N + r]));
 	member[r] = true; whole[r] = true;
-	emptied = emptied & ~bitOf(r); aged = aged & ~bitOf(r)
+	emptied = emptied & ~bitOf(r); aged = aged & ~bitOf(r);
+	unchecked = (MISTAKE == WHOLE_BEFORE_THE_CHECK -> unchecked & ~bitOf(r) : unchecked)
 }
 
 /* The primary r adds an entry, which begins with the roster of the one before. */
@@ -209,6 +217,15 @@ inline countCopies() {
 		count = 0;
 		for (k : 0 .. N - 1) { count = count + ((lost >> k & 1) || holds(head[k], e) && !(skipped[k] & bitOf(e))) };
 		assert(!(committed & bitOf(e)) || holds(released, e) || count >= QUORUM)
+	};
+}
+
+/* Every committed entry has a good copy somewhere, from which any damaged one can be mended. */
+inline findGoodCopies() {
+	for (e : 1 .. made) {
+		count = 0;
+		for (k : 0 .. N - 1) { count = count + (holds(head[k], e) && damaged[k] != e) };
+		assert(!(committed & bitOf(e)) || count > 0)
 	};
 }
 
@@ -332,10 +349,16 @@ inline restart() {
 	:: MISTAKE != TRUST_THE_DISK -> boot[i]++; member[i] = false
 	:: else
 	fi;
-	members(emptied | aged | bitOf(i));
+	members(emptied | aged | unchecked | bitOf(i));
 	if
 	:: skip
-	:: count < QUORUM || aged == 0 -> emptied = emptied | bitOf(i); view[i] = 0; head[i] = 0; whole[i] = false; member[i] = false; named[i] = false
+	:: UNCHECKED && count < QUORUM && damaged[i] == 0 ->
+		select (e : 1 .. made);
+		if
+		:: (committed & bitOf(e)) && holds(head[i], e) -> damaged[i] = e; unchecked = unchecked | bitOf(i)
+		:: else
+		fi
+	:: count < QUORUM || aged == 0 && !UNCHECKED -> emptied = emptied | bitOf(i); view[i] = 0; head[i] = 0; whole[i] = false; member[i] = false; named[i] = false
 	:: FORK && count < QUORUM -> aged = aged | bitOf(i); view[i] = 0; head[i] = 0; whole[i] = false; named[i] = true
 	:: count < QUORUM ->
 		select (e : 1 .. made); /* any log at all, which is more than an old copy could hold */
@@ -473,7 +496,9 @@ active proctype cluster() {
 		/* A replica hears from a peer that the fork names its folder. */
 		:: FORK && named[i] && head[i] == 0 -> whole[i] = true
 		:: WITHOUT && !permitted && candidacies < CANDIDACIES && made < ENTRIES -> permit()
-		:: restarts < RESTARTS && made < ENTRIES -> restart()
+		:: restarts < RESTARTS && (made < ENTRIES || UNCHECKED) -> restart()
+		/* A replica finds its damaged entry, and mends it. */
+		:: damaged[i] != 0 -> damaged[i] = 0; unchecked = unchecked & ~bitOf(i)
 #if DEADLINES
 		/* The primary commits an entry of its view, */
 		:: leading[i] ->
@@ -508,6 +533,9 @@ active proctype cluster() {
 		fi;
 #if TRANSFERS
 		skip; d_step { countCopies(); skip };
+#endif
+#if UNCHECKED
+		skip; d_step { findGoodCopies(); skip };
 #endif
 		i = 0; j = 0; k = 0; e = 0; t = 0; c = 0; count = 0; voters = 0
 	};

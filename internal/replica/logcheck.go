@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"io"
+	"math"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A replica starts without reading the log that its checkpoint covers, and checks that log afterwards. Until then
+// it is like one whose disk has damage that it has yet to find: it votes and serves, but does not say that its disk is whole.
+
+// checkDelay is how long a replica that does not serve yet leaves its disk to the replay of the log.
+const checkDelay = 30 * time.Second
+
+type logChecker struct {
+	began time.Duration
+	busy  bool
+}
+
+// checkLog checks one more segment, if the allowance for background work permits.
+func (n *Node) checkLog() {
+	c, allowance := &n.checker, ownDisk{n}
+	if c.busy || n.disk.Unchecked() == 0 || !n.serving() && n.host.Now()-c.began < checkDelay || !allowance.Affords() {
+		return
+	}
+	c.busy = true
+	var bytes int64
+	var err error
+	n.host.Spawn(func() { bytes, err = n.disk.CheckNext() }, func() {
+		c.busy = false
+		if allowance.Spend(int(bytes)); err != nil {
+			n.vsr.Stop(err)
+		}
+	})
+}
+
+// StillChecking reports whether a replica has yet to check some of its log, as far as this one has heard.
+func (n *Node) StillChecking(replica int) bool {
+	if replica == n.config.Index {
+		return n.disk.Unchecked() > 0
+	}
+	return n.vsr.Sight(replica).Note.Unchecked
+}
+
+// preloaded is a checkpoint's state on its way from store.Open to the node.
+type preloaded struct {
+	state  *broker.Broker // nil once it has been taken
+	digest uint64
+	size   int64
+}
+
+// Preload is for store.Options.Load. It returns nil for a state that does not load, which the node then reads again and reports.
+func Preload(r io.Reader) any {
+	counted := &io.LimitedReader{R: r, N: math.MaxInt64}
+	state, digest, err := LoadSnapshot(counted)
+	if err != nil {
+		return nil
+	}
+	return &preloaded{state, digest, math.MaxInt64 - counted.N}
+}
+
+// adopt returns vsr.Config.Preloaded and PreloadedBytes.
+func (m *machine) adopt(found vsr.Recovered) (install func(), size int64) {
+	p, ok := found.State.(*preloaded)
+	if !ok || p.state == nil {
+		return nil, 0
+	}
+	if op, _ := p.state.Applied(); op != found.Checkpoint.Op { // another has been received since
+		p.state = nil
+		return nil, 0
+	}
+	return func() {
+		m.broker.Replace(p.state)
+		m.digest, p.state = p.digest, nil
+	}, p.size
+}
