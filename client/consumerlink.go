@@ -151,14 +151,20 @@ func (c *Consumer) perform(group, i int, effects *consumer.Effects) {
 			ctx = context.WithValue(ctx, wideSegments{}, true)
 		}
 		addr := l.edges.next()
-		for effects.Prefers && addr != l.edges.addrs[effects.Edge] {
-			addr = l.edges.next()
+		if effects.Prefers {
+			addr = l.edges.addrs[effects.Edge]
+			l.edges.turnTo(addr)
 		}
 		if i == consumer.Lookout && addr == tracks[0].edges.addr() {
 			addr = l.edges.next()
 		}
 		l.stream = &stream{consumer: c, group: group, track: i, cancel: cancel}
-		go l.stream.dial(l.edges.succession.within(ctx), l.edges.transport, addr)
+		// After a silence the link or the edges are more likely slow, and more handshakes would make that worse.
+		if ctx = l.edges.succession.within(ctx); !c.bulk && i == 0 && l.silences == 0 {
+			go (&hedge{stream: l.stream}).run(ctx, l.edges.transport, l.edges.upcoming())
+		} else {
+			go l.stream.dial(ctx, l.edges.transport, addr)
+		}
 	}
 	if len(effects.Frames) > 0 {
 		s := tracks[i].stream
@@ -228,8 +234,12 @@ func (s *stream) dial(ctx context.Context, transport Transport, addr string) {
 	conn, err := transport.Dial(ctx, addr, s)
 	if err != nil {
 		s.Closed(err)
-		return
+	} else {
+		s.dialled(conn)
 	}
+}
+
+func (s *stream) dialled(conn Conn) {
 	c := s.consumer
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -2,8 +2,12 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +17,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -129,6 +134,27 @@ func TestAListenerHearsACommandThoughAnyTwoOfItsEdgesAreFrozen(t *testing.T) {
 	}
 }
 
+func TestAListenerThatStartsGetsPastTwoFrozenEdges(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 3})
+	control := c.client("control", 1)
+	var fleet []*actuator
+	for i := range 12 { // each has its own order of the edges
+		fleet = append(fleet, c.newActuator(fmt.Sprint("valve-", i)))
+		fleet[i].order(control, "open")
+	}
+	c.must(c.Edges[0].Pause(), c.Edges[1].Pause())
+	ctx, cancel := context.WithTimeout(c.ctx(), 9*time.Second) // two timeouts in a row would take ten
+	defer cancel()
+	c.must(local.Each(fleet, func(v *actuator) error {
+		commands, err := client.NewConsumer(client.ConsumerConfig{Edges: c.Gateways(), Transport: v, Prefix: "commands/" + v.name + "/"})
+		if err == nil {
+			defer commands.Close()
+			_, err = commands.Next(ctx)
+		}
+		return err
+	}))
+}
+
 func TestAMeterThatSleepsGetsItsCommandsAfterItsNextWriteWithoutAConnection(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Groups: 2})
 	inGroup := func(group int, stem string) string {
@@ -203,4 +229,83 @@ func TestASleepingListenerOutlastsEveryEdgeAndThePrimary(t *testing.T) {
 	v.awaitSleep()
 	v.order(control, "close")
 	v.expect("close")
+}
+
+func TestASleepingListenerHasOnlyItsOwnRightsAndLearnsOfItsRevocation(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3})
+	v := c.newActuator("valve")
+	writer, err := client.New(client.Config{Edges: c.Gateways(), Transport: v})
+	c.must(err)
+	t.Cleanup(writer.Kill)
+	_, err = writer.Publish(c.ctx(), "reports/valve/state", nil)
+	c.must(err)
+	v.awaitSleep()
+	for _, name := range []string{"", "named"} {
+		nosy, err := client.NewConsumer(client.ConsumerConfig{Edges: c.Gateways(), Transport: v, Prefix: "commands/", Name: name, Wake: client.WakeByWrites, Publisher: writer})
+		c.must(err)
+		if _, err := nosy.Next(c.ctx()); !errors.Is(err, client.ErrRejected) {
+			t.Errorf("reading others' commands by datagram gave %v", err)
+		}
+		c.must(nosy.Close())
+	}
+	if _, err := writer.Publish(c.ctx(), "commands/valve/main", nil); err == nil {
+		t.Error("its ticket lets it write to the prefix that it follows")
+	}
+
+	v.follow(client.ConsumerConfig{})
+	c.command(argv("credential revoke valve --allow-unknown"))
+	for err = nil; err == nil; {
+		_, err = v.commands.Next(c.ctx())
+	}
+	if !errors.Is(err, client.ErrRejected) {
+		t.Errorf("after its revocation it is told %v", err)
+	}
+}
+
+// BenchmarkIdleListeners reports the heap that three edges use for each idle listener. Their kernel's sockets come on top.
+func BenchmarkIdleListeners(b *testing.B) {
+	const count = 2000
+	for _, way := range argv("tls tcp udp") {
+		b.Run(way, func(b *testing.B) {
+			c := &cluster{t: b, Cluster: localtest.Start(b, local.Options{Replicas: 3, Edges: 3})}
+			before := c.edgesHeap()
+			fleet := make([]*actuator, count)
+			for i := range fleet {
+				v := c.newActuator(fmt.Sprint("gateway-", 1_000_000+i))
+				config := client.ConsumerConfig{Edges: c.Gateways(), Transport: v, Prefix: "commands/" + v.name + "/", Name: "commands"}
+				if fleet[i] = v; way == "udp" {
+					config.Wake = client.WakeByUDP
+				} else if way == "tls" {
+					config.Transport, config.KeepAlive = struct{ client.Transport }{v}, client.DefaultGatewayKeepAlive
+				}
+				commands, err := client.NewConsumer(config)
+				c.must(err)
+				defer commands.Close()
+				_, err = commands.Next(b.Context())
+				c.must(err)
+			}
+			time.Sleep(75 * time.Second) // an edge remembers a closed connection's credential for a minute
+			sockets := 0
+			for _, e := range c.Edges {
+				files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", e.PID()))
+				sockets += len(files)
+			}
+			b.ReportMetric(float64(c.edgesHeap()-before)/count, "heap-B/listener")
+			b.ReportMetric(float64(sockets)/count, "sockets/listener")
+		})
+	}
+}
+
+func (c *cluster) edgesHeap() (bytes int) {
+	for i := range c.Edges {
+		response, err := http.Get("http://" + c.Config.Edges[i].Metrics + "/debug/pprof/heap?gc=1&debug=1")
+		c.must(err)
+		text, err := io.ReadAll(response.Body)
+		_, after, _ := strings.Cut(string(text), "# HeapAlloc = ")
+		var heap int
+		_, unread := fmt.Sscan(after, &heap)
+		c.must(err, unread, response.Body.Close())
+		bytes += heap
+	}
+	return bytes
 }

@@ -18,6 +18,7 @@ import (
 func init() { register(newConsumeCommand) }
 
 type follower struct {
+	wake string
 	reading
 	after, since string
 	exec         string
@@ -78,7 +79,8 @@ On a cluster of several groups each gateway's records keep their order, and
 	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go to a pipe, a socket, a terminal, /dev/null or a file without a name, or --since passes over unread ones")
 	flags.StringVar(&f.after, "after", "", "start after this commit number or `cursor`; with --name, what lies before it counts as read")
 	flags.StringVar(&f.since, "since", "", "start at a time (2027-01-06T14:30:00Z), a date in UTC, or so long ago (90m)")
-	flags.DurationVar(&f.cfg.KeepAlive, "keep-alive", 0, "the longest that an idle connection stays silent (default 2s, or 3m for a gateway)")
+	flags.DurationVar(&f.cfg.KeepAlive, "keep-alive", 0, "the longest that an idle reader goes without asking (default 2s; a gateway waits to be woken)")
+	flags.StringVar(&f.wake, "wake", "tcp", "how edges wake an idle gateway: tcp, or udp on a network without NAT")
 	flags.Uint64Var(&f.limit, "limit", 0, "stop after this many records")
 	flags.IntVar(&f.replica, "replica", 0, "read only from the replica with this index")
 	flags.BoolVar(&f.json, "json", false, "print each record as a line of JSON, with its payload in base64")
@@ -94,6 +96,11 @@ func (f *follower) run(cmd *cobra.Command, args []string) error {
 	}
 	if f.exec != "" && (f.remove || strings.TrimSpace(f.exec) == "") {
 		return errors.New("--exec needs a command, and does not go with --delete")
+	}
+	if f.wake == "udp" {
+		f.cfg.Wake = client.WakeByUDP
+	} else if f.wake != "tcp" {
+		return fmt.Errorf("--wake is tcp or udp, not %q", f.wake)
 	}
 	if err := f.chooseStart(); err != nil {
 		return err

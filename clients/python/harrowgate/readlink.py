@@ -147,6 +147,7 @@ class ReadLink:
                 why = self.trouble or "edge {}:{}: {}".format(*self._edges[0], awaited)
                 raise TimeoutError(f"no answer in time ({why})") from None
             except (OSError, EdgeError, RetryError, wire.ProtocolError, struct.error) as error:
+                witness = self._lookout.witness if self._lookout else None
                 self.close()
                 self._check_interrupted()
                 paused = isinstance(error, WaitedError)  # At an edge, which would have told of the end.
@@ -160,6 +161,8 @@ class ReadLink:
             else:
                 return result
             self._edges.append(self._edges.pop(0))
+            if witness:
+                self._edges.insert(0, self._edges.pop(self._edges.index(witness)))
             if (now := time.monotonic()) >= until:
                 raise TimeoutError(f"no answer in time ({trouble})")
             if now >= warn_at:
@@ -231,7 +234,7 @@ class ReadLink:
         return asked.answer
 
     def _await_bytes(self, asked: _Asked) -> None:
-        """Send what is unsent, and wait for input. A long wait has a lookout at another edge."""
+        """Send what is unsent, and wait for input. A long wait has a lookout at other edges."""
         connection = self._connection
         assert connection is not None
         assert isinstance(connection.socket, ssl.SSLSocket)

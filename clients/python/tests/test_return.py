@@ -45,6 +45,24 @@ class ReturnTest(unittest.TestCase):
             self.assertEqual([r.payload for r in listener.next(timeout=60).records], [b"open"])
             self.assertLess(time.monotonic() - sent, 20)
 
+    def test_a_listener_leaves_two_frozen_edges_for_a_command(self) -> None:
+        credential = self.gateway("twice", "--follow", "twice")
+        with (
+            Link(self.cluster.edges[0]) as a,
+            Link(self.cluster.edges[1]) as b,
+            Link(self.cluster.edges[0]) as c,
+            harrowgate.Consumer([a.address, b.address, c.address], credential, "twice") as listener,
+            harrowgate.Client(self.cluster.edges, credential) as operator,
+        ):
+            while not listener.next().caught_up:
+                pass
+            for link in sorted([a, b, c], key=lambda link: not link.connections)[:2]:
+                link.lose_answers = True
+            operator.publish("twice", b"open")
+            sent = time.monotonic()
+            self.assertEqual([r.payload for r in listener.next(timeout=60).records], [b"open"])
+            self.assertLess(time.monotonic() - sent, 7)  # The lookout begins after 2 s.
+
     def test_a_portal_that_answers_tls_fails_no_write(self) -> None:
         key = self.cluster.folder / "portal.key"
         request = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=edge.harrowgate -days 1"

@@ -34,7 +34,7 @@ import (
 var (
 	edges     = flag.String("edges", "", "the edges, as host:port,host:port")
 	name      = flag.String("name", "gw-7", "the gateway's name, and that of its files NAME.pem, NAME.outbox and NAME.json")
-	keepAlive = flag.Duration("keep-alive", client.DefaultGatewayKeepAlive, "the longest that the idle link stays silent")
+	keepAlive = flag.Duration("keep-alive", 0, "read this often though no edge has woken the gateway, to notice a dead link sooner")
 )
 
 // A plant stands for the valves.
@@ -83,7 +83,7 @@ func run() (err error) {
 	// limit or discard takes one sooner, and that must not keep the gateway from later ones.
 	commands, err := client.NewConsumer(client.ConsumerConfig{
 		Edges: strings.Split(*edges, ","), Credential: cred, Prefix: "commands/" + *name + "/", Name: "commands", KeepAlive: *keepAlive,
-		SkipReleased: true,
+		SkipReleased: true, Publisher: writer,
 	})
 	if err != nil {
 		return err

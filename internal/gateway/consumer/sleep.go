@@ -25,6 +25,8 @@ const (
 	ticketDoubling   = 12
 	// A gateway that is woken by its writes leaves a read to the next write after so many failures.
 	wakeFailures = 8
+	// seekPause lies between its dials while no edge answers at all.
+	seekPause = time.Minute
 	// unknown is a reason to read whatever the place is.
 	unknown = wire.Commit(math.MaxUint64)
 )
@@ -36,9 +38,10 @@ type sleeper struct {
 	*listen.Listener
 	news listen.News // that the track has yet to act on
 
-	needsStream bool // until TLS has answered, or failed
-	onStream    bool // it has dialled since
-	run         int  // see busyRun
+	needsStream bool          // until TLS has answered, or failed
+	onStream    bool          // it has dialled since
+	spareUntil  time.Duration // see spareHandshakes
+	run         int           // see busyRun
 	runAt       time.Duration
 	quietSince  time.Duration // when its owner was last given a batch
 
@@ -147,6 +150,7 @@ func (s *sleeper) poll(now time.Duration, l *track) (effects Effects, deadline t
 	s.wake(l)
 	deadline = min(s.keepAlive(l), s.renew(l))
 	s.choose(l)
+	s.spareHandshakes(l)
 	effects, due := l.poll(now)
 	if l.unsealed != nil { // the track has just timed out
 		due = now
@@ -163,8 +167,8 @@ func (s *sleeper) poll(now time.Duration, l *track) (effects Effects, deadline t
 	}
 	// A busy connection would be woken again and again, and notices a frozen edge by itself once it is brisk.
 	ready := l.atEnd && l.err == nil && s.news.Newest == 0 && !l.brisk()
-	if s.Await(0); ready {
-		s.Await(l.at.After)
+	if s.Await(0); ready || s.seeks(l) {
+		s.Await(max(l.at.After, 1))
 	}
 	deadline = min(deadline, due, s.leaveAt(l))
 	effects.Sealed, due = s.Poll(now)
@@ -172,6 +176,30 @@ func (s *sleeper) poll(now time.Duration, l *track) (effects Effects, deadline t
 		due = now
 	}
 	return effects, min(deadline, due)
+}
+
+// seeks reports whether the track has a ticket, and neither a connection nor an edge that has answered a datagram.
+func (s *sleeper) seeks(l *track) bool {
+	return l.busy() && !l.greeted && l.config.Wake.Way != listen.ByWrites && s.Pass() != nil && !s.Usable(l.now)
+}
+
+// spareHandshakes has a track that seeks an edge dial only now and then, to learn what is wrong. Or else a
+// whole fleet would make handshakes as soon as its edges were back.
+func (s *sleeper) spareHandshakes(l *track) {
+	switch seeks := s.seeks(l) && !s.needsStream && s.TicketWanted(l.now) > l.now; {
+	case !seeks:
+		if l.resume == s.spareUntil {
+			l.resume = min(l.resume, l.now)
+		}
+		s.spareUntil = 0
+	case s.spareUntil == 0:
+		s.spareUntil = l.now + 2*s.Patience()
+		l.resume = max(l.resume, s.spareUntil)
+	case l.connected:
+		s.spareUntil = l.now + seekPause - l.upTo(seekPause/2)
+	default:
+		l.resume = max(l.resume, s.spareUntil)
+	}
 }
 
 // wake has the track read, if it has been told of a record.

@@ -344,3 +344,25 @@ func TestAMeterThatSleepsSendsNothingUnlessAWriteSaysThatCommandsWait(t *testing
 		}
 	}
 }
+
+func TestAListenerComesBackFromAnOutageWithoutAHandshake(t *testing.T) {
+	handshakes := 0
+	for seed := range uint64(20) {
+		f := newField(t, listen.ByTCP, 3, seed)
+		f.pass(time.Hour)
+		f.frozen = []bool{true, true, true}
+		for line := range 3 {
+			f.core.LineClosed(f.now, line)
+		}
+		f.pass(5 * time.Minute)
+		dials := f.dials
+		clear(f.frozen)
+		if took := f.command(); took > 15*time.Second {
+			t.Errorf("the first command took %v", took)
+		}
+		handshakes += f.dials - dials
+	}
+	if handshakes > 5 {
+		t.Errorf("%d of 20 listeners made a handshake", handshakes)
+	}
+}

@@ -17,8 +17,9 @@ const (
 	udpLife = (posts + 1) * checkEveryByUDP
 
 	// A post that fails pauses for a quarter of the time for which it has been failing, within these bounds.
-	// While no edge can wake the gateway, the bounds are a tenth of these.
-	leastPause, longestPause = 2 * time.Second, 5 * time.Minute
+	// While no edge can wake the gateway, it is in a hurry.
+	leastPause, longestPause     = 2 * time.Second, 5 * time.Minute
+	leastHurried, longestHurried = 200 * time.Millisecond, 10 * time.Second
 )
 
 // A post is a registration at one edge.
@@ -199,7 +200,7 @@ func (l *Listener) fail(p *post) {
 	}
 	least, longest := leastPause, longestPause
 	if l.sound() == 0 {
-		least, longest = least/10, longest/10
+		least, longest = leastHurried, longestHurried
 	}
 	p.due = l.now + l.upTo(min(max((l.now-p.failingSince)/4, least), longest))
 }

@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// A hedge is a listener's dial. A frozen edge's kernel takes a connection, and then nothing
+// happens. So after slowHandshake the next edge is dialled too, and the first to answer is kept.
+type hedge struct {
+	stream *stream
+	winner atomic.Pointer[bet]
+}
+
+// A bet is the dial of one edge, and its [Receiver].
+type bet struct {
+	*hedge
+	addr string
+}
+
+func (h *hedge) run(ctx context.Context, transport Transport, addrs []string) {
+	for _, addr := range addrs {
+		go (&bet{h, addr}).dial(ctx, transport)
+		select {
+		case <-time.After(slowHandshake):
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil || h.winner.Load() != nil {
+			return
+		}
+	}
+}
+
+func (b *bet) dial(ctx context.Context, transport Transport) {
+	switch conn, err := transport.Dial(ctx, b.addr, b); {
+	case err != nil:
+		b.Closed(err)
+	case b.wins():
+		b.stream.cancel() // the other dials
+		b.stream.dialled(conn)
+	default:
+		closeConn(conn)
+	}
+}
+
+// wins reports whether this bet is the first to have an outcome. Its edge is then the stream's.
+func (b *bet) wins() bool {
+	if s, c := b.stream, b.stream.consumer; b.winner.CompareAndSwap(nil, b) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if s.current() {
+			c.groups[s.group][s.track].edges.turnTo(b.addr)
+		}
+	}
+	return b.winner.Load() == b
+}
+
+// Frame implements [Receiver].
+func (b *bet) Frame(frame []byte) {
+	if b.wins() {
+		b.stream.Frame(frame)
+	}
+}
+
+// Closed implements [Receiver].
+func (b *bet) Closed(err error) {
+	if b.wins() {
+		b.stream.Closed(err)
+	}
+}
+
+// arriving implements arrivalWatcher.
+func (b *bet) arriving() {
+	if b.winner.Load() == b {
+		b.stream.arriving()
+	}
+}
+
+func (e *edges) turnTo(addr string) {
+	for e.addr() != addr {
+		e.next()
+	}
+}
+
+// upcoming returns the present edge, and those that a hedge may add.
+func (e *edges) upcoming() (addrs []string) {
+	for i := range min(maxHandshakes, len(e.order)) {
+		addrs = append(addrs, e.addrs[e.order[(e.current+i)%len(e.order)]])
+	}
+	return addrs
+}
