@@ -54,7 +54,7 @@ func (op *operator) replicaPlace(text string) (int, error) {
 		}
 	}
 	return 0, fmt.Errorf("there is no replica %q; give its group and its index, from 0-0 to %d-%d",
-		text, op.cluster.GroupCount()-1, op.cluster.GroupSize()-1)
+		text, op.cluster.GroupCount()-1, op.cluster.SizeOf(op.cluster.GroupCount()-1)-1)
 }
 
 // replicaIndex is replicaPlace for a command about one group. It turns the operator to

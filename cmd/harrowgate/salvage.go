@@ -151,7 +151,7 @@ func (op *operator) salvageGroup(ctx context.Context, index int, survivor string
 		fmt.Fprintf(w, "A consumer that had read past commit %d of this group may be stopped, with an error that says where to go on.\n", report.Through)
 		writeEarlier(w, report)
 		fmt.Fprintf(w, "Stop the group's old replicas, copy its %d new folders to their hosts, and start them all. %s holds the data.\n",
-			op.cluster.GroupSize(), op.cluster.ReplicaDir(op.place(index)))
+			op.cluster.SizeOf(group), op.cluster.ReplicaDir(op.place(index)))
 		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")
 		fmt.Fprintln(w, "Give this folder's new cluster.toml to every other operator, whose own no longer reaches this group.")
 		fmt.Fprintln(w, "Last, run: harrowgate restore finish")

@@ -102,7 +102,7 @@ func (s Succession) HearOffer(index int, o lineup.Offer) error {
 	switch {
 	case !n.role().primary:
 		return ErrNotPrimary
-	case plan.Number != o.Lineup || index >= plan.Size:
+	case plan.Number != o.Lineup || plan.Since != o.Since || index >= plan.Size:
 		return errors.New("the group has not been told of this resize, so run \"harrowgate resize\" again")
 	case t.forking.proposed:
 		return nil

@@ -26,6 +26,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/mqttdoor"
 	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/streamdoor"
+	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -122,7 +123,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	}
 	s.acceptor.Line = commands.Lines.Admit
 	calls := httpsdoor.Door{
-		Groups: s.groups, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: s.links[0].Count(),
+		Groups: s.groups, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: s.mostReplicas,
 		Patience: cmp.Or(options.CallPatience, DefaultCallPatience),
 		Status:   func() any { return s.status() },
 	}
@@ -219,19 +220,20 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	var hubs []*hub.Hub
 	var hosts links.Hosts
 	for index := range cfg.GroupCount() {
-		group, addresses := cfg.Group(index)
+		group, _ := cfg.Group(index)
+		var lineups uplink.Lineups
+		lineups.Current, lineups.Next = cfg.Lineups(index)
 		log := options.Logger
 		if group.Several() {
 			log = log.With("group", index)
 		}
-		h := hub.New(edge.Config{Cluster: cfg.Cluster, Replicas: len(addresses), Group: group, Commands: cfg.Commands, Seed: rand.Uint64()}, log)
+		h := hub.New(edge.Config{Cluster: cfg.Cluster, Replicas: int(lineups.Current.Size), Lineups: lineups, Group: group, Commands: cfg.Commands, Seed: rand.Uint64()}, log)
 		hubs = append(hubs, h)
 		h.Uploads = hubs[0].Uploads
-		book, err := cfg.OpenBook(index)
+		l, err := links.New(h, cfg, &hosts, options.Dial)
 		if err != nil {
 			return nil, err
 		}
-		l := links.New(h, book, &hosts, cfg.Credential, options.Dial)
 		s.links, s.groups = append(s.links, l), append(s.groups, groups.Group{Hub: h, Relay: reading.NewRelay(ctx, h, l, rand.Uint64())})
 	}
 	for _, l := range s.links {
@@ -281,4 +283,11 @@ func tick(ctx context.Context, h *hub.Hub) {
 			h.Log.Info("following the primary", "primary", primary, "view", view)
 		}
 	}
+}
+
+func (s *server) mostReplicas() (most int) {
+	for _, l := range s.links {
+		most = max(most, l.Count())
+	}
+	return most
 }

@@ -80,7 +80,7 @@ func (c *call) newListing() *listing {
 		l.left, fetch.Ahead = math.MaxUint64, wire.Unasked
 	}
 	if c.query.Has("replica") {
-		fetch.Replica = uint8(c.queryNumber("replica", 0, uint64(c.door.Replicas-1)) + 1)
+		fetch.Replica = uint8(c.queryNumber("replica", 0, uint64(c.door.Replicas()-1)) + 1)
 	}
 	// Another cluster's position would skip records.
 	if cluster := c.door.Cluster; c.query.Has("cluster") && c.query.Get("cluster") != cluster {

@@ -33,8 +33,8 @@ const (
 type Door struct {
 	Groups   groups.Set
 	Acceptor *accept.Acceptor
-	Cluster  string // its id, as calls name it
-	Replicas int    // in each group
+	Cluster  string     // its id, as calls name it
+	Replicas func() int // in the largest group, as it is now
 	// Patience is how long a client may send none of a body, or take none of a response.
 	Patience time.Duration
 	// Status returns the answer to GET /v1/admin/status.

@@ -1,6 +1,7 @@
 package links
 
 import (
+	"slices"
 	"sync"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -14,10 +15,11 @@ type Hosts struct {
 	sharing map[*config.Book]int // nil if it is out of date
 }
 
-func (h *Hosts) add(book *config.Book) {
+// replace takes one book out, unless that is nil, and adds another.
+func (h *Hosts) replace(old, book *config.Book) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.books, h.sharing = append(h.books, book), nil
+	h.books, h.sharing = append(slices.DeleteFunc(h.books, func(b *config.Book) bool { return b == old }), book), nil
 }
 
 // moved says that one of the books has changed.

@@ -25,10 +25,10 @@ func TestPingsSayHowManyGroupsShareAMachineAsReplicasMove(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		hosts.add(book)
+		hosts.replace(nil, book)
 		group, _ := cfg.Group(index)
 		h := hub.New(edge.Config{Replicas: 3, Group: group}, slog.New(slog.DiscardHandler))
-		links = append(links, &link{Links: &Links{hub: h, book: book, hosts: &hosts}})
+		links = append(links, &link{lineup: &lineup{book: book}, Links: &Links{hub: h, hosts: &hosts}})
 	}
 	expect := func(when string, want ...uint8) {
 		t.Helper()

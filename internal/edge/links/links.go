@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"corvale.example/harrowgate/internal/base/congestion"
 	"corvale.example/harrowgate/internal/base/gather"
 	"corvale.example/harrowgate/internal/base/nowait"
@@ -46,13 +44,14 @@ type Links struct {
 	// Groups, if it is set before Run, has the links of all the cluster's groups.
 	Groups []*Links
 
-	hub      *hub.Hub
-	book     *config.Book
-	hosts    *Hosts
-	tls      *tls.Config
-	dial     Dialer
-	failures []atomic.Int64 // of dials, by replica
-	carried  []chan []byte  // Carry frames from other groups, by replica
+	hub     *hub.Hub
+	config  config.Edge
+	current atomic.Pointer[lineup]
+	resized chan struct{} // the core's lineups have changed
+	hosts   *Hosts
+	tls     *tls.Config
+	dial    Dialer
+	carried []chan []byte // Carry frames from other groups, by replica
 }
 
 // Keys are an edge's ticket keys. The edge keeps sending them to every replica,
@@ -69,30 +68,23 @@ type Keys interface {
 // A Dialer is like net.Dialer's DialContext.
 type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
 
-// New returns links to the replicas of a book, which it adds to hosts. Nothing is dialled yet.
-func New(h *hub.Hub, book *config.Book, hosts *Hosts, credential *pki.Credential, dial Dialer) *Links {
-	hosts.add(book)
-	settings := credential.GroupTLS(h.Core.Group())
+// New returns links to the replicas of the hub's group, which it adds to hosts. Nothing is dialled yet.
+func New(h *hub.Hub, cfg config.Edge, hosts *Hosts, dial Dialer) (*Links, error) {
+	settings := cfg.Credential.GroupTLS(h.Core.Group())
 	settings.DynamicRecordSizingDisabled, settings.Time = true, h.CertificateTime
-	return &Links{hub: h, book: book, hosts: hosts, tls: settings, dial: dial, failures: make([]atomic.Int64, book.Len()), carried: newCarryQueues(book.Len())}
-}
-
-// Count returns the number of replicas.
-func (s *Links) Count() int { return s.book.Len() }
-
-// Run keeps a link to each replica, for batches and its state, until ctx ends or
-// the edge proves to be configured for another size of cluster.
-func (s *Links) Run(ctx context.Context) error {
-	running, ctx := errgroup.WithContext(ctx)
-	for index := range s.Count() {
-		running.Go(func() error { return (&link{Links: s, index: index, keysDue: make(chan struct{}, 1)}).run(ctx) })
+	s := &Links{hub: h, config: cfg, hosts: hosts, tls: settings, dial: dial, resized: make(chan struct{}, 1), carried: newCarryQueues(wire.MaxReplicas)}
+	first, err := s.open(h.Core.Uplink.Lineups().Current)
+	if err != nil {
+		return nil, err
 	}
-	return running.Wait()
+	s.turnTo(first)
+	return s, nil
 }
 
 // A link is the connection to one replica.
 type link struct {
 	*Links
+	*lineup
 	index   int
 	keysDue chan struct{} // there may be new keys, which should not wait for a ping
 	// lostAt is what the edge had heard of when this link last ended, until the next ping. If the replicas
@@ -100,18 +92,20 @@ type link struct {
 	lostAt wire.Commit
 }
 
-// Dial connects to a replica and checks that it is that replica.
-func (s *Links) Dial(ctx context.Context, index int) (*tls.Conn, error) {
-	s.reviewMove(index)
-	conn, err := s.dialAt(ctx, index, s.book.Address(index, int(s.failures[index].Load())))
+func (s *Links) dialIn(ctx context.Context, to *lineup, index int) (*tls.Conn, error) {
+	if index >= to.book.Len() {
+		return nil, uplink.ErrOtherLineup
+	}
+	s.reviewMove(to, index)
+	conn, err := s.dialAt(ctx, to, index, to.book.Address(index, int(to.failures[index].Load())))
 	if err != nil {
-		s.failures[index].Add(1)
+		to.failures[index].Add(1)
 	}
 	return conn, err
 }
 
 // reviewMove sets a replica's move aside if the cluster has called it off without shutting the old machine out.
-func (s *Links) reviewMove(index int) {
+func (s *Links) reviewMove(to *lineup, index int) {
 	name := pki.ReplicaNameIn(s.hub.Core.Group(), index)
 	calledOff := func(since uint64) bool {
 		s.hub.Lock()
@@ -119,12 +113,12 @@ func (s *Links) reviewMove(index int) {
 		return s.hub.Core.CheckRevoked(edge.Identity{Name: admin.MovesOf(name), Issued: since}) != nil &&
 			s.hub.Core.CheckRevoked(edge.Identity{Name: name, Issued: since - 1}) == nil
 	}
-	if s.book.Review(index, calledOff) {
+	if to.book.Review(index, calledOff) {
 		s.hosts.moved()
 	}
 }
 
-func (s *Links) dialAt(ctx context.Context, index int, address string) (*tls.Conn, error) {
+func (s *Links) dialAt(ctx context.Context, to *lineup, index int, address string) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	tcp, err := s.dial(ctx, "tcp", address)
@@ -134,7 +128,7 @@ func (s *Links) dialAt(ctx context.Context, index int, address string) (*tls.Con
 	congestion.Unpace(tcp)
 	conn := tls.Client(&gather.Socket{Conn: tcp}, s.tls)
 	if err = conn.HandshakeContext(ctx); err == nil {
-		err = s.checkReplica(conn, index)
+		err = s.checkReplica(conn, to, index)
 	}
 	if err != nil {
 		_ = tcp.Close()
@@ -143,7 +137,7 @@ func (s *Links) dialAt(ctx context.Context, index int, address string) (*tls.Con
 	return conn, nil
 }
 
-func (s *Links) checkReplica(conn *tls.Conn, index int) error {
+func (s *Links) checkReplica(conn *tls.Conn, to *lineup, index int) error {
 	id, err := hub.Identify(conn)
 	if err != nil {
 		return err
@@ -154,12 +148,12 @@ func (s *Links) checkReplica(conn *tls.Conn, index int) error {
 	if id.Speaks < wire.OldestFormat {
 		return fmt.Errorf("%s runs a version before 0.4.0, which this version does not work beside: stop every node, and upgrade them all", id.Name)
 	}
-	return s.CheckCurrent(index, id)
+	peer, _ := pki.PeerIdentity(conn.ConnectionState()) // Identify has read it
+	return cmp.Or(peer.CheckLineup(int(to.number)), s.checkIn(to, index, id))
 }
 
-// CheckCurrent refuses a machine that a replica has left, or whose certificate is revoked.
-func (s *Links) CheckCurrent(index int, id edge.Identity) error {
-	if err := s.book.CheckCertificate(index, id.Issued); err != nil {
+func (s *Links) checkIn(of *lineup, index int, id edge.Identity) error {
+	if err := of.book.CheckCertificate(index, id.Issued); err != nil {
 		return err
 	}
 	s.hub.Lock()
@@ -170,7 +164,7 @@ func (s *Links) CheckCurrent(index int, id edge.Identity) error {
 func (l *link) run(ctx context.Context) error {
 	pause, complained := minRedial, false
 	for {
-		conn, err := l.Dial(ctx, l.index)
+		conn, err := l.dialIn(ctx, l.lineup, l.index)
 		if err == nil {
 			began := time.Now()
 			if err = l.serve(ctx, conn); time.Since(began) > maxRedial {
@@ -210,9 +204,25 @@ func (l *link) serve(ctx context.Context, conn *tls.Conn) error {
 
 	l.hub.Lock()
 	l.lostAt = l.hub.Core.Uplink.Heard()
-	l.hub.Core.Uplink.Down(l.index)
+	if l.isCurrent() {
+		l.hub.Core.Uplink.Down(l.index)
+	}
 	l.hub.Unlock()
 	return context.Cause(ctx)
+}
+
+// isCurrent reports whether the core takes this link to be that of a serving replica. The caller holds the hub.
+func (l *link) isCurrent() bool { return l.hub.Core.Uplink.Lineups().Current.Number == l.number }
+
+// take gives the core a frame. The caller holds the hub.
+func (l *link) take(now time.Duration, frame wire.Frame) error {
+	u := l.hub.Core.Uplink
+	before := u.Lineups()
+	err := u.FrameOf(now, l.number, l.index, frame)
+	if u.Lineups() != before {
+		nowait.Send(l.resized)
+	}
+	return err
 }
 
 func (l *link) read(conn *tls.Conn) error {
@@ -225,13 +235,13 @@ func (l *link) read(conn *tls.Conn) error {
 			break
 		}
 		if frame.Type() == wire.TypeBook {
-			if err = l.CheckCurrent(l.index, id); err == nil {
+			if err = l.checkIn(l.lineup, l.index, id); err == nil {
 				l.learn(frame.Body())
 			}
 			continue
 		}
 		if frame.Type() == wire.TypeCarry {
-			if err = l.CheckCurrent(l.index, id); err == nil {
+			if err = l.checkIn(l.lineup, l.index, id); err == nil {
 				err = l.carry(frame)
 			}
 			continue
@@ -247,9 +257,11 @@ func (l *link) read(conn *tls.Conn) error {
 		switch {
 		case err != nil:
 		case (frame.Type() == wire.TypeTicketKeys || frame.Type() == wire.TypeLockedKeys) && l.Keys != nil:
-			err = l.Keys.TakeKeys(now, l.index, frame)
+			if l.isCurrent() {
+				err = l.Keys.TakeKeys(now, l.index, frame)
+			}
 		default:
-			err = l.hub.Core.Uplink.Frame(now, l.index, frame)
+			err = l.take(now, frame)
 		}
 		l.hub.Unlock()
 		if t := frame.Type(); l.Keys != nil && (t == wire.TypeRevoked || t == wire.TypeState && !l.Keys.HasKeys()) {
@@ -280,7 +292,7 @@ func (l *link) appendPing(frames []byte) []byte {
 	now := l.hub.Lock()
 	defer l.hub.Unlock()
 	frames = l.hub.Core.Uplink.AppendClock(now, frames)
-	if l.hub.Core.Uplink.Unfit(now, l.index) {
+	if l.isCurrent() && l.hub.Core.Uplink.Unfit(now, l.index) {
 		frames = wire.AppendEmpty(frames, wire.TypeUnfit)
 	}
 	heard := l.hub.Core.Uplink.Heard()
@@ -314,7 +326,10 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 	defer pings.Stop()
 	rested := time.NewTimer(0)
 	defer rested.Stop()
-	var pieces [][]byte // of copies
+	var pieces [][]byte     // of copies
+	var due <-chan struct{} // this and the next are nil while the lineup is only planned
+	var carried <-chan []byte
+	serving := l.serving
 	for frames := l.appendPing(nil); ; {
 		pieces = append(pieces, frames)
 		if err := socket.Send(conn, pieces...); err != nil {
@@ -329,9 +344,11 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 			frames = l.appendKeys(l.appendPing(frames[:0]), conn)
 		case <-l.keysDue:
 			frames = l.appendKeys(frames[:0], conn)
-		case frame := <-l.carried[l.index]:
+		case <-serving:
+			due, carried, serving, frames = l.hub.Due(l.index), l.carried[l.index], nil, frames[:0]
+		case frame := <-carried:
 			frames = append(frames[:0], frame...)
-		case <-l.hub.Due(l.index):
+		case <-due:
 			pieces, frames = l.takeDue(pieces, frames[:0], rested)
 		case <-rested.C:
 			pieces, frames = l.takeDue(pieces, frames[:0], rested)
@@ -342,6 +359,10 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) error {
 // takeDue appends the copies and batches that are due, and sets a timer if more will be.
 func (l *link) takeDue(pieces [][]byte, frames []byte, rested *time.Timer) ([][]byte, []byte) {
 	now, u := l.hub.Lock(), l.hub.Core.Uplink
+	if !l.isCurrent() {
+		l.hub.Unlock() // which wakes the link that serves in this one's place
+		return pieces, frames
+	}
 	pieces = u.TakeCopies(pieces, l.index)
 	if u.Rest(now, l.index) == 0 {
 		frames = u.AppendOutbound(now, frames, l.index)
@@ -360,7 +381,7 @@ func (l *link) appendKeys(frames []byte, conn *tls.Conn) []byte {
 	}
 	withKeys := l.Keys.AppendKeys(frames)
 	// A revocation arrives before the keys that follow it, so a replica never gets those that replace its own.
-	if id, err := hub.Identify(conn); err != nil || l.CheckCurrent(l.index, id) != nil {
+	if id, err := hub.Identify(conn); err != nil || l.checkIn(l.lineup, l.index, id) != nil {
 		return frames
 	}
 	return withKeys

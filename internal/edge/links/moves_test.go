@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"corvale.example/harrowgate/internal/edge"
@@ -24,14 +23,14 @@ func TestAnEdgeSetsAsideAMoveThatTheClusterLostAndCalledOff(t *testing.T) {
 		t.Fatal(err)
 	}
 	var dialled []string
-	l := &link{Links: &Links{
-		hub: hub.New(edge.Config{Replicas: 3}, slog.New(slog.DiscardHandler)), book: book, hosts: new(Hosts),
-		failures: make([]atomic.Int64, 3),
+	l := &link{lineup: &lineup{book: book}, Links: &Links{
+		hub: hub.New(edge.Config{Replicas: 3}, slog.New(slog.DiscardHandler)), hosts: new(Hosts),
 		dial: func(_ context.Context, _, address string) (net.Conn, error) {
 			dialled = append(dialled, address)
 			return nil, errors.New("nothing answers")
 		},
 	}}
+	l.current.Store(l.lineup)
 	revoke := func(name string, before uint64) {
 		m := wire.Revoked{List: []wire.Revocation{{Key: wire.KeyOf(name), IssuedBefore: before}}}
 		if err := l.hub.Core.Uplink.Frame(0, 0, m.Append(nil)); err != nil {

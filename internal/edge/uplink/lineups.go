@@ -17,8 +17,6 @@ var ErrOtherLineup = errors.New("the group has other replicas now")
 type Lineups struct {
 	Current wire.Lineup
 	Next    wire.Lineup // of size 0 if none is planned
-	// Hinted says that only a replica with a revoked certificate has told of Next.
-	Hinted bool
 }
 
 // Has reports whether the edge should have links to a lineup.
@@ -26,7 +24,7 @@ func (l Lineups) Has(number uint16) bool {
 	return number == l.Current.Number || l.Next.Size > 0 && number == l.Next.Number
 }
 
-// Lineups returns them. They change only in FrameOf and Hint.
+// Lineups returns them. They change only in FrameOf.
 func (u *Uplink) Lineups() Lineups { return u.lineups }
 
 // FrameOf is Frame for a link to a replica of any lineup. The host
@@ -62,18 +60,8 @@ func (u *Uplink) learn(m wire.Lineup) {
 	case m.Number <= l.Current.Number:
 	case m.Begun:
 		u.turnTo(m)
-	case l.Hinted || m.Number > l.Next.Number || m.Number == l.Next.Number && m.Size == 0:
-		l.Next, l.Hinted = m, false
-	}
-}
-
-// Hint takes the Lineup frame of a replica whose certificate is revoked, as that of a retired one is. An edge
-// without a primary then tries the addresses. It turns to them only if replicas of that lineup serve there.
-func (u *Uplink) Hint(frame wire.Frame) {
-	var m wire.Lineup
-	l := &u.lineups
-	if frame.Type() == wire.TypeLineup && m.Decode(frame.Body()) == nil && u.cluster.primary == NoReplica && m.Number > max(l.Current.Number, l.Next.Number) {
-		l.Next, l.Hinted = m, true
+	case m.Number > l.Next.Number || m.Number == l.Next.Number && m.Size == 0:
+		l.Next = m
 	}
 }
 

@@ -19,7 +19,7 @@ func (m *machine) segments() []string {
 func (w *World) wipe(m *machine) {
 	names := m.segments()
 	switch choice := w.rand.IntN(4); {
-	case choice == 0:
+	case choice == 0 && m.lineupNumber() == 0: // no later lineup's folders are formatted
 		m.formatDisk()
 	case choice == 1 && len(names) > 0:
 		if err := errors.Join(m.fs.Remove(names[len(names)-1]), m.fs.SyncDir()); err != nil {

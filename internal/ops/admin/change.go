@@ -28,6 +28,7 @@ type Change struct {
 	// MakeName gives an unfinished restore a name that it lacks. See broker.Name.AppendRemake.
 	MakeName      *Name          `json:"make_name,omitempty"`
 	FinishRestore *FinishRestore `json:"finish_restore,omitempty"`
+	Resize        *Resize        `json:"resize,omitempty"`
 
 	// DeleteConsumerBytes stands for a DeleteConsumer that is not UTF-8.
 	DeleteConsumerBytes []byte `json:"delete_consumer_bytes,omitempty"`
@@ -135,6 +136,9 @@ func (c Change) Validate() error {
 	}
 	if c.Directory != nil {
 		checks = append(checks, c.Directory.validate())
+	}
+	if c.Resize != nil {
+		checks = append(checks, c.Resize.validate())
 	}
 	if c.MakeName != nil {
 		checks = append(checks, c.MakeName.validate())

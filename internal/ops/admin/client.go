@@ -28,7 +28,8 @@ const (
 // A Client operates one group of a cluster. It is safe for concurrent use. Calls that
 // need the primary wait for one until their context ends.
 type Client struct {
-	Group wire.Group
+	Group  wire.Group
+	Lineup int // whose replicas it asks: see Serving
 	// Timeout bounds each question to a node. Set it before the first call.
 	Timeout time.Duration
 
@@ -54,6 +55,7 @@ func NewClient(cluster config.Cluster, credential *pki.Credential) *Client {
 func newClient(cluster config.Cluster, group int, credential *pki.Credential) *Client {
 	c := &Client{
 		Group:    cluster.Group(group),
+		Lineup:   cluster.Lineup(group).Number,
 		Timeout:  DefaultTimeout,
 		replicas: newNodes(credential.GroupTLS(cluster.Group(group)), cluster.AdminAddresses(group)),
 		edges:    newNodes(credential.ClientTLS(pki.RoleEdge), cluster.HTTPSAddresses()),
@@ -76,6 +78,9 @@ func (c *Client) ReplicaStatus(ctx context.Context, index int) (Status, error) {
 	status, err := c.statusWherever(ctx, index)
 	if err == nil && status.Index != index {
 		return Status{}, fmt.Errorf("%s is replica %d, not replica %d", c.replicas.homes[index].current(), status.Index, index)
+	}
+	if err == nil && status.Lineups.Own != c.Lineup {
+		return Status{}, fmt.Errorf("%s is of lineup %d, not of lineup %d; use a newer %s", c.replicas.homes[index].current(), status.Lineups.Own, c.Lineup, config.ClusterFile)
 	}
 	if listed := len(c.replicas.homes); err == nil && status.Status == Normal && status.Standings != nil && len(status.Standings) != listed {
 		return Status{}, fmt.Errorf("%s lists %d replicas, and the cluster has %d", config.ClusterFile, listed, len(status.Standings))

@@ -34,7 +34,8 @@ type Status struct {
 	// Arriving says that this is a replica's new machine, which has yet to take over from the old.
 	Arriving bool `json:"arriving,omitempty"`
 	// Moving is set by the operator's client, if the old machine answered. It says how far the new one is.
-	Moving string `json:"moving,omitempty"`
+	Moving  string  `json:"moving,omitempty"`
+	Lineups Lineups `json:"lineups,omitzero"`
 	// Moves has where each replica is, once any has moved.
 	Moves []config.Residence `json:"moves,omitempty"`
 	// Run names this run of its process. LastNumber is the highest commit number in its log,

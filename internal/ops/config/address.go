@@ -196,6 +196,9 @@ func machine(host string) string {
 
 // BasePort returns the one that the cluster was placed with: the lowest peer port.
 func (c Cluster) BasePort() int {
+	if c.FirstPort != 0 {
+		return c.FirstPort
+	}
 	return slices.Min(collect(c.Replicas, func(r ReplicaAddresses) int {
 		port, _ := strconv.Atoi(portOf(r.Peer)) // Validate has checked it
 		return port
@@ -216,7 +219,7 @@ func (c Cluster) addressesOn(host string, place int) ReplicaAddresses {
 		return strings.EqualFold(Host(r.Peer), host) && portOf(r.Peer) == portOf(next.Peer)
 	}
 	group, _ := c.Seat(place)
-	others := slices.Concat(c.Replicas[:c.Place(group.Index, 0)], c.Replicas[c.Place(group.Index+1, 0):])
+	others := slices.Concat(c.Replicas[:c.Place(group.Index, 0)], c.Replicas[c.Place(group.Index+1, 0):], c.otherReplicas())
 	for other := range c.Replicas {
 		// One that is leaving that host may still run there.
 		if former, moved := c.Former[c.ReplicaName(other)]; moved && other != place {

@@ -50,17 +50,29 @@ func (r Replica) OpenBook() (*Book, error) {
 	return b, b.load(r.History())
 }
 
-// OpenBook returns the edge's book of one group.
+// OpenParentsBook returns a new lineup's replica's book of those that it copies from.
+func (r Replica) OpenParentsBook() (*Book, error) {
+	b := &Book{file: filepath.Join(r.Dir, "moved-parents.json"), configured: r.Forked.Peers, address: func(at Residence) string { return at.Peer }}
+	return b, b.load(r.History())
+}
+
+// OpenBook returns the edge's book of the replicas that its node.toml lists for one group.
 func (e Edge) OpenBook(group int) (*Book, error) {
-	g, links := e.Group(group)
-	b := &Book{file: filepath.Join(e.Dir, fmt.Sprintf("moved-%d.json", group)), configured: links, address: func(at Residence) string { return at.Link }}
+	_, links := e.Group(group)
+	var former []string
 	if len(e.Former) > 0 {
-		b.former = e.Former[group*len(links):][:len(links)]
+		former = e.Former[e.Resized.first(group, e.GroupCount(), len(e.Replicas)):][:len(links)]
 	}
-	if g.Several() {
-		return b, b.load(g.ID)
+	return e.openBook(group, e.Resized.Of(group).Lineup, links, former)
+}
+
+func (e Edge) openBook(group, lineup int, links, former []string) (*Book, error) {
+	name := fmt.Sprintf("moved-%d.json", group)
+	if lineup > 0 {
+		name = fmt.Sprintf("moved-%d.%d.json", group, lineup)
 	}
-	return b, b.load(e.Cluster)
+	b := &Book{file: filepath.Join(e.Dir, name), configured: links, former: former, address: func(at Residence) string { return at.Link }}
+	return b, b.load(e.history(group))
 }
 
 func (b *Book) load(history ID) error {

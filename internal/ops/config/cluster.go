@@ -27,7 +27,9 @@ type Cluster struct {
 	ReplicasPerGroup int   `toml:"replicas_per_group,omitempty" comment:"As the cluster was made. Editing this file cannot change it."`
 	NextEdgeID       int   `toml:"next_edge,omitempty" comment:"Every lower number has been an edge's, and is never given out again."`
 	RemovedEdges     []int `toml:"removed_edges,omitempty" comment:"These are shut out for good."`
+	FirstPort        int   `toml:"base_port,omitempty" comment:"As the cluster was made. It is recorded at the first resize."`
 
+	Resized  Resizes                     `toml:"resized,omitempty"`
 	Sites    Sites                       `toml:"sites,omitempty"`
 	Replicas []ReplicaAddresses          `toml:"replica"`
 	Edges    []EdgeAddresses             `toml:"edge"`
@@ -62,7 +64,7 @@ func (c Cluster) Save() error { return save(filepath.Join(c.Dir, ClusterFile), c
 
 // Validate reports everything that is wrong with c.
 func (c Cluster) Validate() error {
-	errs := []error{checkGroups(c.Groups, len(c.Replicas)), checkCommands(c.Commands), checkDiskBudget(c.DiskBudget), c.Limits.Validate(), c.checkEdgeNames()}
+	errs := []error{checkGroups(c.Groups, c.Resized, len(c.Replicas)), checkCommands(c.Commands), checkDiskBudget(c.DiskBudget), c.Limits.Validate(), c.checkEdgeNames()}
 	if len(c.Edges) == 0 {
 		errs = append(errs, errors.New("a cluster needs at least one edge"))
 	}
@@ -82,7 +84,7 @@ func (c Cluster) Validate() error {
 }
 
 // ReplicaDir is the folder of replica index.
-func (c Cluster) ReplicaDir(index int) string { return filepath.Join(c.Dir, c.ReplicaName(index)) }
+func (c Cluster) ReplicaDir(index int) string { return filepath.Join(c.Dir, c.FolderName(index)) }
 
 // DataDir is the data folder of replica index.
 func (c Cluster) DataDir(index int) string { return filepath.Join(c.ReplicaDir(index), dataFolder) }

@@ -74,6 +74,7 @@ func (c Cluster) CreateSuccessor(dir string, fill func(successor Cluster) error)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return Cluster{}, err
 	}
+	c.Resized = c.Resized.withoutOther(0)
 	c.Dir, c.Origin, c.Former, c.MovedAt = dir, new(c.AuthorityID()), nil, nil
 	rand.Read(c.ID[:])
 	return c.create(authority.For(c.ID), register, fill)
@@ -190,6 +191,7 @@ func (c Cluster) edge(place int, key TicketKey) Edge {
 		Index:     c.EdgeID(place),
 		Groups:    c.Groups,
 		Replicas:  c.linkAddresses(),
+		Resized:   c.Resized,
 		Commands:  c.Commands,
 		Former:    c.formerLinks(),
 		TicketKey: key,

@@ -184,6 +184,9 @@ func (c Cluster) saved() Cluster {
 // checkReplicasAsMade refuses a list of replicas that has grown or shrunk since the cluster was made.
 // A file of an earlier release does not say how many there were, but the replicas' folders do.
 func (c Cluster) checkReplicasAsMade() error {
+	if len(c.Resized) > 0 {
+		return nil // Validate has compared the list with the groups' sizes
+	}
 	made := c.ReplicasPerGroup
 	for place := 0; made == 0 && place < len(c.Replicas); place++ {
 		var r Replica

@@ -19,11 +19,13 @@ func groupIn(histories []ID, index int) wire.Group {
 	return wire.Group{Index: index, Count: len(histories), ID: histories[index]}
 }
 
-func checkGroups(histories []ID, replicas int) error {
+func checkGroups(histories []ID, resized Resizes, replicas int) error {
 	count := max(1, len(histories))
 	switch {
 	case len(histories) == 1 || count > wire.MaxGroups:
 		return fmt.Errorf("groups lists %d; it must list from 2 to %d, or be left out", count, wire.MaxGroups)
+	case len(resized) > 0:
+		return resized.check(count, replicas)
 	case replicas%count != 0:
 		return fmt.Errorf("%d replicas cannot make %d groups of one size", replicas, count)
 	}
@@ -33,18 +35,27 @@ func checkGroups(histories []ID, replicas int) error {
 // GroupCount returns the number of groups, which is fixed when a cluster is made.
 func (c Cluster) GroupCount() int { return max(1, len(c.Groups)) }
 
-// GroupSize returns the number of replicas in each group.
-func (c Cluster) GroupSize() int { return max(1, len(c.Replicas)/c.GroupCount()) }
+// SizeOf returns the number of replicas in a group.
+func (c Cluster) SizeOf(group int) int { return c.Resized.size(group, c.GroupCount(), len(c.Replicas)) }
+
+// GroupSize is SizeOf the first group. All have that size until one is resized.
+func (c Cluster) GroupSize() int { return c.SizeOf(0) }
 
 // Group describes one of the cluster's groups.
 func (c Cluster) Group(index int) wire.Group { return groupIn(c.Groups, index) }
 
 // Place returns where a group's replica is in Replicas.
-func (c Cluster) Place(group, index int) int { return group*c.GroupSize() + index }
+func (c Cluster) Place(group, index int) int {
+	return c.Resized.first(group, c.GroupCount(), len(c.Replicas)) + index
+}
 
 // Seat is the reverse of Place.
 func (c Cluster) Seat(place int) (g wire.Group, index int) {
-	return c.Group(min(place/c.GroupSize(), c.GroupCount()-1)), place % c.GroupSize()
+	group := 0
+	for ; group < c.GroupCount()-1 && place >= c.SizeOf(group); group++ {
+		place -= c.SizeOf(group)
+	}
+	return c.Group(group), place % max(1, c.SizeOf(group))
 }
 
 // ReplicaName returns the name of the replica at a place, and of its folder.
@@ -78,6 +89,8 @@ func (e Edge) GroupCount() int { return max(1, len(e.Groups)) }
 
 // Group describes one of those groups, and lists its replicas' link addresses.
 func (e Edge) Group(index int) (wire.Group, []string) {
-	size := len(e.Replicas) / e.GroupCount()
-	return groupIn(e.Groups, index), slices.Clip(e.Replicas[index*size:][:size])
+	first := func(group int) int {
+		return min(len(e.Replicas), e.Resized.first(group, e.GroupCount(), len(e.Replicas)))
+	}
+	return groupIn(e.Groups, index), slices.Clip(e.Replicas[first(index):first(index+1)])
 }

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // Sites lists, by name, the hosts that could be lost together.
@@ -40,11 +42,14 @@ func (s Sites) Of(host string) string {
 type layout struct {
 	hosts []string
 	sites []string // of each host; "" if there are none
-	size  int      // of a group
+	seats []seat   // of each replica
 	on    []int    // the host of each replica, group by group; nowhere if it has none yet
 	// from has where each replica runs until it has moved, or may if an earlier move goes through.
 	from [][]location
 }
+
+// A seat is a replica's place in its group, which has so many.
+type seat struct{ group, index, size int }
 
 type location struct{ host, site string }
 
@@ -56,8 +61,13 @@ func sameMachine(a, b string) bool {
 
 const nowhere = -1
 
-func newLayout(hosts []string, sites Sites, groups, size int) (*layout, error) {
-	l := &layout{hosts: hosts, sites: collect(hosts, sites.Of), size: size, on: slices.Repeat([]int{nowhere}, groups*size)}
+func newLayout(hosts []string, sites Sites, sizes []int) (*layout, error) {
+	l, size := &layout{hosts: hosts, sites: collect(hosts, sites.Of)}, slices.Max(sizes)
+	for group, size := range sizes {
+		for index := range size {
+			l.seats, l.on = append(l.seats, seat{group, index, size}), append(l.on, nowhere)
+		}
+	}
 	l.from = make([][]location, len(l.on))
 	for i, host := range hosts {
 		if slices.ContainsFunc(hosts[:i], func(other string) bool { return sameMachine(host, other) }) {
@@ -88,8 +98,8 @@ func newLayout(hosts []string, sites Sites, groups, size int) (*layout, error) {
 
 // allows reports whether the replica at a place may be on a host.
 func (l *layout) allows(place, host int) bool {
-	site, first, atSite := l.sites[host], place-place%l.size, 0
-	for other := first; other < first+l.size; other++ {
+	site, first, atSite := l.sites[host], place-l.seats[place].index, 0
+	for other := first; other < first+l.seats[place].size; other++ {
 		switch at := l.on[other]; {
 		case other == place:
 		case at == host || l.isOn(other, l.hosts[host]) && !l.isOn(place, l.hosts[host]):
@@ -100,7 +110,7 @@ func (l *layout) allows(place, host int) bool {
 			atSite++
 		}
 	}
-	return atSite < l.size/2
+	return atSite < l.seats[place].size/2
 }
 
 func (l *layout) isOn(place int, host string) bool {
@@ -117,7 +127,7 @@ func (l *layout) loads() (replicas, primaries []int) {
 	for place, host := range l.on {
 		if host != nowhere {
 			replicas[host]++
-			if place%l.size == 0 {
+			if l.seats[place].index == 0 {
 				primaries[host]++
 			}
 		}
@@ -128,9 +138,9 @@ func (l *layout) loads() (replicas, primaries []int) {
 // fill gives a host to each replica that has none, the preferred primaries first. With
 // withinSite it places only those that can stay in their site.
 func (l *layout) fill(withinSite bool) {
-	for index := range l.size {
-		for place := index; place < len(l.on); place += l.size {
-			if l.on[place] == nowhere {
+	for index := range wire.MaxReplicas {
+		for place, seat := range l.seats {
+			if seat.index == index && l.on[place] == nowhere {
 				l.on[place] = l.best(place, withinSite)
 			}
 		}
@@ -140,12 +150,12 @@ func (l *layout) fill(withinSite bool) {
 // best returns the host that should take a replica, or nowhere if none may.
 func (l *layout) best(place int, withinSite bool) int {
 	replicas, primaries := l.loads()
-	if place%l.size != 0 {
+	if l.seats[place].index != 0 {
 		clear(primaries)
 	}
 	// Ties go round from the host of the replica before, so that each index spreads too.
 	best, start := nowhere, 0
-	if place%l.size != 0 {
+	if l.seats[place].index != 0 {
 		start = l.on[place-1] + 1
 	}
 	for step := range l.hosts {
@@ -163,13 +173,13 @@ func (l *layout) best(place int, withinSite bool) int {
 // even moves replicas, one at a time, for as long as that evens the hosts out. It shares the
 // moves among the groups, since those of one group must wait for each other.
 func (l *layout) even() {
-	for moves := make([]int, len(l.on)/l.size); ; {
+	for moves := make([]int, len(l.on)); ; {
 		replicas, primaries := l.loads()
 		best, bestTo, bestGain := nowhere, nowhere, [3]int{}
 		for place, from := range l.on {
 			for to := range l.hosts {
-				gain := [3]int{0, replicas[from] - replicas[to] - 1, -moves[place/l.size]}
-				if place%l.size == 0 {
+				gain := [3]int{0, replicas[from] - replicas[to] - 1, -moves[l.seats[place].group]}
+				if l.seats[place].index == 0 {
 					gain[0] = primaries[from] - primaries[to] - 1
 				}
 				if to != from && min(gain[0], gain[1]) >= 0 && slices.Compare(gain[:], bestGain[:]) > 0 && l.allows(place, to) {
@@ -181,13 +191,13 @@ func (l *layout) even() {
 			return
 		}
 		l.on[best] = bestTo
-		moves[best/l.size]++
+		moves[l.seats[best].group]++
 	}
 }
 
 // Deal returns the host of each replica of a new cluster, group by group, for [Spec.Place].
 func Deal(hosts []string, sites Sites, groups, size int) ([]string, error) {
-	l, err := newLayout(hosts, sites, groups, size)
+	l, err := newLayout(hosts, sites, slices.Repeat([]int{size}, groups))
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +209,11 @@ func Deal(hosts []string, sites Sites, groups, size int) ([]string, error) {
 // Spread returns the host that each replica should have if the cluster is to use
 // these hosts and no others. It moves few. pending has the places of those that have yet to finish a move.
 func (c Cluster) Spread(hosts []string, sites Sites, pending ...int) ([]string, error) {
-	l, err := newLayout(hosts, sites, c.GroupCount(), c.GroupSize())
+	sizes := make([]int, c.GroupCount())
+	for group := range sizes {
+		sizes[group] = c.SizeOf(group)
+	}
+	l, err := newLayout(hosts, sites, sizes)
 	if err != nil {
 		return nil, err
 	}
@@ -275,8 +289,8 @@ func (c Cluster) CheckSite(place int, host string, pending ...int) error {
 		return fmt.Errorf("no site has the host %s: add it to [sites] in %s", host, ClusterFile)
 	}
 	there := len(c.othersOn(place, pending, func(other string) bool { return c.Sites.Of(other) == site }))
-	if there >= c.GroupSize()/2 {
-		return fmt.Errorf("site %s already has %d of the group's %d replicas, and with one more its loss would stop the group", site, there, c.GroupSize())
+	if group, _ := c.Seat(place); there >= c.SizeOf(group.Index)/2 {
+		return fmt.Errorf("site %s already has %d of the group's %d replicas, and with one more its loss would stop the group", site, there, c.SizeOf(group.Index))
 	}
 	return nil
 }

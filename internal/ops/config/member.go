@@ -57,6 +57,9 @@ func (c Cluster) Renew(authority *pki.Authority, name string) (*pki.Credential, 
 		hosts = slices.Compact([]string{"localhost", m.host, loopback})
 	}
 	id := pki.Identity{Name: m.name, Role: m.role, Group: m.group}
+	if m.role == pki.RoleReplica {
+		id.Lineup = c.Resized.Of(m.group.Index).Lineup
+	}
 	if m.role == pki.RoleEdge {
 		var err error
 		if id.Replaces, err = c.Replaces(); err != nil {

@@ -22,7 +22,9 @@ type Replica struct {
 	Limits     Limits           `toml:"initial_limits" comment:"Read only when the cluster first starts. Afterwards use: harrowgate limits"`
 	Moved      *Moved           `toml:"moved,omitempty" comment:"This replica tells the other nodes that it is now here."`
 
-	TableMemory    Size      `toml:"table_memory,omitempty" comment:"Most memory that the tables may grow to."`
+	TableMemory Size    `toml:"table_memory,omitempty" comment:"Most memory that the tables may grow to."`
+	Forked      *Forked `toml:"forked,omitempty" comment:"This replica first copies the log from the lineup that it replaces."`
+
 	FailureTimeout *Duration `toml:"failure_timeout,omitempty" comment:"How long the primary may be silent or slow before another takes its place."`
 
 	Dir        string          `toml:"-"`
@@ -64,6 +66,7 @@ func (r Replica) Save() error { return save(filepath.Join(r.Dir, NodeFile), r) }
 func (r Replica) Validate() error {
 	return errors.Join(
 		checkReplicaCount(len(r.Peers)),
+		r.Forked.validate(),
 		checkDial("peers", r.Peers),
 		checkFormer(r.Former, r.Peers),
 		within("index", r.Index, 0, len(r.Peers)-1),
@@ -85,6 +88,7 @@ type Edge struct {
 	Former    []string      `toml:"former,multiline,omitempty" comment:"Where those that were told to move may still be."`
 	Commands  []string      `toml:"commands,omitempty" comment:"The prefixes that gateways may follow. Only the first group takes writes to them."`
 	TicketKey TicketKey     `toml:"ticket_key" comment:"Secret. The same on every edge, so that tickets and TLS sessions work at any of them."`
+	Resized   Resizes       `toml:"resized,omitempty"`
 	Listen    EdgeAddresses `toml:"listen" comment:"Metrics are plain HTTP with no authentication."`
 
 	Dir        string          `toml:"-"`
@@ -111,7 +115,7 @@ func (e Edge) Validate() error {
 	if e.TicketKey == (TicketKey{}) {
 		noKey = errors.New("ticket_key is missing")
 	}
-	return errors.Join(checkGroups(e.Groups, len(e.Replicas)), checkCommands(e.Commands), checkFormer(e.Former, e.Replicas), checkDial("replicas", e.Replicas),
+	return errors.Join(checkGroups(e.Groups, e.Resized, len(e.Replicas)), checkCommands(e.Commands), checkFormer(e.Former, e.Replicas), checkDial("replicas", e.Replicas),
 		e.Listen.validate("listen"), noKey)
 }
 

@@ -32,7 +32,7 @@ func (c *Cluster) RemakeGroup(group int, fill func(next Cluster) error) (err err
 		return err
 	}
 	next := *c
-	next.Groups = slices.Clone(c.Groups)
+	next.Groups, next.Resized = slices.Clone(c.Groups), c.Resized.withoutOther(group)
 	rand.Read(next.Groups[group][lineageBytes:])
 	first, end := c.Place(group, 0), c.Place(group+1, 0)
 	next.Former, next.MovedAt = maps.Clone(c.Former), maps.Clone(c.MovedAt)

@@ -154,7 +154,9 @@ func (c Cluster) spreadAddresses() error {
 	}
 	for i := range c.Edges {
 		e := Edge{Dir: c.EdgeDir(i)}
-		errs = append(errs, rewrite(e.Dir, &e, func() { e.Groups, e.Replicas, e.Former = c.Groups, c.linkAddresses(), c.formerLinks() }))
+		errs = append(errs, rewrite(e.Dir, &e, func() {
+			e.Groups, e.Resized, e.Replicas, e.Former = c.Groups, c.Resized, c.linkAddresses(), c.formerLinks()
+		}))
 	}
 	return errors.Join(errs...)
 }

@@ -18,7 +18,7 @@ func Format(c config.Cluster, place int) error {
 // Identity returns what a replica's data folder says of itself.
 func Identity(c config.Cluster, place int) store.Identity {
 	group, index := c.Seat(place)
-	return store.Identity{Cluster: c.History(group.Index), Replica: index, Replicas: c.GroupSize()}
+	return store.Identity{Cluster: c.History(group.Index), Replica: index, Replicas: c.SizeOf(group.Index)}
 }
 
 // FormatAll formats every replica's. It is what [config.Create] usually takes.

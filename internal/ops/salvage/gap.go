@@ -19,6 +19,7 @@ const commandsPerEntry = 1024
 type Seam struct {
 	ID, Parent  config.ID // of the group's new history, and of the one that it goes on from
 	Group       int
+	Lineup      vsr.Lineup // of the new history's replicas
 	Random      func() uint64
 	Now         time.Time
 	Revocations []config.RevokedName // which the survivor may lack
@@ -80,6 +81,7 @@ func following(head vsr.Header, skipped wire.Commit, numbers int, buf []byte) vs
 // and begins the history. A successor is in format 5, whatever its survivor was in.
 func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, revocations []config.Revocation) []vsr.Entry {
 	var entries []vsr.Entry
+	head.View = max(head.View, s.Lineup.FirstView())
 	add := func(skipped wire.Commit, numbers int, buf []byte) {
 		head.Format, head.Clock = max(head.Format, uint8(wire.Format5)), s.clock(head, lead)
 		e := following(head, skipped, numbers, buf)

@@ -80,7 +80,7 @@ func Run(old config.Cluster, index int, data, dir string, replace bool) (success
 	}
 	from := source{old, earlier, index, data}
 	known := edges.Known(old, admin.Directory{Facts: from.rememberedFacts().Facts()})
-	successor, err = known.CreateSuccessor(dir, func(c config.Cluster) (err error) {
+	fill := func(c config.Cluster) (err error) {
 		if err := old.CopyRevocations(c); err != nil {
 			return err
 		}
@@ -96,7 +96,11 @@ func Run(old config.Cluster, index int, data, dir string, replace bool) (success
 			return err
 		}
 		return from.writeBlocklists(c, &report)
-	})
+	}
+	successor, err = known.CreateSuccessor(dir, fill)
+	if lineup, later := errors.AsType[laterLineupError](err); later {
+		successor, err = known.Renumbered(0, int(lineup)).CreateSuccessor(dir, fill)
+	}
 	if err != nil {
 		return successor, report, err
 	}
@@ -151,7 +155,7 @@ func RunGroup(c *config.Cluster, place int, data string, names []broker.Name) (r
 	}
 	group, _ := c.Seat(place)
 	from := source{old: *c, place: place, data: data}
-	err = c.RemakeGroup(group.Index, func(next config.Cluster) (err error) {
+	fill := func(next config.Cluster) (err error) {
 		if report, err = from.fill(next, *c, names); err != nil {
 			return err
 		}
@@ -159,7 +163,12 @@ func RunGroup(c *config.Cluster, place int, data string, names []broker.Name) (r
 			return err
 		}
 		return from.writeBlocklists(*c, &report) // the replicas keep their folders
-	})
+	}
+	err = c.RemakeGroup(group.Index, fill)
+	if lineup, later := errors.AsType[laterLineupError](err); later {
+		*c = c.Renumbered(group.Index, int(lineup))
+		err = c.RemakeGroup(group.Index, fill)
+	}
 	return report, err
 }
 
@@ -180,7 +189,7 @@ func (s source) fill(successor, recorder config.Cluster, names []broker.Name) (r
 	}
 	defer lock.Close()
 	group, _ := old.Seat(place)
-	seam := Seam{ID: datadir.Identity(successor, place).Cluster, Group: group.Index, Names: names, Facts: s.rememberedFacts().Facts(), Random: rand.Uint64, Now: time.Now()}
+	seam := Seam{ID: datadir.Identity(successor, place).Cluster, Group: group.Index, Lineup: vsr.Lineup(successor.Lineup(group.Index).Number), Names: names, Facts: s.rememberedFacts().Facts(), Random: rand.Uint64, Now: time.Now()}
 	if seam.Revocations, err = recorder.Revocations(); err != nil {
 		return report, err
 	}
@@ -231,7 +240,7 @@ func (s source) writeBlocklists(successor config.Cluster, report *Report) error 
 		known = append(known, list.All()...)
 	}
 	group, _ := successor.Seat(s.place)
-	for index := range successor.GroupSize() {
+	for index := range successor.SizeOf(group.Index) {
 		dir := successor.ReplicaDir(successor.Place(group.Index, index))
 		if err := vfs.MakeDir(dir); err != nil { // a folder from a backup has none
 			return err
@@ -265,8 +274,8 @@ func (s source) replicaFolders() []string {
 // starts. So it does not start, blank, if the salvaged folder goes astray.
 func formatJustEnough(c config.Cluster, place int, view vsr.View) (err error) {
 	group, index := c.Seat(place)
-	for i := 1; i <= c.GroupSize()/2; i++ {
-		other := c.Place(group.Index, (index+i)%c.GroupSize())
+	for i := 1; i <= c.SizeOf(group.Index)/2; i++ {
+		other := c.Place(group.Index, (index+i)%c.SizeOf(group.Index))
 		err = errors.Join(err, store.FormatInView(vfs.OS(c.DataDir(other)), datadir.Identity(c, other), view))
 	}
 	return err
@@ -287,8 +296,8 @@ func carryOver(from string, id store.Identity, c config.Cluster, place int, seam
 	if found.Head.Op == 0 {
 		return report, errors.New("it holds no usable checkpoint or log")
 	}
-	if had := found.Meta.Replicas; had != 0 && had != c.GroupSize() {
-		return report, fmt.Errorf("it is of a group of %d replicas, and %s lists %d; undo any edit of that file", had, config.ClusterFile, c.GroupSize())
+	if had := found.Meta.Replicas; had != 0 && had != c.SizeOf(seam.Group) && seam.Lineup == 0 && found.Meta.View.Lineup() == 0 {
+		return report, fmt.Errorf("it is of a group of %d replicas, and %s lists %d; undo any edit of that file", had, config.ClusterFile, c.SizeOf(seam.Group))
 	}
 	if err := datadir.Format(c, place); err != nil {
 		return report, err

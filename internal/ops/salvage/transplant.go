@@ -40,17 +40,31 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	}
 	// The survivor does not know whether its last entries were committed. They may have been acknowledged, so they are
 	// kept. A later primary may also have given their numbers to other records, so the histories share only those before.
-	shared := found.Checkpoint.Last
+	shared, last := found.Checkpoint.Last, found.Checkpoint
 	err := scan(source, base+1, found.Head.Op, func(entries []vsr.Entry) error {
-		for _, e := range entries {
+		for i, e := range entries {
+			if e.View.Lineup() < state.Lineups().Current.Number { // it follows a fork, and nobody has applied it
+				entries = entries[:i]
+				break
+			}
 			if state.Apply(e, nil); e.Op <= found.Head.Commit {
 				shared = e.Last
 			}
+			last = e.Header
+		}
+		if len(entries) == 0 {
+			return nil
 		}
 		return target.Append(entries)
 	})
 	if err != nil {
 		return Report{}, err
+	}
+	if found.Head = last; state.Lineups().Current.Number > seam.Lineup {
+		return Report{}, laterLineupError(state.Lineups().Current.Number)
+	}
+	if found.Meta.View.Lineup() != seam.Lineup || seam.Lineup > 0 && !found.Meta.Whole {
+		found.Meta.Replicas = 0 // that of another lineup
 	}
 
 	stats, keep := state.Stats(), base+1
@@ -107,9 +121,14 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
 		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes},
 		Topics:    stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
-		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), view: found.Head.View,
-	}, target.SaveMeta(vsr.Meta{View: found.Head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
+		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), view: head.View,
+	}, target.SaveMeta(vsr.Meta{View: head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
 }
+
+// A laterLineupError says that the data is of a later lineup than the cluster's folder knows of. A log never returns to an earlier one.
+type laterLineupError vsr.Lineup
+
+func (e laterLineupError) Error() string { return fmt.Sprintf("the data is of lineup %d", uint16(e)) }
 
 // checkRevoked applies the seam, and fails unless it has put each of these revocations in force.
 func checkRevoked(state *broker.Broker, seam []vsr.Entry, revocations []config.Revocation) error {

@@ -63,6 +63,7 @@ type Identity struct {
 	Priority bool       // admitted ahead of others when the session table is full
 	Issued   uint64     // Unix nanoseconds; revocation is by name and this time
 	Group    wire.Group // of a replica, in a cluster of several
+	Lineup   int        // of a replica: which set of its group's replicas it is one of
 	Replaces [][16]byte // the clusters that an edge's own has replaced: see statement.go
 }
 
@@ -158,6 +159,9 @@ func (id Identity) uri() *url.URL {
 	if g := id.Group; g.Several() {
 		query.Set("group", fmt.Sprintf("%d-%d-%x", g.Index, g.Count, g.ID))
 	}
+	if id.Lineup > 0 {
+		query.Set("lineup", strconv.Itoa(id.Lineup))
+	}
 	for _, replaced := range id.Replaces {
 		query.Add("replaces", hex.EncodeToString(replaced[:]))
 	}
@@ -215,6 +219,12 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 			return Identity{}, fmt.Errorf("certificate has a malformed group %q", query.Get("group"))
 		}
 		id.Group.ID = [16]byte(raw)
+	}
+	if query.Has("lineup") {
+		lineup, err := strconv.ParseUint(query.Get("lineup"), 10, 16)
+		if id.Lineup = int(lineup); err != nil {
+			return Identity{}, fmt.Errorf("certificate has a malformed lineup: %w", err)
+		}
 	}
 	for _, text := range query["replaces"] {
 		raw, err := hex.DecodeString(text)

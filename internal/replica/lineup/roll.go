@@ -13,6 +13,7 @@ const offerLife = 500 * time.Millisecond
 // An Offer is what a replica of a planned lineup says of itself.
 type Offer struct {
 	Lineup      vsr.Lineup
+	Since       uint64 // of the plan for which its folder was made
 	Run, Folder uint64 // for the fork to name
 	Edges       int    // that have links to it
 	// Lacks says why it could not serve at once, as in "is catching up". It is empty if it could.

@@ -22,6 +22,7 @@ var ErrCalledOff = errors.New("the resize for which this folder was made has bee
 // A Fork is the goal of a replica of a new lineup: to have the fork logged, and to reach it.
 type Fork struct {
 	Lineup      vsr.Lineup
+	Since       uint64 // of its plan
 	Index, Size int
 	// DialPeer connects to another replica of the new lineup, as a follower.
 	DialPeer func(ctx context.Context, replica int) (net.Conn, error)
@@ -60,6 +61,16 @@ func (k *Fork) stranded(ctx context.Context, f *Follower, node Node) error {
 	return nil
 }
 
+// IsLate reports whether the lineup has had a primary, by the word of any peer. There is then no need to Copy.
+func (k *Fork) IsLate(ctx context.Context, clock Clock) bool {
+	for k.peer = range k.Size {
+		if k.peer != k.Index && k.askPeer(ctx, clock).Elected {
+			return true
+		}
+	}
+	return false
+}
+
 // askPeer returns the zero answer if there is none.
 func (k *Fork) askPeer(ctx context.Context, clock Clock) (a answer) {
 	if conn, err := k.DialPeer(ctx, k.peer); err == nil {
@@ -86,6 +97,7 @@ func (k *Fork) pursue(ctx context.Context, f *Follower, node Node) (time.Duratio
 		return pollPause, nil
 	}
 	offer := node.Offer()
+	offer.Since = k.Since
 	if _, done := node.Inherit(nil); k.wanted == 0 || done < k.wanted {
 		offer.Lacks = "is catching up"
 	}

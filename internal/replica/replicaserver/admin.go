@@ -208,6 +208,9 @@ func (b backend) check(change admin.Change) error {
 	if !b.node.Status().IsPrimary || b.node.Format() < wire.OldestFormat {
 		return replica.ErrNotPrimary
 	}
+	if change.Resize != nil && b.node.Format() < wire.Format5 {
+		return admin.ErrNoDirectory
+	}
 	if err := checkRestore(change, b.node.Format()); err != nil {
 		return err
 	}
@@ -235,6 +238,8 @@ func commandsOf(change admin.Change) (commands []byte, count int) {
 		return change.MakeName.InLog().AppendRemake(nil), 1
 	case change.FinishRestore != nil:
 		return broker.AppendFinishRestore(nil, wire.Commit(change.FinishRestore.Began), change.FinishRestore.CancelCommands, change.FinishRestore.Reports...), 1
+	case change.Resize != nil:
+		return resizeCommand(change.Resize), 1
 	case change.DeleteTopics != nil:
 		return broker.AppendDropTopics(nil, change.DeleteTopics.Prefix, change.DeleteTopics.Discard), 1
 	}

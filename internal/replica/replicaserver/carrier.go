@@ -30,7 +30,7 @@ type carrier struct {
 
 func newCarrier(s *server) *carrier {
 	group := s.config.Group()
-	var own []wire.Key
+	own := []wire.Key{wire.KeyOf(pki.LineupName(group, int(s.lineup())))}
 	for index := range s.config.Peers {
 		name := pki.ReplicaNameIn(group, index)
 		own = append(own, wire.KeyOf(name), wire.KeyOf(admin.MovesOf(name)))
@@ -103,7 +103,7 @@ func (c *carrier) receive(signed []byte) error {
 		return err
 	case signer.Role != pki.RoleReplica || signer.Group.Index != m.From:
 		return fmt.Errorf("%s is no replica of group %d", signer.Name, m.From)
-	case s.revocations.revoked(signer):
+	case s.revocations.revoked(signer) || s.node.Revoked(pki.LineupName(signer.Group, signer.Lineup), signer.Issued):
 		return fmt.Errorf("%s: %w", signer.Name, errRevoked)
 	}
 	var answered bool

@@ -19,7 +19,7 @@ import (
 func (s *server) newFollower(disk vsr.Disk, goal moving.Goal, sources moving.Book, rate config.Size) *moving.Follower {
 	var told time.Time
 	return &moving.Follower{
-		Goal: goal, Home: s.config.Index % sources.Len(), Rate: int64(rate), Book: sources, Disk: disk, Clock: moving.SystemClock{},
+		Goal: goal, Lineup: s.lineup(), Home: s.config.Index % sources.Len(), Rate: int64(rate), Book: sources, Disk: disk, Clock: moving.SystemClock{},
 		Tell: func(doing string) {
 			s.opening.moving.Store(&doing)
 			if time.Since(told) > progressEvery {

@@ -1,6 +1,7 @@
 package replicaserver
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -13,7 +14,6 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
-	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -54,7 +54,7 @@ func (s *server) checkDialled(id pki.Identity, peer int) error {
 	if want := pki.ReplicaNameIn(s.config.Group(), peer); id.Name != want {
 		return fmt.Errorf("%s answers there, not %s: check peers in node.toml", id.Name, want)
 	}
-	return s.book.CheckCertificate(peer, id.Issued)
+	return cmp.Or(id.CheckLineup(int(s.lineup())), s.book.CheckCertificate(peer, id.Issued))
 }
 
 // tradeBooks tells a peer where the replicas are, and learns the same. It cuts off the old
@@ -78,7 +78,7 @@ func (s *server) tradeBooks(c *conn) error {
 	}
 	for key := range s.revocations.conns.Range {
 		other := key.(*conn)
-		if peer, ok := other.peer.ReplicaIndex(); ok && peer < s.book.Len() && s.book.CheckCertificate(peer, other.peer.Issued) != nil {
+		if peer, ok := other.peer.ReplicaIndex(); ok && other.peer.Lineup == int(s.lineup()) && peer < s.book.Len() && s.book.CheckCertificate(peer, other.peer.Issued) != nil {
 			other.close()
 		}
 	}
@@ -101,13 +101,6 @@ func (h host) State() (state moving.State) {
 	state.Book, _ = h.book.Encode()
 	return state
 }
-
-func (h host) HearOffer(index int, offer lineup.Offer) (err error) {
-	h.enter(func() { err = h.node.Succession().HearOffer(index, offer) })
-	return err
-}
-
-func (host) Retire(string) error { return errors.ErrUnsupported }
 
 func (h host) name(replica int) string { return pki.ReplicaNameIn(h.config.Group(), replica) }
 

@@ -21,6 +21,7 @@ const progressEvery = 2 * time.Second
 // the data folder. That can take minutes, so operators are answered meanwhile.
 type opening struct {
 	over           atomic.Bool
+	forking        atomic.Bool // its lineup may have yet to take over
 	checked, total atomic.Int64
 	moving         atomic.Pointer[string] // what a replica that is moving here is doing
 }
@@ -68,11 +69,17 @@ func (s *server) narrateRecovery(ctx context.Context) {
 func (b backend) Opening() bool { return !b.opening.over.Load() }
 
 func (b backend) openingStatus() admin.Status {
-	return admin.Status{
+	s := admin.Status{
 		Index: b.config.Index, Status: admin.Recovering, Opening: true, Waiting: b.opening.describe(),
 		Arriving: b.config.Residence().Since > b.book.Residence(b.config.Index).Since,
 		Listen:   b.config.Listen, Log: admin.Log{Budget: int64(b.config.DiskBudget)},
+		Lineups: admin.Lineups{Own: int(b.lineup()), Waiting: b.opening.forking.Load()},
 	}
+	if b.successor != nil {
+		s.Opening, s.Arriving = false, false
+		describeRetired(&s, b.successor)
+	}
+	return s
 }
 
 // StartWithout implements [admin.Backend].

@@ -121,8 +121,7 @@ func (s *server) awaitPulses(c *conn, r *route) error {
 func (s *server) servePeer(ctx context.Context, c *conn) error {
 	r, err := s.greetPeer(c)
 	if err == nil && r == nil {
-		mover, _ := c.peer.ReplicaIndex()
-		s.source.Serve(ctx, c, mover)
+		s.serveFollower(ctx, c)
 		return nil
 	}
 	if err == nil {
@@ -171,18 +170,24 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 	return err
 }
 
-// greetPeer returns the route that a peer asks for, or nil if it is moving.
+// greetPeer returns the route that a peer asks for, or nil if it is a follower. Only that may be of a later lineup.
 func (s *server) greetPeer(c *conn) (*route, error) {
 	from, ok := c.peer.ReplicaIndex()
-	if ok {
+	later, otherLineup := c.peer.Lineup > int(s.lineup()), c.peer.CheckLineup(int(s.lineup()))
+	if otherLineup != nil && !later {
+		return nil, otherLineup
+	}
+	if ok = ok && from < vsr.MaxReplicas; ok && !later {
 		s.enter(func() { ok = s.node.Knows(from) })
 	}
 	stranger := fmt.Errorf("%q is not one of this replica's peers", c.peer.Name)
 	if !ok {
 		return nil, stranger
 	}
-	if err := s.book.CheckCertificate(from, c.peer.Issued); err != nil {
-		return nil, err
+	if !later {
+		if err := s.book.CheckCertificate(from, c.peer.Issued); err != nil {
+			return nil, err
+		}
 	}
 	var hello [2]byte
 	err := c.socket.SetReadDeadline(time.Now().Add(handshakeTimeout))
@@ -196,6 +201,8 @@ func (s *server) greetPeer(c *conn) (*route, error) {
 		return nil, fmt.Errorf("%s speaks peer protocol version %d, and this build version %d", c.peer.Name, hello[0], peerVersion)
 	case hello[1] == moverRoute:
 		return nil, c.socket.SetReadDeadline(time.Time{})
+	case later:
+		return nil, otherLineup
 	case from == s.config.Index:
 		return nil, stranger
 	case int(hello[1]) >= len(routeChannels):

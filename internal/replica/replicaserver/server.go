@@ -57,13 +57,14 @@ type Options struct {
 type server struct {
 	clocks clocks
 
-	config  config.Replica
-	options Options
-	log     *slog.Logger
-	began   time.Time
-	process uint64                    // drawn at random: see copies.go
-	refused atomic.Pointer[time.Time] // when a peer last took this process for a copy
-	opening opening                   // the node may be used only once it is over
+	config    config.Replica
+	options   Options
+	log       *slog.Logger
+	began     time.Time
+	process   uint64                    // drawn at random: see copies.go
+	refused   atomic.Pointer[time.Time] // when a peer last took this process for a copy
+	successor *config.Lineup            // if the replica has retired
+	opening   opening                   // the node may be used only once it is over
 
 	mu     sync.Mutex // the node's lock
 	node   *replica.Node
@@ -101,10 +102,10 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	}
 	for {
 		err := runOnce(ctx, cfg, options)
-		if !errors.Is(err, moving.ErrLeftBehind) {
+		if !errors.Is(err, moving.ErrLeftBehind) && !errors.Is(err, errRetired) {
 			return err
 		}
-		options.Logger.Warn("copying again", "because", err)
+		options.Logger.Info("ended the replica's run", "because", err)
 	}
 }
 
@@ -121,12 +122,16 @@ func runOnce(ctx context.Context, cfg config.Replica, options Options) error {
 	if err != nil {
 		return err
 	}
+	successor, err := cfg.Successor()
+	if err != nil {
+		return err
+	}
 	operators, err := listenEarly(ctx, cfg.Listen, options.FS)
 	if err != nil {
 		return err
 	}
 	s, timings := newServer(cfg, options), newLaneTimings()
-	s.book, s.revocations.list = book, revoked
+	s.book, s.revocations.list, s.successor = book, revoked, successor
 	life, halt := context.WithCancelCause(context.WithoutCancel(ctx))
 	s.halt, s.halted = halt, life.Done()
 	s.running.Go(func() { halt(admin.Serve(life, operators, cfg.Credential, backend{s}, s.log)) })
@@ -135,6 +140,9 @@ func runOnce(ctx context.Context, cfg config.Replica, options Options) error {
 		halt(nil)
 		s.await(stopTimeout)
 		return err
+	}
+	if successor != nil {
+		return abandon(s.signpost(ctx, successor))
 	}
 	disk, found, err := s.openStore(ctx)
 	if err != nil {
@@ -209,6 +217,14 @@ func (s *server) begin(asked, life context.Context, disk *store.Store, found vsr
 			return err
 		}
 	}
+	heir, late, err := s.heir(asked, disk, found)
+	if heir != nil && !late {
+		s.opening.forking.Store(true)
+		found, err = heir.Copy(asked, found)
+	}
+	if err != nil {
+		return err
+	}
 	if !blocklistSound {
 		s.rebuildBlocklist(disk, found)
 	}
@@ -234,6 +250,9 @@ func (s *server) begin(asked, life context.Context, disk *store.Store, found vsr
 	s.log.Info("replica started", "head", found.Head.Op, "checkpoint", found.Checkpoint.Op,
 		"whole", found.Meta.Whole, "damaged", found.Damaged, "peer_address", l.peer.Addr().String())
 	s.start(life, l)
+	if heir != nil {
+		s.running.Go(func() { s.awaitFork(life, heir) })
+	}
 	s.opening.over.Store(true)
 	return nil
 }
@@ -282,6 +301,8 @@ func (s *server) start(ctx context.Context, l listeners) {
 	s.running.Go(func() { s.watchStatement(ctx) })
 	s.running.Go(func() { s.saveNames(ctx) })
 	s.running.Go(func() { s.mendLog(ctx) })
+	s.running.Go(func() { s.dismissParents(ctx) })
+	s.running.Go(func() { s.revokeLineups(ctx) })
 	s.running.Go(func() { s.carrier.run(ctx) })
 	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })
 	s.running.Go(func() { s.accept(ctx, l.link, pki.RoleEdge, s.serveLink) })

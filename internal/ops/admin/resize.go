@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/lineup"
+)
+
+// Retired is the status of a replica whose lineup another has replaced.
+const Retired = "retired"
+
+// A Resize does one of two things.
+type Resize struct {
+	To      *config.Lineup `json:"to,omitempty"`       // plans a lineup
+	CallOff int            `json:"call_off,omitempty"` // sees to it that the lineup with this number never takes over
+}
+
+func (r Resize) validate() error {
+	switch {
+	case (r.To == nil) == (r.CallOff == 0) || r.CallOff < 0 || r.CallOff > config.MaxLineup:
+		return errors.New("a resize plans a lineup, or calls one off")
+	case r.To == nil:
+		return nil
+	case r.To.Number == 0 || len(r.To.Text()) > lineup.MaxAddresses:
+		return fmt.Errorf("a new lineup has a number, and addresses of at most %d bytes", lineup.MaxAddresses)
+	}
+	return r.To.Validate()
+}
+
+// Lineups is what a replica knows of its group's. It is zero in a group for which no resize has been asked.
+type Lineups struct {
+	Own     int  `json:"own"`
+	Waiting bool `json:"waiting,omitempty"` // it has not seen its own lineup take over
+	Given   int  `json:"given"`             // a new plan needs a higher number
+	// Next is planned to follow its own lineup, and Successor has.
+	Next      *config.Lineup `json:"next,omitempty"`
+	Successor *config.Lineup `json:"successor,omitempty"`
+}
+
+// Serving returns a cluster's file with the lineup that serves each group now, which the file cannot know. Where
+// no replica answers, it takes the later of the two that the file has. It changes nothing on disk.
+func Serving(ctx context.Context, c config.Cluster) config.Cluster {
+	credential, err := c.Admin()
+	if err != nil {
+		return c // a command that needs it reports that
+	}
+	lineups := make([]config.Lineup, c.GroupCount())
+	var asking sync.WaitGroup
+	for group := range lineups {
+		asking.Go(func() { lineups[group] = ServingLineup(ctx, c, group, credential) })
+	}
+	asking.Wait()
+	for group, l := range lineups {
+		c = c.WithLineup(group, l)
+	}
+	return c
+}
+
+// ServingLineup is Serving for one group.
+func ServingLineup(ctx context.Context, c config.Cluster, group int, credential *pki.Credential) config.Lineup {
+	n := newNodes(credential.GroupTLS(c.Group(group)), nil)
+	defer n.http.CloseIdleConnections()
+	known := []config.Lineup{c.Lineup(group)} // the earlier first
+	if other := c.Resized.Of(group).Other; other != nil && other.Number > known[0].Number {
+		known = append(known, *other)
+	} else if other != nil {
+		known = []config.Lineup{*other, known[0]}
+	}
+	for {
+		l, final := chooseLineup(ctx, n, known)
+		if final {
+			return l
+		}
+		known = []config.Lineup{l}
+	}
+}
+
+// chooseLineup asks the replicas of one lineup or two. The result is not final if they have named a third.
+func chooseLineup(ctx context.Context, n nodes, known []config.Lineup) (_ config.Lineup, final bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		of config.Lineup
+		Answer[Status]
+	}
+	answers, asked := make(chan answer, len(known)*wire.MaxReplicas), 0
+	for _, l := range known {
+		for _, r := range l.Replicas {
+			asked++
+			go func() {
+				status, err := askAt[Status](ctx, n, r.Admin, peekTimeout, pathStatus, nil)
+				answers <- answer{l, Answer[Status]{status, err}}
+			}()
+		}
+	}
+	latest := known[len(known)-1]
+	likely := latest
+	for range asked {
+		a := <-answers
+		switch s := a.Value.Lineups; {
+		case a.Err != nil || s.Own != a.of.Number:
+			continue
+		case s.Successor != nil && s.Successor.Number == latest.Number && s.Successor.Since == latest.Since:
+			known = known[len(known)-1:]
+		case s.Successor != nil && s.Successor.Number > s.Own:
+			return *s.Successor, false
+		case a.Value.Status == Normal:
+			return a.of, true
+		case a.of.Number == latest.Number && !s.Waiting:
+			known = known[len(known)-1:]
+		}
+		likely = known[0]
+	}
+	return likely, true
+}
