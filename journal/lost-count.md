@@ -55,4 +55,5 @@ A plain write costs nothing more.
 ## A jump before the switch to format 5
 
 An upgraded primary counted a jump that it made in format 4, but edges pass that format's clock on without its jumps. After the switch some nodes therefore had an expiry clock ten days ahead, and a command outlived its expiry (`-focus upgrade,readers -replay 301`).
-Checking each count against the log before telling it would have closed that one way. Instead no jump is counted before format 5, when no expiry exists.
+Checking each count against the log before telling it would have closed that one way. Instead no jump is counted in format 4, when no expiry exists.
+The first version of that also called the deadlines late that such a jump had ended (`-focus upgrade,clocks`, seed 9115). Those that ended three days or more before the switch now get `time_unknown`.

@@ -25,7 +25,7 @@ func (n *Node) loggedTime() clock.Log {
 	if n.vsr != nil {
 		log.Clock = time.Duration(n.vsr.Head().Clock) * time.Millisecond
 		log.Following = n.term == nil && n.vsr.Serving()
-		log.HasExpiries = n.Format() >= wire.Format5
+		log.Format4 = n.Format() == wire.Format4
 		log.Cold = n.applied.dates.op < n.vsr.ColdOpening()
 	}
 	if n.term != nil {

@@ -67,6 +67,7 @@ func (b *Broker) enterFormat5() {
 	b.format = wire.Format5
 	tablehook.Of(b.table).CompactSnapshots()
 	b.letBareTicketsRunOut()
+	b.doubtUncountedJumps()
 	b.adoptOldRestore()
 	b.replaceWaivers()
 	b.adoptFilters()

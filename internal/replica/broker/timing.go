@@ -61,6 +61,11 @@ func (b *Broker) setTiming(kind wire.Kind, millis uint64) {
 	b.fold(millis, uint64(kind))
 }
 
+// doubtUncountedJumps keeps a deadline that a jump in format 4 may have ended from being called late.
+func (b *Broker) doubtUncountedJumps() {
+	b.dates.timing.countedFrom = uint64(max(0, b.clock.Add(wire.MaxDeadline+wire.MaxGrace-wire.ClockJump).UnixMilli()))
+}
+
 // judgeDeadline returns why a write is refused for its deadline, or 0.
 func (b *Broker) judgeDeadline(deadline uint64) (refusal uint64) {
 	if deadline == 0 {

@@ -17,7 +17,7 @@ type rig struct {
 }
 
 func newRig() *rig {
-	r := &rig{log: Log{Count: Count{Clock: began - time.Minute}, HasExpiries: true}}
+	r := &rig{log: Log{Count: Count{Clock: began - time.Minute}}}
 	r.Keeper = New(Config{
 		Replicas: 1, Wall: func() time.Time { return time.Unix(0, int64(began+r.now)) },
 		Elapsed: func() time.Duration { return r.now }, Log: func() Log { return r.log },
@@ -117,9 +117,9 @@ func TestAWallClockThatHasBeenResetDoesNotSetTheDate(t *testing.T) {
 }
 
 // An edge passes such a count on without its jumps, so nodes would differ by ten days over every expiry.
-func TestAJumpBeforeFormat5IsPartOfTheExpiryClock(t *testing.T) {
+func TestAJumpInFormat4IsPartOfTheExpiryClock(t *testing.T) {
 	r := newRig()
-	r.log.HasExpiries = false
+	r.log.Format4 = true
 	r.pass(2 * Patience)
 	if !r.Lead(true, true) || r.Now().Clock < began+wire.ClockJump || r.Now().Skipped != 0 {
 		t.Errorf("the count is %+v", r.Now())
