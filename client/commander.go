@@ -42,7 +42,7 @@ type Fate = string
 
 // The fates.
 const (
-	FatePending    Fate = "pending"      // it has yet to confirm the command, and can still get it
+	FatePending    Fate = "pending"      // it has yet to confirm the command, which has not ended
 	FateDelivered  Fate = "delivered"    // it was given the payload, and its named position has passed it
 	FateExpired    Fate = "expired"      // it was never given the payload, and never will be
 	FateCancelled  Fate = "cancelled"    // the same

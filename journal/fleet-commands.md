@@ -33,6 +33,7 @@ An edge has one such request under way, for all its readers, so a command waits 
 
 My first rule was "permitted, and then the position passed". It is wrong whenever the gateway passes something other than the payload: the first answer is lost and the second is a notice, the payload expires in a client's queue, a limit releases the record, or an MQTT client's packets are too small.
 The log sees the first and third, and the edge tells it of the fourth. It cannot see the second, since gateways in the field report nothing but a position. So a confirmation that comes later than 2 s before the expiry, which is the most by which an edge can be early, gives `may_have_had`.
+Our own clients can be earlier than that, by however long their fetch was held up, so they mark the advance that passes such a command.
 
 ## What went wrong
 

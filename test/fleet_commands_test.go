@@ -15,6 +15,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -220,4 +221,31 @@ func TestAClusterOfOneGroupMayHaveItsOwnPrefixForCommands(t *testing.T) {
 	}
 	command.Topic = "down/{name}/shed"
 	c.order(command)
+}
+
+func TestAfterASalvageNoRecipientIsSaidNeverToHaveHadACommand(t *testing.T) {
+	c := startControlRoom(t, local.Options{Replicas: 3, Edges: 1}, "a")
+	c.order(shed("live", "a", "b"))
+	c.order(shed("ended", "a", "b"))
+	c.command(argv("command cancel ended"))
+	c.awaitFates("ended", 0, 0, 0, 2, 0)
+	putBack := c.copyGroup(0)
+	c.readUntil(c.listen("a"), "live")
+	c.order(shed("lost", "a"))
+	putBack()
+	c.goBack(0)
+	c.command(argv("restore finish --cancel-commands"))
+	c.command(argv("command status live"), "is cancelled", "may_have_had 2")
+	c.command(argv("command status ended"), "cancelled    2")
+	c.commandFails(argv("command cancel lost"), "gateways may have had it")
+}
+
+func TestACommandIsDeliveredAndCancelledOnAFullDisk(t *testing.T) {
+	c := startControlRoom(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget}, "a")
+	c.order(shed("one", "a", "b"))
+	c.fillDisk()
+	c.readUntil(c.listen("a"), "one")
+	if s, reached, err := c.control.Cancel(c.ctx(), "one"); err != nil || s.Cancelled != 1 || !slices.Equal(reached[client.FateMayHaveHad], []string{"a"}) {
+		t.Errorf("the cancellation gave %+v and %v: %v", s, reached, err)
+	}
 }

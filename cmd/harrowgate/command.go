@@ -200,7 +200,7 @@ func newCommandStatusCommand() *cobra.Command {
 		Short: "Count or list a command's recipients by what has become of it",
 		Long: `Count or list a command's recipients by what has become of it.
 
-  pending       It has yet to confirm the command, and can still get it.
+  pending       It has yet to confirm the command, which has not ended.
   delivered     It was given the payload, and its named position has passed it.
   expired       It was never given the payload, and never will be.
   cancelled     The same.

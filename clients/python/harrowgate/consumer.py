@@ -114,11 +114,18 @@ class Consumer:
         """Return the next batch, which may be empty. After a TimeoutError nothing is skipped."""
         until = _deadline(timeout)
         try:
-            return aged(self._discovering(lambda: self._source.next(until)))
+            arrived = self._discovering(lambda: self._source.next(until))
         except OtherClusterError as refusal:
             if isinstance(reader := self._source, Reader):
                 refusal.add_cursor(Cursor(reader.links[0].cluster, (reader.place,)), 0)
             raise
+        batch = aged(arrived)
+        if batch.expired and isinstance(self._source, Reader):
+            # The cluster must not count a fleet command as delivered whose payload has been taken out here.
+            whole = {r.commit for r in arrived.records if not r.expired and r.session == r.commit}
+            lapsed = [notice.commit for notice in batch.expired if notice.commit in whole]
+            self._source.lapsed = max([self._source.lapsed, *lapsed])
+        return batch
 
     def commit(self, through: int | str, timeout: float | None = 30) -> None:
         """Raise the named position to a cursor, or on one group a commit number. It is safe to repeat.

@@ -30,6 +30,7 @@ from .readlink import Question, ReadLink, RetryError, frame_of
 
 _POSITION, _POSITIONED, _FETCH, _DELIVERY = 10, 11, 24, 25
 _OPEN, _ADVANCE, _DELETE, _SETTLE, _OPEN_LATE, _ADVANCE_OPTIONAL = 1, 2, 3, 4, 5, 6
+_ADVANCE_LAPSED = 7
 _CAUGHT_UP, _RELEASED, _ONWARD, _FOREIGN, _HAS_TAIL = 1, 8, 16, 32, 64
 _EARLIER, _SURE = 1, 2  # In a Delivery's tail. A Positioned has _EVERYWHERE and _SURE.
 _EVERYWHERE = 1
@@ -125,6 +126,7 @@ class Reader:
         self._offered = 0.0  # When that was last offered.
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
         self._at_end = self._ever_caught_up = self._matched = self._onward = False
+        self.lapsed = 0  # The last fleet command that ran out here, until the position has passed it.
         self._asked_again = False  # See _fetch.
         self._ids = itertools.count(1)
         self._opening, self._changing = threading.Lock(), threading.Lock()
@@ -205,6 +207,8 @@ class Reader:
     def _advance(self, through: Place, until: float, *, optional: bool) -> None:
         # The view in the answer to its open has shown that the cluster is in format 5.
         operation = _ADVANCE_OPTIONAL if optional and self._witness.view else _ADVANCE
+        if self.lapsed:
+            operation = _ADVANCE_LAPSED
         opens, kept = self._opens, self.kept
         try:
             try:
@@ -216,6 +220,8 @@ class Reader:
         except ReadError:
             self.kept = None  # No repeat would be stored either.
             raise
+        if through.after >= self.lapsed:
+            self.lapsed = 0
         if kept is None or through.after >= kept.after:
             self.kept, self._offered = through if answer.result == _DEFERRED else None, time.monotonic()
 

@@ -104,7 +104,8 @@ class Cluster:
             self._aside.close()
 
     def run(self, *arguments: str, folder: Path | None = None) -> bytes:
-        return subprocess.check_output([_binary(), *arguments, "--dir", folder or self.folder])
+        command: list[str | Path] = [_binary(), *arguments, "--dir", folder or self.folder]
+        return subprocess.check_output(command, stdin=subprocess.DEVNULL)
 
     def credential(self, name: str, *flags: str, role: str = "gateway") -> Path:
         path = self.folder / f"{name}.pem"

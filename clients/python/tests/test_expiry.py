@@ -66,6 +66,29 @@ class ExpiryTest(unittest.TestCase):
         assert valid.expires
         self.assertAlmostEqual((valid.expires - datetime.now(UTC)).total_seconds(), 3570, delta=30)
 
+    def test_the_fates_of_fleet_commands_follow_what_the_program_was_given(self) -> None:
+        device = self.device("f")
+        names = device.with_suffix(".csv")
+        names.write_text("f\n")
+        send = ("command", "send", "commands/{name}/shed", "--list", str(names), "--expires", "1h", "--id")
+
+        def count(command: str, fate: str) -> object:
+            return json.loads(self.cluster.run("command", "status", command, "--json"))[fate]
+
+        self.cluster.run(*send, "off")
+        self.cluster.run("command", "cancel", "off")
+        self.cluster.run(*send, "lapses")
+        with Consumer(self.cluster.edges, device, "commands/f/", name="commands") as listener:
+            with mock.patch.object(Record, "stale", lambda _: True):
+                _, (off, lapses) = catch_up(listener, 2)
+            listener.commit(lapses.commit)
+            self.cluster.run(*send, "runs")
+            (runs,), _ = catch_up(listener, 1)
+            listener.commit(runs.commit)
+        self.assertEqual((off.cancelled, lapses.cancelled), (True, False))
+        counts = count("off", "cancelled"), count("lapses", "may_have_had"), count("runs", "delivered")
+        self.assertEqual(counts, (1, 1, 1))
+
     def test_a_command_that_waited_in_the_socket_is_not_handed_over(self) -> None:
         with Consumer(self.cluster.edges, self.device("b"), "commands/b/", keep_alive=60) as listener:
             catch_up(listener, 0)

@@ -29,3 +29,18 @@ func (l *track) asksAgain(m *wire.Delivery) bool {
 	l.askedAgain = again
 	return again
 }
+
+// noteLapses remembers the last fleet command that runs out in this client, until a position has passed it. After a
+// fetch that was held up, that can be long before its expiry, and the cluster must not count it as delivered.
+// The host ages the batch a moment later than now, so this looks a little ahead.
+func (l *track) noteLapses(b *Batch, now time.Duration) {
+	var r wire.Record
+	for data := b.Data; b.Extended && len(data) > 0; {
+		if data, _ = r.NextStamped(data); r.Expires != 0 && !r.Binding {
+			return // its reader is no gateway
+		}
+		if r.Binding && !r.Expired && r.IsFleetCommand() && r.Age(b.SinceFetch(now)+time.Second) == 0 {
+			l.lapsed = r.Commit
+		}
+	}
+}

@@ -67,3 +67,19 @@ func TestFleetCommandsUnderFaults(t *testing.T) {
 		}
 	}
 }
+
+// The valve's clock gains, which ends the command's life early, as a fetch that was held up does.
+func TestACommandThatRunsOutInTheClientIsNotDelivered(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, _ []*machine) {
+		c := w.readyControlRoom()
+		w.runFor(time.Second)
+		v, o := c.valves[1], c.send(20*time.Second)
+		v.busyUntil = w.now + time.Second
+		w.until("the payload reaches the client", func() bool { return o.recipients[1].arrived })
+		v.proc.skew += 20 * time.Second
+		w.runFor(3 * time.Second)
+		c.listAll()
+		w.expect(!o.recipients[1].had && o.recipients[1].told == wire.FateMayHaveHad, "the fate was may_have_had")
+	})
+}

@@ -37,7 +37,7 @@ func (ask Asker) call(ctx context.Context, m *wire.FleetRequest) (*wire.FleetAns
 type Status struct {
 	ID         string `json:"id"`
 	Recipients int    `json:"recipients"` // the sum of the five fates
-	// Pending recipients have yet to confirm the command, and can still get it.
+	// Pending recipients have yet to confirm the command, which has not ended.
 	Pending int `json:"pending"`
 	// Delivered ones were given the payload, and their named positions have passed it.
 	Delivered int `json:"delivered"`

@@ -54,6 +54,8 @@ type Position struct {
 	Untold bool `format:"5"`
 	// Optional marks an advance that nobody waits for. A full disk refuses it unless it lets enough log go. Its sender then reads on, and offers a higher number.
 	Optional bool `format:"5"`
+	// Lapsed marks an advance past a fleet command whose payload the client has taken out, because it seemed to have expired. Such an advance is not Optional.
+	Lapsed bool `format:"5"`
 	// View and Accepted make Commit a Place. They follow the prefix and any filter, if the operation has the flag positionHasPlace.
 	View     ViewID `format:"5"`
 	Accepted Commit `format:"5"`
@@ -76,9 +78,12 @@ const positionOpenLate = PositionSettle + 1
 // positionAdvanceOptional is what a frame has for an advance that is Optional.
 const positionAdvanceOptional = positionOpenLate + 1
 
+// positionAdvanceLapsed is what it has for one that is Lapsed.
+const positionAdvanceLapsed = positionAdvanceOptional + 1
+
 // Format returns the lowest cluster format that understands the operation.
 func (m *Position) Format() Format {
-	if !m.Place().Bare() || len(m.Filter) > 0 || m.Unsubscribed || m.Untold || m.Optional {
+	if !m.Place().Bare() || len(m.Filter) > 0 || m.Unsubscribed || m.Untold || m.Optional || m.Lapsed {
 		return Format5
 	}
 	if m.Share.Count != 0 || m.Op == PositionSettle {
@@ -99,9 +104,12 @@ func (m *Position) GivesWayTo(holder uint64, format Format) bool {
 // Append appends the frame.
 func (m *Position) Append(b []byte) []byte {
 	op := m.Op
-	if m.Late {
+	switch {
+	case m.Late:
 		op = positionOpenLate
-	} else if m.Optional {
+	case m.Lapsed:
+		op = positionAdvanceLapsed
+	case m.Optional:
 		op = positionAdvanceOptional
 	}
 	flags := Flag(len(m.Filter) > 0, positionHasFilter) | Flag(m.Unsubscribed, positionUnsubscribed) |
@@ -148,9 +156,12 @@ func (m *Position) Decode(body []byte) error {
 	if m.Made = c.made(); m.Made != 0 {
 		m.Claim = c.claim()
 	}
-	if m.Op == positionOpenLate && m.Share.Count != 0 {
+	switch {
+	case m.Op == positionOpenLate && m.Share.Count != 0:
 		m.Op, m.Late = PositionOpen, true
-	} else if m.Op == positionAdvanceOptional {
+	case m.Op == positionAdvanceLapsed:
+		m.Op, m.Lapsed = PositionAdvance, true
+	case m.Op == positionAdvanceOptional:
 		m.Op, m.Optional = PositionAdvance, true
 	}
 	switch err := c.Finish("position"); {

@@ -97,7 +97,7 @@ type Fate uint8
 
 // The fates.
 const (
-	FatePending    Fate = iota // it has yet to confirm the command, and can still get it
+	FatePending    Fate = iota // it has yet to confirm the command, which has not ended
 	FateDelivered              // it was given the payload, and its position has passed the command
 	FateExpired                // it was never given the payload
 	FateCancelled              // the same

@@ -66,7 +66,6 @@ func (b *Broker) advanceConsumer(ref flat.Ref, to wire.Place) {
 	b.consumers.advance(ref, to.After, b.time)
 	c := b.consumers.at(ref)
 	defer b.consumers.edit(ref, c)
-	b.confirmCommands(c.gateway, c.scope(), was, c.position)
 	if c.position >= c.waived {
 		c.waiver = waiver{}
 	}

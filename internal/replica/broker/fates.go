@@ -61,7 +61,11 @@ func (b *Broker) answerFleet(dst []byte, call fates.Call, result wire.Result, re
 	if call.List != 0 && len(dst) > mostPageBytes {
 		result = wire.RetryLater
 	}
-	return new(b.fates.Describe(call, result, reason)).Append(dst)
+	a := b.fates.Describe(call, result, reason)
+	if a.Result == wire.NotFound && b.lineage.History.Began != 0 {
+		a.Data = append(a.Data, "; if it was sent in the time that a salvage has lost, gateways may have had it"...)
+	}
+	return a.Append(dst)
 }
 
 // storePart makes a record for each recipient, or for none.
@@ -158,13 +162,13 @@ func (b *Broker) peekFleet(dst []byte) []byte {
 	return (&wire.FleetAnswer{Token: call.Token, Result: wire.RetryLater}).Append(dst)
 }
 
-// confirmCommands is called when a gateway's position has risen from one commit number to another.
-func (b *Broker) confirmCommands(gateway string, over scope, from, to wire.Commit) {
+// confirmCommands is called when a gateway's position is advanced from a commit number.
+func (b *Broker) confirmCommands(gateway string, over scope, from wire.Commit, p *wire.Position) {
 	if gateway == "" || !b.fates.Awaits() {
 		return
 	}
 	b.fates.Advance(b.ExpiryClock(), b.walk.at)
-	settled := b.fates.Confirm([]byte(gateway), from, to, func(topic []byte, commit wire.Commit) fates.Passage {
+	settled := b.fates.Confirm([]byte(gateway), from, p.Commit, func(topic []byte, commit wire.Commit) fates.Passage {
 		if !over.covers(topic) {
 			return fates.NotCovered
 		}
@@ -172,9 +176,12 @@ func (b *Broker) confirmCommands(gateway string, over scope, from, to wire.Commi
 		if ref == 0 || b.topics.pool.At(ref).first > commit || commit <= max(b.release.cut.commit, b.discards.Of(topic), l.Cancelled) || l.Uncertain.Have(commit) {
 			return fates.MayBeLost
 		}
+		if p.Lapsed {
+			return fates.MayHaveLapsed
+		}
 		return fates.Read
 	})
-	b.fold(uint64(settled), uint64(to))
+	b.fold(uint64(settled), uint64(p.Commit))
 }
 
 var fleetSection = section{

@@ -121,6 +121,7 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 	case c.fences(p) && c.holder != 0 && c.created > b.walk.command.Heard && b.format >= wire.Format4:
 		return wire.RetryLater, 0 // the same, where takeShare has dated the holder in a lost history
 	case p.Op == wire.PositionAdvance:
+		b.confirmCommands(c.gateway, c.scope(), c.position, p)
 		b.advanceConsumer(ref, p.Place())
 		if p.Commit > c.position && c.untold != p.Untold {
 			b.consumers.change(ref, func(c *consumer) { c.untold = p.Untold })

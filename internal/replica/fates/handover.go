@@ -63,7 +63,8 @@ type Passage uint8
 const (
 	NotCovered Passage = iota + 1 // the position is not over its topic
 	Read
-	MayBeLost // the record may have been taken away before the reader came to it
+	MayHaveLapsed // the client has taken some command for expired
+	MayBeLost     // the record may have been taken away before the reader came to it
 )
 
 // Confirm notes that a gateway's position has risen from one commit number to another, and returns how many commands it has settled.
@@ -79,7 +80,7 @@ func (t *Table) Confirm(gateway []byte, from, to wire.Commit, judge func(topic [
 		switch passage := judge(topic, commit); {
 		case passage == NotCovered:
 			return false, true
-		case passage == MayBeLost || c.expiry != 0 && t.now+closeCall >= c.expiry:
+		case passage == MayBeLost || c.expiry != 0 && (passage == MayHaveLapsed || t.now+closeCall >= c.expiry):
 			t.setStage(p, i, unknowable)
 		default:
 			t.setStage(p, i, delivered)

@@ -248,7 +248,7 @@ func (t *Table) Describe(call Call, result wire.Result, reason string) (a wire.F
 	case !c.allows(call.Sender, call.Rights):
 		a.Result, a.Data = wire.Forbidden, []byte(notAllowed)
 	case c.total == 0:
-		a.Result, a.Data = wire.NotFound, []byte("no command has been sent with this id, and since it is cancelled none will be")
+		a.Result, a.Data = wire.NotFound, []byte("no command has this id, and since it is cancelled none will")
 	case !anyOf(call.List, &a.Counts):
 	case c.dropped > 0:
 		a.Result, a.Data = wire.Truncated, []byte("it has ended, and the cluster has forgotten its recipients' names to make room")
