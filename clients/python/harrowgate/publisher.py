@@ -2,7 +2,6 @@
 
 import math
 import random
-import secrets
 from collections import deque
 from dataclasses import dataclass, field
 
@@ -19,6 +18,7 @@ from .outcomes import (
     WriteError,
 )
 from .timers import Backoff, RoundTrip
+from .voucher import Voucher
 from .wire import Result, Tenure
 
 TURN_WRITES = 64
@@ -62,6 +62,7 @@ class Entry:
     reply: Outcome | None = None  # Held back until all earlier writes are finished.
     outcome: Outcome | None = None
     sent_once_at: float | None = None
+    offered: bool = False  # It has been sent, under whichever nonce.
     reported: bool = False
     retries: int = 0  # After a refusal as late that came while it still had time.
 
@@ -72,6 +73,9 @@ class _Session:
     writes_may_ride: bool
     answered_at: float
     asks_tag: bool  # It began after the latest question for the last tag.
+    began: float
+    rides_until: float  # Until it has a number, writes join it only before this.
+    sent_once: bool = True  # No write of it has been repeated, or sent under an earlier nonce.
     number: int = 0
     done: int = 0
     digest: int = 0
@@ -108,8 +112,9 @@ class Publisher:
         # had never run: other programs may have used up the receipts, or it may have been restored.
         self._standing = 0
         self._standing_until = -math.inf
+        self._voucher = Voucher()
         self._unknown_at = -math.inf
-        self._vouched = False  # The last session was granted, and yielded before it could write.
+        self._lapsed = False  # The last session was granted, and yielded before it could write.
         self._stay = math.inf  # How long an idle session that has yielded will last.
         self._finished = wire.NO_NONCE
         self._unconfirmed_close = 0
@@ -156,11 +161,13 @@ class Publisher:
         if greeting.cluster != self._cluster:
             self._abandon("the edge now serves another cluster")
             self._cluster, self._seen = greeting.cluster, 0
-            self._finished, self._unconfirmed_close, self._vouched = wire.NO_NONCE, 0, False
+            self._finished, self._unconfirmed_close, self._lapsed = wire.NO_NONCE, 0, False
         self._clock.forget()  # The cluster may have been restarted or restored.
         self._lease, self._takes_extras = greeting.lease / 1000, greeting.format >= _EXTRAS_FORMAT
         self.round_trip = RoundTrip(round_trip)
         self._seen, self._standing_until = max(self._seen, greeting.commit), -math.inf
+        if self._session:
+            self._session.rides_until = -math.inf
         if not self._holding:
             self._repeat(now)
 
@@ -242,19 +249,38 @@ class Publisher:
             self._forget()
             if not session.yielded:
                 frames.append(wire.close(session.number, quiet=True))
+        elif session and self._has_outlived_standing(session, now):
+            self._unconfirmed_close = session.number
+            self._forget()  # The next registration takes over its slot.
         if (self.waiting or self.asking_tag) and not self._session:
-            ride = now < self._standing_until and (self._vouched or now - self._unknown_at > WARY_SECONDS)
-            # With a higher since, the writes could wait behind another program while it uses up the receipts.
-            since = self._standing if ride else self._seen
-            registration = wire.Registration(
-                secrets.token_bytes(16), since, self._window, self._finished, self._tenure()
-            )
-            self._session = _Session(registration, ride, answered_at=now, asks_tag=self.asking_tag)
-            self._vouched = False
+            self._session = self._begin(now)
         request = self._submit(self._session, now) if self._session else self._goodbye()
         if request and not self.awaits_answer():
             self._repeat_at = now + self.round_trip.timeout()
         return frames + request
+
+    def _begin(self, now: float) -> _Session:
+        since, rides_until = self._seen, -math.inf
+        if now < self._standing_until and (self._lapsed or now - self._unknown_at > WARY_SECONDS):
+            # With a higher since, the writes could wait behind another program while it uses up the receipts.
+            since, rides_until = self._standing, self._standing_until
+        if self._relies_on_voucher(now):
+            # Later writes follow only while the answer is not yet due, so that an outage leaves them unsent.
+            since, rides_until = self._voucher.since, max(rides_until, now + max(self.round_trip.mean, 0.01))
+        self._lapsed = False
+        registration = wire.Registration(
+            self._voucher.nonce(), since, self._window, self._finished, self._tenure()
+        )
+        return _Session(registration, now < rides_until, now, self.asking_tag, now, rides_until)
+
+    def _relies_on_voucher(self, now: float) -> bool:
+        """A write that has been sent before does not: after a salvage it would end as unknown."""
+        return self._voucher.holds(now) and bool(self.waiting) and not self.waiting[0].offered
+
+    def _has_outlived_standing(self, session: _Session, now: float) -> bool:
+        """Tell whether a new registration is quicker than a session that must first be confirmed."""
+        idle = session.number != 0 and not session.in_flight and not session.confirming
+        return idle and now >= self._standing_until and self._relies_on_voucher(now)
 
     def _tenure(self) -> Tenure:
         slow = self.round_trip.mean > max(SLOW_TRIP_SECONDS, self._stay)
@@ -277,7 +303,7 @@ class Publisher:
 
     def _may_number(self, session: _Session, now: float) -> bool:
         return (
-            (session.number != 0 or (session.writes_may_ride and now < self._standing_until))
+            (session.number != 0 or now < session.rides_until)
             and not self.asking_tag
             and len(session.in_flight) < self._window
             and not self._may_have_yielded(session, now)
@@ -294,6 +320,7 @@ class Publisher:
             (entry.deadline, entry.expiry), entry.sent_once_at = stamps, now
             if entry.deadline:
                 entry.early_by = self._clock.early_by(entry.due)
+            session.sent_once, entry.offered = session.sent_once and not entry.offered, True
             session.in_flight.append(self.waiting.popleft())
         unsent = [
             wire.marked(
@@ -310,13 +337,14 @@ class Publisher:
 
     def _goodbye(self) -> list[bytes]:
         if self.leaving and self._unconfirmed_close and not self.awaits_answer():
-            return [wire.close(self._unconfirmed_close, quiet=False)]
+            self._voucher = Voucher()  # So a late copy of the close takes no later voucher away.
+            return [wire.close(self._unconfirmed_close, quiet=False, last=True)]
         return []
 
     def _repeat(self, now: float) -> None:
         self._holding, self._repeat_at, self._repeated_at = False, math.inf, now
         if self._session:
-            self._session.sent = 0
+            self._session.sent, self._session.sent_once = 0, False
             for entry in self._session.in_flight:
                 entry.sent_once_at = None
 
@@ -338,7 +366,10 @@ class Publisher:
         elif _concerns(answer, session):
             if self.asking_tag and session.asks_tag and answer.last_tag:
                 self.asking_tag, self.last_tag = False, answer.last_tag
-            if answer.result in (Result.REGISTERED, Result.OK):
+            self._voucher.hear(answer, session.began)
+            if answer.refused_for:
+                self._lose_history(session, answer.refused_for / 1000, now)
+            elif answer.result in (Result.REGISTERED, Result.OK):
                 self._take_replies(session, answer, now)
                 if answer.ended and self._session:
                     self._end(session, answer.receipt, {}, now)
@@ -444,6 +475,8 @@ class Publisher:
     ) -> None:
         if receipt is None or not (session.number or receipt.through):
             self._standing_until = -math.inf  # Another program may have the credential.
+        if receipt is None:
+            self._voucher.lose()
         if receipt is None and session.in_flight:
             self._unknown_at = now
         elif receipt and receipt.through:  # Its receipt holds off the next client.
@@ -459,7 +492,15 @@ class Publisher:
         self.waiting.extendleft(entry for entry in reversed(session.in_flight) if entry.outcome is None)
         self._forget()
 
+    def _lose_history(self, session: _Session, refused_for: float, now: float) -> None:
+        """The cluster has gone back in time. Only writes whose one copy left after that are sent again."""
+        if not session.number and session.sent_once and now - session.began < refused_for * 63 / 64:
+            self.waiting.extendleft(reversed(session.in_flight))
+            session.in_flight.clear()
+        self._abandon(_LOST_HISTORY)
+
     def _abandon(self, cause: str) -> None:
+        self._voucher.lose()
         self._standing_until = -math.inf
         if self._session:
             self._session.number = 0  # Whoever else has used it may want its replies: it is not finished.
@@ -470,7 +511,7 @@ class Publisher:
     def _forget(self) -> None:
         if (session := self._session) and session.number:
             self._finished = session.registration.nonce
-            self._vouched = session.yielded and not session.done
+            self._lapsed = session.yielded and not session.done
         self._session, self._holding, self._repeat_at = None, False, math.inf
 
 

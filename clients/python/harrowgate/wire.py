@@ -223,8 +223,9 @@ def submit(to: int | Registration, first: int, writes: Sequence[Write]) -> Itera
     yield frame(first if batch else 0, batch)
 
 
-def close(session: int, *, quiet: bool) -> bytes:
-    return _frame(_CLOSE, struct.pack("<QB", session, quiet))
+def close(session: int, *, quiet: bool, last: bool = False) -> bytes:
+    """Make a close. The client's last one gives up its voucher."""
+    return _frame(_CLOSE, struct.pack("<QB", session, quiet + 2 * last))
 
 
 def ping(token: int) -> bytes:

@@ -72,7 +72,7 @@ class YieldTest(unittest.TestCase):
         self.answer(Result.STALE, Reply(Result.ALREADY_APPLIED, 106, 7), receipt=self.receipt())
         self.assertEqual(self.entries[0].outcome, Ack(106, 7))
         self.publisher.leaving = True
-        self.assertEqual(self.poll(0), [wire.close(105, quiet=False)])
+        self.assertEqual(self.poll(0), [wire.close(105, quiet=False, last=True)])
 
     def test_a_kept_reply_is_trusted_only_with_its_receipt(self) -> None:
         other = self.receipt()._replace(digest=1)
@@ -87,4 +87,4 @@ class YieldTest(unittest.TestCase):
         self.grant(stay=400)
         self.publisher.leaving = True
         self.assertTrue(self.publisher.has_work())
-        self.assertEqual(self.poll(0), [wire.close(105, quiet=False)])
+        self.assertEqual(self.poll(0), [wire.close(105, quiet=False, last=True)])
