@@ -56,3 +56,19 @@ func TestAWriteInOneCallNeedsItsParameters(t *testing.T) {
 	}
 	e.web(e.credential("c", pki.RoleConsumer)).expect("GET", "/v1/since", "", 403, "forbidden")
 }
+
+func TestAVoucherProvesThatAWriteNeverRan(t *testing.T) {
+	e := startEdge(t)
+	g := e.web(e.credential("g", pki.RoleGateway))
+	const writer = "0badcafe76636823"
+	first := g.expect("PUT", fmt.Sprintf("/v1/writes/%s%016x?topic=a&since=%v", writer, 1, g.expect("GET", "/v1/since", "", 200, "ok")["commit"]), "one", 200, "applied")
+	if term := fmt.Sprintf("%.0f", first["voucher_s"]); term != "3024000" && term != "3024001" {
+		t.Errorf("35 days are %s s", term)
+	}
+	last, before := first, fmt.Sprintf("&finished=%s%016x", writer, 1)
+	for nonce := 1; nonce <= 4; nonce++ {
+		last, before = g.expect("PUT", writePath(nonce, last["commit"], before), "another program's", 200, "applied"), finished(nonce)
+	}
+	requireField(t, g.expect("PUT", writePath(9, first["commit"], ""), "two", 409, "stale"), "applied_through", nil)
+	requireField(t, g.expect("PUT", fmt.Sprintf("/v1/writes/%s%016x?topic=a&since=%v", writer, 2, first["commit"]), "two", 409, "stale"), "applied_through", 0)
+}

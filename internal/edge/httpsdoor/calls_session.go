@@ -113,7 +113,7 @@ func (c *call) submit(m *wire.Submit) error {
 
 // describe responds with the answer to a Submit or a Close.
 func (c *call) describe(a *wire.Answer) {
-	r := response{Session: a.Session, Pressure: a.Pressure, LastTag: describeLastTag(a)}
+	r := response{Session: a.Session, Pressure: a.Pressure, LastTag: describeLastTag(a), Voucher: a.Voucher, RefusedFor: a.RefusedFor}
 	result := a.Result
 	switch {
 	case len(a.Replies) > 0 && (result == wire.OK || result == wire.Registered):

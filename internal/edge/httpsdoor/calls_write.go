@@ -26,7 +26,7 @@ func (c *call) writeOnce() error {
 	if err != nil {
 		return err
 	}
-	r := response{Session: a.Receipt.Session}
+	r := response{Session: a.Receipt.Session, Voucher: a.Voucher}
 	// If the session went on to further requests, its digest and its last reply are not this write's alone.
 	switch ran := a.Result == wire.Stale && a.Receipt.Through == 1; {
 	case ran && a.Receipt.Digest != uint64(session.Digest(0).Add(session.Checksum(m.Writes[0].Checksum))):

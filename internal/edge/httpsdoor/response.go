@@ -27,6 +27,8 @@ type response struct {
 	Group       *int            `json:"group,omitempty"` // that refused, of several
 	Missing     []int           `json:"missing_groups,omitempty"`
 	RetryAfter  uint32          `json:"retry_after_ms,omitempty"`
+	Voucher     uint32          `json:"voucher_s,omitempty"`
+	RefusedFor  uint32          `json:"refused_for_ms,omitempty"`
 	Pressure    bool            `json:"pressure,omitempty"`
 	Late        bool            `json:"late,omitempty"`
 	TimeUnknown bool            `json:"time_unknown,omitempty"`
