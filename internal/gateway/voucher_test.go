@@ -156,3 +156,20 @@ func TestAHintDoesNotClearAWriteThatIsOlderThanTheNewCluster(t *testing.T) {
 	w.run(time.Minute)
 	d.wantOutcomes(Acknowledged, Unknown)
 }
+
+// The first copy can outlive the restore, and run in a cluster that has forgotten why it was turned back.
+func TestAWriteThatWasTurnedBackBeforeARestoreIsNotSentAThirdTime(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.connected("gw")
+	d.timed("first")
+	w.cluster.EndSession(w.now, "gw")
+	d.tamper = func(a *wire.Answer) {
+		if a.Result == wire.Registered {
+			*a, d.tamper = wire.Answer{Result: wire.Stale, Nonce: a.Nonce, Commit: a.Commit, AnswerTail: wire.AnswerTail{RefusedFor: 1000}}, nil
+		}
+	}
+	d.write("second")
+	w.run(time.Minute)
+	d.wantOutcomes(Acknowledged, Unknown)
+	w.wantStored("first", "second")
+}

@@ -58,7 +58,8 @@ func (o *oracle) finished(wr *write, out gateway.Outcome) {
 	// Damage can undo the save that removed a write, after its client has had the
 	// reply and closed the session. Only the first telling is owed that reply.
 	toldBefore := wr.told
-	wr.told = true
+	wr.told, wr.status = true, out.Status
+	o.checkVouched(wr, out)
 	if o.lost != nil {
 		return
 	}

@@ -42,6 +42,8 @@ type device struct {
 	// such a save to one page only, so damage may do the same.
 	undo func()
 
+	rest restWatch
+
 	radio
 	proc   *process
 	core   *gateway.Core
@@ -74,6 +76,7 @@ func (d *device) boot() {
 		w.failf("device %d cannot start from its outbox: %v", d.id, err)
 	}
 	d.core.RestoreVoucher(d.voucher, d.steady.Start(), func() bool { return d.id%4 != 3 })
+	d.rest = restWatch{attempt: d.saved.Attempt, cold: d.rest.cold}
 	d.bootRadio(d.issued)
 	if w.plan.WriteEvery > 0 {
 		d.proc.after(w.upTo(w.plan.WriteEvery), d.tick)
@@ -188,6 +191,7 @@ func (d *device) perform(effects gateway.Effects) {
 		d.voucher = d.core.AppendVoucher(nil, d.steady.Start(), d.now())
 		d.saved, d.memory, d.ticket = d.core.State(), d.core.Memory(), d.sealed.AppendSaved(nil)
 	}
+	d.watchRest()
 	for path, f := range effects.Each {
 		if path.Datagram {
 			d.sendDatagram(path.Edge, f)

@@ -67,6 +67,7 @@ func (o *oracle) learnSession(e vsr.Entry, cred *credential, submit *wire.Submit
 			o.w.failf("P3: op %d gives %s session %d, which no new registration made", e.Op, cred.name, answer.Session)
 		}
 		s = &sessionHistory{number: answer.Session, cred: cred, nonce: submit.Nonce, window: uint64(submit.Window)}
+		o.checkNotLate(cred, submit, s.number)
 		o.learnTenure(e, s, submit, answer)
 		o.sessions[s.number], cred.byNonce[submit.Nonce], cred.live = s, s, s
 	}

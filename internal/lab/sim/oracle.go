@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -25,6 +26,7 @@ type oracle struct {
 	reference    *broker.Broker
 	log          []committed            // by op, from 1
 	lost         []committed            // what a restore took from the log; then it knows of nothing but entries
+	salvaged     bool                   // that restore was a salvage
 	records      []*write               // in commit order
 	unread       []*write               // those of them that may not be released
 	positions    map[string]wire.Commit // the named ones
@@ -72,12 +74,13 @@ type write struct {
 	at, logTime time.Duration
 	loggedTag   uint64
 
-	read      bool          // so the cluster may release it
-	discarded wire.Commit   // the end of the entry in which an operator discarded it
-	hiddenAt  time.Duration // when that entry was committed
-	told      bool          // the client has reported its outcome
-	refusal   uint64        // the reason that it gave, if the write was refused
-	not       bool          // and said that it did not run
+	read      bool           // so the cluster may release it
+	discarded wire.Commit    // the end of the entry in which an operator discarded it
+	hiddenAt  time.Duration  // when that entry was committed
+	told      bool           // the client has reported its outcome
+	status    gateway.Status // as it was last told
+	refusal   uint64         // the reason that it gave, if the write was refused
+	not       bool           // and said that it did not run
 }
 
 type credential struct {
@@ -86,6 +89,7 @@ type credential struct {
 	shared   bool // it has been cloned or reset
 	live     *sessionHistory
 	owed     *sessionHistory // its last session, if that yielded and has not been closed
+	latest   wire.SessionID
 	byNonce  map[wire.Nonce]*sessionHistory
 
 	revokedBefore uint64

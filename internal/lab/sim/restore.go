@@ -104,7 +104,7 @@ func (w *World) restore(how restoring) {
 	for common < head.Op && len(w.oracle.lost) > 0 && w.oracle.lost[0].first <= head.Last {
 		w.oracle.lost = w.oracle.lost[1:]
 	}
-	w.oracle.credentials, w.oracle.writes = old.credentials, old.writes
+	w.oracle.credentials, w.oracle.writes, w.oracle.salvaged = old.credentials, old.writes, how.salvage
 	var heard wire.Commit
 	for _, e := range w.edges {
 		e.strandedWith = nil

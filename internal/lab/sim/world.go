@@ -128,6 +128,9 @@ func (w *World) play(seed uint64, with features) Result {
 		if seed%11 == 4 && !moved && !w.resizes {
 			w.self.after(w.upTo(w.plan.Length), w.moveDisks)
 		}
+		if seed%13 == 6 {
+			w.self.after(w.upTo(w.plan.Length), w.lendCredential)
+		}
 		w.self.after(300*ms, w.misbehave)
 		w.runFaults(seed)
 		w.finish()

@@ -35,7 +35,7 @@ func main() {
 	var group errgroup.Group
 	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	caught, missed := 0, 0
-	all := slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, moveBugs, forkBugs, historyBugs, readerBugs, expiryBugs, orderBugs, sleepBugs, growthBugs, spaceBugs, tableBugs)
+	all := slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, moveBugs, forkBugs, historyBugs, readerBugs, expiryBugs, orderBugs, sleepBugs, growthBugs, spaceBugs, allVoucherBugs(), tableBugs)
 	for i, b := range all {
 		if !strings.Contains(b.name, strings.Join(flag.Args(), " ")) {
 			continue
@@ -48,6 +48,9 @@ func main() {
 		}
 		if i >= len(all)-len(tableBugs) {
 			tests, find = [][]string{modelTest("TestAgainstModel")}, modelDiffers
+		}
+		if test, found := voucherUnitBugs[b]; found {
+			tests, find = [][]string{test}, testFails(test)
 		}
 		group.Go(func() error {
 			evidence, err := try(b, tests, find)
