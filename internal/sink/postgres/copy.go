@@ -135,7 +135,7 @@ func (s *sink) transact(ctx context.Context, conn *pgx.Conn, rows *rowSource) er
 		if p.rereading {
 			count, err = p.target.insertAbsent(ctx, tx, rows)
 		} else {
-			count, err = tx.CopyFrom(ctx, p.target.identifier(), columnNames(), rows)
+			count, err = rows.copyInto(ctx, tx, p.target)
 		}
 		if err != nil {
 			return fmt.Errorf("copy into table %s: %w", p.target, err)

@@ -18,7 +18,7 @@ type column struct {
 	Nullable   bool
 }
 
-// columns are those that the sink fills, in the order of rowSource.Values.
+// columns are those that the sink fills, in the order of rowSource.appendRow.
 var columns = []column{
 	{"commit", "bigint", false},
 	{"topic_offset", "bigint", false},
@@ -35,11 +35,12 @@ var columns = []column{
 	{"headers", "jsonb", true},
 }
 
-func columnNames() (names []string) {
+func columnNames() string {
+	var names []string
 	for _, c := range columns {
 		names = append(names, c.Name)
 	}
-	return names
+	return strings.Join(names, ", ")
 }
 
 // columnDefinitions is the list in a CREATE TABLE.
@@ -155,11 +156,11 @@ func (t Table) check(ctx context.Context, tx pgx.Tx) error {
 
 // insertAbsent copies the rows whose writes the table lacks. A write is known by its session and request, not by
 // its commit number: a salvaged replica's last entries may hold writes that the old cluster stored under other numbers.
-func (t Table) insertAbsent(ctx context.Context, tx pgx.Tx, rows pgx.CopyFromSource) (int64, error) {
+func (t Table) insertAbsent(ctx context.Context, tx pgx.Tx, rows *rowSource) (int64, error) {
 	if _, err := tx.Exec(ctx, "CREATE TEMPORARY TABLE harrowgate_reread "+columnDefinitions()+" ON COMMIT DROP"); err != nil {
 		return 0, err
 	}
-	if read, err := tx.CopyFrom(ctx, pgx.Identifier{"pg_temp", "harrowgate_reread"}, columnNames(), rows); read == 0 || err != nil {
+	if read, err := rows.copyInto(ctx, tx, Table{"pg_temp", "harrowgate_reread"}); read == 0 || err != nil {
 		return 0, err
 	}
 	inserted, err := tx.Exec(ctx, fmt.Sprintf(`
@@ -167,6 +168,6 @@ func (t Table) insertAbsent(ctx context.Context, tx pgx.Tx, rows pgx.CopyFromSou
 		INSERT INTO %[1]s (%[2]s) SELECT * FROM pg_temp.harrowgate_reread r WHERE NOT EXISTS (
 			SELECT FROM %[1]s t WHERE t.commit >= (SELECT min(session) FROM pg_temp.harrowgate_reread)
 			AND (t.session, t.request, t.credential, t.topic, t.payload) = (r.session, r.request, r.credential, r.topic, r.payload))`,
-		t, strings.Join(columnNames(), ", ")))
+		t, columnNames()))
 	return inserted.RowsAffected(), err
 }
