@@ -126,7 +126,7 @@ func (op *operator) checkNoneMoving(ctx context.Context, names []string) (unknow
 
 // remembersMoves is false of a replica that has started on an empty disk, and has yet to join.
 func remembersMoves(r admin.Replica) bool {
-	return !r.Absent() && !r.Opening && (r.Whole || len(r.Moves) > 0)
+	return !r.Absent() && !r.Opening && (!r.KnownToLack() || len(r.Moves) > 0)
 }
 
 func (op *operator) hasLastingCertificate(name string) bool {

@@ -167,7 +167,7 @@ func (op *operator) startWithout(ctx context.Context, absent []int, current bool
 func assumption(o admin.Overview) string {
 	spare := len(o.Replicas) / 2
 	for _, r := range o.Replicas {
-		if !r.Whole {
+		if r.KnownToLack() {
 			spare--
 		}
 	}

@@ -184,7 +184,9 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("the disk_budget of %s is %v, and another's is %v; writes stop at the primary's",
 				o.name(r.Index), config.Size(r.Log.Budget), config.Size(largest)))
 		}
-		if r.Error == "" && !r.Opening && !r.Whole {
+		if r.UncheckedBytes > 0 {
+			warnings = append(warnings, o.describeUnchecked(r)+"; count it as a bad disk until then")
+		} else if r.Error == "" && !r.Opening && !r.Whole {
 			warnings = append(warnings, fmt.Sprintf("the disk of %s is not whole; count it as a bad disk until its peers have mended it", o.name(r.Index)))
 		}
 	}
@@ -234,6 +236,10 @@ func (s clusterStatus) write(w io.Writer) {
 	for _, warning := range s.Warnings {
 		fmt.Fprintf(w, "\nWarning: %s.\n", warning)
 	}
+}
+
+func (s clusterStatus) describeUnchecked(r admin.Replica) string {
+	return fmt.Sprintf("%s has yet to check %s of its older log", s.name(r.Index), config.Size(r.UncheckedBytes).Rounded())
 }
 
 func (s clusterStatus) noPrimary() error {

@@ -113,6 +113,8 @@ func (s clusterStatus) unsound(except []string) (err error) {
 			err = errors.Join(err, fmt.Errorf("not every replica is normal: %s is %s", name, r.Status.Status))
 		case r.View != s.View:
 			err = errors.Join(err, fmt.Errorf("%s is in view %d, and the primary in view %d", name, r.View, s.View))
+		case r.UncheckedBytes > 0:
+			err = errors.Join(err, errors.New(s.describeUnchecked(r)))
 		case !r.Whole:
 			err = errors.Join(err, fmt.Errorf("the disk of %s is not whole", name))
 		case r.Stalled():

@@ -23,6 +23,9 @@ const MaxBlock = 1 << 20
 // waiting is how many blocks of each strand may be on their way between its goroutine and the stream's.
 const waiting = 4
 
+// writers is how many strands are written at a time. A stream is written beside other work, and read while that waits.
+const writers = 2
+
 // A Strand is one sequence of bytes to be written.
 type Strand struct {
 	// BlockSize is from 1 to MaxBlock. Strands overlap best if it is in proportion to their lengths.
@@ -33,8 +36,9 @@ type Strand struct {
 // A pipe passes blocks between two goroutines, and their memory back.
 type pipe struct {
 	blocks, spare chan []byte
-	block         []byte // being filled or emptied by the strand
-	size, offset  int    // the block size when writing, and the place in block when reading
+	turns         chan struct{} // has an element for each strand that is being written at the moment
+	block         []byte        // being filled or emptied by the strand
+	size, offset  int           // the block size when writing, and the place in block when reading
 }
 
 func newPipe(size int) *pipe {
@@ -54,7 +58,9 @@ func (p *pipe) Write(b []byte) (int, error) {
 	for rest := b; len(rest) > 0; {
 		n := min(len(rest), p.size-len(p.block))
 		if p.block, rest = append(p.block, rest[:n]...), rest[n:]; len(p.block) == p.size {
+			<-p.turns
 			p.blocks <- p.block
+			p.turns <- struct{}{}
 			p.block = p.buffer()
 		}
 	}
@@ -77,13 +83,15 @@ func (p *pipe) Read(b []byte) (int, error) {
 
 // Write runs the strands together, and writes their stream to w. It returns once all have ended, even after an error.
 func Write(w io.Writer, strands []Strand) (written int64, err error) {
-	pipes, errs := make([]*pipe, len(strands)), make([]error, len(strands))
+	pipes, errs, turns := make([]*pipe, len(strands)), make([]error, len(strands)), make(chan struct{}, writers)
 	for i, s := range strands {
 		p := newPipe(s.BlockSize)
-		pipes[i] = p
+		pipes[i], p.turns = p, turns
 		go func() {
 			defer close(p.blocks)
-			if errs[i] = s.Write(p); len(p.block) > 0 {
+			turns <- struct{}{}
+			errs[i] = s.Write(p)
+			if <-turns; len(p.block) > 0 {
 				p.blocks <- p.block
 			}
 		}()

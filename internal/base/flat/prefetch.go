@@ -12,11 +12,15 @@ import "unsafe"
 // Fetch asks for a value of up to 192 bytes, which may lie in four cache lines.
 func Fetch[T any](v *T) {
 	p, size := unsafe.Pointer(v), unsafe.Sizeof(*v)
-	if size > 128 {
+	switch {
+	case size <= 64 && size&(size-1) == 0: // in an array, such a value lies in one line
 		fetchLine(p)
-		p, size = unsafe.Add(p, 64), size-64
+	case size <= 128:
+		fetchSpan(p, size)
+	default:
+		fetchLine(p)
+		fetchSpan(unsafe.Add(p, 64), size-64)
 	}
-	fetchSpan(p, size)
 }
 
 // FetchLines asks for the cache lines in which three values begin.
@@ -83,14 +87,13 @@ func (of *Lookups) AddLikely(k *Key, likely Ref) {
 func (l *LRU[T]) Prefetch(of *Lookups) []Ref {
 	l.index.Fetch(of.hashes)
 	refs, links := of.refs, l.links.pages
-	for _, r := range refs {
-		fetchLine(unsafe.Pointer(links.at(r)))
-	}
 	for _, hash := range of.hashes {
 		if r := l.index.Guess(hash); r != 0 {
-			fetchLine(unsafe.Pointer(links.at(r)))
 			refs = append(refs, r)
 		}
+	}
+	for _, r := range refs {
+		fetchLine(unsafe.Pointer(links.at(r)))
 	}
 	for _, r := range refs {
 		Fetch(l.elements.At(r))
@@ -103,6 +106,21 @@ func (l *LRU[T]) Prefetch(of *Lookups) []Ref {
 	}
 	of.hashes, of.refs = of.hashes[:0], refs[:0]
 	return refs
+}
+
+// PrefetchInPlace is Prefetch for keys whose elements will seldom move.
+func (l *LRU[T]) PrefetchInPlace(of *Lookups) {
+	l.index.Fetch(of.hashes)
+	for _, hash := range of.hashes {
+		if r := l.index.Guess(hash); r != 0 {
+			of.refs = append(of.refs, r)
+		}
+	}
+	for _, r := range of.refs {
+		Fetch(l.elements.At(r))
+	}
+	l.elements.FetchSaved(of.refs)
+	of.hashes, of.refs = of.hashes[:0], of.refs[:0]
 }
 
 // PrefetchRemovals asks for what removing n elements in their order will touch,

@@ -132,7 +132,7 @@ func (o Overview) DoubtsDisks() string {
 		if p := r.PutBack; p != nil {
 			return fmt.Sprintf("it has started from disks that end at commit %d, and an edge has seen commit %d, which they lack", p.SharedThrough, p.Seen)
 		}
-		if r.OnCopy || r.Absent() || !r.Whole && !r.Opening {
+		if r.OnCopy || r.Absent() || r.KnownToLack() && !r.Opening {
 			unsound++
 		}
 	}

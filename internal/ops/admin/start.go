@@ -54,7 +54,7 @@ func (o Overview) CheckStartWithout(absent []int, seen uint64, by string) error 
 	}
 	lacking, newest := slices.Clone(absent), uint64(0)
 	for _, r := range o.Replicas {
-		if !r.Absent() && !r.Whole {
+		if !r.Absent() && r.KnownToLack() {
 			lacking = append(lacking, r.Index)
 		}
 		newest = max(newest, r.LastNumber)

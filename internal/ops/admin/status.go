@@ -63,6 +63,8 @@ type Status struct {
 	Checkpoint uint64 `json:"checkpoint_op"`
 	// Synced is the last entry that is durable on its disk; nil from a replica too old to say.
 	Synced *uint64 `json:"synced_op,omitempty"`
+	// UncheckedBytes is how much of its log it has yet to verify since it started, if nothing else keeps it from being Whole.
+	UncheckedBytes int64 `json:"unchecked_bytes,omitempty"`
 	// WritingMS is how long the present write to its log has taken so far.
 	WritingMS int64 `json:"writing_ms"`
 
@@ -127,6 +129,9 @@ type Copy struct {
 	Replica int    `json:"replica"`
 	From    string `json:"from"` // the address that it connects from
 }
+
+// KnownToLack reports whether the replica knows that its disk lacks something, rather than having yet to check it.
+func (s Status) KnownToLack() bool { return !s.Whole && s.UncheckedBytes == 0 }
 
 // stalledAfter is far longer than a working disk takes over a write and its sync.
 const stalledAfter = 2 * time.Second

@@ -76,7 +76,8 @@ func symbol(name []byte, i int) uint {
 }
 
 func bitOf(name []byte, bit int32) int {
-	return int(symbol(name, int(bit/bitsPerByte)) >> (8 - bit%bitsPerByte) & 1)
+	place := uint(bit)
+	return int(symbol(name, int(place/bitsPerByte)) << (place % bitsPerByte) >> 8 & 1)
 }
 
 func (l *ledger) at(to link) *node {
@@ -131,14 +132,17 @@ func (l *ledger) enter(ref flat.Ref, text nameRef) {
 		l.root = leaf
 		return
 	}
-	nearest, i := l.names.of(l.at(l.descend(name, math.MaxInt32)).name), 0
+	sibling := l.descend(name, math.MaxInt32)
+	nearest, i := l.names.of(l.at(sibling).name), 0
 	for symbol(name, i) == symbol(nearest, i) {
 		i++
 	}
 	bit := int32((i+1)*bitsPerByte - bits.Len(symbol(name, i)^symbol(nearest, i)))
 
-	fork, sibling := link(l.forks.Alloc()), l.descend(name, bit)
-	parent := l.at(sibling).parent
+	fork, parent := link(l.forks.Alloc()), l.at(sibling).parent
+	for parent != 0 && l.at(parent).bit > bit {
+		sibling, parent = parent, l.at(parent).parent
+	}
 	n := node{extent: l.at(sibling).extent, name: text, parent: parent, children: [2]link{sibling, sibling}, bit: bit}
 	n.children[bitOf(name, bit)] = leaf
 	*l.edit(fork), l.edit(leaf).parent, l.edit(sibling).parent = n, fork, fork

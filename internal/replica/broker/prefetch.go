@@ -2,6 +2,7 @@ package broker
 
 import (
 	"math"
+	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/tablehook"
@@ -92,7 +93,16 @@ func (b *Broker) prefetchGroup() {
 	}
 	a.group, a.later, a.guessed = a.later[:steps], a.later[steps:], a.later[0].firstTopic
 	a.guesses = b.topics.prefetch(a.guesses[:0], a.topics[a.guessed:][:writes])
-	b.tags.last.Prefetch(&a.tags)
+	if b.format >= wire.Format5 {
+		b.tags.last.PrefetchInPlace(&a.tags)
+	} else {
+		b.tags.last.Prefetch(&a.tags)
+	}
+	if slices.Contains(a.guesses, 0) {
+		for i := range a.group {
+			b.topics.made.Fetch(makerOf(&a.group[i].command.Key))
+		}
+	}
 	table.Prefetch()
 	if len(a.readers) > 0 {
 		b.consumers.fetch(&b.consumers.byGateway, a.readers)

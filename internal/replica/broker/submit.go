@@ -3,7 +3,6 @@ package broker
 import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
-	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/session"
 )
 
@@ -96,7 +95,7 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 	t.records, t.last, b.lastRecord = offset+1, at, at
 
 	if write.Tag != 0 {
-		b.tags.set(&w.command.Key, lastTag{write.Tag, at}, b.limitOf(capacity.Tags))
+		b.setTag(&w.command.Key, lastTag{write.Tag, at})
 		b.fold(write.Tag, uint64(at))
 	}
 

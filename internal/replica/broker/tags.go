@@ -21,13 +21,21 @@ type lastTag struct {
 	commit wire.Commit
 }
 
-// set records a credential's last tag. At the limit, a newcomer displaces the one that has gone longest without a tagged record.
-func (t *tags) set(key *wire.Key, v lastTag, limit int) {
+// From format 5 on, credentials are ordered by the era of their last tags, and not exactly. An era is 2^tagEraBits commit
+// numbers: about ten minutes at 200,000 writes a second. That spares a frequent writer three cache misses for each write.
+const tagEraBits = 28
+
+// setTag records a credential's last tag. At the limit, a newcomer displaces the one that has gone longest without a tagged record.
+func (b *Broker) setTag(key *wire.Key, v lastTag) {
+	t := &b.tags
 	if ref := t.last.Find(key); ref != 0 {
-		*t.last.Use(ref) = v
+		if b.format < wire.Format5 || t.last.At(ref).commit>>tagEraBits != v.commit>>tagEraBits {
+			t.last.Use(ref)
+		}
+		*t.last.Edit(ref) = v
 		return
 	}
-	if t.last.Len() >= limit {
+	if t.last.Len() >= b.limitOf(capacity.Tags) {
 		t.last.Remove(t.last.Oldest())
 		t.forgotten = true
 	}

@@ -104,12 +104,14 @@ func (b *Broker) topicFor(name []byte, guess flat.Ref) flat.Ref {
 	if b.format < wire.Format2 {
 		return t.add(name, topic{})
 	}
-	maker := flat.Hash(&b.walk.command.Key) | 1
+	maker := makerOf(&b.walk.command.Key)
 	if further := t.made.Get(maker) - FirstTopics; further >= 0 && further >= b.limits.Topics/2-t.further && !b.fleetExplainsTopic() {
 		return 0
 	}
 	return t.add(name, topic{maker: maker})
 }
+
+func makerOf(credential *wire.Key) uint64 { return flat.Hash(credential) | 1 }
 
 // topicMark stands for a topic in the digest.
 func (b *Broker) topicMark(ref flat.Ref, name []byte) uint64 {

@@ -115,6 +115,10 @@ func (h host) CheckOthers(ctx context.Context, but int, ready []int) error {
 	}
 	troubled := 0
 	for i, standing := range status.Standings {
+		var checking bool
+		if h.enter(func() { checking = h.node.StillChecking(i) }); checking && i != but {
+			return fmt.Errorf("replica %d has yet to check its older log", i)
+		}
 		if standing.Trouble == "" {
 			continue
 		}

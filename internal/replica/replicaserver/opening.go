@@ -17,8 +17,8 @@ import (
 // progressEvery is the distance between the log lines of a replica that is still starting.
 const progressEvery = 2 * time.Second
 
-// An opening is the time before the node exists, in which the store checks every byte of
-// the data folder. That can take minutes, so operators are answered meanwhile.
+// An opening is the time before the node exists, in which the store loads the checkpoint and checks
+// the newer log. That can take minutes if it must check all of the log, so operators are answered meanwhile.
 type opening struct {
 	over           atomic.Bool
 	forking        atomic.Bool // its lineup may have yet to take over
@@ -45,7 +45,8 @@ func (s *server) openStore(ctx context.Context) (*store.Store, vsr.Recovered, er
 	})
 	return store.Open(s.options.FS, store.Identity{Cluster: s.config.History(), Replica: s.config.Index}, store.Options{
 		SegmentSize: store.SegmentSizeFor(int64(s.config.DiskBudget)),
-		Patient:     func(fs vfs.FS) vfs.FS { return waitForSpace(ctx, fs, s.log) },
+		CheckLater:  true, Load: replica.Preload,
+		Patient: func(fs vfs.FS) vfs.FS { return waitForSpace(ctx, fs, s.log) },
 		Checked: func(bytes, total int64) {
 			s.opening.checked.Add(bytes)
 			s.opening.total.Store(total)

@@ -28,7 +28,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		Index: b.config.Index, Status: stateOf(&node), View: uint64(node.View), IsPrimary: node.IsPrimary,
 		Format: int(stats.Format), FormatAwaits: node.FormatAwaits, OldEdgeLinks: node.OldEdgeLinks, AwaitsGroups: node.AwaitsGroups, LatestFormat: int(wire.LatestFormat),
 		Run: admin.FormatRun(node.Run), LastNumber: uint64(node.LastNumber), SetAside: node.SetAside,
-		Whole: node.Whole, WaitingFor: node.Waiting, Waiting: node.Reason,
+		Whole: node.Whole, UncheckedBytes: node.Unchecked, WaitingFor: node.Waiting, Waiting: node.Reason,
 		Commit: uint64(stats.Commit), Op: uint64(node.Head), Checkpoint: uint64(node.Checkpoint),
 		Synced: new(uint64(node.Synced)), WritingMS: node.Writing.Milliseconds(), Listen: b.config.Listen,
 		Yielded: table.Yielded, Lapsed: table.Lapsed,

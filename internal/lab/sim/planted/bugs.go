@@ -264,11 +264,11 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"the last tag is that of a credential's first record", "internal/replica/broker/tags.go",
-		"		*t.last.Use(ref) = v\n", "",
+		"		*t.last.Edit(ref) = v\n", "",
 	},
 	{
 		"the last tag is that of a refused write", "internal/replica/broker/submit.go",
-		"		return refusal, true\n", "		b.tags.set(&w.command.Key, lastTag{write.Tag, at})\n		return refusal, true\n",
+		"		return refusal, true\n", "		b.setTag(&w.command.Key, lastTag{write.Tag, at})\n		return refusal, true\n",
 	},
 	{
 		"a checkpoint is replaced while a peer fetches it", "internal/replica/vsr/checkpoint.go",
