@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/base/stdio"
 	"corvale.example/harrowgate/internal/ops/namelist"
 	"corvale.example/harrowgate/internal/proto/commanding"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -237,7 +238,7 @@ func newCommandStatusCommand() *cobra.Command {
 // watch returns a command's status. To follow, it first shows a bar until no recipient is pending.
 func (r *controlRoom) watch(cmd *cobra.Command, commander *client.Commander, id string, follow bool) (client.CommandStatus, error) {
 	format, shown := "%s\n", ""
-	if follow && isTerminal(cmd.ErrOrStderr()) {
+	if follow && stdio.IsTerminal(cmd.ErrOrStderr()) {
 		format = "\r%s\x1b[K"
 		defer fmt.Fprintln(cmd.ErrOrStderr())
 	}
@@ -258,7 +259,7 @@ func (r *controlRoom) watch(cmd *cobra.Command, commander *client.Commander, id 
 		}
 		select {
 		case <-cmd.Context().Done():
-			return s, errInterrupted
+			return s, errors.New("interrupted")
 		case <-time.After(followEvery):
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/base/stdio"
 	"corvale.example/harrowgate/internal/ops/consuming"
 	"corvale.example/harrowgate/internal/proto/recordline"
 )
@@ -133,11 +134,11 @@ func (f *follower) run(cmd *cobra.Command, args []string) error {
 	if file, ok := out.(*outputFile); ok && !file.linked && f.cfg.Name != "" && !f.discard {
 		return errors.New("the output file has been deleted or never had a name, so the position stays; run this again with a new file, or give --discard")
 	}
-	if isPipe(out) && f.cfg.Name != "" && !f.discard {
+	if stdio.IsPipe(out) && f.cfg.Name != "" && !f.discard {
 		return errors.New("the output is a pipe or a socket, which does not show whether its program has dealt with the records; " +
 			"run that program with --exec 'COMMAND', or send them to a file, or give --discard to move the position whatever becomes of them")
 	}
-	if f.cfg.Name != "" && (f.discard || !isDevice(out)) {
+	if f.cfg.Name != "" && (f.discard || !stdio.IsDevice(out)) {
 		return f.printAndMove(cmd, consumer, &positionKeeper{Writer: out, position: position})
 	}
 	if f.cfg.Name != "" {
@@ -189,7 +190,7 @@ func (f *follower) printToCommand(cmd *cobra.Command, consumer *client.Consumer,
 
 // print prints batches until the command is to end.
 func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *client.Consumer, to destination) error {
-	terminal, heard, told := f.exec == "" && isTerminal(cmd.OutOrStdout()), consuming.Silences{}, consuming.Losses{}
+	terminal, heard, told := f.exec == "" && stdio.IsTerminal(cmd.OutOrStdout()), consuming.Silences{}, consuming.Losses{}
 	out := lineWriter{to: to, stderr: cmd.ErrOrStderr(), gateway: f.cfg.Credential.IsGateway()}
 	if f.exec == "" {
 		out.stdout = cmd.OutOrStdout()

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"corvale.example/harrowgate/internal/base/stdio"
 )
 
 // An outputFile is standard output, when that is a regular file. It holds only whole records.
@@ -29,11 +31,11 @@ type outputFile struct {
 // an earlier run's records, or hide a truncation by filling the gap with zeros.
 func asOutput(out, notes io.Writer) (io.Writer, error) {
 	file, ok := out.(*os.File)
-	if !ok || fileType(out) != 0 {
+	if !ok || stdio.FileType(out) != 0 {
 		return out, nil
 	}
 	f := &outputFile{file: file}
-	err := control(file, func(fd int) error {
+	err := stdio.Control(file, func(fd int) error {
 		flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
 		if err != nil {
 			return err

@@ -1,4 +1,4 @@
-package main
+package publishing
 
 import (
 	"cmp"
@@ -13,13 +13,12 @@ import (
 
 // A feeder queues an input's lines on the clients.
 type feeder struct {
-	*publisher
-	patience time.Duration // --timeout, if it was given
-	began    time.Time
-	topic    string
-	input    source
-	shares   *shares
-	stderr   io.Writer
+	*Order
+	began  time.Time
+	topic  string
+	input  source
+	shares *shares
+	stderr io.Writer
 
 	// queuing ends when no more lines are to be queued, and sending when the queued ones are given up.
 	queuing, sending context.Context
@@ -32,7 +31,7 @@ func (f *feeder) feed() error {
 	lines := newLineReader(f.input)
 	lines.beforeRead, lines.arrived = f.beforeRead, f.input.arrived
 	lines.bind(f.topic)
-	if f.resume {
+	if f.Resume {
 		if err := f.skipTaken(lines); err != nil {
 			return err
 		}
@@ -99,9 +98,9 @@ func (f *feeder) skipTaken(lines *lineReader) error {
 // checkWhole refuses a last line that may be only the start of one.
 func (f *feeder) checkWhole(lines *lineReader) error {
 	switch {
-	case !lines.open || f.complete:
+	case !lines.open || f.Complete:
 		return nil
-	case f.resume:
+	case f.Resume:
 		return fmt.Errorf("line %d has no line end, so it may still be being written, and is left for the next run; "+
 			"if the input is finished, add --complete", lines.number)
 	case f.isStream():
@@ -113,20 +112,20 @@ func (f *feeder) checkWhole(lines *lineReader) error {
 
 func (f *feeder) queue(lines *lineReader) error {
 	line, clients, tally := lines.number, f.shares.clients, f.shares.tally
-	w := client.Write{Topic: f.topic, Payload: lines.text, Tag: lines.tag(), Headers: f.headers}
-	if f.tag != 0 {
-		if line-1 > math.MaxUint64-uint64(f.tag) {
+	w := client.Write{Topic: f.topic, Payload: lines.text, Tag: lines.tag(), Headers: f.Headers}
+	if f.Tag != 0 {
+		if line-1 > math.MaxUint64-uint64(f.Tag) {
 			return fmt.Errorf("stopped at line %d: its tag would be above the highest, %d", line, uint64(math.MaxUint64))
 		}
-		w.Tag = uint64(f.tag) + line - 1
+		w.Tag = uint64(f.Tag) + line - 1
 	}
-	if f.deadline > 0 {
-		w.Deadline = lines.at.Add(f.deadline)
+	if f.Deadline > 0 {
+		w.Deadline = lines.at.Add(f.Deadline)
 	}
-	if f.expires > 0 && f.isStream() {
-		w.Expires = lines.at.Add(f.expires)
-	} else if f.expires > 0 {
-		w.Expires = f.began.Add(f.expires) // a line that is read late, behind an outage, gets no longer life
+	if f.Expires > 0 && f.isStream() {
+		w.Expires = lines.at.Add(f.Expires)
+	} else if f.Expires > 0 {
+		w.Expires = f.began.Add(f.Expires) // a line that is read late, behind an outage, gets no longer life
 	}
 	if len(clients) > 1 {
 		f.shares.hold(line, w)

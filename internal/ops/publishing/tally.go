@@ -1,4 +1,4 @@
-package main
+package publishing
 
 import (
 	"bufio"
@@ -36,7 +36,7 @@ type tally struct {
 	earlier       error  // a failure among those
 }
 
-type lineOutcome struct {
+type Outcome struct {
 	Line      uint64  `json:"line"`
 	Recovered bool    `json:"recovered,omitempty"` // a line of an earlier run, from the outbox
 	Result    string  `json:"result"`
@@ -79,7 +79,7 @@ func (t *tally) neverQueued(lines []uint64, why error) {
 }
 
 func (t *tally) record(line uint64, recovered bool, r client.Result, err error) {
-	o := lineOutcome{Line: line, Recovered: recovered, Result: t.count(r, err), Session: r.Session, Request: r.Request}
+	o := Outcome{Line: line, Recovered: recovered, Result: t.count(r, err), Session: r.Session, Request: r.Request}
 	t.outcomes++
 	if recovered {
 		t.losses.note(line, err)

@@ -1,4 +1,4 @@
-package main
+package publishing
 
 import (
 	"context"
@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"corvale.example/harrowgate/internal/base/stdio"
 )
 
 const (
@@ -29,7 +31,7 @@ type source interface {
 	arrived() time.Time
 }
 
-func isRegularFile(input io.Reader) bool { return fileType(input) == 0 }
+func isRegularFile(input io.Reader) bool { return stdio.FileType(input) == 0 }
 
 // A fileSource is a regular file. Its lines were all there while the clients
 // connected, so that time counts for each.
@@ -71,7 +73,7 @@ func (c *chunk) weight() int64 { return int64(max(len(c.data), leastChunk)) }
 // newStream begins to read at once. When ctx ends, the stream gives what it has read, and then fails
 // with the cause. It leaves a goroutine behind if a terminal stays silent, since a read cannot be interrupted.
 func newStream(ctx context.Context, input io.Reader) *stream {
-	s := &stream{ctx: ctx, pipe: isPipe(input), chunks: make(chan chunk, aheadBytes/leastChunk+2), taken: make(chan struct{}, 1)}
+	s := &stream{ctx: ctx, pipe: stdio.IsPipe(input), chunks: make(chan chunk, aheadBytes/leastChunk+2), taken: make(chan struct{}, 1)}
 	go s.fill(input)
 	return s
 }

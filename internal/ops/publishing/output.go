@@ -1,4 +1,4 @@
-package main
+package publishing
 
 import (
 	"context"
@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"corvale.example/harrowgate/internal/base/stdio"
 )
 
 // outputTimeouts is how many times --timeout the output may wait with nothing taken.
@@ -43,7 +45,7 @@ func (w impatientWriter) Write(b []byte) (n int, err error) {
 }
 
 func (w impatientWriter) write(chunk []byte) error {
-	written, unread := make(chan error, 1), unreadBytes(w.out)
+	written, unread := make(chan error, 1), stdio.Unread(w.out)
 	go func() {
 		_, err := w.out.Write(chunk)
 		written <- err
@@ -60,7 +62,7 @@ func (w impatientWriter) write(chunk []byte) error {
 			signalled, overdue = nil, time.After(interruptGrace)
 		case <-overdue:
 			before := unread
-			if unread = unreadBytes(w.out); unread == before || w.signal.Err() != nil {
+			if unread = stdio.Unread(w.out); unread == before || w.signal.Err() != nil {
 				return errOutputUnread
 			}
 			overdue = time.After(w.patience)

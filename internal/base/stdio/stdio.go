@@ -1,0 +1,48 @@
+// Package stdio tells what a command's input or output is.
+package stdio
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Control calls use with the descriptor of out, if it has one.
+func Control(out io.Writer, use func(fd int) error) error {
+	file, ok := out.(*os.File)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	conn, err := file.SyscallConn()
+	if err == nil {
+		_ = conn.Control(func(fd uintptr) { err = use(int(fd)) })
+	}
+	return err
+}
+
+// IsTerminal reports whether what is written to out is shown to a person.
+func IsTerminal(out io.Writer) bool {
+	return Control(out, func(fd int) error {
+		_, err := unix.IoctlGetWinsize(fd, unix.TIOCGWINSZ)
+		return err
+	}) == nil
+}
+
+// FileType returns the type of an input or an output, which is 0 for a regular file.
+func FileType(out any) fs.FileMode {
+	if file, ok := out.(fs.File); ok {
+		if info, err := file.Stat(); err == nil {
+			return info.Mode().Type()
+		}
+	}
+	return fs.ModeIrregular
+}
+
+// IsDevice reports whether out keeps no copy, as a terminal and /dev/null do not.
+func IsDevice(out io.Writer) bool { return FileType(out)&fs.ModeCharDevice != 0 }
+
+// IsPipe reports whether out leads to another program, through a pipe or a socket.
+func IsPipe(out any) bool { return FileType(out)&(fs.ModeNamedPipe|fs.ModeSocket) != 0 }
