@@ -148,7 +148,7 @@ func TestAListenerThatStartsGetsPastTwoFrozenEdges(t *testing.T) {
 	c.must(local.Each(fleet, func(v *actuator) error {
 		commands, err := client.NewConsumer(client.ConsumerConfig{Edges: c.Gateways(), Transport: v, Prefix: "commands/" + v.name + "/"})
 		if err == nil {
-			defer commands.Close()
+			defer func() { _ = commands.Close() }()
 			_, err = commands.Next(ctx)
 		}
 		return err
@@ -280,7 +280,7 @@ func BenchmarkIdleListeners(b *testing.B) {
 				}
 				commands, err := client.NewConsumer(config)
 				c.must(err)
-				defer commands.Close()
+				defer func() { _ = commands.Close() }()
 				_, err = commands.Next(b.Context())
 				c.must(err)
 			}

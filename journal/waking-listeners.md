@@ -1,0 +1,42 @@
+# Waking listeners
+
+A listener held two TLS connections, each with a read that waited. That took 35 KiB at the edges and 8.3 MB a month. One frozen edge delayed a command by up to 20 s, and two by minutes.
+The target is two million listeners, at 12 KiB and 2 MB each, and 5 s with two failed edges. A meter on a battery can hold no connection at all.
+
+A frozen edge's kernel still answers, so a gateway that does not poll must already be reachable from a third edge. That fixes the number of paths at three, and the question is how cheap a path can be.
+
+## The path
+
+| option | at the edges | MB a month | |
+|---|---|---|---|
+| Three TLS connections | about 52 KiB | over 10 | Arithmetic from two. Python does this, since its standard library can neither export TLS keys nor seal a datagram. |
+| UDP, kept alive behind a NAT that forgets in 30 s | 2.1 KiB | over 100 | Arithmetic. |
+| UDP, registered every 30 minutes | 2.1 KiB | 1.76 | **Built, as an option.** Behind a NAT a command waits up to 10 minutes. An edge that restarts forgets its listeners and nothing tells them, so a rolling restart can leave a gateway deaf for as long. |
+| **Plain TCP that carries the sealed datagrams** | about 15 KiB | 1.61 | **The default.** A process that dies closes its sockets, so listeners learn of it at once. |
+| No path: the answer to a write says that commands wait | 0 | about 35 bytes a write | **Built, for meters that sleep.** |
+
+**TCP misses the 12 KiB.** Three sockets take 11.4 KiB of the kernel's slabs (2,496 + 832 + 192 + 192 + 128 + 64 bytes each) before the edge has allocated anything. Its heap was 4,376 bytes a listener, with 0.6 sockets of trials among them.
+I first meant to choose UDP automatically where a trial shows that there is no NAT. The restart rules that out: the default must not depend on how recently edges were restarted.
+
+**The 2 MB holds only if the carrier remembers a connection for 20 minutes.** A check is three packets, 220 bytes over IPv6, on each of three connections. At 5 minutes that is 6.2 MB.
+TCP's own keep-alive would take two packets, and 4.2 MB there by arithmetic, but a frozen edge's kernel answers it. A fixed interval is either wasteful or unsafe, so the gateway measures its network on a spare connection.
+The trial's packet comes from the edge, because a NAT may recreate a forgotten flow for an outgoing packet.
+
+My first UDP listener used 3.13 MB. It staggered its three registrations at each renewal, and not only the first time.
+
+## What the edge knows
+
+| option | why it was or was not chosen |
+|---|---|
+| An ordinary waiting read for each registration | Each prefix is watched at a replica. An edge could watch 131,072, and would send them all again whenever its replica died. It does nothing for meters that sleep. |
+| Ask the first group, for each write, whether commands wait | A million lookups a second at the peak, on the replicas that also take every command. |
+| **Each edge watches all of `commands/`, and notes the newest number of each prefix** | Chosen. The replicas keep nothing for a listener. The gateway compares that number with its own place, so the edge need not know positions either. Every edge receives every command. |
+| Send the payload with the wake-up | Saves a round trip. But a gateway without power would then count as one that may have had a cancelled command. |
+| Let "nothing new" move the gateway's place | It would make the board something that promises depend on, and saves nothing after a restart. |
+
+Only the chosen one was built. An edge that has just started knows nothing of earlier commands, so each gateway reads once. Filling the board from the log would spare that, and was not built.
+
+## Confirmations
+
+An advance took about 120 bytes of log. One command for many gateways would still need each one's name, by which positions and revocations are found, and a second path through the full disk's rules: about 28 bytes each, by arithmetic.
+A brief form of the ordinary command takes 39 for a name of 15 bytes, and edges already send those in batches. It was chosen. MQTT's two checks of the session for each command are still logged as they were.
