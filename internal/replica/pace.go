@@ -9,7 +9,7 @@ import (
 
 // An entry takes no further batch beyond fullBytes. Each stage of the pipeline takes an entry whole, so only
 // many small ones keep all the stages busy. Batches have patience only while the pipeline has time to spare.
-const fullBytes, fullPatientBytes = 96 << 10, 384 << 10
+const fullBytes, fullPatientBytes = 96 << 10, 512 << 10
 
 // hasRoom reports whether a proposal takes a sender's commands.
 func (p *proposal) hasRoom(s *sender, entryBytes int) bool {
@@ -33,7 +33,7 @@ func (n *Node) ripe(now time.Duration) bool {
 
 // pause returns the least time between the last entry and that of a proposal which is not full.
 func (n *Node) pause(p *proposal) time.Duration {
-	// Edges keep their batches as far apart, and one that comes a little early must not wait a second time.
+	// Edges time their batches by the same patience, and one that comes a little early must not wait a second time.
 	pause := p.patience - p.patience/8
 	if p.patience < wire.MaxPatience && n.vsr.InFlight() == 0 {
 		pause = 0 // no event need come before the next tick, which is too late

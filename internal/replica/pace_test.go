@@ -14,7 +14,7 @@ func (l *link) submitPatiently(name string) uint64 {
 	return id
 }
 
-func TestPatientBatchesShareAnEntryEveryFourMilliseconds(t *testing.T) {
+func TestPatientBatchesShareAnEntryEverySevenMilliseconds(t *testing.T) {
 	c := newCluster(t, func(c *Config) { c.DiskBudget = 1 << 30 })
 	l := c.connect(c.primary())
 	before := l.node.counts.Entries
@@ -22,11 +22,11 @@ func TestPatientBatchesShareAnEntryEveryFourMilliseconds(t *testing.T) {
 		c.now += 250 * time.Microsecond
 		l.submitPatiently(strconv.Itoa(i))
 	}
-	if entries := l.node.counts.Entries - before; entries < 25 || entries > 30 {
+	if entries := l.node.counts.Entries - before; entries < 14 || entries > 15 {
 		t.Errorf("%d entries in 100 ms", entries)
 	}
-	c.pass(2 * TickInterval)
-	expect(t, "the last write, a tick later", l.outcome(l.lastID), wire.Applied)
+	c.pass(3 * TickInterval)
+	expect(t, "the last write, two ticks later", l.outcome(l.lastID), wire.Applied)
 	c.pass(30 * time.Millisecond)
 	expect(t, "a backup's commit number, a beat later", c.nodes[c.backup(1)].applied.commit, l.node.applied.commit)
 }

@@ -16,9 +16,14 @@ import (
 const (
 	patienceParts = 16
 	// A sender that is new, or has been quiet, counts as sending a command each slowInterval.
-	slowInterval = 4 * patienceParts * wire.MaxPatience
+	slowInterval = 6 * patienceParts * wire.MaxPatience
+	// The usual interval falls slowly. So a sender has no patience from when promptRun
+	// intervals in a row were under promptInterval, which is about one patient trip.
+	promptRun, promptInterval = 4, 5 * wire.MaxPatience / 2
 	// A sender that has had the edge to itself for aloneAfter has nobody to wait for.
-	aloneAfter = 4 * wire.MaxPatience
+	aloneAfter = 2 * wire.MaxPatience
+	// An entry costs far more than a batch, so the edge leaves the longer waits to the primary.
+	maxHold = wire.MaxPatience / 2
 	// senderSlots is how many frequent senders an edge follows at once.
 	senderSlots = 1 << 12
 	// A sender gains two points of tenure with each command, and loses one to each other sender that wants its slot.
@@ -41,7 +46,8 @@ type senders struct {
 
 type sender struct {
 	tag      uint16
-	tenure   uint16
+	tenure   uint8
+	prompt   uint8 // intervals in a row, up to promptRun
 	interval int32 // the usual nanoseconds between its commands
 	sent     time.Duration
 }
@@ -80,7 +86,11 @@ func isAwaited(cmd *wire.Command) bool {
 func (s *sender) note(arrived time.Duration, tag uint16) time.Duration {
 	switch {
 	case s.tenure > 0 && s.tag == tag:
-		s.interval += (int32(min(max(arrived-s.sent, 0), slowInterval)) - s.interval) / 4
+		interval := min(max(arrived-s.sent, 0), slowInterval)
+		s.interval += (int32(interval) - s.interval) / 4
+		if s.prompt = wire.Flag(interval < promptInterval, min(s.prompt+1, promptRun)); s.prompt == promptRun {
+			s.interval = 0
+		}
 		s.sent, s.tenure = arrived, min(s.tenure+2, maxTenure)
 		return time.Duration(s.interval)
 	case s.tenure > 1 && arrived-s.sent < slowInterval:

@@ -92,7 +92,7 @@ func TestAFastWriterBesideAFleetSoonStopsWaiting(t *testing.T) {
 	for i := range 500 {
 		trip := time.Millisecond
 		if !l.sentAtOnce("fast") {
-			if trip += 2 * wire.MaxPatience; i >= 20 {
+			if trip += 2 * wire.MaxPatience; i >= 10 {
 				t.Fatalf("write %d waited", i)
 			}
 		}

@@ -127,7 +127,7 @@ func (u *Uplink) sendAt() time.Duration {
 	if s.sent < len(s.numbered) || u.queue.stands {
 		patience = 0
 	}
-	return max(s.pacing.earliest, u.sentAt+patience)
+	return max(s.pacing.earliest, u.sentAt+min(patience, maxHold))
 }
 
 // Rest returns how long a host should wait before it calls AppendOutbound for a replica's link, so that

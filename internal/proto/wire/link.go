@@ -38,16 +38,17 @@ type Batch struct {
 }
 
 // MaxPatience is the longest Batch.Patience.
-const MaxPatience = 4 * time.Millisecond
+const MaxPatience = 8 * time.Millisecond
 
-// RoundPatience rounds down to 0, 1, 2 or 4 ms.
-func RoundPatience(d time.Duration) time.Duration { return unpackPatience(packPatience(d)) }
+// patiences are the values that a batch can carry.
+var patiences = [4]time.Duration{0, time.Millisecond, 3 * time.Millisecond, MaxPatience}
+
+// RoundPatience rounds down to one of those values.
+func RoundPatience(d time.Duration) time.Duration { return patiences[packPatience(d)] }
 
 func packPatience(d time.Duration) byte {
-	return byte(bits.Len64(uint64(min(d, MaxPatience).Milliseconds())))
+	return Flag(d >= patiences[1], 1) + Flag(d >= patiences[2], 1) + Flag(d >= patiences[3], 1)
 }
-
-func unpackPatience(packed byte) time.Duration { return 1 << packed >> 1 * time.Millisecond }
 
 func (m *Batch) appendHead(b []byte) []byte {
 	b = le.AppendUint64(le.AppendUint64(Begin(b, TypeBatch), m.ID), m.View)
@@ -69,7 +70,7 @@ func (m *Batch) Decode(body []byte) error {
 	id, view, flags := c.U64(), c.U64(), c.U8()
 	*m = Batch{
 		ID: id, View: view, Probe: flags&1 != 0, Control: flags&2 != 0, Commands: c.Rest(),
-		Waited: 1 << (flags >> 4) >> 1, Patience: unpackPatience(flags >> 2 & 3),
+		Waited: 1 << (flags >> 4) >> 1, Patience: patiences[flags>>2&3],
 	}
 	if len(m.Commands) > MaxBatch {
 		return fmt.Errorf("%w: a batch of %d bytes, and the limit is %d", ErrTooLarge, len(m.Commands), MaxBatch)

@@ -12,7 +12,8 @@ const (
 	// A sync that grows a file must also write the file's size and extents. So
 	// an append of at most smallAppend bytes that grows the file writes
 	// zeroAhead bytes of zeros after itself, for the next ones to overwrite.
-	smallAppend = 32 << 10
+	// That writes the log twice, which costs a larger append more than those records do.
+	smallAppend = 16 << 10
 	zeroAhead   = 256 << 10
 )
 
