@@ -45,3 +45,18 @@ func (n *Node) pause(p *proposal) time.Duration {
 	}
 	return pause
 }
+
+// restingSilence is how long a backup may go without a beat from its primary, and still tick slowly.
+const restingSilence = 40 * time.Millisecond
+
+// TickPeriod returns how long the host may wait before the next Tick. Nobody waits for
+// the ticks of a backup that hears its primary and serves no reader, so it needs half as many.
+func (n *Node) TickPeriod() time.Duration {
+	if n.term != nil || !n.serving() || n.reads.HasReaders() || !n.health.InStep(n.config.Index) {
+		return TickInterval
+	}
+	if status := n.vsr.Status(); status.Primary < 0 || status.Unheard > restingSilence {
+		return TickInterval
+	}
+	return 2 * TickInterval
+}

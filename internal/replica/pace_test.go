@@ -41,3 +41,14 @@ func TestABatchWithoutPatienceTakesThoseThatWaitWithIt(t *testing.T) {
 	expect(t, "a write without patience", l.write("fast", 1, 10), wire.Applied)
 	expect(t, "the one that waited", l.outcome(waiting), wire.Applied)
 }
+
+func TestOnlyABackupThatHearsItsPrimaryTicksSlowly(t *testing.T) {
+	c := newCluster(t, nil)
+	c.pass(time.Second)
+	backup := c.nodes[c.backup(1)]
+	expect(t, "the primary's period", c.primary().TickPeriod(), TickInterval)
+	expect(t, "a backup's", backup.TickPeriod(), 2*TickInterval)
+	c.cut = true
+	c.pass(restingSilence + 2*TickInterval)
+	expect(t, "that once the primary is silent", backup.TickPeriod(), TickInterval)
+}

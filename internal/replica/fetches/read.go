@@ -88,6 +88,7 @@ func (r *read) room() int { return int(min(cmp.Or(r.Room, wire.MaxFrame), wire.M
 // Begin takes a link's request, and keeps none of its bytes. After an error the host closes the link.
 func (s *Scheduler) Begin(link *Link, request *Request) error {
 	now := s.host.Now()
+	s.asked = now
 	if link.tailing && request.kind != wire.TypeFetch {
 		return fmt.Errorf("%w: frame type %d came while a tail was unanswered", wire.ErrMalformed, request.kind)
 	}

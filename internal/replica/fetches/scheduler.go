@@ -68,6 +68,7 @@ type Scheduler struct {
 	host    Host
 	disk    Disk
 	applied Applied
+	asked   time.Duration // when a read last began
 
 	waiting  []*read // for the log
 	ready    [classes][]*read
@@ -88,6 +89,9 @@ func New(config Config, host Host, disk Disk) *Scheduler {
 
 // Advance says that more of the log has been applied. Reads that wait for it go on at the next Tick.
 func (s *Scheduler) Advance(applied Applied) { s.applied = applied }
+
+// HasReaders reports whether a read waits for a Tick, or one soon may.
+func (s *Scheduler) HasReaders() bool { return len(s.waiting) > 0 || s.host.Now()-s.asked < Patience }
 
 // Stats describe a Scheduler.
 type Stats struct {

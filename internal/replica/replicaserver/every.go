@@ -3,6 +3,8 @@ package replicaserver
 import (
 	"context"
 	"time"
+
+	"corvale.example/harrowgate/internal/replica"
 )
 
 // Periodic work runs at multiples of its period since the process began. The periods are multiples
@@ -21,6 +23,26 @@ func every(ctx context.Context, period time.Duration, do func()) {
 		case <-timer.C:
 			timer.Reset(untilNext(period))
 			do()
+		}
+	}
+}
+
+// tick moves the node's timers, as often as the node asks.
+func (s *server) tick(ctx context.Context) {
+	period := replica.TickInterval
+	timer := time.NewTimer(untilNext(period))
+	defer timer.Stop()
+	event := func() {
+		s.node.Tick()
+		period = s.node.TickPeriod()
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+			s.enter(event)
+			timer.Reset(untilNext(period))
 		}
 	}
 }

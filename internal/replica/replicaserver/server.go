@@ -339,10 +339,6 @@ func (s *server) status() (status replica.Status) {
 	return status
 }
 
-func (s *server) tick(ctx context.Context) {
-	every(ctx, replica.TickInterval, func() { s.enter(s.node.Tick) })
-}
-
 // handOver returns once another replica leads, or none will. This one stays
 // until then, since its vote may be needed.
 func (s *server) handOver(ctx context.Context) {
