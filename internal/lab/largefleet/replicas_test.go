@@ -73,7 +73,7 @@ func (g *group) each(name string, share float64, control bool, do action, done *
 				commands.Add(int64(min(entryCommands, count-from)))
 				sent <- struct{}{}
 				if done != nil {
-					time.Sleep(time.Duration(from*links)*time.Second/rate - time.Since(start))
+					time.Sleep(time.Duration(from*links)*time.Second/time.Duration(*rate) - time.Since(start))
 				}
 			}
 		})

@@ -25,13 +25,11 @@ import (
 var (
 	budgetMiB = flag.Int64("budget", 0, "the disk budget in MiB (default 1 KiB for each gateway, which is small)")
 	usual     = flag.Int("writes", 0, "how many writes the usual traffic has (default one for every two gateways)")
+	rate      = flag.Int("rate", 200_000, "the usual writes a second")
 	keptFile  = flag.String("keep", "", "a `file` that keeps the checkpoint for BenchmarkResume")
 )
 
-const (
-	entryCommands = 300 // about what fills an entry
-	rate          = 200_000
-)
+const entryCommands = 300 // about what fills an entry
 
 // A primary logs entries and applies them, with their answers. It times only the applying.
 type primary struct {
@@ -51,7 +49,7 @@ type primary struct {
 func (p *primary) commit(commands int, body func(dst []byte) (_ []byte, numbers int)) {
 	var e vsr.Entry
 	var made atomic.Bool
-	gap := time.Duration(commands) * time.Second / rate
+	gap := time.Duration(commands) * time.Second / time.Duration(*rate)
 	go func() {
 		defer made.Store(true)
 		buf, numbers := body(append(p.buf[:0], make([]byte, vsr.HeaderSize)...))
@@ -123,7 +121,7 @@ func (p *primary) checkpoint(b *testing.B, file io.Writer) {
 		go func() { written <- must(snapshot.WriteTo(file)) }()
 		for len(written) == 0 {
 			commands += p.each(entryCommands, 2, usualTraffic)
-			time.Sleep(time.Duration(commands)*time.Second/rate - time.Since(start))
+			time.Sleep(time.Duration(commands)*time.Second/time.Duration(*rate) - time.Since(start))
 		}
 		b.ReportMetric(time.Since(start).Seconds(), "write-s")
 		b.ReportMetric(float64(<-written>>20), "file-MiB")
@@ -132,7 +130,7 @@ func (p *primary) checkpoint(b *testing.B, file io.Writer) {
 }
 
 // BenchmarkState installs the fleet, and then applies its usual traffic and writes a checkpoint meanwhile.
-// For each stage it reports the apply loop's time for a command, the slowest entry, and the longest wait at 200,000 commands a second.
+// For each stage it reports the apply loop's time for a command, the slowest entry, and the longest wait at the usual rate.
 func BenchmarkState(b *testing.B) {
 	heap.PreferHugePages()
 	heap.LimitGarbage()
