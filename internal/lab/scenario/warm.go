@@ -77,6 +77,14 @@ func (g *Group) Listening() int {
 	return g.WholeListeners()
 }
 
+// ValveStride returns how far apart those gateways of some orders are that whole clients play.
+func (s *Scenario) ValveStride(o *Orders) int {
+	if !s.Warm {
+		return 1
+	}
+	return max(leastStride, strideFor(o.Count, wholeSample))
+}
+
 // Earlier stands in place of a write's number for the one that a gateway makes before a warm run.
 const Earlier uint64 = math.MaxUint64
 

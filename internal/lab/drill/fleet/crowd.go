@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/drill/link"
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/scenario"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
 )
 
@@ -38,6 +39,13 @@ func newCrowd(ctx context.Context, shard *Shard, m *mint, until time.Time) (c *c
 		for i := shard.meter.result.Index; i < spec.Count; i += shard.meter.result.Of {
 			if source := &s.Groups[spec.Source]; source.Listens(i) && !source.WholeListener(i) {
 				c.ears = append(c.ears, ear{table: uint8(table), id: scenario.NewID(spec.Gateways, 0, i)})
+			}
+		}
+	}
+	for table, v := range shard.valves {
+		for i, whole := range v.credentials {
+			if whole == nil {
+				c.ears = append(c.ears, ear{table: uint8(table), valve: uint32(i + 1), id: scenario.NewID(0, 0, i%s.Groups[0].Count), messages: uint32(i) << 8})
 			}
 		}
 	}
@@ -90,6 +98,20 @@ func (c *crowd) enrol(i uint32) {
 		}
 	}
 	e.edge = e.edges[0]
+	defer c.boot(i, true)
+	if room := c.roomOf(e); room != nil {
+		var at float64
+		for on, length := range room.powerOf(int(e.valve - 1)) {
+			if !on {
+				c.gaps[i] = append(c.gaps[i], scenario.Occurrence{Action: scenario.Reset, Begin: at, End: at + length.Seconds()})
+			} else if at == 0 || c.start != record.Forever {
+				room.powered(int(e.valve-1), true)
+			}
+			if at += length.Seconds(); at > c.shard.s.Duration {
+				return
+			}
+		}
+	}
 	for _, o := range c.shard.s.Gateway(e.id.Group(), e.id.Index()).Occurrences {
 		if o.Action.CutsPower() || o.Action == scenario.Outage || o.Action == scenario.Disconnect {
 			c.gaps[i] = append(c.gaps[i], o)
@@ -98,7 +120,6 @@ func (c *crowd) enrol(i uint32) {
 	if spec := &c.shard.s.Listeners[e.table]; spec.PauseLength > 0 {
 		c.gaps[i] = append(c.gaps[i], scenario.Occurrence{Begin: spec.PauseAt, End: spec.PauseAt + spec.PauseLength})
 	}
-	c.boot(i, true)
 }
 
 // begin starts the run: each ear will boot at the end of each of its gaps.
@@ -110,12 +131,45 @@ func (c *crowd) begin() {
 		c.start = c.shard.clock.Start.Sub(c.x.clock.Start)
 		for i, gaps := range c.gaps {
 			for _, o := range gaps {
-				if o.End < c.shard.s.Duration+c.shard.s.Drain {
-					c.at(c.start+scenario.Seconds(o.End), func() { c.boot(i, o.Action == scenario.Reset) })
+				c.at(c.start+scenario.Seconds(o.Begin), func() { c.power(i, false) })
+				if o.End < c.shard.s.Duration+c.shard.s.Drain || c.ears[i].valve != 0 {
+					c.at(c.start+scenario.Seconds(o.End), func() {
+						c.power(i, true)
+						c.boot(i, o.Action == scenario.Reset || c.ears[i].made == 0)
+					})
 				}
 			}
 		}
 	})
+}
+
+// power ends whatever an ear was doing, and tells its control room.
+func (c *crowd) power(i uint32, on bool) {
+	e := &c.ears[i]
+	if e.awake != nil {
+		e.awake = nil
+		c.busy--
+	}
+	if room := c.roomOf(e); room != nil {
+		room.powered(int(e.valve-1), on)
+	}
+}
+
+// roomOf returns the control room of an ear that listens for orders, or nil.
+func (c *crowd) roomOf(e *ear) *controlRoom {
+	if e.valve == 0 {
+		return nil
+	}
+	return c.shard.valves[e.table].room
+}
+
+func (c *crowd) identity(e *ear) pki.Identity {
+	if room := c.roomOf(e); room != nil {
+		return valveIdentity(room.names[e.valve-1])
+	}
+	who := c.shard.identity(e.id)
+	who.Follow = follows(c.shard.s, e.id)
+	return who
 }
 
 // at runs f at a time of the crowd's clock, unless the crowd has finished.
@@ -178,18 +232,28 @@ func (c *crowd) finish(ctx context.Context, results []record.Listeners, found *r
 		return
 	}
 	defer c.sockets.Close()
+	for _, v := range c.shard.valves {
+		v.room.calls.Wait()
+	}
 	ctx, cancel := context.WithTimeout(ctx, tidyTime+time.Duration(len(c.ears))*time.Millisecond)
 	defer cancel()
 	caughtUp := c.each(ctx, func(i uint32) {
+		if c.ears[i].valve != 0 {
+			return // each fate is audited as it stands
+		}
 		for g := range c.gaps[i] {
 			c.gaps[i][g].End = min(c.gaps[i][g].End, c.shard.now().Seconds())
 		}
-		c.look(i)
+		if c.look(i); c.ears[i].made == 0 {
+			c.ask(i, positioning)
+		}
 		c.step(i)
 	})
 	onClock(c.x.clock, func() {
 		for i := range c.ears {
-			results[c.ears[i].table].Heard.Add(c.ears[i].heard)
+			if e := &c.ears[i]; e.valve == 0 {
+				results[e.table].Heard.Add(e.heard)
+			}
 		}
 		c.ears, c.busy = nil, 0
 		c.x.close()
@@ -203,5 +267,8 @@ func (c *crowd) finish(ctx context.Context, results []record.Listeners, found *r
 }
 
 func (c *crowd) positionName(e *ear) []byte {
+	if e.valve != 0 {
+		return []byte("commands")
+	}
 	return fmt.Appendf(nil, "%s%s", scenario.Root, c.shard.s.Listeners[e.table].Name)
 }

@@ -28,7 +28,8 @@ const earPatience = time.Second
 // An ear is a light listener: a gateway that is woken by UDP, as docs/reference/firmware.md describes. It registers
 // at three edges, collects each command when it is woken, and confirms it. Asleep it takes about 100 bytes.
 type ear struct {
-	id       scenario.ID
+	id       scenario.ID // of the gateway whose link it has
+	valve    uint32      // if it is a gateway of an [[orders]] table, one more than its number there
 	keys     seal.Keys
 	place    wire.Place
 	made     wire.Commit // of its position; 0 until that is open
@@ -53,6 +54,7 @@ type awakeEar struct {
 
 type earRequest struct {
 	due   time.Duration // of the next try; 0 if there is no such request
+	began time.Duration
 	tries int
 	edge  uint8
 }
@@ -65,11 +67,11 @@ func (c *crowd) rouse(i uint32) *awakeEar {
 	if e.awake != nil {
 		return e.awake
 	}
-	now, who, follow := uint32(m.at.Unix()), c.shard.identity(e.id), follows(c.shard.s, e.id)
-	holder := seal.Holder{Name: who.Name, Topics: who.Topics, Follow: follow, Issued: m.issued(), Expires: now + mintedLife, Format5: true}
+	now, who := uint32(m.at.Unix()), c.identity(e)
+	holder := seal.Holder{Name: who.Name, Topics: who.Topics, Follow: who.Follow, Issued: m.issued(), Expires: now + mintedLife, Format5: true}
 	pass := seal.Pass{Keys: e.keys}
 	pass.Ticket, pass.End = m.ring.Issue(now, &holder, &e.keys, c.x.fill)
-	e.awake = &awakeEar{sender: seal.NewSender(pass, 1, c.fillNonce), prefix: []byte(follow[0])}
+	e.awake = &awakeEar{sender: seal.NewSender(pass, 1, c.fillNonce), prefix: []byte(who.Follow[0])}
 	c.busy++
 	return e.awake
 }
@@ -92,7 +94,7 @@ func (c *crowd) look(i uint32) { c.ask(i, collecting) }
 // ask replaces a request.
 func (c *crowd) ask(i uint32, kind int) {
 	c.ears[i].serials[kind] += 8
-	c.rouse(i).requests[kind] = earRequest{due: 1}
+	c.rouse(i).requests[kind] = earRequest{due: 1, began: c.x.clock.Now()}
 }
 
 // step sends what is due, and lets the ear fall asleep if it can.
@@ -182,6 +184,9 @@ func (c *crowd) replied(i uint32, echoed uint8, datagram []byte) {
 	case frame.Type() == wire.TypeDelivery && delivery.Decode(frame.Body()) == nil && delivery.Result == wire.OK:
 		c.delivered(i, &delivery)
 	case frame.Type() == wire.TypePositioned && positioned.Decode(frame.Body()) == nil && positioned.Result == wire.OK:
+		if room := c.roomOf(e); room != nil {
+			room.confirmed(int(e.valve-1), uint64(positioned.Commit))
+		}
 		if r.due = 0; e.made == 0 {
 			e.made, e.place = positioned.Made, positioned.Place()
 			if first := c.x.mint.greetings[0].Commit; e.place.After < first {
@@ -198,6 +203,7 @@ func (c *crowd) replied(i uint32, echoed uint8, datagram []byte) {
 
 func (c *crowd) delivered(i uint32, m *wire.Delivery) {
 	e := &c.ears[i]
+	began := e.awake.requests[collecting].began
 	if e.awake.requests[collecting].due = 0; m.Through >= e.place.After {
 		e.place = m.Place()
 	}
@@ -208,7 +214,20 @@ func (c *crowd) delivered(i uint32, m *wire.Delivery) {
 	if _, err := r.NextStamped(m.Data); m.Count == 0 || err != nil || scenario.IsEarlier(r.Payload) {
 		return
 	}
-	if c.ask(i, positioning); r.Commit <= e.acted && len(c.gaps[i]) > 0 {
+	c.ask(i, positioning)
+	from := time.Unix(0, r.Time)
+	if _, back := c.away(i); back.After(from) {
+		from = back
+	}
+	if room := c.roomOf(e); room != nil {
+		acted := time.Now()
+		if r.Life <= c.x.clock.Now()-began {
+			acted = time.Time{} // it has had the payload, and does not act on it
+		}
+		room.heard(int(e.valve-1), r.Payload, uint64(r.Commit), acted, time.Since(from))
+		return
+	}
+	if r.Commit <= e.acted && len(c.gaps[i]) > 0 {
 		return // it was reset before it had confirmed this
 	}
 	e.acted = r.Commit
@@ -216,10 +235,6 @@ func (c *crowd) delivered(i uint32, m *wire.Delivery) {
 		Commit: uint64(r.Commit), Topic: string(r.Topic), Offset: r.Offset, Credential: string(r.Credential),
 		Session: uint64(r.Session), Request: uint64(r.Request), Payload: r.Payload,
 	})
-	from := time.Unix(0, r.Time)
-	if _, back := c.away(i); back.After(from) {
-		from = back
-	}
 	if c.shard.now() >= scenario.Seconds(c.shard.s.Warmup) {
 		c.results[e.table].Lag.Add(time.Since(from))
 	}

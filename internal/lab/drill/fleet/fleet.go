@@ -185,13 +185,13 @@ func (shard *Shard) Run(ctx context.Context, start time.Time) (*record.Shard, er
 	if shard.swarm != nil && err == nil {
 		onClock(&shard.clock, shard.swarm.stop)
 	}
-	for _, v := range shard.valves {
-		v.finish(ctx, result)
-	}
 	result.Listeners = shard.audience.finish(ctx, stopListening)
 	result.Findings.Merge(shard.audience.found)
 	if shard.crowd != nil {
 		shard.crowd.finish(ctx, result.Listeners, &result.Findings)
+	}
+	for _, v := range shard.valves {
+		v.finish(ctx, result)
 	}
 	for _, g := range shard.gateways {
 		for _, l := range append(g.spareLinks, g.link) {
@@ -229,7 +229,7 @@ func Sockets(s *scenario.Scenario, index, of int) int {
 		total += 1 + most
 	}
 	for _, o := range s.Orders {
-		total += 2 * (o.Count/of + 1)
+		total += (1 + listen.Lines) * (o.Count/s.ValveStride(&o)/of + 1)
 	}
 	for _, l := range s.Listeners {
 		each := 1

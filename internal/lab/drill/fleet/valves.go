@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"crypto/tls"
+	"iter"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -16,10 +17,10 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// valves is a shard's share of the gateways of one [[orders]] table. Each is a whole client.
+// valves is a shard's share of the gateways of one [[orders]] table. Each is a whole client, or in a warm run mostly an ear.
 type valves struct {
 	room        *controlRoom
-	credentials []*tls.Config
+	credentials []*tls.Config // nil for an ear
 	stop        context.CancelFunc
 	running     sync.WaitGroup
 }
@@ -30,7 +31,11 @@ func newValves(shard *Shard, index, of int) (all []*valves, err error) {
 		var names []string
 		for i := index; i < spec.Count; i += of {
 			name := spec.Gateway(i)
-			issued, err := shard.authority.Issue(pki.Identity{Name: name, Role: pki.RoleGateway, Topics: []string{name + "/"}, Follow: []string{scenario.OrderPrefix + name + "/"}})
+			if i%shard.s.ValveStride(spec) != 0 {
+				names, v.credentials = append(names, name), append(v.credentials, nil)
+				continue
+			}
+			issued, err := shard.authority.Issue(valveIdentity(name))
 			if err != nil {
 				return nil, err
 			}
@@ -44,27 +49,45 @@ func newValves(shard *Shard, index, of int) (all []*valves, err error) {
 	return all, nil
 }
 
+func valveIdentity(name string) pki.Identity {
+	return pki.Identity{Name: name, Role: pki.RoleGateway, Topics: []string{name + "/"}, Follow: []string{scenario.OrderPrefix + name + "/"}}
+}
+
+// powerOf draws one gateway's turns with and without power, without end.
+func (c *controlRoom) powerOf(i int) iter.Seq2[bool, time.Duration] {
+	return func(yield func(on bool, length time.Duration) bool) {
+		if c.spec.Off == 0 {
+			yield(true, record.Forever)
+			return
+		}
+		dice := rand.New(rand.NewPCG(c.shard.s.Seed, wire.ReaderOf(wire.KeyOf(c.names[i]))))
+		means := map[bool]float64{true: c.spec.On, false: c.spec.Off}
+		for on := dice.Float64()*(c.spec.On+c.spec.Off) <= c.spec.On; yield(on, scenario.Seconds(means[on]*dice.ExpFloat64())); {
+			on = !on
+		}
+	}
+}
+
 func (v *valves) start(ctx context.Context) {
 	shard := v.room.shard
 	ctx, v.stop = context.WithTimeout(ctx, scenario.Seconds(shard.s.Duration+shard.s.Drain)+tidyTime-shard.now())
 	v.room.start(ctx)
-	for i := range v.credentials {
-		v.running.Go(func() { v.live(ctx, i) })
+	for i, credential := range v.credentials {
+		if credential != nil {
+			v.running.Go(func() { v.live(ctx, i) })
+		}
 	}
 }
 
 // live runs one gateway through its power cuts.
 func (v *valves) live(ctx context.Context, i int) {
-	spec, dice := v.room.spec, rand.New(rand.NewPCG(v.room.shard.s.Seed, wire.ReaderOf(wire.KeyOf(v.room.names[i]))))
-	about := func(mean float64) time.Duration { return scenario.Seconds(mean * dice.ExpFloat64()) }
-	for on := dice.Float64()*(spec.On+spec.Off) <= spec.On; ctx.Err() == nil; on = !on {
-		if !on {
-			_ = link.Sleep(ctx, about(spec.Off))
-			continue
+	for on, length := range v.room.powerOf(i) {
+		if ctx.Err() != nil {
+			return
 		}
-		length := about(spec.On)
-		if spec.Off == 0 {
-			length = record.Forever
+		if !on {
+			_ = link.Sleep(ctx, length)
+			continue
 		}
 		powered, cut := context.WithTimeout(ctx, length)
 		v.room.powered(i, true)
