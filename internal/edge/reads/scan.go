@@ -94,8 +94,8 @@ func (c *Core) scan(r *reader, wait bool) {
 func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	s := &c.scans
 	index, ok := int(r.Replica)-1, r.Replica != 0 && c.replicas.serves(int(r.Replica)-1)
-	if r.Replica == 0 && m.Until != r.Until {
-		index, ok = c.replicas.choose(c.now, preferred, s.speeds.waits(c.now, s.load))
+	if r.Replica == 0 && m.Until != 0 && r.Ahead != 0 { // one of many pieces, which gains nothing from staying at a replica
+		index, ok = c.replicas.choose(c.now, -1, s.speeds.waits(c.now, s.load))
 	} else if r.Replica == 0 {
 		index, ok = c.replicas.choose(c.now, preferred, s.load)
 	}
