@@ -39,6 +39,7 @@ Our own clients can be earlier than that, by however long their fetch was held u
 
 - The decoder built each recipient's topic in one buffer. The log's index kept a pointer to the previous topic to skip repeats, so it saw every name of equal length as a repeat, and indexed only the first. A gateway that read from the log passed its command without a word. Five process tests missed it, and the simulator's 11th seed found it.
 - I marked a recipient's record by having no session. Verdicts give such a record its own commit number as one, so at first no edge asked for any permit.
+- That mark on an advance was at first one bit, which put in doubt every expiring command that the advance passed. A gateway that gets its power back reads several at once, and the drill's audit found 226 timely confirmations called `may_have_had`. The mark now names a command, and covers only those that expire no later.
 - The simulator's first oracle took the fault list to say whether a retention limit had been set. Another part of the simulator sets one too, so it now follows the limits in the log.
 
 ## Figures

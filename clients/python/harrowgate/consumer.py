@@ -123,8 +123,8 @@ class Consumer:
         if batch.expired and isinstance(self._source, Reader):
             # The cluster must not count a fleet command as delivered whose payload has been taken out here.
             whole = {r.commit for r in arrived.records if not r.expired and r.session == r.commit}
-            lapsed = [notice.commit for notice in batch.expired if notice.commit in whole]
-            self._source.lapsed = max([self._source.lapsed, *lapsed])
+            lapsed = {n.commit: n.expires for n in batch.expired if n.expires and n.commit in whole}
+            self._source.lapsed.update(lapsed)
         return batch
 
     def commit(self, through: int | str, timeout: float | None = 30) -> None:

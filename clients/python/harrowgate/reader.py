@@ -126,7 +126,8 @@ class Reader:
         self._offered = 0.0  # When that was last offered.
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
         self._at_end = self._ever_caught_up = self._matched = self._onward = False
-        self.lapsed = 0  # The last fleet command that ran out here, until the position has passed it.
+        # When each fleet command that ran out here expires, by commit number, until the position passes it.
+        self.lapsed: dict[int, datetime] = {}
         self._asked_again = False  # See _fetch.
         self._ids = itertools.count(1)
         self._opening, self._changing = threading.Lock(), threading.Lock()
@@ -207,21 +208,23 @@ class Reader:
     def _advance(self, through: Place, until: float, *, optional: bool) -> None:
         # The view in the answer to its open has shown that the cluster is in format 5.
         operation = _ADVANCE_OPTIONAL if optional and self._witness.view else _ADVANCE
-        if self.lapsed:
-            operation = _ADVANCE_LAPSED
+        lapsed, note = self.lapsed.copy(), b""
+        if lapsed:
+            operation, note = _ADVANCE_LAPSED, struct.pack("<Q", max(lapsed, key=lapsed.__getitem__))
         opens, kept = self._opens, self.kept
         try:
             try:
-                answer = self._operate(operation, through, until)
+                answer = self._operate(operation, through, until, note)
             except (FencedError, _DeletedError):
                 if not self._reopens(self._changes, opens, until):
                     raise
-                answer = self._operate(operation, through, until)
+                answer = self._operate(operation, through, until, note)
         except ReadError:
             self.kept = None  # No repeat would be stored either.
             raise
-        if through.after >= self.lapsed:
-            self.lapsed = 0
+        for commit in lapsed:
+            if commit <= through.after:
+                self.lapsed.pop(commit, None)
         if kept is None or through.after >= kept.after:
             self.kept, self._offered = through if answer.result == _DEFERRED else None, time.monotonic()
 
@@ -271,12 +274,12 @@ class Reader:
             self.place = self.named if self._by_name else self._after
             self._origin, self._resumed, self.opened = self.place.after, self._after.after != 0, True
 
-    def _operate(self, operation: int, place: Place, until: float) -> _Positioned:
+    def _operate(self, operation: int, place: Place, until: float, note: bytes = b"") -> _Positioned:
         def attempt(_: float) -> bytes:
             late, more = operation == _OPEN and self._gives_way, _more_than_a_number(place)
             op = (_OPEN_LATE if late else operation) | (_POSITION_HAS_PLACE if more else 0)
             body = struct.pack("<QBQ", next(self._ids), op, place.after)
-            body += _text(self._name) + _text(self._prefix) + more
+            body += _text(self._name) + _text(self._prefix) + note + more
             made = self._lost or self._made or (_MADE_TO_OUTBID if late else _MADE_WHENEVER)
             body += struct.pack("<Q", made) + self._claim
             gist = body if operation == _DELETE else body[8:]  # An old answer may be of an older position.

@@ -30,8 +30,21 @@ func (l *track) asksAgain(m *wire.Delivery) bool {
 	return again
 }
 
-// noteLapses remembers the last fleet command that runs out in this client, until a position has passed it. After a
-// fetch that was held up, that can be long before its expiry, and the cluster must not count it as delivered.
+// lapses describes the fleet commands that have run out in this client, until its position has passed them.
+type lapses struct {
+	through wire.Commit
+	longest wire.Commit // the one that expires last
+	expiry  uint64
+}
+
+func (l *lapses) note(r *wire.Record) {
+	if l.through = max(l.through, r.Commit); r.Expiry > l.expiry {
+		l.longest, l.expiry = r.Commit, r.Expiry
+	}
+}
+
+// noteLapses finds those in a batch that is being taken. After a fetch that was held up,
+// a command can run out long before its expiry, and the cluster must not count it as delivered.
 // The host ages the batch a moment later than now, so this looks a little ahead.
 func (l *track) noteLapses(b *Batch, now time.Duration) {
 	var r wire.Record
@@ -40,7 +53,7 @@ func (l *track) noteLapses(b *Batch, now time.Duration) {
 			return // its reader is no gateway
 		}
 		if r.Binding && !r.Expired && r.IsFleetCommand() && r.Age(b.SinceFetch(now)+time.Second) == 0 {
-			l.lapsed = r.Commit
+			l.lapsed.note(&r)
 		}
 	}
 }

@@ -100,7 +100,9 @@ func (l *track) sendOperation() {
 			m.SetPlace(op.place())
 		}
 		m.Optional = op.Optional && l.witness.View != 0 // the open has shown that the cluster is in format 5
-		m.Lapsed = m.Op == wire.PositionAdvance && l.lapsed != 0
+		if m.Op == wire.PositionAdvance {
+			m.Lapsed = l.lapsed.longest
+		}
 		m.Late = m.Op == wire.PositionOpen && m.Holder != 0 && l.config.Group.Count != 0
 		if m.Late && m.Made == wire.MadeWhenever {
 			m.Made = wire.MadeToOutbid
@@ -196,8 +198,8 @@ func (l *track) fenced() {
 func (l *track) finish(err error) {
 	op := l.operations[0]
 	op.Done, op.Err, l.operations = true, err, l.operations[1:]
-	if err == nil && op.Op == wire.PositionAdvance && op.Commit >= l.lapsed {
-		l.lapsed = 0
+	if err == nil && op.Op == wire.PositionAdvance && op.Commit >= l.lapsed.through {
+		l.lapsed = lapses{}
 	}
 	if err != nil && (op.places || op == l.reopen) {
 		l.stopReading(err)

@@ -56,10 +56,10 @@ type reading struct {
 	answered          time.Duration // last
 	askedAt           time.Duration // when the last fetch was sent
 	askedAgain        bool          // see asksAgain
-	lapsed            wire.Commit   // see noteLapses
-	streak            int           // see briskStreak
-	atEnd             bool          // so the next fetch waits for a record
-	small             bool          // the fetch asked for slowLinkBytes
+	lapsed            lapses
+	streak            int  // see briskStreak
+	atEnd             bool // so the next fetch waits for a record
+	small             bool // the fetch asked for slowLinkBytes
 
 	batches  []Batch
 	caughtUp bool // a batch that was taken has said so

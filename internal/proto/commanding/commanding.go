@@ -5,6 +5,7 @@ package commanding
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -71,11 +72,18 @@ func statusOf(id string, a *wire.FleetAnswer) Status {
 	return s
 }
 
+// The age of a reading of the clock is lost from a command's life. So one that took longer than slowReading is made once more.
+const slowReading = 250 * time.Millisecond
+
 // Send stores the parts that the cluster lacks, so many at a time. Expiry is given a reading of the cluster's
 // expiry clock, and returns the command's expiry or 0. A command that the cluster knows keeps the one that it has.
 func (ask Asker) Send(ctx context.Context, p *Plan, window int, expiry func(clock uint64) uint64) (Status, error) {
 	status := &wire.FleetRequest{Op: wire.FleetStatus, ID: p.ID}
+	began := time.Now()
 	a, err := ask.call(ctx, status)
+	if a != nil && a.Result == wire.NotFound && time.Since(began) > slowReading {
+		a, err = ask.call(ctx, status)
+	}
 	switch {
 	case a != nil && a.Result == wire.NotFound:
 		a.Expiry = expiry(a.Clock)

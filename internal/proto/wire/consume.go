@@ -54,8 +54,9 @@ type Position struct {
 	Untold bool `format:"5"`
 	// Optional marks an advance that nobody waits for. A full disk refuses it unless it lets enough log go. Its sender then reads on, and offers a higher number.
 	Optional bool `format:"5"`
-	// Lapsed marks an advance past a fleet command whose payload the client has taken out, because it seemed to have expired. Such an advance is not Optional.
-	Lapsed bool `format:"5"`
+	// Lapsed, unless 0, says that the client has taken fleet commands for expired, and taken their payloads out. It is the one of
+	// those that expires last, and follows the prefix. Such an advance is not Optional.
+	Lapsed Commit `format:"5"`
 	// View and Accepted make Commit a Place. They follow the prefix and any filter, if the operation has the flag positionHasPlace.
 	View     ViewID `format:"5"`
 	Accepted Commit `format:"5"`
@@ -83,7 +84,7 @@ const positionAdvanceLapsed = positionAdvanceOptional + 1
 
 // Format returns the lowest cluster format that understands the operation.
 func (m *Position) Format() Format {
-	if !m.Place().Bare() || len(m.Filter) > 0 || m.Unsubscribed || m.Untold || m.Optional || m.Lapsed {
+	if !m.Place().Bare() || len(m.Filter) > 0 || m.Unsubscribed || m.Untold || m.Optional || m.Lapsed != 0 {
 		return Format5
 	}
 	if m.Share.Count != 0 || m.Op == PositionSettle {
@@ -107,7 +108,7 @@ func (m *Position) Append(b []byte) []byte {
 	switch {
 	case m.Late:
 		op = positionOpenLate
-	case m.Lapsed:
+	case m.Lapsed != 0:
 		op = positionAdvanceLapsed
 	case m.Optional:
 		op = positionAdvanceOptional
@@ -115,7 +116,10 @@ func (m *Position) Append(b []byte) []byte {
 	flags := Flag(len(m.Filter) > 0, positionHasFilter) | Flag(m.Unsubscribed, positionUnsubscribed) |
 		Flag(m.Untold, positionUntold) | Flag(!m.Place().Bare(), positionHasPlace)
 	out := AppendU64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(op)|flags), m.Commit)
-	if out = AppendText(AppendText(out, m.Name), m.Prefix); len(m.Filter) > 0 {
+	if out = AppendText(AppendText(out, m.Name), m.Prefix); op == positionAdvanceLapsed {
+		out = AppendU64(out, m.Lapsed)
+	}
+	if len(m.Filter) > 0 {
 		out = AppendText(out, m.Filter)
 	}
 	if !m.Place().Bare() {
@@ -143,6 +147,9 @@ func (c *Cursor) made() Commit {
 func (m *Position) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Position{ID: c.U64(), Op: PositionOp(c.U8()), Commit: c.Commit(), Name: c.Text(), Prefix: c.Text()}
+	if m.Op%positionUntold == positionAdvanceLapsed { // that is the lowest flag
+		m.Lapsed = c.Commit()
+	}
 	hasFilter := m.Op&positionHasFilter != 0
 	if hasFilter {
 		m.Filter = c.Text()
@@ -159,8 +166,8 @@ func (m *Position) Decode(body []byte) error {
 	switch {
 	case m.Op == positionOpenLate && m.Share.Count != 0:
 		m.Op, m.Late = PositionOpen, true
-	case m.Op == positionAdvanceLapsed:
-		m.Op, m.Lapsed = PositionAdvance, true
+	case m.Op == positionAdvanceLapsed && m.Lapsed != 0:
+		m.Op = PositionAdvance
 	case m.Op == positionAdvanceOptional:
 		m.Op, m.Optional = PositionAdvance, true
 	}

@@ -168,16 +168,13 @@ func (b *Broker) confirmCommands(gateway string, over scope, from wire.Commit, p
 		return
 	}
 	b.fates.Advance(b.ExpiryClock(), b.walk.at)
-	settled := b.fates.Confirm([]byte(gateway), from, p.Commit, func(topic []byte, commit wire.Commit) fates.Passage {
+	settled := b.fates.Confirm([]byte(gateway), from, p.Commit, p.Lapsed, func(topic []byte, commit wire.Commit) fates.Passage {
 		if !over.covers(topic) {
 			return fates.NotCovered
 		}
 		ref, l := b.topics.find(topic), &b.lineage
 		if ref == 0 || b.topics.pool.At(ref).first > commit || commit <= max(b.release.cut.commit, b.discards.Of(topic), l.Cancelled) || l.Uncertain.Have(commit) {
 			return fates.MayBeLost
-		}
-		if p.Lapsed {
-			return fates.MayHaveLapsed
 		}
 		return fates.Read
 	})

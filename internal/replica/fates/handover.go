@@ -11,6 +11,9 @@ import (
 // An edge that is unsure of the time gives a notice instead, by up to this much too early.
 const closeCall = 2000
 
+// dateDoubt allows for a client that compares expiries by their dates, which edges compute.
+const dateDoubt = 100
+
 func readerOf(name []byte) uint64 { return wire.ReaderOf(wire.KeyOf(string(name))) }
 
 // WouldChange reports whether HandOver would change the table.
@@ -63,12 +66,16 @@ type Passage uint8
 const (
 	NotCovered Passage = iota + 1 // the position is not over its topic
 	Read
-	MayHaveLapsed // the client has taken some command for expired
-	MayBeLost     // the record may have been taken away before the reader came to it
+	MayBeLost // the record may have been taken away before the reader came to it
 )
 
 // Confirm notes that a gateway's position has risen from one commit number to another, and returns how many commands it has settled.
-func (t *Table) Confirm(gateway []byte, from, to wire.Commit, judge func(topic []byte, commit wire.Commit) Passage) (settled int) {
+// Lapsed is as in wire.Position.
+func (t *Table) Confirm(gateway []byte, from, to, lapsed wire.Commit, judge func(topic []byte, commit wire.Commit) Passage) (settled int) {
+	doubted := t.now + closeCall // a command that expires by then may have been a notice
+	if p, _ := t.find(lapsed); p != nil {
+		doubted = max(doubted, p.command.expiry+dateDoubt)
+	}
 	var topic []byte
 	t.awaited.removeWhere(readerOf(gateway), func(commit wire.Commit) (remove, more bool) {
 		if commit <= from || commit > to {
@@ -80,7 +87,7 @@ func (t *Table) Confirm(gateway []byte, from, to wire.Commit, judge func(topic [
 		switch passage := judge(topic, commit); {
 		case passage == NotCovered:
 			return false, true
-		case passage == MayBeLost || c.expiry != 0 && (passage == MayHaveLapsed || t.now+closeCall >= c.expiry):
+		case passage == MayBeLost || c.expiry != 0 && c.expiry <= doubted:
 			t.setStage(p, i, unknowable)
 		default:
 			t.setStage(p, i, delivered)

@@ -41,7 +41,7 @@ func (h *history) hand(commit wire.Commit, name string) wire.Permit {
 }
 
 func (h *history) confirm(name string, passage Passage) {
-	h.Confirm([]byte(name), 0, h.last, func([]byte, wire.Commit) Passage { return passage })
+	h.Confirm([]byte(name), 0, h.last, 0, func([]byte, wire.Commit) Passage { return passage })
 }
 
 func (h *history) list(id string) string {
