@@ -110,3 +110,9 @@ Three more mistakes were planted, and broke nothing at the sizes tried. Their ru
 The bounds are small: with five replicas there is only one candidacy, and no transfer. All replicas share one retention floor, and
 none fetches the entries that it skipped. [Barriers that beats confirm](full-disk.md#barriers-without-the-log) are not in it.
 Nothing ties the model to the Go code but reading both.
+
+## Voting before the older log has been checked
+
+A replica now [rejoins before it has read the log below its checkpoint](quick-restart.md), so it may vote with a damaged committed entry. With `-DUNCHECKED=1` a restart may damage one, and the disk then
+counts as bad until that is mended. The properties hold, and so does a third: every committed entry has a good copy somewhere. That took 298,778 states, with three replicas, three entries, one candidacy and two restarts.
+If the disk counts as good once its replica has rejoined, the third fails after 113,359 states. That is why `status --wait` waits for the check.

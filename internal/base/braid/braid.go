@@ -96,8 +96,8 @@ func Write(w io.Writer, strands []Strand) (written int64, err error) {
 			}
 		}()
 	}
-	for len(pipes) > 0 {
-		p := pipes[0]
+	for queue := pipes; len(queue) > 0; {
+		p := queue[0]
 		block := <-p.blocks
 		for _, b := range [][]byte{binary.AppendUvarint(nil, uint64(len(block))), block} {
 			if err == nil {
@@ -106,9 +106,9 @@ func Write(w io.Writer, strands []Strand) (written int64, err error) {
 				written += int64(n)
 			}
 		}
-		if pipes = pipes[1:]; block != nil {
+		if queue = queue[1:]; block != nil {
 			p.spare <- block
-			pipes = append(pipes, p)
+			queue = append(queue, p)
 		}
 	}
 	return written, errors.Join(err, errors.Join(errs...))
@@ -129,9 +129,9 @@ func Read(r *bufio.Reader, readers []func(io.Reader) error) (err error) {
 			}
 		})
 	}
-	for len(pipes) > 0 {
-		p, block := pipes[0], []byte(nil)
-		if pipes = pipes[1:]; err == nil {
+	for queue := pipes; len(queue) > 0; {
+		p, block := queue[0], []byte(nil)
+		if queue = queue[1:]; err == nil {
 			block, err = readBlock(r, p.buffer())
 		}
 		if len(block) == 0 {
@@ -139,7 +139,7 @@ func Read(r *bufio.Reader, readers []func(io.Reader) error) (err error) {
 			continue
 		}
 		p.blocks <- block
-		pipes = append(pipes, p)
+		queue = append(queue, p)
 	}
 	if running.Wait(); err != nil {
 		return err

@@ -23,9 +23,6 @@ func Fetch[T any](v *T) {
 	}
 }
 
-// FetchLines asks for the cache lines in which three values begin.
-func FetchLines[T any](a, b, c *T) { fetch(unsafe.Pointer(a), unsafe.Pointer(b), unsafe.Pointer(c)) }
-
 // FetchSaved asks for what changing these elements will read while a view is open. It ignores a Ref of 0.
 func (p *Pool[T]) FetchSaved(refs []Ref) {
 	for _, f := range p.views {

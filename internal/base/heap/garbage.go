@@ -13,7 +13,7 @@ const (
 	maxGarbage = 128 << 20
 	// steps is how finely the collector's setting follows the live heap. The lowest step lets a
 	// very large heap grow by that share, so that collecting stays in proportion to allocating.
-	steps = 16
+	steps = 32
 	// maxTimesLive bounds the growth of a small heap.
 	maxTimesLive = 8
 )

@@ -13,7 +13,7 @@ func TestGarbageFollowsTheLiveHeap(t *testing.T) {
 	LimitGarbage()
 	// The buffers are never touched, so they take no memory.
 	for _, c := range []struct{ live, least, most uint64 }{
-		{600 << 20, 100 << 20, 129 << 20}, {64 << 20, 64 << 20, 70 << 20}, {3 << 30, 180 << 20, 200 << 20},
+		{600 << 20, 100 << 20, 129 << 20}, {64 << 20, 64 << 20, 70 << 20}, {6 << 30, 180 << 20, 200 << 20},
 	} {
 		held := make([]byte, c.live)
 		heap := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}

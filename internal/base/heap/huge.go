@@ -20,12 +20,12 @@ const mostHugeBytes, leastHugeBytes = min(8<<30, math.MaxInt/4), 64 << 20
 // Go ends a process whose allocation is refused, as it may be under a ulimit or
 // strict overcommit. So this takes at most half of what the host is seen to grant.
 func PreferHugePages() {
+	// Go clears all of a new buffer if any of its memory has been used before. So a smaller one takes that memory first.
+	var heap runtime.MemStats
+	runtime.ReadMemStats(&heap)
+	used := vfs.Aligned(int(heap.HeapIdle), 1)
 	for size := mostHugeBytes; size >= leastHugeBytes; size /= 2 {
 		if hostGrants(2 * size) {
-			// Go clears all of a new buffer if any of its memory has been used before. A smaller one takes that memory first.
-			var heap runtime.MemStats
-			runtime.ReadMemStats(&heap)
-			used := vfs.Aligned(int(heap.HeapIdle), 1)
 			vfs.Aligned(size, 1) // A buffer this large comes with the advice.
 			runtime.KeepAlive(used)
 			runtime.GC() // The heap grows into what this frees, and the advice stays.

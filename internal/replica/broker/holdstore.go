@@ -17,6 +17,7 @@ type holdStore struct {
 	pool  flat.Pool[packedHold]
 	texts names
 	index flat.Index // by the gateway's key, since a revocation from another group has no name
+	found flat.Ref   // by the last search, since one command makes several
 }
 
 // A packedHold is a hold as it is stored. Its text has the gateway's name only once, if that is part of the first prefix.
@@ -98,17 +99,17 @@ func holdHash(gateway string) uint64 { return flat.Hash(new(wire.KeyOf(gateway))
 
 // find returns a gateway's hold, or 0.
 func (s *holdStore) find(gateway string) flat.Ref {
-	if s.len() == 0 {
-		return 0
+	if s.len() > 0 && (s.found == 0 || s.text(s.found).name() != gateway) {
+		s.found = s.index.Find(holdHash(gateway), func(ref flat.Ref) bool { return s.text(ref).name() == gateway })
 	}
-	return s.index.Find(holdHash(gateway), func(ref flat.Ref) bool { return s.text(ref).name() == gateway })
+	return s.found
 }
 
 func (s *holdStore) findKey(key wire.Key) flat.Ref {
 	return s.index.Find(flat.Hash(&key), func(ref flat.Ref) bool { return wire.KeyOf(s.text(ref).name()) == key })
 }
 
-// add gives a gateway a hold on nothing.
+// add gives a gateway a hold. A call to set must follow.
 func (s *holdStore) add(gateway string, since wire.Commit) flat.Ref {
 	ref := s.pool.Alloc()
 	s.pool.Edit(ref).since = since

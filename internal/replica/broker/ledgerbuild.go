@@ -61,7 +61,7 @@ func (l *ledger) buildPart(keys []sortKey, start int, firstFork link, partOf int
 		if start += keySymbols; start > math.MaxUint8 {
 			panic("broker: two topics have the same name")
 		}
-		inParts(len(keys), func(from, to int) { l.fillKeys(keys[from:to], start) })
+		l.fillKeys(keys, start)
 	}
 	bit := bits.LeadingZeros64(differ)
 	zeros := partition(keys, 63-bit)
@@ -94,6 +94,14 @@ func differingBits(keys []sortKey) (differ uint64) {
 
 // fillKeys gives each key the symbols of its topic's name from a byte on.
 func (l *ledger) fillKeys(keys []sortKey, start int) {
+	if len(keys) < goroutineTopics {
+		l.fillSomeKeys(keys, start)
+	} else {
+		inParts(len(keys), func(from, to int) { l.fillSomeKeys(keys[from:to], start) })
+	}
+}
+
+func (l *ledger) fillSomeKeys(keys []sortKey, start int) {
 	for batch := range slices.Chunk(keys, fetchedTopics) {
 		for i := range batch {
 			flat.Fetch(l.leaves.At(batch[i].topic))

@@ -38,8 +38,6 @@ func (l *ledger) flush(topics *topics) {
 	l.fetchWaysDown(topics)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var buffer [updateBatch]link
-	forks := buffer[:0]
 	for i := range l.staged {
 		u := &l.staged[i]
 		if _, entered := l.topic(u.topic); !entered {
@@ -48,40 +46,58 @@ func (l *ledger) flush(topics *topics) {
 		}
 		l.lastLoss = max(l.lastLoss, u.loss.moment(0))
 	}
+	var buffer [updateBatch]ascent
+	changed := buffer[:0]
 	for i := range l.staged {
-		n := l.leaves.Edit(l.staged[i].topic)
-		if n.extent = l.staged[i].extent; n.parent != 0 {
-			forks = append(forks, n.parent)
-			flat.Fetch(l.forks.At(flat.Ref(n.parent)))
-		}
+		changed = l.leaves.Edit(l.staged[i].topic).update(changed, &l.staged[i].extent, &l.staged[i].extent)
 	}
 	l.staged = l.staged[:0]
-	l.sumUp(forks)
+	l.sumUp(changed)
 }
 
-// sumUp brings some forks up to date with their children, and so on upwards while anything changes.
-func (l *ledger) sumUp(forks []link) {
-	for len(forks) > 0 {
-		for _, to := range forks {
-			n := l.forks.At(flat.Ref(to))
-			flat.FetchLines(l.at(n.children[0]), l.at(n.children[1]), l.forks.At(flat.Ref(n.parent)))
+// An ascent is a node whose parent has yet to learn of its change.
+type ascent struct {
+	*node
+	// narrowed says that its extent no longer covers the old one. Otherwise the parent need not look at its other child.
+	narrowed bool
+}
+
+// update gives a node the join of two extents. It appends the node's ascent if that is a change, and it has a parent.
+func (n *node) update(list []ascent, a, b *extent) []ascent {
+	began, oldest := min(a.began, b.began), min(a.oldest, b.oldest)
+	released, newest, loss := max(a.released, b.released), max(a.newest, b.newest), max(a.loss, b.loss)
+	if uint64((began^n.began)|(released^n.released)|(oldest^n.oldest)|(newest^n.newest))|uint64(loss^n.loss) == 0 {
+		return list
+	}
+	if n.parent != 0 {
+		list = append(list, ascent{n, began > n.began || oldest > n.oldest || released < n.released || newest < n.newest || loss < n.loss})
+	}
+	n.began, n.released, n.oldest, n.newest, n.loss = began, released, oldest, newest, loss
+	return list
+}
+
+// sumUp brings the parents of some nodes up to date, and so on upwards while anything changes.
+func (l *ledger) sumUp(changed []ascent) {
+	for len(changed) > 0 {
+		for _, child := range changed {
+			flat.Fetch(l.forks.At(flat.Ref(child.parent)))
 		}
-		above := forks[:0]
-		for _, to := range forks {
-			if n := l.forks.Edit(flat.Ref(to)); n.sum(&l.at(n.children[0]).extent, &l.at(n.children[1]).extent) && n.parent != 0 {
-				above = append(above, n.parent)
+		for _, child := range changed {
+			if n := l.forks.At(flat.Ref(child.parent)); child.narrowed {
+				flat.Fetch(l.at(n.children[0]))
+				flat.Fetch(l.at(n.children[1]))
 			}
 		}
-		forks = above
+		above := changed[:0]
+		for _, child := range changed {
+			if n := l.forks.Edit(flat.Ref(child.parent)); child.narrowed {
+				above = n.update(above, &l.at(n.children[0]).extent, &l.at(n.children[1]).extent)
+			} else {
+				above = n.update(above, &n.extent, &child.extent)
+			}
+		}
+		changed = above
 	}
-}
-
-// sum sets e to the join of two others, and reports whether that changed it.
-func (e *extent) sum(a, b *extent) (changed bool) {
-	began, released, oldest, newest, loss := min(a.began, b.began), max(a.released, b.released), min(a.oldest, b.oldest), max(a.newest, b.newest), max(a.loss, b.loss)
-	changed = uint64((began^e.began)|(released^e.released)|(oldest^e.oldest)|(newest^e.newest))|uint64(loss^e.loss) != 0
-	e.began, e.released, e.oldest, e.newest, e.loss = began, released, oldest, newest, loss
-	return changed
 }
 
 // fetchWaysDown asks for what entering the new topics among the staged ones will read.

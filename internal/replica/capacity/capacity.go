@@ -46,8 +46,8 @@ const (
 func Largest() Sizes { return Sizes{MaxGateways, MaxTopics, MaxGateways, MaxGateways, MaxGateways} }
 
 // elementBytes is the memory that one element takes at its peak, while a checkpoint is written, with names of about
-// 30 bytes. A receipt's includes a voucher. They come from BenchmarkTenMillion in package broker.
-var elementBytes = Sizes{Receipts: 300, Topics: 330, Tags: 80, Positions: 900, Holds: 400}
+// 30 bytes. A receipt's includes a voucher. They come from BenchmarkState in package largefleet.
+var elementBytes = Sizes{Receipts: 215, Topics: 245, Tags: 70, Positions: 115, Holds: 85}
 
 // Bytes estimates the memory that so many elements take.
 func (s Sizes) Bytes() (total int64) {
@@ -147,7 +147,8 @@ func (gs *Gauges) scaled(factor int, mayLower bool) (limits, promised Sizes) {
 }
 
 // reservedBytes is what a replica needs beside its tables, for its queues and its cache of the log.
-const reservedBytes = 256 << 20
+const reservedBytes = 512 << 20
 
-// ForTables returns how much of a replica's memory its tables may take.
-func ForTables(memory int64) int64 { return max(memory/4, memory-memory/4-reservedBytes) }
+// ForTables returns how much of a replica's memory its tables may take. That is under half, since
+// a replica that has fallen far behind holds its own state while it loads a peer's.
+func ForTables(memory int64) int64 { return max(memory/4, (memory-reservedBytes)/2) }

@@ -23,7 +23,7 @@ const (
 	writesPerEdge    = 60_000
 	gatewaysPerGroup = 16_000_000
 	logBytesPerWrite = PayloadBytes + 80
-	checkpointBytes  = 400 // for each gateway
+	checkpointBytes  = 250 // for each gateway
 )
 
 // use returns how full the tables of the first group get. It has all the positions and holds, and the topics of commands.
@@ -65,7 +65,7 @@ func (f Fleet) Needs() Needs {
 		f.Groups = n.Groups
 	}
 	tables := f.use().Bytes() * 4 / 3 // at which status begins to warn
-	n.ReplicaMemory = max(2, divide((tables+reservedBytes)*4/3, gib)) * gib
+	n.ReplicaMemory = max(2, divide(2*tables+reservedBytes, gib)) * gib
 	n.DiskPerHour = divide(rate*3600*logBytesPerWrite, int64(f.Groups))
 	n.ReplicaDisk = divide((n.DiskPerHour+3*checkpointBytes*int64(f.Gateways))*5/4, gib) * gib // writes are refused from four fifths
 	return n

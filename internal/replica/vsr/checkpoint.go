@@ -68,6 +68,9 @@ func (r *Replica) refreshing(peer int) bool {
 	if s.promised {
 		s.promised, s.freshUntil = false, r.now+freshTimeouts*r.timeout()
 	}
+	if s.size >= replayBytes/4 && s.owed < s.size {
+		return s.wanted // so large a one takes longer to write than the log since then takes to fetch
+	}
 	s.wanted = s.wanted || r.now >= s.freshUntil && (s.busy || s.owed >= r.cfg.CheckpointBytes/staleShare)
 	return s.wanted
 }
