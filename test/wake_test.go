@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -308,4 +309,29 @@ func (c *cluster) edgesHeap() (bytes int) {
 		bytes += heap
 	}
 	return bytes
+}
+
+// BenchmarkMQTTBroadcast reports the log that one command to many MQTT gateways takes.
+func BenchmarkMQTTBroadcast(b *testing.B) {
+	c := &cluster{t: b, Cluster: localtest.Start(b, local.Options{Replicas: 3})}
+	fleet := make([]mqttPeer, 400)
+	for i := range fleet {
+		credential, err := c.Authority.Issue(pki.Identity{Name: fmt.Sprint("gateway-", 1_000_000+i), Role: pki.RoleGateway, Follow: []string{"commands/all/"}})
+		c.must(err)
+		fleet[i] = c.connectMQTTAs(credential, i%len(c.Edges), "valve", true)
+		fleet[i].ask(fleet[i].Subscribe(1, 1, "commands/all/#"), mqtt.SubAck)
+	}
+	before := c.agree().Log.Bytes
+	_, err := c.client("control", 1).Publish(b.Context(), "commands/all/shed", []byte("shed"))
+	c.must(err)
+	var acks [][]byte
+	for _, p := range fleet {
+		acks = append(acks, p.Ack(nil, mqtt.PubAck, p.expectMessage("shed")))
+	}
+	for i, p := range fleet {
+		_, err := p.Write(acks[i])
+		c.must(err)
+	}
+	time.Sleep(2 * time.Second)
+	b.ReportMetric(float64(c.agree().Log.Bytes-before)/float64(len(fleet)), "log-B/gateway")
 }

@@ -29,19 +29,30 @@ func (c *controlRoom) requireHeardWithin(d time.Duration) {
 	}
 }
 
+// stayAt has the control room keep a connection to one edge.
+func (c *controlRoom) stayAt(e *edgeHost) {
+	for c.conn == nil || c.conn.edge != e {
+		c.conn = nil
+		c.ask(&wire.FleetRequest{Op: wire.FleetStatus, ID: []byte("none")})
+		c.settle()
+	}
+	c.dialledAt = longLife
+}
+
 func TestNoTwoEdgesDelayACommandByFiveSeconds(t *testing.T) {
 	t.Parallel()
 	p := calmPlan()
 	p.Edges, p.ClockRate = 3, 1
 	freeze := func(e *edgeHost) { e.proc.paused = true }
-	for _, faults := range [][2]func(*edgeHost){{freeze, freeze}, {freeze, (*edgeHost).cutOff}, {(*edgeHost).crash, (*edgeHost).cutOff}} {
+	for sound, faults := range [][2]func(*edgeHost){{freeze, freeze}, {freeze, (*edgeHost).cutOff}, {(*edgeHost).crash, (*edgeHost).cutOff}} {
 		script(t, p, func(w *World, _ []*machine) {
 			c := w.sleepingValves()
-			faults[0](w.edges[0])
-			faults[1](w.edges[1])
+			c.stayAt(w.edges[sound])
+			faults[0](w.edges[(sound+1)%3])
+			faults[1](w.edges[(sound+2)%3])
 			c.requireHeardWithin(5 * time.Second)
 			c.requireHeardWithin(5 * time.Second)
-			w.enduring.cutEdge = nil
+			w.enduring.cutEdge, c.dialledAt = nil, 0
 		})
 	}
 }
@@ -78,5 +89,20 @@ func TestAValveIsWokenForACommandFromBeforeItsEdgeRestarted(t *testing.T) {
 		for _, v := range c.valves {
 			v.proc.resume()
 		}
+	})
+}
+
+func TestAValveIsWokenForACommandThatOvertakesItsRegistration(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.ClockRate = 1
+	script(t, p, func(w *World, _ []*machine) {
+		c := w.sleepingValves()
+		line, began := c.valves[1].lines[0], w.now
+		c.send(0)
+		w.until("the valve asks for the first command", func() bool { return line.up.free > began })
+		line.down.free = w.now + time.Second // so the answer says "caught up" when that is no longer so
+		w.runFor(300 * ms)
+		c.requireHeardWithin(2 * time.Second)
 	})
 }
