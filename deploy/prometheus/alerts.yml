@@ -164,6 +164,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The {{ $labels.table }} are near a limit that cannot grow. Run harrowgate status for the cause and the remedy."
+      - alert: HarrowgateTablesNeedDisk
+        expr: max(harrowgate_checkpoints_bytes / harrowgate_log_budget_bytes) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The fleet's checkpoints take over half of the disk budget. Raise disk_budget on every replica.
       - alert: HarrowgateTablesNeedMemory
         expr: max(harrowgate_tables_bytes / harrowgate_tables_limit_bytes) > 0.75
         for: 5m

@@ -103,7 +103,7 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 	defer cancel()
 	r.own, err = local.Start(starting, local.Options{
 		Binary: r.Binary, Dir: filepath.Join(r.work, "cluster"), Groups: r.ReplicationGroups, Commands: r.commands(), Replicas: r.Replicas, Edges: edges,
-		DiskBudget: r.wholeLog, Sessions: r.TableCap, Lease: r.Lease, Limits: r.setLimits, Faults: r.needsInjection(), Seed: r.Seed,
+		DiskBudget: cmp.Or(r.wholeLog, config.DefaultDiskBudget) + r.checkpointRoom(), Sessions: r.TableCap, Lease: r.Lease, Limits: r.setLimits, Faults: r.needsInjection(), Seed: r.Seed,
 	})
 	if err != nil {
 		return nil, err

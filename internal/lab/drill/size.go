@@ -81,6 +81,9 @@ func (p *Plan) scaleLimits(l *config.Limits) {
 	l.Receipts, l.Topics = scaled(l.Receipts, session.MaxReceipts), fixed+scaled(l.Topics-fixed, broker.MaxTopics-fixed)
 }
 
+// checkpointRoom is the disk budget that the fleet's checkpoints need, in whole gibibytes. The default has room for those of a million gateways.
+func (p *Plan) checkpointRoom() config.Size { return config.Size(p.Gateways()>>20) * config.GiB }
+
 // heavyRate is the rate from which reading every replica during a run would slow the cluster on its machine.
 const heavyRate = 50_000
 

@@ -86,6 +86,10 @@ func (s Status) CapacityWarnings() (warnings []string) {
 	if shortOfMemory {
 		warnings = append(warnings, memory)
 	}
+	if s.Log.CheckpointBytes > s.Log.Budget/2 && !s.Log.Full {
+		warnings = append(warnings, fmt.Sprintf("checkpoints of the tables take %s, which is over half of the disk budget. "+
+			"Writes will be told to retry later if the fleet grows much further; raise disk_budget", config.Size(s.Log.CheckpointBytes).Rounded()))
+	}
 	return warnings
 }
 

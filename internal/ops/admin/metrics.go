@@ -61,6 +61,7 @@ func (s Status) metrics() []telemetry.Metric {
 		telemetry.Gauge("revocations", "Names with a revocation.", s.Revocations),
 		telemetry.Gauge("log_floor", "Commit number at or below which records may be gone.", s.Log.Floor),
 		gauge("log_bytes", "Disk space counted against the budget.", s.Log.Bytes),
+		gauge("checkpoints_bytes", "The part of that space which checkpoints take.", s.Log.CheckpointBytes),
 		gauge("log_budget_bytes", "The disk budget.", s.Log.Budget),
 		flag("log_full", "Whether new writes are refused for lack of disk.", s.Log.Full),
 		telemetry.Gauge("log_holders_refused", "Credentials whose writes are refused because they hold much of a nearly full log.", len(s.Log.Holders)),
