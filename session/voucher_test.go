@@ -3,6 +3,7 @@ package session
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -150,4 +151,34 @@ func TestVouchersAreLimitedAndTheirRoomIsUsedAgain(t *testing.T) {
 	table.Disown(table.Commit() + 1)
 	a := table.PeekRegister(table.Commit(), Registration{Credential: Key{4}, Nonce: Nonce{1}, Since: table.Commit() - 1, Window: 1, Voucher: time.Hour})
 	require(table.Vouchers() == 0 && a.Decision == Outdated && !a.Receipt.Known && a.Voucher == 0, "a restored voucher proves nothing")
+}
+
+// BenchmarkVoucherVisits measures what vouchers add to a visit by one of a million rare writers.
+func BenchmarkVoucherVisits(b *testing.B) {
+	const fleet = 1 << 20
+	for _, term := range []time.Duration{0, time.Hour} {
+		b.Run("term="+term.String(), func(b *testing.B) {
+			table, _ := New(Limits{Slots: 1 << 16, Lease: time.Second, Receipts: 2 * fleet})
+			visits := uint64(0)
+			visit := func() {
+				r := Registration{Since: table.Commit(), Window: 1, Tenure: Yield, First: 1, Requests: 1, Voucher: term}
+				binary.LittleEndian.PutUint64(r.Credential[:], visits*2_654_435_761%fleet)
+				binary.LittleEndian.PutUint32(r.Nonce[:], uint32(visits%fleet*2_654_435_761))
+				visits++
+				binary.LittleEndian.PutUint64(r.Nonce[8:], visits)
+				table.Advance(time.Duration(visits) * 10 * time.Microsecond)
+				a := table.Register(table.Commit()+1, r)
+				if a.Session == 0 || a.Voucher < term {
+					b.Fatalf("%+v", a)
+				}
+				table.Request(table.Commit()+1, Request{Credential: r.Credential, Session: a.Session, Number: 1}, func() (uint64, bool) { return 0, false })
+			}
+			for range 2 * fleet {
+				visit()
+			}
+			for b.Loop() {
+				visit()
+			}
+		})
+	}
 }

@@ -28,7 +28,7 @@ func (c *Core) canStampExtras(now time.Duration, w *Write) bool {
 	case !w.HasExtras():
 		return true
 	case w.ExpiresAt == 0:
-		return c.extras == supported
+		return c.extras == supported || c.voucher.holds(now) // only format 5 gives vouchers
 	}
 	return c.extras == supported && c.clock.knowsExpiries && c.clock.serves(now, w.ExpiresAt)
 }

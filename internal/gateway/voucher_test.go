@@ -173,3 +173,17 @@ func TestAWriteThatWasTurnedBackBeforeARestoreIsNotSentAThirdTime(t *testing.T) 
 	d.wantOutcomes(Acknowledged, Unknown)
 	w.wantStored("first", "second")
 }
+
+func TestHeadersNeedNoPingAfterAReboot(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.withTicket("gw")
+	d.timed("first")
+	d.reboot()
+	write := wire.Write{Topic: []byte("t"), Extras: wire.Extras{Headers: wire.Headers(nil).Add([]byte("unit"), []byte("kWh"))}}
+	write.Checksum = write.Sum()
+	d.core.Add(Write{Write: write})
+	d.unsaved = append(d.unsaved, Write{Write: write})
+	d.step()
+	w.run(d.rttMax)
+	d.wantOutcomes(Acknowledged, Acknowledged)
+}

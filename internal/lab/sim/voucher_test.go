@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/session"
 )
 
@@ -139,5 +141,20 @@ func TestAVouchedWriteThatWasInFlightAtASalvageIsUnknown(t *testing.T) {
 		w.expectOutcome(wr, gateway.Unknown)
 		w.otherPrograms(d, 4)
 		w.writeAndExpect(d, gateway.Acknowledged)
+	})
+}
+
+// A released client would refuse the longer answer, and its random nonce can have the form that asks.
+func TestAReleasedClientIsNotToldOfAVoucher(t *testing.T) {
+	t.Parallel()
+	voucherStory(t, 64, func(w *World, _ *device) {
+		for i, speaks := range []wire.Format{wire.Format4, wire.Format5} {
+			var a wire.Answer
+			id := edge.Identity{Name: w.oracle.addCredential(10 + i).name, Role: edge.Gateway, Speaks: speaks}
+			w.insist(w.edges[0], id, &wire.Submit{Nonce: wire.VoucherNonce([4]byte{1}, 1, 1), Window: 1}, func(f wire.Frame) bool {
+				return f.Type() == wire.TypeAnswer && a.Decode(f.Body()) == nil && a.Result == wire.Registered
+			})
+			w.expect((a.Voucher != 0) == (speaks == wire.Format5), "only the newer client was told")
+		}
 	})
 }

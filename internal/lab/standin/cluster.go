@@ -113,6 +113,11 @@ func (c *Cluster) Handle(now time.Duration, name string, frame wire.Frame) wire.
 	}
 	answer, _, err := wire.NextAnswer(answers)
 	must(err)
+	if a := new(wire.Answer); c.Format4 && answer != nil && answer.Type() == wire.TypeAnswer {
+		must(a.Decode(answer.Body()))
+		a.AnswerTail = wire.AnswerTail{}
+		return a.Append(nil)
+	}
 	return answer
 }
 
