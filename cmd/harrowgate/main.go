@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"corvale.example/harrowgate/internal/ops/telemetry"
+	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/replicaserver"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -82,7 +83,7 @@ func main() {
 		queue.Flush()
 	}
 	switch {
-	case errors.Is(err, vsr.ErrDiverged), errors.Is(err, replicaserver.ErrClusterReplaced):
+	case errors.Is(err, vsr.ErrDiverged), errors.Is(err, replicaserver.ErrClusterReplaced), errors.Is(err, moving.ErrCalledOff):
 		os.Exit(exitDiverged)
 	case err != nil:
 		os.Exit(1)

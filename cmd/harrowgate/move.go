@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -138,6 +139,9 @@ func (op *operator) move(ctx context.Context, statuses []clusterStatus, hosts []
 		if err := config.CheckHost(host); err != nil {
 			return err
 		}
+		if group, _ := op.cluster.Seat(place); statuses[group.Index].Resizing != "" {
+			return fmt.Errorf("the group of %s is being resized; let that finish, or call it off", op.cluster.ReplicaName(place))
+		}
 		m := move{replicaFolder(op.cluster, place), config.Host(op.cluster.Replicas[place].Peer), op.callsOff(place, host, pending), place, slices.Contains(begun, place)}
 		if slices.Contains(pending, place) && !m.CalledOff {
 			m.From = config.Host(op.cluster.Former[m.Name].Peer)
@@ -175,7 +179,7 @@ func (op *operator) writeMoves(w io.Writer, moves []move, dryRun bool) {
 		if !dryRun {
 			addresses = describeAddresses(op.cluster.Replicas[m.place])
 		}
-		tableRow(w, m.Dir, m.Host, "harrowgate replica --dir "+m.Name, m.From, addresses)
+		tableRow(w, m.Dir, m.Host, "harrowgate replica --dir "+filepath.Base(m.Dir), m.From, addresses)
 	}
 	if dryRun {
 		fmt.Fprintln(w, "\nNothing has been changed. Leave --dry-run out to make these folders.")

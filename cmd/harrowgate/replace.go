@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -136,7 +137,7 @@ func (op *operator) runningSettings(s clusterStatus, but int) (running config.Ru
 }
 
 func (r replacement) write(w io.Writer, c config.Cluster) {
-	fmt.Fprintf(w, "Copy %s to %s and run there: harrowgate replica --dir %s\n", r.Dir, r.Host, r.Name)
+	fmt.Fprintf(w, "Copy %s to %s and run there: harrowgate replica --dir %s\n", r.Dir, r.Host, filepath.Base(r.Dir))
 	fmt.Fprintf(w, "Its disk budget is %v.\n", config.Size(r.DiskBudget))
 	if r.blind {
 		fmt.Fprintln(w, "No replica answered, so that is this folder's figure. If the hosts have another, put it in its node.toml.")

@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/edgeserver"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/resizing"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -31,8 +32,9 @@ const (
 type clusterStatus struct {
 	Cluster config.ID `json:"cluster"`
 	admin.Overview
-	Format      int            `json:"format"`            // the cluster format
-	Problem     string         `json:"problem,omitempty"` // why there is no primary
+	Format      int            `json:"format"`             // the cluster format
+	Problem     string         `json:"problem,omitempty"`  // why there is no primary
+	Resizing    string         `json:"resizing,omitempty"` // what a resize is waiting for
 	Waiting     int            `json:"waiting_registrations"`
 	IdleHolders *admin.Holders `json:"idle_holders,omitempty"` // a few of those that have leases and write nothing
 	Edges       []edgeStatus   `json:"edges"`
@@ -40,6 +42,7 @@ type clusterStatus struct {
 	inGroup
 
 	group  wire.Group
+	lineup config.Lineup
 	unseen bool // it may have a primary all the same: see mayServeUnseen
 }
 
@@ -102,17 +105,21 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 			return errors.Join(op.print(status, status.write), err)
 		}
 		groups, err := eachGroup(op, look)
+		for group, s := range groups {
+			op.cluster = op.cluster.WithLineup(group, s.lineup)
+		}
 		status := op.joinStatuses(groups)
 		return errors.Join(op.print(status, status.write), err)
 	})
 }
 
 func (op *operator) survey(ctx context.Context) clusterStatus {
-	s := clusterStatus{Cluster: op.cluster.ID, inGroup: op.inGroup(), group: op.client.Group}
+	s := clusterStatus{Cluster: op.cluster.ID, inGroup: op.inGroup(), group: op.client.Group, lineup: op.cluster.Lineup(op.client.Group.Index)}
 	var edges []admin.Answer[edgeserver.Status]
 	var wg sync.WaitGroup
 	wg.Go(func() { edges = admin.AskEdges[edgeserver.Status](ctx, op.client, edgeStatusPath) })
 	s.Overview = op.client.Settled(ctx)
+	s.Resizing = resizing.Progress(ctx, op.cluster, s.group.Index, s.Overview)
 	s.IdleHolders = op.idleHolders(ctx, s.Overview)
 	wg.Wait()
 	s.Format = max(1, s.mostAdvanced().Format)
@@ -133,7 +140,7 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 	if s.unseen = op.mayServeUnseen(s); s.unseen {
 		s.Problem = "too few replicas answer at their present hosts, but the old machines of " + admin.ListReplicas(op.unjoined(s.Overview)) + " may be serving"
 	}
-	s.Warnings = orEmpty(slices.Concat(restoreWarnings(s), op.warnings(s), op.replacedWarnings(s), s.unansweredWrites(nil), startWarnings(s), moveWarnings(s), copyWarnings(s)))
+	s.Warnings = orEmpty(slices.Concat(restoreWarnings(s), op.warnings(s), op.replacedWarnings(s), s.unansweredWrites(nil), startWarnings(s), moveWarnings(s), resizeWarnings(s), copyWarnings(s)))
 	return s
 }
 

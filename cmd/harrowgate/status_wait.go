@@ -71,6 +71,9 @@ func (op *operator) awaitSound(ctx context.Context, except []string, end time.Ti
 	var p *probe
 	for ; ; time.Sleep(statusInterval) {
 		status := op.survey(ctx)
+		if status.Resizing != "" || status.Primary == nil {
+			op.followResize(ctx)
+		}
 		late := time.Now().After(end)
 		unsound := status.unsound(except)
 		switch {
@@ -103,6 +106,9 @@ func (op *operator) awaitSound(ctx context.Context, except []string, end time.Ti
 func (s clusterStatus) unsound(except []string) (err error) {
 	if s.Primary == nil {
 		return s.noPrimary()
+	}
+	for _, warning := range resizeWarnings(s) {
+		err = errors.New(warning)
 	}
 	for _, r := range s.Replicas {
 		switch name := s.name(r.Index); {

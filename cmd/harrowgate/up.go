@@ -21,12 +21,15 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/moving"
 )
 
 const (
 	// upProgressEvery is how often a slow start says what it waits for.
 	upProgressEvery = 5 * time.Second
-	maxLocalEdges   = 256
+	// resizePeriod is how often it looks for the folders of new replicas.
+	resizePeriod  = 200 * time.Millisecond
+	maxLocalEdges = 256
 )
 
 func init() { register(newUpCommand) }
@@ -121,8 +124,13 @@ func runUp(cmd *cobra.Command, f upFlags) error {
 	for err == nil && ctx.Err() == nil {
 		select {
 		case crash := <-crashes:
+			if strings.Contains(crash.LogTail, moving.ErrCalledOff.Error()) {
+				continue
+			}
 			fmt.Fprintf(stderr, "%s ended (%s); see %s\nTo start it again: %s\n",
 				crash.Node.Name, crash.State, crash.Node.Log, shellWords(crash.Node.Command...))
+		case <-time.After(resizePeriod):
+			startSuccessors(c, stderr)
 		case <-ctx.Done():
 		}
 	}
@@ -135,13 +143,28 @@ func runUp(cmd *cobra.Command, f upFlags) error {
 // awaitLocalCluster has no time limit, because a replica may have a long log to fetch.
 func awaitLocalCluster(ctx context.Context, c *local.Cluster, progress io.Writer) error {
 	for {
+		startSuccessors(c, progress)
 		attempt, cancel := context.WithTimeout(ctx, upProgressEvery)
 		err := c.WaitReady(attempt)
 		cancel()
 		if !errors.Is(err, local.ErrNotReady) || ctx.Err() != nil {
 			return err
 		}
-		fmt.Fprintln(progress, err)
+		if resized, _ := c.FollowResizes(ctx); !resized {
+			fmt.Fprintln(progress, err)
+		}
+	}
+}
+
+// startSuccessors starts the replicas whose folders "resize" has made. A failure does not stop the others.
+func startSuccessors(c *local.Cluster, progress io.Writer) {
+	made, _ := c.Successors() // cluster.toml may be half edited
+	for _, r := range made {
+		if err := r.Start(); err != nil {
+			fmt.Fprintln(progress, err)
+		} else {
+			fmt.Fprintf(progress, "Started %s for a resize, with pid %d.\n", r.Name, r.PID())
+		}
 	}
 }
 

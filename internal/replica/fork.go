@@ -78,6 +78,9 @@ func (s Succession) Offer() lineup.Offer {
 	if o.Run, o.Folder = n.vsr.Identity(); o.Folder == 0 || !n.clock.IsTold() {
 		o.Lacks = "has just started"
 	}
+	if n.StillChecking(n.config.Index) {
+		o.Lacks = "is checking its log"
+	}
 	for i := range n.config.Replicas {
 		if !n.vsr.Sight(i).Live {
 			o.Lacks = fmt.Sprintf("does not hear new replica %d", i)

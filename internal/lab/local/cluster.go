@@ -71,6 +71,7 @@ type Cluster struct {
 	options Options
 	lock    io.Closer
 	ports   ports
+	spares  spares
 	probes  []*pki.Credential // ask edges for a greeting, one for each group
 
 	powerLosses atomic.Uint64
@@ -137,6 +138,7 @@ func (c *Cluster) open() (err error) {
 	if c.Config, err = config.LoadCluster(c.Dir); errors.Is(err, config.ErrNoCluster) {
 		c.Config, err = c.create()
 	} else if err == nil {
+		c.Config = beforeResizes(c.Config)
 		err = c.reclaimPorts()
 	}
 	if err != nil {
@@ -249,29 +251,35 @@ func addresses(replicas []config.ReplicaAddresses, edges []config.EdgeAddresses)
 }
 
 func (c *Cluster) addNodes() {
-	node := func(name, subcommand, dir string) *Node {
-		if c.options.Faults {
-			subcommand = InjectedPrefix + subcommand
-		}
-		return &Node{
-			Name: name, Dir: dir, Log: filepath.Join(c.Dir, "logs", name+".log"),
-			Command: []string{c.options.Binary, subcommand, "--dir", dir},
-			cluster: c, injected: c.options.Faults,
-		}
-	}
-	// Nodes that each take every core for their own spend their time waking threads,
-	// and each one's collector crowds out all the others.
-	cores := runtime.GOMAXPROCS(0)
-	share := min(cores, max(4, cores/5))
-	for i, a := range c.Config.Replicas {
-		n := node(c.Config.ReplicaName(i), "replica", c.Config.ReplicaDir(i))
-		n.defaults = []string{fmt.Sprint("GOMAXPROCS=", share)}
-		c.Replicas = append(c.Replicas, &Replica{Node: n, Index: i, Data: c.Config.DataDir(i), Peer: a.Peer})
+	for place := range c.Config.Replicas {
+		c.Replicas = append(c.Replicas, c.newReplica(c.Config, place))
 	}
 	for i := range c.Config.Edges {
-		n := node(c.Config.EdgeName(i), "edge", c.Config.EdgeDir(i))
-		n.defaults = []string{fmt.Sprint("GOMAXPROCS=", min(share, max(2, cores/len(c.Config.Edges))))}
-		c.Edges = append(c.Edges, n)
+		cores := min(coresForANode(), max(2, runtime.GOMAXPROCS(0)/len(c.Config.Edges)))
+		c.Edges = append(c.Edges, c.newNode("edge", c.Config.EdgeDir(i), cores))
+	}
+}
+
+// coresForANode returns fewer than all. Nodes that each take every core for their own
+// spend their time waking threads, and each one's collector crowds out all the others.
+func coresForANode() int {
+	cores := runtime.GOMAXPROCS(0)
+	return min(cores, max(4, cores/5))
+}
+
+func (c *Cluster) newReplica(file config.Cluster, place int) *Replica {
+	return &Replica{Node: c.newNode("replica", file.ReplicaDir(place), coresForANode()), Index: place, Data: file.DataDir(place), Peer: file.Replicas[place].Peer}
+}
+
+func (c *Cluster) newNode(subcommand, dir string, cores int) *Node {
+	if c.options.Faults {
+		subcommand = InjectedPrefix + subcommand
+	}
+	name := filepath.Base(dir)
+	return &Node{
+		Name: name, Dir: dir, Log: filepath.Join(c.Dir, "logs", name+".log"),
+		Command: []string{c.options.Binary, subcommand, "--dir", dir},
+		cluster: c, injected: c.options.Faults, defaults: []string{fmt.Sprint("GOMAXPROCS=", cores)},
 	}
 }
 
@@ -326,8 +334,9 @@ func (c *Cluster) Close() error {
 		stop = (*Node).Kill
 	}
 	c.Groups.Close()
-	err := errors.Join(Each(c.Edges, stop), Each(c.nodes(), stop))
-	for _, n := range c.nodes() {
+	all := append(c.nodes(), c.spares.nodes()...)
+	err := errors.Join(Each(c.Edges, stop), Each(all, stop))
+	for _, n := range all {
 		n.mu.Lock()
 		n.control.close()
 		n.mu.Unlock()

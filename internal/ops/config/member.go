@@ -40,7 +40,19 @@ func (c Cluster) CredentialPath(name string) string {
 	if name == pki.AdminName {
 		return filepath.Join(c.Dir, AdminFile)
 	}
-	return filepath.Join(c.Dir, name, CredentialFile)
+	return filepath.Join(c.Dir, c.folderOf(name), CredentialFile)
+}
+
+// folderOf returns the name of a node's folder.
+func (c Cluster) folderOf(name string) string {
+	for _, r := range c.Resized {
+		for index := range r.Size {
+			if place := c.Place(r.Group, index); c.ReplicaName(place) == name {
+				return c.FolderName(place)
+			}
+		}
+	}
+	return name
 }
 
 // Renew gives one of [Cluster.Members] a new key and certificate. The old

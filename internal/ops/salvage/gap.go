@@ -19,7 +19,8 @@ const commandsPerEntry = 1024
 type Seam struct {
 	ID, Parent  config.ID // of the group's new history, and of the one that it goes on from
 	Group       int
-	Lineup      vsr.Lineup // of the new history's replicas
+	Lineup      vsr.Lineup // of the new history's replicas,
+	Replicas    int        // which are so many
 	Random      func() uint64
 	Now         time.Time
 	Revocations []config.RevokedName // which the survivor may lack

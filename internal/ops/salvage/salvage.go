@@ -99,7 +99,7 @@ func Run(old config.Cluster, index int, data, dir string, replace bool) (success
 	}
 	successor, err = known.CreateSuccessor(dir, fill)
 	if lineup, later := errors.AsType[laterLineupError](err); later {
-		successor, err = known.Renumbered(0, int(lineup)).CreateSuccessor(dir, fill)
+		successor, err = known.Renumbered(0, int(lineup)+1).CreateSuccessor(dir, fill)
 	}
 	if err != nil {
 		return successor, report, err
@@ -166,7 +166,7 @@ func RunGroup(c *config.Cluster, place int, data string, names []broker.Name) (r
 	}
 	err = c.RemakeGroup(group.Index, fill)
 	if lineup, later := errors.AsType[laterLineupError](err); later {
-		*c = c.Renumbered(group.Index, int(lineup))
+		*c = c.Renumbered(group.Index, int(lineup)+1)
 		err = c.RemakeGroup(group.Index, fill)
 	}
 	return report, err
@@ -190,6 +190,7 @@ func (s source) fill(successor, recorder config.Cluster, names []broker.Name) (r
 	defer lock.Close()
 	group, _ := old.Seat(place)
 	seam := Seam{ID: datadir.Identity(successor, place).Cluster, Group: group.Index, Lineup: vsr.Lineup(successor.Lineup(group.Index).Number), Names: names, Facts: s.rememberedFacts().Facts(), Random: rand.Uint64, Now: time.Now()}
+	seam.Replicas = successor.SizeOf(group.Index)
 	if seam.Revocations, err = recorder.Revocations(); err != nil {
 		return report, err
 	}

@@ -63,8 +63,8 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	if found.Head = last; state.Lineups().Current.Number > seam.Lineup {
 		return Report{}, laterLineupError(state.Lineups().Current.Number)
 	}
-	if found.Meta.View.Lineup() != seam.Lineup || seam.Lineup > 0 && !found.Meta.Whole {
-		found.Meta.Replicas = 0 // that of another lineup
+	if seam.Lineup > 0 {
+		found.Meta.Replicas = seam.Replicas // the survivor may be of an earlier lineup
 	}
 
 	stats, keep := state.Stats(), base+1
@@ -125,7 +125,8 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	}, target.SaveMeta(vsr.Meta{View: head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
 }
 
-// A laterLineupError says that the data is of a later lineup than the cluster's folder knows of. A log never returns to an earlier one.
+// A laterLineupError says that the data is of a later lineup than the cluster's folder knows of. A log never returns
+// to an earlier one, and that one may have another size, so the successor takes the number after it.
 type laterLineupError vsr.Lineup
 
 func (e laterLineupError) Error() string { return fmt.Sprintf("the data is of lineup %d", uint16(e)) }

@@ -132,6 +132,8 @@ func (p parent) State() moving.State {
 	return state
 }
 
+func (parent) IsShutOut(int, uint64) bool { return false }
+
 func (parent) CheckMove(context.Context, int, uint64, string) error {
 	return errors.New("a replica of another lineup cannot move here")
 }

@@ -20,7 +20,7 @@ var errRevoked = errors.New("the certificate is revoked")
 
 // revocations keeps revoked nodes and operators out.
 type revocations struct {
-	node *replica.Node
+	node *replica.Node // nil in a replica that has retired
 	list *blocklist.List
 	last wire.Commit // the latest applied; guarded by the node's lock
 	// saved is the latest applied that is in the blocklist's file.
@@ -39,7 +39,7 @@ func (s *server) watchRevocations() {
 }
 
 func (r *revocations) revoked(id pki.Identity) bool {
-	return r.list.Refuses(id.Name, id.Issued) || r.node.Revoked(id.Name, id.Issued)
+	return r.list.Refuses(id.Name, id.Issued) || r.node != nil && r.node.Revoked(id.Name, id.Issued)
 }
 
 // shutOutRevoked closes the connections of revoked certificates. The caller holds the node's

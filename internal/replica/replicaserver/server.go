@@ -181,7 +181,7 @@ func nodeConfig(cfg config.Replica) replica.Config {
 		preferred = new(0) // init and spread put these on different hosts
 	}
 	return replica.Config{
-		Config:     vsr.Config{Index: cfg.Index, Replicas: len(cfg.Peers), Silence: cfg.Silence()},
+		Config:     vsr.Config{Index: cfg.Index, Replicas: len(cfg.Peers), Lineup: vsr.Lineup(cfg.Credential.Lineup), Silence: cfg.Silence()},
 		DiskBudget: int64(cfg.DiskBudget), Wall: time.Now, Elapsed: elapsed.Now, Preferred: preferred, OneOfSeveral: cfg.Group().Several(),
 		Growth: l.Growth(),
 		Limits: broker.Limits{

@@ -1,0 +1,161 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/resizing"
+)
+
+func init() { register(newResizeCommand) }
+
+func newResizeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "resize {5|3} [--replicas HOST,...]",
+		Short: "Take a running group from three replicas to five, or back",
+		Long: `Take a running group from three replicas to five, or back.
+
+It makes a new folder for every replica, also on the hosts that stay, where the
+new one gets other ports. Copy each to its host and start it there, beside the old.
+They copy the log, and take over together once all have caught up. Writes wait
+as they do in a failover. No edge needs a restart, and no gateway reconnects.
+"harrowgate status --wait" returns when that is done.
+
+It is safe to repeat. Until the new replicas take over, a resize to the
+present size calls it off. Under "harrowgate up" it needs no hosts, and
+up starts the new replicas.`,
+		Example: `  harrowgate resize 5 --replicas r0,r1,r2,r3,r4 --dir grid
+  harrowgate resize 3 --replicas r5,r6,r7 --group 1 --dir wide`,
+		Args: oneArgument("the number of replicas"),
+	}
+	hosts := cmd.Flags().StringSlice("replicas", nil, "the `hosts` of all the group's replicas, those that stay included")
+	chooseGroup := addGroupFlag(cmd, "the `group` to resize, if there are several")
+	rate := addCopyRateFlag(cmd)
+	return onCluster(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
+		size, _ := strconv.Atoi(args[0])
+		chosen, err := chooseGroup(op)
+		switch {
+		case err != nil:
+			return err
+		case size != 3 && size != 5:
+			return fmt.Errorf("a group has 5 replicas or 3, not %.20q", args[0])
+		case len(*hosts) > 0 && len(*hosts) != size:
+			return fmt.Errorf("--replicas lists %d hosts; list all %d, those that stay included", len(*hosts), size)
+		case op.severalGroups() && !chosen:
+			return errors.New("this cluster has several groups, so choose one with --group")
+		case *rate < config.MiB:
+			return fmt.Errorf("--copy-rate is %v; it must be at least 1MiB", *rate)
+		}
+		return op.resize(ctx, resizing.Wish{Size: size, Hosts: *hosts, CopyRate: *rate})
+	})
+}
+
+// A resizeReport lists a group's folders. New is empty if it stays as it is.
+type resizeReport struct {
+	inGroup
+	Old       []nodeFolder `json:"old"`
+	New       []nodeFolder `json:"new"`
+	CalledOff []nodeFolder `json:"called_off"`
+
+	dir      string
+	logBytes config.Size
+}
+
+func (op *operator) resize(ctx context.Context, wish resizing.Wish) error {
+	group, status := op.client.Group.Index, op.surveyAfterElection(ctx)
+	if status.Primary == nil {
+		return fmt.Errorf("a resize needs a primary (%s)", status.Problem)
+	}
+	if moving := op.pendingIn(group, status); len(moving) > 0 {
+		return fmt.Errorf("%s has yet to move; let that finish, or call it off", op.cluster.ReplicaName(moving[0]))
+	}
+	if !slices.ContainsFunc(op.cluster.Lineup(group).Hosts(), func(host string) bool { return !config.IsLoopback(host) }) && len(op.cluster.Sites) == 0 {
+		wish.Addresses = local.FreeAddresses
+	}
+	running, _ := op.runningSettings(status, -1)
+	out, err := (&resizing.Group{Cluster: op.cluster, Client: op.client, Overview: status.Overview, Running: running}).Resize(ctx, wish)
+	if err != nil {
+		return err
+	}
+	r := resizeReport{op.inGroup(), foldersOf(op.cluster, group), []nodeFolder{}, []nodeFolder{}, op.cluster.Dir, config.Size(status.mostAdvanced().Log.Bytes)}
+	if out.Next != nil {
+		r.New = foldersOf(*out.Next, group)
+	}
+	if out.CalledOff != nil {
+		r.CalledOff = foldersOf(op.cluster.WithLineup(group, *out.CalledOff), group)
+	}
+	return op.print(r, r.write)
+}
+
+func foldersOf(c config.Cluster, group int) (folders []nodeFolder) {
+	for index := range c.SizeOf(group) {
+		folders = append(folders, replicaFolder(c, c.Place(group, index)))
+	}
+	return folders
+}
+
+func listFolders(folders []nodeFolder) string {
+	var each []string
+	for _, f := range folders {
+		each = append(each, filepath.Base(f.Dir)+" on "+f.Host)
+	}
+	return strings.Join(each, ", ")
+}
+
+func (r resizeReport) write(w io.Writer) {
+	if len(r.CalledOff) > 0 {
+		fmt.Fprintf(w, "The resize to %d replicas is called off. They stop by themselves. Delete their folders: %s.\n", len(r.CalledOff), listFolders(r.CalledOff))
+	}
+	if len(r.New) == 0 {
+		fmt.Fprintf(w, "The group has %d replicas, and keeps them: %s.\n", len(r.Old), listFolders(r.Old))
+		return
+	}
+	tableRow(w, "COPY", "TO", "AND RUN THERE", "IT ANSWERS AT")
+	var shared bool
+	for _, f := range r.New {
+		tableRow(w, f.Dir, f.Host, "harrowgate replica --dir "+filepath.Base(f.Dir), describeAddresses(f.Addresses.(config.ReplicaAddresses)))
+		shared = shared || slices.ContainsFunc(r.Old, func(old nodeFolder) bool { return strings.EqualFold(old.Host, f.Host) })
+	}
+	fmt.Fprintln(w)
+	if config.IsLoopback(r.New[0].Host) {
+		fmt.Fprintln(w, `If "harrowgate up" runs this cluster, it starts them by itself.`)
+	} else if shared {
+		fmt.Fprintf(w, "A host that stays runs two replicas meanwhile. Open its new ports, and allow for twice the memory and a second copy of the log, now %v.\n", r.logBytes.Rounded())
+	}
+	fmt.Fprintf(w, "Leave the old replicas running until this returns: harrowgate status --wait --timeout 1d --dir %s\n", shellWords(r.dir))
+	fmt.Fprintf(w, "Then stop them, and delete their folders: %s.\n", listFolders(r.Old))
+}
+
+// followResize turns the operator to the replicas that serve its group now.
+func (op *operator) followResize(ctx context.Context) {
+	credential, err := op.cluster.Admin()
+	if err != nil {
+		return
+	}
+	group := op.client.Group.Index
+	if l := admin.ServingLineup(ctx, op.cluster, group, credential); l.Number != op.client.Lineup {
+		op.client.Close()
+		op.cluster = op.cluster.WithLineup(group, l)
+		if groups, err := admin.OpenGroups(op.cluster); err == nil {
+			op.groups, op.client = groups, groups[group]
+		}
+	}
+}
+
+func resizeWarnings(s clusterStatus) []string {
+	if s.Resizing == "" {
+		return nil
+	}
+	return []string{"the group is being resized: " + s.Resizing}
+}

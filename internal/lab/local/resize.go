@@ -1,0 +1,130 @@
+package local
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// spares are the replicas that are not among Cluster.Replicas: those of lineups that are planned, or replaced.
+type spares struct {
+	mu   sync.Mutex
+	list []*Replica
+}
+
+func (s *spares) nodes() (all []*Node) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range s.list {
+		all = append(all, r.Node)
+	}
+	return all
+}
+
+// FreeAddresses returns loopback addresses for so many replicas, which no open cluster has.
+func FreeAddresses(count int) (_ []config.ReplicaAddresses, err error) {
+	var p ports
+	defer p.release()
+	replicas := make([]config.ReplicaAddresses, count)
+	for _, address := range addresses(replicas, nil) {
+		if *address, err = p.next(); err != nil {
+			return nil, err
+		}
+	}
+	return replicas, nil
+}
+
+// beforeResizes returns a stopped cluster's file with the earlier of each group's two lineups, unless that has begun to retire.
+func beforeResizes(c config.Cluster) config.Cluster {
+	for group := range c.GroupCount() {
+		later := latest(c, group)
+		other := later.Resized.Of(group).Other
+		if other == nil {
+			continue
+		}
+		c = later.WithLineup(group, *other)
+		for index := range other.Replicas {
+			r, err := config.LoadReplica(c.ReplicaDir(c.Place(group, index)))
+			if successor, _ := r.Successor(); err != nil || successor != nil {
+				c = later
+				break
+			}
+		}
+	}
+	return c
+}
+
+// latest returns a cluster's file with the later of a group's lineups.
+func latest(c config.Cluster, group int) config.Cluster {
+	if next := c.Planned(group); next != nil {
+		return c.WithLineup(group, *next)
+	}
+	return c
+}
+
+// Successors returns the replicas whose folders a resize has made since the last call. It does not start them.
+func (c *Cluster) Successors() (made []*Replica, _ error) {
+	file, err := config.LoadCluster(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	c.spares.mu.Lock()
+	defer c.spares.mu.Unlock()
+	for group := range file.GroupCount() {
+		file = latest(file, group)
+	}
+	for place := range file.Replicas {
+		if c.replicaIn(file.ReplicaDir(place)) != nil {
+			continue
+		}
+		for _, address := range addresses(file.Replicas[place:place+1], nil) {
+			_ = c.ports.claim(*address) // if that fails, the replica says so
+		}
+		made = append(made, c.newReplica(file, place))
+	}
+	c.spares.list = append(c.spares.list, made...)
+	return made, nil
+}
+
+// replicaIn returns the one with a folder, or nil. The caller holds c.spares.mu.
+func (c *Cluster) replicaIn(dir string) *Replica {
+	for _, r := range slices.Concat(c.Replicas, c.spares.list) {
+		if r.Dir == dir {
+			return r
+		}
+	}
+	return nil
+}
+
+// FollowResizes makes Config, Replicas, Groups and Admin those of the lineups that
+// serve now, and reports whether any has changed. Nothing else may use them meanwhile.
+func (c *Cluster) FollowResizes(ctx context.Context) (changed bool, _ error) {
+	file, err := config.LoadCluster(c.Dir)
+	if err != nil || len(file.Resized) == 0 {
+		return false, err
+	}
+	file = admin.Serving(ctx, file)
+	c.spares.mu.Lock()
+	defer c.spares.mu.Unlock()
+	var serving []*Replica
+	for place := range file.Replicas {
+		serving = append(serving, c.replicaIn(file.ReplicaDir(place)))
+	}
+	if slices.Equal(serving, c.Replicas) || slices.Contains(serving, nil) {
+		return false, nil
+	}
+	groups, err := admin.OpenGroups(file)
+	if err != nil {
+		return false, err
+	}
+	for place, r := range serving {
+		r.Index = place
+	}
+	c.spares.list = slices.DeleteFunc(slices.Concat(c.Replicas, c.spares.list), func(r *Replica) bool { return slices.Contains(serving, r) })
+	c.Groups.Close()
+	c.Config, c.Replicas, c.Groups, c.Admin = file, serving, groups, groups[0]
+	return true, nil
+}
