@@ -1,3 +1,5 @@
+//go:build linux
+
 // Command swarm measures what one edge carries from a fleet of millions, over loopback.
 //
 // It starts a cluster of its own, and sends sealed datagrams at a fixed rate. Each gateway has its own

@@ -11,13 +11,20 @@ import (
 // fetching them one after another takes longer than the work on them. So a batch first
 // loads them in short loops, in which the misses overlap. That changes nothing.
 type prefetcher struct {
-	flat.Prefetcher
 	credentials []*credential
 	commands    []*command
 }
 
-func load[T any](p *prefetcher, v *T) {
-	p.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)))
+func load[T any](v *T) {
+	flat.FetchAll(unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)))
+}
+
+// Prefetch makes Core.Receive quicker for a submit that another processor has parsed.
+func (r *Request) Prefetch() {
+	load(&r.summary)
+	load(&r.submit)
+	load(&r.words)
+	load(&r.needs)
 }
 
 // Prefetch makes the next requests of these credentials quicker.
@@ -25,7 +32,7 @@ func (c *Core) Prefetch(keys []wire.Key) {
 	p, v := &c.prefetcher, &c.commands.visits
 	for i := range keys {
 		pair, _ := v.traces.pair(&keys[i])
-		load(p, pair)
+		load(pair)
 	}
 	for _, key := range keys {
 		if cred := c.credentials[key]; cred != nil {
@@ -33,22 +40,22 @@ func (c *Core) Prefetch(keys []wire.Key) {
 		}
 	}
 	for _, cred := range p.credentials {
-		load(p, cred)
+		load(cred)
 	}
 	for _, cred := range p.credentials {
-		p.Bytes(cred.name)
+		flat.FetchAll(cred.name)
 		for _, conn := range cred.conns {
-			load(p, conn)
+			load(conn)
 		}
 	}
 	for _, cred := range v.credentials.next(len(keys) - len(p.credentials)) {
-		load(p, cred)
+		load(cred)
 	}
 	for _, conn := range v.conns.next(len(keys) - len(p.credentials)) {
-		load(p, conn)
+		load(conn)
 	}
 	for _, cmd := range c.commands.spare.next(len(keys)) {
-		load(p, cmd)
+		load(cmd)
 	}
 	clear(p.credentials)
 	p.credentials = p.credentials[:0]
@@ -58,15 +65,15 @@ func (c downlink) Expect(waiters []any) {
 	p := &c.prefetcher
 	for _, waiter := range waiters {
 		if cmd, ok := waiter.(*command); ok {
-			load(p, cmd)
+			load(cmd)
 			p.commands = append(p.commands, cmd)
 		}
 	}
 	for _, cmd := range p.commands {
-		load(p, cmd.conn)
+		load(cmd.conn)
 	}
 	for _, cmd := range p.commands {
-		load(p, cmd.conn.credential)
+		load(cmd.conn.credential)
 	}
 	clear(p.commands)
 	p.commands = p.commands[:0]

@@ -2,6 +2,7 @@ package descriptor
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"os"
 	"slices"
@@ -52,6 +53,24 @@ func NewPoller[Owner any](events int) (*Poller[Owner], error) {
 
 // Close leaves the sockets open. It waits for a Wait that is under way.
 func (p *Poller[Owner]) Close() { _ = p.set.Close() }
+
+// InterruptWhen has every Wait return at once after ctx has ended, until release is called.
+func (p *Poller[Owner]) InterruptWhen(ctx context.Context) (release func(), err error) {
+	ended, end, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = end.Close() })
+	release = func() { _, _, _ = stop(), end.Close(), ended.Close() }
+	closed := p.set.Control(func(set uintptr) {
+		err = unix.EpollCtl(int(set), unix.EPOLL_CTL_ADD, int(ended.Fd()), &unix.EpollEvent{Events: unix.EPOLLIN, Fd: -1})
+	})
+	if err = cmp.Or(closed, os.NewSyscallError("epoll", err)); err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
 
 // Watch has the given epoll events reported, until Forget.
 func (p *Poller[Owner]) Watch(s *Socket, events uint32, owner Owner) error {
@@ -141,6 +160,9 @@ func (p *Poller[Owner]) Wait(timeout time.Duration) ([]Event[Owner], error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, event := range p.raw[:count] {
+		if event.Fd < 0 {
+			continue // see InterruptWhen
+		}
 		if w := &p.watches[event.Fd]; w.socket != nil && w.serial == event.Pad {
 			p.ready = append(p.ready, Event[Owner]{w.owner, event.Events})
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,9 +39,11 @@ func (m unslewed) Uptime() (time.Duration, Boot, bool) {
 	return m.read(unix.CLOCK_MONOTONIC_RAW) + slept - m.offset, boot, true
 }
 
+// readClock keeps the call from Go's scheduler, which would wake its monitoring thread for each.
 func readClock(clock int32) time.Duration {
 	var t unix.Timespec
-	_ = unix.ClockGettime(clock, &t) // every kernel on which Go runs has these clocks
+	// Every kernel on which Go runs has these clocks.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(clock), uintptr(unsafe.Pointer(&t)), 0)
 	return time.Duration(t.Nano())
 }
 

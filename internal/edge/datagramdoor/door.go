@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,10 +16,11 @@ import (
 	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
-	// batchSize is the most datagrams in one system call, and in one turn at the core.
+	// batchSize is the most datagrams in one system call.
 	batchSize = 64
 	// replyTime is about how long a reply takes to seal and send, on a slow machine.
 	replyTime = 12 * time.Microsecond
@@ -29,11 +31,12 @@ type Door struct {
 	// OwnExpiry is when the edge's certificate ends. It must be set before Ticket is called.
 	OwnExpiry time.Time
 
-	hub      *hub.Hub   // of the first group, which has the ticket keys
-	counters []*counter // by group
-	sockets  []*socket
-	drops    drops
-	commands *Commands
+	hub           *hub.Hub   // of the first group, which has the ticket keys
+	counters      []*counter // by group
+	sockets       []*socket
+	stop, stopped *os.File // the ends of a pipe: closing the first wakes the readers
+	drops         drops
+	commands      *Commands
 
 	locker *seal.Locker
 	ring   atomic.Pointer[seal.Ring] // changed only with the hub locked
@@ -46,11 +49,12 @@ type Door struct {
 
 // A counter is the part of a door that serves one group, by that group's clock.
 type counter struct {
-	door    *Door
-	hub     *hub.Hub
-	desk    *datagrams.Desk // guarded by the hub
-	clients atomic.Int64    // of its core
-	leeway  atomic.Int64    // of its uplink, in nanoseconds
+	door     *Door
+	hub      *hub.Hub
+	desk     *datagrams.Desk // guarded by the hub
+	clients  atomic.Int64    // of its core
+	leeway   atomic.Int64    // of its uplink, in nanoseconds
+	patience atomic.Int64    // likewise
 }
 
 // New returns a door for each group's hub. It has no keys and no socket yet.
@@ -58,6 +62,7 @@ func New(cluster [16]byte, secret [32]byte, hubs ...*hub.Hub) *Door {
 	d := &Door{hub: hubs[0], locker: seal.NewLocker(secret, cluster), epochs: make(map[int]uint64), stored: make(map[int]*seal.Ring)}
 	for _, h := range hubs {
 		c := &counter{door: d, hub: h}
+		c.patience.Store(int64(wire.MaxPatience))
 		c.desk = datagrams.NewDesk(h.Core, random, func() { h.Flush(c) })
 		d.counters = append(d.counters, c)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"runtime"
 	"syscall"
 	"time"
@@ -16,9 +17,8 @@ import (
 
 const (
 	// The kernel shares the gateways among up to maxSockets sockets, each with its own
-	// buffer: one for every processorsPerSocket processors.
-	maxSockets          = 8
-	processorsPerSocket = 2
+	// buffer: one for each processor.
+	maxSockets = 8
 	// socketBuffer holds a burst of some thousands of datagrams. Linux grants no
 	// more than net.core.rmem_max and wmem_max.
 	socketBuffer = 4 << 20
@@ -28,12 +28,15 @@ const (
 )
 
 // Listen opens the door at a UDP address. It comes before any other use of the door.
-func (d *Door) Listen(ctx context.Context, address string) error {
+func (d *Door) Listen(ctx context.Context, address string) (err error) {
+	if d.stopped, d.stop, err = os.Pipe(); err != nil {
+		return fmt.Errorf("datagram listener: %w", err)
+	}
 	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
 		controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
 		return errors.Join(controlErr, err)
 	}}
-	for range min(max(1, runtime.GOMAXPROCS(0)/processorsPerSocket), maxSockets) {
+	for range min(runtime.GOMAXPROCS(0), maxSockets) {
 		conn, err := config.ListenPacket(ctx, "udp", address)
 		if err == nil {
 			err = d.adopt(conn.(*net.UDPConn))
@@ -63,6 +66,7 @@ func (d *Door) Close() {
 	for _, s := range d.sockets {
 		_ = s.Close() // a datagram socket has nothing to flush
 	}
+	_, _ = d.stop.Close(), d.stopped.Close() // nor has the pipe
 }
 
 // transmit sends the first count messages. One that cannot be sent is skipped:

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -89,10 +90,17 @@ func (k *asker) Answer(m wire.Message) {
 // Prefetch makes Receive quicker for these arrivals, by overlapping its cache misses.
 func (d *Desk) Prefetch(arrivals []*Arrival) {
 	d.keys = d.keys[:0]
+	for _, a := range arrivals { // another processor may have opened them
+		flat.Fetch(&a.sealed)
+		flat.Fetch(&a.identity)
+		a.request.Prefetch()
+	}
 	for _, a := range arrivals {
 		if a.unopened == nil {
 			d.keys = append(d.keys, a.key)
 			d.guard.Prefetch(&a.sealed)
+			flat.Fetch(a.asker)
+			flat.FetchAll(a.sealed.Frame)
 		}
 	}
 	d.core.Prefetch(d.keys)

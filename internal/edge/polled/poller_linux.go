@@ -28,8 +28,8 @@ const (
 	maxGather       = 2 * time.Millisecond
 
 	eventsPerWait = 1024
-	// stopCheck is how often an idle poller looks whether the edge is stopping.
-	stopCheck = 100 * time.Millisecond
+	// idleWait is long, since each wait that blocks wakes Go's monitoring thread scores of times.
+	idleWait = time.Hour
 	// readSize is the most that one client is read in one turn.
 	readSize = 32 << 10
 )
@@ -83,12 +83,17 @@ func (p *Poller[C]) Remove(c C) { p.sockets.Forget(c.Socket().raw.Socket) }
 
 // Run reads the clients until ctx ends.
 func (p *Poller[C]) Run(ctx context.Context, lag *hub.Lag) error {
+	release, err := p.sockets.InterruptWhen(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	began := time.Now() // the latest turn
 	turn := make([]C, 0, 2*clientsPerReader)
 	for ctx.Err() == nil {
-		wait := stopCheck
+		wait := idleWait
 		if p.ready.len() > 0 {
 			wait = 0
 		}

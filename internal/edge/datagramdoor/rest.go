@@ -1,0 +1,66 @@
+package datagramdoor
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A busy reader rests until about gatherCount datagrams should have come, since waking it costs more than
+// several of them do. It may rest for as long as their writes would wait for others at the uplink anyway.
+// If some sender is in a hurry, it rests for at most maxGather, the uplink's leeway, and
+// gatherPerGateway for each gateway that the edge knows, since a few would only be waiting for it.
+const (
+	gatherCount      = 48
+	gatherPerGateway = 500 * time.Nanosecond
+	maxGather        = time.Millisecond
+	// A rest is not worth taking if it is shorter than minRest, or fewer than minGathered datagrams would come.
+	minRest     = 30 * time.Microsecond
+	minGathered = 3
+)
+
+// A pace is the recent rate of arrivals at one reader.
+type pace struct {
+	began        time.Time // the latest turn
+	time, number float64   // sums that fade
+}
+
+// turn takes a turn's count, and returns the usual time between two datagrams.
+func (p *pace) turn(began time.Time, count int) time.Duration {
+	const fading = 7.0 / 8
+	p.time, p.number, p.began = p.time*fading+float64(began.Sub(p.began)), p.number*fading+float64(count), began
+	return time.Duration(p.time / max(p.number, 1))
+}
+
+// rest returns how long a reader should rest that has emptied its sockets in so much time, or 0.
+func (d *Door) rest(gap, worked time.Duration) time.Duration {
+	var gateways, leeway int64
+	patience := wire.MaxPatience
+	for _, c := range d.counters {
+		gateways, leeway = gateways+c.clients.Load(), max(leeway, c.leeway.Load())
+		patience = min(patience, time.Duration(c.patience.Load()))
+	}
+	if patience > 0 && minGathered*gap <= patience {
+		return max(min(gatherCount*gap, patience)-worked, timerStep)
+	}
+	rest := min(gatherCount*gap, maxGather, time.Duration(gateways)*gatherPerGateway, time.Duration(leeway)) - worked
+	if rest < minRest || minGathered*gap > maxGather {
+		return 0
+	}
+	return rest
+}
+
+// timerStep is what Go's timers round up to in a process that is idle.
+const timerStep = time.Millisecond
+
+// nap prefers Go's timers, which cost less than a system call that blocks.
+func nap(d time.Duration) {
+	if d >= timerStep/2 {
+		time.Sleep(d)
+		return
+	}
+	timeout := unix.NsecToTimeval(d.Nanoseconds())
+	_, _ = unix.Select(0, nil, nil, nil, &timeout)
+}
