@@ -35,3 +35,5 @@ if three other sessions of its credential fit into the next 4 s.
 
 The first two tests' targets rose by that round trip, and `TestAWindowIsNotRepeatedWhileItIsHeldAsLongAsTheLast` counts two requests for a write. The speed simulator's test
 keeps its limit, with writes at even intervals. Tests that need a first write in flight now set that up themselves.
+
+**Since then.** [Vouchers](../vouchers.md) have removed the second round trip, and the three limits are back where they were. Asking first remains for a client without a voucher.

@@ -1,0 +1,78 @@
+# One round trip after a pause
+
+## The problem
+
+The fix for [new writes that ended as unknown](bugs/new-writes-dropped-as-unknown.md) made every write after a pause of 4 s ask first. A real meter always pauses, so its wait doubled, and so did the commands in the log.
+
+All programs of a credential shared one horizon. A [voucher](../docs/reference/vouchers.md) gives each its own.
+
+## The result
+
+120,000 meters that write every 15 s, beside 2,000 busy feeders, on links of 40 to 120 ms, with 26,000 slots. The drill ran for 45 s, of which 30 were warm-up.
+The two builds alternated on an otherwise idle machine with 32 cores, and every run passed its audit.
+
+| | `c38d5cd4` | `f876057d` | the links alone |
+|---|---|---|---|
+| meters' p50, ms | 172, 172, 172 | 88, 87, 88 | 80 |
+| meters' p99, ms | 225, 223, 223 | 122, 122, 122 | 114 |
+| feeders' p99, ms | 122, 121, 121 | 122, 122, 122 | 114 |
+| bytes on the links for each write | 659 | 617 | |
+| servers' processor time for each write, µs | 460, 448, 449 | 360, 361, 354 | |
+
+The newer build has other changes too, so the last row is not the vouchers' alone. The 8 ms above the links are the commit.
+
+In the table alone, a visit by one of a million gateways took 587, 593 and 427 ns without a voucher, and 646, 731 and 534 with one (`BenchmarkVoucherVisits`, on a busy shared machine).
+A rare write used to need two visits.
+
+## Where a voucher lies
+
+| option | for ten million gateways | |
+|---|---|---|
+| A table of its own | About 700 MB, and another search and move for each write | Not built. |
+| One record of several for each credential | Over 1.5 GB | Not built. |
+| **In the credential's receipt record, and in a side table only when that cannot hold it** | 160 MB, and no further search | Chosen. |
+
+`last` rises when a session ends, and not at its first request. Only ended sessions are asked about, and the record is being written then anyway.
+
+## How a registration asks
+
+| option | |
+|---|---|
+| A new field | An edge of 0.4.0 hangs up on it. So the client must know the format, also from a saved ticket, and the edge, the packed log and HTTPS all change. |
+| **A mark in the nonce** | Chosen. It costs no byte, and any node takes it. The nonce keeps 64 random bits for each writer. One random nonce in 120 million asks by accident, so edges hide the answer's new part from older clients. |
+
+## Terms
+
+Two days were planned for a program without an outbox, with the whole term usable. But a write that leaves in the term's last second and then meets an outage has no protection.
+So a client uses only the first half, and the short term is seven days, which leaves over 72 hours. A killed program then blocks a place for longer, so a credential has eight and not four.
+
+After a reboot only the wall clock can count the time, and many devices restart it from their last shutdown. The first version asked `adjtimex` whether it had been set. systemd's usual filter forbids that call, so two files are read.
+
+## After a salvage
+
+One round trip means that a write leaves before the client can learn of a salvage.
+
+| option | |
+|---|---|
+| Always unknown | Every gateway would lose its first write again, as in the old bug. |
+| Send again whatever is newer than the new history | The parent may still run. A write that it took, with the answer lost, would run in both. And a paused machine's clock understates a write's age. |
+| Send again whatever an edge turned away | A network can deliver a datagram twice, once on each side of the salvage. |
+| **Require both** | Chosen. |
+| An operator says when the parent stopped | It would also save the writes of the outage. Not built: the gateway's clock would be the only proof. |
+
+A repeat that is on its way when the greeting comes spoils the second proof. So a hinted registration waits once for the handshake.
+
+## Tests
+
+The simulator's oracle requires that a write which is sent without asking first is never given up unless it ran, that no registration passes a newer session, and that no write runs on both sides of a salvage.
+Nineteen bugs are planted: thirteen are caught by the simulator's stories, and six by tests of the table or the client's core, since no simulated run lasts for a term.
+Two were missed at first. No check forbade a late registration to pass a newer session, and in no story did a client believe that its old session was still there.
+
+Three limits are back where they were: a p50 of 1.5 round trips in two tests on bad links, and the speed simulator's 60 ms.
+That one first gave 73 ms. Its gateways are meant to have run before, but began without vouchers.
+
+## What remains
+
+- A write with a deadline or an expiry still reads the cluster's clock first. An old reading has stretched deadlines before, so it was left alone.
+- A write that is turned back asks first, which makes three round trips, as before. Sending it again at once would make two, but it could not be withdrawn while another program holds the credential.
+- The first write of an outage has left, so its caller is told "may have run" where it used to be "did not run".
