@@ -74,7 +74,7 @@ func TestAGroupGrowsAndShrinksUnderLoad(t *testing.T) {
 		}
 		c.awaitRetired(old...)
 		primary, backups := c.roles()
-		lost := append(backups[:size/2-1], primary)
+		lost := append([]*local.Replica{primary}, backups[:size/2-1]...)
 		c.must(local.Each(lost, (*local.Replica).Kill))
 		l.progress()
 		c.must(local.Each(lost, (*local.Replica).Start))

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/scenario"
+	"corvale.example/harrowgate/internal/ops/admin"
 )
 
 // primaryTimeout is how long a selector waits to hear who leads, before it takes the most recent primary.
@@ -44,21 +46,23 @@ type saboteur struct {
 	group   int
 	start   time.Time
 	victims map[scenario.TargetKind][]*victim
-	first   *saboteur  // that of the first group, whose primary names a site
-	recent  func() int // the most recent primary that the observer has seen
+	first   *saboteur                // that of the first group, whose primary names a site
+	recent  func() int               // the most recent primary that the observer has seen
+	resized func(*admin.Client, int) // tells the observer
+	admin   atomic.Pointer[admin.Client]
 
 	mu        sync.Mutex
 	primaries map[float64]int // by the time of the events that asked
 
+	aiming sync.Mutex // guards victims and what follows
 	faults []record.Fault
 	gone   []int // replicas under an action that is never undone
 }
 
 func newSaboteur(p *Plan, cluster *local.Cluster, group int, start time.Time, recent func() int) *saboteur {
 	s := &saboteur{plan: p, cluster: cluster, group: group, start: start, recent: recent, primaries: map[float64]int{}, victims: map[scenario.TargetKind][]*victim{}}
-	for _, r := range cluster.Group(group) {
-		s.victims[scenario.OnReplicas] = append(s.victims[scenario.OnReplicas], &victim{node: r.Node, replica: r})
-	}
+	s.aimAt(cluster.Group(group))
+	s.admin.Store(cluster.Groups[group])
 	for _, n := range cluster.Edges {
 		s.victims[scenario.OnEdges] = append(s.victims[scenario.OnEdges], &victim{node: n})
 	}
@@ -81,16 +85,27 @@ func (s *saboteur) run(ctx context.Context) error {
 			if err := s.until(ctx, e.At.Lo); err != nil {
 				return err
 			}
-			primary := s.primaryAt(ctx, e.At.Lo)
-			for _, part := range s.partsOf(ctx, e) {
-				if err := s.begin(ctx, group, part, primary); err != nil {
-					return fmt.Errorf("%s at %g s: %w", e.Action, e.At.Lo, err)
-				}
+			if e.Action == scenario.Resize {
+				group.Go(func() error { return s.resize(ctx, e) })
+			} else if err := s.beginAll(ctx, group, e); err != nil {
+				return fmt.Errorf("%s at %g s: %w", e.Action, e.At.Lo, err)
 			}
 		}
 		return nil
 	})
 	return group.Wait()
+}
+
+func (s *saboteur) beginAll(ctx context.Context, group *errgroup.Group, e *scenario.Event) error {
+	s.aiming.Lock()
+	defer s.aiming.Unlock()
+	primary := s.primaryAt(ctx, e.At.Lo)
+	for _, part := range s.partsOf(ctx, e) {
+		if err := s.begin(ctx, group, part, primary); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // partsOf returns the event itself, or for one on a site what it does to this saboteur's nodes.
@@ -115,7 +130,7 @@ func (s *saboteur) primaryAt(ctx context.Context, at float64) int {
 	if _, asked := s.primaries[at]; !asked {
 		ctx, cancel := context.WithTimeout(ctx, primaryTimeout)
 		defer cancel()
-		if primary, err := s.cluster.Groups[s.group].Primary(ctx); err == nil {
+		if primary, err := s.admin.Load().Primary(ctx); err == nil {
 			s.primaries[at] = primary.Index
 		} else {
 			s.primaries[at] = s.recent()
@@ -153,7 +168,7 @@ func (s *saboteur) begin(ctx context.Context, group *errgroup.Group, e *scenario
 		s.gone = append(s.gone, targets...)
 	}
 	group.Go(func() error {
-		if err := s.perform(ctx, e, targets); err != nil {
+		if err := s.perform(ctx, e, victims, targets); err != nil {
 			return fmt.Errorf("%s: %w", fault.What, err)
 		}
 		return nil
@@ -161,7 +176,7 @@ func (s *saboteur) begin(ctx context.Context, group *errgroup.Group, e *scenario
 	return nil
 }
 
-func (s *saboteur) perform(ctx context.Context, e *scenario.Event, targets []int) error {
+func (s *saboteur) perform(ctx context.Context, e *scenario.Event, victims []*victim, targets []int) error {
 	if e.Action == scenario.Partition || e.Action == scenario.Deafen {
 		cut := s.cluster.Partition
 		if e.Action == scenario.Deafen {
@@ -175,20 +190,20 @@ func (s *saboteur) perform(ctx context.Context, e *scenario.Event, targets []int
 		if err != nil {
 			return err
 		}
-		return s.undo(ctx, e, e.At.Lo, targets, heal)
+		return s.undo(ctx, e, victims, e.At.Lo, targets, heal)
 	}
 	errs := make([]error, len(targets))
 	var wg sync.WaitGroup
 	for n, i := range targets {
-		wg.Go(func() { errs[n] = s.strike(ctx, e, i) })
+		wg.Go(func() { errs[n] = s.strike(ctx, e, victims, i) })
 	}
 	wg.Wait()
 	return errors.Join(errs...)
 }
 
 // strike performs an action on one process.
-func (s *saboteur) strike(ctx context.Context, e *scenario.Event, i int) error {
-	v, from := s.victims[e.On][i], e.At.Lo
+func (s *saboteur) strike(ctx context.Context, e *scenario.Event, victims []*victim, i int) error {
+	v, from := victims[i], e.At.Lo
 	undo := func() error { return v.bringBack(ctx) }
 	var err error
 	switch e.Action {
@@ -217,7 +232,7 @@ func (s *saboteur) strike(ctx context.Context, e *scenario.Event, i int) error {
 	if err != nil {
 		return err
 	}
-	return s.undo(ctx, e, from, []int{i}, undo)
+	return s.undo(ctx, e, victims, from, []int{i}, undo)
 }
 
 func (s *saboteur) rollBack(ctx context.Context, v *victim, killAt float64) error {
@@ -237,7 +252,7 @@ func (s *saboteur) rollBack(ctx context.Context, v *victim, killAt float64) erro
 }
 
 // undo ends an action once its length has passed, unless that is infinite.
-func (s *saboteur) undo(ctx context.Context, e *scenario.Event, from float64, targets []int, undo func() error) error {
+func (s *saboteur) undo(ctx context.Context, e *scenario.Event, victims []*victim, from float64, targets []int, undo func() error) error {
 	if math.IsInf(e.Length.Lo, 1) {
 		return nil
 	}
@@ -245,7 +260,7 @@ func (s *saboteur) undo(ctx context.Context, e *scenario.Event, from float64, ta
 		return err
 	}
 	for _, i := range targets {
-		s.victims[e.On][i].actions.Add(-1)
+		victims[i].actions.Add(-1)
 	}
 	return undo()
 }

@@ -165,7 +165,7 @@ func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {
 		if r.own != nil {
 			s := newSaboteur(r.Plan, r.own, group, start, func() int { return o.Progress().Primary })
 			saboteurs = append(saboteurs, s)
-			s.first = saboteurs[0]
+			s.first, s.resized = saboteurs[0], o.Resized
 			parts.Go(func() error { return s.run(running) })
 		}
 	}
@@ -175,6 +175,12 @@ func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {
 	}
 
 	last := r.record(r.cluster, start)
+	if r.own != nil {
+		if _, err := r.own.FollowResizes(ctx); err != nil {
+			return nil, err
+		}
+		r.cluster = r.own.Config
+	}
 	watching.finish(last, func(group int, o *observe.Observer) (result *record.Observer) {
 		if r.own == nil {
 			result = o.Finish(ctx, o.Unreachable())

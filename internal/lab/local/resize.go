@@ -2,6 +2,8 @@ package local
 
 import (
 	"context"
+	"fmt"
+	"os/exec"
 	"slices"
 	"sync"
 
@@ -11,6 +13,8 @@ import (
 
 // spares are the replicas that are not among Cluster.Replicas: those of lineups that are planned, or replaced.
 type spares struct {
+	planning sync.Mutex
+
 	mu   sync.Mutex
 	list []*Replica
 }
@@ -127,4 +131,38 @@ func (c *Cluster) FollowResizes(ctx context.Context) (changed bool, _ error) {
 	c.Groups.Close()
 	c.Config, c.Replicas, c.Groups, c.Admin = file, serving, groups, groups[0]
 	return true, nil
+}
+
+// Resize runs "harrowgate resize" and starts the new replicas. It returns them, and a client for them, once they have a primary.
+// Cluster.Replicas stays as it is until FollowResizes.
+func (c *Cluster) Resize(ctx context.Context, group, size int) ([]*Replica, *admin.Client, error) {
+	made, file, err := c.planResize(ctx, group, size)
+	if err == nil && len(made) != size {
+		err = fmt.Errorf("the group has %d replicas already", size)
+	}
+	if err == nil {
+		err = Each(made, (*Replica).Start)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	groups, err := admin.OpenGroups(file)
+	if err != nil {
+		return nil, nil, err
+	}
+	_, err = groups[group].Primary(ctx)
+	return made, groups[group], err
+}
+
+// planResize is for one group at a time, so that the new folders are that group's.
+func (c *Cluster) planResize(ctx context.Context, group, size int) (made []*Replica, file config.Cluster, err error) {
+	c.spares.planning.Lock()
+	defer c.spares.planning.Unlock()
+	if said, err := exec.CommandContext(ctx, c.options.Binary, "resize", fmt.Sprint(size), "--group", fmt.Sprint(group), "--dir", c.Dir).CombinedOutput(); err != nil {
+		return nil, file, fmt.Errorf("%w: %s", err, said)
+	}
+	if file, err = config.LoadCluster(c.Dir); err == nil {
+		made, err = c.Successors()
+	}
+	return made, file, err
 }

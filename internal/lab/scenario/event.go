@@ -32,6 +32,7 @@ const (
 	Deafen    Action = "deafen"
 	Wipe      Action = "wipe"
 	OldDisk   Action = "old_disk"
+	Resize    Action = "resize"
 	Slow      Action = "slow"
 	Cap       Action = "cap"
 	SlowDisk  Action = "slow_disk"
@@ -52,7 +53,7 @@ const (
 var actionsOn = map[TargetKind][]Action{
 	OnGroup:    {Outage, Disconnect, Reboot, Reset, Vanish, Reregister, Clone, Surge},
 	OnConsumer: {Outage, Reboot},
-	OnReplicas: {Kill, PowerLoss, Restart, Pause, Partition, Deafen, Wipe, OldDisk, Slow, Cap, SlowDisk},
+	OnReplicas: {Kill, PowerLoss, Restart, Pause, Partition, Deafen, Wipe, OldDisk, Slow, Cap, SlowDisk, Resize},
 	OnEdges:    {Kill, Restart, Pause, Slow, Cap},
 	OnSite:     {Kill, PowerLoss, Pause},
 }
@@ -70,6 +71,7 @@ type Event struct {
 	Factor    float64
 	Period    float64 // in which a slow process runs and stands still
 	Age       float64
+	Size      int // of a resize
 	// In bytes a second, or 0 for no limit.
 	Rate, StreamRate int64
 }

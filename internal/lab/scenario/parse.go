@@ -219,6 +219,12 @@ func (s *Scenario) parseEvent(t *table) Event {
 	t.onlyIf(e.Action == Cap, "stream_rate", "cap")
 	t.onlyIf(e.Action == Slow, "period", "slow")
 	t.onlyIf(e.Action == OldDisk, "age", "old_disk")
+	t.onlyIf(e.Action == Resize, "size", "resize")
+	if size := t.number("size", 0, aLength); e.Action == Resize {
+		if e.Size = int(size); size != 3 && size != 5 {
+			t.fail("size", "a group has 5 replicas or 3")
+		}
+	}
 	e.Fraction = t.number("fraction", 1, aChance)
 	e.Every = t.number("every", 0, aLength)
 	factors := aFactor

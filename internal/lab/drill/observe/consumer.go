@@ -45,7 +45,7 @@ func (o *Observer) newConsumer(index int) *consumer {
 	spec := &o.s.Consumers[index]
 	c := &consumer{o: o, spec: spec, sources: make([]source, len(spec.Sources)), limiter: rate.NewLimiter(rate.Inf, chunk)}
 	c.result.Sources = make([]record.Sequence, len(spec.Sources))
-	if speed := spec.Speed / float64(max(1, o.admin.Group.Count)); !math.IsInf(speed, 1) { // each replication group has its part
+	if speed := spec.Speed / float64(max(1, o.admin().Group.Count)); !math.IsInf(speed, 1) { // each replication group has its part
 		// A second may hold a full burst as well as the steady rate.
 		burst := min(chunk, max(1, int(speed/100)))
 		c.limiter = rate.NewLimiter(rate.Limit(speed-float64(burst-1)), burst)

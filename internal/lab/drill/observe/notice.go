@@ -53,7 +53,7 @@ func (o *Observer) postEnd(ctx context.Context) error {
 
 // findNotice returns the latest notice of the run that has the start given, if there is one.
 func (o *Observer) findNotice(ctx context.Context, start int64) (latest notice, found bool, err error) {
-	consumers, err := o.admin.ConsumersOf(ctx, "", observerName)
+	consumers, err := o.admin().ConsumersOf(ctx, "", observerName)
 	for _, c := range consumers {
 		if n, ok := asNotice(c); ok && n.start == start && (!found || n.end != open) {
 			latest, found = n, true

@@ -36,12 +36,12 @@ const (
 
 // Observer watches one replication group through one run.
 type Observer struct {
-	s     *scenario.Scenario
-	edges []string
-	tls   *tls.Config
-	admin *admin.Client
-	after uint64 // the last commit number before the run
-	start time.Time
+	s      *scenario.Scenario
+	edges  []string
+	tls    *tls.Config
+	lineup atomic.Pointer[lineup]
+	after  uint64 // the last commit number before the run
+	start  time.Time
 
 	// gate is held shared while a batch is taken in, so that no reader is past end when it is set.
 	gate sync.RWMutex
@@ -71,7 +71,7 @@ func New(ctx context.Context, s *scenario.Scenario, cluster config.Cluster, grou
 	if err != nil {
 		return nil, err
 	}
-	if err := o.setUp(ctx, cluster.GroupSize()); err != nil {
+	if err := o.setUp(ctx, o.mostReplicas()); err != nil {
 		o.Close()
 		return nil, err
 	}
@@ -92,14 +92,14 @@ func connect(s *scenario.Scenario, cluster config.Cluster, group int) (*Observer
 	if err != nil {
 		return nil, err
 	}
-	o.admin = groups[group]
+	o.Resized(groups[group], cluster.SizeOf(group))
 	return o, nil
 }
 
 func (o *Observer) setUp(ctx context.Context, replicas int) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	primary, err := o.admin.Primary(ctx)
+	primary, err := o.admin().Primary(ctx)
 	if err != nil {
 		return fmt.Errorf("the cluster is not serving: %w", err)
 	}
@@ -108,7 +108,7 @@ func (o *Observer) setUp(ctx context.Context, replicas int) error {
 	}
 	o.after, o.freed = primary.Commit, primary.Commit
 	o.log = merged{ledger: audit.NewLedger(o.s), through: o.after}
-	o.status.begin(primary, o.admin.Group, replicas)
+	o.status.begin(primary, o.admin().Group, replicas)
 	for i := range replicas {
 		o.replicas = append(o.replicas, o.newFollower(i))
 	}
@@ -134,7 +134,7 @@ func (o *Observer) Start(ctx context.Context, start time.Time) {
 	live := o.status.nextBackup(o.status.progress().Primary)
 	for i, f := range o.followers() {
 		o.running.Go(func() {
-			await(ctx, func() bool { return i == live || !o.postponing.Load() || o.status.logExceeds(2) })
+			await(ctx, func() bool { return i < o.size() && (i == live || !o.postponing.Load() || o.status.logExceeds(2)) })
 			f.run(ctx)
 		})
 	}
@@ -164,7 +164,7 @@ func (o *Observer) Close() {
 	for _, p := range o.positions {
 		_ = p.keeper.Close()
 	}
-	o.admin.Close()
+	o.admin().Close()
 }
 
 // Finish is called once the gateways have stopped. It waits for the readers to reach the end of
@@ -176,6 +176,9 @@ func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
 	}
 	ctx, cancel := context.WithTimeout(ctx, grace)
 	defer cancel()
+	for i := o.size(); i < len(o.replicas); i++ {
+		gone = append(gone, i)
+	}
 	noPrimary := o.setEnd(ctx) != nil
 	await(ctx, func() bool { return o.rover == nil || o.rover.through.Load() >= o.end })
 	var present []*follower
@@ -190,7 +193,7 @@ func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
 			await(ctx, func() bool { return c.sources[i].through.Load() >= o.end })
 		}
 	}
-	result := &record.Observer{Index: o.admin.Group.Index, Of: o.admin.Group.Count, After: o.after, End: o.end, NoPrimary: noPrimary, Edges: len(o.edges), Rereads: o.reread(ctx, present)}
+	result := &record.Observer{Index: o.admin().Group.Index, Of: o.admin().Group.Count, After: o.after, End: o.end, NoPrimary: noPrimary, Edges: len(o.edges), Rereads: o.reread(ctx, present)}
 	agreeing, cancelAgreeing := context.WithTimeout(ctx, agreeTimeout)
 	defer cancelAgreeing()
 	await(agreeing, func() bool { return o.status.atOneCommit(gone) })
@@ -206,8 +209,8 @@ func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
 	o.releasePositions(ctx)
 	result.Unread = o.end - o.log.through
 	o.log.ledger.Close(result)
-	o.status.close(result)
-	for _, f := range o.replicas {
+	o.status.close(result, o.size())
+	for _, f := range o.replicas[:o.size()] {
 		result.Replicas = append(result.Replicas, f.close())
 	}
 	for _, c := range o.consumers {
@@ -218,7 +221,7 @@ func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
 
 // setEnd asks the primary where the run ends. If that fails, it ends at the highest commit number that anyone has seen.
 func (o *Observer) setEnd(ctx context.Context) error {
-	primary, err := o.admin.Primary(ctx)
+	primary, err := o.admin().Primary(ctx)
 	o.gate.Lock()
 	defer o.gate.Unlock()
 	o.end = max(primary.Commit, o.status.highestCommit(), o.log.through)
@@ -242,7 +245,7 @@ func (o *Observer) take(records []client.Record, through uint64, position *atomi
 }
 
 func (o *Observer) reader(c client.ConsumerConfig) (*client.Consumer, error) {
-	c.Edges, c.Transport = o.edges, link.OneGroup(&client.TLSTransport{Config: o.tls}, o.admin.Group)
+	c.Edges, c.Transport = o.edges, link.OneGroup(&client.TLSTransport{Config: o.tls}, o.admin().Group)
 	return client.NewConsumer(c)
 }
 

@@ -33,7 +33,7 @@ func isOfDrill(c admin.Consumer) bool {
 
 // openPositions opens one for each group. It also takes over those of earlier drills, which would pin the log.
 func (o *Observer) openPositions(ctx context.Context) error {
-	existing, err := o.admin.ConsumersOf(ctx, "", observerName)
+	existing, err := o.admin().ConsumersOf(ctx, "", observerName)
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (o *Observer) openPosition(ctx context.Context, group string, at uint64) er
 }
 
 func (o *Observer) deletePosition(ctx context.Context, group string) error {
-	_, err := o.admin.Commit(ctx, admin.Change{DeleteConsumer: positionPrefix + group})
+	_, err := o.admin().Commit(ctx, admin.Change{DeleteConsumer: positionPrefix + group})
 	return err
 }
 
@@ -122,7 +122,7 @@ func (o *Observer) releasePositions(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, agreeTimeout)
 	defer cancel()
 	// Whatever fails here shows in the cluster's status, and changes nothing in the audit.
-	others, _ := o.admin.Consumers(ctx)
+	others, _ := o.admin().Consumers(ctx)
 	for _, p := range o.positions[:o.ofGroups] {
 		if slices.ContainsFunc(others, func(c admin.Consumer) bool {
 			return !isOfDrill(c) && strings.HasPrefix(positionPrefix+p.group+"/", c.Prefix)

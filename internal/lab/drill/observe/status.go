@@ -47,7 +47,7 @@ func (m *monitor) begin(primary admin.Status, group wire.Group, replicas int) {
 func (o *Observer) sample(ctx context.Context, replica int) {
 	for {
 		asked := o.now()
-		status, err := o.admin.ReplicaStatus(ctx, replica)
+		status, err := o.lineup.Load().status(ctx, replica)
 		if ctx.Err() != nil {
 			return
 		}
@@ -184,10 +184,10 @@ func (o *Observer) Unreachable() []int {
 	return silent
 }
 
-func (m *monitor) close(o *record.Observer) {
-	o.Table, o.Samples, o.Changes, o.Usage = m.table, m.samples, m.changes, m.usage
+func (m *monitor) close(o *record.Observer, size int) {
+	o.Table, o.Samples, o.Changes, o.Usage = m.table, m.samples, m.changes, m.usage[:size]
 	o.Lags = lags(m.sightings, len(m.latest))
-	for i, s := range m.latest {
+	for i, s := range m.latest[:size] {
 		if s.Status != admin.Normal {
 			o.Down = append(o.Down, i)
 		}
