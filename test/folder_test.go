@@ -98,7 +98,7 @@ func TestWhatIsReportedAsWrittenIsSynced(t *testing.T) {
 	for _, step := range []struct{ command, synced string }{
 		{"init --replicas a,b,c --edges e", ". grid grid/authority grid/edge-0"},
 		{"credential issue gw --role gateway --all-topics --out gw.pem", ". grid/authority/issued.txt"},
-		{"credential issue --list list --role gateway --all-topics --out fleet", ". fleet fleet/gw-1.pem"},
+		{"credential issue --list list --role gateway --all-topics --out fleet", ". fleet fleet/.unfinished-list/parts/0/0/gw-1.pem"},
 	} {
 		cmd := exec.Command("strace", append([]string{"-f", "-y", "-e", "fsync", localtest.Binary(t)}, argv(step.command+" --dir grid")...)...)
 		cmd.Dir = root

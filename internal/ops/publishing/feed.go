@@ -114,10 +114,10 @@ func (f *feeder) queue(lines *lineReader) error {
 	line, clients, tally := lines.number, f.shares.clients, f.shares.tally
 	w := client.Write{Topic: f.topic, Payload: lines.text, Tag: lines.tag(), Headers: f.Headers}
 	if f.Tag != 0 {
-		if line-1 > math.MaxUint64-uint64(f.Tag) {
+		if line-1 > math.MaxUint64-f.Tag {
 			return fmt.Errorf("stopped at line %d: its tag would be above the highest, %d", line, uint64(math.MaxUint64))
 		}
-		w.Tag = uint64(f.Tag) + line - 1
+		w.Tag = f.Tag + line - 1
 	}
 	if f.Deadline > 0 {
 		w.Deadline = lines.at.Add(f.Deadline)
