@@ -8,22 +8,29 @@ import (
 type upcoming struct {
 	slots, history, earlier flat.Lookups
 	registrations, closes   int
+	likely                  flat.Ref   // see LikelyReceipt
 	removed                 []flat.Ref // scratch
 }
 
-func (h *hooks) Expect(intent tablehook.Intent, credential *Key) {
+func (h *hooks) Expect(intent tablehook.Intent, credential *Key, receipt flat.Ref) {
 	u := &h.upcoming
 	u.slots.Add(credential)
 	if intent == tablehook.WillRequest {
 		return
 	}
-	u.history.Add(credential)
+	u.history.AddLikely(credential, receipt)
 	if intent == tablehook.WillRegister {
 		u.registrations++
 	} else {
 		u.closes++
 	}
 }
+
+func (h *hooks) SetLatch(latch *flat.Latch) { h.history.Latch = latch }
+
+func (h *hooks) ScoutReceipts(refs []flat.Ref, hashes []uint64) { h.history.Scout(refs, hashes, true) }
+
+func (h *hooks) LikelyReceipt(r flat.Ref) { h.upcoming.likely = r }
 
 func (h *hooks) Prefetch() {
 	t := (*Table)(h)

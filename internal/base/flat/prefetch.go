@@ -83,7 +83,7 @@ func (of *Lookups) AddLikely(k *Key, likely Ref) {
 // It returns the elements that they probably are, in a list that is valid until of is next used.
 func (l *LRU[T]) Prefetch(of *Lookups) []Ref {
 	l.index.Fetch(of.hashes)
-	refs, links := of.refs, l.links.pages
+	refs, links := l.existing(of.refs), l.links.pages
 	for _, hash := range of.hashes {
 		if r := l.index.Guess(hash); r != 0 {
 			refs = append(refs, r)
@@ -105,8 +105,20 @@ func (l *LRU[T]) Prefetch(of *Lookups) []Ref {
 	return refs
 }
 
+// existing drops the Refs that l has never given out.
+func (l *LRU[T]) existing(refs []Ref) []Ref {
+	kept := refs[:0]
+	for _, r := range refs {
+		if r <= l.elements.used {
+			kept = append(kept, r)
+		}
+	}
+	return kept
+}
+
 // PrefetchInPlace is Prefetch for keys whose elements will seldom move.
 func (l *LRU[T]) PrefetchInPlace(of *Lookups) {
+	of.refs = l.existing(of.refs)
 	l.index.Fetch(of.hashes)
 	for _, hash := range of.hashes {
 		if r := l.index.Guess(hash); r != 0 {

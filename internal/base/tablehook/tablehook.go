@@ -2,6 +2,8 @@
 // its other users: prefetching, and the rules of the first stored logs.
 package tablehook
 
+import "corvale.example/harrowgate/internal/base/flat"
+
 // An Intent says what an upcoming operation is.
 type Intent uint8
 
@@ -15,11 +17,18 @@ const (
 // Hooks are the hidden methods of one table.
 type Hooks interface {
 	// Expect notes an operation that is about to be applied.
-	Expect(intent Intent, credential *[16]byte)
+	// receipt is what ScoutReceipts gave for its credential, or 0.
+	Expect(intent Intent, credential *[16]byte, receipt flat.Ref)
 	// Prefetch brings what the expected operations will touch into the processor's
 	// cache, all at once. It changes no state. In a large table, calling it for
 	// every few dozen operations makes them several times as fast.
 	Prefetch()
+	// SetLatch names the latch that the table closes before it remembers or forgets a credential. Disown undoes it.
+	SetLatch(*flat.Latch)
+	// ScoutReceipts is flat.LRU.Scout for the remembered credentials.
+	ScoutReceipts(refs []flat.Ref, hashes []uint64)
+	// LikelyReceipt gives what that found for the next registration, or 0.
+	LikelyReceipt(flat.Ref)
 	// UseFirstRules makes a new table follow the rules of cluster format 1, which has
 	// no yielded sessions, no replies in receipts, and no reserve that Register keeps.
 	UseFirstRules()

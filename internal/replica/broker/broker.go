@@ -44,7 +44,8 @@ type Broker struct {
 	verdict verdictWriter
 	ahead   lookahead
 
-	decoded decoded
+	decoded  decoded
+	scouting scouting
 
 	mu      sync.Mutex // guards what follows, which other goroutines read
 	visible visible
@@ -145,6 +146,8 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	if b.err != nil || !b.lineups.Admit(e.View) {
 		return
 	}
+	b.beginScouted()
+	defer b.scouting.latch.Open()
 	b.followView(&e)
 	b.skipTo(&e)
 	if e.Op != b.op+1 || e.First() != b.commit+1 {

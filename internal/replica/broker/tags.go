@@ -28,7 +28,7 @@ const tagEraBits = 28
 // setTag records a credential's last tag. At the limit, a newcomer displaces the one that has gone longest without a tagged record.
 func (b *Broker) setTag(key *wire.Key, v lastTag) {
 	t := &b.tags
-	if ref := t.last.Find(key); ref != 0 {
+	if ref := t.last.FindLikely(key, b.walk.tag); ref != 0 {
 		if b.format < wire.Format5 || t.last.At(ref).commit>>tagEraBits != v.commit>>tagEraBits {
 			t.last.Use(ref)
 		}

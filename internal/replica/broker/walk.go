@@ -25,6 +25,8 @@ type step struct {
 	numbers    uint64      // how many it uses
 	offset     int         // where it starts in the body
 	firstTopic int         // where its writes start in their agenda
+
+	receipt, tag flat.Ref // where its credential's probably are, or 0: see scout.go
 }
 
 func (w *walker) start(e *vsr.Entry) {
