@@ -1,7 +1,5 @@
 package seal
 
-import "corvale.example/harrowgate/internal/base/flat"
-
 const (
 	// Window is how far a request's time may be behind the edge's, in seconds. A
 	// sender's estimate is a round trip old by the time that it arrives.
@@ -39,7 +37,6 @@ type Guard struct {
 	count   int
 	// turnedAway has the newer and the older ids of requests that were answered without being taken.
 	turnedAway [2]*idSet
-	prefetcher flat.Prefetcher
 }
 
 // NewGuard returns a guard with a new mark.
@@ -89,7 +86,7 @@ func (g *Guard) forget(floor uint32) {
 }
 
 // Prefetch makes the Check of a request quicker.
-func (g *Guard) Prefetch(r *Request) { g.prefetcher.Keep(uint64(g.seconds[r.Time].peek(idOf(r)))) }
+func (g *Guard) Prefetch(r *Request) { g.seconds[r.Time].prefetch(idOf(r)) }
 
 // Check judges a request, and changes nothing but by the passing of time.
 func (g *Guard) Check(now uint32, r *Request) Freshness {

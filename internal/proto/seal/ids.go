@@ -1,6 +1,10 @@
 package seal
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+
+	"corvale.example/harrowgate/internal/base/flat"
+)
 
 // An id is the hash of a request's echo, and is never 0. Senders choose their echoes, so the hash has a secret seed.
 type id uint64
@@ -40,12 +44,11 @@ func (p *idPart) find(x id) *id {
 
 func (s *idSet) has(x id) bool { return s != nil && s.part(x).count > 0 && *s.part(x).find(x) == x }
 
-// peek returns the first slot that a search for x would read.
-func (s *idSet) peek(x id) id {
-	if s == nil || s.part(x).count == 0 {
-		return 0
+// prefetch asks for the first slot that a search for x would read.
+func (s *idSet) prefetch(x id) {
+	if s != nil && s.part(x).count > 0 {
+		flat.Fetch(&s.part(x).slots[s.part(x).home(x)])
 	}
-	return s.part(x).slots[s.part(x).home(x)]
 }
 
 // add takes an id that the set lacks.
