@@ -1,0 +1,38 @@
+# A reader that is far behind
+
+## The problem
+
+After an overload, a consumer read 130,000 records/s from disks of 190 MB/s. An entry's verdicts are then logged megabytes after it. Memory held those of twelve million writes and none after a restart,
+so each pass searched ahead for them: 1,524 bytes of disk for a record of 282.
+
+The roofline for four backups is 760 MB/s, or 2.7 million such records a second. `bench/peers` measures it: `go run . run -peer harrowgate -workload W2 -read-rate 190` limits each replica's reads to that rate, and counts every record.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Verdicts in the index's files | Chosen. The builder already decodes every entry, and the files are checked against the log. They cost about 5 bytes a write. |
+| Verdicts in the entry itself | Not possible: they are known only once it has been applied. |
+| Larger pieces, so that the search is a smaller share | Not built. An edge has 48 MiB for all its readers, and the distance reaches 32 MiB. |
+| Equal shares of the pieces for all backups | Not built. Backups that commits need may be allowed a sixteenth of the log's rate, and the reader would wait for them. |
+| Each piece to the backup that should finish it soonest | Chosen. The edge times each backup's pieces, and forgets after 2 s. |
+
+With verdicts in memory the reader still got only 760,000 a second. By the rule that spares the quorum's backups, an edge put four of six pieces on one backup, and two on another.
+A pass also read up to 512 KiB beyond its piece, and now judges the distance to its end.
+
+## What failed
+
+- The first version lost the verdicts that straddled the end of the last file. The builder trusts verdicts only if it has read everything since their entry, because only the first word on an entry counts. Each run now stores how far verdicts had come.
+- Only the pieces inside a consumer's stretch were spread at first. The first and last of each stayed on one backup.
+
+## Figures
+
+On six cores of an overloaded machine, with one to two million records, one run each:
+
+| | thousand records/s | after a restart | disk bytes a record | after a restart |
+|---|---|---|---|---|
+| before | 760 | 297 | 419 | 1,524 |
+| verdicts in files, and pieces by speed | 969; 1,126 | 859; 636 | 366; 382 | 538; 908 |
+| every piece of a stretch by speed | 730 | 498 | 410 | 1,039 |
+
+The last row ran at a load average over 100, so it shows nothing either way. After a restart each replica also indexes up to 256 MiB of log again, which is a large share of so short a backlog.
