@@ -31,7 +31,7 @@ type scouting struct {
 func (b *Broker) beginScouted() {
 	s := &b.scouting
 	tablehook.Of(b.table).SetLatch(&s.latch)
-	b.tags.last.Latch = &s.latch
+	b.tags.last.Latch, b.topics.scouting = &s.latch, s
 	if !s.on && b.table.Remembered()+b.topics.len() >= scoutFrom {
 		s.latch.Close()
 		s.on = true
