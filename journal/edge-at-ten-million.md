@@ -1,0 +1,79 @@
+# One edge and ten million gateways
+
+## The problem
+
+Edges are most of a cluster's machines. With ten million gateways, nearly every write is its gateway's first at that edge. An edge of four cores then carried about 105,000 writes/s, at 29 µs a write and in 1.1 GiB.
+
+`bench/swarm` measures that: real processes on loopback, five replicas, a key and a ticket for each gateway, payloads of 112 to 400 random bytes, and a tenth of the writes from one gateway in 500. It reads the log back and compares it with the answers.
+
+    go build -o /tmp/harrowgate ./cmd/harrowgate
+    taskset -c 4-31 go run ./bench/swarm -harrowgate /tmp/harrowgate -edge-cores 0-3 -workers 10 -length 7s -rate 300000
+
+## Results
+
+These ran on a quiet virtual AMD EPYC of 32 cores, old and new in turn. Every audit passed.
+
+| build | offered | thousand writes/s | µs a write | MiB | p99, ms |
+|---|---|---|---|---|---|
+| `a20a3037`, before | 300,000 | 100, 121, 107 | 31.0, 25.7, 29.4 | 1,015, 1,171, 1,115 | overloaded |
+| `fed1af0f`: no garbage | 300,000 | 199, 187, 187 | 13.8, 14.6, 14.7 | 197, 176, 191 | overloaded |
+| | 500,000 | 189, 189, 186 | 14.1, 14.6, 14.6 | 200, 197, 195 | overloaded |
+
+## Each change
+
+The figures here are from a machine that others were loading heavily, so they are rough. Those with stand-ins had replicas that answer at once, and datagrams that were sealed beforehand.
+
+| change | gain |
+|---|---|
+| A gateway's records are reused as soon as it has its answers. | With the next row, 32 µs a write became 13 to 14, and 680 MiB became 190. |
+| Keys are expanded on the stack. | 13.8, 13.2, 12.3 µs became 11.1, 11.5, 11.5, with stand-ins. |
+| Each socket has a reader, and one goroutine takes the lock for them. | 168 and 177 thousand writes/s became 201 and 192, with stand-ins, while other programs took about a core. |
+| The core asks for a batch's memory without waiting for it. | 11.0, 11.5 µs became 10.3, 10.0, with stand-ins. |
+| The ids against replays are in tables that can be prefetched. | Not measured alone. They were 0.2 to 0.4 µs of the profile. |
+| At 7,500 writes/s, the door reads once for each paced batch, and no wait has a timeout. | 50 µs became 43, in one pair of runs. |
+| The clock is read without telling Go's scheduler. | 43 µs became 29 and 31, at that rate. |
+
+### What is kept of a gateway
+
+| option | why not |
+|---|---|
+| Keep the last 16,384 whole | Each newcomer then clears a kilobyte of cold memory, and busy gateways are pushed out with the rest. |
+| Keep nothing | A write that overtakes an earlier one gets `gap`, also within one window, if the first datagram was answered before the others came. A busy gateway would share a cohort with meters. |
+| **Keep 32 bytes, in a table of at most 16 MiB** | Chosen. Debts need no place there, since a gateway that owes anything is kept whole until it has paid. |
+
+### Keys
+
+Go's AES-GCM takes 1,280 bytes of heap for a key, and cannot take another key in them. An edge made two such ciphers for each request, and often two more for its reply.
+`internal/base/gcm128` has three short routines in assembly instead, and seals a datagram under a new key in 0.48 µs against 1.04. Cryptography of our own is a cost. So only edges use it, only on amd64 and not in FIPS mode,
+and its tests compare it with the standard library at every size. Clients keep the standard library, so every test with datagrams checks one against the other.
+The cache of 4,096 ciphers is gone. On other processors that costs a small fleet about 1 µs a write.
+
+### The lock
+
+The plan was a core, a queue and a link for each processor. But replicas pay for each link and batch, and grants, credits and cohorts would all have been divided. And the lock was held for only 2.2 to 2.6 µs a write.
+A trace showed the real cost: readers slept at the lock for 3.3 s in every 2, and spent 1.9 s of every 2 waiting for a thread after they had been woken. So the core stays one, and readers no longer wait for it.
+That serial part limits one group's share of an edge to about 450,000 writes/s (est.), however many cores the machine has.
+
+## The roofline
+
+| part, with stand-ins | µs | can it shrink? |
+|---|---|---|
+| Sending the reply | 4.1 | Only by going round the kernel. On loopback it includes the delivery. Its profile is flat. |
+| Receiving | 0.8 | Likewise. |
+| Opening, the two hashes and parsing | 1.6 | By about 0.3. |
+| The core, in and out | 2.2 | By about half: it is mostly cache misses. |
+| Sealing | 0.5 | Hardly. |
+| Links, the scheduler and the collector | 0.8 | |
+
+Segmentation offload would cut the first row to 0.5 µs in this benchmark, whose gateways share 40 ports. Real ones share none, so it was not built.
+
+## Wrong guesses
+
+- **That the profile showed where a quiet edge's time went.** A quarter was in Go's monitoring thread, which no profile shows. Taking the lock read a clock through a call that wakes that thread. The idle timeouts were blamed first, and removing them changed nothing there.
+- **That garbage was all.** Without it the edge used only 2.7 of its four cores.
+
+## Not changed
+
+- **The TLS door.** In W2 it takes 2.9 µs a write: 43% in the kernel, 20% in cryptography and under a tenth in the core.
+- **Handshakes** cost 1.1 to 1.2 ms each, spread over the standard library and the kernel. In a drill of 50 s in which every gateway is new, they take more of the edges' time than the writes do.
+- An edge that is short of processor time loses datagrams in the kernel, whoever sent them.
