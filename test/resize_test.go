@@ -104,6 +104,7 @@ func TestAnEdgeThatWasDownThroughoutFindsTheNewReplicas(t *testing.T) {
 func TestOldReplicasRetireForGoodEvenIfTheyWereDown(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3})
 	c.publish(c.client("meter", 1), "t", "kept")
+	night := c.anotherOperator("night")
 	old, before := c.Replicas, c.Config
 	_, backups := c.roles()
 	c.must(backups[0].Kill())
@@ -126,6 +127,24 @@ func TestOldReplicasRetireForGoodEvenIfTheyWereDown(t *testing.T) {
 	c.must(c.EachReplica((*local.Replica).Start))
 	c.ready()
 	c.expectRecords("t", "kept")
+	night.expectSize(0, 5) // no replica that its cluster.toml lists is left
+}
+
+func TestAResizedGroupsReplicasCanMoveAndBeReplaced(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3})
+	l := c.startLoad(lightTraffic)
+	c.resize("resize 5")
+	c.must(c.Replicas[3].Kill())
+	c.command(argv("replace 3"), "--dir replica-3.1")
+	c.must(c.Replicas[3].Start())
+	c.ready()
+	m := &removal{c, c.copyFolder("*.toml", "*.pem", "*/*.pem", "*/*.toml", "*/*.key"), map[*local.Replica]*exec.Cmd{}}
+	m.operator.command(argv("move 4 --host 127.0.0.2"), "--dir replica-4.1")
+	m.arrive(c.Replicas[4])
+	m.operator.command(argv("status --wait --timeout 50s"))
+	m.operator.command(argv("handover --to 4"))
+	l.progress()
+	l.finish()
 }
 
 func TestAResizeCanBeRepeatedAndCalledOff(t *testing.T) {
@@ -137,6 +156,7 @@ func TestAResizeCanBeRepeatedAndCalledOff(t *testing.T) {
 	}
 	c.command(argv("status"), "being resized", "does not answer")
 	other.commandFails(argv("resize 5"), "another operator is resizing")
+	c.commandFails(argv("replace 1"), "being resized")
 	c.commandFails(argv("move 1 --host 127.0.0.2"), "being resized")
 
 	var log strings.Builder
@@ -193,6 +213,13 @@ func TestGroupsOfOneClusterMayDifferInSize(t *testing.T) {
 	c.must(c.Edges[0].Stop(), c.Edges[0].Start())
 	writeToEach("after")
 	c.command(argv("spread --dry-run --replicas 127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5,127.0.0.6"), "replica-1-4.1", "replica-2-2")
+
+	c.must(local.Each(c.Group(1), (*local.Replica).Stop))
+	c.command(argv("salvage 1-3"), "5 new folders")
+	c.must(local.Each(c.Group(1), (*local.Replica).Start), c.Edges[0].Stop(), c.Edges[0].Start())
+	c.command(argv("status --wait --timeout 50s"))
+	c.command(argv("restore finish"))
+	writeToEach("salvaged")
 }
 
 func TestASalvageTakesDataFromEitherSideOfAResize(t *testing.T) {

@@ -35,6 +35,8 @@ type Status struct {
 	MQTTConnections int `json:"mqtt_connections"`
 
 	Groups []GroupStatus `json:"groups,omitempty"` // if there are several
+	// Lineups has the config.Lineup.Text of each group that has been resized, for operators whose folders are older.
+	Lineups map[int]string `json:"lineups,omitempty"`
 }
 
 // status describes the edge. Of several groups it gives the sums, and is ready if any is, since
@@ -42,6 +44,7 @@ type Status struct {
 func (s *server) status() Status {
 	status := Status{Name: s.config.Credential.Name, Listen: s.config.Listen, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
 	status.CertificateExpires = s.config.Credential.Expires
+	status.Lineups = s.lineups()
 	status.MQTTConnections = s.mqtt.Connections()
 	for index := range s.groups {
 		status.add(index, s.groupStatus(index))
@@ -134,4 +137,16 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Counter("edge_handshakes_resumed_total", "Resumed TLS handshakes.", s.ResumedHandshakes),
 		telemetry.Counter("edge_handshakes_failed_total", "TLS handshakes that failed, stalled ones included.", s.FailedHandshakes),
 	}...)
+}
+
+func (s *server) lineups() map[int]string {
+	texts := map[int]string{}
+	for index, g := range s.groups {
+		g.Hub.Lock()
+		if text := g.Hub.Core.Uplink.Lineups().Current.Addresses; text != "" {
+			texts[index] = text
+		}
+		g.Hub.Unlock()
+	}
+	return texts
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -129,5 +130,40 @@ func TestNoBarrierIsAnsweredBetweenAForkAndItsApplying(t *testing.T) {
 		})
 		w.until("the barrier was answered", func() bool { return answeredBy >= 0 })
 		w.expect(answeredBy == 1, "the new lineup answers it")
+	})
+}
+
+func TestANewReplicaHasNoVoteUntilItHasSyncedTheFork(t *testing.T) {
+	t.Parallel()
+	script(t, planOf(3), func(w *World, _ []*machine) {
+		w.put()
+		c := w.startResize(5)
+		slow := c.machines[4]
+		w.awaitProposal(c, func() {
+			slow.stalledTil = w.now + time.Second
+			for _, m := range c.machines[:4] {
+				m.paused = true
+			}
+		})
+		w.until("it had applied the fork", func() bool { return slow.node.Lineups().Current.Number == 1 })
+		w.expect(!slow.node.Status().Member, "it is no member yet")
+		w.until("it had joined", func() bool { return slow.node.Status().Member })
+	})
+}
+
+// The old replicas have retired, so it never reaches the fork. But its disk has lost nothing, and must not count as a second bad one.
+func TestANewReplicaThatMissedTheForkCountsAsWhole(t *testing.T) {
+	t.Parallel()
+	script(t, planOf(5), func(w *World, old []*machine) {
+		w.put()
+		c := w.startResize(3)
+		w.awaitProposal(c, func() { c.machines[2].crash(true) })
+		w.put()
+		w.until("the old replicas had retired", func() bool { return !slices.ContainsFunc(old, func(m *machine) bool { return !m.retired }) })
+		c.machines[0].crash(true)
+		c.machines[0].fs, c.machines[0].bad = vfs.NewMem(1), true
+		c.machines[0].start()
+		c.machines[2].start()
+		w.put()
 	})
 }

@@ -15,6 +15,9 @@ import (
 // Retired is the status of a replica whose lineup another has replaced.
 const Retired = "retired"
 
+// EdgeStatusPath is where an edge describes itself to operators.
+const EdgeStatusPath = "/v1/admin/status"
+
 // A Resize does one of two things.
 type Resize struct {
 	To      *config.Lineup `json:"to,omitempty"`       // plans a lineup
@@ -72,17 +75,25 @@ func ServingLineup(ctx context.Context, c config.Cluster, group int, credential 
 	} else if other != nil {
 		known = []config.Lineup{*other, known[0]}
 	}
-	for {
-		l, final := chooseLineup(ctx, n, known)
-		if final {
-			return l
-		}
-		known = []config.Lineup{l}
+	l, answered := followLineups(ctx, n, known)
+	if answered {
+		return l
 	}
+	// The replicas that the file lists may have retired and gone. An edge's word counts only if replicas bear it out.
+	edges := newNodes(credential.ClientTLS(pki.RoleEdge), c.HTTPSAddresses())
+	defer edges.http.CloseIdleConnections()
+	for _, a := range askAll[struct{ Lineups map[int]string }](ctx, edges, peekTimeout, EdgeStatusPath, nil) {
+		if told, err := config.ParseLineup(a.Value.Lineups[group]); err == nil && told.Number > l.Number {
+			if told, answered = followLineups(ctx, n, []config.Lineup{told}); answered {
+				return told
+			}
+		}
+	}
+	return l
 }
 
-// chooseLineup asks the replicas of one lineup or two. The result is not final if they have named a third.
-func chooseLineup(ctx context.Context, n nodes, known []config.Lineup) (_ config.Lineup, final bool) {
+// followLineups asks the replicas of one lineup or two, and then any later ones that they name. It reports whether one answered that has not retired.
+func followLineups(ctx context.Context, n nodes, known []config.Lineup) (_ config.Lineup, answered bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -109,13 +120,13 @@ func chooseLineup(ctx context.Context, n nodes, known []config.Lineup) (_ config
 		case s.Successor != nil && s.Successor.Number == latest.Number && s.Successor.Since == latest.Since:
 			known = known[len(known)-1:]
 		case s.Successor != nil && s.Successor.Number > s.Own:
-			return *s.Successor, false
+			return followLineups(ctx, n, []config.Lineup{*s.Successor})
 		case a.Value.Status == Normal:
 			return a.of, true
 		case a.of.Number == latest.Number && !s.Waiting:
 			known = known[len(known)-1:]
 		}
-		likely = known[0]
+		likely, answered = known[0], answered || a.Value.Lineups.Successor == nil
 	}
-	return likely, true
+	return likely, answered
 }

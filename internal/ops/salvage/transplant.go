@@ -38,25 +38,7 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 			return Report{}, err
 		}
 	}
-	// The survivor does not know whether its last entries were committed. They may have been acknowledged, so they are
-	// kept. A later primary may also have given their numbers to other records, so the histories share only those before.
-	shared, last := found.Checkpoint.Last, found.Checkpoint
-	err := scan(source, base+1, found.Head.Op, func(entries []vsr.Entry) error {
-		for i, e := range entries {
-			if e.View.Lineup() < state.Lineups().Current.Number { // it follows a fork, and nobody has applied it
-				entries = entries[:i]
-				break
-			}
-			if state.Apply(e, nil); e.Op <= found.Head.Commit {
-				shared = e.Last
-			}
-			last = e.Header
-		}
-		if len(entries) == 0 {
-			return nil
-		}
-		return target.Append(entries)
-	})
+	shared, last, err := copyLog(source, found, target, state)
 	if err != nil {
 		return Report{}, err
 	}
@@ -123,6 +105,31 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 		Topics:    stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
 		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), view: head.View,
 	}, target.SaveMeta(vsr.Meta{View: head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
+}
+
+// copyLog copies and applies the entries after the checkpoint. It returns the last of them, and the last commit number that both histories share.
+//
+// The survivor does not know whether its last entries were committed. They may have been acknowledged, so they are
+// kept. A later primary may also have given their numbers to other records, so the histories share only those before.
+func copyLog(source *store.Store, found vsr.Recovered, target *store.Store, state *broker.Broker) (shared wire.Commit, last vsr.Header, err error) {
+	shared, last = found.Checkpoint.Last, found.Checkpoint
+	err = scan(source, found.Checkpoint.Op+1, found.Head.Op, func(entries []vsr.Entry) error {
+		for i, e := range entries {
+			if e.View.Lineup() < state.Lineups().Current.Number { // it follows a fork, and nobody has applied it
+				entries = entries[:i]
+				break
+			}
+			if state.Apply(e, nil); e.Op <= found.Head.Commit {
+				shared = e.Last
+			}
+			last = e.Header
+		}
+		if len(entries) == 0 {
+			return nil
+		}
+		return target.Append(entries)
+	})
+	return shared, last, err
 }
 
 // A laterLineupError says that the data is of a later lineup than the cluster's folder knows of. A log never returns
