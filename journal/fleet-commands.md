@@ -44,3 +44,22 @@ Our own clients can be earlier than that, by however long their fetch was held u
 
 ## Figures
 
+`scripts/million-commands` sends a payload of 192 bytes to a million shuffled names, on a local cluster without listeners or other load. It kills one sender part way, repeats that send, and requires exactly one record for each recipient and command.
+These runs alternated two commits on a quiet AMD EPYC of 32 cores. The commits do not differ in how they send. Times are in seconds, for the whole command.
+
+| | b4f45d7a | 88d723b9 |
+|---|---|---|
+| send to new topics | 2.83, 2.28 | 2.52, 2.34 |
+| send to the same topics | 2.24, 1.99 | 2.21, 2.26 |
+| repeat a send that is complete | 1.65, 1.74 | 1.90, 1.64 |
+| `status` | 0.017, 0.018 | 0.020, 0.018 |
+| list every name | 1.33, 1.04 | 1.14, 1.47 |
+| `cancel`, naming none | 0.029, 0.024 | 0.023, 0.026 |
+
+A third run of each passed the 60 s that I had allowed for the script, and gave no figures. The others took 52 to 56 s, mostly outside the timed steps. With the whole cluster on two cores of a shared machine, sending took 4.7 and 6.8 s.
+
+A complete repeat sends one part, so about 1.7 s of each send is reading and checking the list, and 0.6 s is the cluster's. I left the list's reader alone, since the total is a quarter of the target.
+On the shared machine, `BenchmarkRecipient` takes 1.1 µs to send, permit and confirm one recipient, which is 15 bytes of a checkpoint. At 100,000 a second that is a ninth of the goroutine that applies the log.
+
+`drill scenarios/orders.toml` has 2,000 gateways with power cuts, through a killed primary, a frozen edge, a partition and a power loss of all replicas. Its first run failed the audit as told above. In that run the primary's memory also peaked at 8 GiB, against 200 MiB for the others, and I have not found why.
+The second passed, with 33,072 fates and no such peak. Both were on the shared machine, and the drill itself ran seconds late, so their lags say little.
