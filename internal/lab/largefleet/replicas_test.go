@@ -41,6 +41,12 @@ func (g *group) primary() admin.Status {
 	}
 }
 
+// report also logs the figure at once, since a run takes minutes.
+func (g *group) report(value float64, unit string) {
+	g.b.ReportMetric(value, unit)
+	g.b.Logf("%.1f %s, after %.0f s", value, unit, g.b.Elapsed().Seconds())
+}
+
 func (g *group) await(replica int, is func(admin.Status) bool) {
 	for ; ; time.Sleep(5 * time.Millisecond) {
 		if status, err := g.operator.ReplicaStatus(g.b.Context(), replica); err == nil && is(status) {
@@ -183,7 +189,7 @@ func BenchmarkReplicas(b *testing.B) {
 	old, start := g.Replicas[g.primary().Index], time.Now()
 	must(0, old.Pause())
 	g.each("", 100/float64(*gateways), false, usualTraffic, nil)
-	b.ReportMetric(time.Since(start).Seconds()*1e3, "empty-failover-ms")
+	g.report(time.Since(start).Seconds()*1e3, "empty-failover-ms")
 	must(0, old.Resume())
 	must(0, g.WaitReady(b.Context()))
 
@@ -193,22 +199,22 @@ func BenchmarkReplicas(b *testing.B) {
 		g.each("install", 1, false, (*meters).appendReading, nil),
 		g.each("command", *commanded, false, (*meters).appendCommand, nil),
 		g.untilNextCheckpointIsDue())
-	b.ReportMetric(gap.Seconds()*1e3, "gap-ms")
-	b.ReportMetric(float64(g.primary().Log.Bytes>>20), "disk-MiB")
+	g.report(gap.Seconds()*1e3, "gap-ms")
+	g.report(float64(g.primary().Log.Bytes>>20), "disk-MiB")
 	var peak uint64
 	for _, usage := range g.Usage() {
 		peak = max(peak, usage.PeakMemory)
 	}
-	b.ReportMetric(float64(peak>>20), "peak-MiB")
+	g.report(float64(peak>>20), "peak-MiB")
 
 	before := g.primary()
 	must(0, g.EachReplica((*local.Replica).Kill))
-	b.ReportMetric(g.timeToWrite(func() { must(0, g.EachReplica((*local.Replica).Start)) }).Seconds(), "restart-s")
-	b.ReportMetric(float64(before.Op-before.Checkpoint), "replayed-entries")
+	g.report(g.timeToWrite(func() { must(0, g.EachReplica((*local.Replica).Start)) }).Seconds(), "restart-s")
+	g.report(float64(before.Op-before.Checkpoint), "replayed-entries")
 	must(0, g.WaitReady(b.Context()))
 
 	failover, state := g.failover()
-	b.ReportMetric(failover.Seconds()*1e3, "failover-ms")
-	b.ReportMetric(state.Seconds(), "rebuild-s")
+	g.report(failover.Seconds()*1e3, "failover-ms")
+	g.report(state.Seconds(), "rebuild-s")
 	b.ReportMetric(0, "ns/op")
 }
