@@ -106,6 +106,9 @@ func (r *Replica) Begin(f Fork) {
 // reachFork takes the fork as the first roster, once it is on disk. A log that goes on beyond it has later ones.
 func (r *Replica) reachFork() {
 	s, head := &r.succession, r.log.head()
+	if s.fork.Op != 0 && head.Op > s.fork.Op && !r.meta.Whole {
+		r.trustFolder() // a primary has taken it past the fork: see BeginLate
+	}
 	if s.reached || s.fork.Op == 0 || head.Op != s.fork.Op || r.writer.synced < head.Op || !r.holdsRetainedLog() {
 		return
 	}

@@ -493,8 +493,8 @@ active proctype cluster() {
 			:: else
 			fi
 		:: FORK && (head[i] == 0 || MISTAKE == BEGIN_AGAIN && !leading[i]) -> d_step { begin(); skip }
-		/* A replica hears from a peer that the fork names its folder. */
-		:: FORK && named[i] && head[i] == 0 -> whole[i] = true
+		/* A replica hears, from a peer or from a later log, that the fork names its folder. */
+		:: FORK && named[i] -> whole[i] = true
 		:: WITHOUT && !permitted && candidacies < CANDIDACIES && made < ENTRIES -> permit()
 		:: restarts < RESTARTS && (made < ENTRIES || UNCHECKED) -> restart()
 		/* A replica finds its damaged entry, and mends it. */
