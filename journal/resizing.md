@@ -1,0 +1,48 @@
+# Changing the number of replicas
+
+## The problem
+
+A utility starts with three machines and wants five years later. The size was fixed at `init`, because it sets the quorum,
+and here a disk may come back old: a replica cannot trust what it remembers of its group's size.
+
+## Options
+
+| design | for | against |
+|---|---|---|
+| In place. Replicas 3 and 4 follow without a vote. Each entry's header says who votes: three, both majorities, or five. | No pause, no second process, no new ports, and no second copy of the log. It can be called off at any step, and an edge that was down still finds replicas 0 to 2. | Every quorum rule gains a case: commit, election, cold start, barriers, and the proof that drops an overdue entry. The primary of a view can no longer be `view mod n`. Other hosts need moves as well. It does nothing for splitting a group, so there would be two mechanisms. |
+| **A fork.** A new set of replicas copies the log and takes over at one entry. | No quorum rule changes. Any hosts will do. A split is the same fork with a range. | A host that stays runs two replicas meanwhile, and keeps other ports. Writes wait for an election. |
+
+Only the fork was built. The first was worked out on paper. Its trouble with old disks has an answer, which no model has checked: take the last step only when all three old replicas hold the joint one, so that a cold start of three always hears of it.
+
+Within the fork:
+
+| question | chosen | not chosen, and why |
+|---|---|---|
+| What applies the log before the fork? | The replica's own node, fed from outside. Its peers, edges, clock and ticket keys are then ready at the fork. | A follower with a state machine of its own. It would need its own checkpoints and trimming, and every connection would be made while writes wait. |
+| How does an entry show its lineup? | The high bits of its view. Edges already follow the highest view, and a salvage can tell from the log alone what the old replicas logged after the fork. | Spare bits of the header: there are four, and a log can span more than 16 resizes. |
+| Where is the plan? | In the group's own log, which must order it against the fork in any case. | The directory. Resizing group 7 would then need group 0, for no gain. |
+| How are old replicas shut out? | The lineup is in the certificate. | Revoking by name and date, as a move does. Renewing an old replica would defeat it, and an edge that had the revocation from another group would refuse the retired replica that tells it the way. |
+| When does `cluster.toml` change? | Once, at the command, to list both lineups. Later commands ask the replicas. | When the resize is done. That needs a second command, or a `status` that writes. |
+
+`move` uses the same follower. It used to copy a second checkpoint at the end, so as to have little to apply while the group was a replica short. That code is gone, since the new machine has applied everything by then. The time that this saves has not been measured.
+
+## What went wrong
+
+- The first rule was that a folder becomes whole when it reaches a fork that names it. The simulator stopped a group in 3 of 700 runs. A new replica had missed the fork, the old ones had retired, and one real disk failure then made too many disks look lost. Such a folder has acknowledged nothing, so it has lost nothing. It now counts as whole once a peer has had a primary, and may not stand until it has the fork. Spin finds a lost entry without that second half.
+- The same stop came back in 3 of 2,000 runs, for a replica that a primary had taken past the fork, and that restarted before it joined. The design's model had no check of progress that could show either.
+- Random faults did not catch a planted bug by which a replica votes before it has synced the fork. A story does.
+- An operator's folder from before the resize was useless once the old replicas were deleted. It now asks the edges.
+
+## The pause
+
+In the simulator's calm network, this is the longest time from the fork's proposal until a write is acknowledged, over both directions and each of the eight replicas as the victim.
+The command is `go test -v ./internal/lab/sim -run WaitLittle`.
+
+| fault at the proposal | longest wait |
+|---|---|
+| none | 18 ms |
+| a replica is killed | 24 ms |
+| a replica freezes | 174 ms |
+| a host with a replica of each lineup is cut off | 173 ms |
+
+Two choices keep the last two short. Each new replica follows another old one, the primary too, so no majority of them waits at one source. And once it has offered itself, it leaves a silent source after about 100 ms instead of 5 s.
