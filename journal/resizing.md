@@ -31,6 +31,7 @@ Within the fork:
 - The first rule was that a folder becomes whole when it reaches a fork that names it. The simulator stopped a group in 3 of 700 runs. A new replica had missed the fork, the old ones had retired, and one real disk failure then made too many disks look lost. Such a folder has acknowledged nothing, so it has lost nothing. It now counts as whole once a peer has had a primary, and may not stand until it has the fork. Spin finds a lost entry without that second half.
 - The same stop came back in 3 of 2,000 runs, for a replica that a primary had taken past the fork, and that restarted before it joined. The design's model had no check of progress that could show either.
 - Random faults did not catch a planted bug by which a replica votes before it has synced the fork. A story does.
+- A new replica first counted as ready only if it had applied, 50 ms later, all that the primary had at its last offer. On a busy group it could never do that from 70 ms away, and the resize never ended. It now gets 200 ms.
 - An operator's folder from before the resize was useless once the old replicas were deleted. It now asks the edges.
 
 ## The pause
@@ -40,9 +41,9 @@ The command is `go test -v ./internal/lab/sim -run WaitLittle`.
 
 | fault at the proposal | longest wait |
 |---|---|
-| none | 18 ms |
-| a replica is killed | 24 ms |
-| a replica freezes | 174 ms |
-| a host with a replica of each lineup is cut off | 173 ms |
+| none | 21 ms |
+| a replica is killed | 23 ms |
+| a replica freezes | 165 ms |
+| a host with a replica of each lineup is cut off | 168 ms |
 
 Two choices keep the last two short. Each new replica follows another old one, the primary too, so no majority of them waits at one source. And once it has offered itself, it leaves a silent source after about 100 ms instead of 5 s.

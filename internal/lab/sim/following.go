@@ -16,11 +16,12 @@ import (
 
 // A following runs the real moving.Follower for a machine, whenever that starts, as the server does.
 type following struct {
-	m       *machine
-	sources func() []*machine
-	goal    func(*task) moving.Goal
-	reached func()
-	speed   time.Duration // of its clock
+	m        *machine
+	sources  func() []*machine
+	goal     func(*task) moving.Goal
+	reached  func()
+	speed    time.Duration // of its clock
+	distance time.Duration // added to each way to a source
 
 	copying *process // while it fills the disk; the machine's own process is then dead
 	doing   string
@@ -107,6 +108,7 @@ func (f *following) dial(t *task, to *machine) (net.Conn, error) {
 		func() bool { return !run.dead && !run.paused && w.joined(f.m.index, to.index) },
 	)
 	c.silent, c.speed = func() bool { return !run.dead }, f.speed
+	c.distance = f.distance
 	return c, nil
 }
 

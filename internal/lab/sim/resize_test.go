@@ -10,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 func (w *World) awaitResize(c *cast) {
@@ -166,4 +167,21 @@ func TestANewReplicaThatMissedTheForkCountsAsWhole(t *testing.T) {
 		c.machines[2].start()
 		w.put()
 	})
+}
+
+func TestABusyGroupIsResizedAcrossSlowLinksOrDisks(t *testing.T) {
+	t.Parallel()
+	for _, slow := range []struct{ link, sync time.Duration }{{link: 35 * ms}, {sync: 50 * ms}} {
+		p := planOf(3)
+		p.VSR = vsr.Config{ChunkBytes: vsr.MaxChunkBytes}
+		script(t, p, func(w *World, _ []*machine) {
+			w.put()
+			w.self.every(5*ms, func() { w.command(broker.AppendFull(nil, false)) })
+			c := w.startResize(5)
+			for _, m := range c.machines {
+				m.syncTime, m.following.distance = slow.sync, slow.link
+			}
+			w.awaitResize(c)
+		})
+	}
 }

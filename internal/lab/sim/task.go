@@ -53,6 +53,7 @@ type call struct {
 	reachable       func() bool
 	silent          func() bool   // the server does not hang up when it cannot be reached
 	speed, deadline time.Duration // of the task's clock; by the world's
+	distance        time.Duration
 	server          callEnd
 	serve           func() (struct{}, bool) // runs the server until it has read everything
 	stop            func()
@@ -91,7 +92,7 @@ func (c *call) Read(b []byte) (int, error) {
 
 func (c *call) travel() error {
 	w := c.task.w
-	if err := c.task.sleep(w.upTo(w.plan.Peers.Delay)); err != nil {
+	if err := c.task.sleep(c.distance + w.upTo(w.plan.Peers.Delay)); err != nil {
 		return err
 	}
 	if !c.reachable() && c.silent() {

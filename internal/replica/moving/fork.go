@@ -12,8 +12,10 @@ import (
 const (
 	// pollPause is the time between two requests of a follower that has caught up.
 	pollPause = 5 * time.Millisecond
-	// closeEnough is how far a node may be behind when it takes over, beside the round trips. It is also the time between offers.
+	// closeEnough is the time that a node usually needs to store and apply what it has just been given. It is also the least time between offers.
 	closeEnough = 50 * time.Millisecond
+	// mostLag is how long a node may take to reach what the primary had at its last offer. Writes would wait as long at the fork.
+	mostLag = 200 * time.Millisecond
 )
 
 // ErrCalledOff stops a replica of a lineup that will never take over, or that has been replaced in its turn.
@@ -88,7 +90,9 @@ func (k *Fork) reached(node Node) error {
 
 // pursue keeps offering the node to the primary.
 func (k *Fork) pursue(ctx context.Context, f *Follower, node Node) (time.Duration, error) {
-	if err := k.reached(node); err != nil || f.Clock.Now().Sub(k.offered) < closeEnough {
+	_, done := node.Inherit(nil)
+	since := f.Clock.Now().Sub(k.offered)
+	if err := k.reached(node); err != nil || since < closeEnough || done < k.wanted && since < mostLag {
 		return pollPause, err
 	}
 	k.offered = f.Clock.Now()
@@ -98,7 +102,7 @@ func (k *Fork) pursue(ctx context.Context, f *Follower, node Node) (time.Duratio
 	}
 	offer := node.Offer()
 	offer.Since = k.Since
-	if _, done := node.Inherit(nil); k.wanted == 0 || done < k.wanted {
+	if k.wanted == 0 || done < k.wanted {
 		offer.Lacks = "is catching up"
 	}
 	f.haste.on = f.haste.on || offer.Lacks == ""
