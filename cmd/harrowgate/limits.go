@@ -66,7 +66,7 @@ memory allows. A limit that you set stays as it is, until you set it to "auto".`
 			}
 			tableRow(w, "lease", fromMillis(s.Limits.LeaseMS))
 			if op.severalGroups() {
-				fmt.Fprintln(w, "\nEach group has its own limits. These figures are of the fullest.")
+				fmt.Fprintln(w, "\nEach group has these limits, or less of one that grows. The use is that of the fullest.")
 			}
 		}))
 	})

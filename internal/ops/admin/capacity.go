@@ -15,6 +15,8 @@ type Capacity struct {
 	Bytes    int64   `json:"bytes"`            // an estimate of their memory
 	Memory   int64   `json:"memory_bytes"`     // the most that they may take on the smallest replica
 	Smallest int     `json:"smallest_replica"` // its index
+	// FewMakeManyTopics says that some credential may be near its share of the topics, and that the fleet is too small to earn it more.
+	FewMakeManyTopics bool `json:"few_make_many_topics,omitempty"`
 }
 
 // A Table is one of them.
@@ -85,6 +87,10 @@ func (s Status) CapacityWarnings() (warnings []string) {
 	}
 	if shortOfMemory {
 		warnings = append(warnings, memory)
+	}
+	if c.FewMakeManyTopics {
+		warnings = append(warnings, "a few credentials have made over eight topics for each gateway, and may be refused more. "+
+			"Such topics do not make the limit grow; if they are wanted, set a higher one with \"harrowgate limits --topics N\"")
 	}
 	if s.Log.CheckpointBytes > s.Log.Budget/2 && !s.Log.Full {
 		warnings = append(warnings, fmt.Sprintf("checkpoints of the tables take %s, which is over half of the disk budget. "+

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -111,6 +112,9 @@ func (b *Broker) grow(planned capacity.Sizes) error {
 // setLimits is configure for an operator, who has set some of the fields.
 func (b *Broker) setLimits(limits Limits, fields Fields) error {
 	if b.format < wire.Format5 {
+		if limits.Receipts == Automatic || limits.Topics == Automatic {
+			return errors.New("a limit can grow by itself only once the cluster is in format 5; finish the upgrade first")
+		}
 		if most := max(limits.Receipts, limits.Topics); most > MaxBeforeFormat5 {
 			return fmt.Errorf("before format 5, receipts and topics may be at most %d, not %d", MaxBeforeFormat5, most)
 		}
@@ -156,6 +160,11 @@ func (b *Broker) excessTopics() int {
 // fleetExplainsTopic reports whether a credential may make a topic beyond its share.
 func (b *Broker) fleetExplainsTopic() bool {
 	return !b.topicsFixed() && b.excessTopics() < 0 && b.topics.len() < lessReserve(b.limits.Topics)
+}
+
+// fewMakeManyTopics reports whether one credential may have three quarters of its share, beyond what the fleet explains.
+func (b *Broker) fewMakeManyTopics() bool {
+	return !b.topicsFixed() && b.excessTopics() >= 0 && b.topics.further > b.limits.Topics*3/16
 }
 
 // lessReserve returns a limit without the eighth that is kept for credentials' first topics or positions.

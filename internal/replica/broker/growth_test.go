@@ -69,8 +69,9 @@ func TestOneCredentialMayMakeTopicsInProportionToTheFleet(t *testing.T) {
 	for i := range gateways {
 		p.issue(fmt.Sprint("gw", i), 1, fmt.Sprint("commands/", i, "/"))
 	}
-	if made := p.makeTopics(t, "control", 1000); made != FirstTopics+furtherTopicsEach*gateways {
-		t.Errorf("it made %d topics for %d gateways", made, gateways)
+	warned := p.Stats().FewMakeManyTopics
+	if made := p.makeTopics(t, "control", 1000); made != FirstTopics+furtherTopicsEach*gateways || warned || !p.Stats().FewMakeManyTopics {
+		t.Errorf("it made %d topics for %d gateways, or the warning did not begin with that", made, gateways)
 	}
 	if made := p.makeTopics(t, "gw0", 1000); made != FirstTopics {
 		t.Errorf("a gateway then made %d", made)

@@ -41,12 +41,13 @@ type Stats struct {
 	Full   bool
 	Table  session.Stats // Table.Counts.Applied is the number of records ever written
 
-	Tables       capacity.Gauges
-	Topics       int
-	Consumers    int
-	Revocations  int
-	MQTTSessions int
-	Register     RegisterMark
+	Tables            capacity.Gauges
+	FewMakeManyTopics bool // and may soon be refused more, though the limit is far
+	Topics            int
+	Consumers         int
+	Revocations       int
+	MQTTSessions      int
+	Register          RegisterMark
 
 	Floor                  wire.Commit
 	RetainedBytes          int64         // of entries above the floor
@@ -67,7 +68,7 @@ func (b *Broker) Stats() Stats {
 	table.Counts.Applied += b.mqtt.Records()
 	return Stats{
 		Format: b.format, Op: b.op, Commit: b.commit, Time: b.time, Digest: b.Digest(), Limits: b.limits,
-		Full: b.table.Frozen(), Table: table, Tables: b.Gauges(), MQTTSessions: b.mqtt.Len(),
+		Full: b.table.Frozen(), Table: table, Tables: b.Gauges(), FewMakeManyTopics: b.fewMakeManyTopics(), MQTTSessions: b.mqtt.Len(),
 		Topics: b.topics.len(), Consumers: b.consumers.len(), Revocations: len(b.revocations.latest), Register: b.follows.told,
 		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.time - b.retention.floor.time, Pin: b.pin(),
 		KeptRecords: b.release.kept.records, KeptBytes: b.release.kept.bytes,

@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/telemetry"
+	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/capacity"
 )
 
@@ -34,10 +35,10 @@ func (g *memoryGauge) measure() {
 // watch follows what other programs, and other groups' replicas, leave of the machine's memory.
 func (g *memoryGauge) watch(ctx context.Context) { every(ctx, 5*time.Second, g.measure) }
 
-func (b backend) describeCapacity(gauges capacity.Gauges) *admin.Capacity {
-	c := &admin.Capacity{Bytes: gauges.Bytes()}
+func (b backend) describeCapacity(stats *broker.Stats) *admin.Capacity {
+	c := &admin.Capacity{Bytes: stats.Tables.Bytes(), FewMakeManyTopics: stats.FewMakeManyTopics}
 	b.enter(func() { c.Smallest, c.Memory = b.node.SmallestMemory() })
-	for t, g := range gauges {
+	for t, g := range stats.Tables {
 		c.Tables = append(c.Tables, admin.Table{Name: capacity.Table(t).String(), Used: g.Used, Limit: g.Limit, Automatic: !g.Fixed, NearlyFull: g.NearlyFull()})
 	}
 	return c

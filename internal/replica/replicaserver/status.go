@@ -62,7 +62,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	}
 	b.enter(func() { s.RevocationsUnsaved = b.revocations.saved.Load() < uint64(b.node.LastRevocation()) })
 	b.describeCopies(&s)
-	s.ForgetfulMQTT, s.Capacity = forgetful, b.describeCapacity(stats.Tables)
+	s.ForgetfulMQTT, s.Capacity = forgetful, b.describeCapacity(&stats)
 	s.Moves = b.book.Moves()
 	s.Register = config.RegisterMark(stats.Register)
 	describeHistory(&s, &node)
