@@ -78,7 +78,7 @@ func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer C
 		return nil, refusal
 	}
 	conn := &Conn{identity: identity, terms: terms, closer: closer}
-	if refusal := c.attach(now, key, c.credentials[key], conn); refusal != nil {
+	if refusal := c.attach(now, key, c.credentials.find(key), conn); refusal != nil {
 		return nil, refusal
 	}
 	conn.credential.lent = true
@@ -108,7 +108,8 @@ func (c *Core) attach(now time.Duration, key wire.Key, cred *credential, conn *C
 		cred = v.credentials.take()
 		name, conns := cred.name[:0], cred.conns[:0]
 		*cred = credential{key: key, name: name, conns: conns}
-		cred.name, c.credentials[key] = append(cred.name, conn.identity.Name...), cred
+		cred.name = append(cred.name, conn.identity.Name...)
+		c.credentials.add(cred)
 		v.traces.recall(now, cred)
 	} else if len(cred.conns) == 0 {
 		c.unconnected--
@@ -257,7 +258,7 @@ func (c *Core) reap(now time.Duration, cred *credential) {
 		}
 	}
 	switch deadline := cred.disconnected + remembered; {
-	case len(cred.conns) > 0 || c.credentials[cred.key] != cred:
+	case len(cred.conns) > 0 || c.credentials.find(cred.key) != cred:
 	case deadline > now:
 		c.timers.wake(cred, deadline)
 	default:
@@ -292,7 +293,7 @@ func (c *Core) expire(now time.Duration, conn *Conn) bool {
 func (c *Core) forget(cred *credential) {
 	c.unconnected--
 	c.timers.remove(cred)
-	delete(c.credentials, cred.key)
+	c.credentials.remove(cred)
 }
 
 func forbidden(format string, args ...any) *wire.Error {

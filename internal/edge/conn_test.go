@@ -159,8 +159,8 @@ func TestDeadConnectionsAreReapedAndTheirCredentialForgotten(t *testing.T) {
 		t.Fatalf("the silent connections were closed with %v and %v, and the live one with %v", older.reason, newer.reason, live.reason)
 	}
 	w.pass(StreamTerms.Silence + 2*remembered)
-	if c := w.core; live.reason == nil || len(c.credentials)+c.timers.Len()+c.unconnected+c.stats.Connections != 0 {
-		t.Fatalf("closed with %v; %d credentials and %d timers are left", live.reason, len(c.credentials), c.timers.Len())
+	if c := w.core; live.reason == nil || c.credentials.count+c.timers.Len()+c.unconnected+c.stats.Connections != 0 {
+		t.Fatalf("closed with %v; %d credentials and %d timers are left", live.reason, c.credentials.count, c.timers.Len())
 	}
 }
 

@@ -69,7 +69,7 @@ type Core struct {
 	jitter jitter
 	stats  Stats
 
-	credentials  map[wire.Key]*credential
+	credentials  credentialIndex
 	unconnected  int            // credentials that are remembered without a connection
 	timers       credentialHeap // when Tick must next look at each credential
 	revoked      map[wire.Key]uint64
@@ -89,9 +89,8 @@ func New(config Config) *Core {
 	random := rand.New(rand.NewPCG(config.Seed, 0))
 	c := &Core{
 		config: config, jitter: jitter{random},
-		credentials: make(map[wire.Key]*credential),
-		timers:      credentialHeap{which: timerHeap},
-		revoked:     make(map[wire.Key]uint64),
+		timers:  credentialHeap{which: timerHeap},
+		revoked: make(map[wire.Key]uint64),
 	}
 	c.Uplink = uplink.New(uplink.Config{
 		Replicas: config.Replicas, Lineups: config.Lineups, FirstID: random.Uint64() >> 1,

@@ -19,6 +19,9 @@ func load[T any](v *T) {
 	flat.FetchAll(unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)))
 }
 
+// A Prefetcher is an Asker that can ask for its memory shortly before it is answered.
+type Prefetcher interface{ Prefetch() }
+
 // Prefetch makes Core.Receive quicker for a submit that another processor has parsed.
 func (r *Request) Prefetch() {
 	load(&r.summary)
@@ -27,15 +30,19 @@ func (r *Request) Prefetch() {
 	load(&r.needs)
 }
 
+// PrefetchWrites follows Prefetch, once that has had time to work.
+func (r *Request) PrefetchWrites() { flat.Fetch(unsafe.SliceData(r.submit.Writes)) }
+
 // Prefetch makes the next requests of these credentials quicker.
 func (c *Core) Prefetch(keys []wire.Key) {
 	p, v := &c.prefetcher, &c.commands.visits
 	for i := range keys {
 		pair, _ := v.traces.pair(&keys[i])
-		load(pair)
+		flat.Fetch(pair)
+		c.credentials.prefetch(keys[i])
 	}
 	for _, key := range keys {
-		if cred := c.credentials[key]; cred != nil {
+		if cred := c.credentials.find(key); cred != nil {
 			p.credentials = append(p.credentials, cred)
 		}
 	}
@@ -57,6 +64,10 @@ func (c *Core) Prefetch(keys []wire.Key) {
 	for _, cmd := range c.commands.spare.next(len(keys)) {
 		load(cmd)
 	}
+	for _, cred := range v.credentials.next(len(keys) - len(p.credentials)) {
+		flat.Fetch(unsafe.SliceData(cred.name))
+		flat.Fetch(unsafe.SliceData(cred.conns))
+	}
 	clear(p.credentials)
 	p.credentials = p.credentials[:0]
 }
@@ -71,9 +82,20 @@ func (c downlink) Expect(waiters []any) {
 	}
 	for _, cmd := range p.commands {
 		load(cmd.conn)
+		if asker, ok := cmd.asker.(Prefetcher); ok {
+			asker.Prefetch()
+		}
 	}
 	for _, cmd := range p.commands {
 		load(cmd.conn.credential)
+	}
+	for _, cmd := range p.commands {
+		if cred := cmd.conn.credential; cmd.conn.visits {
+			pair, _ := c.commands.visits.traces.pair(&cred.key)
+			flat.Fetch(pair)
+			flat.Fetch(unsafe.SliceData(cred.conns))
+			c.credentials.prefetch(cred.key)
+		}
 	}
 	clear(p.commands)
 	p.commands = p.commands[:0]

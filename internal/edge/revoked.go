@@ -14,7 +14,7 @@ func (c *Core) revoke(now time.Duration, r wire.Revocation) {
 		return
 	}
 	c.revoked[r.Key], c.newlyRevoked = r.IssuedBefore, append(c.newlyRevoked, wire.ReaderOf(r.Key))
-	if cred := c.credentials[r.Key]; cred != nil {
+	if cred := c.credentials.find(r.Key); cred != nil {
 		for _, conn := range slices.Clone(cred.conns) {
 			if conn.identity.Issued < r.IssuedBefore {
 				c.disconnect(now, conn, revokedError(conn.identity.Name))

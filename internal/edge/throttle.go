@@ -180,7 +180,7 @@ type Throttled struct {
 // with the number of connections.
 func (c *Core) Throttled(now time.Duration) []Throttled {
 	list := []Throttled{}
-	for _, cred := range c.credentials {
+	for cred := range c.credentials.all {
 		if a := &cred.account; a.listed(now) {
 			list = append(list, Throttled{
 				Name: string(cred.name), Cause: a.cause, Refusals: a.refusals,

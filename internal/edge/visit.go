@@ -53,7 +53,7 @@ func (s *spares[T]) next(count int) []*T { return (*s)[max(0, len(*s)-count):] }
 // Visit is Open for a door without connections, which calls it for each request. key is that of the name.
 // The door never calls Closed. After the next Tick, or frame from a replica, the Conn may be another's: see Conn.ID.
 func (c *Core) Visit(now time.Duration, key wire.Key, identity *Identity, terms *Terms) (*Conn, *wire.Error) {
-	v, cred := &c.commands.visits, c.credentials[key]
+	v, cred := &c.commands.visits, c.credentials.find(key)
 	if cred != nil {
 		for _, conn := range cred.conns {
 			if conn.terms == terms && conn.identity.Issued == identity.Issued {
@@ -120,7 +120,7 @@ func (c *Core) endVisits(now time.Duration, cred *credential) {
 	}
 	v.traces.leave(now, cred)
 	c.timers.remove(cred)
-	delete(c.credentials, cred.key)
+	c.credentials.remove(cred)
 	if !cred.lent {
 		v.credentials.give(cred)
 	}

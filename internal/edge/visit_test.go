@@ -32,8 +32,8 @@ func TestAnEdgeKeepsOnlyATraceOfAGatewayThatHasItsAnswer(t *testing.T) {
 		g.expect("1:applied")
 	}
 	c := w.core
-	if v := &c.commands.visits; len(c.credentials)+c.timers.Len()+v.open != 0 || len(v.credentials) != 1 || len(v.conns) != 1 {
-		t.Errorf("it has %d credentials and %d visits, and %d and %d to spare", len(c.credentials), v.open, len(v.credentials), len(v.conns))
+	if v := &c.commands.visits; c.credentials.count+c.timers.Len()+v.open != 0 || len(v.credentials) != 1 || len(v.conns) != 1 {
+		t.Errorf("it has %d credentials and %d visits, and %d and %d to spare", c.credentials.count, v.open, len(v.credentials), len(v.conns))
 	}
 	if n := c.Stats(w.now).Connections; n != 3000 {
 		t.Errorf("it counts %d gateways", n)
@@ -65,7 +65,7 @@ func TestAnEarlyWriteIsHeldThoughTheVisitBeforeItHasEnded(t *testing.T) {
 			g.expect("1:applied")
 			want = "2:applied 3:applied"
 		}
-		if len(w.core.credentials) != 0 {
+		if w.core.credentials.count != 0 {
 			t.Fatal("the visit goes on")
 		}
 		g.submit(3)
@@ -88,7 +88,7 @@ func TestAVisitorThatBabblesIsThrottled(t *testing.T) {
 	if list := w.core.Throttled(w.now); len(list) != 1 || list[0].Cause != Babbling || w.primary.Logged > 1200 {
 		t.Errorf("%d of its requests were logged, and the list is %+v", w.primary.Logged, list)
 	}
-	if w.pass(2 * remembered); len(w.core.credentials) != 0 {
+	if w.pass(2 * remembered); w.core.credentials.count != 0 {
 		t.Error("it is never forgotten")
 	}
 }

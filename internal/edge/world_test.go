@@ -105,7 +105,7 @@ func (w *world) requireIdle() {
 		c.commands.queue.flows != 0 || c.admission.inFlight != 0 || c.admission.queue.Len() != 0 {
 		w.t.Fatalf("the edge is not idle: %+v, %d credits in use", c.Stats(w.now), c.admission.inFlight)
 	}
-	for _, cred := range c.credentials {
+	for cred := range c.credentials.all {
 		cred.inFlight.expire(w.now + maxCrossing)
 		if cred.pending != 0 || cred.latest != nil || cred.pendingBytes != 0 || cred.inFlight.prints != (inFlight{}).prints {
 			w.t.Fatalf("%s still has %d commands pending and the marks %x", cred.name, cred.pending, cred.inFlight.prints)

@@ -87,12 +87,18 @@ func (k *asker) Answer(m wire.Message) {
 	k.desk.stage(k, m)
 }
 
+// Prefetch implements edge.Prefetcher.
+func (k *asker) Prefetch() { flat.Fetch(k) }
+
 // Prefetch makes Receive quicker for these arrivals, by overlapping its cache misses.
 func (d *Desk) Prefetch(arrivals []*Arrival) {
 	d.keys = d.keys[:0]
 	for _, a := range arrivals { // another processor may have opened them
 		flat.Fetch(&a.sealed)
 		flat.Fetch(&a.identity)
+		flat.Fetch(&a.asker)
+		flat.Fetch(&a.newest)
+		flat.Fetch(&a.unfit)
 		a.request.Prefetch()
 	}
 	for _, a := range arrivals {
@@ -100,6 +106,7 @@ func (d *Desk) Prefetch(arrivals []*Arrival) {
 			d.keys = append(d.keys, a.key)
 			d.guard.Prefetch(&a.sealed)
 			flat.Fetch(a.asker)
+			a.request.PrefetchWrites()
 			flat.FetchAll(a.sealed.Frame)
 		}
 	}
