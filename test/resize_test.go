@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -271,4 +272,27 @@ func TestUpStartsTheReplicasOfAResize(t *testing.T) {
 	}
 	c.expectRecords("t", "kept")
 	u.stop(t, syscall.SIGINT)
+}
+
+func TestAResizeKeepsOldRecordsPositionsRevocationsAndConnections(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 64 * config.MiB})
+	bulk, history := c.client("bulk", 1), []string(nil)
+	for slices.ContainsFunc(c.Replicas, func(r *local.Replica) bool { return c.status(r).Checkpoint == 0 }) {
+		history = append(history, fmt.Sprintf("%0100000d", len(history)))
+		c.publish(bulk, "history", history[len(history)-1])
+	}
+	c.publish(bulk, "t", "read")
+	c.command(argv("consume t --name billing --limit 1"), "read")
+	c.command(argv("credential revoke thief --allow-unknown"))
+	before, old := bulk.Stats(), c.Replicas
+
+	c.resize("resize 5")
+	c.must(local.Each(old, (*local.Replica).Kill))
+	c.publish(bulk, "t", "new")
+	if after := bulk.Stats(); after.Connects != before.Connects || after.SessionsLost != before.SessionsLost {
+		t.Errorf("the gateway has reconnected, or lost its session: %+v, after %+v", after, before)
+	}
+	c.expectRecords("history", history...)
+	c.command(argv("consume t --name billing --limit 1"), "new")
+	c.command(argv("credential inspect thief"), "revoked")
 }

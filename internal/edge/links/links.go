@@ -153,6 +153,9 @@ func (s *Links) checkReplica(conn *tls.Conn, to *lineup, index int) error {
 }
 
 func (s *Links) checkIn(of *lineup, index int, id edge.Identity) error {
+	if index >= of.book.Len() { // a link for reads can outlive its lineup by a tick
+		return uplink.ErrOtherLineup
+	}
 	if err := of.book.CheckCertificate(index, id.Issued); err != nil {
 		return err
 	}
@@ -212,7 +215,10 @@ func (l *link) serve(ctx context.Context, conn *tls.Conn) error {
 }
 
 // isCurrent reports whether the core takes this link to be that of a serving replica. The caller holds the hub.
-func (l *link) isCurrent() bool { return l.hub.Core.Uplink.Lineups().Current.Number == l.number }
+func (l *link) isCurrent() bool {
+	u := l.hub.Core.Uplink
+	return u.Lineups().Current.Number == l.number && l.index < u.Size()
+}
 
 // take gives the core a frame. The caller holds the hub.
 func (l *link) take(now time.Duration, frame wire.Frame) error {

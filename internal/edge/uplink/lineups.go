@@ -32,7 +32,7 @@ func (u *Uplink) Lineups() Lineups { return u.lineups }
 func (u *Uplink) FrameOf(now time.Duration, lineup uint16, from int, frame wire.Frame) error {
 	current := lineup == u.lineups.Current.Number
 	switch {
-	case !u.lineups.Has(lineup):
+	case !u.lineups.Has(lineup) || current && from >= u.Size(): // two operators may have planned one number
 		return ErrOtherLineup
 	case frame.Type() == wire.TypeLineup:
 		var m wire.Lineup
