@@ -96,6 +96,10 @@ func (c *Core) refusesFleet(now time.Duration, conn *Conn, r *Request, asker Ask
 	return true
 }
 
+// abandoned reports whether cmd is a request about a fleet command from a connection that has closed. Nobody could
+// hear its answer, and its sender repeats it on the next connection, so copies would pile up before a slow log.
+func (cmd *command) abandoned() bool { return cmd.kind == wire.KindFleet && cmd.conn.closed }
+
 // HandOver asks the log for permits, and then calls done with an answer that it may keep.
 // done must neither block nor call the Core.
 func (c *Core) HandOver(now time.Duration, list wire.HandOver, done func(*wire.FleetAnswer)) {

@@ -50,7 +50,7 @@ const (
 	// the same size go in the order of their arrival. A newcomer starts two steps behind the level.
 	placeBytes = 1 << 10
 	// turnBytes is how much of a flow goes at once. A window of small writes that is
-	// answered together comes back together, in fewer packets.
+	// answered together comes back together, in fewer packets. Parts of a fleet command go one at a time.
 	turnBytes = 8 << 10
 	// turnTime allows for the datagrams of one window to arrive apart.
 	turnTime = 100 * time.Millisecond
@@ -221,8 +221,13 @@ func (cs *commands) drain(now time.Duration) {
 		f := &cred.flow
 		co.level = max(co.level, int64(cred.heaps[flowHeap].key+1)*placeBytes)
 		turn := 0
-		for turn == 0 || f.first != nil && turn+f.first.size <= turnBytes {
+		for f.first != nil && (turn == 0 || turn+f.first.size <= turnBytes && !f.first.bulk) {
 			cmd := q.takeFirst(f)
+			if cmd.abandoned() {
+				spare.Return(cmd.buffer)
+				cs.finish(cmd)
+				continue
+			}
 			turn += cmd.size
 			f.went(now, cmd)
 			cs.send(uplink.WriteClass, cmd)

@@ -26,8 +26,7 @@ const (
 
 // A controlRoom repeats each request until it is answered, on one connection after another.
 type controlRoom struct {
-	silences int // connections that it has left since the last answer
-	permits  int // requests for them in the log
+	permits int // requests for them in the log
 
 	w                  *World
 	dice               *rand.Rand
@@ -150,15 +149,14 @@ func (c *controlRoom) ask(m *wire.FleetRequest) {
 	}
 }
 
-// repeat goes to a new connection if requests have had no answer for a while. As in the Go client, that time doubles until one comes.
+// repeat goes to a new connection if requests have had no answer for a while.
 func (c *controlRoom) repeat() {
 	w := c.w
-	if len(c.requests) == 0 || c.stopped || c.conn != nil && w.now < max(c.heardAt, c.dialledAt)+time.Second<<c.silences {
+	if len(c.requests) == 0 || c.stopped || c.conn != nil && w.now < max(c.heardAt, c.dialledAt)+time.Second {
 		return
 	}
 	if c.conn != nil {
 		c.conn.hangUp()
-		c.silences = min(c.silences+1, 5)
 	}
 	identity := edge.Identity{Name: "control", Role: edge.Gateway, Topics: []string{"commands/"}, Priority: true, Speaks: wire.Format5}
 	c.heardAt, c.dialledAt = 0, w.now
@@ -179,7 +177,6 @@ func (c *controlRoom) receive(frame wire.Frame) {
 	if at := slices.IndexFunc(c.requests, func(m *wire.FleetRequest) bool { return m.Token == a.Token }); at >= 0 {
 		m := c.requests[at]
 		c.requests, c.heardAt, c.clock = slices.Delete(c.requests, at, at+1), c.w.now, max(c.clock, a.Clock)
-		c.silences = 0
 		c.checkAnswer(m, &a)
 	}
 }
