@@ -40,3 +40,23 @@ Only the chosen one was built. An edge that has just started knows nothing of ea
 
 An advance took about 120 bytes of log. One command for many gateways would still need each one's name, by which positions and revocations are found, and a second path through the full disk's rules: about 28 bytes each, by arithmetic.
 A brief form of the ordinary command takes 39 for a name of 15 bytes, and edges already send those in batches. It was chosen. MQTT's two checks of the session for each command are still logged as they were.
+One broadcast took 375 bytes of log for each persistent MQTT gateway, and now takes 202.
+
+## At size
+
+`shed-load` at half its size: 1,000,000 listeners by UDP, so 500,000 registrations at each of six edges, and 500,000 commands in 10 s beside 25,000 readings a second. The primary is killed in the middle.
+The scenario was shortened to 15 s, and run with `--warm --scale 0.5 --edges 6 --shards 8` on one otherwise idle machine of 32 cores. Every audit passed.
+
+| confirmations | heard, p99 | commands stored, p99 | processor time of the whole run |
+|---|---|---|---|
+| whole | 414 ms, 467 ms, 3.67 s | 88, 110, 295 ms | 1,099, 1,076, 1,136 s |
+| brief | 434 ms, 406 ms, 1.18 s | 52, 53, 110 ms | 1,046, 1,066, 1,050 s |
+
+In the third run of each, the machine's host kept its processors waiting, for 236 s and 82 s in all. So brief confirmations save about 4% of the processor time, and do nothing measurable for how soon a command is heard.
+With 40,000 listeners on three cores that other work kept busy, the p99 was 9.3 s, and the drill itself was late.
+
+A command costs the edges 13 datagrams: three wake-ups, and a request and a reply for the read, the confirmation and each of three new registrations. On a busy shared machine that took them 235 to 270 µs in all.
+A fifth is the system calls, which is the floor for this protocol. A sixth is Go's scheduler, and a fifth runs under the read side's lock, which by arithmetic limits an edge to about 60,000 wake-ups a second. The target needs 20,000 at each of 15 edges.
+I guessed that gathering replies for a millisecond would save much of the scheduler's part. It gave 263 and 292 µs, and was dropped.
+
+Waking by TCP has not been measured with more than 2,000 listeners, since a process here may open only 20,000 files.

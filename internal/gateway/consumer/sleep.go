@@ -86,7 +86,10 @@ func (c *Core) Wrote(newest wire.Commit) {
 		if newest == 0 {
 			newest = unknown
 		}
-		s.news.Newest = max(s.news.Newest, newest)
+		if l := c.tracks[0]; newest > max(s.news.Newest, l.at.After) {
+			s.news.Newest = newest
+			s.Check(l.now) // no edge has woken it, so they may have restarted
+		}
 	}
 }
 

@@ -366,3 +366,26 @@ func TestAListenerComesBackFromAnOutageWithoutAHandshake(t *testing.T) {
 		t.Errorf("%d of 20 listeners made a handshake", handshakes)
 	}
 }
+
+func TestAWritesAnswerHasAListenerRegisterAgainWithEdgesThatHaveForgottenIt(t *testing.T) {
+	f := newField(t, listen.ByUDP, 3, 1)
+	f.pass(time.Minute)
+	clear(f.waiting)
+	f.last++
+	f.core.Wrote(f.last)
+	f.pass(5 * time.Second)
+	if took := f.command(); took > time.Second {
+		t.Errorf("the next command took %v", took)
+	}
+}
+
+func TestAListenersChecksTakeTurnsAgainAfterAllWereMadeAtOnce(t *testing.T) {
+	f := newField(t, listen.ByTCP, 3, 1)
+	f.pass(3 * time.Hour)
+	f.core.tracks[0].sleeper.Check(f.now)
+	f.pass(time.Second)
+	before := f.bytes
+	if f.pass(7 * time.Minute); f.bytes == before {
+		t.Error("it has not checked its link for seven minutes")
+	}
+}

@@ -29,7 +29,7 @@ type post struct {
 	due          time.Duration // when its state next changes by itself
 	dialled      bool          // it has a line
 	sound        bool          // its edge has answered well since it came there
-	renews       bool          // it asks only to keep its registration
+	every        time.Duration // between its checks, or 0 if they must be spread among those of the other posts
 	repeats      int           // of the unanswered request
 	failingSince time.Duration // 0 unless its last try failed
 }
@@ -82,7 +82,6 @@ func (l *Listener) tend(p *post) time.Duration {
 	case l.config.Way == ByTCP:
 		l.register(p, l.after, wire.MaxListen)
 	default:
-		p.renews = p.renews || p.state == registered
 		l.register(p, l.after, udpLife)
 		p.due = l.now + l.Patience()
 	}
@@ -128,22 +127,29 @@ func (l *Listener) told(p *post, m *wire.News, sentAt time.Duration) {
 	if p.state == asking {
 		l.sample(sentAt)
 	}
-	first, renewed := p.state != unregistered, p.renews
-	p.sound, p.renews, p.repeats, p.failingSince = true, false, 0, 0
+	first := p.state != unregistered
+	p.sound, p.repeats, p.failingSince = true, 0, 0
 	switch {
-	case m.Registered && p.state == asking && renewed:
-		p.state, p.due = registered, l.now+l.checkEvery()
-	case m.Registered && p.state == asking: // the posts take turns to be checked
-		p.state, p.due = registered, l.now+l.checkEvery()*time.Duration(p.number+1)/time.Duration(len(l.posts))
+	case m.Registered && p.state == asking:
+		l.rest(p)
 	case m.Registered || !first: // it was overtaken, or is a copy
 	default:
-		p.state, p.due = unregistered, l.now
+		p.state, p.due, p.every = unregistered, l.now, 0
 		if m.Seen && l.after != 0 {
 			l.edge = p.edge // it works, and has the record at hand
 		} else if !m.Seen && m.Newest != 0 && l.edge == p.edge {
 			l.MoveOn() // an edge that has watched for longer can answer without asking a replica
 		}
 	}
+}
+
+// rest leaves a registered post alone until its next check.
+func (l *Listener) rest(p *post) {
+	wait := l.checkEvery()
+	if p.every != wait {
+		wait = wait * time.Duration(p.number+1) / time.Duration(len(l.posts))
+	}
+	p.state, p.due, p.every = registered, l.now+wait, l.checkEvery()
 }
 
 // checkEvery returns how long each post may be silent.
@@ -157,7 +163,8 @@ func (l *Listener) checkEvery() time.Duration {
 // echoed takes the answer to a check.
 func (l *Listener) echoed(p *post) {
 	if p.state == checking {
-		p.state, p.due, l.silence.lost = registered, l.now+l.checkEvery(), 0
+		l.silence.lost = 0
+		l.rest(p)
 	}
 }
 
@@ -165,7 +172,7 @@ func (l *Listener) echoed(p *post) {
 func (l *Listener) Check(now time.Duration) {
 	for i := range l.posts {
 		if p := &l.posts[i]; p.state == registered {
-			p.due = now
+			p.due, p.every = now, 0
 		}
 	}
 }
@@ -215,5 +222,5 @@ func (l *Listener) leave(p *post) {
 			e.due = l.now
 		}
 	}
-	p.state, p.dialled, p.sound, p.repeats = unregistered, false, false, 0
+	p.state, p.dialled, p.sound, p.every, p.repeats = unregistered, false, false, 0, 0
 }

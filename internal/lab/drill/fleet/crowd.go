@@ -1,9 +1,11 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/drill/link"
@@ -11,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/scenario"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // crowdAtOnce is how many light listeners of all shards are getting ready, or reading for the last time, at once.
@@ -139,6 +142,24 @@ func (c *crowd) begin() {
 					})
 				}
 			}
+		}
+	})
+}
+
+// wrote gives a gateway's ear, if it has one, the wire.Answer.Newest of one of its writes. Any goroutine may call it.
+func (c *crowd) wrote(id scenario.ID, answer wire.Frame) {
+	table := slices.IndexFunc(c.shard.s.Listeners, func(l scenario.Listeners) bool { return l.Gateways == id.Group() })
+	var m wire.Answer
+	if table < 0 || c.x == nil || m.Decode(answer.Body()) != nil {
+		return
+	}
+	newest := m.Newest
+	c.at(0, func() {
+		i, found := slices.BinarySearchFunc(c.ears, id, func(e ear, id scenario.ID) int {
+			return cmp.Or(int(e.valve), int(e.table)-table, cmp.Compare(e.id, id))
+		})
+		if found && c.ears[i].awake == nil && newest > c.ears[i].place.After {
+			c.boot(uint32(i), false) // no edge has woken it, so they may have restarted
 		}
 	})
 }

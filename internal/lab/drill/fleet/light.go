@@ -221,7 +221,10 @@ func (l *light) send(now seal.Clock, path route.Path, frame wire.Frame) {
 }
 
 func (l *light) receiveDatagram(datagram []byte) {
-	l.sealed.Receive(l.x.now(), datagram)
+	frame := l.sealed.Receive(l.x.now(), datagram)
+	if shard := l.x.shard; frame != nil && frame.Type() == wire.TypeAnswer && l.x.clock == &shard.clock && shard.crowd != nil {
+		shard.crowd.wrote(l.id, frame)
+	}
 	l.pump()
 }
 

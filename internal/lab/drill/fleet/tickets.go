@@ -146,6 +146,7 @@ func (m *mint) appendSaved(b []byte, id scenario.ID) ([]byte, error) {
 
 	now, who := uint32(m.at.Unix()), m.shard.identity(id)
 	holder := seal.Holder{Name: who.Name, Topics: who.Topics, Priority: who.Priority, Issued: m.issued(), Expires: now + mintedLife, Format5: true}
+	holder.Follow = follows(m.shard.s, id)
 	ticket := wire.Ticket{Time: now}
 	ticket.Sealed, ticket.End = m.ring.Issue(now, &holder, keys, m.random)
 	pass, err := seal.NewPass(now, &m.greetings[0], &ticket, keys, m.random)
