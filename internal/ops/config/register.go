@@ -23,6 +23,10 @@ type registerReader struct {
 type lineVisitor func(line []byte) error
 
 func (c Cluster) readRegister(read func(*registerReader) error) error {
+	return c.guardIndex(func() error { return c.openRegister(read) })
+}
+
+func (c Cluster) openRegister(read func(*registerReader) error) error {
 	r := &registerReader{ReaderAt: strings.NewReader(""), path: c.authorityFile(registerFile)}
 	file, err := os.Open(r.path)
 	if errors.Is(err, os.ErrNotExist) {

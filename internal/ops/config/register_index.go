@@ -6,10 +6,12 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"maps"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -77,6 +79,17 @@ func endOf(register io.ReaderAt, size int64) uint64 {
 	return hashOf(register, max(0, size-endSample), size).Sum64()
 }
 
+// guardIndex runs work that uses the index. bbolt meets a damaged file with a panic, or a fault in its mapping.
+func (c Cluster) guardIndex(work func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%s is damaged (%v); delete it, which loses nothing", c.authorityFile(indexFile), cause)
+		}
+	}()
+	return work()
+}
+
 // openIndex returns the zero index unless there is one of this register.
 func openIndex(path string, register io.ReaderAt) (x registerIndex) {
 	db, err := bbolt.Open(path, fileMode, &bbolt.Options{ReadOnly: true, Timeout: indexPatience})
@@ -140,7 +153,7 @@ func (c Cluster) IndexRegister() (err error) {
 	for more := c.RegisterSize() >= leastIndexed; more && err == nil; {
 		var step indexChange
 		if err = c.readRegister(step.read); err == nil && step.Size > step.from {
-			err = step.write(c.authorityFile(indexFile))
+			err = c.guardIndex(func() error { return step.write(c.authorityFile(indexFile)) })
 		}
 		more = step.more
 	}

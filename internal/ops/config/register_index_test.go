@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -85,5 +86,30 @@ func TestTheIndexChangesNoAnswer(t *testing.T) {
 	})
 	if used == 0 {
 		t.Error("no index was made")
+	}
+}
+
+func TestADamagedIndexIsNamedOrPassedOver(t *testing.T) {
+	defer func(least int64) { leastIndexed = least }(leastIndexed)
+	leastIndexed = 1
+	c, fleet := Cluster{Dir: t.TempDir()}, make([]Grant, 500)
+	for i := range fleet {
+		fleet[i] = Grant{Name: fmt.Sprint("gw-", i), Role: pki.RoleGateway}
+	}
+	err := errors.Join(os.Mkdir(c.authorityFile(""), 0o700), c.Record(fleet), c.IndexRegister())
+	whole, readErr := os.ReadFile(c.authorityFile(indexFile))
+	if err := errors.Join(err, readErr); err != nil {
+		t.Fatal(err)
+	}
+	for at := 0; at < len(whole); at += 4096 {
+		for _, damaged := range [][]byte{whole[:at], slices.Concat(whole[:at], make([]byte, 4096), whole[at+4096:])} {
+			if err := errors.Join(os.Remove(c.authorityFile(indexFile)), os.WriteFile(c.authorityFile(indexFile), damaged, 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			grants, _, err := c.Grants(Page{})
+			if err == nil && len(grants) != len(fleet) || err != nil && !strings.Contains(err.Error(), indexFile) {
+				t.Errorf("damage at byte %d gave %d grants, and %v", at, len(grants), err)
+			}
+		}
 	}
 }
