@@ -55,65 +55,112 @@ func (g *group) await(replica int, is func(admin.Status) bool) {
 	}
 }
 
-// each commits an action for a share of the meters, as fast as the primary answers. If done is not nil, it keeps to the usual rate and stops once that is set.
-// It returns the longest time for which a link had no answer.
-func (g *group) each(name string, share float64, control bool, do action, done *atomic.Bool) (longest time.Duration) {
-	primary, start := g.primary(), time.Now()
-	dialer := tls.Dialer{Config: must(pki.Load(g.Config.CredentialPath("edge-0"))).ClientTLS(pki.RoleReplica)}
-	var running sync.WaitGroup
-	var gaps [links]time.Duration
-	var commands atomic.Int64
-	for i, m := range g.parts {
-		conn, sent := must(dialer.DialContext(g.b.Context(), "tcp", g.Config.Replicas[primary.Index].Link)), make(chan struct{}, unanswered)
-		var heard atomic.Uint64
-		heard.Store(primary.Commit)
-		running.Go(func() {
-			defer close(sent)
-			var frame []byte
-			for from, count := 0, m.share(share); from < count && (done == nil || !done.Load()); from += entryCommands {
-				frame = append(frame[:0], make([]byte, wire.BatchHeadSize)...)
-				for meter := from; meter < min(count, from+entryCommands); meter++ {
-					frame = do(m, frame, meter, wire.Commit(heard.Load()))
-				}
-				must(conn.Write((&wire.Batch{ID: uint64(from + 1), View: primary.View, Control: control}).Seal(frame)))
-				commands.Add(int64(min(entryCommands, count-from)))
-				sent <- struct{}{}
-				if done != nil {
-					time.Sleep(time.Duration(from*links)*time.Second/time.Duration(*rate) - time.Since(start))
-				}
-			}
-		})
-		running.Go(func() { gaps[i] = receive(conn, primary.View, sent, &heard) })
-	}
-	running.Wait()
-	longest = slices.Max(gaps[:])
-	if name != "" {
-		g.b.Logf("%-8s %7.0f commands/s for %.0f s; longest gap %.0f ms", name, float64(commands.Load())/time.Since(start).Seconds(), time.Since(start).Seconds(), longest.Seconds()*1e3)
-	}
-	return longest
+// A stage is one action for a share of the meters.
+type stage struct {
+	name    string
+	share   float64
+	control bool
+	do      action
+	// Unless done is nil, it keeps to the usual rate and ends once that is set. Otherwise it goes as fast as the primary answers.
+	done *atomic.Bool
 }
 
-func receive(conn net.Conn, view uint64, sent <-chan struct{}, heard *atomic.Uint64) (longest time.Duration) {
-	defer conn.Close()
-	var frame wire.Frame
-	for range sent {
-		began := time.Now()
-		for frame = must(wire.ReadFrame(conn, frame, wire.MaxFrame)); frame.Type() != wire.TypeAnswers; frame = must(wire.ReadFrame(conn, frame, wire.MaxFrame)) {
-			var state wire.State
-			if frame.Type() == wire.TypeState && state.Decode(frame.Body()) == nil && state.View != view {
-				panic("the primary changed, though nothing had failed")
-			}
+// run returns the longest time for which a link had no answer.
+func (g *group) run(s stage) time.Duration {
+	var running sync.WaitGroup
+	var all [links]link
+	start := time.Now()
+	for i := range all {
+		running.Go(func() { all[i].play(g, g.parts[i], s) })
+	}
+	running.Wait()
+	var sum link
+	for _, l := range all {
+		sum.commands, sum.gap, sum.redials = sum.commands+l.commands, max(sum.gap, l.gap), max(sum.redials, l.redials)
+	}
+	if took := time.Since(start).Seconds(); s.name != "" {
+		g.b.Logf("%-8s %7.0f commands/s for %.0f s; longest gap %.0f ms; %d changes of primary", s.name, float64(sum.commands)/took, took, sum.gap.Seconds()*1e3, sum.redials)
+	}
+	return sum.gap
+}
+
+// A link sends batches to the primary. Like an edge, it sends the unanswered ones again to the next.
+type link struct {
+	conn    net.Conn
+	view    uint64
+	heard   wire.Commit
+	waiting []*wire.Batch
+	frame   wire.Frame
+
+	commands, redials int
+	gap               time.Duration
+}
+
+func (l *link) play(g *group, m *meters, s stage) {
+	l.dial(g)
+	defer func() { _ = l.conn.Close() }()
+	for start, count := time.Now(), m.share(s.share); ; {
+		more := l.commands < count && (s.done == nil || !s.done.Load())
+		var early time.Duration
+		if s.done != nil {
+			early = time.Duration(l.commands*links)*time.Second/time.Duration(*rate) - time.Since(start)
 		}
-		longest = max(longest, time.Since(began))
-		var answers wire.Answers
-		var a wire.Answer
-		must(0, answers.Decode(frame.Body()))
-		if first, _, err := wire.NextAnswer(answers.Frames); err == nil && first.Type() == wire.TypeAnswer && a.Decode(first.Body()) == nil {
-			heard.Store(max(heard.Load(), uint64(a.Commit)))
+		switch {
+		case more && len(l.waiting) < unanswered && (early <= 0 || len(l.waiting) == 0):
+			time.Sleep(early)
+			batch := &wire.Batch{ID: uint64(l.commands + 1), Control: s.control, Commands: make([]byte, 0, 96<<10)}
+			for end := min(count, l.commands+entryCommands); l.commands < end; l.commands++ {
+				batch.Commands = s.do(m, batch.Commands, l.commands, l.heard)
+			}
+			l.waiting = append(l.waiting, batch)
+			l.send(batch)
+		case len(l.waiting) == 0:
+			return
+		default:
+			l.receive(g)
 		}
 	}
-	return longest
 }
+
+func (l *link) dial(g *group) {
+	primary := g.primary()
+	dialer := tls.Dialer{Config: must(pki.Load(g.Config.CredentialPath("edge-0"))).ClientTLS(pki.RoleReplica)}
+	l.conn = must(dialer.DialContext(g.b.Context(), "tcp", g.Config.Replicas[primary.Index].Link))
+	l.view, l.heard = primary.View, max(l.heard, wire.Commit(primary.Commit))
+	for _, batch := range l.waiting {
+		l.send(batch)
+	}
+}
+
+func (l *link) send(batch *wire.Batch) {
+	batch.View = l.view
+	l.frame = batch.Append(l.frame[:0])
+	must(l.conn.Write(l.frame))
+}
+
+// receive waits for the answers to one batch.
+func (l *link) receive(g *group) {
+	began := time.Now()
+	for l.frame = must(wire.ReadFrame(l.conn, l.frame, wire.MaxFrame)); l.frame.Type() != wire.TypeAnswers; l.frame = must(wire.ReadFrame(l.conn, l.frame, wire.MaxFrame)) {
+		var state wire.State
+		if l.frame.Type() == wire.TypeState && state.Decode(l.frame.Body()) == nil && state.View != l.view {
+			_ = l.conn.Close()
+			l.redials++
+			l.dial(g)
+		}
+	}
+	l.gap = max(l.gap, time.Since(began))
+	var answers wire.Answers
+	var a wire.Answer
+	must(0, answers.Decode(l.frame.Body()))
+	l.waiting = slices.DeleteFunc(l.waiting, func(batch *wire.Batch) bool { return batch.ID == answers.ID })
+	if first, _, err := wire.NextAnswer(answers.Frames); err == nil && first.Type() == wire.TypeAnswer && a.Decode(first.Body()) == nil {
+		l.heard = max(l.heard, a.Commit)
+	}
+}
+
+// aFewWrites is the stage that shows that the group serves.
+func aFewWrites() stage { return stage{share: 100 / float64(*gateways), do: usualTraffic} }
 
 func (g *group) issue() {
 	const together = 2000
@@ -146,14 +193,14 @@ func (g *group) untilNextCheckpointIsDue() time.Duration {
 		}
 		g.await(p.Index, func(s admin.Status) bool { return s.Op > finished[1]+(finished[1]-finished[0])*19/20 })
 	}()
-	return g.each("usual", 1000, false, usualTraffic, &done)
+	return g.run(stage{name: "usual", share: 1000, do: usualTraffic, done: &done})
 }
 
 // timeToWrite returns how long it takes from a fault until a few writes have been applied, and checks that none is missing.
 func (g *group) timeToWrite(fault func()) time.Duration {
 	start := time.Now()
 	fault()
-	g.each("", 100/float64(*gateways), false, usualTraffic, nil)
+	g.run(aFewWrites())
 	took, writes := time.Since(start), 0
 	for _, m := range g.parts {
 		writes += m.writes
@@ -188,16 +235,16 @@ func BenchmarkReplicas(b *testing.B) {
 	}
 	old, start := g.Replicas[g.primary().Index], time.Now()
 	must(0, old.Pause())
-	g.each("", 100/float64(*gateways), false, usualTraffic, nil)
+	g.run(aFewWrites())
 	g.report(time.Since(start).Seconds()*1e3, "empty-failover-ms")
 	must(0, old.Resume())
 	must(0, g.WaitReady(b.Context()))
 
 	g.issue()
 	gap := max(
-		g.each("listen", *listening, true, (*meters).appendListen, nil),
-		g.each("install", 1, false, (*meters).appendReading, nil),
-		g.each("command", *commanded, false, (*meters).appendCommand, nil),
+		g.run(stage{name: "listen", share: *listening, control: true, do: (*meters).appendListen}),
+		g.run(stage{name: "install", share: 1, do: (*meters).appendReading}),
+		g.run(stage{name: "command", share: *commanded, do: (*meters).appendCommand}),
 		g.untilNextCheckpointIsDue())
 	g.report(gap.Seconds()*1e3, "gap-ms")
 	g.report(float64(g.primary().Log.Bytes>>20), "disk-MiB")

@@ -112,6 +112,24 @@ func (p *primary) stage(b *testing.B, name string, run func() (commands int)) {
 		name, int(p.spent)/commands, p.pause.Seconds()*1e3, p.wait.Seconds()*1e3, telemetry.PeakMemory()>>20)
 }
 
+// releaseAll has the sweep release every record, as it does on a full disk, and returns the number of topics.
+// A topic takes its full memory only from its first release.
+func (p *primary) releaseAll(usual broker.Limits) int {
+	keep := func(limits broker.Limits) {
+		p.commit(*rate, func(dst []byte) ([]byte, int) {
+			return appendBilling(broker.AppendConfigure(dst, limits, broker.FieldKeepBytes), wire.PositionAdvance, p.head.Last, p.head.Last), 2
+		})
+	}
+	keep(broker.Limits{})
+	for range 2 { // the pass that is under way, and a whole one
+		for first := true; first || p.Sweeping(); first = false {
+			p.commit(*rate/200, func(dst []byte) ([]byte, int) { return dst, 0 })
+		}
+	}
+	keep(usual)
+	return p.Stats().Topics
+}
+
 // checkpoint writes one while the usual traffic goes on.
 func (p *primary) checkpoint(b *testing.B, file io.Writer) {
 	p.stage(b, "checkpoint", func() (commands int) {
@@ -152,19 +170,15 @@ func BenchmarkState(b *testing.B) {
 		return p.each(*gateways, 2, (*meters).appendReading) + p.each(m.share(*commanded), 2, (*meters).appendCommand)
 	})
 	stage("confirm", func() int { return p.each(m.share(min(*commanded, *listening)), 1, (*meters).appendConfirm) })
-	stage("release", func() (commands int) { // the sweep takes memory for a topic when it first releases a record of it
-		for installed := p.head.Last; p.Floor() < installed && commands < 10**gateways; {
-			commands += p.each(10*entryCommands, 2, usualTraffic)
-		}
-		return commands
-	})
+	installed := p.head.Last
+	stage("sweep", func() int { return p.releaseAll(limits) })
 	stage("usual", func() int { return p.each(*usual, 2, usualTraffic) })
 	b.ReportMetric(float64(p.spent)/float64(*usual), "ns/op")
 
 	file := must(os.Create(cmp.Or(*keptFile, filepath.Join(b.TempDir(), "checkpoint"))))
 	p.checkpoint(b, file)
 	s := p.Stats()
-	if s.Table.Counts.Applied != uint64(m.writes) || s.Table.Counts.Forgotten != 0 || s.Consumers != m.share(*listening)+1 || s.Topics != *gateways+m.share(*commanded) {
+	if s.Floor < installed && *listening >= *commanded || s.Table.Counts.Applied != uint64(m.writes) || s.Table.Counts.Forgotten != 0 || s.Consumers != m.share(*listening)+1 || s.Topics != *gateways+m.share(*commanded) {
 		b.Fatalf("after %d writes: %+v", m.writes, s)
 	}
 	b.ReportMetric(p.slowest.Seconds()*1e3, "pause-ms")
