@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 func TestASalvagedClusterWithholdsCommandsUntilItIsTold(t *testing.T) {
@@ -83,5 +84,44 @@ func TestASuccessorsNumbersAreAboveThoseOfAParentThatRanAhead(t *testing.T) {
 		_, found := cast[0].inspect(cast[0].fs)
 		twoJumps := found.Head.Last + replica.SkipAfter(found.Head, found.Head.Clock+uint64(2*wire.ClockJump.Milliseconds()), 0, w.rand.Uint64)
 		w.expect(head.Last > twoJumps, "the successor's numbers were the higher")
+	})
+}
+
+// The primary makes three entries before any is committed. The first two then reach its checkpoint, and the third is dropped.
+func TestASalvageOfADiskWhoseCheckpointIsNewerThanItsLastEntryKnows(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.VSR.CheckpointBytes, p.VSR.MostCheckpointBytes = 64, 64 // one after each entry
+	script(t, p, func(w *World, cast []*machine) {
+		primary, backups := cast[0], cast[1:]
+		propose := func() {
+			head := primary.node.Status().Head
+			primary.run(func() {
+				primary.node.Commit(broker.AppendConfigure(nil, p.Limits, broker.FieldMaxAge), 1, func(wire.Commit, error) {})
+			})
+			w.until("the primary had made an entry", func() bool { return primary.node.Status().Head > head })
+			w.runFor(3 * ms)
+		}
+		each(backups, freeze)()
+		propose()
+		propose()
+		for _, m := range backups {
+			w.network.cut[primary.index][m.index] = true
+		}
+		propose()
+		each(backups, (*machine).resume)()
+		w.until("the checkpoint had passed what the last entry calls committed", func() bool {
+			_, found := primary.inspect(primary.fs)
+			return found.Checkpoint.Op > found.Head.Commit
+		})
+		w.runFor(20 * ms)
+		w.backUpAll()
+		w.isolate(primary.index)
+		for range 3 {
+			w.put()
+		}
+		w.finish()
+		w.restore(restoring{salvage: true, survivor: primary})
+		w.expect(w.Paths["salvaged and ran"] == 1, "the disk was salvaged")
 	})
 }

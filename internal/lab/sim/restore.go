@@ -50,6 +50,22 @@ func (w *World) newestEntry(except *machine) (newest vsr.Header) {
 	return newest
 }
 
+// newestCheckpoint returns the last op that a restored disk has in its checkpoint. Such ops were committed,
+// though the newest entry may have been made before they were, and their replica never applies them again.
+func (w *World) newestCheckpoint(back *goingBack, absent *machine) (newest vsr.Op) {
+	for i, m := range w.machines {
+		if m == absent || back != nil && m != back.holder {
+			continue
+		}
+		_, found := m.inspect(w.backup[i])
+		if found.Checkpoint.Op > 0 && !w.oracle.committed(found.Checkpoint) {
+			w.failf("P1: a copy of disk %d has a checkpoint at op %d, whose entry was not committed", i, found.Checkpoint.Op)
+		}
+		newest = max(newest, found.Checkpoint.Op)
+	}
+	return newest
+}
+
 // restoreAll follows finish.
 func (w *World) restoreAll() {
 	salvage := restoring{salvage: true, cancel: w.chance(0.5)}
@@ -83,7 +99,7 @@ func (w *World) restore(how restoring) {
 	// Copies whose last entries were never committed hold numbers that both histories use.
 	common := head.Op
 	if old.log[common-1].sum != head.Sum {
-		common = head.Commit
+		common = max(head.Commit, w.newestCheckpoint(back, absent))
 	}
 	sure := old.log[head.Commit-1].last
 	w.logf("every disk goes back to commit %d", head.Last)
