@@ -1,12 +1,9 @@
 package main
 
-import (
-	"slices"
-	"testing"
-)
+import "testing"
 
 func TestEveryBugStillFitsTheSource(t *testing.T) {
-	for _, b := range slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, moveBugs, forkBugs, historyBugs, readerBugs, expiryBugs, growthBugs, spaceBugs, allVoucherBugs(), tableBugs) {
+	for _, b := range allBugs() {
 		if _, err := plant("../../../..", b); err != nil {
 			t.Errorf("%s: %v", b.name, err)
 		}

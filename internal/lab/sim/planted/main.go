@@ -29,13 +29,18 @@ var (
 	seeds = flag.String("seeds", "20000", "how many seeds may be tried")
 )
 
+// allBugs returns every bug. Those of the table come last.
+func allBugs() []bug {
+	return slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, moveBugs, forkBugs, historyBugs, readerBugs, expiryBugs, orderBugs, sleepBugs, growthBugs, spaceBugs, allVoucherBugs(), tableBugs)
+}
+
 func main() {
 	flag.Parse()
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	caught, missed := 0, 0
-	all := slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, moveBugs, forkBugs, historyBugs, readerBugs, expiryBugs, orderBugs, sleepBugs, growthBugs, spaceBugs, allVoucherBugs(), tableBugs)
+	all := allBugs()
 	for i, b := range all {
 		if !strings.Contains(b.name, strings.Join(flag.Args(), " ")) {
 			continue
