@@ -127,6 +127,11 @@ type Core struct {
 // first. A new client has the zero State and no writes. The core is
 // disconnected and asks to dial at once, unless it is first given a ticket.
 func New(cfg Config, saved State, writes []Write) (*Core, error) {
+	return new(Core).begin(cfg, saved, writes)
+}
+
+// begin is New in the memory of a core that has no writes.
+func (c *Core) begin(cfg Config, saved State, writes []Write) (*Core, error) {
 	if cfg.Window < 1 || cfg.Window > wire.MaxWindow {
 		return nil, fmt.Errorf("window %d is not from 1 to %d", cfg.Window, wire.MaxWindow)
 	}
@@ -136,7 +141,8 @@ func New(cfg Config, saved State, writes []Write) (*Core, error) {
 	if cfg.Edges < 0 || cfg.Edges > math.MaxUint16 {
 		return nil, fmt.Errorf("%d edges are not from 1 to %d", cfg.Edges, math.MaxUint16)
 	}
-	c := &Core{cfg: cfg, state: saved, writer: saved.writer(), lease: defaultLease, forecast: forecast{stay: Never}}
+	*c = Core{queue: c.queue, replies: c.replies[:0], finished: c.finished}
+	c.cfg, c.state, c.writer, c.lease, c.forecast.stay = cfg, saved, saved.writer(), defaultLease, Never
 	c.visit.tenure = wire.Yield
 	if cfg.Lease {
 		c.visit.tenure = wire.Lease

@@ -41,7 +41,7 @@ func RestingHolder(commit wire.Commit) Resting {
 }
 
 // Rest returns the core's state, given that no write will be added before until. It returns false while the core
-// has anything to do, or a session that it could still use by then. After true, the core must not be used again.
+// has anything to do, or a session that it could still use by then. After true, the core is only fit for Become.
 func (c *Core) Rest(until time.Duration) (r Resting, ok bool) {
 	a := &c.state.Attempt
 	if c.Pending() > 0 || c.awaiting() || c.hold || c.leaving || c.askingTag || c.clock.ping.sends > 0 ||
@@ -67,11 +67,15 @@ func (c *Core) Rest(until time.Duration) (r Resting, ok bool) {
 
 // Wake returns the core that Rest was called on. Its host's clock must be the same, and it has yet to be given its ticket.
 func Wake(cfg Config, cluster [16]byte, r Resting) (*Core, error) {
+	return new(Core).Become(cfg, cluster, r)
+}
+
+// Become is Wake in the memory of a core that is zero, has rested or has been abandoned. It returns c.
+func (c *Core) Become(cfg Config, cluster [16]byte, r Resting) (*Core, error) {
 	if r == (Resting{}) {
-		return New(cfg, State{}, nil)
+		return c.begin(cfg, State{}, nil)
 	}
-	c, err := New(cfg, State{Cluster: cluster, Commit: r.commit, Finished: r.finished}, nil)
-	if err != nil {
+	if _, err := c.begin(cfg, State{Cluster: cluster, Commit: r.commit, Finished: r.finished}, nil); err != nil {
 		return nil, err
 	}
 	c.route.Wake(r.route)

@@ -35,7 +35,7 @@ func (s *Sealed) AppendSaved(b []byte) []byte {
 // Restore takes up a saved ticket, if it is still of use. Losing one costs a handshake.
 func (s *Sealed) Restore(clock seal.Clock, saved []byte) {
 	if pass, err := seal.DecodePass(saved); err == nil && pass.Issued == s.Issued {
-		s.use(clock, seal.NewSender(pass, s.Core.cfg.Edges, s.Random))
+		s.Use(clock, seal.NewSender(pass, s.Core.cfg.Edges, s.Random))
 	}
 }
 
@@ -51,12 +51,13 @@ func (s *Sealed) TakeTicket(clock seal.Clock, edge int, frame wire.Frame, keys *
 	greeting := wire.Greeting{Cluster: c.state.Cluster, Lease: uint32(c.lease.Milliseconds()), Format: c.format}
 	if pass, err := seal.NewPass(clock.Unix, &greeting, &m, keys, s.Random); err == nil {
 		pass.Issued, c.dirty = s.Issued, true
-		s.use(clock, seal.NewSender(pass, c.cfg.Edges, s.Random))
+		s.Use(clock, seal.NewSender(pass, c.cfg.Edges, s.Random))
 		s.sender.Met(edge, m.Edge)
 	}
 }
 
-func (s *Sealed) use(clock seal.Clock, sender *seal.Sender) {
+// Use takes up a sender's ticket.
+func (s *Sealed) Use(clock seal.Clock, sender *seal.Sender) {
 	p := sender.Pass()
 	s.sender = sender
 	s.Core.SetTicket(clock.Now, Ticket{
@@ -76,7 +77,7 @@ func (s *Sealed) Receive(clock seal.Clock, datagram []byte) wire.Frame {
 	r := s.sender.Open(clock, datagram)
 	if moved := int32(s.sender.Pass().Skew - skew); moved > seal.Window || moved < -seal.Window {
 		c.dirty = true
-		s.use(clock, s.sender) // its end was reckoned by a wrong clock
+		s.Use(clock, s.sender) // its end was reckoned by a wrong clock
 	}
 	if r.Submit && (r.Kind == seal.Again || r.Kind == seal.Hint) {
 		c.TurnedBack(clock.Now, r.SentAt, r.Kind == seal.Hint)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	core "corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/lab/drill/link"
 	"corvale.example/harrowgate/internal/proto/seal"
 )
@@ -36,6 +37,7 @@ type exchange struct {
 	random        func() uint64
 	fill          seal.Random
 	frames, bytes []byte
+	finished      []core.Finished
 }
 
 // newExchange gives the sockets' datagrams to receive, or with nil to the light clients.
@@ -82,6 +84,7 @@ func (x *exchange) now() seal.Clock {
 // receive drops a reply whose gateway has since fallen asleep or lost power.
 func (x *exchange) receive(datagram []byte) {
 	if l := x.senders[seal.EchoOf(datagram)]; l != nil {
+		l.fetch()
 		l.toLink(datagram)
 	}
 }

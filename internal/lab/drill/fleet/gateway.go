@@ -23,6 +23,7 @@ type gateway struct {
 	link   *link.Link
 	play   func() // of a whole client: step and rearm, made once
 	light  *light // nil for a whole client
+	body   *body  // with light: where it lies
 	index  uint32 // with light: among the swarm's sleepers
 
 	// stepping is held while the schedule plays. Callbacks never take it, so the client can be killed under it.
@@ -57,12 +58,16 @@ type due struct {
 }
 
 func newGateway(shard *Shard, d *scenario.Device) *gateway {
-	g := &gateway{shard: shard, device: d, group: &shard.s.Groups[d.ID.Group()], off: 1}
 	watch := newTap(shard, d).see
-	if g.group.Holder { // it checks its own lease, which only keep-alives renew
+	if shard.s.Groups[d.ID.Group()].Holder { // it checks its own lease, which only keep-alives renew
 		watch = func([]byte) {}
 	}
-	g.link, g.tally.ID = link.New(shard.s, &shard.clock, d.ID, watch), d.ID
+	return new(gateway).become(shard, d, link.New(shard.s, &shard.clock, d.ID, watch))
+}
+
+func (g *gateway) become(shard *Shard, d *scenario.Device, l *link.Link) *gateway {
+	*g = gateway{shard: shard, device: d, group: &shard.s.Groups[d.ID.Group()], link: l, off: 1, waiting: g.waiting[:0]}
+	g.tally.ID = d.ID
 	g.changes = changesOf(d, shard.s.Duration)
 	g.nextTick()
 	return g

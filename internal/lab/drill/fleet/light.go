@@ -33,6 +33,7 @@ type light struct {
 	link   *link.Link
 	user   lightUser
 	flash  flash
+	lightRoom
 
 	// The rest is set while it has power.
 	sealed  core.Sealed
@@ -42,6 +43,17 @@ type light struct {
 	streams []*stream
 	dialer  func() (client.Transport, error) // made at the first dial
 	alarm   time.Duration                    // the earliest that is set, or 0
+}
+
+// lightRoom is the memory that a light client passes on to the next.
+type lightRoom struct {
+	core   core.Core
+	sender seal.Sender // for the minted ticket
+	write  []byte      // the topic and payload of a write that found the core empty
+	memory []byte      // all of the body that it lies in, if any
+	// The methods receiveDatagram and ring, made once.
+	onDatagram func([]byte)
+	onAlarm    func()
 }
 
 // A lightUser is told how a light client's writes end.
@@ -67,13 +79,18 @@ type lightOutbox struct {
 	writes  []core.Write
 }
 
-func (x *exchange) newLight(id scenario.ID, l *link.Link, f flash, user lightUser) *light {
+// become makes a light client that is zero, or has halted, into another.
+func (l *light) become(x *exchange, id scenario.ID, over *link.Link, f flash, user lightUser) *light {
 	g := &x.shard.s.Groups[id.Group()]
-	c := &light{x: x, id: id, link: l, flash: f, user: user, config: core.Config{
+	l.x, l.id, l.link, l.flash, l.user = x, id, over, f, user
+	l.config = core.Config{
 		Window: min(g.Depth, wire.MaxWindow), Lease: g.Lease, Random: x.random, Edges: len(x.shard.edges), Datagrams: true,
-	}}
-	l.Attach((*lightTransport)(c))
-	return c
+	}
+	if l.onAlarm == nil {
+		l.onDatagram, l.onAlarm = l.receiveDatagram, l.ring
+	}
+	over.Attach((*lightTransport)(l))
+	return l
 }
 
 // boot starts the core from what is in flash.
@@ -87,21 +104,31 @@ func (l *light) boot() (err error) {
 			l.sealed.Core.RestoreVoucher(o.voucher, steady.Start{Wall: x.now().Now}, func() bool { return true })
 		}
 	} else {
-		l.sealed.Core, err = core.Wake(l.config, x.mint.greetings[0].Cluster, f.resting)
+		l.sealed.Core, err = l.core.Become(l.config, x.mint.greetings[0].Cluster, f.resting)
 	}
-	ticket := f.ticket
-	if ticket == nil && err == nil {
-		x.bytes, err = x.mint.appendSaved(x.bytes[:0], l.id)
-		ticket = x.bytes
+	if err == nil {
+		err = l.takeTicket()
 	}
 	if err != nil {
 		return err
 	}
-	l.sealed.Restore(x.now(), ticket)
 	if sender := l.sealed.Sender(); sender != nil {
 		l.link.SetTap(sender.Tap())
 	}
-	l.port, err = l.link.OpenDatagrams("", l.receiveDatagram)
+	l.port, err = l.link.OpenDatagrams("", l.onDatagram)
+	return err
+}
+
+func (l *light) takeTicket() error {
+	if l.flash.ticket != nil {
+		l.sealed.Restore(l.x.now(), l.flash.ticket)
+		return nil
+	}
+	pass, err := l.x.mint.pass(l.id)
+	if err == nil {
+		l.sender.Become(pass, l.config.Edges, l.x.fill)
+		l.sealed.Use(l.x.now(), &l.sender)
+	}
 	return err
 }
 
@@ -148,12 +175,18 @@ func (l *light) halt() {
 			Registrations: stats.Registrations, Refusals: stats.Refusals, SessionsLost: stats.SessionsLost, Retransmits: stats.Retransmits,
 		})
 	}
-	l.sealed, l.echoes, l.alarm = core.Sealed{}, nil, 0
+	l.sealed, l.echoes, l.alarm = core.Sealed{}, l.echoes[:0], 0
 }
 
 // publish only queues the write. The caller then pumps, unless it was called by pump.
 func (l *light) publish(n uint64, topic, payload []byte) error {
-	both := slices.Concat(topic, payload)
+	var both []byte
+	if l.sealed.Core.Pending() == 0 && len(payload) <= seal.MaxDatagram {
+		l.write = append(append(l.write[:0], topic...), payload...)
+		both = l.write
+	} else {
+		both = slices.Concat(topic, payload)
+	}
 	w := wire.Write{Topic: both[:len(topic):len(topic)], Payload: both[len(topic):], Tag: n, Checksum: wire.Checksum(topic, payload)}
 	l.sealed.Core.Add(core.Write{Write: w})
 	return nil
@@ -169,7 +202,9 @@ func (l *light) LinkUp() {
 func (l *light) pump() {
 	x := l.x
 	for c := l.sealed.Core; c != nil; {
-		for _, f := range c.Finished(nil) {
+		x.finished = c.Finished(x.finished)
+		for i := range x.finished {
+			f := &x.finished[i]
 			l.user.ended(f.Tag, outcomeOf(f.Status), audit.Reply{Commit: uint64(f.Commit), Offset: f.Offset, Session: uint64(f.Session), Request: uint64(f.Request)})
 		}
 		now := x.now()
@@ -210,6 +245,7 @@ func (l *light) send(now seal.Clock, path route.Path, frame wire.Frame) {
 		return
 	}
 	x := l.x
+	l.link.Show(frame)
 	x.bytes = l.sealed.Sender().Seal(x.bytes[:0], now, path.Edge, frame)
 	if len(l.echoes) == maxEchoes {
 		delete(x.senders, l.echoes[0])
@@ -221,6 +257,7 @@ func (l *light) send(now seal.Clock, path route.Path, frame wire.Frame) {
 }
 
 func (l *light) receiveDatagram(datagram []byte) {
+	l.fetch()
 	frame := l.sealed.Receive(l.x.now(), datagram)
 	if shard := l.x.shard; frame != nil && frame.Type() == wire.TypeAnswer && l.x.clock == &shard.clock && shard.crowd != nil {
 		shard.crowd.wrote(l.id, frame)
@@ -235,12 +272,15 @@ func (l *light) setAlarm(at time.Duration) {
 		return
 	}
 	l.alarm = at
-	l.x.clock.At(at-l.x.epoch, func() {
-		if l.alarm == at {
-			l.alarm = 0
-			l.pump()
-		}
-	})
+	l.x.clock.At(at-l.x.epoch, l.onAlarm)
+}
+
+// ring is also called for alarms that have been replaced.
+func (l *light) ring() {
+	if l.alarm != 0 && l.alarm <= l.x.now().Now {
+		l.alarm = 0
+		l.pump()
+	}
 }
 
 // lightTransport is what lies beyond a light client's link: a client.DatagramTransport, and its one client.DatagramConn.

@@ -47,6 +47,7 @@ type swarm struct {
 
 	wheel     *wheel
 	awake     map[uint32]*gateway
+	spare     []*body
 	mostAwake int
 	due       []uint32     // sleepers whose time has come, oldest first
 	heldUp    int          // how many of those are counted in counts.WokenLate
@@ -165,11 +166,13 @@ func (w *swarm) wake(i uint32) *gateway {
 	z, id := &w.sleepers[i], w.idOf(i)
 	d := w.shard.s.Gateway(id.Group(), id.Index())
 	d.Resume(z.place, z.writes)
-	g := newGateway(w.shard, d)
+	b := w.takeBody()
+	b.tap.become(w.shard, d)
+	g := b.gateway.become(w.shard, d, b.link.Become(w.shard.s, &w.shard.clock, id, b.see))
 	g.index, g.tally.Device, g.made, g.handed = i, w.device(i), z.writes, z.writes
 	g.skipChanges(int(z.changes))
 	g.link.Resume(z.link)
-	g.light = w.x.newLight(id, g.link, flash{resting: z.resting, ticket: w.tickets[i]}, g)
+	g.body, g.light = b, b.light.become(w.x, id, g.link, flash{resting: z.resting, ticket: w.tickets[i]}, g)
 	w.awake[i] = g
 	return g
 }
@@ -200,6 +203,7 @@ func (w *swarm) sleep(g *gateway) {
 	}
 	w.shard.meter.addTraffic(g.link.Close())
 	delete(w.awake, g.index)
+	w.giveBody(g.body)
 }
 
 // stop ends the swarm's part in the run. Whatever a gateway has not finished, or

@@ -24,8 +24,10 @@ type tap struct {
 	pieces  *wire.Assembly // the client sends a frame's pieces in a row
 }
 
-func newTap(shard *Shard, d *scenario.Device) *tap {
-	t := &tap{shard: shard, id: d.ID, rivalAt: record.Forever}
+func newTap(shard *Shard, d *scenario.Device) *tap { return new(tap).become(shard, d) }
+
+func (t *tap) become(shard *Shard, d *scenario.Device) *tap {
+	*t = tap{shard: shard, id: d.ID, rivalAt: record.Forever}
 	t.log = shard.logOf(d.ID)
 	if shard.swarm != nil { // a gateway that holds a ticket may never be greeted
 		t.lease = time.Duration(shard.swarm.mint.greetings[t.log].Lease) * time.Millisecond

@@ -126,15 +126,15 @@ func (m *mint) takeKeys(conn net.Conn) error {
 	}
 	m.at = time.Now()
 	m.ring = m.ring.InEpoch(theirs.Epoch).Merge(uint32(m.at.Unix()), theirs)
-	_, err = m.appendSaved(nil, 0)
+	_, err = m.pass(0)
 	return err
 }
 
 // issued stands for the time at which every gateway's certificate was issued.
 func (m *mint) issued() uint64 { return uint64(m.at.UnixNano()) }
 
-// appendSaved appends a gateway's ticket, as its client would have saved it.
-func (m *mint) appendSaved(b []byte, id scenario.ID) ([]byte, error) {
+// pass returns a gateway's ticket, with its keys.
+func (m *mint) pass(id scenario.ID) (seal.Pass, error) {
 	for i := 0; i < len(m.drawn); i += aes.BlockSize {
 		block := m.drawn[i : i+aes.BlockSize]
 		binary.LittleEndian.PutUint64(block, uint64(id))
@@ -151,8 +151,8 @@ func (m *mint) appendSaved(b []byte, id scenario.ID) ([]byte, error) {
 	ticket.Sealed, ticket.End = m.ring.Issue(now, &holder, keys, m.random)
 	pass, err := seal.NewPass(now, &m.greetings[0], &ticket, keys, m.random)
 	if err != nil {
-		return b, errors.New("no ticket key is in force")
+		return pass, errors.New("no ticket key is in force")
 	}
 	pass.Issued = m.issued()
-	return pass.Append(b), nil
+	return pass, nil
 }

@@ -61,6 +61,7 @@ type past struct {
 	until    time.Duration
 	next     int // how many sleepers have had their turn
 	underWay map[*earlierWrite]bool
+	spare    []*light
 	done     chan error
 }
 
@@ -96,7 +97,12 @@ type earlierWrite struct {
 func (p *past) begin(i uint32) error {
 	s, id := p.swarm.shard.s, p.swarm.idOf(i)
 	e := &earlierWrite{past: p, sleeper: &p.swarm.sleepers[i]}
-	e.light = p.x.newLight(id, link.New(s, p.x.clock, id, func([]byte) {}), flash{resting: e.sleeper.resting}, e)
+	if last := len(p.spare) - 1; last >= 0 {
+		e.light, p.spare = p.spare[last], p.spare[:last]
+	} else {
+		e.light = new(light)
+	}
+	e.light.become(p.x, id, link.New(s, p.x.clock, id, func([]byte) {}), flash{resting: e.sleeper.resting}, e)
 	e.light.config.Lease = false // a lease would outlast the write
 	if err := e.light.boot(); err != nil {
 		return err
@@ -119,5 +125,6 @@ func (e *earlierWrite) idle() {
 	if e.finished && e.light.rest(core.Never) {
 		e.sleeper.resting = e.light.flash.resting
 		delete(e.past.underWay, e)
+		e.past.spare = append(e.past.spare, e.light) // none dials before the run
 	}
 }

@@ -12,30 +12,34 @@ const Grain = time.Millisecond
 // wheelSize is how many Grains have a slot each. A later call waits for its slot's next turn.
 const wheelSize = 1 << 15
 
+// A slot with more than fewCalls takes the memory of an earlier such slot.
+const fewCalls = 4
+
 // Clock runs functions at times of a run, all on one goroutine: a timer each would spend more on
 // waking threads than on the messages themselves. So the functions should not block.
 type Clock struct {
 	Start time.Time // set before the first call
 
 	mu      sync.Mutex
-	wheel   [wheelSize]*call // newest first
-	next    int64            // the Grain whose calls are taken next
-	pending int              // the goroutine lasts while there are any
-	spare   *call
+	wheel   [wheelSize][]call // oldest first
+	next    int64             // the Grain whose calls are taken next
+	pending int               // the goroutine lasts while there are any
+	spare   [][]call
 }
 
 type call struct {
-	f     func()
-	grain int64
-	next  *call
+	f       func()
+	message *message // in place of f
+	grain   int64
 }
 
 // Now is the time since the start.
 func (c *Clock) Now() time.Duration { return time.Since(c.Start) }
 
 // At runs f at the first whole Grain that is not before t, after what was set for it earlier.
-// It allocates nothing, once the run is under way.
-func (c *Clock) At(t time.Duration, f func()) {
+func (c *Clock) At(t time.Duration, f func()) { c.set(t, call{f: f}) }
+
+func (c *Clock) set(t time.Duration, k call) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.pending++
@@ -43,14 +47,12 @@ func (c *Clock) At(t time.Duration, f func()) {
 		c.next = max(0, int64(c.Now()/Grain))
 		go c.run()
 	}
-	k := c.spare
-	if k == nil {
-		k = new(call)
-	}
-	c.spare = k.next
-	k.f, k.grain = f, max(int64((t+Grain-1)/Grain), c.next)
+	k.grain = max(int64((t+Grain-1)/Grain), c.next)
 	slot := &c.wheel[k.grain%wheelSize]
-	k.next, *slot = *slot, k
+	if last := len(c.spare) - 1; len(*slot) == fewCalls && last >= 0 {
+		*slot, c.spare = append(c.spare[last], *slot...), c.spare[:last]
+	}
+	*slot = append(*slot, k)
 }
 
 // After runs f at the whole Grain nearest to d from now.
@@ -75,32 +77,39 @@ func (c *Clock) run() {
 	}
 }
 
+// fetchAhead is how many calls before its turn one's memory is fetched.
+const fetchAhead = 2
+
 // runGrain lets go of the lock meanwhile.
 func (c *Clock) runGrain() {
-	var first, last *call
-	count := 0
-	for link := &c.wheel[c.next%wheelSize]; *link != nil; {
-		k := *link
-		if k.grain > c.next {
-			link = &k.next
-			continue
-		}
-		count++
-		if last == nil {
-			last = k
-		}
-		*link, k.next, first = k.next, first, k
-	}
-	c.next++
-	if count == 0 {
+	slot, grain := &c.wheel[c.next%wheelSize], c.next
+	calls := *slot
+	*slot, c.next = nil, grain+1
+	if calls == nil {
 		return
 	}
-	c.mu.Unlock()
-	for k := first; k != nil; k = k.next {
-		k.f()
-		k.f = nil
+	due := calls[:0]
+	for _, k := range calls {
+		if k.grain > grain {
+			*slot = append(*slot, k)
+		} else {
+			due = append(due, k)
+		}
 	}
+	c.mu.Unlock()
+	for i := range due {
+		if ahead := i + fetchAhead; ahead < len(due) && due[ahead].message != nil {
+			due[ahead].message.fetch()
+		}
+		if k := &due[i]; k.message != nil {
+			k.message.end()
+		} else {
+			k.f()
+		}
+	}
+	clear(calls)
 	c.mu.Lock()
-	last.next, c.spare = c.spare, first
-	c.pending -= count
+	if c.pending -= len(due); len(calls) > fewCalls {
+		c.spare = append(c.spare, calls[:0])
+	}
 }

@@ -58,7 +58,7 @@ var opened = sync.Pool{New: func() any { return new([seal.MaxDatagram]byte) }}
 
 // datagramFate is fate, but a link that is down delivers nothing. The caller holds l.mu.
 func (l *Link) datagramFate(dir scenario.Direction, datagram []byte) (delays [2]float64, copies int) {
-	if l.tap != nil {
+	if l.tap != nil && (dir == scenario.Reply || !l.shown) {
 		buffer := opened.Get().(*[seal.MaxDatagram]byte)
 		if frame := l.tap.Open(append(buffer[:0], datagram...)); frame != nil {
 			l.watch(frame)

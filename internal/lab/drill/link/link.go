@@ -44,12 +44,19 @@ type Link struct {
 	traffic  record.Traffic
 	silences int       // a datagram under way to the client does not outlast one
 	tap      *seal.Tap // for the latest ticket
+	shown    bool      // see Show
 }
 
 // New returns a link that is up, and needs Attach before it is dialled. It shows watch each
 // frame that either end sends, even one that it then drops; the calls do not overlap.
 func New(s *scenario.Scenario, clock *Clock, id scenario.ID, watch func(frame []byte)) *Link {
-	return &Link{s: s, clock: clock, id: id, watch: watch}
+	return new(Link).Become(s, clock, id, watch)
+}
+
+// Become is New in the memory of a link that has never been dialled, and whose ports are closed. It returns l.
+func (l *Link) Become(s *scenario.Scenario, clock *Clock, id scenario.ID, watch func(frame []byte)) *Link {
+	*l = Link{s: s, clock: clock, id: id, watch: watch}
+	return l
 }
 
 // Attach sets what makes the real connections.

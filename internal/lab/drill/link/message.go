@@ -2,7 +2,9 @@ package link
 
 import (
 	"sync"
+	"unsafe"
 
+	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/lab/scenario"
 )
 
@@ -14,8 +16,10 @@ type message struct {
 	addr     string // that a request goes to
 	silences int    // of the link, when a reply set out
 
-	arrive func() // made once
+	room [448]byte // for data, which usually fits
 }
+
+func (m *message) fetch() { flat.FetchAll(unsafe.Slice((*byte)(unsafe.Pointer(m)), unsafe.Sizeof(*m))) }
 
 // A destination takes a message when its delay is over. It may change the data, and does not keep it.
 type destination interface{ arrived(m *message) }
@@ -31,14 +35,14 @@ func (l *Link) deliver(delays []float64, m message) {
 		held, _ := messages.Get().(*message)
 		if held == nil {
 			held = new(message)
-			held.arrive = held.end
+			held.data = held.room[:0]
 		}
 		held.to, held.addr, held.silences = m.to, m.addr, m.silences
 		held.data = append(held.data[:0], m.data...)
 		if delay == 0 {
 			held.end()
 		} else {
-			l.clock.After(scenario.Seconds(delay), held.arrive)
+			l.clock.set(l.clock.Now()+scenario.Seconds(delay)-Grain/2, call{message: held})
 		}
 	}
 }

@@ -25,3 +25,12 @@ func (l *Link) SetTap(tap *seal.Tap) {
 	defer l.mu.Unlock()
 	l.tap = tap
 }
+
+// Show gives the watcher the frame of a datagram that is about to be sent, which saves
+// decrypting that. A client that shows one must show all that follow.
+func (l *Link) Show(frame []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.shown = true
+	l.watch(frame)
+}
