@@ -32,6 +32,9 @@ Within the fork:
 - The same stop came back in 3 of 2,000 runs, for a replica that a primary had taken past the fork, and that restarted before it joined. The design's model had no check of progress that could show either.
 - Random faults did not catch a planted bug by which a replica votes before it has synced the fork. A story does.
 - A new replica first counted as ready only if it had applied, 50 ms later, all that the primary had at its last offer. On a busy group it could never do that from 70 ms away, and the resize never ended. It now gets 200 ms.
+- An independent sweep found writes stopped for good. Four of five new replicas were following an old one whose disk was full. It answered every request, and never got the fork. A follower now leaves a source that is behind the primary, and turns to the primary once that has ended.
+- Calling off was only a resize to the present size. A script that came a moment late began another resize, and took that for success. `--call-off` fails instead.
+- A node that took only part of a piece had the rest fetched again, and paid the copy's pace for it twice. One simulated follower never caught up.
 - An operator's folder from before the resize was useless once the old replicas were deleted. It now asks the edges.
 
 ## The pause

@@ -165,13 +165,14 @@ func TestAResizeCanBeRepeatedAndCalledOff(t *testing.T) {
 	first.Stderr = &log
 	c.must(first.Start())
 	c.awaitStatus("new replica 1, on 127.0.0.1, does not answer")
-	c.command(argv("resize 3"), "called off")
+	c.command(argv("resize 3 --call-off"), "called off")
 	if _ = first.Wait(); first.ProcessState.ExitCode() != 3 || !strings.Contains(log.String(), "called off") {
 		t.Errorf("a new replica ended with %v: %s", first.ProcessState, &log)
 	}
 	c.command(argv("status --wait --timeout 50s"))
 	c.expectSize(0, 3)
 	c.resize("resize 5")
+	c.commandFails(argv("resize 3 --call-off"), "too late")
 	l.finish()
 }
 

@@ -33,14 +33,16 @@ as they do in a failover. No edge needs a restart, and no gateway reconnects.
 "harrowgate status --wait" returns when that is done.
 
 It is safe to repeat. Until the new replicas take over, a resize to the
-present size calls it off. Under "harrowgate up" it needs no hosts, and
-up starts the new replicas.`,
+present size calls it off. With --call-off that fails if it is too late,
+and never begins another resize. Under "harrowgate up" it needs no hosts,
+and up starts the new replicas.`,
 		Example: `  harrowgate resize 5 --replicas r0,r1,r2,r3,r4 --dir grid
   harrowgate resize 3 --replicas r5,r6,r7 --group 1 --dir wide`,
 		Args: oneArgument("the number of replicas"),
 	}
 	hosts := cmd.Flags().StringSlice("replicas", nil, "the `hosts` of all the group's replicas, those that stay included")
 	chooseGroup := addGroupFlag(cmd, "the `group` to resize, if there are several")
+	callOff := cmd.Flags().Bool("call-off", false, "only call a resize off, and fail if the group no longer has this size")
 	rate := addCopyRateFlag(cmd)
 	return onCluster(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
 		size, _ := strconv.Atoi(args[0])
@@ -54,6 +56,10 @@ up starts the new replicas.`,
 			return fmt.Errorf("--replicas lists %d hosts; list all %d, those that stay included", len(*hosts), size)
 		case op.severalGroups() && !chosen:
 			return errors.New("this cluster has several groups, so choose one with --group")
+		case *callOff && len(*hosts) > 0:
+			return errors.New("give --call-off or --replicas, not both")
+		case *callOff && size != op.cluster.SizeOf(op.client.Group.Index):
+			return fmt.Errorf("the group has %d replicas, so it is too late to keep %d; nothing was changed", op.cluster.SizeOf(op.client.Group.Index), size)
 		case *rate < config.MiB:
 			return fmt.Errorf("--copy-rate is %v; it must be at least 1MiB", *rate)
 		}
@@ -121,6 +127,7 @@ func (r resizeReport) write(w io.Writer) {
 		fmt.Fprintf(w, "The group has %d replicas, and keeps them: %s.\n", len(r.Old), listFolders(r.Old))
 		return
 	}
+	fmt.Fprintf(w, "The group has %d replicas now. These %d are to take their place:\n\n", len(r.Old), len(r.New))
 	tableRow(w, "COPY", "TO", "AND RUN THERE", "IT ANSWERS AT")
 	var shared bool
 	for _, f := range r.New {

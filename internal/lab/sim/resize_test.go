@@ -185,3 +185,23 @@ func TestABusyGroupIsResizedAcrossSlowLinksOrDisks(t *testing.T) {
 		})
 	}
 }
+
+// Those sources still answer, and name a primary, as one with a full disk does.
+func TestNewReplicasLeaveSourcesThatNeverGetTheFork(t *testing.T) {
+	t.Parallel()
+	script(t, planOf(5), func(w *World, old []*machine) {
+		w.put()
+		c, forked := w.startResize(3), false
+		starved := slices.DeleteFunc([]int{0, 1, 2}, func(i int) bool { return i == old[0].index })[:2]
+		w.network.intercept = func(_, to int, message vsr.Message) bool {
+			if p, is := message.(*vsr.Prepare); is && len(p.Entries) > 0 && len(p.Entries[0].Body()) >= len(broker.AppendFork(nil, 1, vsr.Fork{})) {
+				forked = forked || old[0].node.Lineups().Next.Number == 1
+			}
+			return forked && slices.Contains(starved, to) && message.Channel() != vsr.ChannelControl && !c.machines[to].node.Status().Member
+		}
+		w.awaitProposal(c, func() {})
+		began := w.now
+		w.put()
+		w.expect(w.now-began < 500*ms, fmt.Sprint("a write waits under 500 ms, not ", w.now-began))
+	})
+}

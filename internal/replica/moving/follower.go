@@ -124,11 +124,8 @@ func (f *Follower) Follow(ctx context.Context, node Node) error {
 	return f.repeat(ctx, node, func() (time.Duration, error) {
 		f.held.Head, _ = node.Inherit(nil)
 		state, err := f.copyTail(ctx, func(entries []vsr.Entry) (vsr.Header, error) {
-			head, _ := node.Inherit(entries)
-			if refused = 0; head.Op < entries[len(entries)-1].Op {
-				return head, f.Clock.Sleep(ctx, pollPause) // its disk is behind
-			}
-			return head, nil
+			refused = 0
+			return f.feed(ctx, node, entries)
 		})
 		if err == nil {
 			f.primary = state.Primary
@@ -142,6 +139,23 @@ func (f *Follower) Follow(ctx context.Context, node Node) error {
 		}
 		return 0, err
 	})
+}
+
+// feed gives a node a piece, and waits while its disk is behind. Fetching the rest again would count against the pace twice.
+// It gives up on a node that takes nothing, since that may be getting the log from a primary by now.
+func (f *Follower) feed(ctx context.Context, node Node, entries []vsr.Entry) (vsr.Header, error) {
+	for last, gained := f.held.Head.Op, f.Clock.Now(); ; {
+		head, _ := node.Inherit(entries)
+		if head.Op > last {
+			last, gained = head.Op, f.Clock.Now()
+		}
+		if head.Op >= entries[len(entries)-1].Op || f.Clock.Now().Sub(gained) > mostLag {
+			return head, nil
+		}
+		if err := f.Clock.Sleep(ctx, pollPause); err != nil {
+			return head, err
+		}
+	}
 }
 
 // repeat runs rounds until one reaches the goal, or fails by more than a setback.

@@ -100,6 +100,9 @@ func (k *Fork) pursue(ctx context.Context, f *Follower, node Node) (time.Duratio
 		f.nextSource() // this one may be cut off from a primary that has logged the fork
 		return pollPause, nil
 	}
+	if f.held.Head.Op < k.wanted {
+		f.nextSource() // this one is behind the primary, as it is when its disk is full
+	}
 	offer := node.Offer()
 	offer.Since = k.Since
 	if k.wanted == 0 || done < k.wanted {
@@ -107,6 +110,9 @@ func (k *Fork) pursue(ctx context.Context, f *Follower, node Node) (time.Duratio
 	}
 	f.haste.on = f.haste.on || offer.Lacks == ""
 	a, err := f.ask(ctx, f.primary, request{Want: wantFork, Offer: offer})
+	if a.Ended {
+		f.source, f.turned = f.primary, f.Clock.Now() // it has the fork
+	}
 	if k.offered, k.wanted = f.Clock.Now(), a.Applied; isSetback(err) {
 		f.Tell("waiting: " + err.Error())
 		return 0, nil
