@@ -2,17 +2,16 @@
 package heap
 
 import (
-	"math"
 	"runtime"
 	"syscall"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 )
 
-// PreferHugePages covers this much of the heap at most, which holds the tables of ten million gateways. Less than the least is not worth having.
-const mostHugeBytes, leastHugeBytes = min(8<<30, math.MaxInt/4), 64 << 20
+// PreferHugePages covers this much of the heap at most, since Go may clear the buffer, and so use all of it. Less than the least is not worth having.
+const mostHugeBytes, leastHugeBytes = 1 << 30, 64 << 20
 
-// PreferHugePages asks for huge pages under the heap's next 8 GiB, without
+// PreferHugePages asks for huge pages under the heap's next gibibyte, without
 // using any of it. A process that serves thousands of connections in turn
 // touches cold memory for each, and in a virtual machine the page walks and
 // first faults of small pages cost more than its own work. Call it at start-up.
