@@ -14,14 +14,15 @@ const (
 // all at once when something is due to end by it. Leases do not age by that, since a full disk freezes them.
 type Ageing struct {
 	ticked, owed time.Duration
+	started      bool // Tick has been called
 }
 
-// Tick adds the time since the last Tick, if it counts.
+// Tick adds the time since the last Tick, if it counts. The first adds none.
 func (a *Ageing) Tick(now time.Duration, counts bool) {
-	if counts {
+	if counts && a.started {
 		a.owed += min(now-a.ticked, maxStep)
 	}
-	a.ticked = now
+	a.ticked, a.started = now, true
 }
 
 // Reaches reports whether so much time has passed.
