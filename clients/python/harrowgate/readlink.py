@@ -14,7 +14,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 
-from . import lookout, wire
+from . import lookout, rivals, wire
 from .batches import OtherClusterError, ReadError
 from .clock import real_time
 from .connection import HASTY_SECONDS, Connection, EdgeError, WaitedError
@@ -105,6 +105,7 @@ class ReadLink:
         self._heard = self._until = 0.0  # When the socket was last ready, and when the present call ends.
         self._silences = 0
         self._lookout: lookout.Lookout | None = None
+        self._rivals = rivals.Rivals(context)
         self._interrupted = threading.Event()
         self._foreign = 0
 
@@ -114,6 +115,7 @@ class ReadLink:
             self._connection.socket.close()
         if self._lookout is not None:
             self._lookout.close()
+        self._rivals.close()
         self._connection, self._lookout, self._incoming, self._asked = None, None, bytearray(), {}
 
     def interrupt(self) -> None:
@@ -193,6 +195,9 @@ class ReadLink:
                 allowed, why = max(allowed, _LOOK_UP_SECONDS), "no answer from the name server"
             elif connection.has_alternatives and not connection.opened:
                 allowed = HASTY_SECONDS * self._patience() / PATIENCE
+            if rival := self._race(connection, self._heard + allowed):
+                connection = rival
+                continue
             try:
                 if not self._wait(connection.awaited, self._heard + allowed, why):
                     raise (WaitedError if waits else TimeoutError)(why)
@@ -200,6 +205,7 @@ class ReadLink:
                 self._foreign = foreign
                 raise
             connection.advance()
+        self._rivals.close()
         cluster, self.fresh = connection.greeting.cluster.hex(), True
         if self._pinned and self.cluster and cluster != self.cluster:
             self._foreign = foreign + 1
@@ -210,6 +216,30 @@ class ReadLink:
         self.cluster = cluster
         if self._choice is not None:
             connection.outgoing.append(memoryview(frame_of(_CHOOSE, bytes(self._choice))))
+
+    def _race(self, connection: Connection, due: float) -> Connection | None:
+        """Dial other edges while a handshake is silent. Return one's connection if it has taken over."""
+        if connection.opened or connection.looking_up:
+            self._rivals.close()
+            return None
+        self._check_interrupted()
+        others, due = self._edges[1 : 1 + rivals.MOST], min(due, self._until)
+        stagger = rivals.STAGGER * self._patience() / PATIENCE
+        while True:
+            begun = self._rivals.begun
+            dial_at = self._heard + (begun + 1) * stagger if begun < len(others) else math.inf
+            if first := self._rivals.race(connection, min(dial_at, due)):
+                break
+            if dial_at >= due:
+                return None
+            self._rivals.dial(others[begun])
+        if first is connection:
+            return None
+        self._connection = first
+        connection.socket.close()
+        turn = self._edges.index(self._rivals.take(first))
+        self._edges, self._heard = self._edges[turn:] + self._edges[:turn], time.monotonic()
+        return first
 
     def ask(self, question: Question) -> bytes:
         """Return the answer to a question, which is sent unless an earlier call has left the same one."""

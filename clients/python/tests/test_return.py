@@ -63,6 +63,21 @@ class ReturnTest(unittest.TestCase):
             self.assertEqual([r.payload for r in listener.next(timeout=60).records], [b"open"])
             self.assertLess(time.monotonic() - sent, 7)  # The lookout begins after 2 s.
 
+    def test_a_listener_that_dials_passes_two_frozen_edges(self) -> None:
+        credential = self.gateway("dials", "--follow", "dials")
+        with socket.create_server(("127.0.0.1", 0)) as a, socket.create_server(("127.0.0.1", 0)) as b:
+            edges = [*(f"127.0.0.1:{frozen.getsockname()[1]}" for frozen in (a, b)), self.cluster.edges[0]]
+            with (
+                mock.patch("random.sample", lambda given, _: list(given)),
+                harrowgate.Consumer(edges, credential, "dials") as listener,
+            ):
+                listener.next(timeout=9)  # A dial is given up only after 10 s.
+            for frozen in (a, b):
+                frozen.settimeout(5)
+                with frozen.accept()[0] as dial:
+                    dial.settimeout(5)
+                    self.assertTrue(dial.recv(65_536), "the frozen edge was not dialled first")
+
     def test_a_portal_that_answers_tls_fails_no_write(self) -> None:
         key = self.cluster.folder / "portal.key"
         request = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=edge.harrowgate -days 1"
