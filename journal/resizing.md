@@ -35,6 +35,7 @@ Within the fork:
 - An independent sweep found writes stopped for good. Four of five new replicas were following an old one whose disk was full. It answered every request, and never got the fork. A follower now leaves a source that is behind the primary, and turns to the primary once that has ended.
 - Calling off was only a resize to the present size. A script that came a moment late began another resize, and took that for success. `--call-off` fails instead.
 - A node that took only part of a piece had the rest fetched again, and paid the copy's pace for it twice. One simulated follower never caught up.
+- Kills during resizes put commit numbers up to 83 days ahead, beyond a salvage's lead. The bug was in every cold start: it read the sum of the clock's jumps from a state that was still loading. Eight replicas on a few cores made loading slow enough. A cold candidate now waits until it has applied what it knows to be committed.
 - An operator's folder from before the resize was useless once the old replicas were deleted. It now asks the edges.
 
 ## The pause

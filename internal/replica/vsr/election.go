@@ -71,7 +71,7 @@ func (r *Replica) considerStanding() {
 	members, everyone, damaged := r.electorate()
 	warm := r.member() && members >= r.cfg.quorum()
 	stuck := members < r.cfg.quorum() || r.now-e.governed > 8*r.timeout()
-	cold := everyone && damaged < r.cfg.quorum() && stuck && r.hasNewestLog()
+	cold := everyone && damaged < r.cfg.quorum() && stuck && r.hasNewestLog() && r.hasApplied()
 	if !warm && !cold || r.count(r.isRival) > 0 {
 		e.agreed = false
 		return
@@ -91,6 +91,9 @@ func (r *Replica) isRival(i int) bool {
 	p := &r.peers[i]
 	return r.live(i) && p.Standing && !p.Stalled && p.View >= r.meta.View
 }
+
+// hasApplied reports whether the state machine has all that is known to be committed. Config.ColdSkip reads it.
+func (r *Replica) hasApplied() bool { return !r.applier.loading && r.applier.finished >= r.commit }
 
 func (r *Replica) hasNewestLog() bool {
 	for i := range r.cfg.Replicas {
