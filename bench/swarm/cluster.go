@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/client"
@@ -77,18 +78,37 @@ func ticketKeys(ctx context.Context, c *local.Cluster) (*seal.Ring, error) {
 	return ring, err
 }
 
-func saveProfile(ctx context.Context, c *local.Cluster, o *options) error {
-	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", c.Config.Edges[0].Metrics, o.length.Seconds())
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+// fromEdge gets a page from the edge's metrics address.
+func fromEdge(ctx context.Context, c *local.Cluster, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.Config.Edges[0].Metrics+path, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	data, err := io.ReadAll(response.Body)
-	return errors.Join(err, response.Body.Close(), os.WriteFile(o.profile, data, 0o600))
+	return data, errors.Join(err, response.Body.Close())
+}
+
+func saveProfile(ctx context.Context, c *local.Cluster, o *options) error {
+	data, err := fromEdge(ctx, c, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", o.length.Seconds()))
+	return errors.Join(err, os.WriteFile(o.profile, data, 0o600))
+}
+
+// printWaits says how often the edge had to wait for the replicas.
+func printWaits(ctx context.Context, c *local.Cluster) error {
+	metrics, err := fromEdge(ctx, c, "/metrics")
+	total := func(name string) (n float64) {
+		_, rest, _ := strings.Cut(string(metrics), "\nharrowgate_edge_"+name+"_total ")
+		_, missing := fmt.Sscan(rest, &n)
+		err = errors.Join(err, missing)
+		return n
+	}
+	fmt.Printf("edge: %.0f datagrams, of which %.0f were held; %.0f batches, of which %.0f were copied to backups\n",
+		total("datagrams"), total("datagrams_held"), total("batches"), total("batches_copied"))
+	return err
 }
 
 // A digest stands for a set of records, in any order.

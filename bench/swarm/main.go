@@ -96,7 +96,7 @@ func run(ctx context.Context, o *options) (err error) {
 	for _, w := range workers {
 		all.join(&w.tally)
 	}
-	if err := audit(ctx, c, all.acknowledged); err != nil {
+	if err := errors.Join(printWaits(ctx, c), audit(ctx, c, all.acknowledged)); err != nil {
 		return err
 	}
 	return report(o, &all, before, after)

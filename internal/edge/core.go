@@ -222,8 +222,7 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 // registrations that they still wait, and reaps silent connections.
 func (c *Core) Tick(now time.Duration) {
 	c.commands.queue.cohorts.review(now)
-	c.commands.visits.traces.tick(now)
-	c.endQuietVisits(now)
+	c.tickVisits(now)
 	for {
 		cred := c.timers.first()
 		if cred == nil || cred.heaps[timerHeap].key > now {

@@ -1,9 +1,6 @@
 package edge
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
 // The heaps that a credential can be in.
 const (
@@ -21,28 +18,43 @@ type heapPlace struct {
 
 func (p *heapPlace) present() bool { return p.position != 0 }
 
-// A credentialHeap orders credentials by a key, which is mostly a time, least first.
+// A credentialHeap orders credentials by a key, which is mostly a time, least first. Equal keys go in the order in
+// which they were set. The keys are in the heap's own memory, since reading each from its credential would miss the cache.
 type credentialHeap struct {
 	which   int
-	members []*credential
+	members []heapMember
+	sets    uint64
+}
+
+type heapMember struct {
+	key    time.Duration
+	serial uint64
+	cred   *credential
+}
+
+// heapWidth is how many children a member has.
+const heapWidth = 4
+
+func (m *heapMember) before(other *heapMember) bool {
+	return m.key < other.key || m.key == other.key && m.serial < other.serial
 }
 
 func (h *credentialHeap) first() *credential {
 	if len(h.members) == 0 {
 		return nil
 	}
-	return h.members[0]
+	return h.members[0].cred
 }
 
 // set adds a credential, or moves it.
 func (h *credentialHeap) set(cred *credential, key time.Duration) {
 	place := &cred.heaps[h.which]
-	place.key = key
-	if place.present() {
-		heap.Fix(h, place.position-1)
-	} else {
-		heap.Push(h, cred)
+	if !place.present() {
+		h.members = append(h.members, heapMember{})
+		place.position = len(h.members)
 	}
+	place.key, h.sets = key, h.sets+1
+	h.sift(place.position-1, heapMember{key, h.sets, cred})
 }
 
 // wake makes a credential's key no later than at.
@@ -54,37 +66,42 @@ func (h *credentialHeap) wake(cred *credential, at time.Duration) {
 
 // remove takes a credential out if it is present.
 func (h *credentialHeap) remove(cred *credential) {
-	if place := &cred.heaps[h.which]; place.present() {
-		heap.Remove(h, place.position-1)
+	place := &cred.heaps[h.which]
+	if !place.present() {
+		return
+	}
+	free, end := place.position-1, len(h.members)-1
+	last := h.members[end]
+	h.members[end], h.members, place.position = heapMember{}, h.members[:end], 0
+	if free < end {
+		h.sift(free, last)
 	}
 }
 
 func (h *credentialHeap) Len() int { return len(h.members) }
 
-func (h *credentialHeap) Less(i, j int) bool {
-	a, b := h.members[i], h.members[j]
-	if a.heaps[h.which].key == b.heaps[h.which].key && h.which == flowHeap {
-		return a.flow.arrival < b.flow.arrival
+// sift moves a free place up or down to where a member belongs, and puts the member there.
+func (h *credentialHeap) sift(free int, m heapMember) {
+	for parent := (free - 1) / heapWidth; free > 0 && m.before(&h.members[parent]); parent = (free - 1) / heapWidth {
+		h.put(free, h.members[parent])
+		free = parent
 	}
-	return a.heaps[h.which].key < b.heaps[h.which].key
+	for first := free*heapWidth + 1; first < len(h.members); first = free*heapWidth + 1 {
+		least := first
+		for child := first + 1; child < min(first+heapWidth, len(h.members)); child++ {
+			if h.members[child].before(&h.members[least]) {
+				least = child
+			}
+		}
+		if !h.members[least].before(&m) {
+			break
+		}
+		h.put(free, h.members[least])
+		free = least
+	}
+	h.put(free, m)
 }
 
-func (h *credentialHeap) Swap(i, j int) {
-	h.members[i], h.members[j] = h.members[j], h.members[i]
-	h.members[i].heaps[h.which].position = i + 1
-	h.members[j].heaps[h.which].position = j + 1
-}
-
-func (h *credentialHeap) Push(x any) {
-	cred := x.(*credential)
-	h.members = append(h.members, cred)
-	cred.heaps[h.which].position = len(h.members)
-}
-
-func (h *credentialHeap) Pop() any {
-	last := len(h.members) - 1
-	cred := h.members[last]
-	h.members[last], h.members = nil, h.members[:last]
-	cred.heaps[h.which].position = 0
-	return cred
+func (h *credentialHeap) put(i int, m heapMember) {
+	h.members[i], m.cred.heaps[h.which].position = m, i+1
 }

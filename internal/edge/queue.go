@@ -33,8 +33,7 @@ type flow struct {
 	// Its commands in the queue.
 	first, last *command
 	bytes       int
-	served      int64  // where the first of them starts, on its cohort's level; or else where the last one ended
-	arrival     uint64 // orders flows that have the same place
+	served      int64 // where the first of them starts, on its cohort's level; or else where the last one ended
 
 	// A registration that goes on to the log begins a turn, in which the rest of its window
 	// follows at once. After a wait of its own, that would find the session gone.
@@ -117,7 +116,7 @@ func (q *queue) add(now time.Duration, cmd *command) {
 	}
 	q.waited++
 	if f.first == nil {
-		f.first, f.arrival = cmd, q.waited
+		f.first = cmd
 		q.join(now, cred)
 		q.flows++
 	} else {
@@ -182,8 +181,6 @@ func (cs *commands) settle(cred *credential) {
 	q, f := &cs.queue, &cred.flow
 	co := f.cohort
 	if f.first != nil {
-		q.waited++
-		f.arrival = q.waited
 		co.flows.set(cred, f.place())
 		return
 	}

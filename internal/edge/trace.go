@@ -8,7 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// A trace is what an edge keeps of a gateway between visits: its habit, and which request comes next.
+// A trace is what an edge keeps of a gateway between visits: its habit, its turn, and which request comes next.
 // Losing one costs a gap answer at worst, or some time in the cohort of a lower rate.
 type trace struct {
 	tag     uint32 // of the credential's key
@@ -17,7 +17,8 @@ type trace struct {
 	next    uint32
 	left    uint32 // when the visit ended, in milliseconds
 	bytes   float32
-	rested  uint16 // milliseconds from the last change of pace until then
+	rested  uint8 // hundredths of a second from the last change of pace until then
+	turn    uint8 // milliseconds from then until flow.turnEnds
 	pace    uint8
 	used    bool
 }
@@ -25,6 +26,7 @@ type trace struct {
 const (
 	// traceLife is how long a trace counts. The gateway may have gone on at another edge since.
 	traceLife = 30 * time.Second
+	hundredth = 10 * time.Millisecond
 	// The table grows with the gateways that have visited lately, up to maxTracePairs of 64 bytes.
 	leastTracePairs = 1 << 5
 	maxTracePairs   = 1 << 18
@@ -83,7 +85,8 @@ func (ts *traces) leave(now time.Duration, cred *credential) {
 	o, h := &cred.order, &cred.flow.habit
 	*t = trace{
 		tag: tag, nonce: o.print, session: o.session, left: uint32(now.Milliseconds()),
-		bytes: h.recent(now), rested: uint16(min(now-h.moved, time.Second).Milliseconds()), pace: h.pace, used: true,
+		bytes: h.recent(now), rested: uint8(min(now-h.moved, time.Second) / hundredth), pace: h.pace, used: true,
+		turn: uint8(max(0, cred.flow.turnEnds-now).Milliseconds()),
 	}
 	if o.nonce != (wire.Nonce{}) {
 		t.nonce = noncePrint(o.nonce)
@@ -100,7 +103,10 @@ func (ts *traces) recall(now time.Duration, cred *credential) {
 		if t := &pair[i]; t.tag == tag && t.worth(now) >= 0 {
 			left := now - t.age(now)
 			cred.order = order{print: t.nonce, session: t.session, next: wire.RequestNum(t.next)}
-			cred.flow.habit = habit{bytes: t.bytes, pace: t.pace, noted: left, moved: left - time.Duration(t.rested)*time.Millisecond}
+			cred.flow.habit = habit{bytes: t.bytes, pace: t.pace, noted: left, moved: left - time.Duration(t.rested)*hundredth}
+			if t.turn > 0 {
+				cred.flow.turnEnds, cred.flow.turnLeft = left+time.Duration(t.turn)*time.Millisecond, turnBytes
+			}
 			return
 		}
 	}

@@ -17,8 +17,9 @@ const (
 	// Up to fewVisits fit the processor's caches. Among so few, a busy gateway's lasts for busyVisit after its last request.
 	fewVisits = 1 << 12
 	busyVisit = time.Second
-	// maxSpares bounds each kind of record that is kept for reuse.
-	maxSpares = 1 << 14
+	// maxSpares bounds each kind of record that is kept for reuse. Each tick lets go of one part in spareFade.
+	maxSpares = 1 << 16
+	spareFade = 512
 )
 
 type visits struct {
@@ -45,6 +46,12 @@ func (s *spares[T]) give(record *T) {
 	if len(*s) < maxSpares {
 		*s = append(*s, record)
 	}
+}
+
+func (s *spares[T]) fade() {
+	gone := len(*s) / spareFade
+	clear((*s)[:gone])
+	*s = (*s)[gone:]
 }
 
 // next returns the records that the next so many calls of take will return.
@@ -85,6 +92,15 @@ func (v *visits) mayEnd(cred *credential) {
 	if !cred.quiet {
 		cred.quiet, v.quiet = true, append(v.quiet, cred)
 	}
+}
+
+func (c *Core) tickVisits(now time.Duration) {
+	v := &c.commands.visits
+	v.traces.tick(now)
+	v.credentials.fade()
+	v.conns.fade()
+	c.commands.spare.fade()
+	c.endQuietVisits(now)
 }
 
 func (c *Core) endQuietVisits(now time.Duration) {
@@ -135,9 +151,6 @@ func (c *Core) neededUntil(cred *credential) time.Duration {
 	}
 	if cred.applicant.spared {
 		until = max(until, cred.applicant.due)
-	}
-	if c.commands.queue.bytes > 0 {
-		until = max(until, f.turnEnds)
 	}
 	// The rest only saves work.
 	useful, heard := max(cred.inFlight.crossed, f.shed.until, f.booking.until), time.Duration(0)

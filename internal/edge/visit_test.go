@@ -117,3 +117,21 @@ func TestAConnectionThatHasEndedTouchesNoLaterVisit(t *testing.T) {
 		t.Error("another gateway has the credential that a door may still charge")
 	}
 }
+
+func TestTheRestOfAWindowKeepsItsTurnThoughItsVisitHasEnded(t *testing.T) {
+	w := newWorld(t, 100, Config{Grant: 1})
+	answerOne := func() { w.fromReplica(0, w.commit(w.take()[0])) }
+	g := w.visitor("g")
+	g.submit(1)
+	for i := range 10 {
+		w.visitor(fmt.Sprint("g", i)).submit(1)
+	}
+	if answerOne(); w.core.credentials.find(wire.KeyOf("g")) != nil {
+		t.Fatal("the visit goes on")
+	}
+	w.now += turnTime / 2
+	g.submit(2)
+	answerOne()
+	answerOne()
+	g.expect("1:applied 2:applied")
+}

@@ -87,6 +87,9 @@ func (c *counter) receive(lists [][]*datagrams.Arrival) []datagrams.Read {
 			c.desk.Receive(now, unix, a)
 		}
 	}
+	if c.door.hub.Behind() {
+		core.Uplink.Strained(now)
+	}
 	c.clients.Store(int64(core.Connections()))
 	c.leeway.Store(int64(core.Uplink.Leeway()))
 	c.patience.Store(int64(core.Uplink.Patience()))

@@ -73,9 +73,10 @@ func (c *copier) count(now time.Duration, m *wire.CopyCount) {
 }
 
 // worthCopying reports whether to spend packets on sparing the replicas' links. They are few while the primary's
-// pace holds, and few enough for a heavy load. Otherwise they cost more than relaying does, unless capacity is short.
+// pace holds, and few enough for a heavy load. Otherwise they cost more than relaying does, unless capacity is short
+// at the replicas rather than here.
 func (u *Uplink) worthCopying(now time.Duration, b *batch) bool {
-	return u.alwaysCopy || now < u.shortage.ends || u.paced() && b.patience == 0 || u.grant.Heavy && u.pace() >= time.Millisecond
+	return u.alwaysCopy || now < u.shortage.ends && now >= u.strainedUntil || u.paced() && b.patience == 0 || u.grant.Heavy && u.pace() >= time.Millisecond
 }
 
 // noteShortage follows the queue, whenever batches are sent.

@@ -124,3 +124,12 @@ func TestACopyStaysWholeUntilItsLinkAsksForMore(t *testing.T) {
 		t.Errorf("%d batches are spare, and only the first should be", len(u.batches.spare))
 	}
 }
+
+func TestAQueueMakesNoCopiesWhileTheEdgeIsShortOfProcessors(t *testing.T) {
+	u, copied := copyProbe()
+	u.Queued(0)
+	u.Strained(shortAfter)
+	if copied(shortAfter) || !copied(shortAfter+leastSpell) {
+		t.Error("batches should be copied only once the strain is over")
+	}
+}

@@ -56,15 +56,16 @@ type Uplink struct {
 	blockage   blockage
 	unfitUntil []time.Duration // by replica
 
-	grant      wire.Grant // the latest
-	fixedGrant int
-	queue      queue
-	demand     demand
-	trip       time.Duration // the usual time from sending a batch of WriteClass to its answer
-	sentAt     time.Duration // when batches were last sent
-	shortage   spell         // of capacity; see worthCopying
-	alwaysCopy bool
-	wasBusy    bool // batches were unanswered then
+	grant         wire.Grant // the latest
+	fixedGrant    int
+	queue         queue
+	demand        demand
+	trip          time.Duration // the usual time from sending a batch of WriteClass to its answer
+	sentAt        time.Duration // when batches were last sent
+	shortage      spell         // of capacity; see worthCopying
+	strainedUntil time.Duration // see Strained
+	alwaysCopy    bool
+	wasBusy       bool // batches were unanswered then
 
 	answers []answer // scratch space
 	waiters []any    // likewise
