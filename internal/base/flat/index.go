@@ -85,7 +85,7 @@ func (x *Index) Add(hash uint64, r Ref) {
 	s.count++
 	if s.count > len(s.buckets)*bucketLoad {
 		old := s.buckets
-		s.buckets = make([]bucket, nextSize(len(old), int(hash>>(64-shardBits))))
+		s.buckets = Make[bucket](nextSize(len(old), int(hash>>(64-shardBits))))
 		for i := range old {
 			for set := old[i].tags & highBits; set != 0; set &= set - 1 {
 				s.place(old[i].cells[firstOf(set)])
@@ -128,7 +128,7 @@ func (x *Index) Reserve(count int) {
 		for size*bucketLoad < count>>shardBits {
 			size = nextSize(size, i)
 		}
-		x.shards[i].buckets = make([]bucket, size)
+		x.shards[i].buckets = Make[bucket](size)
 	}
 }
 

@@ -18,7 +18,7 @@ func (p pages[T]) at(r Ref) *T {
 	return (*T)(unsafe.Add(unsafe.Pointer(first), uintptr(r%pageLen)*unsafe.Sizeof(*first)))
 }
 
-func newPage[T any]() *T { return &new([pageLen]T)[0] }
+func newPage[T any]() *T { return &Make[T](pageLen)[0] }
 
 // Pool is a growable set of T. The zero Pool is empty.
 type Pool[T any] struct {

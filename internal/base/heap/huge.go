@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"syscall"
 
+	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/vfs"
 )
 
@@ -15,10 +16,12 @@ const mostHugeBytes, leastHugeBytes = 1 << 30, 64 << 20
 // using any of it. A process that serves thousands of connections in turn
 // touches cold memory for each, and in a virtual machine the page walks and
 // first faults of small pages cost more than its own work. Call it at start-up.
+// The tables of package flat get the same advice as they grow, however large they become.
 //
 // Go ends a process whose allocation is refused, as it may be under a ulimit or
 // strict overcommit. So this takes at most half of what the host is seen to grant.
 func PreferHugePages() {
+	flat.OnGrowth = adviseAround
 	// Go clears all of a new buffer if any of its memory has been used before. So a smaller one takes that memory first.
 	var heap runtime.MemStats
 	runtime.ReadMemStats(&heap)

@@ -3,6 +3,8 @@ package broker
 import (
 	"slices"
 	"unsafe"
+
+	"corvale.example/harrowgate/internal/base/flat"
 )
 
 // names holds many short texts, in chunks that never move or change. A copy of it can
@@ -35,7 +37,7 @@ func asString(text []byte) string { return unsafe.String(unsafe.SliceData(text),
 func (n *names) add(name []byte) nameRef {
 	if len(n.chunks) == 0 || n.end+len(name) >= nameChunk {
 		size := max(nameChunk, len(name))
-		n.chunks, n.live, n.end, n.size = append(n.chunks, make([]byte, size)), append(n.live, 0), 0, n.size+int64(size)
+		n.chunks, n.live, n.end, n.size = append(n.chunks, flat.Make[byte](size)), append(n.live, 0), 0, n.size+int64(size)
 	}
 	last, start := len(n.chunks)-1, n.end
 	n.end += copy(n.chunks[last][start:], name)

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package heap
+
+func adviseAround(_, _ uintptr) {}
