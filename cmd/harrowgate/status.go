@@ -191,11 +191,7 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("the disk_budget of %s is %v, and another's is %v; writes stop at the primary's",
 				o.name(r.Index), config.Size(r.Log.Budget), config.Size(largest)))
 		}
-		if r.UncheckedBytes > 0 {
-			warnings = append(warnings, o.describeUnchecked(r)+"; count it as a bad disk until then")
-		} else if r.Error == "" && !r.Opening && !r.Whole {
-			warnings = append(warnings, fmt.Sprintf("the disk of %s is not whole; count it as a bad disk until its peers have mended it", o.name(r.Index)))
-		}
+		warnings = append(warnings, o.wholenessWarnings(r)...)
 	}
 	if o.Primary != nil && (normal <= len(o.Replicas)/2+1 || o.Margin != nil && *o.Margin <= 0) {
 		warnings = append(warnings, "one more replica down would stop the cluster; restart none until the others are back")
@@ -243,6 +239,16 @@ func (s clusterStatus) write(w io.Writer) {
 	for _, warning := range s.Warnings {
 		fmt.Fprintf(w, "\nWarning: %s.\n", warning)
 	}
+}
+
+func (s clusterStatus) wholenessWarnings(r admin.Replica) []string {
+	switch {
+	case r.UncheckedBytes > 0:
+		return []string{s.describeUnchecked(r) + "; count it as a bad disk until then"}
+	case r.Error == "" && !r.Opening && !r.Whole:
+		return []string{fmt.Sprintf("the disk of %s is not whole; count it as a bad disk until its peers have mended it", s.name(r.Index))}
+	}
+	return nil
 }
 
 func (s clusterStatus) describeUnchecked(r admin.Replica) string {
