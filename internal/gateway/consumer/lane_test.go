@@ -55,3 +55,30 @@ func TestOnlyABusyConsumerWithAnotherEdgeLeavesAfterASecond(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleConsumerSoonLeavesANearbyEdgeThatFallsSilent(t *testing.T) {
+	const keepAlive = 2 * time.Second
+	for _, c := range []struct {
+		edges           int
+		handshake, want time.Duration
+	}{
+		{2, 10 * time.Millisecond, 2750 * time.Millisecond},
+		{1, 10 * time.Millisecond, keepAlive + patience},
+		{2, 200 * time.Millisecond, keepAlive + patience},
+	} {
+		core, now := New(Config{KeepAlive: keepAlive, Edges: c.edges, Random: func() uint64 { return 0 }}), c.handshake
+		core.Start()
+		core.Poll(0)
+		core.Receive(now, 0, (&wire.Greeting{Commit: 1}).Append(nil))
+		effects, _ := core.Poll(now)
+		var m wire.Fetch
+		if err := m.Decode(wire.Frame(effects[0].Frames[0]).Body()); err != nil {
+			t.Fatal(err)
+		}
+		core.Receive(now, 0, (&wire.Delivery{ID: m.ID, Result: wire.OK, CaughtUp: true, Through: 1, Head: 1}).Append(nil))
+		_, due := core.Poll(now)
+		if effects, _ = core.Poll(due); !errors.Is(effects[0].HangUp, ErrSilent) || due-now != c.want {
+			t.Errorf("with %d edges and a handshake of %v it did %+v after %v, want to leave after %v", c.edges, c.handshake, effects[0], due-now, c.want)
+		}
+	}
+}

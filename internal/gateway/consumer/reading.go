@@ -20,6 +20,9 @@ const (
 	briskStreak   = 8
 	briskGap      = 250 * time.Millisecond
 	briskPatience = 750 * time.Millisecond
+	// An edge that greets within nearbyHandshake of the dial is not behind a cellular link. So a consumer
+	// that waits there for records, and has no lookout, also gives it only briskPatience.
+	nearbyHandshake = 100 * time.Millisecond
 )
 
 // A Batch is one answer.
@@ -89,6 +92,11 @@ func (l *track) finished() bool { return l.until != 0 && l.at.After >= l.until }
 
 func (l *track) brisk() bool {
 	return l.streak >= briskStreak && l.config.Edges > 1 && l.until == 0 && !l.sealed
+}
+
+// impatient reports whether the awaited answer may be only briskPatience late.
+func (l *track) impatient() bool {
+	return l.brisk() || l.atEnd && l.nearby && l.config.Edges > 1 && l.config.KeepAlive <= lookoutAbove && !l.sealed
 }
 
 func (l *track) wantsRecords() bool {

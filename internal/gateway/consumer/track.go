@@ -40,6 +40,8 @@ type track struct {
 	unsealed error    // why it has given that up, until the sleeper has seen it
 
 	connected, greeted bool
+	nearby             bool // see nearbyHandshake
+	dialled            time.Duration
 	greetingDue        time.Duration
 	waitReason         string // why the edge keeps it waiting for that; empty if it does not
 	heard              time.Duration
@@ -75,7 +77,7 @@ func (l *track) poll(now time.Duration) (effects Effects, deadline time.Duration
 	switch {
 	case now < l.resume:
 	case !l.connected && (len(l.operations) > 0 || l.wantsRecords() || l.suspects):
-		l.connected, l.greetingDue, l.effects.Dial = true, now+l.patience(), true
+		l.connected, l.dialled, l.greetingDue, l.effects.Dial = true, now, now+l.patience(), true
 	case l.greeted && l.suspects:
 		l.sendInquiry()
 	case l.greeted:
@@ -102,7 +104,7 @@ func (l *track) answerDue() time.Duration {
 	}
 	if l.expected != 0 && l.expected <= l.allowed {
 		due = min(due, l.awaited+l.patience())
-		if l.brisk() {
+		if l.impatient() {
 			due = min(due, l.awaited+briskPatience)
 		}
 	}
@@ -124,7 +126,7 @@ func (l *track) timeOut() {
 			return // the connection works, so only ask again
 		}
 	}
-	if !l.brisk() { // which says nothing of the link
+	if !l.impatient() { // which says nothing of the link
 		l.timeouts++
 	}
 	l.hangUp(ErrSilent)
@@ -207,7 +209,7 @@ func (l *track) greet(body []byte) error {
 		return err
 	}
 	l.config.Cluster, l.greeted, l.foreign, l.origin = &m.Cluster, true, 0, l.at.After
-	l.waitReason = ""
+	l.waitReason, l.nearby = "", l.now-l.dialled < nearbyHandshake
 	l.config.met.add(m.Cluster)
 	if l.config.Group.Count != 0 {
 		l.send(&l.config.Group)
