@@ -40,6 +40,12 @@ func RestingHolder(commit wire.Commit) Resting {
 	return Resting{commit: commit, since: commit, voucherUntil: lastingDays * 24 * 3600 / 2, stay: never}
 }
 
+// Alone returns the state of a new client that writes without asking first, since its host knows that no other has used its credential.
+func (r Resting) Alone() Resting {
+	r.since, r.standingUntil = r.commit, never-1
+	return r
+}
+
 // Rest returns the core's state, given that no write will be added before until. It returns false while the core
 // has anything to do, or a session that it could still use by then. After true, the core is only fit for Become.
 func (c *Core) Rest(until time.Duration) (r Resting, ok bool) {

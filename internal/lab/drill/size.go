@@ -22,7 +22,7 @@ const (
 	writesPerShard   = 120_000
 	// In a warm run nearly every write is a gateway's only one for some time, and comes in datagrams of its own.
 	warmWritesPerEdge    = 30_000
-	warmWritesPerShard   = 25_000
+	warmWritesPerShard   = 18_000
 	warmGatewaysPerShard = 1_000_000
 )
 

@@ -41,8 +41,8 @@ type light struct {
 	toLink  func(datagram []byte) // takes the port's replies from the shared socket
 	echoes  []uint64
 	streams []*stream
-	dialer  func() (client.Transport, error) // made at the first dial
-	alarm   time.Duration                    // the earliest that is set, or 0
+	dialer  client.Transport // made at the first dial
+	alarm   time.Duration    // the earliest that is set, or 0
 }
 
 // lightRoom is the memory that a light client passes on to the next.
@@ -287,11 +287,7 @@ func (l *light) ring() {
 type lightTransport light
 
 func (t *lightTransport) Dial(ctx context.Context, addr string, r client.Receiver) (client.Conn, error) {
-	transport, err := t.dialer()
-	if err != nil {
-		return nil, err
-	}
-	return transport.Dial(ctx, addr, r)
+	return t.dialer.Dial(ctx, addr, r)
 }
 
 func (t *lightTransport) OpenDatagrams(_ string, receive func([]byte)) (client.DatagramConn, error) {

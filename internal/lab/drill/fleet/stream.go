@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"container/list"
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"corvale.example/harrowgate/client"
 	core "corvale.example/harrowgate/internal/gateway"
 	"corvale.example/harrowgate/internal/gateway/route"
+	"corvale.example/harrowgate/internal/lab/scenario"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -70,13 +72,25 @@ func (x *exchange) dialQueued() {
 	}
 }
 
+// issueWhenAsked makes a device's certificate only once an edge asks for it. In an outage
+// every gateway that is awake dials, and signing for them all would stall the shard.
+func (shard *Shard) issueWhenAsked(id scenario.ID) *tls.Config {
+	config, issue := shard.audience.scout.Clone(), sync.OnceValues(func() (*tls.Config, error) { return shard.issue(id) })
+	config.Certificates = []tls.Certificate{{Certificate: [][]byte{wire.AppendU64(nil, uint64(id))}}} // only hashed, for the hello's label
+	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		own, err := issue()
+		if err != nil {
+			return nil, err
+		}
+		return own.GetClientCertificate(request)
+	}
+	return config
+}
+
 func (s *stream) dial() {
 	l, shard := s.l, s.l.x.shard
 	if l.dialer == nil {
-		l.dialer = sync.OnceValues(func() (client.Transport, error) {
-			credential, err := shard.issue(l.id)
-			return shard.transport(l.id, credential), err
-		})
+		l.dialer = shard.transport(l.id, shard.issueWhenAsked(l.id))
 	}
 	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), core.FallbackKey{}, s.fallsBack))
 	s.place, s.cancel = nil, cancel

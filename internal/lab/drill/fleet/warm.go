@@ -102,7 +102,7 @@ func (p *past) begin(i uint32) error {
 	} else {
 		e.light = new(light)
 	}
-	e.light.become(p.x, id, link.New(s, p.x.clock, id, func([]byte) {}), flash{resting: e.sleeper.resting}, e)
+	e.light.become(p.x, id, link.New(s, p.x.clock, id, func([]byte) {}), flash{resting: e.sleeper.resting.Alone()}, e)
 	e.light.config.Lease = false // a lease would outlast the write
 	if err := e.light.boot(); err != nil {
 		return err
