@@ -94,15 +94,15 @@ func TestWarmRunLosesASiteInEveryGroup(t *testing.T) {
 	}
 }
 
-func TestScaledRunMeetsTheLimitOnTopicsAndDoesNotPass(t *testing.T) {
+func TestARunThatMeetsAFixedLimitOnTopicsDoesNotPass(t *testing.T) {
 	t.Parallel()
 	const fleet = "[[group]]\nname = 'g'\ncount = 4194304\narrival = 'periodic'\ninterval = 2\ntopic_choice = 'own'\n"
 	p, err := NewPlan(fleetFile(t, fleet, 2), scenario.Overrides{Warm: true, Scale: 1.0 / 16384, TableCap: 1000})
 	if err != nil {
 		t.Fatal(err)
 	}
-	// The limit becomes 128 topics, for 256 gateways.
-	if r := run(t, p, Options{Replicas: 3}); r.Passed || len(r.Violations) > 0 || r.Writes.Rejected != 128 {
+	// There are 256 gateways.
+	if r := run(t, p, Options{Replicas: 3, Topics: 128}); r.Passed || len(r.Violations) > 0 || r.Writes.Rejected != 128 {
 		t.Errorf("%+v, violations %+v", r.Writes, r.Violations)
 	}
 }
