@@ -21,6 +21,16 @@ The two builds alternated on an otherwise idle machine with 32 cores, and every 
 
 The newer build has other changes too, so the last row is not the vouchers' alone. The 8 ms above the links are the commit.
 
+The everyday load has 120,000 gateways at uneven rates, 60,000 writes/s, and a killed primary. It was measured in the same way, on a later build.
+
+| | `c38d5cd4` | `74694f8e` | target |
+|---|---|---|---|
+| p50, ms | 94, 93, 93 | 97, 97, 97 | |
+| p99, ms | 213, 213, 213 | 133, 133, 133 | 130 |
+| p99.9, ms | 233, 231, 231 | 186, 186, 186 | |
+
+That misses the target. The median is 9 ms above that of one round trip in the first table, so every write waits longer in the later build. Its pacing of batches is the likely cause, which was not tested.
+
 In the table alone, a visit by one of a million gateways took 587, 593 and 427 ns without a voucher, and 646, 731 and 534 with one (`BenchmarkVoucherVisits`, on a busy shared machine).
 A rare write used to need two visits.
 
