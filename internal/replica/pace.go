@@ -33,8 +33,8 @@ func (n *Node) ripe(now time.Duration) bool {
 
 // pause returns the least time between the last entry and that of a proposal which is not full.
 func (n *Node) pause(p *proposal) time.Duration {
-	// Edges time their batches by the same patience, and one that comes a little early must not wait a second time.
-	pause := p.patience - p.patience/8
+	// The pause ends only with the next event or tick, so it leaves a part of the patience for that.
+	pause := p.patience / 2
 	if p.patience < wire.MaxPatience && n.vsr.InFlight() == 0 {
 		pause = 0 // no event need come before the next tick, which is too late
 	}

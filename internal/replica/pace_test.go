@@ -14,7 +14,7 @@ func (l *link) submitPatiently(name string) uint64 {
 	return id
 }
 
-func TestPatientBatchesShareAnEntryEverySevenMilliseconds(t *testing.T) {
+func TestPatientBatchesShareAnEntryEveryFourMilliseconds(t *testing.T) {
 	c := newCluster(t, func(c *Config) { c.DiskBudget = 1 << 30 })
 	l := c.connect(c.primary())
 	before := l.node.counts.Entries
@@ -22,7 +22,7 @@ func TestPatientBatchesShareAnEntryEverySevenMilliseconds(t *testing.T) {
 		c.now += 250 * time.Microsecond
 		l.submitPatiently(strconv.Itoa(i))
 	}
-	if entries := l.node.counts.Entries - before; entries < 14 || entries > 15 {
+	if entries := l.node.counts.Entries - before; entries < 25 || entries > 26 {
 		t.Errorf("%d entries in 100 ms", entries)
 	}
 	c.pass(3 * TickInterval)

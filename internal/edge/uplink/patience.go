@@ -9,7 +9,7 @@ import (
 )
 
 // A batch costs every replica packets, wake-ups and a sync, however small it is. So a command may wait for
-// others, at the edge and again at the primary. How long it may wait at each is its patience.
+// others, at the edge and again at the primary. Neither wait is longer than its patience.
 //
 // A sender that waits for each answer is slowed by that share of its time between commands. So patience is a small
 // part of that time: the most for a meter, and none for a writer on a fast link. A batch has the least of its commands'.
@@ -23,7 +23,8 @@ const (
 	// A sender that has had the edge to itself for aloneAfter has nobody to wait for.
 	aloneAfter = 2 * wire.MaxPatience
 	// An entry costs far more than a batch, so the edge leaves the longer waits to the primary.
-	maxHold = wire.MaxPatience / 2
+	// A door gathers for longer than the uplink holds a batch, so that what it brings is seldom held again.
+	maxHold, maxGather = wire.MaxPatience / 4, 3 * wire.MaxPatience / 8
 	// senderSlots is how many frequent senders an edge follows at once.
 	senderSlots = 1 << 12
 	// A sender gains two points of tenure with each command, and loses one to each other sender that wants its slot.

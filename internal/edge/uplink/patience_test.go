@@ -62,10 +62,10 @@ func (l *pacedLink) sentAtOnce(name string) bool {
 	return len(l.sent) > before && l.sent[before].Patience == 0
 }
 
-func TestAFleetsWritesShareABatchAndAWakeUpEveryFourMilliseconds(t *testing.T) {
+func TestAFleetsWritesShareABatchAndAWakeUpEveryTwoMilliseconds(t *testing.T) {
 	l := newPacedLink()
 	l.pass(400*time.Millisecond, true)
-	if len(l.sent) < 100 || l.wakes > 103 || l.sent[50].Patience != wire.MaxPatience {
+	if len(l.sent) < 200 || l.wakes > 203 || l.sent[50].Patience != wire.MaxPatience {
 		t.Errorf("%d batches and %d wake-ups, with a patience of %v", len(l.sent), l.wakes, l.sent[50].Patience)
 	}
 	l.pass(wire.MaxPatience, false)
