@@ -58,6 +58,8 @@ func (c *Core) ended(now time.Duration, m *wire.Answer) {
 		c.standing = standing{commit: wire.Commit(a.Session), life: unusedStandingLife}
 	case a.Session == 0:
 		c.standing = standing{} // the registration was outdated, perhaps by another program's
+	case c.standing.commit < wire.Commit(a.Session):
+		c.standing = standing{} // it is from before this session, and perhaps before more than the receipts remember
 	}
 	c.finishAnswered()
 	c.endAttempt()

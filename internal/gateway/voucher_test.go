@@ -187,3 +187,25 @@ func TestHeadersNeedNoPingAfterAReboot(t *testing.T) {
 	w.run(d.rttMax)
 	d.wantOutcomes(Acknowledged, Acknowledged)
 }
+
+// The client hears of several sessions only from their receipts. The last leaves a write over, which no voucher covers.
+// With a since from before all those sessions, the cluster could not prove that this write had never run.
+func TestAWriteLeftOverBySessionsKnownOnlyFromReceiptsIsStored(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	d := w.connected("gw")
+	d.timed("first")
+	unheard := numbered("unheard", 4)
+	for i, payload := range unheard {
+		d.in.loss = 1
+		d.write(payload)
+		w.run(d.rttMax)
+		if w.cluster.EndSession(w.now, "gw"); i == len(unheard)-1 {
+			d.write("left over")
+		}
+		for d.in.loss = 0; len(d.outcomes) < 2+i; {
+			w.run(time.Millisecond)
+		}
+	}
+	w.run(time.Minute)
+	d.wantOutcomes(times(6, Acknowledged)...)
+}

@@ -475,6 +475,8 @@ class Publisher:
     ) -> None:
         if receipt is None or not (session.number or receipt.through):
             self._standing_until = -math.inf  # Another program may have the credential.
+        elif receipt.through and self._standing < receipt.session:
+            self._standing_until = -math.inf  # It may be from before more sessions than receipts remember.
         if receipt is None:
             self._voucher.lose()
         if receipt is None and session.in_flight:

@@ -4,7 +4,7 @@ import time
 import unittest
 from typing import Any
 
-from harrowgate import Ack, Client, MayHaveRunError, wire
+from harrowgate import Ack, Client, MayHaveRunError, receipts, wire
 from harrowgate.connection import load_credential, parse_address
 from harrowgate.publisher import Entry, Publisher
 from harrowgate.wire import Reply, Result
@@ -61,6 +61,17 @@ class VoucherTest(unittest.TestCase):
         self.publisher.connected(wire.Greeting(b"b" * 16, 900, 30_000), 0.01, now=DAY)
         self.first = wire.NO_NONCE
         self.expect(DAY, 900)
+
+    def test_a_write_left_over_by_a_session_known_only_from_its_receipt_asks_first(self) -> None:
+        self.publisher._forget()  # The first session is over, but its standing lasts for 4 s.
+        self.publisher.waiting.append(Entry(wire.write("t", b"3")))
+        self.poll(1)
+        receipt = wire.Receipt(120, 1, 0, receipts.extend(0, self.write.checksum))
+        self.answer(1, Result.STALE, commit=130, receipt=receipt, voucher=7 * DAY)
+        self.first = self.nonce
+        registration = self.publisher.poll(1)[-1]
+        asking = wire.Registration(registration[NONCE], 130, 2, self.first, wire.Tenure.YIELD)
+        self.assertEqual([registration], list(wire.submit(asking, 0, [])))
 
     def test_a_write_that_is_newer_than_a_salvage_is_sent_again(self) -> None:
         self.poll(DAY)
