@@ -24,7 +24,7 @@ Within the fork:
 | How are old replicas shut out? | The lineup is in the certificate. | Revoking by name and date, as a move does. Renewing an old replica would defeat it, and an edge that had the revocation from another group would refuse the retired replica that tells it the way. |
 | When does `cluster.toml` change? | Once, at the command, to list both lineups. Later commands ask the replicas. | When the resize is done. That needs a second command, or a `status` that writes. |
 
-`move` uses the same follower. It used to copy a second checkpoint at the end, so as to have little to apply while the group was a replica short. That code is gone, since the new machine has applied everything by then. The time that this saves has not been measured.
+`move` uses the same follower, so its new machine has applied the log before the group is a replica short. The time that this saves has not been measured.
 
 ## What went wrong
 
@@ -51,3 +51,14 @@ The command is `go test -v ./internal/lab/sim -run WaitLittle`.
 | a host with a replica of each lineup is cut off | 168 ms |
 
 Two choices keep the last two short. Each new replica follows another old one, the primary too, so no majority of them waits at one source. And once it has offered itself, it leaves a silent source after about 100 ms instead of 5 s.
+
+With real processes, a drill took five replicas to three, 12 s into 100,000 writes/s from 41,000 gateways, of which 1,000 wrote ten times as often. Everything ran on one 32-core sandbox.
+Its processors waited for their host about as long as they ran, and the drill fell seconds behind, so the gateways' latencies say nothing of the resize. The gap is the longest in the whole run without an acknowledgement.
+
+| commit | longest gap in ms | the resize took, in s |
+|---|---|---|
+| 74694f8e | 152, 118, 62 | 5.4, 28.7, 32.0 |
+| 18a9dea7 | 96, 74, 78 | 11.3, 33.5, 29.6 |
+
+All six audits passed. Thirty seconds is long for 12 s of log. At those commits the follower did not fetch a second checkpoint at the end of its copy, which had seemed needless once it applied the log.
+So its node applied all that was written during the copy, after the blocklist had been rebuilt from the same entries. The second checkpoint is back. These runs have not been repeated since.

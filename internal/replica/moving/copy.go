@@ -1,6 +1,7 @@
 package moving
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,8 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// catchUp copies until the disk has all that the source retains.
+// catchUp copies until the disk has all that the source retains. Its checkpoint is then
+// a recent one, or the node would have to apply all that was written during the copy.
 func (f *Follower) catchUp(ctx context.Context, state State) (err error) {
 	// A source keeps a checkpoint, and the entries after it, for only so long. So each try that fails after it has spent time on one doubles their pace.
 	defer func() {
@@ -27,9 +29,12 @@ func (f *Follower) catchUp(ctx context.Context, state State) (err error) {
 		err = f.copyHistory(ctx, state.Keep)
 	}
 	if err == nil {
-		state, err = f.copyTail(ctx, func(entries []vsr.Entry) (vsr.Header, error) {
-			return entries[len(entries)-1].Header, f.Disk.Append(entries)
-		})
+		state, err = f.copyTail(ctx, f.store)
+	}
+	if err == nil && state.Checkpoint > f.held.Checkpoint.Op {
+		if err = f.copyCheckpoint(ctx); err == nil {
+			state, err = f.copyTail(ctx, f.store)
+		}
 	}
 	if err != nil {
 		return err
@@ -50,13 +55,13 @@ func (f *Follower) catchUp(ctx context.Context, state State) (err error) {
 	return errors.Join(f.Disk.SaveMeta(meta), f.Disk.Trim(meta.Keep))
 }
 
-// copyCheckpoint takes the source's newest. The entries between the head and that are left to copyHistory.
+// copyCheckpoint takes the source's newest. If that is beyond the head, the entries between are left to copyHistory.
 func (f *Follower) copyCheckpoint(ctx context.Context) error {
 	f.Tell("copying a checkpoint")
 	r, whole := request{Want: wantCheckpoint}, false
 	for !whole {
 		_, err := f.stream(ctx, r, func(a answer) (cost time.Duration, more bool, err error) {
-			if len(a.Chunk.Data) == 0 || a.Chunk.Op <= f.held.Head.Op {
+			if len(a.Chunk.Data) == 0 || a.Chunk.Op <= f.held.Checkpoint.Op {
 				return 0, false, setback{errors.New("the source has no newer checkpoint")}
 			}
 			// One that the source has replaced is not paced, since it is dropped with the next.
@@ -75,17 +80,26 @@ func (f *Follower) copyCheckpoint(ctx context.Context) error {
 }
 
 func (f *Follower) installCheckpoint() error {
-	at, err := f.Disk.ReadReceived(func(state io.Reader) error {
-		_, err := io.Copy(io.Discard, state)
+	var state bytes.Buffer
+	at, err := f.Disk.ReadReceived(func(r io.Reader) error {
+		_, err := state.ReadFrom(r)
 		return err
 	})
-	if errors.Is(err, vsr.ErrMissing) {
+	switch {
+	case errors.Is(err, vsr.ErrMissing):
 		return setback{err}
-	} else if err != nil {
+	case err != nil:
 		return err
+	case at.Op <= f.held.Head.Op:
+		if own, err := f.Disk.Read(at.Op, 1); err == nil && own[0].Sum != at.Sum {
+			return otherHistory(at.Op)
+		}
+		err = f.Disk.WriteCheckpoint(at, &state)
+	default:
+		f.held.Head, err = at, f.Disk.InstallCheckpoint()
 	}
-	f.held.Head, f.held.Checkpoint = at, at
-	return f.Disk.InstallCheckpoint()
+	f.held.Checkpoint = at
+	return err
 }
 
 // copyHistory fills the holes from keep up to the head.
@@ -118,6 +132,10 @@ func (f *Follower) copyHistory(ctx context.Context, keep vsr.Op) error {
 
 // An appender adds entries after the head, perhaps not all, and returns the new head.
 type appender func([]vsr.Entry) (vsr.Header, error)
+
+func (f *Follower) store(entries []vsr.Entry) (vsr.Header, error) {
+	return entries[len(entries)-1].Header, f.Disk.Append(entries)
+}
 
 // copyTail appends entries until it has all that the source had applied a moment ago.
 func (f *Follower) copyTail(ctx context.Context, add appender) (State, error) {

@@ -102,3 +102,13 @@ func TestACopyOfAnotherHistoryNeverTakesOver(t *testing.T) {
 		}
 	}
 }
+
+func TestALongCopyEndsWithARecentCheckpoint(t *testing.T) {
+	s := &stage{rate: 32 << 20, behind: 1900 * time.Millisecond, checkpointBytes: 1 << 20, checkpointEvery: time.Second}
+	if _, err := s.move(t, time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	if first := vsr.Op(time.Second / entryEvery); s.mover.held.Checkpoint.Op <= first {
+		t.Errorf("the node would apply all since op %d, where the copy began", first)
+	}
+}
