@@ -19,7 +19,7 @@ func (c *Core) Errand(now time.Duration, cmd *wire.Command, done func(wire.Messa
 // downlink is the Core as its uplink sees it: it implements uplink.Clients.
 type downlink struct{ *Core }
 
-func (c downlink) Answered(now time.Duration, waiter any, body []byte, m wire.Message) {
+func (c downlink) Answered(now time.Duration, waiter any, body []byte, m wire.Message, resent bool) {
 	answer, _ := m.(*wire.Answer)
 	switch waiter := waiter.(type) {
 	case errand:
@@ -32,6 +32,7 @@ func (c downlink) Answered(now time.Duration, waiter any, body []byte, m wire.Me
 		waiter.credential.probes--
 		c.commands.visits.mayEnd(waiter.credential)
 	case *command:
+		waiter.resent = waiter.resent || resent
 		if waiter.brief && c.commands.spellOut(now, waiter, m) {
 			return
 		}
@@ -55,6 +56,9 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 		}
 		if conn.terms.Pipelined && conn.identity.Speaks < wire.Format5 {
 			m.AnswerTail = wire.AnswerTail{}
+		}
+		if m.Result == wire.RetryLater && c.Uplink.Full() && conn.terms.Pipelined && !cmd.resent && !conn.closed {
+			cmd.TellDropped(&conn.identity, cmd.asker)
 		}
 		c.stats.Logged += uint64(cmd.writes)
 		c.stats.Applied += cred.account.refund(m, conn.terms)

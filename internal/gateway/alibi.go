@@ -16,6 +16,7 @@ type alibi struct {
 	began   time.Duration // none was sent before
 	fresh   bool          // none of its writes was ever sent under another nonce, or before a reboot
 	missing int32         // frames that no edge has said that it turned away
+	dropped uint32        // copies of writes: see Core.dropped
 	blind   bool          // it was repeated while some were missing
 	waited  bool          // see TurnedBack
 }

@@ -70,6 +70,11 @@ func (c *Core) receive(now time.Duration, from route.Path, sentAt time.Duration,
 		if trusted {
 			c.route.Heard(now, from, route.Held, sentAt)
 		}
+	case wire.TypeDropped:
+		var m wire.Dropped
+		if err = m.Decode(f.Body()); err == nil && from.Datagram {
+			c.dropped(&m)
+		}
 	case wire.TypeCutOff:
 		c.route.CutOff()
 	case wire.TypeTicket: // the host's to read

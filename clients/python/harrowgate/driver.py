@@ -207,6 +207,8 @@ class Driver:
                 elif isinstance(frame, wire.Pong):
                     router.heard(now, pong=frame.token)
                     publisher.ponged(frame, now)
+                elif isinstance(frame, wire.Dropped):
+                    publisher.dropped(frame)
 
     def _send(self, edge: str, now: float) -> None:
         connection, publisher, router = self._connections[edge], self.publisher, self._router

@@ -76,6 +76,7 @@ class _Session:
     began: float
     rides_until: float  # Until it has a number, writes join it only before this.
     sent_once: bool = True  # No write of it has been repeated, or sent under an earlier nonce.
+    copies: int = 0  # Of its writes: those sent, less those that an edge has dropped.
     number: int = 0
     done: int = 0
     digest: int = 0
@@ -331,6 +332,7 @@ class Publisher:
         if not unsent and ((session.number and not session.confirming) or self.awaits_answer()):
             return []
         first = session.done + session.sent + 1
+        session.copies += len(unsent)
         session.sent, session.used_at = len(session.in_flight), now
         asked = session.registration._replace(asks_tag=self.asking_tag and session.asks_tag)
         return list(wire.submit(session.number or asked, first, unsent))
@@ -383,6 +385,15 @@ class Publisher:
                 self._seen = answer.commit
             elif answer.result is Result.RETRY_LATER:
                 self._wait(answer, now)
+
+    def dropped(self, word: wire.Dropped) -> None:
+        """Writes of which every copy is dropped wait again, so that their callers can still withdraw them."""
+        if (session := self._session) and not session.number and word.nonce == session.registration.nonce:
+            session.copies -= word.writes
+            if session.copies == 0:
+                self.waiting.extendleft(reversed(session.in_flight))
+                self._standing_until = -math.inf
+                self._forget()
 
     def _take_replies(self, session: _Session, answer: wire.Answer, now: float) -> None:
         if session.confirming and self._lost_requests(session, answer):

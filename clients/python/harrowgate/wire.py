@@ -22,7 +22,7 @@ HAS_HEADERS, HAS_EXPIRY = 1 << 28, 1 << 29  # Beside the payload length of a wri
 Headers = Mapping[str, bytes | str] | Iterable[tuple[str, bytes | str]]
 
 _GREETING, _SUBMIT, _CLOSE, _ANSWER, _PING, _PONG, _ERROR = range(1, 8)
-_DELIVERY, _WAIT, _REPLACED = 25, 36, 38
+_DELIVERY, _WAIT, _REPLACED, _DROPPED = 25, 36, 38, 39
 _COUNT = slice(34, 38)  # Of a Delivery's records.
 _FIRST_COMMIT = slice(54, 62)  # In a Delivery, after its head and the first record's time and tag.
 _PRESSURE, _NONCE, _KNOWN, _TAKEN, _YIELDED, _ENDED, _ROOMY, _LAST_TAG = 1, 2, 4, 8, 16, 32, 64, 128
@@ -137,13 +137,20 @@ class Wait(NamedTuple):
     reason: str
 
 
+class Dropped(NamedTuple):
+    """So many writes of one submit have not run, and no node keeps them."""
+
+    nonce: bytes
+    writes: int
+
+
 class Delivery(NamedTuple):
     """As much of one as a lookout needs."""
 
     first: int  # The commit number of its first record, or 0.
 
 
-Frame = Greeting | Answer | Pong | Error | Wait | Delivery
+Frame = Greeting | Answer | Pong | Error | Wait | Dropped | Delivery
 
 
 def _encode_headers(headers: Headers) -> bytes:
@@ -271,6 +278,8 @@ def _decode(kind: int, body: bytes) -> Frame:
         return Error(body[0], body[1:].decode(errors="replace"))
     if kind == _WAIT:
         return Wait(body.decode(errors="replace"))
+    if kind == _DROPPED:
+        return Dropped(*struct.unpack("<16sB", body))
     if kind == _DELIVERY:
         return Delivery(int.from_bytes(body[_FIRST_COMMIT], "little") if any(body[_COUNT]) else 0)
     raise ProtocolError(f"a frame of unknown type {kind}")

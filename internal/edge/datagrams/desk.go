@@ -76,10 +76,14 @@ type asker struct {
 	credit   int         // bytes
 	newest   wire.Commit // for wire.Answer.Newest
 	answered bool
+	marked   bool // the request names this run of this edge, so no other can take a copy of it
 }
 
 // Answer implements edge.Asker.
 func (k *asker) Answer(m wire.Message) {
+	if _, dropped := m.(*wire.Dropped); dropped && !k.marked {
+		return
+	}
 	k.answered = true
 	if a, isAnswer := m.(*wire.Answer); isAnswer {
 		a.Newest = k.newest
@@ -126,7 +130,7 @@ func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
 		return
 	}
 	k := a.asker
-	k.desk, k.arrived, k.newest = d, now, a.newest
+	k.desk, k.arrived, k.newest, k.marked = d, now, a.newest, a.sealed.Edge != 0
 	switch d.guard.Check(unix, &a.sealed) {
 	case seal.Fresh:
 		// What a throttled credential sends reaches no further, and must not fill the guard.
@@ -159,6 +163,9 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 	}
 	switch {
 	case refusal != nil:
+		if refusal.Code == wire.CodeRevoked && a.unfit == nil && !a.isPiece() {
+			a.request.TellDropped(&a.identity, k)
+		}
 		if refusal.Code != wire.CodeBusy {
 			k.Answer(refusal)
 		}
@@ -173,8 +180,11 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 	case (a.sealed.Frame.Type() == wire.TypeSubmit || a.sealed.Frame.Type() == wire.TypePosition) && !d.core.Uplink.InTouch(now):
 		// Its gateway will try one edge after another. If each kept a copy, all
 		// of those would reach the log when the cluster came back.
+		if throttled = d.core.Wasted(now, conn) > 0; !throttled { // otherwise the guard may forget it, and take a copy
+			a.request.TellDropped(&a.identity, k)
+		}
 		d.stage(k, word(wire.TypeCutOff))
-		return d.core.Wasted(now, conn) > 0
+		return throttled
 	}
 	k.conn, k.visit = conn, conn.ID()
 	out := d.core.Receive(now, conn, &a.request, k)

@@ -69,7 +69,7 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 			message = a.fleet
 		default:
 		}
-		u.clients.Answered(now, it.waiter, b.frame[it.body:it.end], message)
+		u.clients.Answered(now, it.waiter, b.frame[it.body:it.end], message, b.sends > 1)
 	}
 	u.stats.AnswerTimes.add(now-b.oldest, len(b.items))
 	if i < u.batches.sent && b.class == WriteClass {

@@ -33,6 +33,7 @@ type batch struct {
 	class    Class
 	oldest   time.Duration // when the command that has waited longest reached the edge
 	sent     time.Duration // to the present primary
+	sends    int           // to any primary
 	patience time.Duration // the least of its commands'
 	frame    []byte        // wire.BatchHeadSize bytes, then the commands
 	items    []item

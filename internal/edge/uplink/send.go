@@ -94,6 +94,7 @@ func (u *Uplink) AppendOutbound(now time.Duration, frames []byte, replica int) [
 			frames = u.copyToBackups(now, frames, head.ID, b)
 		}
 		frames, b.sent = append(frames, head.Seal(b.frame)...), now
+		b.sends++
 		s.inFlight++
 		u.stats.Batches++
 		u.queue.formed = false

@@ -19,7 +19,8 @@ type Clients interface {
 	// Answered gives the outcome of a command, with the waiter and the body that
 	// Add was given. The answer is nil for a command that has none. Neither it nor
 	// the body may be kept.
-	Answered(now time.Duration, waiter any, body []byte, answer wire.Message)
+	// If the command was resent, another copy may be in the log whatever the answer says.
+	Answered(now time.Duration, waiter any, body []byte, answer wire.Message, resent bool)
 	// BatchAnswered follows the last answer of each batch.
 	BatchAnswered(now time.Duration)
 	// PrimaryHeard gives each State of the primary.

@@ -1,0 +1,65 @@
+package datagrams
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// sendToFullPrimary returns the ID of the one batch that is due.
+func (b *bench) sendToFullPrimary() uint64 {
+	state := b.primary.State(1)
+	state.Full = true
+	b.must(b.core.Uplink.Frame(b.now, 0, state.Append(nil)))
+	frame, _, err := wire.Split(b.core.Uplink.AppendOutbound(b.now, nil, 0), wire.MaxFrame)
+	b.must(err)
+	var batch wire.Batch
+	b.must(batch.Decode(frame.Body()))
+	return batch.ID
+}
+
+func TestAWriteIsCalledDroppedOnlyIfNoCopyOfItsDatagramCanRun(t *testing.T) {
+	submit := write("meter", 1)
+	submit.Nonce = wire.VoucherNonce([4]byte{1}, 7, 1)
+	refuse := func(b *bench, batch uint64) {
+		later := wire.Answer{Result: wire.RetryLater, RetryAfter: 100, Nonce: submit.Nonce, First: 1, Taken: true}
+		b.must(b.core.Uplink.Frame(b.now, 0, (&wire.Answers{ID: batch, Frames: later.Append(nil)}).Append(nil)))
+	}
+	nothing, cutOff := func(*bench) {}, func(b *bench) { b.cutOff = true; b.pass(5 * time.Second) }
+	for name, c := range map[string]struct {
+		before, after   func(*bench)
+		marked, dropped bool
+	}{
+		"the edge is cut off":                   {cutOff, nothing, true, true},
+		"another edge could take the datagram":  {cutOff, nothing, false, false},
+		"the edge is cut off after it took one": {nothing, cutOff, true, false},
+		"the disk is full":                      {nothing, func(b *bench) { refuse(b, b.sendToFullPrimary()) }, true, true},
+		"the edge has sent it twice": {nothing, func(b *bench) {
+			b.sendToFullPrimary()
+			b.core.Uplink.Down(0)
+			refuse(b, b.sendToFullPrimary())
+		}, true, false},
+	} {
+		b, keys := newBench(t), new(seal.Keys)
+		ticket := b.desk.Ticket(b.ring, b.unix(), &edge.Identity{Name: "meter", Speaks: wire.Format5}, firstSecond+seal.Period, keys)
+		pass, err := seal.NewPass(b.unix(), new(wire.Greeting), ticket, keys, random)
+		b.must(err)
+		g := gateway{b, seal.NewSender(pass, 1, random)}
+		if c.marked {
+			g.sender.Met(0, ticket.Edge)
+		}
+		c.before(b)
+		g.arrive(g.seal(submit))
+		c.after(b)
+		replies, dropped := g.replies(), false
+		for _, datagram := range replies {
+			dropped = g.sender.Open(seal.Clock{Now: g.now, Unix: g.unix()}, datagram).Frame.Type() == wire.TypeDropped || dropped
+		}
+		if len(replies) == 0 || dropped != c.dropped {
+			t.Errorf("when %s, that one of its %d replies calls it dropped is %t", name, len(replies), dropped)
+		}
+	}
+}

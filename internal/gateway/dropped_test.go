@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func TestAWriteIsTakenBackOnlyIfEveryCopyIsKnownToBeDropped(t *testing.T) {
+	for name, c := range map[string]struct {
+		copies, dropped            uint32
+		outbox, stream, otherNonce bool
+		takenBack                  bool
+	}{
+		"its only copy":        {copies: 1, dropped: 1, takenBack: true},
+		"both copies":          {copies: 2, dropped: 2, takenBack: true},
+		"one of two copies":    {copies: 2, dropped: 1},
+		"another registration": {copies: 1, dropped: 1, otherNonce: true},
+		"on a stream":          {copies: 1, dropped: 1, stream: true},
+		"with an outbox":       {copies: 1, dropped: 1, outbox: true},
+	} {
+		w := newWorld(t, 1, nil)
+		w.transient = !c.outbox
+		d := w.withTicket("gw")
+		d.timed("first")
+		w.run(time.Minute)
+		d.out.loss = 1
+		for d.write("second"); d.core.queue.at(0).sends < c.copies; {
+			w.run(ms)
+		}
+		m := wire.Dropped{Nonce: d.core.state.Nonce, Writes: 1}
+		m.Nonce[15] += wire.Flag(c.otherNonce, 1)
+		for range c.dropped {
+			var err error
+			if c.stream {
+				err = d.core.Receive(w.now, 0, m.Append(nil))
+			} else {
+				err = d.core.ReceiveDatagram(w.now, 0, w.now, m.Append(nil))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		if d.step(); (d.core.state.Numbered == 0) != c.takenBack {
+			t.Errorf("%s: %d writes are in flight", name, d.core.state.Numbered)
+		}
+		d.out.loss = 0
+		w.run(time.Minute)
+		d.wantOutcomes(Acknowledged, Acknowledged)
+		w.wantStored("first", "second")
+	}
+}
