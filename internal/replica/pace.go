@@ -28,7 +28,7 @@ func (n *Node) ripe(now time.Duration) bool {
 	t := n.term
 	since := now - t.proposed
 	paced := n.vsr.InFlight() == 0 || since > min(t.grants.Pace(n.sharing), n.vsr.Quickest()/2)
-	return len(t.queue) > 1 || paced && since >= n.pause(t.queue[0])
+	return len(t.queue) > 1 || t.queue[0].ripened || paced && since >= n.pause(t.queue[0])
 }
 
 // pause returns the least time between the last entry and that of a proposal which is not full.

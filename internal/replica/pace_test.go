@@ -52,3 +52,26 @@ func TestOnlyABackupThatHearsItsPrimaryTicksSlowly(t *testing.T) {
 	c.pass(restingSilence + 2*TickInterval)
 	expect(t, "that once the primary is silent", backup.TickPeriod(), TickInterval)
 }
+
+// Such a write must closely follow an entry that has committed, so it must not pause again after an empty one.
+func TestAWriteWithADeadlinePausesOnlyOnce(t *testing.T) {
+	c := newCluster(t, nil)
+	c.primary().ShareMachines(4)
+	var l *link
+	for i := range 10 { // so many edges make the pause longer than a tick
+		l = c.connect(c.primary())
+		l.submit(strconv.Itoa(i), 1, 10)
+	}
+	c.pass(100 * time.Millisecond)
+	l.submit("a", 1, 10)
+	l.submit("b", 1, 10)
+	l.submit("c", 1, 10)
+	c.drain()
+	s := wire.Submit{
+		Nonce: wire.KeyOf("control"), Since: 1, Window: 1, First: 1,
+		Writes: []wire.Write{{Topic: []byte("t"), Deadline: l.state.Clock + 60_000}},
+	}
+	id := l.sendCommands(wire.Batch{Patience: wire.MaxPatience}, wire.Command{Kind: wire.KindSubmit, Name: []byte("control"), Body: s.AppendBody(nil)})
+	c.pass(4 * TickInterval)
+	expect(t, "the write", l.outcome(id), wire.Applied)
+}

@@ -142,6 +142,7 @@ func (n *Node) propose() {
 	for len(t.queue) > 0 && n.vsr.CanPropose() && n.ripe(now) {
 		p := t.queue[0]
 		if !n.mayStamp(p, now) {
+			p.ripened = true
 			if n.vsr.InFlight() == 0 {
 				n.seal(t.newProposal(now), now)
 			}
