@@ -52,7 +52,7 @@ The usual rate did not save it: the quieter telemetry sends under 8 KiB in 16 s,
 
 Rare writers' p99 in the same test was 2.8 to 3.8 s in five new cases, and is now within the test's limit of 50 ms. They are: one first segment, numbered fleets, a street in each topic, equal names with smaller payloads, and equal names and sizes beside bursts of three.
 
-With real processes, 25,000 meters reported together on slow disks beside 300 steady gateways. On a quiet machine the latter's worst p99 in 10 s was 78 ms, against 50 usually (one run, `fed1af0f`).
+With real processes, 25,000 meters reported together on slow disks beside 300 steady gateways (`harrowgate drill bench/scenarios/bystanders.toml`). On a quiet machine the latter's worst p99 in 10 s was 78 ms, against 50 usually (one run, `fed1af0f`).
 On six busy cores, `bench/bystanders/alarms.toml` gave telemetry 114 ms against 63, and alarms that write every 200 s 231 ms against 141. In the speed simulator's `herd`, steady meters' worst p99 fell from 5,321 to 247 ms, and the herd's rose from 5.3 to 7.4 s.
 
 Finer cohorts broke three older tests, and each showed a real flaw:

@@ -29,7 +29,7 @@ Within the fork:
 ## What went wrong
 
 - The first rule was that a folder becomes whole when it reaches a fork that names it. The simulator stopped a group in 3 of 700 runs. A new replica had missed the fork, the old ones had retired, and one real disk failure then made too many disks look lost. Such a folder has acknowledged nothing, so it has lost nothing. It now counts as whole once a peer has had a primary, and may not stand until it has the fork. Spin finds a lost entry without that second half.
-- The same stop came back in 3 of 2,000 runs, for a replica that a primary had taken past the fork, and that restarted before it joined. The design's model had no check of progress that could show either.
+- The same stop came back in 3 of 2,000 runs, for a replica that a primary had taken past the fork, and that restarted before it joined. The first Spin model had no check of progress that could show either.
 - Random faults did not catch a planted bug by which a replica votes before it has synced the fork. A story does.
 - A new replica first counted as ready only if it had applied, 50 ms later, all that the primary had at its last offer. On a busy group it could never do that from 70 ms away, and the resize never ended. It now gets 200 ms.
 - An independent sweep found writes stopped for good. Four of five new replicas were following an old one whose disk was full. It answered every request, and never got the fork. A follower now leaves a source that is behind the primary, and turns to the primary once that has ended.
@@ -52,7 +52,7 @@ The command is `go test -v ./internal/lab/sim -run WaitLittle`.
 
 Two choices keep the last two short. Each new replica follows another old one, the primary too, so no majority of them waits at one source. And once it has offered itself, it leaves a silent source after about 100 ms instead of 5 s.
 
-With real processes, a drill took five replicas to three, 12 s into 100,000 writes/s from 41,000 gateways, of which 1,000 wrote ten times as often. Everything ran on one 32-core sandbox.
+With real processes, a drill took five replicas to three, 12 s into 100,000 writes/s from 41,000 gateways, of which 1,000 wrote ten times as often. Everything ran on one virtual machine of 32 cores.
 Its processors waited for their host about as long as they ran, and the drill fell seconds behind, so the gateways' latencies say nothing of the resize. The gap is the longest in the whole run without an acknowledgement.
 
 | commit | longest gap in ms | the resize took, in s |
