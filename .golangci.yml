@@ -55,10 +55,14 @@ linters:
             - "**/internal/replica/views/*.go"
             - "**/internal/replica/fetches/*.go"
             - "**/internal/replica/budget/*.go"
+            - "**/internal/replica/capacity/*.go"
+            - "**/internal/replica/grant/*.go"
+            - "**/internal/replica/lineup/*.go"
             - "**/internal/proto/seal/*.go"
             - "**/internal/gateway/*.go"
             - "**/internal/gateway/consumer/*.go"
             - "**/internal/gateway/route/*.go"
+            - "**/internal/gateway/listen/*.go"
             - "!$test"
           list-mode: lax
           allow: [net/netip] # values only
@@ -68,7 +72,7 @@ linters:
             - { pkg: syscall, desc: a core does no I/O }
             - { pkg: crypto/rand, desc: a core is given its randomness }
         state-machine:
-          files: ["**/internal/replica/broker/*.go", "**/internal/replica/mqttsessions/*.go", "**/internal/gateway/*.go", "!$test"]
+          files: ["**/internal/replica/{broker,capacity,fates,lineup,mqttsessions}/*.go", "**/internal/gateway/*.go", "!$test"]
           deny:
             - { pkg: math/rand, desc: its state depends only on its inputs }
             - { pkg: runtime, desc: its state depends only on its inputs }
