@@ -8,17 +8,18 @@ import (
 type upcoming struct {
 	slots, history, earlier flat.Lookups
 	registrations, closes   int
-	likely                  flat.Ref   // see LikelyReceipt
+	likely                  flat.Ref
 	removed                 []flat.Ref // scratch
 }
 
-func (h *hooks) Expect(intent tablehook.Intent, credential *Key, receipt flat.Ref) {
+func (h *hooks) Expect(intent tablehook.Intent, credential *Key) {
 	u := &h.upcoming
 	u.slots.Add(credential)
 	if intent == tablehook.WillRequest {
 		return
 	}
-	u.history.AddLikely(credential, receipt)
+	u.history.AddLikely(credential, u.likely)
+	u.likely = 0
 	if intent == tablehook.WillRegister {
 		u.registrations++
 	} else {
@@ -26,9 +27,9 @@ func (h *hooks) Expect(intent tablehook.Intent, credential *Key, receipt flat.Re
 	}
 }
 
-func (h *hooks) SetLatch(latch *flat.Latch) { h.history.Latch = latch }
-
-func (h *hooks) ScoutReceipts(refs []flat.Ref, hashes []uint64) { h.history.Scout(refs, hashes, true) }
+func (h *hooks) GuessReceipts(refs []flat.Ref, hashes []uint64) []flat.Ref {
+	return h.history.Guess(refs, hashes, true)
+}
 
 func (h *hooks) LikelyReceipt(r flat.Ref) { h.upcoming.likely = r }
 
