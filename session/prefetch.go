@@ -8,18 +8,17 @@ import (
 type upcoming struct {
 	slots, history, earlier flat.Lookups
 	registrations, closes   int
-	likely                  flat.Ref
+	likely                  flat.Ref   // see LikelyReceipt
 	removed                 []flat.Ref // scratch
 }
 
-func (h *hooks) Expect(intent tablehook.Intent, credential *Key) {
+func (h *hooks) Expect(intent tablehook.Intent, credential *Key, receipt flat.Ref) {
 	u := &h.upcoming
 	u.slots.Add(credential)
 	if intent == tablehook.WillRequest {
 		return
 	}
-	u.history.AddLikely(credential, u.likely)
-	u.likely = 0
+	u.history.AddLikely(credential, receipt)
 	if intent == tablehook.WillRegister {
 		u.registrations++
 	} else {
@@ -27,9 +26,9 @@ func (h *hooks) Expect(intent tablehook.Intent, credential *Key) {
 	}
 }
 
-func (h *hooks) GuessReceipts(refs []flat.Ref, hashes []uint64) []flat.Ref {
-	return h.history.Guess(refs, hashes, true)
-}
+func (h *hooks) SetLatch(latch *flat.Latch) { h.history.Latch = latch }
+
+func (h *hooks) ScoutReceipts(refs []flat.Ref, hashes []uint64) { h.history.Scout(refs, hashes, true) }
 
 func (h *hooks) LikelyReceipt(r flat.Ref) { h.upcoming.likely = r }
 

@@ -187,7 +187,7 @@ func (t *Table) decide(committed Commit, r *Registration) (ruling, occupants) {
 
 	// This bound never falls, so a late copy of a registration can neither
 	// displace a newer session nor revive its own.
-	o.memory, t.upcoming.likely = t.history.FindLikely(&r.Credential, t.upcoming.likely), 0
+	o.memory = t.history.FindLikely(&r.Credential, t.upcoming.likely)
 	m := t.memoryAt(o.memory)
 	if since := ID(r.Since); since < max(m.latest, m.horizon) || s != nil && since < s.id {
 		return ruling{Decision: Outdated}, o

@@ -208,6 +208,7 @@ func (t *Table) End(at Commit, credential Key, id ID) bool {
 // lost entries' commit numbers must be below at.
 func (t *Table) Disown(at Commit) {
 	t.beginOther(at)
+	t.history.Latch.Close()
 	*t = Table{header: t.header}
 	t.horizon, t.vouchers = ID(at), 0
 	t.fold(uint64(t.horizon), 0)

@@ -7,6 +7,9 @@ type LRU[T any] struct {
 	order
 	elements Pool[element[T]] // each has the Ref of its link
 	index    Index
+
+	// Latch, if it is set, is closed before any element is added or removed.
+	Latch *Latch
 }
 
 type element[T any] struct {
@@ -23,9 +26,9 @@ func (l *LRU[T]) Find(k *Key) Ref {
 	return l.index.Find(hash, func(r Ref) bool { return *l.KeyAt(r) == *k })
 }
 
-// FindLikely is Find, but quicker if the element is likely. That is 0 or any Ref that l has given out.
+// FindLikely is Find, but quicker if the element is likely. That may be any Ref.
 func (l *LRU[T]) FindLikely(k *Key, likely Ref) Ref {
-	if likely != 0 && l.inUse(likely) && *l.KeyAt(likely) == *k {
+	if likely-1 < l.elements.used && (l.unused == 0 || l.inUse(likely)) && *l.KeyAt(likely) == *k {
 		return likely
 	}
 	return l.Find(k)
@@ -61,6 +64,7 @@ func (l *LRU[T]) add(to *ends, k *Key) (Ref, *T) {
 }
 
 func (l *LRU[T]) place(to *ends, k *Key) (Ref, *T) {
+	l.Latch.Close()
 	r := l.insert(to)
 	if r > l.elements.used {
 		l.elements.Alloc()
@@ -101,6 +105,7 @@ func (l *LRU[T]) SetAside(r Ref) *T {
 
 // Remove deletes r.
 func (l *LRU[T]) Remove(r Ref) {
+	l.Latch.Close()
 	l.index.Remove(Hash(l.KeyAt(r)), r)
 	l.remove(r)
 }

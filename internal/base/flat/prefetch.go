@@ -83,7 +83,7 @@ func (of *Lookups) AddLikely(k *Key, likely Ref) {
 // It returns the elements that they probably are, in a list that is valid until of is next used.
 func (l *LRU[T]) Prefetch(of *Lookups) []Ref {
 	l.index.Fetch(of.hashes)
-	refs, links := of.refs, l.links.pages
+	refs, links := l.existing(of.refs), l.links.pages
 	for _, hash := range of.hashes {
 		if r := l.index.Guess(hash); r != 0 {
 			refs = append(refs, r)
@@ -105,34 +105,20 @@ func (l *LRU[T]) Prefetch(of *Lookups) []Ref {
 	return refs
 }
 
-// Guess appends the element that each hash probably gives, or 0, and asks for its memory. Several goroutines may call it at once.
-func (l *LRU[T]) Guess(refs []Ref, hashes []uint64, willMove bool) []Ref {
-	l.index.Fetch(hashes)
-	for _, hash := range hashes {
-		refs = append(refs, l.index.Guess(hash))
-	}
-	found := refs[len(refs)-len(hashes):]
-	for _, r := range found {
-		if r != 0 {
-			if Fetch(l.elements.At(r)); willMove {
-				Fetch(l.links.At(r))
-			}
+// existing drops the Refs that l has never given out.
+func (l *LRU[T]) existing(refs []Ref) []Ref {
+	kept := refs[:0]
+	for _, r := range refs {
+		if r <= l.elements.used {
+			kept = append(kept, r)
 		}
 	}
-	for _, r := range found {
-		if r != 0 && willMove {
-			Fetch(l.links.At(l.links.At(r).older))
-			Fetch(l.links.At(l.links.At(r).newer))
-		}
-	}
-	return refs
+	return kept
 }
-
-// Viewed reports whether a view may be open. Otherwise several goroutines may edit different elements at once.
-func (l *LRU[T]) Viewed() bool { return len(l.elements.views) > 0 }
 
 // PrefetchInPlace is Prefetch for keys whose elements will seldom move.
 func (l *LRU[T]) PrefetchInPlace(of *Lookups) {
+	of.refs = l.existing(of.refs)
 	l.index.Fetch(of.hashes)
 	for _, hash := range of.hashes {
 		if r := l.index.Guess(hash); r != 0 {

@@ -17,14 +17,17 @@ const (
 // Hooks are the hidden methods of one table.
 type Hooks interface {
 	// Expect notes an operation that is about to be applied.
-	Expect(intent Intent, credential *[16]byte)
+	// receipt is what ScoutReceipts gave for its credential, or 0.
+	Expect(intent Intent, credential *[16]byte, receipt flat.Ref)
 	// Prefetch brings what the expected operations will touch into the processor's
 	// cache, all at once. It changes no state. In a large table, calling it for
 	// every few dozen operations makes them several times as fast.
 	Prefetch()
-	// GuessReceipts is flat.LRU.Guess for the remembered credentials.
-	GuessReceipts(refs []flat.Ref, hashes []uint64) []flat.Ref
-	// LikelyReceipt gives such a guess for the next registration that is expected or applied.
+	// SetLatch names the latch that the table closes before it remembers or forgets a credential. Disown undoes it.
+	SetLatch(*flat.Latch)
+	// ScoutReceipts is flat.LRU.Scout for the remembered credentials.
+	ScoutReceipts(refs []flat.Ref, hashes []uint64)
+	// LikelyReceipt gives what that found for the next registration, or 0.
 	LikelyReceipt(flat.Ref)
 	// UseFirstRules makes a new table follow the rules of cluster format 1, which has
 	// no yielded sessions, no replies in receipts, and no reserve that Register keeps.

@@ -26,8 +26,6 @@ var (
 	budgetMiB = flag.Int64("budget", 0, "the disk budget in MiB (default 1 KiB for each gateway, which is small)")
 	usual     = flag.Int("writes", 0, "how many writes the usual traffic has (default one for every two gateways)")
 	rate      = flag.Int("rate", 200_000, "the usual writes a second")
-	workers   = flag.Int("workers", 0, "how many goroutines apply an entry")
-	together  = flag.Int("group", 32, "how many commands are prefetched together")
 	keptFile  = flag.String("keep", "", "a `file` that keeps the checkpoint for BenchmarkResume")
 )
 
@@ -201,9 +199,6 @@ func BenchmarkResume(b *testing.B) {
 	heap.PreferHugePages()
 	heap.LimitGarbage()
 	p := &primary{Broker: load(b, must(os.Open(*keptFile))), meters: newMeters(0, 1)}
-	if broker.SetGroupSize(*together); *workers > 1 {
-		p.UseWorkers(*workers)
-	}
 	before, writes := p.Stats(), cmp.Or(*usual, *gateways/2)
 	p.head, p.verdicts = vsr.Header{Op: before.Op, Last: before.Commit, Time: before.Time + session.TakeoverIdle}, 0
 	if *budgetMiB != 0 {

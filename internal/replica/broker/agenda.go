@@ -18,11 +18,17 @@ type agenda struct {
 	steps  []step
 	writes []wire.Write // of all the steps
 	topics []uint64     // the topicHash of each write
+
+	// Its first steps may have been scouted. found then has the topic of each of their writes, or 0, while scouting.renamings stays the same.
+	scouted   int
+	found     []flat.Ref
+	renamings uint64
 }
 
 // fill replaces the run with the next one, of about so many commands and writes at most.
 func (a *agenda) fill(most int) {
 	steps, writes, topics := a.steps[:0], a.writes[:0], a.topics[:0]
+	a.scouted, a.found = 0, a.found[:0]
 	for len(steps) < most && len(writes) < most {
 		steps, writes = slices.Grow(steps, 1), slices.Grow(writes, wire.MaxWindow)
 		s := &steps[:len(steps)+1][len(steps)]
@@ -72,7 +78,7 @@ type decoded struct {
 	room    int       // theirs
 }
 
-// DecodeAhead does the part of applying a committed entry that needs no state.
+// DecodeAhead does the part of applying a committed entry that changes no state.
 // It is optional and has no effect but on speed: Apply never waits for it. One
 // other goroutine may call it, with entries in their order.
 func (b *Broker) DecodeAhead(e *vsr.Entry) {
@@ -87,6 +93,7 @@ func (b *Broker) DecodeAhead(e *vsr.Entry) {
 	a.op = e.Op
 	a.walk.start(e)
 	a.fill(maxDecoded)
+	b.scout(a)
 	d.mu.Lock()
 	d.waiting, d.room = append(d.waiting, a), d.room+a.room()
 	d.mu.Unlock()

@@ -38,14 +38,14 @@ type Broker struct {
 	clock time.Time // of the entry being applied; see vsr.Header.Clock
 
 	// Scratch for Apply and Peek.
-	walk     *step // the command that is running
-	decided  [wire.MaxWindow]session.Answer
-	answers  answer.Writer
-	verdict  verdictWriter
-	ahead    lookahead
-	parallel parallel
+	walk    *step // the command that is running
+	decided [wire.MaxWindow]session.Answer
+	answers answer.Writer
+	verdict verdictWriter
+	ahead   lookahead
 
-	decoded decoded
+	decoded  decoded
+	scouting scouting
 
 	mu      sync.Mutex // guards what follows, which other goroutines read
 	visible visible
@@ -146,6 +146,8 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	if b.err != nil || !b.lineups.Admit(e.View) {
 		return
 	}
+	b.beginScouted()
+	defer b.scouting.latch.Open()
 	b.followView(&e)
 	b.skipTo(&e)
 	if e.Op != b.op+1 || e.First() != b.commit+1 {
@@ -159,8 +161,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.verdict.reset(b.commit)
 
 	all, partStart := parts, 0
-	b.ahead.start(&e, b.decoded.take(e.Op))
-	for b.findInParallel(); b.next(); {
+	for b.ahead.start(&e, b.decoded.take(e.Op)); b.next(); {
 		for len(parts) > 0 && b.walk.offset >= partStart+parts[0].Size {
 			partStart, parts = partStart+parts[0].Size, parts[1:]
 		}
@@ -183,9 +184,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 		b.continueDeletions(deletionStep / 8)
 	}
 	b.finishMQTT(all)
-	recorded := b.startRecording()
 	b.retain(elapsed, e.Size(), empty)
-	recorded()
 	b.fold(uint64(b.commit+wire.Commit(b.time)), uint64(b.retention.floor.commit))
 
 	b.mu.Lock()

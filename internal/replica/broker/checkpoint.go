@@ -148,6 +148,8 @@ func Load(r io.Reader) (*Broker, error) {
 // Replace gives b the state of loaded, which must not be used again. Readers of
 // b stay valid.
 func (b *Broker) Replace(loaded *Broker) {
+	b.scouting.willRename()
+	defer b.scouting.latch.Open()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.state, b.pending = loaded.state, loaded.pending

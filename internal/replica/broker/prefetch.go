@@ -11,10 +11,7 @@ import (
 )
 
 // A group has its memory asked for together. It ends with groupSize commands or groupWrites writes.
-var groupSize, groupWrites = 32, 128
-
-// SetGroupSize changes it for all brokers, for an experiment.
-func SetGroupSize(commands int) { groupSize, groupWrites = commands, 4*commands }
+const groupSize, groupWrites = 32, 128
 
 // lookahead gives out commands, and before each group of them asks for the memory that they will need.
 type lookahead struct {
@@ -24,6 +21,7 @@ type lookahead struct {
 	// guesses has the likely topic, or 0, of each of the group's writes. The first is the agenda's write guessed.
 	guesses []flat.Ref
 	guessed int
+	sure    bool // they were scouted, so their names have been compared
 	tags    flat.Lookups
 	readers []uint64 // the hashes of the gateways that use their positions
 }
@@ -62,17 +60,20 @@ func (b *Broker) next() bool {
 		b.prefetchGroup()
 	}
 	b.walk, a.group = &a.group[0], a.group[1:]
-	if p := &b.parallel; p.found && b.walk.command.Kind >= wire.KindBroker {
-		p.found = false // it may remove topics or receipts
-	} else if p.found {
+	if b.scouting.on {
 		tablehook.Of(b.table).LikelyReceipt(b.walk.receipt)
 	}
 	return true
 }
 
-// likelyTopic returns a guess at the topic of the running command's write i, or 0.
-func (b *Broker) likelyTopic(i int) flat.Ref {
-	return b.ahead.guesses[b.walk.firstTopic+i-b.ahead.guessed]
+// topicOfWrite is topicFor the running command's write i.
+func (b *Broker) topicOfWrite(i int) flat.Ref {
+	a := &b.ahead
+	guess := a.guesses[b.walk.firstTopic+i-a.guessed]
+	if guess != 0 && a.sure && a.renamings == b.scouting.renamings {
+		return guess
+	}
+	return b.topicFor(b.walk.submit.Writes[i].Topic, guess)
 }
 
 // prefetchGroup takes the next group from the agenda.
@@ -83,36 +84,30 @@ func (b *Broker) prefetchGroup() {
 		key := &s.command.Key
 		switch {
 		case s.command.Kind == wire.KindClose:
-			table.Expect(tablehook.WillClose, key)
+			table.Expect(tablehook.WillClose, key, 0)
 		case s.command.Kind == wire.KindPosition && s.command.Gateway:
 			a.readers = append(a.readers, topicHash(s.command.Name))
 		case s.wellFormed && s.submit.Session == 0:
-			if b.parallel.found {
-				table.LikelyReceipt(s.receipt)
-			}
-			table.Expect(tablehook.WillRegister, key)
+			table.Expect(tablehook.WillRegister, key, s.receipt)
 		case s.wellFormed:
-			table.Expect(tablehook.WillRequest, key)
+			table.Expect(tablehook.WillRequest, key, 0)
 		}
 		writes += len(s.submit.Writes)
 		for i := range s.submit.Writes {
 			flat.FetchBytes(s.submit.Writes[i].Topic)
 		}
-		if len(s.submit.Writes) > 0 && s.submit.Writes[0].Tag != 0 && (!b.parallel.found || s.tag == 0) {
-			a.tags.Add(key)
+		if s.isTagged() {
+			a.tags.AddLikely(key, s.tag)
 		}
 	}
 	a.group, a.later, a.guessed = a.later[:steps], a.later[steps:], a.later[0].firstTopic
-	if b.parallel.found {
-		a.guesses = append(a.guesses[:0], b.parallel.topics[a.guessed:][:writes]...)
-		for _, ref := range a.guesses {
-			if ref != 0 {
-				flat.Fetch(b.topics.pool.At(ref))
-			}
-		}
+	if a.sure = a.guessed+writes <= len(a.found) && a.renamings == b.scouting.renamings; a.sure {
+		a.guesses = append(a.guesses[:0], a.found[a.guessed:][:writes]...)
+		b.topics.fetch(a.guesses)
 	} else {
 		a.guesses = b.topics.prefetch(a.guesses[:0], a.topics[a.guessed:][:writes])
 	}
+	b.topics.pool.FetchSaved(a.guesses)
 	if b.format >= wire.Format5 {
 		b.tags.last.PrefetchInPlace(&a.tags)
 	} else {
@@ -134,19 +129,24 @@ func (b *Broker) prefetchGroup() {
 func (t *topics) prefetch(guesses []flat.Ref, hashes []uint64) []flat.Ref {
 	t.index.Fetch(hashes)
 	for _, hash := range hashes {
-		ref := t.index.Guess(hash)
-		guesses = append(guesses, ref)
-		if ref != 0 {
-			flat.Fetch(t.pool.At(ref))
-		}
+		guesses = append(guesses, t.index.Guess(hash))
 	}
-	t.pool.FetchSaved(guesses)
-	for _, ref := range guesses {
+	added := guesses[len(guesses)-len(hashes):]
+	t.fetch(added)
+	for _, ref := range added {
 		if ref != 0 {
 			flat.FetchBytes(t.name(ref))
 		}
 	}
 	return guesses
+}
+
+func (t *topics) fetch(refs []flat.Ref) {
+	for _, ref := range refs {
+		if ref != 0 {
+			flat.Fetch(t.pool.At(ref))
+		}
+	}
 }
 
 // fetch asks for what finding the positions with these hashes, in one of c's indexes, will read.

@@ -85,7 +85,7 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 	if wire.IsAudit(name) && b.format >= wire.Format5 {
 		return wire.RefusedForbidden, true
 	}
-	ref := b.topicFor(name, b.likelyTopic(i))
+	ref := b.topicOfWrite(i)
 	if ref == 0 {
 		return wire.RefusedTopicLimit, true
 	}

@@ -28,13 +28,7 @@ const tagEraBits = 28
 // setTag records a credential's last tag. At the limit, a newcomer displaces the one that has gone longest without a tagged record.
 func (b *Broker) setTag(key *wire.Key, v lastTag) {
 	t := &b.tags
-	if p := &b.parallel; p.found && b.walk.tag != 0 {
-		w := p.shareOf(key)
-		w.tags = append(w.tags, pendingTag{b.walk.tag, v})
-		return
-	}
-	b.recordTags()
-	if ref := t.last.Find(key); ref != 0 {
+	if ref := t.last.FindLikely(key, b.walk.tag); ref != 0 {
 		if b.format < wire.Format5 || t.last.At(ref).commit>>tagEraBits != v.commit>>tagEraBits {
 			t.last.Use(ref)
 		}
@@ -43,7 +37,7 @@ func (b *Broker) setTag(key *wire.Key, v lastTag) {
 	}
 	if t.last.Len() >= b.limitOf(capacity.Tags) {
 		t.last.Remove(t.last.Oldest())
-		t.forgotten, b.parallel.found = true, false
+		t.forgotten = true
 	}
 	_, added := t.last.Add(key)
 	*added = v
@@ -52,7 +46,6 @@ func (b *Broker) setTag(key *wire.Key, v lastTag) {
 // lastTag never says "none" where a tag may have been lost, since a gateway that
 // is told so sends everything again.
 func (b *Broker) lastTag(key *wire.Key) wire.LastTag {
-	b.recordTags()
 	t := &b.tags
 	if ref := t.last.Find(key); ref != 0 {
 		return wire.LastTag{Tag: t.last.At(ref).tag, Commit: t.last.At(ref).commit}

@@ -35,6 +35,8 @@ type topics struct {
 
 	made    flat.Counts // how many each maker has
 	further int         // topics beyond their maker's FirstTopics
+
+	scouting *scouting // nil until an entry is applied to them
 }
 
 type topic struct {
@@ -55,6 +57,9 @@ func (t *topics) find(name []byte) flat.Ref {
 }
 
 func (t *topics) add(name []byte, v topic) flat.Ref {
+	if t.scouting != nil {
+		t.scouting.latch.Close()
+	}
 	ref := t.free
 	if ref != 0 {
 		t.free = flat.Ref(t.pool.At(ref).records)
@@ -81,6 +86,9 @@ func (t *topics) addSlot() flat.Ref {
 }
 
 func (t *topics) remove(ref flat.Ref) {
+	if t.scouting != nil {
+		t.scouting.willRename()
+	}
 	v := *t.pool.At(ref)
 	t.index.Remove(topicHash(t.name(ref)), ref)
 	t.names.remove(v.name)
@@ -95,7 +103,7 @@ func (t *topics) remove(ref flat.Ref) {
 // and there is no room for it. It tries guess first, which may be any number.
 func (b *Broker) topicFor(name []byte, guess flat.Ref) flat.Ref {
 	t := &b.topics
-	if guess != 0 && int(guess) <= t.slots && len(name) > 0 && (b.parallel.found || bytes.Equal(t.name(guess), name)) {
+	if guess != 0 && int(guess) <= t.slots && len(name) > 0 && bytes.Equal(t.name(guess), name) {
 		return guess
 	}
 	if ref := t.find(name); ref != 0 || t.len() >= b.limits.Topics {
@@ -133,6 +141,7 @@ func (b *Broker) dropTopics(prefix string, discard bool) {
 			was = append(was, flat.Ref(i+1))
 		}
 	}
+	b.scouting.willRename()
 	b.renumber(prefix, &left, was)
 	b.topics, b.retention.sweep = left, sweep{}
 	b.fold(uint64(left.len()), uint64(b.walk.at))

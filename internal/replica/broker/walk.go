@@ -18,14 +18,15 @@ type walker struct {
 
 // A step is one command, decoded.
 type step struct {
-	receipt, tag flat.Ref // see parallel.found
-	command      wire.Command
-	submit       wire.Submit // decoded, if wellFormed
-	wellFormed   bool        // the command is a submit that decodes
-	at           wire.Commit // its first commit number
-	numbers      uint64      // how many it uses
-	offset       int         // where it starts in the body
-	firstTopic   int         // where its writes start in their agenda
+	command    wire.Command
+	submit     wire.Submit // decoded, if wellFormed
+	wellFormed bool        // the command is a submit that decodes
+	at         wire.Commit // its first commit number
+	numbers    uint64      // how many it uses
+	offset     int         // where it starts in the body
+	firstTopic int         // where its writes start in their agenda
+
+	receipt, tag flat.Ref // where its credential's probably are, or 0: see scout.go
 }
 
 func (w *walker) start(e *vsr.Entry) {

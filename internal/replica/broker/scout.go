@@ -1,0 +1,107 @@
+package broker
+
+import (
+	"bytes"
+	"slices"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/base/tablehook"
+)
+
+// With millions of gateways, half of applying a write is waiting for memory, and one core can wait for only a few addresses
+// at a time. So the goroutine that decodes an entry ahead also scouts it: it finds each credential's receipt and tag, and each
+// write's topic. Those are only hints. Apply checks them, and decides everything in the log's order as it does without them.
+
+// scoutFrom is how many receipts and topics there must be for scouting to pay. Fewer fit the processor's caches.
+const scoutFrom = 1 << 19
+
+// scouting is what Apply shares with the goroutine that scouts.
+type scouting struct {
+	latch flat.Latch // guards what follows, and which receipts, tags and topics there are
+	on    bool
+	// renamings rises whenever a topic's number may come to stand for another name.
+	renamings uint64
+
+	// Scratch for scoutCredentials.
+	receipts, tags [groupSize]uint64
+	refs           [groupSize]flat.Ref
+}
+
+// beginScouted is called before each entry. Its tables may be new, and may have become large.
+func (b *Broker) beginScouted() {
+	s := &b.scouting
+	tablehook.Of(b.table).SetLatch(&s.latch)
+	b.tags.last.Latch, b.topics.scouting = &s.latch, s
+	if !s.on && b.table.Remembered()+b.topics.len() >= scoutFrom {
+		s.latch.Close()
+		s.on = true
+	}
+}
+
+// willRename comes before any topic is removed.
+func (s *scouting) willRename() {
+	s.latch.Close()
+	s.renamings++
+}
+
+// scout gives hints to the steps of an agenda, as far as Apply lets it.
+func (b *Broker) scout(a *agenda) {
+	s := &b.scouting
+	for group := range slices.Chunk(a.steps, groupSize) {
+		if !s.latch.Enter() {
+			return
+		}
+		if a.scouted == 0 {
+			a.renamings = s.renamings
+		}
+		on := s.on
+		if on {
+			b.scoutCredentials(group)
+			last := &group[len(group)-1]
+			a.found = b.topics.scout(a.found, group, a.topics[len(a.found):last.firstTopic+len(last.submit.Writes)])
+			a.scouted += len(group)
+		}
+		if s.latch.Leave(); !on {
+			return
+		}
+	}
+}
+
+func (b *Broker) scoutCredentials(group []step) {
+	var registering, tagging [groupSize]*step
+	receipts, tags, refs := &b.scouting.receipts, &b.scouting.tags, &b.scouting.refs
+	r, t := 0, 0
+	for i := range group {
+		s := &group[i]
+		hash := flat.Hash(&s.command.Key)
+		if s.wellFormed && s.submit.Session == 0 {
+			registering[r], receipts[r], r = s, hash, r+1
+		}
+		if s.isTagged() {
+			tagging[t], tags[t], t = s, hash, t+1
+		}
+	}
+	tablehook.Of(b.table).ScoutReceipts(refs[:], receipts[:r])
+	for i, ref := range refs[:r] {
+		registering[i].receipt = ref
+	}
+	b.tags.last.Scout(refs[:], tags[:t], false)
+	for i, ref := range refs[:t] {
+		tagging[i].tag = ref
+	}
+}
+
+func (s *step) isTagged() bool { return len(s.submit.Writes) > 0 && s.submit.Writes[0].Tag != 0 }
+
+// scout appends the topic of each of a group's writes, or 0. It is given the hashes of their names.
+func (t *topics) scout(found []flat.Ref, group []step, hashes []uint64) []flat.Ref {
+	found = t.prefetch(found, hashes)
+	for i := range group {
+		for j := range group[i].submit.Writes {
+			if ref := &found[group[i].firstTopic+j]; *ref != 0 && !bytes.Equal(t.name(*ref), group[i].submit.Writes[j].Topic) {
+				*ref = 0
+			}
+		}
+	}
+	return found
+}
