@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/gateway/outbox"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -72,7 +72,7 @@ func (f *statementFiles) find(cluster [16]byte) (statement []byte, replaced bool
 // must still be able to use the new cluster, so a failure is not an error.
 func (f *statementFiles) keep(cluster [16]byte, statement []byte) {
 	for _, path := range f.paths(cluster) {
-		if vfs.MakeDir(filepath.Dir(path)) != nil {
+		if os.MkdirAll(filepath.Dir(path), 0o700) != nil {
 			continue
 		}
 		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644) //nolint:gosec // A statement is public.
@@ -81,6 +81,6 @@ func (f *statementFiles) keep(cluster [16]byte, statement []byte) {
 		}
 		_, _ = file.Write(statement)
 		_, _ = file.Sync(), file.Close()
-		_ = vfs.OS(filepath.Dir(path)).SyncDir()
+		_, _ = outbox.SyncDir(path), outbox.SyncDir(filepath.Dir(path)) // the folder may be new too
 	}
 }

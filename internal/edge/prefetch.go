@@ -31,7 +31,11 @@ func (r *Request) Prefetch() {
 }
 
 // PrefetchWrites follows Prefetch, once that has had time to work.
-func (r *Request) PrefetchWrites() { flat.Fetch(unsafe.SliceData(r.submit.Writes)) }
+func (r *Request) PrefetchWrites() {
+	if len(r.submit.Writes) > 0 {
+		flat.Fetch(&r.submit.Writes[0])
+	}
+}
 
 // Prefetch makes the next requests of these credentials quicker.
 func (c *Core) Prefetch(keys []wire.Key) {

@@ -67,7 +67,7 @@ func tryOpen(path string) (*Log, error) {
 	var l *Log
 	if isBolt(file) {
 		err = replace(path, file)
-	} else if err = syncDir(path); err == nil {
+	} else if err = SyncDir(path); err == nil {
 		l, err = Load(file)
 	}
 	if err != nil {
@@ -153,8 +153,8 @@ func (f lockedFile) Size() (int64, error) {
 
 func (f lockedFile) Close() error { return errors.Join(f.File.Close(), f.lock.Close()) }
 
-// syncDir makes the name of the file at path durable.
-func syncDir(path string) error {
+// SyncDir makes the name of the file at path durable.
+func SyncDir(path string) error {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
