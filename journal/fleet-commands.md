@@ -35,12 +35,16 @@ My first rule was "permitted, and then the position passed". It is wrong wheneve
 The log sees the first and third, and the edge tells it of the fourth. It cannot see the second, since gateways in the field report nothing but a position. So a confirmation that comes later than 2 s before the expiry, which is the most by which an edge can be early, gives `may_have_had`.
 Our own clients can be earlier than that, by however long their fetch was held up, so they mark the advance that passes such a command.
 
+Judging by the time of the permit, and not of the confirmation, would not be exact. A client can let a command lapse, restart, and commit its saved cursor without that mark.
+It would take the opposite mark: "I was handed every command from this number on, in this process". That needs a field in the brief advance and in both clients, and does nothing for MQTT or HTTPS. It was not built, since today's answer is vague but never wrong.
+
 ## What went wrong
 
 - The decoder built each recipient's topic in one buffer. The log's index kept a pointer to the previous topic to skip repeats, so it saw every name of equal length as a repeat, and indexed only the first. A gateway that read from the log passed its command without a word. Five process tests missed it, and the simulator's 11th seed found it.
 - I marked a recipient's record by having no session. Verdicts give such a record its own commit number as one, so at first no edge asked for any permit.
 - That mark on an advance was at first one bit, which put in doubt every expiring command that the advance passed. A gateway that gets its power back reads several at once, and the drill's audit found 226 timely confirmations called `may_have_had`. The mark now names a command, and covers only those that expire no later.
 - The simulator's first oracle took the fault list to say whether a retention limit had been set. Another part of the simulator sets one too, so it now follows the limits in the log.
+- A simulated control room that reconnected each second starved a gateway for 10 s, before a log of five entries a second. That was first hidden by making the control room back off, which has been undone. There were two causes. The edge logged queued parts of closed connections: 80 for 8, in a test. And it let 8 KiB of one credential's parts pass the grant at once, as it does a window of writes. Mending only the first left the seed failing.
 
 ## Figures
 
@@ -61,5 +65,5 @@ A third run of each passed the 60 s that I had allowed for the script, and gave 
 A complete repeat sends one part, so about 1.7 s of each send is reading and checking the list, and 0.6 s is the cluster's. I left the list's reader alone, since the total is a quarter of the target.
 On the shared machine, `BenchmarkRecipient` takes 1.1 µs to send, permit and confirm one recipient, which is 15 bytes of a checkpoint. At 100,000 a second that is a ninth of the goroutine that applies the log.
 
-`drill scenarios/orders.toml` has 2,000 gateways with power cuts, through a killed primary, a frozen edge, a partition and a power loss of all replicas. Its first run failed the audit as told above. In that run the primary's memory also peaked at 8 GiB, against 200 MiB for the others, and I have not found why.
+`drill scenarios/orders.toml` has 2,000 gateways with power cuts, through a killed primary, a frozen edge, a partition and a power loss of all replicas. Its first run failed the audit as told above. In that run the primary's memory also peaked at 8 GiB, against 200 MiB for the others, which is the size of a buffer for huge pages that has since been removed.
 The second passed, with 33,072 fates and no such peak. Both were on the shared machine, and the drill itself ran seconds late, so their lags say little.

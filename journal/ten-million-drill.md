@@ -26,7 +26,20 @@ With 10,000,000 gateways and 50,000 writes/s, four shards took 3.0 GiB and 62 µ
 The audit of 40,000,000 writes by itself took 2.9 GiB, and 3 s at the end. A shard's record is 13 bytes a gateway.
 
 That is eight times the prototype's time. A write is two round trips. A third of a shard's time is system calls, which on loopback include
-the delivery, and the rest is spread thinly: opening and handling replies 27%, waking 15%. No single fix showed, and none was tried.
+the delivery, and the rest is spread thinly: opening and handling replies 27%, waking 15%. No single fix showed.
+
+With vouchers the figure was still 63 to 75 µs, but half of that came from shards that were mostly idle, and woke each millisecond with cold caches. These are single runs of one shard at 25,000 writes/s, each write waking a gateway.
+System calls did not change, so their share is a steadier measure than the time.
+
+| change | µs a write | system calls' share |
+|---|---|---|
+| none | 36 | 21% |
+| A waking gateway takes over the memory of one that fell asleep, in one block that is prefetched. Keys are expanded on the stack. | 28 | 30% |
+| The clock's slots are arrays, and the audit sees a request before it is sealed | 28, on a busier machine | 33% |
+
+The kernel now takes about 9 µs, which is what the whole prototype took. Segmentation offload would need datagrams of one size, and was not built. Whole scenarios with listeners now report 33 to 38 µs, in fewer and busier shards.
+
+The write before the run took four requests, as any first write does in a table that turns over within a round trip. The drill knows that nobody else has its credentials, so it now sends that write at once. A million took 8 s, against 12 and 27 s in two earlier runs.
 
 Wrong guesses:
 
@@ -34,7 +47,9 @@ Wrong guesses:
 - The writes before the run went group by group. When topics ran out, the first group had them all, and no record was stored for 40 s. They are now shuffled.
 - At full size the audit found five gateways whose writes the drill had skipped: they were woken in the instant that the run ended. That is fixed and has a test. The full-size run was not repeated.
 
-## What breaks first
+## What broke first
+
+[Later runs](the-whole-target.md) have the remedies in place.
 
 No run lost, doubled or reordered a write. The scenarios' drain was cut to 20 s, and the writes before the run to 20-40 s, to keep each run within three minutes.
 
