@@ -63,9 +63,8 @@ func TestABackupStopsAtItsBudgetAndCatchesUpAfterARelease(t *testing.T) {
 		w.releaseAll()
 		w.put()
 		w.settle()
-		caughtUp := w.now
-		w.until("it had trimmed its log", func() bool { return small.node.Status().DiskUsed < smallBudget/2 })
-		w.expect(w.now-caughtUp < time.Second/2, "it had trimmed its log at once")
+		w.runFor(replica.TickInterval) // in which its status is renewed
+		w.expect(small.node.Status().DiskUsed < smallBudget/2, "it had trimmed its log")
 	})
 }
 

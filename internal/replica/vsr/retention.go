@@ -31,7 +31,7 @@ func (r *Replica) keep() Op { return max(r.meta.Keep, r.retention.released) }
 func (r *Replica) release() {
 	t := &r.retention
 	r.locateFloor()
-	if r.now >= t.due {
+	if r.now >= t.due || r.roomless() {
 		t.due = r.now + 4*r.cfg.Suspect // each change costs a sync
 		r.meta.Keep = r.keep()
 	}
