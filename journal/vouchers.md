@@ -72,6 +72,18 @@ One round trip means that a write leaves before the client can learn of a salvag
 
 A repeat that is on its way when the greeting comes spoils the second proof. So a hinted registration waits once for the handshake.
 
+## Writes that are refused
+
+The first version made three outcomes worse. A write after a pause ended as "may have run" on a full disk, with a revoked credential, and with no replica running. A test on real processes showed all three.
+
+| option | |
+|---|---|
+| Take `retry_later`, `Error` or `CutOff` as proof | Wrong. An edge may have sent the command to an earlier primary, may keep it while it says to wait, and says `CutOff` of a request that it holds too. |
+| Get a receipt | A full disk logs no registration, and a revoked credential gets no answer. |
+| **The edge says that it has dropped one copy for good, and the client counts** | Chosen. The edge keeps silent if it has sent the command twice, or if the datagram names no edge. |
+
+Counting is proof only where nothing else makes copies, so the Go client does it only for datagrams and without an outbox. The simulator's gateways all have outboxes, so unit and process tests cover it, and the simulator does not.
+
 ## Tests
 
 The simulator's oracle requires that a write which is sent without asking first is never given up unless it ran, that no registration passes a newer session, and that no write runs on both sides of a salvage.
@@ -85,4 +97,4 @@ That one first gave 73 ms. Its gateways are meant to have run before, but began 
 
 - A write with a deadline or an expiry still reads the cluster's clock first. An old reading has stretched deadlines before, so it was left alone.
 - A write that is turned back asks first, which makes three round trips, as before. Sending it again at once would make two, but it could not be withdrawn while another program holds the credential.
-- The first write of an outage has left, so its caller is told "may have run" where it used to be "did not run".
+- Unless an edge says that it has dropped it, the first write of an outage ends as "may have run" where it used to be "did not run".

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/standin"
 )
 
@@ -66,7 +68,7 @@ func TestAWriteMadeAfterARestoreOrASalvageIsStored(t *testing.T) {
 	for _, salvaged := range []bool{false, true} {
 		for name, meanwhile := range map[string]func(*device){
 			"it keeps running":   func(d *device) { d.run(5 * time.Second) },
-			"it is started anew": func(d *device) { d.run(time.Second); d.reboot() },
+			"it is started anew": func(d *device) { d.run(d.rttMax); d.reboot() },
 		} {
 			t.Run(fmt.Sprint(name, "/salvaged=", salvaged), func(t *testing.T) {
 				w := newWorld(t, 1, nil)
@@ -82,6 +84,36 @@ func TestAWriteMadeAfterARestoreOrASalvageIsStored(t *testing.T) {
 				w.wantStored("new")
 			})
 		}
+	}
+}
+
+// A client that asks first stores these writes. One that relies on its voucher cannot prove that they are newer than the new history.
+func TestAWriteMadeAfterARestoreOrASalvageIsStoredWithoutProofOfItsAge(t *testing.T) {
+	for name, goBack := range map[string]func(*device){
+		"at the moment of a restore": func(d *device) { d.cluster = d.cluster.Successor(d.now); d.reboot() },
+		"at the moment of a salvage": func(d *device) {
+			d.cluster, d.edges[0].keyless = d.cluster.Successor(d.now), true
+			d.cluster.ID[0]++
+			d.reboot()
+		},
+		"under lower commit numbers":                func(d *device) { d.cluster = standin.NewCluster(nil); d.run(5 * time.Second) },
+		"under lower commit numbers, after a start": func(d *device) { d.cluster = standin.NewCluster(nil); d.reboot() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, nil)
+			d := w.withTicket("gw")
+			d.timed("lost")
+			goBack(d)
+			var shown error
+			d.onFinish = func(f Finished) {
+				if f.Status == Unknown {
+					shown = errors.New("the write is given up as unknown")
+				}
+			}
+			d.write("new")
+			w.run(time.Minute)
+			knownbug.Expect(t, shown)
+		})
 	}
 }
 

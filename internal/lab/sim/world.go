@@ -75,9 +75,24 @@ func Run(seed uint64, trace io.Writer) Result { return run(seed, trace, false) }
 func RunWithMoves(seed uint64, trace io.Writer) Result { return run(seed, trace, true) }
 
 func run(seed uint64, trace io.Writer, moved bool) Result {
-	r := rand.New(rand.NewPCG(seed, 0x4861_7272_6f77))
 	with := featuresOf(seed)
 	with.moved = moved
+	result := runWith(seed, trace, with)
+	if !with.resized || moved || result.Err != nil {
+		return result
+	}
+	// Resizes rule out upgrades, salvages and some other faults, so the seed is also run without them.
+	with.resized = false
+	plain := runWith(seed, trace, with)
+	plain.Steps += result.Steps
+	for path, count := range result.Paths {
+		plain.Paths[path] += count
+	}
+	return plain
+}
+
+func runWith(seed uint64, trace io.Writer, with features) Result {
+	r := rand.New(rand.NewPCG(seed, 0x4861_7272_6f77))
 	return newWorld(r, drawPlan(r), trace).play(seed, with)
 }
 

@@ -39,8 +39,9 @@ var voucherUnitBugs = map[bug][]string{
 
 func coreTest(name string) []string { return []string{"./internal/gateway", "-run", name} }
 
-func allVoucherBugs() []bug {
-	return slices.AppendSeq(slices.Clone(voucherBugs), maps.Keys(voucherUnitBugs))
+// withUnitBugs adds to a list the bugs that a test outside the simulator must catch.
+func withUnitBugs(list []bug, tests map[bug][]string) []bug {
+	return slices.AppendSeq(slices.Clone(list), maps.Keys(tests))
 }
 
 var testFailure = regexp.MustCompile(`--- FAIL: (\S+).*\n\s*(.{0,150})`)
