@@ -100,13 +100,16 @@ func TestWhatIsReportedAsWrittenIsSynced(t *testing.T) {
 		{"credential issue gw --role gateway --all-topics --out gw.pem", ". grid/authority/issued.txt"},
 		{"credential issue --list list --role gateway --all-topics --out fleet", ". fleet fleet/.unfinished-list/parts/0/0/gw-1.pem"},
 	} {
-		cmd := exec.Command("strace", append([]string{"-f", "-y", "-e", "fsync", localtest.Binary(t)}, argv(step.command+" --dir grid")...)...)
+		cmd := exec.Command("strace", append([]string{"-f", "-y", "-e", "trace=fsync,/^rename", localtest.Binary(t)}, argv(step.command+" --dir grid")...)...)
 		cmd.Dir = root
 		calls, err := cmd.CombinedOutput()
 		for _, path := range argv(step.synced) {
 			if err != nil || !strings.Contains(string(calls), filepath.Join(root, path)+">") {
 				t.Errorf("%s did not sync %s (%v)", step.command, path, err)
 			}
+		}
+		if _, later, moved := strings.Cut(string(calls), `fleet/gw-1.pem"`); moved && !strings.Contains(later, filepath.Join(root, "fleet")+">") {
+			t.Errorf("%s did not sync the folder after it had moved a file there", step.command)
 		}
 	}
 }

@@ -25,8 +25,8 @@ func TestPatientBatchesShareAnEntryEveryFourMilliseconds(t *testing.T) {
 	if entries := l.node.counts.Entries - before; entries < 25 || entries > 26 {
 		t.Errorf("%d entries in 100 ms", entries)
 	}
-	c.pass(3 * TickInterval)
-	expect(t, "the last write, two ticks later", l.outcome(l.lastID), wire.Applied)
+	c.pass(2 * TickInterval)
+	expect(t, "the last write, a tick later", l.outcome(l.lastID), wire.Applied)
 	c.pass(30 * time.Millisecond)
 	expect(t, "a backup's commit number, a beat later", c.nodes[c.backup(1)].applied.commit, l.node.applied.commit)
 }

@@ -38,6 +38,9 @@ func (f *following) start() {
 		m.stopped(err)
 		return
 	}
+	if m.former != nil && (found.Damaged || found.Meta.Whole) {
+		w.failf("P9: a copy that has been cut short holds %+v", found)
+	}
 	t := &task{w: w}
 	follower := &moving.Follower{
 		Goal: f.goal(t), Lineup: m.lineupNumber(), Home: m.index % len(f.sources()), Rate: pick[int64](w.rand, 50_000, 1<<20),

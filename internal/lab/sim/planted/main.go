@@ -32,7 +32,7 @@ var (
 // allBugs returns every bug. Those of the table come last.
 func allBugs() []bug {
 	return slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, moveBugs, forkBugs, historyBugs, readerBugs, expiryBugs,
-		withUnitBugs(orderBugs, orderUnitBugs), sleepBugs, growthBugs, spaceBugs, withUnitBugs(voucherBugs, voucherUnitBugs), tableBugs)
+		orderBugs, withUnitBugs(nil, unitBugs), sleepBugs, growthBugs, spaceBugs, withUnitBugs(voucherBugs, voucherUnitBugs), tableBugs)
 }
 
 func main() {
@@ -55,7 +55,7 @@ func main() {
 		if i >= len(all)-len(tableBugs) {
 			tests, find = [][]string{modelTest("TestAgainstModel")}, modelDiffers
 		}
-		if test := slices.Concat(voucherUnitBugs[b], orderUnitBugs[b]); test != nil {
+		if test := slices.Concat(voucherUnitBugs[b], unitBugs[b]); test != nil {
 			tests, find = [][]string{test}, testFails(test)
 		}
 		group.Go(func() error {

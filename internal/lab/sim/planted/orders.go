@@ -22,8 +22,3 @@ var orderBugs = []bug{
 	{"orders: a restart forgets who has yet to confirm", "internal/replica/fates/snapshot.go", "if p.stages[i] == handed {", "if false {"},
 	{"orders: the index lacks recipients", "internal/replica/logindex/builder.go", "previous = b.text[len(b.text)-len(topic):]", "previous = topic"},
 }
-
-// orderUnitBugs gives the test for each bug that the simulator misses.
-var orderUnitBugs = map[bug][]string{
-	{"orders: a checkpoint sees later stages", fatesTable, "if p.epoch != t.epoch {", "if false {"}: {"./internal/replica/fates", "-run", "TestASnapshotDoesNotChange"},
-}
