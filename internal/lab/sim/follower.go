@@ -268,6 +268,9 @@ func (f *follower) perform(track int, effects *consumer.Effects) {
 				f.agreed.sent(&m)
 			default:
 				w.count("consumer: fetched a stretch", 1)
+				if track == 0 {
+					f.agreed.sent(&m) // its agreement to skip may go with a stretch
+				}
 			}
 		}
 		conn := f.conns[track]
