@@ -20,7 +20,8 @@ type lossHistory struct {
 }
 
 type loss struct {
-	op vsr.Op
+	format wire.Format
+	op     vsr.Op
 	// last is a later entry that discarded the record, which the log may still have served, or else op.
 	last vsr.Op
 }
@@ -37,7 +38,7 @@ func (o *oracle) learnLosses(e vsr.Entry, records int) {
 	for topic, list := range o.remaining {
 		at := slices.IndexFunc(left, func(r broker.Remaining) bool { return r.Topic == topic })
 		for ; len(list) > 0 && (at < 0 || list[0].commit < left[at].First || list[0].discarded != 0); list = list[1:] {
-			o.losses[list[0]] = loss{e.Op, e.Op}
+			o.losses[list[0]] = loss{wire.Format(e.Format), e.Op, e.Op}
 		}
 		o.remaining[topic] = list
 	}
@@ -121,9 +122,19 @@ func (f *follower) passed(wr *write) {
 		w.failf("%s went on past record %d, which remains", f.identity.Name, wr.commit)
 	case l.op <= f.agreed.by:
 		w.count("consumer: passed a loss that it had accepted", 1)
+	case l.format < wire.Format5 && wr.discarded != 0 && f.predatesPosition(wr):
+		// A stated condition: format 4 stores which records a new position may pass, but not when each was lost.
+		w.count("consumer: a position of format 4 passed a later discard", 1)
 	default:
 		w.failf("%s went on past record %d, which went in op %d. It last agreed to skip by op %d", f.identity.Name, wr.commit, l.op, f.agreed.by)
 	}
+}
+
+// predatesPosition reports whether a record is older than the follower's named position.
+func (f *follower) predatesPosition(wr *write) bool {
+	o := f.w.oracle
+	made := int(o.madeIn[f.config.Name])
+	return made > 0 && made <= len(o.log) && wr.commit <= o.log[made-1].last
 }
 
 // bringLostPlaces follows a restore from copies that knew the old log to be committed through sure. It tries
