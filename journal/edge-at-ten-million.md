@@ -6,8 +6,8 @@ Edges are most of a cluster's machines. With ten million gateways, nearly every 
 
 `bench/swarm` measures that: real processes on loopback, five replicas, a key and a ticket for each gateway, payloads of 112 to 400 random bytes, and a tenth of the writes from one gateway in 500. It reads the log back and compares it with the answers.
 
-    go build -o /tmp/harrowgate ./cmd/harrowgate
-    taskset -c 4-31 go run ./bench/swarm -harrowgate /tmp/harrowgate -edge-cores 0-3 -workers 10 -length 7s -rate 300000
+    go build -o bin/harrowgate ./cmd/harrowgate
+    taskset -c 4-31 go run ./bench/swarm -harrowgate "$PWD/bin/harrowgate" -edge-cores 0-3 -workers 10 -length 7s -rate 300000
 
 ## Results
 
@@ -26,7 +26,7 @@ The figures here are from a machine that others were loading heavily, so they ar
 | change | gain |
 |---|---|
 | A gateway's records are reused as soon as it has its answers. | With the next row, 32 µs a write became 13 to 14, and 680 MiB became 190. |
-| Keys are expanded on the stack. | 13.8, 13.2, 12.3 µs became 11.1, 11.5, 11.5, with stand-ins. |
+| Keys are expanded on the stack. This was [rejected](#keys). | 13.8, 13.2, 12.3 µs became 11.1, 11.5, 11.5, with stand-ins. |
 | Each socket has a reader, and one goroutine takes the lock for them. | 168 and 177 thousand writes/s became 201 and 192, with stand-ins, while other programs took about a core. |
 | The core asks for a batch's memory without waiting for it. | 11.0, 11.5 µs became 10.3, 10.0, with stand-ins. |
 | The ids against replays are in tables that can be prefetched. | Not measured alone. They were 0.2 to 0.4 µs of the profile. |
@@ -44,9 +44,10 @@ The figures here are from a machine that others were loading heavily, so they ar
 ### Keys
 
 Go's AES-GCM takes 1,280 bytes of heap for a key, and cannot take another key in them. An edge made two such ciphers for each request, and often two more for its reply.
-`internal/base/gcm128` has three short routines in assembly instead, and seals a datagram under a new key in 0.48 µs against 1.04. Cryptography of our own is a cost. So only edges use it, only on amd64 and not in FIPS mode,
-and its tests compare it with the standard library at every size. Clients keep the standard library, so every test with datagrams checks one against the other.
-The cache of 4,096 ciphers is gone. On other processors that costs a small fleet about 1 µs a write.
+Now it makes one for each, and its cache of 4,096 takes only a ticket that comes twice in a row.
+
+**Rejected: an AES-GCM of our own.** Commit `1283d7e3` has `internal/base/gcm128`, which expands a key on the stack with three short routines in assembly. It sealed a datagram under a new key in 0.48 µs against 1.04, made no garbage, and saved an edge about 1.7 µs of 13.
+It agreed with the standard library at every size. It was removed all the same, since a utility should not have to keep home-made cryptography for twenty years.
 
 ### The lock
 

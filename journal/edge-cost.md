@@ -80,6 +80,6 @@ The price is that a gateway whose link begins to block datagrams during an overl
 
 ## Not done
 
-- **Keeping every gateway's expanded keys.** They are 2.5 KB of the 3.8 KB that a write allocates. A cache that fits 80,000 gateways would add about 130 MB to an edge, for about a tenth of its time. They are now [expanded on the stack](edge-at-ten-million.md#keys).
+- **Keeping every gateway's expanded keys.** They are 2.5 KB of the 3.8 KB that a write allocates. A cache that fits 80,000 gateways would add about 130 MB to an edge, for about a tenth of its time. Expanding them on the stack was [rejected](edge-at-ten-million.md#keys) too.
 - **ChaCha20-Poly1305,** which needs no expanding. It would be a second format for every client, and is not approved cryptography.
 - **Fewer packets for each write.** Two is the least. An overloaded edge sends a third, `Held`, which keeps gateways from moving to other edges.

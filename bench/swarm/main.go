@@ -6,8 +6,8 @@
 // name, keys and ticket, and each write registers anew, as a meter does that has slept. A write is
 // repeated until it is answered. Afterwards every record is read back, and compared with the answers.
 //
-//	go build -o /tmp/harrowgate ./cmd/harrowgate
-//	taskset -c 4-31 go run ./bench/swarm -harrowgate /tmp/harrowgate -edge-cores 0-3 -rate 300000
+//	go build -o bin/harrowgate ./cmd/harrowgate
+//	taskset -c 4-31 go run ./bench/swarm -harrowgate "$PWD/bin/harrowgate" -edge-cores 0-3 -rate 300000
 package main
 
 import (

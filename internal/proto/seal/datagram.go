@@ -15,7 +15,6 @@ import (
 	"errors"
 	"slices"
 
-	"corvale.example/harrowgate/internal/base/gcm128"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -126,6 +125,7 @@ type Request struct {
 type Return struct {
 	Echo    uint64
 	keys    Keys
+	kept    *ciphers // of keys, if the cache has them
 	replies uint8
 }
 
@@ -141,7 +141,8 @@ func (ring *Ring) Open(now uint32, datagram []byte, r *Request) error {
 	if err := ring.openTicket(now, ticket, r); err != nil {
 		return err
 	}
-	text, genuine := decrypt(gcm128.Once(r.keys.request()), datagram, len(datagram)-c.Len())
+	r.kept = ring.cache.get(ticket[keyIDSize:], &r.keys)
+	text, genuine := decrypt(r.requestCipher(), datagram, len(datagram)-c.Len())
 	if !genuine {
 		return ErrForged
 	}
@@ -170,5 +171,5 @@ func (r *Return) Next() (Return, bool) {
 func (r *Return) AppendReply(b []byte, now uint32, edge uint16, frame []byte, random Random) []byte {
 	out, plain := appendNonce(le.AppendUint64(append(b, kindReply), r.Echo), random)
 	out = append(le.AppendUint16(le.AppendUint32(out, now), edge), r.replies-1)
-	return encrypt(gcm128.Once(r.keys.reply()), append(out, frame...), len(b), plain)
+	return encrypt(r.replyCipher(), append(out, frame...), len(b), plain)
 }

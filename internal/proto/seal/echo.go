@@ -1,9 +1,6 @@
 package seal
 
-import (
-	"corvale.example/harrowgate/internal/base/gcm128"
-	"corvale.example/harrowgate/internal/proto/wire"
-)
+import "corvale.example/harrowgate/internal/proto/wire"
 
 // EchoOf returns what a request and the replies to it have in common, or 0 if the datagram is too
 // short. It lets many senders share a socket. Nothing about it is authentic until the reply has been opened.
@@ -18,14 +15,10 @@ func EchoOf(datagram []byte) uint64 {
 	return 0
 }
 
-// Become is NewSender in the memory of s, which may be zero. It expands the keys
-// anew for each datagram, and so suits a sender that lasts for only a few.
+// Become is NewSender in the memory of s, which may be zero.
 func (s *Sender) Become(pass Pass, edges int, random Random) {
-	*s = Sender{pass: pass, ciphers: s.ciphers, random: random, marks: append(s.marks[:0], make([]uint16, edges)...), waiting: s.waiting[:0]}
-	if s.ciphers == nil {
-		s.ciphers = new(ciphers)
-	}
-	s.request, s.reply = gcm128.Once(s.pass.Keys.request()), gcm128.Once(s.pass.Keys.reply())
+	*s = Sender{pass: pass, random: random, marks: append(s.marks[:0], make([]uint16, edges)...), waiting: s.waiting[:0]}
+	s.ciphers = s.pass.Keys.expand()
 }
 
 // Tap returns a tap for the sender's datagrams.

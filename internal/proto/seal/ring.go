@@ -31,8 +31,9 @@ type Ring struct {
 	Epoch uint64
 	// Use is set by replicas, and an edge keeps the highest that it has heard.
 	Use    Use
-	secret [32]byte // of the edges; a replica's ring has none
-	keys   []key    // by period, then id
+	secret [32]byte     // of the edges; a replica's ring has none
+	keys   []key        // by period, then id
+	cache  *cipherCache // shared with the rings before it, since the last key was dropped
 }
 
 type key struct {
@@ -106,6 +107,13 @@ func (ring *Ring) with(now uint32, more []key) *Ring {
 			continue
 		}
 		next.keys = append(next.keys, k)
+	}
+	switch {
+	case len(next.keys) == 0:
+	case ring.cache != nil && next.keys[0].id == ring.keys[0].id:
+		next.cache = ring.cache
+	default:
+		next.cache = new(cipherCache)
 	}
 	return next
 }
