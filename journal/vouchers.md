@@ -8,7 +8,7 @@ All programs of a credential shared one horizon. A [voucher](../docs/reference/v
 
 ## The result
 
-120,000 meters that write every 15 s, beside 2,000 busy feeders, on links of 40 to 120 ms, with 26,000 slots. The drill ran for 45 s, of which 30 were warm-up.
+120,000 meters that write every 15 s, beside 2,000 busy feeders, on links of 40 to 120 ms, with 26,000 slots. That is `harrowgate drill bench/scenarios/rare.toml`, here shortened to 45 s, of which 30 were warm-up.
 The two builds alternated on an otherwise idle machine with 32 cores, and every run passed its audit.
 
 | | `c38d5cd4` | `f876057d` | the links alone |
@@ -21,7 +21,7 @@ The two builds alternated on an otherwise idle machine with 32 cores, and every 
 
 The newer build has other changes too, so the last row is not the vouchers' alone. The 8 ms above the links are the commit.
 
-The everyday load has 120,000 gateways at uneven rates, 60,000 writes/s, and a killed primary. It was measured in the same way, on a later build.
+The everyday load, `bench/scenarios/everyday.toml`, has 120,000 gateways at uneven rates, 60,000 writes/s, and a killed primary. It was measured in the same way, on a later build.
 
 | | `c38d5cd4` | `74694f8e` | target |
 |---|---|---|---|
