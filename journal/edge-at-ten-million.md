@@ -18,6 +18,14 @@ These ran on a quiet virtual AMD EPYC of 32 cores, old and new in turn. Every au
 | `a20a3037`, before | 300,000 | 100, 121, 107 | 31.0, 25.7, 29.4 | 1,015, 1,171, 1,115 | overloaded |
 | `fed1af0f`: no garbage | 300,000 | 199, 187, 187 | 13.8, 14.6, 14.7 | 197, 176, 191 | overloaded |
 | | 500,000 | 189, 189, 186 | 14.1, 14.6, 14.6 | 200, 197, 195 | overloaded |
+| 0.4.0, in turn with the next | 300,000 | 122, 117, 114 | 25.1, 26.6, 27.4 | 1,178, 1,175, 1,144 | overloaded |
+| `877d7eae`: a reader for each socket | 300,000 | 266, 247, 258 | 13.9, 14.9, 14.0 | 319, 338, 308 | overloaded |
+| | 400,000 | 309, 264, 264 | 11.6, 13.9, 13.8 | 279, 327, 335 | overloaded |
+
+`fed1af0f` and `877d7eae` had the [cipher that was rejected](#keys).
+
+With 40,000 gateways on three edges, the p99 of the 10 s in which the primary was killed was 207 ms in 0.4.0 and 201 at `877d7eae`. For an edge's death it was 344 and 291. That is one run each, and includes all other changes between the two.
+In `bench/scenarios/everyday.toml`, also one run each, the edges took 131 and then 93 µs a write. About 55 of those are handshakes (est.).
 
 ## Each change
 
@@ -29,6 +37,9 @@ The figures here are from a machine that others were loading heavily, so they ar
 | Keys are expanded on the stack. This was [rejected](#keys). | 13.8, 13.2, 12.3 µs became 11.1, 11.5, 11.5, with stand-ins. |
 | Each socket has a reader, and one goroutine takes the lock for them. | 168 and 177 thousand writes/s became 201 and 192, with stand-ins, while other programs took about a core. |
 | The core asks for a batch's memory without waiting for it. | 11.0, 11.5 µs became 10.3, 10.0, with stand-ins. |
+| Credentials are in a table that can be prefetched, and so is more on the way back. | The lock was held for 2.2 to 2.8 µs a write, and then for 1.7 to 2.4, with stand-ins. |
+| A standing queue needs no timer for each write, and its heaps hold their keys. | 11.3, 12.2 µs became 10.5, 10.6, with stand-ins and a small grant. |
+| A queue starts no copies at an edge that is itself behind. | With the row above, on two cores at 100,000 writes/s: 55% of batches were copied and then none, and the p99 of 872 ms became 70 (one run each). |
 | The ids against replays are in tables that can be prefetched. | Not measured alone. They were 0.2 to 0.4 µs of the profile. |
 | At 7,500 writes/s, the door reads once for each paced batch, and no wait has a timeout. | 50 µs became 43, in one pair of runs. |
 | The clock is read without telling Go's scheduler. | 43 µs became 29 and 31, at that rate. |
@@ -53,11 +64,11 @@ It agreed with the standard library at every size. It was removed all the same, 
 
 The plan was a core, a queue and a link for each processor. But replicas pay for each link and batch, and grants, credits and cohorts would all have been divided. And the lock was held for only 2.2 to 2.6 µs a write.
 A trace showed the real cost: readers slept at the lock for 3.3 s in every 2, and spent 1.9 s of every 2 waiting for a thread after they had been woken. So the core stays one, and readers no longer wait for it.
-That serial part limits one group's share of an edge to about 450,000 writes/s (est.), however many cores the machine has.
+That serial part limits one group's share of an edge to about 500,000 writes/s (est.), however many cores the machine has.
 
 ## The roofline
 
-| part, with stand-ins | µs | can it shrink? |
+| part, with stand-ins and the rejected cipher | µs | can it shrink? |
 |---|---|---|
 | Sending the reply | 4.1 | Only by going round the kernel. On loopback it includes the delivery. Its profile is flat. |
 | Receiving | 0.8 | Likewise. |
@@ -71,6 +82,7 @@ Segmentation offload would cut the first row to 0.5 µs in this benchmark, whose
 ## Wrong guesses
 
 - **That the profile showed where a quiet edge's time went.** A quarter was in Go's monitoring thread, which no profile shows. Taking the lock read a clock through a call that wakes that thread. The idle timeouts were blamed first, and removing them changed nothing there.
+- **That stand-ins were enough.** With real replicas a queue forms now and then. The edge then did more for each write, fell behind, and kept the queue standing.
 - **That garbage was all.** Without it the edge used only 2.7 of its four cores.
 
 ## Not changed

@@ -66,7 +66,7 @@ Releases have no time in format 4:
 | **Date all at the switch** | Chosen. A reader that began earlier is told that it may have missed records. |
 
 Two things that 0.4.0 left cannot be dated, and are trusted for losses from before the switch: a position's waiver, and an HTTPS cursor with a leading zero. Refusing them would stop readers that have missed nothing, among them every idle gateway whose position was made just after a deletion.
-A waiver no longer counts while a later discard is remembered.
+A waiver no longer counts while a later discard is remembered. Once the log has moved past that discard it counts again, and the simulator's oracle allows just that case.
 
 ## Wrong guesses
 

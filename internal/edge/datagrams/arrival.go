@@ -1,6 +1,7 @@
 package datagrams
 
 import (
+	"errors"
 	"net/netip"
 	"strings"
 
@@ -18,6 +19,9 @@ type Route struct {
 
 // A Line is a TCP connection that carries datagrams: see seal.LineMark.
 type Line interface{ Send(datagram []byte) }
+
+// errNoKeys drops a datagram at an edge that has just started. A hint would cost the gateway a handshake.
+var errNoKeys = errors.New("this edge has no ticket keys yet")
 
 // An Arrival is a datagram that has been decrypted and checked. It may be reused.
 type Arrival struct {
@@ -51,8 +55,7 @@ func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byt
 	a.unopened = ring.Open(unix, datagram, &a.sealed)
 	if a.unopened != nil {
 		if ring.Len() == 0 {
-			// The edge has just started. A hint would cost the gateway a handshake.
-			a.unopened = seal.ErrForged
+			a.unopened = errNoKeys
 		}
 		return
 	}

@@ -125,6 +125,8 @@ func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
 		d.DeadTickets++
 		d.add(reply{route: a.route, back: a.sealed.Return, hint: true})
 		return
+	case errors.Is(a.unopened, errNoKeys):
+		return
 	case a.unopened != nil:
 		d.Forged++
 		return

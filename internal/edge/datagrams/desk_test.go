@@ -262,7 +262,9 @@ func TestStrangersGetSilenceOrASmallHint(t *testing.T) {
 	g.expect("nonsense", "")
 	g.ring = new(seal.Ring)
 	g.arrive(g.seal(new(wire.Ping)))
-	g.expect("at an edge that has no keys yet", "")
+	if g.expect("at an edge that has no keys yet", ""); g.desk.Forged != 4 {
+		t.Errorf("%d datagrams count as forged, want 4", g.desk.Forged)
+	}
 	g.ring = g.ring.Draw(g.unix(), random)
 	g.arrive(g.seal(new(wire.Ping)))
 	g.expect("at one that has others", "hint")
