@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -20,33 +21,54 @@ func (w *World) command(command []byte) {
 func (w *World) revoke() { w.revokeNow(pick(w.rand, w.devices...).cred) }
 
 func (w *World) revokeNow(cred *credential) {
-	w.command(broker.AppendRevoke(nil, cred.name, uint64(w.wall().UnixNano())))
+	before := uint64(w.wall().UnixNano())
+	cred.revocations = append(cred.revocations, before)
+	w.command(broker.AppendRevoke(nil, cred.name, before))
 }
 
 // learnRevocations follows an entry.
 func (o *oracle) learnRevocations() {
-	w := o.w
 	if len(o.reference.Revocations()) == 0 {
 		return
 	}
 	for _, cred := range o.credentials {
-		before := o.revokedBefore(cred.name)
-		if before <= cred.revokedBefore {
-			continue
-		}
-		cred.revokedBefore, cred.shared = before, true
-		w.count("revoked", 1)
-		w.self.after(2*w.while(), func() {
-			for _, d := range w.devices {
-				if d.cred == cred && d.issued < before && !d.gone {
-					w.replace(d)
-				}
-			}
-		})
+		o.noteRevoked(cred, o.revokedBefore(cred.name))
 	}
 }
 
+// learnRestoredRevocations follows an entry after a restore. The copies may hold a revocation that the lost history dropped.
+func (o *oracle) learnRestoredRevocations(e vsr.Entry) {
+	for _, cred := range o.credentials {
+		for _, before := range cred.revocations {
+			if bytes.Contains(e.Body(), broker.AppendRevoke(nil, cred.name, before)) {
+				o.noteRevoked(cred, before)
+				o.revokedSinceRestore[cred.name] = max(o.revokedSinceRestore[cred.name], before)
+			}
+		}
+	}
+}
+
+// noteRevoked has the devices replaced that a new revocation shuts out.
+func (o *oracle) noteRevoked(cred *credential, before uint64) {
+	w := o.w
+	if before <= cred.revokedBefore {
+		return
+	}
+	cred.revokedBefore, cred.shared = before, true
+	w.count("revoked", 1)
+	w.self.after(2*w.while(), func() {
+		for _, d := range w.devices {
+			if d.cred == cred && d.issued < before && !d.gone {
+				w.replace(d)
+			}
+		}
+	})
+}
+
 func (o *oracle) revokedBefore(name string) uint64 {
+	if o.lost != nil {
+		return o.revokedSinceRestore[name]
+	}
 	return o.reference.RevokedBefore(wire.KeyOf(name), o.w.wall())
 }
 

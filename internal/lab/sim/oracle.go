@@ -43,6 +43,8 @@ type oracle struct {
 	changes     []limitChange // that an operator has asked for
 	lastWrite   map[int]int   // by device
 	views       map[vsr.View]viewHistory
+
+	revokedSinceRestore map[string]uint64 // by credential; the reference does not follow a restored log
 }
 
 type limitChange struct {
@@ -93,6 +95,7 @@ type credential struct {
 	byNonce  map[wire.Nonce]*sessionHistory
 
 	revokedBefore uint64
+	revocations   []uint64 // the values of that which an operator has asked for
 }
 
 // A sessionHistory is what the log says of one session.

@@ -121,6 +121,7 @@ func (w *World) restore(how restoring) {
 		w.oracle.lost = w.oracle.lost[1:]
 	}
 	w.oracle.credentials, w.oracle.writes, w.oracle.salvaged = old.credentials, old.writes, how.salvage
+	w.oracle.revokedSinceRestore = map[string]uint64{}
 	var heard wire.Commit
 	for _, e := range w.edges {
 		e.strandedWith = nil
@@ -176,17 +177,19 @@ func (w *World) startOnOldDisks(how restoring, absent *machine, heard wire.Commi
 	w.confirmUntil(func() bool { return false })
 }
 
+// writeAfterRestore requires a write to finish at each device, or at its successor if it turns out to be revoked.
 func (w *World) writeAfterRestore() {
 	var writes []*write
-	for _, d := range w.devices {
-		if !d.gone {
-			d.asksAfter = nil // its last tag may be among what was lost
-			d.proc.resume()
-			writes = append(writes, d.queue(w.oracle.newWrite(d, topics[0]), 0))
-		}
-	}
+	asked := 0
 	w.await(healLimit, func() string {
-		if i := slices.IndexFunc(writes, func(wr *write) bool { return !wr.told }); i >= 0 {
+		for ; asked < len(w.devices); asked++ {
+			if d := w.devices[asked]; !d.gone {
+				d.asksAfter = nil // its last tag may be among what was lost
+				d.proc.resume()
+				writes = append(writes, d.queue(w.oracle.newWrite(d, topics[0]), 0))
+			}
+		}
+		if i := slices.IndexFunc(writes, func(wr *write) bool { return !wr.told && !wr.device.gone }); i >= 0 {
 			return "after a restore, " + writes[i].device.lacking()
 		}
 		return ""
@@ -259,6 +262,7 @@ func (o *oracle) extendRestored(e vsr.Entry, digest uint64) {
 		}
 	}
 	o.log = append(o.log, committed{sum: e.Sum, digest: digest, first: e.First(), last: e.Last})
+	o.learnRestoredRevocations(e)
 }
 
 func warnsOfOldDisks(m *machine) bool { return !m.dead && m.node.LostHistory().Seen != 0 }

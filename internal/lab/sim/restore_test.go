@@ -116,3 +116,22 @@ func TestNoReaderPassesAnEntryOfCopiesFromAFailover(t *testing.T) {
 		}
 	})
 }
+
+// The copies cannot tell that the revocation was dropped, and its operator was told neither that nor the opposite.
+func TestARestorePutsARevocationInForceThatOnlyTheCopiesKept(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		d := w.devices[1]
+		w.isolate(cast[0].index)
+		w.revokeNow(d.cred)
+		w.runFor(20 * ms)
+		w.backUpAll()
+		for range 3 {
+			w.put()
+		}
+		w.finish()
+		w.expect(d.cred.revokedBefore == 0, "the next primary had dropped the revocation")
+		w.restore(restoring{salvage: true, survivor: cast[0]})
+		w.expect(d.gone, "the gateway was shut out after the salvage")
+	})
+}
