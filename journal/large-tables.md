@@ -1,0 +1,69 @@
+# Tables for ten million gateways
+
+## The problem
+
+A replica should hold 10,000,000 gateways in 6 GiB, with no pause over 50 ms. Each has a receipt, a voucher, a topic, a last tag, a hold on its commands and a position on them, and a tenth have a second topic.
+`BenchmarkState` in `internal/lab/largefleet` builds that state through the log. At `8b1d3d00`, a tenth of the fleet already took 1,690 MiB, and 11.5 s to load.
+
+- A position and a hold took about 800 bytes, in seven Go maps and with pointers. Each checkpoint sorted all positions by name.
+- An LRU's links were one slice, which was copied when it grew and at every snapshot. The 64 shards of an index all doubled within a few entries.
+- Loading entered each topic into the ledger from the root, and the sweep climbed the ledger for one topic at a time. Both are chains of cache misses.
+
+Unless they say otherwise, the figures are single runs on four cores of a shared AMD EPYC, with a load average of 25 to 60. There even an idle loop is held up for 30 to 40 ms now and then, so only sizes are exact.
+
+## Steps
+
+With 1,000,000 gateways:
+
+| after | loaded, MiB | peak | checkpoint, MiB | write, s | load, s | µs to make a position |
+|---|---|---|---|---|---|---|
+| `8b1d3d00` | 1,253 | 1,690 | 291 | 3.1 | 11.5 | 8.1 |
+| `e328fd7a`: pages, views by element, staggered shards, numbers as differences | 1,188 | 1,735 | 272 | 4.0 | 10.8 | 7.9 |
+| `2a039b1e`: packed positions and holds, strands, the ledger built at once | 514 | 649 | 150 | 0.43 | 0.53 | 3.6 |
+
+The last row's parts were not measured apart.
+
+**Views.** A snapshot used to copy a page of 32 elements at its first change, and random writes soon touch every page. Now the view reads the live pages, under a lock for each page, and gets a copy
+only of an element that changes before it has been read. That also removed the LRU's step from link to cell, and 12 bytes an element. The price is that applying can wait for a reader that is descheduled inside a page.
+
+**Strands.** The checkpoint is divided by table, and not by credential: the order of receipts is global, and a table's index is built in one pass anyway. Blocks take turns in a fixed order, so equal states still have equal bytes.
+At first all seven strands were written at once. They then took every core, and an entry waited for up to 162 ms. Now two are.
+
+**Positions** are written in the order in which they were made. Their numbers are nearly in that order, so only the reused ones are sorted.
+
+**The ledger** is built by dividing all names on their first differing bit, which gives the same tree as entering them. The sweep changes 64 topics together, and takes them up the tree a level at a time.
+
+| ns a write, 1,000,000 gateways, a fifth listening | 400 GiB budget | 1 GiB |
+|---|---|---|
+| `8b1d3d00` | 1,425 | 3,793 |
+| `4b6cf156`, which also [scouts](parallel-apply.md) | 692 | 957 |
+
+So a small budget still costs something. But the sweep's rules are unchanged, and they allow it about 200,000 topics a second at most, which is now about a tenth of the loop's time at any size.
+The second row's benchmark begins with an empty log, so its sweep has nothing to release for the first fifth of the run.
+
+## At full size
+
+| 10,000,000 gateways | loaded, MiB | peak | checkpoint, MiB | write, s | load, s | slowest entry, ms: growing; sweeping; in a checkpoint |
+|---|---|---|---|---|---|---|
+| all listening, `58174cd1` | 6,355 | **7,069** | 1,447 | 4.3 | 7.0 | 49; 44; **83** |
+| a fifth listening, as in the target, just before `4b6cf156` | 5,026 | 5,555 | 1,214 | 3.2 | 4.2 | 43; 33; 42 |
+
+The peaks include about 130 MiB of the benchmark's own, and none of a replica's queues. During a checkpoint a write took 2.8 to 2.9 µs, and on these four cores entries fell behind by up to 468 ms.
+
+## What was not built
+
+With every gateway listening, 6 GiB needs about 90 bytes less for each. No one of these gives that, and each makes a common path slower or ties two tables together:
+
+| idea | bytes saved (estimated) |
+|---|---|
+| Keep extents only in the ledger's larger forks | 42 |
+| Let a position share its text with its gateway's hold | 27 |
+| Find a gateway's positions through its hold | 15 |
+
+MQTT sessions, and positions with filters, still use pointers and Go maps.
+
+## Wrong guesses
+
+- The first run at full size peaked at 5,688 MiB, and seemed to meet the target. The sweep had not yet released most topics, and so had not entered them in the ledger. The table of steps above has the same flaw in every row. The benchmark now waits for that.
+- To have huge pages under the tables, start-up advised 8 GiB of heap by allocating and freeing one buffer. Go clears all of a buffer if any of it has been used before, and that depends on timing.
+  Some idle nodes took 8 GB, and a machine ran out of memory. The tables now advise only what they have just been given, which covered 98% of the resident memory.
