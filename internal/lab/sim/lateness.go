@@ -146,7 +146,7 @@ func (m *machine) checkInheritance(view vsr.View, last *origin) {
 		witnesses := 0
 		for _, run := range voters {
 			if vouched, any := o.vouched[run]; any && vouched.Before(e.Stamp()) {
-				if witnesses++; e.timed && (run == e.by || witnesses > m.w.plan.Replicas/2) {
+				if witnesses++; e.timed && (run == e.by || witnesses > m.size()/2) {
 					m.w.failf("view %d kept op %d, which has a deadline, though its voters knew that it was never committed", view, e.Op)
 				}
 			}
