@@ -50,6 +50,9 @@ The second row's benchmark begins with an empty log, so its sweep has nothing to
 
 The peaks include about 130 MiB of the benchmark's own, and none of a replica's queues. During a checkpoint a write took 2.8 to 2.9 µs, and on these four cores entries fell behind by up to 468 ms.
 
+On eight cores of a machine that ran only [one other benchmark](quick-restart.md#results), `6d9d05d4` with all listening and a new seed peaked at 7,058 MiB. Its slowest entries took 35, 22 and 36 ms.
+But at 200,000 commands a second, entries fell behind by up to 90 ms while it grew, and 419 ms during the checkpoint. When that machine ran nothing else, the state loaded in 4.5, 4.5 and 4.6 s.
+
 ## What was not built
 
 With every gateway listening, 6 GiB needs about 90 bytes less for each. No one of these gives that, and each makes a common path slower or ties two tables together:

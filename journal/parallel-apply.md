@@ -28,7 +28,18 @@ All gave the same digest as applying serially.
 | By credential | Workers find their credentials' receipts, tags and topics. One goroutine then decides slots, evictions and offsets in order, and the workers record the tags. They spin between entries. |
 | Scouting | The decode lane makes the same lookups while earlier entries are applied. The loop checks its hints, and never waits for them. |
 
-`BenchmarkResume -rate 900000`, on four cores of a shared machine with a load average of 45 to 65, in turns:
+`BenchmarkResume -rate 900000 -writes 2000000 -seed 7` ran `d3f9a33e` and `6d9d05d4` in turns, with eight processors of a quiet machine. That seed had not been used in tuning.
+
+| ns a write in the loop, 10,000,000 gateways | usually | while a checkpoint is written |
+|---|---|---|
+| groups of 32 | 1,362, 1,280, 1,379 | 2,363, 2,539, 2,272 |
+| a whole entry | 1,581, 1,558, 1,823 | 3,246, 3,231, 3,167 |
+| by credential, on four cores | 1,091, 1,299, 1,211 | 2,185, 3,003, 2,905 |
+| **scouting** | 760, 1,090, 854 | 1,983, 2,041, 2,043 |
+
+So the loop alone carries 900,000 writes/s, except for the 3.3 s of each checkpoint, in which it falls 0.6 s behind. A whole group was not measured at that rate.
+
+The same benchmark, on four cores of a shared machine with a load average of 45 to 65, in turns:
 
 | ns a write in the loop, 10,000,000 gateways | |
 |---|---|

@@ -43,3 +43,17 @@ A peer used to write a new checkpoint for an empty replica. At this size that ta
 
 In the last run the primary changed once with no fault. A further run with 200,000, when the machine was quieter, restarted in 1.4 s.
 A first run with ten million, on a quiet machine, ended while the fleet made its first writes as fast as it could: the primary gave way, because writes queued for it. The benchmark now follows such a change, and counts it.
+
+With 10,000,000 gateways, of which a fifth listen, `6d9d05d4` had one run on 24 cores. The three replicas shared one disk, and the benchmark of the state ran on the machine's other eight cores.
+
+| | target | |
+|---|---|---|
+| a replica's peak memory | 6 GiB | 5,255 MiB |
+| restart of all three, with 12 GiB in each folder | 15 s | 12.1 s |
+| failover: when empty; with the fleet | the same | 167; 166 ms |
+| an empty replica has the state, with no other load | 60 s | 19.1 s |
+| longest time without an answer: first writes at 256,000/s; then 200,000/s for 94 s | | **1,538; 621 ms** |
+| changes of primary in those stages, with no fault | | **6; 4** |
+
+The restart replayed about 2.4 million writes, which is under two thirds of the most that this load can leave. The cause of the changes of primary was not traced. The likeliest is the shared disk, to which
+each replica wrote a checkpoint of 1.2 GB about every 20 s. If so, the shorter distance between checkpoints is partly to blame.
