@@ -17,7 +17,7 @@ The roofline for four backups is 760 MB/s, or 2.7 million such records a second.
 | Equal shares of the pieces for all backups | Not built. Backups that commits need may be allowed a sixteenth of the log's rate, and the reader would wait for them. |
 | Each piece to the backup that should finish it soonest | Chosen. The edge times each backup's pieces, and forgets after 2 s. |
 
-With verdicts in memory the reader still got only 760,000 a second. By the rule that spares the quorum's backups, an edge put four of six pieces on one backup, and two on another.
+By the rule that spares the quorum's backups, an edge put four of six pieces on one backup, and two on another.
 A pass also read up to 512 KiB beyond its piece, and now judges the distance to its end.
 
 ## What failed
@@ -36,3 +36,16 @@ On six cores of an overloaded machine, with one to two million records, one run 
 | every piece of a stretch by speed | 730 | 498 | 410 | 1,039 |
 
 The last row ran at a load average over 100, so it shows nothing either way. After a restart each replica also indexes up to 256 MiB of log again, which is a large share of so short a backlog.
+
+On 32 cores, alternated, `go run . run -peer harrowgate -workload W2 -window 7s -read-rate 190` gave these. The backlogs were 3.2 to 8.2 million records, and every count was exact.
+
+| | thousand records/s | just after a restart | disk bytes a record | just after a restart |
+|---|---|---|---|---|
+| before, `c8153e5e` | 1,276; 1,128; 1,303 | 232; 264; 247 | 383; 391; 383 | 2,116; 1,985; 2,064 |
+| after, `44c363bd` | 1,195; 1,431; 1,415 | 515; 528; 510 | 359; 370; 352 | 1,299; 1,406; 1,532 |
+
+These backlogs fit the old memory of verdicts, so the first column shows only the spreading of pieces. That gains about a tenth at the median, and the ranges overlap. No backlog of over twelve million was timed.
+
+**The target of 1,000,000 is missed just after a restart.** A replica now starts without verifying its old log, and verifies a whole segment before it gives out any entry of it.
+So each backup reads all of the log, however the pieces are divided, and one disk's rate is the limit: 670,000 of these records a second. That follows from the code and fits the bytes counted.
+It should end when the verification does, but a reader that starts then was not timed. `TestVerdictsThatComeLateAreKnownAfterARestart` shows that the log is read under 1.2 times.

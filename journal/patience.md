@@ -48,6 +48,51 @@ A profile put 60% of an idle replica's time in Go's scheduler and its monitoring
 
 What is left is mostly beats, 50 a second between each two replicas. Fewer would delay a failover.
 
+## The trade against the p99
+
+The waits above were too long. The datagram door also came to rest for the whole patience, and the three waits added up. These are `harrowgate drill bench/scenarios/everyday.toml` on 32 cores, with every audit passed. The links' own p99 is 114 ms.
+
+| door; uplink; primary, ms | p50, ms | p99 | p99 in the 10 s of the primary's death | servers' µs a write | of which replicas |
+|---|---|---|---|---|---|
+| none, `c38d5cd4`, with a second round trip | 93 | 213 | 211 | 237 | 103 |
+| 8; 4; 7, `74694f8e` | 97 | 133 | 133 | 145 | 51 |
+| 3; 2; 4, `44c363bd` | 92, 102, 92 | 127, 512, 127 | 126, 178, 127 | 162, 179, 163 | 58, 64, 58 |
+
+The first two rows are from other sittings, and their third and last figures from one run each of `c38d5cd4` and `877d7eae`. In the last row the machine's processors waited 310, 535 and 89 s for their host's.
+The last row was chosen: it meets the target of 130 ms in two runs of three, for about 18 µs a write. The target of 100 µs is missed. Edges take 105, of which the first handshakes are an estimated 55.
+
+**A write with a deadline could wait for ever.** It must closely follow a commit, so a quiet primary first logs an empty entry, and that began the pause anew. The simulator found it. A proposal now pauses once.
+
+## What it costs others
+
+From `bench/peers`, alternated on that machine. Only the third pair ran with little waiting for the host. The later commit has every other change of those hours too.
+
+| | `c8153e5e` | `44c363bd` |
+|---|---|---|
+| `lone`, writes/s | 792, 709, 818 | 731, 691, 694 |
+| `leader-killed`: longest gap, ms | 20, 34, 13 | 18, 31, 15 |
+| its p50, ms | 4.3, 143, 3.9 | 78, 30, 8.7 |
+| its p99 from the death on, ms | 11, 450, 9.3 | 345, 201, 14.3 |
+
+Those clients write every 67 ms over loopback, so they have patience, and it about doubles their wait.
+
+**W1 and the lone writer are slower, and the cause was not found.** With 300 connections on six shared cores, W1 carried 59, 57 and 55 thousand writes/s before, and 48, 47 and 46 after.
+With patience turned off it carried 53, 48 and 51, so patience may be a third of the loss. With ordinary socket calls it carried 46, 48 and 41. Just after the pace was built, it carried 47 and 57 against 49 and 59.
+
+## W1 and W2, sustained
+
+At `44c363bd`, in turn with `dragonboat-noop-tls` in windows of 5 s. W2 ran with `-window 30s -max-log-bytes 2000000000 -read-back=false`. The stored and acknowledged counts were equal.
+
+| thousand writes/s | Harrowgate | dragonboat | ratio of medians | target |
+|---|---|---|---|---|
+| W2 | 1,035; 1,052; 1,069 | 200; 312; 349 | 3.4 | 4, for 60 s |
+| W1 | 225; 249; 249 | 196; 218; 245 | 1.1 | 2 |
+
+W2 did not fall with time: its 5 s periods lay between 852 and 1,203, with no trend. It wrote 1.4 GiB/s to a disk that took 4.2-5.2 from `peers disk -sustain 20s`.
+The fall that was reported was therefore not reproduced, and nothing here is known to have fixed it. It fits the [burst allowance](against-peers.md#w2-and-the-disk) of some hosts' disks.
+
+Neither miss is traced to the hardware. W2 kept 22-23 of 32 cores busy and W1 18-19, half of them for the clients. A W2 write spends 24 of its 29 ms between reaching the edge and its answer there, so some single stage in that part is the next thing to look for.
+
 ## Not built
 
 - **Sending the two spare backups their entries only every 20 ms** should save a further quarter. But every commit would then wait for the same three disks, and not for the fastest three of five.
