@@ -58,14 +58,14 @@ func (s *Scheduler) regrouped(c *convoy) bool {
 	return !c.running && (s.host.Now()-c.ended >= regroupTime || s.readyFor(c) >= c.size)
 }
 
-// takeConvoy takes the read that has waited longest, and those that lie near it.
+// takeConvoy takes the read whose turn it is, and those that lie near it.
 // It passes over those whose convoy is still out, and may take none.
 func (s *Scheduler) takeConvoy() (batch []*read, c *convoy) {
 	now := s.host.Now()
 	s.convoys = slices.DeleteFunc(s.convoys, s.regrouped)
 	var oldest *read
 	for _, r := range s.ready[far] {
-		if (oldest == nil || r.ready < oldest.ready) &&
+		if (oldest == nil || s.goesBefore(now, r, oldest)) &&
 			(now-r.ready > convoyPatience || !slices.ContainsFunc(s.convoys, func(c *convoy) bool { return s.belongs(r, c) })) {
 			oldest = r
 		}

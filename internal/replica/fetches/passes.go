@@ -2,6 +2,7 @@ package fetches
 
 import (
 	"bytes"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
@@ -54,7 +55,34 @@ func (s *Scheduler) queueRead(r *read) {
 	s.ready[class] = append(s.ready[class], r)
 }
 
+// An edge gives up on a read after 2 s, without a word to the replica, and its reader asks again.
+const abandonedAfter = 3 * Patience
+
+// shedFarReads refuses the reads that nobody awaits any more, if the allowance holds them up. Passes then count as scarce
+// for a while, and go to the reads that are still young. In the order of arrival, each would serve one that had been abandoned.
+func (s *Scheduler) shedFarReads() {
+	if len(s.ready[far]) == 0 || s.config.Allowance.Affords() {
+		return
+	}
+	now := s.host.Now()
+	s.scarceUntil = now + Patience
+	for len(s.ready[far]) > 0 && now-s.ready[far][0].ready > abandonedAfter {
+		r := s.ready[far][0]
+		s.ready[far] = s.ready[far][1:]
+		s.refuse(r)
+	}
+}
+
+// goesBefore reports whether one far read is to have a pass before another.
+func (s *Scheduler) goesBefore(now time.Duration, a, b *read) bool {
+	if young := now-a.ready < Patience; now < s.scarceUntil && young != (now-b.ready < Patience) {
+		return young
+	}
+	return a.ready < b.ready
+}
+
 func (s *Scheduler) startPasses() {
+	s.shedFarReads()
 	for class := range classes {
 		for len(s.ready[class]) > 0 && s.running[class] < maxPasses[class] && (class != far || s.config.Allowance.Affords()) {
 			batch, c := s.ready[class], &convoy{}

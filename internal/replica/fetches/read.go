@@ -144,15 +144,19 @@ func (s *Scheduler) advanceRead(r *read) {
 	switch {
 	case r.link.Send == nil:
 	case !s.config.Serving() || behind && now >= max(r.deadline, r.began+Patience):
-		r.Answer = wire.Delivery{ID: r.ID, Result: wire.RetryLater, Through: r.After}
-		r.Frame = r.Answer.Append(nil)
-		s.finishRead(r)
+		s.refuse(r)
 	case behind || r.caughtUp && s.applied.Commit <= r.After && now < r.deadline:
 		s.waiting = append(s.waiting, r)
 	default:
 		r.ready = now
 		s.queueRead(r)
 	}
+}
+
+func (s *Scheduler) refuse(r *read) {
+	r.Answer = wire.Delivery{ID: r.ID, Result: wire.RetryLater, Through: r.After}
+	r.Frame = r.Answer.Append(nil)
+	s.finishRead(r)
 }
 
 // passed decides what becomes of a read after a pass.

@@ -70,12 +70,13 @@ type Scheduler struct {
 	applied Applied
 	asked   time.Duration // when a read last began
 
-	waiting  []*read // for the log
-	ready    [classes][]*read
-	running  [classes]int
-	convoys  []*convoy
-	scanners []*scanner
-	ahead    readAhead
+	waiting     []*read // for the log
+	ready       [classes][]*read
+	running     [classes]int
+	convoys     []*convoy
+	scarceUntil time.Duration // see shedFarReads
+	scanners    []*scanner
+	ahead       readAhead
 	indexing
 }
 
