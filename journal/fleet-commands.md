@@ -62,6 +62,9 @@ These runs alternated two commits on a quiet AMD EPYC of 32 cores. The commits d
 
 A third run of each passed the 60 s that I had allowed for the script, and gave no figures. The others took 52 to 56 s, mostly outside the timed steps. With the whole cluster on two cores of a shared machine, sending took 4.7 and 6.8 s.
 
+Those runs raised the limit on topics. With default limits and a million credentials issued with `--follow`, one run on the shared machine sent in 1.7 s, listed in 0.5 s and cancelled in 20 ms, with exactly one record for each. Issuing took 253 s, in two runs.
+Everything after the issuing took under a minute, of which the final count took 8 s. So the two runs that passed 60 s are still unexplained.
+
 A complete repeat sends one part, so about 1.7 s of each send is reading and checking the list, and 0.6 s is the cluster's. I left the list's reader alone, since the total is a quarter of the target.
 On the shared machine, `BenchmarkRecipient` takes 1.1 µs to send, permit and confirm one recipient, which is 15 bytes of a checkpoint. At 100,000 a second that is a ninth of the goroutine that applies the log.
 

@@ -39,6 +39,24 @@ Each scale was run once. The virtual machine waited for its host for 6 to 271 pr
 My guess had been that 32 cores carry 0.3. The costs below add up to 115 µs a write, which is 23 cores at 0.2 before any retry, and the machine gave 22 to 25.
 Once writes wait, the drill's repeats take the processors that the cluster needs. Real gateways have their own.
 
+On the shared machine at a quiet time, twelve cores carried scale 0.1 through a backup site's loss, with a p99 of 496 ms. Six carried 53,000 writes/s of it.
+
+## Readers in an overload
+
+In all three overloads of 43600617, the audit's readers got no record for over 10 s after the site's loss. With no spare replica, readers that are behind get a sixteenth of the log's rate, or about a pass a second.
+The replica served their reads in order, but an edge gives a read up after 2 s. In a unit test, 57 of 60 passes so went to reads that nobody awaited. Scarce passes now go to young reads, and none did.
+
+**I could not reproduce the standstill itself,** so it may have another cause. These runs of `bench/target/slow-disks.toml`, with `--edges 3 --shards 8`, were interleaved on the shared machine. All passed the audit.
+
+| | before | after |
+|---|---|---|
+| the consumer's lag, p99, s | 22.0, 22.3, 22.0 | 8.4, 19.4, 19.7 |
+| the slowest of 100,000 commands, s | 6.4, 7.2, 4.0 | 2.4, 2.8, 2.8 |
+| thousand writes/s | 52, 51, 53 | 43, 57, 52 |
+| the steady feeders' worst p99, s | 2.3, 2.5, 9.8 | 11.8, 4.2, 6.0 |
+
+The last row is a miss in both columns: gateways whose rate has not grown should not wait for a surge. I did not trace it, and three runs cannot show whether the change makes it worse.
+
 ## Machines
 
 At the peak of run 5, which has a command for every tenth write and the audit's six readers, a write took about 42 µs at the edges, 29 µs at the five replicas together, 35 µs in the shards and 9 µs in the observer.
