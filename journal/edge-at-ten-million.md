@@ -21,6 +21,14 @@ These ran on a quiet virtual AMD EPYC of 32 cores, old and new in turn. Every au
 | 0.4.0, in turn with the next | 300,000 | 122, 117, 114 | 25.1, 26.6, 27.4 | 1,178, 1,175, 1,144 | overloaded |
 | `877d7eae`: a reader for each socket | 300,000 | 266, 247, 258 | 13.9, 14.9, 14.0 | 319, 338, 308 | overloaded |
 | | 400,000 | 309, 264, 264 | 11.6, 13.9, 13.8 | 279, 327, 335 | overloaded |
+| 0.4.0, in turn with the next | 300,000 | 102, 99, 102 | 30.7, 31.5, 30.2 | 1,077, 1,084, 1,054 | overloaded |
+| **`c8caf94e`, as kept** | 200,000 | 200, 200, 200 | 14.9, 15.1, 15.1 | 225, 223, 235 | 27, 27, 31 |
+| | 250,000 | 246, 200, 221 | 14.9, 18.6, 16.7 | 299, 310, 312 | overloaded |
+| | 300,000 | 223, 211, 236 | 16.5, 17.4, 15.8 | 296, 319, 309 | overloaded |
+
+**The aim of 300,000 is missed.** The edge carries 2.2 times what 0.4.0 does, and then uses 3.7 of its four cores. These are runs of 7 s, in which only about two million of the gateways write.
+Once it is overloaded, it also tells 10 to 39% of the gateways that their writes are held. Each such datagram costs as much as an answer, so the rate falls below its best.
+The next things to try are a later *held* at an edge that is behind, and sending without the kernel's UDP path. With stand-ins the kept design carried 301 and 310 thousand writes/s at 11.2 and 11.5 µs; the gap to 15 µs was not traced.
 
 `fed1af0f` and `877d7eae` had the [cipher that was rejected](#keys).
 
@@ -57,7 +65,7 @@ The figures here are from a machine that others were loading heavily, so they ar
 Go's AES-GCM takes 1,280 bytes of heap for a key, and cannot take another key in them. An edge made two such ciphers for each request, and often two more for its reply.
 Now it makes one for each, and its cache of 4,096 takes only a ticket that comes twice in a row.
 
-**Rejected: an AES-GCM of our own.** Commit `1283d7e3` has `internal/base/gcm128`, which expands a key on the stack with three short routines in assembly. It sealed a datagram under a new key in 0.48 µs against 1.04, made no garbage, and saved an edge about 1.7 µs of 13.
+**Rejected: an AES-GCM of our own.** Commit `1283d7e3` has `internal/base/gcm128`, which expands a key on the stack with three short routines in assembly. It sealed a datagram under a new key in 0.48 µs against 1.04, made no garbage, and saved an edge 1.7 to 2.1 µs a write.
 It agreed with the standard library at every size. It was removed all the same, since a utility should not have to keep home-made cryptography for twenty years.
 
 ### The lock
