@@ -41,6 +41,17 @@ Once writes wait, the drill's repeats take the processors that the cluster needs
 
 On the shared machine at a quiet time, twelve cores carried scale 0.1 through a backup site's loss, with a p99 of 496 ms. Six carried 53,000 writes/s of it.
 
+Scale 0.15 is 1,500,000 gateways, 150,000 writes/s and 320,000 listeners. It was run three times with each commit, alternately, cut to 18 s and 5 s of drain, with `--edges 3`. c33f10ec had 10 s for its first writes in place of 35.
+
+| | c33f10ec | 544b5798 |
+|---|---|---|
+| acknowledged, of 2,361,424 | 8%, 6%, 3% | All; **all but 26**, which were pending, so that run failed; all |
+| writes' p99, in the worst group's worst 10 s | never | 541 ms, 4.6 s, 442 ms |
+| commands heard, p99 | | 631 ms, 3.5 s, 479 ms |
+| longest gap, ms | 286, 172, 220 | 168, 164, 168 |
+
+So that is about the most that this machine carries. Why the second run was slow was not traced.
+
 ## Readers in an overload
 
 In all three overloads of 43600617, the audit's readers got no record for over 10 s after the site's loss. With no spare replica, readers that are behind get a sixteenth of the log's rate, or about a pass a second.
