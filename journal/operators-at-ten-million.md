@@ -31,3 +31,5 @@ A test compares every answer with and without the index on random registers. It 
 
 A credential takes 0.3 ms to sign and 0.2 ms in the kernel, so a core makes about 1,900 a second. **Thirty-two cores make only 10,000 to 12,000**, which misses the aim of 1,000 for each.
 Moving files into one folder is serial, and so is its sync. In memory (`tmpfs`) the same list took half the time.
+
+With ten million in the register, one run on a shared machine took 48 s to build the index. Then one more credential took 395 ms, `status` 27, `inspect` 28 and `revoke` 40.
