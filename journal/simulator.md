@@ -256,3 +256,23 @@ The gateway had restarted at about 3.1 s, and its timetable gave a write that wa
 By reading, a new write whose deadline is from before its client started is still given that start. That was not reproduced, and is not mended.
 
 The 345,000 seeds at `b23b453` had 57,878,969 acknowledged writes, 1,804,473 views, 1,076,892 cold starts, 572,093 times two bad disks at once, 336,375 checkpoints transferred and 466,801 shares taken over.
+
+## Where the features of 0.5.0 meet
+
+Vouchers, the pace, resizes and growing limits had each been swept alone. Of 25,200 further seeds, most with two themes or with moves, five failed. Three more came from other sweeps.
+
+| commit, flags and seed | at fault | cause |
+|---|---|---|
+| `42df8bb4`, 9000520 | product | A resize stopped all writes. `74694f8e` fixed it. |
+| `42df8bb4`, `-focus salvage,any` 21000811 | product | On a full disk, a new primary's first tick added a second of log time that had not passed. |
+| `42df8bb4`, `-focus clocks,any` 21001229 | product | A write with a deadline must follow a commit within 5 ms, and a meter's write had to wait 7 ms after the last entry. A write that was both was never logged. |
+| `06a339f4`, `-focus commands,any` 22000799 | product | With a voucher, a client passed through several sessions that it knew only from receipts. A left-over write then used a `since` from before them all, and ended as unknown. |
+| `192d5f48`, `-focus commands,gateways` 5048 | oracle | It overlooked a salvaged checkpoint that was newer than what the disk's last entry called committed. |
+| `43600617` with the client's fix, `-moves` 24001750 | oracle | Restored copies committed a revocation that the lost history had dropped. |
+| `18a9dea7`, `-focus disks,any` 586 | oracle | A reader agreed to skip in a fetch of a bounded range, which the oracle did not follow. |
+| `18a9dea7`, `-focus any,any,any` 42394 | oracle | After a resize from five to three, it took two of the old five for a quorum. |
+
+Seed 5048 reported two entries at one op, which suggested a fork. There was only a gap in the oracle's own log, which the same message covers.
+
+After the fixes, none of 20,600 new seeds failed. Two planted bugs passed every story and 1,500 seeds, and each now has a story of its own.
+One more, a primary that goes by its own memory when limits grow, is first caught by seed 1150, so a change in the draws could hide it.
