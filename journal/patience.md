@@ -76,8 +76,24 @@ From `bench/peers`, alternated on that machine. Only the third pair ran with lit
 
 Those clients write every 67 ms over loopback, so they have patience, and it about doubles their wait.
 
-**W1 and the lone writer are slower, and the cause was not found.** With 300 connections on six shared cores, W1 carried 59, 57 and 55 thousand writes/s before, and 48, 47 and 46 after.
+**W1 and the lone writer were slower in those runs, and the cause was not found.** With 300 connections on six shared cores, W1 carried 59, 57 and 55 thousand writes/s before, and 48, 47 and 46 after.
 With patience turned off it carried 53, 48 and 51, so patience may be a third of the loss. With ordinary socket calls it carried 46, 48 and 41. Just after the pace was built, it carried 47 and 57 against 49 and 59.
+
+### A second comparison did not reproduce the loss
+
+These are alternated runs of `peers run -peer harrowgate -window 1s -read-back=false` on a shared machine. The clients were main's (`58d6f92b` or just after) unless stated. Stored and acknowledged counts were equal.
+
+| W1 in thousand writes/s, `lone` in writes/s | `c8153e5e`, its own clients | `c8153e5e` | `fed1af0f` | `44c363bd` | main |
+|---|---|---|---|---|---|
+| W1, 300 connections, 6 cores | | 52, 50, 55 | | 54, 59, 52 | 45, 48, 55 |
+| W1, 300 connections, 16 cores | 108, 108, 114 | 121, 114, 120 | 119, 111, 118 | | 107, 104, 123 |
+| W1, 2,000 connections, 16 cores | | 205, 215, 192 | | | 208, 224, 173 |
+| `lone`, 16 cores | 971, 991, 1108 | 1212, 1021, 933 | 980, 1147, 956 | | 1247, 1124, 948 |
+| earlier, on a busier machine: W1, 300, 16 cores | | 18, 80, 128 | 101, 153 | 101, 99 | 32, 116, 129 |
+| likewise `lone` | | 590 | 908 | 932 | 1136, 967 |
+
+The busier runs also had `56884fd6` (W1 92, 151; `lone` 869), `57434ae1` (89, 119; 1027) and `55f1ca27` (87, 129; 884).
+Main's ranges overlap those of `c8153e5e` in the first four rows, so there was no step to bisect. With 300 connections its medians are 8% and 11% lower, and runs this short and noisy cannot exclude such a loss. No profile was taken.
 
 ## W1 and W2, sustained
 
