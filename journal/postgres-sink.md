@@ -16,3 +16,14 @@ The main job ends when a reading has been read once, and every user had to write
 
 `jsonb` refuses U+0000, so one gateway's header could have stopped the sink for good. Such text is stored in base64.
 A server with `synchronous_commit = off` could lose rows whose records the cluster had been told to delete, so the sink turns it on for its session.
+
+## Speed
+
+`go test ./test -run - -bench Sink/190B -benchtime 1x` times a whole run over 3,000,000 records of about 190 bytes. It then times a binary `COPY` of the same rows from memory, which is PostgreSQL's quickest. These ran on a 32-core AMD EPYC with PostgreSQL 15, in two sittings.
+
+| rows are encoded by | sink, thousand rows/s | `COPY` | share |
+|---|---|---|---|
+| pgx's `CopyFrom`, `e5b9a97b` | 415, 471, 408 | 595, 554, 577 | 70%, 85%, 71% |
+| the sink, `ac7aa31f` | 458, 503, 448 | 541, 631, 603 | 84.7%, 79.7%, 74.3% |
+
+The aim is 80%, so the median just misses it, and the two ranges overlap. That pgx's encoding was the limit was a guess, with no profile. The sink's time also has its start, a commit each second, and the move of its position. The benchmark's other two sizes were not run.

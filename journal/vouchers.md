@@ -34,6 +34,8 @@ That misses the target. The median is 9 ms above that of one round trip in the f
 In the table alone, a visit by one of a million gateways took 587, 593 and 427 ns without a voucher, and 646, 731 and 534 with one (`BenchmarkVoucherVisits`, on a busy shared machine).
 A rare write used to need two visits.
 
+The shortened `rare.toml` was alternated again at `ac7aa31f`, which has [the shorter pace](patience.md). Its p50 was 89, 87 and 88 ms against 180, 172 and 174, and its p99 125, 122 and 123 against 238, 225 and 225.
+
 ## Where a voucher lies
 
 | option | for ten million gateways | |

@@ -29,7 +29,7 @@ type rowSource struct {
 	ended   bool
 }
 
-// These are of COPY's binary format. The rows are encoded here, since pgx takes longer over one than the server does.
+// These are of COPY's binary format. The rows are encoded here, which spares an allocation and a lookup for each value.
 const (
 	copyHeader  = "PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00" + "\x00\x00\x00\x00"
 	copyNull    = "\xff\xff\xff\xff"
