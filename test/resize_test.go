@@ -22,6 +22,7 @@ import (
 
 // planResize runs a resize, and returns the new replicas, which have yet to start.
 func (c *cluster) planResize(line string) []*local.Replica {
+	defer local.HoldNewPorts()()
 	c.command(argv(line), "AND RUN THERE")
 	made, err := c.Successors()
 	c.must(err)
@@ -261,8 +262,11 @@ func TestUpStartsTheReplicasOfAResize(t *testing.T) {
 	u, c := up(t, dir, "--replicas", "3")
 	c.Dir = dir
 	c.publish(c.client("meter", 1), "t", "kept")
-	c.command(argv("resize 5"))
-	c.command(argv("status --wait --timeout 50s"))
+	func() {
+		defer local.HoldNewPorts()()
+		c.command(argv("resize 5"))
+		c.command(argv("status --wait --timeout 50s"))
+	}()
 	c.expectSize(0, 5)
 	resized, err := config.LoadCluster(dir)
 	c.must(err)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"sync"
 	"syscall"
 	"time"
 
@@ -71,9 +72,21 @@ func (p *ports) setAside(addr string) error {
 	return err
 }
 
+// choosing is held for reading while this process takes a new port.
+var choosing sync.RWMutex
+
+// HoldNewPorts keeps this process from taking a new port until release is called. The ports that
+// a command such as resize has chosen are reserved by nobody from its exit until [Cluster.Successors].
+func HoldNewPorts() (release func()) {
+	choosing.Lock()
+	return choosing.Unlock
+}
+
 // claimNew is claim for an address that nobody has set aside. It asks by
 // dialling, since a trial bind could get in the way of the address's owner.
 func (p *ports) claimNew(addr string) error {
+	choosing.RLock()
+	defer choosing.RUnlock()
 	at, err := lockOf(addr)
 	if err != nil {
 		return err
