@@ -22,7 +22,6 @@ import (
 
 // planResize runs a resize, and returns the new replicas, which have yet to start.
 func (c *cluster) planResize(line string) []*local.Replica {
-	defer local.HoldNewPorts()()
 	c.command(argv(line), "AND RUN THERE")
 	made, err := c.Successors()
 	c.must(err)
@@ -262,11 +261,8 @@ func TestUpStartsTheReplicasOfAResize(t *testing.T) {
 	u, c := up(t, dir, "--replicas", "3")
 	c.Dir = dir
 	c.publish(c.client("meter", 1), "t", "kept")
-	func() {
-		defer local.HoldNewPorts()()
-		c.command(argv("resize 5"))
-		c.command(argv("status --wait --timeout 50s"))
-	}()
+	c.command(argv("resize 5"))
+	c.command(argv("status --wait --timeout 50s"))
 	c.expectSize(0, 5)
 	resized, err := config.LoadCluster(dir)
 	c.must(err)

@@ -52,6 +52,20 @@ func TestPortThatIsSetAsideGoesOnlyToItsOwner(t *testing.T) {
 	must(t, owner.claim(addr))
 }
 
+func TestPortThatACommandHasChosenGoesOnlyToItsReplica(t *testing.T) {
+	var owner, rival ports
+	defer owner.release()
+	defer rival.release()
+	chosen, err := FreeAddresses(1)
+	must(t, err)
+	for _, addr := range addresses(chosen, nil) {
+		if rival.claimNew(*addr) == nil {
+			t.Fatal("it was given to a new cluster before its replica had started")
+		}
+		must(t, owner.reclaim(*addr))
+	}
+}
+
 func TestNewPortIsFreeWhileProcessesStart(t *testing.T) {
 	var starters sync.WaitGroup
 	defer starters.Wait()

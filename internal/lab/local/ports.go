@@ -7,7 +7,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"sync"
+	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -25,6 +26,7 @@ const (
 	portTries = 1000
 
 	reclaimWait = 500 * time.Millisecond
+	bookingLife = 2 * time.Minute
 )
 
 // ports reserves loopback ports, for TCP and UDP at once. It holds another UDP
@@ -72,29 +74,50 @@ func (p *ports) setAside(addr string) error {
 	return err
 }
 
-// choosing is held for reading while this process takes a new port.
-var choosing sync.RWMutex
-
-// HoldNewPorts keeps this process from taking a new port until release is called. The ports that
-// a command such as resize has chosen are reserved by nobody from its exit until [Cluster.Successors].
-func HoldNewPorts() (release func()) {
-	choosing.Lock()
-	return choosing.Unlock
+// bookingOf returns the file whose date says when addr was last booked.
+func bookingOf(addr string) string {
+	dir, err := os.UserCacheDir()
+	if err != nil {
+		return ""
+	}
+	_, port, _ := net.SplitHostPort(addr)
+	return filepath.Join(dir, "harrowgate", "ports", port)
 }
 
-// claimNew is claim for an address that nobody has set aside. It asks by
+// book keeps a reserved address from this user's new clusters for bookingLife, though this process
+// exits. It is for a command that chooses the address of a node that another process will start.
+func book(addr string) {
+	// Without a booking the address is still free, only less sure to stay so.
+	if file := bookingOf(addr); file != "" && os.MkdirAll(filepath.Dir(file), 0o700) == nil {
+		_ = os.WriteFile(file, nil, 0o600)
+	}
+}
+
+func checkUnbooked(addr string) error {
+	if info, err := os.Stat(bookingOf(addr)); err == nil && time.Since(info.ModTime()).Abs() < bookingLife {
+		return fmt.Errorf("%s is booked for a node that has yet to start", addr)
+	}
+	return nil
+}
+
+// claimNew is claim for an address that nobody has booked or set aside. It asks by
 // dialling, since a trial bind could get in the way of the address's owner.
 func (p *ports) claimNew(addr string) error {
-	choosing.RLock()
-	defer choosing.RUnlock()
 	at, err := lockOf(addr)
-	if err != nil {
+	if err := errors.Join(err, checkUnbooked(addr)); err != nil {
 		return err
 	}
 	if mark, err := net.DialTimeout("tcp", at.String(), reclaimWait); err == nil {
 		return errors.Join(fmt.Errorf("%s is set aside for another local cluster", addr), mark.Close())
 	}
-	return p.claim(addr)
+	if err := p.claim(addr); err != nil {
+		return err
+	}
+	// Another process may have reserved, booked and released it since the first check.
+	if err := checkUnbooked(addr); err != nil {
+		return errors.Join(err, p.locks[len(p.locks)-1].Close())
+	}
+	return nil
 }
 
 // claim reserves addr, which must be free.

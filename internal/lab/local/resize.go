@@ -29,6 +29,7 @@ func (s *spares) nodes() (all []*Node) {
 }
 
 // FreeAddresses returns loopback addresses for so many replicas, which no open cluster has.
+// No new cluster gets them in the next two minutes, in which the replicas can be started.
 func FreeAddresses(count int) (_ []config.ReplicaAddresses, err error) {
 	var p ports
 	defer p.release()
@@ -37,6 +38,7 @@ func FreeAddresses(count int) (_ []config.ReplicaAddresses, err error) {
 		if *address, err = p.next(); err != nil {
 			return nil, err
 		}
+		book(*address)
 	}
 	return replicas, nil
 }
