@@ -22,22 +22,29 @@ func (g Group) Several() bool { return g.Count > 1 }
 // GroupSuffix, followed by a group's index, ends a name that chooses its group.
 const GroupSuffix = "@group-"
 
-// GroupOf returns the group in which the gateway of this name has its sessions and its
-// records, in a cluster of count groups. It must never change, and must depend on the
+// ChosenGroup returns the number after a name's GroupSuffix, if it ends in one.
+func ChosenGroup[Name string | []byte](name Name) (chosen int, ok bool) {
+	digits := len(name)
+	for digits > 0 && len(name)-digits < 2 && name[digits-1] >= '0' && name[digits-1] <= '9' {
+		digits--
+	}
+	if suffix := digits - len(GroupSuffix); digits == len(name) || suffix < 0 || string(name[suffix:digits]) != GroupSuffix {
+		return 0, false
+	}
+	for i := digits; i < len(name); i++ {
+		chosen = 10*chosen + int(name[i]-'0')
+	}
+	return chosen, true
+}
+
+// GroupOf returns the group that owns the gateway of this name until a split moves it, in a cluster
+// that was made with count groups: see Owner. It must never change, and must depend on the
 // name alone: a retry that met another group's table would run a second time.
 func GroupOf[Name string | []byte](name Name, count int) int {
 	if count <= 1 {
 		return 0
 	}
-	digits := len(name)
-	for digits > 0 && len(name)-digits < 2 && name[digits-1] >= '0' && name[digits-1] <= '9' {
-		digits--
-	}
-	if suffix := digits - len(GroupSuffix); digits < len(name) && suffix >= 0 && string(name[suffix:digits]) == GroupSuffix {
-		chosen := 0
-		for i := digits; i < len(name); i++ {
-			chosen = 10*chosen + int(name[i]-'0')
-		}
+	if chosen, ok := ChosenGroup(name); ok {
 		return chosen % count
 	}
 	// FNV-1a, and then the finisher of SplitMix64, since FNV's low bits are poor.

@@ -1,0 +1,47 @@
+package groups
+
+import (
+	"sync/atomic"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A Layout is an edge's groups between two splits. It never changes.
+type Layout struct {
+	Set
+	Map *wire.Map // never nil
+	// Grown is closed once Live.Now gives a later layout.
+	Grown chan struct{}
+}
+
+// Home is Set.Home, with the splits.
+func (l *Layout) Home(id *edge.Identity) int {
+	if id.Role == edge.Gateway {
+		return wire.Owner(l.Map, id.Name)
+	}
+	return l.Set.Home(id)
+}
+
+// Live holds an edge's present layout. It is safe for concurrent use.
+type Live struct{ now atomic.Pointer[Layout] }
+
+// NewLive returns the groups that an edge starts with. The map may be nil if none came from a split.
+func NewLive(set Set, m *wire.Map) *Live {
+	if m == nil {
+		m = &wire.Map{Roots: len(set)}
+	}
+	l := new(Live)
+	l.now.Store(&Layout{set, m, make(chan struct{})})
+	return l
+}
+
+// Now returns the present layout. It has every split from after which any of the edge's cores has heard a commit number.
+func (l *Live) Now() *Layout { return l.now.Load() }
+
+// Grow adds the child of the last split of a map. Calls must not overlap.
+func (l *Live) Grow(child Group, m *wire.Map) {
+	old := l.Now()
+	l.now.Store(&Layout{append(old.Set[:len(old.Set):len(old.Set)], child), m, make(chan struct{})})
+	close(old.Grown)
+}
