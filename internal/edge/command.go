@@ -76,13 +76,17 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) *command {
 		cmd.heard = max(conn.knew, 1)
 		cmd.brief = cmd.brief && cs.uplink.Format() >= wire.Format5
 	}
+	cred.count(cmd)
+	return cmd
+}
+
+func (cred *credential) count(cmd *command) {
 	cred.pending++
-	cred.pendingWrites += int(r.writes)
-	if r.writes > 0 {
+	cred.pendingWrites += int(cmd.writes)
+	if cmd.writes > 0 {
 		cred.link(cmd)
 	}
 	cred.pendingBytes += cmd.size
-	return cmd
 }
 
 // finish gives back all that a command has taken. It must not be used again.

@@ -24,6 +24,7 @@ type Conn struct {
 	// HeldUntil belongs to a door that tells its client that requests are held: it has done so for those that arrive before then.
 	HeldUntil time.Duration
 
+	core        *Core
 	identity    Identity
 	terms       *Terms
 	closer      Closer // nil for a visit
@@ -74,6 +75,7 @@ type credential struct {
 // and closes the connection. It never calls closer itself.
 func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer Closer) (*Conn, *wire.Error) {
 	key := wire.KeyOf(identity.Name)
+	c = c.homeOf(key, &identity, terms)
 	if refusal := c.refusal(now, key, &identity, terms); refusal != nil {
 		return nil, refusal
 	}
@@ -99,7 +101,7 @@ func (c *Core) refusal(now time.Duration, key wire.Key, identity *Identity, term
 	case c.hasEnded(now, identity):
 		return expiredError(identity.Name)
 	}
-	return cmp.Or(c.checkHome(identity, terms), c.checkWelcome(now, identity, terms))
+	return cmp.Or(c.checkHome(key, identity, terms), c.checkWelcome(now, identity, terms))
 }
 
 // attach adds a connection to its credential, which it makes if that is nil.
@@ -116,7 +118,7 @@ func (c *Core) attach(now time.Duration, key wire.Key, cred *credential, conn *C
 	}
 	c.lastConn++
 	conn.credential, conn.id, conn.heard, conn.knew = cred, c.lastConn, now, c.Uplink.Heard()
-	conn.readsGroup = c.firstReadsGroup(&conn.identity)
+	conn.core, conn.readsGroup = c, c.firstReadsGroup(&conn.identity)
 	cred.conns = append(cred.conns, conn)
 	c.stats.Connections++
 	if refusal := c.limitConns(now, conn); refusal != nil {
@@ -133,6 +135,7 @@ func (conn *Conn) Backdate(knew wire.Commit) { conn.knew = min(conn.knew, knew) 
 
 // Greeting returns what a client must be told before its first request.
 func (c *Core) Greeting(conn *Conn) *wire.Greeting {
+	c = conn.core
 	m := &wire.Greeting{Cluster: c.config.Cluster, Commit: c.Uplink.Commit(), Lease: c.Uplink.Lease()}
 	if conn.identity.Speaks >= wire.Format2 {
 		m.Format = c.Uplink.Format()
@@ -177,6 +180,7 @@ func (c *Core) Closed(now time.Duration, conn *Conn) {
 	if conn.closed {
 		return
 	}
+	c = conn.core
 	conn.closed, conn.closer = true, nil
 	c.stats.Connections--
 	c.scouts.closed(now, conn)

@@ -35,6 +35,7 @@ type Config struct {
 	Replicas int // in the group
 	Lineups  uplink.Lineups
 	Group    wire.Group
+	Map      *wire.Map // nil until the cluster has been split
 	// Commands are the prefixes that gateways may follow in a cluster of several groups.
 	Commands []string
 	Seed     uint64
@@ -65,9 +66,10 @@ type Core struct {
 	// Uplink is the side that faces the replicas. The host drives its links.
 	Uplink *uplink.Uplink
 
-	config Config
-	jitter jitter
-	stats  Stats
+	config   Config
+	children []*Core // see split.go
+	jitter   jitter
+	stats    Stats
 
 	credentials  credentialIndex
 	unconnected  int            // credentials that are remembered without a connection
@@ -126,6 +128,7 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	if conn.closed {
 		return out
 	}
+	c = conn.core
 	if c.expire(now, conn) { // Tick may be late
 		return out
 	}
@@ -134,7 +137,7 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		c.Fail(now, conn, r.tooNew())
 		return out
 	}
-	if c.config.Group.Several() && !c.applyGroupRules(now, conn, r, asker, &out) {
+	if c.groupCount() > 1 && !c.applyGroupRules(now, conn, r, asker, &out) {
 		return out
 	}
 	switch r.frameType {

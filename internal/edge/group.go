@@ -24,6 +24,9 @@ func (c *Core) Group() wire.Group { return c.config.Group }
 // ReadsGroup returns the group whose records and positions the connection asks for.
 func (conn *Conn) ReadsGroup() int { return conn.readsGroup }
 
+// ReadsAtHome reports whether that is the group of the Core that serves it.
+func (conn *Conn) ReadsAtHome() bool { return conn.readsGroup == conn.core.config.Group.Index }
+
 // ReadGroup has a consumer's further reads and positions be of one group.
 func (conn *Conn) ReadGroup(index int) { conn.readsGroup, conn.positioned = index, false }
 
@@ -41,7 +44,12 @@ func (c *Core) choose(now time.Duration, conn *Conn, m wire.Choose, asker Asker)
 	return false
 }
 
-func (c *Core) groupCount() int { return max(1, c.config.Group.Count) }
+func (c *Core) groupCount() int {
+	if m := c.config.Map; m != nil {
+		return m.Count()
+	}
+	return max(1, c.config.Group.Count)
+}
 
 // tellGroups ends a connection that has not chosen among the cluster's groups. A client that
 // takes cursors learns their number, and connects again. It is not charged for that.
@@ -60,19 +68,23 @@ func (c *Core) OpenGuest(now time.Duration, identity Identity, knew wire.Commit,
 }
 
 // checkHome refuses a gateway of another group, whose greeting, pongs and answers would carry the wrong numbers.
-func (c *Core) checkHome(identity *Identity, terms *Terms) *wire.Error {
+func (c *Core) checkHome(key wire.Key, identity *Identity, terms *Terms) *wire.Error {
 	if identity.Role != Gateway || terms.Guest {
 		return nil
 	}
-	if err := wire.CheckOwn(c.config.Group, identity.Name); err != nil {
-		return forbidden("%v", err)
+	owner := wire.GroupOf(identity.Name, c.config.Group.Count)
+	if m := c.config.Map; m != nil {
+		owner = wire.OwnerByKey(m, identity.Name, &key)
+	}
+	if owner != c.config.Group.Index {
+		return forbidden("%v: %q belongs to group %d of %d, and this is group %d", wire.ErrWrongGroup, identity.Name, owner, c.groupCount(), c.config.Group.Index)
 	}
 	return nil
 }
 
 // firstReadsGroup is the first group for a gateway, since commands are written only there.
 func (c *Core) firstReadsGroup(identity *Identity) int {
-	if identity.Role == Gateway || !c.config.Group.Several() {
+	if identity.Role == Gateway || c.groupCount() == 1 {
 		return 0
 	}
 	return Unchosen
@@ -84,6 +96,11 @@ func (c *Core) Barred(topic []byte) bool { return c.config.Group.Index != 0 && c
 
 func (c *Core) isCommand(prefix []byte) bool {
 	return len(c.config.Commands) > 0 && within(prefix, c.config.Commands)
+}
+
+// mayFollow reports whether a gateway may read a prefix in a cluster of several groups. Other groups may hold records of any but commands.
+func (c *Core) mayFollow(prefix []byte) bool {
+	return c.isCommand(prefix) || c.config.Map != nil && c.config.Map.IsCommand(prefix)
 }
 
 // applyGroupRules takes from a request the rights that several groups cannot give, and
@@ -104,7 +121,7 @@ func (c *Core) applyGroupRules(now time.Duration, conn *Conn, r *Request, asker 
 		c.tellGroups(now, conn, asker, "this reader would see only one: upgrade it, and have it use cursors")
 		return false
 	case r.frameType == wire.TypeFetch && conn.identity.Role == Gateway:
-		r.forbidden = r.forbidden || !c.isCommand(r.read.Prefix) // other groups may hold records of it
+		r.forbidden = r.forbidden || !c.mayFollow(r.read.Prefix)
 	case r.frameType == wire.TypePosition && !r.forbidden && conn.readsGroup != c.config.Group.Index:
 		conn.positioned, out.Elsewhere = true, true
 		return false

@@ -179,7 +179,7 @@ func (d *Desk) serve(now time.Duration, a *Arrival, k *asker) (throttled bool) {
 		}
 		k.Answer(edge.Reason(a.unfit))
 		return throttled
-	case (a.sealed.Frame.Type() == wire.TypeSubmit || a.sealed.Frame.Type() == wire.TypePosition) && !d.core.Uplink.InTouch(now):
+	case (a.sealed.Frame.Type() == wire.TypeSubmit || a.sealed.Frame.Type() == wire.TypePosition) && !conn.Core().Uplink.InTouch(now):
 		// Its gateway will try one edge after another. If each kept a copy, all
 		// of those would reach the log when the cluster came back.
 		if throttled = d.core.Wasted(now, conn) > 0; !throttled { // otherwise the guard may forget it, and take a copy
@@ -217,7 +217,7 @@ func (d *Desk) hold(now time.Duration, k *asker) {
 		return
 	}
 	k.conn.HeldUntil = now + edge.TickInterval
-	if d.core.Uplink.InTouch(now) {
+	if k.conn.Core().Uplink.InTouch(now) {
 		d.Held++
 		d.stage(k, word(wire.TypeHeld))
 	} else {

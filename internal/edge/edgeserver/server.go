@@ -66,6 +66,7 @@ type server struct {
 	config    config.Edge
 	hub       *hub.Hub // of the first group; its log serves for the whole edge
 	groups    groups.Set
+	live      *groups.Live
 	acceptor  *accept.Acceptor
 	links     []*links.Links // by group
 	datagrams *datagramdoor.Door
@@ -102,7 +103,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	}
 	streams, herald := make([]*streamdoor.Door, len(s.groups)), newHerald(cfg.Credential)
 	for home := range streams {
-		streams[home], err = streamdoor.New(ctx, s.groups, home, s.datagrams.Ticket)
+		streams[home], err = streamdoor.New(ctx, s.live, home, s.datagrams.Ticket)
 		if err != nil {
 			return err
 		}
@@ -123,7 +124,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	}
 	s.acceptor.Line = commands.Lines.Admit
 	calls := httpsdoor.Door{
-		Groups: s.groups, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: s.mostReplicas,
+		Groups: s.live, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: s.mostReplicas,
 		Patience: cmp.Or(options.CallPatience, DefaultCallPatience),
 		Status:   func() any { return s.status() },
 	}
@@ -241,7 +242,8 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	}
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, cfg.TicketKey, hubs...)
 	s.links[0].Keys, s.datagrams.OwnExpiry = s.datagrams, cfg.Credential.Expires
-	s.mqtt = mqttdoor.New(s.groups)
+	s.live = groups.NewLive(s.groups, nil)
+	s.mqtt = mqttdoor.New(s.live)
 	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.groups.Behind, s.hub.Sparse)
 	s.acceptor.Dropping = s.datagrams.Dropping
 	return s, nil

@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"corvale.example/harrowgate/internal/edge"
@@ -23,16 +24,31 @@ func (l *Layout) Home(id *edge.Identity) int {
 	return l.Set.Home(id)
 }
 
+// Extend takes a commit number of each group of an earlier layout, and returns one of each group of this.
+// A later group gets its parent's, or the last that the two share.
+func (l *Layout) Extend(commits []wire.Commit) []wire.Commit {
+	for commits = slices.Clip(commits); len(commits) < len(l.Set); {
+		s := l.Map.SplitOf(len(commits))
+		commits = append(commits, min(commits[s.Parent], s.At))
+	}
+	return commits
+}
+
 // Live holds an edge's present layout. It is safe for concurrent use.
-type Live struct{ now atomic.Pointer[Layout] }
+type Live struct {
+	// First is the layout that the edge started with. A door needs to know only these groups to serve writes:
+	// the core that is a gateway's home in First passes calls on to its present home, which has the same lock.
+	First *Layout
+	now   atomic.Pointer[Layout]
+}
 
 // NewLive returns the groups that an edge starts with. The map may be nil if none came from a split.
 func NewLive(set Set, m *wire.Map) *Live {
 	if m == nil {
 		m = &wire.Map{Roots: len(set)}
 	}
-	l := new(Live)
-	l.now.Store(&Layout{set, m, make(chan struct{})})
+	l := &Live{First: &Layout{set, m, make(chan struct{})}}
+	l.now.Store(l.First)
 	return l
 }
 

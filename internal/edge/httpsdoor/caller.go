@@ -23,8 +23,9 @@ type callerKey struct{}
 // A caller is an HTTPS connection.
 type caller struct {
 	door       *Door
-	hub        *hub.Hub        // of its home group
-	guests     []*groups.Guest // in each group that it reads; nil for its home
+	layout     *groups.Layout  // when it connected
+	hub        *hub.Hub        // of its home group in that layout
+	guests     []*groups.Guest // in each group that it reads; nil for a consumer's home
 	heard      []wire.Commit   // by group, before its handshake
 	tls        *tls.Conn
 	socket     *gatherer
@@ -38,9 +39,10 @@ type caller struct {
 
 // newCaller counts a connection against its credential before its first call.
 func (d *Door) newCaller(conn *tls.Conn, heard []wire.Commit) *caller {
-	c := &caller{door: d, tls: conn, heard: heard, answers: make(chan wire.Message, 1)}
+	layout := d.Groups.Now()
+	c := &caller{door: d, layout: layout, tls: conn, heard: layout.Extend(heard), answers: make(chan wire.Message, 1)}
 	c.identity, c.refusal = hub.Identify(conn)
-	c.hub, c.guests = d.Groups[d.Groups.Home(&c.identity)].Hub, make([]*groups.Guest, c.groupsRead())
+	c.hub, c.guests = layout.Set[layout.Home(&c.identity)].Hub, make([]*groups.Guest, c.groupsRead())
 	socket := conn.NetConn().(*accept.Socket)
 	c.socket = &gatherer{ReadWriteCloser: socket.TCPConn}
 	c.raw, _ = socket.SyscallConn() // it fails only for a nil connection
@@ -89,13 +91,13 @@ func (c *caller) open() {
 		h := c.hub
 		conn, refusal := h.Core.Open(h.Lock(), c.identity, edge.CallTerms, c)
 		if refusal == nil {
-			conn.Backdate(c.heard[h.Core.Group().Index])
+			conn.Backdate(c.door.Groups.Now().Extend(c.heard)[conn.Core().Group().Index])
 		}
 		h.Unlock()
 		if refusal == nil {
 			c.conn = conn
-			for i, group := range c.door.Groups[:len(c.guests)] {
-				if group.Hub != h && (c.identity.Role != edge.Gateway || len(c.identity.Follow) > 0) {
+			for i, group := range c.layout.Set[:len(c.guests)] {
+				if group.Hub != h && c.identity.Role != edge.Gateway || len(c.identity.Follow) > 0 { // a split can move a gateway at any time
 					c.guests[i] = group.GuestSince(c.identity, c.heard[i], c)
 				}
 			}
@@ -142,11 +144,12 @@ func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m 
 		c.conn.ReadGroup(c.group)
 	}
 	out := h.Core.Receive(now, c.conn, &r, c.caller)
+	atHome := c.conn.ReadsAtHome()
 	h.Unlock()
 	var refusal *wire.Error
 	if out.Elsewhere {
 		out.Pause, refusal = guest.Position(&r, c.caller)
-	} else if out.Read != nil && guest != nil {
+	} else if out.Read != nil && guest != nil && !atHome {
 		refusal = guest.Enter()
 	}
 	r.Release()

@@ -28,7 +28,7 @@ func (c *call) throttled() error {
 		return err
 	}
 	list := []edge.Throttled{}
-	for _, g := range c.door.Groups {
+	for _, g := range c.door.Groups.Now().Set {
 		list = append(list, g.Hub.Core.Throttled(g.Hub.Lock())...)
 		g.Hub.Unlock()
 	}

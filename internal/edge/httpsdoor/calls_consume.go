@@ -90,7 +90,7 @@ func (c *call) newListing() *listing {
 		l.writer.Place = &l.place
 	}
 	for group, from := range l.place.Groups {
-		s := &source{listing: l, group: group, relay: c.door.Groups[group].Relay, fetch: fetch, from: from}
+		s := &source{listing: l, group: group, relay: c.layout.Set[group].Relay, fetch: fetch, from: from}
 		s.reader.Place, s.reads = from, reads.NewClient(s)
 		l.sources = append(l.sources, s)
 	}

@@ -122,7 +122,7 @@ func (c *call) describe(a *wire.Answer) {
 		result, r.Expected = wire.Registered, a.Next
 	case result == wire.Invalid:
 		r.Error = "since is above every commit number so far"
-		if c.hub != c.door.Groups[0].Hub {
+		if c.door.Groups.Now().Home(&c.identity) != 0 {
 			r.Error += " in this gateway's group; a number from a read or a position is another group's, so take since only from a write's answer or GET /v1/since"
 		}
 	case result != wire.RetryLater:

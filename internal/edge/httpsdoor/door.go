@@ -31,7 +31,7 @@ const (
 
 // A Door answers calls.
 type Door struct {
-	Groups   groups.Set
+	Groups   *groups.Live
 	Acceptor *accept.Acceptor
 	Cluster  string     // its id, as calls name it
 	Replicas func() int // in the largest group, as it is now
@@ -46,7 +46,7 @@ type Door struct {
 // Serve takes connections from l until ctx ends, which must also close l.
 func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config) error {
 	shaken := &shakenListener{Listener: l, conns: make(chan net.Conn), done: ctx.Done()}
-	first := d.Groups[0].Hub
+	first := d.Groups.First.Set[0].Hub
 	var callers sync.Map // of *caller, by net.Conn
 	web := &http.Server{
 		Handler:           routes(),
@@ -81,7 +81,7 @@ func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 	accepting.Go(func() {
 		d.Acceptor.ServeEach(ctx, l, config, func() accept.Admit {
 			// The first call may be sent as soon as the handshake is answered, and lie unread with its end.
-			heard := d.Groups.Heard()
+			heard := d.Groups.Now().Heard()
 			return func(conn *tls.Conn, socket *accept.Socket) { shaken.offer(conn, socket, heard) }
 		})
 	})

@@ -16,19 +16,19 @@ func (c *caller) groupsRead() int {
 	if c.identity.Role == edge.Gateway {
 		return 1
 	}
-	return len(c.door.Groups)
+	return len(c.layout.Set)
 }
 
 // isStopped reports whether the edge knows that a group cannot answer now.
 func (c *caller) isStopped(group int) bool {
-	h := c.door.Groups[group].Hub
+	h := c.layout.Set[group].Hub
 	defer h.Unlock()
 	return h.Core.Uplink.Ready(h.Lock()) != nil
 }
 
 // keepsAccepted reports whether a group is in a format whose positions keep wire.Place.Accepted.
 func (c *caller) keepsAccepted(group int) bool {
-	h := c.door.Groups[group].Hub
+	h := c.layout.Set[group].Hub
 	h.Lock()
 	defer h.Unlock()
 	return h.Core.Uplink.Format() >= wire.Format5

@@ -21,7 +21,10 @@ func (h *Hub) now() time.Duration {
 	if time.Duration(now.UnixNano()-h.real.compared).Abs() >= compareEvery {
 		// After a pause between the two readings this call still gets the real time, and the next one compares again.
 		h.real.compared = now.UnixNano()
-		h.Core.Uplink.Correct(h.real.clock.Now() - now.Sub(started))
+		missed := h.real.clock.Now() - now.Sub(started)
+		for _, member := range h.hubs {
+			member.Core.Uplink.Correct(missed)
+		}
 	}
 	return now.Sub(started)
 }

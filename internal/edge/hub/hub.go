@@ -7,6 +7,7 @@ package hub
 import (
 	"crypto/tls"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,15 +48,39 @@ type Hub struct {
 	behindUntil atomic.Int64    // since started
 	due         []chan struct{} // by replica
 
+	*family
+}
+
+// A family is the lock of a group that the edge started with, and of those that have split from it since.
+type family struct {
 	mu      sync.Mutex
 	real    realTime
 	outlets []Outlet // have been given answers since mu was locked
+	hubs    []*Hub
 }
 
 // New returns the hub of a new core.
 func New(config edge.Config, log *slog.Logger) *Hub {
-	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log), Uploads: new(upload.Room)}
-	h.real.clock = steady.New(steady.Unslewed())
+	return (&family{real: realTime{clock: steady.New(steady.Unslewed())}}).add(config, log, new(upload.Room))
+}
+
+// NewChild returns the hub of a group that is to split from h's. They share a lock, so that their cores can share connections.
+func (h *Hub) NewChild(config edge.Config, log *slog.Logger) *Hub {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.add(config, log, h.Uploads)
+}
+
+// Discard follows NewChild if the split is called off.
+func (h *Hub) Discard() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.hubs = slices.DeleteFunc(h.hubs, func(other *Hub) bool { return other == h })
+}
+
+func (f *family) add(config edge.Config, log *slog.Logger, uploads *upload.Room) *Hub {
+	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log), Uploads: uploads, family: f}
+	f.hubs = append(f.hubs, h)
 	for range wire.MaxReplicas {
 		h.due = append(h.due, make(chan struct{}, 1))
 	}
@@ -74,12 +99,9 @@ func (h *Hub) Flush(o Outlet) { h.outlets = append(h.outlets, o) }
 
 // Unlock gives the core back, and sends what it produced meanwhile.
 func (h *Hub) Unlock() {
-	if origin := h.Core.Uplink.Date(0); origin != h.dateOrigin.Load() {
-		h.dateOrigin.Store(origin)
-	}
-	due := h.Core.Uplink.CopiesDue()
-	if primary, ok := h.Core.Uplink.Due(); ok {
-		due |= 1 << primary
+	signals := make([]chan struct{}, 0, 2*wire.MaxReplicas)
+	for _, member := range h.hubs {
+		signals = member.settle(signals)
 	}
 	sends := make([]func(), 0, 4)
 	for _, o := range h.outlets {
@@ -88,14 +110,29 @@ func (h *Hub) Unlock() {
 	h.outlets = h.outlets[:0]
 	h.mu.Unlock()
 
-	for replica, signal := range h.due {
-		if due&(1<<replica) != 0 {
-			nowait.Send(signal)
-		}
+	for _, signal := range signals {
+		nowait.Send(signal)
 	}
 	for _, send := range sends {
 		send()
 	}
+}
+
+// settle publishes the core's date, and appends the signals of its links that have something to send.
+func (h *Hub) settle(signals []chan struct{}) []chan struct{} {
+	if origin := h.Core.Uplink.Date(0); origin != h.dateOrigin.Load() {
+		h.dateOrigin.Store(origin)
+	}
+	due := h.Core.Uplink.CopiesDue()
+	if primary, ok := h.Core.Uplink.Due(); ok {
+		due |= 1 << primary
+	}
+	for replica, signal := range h.due {
+		if due&(1<<replica) != 0 {
+			signals = append(signals, signal)
+		}
+	}
+	return signals
 }
 
 // Due is signalled when the core has batches for a replica.

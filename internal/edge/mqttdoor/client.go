@@ -32,7 +32,8 @@ const (
 type client struct {
 	door     *Door
 	home     *home
-	guest    *groups.Guest // nil unless it reads another group than its home
+	guest    *groups.Guest             // in the first group, if it follows commands
+	core     atomic.Pointer[edge.Core] // that now serves it
 	identity edge.Identity
 	tls      *tls.Conn
 	accepted *accept.Socket
@@ -166,7 +167,7 @@ func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 	}
 	for _, id := range effects.Stopped {
 		if reader := c.readers[id]; reader != nil {
-			c.door.groups[0].Relay.Close(reader)
+			c.door.groups.First.Set[0].Relay.Close(reader)
 			delete(c.readers, id)
 		}
 	}
@@ -274,7 +275,7 @@ func (c *client) fetch(m *mqttconn.Fetch) (pause time.Duration) {
 		c.readers[m.Reader] = reads.NewClient(sink{c, m.Reader})
 	}
 	out.Read.MaxPacket = m.MaxPacket
-	c.door.groups[0].Relay.Ask(c.readers[m.Reader], out.Read)
+	c.door.groups.First.Set[0].Relay.Ask(c.readers[m.Reader], out.Read)
 	return out.Pause
 }
 
@@ -322,3 +323,16 @@ func (c *client) Answer(m wire.Message) {
 
 // Close implements edge.Closer.
 func (c *client) Close(reason *wire.Error) { c.abort(reasonOf(reason, mqtt.Busy)) }
+
+// Moved implements edge.Mover.
+func (c *client) Moved(to *edge.Core) {
+	c.core.Store(to)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.logic.Moved()
+}
+
+func (c *client) mayRead(prefix []byte) bool {
+	m := c.door.groups.Now().Map
+	return c.core.Load().MayRead(&c.identity, prefix) && (c.identity.Role != edge.Gateway || m.Version() == 0 || m.IsCommand(prefix))
+}

@@ -27,9 +27,9 @@ import (
 
 // A Door serves MQTT clients.
 type Door struct {
-	groups   groups.Set
-	homes    []home    // by group
-	samplers []sampler // likewise
+	groups   *groups.Live
+	homes    []home // by group of groups.First
+	samplers [wire.MaxGroups]sampler
 	room     mqttconn.Room
 	began    time.Time
 	workers  sync.WaitGroup
@@ -40,7 +40,7 @@ type Door struct {
 	sessions map[sessionKey]*client
 }
 
-// A home serves the clients that write to one group.
+// A home serves the clients that write to one group, or to any that has split from it.
 type home struct {
 	outlet
 	poller *polled.Poller[*client]
@@ -51,7 +51,7 @@ type home struct {
 	primaries    atomic.Uint64
 	full         atomic.Bool
 
-	connections map[wire.SessionID]*client // guarded by the door's lock
+	connections map[wire.SessionID][]*client // guarded by the door's lock; each group has numbers of its own
 }
 
 // learn is called with the hub locked.
@@ -73,7 +73,6 @@ func (h *home) watch(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		h.learn(h.hub.Lock())
-		h.hub.Core.Uplink.Summoner = h
 		h.hub.Unlock()
 		select {
 		case <-ctx.Done():
@@ -88,9 +87,7 @@ func (h *home) Summon(connections []wire.SessionID) {
 	var summoned []*client
 	h.door.mu.Lock()
 	for _, connection := range connections {
-		if c := h.connections[connection]; c != nil {
-			summoned = append(summoned, c)
-		}
+		summoned = append(summoned, h.connections[connection]...)
 	}
 	h.door.mu.Unlock()
 	for _, c := range summoned {
@@ -106,16 +103,17 @@ type sessionKey struct {
 	client     uint64
 }
 
-// New returns a door to an edge's groups.
-func New(set groups.Set) *Door {
+// New returns a door to an edge's groups, whose links must not be running yet.
+func New(live *groups.Live) *Door {
+	set := live.First.Set
 	d := &Door{
-		groups: set, homes: make([]home, len(set)), samplers: make([]sampler, len(set)),
+		groups: live, homes: make([]home, len(set)),
 		began: time.Now(), clients: map[*client]struct{}{}, byName: map[string][]*client{}, sessions: map[sessionKey]*client{},
 	}
 	d.room.Uploads = set[0].Hub.Uploads
 	for i := range set {
-		d.homes[i].hub, d.samplers[i].hub = set[i].Hub, set[i].Hub
-		d.homes[i].door, d.homes[i].connections = d, map[wire.SessionID]*client{}
+		d.homes[i].hub, set[i].Hub.Core.Uplink.Summoner = set[i].Hub, &d.homes[i]
+		d.homes[i].door, d.homes[i].connections = d, map[wire.SessionID][]*client{}
 	}
 	return d
 }
@@ -180,22 +178,20 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		c.socket, err = polled.Take(conn, socket, c.End)
 	}
 	if err != nil {
-		d.groups[0].Hub.Sparse.Warn("cannot take a connection", "error", err)
+		d.homes[0].hub.Sparse.Warn("cannot take a connection", "error", err)
 		_ = socket.Close()
 		return
 	}
-	home := d.groups.Home(&identity)
-	c.home = &d.homes[home]
-	if home != 0 && len(identity.Follow) > 0 {
-		c.guest = d.groups[0].Guest(identity, c)
+	c.home = &d.homes[d.groups.First.Home(&identity)]
+	if len(identity.Follow) > 0 { // a split can move it at any time
+		c.guest = d.groups.First.Set[0].Guest(identity, c)
 	}
-	core := c.home.hub.Core
 	config := mqttconn.Config{
-		Name: identity.Name, Gateway: identity.Role == edge.Gateway, ReadsElsewhere: home != 0, Since: since[home], Room: &d.room,
+		Name: identity.Name, Gateway: identity.Role == edge.Gateway, Room: &d.room,
 		Priority: identity.Priority, PushedOut: func() { go c.post(func(now time.Duration) { c.logic.GiveWay(now) }) },
 		Reads:    identity.Reads(),
-		MayWrite: func(topic []byte) bool { return core.MayWrite(&c.identity, topic) },
-		MayRead:  func(prefix []byte) bool { return core.MayRead(&c.identity, prefix) },
+		MayWrite: func(topic []byte) bool { return c.core.Load().MayWrite(&c.identity, topic) },
+		MayRead:  c.mayRead,
 		Format:   c.home.lastFormat, ReadFormat: d.homes[0].lastFormat, ExpiryClock: c.home.expiryClock, Primaries: c.home.primaries.Load,
 		ReadsFull: d.homes[0].full.Load, Waits: func(hash uint64) bool { return d.mustWait(identity.Name, hash) },
 	}
@@ -207,6 +203,9 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 	d.mu.Unlock()
 
 	now := c.home.hub.Lock()
+	c.core.Store(c.home.hub.Core.HomeOf(&identity))
+	group := c.core.Load().Group().Index
+	config.ReadsElsewhere, config.Since = group != 0, d.groups.Now().Extend(since)[group]
 	config.Refusal = c.open(now)
 	if config.Refusal != nil {
 		socket.Dismiss()
@@ -221,8 +220,8 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 func (c *client) open(now time.Duration) *mqtt.Error {
 	core := c.home.hub.Core
 	c.home.learn(now)
-	if c.identity.Role != edge.Gateway && len(c.door.groups) > 1 {
-		return mqtt.Errorf(mqtt.NotAuthorized, "this cluster has %d groups, and a consumer can read only a cluster of one over MQTT", len(c.door.groups))
+	if c.identity.Role != edge.Gateway && len(c.door.groups.Now().Set) > 1 {
+		return mqtt.Errorf(mqtt.NotAuthorized, "this cluster has %d groups, and a consumer can read only a cluster of one over MQTT", len(c.door.groups.Now().Set))
 	}
 	conn, refusal := core.Open(now, c.identity, edge.MQTTTerms, c)
 	if refusal != nil {
@@ -251,7 +250,7 @@ func (d *Door) mustWait(credential string, hash uint64) bool {
 // at another edge is summoned, and learns of that from its check.
 func (d *Door) takeOver(c *client) {
 	d.mu.Lock()
-	c.home.connections[c.session] = c
+	c.home.connections[c.session] = append(c.home.connections[c.session], c)
 	fenced := d.sessions[c.key]
 	if fenced != nil && fenced.session > c.session {
 		fenced = c
@@ -268,7 +267,11 @@ func (d *Door) forget(c *client) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.clients, c)
-	delete(c.home.connections, c.session)
+	if others := slices.DeleteFunc(c.home.connections[c.session], func(other *client) bool { return other == c }); len(others) > 0 {
+		c.home.connections[c.session] = others
+	} else {
+		delete(c.home.connections, c.session)
+	}
 	name := c.identity.Name
 	d.byName[name] = slices.DeleteFunc(d.byName[name], func(other *client) bool { return other == c })
 	if len(d.byName[name]) == 0 {

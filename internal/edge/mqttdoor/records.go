@@ -34,7 +34,7 @@ func (s sink) Deliver(a *reads.Answer) {
 			}
 		})
 		if !held {
-			s.door.groups[0].Relay.Taken(a)
+			s.door.groups.First.Set[0].Relay.Taken(a)
 		}
 	})
 }
@@ -75,7 +75,7 @@ func (c *client) noteSent(done bool) {
 func (c *client) releaseSent() {
 	c.writeBegan.Store(0)
 	for _, a := range c.sent {
-		c.door.groups[0].Relay.Taken(a)
+		c.door.groups.First.Set[0].Relay.Taken(a)
 	}
 	c.sent = nil
 }

@@ -21,9 +21,8 @@ const (
 
 // A sampler sends barriers to one group's primary.
 type sampler struct {
-	hub *hub.Hub
-
 	mu      sync.Mutex
+	hub     *hub.Hub
 	next    chan struct{} // is closed when a barrier that has yet to be sent returns; nil if nobody waits
 	sent    time.Time     // when the last was
 	running bool
@@ -32,8 +31,9 @@ type sampler struct {
 // sample returns a recent commit number of each group. The client's group is not known before its handshake.
 func (d *Door) sample() []wire.Commit {
 	var waits []<-chan struct{}
-	for i := range d.samplers {
-		if wait := d.samplers[i].ask(); wait != nil {
+	all := d.groups.Now().Set
+	for i, g := range all {
+		if wait := d.samplers[i].ask(g.Hub); wait != nil {
 			waits = append(waits, wait)
 		}
 	}
@@ -47,8 +47,8 @@ func (d *Door) sample() []wire.Commit {
 			waits = nil
 		}
 	}
-	since := make([]wire.Commit, len(d.groups))
-	for i, g := range d.groups {
+	since := make([]wire.Commit, len(all))
+	for i, g := range all {
 		g.Hub.Lock()
 		since[i] = g.Hub.Core.Uplink.Commit()
 		g.Hub.Unlock()
@@ -57,9 +57,12 @@ func (d *Door) sample() []wire.Commit {
 }
 
 // ask returns what to wait for, or nil if the group does not answer.
-func (s *sampler) ask() <-chan struct{} {
+func (s *sampler) ask(h *hub.Hub) <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.hub == nil {
+		s.hub = h
+	}
 	if s.running && time.Since(s.sent) > samplePatience {
 		return nil
 	}

@@ -16,11 +16,11 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// A Door serves the connections that it is given, which all have one group as their home.
+// A Door serves the connections that it is given, whose home is one group, or any that has split from it.
 type Door struct {
 	ctx    context.Context
 	hub    *hub.Hub
-	groups groups.Set
+	groups *groups.Live
 	home   int // the group of hub
 	poller *polled.Poller[*stream]
 	ticket Ticketer
@@ -40,13 +40,13 @@ type Door struct {
 type Ticketer func(*edge.Identity, *tls.Conn) *wire.Ticket
 
 // New returns a door that lasts until ctx ends. The caller calls Run, and at last Close.
-func New(ctx context.Context, all groups.Set, home int, ticket Ticketer) (*Door, error) {
+func New(ctx context.Context, all *groups.Live, home int, ticket Ticketer) (*Door, error) {
 	poller, err := polled.NewPoller(func() polled.Intake[*stream] { return new(intake) })
 	if err != nil {
 		return nil, err
 	}
 	return &Door{
-		ctx: ctx, hub: all[home].Hub, groups: all, home: home, poller: poller, ticket: ticket,
+		ctx: ctx, hub: all.First.Set[home].Hub, groups: all, home: home, poller: poller, ticket: ticket,
 		bulkOutlet: outlet{bulk: true}, streams: make(map[*stream]struct{}),
 	}, nil
 }

@@ -8,9 +8,9 @@ import (
 
 // readFirstGroup prepares a new stream for the first group, which is all that a gateway reads.
 func (st *stream) readFirstGroup() {
-	first := st.door.groups[0]
+	first := st.door.groups.First.Set[0]
 	st.relay = first.Relay
-	if st.door.home != 0 && len(st.identity.Follow) > 0 {
+	if len(st.identity.Follow) > 0 { // a split can move it at any time
 		st.guest = first.Guest(st.identity, visitor{st})
 	}
 }
@@ -18,11 +18,12 @@ func (st *stream) readFirstGroup() {
 // invite makes a consumer a guest of every other group before it is greeted. A guest
 // notes how far its group's log has come, and the choice may lie unread for long.
 func (st *stream) invite() {
-	if st.identity.Role == edge.Gateway || len(st.door.groups) == 1 {
+	all := st.door.groups.Now().Set
+	if st.identity.Role == edge.Gateway || len(all) == 1 {
 		return
 	}
-	st.invited = make([]*groups.Guest, len(st.door.groups))
-	for index, group := range st.door.groups {
+	st.invited = make([]*groups.Guest, len(all))
+	for index, group := range all {
 		if index != st.door.home {
 			st.invited[index] = group.Guest(st.identity, visitor{st})
 		}
@@ -31,7 +32,11 @@ func (st *stream) invite() {
 
 // choose prepares a consumer's stream for the group that it has chosen. A connection chooses once.
 func (st *stream) choose(index int) {
-	group, guest := st.door.groups[index], st.invited[index]
+	if index >= len(st.invited) {
+		st.turnAway(&wire.Error{Code: wire.CodeBusy, Text: "a group has been split since this connection began"})
+		return
+	}
+	group, guest := st.door.groups.Now().Set[index], st.invited[index]
 	st.invited = nil
 	st.door.hub.Lock()
 	st.relay, st.guest = group.Relay, guest

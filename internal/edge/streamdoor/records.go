@@ -11,6 +11,7 @@ type readCall struct {
 	read     *reads.Request
 	upTo     uint64        // if read is nil
 	position *edge.Request // in place of both: one for another group
+	atHome   bool          // it reads the group whose core has permitted this
 	chosen   *int          // in place of all: the group that it reads from now on
 }
 
@@ -20,7 +21,7 @@ func (st *stream) noteRead(out *edge.Outcome) readCall {
 		st.reads = reads.NewClient(st)
 	}
 	st.door.hub.Core.ReadsServed(st.conn, int(st.served.Swap(0)))
-	return readCall{stream: st, read: out.Read, upTo: out.Continue}
+	return readCall{stream: st, read: out.Read, upTo: out.Continue, atHome: st.conn.ReadsAtHome()}
 }
 
 func (c readCall) run() {
@@ -29,7 +30,7 @@ func (c readCall) run() {
 		st.choose(*c.chosen)
 	case c.position != nil:
 		st.positionElsewhere(c.position)
-	case !st.enterGroup():
+	case !c.atHome && !st.enterGroup():
 	case c.read == nil:
 		st.relay.Continue(st.reads, c.upTo)
 	default:

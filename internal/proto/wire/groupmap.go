@@ -78,10 +78,13 @@ func (m *Map) Writer(group int, commit Commit) int {
 	return group
 }
 
-// Moves reports whether the split that made a child takes a key from its parent. Each split has a bit of its own in the
-// key's second half, so each halves what is left. A name that chooses its group stays whatever its key is: see Owner.
+// Moves reports whether the split that made a child takes a key from its parent. Each split hashes the key's second
+// half anew, so it halves what is left, and tables that are indexed by keys stay even.
+// A name that chooses its group stays whatever its key is: see Owner.
 func (m *Map) Moves(child int, key *Key) bool {
-	if le.Uint64(key[8:])>>child&1 == 0 {
+	h := le.Uint64(key[8:]) + uint64(child)*0x9e3779b97f4a7c15 // SplitMix64
+	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
+	if (h^h>>27)*0x94d049bb133111eb>>63 == 0 {
 		return false
 	}
 	_, stays := slices.BinarySearchFunc(m.Splits[child-m.Roots].Stay, *key, CompareKeys)

@@ -1,0 +1,183 @@
+package edge
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// When a group splits, its Core hands the gateways that have moved to the new group's Core, with their
+// connections and unanswered requests. The host keeps both Cores under one lock. So a door goes on calling
+// the Core that it has always called, which passes the call on, and no gateway has to connect again.
+
+// A Mover is a Closer that wants to know when a split has given its connection to another group's Core.
+type Mover interface{ Moved(to *Core) }
+
+// Map returns the latest map of groups that the Core has been given, or nil.
+func (c *Core) Map() *wire.Map { return c.config.Map }
+
+// LearnMap takes a later map. If the Core's own group has been split, Divide must be called too.
+func (c *Core) LearnMap(m *wire.Map) { c.config.Map = m }
+
+// Children returns the Cores to which Divide has handed gateways.
+func (c *Core) Children() []*Core { return c.children }
+
+// Core returns the one that now serves the connection.
+func (conn *Conn) Core() *Core { return conn.core }
+
+// HomeOf returns the Core that serves a client which a door brings to c: c itself, or one that descends from it.
+func (c *Core) HomeOf(id *Identity) *Core {
+	if len(c.children) == 0 {
+		return c
+	}
+	return c.homeOf(wire.KeyOf(id.Name), id, StreamTerms)
+}
+
+func (c *Core) homeOf(key wire.Key, id *Identity, terms *Terms) *Core {
+	if len(c.children) == 0 || id.Role != Gateway || terms.Guest {
+		return c
+	}
+	if home := c.descendant(wire.OwnerByKey(c.config.Map, id.Name, &key)); home != nil {
+		return home
+	}
+	return c // which refuses it
+}
+
+func (c *Core) descendant(group int) *Core {
+	if c.config.Group.Index == group {
+		return c
+	}
+	for _, child := range c.children {
+		if found := child.descendant(group); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// Divide follows a split of c's group, of which both Cores have been told through LearnMap. The host calls it before it
+// gives either a frame with a commit number from after the split, since the other group would refuse a gateway that had it.
+func (c *Core) Divide(now time.Duration, child *Core) {
+	c.children = append(c.children, child)
+	child.Uplink.Inherit(now, c.Uplink, c.config.Map.SplitOf(child.config.Group.Index).At)
+	own := child.revoked
+	child.revoked, child.lastConn = maps.Clone(c.revoked), c.lastConn
+	for key, before := range own {
+		child.revoked[key] = max(child.revoked[key], before)
+	}
+
+	leaving := c.connsOf(child)
+	requests := c.unanswered(leaving, child)
+	c.leaveStandIns(now, leaving)
+	for _, conn := range leaving {
+		child.takeConn(now, conn)
+	}
+	for i := range requests {
+		child.takeCommand(now, &requests[i])
+	}
+}
+
+// connsOf returns c's connections that a child is to serve, and marks them as the child's.
+func (c *Core) connsOf(child *Core) (conns []*Conn) {
+	for cred := range c.credentials.all {
+		for _, conn := range cred.conns {
+			if c.homeOf(cred.key, &conn.identity, conn.terms) == child {
+				conn.core, conns = child, append(conns, conn)
+			}
+		}
+	}
+	return conns
+}
+
+// unanswered returns copies of the submits and closes of those connections, each connection's in the order of their way
+// to the log. Their other requests are about commands, so the first group must answer them: their clients are told to ask again.
+func (c *Core) unanswered(conns []*Conn, child *Core) (copies []command) {
+	add := func(cmd *command, body []byte, sent bool) {
+		switch {
+		case cmd.conn.core != child:
+		case cmd.kind == wire.KindPosition || cmd.kind == wire.KindFleet:
+			c.commands.retryLater(0, cmd.conn, cmd.asker, &cmd.summary, 0)
+		default:
+			copies = append(copies, command{
+				summary: cmd.summary, class: cmd.class, conn: cmd.conn, asker: cmd.asker, body: slices.Clone(body),
+				size: cmd.size, heard: cmd.heard, resent: cmd.resent || sent,
+			})
+		}
+	}
+	for waiter, body := range c.Uplink.Awaiting {
+		if cmd, ok := waiter.(*command); ok {
+			add(cmd, c.commands.unpack(cmd, body), true)
+		}
+	}
+	for _, conn := range conns {
+		for cmd := range conn.waiting {
+			add(cmd, cmd.body, false)
+		}
+	}
+	return copies
+}
+
+// waiting yields the connection's commands that have yet to reach the uplink, the nearest first.
+func (conn *Conn) waiting(yield func(*command) bool) {
+	cred := conn.credential
+	for cmd := cred.flow.first; cmd != nil; cmd = cmd.next {
+		if cmd.conn == conn && !yield(cmd) {
+			return
+		}
+	}
+	for _, cmd := range slices.Concat(cred.applicant.waiters, cred.order.held) {
+		if cmd.conn == conn && !yield(cmd) {
+			return
+		}
+	}
+}
+
+// leaveStandIns puts a copy in each connection's place, and closes it. The connection's
+// commands in c then end as those of any client that has gone, and nobody gets their answers.
+func (c *Core) leaveStandIns(now time.Duration, conns []*Conn) {
+	standIns := make(map[*Conn]*Conn, len(conns))
+	for _, conn := range conns {
+		cred, standIn := conn.credential, new(*conn)
+		standIn.core, standIn.visits, standIn.silentUntil = c, false, 0
+		cred.conns[slices.Index(cred.conns, conn)], standIns[conn] = standIn, standIn
+		for cmd := range conn.waiting {
+			cmd.conn = standIn
+		}
+		if conn.visits {
+			c.commands.visits.open--
+		}
+		c.Closed(now, standIn)
+	}
+	for waiter := range c.Uplink.Awaiting {
+		if cmd, ok := waiter.(*command); ok && standIns[cmd.conn] != nil {
+			cmd.conn = standIns[cmd.conn]
+		}
+	}
+}
+
+// takeConn is Open for a connection that another Core has admitted.
+func (c *Core) takeConn(now time.Duration, conn *Conn) {
+	key, id, heard, knew := conn.credential.key, conn.id, conn.heard, conn.knew
+	_ = c.attach(now, key, c.credentials.find(key), conn) // the other Core has kept their number within the limit
+	conn.id, conn.heard, conn.knew = id, heard, knew
+	if conn.visits {
+		c.commands.visits.open++
+		c.commands.visits.mayEnd(conn.credential)
+	} else {
+		conn.credential.lent = true
+		c.timers.wake(conn.credential, now)
+	}
+	if mover, ok := conn.closer.(Mover); ok {
+		mover.Moved(c)
+	}
+}
+
+// takeCommand sends on a request that another Core has accepted. It is a retry here if the split came after it.
+func (c *Core) takeCommand(now time.Duration, request *command) {
+	cmd := c.commands.spare.take()
+	*cmd = *request
+	cmd.conn.credential.count(cmd)
+	c.sequencer.take(now, cmd)
+}
