@@ -44,6 +44,8 @@ linters:
             - "**/internal/replica/directory/*.go"
             - "**/internal/replica/broker/*.go"
             - "**/internal/replica/fates/*.go"
+            - "**/internal/replica/offsets/*.go"
+            - "**/internal/edge/kafkagroups/*.go"
             - "**/internal/replica/mqttsessions/*.go"
             - "**/internal/edge/*.go"
             - "**/internal/edge/uplink/*.go"
@@ -72,7 +74,7 @@ linters:
             - { pkg: syscall, desc: a core does no I/O }
             - { pkg: crypto/rand, desc: a core is given its randomness }
         state-machine:
-          files: ["**/internal/replica/{broker,capacity,fates,lineup,mqttsessions}/*.go", "**/internal/gateway/*.go", "!$test"]
+          files: ["**/internal/replica/{broker,capacity,fates,lineup,mqttsessions,offsets}/*.go", "**/internal/gateway/*.go", "!$test"]
           deny:
             - { pkg: math/rand, desc: its state depends only on its inputs }
             - { pkg: runtime, desc: its state depends only on its inputs }

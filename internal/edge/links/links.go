@@ -41,6 +41,8 @@ const (
 type Links struct {
 	// Keys, if it is set before Run, is kept in step with the replicas' ticket keys.
 	Keys Keys
+	// Kafka, if it is set before Run, is the edge's Kafka door.
+	Kafka Kafka
 	// Groups, if it is set before Run, has the links of all the cluster's groups.
 	Groups []*Links
 
@@ -63,6 +65,14 @@ type Keys interface {
 	TakeKeys(now time.Duration, replica int, frame wire.Frame) error
 	// HasKeys reports whether there are any.
 	HasKeys() bool
+}
+
+// Kafka is what an edge's Kafka door tells the replicas, and learns from them. Its methods must not take a hub's lock.
+type Kafka interface {
+	// AppendHello appends a KafkaHello frame, if the door is open.
+	AppendHello(frames []byte) []byte
+	// TakeCatalog takes the body of a group's KafkaCatalog frame.
+	TakeCatalog(group int, body []byte) error
 }
 
 // A Dialer is like net.Dialer's DialContext.
@@ -252,6 +262,12 @@ func (l *link) read(conn *tls.Conn) error {
 			}
 			continue
 		}
+		if frame.Type() == wire.TypeKafkaCatalog && l.Kafka != nil {
+			if err = l.checkIn(l.lineup, l.index, id); err == nil {
+				err = l.Kafka.TakeCatalog(l.hub.Core.Group().Index, frame.Body())
+			}
+			continue
+		}
 		var moved error
 		if frame.Type() == wire.TypeState {
 			moved = l.book.CheckCertificate(l.index, id.Issued)
@@ -300,6 +316,9 @@ func (l *link) appendPing(frames []byte) []byte {
 	frames = l.hub.Core.Uplink.AppendClock(now, frames)
 	if l.isCurrent() && l.hub.Core.Uplink.Unfit(now, l.index) {
 		frames = wire.AppendEmpty(frames, wire.TypeUnfit)
+	}
+	if l.Kafka != nil && l.hub.Core.Uplink.Format() >= wire.Format5 {
+		frames = l.Kafka.AppendHello(frames)
 	}
 	heard := l.hub.Core.Uplink.Heard()
 	if l.lostAt != 0 {

@@ -17,6 +17,7 @@ type answer struct {
 	session    wire.Answer
 	positioned wire.Positioned
 	fleet      *wire.FleetAnswer
+	kafka      *wire.KafkaAnswer // its receiver may keep it
 }
 
 func (a *answer) decode(frame wire.Frame) error {
@@ -33,6 +34,9 @@ func (a *answer) decode(frame wire.Frame) error {
 	case wire.TypeFleetAnswer:
 		a.fleet = new(wire.FleetAnswer)
 		return a.fleet.Decode(frame.Body())
+	case wire.TypeKafkaAnswer:
+		a.kafka = new(wire.KafkaAnswer)
+		return a.kafka.Decode(frame.Body())
 	default:
 		return fmt.Errorf("%w: frame type %d is not the answer to a command", wire.ErrMalformed, a.frameType)
 	}
@@ -67,6 +71,8 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 			message = &a.positioned
 		case wire.TypeFleetAnswer:
 			message = a.fleet
+		case wire.TypeKafkaAnswer:
+			message = a.kafka
 		default:
 		}
 		u.clients.Answered(now, it.waiter, b.frame[it.body:it.end], message, b.sends > 1)

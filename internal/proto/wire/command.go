@@ -163,6 +163,8 @@ func SurveyCommands(commands []byte) (s Survey, err error) {
 			var m FleetRequest
 			err = m.Decode(cmd.Body)
 			used, s.Format = m.Numbers(), max(s.Format, Format5)
+		case KindKafka:
+			s.Format, err = max(s.Format, Format5), new(KafkaRequest).Decode(cmd.Body)
 		case KindHandOver:
 			s.Format = max(s.Format, Format5)
 		default:

@@ -66,6 +66,8 @@ func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
 			a = b.appraiseSubmit(near)
 		case cmd.Kind == wire.KindFleet || cmd.Kind == wire.KindHandOver:
 			a.Use = b.appraiseFleet()
+		case cmd.Kind == wire.KindKafka:
+			a = appraiseKafka(b, near, reach)
 		case cmd.Kind == wire.KindBarrier:
 			a.Use = NoUse // the primary confirms it without the log
 		case cmd.Kind == wire.KindPosition && b.decodePosition(&p) == nil:

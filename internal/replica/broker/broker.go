@@ -23,6 +23,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/mqttsessions"
+	"corvale.example/harrowgate/internal/replica/offsets"
 	"corvale.example/harrowgate/internal/replica/views"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
@@ -77,6 +78,7 @@ type state struct {
 	lineage     lineage
 	lineups     lineup.State
 	fates       fates.Table
+	kafka       offsets.Table
 	growth      Growth
 }
 
@@ -220,6 +222,8 @@ func (b *Broker) command(part *Part) {
 		b.fleetRequest(out)
 	case kind == wire.KindHandOver && b.format >= wire.Format5:
 		b.handOver(out)
+	case kind == wire.KindKafka && b.format >= wire.Format5:
+		applyKafka(b, out)
 	case kind >= wire.KindBroker:
 		if err := b.control(); err != nil {
 			b.trail.refusedAt = w.at

@@ -59,6 +59,8 @@ func (b *Broker) peek(dst, commands []byte, leads bool, expiryClock uint64) []by
 			}
 		case kind == wire.KindFleet || kind == wire.KindHandOver:
 			dst = b.peekFleet(dst)
+		case kind == wire.KindKafka:
+			dst = peekKafka(b, dst)
 		case kind == wire.KindBarrier && leads:
 			dst = answer.Barrier(dst, b.commit, expiryClock)
 		case kind == wire.KindBarrier:

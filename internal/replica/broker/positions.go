@@ -224,6 +224,7 @@ func (b *Broker) dropConsumer(ref flat.Ref) {
 	gone := *b.consumers.at(ref)
 	b.fold(xxh3.HashString(gone.name), uint64(b.walk.at))
 	b.dropShares(&gone)
+	b.kafka.Drop(gone.kafkaSource(), gone.name)
 	b.listPosition(ref)
 	b.countWaiting(gone.gateway, -1)
 	b.consumers.remove(ref)

@@ -56,6 +56,7 @@ var sections = []section{
 	lineupSection,
 	fleetSection,
 	growthSection,
+	kafkaSection,
 }
 
 func (b *Broker) captureSections() (images []image) {

@@ -16,6 +16,8 @@ const (
 	Edge Kind = "edge"
 	// Limit is named by a field of broker.Limits, and has that field's number.
 	Limit Kind = "limit"
+	// KafkaTopic is named as Kafka clients know it: see kafka.go.
+	KafkaTopic Kind = "kafka"
 	// Era has one fact, with no value: see Directory.NextEra.
 	Era Kind = "era"
 )

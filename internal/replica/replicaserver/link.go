@@ -118,6 +118,10 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			traded, err = true, s.tradeKeys(c, out, frame)
 			continue
 		}
+		if frame.Type() == wire.TypeKafkaHello {
+			err = s.answerKafkaHello(out, frame)
+			continue
+		}
 		if frame.Type() == wire.TypeCarry {
 			err = s.carrier.take(frame)
 			continue

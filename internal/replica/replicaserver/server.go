@@ -55,6 +55,8 @@ type Options struct {
 }
 
 type server struct {
+	kafkaDoors kafkaDoors
+
 	clocks clocks
 
 	config    config.Replica

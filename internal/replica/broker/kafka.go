@@ -1,0 +1,321 @@
+package broker
+
+import (
+	"cmp"
+
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/offsets"
+)
+
+// A kafkaCall is one command of wire.KindKafka. It joins package offsets to the named positions.
+// Its outcome is worked out first and stored afterwards, so that Peek and Appraise can share the rules.
+type kafkaCall struct {
+	b *Broker
+	wire.KafkaRequest
+	source offsets.Source
+	made   bool // the position, by this command
+
+	answer  wire.KafkaAnswer
+	changed []*offsets.Group
+}
+
+// newKafkaCall returns nil unless the running command is a whole one.
+func newKafkaCall(b *Broker) *kafkaCall {
+	k := &kafkaCall{b: b, answer: wire.KafkaAnswer{Result: wire.OK}}
+	if b.format < wire.Format5 || k.Decode(b.walk.command.Body) != nil || b.walk.command.Gateway {
+		return nil
+	}
+	if b.uncheckedRevocation() {
+		k.answer.Result = wire.RetryLater
+	}
+	k.source = offsets.Source{Owner: string(b.walk.command.Name), Prefix: k.Prefix, Count: k.Shares}
+	return k
+}
+
+func applyKafka(b *Broker, out *[]byte) {
+	k := newKafkaCall(b)
+	if k == nil {
+		b.skip(out)
+		return
+	}
+	if k.Take && k.answer.Result == wire.OK {
+		k.answer.Result = k.take()
+	}
+	k.decide()
+	k.store()
+	b.fold(xxh3.HashString(k.Name), uint64(k.answer.Result)+uint64(len(k.changed))<<8)
+	if out != nil {
+		*out = k.answer.Append(*out)
+	}
+}
+
+// peekKafka answers a command that is not being logged. A fetch that concerns no consumer group goes ahead without the log.
+func peekKafka(b *Broker, dst []byte) []byte {
+	if k := newKafkaCall(b); k != nil && !k.Take && b.walk.command.Heard <= b.commit {
+		if k.decide(); len(k.changed) == 0 || k.changed[0].Name == "" {
+			return k.answer.Append(dst)
+		}
+	}
+	return (&wire.KafkaAnswer{Result: wire.RetryLater}).Append(dst)
+}
+
+// appraiseKafka rates a fetch as it would the commit that the fetch makes possible.
+func appraiseKafka(b *Broker, near, reach int64) Appraisal {
+	k, best := newKafkaCall(b), Appraisal{Use: NoUse}
+	if k == nil {
+		return best
+	}
+	if k.Take && b.namesPin(k.open(0)) {
+		return Appraisal{Use: Unblocks}
+	} else if k.Take {
+		return b.appraiseReader(near)
+	}
+	k.decide()
+	for _, g := range k.changed {
+		best.Use = max(best.Use, SomeUse)
+		if g.Name == "" {
+			continue
+		}
+		before := k.group(g.Name)
+		for _, item := range k.Items {
+			was, is, c := before.Shares[item.Share], g.Shares[item.Share], *b.consumers.at(k.position(g.Name, item.Share))
+			to, isNear := wire.Position{Commit: is.Position}, b.bytesAt(c.position) <= near
+			if item.Last != 0 {
+				best.Use = max(best.Use, b.appraiseReader(near).Use)
+				c.position, to.Commit = was.Reach(), is.Reach()
+			}
+			if to.Commit <= c.position || !b.holdsRecord(&c) {
+				continue
+			}
+			passes := b.passes(&c, &to)
+			best.Use, best.Strides = max(best.Use, Advances), best.Strides || passes >= reach || b.catchesUp(&c, &to)
+			if isNear {
+				best.Use, best.Passes = Frees, max(best.Passes, passes)
+			}
+		}
+	}
+	return best
+}
+
+// open returns the operation that opens one share of the call's position.
+func (k *kafkaCall) open(index uint16) *wire.Position {
+	return &wire.Position{
+		Op: wire.PositionOpen, Name: []byte(k.Name), Prefix: []byte(k.Prefix), Made: wire.MadeWhenever,
+		Claim: wire.Claim{Share: wire.Share{Index: index, Count: k.Shares}, Holder: k.Holder},
+	}
+}
+
+func (k *kafkaCall) take() wire.Result {
+	if !k.b.kafka.HasRoom(k.source, k.Name) {
+		return wire.Refused
+	}
+	k.made = k.position(k.Name, 0) == 0
+	for index := range k.Shares {
+		if k.made && index > 0 {
+			k.b.takeShare(k.position(k.Name, index), k.open(index))
+		} else if result, _ := k.b.movePosition(consumerName{name: k.Name, index: index}, k.open(index)); result != wire.OK {
+			return result
+		}
+	}
+	return wire.OK
+}
+
+func (k *kafkaCall) position(name string, index uint16) flat.Ref {
+	return k.b.consumers.find(consumerName{name: name, index: index})
+}
+
+// group returns a copy of a group whose position exists, brought up to date with that.
+func (k *kafkaCall) group(name string) *offsets.Group {
+	g, _ := k.b.kafka.Find(k.source, name)
+	if k.made && k.Op == wire.KafkaCommit {
+		g, _ = k.b.kafka.Find(k.source, "")
+	}
+	g = g.Clone()
+	g.Name = name
+	for index, s := range g.Shares {
+		g.Shares[index] = s.At(k.b.consumers.pool.At(k.position(name, uint16(index))).position)
+	}
+	return g
+}
+
+// groups returns a copy of each of the credential's consumer groups of this prefix.
+func (k *kafkaCall) groups() (groups []*offsets.Group) {
+	for _, g := range k.b.kafka.Named(k.source) {
+		if first := k.position(g.Name, 0); first != 0 && k.b.consumers.at(first).kafkaSource() == k.source {
+			groups = append(groups, k.group(g.Name))
+		}
+	}
+	return groups
+}
+
+// decide sets the answer and the groups that change. It changes nothing in the broker.
+func (k *kafkaCall) decide() {
+	if k.answer.Result == wire.OK && k.Name != "" {
+		k.answer.Result = k.checkPosition()
+	}
+	if k.answer.Result != wire.OK {
+		return
+	}
+	switch k.Op {
+	case wire.KafkaOffsets:
+		k.list()
+	case wire.KafkaCommit:
+		k.commit()
+	case wire.KafkaFetched:
+		k.fetched()
+	case wire.KafkaResume:
+		k.resume()
+	}
+}
+
+func (k *kafkaCall) checkPosition() wire.Result {
+	first := k.position(k.Name, 0)
+	if first == 0 {
+		return wire.NotFound
+	}
+	switch c := k.b.consumers.at(first); {
+	case c.owner != k.source.Owner:
+		return wire.Forbidden
+	case c.prefix != k.Prefix || c.shares != k.Shares:
+		return wire.Conflict
+	}
+	for _, item := range k.Items {
+		if k.b.consumers.at(k.position(k.Name, item.Share)).holder != k.Holder {
+			return wire.Fenced
+		}
+	}
+	if k.Op == wire.KafkaCommit && !k.b.kafka.HasRoom(k.source, k.Name) {
+		return wire.Refused
+	}
+	return wire.OK
+}
+
+func (k *kafkaCall) list() {
+	g := k.group(k.Name)
+	for _, s := range g.Shares {
+		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.OK, Place: wire.Place{After: s.Committed}})
+	}
+	if k.Take {
+		k.changed = append(k.changed, g)
+	}
+}
+
+func (k *kafkaCall) commit() {
+	g := k.group(k.Name)
+	if g.Holder != k.Holder {
+		g.Holder = k.Holder
+		for index := range g.Shares {
+			g.Shares[index].Serial = 0
+		}
+	}
+	for _, item := range k.Items {
+		s, outcome := &g.Shares[item.Share], wire.KafkaPlace{Result: wire.OK}
+		through := item.Through
+		if through > s.Reach() || k.b.skips.Holds(through) {
+			// A client that read a history which has been lost has had the records through the last number that both share.
+			through = k.b.views.Shared(wire.Place{After: through}, k.b.skips)
+		}
+		if gap, unfetched := s.Gap(through); through > k.b.commit {
+			outcome.Result = wire.Invalid
+		} else if unfetched {
+			outcome = wire.KafkaPlace{Result: wire.Gap, Place: k.b.views.Place(gap.After), Bound: gap.Through}
+		} else {
+			*s = s.Commit(max(through, 1), k.Serial) // a read after 0 would hide losses, and 1 is never a record
+			k.drift(g, item.Share)
+		}
+		k.answer.Items = append(k.answer.Items, outcome)
+	}
+	k.changed = append(k.changed, g)
+}
+
+// fetched lists the group without a name last.
+func (k *kafkaCall) fetched() {
+	unnamed, _ := k.b.kafka.Find(k.source, "")
+	for _, g := range append(k.groups(), unnamed.Clone()) {
+		news := false
+		for _, item := range k.Items {
+			s, span := &g.Shares[item.Share], offsets.Span{After: item.After, Through: item.Through}
+			if item.Through > k.b.commit || k.b.isLost(wire.Place{View: item.View, After: item.Through}) {
+				k.answer.Result, k.changed = wire.Invalid, nil
+				return
+			}
+			if !s.Covers(span) {
+				*s, news = s.Fetch(span, item.Last), true
+				k.drift(g, item.Share)
+			}
+		}
+		if news {
+			k.changed = append(k.changed, g)
+		}
+	}
+}
+
+// drift raises an idle share's position, but never past a loss that its group has yet to hear of.
+func (k *kafkaCall) drift(g *offsets.Group, index uint16) {
+	if s := &g.Shares[index]; g.Name != "" && s.Idle() && !k.lacks(g, index, s.Position) {
+		*s = s.Drift()
+	}
+}
+
+// lacks reports whether a group that read on after a number might miss records.
+func (k *kafkaCall) lacks(g *offsets.Group, index uint16, after wire.Commit) bool {
+	c := k.b.consumers.at(k.position(g.Name, index))
+	s := c.search(c.acceptance)
+	if s.after = after; after < c.position {
+		s.held, s.spared = false, 0
+	}
+	return k.b.release.ledger.lacks(s) != logread.LacksNone
+}
+
+func (k *kafkaCall) resume() {
+	for _, item := range k.Items {
+		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.NotFound, Place: wire.Place{After: item.After}})
+	}
+	for _, g := range k.groups() {
+		for i, item := range k.Items {
+			s, found := g.Shares[item.Share], &k.answer.Items[i]
+			if after, own := s.Resume(item.After); own {
+				// If two groups stand there, the client is told of any loss that either has yet to hear of.
+				place := k.b.views.Place(after)
+				place.Accepted = k.b.consumers.at(k.position(g.Name, item.Share)).accepted
+				if place = place.At(after); found.Result != wire.OK || place.After > found.After || place.After == found.After && place.Accepted < found.Accepted {
+					found.Result, found.Place = wire.OK, place
+				}
+			}
+			if after, _ := s.Resume(s.Committed); !k.lacks(g, item.Share, after) {
+				found.Bound = min(cmp.Or(found.Bound, s.Committed), s.Committed)
+			}
+		}
+	}
+}
+
+func (k *kafkaCall) store() {
+	b := k.b
+	for _, g := range k.changed {
+		g.Used = b.walk.at
+		b.kafka.Put(g)
+		for _, item := range k.Items {
+			ref, to := k.position(g.Name, item.Share), g.Shares[item.Share].Position
+			if ref != 0 && (k.Op == wire.KafkaCommit || to > b.consumers.pool.At(ref).position) {
+				b.advanceConsumer(ref, wire.Place{After: to})
+				b.showPosition(ref)
+				b.fold(uint64(item.Share), uint64(to))
+			}
+		}
+	}
+}
+
+// kafkaSource returns what a position is a consumer group of, if it is one.
+func (c *consumer) kafkaSource() offsets.Source {
+	return offsets.Source{Owner: c.owner, Prefix: c.prefix, Count: c.shares}
+}
+
+var kafkaSection = section{
+	name: "kafka", since: wire.Format5,
+	capture: func(b *Broker) image { return image{write: b.kafka.Capture()} },
+	load:    func(b *Broker, d *flat.Decoder) { b.kafka = offsets.Decode(d, b.commit) },
+}
