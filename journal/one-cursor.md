@@ -20,7 +20,7 @@ A reader brought one commit number, and the cluster guessed the rest. Eight of t
 An id begins only with a number. Otherwise two replicas at one commit number could differ in whether they know it, and a barrier could not settle that.
 
 The first version sent every unknown view back to the oldest record. A test of two salvages showed what that costs: one failover after the backup was enough to make a reader start again.
-Logs part only at a cold start or a salvage, so the upper half of an id now names the run between two of those. An unknown view of a known run goes on from where the copy knew that run to be committed.
+Logs part only at a cold start or a salvage, so the upper part of an id now names the run between two of those. An unknown view of a known run goes on from where the copy knew that run to be committed.
 Each half has 32 bits. A lost view passes for a known one with a chance of 2^-32 for each view of its run, or each run, in the table.
 A snapshot that includes the replicas' memory parts a history within a view, and nothing here can see that.
 

@@ -17,6 +17,21 @@ The main job ends when a reading has been read once, and every user had to write
 `jsonb` refuses U+0000, so one gateway's header could have stopped the sink for good. Such text is stored in base64.
 A server with `synchronous_commit = off` could lose rows whose records the cluster had been told to delete, so the sink turns it on for its session.
 
+## One write under two sessions
+
+A deposed primary's last entry can hold a write whose repeat the next view stored in another session. A salvage of that disk then gave the table a second row.
+
+| option | why not, or why |
+|---|---|
+| Put the registration's nonce in each record | A client that is told "did not run" draws a new nonce. Only a tag is the same in both copies, and few writes have one. |
+| Leave out the survivor's last entries, if the sink has read past them | Right for one salvage. After a second, from a better disk, the uncommitted copy is the row and the committed one arrives. |
+| Have edges mark those entries | The same gap, and the sink would have to remember the marks. |
+| **Pair by contents, within the history that first logged both** | Chosen. One history has one committed log. So if each side lacks the other's record, one of the two was never acknowledged. |
+
+No program can tell that repeat from an equal later write whose predecessor was given up. The pairing then leaves out only the write that nobody was told had run.
+A view's id now begins with 16 bits that only a salvage changes, since a gateway may send the same reading again to the new cluster. Two successors of one parent share those bits once in 65,536 times.
+The comparison needs both sides whole, so a reread is now one transaction.
+
 ## Speed
 
 `go test ./test -run - -bench Sink/190B -benchtime 1x` times a whole run over 3,000,000 records of about 190 bytes. It then times a binary `COPY` of the same rows from memory, which is PostgreSQL's quickest. These ran on a 32-core AMD EPYC with PostgreSQL 15, in two sittings.

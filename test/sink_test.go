@@ -300,5 +300,56 @@ func TestTheSinkStoresNoRecordAgainThatASalvageMakesItReread(t *testing.T) {
 	alike := o.store("same", 20)
 	o.command(o.sink("--other-cluster"), ": 20\n")
 	o.expectPayloads(kept, lost, alike)
-	o.expectRows("SELECT rereading::text FROM harrowgate_sinks", "false")
+}
+
+// A deposed primary alone has a write, and the next view stores its repeat under another session.
+// All three writes here are alike, and only those two copies may become one row.
+func TestTheSinkStoresOneRowForAWriteThatTwoHistoriesHaveUnderTwoSessions(t *testing.T) {
+	o := start(t, local.Options{Replicas: 3, Edges: 1, Faults: true, Dir: t.TempDir()}).backOffice()
+	const reading = "the same reading"
+	expect := func(o *backOffice, table string, rows int) {
+		t.Helper()
+		o.command(o.sink("--name", table, "--table", table, "--other-cluster"))
+		o.expectRows("SELECT convert_from(payload, 'UTF8') FROM "+table, append(slices.Repeat([]string{reading}, rows), "kept0")...)
+	}
+	o.store("kept", 1)
+	expect(o, "early", 0)
+	expect(o, "late", 0)
+
+	var deposed *local.Replica
+	g := o.gateway("meter")
+	first := g.registration(1)
+	first.First, first.Writes = 1, g.writes(1, reading).Writes
+	o.eventually("a primary has stored the write before it noticed that it was cut off", func() error {
+		deposed, _ = o.roles()
+		view := o.status(deposed).View
+		defer o.cut(o.Partition, deposed)()
+		o.askReplica(deposed, view, "meter", first)
+		o.awaitSuccessor(deposed)
+		if err := exec.Command("grep", "-rq", reading, deposed.Data).Run(); err != nil {
+			return err
+		}
+		return deposed.Kill()
+	})
+	o.gateway("other").register(1) // takes the number that the first copy has
+	g.connect(0)
+	g.session = g.insist(first).Session
+	g.retry(1, reading)
+	g.retry(2, reading)
+	expect(o, "early", 2)
+	better, _ := o.roles()
+	o.must(o.Close())
+
+	dir, _ := o.salvaged(fmt.Sprint(deposed.Index))
+	next := &backOffice{o.launchSuccessor(dir), o.db}
+	next.ready()
+	next.gateway("meter").register(1).retry(1, reading)
+	expect(next, "early", 3)
+	expect(next, "late", 2)
+	o.must(next.Close())
+
+	dir, _ = o.salvaged(fmt.Sprint(better.Index))
+	last := &backOffice{o.launchSuccessor(dir), o.db}
+	expect(last, "early", 3)
+	expect(last, "late", 3)
 }

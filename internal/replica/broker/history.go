@@ -147,7 +147,7 @@ func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit) {
 	b.skips = slices.Clone(b.skips)
 	skip, l := &b.skips[len(b.skips)-1], &b.lineage
 	shared = min(shared, skip.From)
-	skip.Unsure, b.views = skip.From-shared, b.views.Doubt(shared)
+	skip.Unsure, b.views = skip.From-shared, b.views.BeginHistory(uint16(xxh3.Hash(id[:]))).Doubt(shared)
 	l.History = History{ID: id, Parent: parent, Shared: shared, End: skip.From, Began: skip.To}
 	l.Unfinished, l.Undecided, l.deleted = true, skip.To, nil
 	l.Uncertain = l.Uncertain.With(wire.RestoredTail{Shared: shared, End: skip.From})

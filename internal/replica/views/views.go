@@ -5,8 +5,11 @@
 // without a clock, and without knowing that there has been a restore.
 //
 // Copies part only at a cold start or a salvage. From one of those to the next, which is called a run, there
-// is one committed log. The upper half of a view's id names its run, so that the table can also say where a
-// history parted whose last views it never saw.
+// is one committed log. A view's id names its run, so that the table can also say where a history parted whose
+// last views it never saw. It also names its history, so that a reader can tell the records that a salvage
+// has carried over from those that were written after it.
+//
+//	| history 16 bits | run 24 | view 24 |
 package views
 
 import (
@@ -37,7 +40,10 @@ type view struct {
 	sure wire.Commit
 }
 
-const runBits wire.ViewID = 0xffffffff << 32
+const (
+	historyBits wire.ViewID = 0xffff << 48
+	runBits     wire.ViewID = historyBits | 0xffffff<<24
+)
 
 // A doubt covers the commit numbers above sure and through end, which another history may have used too.
 type doubt struct{ sure, end wire.Commit }
@@ -56,7 +62,25 @@ func (t Table) Begin(random, number uint64, after wire.Commit) Table {
 
 // BeginRun is Begin for the first view of a run, whose disks knew that the log was committed through sure.
 func (t Table) BeginRun(random, number uint64, after, sure wire.Commit) Table {
-	return t.add(view{wire.ViewID(random), after, min(sure, after)}, number)
+	id := wire.ViewID(random)
+	if n := len(t.list); n > 0 {
+		id = t.list[n-1].id&historyBits | id&^historyBits
+	}
+	return t.add(view{id, after, min(sure, after)}, number)
+}
+
+// BeginHistory returns the table in which the last view, which has just begun a run, is the first of a new history.
+func (t Table) BeginHistory(random uint16) Table {
+	n := len(t.list)
+	if n == 0 {
+		return t
+	}
+	for random == 0 || slices.ContainsFunc(t.list, func(v view) bool { return uint16(v.id>>48) == random }) {
+		random++
+	}
+	t.list = slices.Clone(t.list)
+	t.list[n-1].id = wire.ViewID(random)<<48 | t.list[n-1].id&^historyBits
+	return t
 }
 
 func (t Table) add(v view, number uint64) Table {

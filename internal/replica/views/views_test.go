@@ -67,6 +67,16 @@ func TestAnUnknownViewIsJudgedByItsRun(t *testing.T) {
 	}
 }
 
+func TestOnlyASalvageChangesTheHistoryInAnID(t *testing.T) {
+	const history = 7
+	table := Table{}.Begin(history<<48|1, 1, 0).BeginRun(9<<48|1<<32, 2, 10, 10).BeginRun(2<<32, 3, 20, 20).BeginHistory(history).Begin(3, 4, 30)
+	for number, want := range map[wire.Commit]wire.ViewID{5: history, 15: history, 25: history + 1, 35: history + 1} {
+		if got := table.At(number).ID >> 48; got != want {
+			t.Errorf("commit %d is of history %d, want %d", number, got, want)
+		}
+	}
+}
+
 func TestAForgottenViewIsUnknown(t *testing.T) {
 	var table Table
 	for i := range uint64(Max + 1) {

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,9 +15,8 @@ import (
 )
 
 const (
-	// A transaction takes batches for so long. One that rereads scans the table, so it takes more.
+	// A transaction takes batches for so long. One that rereads takes all until it has caught up.
 	transactionSpan = time.Second
-	rereadingSpan   = 30 * time.Second
 	// batchGap is how long a transaction waits for one more batch.
 	batchGap = 100 * time.Millisecond
 	// leastSpan keeps a sink that follows a busy cluster from making a transaction of every few records.
@@ -80,15 +80,11 @@ func release(ctx context.Context, consumer *client.Consumer, stored <-chan clien
 func (s *sink) storeBatches(ctx context.Context, conn *pgx.Conn, consumer *client.Consumer, stored chan client.Cursor) error {
 	feed := feed{consumer: consumer, tell: s.Tell}
 	for {
-		patience := s.Timeout
-		if s.Follow {
-			patience = time.Hour
-		}
-		first, ok := feed.next(ctx, patience)
+		first, ok := feed.next(ctx, s.patience())
 		if ok {
 			rows := s.rowsFrom(ctx, first, &feed)
 			if err := s.transact(ctx, conn, rows); err != nil {
-				return err
+				return cmp.Or(feed.err, err)
 			}
 			select {
 			case <-stored:
@@ -104,23 +100,49 @@ func (s *sink) storeBatches(ctx context.Context, conn *pgx.Conn, consumer *clien
 			return feed.err
 		}
 		if !s.Follow && (!ok || feed.silences.Stopped(first.Awaited, s.Timeout)) {
-			return fmt.Errorf("no answer in %v from the cluster, or from one of its groups, so there may be more records", s.Timeout)
+			return s.silence()
 		}
 	}
 }
 
+func (s *sink) patience() time.Duration {
+	if s.Follow {
+		return time.Hour
+	}
+	return s.Timeout
+}
+
+func (s *sink) silence() error {
+	return fmt.Errorf("no answer in %v from the cluster, or from one of its groups, so there may be more records", s.Timeout)
+}
+
+// rowsUntilCaughtUp returns the rows of a transaction that rereads. If they end sooner, the feed has an error.
+func (s *sink) rowsUntilCaughtUp(ctx context.Context, first client.Batch, feed *feed) *rowSource {
+	return &rowSource{batch: first, more: func(last *client.Batch) (client.Batch, bool) {
+		for !last.CaughtUp && feed.err == nil {
+			next, ok := feed.next(ctx, s.patience())
+			if feed.err == nil && !s.Follow && (!ok || feed.silences.Stopped(next.Awaited, s.Timeout)) {
+				feed.err = s.silence()
+			} else if ok {
+				return next, true
+			}
+		}
+		return client.Batch{}, false
+	}}
+}
+
 // rowsFrom returns the rows of one transaction.
 func (s *sink) rowsFrom(ctx context.Context, first client.Batch, feed *feed) *rowSource {
-	began, span := time.Now(), transactionSpan
-	if s.progress.rereading {
-		span = rereadingSpan
+	if len(s.progress.rereading) > 0 {
+		return s.rowsUntilCaughtUp(ctx, first, feed)
 	}
+	began := time.Now()
 	return &rowSource{batch: first, more: func(last *client.Batch) (client.Batch, bool) {
-		left := span - time.Since(began)
+		left := transactionSpan - time.Since(began)
 		if last.CaughtUp {
 			left = leastSpan - time.Since(began)
 		}
-		if left <= 0 || last.CaughtUp && (!s.Follow || s.progress.rereading) {
+		if left <= 0 || last.CaughtUp && !s.Follow {
 			return client.Batch{}, false
 		}
 		return feed.next(ctx, min(left, batchGap))
@@ -132,15 +154,16 @@ func (s *sink) transact(ctx context.Context, conn *pgx.Conn, rows *rowSource) er
 	var count int64
 	p := &s.progress
 	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) (err error) {
-		if p.rereading {
-			count, err = p.target.insertAbsent(ctx, tx, rows)
+		if len(p.rereading) > 0 {
+			count, err = p.target.insertAbsent(ctx, tx, rows, p.rereading)
 		} else {
 			count, err = rows.copyInto(ctx, tx, p.target)
 		}
 		if err != nil {
 			return fmt.Errorf("copy into table %s: %w", p.target, err)
 		}
-		p.cursor, p.rereading = rows.batch.Cursor, p.rereading && !rows.batch.CaughtUp
+		p.cursor = rows.batch.Cursor
+		clear(p.rereading)
 		return p.save(ctx, tx)
 	})
 	if err == nil {

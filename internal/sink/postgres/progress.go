@@ -16,7 +16,7 @@ const progressTable = "harrowgate_sinks"
 
 const progressDefinitions = `(
 	name text, share integer, shares integer NOT NULL, prefix text NOT NULL, target text NOT NULL,
-	cursor text NOT NULL DEFAULT '', rereading boolean NOT NULL DEFAULT false, run bigint NOT NULL DEFAULT 1,
+	cursor text NOT NULL DEFAULT '', run bigint NOT NULL DEFAULT 1,
 	saved timestamptz NOT NULL DEFAULT now(), PRIMARY KEY (name, share))`
 
 // setUpLock is the key of the advisory lock under which sinks start, one at a time. Its bytes spell "harrowgt".
@@ -34,13 +34,15 @@ type progress struct {
 	// run counts the connections that have taken the row. Only the last may change it.
 	run    int64
 	cursor client.Cursor
-	// rereading says that the cursor has moved back, so the target may already have the records that follow it.
-	rereading bool
+	// rereading has the groups in which the cursor has moved back, and the commit number that it went back to. The target
+	// may already have the records that follow. Such a cursor is not saved until all of those have been read.
+	rereading map[int]uint64
 }
 
 // take prepares the tables, and loads the row. No transaction that began earlier can then commit,
 // whether of another copy or of this one's lost connection.
 func (p *progress) take(ctx context.Context, conn *pgx.Conn) error {
+	p.rereading = map[int]uint64{}
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) (err error) {
 		if _, err = tx.Exec(ctx, "SELECT pg_advisory_xact_lock($1)", setUpLock); err != nil {
 			return err
@@ -65,8 +67,8 @@ func (p *progress) take(ctx context.Context, conn *pgx.Conn) error {
 		}
 		err = tx.QueryRow(ctx, "INSERT INTO "+p.in.String()+` AS stored (name, share, shares, prefix, target) VALUES ($1, $2, $3, $4, $5)
 			ON CONFLICT (name, share) DO UPDATE SET run = stored.run + 1 WHERE stored.run <= $6 OR $6 = 0
-			RETURNING run, cursor, rereading`,
-			p.name, p.share.Index, p.share.Count, p.prefix, p.target.Name, p.run).Scan(&p.run, &p.cursor, &p.rereading)
+			RETURNING run, cursor`,
+			p.name, p.share.Index, p.share.Count, p.prefix, p.target.Name, p.run).Scan(&p.run, &p.cursor)
 		if errors.Is(err, pgx.ErrNoRows) {
 			return ErrTakenOver
 		}
@@ -100,8 +102,8 @@ func (p *progress) checkOthers(ctx context.Context, tx pgx.Tx) error {
 
 // save stores the cursor, unless the row has been taken since.
 func (p *progress) save(ctx context.Context, tx pgx.Tx) error {
-	updated, err := tx.Exec(ctx, "UPDATE "+p.in.String()+" SET cursor = $1, rereading = $2, saved = now() WHERE name = $3 AND share = $4 AND run = $5",
-		string(p.cursor), p.rereading, p.name, p.share.Index, p.run)
+	updated, err := tx.Exec(ctx, "UPDATE "+p.in.String()+" SET cursor = $1, saved = now() WHERE name = $2 AND share = $3 AND run = $4",
+		string(p.cursor), p.name, p.share.Index, p.run)
 	if err == nil && updated.RowsAffected() == 0 {
 		return ErrTakenOver
 	}

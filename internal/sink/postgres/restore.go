@@ -21,25 +21,30 @@ func (s *sink) copyThroughRestores(ctx context.Context, conn *pgx.Conn) error {
 		began := p.cursor
 		refusal := s.copyRecords(ctx, conn)
 		resume, ok := client.ResumeAt(refusal)
-		if !ok || resume == p.cursor {
+		if !ok {
 			return refusal
 		}
 		if p.cursor != began {
 			stored = p.cursor
 		}
-		from, err := cursor.Parse(string(stored))
+		origin, err0 := cursor.Parse(string(stored))
+		from, err := cursor.Parse(string(p.cursor))
 		to, err2 := cursor.Parse(string(resume))
-		if err := errors.Join(err, err2); err != nil {
+		if err := errors.Join(err0, err, err2); err != nil {
 			return err
 		}
 		for group, place := range from.Groups[:min(len(from.Groups), len(to.Groups))] {
 			if to.Groups[group].After >= place.After {
+				to.Groups[group] = place // what was read beyond it has not been stored
 				continue
 			}
-			if to.Groups[group].After == 0 && !sameCluster(from, to) && !s.OtherCluster {
+			if to.Groups[group].After == 0 && !sameCluster(origin, to) && !s.OtherCluster {
 				return ErrUnrelated
 			}
-			p.rereading = true
+			p.rereading[group] = uint64(to.Groups[group].After)
+		}
+		if resume = client.Cursor(to.String()); resume == p.cursor {
+			return refusal
 		}
 		s.Tell(fmt.Sprintf("%v; going on from %s. Rows of records that the cluster has lost stay in the table, and none is stored twice", refusal, resume))
 		p.cursor = resume

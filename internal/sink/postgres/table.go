@@ -153,21 +153,3 @@ func (t Table) check(ctx context.Context, tx pgx.Tx) error {
 	}
 	return nil
 }
-
-// insertAbsent copies the rows whose writes the table lacks. A write is known by its session and request, not by
-// its commit number: a salvaged replica's last entries may hold writes that the old cluster stored under other numbers.
-func (t Table) insertAbsent(ctx context.Context, tx pgx.Tx, rows *rowSource) (int64, error) {
-	if _, err := tx.Exec(ctx, "CREATE TEMPORARY TABLE harrowgate_reread "+columnDefinitions()+" ON COMMIT DROP"); err != nil {
-		return 0, err
-	}
-	if read, err := rows.copyInto(ctx, tx, Table{"pg_temp", "harrowgate_reread"}); read == 0 || err != nil {
-		return 0, err
-	}
-	inserted, err := tx.Exec(ctx, fmt.Sprintf(`
-		ANALYZE pg_temp.harrowgate_reread;
-		INSERT INTO %[1]s (%[2]s) SELECT * FROM pg_temp.harrowgate_reread r WHERE NOT EXISTS (
-			SELECT FROM %[1]s t WHERE t.commit >= (SELECT min(session) FROM pg_temp.harrowgate_reread)
-			AND (t.session, t.request, t.credential, t.topic, t.payload) = (r.session, r.request, r.credential, r.topic, r.payload))`,
-		t, columnNames()))
-	return inserted.RowsAffected(), err
-}
