@@ -17,22 +17,26 @@ import (
 // Each is the file harrowgate-AUTHORITY-CLUSTER.replaced, in DER. The Python client uses the same files.
 // A file's name alone says that its cluster is replaced, so one that a power cut has left empty still counts.
 type statementFiles struct {
-	folders   []string
-	authority [8]byte // so that one authority's statements never bear on another's clusters
+	folders []string
+	// authorities gives the certificates that name the files, so that one authority's statements never bear on another's clusters.
+	authorities func() [][]byte
 }
 
 // newStatementFiles uses the credential's folder, the service's state folder and the user's. cred may be nil.
 func newStatementFiles(transport Transport, cred *Credential) statementFiles {
-	var f statementFiles
-	var trusted []byte
+	f := statementFiles{authorities: func() [][]byte { return [][]byte{nil} }}
 	if cred != nil {
-		trusted = cred.inner.AuthorityCertificate()
 		f.folders = append(f.folders, cred.folder)
+		f.authorities = func() (all [][]byte) {
+			for _, cert := range cred.inner.Current().Authorities() {
+				all = append(all, cert.Raw)
+			}
+			return all
+		}
 	} else if t, is := transport.(interface{ tlsConfig() *tls.Config }); is && t.tlsConfig() != nil {
-		trusted = ownCertificate(t.tlsConfig()) // a tls.Config does not give out its authorities' certificates
+		own := ownCertificate(t.tlsConfig()) // a tls.Config does not give out its authorities' certificates
+		f.authorities = func() [][]byte { return [][]byte{own} }
 	}
-	sum := sha256.Sum256(trusted)
-	f.authority = [8]byte(sum[:])
 	service, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
 	user := os.Getenv("XDG_STATE_HOME")
 	if home, err := os.UserHomeDir(); err == nil && !filepath.IsAbs(user) {
@@ -43,9 +47,12 @@ func newStatementFiles(transport Transport, cred *Credential) statementFiles {
 }
 
 func (f *statementFiles) paths(cluster [16]byte) (paths []string) {
-	for _, folder := range f.folders {
-		if filepath.IsAbs(folder) {
-			paths = append(paths, filepath.Join(folder, fmt.Sprintf("harrowgate-%x-%x.replaced", f.authority, cluster)))
+	for _, authority := range f.authorities() {
+		sum := sha256.Sum256(authority)
+		for _, folder := range f.folders {
+			if filepath.IsAbs(folder) {
+				paths = append(paths, filepath.Join(folder, fmt.Sprintf("harrowgate-%x-%x.replaced", sum[:8], cluster)))
+			}
 		}
 	}
 	return paths

@@ -5,7 +5,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/hex"
@@ -13,7 +12,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
+	"slices"
 	"time"
 )
 
@@ -30,54 +29,55 @@ const (
 	authorityRole = "authority"
 )
 
-// root is the public half of an authority, shared by the credentials it issues.
-type root struct {
-	cert      *x509.Certificate
-	pool      *x509.CertPool
-	cluster   [16]byte
-	drillOnly bool
+// A keyPair is an authority's certificate and key.
+type keyPair struct {
+	cert  *x509.Certificate
+	key   crypto.Signer
+	above []*x509.Certificate // see trust
 }
 
-func parseRoot(der []byte) (*root, error) {
-	cert, err := x509.ParseCertificate(der)
-	if err != nil {
-		return nil, fmt.Errorf("authority certificate: %w", err)
-	}
-	cluster, role, query, err := parseURI(cert)
-	if err != nil {
-		return nil, fmt.Errorf("authority certificate: %w", err)
-	}
-	if !cert.IsCA || role != authorityRole {
-		return nil, fmt.Errorf("%q is not a cluster's authority", cert.Subject.CommonName)
-	}
-	pool := x509.NewCertPool()
-	pool.AddCert(cert)
-	return &root{cert: cert, pool: pool, cluster: cluster, drillOnly: query.Has("drill-only")}, nil
+// describeAuthority reads an authority's certificate. isOwn is false if Harrowgate has not made it.
+func describeAuthority(cert *x509.Certificate) (origin [16]byte, drillOnly, isOwn bool) {
+	origin, role, query, err := parseURI(cert)
+	return origin, query.Has("drill-only"), err == nil && cert.IsCA && role == authorityRole
 }
 
-// An Authority issues one cluster's credentials. It is safe for concurrent use.
+// An Authority issues one cluster's credentials. During a rotation it has two keys,
+// and chooses between them. It is immutable, and safe for concurrent use.
 type Authority struct {
-	root    *root
-	key     crypto.PrivateKey
-	cluster [16]byte
+	signers  []keyPair // the old one first
+	rotation Rotation
+	origin   [16]byte // the cluster that it was made for
+	cluster  [16]byte
 }
 
 // NewAuthority makes the authority, and so the id, of a new cluster. The
 // drill-only mark is signed into it, and cannot be added to a cluster later.
 func NewAuthority(drillOnly bool) (*Authority, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	var cluster [16]byte
+	rand.Read(cluster[:])
+	first, err := newSigner(cluster, drillOnly, "")
 	if err != nil {
 		return nil, err
 	}
-	var cluster [16]byte
-	rand.Read(cluster[:])
+	return &Authority{signers: []keyPair{first}, origin: cluster, cluster: cluster}, nil
+}
+
+// NewKey makes a private key.
+func NewKey() (crypto.Signer, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
+
+func newSigner(cluster [16]byte, drillOnly bool, nameSuffix string) (keyPair, error) {
+	key, err := NewKey()
+	if err != nil {
+		return keyPair{}, err
+	}
 	uri := &url.URL{Scheme: uriScheme, Host: hex.EncodeToString(cluster[:]), Path: "/" + uriVersion + "/" + authorityRole}
 	if drillOnly {
 		uri.RawQuery = "drill-only=1"
 	}
 	now := time.Now()
 	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Harrowgate " + uri.Host},
+		Subject:               pkix.Name{CommonName: "Harrowgate " + uri.Host + nameSuffix},
 		URIs:                  []*url.URL{uri},
 		NotBefore:             now.Add(-backdate),
 		NotAfter:              now.Add(authorityLifetime),
@@ -88,57 +88,43 @@ func NewAuthority(drillOnly bool) (*Authority, error) {
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
-		return nil, err
+		return keyPair{}, err
 	}
-	root, err := parseRoot(der)
-	if err != nil {
-		return nil, err
-	}
-	return &Authority{root: root, key: key, cluster: cluster}, nil
+	cert, err := x509.ParseCertificate(der)
+	return keyPair{cert: cert, key: key}, err
 }
-
-// LoadAuthority reads an authority from a PEM file.
-func LoadAuthority(file string) (*Authority, error) {
-	data, err := os.ReadFile(file)
-	if err != nil {
-		return nil, fmt.Errorf("read the cluster's authority: %w", err)
-	}
-	a, err := ParseAuthority(data)
-	if err != nil {
-		return nil, fmt.Errorf("authority %s: %w", file, err)
-	}
-	return a, nil
-}
-
-// ParseAuthority decodes what [Authority.PEM] encodes.
-func ParseAuthority(data []byte) (*Authority, error) {
-	pair, err := parseKeyPair(data)
-	if err != nil {
-		return nil, err
-	}
-	root, err := parseRoot(pair.Certificate[0])
-	if err != nil {
-		return nil, err
-	}
-	return &Authority{root: root, key: pair.PrivateKey, cluster: root.cluster}, nil
-}
-
-// PEM encodes the authority's certificate and private key.
-func (a *Authority) PEM() []byte { return keyPairPEM(a.root.cert.Raw, a.key) }
-
-// CertificatePEM encodes the authority's certificate alone, which is public.
-func (a *Authority) CertificatePEM() []byte { return certificatePEM(a.root.cert.Raw) }
 
 // Cluster returns the id of the cluster that a issues for.
 func (a *Authority) Cluster() [16]byte { return a.cluster }
 
 // For returns the same authority, issuing for a cluster salvaged from its own.
 func (a *Authority) For(cluster [16]byte) *Authority {
-	return &Authority{root: a.root, key: a.key, cluster: cluster}
+	other := *a
+	other.cluster = cluster
+	return &other
 }
 
 // DrillOnly reports whether the cluster was made for drills.
-func (a *Authority) DrillOnly() bool { return a.root.drillOnly }
+func (a *Authority) DrillOnly() bool {
+	_, drillOnly, _ := describeAuthority(a.signers[0].cert)
+	return drillOnly
+}
+
+// trustFor returns what a credential trusts that one of the signers issues.
+func (a *Authority) trustFor(issuer keyPair) *trust {
+	authorities, above := []*x509.Certificate{issuer.cert}, slices.Clone(issuer.above)
+	for _, s := range a.signers {
+		if s.cert != issuer.cert {
+			authorities = append(authorities, s.cert)
+		}
+		for _, cert := range s.above {
+			if !slices.ContainsFunc(above, cert.Equal) {
+				above = append(above, cert)
+			}
+		}
+	}
+	return newTrust(authorities, above)
+}
 
 // Issue makes a key and a certificate for id, in memory, valid for
 // [DefaultLifetime]. It fills in Cluster, and Issued if that is zero. Hosts
@@ -150,7 +136,7 @@ func (a *Authority) Issue(id Identity, hosts ...string) (*Credential, error) {
 // IssueFor is [Authority.Issue] with a lifetime, which counts from id.Issued
 // and ends no later than the authority's own.
 func (a *Authority) IssueFor(lifetime time.Duration, id Identity, hosts ...string) (*Credential, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	key, err := NewKey()
 	if err != nil {
 		return nil, err
 	}
@@ -163,6 +149,10 @@ func (a *Authority) IssueFor(lifetime time.Duration, id Identity, hosts ...strin
 
 // Certify is [Authority.IssueFor] for a key that its holder keeps. The result has none, and cannot connect.
 func (a *Authority) Certify(key crypto.PublicKey, lifetime time.Duration, id Identity, hosts ...string) (*Credential, error) {
+	return a.certify(key, lifetime, id, 0, hosts)
+}
+
+func (a *Authority) certify(key crypto.PublicKey, lifetime time.Duration, id Identity, renewed uint64, hosts []string) (*Credential, error) {
 	if err := id.Validate(); err != nil {
 		return nil, err
 	}
@@ -172,16 +162,17 @@ func (a *Authority) Certify(key crypto.PublicKey, lifetime time.Duration, id Ide
 	if lifetime <= 0 {
 		return nil, errors.New("a certificate's lifetime must be above zero")
 	}
-	id.Cluster = a.cluster
+	id.Cluster, id.Edition = a.cluster, a.editionFor(id.Role)
+	id.Renewed = renewed
 	if id.Issued == 0 {
 		id.Issued = uint64(time.Now().UnixNano())
 	}
-	issued := time.Unix(0, int64(id.Issued))
+	began, issuer := id.Began(), a.signerFor(id.Role)
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: id.Name},
 		URIs:        []*url.URL{id.uri()},
-		NotBefore:   issued.Add(-backdate),
-		NotAfter:    issued.Add(min(lifetime, a.root.cert.NotAfter.Sub(issued))).Truncate(time.Second).UTC(),
+		NotBefore:   began.Add(-backdate),
+		NotAfter:    began.Add(min(lifetime, issuer.cert.NotAfter.Sub(began))).Truncate(time.Second).UTC(),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
@@ -191,19 +182,14 @@ func (a *Authority) Certify(key crypto.PublicKey, lifetime time.Duration, id Ide
 		for _, host := range hosts {
 			if ip := net.ParseIP(host); ip != nil {
 				template.IPAddresses = append(template.IPAddresses, ip)
-			} else {
+			} else if !slices.Contains(template.DNSNames, host) {
 				template.DNSNames = append(template.DNSNames, host)
 			}
 		}
 	}
-	der, err := x509.CreateCertificate(rand.Reader, template, a.root.cert, key, a.key)
+	der, err := x509.CreateCertificate(rand.Reader, template, issuer.cert, key, issuer.key)
 	if err != nil {
 		return nil, fmt.Errorf("issue %q: %w", id.Name, err)
 	}
-	return &Credential{
-		Identity: id,
-		Expires:  template.NotAfter,
-		cert:     tls.Certificate{Certificate: [][]byte{der}},
-		root:     a.root,
-	}, nil
+	return newCredential(id, template.NotAfter, der, nil, a.trustFor(issuer)), nil
 }

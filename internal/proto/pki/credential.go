@@ -1,28 +1,43 @@
 package pki
 
 import (
-	"bytes"
+	"crypto"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/textfile"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// A Credential is a certificate, its key and the cluster's authority. It is
-// immutable, and safe for concurrent use.
+// A Credential is a certificate, its key and the cluster's authority. It is safe
+// for concurrent use, and immutable but for the renewal that it may [Credential.Adopt].
 type Credential struct {
 	Identity
 	Expires time.Time
+	File    string // that Load read it from
 
-	cert tls.Certificate
-	root *root
+	cert    tls.Certificate
+	trust   *trust
+	adopted atomic.Pointer[Credential]
+}
+
+func newCredential(id Identity, expires time.Time, der []byte, key crypto.PrivateKey, t *trust) *Credential {
+	c := &Credential{Identity: id, Expires: expires, cert: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, trust: t}
+	// A server shows the intermediates, for clients that know only a utility's root.
+	if id.Role.serves() && !isSelfSigned(t.issuer()) {
+		for _, cert := range append([]*x509.Certificate{t.issuer()}, t.above...) {
+			if !isSelfSigned(cert) {
+				c.cert.Certificate = append(c.cert.Certificate, cert.Raw)
+			}
+		}
+	}
+	return c
 }
 
 // Load reads a credential from a PEM file.
@@ -35,6 +50,7 @@ func Load(file string) (*Credential, error) {
 	if err != nil {
 		return nil, fmt.Errorf("credential %s: %w", file, err)
 	}
+	c.File = file
 	return c, nil
 }
 
@@ -48,26 +64,18 @@ func Parse(data []byte) (*Credential, error) {
 }
 
 func credentialOf(pair tls.Certificate) (*Credential, error) {
-	if len(pair.Certificate) != 2 {
+	if len(pair.Certificate) < 2 {
 		return nil, fmt.Errorf("holds %d certificates; want its own and the authority's", len(pair.Certificate))
 	}
 	id, err := IdentityOf(pair.Leaf)
 	if err != nil {
 		return nil, err
 	}
-	root, err := parseRoot(pair.Certificate[1])
+	t, err := trustOf(pair.Leaf, id.Trust, pair.Certificate[1:])
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(pair.Leaf.AuthorityKeyId, root.cert.SubjectKeyId) {
-		return nil, fmt.Errorf("its certificate was not issued by its authority, that of cluster %x", root.cluster)
-	}
-	return &Credential{
-		Identity: id,
-		Expires:  pair.Leaf.NotAfter,
-		cert:     tls.Certificate{Certificate: pair.Certificate[:1:1], PrivateKey: pair.PrivateKey},
-		root:     root,
-	}, nil
+	return newCredential(id, pair.Leaf.NotAfter, pair.Certificate[0], pair.PrivateKey, t), nil
 }
 
 func parseKeyPair(data []byte) (tls.Certificate, error) {
@@ -84,31 +92,28 @@ func parseKeyPair(data []byte) (tls.Certificate, error) {
 
 // PEM encodes c as [Parse] reads it. The result holds the private key, if c has one.
 func (c *Credential) PEM() []byte {
-	if c.cert.PrivateKey == nil {
-		return append(certificatePEM(c.cert.Certificate[0]), certificatePEM(c.root.cert.Raw)...)
+	text := certificatePEM(c.cert.Certificate[0])
+	if c.cert.PrivateKey != nil {
+		text = append(text, KeyPEM(c.cert.PrivateKey)...)
 	}
-	return append(keyPairPEM(c.cert.Certificate[0], c.cert.PrivateKey), certificatePEM(c.root.cert.Raw)...)
+	return append(text, CertificatesPEM(c.Chain()...)...)
 }
 
-func certificatePEM(der []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
-}
-
-func keyPairPEM(cert []byte, key any) []byte {
-	der, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		panic(err) // the key was generated or parsed by crypto/x509's rules
+// Authority returns the id of the cluster that c's first authority was made for.
+// A salvaged cluster has a new id under the same authority, and a rotation changes neither.
+func (c *Credential) Authority() [16]byte {
+	if origin, _, isOwn := describeAuthority(c.trust.issuer()); isOwn {
+		return origin
 	}
-	return append(certificatePEM(cert), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})...)
+	return c.Origin
 }
-
-// Authority returns the id of c's authority: that of the cluster that it was
-// made for. A salvaged cluster has a new id under the same authority.
-func (c *Credential) Authority() [16]byte { return c.root.cluster }
 
 // DrillOnly reports whether c's cluster was made for drills. Fault injection
 // refuses to run in any other.
-func (c *Credential) DrillOnly() bool { return c.root.drillOnly }
+func (c *Credential) DrillOnly() bool {
+	_, drillOnly, _ := describeAuthority(c.trust.issuer())
+	return drillOnly
+}
 
 // ErrWrongRole is wrapped by the handshake error for a valid certificate of
 // the cluster whose role is not accepted on that link.
@@ -116,12 +121,22 @@ var ErrWrongRole = errors.New("wrong role")
 
 // ServerTLS returns a new configuration that accepts only this cluster's
 // certificates with one of the given roles. It does not check revocation.
+// Change the result itself, and not a clone, or the change is lost when c adopts a renewal.
 func (c *Credential) ServerTLS(accept ...Role) *tls.Config {
 	config := c.baseTLS(accept)
 	config.Certificates = []tls.Certificate{c.cert}
 	config.ClientAuth = tls.RequireAndVerifyClientCert
-	config.ClientCAs = c.root.pool
+	config.ClientCAs = c.trust.pool
 	config.NextProtos = append(wire.Protocols(), "http/1.1")
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		current := c.Current()
+		if current == c {
+			return nil, nil
+		}
+		renewed := config.Clone()
+		renewed.Certificates, renewed.ClientCAs = []tls.Certificate{current.cert}, current.trust.pool
+		return renewed, nil
+	}
 	return config
 }
 
@@ -133,8 +148,8 @@ func (c *Credential) ServerTLS(accept ...Role) *tls.Config {
 func (c *Credential) ClientTLS(server Role) *tls.Config {
 	config := c.baseTLS([]Role{server})
 	config.Certificates = []tls.Certificate{c.cert} // for callers to see; the next line presents it to any server
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.cert, nil }
-	config.RootCAs = c.root.pool
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.Current().cert, nil }
+	config.RootCAs = c.trust.pool
 	config.ServerName = server.ServerName()
 	// crypto/tls would judge the certificate by this machine's clock alone.
 	checkIdentity := config.VerifyConnection

@@ -65,6 +65,7 @@ type Identity struct {
 	Group    wire.Group // of a replica, in a cluster of several
 	Lineup   int        // of a replica: which set of its group's replicas it is one of
 	Replaces [][16]byte // the clusters that an edge's own has replaced: see statement.go
+	Edition
 }
 
 // ReplicaName is the credential and folder name of replica index.
@@ -146,6 +147,7 @@ func (id Identity) Validate() error {
 // The name is the certificate's common name. The rest is its one URI:
 //
 //	harrowgate://CLUSTER/v1/ROLE?issued=NANOSECONDS[&priority=1][&topic=PREFIX]...[&follow=PREFIX]...[&group=INDEX-COUNT-ID][&replaces=CLUSTER]...
+//		[&renewed=NANOSECONDS][&trust=PIN&trust=PIN][&renew=FROM-BY][&origin=CLUSTER]
 const (
 	uriScheme  = "harrowgate"
 	uriVersion = "v1"
@@ -165,6 +167,7 @@ func (id Identity) uri() *url.URL {
 	for _, replaced := range id.Replaces {
 		query.Add("replaces", hex.EncodeToString(replaced[:]))
 	}
+	id.Edition.addTo(query)
 	return &url.URL{
 		Scheme:   uriScheme,
 		Host:     hex.EncodeToString(id.Cluster[:]),
@@ -232,6 +235,9 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 			return Identity{}, fmt.Errorf("certificate names a malformed cluster %q as replaced", text)
 		}
 		id.Replaces = append(id.Replaces, [16]byte(raw))
+	}
+	if id.Edition, err = editionIn(query); err != nil {
+		return Identity{}, fmt.Errorf("certificate has a malformed renewal: %w", err)
 	}
 	return id, id.Validate()
 }

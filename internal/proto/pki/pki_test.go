@@ -117,7 +117,7 @@ func TestExpiredAndForeignCertificatesAreRefused(t *testing.T) {
 	foreign := issue(t, newAuthority(t), Identity{Name: "gw", Role: RoleGateway})
 	for want, holder := range map[string]*Credential{"expired": expired, "unknown authority": foreign} {
 		config := holder.ClientTLS(RoleEdge)
-		config.RootCAs = a.root.pool
+		config.RootCAs = Pool(a.Certificates()...)
 		if _, _, err := handshake(t, config, edge.ServerTLS(RoleGateway)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
 		}

@@ -5,15 +5,16 @@ import (
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
-
-	"corvale.example/harrowgate/internal/base/textfile"
 )
 
 // A larger RSA key would make each of its handshakes dear for an edge.
@@ -26,20 +27,53 @@ func LoadRequest(file string) (crypto.PublicKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	if blocks := pemBlocks(der, "CERTIFICATE REQUEST", "NEW CERTIFICATE REQUEST"); len(blocks) > 0 {
-		der = blocks[0]
-	}
-	request, err := x509.ParseCertificateRequest(der)
+	request, err := ParseRequest(der)
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a certificate signing request, such as \"openssl req -new\" writes", file)
-	}
-	if err := request.CheckSignature(); err != nil {
-		return nil, fmt.Errorf("%s is not signed by its own key: %w", file, err)
-	}
-	if !isUsable(request.PublicKey) {
-		return nil, fmt.Errorf("%s has a key that an edge does not take; use P-256, P-384, Ed25519, or RSA of %d to %d bits", file, minRSABits, maxRSABits)
+		return nil, fmt.Errorf("%s %w", file, err)
 	}
 	return request.PublicKey, nil
+}
+
+// ParseRequest reads and checks a certificate signing request in PEM or DER. Its error reads on from the request's name.
+func ParseRequest(data []byte) (*x509.CertificateRequest, error) {
+	if blocks := pemBlocks(data, requestBlock, "NEW "+requestBlock); len(blocks) > 0 {
+		data = blocks[0]
+	}
+	request, err := x509.ParseCertificateRequest(data)
+	if err != nil {
+		return nil, errors.New(`is not a certificate signing request, such as "openssl req -new" writes`)
+	}
+	if !isUsable(request.PublicKey) {
+		return nil, fmt.Errorf("has a key that an edge does not take; use P-256, P-384, Ed25519, or RSA of %d to %d bits", minRSABits, maxRSABits)
+	}
+	if err := request.CheckSignature(); err != nil {
+		return nil, fmt.Errorf("is not signed by its own key: %w", err)
+	}
+	return request, nil
+}
+
+// Request returns a certificate signing request for c's key, in DER.
+func (c *Credential) Request(commonName string) ([]byte, error) {
+	return NewRequest(c.cert.PrivateKey, commonName)
+}
+
+// NewRequest returns a certificate signing request, in DER.
+func NewRequest(key crypto.PrivateKey, commonName string) ([]byte, error) {
+	return x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{Subject: pkix.Name{CommonName: commonName}}, key)
+}
+
+// NewAuthorityRequest returns, in PEM, a request for an intermediate authority that signs no further ones.
+func NewAuthorityRequest(key crypto.Signer, subject pkix.Name) ([]byte, error) {
+	constraints, _ := asn1.Marshal(struct {
+		IsCA       bool
+		MaxPathLen int
+	}{IsCA: true})
+	usage, _ := asn1.Marshal(asn1.BitString{Bytes: []byte{0b0000_0100}, BitLength: 6}) // keyCertSign: RFC 5280, 4.2.1.3
+	der, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{Subject: subject, ExtraExtensions: []pkix.Extension{
+		{Id: asn1.ObjectIdentifier{2, 5, 29, 19}, Critical: true, Value: constraints},
+		{Id: asn1.ObjectIdentifier{2, 5, 29, 15}, Critical: true, Value: usage},
+	}}, key)
+	return pem.EncodeToMemory(&pem.Block{Type: requestBlock, Bytes: der}), err
 }
 
 func isUsable(key crypto.PublicKey) bool {
@@ -54,32 +88,22 @@ func isUsable(key crypto.PublicKey) bool {
 	return false
 }
 
-func pemBlocks(data []byte, types ...string) (blocks [][]byte) {
-	data, _ = textfile.Decode(data) // what is not text has no blocks
-	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
-		for _, wanted := range types {
-			if block.Type == wanted {
-				blocks = append(blocks, block.Bytes)
-			}
-		}
-	}
-	return blocks
-}
-
 // LoadCertificate is [Load] for a file that may lack the key. The result cannot connect.
 func LoadCertificate(file string) (*Credential, error) {
 	data, err := os.ReadFile(file)
 	if err != nil {
 		return nil, fmt.Errorf("read credential: %w", err)
 	}
-	c, err := parseCertificates(pemBlocks(data, "CERTIFICATE"))
+	c, err := ParseCertificate(data)
 	if err != nil {
 		return nil, fmt.Errorf("credential %s: %w", file, err)
 	}
 	return c, nil
 }
 
-func parseCertificates(chain [][]byte) (*Credential, error) {
+// ParseCertificate is [Parse] for text that may lack the key. The result cannot connect.
+func ParseCertificate(data []byte) (*Credential, error) {
+	chain := pemBlocks(data, certificateBlock)
 	if len(chain) == 0 {
 		return nil, errors.New("not a PEM certificate")
 	}

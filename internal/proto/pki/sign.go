@@ -20,6 +20,7 @@ import (
 
 // Sign returns a message with c's certificate and signature. The key must be one that Issue has made.
 func (c *Credential) Sign(purpose string, message []byte) ([]byte, error) {
+	c = c.Current()
 	key, ok := c.cert.PrivateKey.(crypto.Signer)
 	if !ok {
 		return nil, fmt.Errorf("the credential of %s has no key to sign with", c.Name)
@@ -46,7 +47,7 @@ func (c *Credential) Verify(purpose string, signed []byte, now time.Time) (signe
 	message = parts.Rest()
 	cert, err := x509.ParseCertificate(der)
 	if err == nil {
-		_, err = cert.Verify(x509.VerifyOptions{Roots: c.root.pool, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+		_, err = c.Current().trust.verify(cert, now)
 	}
 	if err == nil {
 		err = cert.CheckSignature(x509.ECDSAWithSHA256, signedText(purpose, message), signature)

@@ -28,11 +28,8 @@ func (c *Credential) ReplacedBy(statement []byte) (successor [16]byte, err error
 	}
 	cert, err := x509.ParseCertificate(statementDER(statement))
 	if err == nil {
-		at := cert.NotBefore
-		if c.root.cert.NotBefore.After(at) {
-			at = c.root.cert.NotBefore
-		}
-		_, err = cert.Verify(x509.VerifyOptions{Roots: c.root.pool, CurrentTime: at, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}})
+		t := c.Current().trust
+		_, err = t.verify(cert, t.notBefore(cert.NotBefore, cert))
 	}
 	var id Identity
 	if err == nil {
@@ -49,9 +46,6 @@ func (c *Credential) ReplacedBy(statement []byte) (successor [16]byte, err error
 
 // Statement returns c's certificate alone, in PEM.
 func (c *Credential) Statement() []byte { return certificatePEM(c.cert.Certificate[0]) }
-
-// AuthorityCertificate returns, in DER, the certificate by which c checks statements and peers.
-func (c *Credential) AuthorityCertificate() []byte { return c.root.cert.Raw }
 
 // StatementPEM returns a statement in PEM.
 func StatementPEM(statement []byte) []byte { return certificatePEM(statementDER(statement)) }

@@ -18,16 +18,16 @@ func (c *Credential) verifyServer(chain []*x509.Certificate, config *tls.Config)
 	if len(chain) == 0 {
 		return errors.New("the server sent no certificate")
 	}
-	leaf, now, issued := chain[0], config.Time(), time.Unix(0, int64(c.Issued))
+	roots := config.RootCAs
+	if roots == c.trust.pool { // the caller has not chosen others
+		roots = c.Current().trust.pool
+	}
+	c = c.Current()
+	leaf, now, issued := chain[0], config.Time(), c.Began()
 	if now.Before(issued) || now.After(c.Expires) {
 		now = issued
 	}
-	for _, start := range []time.Time{leaf.NotBefore, c.root.cert.NotBefore} {
-		if now.Before(start) {
-			now = start
-		}
-	}
-	if _, err := leaf.Verify(x509.VerifyOptions{Roots: config.RootCAs, DNSName: config.ServerName, CurrentTime: now}); err != nil {
+	if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: config.ServerName, CurrentTime: c.trust.notBefore(now, leaf)}); err != nil {
 		return &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
 	}
 	return nil
@@ -35,5 +35,6 @@ func (c *Credential) verifyServer(chain []*x509.Certificate, config *tls.Config)
 
 // ValidAt reports whether a server whose clock says t would take c for valid.
 func (c *Credential) ValidAt(t time.Time) bool {
-	return !t.Before(time.Unix(0, int64(c.Issued)).Add(-backdate)) && !t.After(c.Expires)
+	c = c.Current()
+	return !t.Before(c.Began().Add(-backdate)) && !t.After(c.Expires)
 }

@@ -1,0 +1,113 @@
+package pki
+
+import (
+	"crypto"
+	"encoding/hex"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"corvale.example/harrowgate/internal/base/textfile"
+)
+
+// An authority's file has, for each authority: its certificate, its key, and the certificates above it.
+// A last block has a stateText, unless the file's one certificate says all of that.
+const stateBlock = "HARROWGATE ROTATION"
+
+type stateText struct {
+	Origin string `json:"origin"`
+	Rotation
+}
+
+// LoadAuthority reads an authority from a PEM file.
+func LoadAuthority(file string) (*Authority, error) {
+	data, err := os.ReadFile(file)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster's authority: %w", err)
+	}
+	a, err := ParseAuthority(data)
+	if err != nil {
+		return nil, fmt.Errorf("authority %s: %w", file, err)
+	}
+	return a, nil
+}
+
+// ParseAuthority decodes what [Authority.PEM] encodes.
+func ParseAuthority(data []byte) (*Authority, error) {
+	signers, err := parseSigners(data)
+	if err != nil {
+		return nil, err
+	}
+	a := &Authority{signers: signers}
+	origin, _, isOwn := describeAuthority(signers[0].cert)
+	if blocks := pemBlocks(data, stateBlock); len(blocks) > 0 {
+		var state stateText
+		err := json.Unmarshal(blocks[0], &state)
+		id, _ := hex.DecodeString(state.Origin)
+		if err != nil || len(id) != len(origin) || !slices.Contains([]Stage{Settled, Introducing, Renewing, Retiring}, state.Stage) {
+			return nil, fmt.Errorf("its block %q is damaged", stateBlock)
+		}
+		origin, a.rotation = [16]byte(id), state.Rotation
+	} else if !isOwn {
+		return nil, fmt.Errorf(`%q is not a cluster's authority; to use your own, see "harrowgate authority request"`, signers[0].cert.Subject.CommonName)
+	}
+	if len(signers) > maxAuthorities || (len(signers) == 1) != (a.rotation.Stage == Settled) {
+		return nil, fmt.Errorf("it has %d keys, which does not fit the stage of its rotation", len(signers))
+	}
+	a.origin, a.cluster = origin, origin
+	return a, nil
+}
+
+// parseSigners pairs each key with its certificate, and gives it the certificates that follow, up to the next with a key.
+func parseSigners(data []byte) (signers []keyPair, _ error) {
+	certs, err := ParseCertificates(data)
+	if err != nil {
+		return nil, err
+	}
+	var keys [][]byte
+	text, _ := textfile.Decode(data) // ParseCertificates has read it
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if strings.HasSuffix(block.Type, keyBlock) {
+			keys = append(keys, pem.EncodeToMemory(block))
+		}
+	}
+	for _, cert := range certs {
+		s := keyPair{cert: cert}
+		for _, key := range keys {
+			if pair, err := parseKeyPair(append(certificatePEM(cert.Raw), key...)); err == nil {
+				s.key = pair.PrivateKey.(crypto.Signer)
+			}
+		}
+		if s.key != nil {
+			signers = append(signers, s)
+		} else if len(signers) == 0 {
+			return nil, errors.New("not a PEM certificate with its key")
+		} else {
+			last := &signers[len(signers)-1]
+			last.above = append(last.above, cert)
+		}
+	}
+	return signers, nil
+}
+
+// PEM encodes the authority, with its private keys.
+func (a *Authority) PEM() (text []byte) {
+	for _, s := range a.signers {
+		text = slices.Concat(text, certificatePEM(s.cert.Raw), KeyPEM(s.key), CertificatesPEM(s.above...))
+	}
+	if _, _, isOwn := describeAuthority(a.signers[0].cert); isOwn && a.rotation.Stage == Settled {
+		return text
+	}
+	state, _ := json.Marshal(stateText{hex.EncodeToString(a.origin[:]), a.rotation})
+	return append(text, pem.EncodeToMemory(&pem.Block{Type: stateBlock, Bytes: state})...)
+}
+
+// CertificatePEM encodes the authority's certificates alone, which are public.
+func (a *Authority) CertificatePEM() []byte {
+	t := a.trustFor(a.signers[0])
+	return CertificatesPEM(slices.Concat(t.authorities, t.above)...)
+}
