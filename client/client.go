@@ -29,11 +29,12 @@ const (
 // A Client publishes under one credential. It is safe for concurrent use.
 // It holds a goroutine for each TLS connection that it has open, and on Linux no other.
 type Client struct {
-	outbox      Outbox
-	saved       saved // what goes into the outbox beside the writes
-	maxQueued   int
-	privateTags bool
-	credential  *Credential // nil if only the Transport has it
+	outbox       Outbox
+	saved        saved // what goes into the outbox beside the writes
+	maxQueued    int
+	privateTags  bool
+	credential   *Credential // nil if only the Transport has it
+	stopRenewing func(patience time.Duration)
 
 	mu      sync.Mutex
 	core    *gateway.Core
@@ -110,6 +111,8 @@ func New(cfg Config) (*Client, error) {
 	defer c.mu.Unlock()
 	c.core.RestoreVoucher(c.saved.voucher, c.steady.Start(), steady.KeepsDate)
 	c.restoreTicket(identity.Issued)
+	c.credential.learnTime(c.datagrams.Sender())
+	c.stopRenewing = c.edges.keepRenewing(cfg.Credential)
 	c.kick()
 	return c, nil
 }
@@ -243,10 +246,17 @@ func (c *Client) Close(ctx context.Context) error {
 	c.kick()
 	err := c.await(ctx, c.drained)
 	if err == nil {
+		grace := renewalGrace
+		if end, has := ctx.Deadline(); has {
+			grace = min(grace, time.Until(end))
+		}
 		ctx, cancel := context.WithTimeout(ctx, goodbyeWait)
 		defer cancel()
 		// An unconfirmed close costs the next client a wait, and nothing else.
 		_ = c.await(ctx, func() bool { return c.core.Left() || !c.core.Connected() })
+		c.mu.Unlock()
+		c.stopRenewing(grace)
+		c.mu.Lock()
 	}
 	c.stopAndWait()
 	if err == nil && !errors.Is(c.cause, ErrClosed) {

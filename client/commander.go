@@ -65,6 +65,8 @@ type Commander struct {
 	caller *commandCaller
 	ask    commanding.Asker
 	rights []string
+
+	stopRenewing func(patience time.Duration)
 }
 
 // NewCommander returns a commander, which connects when it is first used.
@@ -79,11 +81,14 @@ func NewCommander(cfg CommanderConfig) (*Commander, error) {
 	}
 	edges.transport = &TLSTransport{Config: cfg.Credential.TLSConfig()}
 	caller := &commandCaller{edges: edges}
-	return &Commander{caller, caller.ask, id.Topics}, nil
+	return &Commander{caller, caller.ask, id.Topics, edges.keepRenewing(cfg.Credential)}, nil
 }
 
 // Close ends the connection, and makes every call fail.
-func (c *Commander) Close() { c.caller.close() }
+func (c *Commander) Close() {
+	c.caller.close()
+	c.stopRenewing(renewalGrace)
+}
 
 // Send returns once the command is stored for every recipient. With [ErrInvalid] it has sent nothing. After any other
 // error some recipients may have it: cancel it, or call Send again with the same command, which sends nothing twice

@@ -105,6 +105,8 @@ type ConsumerConfig struct {
 // It reads ahead, over several connections while it is far behind, and reconnects by itself.
 // Calls of Next must not overlap; the other methods may be called at any time.
 type Consumer struct {
+	stopRenewing func(patience time.Duration)
+
 	cfg ConsumerConfig
 
 	mu      sync.Mutex
@@ -175,6 +177,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	c := &Consumer{cfg: cfg, steady: steady.New(steady.Unslewed()), merge: consumer.NewMerge(config, start.Groups, cfg.AllGroups || cfg.Cursor != nil), hint: wire.WildcardHint(cfg.Prefix)}
 	c.groups, c.bulk = []*tracks{{&track{edges: edges}}}, role == pki.RoleConsumer
 	c.addGroups()
+	c.stopRenewing = edges.keepRenewing(cfg.Credential)
 	if cfg.Publisher != nil {
 		cfg.Publisher.follow(c, true)
 	}
@@ -251,6 +254,7 @@ func (c *Consumer) await(ctx context.Context, begin func(), done func() (bool, e
 // Close disconnects. It leaves a named position where it was last committed.
 // If a full disk has declined the last commit, it first waits up to two seconds for that, and fails if it is not stored.
 func (c *Consumer) Close() error {
+	defer c.stopRenewing(renewalGrace)
 	err := c.flushDeclined()
 	if c.cfg.Publisher != nil {
 		c.cfg.Publisher.follow(c, false)

@@ -12,11 +12,13 @@ import (
 )
 
 // A Credential is a certificate, its key and the cluster's authority, as
-// written by "harrowgate credential issue".
+// written by "harrowgate credential issue". While a client has it as its
+// Credential, it renews its certificate in the last third of that one's life.
 type Credential struct {
-	inner  *pki.Credential
-	known  *atomic.Pointer[knownTime]
-	folder string // that its file is in, if it has one
+	inner   *pki.Credential
+	known   *atomic.Pointer[knownTime]
+	folder  string // that its file is in, if it has one
+	renewer *renewer
 }
 
 // knownTime is what a gateway's ticket says of the cluster's time.
@@ -25,24 +27,45 @@ type knownTime struct {
 	passed time.Time     // it is no earlier than this
 }
 
-// LoadCredential reads a credential from a PEM file. If a client learns that its
+// LoadCredential reads a credential from a PEM file, which each renewal replaces. If a client learns that its
 // cluster has been replaced by another, it notes that in a small file in the same folder.
 func LoadCredential(path string) (*Credential, error) {
 	c, err := wrapCredential(pki.Load(path))
 	if err == nil {
 		c.folder, _ = filepath.Abs(filepath.Dir(path)) // without it, only the state folders are used
+		c.renewWith(credentialFile(filepath.Join(c.folder, filepath.Base(path))))
 	}
 	return c, err
 }
 
-// ParseCredential reads a credential from PEM text.
+// ParseCredential reads a credential from PEM text. It is not renewed without [Credential.SaveRenewals].
 func ParseCredential(pem []byte) (*Credential, error) { return wrapCredential(pki.Parse(pem)) }
 
 func wrapCredential(inner *pki.Credential, err error) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Credential{inner: inner, known: new(atomic.Pointer[knownTime])}, nil
+	return &Credential{inner: inner, known: new(atomic.Pointer[knownTime]), renewer: &renewer{own: inner, datedAt: time.Now()}}, nil
+}
+
+// SaveRenewals has each renewed credential given to save, and not written to a file. The text has
+// a new private key. It is used only once save has returned nil, so save must store it durably.
+func (c *Credential) SaveRenewals(save func(pem []byte) error) { c.renewWith(saveFunc(save)) }
+
+func (c *Credential) renewWith(store credentialStore) {
+	if role := c.inner.Role; role == pki.RoleGateway || role == pki.RoleConsumer {
+		c.renewer.update(func() { c.renewer.store = store })
+	}
+}
+
+// Expires returns when the present certificate ends.
+func (c *Credential) Expires() time.Time { return c.inner.Current().Expires }
+
+// RenewalTrouble returns why the last attempt to renew failed, or nil. Clients go on trying.
+func (c *Credential) RenewalTrouble() error {
+	c.renewer.mu.Lock()
+	defer c.renewer.mu.Unlock()
+	return c.renewer.err
 }
 
 // Name returns the name by which the cluster knows the credential.
@@ -54,6 +77,14 @@ func (c *Credential) IsGateway() bool { return c.inner.Role == pki.RoleGateway }
 // TLSConfig returns a configuration for talking to the cluster's edges.
 func (c *Credential) TLSConfig() *tls.Config {
 	config := c.inner.ClientTLS(pki.RoleEdge)
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		err := verify(state)
+		if err == nil {
+			c.renewer.meet(state)
+		}
+		return err
+	}
 	config.Time = c.now
 	return config
 }
@@ -91,6 +122,8 @@ func (c *Credential) now() time.Time {
 func (c *Credential) learnTime(sender *seal.Sender) {
 	if c != nil && sender != nil {
 		pass := sender.Pass()
-		c.known.Store(&knownTime{time.Duration(int32(pass.Skew)) * time.Second, time.Unix(int64(pass.End)-seal.LongestTicket, 0)})
+		skew := time.Duration(int32(pass.Skew)) * time.Second
+		c.known.Store(&knownTime{skew, time.Unix(int64(pass.End)-seal.LongestTicket, 0)})
+		c.renewer.learnSkew(skew)
 	}
 }

@@ -138,6 +138,7 @@ func (c *Client) finish() {
 	if c.backlog != nil {
 		c.abandonBacklog()
 	}
+	c.stopRenewing(0)
 	c.stopped = true
 	c.changed.broadcast()
 }

@@ -2,7 +2,9 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"corvale.example/harrowgate/internal/proto/renewal"
 	"crypto/tls"
 	"net"
 	"slices"
@@ -31,6 +33,7 @@ type TLSTransport struct {
 	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
 
 	ticket lastTicket
+	renews bool // its connections speak renewal.ALPN
 }
 
 func (t *TLSTransport) tlsConfig() *tls.Config { return t.Config }
@@ -64,14 +67,18 @@ func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error
 	config := t.Config.Clone()
 	config.DynamicRecordSizingDisabled = true // a frame is of use only whole: one record, one write
 	config.NextProtos = wire.Protocols()
-	if certificate := ownCertificate(config); certificate != nil {
+	if t.renews {
+		config.NextProtos = []string{renewal.ALPN}
+	}
+	certificate := ownCertificate(config)
+	if certificate != nil {
 		config.NextProtos = append(config.NextProtos, wire.Device(certificate, time.Now()))
 	}
 	if fallsBack, _ := ctx.Value(fallbackKey{}).(bool); fallsBack {
 		config.NextProtos = append(config.NextProtos, wire.Fallback)
 	}
 	if config.ClientSessionCache == nil {
-		config.ClientSessionCache = &t.ticket
+		config.ClientSessionCache = ticketOf{&t.ticket, certificate}
 	}
 	socket := &socket{Conn: raw}
 	conn := tlsConn{tls.Client(socket, config), socket}
@@ -89,10 +96,17 @@ func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error
 
 // ownCertificate returns the certificate that config presents, or nil.
 func ownCertificate(config *tls.Config) []byte {
-	if len(config.Certificates) > 0 && len(config.Certificates[0].Certificate) > 0 {
-		return config.Certificates[0].Certificate[0]
+	if len(config.Certificates) == 0 {
+		return nil
 	}
-	return nil
+	own := &config.Certificates[0]
+	if config.GetClientCertificate != nil { // it may have been renewed
+		own, _ = config.GetClientCertificate(new(tls.CertificateRequestInfo))
+	}
+	if own == nil || len(own.Certificate) == 0 {
+		return nil
+	}
+	return own.Certificate[0]
 }
 
 type tlsConn struct {
@@ -168,13 +182,26 @@ func (c tlsConn) read(r Receiver) error {
 
 // lastTicket is a session cache of one. All edges of a cluster answer to one
 // server name and share their ticket key, so the key does not matter.
-type lastTicket struct {
-	state atomic.Pointer[tls.ClientSessionState]
+type lastTicket = atomic.Pointer[tlsSession]
+
+type tlsSession struct {
+	state       *tls.ClientSessionState
+	certificate []byte // with which it began, and which resuming it would present again
 }
 
-func (t *lastTicket) Get(string) (*tls.ClientSessionState, bool) {
-	state := t.state.Load()
-	return state, state != nil
+// ticketOf is a lastTicket as a connection with one certificate may use it.
+type ticketOf struct {
+	last        *lastTicket
+	certificate []byte
 }
 
-func (t *lastTicket) Put(_ string, state *tls.ClientSessionState) { t.state.Store(state) }
+func (t ticketOf) Get(string) (*tls.ClientSessionState, bool) {
+	if s := t.last.Load(); s != nil && s.state != nil && bytes.Equal(s.certificate, t.certificate) {
+		return s.state, true
+	}
+	return nil, false
+}
+
+func (t ticketOf) Put(_ string, state *tls.ClientSessionState) {
+	t.last.Store(&tlsSession{state, t.certificate})
+}

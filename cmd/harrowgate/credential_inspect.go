@@ -153,7 +153,7 @@ func expiryFindings(grants []config.Grant, seen *admin.Credential) []string {
 		switch {
 		case g.Issued < seen.RevokedBefore:
 		case g.Expired():
-			expired = append(expired, time.Unix(0, int64(g.Issued)).Add(g.Lifetime.Duration))
+			expired = append(expired, g.End())
 		default:
 			valid++
 		}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/issuing"
@@ -43,15 +42,7 @@ For a device whose key never leaves it, give its certificate signing request wit
 		Args: arguments(0, 1, "one name, or --list for many"),
 	}
 	var is issuing.Issuer
-	flags, r := cmd.Flags(), &is.Rights
-	flags.StringVar((*string)(&r.Role), "role", "", "gateway (writes), consumer (reads) or admin")
-	flags.StringSliceVar(&r.Topics, "topics", nil, "topic `prefixes` allowed, in which {name} stands for the name (default as before; a new gateway needs this or --all-topics, and so does a new consumer once any has fewer topics)")
-	flags.BoolVar(&r.AllTopics, "all-topics", false, "allow every topic, whatever the name had before")
-	flags.StringSliceVar(&r.Follow, "follow", nil, "topic `prefixes` that a gateway may also read, with {name} as in --topics (default as before, or none)")
-	flags.BoolVar(&r.NoFollow, "no-follow", false, "let a gateway read nothing, whatever the name had before")
-	priority := flags.Bool("priority", false, "admit it first when the session table is full")
-	lifetime := config.Duration{Duration: pki.DefaultLifetime}
-	flags.Var(&lifetime, "lifetime", "how long the certificate is valid")
+	readRights := addRightsFlags(cmd, &is.Rights, "", "gateway (writes), consumer (reads) or admin")
 	source := newNameSource(cmd)
 	cmd.Flags().StringVar(&is.Out, "out", "", "the file to write or, with --list, a new folder")
 	cmd.Flags().StringVar(&is.Requests, "csr", "", "certify the key in this signing request `file` or, with --list, in NAME.csr in this folder")
@@ -59,9 +50,8 @@ For a device whose key never leaves it, give its certificate signing request wit
 	cmd.Flags().Bool("offline", false, "")
 	_ = cmd.Flags().MarkDeprecated("offline", "and does nothing: --follow needs the cluster, and nothing else does")
 	return onFolder(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
-		r.Priority, r.Lifetime = ifGiven(cmd, "priority", *priority), ifGiven(cmd, "lifetime", lifetime)
 		is.Cluster, is.Warn = op.cluster, op.warn
-		if err := r.Check(); err != nil {
+		if err := readRights(); err != nil {
 			return err
 		}
 		if is.Out == "" {
@@ -78,6 +68,23 @@ For a device whose key never leaves it, give its certificate signing request wit
 	})
 }
 
+// addRightsFlags returns a function that completes and checks the rights, once the flags are parsed.
+func addRightsFlags(cmd *cobra.Command, r *issuing.Rights, role pki.Role, roleUsage string) func() error {
+	flags := cmd.Flags()
+	flags.StringVar((*string)(&r.Role), "role", string(role), roleUsage)
+	flags.StringSliceVar(&r.Topics, "topics", nil, "topic `prefixes` allowed, in which {name} stands for the name (default as before; a new gateway needs this or --all-topics, and so does a new consumer once any has fewer topics)")
+	flags.BoolVar(&r.AllTopics, "all-topics", false, "allow every topic, whatever the name had before")
+	flags.StringSliceVar(&r.Follow, "follow", nil, "topic `prefixes` that a gateway may also read, with {name} as in --topics (default as before, or none)")
+	flags.BoolVar(&r.NoFollow, "no-follow", false, "let a gateway read nothing, whatever the name had before")
+	priority := flags.Bool("priority", false, "admit it first when the session table is full")
+	lifetime := config.Duration{Duration: pki.DefaultLifetime}
+	flags.Var(&lifetime, "lifetime", "how long the certificate is valid")
+	return func() error {
+		r.Priority, r.Lifetime = ifGiven(cmd, "priority", *priority), ifGiven(cmd, "lifetime", lifetime)
+		return r.Check()
+	}
+}
+
 func issueOne(ctx context.Context, out *output, is *issuing.Issuer, name string) error {
 	c, err := is.One(ctx, name)
 	if err != nil {
@@ -92,12 +99,7 @@ func issueOne(ctx context.Context, out *output, is *issuing.Issuer, name string)
 }
 
 func issueAll(ctx context.Context, out *output, is *issuing.Issuer, list namelist.List) error {
-	report := rate.Sometimes{Interval: 5 * time.Second}
-	is.Progress = func(done, of int) {
-		report.Do(func() {
-			fmt.Fprintf(out.cmd.ErrOrStderr(), "harrowgate: issued %d of %d (%d%%)\n", done, of, 100*done/of)
-		})
-	}
+	is.Progress = out.progress("issued")
 	rotated, err := is.All(ctx, list)
 	if err != nil {
 		return err

@@ -56,6 +56,7 @@ and "harrowgate spread" moves them to more. Their number cannot change.`,
 	flags.IntVar(&groupSize, "group-size", 0, "replicas in each group: 5 or 3 (default 5, or 3 on three hosts)")
 	flags.StringSliceVar(&spec.Commands, "commands", nil, "the `prefixes` of commands; with --groups, gateways may follow only those (default "+config.DefaultCommands+")")
 	flags.StringSliceVar(&edgeHosts, "edges", nil, "the `hosts` of the edges, as gateways reach them")
+	addEdgeNameFlag(cmd, &spec.EdgeNames)
 	flags.IntVar(&edgesPerHost, "edges-per-host", 1, "edge processes on each of those hosts")
 	flags.IntVar(&basePort, "base-port", config.DefaultBasePort, "replicas listen from this port up, and edges from 100 above it")
 	flags.StringVar(&spec.ListenHost, "listen", "", "the IP `address` that nodes bind (default every interface, or loopback for a loopback host)")

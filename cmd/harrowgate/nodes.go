@@ -27,6 +27,8 @@ Copy each node.pem to its host, and restart the nodes one at a time. Old
 certificates work until they expire, so there is no hurry between the steps.`,
 		Example: "  harrowgate renew --dir grid\n  harrowgate renew edge-0 admin --dir grid",
 	}
+	var edgeNames []string
+	addEdgeNameFlag(cmd, &edgeNames)
 	return onFolder(alone(cmd), func(ctx context.Context, op *operator, names []string) error {
 		members := op.cluster.Members()
 		for _, name := range names {
@@ -48,6 +50,12 @@ certificates work until they expire, so there is no hurry between the steps.`,
 		if err != nil {
 			return err
 		}
+		if len(edgeNames) > 0 {
+			op.cluster.EdgeNames = slices.Compact(slices.Sorted(slices.Values(append(edgeNames, op.cluster.EdgeNames...))))
+			if err := op.cluster.Save(); err != nil {
+				return err
+			}
+		}
 		var renewed []issuedCredential
 		for _, name := range names {
 			credential, err := op.cluster.Renew(authority, name)
@@ -67,4 +75,8 @@ certificates work until they expire, so there is no hurry between the steps.`,
 		})
 		return errors.Join(err, op.notRenewed(left))
 	})
+}
+
+func addEdgeNameFlag(cmd *cobra.Command, names *[]string) {
+	cmd.Flags().StringSliceVar(names, "edge-name", nil, "further `names` or addresses for the edges' certificates, such as a load balancer's; cluster.toml keeps them")
 }

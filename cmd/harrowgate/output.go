@@ -7,8 +7,10 @@ import (
 	"io"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"corvale.example/harrowgate/internal/ops/namelist"
 )
@@ -61,3 +63,13 @@ var quote = namelist.Quote
 
 // warn tells of a failure that does not end the command.
 func (o *output) warn(err error) { fmt.Fprintln(o.cmd.ErrOrStderr(), "harrowgate:", err) }
+
+// progress returns a function that tells, every few seconds, how much of a list is done.
+func (o *output) progress(verb string) func(done, of int) {
+	report := rate.Sometimes{Interval: 5 * time.Second}
+	return func(done, of int) {
+		report.Do(func() {
+			fmt.Fprintf(o.cmd.ErrOrStderr(), "harrowgate: %s %d of %d (%d%%)\n", verb, done, of, 100*done/of)
+		})
+	}
+}

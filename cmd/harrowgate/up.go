@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -39,6 +40,7 @@ type upFlags struct {
 	groups, replicas, edges int
 	limits                  config.Limits
 	diskBudget              config.Size
+	edgeNames               []string
 	json                    bool
 }
 
@@ -47,7 +49,7 @@ func newUpCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Run a whole cluster on this machine",
-		Long: `Up starts replicas and edges as processes of their own, on free loopback ports,
+		Long: `Up starts replicas, edges and a signer as processes, on free loopback ports,
 and stops them on SIGINT or SIGTERM. It makes the cluster if DIR holds none, and
 otherwise carries on with the same data and ports. A process that dies is
 reported with the command that restarts it, and is not restarted.`,
@@ -64,6 +66,7 @@ reported with the command that restarts it, and is not restarted.`,
 	flags.IntVar(&f.groups, "groups", 1, "replication groups in a new cluster")
 	flags.IntVar(&f.edges, "edges", 2, "edges in a new cluster")
 	flags.Var(&f.diskBudget, "disk-budget", "most that each replica of a new cluster stores")
+	addEdgeNameFlag(cmd, &f.edgeNames)
 	flags.BoolVar(&f.json, "json", false, "print one line of JSON when ready")
 	return cmd
 }
@@ -85,6 +88,9 @@ func (f upFlags) check(given func(flag string) bool) error {
 			given("disk-budget") && f.diskBudget != c.DiskBudget {
 			return fmt.Errorf("%s already holds a cluster of %d replicas and %d edges with a disk budget of %v; "+
 				"--replicas, --edges and --disk-budget shape only a new one", f.dir, len(c.Replicas), len(c.Edges), c.DiskBudget)
+		}
+		if given("edge-name") && !slices.Equal(f.edgeNames, c.EdgeNames) {
+			return fmt.Errorf("%s already holds a cluster; add a name to it with \"harrowgate renew --edge-name\"", f.dir)
 		}
 		if given("groups") && f.groups != c.GroupCount() {
 			return fmt.Errorf("%s already holds a cluster of %d groups, and their number cannot change", f.dir, c.GroupCount())
@@ -108,7 +114,7 @@ func runUp(cmd *cobra.Command, f upFlags) error {
 	crashes := make(chan local.Crash, 5*wire.MaxGroups+maxLocalEdges)
 	c, err := local.Launch(local.Options{
 		Binary: binary, Dir: f.dir, Groups: f.groups, Replicas: f.replicas, Edges: f.edges, DiskBudget: f.diskBudget,
-		Sessions: f.limits.Sessions, Lease: f.limits.Lease.Duration,
+		Sessions: f.limits.Sessions, Lease: f.limits.Lease.Duration, EdgeNames: f.edgeNames, Signer: true,
 		OnCrash: func(crash local.Crash) { crashes <- crash },
 	})
 	if err != nil {
@@ -203,6 +209,7 @@ type upReady struct {
 	MQTT     []string `json:"mqtt"`
 	Replicas []upNode `json:"replicas"`
 	Edges    []upNode `json:"edges"`
+	Signer   upNode   `json:"signer"`
 }
 
 func (f upFlags) announce(w io.Writer, c *local.Cluster) error {
@@ -218,6 +225,7 @@ func (f upFlags) announce(w io.Writer, c *local.Cluster) error {
 	for i, e := range c.Edges {
 		ready.Edges = append(ready.Edges, upNode{Index: c.Config.EdgeID(i), Name: e.Name, PID: e.PID(), Command: e.Command, Log: e.Log})
 	}
+	ready.Signer = upNode{Name: c.Signer.Name, PID: c.Signer.PID(), Command: c.Signer.Command, Log: c.Signer.Log}
 	if f.json {
 		return json.NewEncoder(w).Encode(ready)
 	}
@@ -229,6 +237,7 @@ func (f upFlags) announce(w io.Writer, c *local.Cluster) error {
 	for i, e := range c.Edges {
 		fmt.Fprintf(&text, "  %-12s pid %-8d binary %s   MQTT %s   %s\n", e.Name, ready.Edges[i].PID, ready.Binary[i], ready.MQTT[i], ready.HTTP[i])
 	}
+	fmt.Fprintf(&text, "  %-12s pid %d\n", ready.Signer.Name, ready.Signer.PID)
 	fmt.Fprintf(&text, `
 Next, in another terminal:
 

@@ -52,6 +52,8 @@ type Acceptor struct {
 	// Line, if it is set before Serve, takes over a connection that carries sealed datagrams in place of TLS.
 	// It is given what has been read after seal.LineMark, which includes a whole datagram.
 	Line func(s *Socket, received []byte)
+	// Shook, if it is set before Serve, is told of each handshake that succeeds.
+	Shook func(tls.ConnectionState)
 
 	maxSockets    int64
 	maxHandshakes int64
@@ -259,7 +261,11 @@ func (a *Acceptor) shake(ctx context.Context, s *Socket, config *tls.Config) *tl
 		return nil
 	}
 	_ = s.SetDeadline(time.Time{})
-	if conn.ConnectionState().DidResume {
+	state := conn.ConnectionState()
+	if a.Shook != nil {
+		a.Shook(state)
+	}
+	if state.DidResume {
 		a.resumed.Add(1)
 	} else {
 		a.full.Add(1)

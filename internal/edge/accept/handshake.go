@@ -55,14 +55,17 @@ type handshake struct {
 
 // paced returns config for handshakes that wait at the gate, between the hello and any work on it.
 func paced(config *tls.Config) *tls.Config {
-	config = config.Clone()
+	config, choose := config.Clone(), config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		h, device := hello.Conn.(*Socket).transport.(*handshake), wire.DeviceIn(hello.SupportedProtos)
 		h.labelled = device != ""
 		if dropping := h.acceptor.Dropping; dropping != nil && slices.Contains(hello.SupportedProtos, wire.Fallback) && dropping() {
 			return nil, errDropping
 		}
-		return nil, h.begin(cmp.Or(device, hostOf(h.socket.TCPConn).host.String()))
+		if err := h.begin(cmp.Or(device, hostOf(h.socket.TCPConn).host.String())); err != nil || choose == nil {
+			return nil, err
+		}
+		return choose(hello)
 	}
 	return config
 }

@@ -28,8 +28,8 @@ const (
 
 // A Door is an edge's UDP port.
 type Door struct {
-	// OwnExpiry is when the edge's certificate ends. It must be set before Ticket is called.
-	OwnExpiry time.Time
+	// OwnExpiry returns when the edge's certificate ends. It must be set before Ticket is called.
+	OwnExpiry func() time.Time
 
 	hub           *hub.Hub   // of the first group, which has the ticket keys
 	counters      []*counter // by group

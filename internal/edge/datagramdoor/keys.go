@@ -91,7 +91,7 @@ func (d *Door) Ticket(id *edge.Identity, conn *tls.Conn) *wire.Ticket {
 	c, state := d.counters[wire.GroupOf(id.Name, len(d.counters))], conn.ConnectionState()
 	keys, err := state.ExportKeyingMaterial(seal.ExporterLabel, nil, seal.KeysSize)
 	// A gateway takes a ticket's date for one that has been reached, and judges edges' certificates by it.
-	if err != nil || len(d.sockets) == 0 || int64(c.unix()) > d.OwnExpiry.Unix() {
+	if err != nil || len(d.sockets) == 0 || int64(c.unix()) > d.OwnExpiry().Unix() {
 		return new(wire.Ticket)
 	}
 	return c.desk.Ticket(d.ring.Load(), c.unix(), id, uint32(state.PeerCertificates[0].NotAfter.Unix()), (*seal.Keys)(keys))

@@ -5,6 +5,8 @@ package edgeserver
 import (
 	"cmp"
 	"context"
+	"corvale.example/harrowgate/internal/edge/signing"
+	"corvale.example/harrowgate/internal/proto/renewal"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -71,6 +73,7 @@ type server struct {
 	links     []*links.Links // by group
 	datagrams *datagramdoor.Door
 	mqtt      *mqttdoor.Door
+	desk      *signing.Desk
 }
 
 // Run serves until ctx ends.
@@ -113,7 +116,14 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		herald.run(ctx, s.links, s.hub.Log.Warn)
 		return nil
 	})
-	admit := func(conn *tls.Conn, socket *accept.Socket) { streams[s.home(conn)].Admit(conn, socket) }
+	admit := func(conn *tls.Conn, socket *accept.Socket) {
+		if state := conn.ConnectionState(); state.NegotiatedProtocol == renewal.ALPN {
+			socket.Charge(state.PeerCertificates[0].Subject.CommonName, func() { _ = socket.Close() })
+			s.desk.Serve(ctx, conn)
+			return
+		}
+		streams[s.home(conn)].Admit(conn, socket)
+	}
 	// Another program may have had the UDP port since before edges used it.
 	if err := s.datagrams.Listen(ctx, binary.Addr().String()); err != nil {
 		s.hub.Log.Error("this edge serves TLS alone", "error", err)
@@ -127,6 +137,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		Groups: s.live, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: s.mostReplicas,
 		Patience: cmp.Or(options.CallPatience, DefaultCallPatience),
 		Status:   func() any { return s.status() },
+		Own:      cfg.Credential, Desk: s.desk,
 	}
 	s.hub.Log.Info("edge is listening", "binary", binary.Addr().String(), "https", https.Addr().String(),
 		"max_connections", s.acceptor.Counts().MaxSockets)
@@ -135,6 +146,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	}
 
 	streamTLS := s.clientTLS()
+	streamTLS.NextProtos = append(streamTLS.NextProtos, renewal.ALPN)
 
 	start := func(run func(context.Context)) {
 		group.Go(func() error { run(ctx); return nil })
@@ -241,18 +253,29 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 		l.Groups = s.links
 	}
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, cfg.TicketKey, hubs...)
-	s.links[0].Keys, s.datagrams.OwnExpiry = s.datagrams, cfg.Credential.Expires
+	s.links[0].Keys, s.datagrams.OwnExpiry = s.datagrams, func() time.Time { return cfg.Credential.Current().Expires }
 	s.live = groups.NewLive(s.groups, nil)
 	s.mqtt = mqttdoor.New(s.live)
 	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.groups.Behind, s.hub.Sparse)
-	s.acceptor.Dropping = s.datagrams.Dropping
+	s.desk = signing.NewDesk(s.groups.CertificateTime, s.checkRevoked, s.hub.Sparse)
+	s.acceptor.Dropping, s.acceptor.Shook = s.datagrams.Dropping, s.desk.Saw
 	return s, nil
+}
+
+// checkRevoked asks every group's core, since any may be the first to know.
+func (s *server) checkRevoked(id pki.Identity) (err error) {
+	for _, g := range s.groups {
+		g.Hub.Lock()
+		err = cmp.Or(err, g.Hub.Core.CheckRevoked(edge.Identity{Name: id.Name, Issued: id.Issued}))
+		g.Hub.Unlock()
+	}
+	return err
 }
 
 // clientTLS accepts every role, so that the wrong one can be told so in words.
 func (s *server) clientTLS() *tls.Config {
 	c := s.config.Credential.ServerTLS(pki.RoleGateway, pki.RoleConsumer, pki.RoleAdmin, pki.RoleEdge, pki.RoleReplica)
-	c.SetSessionTicketKeys([][32]byte{s.config.TicketKey})
+	s.config.Credential.ResumeWith(c, s.config.TicketKey)
 	c.DynamicRecordSizingDisabled, c.Time = true, s.groups.CertificateTime
 	return c
 }

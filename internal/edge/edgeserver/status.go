@@ -2,6 +2,7 @@ package edgeserver
 
 import (
 	"context"
+	"corvale.example/harrowgate/internal/edge/signing"
 	"errors"
 	"time"
 
@@ -32,7 +33,8 @@ type Status struct {
 	Reading   reads.Stats         `json:"reading"`
 	Datagrams datagramdoor.Status `json:"datagrams"`
 	upload.Usage
-	MQTTConnections int `json:"mqtt_connections"`
+	MQTTConnections int            `json:"mqtt_connections"`
+	Signer          signing.Status `json:"signer"`
 
 	Groups []GroupStatus `json:"groups,omitempty"` // if there are several
 	// Lineups has the config.Lineup.Text of each group that has been resized, for operators whose folders are older.
@@ -43,7 +45,7 @@ type Status struct {
 // otherwise a load balancer would drop every edge when one group stops.
 func (s *server) status() Status {
 	status := Status{Name: s.config.Credential.Name, Listen: s.config.Listen, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
-	status.CertificateExpires = s.config.Credential.Expires
+	status.CertificateExpires, status.Signer = s.config.Credential.Current().Expires, s.desk.Status()
 	status.Lineups = s.lineups()
 	status.MQTTConnections = s.mqtt.Connections()
 	for index := range s.groups {
@@ -132,6 +134,12 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Counter("edge_datagrams_stale_total", "Datagrams with the wrong time, or meant for another edge.", s.Datagrams.Stale),
 		telemetry.Counter("edge_datagrams_duplicate_total", "Copies of datagrams that were already taken.", s.Datagrams.Duplicates),
 		telemetry.Counter("edge_datagrams_held_total", "Times that a gateway was told that its datagram awaits the primary.", s.Datagrams.Held),
+		telemetry.Flag("edge_signer_linked", "Whether a signer fetches this edge's requests for certificates.", s.Signer.Linked),
+		telemetry.Gauge("edge_certificates_ending", "Gateways and consumers of the whole cluster with under a tenth of their certificate's life left, as the signer last counted.", s.Signer.Ending),
+		telemetry.Gauge("edge_authority_expiry_timestamp_seconds", "When the oldest trusted authority expires, or 0 until a signer has said.", s.Signer.AuthorityEnds),
+		telemetry.Counter("edge_certificates_signed_total", "Renewals and enrolments granted.", s.Signer.Signed),
+		telemetry.Counter("edge_certificates_refused_total", "Renewals and enrolments refused.", s.Signer.Refused),
+		telemetry.Counter("edge_certificates_deferred_total", "Renewals and enrolments told to try again, for lack of a signer.", s.Signer.Deferred),
 		telemetry.Counter("edge_tickets_total", "Tickets issued.", s.Datagrams.Tickets),
 		telemetry.Counter("edge_handshakes_full_total", "Full TLS handshakes.", s.FullHandshakes),
 		telemetry.Counter("edge_handshakes_resumed_total", "Resumed TLS handshakes.", s.ResumedHandshakes),

@@ -2,6 +2,7 @@ package httpsdoor
 
 import (
 	"context"
+	"corvale.example/harrowgate/internal/edge/signing"
 	"crypto/tls"
 	"slices"
 	"syscall"
@@ -42,11 +43,19 @@ func (d *Door) newCaller(conn *tls.Conn, heard []wire.Commit) *caller {
 	layout := d.Groups.Now()
 	c := &caller{door: d, layout: layout, tls: conn, heard: layout.Extend(heard), answers: make(chan wire.Message, 1)}
 	c.identity, c.refusal = hub.Identify(conn)
+	if c.refusal != nil { // the handshake admits no other certificate without an identity
+		c.refusal = errOnlyEnrols
+	}
 	c.hub, c.guests = layout.Set[layout.Home(&c.identity)].Hub, make([]*groups.Guest, c.groupsRead())
 	socket := conn.NetConn().(*accept.Socket)
 	c.socket = &gatherer{ReadWriteCloser: socket.TCPConn}
 	c.raw, _ = socket.SyscallConn() // it fails only for a nil connection
 	socket.Divert(c.socket)
+	if c.refusal != nil {
+		socket.Charge("\t"+conn.ConnectionState().PeerCertificates[0].Subject.String(), c.hangUp) // no name has a tab
+		time.AfterFunc(signing.VisitTime, c.hangUp)
+		return c
+	}
 	socket.Charge(c.identity.Name, c.hangUp)
 	c.open()
 	return c

@@ -4,6 +4,8 @@ package httpsdoor
 
 import (
 	"context"
+	"corvale.example/harrowgate/internal/edge/signing"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -39,6 +41,8 @@ type Door struct {
 	Patience time.Duration
 	// Status returns the answer to GET /v1/admin/status.
 	Status func() any
+	Own    *pki.Credential // the edge's
+	Desk   *signing.Desk
 
 	listCalls atomic.Int32 // see maxListCalls
 }
@@ -76,6 +80,7 @@ func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 		return err
 	}
 	config.NextProtos = []string{"http/1.1"}
+	d.Desk.AdmitFactories(config, d.Own)
 	var accepting sync.WaitGroup
 	defer accepting.Wait()
 	accepting.Go(func() {

@@ -1,6 +1,8 @@
 package httpsdoor
 
 import (
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/renewal"
 	"errors"
 	"fmt"
 	"math"
@@ -53,6 +55,12 @@ var allRoutes = []route{
 	{http.MethodDelete, "/v1/commands/{id}", nil, (*call).cancelCommand},
 	{http.MethodGet, "/v1/admin/status", nil, (*call).status},
 	{http.MethodGet, "/v1/admin/throttled", nil, (*call).throttled},
+	{http.MethodPost, admin.PathCertificate, nil, (*call).takeCertificate},
+	{http.MethodPost, renewal.ExchangePath, nil, (*call).exchangeWithSigner},
+	{http.MethodGet, estPath + "cacerts", nil, (*call).authorities},
+	{http.MethodGet, estPath + "csrattrs", nil, (*call).noAttributes},
+	{http.MethodPost, estPath + "simpleenroll", nil, (*call).enrol},
+	{http.MethodPost, estPath + "simplereenroll", nil, (*call).enrol},
 }
 
 func routes() http.Handler {
@@ -85,7 +93,7 @@ func serving(handle func(*call) error) http.HandlerFunc {
 		c := &call{caller: r.Context().Value(callerKey{}).(*caller), w: w, r: r}
 		defer c.endUpload()
 		c.extendWriteDeadline() // for "100 Continue"
-		err := c.refusal
+		err := c.refusalOf(r)
 		if err != nil {
 			w.Header().Set("Connection", "close")
 		} else if err = handle(c); err != nil {

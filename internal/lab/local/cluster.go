@@ -40,6 +40,7 @@ type Options struct {
 	Replicas   int      // in each group: 5, the default, or 3
 	Commands   []string // see config.Spec
 	Edges      int      // 2 by default
+	EdgeNames  []string // see config.Spec
 	Sessions   int
 	Lease      time.Duration
 	DiskBudget config.Size
@@ -54,6 +55,7 @@ type Options struct {
 	Faults bool
 	Seed   uint64 // decides what each power loss tears
 
+	Signer  bool        // start the signer too
 	Env     []string    // added to every process's environment
 	OnCrash func(Crash) // must not call the cluster's methods
 }
@@ -67,6 +69,7 @@ type Cluster struct {
 	Groups    admin.Groups
 	Replicas  []*Replica // group by group
 	Edges     []*Node
+	Signer    *Node // nil without Options.Signer
 
 	options Options
 	lock    io.Closer
@@ -175,6 +178,7 @@ func (c *Cluster) create() (config.Cluster, error) {
 		Replicas:   make([]config.ReplicaAddresses, max(1, o.Groups)*cmp.Or(o.Replicas, 5)),
 		Edges:      make([]config.EdgeAddresses, cmp.Or(o.Edges, 2)),
 		Commands:   o.Commands,
+		EdgeNames:  o.EdgeNames,
 		Limits:     config.DefaultLimits(),
 		DiskBudget: o.DiskBudget,
 		DrillOnly:  o.Faults,
@@ -258,6 +262,12 @@ func (c *Cluster) addNodes() {
 		cores := min(coresForANode(), max(2, runtime.GOMAXPROCS(0)/len(c.Config.Edges)))
 		c.Edges = append(c.Edges, c.newNode("edge", c.Config.EdgeDir(i), cores))
 	}
+	if c.options.Signer {
+		c.Signer = &Node{
+			Name: "signer", Dir: c.Dir, Log: filepath.Join(c.Dir, "logs", "signer.log"),
+			Command: []string{c.options.Binary, "signer", "--dir", c.Dir}, cluster: c,
+		}
+	}
 }
 
 // coresForANode returns fewer than all. Nodes that each take every core for their own
@@ -286,6 +296,9 @@ func (c *Cluster) newNode(subcommand, dir string, cores int) *Node {
 func (c *Cluster) nodes() (all []*Node) {
 	for _, r := range c.Replicas {
 		all = append(all, r.Node)
+	}
+	if c.Signer != nil {
+		all = append(all, c.Signer)
 	}
 	return append(all, c.Edges...)
 }

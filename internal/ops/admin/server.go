@@ -69,6 +69,7 @@ func Serve(ctx context.Context, listener net.Listener, own *pki.Credential, back
 	mux.Handle("POST "+pathStart, handle(s, s.start))
 	mux.Handle("POST "+pathConfirmDisks, handle(s, s.confirmDisks))
 	mux.Handle("POST "+pathRestoreReview, handle(s, inTurn(s, s.reviewRestore)))
+	mux.Handle("POST "+PathCertificate, handle(s, s.takeCertificate))
 	settings := own.ServerTLS(pki.RoleAdmin)
 	settings.Time = backend.Date
 	return telemetry.ServeHTTP(ctx, tls.NewListener(listener, settings), mux, s.welcome, log)
@@ -116,7 +117,7 @@ func handle[In, Out any](s *server, do func(context.Context, call[In]) (Out, err
 		if s.backend.Date().After(r.TLS.PeerCertificates[0].NotAfter) {
 			return nil, fmt.Errorf("%w: this admin certificate has expired", ErrForbidden)
 		}
-		if r.URL.Path != pathStatus && s.backend.Opening() {
+		if r.URL.Path != pathStatus && r.URL.Path != PathCertificate && s.backend.Opening() {
 			return nil, fmt.Errorf("%w: the replica is checking its log", ErrNotServing)
 		}
 		c := call[In]{by: operator.Name, query: r.URL.Query()}
@@ -163,7 +164,7 @@ func codeOf(err error) int {
 
 func (s *server) status(ctx context.Context, _ call[struct{}]) (Status, error) {
 	status, err := s.backend.Status(ctx)
-	status.Version, status.CertificateExpires = telemetry.Version(), s.own.Expires
+	status.Version, status.CertificateExpires = telemetry.Version(), s.own.Current().Expires
 	status.PeakMemory = telemetry.PeakMemory()
 	return status, err
 }

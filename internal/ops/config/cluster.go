@@ -23,6 +23,7 @@ type Cluster struct {
 	Limits     Limits   `toml:"initial_limits"`
 	Groups     []ID     `toml:"groups,multiline,omitempty" comment:"Each group's history. The replicas below are listed group by group."`
 	Commands   []string `toml:"commands,omitempty" comment:"The prefixes that gateways may follow. Only the first group takes writes to them."`
+	EdgeNames  []string `toml:"edge_names,omitempty" comment:"Further names in every edge's certificate, such as a load balancer's."`
 	// These two are 0 in a file of release 0.4.0 or before.
 	ReplicasPerGroup int   `toml:"replicas_per_group,omitempty" comment:"As the cluster was made. Editing this file cannot change it."`
 	NextEdgeID       int   `toml:"next_edge,omitempty" comment:"Every lower number has been an edge's, and is never given out again."`
@@ -70,6 +71,9 @@ func (c Cluster) Validate() error {
 	}
 	if c.ListenHost != "" && net.ParseIP(c.ListenHost) == nil {
 		errs = append(errs, fmt.Errorf("listen_host is %q; want an IP address", c.ListenHost))
+	}
+	for _, name := range c.EdgeNames {
+		errs = append(errs, CheckHost(name))
 	}
 	var dialled []string
 	for i, r := range c.Replicas {

@@ -21,8 +21,9 @@ type Spec struct {
 	Sites      Sites
 	Replicas   []ReplicaAddresses // 5 or 3 for each group in turn, as others dial them
 	Edges      []EdgeAddresses
-	ListenHost string // see [Cluster]
-	Limits     Limits // start from [DefaultLimits] to change some
+	EdgeNames  []string // see [Cluster]
+	ListenHost string   // see [Cluster]
+	Limits     Limits   // start from [DefaultLimits] to change some
 	DiskBudget Size
 	DrillOnly  bool // allow fault injection, for the cluster's whole life
 }
@@ -39,6 +40,7 @@ func Create(dir string, spec Spec, fill func(Cluster) error) (Cluster, error) {
 		Format:     Format,
 		ID:         authority.Cluster(),
 		ListenHost: spec.ListenHost,
+		EdgeNames:  spec.EdgeNames,
 		DiskBudget: cmp.Or(spec.DiskBudget, DefaultDiskBudget),
 		Limits:     cmp.Or(spec.Limits, DefaultLimits()),
 		Sites:      spec.Sites,
@@ -74,10 +76,16 @@ func (c Cluster) CreateSuccessor(dir string, fill func(successor Cluster) error)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return Cluster{}, err
 	}
+	parent := c
 	c.Resized = c.Resized.withoutOther(0)
 	c.Dir, c.Origin, c.Former, c.MovedAt = dir, new(c.AuthorityID()), nil, nil
 	rand.Read(c.ID[:])
-	return c.create(authority.For(c.ID), register, fill)
+	return c.create(authority.For(c.ID), register, func(successor Cluster) error {
+		if err := parent.copySignerFiles(successor); err != nil {
+			return err
+		}
+		return fill(successor)
+	})
 }
 
 func (c Cluster) create(authority *pki.Authority, register []byte, fill func(Cluster) error) (Cluster, error) {

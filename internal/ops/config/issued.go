@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -39,17 +40,50 @@ type Grant struct {
 	Priority bool     `json:"priority"`
 	Issued   uint64   `json:"issued"` // Unix nanoseconds
 	Lifetime Duration `json:"lifetime"`
+	// Authority is its issuer, if it was issued during a rotation.
+	Authority pki.Pin `json:"authority,omitempty"`
+	// Factories is set in a grant for enrolment. Its device gets its first certificate by showing one from any of these.
+	Factories []pki.Pin `json:"factories,omitempty"`
+	Seen      *Sighting `json:"-"`
 }
 
 // GrantOf describes a credential.
 func GrantOf(c *pki.Credential) Grant {
-	// A certificate's end is cut to a whole second.
-	lifetime := c.Expires.Sub(time.Unix(0, int64(c.Issued)).Truncate(time.Second))
-	return Grant{c.Name, c.Role, c.Topics, c.Follow, c.Priority, c.Issued, Duration{max(lifetime, time.Second)}}
+	g := GrantFor(c.Identity, c.Expires)
+	if len(c.Trust) > 0 {
+		g.Authority = c.Issuer()
+	}
+	if c.Renewed != 0 {
+		g.Seen = &Sighting{c.Renewed, c.Expires.Unix(), c.Issuer()}
+	}
+	return g
 }
 
-// Expired reports whether the certificate has ended.
-func (g Grant) Expired() bool { return time.Since(time.Unix(0, int64(g.Issued))) > g.Lifetime.Duration }
+// GrantFor returns the rights and the lifetime of a certificate.
+func GrantFor(id pki.Identity, expires time.Time) Grant {
+	// A certificate's end is cut to a whole second.
+	lifetime := Duration{max(expires.Sub(id.Began().Truncate(time.Second)), time.Second)}
+	return Grant{Name: id.Name, Role: id.Role, Topics: id.Topics, Follow: id.Follow, Priority: id.Priority, Issued: id.Issued, Lifetime: lifetime}
+}
+
+// Identity returns the name and the rights.
+func (g Grant) Identity() pki.Identity {
+	return pki.Identity{Name: g.Name, Role: g.Role, Topics: g.Topics, Follow: g.Follow, Priority: g.Priority}
+}
+
+// End returns when the certificate ends, or else the newest renewal of it that has been used.
+func (g Grant) End() time.Time {
+	if g.Seen != nil {
+		return time.Unix(g.Seen.Expires, 0).UTC()
+	}
+	return time.Unix(0, int64(g.Issued)).Add(g.Lifetime.Duration).Truncate(time.Second).UTC()
+}
+
+// Unclaimed reports whether g is for an enrolment, and its device has yet to connect.
+func (g Grant) Unclaimed() bool { return len(g.Factories) > 0 && g.Seen == nil }
+
+// Expired reports whether End has passed. A grant does not end while it is Unclaimed.
+func (g Grant) Expired() bool { return !g.Unclaimed() && time.Now().After(g.End()) }
 
 // A Register is what the cluster's folder knows of some names.
 type Register struct {
@@ -82,7 +116,7 @@ func (c Cluster) Register(names []string) (Register, error) {
 		}
 		return r.eachUnindexed(add)
 	})
-	return found, err
+	return found, cmp.Or(err, c.addSightings(slices.Collect(maps.Values(found.Grants))...))
 }
 
 // A Page chooses names in the register. The zero Page has them all.
@@ -134,10 +168,11 @@ func (c Cluster) Grants(page Page) (_ []Grant, complete bool, err error) {
 	names = 0
 	for i := range grants {
 		if isBeyond(i) {
-			return grants[:i], complete, err
+			grants = grants[:i]
+			break
 		}
 	}
-	return grants, complete, err
+	return grants, complete, cmp.Or(err, c.addSightings(grants))
 }
 
 // GrantsButGateways reads those of every other role, and whether the register is complete.
@@ -171,7 +206,7 @@ func (c Cluster) RelatedGrants(names []string) ([]Grant, error) {
 		}
 		return cmp.Or(err, r.eachUnindexed(grants.add))
 	})
-	return grants, err
+	return grants, cmp.Or(err, c.addSightings(grants))
 }
 
 // RegisterSize returns the register's length in bytes, or 0 if there is none.

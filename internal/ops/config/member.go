@@ -35,6 +35,11 @@ func (c Cluster) Members() []string {
 	return collect(c.members(), func(m member) string { return m.name })
 }
 
+// CertifiedHosts lists the host names in the nodes' certificates.
+func (c Cluster) CertifiedHosts() []string {
+	return append(collect(c.members()[1:], func(m member) string { return m.host }), c.EdgeNames...)
+}
+
 // CredentialPath is where the cluster's folder keeps a member's credential.
 func (c Cluster) CredentialPath(name string) string {
 	if name == pki.AdminName {
@@ -73,6 +78,7 @@ func (c Cluster) Renew(authority *pki.Authority, name string) (*pki.Credential, 
 		id.Lineup = c.Resized.Of(m.group.Index).Lineup
 	}
 	if m.role == pki.RoleEdge {
+		hosts = append(hosts, c.EdgeNames...)
 		var err error
 		if id.Replaces, err = c.Replaces(); err != nil {
 			return nil, err

@@ -94,13 +94,14 @@ func (is *Issuer) loadRequests(names []string, inFolder bool) (err error) {
 // issue makes the credential of a grant, and fills in the grant's time and the lifetime that it really has.
 func (is *Issuer) issue(g *config.Grant) (c *pki.Credential, err error) {
 	if key := is.keys[g.Name]; key != nil {
-		c, err = is.authority.Certify(key, g.Lifetime.Duration, identityOf(*g))
+		c, err = is.authority.Certify(key, g.Lifetime.Duration, g.Identity())
 	} else {
-		c, err = is.authority.IssueFor(g.Lifetime.Duration, identityOf(*g))
+		c, err = is.authority.IssueFor(g.Lifetime.Duration, g.Identity())
 	}
 	if err == nil {
-		g.Issued = c.Issued
-		if cut := config.GrantOf(c).Lifetime; cut.Duration < g.Lifetime.Duration-time.Second {
+		made := config.GrantOf(c)
+		g.Issued, g.Authority = made.Issued, made.Authority
+		if cut := made.Lifetime; cut.Duration < g.Lifetime.Duration-time.Second {
 			g.Lifetime = cut // by the authority's own end
 		}
 	}

@@ -21,7 +21,8 @@ type Certificate struct {
 	Priority bool      `json:"priority"`
 	Issued   time.Time `json:"issued"`
 	Expires  time.Time `json:"expires"`
-	// State is valid, expired, revoked, pending if the cluster has yet to apply its revocation, or replaced if it is valid and there is a newer one.
+	// State is valid, expired, revoked, pending if the cluster has yet to apply its revocation,
+	// replaced if it is valid and there is a newer one, or unclaimed if its device has yet to enrol.
 	State string `json:"state"`
 }
 
@@ -59,7 +60,7 @@ func List(ctx context.Context, cluster config.Cluster, page config.Page, expirin
 			list.Next = g.Name
 		}
 		issued := time.Unix(0, int64(g.Issued)).UTC()
-		c := Certificate{g.Name, g.Role, append([]string{}, g.Topics...), g.Follow, g.Priority, issued, issued.Add(g.Lifetime.Duration).Truncate(time.Second), "valid"}
+		c := Certificate{g.Name, g.Role, append([]string{}, g.Topics...), g.Follow, g.Priority, issued, g.End(), "valid"}
 		newest := i == len(grants)-1 || grants[i+1].Name != g.Name || grants[i+1].Role != g.Role
 		switch {
 		case g.Issued < applied[g.Name]:
@@ -70,8 +71,10 @@ func List(ctx context.Context, cluster config.Cluster, page config.Page, expirin
 			c.State = "expired"
 		case !newest:
 			c.State = "replaced"
+		case g.Unclaimed():
+			c.State = "unclaimed"
 		}
-		if !expiring || c.State != "revoked" && time.Until(c.Expires) <= within {
+		if !expiring || c.State != "revoked" && !g.Unclaimed() && time.Until(c.Expires) <= within {
 			list.Certificates = append(list.Certificates, c)
 		}
 	}

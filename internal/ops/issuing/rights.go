@@ -85,7 +85,7 @@ func (is *Issuer) grants(list namelist.List, replaced *pki.Credential) (grants [
 			unrecorded = append(unrecorded, name)
 		}
 		g := r.grant(name, last)
-		if err := cmp.Or(identityOf(g).Validate(), is.Cluster.CheckGrant(g)); err != nil {
+		if err := cmp.Or(g.Identity().Validate(), is.Cluster.CheckGrant(g)); err != nil {
 			return nil, 0, err
 		}
 		is.affectsFollowing = is.affectsFollowing || held[name] != 0 || len(g.Follow) > 0 || last != nil && len(last.Follow) > 0
@@ -176,8 +176,4 @@ func (r *Rights) checkNoneNarrower(cluster config.Cluster, name string) error {
 			r.Role, namelist.Quote(name), namelist.Quote(grants[at].Name), fix)
 	}
 	return nil
-}
-
-func identityOf(g config.Grant) pki.Identity {
-	return pki.Identity{Name: g.Name, Role: g.Role, Topics: g.Topics, Follow: g.Follow, Priority: g.Priority}
 }

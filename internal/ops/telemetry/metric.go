@@ -52,7 +52,7 @@ func newCollector(own *pki.Credential, read func() ([]Metric, error)) prometheus
 		metrics = append(metrics,
 			Flag("healthy", "Whether the node described itself in time.", err == nil),
 			Counter("log_lines_dropped_total", "Lines that were not logged, because standard error did not take them.", droppedLines.Load()),
-			Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", own.Expires.Unix()))
+			Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", own.Current().Expires.Unix()))
 		for _, m := range metrics {
 			if own.Group.Several() {
 				labels := map[string]string{"group": strconv.Itoa(own.Group.Index)}

@@ -2,6 +2,9 @@ package pki
 
 import (
 	"crypto"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
 	"errors"
@@ -119,6 +122,29 @@ func (c *Credential) Current() *Credential {
 		return next
 	}
 	return c
+}
+
+// ResumeWith has a configuration from c.ServerTLS resume the sessions of all servers that share a secret.
+// Each stage of a rotation ends those, since a client that resumes one does not see the server's new certificate.
+func (c *Credential) ResumeWith(config *tls.Config, secret [32]byte) {
+	keys := func(e Edition) [][32]byte {
+		if len(e.Trust) == 0 {
+			return [][32]byte{secret}
+		}
+		mac := hmac.New(sha256.New, secret[:])
+		fmt.Fprint(mac, e.Trust, e.RenewFrom, e.RenewBy)
+		return [][32]byte{[32]byte(mac.Sum(nil))}
+	}
+	config.SetSessionTicketKeys(keys(c.Edition))
+	choose := config.GetConfigForClient
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		edition := c.Current().Edition // read first, so that no new key goes with an old certificate
+		chosen, err := choose(hello)
+		if chosen != nil {
+			chosen.SetSessionTicketKeys(keys(edition))
+		}
+		return chosen, err
+	}
 }
 
 // Certificate returns c's own certificate.

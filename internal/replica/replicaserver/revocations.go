@@ -62,7 +62,7 @@ func (s *server) shutOutRevoked() {
 // hold runs serve on an authenticated connection, and closes it when serve
 // returns, its certificate is revoked, either side's expires, or ctx ends.
 func (s *server) hold(ctx context.Context, c *conn, serve func(context.Context, *conn) error) error {
-	ends := []time.Time{s.config.Credential.Expires, c.tls.ConnectionState().PeerCertificates[0].NotAfter}
+	ends := []time.Time{s.config.Credential.Current().Expires, c.tls.ConnectionState().PeerCertificates[0].NotAfter}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.running.Go(func() { s.endWith(ctx, slices.MinFunc(ends, time.Time.Compare), cancel) })

@@ -1,0 +1,180 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/renewal"
+)
+
+const (
+	// renewalTimeout bounds one attempt, which has up to three handshakes on a slow link.
+	renewalTimeout = 90 * time.Second
+	// renewalGrace is how long closing a client waits for one.
+	renewalGrace = 5 * time.Second
+	// longestRenewalPause bounds the pause after a failure, and between looks at a clock that may jump.
+	longestRenewalPause = time.Hour
+	// A client that stays on one connection asks for the date dateChecks times in a certificate's life, and at least
+	// after longestSilence. Its own clock may be behind, and only a handshake tells it of a rotation.
+	dateChecks     = 12
+	longestSilence = 7 * 24 * time.Hour
+)
+
+// A renewer keeps a credential's certificate fresh while any client uses it. It holds no goroutine between attempts.
+type renewer struct {
+	own *pki.Credential
+
+	mu       sync.Mutex
+	store    credentialStore // nil if a renewal could not be kept
+	users    []*renewalRoute
+	timer    *time.Timer
+	running  chan struct{} // closed when the attempt that is under way ends; nil if there is none
+	cancel   context.CancelFunc
+	edge     pki.Edition   // of the last edge that was met
+	skew     time.Duration // the cluster's date less this machine's
+	datedAt  time.Time     // when that was last learned, or the credential was read
+	retryAt  time.Time
+	failures int
+	err      error
+}
+
+// use has the renewer reach the cluster as a client does, until the function that it returns is called.
+// That waits some time for an attempt that is under way, so that a program which runs only for moments also renews.
+func (r *renewer) use(route *renewalRoute) (leave func(patience time.Duration)) {
+	r.update(func() { r.users = append(r.users, route) })
+	return func(patience time.Duration) {
+		r.mu.Lock()
+		running := r.running
+		r.mu.Unlock()
+		if running != nil && patience > 0 {
+			select {
+			case <-running:
+			case <-time.After(patience):
+			}
+		}
+		r.update(func() {
+			r.users = slices.DeleteFunc(r.users, func(other *renewalRoute) bool { return other == route })
+			if len(r.users) == 0 && r.running != nil {
+				r.cancel()
+			}
+		})
+	}
+}
+
+// meet notes what a verified edge's certificate says of a rotation.
+func (r *renewer) meet(state tls.ConnectionState) {
+	if edge, err := pki.PeerIdentity(state); err == nil && edge.RenewBy != 0 {
+		r.update(func() { r.edge = edge.Edition })
+	}
+}
+
+func (r *renewer) learnSkew(skew time.Duration) {
+	r.update(func() { r.skew, r.datedAt = skew, time.Now() })
+}
+
+// update makes a change, and then begins an attempt or sets the timer for the next look.
+func (r *renewer) update(change func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change()
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+	if r.store == nil || len(r.users) == 0 || r.running != nil {
+		return
+	}
+	if wait := max(min(r.untilDue(), r.untilDateIsDoubted()), time.Until(r.retryAt)); wait > 0 {
+		r.timer = time.AfterFunc(min(wait, longestRenewalPause), func() { r.update(func() {}) })
+		return
+	}
+	var ctx context.Context
+	ctx, r.cancel = context.WithTimeout(context.Background(), renewalTimeout)
+	r.running = make(chan struct{})
+	go r.attempt(ctx, r.users[0], r.store)
+}
+
+func (r *renewer) life() time.Duration {
+	own := r.own.Current()
+	return own.Expires.Sub(own.Began())
+}
+
+func (r *renewer) untilDue() time.Duration {
+	return time.Until(renewal.Due(r.own.Current(), r.edge)) - r.skew
+}
+
+func (r *renewer) untilDateIsDoubted() time.Duration {
+	if !r.own.ValidAt(time.Now().Add(r.skew)) {
+		return 0
+	}
+	return min(r.life()/dateChecks, longestSilence) - time.Since(r.datedAt)
+}
+
+func (r *renewer) attempt(ctx context.Context, route *renewalRoute, store credentialStore) {
+	err := r.renew(ctx, route, store)
+	r.update(func() {
+		r.cancel()
+		close(r.running)
+		r.running, r.err = nil, err
+		if r.failures++; err == nil {
+			r.failures = 0
+		} else if r.failures == 1 && r.untilDue() <= 0 && r.own.ValidAt(time.Now().Add(r.skew)) {
+			slog.Warn("harrowgate: the certificate is due for renewal, and that has failed", "credential", r.own.Name, "expires", r.own.Current().Expires, "error", err)
+		}
+		// A sixth of the life is left at the first try, so this allows at least ten more.
+		pause := min(time.Second<<min(r.failures, 12), r.life()/60, longestRenewalPause)
+		r.retryAt = time.Now().Add(max(pause/2+rand.N(pause/2+1), 100*time.Millisecond))
+	})
+}
+
+// renew gets a new key certified, if that is due by the cluster's date. The credential is replaced
+// only once it is saved, and the old certificate stays valid, so a failure at any step loses nothing.
+func (r *renewer) renew(ctx context.Context, route *renewalRoute, store credentialStore) error {
+	if newer, err := store.check(r.own.Current()); err != nil {
+		return err
+	} else if newer != nil {
+		r.own.Adopt(newer)
+	}
+	visit, err := r.findEdge(ctx, route)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	wait := r.untilDue()
+	r.mu.Unlock()
+	if wait > 0 {
+		return nil
+	}
+	present := r.own.Current()
+	key, err := pki.NewKey()
+	if err != nil {
+		return err
+	}
+	request, requestErr := pki.NewRequest(key, "")
+	proof, proofErr := present.Request(renewal.ProofName(request))
+	if err := errors.Join(requestErr, proofErr); err != nil {
+		return err
+	}
+	answer, edge, err := visit.ask(ctx, renewal.Ask{Request: request, Proof: proof})
+	if err != nil {
+		return err
+	}
+	next, err := present.Successor([]byte(answer.Certificates), key, edge.Trust...)
+	if err != nil {
+		return err
+	}
+	if err := store.save(present, next); err != nil {
+		return fmt.Errorf("save the renewed credential: %w", err)
+	}
+	r.own.Adopt(next)
+	// This shows the signer that the new certificate is in use. If it fails, the next handshake does.
+	_, _, _ = visit.ask(ctx, renewal.Ask{})
+	return nil
+}

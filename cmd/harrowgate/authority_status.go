@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/rotating"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+func newAuthorityStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "status",
+		Short:   "Show the authorities, and who still uses the old one",
+		Example: "  harrowgate authority status --dir grid",
+		Args:    cobra.NoArgs,
+	}
+	limit := addStragglerLimit(cmd)
+	return onFolder(cmd, func(ctx context.Context, op *operator, _ []string) error {
+		state, err := describeAuthorities(ctx, op.cluster, *limit)
+		if err != nil {
+			return err
+		}
+		return op.print(state, state.write)
+	})
+}
+
+func addStragglerLimit(cmd *cobra.Command) *uint {
+	return cmd.Flags().Uint("limit", 100, "most credentials of the old authority to list")
+}
+
+type authoritiesState struct {
+	pki.Rotation
+	Authorities []authorityState `json:"authorities"` // the old one first
+	InUse       int              `json:"old_in_use"`
+	Stragglers  []straggler      `json:"old_credentials"`
+	Complete    bool             `json:"complete"` // see config.Register
+	Missed      []string         `json:"nodes_missed,omitempty"`
+}
+
+type authorityState struct {
+	Pin     pki.Pin   `json:"id"`
+	Subject string    `json:"subject"`
+	Issuer  string    `json:"issuer"`
+	Expires time.Time `json:"expires"`
+}
+
+type straggler struct {
+	Name    string    `json:"name"`
+	Role    pki.Role  `json:"role"`
+	Expires time.Time `json:"expires"`
+}
+
+func describeAuthorities(ctx context.Context, cluster config.Cluster, limit uint) (state authoritiesState, _ error) {
+	authority, err := cluster.Authority()
+	if err != nil {
+		return state, err
+	}
+	state.Rotation, state.Stragglers = authority.Rotation(), []straggler{}
+	for _, cert := range authority.Certificates() {
+		state.Authorities = append(state.Authorities, authorityState{pki.PinOf(cert), cert.Subject.String(), cert.Issuer.String(), cert.NotAfter})
+	}
+	state.Complete, err = rotating.Stragglers(ctx, cluster, func(g config.Grant) {
+		if state.InUse++; uint(len(state.Stragglers)) < limit {
+			state.Stragglers = append(state.Stragglers, straggler{g.Name, g.Role, g.End()})
+		}
+	})
+	return state, err
+}
+
+var stageAdvice = map[pki.Stage]string{
+	pki.Settled:     "The cluster trusts only this authority.",
+	pki.Introducing: "Not every node trusts the new authority yet. Run: harrowgate authority rotate",
+	pki.Renewing:    "Both are trusted. Keep the signer running, and once no credential of the old one is in use, run: harrowgate authority retire",
+	pki.Retiring:    "Not every node has left the old authority yet. Run: harrowgate authority retire",
+}
+
+func (s authoritiesState) write(w io.Writer) {
+	tableRow(w, "AUTHORITY", "SUBJECT", "EXPIRES")
+	for _, a := range s.Authorities {
+		tableRow(w, a.Pin, quote(a.Subject), a.Expires.Format(time.DateOnly))
+	}
+	fmt.Fprintf(w, "\n%s\n", stageAdvice[s.Stage])
+	if len(s.Missed) > 0 {
+		fmt.Fprintf(w, "These did not answer. Copy each one's node.pem from this folder before it starts: %s\n", strings.Join(s.Missed, ", "))
+	}
+	if s.Stage != pki.Settled {
+		fmt.Fprintf(w, "Credentials of the old authority in use: %d\n", s.InUse)
+	}
+	if len(s.Stragglers) > 0 {
+		tableRow(w, "\nNAME", "ROLE", "EXPIRES")
+	}
+	for _, c := range s.Stragglers {
+		tableRow(w, quote(c.Name), c.Role, c.Expires.Format(time.DateOnly))
+	}
+	if more := s.InUse - len(s.Stragglers); more > 0 && len(s.Stragglers) > 0 {
+		fmt.Fprintf(w, "and %d more; see --limit\n", more)
+	}
+}

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/ops/issuing"
+	"corvale.example/harrowgate/internal/ops/rotating"
+	"corvale.example/harrowgate/internal/ops/signer"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+func init() { register(newEnrolCommand) }
+
+func newEnrolCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "enrol {NAME | --list FILE} --trust FILE",
+		Aliases: []string{"enroll"},
+		Short:   "Let devices trade their factory certificates for credentials",
+		Long: `Let devices trade their factory certificates for credentials.
+
+A device's name is the common name, or else the serial number, in the subject of its
+factory certificate. It asks an edge by EST, while "harrowgate signer" runs.
+The rights are those of "credential issue". It is safe to repeat a list that has grown.`,
+		Example: "  harrowgate enrol --trust factory.pem --list fleet.csv --topics 'meters/{name}/' --dir grid",
+		Args:    arguments(0, 1, "one name, or --list for many"),
+	}
+	var is issuing.Issuer
+	readRights := addRightsFlags(cmd, &is.Rights, pki.RoleGateway, "gateway (writes) or consumer (reads)")
+	source := newNameSource(cmd)
+	trust := cmd.Flags().String("trust", "", "a `file` with the certificates of the factory's authorities")
+	cmd.Flags().BoolVar(&is.Readmit, "readmit", false, "also enrol names that have been revoked; whoever has such a device's factory key gets back in")
+	return onFolder(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
+		is.Cluster, is.Warn, is.Progress = op.cluster, op.warn, op.progress("enrolled")
+		if err := readRights(); err != nil {
+			return err
+		} else if is.Rights.Role == pki.RoleAdmin {
+			return errors.New("an admin cannot enrol; give --role gateway or consumer")
+		} else if *trust == "" {
+			return errors.New("give the certificate of the factory's authority with --trust")
+		}
+		factories, err := rotating.ReadCertificates(*trust)
+		if err != nil {
+			return err
+		}
+		list, err := source.read(args)
+		if err != nil {
+			return err
+		}
+		added, err := is.Enrol(ctx, list, factories)
+		if err != nil {
+			return err
+		}
+		for _, err := range signer.Announce(ctx, op.cluster) {
+			op.warn(fmt.Errorf("%w; it takes these devices once the signer reaches it", err))
+		}
+		return op.printf(map[string]int{"enrolled": len(list.Names), "added": added},
+			"Devices that may enrol: %d, of which %d are new. Each asks an edge at /.well-known/est/simpleenroll while the signer runs.", len(list.Names), added)
+	})
+}

@@ -1,0 +1,72 @@
+package signing
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/renewal"
+)
+
+// VisitTime bounds a connection whose only purpose is to get a certificate.
+const VisitTime = time.Minute
+
+// Serve answers a connection that has chosen renewal.ALPN, and closes it.
+func (d *Desk) Serve(ctx context.Context, conn *tls.Conn) {
+	ctx, cancel := context.WithTimeout(ctx, VisitTime)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
+	var ask renewal.Ask
+	var answer renewal.Answer
+	err := json.NewDecoder(io.LimitReader(conn, renewal.MaxMessage)).Decode(&ask)
+	if err == nil && len(ask.Request) > 0 {
+		var credential *pki.Credential
+		if credential, err = d.Ask(ctx, conn.ConnectionState(), ask); err == nil {
+			answer.Certificates = string(credential.PEM())
+		}
+	}
+	if err != nil {
+		answer.Error = err.Error()
+	}
+	answer.Date = d.date().UnixMilli()
+	_ = json.NewEncoder(conn).Encode(answer) // a client that gets none asks again
+}
+
+var errPosing = errors.New("a factory's certificate poses as one of the cluster's")
+
+// AdmitFactories changes a configuration from pki so that it also accepts devices' factory
+// certificates. None of those has an identity, so they can do nothing but enrol.
+func (d *Desk) AdmitFactories(config *tls.Config, own *pki.Credential) {
+	renewed, verify := config.GetConfigForClient, config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		isOwn := func(chain []*x509.Certificate) bool {
+			return slices.ContainsFunc(own.Current().Authorities(), chain[len(chain)-1].Equal)
+		}
+		if slices.ContainsFunc(state.VerifiedChains, isOwn) {
+			return verify(state)
+		} else if _, err := pki.PeerIdentity(state); err == nil {
+			return errPosing
+		}
+		return nil
+	}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		d.mu.Lock()
+		factories := d.factories
+		d.mu.Unlock()
+		chosen, err := renewed(hello)
+		if len(factories) == 0 || err != nil {
+			return chosen, err
+		}
+		if chosen == nil {
+			chosen = config.Clone()
+		}
+		chosen.ClientCAs = pki.Pool(slices.Concat(own.Current().Authorities(), factories)...)
+		return chosen, nil
+	}
+}

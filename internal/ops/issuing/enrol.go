@@ -1,0 +1,91 @@
+package issuing
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/namelist"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// Enrol lets each device of a list trade a certificate from one of some factory authorities for a credential.
+// It records a grant for each, of which the signer makes certificates, so any later revocation covers them all.
+// A name that has the same grant already keeps it, and is not counted as added.
+func (is *Issuer) Enrol(ctx context.Context, list namelist.List, factories []*x509.Certificate) (added int, _ error) {
+	var pins []pki.Pin
+	for _, cert := range factories {
+		if !cert.IsCA {
+			return 0, fmt.Errorf("--trust has %q, which is no authority's certificate", cert.Subject)
+		}
+		pins = append(pins, pki.PinOf(cert))
+	}
+	slices.Sort(pins)
+	if err := is.begin(list.Names, true); err != nil {
+		return 0, err
+	}
+	grants, _, err := is.grants(list, nil)
+	if err == nil && !is.Readmit {
+		err = is.checkNoneShutOut(ctx, list.Names)
+	}
+	if err == nil {
+		grants, err = is.newEnrolments(ctx, list.Names, grants, pins)
+	}
+	if err == nil {
+		err = is.Cluster.AddFactories(factories)
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer is.index()
+	for part := range slices.Chunk(grants, partSize) {
+		if err = is.hold(ctx, part); err == nil {
+			err = is.Cluster.Record(part)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("%d of %d are enrolled; run the same command again for the rest: %w", added, len(grants), err)
+		}
+		if added += len(part); added < len(grants) {
+			is.Progress(added, len(grants))
+		}
+	}
+	is.tell(ctx)
+	return added, nil
+}
+
+// newEnrolments completes the grants, and drops those that are in force already. It refuses a name that belongs to another device.
+func (is *Issuer) newEnrolments(ctx context.Context, names []string, grants []config.Grant, factories []pki.Pin) (fresh []config.Grant, _ error) {
+	register, err := is.Cluster.Register(names)
+	if err != nil {
+		return nil, err
+	}
+	revokedBefore, err := is.revocationsOf(ctx, names, register)
+	if err != nil {
+		return nil, err
+	}
+	var taken []string
+	for _, g := range grants {
+		g.Factories, g.Issued = factories, uint64(is.began.UnixNano())
+		standing := slices.DeleteFunc(register.Grants[g.Name], func(old config.Grant) bool { return old.Expired() || old.Issued < revokedBefore[g.Name] })
+		isAnothers := func(old config.Grant) bool {
+			return !slices.ContainsFunc(old.Factories, func(pin pki.Pin) bool { return slices.Contains(factories, pin) })
+		}
+		if slices.ContainsFunc(standing, isAnothers) {
+			taken = append(taken, g.Name)
+		}
+		if last := is.Rights.last(standing); last != nil {
+			if last.Issued, last.Seen = g.Issued, nil; reflect.DeepEqual(*last, g) {
+				continue
+			}
+		}
+		fresh = append(fresh, g)
+	}
+	if len(taken) > 0 {
+		return nil, fmt.Errorf("nothing was enrolled: %d of the list's names have a credential, or are enrolled for another factory, such as %q. "+
+			"Take them out of the list, or revoke them and give --readmit", len(taken), namelist.Some(taken))
+	}
+	return fresh, nil
+}

@@ -1,0 +1,49 @@
+package issuing
+
+import (
+	"context"
+	"slices"
+
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// inUsePage is how many names InUse holds at once.
+const inUsePage = 1 << 14
+
+// InUse visits, by name, the wanted grants that a client may still connect with. It leaves out one that
+// has ended or is revoked, an enrolment that no device has used, and one whose holder has connected with a newer one.
+func InUse(ctx context.Context, cluster config.Cluster, wanted func(config.Grant) bool, visit func(config.Grant)) error {
+	revocations, err := cluster.Revocations()
+	if err != nil {
+		return err
+	}
+	applied := make(map[string]uint64, len(revocations))
+	for _, r := range revocations {
+		applied[r.Name] = r.Applied
+	}
+	for page := (config.Page{Limit: inUsePage}); ctx.Err() == nil; {
+		grants, _, err := cluster.Grants(page)
+		if err != nil || len(grants) == 0 {
+			return err
+		}
+		page.After = grants[len(grants)-1].Name
+		newestSeen := map[[2]string]uint64{}
+		holder := func(g config.Grant) [2]string { return [2]string{g.Name, string(g.Role)} }
+		for _, g := range grants {
+			if g.Seen != nil {
+				newestSeen[holder(g)] = max(newestSeen[holder(g)], g.Issued)
+			}
+		}
+		grants = slices.DeleteFunc(grants, func(g config.Grant) bool {
+			return g.Unclaimed() || g.Expired() || g.Issued < newestSeen[holder(g)] || !wanted(g)
+		})
+		asked := make(map[string]uint64, len(grants))
+		askApplied(ctx, cluster, grants, asked)
+		for _, g := range grants {
+			if g.Issued >= max(applied[g.Name], asked[g.Name]) {
+				visit(g)
+			}
+		}
+	}
+	return ctx.Err()
+}

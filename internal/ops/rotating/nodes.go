@@ -1,0 +1,131 @@
+package rotating
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// nodeTimeout is how long a node has to take its certificate.
+const nodeTimeout = 10 * time.Second
+
+type node struct {
+	name, address string
+	role          pki.Role
+}
+
+func (r *Rotator) nodes() (nodes []node) {
+	for i, replica := range r.Cluster.Replicas {
+		nodes = append(nodes, node{r.Cluster.ReplicaName(i), replica.Admin, pki.RoleReplica})
+	}
+	for i, address := range r.Cluster.HTTPSAddresses() {
+		nodes = append(nodes, node{r.Cluster.EdgeName(i), address, pki.RoleEdge})
+	}
+	return nodes
+}
+
+// spread gives every node the certificate and the trust of a's stage. So it does to the credentials in the
+// cluster's folder, from which nodes are started later. Each keeps its key, and one that is up to date is left alone.
+func (r *Rotator) spread(ctx context.Context, a *pki.Authority) error {
+	operator, err := a.Issue(pki.Identity{Name: pki.AdminName, Role: pki.RoleAdmin})
+	if err != nil {
+		return err
+	}
+	// The files come first, so that a node which is stopped now cannot start from an old one later.
+	if err := r.renewFiles(a); err != nil {
+		return err
+	}
+	nodes := r.nodes()
+	errs := make([]error, len(nodes))
+	var giving sync.WaitGroup
+	for i, n := range nodes {
+		giving.Go(func() { errs[i] = give(ctx, a, admin.NewNode(operator, n.role, n.address)) })
+	}
+	giving.Wait()
+	unstarted := r.unused && !slices.Contains(errs, nil)
+	for i, n := range nodes {
+		switch {
+		case errs[i] == nil:
+		case errors.Is(errs[i], syscall.ECONNREFUSED) && config.IsLoopback(config.Host(n.address)):
+			errs[i] = nil // it is stopped, and runs from this folder
+		case r.Offline || unstarted:
+			errs[i] = nil
+			if !slices.Contains(r.Missed, n.name) {
+				r.Missed = append(r.Missed, n.name)
+			}
+		default:
+			errs[i] = fmt.Errorf("%s has not taken its certificate: %w", n.name, errs[i])
+		}
+	}
+	if err := errors.Join(errs...); err != nil {
+		return fmt.Errorf("%w\nNo client is shut out. Run this again once every node answers, or give --offline and copy their %s to them afterwards", err, config.CredentialFile)
+	}
+	return nil
+}
+
+func give(ctx context.Context, a *pki.Authority, n admin.Node) error {
+	defer n.Close()
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	cert, err := n.Certificate(ctx)
+	if err != nil {
+		return err
+	}
+	return renew(a, cert, func(renewed config.Renewal) error {
+		_, err := admin.Post[struct{}](ctx, n, nodeTimeout, admin.PathCertificate, renewed)
+		return err
+	})
+}
+
+var errNotOurs = errors.New("its certificate has ended, or is not of this authority")
+
+// renew delivers the renewal of a certificate, unless that is up to date.
+func renew(a *pki.Authority, cert *x509.Certificate, deliver func(config.Renewal) error) error {
+	id, issuer, err := a.Verify(cert, time.Now())
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNotOurs, err)
+	} else if a.IsUpToDate(id, issuer) {
+		return nil
+	}
+	hosts := cert.DNSNames
+	for _, ip := range cert.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	renewed, err := a.Renew(cert.PublicKey, pki.DefaultLifetime, id, hosts...)
+	if err != nil {
+		return err
+	}
+	return deliver(config.Renewal{Certificates: string(renewed.PEM())})
+}
+
+func (r *Rotator) renewFiles(a *pki.Authority) error {
+	folders, err := os.ReadDir(r.Cluster.Dir)
+	if err != nil {
+		return err
+	}
+	files := []string{filepath.Join(r.Cluster.Dir, config.AdminFile)}
+	for _, folder := range folders {
+		files = append(files, filepath.Join(r.Cluster.Dir, folder.Name(), config.CredentialFile))
+	}
+	for _, file := range files {
+		own, err := pki.Load(file)
+		if err == nil {
+			err = renew(a, own.Certificate(), func(renewed config.Renewal) error { return renewed.GiveTo(own) })
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, errNotOurs) {
+			return fmt.Errorf("%s: %w", file, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package renewal
+
+import "time"
+
+const (
+	// ExchangePath is where the signer posts a Report to an edge, whose answer is the next Work.
+	ExchangePath = "/v1/admin/signer"
+	// SignerName is the name of the admin credential with which it does so.
+	SignerName = "signer"
+	// ExchangeWait is how long an edge without work keeps the signer waiting.
+	ExchangeWait = 10 * time.Second
+	// MaxJobs bounds the jobs of one Work.
+	MaxJobs = 256
+	// MaxExchange bounds a Report and a Work, in bytes.
+	MaxExchange = 64 << 20
+)
+
+// A Job is a device's request, as an edge passes it on.
+type Job struct {
+	ID    uint64   `json:"id"`
+	Chain [][]byte `json:"chain"` // the certificates of its handshake, in DER
+	Enrol bool     `json:"enrol"` // those are a factory's
+	Ask
+}
+
+// An Outcome answers a Job. With neither a credential nor a refusal, the device is to try again.
+type Outcome struct {
+	ID           uint64 `json:"id"`
+	Certificates string `json:"certificates,omitempty"` // a credential without its key
+	Refusal      string `json:"refusal,omitempty"`
+}
+
+// Work is what an edge has for the signer.
+type Work struct {
+	Jobs []Job    `json:"jobs"`
+	Seen [][]byte `json:"seen"` // certificates that clients have connected with, in DER
+}
+
+// A Report is what the signer has for an edge.
+type Report struct {
+	Outcomes  []Outcome `json:"outcomes"`
+	Factories [][]byte  `json:"factories"` // the authorities whose devices may ask to enrol, in DER
+	// Census is nil if the sender is not the signer, and so takes no work.
+	Census *Census `json:"census"`
+}
+
+// A Census is the signer's count of the fleet's certificates.
+type Census struct {
+	Ending        int   `json:"ending"`         // gateways and consumers with under a tenth of their certificate's life left
+	AuthorityEnds int64 `json:"authority_ends"` // Unix seconds
+}
