@@ -77,6 +77,9 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 		}
 	case *wire.Positioned:
 		conn.knew = c.Uplink.Heard()
+		if cmd.groups != 0 && cmd.groups < c.generation() {
+			*m = wire.Positioned{ID: m.ID, Result: wire.RetryLater} // the new group may lack the change: see merging.go
+		}
 		if cmd.bare {
 			positionedAsInFormat4(m)
 		}

@@ -36,6 +36,7 @@ type Conn struct {
 	round       time.Duration // when its last round as a scout began
 	refused     diskRefusal
 	readsGroup  int
+	merges      merging
 	listens     bool // it has read, and so may be silent for as long as it waits
 	positioned  bool // it has been answered about a named position
 	closed      bool
@@ -119,6 +120,9 @@ func (c *Core) attach(now time.Duration, key wire.Key, cred *credential, conn *C
 	c.lastConn++
 	conn.credential, conn.id, conn.heard, conn.knew = cred, c.lastConn, now, c.Uplink.Heard()
 	conn.core, conn.readsGroup = c, c.firstReadsGroup(&conn.identity)
+	if conn.terms == StreamTerms && conn.identity.Role != Gateway {
+		conn.merges = merging{groups: 1, obstacle: NoCursor}
+	}
 	cred.conns = append(cred.conns, conn)
 	c.stats.Connections++
 	if refusal := c.limitConns(now, conn); refusal != nil {
@@ -184,6 +188,7 @@ func (c *Core) Closed(now time.Duration, conn *Conn) {
 	conn.closed, conn.closer = true, nil
 	c.stats.Connections--
 	c.scouts.closed(now, conn)
+	c.unsplittable.closed(now, conn)
 	cred := conn.credential
 	cred.conns = slices.DeleteFunc(cred.conns, func(other *Conn) bool { return other == conn })
 	cred.order.held = c.commands.discardFrom(conn, cred.order.held)

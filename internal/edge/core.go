@@ -83,6 +83,8 @@ type Core struct {
 	admission admission
 	commands  commands
 
+	unsplittable unsplittable
+
 	prefetcher prefetcher
 }
 
@@ -137,6 +139,7 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		c.Fail(now, conn, r.tooNew())
 		return out
 	}
+	r.groups = cmp.Or(conn.merges.groups, r.groups) // a guest's request has been through its home
 	if c.groupCount() > 1 && !c.applyGroupRules(now, conn, r, asker, &out) {
 		return out
 	}

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"fmt"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -27,21 +26,9 @@ func (conn *Conn) ReadsGroup() int { return conn.readsGroup }
 // ReadsAtHome reports whether that is the group of the Core that serves it.
 func (conn *Conn) ReadsAtHome() bool { return conn.readsGroup == conn.core.config.Group.Index }
 
-// ReadGroup has a consumer's further reads and positions be of one group.
-func (conn *Conn) ReadGroup(index int) { conn.readsGroup, conn.positioned = index, false }
-
-// choose takes a consumer's choice of a group, and reports whether the door must act on it.
-func (c *Core) choose(now time.Duration, conn *Conn, m wire.Choose, asker Asker) bool {
-	switch {
-	case int(m.Count) != c.groupCount():
-		c.tellGroups(now, conn, asker, fmt.Sprintf("this reader's cursor is of %d", m.Count))
-	case m.Index >= m.Count || conn.readsGroup != Unchosen && conn.readsGroup != int(m.Index):
-		c.Fail(now, conn, fmt.Errorf("%w: this connection cannot choose group %d", wire.ErrMalformed, m.Index))
-	case conn.readsGroup == Unchosen:
-		conn.ReadGroup(int(m.Index))
-		return true
-	}
-	return false
+// ReadGroup has a consumer's further reads and positions be of one group's whole log, whatever splits there are.
+func (conn *Conn) ReadGroup(index int) {
+	conn.readsGroup, conn.positioned, conn.merges = index, false, merging{}
 }
 
 func (c *Core) groupCount() int {
@@ -49,13 +36,6 @@ func (c *Core) groupCount() int {
 		return m.Count()
 	}
 	return max(1, c.config.Group.Count)
-}
-
-// tellGroups ends a connection that has not chosen among the cluster's groups. A client that
-// takes cursors learns their number, and connects again. It is not charged for that.
-func (c *Core) tellGroups(now time.Duration, conn *Conn, asker Asker, problem string) {
-	asker.Answer(&wire.Groups{Count: uint8(c.groupCount())})
-	c.disconnect(now, conn, forbidden("this cluster has %d groups, and %s", c.groupCount(), problem))
 }
 
 // OpenGuest is Open on GuestTerms. knew is what the uplink had heard when the client connected.
@@ -119,6 +99,9 @@ func (c *Core) applyGroupRules(now time.Duration, conn *Conn, r *Request, asker 
 		}
 	case reads && conn.readsGroup == Unchosen:
 		c.tellGroups(now, conn, asker, "this reader would see only one: upgrade it, and have it use cursors")
+		return false
+	case reads && c.missedSplit(conn):
+		c.tellGroups(now, conn, asker, "this reader began before a split: upgrade it, and have it use cursors")
 		return false
 	case r.frameType == wire.TypeFetch && conn.identity.Role == Gateway:
 		r.forbidden = r.forbidden || !c.mayFollow(r.read.Prefix)

@@ -18,6 +18,7 @@ type summary struct {
 	id      uint64 // of a position or ping
 	denied  uint16
 	writes  uint8
+	groups  uint8 // that the sender of a position knows of, if it reads them all
 	kind    wire.Kind
 	quiet   bool
 	bulk    bool        // a part of a fleet command, which takes its turn with the writes

@@ -43,6 +43,9 @@ type Stats struct {
 	BadFrames      uint64 `json:"bad_frames"`
 	Reaped         uint64 `json:"reaped"`
 
+	// Unsplittable lists the readers that a split would stop.
+	Unsplittable []Unsplittable `json:"unsplittable,omitempty"`
+
 	AnswerTimes uplink.Histogram `json:"-"`
 }
 
@@ -52,7 +55,7 @@ func (c *Core) Stats(now time.Duration) Stats {
 	s.Primary, s.View, s.Commit, s.Links = up.Primary, up.View, c.Uplink.Commit(), up.Links
 	s.Batches, s.Copied, s.Resubmitted, s.AnswerTimes = up.Batches, up.Copied, up.Resubmitted, up.AnswerTimes
 	s.PendingBytes, s.WaitingBytes = c.commands.pendingBytes(), c.commands.waitingBytes
-	s.Connections = c.Connections()
+	s.Connections, s.Unsplittable = c.Connections(), c.unsplittable.list(now)
 	q := &c.commands.queue
 	s.BacklogBytes, s.Backlogs, s.Backlogged, s.Grant = q.bytes, q.flows, q.waited, c.Uplink.Grant()
 	s.UnansweredMillis = c.Uplink.Unanswered(now).Milliseconds()

@@ -2,6 +2,7 @@ package edgeserver
 
 import (
 	"reflect"
+	"slices"
 	"strconv"
 
 	"corvale.example/harrowgate/internal/edge"
@@ -49,6 +50,7 @@ func (s *Status) add(index int, g GroupStatus) {
 	sum(&s.Reading, g.reading)
 	sum(&s.Datagrams.Counts, g.datagrams.Counts)
 	s.Primary, s.View, s.Commit = before.Primary, before.View, before.Commit
+	s.Unsplittable = slices.Concat(before.Unsplittable, g.Unsplittable)
 	s.LongestWaitMillis = max(before.LongestWaitMillis, g.LongestWaitMillis)
 	s.UnansweredMillis = max(before.UnansweredMillis, g.UnansweredMillis)
 }

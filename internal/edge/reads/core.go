@@ -99,6 +99,8 @@ type Core struct {
 	withheld wire.Withheld
 	lastID   uint64 // of a link or a request on one
 
+	generation uint8 // the group's latest: see split.go
+
 	board     Board
 	stems     stems
 	listeners listeners
@@ -166,6 +168,9 @@ type Request struct {
 	Placed bool
 	// Once says that its client will ask nothing else: see wire.Collect.
 	Once bool
+	// Merged says that its client reads every group, as they were at Generation. SplitAt is the commit number of that split.
+	Merged  bool
+	SplitAt wire.Commit
 }
 
 // Refusal returns the answer that refuses the request.
@@ -277,6 +282,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	wentBack := cluster.Commit < c.replicas.Commit
 	resized := cluster.Lineup != c.replicas.Lineup
 	c.replicas.observe(now, cluster)
+	c.learnGeneration(cluster.Generation)
 	if resized {
 		c.leaveLineup()
 	}

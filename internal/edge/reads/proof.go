@@ -43,11 +43,13 @@ type proof struct {
 type Confirmation struct {
 	Commit      wire.Commit
 	ExpiryClock uint64 // as in wire.Answer
+	Generation  uint8  // as in Cluster, when the answer came
 }
 
 // Confirmed gives the answer to the barrier that the host was last asked for.
 func (c *Core) Confirmed(now time.Duration, answer Confirmation) {
 	defer c.begin(now)()
+	c.learnGeneration(answer.Generation)
 	p, commit := &c.proof, answer.Commit
 	p.inFlight = false
 	// A number below one that the edge knew is of a log that has gone back. It says nothing

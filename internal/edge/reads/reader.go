@@ -71,8 +71,10 @@ func (c *Core) stepAll(readers []*reader) {
 }
 
 // feedable reports whether the feed may serve the reader. A share is left to the replicas, which
-// send only its records and know who holds it. So is the audit trail, which is not in the log.
-func (r *reader) feedable() bool { return r.Replica == 0 && r.ofOpenLog() && r.Share.Count == 0 }
+// send only its records and know who holds it. So is the audit trail, which is not in the log, and the log before a split.
+func (r *reader) feedable() bool {
+	return r.Replica == 0 && r.ofOpenLog() && r.Share.Count == 0 && r.After >= r.SplitAt
+}
 
 // ofOpenLog reports whether it reads the log, with no end.
 func (r *reader) ofOpenLog() bool { return r.Until == 0 && !wire.IsAudit(r.Prefix) }
@@ -92,6 +94,10 @@ func (c *Core) step(r *reader) {
 func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 	if r.client.answer != nil || r.ID > r.allowed {
 		return c.awaitClient(r), false
+	}
+	if c.missedSplit(r) {
+		c.refuse(r, wire.RetryLater)
+		return 0, true
 	}
 	if r.stalled != never {
 		r.stalled, r.deadline = never, max(r.deadline, c.now)

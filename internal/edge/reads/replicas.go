@@ -26,6 +26,8 @@ type Cluster struct {
 	Lineup   uint16 // whose they are
 	Replicas []Replica
 	Commit   wire.Commit // the highest heard of
+	// Generation is the group's latest: see wire.Fetch.Generation.
+	Generation uint8
 	// CutOff says that another edge may do better.
 	CutOff bool
 	// ExpiryClock and Date are the edge's own count of the cluster's times at one instant, in milliseconds. It may be behind.

@@ -112,7 +112,7 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	c.lastID++
 	m.ID, m.Since, m.Limit, m.Prefix = c.lastID, r.Since, r.Limit, r.Prefix
 	least, _ := c.least(r)
-	m.Claim, m.AtLeast = r.Claim, max(m.AtLeast, least)
+	m.Claim, m.Generation, m.AtLeast = r.Claim, r.Generation, max(m.AtLeast, least, r.SplitAt)
 	m.Onward, m.Made, m.Resumed, m.Reader, m.Filter = r.Onward, r.Made, r.Resumed, r.Reader, r.Filter
 	if m.Accepted = r.Accepted; m.After == r.After {
 		m.View = r.View

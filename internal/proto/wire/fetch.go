@@ -27,8 +27,8 @@ const Unasked = math.MaxUint8
 // A Fetch asks for the records of a topic prefix, in commit order.
 //
 //	| id 8 | after 8 | until 8 | at least 8 | since 8 | limit 4 | max bytes 4 | room 4 | wait 4 |
-//	| ahead 1 | replica 1 | flags 1: onward 1, reader 2, made 4, resumed 8, place 16, filter 32, early 64 |
-//	| reader 8, made 8, and view 8 with accepted 8, each if flagged |
+//	| ahead 1 | replica 1 | flags 1: onward 1, reader 2, made 4, resumed 8, place 16, filter 32, early 64, generation 128 |
+//	| reader 8, made 8, view 8 with accepted 8, and generation 1, each if flagged |
 //	| prefix length 1 | prefix | filter length 1 and filter, if flagged | claim, if it has a share |
 //
 // With the flag early, made holds Accepted and the flag onward is set only for a replica of 0.4.0.
@@ -64,6 +64,9 @@ type Fetch struct {
 	Early bool `format:"5"`
 	// Filter, if it is set, is an MQTT topic filter. The reader does not care about the topics that do not match.
 	Filter []byte `format:"5"`
+	// Generation is the number of groups after the latest split of this group that the reader knows of. The reader gets
+	// the records that were then this group's: see Ownership.Serves. With 0 it gets the whole log. Only a replica heeds it.
+	Generation uint8 `format:"5"`
 }
 
 // Place returns where the reader stands.
@@ -97,13 +100,16 @@ func (m *Fetch) Append(b []byte) []byte {
 	for _, v := range [...]uint32{m.Limit, m.MaxBytes, m.Room, m.Wait} {
 		out = le.AppendUint32(out, v)
 	}
-	flags := Flag(m.Onward, 1) | Flag(m.Reader != 0, 2) | Flag(m.Made != 0, 4) | Flag(m.Resumed, 8) | Flag(m.Early, 64)
+	flags := Flag(m.Onward, 1) | Flag(m.Reader != 0, 2) | Flag(m.Made != 0, 4) | Flag(m.Resumed, 8) | Flag(m.Early, 64) | Flag(m.Generation != 0, 128)
 	out = append(out, m.Ahead, m.Replica, flags|Flag(!m.Place().Bare(), 16)|Flag(len(m.Filter) > 0, 32))
 	if m.Reader != 0 {
 		out = le.AppendUint64(out, m.Reader)
 	}
 	if out = appendMade(out, m.Made); !m.Place().Bare() {
 		out = appendPlace(out, m.Place())
+	}
+	if m.Generation != 0 {
+		out = append(out, m.Generation)
 	}
 	if out = AppendText(out, m.Prefix); len(m.Filter) > 0 {
 		out = AppendText(out, m.Filter)
@@ -132,6 +138,9 @@ func (m *Fetch) Decode(body []byte) error {
 	}
 	if flags&16 != 0 {
 		m.View, m.Accepted = c.place()
+	}
+	if flags&128 != 0 {
+		m.Generation = c.U8()
 	}
 	if m.Early = flags&64 != 0; m.Early {
 		m.Onward, m.Made, m.Resumed, m.View, m.Accepted = false, 0, true, 0, m.Made

@@ -176,7 +176,7 @@ type Remains struct {
 func (r *Reader) LogRemains(after, until wire.Commit, enough, room, examine int) (Remains, error) {
 	defer r.reset()
 	r.view, r.only = r.viewport.decoder.View(), &Query{}
-	s := Remains{After: after, Through: after}
+	s, own := Remains{After: after, Through: after}, inheritance(r.view.Ownership)
 	for op := r.locate(after); s.Through < until && (s.Through == after || s.Examined < examine); op++ {
 		e, err := r.viewport.moveTo(op, r.view.Op)
 		if err != nil {
@@ -196,7 +196,7 @@ func (r *Reader) LogRemains(after, until wire.Commit, enough, room, examine int)
 				s.Examined -= e.Size() / len(records)
 				continue
 			}
-			if record.Commit > until || record.Commit <= r.view.Ledger.Released(record.Topic) {
+			if record.Commit > until || record.Commit <= r.view.Ledger.Released(record.Topic) || !own.has(record) {
 				continue
 			}
 			if len(s.Records) >= enough || len(s.Records)+record.StampedSize() > room {
@@ -214,7 +214,7 @@ func (r *Reader) LogRemains(after, until wire.Commit, enough, room, examine int)
 func (r *Reader) ParcelRemains(parcels []Parcel) (Remains, error) {
 	defer r.reset()
 	r.view = r.viewport.decoder.View()
-	s := Remains{After: parcels[0].First - 1, Through: parcels[len(parcels)-1].Last}
+	s, own := Remains{After: parcels[0].First - 1, Through: parcels[len(parcels)-1].Last}, inheritance(r.view.Ownership)
 	for i := range parcels {
 		records, err := r.unpack(&parcels[i])
 		if err != nil {
@@ -222,7 +222,7 @@ func (r *Reader) ParcelRemains(parcels []Parcel) (Remains, error) {
 		}
 		s.Examined += parcels[i].Bytes
 		for j := range records {
-			if record := &records[j]; record.Commit > r.view.Ledger.Released(record.Topic) {
+			if record := &records[j]; record.Commit > r.view.Ledger.Released(record.Topic) && own.has(record) {
 				s.Records = record.AppendStamped(s.Records)
 			}
 		}

@@ -54,8 +54,10 @@ func (q *Query) judgeAgain(v *View) {
 	}
 }
 
-// isSure allows for what the ledger does not know: who wrote a record, and when.
-func (q *Query) isSure(lack Lack) bool { return lack == Lacks && q.Share.Count <= 1 && q.Since == 0 }
+// isSure allows for what the ledger does not know: who wrote a record, and when. One from before a split may be the other group's.
+func (q *Query) isSure(lack Lack) bool {
+	return lack == Lacks && q.Share.Count <= 1 && q.Since == 0 && q.After >= q.portion.shared
+}
 
 func (q *Query) truncate(lack Lack) {
 	q.refuse(wire.Truncated)

@@ -34,6 +34,7 @@ type Query struct {
 
 	views    views.Table
 	viewEnds wire.Commit // the last commit number of its first record's view
+	portion  portion
 
 	// For one that starts among lost records.
 	ledger Ledger
@@ -57,6 +58,10 @@ func (q *Query) begin(v *View) {
 		q.discarded = v.Discards.Reach(q.Prefix)
 	} else {
 		q.Answer.Floor = max(q.Answer.Floor, v.Discards.through) // so that the edge serves none of them from its memory
+	}
+	if q.portion = portionOf(v.Ownership, int(q.Generation)); q.portion.generation < int(q.Generation) {
+		q.refuse(wire.RetryLater) // this replica has yet to apply the split, and would repeat the new group's records
+		return
 	}
 	switch q.checkHistory(v); {
 	case q.done:
@@ -118,7 +123,7 @@ func (q *Query) tooOld(time int64) bool { return time < q.Since && q.Answer.Coun
 // take adds a record of a matching topic, if it is one of those asked for.
 func (q *Query) take(r *wire.Record) {
 	a := &q.Answer
-	if q.done || !q.Share.Has(r.Credential) || r.Commit <= a.Through || r.Commit > q.end || q.tooOld(r.Time) {
+	if q.done || !q.Share.Has(r.Credential) || r.Commit <= a.Through || r.Commit > q.end || q.tooOld(r.Time) || !q.portion.has(r) {
 		return
 	}
 	if a.Count > 0 && r.Commit > q.viewEnds {
@@ -141,7 +146,7 @@ func (q *Query) take(r *wire.Record) {
 		return
 	}
 	if a.Count == 0 {
-		q.viewEnds = q.views.At(r.Commit).Last
+		q.viewEnds = min(q.views.At(r.Commit).Last, q.portion.writerEnds(r.Commit))
 	}
 	if cap(q.Frame) < q.limit && len(q.Frame) > max(q.limit/16, 32<<10) {
 		q.Frame = slices.Grow(q.Frame, q.limit+q.limit/16-len(q.Frame)) // append would copy it five times over

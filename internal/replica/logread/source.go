@@ -40,6 +40,8 @@ type View struct {
 
 	Discards Discards
 	Trail    Trail
+	// Ownership says which of the records from before a split are this group's.
+	Ownership wire.Ownership
 }
 
 // A Decoder is all that a Reader knows of the state machine and of what it puts
