@@ -3,6 +3,7 @@ package replica
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -19,6 +20,21 @@ type Courier struct {
 // Those are its own replicas: after a restore it may be running on certificates that it had replaced.
 func NewCourier(n *Node, config directory.Config, own []wire.Key) Courier {
 	return Courier{directory.NewCarrier(config, &carriedLog{node: n, own: own}), n}
+}
+
+// Tick is the Carrier's, with the groups that splits have added.
+func (c Courier) Tick(now time.Duration) []directory.Message {
+	if m := c.node.applied.splits.Map; m != nil {
+		c.Grow(m.Count())
+	}
+	return c.Carrier.Tick(now)
+}
+
+// Receive is the Carrier's. A group that had no part in a split learns of the child from its first question.
+func (c Courier) Receive(m directory.Message) (directory.Message, bool) {
+	c.Grow(m.From + 1)
+	c.node.Succession().HearFrom(m.From)
+	return c.Carrier.Receive(m)
 }
 
 // Send gives a wire.Carry frame to one edge. It is drawn at random, so no single edge can keep two groups apart.

@@ -26,6 +26,7 @@ type Edge struct {
 	place  int                // in edges.list
 
 	lineup      wire.Lineup // as it was last told
+	splits      wire.Splits // likewise
 	pinged      bool
 	firstHeard  wire.Commit // what it had heard of before this link
 	fitness     fitness
@@ -60,6 +61,7 @@ type role struct {
 	format                 wire.Format
 	serving, primary, full bool
 	news                   wire.Commit
+	splits                 int
 }
 
 func (n *Node) role() role {
@@ -67,7 +69,7 @@ func (n *Node) role() role {
 	begun := n.Format() >= wire.OldestFormat && n.clock.IsTold() // so the limits are set, and edges can be given the time
 	return role{
 		view: uint64(view), format: n.Format(), serving: begun && n.serving(), primary: begun && n.term != nil && n.applied.Configured && n.putBack().Seen == 0 && !n.ended(),
-		full: n.term != nil && n.term.refusing, news: n.applied.news,
+		full: n.term != nil && n.term.refusing, news: n.applied.news, splits: n.applied.splits.Map.Version(),
 	}
 }
 
@@ -146,7 +148,7 @@ func (n *Node) tell(e *Edge) {
 		return // the silence makes it connect again, and then it is refused
 	}
 	a, s, now := &n.applied, &n.edges, n.host.Now()
-	if !n.informed(e) {
+	if n.tellSplits(e); !n.informed(e) {
 		return
 	}
 	r := n.role()

@@ -16,13 +16,18 @@ type forking struct {
 	// proposed is set until the fork is applied. The next lineup may be
 	// committing by then, though a quorum of this one still follows, so barriers must wait.
 	proposed bool
+	settling bool // see Succession.HearFrom
 }
 
 // followLineups tells replication of a fork that has been applied.
 func (n *Node) followLineups() {
-	if s := &n.applied.lineups; n.ended() {
-		n.vsr.End()
-	} else if s.Current.Number == n.config.Lineup {
+	s, splits := &n.applied.lineups, &n.applied.splits
+	n.vsr.KeepLog(n.ended() || s.Branched())
+	switch {
+	case s.Current.Number != n.config.Lineup:
+	case splits.Map != nil && splits.Group != n.config.Group: // the two sides of a split have one id
+		n.vsr.Stop(fmt.Errorf("the data folder is of group %d, and this replica is of group %d: start it on an empty one", splits.Group, n.config.Group))
+	default:
 		n.vsr.Begin(s.Fork)
 	}
 }
@@ -106,15 +111,15 @@ func (s Succession) HearOffer(index int, o lineup.Offer) error {
 	case !n.role().primary:
 		return ErrNotPrimary
 	case plan.Number != o.Lineup || plan.Since != o.Since || index >= plan.Size:
-		return errors.New("the group has not been told of this resize, so run \"harrowgate resize\" again")
-	case t.forking.proposed:
+		return errors.New("the group has not been told of these replicas, so run \"harrowgate resize\" or \"harrowgate split\" again")
+	case t.forking.proposed || n.applied.lineups.Branched():
 		return nil
 	}
 	t.forking.roll.Hear(now, index, o)
 	fork, err := t.forking.roll.Fork(now, plan, s.linkedEdges())
 	if err == nil {
 		t.forking.proposed = true
-		n.commit(sender{numbers: 1}, broker.AppendFork(nil, plan.Number, fork), func(_ wire.Commit, err error) { t.forking.proposed = err == nil })
+		n.commit(sender{numbers: 1}, broker.AppendFork(nil, plan.Number, fork), func(_ wire.Commit, err error) { t.forking.proposed = err == nil && !plan.Splits })
 	}
 	return err
 }
@@ -124,6 +129,9 @@ func (s Succession) HearOffer(index int, o lineup.Offer) error {
 func (n *Node) tellLineup(e *Edge, serving bool) {
 	s := &n.applied.lineups
 	plan := s.Next
+	if plan.Splits {
+		plan = lineup.Plan{} // see tellSplits
+	}
 	if plan.Number = s.Given; n.ended() {
 		plan = s.Current
 	} else if !serving || s.Given <= n.config.Lineup {

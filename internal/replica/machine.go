@@ -38,6 +38,8 @@ type applied struct {
 	foreign           wire.Commit
 	lineage           broker.Lineage
 	lineups           lineup.State
+	splits            lineup.Splits
+	newborn           bool // the node is of a split's child, and its log ends in the fork
 	naming            broker.Naming
 	gauges            capacity.Gauges
 	answered          []*proposal // by that job
@@ -66,6 +68,7 @@ func (m *machine) report() applied {
 	a.expiring, a.due, a.expiredMQTT = m.broker.Expiring(), m.broker.Due(), m.broker.HasExpiredMQTT()
 	a.lineage, a.naming = m.broker.Lineage(), m.broker.Naming()
 	a.gauges = m.broker.Gauges()
+	a.splits, a.deleting = m.broker.Splits(), a.deleting || m.broker.Pruning()
 	a.lineups, m.answered = m.broker.Lineups(), nil
 	return a
 }

@@ -83,6 +83,8 @@ type Config struct {
 	// Preferred, if set, is the replica that should lead while nothing speaks against it.
 	Preferred *int
 
+	// Group is the index of the node's group.
+	Group int
 	// OneOfSeveral says that the cluster has other groups, with which this one changes its format.
 	OneOfSeveral bool
 
@@ -253,6 +255,7 @@ func (o observed) Run(lane vsr.Lane, work, done func()) {
 }
 
 func (n *Node) setApplied(report applied) {
+	report.newborn = report.splits.Enter(&report.lineups, n.config.Lineup)
 	n.applied, n.applied.answered = report, nil
 	n.reads.Advance(fetches.Applied{Op: report.op, Commit: report.commit, Floor: report.floor})
 }

@@ -40,7 +40,9 @@ func (d *diskDoubt) stop(l *broker.Lineage) broker.PutBack {
 func (n *Node) putBack() broker.PutBack { return n.doubt.stop(&n.applied.lineage) }
 
 // serving reports whether edges may use this replica.
-func (n *Node) serving() bool { return n.vsr.Serving() && n.putBack().Seen == 0 && !n.ended() }
+func (n *Node) serving() bool {
+	return n.vsr.Serving() && n.putBack().Seen == 0 && !n.ended() && !n.applied.newborn
+}
 
 // watchDisks runs after each event. Before format 5 a group stays stopped only while its replicas run.
 func (n *Node) watchDisks() {

@@ -39,6 +39,10 @@ type Hooks interface {
 	Revise()
 	// CompactSnapshots makes a revised table write the snapshots of cluster format 5, as granting a voucher does.
 	CompactSnapshots()
+	// SiftReceipts is flat.Sift for what the table remembers of credentials that have gone to another table.
+	// gone is also given the number of the credential's latest session. SiftVouchers does so for the vouchers that are stored apart.
+	SiftReceipts(s *flat.Sieve, steps int, gone func(credential *[16]byte, latest uint64) bool) (done bool)
+	SiftVouchers(s *flat.Sieve, steps int, gone func(credential *[16]byte, latest uint64) bool) (done bool)
 }
 
 // Of returns the hooks of a *session.Table. Package session sets it.

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 
@@ -16,14 +17,23 @@ func (c *Credential) GroupTLS(g wire.Group) *tls.Config {
 			return err
 		}
 		peer, _ := PeerIdentity(state) // verify has read it
-		return peer.checkGroup(g)
+		return peer.CheckGroup(g)
 	}
 	return config
 }
 
-// checkGroup refuses a replica of another group, or of this group before or after a salvage.
+// checkGroup is CheckGroup between two replicas. It also accepts the other side of a split, since a child copies its
+// parent's log, and begins with its history. A replica must therefore check the group of any that it takes for a peer.
+func (id Identity) checkGroup(own wire.Group) error {
+	if id.Group.Index != own.Index && max(id.Group.Index, own.Index) >= max(own.Count, 1) && cmp.Or(id.Group.ID, id.Cluster) == cmp.Or(own.ID, id.Cluster) {
+		return nil
+	}
+	return id.CheckGroup(own)
+}
+
+// CheckGroup refuses a replica of another group, or of this group before or after a salvage.
 // It does not compare the number of groups, so a certificate stays good if that changes.
-func (id Identity) checkGroup(want wire.Group) error {
+func (id Identity) CheckGroup(want wire.Group) error {
 	switch got := id.Group; {
 	case got.Index == want.Index && got.ID == want.ID:
 		return nil

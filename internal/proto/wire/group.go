@@ -9,15 +9,17 @@ import (
 const MaxGroups = 64
 
 // A Group is one of a cluster's replication groups: some replicas, their log and
-// their client table. The zero Group is the only one of its cluster.
+// their client table. The zero Group is the first of a cluster that was made with one.
 type Group struct {
-	Index, Count int
+	Index int
+	// Count is the number of groups that the cluster was made with. Splits do not change it: see Map.
+	Count int
 	// ID names the group's history. It changes only when the group is salvaged.
 	ID [16]byte
 }
 
-// Several reports whether the cluster has other groups too.
-func (g Group) Several() bool { return g.Count > 1 }
+// Several reports whether the cluster has had other groups for as long as it has had this one.
+func (g Group) Several() bool { return g.Count > 1 || g.Index > 0 }
 
 // GroupSuffix, followed by a group's index, ends a name that chooses its group.
 const GroupSuffix = "@group-"
@@ -70,9 +72,10 @@ func CheckOwn[Name string | []byte](g Group, name Name) error {
 }
 
 // CheckCommands is CheckOwn for the sender of each submit and close among an edge's commands.
+// It knows nothing of splits, whose rules apply in the log's order.
 func (g Group) CheckCommands(commands []byte) (err error) {
 	var cmd Command
-	for g.Several() && len(commands) > 0 && err == nil {
+	for g.Count > 1 && g.Index < g.Count && len(commands) > 0 && err == nil {
 		commands, err = cmd.Next(commands)
 		if err == nil && (cmd.Kind == KindSubmit || cmd.Kind == KindClose) {
 			err = CheckOwn(g, cmd.Name)

@@ -133,6 +133,11 @@ func (o Ownership) Disowns(name []byte, key *Key) bool {
 	return o.Map.Version() > 0 && OwnerByKey(o.Map, name, key) != o.Group
 }
 
+// KeepsKey reports whether the splits lead a key from the group's root to the group.
+func (o Ownership) KeepsKey(key *Key) bool {
+	return o.Map.heir(o.Map.Writer(o.Group, 0), 0, key) == o.Group
+}
+
 // Serves reports whether readers get a record of the group's log from this group. Both sides of a split hold the records from
 // before it, and each is served where its writer is now. Commands and the audit trail stay in the group that stored them.
 func (o Ownership) Serves(commit Commit, credential, topic []byte) bool {
@@ -205,11 +210,13 @@ const TypeSplits Type = 121
 // A Splits frame tells an edge what a replica's log says of splits. A replica sends it before any
 // frame that carries a commit number from after one of them, and again whenever it changes.
 //
-//	| flags 1: planned 1 | map |
+//	| flags 1: planned 1 | given 2 | map |
 type Splits struct {
 	Map *Map
 	// Planned says that the map's last split has yet to happen, and may be called off.
 	Planned bool
+	// Given is the last lineup that the sender's group has planned. No other through this number is still planned.
+	Given uint16
 }
 
 // Done returns the map without a split that is only planned.
@@ -222,13 +229,13 @@ func (m Splits) Done() *Map {
 
 // Append appends the frame.
 func (m *Splits) Append(b []byte) []byte {
-	return End(m.Map.Append(append(Begin(b, TypeSplits), Flag(m.Planned, 1))), len(b))
+	return End(m.Map.Append(le.AppendUint16(append(Begin(b, TypeSplits), Flag(m.Planned, 1)), m.Given)), len(b))
 }
 
 // Decode reads the frame's body.
 func (m *Splits) Decode(body []byte) (err error) {
 	c := NewCursor(body)
-	m.Planned = c.U8()&1 != 0
+	m.Planned, m.Given = c.U8()&1 != 0, c.U16()
 	if m.Map, err = ReadMap(&c); err != nil {
 		return err
 	} else if m.Planned && len(m.Map.Splits) == 0 {

@@ -77,6 +77,9 @@ type state struct {
 	writers     writers
 	lineage     lineage
 	lineups     lineup.State
+	splits      lineup.Splits
+	pruning     pruning
+	anchors     anchors
 	fates       fates.Table
 	kafka       offsets.Table
 	growth      Growth
@@ -111,8 +114,9 @@ type visible struct {
 	parcels []logread.Parcel
 	dates   dates
 
-	discards logread.Discards // from format 3 on
-	trail    logread.Trail    // from format 5 on
+	discards  logread.Discards // from format 3 on
+	ownership wire.Ownership   // from format 5 on
+	trail     logread.Trail    // from format 5 on
 }
 
 // New returns the state before the first entry.
@@ -145,7 +149,7 @@ type Part struct {
 // and have no effect on the state; a backup passes none. Check Err afterwards.
 // It passes over the entries that a lineup has logged after its fork.
 func (b *Broker) Apply(e vsr.Entry, parts []Part) {
-	if b.err != nil || !b.lineups.Admit(e.View) {
+	if b.err != nil || !b.admit(e.View) {
 		return
 	}
 	b.beginScouted()
@@ -186,6 +190,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 		b.continueDeletions(deletionStep / 8)
 	}
 	b.finishMQTT(all)
+	b.finishSplit()
 	b.retain(elapsed, e.Size(), empty)
 	b.fold(uint64(b.commit+wire.Commit(b.time)), uint64(b.retention.floor.commit))
 
@@ -205,10 +210,14 @@ func (b *Broker) command(part *Part) {
 		out = &part.Answers
 	}
 	switch kind := w.command.Kind; {
+	case b.disowned():
+		b.verdict.needed = true
+		noAnswer(out)
 	case kind >= wire.KindSubmit && kind <= wire.KindPosition && b.uncheckedRevocation():
 		b.putOff(out)
 	case kind == wire.KindSubmit && w.wellFormed:
 		b.sampleWriter()
+		b.noteAnchor()
 		b.submit(out)
 	case kind == wire.KindClose:
 		b.close(out)
@@ -255,8 +264,8 @@ func (b *Broker) fold(x, y uint64) { b.digest = flat.Mix(b.digest^x, y) }
 // publish shows the present state to other goroutines. The caller holds b.mu.
 func (b *Broker) publish() {
 	b.visible = visible{
-		dates: b.dates,
-		op:    b.op, commit: b.commit, floor: b.retention.floor, skips: b.skips, views: b.views,
+		dates: b.dates, ownership: b.splits.Ownership,
+		op: b.op, commit: b.commit, floor: b.retention.floor, skips: b.skips, views: b.views,
 		gone: b.gone(), ledger: b.release.ledger, parcels: b.release.kept.parcels, discards: b.discards, trail: b.trail.Trail,
 	}
 }

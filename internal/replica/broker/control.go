@@ -178,6 +178,8 @@ func (b *Broker) control() error {
 		return b.growthCommand()
 	case cmd.Kind >= kindPlan && cmd.Kind <= kindFork && b.format >= wire.Format5:
 		return b.lineupCommand()
+	case cmd.Kind >= kindPlanSplit && cmd.Kind <= kindAdoptMap && b.format >= wire.Format5:
+		return b.splitCommand()
 	case cmd.Kind == kindAudit && b.format >= wire.Format5:
 		return b.audit()
 	case cmd.Kind > kindDisown:

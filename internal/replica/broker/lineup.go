@@ -41,7 +41,8 @@ func (b *Broker) lineupCommand() error {
 		b.malformed++
 	}
 	s := &b.lineups
-	b.fold(uint64(s.Given)<<32|uint64(s.Next.Number)<<16|uint64(s.Current.Number), uint64(s.Fork.Op))
+	b.splits.Follow(s)
+	b.fold(uint64(s.Given)<<32|uint64(s.Next.Number)<<16|uint64(s.Current.Number), uint64(s.Fork.Op+s.Branch.Op))
 	return err
 }
 
@@ -62,6 +63,8 @@ func (b *Broker) changeLineups(cmd *wire.Command) error {
 		return b.lineups.Begin(number, f)
 	case len(cmd.Body) != 2:
 		return wire.ErrMalformed
+	case b.splits.HasChild(vsr.Lineup(le.Uint16(cmd.Body))):
+		return lineup.ErrTooLate
 	}
 	return b.lineups.CallOff(vsr.Lineup(le.Uint16(cmd.Body)))
 }

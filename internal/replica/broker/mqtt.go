@@ -40,6 +40,14 @@ func (b mqttHost) HasUnread(name string) bool {
 	return ref != 0 && b.holdsRecord(b.consumers.at(ref))
 }
 
+// Disowns leaves a consumer's sessions in the first group.
+func (b mqttHost) Disowns(owner string, gateway bool) bool {
+	if s := &b.splits; s.Map != nil && gateway {
+		return wire.Owner(s.Map, owner) != s.Group
+	}
+	return b.splits.Group != 0
+}
+
 func (b mqttHost) Fold(x, y uint64) { b.fold(x, y) }
 
 // mqttSubmit runs a submit that has an MQTT part.

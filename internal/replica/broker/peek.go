@@ -14,7 +14,7 @@ func (b *Broker) Probe(dst, commands []byte) []byte {
 	for b.ahead.over(commands); b.next(); {
 		w := b.walk
 		o := answer.Outcome{Commit: b.commit}
-		if w.wellFormed && w.submit.Session == 0 && w.submit.MQTT == nil {
+		if w.wellFormed && w.submit.Session == 0 && w.submit.MQTT == nil && !b.disowned() {
 			o.Admission = b.table.PeekRegister(b.commit, *w.registration(new(session.Registration)))
 		}
 		switch decision := o.Admission.Decision; {
@@ -49,6 +49,8 @@ func (b *Broker) peek(dst, commands []byte, leads bool, expiryClock uint64) []by
 		var c wire.Close
 		var p wire.Position
 		switch kind, key := w.command.Kind, &w.command.Key; {
+		case b.disowned():
+			dst = wire.AppendNoAnswer(dst)
 		case w.wellFormed:
 			dst = b.peekSubmit(dst)
 		case kind == wire.KindClose && c.Decode(w.command.Body) == nil && !c.Quiet:

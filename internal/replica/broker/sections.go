@@ -56,6 +56,8 @@ var sections = []section{
 	lineupSection,
 	fleetSection,
 	growthSection,
+	splitsSection,
+	anchorsSection,
 	kafkaSection,
 }
 

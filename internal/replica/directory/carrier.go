@@ -76,6 +76,14 @@ func NewCarrier(config Config, log Log) *Carrier {
 	return &Carrier{config: config, log: log}
 }
 
+// Grow says that the cluster has at least so many groups.
+func (c *Carrier) Grow(groups int) {
+	c.config.Groups = max(c.config.Groups, min(groups, wire.MaxGroups))
+	if t := c.term; t != nil {
+		t.others = append(t.others, make([]other, c.config.Groups-len(t.others))...)
+	}
+}
+
 // Stats returns the totals.
 func (c *Carrier) Stats() Stats { return c.stats }
 

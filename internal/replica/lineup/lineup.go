@@ -20,7 +20,7 @@ const MaxAddresses = 8 << 10
 
 // Why a command changed nothing.
 var (
-	ErrUnderWay = errors.New("another resize of this group is under way")
+	ErrUnderWay = errors.New("another resize or split of this group is under way")
 	ErrUsed     = errors.New("that lineup has been called off or replaced")
 	ErrTooLate  = errors.New("the new replicas have taken over already")
 )
@@ -35,6 +35,8 @@ type Plan struct {
 	Since uint64
 	// Addresses says where its replicas are. Only the hosts of edges and replicas read it.
 	Addresses string
+	// Splits says that it is to be another group: see [Splits].
+	Splits bool
 }
 
 // State is what a group's log says of its lineups. The zero State is that of a group with its first replicas.
@@ -42,6 +44,7 @@ type State struct {
 	Current Plan       // with only a Number if no fork began it
 	Fork    vsr.Fork   // that began it
 	Next    Plan       // zero if none is planned
+	Branch  vsr.Fork   // that has split Next from this group, for as long as it may need this log
 	Given   vsr.Lineup // no plan may have this number or a lower one
 }
 
@@ -61,7 +64,7 @@ func (s *State) Propose(p Plan) error {
 
 // CallOff runs the command after which a lineup never takes over, even if its plan has yet to be logged. Nor does an earlier plan.
 func (s *State) CallOff(number vsr.Lineup) error {
-	if number == s.Current.Number {
+	if number == s.Current.Number || s.Branched() && s.Next.Number <= number {
 		return ErrTooLate
 	}
 	if s.Given = max(s.Given, number); number >= s.Next.Number {
@@ -72,11 +75,25 @@ func (s *State) CallOff(number vsr.Lineup) error {
 
 // Begin runs a fork.
 func (s *State) Begin(number vsr.Lineup, f vsr.Fork) error {
-	if number == 0 || number != s.Next.Number {
+	switch {
+	case number == 0 || number != s.Next.Number || s.Branched():
 		return ErrUsed
+	case s.Next.Splits:
+		s.Branch = f
+	default:
+		s.Current, s.Fork, s.Next = s.Next, f, Plan{}
 	}
-	s.Current, s.Fork, s.Next = s.Next, f, Plan{}
 	return nil
+}
+
+// Branched reports whether Next has become another group, which has yet to show that it has committed an entry.
+func (s *State) Branched() bool { return s.Branch.Op != 0 }
+
+// Settle runs the command that says that it has.
+func (s *State) Settle(number vsr.Lineup) {
+	if s.Branched() && number == s.Next.Number {
+		s.Next, s.Branch = Plan{}, vsr.Fork{}
+	}
 }
 
 // Admit reports whether an entry of a view is to be applied. A salvage may begin a later lineup without a fork.
@@ -89,21 +106,21 @@ func (s *State) Admit(v vsr.View) bool {
 
 // Append appends a plan.
 //
-//	| number 2 | size 1 | since 8 | length 2 | addresses |
+//	| number 2 | size 1 | since 8 | length 2 | addresses | splits 1 |
 func (p Plan) Append(b []byte) []byte {
 	b = le.AppendUint64(append(le.AppendUint16(b, uint16(p.Number)), byte(p.Size)), p.Since)
-	return append(le.AppendUint16(b, uint16(len(p.Addresses))), p.Addresses...)
+	return append(append(le.AppendUint16(b, uint16(len(p.Addresses))), p.Addresses...), wire.Flag(p.Splits, 1))
 }
 
 func readPlan(c *wire.Cursor) Plan {
-	return Plan{vsr.Lineup(c.U16()), int(c.U8()), c.U64(), string(c.Bytes(int(c.U16())))}
+	return Plan{vsr.Lineup(c.U16()), int(c.U8()), c.U64(), string(c.Bytes(int(c.U16()))), c.U8() != 0}
 }
 
 // DecodePlan reads what Plan.Append wrote, and refuses a plan that no lineup can have.
 func DecodePlan(b []byte) (Plan, error) {
 	c := wire.NewCursor(b)
 	p := readPlan(&c)
-	if p.Number == 0 || p.Number > vsr.MaxLineup || p.Size != 3 && p.Size != vsr.MaxReplicas || len(p.Addresses) > MaxAddresses {
+	if p.Splits || p.Number == 0 || p.Number > vsr.MaxLineup || p.Size != 3 && p.Size != vsr.MaxReplicas || len(p.Addresses) > MaxAddresses {
 		return p, fmt.Errorf("%w: a plan for lineup %d, of %d replicas", wire.ErrMalformed, p.Number, p.Size)
 	}
 	return p, c.Finish("a plan")
@@ -137,9 +154,10 @@ func DecodeFork(b []byte) (vsr.Lineup, vsr.Fork, error) {
 
 // Append appends the state.
 //
-//	| current | next | the fork's op 8 | given 2 | the fork's runs and folders |
+//	| current | next | the fork's op 8 | given 2 | the fork's runs and folders | the branch's op 8 | 0 2 | its runs and folders |
 func (s State) Append(b []byte) []byte {
-	return AppendFork(le.AppendUint64(s.Next.Append(s.Current.Append(b)), uint64(s.Fork.Op)), s.Given, s.Fork)
+	b = AppendFork(le.AppendUint64(s.Next.Append(s.Current.Append(b)), uint64(s.Fork.Op)), s.Given, s.Fork)
+	return AppendFork(le.AppendUint64(b, uint64(s.Branch.Op)), 0, s.Branch)
 }
 
 // DecodeState reads what State.Append wrote.
@@ -148,6 +166,8 @@ func DecodeState(b []byte) (s State, _ error) {
 	s.Current, s.Next = readPlan(&c), readPlan(&c)
 	op := vsr.Op(c.U64())
 	s.Given, s.Fork = readFork(&c)
-	s.Fork.Op = op
+	s.Fork.Op, op = op, vsr.Op(c.U64())
+	_, s.Branch = readFork(&c)
+	s.Branch.Op = op
 	return s, c.Finish("the lineups")
 }

@@ -19,7 +19,7 @@ const (
 )
 
 // ErrCalledOff stops a replica of a lineup that will never take over, or that has been replaced in its turn.
-var ErrCalledOff = errors.New("the resize for which this folder was made has been called off, or another has followed it: delete the folder")
+var ErrCalledOff = errors.New("the resize or split for which this folder was made has been called off, or another has followed it: delete the folder")
 
 // A Fork is the goal of a replica of a new lineup: to have the fork logged, and to reach it.
 type Fork struct {
@@ -37,7 +37,7 @@ type Fork struct {
 func (*Fork) sign(*request) {}
 
 func (k *Fork) judge(a *answer) error {
-	if a.Given >= k.Lineup && a.Current != k.Lineup && a.Next != k.Lineup {
+	if a.Given >= k.Lineup && a.Current != k.Lineup && a.Next != k.Lineup && !a.SplitOff {
 		return ErrCalledOff
 	}
 	return nil

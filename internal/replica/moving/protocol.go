@@ -78,7 +78,8 @@ type State struct {
 	Current, Next, Given vsr.Lineup // as in lineup.State
 	Fork                 vsr.Fork   // likewise
 	Elected              bool       // its own lineup has had a primary
-	Ended                bool       // its own lineup has ended, at Applied
+	Ended                bool       // it has lent all that it ever will, at Applied
+	SplitOff             bool       // the asker's lineup has become another group
 }
 
 // A line carries requests, and their answers in the same order.

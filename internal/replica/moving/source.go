@@ -101,7 +101,9 @@ func (s *Source) grant(ctx context.Context, mover int, r *request, a *answer) (e
 	case r.Want == wantEntries:
 		return s.read(r.Op, a)
 	case r.Want == wantCheckpoint:
-		a.Chunk, err = s.Disk.CheckpointChunk(r.Op, r.Offset, pieceBytes)
+		if a.Chunk, err = s.Disk.CheckpointChunk(r.Op, r.Offset, pieceBytes); a.Chunk.Op > a.Applied {
+			a.Chunk, err = vsr.Chunk{}, fmt.Errorf("replica %d has a checkpoint beyond what it may lend", s.Index)
+		}
 		return err
 	case a.Primary != s.Index:
 		return fmt.Errorf("replica %d is not the primary", s.Index)

@@ -1,6 +1,9 @@
 package moving
 
-import "corvale.example/harrowgate/internal/replica"
+import (
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
 
 // StateOf returns what a node says to a follower, but for the Book.
 func StateOf(n *replica.Node) State {
@@ -12,6 +15,17 @@ func StateOf(n *replica.Node) State {
 	}
 	if s.Applied, s.Serving = n.Succession().Lendable(); s.Ended {
 		s.Primary = -1
+	}
+	return s
+}
+
+// StateFor is StateOf for a follower of a later lineup. The node lends its log only while that lineup is wanted.
+// A split's child gets nothing after its fork, since the rest of the log is the parent's alone.
+func StateFor(n *replica.Node, theirs vsr.Lineup) State {
+	s, lineups, splits := StateOf(n), n.Lineups(), n.Splits()
+	s.Serving, s.SplitOff = s.Serving && (s.Next == theirs || s.Current == theirs), splits.HasChild(theirs)
+	if lineups.Branched() && s.Next == theirs {
+		s.Applied, s.Serving, s.Ended, s.Primary = min(s.Applied, lineups.Branch.Op), true, true, -1
 	}
 	return s
 }

@@ -143,6 +143,10 @@ func (t *Table) Expire(host Host) {
 		}
 		reviewed++
 		s := t.table.Edit(ref)
+		if host.Disowns(s.term.owner, s.term.gateway) {
+			t.forget(ref)
+			continue
+		}
 		if r.DiskFull && !s.term.left {
 			s.used = r.Time // a full disk logs no checks
 		}

@@ -24,6 +24,8 @@ type Host interface {
 	DropPosition(owner string, gateway bool, name string) bool
 	// HasUnread reports whether a consumer's position has yet to pass a record.
 	HasUnread(name string) bool
+	// Disowns reports whether a split has left a credential's sessions to another group.
+	Disowns(owner string, gateway bool) bool
 	// Fold adds to the digest of the state.
 	Fold(a, b uint64)
 }

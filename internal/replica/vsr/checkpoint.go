@@ -100,7 +100,7 @@ func (r *Replica) saveCheckpoint() {
 		limit /= staleShare // an empty peer asks for a checkpoint only if there is one
 	}
 	switch {
-	case r.succession.ended:
+	case r.succession.keepsLog:
 		s.wanted, s.freshUntil = false, r.now+r.timeout()
 	case s.state != nil && s.at.Op <= r.writer.synced:
 		at, state, began := s.at, &measured{state: s.state}, r.now

@@ -33,9 +33,9 @@ type Fork struct {
 
 // succession is a replica's place between the lineups before and after its own.
 type succession struct {
-	fork    Fork // from Begin
-	reached bool // the log on disk has ended in that entry
-	ended   bool // see End
+	fork     Fork // from Begin
+	reached  bool // the log on disk has ended in that entry
+	keepsLog bool // see KeepLog
 }
 
 // enterLineup is part of New. It reports whether the disk is of this replica's lineup, and of its size.
@@ -144,6 +144,6 @@ func (r *Replica) trustFolder() {
 // awaitsFork reports whether the replica must not stand, since its log may end before the fork.
 func (r *Replica) awaitsFork() bool { return r.isInherited(r.log.head()) && !r.succession.reached }
 
-// End says that a fork has ended this replica's lineup. It writes no further
-// checkpoint, so its log stays fit for the next lineup to copy, and for a salvage.
-func (r *Replica) End() { r.succession.ended = true }
+// KeepLog says whether another lineup may still need this replica's log through a fork. Meanwhile it writes
+// no checkpoint, so that log stays fit to be copied, and for a salvage.
+func (r *Replica) KeepLog(keep bool) { r.succession.keepsLog = keep }

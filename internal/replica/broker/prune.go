@@ -1,0 +1,169 @@
+package broker
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/base/tablehook"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/fates"
+)
+
+// pruning is how far a group has got with dropping what a split has left to the other side. It does a little with each
+// entry, so no write waits for it. No answer depends on it, since a group refuses a gateway that it does not own.
+type pruning struct {
+	stage pruneStage
+	shelf int // of positions
+	sieve flat.Sieve
+	// due is the log time by which the other side's sessions here have ended, and their receipts are no longer protected.
+	due time.Duration
+}
+
+type pruneStage uint8
+
+const (
+	pruned pruneStage = iota
+	prunePositions
+	pruneTags
+	pruneMQTT
+	pruneReceipts
+	pruneVouchers
+)
+
+// pruneStep is how many elements one entry looks at, in well under a millisecond.
+const pruneStep = 1024
+
+// beginPruning follows each change to what the group owns.
+func (b *Broker) beginPruning() {
+	b.pruning = pruning{stage: pruneTags, due: b.time + 2*b.limits.Lease}
+	if b.splits.Group != 0 { // all that concerns commands stays in the first group
+		b.follows, b.fates, b.pruning.stage = follows{}, fates.Table{}, prunePositions
+	}
+	b.mqtt.Split(mqttHost{b})
+}
+
+// Pruning reports whether further entries would drop state that a split has left behind.
+func (b *Broker) Pruning() bool {
+	p := &b.pruning
+	return p.stage != pruned && (p.stage < pruneReceipts || b.time >= p.due)
+}
+
+// prune follows each entry's commands.
+func (b *Broker) prune() {
+	p, done := &b.pruning, false
+	if !b.Pruning() {
+		return
+	}
+	switch last, hooks := &b.tags.last, tablehook.Of(b.table); p.stage {
+	case prunePositions:
+		done = b.prunePositions()
+	case pruneTags:
+		done = flat.Sift(&p.sieve, last, pruneStep, func(r flat.Ref) bool { return b.hasLeft(last.KeyAt(r), uint64(last.At(r).commit)) }, last.Remove)
+	case pruneMQTT:
+		done = b.mqtt.Sift(&p.sieve, pruneStep, b.hasLeft)
+	case pruneReceipts:
+		done = hooks.SiftReceipts(&p.sieve, pruneStep, b.hasLeft)
+	default:
+		done = hooks.SiftVouchers(&p.sieve, pruneStep, b.hasLeft)
+	}
+	if done {
+		p.stage = (p.stage + 1) % (pruneVouchers + 1)
+	}
+	b.fold(uint64(b.tags.last.Len())<<8|uint64(p.stage), uint64(b.mqtt.Len()))
+}
+
+// prunePositions drops some of the gateways' positions, and reports whether none is left.
+func (b *Broker) prunePositions() bool {
+	p, c := &b.pruning, &b.consumers
+	b.walk = &step{at: b.commit} // they are deleted at the entry's last number
+	for work := 0; work < pruneStep/positionCost && p.shelf < len(c.shelves); p.shelf++ {
+		var names []consumerName
+		for _, ref := range c.shelves[p.shelf] {
+			if name := c.at(ref).consumerName; name.gateway != "" {
+				names = append(names, consumerName{gateway: strings.Clone(name.gateway), name: strings.Clone(name.name)})
+			}
+		}
+		// A shelf's order differs after a restart.
+		slices.SortFunc(names, func(x, y consumerName) int {
+			return cmp.Or(cmp.Compare(x.gateway, y.gateway), cmp.Compare(x.name, y.name))
+		})
+		for _, name := range names {
+			b.dropConsumer(c.find(name))
+		}
+		work += len(names)
+	}
+	return p.shelf >= len(c.shelves)
+}
+
+// hasLeft reports whether another group surely owns the credential with a key, which was used here at a commit number.
+func (b *Broker) hasLeft(key *wire.Key, used uint64) bool {
+	s := &b.splits
+	return !s.KeepsKey(key) && (s.Map.SplitOf(s.Group) != nil || !b.anchors.mayHave(key, wire.Commit(used)))
+}
+
+func (p pruning) encode(e *flat.Encoder) {
+	e.Uints(uint64(p.stage), uint64(p.shelf), uint64(p.due))
+	p.sieve.Encode(e)
+}
+
+func decodePruning(d *flat.Decoder) (p pruning) {
+	p.stage, p.shelf = pruneStage(d.AtMost("a stage of pruning", uint64(pruneVouchers))), int(d.AtMost("a shelf", shelfCount))
+	p.due, p.sieve = time.Duration(d.Uint()), flat.DecodeSieve(d)
+	return p
+}
+
+// anchors has the keys of the credentials that no split moves, whatever their keys are: gateways whose names choose a
+// group, and consumers that have MQTT sessions. The tables know no names, and pruning must spare these.
+type anchors struct {
+	keys flat.LRU[struct{}]
+	// since is the commit number after which every such credential that was used here is in keys.
+	since wire.Commit
+}
+
+// maxAnchors bounds them. At the limit they are forgotten, and pruning then spares all that was last used before that.
+const maxAnchors = 1 << 18
+
+func (a *anchors) mayHave(key *wire.Key, used wire.Commit) bool {
+	return used <= a.since || a.keys.Find(key) != 0
+}
+
+// noteAnchor is called for each submit.
+func (b *Broker) noteAnchor() {
+	w, a := b.walk, &b.anchors
+	if _, chosen := wire.ChosenGroup(w.command.Name); !chosen && (w.submit.MQTT == nil || w.command.Gateway) || b.format < wire.Format5 || a.keys.Find(&w.command.Key) != 0 {
+		return
+	}
+	if a.keys.Len() == maxAnchors {
+		*a = anchors{since: w.at - 1}
+	}
+	a.keys.Add(&w.command.Key)
+}
+
+// | since | key 16... |
+var anchorsSection = section{
+	name: "anchors", since: wire.Format5,
+	capture: func(b *Broker) image {
+		if b.anchors.since == 0 && b.anchors.keys.Len() == 0 {
+			return image{}
+		}
+		view, since := b.anchors.keys.Freeze(), b.anchors.since
+		return image{release: view.Release, write: func(e *flat.Encoder) {
+			e.Uints(uint64(since), uint64(view.Len()))
+			for key := range view.All() {
+				e.Raw(key[:])
+			}
+		}}
+	},
+	load: func(b *Broker, d *flat.Decoder) {
+		b.anchors.since = wire.Commit(d.AtMost("a commit number", uint64(b.commit)))
+		for range d.List("anchors", maxAnchors) {
+			b.anchors.keys.Load(new(d.Key()))
+		}
+		if b.anchors.keys.Loaded() != 0 {
+			d.Fail("an anchor appears twice")
+		}
+	},
+}
