@@ -207,13 +207,14 @@ type upReady struct {
 	HTTP     []string `json:"http"`
 	Binary   []string `json:"binary"`
 	MQTT     []string `json:"mqtt"`
+	Kafka    []string `json:"kafka"`
 	Replicas []upNode `json:"replicas"`
 	Edges    []upNode `json:"edges"`
 	Signer   upNode   `json:"signer"`
 }
 
 func (f upFlags) announce(w io.Writer, c *local.Cluster) error {
-	ready := upReady{HTTP: c.HTTP(), Binary: c.Gateways(), MQTT: c.Config.MQTTAddresses()}
+	ready := upReady{HTTP: c.HTTP(), Binary: c.Gateways(), MQTT: c.Config.MQTTAddresses(), Kafka: c.Config.KafkaAddresses()}
 	for i, r := range c.Replicas {
 		group, index := c.Config.Seat(i)
 		node := upNode{Index: index, Name: r.Name, PID: r.PID(), Data: r.Data, Command: r.Command, Log: r.Log}
@@ -235,7 +236,7 @@ func (f upFlags) announce(w io.Writer, c *local.Cluster) error {
 		fmt.Fprintf(&text, "  %-12s pid %d\n", r.Name, ready.Replicas[i].PID)
 	}
 	for i, e := range c.Edges {
-		fmt.Fprintf(&text, "  %-12s pid %-8d binary %s   MQTT %s   %s\n", e.Name, ready.Edges[i].PID, ready.Binary[i], ready.MQTT[i], ready.HTTP[i])
+		fmt.Fprintf(&text, "  %-12s pid %-8d binary %s   MQTT %s   Kafka %s   %s\n", e.Name, ready.Edges[i].PID, ready.Binary[i], ready.MQTT[i], ready.Kafka[i], ready.HTTP[i])
 	}
 	fmt.Fprintf(&text, "  %-12s pid %d\n", ready.Signer.Name, ready.Signer.PID)
 	fmt.Fprintf(&text, `

@@ -5,7 +5,6 @@ package edgeserver
 import (
 	"cmp"
 	"context"
-	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/proto/renewal"
 	"crypto/tls"
 	"fmt"
@@ -24,9 +23,11 @@ import (
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/httpsdoor"
 	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/kafkadoor"
 	"corvale.example/harrowgate/internal/edge/links"
 	"corvale.example/harrowgate/internal/edge/mqttdoor"
 	"corvale.example/harrowgate/internal/edge/reading"
+	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/edge/streamdoor"
 	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -73,6 +74,7 @@ type server struct {
 	links     []*links.Links // by group
 	datagrams *datagramdoor.Door
 	mqtt      *mqttdoor.Door
+	kafka     *kafkadoor.Door
 	desk      *signing.Desk
 }
 
@@ -167,6 +169,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	if mqtt != nil {
 		group.Go(func() error { return s.mqtt.Serve(ctx, s.acceptor, mqtt, s.clientTLS()) })
 	}
+	group.Go(func() error { return s.serveKafka(ctx) })
 	group.Go(func() error { return s.serveMetrics(ctx) })
 	err = group.Wait()
 	for _, door := range streams {
@@ -255,7 +258,10 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, cfg.TicketKey, hubs...)
 	s.links[0].Keys, s.datagrams.OwnExpiry = s.datagrams, func() time.Time { return cfg.Credential.Current().Expires }
 	s.live = groups.NewLive(s.groups, nil)
-	s.mqtt = mqttdoor.New(s.live)
+	s.mqtt, s.kafka = mqttdoor.New(s.live), kafkadoor.New(s.live, cfg.Cluster.String())
+	for _, l := range s.links {
+		l.Kafka = s.kafka
+	}
 	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.groups.Behind, s.hub.Sparse)
 	s.desk = signing.NewDesk(s.groups.CertificateTime, s.checkRevoked, s.hub.Sparse)
 	s.acceptor.Dropping, s.acceptor.Shook = s.datagrams.Dropping, s.desk.Saw

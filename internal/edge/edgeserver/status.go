@@ -2,7 +2,6 @@ package edgeserver
 
 import (
 	"context"
-	"corvale.example/harrowgate/internal/edge/signing"
 	"errors"
 	"time"
 
@@ -11,7 +10,9 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/datagramdoor"
+	"corvale.example/harrowgate/internal/edge/kafkadoor"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -33,8 +34,9 @@ type Status struct {
 	Reading   reads.Stats         `json:"reading"`
 	Datagrams datagramdoor.Status `json:"datagrams"`
 	upload.Usage
-	MQTTConnections int            `json:"mqtt_connections"`
-	Signer          signing.Status `json:"signer"`
+	MQTTConnections int             `json:"mqtt_connections"`
+	Kafka           kafkadoor.Stats `json:"kafka"`
+	Signer          signing.Status  `json:"signer"`
 
 	Groups []GroupStatus `json:"groups,omitempty"` // if there are several
 	// Lineups has the config.Lineup.Text of each group that has been resized, for operators whose folders are older.
@@ -47,7 +49,7 @@ func (s *server) status() Status {
 	status := Status{Name: s.config.Credential.Name, Listen: s.config.Listen, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
 	status.CertificateExpires, status.Signer = s.config.Credential.Current().Expires, s.desk.Status()
 	status.Lineups = s.lineups()
-	status.MQTTConnections = s.mqtt.Connections()
+	status.MQTTConnections, status.Kafka = s.mqtt.Connections(), s.kafka.Stats()
 	for index := range s.groups {
 		status.add(index, s.groupStatus(index))
 	}
@@ -89,6 +91,9 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Gauge("edge_links", "Replicas that the edge hears from.", s.Links),
 		telemetry.Gauge("edge_connections", "Open client sockets, unfinished handshakes included.", s.Sockets),
 		telemetry.Gauge("edge_mqtt_connections", "Those of the connections that speak MQTT.", s.MQTTConnections),
+		telemetry.Gauge("edge_kafka_connections", "Those of the connections that are Kafka clients'.", s.Kafka.Connections),
+		telemetry.Counter("edge_kafka_records_total", "Records given to Kafka clients.", s.Kafka.Records),
+		telemetry.Counter("edge_kafka_refused_commits_total", "Kafka offsets that were not committed, since they passed records that nobody had fetched.", s.Kafka.RefusedCommits),
 		telemetry.Gauge("edge_connections_limit", "Most client sockets that the edge accepts.", s.MaxSockets),
 		telemetry.Gauge("edge_handshakes", "Unfinished TLS handshakes.", s.Handshakes),
 		telemetry.Gauge("edge_pending_bytes", "Requests that await the primary's answer.", s.PendingBytes),

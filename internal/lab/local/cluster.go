@@ -195,7 +195,7 @@ func (c *Cluster) create() (config.Cluster, error) {
 		}
 	}
 	for i := range spec.Edges {
-		if err := c.ports.addMQTT(&spec.Edges[i]); err != nil {
+		if err := c.ports.addDefaults(&spec.Edges[i]); err != nil {
 			return config.Cluster{}, err
 		}
 	}
@@ -234,7 +234,7 @@ func (c *Cluster) reclaimPorts() error {
 			return fmt.Errorf("the cluster in %s needs a port that is taken, perhaps by one of its own nodes that still runs: %w", c.Dir, err)
 		}
 	}
-	for _, addr := range c.Config.MQTTAddresses() {
+	for _, addr := range defaults(c.Config.Edges...) {
 		if addr != "" {
 			_ = c.ports.reclaim(addr) // an edge starts without that port, and says so
 		}

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -50,7 +51,11 @@ func lockOf(addr string) (netip.AddrPort, error) {
 // release is called, so that it can be closed and then opened again, by any process.
 func SetAside(cluster config.Cluster) (release func(), err error) {
 	var p ports
-	for _, addr := range addresses(cluster.Replicas, cluster.Edges) {
+	all := addresses(cluster.Replicas, cluster.Edges)
+	for _, addr := range defaults(cluster.Edges...) {
+		all = append(all, &addr)
+	}
+	for _, addr := range all {
 		if *addr == "" {
 			continue
 		}
@@ -175,9 +180,17 @@ func (p *ports) next() (string, error) {
 	return "", fmt.Errorf("no free loopback port in %d tries: %w", portTries, err)
 }
 
-// addMQTT reserves an edge's default MQTT port. It moves the binary port, which that follows from, until it can.
-func (p *ports) addMQTT(edge *config.EdgeAddresses) (err error) {
-	for edge.MQTTAddress() == "" || p.claimNew(edge.MQTTAddress()) != nil {
+// defaults returns the addresses that edges have without naming them, which follow from their binary ports.
+func defaults(edges ...config.EdgeAddresses) (all []string) {
+	for _, e := range edges {
+		all = append(all, e.MQTTAddress(), e.KafkaAddress())
+	}
+	return all
+}
+
+// addDefaults reserves those of an edge. It moves the binary port until it can.
+func (p *ports) addDefaults(edge *config.EdgeAddresses) (err error) {
+	for slices.ContainsFunc(defaults(*edge), func(addr string) bool { return addr == "" || p.claimNew(addr) != nil }) {
 		if edge.Binary, err = p.next(); err != nil {
 			return err
 		}

@@ -31,10 +31,12 @@ type Directory struct {
 	Linked []int `json:"linked_edges"`
 }
 
-// A DirectoryChange does one of three things. Only the first group takes the first two.
+// A DirectoryChange does one thing. Only the first group takes any but Adopt.
 type DirectoryChange struct {
 	AddEdge    *Edge `json:"add_edge,omitempty"`
 	RemoveEdge *int  `json:"remove_edge,omitempty"`
+	// KafkaTopic defines one, or removes it if it has no shares.
+	KafkaTopic *wire.KafkaTopic `json:"kafka_topic,omitempty"`
 	// Adopt gives a group facts that another has logged. It would get them by itself, but only while an edge runs.
 	Adopt []directory.Fact `json:"adopt,omitempty"`
 }
@@ -55,6 +57,8 @@ func (c DirectoryChange) Decision() []directory.Change {
 	case c.AddEdge != nil:
 		value, _ := json.Marshal(c.AddEdge)
 		return []directory.Change{{Verb: directory.Create, Key: directory.EdgeKey(c.AddEdge.ID), Value: string(value)}}
+	case c.KafkaTopic != nil:
+		return []directory.Change{directory.SetKafkaTopic(*c.KafkaTopic)}
 	case c.RemoveEdge != nil:
 		return []directory.Change{{Verb: directory.Retire, Key: directory.EdgeKey(*c.RemoveEdge)}}
 	}
@@ -62,8 +66,11 @@ func (c DirectoryChange) Decision() []directory.Change {
 }
 
 func (c DirectoryChange) validate() (err error) {
-	if kinds := wire.Flag(c.AddEdge != nil, 1) + wire.Flag(c.RemoveEdge != nil, 1) + wire.Flag(len(c.Adopt) > 0, 1); kinds != 1 || len(c.Adopt) > maxAdopt {
-		return fmt.Errorf("a change to the directory adds an edge, removes one, or brings up to %d facts", maxAdopt)
+	if kinds := wire.Flag(c.AddEdge != nil, 1) + wire.Flag(c.RemoveEdge != nil, 1) + wire.Flag(c.KafkaTopic != nil, 1) + wire.Flag(len(c.Adopt) > 0, 1); kinds != 1 || len(c.Adopt) > maxAdopt {
+		return fmt.Errorf("a change to the directory adds an edge, removes one, sets a Kafka topic, or brings up to %d facts", maxAdopt)
+	}
+	if c.KafkaTopic != nil {
+		return directory.CheckKafkaTopic(*c.KafkaTopic)
 	}
 	for _, change := range c.Decision() {
 		if _, valid := directory.EdgeID(change.Key); !valid || len(change.Value) > directory.MaxValue {

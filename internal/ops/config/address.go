@@ -30,34 +30,57 @@ type EdgeAddresses struct {
 	Metrics string `toml:"metrics" json:"metrics"` // as for a replica
 	// MQTT is empty for the default, which [EdgeAddresses.MQTTAddress] gives, or "off".
 	MQTT string `toml:"mqtt,omitempty" json:"mqtt,omitempty"`
+	// Kafka is the same for [EdgeAddresses.KafkaAddress].
+	Kafka string `toml:"kafka,omitempty" json:"kafka,omitempty"`
+	// KafkaAdvertised is where Kafka clients are told to find the edge. By default that is its own host, at the port of Kafka.
+	KafkaAdvertised string `toml:"kafka_advertised,omitempty" json:"kafka_advertised,omitempty"`
 }
 
-// mqttPortOffset is how far above its binary port an edge serves MQTT by default.
-const mqttPortOffset = 2
+// How far above its binary port an edge serves other protocols by default.
+const mqttPortOffset, kafkaPortOffset = 2, 4
 
-const mqttOff = "off"
+const off = "off"
 
 // MQTTAddress returns where the edge serves MQTT, or "" if it does not.
-func (a EdgeAddresses) MQTTAddress() string {
-	if a.MQTT == mqttOff {
+func (a EdgeAddresses) MQTTAddress() string { return a.optional(a.MQTT, mqttPortOffset) }
+
+// KafkaAddress returns where the edge serves Kafka clients, or "" if it does not.
+func (a EdgeAddresses) KafkaAddress() string { return a.optional(a.Kafka, kafkaPortOffset) }
+
+func (a EdgeAddresses) optional(setting string, portOffset int) string {
+	if setting == off {
 		return ""
 	}
-	if a.MQTT != "" {
-		return a.MQTT
+	if setting != "" {
+		return setting
 	}
 	port, _ := strconv.Atoi(portOf(a.Binary))
-	next := strconv.Itoa(port + mqttPortOffset)
-	if port == 0 || port+mqttPortOffset > math.MaxUint16 || next == portOf(a.HTTPS) || next == portOf(a.Metrics) {
+	next := strconv.Itoa(port + portOffset)
+	if port == 0 || port+portOffset > math.MaxUint16 || slices.Contains(collect([]string{a.HTTPS, a.Metrics, a.MQTT, a.Kafka}, portOf), next) {
 		return ""
 	}
 	return net.JoinHostPort(Host(a.Binary), next)
 }
 
-func checkMQTT(key, address string) error {
-	if address == "" || address == mqttOff {
-		return nil
+// checkOptional checks the addresses that may be left out. Its errors begin with prefix and the key.
+func (a EdgeAddresses) checkOptional(prefix string) (err error) {
+	for _, setting := range [][2]string{{"mqtt", a.MQTT}, {"kafka", a.Kafka}} {
+		if key, address := setting[0], setting[1]; address != "" && address != off {
+			err = errors.Join(err, checkListen(prefix+key, address))
+		}
 	}
-	return checkListen(key, address)
+	if a.KafkaAdvertised != "" {
+		err = errors.Join(err, checkDial(prefix+"kafka_advertised", []string{a.KafkaAdvertised}))
+	}
+	return err
+}
+
+// listenOptional is listenAddress for a setting that may be empty or "off".
+func listenOptional(setting, listenHost string) string {
+	if setting == "" || setting == off {
+		return setting
+	}
+	return listenAddress(setting, listenHost)
 }
 
 // A host's nodes take ports upwards from a base port: ten replicas the first
@@ -161,7 +184,7 @@ func (a ReplicaAddresses) validate(key string) error {
 
 func (a EdgeAddresses) validate(key string) error {
 	return errors.Join(checkListen(key+".binary", a.Binary), checkListen(key+".https", a.HTTPS),
-		checkMetrics(key+".metrics", a.Metrics), checkMQTT(key+".mqtt", a.MQTT))
+		checkMetrics(key+".metrics", a.Metrics), a.checkOptional(key+"."))
 }
 
 // Place gives a spec its addresses: a replica on each of replicaHosts, and

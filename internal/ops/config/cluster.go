@@ -82,7 +82,7 @@ func (c Cluster) Validate() error {
 	}
 	for i, e := range c.Edges {
 		dialled = append(dialled, e.Binary, e.HTTPS)
-		errs = append(errs, checkMetrics(c.EdgeName(i)+" metrics", e.Metrics), checkMQTT(c.EdgeName(i)+" mqtt", e.MQTT))
+		errs = append(errs, checkMetrics(c.EdgeName(i)+" metrics", e.Metrics), e.checkOptional(c.EdgeName(i)+" "))
 	}
 	return errors.Join(append(errs, checkDial("address", dialled))...)
 }
@@ -102,6 +102,9 @@ func (c Cluster) BinaryAddresses() []string {
 func (c Cluster) HTTPSAddresses() []string {
 	return collect(c.Edges, func(e EdgeAddresses) string { return e.HTTPS })
 }
+
+// KafkaAddresses lists where the edges serve Kafka clients. It has "" for one that does not.
+func (c Cluster) KafkaAddresses() []string { return collect(c.Edges, EdgeAddresses.KafkaAddress) }
 
 // MQTTAddresses lists where the edges serve MQTT. It has "" for one that does not.
 func (c Cluster) MQTTAddresses() []string { return collect(c.Edges, EdgeAddresses.MQTTAddress) }

@@ -190,9 +190,6 @@ func (c Cluster) replica(place int) Replica {
 
 func (c Cluster) edge(place int, key TicketKey) Edge {
 	own := c.Edges[place]
-	if own.MQTT != "" && own.MQTT != mqttOff {
-		own.MQTT = listenAddress(own.MQTT, c.ListenHost)
-	}
 	return Edge{
 		Format:    Format,
 		Cluster:   c.ID,
@@ -207,7 +204,10 @@ func (c Cluster) edge(place int, key TicketKey) Edge {
 			Binary:  listenAddress(own.Binary, c.ListenHost),
 			HTTPS:   listenAddress(own.HTTPS, c.ListenHost),
 			Metrics: own.Metrics,
-			MQTT:    own.MQTT,
+			MQTT:    listenOptional(own.MQTT, c.ListenHost),
+			Kafka:   listenOptional(own.Kafka, c.ListenHost),
+
+			KafkaAdvertised: own.KafkaAdvertised,
 		},
 		Dir: c.EdgeDir(place),
 	}

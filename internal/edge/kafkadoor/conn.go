@@ -1,0 +1,188 @@
+package kafkadoor
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/accept"
+	"corvale.example/harrowgate/internal/edge/groups"
+	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/proto/kafka"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const (
+	// idleLimit closes a connection without requests, as a Kafka broker does by default.
+	idleLimit = 10 * time.Minute
+	// transferLimit is how long a request may take to arrive, or a response to leave.
+	transferLimit = time.Minute
+	// gatewayBytes is all that a gateway may send on a connection. It is enough to learn that it has no right here.
+	gatewayBytes = 64 << 10
+)
+
+var terms = &edge.Terms{GatewayConns: 4, OtherConns: 2048, RefusesExcess: true}
+
+var errCutOff = errors.New("this edge hears from no primary in cluster format 5")
+
+// A conn is one client's connection. It answers one request at a time, as a Kafka broker does.
+type conn struct {
+	door     *Door
+	identity edge.Identity
+	host     string
+	end      context.CancelCauseFunc
+
+	mu      sync.Mutex
+	entered map[*hub.Hub]*edge.Conn
+
+	streams map[partition]*stream
+	wake    chan struct{} // a stream has an answer
+	fetches int           // so far
+}
+
+// Close implements edge.Closer.
+func (c *conn) Close(reason *wire.Error) { c.end(reason) }
+
+func (d *Door) serve(ctx context.Context, secure *tls.Conn, socket *accept.Socket) {
+	d.connections.Add(1)
+	defer d.connections.Add(-1)
+	ctx, end := context.WithCancelCause(ctx)
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	identity, err := hub.Identify(secure)
+	c := &conn{door: d, identity: identity, end: end, entered: map[*hub.Hub]*edge.Conn{}, streams: map[partition]*stream{}, wake: make(chan struct{}, 1)}
+	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
+	if err == nil {
+		_, err = c.enter(d.groups.Now().Home(&identity))
+	}
+	if err == nil {
+		socket.Charge(identity.Name, func() { end(net.ErrClosed); _ = socket.Close() })
+		err = c.run(ctx, secure)
+	}
+	end(err)
+	var network net.Error
+	if err = context.Cause(ctx); !errors.Is(err, io.EOF) && !errors.Is(err, context.Canceled) && !errors.As(err, &network) {
+		c.warn("closed a Kafka connection", "reason", err)
+	}
+	for _, s := range c.streams {
+		s.close()
+	}
+	for h, entered := range c.entered {
+		h.Core.Closed(h.Lock(), entered)
+		h.Unlock()
+	}
+}
+
+func (c *conn) warn(message string, args ...any) {
+	c.door.groups.Now().Set[0].Hub.Sparse.Warn(message, append([]any{"credential", c.identity.Name}, args...)...)
+}
+
+// enter must succeed before a group is used, so that a revocation there ends the connection.
+func (c *conn) enter(index int) (groups.Group, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	g := c.door.groups.Now().Set[index]
+	if c.entered[g.Hub] != nil {
+		return g, nil
+	}
+	entered, refusal := g.Hub.Core.Open(g.Hub.Lock(), c.identity, terms, c)
+	g.Hub.Unlock()
+	if refusal != nil {
+		return g, refusal
+	}
+	c.entered[g.Hub] = entered
+	return g, nil
+}
+
+func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
+	in := bufio.NewReaderSize(secure, 512)
+	if c.identity.Role == edge.Gateway {
+		in.Reset(io.LimitReader(secure, gatewayBytes))
+	}
+	if c.door.latest.Load().heard.IsZero() { // the edge may just have started
+		c.door.refresh(ctx)
+	}
+	for {
+		_ = secure.SetDeadline(time.Now().Add(idleLimit))
+		if _, err := in.Peek(1); err != nil {
+			return err
+		}
+		_ = secure.SetDeadline(time.Now().Add(transferLimit))
+		r, err := kafka.ReadRequest(in)
+		send := func(m kmsg.Response) error {
+			m.SetVersion(r.GetVersion())
+			return c.send(secure, r.Correlation, m)
+		}
+		switch {
+		case errors.Is(err, kafka.ErrVersion) && r.Request != nil:
+			err = send(&kmsg.ApiVersionsResponse{ErrorCode: kafka.UnsupportedVersion, ApiKeys: kafka.Versions})
+		case err != nil:
+		case c.door.latest.Load().cutOff():
+			err = errCutOff
+		default:
+			err = c.answer(ctx, r, send)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *conn) send(secure *tls.Conn, correlation uint32, m kmsg.Response) error {
+	frame := c.door.frames.Get()
+	defer c.door.frames.Put(frame)
+	*frame = kafka.AppendResponse(*frame, correlation, m)
+	_ = secure.SetDeadline(time.Now().Add(transferLimit))
+	_, err := secure.Write(*frame)
+	return err
+}
+
+func (c *conn) answer(ctx context.Context, r kafka.Request, send func(kmsg.Response) error) error {
+	switch m := r.Request.(type) {
+	case *kmsg.FetchRequest:
+		f := c.newFetch(m)
+		defer f.free()
+		return send(f.run(ctx))
+	case *kmsg.ListOffsetsRequest:
+		return send(c.listOffsets(ctx, m))
+	case *kmsg.MetadataRequest:
+		return send(c.metadata(ctx, m))
+	case *kmsg.OffsetCommitRequest:
+		return send(c.commit(ctx, m))
+	case *kmsg.OffsetFetchRequest:
+		return send(c.committed(ctx, m))
+	case *kmsg.ProduceRequest:
+		if m.Acks == 0 { // it takes no response
+			return errReadOnly
+		}
+		return send(refuseProduce(m))
+	case *kmsg.ApiVersionsRequest:
+		versions := kmsg.NewPtrApiVersionsResponse()
+		versions.ApiKeys = kafka.Versions
+		return send(versions)
+	}
+	return send(c.membership(ctx, r))
+}
+
+var errReadOnly = errors.New("this is Harrowgate, which Kafka clients can only read; gateways write by its own protocol, HTTPS or MQTT")
+
+func refuseProduce(m *kmsg.ProduceRequest) *kmsg.ProduceResponse {
+	r := new(kmsg.ProduceResponse)
+	for _, t := range m.Topics {
+		topic := kmsg.ProduceResponseTopic{Topic: t.Topic}
+		for _, p := range t.Partitions {
+			refusal := kmsg.NewProduceResponseTopicPartition()
+			refusal.Partition, refusal.BaseOffset, refusal.ErrorCode, refusal.ErrorMessage = p.Partition, -1, kafka.TopicAuthorizationFailed, new(errReadOnly.Error())
+			topic.Partitions = append(topic.Partitions, refusal)
+		}
+		r.Topics = append(r.Topics, topic)
+	}
+	return r
+}

@@ -1,0 +1,106 @@
+// Package kafkadoor is the edge's door for Kafka clients, which may only read.
+//
+// Each share of each group is a partition, and a record's offset is its commit number. Records come from package
+// reads, consumer groups from package kafkagroups, and their offsets from the log. Any edge can serve any
+// partition, so the door keeps nothing that a promise depends on.
+package kafkadoor
+
+import (
+	"context"
+	"crypto/tls"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"corvale.example/harrowgate/internal/base/spare"
+	"corvale.example/harrowgate/internal/edge/accept"
+	"corvale.example/harrowgate/internal/edge/groups"
+	"corvale.example/harrowgate/internal/edge/kafkagroups"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+const tickInterval = 100 * time.Millisecond
+
+// A Door serves Kafka clients.
+type Door struct {
+	catalogs
+	groups  *groups.Live
+	cluster string
+	began   time.Time
+	workers sync.WaitGroup
+
+	room             *semaphore.Weighted // for responses: see maxResponses
+	batches, frames  spare.Buffers
+	streams, errands atomic.Int32
+	starts           starts
+	ends             [wire.MaxGroups]atomic.Uint64 // the last commit number that a client was told is the latest
+
+	connections             atomic.Int32
+	records, refusedCommits atomic.Uint64
+
+	mu          sync.Mutex
+	coordinator *kafkagroups.Coordinator
+}
+
+// Stats describe a Door. The last two are totals since it opened.
+type Stats struct {
+	Connections    int    `json:"connections"`
+	Records        uint64 `json:"records"`
+	RefusedCommits uint64 `json:"refused_commits"`
+}
+
+// New returns a door to an edge's groups. Their links must be given it before they run.
+func New(live *groups.Live, cluster string) *Door {
+	d := &Door{groups: live, cluster: cluster, began: time.Now(), room: semaphore.NewWeighted(maxResponses), coordinator: kafkagroups.New(rand.Uint64)}
+	d.latest.Store(&catalog{replaced: make(chan struct{})})
+	return d
+}
+
+// Stats describes the door.
+func (d *Door) Stats() Stats {
+	return Stats{int(d.connections.Load()), d.records.Load(), d.refusedCommits.Load()}
+}
+
+// lock gives the caller the coordinator, and the time to pass to it.
+func (d *Door) lock() time.Duration {
+	d.mu.Lock()
+	return time.Since(d.began)
+}
+
+// Serve takes clients from a listener until ctx ends, which must also close that. Clients are told to find the door at self.
+func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPListener, config *tls.Config, self wire.KafkaDoor) {
+	d.self.Store(&self)
+	d.workers.Go(func() { d.tick(ctx) })
+	config.NextProtos = nil
+	acceptor.Serve(ctx, l, config, func(secure *tls.Conn, socket *accept.Socket) {
+		d.workers.Go(func() { d.serve(ctx, secure, socket) })
+	})
+	d.workers.Wait()
+}
+
+func (d *Door) tick(ctx context.Context) {
+	for pause(ctx, tickInterval) {
+		now := d.lock()
+		for _, key := range d.coordinator.Keys() {
+			if d.coordinates(key) != 0 {
+				d.coordinator.Resign(key)
+			}
+		}
+		d.coordinator.Tick(now)
+		d.mu.Unlock()
+	}
+}
+
+// pause waits, and reports false if ctx ends first.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,104 @@
+package kafkadoor
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/kafkagroups"
+	"corvale.example/harrowgate/internal/proto/kafka"
+)
+
+// coordinate calls f with the coordinator locked, unless it must refuse the client's request about a consumer group.
+func (c *conn) coordinate(group string, f func(now time.Duration, key kafkagroups.Key) kafka.Code) kafka.Code {
+	if c.identity.Role == edge.Gateway {
+		return kafka.GroupAuthorizationFailed
+	}
+	key := kafkagroups.Key{Credential: c.identity.Name, Group: group}
+	if code := c.door.coordinates(key); code != 0 {
+		return code
+	}
+	defer c.door.mu.Unlock()
+	return f(c.door.lock(), key)
+}
+
+// membership answers any request about consumer groups that is not about their offsets.
+func (c *conn) membership(ctx context.Context, r kafka.Request) kmsg.Response {
+	groups := c.door.coordinator
+	replies := make(chan kmsg.Response, 1)
+	reply := func(m kmsg.Response) { replies <- m }
+	await := func(code kafka.Code, refusal func(kafka.Code) kmsg.Response) kmsg.Response {
+		if code != 0 {
+			return refusal(code)
+		}
+		select {
+		case m := <-replies:
+			return m
+		case <-ctx.Done():
+			return refusal(kafka.NotCoordinator)
+		}
+	}
+	switch m := r.Request.(type) {
+	case *kmsg.FindCoordinatorRequest:
+		return c.findCoordinator(m)
+	case *kmsg.JoinGroupRequest:
+		return await(c.coordinate(m.Group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
+			groups.Join(now, key.Credential, kafkagroups.Client{ID: r.ClientID, Host: c.host}, m, reply)
+			return 0
+		}), kafkagroups.JoinRefusal)
+	case *kmsg.SyncGroupRequest:
+		return await(c.coordinate(m.Group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
+			groups.Sync(now, key.Credential, m, reply)
+			return 0
+		}), func(code kafka.Code) kmsg.Response { return &kmsg.SyncGroupResponse{ErrorCode: code} })
+	case *kmsg.HeartbeatRequest:
+		return &kmsg.HeartbeatResponse{ErrorCode: c.coordinate(m.Group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
+			return groups.Heartbeat(now, key, m.MemberID, m.Generation)
+		})}
+	case *kmsg.LeaveGroupRequest:
+		return &kmsg.LeaveGroupResponse{ErrorCode: c.coordinate(m.Group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
+			return groups.Leave(now, key, m.MemberID)
+		})}
+	case *kmsg.DescribeGroupsRequest:
+		return c.describeGroups(m)
+	}
+	return c.listGroups()
+}
+
+func (c *conn) findCoordinator(m *kmsg.FindCoordinatorRequest) *kmsg.FindCoordinatorResponse {
+	if m.CoordinatorType != 0 {
+		return &kmsg.FindCoordinatorResponse{ErrorCode: kafka.TransactionalIDAuthorizationFailed, ErrorMessage: new(errReadOnly.Error()), NodeID: -1, Port: -1}
+	}
+	d := c.door.latest.Load().doorOf(c.identity.Name, m.CoordinatorKey)
+	return &kmsg.FindCoordinatorResponse{NodeID: d.Edge, Host: d.Host, Port: int32(d.Port)}
+}
+
+func (c *conn) describeGroups(m *kmsg.DescribeGroupsRequest) *kmsg.DescribeGroupsResponse {
+	r := new(kmsg.DescribeGroupsResponse)
+	slices.Sort(m.Groups)
+	for _, name := range slices.Compact(m.Groups) {
+		shown := kmsg.DescribeGroupsResponseGroup{Group: name}
+		code := c.coordinate(name, func(_ time.Duration, key kafkagroups.Key) kafka.Code {
+			shown = c.door.coordinator.Describe(key)
+			return 0
+		})
+		shown.ErrorCode = code
+		r.Groups = append(r.Groups, shown)
+	}
+	return r
+}
+
+func (c *conn) listGroups() *kmsg.ListGroupsResponse {
+	c.door.mu.Lock()
+	defer c.door.mu.Unlock()
+	r := new(kmsg.ListGroupsResponse)
+	for _, key := range c.door.coordinator.Keys() {
+		if key.Credential == c.identity.Name {
+			r.Groups = append(r.Groups, kmsg.ListGroupsResponseGroup{Group: key.Group, ProtocolType: c.door.coordinator.Describe(key).ProtocolType})
+		}
+	}
+	return r
+}

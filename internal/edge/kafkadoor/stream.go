@@ -1,0 +1,119 @@
+package kafkadoor
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/edge/reading"
+	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// maxStreams bounds the partitions that all of a door's clients are reading or searching. A further one gets no records until there is room.
+const maxStreams = 1 << 15
+
+// A stream reads one partition through package reads. An answer stays there, and counts
+// against that package's memory, until all its records have gone into responses.
+type stream struct {
+	partition
+	conn  *conn
+	relay *reading.Relay
+	wake  chan struct{}
+
+	place wire.Place  // every record through here has been taken
+	quiet wire.Commit // the partition has no record above this number and through the place
+	head  wire.Commit // of the log, as of the last answer
+	// told is where the last response with a batch left the client, and toldAt when.
+	told           wire.Commit
+	toldAt, usedAt time.Time
+
+	arrived atomic.Pointer[reads.Answer]
+
+	mu     sync.Mutex    // guards what follows
+	client *reads.Client // nil while it reads nothing
+	lastID uint64
+	asking bool          // an answer is on its way
+	answer *reads.Answer // that is being taken
+	unread [][]byte      // of its records
+}
+
+// newStream returns nil if the partition cannot be read now. The stream signals wake when it has an answer.
+func (c *conn) newStream(p partition, from wire.Place, wake chan struct{}) *stream {
+	g, err := c.enter(p.group)
+	if err != nil || c.door.streams.Load() >= maxStreams {
+		return nil
+	}
+	c.door.streams.Add(1)
+	s := &stream{partition: p, conn: c, relay: g.Relay, wake: wake, quiet: from.After}
+	s.moveTo(from)
+	return s
+}
+
+// moveTo sets the place. The records from before a split stay in the parent's partitions, so the child's begin after it.
+func (s *stream) moveTo(place wire.Place) {
+	s.place = place
+	if split := s.conn.door.groups.Now().Map.SplitOf(s.group); split != nil && place.After < split.At {
+		s.place = wire.Place{After: split.At}
+	}
+}
+
+// Deliver implements reads.Sink.
+func (s *stream) Deliver(a *reads.Answer) {
+	s.arrived.Store(a)
+	nowait.Send(s.wake)
+}
+
+// Drop implements reads.Sink. The records are read again when they are wanted.
+func (s *stream) Drop() { go s.release() }
+
+// Acked implements reads.Sink.
+func (*stream) Acked() uint64 { return 0 }
+
+// ask starts a read from the place. The caller holds s.mu, as for next and taken.
+func (s *stream) ask(m wire.Fetch) {
+	if s.client == nil {
+		s.client = reads.NewClient(s)
+	}
+	s.lastID += 1 << 32
+	m.ID, m.Prefix, m.Share = s.lastID, []byte(s.topic.Prefix), wire.Share{Index: s.share, Count: s.topic.Shares}
+	m.Made, m.Resumed, m.Reader = wire.MadeWhenever, true, wire.ReaderOf(wire.KeyOf(s.conn.identity.Name))
+	m.SetPlace(s.place)
+	s.asking = true
+	s.relay.Ask(s.client, &reads.Request{Fetch: m})
+}
+
+// next returns the answer that is to be taken, or nil if none has come.
+func (s *stream) next() *reads.Answer {
+	if s.answer == nil {
+		if s.answer = s.arrived.Swap(nil); s.answer != nil {
+			s.unread, s.head = s.answer.Records(), s.answer.Head
+		}
+	}
+	return s.answer
+}
+
+func (s *stream) taken() {
+	s.relay.Taken(s.answer)
+	s.answer, s.unread = nil, nil
+}
+
+// release ends the read, and gives back its memory. The stream keeps its place.
+func (s *stream) release() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.client == nil {
+		return
+	}
+	s.relay.Close(s.client)
+	if s.client, s.asking = nil, false; s.next() != nil {
+		s.taken()
+	}
+	nowait.Send(s.wake)
+}
+
+func (s *stream) close() {
+	s.release()
+	s.conn.door.streams.Add(-1)
+}

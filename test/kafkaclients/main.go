@@ -1,0 +1,135 @@
+// Command kafkaclients reads a topic in a consumer group with a stock Go client, for the tests in the folder above. It is a module
+// of its own so that the product does not depend on those clients. Every setting is the client's default, but for TLS.
+//
+//	kafkaclients franz-go|sarama SERVERS CREDENTIAL.pem GROUP TOPIC
+//
+// prints a line for each record until it is interrupted: partition, offset, key, value and headers.
+//
+//	kafkaclients sum SERVERS CREDENTIAL.pem GROUP TOPIC MEMBERS RECORDS
+//
+// reads so many records with franz-go, and prints the seconds from the first assignment to the last record, and the sum of the records' checksums.
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/IBM/sarama"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+type target struct {
+	servers      []string
+	tls          *tls.Config
+	group, topic string
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
+}
+
+func main() {
+	if len(os.Args) != 6 && len(os.Args) != 8 {
+		log.Fatal("the package's comment gives the arguments")
+	}
+	pem := must(os.ReadFile(os.Args[3]))
+	t := target{strings.Split(os.Args[2], ","), &tls.Config{Certificates: []tls.Certificate{must(tls.X509KeyPair(pem, pem))}, RootCAs: x509.NewCertPool()}, os.Args[4], os.Args[5]}
+	t.tls.RootCAs.AppendCertsFromPEM(pem)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	switch os.Args[1] {
+	case "sarama":
+		t.sarama(ctx)
+	case "franz-go":
+		t.franz(ctx, func(r *kgo.Record) {
+			var headers []string
+			for _, h := range r.Headers {
+				headers = append(headers, h.Key+"="+string(h.Value))
+			}
+			show(r.Partition, r.Offset, r.Key, r.Value, headers)
+		})
+	default:
+		t.sum(ctx, must(strconv.Atoi(os.Args[6])), must(strconv.ParseUint(os.Args[7], 10, 64)))
+	}
+}
+
+func show(partition int32, offset int64, key, value []byte, headers []string) {
+	fmt.Printf("%d %d %s %s %s\n", partition, offset, key, value, strings.Join(headers, ","))
+}
+
+func (t target) franz(ctx context.Context, take func(*kgo.Record), options ...kgo.Opt) {
+	client := must(kgo.NewClient(append(options, kgo.SeedBrokers(t.servers...), kgo.DialTLSConfig(t.tls), kgo.ConsumerGroup(t.group), kgo.ConsumeTopics(t.topic))...))
+	defer client.Close()
+	for ctx.Err() == nil {
+		fetches := client.PollFetches(ctx)
+		fetches.EachError(func(_ string, partition int32, err error) { log.Print("partition ", partition, ": ", err) })
+		fetches.EachRecord(take)
+	}
+}
+
+func (t target) sum(ctx context.Context, members int, records uint64) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var count, sum atomic.Uint64
+	var running sync.WaitGroup
+	began, table := sync.OnceValue(time.Now), crc32.MakeTable(crc32.Castagnoli)
+	var took time.Duration
+	for range members {
+		running.Go(func() {
+			t.franz(ctx, func(r *kgo.Record) {
+				sum.Add(uint64(crc32.Update(crc32.Update(crc32.Checksum(r.Key, table), table, r.Headers[0].Value), table, r.Value)))
+				if count.Add(1) == records {
+					took = time.Since(began())
+					stop()
+				}
+			}, kgo.OnPartitionsAssigned(func(context.Context, *kgo.Client, map[string][]int32) { began() }))
+		})
+	}
+	running.Wait()
+	fmt.Println(took.Seconds(), sum.Load())
+}
+
+func (t target) sarama(ctx context.Context) {
+	config := sarama.NewConfig()
+	config.Net.TLS.Enable, config.Net.TLS.Config, sarama.Logger = true, t.tls, log.Default()
+	group := must(sarama.NewConsumerGroup(t.servers, t.group, config))
+	for ctx.Err() == nil { // Consume returns at each rebalance
+		if err := group.Consume(ctx, []string{t.topic}, printer{}); err != nil && !errors.Is(err, context.Canceled) {
+			log.Print(err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	must(0, group.Close())
+}
+
+type printer struct{}
+
+func (printer) Setup(sarama.ConsumerGroupSession) error   { return nil }
+func (printer) Cleanup(sarama.ConsumerGroupSession) error { return nil }
+
+func (printer) ConsumeClaim(session sarama.ConsumerGroupSession, claim sarama.ConsumerGroupClaim) error {
+	for m := range claim.Messages() {
+		var headers []string
+		for _, h := range m.Headers {
+			headers = append(headers, string(h.Key)+"="+string(h.Value))
+		}
+		show(m.Partition, m.Offset, m.Key, m.Value, headers)
+		session.MarkMessage(m, "")
+	}
+	return nil
+}
