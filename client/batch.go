@@ -53,9 +53,12 @@ type Batch struct {
 	// Expired holds a notice for each command that a gateway was not given because it had expired: the record
 	// without its payload. Through and Cursor pass those too. Any other consumer gets expired records whole, in Records.
 	Expired []Record
-	// Group is the group that the records and Through are of, and Groups how many there are.
+	// Group is the group that stored the records, and Groups how many there are.
 	// Commit numbers and offsets count within a group.
 	Group, Groups int
+	// ServedBy is the group that was read, and that Through is of. It differs from Group for records from before a
+	// split whose gateways have moved. So commit numbers rise from batch to batch for one ServedBy, but not always for one Group.
+	ServedBy int
 	// Cursor is the place after this batch. It holds Cluster, and every group's Through.
 	Cursor Cursor
 	// Through is the position after this batch: no matching record at or below

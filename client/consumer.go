@@ -149,7 +149,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	config := consumer.Config{
 		Prefix: cfg.Prefix, Name: cfg.Name, Since: wire.Since(cfg.Since),
 		KeepAlive: cmp.Or(cfg.KeepAlive, keepAlive), Edges: len(cfg.Edges), StretchBytes: stretch, Rejected: ErrRejected, Random: rand.Uint64,
-		SkipReleased: cfg.SkipReleased, Rewinds: cfg.Rewind,
+		SkipReleased: cfg.SkipReleased, Rewinds: cfg.Rewind, Gateway: role == pki.RoleGateway,
 	}
 	if config.Wake, err = cfg.wakeConfig(edges.transport); err != nil {
 		return nil, err
@@ -198,10 +198,10 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 	var takenAt time.Time
 	var sinceFetch time.Duration
 	err := c.await(ctx, c.merge.Start, func() (ok bool, err error) {
-		taken, batch.Group, ok, err = c.merge.Take(c.now())
+		taken, batch.ServedBy, ok, err = c.merge.Take(c.now())
 		if ok {
 			takenAt, sinceFetch = time.Now(), taken.SinceFetch(c.now())
-			c.frame, batch.Groups = taken.Frame, c.merge.Groups()
+			c.frame, batch.Group, batch.Groups = taken.Frame, c.merge.Writer(batch.ServedBy, &taken), c.merge.Groups()
 			batch.Cursor = Cursor(cursor.Cursor{Cluster: &taken.Cluster, Groups: c.merge.Place()}.String())
 		}
 		if ok && !taken.CaughtUp && batch.Groups > 1 {

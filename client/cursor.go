@@ -65,9 +65,9 @@ func (cfg *ConsumerConfig) start() (cursor.Cursor, error) {
 // CursorAt returns the place just after one of the batch's records, for a reader that stops there.
 func (b *Batch) CursorAt(record *Record) Cursor {
 	place, err := cursor.Parse(string(b.Cursor))
-	if err != nil || b.Group >= len(place.Groups) {
+	if err != nil || b.ServedBy >= len(place.Groups) {
 		return b.Cursor // it is not a batch that Next returned
 	}
-	place.Groups[b.Group] = wire.Place{View: place.Groups[b.Group].View, Accepted: b.accepted}.At(wire.Commit(record.Commit))
+	place.Groups[b.ServedBy] = wire.Place{View: place.Groups[b.ServedBy].View, Accepted: b.accepted}.At(wire.Commit(record.Commit))
 	return Cursor(place.String())
 }

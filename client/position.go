@@ -25,13 +25,7 @@ var errNoName = errors.New("the consumer has no named position")
 // It returns nil only once the position is stored. On a full disk, a program that calls it after each small
 // record makes the log grow, and may have to wait. CommitCursor does neither.
 func (c *Consumer) Commit(ctx context.Context, through uint64) error {
-	return c.commitIn(ctx, nil, wire.Place{After: wire.Commit(through)}, false)
-}
-
-func (c *Consumer) commitIn(ctx context.Context, cluster *[16]byte, through wire.Place, optional bool) error {
-	op := consumer.Operation{Op: wire.PositionAdvance, Cluster: cluster, Optional: optional}
-	op.SetPlace(through)
-	groups, err := c.operate(ctx, op, 1)
+	groups, err := c.operate(ctx, consumer.Operation{Op: wire.PositionAdvance, Commit: wire.Commit(through)}, 1)
 	if err == nil && groups > 1 {
 		return fmt.Errorf("%w: one commit number cannot say where it is in %d, so use CommitCursor", ErrGroups, groups)
 	}
@@ -47,21 +41,36 @@ func (c *Consumer) commitIn(ctx context.Context, cluster *[16]byte, through wire
 // Until it succeeds, a later run may repeat that group's records. Flush waits for it.
 func (c *Consumer) CommitCursor(ctx context.Context, through Cursor) error {
 	place, err := cursor.Parse(string(through))
-	switch {
-	case err != nil || len(place.Groups) == 0:
-		return err
-	case len(place.Groups) == 1:
-		return c.commitIn(ctx, place.Cluster, place.Groups[0], true)
-	}
-	// This finds out how many groups there are, unless it is known that there are several.
-	groups, err := c.operate(ctx, consumer.Operation{Op: wire.PositionAdvance}, 1)
-	if err != nil {
+	if err != nil || len(place.Groups) == 0 {
 		return err
 	}
-	if groups != len(place.Groups) {
-		return fmt.Errorf("%w: it is of %d groups, and this one has %d", ErrOtherCluster, len(place.Groups), groups)
+	// On one group this is the commit. Otherwise it only finds out that there are several, unless that is known.
+	op := consumer.Operation{Op: wire.PositionAdvance}
+	if len(place.Groups) == 1 {
+		op.Cluster, op.Optional = place.Cluster, true
+		op.SetPlace(place.Groups[0])
 	}
-	return c.await(ctx, func() { c.merge.Commit(place.Cluster, place.Groups) }, func() (bool, error) { return c.merge.Committed(c.now(), false) })
+	groups, err := c.operate(ctx, op, 1)
+	if err != nil || groups == 1 && len(place.Groups) == 1 {
+		return err
+	}
+	unfit, err := c.commitInAll(ctx, place)
+	if unfit { // the consumer may have yet to hear of a split
+		if _, err = c.operate(ctx, consumer.Operation{Op: wire.PositionAdvance}, groups); err == nil {
+			_, err = c.commitInAll(ctx, place)
+		}
+	}
+	return err
+}
+
+// commitInAll reports unfit, with an error, if the cursor is not of the groups that the consumer knows of.
+func (c *Consumer) commitInAll(ctx context.Context, place cursor.Cursor) (unfit bool, err error) {
+	var refusal error
+	err = c.await(ctx, func() { refusal = c.merge.Commit(place.Cluster, place.Groups) }, func() (bool, error) {
+		done, err := c.merge.Committed(c.now(), false)
+		return done, cmp.Or(refusal, err)
+	})
+	return refusal != nil, err
 }
 
 // Flush waits until every group has stored the last cursor that was committed.
@@ -83,6 +92,9 @@ func (c *Consumer) operate(ctx context.Context, model consumer.Operation, most i
 	}
 	var ops []*consumer.Operation
 	begin := func() {
+		for group, op := range ops {
+			c.merge.Core(group).Abandon(op)
+		}
 		groups, ops = c.merge.Groups(), nil
 		for group := 0; group < groups && groups <= most && c.merge.Err() == nil; group++ {
 			ops = append(ops, new(model))
@@ -90,7 +102,7 @@ func (c *Consumer) operate(ctx context.Context, model consumer.Operation, most i
 		}
 	}
 	err = c.await(ctx, begin, func() (done bool, err error) {
-		if c.merge.Groups() != groups { // it has just learned that there are several
+		if c.merge.Groups() != groups { // it has just learned of more
 			begin()
 			c.drive()
 		}

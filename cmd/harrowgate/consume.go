@@ -202,7 +202,7 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 		if err != nil {
 			return f.explain(ctx, err)
 		}
-		heard.Hear(batch.Group)
+		heard.Hear(batch.ServedBy)
 		if notice := told.Notice(&batch, time.Now()); notice != "" {
 			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate:", notice)
 		}

@@ -21,7 +21,7 @@ func chooseFormat(asJSON, terminal bool, batch *client.Batch) recordFormat {
 		// On one group, the commit number of a record from before format 5 says all that its cursor would.
 		if len(batch.Records) > 0 && (batch.Groups > 1 || batch.Records[0].View != 0) {
 			place, _ := cursor.Parse(string(batch.CursorAt(&batch.Records[0]))) // the client wrote it
-			lines.Place, lines.Group = &place, batch.Group
+			lines.Place, lines.Group, lines.ServedBy = &place, batch.Group, batch.ServedBy
 		}
 		return func(b []byte, r *client.Record) []byte { return lines.Append(b, new(asLine(r))) }
 	}

@@ -48,6 +48,7 @@ func (c *Core) missedSplit(conn *Conn) bool {
 func (c *Core) choose(now time.Duration, conn *Conn, m wire.Choose, asker Asker) bool {
 	bound := conn.merges.chosen || conn.merges.groups == 0 && conn.readsGroup != Unchosen
 	switch {
+	case conn.identity.Role == Gateway && m == wire.Choose{Count: 1}: // to a gateway, the first group is the only one
 	case int(m.Count) != c.groupCount():
 		c.tellGroups(now, conn, asker, fmt.Sprintf("this reader's cursor is of %d", m.Count))
 	case m.Index >= m.Count || bound && conn.readsGroup != int(m.Index):

@@ -24,8 +24,8 @@ type callerKey struct{}
 // A caller is an HTTPS connection.
 type caller struct {
 	door       *Door
-	layout     *groups.Layout  // when it connected
-	hub        *hub.Hub        // of its home group in that layout
+	layout     *groups.Layout  // when it connected, or a consumer last looked
+	hub        *hub.Hub        // of its home group when it connected
 	guests     []*groups.Guest // in each group that it reads; nil for a consumer's home
 	heard      []wire.Commit   // by group, before its handshake
 	tls        *tls.Conn
@@ -149,8 +149,8 @@ func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m 
 	}
 	h, guest := c.hub, c.guests[c.group]
 	now := h.Lock()
-	if len(c.guests) > 1 {
-		c.conn.ReadGroup(c.group)
+	if c.identity.Role != edge.Gateway {
+		c.conn.MergeGroup(c.group, c.layout.Map, c.obstacle())
 	}
 	out := h.Core.Receive(now, c.conn, &r, c.caller)
 	atHome := c.conn.ReadsAtHome()

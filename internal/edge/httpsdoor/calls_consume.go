@@ -33,8 +33,8 @@ type listing struct {
 	sources  []*source
 	arrivals chan arrival // has room for every source's one answer
 
-	place          cursor.Cursor // after the lines so far
-	left           uint64        // records still wanted
+	place          cursor.Merge // after the lines so far
+	left           uint64       // records still wanted
 	waitUntil      time.Time
 	placed         bool // see reads.Request.Placed
 	notices        bool // a gateway wants a line for each command that has expired
@@ -87,15 +87,51 @@ func (c *call) newListing() *listing {
 		c.complain("this is cluster %s, where a position of cluster %.40q has no meaning", cluster, c.query.Get("cluster"))
 	}
 	if c.query.Has("cursor") {
-		l.writer.Place = &l.place
+		l.writer.Place = &l.place.Cursor
 	}
+	if c.err != nil {
+		return l
+	}
+	l.arrivals, c.positioned = make(chan arrival, len(l.place.Groups)), false
 	for group, from := range l.place.Groups {
-		s := &source{listing: l, group: group, relay: c.layout.Set[group].Relay, fetch: fetch, from: from}
-		s.reader.Place, s.reads = from, reads.NewClient(s)
-		l.sources = append(l.sources, s)
+		l.sources = append(l.sources, l.newSource(group, fetch, from))
 	}
-	l.arrivals, c.positioned = make(chan arrival, len(l.sources)), false
 	return l
+}
+
+// followSplits has the listing go on from its place with new sources, if the cluster has more groups by now.
+func (l *listing) followSplits() error {
+	if !l.regroup() {
+		return nil
+	}
+	if !l.query.Has("cursor") {
+		return l.needsCursor("after")
+	}
+	if err := l.widen(&l.place); err != nil {
+		return err
+	}
+	var sources []*source
+	for _, s := range l.sources {
+		sources = append(sources, s.successor(s.group, s.from))
+	}
+	l.close()
+	l.sources = cursor.Grow(sources, l.place.Known(), func(parent *source, origin wire.Origin, group int) *source {
+		return parent.successor(group, cursor.Inherit(parent.from, origin))
+	})
+	l.arrivals = make(chan arrival, len(l.sources))
+	return l.askAll()
+}
+
+func (l *listing) askAll() error {
+	for _, s := range l.sources {
+		if s.done {
+			continue
+		}
+		if err := s.ask(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *call) since() int64 {
@@ -121,16 +157,13 @@ func (l *listing) close() {
 		h.Lock()
 		h.Core.ReadsServed(l.conn, l.served)
 		h.Unlock()
+		l.served = 0
 	}
 }
 
 // run reads until every source is done, or there are enough lines.
 func (l *listing) run() (err error) {
-	for _, s := range l.sources {
-		if err = s.ask(); err != nil {
-			return err
-		}
-	}
+	err = l.askAll()
 	for err == nil && l.left > 0 && slices.ContainsFunc(l.sources, func(s *source) bool { return !s.done }) {
 		select {
 		case <-l.r.Context().Done():
@@ -139,6 +172,10 @@ func (l *listing) run() (err error) {
 			l.extendWriteDeadline()
 			err = next.source.take(next.answer)
 		case <-l.alarm():
+		case <-l.grown():
+		}
+		if err == nil && l.left > 0 {
+			err = l.followSplits()
 		}
 		if err == nil {
 			err = l.proceed()
@@ -278,7 +315,7 @@ func (l *listing) refuse(m *refusalError) {
 // write sends an answer's records, as far as they are wanted, and moves the place past it.
 func (l *listing) write(group int, a *reads.Answer) (err error) {
 	var r wire.Record
-	if l.writer.Group = group; a.Count > 0 {
+	if l.writer.Group, l.writer.ServedBy = l.place.Writer(group, &a.Delivery), group; a.Count > 0 {
 		l.place.Groups[group] = placeIn(&a.Delivery, firstCommit(a))
 	}
 	for _, data := range a.Records() {

@@ -38,7 +38,7 @@ var positionErrors = map[wire.Result]string{
 
 func (c *call) position(op wire.PositionOp) error {
 	m := wire.Position{Op: op, Name: []byte(c.r.PathValue("name")), Prefix: c.prefix(), Made: wire.MadeWhenever, Claim: c.claim()}
-	place := cursor.Cursor{Groups: make([]wire.Place, c.groupsRead())}
+	var place cursor.Merge
 	if op != wire.PositionDelete {
 		place = c.place("commit")
 	}
@@ -48,13 +48,13 @@ func (c *call) position(op wire.PositionOp) error {
 	if m.Share.Count != 0 {
 		m.Holder = cmp.Or(m.Holder, rand.Uint64()|1)
 	}
-	result, r, err := c.inEveryGroup(m, place)
+	result, r, err := c.inEveryGroup(m, &place)
 	if err != nil {
 		return err
 	}
 	if result == wire.OK && op == wire.PositionOpen && len(place.Groups) > 1 {
 		m.Op = wire.PositionSettle // it only spares later readers a wait, so its outcome is not needed
-		_, _, _ = c.inEveryGroup(m, cursor.Cursor{Groups: make([]wire.Place, len(place.Groups))})
+		_, _, _ = c.inEveryGroup(m, new(cursor.Merge))
 	}
 	if result == wire.OK && op != wire.PositionDelete {
 		c.positioned, r.Cursor = len(place.Groups) > 1, place.String()
@@ -85,8 +85,23 @@ func positionRefusal(answer *wire.Positioned, given cursor.Cursor, group int) (r
 }
 
 // inEveryGroup runs an operation in each group with that group's place, which it replaces by the
-// position there. A group that does not answer keeps none of the others from it.
-func (c *call) inEveryGroup(m wire.Position, place cursor.Cursor) (result wire.Result, r response, err error) {
+// position there. It begins again if a group is split meanwhile, since the new one may lack the change.
+func (c *call) inEveryGroup(m wire.Position, place *cursor.Merge) (wire.Result, response, error) {
+	for c.regroup(); c.err == nil; {
+		if err := c.widen(place); err != nil {
+			return 0, response{}, err
+		}
+		positions := cursor.Cursor{Cluster: place.Cluster, Groups: slices.Clone(place.Groups)}
+		if result, r, err := c.inKnownGroups(m, positions); !c.regroup() {
+			place.Cursor = positions
+			return result, r, err
+		}
+	}
+	return 0, response{}, c.err
+}
+
+// inKnownGroups is one round of that. A group that does not answer keeps none of the others from it.
+func (c *call) inKnownGroups(m wire.Position, place cursor.Cursor) (result wire.Result, r response, err error) {
 	result, several, given := wire.OK, len(place.Groups) > 1, cursor.Cursor{Cluster: place.Cluster, Groups: slices.Clone(place.Groups)}
 	for c.group = range place.Groups {
 		answer := &wire.Positioned{Result: wire.RetryLater}
@@ -103,6 +118,9 @@ func (c *call) inEveryGroup(m wire.Position, place cursor.Cursor) (result wire.R
 			return 0, r, err
 		case answer.Result == wire.OK:
 			place.Groups[c.group] = answer.Place()
+			if c.identity.Role != edge.Gateway {
+				c.heard[c.group] = max(c.heard[c.group], answer.Answered.After) // its next call follows this answer, in any child too
+			}
 			if answer.View == 0 && answer.Commit == m.Commit { // format 4 keeps only the number
 				place.Groups[c.group] = given.Groups[c.group]
 			}

@@ -43,26 +43,29 @@ func (e *otherClusterError) Error() string {
 
 // place returns the call's cursor, with a place for each group that it reads. A cluster
 // of one group also takes a commit number, in the parameter of this name.
-func (c *call) place(number string) cursor.Cursor {
+func (c *call) place(number string) cursor.Merge {
 	id, _ := hex.DecodeString(c.door.Cluster)
-	place := cursor.Cursor{Cluster: (*[16]byte)(id), Groups: make([]wire.Place, c.groupsRead())}
+	cluster := (*[16]byte)(id)
 	given, err := cursor.ParseMarked(c.query.Get("cursor"))
-	switch oldest := len(given.Groups) == 0 || len(given.Groups) == 1 && given.Groups[0].After == 0; {
-	case !c.query.Has("cursor") && len(place.Groups) > 1:
-		c.complain("this cluster has %d groups, so this call needs a cursor in place of %s: begin with cursor=0", len(place.Groups), number)
+	switch c.regroup(); {
+	case !c.query.Has("cursor") && c.groupsRead() > 1:
+		c.complain("%w", c.needsCursor(number))
 	case !c.query.Has("cursor"):
-		place.Groups[0].After = wire.Commit(c.queryNumber(number, 0, math.MaxUint64))
+		given.Groups = []wire.Place{{After: wire.Commit(c.queryNumber(number, 0, math.MaxUint64))}}
 	case c.query.Has(number):
 		c.complain("give cursor or %s, but not both", number)
 	case err != nil:
 		c.complain("%w", err)
-	case given.Cluster != nil && *given.Cluster != *place.Cluster:
-		c.complain("%w", &otherClusterError{given, given.In(*place.Cluster)})
-	case !oldest && len(given.Groups) != len(place.Groups):
-		c.complain("the cursor is of %d groups, and this reader has %d", len(given.Groups), len(place.Groups))
-	default:
-		copy(place.Groups, given.Groups)
+	case given.Cluster != nil && *given.Cluster != *cluster:
+		c.complain("%w", &otherClusterError{given, given.In(*cluster)})
+	case len(given.Groups) > c.groupsRead() && c.identity.Role != edge.Gateway && !c.awaitSplits() && len(given.Groups) > c.groupsRead():
+		c.complain("%w", &wire.Error{Code: wire.CodeBusy, Text: "the cursor is of more groups than this edge knows of, and it cannot reach them all; try again, or try another edge"})
 	}
+	place := cursor.NewMerge(given)
+	if err := c.widen(&place); err != nil {
+		c.complain("%w", err)
+	}
+	place.Cluster = cluster
 	return place
 }
 

@@ -33,6 +33,21 @@ type source struct {
 	retryAt time.Time // when it tries again after that; zero if it does not
 }
 
+// newSource returns one that reads on from the listing's place.
+func (l *listing) newSource(group int, fetch wire.Fetch, from wire.Place) *source {
+	s := &source{listing: l, group: group, relay: l.layout.Set[group].Relay, fetch: fetch, from: from}
+	s.reader.Place, s.reads = l.place.Groups[group], reads.NewClient(s)
+	return s
+}
+
+// successor returns the source that takes over from s after a split, in its own group or in one that has split from it.
+// Once the response has begun, a group that it has finished with or called missing stays so.
+func (s *source) successor(group int, from wire.Place) *source {
+	next := s.listing.newSource(group, s.fetch, from)
+	next.done = s.listing.begun && s.done && s.failure == nil
+	return next
+}
+
 // An arrival is an answer for a source.
 type arrival struct {
 	source *source

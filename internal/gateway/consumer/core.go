@@ -63,7 +63,8 @@ var (
 type Config struct {
 	Prefix, Name string
 	Claim        wire.Claim  // its Holder is set exactly if it has a share and a Name
-	Group        wire.Choose // zero if the cluster is taken to have one
+	Group        wire.Choose // zero for a consumer that can read only one group
+	Gateway      bool        // it reads commands, which are all in the first group
 	After        wire.Commit
 	View         wire.ViewID // with Accepted, makes After a wire.Place
 	Accepted     wire.Commit
@@ -89,7 +90,9 @@ type Config struct {
 	// Thrifty spares a sleeping consumer the read in each KeepAlive. Its owner then gets an empty batch that has not caught up.
 	Thrifty bool
 
-	met *clusters // shared by the Cores of a Merge
+	// These are shared by the Cores of a Merge.
+	met    *clusters
+	groups *wire.Groups // the most that an edge has told of; nil if there is no Merge to act on that
 }
 
 func (c *Config) start() wire.Place {

@@ -1,8 +1,11 @@
 package consumer
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -25,18 +28,24 @@ type kept struct {
 
 // Commit has the named position raised in each group. Each has one operation
 // under way at most, so a group that has stopped gathers no queue.
-// A number that has yet to be stored gives way only to a higher one.
-func (m *Merge) Commit(cluster *[16]byte, through []wire.Place) {
+// A number that has yet to be stored gives way only to a higher one. A cursor from before
+// a split counts for both sides. It returns an error, and does nothing, if the cursor does not fit the known groups.
+func (m *Merge) Commit(cluster *[16]byte, through []wire.Place) error {
+	fitted, err := cursor.Cursor{Cluster: cluster, Groups: through}.Fit(m.progress.Known())
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrOtherCluster, err)
+	}
 	for group, p := range m.parts {
-		if through[group].After > p.wanted.After || p.wanted == p.stored || p.refusal != nil {
-			p.wanted, p.cluster, p.refusal, p.declined = through[group], cluster, nil, false
+		if place := fitted.Groups[group]; place.After > p.wanted.After || p.wanted == p.stored || p.refusal != nil {
+			p.wanted, p.cluster, p.refusal, p.declined = place, cluster, nil, false
 		}
 	}
+	return nil
 }
 
 // Keep is Commit for the advance of a consumer of one group, after that has been Deferred.
 func (m *Merge) Keep(now time.Duration, op *Operation) {
-	m.Commit(op.Cluster, []wire.Place{op.place()})
+	_ = m.Commit(cmp.Or(op.Cluster, m.parts[0].tracks[0].config.Cluster), []wire.Place{op.place()}) // it fits whatever has split since
 	if p := m.parts[0]; p.commit == nil {
 		p.declined, p.commitAt = true, now
 	}

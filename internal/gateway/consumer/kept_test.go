@@ -51,7 +51,7 @@ func (d *fullDisk) pass(by time.Duration) {
 func TestACommitThatAFullDiskDeclinesIsKeptUntilItIsStored(t *testing.T) {
 	d := newFullDisk(7)
 	for _, number := range []wire.Commit{20, 30, 10} {
-		d.Commit(nil, []wire.Place{{After: number}})
+		_ = d.Commit(nil, []wire.Place{{After: number}})
 		d.pass(0)
 		if done, err := d.Committed(d.now, false); !done || err != nil {
 			t.Fatalf("the reading waits for the commit of %d: %v", number, err)
@@ -73,7 +73,7 @@ func TestACommitThatAFullDiskDeclinesIsKeptUntilItIsStored(t *testing.T) {
 
 func TestNoCommitIsOptionalInFormat4(t *testing.T) {
 	d := newFullDisk(0)
-	d.Commit(nil, []wire.Place{{After: 20}})
+	_ = d.Commit(nil, []wire.Place{{After: 20}})
 	d.pass(0)
 	if d.stored != 20 {
 		t.Fatalf("it offered %v", d.offers)

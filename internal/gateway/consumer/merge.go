@@ -24,19 +24,15 @@ var ErrGroups = errors.New("the cluster has several groups, and this reader does
 // ErrFenced ends the reading of a share.
 var ErrFenced = errors.New("another reader has taken this share, or its name has been deleted")
 
-// A groupsError says that the cluster has another number of groups than the Core was made for.
-type groupsError struct{ count int }
-
-func (e *groupsError) Error() string { return fmt.Sprintf("the cluster has %d groups", e.count) }
-
 // A Merge is a consumer of all a cluster's groups: a Core for each, and one cursor over them.
 // Unless it starts from a cursor it begins with one Core, and makes the others when an edge says
-// that there are several groups. After each event the host polls every Core, and then calls Step.
+// that there are several groups, or that one has split (grow.go). After each event the host polls every Core, and then calls Step.
 type Merge struct {
 	config Config
 	// takesCursor says that its owner can do without a single commit number.
 	takesCursor bool
 	parts       []*part
+	progress    cursor.Merge
 	started     bool
 	open        bool          // the reading may begin
 	openBy      time.Duration // when it may, though a group has not answered; 0 until one has
@@ -49,10 +45,7 @@ type Merge struct {
 // A part is one group's Core, and what the Merge knows of it.
 type part struct {
 	*Core
-	place    wire.Place // after the last batch that was taken
-	taken    bool       // there has been one
-	caughtUp bool       // it has said so since the Merge last did
-	settled  bool       // it has been told that every group has the position
+	settled bool // it has been told that every group has the position
 
 	kept
 }
@@ -60,33 +53,46 @@ type part struct {
 // NewMerge returns a consumer that starts at a place in each group, or with none as
 // config says. It does nothing until Start, Operate or Commit.
 func NewMerge(config Config, after []wire.Place, takesCursor bool) *Merge {
-	config.met = new(clusters)
-	m := &Merge{config: config, takesCursor: takesCursor}
+	config.met, config.groups = new(clusters), new(wire.Groups)
 	if len(after) == 0 {
 		after = make([]wire.Place, 1)
 	}
-	m.divide(after)
+	m := &Merge{config: config, takesCursor: takesCursor, progress: cursor.NewMerge(cursor.Cursor{Cluster: config.Cluster, Groups: after})}
+	m.divide()
 	return m
 }
 
-func (m *Merge) divide(after []wire.Place) {
+// divide makes a new Core for each place of the cursor.
+func (m *Merge) divide() {
 	m.parts = nil
-	for group, place := range after {
+	for group, place := range m.progress.Groups {
 		config := m.config
 		config.SetStart(place)
-		if len(after) > 1 {
-			config.Group = wire.Choose{Index: uint8(group), Count: uint8(len(after))}
-		}
-		if len(after) >= manyGroups {
-			config.StretchBytes = 0
-		}
-		core := New(config)
-		core.tracks[0].claiming = len(after) > 1 && config.Claim.Holder != 0
-		m.parts = append(m.parts, &part{Core: core, place: place})
+		m.assign(&config, group)
+		m.parts = append(m.parts, &part{Core: New(config)})
 	}
-	m.open = len(after) == 1 || m.config.Name == ""
+	m.awaitOpening()
 	if m.started {
 		m.Start()
+	}
+}
+
+// assign makes a configuration that of one of the known groups.
+func (m *Merge) assign(config *Config, group int) {
+	count := m.progress.Known().Count
+	if count > 1 || m.takesCursor && !config.Gateway {
+		config.Group = wire.Choose{Index: uint8(group), Count: count}
+	}
+	if count >= manyGroups {
+		config.StretchBytes = 0
+	}
+}
+
+// awaitOpening keeps a named reader of several groups from reading, until watchOpening lets it.
+func (m *Merge) awaitOpening() {
+	m.open = len(m.parts) == 1 || m.config.Name == ""
+	for _, p := range m.parts {
+		p.tracks[0].claiming = !m.open && m.config.Claim.Holder != 0
 	}
 }
 
@@ -107,7 +113,7 @@ func (m *Merge) Start() {
 // Step does what the Cores' progress allows. It reports whether they must be polled again, and
 // when a caller of Take or Committed must next look. Any Core that it replaces has no connection.
 func (m *Merge) Step(now time.Duration) (again bool, deadline time.Duration) {
-	if m.regroup() {
+	if m.regroup(now) {
 		return true, Never
 	}
 	deadline = Never
@@ -133,25 +139,6 @@ func (m *Merge) Step(now time.Duration) (again bool, deadline time.Duration) {
 		}
 	}
 	return again, deadline
-}
-
-// regroup acts on an edge's word that the number of groups is another, and reports whether it made new Cores.
-func (m *Merge) regroup() bool {
-	i := slices.IndexFunc(m.parts, func(p *part) bool { return p.tracks[0].groups != 0 })
-	if i < 0 || m.err != nil {
-		return false
-	}
-	first, count := m.parts[0], m.parts[i].tracks[0].groups
-	switch {
-	case !m.takesCursor:
-		m.fail(fmt.Errorf("%w: it has %d", ErrGroups, count))
-	case len(m.parts) > 1 || first.place.After != 0:
-		m.fail(fmt.Errorf("%w: it is of %d groups, and this one has %d", ErrOtherCluster, len(m.parts), count))
-	default:
-		m.divide(make([]wire.Place, count))
-		return true
-	}
-	return false
 }
 
 func (m *Merge) fail(err error) {
@@ -196,7 +183,11 @@ func (m *Merge) Take(now time.Duration) (batch Batch, group int, ok bool, err er
 	if err = cmp.Or(m.err, m.ended); err != nil {
 		return Batch{}, 0, false, err
 	}
-	for range m.parts {
+	turns := len(m.parts)
+	if m.turnToOldBatch() {
+		turns = 1
+	}
+	for range turns {
 		m.turn = (m.turn + 1) % len(m.parts)
 		p := m.parts[m.turn]
 		err = p.tracks[0].err
@@ -209,11 +200,12 @@ func (m *Merge) Take(now time.Duration) (batch Batch, group int, ok bool, err er
 			return Batch{}, 0, false, m.ended
 		}
 		if ok {
-			p.place, p.taken, p.caughtUp = batch.Place(), true, p.caughtUp || batch.CaughtUp
-			batch.CaughtUp = m.allCaughtUp()
+			m.progress.Widen(batch.groups)
+			m.progress.Cluster, m.progress.Groups[m.turn] = p.tracks[0].config.Cluster, batch.Place()
+			batch.CaughtUp = batch.CaughtUp && batch.groups == len(m.parts) && m.progress.End(m.turn)
 			return batch, m.turn, true, nil
 		}
-		if !p.caughtUp && now < p.tracks[0].recheckBy {
+		if m.progress.Awaits(m.turn) && now < p.tracks[0].recheckBy {
 			m.turn += len(m.parts) - 1 // it keeps its turn
 			break
 		}
@@ -221,20 +213,10 @@ func (m *Merge) Take(now time.Duration) (batch Batch, group int, ok bool, err er
 	return Batch{}, 0, false, nil
 }
 
-func (m *Merge) allCaughtUp() bool {
-	if slices.ContainsFunc(m.parts, func(p *part) bool { return !p.caughtUp }) {
-		return false
-	}
-	for _, p := range m.parts {
-		p.caughtUp = false
-	}
-	return true
-}
-
 // Awaited returns the groups that have yet to say that they have caught up.
 func (m *Merge) Awaited() (groups []int) {
-	for group, p := range m.parts {
-		if !p.caughtUp {
+	for group := range m.parts {
+		if m.progress.Awaits(group) {
 			groups = append(groups, group)
 		}
 	}
@@ -249,12 +231,14 @@ func (m *Merge) inGroup(group int, err error) error {
 	return fmt.Errorf("group %d: %w", group, err)
 }
 
-// Place returns, for each group, the place after the batches that have been taken.
+// Writer returns the group that stored the records of a batch that Take has given.
+func (m *Merge) Writer(group int, batch *Batch) int { return m.progress.Writer(group, &batch.Delivery) }
+
+// Place returns the place after the batches that have been taken. Just after a split, it may lack the new group.
 func (m *Merge) Place() []wire.Place {
-	place := make([]wire.Place, len(m.parts))
-	for group, p := range m.parts {
-		place[group] = p.place
-		if first := p.tracks[0]; !p.taken && first.config.byName() {
+	place := slices.Clone(m.progress.Groups)
+	for group := range place {
+		if first := m.parts[group].tracks[0]; place[group].After == 0 && first.config.byName() {
 			place[group] = first.named
 		}
 	}

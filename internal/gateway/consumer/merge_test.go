@@ -10,8 +10,9 @@ import (
 
 func TestALowerCursorDoesNotDisplaceOneThatWaitsToBeStored(t *testing.T) {
 	m := NewMerge(Config{Name: "n", KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }}, make([]wire.Place, 2), true)
-	m.Commit(nil, []wire.Place{{After: 20}, {After: 5}})
-	m.Commit(nil, []wire.Place{{After: 10}, {After: 7}})
+	if err := errors.Join(m.Commit(nil, []wire.Place{{After: 20}, {After: 5}}), m.Commit(nil, []wire.Place{{After: 10}, {After: 7}})); err != nil {
+		t.Fatal(err)
+	}
 	if m.Step(0); m.parts[0].commit.Commit != 20 || m.parts[1].commit.Commit != 7 {
 		t.Errorf("it stores %d and %d", m.parts[0].commit.Commit, m.parts[1].commit.Commit)
 	}

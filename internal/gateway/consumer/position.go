@@ -103,7 +103,7 @@ func (l *track) sendOperation() {
 		if m.Op == wire.PositionAdvance {
 			m.Lapsed = l.lapsed.longest
 		}
-		m.Late = m.Op == wire.PositionOpen && m.Holder != 0 && l.config.Group.Count != 0
+		m.Late = m.Op == wire.PositionOpen && m.Holder != 0 && l.config.Group.Count > 1
 		if m.Late && m.Made == wire.MadeWhenever {
 			m.Made = wire.MadeToOutbid
 		}

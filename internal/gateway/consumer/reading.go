@@ -36,6 +36,7 @@ type Batch struct {
 	Rewound bool
 	arrived time.Duration
 	askedAt time.Duration // when its fetch was sent
+	groups  int           // how many the consumer knew of then
 }
 
 type reading struct {
@@ -206,6 +207,7 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	}
 	l.batches = append(l.batches, Batch{
 		Delivery: *m, Frame: frame, After: l.at.After, follows: l.at.View, Cluster: *l.config.Cluster, Rewound: l.rewound, arrived: l.now, askedAt: l.askedAt,
+		groups: l.groupCount(),
 	})
 	l.rewound = false
 	l.at.Take(m)

@@ -52,6 +52,7 @@ type track struct {
 	failures, refusals, timeouts int
 	foreign, puzzled             int // edges of another cluster, and those that did not understand
 
+	fewerGroups
 	reading
 	contest
 	reopening
@@ -59,7 +60,6 @@ type track struct {
 	opened     bool         // the named position has been made or found
 	named      wire.Place   // where it was then
 	everywhere bool         // see wire.Positioned.Everywhere
-	groups     int          // how many an edge has said there are, if the configuration has it wrong
 	made       wire.Commit  // that one was made by then; 0 while that is not known
 }
 
@@ -159,12 +159,7 @@ func (l *track) receive(now time.Duration, frame wire.Frame) {
 			l.waitReason, l.greetingDue = cmp.Or(string(frame.Body()), "no reason"), now+l.drawPause(l.config.KeepAlive/8)
 		}
 	case wire.TypeGroups:
-		var m wire.Groups
-		if err = m.Decode(frame.Body()); err == nil {
-			l.groups = max(1, int(m.Count))
-			err = &groupsError{l.groups}
-			l.fail(err)
-		}
+		err = l.toldGroups(frame.Body())
 	case wire.TypeDelivery:
 		err = l.delivered(frame)
 	case wire.TypePositioned:
@@ -279,7 +274,7 @@ func (l *track) refused(elsewhere bool) {
 
 // succeeded follows a useful answer that took so long beyond its wait.
 func (l *track) succeeded(took time.Duration) {
-	l.failures, l.refusals, l.puzzled = 0, 0, 0
+	l.failures, l.refusals, l.puzzled, l.fewerGroups = 0, 0, 0, fewerGroups{}
 	if took < l.patience()/4 {
 		l.timeouts = max(0, l.timeouts-1)
 	}

@@ -124,7 +124,9 @@ func (k *worker) tick() {
 			k.end(err)
 			return
 		}
-		k.merge.Commit(nil, place)
+		if err := k.merge.Commit(nil, place); err != nil {
+			k.crew.w.failf("a worker's own cursor was refused: %v", err)
+		}
 	} else if op := k.commit; op != nil && op.Err != nil {
 		k.end(op.Err)
 		return

@@ -17,14 +17,14 @@ type Losses [wire.MaxGroups]time.Time
 
 // Notice takes a batch, and returns what the person must be told of a loss, if anything.
 func (l *Losses) Notice(batch *client.Batch, now time.Time) (notice string) {
-	if batch.Released && now.Sub(l[batch.Group]) >= lossPeriod {
-		l[batch.Group], notice = now, "retention or an operator has released earlier records of this prefix; reading those that remain"
+	if batch.Released && now.Sub(l[batch.ServedBy]) >= lossPeriod {
+		l[batch.ServedBy], notice = now, "retention or an operator has released earlier records of this prefix; reading those that remain"
 		if batch.MayHaveMissed {
 			notice = "this reader may have missed some: retention or an operator has released earlier records, perhaps of this prefix; reading those that remain"
 		}
 	}
 	if !batch.Released || batch.CaughtUp {
-		l[batch.Group] = time.Time{}
+		l[batch.ServedBy] = time.Time{}
 	}
 	return notice
 }

@@ -53,7 +53,8 @@ const timeLayout = "2006-01-02T15:04:05.000Z"
 type Writer[Text string | []byte] struct {
 	// Place, if set, is moved past each record, for which its view must vouch. The line then ends with Group and that cursor.
 	Place *cursor.Cursor
-	Group int // that the next records are of
+	// Group stored the next records, and ServedBy is the one whose place they move. The two can differ after a split.
+	Group, ServedBy int
 
 	time time.Time
 	text []byte
@@ -98,7 +99,7 @@ func (w *Writer[Text]) Append(b []byte, r *Record[Text]) []byte {
 		b = append(base64.StdEncoding.AppendEncode(append(b, `,"payload":"`...), r.Payload), '"')
 	}
 	if w.Place != nil {
-		w.Place.Groups[w.Group] = w.Place.Groups[w.Group].At(wire.Commit(r.Commit))
+		w.Place.Groups[w.ServedBy] = w.Place.Groups[w.ServedBy].At(wire.Commit(r.Commit))
 		b = strconv.AppendInt(append(b, `,"group":`...), int64(w.Group), 10)
 		b = append(w.Place.Append(append(b, `,"cursor":"`...)), '"')
 	}

@@ -193,7 +193,7 @@ func (f *feed) next(ctx context.Context, patience time.Duration) (client.Batch, 
 		}
 		return batch, false
 	}
-	f.silences.Hear(batch.Group)
+	f.silences.Hear(batch.ServedBy)
 	if notice := f.losses.Notice(&batch, time.Now()); notice != "" {
 		f.tell(notice)
 	}

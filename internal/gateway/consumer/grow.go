@@ -1,0 +1,159 @@
+package consumer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/cursor"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// When a group splits, the new group has all that the old one had, named positions and their holders too. An edge passes on
+// no answer about a position from after the split until the consumer knows of it. So all that the old group's Core has been told
+// holds in the new group, whose Core begins as a copy. It does not open the position again, which could undo a deletion or fence a successor.
+
+// errRegrouped is why a consumer leaves an edge, once it knows of more groups than it chose from.
+var errRegrouped = errors.New("the cluster has more groups")
+
+// fewerGroups counts the edges in a row that have known of fewer groups than the consumer.
+type fewerGroups struct {
+	deniers     int
+	deniedSince time.Duration
+}
+
+func (l *track) groupCount() int { return max(1, int(l.config.Group.Count)) }
+
+// toldGroups takes a wire.Groups frame. After an error the connection is of no more use.
+func (l *track) toldGroups(body []byte) error {
+	var m wire.Groups
+	if err := m.Decode(body); err != nil {
+		return err
+	}
+	most, count := l.config.groups, max(1, int(m.Count))
+	if most != nil && count >= l.groupCount() && m.Count >= most.Count {
+		*most = m
+	}
+	switch {
+	case count == l.groupCount():
+		return nil
+	case count > l.groupCount() && most != nil:
+		return errRegrouped
+	case count > l.groupCount():
+		l.fail(ErrGroups)
+		return ErrGroups
+	}
+	// This edge may have yet to hear of a split.
+	if l.deniers++; l.deniers == 1 {
+		l.deniedSince = l.now
+	}
+	wait := stoppedAfter
+	if most != nil && most.Count != 0 {
+		wait = forgottenAfter
+	}
+	if l.deniers >= l.config.Edges && l.now >= l.deniedSince+wait {
+		l.fail(fmt.Errorf("%w: it is of %d groups, and this one has %d", ErrOtherCluster, l.groupCount(), count))
+	}
+	return fmt.Errorf("the edge knows of %d groups, not %d", count, l.groupCount())
+}
+
+// forgottenAfter is how long all edges must deny a split that one of them has told of. The cluster has then gone back to before it.
+const forgottenAfter = time.Minute
+
+// regroup acts on what edges have said of the groups, and reports whether there are new Cores.
+func (m *Merge) regroup(now time.Duration) bool {
+	told, had := *m.config.groups, len(m.parts)
+	if known := m.progress.Known(); m.err != nil || told.Count <= known.Count && len(told.Origins) <= len(known.Origins) {
+		return false
+	}
+	if !m.takesCursor {
+		m.fail(fmt.Errorf("%w: it has %d", ErrGroups, told.Count))
+		return false
+	}
+	switch err := m.progress.Learn(told); {
+	case err != nil:
+		m.fail(fmt.Errorf("%w: %w", ErrOtherCluster, err))
+	case had < told.Roots():
+		m.divide()
+	case had < int(told.Count):
+		m.grow(now, told)
+	}
+	return len(m.parts) > had
+}
+
+// grow gives each group that a split has made a Core. All connect anew, since a connection is for one number of groups.
+func (m *Merge) grow(now time.Duration, groups wire.Groups) {
+	unopened := len(m.parts) == 1 && !m.parts[0].tracks[0].opened
+	for _, p := range m.parts {
+		p.suspend(now)
+	}
+	m.parts = cursor.Grow(m.parts, groups, func(parent *part, origin wire.Origin, _ int) *part {
+		return &part{Core: parent.Core.heir(origin), kept: parent.kept.heir(origin)}
+	})
+	for group, p := range m.parts {
+		for _, l := range p.tracks {
+			if l != nil {
+				m.assign(&l.config, group)
+			}
+		}
+	}
+	if unopened {
+		m.awaitOpening()
+	}
+}
+
+// suspend gives up the stretches and the connections. The first track keeps the batches that it has.
+func (c *Core) suspend(now time.Duration) {
+	if len(c.open) > 0 {
+		c.rejoin(now)
+	}
+	for _, l := range c.tracks {
+		if l != nil {
+			l.leave(now, errRegrouped)
+			l.failures, l.resume = 0, now
+		}
+	}
+}
+
+// heir returns the Core for a group that has split from c's. It reads on from the end of the batches that c has.
+func (c *Core) heir(origin wire.Origin) *Core {
+	l := *c.tracks[0]
+	l.effects, l.batches, l.operations, l.sleeper, l.doubts = Effects{}, nil, nil, nil, false
+	l.config.SetStart(cursor.Inherit(l.config.start(), origin))
+	l.at.Place, l.named, l.witness = cursor.Inherit(l.at.Place, origin), cursor.Inherit(l.named, origin), cursor.Inherit(l.witness, origin)
+	l.suspects, l.believe, l.reopen = false, nil, nil
+	// The owner repeats its own operations. Those that the reading waits for are the track's.
+	for _, op := range c.tracks[0].operations {
+		if reopens := op == c.tracks[0].reopen; op.places || reopens {
+			own := &Operation{Op: op.Op, places: op.places, unlessMoved: op.unlessMoved}
+			own.SetPlace(cursor.Inherit(op.place(), origin))
+			if l.operations = append(l.operations, own); reopens {
+				l.reopen = own
+			}
+		}
+	}
+	return &Core{tracks: [Tracks]*track{&l}, given: givenViews{l.at.Place}}
+}
+
+// heir returns what must be kept for a group that has split from k's.
+func (k *kept) heir(origin wire.Origin) kept {
+	return kept{wanted: cursor.Inherit(k.wanted, origin), stored: cursor.Inherit(k.stored, origin), cluster: k.cluster, refusal: k.refusal, awaited: k.awaited}
+}
+
+// turnToOldBatch gives the next turn to the batch that was read for the fewest groups, and reports true, if any is from before a split.
+// Such a batch has records of the new group's gateways, which must come before those that the new group serves.
+func (m *Merge) turnToOldBatch() bool {
+	readFor := func(p *part) int {
+		if batches := p.tracks[0].batches; len(batches) > 0 {
+			return batches[0].groups
+		}
+		return len(m.parts)
+	}
+	oldest := slices.MinFunc(m.parts, func(a, b *part) int { return readFor(a) - readFor(b) })
+	if readFor(oldest) == len(m.parts) {
+		return false
+	}
+	m.turn = slices.Index(m.parts, oldest) + len(m.parts) - 1
+	return true
+}
