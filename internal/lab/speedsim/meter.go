@@ -24,6 +24,7 @@ type meter struct {
 	groups      []*groupMeter
 	samples     []sample
 	changes     []Change
+	takeovers   []float64
 	lastPrimary int
 	newest      vsr.Op  // that any replica has applied
 	logged      float64 // bytes of entries up to there, since the last sample
@@ -68,6 +69,9 @@ func newMeter(w *world) *meter {
 
 func (m *meter) sample() {
 	w := m.w
+	if primary := w.primary(); primary != m.lastPrimary && len(m.samples) > 0 {
+		m.takeovers = append(m.takeovers, (w.now - bootTime).Seconds())
+	}
 	m.lastPrimary = w.primary()
 	s := sample{primary: m.lastPrimary, logged: m.logged}
 	m.logged = 0

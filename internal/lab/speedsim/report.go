@@ -17,6 +17,7 @@ import (
 type Report struct {
 	Machines   []string // a description of each replica's
 	Changes    []Change
+	Takeovers  []float64 // the times at which another replica was found to lead
 	Seconds    []Second
 	Groups     []Group
 	CatchUps   []CatchUp
@@ -94,7 +95,7 @@ func (r *Report) Worst(g *Group) (p99 time.Duration, from int) {
 func (m *meter) report() *Report {
 	m.countUnfinished()
 	s := m.w.scenario
-	r := &Report{Changes: m.changes, warmup: int(math.Ceil(s.Warmup))}
+	r := &Report{Changes: m.changes, Takeovers: m.takeovers, warmup: int(math.Ceil(s.Warmup))}
 	for _, h := range m.w.replicas {
 		r.Machines = append(r.Machines, fmt.Sprintf("link %.0f MB/s, disk %.0f MB/s, processor %.2f", h.link/m.w.scale/1e6, h.disk/m.w.scale/1e6, h.speed))
 	}
@@ -180,6 +181,9 @@ func (r *Report) PrintSummary(out io.Writer) {
 	}
 	if carried, share := r.Overload(); carried > 0 {
 		fmt.Fprintf(out, "while writes queued: %.0f writes/s carried, %.0f%% of what was possible\n", carried, 100*share)
+	}
+	if len(r.Takeovers) > 0 {
+		fmt.Fprintf(out, "the primary changed at %.1f s\n", r.Takeovers)
 	}
 	for _, c := range r.CatchUps {
 		fmt.Fprintln(out, c.String())

@@ -4,6 +4,7 @@
 //
 //   - verdict.go: which replicas are in step, and in what order they should lead.
 //   - disks.go: how much room the backups have.
+//   - link.go: whose link is full.
 //   - showing.go: what each has carried as the primary.
 //   - trial.go: when the primary gives way, and to whom.
 //   - background.go: how much a replica may fetch or read while writes wait.
@@ -69,6 +70,8 @@ type replica struct {
 	report
 	Verdict
 	trend    trend
+	path     path
+	fullLink fullLink
 	trail    average       // how many entries it is behind the end of the log
 	ailingTo time.Duration // until then it is remembered as having been slow
 	showing  showing
@@ -128,7 +131,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.cramped = local.Cramped
 	m.own = report{
 		linked: local.Linked, doubted: local.Doubted, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
-		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(),
+		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(), linkQueue: m.linkQueue(),
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
 	work := m.outlook.AppliedBytes - before.AppliedBytes + numberWork*(m.outlook.AppliedNumbers-before.AppliedNumbers)
@@ -141,6 +144,7 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 		p := &m.replicas[i]
 		p.Sight = r.Sight(i)
 		p.report = readNote(p.Note)
+		p.path.observe(m.now, &p.Sight)
 	}
 	m.replicas[m.self].report = m.own
 	if primary := m.outlook.Primary; primary >= 0 && m.replicas[primary].Leading {
@@ -160,6 +164,7 @@ type report struct {
 	keepsUp               bool // it is in step by its own verdict, and holds all that it knows to be committed
 	readers               int
 	disk                  Disk
+	linkQueue             time.Duration // see link.go
 
 	// These count only from a primary.
 	rate         float64       // the work that it carries in a second
@@ -201,6 +206,8 @@ func (m *Monitor) Note() vsr.Note {
 	return vsr.Note{
 		Flags:   [...]bool{r.full, r.linked, r.starved},
 		Numbers: [...]uint64{uint64(r.readers), uint64(r.rate), uint64(r.wait), packed},
+
+		LinkQueue: r.linkQueue,
 	}
 }
 
@@ -209,7 +216,7 @@ func readNote(n vsr.Note) report {
 		full: n.Flags[0], linked: n.Flags[1], starved: n.Flags[2],
 		readers: int(n.Numbers[0]), rate: float64(n.Numbers[1]), wait: time.Duration(n.Numbers[2]),
 		succession: n.Numbers[3] >> 8, firstLaggard: int(n.Numbers[3]&15) - 1, keepsUp: n.Numbers[3]&(1<<7) != 0,
-		crowded: n.Numbers[3]&(1<<6) != 0, doubted: n.Numbers[3]&(1<<5) != 0, disk: unpackDisk(n.Numbers[3]),
+		crowded: n.Numbers[3]&(1<<6) != 0, doubted: n.Numbers[3]&(1<<5) != 0, disk: unpackDisk(n.Numbers[3]), linkQueue: n.LinkQueue,
 	}
 }
 

@@ -61,6 +61,7 @@ func (m *Monitor) recordHistory() {
 		h.calmAt, h.outages, h.successors = m.now, 0, 0
 	}
 	m.recordShowings()
+	m.noteFullLink(primary)
 }
 
 func (m *Monitor) recordShowings() {

@@ -37,14 +37,15 @@ const (
 
 // The causes for which a primary gives way.
 const (
-	Queued   = "writes queued for it"
-	Unlinked = "no edge reaches it"
-	Full     = "its disk is nearly full"
-	Starved  = "it is kept from running for much of the time"
-	StandIn  = "the preferred replica is well again"
-	Outshown = "it won an election, and was slow when it last led"
-	Stalled  = stalled
-	Lagging  = lagging
+	Queued    = "writes queued for it"
+	Congested = "its link is full, and a backup's is not"
+	Unlinked  = "no edge reaches it"
+	Full      = "its disk is nearly full"
+	Starved   = "it is kept from running for much of the time"
+	StandIn   = "the preferred replica is well again"
+	Outshown  = "it won an election, and was slow when it last led"
+	Stalled   = stalled
+	Lagging   = lagging
 )
 
 // A term is a primary's evidence against itself.
@@ -61,6 +62,8 @@ type evidence struct {
 	falling spell // short of a backup's promise, while writes queue
 	unfit   spell
 	standIn spell
+	// congested is for how long its link has been fuller than a backup's. A small difference counts for less.
+	congested spell
 }
 
 // measure returns the work that this primary carries in a second.
@@ -104,6 +107,10 @@ func (m *Monitor) chooseHeir() (heir int, cause string) {
 	t.unfit.add(heir >= 0, m.elapsed)
 	if heir >= 0 && t.unfit.lasted(unfitFor+m.forbearance) {
 		return heir, cause
+	}
+
+	if heir = m.backupWithFreerLink(); heir >= 0 {
+		return heir, Congested
 	}
 
 	// An election goes to the newest log. A winner that has shown itself slow passes its part on at once,

@@ -176,6 +176,7 @@ func (m *Beat) fields(c *codec) {
 	if c.version >= uint8(wire.Format5) {
 		number(c, &m.Note.TableMemory)
 		c.flags(&m.Note.Unchecked)
+		number(c, &m.Note.LinkQueue)
 	}
 }
 

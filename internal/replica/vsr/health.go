@@ -40,6 +40,8 @@ type Note struct {
 	TableMemory int64
 	// Unchecked says that the sender has yet to verify some of its log. It is sent from version 5 on.
 	Unchecked bool
+	// LinkQueue is how long messages wait at the sender's own link, or 0 if that is not known. It is sent from version 5 on.
+	LinkQueue time.Duration
 }
 
 // A Sight is what a replica knows of another, or of itself.
@@ -56,7 +58,14 @@ type Sight struct {
 	Unsynced Op   // how many entries wait for its disk
 	Hears    uint64
 	Trip     time.Duration // of a message there and back
+	Trips    Trips
 	Note     Note
+}
+
+// Trips sums up all the round trips of beats to a peer, with the time that they waited in queues.
+type Trips struct {
+	Count int
+	Total time.Duration
 }
 
 // Sight describes a replica.
@@ -71,7 +80,7 @@ func (r *Replica) Sight(i int) Sight {
 	current := p.View == r.meta.View
 	s := Sight{
 		Live: r.live(i), Member: p.Member, Leading: p.Leading && current, Governed: current && !p.Complaining,
-		Able: p.Able, Stalled: p.Stalled, Roomless: p.Roomless, Head: p.Head.Op, Done: p.Done, Hears: p.Hears, Trip: r.trip(i), Note: p.Note,
+		Able: p.Able, Stalled: p.Stalled, Roomless: p.Roomless, Head: p.Head.Op, Done: p.Done, Hears: p.Hears, Trip: r.trip(i), Trips: p.trip.all, Note: p.Note,
 	}
 	if p.Acked > 0 {
 		s.Unsynced = p.Head.Op - min(p.Acked, p.Head.Op)

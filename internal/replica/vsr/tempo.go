@@ -35,12 +35,16 @@ func (w *recentWrite) at(now time.Duration) time.Duration {
 }
 
 // A roundTrip is the time that beats take to a peer and back.
-type roundTrip struct{ least, before, since time.Duration }
+type roundTrip struct {
+	least, before, since time.Duration
+	all                  Trips
+}
 
 func (t *roundTrip) add(took, now time.Duration) {
 	if now-t.since > tripMemory {
-		*t = roundTrip{before: t.least, since: now}
+		*t = roundTrip{before: t.least, since: now, all: t.all}
 	}
+	t.all = Trips{t.all.Count + 1, t.all.Total + took}
 	t.least = min(cmp.Or(t.least, longestTrip), took)
 }
 

@@ -1,0 +1,75 @@
+package speedsim
+
+import (
+	"fmt"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/scenario"
+	"corvale.example/harrowgate/internal/lab/slow"
+)
+
+// A fewGateways is a run in which a few gateways offer 600 writes of 4 KiB a second. Their windows
+// bound what is in flight, so a shortage makes only a short queue at the servers.
+type fewGateways struct {
+	gateways, seed int
+	busy           bool // every replica runs for only a part of the time
+}
+
+func (f fewGateways) run(t *testing.T, seconds int, events string) *Report {
+	t.Helper()
+	text := fmt.Sprintf("duration = %d\nwarmup = 1\nseed = %d\n", seconds, f.seed)
+	for i, depth := range []int{16, 1, 4} {
+		text += fmt.Sprintf(`[[group]]
+name = "window-%[1]d"
+count = %[2]d
+start = [0, 0.5]
+interval = %[3]g
+depth = %[1]d
+payload = [[1, 4096, 4096]]
+rtt = [0.0001, 0.0002]
+transport = "tls"
+`, depth, (f.gateways+2-i)/3, float64(f.gateways)/600)
+	}
+	if f.busy {
+		events += "[[event]]\nat = 2.01\naction = \"slow\"\ntarget = \"all\"\nfactor = 0.3\nperiod = 0.013\nlength = inf\n"
+	}
+	s, err := scenario.Parse([]byte(text + events))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := Run(s, Options{Replicas: 3 + f.seed&2, Edges: 1 + f.seed&1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+// halfLink caps links at half of what fewGateways offer, from the second second on.
+func halfLink(target string) string {
+	return fmt.Sprintf("[[event]]\nat = 2\naction = \"cap\"\ntarget = %q\nrate = 1.35e6\nlength = inf\n", target)
+}
+
+func eachFewGateways(t *testing.T, seeds int, test func(*testing.T, fewGateways)) {
+	t.Helper()
+	slow.Skip(t)
+	t.Parallel()
+	for _, gateways := range []int{6, 7, 9, 12} {
+		for _, busy := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d gateways, busy=%v", gateways, busy), func(t *testing.T) {
+				t.Parallel()
+				for seed := 1; seed <= seeds; seed++ {
+					test(t, fewGateways{gateways, seed, busy})
+				}
+			})
+		}
+	}
+}
+
+func TestAPrimaryWhoseLinkIsFullGivesWayHoweverFewWritesWait(t *testing.T) {
+	eachFewGateways(t, 16, func(t *testing.T, f fewGateways) {
+		r := f.run(t, 8, halfLink("primary"))
+		if len(r.Takeovers) != 1 || r.Takeovers[0] < 2 || r.Takeovers[0] > 6 {
+			t.Errorf("seed %d: the primary changed at %.1f s", f.seed, r.Takeovers)
+		}
+	})
+}
