@@ -31,7 +31,10 @@ const (
 
 var terms = &edge.Terms{GatewayConns: 4, OtherConns: 2048, RefusesExcess: true}
 
-var errCutOff = errors.New("this edge hears from no primary in cluster format 5")
+var (
+	errCutOff = errors.New("this edge hears from no primary in cluster format 5")
+	errSplit  = errors.New("a split has added partitions, and a client looks for those when it reconnects")
+)
 
 // A conn is one client's connection. It answers one request at a time, as a Kafka broker does.
 type conn struct {
@@ -39,6 +42,7 @@ type conn struct {
 	identity edge.Identity
 	host     string
 	end      context.CancelCauseFunc
+	refresh  func() // waits for a new catalog, once in each request
 
 	mu      sync.Mutex
 	entered map[*hub.Hub]*edge.Conn
@@ -109,7 +113,7 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 	if c.door.latest.Load().heard.IsZero() { // the edge may just have started
 		c.door.refresh(ctx)
 	}
-	for {
+	for layout := c.door.groups.Now(); ; {
 		_ = secure.SetDeadline(time.Now().Add(idleLimit))
 		if _, err := in.Peek(1); err != nil {
 			return err
@@ -126,7 +130,10 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 		case err != nil:
 		case c.door.latest.Load().cutOff():
 			err = errCutOff
+		case c.door.groups.Now() != layout:
+			err = errSplit
 		default:
+			c.refresh = sync.OnceFunc(func() { c.door.refresh(ctx) })
 			err = c.answer(ctx, r, send)
 		}
 		if err != nil {

@@ -83,11 +83,14 @@ func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPL
 }
 
 func (d *Door) tick(ctx context.Context) {
-	for pause(ctx, tickInterval) {
-		now := d.lock()
+	for layout := d.groups.Now(); pause(ctx, tickInterval); {
+		now, before := d.lock(), layout
+		layout = d.groups.Now()
 		for _, key := range d.coordinator.Keys() {
 			if d.coordinates(key) != 0 {
 				d.coordinator.Resign(key)
+			} else if layout != before {
+				d.coordinator.Rebalance(now, key)
 			}
 		}
 		d.coordinator.Tick(now)

@@ -3,6 +3,7 @@ package kafkadoor
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -166,9 +167,12 @@ func (f *fetch) gather() bool {
 		f.reserved = f.limit
 	}
 	f.limit = min(f.limit, max(f.reserved, smallResponse))
-	done, told := true, true
+	done, told, first := true, true, 0
+	if f.limit < int(f.request.MaxBytes) { // a client orders its partitions only for its own limit
+		first = f.fetches
+	}
 	for i := range f.parts {
-		p := f.parts[(i+f.fetches)%len(f.parts)] // so that each has its turn at a full response
+		p := f.parts[(first+i)%len(f.parts)]
 		if p.stream != nil {
 			f.pull(p)
 		}
@@ -192,7 +196,7 @@ func (f *fetch) pull(p *part) {
 		if a == nil {
 			if !s.asking {
 				p.asked = true
-				s.ask(wire.Fetch{Ahead: wire.Unasked, Wait: f.wait(p)})
+				s.ask(wire.Fetch{Ahead: wire.Unasked, Wait: f.wait(p), AtLeast: wire.Commit(f.door.ends[p.group].Load())})
 			}
 			return
 		}
@@ -299,6 +303,9 @@ func (f *fetch) finish(ctx context.Context) {
 			}
 		}
 	})
+	if len(moved) > 0 && !slices.ContainsFunc(moved, func(p *part) bool { return len(p.out.RecordBatches) > 0 }) {
+		pause(ctx, max(retryPause, time.Until(f.deadline))) // or the client would ask again at once
+	}
 	for _, p := range f.parts {
 		if p.out.ErrorCode == 0 {
 			p.out.HighWatermark = kafka.Offset(p.end())

@@ -27,6 +27,10 @@ type source struct {
 // topic returns one that the client may read.
 func (c *conn) topic(name string) (wire.KafkaTopic, kafka.Code) {
 	t, known := c.door.latest.Load().topic(name)
+	if !known {
+		c.refresh() // it may just have been added
+		t, known = c.door.latest.Load().topic(name)
+	}
 	switch {
 	case c.identity.Role == edge.Gateway || known && !c.door.groups.Now().Set[0].Hub.Core.MayRead(&c.identity, []byte(t.Prefix)):
 		return t, kafka.TopicAuthorizationFailed
@@ -60,11 +64,8 @@ func (c *conn) metadata(ctx context.Context, m *kmsg.MetadataRequest) *kmsg.Meta
 	for _, t := range m.Topics {
 		names = append(names, *t.Topic) // it can be null only from version 10 on
 	}
-	all := m.Topics == nil || m.Version == 0 && len(m.Topics) == 0
-	if all || slices.ContainsFunc(names, func(name string) bool { _, code := c.topic(name); return code == kafka.UnknownTopicOrPartition }) {
-		c.door.refresh(ctx) // a topic may just have been added
-	}
-	if all {
+	if m.Topics == nil || m.Version == 0 && len(m.Topics) == 0 {
+		c.refresh()
 		for _, t := range c.topics() {
 			names = append(names, t.Name)
 		}

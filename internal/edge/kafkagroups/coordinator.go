@@ -87,6 +87,13 @@ func (c *Coordinator) Resign(key Key) {
 	}
 }
 
+// Rebalance has a group's members divide the partitions anew.
+func (c *Coordinator) Rebalance(now time.Duration, key Key) {
+	if g := c.groups[key]; g != nil && g.state != empty {
+		g.rebalance(now)
+	}
+}
+
 // Keys lists the groups in order.
 func (c *Coordinator) Keys() []Key {
 	return slices.SortedFunc(maps.Keys(c.groups), func(a, b Key) int {

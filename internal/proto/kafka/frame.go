@@ -38,7 +38,7 @@ var Versions = []kmsg.ApiVersionsResponseApiKey{
 	versions(kmsg.SyncGroup, 0, 2),       // static members
 	versions(kmsg.DescribeGroups, 0, 2),  // authorized operations
 	versions(kmsg.ListGroups, 0, 3),      // filters
-	versions(kmsg.ApiVersions, 0, 4),     // a check of the cluster's id
+	versions(kmsg.ApiVersions, 0, 3),
 }
 
 // ErrVersion is the cause of the error for a request that Versions lacks.

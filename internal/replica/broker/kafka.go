@@ -224,7 +224,8 @@ func (k *kafkaCall) commit() {
 		} else if unfetched {
 			outcome = wire.KafkaPlace{Result: wire.Gap, Place: k.b.views.Place(gap.After), Bound: gap.Through}
 		} else {
-			*s = s.Commit(max(through, 1), k.Serial) // a read after 0 would hide losses, and 1 is never a record
+			lost := k.lacks(g, item.Share, s.Position)
+			*s = s.Commit(max(through, 1), k.Serial, lost) // a read after 0 would hide losses, and 1 is never a record
 			k.drift(g, item.Share)
 		}
 		k.answer.Items = append(k.answer.Items, outcome)
@@ -256,16 +257,24 @@ func (k *kafkaCall) fetched() {
 
 // drift raises an idle share's position, but never past a loss that its group has yet to hear of.
 func (k *kafkaCall) drift(g *offsets.Group, index uint16) {
-	if s := &g.Shares[index]; g.Name != "" && s.Idle() && !k.lacks(g, index, s.Position) {
+	if s := &g.Shares[index]; g.Name != "" && s.Idle(k.origin()) && !k.lacks(g, index, s.Position) {
 		*s = s.Drift()
 	}
+}
+
+// origin returns the number after which this group's partitions begin. The records from before a split stay in the parent's.
+func (k *kafkaCall) origin() wire.Commit {
+	if split := k.b.splits.Map.SplitOf(k.b.splits.Group); split != nil {
+		return split.At
+	}
+	return 0
 }
 
 // lacks reports whether a group that read on after a number might miss records.
 func (k *kafkaCall) lacks(g *offsets.Group, index uint16, after wire.Commit) bool {
 	c := k.b.consumers.at(k.position(g.Name, index))
 	s := c.search(c.acceptance)
-	if s.after = after; after < c.position {
+	if s.after = max(after, k.origin()); s.after < c.position {
 		s.held, s.spared = false, 0
 	}
 	return k.b.release.ledger.lacks(s) != logread.LacksNone

@@ -100,20 +100,25 @@ func (s Share) Gap(through wire.Commit) (gap Span, _ bool) {
 }
 
 // Commit returns the share after a commit that has no Gap. The position never falls.
-func (s Share) Commit(through wire.Commit, serial uint64) Share {
+// lost says that records above the position may be gone, which nobody can have fetched.
+func (s Share) Commit(through wire.Commit, serial uint64, lost bool) Share {
 	if serial <= s.Serial {
 		return s
 	}
 	if through > s.Position {
-		s.Quiet = max(s.Quiet, min(s.Newest, through))
+		if s.Quiet = max(s.Quiet, min(s.Newest, through)); lost {
+			s.Quiet = through
+		}
 		s = s.raise(through)
 	}
 	s.Committed, s.Serial = through, serial
 	return s
 }
 
-// Idle reports whether the position can be raised to Reach without passing a record of the share.
-func (s Share) Idle() bool { return s.Newest <= s.Position && s.Reach() > s.Position }
+// Idle reports whether the position can be raised to Reach without passing a record of the share, which has none through origin.
+func (s Share) Idle(origin wire.Commit) bool {
+	return s.Newest <= max(s.Position, origin) && s.Reach() > s.Position
+}
 
 // Drift returns an Idle share with its position raised. Most clients commit only after a record,
 // so a partition that gets none would otherwise hold the other partitions' records for good.

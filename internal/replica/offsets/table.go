@@ -160,6 +160,3 @@ func Decode(d *flat.Decoder, commit wire.Commit) (t Table) {
 	}
 	return t
 }
-
-// All returns every group, in order. The caller must not keep or change the result.
-func (t *Table) All() []*Group { return t.groups }

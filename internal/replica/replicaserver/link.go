@@ -118,19 +118,17 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			traded, err = true, s.tradeKeys(c, out, frame)
 			continue
 		}
-		if frame.Type() == wire.TypeKafkaHello {
+		switch frame.Type() {
+		case wire.TypeKafkaHello:
 			err = s.answerKafkaHello(out, frame)
 			continue
-		}
-		if frame.Type() == wire.TypeCarry {
+		case wire.TypeCarry:
 			err = s.carrier.take(frame)
 			continue
-		}
-		if frame.Type() == wire.TypeLockedKeys {
+		case wire.TypeLockedKeys:
 			err = s.takeLockedKeys(frame)
 			continue
-		}
-		if frame.Type() == wire.TypeBatch || frame.Type() == wire.TypeCopy {
+		case wire.TypeBatch, wire.TypeCopy:
 			c.socket.ReadAhead()
 		}
 		err = request.Parse(frame)
