@@ -152,7 +152,7 @@ func onRotation(cmd *cobra.Command, begins bool, run func(context.Context, *oper
 // checkNodesStay refuses while some replica runs that the cluster's file does not list, and that a rotation would miss.
 func (op *operator) checkNodesStay(ctx context.Context) error {
 	for group, status := range op.surveyGroups(ctx) {
-		if status.Resizing != "" || len(op.unconfirmedIn(group, status)) > 0 {
+		if status.Resizing+status.Splitting != "" || len(op.unconfirmedIn(group, status)) > 0 {
 			return fmt.Errorf("the replicas of group %d are changing; let that finish, or call it off", group)
 		}
 	}

@@ -77,10 +77,10 @@ func (a *access) credential(file, name string, role pki.Role, topics ...string) 
 	if err != nil {
 		return nil, fmt.Errorf("no --credential was given, and none can be issued: %w", err)
 	}
-	if cluster.IsCommand(a.writes) {
+	if cluster = cluster.AfterSplitting(); cluster.IsCommand(a.writes) {
 		name += wire.GroupSuffix + "0"
-	} else if groups := cluster.GroupCount(); a.ordered && groups > 1 {
-		name += fmt.Sprint(wire.GroupSuffix, wire.GroupOf(a.writes, groups))
+	} else if a.ordered && cluster.GroupCount() > 1 {
+		name += fmt.Sprint(wire.GroupSuffix, wire.GroupOf(a.writes, cluster.GroupMap().Roots))
 	}
 	issued, err := authority.Issue(pki.Identity{Name: name, Role: role, Topics: topics})
 	if err != nil {

@@ -139,8 +139,8 @@ func (op *operator) move(ctx context.Context, statuses []clusterStatus, hosts []
 		if err := config.CheckHost(host); err != nil {
 			return err
 		}
-		if group, _ := op.cluster.Seat(place); statuses[group.Index].Resizing != "" {
-			return fmt.Errorf("the group of %s is being resized; let that finish, or call it off", op.cluster.ReplicaName(place))
+		if group, _ := op.cluster.Seat(place); statuses[group.Index].Resizing+statuses[group.Index].Splitting != "" {
+			return fmt.Errorf("the group of %s is being resized or split; let that finish, or call it off", op.cluster.ReplicaName(place))
 		}
 		m := move{replicaFolder(op.cluster, place), config.Host(op.cluster.Replicas[place].Peer), op.callsOff(place, host, pending), place, slices.Contains(begun, place)}
 		if slices.Contains(pending, place) && !m.CalledOff {

@@ -64,7 +64,7 @@ func onFolder(cmd *cobra.Command, run operation) *cobra.Command {
 			defer lock.Close()
 			op.locked = true
 		}
-		if len(op.cluster.Resized) > 0 {
+		if op.cluster.HasForks() {
 			op.cluster = admin.Serving(cmd.Context(), op.cluster)
 		}
 		return run(cmd.Context(), op, args)
@@ -87,7 +87,7 @@ func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
 	timeout := config.Duration{Duration: 10 * time.Second}
 	cmd.Flags().Var(&timeout, "timeout", "how long to wait for the cluster")
 	return onFolder(cmd, func(ctx context.Context, op *operator, args []string) error {
-		if len(op.cluster.Resized) == 0 { // another operator may have resized it
+		if !op.cluster.HasForks() { // another operator may have resized or split it
 			op.cluster = admin.Serving(ctx, op.cluster)
 		}
 		if err := op.connect(timeout.Duration); err != nil {

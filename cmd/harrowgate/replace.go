@@ -56,6 +56,9 @@ it votes or answers.`,
 		if err := status.Refusal(); err != nil {
 			return err // replicas that refuse the operator are not dead
 		}
+		if status.Splitting != "" {
+			return errors.New("the group is being split; let that finish, or call it off")
+		}
 		if status.Resizing != "" { // its revocation would shut out the new replica of that name too
 			return errors.New("the group is being resized, which replaces every replica; let that finish, or call it off")
 		}

@@ -78,23 +78,33 @@ type resizeReport struct {
 	logBytes config.Size
 }
 
-func (op *operator) resize(ctx context.Context, wish resizing.Wish) error {
+// forkable returns the operator's group, unless it cannot get a new lineup now. On one machine, it has the wish choose free ports.
+func (op *operator) forkable(ctx context.Context, wish *resizing.Wish) (resizing.Group, error) {
 	group, status := op.client.Group.Index, op.surveyAfterElection(ctx)
 	if status.Primary == nil {
-		return fmt.Errorf("a resize needs a primary (%s)", status.Problem)
+		return resizing.Group{}, fmt.Errorf("a resize or split needs a primary (%s)", status.Problem)
 	}
 	if moving := op.pendingIn(group, status); len(moving) > 0 {
-		return fmt.Errorf("%s has yet to move; let that finish, or call it off", op.cluster.ReplicaName(moving[0]))
+		return resizing.Group{}, fmt.Errorf("%s has yet to move; let that finish, or call it off", op.cluster.ReplicaName(moving[0]))
 	}
 	if !slices.ContainsFunc(op.cluster.Lineup(group).Hosts(), func(host string) bool { return !config.IsLoopback(host) }) && len(op.cluster.Sites) == 0 {
 		wish.Addresses = local.FreeAddresses
 	}
 	running, _ := op.runningSettings(status, -1)
-	out, err := (&resizing.Group{Cluster: op.cluster, Client: op.client, Overview: status.Overview, Running: running}).Resize(ctx, wish)
+	return resizing.Group{Cluster: op.cluster, Client: op.client, Overview: status.Overview, Running: running}, nil
+}
+
+func (op *operator) resize(ctx context.Context, wish resizing.Wish) error {
+	g, err := op.forkable(ctx, &wish)
 	if err != nil {
 		return err
 	}
-	r := resizeReport{op.inGroup(), foldersOf(op.cluster, group), []nodeFolder{}, []nodeFolder{}, op.cluster.Dir, config.Size(status.mostAdvanced().Log.Bytes)}
+	group := op.client.Group.Index
+	out, err := g.Resize(ctx, wish)
+	if err != nil {
+		return err
+	}
+	r := resizeReport{op.inGroup(), foldersOf(op.cluster, group), []nodeFolder{}, []nodeFolder{}, op.cluster.Dir, config.Size(g.Overview.Replicas[*g.Overview.Primary].Log.Bytes)}
 	if out.Next != nil {
 		r.New = foldersOf(*out.Next, group)
 	}
@@ -161,7 +171,9 @@ func (op *operator) followResize(ctx context.Context) {
 }
 
 func resizeWarnings(s clusterStatus) []string {
-	if s.Resizing == "" {
+	if s.Splitting != "" {
+		return []string{"the group is being split: " + s.Splitting}
+	} else if s.Resizing == "" {
 		return nil
 	}
 	return []string{"the group is being resized: " + s.Resizing}

@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/resizing"
+	"corvale.example/harrowgate/internal/ops/splitting"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -32,9 +33,10 @@ const (
 type clusterStatus struct {
 	Cluster config.ID `json:"cluster"`
 	admin.Overview
-	Format      int            `json:"format"`             // the cluster format
-	Problem     string         `json:"problem,omitempty"`  // why there is no primary
-	Resizing    string         `json:"resizing,omitempty"` // what a resize is waiting for
+	Format      int            `json:"format"`              // the cluster format
+	Problem     string         `json:"problem,omitempty"`   // why there is no primary
+	Resizing    string         `json:"resizing,omitempty"`  // what a resize is waiting for
+	Splitting   string         `json:"splitting,omitempty"` // or a split
 	Waiting     int            `json:"waiting_registrations"`
 	IdleHolders *admin.Holders `json:"idle_holders,omitempty"` // a few of those that have leases and write nothing
 	Edges       []edgeStatus   `json:"edges"`
@@ -82,6 +84,9 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 			return err
 		}
 		end := time.Now().Add(op.timeout)
+		if *wait {
+			op.awaitSplits(ctx, end)
+		}
 		look := func(op *operator) (status clusterStatus, err error) {
 			if *wait {
 				status, err = op.awaitSound(ctx, except, end)
@@ -120,6 +125,7 @@ func (op *operator) survey(ctx context.Context) clusterStatus {
 	wg.Go(func() { edges = admin.AskEdges[edgeserver.Status](ctx, op.client, edgeStatusPath) })
 	s.Overview = op.client.Settled(ctx)
 	s.Resizing = resizing.Progress(ctx, op.cluster, s.group.Index, s.Overview)
+	s.Splitting = splitting.Progress(ctx, op.cluster, s.group.Index, s.Overview)
 	s.IdleHolders = op.idleHolders(ctx, s.Overview)
 	wg.Wait()
 	s.Format = max(1, s.mostAdvanced().Format)

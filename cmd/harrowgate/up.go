@@ -93,7 +93,7 @@ func (f upFlags) check(given func(flag string) bool) error {
 			return fmt.Errorf("%s already holds a cluster; add a name to it with \"harrowgate renew --edge-name\"", f.dir)
 		}
 		if given("groups") && f.groups != c.GroupCount() {
-			return fmt.Errorf("%s already holds a cluster of %d groups, and their number cannot change", f.dir, c.GroupCount())
+			return fmt.Errorf("%s already holds a cluster of %d groups, and only \"harrowgate split\" adds to them", f.dir, c.GroupCount())
 		}
 	}
 	return cmp.Or(checkGroupCount(f.groups), f.limits.Validate())
@@ -162,14 +162,14 @@ func awaitLocalCluster(ctx context.Context, c *local.Cluster, progress io.Writer
 	}
 }
 
-// startSuccessors starts the replicas whose folders "resize" has made. A failure does not stop the others.
+// startSuccessors starts the replicas whose folders "resize" or "split" has made. A failure does not stop the others.
 func startSuccessors(c *local.Cluster, progress io.Writer) {
 	made, _ := c.Successors() // cluster.toml may be half edited
 	for _, r := range made {
 		if err := r.Start(); err != nil {
 			fmt.Fprintln(progress, err)
 		} else {
-			fmt.Fprintf(progress, "Started %s for a resize, with pid %d.\n", r.Name, r.PID())
+			fmt.Fprintf(progress, "Started the new %s, with pid %d.\n", r.Name, r.PID())
 		}
 	}
 }
@@ -218,7 +218,7 @@ func (f upFlags) announce(w io.Writer, c *local.Cluster) error {
 	for i, r := range c.Replicas {
 		group, index := c.Config.Seat(i)
 		node := upNode{Index: index, Name: r.Name, PID: r.PID(), Data: r.Data, Command: r.Command, Log: r.Log}
-		if group.Several() {
+		if c.Config.GroupCount() > 1 {
 			node.Group = &group.Index
 		}
 		ready.Replicas = append(ready.Replicas, node)

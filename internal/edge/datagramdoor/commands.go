@@ -74,6 +74,6 @@ func (c *Commands) serveLine(from *lines.Line, datagram []byte) (credential stri
 	defer c.arrivals.Put(a)
 	a.Open(d.ring.Load(), d.unix(), datagrams.Route{Line: from}, datagram)
 	a.LookUp(c.board)
-	d.counters[a.Group(len(d.counters))].serve([]*datagrams.Arrival{a})
+	d.counters[a.Group(d.Map)].serve([]*datagrams.Arrival{a})
 	return a.Sender()
 }

@@ -28,6 +28,8 @@ const (
 
 // A Door is an edge's UDP port.
 type Door struct {
+	// Map leads each gateway to one of the door's hubs. It must be set before Run if any of those is of a split's child.
+	Map *wire.Map
 	// OwnExpiry returns when the edge's certificate ends. It must be set before Ticket is called.
 	OwnExpiry func() time.Time
 
@@ -59,7 +61,7 @@ type counter struct {
 
 // New returns a door for each group's hub. It has no keys and no socket yet.
 func New(cluster [16]byte, secret [32]byte, hubs ...*hub.Hub) *Door {
-	d := &Door{hub: hubs[0], locker: seal.NewLocker(secret, cluster), epochs: make(map[int]uint64), stored: make(map[int]*seal.Ring)}
+	d := &Door{Map: &wire.Map{Roots: len(hubs)}, hub: hubs[0], locker: seal.NewLocker(secret, cluster), epochs: make(map[int]uint64), stored: make(map[int]*seal.Ring)}
 	for _, h := range hubs {
 		c := &counter{door: d, hub: h}
 		c.patience.Store(int64(wire.MaxPatience))
@@ -82,9 +84,13 @@ type Status struct {
 	datagrams.Counts
 }
 
-// Status gives the counts of one group, whose hub must be locked.
+// Status gives the counts of one group, whose hub must be locked. They include those of any groups that have split from it since New.
 func (d *Door) Status(group int) Status {
-	return Status{len(d.sockets) > 0, d.ring.Load().Len(), d.commands.Lines.Len(), d.counters[group].desk.Counts}
+	s := Status{Listening: len(d.sockets) > 0, Keys: d.ring.Load().Len(), Lines: d.commands.Lines.Len()}
+	if group < len(d.counters) {
+		s.Counts = d.counters[group].desk.Counts
+	}
+	return s
 }
 
 // Run serves until ctx ends, and closes the sockets.

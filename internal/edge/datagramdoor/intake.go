@@ -47,7 +47,7 @@ func (d *Door) open(in *intake) {
 		a := &in.arrivals[i]
 		a.Open(ring, unix, route, datagram)
 		a.LookUp(d.commands.board)
-		group := a.Group(len(d.counters))
+		group := a.Group(d.Map)
 		in.sorted[group] = append(in.sorted[group], a)
 	}
 }

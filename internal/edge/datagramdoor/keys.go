@@ -88,7 +88,7 @@ func (d *Door) merge(theirs *seal.Ring) {
 
 // Ticket answers the gateway of a connection that asks for one. Its group's hub must be locked.
 func (d *Door) Ticket(id *edge.Identity, conn *tls.Conn) *wire.Ticket {
-	c, state := d.counters[wire.GroupOf(id.Name, len(d.counters))], conn.ConnectionState()
+	c, state := d.counters[wire.Owner(d.Map, id.Name)], conn.ConnectionState()
 	keys, err := state.ExportKeyingMaterial(seal.ExporterLabel, nil, seal.KeysSize)
 	// A gateway takes a ticket's date for one that has been reached, and judges edges' certificates by it.
 	if err != nil || len(d.sockets) == 0 || int64(c.unix()) > d.OwnExpiry().Unix() {

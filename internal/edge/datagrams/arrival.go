@@ -40,12 +40,12 @@ type Arrival struct {
 	unfit    error       // why its frame is refused
 }
 
-// Group returns the group, of so many, whose Desk is to receive the arrival. The first takes those that could not be opened, and reads.
-func (a *Arrival) Group(count int) int {
+// Group returns the group whose Desk is to receive the arrival. The first takes those that could not be opened, and reads.
+func (a *Arrival) Group(m *wire.Map) int {
 	if a.unopened != nil || a.reads() {
 		return 0
 	}
-	return wire.GroupOf(a.identity.Name, count)
+	return wire.OwnerByKey(m, a.identity.Name, &a.key)
 }
 
 // Open does most of a datagram's work, and may run at the same time as any other

@@ -22,8 +22,9 @@ type GroupStatus struct {
 }
 
 func (s *server) groupStatus(index int) GroupStatus {
-	h := s.groups[index].Hub
-	status := GroupStatus{reading: s.groups[index].Relay.Stats()}
+	g := s.live.Now().Set[index]
+	h := g.Hub
+	status := GroupStatus{reading: g.Relay.Stats()}
 	now := h.Lock()
 	status.Stats, status.datagrams = h.Core.Stats(now), s.datagrams.Status(index)
 	err := h.Core.Uplink.Ready(now)
@@ -83,6 +84,8 @@ func (s Status) Of(group int) Status {
 	if group < len(s.Groups) {
 		g := s.Groups[group]
 		s.Ready, s.NotReady, s.Stats, s.Groups = g.Ready, g.NotReady, g.Stats, nil
+	} else if group > 0 {
+		s.Ready, s.NotReady, s.Stats, s.Groups = false, "this edge has not heard of the group", edge.Stats{Primary: -1}, nil
 	}
 	return s
 }

@@ -39,7 +39,7 @@ func (h *herald) take(statement []byte) *wire.Error {
 }
 
 // run waits for a statement, and then shows it to the replicas of these groups until ctx ends.
-func (h *herald) run(ctx context.Context, groups []*links.Links, warn func(string, ...any)) {
+func (h *herald) run(ctx context.Context, groups func() []*links.Links, warn func(string, ...any)) {
 	var frame []byte
 	select {
 	case <-ctx.Done():
@@ -49,7 +49,7 @@ func (h *herald) run(ctx context.Context, groups []*links.Links, warn func(strin
 	warn("a client has shown that an operator has replaced this cluster, so its replicas are told to stop")
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	for _, group := range groups {
+	for _, group := range groups() {
 		for index := range group.Count() {
 			wg.Go(func() {
 				for ctx.Err() == nil {

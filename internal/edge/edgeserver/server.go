@@ -5,15 +5,16 @@ package edgeserver
 import (
 	"cmp"
 	"context"
-	"corvale.example/harrowgate/internal/proto/renewal"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"corvale.example/harrowgate/internal/proto/renewal"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,10 +27,8 @@ import (
 	"corvale.example/harrowgate/internal/edge/kafkadoor"
 	"corvale.example/harrowgate/internal/edge/links"
 	"corvale.example/harrowgate/internal/edge/mqttdoor"
-	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/edge/streamdoor"
-	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -66,16 +65,21 @@ type Options struct {
 
 // A server is a running edge.
 type server struct {
-	config    config.Edge
-	hub       *hub.Hub // of the first group; its log serves for the whole edge
-	groups    groups.Set
-	live      *groups.Live
-	acceptor  *accept.Acceptor
-	links     []*links.Links // by group
-	datagrams *datagramdoor.Door
-	mqtt      *mqttdoor.Door
-	kafka     *kafkadoor.Door
-	desk      *signing.Desk
+	config       config.Edge
+	hub          *hub.Hub // of the first group; its log serves for the whole edge
+	options      Options
+	live         *groups.Live
+	acceptor     *accept.Acceptor
+	hosts        links.Hosts
+	linksByGroup atomic.Pointer[[]*links.Links]
+	splits       *splits
+	datagrams    *datagramdoor.Door
+	mqtt         *mqttdoor.Door
+
+	life    context.Context
+	running *errgroup.Group
+	kafka   *kafkadoor.Door
+	desk    *signing.Desk
 }
 
 // Run serves until ctx ends.
@@ -86,6 +90,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	if err != nil {
 		return err
 	}
+	s.running = group
 	binary, err := accept.Listen(ctx, "binary", cfg.Listen.Binary)
 	if err != nil {
 		return err
@@ -106,7 +111,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	if mqtt != nil {
 		defer func() { _ = mqtt.Close() }()
 	}
-	streams, herald := make([]*streamdoor.Door, len(s.groups)), newHerald(cfg.Credential)
+	streams, herald := make([]*streamdoor.Door, len(s.live.First.Set)), newHerald(cfg.Credential)
 	for home := range streams {
 		streams[home], err = streamdoor.New(ctx, s.live, home, s.datagrams.Ticket)
 		if err != nil {
@@ -130,7 +135,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	if err := s.datagrams.Listen(ctx, binary.Addr().String()); err != nil {
 		s.hub.Log.Error("this edge serves TLS alone", "error", err)
 	}
-	commands, err := s.datagrams.ServeCommands(s.groups[0].Relay)
+	commands, err := s.datagrams.ServeCommands(s.live.First.Set[0].Relay)
 	if err != nil {
 		return err
 	}
@@ -153,14 +158,10 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	start := func(run func(context.Context)) {
 		group.Go(func() error { run(ctx); return nil })
 	}
-	for i, g := range s.groups {
-		group.Go(func() error { return s.links[i].Run(ctx) })
-		start(func(ctx context.Context) { tick(ctx, g.Hub) })
-		start(g.Relay.Run)
+	for i, g := range s.live.First.Set {
+		s.runLinks(ctx, part{g.Hub, s.links()[i]})
+		s.runReading(g)
 		group.Go(streams[i].Run)
-		if i > 0 {
-			start(func(ctx context.Context) { s.groups.SweepMQTT(ctx, g) })
-		}
 	}
 	start(s.datagrams.Run)
 	start(commands.Run)
@@ -175,7 +176,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	for _, door := range streams {
 		door.Close()
 	}
-	for _, g := range s.groups {
+	for _, g := range s.live.Now().Set {
 		g.Hub.Workers.Wait()
 	}
 	return err
@@ -202,13 +203,13 @@ func (s *server) listenForMQTT(ctx context.Context) (*net.TCPListener, error) {
 	return l, err
 }
 
-// home returns the group that is to greet a connection.
+// home returns the group whose door takes a connection.
 func (s *server) home(conn *tls.Conn) int {
-	if len(s.groups) == 1 {
+	if len(s.live.First.Set) == 1 {
 		return 0
 	}
 	id, _ := hub.Identify(conn) // the door meets the same error
-	return s.groups.Home(&id)
+	return s.live.First.Home(&id)
 }
 
 func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, error) {
@@ -232,45 +233,37 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 
-	s := &server{config: cfg}
+	cfg = cfg.WithKeptSplits()
+	s := &server{config: cfg, options: options, life: ctx}
+	s.splits = newSplits(s)
+	s.linksByGroup.Store(new([]*links.Links))
 	var hubs []*hub.Hub
-	var hosts links.Hosts
+	var first groups.Set
 	for index := range cfg.GroupCount() {
-		group, _ := cfg.Group(index)
-		var lineups uplink.Lineups
-		lineups.Current, lineups.Next = cfg.Lineups(index)
-		log := options.Logger
-		if group.Several() {
-			log = log.With("group", index)
-		}
-		h := hub.New(edge.Config{Cluster: cfg.Cluster, Replicas: int(lineups.Current.Size), Lineups: lineups, Group: group, Commands: cfg.Commands, Seed: rand.Uint64()}, log)
-		hubs = append(hubs, h)
-		h.Uploads = hubs[0].Uploads
-		l, err := links.New(h, cfg, &hosts, options.Dial)
+		p, err := s.newPart(cfg, index, hub.New)
 		if err != nil {
 			return nil, err
 		}
-		s.links, s.groups = append(s.links, l), append(s.groups, groups.Group{Hub: h, Relay: reading.NewRelay(ctx, h, l, rand.Uint64())})
-	}
-	for _, l := range s.links {
-		l.Groups = s.links
+		hubs, first = append(hubs, p.hub), append(first, s.enlist(p))
+		p.hub.Uploads = hubs[0].Uploads
 	}
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, cfg.TicketKey, hubs...)
-	s.links[0].Keys, s.datagrams.OwnExpiry = s.datagrams, func() time.Time { return cfg.Credential.Current().Expires }
-	s.live = groups.NewLive(s.groups, nil)
+	s.links()[0].Keys, s.datagrams.OwnExpiry = s.datagrams, func() time.Time { return cfg.Credential.Current().Expires }
+	s.live = groups.NewLive(first, cfg.GroupMap().Wire())
+	s.datagrams.Map = s.live.First.Map
 	s.mqtt, s.kafka = mqttdoor.New(s.live), kafkadoor.New(s.live, cfg.Cluster.String())
-	for _, l := range s.links {
+	for _, l := range s.links() {
 		l.Kafka = s.kafka
 	}
-	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.groups.Behind, s.hub.Sparse)
-	s.desk = signing.NewDesk(s.groups.CertificateTime, s.checkRevoked, s.hub.Sparse)
+	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.live.First.Set.Behind, s.hub.Sparse)
+	s.desk = signing.NewDesk(s.live.First.Set.CertificateTime, s.checkRevoked, s.hub.Sparse)
 	s.acceptor.Dropping, s.acceptor.Shook = s.datagrams.Dropping, s.desk.Saw
 	return s, nil
 }
 
 // checkRevoked asks every group's core, since any may be the first to know.
 func (s *server) checkRevoked(id pki.Identity) (err error) {
-	for _, g := range s.groups {
+	for _, g := range s.live.First.Set {
 		g.Hub.Lock()
 		err = cmp.Or(err, g.Hub.Core.CheckRevoked(edge.Identity{Name: id.Name, Issued: id.Issued}))
 		g.Hub.Unlock()
@@ -282,7 +275,7 @@ func (s *server) checkRevoked(id pki.Identity) (err error) {
 func (s *server) clientTLS() *tls.Config {
 	c := s.config.Credential.ServerTLS(pki.RoleGateway, pki.RoleConsumer, pki.RoleAdmin, pki.RoleEdge, pki.RoleReplica)
 	s.config.Credential.ResumeWith(c, s.config.TicketKey)
-	c.DynamicRecordSizingDisabled, c.Time = true, s.groups.CertificateTime
+	c.DynamicRecordSizingDisabled, c.Time = true, s.live.First.Set.CertificateTime
 	return c
 }
 
@@ -317,7 +310,7 @@ func tick(ctx context.Context, h *hub.Hub) {
 }
 
 func (s *server) mostReplicas() (most int) {
-	for _, l := range s.links {
+	for _, l := range s.links() {
 		most = max(most, l.Count())
 	}
 	return most

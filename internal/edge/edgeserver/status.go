@@ -50,10 +50,10 @@ func (s *server) status() Status {
 	status.CertificateExpires, status.Signer = s.config.Credential.Current().Expires, s.desk.Status()
 	status.Lineups = s.lineups()
 	status.MQTTConnections, status.Kafka = s.mqtt.Connections(), s.kafka.Stats()
-	for index := range s.groups {
+	for index := range s.live.Now().Set {
 		status.add(index, s.groupStatus(index))
 	}
-	if len(s.groups) == 1 {
+	if len(status.Groups) == 1 {
 		status.Groups = nil
 	}
 	return status
@@ -154,7 +154,7 @@ func metrics(s Status) []telemetry.Metric {
 
 func (s *server) lineups() map[int]string {
 	texts := map[int]string{}
-	for index, g := range s.groups {
+	for index, g := range s.live.Now().Set {
 		g.Hub.Lock()
 		if text := g.Hub.Core.Uplink.Lineups().Current.Addresses; text != "" {
 			texts[index] = text

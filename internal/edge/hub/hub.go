@@ -78,6 +78,14 @@ func (h *Hub) Discard() {
 	h.hubs = slices.DeleteFunc(h.hubs, func(other *Hub) bool { return other == h })
 }
 
+// Family returns the cores that share the hub's lock, which the caller holds.
+func (h *Hub) Family() (cores []*edge.Core) {
+	for _, member := range h.hubs {
+		cores = append(cores, member.Core)
+	}
+	return cores
+}
+
 func (f *family) add(config edge.Config, log *slog.Logger, uploads *upload.Room) *Hub {
 	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log), Uploads: uploads, family: f}
 	f.hubs = append(f.hubs, h)

@@ -20,10 +20,10 @@ func newCarryQueues(replicas int) []chan []byte {
 // carry passes a frame from this group to the primary of the group that it is for, if the edge knows of one.
 func (s *Links) carry(frame wire.Frame) error {
 	var m wire.Carry
-	if err := m.Decode(frame.Body()); err != nil || int(m.To) >= len(s.Groups) {
+	if err := m.Decode(frame.Body()); err != nil || int(m.To) >= len(s.Groups()) {
 		return err
 	}
-	to := s.Groups[m.To]
+	to := s.Groups()[m.To]
 	now := to.hub.Lock()
 	defer to.hub.Unlock()
 	for index, queue := range to.carried {

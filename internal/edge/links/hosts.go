@@ -22,6 +22,14 @@ func (h *Hosts) replace(old, book *config.Book) {
 	h.books, h.sharing = append(slices.DeleteFunc(h.books, func(b *config.Book) bool { return b == old }), book), nil
 }
 
+// Discard is for the links to a group whose split has been called off. It no longer counts as sharing any machine.
+func (s *Links) Discard() {
+	h, book := s.hosts, s.current.Load().book
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.books, h.sharing = slices.DeleteFunc(h.books, func(b *config.Book) bool { return b == book }), nil
+}
+
 // moved says that one of the books has changed.
 func (h *Hosts) moved() {
 	h.mu.Lock()

@@ -43,8 +43,10 @@ type Links struct {
 	Keys Keys
 	// Kafka, if it is set before Run, is the edge's Kafka door.
 	Kafka Kafka
-	// Groups, if it is set before Run, has the links of all the cluster's groups.
-	Groups []*Links
+	// Groups, if it is set before Run, returns the links of all the cluster's groups.
+	Groups func() []*Links
+	// Splits, if it is set before Run, takes each such frame with this group's index. No hub is locked.
+	Splits func(group int, m wire.Splits) error
 
 	hub     *hub.Hub
 	config  config.Edge
@@ -83,6 +85,7 @@ func New(h *hub.Hub, cfg config.Edge, hosts *Hosts, dial Dialer) (*Links, error)
 	settings := cfg.Credential.GroupTLS(h.Core.Group())
 	settings.DynamicRecordSizingDisabled, settings.Time = true, h.CertificateTime
 	s := &Links{hub: h, config: cfg, hosts: hosts, tls: settings, dial: dial, resized: make(chan struct{}, 1), carried: newCarryQueues(wire.MaxReplicas)}
+	s.Groups = func() []*Links { return nil }
 	first, err := s.open(h.Core.Uplink.Lineups().Current)
 	if err != nil {
 		return nil, err
@@ -268,6 +271,13 @@ func (l *link) read(conn *tls.Conn) error {
 			}
 			continue
 		}
+		if frame.Type() == wire.TypeSplits && l.Splits != nil {
+			var m wire.Splits
+			if err = errors.Join(l.checkIn(l.lineup, l.index, id), m.Decode(frame.Body())); err == nil {
+				err = l.Splits(l.hub.Core.Group().Index, m)
+			}
+			continue
+		}
 		var moved error
 		if frame.Type() == wire.TypeState {
 			moved = l.book.CheckCertificate(l.index, id.Issued)
@@ -307,7 +317,7 @@ func (l *link) learn(book []byte) {
 
 // appendPing also tells the replica which revocations it need not send, and how many groups share its group's machines.
 func (l *link) appendPing(frames []byte) []byte {
-	if l.hub.Core.Group().Several() {
+	if l.hub.Core.Group().Several() || len(l.Groups()) > 1 {
 		frames = (&wire.Sharing{Groups: uint8(l.hosts.groupsBeside(l.book))}).Append(frames)
 		frames = l.appendOthers(frames)
 	}
@@ -336,7 +346,7 @@ func (l *link) appendOthers(frames []byte) []byte {
 		return frames
 	}
 	m := wire.Others{Ready: wire.LatestFormat}
-	for _, other := range l.Groups {
+	for _, other := range l.Groups() {
 		if h := other.hub; h != l.hub {
 			m.Ready = min(m.Ready, h.Core.Uplink.ReadyFor(h.Lock()))
 			h.Unlock()

@@ -71,7 +71,7 @@ func latest(c config.Cluster, group int) config.Cluster {
 	return c
 }
 
-// Successors returns the replicas whose folders a resize has made since the last call. It does not start them.
+// Successors returns the replicas whose folders a resize or split has made since the last call. It does not start them.
 func (c *Cluster) Successors() (made []*Replica, _ error) {
 	file, err := config.LoadCluster(c.Dir)
 	if err != nil {
@@ -79,6 +79,7 @@ func (c *Cluster) Successors() (made []*Replica, _ error) {
 	}
 	c.spares.mu.Lock()
 	defer c.spares.mu.Unlock()
+	file = file.AfterSplitting()
 	for group := range file.GroupCount() {
 		file = latest(file, group)
 	}
@@ -109,7 +110,7 @@ func (c *Cluster) replicaIn(dir string) *Replica {
 // serve now, and reports whether any has changed. Nothing else may use them meanwhile.
 func (c *Cluster) FollowResizes(ctx context.Context) (changed bool, _ error) {
 	file, err := config.LoadCluster(c.Dir)
-	if err != nil || len(file.Resized) == 0 {
+	if err != nil || !file.HasForks() {
 		return false, err
 	}
 	file = admin.Serving(ctx, file)

@@ -29,6 +29,7 @@ type Change struct {
 	MakeName      *Name          `json:"make_name,omitempty"`
 	FinishRestore *FinishRestore `json:"finish_restore,omitempty"`
 	Resize        *Resize        `json:"resize,omitempty"`
+	Split         *Split         `json:"split,omitempty"`
 
 	// DeleteConsumerBytes stands for a DeleteConsumer that is not UTF-8.
 	DeleteConsumerBytes []byte `json:"delete_consumer_bytes,omitempty"`
@@ -139,6 +140,9 @@ func (c Change) Validate() error {
 	}
 	if c.Resize != nil {
 		checks = append(checks, c.Resize.validate())
+	}
+	if c.Split != nil {
+		checks = append(checks, c.Split.validate())
 	}
 	if c.MakeName != nil {
 		checks = append(checks, c.MakeName.validate())

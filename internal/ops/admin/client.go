@@ -33,6 +33,7 @@ type Client struct {
 	// Timeout bounds each question to a node. Set it before the first call.
 	Timeout time.Duration
 
+	owners          *wire.Map // as the cluster's file had it
 	replicas, edges nodes
 	// moves counts the moves that the replicas have told of, and that the cluster's file lacked.
 	moves atomic.Uint64
@@ -57,6 +58,7 @@ func newClient(cluster config.Cluster, group int, credential *pki.Credential) *C
 		Group:    cluster.Group(group),
 		Lineup:   cluster.Lineup(group).Number,
 		Timeout:  DefaultTimeout,
+		owners:   cluster.Map(),
 		replicas: newNodes(credential.GroupTLS(cluster.Group(group)), cluster.AdminAddresses(group)),
 		edges:    newNodes(credential.ClientTLS(pki.RoleEdge), cluster.HTTPSAddresses()),
 	}

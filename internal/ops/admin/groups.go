@@ -34,7 +34,7 @@ func (gs Groups) Close() {
 }
 
 // Of returns the client of a gateway's group.
-func (gs Groups) Of(name string) *Client { return gs[wire.GroupOf(name, len(gs))] }
+func (gs Groups) Of(name string) *Client { return gs[wire.Owner(gs[0].owners, name)] }
 
 // AskGroups asks every group at once, so that a stopped one keeps no other from being
 // asked. Its error names each group that failed.

@@ -46,27 +46,46 @@ type Lineups struct {
 	Successor *config.Lineup `json:"successor,omitempty"`
 }
 
-// Serving returns a cluster's file with the lineup that serves each group now, which the file cannot know. Where
-// no replica answers, it takes the later of the two that the file has. It changes nothing on disk.
+// Serving returns a cluster's file with the groups that splits have added, and the lineup that serves each group now,
+// which the file cannot know. Where no replica answers, it takes the later of the two that the file has. It changes nothing on disk.
 func Serving(ctx context.Context, c config.Cluster) config.Cluster {
 	credential, err := c.Admin()
 	if err != nil {
 		return c // a command that needs it reports that
 	}
-	lineups := make([]config.Lineup, c.GroupCount())
-	var asking sync.WaitGroup
-	for group := range lineups {
-		asking.Go(func() { lineups[group] = ServingLineup(ctx, c, group, credential) })
-	}
-	asking.Wait()
-	for group, l := range lineups {
-		c = c.WithLineup(group, l)
+	// Each round asks the groups that the last one has found.
+	for asked := 0; asked < c.GroupCount(); {
+		found := make([]finding, c.GroupCount()-asked)
+		var asking sync.WaitGroup
+		for i := range found {
+			asking.Go(func() { found[i].lineup = found[i].seek(ctx, c, asked+i, credential) })
+		}
+		asking.Wait()
+		for _, f := range found {
+			c, asked = c.WithLineup(asked, f.lineup).WithSplits(f.splits), asked+1
+		}
 	}
 	return c
 }
 
-// ServingLineup is Serving for one group.
+// A finding is what the nodes say of one group.
+type finding struct {
+	lineup config.Lineup
+	splits config.GroupMap // the longest that any has told of
+}
+
+func (f *finding) hear(g config.GroupMap) {
+	if len(g.Splits) > len(f.splits.Splits) && g.Validate() == nil {
+		f.splits = g
+	}
+}
+
+// ServingLineup returns the lineup that serves one group.
 func ServingLineup(ctx context.Context, c config.Cluster, group int, credential *pki.Credential) config.Lineup {
+	return new(finding).seek(ctx, c, group, credential)
+}
+
+func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credential *pki.Credential) config.Lineup {
 	n := newNodes(credential.GroupTLS(c.Group(group)), nil)
 	defer n.http.CloseIdleConnections()
 	known := []config.Lineup{c.Lineup(group)} // the earlier first
@@ -75,7 +94,7 @@ func ServingLineup(ctx context.Context, c config.Cluster, group int, credential 
 	} else if other != nil {
 		known = []config.Lineup{*other, known[0]}
 	}
-	l, answered := followLineups(ctx, n, known)
+	l, answered := f.followLineups(ctx, n, known)
 	if answered {
 		return l
 	}
@@ -84,7 +103,7 @@ func ServingLineup(ctx context.Context, c config.Cluster, group int, credential 
 	defer edges.http.CloseIdleConnections()
 	for _, a := range askAll[struct{ Lineups map[int]string }](ctx, edges, peekTimeout, EdgeStatusPath, nil) {
 		if told, err := config.ParseLineup(a.Value.Lineups[group]); err == nil && told.Number > l.Number {
-			if told, answered = followLineups(ctx, n, []config.Lineup{told}); answered {
+			if told, answered = f.followLineups(ctx, n, []config.Lineup{told}); answered {
 				return told
 			}
 		}
@@ -93,7 +112,7 @@ func ServingLineup(ctx context.Context, c config.Cluster, group int, credential 
 }
 
 // followLineups asks the replicas of one lineup or two, and then any later ones that they name. It reports whether one answered that has not retired.
-func followLineups(ctx context.Context, n nodes, known []config.Lineup) (_ config.Lineup, answered bool) {
+func (f *finding) followLineups(ctx context.Context, n nodes, known []config.Lineup) (_ config.Lineup, answered bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -114,13 +133,14 @@ func followLineups(ctx context.Context, n nodes, known []config.Lineup) (_ confi
 	likely := latest
 	for range asked {
 		a := <-answers
+		f.hear(a.Value.Splits.GroupMap)
 		switch s := a.Value.Lineups; {
 		case a.Err != nil || s.Own != a.of.Number:
 			continue
 		case s.Successor != nil && s.Successor.Number == latest.Number && s.Successor.Since == latest.Since:
 			known = known[len(known)-1:]
 		case s.Successor != nil && s.Successor.Number > s.Own:
-			return followLineups(ctx, n, []config.Lineup{*s.Successor})
+			return f.followLineups(ctx, n, []config.Lineup{*s.Successor})
 		case a.Value.Status == Normal:
 			return a.of, true
 		case a.of.Number == latest.Number && !s.Waiting:

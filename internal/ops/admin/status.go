@@ -36,6 +36,7 @@ type Status struct {
 	// Moving is set by the operator's client, if the old machine answered. It says how far the new one is.
 	Moving  string  `json:"moving,omitempty"`
 	Lineups Lineups `json:"lineups,omitzero"`
+	Splits  Splits  `json:"splits,omitzero"`
 	// Moves has where each replica is, once any has moved.
 	Moves []config.Residence `json:"moves,omitempty"`
 	// Run names this run of its process. LastNumber is the highest commit number in its log,

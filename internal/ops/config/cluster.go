@@ -30,11 +30,13 @@ type Cluster struct {
 	RemovedEdges     []int `toml:"removed_edges,omitempty" comment:"These are shut out for good."`
 	FirstPort        int   `toml:"base_port,omitempty" comment:"As the cluster was made. It is recorded at the first resize."`
 
-	Resized  Resizes                     `toml:"resized,omitempty"`
-	Sites    Sites                       `toml:"sites,omitempty"`
-	Replicas []ReplicaAddresses          `toml:"replica"`
-	Edges    []EdgeAddresses             `toml:"edge"`
-	Former   map[string]ReplicaAddresses `toml:"former,omitempty" comment:"Where replicas were before they were told to move, and are until they have."`
+	Splits    []Split                     `toml:"split,omitempty" comment:"Each made one of the last groups."`
+	Splitting *Splitting                  `toml:"splitting,omitempty" comment:"A split that was planned. The replicas say whether it has happened."`
+	Resized   Resizes                     `toml:"resized,omitempty"`
+	Sites     Sites                       `toml:"sites,omitempty"`
+	Replicas  []ReplicaAddresses          `toml:"replica"`
+	Edges     []EdgeAddresses             `toml:"edge"`
+	Former    map[string]ReplicaAddresses `toml:"former,omitempty" comment:"Where replicas were before they were told to move, and are until they have."`
 	// MovedAt has the [Residence.Since] of each replica that has moved, so that a copy of this file can tell when it is out of date.
 	MovedAt map[string]uint64 `toml:"moved_at,omitempty"`
 
@@ -65,7 +67,7 @@ func (c Cluster) Save() error { return save(filepath.Join(c.Dir, ClusterFile), c
 
 // Validate reports everything that is wrong with c.
 func (c Cluster) Validate() error {
-	errs := []error{checkGroups(c.Groups, c.Resized, len(c.Replicas)), checkCommands(c.Commands), checkDiskBudget(c.DiskBudget), c.Limits.Validate(), c.checkEdgeNames()}
+	errs := []error{checkGroups(c.Groups, c.Resized, len(c.Replicas)), c.GroupMap().Validate(), checkDiskBudget(c.DiskBudget), c.Limits.Validate(), c.checkEdgeNames()}
 	if len(c.Edges) == 0 {
 		errs = append(errs, errors.New("a cluster needs at least one edge"))
 	}

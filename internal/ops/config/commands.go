@@ -16,7 +16,7 @@ func (c Cluster) IsCommand(prefix string) bool {
 
 // CheckGrant refuses a gateway's rights that a cluster of several groups could not honour.
 func (c Cluster) CheckGrant(g Grant) error {
-	if c.GroupCount() == 1 || g.Role != pki.RoleGateway {
+	if c = c.AfterSplitting(); c.GroupCount() == 1 || g.Role != pki.RoleGateway {
 		return nil
 	}
 	for _, prefix := range g.Follow {
@@ -25,7 +25,7 @@ func (c Cluster) CheckGrant(g Grant) error {
 				c.Commands, prefix)
 		}
 	}
-	if at := slices.IndexFunc(g.Topics, c.IsCommand); at >= 0 && wire.GroupOf(g.Name, c.GroupCount()) != 0 {
+	if at := slices.IndexFunc(g.Topics, c.IsCommand); at >= 0 && wire.Owner(c.Map(), g.Name) != 0 {
 		return fmt.Errorf("only a gateway of the first group can write commands such as %q: name it %q", g.Topics[at], g.Name+wire.GroupSuffix+"0")
 	}
 	return nil

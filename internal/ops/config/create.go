@@ -197,6 +197,7 @@ func (c Cluster) edge(place int, key TicketKey) Edge {
 		Groups:    c.Groups,
 		Replicas:  c.linkAddresses(),
 		Resized:   c.Resized,
+		Splits:    c.Splits,
 		Commands:  c.Commands,
 		Former:    c.formerLinks(),
 		TicketKey: key,

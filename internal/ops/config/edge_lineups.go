@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -22,10 +23,8 @@ func (e Edge) lineupsFile(group int) string {
 }
 
 func (e Edge) history(group int) ID {
-	if g, _ := e.Group(group); g.Several() {
-		return g.ID
-	}
-	return e.Cluster
+	g, _ := e.Group(group)
+	return cmp.Or(g.ID, e.Cluster)
 }
 
 // Lineups returns the latest lineup that the edge's folder knows to have served a group, and any later one that may serve it now.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -11,12 +12,15 @@ import (
 // DefaultCommands is the prefix that gateways may follow in a cluster of several groups, unless others are given.
 const DefaultCommands = "commands/"
 
-// groupIn describes a group, given every group's history. A cluster of one group lists none.
-func groupIn(histories []ID, index int) wire.Group {
-	if len(histories) == 0 {
+// groupIn describes a group, given every group's history and how many of those came from splits. A cluster of one group lists none.
+func groupIn(cluster ID, histories []ID, splits, index int) wire.Group {
+	switch roots := len(histories) - splits; {
+	case roots > 1 || index > 0:
+		return wire.Group{Index: index, Count: roots, ID: histories[index]}
+	case roots == 0 || histories[0] == cluster:
 		return wire.Group{}
 	}
-	return wire.Group{Index: index, Count: len(histories), ID: histories[index]}
+	return wire.Group{ID: histories[0]} // it has been salvaged since its first split
 }
 
 func checkGroups(histories []ID, resized Resizes, replicas int) error {
@@ -32,7 +36,7 @@ func checkGroups(histories []ID, resized Resizes, replicas int) error {
 	return checkReplicaCount(replicas / count)
 }
 
-// GroupCount returns the number of groups, which is fixed when a cluster is made.
+// GroupCount returns the number of groups that the file knows of.
 func (c Cluster) GroupCount() int { return max(1, len(c.Groups)) }
 
 // SizeOf returns the number of replicas in a group.
@@ -42,7 +46,7 @@ func (c Cluster) SizeOf(group int) int { return c.Resized.size(group, c.GroupCou
 func (c Cluster) GroupSize() int { return c.SizeOf(0) }
 
 // Group describes one of the cluster's groups.
-func (c Cluster) Group(index int) wire.Group { return groupIn(c.Groups, index) }
+func (c Cluster) Group(index int) wire.Group { return groupIn(c.ID, c.Groups, len(c.Splits), index) }
 
 // Place returns where a group's replica is in Replicas.
 func (c Cluster) Place(group, index int) int {
@@ -77,12 +81,7 @@ func (c Cluster) replicasOf(group int) []ReplicaAddresses {
 func (r Replica) Group() wire.Group { return r.Credential.Group }
 
 // History returns the id that the replica's data folder carries.
-func (r Replica) History() ID {
-	if g := r.Group(); g.Several() {
-		return g.ID
-	}
-	return r.Cluster
-}
+func (r Replica) History() ID { return cmp.Or(r.Group().ID, r.Cluster) }
 
 // GroupCount returns the number of groups that the edge serves.
 func (e Edge) GroupCount() int { return max(1, len(e.Groups)) }
@@ -92,5 +91,5 @@ func (e Edge) Group(index int) (wire.Group, []string) {
 	first := func(group int) int {
 		return min(len(e.Replicas), e.Resized.first(group, e.GroupCount(), len(e.Replicas)))
 	}
-	return groupIn(e.Groups, index), slices.Clip(e.Replicas[first(index):first(index+1)])
+	return groupIn(e.Cluster, e.Groups, len(e.Splits), index), slices.Clip(e.Replicas[first(index):first(index+1)])
 }

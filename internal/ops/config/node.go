@@ -23,7 +23,7 @@ type Replica struct {
 	Moved      *Moved           `toml:"moved,omitempty" comment:"This replica tells the other nodes that it is now here."`
 
 	TableMemory Size    `toml:"table_memory,omitempty" comment:"Most memory that the tables may grow to."`
-	Forked      *Forked `toml:"forked,omitempty" comment:"This replica first copies the log from the lineup that it replaces."`
+	Forked      *Forked `toml:"forked,omitempty" comment:"This replica first copies the log from other replicas."`
 
 	FailureTimeout *Duration `toml:"failure_timeout,omitempty" comment:"How long the primary may be silent or slow before another takes its place."`
 
@@ -88,6 +88,7 @@ type Edge struct {
 	Former    []string      `toml:"former,multiline,omitempty" comment:"Where those that were told to move may still be."`
 	Commands  []string      `toml:"commands,omitempty" comment:"The prefixes that gateways may follow. Only the first group takes writes to them."`
 	TicketKey TicketKey     `toml:"ticket_key" comment:"Secret. The same on every edge, so that tickets and TLS sessions work at any of them."`
+	Splits    []Split       `toml:"split,omitempty"`
 	Resized   Resizes       `toml:"resized,omitempty"`
 	Listen    EdgeAddresses `toml:"listen" comment:"Metrics are plain HTTP with no authentication."`
 
@@ -115,7 +116,7 @@ func (e Edge) Validate() error {
 	if e.TicketKey == (TicketKey{}) {
 		noKey = errors.New("ticket_key is missing")
 	}
-	return errors.Join(checkGroups(e.Groups, e.Resized, len(e.Replicas)), checkCommands(e.Commands), checkFormer(e.Former, e.Replicas), checkDial("replicas", e.Replicas),
+	return errors.Join(checkGroups(e.Groups, e.Resized, len(e.Replicas)), e.GroupMap().Validate(), checkFormer(e.Former, e.Replicas), checkDial("replicas", e.Replicas),
 		e.Listen.validate("listen"), noKey)
 }
 

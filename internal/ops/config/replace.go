@@ -156,6 +156,9 @@ func (c Cluster) spreadAddresses() error {
 		e := Edge{Dir: c.EdgeDir(i)}
 		errs = append(errs, rewrite(e.Dir, &e, func() {
 			e.Groups, e.Resized, e.Replicas, e.Former = c.Groups, c.Resized, c.linkAddresses(), c.formerLinks()
+			if e.Splits = c.Splits; len(c.Splits) > 0 {
+				e.Commands = c.Commands
+			}
 		}))
 	}
 	return errors.Join(errs...)

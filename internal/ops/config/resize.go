@@ -11,7 +11,8 @@ import (
 
 // Forked is the part of a node.toml that tells a replica of a new lineup where its log comes from.
 type Forked struct {
-	Since    uint64   `toml:"since"` // see [Lineup]
+	Since    uint64   `toml:"since"`                // see [Lineup]
+	Group    *int     `toml:"from_group,omitempty"` // if it is splitting from another
 	Parent   int      `toml:"from_lineup"`
 	Peers    []string `toml:"from,multiline"`
 	CopyRate Size     `toml:"copy_rate"`
@@ -70,6 +71,9 @@ func (c Cluster) otherReplicas() (others []ReplicaAddresses) {
 			others = append(others, r.Other.Replicas...)
 		}
 	}
+	if c.Splitting != nil {
+		others = append(others, c.Splitting.Lineup.Replicas...)
+	}
 	return others
 }
 
@@ -79,27 +83,40 @@ func SameHosts(a, b []string) bool { return slices.EqualFunc(a, b, strings.Equal
 // PlanLineup makes the folders of a group's next lineup, and returns the cluster as it will be.
 // The new replicas get the settings of those that are running. It records the plan in cluster.toml last.
 func (c Cluster) PlanLineup(group int, l Lineup, rate Size, running Running) (Cluster, error) {
-	authority, err := c.Authority()
-	if err != nil {
+	next := c.WithLineup(group, l)
+	if err := c.makeForkedFolders(group, next, group, c.forkOf(group, l, rate), running); err != nil {
 		return c, err
 	}
-	next, old := c.WithLineup(group, l), Replica{}
-	_ = load(filepath.Join(c.ReplicaDir(c.Place(group, 0)), NodeFile), &old) // it may have been taken to its host
+	return next, next.SaveGroups()
+}
+
+func (c Cluster) forkOf(parent int, l Lineup, rate Size) Forked {
+	return Forked{Since: l.Since, Parent: c.Lineup(parent).Number, Peers: c.peerAddresses(parent), CopyRate: rate}
+}
+
+// makeForkedFolders makes those of a group of the next cluster, whose replicas copy the log of one of c's.
+func (c Cluster) makeForkedFolders(parent int, next Cluster, group int, forked Forked, running Running) error {
+	authority, err := c.Authority()
+	if err != nil {
+		return err
+	}
+	var old Replica
+	_ = load(filepath.Join(c.ReplicaDir(c.Place(parent, 0)), NodeFile), &old) // it may have been taken to its host
 	for place := next.Place(group, 0); place < next.Place(group+1, 0); place++ {
 		folder := next.replica(place)
 		folder.FailureTimeout, folder.TableMemory = old.FailureTimeout, old.TableMemory
-		folder.Forked = &Forked{Since: l.Since, Parent: c.Lineup(group).Number, Peers: c.peerAddresses(group), CopyRate: rate}
+		folder.Forked = &forked
 		if _, err := next.Renew(authority, next.ReplicaName(place)); err != nil {
-			return c, err
+			return err
 		}
 		if err := errors.Join(next.emptyData(place), folder.Save()); err != nil {
-			return c, err
+			return err
 		}
 		if _, err := next.FitReplacement(place, running.Budget(), running); err != nil {
-			return c, err
+			return err
 		}
 	}
-	return next, errors.Join(next.spreadAddresses(), next.Save())
+	return nil
 }
 
 // ForgetPlan takes a lineup that will never serve out of the folder's files.

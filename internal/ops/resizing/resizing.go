@@ -51,7 +51,9 @@ func (g *Group) primary() *admin.Status { return &g.Overview.Replicas[*g.Overvie
 // Resize brings the group's plan in line with a wish. A wish for the present replicas calls any resize off. It may be repeated.
 func (g *Group) Resize(ctx context.Context, w Wish) (out Outcome, err error) {
 	present, logged, own := g.Cluster.Lineup(g.index()), g.primary().Lineups.Next, g.ownPlan()
-	switch {
+	switch splits := g.primary().Splits; {
+	case splits.Newborn != 0 || splits.Turn != nil && splits.Turn.Parent == g.index():
+		return out, errors.New("the group is being split; let that finish, or call it off")
 	case w.isMetBy(present):
 		out.CalledOff, err = g.callOff(ctx, own)
 		return out, err
@@ -62,7 +64,7 @@ func (g *Group) Resize(ctx context.Context, w Wish) (out Outcome, err error) {
 		return out, fmt.Errorf("another operator is resizing the group, onto %s; let that finish, or call it off by resizing to %d",
 			strings.Join(logged.Hosts(), ","), len(present.Replicas))
 	}
-	l, err := g.design(w)
+	l, err := g.Design(w)
 	if err != nil {
 		return out, fmt.Errorf("nothing was changed: %w", err)
 	}
@@ -86,17 +88,20 @@ func (g *Group) ownPlan() *config.Lineup {
 	return nil
 }
 
-// design returns the lineup for a wish, or why there must be none.
-func (g *Group) design(w Wish) (l config.Lineup, err error) {
+// Design returns the group's next lineup for a wish, or why there must be none.
+func (g *Group) Design(w Wish) (l config.Lineup, err error) {
 	l = config.Lineup{Number: g.primary().Lineups.Given + 1, Since: uint64(time.Now().UnixNano())}
 	if earlier := g.Cluster.Planned(g.index()); earlier != nil {
 		l.Number = max(l.Number, earlier.Number+1)
 	}
+	if earlier := g.Cluster.Splitting; earlier != nil && earlier.Parent == g.index() {
+		l.Number = max(l.Number, earlier.Lineup.Number+1)
+	}
 	switch {
 	case g.primary().Format < int(wire.Format5):
-		return l, errors.New("a resize needs cluster format 5; finish the upgrade of every node first")
+		return l, errors.New("a resize or split needs cluster format 5; finish the upgrade of every node first")
 	case l.Number > config.MaxLineup:
-		return l, fmt.Errorf("the group has had %d resizes, which is the most", config.MaxLineup)
+		return l, fmt.Errorf("the group has had %d resizes and splits, which is the most", config.MaxLineup)
 	case len(w.Hosts) > 0:
 		l.Replicas, err = g.Cluster.FreeAddresses(w.Hosts), g.Cluster.CheckHosts(w.Hosts)
 	case w.Addresses != nil:
@@ -173,9 +178,13 @@ func Progress(ctx context.Context, c config.Cluster, group int, o admin.Overview
 	if known.Next == nil {
 		return ""
 	}
-	waiting := ""
-	for _, r := range survey(ctx, c, group, *known.Next).Replicas {
-		who := fmt.Sprintf("new replica %d, on %s,", r.Index, known.Next.Hosts()[r.Index])
+	return Awaited(ctx, c, group, *known.Next)
+}
+
+// Awaited says what the replicas of a new lineup are doing.
+func Awaited(ctx context.Context, c config.Cluster, group int, l config.Lineup) (waiting string) {
+	for _, r := range survey(ctx, c, group, l).Replicas {
+		who := fmt.Sprintf("new replica %d, on %s,", r.Index, l.Hosts()[r.Index])
 		switch {
 		case r.Error != "":
 			return who + " does not answer"

@@ -208,8 +208,11 @@ func (b backend) check(change admin.Change) error {
 	if !b.node.Status().IsPrimary || b.node.Format() < wire.OldestFormat {
 		return replica.ErrNotPrimary
 	}
-	if change.Resize != nil && b.node.Format() < wire.Format5 {
+	if (change.Resize != nil || change.Split != nil) && b.node.Format() < wire.Format5 {
 		return admin.ErrNoDirectory
+	}
+	if s := change.Split; s != nil && s.Group != b.config.Group().Index {
+		return fmt.Errorf("%w: this is not group %d", admin.ErrInvalid, s.Group)
 	}
 	if err := checkRestore(change, b.node.Format()); err != nil {
 		return err
@@ -238,6 +241,8 @@ func commandsOf(change admin.Change) (commands []byte, count int) {
 		return change.MakeName.InLog().AppendRemake(nil), 1
 	case change.FinishRestore != nil:
 		return broker.AppendFinishRestore(nil, wire.Commit(change.FinishRestore.Began), change.FinishRestore.CancelCommands, change.FinishRestore.Reports...), 1
+	case change.Split != nil:
+		return splitCommand(change.Split), 1
 	case change.Resize != nil:
 		return resizeCommand(change.Resize), 1
 	case change.DeleteTopics != nil:

@@ -54,9 +54,6 @@ func (c *carrier) take(frame wire.Frame) error {
 
 func (c *carrier) run(ctx context.Context) {
 	s := c.server
-	if !s.config.Group().Several() {
-		return
-	}
 	ticks := time.NewTimer(untilNext(carryTick))
 	defer ticks.Stop()
 	for {

@@ -174,6 +174,9 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 func (s *server) greetPeer(c *conn) (*route, error) {
 	from, ok := c.peer.ReplicaIndex()
 	later, otherLineup := c.peer.Lineup > int(s.lineup()), c.peer.CheckLineup(int(s.lineup()))
+	if c.peer.Group.Index != s.config.Group().Index && (!later || c.peer.Group.Index < s.config.Group().Index) {
+		return nil, fmt.Errorf("%q is of another group", c.peer.Name)
+	}
 	if otherLineup != nil && !later {
 		return nil, otherLineup
 	}

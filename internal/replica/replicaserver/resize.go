@@ -1,6 +1,7 @@
 package replicaserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,16 +47,19 @@ func (s *server) heir(ctx context.Context, disk vsr.Disk, found vsr.Recovered) (
 	}
 	f = s.newFollower(disk, goal, parents, forked.CopyRate)
 	f.Dial = func(ctx context.Context, _ int, address string) (net.Conn, error) {
-		return s.dialLineup(ctx, forked.Parent, address)
+		return s.dialLineup(ctx, *cmp.Or(forked.Group, new(s.config.Group().Index)), forked.Parent, address)
 	}
 	return f, goal.IsLate(ctx, f.Clock), nil
 }
 
-// dialLineup connects to the moving.Source of any replica of a lineup.
-func (s *server) dialLineup(ctx context.Context, number int, address string) (net.Conn, error) {
+// dialLineup connects to the moving.Source of any replica of a group's lineup.
+func (s *server) dialLineup(ctx context.Context, group, number int, address string) (net.Conn, error) {
 	return s.dialAsFollower(ctx, address, func(id pki.Identity) error {
 		if s.revocations.list.Refuses(id.Name, id.Issued) {
 			return errRevoked
+		}
+		if id.Group.Index != group {
+			return fmt.Errorf("%q is not of group %d", id.Name, group)
 		}
 		return id.CheckLineup(number)
 	})
@@ -73,7 +77,7 @@ func (s *server) awaitFork(ctx context.Context, f *moving.Follower) {
 // dismissParents tells the replicas of the lineup before this one to retire, once this one has committed an entry.
 func (s *server) dismissParents(ctx context.Context) {
 	forked := s.config.Forked
-	if forked == nil {
+	if forked == nil || forked.Group != nil { // a split's parent goes on
 		return
 	}
 	var own string
@@ -100,7 +104,7 @@ func (s *server) dismiss(ctx context.Context, number int, addresses []string, su
 			ctx, told := context.WithCancel(ctx)
 			defer told()
 			every(ctx, period, func() {
-				if conn, err := s.dialLineup(ctx, number, address); err == nil && moving.Dismiss(conn, moving.SystemClock{}, successor) == nil {
+				if conn, err := s.dialLineup(ctx, s.config.Group().Index, number, address); err == nil && moving.Dismiss(conn, moving.SystemClock{}, successor) == nil {
 					told()
 				}
 			})
@@ -114,7 +118,7 @@ func (s *server) serveFollower(ctx context.Context, c *conn) {
 	index, _ := c.peer.ReplicaIndex()
 	source := &s.source
 	if theirs := vsr.Lineup(c.peer.Lineup); theirs != s.lineup() {
-		source = &moving.Source{Index: source.Index, Replica: parent{host{s}, theirs}, Disk: source.Disk, Clock: source.Clock}
+		source = &moving.Source{Index: source.Index, Replica: parent{host{s}, theirs, c.peer.Group.Index != s.config.Group().Index}, Disk: source.Disk, Clock: source.Clock}
 	}
 	source.Serve(ctx, c, index)
 }
@@ -122,14 +126,21 @@ func (s *server) serveFollower(ctx context.Context, c *conn) {
 // parent is the replica as one of a later lineup sees it.
 type parent struct {
 	host
-	theirs vsr.Lineup
+	theirs     vsr.Lineup
+	otherGroup bool
 }
 
-// State lends the log only while the other lineup is wanted.
-func (p parent) State() moving.State {
-	state := p.host.State()
-	state.Serving = state.Serving && (state.Next == p.theirs || state.Current == p.theirs)
+func (p parent) State() (state moving.State) {
+	p.enter(func() { state = moving.StateFor(p.node, p.theirs) })
+	state.Book, _ = p.book.Encode()
 	return state
+}
+
+func (p parent) Retire(successor string) error {
+	if p.otherGroup {
+		return errors.New("a group that has split from this one does not replace it")
+	}
+	return p.host.Retire(successor)
 }
 
 func (parent) IsShutOut(int, uint64) bool { return false }
@@ -206,6 +217,9 @@ func (s *server) describeLineups(status *admin.Status) {
 		return nil
 	}
 	status.Lineups = admin.Lineups{Own: int(s.lineup()), Waiting: known.Current.Number < s.lineup(), Given: int(known.Given), Next: describe(known.Next)}
+	if s.describeSplits(status); known.Next.Splits {
+		status.Lineups.Next = nil
+	}
 	if known.Current.Number > s.lineup() {
 		describeRetired(status, describe(known.Current))
 	} else if doing := s.opening.moving.Load(); status.Lineups.Waiting && doing != nil {

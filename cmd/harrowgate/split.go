@@ -1,0 +1,199 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/splitting"
+)
+
+func init() {
+	if os.Getenv("HARROWGATE_UNFINISHED") != "" { // readers do not follow a split yet
+		register(newSplitCommand)
+	}
+}
+
+type splitFlags struct {
+	splitting.Wish
+	callOff, force bool
+}
+
+func newSplitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "split GROUP [--replicas HOST,...]",
+		Short: "Give half of a running group's gateways to a new group",
+		Long: `Give half of a running group's gateways to a new group.
+
+It makes a folder for each replica of the new group. Copy each to its host and
+start it. They copy the group's log, and take their gateways once all have caught
+up. Those gateways wait as they do in a failover, and keep their connections,
+sessions and tickets. No edge needs a restart. "harrowgate status --wait"
+returns when it is done.
+
+It is safe to repeat. Until the new group takes its gateways, --call-off ends it.
+After that a split cannot be undone. Under "harrowgate up" it needs no hosts,
+and up starts the new replicas.`,
+		Example: `  harrowgate split 0 --replicas r5,r6,r7,r8,r9 --dir grid
+  harrowgate split 0 --call-off --dir grid`,
+		Args: oneArgument("the group to split"),
+	}
+	var f splitFlags
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.Hosts, "replicas", nil, "the `hosts` of the new group: five or three")
+	flags.StringSliceVar(&f.Commands, "commands", nil, "at the first split of a cluster of one group, the `prefixes` that gateways may follow from then on (default commands/)")
+	flags.StringSliceVar(&f.Stay, "keep", nil, "`names` of gateways that are not to move, beside those that may write commands")
+	flags.BoolVar(&f.callOff, "call-off", false, "call the group's split off, and fail if it is too late")
+	flags.BoolVar(&f.force, "force", false, "go on although some readers will stop, or the list of issued credentials is incomplete")
+	rate := addCopyRateFlag(cmd)
+	return onClusterInSteps(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
+		group, err := strconv.Atoi(args[0])
+		switch f.CopyRate = *rate; {
+		case err != nil || group < 0 || group >= len(op.groups):
+			return fmt.Errorf("there is no group %.20q; they are 0 to %d", args[0], len(op.groups)-1)
+		case len(f.Hosts) != 0 && len(f.Hosts) != 3 && len(f.Hosts) != 5:
+			return fmt.Errorf("--replicas lists %d hosts; a group has 5 replicas or 3", len(f.Hosts))
+		case f.callOff && len(f.Hosts) > 0:
+			return errors.New("give --call-off or --replicas, not both")
+		case f.CopyRate < config.MiB:
+			return fmt.Errorf("--copy-rate is %v; it must be at least 1MiB", f.CopyRate)
+		}
+		op.client = op.groups[group]
+		return op.split(ctx, f)
+	})
+}
+
+// A splitReport lists the new group's folders. New is empty if there are none to start.
+type splitReport struct {
+	Parent    int          `json:"parent"`
+	Child     int          `json:"child,omitempty"`
+	New       []nodeFolder `json:"new"`
+	CalledOff []nodeFolder `json:"called_off"`
+	Kept      []string     `json:"kept"` // gateways that the parent keeps, if it has them
+
+	dir string
+}
+
+func (op *operator) split(ctx context.Context, f splitFlags) error {
+	if err := op.keepCommandsTogether(&f); err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, op.timeout)
+	defer cancel()
+	group, err := op.forkable(ctx, &f.Wish.Wish)
+	if err != nil {
+		return err
+	}
+	parent := splitting.Parent{Group: group, First: op.groups[0]}
+	r := splitReport{op.client.Group.Index, parent.MadeOn(f.Hosts), []nodeFolder{}, []nodeFolder{}, orEmpty(f.Stay), op.cluster.Dir}
+	var next config.Cluster
+	var calledOff *config.Cluster
+	switch {
+	case f.callOff:
+		calledOff, err = parent.CallOff(ctx)
+	case r.Child != 0:
+		err = op.cluster.SaveGroups()
+	default:
+		f.Size = cmp.Or(len(f.Hosts), op.cluster.SizeOf(r.Parent))
+		if next, calledOff, err = parent.Split(ctx, f.Wish); err == nil {
+			r.Child, r.New = next.GroupCount()-1, foldersOf(next, next.GroupCount()-1)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if calledOff != nil {
+		r.CalledOff = foldersOf(*calledOff, calledOff.GroupCount()-1)
+	}
+	return op.print(r, r.write)
+}
+
+// keepCommandsTogether completes the wish with the prefixes of commands and their writers, or refuses a split that would hurt a listener.
+func (op *operator) keepCommandsTogether(f *splitFlags) error {
+	if had := op.cluster.CommandPrefixes(); len(f.Commands) == 0 {
+		f.Commands = had
+	} else if op.severalGroups() && !slices.Equal(f.Commands, had) {
+		return fmt.Errorf("this cluster's commands begin with %q, and that cannot change once it has several groups", had)
+	}
+	if f.callOff || op.client.Group.Index != 0 {
+		return nil
+	}
+	census, err := splitting.Survey(op.cluster, f.Commands)
+	switch {
+	case err != nil:
+		return err
+	case len(census.Strays) > 0:
+		return fmt.Errorf("with several groups a gateway can follow only commands, which begin with %q, and %s follow other prefixes; "+
+			"list those too with --commands, or issue these gateways again with another --follow", f.Commands, splitting.Some(census.Strays))
+	case !census.Complete && !f.force:
+		return errors.New("this folder's list of issued credentials is incomplete, so it cannot tell which gateways write commands; name them with --keep, and add --force")
+	}
+	f.Stay = slices.Concat(f.Stay, census.Writers)
+	return nil
+}
+
+// awaitSplits waits until no group is being split, or until end, and turns the operator to all the groups that there are then.
+func (op *operator) awaitSplits(ctx context.Context, end time.Time) {
+	for waited := false; ctx.Err() == nil; waited = true {
+		busy, _ := eachGroup(op, func(op *operator) (bool, error) {
+			ctx, cancel := context.WithTimeout(ctx, probeTimeout/10)
+			defer cancel()
+			primary, err := op.client.Primary(ctx)
+			turn := primary.Splits.Turn
+			return turn != nil && turn.Parent == op.client.Group.Index || err != nil && op.cluster.Splitting != nil, nil
+		})
+		if !slices.Contains(busy, true) || time.Now().After(end) {
+			if waited || op.cluster.Splitting != nil {
+				op.followSplits(ctx)
+			}
+			return
+		}
+		time.Sleep(statusInterval)
+	}
+}
+
+func (op *operator) followSplits(ctx context.Context) {
+	now := admin.Serving(ctx, op.cluster)
+	if groups, err := admin.OpenGroups(now); err == nil {
+		op.groups.Close()
+		op.cluster, op.groups, op.client = now, groups, groups[0]
+	}
+}
+
+func (r splitReport) write(w io.Writer) {
+	if len(r.CalledOff) > 0 {
+		fmt.Fprintf(w, "The split onto %d replicas is called off. They stop by themselves. Delete their folders: %s.\n", len(r.CalledOff), listFolders(r.CalledOff))
+	}
+	switch {
+	case r.Child == 0:
+		fmt.Fprintf(w, "Group %d keeps its gateways.\n", r.Parent)
+		return
+	case len(r.New) == 0:
+		fmt.Fprintf(w, "Group %d has been split onto these hosts already, which made group %d.\n", r.Parent, r.Child)
+		return
+	}
+	fmt.Fprintf(w, "Group %d is to get half of the gateways of group %d. These are its replicas:\n\n", r.Child, r.Parent)
+	tableRow(w, "COPY", "TO", "AND RUN THERE", "IT ANSWERS AT")
+	for _, f := range r.New {
+		tableRow(w, f.Dir, f.Host, "harrowgate replica --dir "+filepath.Base(f.Dir), describeAddresses(f.Addresses.(config.ReplicaAddresses)))
+	}
+	fmt.Fprintln(w)
+	if len(r.Kept) > 0 {
+		fmt.Fprintf(w, "These do not move, since they may write commands or were given with --keep: %s.\n", splitting.Some(r.Kept))
+	}
+	if config.IsLoopback(r.New[0].Host) {
+		fmt.Fprintln(w, `If "harrowgate up" runs this cluster, it starts them by itself.`)
+	}
+	fmt.Fprintf(w, "The split is done when this returns: harrowgate status --wait --timeout 1d --dir %s\n", shellWords(r.dir))
+}

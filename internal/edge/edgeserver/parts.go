@@ -1,0 +1,64 @@
+package edgeserver
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/groups"
+	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/links"
+	"corvale.example/harrowgate/internal/edge/reading"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// A part is an edge's core for one group, and its links.
+type part struct {
+	hub   *hub.Hub
+	links *links.Links
+}
+
+// newPart returns the part for one of a configuration's groups. It has a hub even if there is an error.
+func (s *server) newPart(cfg config.Edge, index int, newHub func(edge.Config, *slog.Logger) *hub.Hub) (p part, err error) {
+	core := edge.Config{Cluster: cfg.Cluster, Commands: cfg.Commands, Seed: rand.Uint64()}
+	core.Group, _ = cfg.Group(index)
+	core.Lineups.Current, core.Lineups.Next = cfg.Lineups(index)
+	core.Replicas = int(core.Lineups.Current.Size)
+	if len(cfg.Splits) > 0 {
+		core.Map = cfg.GroupMap().Wire()
+	}
+	log := s.options.Logger
+	if cfg.GroupCount() > 1 {
+		log = log.With("group", index)
+	}
+	p.hub = newHub(core, log)
+	if p.links, err = links.New(p.hub, cfg, &s.hosts, s.options.Dial); err == nil {
+		p.links.Groups, p.links.Splits = s.links, s.splits.learn
+	}
+	return p, err
+}
+
+// links returns those of each group that serves.
+func (s *server) links() []*links.Links { return *s.linksByGroup.Load() }
+
+// enlist makes a part the next group that serves. Calls must not overlap.
+func (s *server) enlist(p part) groups.Group {
+	s.linksByGroup.Store(new(append(slices.Clip(s.links()), p.links)))
+	return groups.Group{Hub: p.hub, Relay: reading.NewRelay(s.life, p.hub, p.links, rand.Uint64())}
+}
+
+// runLinks keeps a part in touch with its replicas until ctx ends.
+func (s *server) runLinks(ctx context.Context, p part) {
+	s.running.Go(func() error { return p.links.Run(ctx) })
+	s.running.Go(func() error { tick(ctx, p.hub); return nil })
+}
+
+// runReading starts the rest of a group's work.
+func (s *server) runReading(g groups.Group) {
+	s.running.Go(func() error { g.Relay.Run(s.life); return nil })
+	if g.Hub != s.hub {
+		s.running.Go(func() error { s.live.First.SweepMQTT(s.life, g); return nil })
+	}
+}

@@ -1,0 +1,108 @@
+package edgeserver
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"corvale.example/harrowgate/internal/edge/groups"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// splits runs the edge's groups.Growth.
+type splits struct {
+	server  *server
+	keeping sync.Mutex
+
+	mu     sync.Mutex
+	growth groups.Growth
+	config config.Edge // with every split that has happened
+}
+
+func newSplits(s *server) *splits {
+	sp := &splits{server: s, config: s.config}
+	sp.growth = groups.Growth{Map: s.config.GroupMap().Wire(), Open: sp.open}
+	return sp
+}
+
+func (sp *splits) learn(from int, m wire.Splits) error {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	if err := sp.growth.Learn(from, m); err != nil {
+		return fmt.Errorf("this edge cannot follow a split: %w", err)
+	}
+	return nil
+}
+
+func (sp *splits) open(m *wire.Map) (groups.Child, error) {
+	s, index := sp.server, m.Count()-1
+	g, err := config.GroupMapOf(m)
+	if err != nil {
+		return nil, err
+	} else if index != sp.config.GroupCount() {
+		return nil, fmt.Errorf("its node.toml does not list the %d groups that the cluster was made with", m.Roots)
+	}
+	p, err := s.newPart(sp.config.WithSplits(g), index, s.live.Now().Set[m.SplitOf(index).Parent].Hub.NewChild)
+	if err != nil {
+		p.hub.Discard()
+		return nil, err
+	}
+	p.links.Kafka = s.kafka
+	ctx, stop := context.WithCancel(s.life)
+	s.runLinks(ctx, p)
+	return &child{p, sp, stop}, nil
+}
+
+// A child implements groups.Child.
+type child struct {
+	part
+	splits *splits
+	stop   context.CancelFunc
+}
+
+func (c *child) Discard() {
+	c.stop()
+	c.links.Discard()
+	c.hub.Discard()
+}
+
+func (c *child) Serve(m *wire.Map) {
+	sp, s, parent := c.splits, c.splits.server, m.SplitOf(m.Count()-1).Parent
+	g, _ := config.GroupMapOf(m) // open has read its lineups
+	sp.config = sp.config.WithSplits(g)
+	before, group := s.live.Now().Set, s.enlist(c.part)
+
+	now := c.hub.Lock()
+	for _, core := range c.hub.Family() {
+		core.LearnMap(m)
+	}
+	s.live.Grow(group, m)
+	before[parent].Hub.Core.Divide(now, c.hub.Core)
+	c.hub.Unlock()
+
+	for _, other := range before {
+		other.Hub.Lock()
+		other.Hub.Core.LearnMap(m)
+		other.Hub.Unlock()
+	}
+	s.runReading(group)
+	c.hub.Log.Info("this group has split from another", "parent", parent)
+	s.running.Go(sp.keep)
+}
+
+// keep has the edge's folder remember the splits. No link waits for that disk.
+func (sp *splits) keep() error {
+	sp.keeping.Lock()
+	defer sp.keeping.Unlock()
+	if err := sp.known().KeepSplits(); err != nil {
+		sp.server.hub.Log.Warn("cannot keep the new group's addresses; after a restart this edge learns them again from that group's parent", "error", err)
+	}
+	return nil
+}
+
+func (sp *splits) known() config.Edge {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	return sp.config
+}

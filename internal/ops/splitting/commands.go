@@ -1,0 +1,60 @@
+package splitting
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// A Census is what the register says of the gateways that have to do with commands. Only group 0 stores those, so that
+// each listener gets its own in one order. Each list is of names, in order.
+type Census struct {
+	Writers  []string // have a right to topics of commands, and so must stay in group 0
+	Strays   []string // follow a prefix that is not one of commands, and would miss the other groups' records
+	Complete bool     // as in config.Register
+}
+
+// Survey reads the register, for these prefixes of commands. It goes by each name's newest certificate, unless that is revoked.
+func Survey(c config.Cluster, commands []string) (census Census, err error) {
+	c.Commands = commands
+	meetsCommands := func(right string) bool {
+		return c.IsCommand(right) || slices.ContainsFunc(commands, func(prefix string) bool { return strings.HasPrefix(prefix, right) })
+	}
+	writers, strays := map[string]uint64{}, map[string]uint64{} // when each was issued
+	census.Complete, err = c.EachGrant(func(g config.Grant) {
+		delete(writers, g.Name)
+		delete(strays, g.Name)
+		if g.Role == pki.RoleGateway && (len(g.Topics) == 0 || slices.ContainsFunc(g.Topics, meetsCommands)) {
+			writers[g.Name] = g.Issued
+		}
+		if slices.ContainsFunc(g.Follow, func(prefix string) bool { return !c.IsCommand(prefix) }) {
+			strays[g.Name] = g.Issued
+		}
+	})
+	if err != nil {
+		return census, err
+	}
+	revocations, err := c.Revocations()
+	for _, r := range revocations {
+		for _, names := range []map[string]uint64{writers, strays} {
+			if names[r.Name] < r.Applied {
+				delete(names, r.Name)
+			}
+		}
+	}
+	census.Writers, census.Strays = slices.Sorted(maps.Keys(writers)), slices.Sorted(maps.Keys(strays))
+	return census, err
+}
+
+// Some lists the first few of some names.
+func Some(names []string) string {
+	const most = 5
+	if len(names) > most {
+		return fmt.Sprintf("%q and %d more", names[:most], len(names)-most)
+	}
+	return fmt.Sprintf("%q", names)
+}

@@ -1,0 +1,220 @@
+// Package splitting makes the operator's decisions about a split: whether it may begin, who must stay,
+// which folders it needs, and what a repeated command means. The replicas do the rest: see lineup.Splits.
+package splitting
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/resizing"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A Parent is a group that may be split. The caller holds its folder's lock.
+type Parent struct {
+	resizing.Group
+	First *admin.Client // of group 0, which gives splits their turns
+}
+
+// A Wish is what an operator asks for.
+type Wish struct {
+	resizing.Wish
+	Commands []string // the cluster's prefixes of commands
+	Stay     []string // names that the parent keeps: see Survey
+}
+
+func (p *Parent) index() int { return p.Client.Group.Index }
+
+func (p *Parent) primary() *admin.Status { return &p.Overview.Replicas[*p.Overview.Primary].Status }
+
+// MadeOn returns the child of the parent's latest split if it began on these hosts, and otherwise 0.
+func (p *Parent) MadeOn(hosts []string) int {
+	g := p.Cluster.GroupMap()
+	for i, s := range slices.Backward(g.Splits) {
+		if s.Parent == p.index() && config.SameHosts(hosts, s.Lineup.Hosts()) {
+			return g.Roots + i
+		} else if s.Parent == p.index() {
+			break
+		}
+	}
+	return 0
+}
+
+// Split plans the split that a wish describes, in place of any other of this folder's, and returns the cluster as it will be. It may be repeated.
+func (p *Parent) Split(ctx context.Context, w Wish) (next config.Cluster, calledOff *config.Cluster, err error) {
+	turn, err := p.turn(ctx)
+	own := p.ownPlan()
+	switch {
+	case err != nil:
+		return next, nil, err
+	case turn != nil && turn.Parent != p.index():
+		return next, nil, fmt.Errorf(`group %d is being split; let that finish, or run "harrowgate split %[1]d --call-off"`, turn.Parent)
+	case turn != nil && !turn.Is(own):
+		return next, nil, fmt.Errorf("another operator is splitting the group, onto %s; let that finish, or add --call-off", strings.Join(turn.Lineup.Hosts(), ","))
+	case own != nil && (len(w.Hosts) == 0 || config.SameHosts(w.Hosts, own.Lineup.Hosts())) &&
+		slices.Equal(own.Stay, p.stay(w)) && slices.Equal(p.Cluster.Splitting.Commands, w.Commands):
+		return p.Cluster.AfterSplitting(), nil, p.announce(ctx)
+	}
+	plan, err := p.design(w)
+	if err != nil {
+		return next, nil, fmt.Errorf("nothing was changed: %w", err)
+	}
+	if own != nil {
+		if calledOff, err = p.callOff(ctx, own); err != nil {
+			return next, nil, err
+		}
+	}
+	if err := p.Cluster.PlanSplit(plan, w.CopyRate, p.Running); err != nil {
+		return next, calledOff, fmt.Errorf("%w; it is safe to run this again", err)
+	}
+	return p.Cluster.AfterSplitting(), calledOff, p.announce(ctx)
+}
+
+// turn returns the split that is under way, by the parent's log or by that of group 0.
+func (p *Parent) turn(ctx context.Context) (*config.Split, error) {
+	first, err := p.First.Primary(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("a split needs group 0: %w", err)
+	}
+	var turn *config.Split
+	for _, known := range []admin.Splits{first.Splits, p.primary().Splits} {
+		if len(known.Splits) > len(p.Cluster.Splits) {
+			return nil, fmt.Errorf("group %d has just been split; nothing was changed", known.Splits[len(known.Splits)-1].Parent)
+		} else if len(known.Splits) == len(p.Cluster.Splits) { // otherwise its turn is of a split that has happened
+			turn = cmp.Or(known.Turn, turn)
+		}
+	}
+	return turn, nil
+}
+
+// ownPlan returns the split of this parent whose folders this operator has made, if that can still happen.
+func (p *Parent) ownPlan() *config.Split {
+	own, log := p.Cluster.Splitting, p.primary()
+	if own != nil && own.Parent == p.index() && (own.Lineup.Number > log.Lineups.Given || own.Is(log.Splits.Turn)) {
+		return &own.Split
+	}
+	return nil
+}
+
+// stay returns the keys of the names that must stay, and would otherwise move.
+func (p *Parent) stay(w Wish) (keys []config.ID) {
+	m := p.Cluster.Map().With(wire.GroupSplit{Parent: p.index()})
+	for _, name := range w.Stay {
+		if wire.Owner(m, name) == m.Count()-1 {
+			keys = append(keys, wire.KeyOf(name))
+		}
+	}
+	slices.SortFunc(keys, func(a, b config.ID) int { return wire.CompareKeys(a, b) })
+	return slices.Compact(keys)
+}
+
+// design returns the plan for a wish, or why there must be none.
+func (p *Parent) design(w Wish) (plan config.Splitting, err error) {
+	c, log := p.Cluster, p.primary()
+	switch {
+	case c.GroupCount() == wire.MaxGroups:
+		return plan, fmt.Errorf("the cluster has %d groups, which is the most", wire.MaxGroups)
+	case log.Lineups.Next != nil:
+		return plan, errors.New("the group is being resized; let that finish, or call it off")
+	case log.Splits.Newborn != 0:
+		return plan, fmt.Errorf("group %d has just split from this one, and does not serve yet", log.Splits.Newborn)
+	case log.RestoreUnfinished:
+		return plan, errors.New(`the group has been restored; run "harrowgate restore finish" first`)
+	}
+	plan = config.Splitting{Commands: w.Commands, Split: config.Split{Parent: p.index(), ID: c.History(p.index()), Stay: p.stay(w)}}
+	if plan.Lineup, err = p.Design(w.Wish); err != nil {
+		return plan, err
+	}
+	listed := len(plan.Stay)
+	for _, s := range c.Splits {
+		listed += len(s.Stay)
+	}
+	if listed > wire.MaxStay {
+		return plan, fmt.Errorf("%d gateways may write commands, which is more than splits can keep in group 0; issue them again with fewer topics", len(w.Stay))
+	}
+	c.Splitting = &plan
+	return plan, c.AfterSplitting().Validate()
+}
+
+// announce logs the folder's plan: first in group 0, which refuses it if another has the turn.
+func (p *Parent) announce(ctx context.Context) error {
+	planned := p.Cluster.AfterSplitting().GroupMap()
+	for _, group := range slices.Compact([]*admin.Client{p.First, p.Client}) {
+		if _, err := group.Commit(ctx, admin.Change{Split: &admin.Split{Group: group.Group.Index, Plan: &planned}}); err != nil {
+			return fmt.Errorf("the folders are made, but group %d has not accepted the split (%w); run this again", group.Group.Index, err)
+		}
+	}
+	return nil
+}
+
+// CallOff ends the parent's split that the logs or the folder plan, and returns the cluster as it would have been. It may be repeated.
+func (p *Parent) CallOff(ctx context.Context) (*config.Cluster, error) {
+	turn, err := p.turn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if turn == nil || turn.Parent != p.index() {
+		turn = nil
+		if own := p.Cluster.Splitting; own != nil && own.Parent == p.index() {
+			turn = &own.Split
+		}
+	}
+	if turn != nil {
+		return p.callOff(ctx, turn)
+	}
+	if count, _ := p.Cluster.Map().LastSplit(p.index()); count > p.index()+1 {
+		return nil, fmt.Errorf("no split of group %d is planned, and it is too late to call off the one that made group %d: leave its replicas running", p.index(), count-1)
+	}
+	return nil, nil
+}
+
+// callOff tells the parent first, since only its log can say that the split will never happen.
+func (p *Parent) callOff(ctx context.Context, s *config.Split) (*config.Cluster, error) {
+	for _, group := range slices.Compact([]*admin.Client{p.Client, p.First}) {
+		change := admin.Split{Group: group.Group.Index, CallOff: &admin.CalledOffSplit{Parent: s.Parent, Lineup: s.Lineup.Number}}
+		if _, err := group.Commit(ctx, admin.Change{Split: &change}); err != nil {
+			return nil, p.explainCallOff(ctx, err)
+		}
+	}
+	planned := p.Cluster
+	planned.Splitting = &config.Splitting{Commands: planned.CommandPrefixes(), Split: *s}
+	if own := p.Cluster.Splitting; own == nil || !own.Is(s) {
+		return new(planned.AfterSplitting()), nil
+	}
+	p.Cluster.Splitting = nil
+	return new(planned.AfterSplitting()), p.Cluster.Save()
+}
+
+func (p *Parent) explainCallOff(ctx context.Context, failure error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	if now, err := p.Client.Primary(ctx); err == nil && len(now.Splits.Splits) > len(p.Cluster.Splits) {
+		return fmt.Errorf("it is too late to call the split off, since group %d has its gateways: leave its replicas running", p.Cluster.GroupCount())
+	}
+	return fmt.Errorf("the split may NOT be called off (%w); run this again", failure)
+}
+
+// Progress says what a split of a group is waiting for, or "" if none is under way. The cluster is as admin.Serving gave it.
+func Progress(ctx context.Context, c config.Cluster, group int, o admin.Overview) string {
+	if o.Primary == nil {
+		return ""
+	}
+	log := o.Replicas[*o.Primary].Status
+	known := log.Splits
+	switch c = c.WithSplits(known.GroupMap); {
+	case known.Newborn != 0:
+		return fmt.Sprintf("group %d has its gateways, and has yet to serve them: %s", known.Newborn, resizing.Awaited(ctx, c, known.Newborn, c.Lineup(known.Newborn)))
+	case known.Turn != nil && known.Turn.Parent == group && len(known.Splits) == len(c.Splits):
+		return resizing.Awaited(ctx, c.WithSplits(known.With(*known.Turn)), c.GroupCount(), known.Turn.Lineup)
+	case c.Splitting != nil && c.Splitting.Parent == group && c.Splitting.Lineup.Number > log.Lineups.Given:
+		return `"harrowgate split" was interrupted, so run it again`
+	}
+	return ""
+}
