@@ -9,6 +9,7 @@ import (
 // whichever replica it came from, and whether or not it went through the log.
 func (o *oracle) answered(name string, f wire.Frame) {
 	var a wire.Answer
+	o = o.ownerOf(name)
 	cred := o.credential(name)
 	if cred == nil || o.lost != nil || f.Type() != wire.TypeAnswer || a.Decode(f.Body()) != nil {
 		return
@@ -24,6 +25,10 @@ func (o *oracle) answered(name string, f wire.Frame) {
 			o.w.failf("P3: %s was told of session %d, which the log does not give it", name, a.Session)
 		}
 		o.checkReplies(s, &a)
+	case wire.Invalid:
+		if o.w.cluster.owners != nil {
+			o.w.failf("%s was refused for a number that an edge had given it", name)
+		}
 	case wire.SessionEnded, wire.Stale, wire.Closed:
 		if s != nil && s == cred.live {
 			o.w.failf("P5: %s was told %v of session %d, which is live", name, a.Result, s.number)
@@ -55,6 +60,7 @@ func (o *oracle) checkReplies(s *sessionHistory, a *wire.Answer) {
 
 // finished checks what the client logic tells its user (P7).
 func (o *oracle) finished(wr *write, out gateway.Outcome) {
+	o = o.ownerOf(wr.device.cred.name)
 	// Damage can undo the save that removed a write, after its client has had the
 	// reply and closed the session. Only the first telling is owed that reply.
 	toldBefore := wr.told

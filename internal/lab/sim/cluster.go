@@ -11,13 +11,12 @@ import (
 // A cluster is all the groups of one run. Each group is a World, with its own replicas, gateways,
 // faults and oracle. They share the timeline, the random numbers and the machines:
 // the edgeHosts with one index are the cores of one edge, and the replicas with one index are on one host.
-//
-// Only home says which group owns a gateway, and groups may be added at any time. So a fork
-// is one more World, and a change to home.
+// A split adds a World: see split.go.
 type cluster struct {
 	groups   []*World
 	couriers couriers
 	orders   orders
+	owners   *wire.Map // with every fork that is committed; nil until a split is planned
 }
 
 // link makes the groups that have been added carry the directory to each other.
@@ -97,6 +96,7 @@ func (c *cluster) finish() {
 	for _, g := range c.groups {
 		g.heal()
 	}
+	c.awaitSplits()
 	c.awaitShared() // a revocation that arrives makes more work
 	for _, g := range c.groups {
 		g.finishGroup()

@@ -120,9 +120,12 @@ func (c *connection) giveTicket() {
 }
 
 // accepted counts the requests that the core has taken towards the log.
-func (e *edgeHost) accepted() uint64 {
-	s := e.core.Stats(e.proc.Now())
-	return s.Requests - s.RetriesDropped - s.Throttled - s.Overloaded
+func (e *edgeHost) accepted() (count uint64) {
+	for _, member := range e.family.hosts {
+		s := member.core.Stats(e.proc.Now())
+		count += s.Requests - s.RetriesDropped - s.Throttled - s.Overloaded
+	}
+	return count
 }
 
 // carry brings a request to an edge, and checks the rules against replay.

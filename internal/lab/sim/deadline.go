@@ -127,7 +127,7 @@ func (d *device) checkTag() {
 		old.fenced = true
 	}
 	found := *told == wire.LastTag{}
-	for _, wr := range w.oracle.records {
+	for _, wr := range w.oracle.ownerOf(d.cred.name).records {
 		if wr.device.cred == d.cred && wr.loggedTag != 0 {
 			found = found || *told == wire.LastTag{Tag: wr.loggedTag, Commit: wr.commit}
 			if wr.commit > told.Commit && slices.Contains(earlier, wr.device) {

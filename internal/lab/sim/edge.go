@@ -32,6 +32,7 @@ type edgeHost struct {
 	// cutFrom, if set, is a replica to which it can make no new link.
 	cutFrom *machine
 	desk    desk
+	family  *family
 }
 
 func newEdge(w *World) *edgeHost {
@@ -41,8 +42,13 @@ func newEdge(w *World) *edgeHost {
 }
 
 func (e *edgeHost) start() {
+	e.startFamily()
+	e.startIn(e.w.spawn())
+}
+
+func (e *edgeHost) startIn(proc *process) {
 	w := e.w
-	e.proc, e.conns, e.linkSet, e.standby = w.spawn(), nil, nil, nil
+	e.proc, e.conns, e.linkSet, e.standby = proc, nil, nil, nil
 	config := edge.Config{
 		Cluster: clusterID, Replicas: len(w.machinesOf(e.saved.Current.Number)), Lineups: e.saved, Seed: w.rand.Uint64(), Group: e.group, Commands: []string{"commands/"},
 		MaxPendingBytes: pick(w.rand, 0, 0, 4096), MaxBatchBytes: cmp.Or(w.plan.BatchBytes, pick(w.rand, 0, 256)),
@@ -53,6 +59,9 @@ func (e *edgeHost) start() {
 	e.openDesk()
 	e.reads = newReadSide(e)
 	e.proc.every(25*ms, func() {
+		if e.proc != proc {
+			return // its split has been called off
+		}
 		e.dialAll()
 		e.core.Tick(e.proc.Now())
 		e.reads.tick()
@@ -62,6 +71,12 @@ func (e *edgeHost) start() {
 }
 
 func (e *edgeHost) flush() {
+	for _, member := range e.family.hosts {
+		member.flushCore()
+	}
+}
+
+func (e *edgeHost) flushCore() {
 	defer e.sendReplies()
 	for i, ok := e.core.Uplink.Due(); ok; i, ok = e.core.Uplink.Due() {
 		if e.blockedFrom == e.w.machinesOf(e.number)[i] && !e.w.healed {
@@ -75,6 +90,12 @@ func (e *edgeHost) flush() {
 func (e *edgeHost) crash() {
 	e.tally()
 	e.proc.dead = true
+	for _, member := range e.family.hosts {
+		member.severAll()
+	}
+}
+
+func (e *edgeHost) severAll() {
 	e.sever()
 	e.standby.sever()
 	e.reads.sever(func(reads.Link) bool { return true })

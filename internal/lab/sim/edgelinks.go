@@ -90,6 +90,8 @@ func (e *edgeHost) dialIn(s *linkSet, i int) {
 	receive := func(f wire.Frame) {
 		if f.Type() == wire.TypeCarry {
 			e.passOn(f)
+		} else if f.Type() == wire.TypeSplits {
+			e.learnSplits(f)
 		} else if err := e.core.Uplink.FrameOf(e.proc.Now(), s.number, i, f); err != nil && !errors.Is(err, uplink.ErrOtherLineup) {
 			e.w.failf("an edge refused a frame from replica %d: %v", i, err)
 		}

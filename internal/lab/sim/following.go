@@ -60,7 +60,7 @@ func (f *following) start() {
 			m.stopped(err)
 			return
 		}
-		if head := found.Head; int(head.Op) > len(w.oracle.log) || head.Op > 0 && w.oracle.log[head.Op-1].sum != head.Sum || found.Meta.Whole {
+		if head := found.Head; int(head.Op) > len(m.w.oracle.log) || head.Op > 0 && m.w.oracle.log[head.Op-1].sum != head.Sum || found.Meta.Whole {
 			w.failf("P1: a new machine of replica %d has copied op %d, which is not committed, or takes its copy to be whole", m.index, head.Op)
 		}
 		f.follow(t, follower, disk, found)
@@ -105,7 +105,7 @@ func (f *following) dial(t *task, to *machine) (net.Conn, error) {
 	if to.dead {
 		return nil, errors.New("connection refused")
 	}
-	run, source, w := to.process, to.source, f.m.w
+	run, source, w := to.process, to.sourceFor(f.m), f.m.w
 	c := t.call(
 		func(conn *callEnd) { source.Serve(context.Background(), conn, f.m.index) },
 		func() bool { return !run.dead && !run.paused && w.joined(f.m.index, to.index) },

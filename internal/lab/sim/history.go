@@ -28,7 +28,7 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 		var closing wire.Close
 		var answer wire.Answer
 		switch {
-		case cmd.Kind >= wire.KindBroker:
+		case cmd.Kind >= wire.KindBroker || o.disowns(e, cred, frame):
 		case cmd.Kind == wire.KindFleet || cmd.Kind == wire.KindHandOver:
 			o.w.controlRoom.learn(e, len(e.Body())-len(commands), &cmd, frame)
 		case cred == nil:
@@ -153,7 +153,7 @@ func (o *oracle) checkEvictions(e vsr.Entry, gaveUp map[*credential]bool, before
 	for _, cred := range o.credentials {
 		s := cred.live
 		switch {
-		case s == nil:
+		case s == nil || o.ownerOf(cred.name) != o:
 		case o.reference.Inspect(cred.name).Live != nil:
 			live++
 		case gaveUp[cred]:

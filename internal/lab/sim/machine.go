@@ -124,11 +124,11 @@ func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
 		Format: m.format, SwitchAfter: 100 * ms, Wall: m.wall, Preferred: m.preferred, OnCopy: m.onCopy,
 		Witness: func(e vsr.Entry, digest uint64) {
 			if !m.abandoned {
-				w.oracle.applied(m, e, digest)
+				m.w.oracle.applied(m, e, digest)
 			}
 		},
 	}
-	config.Index, config.Replicas, config.Lineup = m.index, m.size(), m.lineupNumber()
+	config.Index, config.Replicas, config.Lineup, config.Group = m.index, m.size(), m.lineupNumber(), m.group()
 	config.Growth, config.TableMemory = p.Growth, p.memoryOf(m.index)
 	if m.miscounts {
 		config.Replicas = otherSize(p.Replicas)

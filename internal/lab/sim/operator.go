@@ -32,7 +32,9 @@ func (o *oracle) learnRevocations() {
 		return
 	}
 	for _, cred := range o.credentials {
-		o.noteRevoked(cred, o.revokedBefore(cred.name))
+		if o.ownerOf(cred.name) == o {
+			o.noteRevoked(cred, o.revokedBefore(cred.name))
+		}
 	}
 }
 
@@ -51,6 +53,9 @@ func (o *oracle) learnRestoredRevocations(e vsr.Entry) {
 // noteRevoked has the devices replaced that a new revocation shuts out.
 func (o *oracle) noteRevoked(cred *credential, before uint64) {
 	w := o.w
+	if w.cluster.owners != nil {
+		w = w.cluster.first() // which has the devices
+	}
 	if before <= cred.revokedBefore {
 		return
 	}

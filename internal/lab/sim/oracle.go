@@ -173,8 +173,10 @@ func (o *oracle) applied(m *machine, e vsr.Entry, digest uint64) {
 	if next := int(e.Op) == len(o.log)+1; next && o.lost != nil {
 		o.extendRestored(e, digest)
 	} else if next {
+		o.catchUp()
 		o.extend(e)
 		o.log[e.Op-1].view = m.savedView
+		o.followSplit(e)
 	}
 	if int(e.Op) > len(o.log) || o.log[e.Op-1].sum != e.Sum {
 		o.w.failf("P1: replica %d applied an entry of view %d at op %d, and another is committed there", replica, e.View, e.Op)

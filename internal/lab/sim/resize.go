@@ -24,6 +24,8 @@ type cast struct {
 	heir     *cast  // once a fork has ended it,
 	forkedAt vsr.Op // at this op
 
+	split *split // if it is to be another group
+
 	unwanted  bool   // an operator is calling it off,
 	calledOff bool   // and the log has that
 	proposed  func() // if set, is called when its fork is first proposed
@@ -88,6 +90,13 @@ func (w *World) resizeOften() {
 
 // startResize plans a lineup, and starts its machines.
 func (w *World) startResize(size int) *cast {
+	c := w.newCast(size)
+	w.self.after(0, func() { w.orderResize(c) })
+	w.self.after(0, func() { w.dismissParent(c) })
+	return c
+}
+
+func (w *World) newCast(size int) *cast {
 	if len(w.casts) == 0 {
 		w.casts = []*cast{{plan: lineup.Plan{Size: len(w.machines)}, machines: w.machines}}
 		for _, m := range w.machines {
@@ -103,8 +112,6 @@ func (w *World) startResize(size int) *cast {
 	for _, m := range c.machines {
 		w.self.after(w.upTo(100*ms), m.start)
 	}
-	w.self.after(0, func() { w.orderResize(c) })
-	w.self.after(0, func() { w.dismissParent(c) })
 	return c
 }
 
@@ -235,7 +242,7 @@ func (o *oracle) followFork(e vsr.Entry) {
 	} else if c.parent != nil && s.Fork.Op != c.parent.forkedAt {
 		w.failf("P9: lineup %d begins again at op %d", c.plan.Number, s.Fork.Op)
 	}
-	if c := w.casts[s.Given]; s.Given > s.Current.Number && s.Next.Number == 0 && !c.calledOff {
+	if c := w.casts[s.Given]; s.Given > s.Current.Number && s.Next.Number == 0 && !c.calledOff && c.parent.heir != c {
 		c.calledOff = true
 		w.count("resize: called off", 1)
 	}
@@ -257,9 +264,16 @@ func (w *World) resizing() string {
 		return ""
 	}
 	c := w.casts[len(w.casts)-1]
-	if c.calledOff || w.resizedTo(c) {
+	switch {
+	case c.split != nil:
+		return c.split.awaited()
+	case c.calledOff || w.resizedTo(c):
 		return ""
 	}
+	return c.describe()
+}
+
+func (c *cast) describe() string {
 	var doing []string
 	for _, m := range c.machines {
 		if doing = append(doing, m.following.doing); !m.dead {

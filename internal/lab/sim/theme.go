@@ -14,6 +14,7 @@ import (
 // features says which optional parts of the simulator a run uses.
 type features struct {
 	orders                                                  bool // fleet commands
+	split                                                   bool // which rules out all the others
 	mqtt, growth, expiries, shared, grouped, moved, resized bool
 }
 
@@ -59,6 +60,8 @@ var themes = []theme{
 		[]string{"crash", "crash of all", "handover", "partition", "wiped disk", "topics deleted"}},
 	{"resize", func(f *features, _ *plan, _ *rand.Rand) { f.resized = true },
 		[]string{"crash", "pause", "partition", "handover", "wiped disk", "old disk", "edge crash"}},
+	{"split", func(f *features, _ *plan, _ *rand.Rand) { f.split = true },
+		[]string{"crash", "pause", "partition", "handover", "wiped disk", "old disk", "edge crash", "edge pause", "gateway reboot"}},
 	{"groups", func(f *features, _ *plan, _ *rand.Rand) { f.grouped = true },
 		[]string{"revocation", "edge crash", "stranded edge"}},
 }

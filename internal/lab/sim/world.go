@@ -78,10 +78,10 @@ func run(seed uint64, trace io.Writer, moved bool) Result {
 	with := featuresOf(seed)
 	with.moved = moved
 	result := runWith(seed, trace, with)
-	if !with.resized || moved || result.Err != nil {
+	// Resizes and splits rule out upgrades, salvages and some other faults, so such a seed is run with them and without.
+	if with.split = seed%13 == 2; !with.resized && !with.split || moved || result.Err != nil {
 		return result
 	}
-	// Resizes rule out upgrades, salvages and some other faults, so the seed is also run without them.
 	with.resized = false
 	plain := runWith(seed, trace, with)
 	plain.Steps += result.Steps
@@ -99,6 +99,9 @@ func runWith(seed uint64, trace io.Writer, with features) Result {
 // play runs the world's plan to its end.
 func (w *World) play(seed uint64, with features) Result {
 	r := w.rand
+	if with.split {
+		return w.playSplits()
+	}
 	if with.orders {
 		w.plan.Limits.Topics = max(w.plan.Limits.Topics, 64)
 	}
