@@ -165,7 +165,7 @@ func SurveyCommands(commands []byte) (s Survey, err error) {
 			used, s.Format = m.Numbers(), max(s.Format, Format5)
 		case KindKafka:
 			s.Format, err = max(s.Format, Format5), new(KafkaRequest).Decode(cmd.Body)
-		case KindHandOver:
+		case KindHandOver, KindMQTTPositions:
 			s.Format = max(s.Format, Format5)
 		default:
 			err = fmt.Errorf("%w: an edge cannot send command kind %d", ErrMalformed, cmd.Kind)

@@ -68,8 +68,8 @@ func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
 			a.Use = b.appraiseFleet()
 		case cmd.Kind == wire.KindKafka:
 			a = appraiseKafka(b, near, reach)
-		case cmd.Kind == wire.KindBarrier:
-			a.Use = NoUse // the primary confirms it without the log
+		case cmd.Kind == wire.KindBarrier || cmd.Kind == wire.KindMQTTPositions:
+			a.Use = NoUse // the primary answers it without the log
 		case cmd.Kind == wire.KindPosition && b.decodePosition(&p) == nil:
 			a = b.appraisePosition(&p, near, reach)
 			a.Optional = p.Optional && b.ownPosition(&p) != nil // any other's sender must learn why it fails

@@ -225,6 +225,8 @@ func (b *Broker) command(part *Part) {
 		b.barrier(out)
 	case kind == wire.KindMQTTExpired && b.format >= wire.Format4:
 		b.mqttExpired(out)
+	case kind == wire.KindMQTTPositions && b.format >= wire.Format5:
+		b.listMQTTPositions(out)
 	case kind == wire.KindPosition:
 		b.position(out)
 	case kind == wire.KindFleet && b.format >= wire.Format5:
