@@ -33,7 +33,7 @@ type Command struct {
 // NewCommandID returns a random id.
 func NewCommandID() string { return strings.ToLower(rand.Text()[:16]) }
 
-// A CommandStatus counts a command's Recipients by their fates: Pending, Delivered, Expired, Cancelled and MayHaveHad.
+// A CommandStatus counts a command's Recipients by their fates: Pending, Delivered, Expired, Cancelled, MayHaveHad and Missed.
 // Unsent says how many of them its sender has yet to store, and State is "live", "cancelled" or "expired".
 type CommandStatus = commanding.Status
 
@@ -47,6 +47,7 @@ const (
 	FateExpired    Fate = "expired"      // it was never given the payload, and never will be
 	FateCancelled  Fate = "cancelled"    // the same
 	FateMayHaveHad Fate = "may_have_had" // it may have been given the payload, and the cluster has no proof of that
+	FateMissed     Fate = "missed"       // it has not been given the payload, and is revoked or has skipped the record, or the record is gone
 )
 
 // ErrNoCommand means that no command has been sent with an id, or that it ended so long ago that the cluster has forgotten it.

@@ -32,11 +32,20 @@ An edge has one such request under way, for all its readers, so a command waits 
 ## What "delivered" can prove
 
 My first rule was "permitted, and then the position passed". It is wrong whenever the gateway passes something other than the payload: the first answer is lost and the second is a notice, the payload expires in a client's queue, a limit releases the record, or an MQTT client's packets are too small.
-The log sees the first and third, and the edge tells it of the fourth. It cannot see the second, since gateways in the field report nothing but a position. So a confirmation that comes later than 2 s before the expiry, which is the most by which an edge can be early, gives `may_have_had`.
-Our own clients can be earlier than that, by however long their fetch was held up, so they mark the advance that passes such a command.
+The log sees the first and third, and the edge tells it of the fourth. For the second it used to guess: a confirmation later than 2 s before the expiry, the most by which an edge can be early, gave `may_have_had`. So a command with a short life, or a slow valve, was never `delivered`.
 
-Judging by the time of the permit, and not of the confirmation, would not be exact. A client can let a command lapse, restart, and commit its saved cursor without that mark.
-It would take the opposite mark: "I was handed every command from this number on, in this process". That needs a field in the brief advance and in both clients, and does nothing for MQTT or HTTPS. It was not built, since today's answer is vague but never wrong.
+| way to be exact | |
+|---|---|
+| Each advance lists the commands that were handed over | It lengthens every confirmation, and does nothing for HTTPS or clients of 0.4.0. |
+| **Whoever withholds a permitted payload tells the log** | Chosen, since that is the rare case. The edge asks for the permit again and says so. The MQTT and HTTPS doors read the record again. Our clients put a range of commit numbers in their next advance. |
+
+A client can let a command lapse, restart, and commit its saved cursor. So the range also covers whatever the committing process has not itself read. The Python client had made no such mark on a cluster of several groups.
+
+## Recipients that will never confirm
+
+A revoked gateway, a discarded record or a skipped one left a recipient `pending`, so `status --follow` never ended and the command could never be forgotten.
+An index from every gateway to its records would settle them at the event, but takes about 60 bytes a recipient where the table takes 15. A review looks at the unconfirmed ones instead, when somebody asks for the status.
+Its result, `missed`, is not final and refuses no permit. A final fate would have kept a command from a replacement device that is issued a day after the revocation.
 
 ## What went wrong
 

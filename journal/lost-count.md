@@ -57,3 +57,8 @@ A plain write costs nothing more.
 An upgraded primary counted a jump that it made in format 4, but edges pass that format's clock on without its jumps. After the switch some nodes therefore had an expiry clock ten days ahead, and a command outlived its expiry (`-focus upgrade,readers -replay 301`).
 Checking each count against the log before telling it would have closed that one way. Instead no jump is counted in format 4, when no expiry exists.
 The first version of that also called the deadlines late that such a jump had ended (`-focus upgrade,clocks`, seed 9115). Those that ended three days or more before the switch now get `time_unknown`.
+
+## Two losses soon after a step
+
+The date waits 5 s before it follows a step of the wall clocks, but a lost count sets the clock by them at once. The difference went into the log's lead, and a second loss added that lead to the same wall clocks: a step of an hour put the expiry clock two hours ahead.
+The date now takes the step when the clock does. `TestTwoLostCountsAddAStepOfTheWallClocksOnce` shows it.

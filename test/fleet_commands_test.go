@@ -249,3 +249,25 @@ func TestACommandIsDeliveredAndCancelledOnAFullDisk(t *testing.T) {
 		t.Errorf("the cancellation gave %+v and %v: %v", s, reached, err)
 	}
 }
+
+func TestNoRecipientStaysPendingThatWillNeverConfirm(t *testing.T) {
+	names := []string{"revoked", "discarded", "skips", "hesitates", "offline"}
+	c := startControlRoom(t, local.Options{Replicas: 3, Edges: 1}, names...)
+	c.order(shed("one", names...))
+	expect := func(want map[string][]string) {
+		t.Helper()
+		if got, err := c.control.Recipients(c.ctx(), "one", client.FateMissed, client.FateMayHaveHad, client.FatePending); err != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("the fates are %v, want %v: %v", got, want, err)
+		}
+	}
+	_, batch := c.readUntil(c.listen("hesitates"), "one")
+	c.must(c.listen("skips").Commit(c.ctx(), batch.Through))
+	c.command(argv("credential revoke revoked"))
+	c.command(argv("credential revoke hesitates"))
+	c.command(argv("topics --delete commands/discarded/ --discard"))
+	expect(map[string][]string{"missed": names[:3], "may_have_had": {"hesitates"}, "pending": {"offline"}})
+
+	c.credentials["revoked"], _ = c.issueByCommand("revoked --role gateway --topics reports/ --follow commands/{name}/")
+	expect(map[string][]string{"missed": names[1:3], "may_have_had": {"hesitates"}, "pending": {"revoked", "offline"}})
+	c.readUntil(c.listen("revoked"), "one")
+}

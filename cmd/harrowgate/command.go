@@ -89,7 +89,7 @@ func (r *controlRoom) print(out io.Writer, report commandReport) error {
 		fmt.Fprintf(w, " Its sender has not stored %d of them, so those are in no list.", s.Unsent)
 	}
 	fmt.Fprintln(w)
-	for fate, count := range []int{s.Pending, s.Delivered, s.Expired, s.Cancelled, s.MayHaveHad} {
+	for fate, count := range []int{s.Pending, s.Delivered, s.Expired, s.Cancelled, s.MayHaveHad, s.Missed} {
 		name := wire.Fate(fate).String()
 		fmt.Fprintf(w, "%-12s %d\n", name, count)
 		for _, gateway := range report.Gateways[name] {
@@ -205,7 +205,9 @@ func newCommandStatusCommand() *cobra.Command {
   delivered     It was given the payload, and its named position has passed it.
   expired       It was never given the payload, and never will be.
   cancelled     The same.
-  may_have_had  It may have been given the payload, and did not confirm that in time.`,
+  may_have_had  It may have been given the payload, and has not confirmed that.
+  missed        It has not been given the payload, and is revoked or has skipped
+                the record, or the record is gone.`,
 		Example: "  harrowgate command status 7k2mq4xw5hc3tzra --follow --dir grid\n  harrowgate command status 7k2mq4xw5hc3tzra --list pending,may_have_had --dir grid",
 		Args:    arguments(1, 1, "a command's id"),
 	}

@@ -68,7 +68,7 @@ func (m *machine) report() applied {
 	a.expiring, a.due, a.expiredMQTT = m.broker.Expiring(), m.broker.Due(), m.broker.HasExpiredMQTT()
 	a.lineage, a.naming = m.broker.Lineage(), m.broker.Naming()
 	a.gauges = m.broker.Gauges()
-	a.splits, a.deleting = m.broker.Splits(), a.deleting || m.broker.Pruning()
+	a.splits, a.deleting = m.broker.Splits(), a.deleting || m.broker.Pruning() || m.broker.Reviewing()
 	a.lineups, m.answered = m.broker.Lineups(), nil
 	return a
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestAPositionStaysBeforeAGapUntilWordOfItIsAcknowledged` in `internal/edge/mqttconn`.
 
-**Cost.** The position can hold 4,096 records that do not match the filter. Beyond those only the connection remembers the gap, since the log could otherwise fill.
+**Cost.** In format 4 the position holds every record after the gap until a message has told of it. It used to give up after 4,096 records or on a full disk, and so lost the notice. From format 5 on it passes the gap and keeps the notice.

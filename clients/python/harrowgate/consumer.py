@@ -120,11 +120,12 @@ class Consumer:
                 refusal.add_cursor(Cursor(reader.links[0].cluster, (reader.place,)), 0)
             raise
         batch = aged(arrived)
-        if batch.expired and isinstance(self._source, Reader):
+        if batch.expired:
             # The cluster must not count a fleet command as delivered whose payload has been taken out here.
             whole = {r.commit for r in arrived.records if not r.expired and r.session == r.commit}
-            lapsed = {n.commit: n.expires for n in batch.expired if n.expires and n.commit in whole}
-            self._source.lapsed.update(lapsed)
+            source = self._source
+            for commit in whole.intersection(notice.commit for notice in batch.expired):
+                (source if isinstance(source, Reader) else source.reader(batch.group)).note_lapse(commit)
         return batch
 
     def commit(self, through: int | str, timeout: float | None = 30) -> None:

@@ -65,6 +65,9 @@ class Merge:
     def __len__(self) -> int:
         return len(self._parts)
 
+    def reader(self, group: int) -> Reader:
+        return self._parts[group].reader
+
     def next(self, until: float) -> Batch:
         with self._changed:
             while True:

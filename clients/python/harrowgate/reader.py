@@ -30,7 +30,7 @@ from .readlink import Question, ReadLink, RetryError, frame_of
 
 _POSITION, _POSITIONED, _FETCH, _DELIVERY = 10, 11, 24, 25
 _OPEN, _ADVANCE, _DELETE, _SETTLE, _OPEN_LATE, _ADVANCE_OPTIONAL = 1, 2, 3, 4, 5, 6
-_ADVANCE_LAPSED = 7
+_ADVANCE_UNHANDED, _OPTIONAL_UNHANDED = 7, 8
 _CAUGHT_UP, _RELEASED, _ONWARD, _FOREIGN, _HAS_TAIL = 1, 8, 16, 32, 64
 _EARLIER, _SURE = 1, 2  # In a Delivery's tail. A Positioned has _EVERYWHERE and _SURE.
 _EVERYWHERE = 1
@@ -126,8 +126,8 @@ class Reader:
         self._offered = 0.0  # When that was last offered.
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
         self._at_end = self._ever_caught_up = self._matched = self._onward = False
-        # When each fleet command that ran out here expires, by commit number, until the position passes it.
-        self.lapsed: dict[int, datetime] = {}
+        # Ranges (after, through) in which the program may not have been given the fleet commands that expire.
+        self._unhanded: set[tuple[int, int]] = set()
         self._asked_again = False  # See _fetch.
         self._ids = itertools.count(1)
         self._opening, self._changing = threading.Lock(), threading.Lock()
@@ -205,12 +205,20 @@ class Reader:
         for link in self.links:
             link.close()
 
+    def note_lapse(self, commit: int) -> None:
+        """Keep a fleet command that has run out in this client from being counted as delivered."""
+        if self.opened:
+            self._unhanded.add((commit - 1, commit))
+
     def _advance(self, through: Place, until: float, *, optional: bool) -> None:
         # The view in the answer to its open has shown that the cluster is in format 5.
         operation = _ADVANCE_OPTIONAL if optional and self._witness.view else _ADVANCE
-        lapsed, note = self.lapsed.copy(), b""
-        if lapsed:
-            operation, note = _ADVANCE_LAPSED, struct.pack("<Q", max(lapsed, key=lapsed.__getitem__))
+        # This process knows nothing of records that it has not read.
+        ranges = [r for r in (*self._unhanded.copy(), (self.place.after, through.after)) if r[0] < r[1]]
+        note = b""
+        if ranges and self._witness.view:
+            operation = _OPTIONAL_UNHANDED if optional else _ADVANCE_UNHANDED
+            note = struct.pack("<QQ", min(r[0] for r in ranges), max(r[1] for r in ranges))
         opens, kept = self._opens, self.kept
         try:
             try:
@@ -222,9 +230,8 @@ class Reader:
         except ReadError:
             self.kept = None  # No repeat would be stored either.
             raise
-        for commit in lapsed:
-            if commit <= through.after:
-                self.lapsed.pop(commit, None)
+        if answer.result != _DEFERRED:
+            self._unhanded.difference_update(r for r in ranges if r[1] <= through.after)
         if kept is None or through.after >= kept.after:
             self.kept, self._offered = through if answer.result == _DEFERRED else None, time.monotonic()
 
@@ -272,6 +279,8 @@ class Reader:
                 return
             self.named = self._take_position(until)
             self.place = self.named if self._by_name else self._after
+            if self.named.after < self.place.after:
+                self._unhanded.add((self.named.after, self.place.after))
             self._origin, self._resumed, self.opened = self.place.after, self._after.after != 0, True
 
     def _operate(self, operation: int, place: Place, until: float, note: bytes = b"") -> _Positioned:

@@ -312,6 +312,9 @@ func (l *listing) refuse(m *refusalError) {
 	l.answer(m.Result, &r)
 }
 
+// errLapsed breaks a response before a fleet command that the log takes to have been handed over. The next call tells the log otherwise.
+var errLapsed = errors.New("a fleet command expired while the response was being sent")
+
 // write sends an answer's records, as far as they are wanted, and moves the place past it.
 func (l *listing) write(group int, a *reads.Answer) (err error) {
 	var r wire.Record
@@ -331,7 +334,11 @@ func (l *listing) write(group int, a *reads.Answer) (err error) {
 				line.Time = time.Unix(0, r.Time)
 			}
 			if r.HasExtras() {
+				permitted := r.IsPermittedCommand()
 				left := r.Age(time.Since(l.sources[group].askedAt)) // the lines before may have been slow to send
+				if r.Withheld() && permitted {
+					return cmp.Or(l.sendLines(), errLapsed)
+				}
 				if r.Withheld() && !l.notices {
 					l.left++
 					continue

@@ -20,9 +20,7 @@ const (
 	cutOffGap = 5 * time.Second
 	// startPatience is how long records wait for another subscription to begin reading.
 	startPatience = 5 * time.Second
-	// gapHold bounds gap.holds, or a filter that seldom matches could hold the whole log.
-	gapHold = 4096
-	// gapRecheck is how often the connection checks for a full disk while a position waits before a gap.
+	// gapRecheck is how often the connection checks for format 5 while a position waits before a gap.
 	gapRecheck = time.Second
 )
 
@@ -69,11 +67,10 @@ type subscription struct {
 }
 
 // A gap is records that the client will not get, while no message has said so. A position that passes it
-// keeps the notice for a later connection: see wire.Position.Untold. One of format 4 cannot, and stays before the gap for a while.
+// keeps the notice for a later connection: see wire.Position.Untold. One of format 4 cannot, and stays before the gap.
 type gap struct {
 	open  bool
 	after wire.Commit // where it begins
-	holds int         // in format 4, for how many more records that do not tell of it the position stays
 }
 
 // A request is a subscription's read, or an operation on a position.
@@ -100,22 +97,17 @@ func (c *Conn) runSubscriptions() {
 		if s.reading && s.started {
 			c.fetch(s, first)
 		}
-		c.spareFullDisk(&s.gap)
+		if c.staysBeforeGap(s) {
+			c.wakeAt(c.now + gapRecheck)
+		}
 		c.keepPositions(s)
 	}
 	c.list = slices.DeleteFunc(c.list, func(s *subscription) bool { return s.ended && len(s.unacknowledged) == 0 && !c.positionLags(s) })
 }
 
-// spareFullDisk lets a position of format 4 pass a gap of which the client has not been told, once the disk is full. The records that
-// the position holds may be what fills the disk, and then no new record can come whose message would tell of the gap.
-func (c *Conn) spareFullDisk(g *gap) {
-	switch {
-	case g.holds == 0 || g.holds == gapHold:
-	case c.config.ReadsFull():
-		g.holds = 0
-	default:
-		c.wakeAt(c.now + gapRecheck)
-	}
+// staysBeforeGap reports whether a subscription's positions must wait for a message to tell of its gap, since they cannot keep the notice.
+func (c *Conn) staysBeforeGap(s *subscription) bool {
+	return c.writer.Version == mqtt.V5 && c.config.ReadFormat() < wire.Format5 && s.untoldAfter() != noMark
 }
 
 // fetch reads on. If another subscription's record waits for this one to pass its commit number, the read is answered at once.
@@ -225,7 +217,4 @@ func (c *Conn) miss(s *subscription, why string) {
 	}
 	c.noteLoss("a subscription has missed records", mqtt.Errorf(mqtt.Success, "%q goes on, though %s", s.Filter, why))
 	s.gap = gap{open: true, after: max(s.taken, s.from)}
-	if c.writer.Version == mqtt.V5 && c.config.ReadFormat() < wire.Format5 {
-		s.gap.holds = gapHold
-	}
 }

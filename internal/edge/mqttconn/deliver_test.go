@@ -78,6 +78,29 @@ func TestAPositionStaysBeforeAGapUntilWordOfItIsAcknowledged(t *testing.T) {
 	r.positioned(wire.PositionAdvance, 21)
 }
 
+func TestNoNumberOfRecordsTakesAPositionOfFormat4PastAGap(t *testing.T) {
+	r := listeningRig(t, 1, 10)
+	r.format = wire.Format4
+	var expired []wire.Record
+	for i := range wire.Commit(5000) {
+		expired = append(expired, expiring(21+i, 0, true))
+	}
+	r.deliverTo(1, wire.Delivery{Released: true}, expired...)
+	r.expectNoAdvance("no message has told of the gap")
+}
+
+func TestAFleetCommandThatExpiresAtTheEdgeIsReadAgain(t *testing.T) {
+	r := listeningRig(t, 1, 10)
+	command := expiring(11, time.Second, true)
+	command.Session, command.Headers = 11, wire.Headers(nil).Add([]byte(wire.CommandHeader), []byte("id"))
+	r.now = 2 * time.Second
+	r.deliverTo(1, wire.Delivery{}, command)
+	r.expectNoAdvance("the cluster would count the command as delivered")
+	if r.expect(""); len(r.fetches) != 2 || r.fetches[1].After != 10 {
+		t.Errorf("it reads %+v", r.fetches)
+	}
+}
+
 // advanced answers an advance, which must say whether the client has yet to be told of a gap.
 func (r *rig) advanced(commit wire.Commit, untold bool) {
 	r.t.Helper()
@@ -121,10 +144,13 @@ func TestAGapHoldsNoRecordsOnAFullDisk(t *testing.T) {
 	r.deliver(wire.Delivery{Result: wire.OK}, "own/"+strings.Repeat("x", 200))
 	if r.full = true; storyFormat < wire.Format5 {
 		r.expectNoAdvance("no message has told of the gap")
+		r.now += time.Second
+		r.poll()
+		r.expectNoAdvance("a position of format 4 would lose the notice")
 		if r.last.Wake > r.now+gapRecheck {
 			t.Errorf("the connection sleeps for %v", r.last.Wake-r.now)
 		}
-		r.now += gapRecheck
+		r.now, r.config.ReadFormat = r.now+gapRecheck, func() wire.Format { return wire.Format5 }
 		r.poll()
 	}
 	r.positioned(wire.PositionAdvance, 11)

@@ -72,7 +72,7 @@ func (c *Conn) raiseMarks() []wire.MQTTMark {
 	}
 	for _, s := range c.list {
 		if s.started {
-			commit := max(s.settled, s.delivered())
+			commit := max(s.settled, c.delivered(s))
 			if c.owesNotice(s, commit) {
 				commit = s.untoldAfter() // a mark holds no record, so it can wait there
 			}
@@ -116,19 +116,20 @@ func (s *subscription) placeAt(number wire.Commit) wire.Place {
 }
 
 // delivered returns how far the client has acknowledged the records, and any word of a gap among them.
-func (s *subscription) delivered() wire.Commit {
-	switch {
-	case len(s.unacknowledged) > 0:
-		return s.unacknowledged[0].after
-	case s.gap.holds > 0:
-		return s.gap.after
+func (c *Conn) delivered(s *subscription) wire.Commit {
+	through := s.taken
+	if len(s.unacknowledged) > 0 {
+		through = s.unacknowledged[0].after
 	}
-	return s.taken
+	if c.staysBeforeGap(s) {
+		return min(through, s.untoldAfter())
+	}
+	return through
 }
 
 func (c *Conn) positionLags(s *subscription) bool {
 	return slices.ContainsFunc(s.positions, func(p position) bool {
-		return p.opened && (s.settled > p.commit || !c.ousted && s.delivered() > p.commit || c.owesFarewell(s, &p))
+		return p.opened && (s.settled > p.commit || !c.ousted && c.delivered(s) > p.commit || c.owesFarewell(s, &p))
 	})
 }
 
@@ -138,10 +139,10 @@ func (c *Conn) storingPositions() bool { return slices.ContainsFunc(c.list, c.po
 func (c *Conn) keepPositions(s *subscription) {
 	for len(s.positions) > 0 && s.started && c.checked(s.claimTicket) {
 		s.settled = max(s.settled, s.claimed)
-		if s.delivered() <= s.settled {
+		if c.delivered(s) <= s.settled {
 			break
 		}
-		s.claimed, s.claimTicket = s.delivered(), c.askCheck()
+		s.claimed, s.claimTicket = c.delivered(s), c.askCheck()
 	}
 	for i := range s.positions {
 		p := &s.positions[i]
@@ -152,7 +153,7 @@ func (c *Conn) keepPositions(s *subscription) {
 		if !p.opened && i > 0 && !p.fromOld {
 			m.Commit = max(min(s.positions[0].commit, s.mark), s.settled)
 		}
-		if m.Unsubscribed = s.settled >= s.delivered() && c.owesFarewell(s, p); m.Unsubscribed {
+		if m.Unsubscribed = s.settled >= c.delivered(s) && c.owesFarewell(s, p); m.Unsubscribed {
 			m.Commit = max(m.Commit, p.commit)
 		}
 		// A gateway's advance acknowledges a command, and the end of a connection or a subscription waits for its last.

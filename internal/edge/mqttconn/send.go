@@ -75,11 +75,16 @@ func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
 			c.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q: %v", s.prefix, err))
 			return
 		}
+		permitted := r.IsPermittedCommand()
 		left := r.Age(c.now - s.askedAt)
 		switch {
 		case r.Commit > through:
 			return
-		case !c.isFor(s, &r), c.share(s, &r), r.Withheld():
+		case !c.isFor(s, &r), c.share(s, &r):
+		case r.Withheld() && permitted:
+			c.GiveBack(s.reader) // reading it again tells the log that the position will pass a notice
+			return
+		case r.Withheld():
 		case !c.checked(s.ticket), room <= 0 && c.needsAck(s, &r):
 			return
 		case !c.sendRecord(s, &r, left):
@@ -87,7 +92,7 @@ func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
 		case len(s.unacknowledged) > 0 && s.unacknowledged[len(s.unacknowledged)-1].commit == r.Commit:
 			room--
 		}
-		s.records, s.taken, s.gap.holds = rest, r.Commit, max(0, s.gap.holds-1)
+		s.records, s.taken = rest, r.Commit
 	}
 	s.records, s.taken = nil, s.at.After
 }
@@ -122,9 +127,7 @@ func (c *Conn) share(s *subscription, r *wire.Record) (shared bool) {
 }
 
 func (s *subscription) await(m sent) {
-	if m.after = s.taken; s.gap.holds > 0 {
-		m.after = s.gap.after
-	}
+	m.after = s.taken
 	s.unacknowledged = append(s.unacknowledged, m)
 }
 

@@ -27,6 +27,7 @@ type applicant struct {
 	reader  *reader
 	needs   int
 	permits []wire.Permit // so far, in the order of its fleet commands
+	doubted uint64        // the commands that expire by then are applied for as wire.Handing.Unsure
 }
 
 // An application is one record of an applicant.
@@ -37,21 +38,49 @@ type application struct {
 
 // applyForPermits reports whether a gateway's answer has fleet commands, and has it wait if so.
 func (c *Core) applyForPermits(r *reader, a *Answer) bool {
-	p := &c.permits
-	var own *applicant
-	eachRecord(a, func(record *wire.Record) {
-		if !record.IsFleetCommand() {
-			return
+	p, needs := &c.permits, 0
+	eachRecord(a, func(record *wire.Record) { needs += int(wire.Flag(record.IsFleetCommand(), 1)) })
+	if needs > 0 {
+		own := &applicant{answer: a, reader: r, needs: needs}
+		p.waiting, a.unjudged = append(p.waiting, own), true
+		p.apply(own)
+	}
+	return needs > 0
+}
+
+func (p *permits) apply(own *applicant) {
+	r := own.reader
+	eachRecord(own.answer, func(record *wire.Record) {
+		if record.IsFleetCommand() {
+			unsure := r.MaxPacket != 0 && packetOverhead+3*len(record.Topic)+len(record.Headers)+len(record.Payload) > r.MaxPacket ||
+				record.Expiry != 0 && record.Expiry <= own.doubted
+			p.wanted = append(p.wanted, application{own, wire.Handing{Commit: record.Commit, Reader: r.Reader, Unsure: unsure}})
 		}
-		if own == nil {
-			own = &applicant{answer: a, reader: r}
-			p.waiting, a.unjudged = append(p.waiting, own), true
-		}
-		own.needs++
-		unsure := r.MaxPacket != 0 && packetOverhead+3*len(record.Topic)+len(record.Headers)+len(record.Payload) > r.MaxPacket
-		p.wanted = append(p.wanted, application{own, wire.Handing{Commit: record.Commit, Reader: r.Reader, Unsure: unsure}})
 	})
-	return own != nil
+}
+
+// outlivesPermit reports whether a command that the log has permitted has expired by a later time, of which the log has not been told.
+func (own *applicant) outlivesPermit(clock uint64) (found bool) {
+	permits := own.permits
+	eachRecord(own.answer, func(record *wire.Record) {
+		if record.IsFleetCommand() {
+			found = found || permits[0] == wire.PermitGranted && own.doubted < record.Expiry && record.Expiry <= clock
+			permits = permits[1:]
+		}
+	})
+	return found
+}
+
+// usePermits hands over an answer that has all its permits. If it would put a notice in place of a
+// permitted command, it first applies again to say so, or the log would count that command as delivered.
+func (c *Core) usePermits(own *applicant, clock uint64) {
+	if own.outlivesPermit(clock) {
+		own.permits, own.doubted = nil, clock
+		c.permits.apply(own)
+		return
+	}
+	c.judge(own.reader, own.answer, clock, own.permits...)
+	own.answer.release()
 }
 
 func (c *Core) askPermits() {
@@ -85,8 +114,7 @@ func (c *Core) Permitted(now time.Duration, m *wire.FleetAnswer) {
 			a.release()
 		default:
 			if asked.permits = append(asked.permits, wire.Permit(m.Data[i])); len(asked.permits) == asked.needs {
-				c.judge(asked.reader, a, latest, asked.permits...)
-				a.release()
+				c.usePermits(asked.applicant, latest)
 			}
 		}
 	}

@@ -40,7 +40,11 @@ func TestACommandExpiresWhileItsPermitIsOnItsWay(t *testing.T) {
 	w, l := awaitPermits(t, Request{})
 	answer := permitting(w.clock(), wire.PermitGranted)
 	w.pass(time.Second)
-	if w.core.Permitted(w.now, answer); l.String() != "a=a b=(expired) c=c" {
+	w.core.Permitted(w.now, answer)
+	if w.pass(tick); len(l.answers) > 0 || w.handOver.At(0).Unsure || !w.handOver.At(1).Unsure {
+		t.Fatalf("the gateway got %q before the log was told of the notice", l)
+	}
+	if w.core.Permitted(w.now, permitting(w.clock(), wire.PermitGranted)); l.String() != "a=a b=(expired) c=c" {
 		t.Errorf("got %q", l)
 	}
 }

@@ -209,7 +209,7 @@ func (c *Core) Take(now time.Duration) (batch Batch, ok bool, err error) {
 	}
 	if ok {
 		c.given = c.given.add(&batch)
-		c.tracks[0].noteLapses(&batch, now)
+		c.tracks[0].noteTaken(&batch)
 	}
 	return batch, ok, err
 }

@@ -13,9 +13,6 @@ func sinceFetch(askedAt, now time.Duration) time.Duration {
 	return now - askedAt + (now-askedAt)/driftShare
 }
 
-// SinceFetch returns what to give wire.Record.Age when one of the batch's records is handed over.
-func (b *Batch) SinceFetch(now time.Duration) time.Duration { return sinceFetch(b.askedAt, now) }
-
 // asksAgain reports that an answer is to be dropped and fetched once more, because a command that the edge took
 // for valid seems to have expired on its way. A record's life counts from the fetch, and a listener's fetch may have been
 // held up by a bad link minutes ago. A new one tells whether the command has really expired.
@@ -30,30 +27,45 @@ func (l *track) asksAgain(m *wire.Delivery) bool {
 	return again
 }
 
-// lapses describes the fleet commands that have run out in this client, until its position has passed them.
-type lapses struct {
-	through wire.Commit
-	longest wire.Commit // the one that expires last
-	expiry  uint64
+// handed is what this process knows of the fleet commands that its program has been given. The cluster
+// counts every command that a position passes as delivered, unless the advance says otherwise.
+type handed struct {
+	through wire.Commit // the end of the last batch, or 0
+	// except has the commands that ran out in this client, and whatever lay between the named position and the first batch.
+	except wire.Unhanded
 }
 
-func (l *lapses) note(r *wire.Record) {
-	if l.through = max(l.through, r.Commit); r.Expiry > l.expiry {
-		l.longest, l.expiry = r.Commit, r.Expiry
+// noteTaken follows a batch that the program is about to get.
+func (l *track) noteTaken(b *Batch) {
+	h := &l.handed
+	h.except = h.except.With(max(h.through, l.named.After), b.After)
+	h.through, b.handed = b.Through, h
+}
+
+// unhanded returns the range that an advance to a commit number must bring.
+func (l *track) unhanded(to wire.Commit) wire.Unhanded {
+	return l.handed.except.With(max(l.handed.through, l.named.After), to)
+}
+
+// advanced follows an advance that has been stored.
+func (h *handed) advanced(to wire.Commit) {
+	if h.except.After = max(h.except.After, to); to >= h.except.Through {
+		h.except = wire.Unhanded{}
 	}
 }
 
-// noteLapses finds those in a batch that is being taken. After a fetch that was held up,
-// a command can run out long before its expiry, and the cluster must not count it as delivered.
-// The host ages the batch a moment later than now, so this looks a little ahead.
-func (l *track) noteLapses(b *Batch, now time.Duration) {
+// SinceFetch returns what the host must give wire.Record.Age for each of the batch's records, as it hands them over.
+// It notes the fleet commands that lose their payloads by that.
+func (b *Batch) SinceFetch(now time.Duration) time.Duration {
+	age := sinceFetch(b.askedAt, now)
 	var r wire.Record
-	for data := b.Data; b.Extended && len(data) > 0; {
+	for data := b.Data; b.Extended && b.handed != nil && len(data) > 0; {
 		if data, _ = r.NextStamped(data); r.Expires != 0 && !r.Binding {
-			return // its reader is no gateway
+			break // its reader is no gateway
 		}
-		if r.Binding && !r.Expired && r.IsFleetCommand() && r.Age(b.SinceFetch(now)+time.Second) == 0 {
-			l.lapsed.note(&r)
+		if r.IsPermittedCommand() && r.Age(age) == 0 {
+			b.handed.except = b.handed.except.With(r.Commit-1, r.Commit)
 		}
 	}
+	return age
 }

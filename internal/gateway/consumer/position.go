@@ -100,8 +100,8 @@ func (l *track) sendOperation() {
 			m.SetPlace(op.place())
 		}
 		m.Optional = op.Optional && l.witness.View != 0 // the open has shown that the cluster is in format 5
-		if m.Op == wire.PositionAdvance {
-			m.Lapsed = l.lapsed.longest
+		if m.Op == wire.PositionAdvance && l.witness.View != 0 {
+			m.Unhanded = l.unhanded(m.Commit)
 		}
 		m.Late = m.Op == wire.PositionOpen && m.Holder != 0 && l.config.Group.Count > 1
 		if m.Late && m.Made == wire.MadeWhenever {
@@ -198,8 +198,8 @@ func (l *track) fenced() {
 func (l *track) finish(err error) {
 	op := l.operations[0]
 	op.Done, op.Err, l.operations = true, err, l.operations[1:]
-	if err == nil && op.Op == wire.PositionAdvance && op.Commit >= l.lapsed.through {
-		l.lapsed = lapses{}
+	if err == nil && op.Op == wire.PositionAdvance && !op.Deferred {
+		l.handed.advanced(op.Commit)
 	}
 	if err != nil && (op.places || op == l.reopen) {
 		l.stopReading(err)

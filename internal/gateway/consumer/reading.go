@@ -36,6 +36,7 @@ type Batch struct {
 	Rewound bool
 	arrived time.Duration
 	askedAt time.Duration // when its fetch was sent
+	handed  *handed       // of its consumer, once it has been taken
 	groups  int           // how many the consumer knew of then
 }
 
@@ -60,7 +61,7 @@ type reading struct {
 	answered          time.Duration // last
 	askedAt           time.Duration // when the last fetch was sent
 	askedAgain        bool          // see asksAgain
-	lapsed            lapses
+	handed            handed
 	streak            int  // see briskStreak
 	atEnd             bool // so the next fetch waits for a record
 	small             bool // the fetch asked for slowLinkBytes

@@ -60,6 +60,7 @@ type recipient struct {
 	commit  wire.Commit // of its record, or 0
 	had     bool        // the valve has had the payload
 	arrived bool        // the payload has reached its client, which may then find that it has expired
+	permits int         // how often the log has been asked for one
 	told    wire.Fate   // the last fate other than pending that the control room has heard
 }
 

@@ -83,3 +83,18 @@ func TestACommandThatRunsOutInTheClientIsNotDelivered(t *testing.T) {
 		w.expect(!o.recipients[1].had && o.recipients[1].told == wire.FateMayHaveHad, "the fate was may_have_had")
 	})
 }
+
+func TestACommandThatIsConfirmedAfterItsExpiryIsDelivered(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, _ []*machine) {
+		c := w.readyControlRoom()
+		v, o := c.valves[1], c.send(3*time.Second)
+		v.slow = true
+		w.until("the valve has the command", func() bool { return o.recipients[1].had })
+		w.runFor(4 * time.Second)
+		v.slow = false
+		w.runFor(time.Second)
+		c.listAll()
+		w.expect(o.recipients[1].told == wire.FateDelivered, "the fate was delivered")
+	})
+}

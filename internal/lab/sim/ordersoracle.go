@@ -19,7 +19,7 @@ import (
 //   - No payload reaches another gateway than its recipient, or one that was called expired or cancelled, before or afterwards.
 //   - A recipient that is called delivered has had the payload, and one that has never been online is not said to.
 //   - A valve passes a command without its payload only if that was cancelled, could expire, or was released.
-//   - In the end every valve that has had a command which is still live is called delivered.
+//   - In the end every valve that has had a command is called delivered, if that is still live or the valve asked for it only once.
 
 func (c *controlRoom) order(id []byte) *order {
 	if at := slices.IndexFunc(c.orders, func(o *order) bool { return o.id == string(id) }); at >= 0 {
@@ -33,6 +33,12 @@ func (c *controlRoom) learn(e vsr.Entry, end int, cmd *wire.Command, frame wire.
 	var m wire.FleetRequest
 	var a wire.FleetAnswer
 	c.permits += int(wire.Flag(cmd.Kind == wire.KindHandOver, 1))
+	for i := 0; cmd.Kind == wire.KindHandOver && i < wire.HandOver(cmd.Body).Len(); i++ {
+		h := wire.HandOver(cmd.Body).At(i)
+		if r := c.copies[h.Commit]; r != nil && h.Reader == wire.ReaderOf(wire.KeyOf(r.valve.identity.Name)) {
+			r.permits++
+		}
+	}
 	if cmd.Kind != wire.KindFleet || m.Decode(cmd.Body) != nil || a.Decode(frame.Body()) != nil || c.order(m.ID) == nil {
 		return
 	}
@@ -205,8 +211,8 @@ func (c *controlRoom) checkAnswer(m *wire.FleetRequest, a *wire.FleetAnswer) {
 		r := o.recipients[slices.IndexFunc(c.valves, func(v *valve) bool { return v.identity.Name == string(name) })]
 		never := fate == wire.FateExpired || fate == wire.FateCancelled
 		switch counts[fate]--; {
-		case never && r.arrived, fate == wire.FateDelivered && !r.had && w.jumped == 0, fate == wire.FateDelivered && !r.arrived, fate == wire.FateMayHaveHad && !r.valve.started,
-			fate == wire.FateCancelled && !o.cancelled, fate == wire.FateExpired && o.expiry == 0, fate == wire.FatePending && m.Op == wire.FleetCancel:
+		case never && r.arrived, fate == wire.FateDelivered && !r.had, fate == wire.FateMayHaveHad && !r.valve.started,
+			fate == wire.FateMissed && !r.exposed, fate == wire.FateCancelled && !o.cancelled, fate == wire.FateExpired && o.expiry == 0, fate == wire.FatePending && m.Op == wire.FleetCancel:
 			w.failf("the fate of %s at %s is given as %v, and the truth is %+v", o.id, name, fate, *r)
 		case fate != wire.FatePending:
 			r.told = fate
@@ -258,7 +264,7 @@ func (c *controlRoom) finish() {
 	c.listAll()
 	for _, o := range c.orders {
 		for _, r := range o.recipients {
-			if r.had && !o.cancelled && o.expiry == 0 && r.told != wire.FateDelivered && !r.exposed {
+			if r.had && (!o.cancelled && o.expiry == 0 || r.permits == 1) && r.told != wire.FateDelivered && !r.exposed {
 				c.w.failf("%s has confirmed %s, and its fate is given as %v", r.valve.identity.Name, o.id, r.told)
 			}
 		}

@@ -37,7 +37,7 @@ func (ask Asker) call(ctx context.Context, m *wire.FleetRequest) (*wire.FleetAns
 // A Status counts a command's recipients by their fates.
 type Status struct {
 	ID         string `json:"id"`
-	Recipients int    `json:"recipients"` // the sum of the five fates
+	Recipients int    `json:"recipients"` // the sum of the six fates
 	// Pending recipients have yet to confirm the command, which has not ended.
 	Pending int `json:"pending"`
 	// Delivered ones were given the payload, and their named positions have passed it.
@@ -47,6 +47,8 @@ type Status struct {
 	Cancelled int `json:"cancelled"`
 	// MayHaveHad ones may have been given it, and the cluster has no proof of that.
 	MayHaveHad int `json:"may_have_had"`
+	// Missed ones have not been given the payload of a live command, and are revoked or have skipped the record, or the record is gone.
+	Missed int `json:"missed"`
 	// Unsent is how many of all these the sender has not stored. The cluster does not know their names.
 	Unsent int `json:"unsent"`
 	// State is "live" until it is "cancelled" or "expired".
@@ -59,7 +61,7 @@ func statusOf(id string, a *wire.FleetAnswer) Status {
 	s := Status{
 		ID: id, Recipients: int(a.Total), Unsent: int(a.Total - a.Stored), State: "live",
 		Pending: int(a.Counts[wire.FatePending]), Delivered: int(a.Counts[wire.FateDelivered]), Expired: int(a.Counts[wire.FateExpired]),
-		Cancelled: int(a.Counts[wire.FateCancelled]), MayHaveHad: int(a.Counts[wire.FateMayHaveHad]),
+		Cancelled: int(a.Counts[wire.FateCancelled]), MayHaveHad: int(a.Counts[wire.FateMayHaveHad]), Missed: int(a.Counts[wire.FateMissed]),
 	}
 	switch {
 	case a.Cancelled:

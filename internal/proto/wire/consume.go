@@ -54,9 +54,8 @@ type Position struct {
 	Untold bool `format:"5"`
 	// Optional marks an advance that nobody waits for. A full disk refuses it unless it lets enough log go. Its sender then reads on, and offers a higher number.
 	Optional bool `format:"5"`
-	// Lapsed, unless 0, says that the client has taken fleet commands for expired, and taken their payloads out. It is the one of
-	// those that expires last, and follows the prefix. Such an advance is not Optional.
-	Lapsed Commit `format:"5"`
+	// Unhanded, unless it is empty, keeps an advance from proving that some fleet commands were delivered. It follows the prefix.
+	Unhanded Unhanded `format:"5"`
 	// View and Accepted make Commit a Place. They follow the prefix and any filter, if the operation has the flag positionHasPlace.
 	View     ViewID `format:"5"`
 	Accepted Commit `format:"5"`
@@ -79,12 +78,12 @@ const positionOpenLate = PositionSettle + 1
 // positionAdvanceOptional is what a frame has for an advance that is Optional.
 const positionAdvanceOptional = positionOpenLate + 1
 
-// positionAdvanceLapsed is what it has for one that is Lapsed.
-const positionAdvanceLapsed = positionAdvanceOptional + 1
+// positionAdvanceUnhanded is what it has for one with an Unhanded, and positionOptionalUnhanded if that is Optional too.
+const positionAdvanceUnhanded, positionOptionalUnhanded = positionAdvanceOptional + 1, positionAdvanceOptional + 2
 
 // Format returns the lowest cluster format that understands the operation.
 func (m *Position) Format() Format {
-	if !m.Place().Bare() || len(m.Filter) > 0 || m.Unsubscribed || m.Untold || m.Optional || m.Lapsed != 0 {
+	if !m.Place().Bare() || len(m.Filter) > 0 || m.Unsubscribed || m.Untold || m.Optional || m.Unhanded.Through != 0 {
 		return Format5
 	}
 	if m.Share.Count != 0 || m.Op == PositionSettle {
@@ -108,16 +107,18 @@ func (m *Position) Append(b []byte) []byte {
 	switch {
 	case m.Late:
 		op = positionOpenLate
-	case m.Lapsed != 0:
-		op = positionAdvanceLapsed
+	case m.Unhanded.Through != 0 && m.Optional:
+		op = positionOptionalUnhanded
+	case m.Unhanded.Through != 0:
+		op = positionAdvanceUnhanded
 	case m.Optional:
 		op = positionAdvanceOptional
 	}
 	flags := Flag(len(m.Filter) > 0, positionHasFilter) | Flag(m.Unsubscribed, positionUnsubscribed) |
 		Flag(m.Untold, positionUntold) | Flag(!m.Place().Bare(), positionHasPlace)
 	out := AppendU64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(op)|flags), m.Commit)
-	if out = AppendText(AppendText(out, m.Name), m.Prefix); op == positionAdvanceLapsed {
-		out = AppendU64(out, m.Lapsed)
+	if out = AppendText(AppendText(out, m.Name), m.Prefix); m.Unhanded.Through != 0 {
+		out = AppendU64(AppendU64(out, m.Unhanded.After), m.Unhanded.Through)
 	}
 	if len(m.Filter) > 0 {
 		out = AppendText(out, m.Filter)
@@ -147,8 +148,8 @@ func (c *Cursor) made() Commit {
 func (m *Position) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Position{ID: c.U64(), Op: PositionOp(c.U8()), Commit: c.Commit(), Name: c.Text(), Prefix: c.Text()}
-	if m.Op%positionUntold == positionAdvanceLapsed { // that is the lowest flag
-		m.Lapsed = c.Commit()
+	if op := m.Op % positionUntold; op == positionAdvanceUnhanded || op == positionOptionalUnhanded { // that is the lowest flag
+		m.Unhanded = Unhanded{c.Commit(), c.Commit()}
 	}
 	hasFilter := m.Op&positionHasFilter != 0
 	if hasFilter {
@@ -166,8 +167,8 @@ func (m *Position) Decode(body []byte) error {
 	switch {
 	case m.Op == positionOpenLate && m.Share.Count != 0:
 		m.Op, m.Late = PositionOpen, true
-	case m.Op == positionAdvanceLapsed && m.Lapsed != 0:
-		m.Op = PositionAdvance
+	case m.Unhanded.After < m.Unhanded.Through:
+		m.Op, m.Optional = PositionAdvance, m.Op == positionOptionalUnhanded
 	case m.Op == positionAdvanceOptional:
 		m.Op, m.Optional = PositionAdvance, true
 	}

@@ -102,10 +102,11 @@ const (
 	FateExpired                // it was never given the payload
 	FateCancelled              // the same
 	FateMayHaveHad             // an edge was allowed to give it the payload, and the cluster does not know whether that arrived
+	FateMissed                 // it has not been given the payload, and is revoked or has skipped the record, or the record is gone
 	FateCount
 )
 
-var fateNames = [FateCount]string{"pending", "delivered", "expired", "cancelled", "may_have_had"}
+var fateNames = [FateCount]string{"pending", "delivered", "expired", "cancelled", "may_have_had", "missed"}
 
 func (f Fate) String() string {
 	if f >= FateCount {
@@ -333,7 +334,7 @@ const handOverSize = 16
 type Handing struct {
 	Commit Commit
 	Reader uint64 // ReaderOf the gateway
-	// Unsure says that the record may be too large for the gateway, whose position would then pass it unread.
+	// Unsure says that the gateway's position may pass the record unread: it may be too large, or the edge takes it for expired.
 	Unsure bool
 }
 
@@ -360,3 +361,25 @@ const (
 	PermitExpired
 	PermitWithdrawn // the command is cancelled, or has ended and been forgotten, or is for another gateway
 )
+
+// IsPermittedCommand reports whether a record is a fleet command whose payload the log has released to a gateway, and which Age
+// may yet withhold. The log takes a position that passes it for proof of delivery, unless it is told otherwise.
+func (r *Record) IsPermittedCommand() bool { return r.Binding && !r.Expired && r.IsFleetCommand() }
+
+// An Unhanded is a range of commit numbers in which a client's program may not have been given the fleet commands that have an
+// expiry. The client found them expired, or an earlier process read them. The zero Unhanded is empty.
+type Unhanded struct{ After, Through Commit }
+
+// Has reports whether a commit number is in the range.
+func (u Unhanded) Has(commit Commit) bool { return u.After < commit && commit <= u.Through }
+
+// With returns the least range that also has the numbers after one and through another.
+func (u Unhanded) With(after, through Commit) Unhanded {
+	switch {
+	case through <= after:
+		return u
+	case u == Unhanded{}:
+		return Unhanded{after, through}
+	}
+	return Unhanded{min(u.After, after), max(u.Through, through)}
+}

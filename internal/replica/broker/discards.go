@@ -45,6 +45,7 @@ func (b *Broker) discard(prefix string) error {
 	if b.format < wire.Format4 {
 		b.waiveDiscard(d)
 	}
+	b.fates.StartReview()
 	b.fold(xxh3.HashString(prefix), uint64(d.Through))
 	return nil
 }

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"fmt"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -50,6 +51,8 @@ func (b *Broker) fleetRequest(out *[]byte) {
 		result, reason = b.fates.Send(call, max(leastFleetBytes, b.limits.KeepBytes/4), func() string { return b.storePart(&call.Part) })
 	case call.Op == wire.FleetCancel:
 		result, reason = b.fates.Cancel(call)
+	case call.Page == 0:
+		b.fates.ReviewCommand(call.ID, b.expectsConfirmation)
 	}
 	b.fold(uint64(result), uint64(call.At))
 	if out != nil {
@@ -168,17 +171,63 @@ func (b *Broker) confirmCommands(gateway string, over scope, from wire.Commit, p
 		return
 	}
 	b.fates.Advance(b.ExpiryClock(), b.walk.at)
-	settled := b.fates.Confirm([]byte(gateway), from, p.Commit, p.Lapsed, func(topic []byte, commit wire.Commit) fates.Passage {
+	settled := b.fates.Confirm([]byte(gateway), from, p.Commit, p.Unhanded, func(topic []byte, commit wire.Commit) fates.Passage {
 		if !over.covers(topic) {
 			return fates.NotCovered
 		}
-		ref, l := b.topics.find(topic), &b.lineage
-		if ref == 0 || b.topics.pool.At(ref).first > commit || commit <= max(b.release.cut.commit, b.discards.Of(topic), l.Cancelled) || l.Uncertain.Have(commit) {
+		if b.mayBeGone(topic, commit) {
 			return fates.MayBeLost
 		}
 		return fates.Read
 	})
 	b.fold(uint64(settled), uint64(p.Commit))
+}
+
+// mayBeGone reports whether a gateway that comes to a record now may not be given it.
+func (b *Broker) mayBeGone(topic []byte, commit wire.Commit) bool {
+	ref, l := b.topics.find(topic), &b.lineage
+	return ref == 0 || b.topics.pool.At(ref).first > commit || commit <= max(b.release.cut.commit, b.discards.Of(topic), l.Cancelled) || l.Uncertain.Have(commit)
+}
+
+// expectsConfirmation is a fates.Prospect.
+func (b *Broker) expectsConfirmation(gateway, topic []byte, commit wire.Commit) bool {
+	name := string(gateway)
+	newest := Follower{Name: name}
+	if ref := b.follows.find(name); ref != 0 {
+		newest.Issued = b.follows.pool.At(ref).issued
+	}
+	if b.endsHold(newest) || b.mayBeGone(topic, commit) {
+		return false
+	}
+	passed := false
+	for ref := range b.consumers.ofGateway(name) {
+		if c := b.consumers.at(ref); c.scope().covers(topic) {
+			if c.position < commit {
+				return true
+			}
+			passed = true
+		}
+	}
+	return !passed
+}
+
+// Reviewing reports whether a review of fleet commands' recipients is under way. It goes on only with further entries.
+func (b *Broker) Reviewing() bool { return b.fates.Reviewing() }
+
+// reviewEvery is the log time for each recipient that a review looks at, which keeps it to a twentieth of the applying goroutine.
+const reviewEvery = 10 * time.Microsecond
+
+// reviewFates gives an entry's share of the work to a review of fleet commands' recipients.
+func (b *Broker) reviewFates(elapsed time.Duration, empty bool) {
+	if !b.Reviewing() {
+		return
+	}
+	n := fates.ReviewStep
+	if !empty {
+		n = int(min(fates.ReviewStep, 1+elapsed/reviewEvery))
+	}
+	b.fates.Advance(b.ExpiryClock(), b.commit)
+	b.fates.ContinueReview(n, b.expectsConfirmation)
 }
 
 var fleetSection = section{

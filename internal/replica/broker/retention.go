@@ -69,6 +69,7 @@ const (
 
 // retain ends an entry: it leaves a mark if one is due and raises the floor.
 func (b *Broker) retain(elapsed time.Duration, size int, empty bool) {
+	b.reviewFates(elapsed, empty)
 	r := &b.retention
 	last := r.before(b.commit)
 	if b.commit > last.commit &&

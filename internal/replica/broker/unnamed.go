@@ -30,6 +30,7 @@ func (b *Broker) settleHold(v wire.Revocation, name []byte) {
 	if len(name) > 0 {
 		delete(b.unnamed, v.Key)
 		b.revokeFollower(name, v.IssuedBefore)
+		b.fates.StartReview()
 	} else if b.format >= wire.Format4 {
 		if b.unnamed == nil {
 			b.unnamed = unnamed{}

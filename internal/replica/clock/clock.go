@@ -167,6 +167,7 @@ func (k *Keeper) Lead(elected, hasServed bool) bool {
 	// A count has lost time if its machine was frozen, and the wall clocks may have been set. Nobody can tell which is wrong.
 	disputed := k.known && log.Cold && walls.low+log.Lead-k.origin > disputeBeyond
 	if !k.known || disputed {
+		k.followWalls(walls, now)
 		// An expiry must be judged by the latest that the median of all the wall clocks can be.
 		byWalls := max(k.dateOrigin(now), walls.high) + log.Lead
 		k.known, k.origin, k.skipped = true, max(byWalls, log.Clock-now, time.Millisecond-now), log.Skipped

@@ -125,3 +125,21 @@ func TestAJumpInFormat4IsPartOfTheExpiryClock(t *testing.T) {
 		t.Errorf("the count is %+v", r.Now())
 	}
 }
+
+func TestTwoLostCountsAddAStepOfTheWallClocksOnce(t *testing.T) {
+	const step = time.Hour
+	r := newRig()
+	r.pass(Patience)
+	r.config.Wall = func() time.Time { return time.Unix(0, int64(began+r.now+step)) }
+	for loss := 1; loss <= 2; loss++ {
+		r.pass(Patience)
+		if !r.Lead(true, true) {
+			t.Fatal("it does not lead")
+		}
+		if ahead := r.Now().Clock - r.Now().Skipped - (began + r.now); ahead != step {
+			t.Errorf("after loss %d the expiry clock is %v ahead", loss, ahead)
+		}
+		r.log = Log{Count: r.Now(), Lead: r.OverDate()}
+		r.Keeper = New(r.config)
+	}
+}

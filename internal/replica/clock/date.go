@@ -139,6 +139,15 @@ func (k *Keeper) followLead(now time.Duration) {
 	}
 }
 
+// followWalls has the date take a step of the wall clocks at once, because the clock is about to be set by them.
+// Otherwise the step would enter the lead, and another lost count would add it to the clock again.
+func (k *Keeper) followWalls(m median, now time.Duration) {
+	c := &k.calendar
+	if step := m.low - c.origin; step > broker.LeadTolerance {
+		c.origin, c.agreed, c.step, c.steppedAt, c.undone = m.low, now, step, now, false
+	}
+}
+
 func (k *Keeper) tickDate(now time.Duration) {
 	k.followLead(now)
 	c, m := &k.calendar, k.median(now, false)

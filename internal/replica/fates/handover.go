@@ -7,13 +7,6 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// closeCall is how near to its expiry a command's confirmation no longer proves that the gateway had the payload.
-// An edge that is unsure of the time gives a notice instead, by up to this much too early.
-const closeCall = 2000
-
-// dateDoubt allows for a client that compares expiries by their dates, which edges compute.
-const dateDoubt = 100
-
 func readerOf(name []byte) uint64 { return wire.ReaderOf(wire.KeyOf(string(name))) }
 
 // WouldChange reports whether HandOver would change the table.
@@ -70,12 +63,10 @@ const (
 )
 
 // Confirm notes that a gateway's position has risen from one commit number to another, and returns how many commands it has settled.
-// Lapsed is as in wire.Position.
-func (t *Table) Confirm(gateway []byte, from, to, lapsed wire.Commit, judge func(topic []byte, commit wire.Commit) Passage) (settled int) {
-	doubted := t.now + closeCall // a command that expires by then may have been a notice
-	if p, _ := t.find(lapsed); p != nil {
-		doubted = max(doubted, p.command.expiry+dateDoubt)
-	}
+//
+// It does not matter how late that is. An edge tells the log before it gives a notice in place of a permitted payload,
+// and a client that does so names the command in unhanded.
+func (t *Table) Confirm(gateway []byte, from, to wire.Commit, unhanded wire.Unhanded, judge func(topic []byte, commit wire.Commit) Passage) (settled int) {
 	var topic []byte
 	t.awaited.removeWhere(readerOf(gateway), func(commit wire.Commit) (remove, more bool) {
 		if commit <= from || commit > to {
@@ -83,11 +74,11 @@ func (t *Table) Confirm(gateway []byte, from, to, lapsed wire.Commit, judge func
 		}
 		p, i := t.find(commit)
 		c := p.command
-		topic = append(append(append(topic[:0], c.before...), gateway...), c.after...)
+		topic = c.appendTopic(topic[:0], gateway)
 		switch passage := judge(topic, commit); {
 		case passage == NotCovered:
 			return false, true
-		case passage == MayBeLost || c.expiry != 0 && c.expiry <= doubted:
+		case passage == MayBeLost || c.expiry != 0 && unhanded.Has(commit):
 			t.setStage(p, i, unknowable)
 		default:
 			t.setStage(p, i, delivered)

@@ -22,7 +22,7 @@ const leastKept = 10 * 60 * 1000
 func (c *summary) forgettable(now uint64) bool {
 	ended := c.changed
 	switch {
-	case c.cancelled != 0 || c.counts[delivered]+c.counts[unknowable] == c.total:
+	case c.cancelled != 0 || c.counts[missed]+c.counts[delivered]+c.counts[unknowable] == c.total:
 	case c.expired(now):
 		ended = c.expiry
 	default:

@@ -9,6 +9,7 @@ import (
 type Snapshot struct {
 	now      uint64
 	nowAt    wire.Commit
+	review   review
 	commands []summary
 	parts    []part
 }
@@ -19,7 +20,7 @@ func (t *Table) Snapshot() *Snapshot {
 		return nil
 	}
 	t.epoch++
-	s := &Snapshot{t.now, t.nowAt, make([]summary, len(t.commands)), make([]part, len(t.parts))}
+	s := &Snapshot{t.now, t.nowAt, t.review, make([]summary, len(t.commands)), make([]part, len(t.parts))}
 	for i, c := range t.commands {
 		s.commands[i] = c.summary
 	}
@@ -31,11 +32,13 @@ func (t *Table) Snapshot() *Snapshot {
 
 // Encode writes the snapshot for a checkpoint.
 //
-//	| now | its commit | commands | parts |
+//	| now | its commit | the review's next commit | its repeat | commands | parts |
 //	command: | id | sender | before | after | digest 16 | total | expiry | cancelled | changed | dropped | salvaged | a count for each stage |
 //	part:    | its command's id | commit | first | names | stages |
 func (s *Snapshot) Encode(e *flat.Encoder) {
-	e.Uints(s.now, uint64(s.nowAt), uint64(len(s.commands)))
+	e.Uints(s.now, uint64(s.nowAt), uint64(s.review.next))
+	e.Bool(s.review.again)
+	e.Uint(uint64(len(s.commands)))
 	for i := range s.commands {
 		c := &s.commands[i]
 		for _, text := range []string{c.id, c.sender, c.before, c.after} {
@@ -63,6 +66,7 @@ func (t *Table) Decode(d *flat.Decoder) {
 	text := func() string { return string(d.Bytes("a text of a command", wire.MaxTopic)) }
 	count := func() uint32 { return uint32(d.AtMost("a number of recipients", wire.MaxRecipients)) }
 	t.now, t.nowAt = d.Uint(), wire.Commit(d.Uint())
+	t.review = review{wire.Commit(d.Uint()), d.Bool()}
 	for range d.List("fleet commands", MaxCommands) {
 		s := summary{
 			id: text(), sender: text(), before: text(), after: text(), digest: d.Key(),

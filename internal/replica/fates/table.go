@@ -24,6 +24,7 @@ type Table struct {
 	parts    []*part    // by commit number
 	bytes    int64      // the sum of the parts' sizes
 	awaited  awaited
+	review   review
 	// epoch counts snapshots. A part's stages are shared with one unless the part is of this epoch.
 	epoch uint64
 }
@@ -33,7 +34,8 @@ type stage = byte
 
 const (
 	waiting    stage = iota // no edge has been permitted to hand it the payload
-	handed                  // one has
+	missed                  // the same, and the last review found that it will not come to the record
+	handed                  // an edge has been permitted
 	delivered               // and then its position passed the command
 	unknowable              // or else it may have been given a notice since, so its position proves nothing
 	stageCount
@@ -83,6 +85,10 @@ func (p *part) name(i int) []byte {
 // sizeOf returns what a part counts against the limits.
 func sizeOf(names wire.Names, count int) int64 { return int64(128 + len(names) + count) }
 
+func (c *summary) appendTopic(dst, gateway []byte) []byte {
+	return append(append(append(dst, c.before...), gateway...), c.after...)
+}
+
 func (c *summary) stored() (n uint32) {
 	for _, count := range c.counts {
 		n += count
@@ -103,10 +109,12 @@ func (c *summary) fate(s stage, now uint64) wire.Fate {
 		return wire.FateDelivered
 	case s == unknowable:
 		return wire.FateMayHaveHad
-	case c.live(now):
+	case c.live(now) && s != missed:
 		return wire.FatePending
 	case s == handed || c.salvaged:
 		return wire.FateMayHaveHad
+	case c.live(now):
+		return wire.FateMissed
 	case c.cancelled != 0:
 		return wire.FateCancelled
 	}

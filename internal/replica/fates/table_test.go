@@ -41,7 +41,7 @@ func (h *history) hand(commit wire.Commit, name string) wire.Permit {
 }
 
 func (h *history) confirm(name string, passage Passage) {
-	h.Confirm([]byte(name), 0, h.last, 0, func([]byte, wire.Commit) Passage { return passage })
+	h.Confirm([]byte(name), 0, h.last, wire.Unhanded{}, func([]byte, wire.Commit) Passage { return passage })
 }
 
 func (h *history) list(id string) string {
@@ -87,7 +87,17 @@ func TestTheFateOfOneRecipient(t *testing.T) {
 		"get cancel confirm":           "delivered",
 		"get cancel notice confirm":    "may_have_had",
 		"get expire":                   "may_have_had",
-		"get nearly-expire confirm":    "may_have_had",
+		"get nearly-expire confirm":    "delivered",
+		"get expire confirm":           "delivered",
+		"get expire notice confirm":    "may_have_had",
+		"get confirm-unhanded":         "may_have_had",
+		"revoke":                       "missed",
+		"revoke reissue":               "pending",
+		"revoke get confirm":           "delivered",
+		"revoke cancel":                "cancelled",
+		"get revoke":                   "may_have_had",
+		"get confirm revoke":           "delivered",
+		"salvage revoke":               "may_have_had",
 		"cancel notice confirm expire": "cancelled",
 		"expire notice confirm cancel": "expired",
 		"stranger cancel":              "cancelled",
@@ -108,6 +118,10 @@ func TestTheFateOfOneRecipient(t *testing.T) {
 					}
 				case "confirm", "confirm-another-prefix", "confirm-after-discard":
 					h.confirm("a", map[string]Passage{"confirm": Read, "confirm-another-prefix": NotCovered, "confirm-after-discard": MayBeLost}[step])
+				case "confirm-unhanded":
+					h.Confirm([]byte("a"), 0, at, wire.Unhanded{Through: at}, func([]byte, wire.Commit) Passage { return Read })
+				case "revoke", "reissue":
+					h.ReviewCommand([]byte("c"), func(_, _ []byte, _ wire.Commit) bool { return step == "reissue" })
 				case "get-if-it-fits":
 					h.HandOver(wire.Handing{Commit: at, Reader: readerOf([]byte("a")), Unsure: true})
 				case "cancel":
@@ -128,6 +142,31 @@ func TestTheFateOfOneRecipient(t *testing.T) {
 				t.Errorf("%q, with restarts %t: got %s, want %s", story, restarts, got, want)
 			}
 		}
+	}
+}
+
+func TestALargeCommandIsReviewedInStepsThatOutlastRestarts(t *testing.T) {
+	const total, step = 5 * wire.MaxPartRecipients, 300
+	h := &history{keep: MaxBytes}
+	for first := 0; first < total; first += wire.MaxPartRecipients {
+		var names []string
+		for i := range wire.MaxPartRecipients {
+			names = append(names, fmt.Sprint(first+i))
+		}
+		h.send("c", 0, total, first, names...)
+	}
+	looks := 0
+	isEven := func(name, _ []byte, _ wire.Commit) bool { looks++; return name[len(name)-1]%2 == 0 }
+	h.ReviewCommand([]byte("c"), isEven)
+	for steps := 1; h.Reviewing(); steps++ {
+		var err error
+		h.ContinueReview(step, isEven)
+		if h.Table, err = decode(encode(h.Snapshot())); err != nil || looks > steps*step {
+			t.Fatalf("%d steps have looked at %d recipients: %v", steps, looks, err)
+		}
+	}
+	if a := h.Describe(h.call("c", 1), wire.OK, ""); a.Counts[wire.FateMissed] != total/2 || looks != total {
+		t.Errorf("after %d looks the counts are %v", looks, a.Counts)
 	}
 }
 

@@ -18,7 +18,7 @@ type Sighting struct {
 
 // Contradicts returns what is wrong with a gateway's sighting and its final fate, or "".
 func (s Sighting) Contradicts(fate string) string {
-	had, never := s.Commit != 0, fate == "expired" || fate == "cancelled"
+	had, never := s.Commit != 0, fate == "expired" || fate == "cancelled" || fate == "missed"
 	switch {
 	case s.Twice:
 		return "it got the command under two numbers"

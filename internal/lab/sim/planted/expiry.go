@@ -14,7 +14,7 @@ var expiryBugs = []bug{
 	{"expiry: the back office loses payloads too", edgeExpiry, "Binding: r.Gateway}", "Binding: true}"},
 	{"expiry: an old gateway gets a notice for a command", edgeExpiry, "record.Withheld() && (r.Plain || r.NoNotices)", "record.Withheld() && r.NoNotices"},
 	{"expiry: an old client gets headers", edgeExpiry, "\t\tif r.Plain {\n", "\t\tif false {\n"},
-	{"expiry: a client does not count the time that it holds a command", "internal/gateway/consumer/expiry.go", "{ return sinceFetch(b.askedAt, now) }", "{ return sinceFetch(b.askedAt, b.arrived) }"},
+	{"expiry: a client does not count the time that it holds a command", "internal/gateway/consumer/expiry.go", "sinceFetch(b.askedAt, now)", "sinceFetch(b.askedAt, b.arrived)"},
 	{"expiry: a slow fetch ends a command early", "internal/gateway/consumer/expiry.go", "\treturn again\n", "\treturn false\n"},
 	{"expiry: a life begins again when its write is repeated", gatewayExpiry, "c.clock.skipped + w.ExpiresAt)", "c.clock.skipped + max(w.ExpiresAt, now+time.Second))"},
 	{"expiry: a writer stamps by the clock for deadlines", gatewayExpiry, " - c.clock.skipped + w.ExpiresAt)", " + w.ExpiresAt)"},

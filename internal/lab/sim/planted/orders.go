@@ -14,11 +14,11 @@ var orderBugs = []bug{
 	{"orders: a part is stored again", fatesTable, "c.stored() == c.total || c.has(p.First):", "c.stored() == c.total:"},
 	{"orders: a cancelled command takes parts", fatesTable, "	case c.cancelled != 0:\n		return wire.Closed", "	case c.cancelled != 0 && c.total == 0:\n		return wire.Closed"},
 	{"orders: an unconfirmed command is called cancelled", fatesTable, "case s == handed || c.salvaged:", "case c.salvaged:"},
-	{"orders: a client hides that a payload ran out in it", "internal/gateway/consumer/expiry.go", "l.lapsed.note(&r)", ""},
+	{"orders: a client hides that a payload ran out in it", "internal/gateway/consumer/expiry.go", "With(r.Commit-1, r.Commit)", "With(r.Commit, r.Commit)"},
 	{"orders: a cancelled command is permitted", fatesHandOver, "case c.live(t.now):", "case !c.expired(t.now):"},
 	{"orders: any gateway is permitted", fatesHandOver, "case readerOf(p.name(i)) != r.Reader:", "case r.Reader == 0:"},
 	{"orders: passing a notice counts as delivery", fatesHandOver, "		next = unknowable\n", ""},
-	{"orders: a late confirmation counts as delivery", fatesHandOver, "doubted := t.now + closeCall", "doubted := uint64(0)"},
+	{"orders: an edge hides that a payload ran out in it", edgePermits, "if own.outlivesPermit(clock) {", "if false {"},
 	{"orders: a restart forgets who has yet to confirm", "internal/replica/fates/snapshot.go", "if p.stages[i] == handed {", "if false {"},
 	{"orders: the index lacks recipients", "internal/replica/logindex/builder.go", "previous = b.text[len(b.text)-len(topic):]", "previous = topic"},
 }
