@@ -80,7 +80,7 @@ func TestAPositionStaysBeforeAGapUntilWordOfItIsAcknowledged(t *testing.T) {
 
 func TestNoNumberOfRecordsTakesAPositionOfFormat4PastAGap(t *testing.T) {
 	r := listeningRig(t, 1, 10)
-	r.format = wire.Format4
+	r.config.ReadFormat = func() wire.Format { return wire.Format4 }
 	var expired []wire.Record
 	for i := range wire.Commit(5000) {
 		expired = append(expired, expiring(21+i, 0, true))
