@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"corvale.example/harrowgate/internal/proto/renewal"
 	"crypto/tls"
 	"net"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway"
+	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 

@@ -1,11 +1,16 @@
 package test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -148,4 +153,77 @@ func TestEnrolment(t *testing.T) {
 	w.commandFails(list, "revoked", "--readmit")
 	w.command(append(list, "--readmit"), "1 are new")
 	w.run(enrol("twin", "m1"), "BEGIN CERTIFICATE")
+}
+
+// due writes a gateway's credential that has a tenth of its ten hours left.
+func (w workbench) due(name, file string) *pki.Credential {
+	id := pki.Identity{Name: name, Role: pki.RoleGateway, Issued: uint64(time.Now().Add(-9 * time.Hour).UnixNano())}
+	credential, err := w.Authority.IssueFor(10*time.Hour, id)
+	w.must(err, os.WriteFile(w.path(file), credential.PEM(), 0o600))
+	return credential
+}
+
+func (w workbench) troubleIs(credential *client.Credential, word string) {
+	w.t.Helper()
+	w.eventually("the renewal fails", func() error { return mentions(fmt.Sprint(credential.RenewalTrouble()), listOf(word)) })
+}
+
+func TestAClientRenewsWithoutLosingAnything(t *testing.T) {
+	w := startSigning(t)
+	connect := func(credential *client.Credential) {
+		gateway, err := client.Dial(w.ctx(), client.Config{Edges: w.Gateways(), Credential: credential})
+		w.must(err)
+		t.Cleanup(gateway.Kill)
+	}
+
+	// A program that runs only for moments, with an outbox, and a link to its credential.
+	first := w.due("brief", "target.pem")
+	w.run("ln -s target.pem brief.pem; chmod 640 target.pem")
+	var sent []string
+	publish := func() {
+		sent = append(sent, fmt.Sprint(len(sent)))
+		w.run(fmt.Sprintf("echo %d | %s publish a --dir $GRID --credential brief.pem --outbox outbox", len(sent)-1, w.Signer.Command[0]))
+	}
+	w.eventually("publish renews", func() error {
+		if publish(); !w.credentialIn("target.pem").Expires.After(first.Expires) {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	publish()
+	w.expectRecords("a", sent...)
+	w.run("test -L brief.pem; ls -l target.pem", "-rw-r-----")
+
+	// A renewal that cannot be saved is not used.
+	first = w.due("unsaved", "unsaved.pem")
+	credential, err := client.ParseCredential(first.PEM())
+	w.must(err)
+	var mended atomic.Bool
+	credential.SaveRenewals(func([]byte) error {
+		if !mended.Load() {
+			return errors.New("the flash is worn out")
+		}
+		return nil
+	})
+	connect(credential)
+	w.troubleIs(credential, "worn out")
+	if !credential.Expires().Equal(first.Expires) {
+		t.Error("the client uses a certificate that it has not saved")
+	}
+	mended.Store(true)
+	w.troubleIs(credential, "<nil>")
+	if !credential.Expires().After(first.Expires) {
+		t.Error("the client has not renewed")
+	}
+
+	// An operator's newer file is not overwritten.
+	w.due("replaced", "replaced.pem")
+	credential, err = client.LoadCredential(w.path("replaced.pem"))
+	w.must(err)
+	newer := w.due("replaced", "replaced.pem")
+	connect(credential)
+	w.troubleIs(credential, "another credential")
+	if got := w.credentialIn("replaced.pem"); got.Issued != newer.Issued {
+		t.Errorf("the file holds %+v", got.Identity)
+	}
 }

@@ -187,6 +187,26 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Most replicas' clocks were set, and records are dated by them. Check that they are right.
+      - alert: HarrowgateFleetCertificatesEnding
+        expr: max(harrowgate_edge_certificates_ending) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} gateways and consumers have under a tenth of their certificate's life left."
+          runbook: Expiring certificates
+      - alert: HarrowgateNoSigner
+        expr: harrowgate_edge_signer_linked == 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "No signer reaches {{ $labels.instance }}, so no certificate is renewed there."
+          runbook: Expiring certificates
+      - alert: HarrowgateAuthorityExpiring
+        expr: min(harrowgate_edge_authority_expiry_timestamp_seconds > 0) - time() < 365 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The cluster's authority, and so every certificate, expires in {{ $value | humanizeDuration }}."
+          runbook: Expiring certificates
       - alert: HarrowgateCertificateExpiring
         expr: harrowgate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}

@@ -106,3 +106,14 @@ tests:
       - expr: count by (table) (ALERTS{alertname="HarrowgateLimitCannotGrow", alertstate="firing"})
         eval_time: 4m
         exp_samples: [{labels: '{table="receipts"}', value: 1}]
+  - name: certificates end while no signer runs
+    interval: 1m
+    input_series:
+      - {series: 'harrowgate_edge_signer_linked{instance="e0"}', values: 1x10 0x80}
+      - {series: 'harrowgate_edge_certificates_ending{instance="e0"}', values: 0x10 7x80}
+      - {series: 'harrowgate_edge_authority_expiry_timestamp_seconds{instance="e0"}', values: 0x10 8640000x80}
+    promql_expr_test:
+      - expr: &certificates 'count(ALERTS{alertname=~".*(FleetCertificatesEnding|NoSigner|AuthorityExpiring)", alertstate="firing"})'
+        eval_time: 9m
+        exp_samples: []
+      - {expr: *certificates, eval_time: 80m, exp_samples: [{labels: '{}', value: 3}]}

@@ -5,7 +5,6 @@ import errno
 import ipaddress
 import os
 import random
-import re
 import selectors
 import socket
 import ssl
@@ -17,10 +16,10 @@ from typing import Any
 
 from . import wire
 from .expiry import Context
+from .renewal import Renewer
 from .succession import ReplacedError, Succession
 
 _SERVER_NAME = "edge.harrowgate"
-_CERTIFICATE = re.compile(rb"-----BEGIN CERTIFICATE-----.+?-----END CERTIFICATE-----", re.DOTALL)
 _CHUNK = 65_536
 # This TCP segment fits a packet of 1,280 bytes. Some paths drop larger ones without telling the sender.
 _SEGMENT = 1280 - 40 - 20
@@ -49,22 +48,16 @@ class EdgeError(Exception):
         self.code = frame.code
 
 
-def load_credential(path: str | os.PathLike[str]) -> ssl.SSLContext:
-    """Make a context that presents the credential and trusts only its authority."""
-    certificates = _CERTIFICATE.findall(Path(path).read_bytes())
-    if len(certificates) != 2:
-        raise ValueError(f"{path} is not a credential: it must hold a certificate, a key and an authority")
-    context = Context(ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    try:
-        context.load_cert_chain(path)
-        context.load_verify_locations(cadata=certificates[1].decode("ascii"))
-        own = ssl.PEM_cert_to_DER_cert(certificates[0].decode("ascii"))
-        context.take_own(own)
-        context.succession.use_files(Path(path), ssl.PEM_cert_to_DER_cert(certificates[1].decode("ascii")))
-    except ssl.SSLError as error:
-        raise ValueError(f"{path} has a missing or damaged key or certificate: {error}") from error
-    return context
+class Credential(Context):
+    """A credential as it was loaded. Its renewer has the newest edition."""
+
+    renewer: Renewer
+
+
+def load_credential(path: str | os.PathLike[str]) -> Credential:
+    credential = Credential.load(Path(path))
+    credential.renewer = Renewer(credential)
+    return credential
 
 
 def parse_address(edge: str) -> tuple[str, int]:
@@ -87,6 +80,8 @@ class Connection:
         self.opened = False  # The handshake is over, and the greeting is due.
         self.has_alternatives = False  # The name has other addresses.
         self.wait_reason: str | None = None  # The edge's, if it keeps the connection waiting.
+        self._renewer = context.renewer if isinstance(context, Credential) else None
+        context = self._renewer.context if self._renewer else context
         self._succession = context.succession if isinstance(context, Context) else Succession()
         self._cluster = ""  # The edge's, once its certificate has been seen.
         self._steps = self._dial(address, context)
@@ -114,7 +109,9 @@ class Connection:
             raise
         self.opened = True
         if isinstance(context, Context):
-            context.check_expiry(secure.getpeercert(binary_form=True) or b"")
+            edge = context.check_edge(secure)
+            if self._renewer:
+                self._renewer.meet(address, edge)
         self._cluster = self._succession.meet(secure)
         while not isinstance(frame := next(self.receive(), None), wire.Greeting):
             if isinstance(frame, wire.Wait):
@@ -220,6 +217,8 @@ class Connection:
 
     def flush(self) -> None:
         """Send as much of outgoing as the socket takes."""
+        if self._renewer:
+            self._renewer.tend()
         if self._cluster in self._succession.statements:
             raise ReplacedError
         while self.outgoing:

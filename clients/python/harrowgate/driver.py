@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 
 from . import wire
 from .clock import real_time
-from .connection import HASTY_SECONDS, Connection, EdgeError, parse_address
+from .connection import HASTY_SECONDS, Connection, Credential, EdgeError, parse_address
 from .monitor import Monitor
 from .outcomes import MayHaveRunError
 from .publisher import Publisher
@@ -27,7 +27,7 @@ _FAILURES = (OSError, UnicodeError, EdgeError, wire.ProtocolError)
 class Driver:
     """Hold `changed` to use the publisher or any method here but disown. It is notified as writes finish."""
 
-    def __init__(self, window: int, edges: Sequence[str], context: ssl.SSLContext) -> None:
+    def __init__(self, window: int, edges: Sequence[str], context: Credential) -> None:
         self.changed = Monitor()
         self.publisher = publisher = Publisher(window)
         self.stopped = ""  # The cause, once nothing more will be sent.
@@ -35,6 +35,7 @@ class Driver:
         self.shares_credential = False  # Its client was made by the parent of this process.
         self._addresses = {edge: parse_address(edge) for edge in edges}
         self._context = context
+        context.renewer.edges = [parse_address(edge) for edge in edges]
         self._router = Router(list(self._addresses), lambda: publisher.round_trip.base())
         self._connections: dict[str, Connection] = {}
         self._last_failure = ""
@@ -114,7 +115,7 @@ class Driver:
         try:
             ready: set[str] = set()
             while (until := self._step(ready)) is not None:
-                ready = self._wait(until)
+                ready = self._wait(min(until, self._context.renewer.tend()))
             cause = "the client was dropped"
         finally:
             with self.changed:

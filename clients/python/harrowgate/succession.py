@@ -32,9 +32,9 @@ class Succession:
     def __init__(self) -> None:
         self.statements: dict[str, bytes] = {}  # In DER, by the id of the cluster that each replaces.
         self._folders: list[Path] = []
-        self._authority = ""
+        self._authorities: list[str] = []
 
-    def use_files(self, credential: Path, authority: bytes) -> None:
+    def use_files(self, credential: Path, authorities: list[bytes]) -> None:
         """Keep statements in the credential's folder, the service's state folder and the user's."""
         user = Path(os.environ.get("XDG_STATE_HOME", ""))
         if not user.is_absolute():
@@ -43,7 +43,7 @@ class Succession:
         service = Path(os.environ.get("STATE_DIRECTORY", "").partition(":")[0])
         folders = (credential.absolute().parent, service, user / "harrowgate")
         self._folders = [folder for folder in folders if folder.is_absolute()]
-        self._authority = hashlib.sha256(authority).hexdigest()[:16]
+        self._authorities = [hashlib.sha256(authority).hexdigest()[:16] for authority in authorities]
 
     def meet(self, secure: ssl.SSLSocket) -> str:
         """Take what a verified edge's certificate states, and return the id of its cluster."""
@@ -61,8 +61,12 @@ class Succession:
         return uri.netloc
 
     def _paths(self, cluster: str) -> list[Path]:
-        name = f"harrowgate-{self._authority}-{cluster}.replaced"
-        return [folder / name for folder in self._folders] if _CLUSTER.fullmatch(cluster) else []
+        names = [f"harrowgate-{authority}-{cluster}.replaced" for authority in self._authorities]
+        return (
+            [folder / name for folder in self._folders for name in names]
+            if _CLUSTER.fullmatch(cluster)
+            else []
+        )
 
 
 def _read(path: Path) -> bytes:
@@ -81,8 +85,12 @@ def _create(path: Path, content: bytes) -> None:
         file.flush()
         os.fsync(file.fileno())
     for folder in changed:
-        descriptor = os.open(folder, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        sync_folder(folder)
+
+
+def sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

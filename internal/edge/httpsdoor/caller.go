@@ -2,7 +2,6 @@ package httpsdoor
 
 import (
 	"context"
-	"corvale.example/harrowgate/internal/edge/signing"
 	"crypto/tls"
 	"slices"
 	"syscall"
@@ -13,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 

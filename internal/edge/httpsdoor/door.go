@@ -4,8 +4,6 @@ package httpsdoor
 
 import (
 	"context"
-	"corvale.example/harrowgate/internal/edge/signing"
-	"corvale.example/harrowgate/internal/proto/pki"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -17,6 +15,8 @@ import (
 
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
+	"corvale.example/harrowgate/internal/edge/signing"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 

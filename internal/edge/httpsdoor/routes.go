@@ -1,8 +1,6 @@
 package httpsdoor
 
 import (
-	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/proto/renewal"
 	"errors"
 	"fmt"
 	"math"
@@ -15,6 +13,8 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/upload"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 

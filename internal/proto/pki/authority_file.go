@@ -82,11 +82,12 @@ func parseSigners(data []byte) (signers []keyPair, _ error) {
 				s.key = pair.PrivateKey.(crypto.Signer)
 			}
 		}
-		if s.key != nil {
+		switch {
+		case s.key != nil:
 			signers = append(signers, s)
-		} else if len(signers) == 0 {
+		case len(signers) == 0:
 			return nil, errors.New("not a PEM certificate with its key")
-		} else {
+		default:
 			last := &signers[len(signers)-1]
 			last.above = append(last.above, cert)
 		}

@@ -167,7 +167,7 @@ func (id Identity) uri() *url.URL {
 	for _, replaced := range id.Replaces {
 		query.Add("replaces", hex.EncodeToString(replaced[:]))
 	}
-	id.Edition.addTo(query)
+	id.addTo(query)
 	return &url.URL{
 		Scheme:   uriScheme,
 		Host:     hex.EncodeToString(id.Cluster[:]),

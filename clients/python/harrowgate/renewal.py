@@ -1,0 +1,207 @@
+"""Renews a credential's certificate and key, on a thread that runs only for that.
+
+The standard library can make neither a key nor a signing request, so this runs the program openssl.
+"""
+
+import atexit
+import base64
+import contextlib
+import hashlib
+import json
+import logging
+import os
+import random
+import shutil
+import socket
+import ssl
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from .certificate import Certificate, certificates_in, pin, trusted_by
+from .clock import real_time
+from .expiry import Context
+from .succession import ReplacedError, sync_folder
+
+_PROTOCOL = "harrowgate-renewal"
+_THREAD = "harrowgate renewal"
+_MAX_ANSWER = 64 << 10
+_TIMEOUT_SECONDS = 20
+_EXIT_SECONDS = 5
+_LONGEST_PAUSE = 3600
+# A client that stays on one connection asks for the date so often in a certificate's life, and at
+# least after _LONGEST_SILENCE. Its own clock may be behind, and only a handshake tells it of a rotation.
+_DATE_CHECKS = 12
+_LONGEST_SILENCE = 7 * 24 * 3600
+
+_Address = tuple[str, int]
+
+
+class Renewer:
+    """Keeps one credential fresh."""
+
+    def __init__(self, context: Context) -> None:
+        self.context = context  # The newest.
+        self.edges: list[_Address] = []  # The last that was met comes first.
+        self._window = (0, 0)  # See Certificate.renew_from.
+        self._skew = 0.0  # The cluster's date less this machine's.
+        self._dated_at = self._look_at = self._retry_at = real_time()
+        self._failures = 0
+        self._thread: threading.Thread | None = None
+
+    def meet(self, address: _Address, edge: Certificate) -> None:
+        """Note an edge whose certificate has been verified."""
+        self.edges = [address, *(other for other in self.edges if other != address)]
+        if edge.renew_by:
+            self._window, self._look_at = (edge.renew_from, edge.renew_by), self._retry_at
+
+    def tend(self) -> float:
+        """Begin an attempt if one is due. Return the real_time at which to call again."""
+        now = real_time()
+        if now >= self._look_at:
+            own = self.context.own
+            doubt = min(self._life() / _DATE_CHECKS, _LONGEST_SILENCE) - (now - self._dated_at)
+            believable = own.start <= time.time() + self._skew <= own.end
+            wait = max(min(self._until_due(), doubt) if believable else 0, self._retry_at - now)
+            if wait <= 0 and self.edges and not (self._thread and self._thread.is_alive()):
+                self._thread = threading.Thread(target=self._attempt, name=_THREAD, daemon=True)
+                with contextlib.suppress(RuntimeError):  # The program is ending.
+                    self._thread.start()
+            self._look_at = now + (min(wait, _LONGEST_PAUSE) if wait > 0 else 1)
+        return self._look_at
+
+    def _life(self) -> float:
+        return self.context.own.end - self.context.own.began
+
+    def _until_due(self) -> float:
+        """Follow renewal.Due of the Go client, so that programs which share a credential agree."""
+        own, (start, end) = self.context.own, self._window
+        chance = int.from_bytes(hashlib.sha256(own.der).digest()[:4]) / (1 << 32)
+        due = own.began + self._life() * (4 + chance) / 6
+        if own.began < start:
+            due = min(due, start + (end - start) * chance)
+        return due - time.time() - self._skew
+
+    def _attempt(self) -> None:
+        try:
+            self._renew()
+            self._failures = 0
+        except (OSError, ValueError, LookupError, subprocess.SubprocessError) as error:
+            self._failures += 1
+            if self._failures == 1 and self._until_due() <= 0 and time.time() < self.context.own.end:
+                logging.getLogger("harrowgate").warning("%s is not renewed: %s", self.context.path, error)
+        pause = min(2 ** min(self._failures, 12), self._life() / 60, _LONGEST_PAUSE)
+        self._retry_at = real_time() + random.uniform(pause / 2, pause)
+
+    def _renew(self) -> None:
+        """The file is replaced whole and the old certificate stays valid, so a failure loses nothing."""
+        self._reread()
+        address = self._find_edge()
+        if self._until_due() > 0:
+            return
+        present, path = self.context, self.context.path.resolve()
+        with contextlib.ExitStack() as tidying:
+            # A TemporaryDirectory would be removed as soon as the program begins to end.
+            folder = tempfile.mkdtemp(dir=path.parent, prefix=".renewal-")
+            tidying.callback(shutil.rmtree, folder)
+            draft, trusted = Path(folder, "credential"), Path(folder, "trusted")
+            key = _openssl("genpkey", "-algorithm", "EC", "-pkeyopt", "ec_paramgen_curve:P-256")
+            draft.write_bytes(key)
+            request = _request(draft, "/O=Harrowgate")
+            proof = _request(path, "/CN=" + hashlib.sha256(request).hexdigest())
+            answer, edge = self._ask(address, request=request, proof=proof)
+            leaf, *others = certificates_in(answer["certificates"].encode())
+            draft.write_bytes(_pem([leaf]) + key + _pem(others))
+
+            own = Context.load(draft).own
+            authorities = trusted_by(own, others)
+            trusted.write_bytes(_pem(authorities))
+            _openssl("verify", "-partial_chain", "-no_check_time", "-trusted", trusted, draft)
+            if not {*map(pin, authorities)} <= {*map(pin, present.authorities), *edge.trust}:
+                raise ValueError("the new certificate is not from a trusted authority")
+            if own.rights != present.own.rights:
+                raise ValueError("the new certificate has other rights")
+            self._reread()
+            _replace(path, draft)
+        self._reread()
+        with contextlib.suppress(OSError, ValueError):  # Any later handshake does the same.
+            self._ask(address)  # This shows the signer that the new certificate is in use.
+
+    def _reread(self) -> None:
+        """Take up a renewal that is in the file. Refuse another credential, which must not be overwritten."""
+        present, found = self.context, Context.load(self.context.path)
+        if found.own.rights != present.own.rights:
+            raise ValueError("the file now holds another credential; restart the program to use that")
+        if found.own.signed_ns > present.own.signed_ns:
+            found.succession.statements = present.succession.statements
+            self.context = found
+
+    def _find_edge(self) -> _Address:
+        *others, last = self.edges
+        for address in others:
+            with contextlib.suppress(OSError, ValueError):
+                self._ask(address)
+                return address
+        self._ask(last)
+        return last
+
+    def _ask(self, address: _Address, **fields: bytes) -> tuple[dict[str, Any], Certificate]:
+        context = self.context
+        with (
+            socket.create_connection(address, _TIMEOUT_SECONDS) as raw,
+            context.wrap_socket(
+                raw, server_hostname="edge.harrowgate", protocols=[_PROTOCOL], do_handshake_on_connect=False
+            ) as secure,
+            secure.makefile("rb") as lines,
+        ):
+            secure.do_handshake()
+            edge = context.check_edge(secure)
+            if context.succession.meet(secure) in context.succession.statements:
+                raise ReplacedError
+            secure.sendall(json.dumps({k: base64.b64encode(v).decode() for k, v in fields.items()}).encode())
+            answer: dict[str, Any] = json.loads(lines.readline(_MAX_ANSWER))
+        self.meet(address, edge)
+        self._skew, self._dated_at = answer["date_ms"] / 1000 - time.time(), real_time()
+        if "error" in answer:
+            raise ValueError(f"the edge says {answer['error']!r}")
+        return answer, edge
+
+
+def _openssl(*arguments: str | Path) -> bytes:
+    command: list[str | Path] = ["openssl", *arguments]
+    return subprocess.run(
+        command, stdin=subprocess.DEVNULL, capture_output=True, check=True, timeout=_TIMEOUT_SECONDS
+    ).stdout
+
+
+def _request(key: Path, subject: str) -> bytes:
+    return _openssl("req", "-new", "-key", key, "-subj", subject, "-outform", "DER")
+
+
+def _pem(certificates: list[bytes]) -> bytes:
+    return "".join(map(ssl.DER_cert_to_PEM_cert, certificates)).encode()
+
+
+def _replace(path: Path, draft: Path) -> None:
+    """Keep the file's mode and, as far as this user may, its group and owner."""
+    old = path.stat()
+    with contextlib.suppress(PermissionError):
+        os.chown(draft, -1, old.st_gid)
+        os.chown(draft, old.st_uid, -1)
+    with draft.open("rb") as file:
+        draft.chmod(old.st_mode)
+        os.fsync(file.fileno())
+    draft.replace(path)
+    sync_folder(path.parent)
+
+
+@atexit.register
+def _await_attempts() -> None:
+    """Let a program that runs only for moments renew too."""
+    end = time.monotonic() + _EXIT_SECONDS
+    for thread in threading.enumerate():
+        if thread.name == _THREAD and thread.is_alive():
+            thread.join(max(0, end - time.monotonic()))

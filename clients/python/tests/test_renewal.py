@@ -1,0 +1,58 @@
+"""Certificates that renew themselves, on a real cluster."""
+
+import json
+import subprocess
+import sys
+import unittest
+from pathlib import Path
+
+from harrowgate import Client, Consumer
+from harrowgate.connection import load_credential, parse_address
+
+from .cluster import Cluster, wait_until
+
+
+class RenewalTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cluster = self.enterContext(Cluster("--replicas", "3", "--edges", "1"))
+
+    def on_old_authority(self) -> list[str]:
+        state = json.loads(self.cluster.run("authority", "status", "--json"))
+        return [credential["name"] for credential in state["old_credentials"]]
+
+    def test_clients_follow_a_rotation(self) -> None:
+        cluster = self.cluster
+        gateway, brief = cluster.credential("gw"), cluster.credential("brief")
+        reader = cluster.credential("reader", role="consumer")
+        gateway.chmod(0o640)
+        before = gateway.read_text().split("PRIVATE KEY")[1]
+        cluster.run("authority", "rotate", "--within", "0s")
+        self.assertEqual(self.on_old_authority(), ["brief", "gw", "reader"])
+        client = self.enterContext(Client(cluster.edges, gateway))
+        consumer = self.enterContext(Consumer(cluster.edges, reader, prefix="a", keep_alive=0.1))
+        program = f"import harrowgate; harrowgate.Client({cluster.edges}, {str(brief)!r}).publish('b', b'')"
+        client.publish("a", b"before")
+
+        def all_have_renewed() -> bool:
+            consumer.next(60)
+            subprocess.run([sys.executable, "-c", program], cwd=Path(__file__).parents[1], check=True)
+            return not self.on_old_authority()
+
+        wait_until(all_have_renewed)
+        cluster.run("authority", "retire")
+        cluster.restart(lambda: None)
+        client.publish("a", b"after")
+        with Client(cluster.edges, brief) as fresh:
+            fresh.publish("a", b"fresh")
+        self.assertEqual([r.payload for r in cluster.records("a")], [b"before", b"after", b"fresh"])
+        self.assertNotIn(before, gateway.read_text())
+        self.assertEqual(gateway.stat().st_mode & 0o777, 0o640)
+
+    def test_a_renewal_does_not_overwrite_a_newer_issue(self) -> None:
+        path = self.cluster.credential("gw")
+        renewer = load_credential(path).renewer
+        self.cluster.run("authority", "rotate", "--within", "0s")
+        newer = self.cluster.credential("gw").read_bytes()
+        renewer.edges = [parse_address(self.cluster.edges[0])]
+        self.assertRaisesRegex(ValueError, "another credential", renewer._renew)
+        self.assertEqual(path.read_bytes(), newer)
