@@ -85,6 +85,7 @@ func (m *Merge) regroup(now time.Duration) bool {
 // grow gives each group that a split has made a Core. All connect anew, since a connection is for one number of groups.
 func (m *Merge) grow(now time.Duration, groups wire.Groups) {
 	unopened := len(m.parts) == 1 && !m.parts[0].tracks[0].opened
+	m.progress.Groups = m.Place()
 	for _, p := range m.parts {
 		p.suspend(now)
 	}
@@ -141,19 +142,15 @@ func (k *kept) heir(origin wire.Origin) kept {
 	return kept{wanted: cursor.Inherit(k.wanted, origin), stored: cursor.Inherit(k.stored, origin), cluster: k.cluster, refusal: k.refusal, awaited: k.awaited}
 }
 
-// turnToOldBatch gives the next turn to the batch that was read for the fewest groups, and reports true, if any is from before a split.
-// Such a batch has records of the new group's gateways, which must come before those that the new group serves.
-func (m *Merge) turnToOldBatch() bool {
-	readFor := func(p *part) int {
-		if batches := p.tracks[0].batches; len(batches) > 0 {
-			return batches[0].groups
-		}
-		return len(m.parts)
+// oldestPart returns the part whose next batch was read for the fewest groups. A batch from before a split
+// has records of the new group's gateways, and must be taken before any that the new group serves.
+func (m *Merge) oldestPart() *part {
+	return slices.MinFunc(m.parts, func(a, b *part) int { return m.readFor(a) - m.readFor(b) })
+}
+
+func (m *Merge) readFor(p *part) (groups int) {
+	if batches := p.tracks[0].batches; len(batches) > 0 {
+		return batches[0].groups
 	}
-	oldest := slices.MinFunc(m.parts, func(a, b *part) int { return readFor(a) - readFor(b) })
-	if readFor(oldest) == len(m.parts) {
-		return false
-	}
-	m.turn = slices.Index(m.parts, oldest) + len(m.parts) - 1
-	return true
+	return len(m.parts)
 }

@@ -116,6 +116,7 @@ func (m *Merge) Step(now time.Duration) (again bool, deadline time.Duration) {
 	if m.regroup(now) {
 		return true, Never
 	}
+	m.progress.Widen(m.readFor(m.oldestPart()))
 	deadline = Never
 	for _, p := range m.parts {
 		again = p.store(now) || again
@@ -184,8 +185,8 @@ func (m *Merge) Take(now time.Duration) (batch Batch, group int, ok bool, err er
 		return Batch{}, 0, false, err
 	}
 	turns := len(m.parts)
-	if m.turnToOldBatch() {
-		turns = 1
+	if oldest := m.oldestPart(); m.readFor(oldest) < len(m.parts) {
+		m.turn, turns = slices.Index(m.parts, oldest)+len(m.parts)-1, 1
 	}
 	for range turns {
 		m.turn = (m.turn + 1) % len(m.parts)
@@ -237,6 +238,9 @@ func (m *Merge) Writer(group int, batch *Batch) int { return m.progress.Writer(g
 // Place returns the place after the batches that have been taken. Just after a split, it may lack the new group.
 func (m *Merge) Place() []wire.Place {
 	place := slices.Clone(m.progress.Groups)
+	if len(place) < len(m.parts) {
+		return place // a named position that has been found since says nothing of the groups that it lacks
+	}
 	for group := range place {
 		if first := m.parts[group].tracks[0]; place[group].After == 0 && first.config.byName() {
 			place[group] = first.named

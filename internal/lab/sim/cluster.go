@@ -15,6 +15,7 @@ import (
 type cluster struct {
 	groups   []*World
 	couriers couriers
+	billing  *billing // nil unless groups are split
 	orders   orders
 	owners   *wire.Map // with every fork that is committed; nil until a split is planned
 }
@@ -103,6 +104,9 @@ func (c *cluster) finish() {
 	}
 	if crew := c.first().crew; crew != nil {
 		crew.finish()
+	}
+	if c.billing != nil {
+		c.billing.finish()
 	}
 	if c.several() {
 		c.auditOwners()

@@ -26,13 +26,10 @@ type crew struct {
 
 // A worker is one run of a program that reads a share, on the client's real logic.
 type worker struct {
+	mergeHost
 	crew    *crew
 	claim   wire.Claim
-	proc    *process
-	merge   *consumer.Merge
-	conns   [][consumer.Connections]*connection // by group
 	started time.Duration
-	wake    time.Duration
 
 	caughtUp bool
 	commit   *consumer.Operation // under way, if there is only one group
@@ -78,7 +75,7 @@ func (c *crew) work() {
 // hire starts a worker, from the stored cursor or else from the named position.
 func (c *crew) hire(share int) *worker {
 	w := c.w
-	k := &worker{crew: c, proc: w.spawn(), started: w.now, wake: consumer.Never, lostAt: make([]wire.Commit, len(c.groups))}
+	k := &worker{mergeHost: mergeHost{proc: w.spawn()}, crew: c, started: w.now, lostAt: make([]wire.Commit, len(c.groups))}
 	if c.shares > 0 {
 		k.claim = wire.Claim{Share: wire.Share{Index: uint16(share), Count: uint16(c.shares)}, Holder: uint64(len(c.workers) + 1)}
 	}
@@ -91,28 +88,11 @@ func (c *crew) hire(share int) *worker {
 	if config.Own {
 		copy(after, c.taken[share])
 	}
-	k.merge, k.conns = consumer.NewMerge(config, after, true), make([][consumer.Connections]*connection, len(c.groups))
-	k.merge.Start()
+	k.start(k, config, after)
 	c.workers, c.newest[share] = append(c.workers, k), k
 	k.proc.every(pick(w.rand, 50*ms, 150*ms, 500*ms), k.tick)
 	k.proc.after(0, k.drive)
 	return k
-}
-
-func (k *worker) stop() {
-	k.proc.dead = true
-	for group := range k.conns {
-		for track := range k.conns[group] {
-			k.hangUp(group, track)
-		}
-	}
-}
-
-func (k *worker) hangUp(group, track int) {
-	if conn := k.conns[group][track]; conn != nil {
-		conn.hangUp()
-		k.conns[group][track] = nil
-	}
 }
 
 // tick commits what has been taken.
@@ -152,65 +132,16 @@ func (k *worker) end(err error) {
 	})
 }
 
-// drive takes what has come, and then does the host's duty.
-func (k *worker) drive() {
-	now, deadline := k.proc.Now(), consumer.Never
-	for again := true; again; {
-		batch, group, ok, err := k.merge.Take(now)
-		if err != nil {
-			k.end(err)
-			return
-		}
-		if ok {
-			k.take(group, &batch)
-			continue
-		}
-		for group := range k.conns {
-			effects, due := k.merge.Core(group).Poll(now)
-			for track := range effects {
-				k.perform(group, track, &effects[track])
-			}
-			deadline = min(deadline, due)
-		}
-		var due time.Duration
-		again, due = k.merge.Step(now)
-		deadline = min(deadline, due)
-	}
-	if deadline < k.wake {
-		k.wake = deadline
-		k.proc.after(max(deadline-now, ms), func() {
-			if k.wake == deadline {
-				k.wake = consumer.Never
-				k.drive()
-			}
-		})
-	}
+func (k *worker) dial(group int, receive func(wire.Frame), closed func()) *connection {
+	return k.crew.groups[group].connect(k.proc, edge.Identity{Name: crewName, Role: edge.Consumer, Speaks: wire.LatestFormat}, receive, closed)
 }
 
-// perform also stands for the door, which leads a connection to the group that it chooses.
-func (k *worker) perform(group, track int, effects *consumer.Effects) {
-	g, core := k.crew.groups[group], k.merge.Core(group)
-	if effects.HangUp != nil {
-		k.hangUp(group, track)
-	}
-	if effects.Dial {
-		id := edge.Identity{Name: crewName, Role: edge.Consumer, Speaks: wire.LatestFormat}
-		k.conns[group][track] = g.connect(k.proc, id, func(frame wire.Frame) {
-			core.Receive(k.proc.Now(), track, frame)
-			k.drive()
-		}, func() {
-			k.conns[group][track] = nil
-			core.Closed(k.proc.Now(), track)
-			k.drive()
-		})
-	}
-	for _, frame := range effects.Frames {
-		var chosen wire.Choose
-		if f := wire.Frame(frame); f.Type() != wire.TypeChoose {
-			k.conns[group][track].send(f)
-		} else if chosen.Decode(f.Body()) != nil || int(chosen.Index) != group {
-			g.failf("a connection for group %d chose %+v", group, chosen)
-		}
+func (k *worker) send(group int, conn *connection, frame wire.Frame) {
+	var chosen wire.Choose
+	if frame.Type() != wire.TypeChoose {
+		conn.send(frame)
+	} else if chosen.Decode(frame.Body()) != nil || int(chosen.Index) != group {
+		conn.w.failf("a connection for group %d chose %+v", group, chosen)
 	}
 }
 

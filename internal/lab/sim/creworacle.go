@@ -19,7 +19,7 @@ type crewHistory struct {
 func (o *oracle) learnHolder(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
 	var p wire.Position
 	var a wire.Positioned
-	if cmd.Kind != wire.KindPosition || p.Decode(cmd.Body) != nil || p.Holder == 0 || a.Decode(frame.Body()) != nil {
+	if o.w.cluster.billing != nil || cmd.Kind != wire.KindPosition || p.Decode(cmd.Body) != nil || p.Holder == 0 || a.Decode(frame.Body()) != nil {
 		return
 	}
 	k, holder := o.w.crew.workers[uint32(p.Holder)-1], &o.crewHolders[p.Share.Index]
@@ -48,6 +48,9 @@ func (o *oracle) learnHolder(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
 
 // checkCrew requires that the shares' positions exist together, and that each has passed only what its workers have taken.
 func (o *oracle) checkCrew(positions []broker.Consumer) {
+	if o.w.cluster.billing != nil {
+		return // it has the crew's name, and checks of its own
+	}
 	c, found := o.w.crew, 0
 	for _, p := range positions {
 		if p.Name == crewName {

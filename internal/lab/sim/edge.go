@@ -183,7 +183,7 @@ func (c *connection) greet(remindAt time.Duration) {
 		c.reset()
 		return
 	}
-	if c.identity.Role == edge.Consumer {
+	if c.identity.Role == edge.Consumer && c.name != billingCredential {
 		c.conn.ReadGroup(c.edge.group.Index) // a stream would bring its choice first
 	}
 	c.Answer(core.Greeting(c.conn))
@@ -194,6 +194,9 @@ func (c *connection) send(f wire.Frame) {
 	c.w.transmit(&c.w.plan.Clients, c.server, func() {
 		if c.conn != nil && !c.ended {
 			out := c.edge.core.Frame(c.server.Now(), c.conn, f, c)
+			if out.Chosen && !c.conn.ReadsAtHome() {
+				c.reset() // as a door does if the group is newer than the connection
+			}
 			c.read(out)
 			if out.Ticket {
 				c.giveTicket()
@@ -246,7 +249,8 @@ func (c *connection) Answer(m wire.Message) {
 
 // Close implements edge.Closer.
 func (c *connection) Close(reason *wire.Error) {
-	if reason != nil && reason.Code != wire.CodeBusy && (reason.Code != wire.CodeRevoked || c.identity.Issued >= c.w.oracle.revokedBefore(c.name)) {
+	toldGroups := reason != nil && reason.Code == wire.CodeForbidden && c.name == billingCredential
+	if reason != nil && !toldGroups && reason.Code != wire.CodeBusy && (reason.Code != wire.CodeRevoked || c.identity.Issued >= c.w.oracle.revokedBefore(c.name)) {
 		c.w.failf("an edge closed the connection of %s: %v", c.name, reason)
 	}
 	c.reset()

@@ -34,6 +34,10 @@ func (o *oracle) learnLosses(e vsr.Entry, records int) {
 	for _, wr := range o.records[records:] {
 		o.remaining[string(wr.Topic)] = append(o.remaining[string(wr.Topic)], wr)
 	}
+	if b := o.w.cluster.billing; b != nil {
+		b.noteLimits(o, e)
+		b.checkPositions(o)
+	}
 	left := o.reference.RemainingThrough(e.Last)
 	for topic, list := range o.remaining {
 		at := slices.IndexFunc(left, func(r broker.Remaining) bool { return r.Topic == topic })

@@ -198,6 +198,7 @@ func (w *World) playSplits() Result {
 		w.logf("plan %+v", w.plan)
 		w.start()
 		w.cluster.splitOften()
+		w.addBilling(pick(w.rand, 0, 2)).work()
 		w.self.after(300*ms, w.misbehave)
 		w.runFor(w.plan.Length)
 		w.finish()
