@@ -60,6 +60,7 @@ type part struct {
 	asked bool // the stream has asked during this fetch, so "caught up" is news
 	atEnd bool
 	done  bool
+	noted bool // by the log
 }
 
 func (c *conn) newFetch(m *kmsg.FetchRequest) *fetch {
@@ -136,7 +137,11 @@ func (f *fetch) findStreams(ctx context.Context) {
 		}
 		for i, known := range f.try(ctx, parts[0].group, m).Items {
 			p := parts[i]
-			if p.stream = f.newStream(p.partition, f.door.starts.resume(f.reader(p.partition), p.after, known), f.wake); p.stream != nil {
+			place, told := f.door.starts.resume(f.reader(p.partition), p.after, known)
+			if told != 0 && told < p.after { // most clients commit only after a record, and none may come
+				f.bridge(ctx, p.partition, wire.Place{After: told}, p.after)
+			}
+			if p.stream = f.newStream(p.partition, place, f.wake); p.stream != nil {
 				p.stream.quiet = p.after
 			}
 		}
@@ -207,7 +212,7 @@ func (f *fetch) pull(p *part) {
 		p.atEnd, s.asking = a.CaughtUp && p.asked, a.More()
 		switch {
 		case a.Result == wire.Truncated:
-			f.door.starts.tellOfLoss(f.reader(p.partition))
+			f.door.starts.tellOfLoss(f.reader(p.partition), p.after)
 			f.refuse(p)
 		case a.CaughtUp && a.Head < p.after:
 			f.refuse(p)
@@ -294,16 +299,14 @@ func (f *fetch) finish(ctx context.Context) {
 		}
 		noted := f.try(ctx, parts[0].group, m).Result == wire.OK
 		for _, p := range parts {
-			if s := p.stream; noted {
-				p.batches.Finish(s.place.After)
-				p.out.RecordBatches, s.told, s.toldAt = p.batches.Bytes, s.place.After, time.Now()
-				f.door.records.Add(uint64(p.records))
+			if p.noted = noted; noted {
+				f.include(p)
 			} else {
 				p.goBack()
 			}
 		}
 	})
-	if len(moved) > 0 && !slices.ContainsFunc(moved, func(p *part) bool { return len(p.out.RecordBatches) > 0 }) {
+	if len(moved) > 0 && !slices.ContainsFunc(moved, func(p *part) bool { return p.noted }) {
 		pause(ctx, max(retryPause, time.Until(f.deadline))) // or the client would ask again at once
 	}
 	for _, p := range f.parts {
@@ -312,9 +315,19 @@ func (f *fetch) finish(ctx context.Context) {
 			p.out.LastStableOffset = p.out.HighWatermark
 		}
 		// A stream that went back to the last shared number must have the log note all that it reads from there.
-		if p.stream != nil && (p.out.ErrorCode != 0 || p.from.After < p.after && len(p.out.RecordBatches) == 0) {
+		if p.stream != nil && (p.out.ErrorCode != 0 || p.from.After < p.after && !p.noted) {
 			f.closeStream(p.stream)
 		}
+	}
+}
+
+func (f *fetch) include(p *part) {
+	s := p.stream
+	s.told, s.toldAt = s.place.After, time.Now()
+	if p.records > 0 || f.request.Version > 4 { // kafka-python 2.0 uses that version, and fails at a batch without records
+		p.batches.Finish(s.told)
+		p.out.RecordBatches = p.batches.Bytes
+		f.door.records.Add(uint64(p.records))
 	}
 }
 

@@ -198,22 +198,29 @@ func (c *conn) store(ctx context.Context, cl *claim) {
 			}
 		}
 		cl.request.Take, cl.offsets = false, slices.DeleteFunc(cl.offsets, func(o offset) bool { return gaps[o.share].Result == 0 })
-		each(cl.offsets, func(o offset) { *o.code = c.bridge(ctx, cl, o, gaps[o.share]) })
+		each(cl.offsets, func(o offset) { *o.code = c.passGap(ctx, cl, o, gaps[o.share]) })
 	}
 }
 
-// bridge has the log note a gap as fetched, or the first part of a long one, unless a record lies there.
-func (c *conn) bridge(ctx context.Context, cl *claim, o offset, gap wire.KafkaPlace) kafka.Code {
-	f, ok := c.search(ctx, o.partition, gap.Place, wire.Fetch{Until: gap.Bound})
-	if ok && f.record && f.place.After < gap.Bound {
+func (c *conn) passGap(ctx context.Context, cl *claim, o offset, gap wire.KafkaPlace) kafka.Code {
+	switch record, noted := c.bridge(ctx, o.partition, gap.Place, gap.Bound); {
+	case record != 0:
 		c.door.refusedCommits.Add(1)
 		c.warn("refused a Kafka commit that passes a record which nobody has fetched", "position", cl.request.Name,
-			"partition", o.group*int(o.topic.Shares)+int(o.share), "offset", *o.value, "record", kafka.Offset(f.place.After))
+			"partition", o.group*int(o.topic.Shares)+int(o.share), "offset", *o.value, "record", record)
 		return kafka.PolicyViolation
-	}
-	empty := wire.KafkaItem{Share: o.share, View: f.place.View, After: gap.After, Through: max(gap.After, min(f.place.After, gap.Bound))}
-	if !ok || c.call(ctx, o.group, o.request(wire.KafkaFetched, empty)).Result != wire.OK {
+	case !noted:
 		return kafka.CoordinatorLoadInProgress
 	}
 	return 0
+}
+
+// bridge has the log note a stretch as fetched, or the first part of a long one. If a record remains there, it returns that instead.
+func (c *conn) bridge(ctx context.Context, p partition, from wire.Place, through wire.Commit) (record wire.Commit, noted bool) {
+	f, ok := c.search(ctx, p, from, wire.Fetch{Until: through})
+	if ok && f.record && f.place.After < through {
+		return f.place.After + 1, false
+	}
+	empty := wire.KafkaItem{Share: p.share, View: f.place.View, After: from.After, Through: max(from.After, min(f.place.After, through))}
+	return 0, ok && c.call(ctx, p.group, p.request(wire.KafkaFetched, empty)).Result == wire.OK
 }

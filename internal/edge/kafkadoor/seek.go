@@ -163,7 +163,7 @@ type starts struct {
 
 type start struct {
 	wire.Place
-	told bool // of a loss, since it last started from here
+	told wire.Commit // where it stood when it was told of a loss, until it reads on from elsewhere; or 0
 }
 
 func (ss *starts) change(r reader, change func(*start)) {
@@ -179,15 +179,22 @@ func (ss *starts) change(r reader, change func(*start)) {
 
 func (ss *starts) list(r reader, place wire.Place) { ss.change(r, func(s *start) { s.Place = place }) }
 
-func (ss *starts) tellOfLoss(r reader) { ss.change(r, func(s *start) { *s = start{told: true} }) }
+func (ss *starts) tellOfLoss(r reader, after wire.Commit) {
+	ss.change(r, func(s *start) { *s = start{told: after} })
+}
 
 // resume returns the place for a reader that asks for the records after a number, given what the log says of that.
 // A consumer group accepts a loss only once it has been told, since some clients ask for the oldest offset whenever they start.
-func (ss *starts) resume(r reader, after wire.Commit, known wire.KafkaPlace) wire.Place {
+// If the reader is going on after being told, resume also returns where it stood then.
+func (ss *starts) resume(r reader, after wire.Commit, known wire.KafkaPlace) (place wire.Place, told wire.Commit) {
 	ss.change(r, func(s *start) {
-		if s.After == after && (known.Result != wire.OK || s.told) {
-			known.Place, s.told = s.Place, false
+		listed := s.After == after && (known.Result != wire.OK || s.told != 0)
+		if place = known.Place; listed {
+			place = s.Place
+		}
+		if listed || after > s.told {
+			told, s.told = s.told, 0
 		}
 	})
-	return known.Place
+	return place, told
 }

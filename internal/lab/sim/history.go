@@ -29,6 +29,8 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 		var answer wire.Answer
 		switch {
 		case cmd.Kind >= wire.KindBroker || o.disowns(e, cred, frame):
+		case cmd.Kind == wire.KindKafka:
+			o.w.kafka.learn(e, &cmd, frame)
 		case cmd.Kind == wire.KindFleet || cmd.Kind == wire.KindHandOver:
 			o.w.controlRoom.learn(e, len(e.Body())-len(commands), &cmd, frame)
 		case cred == nil:

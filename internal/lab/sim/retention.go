@@ -25,6 +25,8 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 		known[c.Name] = c.Position
 		if isMQTTPosition(c.Name) {
 			o.checkSubscriber(&c)
+		} else if c.Name == kafkaPosition {
+			o.w.kafka.checkPosition(&c)
 		} else if o.positions[c.Name] == 0 && c.Name != crewName {
 			o.requireRead("the making of position "+c.Name, c.Prefix, o.w.follower(c.Name).highest, c.Position)
 		}
@@ -45,7 +47,7 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	// which truncates that position.
 	for _, c := range positions {
 		next := sort.Search(len(o.records), func(i int) bool { return o.records[i].commit > c.Position })
-		if !isMQTTPosition(c.Name) && c.Name != crewName && next < len(o.records) && o.overLimit(e, &limits, o.records[next]) {
+		if !isMQTTPosition(c.Name) && c.Name != crewName && c.Name != kafkaPosition && next < len(o.records) && o.overLimit(e, &limits, o.records[next]) {
 			o.w.follower(c.Name).expose(e.Last)
 		}
 	}

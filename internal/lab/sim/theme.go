@@ -13,6 +13,7 @@ import (
 
 // features says which optional parts of the simulator a run uses.
 type features struct {
+	kafka                                                   bool // a consumer group; only in focused runs
 	orders                                                  bool // fleet commands
 	split                                                   bool // which rules out all the others
 	mqtt, growth, expiries, shared, grouped, moved, resized bool
@@ -62,6 +63,8 @@ var themes = []theme{
 		[]string{"crash", "pause", "partition", "handover", "wiped disk", "old disk", "edge crash"}},
 	{"split", func(f *features, _ *plan, _ *rand.Rand) { f.split = true },
 		[]string{"crash", "pause", "partition", "handover", "wiped disk", "old disk", "edge crash", "edge pause", "gateway reboot"}},
+	{"kafka", func(f *features, _ *plan, _ *rand.Rand) { f.kafka = true },
+		[]string{"edge crash", "edge pause", "crash", "crash of all", "partition", "handover", "retention limit"}},
 	{"groups", func(f *features, _ *plan, _ *rand.Rand) { f.grouped = true },
 		[]string{"revocation", "edge crash", "stranded edge"}},
 }

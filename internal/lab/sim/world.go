@@ -56,6 +56,7 @@ type World struct {
 	mqtt         []*mqttClient
 	expiries     expiries
 	controlRoom  *controlRoom // nil in most runs
+	kafka        *kafkaGroup  // nil in most runs
 	prober       *prober      // nil if there is no consumer
 	crew         *crew        // nil in most runs
 	cluster      *cluster     // all the groups
@@ -129,6 +130,9 @@ func (w *World) play(seed uint64, with features) Result {
 		}
 		if with.orders && !grouped && w.plan.DiskBudget >= 1<<30 {
 			w.addControlRoom(seed).work()
+		}
+		if with.kafka && !grouped {
+			w.addKafkaGroup(seed)
 		}
 		if moved {
 			w.moveReplicas()
@@ -310,6 +314,7 @@ func (w *World) finishGroup() {
 	w.finishReading()
 	w.finishListening()
 	w.controlRoom.finish()
+	w.kafka.finish()
 	for _, m := range w.machines {
 		w.auditReplica(m)
 		m.tally()

@@ -255,9 +255,9 @@ func (k *kafkaCall) fetched() {
 	}
 }
 
-// drift raises an idle share's position, but never past a loss that its group has yet to hear of.
+// drift raises an idle share's position.
 func (k *kafkaCall) drift(g *offsets.Group, index uint16) {
-	if s := &g.Shares[index]; g.Name != "" && s.Idle(k.origin()) && !k.lacks(g, index, s.Position) {
+	if s := &g.Shares[index]; g.Name != "" && s.Idle(k.origin()) {
 		*s = s.Drift()
 	}
 }

@@ -32,7 +32,7 @@ var (
 // allBugs returns every bug. Those of the table come last.
 func allBugs() []bug {
 	return slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, moveBugs, forkBugs, historyBugs, readerBugs, expiryBugs,
-		orderBugs, withUnitBugs(nil, unitBugs), sleepBugs, growthBugs, spaceBugs, withUnitBugs(voucherBugs, voucherUnitBugs), tableBugs)
+		orderBugs, kafkaBugs, withUnitBugs(nil, unitBugs), sleepBugs, growthBugs, spaceBugs, withUnitBugs(voucherBugs, voucherUnitBugs), tableBugs)
 }
 
 func main() {

@@ -1,0 +1,20 @@
+package main
+
+const (
+	kafkaCalls       = "internal/replica/broker/kafka.go"
+	kafkaShare       = "internal/replica/offsets/share.go"
+	kafkaCoordinator = "internal/edge/kafkagroups/coordinator.go"
+)
+
+// kafkaBugs let a Kafka consumer group pass records unread, lose its offsets, or hold the log for good.
+var kafkaBugs = []bug{
+	{"kafka: a commit needs no fetch", kafkaShare, "return gap, gap.After < gap.Through", "return gap, false"},
+	{"kafka: a fetch after a jump counts for the gap", kafkaShare, "len(s.Fetched) > 0 && s.Fetched[0].After <= s.Position {", "len(s.Fetched) > 0 {"},
+	{"kafka: a fetch counts as a commit", kafkaShare, "s.Newest <= max(s.Position, origin) && ", ""},
+	{"kafka: an idle partition holds the log", kafkaCalls, "*s = s.Drift()", "_ = s"},
+	{"kafka: a late commit undoes a later one", kafkaShare, "if serial <= s.Serial {", "if serial == 0 {"},
+	{"kafka: a new coordinator's commits are taken for late", kafkaCalls, "g.Shares[index].Serial = 0", "_ = index"},
+	{"kafka: a replaced coordinator commits", kafkaCalls, "return wire.Fenced", "continue"},
+	{"kafka: a checkpoint forgets fetches", "internal/replica/offsets/table.go", "s.Fetched = append(s.Fetched, Span{number(), number()})", "_ = Span{number(), number()}"},
+	{"kafka: a former member commits", kafkaCoordinator, "generation < 0 && (g == nil || g.state == empty)", "g.find(member) == nil"},
+}

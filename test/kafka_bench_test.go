@@ -1,0 +1,54 @@
+package test
+
+import (
+	"fmt"
+	"hash/crc32"
+	"os/exec"
+	"testing"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// BenchmarkKafka times a consumer group of franz-go that reads a backlog through one edge. Each node may use four cores.
+func BenchmarkKafka(b *testing.B) {
+	const records = 6_000_000
+	c := &cluster{localtest.Start(b, local.Options{Replicas: 3, Edges: 1, FailureTimeout: localtest.Calm, Env: []string{"GOMAXPROCS=4"}}), b}
+	binary, err := buildKafkaClients()
+	c.must(err)
+	c.storeRandom(records, 190)
+	want, table := uint64(0), crc32.MakeTable(crc32.Castagnoli)
+	c.scan(client.ConsumerConfig{Prefix: "meters/"}, wire.Commit(c.agree().Commit), func(batch client.Batch) {
+		for _, r := range batch.Records {
+			want += uint64(crc32.Update(crc32.Checksum([]byte(r.Credential+r.Topic), table), table, r.Payload))
+		}
+	})
+	runs := 0
+	for _, shape := range []struct{ shares, members int }{{1, 1}, {8, 1}, {8, 8}, {64, 8}} {
+		topic := fmt.Sprint("meters", shape.shares)
+		c.command([]string{"kafka", "add", topic, "--prefix", "meters/", "--shares", fmt.Sprint(shape.shares)})
+		b.Run(fmt.Sprintf("shares=%d/members=%d", shape.shares, shape.members), func(b *testing.B) {
+			total, before := 0.0, c.Usage()
+			for range b.N {
+				runs++
+				name := fmt.Sprint("reader", runs)
+				out, err := exec.CommandContext(c.ctx(), binary, "sum", c.Config.KafkaAddresses()[0], c.readerFile(name), name, topic, fmt.Sprint(shape.members), fmt.Sprint(records)).Output()
+				var seconds float64
+				var sum uint64
+				if _, _ = fmt.Sscan(string(out), &seconds, &sum); sum != want {
+					b.Fatalf("the records' checksums add up to %d, want %d: %v", sum, want, err)
+				}
+				total += seconds
+			}
+			read, nanoseconds := float64(b.N*records), map[bool]float64{}
+			for i, after := range c.Usage() {
+				nanoseconds[i < len(c.Replicas)] += float64(after.CPU - before[i].CPU)
+			}
+			b.ReportMetric(read/total, "records/s")
+			b.ReportMetric(nanoseconds[false]/read, "edge-ns/record")
+			b.ReportMetric(nanoseconds[true]/read, "replicas-ns/record")
+		})
+	}
+}
