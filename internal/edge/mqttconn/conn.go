@@ -51,6 +51,8 @@ type Config struct {
 	Reads bool
 	// ReadsElsewhere says that it reads another group than the one that it writes to.
 	ReadsElsewhere bool
+	// Groups returns the cluster's groups, for a consumer. It is nil for a client that reads only the first.
+	Groups func() *wire.Map
 	// Since is a commit number from before the edge answered the TLS handshake. Any later
 	// connection of the same client is then logged above it, and so fences this one.
 	Since wire.Commit
@@ -84,9 +86,11 @@ type Effects struct {
 	Notes []Note
 	// Submit and Positions go to the edge's core. Each gets one answer.
 	Submit    *wire.Submit
-	Positions []wire.Position
+	Positions []Position
 	// Fetches do too. Those with the same Reader replace one another.
 	Fetches []Fetch
+	// Groups is how many groups the connection knew of when it made those requests, or 0 without Config.Groups.
+	Groups int
 	// Stopped lists the readers that have ended.
 	Stopped []uint32
 	// Connected is set once, when the session has been granted. The host should end any
@@ -110,6 +114,7 @@ type Note struct {
 // A Fetch is a read for one subscription.
 type Fetch struct {
 	Reader uint32
+	Group  int
 	wire.Fetch
 	MaxPacket int // the largest that the client takes, or 0
 }
@@ -248,6 +253,8 @@ func (c *Conn) Poll(now time.Duration) Effects {
 	if c.done {
 		return Effects{Done: true, Wake: Never}
 	}
+	c.followSplits()
+	c.out.Groups = int(c.groups.Count)
 	c.watchClient()
 	c.probe()
 	if !c.ending || c.now < c.drainedBy {

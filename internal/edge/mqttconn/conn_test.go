@@ -87,7 +87,10 @@ func (r *rig) poll() {
 		}
 		r.submit = r.last.Submit
 	}
-	r.positions, r.fetches = append(r.positions, r.last.Positions...), append(r.fetches, r.last.Fetches...)
+	for _, p := range r.last.Positions {
+		r.positions = append(r.positions, p.Position)
+	}
+	r.fetches = append(r.fetches, r.last.Fetches...)
 	r.notes, r.hungUp = append(r.notes, r.last.Notes...), r.hungUp || r.last.HangUp
 	if r.format != 0 {
 		return

@@ -27,6 +27,7 @@ const (
 // A subscription is a reader of what its filter's topics begin with.
 type subscription struct {
 	wire.MQTTSubscription
+	branch
 	reader  uint32
 	prefix  []byte
 	began   time.Duration
@@ -87,15 +88,20 @@ func (c *Conn) send(r *request) uint64 {
 }
 
 func (c *Conn) runSubscriptions() {
+	if len(c.list) == 0 {
+		return
+	}
 	// Records may come before their SUBACK. They must if that is put off, since reading them may be what frees the disk.
 	putOff := c.command != nil && c.command.putOff || c.config.ReadsFull()
 	for _, s := range c.list {
 		s.reading = (s.granted || putOff || s.putOff) && !s.ended && !c.ending
 	}
-	first := c.sendInOrder()
+	first := c.sendInTurn()
 	for _, s := range c.list {
 		if s.reading && s.started {
-			c.fetch(s, first)
+			c.fetch(s, first[s.group])
+		} else if s.seeksEnd() && !c.ending {
+			c.seekEnd(s)
 		}
 		if c.staysBeforeGap(s) {
 			c.wakeAt(c.now + gapRecheck)
@@ -112,7 +118,7 @@ func (c *Conn) staysBeforeGap(s *subscription) bool {
 
 // fetch reads on. If another subscription's record waits for this one to pass its commit number, the read is answered at once.
 func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
-	prompt := awaited > s.at.After+1 || s.repeatsThrough == noMark
+	prompt := awaited > s.at.After+1 || s.repeatsThrough == noMark || s.holdsMovedRecords()
 	if len(s.records) > 0 || s.fetching.id != 0 && (s.prompt || !prompt) || !c.wakeAt(s.fetching.at) {
 		return
 	}
@@ -133,7 +139,7 @@ func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
 	if s.prompt = prompt; prompt {
 		m.Wait, m.AtLeast = 0, awaited
 	}
-	c.out.Fetches = append(c.out.Fetches, Fetch{s.reader, m, int(c.writer.MaxSize)})
+	c.out.Fetches = append(c.out.Fetches, Fetch{s.reader, s.group, m, int(c.writer.MaxSize)})
 }
 
 // Delivered takes the answer to one of Effects.Fetches, with its records in runs, and keeps none of it.
@@ -147,6 +153,10 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 	s.askedAt, s.fetching = s.fetching.at, request{}
 	switch m.Result {
 	case wire.OK:
+		if s.seeksEnd() {
+			s.beginAfter(m.Head)
+			return
+		}
 		s.records = slices.Concat(records...)
 		s.at.Take(m)
 		s.accepted = m.Accepted
@@ -159,7 +169,7 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 		if m.Released {
 			c.miss(s, "some of its records were gone before it had them")
 		}
-		if m.Released && len(s.records) == 0 {
+		if (m.Released || s.holdsMovedRecords()) && len(s.records) == 0 {
 			s.taken = s.at.After
 		}
 	case wire.Truncated:
@@ -167,7 +177,7 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 		c.miss(s, "some of its records were gone before it had them")
 	case wire.RetryLater:
 		s.fetching.at = now + retryPause
-		if m.Elsewhere && !c.config.ReadsElsewhere {
+		if m.Elsewhere && !c.elsewhere(s) {
 			c.cutOff()
 		}
 	default:
@@ -192,12 +202,20 @@ func (c *Conn) HasUnsent(reader uint32) bool {
 // PUBACKs or for a check, and are read again once that wait is over.
 func (c *Conn) GiveBack(reader uint32) {
 	for _, s := range c.list {
-		var first wire.Record
-		if _, err := first.NextStamped(s.records); s.reader == reader && len(s.records) > 0 && err == nil {
-			s.records, s.at.After, s.gaveBack = nil, first.Commit-1, true
-			s.at.Accepted = max(s.at.Accepted, s.accepted)
+		if s.reader == reader && s.forgetUnsent() {
+			s.gaveBack = true
 		}
 	}
+}
+
+// forgetUnsent has the next read begin with the records that have yet to be sent, and reports whether there were any.
+func (s *subscription) forgetUnsent() bool {
+	var first wire.Record
+	if _, err := first.NextStamped(s.records); len(s.records) == 0 || err != nil {
+		return false
+	}
+	s.records, s.at.After, s.at.Accepted = nil, first.Commit-1, max(s.at.Accepted, s.accepted)
+	return true
 }
 
 // cutOff sends the client away once the edge has been so for longer than a failover takes.

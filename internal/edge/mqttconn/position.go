@@ -26,6 +26,7 @@ type position struct {
 	// unsubscribed says that the cluster has been told that the subscription has ended. asksThat is for the last advance.
 	unsubscribed, asksThat bool
 	request                request
+	notInherited           bool // a salvage has lost the copy that its group had from a split
 }
 
 // namePositions gives none to a subscription that begins at the present. A shared one comes first.
@@ -159,7 +160,7 @@ func (c *Conn) keepPositions(s *subscription) {
 		// A gateway's advance acknowledges a command, and the end of a connection or a subscription waits for its last.
 		m.Optional = p.opened && !c.config.Gateway && !c.ending && !s.ended && c.config.Format() >= wire.Format5
 		wanted := p.opened && (s.settled > p.commit || m.Unsubscribed) || !p.opened && c.mayOpen(s, i)
-		if c.mayAsk(&p.request, wanted) {
+		if c.mayAsk(&p.request, wanted, c.elsewhere(s)) {
 			m.ID, m.Name, m.Prefix, m.Filter = c.send(&p.request), []byte(p.name), s.prefix, c.narrowing(s)
 			if !p.opened && c.config.ReadFormat() >= wire.Format5 {
 				m.Filter = []byte(s.Filter) // a position of format 4 must learn even that the filter leaves nothing out
@@ -170,7 +171,7 @@ func (c *Conn) keepPositions(s *subscription) {
 			if p.own && !p.opened { // until now nothing moved the position of an earlier subscription with this filter
 				c.spare(wire.MQTTSessionPositionOf(c.client, s.Filter))
 			}
-			c.ask(&m)
+			c.ask(s.group, &m)
 		}
 	}
 }
@@ -180,20 +181,20 @@ func (c *Conn) mayOpen(s *subscription, i int) bool {
 	case c.ending || s.positions[i].own && s.unlisted:
 		return false
 	case i == 0:
-		return true
+		return s.trunk == nil || c.nameBranch(s)
 	}
 	return s.positions[0].opened && (s.resumed || len(c.unswept) == 0 && c.deleting.id == 0)
 }
 
 // mayAsk reports whether an operation on a position can be sent now. If the last has had no answer,
 // that ends the connection only if its messages go to the same group.
-func (c *Conn) mayAsk(r *request, wanted bool) bool {
+func (c *Conn) mayAsk(r *request, wanted, elsewhere bool) bool {
 	switch {
 	case r.id == 0:
 		return wanted && c.checked(r.ticket) && c.wakeAt(r.at)
 	case !c.wakeAt(r.at + answerPatience):
 		return false
-	case !c.config.ReadsElsewhere:
+	case !elsewhere:
 		c.abort(errUnanswered)
 		return false
 	}
@@ -201,8 +202,8 @@ func (c *Conn) mayAsk(r *request, wanted bool) bool {
 	return wanted
 }
 
-func (c *Conn) ask(m *wire.Position) {
-	c.out.Positions = append(c.out.Positions, *m)
+func (c *Conn) ask(group int, m *wire.Position) {
+	c.out.Positions = append(c.out.Positions, Position{group, *m})
 	c.wakeAt(c.now + answerPatience)
 }
 
@@ -247,6 +248,8 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 		s.mark = noMark // a restore or a salvage has lost that part of the log
 	case m.Result == wire.Truncated && i > 0 && !p.fromOld:
 		p.fromOld = true
+	case m.Result == wire.Forbidden && s.trunk != nil && !p.opened && !p.notInherited:
+		p.notInherited = true
 	case m.Result == wire.Refused:
 		c.refuse(s, mqtt.Errorf(mqtt.OverQuota, "%q has as many named positions as it may; an operator can delete those of old subscriptions", c.config.Name))
 	default:
@@ -270,8 +273,8 @@ func (c *Conn) sweep() {
 	if c.queued < len(c.unswept) {
 		c.queue, c.queued = append(c.queue, c.unswept[c.queued:]...), len(c.unswept)
 	}
-	if c.mayAsk(&c.sweeping, len(c.queue) > 0) {
-		c.ask(&wire.Position{ID: c.send(&c.sweeping), Op: wire.PositionDelete, Name: []byte(c.queue[0].Name())})
+	if c.mayAsk(&c.sweeping, len(c.queue) > 0, c.config.ReadsElsewhere) {
+		c.ask(0, &wire.Position{ID: c.send(&c.sweeping), Op: wire.PositionDelete, Name: []byte(c.queue[0].Name())})
 	}
 }
 
@@ -298,10 +301,10 @@ func (c *Conn) deleteAbandoned() {
 	if wanted && c.deleting == (request{}) {
 		c.deleting.ticket = c.askCheck() // a later connection may want the position
 	}
-	if c.mayAsk(&c.deleting, wanted) {
+	if c.mayAsk(&c.deleting, wanted, c.config.ReadsElsewhere) {
 		// It goes to the end, since the cluster may have room to delete another but not this one.
 		c.deletes, c.abandoned = c.abandoned[0], append(c.abandoned[1:], c.abandoned[0])
-		c.ask(&wire.Position{ID: c.send(&c.deleting), Op: wire.PositionDelete, Name: []byte(c.deletes.Name())})
+		c.ask(0, &wire.Position{ID: c.send(&c.deleting), Op: wire.PositionDelete, Name: []byte(c.deletes.Name())})
 	}
 }
 

@@ -21,6 +21,7 @@ const (
 	ownProperties    = "harrowgate-"
 	tagProperty      = ownProperties + "tag"
 	commitProperty   = ownProperties + "commit"
+	groupProperty    = ownProperties + "group"
 	viewProperty     = ownProperties + "view"
 	releasedProperty = ownProperties + "released"
 	expiredProperty  = ownProperties + "expired"

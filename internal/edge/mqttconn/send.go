@@ -42,13 +42,31 @@ func (c *Conn) awaits(s *subscription) bool {
 	return !s.ended && (s.reading && s.started || !c.wakeAt(s.began+startPatience))
 }
 
-// sendInOrder merges the subscriptions' records by commit number. Of two that have the same record, one that has
+// sendInTurn sends the records of every group, and returns what sendInOrder does for each.
+// Another group goes first after each one that has sent some, or a busy group would take all the client's window.
+func (c *Conn) sendInTurn() (left []wire.Commit) {
+	count := max(1, int(c.groups.Count))
+	if c.highestSent == nil {
+		c.highestSent = make([]wire.Commit, count)
+	}
+	c.left = slices.Grow(c.left[:0], count)[:count]
+	for i, first := 0, c.turn; i < count; i++ {
+		group := (first + i) % count
+		before := c.highestSent[group]
+		if c.left[group] = c.sendInOrder(group); c.highestSent[group] != before {
+			c.turn = group + 1
+		}
+	}
+	return c.left
+}
+
+// sendInOrder merges a group's subscriptions' records by commit number. Of two that have the same record, one that has
 // a gap to tell of sends it. It returns the commit number of the first record which is left, or 0.
-func (c *Conn) sendInOrder() (left wire.Commit) {
+func (c *Conn) sendInOrder(group int) (left wire.Commit) {
 	for {
 		var first *subscription
 		for _, s := range c.list {
-			if s.reading && len(s.records) > 0 && (first == nil || s.next() < first.next() || s.next() == first.next() && s.gap.open) {
+			if s.group == group && s.reading && len(s.records) > 0 && (first == nil || s.next() < first.next() || s.next() == first.next() && s.gap.open) {
 				first = s
 			}
 		}
@@ -57,7 +75,7 @@ func (c *Conn) sendInOrder() (left wire.Commit) {
 		}
 		through, before := wire.Commit(math.MaxUint64), len(first.records)
 		for _, s := range c.list {
-			if s != first && c.awaits(s) {
+			if s != first && s.group == group && c.awaits(s) {
 				through = min(through, s.next())
 			}
 		}
@@ -99,21 +117,21 @@ func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
 
 // isFor reports whether a subscription delivers a record. Another group's sessions have numbers of their own.
 func (c *Conn) isFor(s *subscription, r *wire.Record) bool {
-	wrote := s.noLocal() && !c.config.ReadsElsewhere && (r.Session == c.session || slices.Contains(c.writers, r.Session))
+	wrote := s.noLocal() && !c.elsewhere(s) && (r.Session == c.session || slices.Contains(c.writers, r.Session))
 	return !wrote && bytes.HasPrefix(r.Topic, s.prefix) && mqtt.Matches(s.Filter, r.Topic)
 }
 
 // needsAck reports whether any subscription that a record is for is at QoS 1.
 func (c *Conn) needsAck(s *subscription, r *wire.Record) bool {
 	return s.Options&mqtt.OptionQoS > 0 || slices.ContainsFunc(c.list, func(other *subscription) bool {
-		return other.Options&mqtt.OptionQoS > 0 && !other.ended && other.from < r.Commit && c.isFor(other, r)
+		return other.group == s.group && other.Options&mqtt.OptionQoS > 0 && !other.ended && other.from < r.Commit && c.isFor(other, r)
 	})
 }
 
 // share reports whether another subscription has sent a record. If its PUBACK is still to come, this one awaits that too.
 func (c *Conn) share(s *subscription, r *wire.Record) (shared bool) {
 	for _, other := range c.list {
-		if other == s || r.Commit <= other.from || r.Commit > other.lastSent || !c.isFor(other, r) {
+		if other == s || other.group != s.group || r.Commit <= other.from || r.Commit > other.lastSent || !c.isFor(other, r) {
 			continue
 		}
 		if i := slices.IndexFunc(other.unacknowledged, func(m sent) bool { return m.commit == r.Commit }); i >= 0 {
@@ -149,7 +167,7 @@ func (c *Conn) sendRoom() int {
 func (c *Conn) expectRepeats(s *subscription) {
 	switch {
 	case len(s.positions) == 0:
-	case c.config.ReadsElsewhere:
+	case c.elsewhere(s):
 		s.repeatsThrough = noMark
 	default:
 		s.repeatsThrough = wire.Commit(c.session)
@@ -159,9 +177,10 @@ func (c *Conn) expectRepeats(s *subscription) {
 // sendRecord reports false if the record is too large for the client. left is how long it lasts, if it has an expiry.
 func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (fits bool) {
 	topic, escaped := mqtt.EscapeTopic(r.Topic)
-	m := mqtt.Message{Dup: r.Commit <= max(s.repeatsThrough, c.highestSent), Topic: topic, Payload: r.Payload}
+	m := mqtt.Message{Dup: r.Commit <= max(s.repeatsThrough, c.highestSent[s.group]), Topic: topic, Payload: r.Payload}
+	writer := c.groups.Writer(s.group, r.Commit)
 	if c.needsAck(s, r) {
-		m.ID = c.newID(r.Commit)
+		m.ID = c.newID(r.Commit + wire.Commit(writer)*groupStride)
 	}
 	// The record matters more than the properties that give its identity
 	// or tell of a gap, so those are left out if they do not fit.
@@ -170,6 +189,9 @@ func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (
 	if c.writer.Version == mqtt.V5 {
 		plain = propertiesOf(room[:0], r, left, escaped)
 		numbered = appendOwn(plain, commitProperty, strconv.FormatUint(uint64(r.Commit), 10))
+		if c.groups.Count > 1 {
+			numbered = appendOwn(numbered, groupProperty, strconv.Itoa(writer))
+		}
 		if s.at.View != 0 { // an answer's records are all of one view
 			numbered = appendOwn(numbered, viewProperty, string(cursor.AppendView(nil, s.at.View)))
 		}
@@ -191,7 +213,7 @@ func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (
 	if len(m.Properties) == len(all) && s.gap.open {
 		s.told(m.ID)
 	}
-	s.lastSent, c.highestSent = r.Commit, max(c.highestSent, r.Commit)
+	s.lastSent, c.highestSent[s.group] = r.Commit, max(c.highestSent[s.group], r.Commit)
 	return true
 }
 
@@ -214,6 +236,9 @@ func (s *subscription) untoldAfter() wire.Commit {
 	}
 	return noMark
 }
+
+// groupStride keeps apart the packet ids of two groups that have split, and so have much the same commit numbers.
+const groupStride = 12_517
 
 // newID returns the packet id for a record. It depends on the record alone, so a message that comes again
 // has the id that it had, and a PUBACK from before a reconnection means the same record. If a recent message had that id,

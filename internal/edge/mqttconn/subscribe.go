@@ -15,6 +15,7 @@ const maxChanges, maxEarlyChanges = 256, 8
 // subscriptions is what the client has asked to be sent.
 type subscriptions struct {
 	list       []*subscription
+	groups     wire.Groups      // for which they have branches
 	changes    []*change        // that have not been answered
 	marks      []wire.MQTTMark  // as the session has them, or will with the next command
 	writers    []wire.SessionID // see wire.MQTTSession.Writers
@@ -23,9 +24,11 @@ type subscriptions struct {
 	relist     bool   // the client has been told that its session is absent, and the list is yet to be stored again
 	requests   uint64 // reads and operations on positions so far
 
-	sendWindow  int         // how many messages at QoS 1 may be unacknowledged
-	recentIDs   []uint16    // see newID
-	highestSent wire.Commit // of the records that any subscription has sent
+	sendWindow  int           // how many messages at QoS 1 may be unacknowledged
+	recentIDs   []uint16      // see newID
+	highestSent []wire.Commit // by group, of the records that any subscription has sent
+	left        []wire.Commit // by group: see sendInTurn
+	turn        int
 
 	// The edge has said again and again that it is cut off, from the one time to the other.
 	cutOffFrom, cutOffUntil time.Duration
@@ -73,7 +76,8 @@ func (c *Conn) resume(stored []wire.MQTTSubscription) (all bool) {
 		if s, err := c.subscribe(wanted, true); err != nil {
 			c.note("dropped a stored subscription", err)
 		} else {
-			s.granted, s.unlisted = true, false
+			c.grant(s, 0)
+			s.unlisted = false
 			s.resumed = !slices.Contains(c.unswept, wire.MQTTSessionPositionOf(c.client, s.Filter))
 			c.recallMark(s)
 		}
@@ -82,7 +86,7 @@ func (c *Conn) resume(stored []wire.MQTTSubscription) (all bool) {
 }
 
 func (c *Conn) find(filter string) *subscription {
-	if i := slices.IndexFunc(c.list, func(s *subscription) bool { return s.Filter == filter && !s.ended }); i >= 0 {
+	if i := slices.IndexFunc(c.list, func(s *subscription) bool { return s.Filter == filter && !s.ended && s.trunk == nil }); i >= 0 {
 		return c.list[i]
 	}
 	return nil
@@ -99,7 +103,9 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscripti
 	case !c.config.MayRead([]byte(prefix)):
 		return nil, mqtt.Errorf(mqtt.NotAuthorized, "%q may not read all the topics that begin with %q", c.config.Name, prefix)
 	case s != nil:
-		s.setOptions(wanted.Options)
+		for _, member := range c.family(s) {
+			member.setOptions(wanted.Options)
+		}
 		return s, nil
 	case len(c.current()) == wire.MaxMQTTSubscriptions:
 		return nil, mqtt.Errorf(mqtt.OverQuota, "a session may have %d subscriptions", wire.MaxMQTTSubscriptions)
@@ -113,6 +119,7 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscripti
 	}
 	s.setOptions(wanted.Options)
 	c.list = append(c.list, s)
+	c.addBranches(s)
 	return s, nil
 }
 
@@ -130,7 +137,7 @@ func (s *subscription) noLocal() bool { return s.Options&mqtt.OptionNoLocal != 0
 // current returns the subscriptions that the client has.
 func (c *Conn) current() (list []wire.MQTTSubscription) {
 	for _, s := range c.list {
-		if !s.ended {
+		if !s.ended && s.trunk == nil {
 			list = append(list, s.MQTTSubscription)
 		}
 	}
@@ -179,11 +186,13 @@ func (c *Conn) unsubscribe(filter string) mqtt.Reason {
 		return mqtt.NoSubscription
 	}
 	// It stays in the list until the messages on their way are acknowledged, and a gateway's shared position has passed them.
-	s.ended, s.records, s.fetching, c.out.Stopped = true, nil, request{}, append(c.out.Stopped, s.reader)
+	for _, s := range c.family(s) {
+		s.ended, s.records, s.fetching, c.out.Stopped = true, nil, request{}, append(c.out.Stopped, s.reader)
+		s.positions = slices.DeleteFunc(s.positions, func(p position) bool { return p.own || !p.opened })
+	}
 	if own := wire.MQTTSessionPositionOf(c.client, filter); c.config.Gateway && s.stored && !slices.Contains(c.abandoned, own) {
 		c.abandoned = append(c.abandoned, own)
 	}
-	s.positions = slices.DeleteFunc(s.positions, func(p position) bool { return p.own || !p.opened })
 	return mqtt.Success
 }
 
@@ -194,8 +203,10 @@ func (c *Conn) refuseFilter(ch *change, i int, err *mqtt.Error) {
 
 // refuse ends a subscription whose position cannot be had. One that the client believes in takes the connection with it.
 func (c *Conn) refuse(s *subscription, err *mqtt.Error) {
-	c.stop(s)
-	if s.ended {
+	for _, member := range c.family(s) {
+		c.stop(member)
+	}
+	if s = s.root(); s.ended {
 		return
 	}
 	if s.granted || len(c.changes) == 0 {
@@ -214,7 +225,7 @@ func (c *Conn) refuse(s *subscription, err *mqtt.Error) {
 // changesToStore puts the changes into a command, if all positions are open, and those of ended
 // subscriptions are up to date. It returns how many those are.
 func (c *Conn) changesToStore(part *wire.MQTTCommand) int {
-	waits := func(s *subscription) bool { return !s.opened() || s.ended && c.positionLags(s) }
+	waits := func(s *subscription) bool { return !s.opened() || s.seeksEnd() || s.ended && c.positionLags(s) }
 	if len(c.changes) == 0 || slices.ContainsFunc(c.list, waits) {
 		return 0
 	}
@@ -239,7 +250,17 @@ func (c *Conn) putList(part *wire.MQTTCommand) {
 	part.Subscribes, part.Subscriptions, c.relist = c.persistent || c.resumed, c.current(), false
 }
 
-// changeStored answers the first change. A new subscription without a position begins after its commit number.
+// grant lets a subscription read. One without a position begins after a commit number of the session's group.
+func (c *Conn) grant(s *subscription, commit wire.Commit) {
+	for _, member := range c.family(s) {
+		member.granted = true
+	}
+	if len(s.positions) == 0 {
+		s.beginAfter(commit)
+	}
+}
+
+// changeStored answers the first change.
 func (c *Conn) changeStored(commit wire.Commit) {
 	if c.ending {
 		return
@@ -248,12 +269,8 @@ func (c *Conn) changeStored(commit wire.Commit) {
 	reasons := slices.Concat(ch.reasons, slices.Repeat([]mqtt.Reason{mqtt.OverQuota}, ch.more))
 	c.out.Write = c.writer.SubAck(c.out.Write, ch.answer, ch.id, reasons, ch.refusal)
 	for _, s := range ch.added {
-		if s == nil || s.granted {
-			continue
-		}
-		s.granted = true
-		if len(s.positions) == 0 {
-			s.started, s.at.After, s.from = true, commit, commit
+		if s != nil && !s.granted {
+			c.grant(s, commit)
 		}
 	}
 	if c.changes = c.changes[1:]; len(c.changes) == 0 {

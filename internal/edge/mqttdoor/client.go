@@ -57,10 +57,11 @@ type client struct {
 	done    bool     // the logic is
 
 	// These belong to the goroutine that drives it.
-	sent    []*reads.Answer // whose last records are in the present write
+	sent    []answer // whose last records are in the present write
 	key     sessionKey
 	session wire.SessionID
-	readers map[uint32]*reads.Client
+	readers map[uint32]reader
+	guests  map[int]*groups.Guest // a consumer's, by group
 	timer   *time.Timer
 	wake    time.Duration // when timer fires
 }
@@ -160,14 +161,14 @@ func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 		c.log(note)
 	}
 	for i := range effects.Positions {
-		pause += c.position(&effects.Positions[i])
+		pause += c.position(&effects.Positions[i], effects.Groups)
 	}
 	for i := range effects.Fetches {
-		pause += c.fetch(&effects.Fetches[i])
+		pause += c.fetch(&effects.Fetches[i], effects.Groups)
 	}
 	for _, id := range effects.Stopped {
-		if reader := c.readers[id]; reader != nil {
-			c.door.groups.First.Set[0].Relay.Close(reader)
+		if r, found := c.readers[id]; found {
+			r.relay.Close(r.Client)
 			delete(c.readers, id)
 		}
 	}
@@ -227,31 +228,27 @@ func (c *client) finish(effects *mqttconn.Effects, writeErr error) bool {
 	return !effects.Done
 }
 
-func (c *client) ask(r *edge.Request) edge.Outcome {
-	defer c.home.hub.Unlock()
-	return c.home.hub.Core.Receive(c.home.hub.Lock(), c.conn, r, c)
-}
-
-func (c *client) position(m *wire.Position) (pause time.Duration) {
+func (c *client) position(m *mqttconn.Position, groupCount int) (pause time.Duration) {
 	r := new(edge.Request)
-	if r.SetPosition(&c.identity, m) != nil {
+	if r.SetPosition(&c.identity, &m.Position) != nil {
 		c.Answer(&wire.Positioned{ID: m.ID, Result: wire.Forbidden})
 		return 0
 	}
-	out := c.ask(r)
+	now := c.home.hub.Lock()
+	c.aim(m.Group, groupCount)
+	out := c.home.hub.Core.Receive(now, c.conn, r, c)
+	c.home.hub.Unlock()
 	if !out.Elsewhere {
 		return out.Pause
 	}
-	pause, refusal := c.guest.Position(r, c)
-	if refusal != nil && refusal.Code == wire.CodeBusy {
-		c.Answer(&wire.Positioned{ID: m.ID, Result: wire.RetryLater}) // that group is away, and the client's own may not be
-	} else if refusal != nil {
-		c.Close(refusal)
+	pause, refusal := c.guestIn(m.Group).Position(r, c)
+	if refusal != nil {
+		c.refusedAsGuest(refusal, &wire.Positioned{ID: m.ID, Result: wire.RetryLater})
 	}
 	return pause
 }
 
-func (c *client) fetch(m *mqttconn.Fetch) (pause time.Duration) {
+func (c *client) fetch(m *mqttconn.Fetch, groupCount int) (pause time.Duration) {
 	r := new(edge.Request)
 	if err := r.SetFetch(&c.identity, &m.Fetch); err != nil {
 		c.Close(edge.Reason(err))
@@ -263,19 +260,29 @@ func (c *client) fetch(m *mqttconn.Fetch) (pause time.Duration) {
 	c.mu.Unlock()
 	now := c.home.hub.Lock()
 	c.home.hub.Core.ReadsServed(c.conn, served)
+	c.aim(m.Group, groupCount)
 	out := c.home.hub.Core.Receive(now, c.conn, r, c)
 	c.home.hub.Unlock()
 	if out.Read == nil {
 		return out.Pause
 	}
-	if c.readers == nil {
-		c.readers = map[uint32]*reads.Client{}
+	if m.Group != 0 {
+		if refusal := c.guestIn(m.Group).Enter(); refusal != nil {
+			c.refusedAsGuest(refusal, out.Read.Refusal(wire.RetryLater))
+			return out.Pause
+		}
 	}
-	if c.readers[m.Reader] == nil {
-		c.readers[m.Reader] = reads.NewClient(sink{c, m.Reader})
+	if c.readers == nil {
+		c.readers = map[uint32]reader{}
+	}
+	own, found := c.readers[m.Reader]
+	if !found {
+		own.relay = c.door.groups.Now().Set[m.Group].Relay
+		own.Client = reads.NewClient(sink{c, m.Reader, own.relay})
+		c.readers[m.Reader] = own
 	}
 	out.Read.MaxPacket = m.MaxPacket
-	c.door.groups.First.Set[0].Relay.Ask(c.readers[m.Reader], out.Read)
+	own.relay.Ask(own.Client, out.Read)
 	return out.Pause
 }
 
@@ -299,6 +306,9 @@ func (c *client) leave() {
 		c.timer.Stop()
 	}
 	c.guest.Leave()
+	for _, guest := range c.guests {
+		guest.Leave()
+	}
 	if c.conn != nil {
 		c.home.hub.Core.Closed(c.home.hub.Lock(), c.conn)
 		c.home.hub.Unlock()

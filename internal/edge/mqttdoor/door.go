@@ -182,7 +182,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		_ = socket.Close()
 		return
 	}
-	c.home = &d.homes[d.groups.First.Home(&identity)]
+	c.home = d.homeOf(&identity)
 	if len(identity.Follow) > 0 { // a split can move it at any time
 		c.guest = d.groups.First.Set[0].Guest(identity, c)
 	}
@@ -194,6 +194,9 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		MayRead:  c.mayRead,
 		Format:   c.home.lastFormat, ReadFormat: d.homes[0].lastFormat, ExpiryClock: c.home.expiryClock, Primaries: c.home.primaries.Load,
 		ReadsFull: d.homes[0].full.Load, Waits: func(hash uint64) bool { return d.mustWait(identity.Name, hash) },
+	}
+	if !config.Gateway {
+		config.Groups = func() *wire.Map { return d.groups.Now().Map }
 	}
 	rand.Read(config.Nonce[:])
 	d.workers.Add(2) // until its logic is done, and its socket closed
@@ -220,8 +223,8 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 func (c *client) open(now time.Duration) *mqtt.Error {
 	core := c.home.hub.Core
 	c.home.learn(now)
-	if c.identity.Role != edge.Gateway && len(c.door.groups.Now().Set) > 1 {
-		return mqtt.Errorf(mqtt.NotAuthorized, "this cluster has %d groups, and a consumer can read only a cluster of one over MQTT", len(c.door.groups.Now().Set))
+	if c.identity.Role != edge.Gateway && len(c.door.groups.Now().Set) > 1 && core.Uplink.Format() == wire.Format4 {
+		return mqtt.Errorf(mqtt.NotAuthorized, "this cluster has %d groups, and a consumer can read them over MQTT only once its upgrade is finished", len(c.door.groups.Now().Set))
 	}
 	conn, refusal := core.Open(now, c.identity, edge.MQTTTerms, c)
 	if refusal != nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/reads"
 )
 
@@ -15,11 +16,13 @@ const writeGrace = time.Second
 type sink struct {
 	*client
 	reader uint32
+	relay  *reading.Relay
 }
 
 type answer struct {
 	*reads.Answer
 	reader uint32
+	relay  *reading.Relay
 }
 
 // Deliver implements reads.Sink.
@@ -30,11 +33,11 @@ func (s sink) Deliver(a *reads.Answer) {
 			s.served++
 			s.logic.Delivered(now, &a.Delivery, a.Records()...)
 			if held = !a.Small() && !s.done; held {
-				s.answers = append(s.answers, answer{a, s.reader})
+				s.answers = append(s.answers, answer{a, s.reader, s.relay})
 			}
 		})
 		if !held {
-			s.door.groups.First.Set[0].Relay.Taken(a)
+			s.relay.Taken(a)
 		}
 	})
 }
@@ -65,7 +68,7 @@ func (c *client) noteSent(done bool) {
 	c.answers = slices.DeleteFunc(c.answers, func(a answer) bool {
 		sent := done || !c.logic.HasUnsent(a.reader)
 		if sent {
-			c.sent = append(c.sent, a.Answer)
+			c.sent = append(c.sent, a)
 		}
 		return sent
 	})
@@ -75,7 +78,7 @@ func (c *client) noteSent(done bool) {
 func (c *client) releaseSent() {
 	c.writeBegan.Store(0)
 	for _, a := range c.sent {
-		c.door.groups.First.Set[0].Relay.Taken(a)
+		a.relay.Taken(a.Answer)
 	}
 	c.sent = nil
 }

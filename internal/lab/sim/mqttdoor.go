@@ -155,7 +155,7 @@ func (l *mqttLink) perform(now time.Duration, effects *mqttconn.Effects) {
 		core.Receive(now, l.conn, &r, l)
 	}
 	for i := range effects.Positions {
-		_ = r.SetPosition(id, &effects.Positions[i]) // the logic has checked its rights
+		_ = r.SetPosition(id, &effects.Positions[i].Position) // the logic has checked its rights
 		core.Receive(now, l.conn, &r, l)
 	}
 	for i := range effects.Fetches {

@@ -1,0 +1,148 @@
+package mqttconn
+
+import (
+	"math"
+	"slices"
+
+	"corvale.example/harrowgate/internal/proto/cursor"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A gateway reads only the first group, which has its commands. A consumer reads them all, so each of its subscriptions
+// has a branch for every other group. A branch is a subscription of its own in Conn.list, with its own reader and position,
+// which the client and the session know nothing of. Records keep their order within a group, so no group waits for another.
+type branch struct {
+	group int
+	trunk *subscription // the one in the first group; nil for that itself
+	// splitAt is the group's latest split. The position must pass that even if no record
+	// comes, or it would for ever hold the records of gateways that are now another group's.
+	splitAt wire.Commit
+}
+
+// A Position is an operation on a position in one group.
+type Position struct {
+	Group int
+	wire.Position
+}
+
+func (s *subscription) root() *subscription {
+	if s.trunk != nil {
+		return s.trunk
+	}
+	return s
+}
+
+// family returns a subscription's trunk and all the branches of that, by group.
+func (c *Conn) family(s *subscription) []*subscription {
+	return slices.DeleteFunc(slices.Clone(c.list), func(other *subscription) bool { return other.root() != s.root() })
+}
+
+// elsewhere reports whether a subscription reads another group than the session's.
+func (c *Conn) elsewhere(s *subscription) bool { return c.config.ReadsElsewhere || s.group != 0 }
+
+// addBranches follows the making of a subscription.
+func (c *Conn) addBranches(trunk *subscription) {
+	for group := 1; group < int(c.groups.Count); group++ {
+		s := c.newBranch(trunk, group)
+		c.expectRepeats(s)
+	}
+	c.noteSplits()
+}
+
+// newBranch adds a copy of a subscription for another group.
+func (c *Conn) newBranch(model *subscription, group int) *subscription {
+	s := new(*model)
+	c.lastReader++
+	s.group, s.trunk, s.reader, s.unlisted = group, model.root(), c.lastReader, false
+	s.positions, s.unacknowledged = slices.Clone(s.positions), slices.Clone(s.unacknowledged)
+	c.list = append(c.list, s)
+	return s
+}
+
+func (c *Conn) noteSplits() {
+	for group := c.groups.Roots(); group < int(c.groups.Count); group++ {
+		origin, _ := c.groups.Origin(group)
+		for _, s := range c.list {
+			if s.group == group || s.group == int(origin.Parent) {
+				s.splitAt = origin.At
+			}
+		}
+	}
+}
+
+// followSplits gives each subscription a branch for every group that a split has added.
+func (c *Conn) followSplits() {
+	if c.config.Groups == nil || c.config.Groups().Count() == int(c.groups.Count) {
+		return
+	}
+	c.groups = c.config.Groups().ForReaders()
+	if len(c.highestSent) > 0 {
+		c.highestSent = cursor.Grow(c.highestSent, c.groups, func(sent wire.Commit, origin wire.Origin, _ int) wire.Commit { return min(sent, origin.At) })
+	}
+	for _, s := range c.list {
+		if s.trunk == nil && !s.ended {
+			cursor.Grow(c.family(s), c.groups, c.heir)
+		}
+	}
+	c.noteSplits()
+}
+
+// heir returns the branch for a group that has split from a subscription's. The edge has passed on no answer about a position
+// from after the split, so all that the subscription knows holds there too. A message that awaits its PUBACK holds up both positions.
+func (c *Conn) heir(parent *subscription, origin wire.Origin, group int) *subscription {
+	parent.forgetUnsent() // some of them are now the new group's
+	parent.fetching = request{}
+	for i := range parent.positions {
+		parent.positions[i].request = request{}
+	}
+	s := c.newBranch(parent, group)
+	s.at.Place = cursor.Inherit(s.at.Place, origin)
+	numbers := []*wire.Commit{&s.settled, &s.claimed, &s.from, &s.accepted, &s.taken, &s.lastSent, &s.toldAfter, &s.gap.after}
+	for i := range s.unacknowledged {
+		m := &s.unacknowledged[i]
+		m.shared, numbers = true, append(numbers, &m.after, &m.commit)
+	}
+	for _, number := range numbers {
+		*number = min(*number, origin.At)
+	}
+	if s.repeatsThrough > origin.At {
+		s.repeatsThrough = noMark
+	}
+	if s.seeksEnd() { // its SUBSCRIBE may be on its way through the log already
+		s.beginAfter(origin.At)
+	}
+	return s
+}
+
+func (s *subscription) holdsMovedRecords() bool {
+	return len(s.positions) > 0 && max(s.taken, s.from) < s.splitAt
+}
+
+// nameBranch names a branch's position, and reports false until it can.
+func (c *Conn) nameBranch(s *subscription) bool {
+	own, trunk := &s.positions[0], s.trunk.positions
+	switch {
+	case len(trunk) == 0 || !trunk[0].opened:
+		return false
+	case c.groups.Writer(s.group, trunk[0].made) != 0 || own.notInherited:
+		own.name = wire.MQTTBranch(trunk[0].name, trunk[0].made)
+	}
+	return true
+}
+
+// seeksEnd reports whether a branch without a position has yet to learn where its group's log ends. It begins there.
+func (s *subscription) seeksEnd() bool {
+	return s.trunk != nil && len(s.positions) == 0 && !s.started && !s.ended
+}
+
+// seekEnd asks for no records. The answer's head is not below any write that was acknowledged before it was asked.
+func (c *Conn) seekEnd(s *subscription) {
+	if s.fetching.id == 0 && c.wakeAt(s.fetching.at) {
+		m := wire.Fetch{ID: c.send(&s.fetching), Since: math.MaxInt64, Prefix: s.prefix}
+		c.out.Fetches = append(c.out.Fetches, Fetch{Reader: s.reader, Group: s.group, Fetch: m})
+	}
+}
+
+func (s *subscription) beginAfter(commit wire.Commit) {
+	s.started, s.at.After, s.from = true, commit, commit
+}
