@@ -208,6 +208,9 @@ func (op *operator) warnings(o clusterStatus) (warnings []string) {
 	if i := slices.IndexFunc(o.Replicas, func(r admin.Replica) bool { return r.IsPrimary }); i >= 0 {
 		warnings = append(warnings, o.Replicas[i].ForgetfulMQTT.Warnings()...)
 		warnings = append(warnings, o.Replicas[i].CapacityWarnings()...)
+		for _, backup := range o.Replicas[i].Backups {
+			warnings = append(warnings, backup.Warnings()...)
+		}
 	}
 	return warnings
 }
@@ -241,6 +244,11 @@ func (s clusterStatus) write(w io.Writer) {
 		}
 		fmt.Fprintf(w, "Format\t%s%s\n", s.describeFormat(r), s.describeRollback(r))
 		fmt.Fprintf(w, "Retention\t%s; floor at commit %d\n", describeRetention(r.Retention), r.Log.Floor)
+	}
+	for _, r := range s.Replicas {
+		for _, backup := range r.Backups {
+			fmt.Fprintf(w, "Backup\t%q %s\n", backup.To, backup.Describe())
+		}
 	}
 	for _, warning := range s.Warnings {
 		fmt.Fprintf(w, "\nWarning: %s.\n", warning)

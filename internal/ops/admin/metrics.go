@@ -33,7 +33,9 @@ func ready(s Status) error {
 }
 
 // Metrics lists a replica's metrics.
-func Metrics(s Status) []telemetry.Metric { return append(s.metrics(), s.Capacity.metrics()...) }
+func Metrics(s Status) []telemetry.Metric {
+	return append(append(s.metrics(), s.Capacity.metrics()...), backupMetrics(s.Backups)...)
+}
 
 func (s Status) metrics() []telemetry.Metric {
 	gauge, counter, flag := telemetry.Gauge[int64], telemetry.Counter, telemetry.Flag

@@ -70,6 +70,7 @@ func Serve(ctx context.Context, listener net.Listener, own *pki.Credential, back
 	mux.Handle("POST "+pathConfirmDisks, handle(s, s.confirmDisks))
 	mux.Handle("POST "+pathRestoreReview, handle(s, inTurn(s, s.reviewRestore)))
 	mux.Handle("POST "+PathCertificate, handle(s, s.takeCertificate))
+	s.routeBackups(mux)
 	settings := own.ServerTLS(pki.RoleAdmin)
 	settings.Time = backend.Date
 	return telemetry.ServeHTTP(ctx, tls.NewListener(listener, settings), mux, s.welcome, log)

@@ -91,6 +91,7 @@ type Status struct {
 	Capacity *Capacity `json:"capacity,omitempty"`
 	// ForgetfulMQTT is absent while there is no such client.
 	ForgetfulMQTT *ForgetfulMQTT `json:"forgetful_mqtt,omitempty"`
+	Backups       []Backup       `json:"backups,omitempty"` // on the primary
 
 	// Register is how much of the authority's register the cluster has been told of. See [Followers].
 	Register config.RegisterMark `json:"register,omitzero"`

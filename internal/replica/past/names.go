@@ -44,25 +44,29 @@ func ReadNamesFile(file string) (Names, error) {
 	if err != nil {
 		return Names{}, err
 	}
-	n, err := decodeNames(saved)
+	n, err := ParseNames(saved)
 	if err != nil {
 		return Names{}, fmt.Errorf("%s is not a list of consumers' names: %w", file, err)
 	}
 	return n, nil
 }
 
-func decodeNames(saved []byte) (n Names, err error) {
+// ParseNames is the reverse of Bytes.
+func ParseNames(saved []byte) (n Names, err error) {
 	err = gob.NewDecoder(bytes.NewReader(saved)).Decode(&n)
 	return n, err
 }
 
-// Save stores them there, durably.
-func (n Names) Save(dir string) error {
+// Bytes returns them as their file has them.
+func (n Names) Bytes() []byte {
 	var b bytes.Buffer
-	if err := gob.NewEncoder(&b).Encode(n); err != nil {
-		return err
-	}
-	return config.WritePrivate(filepath.Join(dir, NamesFile), b.Bytes())
+	_ = gob.NewEncoder(&b).Encode(n) // it fails only for types that Names does not have
+	return b.Bytes()
+}
+
+// Save stores them in a replica's folder, durably.
+func (n Names) Save(dir string) error {
+	return config.WritePrivate(filepath.Join(dir, NamesFile), n.Bytes())
 }
 
 // MadeAfter returns the names that were made after a commit number.

@@ -1,0 +1,219 @@
+package admin
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/telemetry"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+)
+
+const (
+	pathBackup    = "/v1/backup"
+	pathBackupTap = "/v1/backup/tap"
+	pathReplaced  = "/v1/backup/replaced"
+
+	// BackupLate is how far behind a following backup may be before status warns.
+	BackupLate = 30 * time.Second
+	// gapNews is how long status warns of a gap.
+	gapNews = 24 * time.Hour
+	// backupOperators begins the names of the further operators who may copy the log, and so read every record.
+	backupOperators = "backup"
+)
+
+// A BackupBackend is a [Backend] that a backup can copy.
+type BackupBackend interface {
+	// Pulse returns ErrNotPrimary on any replica but the primary.
+	Pulse(ctx context.Context, query PulseQuery) (Pulse, error)
+	// ServeTap is that of moving.Source.
+	ServeTap(ctx context.Context, conn io.ReadWriter, allowed func() bool)
+	// HearStatement stops the replica for good, if the authority has stated that its cluster is replaced.
+	HearStatement(statement []byte) error
+}
+
+// A Backup is what a following backup has told a group's primary of itself.
+type Backup struct {
+	To string `json:"to"`
+	// CaughtUp is the cluster's time when it last had all that the backup can restore. It is zero before the first whole copy.
+	CaughtUp time.Time `json:"caught_up,omitzero"`
+	Trouble  string    `json:"trouble,omitempty"`
+	// GapFrom and GapTo are the newest stretch of time that cannot be restored.
+	GapFrom time.Time `json:"gap_from,omitzero"`
+	GapTo   time.Time `json:"gap_to,omitzero"`
+
+	// The primary fills in the rest.
+	BehindMS  int64 `json:"behind_ms"`
+	Silent    bool  `json:"silent,omitempty"` // it has not been heard for BackupLate, or not by this primary
+	RecentGap bool  `json:"recent_gap,omitempty"`
+}
+
+// At returns the report as it stands at a time. The backup began at one earlier time, and was last heard at another.
+func (b Backup) At(now, began, heard time.Time) Backup {
+	if !b.CaughtUp.IsZero() {
+		began = b.CaughtUp
+	}
+	b.BehindMS, b.Silent, b.RecentGap = max(0, now.Sub(began).Milliseconds()), now.Sub(heard) > BackupLate, now.Sub(b.GapTo) < gapNews
+	return b
+}
+
+// A PulseQuery is what a backup says to a group's primary before each round.
+type PulseQuery struct {
+	Report *Backup `json:"report,omitempty"` // the group then expects that backup to go on
+	Forget string  `json:"forget,omitempty"` // the Backup.To of one that it is to expect no longer
+	// Mark has the primary log an entry that changes nothing, unless its disk is full. That dates the end of a quiet log.
+	Mark bool `json:"mark,omitempty"`
+	// Names and Revoked say what the backup has: the commit number of a past.Names, and a blocklist.Summary.
+	Names   wire.Commit `json:"names,omitempty"`
+	Revoked []byte      `json:"revoked,omitempty"`
+}
+
+// A Pulse says how far a group's log is committed, and what the group keeps beside it.
+type Pulse struct {
+	Date        time.Time    `json:"date"`
+	Op          uint64       `json:"op"`
+	Commit      wire.Commit  `json:"commit"`
+	Leads       broker.Leads `json:"leads"`
+	Lineup      int          `json:"lineup"`
+	Given       int          `json:"given"` // as in Lineups
+	Map         *wire.Map    `json:"map,omitempty"`
+	Names       []byte       `json:"names,omitempty"`   // as in names.bin, if the backup has others
+	Revoked     []byte       `json:"revoked,omitempty"` // some that it may lack: key 16, issued before 8, ...
+	MoreRevoked bool         `json:"more_revoked,omitempty"`
+}
+
+func (s *server) routeBackups(mux *http.ServeMux) {
+	backend, ok := s.backend.(BackupBackend)
+	if !ok {
+		return
+	}
+	mux.Handle("POST "+pathBackup, handle(s, func(ctx context.Context, c call[PulseQuery]) (Pulse, error) {
+		if err := mayBackUp(c.by); err != nil {
+			return Pulse{}, err
+		}
+		return backend.Pulse(ctx, c.body)
+	}))
+	mux.Handle("POST "+pathReplaced, handle(s, func(_ context.Context, c call[[]byte]) (struct{}, error) {
+		return struct{}{}, backend.HearStatement(c.body)
+	}))
+	mux.HandleFunc("GET "+pathBackupTap, func(w http.ResponseWriter, r *http.Request) {
+		operator, err := pki.PeerIdentity(*r.TLS)
+		allowed := func() bool {
+			return err == nil && mayBackUp(operator.Name) == nil && !s.backend.Revoked(operator) && s.backend.Date().Before(r.TLS.PeerCertificates[0].NotAfter)
+		}
+		if !allowed() || s.backend.Opening() {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		conn, _, failure := http.NewResponseController(w).Hijack()
+		if failure != nil {
+			return
+		}
+		defer conn.Close()
+		defer context.AfterFunc(r.Context(), func() { _ = conn.Close() })()
+		s.log.Info("operator copies the log", "operator", operator.Name)
+		if _, failure = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\n\r\n"); failure == nil {
+			backend.ServeTap(r.Context(), conn, allowed)
+		}
+	})
+}
+
+func mayBackUp(operator string) error {
+	if operator != pki.AdminName && !strings.HasPrefix(operator, backupOperators) {
+		return fmt.Errorf("%w: a backup reads every record, so it needs the cluster's own folder, or that of an operator whose name begins with %q", ErrForbidden, backupOperators)
+	}
+	return nil
+}
+
+// Pulse asks the primary. It waits only one Timeout for there to be one, since the group may have other replicas by now.
+func (c *Client) Pulse(ctx context.Context, query PulseQuery) (Pulse, error) {
+	looking, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	primary, err := c.Primary(looking)
+	if err != nil {
+		return Pulse{}, err
+	}
+	if primary.Format < int(wire.Format5) {
+		return Pulse{}, ErrNoDirectory
+	}
+	return ask[Pulse](ctx, c.replicas, primary.Index, workTimeout, pathBackup, query)
+}
+
+// ShowStatement gives every replica the authority's statement that their cluster is replaced. They may stop before they answer.
+func (c *Client) ShowStatement(ctx context.Context, statement []byte) {
+	askAll[struct{}](ctx, c.replicas, c.Timeout, pathReplaced, statement)
+}
+
+// DialTap connects to a replica's moving.Source, wherever that replica was last known to be.
+func (c *Client) DialTap(ctx context.Context, index int) (net.Conn, error) {
+	dialer := tls.Dialer{Config: c.replicas.http.Transport.(*http.Transport).TLSClientConfig}
+	conn, err := dialer.DialContext(ctx, "tcp", c.replicas.homes[index].current())
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	_, _ = io.WriteString(conn, "GET "+pathBackupTap+" HTTP/1.1\r\nHost: replica\r\n\r\n") // the read fails too
+	// The replica sends nothing after its response until it is asked, so the buffer takes no more than that.
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err == nil {
+		if err = response.Body.Close(); response.StatusCode != http.StatusSwitchingProtocols {
+			err = fmt.Errorf("it answered %s", response.Status)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
+// Describe says how the backup stands.
+func (b Backup) Describe() string {
+	behind := (time.Duration(b.BehindMS) * time.Millisecond).Round(100 * time.Millisecond)
+	switch {
+	case b.Silent && b.CaughtUp.IsZero():
+		return "has not been heard by this primary"
+	case b.Silent:
+		return fmt.Sprintf("has STOPPED, and is %v behind", behind)
+	case b.CaughtUp.IsZero():
+		return "is making its first copy"
+	}
+	return fmt.Sprintf("is %v behind", behind)
+}
+
+// Warnings says what an operator should look at.
+func (b Backup) Warnings() (warnings []string) {
+	switch {
+	case b.Silent:
+		warnings = append(warnings, fmt.Sprintf("the backup to %q %s; start it again, or give it up with \"harrowgate backup forget\"", b.To, b.Describe()))
+	case b.Trouble != "":
+		warnings = append(warnings, fmt.Sprintf("the backup to %q %s, and is failing: %q", b.To, b.Describe(), b.Trouble))
+	case b.BehindMS > BackupLate.Milliseconds():
+		warnings = append(warnings, fmt.Sprintf("the backup to %q %s", b.To, b.Describe()))
+	}
+	if b.RecentGap {
+		warnings = append(warnings, fmt.Sprintf("the backup to %q has a GAP: it cannot restore the times between %s and %s", b.To, b.GapFrom.Format(time.RFC3339), b.GapTo.Format(time.RFC3339)))
+	}
+	return warnings
+}
+
+// backupMetrics are of the backup that stands worst.
+func backupMetrics(backups []Backup) []telemetry.Metric {
+	var worst Backup
+	for _, b := range backups {
+		worst.BehindMS, worst.RecentGap = max(worst.BehindMS, b.BehindMS), worst.RecentGap || b.RecentGap
+	}
+	return []telemetry.Metric{
+		telemetry.Gauge("backups", "Following backups that the primary expects.", len(backups)),
+		telemetry.Gauge("backup_behind_seconds", "How far the slowest of them is behind.", float64(worst.BehindMS)/1000),
+		telemetry.Flag("backup_gap", "Whether one has, within a day, missed a part of the log for good.", worst.RecentGap),
+	}
+}
