@@ -10,10 +10,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/edge/edgeserver"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/splitting"
@@ -105,6 +107,10 @@ func (op *operator) split(ctx context.Context, f splitFlags) error {
 	case r.Child != 0:
 		err = op.cluster.SaveGroups()
 	default:
+		if stopped := op.unsplittable(ctx); len(stopped) > 0 && !f.force {
+			return fmt.Errorf("nothing was changed, since these readers could not go on after a split: %s. They would stop with an error, and miss nothing. Change them, or add --force",
+				strings.Join(stopped, "; "))
+		}
 		f.Size = cmp.Or(len(f.Hosts), op.cluster.SizeOf(r.Parent))
 		if next, calledOff, err = parent.Split(ctx, f.Wish); err == nil {
 			r.Child, r.New = next.GroupCount()-1, foldersOf(next, next.GroupCount()-1)
@@ -117,6 +123,17 @@ func (op *operator) split(ctx context.Context, f splitFlags) error {
 		r.CalledOff = foldersOf(*calledOff, calledOff.GroupCount()-1)
 	}
 	return op.print(r, r.write)
+}
+
+// unsplittable describes the readers at any edge that a split would stop.
+func (op *operator) unsplittable(ctx context.Context) (readers []string) {
+	for _, edge := range admin.AskEdges[edgeserver.Status](ctx, op.client, edgeStatusPath) {
+		for _, r := range edge.Value.Unsplittable {
+			readers = append(readers, fmt.Sprintf("%q (%s)", r.Name, r.Reason))
+		}
+	}
+	slices.Sort(readers)
+	return slices.Compact(readers)
 }
 
 // keepCommandsTogether completes the wish with the prefixes of commands and their writers, or refuses a split that would hurt a listener.

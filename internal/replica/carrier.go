@@ -24,17 +24,26 @@ func NewCourier(n *Node, config directory.Config, own []wire.Key) Courier {
 
 // Tick is the Carrier's, with the groups that splits have added.
 func (c Courier) Tick(now time.Duration) []directory.Message {
-	if m := c.node.applied.splits.Map; m != nil {
-		c.Grow(m.Count())
+	known := c.node.applied.splits.Map
+	if known != nil {
+		c.Grow(known.Count())
 	}
-	return c.Carrier.Tick(now)
+	questions := c.Carrier.Tick(now)
+	for i := range questions {
+		questions[i].Splits = known.Version()
+	}
+	return questions
 }
 
-// Receive is the Carrier's. A group that had no part in a split learns of the child from its first question.
+// Receive is the Carrier's, and also passes the map of groups on. A group that had no part in a split learns of the child from its first question.
 func (c Courier) Receive(m directory.Message) (directory.Message, bool) {
 	c.Grow(m.From + 1)
-	c.node.Succession().HearFrom(m.From)
-	return c.Carrier.Receive(m)
+	c.node.hearFromGroup(m.From, m.Map)
+	answer, ok := c.Carrier.Receive(m)
+	if known := c.node.applied.splits.Map; ok && known.Version() > m.Splits {
+		answer.Map = known
+	}
+	return answer, ok
 }
 
 // Send gives a wire.Carry frame to one edge. It is drawn at random, so no single edge can keep two groups apart.

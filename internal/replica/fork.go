@@ -16,7 +16,7 @@ type forking struct {
 	// proposed is set until the fork is applied. The next lineup may be
 	// committing by then, though a quorum of this one still follows, so barriers must wait.
 	proposed bool
-	settling bool // see Succession.HearFrom
+	learning bool // see Node.hearFromGroup
 }
 
 // followLineups tells replication of a fork that has been applied.

@@ -17,14 +17,21 @@ func (n *Node) tellSplits(e *Edge) {
 	}
 }
 
-// HearFrom is told that another group's primary serves. A child that does has committed an entry, so
-// a quorum of it holds the log through the fork, and its parent may write checkpoints again.
-func (s Succession) HearFrom(group int) {
-	n := s.n
+// hearFromGroup follows each message from another group's primary, which may bring a later map. A child that sends one has
+// committed an entry, so a quorum of it holds the log through the fork, and its parent may write checkpoints again.
+func (n *Node) hearFromGroup(group int, m *wire.Map) {
 	t, a := n.term, &n.applied
-	if t == nil || t.forking.settling || group == 0 || group != a.splits.Newborn(&a.lineups) {
+	var command []byte
+	switch {
+	case t == nil || t.forking.learning || t.format < wire.Format5:
+		return
+	case group != 0 && group == a.splits.Newborn(&a.lineups):
+		command = broker.AppendSettle(nil, a.lineups.Next.Number)
+	case m.Version() > a.splits.Map.Version():
+		command = broker.AppendAdoptMap(nil, n.config.Group, m)
+	default:
 		return
 	}
-	t.forking.settling = true
-	n.commit(sender{numbers: 1}, broker.AppendSettle(nil, a.lineups.Next.Number), func(wire.Commit, error) { t.forking.settling = false })
+	t.forking.learning = true
+	n.commit(sender{numbers: 1}, command, func(wire.Commit, error) { t.forking.learning = false })
 }

@@ -2,16 +2,19 @@ package edgeserver
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/links"
 	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // A part is an edge's core for one group, and its links.
@@ -61,4 +64,21 @@ func (s *server) runReading(g groups.Group) {
 	if g.Hub != s.hub {
 		s.running.Go(func() error { s.live.First.SweepMQTT(s.life, g); return nil })
 	}
+}
+
+// takesAnnouncement reports whether a connection is a replica's, which then says where its group is.
+func (s *server) takesAnnouncement(conn *tls.Conn, socket *accept.Socket) bool {
+	state := conn.ConnectionState()
+	if len(state.PeerCertificates) == 0 || !slices.Contains(state.PeerCertificates[0].DNSNames, pki.RoleReplica.ServerName()) {
+		return false
+	}
+	from, err := pki.PeerIdentity(state)
+	if err != nil || from.Lineup == 0 || from.Group.Index >= len(s.links()) {
+		return false // the door refuses it
+	}
+	if err := s.links()[from.Group.Index].Announced(conn, from); err != nil {
+		s.hub.Sparse.Warn("refused a replica's word on where its group is", "replica", from.Name, "error", err)
+	}
+	_ = socket.Close()
+	return true
 }

@@ -129,7 +129,9 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 			s.desk.Serve(ctx, conn)
 			return
 		}
-		streams[s.home(conn)].Admit(conn, socket)
+		if !s.takesAnnouncement(conn, socket) {
+			streams[s.home(conn)].Admit(conn, socket)
+		}
 	}
 	// Another program may have had the UDP port since before edges used it.
 	if err := s.datagrams.Listen(ctx, binary.Addr().String()); err != nil {
@@ -255,8 +257,8 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	for _, l := range s.links() {
 		l.Kafka = s.kafka
 	}
-	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.live.First.Set.Behind, s.hub.Sparse)
-	s.desk = signing.NewDesk(s.live.First.Set.CertificateTime, s.checkRevoked, s.hub.Sparse)
+	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.live.First.Behind, s.hub.Sparse)
+	s.desk = signing.NewDesk(s.live.First.CertificateTime, s.checkRevoked, s.hub.Sparse)
 	s.acceptor.Dropping, s.acceptor.Shook = s.datagrams.Dropping, s.desk.Saw
 	return s, nil
 }
@@ -275,7 +277,7 @@ func (s *server) checkRevoked(id pki.Identity) (err error) {
 func (s *server) clientTLS() *tls.Config {
 	c := s.config.Credential.ServerTLS(pki.RoleGateway, pki.RoleConsumer, pki.RoleAdmin, pki.RoleEdge, pki.RoleReplica)
 	s.config.Credential.ResumeWith(c, s.config.TicketKey)
-	c.DynamicRecordSizingDisabled, c.Time = true, s.live.First.Set.CertificateTime
+	c.DynamicRecordSizingDisabled, c.Time = true, s.live.First.CertificateTime
 	return c
 }
 

@@ -40,7 +40,8 @@ type Status struct {
 
 	Groups []GroupStatus `json:"groups,omitempty"` // if there are several
 	// Lineups has the config.Lineup.Text of each group that has been resized, for operators whose folders are older.
-	Lineups map[int]string `json:"lineups,omitempty"`
+	Lineups map[int]string  `json:"lineups,omitempty"`
+	Splits  config.GroupMap `json:"splits,omitzero"` // likewise, if there has been one
 }
 
 // status describes the edge. Of several groups it gives the sums, and is ready if any is, since
@@ -49,6 +50,9 @@ func (s *server) status() Status {
 	status := Status{Name: s.config.Credential.Name, Listen: s.config.Listen, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
 	status.CertificateExpires, status.Signer = s.config.Credential.Current().Expires, s.desk.Status()
 	status.Lineups = s.lineups()
+	if m := s.live.Now().Map; m.Version() > 0 {
+		status.Splits, _ = config.GroupMapOf(m) // the edge has read it before
+	}
 	status.MQTTConnections, status.Kafka = s.mqtt.Connections(), s.kafka.Stats()
 	for index := range s.live.Now().Set {
 		status.add(index, s.groupStatus(index))

@@ -272,10 +272,7 @@ func (l *link) read(conn *tls.Conn) error {
 			continue
 		}
 		if frame.Type() == wire.TypeSplits && l.Splits != nil {
-			var m wire.Splits
-			if err = errors.Join(l.checkIn(l.lineup, l.index, id), m.Decode(frame.Body())); err == nil {
-				err = l.Splits(l.hub.Core.Group().Index, m)
-			}
+			err = l.learnSplits(id, frame)
 			continue
 		}
 		var moved error
@@ -301,6 +298,14 @@ func (l *link) read(conn *tls.Conn) error {
 		}
 	}
 	return err
+}
+
+func (l *link) learnSplits(from edge.Identity, frame wire.Frame) error {
+	var m wire.Splits
+	if err := errors.Join(l.checkIn(l.lineup, l.index, from), m.Decode(frame.Body())); err != nil {
+		return err
+	}
+	return l.Splits(l.hub.Core.Group().Index, m)
 }
 
 // learn takes a replica's word on where the others are.

@@ -54,6 +54,9 @@ func (u *Uplink) FrameOf(now time.Duration, lineup uint16, from int, frame wire.
 	return u.Frame(now, from, frame)
 }
 
+// Announced takes the word of a lineup's own primary, to which the edge has no link.
+func (u *Uplink) Announced(m wire.Lineup) { u.learn(m) }
+
 // learn takes a replica's word, which may be out of date.
 func (u *Uplink) learn(m wire.Lineup) {
 	switch l := &u.lineups; {

@@ -22,7 +22,7 @@ func (c *Cluster) Salvage(ctx context.Context, survivor *Replica, flags ...strin
 		return nil, err
 	}
 	args, out := append([]string{"salvage", survivor.Name, "--dir", c.Dir}, flags...), filepath.Join(c.scratch(), "successor")
-	if !group.Several() {
+	if c.Config.GroupCount() == 1 {
 		args = append(args, "--out", out)
 	}
 	c.copied.Store(true)
@@ -32,7 +32,7 @@ func (c *Cluster) Salvage(ctx context.Context, survivor *Replica, flags ...strin
 		}
 		return printed, err
 	}
-	if !group.Several() {
+	if c.Config.GroupCount() == 1 {
 		err = c.install(out)
 	}
 	if err = errors.Join(err, c.reload()); err != nil {

@@ -77,6 +77,8 @@ type EndSession struct {
 // Changed answers a [Change].
 type Changed struct {
 	Commit uint64 `json:"commit"` // the change is applied at or before this commit number
+	// Groups is how many groups the last split of this one made, if it has had one.
+	Groups int `json:"groups,omitempty"`
 }
 
 // Apply returns limits and retention as c changes them.

@@ -220,7 +220,11 @@ func (c *Client) Commit(ctx context.Context, change Change) (Changed, error) {
 	if change.Since == 0 {
 		change.Since = primary.Commit
 	}
-	return askPrimary[Changed](ctx, c, pathCommit, change)
+	changed, err := askPrimary[Changed](ctx, c, pathCommit, change)
+	if err == nil && changed.Groups > c.owners.Count() && change.concernsEveryGroup() {
+		err = fmt.Errorf("group %d has split from this one meanwhile, and may lack the change; run this again", changed.Groups-1)
+	}
+	return changed, err
 }
 
 // Inspect asks every replica what it remembers of a credential.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -64,13 +65,23 @@ func Serving(ctx context.Context, c config.Cluster) config.Cluster {
 		for _, f := range found {
 			c, asked = c.WithLineup(asked, f.lineup).WithSplits(f.splits), asked+1
 		}
+		if slices.ContainsFunc(found, func(f finding) bool { return !f.serves }) {
+			c = withPlannedChild(ctx, c, credential)
+		}
 	}
 	return c
+}
+
+// edgeNews is the part of an edge's status that says where the groups are.
+type edgeNews struct {
+	Lineups map[int]string
+	Splits  config.GroupMap
 }
 
 // A finding is what the nodes say of one group.
 type finding struct {
 	lineup config.Lineup
+	serves bool
 	splits config.GroupMap // the longest that any has told of
 }
 
@@ -101,7 +112,8 @@ func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credent
 	// The replicas that the file lists may have retired and gone. An edge's word counts only if replicas bear it out.
 	edges := newNodes(credential.ClientTLS(pki.RoleEdge), c.HTTPSAddresses())
 	defer edges.http.CloseIdleConnections()
-	for _, a := range askAll[struct{ Lineups map[int]string }](ctx, edges, peekTimeout, EdgeStatusPath, nil) {
+	for _, a := range askAll[edgeNews](ctx, edges, peekTimeout, EdgeStatusPath, nil) {
+		f.hear(a.Value.Splits)
 		if told, err := config.ParseLineup(a.Value.Lineups[group]); err == nil && told.Number > l.Number {
 			if told, answered = f.followLineups(ctx, n, []config.Lineup{told}); answered {
 				return told
@@ -142,6 +154,7 @@ func (f *finding) followLineups(ctx context.Context, n nodes, known []config.Lin
 		case s.Successor != nil && s.Successor.Number > s.Own:
 			return f.followLineups(ctx, n, []config.Lineup{*s.Successor})
 		case a.Value.Status == Normal:
+			f.serves = true
 			return a.of, true
 		case a.of.Number == latest.Number && !s.Waiting:
 			known = known[len(known)-1:]

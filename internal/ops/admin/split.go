@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -43,4 +45,18 @@ type Splits struct {
 	Turn *config.Split `json:"turn,omitempty"`
 	// Newborn is a group that has split from this one, and has yet to show that it serves.
 	Newborn int `json:"newborn,omitempty"`
+}
+
+func (c Change) concernsEveryGroup() bool {
+	return c.Configure != nil || len(c.Revoke) > 0 || c.DeletedConsumer() != "" || c.DeleteTopics != nil || c.Directory != nil
+}
+
+// withPlannedChild asks the replicas of the split that a cluster's file plans whether it has happened. Their parent may be down.
+func withPlannedChild(ctx context.Context, c config.Cluster, credential *pki.Credential) config.Cluster {
+	if c.Splitting == nil {
+		return c
+	}
+	var f finding
+	f.seek(ctx, c.AfterSplitting(), c.GroupCount(), credential)
+	return c.WithSplits(f.splits)
 }

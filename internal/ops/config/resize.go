@@ -16,6 +16,7 @@ type Forked struct {
 	Parent   int      `toml:"from_lineup"`
 	Peers    []string `toml:"from,multiline"`
 	CopyRate Size     `toml:"copy_rate"`
+	Edges    []string `toml:"edges,multiline,omitempty"` // that it tells where its lineup is
 }
 
 func (f *Forked) validate() error {
@@ -91,7 +92,7 @@ func (c Cluster) PlanLineup(group int, l Lineup, rate Size, running Running) (Cl
 }
 
 func (c Cluster) forkOf(parent int, l Lineup, rate Size) Forked {
-	return Forked{Since: l.Since, Parent: c.Lineup(parent).Number, Peers: c.peerAddresses(parent), CopyRate: rate}
+	return Forked{Since: l.Since, Parent: c.Lineup(parent).Number, Peers: c.peerAddresses(parent), CopyRate: rate, Edges: c.BinaryAddresses()}
 }
 
 // makeForkedFolders makes those of a group of the next cluster, whose replicas copy the log of one of c's.

@@ -158,7 +158,7 @@ func (id Identity) uri() *url.URL {
 	if id.Priority {
 		query.Set("priority", "1")
 	}
-	if g := id.Group; g.Several() {
+	if g := id.Group; g != (wire.Group{}) {
 		query.Set("group", fmt.Sprintf("%d-%d-%x", g.Index, g.Count, g.ID))
 	}
 	if id.Lineup > 0 {

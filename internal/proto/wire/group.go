@@ -64,18 +64,18 @@ var ErrWrongGroup = errors.New("wrong group")
 
 // CheckOwn returns an error unless the gateway of this name belongs to g. Any other
 // group would say that its sessions never existed, and would run its retries anew.
+// It knows nothing of splits, and so refuses nobody for a child: see Ownership.
 func CheckOwn[Name string | []byte](g Group, name Name) error {
-	if own := GroupOf(name, g.Count); own != g.Index {
+	if own := GroupOf(name, g.Count); own != g.Index && g.Index < max(1, g.Count) {
 		return fmt.Errorf("%w: %q belongs to group %d of %d, and this is group %d", ErrWrongGroup, name, own, g.Count, g.Index)
 	}
 	return nil
 }
 
 // CheckCommands is CheckOwn for the sender of each submit and close among an edge's commands.
-// It knows nothing of splits, whose rules apply in the log's order.
 func (g Group) CheckCommands(commands []byte) (err error) {
 	var cmd Command
-	for g.Count > 1 && g.Index < g.Count && len(commands) > 0 && err == nil {
+	for g.Count > 1 && len(commands) > 0 && err == nil {
 		commands, err = cmd.Next(commands)
 		if err == nil && (cmd.Kind == KindSubmit || cmd.Kind == KindClose) {
 			err = CheckOwn(g, cmd.Name)

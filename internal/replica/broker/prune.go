@@ -53,10 +53,11 @@ func (b *Broker) Pruning() bool {
 
 // prune follows each entry's commands.
 func (b *Broker) prune() {
-	p, done := &b.pruning, false
 	if !b.Pruning() {
 		return
 	}
+	var done bool
+	p := &b.pruning
 	switch last, hooks := &b.tags.last, tablehook.Of(b.table); p.stage {
 	case prunePositions:
 		done = b.prunePositions()
@@ -101,7 +102,15 @@ func (b *Broker) prunePositions() bool {
 // hasLeft reports whether another group surely owns the credential with a key, which was used here at a commit number.
 func (b *Broker) hasLeft(key *wire.Key, used uint64) bool {
 	s := &b.splits
-	return !s.KeepsKey(key) && (s.Map.SplitOf(s.Group) != nil || !b.anchors.mayHave(key, wire.Commit(used)))
+	if s.Map.SplitOf(s.Group) != nil {
+		return !s.KeepsKey(key) || b.anchors.keys.Find(key) != 0
+	}
+	return !s.KeepsKey(key) && !b.anchors.mayHave(key, wire.Commit(used))
+}
+
+// isInheritedCommand reports whether a topic is here only because the group has split from the first, which serves it.
+func (b *Broker) isInheritedCommand(topic []byte) bool {
+	return b.splits.Map.SplitOf(b.splits.Group) != nil && b.splits.Map.IsCommand(topic)
 }
 
 func (p pruning) encode(e *flat.Encoder) {

@@ -69,7 +69,8 @@ func DecodeChanges(b []byte) (changes []Change, err error) {
 
 // A Message goes from one group's primary to another's. It is a question or its answer.
 //
-//	| answer 1 | from 1 | to 1 | asker 8 | sum 8 | term 8 | through 8 | more 1 | facts 2 | fact... | key 16, issued before 8 ... |
+//	| answer 1 | from 1 | to 1 | asker 8 | sum 8 | term 8 | through 8 | splits 1 | has map 1 | [map] |
+//	| more 1 | facts 2 | fact... | key 16, issued before 8 ... |
 type Message struct {
 	Answer   bool
 	From, To int    // groups
@@ -80,6 +81,10 @@ type Message struct {
 	// In an answer it is how far the asker will have, once it has logged the answer.
 	Place Place
 	More  bool // the answer is only a page
+
+	// Splits is, in a question, how many the asker knows of. Map is, in an answer, a later map of groups, or nil.
+	Splits int
+	Map    *wire.Map
 
 	Facts       []Fact
 	Revocations []wire.Revocation
@@ -97,6 +102,9 @@ func (m *Message) Append(b []byte) []byte {
 	for _, number := range []uint64{m.Asker, m.Sum, m.Place.Term, uint64(m.Place.Through)} {
 		b = le.AppendUint64(b, number)
 	}
+	if b = append(b, byte(m.Splits), wire.Flag(m.Map != nil, 1)); m.Map != nil {
+		b = m.Map.Append(b)
+	}
 	b = le.AppendUint16(append(b, wire.Flag(m.More, 1)), uint16(len(m.Facts)))
 	for _, f := range m.Facts {
 		b = f.Append(b)
@@ -112,6 +120,11 @@ func DecodeMessage(b []byte) (m Message, err error) {
 	c := wire.NewCursor(b)
 	m.Answer, m.From, m.To = c.U8() != 0, int(c.U8()), int(c.U8())
 	m.Asker, m.Sum, m.Place.Term, m.Place.Through = c.U64(), c.U64(), c.U64(), wire.Commit(c.U64())
+	if m.Splits = int(c.U8()); c.U8() != 0 {
+		if m.Map, err = wire.ReadMap(&c); err != nil {
+			return Message{}, err
+		}
+	}
 	m.More = c.U8() != 0
 	for range c.U16() {
 		f := readFact(&c)

@@ -68,6 +68,19 @@ func (b backend) Revocations(_ context.Context, names []string) (admin.Revoked, 
 }
 
 func (b backend) Inspect(_ context.Context, name string) (admin.Credential, error) {
+	found, err := b.inspect(name)
+	if err != nil {
+		return found, err
+	}
+	var owners *wire.Map
+	b.enter(func() { owners = b.node.Splits().Map })
+	if owners != nil && wire.Owner(owners, name) != b.config.Group().Index {
+		return admin.Credential{}, fmt.Errorf("%w: a split has put %q in group %d", admin.ErrInvalid, name, wire.Owner(owners, name))
+	}
+	return found, nil
+}
+
+func (b backend) inspect(name string) (admin.Credential, error) {
 	return served(b, func(state *broker.Broker) admin.Credential {
 		found, admission := state.Inspect(name), state.Admission()
 		c := admin.Credential{
@@ -163,6 +176,7 @@ func (b backend) Commit(ctx context.Context, change admin.Change) (admin.Changed
 		commands, count = b.audited(ctx, change, commands, count)
 	}
 	changed, err := b.commit(ctx, func() error { return b.check(change) }, commands, count)
+	b.enter(func() { changed.Groups, _ = b.node.Splits().Map.LastSplit(b.config.Group().Index) })
 	if err == nil && change.DeleteTopics != nil {
 		err = b.awaitDeletions(ctx)
 	}

@@ -305,6 +305,7 @@ func (s *server) start(ctx context.Context, l listeners) {
 	s.running.Go(func() { s.mendLog(ctx) })
 	s.running.Go(func() { s.dismissParents(ctx) })
 	s.running.Go(func() { s.revokeLineups(ctx) })
+	s.running.Go(func() { s.announce(ctx) })
 	s.running.Go(func() { s.carrier.run(ctx) })
 	s.running.Go(func() { s.accept(ctx, l.peer, pki.RoleReplica, s.servePeer) })
 	s.running.Go(func() { s.accept(ctx, l.link, pki.RoleEdge, s.serveLink) })

@@ -1,0 +1,29 @@
+package main
+
+const splitRules, splitEdge, splitBroker = "internal/replica/lineup/splits.go", "internal/edge/split.go", "internal/replica/broker/split.go"
+
+var splitBugs = []bug{
+	{"split: the parent runs what it took before the fork", splitBroker, "return b.splits.Map != nil && (", "return false && ("},
+	{"split: the parent lends its log beyond the fork", "internal/replica/moving/state.go", "min(s.Applied, lineups.Branch.Op)", "s.Applied"},
+	{"split: the parent writes checkpoints before the child serves", forkNode, "n.ended() || s.Branched()", "n.ended()"},
+	{"split: a late replica of the child takes itself to be called off", "internal/replica/moving/fork.go", " && !a.SplitOff {", " {"},
+	{"split: two take their turn at once", splitRules, "planned.Version() == s.Turn.Version() || s.hasOwnTurn()", "false"},
+	{"split: the child takes itself for its parent", splitBroker, "\t\tb.splits.Enter(&b.lineups, v.Lineup())\n", ""},
+	{"split: an edge is not told at once", "internal/replica/split.go", "m.Map != nil && m != e.splits {", "m.Map != nil && m != e.splits && (m.Planned || n.config.Group > 0) {"},
+	{"split: an edge drops the requests of moved gateways", splitEdge, "\t\tchild.takeCommand(now, &requests[i])\n", "\t\t_ = i\n"},
+	{"split: an edge greets moved gateways at the parent", splitEdge, "len(c.children) == 0 || id.Role != Gateway", "true || id.Role != Gateway"},
+	{"split: a group drops its own gateways' state", "internal/replica/broker/prune.go", "return !s.KeepsKey(key) ||", "return true ||"},
+	{"split: groups do not pass the map on", "internal/replica/carrier.go", "ok && known.Version() > m.Splits", "false"},
+}
+
+var splitUnitBugs = map[bug][]string{
+	{"split: a gateway that chooses its group is forgotten", "internal/replica/broker/prune.go", " || a.keys.Find(key) != 0\n", "\n"}: {
+		"./internal/replica/broker", "-run", "TestEachSideOfASplitDropsOnlyTheOthersGateways",
+	},
+	{"split: one that last wrote in format 4 is forgotten", "internal/replica/broker/prune.go", "used <= a.since || ", ""}: {
+		"./internal/replica/broker", "-run", "TestEachSideOfASplitDropsOnlyTheOthersGateways",
+	},
+	{"split: an MQTT session expires in both groups", "internal/replica/mqttsessions/expiry.go", "if host.Disowns(s.term.owner, s.term.gateway) {", "if false {"}: {
+		"./internal/replica/broker", "-run", "TestAMovedMQTTSessionDoesNotExpireInItsOldGroup",
+	},
+}

@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/slow"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func splitPlan() plan {
+	p := planOf(3)
+	p.Gateways = 6
+	return p
+}
+
+// mover returns a device that the split gives to the child.
+func (s *split) mover() *device {
+	devices := s.from.cluster.first().devices
+	return devices[slices.IndexFunc(devices, func(d *device) bool { return wire.Owner(s.planned, d.cred.name) == s.child.index })]
+}
+
+func (d *device) put() {
+	wr := d.write(topics[0])
+	d.w.until("a write was acknowledged", func() bool { return wr.told })
+}
+
+func TestSplitsUnderRandomFaults(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	run, _ := Focused("split")
+	sum := Sweep(run, 1, 120, 1)
+	for _, f := range sum.Failures {
+		t.Fatalf("%v\nreplay it with: go run ./cmd/harrowgate-sim -focus split -replay %d", f.Err, f.Seed)
+	}
+	for _, path := range []string{"fork under faults", "of a child", "requests handed over", "request logged after its gateway had moved", "waited for its turn"} {
+		if sum.Paths["split: "+path] == 0 {
+			t.Errorf("no seed reached %q", path)
+		}
+	}
+}
+
+func TestMovedGatewaysWaitLittleWhicheverReplicaFailsAtASplit(t *testing.T) {
+	t.Parallel()
+	for kind, harm := range []func(*machine){func(*machine) {}, func(m *machine) { m.crash(false) }, func(m *machine) { m.paused = true }} {
+		var longest time.Duration
+		for victim := range 8 {
+			script(t, splitPlan(), func(w *World, old []*machine) {
+				s, began := w.startSplit(5), w.now
+				d, harmed := s.mover(), slices.Concat(old, s.machines)[victim]
+				d.put()
+				dials := d.dials
+				w.awaitProposal(s.cast, func() {
+					began = w.now
+					harm(harmed)
+				})
+				d.put()
+				longest = max(longest, w.now-began)
+				w.expect(w.now-began < 500*ms, fmt.Sprintf("a write waits under 500 ms, not %v, after harm %d to machine %d", w.now-began, kind, victim))
+				stats := d.core.Stats()
+				w.expect(s.forked() && d.dials == dials && stats.SessionsLost == 0, "the gateway keeps its connection and its session")
+				w.expect(kind > 0 || stats.Retransmits == 0, "the edge sends the write on by itself")
+				harmed.resume()
+				harmed.start()
+			})
+		}
+		t.Logf("harm %d: a moved gateway's write waited at most %v", kind, longest)
+	}
+}
+
+func TestAParentKeepsItsLogForAChildThatIsLate(t *testing.T) {
+	t.Parallel()
+	script(t, splitPlan(), func(w *World, old []*machine) {
+		s := w.startSplit(3)
+		w.awaitProposal(s.cast, func() {
+			for _, m := range s.machines {
+				m.crash(true)
+			}
+		})
+		w.until("the fork was committed", s.forked)
+		waiting := s.mover().write(topics[0])
+		for range 200 { // far more than is kept in memory, or lies between two checkpoints
+			w.put()
+		}
+		for _, m := range old {
+			w.expect(m.node.Status().Checkpoint <= s.parent.forkedAt, "the parent has no checkpoint after the fork")
+		}
+		for _, m := range s.machines {
+			m.start()
+		}
+		w.until("the moved gateway's write was acknowledged", func() bool { return waiting.told })
+		w.until("the parent wrote a checkpoint again", func() bool { return old[0].node.Status().Checkpoint > s.parent.forkedAt })
+	})
+}
+
+func TestAChildsReplicaThatMissedTheForkJoinsLater(t *testing.T) {
+	t.Parallel()
+	script(t, splitPlan(), func(w *World, _ []*machine) {
+		s := w.startSplit(3)
+		w.awaitProposal(s.cast, func() { s.machines[1].crash(true) })
+		w.until("the split was done", func() bool { return s.awaited() == "" })
+		w.put()
+		s.machines[1].start()
+		s.child.settle()
+	})
+}
+
+func TestAMovedGatewayIsGivenNoNumberThatItsGroupLacks(t *testing.T) {
+	t.Parallel()
+	script(t, splitPlan(), func(w *World, _ []*machine) {
+		s := w.startSplit(3)
+		w.until("the split was done", func() bool { return s.awaited() == "" })
+		for range 50 {
+			w.put()
+		}
+		for _, m := range s.machines {
+			m.paused = true
+		}
+		w.edges[0].crash()
+		w.edges[0].start() // it hears only the parent, which is far ahead
+		s.mover().powerOff()
+		s.mover().boot()
+		wr := s.mover().write(topics[0])
+		w.runFor(time.Second)
+		for _, m := range s.machines {
+			m.resume()
+		}
+		w.until("the write took effect", func() bool { return wr.commit != 0 })
+	})
+}
+
+func TestEveryGroupComesToHaveTheWholeMap(t *testing.T) {
+	t.Parallel()
+	script(t, splitPlan(), func(w *World, _ []*machine) {
+		for parent := range 2 {
+			s := w.cluster.groups[parent].startSplit(3)
+			w.until("the split was done", func() bool { return s.awaited() == "" })
+		}
+		w.until("the first group knew of its child's split", func() bool {
+			known := w.oracle.reference.Splits()
+			return known.Map.Version() == 2 && known.Turn == nil
+		})
+	})
+}
