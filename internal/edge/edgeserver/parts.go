@@ -63,6 +63,8 @@ func (s *server) runReading(g groups.Group) {
 	s.running.Go(func() error { g.Relay.Run(s.life); return nil })
 	if g.Hub != s.hub {
 		s.running.Go(func() error { s.live.First.SweepMQTT(s.life, g); return nil })
+	} else {
+		s.running.Go(func() error { s.live.SweepBranches(s.life); return nil })
 	}
 }
 
