@@ -100,7 +100,7 @@ func (m *kafkaMember) act() {
 	if m.stopped || m.w.now < m.giveUpAt {
 		return
 	}
-	if m.chance(0.002) {
+	if e := m.w.edges[m.edge]; m.chance(0.002) || e.core.Uplink.Ready(e.proc.Now()) != nil {
 		m.edge = m.dice.IntN(len(m.w.edges))
 	}
 	switch roll := m.dice.IntN(6); {

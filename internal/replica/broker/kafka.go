@@ -86,6 +86,8 @@ func appraiseKafka(b *Broker, near, reach int64) Appraisal {
 			to, isNear := wire.Position{Commit: is.Position}, b.bytesAt(c.position) <= near
 			if item.Last != 0 {
 				best.Use = max(best.Use, b.appraiseReader(near).Use)
+			}
+			if k.Op == wire.KafkaFetched && is.Position == was.Position {
 				c.position, to.Commit = was.Reach(), is.Reach()
 			}
 			if to.Commit <= c.position || !b.holdsRecord(&c) {
