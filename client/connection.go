@@ -36,6 +36,9 @@ func (n *connection) Frame(frame []byte) {
 		return
 	}
 	n.heard = true
+	if wire.Frame(frame).Type() == wire.TypeDropped && !isOwn(c.edges.transport) {
+		return
+	}
 	if wire.Frame(frame).Type() == wire.TypeGreeting && !n.greeted(frame) {
 		c.pumpHere(true)
 		return
@@ -49,7 +52,7 @@ func (n *connection) Frame(frame []byte) {
 	case wire.Frame(frame).Type() == wire.TypeWait:
 		c.edges.toldToWait(n.edge, frame)
 	case c.core.Connected():
-		c.tellConsumers(frame)
+		c.tellConsumers(frame, n.edge)
 		c.edges.succeeded()
 	}
 	if !c.core.HasFinished() {

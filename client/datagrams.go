@@ -56,7 +56,7 @@ func (c *Client) receiveDatagram(datagram []byte) {
 		return
 	}
 	if frame := c.datagrams.Receive(c.clock(), datagram); frame != nil {
-		c.tellConsumers(frame)
+		c.tellConsumers(frame, c.core.Memory().Edge-1)
 		c.edges.succeeded()
 	}
 	if !c.core.HasFinished() {
@@ -80,13 +80,17 @@ func (c *Client) sendDatagrams(sender *seal.Sender, edge int, frames []byte) {
 				break
 			}
 		}
-		var frame wire.Frame
-		frame, frames, _ = wire.Split(frames, wire.MaxClientFrame) // the core made them
+		frame, rest, _ := wire.Split(frames, wire.MaxClientFrame) // the core made them
 		socket, clock := d.socket, c.clock()
 		*buf, d.usedAt = sender.Seal((*buf)[:0], clock, edge, frame), clock.Now
 		c.mu.Unlock()
 		err = socket.SendTo(addr, *buf)
-		c.mu.Lock()
+		if c.mu.Lock(); err == nil {
+			frames = rest
+		}
+	}
+	if err != nil && isOwn(c.edges.transport) {
+		c.core.Unsent(frames)
 	}
 	if err != nil {
 		c.core.Unreachable(c.now(), edge)

@@ -30,3 +30,13 @@ type Receiver interface {
 	// Closed reports that the connection has ended.
 	Closed(err error)
 }
+
+// isOwn reports whether a transport is one of this package's. Those never
+// send a frame twice, and have sent nothing of a datagram for which they return an error.
+func isOwn(t Transport) bool {
+	switch t.(type) {
+	case *TLSTransport, *UDPTransport:
+		return true
+	}
+	return false
+}

@@ -84,7 +84,7 @@ The first version made three outcomes worse. A write after a pause ended as "may
 | Get a receipt | A full disk logs no registration, and a revoked credential gets no answer. |
 | **The edge says that it has dropped one copy for good, and the client counts** | Chosen. The edge keeps silent if it has sent the command twice, or if the datagram names no edge. |
 
-Counting is proof only where nothing else makes copies, so the Go client does it only for datagrams and without an outbox. The simulator's gateways all have outboxes, so unit and process tests cover it, and the simulator does not.
+Counting is proof only where nothing else makes copies, so the Go client does it for datagrams, and over TLS with its own transport. It also counts a datagram that its system refused to send. An outbox needs none of this, since its writes were never withdrawn. A bounce by ICMP is no proof: anybody can forge one, and the write would then run twice. The simulator's gateways all have outboxes, so unit and process tests cover it, and the simulator does not.
 
 ## Tests
 
@@ -99,4 +99,4 @@ That one first gave 73 ms. Its gateways are meant to have run before, but began 
 
 - A write with a deadline or an expiry still reads the cluster's clock first. An old reading has stretched deadlines before, so it was left alone.
 - A write that is turned back asks first, which makes three round trips, as before. Sending it again at once would make two, but it could not be withdrawn while another program holds the credential.
-- Unless an edge says that it has dropped it, the first write of an outage ends as "may have run" where it used to be "did not run".
+- A first write that leaves the gateway and meets silence ends as "may have run" where it used to be "did not run". A lost request and a lost answer look alike, so no protocol with one round trip can do better.

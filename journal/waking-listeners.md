@@ -34,7 +34,10 @@ My first UDP listener used 3.13 MB. It staggered its three registrations at each
 | Send the payload with the wake-up | Saves a round trip. But a gateway without power would then count as one that may have had a cancelled command. |
 | Let "nothing new" move the gateway's place | It would make the board something that promises depend on, and saves nothing after a restart. |
 
-Only the chosen one was built. An edge that has just started knows nothing of earlier commands, so each gateway reads once. Filling the board from the log would spare that, and was not built.
+Only the chosen one was built. An edge that had just started knew nothing of earlier commands, so each sleeping meter read once: ten million scans. It now fills its board from the log, in one pass.
+Registered listeners still read once. Otherwise their places would stay before the edge's start, and their scans would all come with the next broadcast.
+
+A sleeping meter used to collect at an edge of its own choosing, and after 3 s of silence dialled TLS there. With two of four edges frozen that took up to 10.6 s. Its write has just found an edge that works, so it now goes there.
 
 ## Confirmations
 

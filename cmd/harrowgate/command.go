@@ -16,6 +16,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/base/stdio"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/namelist"
 	"corvale.example/harrowgate/internal/proto/commanding"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -81,7 +82,7 @@ func (r *controlRoom) print(out io.Writer, report commandReport) error {
 		return cmp.Or(json.NewEncoder(w).Encode(report), w.Flush())
 	}
 	s := report.CommandStatus
-	fmt.Fprintf(w, "Command %s is %s, and has %d recipients.", s.ID, s.State, s.Recipients)
+	fmt.Fprintf(w, "Command %s is %s, and has %s.", s.ID, s.State, numberOf(s.Recipients, "recipient"))
 	if s.ExpiresInMillis != 0 {
 		fmt.Fprintf(w, " It expires in %v.", wire.Milliseconds(s.ExpiresInMillis).Round(time.Second))
 	}
@@ -119,16 +120,17 @@ input. That sends nothing twice, and keeps the first expiry.`,
 	flags := cmd.Flags()
 	list := flags.String("list", "", "a `file` with the gateways' names: one on each line, or a sheet saved as CSV")
 	column := flags.String("column", "", "the `heading` of the column that has the names")
-	life := flags.Duration("expires", 0, "no gateway is given the command this long after the start (default: never)")
+	var life config.Duration
+	flags.Var(&life, "expires", "no gateway is given the command this long after the start (default: never)")
 	flags.StringVar(&command.ID, "id", "", "the command's id (default: a random one)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		switch {
 		case *list == "":
 			return errors.New("say which gateways the command is for, with --list")
-		case flags.Changed("expires") && *life <= 0:
-			return fmt.Errorf("--expires %v leaves no time; for none, leave it out", *life)
+		case flags.Changed("expires") && life.Duration == 0:
+			return fmt.Errorf("--expires %v leaves no time; for none, leave it out", life)
 		case flags.Changed("expires"):
-			command.Expires = time.Now().Add(*life)
+			command.Expires = time.Now().Add(life.Duration)
 		}
 		if command.Topic = args[0]; !flags.Changed("id") {
 			command.ID = client.NewCommandID()
@@ -190,7 +192,7 @@ func (r *controlRoom) send(cmd *cobra.Command, command client.Command) error {
 	case status.State == "cancelled":
 		return fmt.Errorf("command %s had been stored for all its recipients, and has been cancelled", command.ID)
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "The command is stored for %d gateways, and is %s.\n", status.Recipients, status.State)
+	fmt.Fprintf(cmd.ErrOrStderr(), "The command is stored for %s, and is %s.\n", numberOf(status.Recipients, "gateway"), status.State)
 	return nil
 }
 
@@ -300,4 +302,12 @@ It is safe to repeat.`,
 		return r.print(cmd.OutOrStdout(), commandReport{status, reached})
 	}
 	return cmd
+}
+
+// numberOf returns a count with its noun, which must take s in the plural.
+func numberOf(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
 }

@@ -97,8 +97,8 @@ order only within each share.`,
 	flags.BoolVar(&p.Resume, "resume", false, "skip the lines of this same input and topic that --outbox has already taken")
 	flags.BoolVar(&p.Complete, "complete", false, "the input is whole, so publish its last line even if that has no line end")
 	flags.Var((*firstTag)(&p.Tag), "tag", "tag the first line's record with this `number`, the second line's with the next, and so on")
-	flags.DurationVar(&p.Deadline, "deadline", 0, "the cluster refuses a line that reaches it this long after it was read; at most 168h")
-	flags.DurationVar(&p.Expires, "expires", 0, "no listening gateway is given a line this long after it arrived (in a file: after the start), though it is still stored")
+	flags.Var(durationFlag{&p.Deadline}, "deadline", "the cluster refuses a line that reaches it this long after it was read; at most 7d")
+	flags.Var(durationFlag{&p.Expires}, "expires", "no listening gateway is given a line this long after it arrived (in a file: after the start), though it is still stored")
 	flags.Var((*headerFlags)(&p.Headers), "header", "store this header with every line; may be repeated")
 	flags.BoolVar(&p.JSON, "json", false, "print each line's outcome as a line of JSON")
 	return cmd

@@ -2,11 +2,11 @@ package gateway
 
 import "corvale.example/harrowgate/internal/proto/wire"
 
-// dropped takes an edge's word that the writes of one datagram have not run. Once that is so of every copy, they go
+// dropped takes an edge's word that the writes of one request have not run. Once that is so of every copy, they go
 // back in the queue and the client asks first, so that a caller who stops waiting can be told that they did not run.
 //
-// The count is proof only if this core made every copy. A saved state may have been cloned, and
-// a Transport may deliver a frame twice, whereas edges take a datagram that names one of them only once.
+// The count is proof only if this core made every copy. A saved state may have been cloned. Edges take a datagram that
+// names one of them only once, and a host whose stream may deliver a frame twice must not pass the word on.
 func (c *Core) dropped(m *wire.Dropped) {
 	v, a := &c.visit, &c.state.Attempt
 	if !c.cfg.Transient || !v.alibi.fresh || m.Nonce != a.Nonce || a.Session != 0 || a.Numbered == 0 {
@@ -25,4 +25,26 @@ func (c *Core) dropped(m *wire.Dropped) {
 	}
 	c.standing = standing{}
 	c.endAttempt()
+}
+
+// Unsent takes the frames of the last Poll that are certain never to have left the host. They count as dropped.
+func (c *Core) Unsent(frames []byte) {
+	var joined []byte
+	for len(frames) > 0 {
+		var frame wire.Frame
+		var piece wire.Piece
+		var m wire.Submit
+		frame, frames, _ = wire.Split(frames, wire.MaxClientFrame) // the core made them
+		if frame.Type() == wire.TypePiece && piece.Decode(frame.Body()) == nil {
+			if piece.Index == 0 {
+				joined = nil
+			}
+			if joined = append(joined, piece.Bytes...); len(joined) == int(piece.Size) {
+				frame = joined
+			}
+		}
+		if frame.Type() == wire.TypeSubmit && m.Decode(frame.Body()) == nil && len(m.Writes) > 0 {
+			c.dropped(&wire.Dropped{Nonce: m.Nonce, Writes: uint8(len(m.Writes))})
+		}
+	}
 }

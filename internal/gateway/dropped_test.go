@@ -17,7 +17,7 @@ func TestAWriteIsTakenBackOnlyIfEveryCopyIsKnownToBeDropped(t *testing.T) {
 		"both copies":          {copies: 2, dropped: 2, takenBack: true},
 		"one of two copies":    {copies: 2, dropped: 1},
 		"another registration": {copies: 1, dropped: 1, otherNonce: true},
-		"on a stream":          {copies: 1, dropped: 1, stream: true},
+		"on a stream":          {copies: 1, dropped: 1, stream: true, takenBack: true},
 		"with an outbox":       {copies: 1, dropped: 1, outbox: true},
 	} {
 		w := newWorld(t, 1, nil)

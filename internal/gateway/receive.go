@@ -72,7 +72,7 @@ func (c *Core) receive(now time.Duration, from route.Path, sentAt time.Duration,
 		}
 	case wire.TypeDropped:
 		var m wire.Dropped
-		if err = m.Decode(f.Body()); err == nil && from.Datagram {
+		if err = m.Decode(f.Body()); err == nil {
 			c.dropped(&m)
 		}
 	case wire.TypeCutOff:

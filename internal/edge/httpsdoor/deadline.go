@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"time"
 
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -29,11 +30,11 @@ func (c *call) earlierOf(date, duration string, now time.Time) time.Time {
 		}
 	}
 	if text := c.query.Get(duration); c.query.Has(duration) {
-		length, err := time.ParseDuration(text)
-		if err != nil || length <= 0 {
+		var length config.Duration
+		if length.Set(text) != nil || length.Duration == 0 {
 			c.complain("%s is %.40q, not a duration such as 2s or 500ms", duration, text)
 		}
-		if end := now.Add(length); end.Before(at) {
+		if end := now.Add(length.Duration); end.Before(at) {
 			at = end
 		}
 	}

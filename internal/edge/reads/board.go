@@ -37,10 +37,12 @@ type Board struct {
 	stems  map[string]*stem
 	stale  bool    // the feed has not shown lately that it is current
 	wanted []*stem // made by Newest, and not yet taken up by the Core
+	// unfilled are the stems that Newest has been asked about, and whose earlier records it lacks: see backfill.
+	unfilled []*stem
 
 	// By the prefix's hash. A collision can only raise a number, which costs a needless read.
-	recent, older           map[uint64]wire.Commit
-	olderThrough, forgotten wire.Commit
+	recent, older                    map[uint64]wire.Commit
+	highest, olderThrough, forgotten wire.Commit
 }
 
 // Newest returns a commit number above which the edge knows of no record for a gateway.
@@ -60,7 +62,14 @@ func (b *Board) Newest(follows, writes []string) (newest wire.Commit) {
 			return 0
 		}
 		s.asks++
-		commit, _ := b.lookUp(s, xxh3.HashString(prefix))
+		if !s.asked && !s.crowded {
+			s.asked, b.unfilled = true, append(b.unfilled, s)
+		}
+		from := s.from
+		if s.filled {
+			from = 1
+		}
+		commit, _ := b.lookUp(from, xxh3.HashString(prefix))
 		newest, known = max(newest, commit), known && s.from != 0
 	}
 	if !known {
@@ -86,30 +95,41 @@ func (b *Board) add(name string) *stem {
 	return s
 }
 
-func (b *Board) lookUp(s *stem, hash uint64) (newest wire.Commit, seen bool) {
+// setFilled ends a stem's wait for its backfill.
+func (b *Board) setFilled(s *stem, filled bool) {
+	if s.asked && !s.filled {
+		b.unfilled = slices.DeleteFunc(b.unfilled, func(other *stem) bool { return other == s })
+	}
+	s.asked, s.filled = filled, filled
+}
+
+// lookUp takes the number above which the board has every record of the prefix.
+func (b *Board) lookUp(from wire.Commit, hash uint64) (newest wire.Commit, seen bool) {
 	newest, found := b.recent[hash]
 	if !found {
 		newest = b.older[hash]
 	}
-	bound := max(s.from, b.forgotten)
+	bound := max(from, b.forgotten)
 	return max(newest, bound), newest > bound
 }
 
-// newest is as in wire.News, for a prefix under a stem that is being watched.
+// newest is as in wire.News, for a prefix under a stem that is being watched. It ignores a backfill,
+// which shows no lost record, and so must not let a reader pass without a scan.
 func (b *Board) newest(s *stem, prefix []byte) (newest wire.Commit, seen bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.lookUp(s, xxh3.Hash(prefix))
+	return b.lookUp(s.from, xxh3.Hash(prefix))
 }
 
-// note takes a record of a prefix. Records come in order.
+// note takes a record of a prefix.
 func (b *Board) note(prefix []byte, commit wire.Commit) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.recent) >= boardGeneration {
-		b.recent, b.older, b.forgotten, b.olderThrough = map[uint64]wire.Commit{}, b.recent, b.olderThrough, commit
+		b.recent, b.older, b.forgotten, b.olderThrough = map[uint64]wire.Commit{}, b.recent, b.olderThrough, b.highest
 	}
-	b.recent[xxh3.Hash(prefix)] = commit
+	hash := xxh3.Hash(prefix)
+	b.recent[hash], b.highest = max(commit, b.recent[hash], b.older[hash]), max(commit, b.highest)
 }
 
 // change runs f, which changes what Newest reads.
@@ -121,5 +141,7 @@ func (b *Board) change(f func()) {
 
 // clear forgets every record, once no stem is watched. Their numbers may be of a history that is lost.
 func (b *Board) clear() {
-	b.change(func() { b.recent, b.older, b.forgotten, b.olderThrough = map[uint64]wire.Commit{}, nil, 0, 0 })
+	b.change(func() {
+		b.recent, b.older, b.forgotten, b.olderThrough, b.highest = map[uint64]wire.Commit{}, nil, 0, 0, 0
+	})
 }

@@ -131,3 +131,32 @@ func TestACredentialHasFewRegistrationsAndEachEnds(t *testing.T) {
 		t.Errorf("the core still has %+v", w.core.Stats())
 	}
 }
+
+func TestANewEdgeTellsOnlyTheWritersWithEarlierCommandsToRead(t *testing.T) {
+	w := newWorld(t)
+	w.write("meters/1", 10)
+	place, newest := w.head(), map[string]wire.Commit{}
+	for i := range 200 {
+		prefix := fmt.Sprintf("commands/%d/", i)
+		if newest[prefix] = 0; i%2 == 0 {
+			w.write(prefix+"valve", usualAnswer/20)
+			newest[prefix] = w.head()
+		}
+	}
+	w.pass(tick)
+	needless := 0
+	for range 100 {
+		needless = 0
+		for prefix, commit := range newest {
+			told := w.core.Board().Newest([]string{prefix}, nil)
+			if told != 0 && told < commit {
+				t.Fatalf("%s has record %d, and is told of none above %d", prefix, commit, told)
+			}
+			needless += int(wire.Flag(commit == 0 && (told == 0 || told > place), 1))
+		}
+		w.pass(tick)
+	}
+	if s := w.core.Stats(); needless > 0 || s.Readers > 0 || s.HeldBytes > 0 || s.Scans > 20 {
+		t.Errorf("%d gateways without commands are told to read, and the core has %+v", needless, s)
+	}
+}

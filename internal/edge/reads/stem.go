@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -29,9 +30,10 @@ const (
 type stem struct {
 	prefix string
 	// Written under the Board's lock.
-	from    wire.Commit // the Board has all its records above this; 0 while it is not watched
-	crowded bool
-	asks    int // of Board.Newest, since the last review
+	from          wire.Commit // the Board has all its records above this; 0 while it is not watched
+	crowded       bool
+	asks          int  // of Board.Newest, since the last review
+	asked, filled bool // Board.Newest wants its backfill; that is complete
 
 	subscription       *subscription // nil unless it is watched, or about to be
 	listeners, derived int
@@ -48,6 +50,7 @@ type stems struct {
 	watched   prefixes.Map[*stem]
 	reviewAt  time.Duration
 	currentAt time.Duration // when the feed was last at about the end of the log
+	backfill  backfill
 }
 
 // Board returns the Core's board.
@@ -114,6 +117,7 @@ func (c *Core) stemBegins(s *stem) {
 // endStem stops watching a stem. Its listeners are told to register again.
 func (c *Core) endStem(s *stem, crowded bool) {
 	c.board.change(func() {
+		c.board.setFilled(s, false)
 		if s.from, s.crowded = 0, crowded; !crowded {
 			delete(c.board.stems, s.prefix)
 		}
@@ -149,6 +153,7 @@ func (c *Core) reviewStems() {
 	}
 	c.board.change(func() { c.board.stale = c.now-c.stems.currentAt > staleBoard })
 	c.takeUpStems()
+	c.runBackfill()
 	if c.now < c.stems.reviewAt {
 		return
 	}
@@ -182,13 +187,22 @@ func (c *Core) weigh(s *stem, bytes int) {
 // noteRecord puts a record on the board, and wakes the listeners of its prefixes. It runs before subscriptions get the record.
 func (c *Core) noteRecord(r *wire.Record) {
 	c.stems.watched.Each(r.Topic, func(s *stem) {
-		for end := len(s.prefix); end <= len(r.Topic); end++ {
-			if end == len(s.prefix) || r.Topic[end-1] == '/' {
-				c.wakeListeners(s, r.Topic[:end], r.Commit)
-				c.board.note(r.Topic[:end], r.Commit)
-			}
+		for prefix := range s.prefixesOf(r.Topic) {
+			c.wakeListeners(s, prefix, r.Commit)
+			c.board.note(prefix, r.Commit)
 		}
 	})
+}
+
+// prefixesOf yields the prefixes of a topic under the stem that a gateway may follow.
+func (s *stem) prefixesOf(topic []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for end := len(s.prefix); end <= len(topic); end++ {
+			if (end == len(s.prefix) || topic[end-1] == '/') && !yield(topic[:end]) {
+				return
+			}
+		}
+	}
 }
 
 // derive has the feed keep the records of a prefix under a stem, given that it has had none above a commit number.

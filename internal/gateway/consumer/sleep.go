@@ -80,9 +80,12 @@ func (c *Core) Lend(now time.Duration, pass *seal.Pass) {
 	}
 }
 
-// Wrote gives the wire.Answer.Newest of one of the gateway's writes.
-func (c *Core) Wrote(newest wire.Commit) {
+// Wrote gives the wire.Answer.Newest of one of the gateway's writes, and the edge that answered it, or -1 if the consumer does not know that one.
+func (c *Core) Wrote(newest wire.Commit, edge int) {
 	if s := c.tracks[0].sleeper; s != nil && (newest != 0 || c.tracks[0].config.Wake.Way == listen.ByWrites) {
+		if edge >= 0 {
+			s.Works(edge)
+		}
 		if newest == 0 {
 			newest = unknown
 		}

@@ -329,7 +329,7 @@ func TestAMeterThatSleepsSendsNothingUnlessAWriteSaysThatCommandsWait(t *testing
 	f := newField(t, listen.ByWrites, 3, 1)
 	f.pass(time.Minute)
 	before := f.bytes
-	f.core.Wrote(f.last)
+	f.core.Wrote(f.last, -1)
 	if f.pass(day); f.bytes > before {
 		t.Fatalf("it has used %d bytes", f.bytes-before)
 	}
@@ -338,7 +338,7 @@ func TestAMeterThatSleepsSendsNothingUnlessAWriteSaysThatCommandsWait(t *testing
 			f.forgetsUDP = 0
 		}
 		dials, wrote := f.dials, f.now
-		f.core.Wrote(f.last)
+		f.core.Wrote(f.last, -1)
 		if f.pass(time.Minute); f.heard < f.last || (f.dials > dials) != blocked || !blocked && f.heardAt-wrote > 5*time.Second || f.streams[0] != nil {
 			t.Errorf("with UDP blocked (%t), it has heard %d of %d after %v and %d dials", blocked, f.heard, f.last, f.heardAt-wrote, f.dials-dials)
 		}
@@ -372,7 +372,7 @@ func TestAWritesAnswerHasAListenerRegisterAgainWithEdgesThatHaveForgottenIt(t *t
 	f.pass(time.Minute)
 	clear(f.waiting)
 	f.last++
-	f.core.Wrote(f.last)
+	f.core.Wrote(f.last, -1)
 	f.pass(5 * time.Second)
 	if took := f.command(); took > time.Second {
 		t.Errorf("the next command took %v", took)
@@ -387,5 +387,18 @@ func TestAListenersChecksTakeTurnsAgainAfterAllWereMadeAtOnce(t *testing.T) {
 	before := f.bytes
 	if f.pass(7 * time.Minute); f.bytes == before {
 		t.Error("it has not checked its link for seven minutes")
+	}
+}
+
+func TestAMeterThatSleepsCollectsAtTheEdgeThatAnsweredItsWrite(t *testing.T) {
+	f := newField(t, listen.ByWrites, 3, 1)
+	f.pass(time.Minute)
+	for _, edge := range []int{0, 1, 2, 1, 0} {
+		f.last, f.frozen = f.last+1, []bool{edge != 0, edge != 1, edge != 2}
+		wrote := f.now
+		f.core.Wrote(f.last, edge)
+		if f.pass(time.Minute); f.heard < f.last || f.heardAt-wrote >= time.Second {
+			t.Errorf("with only edge %d left, it has heard %d of %d after %v", edge, f.heard, f.last, f.heardAt-wrote)
+		}
 	}
 }

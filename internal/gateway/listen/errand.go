@@ -47,6 +47,19 @@ func (l *Listener) End(e Errand) { l.errands[e] = errand{} }
 // Edge returns the edge that errands go to, which is the most likely one to work.
 func (l *Listener) Edge() int { return l.edge }
 
+// Works says that an edge has just brought an answer from the cluster. A listener without registrations knows nothing else of its edges, so its errands go there.
+func (l *Listener) Works(edge int) {
+	if len(l.posts) > 0 {
+		return
+	}
+	l.edge = edge
+	for i := range l.errands {
+		if e := &l.errands[i]; e.frame != nil && e.edge != edge {
+			e.due, e.stays, e.corrected = 0, true, false
+		}
+	}
+}
+
 // MoveOn has errands go to another edge.
 func (l *Listener) MoveOn() {
 	if len(l.posts) == 0 {

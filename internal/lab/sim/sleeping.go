@@ -60,7 +60,7 @@ func (v *valve) tendSleep() {
 	}
 	// One that is woken by UDP would notice a restarted edge only after minutes, so it writes too.
 	if e := pick(dice, w.edges...); v.way != listen.ByTCP && !e.proc.dead && !e.proc.paused && (v.way == listen.ByWrites || w.healed) {
-		v.core.Wrote(e.reads.core.Board().Newest(v.identity.Follow, nil))
+		v.core.Wrote(e.reads.core.Board().Newest(v.identity.Follow, nil), slices.Index(w.edges, e))
 	}
 }
 
