@@ -144,25 +144,28 @@ class Batch(NamedTuple):
     """A run of one group's records. Commit numbers and offsets count within a group."""
 
     records: list[Record]
-    through: int  # The position in that group after this batch.
+    through: int  # The position in the group served_by after this batch.
     cluster: str  # In which that has its meaning.
     caught_up: bool  # A quorum has just confirmed the end of the log, in every group.
     released: bool  # Records of the prefix are gone which this consumer was not given.
     rewound: bool = False  # The cluster has lost the end of its log, and the reading is back at the name.
     cursor: str = ""  # The place after this batch: cluster, and every group's through.
-    group: int = 0
+    group: int = 0  # That stored the records.
     groups: int = 1
     # A notice for each command that a gateway was not given because it had expired: the record without
     # its payload. The cursor passes those too. Any other consumer gets expired records whole, in records.
     expired: tuple[Record, ...] = ()
     may_have_missed: bool = False  # With released: the cluster cannot tell if any was for this consumer.
     accepted: int = 0  # For cursor_at: see Place.
+    # The group that was read, and that through is of. It differs from group for records from before a
+    # split whose gateways have moved.
+    served_by: int = 0
 
     def cursor_at(self, record: Record) -> str:
         """Return the place just after one of the records, for a reader that stops there."""
         cursor = Cursor.parse(self.cursor)
-        place = cursor.places[self.group]._replace(accepted=self.accepted)
-        return str(cursor.moved(self.group, place.at(record.commit)))
+        place = cursor.places[self.served_by]._replace(accepted=self.accepted)
+        return str(cursor.moved(self.served_by, place.at(record.commit)))
 
 
 def aged(batch: Batch) -> Batch:

@@ -12,9 +12,10 @@ from typing import Self, TypeVar
 from . import wire
 from .batches import Batch, Cursor, GroupsError, OtherClusterError, Place, aged
 from .connection import load_credential, parse_address
+from .groups import Told
 from .merge import Merge, OutrankedError
 from .reader import Reader, Terms
-from .readlink import GroupCountError
+from .readlink import MoreGroupsError
 
 _MAX_KEEP_ALIVE = 1500
 _MAX_NAME = 128
@@ -91,11 +92,15 @@ class Consumer:
             skip_released=skip_released,
             keep_alive=keep_alive,
             met=set(),
+            told=Told(),
         )
-        self._start: Sequence[Place | None] = start.places  # In each group, once several are known.
+        # In each group that is known.
+        self._start: Sequence[Place | None] = start.places if len(start.places) > 1 else [self._after]
         self._claims = 0  # Of its share, after the first.
         self._source: Reader | Merge = (
-            Merge(self._terms, start.places) if len(start.places) > 1 else Reader(self._terms, self._after)
+            Merge(self._terms, start.places)
+            if len(start.places) > 1
+            else Reader(self._terms, self._after, (0, 1) if self._takes_cursor else None)
         )
 
     def __enter__(self) -> Self:
@@ -148,19 +153,24 @@ class Consumer:
                 # A cursor of several groups only serves to find out whether there are several.
                 optional = isinstance(through, str) and len(places) == 1
                 source.commit(places[0] if len(places) == 1 else Place(), cluster, until, optional=optional)
-            count = 1 if isinstance(source, Reader) else len(source)
-            if len(places) != count:
-                kind = GroupsError if isinstance(through, int) else OtherClusterError
-                raise kind(f"the position is of {len(places)} groups, and this cluster has {count}")
-            if isinstance(source, Merge):
+                if len(places) > 1:
+                    raise OtherClusterError(
+                        f"the position is of {len(places)} groups, and this cluster has 1"
+                    )
+            elif isinstance(through, int):
+                raise GroupsError(f"the position is of 1 group, and this cluster has {len(source)}")
+            elif len(places) == len(source):
                 source.commit(places, cluster, until)
+            else:
+                source.commit(source.groups(len(places), until).fit(places, cluster), cluster, until)
 
         if places:
             self._discovering(attempt)
 
     def flush(self, timeout: float | None = 30) -> None:
         """Wait until every group has stored the last cursor that was committed."""
-        self._source.flush(_deadline(timeout))
+        until = _deadline(timeout)
+        self._discovering(lambda: self._source.flush(until))
 
     def delete_position(self, timeout: float | None = 30) -> None:
         """Remove the named position, with all its shares. It then holds back retention no more."""
@@ -175,7 +185,7 @@ class Consumer:
         """
         try:
             if isinstance(self._source, Reader):
-                self._source.flush(_deadline(2))
+                self.flush(2)
         finally:
             self._source.close()
 
@@ -184,17 +194,31 @@ class Consumer:
             raise ValueError("the consumer has no named position")
 
     def _discovering(self, call: Callable[[], _T]) -> _T:
-        """Make a call, and again for every group if an edge says that there are several."""
-        try:
-            return self._claiming(call)
-        except GroupCountError as found:
-            if not self._takes_cursor:
-                raise GroupsError(f"{found}, so give the consumer a cursor, or all_groups=True") from None
-            if self._after and self._after.after:
-                raise OtherClusterError(f"the position is of one group, and {found}") from None
-            self._start = [self._after] * found.count
+        """Make a call, and again whenever an edge says that there are more groups."""
+        while True:
+            try:
+                return self._claiming(call)
+            except MoreGroupsError as found:
+                if not self._takes_cursor:
+                    raise GroupsError(f"{found}, so give the consumer a cursor, or all_groups=True") from None
+            self._regroup()
+
+    def _regroup(self) -> None:
+        groups, source, start = self._terms.told.groups, self._source, list(self._start)
+        reached = [source.place] if isinstance(source, Reader) else [place or Place() for place in start]
+        groups.fit(reached, self._terms.cluster)
+        if len(start) < groups.roots:
+            self._start = start * groups.total
             self._source = Merge(self._terms, self._start)
-        return self._claiming(call)
+            return
+        for origin in groups.since(len(start)):
+            parent = start[origin.parent]
+            start.append(parent and origin.inherit(parent))
+        if isinstance(source, Reader):
+            reader, source = source, Merge(self._terms, [])
+            source.adopt(reader, self._after)
+        source.grow(groups)
+        self._source, self._start = source, start
 
     def _claiming(self, call: Callable[[], _T]) -> _T:
         """Make a call, and again as a later holder while its share is refused."""

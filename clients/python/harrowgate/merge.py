@@ -6,9 +6,10 @@ import time
 from collections.abc import Callable, Sequence
 
 from .batches import Batch, Cursor, FencedError, OtherClusterError, Place
+from .groups import Groups
 from .monitor import Monitor
 from .reader import Reader, Terms
-from .readlink import STALE_AFTER, GroupCountError, InterruptedReadError
+from .readlink import STALE_AFTER, InterruptedReadError, MoreGroupsError
 
 _STOPPED_AFTER = 2.0  # Seconds that a commit, or the first batch, waits for one group.
 _LONGEST_WAIT = 2.0  # A group's silence delays the word that all have caught up.
@@ -52,7 +53,7 @@ class Merge:
     """One thread at a time may use it. Times are monotonic deadlines."""
 
     def __init__(self, terms: Terms, after: Sequence[Place | None]) -> None:
-        terms = terms._replace(keep_alive=min(terms.keep_alive, _LONGEST_WAIT))
+        self._terms = terms = terms._replace(keep_alive=min(terms.keep_alive, _LONGEST_WAIT))
         self._parts = [_Part(Reader(terms, at, (group, len(after))), at) for group, at in enumerate(after)]
         self._named, self._shared = bool(terms.name), bool(terms.share)
         self._begun = False  # It has given a batch, or has taken a commit.
@@ -67,6 +68,41 @@ class Merge:
 
     def reader(self, group: int) -> Reader:
         return self._parts[group].reader
+
+    def adopt(self, reader: Reader, start: Place | None) -> None:
+        """Take over from the reader of a cluster's only group, which began at start. grow must follow."""
+        part = _Part(reader, reader.place if reader.opened else start)
+        part.wanted, reader.kept = reader.kept or Place(), None
+        self._parts, self._begun = [part], reader.opened
+
+    def grow(self, groups: Groups) -> None:
+        """Go on in the groups that splits have made, too."""
+        self.close()
+        if self._fenced:
+            raise self._fenced
+        for group, part in enumerate(self._parts):
+            if part.batch is not None:  # It may have records that a new group will now serve.
+                part.reader.unread()
+            part.reader = part.reader.heir(self._terms, (group, groups.total))
+            part.batch, part.caught_up = None, False
+            part.error, part.refusal = (
+                None if isinstance(error, MoreGroupsError) else error for error in (part.error, part.refusal)
+            )
+        for origin in groups.since(len(self)):
+            parent = self._parts[origin.parent]
+            reader = parent.reader.heir(self._terms, (len(self), groups.total), origin)
+            part = _Part(reader, parent.place and origin.inherit(parent.place))
+            part.wanted, part.stored = origin.inherit(parent.wanted), origin.inherit(parent.stored)
+            part.cluster = parent.cluster
+            self._parts.append(part)
+
+    def groups(self, least: int, until: float) -> Groups:
+        """Return the groups, and ask unless so many are known. Raise MoreGroupsError if it must grow."""
+        if self._terms.told.groups.total < least:
+            self._parts[0].reader.commit(Place(), "", until)  # It moves nothing, and the edge tells.
+        if (groups := self._terms.told.groups).total > len(self):
+            raise MoreGroupsError(f"the cluster has {groups.total} groups")
+        return max(groups, Groups(len(self)))
 
     def next(self, until: float) -> Batch:
         with self._changed:
@@ -108,11 +144,8 @@ class Merge:
 
     def delete_position(self, until: float) -> None:
         self.close()
-        try:
-            for part in self._parts:
-                part.reader.delete_position(until)
-        except GroupCountError as error:
-            raise self._mismatch(error) from None
+        for part in self._parts:
+            part.reader.delete_position(until)
 
     def close(self) -> None:
         """Stop every thread and disconnect. The next call starts them again."""
@@ -163,7 +196,10 @@ class Merge:
             for other in self._parts:
                 other.caught_up = other.caught_up and not caught_up
             cursor = str(self._cursor(batch.cluster))
-            return batch._replace(caught_up=caught_up, cursor=cursor, group=group, groups=len(self))
+            writer = self._terms.told.groups.writer(group, batch.through) if batch.records else group
+            return batch._replace(
+                caught_up=caught_up, cursor=cursor, group=writer, served_by=group, groups=len(self)
+            )
         return None
 
     def _cursor(self, cluster: str) -> Cursor:
@@ -232,8 +268,6 @@ class Merge:
                 work()
             except InterruptedReadError:
                 pass
-            except GroupCountError as error:
-                failure = self._mismatch(error)
             except Exception as error:  # noqa: BLE001 (the caller's thread raises it)
                 failure = error
             with self._changed:
@@ -255,6 +289,3 @@ class Merge:
             part.error = part.refusal = fenced
             for link in part.reader.links:
                 link.interrupt()
-
-    def _mismatch(self, found: GroupCountError) -> OtherClusterError:
-        return OtherClusterError(f"the cursor is of {len(self)} groups, and this cluster has {found.count}")

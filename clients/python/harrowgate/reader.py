@@ -1,5 +1,6 @@
 """Follow a topic prefix in one group, in commit order."""
 
+import copy
 import itertools
 import logging
 import random
@@ -26,6 +27,7 @@ from .batches import (
     UnreadError,
 )
 from .clock import real_time_after
+from .groups import Origin, Told
 from .readlink import Question, ReadLink, RetryError, frame_of
 
 _POSITION, _POSITIONED, _FETCH, _DELIVERY = 10, 11, 24, 25
@@ -48,6 +50,8 @@ _RECORD_HEAD = struct.Struct("<qQQQQQI")
 _JUDGEMENT = struct.Struct("<qQB")
 _JUDGED, _EXPIRED, _BINDING, _CANCELLED = 1 << 30, 1, 2, 4
 _LAST_MILLISECOND = 253_402_300_799_999  # Of the year 9999, where datetime ends.
+# What a batch changes in its Reader.
+_PROGRESS = "place", "_since", "_looking", "_passed_over", "_onward", "_rewound", "_given", "_ever_caught_up"
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 _log = logging.getLogger("harrowgate")
@@ -68,6 +72,7 @@ class Terms(NamedTuple):
     skip_released: bool
     keep_alive: float
     met: set[str]  # The ids that the consumer has been served under: one, and another after each salvage.
+    told: Told
 
 
 class _Positioned(NamedTuple):
@@ -111,10 +116,9 @@ class Reader:
         self._since = 0 if terms.since is None else _nanoseconds(terms.since)
         # After a restore it asks by time again, unless the records above the restored position are owed.
         self._since_again = self._since if terms.skip_unread else 0
-        self._keep_alive, self._skip_released = terms.keep_alive, terms.skip_released
+        self._skip_released = terms.skip_released
         self.place, self.opened = self._after, not terms.name
         self._given = [self._after]  # The last place in each view that its program has had: see commit.
-        self._gives_way = bool(terms.share and choice)  # Its opens do, to a later holder: see merge.py.
         self.rival = 0  # The holder for which an open was refused, if the refusal named it.
         self.everywhere = False  # Every group is known to have the named position.
         self._made = 0  # When the named position was made, which tells it from a later one of its name.
@@ -129,6 +133,13 @@ class Reader:
         # Ranges (after, through) in which the program may not have been given the fleet commands that expire.
         self._unhanded: set[tuple[int, int]] = set()
         self._asked_again = False  # See _fetch.
+        self._unread: dict[str, Any] = {}  # See unread.
+        self._attach(terms, choice)
+
+    def _attach(self, terms: Terms, choice: tuple[int, int] | None) -> None:
+        """Give the reader links, and all else that no other reader may share."""
+        several, self._keep_alive = choice is not None and choice[1] > 1, terms.keep_alive
+        self._gives_way = bool(terms.share) and several  # Its opens do, to a later holder: see merge.py.
         self._ids = itertools.count(1)
         self._opening, self._changing = threading.Lock(), threading.Lock()
         self.links = [
@@ -138,12 +149,34 @@ class Reader:
                 cluster=terms.cluster,
                 pinned=self._pinned,
                 choice=choice,
+                told=terms.told,
                 keep_alive=terms.keep_alive,
                 lookout_frame=lambda wait: frame_of(_FETCH, self._fetch_body(self._since, wait, limit=1)),
             )
-            for _ in range(2 if choice else 1)
+            for _ in range(2 if several else 1)
         ]
         self._reads, self._changes = self.links[0], self.links[-1]
+
+    def heir(self, terms: Terms, choice: tuple[int, int], origin: Origin | None = None) -> Self:
+        """Return the reader that goes on after a split: in this group, or in one that has split from it.
+
+        An edge passes on no answer about a position from after a split until its reader knows of that. So
+        all that this reader has been told holds in both groups. Opening again could fence a successor.
+        """
+        heir = copy.copy(self)
+        heir._attach(terms, choice)
+        if origin is not None:
+            heir._inherit(origin)
+        return heir
+
+    def _inherit(self, origin: Origin) -> None:
+        places = self._after, self.place, self.named, self._witness
+        self._after, self.place, self.named, self._witness = map(origin.inherit, places)
+        self._given, self.kept = [self.place], self.kept and origin.inherit(self.kept)
+
+    def unread(self) -> None:
+        """Go back to before the last batch, which its program has not had."""
+        vars(self).update(self._unread)
 
     def next(self, until: float) -> Batch:
         while True:
@@ -356,6 +389,7 @@ class Reader:
         if self._asked_again:
             self._at_end = False
             return None
+        self._unread = {name: getattr(self, name) for name in _PROGRESS}
         if (end := self._screen(records, through)) is not None:
             records, through, caught_up = [r for r in records if r.commit <= end], end, False
         # The first to catch up speaks of when the reading started, which stays true.

@@ -18,12 +18,15 @@ from . import lookout, rivals, wire
 from .batches import OtherClusterError, ReadError
 from .clock import real_time
 from .connection import HASTY_SECONDS, Connection, EdgeError, WaitedError
+from .groups import Groups, Told
 
 PATIENCE = 5.0  # Seconds without a byte, beyond the edge's wait, after which a connection counts as dead.
 STALE_AFTER = 0.5  # Seconds that an answer may wait for its caller, and still say that it has caught up.
 
 _LOOK_UP_SECONDS = 60.0  # Longer than a resolver takes to try all its name servers.
 _MAX_DOUBLING = 5
+# For so many seconds all edges must know of too few groups: for a cursor, and after one has told of more.
+_DENIED_AFTER, _FORGOTTEN_AFTER = 2.0, 60.0
 _ERROR, _CHOOSE, _GROUPS = 7, 27, 28
 _BARRED = (4, 5)  # The error codes forbidden and revoked.
 _HEADER = struct.Struct("<IBB")
@@ -36,12 +39,8 @@ class RetryError(Exception):
     """This edge cannot answer now."""
 
 
-class GroupCountError(Exception):
-    """The cluster has another number of groups than the link was made for."""
-
-    def __init__(self, count: int) -> None:
-        super().__init__(f"the cluster has {count} groups")
-        self.count = count
+class MoreGroupsError(Exception):
+    """The cluster has more groups than the link was made for."""
 
 
 class InterruptedReadError(Exception):
@@ -76,7 +75,7 @@ class _Asked:
 class ReadLink:
     """One thread at a time may use it, and any may interrupt it.
 
-    choice is a group and the number of groups, if there are several. A pinned link keeps to
+    choice is a group and the number of groups, if its reader takes cursors. A pinned link keeps to
     the cluster that it is given, or else to the first that it meets.
     """
 
@@ -88,6 +87,7 @@ class ReadLink:
         cluster: str,
         pinned: bool,
         choice: tuple[int, int] | None,
+        told: Told,
         keep_alive: float,
         lookout_frame: Callable[[float], bytes],
     ) -> None:
@@ -108,6 +108,8 @@ class ReadLink:
         self._rivals = rivals.Rivals(context)
         self._interrupted = threading.Event()
         self._foreign = 0
+        self._told, self._chosen = told, b""  # The frame that the connection began with.
+        self._deniers, self._denied_since = 0, 0.0  # Edges in a row that have known of too few groups.
 
     def close(self) -> None:
         """Disconnect. The next call connects again."""
@@ -214,8 +216,13 @@ class ReadLink:
                 raise OtherClusterError(why, cluster=cluster)
             raise RetryError(f"it serves cluster {cluster}")
         self.cluster = cluster
-        if self._choice is not None:
-            connection.outgoing.append(memoryview(frame_of(_CHOOSE, bytes(self._choice))))
+        # On one group, the choice only tells an edge of format 5 that the reader could follow a split.
+        assert isinstance(connection.socket, ssl.SSLSocket)
+        current = connection.socket.selected_alpn_protocol() == wire.PROTOCOLS[0]
+        self._chosen = b""
+        if self._choice is not None and (self._choice[1] > 1 or current):
+            self._chosen = frame_of(_CHOOSE, bytes(self._choice))
+            connection.outgoing.append(memoryview(self._chosen))
 
     def _race(self, connection: Connection, due: float) -> Connection | None:
         """Dial other edges while a handshake is silent. Return one's connection if it has taken over."""
@@ -260,7 +267,7 @@ class ReadLink:
         if asked.left_at - asked.held_until < self._patience() / 4:
             self._silences = max(0, self._silences - 1)
         del self._asked[question.answer]
-        self.asked_at = asked.sent_at
+        self.asked_at, self._deniers = asked.sent_at, 0
         return asked.answer
 
     def _await_bytes(self, asked: _Asked) -> None:
@@ -275,7 +282,10 @@ class ReadLink:
         due = max(asked.held_until, self._heard) + self._patience()
         if min(asked.held_until, self._until) - now > lookout.NEEDED_ABOVE and len(self._edges) > 1:
             self._lookout = self._lookout or lookout.Lookout(
-                self._edges[1:], self._context, self._keep_alive, self._lookout_frame
+                self._edges[1:],
+                self._context,
+                self._keep_alive,
+                lambda wait: self._chosen + self._lookout_frame(wait),
             )
             try:
                 self._lookout.watch(connection.socket, asked.question.after, min(due, self._until) - now)
@@ -319,9 +329,24 @@ class ReadLink:
         if kind == _ERROR and body:
             raise EdgeError(wire.Error(body[0], body[1:].decode(errors="replace")))
         if kind == _GROUPS and body:
-            raise GroupCountError(body[0])
+            self._take_groups(Groups.decode(body))
         if (asked := self._asked.get(kind)) and body[:8] == asked.question.body[:8]:
             asked.answer = body
+
+    def _take_groups(self, groups: Groups) -> None:
+        known, now = self._choice[1] if self._choice else 1, time.monotonic()
+        if groups.total >= known:
+            self._told.hear(groups)
+        if groups.total > known:
+            raise MoreGroupsError(f"the cluster has {groups.total} groups")
+        if groups.total == known:
+            return
+        # This edge may have yet to hear of a split.
+        self._deniers, self._denied_since = self._deniers + 1, self._denied_since if self._deniers else now
+        wait = _FORGOTTEN_AFTER if self._told.groups.total else _DENIED_AFTER
+        if self._deniers >= len(self._edges) and now >= self._denied_since + wait:
+            raise OtherClusterError(f"the cursor is of {known} groups, and this cluster has {groups.total}")
+        raise RetryError(f"it knows of {groups.total} groups, not {known}")
 
 
 def _frame_size(start: bytearray) -> int:
