@@ -491,7 +491,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"discard: a backup that lags serves a new reader", "internal/edge/reads/scan.go",
-		"max(m.AtLeast, least)", "max(m.AtLeast, 0*least)",
+		"max(m.AtLeast, least,", "max(m.AtLeast, 0*least,",
 	},
 	{
 		"discard: a consumer of a wider prefix passes over its records", lossesFile,

@@ -17,7 +17,7 @@ var groupBugs = []bug{
 	{"groups: a replica takes another group's write", wireGroup, "(cmd.Kind == KindSubmit || cmd.Kind == KindClose)", "cmd.Kind == KindClose"},
 	{"groups: a replica takes another group's close", wireGroup, "(cmd.Kind == KindSubmit || cmd.Kind == KindClose)", "cmd.Kind == KindSubmit"},
 	{"groups: a reader without a cursor is given the first group", edgeGroup, "\treturn Unchosen\n", "\treturn 0\n"},
-	{"groups: a cursor of too few groups is accepted", edgeGroup, "case int(m.Count) != c.groupCount():", "case int(m.Count) > c.groupCount():"},
+	{"groups: a cursor of too few groups is accepted", edgeMerging, "case int(m.Count) != c.groupCount():", "case int(m.Count) > c.groupCount():"},
 	{"groups: a gateway follows a prefix that other groups hold", edgeGroup, "r.forbidden || !c.mayFollow(r.read.Prefix)", "r.forbidden || false"},
 	{"groups: any group stores a command", edgeGroup, "c.config.Group.Index != 0 && c.isCommand(topic)", "false"},
 	{"groups: a priority gateway is led to the first group", edgeGroups, "\tif id.Role == edge.Gateway {", "\tif id.Priority {\n\t\treturn 0\n\t}\n\tif id.Role == edge.Gateway {"},

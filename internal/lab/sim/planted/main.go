@@ -32,7 +32,8 @@ var (
 // allBugs returns every bug. Those of the table come last.
 func allBugs() []bug {
 	return slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, moveBugs, forkBugs, withUnitBugs(splitBugs, splitUnitBugs), historyBugs, readerBugs, expiryBugs,
-		orderBugs, kafkaBugs, withUnitBugs(nil, unitBugs), sleepBugs, growthBugs, spaceBugs, withUnitBugs(voucherBugs, voucherUnitBugs), tableBugs)
+		orderBugs, kafkaBugs, withUnitBugs(regroupBugs, regroupUnitBugs),
+		withUnitBugs(nil, unitBugs), sleepBugs, growthBugs, spaceBugs, withUnitBugs(voucherBugs, voucherUnitBugs), tableBugs)
 }
 
 func main() {
@@ -55,7 +56,7 @@ func main() {
 		if i >= len(all)-len(tableBugs) {
 			tests, find = [][]string{modelTest("TestAgainstModel")}, modelDiffers
 		}
-		if test := slices.Concat(voucherUnitBugs[b], splitUnitBugs[b], unitBugs[b]); test != nil {
+		if test := slices.Concat(voucherUnitBugs[b], splitUnitBugs[b], regroupUnitBugs[b], unitBugs[b]); test != nil {
 			tests, find = [][]string{test}, testFails(test)
 		}
 		group.Go(func() error {

@@ -41,7 +41,7 @@ var mqttBugs = []bug{
 	{"mqtt: a filter that was given up holds the log", mqttScopes, "for range retireStep {", "for range 0 {"},
 	{"mqtt: overlapping filters each send a copy", mqttSend, ", c.share(s, &r):", ":"},
 	{"mqtt: a filter's position passes a record that another has only sent", mqttSend, "s.await(sent{id: other.unacknowledged[i].id, commit: r.Commit, shared: true})", "_ = i"},
-	{"mqtt: a repeat lacks DUP", mqttSend, "max(s.repeatsThrough, c.highestSent)", "c.highestSent"},
+	{"mqtt: a repeat lacks DUP", mqttSend, "max(s.repeatsThrough, c.highestSent[s.group])", "c.highestSent[s.group]"},
 	{"mqtt: a repeat without DUP is stored", mqttPublish, "if c.holds(m.id) && slices.Contains(c.held, m.held()) {", "if p.Dup && c.holds(m.id) && slices.Contains(c.held, m.held()) {"},
 	{"mqtt: a user property is dropped", "internal/edge/mqttconn/properties.go", "m.Headers = m.Headers.Add(f.Name, f.Value)", ""},
 	{"mqtt: a tag is forgotten with its connection", mqttState, " tags: old.tags,", ""},

@@ -11,7 +11,7 @@ var readerBugs = []bug{
 	{"cursor: a place is judged by its number alone", viewsFile, "if place.View == 0 {", "if true {"},
 	{"cursor: a view that went on elsewhere has no end", viewsFile, "through = min(place.After, v.after)", "through = place.After"},
 	{"cursor: an unknown view shares the entries that the copies were unsure of", viewsFile, "through = min(place.After, v.sure)", "through = min(place.After, v.after)"},
-	{"cursor: a replica's answer spans two views", queryFile, "q.viewEnds = q.views.At(r.Commit).Last", "q.viewEnds = ^wire.Commit(0)"},
+	{"cursor: a replica's answer spans two views", queryFile, "q.views.At(r.Commit).Last", "^wire.Commit(0)"},
 	{"cursor: the feed's answer spans two views", subscriptionFile, "view := f.views.at(records[0].commit)", "view := f.views.at(f.position)"},
 	{"cursor: a replica that lags calls a new view lost", "internal/edge/reads/scan.go", " || m.Foreign && p.view != 0)", ")"},
 	{"loss: a release is dated by its record's number", lossesFile, "markLoss(max(now, through, e.loss.moment(e.released)), exact)", "markLoss(max(through, min(now, 0), e.loss.moment(e.released)), exact)"},

@@ -1,0 +1,57 @@
+package consumer
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// positionsSent greets a Core if it dials, and returns the operations that it sends.
+func positionsSent(c *Core, now time.Duration) (sent []wire.Position) {
+	for range 2 {
+		effects, _ := c.Poll(now)
+		if effects[0].Dial {
+			c.Receive(now, 0, (&wire.Greeting{Commit: 1}).Append(nil))
+		}
+		for _, frame := range effects[0].Frames {
+			if p := new(wire.Position); wire.Frame(frame).Type() == wire.TypePosition && p.Decode(wire.Frame(frame).Body()) == nil {
+				sent = append(sent, *p)
+			}
+		}
+	}
+	return sent
+}
+
+// An open in the child would make the name anew if it had been deleted since.
+func TestAWorkerDoesNotOpenAgainInTheChild(t *testing.T) {
+	claim := wire.Claim{Share: wire.Share{Count: 1}, Holder: 7}
+	m := NewMerge(Config{Name: "n", Claim: claim, KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }}, nil, true)
+	m.Start()
+	open := positionsSent(m.Core(0), 0)[0]
+	m.Core(0).Receive(0, 0, (&wire.Positioned{ID: open.ID, Result: wire.OK, Commit: 10, Made: 9}).Append(nil))
+	if err := m.Commit(nil, []wire.Place{{After: 20}}); err != nil {
+		t.Fatal(err)
+	}
+	m.Core(0).Receive(0, 0, (&wire.Groups{Count: 2, Origins: []wire.Origin{{At: 100}}}).Append(nil))
+	m.Step(0)
+	m.Step(0)
+	for group := range 2 {
+		if sent := positionsSent(m.Core(group), 0); len(sent) != 1 || sent[0].Op != wire.PositionAdvance || sent[0].Commit != 20 || sent[0].Made != 9 {
+			t.Errorf("group %d was sent %+v", group, sent)
+		}
+	}
+}
+
+func TestAnEdgeThatLacksAGroupIsGivenTimeToHearOfIt(t *testing.T) {
+	m := NewMerge(Config{KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }}, []wire.Place{{After: 5}, {After: 5}}, true)
+	m.Start()
+	for now := time.Duration(0); now <= stoppedAfter; now += stoppedAfter / 2 {
+		positionsSent(m.Core(1), now)
+		m.Core(1).Receive(now, 0, (&wire.Groups{Count: 1}).Append(nil))
+		if _, _, _, err := m.Take(now); errors.Is(err, ErrOtherCluster) != (now == stoppedAfter) {
+			t.Errorf("after %v the reading has ended with %v", now, err)
+		}
+	}
+}
