@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -10,8 +12,9 @@ import (
 
 // linkCopies is what one link has said about copies.
 type linkCopies struct {
-	received uint64      // at a backup
-	next     wire.Copied // at the primary: about the batch that follows
+	received   uint64        // at a backup
+	next       wire.Copied   // at the primary: about the batch that follows
+	hinderedTo time.Duration // until then the edge counts as slow to reach the backups
 }
 
 // A copyRequest is a checked Copy or Copied frame.
@@ -59,6 +62,32 @@ func (e *Edge) copiedTo(b *wire.Batch) uint8 {
 		return 0
 	}
 	return e.copies.next.Replicas
+}
+
+// hindranceMemory is longer than an edge needs to find that its copies are late again.
+const hindranceMemory = 2 * time.Second
+
+// noteCopies learns of an edge's own trouble. One at which writes have waited sends copies,
+// unless those reach every backup late, or it is short of processor time.
+func (e *Edge) noteCopies(now time.Duration, b *wire.Batch) {
+	const copiesAfter = 32 // milliseconds: the first value of Waited above an edge's threshold
+	if b.Waited >= copiesAfter && !b.Control && e.copiedTo(b) == 0 {
+		e.copies.hinderedTo = now + hindranceMemory
+	}
+}
+
+// edgesHindered reports whether most of the edges that send batches have such trouble, which no other primary would end.
+func (n *Node) edgesHindered() bool {
+	now, sending, hindered := n.host.Now(), 0, 0
+	for _, e := range n.edges.list {
+		if e.share != nil && now-e.fitness.lastBatch < hindranceMemory {
+			sending++
+		}
+		if now < e.copies.hinderedTo {
+			hindered++
+		}
+	}
+	return 2*hindered > sending
 }
 
 // tellCopyCount goes with each regular State.

@@ -73,3 +73,30 @@ func TestAPrimaryWhoseLinkIsFullGivesWayHoweverFewWritesWait(t *testing.T) {
 		}
 	})
 }
+
+func TestAPrimaryStaysWhenAnotherWouldMeetTheSameLimit(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		events string
+		most   int
+	}{
+		"the edges' links": {halfLink("edges"), 0},
+		"a backup's link":  {halfLink("backup1"), 0},
+		// A primary handles more messages than a backup, and only a trial shows what those would cost the backup.
+		"every processor": {"[[event]]\nat = 2\naction = \"slow\"\ntarget = \"all\"\nfactor = 0.015\nperiod = 0.002\nlength = inf\n", 1},
+		// The primary's link fills first, since it sends the entries on until the edges send copies.
+		"every replica's link": {halfLink("all"), 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, gateways := range []int{6, 12, 48} {
+				for seed := 1; seed <= 4; seed++ {
+					if r := (fewGateways{gateways: gateways, seed: seed}).run(t, 7, c.events); len(r.Takeovers) > c.most {
+						t.Errorf("%d gateways, seed %d: the primary changed at %.1f s", gateways, seed, r.Takeovers)
+					}
+				}
+			}
+		})
+	}
+}

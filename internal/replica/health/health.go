@@ -7,6 +7,7 @@
 //   - link.go: whose link is full.
 //   - showing.go: what each has carried as the primary.
 //   - trial.go: when the primary gives way, and to whom.
+//   - doubt.go: which backups would do no better.
 //   - background.go: how much a replica may fetch or read while writes wait.
 //   - shortage.go: what a cluster that is short of capacity is waiting for.
 //
@@ -31,6 +32,8 @@ type Local struct {
 	// Waiting is how long writes have lately waited for this primary. It is 0 when they wait
 	// for something that no faster primary would give them, such as room on the disk.
 	Waiting time.Duration
+	// EdgesHindered says that the edges at which writes wait are slow to reach the backups too.
+	EdgesHindered bool
 }
 
 // A Monitor follows the health of a cluster from one of its replicas. It implements
@@ -42,15 +45,16 @@ type Monitor struct {
 
 	forbearance time.Duration
 
-	now       time.Duration
-	elapsed   time.Duration // since the tick before, but at most longestTick
-	outlook   vsr.Outlook
-	cramped   bool
-	own       report
-	ofPrimary report // the latest from any primary, which may be this replica
+	now                    time.Duration
+	elapsed                time.Duration // since the tick before, but at most longestTick
+	outlook                vsr.Outlook
+	cramped, edgesHindered bool
+	own                    report
+	ofPrimary              report // the latest from any primary, which may be this replica
 
 	milestones milestones
 	lateTicks  average // the share of the time in which this process did not run
+	busy       average // the share in which it was applying entries
 	logRate    average // the bytes that it applies in a second
 	workRate   average // and the work
 	order      []int   // the replicas, best first
@@ -128,10 +132,11 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	before := m.outlook
 	m.outlook = r.Outlook()
 	m.milestones.note(m.outlook.Commit, m.now)
-	m.cramped = local.Cramped
+	m.cramped, m.edgesHindered = local.Cramped, local.EdgesHindered
+	m.busy.add(min(1, float64(m.outlook.Applying-before.Applying)/float64(m.elapsed)), m.elapsed, quickly)
 	m.own = report{
 		linked: local.Linked, doubted: local.Doubted, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
-		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(), linkQueue: m.linkQueue(),
+		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(), linkQueue: m.linkQueue(), busy: float64(m.busy),
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
 	work := m.outlook.AppliedBytes - before.AppliedBytes + numberWork*(m.outlook.AppliedNumbers-before.AppliedNumbers)
@@ -165,6 +170,7 @@ type report struct {
 	readers               int
 	disk                  Disk
 	linkQueue             time.Duration // see link.go
+	busy                  float64       // the share of the time in which it applies entries
 
 	// These count only from a primary.
 	rate         float64       // the work that it carries in a second
@@ -207,7 +213,7 @@ func (m *Monitor) Note() vsr.Note {
 		Flags:   [...]bool{r.full, r.linked, r.starved},
 		Numbers: [...]uint64{uint64(r.readers), uint64(r.rate), uint64(r.wait), packed},
 
-		LinkQueue: r.linkQueue,
+		LinkQueue: r.linkQueue, Applying: time.Duration(r.busy * float64(time.Second)),
 	}
 }
 
@@ -216,7 +222,8 @@ func readNote(n vsr.Note) report {
 		full: n.Flags[0], linked: n.Flags[1], starved: n.Flags[2],
 		readers: int(n.Numbers[0]), rate: float64(n.Numbers[1]), wait: time.Duration(n.Numbers[2]),
 		succession: n.Numbers[3] >> 8, firstLaggard: int(n.Numbers[3]&15) - 1, keepsUp: n.Numbers[3]&(1<<7) != 0,
-		crowded: n.Numbers[3]&(1<<6) != 0, doubted: n.Numbers[3]&(1<<5) != 0, disk: unpackDisk(n.Numbers[3]), linkQueue: n.LinkQueue,
+		crowded: n.Numbers[3]&(1<<6) != 0, doubted: n.Numbers[3]&(1<<5) != 0, disk: unpackDisk(n.Numbers[3]),
+		linkQueue: n.LinkQueue, busy: n.Applying.Seconds(),
 	}
 }
 

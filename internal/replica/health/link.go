@@ -119,7 +119,7 @@ func (m *Monitor) noteFullLink(primary int) {
 // sends more than a backup, so on equal links each would seem the worst in turn.
 func (m *Monitor) anyLinkWouldFill() bool {
 	for i := range m.replicas {
-		if rate, known := m.fullLinkRate(i); known && i != m.self && min(rate, m.own.rate) > alikeShare*max(rate, m.own.rate) {
+		if rate, known := m.fullLinkRate(i); known && i != m.self && alike(rate, m.own.rate) {
 			return true
 		}
 	}

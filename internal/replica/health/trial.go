@@ -58,7 +58,8 @@ type term struct {
 
 // evidence is for how long each reason to give way has held.
 type evidence struct {
-	queued  spell
+	waited  spell // writes queue
+	queued  spell // and this primary has no time to spare
 	falling spell // short of a backup's promise, while writes queue
 	unfit   spell
 	standIn spell
@@ -142,18 +143,20 @@ func (m *Monitor) backupToTry() int {
 	}
 	// While the quorum waits for its disks, or for a backup that is behind, another primary would wait too.
 	queued := m.writesQueue() && candidates >= m.quorum()-1 && m.shortOf() != OfDisk
+	t.waited.add(queued, m.elapsed)
 	// Nor is one tried on the off chance while this one has time to spare.
-	t.queued.add(queued && m.shortOf() != OfEdges, m.elapsed)
-	t.falling.add(queued && m.firstCandidate(m.fallsShortOf) >= 0, m.elapsed)
+	hopeful := func(i int) bool { return t.waited.lasted(m.doubt(i)) }
+	t.queued.add(queued && m.shortOf() != OfEdges && m.firstCandidate(hopeful) >= 0, m.elapsed)
+	t.falling.add(queued && m.firstCandidate(func(i int) bool { return hopeful(i) && m.fallsShortOf(i) }) >= 0, m.elapsed)
 	if m.history.pressure == 0 {
-		t.queued, t.falling = 0, 0
+		t.waited, t.queued, t.falling = 0, 0, 0
 	}
 	if !queued {
 		return -1
 	}
 	return m.firstCandidate(func(i int) bool {
 		wanted := m.fallsShortOf(i) && t.falling.lasted(m.haste(i)+m.forbearance) || t.queued.lasted(m.patience(i)+m.forbearance)
-		return wanted && (m.trialIsDue() || m.hasNewTrouble(i))
+		return wanted && hopeful(i) && (m.trialIsDue() || m.hasNewTrouble(i))
 	})
 }
 

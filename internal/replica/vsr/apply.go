@@ -29,8 +29,22 @@ type applier struct {
 	decoding       int  // jobs on LaneDecode
 	rested         bool // it has started no job since the last tick
 
+	busy, busyAsOf time.Duration // for how long it had had jobs, at that time
+
 	reading bool
 	retry   time.Duration // after a read met a hole
+}
+
+func (a *applier) busyTime(now time.Duration) time.Duration {
+	if a.jobs == 0 {
+		return a.busy
+	}
+	return a.busy + now - a.busyAsOf
+}
+
+func (a *applier) countJobs(change int, now time.Duration) {
+	a.busy, a.busyAsOf = a.busyTime(now), now
+	a.jobs += change
 }
 
 func (r *Replica) loadCheckpoint(at Header) {
@@ -119,7 +133,8 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 		r.saver.owed += int64(e.Size())
 	}
 	r.decodeAhead(entries)
-	a.jobs, a.rested = a.jobs+1, false
+	a.countJobs(1, r.now)
+	a.rested = false
 	var marks []mark
 	var floor wire.Commit
 	r.run(LaneApply, "apply", func() error {
@@ -133,7 +148,7 @@ func (r *Replica) applyEntries(entries []Entry, tags []any) {
 		}
 		return nil
 	}, func() {
-		a.jobs--
+		a.countJobs(-1, r.now)
 		for i := range entries {
 			a.bytes, a.numbers = a.bytes+int64(entries[i].Size()), a.numbers+int64(entries[i].Numbers)
 		}

@@ -177,6 +177,7 @@ func (m *Beat) fields(c *codec) {
 		number(c, &m.Note.TableMemory)
 		c.flags(&m.Note.Unchecked)
 		number(c, &m.Note.LinkQueue)
+		number(c, &m.Note.Applying)
 	}
 }
 

@@ -42,6 +42,8 @@ type Note struct {
 	Unchecked bool
 	// LinkQueue is how long messages wait at the sender's own link, or 0 if that is not known. It is sent from version 5 on.
 	LinkQueue time.Duration
+	// Applying is for how much of each second the sender has lately been applying entries. It is sent from version 5 on.
+	Applying time.Duration
 }
 
 // A Sight is what a replica knows of another, or of itself.
@@ -97,6 +99,8 @@ type Outlook struct {
 	// AppliedBytes and AppliedNumbers are the totals of the entries that this run has applied.
 	AppliedBytes, AppliedNumbers int64
 	Mending                      bool // it is fetching entries that it should already hold
+	Checkpointing                bool
+	Applying                     time.Duration // in all, for how long this run has had entries on its apply lane
 
 	// These are set at a primary. Unanswered is the age of its oldest entry that is not yet
 	// applied, and Quickest the least time that an entry of its view has taken to commit.
@@ -112,6 +116,7 @@ func (r *Replica) Outlook() Outlook {
 	o := Outlook{
 		View: r.meta.View, Primary: -1, Head: max(r.log.head().Op, r.backup.head), Commit: max(r.commit, r.backup.commit),
 		Applied: a.finished, AppliedBytes: a.bytes, AppliedNumbers: a.numbers, Mending: r.repair.from != 0,
+		Checkpointing: r.saver.busy, Applying: a.busyTime(r.now),
 	}
 	if r.hasPrimary() {
 		o.Primary = r.cfg.primaryOf(r.meta.View)
