@@ -55,6 +55,7 @@ linters:
             - "**/internal/edge/datagrams/*.go"
             - "**/internal/replica/logread/*.go"
             - "**/internal/replica/views/*.go"
+            - "**/internal/backup/catalog/*.go"
             - "**/internal/replica/fetches/*.go"
             - "**/internal/replica/budget/*.go"
             - "**/internal/replica/capacity/*.go"
@@ -103,7 +104,7 @@ linters:
           files:
             - "**/client/**"
             - "**/session/**"
-            - "**/internal/{base,proto,replica,edge,gateway,ops,sink}/**"
+            - "**/internal/{backup,base,proto,replica,edge,gateway,ops,sink}/**"
             - "!$test"
           deny:
             - { pkg: corvale.example/harrowgate/internal/lab, desc: the product does not depend on its test tooling }

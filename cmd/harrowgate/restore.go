@@ -15,12 +15,6 @@ import (
 	"corvale.example/harrowgate/internal/replica/past"
 )
 
-func init() {
-	register(func() *cobra.Command {
-		return commandGroup("restore", "Finish taking a cluster back in time", newRestoreFinishCommand())
-	})
-}
-
 // A groupRestore is what "restore finish" found and did in one group.
 type groupRestore struct {
 	Group    int            `json:"group"`
@@ -66,7 +60,7 @@ func newRestoreFinishCommand() *cobra.Command {
 		Short: "Bring back newer names and holds, and let a salvaged cluster release records",
 		Long: `Bring back newer names and holds, and let a salvaged cluster release records.
 
-After "harrowgate salvage" a cluster takes writes and serves consumers, but deletes
+After a salvage, a restore or a promotion a cluster takes writes and serves consumers, but deletes
 no record, and gives no gateway a record from before the salvage.
 
 This command gives it the named consumers and the gateways' holds that its log lacks,

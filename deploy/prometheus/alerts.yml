@@ -158,6 +158,19 @@ groups:
         annotations:
           summary: The cluster was salvaged, and deletes no record and delivers no waiting command until you run harrowgate restore finish.
           runbook: Go back in time
+      - alert: HarrowgateBackupBehind
+        expr: max(harrowgate_backup_behind_seconds) > 30
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: A backup has stopped, is failing or cannot keep up. harrowgate status says which.
+          runbook: Backup or standby behind
+      - alert: HarrowgateBackupGap
+        expr: max(harrowgate_backup_gap) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: A backup has missed a part of the log for good. harrowgate status gives the times that it cannot restore.
+          runbook: Backup or standby behind
       - alert: HarrowgateLimitCannotGrow
         expr: max by (table) (harrowgate_table_used / harrowgate_table_limit) > 0.75
         for: 1m

@@ -117,3 +117,10 @@ tests:
         eval_time: 9m
         exp_samples: []
       - {expr: *certificates, eval_time: 80m, exp_samples: [{labels: '{}', value: 3}]}
+  - name: a backup stops
+    interval: 10s
+    input_series: [*up0, *up1, *up2, *normal0, *normal1, *normal2, *primary, *edge, *ready, {series: 'harrowgate_backup_behind_seconds{instance="r0"}', values: 1+10x30}]
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="HarrowgateBackupBehind"}', value: 1}]

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/telemetry"
@@ -27,8 +26,6 @@ const (
 	BackupLate = 30 * time.Second
 	// gapNews is how long status warns of a gap.
 	gapNews = 24 * time.Hour
-	// backupOperators begins the names of the further operators who may copy the log, and so read every record.
-	backupOperators = "backup"
 )
 
 // A BackupBackend is a [Backend] that a backup can copy.
@@ -97,9 +94,6 @@ func (s *server) routeBackups(mux *http.ServeMux) {
 		return
 	}
 	mux.Handle("POST "+pathBackup, handle(s, func(ctx context.Context, c call[PulseQuery]) (Pulse, error) {
-		if err := mayBackUp(c.by); err != nil {
-			return Pulse{}, err
-		}
 		return backend.Pulse(ctx, c.body)
 	}))
 	mux.Handle("POST "+pathReplaced, handle(s, func(_ context.Context, c call[[]byte]) (struct{}, error) {
@@ -108,7 +102,7 @@ func (s *server) routeBackups(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+pathBackupTap, func(w http.ResponseWriter, r *http.Request) {
 		operator, err := pki.PeerIdentity(*r.TLS)
 		allowed := func() bool {
-			return err == nil && mayBackUp(operator.Name) == nil && !s.backend.Revoked(operator) && s.backend.Date().Before(r.TLS.PeerCertificates[0].NotAfter)
+			return err == nil && !s.backend.Revoked(operator) && s.backend.Date().Before(r.TLS.PeerCertificates[0].NotAfter)
 		}
 		if !allowed() || s.backend.Opening() {
 			w.WriteHeader(http.StatusForbidden)
@@ -125,13 +119,6 @@ func (s *server) routeBackups(mux *http.ServeMux) {
 			backend.ServeTap(r.Context(), conn, allowed)
 		}
 	})
-}
-
-func mayBackUp(operator string) error {
-	if operator != pki.AdminName && !strings.HasPrefix(operator, backupOperators) {
-		return fmt.Errorf("%w: a backup reads every record, so it needs the cluster's own folder, or that of an operator whose name begins with %q", ErrForbidden, backupOperators)
-	}
-	return nil
 }
 
 // Pulse asks the primary. It waits only one Timeout for there to be one, since the group may have other replicas by now.

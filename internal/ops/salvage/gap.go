@@ -29,6 +29,8 @@ type Seam struct {
 	Names       []broker.Name        // that the other groups have now, if any could say
 	Remembered  past.Names           // the newest that one of the group's replicas kept beside its data
 	Facts       []directory.Fact     // of the directory, which its replicas kept likewise
+	Map         *wire.Map            // of the new cluster, whose splits the survivor may lack
+	Edges       []int                // if not nil, the ids of the new cluster's edges. Any others are removed.
 
 	shared  wire.Commit
 	lacking []broker.Name
@@ -69,6 +71,17 @@ func (s Seam) earlierThrough(skips wire.Skips, through uint64) (lowest *uint64) 
 	return lowest
 }
 
+// retirements returns the facts that remove a directory's edges which the new cluster does not have.
+func (s Seam) retirements(d directory.Directory) (facts []directory.Fact) {
+	for _, f := range d.Facts() {
+		if id, isEdge := directory.EdgeID(f.Key); isEdge && s.Edges != nil && !slices.Contains(s.Edges, id) {
+			retired, _ := d.Decide([]directory.Change{{Verb: directory.Retire, Key: f.Key}}, directory.Occasion{}) // it is never refused
+			facts = append(facts, retired...)
+		}
+	}
+	return facts
+}
+
 // following makes the entry after head, with the same format and times, of a buffer that begins with room for its header.
 func following(head vsr.Header, skipped wire.Commit, numbers int, buf []byte) vsr.Entry {
 	return vsr.Seal(vsr.Header{
@@ -91,6 +104,9 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, rev
 	add(skip, 1, broker.AppendBeginHistory(make([]byte, vsr.HeaderSize), s.ID, s.Parent, s.shared))
 	for _, earlier := range s.Earlier {
 		add(0, 1, broker.AppendBranch(make([]byte, vsr.HeaderSize), wire.Commit(earlier.First), wire.Commit(earlier.Shared)))
+	}
+	if s.Map.Version() > 0 {
+		add(0, 1, broker.AppendAdoptMap(make([]byte, vsr.HeaderSize), s.Group, s.Map))
 	}
 	for chunk := range slices.Chunk(s.Facts, commandsPerEntry/8) {
 		add(0, len(chunk), broker.AppendAdopt(make([]byte, vsr.HeaderSize), chunk, nil))

@@ -37,6 +37,9 @@ func (s source) rememberedFacts() (d directory.Directory) {
 		names, _ := past.ReadNames(dir) // remembered reports a file that cannot be read
 		d, _ = d.With(names.Facts...)   // it takes none of a file that is not sound
 	}
+	for _, facts := range s.backedUp {
+		d, _ = d.With(facts.Names.Facts...)
+	}
 	return d
 }
 
@@ -49,8 +52,8 @@ func namesOf(state *broker.Broker) (names []broker.Name) {
 	return names
 }
 
-// followers puts in a seam those of a folder's register, and of its earlier successors'. It reports what it could not read.
-func followers(old config.Cluster, earlier []config.Cluster, seam *Seam) (unheld, unread []string, err error) {
+// followers puts in a seam those of a folder's register after a mark, and of its earlier successors'. It reports what it could not read.
+func followers(old config.Cluster, earlier []config.Cluster, told config.RegisterMark, seam *Seam) (unheld, unread []string, err error) {
 	for _, c := range earlier {
 		err := c.Followers(config.RegisterMark{}, func(_ uint64, _ config.RegisterMark, grants []config.Grant) error {
 			return seam.follow(0, config.RegisterMark{}, grants) // its marks are of no use with the successor's register
@@ -59,7 +62,7 @@ func followers(old config.Cluster, earlier []config.Cluster, seam *Seam) (unheld
 			unread = append(unread, c.Dir)
 		}
 	}
-	err = old.Followers(config.RegisterMark{}, seam.follow)
+	err = old.Followers(told, seam.follow)
 	if damaged, ok := errors.AsType[*config.DamagedFollowersError](err); ok {
 		return damaged.Names, unread, nil
 	}

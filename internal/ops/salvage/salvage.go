@@ -1,6 +1,6 @@
 // Package salvage takes a cluster, or one of its groups, back in time. It is the only code that does.
 //
-// It begins from one replica's data folder, the survivor, which may lack acknowledged writes. The new history
+// It begins from one replica's data folder or from a backup. That survivor may lack acknowledged writes. The new history
 // has that log byte for byte, so every record keeps its identity. Further entries follow,
 // called the seam. The seam skips the commit numbers that the parent may have used,
 // forgets every session, and adds the newest revocations, holds and names that are known.
@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -25,7 +26,6 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/store"
-	"corvale.example/harrowgate/internal/replica/views"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -61,10 +61,11 @@ type Report struct {
 	// Holes is set if entries were missing between Floor and Through.
 	Holes *Holes `json:"holes,omitempty"`
 
-	first   uint64            // the end of the gap
+	Began  uint64     `json:"-"` // the end of the skipped numbers
+	Shared wire.Place `json:"-"` // Through, with its view
+	Head   vsr.Header `json:"-"` // the successor's last entry
+
 	inForce []wire.Revocation // in the successor's log
-	views   views.Table       // of the successor
-	view    vsr.View          // of the successor's last entry
 }
 
 // Run makes a successor of old in dir, from the data folder of old's replica
@@ -74,55 +75,78 @@ func Run(old config.Cluster, index int, data, dir string, replace bool) (success
 	if _, err := os.Stat(data); err != nil {
 		return successor, report, err
 	}
-	earlier, unread, err := earlierSuccessors(old)
+	from, err := newSource(old, nil)
 	if err != nil {
 		return successor, report, err
 	}
-	from := source{old, earlier, index, data}
-	known := edges.Known(old, admin.Directory{Facts: from.rememberedFacts().Facts()})
+	from.place, from.data = index, data
 	fill := func(c config.Cluster) (err error) {
-		if err := old.CopyRevocations(c); err != nil {
+		if err := from.bequeath(c, replace); err != nil {
 			return err
 		}
-		for _, e := range earlier {
-			if err := inheritRevocations(c, e); err != nil {
-				return err
-			}
-		}
-		if report, err = from.fill(c, c, nil); err == nil && replace {
-			err = stateReplacement(old, c)
-		}
-		if err != nil {
+		if report, err = from.fill(c, c, nil); err != nil {
 			return err
 		}
 		return from.writeBlocklists(c, &report)
 	}
-	successor, err = known.CreateSuccessor(dir, fill)
+	successor, err = from.known().CreateSuccessor(dir, fill)
 	if lineup, later := errors.AsType[laterLineupError](err); later {
-		successor, err = known.Renumbered(0, int(lineup)+1).CreateSuccessor(dir, fill)
+		successor, err = from.known().Renumbered(0, int(lineup)+1).CreateSuccessor(dir, fill)
 	}
-	if err != nil {
-		return successor, report, err
+	if err == nil {
+		from.record(successor, replace, &report)
 	}
-	for _, e := range earlier {
+	return successor, report, err
+}
+
+// newSource is for a successor of the whole cluster.
+func newSource(old config.Cluster, backedUp []backup.Facts) (s source, err error) {
+	s = source{old: old, backedUp: backedUp}
+	s.earlier, s.unread, err = earlierSuccessors(old)
+	return s, err
+}
+
+// known returns the old cluster's file, with the edges that have been added and removed from other folders.
+func (s source) known() config.Cluster {
+	return edges.Known(s.old, admin.Directory{Facts: s.rememberedFacts().Facts()})
+}
+
+// bequeath gives a successor's folder the revocations of the old folders, and the statement if it is to replace their clusters.
+func (s source) bequeath(successor config.Cluster, replace bool) error {
+	err := s.old.CopyRevocations(successor)
+	for _, e := range s.earlier {
+		err = errors.Join(err, inheritRevocations(successor, e))
+	}
+	if err == nil && replace {
+		err = stateReplacement(s.old, successor)
+	}
+	return err
+}
+
+// record notes a successor in the old folder, and completes the report of each of its groups. The first says what failed.
+func (s source) record(successor config.Cluster, replace bool, reports ...*Report) {
+	first, place := reports[0], cursor.Cursor{Cluster: new([16]byte(successor.ID))}
+	for _, e := range s.earlier {
 		if inheritGrants(successor, e) != nil {
-			unread = append(unread, e.Dir)
+			first.Unread = append(first.Unread, e.Dir)
 		}
 	}
-	report.Unread = slices.Compact(slices.Sorted(slices.Values(append(unread, report.Unread...))))
-	id, after := [16]byte(successor.ID), wire.Commit(report.Through)
-	report.Cursor = cursor.Cursor{Cluster: &id, Groups: []wire.Place{report.views.Place(after)}}.String()
-	folder, err := filepath.Abs(dir)
-	if record := (config.Salvage{First: report.first, Shared: report.Through, Folder: folder}); err == nil {
-		if replace {
-			record.Successor = &successor.ID
+	first.Unread = slices.Compact(slices.Sorted(slices.Values(append(first.Unread, s.unread...))))
+	folder, err := filepath.Abs(successor.Dir)
+	for group, report := range reports {
+		record := config.Salvage{Group: group, First: report.Began, Shared: report.Through}
+		if group == 0 {
+			if record.Folder = folder; replace {
+				record.Successor = &successor.ID
+			}
 		}
-		err = old.RecordSalvage(record)
+		if place.Groups = append(place.Groups, report.Shared); err == nil {
+			err = s.old.RecordSalvage(record)
+		}
 	}
-	if err != nil {
-		report.Unrecorded = err.Error() // the old folder may be a backup that cannot be written
+	if first.Cursor = place.String(); err != nil {
+		first.Unrecorded = err.Error() // the old folder may be a backup that cannot be written
 	}
-	return successor, report, nil
 }
 
 // stateReplacement has a successor replace old, whatever old has replaced, and old's earlier successors but for rehearsals.
@@ -159,7 +183,7 @@ func RunGroup(c *config.Cluster, place int, data string, names []broker.Name) (r
 		if report, err = from.fill(next, *c, names); err != nil {
 			return err
 		}
-		if err := c.RecordSalvage(config.Salvage{Group: group.Index, First: report.first, Shared: report.Through}); err != nil {
+		if err := c.RecordSalvage(config.Salvage{Group: group.Index, First: report.Began, Shared: report.Through}); err != nil {
 			return err
 		}
 		return from.writeBlocklists(*c, &report) // the replicas keep their folders
@@ -174,10 +198,12 @@ func RunGroup(c *config.Cluster, place int, data string, names []broker.Name) (r
 
 // A source is what a salvage reads.
 type source struct {
-	old     config.Cluster
-	earlier []config.Cluster // its earlier successors
-	place   int              // of the survivor
-	data    string           // the survivor's data folder
+	old      config.Cluster
+	earlier  []config.Cluster // its earlier successors
+	place    int              // of the survivor
+	data     string           // the survivor's data folder, unless the log comes from a backup
+	unread   []string         // the folders of other earlier successors
+	backedUp []backup.Facts   // of each group, if it does
 }
 
 // fill makes the data folders of the survivor's group in a successor, with the revocations that a folder has recorded.
@@ -189,24 +215,11 @@ func (s source) fill(successor, recorder config.Cluster, names []broker.Name) (r
 	}
 	defer lock.Close()
 	group, _ := old.Seat(place)
-	seam := Seam{ID: datadir.Identity(successor, place).Cluster, Group: group.Index, Lineup: vsr.Lineup(successor.Lineup(group.Index).Number), Names: names, Facts: s.rememberedFacts().Facts(), Random: rand.Uint64, Now: time.Now()}
-	seam.Replicas = successor.SizeOf(group.Index)
-	if seam.Revocations, err = recorder.Revocations(); err != nil {
+	seam, found, err := s.seam(successor, recorder, group.Index, config.RegisterMark{})
+	if err != nil {
 		return report, err
 	}
-	var unreadNames []Unreadable
-	if !group.Several() { // several groups keep their replicas' folders, whose names the restore is finished with
-		seam.Remembered, unreadNames = remembered(s.replicaFolders())
-	}
-	if seam.Earlier, err = old.Salvages(group.Index); err != nil {
-		return report, err
-	}
-	var unheld, unread []string
-	if group.Index == 0 { // which has all that gateways follow
-		if unheld, unread, err = followers(old, s.earlier, &seam); err != nil {
-			return report, err
-		}
-	}
+	seam.Names = names
 	// Opening a folder changes it, so a copy is opened.
 	scratch := filepath.Join(successor.ReplicaDir(place), "survivor")
 	unreadable, err := rescueFolder(os.DirFS(data), scratch)
@@ -216,15 +229,44 @@ func (s source) fill(successor, recorder config.Cluster, names []broker.Name) (r
 	if report, err = carryOver(scratch, datadir.Identity(old, place), successor, place, seam); err != nil {
 		return report, fmt.Errorf("salvage from %s: %w", data, err)
 	}
-	report.Unheld, report.Unread, report.Unreadable = unheld, unread, slices.Concat(unreadable, unreadNames)
+	report.Unheld, report.Unread, report.Unreadable = found.Unheld, found.Unread, slices.Concat(unreadable, found.Unreadable)
 	report.Damaged = report.Damaged || len(unreadable) > 0
-	return report, errors.Join(os.RemoveAll(scratch), formatJustEnough(successor, place, report.view))
+	return report, errors.Join(os.RemoveAll(scratch), formatJustEnough(successor, place, report.Head.View))
+}
+
+// seam returns that of one group, whose log is known to have the register through a mark. Its report has what could not be read.
+func (s source) seam(successor, recorder config.Cluster, group int, told config.RegisterMark) (seam Seam, found Report, err error) {
+	seam = Seam{
+		ID: successor.History(group), Group: group, Lineup: vsr.Lineup(successor.Lineup(group).Number), Replicas: successor.SizeOf(group),
+		Facts: s.rememberedFacts().Facts(), Map: successor.Map(), Random: rand.Uint64, Now: time.Now(),
+	}
+	if seam.Revocations, err = recorder.Revocations(); err != nil {
+		return seam, found, err
+	}
+	if s.old.GroupCount() == 1 { // several groups keep their replicas' folders, whose names the restore is finished with
+		seam.Remembered, found.Unreadable = remembered(s.replicaFolders())
+	}
+	if s.backedUp != nil {
+		if names := s.backedUp[group].Names; names.Commit > seam.Remembered.Commit {
+			seam.Remembered = names
+		}
+		for place := range successor.Edges {
+			seam.Edges = append(seam.Edges, successor.EdgeID(place))
+		}
+	}
+	if seam.Earlier, err = s.old.Salvages(group); err == nil && group == 0 { // which has all that gateways follow
+		found.Unheld, found.Unread, err = followers(s.old, s.earlier, told, &seam)
+	}
+	return seam, found, err
 }
 
 // writeBlocklists gives each replica of the survivor's group in a successor every revocation that is known to be
 // in force: by the new log, by the successor's folder, and by the blocklists in the source's replicas' folders.
 func (s source) writeBlocklists(successor config.Cluster, report *Report) error {
 	known := report.inForce
+	for _, facts := range s.backedUp {
+		known = append(known, facts.Revoked...)
+	}
 	recorded, err := successor.Revocations()
 	if err != nil {
 		return err
@@ -259,11 +301,13 @@ func (s source) writeBlocklists(successor config.Cluster, report *Report) error 
 }
 
 // replicaFolders lists the folder that the survivor's data lies in, and the replicas' folders within the clusters'.
-func (s source) replicaFolders() []string {
-	dirs := []string{filepath.Join(s.data, "..")}
+func (s source) replicaFolders() (dirs []string) {
+	if s.data != "" {
+		dirs = []string{filepath.Join(s.data, "..")}
+	}
 	for _, c := range append([]config.Cluster{s.old}, s.earlier...) {
 		for other := range c.Replicas {
-			if dir := c.ReplicaDir(other); dir != dirs[0] {
+			if dir := c.ReplicaDir(other); !slices.Contains(dirs, dir) {
 				dirs = append(dirs, dir)
 			}
 		}

@@ -42,7 +42,21 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	if err != nil {
 		return Report{}, err
 	}
-	if found.Head = last; state.Lineups().Current.Number > seam.Lineup {
+	found.Head, seam.shared = last, shared
+	return graft(source, found, target, state, seam)
+}
+
+// graft adds the seam to a target that has the source's checkpoint and all later entries, which the state has applied.
+// The two stores may be one.
+func graft(source *store.Store, found vsr.Recovered, target *store.Store, state *broker.Broker, seam Seam) (Report, error) {
+	base, shared := found.Checkpoint.Op, seam.shared
+	if later := state.Splits().Map; later.Version() > seam.Map.Version() {
+		return Report{}, fmt.Errorf("the data is of a cluster of %d groups; use a newer %s", later.Count(), config.ClusterFile)
+	}
+	if own := state.Splits(); own.Map != nil && own.Group != seam.Map.Writer(seam.Group, found.Head.Last) {
+		return Report{}, fmt.Errorf("the data is of group %d, and not of group %d", own.Group, seam.Group)
+	}
+	if state.Lineups().Current.Number > seam.Lineup {
 		return Report{}, laterLineupError(state.Lineups().Current.Number)
 	}
 	if seam.Lineup > 0 {
@@ -58,15 +72,18 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 		if keep = hole + 1; stats.Floor > 0 { // until then a replica needs even the entries that have no numbers
 			keep = max(keep, source.Locate(stats.Floor+1))
 		}
+	}
+	if source != target {
 		if err := scan(source, keep, base, target.Fill); err != nil {
 			return Report{}, err
 		}
 	}
-	seam.shared, seam.lacking = shared, broker.LackingNames(namesOf(state), seam.names(shared))
+	seam.lacking = broker.LackingNames(namesOf(state), seam.names(shared))
 	known, err := state.Shared().Directory.With(seam.Facts...)
 	if err != nil {
 		return Report{}, err
 	}
+	seam.Facts = append(slices.Clip(seam.Facts), seam.retirements(known)...)
 	if seam.Group == 0 { // which alone decides facts
 		seam.Facts = append(slices.Clip(seam.Facts), known.NextEra(len(seam.Earlier)))
 	}
@@ -98,12 +115,12 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 	}
 	limits := state.Stats().Limits
 	return Report{
-		EarlierThrough: seam.earlierThrough(skips, uint64(shared)), first: uint64(skips[len(skips)-1].To),
-		Floor: uint64(stats.Floor), Through: uint64(shared), Last: uint64(found.Head.Last), views: state.Views(),
+		EarlierThrough: seam.earlierThrough(skips, uint64(shared)), Began: uint64(skips[len(skips)-1].To),
+		Floor: uint64(stats.Floor), Through: uint64(shared), Last: uint64(found.Head.Last), Shared: state.Views().Place(shared),
 		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
 		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes},
 		Topics:    stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
-		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), view: head.View,
+		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), Head: head,
 	}, target.SaveMeta(vsr.Meta{View: head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
 }
 

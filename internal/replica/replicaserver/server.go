@@ -81,6 +81,7 @@ type server struct {
 	carrier     *carrier
 	past        pastKeeper
 	names       namesKeeper
+	backups     backupReports
 	ticketKeys  seal.Ring // guarded by mu
 	lockedKeys  lockedKeys
 	links       atomic.Int64

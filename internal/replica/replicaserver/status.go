@@ -67,6 +67,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	s.Register = config.RegisterMark(stats.Register)
 	describeHistory(&s, &node)
 	b.describeLineups(&s)
+	b.describeBackups(&s)
 	s.Margin = &node.Health.Margin
 	if short := node.Health.Shortage; short != nil {
 		s.Shortage = &admin.Shortage{Of: short.Of, SinceMS: short.Since.Milliseconds(), WaitMS: short.Wait.Milliseconds()}

@@ -1,0 +1,303 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"filippo.io/age"
+
+	"corvale.example/harrowgate/internal/backup/bucket"
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// ErrNoBackup says that a store has neither a catalog nor any log.
+var ErrNoBackup = errors.New("there is no backup")
+
+// A DamageError names an object that the backup should have, and that is missing or damaged.
+type DamageError struct {
+	Object string
+	Err    error
+}
+
+func (e *DamageError) Error() string { return e.Object + " is " + e.Err.Error() }
+func (e *DamageError) Unwrap() error { return e.Err }
+
+// IsDamage reports whether an error has a DamageError.
+func IsDamage(err error) bool {
+	_, is := errors.AsType[*DamageError](err)
+	return is
+}
+
+func damaged(object string, why error) error {
+	return &DamageError{object, fmt.Errorf("%w: %w", bucket.ErrDamaged, why)}
+}
+
+// An Archive reads a backup.
+type Archive struct {
+	Store bucket.Store
+	Keys  []age.Identity
+
+	read, group, percent atomic.Int64
+}
+
+// ReadKeys reads a file of age's secret keys.
+func ReadKeys(file string) ([]age.Identity, error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := age.ParseIdentities(bytes.NewReader(text))
+	if err != nil { // its text could show a part of the secret
+		return nil, fmt.Errorf("%s is not a file of secret keys, as \"harrowgate backup keygen\" makes one", file)
+	}
+	return keys, nil
+}
+
+// Progress says how far the latest call of Entries has come.
+func (a *Archive) Progress() (group, percent int64) { return a.group.Load(), a.percent.Load() }
+
+// Catalog returns the newest.
+func (a *Archive) Catalog(ctx context.Context) (*catalog.Catalog, error) {
+	return readCatalog(ctx, a.Store)
+}
+
+// BytesRead returns how many bytes of contents it has read.
+func (a *Archive) BytesRead() int64 { return a.read.Load() }
+
+func readCatalog(ctx context.Context, from bucket.Store) (c *catalog.Catalog, err error) {
+	text, err := (&Archive{Store: from}).get(ctx, catalog.Name)
+	if errors.Is(err, bucket.ErrMissing) {
+		empty := true
+		for _, failure := range from.List(ctx, catalog.LogPrefix, "") {
+			if empty = false; failure != nil {
+				return nil, failure
+			}
+			break
+		}
+		if empty {
+			return nil, fmt.Errorf("%w in %v", ErrNoBackup, from)
+		}
+	}
+	if IsDamage(err) {
+		return nil, fmt.Errorf("in %v, %w; if there is a %s, which is about a minute older, copy it to that name", from, err, catalog.SpareName)
+	} else if err != nil {
+		return nil, err
+	}
+	if c, err = catalog.Parse(text); err != nil {
+		return nil, fmt.Errorf("the catalog in %v cannot be used: %w", from, err)
+	}
+	return c, nil
+}
+
+func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
+	contents, err := a.Store.Get(ctx, name)
+	if err == nil {
+		contents, err = bucket.Unseal(name, contents, a.Keys...)
+	}
+	switch {
+	case errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged):
+		return nil, &DamageError{name, err}
+	case err != nil:
+		return nil, fmt.Errorf("reading %s: %w", name, err)
+	}
+	a.read.Add(int64(len(contents)))
+	return contents, nil
+}
+
+// Facts returns a group's, or none if the catalog lists none.
+func (a *Archive) Facts(ctx context.Context, c *catalog.Catalog, group int) (Facts, error) {
+	if c.Groups[group].Facts == 0 {
+		return Facts{}, nil
+	}
+	name := catalog.FactsName(group, c.Groups[group].Facts)
+	contents, err := a.get(ctx, name)
+	if err != nil {
+		return Facts{}, err
+	}
+	facts, err := parseFacts(contents)
+	if err != nil {
+		return Facts{}, damaged(name, err)
+	}
+	return facts, nil
+}
+
+// ahead runs up to inFlight jobs before their results are wanted, and gives those in order.
+func ahead[T any](ctx context.Context, jobs iter.Seq[func(context.Context) (T, error)]) iter.Seq2[T, error] {
+	type result struct {
+		value T
+		err   error
+	}
+	return func(yield func(T, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var running []chan result
+		give := func() bool {
+			r := <-running[0]
+			running = running[1:]
+			if r.err == nil {
+				r.err = ctx.Err()
+			}
+			return yield(r.value, r.err)
+		}
+		for job := range jobs {
+			done := make(chan result, 1)
+			go func() {
+				value, err := job(ctx)
+				done <- result{value, err}
+			}()
+			if running = append(running, done); len(running) == inFlight && !give() {
+				return
+			}
+		}
+		for more := true; more && len(running) > 0; {
+			more = give()
+		}
+	}
+}
+
+// Checkpoint verifies a base's, passes its state to load if that is not nil, and returns its entry.
+func (a *Archive) Checkpoint(ctx context.Context, chain *catalog.Chain, b catalog.Base, load func(io.Reader) error) (vsr.Header, error) {
+	var file []byte
+	for part, err := range ahead(ctx, func(yield func(func(context.Context) ([]byte, error)) bool) {
+		for part := range b.Parts {
+			if !yield(func(ctx context.Context) ([]byte, error) { return a.get(ctx, catalog.PartName(chain.Number, b, part)) }) {
+				return
+			}
+		}
+	}) {
+		if err != nil {
+			return vsr.Header{}, err
+		}
+		if file == nil {
+			file = make([]byte, 0, max(0, min(b.Size, int64(b.Parts)*int64(len(part)))))
+		}
+		file = append(file, part...)
+	}
+	at, err := store.DecodeCheckpoint(file, chain.History, b.Op, load)
+	if errors.Is(err, vsr.ErrMissing) {
+		err = damaged(catalog.PartName(chain.Number, b, 0), err)
+	}
+	return at, err
+}
+
+type entriesJob = func(context.Context) ([]vsr.Entry, error)
+
+// Entries gives a chain's entries from one op through its head, in order, a piece at a time.
+// It gives a DamageError in place of those that it cannot read, and can go on after that.
+func (a *Archive) Entries(ctx context.Context, chain *catalog.Chain, from vsr.Op) iter.Seq2[[]vsr.Entry, error] {
+	return func(yield func([]vsr.Entry, error) bool) {
+		var last vsr.Header
+		for entries, err := range ahead(ctx, a.pieces(ctx, chain, from)) {
+			if err == nil {
+				first, end := &entries[0], &entries[len(entries)-1]
+				if last.Op != 0 && first.Op == last.Op+1 && first.Parent != last.Sum || end.Op == chain.Head && end.Sum != chain.HeadSum {
+					entries, err = nil, damaged(describeEntries(chain, first.Op, end.Op), errors.New("it is of another log"))
+				}
+				last = end.Header
+				a.group.Store(int64(chain.Group))
+				a.percent.Store(int64(100 * (last.Op + 1 - from) / (chain.Head + 1 - from)))
+			}
+			if !yield(entries, err) {
+				return
+			}
+		}
+	}
+}
+
+// pieces gives a job for each piece that Entries needs, and for each stretch that has none.
+func (a *Archive) pieces(ctx context.Context, chain *catalog.Chain, next vsr.Op) iter.Seq[entriesJob] {
+	fail := func(err error) entriesJob { return func(context.Context) ([]vsr.Entry, error) { return nil, err } }
+	missing := func(from, through vsr.Op) entriesJob {
+		return fail(&DamageError{describeEntries(chain, from, through), bucket.ErrMissing})
+	}
+	return func(yield func(entriesJob) bool) {
+		prefix, after := catalog.PiecesFrom(chain.Number, next)
+		// A piece that a crash left may lie within a later one, and so be listed first. So only the end of the list proves a hole.
+		var waiting []catalog.Piece
+		use := func(p catalog.Piece) bool {
+			from, through := next, min(p.Last, chain.Head)
+			next = max(next, through+1)
+			return from > through || yield(func(ctx context.Context) ([]vsr.Entry, error) { return a.piece(ctx, p, from, through) })
+		}
+		for name, err := range a.Store.List(ctx, prefix, after) {
+			if err != nil {
+				yield(fail(fmt.Errorf("listing %s: %w", prefix, err)))
+				return
+			}
+			if p, ok := catalog.ParsePiece(name); ok && p.First > next {
+				waiting = append(waiting, p)
+			} else if ok {
+				if waiting = nil; !use(p) || next > chain.Head {
+					return
+				}
+			}
+		}
+		slices.SortFunc(waiting, func(a, b catalog.Piece) int { return cmp.Compare(a.First, b.First) })
+		for _, p := range waiting {
+			if p.First > next && next <= chain.Head && !yield(missing(next, min(p.First-1, chain.Head))) {
+				return
+			}
+			if next = max(next, p.First); !use(p) {
+				return
+			}
+		}
+		if next <= chain.Head {
+			yield(missing(next, chain.Head))
+		}
+	}
+}
+
+func describeEntries(chain *catalog.Chain, from, through vsr.Op) string {
+	_, name := catalog.PiecesFrom(chain.Number, through)
+	return fmt.Sprintf("%s-* (entries %d to %d of group %d)", name, from, through, chain.Group)
+}
+
+// piece returns some of its entries, of which there is at least one.
+func (a *Archive) piece(ctx context.Context, p catalog.Piece, from, through vsr.Op) (entries []vsr.Entry, _ error) {
+	contents, err := a.get(ctx, p.Name())
+	if err != nil {
+		return nil, err
+	}
+	for op := p.First; op <= through; op++ {
+		e, err := vsr.DecodeEntry(contents)
+		if err == nil && (e.Op != op || len(entries) > 0 && e.Parent != entries[len(entries)-1].Sum) {
+			err = fmt.Errorf("entry %d is out of place", e.Op)
+		}
+		if err != nil {
+			return nil, damaged(p.Name(), err)
+		}
+		entries, contents = append(entries, e), contents[e.Size():]
+	}
+	return entries[from-p.First:], nil
+}
+
+// Seek returns an op of a chain before which no record is of a time or later.
+func (a *Archive) Seek(ctx context.Context, chain *catalog.Chain, since time.Time) (vsr.Op, error) {
+	next := chain.First
+	for _, b := range chain.Bases {
+		if !b.From.IsZero() && b.From.Before(since) {
+			next = b.Op + 1
+		}
+	}
+	prefix, after := catalog.PiecesFrom(chain.Number, next)
+	for name, err := range a.Store.List(ctx, prefix, after) {
+		p, ok := catalog.ParsePiece(name)
+		if err != nil || ok && (!p.Latest.Before(since) || p.Last > chain.Head) {
+			return next, err
+		} else if ok && p.Latest.UnixMilli() > 0 {
+			next = p.Last + 1
+		}
+	}
+	return next, nil
+}

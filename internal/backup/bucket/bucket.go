@@ -1,0 +1,53 @@
+// Package bucket stores a backup's objects in a folder or an S3 bucket.
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net/url"
+	"path/filepath"
+	"strings"
+)
+
+// MaxObject bounds an object's size, stored and unpacked.
+const MaxObject = 1 << 30
+
+// The errors that say that the backup is at fault, and not the way to it.
+var (
+	ErrMissing = errors.New("missing")
+	ErrDamaged = errors.New("damaged")
+)
+
+// A Store has objects, whose names are paths with slashes. It is safe for concurrent use.
+type Store interface {
+	// Put is durable when it returns. After an error the object is either as it was, or whole.
+	Put(ctx context.Context, name string, data []byte) error
+	// Get returns ErrMissing if there is no such object.
+	Get(ctx context.Context, name string) ([]byte, error)
+	// List gives, in order, the names after one name that have a prefix. That ends with a slash.
+	List(ctx context.Context, prefix, after string) iter.Seq2[string, error]
+	// Delete succeeds also if there is no such object.
+	Delete(ctx context.Context, name string) error
+	// String is a URL that Open takes. It has no secret.
+	String() string
+}
+
+// Open returns the store at a folder's path, a file: URL or an s3: URL. It does not touch the store.
+func Open(where string) (Store, error) {
+	if !strings.Contains(where, "://") && !strings.HasPrefix(where, "s3:") {
+		path, err := filepath.Abs(where)
+		return folder(path), err
+	}
+	u, err := url.Parse(where)
+	switch {
+	case err != nil || u.User != nil: // the parser's error would show a secret
+		return nil, errors.New("the backup's URL is malformed or has a password; an S3 store's keys go in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	case u.Scheme == "s3":
+		return openS3(u)
+	case u.Scheme == "file" && u.Host == "" && u.Path != "" && u.RawQuery == "" && u.Fragment == "":
+		return folder(filepath.Clean(u.Path)), nil
+	}
+	return nil, fmt.Errorf("%q is not a folder's path, file:///PATH or s3://BUCKET/PREFIX", where)
+}

@@ -1,0 +1,246 @@
+// Package catalog decides what a backup copies, which times it can restore, and what it may delete. It does no I/O.
+//
+// A backup is a catalog and the objects that it lists. Two rules make a crash harmless at any step:
+// an object is stored before a catalog lists it, and it is deleted only after a stored catalog has ceased to.
+package catalog
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// Version is that of the layout of a backup.
+const Version = 1
+
+// A Catalog lists all that a backup of one cluster holds.
+type Catalog struct {
+	Version int    `json:"version"`
+	Cluster string `json:"cluster"`
+	// Writer is drawn by each process that takes the backup over. Any other then stops.
+	Writer     string   `json:"writer"`
+	Recipients []string `json:"recipients,omitempty"` // the public keys to which objects are encrypted
+	// Lineup is the highest number that any group has given to a set of replicas.
+	Lineup    int       `json:"lineup"`
+	Map       *wire.Map `json:"map,omitempty"`
+	Groups    []Group   `json:"groups"`
+	Chains    []Chain   `json:"chains"` // oldest first
+	NextChain int       `json:"next_chain"`
+}
+
+// A Group is the newest that is known of one, whatever time is restored.
+type Group struct {
+	// Born is the time of the split that made it, if the copy of its parent has that entry.
+	Born time.Time `json:"born,omitzero"`
+	// Facts numbers the object that has its revocations, consumers' names and directory. It is 0 until there is one.
+	Facts int `json:"facts"`
+}
+
+// A Chain is an unbroken stretch of one group's committed log. A group gets a
+// further chain if it goes back in time, or deletes entries before they are copied.
+type Chain struct {
+	Number  int      `json:"number"`
+	Group   int      `json:"group"`
+	History [16]byte `json:"history"`
+
+	// It has the entries from First through Head.
+	First   vsr.Op       `json:"first"`
+	Head    vsr.Op       `json:"head"`
+	HeadSum uint64       `json:"head_sum,string"`
+	Commit  wire.Commit  `json:"commit"`           // the last commit number
+	Through time.Time    `json:"through,omitzero"` // the time of the last entry that has one
+	Leads   broker.Leads `json:"leads,omitempty"`
+
+	Bases     []Base   `json:"bases"` // oldest first
+	SinceBase int64    `json:"bytes_since_base"`
+	Released  Sighting `json:"released"`
+}
+
+// A Sighting says that the state after entry Applied needs no entry before Keep.
+type Sighting struct {
+	Applied vsr.Op `json:"applied"`
+	Keep    vsr.Op `json:"keep"`
+}
+
+// A Base is a state from which a restore can begin: a checkpoint, or with Op 0 a new cluster's empty state.
+type Base struct {
+	Op vsr.Op `json:"op"`
+	// A restore copies the log from Needs, since the log holds the records. It must go at least through
+	// Ready, or its state might retain older ones. From is the time of that entry, once the chain has it.
+	Needs vsr.Op    `json:"needs"`
+	Ready vsr.Op    `json:"ready"`
+	From  time.Time `json:"from,omitzero"`
+
+	ID    uint32 `json:"id"` // tells apart two tries to copy one checkpoint
+	Parts int    `json:"parts"`
+	Size  int64  `json:"size"`
+}
+
+// maxParts bounds Base.Parts.
+const maxParts = 99_999
+
+// Parse reads and checks what Bytes wrote.
+func Parse(text []byte) (*Catalog, error) {
+	c := new(Catalog)
+	if err := json.Unmarshal(text, c); err != nil {
+		return nil, err
+	}
+	if c.Version != Version {
+		return nil, fmt.Errorf("it is of version %d, and this program reads version %d", c.Version, Version)
+	}
+	if len(c.Groups) < 1 || len(c.Groups) > wire.MaxGroups || c.Map != nil && (c.Map.Roots < 1 || c.Map.Count() != len(c.Groups)) {
+		return nil, errors.New("its list of groups makes no sense")
+	}
+	for group := range c.Groups {
+		if split := c.Map.SplitOf(group); split != nil && (split.Parent < 0 || split.Parent >= group) {
+			return nil, fmt.Errorf("its group %d has no parent", group)
+		}
+	}
+	for i := range c.Chains {
+		ch := &c.Chains[i]
+		odd := func(b Base) bool { return b.Needs < ch.First || b.Needs > b.Op+1 || b.Parts < 0 || b.Parts > maxParts }
+		if ch.Group < 0 || ch.Group >= len(c.Groups) || ch.Number >= c.NextChain || ch.First == 0 || ch.Head+1 < ch.First || slices.ContainsFunc(ch.Bases, odd) {
+			return nil, fmt.Errorf("its chain %d makes no sense", ch.Number)
+		}
+	}
+	return c, nil
+}
+
+// Bytes returns the catalog as JSON.
+func (c *Catalog) Bytes() []byte {
+	text, _ := json.Marshal(c)
+	return text
+}
+
+// Clone returns a copy that later changes leave alone.
+func (c *Catalog) Clone() *Catalog {
+	clone := *c
+	clone.Groups, clone.Chains = slices.Clone(c.Groups), slices.Clone(c.Chains)
+	for i := range clone.Chains {
+		clone.Chains[i].Bases = slices.Clone(c.Chains[i].Bases)
+	}
+	return &clone
+}
+
+// Of returns a group's chains, oldest first.
+func (c *Catalog) Of(group int) (chains []*Chain) {
+	for i := range c.Chains {
+		if c.Chains[i].Group == group {
+			chains = append(chains, &c.Chains[i])
+		}
+	}
+	return chains
+}
+
+// Newest returns the chain to which a group's entries are added, or nil.
+func (c *Catalog) Newest(group int) *Chain {
+	if chains := c.Of(group); len(chains) > 0 {
+		return chains[len(chains)-1]
+	}
+	return nil
+}
+
+// Chain returns the one with a number, or nil.
+func (c *Catalog) Chain(number int) *Chain {
+	if i := slices.IndexFunc(c.Chains, func(ch Chain) bool { return ch.Number == number }); i >= 0 {
+		return &c.Chains[i]
+	}
+	return nil
+}
+
+// Learn takes what a group says of lineups and splits. That must come before the entries that have them.
+func (c *Catalog) Learn(lineup int, m *wire.Map) {
+	if c.Lineup = max(c.Lineup, lineup); m.Version() > c.Map.Version() {
+		c.Map, c.Groups = m, append(c.Groups, make([]Group, m.Count()-len(c.Groups))...)
+	}
+}
+
+// Extend adds entries that have been stored to a group's newest chain. The leads date them.
+func (c *Catalog) Extend(group int, leads broker.Leads, headers []vsr.Header) {
+	ch := c.Newest(group)
+	ch.Leads = leads
+	for i := range headers {
+		ch.extend(&headers[i])
+		for child := len(c.Groups) - c.Map.Version(); child < len(c.Groups); child++ {
+			if split := c.Map.SplitOf(child); split.Parent == group && split.At == ch.Commit {
+				c.Groups[child].Born = ch.Through
+			}
+		}
+	}
+}
+
+// Begin adds a chain that starts with all that a replica holds. The replica's newest checkpoint is at an op.
+func (c *Catalog) Begin(group int, history [16]byte, seen Sighting, checkpoint vsr.Op) {
+	c.Chains = slices.DeleteFunc(c.Chains, func(ch Chain) bool { return ch.Group == group && ch.Empty() })
+	first := min(max(seen.Keep, 1), checkpoint+1)
+	ch := Chain{Number: c.NextChain, Group: group, History: history, First: first, Head: first - 1, Released: seen}
+	if first == 1 {
+		ch.Bases = []Base{{Needs: 1, Ready: 1}}
+	}
+	c.Chains, c.NextChain = append(c.Chains, ch), c.NextChain+1
+}
+
+// Empty reports that it has no entry.
+func (ch *Chain) Empty() bool { return ch.Head < ch.First }
+
+// LeadsTo reports whether a log of this history, which is committed through an op and a commit number, can be the chain's.
+// One that was put back to old disks has fewer entries and higher numbers.
+func (ch *Chain) LeadsTo(history [16]byte, op vsr.Op, commit wire.Commit) bool {
+	return ch.History == history && (ch.Empty() || op > ch.Head || commit <= ch.Commit)
+}
+
+func (ch *Chain) extend(h *vsr.Header) {
+	if h.Op != ch.Head+1 || h.Parent != ch.HeadSum && !ch.Empty() {
+		panic(fmt.Sprintf("entry %d does not follow entry %d of chain %d", h.Op, ch.Head, ch.Number))
+	}
+	ch.Head, ch.HeadSum, ch.Commit, ch.SinceBase = h.Op, h.Sum, h.Last, ch.SinceBase+int64(h.Size())
+	date, dated := ch.Leads.Date(h)
+	if !dated {
+		return
+	}
+	ch.Through = date
+	if n := len(ch.Bases); n > 0 && ch.Bases[n-1].From.IsZero() && h.Op >= ch.Bases[n-1].Ready {
+		ch.Bases[n-1].From = date
+	}
+}
+
+const (
+	// A restore applies the log that follows its base. So a new base is due once that is
+	// logPerBase times the last one's size, and at least leastLogPerBase.
+	logPerBase      = 4
+	leastLogPerBase = 256 << 20
+	// baseSpacing is the most time between two bases. The log can be deleted only up to a base.
+	baseSpacing = 6 * time.Hour
+)
+
+// WantsBase reports whether a replica's checkpoint at an op should be copied, for a backup that is kept so long, or with 0 for good.
+func (ch *Chain) WantsBase(checkpoint vsr.Op, keep time.Duration) bool {
+	if len(ch.Bases) == 0 {
+		return checkpoint+1 >= ch.First
+	}
+	last, spacing := ch.Bases[len(ch.Bases)-1], baseSpacing
+	if keep > 0 {
+		spacing = min(spacing, keep/4)
+	}
+	return checkpoint > last.Op && !last.From.IsZero() && (ch.SinceBase >= max(leastLogPerBase, logPerBase*last.Size) || ch.Through.Sub(last.From) >= spacing)
+}
+
+// AddBase adds a checkpoint that has been stored, unless it is of no use. It sets Needs, Ready and From.
+func (ch *Chain) AddBase(b Base, seen Sighting) {
+	ch.Released = Sighting{max(ch.Released.Applied, seen.Applied, b.Op), max(ch.Released.Keep, seen.Keep, 1)}
+	b.Needs, b.Ready = min(ch.Released.Keep, b.Op+1), ch.Released.Applied
+	if n := len(ch.Bases); b.Needs >= ch.First && (n == 0 || b.Op > ch.Bases[n-1].Op) {
+		ch.Bases, ch.SinceBase = append(ch.Bases, b), 0
+	}
+}
+
+// HasBase reports whether it has one at an op.
+func (ch *Chain) HasBase(op vsr.Op) bool {
+	return slices.ContainsFunc(ch.Bases, func(b Base) bool { return b.Op == op })
+}

@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// The names of a backup's objects. Those of a chain's pieces sort by their last entries.
+const (
+	Name = "catalog"
+	// SpareName is a recent copy of the catalog, which lists no object that has been deleted.
+	SpareName = "catalog.spare"
+	// StatementName has the authority's statement that the cluster is replaced.
+	StatementName = "replaced.pem"
+
+	LogPrefix   = "log/"
+	StatePrefix = "state/"
+	FactsPrefix = "facts/"
+
+	pieceFormat = LogPrefix + "%06d/%011d/%016d-%016d-%015d" // chain, folder, last op, first op, time
+	partFormat  = StatePrefix + "%06d/%016d-%08x-%05d"       // chain, op, id, part
+	factsFormat = FactsPrefix + "%03d-%010d"                 // group, number
+
+	opsPerFolder = 100_000
+)
+
+// A Piece is an object that has consecutive entries. Two may overlap, if a crash kept one from being listed.
+type Piece struct {
+	Chain       int
+	First, Last vsr.Op
+	Latest      time.Time // none of its records is later
+}
+
+// Name returns that of its object.
+func (p Piece) Name() string {
+	return fmt.Sprintf(pieceFormat, p.Chain, p.Last/opsPerFolder, p.Last, p.First, max(0, p.Latest.UnixMilli()))
+}
+
+// ParsePiece is the reverse of Piece.Name.
+func ParsePiece(name string) (p Piece, ok bool) {
+	var folder, millis int64
+	_, err := fmt.Sscanf(name, pieceFormat, &p.Chain, &folder, &p.Last, &p.First, &millis)
+	p.Latest = time.UnixMilli(millis).UTC()
+	return p, err == nil && p.First <= p.Last && p.Name() == name
+}
+
+// PiecesFrom returns the prefix of a chain's pieces, and a name after which are just those that end at an op or later.
+func PiecesFrom(chain int, op vsr.Op) (prefix, after string) {
+	prefix = fmt.Sprintf(LogPrefix+"%06d/", chain)
+	return prefix, fmt.Sprintf("%s%011d/%016d", prefix, op/opsPerFolder, op)
+}
+
+// PartName returns that of one part of a base's checkpoint.
+func PartName(chain int, b Base, part int) string {
+	return fmt.Sprintf(partFormat, chain, b.Op, b.ID, part)
+}
+
+func parsePart(name string) (chain int, b Base, ok bool) {
+	var part int
+	_, err := fmt.Sscanf(name, partFormat, &chain, &b.Op, &b.ID, &part)
+	return chain, b, err == nil && PartName(chain, b, part) == name
+}
+
+// FactsName returns that of the object which Group.Facts numbers.
+func FactsName(group, number int) string { return fmt.Sprintf(factsFormat, group, number) }
+
+func parseFacts(name string) (group, number int, ok bool) {
+	_, err := fmt.Sscanf(name, factsFormat, &group, &number)
+	return group, number, err == nil && group >= 0 && FactsName(group, number) == name
+}

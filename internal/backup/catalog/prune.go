@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+)
+
+// Prune takes out what no restore of the last so much time needs. With 0 it keeps every time, and only thins the bases.
+//
+// That time is counted back from the end of the slowest group's copy, or from now if that is earlier.
+// So a backup whose cluster is lost never ages, and one wrong clock deletes nothing.
+func (c *Catalog) Prune(keep time.Duration, now time.Time) {
+	for i := range c.Chains {
+		c.Chains[i].thin()
+	}
+	whole := c.Times(Undamaged)
+	if keep == 0 || len(whole) == 0 {
+		return
+	}
+	if end := whole[len(whole)-1].Through; end.Before(now) {
+		now = end
+	}
+	for group := range c.Groups {
+		c.dropBefore(group, now.Add(-keep))
+	}
+}
+
+// dropBefore keeps a group's last base from before a time, and all that follows.
+func (c *Catalog) dropBefore(group int, oldest time.Time) {
+	for _, ch := range slices.Backward(c.Of(group)) {
+		for i, b := range slices.Backward(ch.Bases) {
+			if !b.From.IsZero() && !b.From.After(oldest) {
+				number := ch.Number
+				ch.Bases, ch.First = ch.Bases[i:], b.Needs
+				c.Chains = slices.DeleteFunc(c.Chains, func(other Chain) bool { return other.Group == group && other.Number < number })
+				return
+			}
+		}
+	}
+}
+
+// thin drops a base whose neighbours are close together for their age. It keeps the first and the last two.
+func (ch *Chain) thin() {
+	for i := len(ch.Bases) - 3; i > 0; i-- {
+		before, after := ch.Bases[i-1].From, ch.Bases[i+1].From
+		if after.Sub(before) <= min(baseSpacing, ch.Through.Sub(after)/2) {
+			ch.Bases = slices.Delete(ch.Bases, i, i+1)
+		}
+	}
+}
+
+// IsGarbage reports whether an object may be deleted, once this catalog has been stored. It spares those
+// that a later catalog of the same writer could come to list, and any whose name is not a backup's.
+func (c *Catalog) IsGarbage(name string) bool {
+	if p, ok := ParsePiece(name); ok {
+		ch := c.Chain(p.Chain)
+		return p.Chain < c.NextChain && (ch == nil || p.Last < ch.First)
+	}
+	if chain, b, ok := parsePart(name); ok {
+		ch := c.Chain(chain)
+		if ch == nil {
+			return chain < c.NextChain
+		}
+		listed := slices.ContainsFunc(ch.Bases, func(other Base) bool { return other.Op == b.Op && other.ID == b.ID })
+		return !listed && (ch != c.Newest(ch.Group) || len(ch.Bases) > 0 && b.Op <= ch.Bases[len(ch.Bases)-1].Op)
+	}
+	group, number, ok := parseFacts(name)
+	return ok && group < len(c.Groups) && number < c.Groups[group].Facts-1 // a reader may still want the one before
+}

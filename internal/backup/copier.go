@@ -1,0 +1,286 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/replica/blocklist"
+	"corvale.example/harrowgate/internal/replica/moving"
+	"corvale.example/harrowgate/internal/replica/past"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const (
+	// markAfter is how old a quiet log's last entry may be before the primary is asked for another.
+	markAfter = 2 * time.Second
+	// roundSpan ends a round that has much to copy, so that its progress is saved and reported.
+	roundSpan = 5 * time.Second
+)
+
+var (
+	errRoundIsOver = errors.New("the round is over")
+	errOtherLog    = errors.New("the group's log is no longer the one that was copied")
+)
+
+// A Source is one group of a running cluster.
+type Source interface {
+	// Pulse asks its primary. It also returns the group's history.
+	Pulse(context.Context, admin.PulseQuery) (admin.Pulse, [16]byte, error)
+	// Tap returns a new one, for the replicas that gave the last Pulse.
+	Tap() Tap
+}
+
+// A Tap is a *moving.Tap.
+type Tap interface {
+	State(context.Context) (moving.State, error)
+	Entries(ctx context.Context, from, through vsr.Op, take func([]vsr.Entry) error) error
+	Checkpoint(ctx context.Context, take func(vsr.Chunk) error) (moving.State, error)
+	Close()
+}
+
+// A Copier copies one group, in rounds.
+type Copier struct {
+	w      *Writer
+	group  int
+	source Source
+	// report is told to the primary in each round, if the backup follows.
+	report  admin.Backup
+	follows bool
+
+	tap     Tap
+	tapped  replicaSet
+	quiet   bool // the log needs an entry that dates its end
+	names   past.Names
+	revoked *blocklist.List
+	unsaved bool // those two
+}
+
+type replicaSet struct {
+	history [16]byte
+	lineup  int
+}
+
+// Copier returns one for a group. The cluster expects one that follows to go on.
+func (w *Writer) Copier(group int, source Source, follows bool) *Copier {
+	revoked, _ := blocklist.Decode("", nil)
+	return &Copier{w: w, group: group, source: source, follows: follows, report: admin.Backup{To: w.store.String()}, quiet: true, revoked: revoked, unsaved: true}
+}
+
+// Close ends its connections.
+func (c *Copier) Close() {
+	if c.tap != nil {
+		c.tap.Close()
+		c.tap = nil
+	}
+}
+
+// Round copies what the group has committed. It reports whether the store can now restore all that the group had when the round began.
+func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
+	pulse, err := c.askPrimary(ctx)
+	if err == nil {
+		err = c.copyFacts(ctx, &pulse)
+	}
+	if err == nil {
+		err = errors.Join(c.copyLog(ctx, &pulse), c.w.save(ctx))
+	}
+	saved := c.w.Catalog()
+	if gap := saved.Gap(c.group); !gap.From.IsZero() {
+		c.report.GapFrom, c.report.GapTo = gap.From, cmp.Or(gap.Through, pulse.Date, c.report.GapTo)
+	}
+	if c.report.Trouble = ""; err != nil {
+		c.report.Trouble = err.Error()
+		c.Close() // the replicas may have moved
+		return false, err
+	}
+	chain := saved.Newest(c.group)
+	if caughtUp = chain.Restorable() && chain.Head >= vsr.Op(pulse.Op); caughtUp {
+		c.report.CaughtUp = pulse.Date
+	}
+	c.quiet = !chain.Restorable() || pulse.Date.Sub(chain.Through) >= markAfter
+	return caughtUp, nil
+}
+
+// askPrimary goes on until it has all the revocations, which come in pages.
+func (c *Copier) askPrimary(ctx context.Context) (admin.Pulse, error) {
+	for mark := c.quiet; ; mark = false {
+		summary := c.revoked.Summary()
+		query := admin.PulseQuery{Mark: mark, Names: c.names.Commit, Revoked: summary[:]}
+		if c.follows {
+			query.Report = &c.report
+		}
+		pulse, history, err := c.source.Pulse(ctx, query)
+		if err == nil && len(pulse.Names) > 0 {
+			c.unsaved = true
+			c.names, err = past.ParseNames(pulse.Names)
+		}
+		if err != nil {
+			return admin.Pulse{}, err
+		}
+		if set := (replicaSet{history, pulse.Lineup}); c.tap == nil || set != c.tapped {
+			c.Close()
+			c.tap, c.tapped = c.source.Tap(), set
+		}
+		news := len(c.revoked.Add(parseRevocations(pulse.Revoked))) > 0
+		if c.unsaved = c.unsaved || news; !news || !pulse.MoreRevoked {
+			return pulse, nil
+		}
+	}
+}
+
+func (c *Copier) copyFacts(ctx context.Context, pulse *admin.Pulse) error {
+	var number int
+	c.w.look(func(all *catalog.Catalog) { // the next entry's save stores this too
+		all.Learn(pulse.Given, pulse.Map)
+		if c.group < len(all.Groups) {
+			number = all.Groups[c.group].Facts + 1
+		}
+	})
+	if number == 0 {
+		return errors.New("the group does not know of the split that made it")
+	} else if !c.unsaved {
+		return nil
+	}
+	if err := c.w.put(ctx, catalog.FactsName(c.group, number), Facts{c.names, c.revoked.All()}.bytes()); err != nil {
+		return err
+	}
+	c.unsaved = false
+	c.w.change(func(all *catalog.Catalog) { all.Groups[c.group].Facts = number })
+	return nil
+}
+
+// copyLog extends the group's chain, or begins another if it cannot.
+func (c *Copier) copyLog(ctx context.Context, pulse *admin.Pulse) error {
+	err := c.extend(ctx, pulse)
+	if !errors.Is(err, errOtherLog) && !errors.Is(err, moving.ErrLeftBehind) {
+		return err
+	}
+	state, err := c.tap.State(ctx)
+	if err != nil {
+		return err
+	}
+	c.w.change(func(all *catalog.Catalog) {
+		all.Begin(c.group, c.tapped.history, catalog.Sighting{Applied: state.Applied, Keep: state.Keep}, state.Checkpoint)
+	})
+	if err := c.w.save(ctx); err != nil { // or a crash could give its number to another chain
+		return err
+	}
+	return c.extend(ctx, pulse)
+}
+
+// An upload is a piece on its way to the store.
+type upload struct {
+	catalog.Piece
+	headers []vsr.Header
+	stored  bool
+}
+
+// extend copies no entry beyond the pulse, whose leads might not date it.
+func (c *Copier) extend(ctx context.Context, pulse *admin.Pulse) error {
+	var chain catalog.Chain
+	c.w.look(func(all *catalog.Catalog) { chain = *cmp.Or(all.Newest(c.group), &chain) })
+	if !chain.LeadsTo(c.tapped.history, vsr.Op(pulse.Op), pulse.Commit) {
+		return errOtherLog
+	}
+	storing, running := errgroup.WithContext(ctx)
+	storing.SetLimit(inFlight)
+	var uploads []*upload
+	var contents []byte
+	next, began := new(upload), time.Now()
+	send := func() {
+		u, data := next, contents
+		if len(data) == 0 {
+			return
+		}
+		u.Chain, u.First, u.Last = chain.Number, u.headers[0].Op, u.headers[len(u.headers)-1].Op
+		uploads, next, contents = append(uploads, u), new(upload), nil
+		storing.Go(func() error {
+			err := c.w.put(ctx, u.Name(), data)
+			u.stored = err == nil
+			return err
+		})
+	}
+	err := c.tap.Entries(running, chain.Head+1, vsr.Op(pulse.Op), func(entries []vsr.Entry) error {
+		for i := range entries {
+			e := &entries[i]
+			if e.Op != chain.Head+1 || e.Parent != chain.HeadSum && !chain.Empty() {
+				return errOtherLog
+			}
+			if date, dated := pulse.Leads.Date(&e.Header); dated && date.After(next.Latest) {
+				next.Latest = date
+			}
+			chain.Head, chain.HeadSum, next.headers, contents = e.Op, e.Sum, append(next.headers, e.Header), append(contents, e.Bytes...)
+			if len(contents) >= c.w.pieceBytes {
+				send()
+			}
+		}
+		if time.Since(began) > roundSpan {
+			return errRoundIsOver
+		}
+		return running.Err()
+	})
+	if errors.Is(err, errRoundIsOver) {
+		err = nil
+	}
+	send()
+	err = cmp.Or(storing.Wait(), err)
+	for ; len(uploads) > 0 && uploads[0].stored; uploads = uploads[1:] {
+		c.w.change(func(all *catalog.Catalog) { all.Extend(c.group, pulse.Leads, uploads[0].headers) })
+	}
+	return err
+}
+
+// DueBase returns the task that copies a checkpoint, or nil if none is due. It follows a Round that succeeded.
+// The task may run beside later rounds, and must end before DueBase is called again.
+func (c *Copier) DueBase(ctx context.Context) func() error {
+	state, err := c.tap.State(ctx)
+	var chain int
+	var due bool
+	c.w.look(func(all *catalog.Catalog) {
+		newest := all.Newest(c.group)
+		chain, due = newest.Number, err == nil && newest.WantsBase(state.Checkpoint, c.w.keep)
+	})
+	if !due {
+		return nil
+	}
+	tap := c.source.Tap()
+	return func() error {
+		defer tap.Close()
+		return c.w.copyBase(ctx, chain, tap)
+	}
+}
+
+func (w *Writer) copyBase(ctx context.Context, chain int, tap Tap) error {
+	storing, running := errgroup.WithContext(ctx)
+	storing.SetLimit(inFlight / 2) // the log comes first
+	base := catalog.Base{ID: rand.Uint32()}
+	var contents []byte
+	state, err := tap.Checkpoint(running, func(chunk vsr.Chunk) error {
+		base.Op, base.Size, contents = chunk.Op, chunk.Size, append(contents, chunk.Data...)
+		if len(contents) >= w.pieceBytes || chunk.Offset+int64(len(chunk.Data)) >= chunk.Size {
+			name, data := catalog.PartName(chain, base, base.Parts), contents
+			base.Parts, contents = base.Parts+1, nil
+			storing.Go(func() error { return w.put(running, name, data) })
+		}
+		return running.Err()
+	})
+	if err = cmp.Or(storing.Wait(), err); err != nil {
+		// Tidy would wait for a later base, and the store may be too full for one.
+		for part := 0; part < base.Parts && w.store.Delete(ctx, catalog.PartName(chain, base, part)) == nil; {
+			part++
+		}
+		return err
+	}
+	w.change(func(all *catalog.Catalog) {
+		if ch := all.Chain(chain); ch != nil && ch == all.Newest(ch.Group) {
+			ch.AddBase(base, catalog.Sighting{Applied: state.Applied, Keep: state.Keep})
+		}
+	})
+	return w.save(ctx)
+}

@@ -1,0 +1,292 @@
+package salvage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// ErrStartOver says that a Rebuild cannot go on from what its folder has, and needs an empty one.
+var ErrStartOver = errors.New("the backup does not go on from this copy")
+
+// A Rebuild makes a successor's data folder from a backup of one group. It stores and applies the
+// log, so the seam can follow at any moment. Until then the folder is not whole, and can start no cluster.
+type Rebuild struct {
+	// Through is the time of the last entry that it has added, or of the backup's last if it has that.
+	Through time.Time
+	// Ease is how many times a checkpoint's size of log may follow it. A replica that starts on the folder applies that again.
+	Ease int64
+
+	disk    *store.Store
+	segment int64
+	found   vsr.Recovered // kept up to date. Meta.Keep is 0 until the log has all that the state retains.
+	state   *broker.Broker
+
+	// Until it is Ready it keeps to one base of one chain, whose Needs it raises as it goes.
+	chain int
+	base  catalog.Base
+	first vsr.Op // the oldest entry that it needs
+
+	broken bool // its disk has failed, so its state may be ahead of that
+
+	sinceCheckpoint int64
+	saving          *checkpointing
+}
+
+// OpenRebuild goes on with the one in a folder, or begins one if that is empty.
+func OpenRebuild(folder vfs.FS, id store.Identity, budget config.Size) (*Rebuild, error) {
+	r := &Rebuild{Ease: 1, segment: store.SegmentSizeFor(int64(budget)), state: broker.New()}
+	var err error
+	if r.disk, r.found, err = store.Open(folder, id, store.Options{SegmentSize: r.segment, CacheSize: -1}); err != nil {
+		return nil, err
+	}
+	r.found.Meta.Replicas = id.Replicas
+	if r.found.Head.Op > 0 && (r.found.Damaged || !r.Ready()) {
+		err = ErrStartOver
+	} else if r.found.Checkpoint.Op > 0 {
+		err = r.disk.ReadCheckpoint(r.load)
+	}
+	if err == nil {
+		err = scan(r.disk, r.found.Checkpoint.Op+1, r.found.Head.Op, r.apply)
+	}
+	if err == nil && r.state.Lineage().History.ID == id.Cluster { // a crash has cut its seam short
+		err = ErrStartOver
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.disk.Close())
+	}
+	return r, nil
+}
+
+func (r *Rebuild) load(state io.Reader) (err error) {
+	r.state, _, err = replica.LoadSnapshot(state)
+	return err
+}
+
+func (r *Rebuild) apply(entries []vsr.Entry) error {
+	for _, e := range entries {
+		r.state.Apply(e, nil)
+		r.sinceCheckpoint += int64(len(e.Bytes))
+	}
+	return r.state.Err()
+}
+
+// Ready reports whether the seam could follow.
+func (r *Rebuild) Ready() bool { return r.found.Meta.Keep > 0 && !r.broken }
+
+// Head returns the last entry.
+func (r *Rebuild) Head() vsr.Header { return r.found.Head }
+
+// Told returns how much of the register the log has.
+func (r *Rebuild) Told() config.RegisterMark { return config.RegisterMark(r.state.Stats().Register) }
+
+// Advance adds the entries of a plan that the folder lacks, but none after an op.
+func (r *Rebuild) Advance(ctx context.Context, from *backup.Archive, plan catalog.Plan, last vsr.Op) error {
+	chain, head := plan.Chain, r.found.Head
+	switch {
+	case head.Op == 0:
+		base, err := r.begin(ctx, from, plan)
+		if r.chain, r.base, r.first = chain.Number, base, base.Needs; err != nil {
+			return err
+		}
+	case !r.Ready() && (r.chain != chain.Number || r.base.Needs < chain.First):
+		return ErrStartOver
+	case !r.Ready():
+	case head.Op+1 < chain.First || head.Op >= chain.Head && head.Sum != chain.HeadSum && head.Last < chain.Commit:
+		return ErrStartOver
+	default:
+		if r.base = (catalog.Base{Needs: head.Op + 1}); head.Sum == chain.HeadSum {
+			r.Through = chain.Through
+		}
+	}
+	if r.base.Needs <= min(chain.Head, last) {
+		for entries, err := range from.Entries(ctx, chain, r.base.Needs) {
+			if err != nil {
+				return err
+			}
+			wanted := r.wanted(entries, plan, last)
+			if err := r.add(entries[:wanted]); err != nil {
+				r.broken = true
+				return err
+			}
+			if r.base.Needs += vsr.Op(wanted); wanted < len(entries) {
+				break
+			}
+		}
+	}
+	if r.Ready() {
+		return r.checkpoint()
+	}
+	r.found.Meta.Keep = r.first
+	return r.disk.SaveMeta(r.found.Meta)
+}
+
+// Broken reports that its disk has failed, so it must be closed and opened again.
+func (r *Rebuild) Broken() bool { return r.broken }
+
+// begin starts at the first of a plan's bases that is not damaged.
+func (r *Rebuild) begin(ctx context.Context, from *backup.Archive, plan catalog.Plan) (_ catalog.Base, failure error) {
+	for _, base := range plan.Bases {
+		if base.Op == 0 {
+			return base, nil
+		}
+		var saved bytes.Buffer
+		at, err := from.Checkpoint(ctx, plan.Chain, base, func(state io.Reader) error {
+			saved.Grow(int(base.Size))
+			_, err := saved.ReadFrom(state)
+			return err
+		})
+		if backup.IsDamage(err) || err == nil && plan.Split != 0 && at.Last >= plan.Split {
+			failure = errors.Join(failure, err)
+			continue
+		} else if err != nil {
+			return base, err
+		}
+		stored := make(chan error)
+		go func() { stored <- r.disk.StartAt(at, bytes.NewReader(saved.Bytes())) }()
+		r.found.Checkpoint, r.found.Head = at, at
+		err = errors.Join(r.load(bytes.NewReader(saved.Bytes())), <-stored)
+		r.broken = err != nil
+		return base, err
+	}
+	return catalog.Base{}, errors.Join(errors.New("the backup has no checkpoint to begin from"), failure)
+}
+
+// wanted returns how many of some entries belong to a plan. No time ends it before the op that its base needs.
+func (r *Rebuild) wanted(entries []vsr.Entry, plan catalog.Plan, last vsr.Op) int {
+	for i := range entries {
+		e := &entries[i]
+		date, dated := plan.Chain.Leads.Date(&e.Header)
+		if e.Op > last || plan.Split != 0 && e.Last >= plan.Split || dated && e.Op > r.base.Ready && !plan.Until.IsZero() && date.After(plan.Until) {
+			return i
+		} else if dated {
+			r.Through = date
+		}
+	}
+	return len(entries)
+}
+
+// add stores entries, and applies those after the head meanwhile.
+func (r *Rebuild) add(entries []vsr.Entry) error {
+	if len(entries) > 0 && entries[0].Op <= r.found.Head.Op {
+		old := min(len(entries), int(r.found.Head.Op-entries[0].Op+1))
+		if err := r.disk.Fill(entries[:old]); err != nil {
+			return err
+		}
+		entries = entries[old:]
+	}
+	if len(entries) == 0 {
+		return nil
+	} else if entries[0].Parent != r.found.Head.Sum {
+		return ErrStartOver
+	}
+	stored := make(chan error)
+	go func() { stored <- r.disk.Append(entries) }()
+	if err := errors.Join(r.apply(entries), <-stored); err != nil {
+		return err
+	}
+	r.found.Head = entries[len(entries)-1].Header
+	return r.checkpoint()
+}
+
+// A checkpointing writes a state to the disk, beside the entries that follow it.
+type checkpointing struct {
+	at     vsr.Header
+	spent  wire.Commit
+	state  io.WriterTo
+	ctx    context.Context
+	cancel func()
+	done   chan error
+}
+
+// errCalledOff is a vsr.ErrMissing, since any other error would stop the store.
+var errCalledOff = fmt.Errorf("the checkpoint was called off, so it is %w", vsr.ErrMissing)
+
+func (c *checkpointing) WriteTo(w io.Writer) (int64, error) {
+	return c.state.WriteTo(untilDone{c.ctx, w})
+}
+
+type untilDone struct {
+	ctx context.Context
+	io.Writer
+}
+
+func (w untilDone) Write(b []byte) (int, error) {
+	if w.ctx.Err() != nil {
+		return 0, errCalledOff
+	}
+	return w.Writer.Write(b)
+}
+
+// checkpoint begins one if it is due. Once one is done, it deletes the log that its state has released.
+func (r *Rebuild) checkpoint() error {
+	c := r.saving
+	if c == nil {
+		if r.found.Head.Numbers > 0 && r.sinceCheckpoint >= r.Ease*max(r.segment, r.disk.Checkpoints()/3) {
+			c = &checkpointing{at: r.found.Head, spent: r.state.Spent(), state: replica.Snapshot(r.state), done: make(chan error, 1)}
+			c.ctx, c.cancel = context.WithCancel(context.Background())
+			r.saving, r.sinceCheckpoint = c, 0
+			go func() { c.done <- r.disk.WriteCheckpoint(c.at, c) }()
+		}
+		return nil
+	}
+	if len(c.done) == 0 {
+		return nil
+	}
+	if err := r.endCheckpoint(); err != nil || c.spent == 0 {
+		return err
+	}
+	keep := min(r.disk.Locate(c.spent+1), c.at.Op)
+	if r.first = max(r.first, keep); r.Ready() && keep > r.found.Meta.Keep {
+		r.found.Meta.Keep = keep
+		if err := r.disk.SaveMeta(r.found.Meta); err != nil {
+			return err
+		}
+	}
+	return r.disk.Trim(keep)
+}
+
+// endCheckpoint calls off any that is being written.
+func (r *Rebuild) endCheckpoint() error {
+	c := r.saving
+	if c == nil {
+		return nil
+	}
+	c.cancel()
+	r.saving = nil
+	err := <-c.done
+	if err == nil {
+		r.found.Checkpoint = c.at
+	} else if errors.Is(err, errCalledOff) {
+		return nil
+	}
+	return err
+}
+
+// Graft adds the seam, and makes the folder whole. It also returns the revocations that are then in force.
+// Folders with the same head get the same entries from the same seam.
+func (r *Rebuild) Graft(seam Seam) (Report, []wire.Revocation, error) {
+	if err := r.endCheckpoint(); err != nil {
+		return Report{}, nil, err
+	}
+	found := r.found
+	found.Damaged, found.Meta.Whole, seam.shared = false, true, found.Head.Last // a backup has only committed entries
+	report, err := graft(r.disk, found, r.disk, r.state, seam)
+	return report, report.inForce, err
+}
+
+// Close frees the folder.
+func (r *Rebuild) Close() error { return errors.Join(r.endCheckpoint(), r.disk.Close()) }

@@ -1,0 +1,163 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/datadir"
+)
+
+// A Restore makes a successor of a cluster from its backup.
+type Restore struct {
+	Old  config.Cluster
+	From *backup.Archive
+	Dir  string
+	// Place gives the successor its hosts, once it is known how many groups that has. It may change their size.
+	Place func(config.Cluster) (config.Cluster, error)
+}
+
+// Restored is what became of one group.
+type Restored struct {
+	Group int       `json:"group"`
+	Time  time.Time `json:"time"` // of the last entry that it shares with the old cluster
+	Report
+}
+
+// Run restores a time, or with the zero time all that the backup has. Each group's first replica gets its log.
+// Only a successor that is to replace the old cluster has the authority's statement of that.
+func (r Restore) Run(ctx context.Context, until time.Time, replace bool) (config.Cluster, []Restored, error) {
+	from, shape, plans, err := r.survey(ctx, until, 0)
+	if err != nil {
+		return shape, nil, err
+	}
+	groups := make([]Restored, len(plans))
+	successor, err := shape.CreateSuccessor(r.Dir, func(c config.Cluster) error {
+		err := from.bequeath(c, replace)
+		for group := 0; group < len(plans) && err == nil; group++ {
+			groups[group], err = from.restore(ctx, r.From, c, group, plans[group])
+		}
+		return err
+	})
+	if err == nil {
+		from.record(successor, replace, reportsOf(groups)...)
+	}
+	return successor, groups, err
+}
+
+func reportsOf(groups []Restored) (reports []*Report) {
+	for i := range groups {
+		reports = append(reports, &groups[i].Report)
+	}
+	return reports
+}
+
+// survey reads the catalog and the newest facts, and returns what the successor is to look like.
+// Its lineup leaves room for so many more resizes and splits of the old cluster.
+func (r Restore) survey(ctx context.Context, until time.Time, room int) (from source, shape config.Cluster, plans []catalog.Plan, _ error) {
+	all, err := r.From.Catalog(ctx)
+	if err != nil {
+		return from, shape, nil, err
+	}
+	if all.Cluster != r.Old.ID.String() {
+		return from, shape, nil, fmt.Errorf("the backup is of cluster %s, and %s is the folder of cluster %v", all.Cluster, r.Old.Dir, r.Old.ID)
+	}
+	facts := make([]backup.Facts, len(all.Groups))
+	for group := 0; group < len(facts) && err == nil; group++ {
+		facts[group], err = r.From.Facts(ctx, all, group)
+	}
+	if err == nil {
+		plans, err = all.Plans(until)
+	}
+	if err == nil {
+		from, err = newSource(r.Old, facts)
+	}
+	if err == nil {
+		shape, err = from.known().WithGroups(all.Map, len(plans))
+	}
+	if err != nil {
+		return from, shape, nil, err
+	}
+	replicas := len(shape.Replicas)
+	if shape, err = r.Place(shape); err == nil && (all.Lineup+room > 0 || len(shape.Replicas) != replicas) {
+		for group := range plans { // a log never returns to an earlier lineup, and only a new one can have another size
+			shape = shape.Renumbered(group, all.Lineup+room+1)
+		}
+	}
+	return from, shape, plans, err
+}
+
+// restore makes the data folders of one group.
+func (s source) restore(ctx context.Context, from *backup.Archive, c config.Cluster, group int, plan catalog.Plan) (_ Restored, err error) {
+	s.place = c.Place(group, 0)
+	if err := vfs.MakeDir(c.DataDir(s.place)); err != nil {
+		return Restored{}, err
+	}
+	rebuild, err := OpenRebuild(vfs.OS(c.DataDir(s.place)), datadir.Identity(c, s.place), c.DiskBudget)
+	if err != nil {
+		return Restored{}, err
+	}
+	defer func() { err = errors.Join(err, rebuild.Close()) }()
+	rebuild.Ease = 8
+	if err := rebuild.Advance(ctx, from, plan, plan.Chain.Head); err != nil {
+		return Restored{}, err
+	}
+	seam, found, err := s.seam(c, c, group, rebuild.Told())
+	if err != nil {
+		return Restored{}, err
+	}
+	seam.Parent = plan.Chain.History
+	report, _, err := rebuild.Graft(seam)
+	if err != nil {
+		return Restored{}, err
+	}
+	report.Unheld, report.Unread, report.Unreadable = found.Unheld, found.Unread, found.Unreadable
+	err = errors.Join(formatJustEnough(c, s.place, report.Head.View), s.writeBlocklists(c, &report))
+	return Restored{group, rebuild.Through, report}, err
+}
+
+// standbyRoom is how often a cluster can be resized before its standby must be made again.
+const standbyRoom = 9
+
+// Standby makes a successor without data, and has fill add to its folders. Its replicas each run a [Rebuild], until a [Promotion].
+func (r Restore) Standby(ctx context.Context, fill func(config.Cluster) error) (config.Cluster, error) {
+	from, shape, _, err := r.survey(ctx, time.Time{}, standbyRoom)
+	if err != nil {
+		return shape, err
+	}
+	return shape.WithEdgesApart().CreateSuccessor(r.Dir, func(c config.Cluster) error { return errors.Join(from.bequeath(c, false), fill(c)) })
+}
+
+// A Promotion does for a standby what Restore.Run does beside the data folders.
+type Promotion struct {
+	from      source
+	successor config.Cluster
+	replace   bool
+}
+
+// Promote brings a standby's folder up to date with the old cluster's.
+func Promote(old, successor config.Cluster, facts []backup.Facts, replace bool) (Promotion, error) {
+	from, err := newSource(old, facts)
+	if err == nil {
+		err = old.Endow(successor)
+	}
+	if err == nil {
+		err = from.bequeath(successor, replace)
+	}
+	return Promotion{from, successor, replace}, err
+}
+
+// Seam returns that of a group, but for its Parent. The report has what could not be read.
+func (p Promotion) Seam(group int, told config.RegisterMark) (Seam, Report, error) {
+	return p.from.seam(p.successor, p.successor, group, told)
+}
+
+// Record notes the successor in the old folder, and completes the reports.
+func (p Promotion) Record(groups []Restored) {
+	p.from.record(p.successor, p.replace, reportsOf(groups)...)
+}

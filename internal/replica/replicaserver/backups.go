@@ -1,0 +1,140 @@
+package replicaserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/blocklist"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/directory"
+)
+
+const (
+	// backupFacts say which following backups a cluster expects. Each is named by the cluster's id and a hash of
+	// its destination, which is its value until it is forgotten. Any group may log one, stamped with the date.
+	backupFacts directory.Kind = "backup"
+	// revokedPerPulse bounds the revocations in one answer.
+	revokedPerPulse = 1 << 20
+	// datingWait bounds the wait for the entry that dates a quiet log.
+	datingWait = 2 * time.Second
+	maxTrouble = 500
+)
+
+// backupReports has what each expected backup last told this replica.
+type backupReports struct{ sync.Map } // of backupReport, by destination
+
+type backupReport struct {
+	admin.Backup
+	heard time.Time
+}
+
+var _ admin.BackupBackend = backend{}
+
+func (b backend) ServeTap(ctx context.Context, conn io.ReadWriter, allowed func() bool) {
+	b.source.ServeTap(ctx, conn, allowed)
+}
+
+func (b backend) HearStatement(statement []byte) error { return b.hearStatement(statement) }
+
+func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, err error) {
+	var known directory.Directory
+	var full bool
+	b.enter(func() { p.Date, err = b.node.Date(), b.check(admin.Change{}) })
+	if err == nil {
+		_, err = b.query(func(state *broker.Broker) { known, full = state.Shared().Directory, state.Admission().Full })
+	}
+	if err != nil {
+		return p, operatorError(err)
+	}
+	if q.Forget != "" {
+		if known.Get(b.backupKey(q.Forget)).Value == "" {
+			return p, admin.ErrNotFound
+		}
+		b.backups.Delete(q.Forget)
+		return p, b.expectBackup(ctx, known.Get(b.backupKey(q.Forget)), "", p.Date)
+	}
+	if r := q.Report; r != nil {
+		fact := known.Get(b.backupKey(r.To))
+		if fact.Key = b.backupKey(r.To); fact.Value == r.To || b.expectBackup(ctx, fact, r.To, p.Date) == nil {
+			r.Trouble = r.Trouble[:min(len(r.Trouble), maxTrouble)]
+			b.backups.Store(r.To, backupReport{*r, p.Date})
+		}
+	}
+	if q.Mark && !full {
+		if err := b.commitSoon(ctx, broker.AppendConfigure(nil, broker.Limits{}, 0)); errors.Is(err, admin.ErrNotPrimary) {
+			return p, err
+		}
+	}
+	_, err = b.query(func(state *broker.Broker) {
+		op, commit := state.Applied()
+		p.Op, p.Commit, p.Leads, p.Lineup = uint64(op), commit, state.Leads(), int(state.Lineups().Current.Number)
+		p.Given, p.Map = max(p.Lineup, int(state.Lineups().Given)), state.Splits().Map
+	})
+	if names := b.names.saved.Load(); names.Commit != q.Names {
+		p.Names = names.Bytes()
+	}
+	var has blocklist.Summary
+	copy(has[:], q.Revoked)
+	lacking := b.revocations.list.Beyond(&has)
+	p.MoreRevoked = len(lacking) > revokedPerPulse
+	for _, r := range lacking[:min(len(lacking), revokedPerPulse)] {
+		p.Revoked = wire.AppendU64(append(p.Revoked, r.Key[:]...), r.IssuedBefore)
+	}
+	return p, err
+}
+
+func (b backend) backupKey(to string) string {
+	return backupFacts.Key(fmt.Sprintf("%v/%016x", b.config.Cluster, xxh3.HashString(to)))
+}
+
+// expectBackup gives one of the backupFacts another value.
+func (b backend) expectBackup(ctx context.Context, fact directory.Fact, to string, now time.Time) error {
+	fact.Value, fact.Stamp = to, max(fact.Stamp+1, uint64(now.UnixMilli()))
+	if err := fact.Validate(); err != nil {
+		return err
+	}
+	return b.commitSoon(ctx, broker.AppendAdopt(nil, []directory.Fact{fact}, nil))
+}
+
+func (b backend) commitSoon(ctx context.Context, command []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, datingWait)
+	defer cancel()
+	_, err := b.commit(ctx, func() error {
+		if b.node.Format() < wire.Format5 {
+			return admin.ErrNoDirectory
+		}
+		return b.check(admin.Change{})
+	}, command, 1)
+	return err
+}
+
+// describeBackups is for the primary, which alone hears them.
+func (b backend) describeBackups(s *admin.Status) {
+	if !s.IsPrimary {
+		return
+	}
+	var now time.Time
+	var facts []directory.Fact
+	b.enter(func() { now = b.node.Date() })
+	if _, err := b.query(func(state *broker.Broker) { facts = state.Shared().Directory.Facts() }); err != nil {
+		return
+	}
+	own := backupFacts.Key(fmt.Sprint(b.config.Cluster))
+	for _, f := range facts {
+		if strings.HasPrefix(f.Key, own) && f.Value != "" {
+			heard, _ := b.backups.Load(f.Value)
+			report, _ := heard.(backupReport)
+			report.To = f.Value
+			s.Backups = append(s.Backups, report.At(now, time.UnixMilli(int64(f.Stamp)), report.heard))
+		}
+	}
+}
