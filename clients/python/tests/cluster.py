@@ -129,6 +129,9 @@ class Cluster:
         """Signal one of the "replicas" or "edges"."""
         os.kill(self._nodes[kind][index]["pid"], number)
 
+    def kill_signer(self) -> None:
+        os.kill(self._nodes["signer"]["pid"], signal.SIGKILL)
+
     def data(self, index: int) -> Path:
         """Return a replica's data folder."""
         return Path(self._nodes["replicas"][index]["data"])

@@ -81,6 +81,7 @@ class SlowTest(unittest.TestCase):
         self.assertEqual(events[:2], ["asked", "answered"])
 
     def test_a_certificate_that_ends_meanwhile_fails_the_writes(self) -> None:
+        self.cluster.kill_signer()  # Otherwise the client would renew it.
         with Client(self.cluster.edges, self.cluster.credential("brief", "--lifetime", "8s")) as client:
 
             def refused() -> bool:
