@@ -40,7 +40,8 @@ type Conn struct {
 	listens     bool // it has read, and so may be silent for as long as it waits
 	positioned  bool // it has been answered about a named position
 	closed      bool
-	visits      bool // see visit.go
+	splits      uint8 // how many of its core's children it is known not to belong to
+	visits      bool  // see visit.go
 }
 
 // sign adds to a command what the edge knows of its sender.
@@ -119,7 +120,7 @@ func (c *Core) attach(now time.Duration, key wire.Key, cred *credential, conn *C
 	}
 	c.lastConn++
 	conn.credential, conn.id, conn.heard, conn.knew = cred, c.lastConn, now, c.Uplink.Heard()
-	conn.core, conn.readsGroup = c, c.firstReadsGroup(&conn.identity)
+	conn.core, conn.splits, conn.readsGroup = c, uint8(len(c.children)), c.firstReadsGroup(&conn.identity)
 	if conn.terms == StreamTerms && conn.identity.Role != Gateway {
 		conn.merges = merging{groups: 1, obstacle: NoCursor}
 	}

@@ -130,7 +130,7 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	if conn.closed {
 		return out
 	}
-	c = conn.core
+	c = conn.home(now)
 	if c.expire(now, conn) { // Tick may be late
 		return out
 	}

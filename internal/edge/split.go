@@ -68,9 +68,14 @@ func (c *Core) Divide(now time.Duration, child *Core) {
 		child.revoked[key] = max(child.revoked[key], before)
 	}
 
-	leaving := c.connsOf(child)
+	leaving := c.busyConnsOf(child)
 	requests := c.unanswered(leaving, child)
-	c.leaveStandIns(now, leaving)
+	standIns := c.leaveStandIns(now, leaving)
+	for waiter := range c.Uplink.Awaiting {
+		if cmd, ok := waiter.(*command); ok && standIns[cmd.conn] != nil {
+			cmd.conn = standIns[cmd.conn]
+		}
+	}
 	for _, conn := range leaving {
 		child.takeConn(now, conn)
 	}
@@ -79,9 +84,27 @@ func (c *Core) Divide(now time.Duration, child *Core) {
 	}
 }
 
-// connsOf returns c's connections that a child is to serve, and marks them as the child's.
-func (c *Core) connsOf(child *Core) (conns []*Conn) {
+// home returns the Core that is to take the connection's next request. One that had nothing under way at a split is
+// handed over only now, since handing over 100,000 at once would stop the edge for half a second.
+func (conn *Conn) home(now time.Duration) *Core {
+	c := conn.core
+	if int(conn.splits) == len(c.children) {
+		return c
+	}
+	conn.splits = uint8(len(c.children))
+	if home := c.homeOf(conn.credential.key, &conn.identity, conn.terms); home != c {
+		c.leaveStandIns(now, []*Conn{conn})
+		home.takeConn(now, conn)
+	}
+	return conn.core
+}
+
+// busyConnsOf returns those of c's connections with requests under way that a child is to serve, and marks them as the child's.
+func (c *Core) busyConnsOf(child *Core) (conns []*Conn) {
 	for cred := range c.credentials.all {
+		if cred.pending == 0 {
+			continue
+		}
 		for _, conn := range cred.conns {
 			if c.homeOf(cred.key, &conn.identity, conn.terms) == child {
 				conn.core, conns = child, append(conns, conn)
@@ -136,7 +159,7 @@ func (conn *Conn) waiting(yield func(*command) bool) {
 
 // leaveStandIns puts a copy in each connection's place, and closes it. The connection's
 // commands in c then end as those of any client that has gone, and nobody gets their answers.
-func (c *Core) leaveStandIns(now time.Duration, conns []*Conn) {
+func (c *Core) leaveStandIns(now time.Duration, conns []*Conn) map[*Conn]*Conn {
 	standIns := make(map[*Conn]*Conn, len(conns))
 	for _, conn := range conns {
 		cred, standIn := conn.credential, new(*conn)
@@ -150,11 +173,7 @@ func (c *Core) leaveStandIns(now time.Duration, conns []*Conn) {
 		}
 		c.Closed(now, standIn)
 	}
-	for waiter := range c.Uplink.Awaiting {
-		if cmd, ok := waiter.(*command); ok && standIns[cmd.conn] != nil {
-			cmd.conn = standIns[cmd.conn]
-		}
-	}
+	return standIns
 }
 
 // takeConn is Open for a connection that another Core has admitted.

@@ -70,6 +70,24 @@ func TestMovedGatewaysWaitLittleWhicheverReplicaFailsAtASplit(t *testing.T) {
 	}
 }
 
+func TestAnIdleConnectionFollowsItsGatewayThroughTwoSplits(t *testing.T) {
+	t.Parallel()
+	script(t, splitPlan(), func(w *World, _ []*machine) {
+		for _, d := range w.devices {
+			d.put()
+		}
+		var s *split
+		for parent := range 2 {
+			s = w.cluster.groups[parent].startSplit(3)
+			w.until("the split was done", func() bool { return s.awaited() == "" })
+		}
+		d := s.mover()
+		dials := d.dials
+		d.put()
+		w.expect(d.dials == dials && d.core.Stats().Retransmits == 0, "its first try on the old connection is answered")
+	})
+}
+
 func TestAParentKeepsItsLogForAChildThatIsLate(t *testing.T) {
 	t.Parallel()
 	script(t, splitPlan(), func(w *World, old []*machine) {

@@ -7,16 +7,19 @@ var splitBugs = []bug{
 	{"split: the parent lends its log beyond the fork", "internal/replica/moving/state.go", "min(s.Applied, lineups.Branch.Op)", "s.Applied"},
 	{"split: the parent writes checkpoints before the child serves", forkNode, "n.ended() || s.Branched()", "n.ended()"},
 	{"split: a late replica of the child takes itself to be called off", "internal/replica/moving/fork.go", " && !a.SplitOff {", " {"},
-	{"split: two take their turn at once", splitRules, "planned.Version() == s.Turn.Version() || s.hasOwnTurn()", "false"},
 	{"split: the child takes itself for its parent", splitBroker, "\t\tb.splits.Enter(&b.lineups, v.Lineup())\n", ""},
 	{"split: an edge is not told at once", "internal/replica/split.go", "m.Map != nil && m != e.splits {", "m.Map != nil && m != e.splits && (m.Planned || n.config.Group > 0) {"},
 	{"split: an edge drops the requests of moved gateways", splitEdge, "\t\tchild.takeCommand(now, &requests[i])\n", "\t\t_ = i\n"},
 	{"split: an edge greets moved gateways at the parent", splitEdge, "len(c.children) == 0 || id.Role != Gateway", "true || id.Role != Gateway"},
+	{"split: an idle connection stays with the parent", splitEdge, "int(conn.splits) == len(c.children)", "true"},
 	{"split: a group drops its own gateways' state", "internal/replica/broker/prune.go", "return !s.KeepsKey(key) ||", "return true ||"},
 	{"split: groups do not pass the map on", "internal/replica/carrier.go", "ok && known.Version() > m.Splits", "false"},
 }
 
 var splitUnitBugs = map[bug][]string{
+	{"split: two take their turn at once", splitRules, "planned.Version() == s.Turn.Version() || s.hasOwnTurn()", "false"}: {
+		"./internal/replica/broker", "-run", "TestSplitsTakeTurns",
+	},
 	{"split: a gateway that chooses its group is forgotten", "internal/replica/broker/prune.go", " || a.keys.Find(key) != 0\n", "\n"}: {
 		"./internal/replica/broker", "-run", "TestEachSideOfASplitDropsOnlyTheOthersGateways",
 	},
