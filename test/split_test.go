@@ -18,8 +18,6 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-func init() { _ = os.Setenv("HARROWGATE_UNFINISHED", "1") }
-
 // movedName returns a name that the first split of a cluster of one group gives to the child.
 func movedName(name string) string {
 	for m := (&wire.Map{Roots: 1}).With(wire.GroupSplit{}); wire.Owner(m, name) == 0; {
@@ -190,5 +188,22 @@ func TestAParentThatIsSalvagedFromBeforeItsSplitDoesNotTakeItsGatewaysBack(t *te
 	c.eventually("the parent refuses to answer for the gateway", func() error {
 		_, err := c.Admin.InspectPrimary(c.ctx(), movedName("meter"))
 		return mentions(fmt.Sprint(err), []string{"in group 1"})
+	})
+}
+
+func TestOperatorsShareTheSitesOfHostsInUse(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	other := c.copyWithAuthority()
+	for _, operator := range []*cluster{c, other} {
+		file, err := config.LoadCluster(operator.Dir)
+		file.Sites = config.Sites{"a": {"127.0.0.2"}, "b": {"127.0.0.3"}, "c": {"127.0.0.4"}}
+		site := map[*cluster]string{c: "a", other: "b"}[operator]
+		file.Sites[site] = append(file.Sites[site], "127.0.0.1")
+		c.must(err, file.Save())
+	}
+	c.command(argv("split 0 --replicas 127.0.0.2,127.0.0.3,127.0.0.4 --timeout 50s"))
+	c.eventually("the other operator's file is found to disagree", func() error {
+		_, err := other.tryCommand("resize", "3")
+		return mentions(fmt.Sprint(err), []string{"has 127.0.0.1 at site a"})
 	})
 }

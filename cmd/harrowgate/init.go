@@ -40,7 +40,7 @@ no hosts it says only that, and makes nothing.
 
 One group of replicas carries what one log can. With --groups the fleet is divided
 among several, which are dealt over the hosts. They may share machines at first,
-and "harrowgate spread" moves them to more. Their number cannot change.`,
+and "harrowgate spread" moves them to more. "harrowgate split" adds groups later.`,
 		Example: `  harrowgate init --gateways 10000000 --write-every 15m
   harrowgate init --dir grid --replicas r0,r1,r2,r3,r4 --edges e0,e1 --disk-budget 400GiB
   harrowgate init --dir big --replicas r0,r1,r2,r3,r4 --edges e0,e1,e2,e3 --edges-per-host 6
@@ -52,7 +52,7 @@ and "harrowgate spread" moves them to more. Their number cannot change.`,
 	addDirFlag(cmd, &dir, "the `folder` to make")
 	flags.StringSliceVar(&replicaHosts, "replicas", nil, "the `hosts` of 5 replicas, or of 3, as other machines reach them; with --groups, any number")
 	readSites := addSiteFlag(cmd)
-	flags.IntVar(&spec.Groups, "groups", 1, "replication groups, for the cluster's whole life")
+	flags.IntVar(&spec.Groups, "groups", 1, "replication groups to begin with")
 	flags.IntVar(&groupSize, "group-size", 0, "replicas in each group: 5 or 3 (default 5, or 3 on three hosts)")
 	flags.StringSliceVar(&spec.Commands, "commands", nil, "the `prefixes` of commands; with --groups, gateways may follow only those (default "+config.DefaultCommands+")")
 	flags.StringSliceVar(&edgeHosts, "edges", nil, "the `hosts` of the edges, as gateways reach them")

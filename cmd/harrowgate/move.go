@@ -36,7 +36,7 @@ func newMoveCommand() *cobra.Command {
 	}
 	host := cmd.Flags().String("host", "", "the new machine")
 	rate := addCopyRateFlag(cmd)
-	return onCluster(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
+	return onCluster(alone(cmd), withSites(func(ctx context.Context, op *operator, args []string) error {
 		place, err := op.replicaPlace(args[0])
 		if err != nil {
 			return err
@@ -58,7 +58,7 @@ func newMoveCommand() *cobra.Command {
 		hosts := make([]string, len(op.cluster.Replicas))
 		hosts[place] = *host
 		return op.move(ctx, statuses, hosts, *rate, false)
-	})
+	}))
 }
 
 func newSpreadCommand() *cobra.Command {
@@ -106,7 +106,10 @@ is left out is emptied. Few replicas move, and those of a group take over one at
 			}
 		}
 		op.cluster.Sites = sites
-		return op.move(ctx, statuses, spread, *rate, *dryRun, begun...)
+		if err = op.move(ctx, statuses, spread, *rate, *dryRun, begun...); err == nil && !*dryRun {
+			op.recordSites(ctx, op.cluster)
+		}
+		return err
 	})
 }
 

@@ -44,7 +44,7 @@ and up starts the new replicas.`,
 	chooseGroup := addGroupFlag(cmd, "the `group` to resize, if there are several")
 	callOff := cmd.Flags().Bool("call-off", false, "only call a resize off, and fail if the group no longer has this size")
 	rate := addCopyRateFlag(cmd)
-	return onCluster(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
+	return onCluster(alone(cmd), withSites(func(ctx context.Context, op *operator, args []string) error {
 		size, _ := strconv.Atoi(args[0])
 		chosen, err := chooseGroup(op)
 		switch {
@@ -64,7 +64,7 @@ and up starts the new replicas.`,
 			return fmt.Errorf("--copy-rate is %v; it must be at least 1MiB", *rate)
 		}
 		return op.resize(ctx, resizing.Wish{Size: size, Hosts: *hosts, CopyRate: *rate})
-	})
+	}))
 }
 
 // A resizeReport lists a group's folders. New is empty if it stays as it is.

@@ -80,7 +80,7 @@ func (f *fleetFlags) writeNeeds(w io.Writer, n *capacity.Needs, made *config.Clu
 		edgeHosts[config.Host(e.Binary)] = true
 	}
 	if made.GroupCount() < n.Groups {
-		fmt.Fprintf(w, "\nWarning: such peaks need --groups %d. This cluster has %d, and that cannot change later.\n", n.Groups, made.GroupCount())
+		fmt.Fprintf(w, "\nWarning: such peaks need --groups %d. This cluster has %d, so it will need \"harrowgate split\".\n", n.Groups, made.GroupCount())
 	}
 	if len(edgeHosts) < n.EdgeMachines {
 		fmt.Fprintf(w, "\nWarning: such peaks need edges on %d machines. This cluster has them on %d; more can be added at any time.\n", n.EdgeMachines, len(edgeHosts))

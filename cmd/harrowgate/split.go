@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -21,11 +20,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/splitting"
 )
 
-func init() {
-	if os.Getenv("HARROWGATE_UNFINISHED") != "" { // readers do not follow a split yet
-		register(newSplitCommand)
-	}
-}
+func init() { register(newSplitCommand) }
 
 type splitFlags struct {
 	splitting.Wish
@@ -59,7 +54,7 @@ and up starts the new replicas.`,
 	flags.BoolVar(&f.callOff, "call-off", false, "call the group's split off, and fail if it is too late")
 	flags.BoolVar(&f.force, "force", false, "go on although some readers will stop, or the list of issued credentials is incomplete")
 	rate := addCopyRateFlag(cmd)
-	return onClusterInSteps(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
+	return onClusterInSteps(alone(cmd), withSites(func(ctx context.Context, op *operator, args []string) error {
 		group, err := strconv.Atoi(args[0])
 		switch f.CopyRate = *rate; {
 		case err != nil || group < 0 || group >= len(op.groups):
@@ -73,7 +68,7 @@ and up starts the new replicas.`,
 		}
 		op.client = op.groups[group]
 		return op.split(ctx, f)
-	})
+	}))
 }
 
 // A splitReport lists the new group's folders. New is empty if there are none to start.

@@ -17,6 +17,8 @@ const (
 	pathDirectory = "/v1/directory"
 	// maxAdopt bounds the facts in one change.
 	maxAdopt = 64
+	// maxSites bounds the hosts in one.
+	maxSites = directory.MaxChanges
 	// peekTimeout is how long a command that only reads waits for the directory.
 	peekTimeout = 500 * time.Millisecond
 )
@@ -37,6 +39,7 @@ type DirectoryChange struct {
 	RemoveEdge *int  `json:"remove_edge,omitempty"`
 	// KafkaTopic defines one, or removes it if it has no shares.
 	KafkaTopic *wire.KafkaTopic `json:"kafka_topic,omitempty"`
+	Sites      []HostSite       `json:"sites,omitempty"`
 	// Adopt gives a group facts that another has logged. It would get them by itself, but only while an edge runs.
 	Adopt []directory.Fact `json:"adopt,omitempty"`
 }
@@ -59,6 +62,8 @@ func (c DirectoryChange) Decision() []directory.Change {
 		return []directory.Change{{Verb: directory.Create, Key: directory.EdgeKey(c.AddEdge.ID), Value: string(value)}}
 	case c.KafkaTopic != nil:
 		return []directory.Change{directory.SetKafkaTopic(*c.KafkaTopic)}
+	case len(c.Sites) > 0:
+		return siteChanges(c.Sites)
 	case c.RemoveEdge != nil:
 		return []directory.Change{{Verb: directory.Retire, Key: directory.EdgeKey(*c.RemoveEdge)}}
 	}
@@ -66,14 +71,17 @@ func (c DirectoryChange) Decision() []directory.Change {
 }
 
 func (c DirectoryChange) validate() (err error) {
-	if kinds := wire.Flag(c.AddEdge != nil, 1) + wire.Flag(c.RemoveEdge != nil, 1) + wire.Flag(c.KafkaTopic != nil, 1) + wire.Flag(len(c.Adopt) > 0, 1); kinds != 1 || len(c.Adopt) > maxAdopt {
-		return fmt.Errorf("a change to the directory adds an edge, removes one, sets a Kafka topic, or brings up to %d facts", maxAdopt)
+	kinds := wire.Flag(c.AddEdge != nil, 1) + wire.Flag(c.RemoveEdge != nil, 1) + wire.Flag(c.KafkaTopic != nil, 1) + wire.Flag(len(c.Adopt) > 0, 1)
+	if kinds+wire.Flag(len(c.Sites) > 0, 1) != 1 || len(c.Adopt) > maxAdopt || len(c.Sites) > maxSites {
+		return fmt.Errorf("a change to the directory adds an edge, removes one, sets a Kafka topic or up to %d sites, or brings up to %d facts", maxSites, maxAdopt)
 	}
 	if c.KafkaTopic != nil {
 		return directory.CheckKafkaTopic(*c.KafkaTopic)
 	}
 	for _, change := range c.Decision() {
-		if _, valid := directory.EdgeID(change.Key); !valid || len(change.Value) > directory.MaxValue {
+		if len(c.Sites) > 0 {
+			err = errors.Join(err, directory.Fact{Key: change.Key, Value: change.Value, Stamp: 1}.Validate())
+		} else if _, valid := directory.EdgeID(change.Key); !valid || len(change.Value) > directory.MaxValue {
 			return fmt.Errorf("%s is no edge, or its addresses are too long", change.Key)
 		}
 	}

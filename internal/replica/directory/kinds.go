@@ -18,6 +18,8 @@ const (
 	Limit Kind = "limit"
 	// KafkaTopic is named as Kafka clients know it: see kafka.go.
 	KafkaTopic Kind = "kafka"
+	// Site is named by a host of replicas, in lower case. The value is its site, which only operators read.
+	Site Kind = "site"
 	// Era has one fact, with no value: see Directory.NextEra.
 	Era Kind = "era"
 )
