@@ -9,12 +9,16 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
+
+// stockPatience outlasts several of the clients' default sessions, which last up to 45 s.
+const stockPatience = 4 * time.Minute
 
 var buildKafkaClients = sync.OnceValues(func() (string, error) {
 	binary, _ := filepath.Abs("../bin/test/kafkaclients")
@@ -122,6 +126,7 @@ func TestStockKafkaClientsGetEveryRecordThroughKills(t *testing.T) {
 	}
 
 	var mu sync.Mutex
+	var unacknowledged sync.WaitGroup
 	acknowledged, last, tag := map[string]bool{}, [][]uint64{make([]uint64, shares), make([]uint64, shares)}, uint64(0)
 	meters := map[string]*client.Client{}
 	write := func() {
@@ -133,8 +138,10 @@ func TestStockKafkaClientsGetEveryRecordThroughKills(t *testing.T) {
 			}
 			for range 50 {
 				tag++
+				unacknowledged.Add(1)
 				w := client.Write{Topic: "meters/" + name, Payload: fmt.Append(nil, "kWh", tag), Tag: tag, Headers: []client.Header{{Name: "topic", Value: []byte("own")}}}
 				c.must(meters[name].PublishAsync(c.ctx(), w, func(result client.Result, err error) {
+					defer unacknowledged.Done()
 					mu.Lock()
 					defer mu.Unlock()
 					if last[group][share] = result.Commit; err != nil {
@@ -150,12 +157,15 @@ func TestStockKafkaClientsGetEveryRecordThroughKills(t *testing.T) {
 		for _, meter := range meters {
 			c.must(meter.Flush(c.ctx()))
 		}
+		unacknowledged.Wait()
 		for _, s := range consumers {
-			c.eventually(what, func() error {
-				mu.Lock()
-				defer mu.Unlock()
-				return check(s)
-			})
+			began := time.Now()
+			for err := check(s); err != nil; err = check(s) {
+				if time.Sleep(50 * time.Millisecond); time.Since(began) > stockPatience {
+					t.Fatalf("gave up waiting until %s: %v", what, err)
+				}
+			}
+			t.Logf("%s: waited %v for %s", what, time.Since(began).Round(time.Millisecond), s.name)
 		}
 	}
 	audit := func(s *stockConsumer) error { return s.audit(acknowledged) }

@@ -330,6 +330,7 @@ func TestAKafkaClientResumesAtTheLastSharedNumberAfterARestore(t *testing.T) {
 	p.expect("a commit", p.commit("billing", 0, p.read(0, p.committed("billing", 0)).next), 0)
 	c.publish(meter, "meters/1", "shared")
 	p.read(0, p.committed("billing", 0))
+	c.agree()
 	restore := c.backUp()
 	c.publish(meter, "meters/1", "lost")
 	lost := p.read(0, p.committed("billing", 0))
