@@ -302,6 +302,10 @@ func TestAKafkaClientIsToldOfRecordsThatAreGone(t *testing.T) {
 	p.offsetAt(0, kafkaEarliest) // as Sarama does whenever it starts
 	p.expect("a group that has lost a record", p.read(0, oldest).code, kafka.OffsetOutOfRange)
 	p.expect("its commit at the end", p.commit("billing", 0, kafkaLatest), kafka.PolicyViolation)
+	stopped := p.read(0, oldest).next
+	p.offsetAt(0, kafkaEarliest)
+	p.expect("the records for a client that then finds its offset in range, as Sarama does", p.read(0, stopped).values, "[c]")
+	p.expect("a group that has yet to commit past the loss", p.read(0, oldest).code, kafka.OffsetOutOfRange)
 	rest := p.read(0, p.offsetAt(0, kafkaEarliest))
 	p.expect("the records from the earliest offset", rest.values, "[a c]")
 	p.expect("the commit of those", p.commit("billing", 0, rest.next), 0)

@@ -23,6 +23,8 @@ const (
 	maxFetchWait = time.Minute
 	// fetchGrace is how long a fetch waits for the cluster at each step, beside the wait that its client asked for.
 	fetchGrace = 2 * time.Second
+	// troubleWait replaces a longer wait if the cluster cannot serve some partition, so that the client soon asks again.
+	troubleWait = 250 * time.Millisecond
 	// progressEvery is how often a client that gets no records is moved on through the log.
 	progressEvery = 5 * time.Second
 	// A stream that fetches have left out gives back its memory after releaseAfter, and ends after closeAfter.
@@ -41,6 +43,7 @@ type fetch struct {
 	size, limit int  // bytes of batches
 	reserved    int  // in Door.room
 	urgent      bool // the response is full, or has an error
+	troubled    bool // see troubleWait
 }
 
 // A part is one partition of a fetch.
@@ -150,6 +153,8 @@ func (f *fetch) findStreams(ctx context.Context) {
 		if s := p.stream; s != nil {
 			f.streams[p.partition], s.usedAt, p.from = s, now, s.place
 			p.eager = s.head == 0 || max(s.told, p.after) < wire.Commit(f.door.ends[p.group].Load())
+		} else {
+			f.shorten()
 		}
 	}
 	for _, s := range f.streams {
@@ -159,6 +164,13 @@ func (f *fetch) findStreams(ctx context.Context) {
 			s.release()
 		}
 	}
+}
+
+func (f *fetch) shorten() {
+	if time.Until(f.deadline) > troubleWait {
+		f.deadline = time.Now().Add(troubleWait)
+	}
+	f.troubled = true
 }
 
 func (c *conn) closeStream(s *stream) {
@@ -188,7 +200,7 @@ func (f *fetch) gather() bool {
 		f.reserved = f.size
 	}
 	late := time.Since(f.deadline)
-	return f.urgent || f.size >= int(max(1, f.request.MinBytes)) || told && len(f.parts) > 0 || done && late >= 0 || late >= fetchGrace
+	return f.urgent || f.size >= int(max(1, f.request.MinBytes)) || told && len(f.parts) > 0 || (done || f.troubled) && late >= 0 || late >= fetchGrace
 }
 
 // pull takes one stream's answers, and keeps it reading.
@@ -224,6 +236,7 @@ func (f *fetch) pull(p *part) {
 			p.from = s.place
 		default:
 			p.done = true
+			f.shorten()
 		}
 		s.taken()
 	}
@@ -307,7 +320,7 @@ func (f *fetch) finish(ctx context.Context) {
 		}
 	})
 	if len(moved) > 0 && !slices.ContainsFunc(moved, func(p *part) bool { return p.noted }) {
-		pause(ctx, max(retryPause, time.Until(f.deadline))) // or the client would ask again at once
+		pause(ctx, troubleWait) // or the client would ask again at once
 	}
 	for _, p := range f.parts {
 		if p.out.ErrorCode == 0 {

@@ -191,6 +191,8 @@ func (ss *starts) resume(r reader, after wire.Commit, known wire.KafkaPlace) (pl
 		listed := s.After == after && (known.Result != wire.OK || s.told != 0)
 		if place = known.Place; listed {
 			place = s.Place
+		} else if listed = s.After != 0 && after == s.told; listed { // it has found its offset within the partition, and tries that again
+			place.Accepted = s.Accepted
 		}
 		if listed || after > s.told {
 			told, s.told = s.told, 0

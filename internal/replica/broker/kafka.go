@@ -284,7 +284,11 @@ func (k *kafkaCall) lacks(g *offsets.Group, index uint16, after wire.Commit) boo
 
 func (k *kafkaCall) resume() {
 	for _, item := range k.Items {
-		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.NotFound, Place: wire.Place{After: item.After}})
+		place := wire.Place{After: item.After}
+		if item.After <= k.b.commit && !k.b.isLost(place) {
+			place = k.b.views.Place(item.After)
+		}
+		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.NotFound, Place: place})
 	}
 	for _, g := range k.groups() {
 		for i, item := range k.Items {
