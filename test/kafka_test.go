@@ -379,3 +379,33 @@ func TestAKafkaGroupFreesAFullDiskThoughAPartitionHasNoRecords(t *testing.T) {
 		}
 	}
 }
+
+func TestKafkaRecordsStayInTheirPartitionThroughASplit(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	p, split := c.kafkaPeer("billing").awaitTopic(0, 1), &wire.Map{Roots: 1, Splits: make([]wire.GroupSplit, 1)}
+	var meters []*client.Client // by their group after the split
+	for i := 0; len(meters) < 2; i++ {
+		if name := fmt.Sprint("meter-", i); wire.Owner(split, name) == len(meters) {
+			meters = append(meters, c.client(name, 1))
+		}
+	}
+	write := func(value string) {
+		for group, meter := range meters {
+			c.publish(meter, "meters/1", fmt.Sprint(value, group))
+		}
+	}
+	write("before")
+	uncommitted := p.read(0, p.committed("billing", 0))
+	c.resize("split 0")
+	p.awaitTopic(0, 2)
+	p.expect("the new partition's records", p.read(1, p.committed("billing", 1)).values, "[]")
+	p.expect("whether its position holds the earlier ones", int64(c.positionsIn(1, "billing@meters")[0].Position) < uncommitted.next-1, false)
+	write("after")
+	for partition, want := range []string{"[before0 before1 after0]", "[after1]"} {
+		read := p.read(int32(partition), p.committed("billing", int32(partition)))
+		p.expect("the group's records", read.values, want)
+		p.expect("their commit", p.commit("billing", int32(partition), read.next), 0)
+		p.expect("the records from the earliest offset", p.read(int32(partition), p.offsetAt(int32(partition), kafkaEarliest)).values, want)
+	}
+}

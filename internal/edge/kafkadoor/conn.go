@@ -160,7 +160,7 @@ func (c *conn) answer(ctx context.Context, r kafka.Request, send func(kmsg.Respo
 	case *kmsg.ListOffsetsRequest:
 		return send(c.listOffsets(ctx, m))
 	case *kmsg.MetadataRequest:
-		return send(c.metadata(ctx, m))
+		return send(c.metadata(m))
 	case *kmsg.OffsetCommitRequest:
 		return send(c.commit(ctx, m))
 	case *kmsg.OffsetFetchRequest:

@@ -1,7 +1,6 @@
 package kafkadoor
 
 import (
-	"context"
 	"slices"
 	"strconv"
 
@@ -59,7 +58,7 @@ func (c *conn) partition(name string, number int32) (partition, kafka.Code) {
 	return partition{source{t, int(number) / int(t.Shares)}, uint16(int(number) % int(t.Shares))}, 0
 }
 
-func (c *conn) metadata(ctx context.Context, m *kmsg.MetadataRequest) *kmsg.MetadataResponse {
+func (c *conn) metadata(m *kmsg.MetadataRequest) *kmsg.MetadataResponse {
 	var names []string
 	for _, t := range m.Topics {
 		names = append(names, *t.Topic) // it can be null only from version 10 on

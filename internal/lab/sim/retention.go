@@ -23,11 +23,12 @@ func (o *oracle) learnPositions(e vsr.Entry, records int) {
 	known := map[string]wire.Commit{}
 	for _, c := range positions {
 		known[c.Name] = c.Position
-		if isMQTTPosition(c.Name) {
+		switch {
+		case isMQTTPosition(c.Name):
 			o.checkSubscriber(&c)
-		} else if c.Name == kafkaPosition {
+		case c.Name == kafkaPosition:
 			o.w.kafka.checkPosition(&c)
-		} else if o.positions[c.Name] == 0 && c.Name != crewName {
+		case o.positions[c.Name] == 0 && c.Name != crewName:
 			o.requireRead("the making of position "+c.Name, c.Prefix, o.w.follower(c.Name).highest, c.Position)
 		}
 	}
