@@ -84,9 +84,9 @@ func (c *cluster) waitFails(timeout string, words ...string) {
 	c.t.Helper()
 	c.unlessElecting("status --wait names the cause", func() error {
 		out, err := c.tryCommand("status", "--wait", "--timeout", timeout)
-		// A stall of the machine can also leave an edge without its primary for a moment, which is reported first.
+		// A stall of the machine can also leave an edge without its primary, or a backup silent, for a moment. That is reported first.
 		for end := time.Now().Add(localtest.Patience); err != nil && mentions(err.Error(), words) != nil &&
-			strings.Contains(err.Error(), "not every edge is ready") && time.Now().Before(end); {
+			(strings.Contains(err.Error(), "not every edge is ready") || strings.Contains(err.Error(), "since it is silent")) && time.Now().Before(end); {
 			out, err = c.tryCommand("status", "--wait", "--timeout", timeout)
 		}
 		if failed, ok := errors.AsType[*exec.ExitError](err); !ok || failed.ExitCode() != 1 {
