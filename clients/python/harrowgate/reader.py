@@ -249,7 +249,7 @@ class Reader:
         # This process knows nothing of records that it has not read.
         ranges = [r for r in (*self._unhanded.copy(), (self.place.after, through.after)) if r[0] < r[1]]
         note = b""
-        if ranges and self._witness.view:
+        if ranges and (self._witness.view or self.place.view or through.view):
             operation = _OPTIONAL_UNHANDED if optional else _ADVANCE_UNHANDED
             note = struct.pack("<QQ", min(r[0] for r in ranges), max(r[1] for r in ranges))
         opens, kept = self._opens, self.kept

@@ -100,7 +100,7 @@ func (l *track) sendOperation() {
 			m.SetPlace(op.place())
 		}
 		m.Optional = op.Optional && l.witness.View != 0 // the open has shown that the cluster is in format 5
-		if m.Op == wire.PositionAdvance && l.witness.View != 0 {
+		if m.Op == wire.PositionAdvance && cmp.Or(l.witness.View, l.at.View, m.View) != 0 { // the open may have been in format 4
 			m.Unhanded = l.unhanded(m.Commit)
 		}
 		m.Late = m.Op == wire.PositionOpen && m.Holder != 0 && l.config.Group.Count > 1

@@ -71,17 +71,30 @@ func TestFleetCommandsUnderFaults(t *testing.T) {
 // The valve's clock gains, which ends the command's life early, as a fetch that was held up does.
 func TestACommandThatRunsOutInTheClientIsNotDelivered(t *testing.T) {
 	t.Parallel()
-	script(t, calmPlan(), func(w *World, _ []*machine) {
-		c := w.readyControlRoom()
-		w.runFor(time.Second)
-		v, o := c.valves[1], c.send(20*time.Second)
-		v.busyUntil = w.now + time.Second
-		w.until("the payload reaches the client", func() bool { return o.recipients[1].arrived })
-		v.proc.skew += 20 * time.Second
-		w.runFor(3 * time.Second)
-		c.listAll()
-		w.expect(!o.recipients[1].had && o.recipients[1].told == wire.FateMayHaveHad, "the fate was may_have_had")
-	})
+	upgrading := calmPlan() // so that the valve opens its position in format 4
+	upgrading.UpgradeBy = year
+	for _, p := range []plan{calmPlan(), upgrading} {
+		script(t, p, func(w *World, cast []*machine) {
+			c := w.addControlRoom(1)
+			c.valves[1].identity.Speaks = wire.Format5
+			c.valves[1].start()
+			w.runFor(time.Second)
+			if p.UpgradeBy != 0 {
+				each(cast, (*machine).upgradeNow)()
+				w.until("the format was raised", func() bool { return cast[0].node.Format() == wire.LatestFormat })
+			}
+			c.ask(&wire.FleetRequest{Op: wire.FleetStatus, ID: []byte("none")})
+			c.settle()
+			v, o := c.valves[1], c.send(20*time.Second)
+			v.busyUntil = w.now + time.Second
+			w.until("the payload reaches the client", func() bool { return o.recipients[1].arrived })
+			w.runFor(200 * ms) // the first copy may answer a read that the client has replaced
+			v.proc.skew += 20 * time.Second
+			w.runFor(3 * time.Second)
+			c.listAll()
+			w.expect(!o.recipients[1].had && o.recipients[1].told == wire.FateMayHaveHad, "the fate was may_have_had")
+		})
+	}
 }
 
 func TestACommandThatIsConfirmedAfterItsExpiryIsDelivered(t *testing.T) {
