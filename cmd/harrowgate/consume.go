@@ -22,6 +22,9 @@ type follower struct {
 	wake string
 	reading
 	after, since string
+	until        string
+	span         span
+	archive      *archiveFlags
 	exec         string
 	replica      int
 	limit        uint64
@@ -59,6 +62,9 @@ on standard error. One that will expire is handed over alone: to a run of --exec
 of its own, or to a pipe once that is empty. Any other consumer gets an expired
 command, and --json marks it.
 
+With --since and --until it prints just the records of that time, and fails if
+any may be gone. With --from it reads a backup, and needs no cluster.
+
 With --share, several workers divide the gateways among them. Each share of a
 name has its own position, and a second worker on a share ends the first.
 
@@ -69,6 +75,7 @@ On a cluster of several groups each gateway's records keep their order, and
   harrowgate consume meters/ --dir demo --name billing --share 0/4 --follow >> billing-0.txt
   harrowgate consume meters/ --dir demo --name archive --follow --exec 'gzip >> archive.gz && sync archive.gz'
   harrowgate consume alarms/ --dir demo --since 2h
+  harrowgate consume meters/ --from /mnt/backups/grid --since 2027-01-06 --until 2027-01-07
   harrowgate consume --edges edge1:7500 --credential reader.pem --after 1200 --limit 10`,
 		Args: arguments(0, 1, "at most one topic prefix"),
 		RunE: f.run,
@@ -80,6 +87,8 @@ On a cluster of several groups each gateway's records keep their order, and
 	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go to a pipe, a socket, a terminal, /dev/null or a file without a name, or --since passes over unread ones")
 	flags.StringVar(&f.after, "after", "", "start after this commit number or `cursor`; with --name, what lies before it counts as read")
 	flags.StringVar(&f.since, "since", "", "start at a time (2027-01-06T14:30:00Z), a date in UTC, or so long ago (90m)")
+	flags.StringVar(&f.until, "until", "", "with --since, stop before this time, given likewise")
+	f.archive = addArchiveFlags(cmd, "read the backup at this ")
 	flags.DurationVar(&f.cfg.KeepAlive, "keep-alive", 0, "the longest that an idle reader goes without asking (default 2s; a gateway waits to be woken)")
 	flags.StringVar(&f.wake, "wake", "tcp", "how edges wake an idle gateway: tcp, or udp on a network without NAT")
 	flags.Uint64Var(&f.limit, "limit", 0, "stop after this many records")
@@ -106,6 +115,13 @@ func (f *follower) run(cmd *cobra.Command, args []string) error {
 	if err := f.chooseStart(); err != nil {
 		return err
 	}
+	if err := f.chooseEnd(); err != nil {
+		return err
+	}
+	if cmd.Flags().Changed("from") || cmd.Flags().Changed("key") {
+		return f.printBackup(cmd, append(args, "")[0])
+	}
+	f.span.settle(cmd.Context())
 	if err := f.configure(cmd, args); err != nil {
 		return err
 	}
@@ -212,7 +228,11 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 		if batch.Hint != "" {
 			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: no records:", batch.Hint)
 		}
-		records, through := batch.Records, batch.Cursor
+		wanted, ended, err := f.span.cut(&batch, f.cfg.SkipReleased)
+		if err != nil {
+			return err
+		}
+		records, through := batch.Records[:wanted], batch.Cursor
 		full := f.limit > 0 && count+uint64(len(records)) >= f.limit
 		if full {
 			records = records[:f.limit-count]
@@ -231,7 +251,7 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 		if err := out.endBatch(through, batch.CaughtUp); err != nil {
 			return err
 		}
-		if full || batch.CaughtUp && !f.follow {
+		if full || ended || batch.CaughtUp && !f.follow {
 			return nil
 		}
 		if heard.Stopped(batch.Awaited, f.timeout) && !f.follow {

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/edge/edgeserver"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/standby"
 )
 
 func init() {
@@ -29,6 +30,12 @@ be stopped at any time: its clients move to another.`,
 	most := cmd.Flags().Uint("max-connections", 0, "most client connections (default what the open-file limit allows)")
 	return asNode(cmd, func(dir string, log *slog.Logger) error {
 		edge, err := config.LoadEdge(dir)
+		if err == nil && standby.Waits(dir) {
+			if err = standby.WaitAsEdge(cmd.Context(), edge, nodeLogger(log, edge.Credential)); err != nil || standby.Waits(dir) {
+				return err
+			}
+			edge, err = config.LoadEdge(dir)
+		}
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/standby"
 	"corvale.example/harrowgate/internal/replica/replicaserver"
 )
 
@@ -31,6 +32,12 @@ the others, or with all of them if no majority kept running.`,
 	}
 	return asNode(cmd, func(dir string, log *slog.Logger) error {
 		replica, err := config.LoadReplica(dir)
+		if err == nil && standby.Waits(dir) {
+			if err = standby.WaitAsReplica(cmd.Context(), replica, nodeLogger(log, replica.Credential)); err != nil || standby.Waits(dir) {
+				return err
+			}
+			replica, err = config.LoadReplica(dir)
+		}
 		if err != nil {
 			return err
 		}

@@ -165,6 +165,13 @@ groups:
         annotations:
           summary: A backup has stopped, is failing or cannot keep up. harrowgate status says which.
           runbook: Backup or standby behind
+      - alert: HarrowgateStandbyBehind
+        expr: up{job="harrowgate-standby"} == 0 or harrowgate_standby_ready == 0 or harrowgate_standby_behind_seconds > 30
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A node of the standby is down or behind, or could not be promoted. harrowgate standby status says why.
+          runbook: Backup or standby behind
       - alert: HarrowgateBackupGap
         expr: max(harrowgate_backup_gap) == 1
         labels: {severity: ticket}

@@ -84,20 +84,20 @@ func (c *Catalog) GroupTimes(group int, reach Reach) (spans Spans) {
 func (c *Catalog) Times(reach Reach) Spans {
 	spans := c.GroupTimes(0, reach)
 	for group := 1; group < len(c.Groups); group++ {
-		unborn := Span{time.UnixMilli(0), c.birth(group).Add(-time.Millisecond)}
+		unborn := Span{time.UnixMilli(0), c.Birth(group).Add(-time.Millisecond)}
 		spans = spans.Within(c.GroupTimes(group, reach).With(unborn))
 	}
 	return spans
 }
 
-// birth returns the time from which a restore needs a group.
-func (c *Catalog) birth(group int) time.Time {
+// Birth returns the time from which a restore needs a group.
+func (c *Catalog) Birth(group int) time.Time {
 	split := c.Map.SplitOf(group)
 	if split == nil || !c.Groups[group].Born.IsZero() {
 		return c.Groups[group].Born
 	}
 	// The split's entry has not been copied. So it lies before all of the parent's chains, in a gap, or after them.
-	born := c.birth(split.Parent)
+	born := c.Birth(split.Parent)
 	for _, ch := range c.Of(split.Parent) {
 		if ch.Restorable() && ch.Commit < split.At {
 			born = ch.Through.Add(time.Millisecond)
@@ -138,14 +138,14 @@ type Plan struct {
 // whose first copy is unfinished, goes back to its parent's state just before that split.
 func (c *Catalog) Plans(until time.Time) (plans []Plan, _ error) {
 	count := len(c.Groups)
-	for !until.IsZero() && count > 1 && until.Before(c.birth(count-1)) {
+	for !until.IsZero() && count > 1 && until.Before(c.Birth(count-1)) {
 		count--
 	}
 	for group := range count {
 		plan, ok := c.Plan(group, until)
 		switch split := c.Map.SplitOf(group); {
 		case ok:
-		case split != nil && (until.IsZero() || until.Before(c.birth(group))):
+		case split != nil && (until.IsZero() || until.Before(c.Birth(group))):
 			plan = plans[split.Parent]
 			plan.Split = cmp.Or(plan.Split, split.At)
 		case until.IsZero():

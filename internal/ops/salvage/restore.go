@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"corvale.example/harrowgate/internal/backup"
@@ -144,7 +145,7 @@ type Promotion struct {
 func Promote(old, successor config.Cluster, facts []backup.Facts, replace bool) (Promotion, error) {
 	from, err := newSource(old, facts)
 	if err == nil {
-		err = old.Endow(successor)
+		err = errors.Join(old.Endow(successor), os.RemoveAll(successor.StatementPath())) // of a try that was given up
 	}
 	if err == nil {
 		err = from.bequeath(successor, replace)

@@ -1,0 +1,200 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/standby"
+)
+
+func init() {
+	register(newStandbyCommand)
+	register(newPromoteCommand)
+}
+
+func newStandbyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "standby --from URL --out FOLDER --replicas HOST,... --edges HOST,...",
+		Short: "Make a cluster that follows a backup, ready to take over",
+		Long: `Make the folders of a cluster that follows a backup, ready to take over.
+
+--dir is the folder of the cluster that is backed up. Install and start the new
+nodes as any others. Each replica then applies the backup as it grows, so it needs
+the store's URL to work on its host, and an S3 store's keys in its environment.
+No node serves a client until "harrowgate promote".
+
+The new folder has a copy of the authority's key, and each replica's has that of --key.`,
+		Example: "  harrowgate standby --dir grid --from 's3://backups/grid?endpoint=https://s3.example' --out west --replicas w0,w1,w2,w3,w4 --edges we0,we1",
+		Args:    cobra.NoArgs,
+	}
+	flags := addSuccessorFlags(cmd)
+	cmd.AddCommand(newStandbyStatusCommand())
+	return onFolder(cmd, func(ctx context.Context, op *operator, _ []string) error {
+		restore, err := flags.restore(op.cluster)
+		var key []byte
+		if err == nil && flags.keyFile != "" {
+			key, err = os.ReadFile(flags.keyFile)
+		}
+		if err != nil {
+			return err
+		}
+		c, err := standby.Make(ctx, restore, key)
+		if err == nil {
+			err = printCluster(op.output, c, nil, nil)
+		}
+		if err == nil && !op.json {
+			fmt.Fprintf(cmd.OutOrStdout(), "It is a standby, so it then only follows the backup. Watch it with: harrowgate standby status --dir %s\n", shellWords(c.Dir))
+		}
+		return err
+	})
+}
+
+func newStandbyStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show how far each node of a standby has come",
+		Long: `Show how far each node of a standby has come.
+
+It exits non-zero unless every node could be promoted, and has the last 30 s.`,
+		Example: "  harrowgate standby status --dir west",
+		Args:    cobra.NoArgs,
+	}
+	return onFolder(cmd, func(ctx context.Context, op *operator, _ []string) error {
+		c, err := standby.Open(op.cluster)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		c.Survey(ctx)
+		for _, n := range c.Nodes {
+			if problem := standbyProblem(n); problem != "" {
+				err = cmp.Or(err, fmt.Errorf("%s: %s", n.Name, problem))
+			}
+		}
+		return errors.Join(op.print(map[string]any{"nodes": c.Nodes}, func(w io.Writer) {
+			tableRow(w, "NODE", "HAS THE LOG THROUGH", "STATE")
+			for _, n := range c.Nodes {
+				through := "-"
+				if !n.Through.IsZero() {
+					through = n.Through.Format(catalog.TimeLayout)
+				}
+				tableRow(w, n.Name, through, cmp.Or(standbyProblem(n), "ready"))
+			}
+		}), err)
+	})
+}
+
+func standbyProblem(n *standby.Node) string {
+	switch {
+	case n.Promoted:
+		return `promoted; see "harrowgate status"`
+	case n.Error != "":
+		return "unreachable: " + n.Error
+	case n.Trouble != "":
+		return fmt.Sprintf("failing: %q", n.Trouble)
+	case !n.Ready:
+		return "making its first copy"
+	case !n.Through.IsZero() && time.Since(n.Through) > admin.BackupLate:
+		return fmt.Sprintf("%v behind", time.Since(n.Through).Round(time.Second))
+	}
+	return ""
+}
+
+func newPromoteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "promote --replace-parent | --rehearsal",
+		Short: "Have a standby take writes",
+		Long: `Have a standby stop following its backup, and take writes. This cannot be undone.
+
+--dir is the standby's folder. Writes that the backup lacks are not in the new
+cluster: "harrowgate export" gets them from any old disk that survives.
+
+With --replace-parent, clients move to the new cluster, and the old one stops for good
+if it learns of it. With --rehearsal, neither happens.
+
+It needs most of each group's replicas. Run it again for any node that was down.
+Then run "harrowgate restore finish".`,
+		Example: "  harrowgate promote --dir west --replace-parent",
+		Args:    cobra.NoArgs,
+	}
+	replace := cmd.Flags().Bool("replace-parent", false, "state that this cluster replaces the old, which then stops if it comes back")
+	rehearsal := cmd.Flags().Bool("rehearsal", false, "leave the old cluster and its clients alone")
+	parentDir := cmd.Flags().String("parent", "", "the newest copy of the old cluster's `folder` (default the one that the standby was made from, or else the copy made then)")
+	timeout := config.Duration{Duration: 5 * time.Minute}
+	cmd.Flags().Var(&timeout, "timeout", "how long to wait for the cluster")
+	return onFolder(alone(cmd), func(ctx context.Context, op *operator, _ []string) error {
+		c, err := standby.Open(op.cluster)
+		if err != nil {
+			return err
+		} else if *replace == *rehearsal {
+			return errors.New("give --replace-parent if this cluster is to replace the old one for good, or else --rehearsal")
+		}
+		parent, err := c.Parent(*parentDir)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout.Duration)
+		defer cancel()
+		groups, err := c.Promote(ctx, parent, *replace)
+		if err != nil {
+			return err
+		}
+		started := make(chan error)
+		go func() { started <- op.awaitPromoted(ctx, c.Nodes, timeout.Duration) }()
+		if *replace {
+			postStatement(ctx, op.output, c.From(), op.cluster)
+		}
+		for _, trouble := range c.Troubles {
+			op.warn(trouble)
+		}
+		for _, n := range c.Nodes {
+			if !n.Promoted {
+				op.warn(fmt.Errorf("%s is still a standby (%s); run this again when it is back", n.Name, n.Error))
+			}
+		}
+		return errors.Join(<-started, op.print(restoredCluster{op.cluster.ID, groups[0].Cursor, groups}, func(w io.Writer) {
+			fmt.Fprintf(w, "Promoted cluster %v, with the authority and the register of %s.\n", op.cluster.ID, parent.Dir)
+			writeRestored(w, op.cluster, groups, *replace)
+			fmt.Fprintf(w, "Next, run: harrowgate restore finish --dir %s\n", shellWords(op.cluster.Dir))
+		}))
+	})
+}
+
+// awaitPromoted waits for a primary in each group. It lets a group start without the replicas that are still standbys, since those have never voted.
+func (op *operator) awaitPromoted(ctx context.Context, nodes []*standby.Node, timeout time.Duration) error {
+	if err := op.connect(timeout); err != nil {
+		return err
+	}
+	defer op.groups.Close()
+	_, err := eachGroup(op, func(op *operator) (bool, error) {
+		var absent []int
+		for index := range op.cluster.SizeOf(op.client.Group.Index) {
+			if nodes[op.place(index)].Untold {
+				absent = append(absent, index)
+			}
+		}
+		for ; ; time.Sleep(statusInterval) {
+			overview := op.client.Status(ctx)
+			switch {
+			case overview.Primary != nil:
+				return true, nil
+			case ctx.Err() != nil:
+				return false, errors.New(`the nodes are promoted, but have no primary yet; see "harrowgate status"`)
+			case len(absent) > 0:
+				_ = op.client.StartWithout(ctx, overview, absent) // they refuse until all have opened their folders
+			}
+		}
+	})
+	return err
+}

@@ -1,0 +1,193 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A Batch is the records of one entry.
+type Batch struct {
+	Group   int
+	View    wire.ViewID
+	Entry   vsr.Header
+	Records []wire.Record // of which each that has an expiry has Expires set
+}
+
+// Records turns consecutive entries into their records of a prefix, whether or not those have been released since.
+// The state is of the same log, and the entries begin no later than just after it. It applies those that are new to it.
+func Records(state *broker.Broker, entries iter.Seq2[[]vsr.Entry, error], prefix string) iter.Seq2[Batch, error] {
+	return func(yield func(Batch, error) bool) {
+		j := judge{state: state, decoder: state.NewDecoder(), prefix: []byte(prefix)}
+		for piece, err := range entries {
+			for i := range piece {
+				j.take(&piece[i])
+			}
+			if err == nil {
+				err = state.Err()
+			}
+			if err != nil {
+				yield(Batch{}, err)
+				return
+			}
+			for ; len(j.judged) > 0; j.judged = j.judged[1:] {
+				if !yield(j.judged[0], nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// A judge pairs each entry's writes with the verdicts that say which became records. A later entry carries those, or else the state still has them.
+type judge struct {
+	state   *broker.Broker
+	decoder *broker.Decoder
+	prefix  []byte
+	waiting []unjudged
+	judged  []Batch
+}
+
+type unjudged struct {
+	entry  *vsr.Entry
+	writes []wire.Record
+}
+
+func (j *judge) take(e *vsr.Entry) {
+	applied, _ := j.state.Applied()
+	if e.Op > applied {
+		j.state.Apply(*e, nil)
+	}
+	writes := j.decoder.Decode(nil, e, func(topic []byte) bool { return bytes.HasPrefix(topic, j.prefix) }, j.settle)
+	j.waiting = append(j.waiting, unjudged{e, writes})
+	for e.Op >= applied && len(j.waiting) > 0 {
+		op := j.waiting[0].entry.Op
+		verdicts, _, _ := j.decoder.Pending(op)
+		j.settle(op, verdicts)
+	}
+}
+
+// settle takes an entry's verdicts. They come in order, so any earlier entry that still waits has no record.
+func (j *judge) settle(op vsr.Op, verdicts []byte) {
+	for ; len(j.waiting) > 0 && j.waiting[0].entry.Op <= op; j.waiting = j.waiting[1:] {
+		u := j.waiting[0]
+		batch := Batch{Entry: u.entry.Header}
+		if u.entry.Op == op {
+			batch.Records = j.decoder.Judge(u.writes, u.entry, verdicts)
+		}
+		if view := j.state.Views().At(u.entry.Last); !view.Earlier {
+			batch.View = view.ID
+		}
+		for i := range batch.Records {
+			if r := &batch.Records[i]; r.Expiry != 0 {
+				r.Expires = max(1, int64(min(r.Expiry, 1<<62))+(j.state.Timing().Skipped-j.state.Lead()).Milliseconds())
+			}
+		}
+		j.judged = append(j.judged, batch)
+	}
+}
+
+// Replay gives the records of a prefix that were logged at since or later and before until, group by group.
+// It fails before it gives any if the catalog lacks a part of that time. A zero time stands for the backup's beginning or end.
+func (a *Archive) Replay(ctx context.Context, prefix string, since, until time.Time, take func(Batch) error) error {
+	all, err := a.Catalog(ctx)
+	if err != nil {
+		return err
+	}
+	var stretches []stretch
+	for group := range all.Groups {
+		if !until.IsZero() && !until.After(all.Birth(group)) {
+			continue
+		}
+		s, err := a.findStretch(ctx, all, group, since, until)
+		if err != nil {
+			return err
+		}
+		stretches = append(stretches, s)
+	}
+	for _, s := range stretches {
+		if err := a.replayStretch(ctx, s, prefix, since, until, take); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A stretch is where a group's part of a replay begins.
+type stretch struct {
+	chain     *catalog.Chain
+	from      vsr.Op
+	inherited wire.Commit // the records through this number are its parent's
+}
+
+func (a *Archive) findStretch(ctx context.Context, all *catalog.Catalog, group int, since, until time.Time) (s stretch, err error) {
+	if split := all.Map.SplitOf(group); split != nil {
+		s.inherited = split.At
+	}
+	chains := all.Of(group)
+	for i, chain := range slices.Backward(chains) {
+		if s.chain = chain; !chain.Restorable() || until.After(chain.Through) || until.IsZero() && i < len(chains)-1 || since.IsZero() && i > 0 {
+			continue
+		}
+		if s.from, err = a.Seek(ctx, chain, since); err != nil || s.from > chain.First || chain.First == 1 || since.IsZero() && s.inherited == 0 {
+			return s, err
+		}
+		if early, err := a.beginsBefore(ctx, s, since); err != nil || early {
+			return s, err
+		}
+	}
+	return s, fmt.Errorf("the backup lacks some of that time; of group %d it has %v", group, all.GroupTimes(group, catalog.Undamaged))
+}
+
+// beginsBefore reports whether a chain's first entries show that the group wrote no record before them at a time or later.
+func (a *Archive) beginsBefore(ctx context.Context, s stretch, since time.Time) (bool, error) {
+	for entries, err := range a.Entries(ctx, s.chain, s.chain.First) {
+		for i := range entries {
+			if date, dated := s.chain.Leads.Date(&entries[i].Header); dated {
+				return date.Before(since) || entries[i].First() <= s.inherited+1, nil
+			}
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+func (a *Archive) replayStretch(ctx context.Context, s stretch, prefix string, since, until time.Time, take func(Batch) error) error {
+	state, base := broker.New(), catalog.Base{}
+	for _, b := range s.chain.Bases { // the newest spares the most applying
+		if !b.From.IsZero() {
+			base = b
+		}
+	}
+	if base.Op > 0 {
+		if _, err := a.Checkpoint(ctx, s.chain, base, func(r io.Reader) (err error) { state, _, err = replica.LoadSnapshot(r); return err }); err != nil {
+			return err
+		}
+	}
+	begun := false // once it has, no record is too old, since the date can fall
+	for batch, err := range Records(state, a.Entries(ctx, s.chain, min(s.from, base.Op+1)), prefix) {
+		date, dated := s.chain.Leads.Date(&batch.Entry)
+		if err != nil || dated && !until.IsZero() && !date.Before(until) {
+			return err
+		}
+		begun, batch.Group = begun || dated && !date.Before(since), s.chain.Group
+		if begun && len(batch.Records) > 0 && batch.Entry.Last > s.inherited {
+			if err := take(batch); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package salvage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// Export gives the records that an old replica's data folder has beyond what a successor shares with it.
+// The successor's groups have these histories. It only reads the folder, and makes a copy of it in scratch.
+func Export(data, scratch string, histories []*admin.History, prefix string, take func(backup.Batch) error) (err error) {
+	if _, err := os.Stat(data); err != nil {
+		return err
+	}
+	lock, err := vfs.OS(data).Lock()
+	if err != nil {
+		return fmt.Errorf("%s: %w", data, err)
+	}
+	defer lock.Close()
+	if _, err := rescueFolder(os.DirFS(data), scratch); err != nil {
+		return fmt.Errorf("copying %s: %w", data, err)
+	}
+	source, found, id, err := openParent(scratch, histories)
+	if err != nil {
+		return fmt.Errorf("%s: %w", data, err)
+	}
+	defer func() { err = errors.Join(err, source.Close()) }()
+	state := broker.New()
+	if found.Checkpoint.Op > 0 {
+		if err := source.ReadCheckpoint(func(r io.Reader) (err error) { state, _, err = replica.LoadSnapshot(r); return err }); err != nil {
+			return err
+		}
+	}
+	// The two sides of a split have one id, so which group wrote a record is known only once its entry is applied.
+	shared, root := found.Head.Last, -1
+	for group, h := range histories {
+		if h != nil && h.Parent == id {
+			if shared = min(shared, wire.Commit(h.Shared)); root < 0 {
+				root = group
+			}
+		}
+	}
+	hole, above, err := lastHole(source, found.Checkpoint, state.Skips())
+	if err != nil {
+		return err
+	}
+	lacks := func(commit wire.Commit) (writer int, lacking bool) {
+		if own := state.Splits(); own.Map != nil {
+			root = own.Map.Writer(own.Group, commit)
+		}
+		return root, root >= len(histories) || histories[root] == nil || uint64(commit) > histories[root].Shared
+	}
+	first := min(max(source.Locate(shared+1), hole+1), found.Checkpoint.Op+1)
+	for batch, err := range backup.Records(state, func(yield func([]vsr.Entry, error) bool) {
+		if err := scan(source, first, found.Head.Op, func(entries []vsr.Entry) error {
+			if !yield(entries, nil) {
+				return io.EOF
+			}
+			return nil
+		}); err != nil && err != io.EOF { //nolint:errorlint // only the one above
+			yield(nil, err)
+		}
+	}, prefix) {
+		var lacking bool
+		if batch.Group, lacking = lacks(batch.Entry.Last); err == nil && lacking && len(batch.Records) > 0 {
+			err = take(batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if _, lacking := lacks(above.last); hole > 0 && lacking {
+		return fmt.Errorf("this is NOT all: the folder's log lacks entries through commit %d. Try another replica's. If all had deleted those, a salvage without --replace-parent has the ones that were unread", above.last)
+	} else if found.Damaged || !found.Meta.Whole {
+		return errors.New("this may not be all: the folder is damaged or was being rebuilt, so try another replica's")
+	}
+	return nil
+}
+
+// openParent opens a data folder of any replica of the parent of any of these histories.
+func openParent(dir string, histories []*admin.History) (source *store.Store, found vsr.Recovered, id [16]byte, err error) {
+	for _, h := range histories {
+		for index := 0; h != nil && index < wire.MaxReplicas; index++ {
+			source, found, err = store.Open(vfs.OS(dir), store.Identity{Cluster: h.Parent, Replica: index}, store.Options{})
+			if err == nil && found.Head.Op == 0 {
+				return nil, found, id, errors.Join(errors.New("it holds no log"), source.Close())
+			} else if err == nil {
+				return source, found, h.Parent, nil
+			}
+		}
+	}
+	return nil, found, id, errors.Join(errors.New("it is not the data of a cluster that this one was made from"), err)
+}

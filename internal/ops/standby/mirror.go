@@ -1,0 +1,267 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/bucket"
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/blocklist"
+	"corvale.example/harrowgate/internal/replica/past"
+	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const (
+	pollPeriod = time.Second
+	// lastLook bounds the time for which a promotion waits for the store, which may be lost too.
+	lastLook = 5 * time.Second
+	// holdFor is how long a replica stays at one entry for a promotion that may have been given up.
+	holdFor = time.Minute
+)
+
+// A mirror keeps a replica's folder up to date with the backup. One goroutine, in follow, does all its work.
+type mirror struct {
+	config   config.Replica
+	mark     mark
+	log      *slog.Logger
+	standing *atomic.Pointer[Standing]
+
+	orders    chan func()
+	interrupt atomic.Pointer[context.CancelFunc] // ends the present round
+	heldUntil time.Time
+	settled   bool
+
+	archive  *backup.Archive
+	rebuild  *salvage.Rebuild // nil while the data folder is closed
+	outgrown bool
+	facts    int // the number of those that it has saved
+	names    past.Names
+	revoked  *blocklist.List
+}
+
+func newMirror(replica config.Replica, log *slog.Logger, standing *atomic.Pointer[Standing]) (m *mirror, err error) {
+	m = &mirror{config: replica, log: log, standing: standing, orders: make(chan func())}
+	standing.Store(&Standing{})
+	m.names, _ = past.ReadNames(replica.Dir) // the backup has them too
+	if m.mark, err = readMark(replica.Dir); err == nil {
+		m.revoked, _, err = blocklist.Open(replica.Dir)
+	}
+	return m, err
+}
+
+func (m *mirror) follow(ctx context.Context) error {
+	for tick := time.Tick(pollPeriod); ; {
+		if time.Now().After(m.heldUntil) {
+			round, cancel := context.WithCancel(ctx)
+			m.interrupt.Store(&cancel)
+			m.round(round, math.MaxUint64)
+			cancel()
+		}
+		select {
+		case <-ctx.Done():
+			return m.close()
+		case order := <-m.orders:
+			order()
+		case <-tick:
+		}
+	}
+}
+
+// obey has follow run an order, and then hold still. A round that is under way gets lastLook to end.
+func (m *mirror) obey(ctx context.Context, order func(soon context.Context) error) error {
+	soon, cancel := context.WithTimeout(ctx, lastLook)
+	defer cancel()
+	done := make(chan error, 1)
+	for {
+		select {
+		case m.orders <- func() { done <- order(soon); m.heldUntil = time.Now().Add(holdFor) }:
+			return <-done
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollPeriod / 10):
+			if interrupt := m.interrupt.Load(); soon.Err() != nil && interrupt != nil {
+				(*interrupt)()
+			}
+		}
+	}
+}
+
+// round adds what the backup has gained, through an op at most.
+func (m *mirror) round(ctx context.Context, last vsr.Op) {
+	var trouble string
+	if m.mark.Grafted == nil && !m.settled {
+		err := m.advance(ctx, last)
+		if errors.Is(err, salvage.ErrStartOver) {
+			err = errors.Join(fmt.Errorf("%w, so it is made again", err), m.empty())
+		} else if m.rebuild != nil && m.rebuild.Broken() {
+			_ = m.close()
+		}
+		if err != nil {
+			trouble = err.Error()
+		}
+	}
+	if trouble != "" && trouble != m.standing.Load().Trouble {
+		m.log.Warn("the standby cannot follow the backup", "error", trouble)
+	}
+	m.publish(trouble, trouble != "" && ctx.Err() != nil)
+}
+
+func (m *mirror) publish(trouble string, interrupted bool) {
+	s := Standing{Trouble: trouble, Interrupted: interrupted, Outgrown: m.outgrown, Grafted: m.mark.Grafted, Ready: m.mark.Grafted != nil, Names: m.names.Bytes()}
+	if r := m.rebuild; r != nil && r.Ready() {
+		s.Ready, s.Through, s.Head, s.Told = true, r.Through, r.Head(), r.Told()
+	}
+	m.standing.Store(&s)
+}
+
+func (m *mirror) identity() store.Identity {
+	return store.Identity{Cluster: m.config.History(), Replica: m.config.Index, Replicas: len(m.config.Peers)}
+}
+
+// open begins with the data folder, so that a replica can be promoted though the store is out of reach.
+func (m *mirror) open() (err error) {
+	if m.rebuild == nil {
+		m.rebuild, err = salvage.OpenRebuild(vfs.OS(m.config.DataDir()), m.identity(), m.config.DiskBudget)
+		m.publish(m.standing.Load().Trouble, false)
+	}
+	if err != nil || m.archive != nil {
+		return err
+	}
+	archive := new(backup.Archive)
+	if archive.Keys, err = backup.ReadKeys(filepath.Join(m.config.Dir, keyFile)); err == nil || errors.Is(err, fs.ErrNotExist) {
+		archive.Store, err = bucket.Open(m.mark.From)
+	}
+	if err == nil {
+		m.archive = archive
+	}
+	return err
+}
+
+func (m *mirror) advance(ctx context.Context, last vsr.Op) error {
+	if err := m.open(); err != nil {
+		return err
+	}
+	all, err := m.archive.Catalog(ctx)
+	if err != nil {
+		return err
+	}
+	group := m.config.Group().Index
+	if all.Cluster != m.mark.Parent {
+		return fmt.Errorf("%v now has a backup of another cluster", m.archive.Store)
+	}
+	if m.outgrown = len(all.Groups) != m.mark.Groups || all.Lineup >= m.config.Credential.Lineup; m.outgrown {
+		return errors.New("the old cluster has been split, or resized many times, since this standby was made; make a new one")
+	}
+	if err := m.saveFacts(ctx, all, group); err != nil {
+		return err
+	}
+	plan, ok := all.Plan(group, time.Time{})
+	if !ok {
+		return errors.New("the backup has yet to finish its first copy")
+	}
+	if err := m.rebuild.Advance(ctx, m.archive, plan, last); err != nil || m.mark.History == plan.Chain.History {
+		return err
+	}
+	m.mark.History = plan.Chain.History
+	return m.mark.save(m.config.Dir)
+}
+
+func (m *mirror) saveFacts(ctx context.Context, all *catalog.Catalog, group int) error {
+	if all.Groups[group].Facts == m.facts {
+		return nil
+	}
+	facts, err := m.archive.Facts(ctx, all, group)
+	if err != nil {
+		return err
+	}
+	m.revoked.Add(facts.Revoked)
+	if err := errors.Join(m.revoked.Save(), facts.Names.Save(m.config.Dir)); err != nil {
+		return err
+	}
+	m.facts, m.names = all.Groups[group].Facts, facts.Names
+	return nil
+}
+
+func (m *mirror) close() (err error) {
+	if m.rebuild != nil {
+		err, m.rebuild = m.rebuild.Close(), nil
+	}
+	return err
+}
+
+// empty deletes the files of the data folder, which may be a mount point.
+func (m *mirror) empty() error {
+	_ = m.close()
+	m.standing.Store(&Standing{})
+	files, _ := os.ReadDir(m.config.DataDir())
+	for _, file := range files {
+		if !file.IsDir() {
+			if err := os.Remove(filepath.Join(m.config.DataDir(), file.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	return vfs.OS(m.config.DataDir()).SyncDir()
+}
+
+func (m *mirror) hold(ctx context.Context) error {
+	return m.obey(ctx, func(soon context.Context) error {
+		m.round(soon, math.MaxUint64)
+		return nil
+	})
+}
+
+func (m *mirror) graft(ctx context.Context, order graftOrder) error {
+	return m.obey(ctx, func(soon context.Context) error {
+		if s := m.standing.Load(); s.Ready && s.Head.Op < order.After.Op {
+			m.round(soon, order.After.Op)
+		}
+		if m.standing.Load().Head != order.After || m.rebuild == nil {
+			return fmt.Errorf("its log does not end at entry %d", order.After.Op)
+		}
+		order.Seam.Parent, order.Seam.Random = m.mark.History, rand.NewPCG(order.Seed, 0).Uint64
+		report, inForce, err := m.rebuild.Graft(order.Seam)
+		grafted := m.mark
+		grafted.Grafted = &Graft{salvage.Restored{Group: order.Seam.Group, Time: m.rebuild.Through, Report: report}, report.Began, report.Shared, report.Head}
+		m.revoked.Add(inForce)
+		for _, r := range order.Seam.Revocations {
+			m.revoked.Add([]wire.Revocation{{Key: wire.KeyOf(r.Name), IssuedBefore: r.Applied}})
+		}
+		if err = errors.Join(err, m.close(), m.revoked.Save()); err == nil {
+			err = grafted.save(m.config.Dir)
+		}
+		if m.standing.Store(&Standing{}); err == nil {
+			m.mark = grafted
+			m.publish("", false)
+		}
+		return err
+	})
+}
+
+// settle leaves a data folder on which the replica can start.
+func (m *mirror) settle(ctx context.Context, order startOrder) error {
+	return m.obey(ctx, func(context.Context) error {
+		if m.settled = true; m.mark.Grafted != nil && m.mark.Grafted.SeamHead == order.Head {
+			return nil
+		}
+		if err := m.empty(); err != nil || !order.Needed {
+			return err
+		}
+		return store.FormatInView(vfs.OS(m.config.DataDir()), m.identity(), order.Head.View)
+	})
+}

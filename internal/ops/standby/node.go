@@ -1,0 +1,126 @@
+package standby
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/telemetry"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// A node waits for its promotion.
+type node struct {
+	dir      string
+	own      *pki.Credential
+	log      *slog.Logger
+	standing atomic.Pointer[Standing]
+	mirror   *mirror // nil in an edge
+
+	ordered sync.Mutex // held while an order is carried out
+}
+
+// WaitAsEdge returns nil when ctx ends, or the edge has been promoted. Its folder must then be loaded again.
+func WaitAsEdge(ctx context.Context, edge config.Edge, log *slog.Logger) error {
+	n := &node{dir: edge.Dir, own: edge.Credential, log: log}
+	n.standing.Store(&Standing{Ready: true})
+	return n.wait(ctx, edge.Listen.HTTPS, edge.Listen.Metrics)
+}
+
+// WaitAsReplica is WaitAsEdge for a replica, which follows the backup meanwhile.
+func WaitAsReplica(ctx context.Context, replica config.Replica, log *slog.Logger) (err error) {
+	n := &node{dir: replica.Dir, own: replica.Credential, log: log}
+	if n.mirror, err = newMirror(replica, log, &n.standing); err != nil {
+		return err
+	}
+	return n.wait(ctx, replica.Listen.Admin, replica.Listen.Metrics)
+}
+
+var errWaiting = errors.New(`it is a standby that waits for "harrowgate promote"; see "harrowgate standby status"`)
+
+func (n *node) wait(ctx context.Context, address, metrics string) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	n.log.Info("waiting as a standby")
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		refuse(w, http.StatusServiceUnavailable, errWaiting.Error())
+	})
+	mux.Handle("POST "+pathStanding, handle(n, func(ctx context.Context, hold bool) error {
+		if !hold || n.mirror == nil {
+			return nil
+		}
+		return n.mirror.hold(ctx)
+	}))
+	mux.HandleFunc("POST "+pathStart, func(w http.ResponseWriter, r *http.Request) {
+		if handle(n, n.start)(w, r); !Waits(n.dir) {
+			_ = http.NewResponseController(w).Flush()
+			end()
+		}
+	})
+	tasks, ctx := errgroup.WithContext(ctx)
+	if n.mirror != nil {
+		mux.Handle("POST "+pathGraft, handle(n, n.mirror.graft))
+		tasks.Go(func() error { return n.mirror.follow(ctx) })
+	}
+	tasks.Go(func() error {
+		return telemetry.ServeHTTP(ctx, tls.NewListener(listener, n.own.ServerTLS(pki.RoleAdmin)), mux, func(*http.Request) bool { return true }, n.log)
+	})
+	tasks.Go(func() error {
+		return telemetry.Serve(ctx, metrics, n.own, n.log, telemetry.Source[Standing]{
+			Read:    func(context.Context) (Standing, error) { return *n.standing.Load(), nil },
+			Ready:   func(Standing) error { return errWaiting },
+			Metrics: Metrics,
+		})
+	})
+	return tasks.Wait()
+}
+
+// Metrics lists those of a waiting node.
+func Metrics(s Standing) []telemetry.Metric {
+	var behind time.Duration
+	if !s.Through.IsZero() {
+		behind = time.Since(s.Through)
+	}
+	return []telemetry.Metric{
+		telemetry.Flag("standby_ready", "Whether a standby's node could be promoted.", s.Ready && !s.Outgrown),
+		telemetry.Gauge("standby_behind_seconds", "The age of the last entry that a standby's replica has.", behind.Seconds()),
+	}
+}
+
+// start may be repeated after a crash, since the mark goes last.
+func (n *node) start(ctx context.Context, order startOrder) error {
+	n.ordered.Lock()
+	defer n.ordered.Unlock()
+	next, err := pki.Parse(order.Credential)
+	if err == nil && (next.Name != n.own.Name || next.Cluster != n.own.Cluster) {
+		err = errors.New("the certificate is not for " + n.own.Name)
+	}
+	if err == nil && n.mirror != nil {
+		err = n.mirror.settle(ctx, order)
+	}
+	if err == nil {
+		err = config.WritePrivate(filepath.Join(n.dir, config.CredentialFile), order.Credential)
+	}
+	if err != nil {
+		return err
+	}
+	n.log.Info("promoted")
+	return errors.Join(os.RemoveAll(filepath.Join(n.dir, markFile)), os.RemoveAll(filepath.Join(n.dir, keyFile)), vfs.OS(n.dir).SyncDir())
+}

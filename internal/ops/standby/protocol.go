@@ -1,0 +1,96 @@
+package standby
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+
+	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A waiting node takes these from operators, on the port that they use later. Each answer is its Standing.
+// Both are in gob, since a seam has names that need not be UTF-8.
+const (
+	pathStanding = "/v1/standby"       // of bool: whether to catch up once more, and then hold still
+	pathGraft    = "/v1/standby/graft" // of graftOrder
+	pathStart    = "/v1/standby/start" // of startOrder
+
+	maxMessage = 1 << 30
+)
+
+// A graftOrder has a replica add a seam after one entry.
+type graftOrder struct {
+	After vsr.Header
+	Seam  salvage.Seam
+	Seed  uint64 // for Seam.Random
+}
+
+// A startOrder ends a node's wait.
+type startOrder struct {
+	Credential []byte
+	// Head ends the seam that was chosen. A replica that lacks it gives up its data, and copies that of the others.
+	Head vsr.Header
+	// Needed says that the group cannot start without this replica, so its empty folder must count as whole.
+	Needed bool
+}
+
+// errStarted is the answer of a node that no longer waits.
+var errStarted = errors.New("it has been promoted")
+
+func handle[T any](n *node, do func(context.Context, T) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var order T
+		err := gob.NewDecoder(http.MaxBytesReader(w, r.Body, maxMessage)).Decode(&order)
+		if err == nil {
+			err = do(r.Context(), order)
+		}
+		if err != nil {
+			refuse(w, http.StatusConflict, err.Error())
+			return
+		}
+		_ = gob.NewEncoder(w).Encode(n.standing.Load())
+	}
+}
+
+func refuse(w http.ResponseWriter, code int, why string) {
+	w.WriteHeader(code)
+	_ = json.NewEncoder(w).Encode(map[string]string{"error": why})
+}
+
+// A remote is one node, as an operator reaches it.
+type remote struct {
+	address string
+	client  *http.Client
+}
+
+func (r remote) ask(ctx context.Context, path string, order any) (s Standing, _ error) {
+	var body bytes.Buffer
+	if err := gob.NewEncoder(&body).Encode(order); err != nil {
+		return s, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+r.address+path, &body)
+	if err != nil {
+		return s, err
+	}
+	response, err := r.client.Do(request)
+	if err != nil {
+		return s, errors.Unwrap(err)
+	}
+	defer response.Body.Close()
+	answer := io.LimitReader(response.Body, maxMessage)
+	switch response.StatusCode {
+	case http.StatusOK:
+		err = gob.NewDecoder(answer).Decode(&s)
+		return s, err
+	case http.StatusConflict:
+		var refusal struct{ Error string }
+		err = json.NewDecoder(answer).Decode(&refusal)
+		return s, errors.Join(errors.New(refusal.Error), err)
+	}
+	return s, errStarted
+}

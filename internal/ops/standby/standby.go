@@ -1,0 +1,128 @@
+// Package standby keeps a cluster ready to replace another, of which it has only the backup.
+//
+// A standby is a successor whose nodes serve nobody. Each replica runs a salvage.Rebuild that follows the backup,
+// and each edge only waits. [Cluster.Promote] has the replicas add the seam, and gives every node a new certificate.
+// The same processes then go on as ordinary nodes.
+package standby
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+const (
+	// markFile makes a node's folder a standby's. The cluster's folder has one too.
+	markFile = "standby.json"
+	// keyFile, in a replica's folder, opens an encrypted backup.
+	keyFile = "backup.key"
+	// parentFolder, in the cluster's, is a copy of the old cluster's folder.
+	parentFolder = "parent"
+	// operatorFile is the credential with which nodes are reached before their promotion, which may change the authority.
+	operatorFile = "standby.pem"
+)
+
+// A mark is what markFile holds.
+type mark struct {
+	From   string `json:"from"`             // the backup's URL
+	Parent string `json:"parent"`           // the id of the cluster that it is of
+	Groups int    `json:"groups"`           // that the standby has
+	Origin string `json:"origin,omitempty"` // the folder that the standby was made from
+
+	// History is that of the log which a replica has copied.
+	History config.ID `json:"history,omitzero"`
+	// Grafted is set in a replica's folder once its log has the seam.
+	Grafted *Graft `json:"grafted,omitempty"`
+	// Decided is set in the cluster's folder before any node is started. A promotion never goes back on it.
+	Decided *decision `json:"decided,omitempty"`
+}
+
+// A Graft is the seam that a replica has added.
+type Graft struct {
+	salvage.Restored
+	// These are of the Report, whose JSON leaves them out.
+	SeamBegan  uint64
+	SeamShared wire.Place
+	SeamHead   vsr.Header
+}
+
+func (g Graft) restored() salvage.Restored {
+	g.Began, g.Shared, g.Head = g.SeamBegan, g.SeamShared, g.SeamHead
+	return g.Restored
+}
+
+// A Standing is what a node says of itself.
+type Standing struct {
+	// Ready says that it could be promoted. An edge always could.
+	Ready   bool      `json:"ready"`
+	Through time.Time `json:"through,omitzero"` // the time of a replica's last entry
+	Trouble string    `json:"trouble,omitempty"`
+	// Outgrown says that the old cluster has changed so that this standby cannot replace it.
+	Outgrown bool   `json:"outgrown,omitempty"`
+	Grafted  *Graft `json:"-"`
+
+	// Interrupted says that it was still reading the backup when it was told to hold still.
+	Interrupted bool `json:"-"`
+
+	Head  vsr.Header          `json:"-"`
+	Told  config.RegisterMark `json:"-"`
+	Names []byte              `json:"-"` // as in names.bin
+}
+
+func readMark(dir string) (m mark, err error) {
+	text, err := os.ReadFile(filepath.Join(dir, markFile))
+	if err != nil {
+		return m, err
+	}
+	if err := json.Unmarshal(text, &m); err != nil {
+		return m, fmt.Errorf("%s: %w", filepath.Join(dir, markFile), err)
+	}
+	return m, nil
+}
+
+func (m mark) save(dir string) error {
+	text, _ := json.MarshalIndent(m, "", "  ")
+	return config.WritePrivate(filepath.Join(dir, markFile), append(text, '\n'))
+}
+
+// Waits reports whether a node's folder is that of a standby which has yet to be promoted.
+func Waits(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, markFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Make makes a standby's folders. The key is the text of the file that opens the backup, if it is encrypted.
+func Make(ctx context.Context, r salvage.Restore, key []byte) (config.Cluster, error) {
+	return r.Standby(ctx, func(c config.Cluster) error {
+		authority, err := r.Old.Authority()
+		if err != nil {
+			return err
+		}
+		operator, err := authority.For(c.ID).Issue(pki.Identity{Name: pki.AdminName, Role: pki.RoleAdmin})
+		if err != nil {
+			return err
+		}
+		m := mark{From: r.From.Store.String(), Parent: r.Old.ID.String(), Groups: c.GroupCount()}
+		for place := range c.Replicas {
+			if err = errors.Join(err, m.save(c.ReplicaDir(place))); key != nil {
+				err = errors.Join(err, config.WritePrivate(filepath.Join(c.ReplicaDir(place), keyFile), key))
+			}
+		}
+		for place := range c.Edges {
+			err = errors.Join(err, m.save(c.EdgeDir(place)))
+		}
+		m.Origin, _ = filepath.Abs(r.Old.Dir)
+		return errors.Join(err, r.Old.CopyTo(filepath.Join(c.Dir, parentFolder)), config.WritePrivate(filepath.Join(c.Dir, operatorFile), operator.PEM()), m.save(c.Dir))
+	})
+}
