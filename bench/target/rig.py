@@ -5,6 +5,7 @@ It never reaches another machine, except to download the records. You run it on 
 """
 
 import argparse
+import gzip
 import os
 import shutil
 import signal
@@ -34,7 +35,8 @@ def prepare(layout_file: Path, program: Path, kit: Path) -> None:
     """Makes the folder that every machine needs."""
     layout = load(layout_file)
     kit.mkdir(mode=0o700, parents=True)
-    for source, name in (layout_file, "layout.toml"), (program, "harrowgate"), (Path(__file__), "rig.py"):
+    here = Path(__file__).parent
+    for source, name in (layout_file, "layout.toml"), (program, "harrowgate"), (here / "rig.py", "rig.py"), (here / "watch.py", "watch.py"):
         shutil.copy(source, kit / name)
 
     def run(*args: str | Path) -> bytes:
@@ -114,12 +116,15 @@ class Machine:
 
     def up(self) -> None:
         """Starts whatever should be running and is not, so it also follows a power cut."""
-        for name in (name for name, host in self.nodes() if host == self.host):
+        mine = [name for name, host in self.nodes() if host == self.host]
+        for name in mine:
             if not (self.data / name).exists():
                 shutil.copytree(self.kit / "cluster" / name, self.data / name)
                 subprocess.run(["sync", "--file-system", self.data], check=True)
             self.start(name, self.program, name.split("-")[0], "--dir", self.data / name)
         self.start("records", sys.executable, "-m", "http.server", "--bind", self.layout.get("bind", self.host), "-d", self.records, str(RECORDS_PORT))
+        metrics = [f"{name}={load(self.data / name / 'node.toml')['listen']['metrics']}" for name in mine]
+        self.start("watch", sys.executable, self.kit / "watch.py", "record", self.work, "--nodes", *metrics, "--profiles", *self.layout.get("profiles", []))
         if (self.work / "start").exists():
             self.start_parts("witness")
 
@@ -128,7 +133,8 @@ class Machine:
         for name, host, args in self.parts():
             record = self.records / f"{name}.json.gz"
             if host == self.host and name.startswith(kind) and not record.exists():
-                self.start(name, self.program, "drill", *args, *shared, "--out", record)
+                profile = [f"--cpu-profile={self.work / name}.pprof"] if name in ("shard-0", "observer-0") else []
+                self.start(name, self.program, "drill", *args, *shared, *profile, "--out", record)
 
     def play(self, start: int) -> None:
         if busy := [name for name, _, _ in self.parts() if self.running(name)]:
@@ -161,6 +167,14 @@ class Machine:
                 print(f"no record of {name} from {host}: {error}", file=sys.stderr)
         outputs = [f"--report={self.work / 'report.json'}", f"--html={self.work / 'report.html'}"]
         sys.exit(subprocess.call([self.program, "drill", "merge", gathered, *outputs, *(f"--fault={text}" for text in faults)]))
+
+    def collect(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        for file in self.work.iterdir():
+            if file.suffix in (".log", ".jsonl"):
+                (folder / f"{file.name}.gz").write_bytes(gzip.compress(file.read_bytes()))
+            elif file.suffix == ".pprof" or file.stem in ("start", "report"):
+                shutil.copy(file, folder)
 
     def signal_all(self, number: int) -> None:
         for file in self.work.glob("*.pid"):
@@ -197,6 +211,7 @@ def main() -> None:
     on_machine("play", "start its parts of the drill").add_argument("start", type=int, help="of the run, in Unix seconds")
     on_machine("wait", "wait for those parts to end")
     on_machine("report", "on one machine: gather the records and audit them").add_argument("faults", nargs="*", help="as for drill merge --fault")
+    on_machine("collect", "copy its logs, trace, profiles and any report to a folder").add_argument("folder", type=path)
     on_machine("freeze", "make its processes fall silent")
     on_machine("kill", "kill its processes")
     args = vars(parser.parse_args())

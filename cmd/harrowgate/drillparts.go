@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"runtime/debug"
+	"runtime/pprof"
 	"strconv"
 	"strings"
 	"time"
@@ -29,6 +31,7 @@ func asDrillPart(cmd *cobra.Command, part drillPart) *cobra.Command {
 	dir := cmd.Flags().String("dir", "", "the running cluster's `folder`, with its authority")
 	start := cmd.Flags().String("start", "", "the run's start `time`, in Unix seconds or RFC 3339")
 	out := cmd.Flags().String("out", "", "write the record to this `file`, named like NAME"+record.Extension)
+	profile := cmd.Flags().String("cpu-profile", "", "write a Go profile of this part's processor time to this `file`")
 	for _, name := range []string{"dir", "start", "out"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
@@ -44,6 +47,17 @@ func asDrillPart(cmd *cobra.Command, part drillPart) *cobra.Command {
 		cluster, err := config.LoadCluster(*dir)
 		if err != nil {
 			return err
+		}
+		if *profile != "" {
+			file, err := os.Create(*profile)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			if err := pprof.StartCPUProfile(file); err != nil {
+				return err
+			}
+			defer pprof.StopCPUProfile()
 		}
 		r, err := part(p, cluster, *start)
 		if err != nil {

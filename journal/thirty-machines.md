@@ -1,0 +1,7 @@
+# The target on separate machines
+
+One machine of 32 cores carries [15% of the target's load](the-whole-target.md), and cannot say what a network, real disks and real power cuts add. This page has every run on separate machines, each after the question that it was to answer.
+
+## 1. What does one machine's network carry, and one edge?
+
+Each of ten edges must take about 100,000 writes/s. Nine machines answer whether one can: first with bare datagrams and streams, and then with two edges, three replicas and a rising load.
