@@ -5,3 +5,7 @@ One machine of 32 cores carries [15% of the target's load](the-whole-target.md),
 ## 1. What does one machine's network carry, and one edge?
 
 Each of ten edges must take about 100,000 writes/s. Nine machines answer whether one can: first with bare datagrams and streams, and then with two edges, three replicas and a rising load.
+
+## 2. What breaks first at the full size?
+
+An edge machine carried 80,000 writes/s, so fifteen may carry the peak. Only the whole layout can show what ten million gateways' tables, two million listeners and a lost site do together.
