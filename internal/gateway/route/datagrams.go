@@ -179,6 +179,9 @@ func (d *datagrams) preferStream(now time.Duration) {
 // countRun takes the writes of a frame that has been sent.
 func (r *Router) countRun(now time.Duration, writes int) {
 	d := &r.datagrams
+	if now/time.Minute > d.idleSince/time.Minute+1 { // a long pause is one that spans a whole minute of the clock
+		r.pace.stale = true
+	}
 	if now-d.idleSince > runPause {
 		d.run = 0
 	}

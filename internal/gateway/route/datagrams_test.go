@@ -72,3 +72,39 @@ func TestADialThatWasGivenUpDoesNotPutOffTheNext(t *testing.T) {
 		t.Fatalf("the actions were %d, %d and %d", first, second, third)
 	}
 }
+
+// wokenRouter has slept for so long on a link of 80 ms, and has just sent a datagram.
+func wokenRouter(pause time.Duration) *Router {
+	r := new(Router)
+	r.Init(9, true, Memory{}, func() uint64 { return 0 })
+	r.Wake(RestingOn(80 * time.Millisecond))
+	r.SetTicket(pause, Ticket{Renew: Never, End: Never, MaxFrame: 1000})
+	r.Update(pause, Need{Awaiting: true, Bytes: 200, Largest: 200})
+	r.Pick()
+	r.Sent(pause, 200, 1, 200)
+	return r
+}
+
+func TestAGatewayThatWritesRarelyBearsALongerSilenceBeforeItDials(t *testing.T) {
+	for _, c := range []struct{ pause, least, most time.Duration }{
+		{time.Second, 0, 2 * time.Second}, {time.Minute, 0, 2 * time.Second}, {2 * time.Minute, lossyPatience, lossyPatience + maxSilentWait},
+	} {
+		r, now := wokenRouter(c.pause), c.pause
+		for r.streamWantedAt() > now {
+			now = r.RepeatAt(now)
+			r.Advance(now)
+			r.Overdue(now)
+			r.Pick()
+			r.Sent(now, 200, 1, 200)
+		}
+		if silence := now - c.pause; silence < c.least || silence > c.most {
+			t.Errorf("after a pause of %v it dialled in %v", c.pause, silence)
+		}
+	}
+}
+
+func TestHeldHasTimeToCrossALinkThatIsLittleKnown(t *testing.T) {
+	if wait := wokenRouter(time.Hour).RepeatAt(0); wait < (120+60)*time.Millisecond { // a slow trip, and the latest Held
+		t.Errorf("it repeats after %v", wait)
+	}
+}

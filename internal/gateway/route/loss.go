@@ -10,7 +10,8 @@ const (
 	windowSteps  = 4
 	// After maxMisses silent timeouts in a row, a stream is dialled as well. If datagrams
 	// have lately got through after lossyMisses, that takes a silence of lossyPatience:
-	// an edge that drops them because it is busy is not helped by handshakes.
+	// an edge that drops them because it is busy is not helped by handshakes. So it does after a long pause,
+	// since millions of gateways that write rarely can meet one overload together, with no such experience.
 	lossyMisses   = 2
 	lossyPatience = 20 * time.Second
 	maxMisses     = 4
@@ -57,7 +58,7 @@ func (r *Router) Refused(now time.Duration) time.Duration {
 
 func (r *Router) datagramsFailing() bool {
 	d := &r.datagrams
-	return d.misses >= maxMisses && (r.now >= d.lossyUntil || d.triedAt-d.quietSince >= lossyPatience)
+	return d.misses >= maxMisses && (r.now >= d.lossyUntil && !r.pace.stale || d.triedAt-d.quietSince >= lossyPatience)
 }
 
 // weighLoss adapts to how many timeouts it took to get a reply.

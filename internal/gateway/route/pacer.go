@@ -7,7 +7,8 @@ const (
 	// is repeated. It rides out a batch, a checkpoint or a quick failover, and
 	// keeps an overloaded cluster from being sent everything twice.
 	minSlack = 150 * time.Millisecond
-	// A datagram needs less, since its edge says "held" after 50 ms.
+	// A datagram needs less, since its edge says "held" after 50 ms. That leaves too little
+	// for the error of a stale estimate, by which a third of a fleet's meters once sent everything twice.
 	minDatagramSlack = 80 * time.Millisecond
 	// unknownTimeout is the timeout before anything is known of the link.
 	unknownTimeout = time.Second
@@ -30,6 +31,7 @@ const (
 type pacer struct {
 	mean, deviation time.Duration
 	measured        bool  // by a request, and not just guessed
+	stale           bool  // the gateway has had no answer since a long pause
 	backoff         uint8 // timeouts since the last sample
 	strain          uint8 // steps of back-off that outlast an answer by datagram
 	noise           uint8 // this many 2048ths of a timeout are added to it
@@ -84,7 +86,11 @@ func (p *pacer) datagramBase() time.Duration {
 	if p.mean == 0 {
 		return unknownTimeout
 	}
-	return p.mean + max(min(4*p.deviation, p.mean, max(p.mean/2, slowTrip)), p.mean/4, minDatagramSlack)
+	least := minDatagramSlack
+	if p.stale {
+		least = minSlack
+	}
+	return p.mean + max(min(4*p.deviation, p.mean, max(p.mean/2, slowTrip)), p.mean/4, least)
 }
 
 func (p *pacer) timeout(datagram bool) time.Duration {

@@ -10,6 +10,7 @@ import (
 type Resting struct {
 	mean, deviation uint32 // microseconds
 	lossyUntil      uint32 // seconds
+	idleSince       uint16 // minutes
 	edge            uint16 // as Memory.Edge
 	answers         uint16
 	scouts          uint8
@@ -37,7 +38,8 @@ func (r *Router) Rest(until time.Duration) (Resting, bool) {
 	return Resting{
 		mean: uint32(p.mean.Microseconds()), deviation: uint32(p.deviation.Microseconds()), measured: p.measured, strain: p.strain,
 		lossyUntil: uint32(d.lossyUntil / time.Second), shrunk: d.shrunk, refused: d.refused,
-		edge: uint16(home + 1), answers: uint16(min(d.answers, math.MaxUint16)), scouts: uint8(min(d.scouts, math.MaxUint8)),
+		idleSince: uint16(min(min(d.idleSince, r.now)/time.Minute, math.MaxUint16)),
+		edge:      uint16(home + 1), answers: uint16(min(d.answers, math.MaxUint16)), scouts: uint8(min(d.scouts, math.MaxUint8)),
 	}, true
 }
 
@@ -46,7 +48,7 @@ func (r *Router) Wake(s Resting) {
 	d := &r.datagrams
 	r.pace = pacer{mean: time.Duration(s.mean) * time.Microsecond, deviation: time.Duration(s.deviation) * time.Microsecond, measured: s.measured, strain: s.strain}
 	d.lossyUntil, d.shrunk, d.refused = time.Duration(s.lossyUntil)*time.Second, s.shrunk, s.refused
-	d.answers, d.scouts = int(s.answers), int(s.scouts)
+	d.answers, d.scouts, d.idleSince = int(s.answers), int(s.scouts), time.Duration(s.idleSince)*time.Minute
 	if s.edge > 0 && int(s.edge) <= len(r.edges.order) {
 		r.edges.home = int(s.edge) - 1
 	}

@@ -67,7 +67,7 @@ type Router struct {
 // tickets that datagrams need.
 func (r *Router) Init(edges int, tickets bool, m Memory, random func() uint64) {
 	*r = Router{random: random, edges: newEdges(edges, m.Edge-1, random), path: Path{Edge: none}, stallAt: Never}
-	r.stream.edge, r.datagrams = none, datagrams{enabled: tickets, blocked: m.Blocked, ticketAt: -leastRenewal, scout: none, better: none}
+	r.stream.edge, r.datagrams = none, datagrams{enabled: tickets, blocked: m.Blocked, ticketAt: -leastRenewal, idleSince: Never, scout: none, better: none}
 	if m.Trip > 0 {
 		r.pace.guess(m.Trip)
 	}
@@ -206,7 +206,7 @@ func (r *Router) Heard(now time.Duration, from Path, reply Reply, sentAt time.Du
 		r.heardStream(now, reply, sentAt)
 	}
 	if reply == Answer {
-		r.stallAt, r.stalls, r.dialer.silences = Never, 0, 0
+		r.stallAt, r.stalls, r.dialer.silences, r.pace.stale = Never, 0, 0, false
 		r.dialer.served(now)
 	}
 }
