@@ -2,11 +2,8 @@ package datagramdoor
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/edge/datagrams"
@@ -42,10 +39,9 @@ func (d *Door) ServeCommands(relay *reading.Relay) (_ *Commands, err error) {
 
 // Run sends the replies until ctx ends.
 func (c *Commands) Run(ctx context.Context) {
-	var senders errgroup.Group
-	defer func() { _ = senders.Wait() }() // none fails
-	senders.SetLimit(1 + runtime.GOMAXPROCS(0))
-	senders.Go(func() error { c.Lines.Run(ctx); return nil })
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	serving.Go(func() { c.Lines.Run(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -55,7 +51,7 @@ func (c *Commands) Run(ctx context.Context) {
 		p := new(datagrams.Parcel)
 		c.relay.With(func(now time.Duration, _ *reads.Core) { c.readers.Take(now, p) })
 		for from := 0; from < p.Len(); from += batchSize {
-			senders.Go(func() error { c.door.counters[0].send(p, from, min(from+batchSize, p.Len())); return nil })
+			c.door.outflow.add(func() { c.door.counters[0].send(p, from, min(from+batchSize, p.Len())) })
 		}
 	}
 }

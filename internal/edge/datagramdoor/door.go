@@ -47,6 +47,7 @@ type Door struct {
 
 	turn            atomic.Uint32 // chooses the socket that sends
 	parcels, drafts sync.Pool
+	outflow         outflow
 }
 
 // A counter is the part of a door that serves one group, by that group's clock.
@@ -68,6 +69,7 @@ func New(cluster [16]byte, secret [32]byte, hubs ...*hub.Hub) *Door {
 		c.desk = datagrams.NewDesk(h.Core, random, func() { h.Flush(c) })
 		d.counters = append(d.counters, c)
 	}
+	d.outflow.spawn = d.hub.Workers.Go
 	d.ring.Store(seal.NewRing(cluster, secret))
 	d.parcels.New = func() any { return new(datagrams.Parcel) }
 	d.drafts.New = func() any { return newBatch() }
@@ -135,10 +137,14 @@ func (c *counter) HandOver() (send func()) {
 			d.parcels.Put(p)
 			return
 		}
+		start := d.outflow.add
+		if c.patience.Load() == 0 {
+			start = d.hub.Workers.Go // some writer is waiting to make its next write
+		}
 		var left atomic.Int64
 		left.Store(int64(count))
 		for from := 0; from < count; from += batchSize {
-			d.hub.Workers.Go(func() {
+			start(func() {
 				to := min(from+batchSize, count)
 				c.send(p, from, to)
 				if left.Add(int64(from-to)) == 0 {
