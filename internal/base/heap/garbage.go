@@ -16,6 +16,9 @@ const (
 	steps = 32
 	// maxTimesLive bounds the growth of a small heap.
 	maxTimesLive = 8
+	// A heap that is full of pointers and filling fast may grow by busySeconds of garbage, up to maxTimesScanned
+	// its pointers. An edge with 400,000 listeners otherwise spends a third of its time collecting.
+	busySeconds, maxTimesScanned = 4, 4
 )
 
 // LimitGarbage makes the collector run once the heap has grown by maxGarbage, if that is sooner
@@ -54,6 +57,9 @@ func pace(usual int, last collection) {
 // the bytes allocated in a second.
 func allowance(live, scanned, rate uint64) int {
 	live++
+	if busy := min(busySeconds*rate, maxTimesScanned*scanned); busy > max(maxGarbage, scanned) && scanned > maxGarbage/2 {
+		return int(max(steps*busy/live, 1))
+	}
 	if times := min(rate, maxGarbage) / live; times > 1 {
 		return steps * int(min(times, maxTimesLive))
 	}

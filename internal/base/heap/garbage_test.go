@@ -38,3 +38,12 @@ func TestOnlyABusyProcessLetsASmallHeapMoreThanDouble(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABusyProcessLetsAHeapOfPointersMoreThanDouble(t *testing.T) {
+	const mib, live = 1 << 20, 256
+	for _, c := range []struct{ scanned, rate, garbage uint64 }{{256, 10, 256}, {256, 128, 512}, {256, 1000, 1024}, {32, 1000, 128}} {
+		if got := live * uint64(allowance(live*mib-1, c.scanned*mib, c.rate*mib)) / steps; got != c.garbage {
+			t.Errorf("%d MiB of pointers and %d a second allow %d MiB of garbage, want %d", c.scanned, c.rate, got, c.garbage)
+		}
+	}
+}
