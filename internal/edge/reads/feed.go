@@ -19,6 +19,10 @@ const (
 	// overloadTime is how long the feed may be unable to carry all that it is
 	// asked for. Then its heaviest prefix is left to scans.
 	overloadTime = 50 * time.Millisecond
+	// Feeds gather at the backup that lags least often, and a command to a whole fleet would fill its link.
+	// So a feed that has brought spreadBytes within spreadEvery moves to its own backup.
+	spreadBytes = 4 << 20
+	spreadEvery = time.Second
 )
 
 // A feed follows the end of the log at one replica, which sends it only the
@@ -33,6 +37,8 @@ type feed struct {
 	views       feedViews
 	head, floor wire.Commit   // it holds no record that had been released or discarded by head, since it has none at or below floor
 	keptUp      time.Duration // when an answer last had room for all that there was
+	weighedAt   time.Duration // see spreadEvery
+	weighed     uint64        // Stats.FeedBytes then
 
 	subscriptions prefixes.Map[*subscription]
 	added         []*subscription // not yet watched
@@ -80,6 +86,12 @@ func (c *Core) askFeed() {
 	index, ok := c.replicas.choose(c.now, last, c.scans.load)
 	if !ok || c.replicas.Commit == 0 {
 		return
+	}
+	if c.now-f.weighedAt >= spreadEvery {
+		if c.stats.FeedBytes-f.weighed >= spreadBytes {
+			index = c.replicas.own(c.now, c.config.Seed, index)
+		}
+		f.weighedAt, f.weighed = c.now, c.stats.FeedBytes
 	}
 	if f.position == 0 {
 		f.position, f.head, f.floor, f.keptUp, f.views = c.replicas.Commit, c.replicas.Commit, 0, c.now, nil

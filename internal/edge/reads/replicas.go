@@ -117,6 +117,20 @@ func (s *replicas) rank(now time.Duration, index int) int {
 	return currentBackup
 }
 
+// own returns the current backup that falls to this edge when all edges spread evenly, or else last.
+func (s *replicas) own(now time.Duration, seed uint64, last int) int {
+	var backups []int
+	for i := range s.Replicas {
+		if s.rank(now, i) == currentBackup {
+			backups = append(backups, i)
+		}
+	}
+	if len(backups) == 0 {
+		return last
+	}
+	return backups[seed%uint64(len(backups))]
+}
+
 // choose returns one of the best replicas: last if that is one, so that a feed
 // or a convoy stays where it is, and otherwise the least loaded.
 func (s *replicas) choose(now time.Duration, last int, mine []int) (index int, ok bool) {

@@ -34,3 +34,24 @@ func TestNewReadersAvoidABackupThatAnnouncesItselfAndAnswersNoRead(t *testing.T)
 		t.Errorf("once the backup was well, %d readers waited, and the scans were %v", slow, w.scans)
 	}
 }
+
+func TestBusyFeedsSpreadOverTheBackups(t *testing.T) {
+	for seed := range 2 {
+		w := newWorld(t)
+		w.core.config.Seed, w.cluster.Replicas[2-seed].Load, w.cluster.Replicas[1+seed].Load = uint64(seed), 1, 3
+		w.write("t", 1)
+		w.pass(tick)
+		c := w.follow("t", 0)
+		if w.pass(3 * spreadEvery); w.core.feed.link.Replica != 2-seed {
+			t.Errorf("an idle feed is at replica %d, which is not the least loaded", w.core.feed.link.Replica)
+		}
+		const records = int(3 * spreadEvery / tick)
+		for range records {
+			w.write("t", 100_000)
+			w.pass(tick)
+		}
+		if w.pass(time.Second); w.core.feed.link.Replica != 1+seed || c.records != 1+records {
+			t.Errorf("edge %d follows replica %d, and its reader has %d records", seed, w.core.feed.link.Replica, c.records)
+		}
+	}
+}

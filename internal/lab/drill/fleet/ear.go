@@ -154,6 +154,9 @@ func (c *crowd) send(i uint32, kind int) {
 		for kind < earPosts && e.hasPost(next, earPosts) {
 			next = uint8((int(next) + 1) % edges)
 		}
+		if kind >= earPosts && edges > earPosts { // only an edge that woke it has the record in memory
+			next = e.edges[(slices.Index(e.edges[:], *edge)+1)%earPosts]
+		}
 		*edge = next
 	}
 	binary.LittleEndian.PutUint32(c.nonce[:], i)
