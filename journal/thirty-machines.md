@@ -9,3 +9,7 @@ Each of ten edges must take about 100,000 writes/s. Nine machines answer whether
 ## 2. What breaks first at the full size?
 
 An edge machine carried 80,000 writes/s, so fifteen may carry the peak. Only the whole layout can show what ten million gateways' tables, two million listeners and a lost site do together.
+
+## 3. Does the peak survive a lost site once those causes are gone?
+
+Models show each fix alone. The collapse came from packets that real interfaces dropped, which loopback never does.
