@@ -53,7 +53,7 @@ func asDrillPart(cmd *cobra.Command, part drillPart) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			defer file.Close()
+			defer func() { _ = file.Close() }() // a lost profile does not fail the drill
 			if err := pprof.StartCPUProfile(file); err != nil {
 				return err
 			}
