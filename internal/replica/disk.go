@@ -42,8 +42,12 @@ func (n *Node) watchDisk() {
 		short = short || !t.full && t.refusing || t.full && b.CrowdedByCheckpoints()
 	}
 	b.report = b.Report(short)
-	if b.WantsCheckpoint(now, n.applied.floor, n.applied.commit, b.report.Shortage) {
+	switch {
+	case !b.WantsCheckpoint(now, n.applied.floor, n.applied.commit, b.report.Shortage):
+	case b.Full() || b.report.Shortage == budget.CheckpointShortage:
 		n.vsr.Checkpoint()
+	default:
+		n.vsr.Reclaim(n.applied.floor)
 	}
 }
 

@@ -58,6 +58,16 @@ func (m *measured) WriteTo(w io.Writer) (_ int64, err error) {
 // One of an older state, which may be on its way to the disk, does not answer this.
 func (r *Replica) Checkpoint() { r.saver.urgent, r.saver.urgentThrough = true, r.applier.finished }
 
+// Reclaim asks for the log to be trimmed right up to a floor. That takes a new checkpoint only if the current one is older.
+func (r *Replica) Reclaim(floor wire.Commit) {
+	s := &r.saver
+	if op := r.disk.Locate(floor + 1); op == 0 || op > s.current || s.damaged == s.current {
+		r.Checkpoint()
+		return
+	}
+	s.previous, r.retention.due = s.current, 0
+}
+
 // refreshing reports whether a peer should wait for a new checkpoint, and asks
 // for that. The peer would have to fetch and apply all the log after an old one
 // before its state was current. It waits only once, however late it comes back.
