@@ -33,6 +33,10 @@ const (
 	// sync of the log flushes the device's whole cache, so it pays for at most
 	// this much of a checkpoint.
 	checkpointPiece = 256 << 10
+	// Where a sync takes 20 ms, a gigabyte of those would take over a minute. So the piece
+	// doubles whenever the file is piecesPerDoubling times as long, up to largestPiece.
+	piecesPerDoubling = 64
+	largestPiece      = 2 << 20
 )
 
 var errBadCheckpoint = fmt.Errorf("the checkpoint is damaged, so %w", vsr.ErrMissing)
@@ -56,6 +60,11 @@ func appendPaced(a *appender, b []byte) error {
 		if a.n == len(a.buf) {
 			if err := a.sync(0); err != nil {
 				return err
+			}
+			if piece := len(a.buf); piece >= checkpointPiece && piece < largestPiece && a.end() >= piecesPerDoubling*int64(piece) {
+				larger := vfs.Aligned(2*piece, a.block)
+				copy(larger, a.buf[:a.n])
+				a.buf = larger
 			}
 		}
 		n := min(len(b), len(a.buf)-a.n)
