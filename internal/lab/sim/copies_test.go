@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -88,6 +89,31 @@ func TestABackupThatNoEdgeReachesGetsEntriesFromAnother(t *testing.T) {
 		}
 		w.runFor(time.Second)
 		w.expect(relayed > 50 && direct < relayed/4, fmt.Sprintf("other backups sent it nearly all, not %d beside the primary's %d", relayed, direct))
+		w.network.intercept, w.network.withholdCopy = nil, nil
+	})
+}
+
+// As after a lost packet, the copies of one edge stop reaching a backup that every commit needs.
+func TestABackupAsksOnlyForTheCopiesThatAreLate(t *testing.T) {
+	t.Parallel()
+	script(t, copyingPlan(), func(w *World, cast []*machine) {
+		cast[3].crash(false)
+		cast[4].crash(false)
+		w.runFor(2 * time.Second)
+		c, withheld := w.countSpread(), 0
+		var unlucky *edgeHost
+		w.network.withholdCopy = func(from *edgeHost, to int) bool {
+			unlucky = cmp.Or(unlucky, from)
+			if from != unlucky || to != cast[1].index {
+				return false
+			}
+			withheld++
+			return true
+		}
+		w.runFor(60 * ms)
+		head := cast[0].node.Status().Head
+		w.runFor(30 * ms)
+		w.expect(withheld > 2 && c.fetches == 0 && cast[0].node.Status().Commit >= head, fmt.Sprintf("commits went on without %d copies, and no entry was fetched: %+v", withheld, *c))
 		w.network.intercept, w.network.withholdCopy = nil, nil
 	})
 }

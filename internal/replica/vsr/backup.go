@@ -19,6 +19,8 @@ type backup struct {
 	awaited   Op            // the head at the first of the beats since one did, or since all had come,
 	awaitedAt time.Duration // and when that was
 
+	askingDebt int // see askOneIn
+
 	outlines []waitingOutline
 	window   window[Entry] // holds new entries that came early, too
 	overdue  Op            // no entry through here is still on its way

@@ -133,6 +133,7 @@ var makers = [...]func() Message{
 	10: func() Message { return new(FetchChunk) },
 	11: func() Message { return new(FetchedChunk) },
 	12: func() Message { return new(Outline) },
+	13: func() Message { return new(Lacks) },
 }
 
 func (*Beat) kind() byte         { return 1 }
@@ -147,6 +148,7 @@ func (*Fetched) kind() byte      { return 9 }
 func (*FetchChunk) kind() byte   { return 10 }
 func (*FetchedChunk) kind() byte { return 11 }
 func (*Outline) kind() byte      { return 12 }
+func (*Lacks) kind() byte        { return 13 }
 
 func (m *Beat) fields(c *codec) {
 	number(c, &m.Boot)

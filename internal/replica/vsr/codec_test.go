@@ -96,6 +96,7 @@ func FuzzDecode(f *testing.F) {
 	for _, m := range samples() {
 		f.Add(flat(m))
 	}
+	f.Add(flat(&Lacks{View: 1, Op: 2, Relay: 3, IDs: []uint64{4, 5}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		m, err := Decode(b)
 		if err != nil {

@@ -143,6 +143,7 @@ func (c *copies) add(id uint64, commands *[]byte, maxBytes int64) {
 type waitingOutline struct {
 	*Outline
 	arrived time.Duration
+	asked   bool // for the copies that it lacks
 }
 
 // WantsCopies reports whether this is a backup that can use new entries.
@@ -166,7 +167,12 @@ func (r *Replica) onOutline(m *Outline) {
 	}
 	b := &r.backup
 	b.head = max(b.head, m.Op)
-	b.outlines = append(b.outlines[max(0, len(b.outlines)+1-maxOutlines):], waitingOutline{m, r.now})
+	if i := slices.IndexFunc(b.outlines, func(first waitingOutline) bool { return first.Op == m.Op }); i >= 0 {
+		b.outlines[i].Outline = m
+		return
+	}
+	b.askingDebt = max(0, b.askingDebt-len(m.Gaps))
+	b.outlines = append(b.outlines[max(0, len(b.outlines)+1-maxOutlines):], waitingOutline{Outline: m, arrived: r.now})
 }
 
 // fillOutlines takes the entries whose copies have all arrived, and forgets the outlines of
@@ -188,6 +194,7 @@ func (r *Replica) fillOutlines() {
 		}
 		return true
 	})
+	r.askForLateCopies()
 }
 
 func (r *Replica) fillOutline(m *Outline) {

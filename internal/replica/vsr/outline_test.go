@@ -65,7 +65,7 @@ func TestCopiesThatNoEntryUsesAreBounded(t *testing.T) {
 
 func TestOnlyOutlinesThatHaveWaitedAreLate(t *testing.T) {
 	r := &Replica{now: time.Second}
-	r.backup.outlines = []waitingOutline{{&Outline{Op: 4}, 0}, {&Outline{Op: 5}, r.now - time.Millisecond}}
+	r.backup.outlines = []waitingOutline{{&Outline{Op: 4}, 0, false}, {&Outline{Op: 5}, r.now - time.Millisecond, false}}
 	if op := r.lateOutline(10 * time.Millisecond); op != 4 {
 		t.Errorf("outlines are late through op %d", op)
 	}

@@ -150,6 +150,8 @@ func (r *Replica) Step(from int, m Message) {
 		r.onPrepare(m)
 	case *Outline:
 		r.onOutline(m)
+	case *Lacks:
+		r.onLacks(from, m)
 	case *Ack:
 		r.onAck(from, m.View, m.Boot, m.Op)
 	case *Fetch:
