@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"corvale.example/harrowgate/internal/replica/health"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -31,4 +33,7 @@ type ownDisk struct{ *Node }
 
 func (n ownDisk) Affords() bool { return n.health.Affords(n.config.Index) }
 
-func (n ownDisk) Spend(bytes int) { n.health.Spend(n.config.Index, bytes) }
+func (n ownDisk) Spend(bytes int, took time.Duration) {
+	n.health.Spend(n.config.Index, bytes)
+	n.health.Finished(bytes, took)
+}

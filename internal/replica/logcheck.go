@@ -31,7 +31,7 @@ func (n *Node) checkLog() {
 	var err error
 	n.host.Spawn(func() { bytes, err = n.disk.CheckNext() }, func() {
 		c.busy = false
-		if allowance.Spend(int(bytes)); err != nil {
+		if n.health.Spend(n.config.Index, int(bytes)); err != nil {
 			n.vsr.Stop(err)
 		}
 	})

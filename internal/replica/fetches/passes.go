@@ -2,6 +2,7 @@ package fetches
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -9,23 +10,24 @@ import (
 )
 
 // A pass goes over a stretch of the log once, for all the reads that lie in it.
-// Reads are of three classes, each with passes of its own, so that none at the
+// Reads are of four classes, each with passes of its own, so that none at the
 // end of the log waits for one that is behind.
 type class int
 
 const (
-	feeds class = iota // edges that follow the end of the log
-	near               // other reads that are about as near
+	feeds     class = iota // edges that follow the end of the log
+	lateFeeds              // edges that have fallen behind it; every listener waits for these, so no allowance holds them back
+	near                   // other reads that are about as near
 	far
 	classes
 )
 
 // maxPasses is how many passes of each class run at once.
-var maxPasses = [classes]int{feeds: 1, near: 1, far: 3}
+var maxPasses = [classes]int{feeds: 1, lateFeeds: 1, near: 1, far: 3}
 
 // SpawnedJobs is the most jobs that a Scheduler has with Host.Spawn at a time. A
 // host that runs them all at once keeps the classes of reads apart.
-const SpawnedJobs = 5 + maxLoading + 3
+const SpawnedJobs = 6 + maxLoading + 3
 
 // A read is near if nearHops reads of the log, each of four full entries, would
 // take it to the end. The store has that much in memory.
@@ -46,11 +48,13 @@ func (s *Scheduler) isNear(r *read) bool {
 
 func (s *Scheduler) queueRead(r *read) {
 	class := far
-	if s.isNear(r) {
+	switch isNear := s.isNear(r); {
+	case isNear && r.kind == wire.TypeTail:
+		class = feeds
+	case r.kind == wire.TypeTail:
+		class = lateFeeds
+	case isNear:
 		class = near
-		if r.kind == wire.TypeTail {
-			class = feeds
-		}
 	}
 	s.ready[class] = append(s.ready[class], r)
 }
@@ -86,9 +90,12 @@ func (s *Scheduler) startPasses() {
 	for class := range classes {
 		for len(s.ready[class]) > 0 && s.running[class] < maxPasses[class] && (class != far || s.config.Allowance.Affords()) {
 			batch, c := s.ready[class], &convoy{}
-			if class == far {
+			switch class {
+			case far:
 				batch, c = s.takeConvoy()
-			} else {
+			case lateFeeds:
+				batch = s.takeLateFeeds()
+			default:
 				s.ready[class] = nil
 			}
 			if c == nil {
@@ -99,15 +106,29 @@ func (s *Scheduler) startPasses() {
 	}
 }
 
+// takeLateFeeds takes the one that has waited longest, and those that one pass can serve with it.
+func (s *Scheduler) takeLateFeeds() (batch []*read) {
+	at := s.position(s.ready[lateFeeds][0])
+	s.ready[lateFeeds] = slices.DeleteFunc(s.ready[lateFeeds], func(r *read) bool {
+		joins := max(at, s.position(r))-min(at, s.position(r)) <= 2*passNumbers
+		if joins {
+			batch = append(batch, r)
+		}
+		return joins
+	})
+	return batch
+}
+
 func (s *Scheduler) pass(class class, batch []*read, c *convoy) {
 	scan := s.takeScanner()
 	scan.next, scan.run, scan.bytes = 0, 0, 0
 	s.running[class]++
+	began := s.host.Now()
 	s.host.Spawn(func() { scan.serve(batch) }, func() {
 		s.running[class]--
 		if class == far {
 			s.halt(c)
-			s.config.Allowance.Spend(scan.bytes)
+			s.config.Allowance.Spend(scan.bytes, s.host.Now()-began)
 		}
 		if r := batch[0]; r.Until == 0 && r.Answer.Through < r.Answer.Head && scan.run >= s.config.EntryBytes/2 {
 			s.prefetch(scan.next, min(aheadChunks*len(batch), convoyChunks))

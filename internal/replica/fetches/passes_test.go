@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // A pacedHost allows a pass each time that the test says so.
@@ -14,10 +15,10 @@ type pacedHost struct {
 	allowed bool
 }
 
-func (h *pacedHost) Now() time.Duration { return h.now }
-func (h *pacedHost) Spawn(_, _ func())  { h.allowed = false }
-func (h *pacedHost) Affords() bool      { return h.allowed }
-func (h *pacedHost) Spend(int)          {}
+func (h *pacedHost) Now() time.Duration       { return h.now }
+func (h *pacedHost) Spawn(_, _ func())        { h.allowed = false }
+func (h *pacedHost) Affords() bool            { return h.allowed }
+func (h *pacedHost) Spend(int, time.Duration) {}
 
 // Ten readers each give up after 2 s and ask again, as an edge's do. The allowance covers one pass a second.
 func TestScarcePassesServeReadsThatAreStillAwaited(t *testing.T) {
@@ -41,5 +42,22 @@ func TestScarcePassesServeReadsThatAreStillAwaited(t *testing.T) {
 	}
 	if served != 60 || wasted > 0 || len(s.ready[far]) > 20 {
 		t.Errorf("%d of %d passes were for readers that had given up, and %d reads still wait", wasted, served, len(s.ready[far]))
+	}
+}
+
+// A longLog has each commit number in an entry of its own, and reads one at a time.
+type longLog struct{ Disk }
+
+func (longLog) Locate(c wire.Commit) vsr.Op     { return vsr.Op(c) }
+func (longLog) Reach(from vsr.Op, _ int) vsr.Op { return from + 1 }
+
+func TestAFeedThatIsFarBehindDoesNotWaitForTheAllowance(t *testing.T) {
+	h := new(pacedHost)
+	s := &Scheduler{host: h, disk: longLog{}, config: Config{Allowance: h}, applied: Applied{Op: 1 << 30, Commit: 1 << 30}, scanners: []*scanner{{}}}
+	for _, kind := range []wire.Type{wire.TypeTail, wire.TypeTail, wire.TypeFetch} {
+		s.queueRead(&read{kind: kind})
+	}
+	if s.startPasses(); s.running != [classes]int{lateFeeds: 1} || len(s.ready[lateFeeds]) > 0 {
+		t.Errorf("the passes by class are %v, and %d feeds wait", s.running, len(s.ready[lateFeeds]))
 	}
 }

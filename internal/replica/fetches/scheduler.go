@@ -51,9 +51,9 @@ type Config struct {
 
 // An Allowance paces the passes over old parts of the log, so that they yield to commits.
 type Allowance interface {
-	// Affords reports whether one may begin, and Spend notes how much of the log one has read.
+	// Affords reports whether one may begin, and Spend notes how much of the log one has read, and how soon.
 	Affords() bool
-	Spend(bytes int)
+	Spend(bytes int, took time.Duration)
 }
 
 // Applied is how far the replica has applied its log.

@@ -20,7 +20,9 @@ const (
 	adaptTime = 100 * time.Millisecond
 	// It is at least leastShare of the work that the primary carries.
 	leastShare = 1.0 / 16
-	mostRate   = 1 << 40 // which is no limit
+	// That may have collapsed for other reasons. So it is also enough to keep one piece of work running for leastTime of the time.
+	leastTime = 1.0 / 4
+	mostRate  = 1 << 40 // which is no limit
 )
 
 // An allowance is a bucket of bytes. Work may begin while it is not in debt.
@@ -31,11 +33,26 @@ type allowance struct {
 	used         average // bytes a second
 	usual        average // the wait, in nanoseconds, while it used no more than the least
 	yielded      time.Duration
+
+	doneBytes, doneSeconds float64 // of the latest pieces, with earlier ones counting for less
 }
+
+// Finished implements [vsr.Health]. A replica's owner calls it too, for reads from its own disk.
+func (m *Monitor) Finished(bytes int, took time.Duration) {
+	const kept = 7.0 / 8
+	a := &m.background
+	a.doneBytes, a.doneSeconds = kept*a.doneBytes+float64(bytes), kept*a.doneSeconds+max(took, shortestPiece).Seconds()
+}
+
+// shortestPiece is the least that a piece of work counts for. A quicker one may have been served from memory.
+const shortestPiece = 20 * time.Millisecond
 
 func (m *Monitor) pace() {
 	a, wait := &m.background, float64(m.ofPrimary.wait)
 	least := max(leastShare*m.ofPrimary.rate, a.leastRate)
+	if a.doneSeconds > 0 {
+		least = max(least, leastTime*a.doneBytes/a.doneSeconds)
+	}
 	a.used.add(a.spent/m.elapsed.Seconds(), m.elapsed, quickly)
 	if float64(a.used) <= least || a.rate <= least {
 		a.usual.add(min(wait, float64(queuedAfter-backgroundWait)), m.elapsed, slowly)
@@ -90,11 +107,11 @@ func (m *Monitor) firstLaggard() int {
 	return first
 }
 
-// nearestLaggard returns the degraded replica that has least to make up, or -1.
+// nearestLaggard returns the degraded or rejoining replica that has least to make up, or -1.
 func (m *Monitor) nearestLaggard() int {
 	nearest := -1
 	for i := range m.replicas {
-		if p := &m.replicas[i]; p.Degraded && (nearest < 0 || p.Done > m.replicas[nearest].Done) {
+		if p := &m.replicas[i]; (p.Degraded || p.Live && !p.Member && p.behind) && (nearest < 0 || p.Done > m.replicas[nearest].Done) {
 			nearest = i
 		}
 	}

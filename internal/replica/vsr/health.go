@@ -26,6 +26,8 @@ type Health interface {
 	// Affords reports whether old entries may be fetched from it now, and Spend notes that they are.
 	Affords(source int) bool
 	Spend(source, bytes int)
+	// Finished notes how long such a fetch has taken.
+	Finished(bytes int, took time.Duration)
 
 	// Note returns what this replica's beats should show to the others' Health.
 	Note() Note

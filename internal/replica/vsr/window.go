@@ -41,8 +41,9 @@ type window[T any] struct {
 // A piece is a request that has yet to be answered.
 type piece struct {
 	span
-	to   int
-	sent time.Duration
+	to    int
+	sent  time.Duration
+	spent int // of the allowance for background work
 	// moved is when it was sent, or bytes came of its answer or of one ahead of it at that peer.
 	// Answers to later ones do not count, or they would keep a lost piece waiting for ever.
 	moved time.Duration
@@ -101,7 +102,8 @@ func (w *window[T]) pull(r *Replica, want *want) {
 		w.asked = slices.Insert(w.asked, at, piece{span: gap, to: to, sent: r.now, moved: r.now})
 		r.host.Send(to, want.request(gap, w.pieceBytes))
 		if want.background {
-			r.health.Spend(to, int(min(int64(w.pieceBytes), int64(gap.end-gap.from)*want.unit)))
+			w.asked[at].spent = int(min(int64(w.pieceBytes), int64(gap.end-gap.from)*want.unit))
+			r.health.Spend(to, w.asked[at].spent)
 		}
 	}
 }
@@ -186,6 +188,9 @@ func (w *window[T]) answered(r *Replica, peer int, from uint64, useful bool) boo
 		return false
 	}
 	took := r.now - w.asked[at].sent
+	if spent := w.asked[at].spent; spent > 0 && useful {
+		r.health.Finished(spent, took)
+	}
 	w.asked = slices.Delete(w.asked, at, at+1)
 	w.slow[peer] = w.slow[peer] && took >= r.patienceWith(peer)
 	if !useful {
