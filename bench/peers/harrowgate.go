@@ -248,6 +248,7 @@ func (p *harrowgatePeer) addNotes(notes map[string]float64) {
 		notes["sessions at the end"] = float64(status.Sessions)
 		notes["views passed"] = float64(status.View - p.view)
 		notes["mean ms of a synced append"] = meanMs(p.cluster.Config.Replicas[status.Index].Metrics, "lane_job_seconds", `{lane="log"}`)
+		notes["ns of the primary's apply lane for a write"] = 1e9 * ratio(p.cluster.Config.Replicas[status.Index].Metrics, `lane_job_seconds_sum{lane="apply"}`, "writes_total")
 		notes["mean ms from an edge to the primary and back"] = meanMs(p.cluster.Config.Edges[0].Metrics, "edge_answer_seconds", "")
 	}
 }

@@ -61,13 +61,18 @@ func save(dir, name string, data []byte, err error) {
 
 // meanMs returns the mean of one of a server's histograms, or 0.
 func meanMs(address, name, labels string) float64 {
+	return 1000 * ratio(address, name+"_sum"+labels, name+"_count"+labels)
+}
+
+// ratio divides one of a server's metrics by another.
+func ratio(address, dividend, divisor string) float64 {
 	metrics, _ := get("http://" + address + "/metrics")
-	value := func(suffix string) (v float64) {
-		_, rest, _ := strings.Cut(string(metrics), "\nharrowgate_"+name+suffix+labels+" ")
+	value := func(name string) (v float64) {
+		_, rest, _ := strings.Cut(string(metrics), "\nharrowgate_"+name+" ")
 		_, _ = fmt.Sscan(rest, &v)
 		return v
 	}
-	return 1000 * value("_sum") / max(1, value("_count"))
+	return value(dividend) / max(1, value(divisor))
 }
 
 func get(url string) ([]byte, error) {
