@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
 )
 
 func TestAReplayGivesExactlyItsSpanOrFails(t *testing.T) {
@@ -48,4 +49,31 @@ func TestAReplayGivesExactlyItsSpanOrFails(t *testing.T) {
 	c.command([]string{"backup", "--to", to, "--timeout", "50s"})
 	expect("--from "+to+span, want)
 	c.commandFails(argv(fmt.Sprint("consume t --from ", to, " --since ", since, " --until ", time.Now().Add(time.Second).Format(time.RFC3339Nano))), "lacks some of that time")
+}
+
+func TestRecordsThatHaveBeenReadAreKeptForTheLeastAgeAndNoLonger(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.command(argv("retention --keep-at-least 72h"), "for at least 3d and until read")
+	reader, bulk := c.consumer(client.ConsumerConfig{Name: "billing"}), c.client("bulk", 1)
+	first, written := c.store("first", 3), make(chan error, 1)
+	go func() {
+		var err error
+		for size := config.Size(0); size < 2*config.MinDiskBudget && err == nil; size += 256 << 10 {
+			var result client.Result
+			if result, err = bulk.Publish(t.Context(), "bulk", make([]byte, 256<<10)); err == nil {
+				err = reader.Commit(t.Context(), result.Commit)
+			}
+		}
+		written <- err
+	}()
+	c.awaitStatus("FULL")
+	c.expectConsumed("t --since 1h --until 1ms --timeout 50s", first...)
+	c.command(argv("retention --keep-at-least 2s --timeout 50s"))
+	select {
+	case err := <-written:
+		c.must(err)
+	case <-c.ctx().Done():
+		t.Fatalf("the disk stays full:\n%s", c.describe())
+	}
+	c.commandFails(argv("consume t --since 1h --until 1ms --timeout 50s"), "has deleted records")
 }

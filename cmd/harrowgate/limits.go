@@ -82,22 +82,28 @@ With no limit, a record is kept until every named consumer that covers it has
 read it, and for good if none covers it. Up to an eighth of the disk budget, such
 records cost only their own bytes. More hold the log, and a full disk refuses new writes.
 With a limit, older records are dropped even if nobody has read them.
-In a cluster of several groups, the size is that of each.`,
+In a cluster of several groups, the size is that of each.
+
+--keep-at-least keeps records for so long though they have been read. If those fill
+the disk, new writes wait. The two limits count before it.`,
 		Example: `  harrowgate retention --dir grid
   harrowgate retention --dir grid --max-age 7d --max-size 300GiB
   harrowgate retention --dir grid --max-age 0 --max-size 0    # never drop an unread record`,
 		Args: cobra.NoArgs,
 	}
-	var age config.Duration
+	var age, least config.Duration
 	var size sizeWithUnit
 	cmd.Flags().Var(&age, "max-age", "drop records older than this, counting only time that the cluster ran; 0 for no limit")
 	cmd.Flags().Var(&size, "max-size", "drop the oldest records beyond this size, with its unit; 0 for no limit")
+	cmd.Flags().Var(&least, "keep-at-least", "keep records this long even after they have been read; 0 for no such time")
+	cmd.Flags().Lookup("keep-at-least").DefValue = "0"
 	cmd.Flags().Lookup("max-age").DefValue, cmd.Flags().Lookup("max-size").DefValue = "0", "0"
 	return onCluster(cmd, func(ctx context.Context, op *operator, _ []string) error {
 		if age.Duration > 0 && age.Duration < time.Millisecond {
 			return fmt.Errorf("--max-age is %v; the least is 1ms, and 0 means no limit", age)
 		}
 		all, err := op.configure(ctx, admin.Configure{
+			MinAgeMS: ifGiven(cmd, "keep-at-least", least.Milliseconds()),
 			MaxAgeMS: ifGiven(cmd, "max-age", age.Milliseconds()),
 			MaxBytes: ifGiven(cmd, "max-size", int64(size.Size)),
 		})
@@ -178,15 +184,19 @@ func retentionDiffers(primaries []admin.Status) error {
 
 func describeRetention(r admin.Retention) string {
 	age, size := fromMillis(r.MaxAgeMS).String(), config.Size(r.MaxBytes).Rounded()
+	until := "until read"
+	if r.MinAgeMS > 0 {
+		until = "for at least " + fromMillis(r.MinAgeMS).String() + " and until read"
+	}
 	switch {
 	case r.MaxAgeMS > 0 && r.MaxBytes > 0:
-		return "until read, but at most " + age + " and " + size
+		return until + ", but at most " + age + " and " + size
 	case r.MaxAgeMS > 0:
-		return "until read, but at most " + age
+		return until + ", but at most " + age
 	case r.MaxBytes > 0:
-		return "until read, but at most " + size
+		return until + ", but at most " + size
 	default:
-		return "until read, with no age or size limit"
+		return until + ", with no age or size limit"
 	}
 }
 

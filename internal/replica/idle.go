@@ -107,7 +107,7 @@ func (n *Node) wantsIdleEntry(now time.Duration) bool {
 	case a.passes < s.until && (waited >= sparingEvery || takesPriority()):
 		return true
 	case !a.Full:
-		return a.Sessions > 0 || a.Protected > 0 || a.expiring || a.Limits.MaxAge > 0 && a.floor < a.commit
+		return a.Sessions > 0 || a.Protected > 0 || a.expiring || (a.Limits.MaxAge > 0 || t.refusing && a.shared.MinAge() > 0) && a.floor < a.commit
 	case waited < linger:
 		return false
 	case a.due.Pending && t.ageing.Due(a.due.In):

@@ -58,6 +58,7 @@ type Configure struct {
 	LeaseMS  *int64 `json:"lease_ms,omitempty"`
 	Receipts *int   `json:"receipts,omitempty"`
 	Topics   *int   `json:"topics,omitempty"`
+	MinAgeMS *int64 `json:"keep_at_least_ms,omitempty"`
 	MaxAgeMS *int64 `json:"max_age_ms,omitempty"`
 	MaxBytes *int64 `json:"max_bytes,omitempty"`
 }
@@ -87,6 +88,7 @@ func (c Configure) Apply(limits Limits, retention Retention) (Limits, Retention)
 	set(&limits.LeaseMS, c.LeaseMS)
 	set(&limits.Receipts, c.Receipts)
 	set(&limits.Topics, c.Topics)
+	set(&retention.MinAgeMS, c.MinAgeMS)
 	set(&retention.MaxAgeMS, c.MaxAgeMS)
 	set(&retention.MaxBytes, c.MaxBytes)
 	return limits, retention
@@ -103,7 +105,7 @@ const maxAge = 100 * 365 * 24 * time.Hour
 func (c Configure) validate() error {
 	valid := config.DefaultLimits()
 	l, r := c.Apply(Limits{valid.Sessions, valid.Lease.Milliseconds(), valid.Receipts, valid.Topics}, Retention{})
-	if min(l.LeaseMS, r.MaxAgeMS, r.MaxBytes) < 0 || max(l.LeaseMS, r.MaxAgeMS) > maxAge.Milliseconds() {
+	if min(l.LeaseMS, r.MinAgeMS, r.MaxAgeMS, r.MaxBytes) < 0 || max(l.LeaseMS, r.MinAgeMS, r.MaxAgeMS) > maxAge.Milliseconds() {
 		return errors.New("a time or size is negative, or a time is over 100 years")
 	}
 	if l.Receipts == broker.Automatic {

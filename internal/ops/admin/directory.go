@@ -182,6 +182,9 @@ func (gs Groups) Configure(ctx context.Context, limits Configure) error {
 		return err
 	}
 	if primary.Format < int(wire.Format5) { // during an upgrade, each group still has limits of its own
+		if limits.MinAgeMS != nil {
+			return ErrNoDirectory
+		}
 		_, err := gs.Commit(ctx, change)
 		return err
 	}

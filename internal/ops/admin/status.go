@@ -158,6 +158,7 @@ type Limits struct {
 
 // Retention says when unread records may be dropped. Zero means never.
 type Retention struct {
+	MinAgeMS int64 `json:"keep_at_least_ms,omitempty"`
 	MaxAgeMS int64 `json:"max_age_ms"`
 	MaxBytes int64 `json:"max_bytes"`
 }

@@ -118,7 +118,7 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		EarlierThrough: seam.earlierThrough(skips, uint64(shared)), Began: uint64(skips[len(skips)-1].To),
 		Floor: uint64(stats.Floor), Through: uint64(shared), Last: uint64(found.Head.Last), Shared: state.Views().Place(shared),
 		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
-		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes},
+		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes, MinAgeMS: state.Shared().MinAge().Milliseconds()},
 		Topics:    stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
 		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), Head: head,
 	}, target.SaveMeta(vsr.Meta{View: head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})

@@ -329,6 +329,9 @@ func (b *Broker) Sweeping() bool { return b.retention.sweep.visited > 0 }
 
 // Expired reports whether the next pass of the sweep would release records for their age.
 func (b *Broker) Expired() bool {
+	if in, holds := b.untilOldEnough(); holds && in <= 0 && b.table.Frozen() {
+		return true
+	}
 	marks := b.retention.marks
 	next := sort.Search(len(marks), func(i int) bool { return marks[i].commit > b.release.cut.commit })
 	return b.limits.MaxAge > 0 && next < len(marks) && b.time-marks[next].time >= b.limits.MaxAge

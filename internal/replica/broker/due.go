@@ -33,6 +33,9 @@ func (b *Broker) Due() Due {
 	if b.limits.MaxAge > 0 && b.Floor() < b.commit {
 		d.Pending, d.In = true, b.untilAged()
 	}
+	if in, holds := b.untilOldEnough(); holds {
+		d.Pending, d.In = true, min(d.In, in)
+	}
 	if !b.Expiring() {
 		return d
 	}

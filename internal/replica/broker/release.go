@@ -119,11 +119,12 @@ func (b *Broker) aim() {
 		r.ledger.setCut(r.cut.lastRecord)
 	}
 	raise(&r.bound, []mark{r.cut}, 1)
-	if b.format >= wire.Format3 && b.table.Frozen() {
+	least := b.Shared().MinAge()
+	if b.format >= wire.Format3 && b.table.Frozen() && least == 0 {
 		raise(&r.bound, []mark{{b.commit, b.lastRecord, b.bytes, b.time}}, 1) // the next mark may be minutes away
 	}
 	raise(&r.bound, marks, sort.Search(len(marks), func(i int) bool {
-		return !b.table.Frozen() && b.bytes-marks[i].bytes < uint64(limits.KeepBytes)
+		return !b.table.Frozen() && b.bytes-marks[i].bytes < uint64(limits.KeepBytes) || b.time-marks[i].time < least
 	}))
 }
 

@@ -43,5 +43,5 @@ func IsRemedy(commands []byte) bool {
 // isRemedyChange reports whether a change to the directory sets the retention, or is a revocation.
 func isRemedyChange(c directory.Change) bool {
 	sameKey := func(retention directory.Change) bool { return retention.Key == c.Key }
-	return c.Verb == directory.Retire || slices.ContainsFunc(LimitChanges(Limits{}, FieldMaxAge|FieldMaxBytes), sameKey)
+	return c.Verb == directory.Retire || c.Key == minAgeKey || slices.ContainsFunc(LimitChanges(Limits{}, FieldMaxAge|FieldMaxBytes), sameKey)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -32,7 +33,13 @@ func (b backend) directoryCommands(change admin.Change) (commands []byte, count 
 	first := b.config.Group().Index == 0
 	switch d := change.Directory; {
 	case change.Configure != nil && first && format >= wire.Format5:
-		return broker.AppendDecide(nil, broker.LimitChanges(limitsOf(change.Configure))), 1, nil
+		changes := broker.LimitChanges(limitsOf(change.Configure))
+		if least := change.Configure.MinAgeMS; least != nil {
+			changes = append(changes, broker.MinAgeChange(time.Duration(*least)*time.Millisecond))
+		}
+		return broker.AppendDecide(nil, changes), 1, nil
+	case change.Configure != nil && change.Configure.MinAgeMS != nil:
+		return nil, 0, admin.ErrNoDirectory
 	case d == nil:
 		return nil, 0, nil
 	case format < wire.Format5:

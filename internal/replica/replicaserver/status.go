@@ -18,8 +18,11 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		return b.openingStatus(), nil
 	}
 	var stats broker.Stats
+	var shared broker.Shared
 	var forgetful *admin.ForgetfulMQTT
-	node, err := b.query(func(state *broker.Broker) { stats, forgetful = state.Stats(), forgetfulMQTT(state) })
+	node, err := b.query(func(state *broker.Broker) {
+		stats, shared, forgetful = state.Stats(), state.Shared(), forgetfulMQTT(state)
+	})
 	if err != nil {
 		return admin.Status{}, err
 	}
@@ -35,7 +38,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 		Sessions: table.Sessions, SessionBytes: table.TableBytes, Receipts: table.Receipts, ReceiptBytes: table.ReceiptBytes,
 		Topics: stats.Topics, Consumers: stats.Consumers, Revocations: stats.Revocations, Edges: node.Edges,
 		Limits:    admin.Limits{Sessions: limits.Sessions, LeaseMS: limits.Lease.Milliseconds(), Receipts: limits.Receipts, Topics: limits.Topics},
-		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes},
+		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes, MinAgeMS: shared.MinAge().Milliseconds()},
 		Log: admin.Log{
 			Floor: uint64(stats.Floor), Bytes: node.DiskUsed, Budget: int64(b.config.DiskBudget), Full: stats.Full || node.DiskFull || node.Refusing,
 			FullBecause: string(node.Room.Shortage), CheckpointBytes: node.Room.Checkpoints, FreeBytes: node.Room.Free,
