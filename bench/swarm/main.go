@@ -28,9 +28,9 @@ import (
 )
 
 type options struct {
-	binary, edgeCores, profile        string
-	replicas, gateways, rate, workers int
-	warmup, length                    time.Duration
+	binary, edgeCores, profile, backup string
+	replicas, gateways, rate, workers  int
+	warmup, length                     time.Duration
 }
 
 func main() {
@@ -38,6 +38,7 @@ func main() {
 	flag.StringVar(&o.binary, "harrowgate", "harrowgate", "the executable")
 	flag.StringVar(&o.edgeCores, "edge-cores", "", "run the edge on these cores, such as 0-3; it needs taskset")
 	flag.StringVar(&o.profile, "profile", "", "save the edge's CPU profile in this file")
+	flag.StringVar(&o.backup, "backup", "", "run a following backup meanwhile, and leave it in this new folder")
 	flag.IntVar(&o.replicas, "replicas", 5, "3 or 5")
 	flag.IntVar(&o.gateways, "gateways", 10_000_000, "the size of the fleet")
 	flag.IntVar(&o.rate, "rate", 100_000, "writes that fall due in a second")
@@ -76,6 +77,9 @@ func run(ctx context.Context, o *options) (err error) {
 	began := time.Now()
 	for _, w := range workers {
 		group.Go(func() error { return w.run(running, began) })
+	}
+	if o.backup != "" {
+		group.Go(func() error { return followWithBackup(running, c, o, began) })
 	}
 	usageAt := func(at time.Duration) []local.Usage {
 		select {
