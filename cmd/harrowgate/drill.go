@@ -44,7 +44,7 @@ The scenario "drawn" is made up from --seed: fleets, surges and slow or absent r
 	flags.StringVar(&options.Records, "records", "", "keep the shards' and the observer's records in this `folder`")
 	flags.IntVar(&options.Shards, "shards", 0, "processes that run gateways (default: as many as the fleet needs)")
 	flags.IntVar(&options.Edges, "edges", 0, "edges of a new cluster (default: as many as the fleet needs)")
-	flags.IntVar(&options.Replicas, "replicas", 5, "replicas in each group of a new cluster: 5 or 3")
+	flags.IntVar(&options.Replicas, "replicas", 0, "replicas in each group of a new cluster: 5 or 3 (default 5, unless the scenario says)")
 	flags.IntVar(&options.ReplicationGroups, "groups", 1, "replication groups of a new cluster; an event on replicas happens in each")
 	flags.DurationVar(&options.Lease, "lease", 0, "session lease of a new cluster (default 30s)")
 	flags.IntVar(&options.Receipts, "receipts", 0, "receipts of a new cluster (default: those of init, times --scale)")
@@ -57,6 +57,9 @@ The scenario "drawn" is made up from --seed: fleets, surges and slow or absent r
 		p, err := plan(args)
 		if err != nil {
 			return err
+		}
+		if !cmd.Flags().Changed("replicas") {
+			options.Replicas = p.Replicas
 		}
 		switch {
 		case *show:

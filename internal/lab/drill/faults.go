@@ -61,8 +61,6 @@ type saboteur struct {
 
 func newSaboteur(p *Plan, cluster *local.Cluster, group int, start time.Time, recent func() int) *saboteur {
 	s := &saboteur{plan: p, cluster: cluster, group: group, start: start, recent: recent, primaries: map[float64]int{}, victims: map[scenario.TargetKind][]*victim{}}
-	s.aimAt(cluster.Group(group))
-	s.admin.Store(cluster.Groups[group])
 	for _, n := range cluster.Edges {
 		s.victims[scenario.OnEdges] = append(s.victims[scenario.OnEdges], &victim{node: n})
 	}
@@ -74,9 +72,11 @@ func (s *saboteur) until(ctx context.Context, t float64) error {
 	return link.Sleep(ctx, scenario.Seconds(min(t, s.plan.Duration))-time.Since(s.start))
 }
 
-// run returns when every event has been performed and undone.
-func (s *saboteur) run(ctx context.Context) error {
-	events := slices.DeleteFunc(s.plan.clusterEvents(), func(e scenario.Event) bool { return e.On == scenario.OnEdges && s.group > 0 })
+// run returns when every event from a time on has been performed and undone. It leaves the splits to its gang.
+func (s *saboteur) run(ctx context.Context, from float64) error {
+	events := slices.DeleteFunc(s.plan.clusterEvents(), func(e scenario.Event) bool {
+		return e.On == scenario.OnEdges && s.group > 0 || e.Action == scenario.Split || e.At.Lo < from
+	})
 	slices.SortStableFunc(events, func(a, b scenario.Event) int { return cmp.Compare(a.At.Lo, b.At.Lo) })
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -159,7 +159,7 @@ func (s *saboteur) begin(ctx context.Context, group *errgroup.Group, e *scenario
 		names = append(names, name)
 	}
 	fault := s.plan.fault(e, strings.Join(names, ", "))
-	if e.On == scenario.OnReplicas && len(s.cluster.Groups) > 1 {
+	if e.On == scenario.OnReplicas && len(s.cluster.Groups)+len(s.plan.splits()) > 1 {
 		fault.What += fmt.Sprint(" in group ", s.group)
 	}
 	fault.At = time.Since(s.start).Round(time.Millisecond).Seconds()

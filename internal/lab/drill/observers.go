@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/scenario"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // AllGroups has one process watch every replication group.
@@ -27,11 +28,12 @@ func newObservers(ctx context.Context, p *Plan, cluster config.Cluster, only int
 			return nil, fmt.Errorf("the scenario has listeners on %q, so the cluster must be made with --commands %[1]s", prefix)
 		}
 	}
-	for group := range cluster.GroupCount() {
+	last := p.lastMap(cluster)
+	for group := range last.Count() {
 		if only != AllGroups && only != group {
 			continue
 		}
-		o, err := observe.New(ctx, p.Scenario, cluster, group)
+		o, err := observe.New(ctx, p.Scenario, cluster, wire.Ownership{Map: last, Group: group})
 		if err != nil {
 			all.close()
 			return nil, err

@@ -92,6 +92,9 @@ func (p *Plan) check() error {
 	if p.Warm && scenario.Seconds(p.Duration+p.Drain) > fleet.LongestWarmRun {
 		return fmt.Errorf("duration and drain come to %g s, and a warm run can last %.0f s", p.Duration+p.Drain, fleet.LongestWarmRun.Seconds())
 	}
+	if err := p.checkSplits(); err != nil {
+		return err
+	}
 	for _, g := range p.Groups {
 		if err := pki.CheckName(fmt.Sprintf("%s%s-%d", scenario.Root, g.Name, g.Count)); err != nil {
 			return fmt.Errorf("group %q cannot give its name to credentials: %w", g.Name, err)
@@ -114,6 +117,9 @@ func (p *Plan) clusterEvents() []scenario.Event {
 func (p *Plan) outsideFaults(promised bool) ([]record.Fault, error) {
 	var faults []record.Fault
 	for _, e := range p.clusterEvents() {
+		if e.Action == scenario.Split {
+			return nil, fmt.Errorf("the scenario has a split at %g s, which the drill can follow only in a cluster of its own", e.At.Lo)
+		}
 		if !promised {
 			return nil, fmt.Errorf("the scenario has a %s at %g s, which the drill can do only to a cluster of its own; "+
 				"to do it yourself, pass --outside-faults", e.Action, e.At.Lo)
@@ -148,7 +154,7 @@ func Shard(ctx context.Context, p *Plan, cluster config.Cluster, index, of int, 
 	if err != nil {
 		return nil, err
 	}
-	shard, err := fleet.New(p.Scenario, index, of, authority, cluster.BinaryAddresses(), cluster.Group(0))
+	shard, err := fleet.New(p.Scenario, index, of, authority, cluster.BinaryAddresses(), p.lastMap(cluster))
 	if err != nil {
 		return nil, err
 	}
@@ -209,8 +215,9 @@ func Observe(ctx context.Context, p *Plan, cluster config.Cluster, group int, st
 	}
 	defer showProgress(progress, p, watching, start)()
 	var writes uint64
+	logs := cluster.Map()
 	for d := range p.Devices(0, 1) {
-		if logs := cluster.GroupCount(); group == AllGroups || group == wire.GroupOf(fleet.CredentialName(p.Scenario, d.ID, logs), logs) {
+		if group == AllGroups || group == wire.Owner(logs, fleet.CredentialName(p.Scenario, d.ID, logs.Count())) {
 			writes += d.Writes()
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/drill/report"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -96,6 +97,9 @@ func (r *runner) play(ctx context.Context) (_ []*record.Record, err error) {
 		}
 		return r.playParts(ctx)
 	}
+	if most := max(1, r.ReplicationGroups) << min(len(r.splits()), 8); most > wire.MaxGroups && len(r.splits()) > 0 {
+		return nil, fmt.Errorf("the scenario's splits would make more than the %d groups that a cluster can have", wire.MaxGroups)
+	}
 	edges, replicas := cmp.Or(r.Edges, r.edges()), max(1, r.ReplicationGroups)*cmp.Or(r.Replicas, 5)
 	_, _ = fmt.Fprintf(r.Progress, "Starting %d replicas and %d edges for %d gateways.\n", replicas, edges, r.Gateways())
 	r.wholeLog = r.budgetForWholeLog(r.work, cmp.Or(r.Replicas, 5))
@@ -156,18 +160,15 @@ func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {
 		cause := parts.Wait() // the shards end when they get no start time
 		return nil, cmp.Or(ctx.Err(), err, cause)
 	}
-	var saboteurs []*saboteur
-	for group, o := range watching {
+	for _, o := range watching {
 		if r.wholeLog > 0 {
 			o.Postpone()
 		}
 		o.Start(ctx, start)
-		if r.own != nil {
-			s := newSaboteur(r.Plan, r.own, group, start, func() int { return o.Progress().Primary })
-			saboteurs = append(saboteurs, s)
-			s.first, s.resized = saboteurs[0], o.Resized
-			parts.Go(func() error { return s.run(running) })
-		}
+	}
+	gang := &gang{runner: r, watching: watching, start: start, working: parts}
+	if r.own != nil {
+		parts.Go(func() error { return gang.run(running) })
 	}
 	defer showProgress(r.Progress, r.Plan, watching, start)()
 	if err := parts.Wait(); err != nil {
@@ -186,8 +187,8 @@ func (r *runner) playParts(ctx context.Context) ([]*record.Record, error) {
 			result = o.Finish(ctx, o.Unreachable())
 			result.Faults = r.outside
 		} else {
-			result = o.Finish(ctx, append(saboteurs[group].gone, r.crashedReplicas(group)...))
-			result.Faults = saboteurs[group].faults
+			result = o.Finish(ctx, append(gang.saboteurs[group].gone, r.crashedReplicas(group)...))
+			result.Faults = gang.saboteurs[group].faults
 		}
 		return result
 	})

@@ -33,6 +33,7 @@ const (
 	Wipe      Action = "wipe"
 	OldDisk   Action = "old_disk"
 	Resize    Action = "resize"
+	Split     Action = "split"
 	Slow      Action = "slow"
 	Cap       Action = "cap"
 	SlowDisk  Action = "slow_disk"
@@ -53,7 +54,7 @@ const (
 var actionsOn = map[TargetKind][]Action{
 	OnGroup:    {Outage, Disconnect, Reboot, Reset, Vanish, Reregister, Clone, Surge},
 	OnConsumer: {Outage, Reboot},
-	OnReplicas: {Kill, PowerLoss, Restart, Pause, Partition, Deafen, Wipe, OldDisk, Slow, Cap, SlowDisk, Resize},
+	OnReplicas: {Kill, PowerLoss, Restart, Pause, Partition, Deafen, Wipe, OldDisk, Slow, Cap, SlowDisk, Resize, Split},
 	OnEdges:    {Kill, Restart, Pause, Slow, Cap},
 	OnSite:     {Kill, PowerLoss, Pause},
 }

@@ -44,6 +44,10 @@ func Parse(text []byte) (*Scenario, error) {
 		Drain:    top.number("drain", 60, aTime),
 		TableCap: int(top.number("table_cap", 65536, integers(1, maxCount))),
 		Sites:    int(top.number("sites", 1, integers(1, maxSites))),
+		Replicas: int(top.number("replicas", 5, integers(3, 5))),
+	}
+	if s.Replicas == 4 {
+		top.fail("replicas", "a group has 5 replicas or 3")
 	}
 	if v, ok := top.take("seed"); ok {
 		top.check("seed", v, integers(0, math.MaxInt64))

@@ -17,6 +17,7 @@ type Scenario struct {
 	Warmup    float64
 	Drain     float64
 	TableCap  int
+	Replicas  int // with which each group of a new cluster begins
 	Sites     int
 	Warm      bool // see Overrides
 	Groups    []Group

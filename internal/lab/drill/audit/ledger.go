@@ -50,7 +50,8 @@ type Ledger struct {
 	clones   map[scenario.ID]*deviceLedger
 	spilled  [][]byte // the marks of devices that have more than fit a deviceLedger
 	commit   uint64
-	writers  int // devices that have a record
+	shared   uint64 // see Shares
+	writers  int    // devices that have a record
 	inverted uint64
 	found    record.Findings
 	scratch  []byte
@@ -87,6 +88,9 @@ func NewLedger(s *scenario.Scenario) *Ledger {
 	return l
 }
 
+// Shares says that other ledgers get some of the log's records through a commit number, so offsets may have gaps until then.
+func (l *Ledger) Shares(through uint64) { l.shared = through }
+
 // Count is the number of a group's records so far.
 func (l *Ledger) Count(group int) uint64 { return l.groups[group].sequence.Count }
 
@@ -95,6 +99,11 @@ func (l *Ledger) Count(group int) uint64 { return l.groups[group].sequence.Count
 func (l *Ledger) Add(r *Record) {
 	if r.Commit <= l.commit {
 		l.found.Add(BadNumbering, "commit %d follows commit %d", r.Commit, l.commit)
+	}
+	if l.commit <= l.shared && r.Commit > l.shared && l.shared != 0 {
+		for i := range l.groups {
+			clear(l.groups[i].offsets)
+		}
 	}
 	l.commit = r.Commit
 	id, n, ok := scenario.Identify(r.Payload)
@@ -116,7 +125,7 @@ func (l *Ledger) Add(r *Record) {
 	if part := l.damage(r, id, n, topic); part != "" {
 		l.found.Add(Damaged, "commit %d, write %d of %s, has the wrong %s", r.Commit, n, l.s.Name(id), part)
 	}
-	if want := group.offsets[topic]; want != 0 && r.Offset != want {
+	if want := group.offsets[topic]; want != 0 && r.Offset != want && (r.Offset < want || r.Commit > l.shared) {
 		l.found.Add(BadNumbering, "commit %d has offset %d in %q, where %d was next", r.Commit, r.Offset, r.Topic, want)
 	}
 	group.offsets[topic] = r.Offset + 1

@@ -27,7 +27,7 @@ import (
 type Shard struct {
 	s         *scenario.Scenario
 	edges     []string
-	first     wire.Group // of the cluster
+	logs      *wire.Map // the replication groups at the end of the run
 	authority *pki.Authority
 	prefixes  [][]string // by group: the topics that its credentials allow
 	gateways  []*gateway // the whole clients
@@ -48,14 +48,14 @@ type Shard struct {
 }
 
 // New issues the credentials of the shard's whole clients, in memory. For a warm run, Warm comes next.
-func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []string, first wire.Group) (*Shard, error) {
-	shard := &Shard{s: s, edges: edges, first: first, authority: authority, meter: newMeter(s, index, of), dials: map[string]map[string]*turns{"": turnsFor(edges)}}
+func New(s *scenario.Scenario, index, of int, authority *pki.Authority, edges []string, logs *wire.Map) (*Shard, error) {
+	shard := &Shard{s: s, edges: edges, logs: logs, authority: authority, meter: newMeter(s, index, of), dials: map[string]map[string]*turns{"": turnsFor(edges)}}
 	for i := range s.Groups {
 		shard.dials[s.Groups[i].Name] = turnsFor(edges)
 		shard.prefixes = append(shard.prefixes, []string{s.Groups[i].Prefix()})
 	}
-	if first.Several() {
-		shard.meter.result.Frontiers = make([]record.Frontier, first.Count)
+	if logs.Count() > 1 {
+		shard.meter.result.Frontiers = make([]record.Frontier, logs.Count())
 	}
 	var issuing errgroup.Group
 	issuing.SetLimit(runtime.GOMAXPROCS(0))
@@ -88,16 +88,16 @@ func CredentialName(s *scenario.Scenario, id scenario.ID, logs int) string {
 
 // logOf returns a device's replication group.
 func (shard *Shard) logOf(id scenario.ID) int {
-	if !shard.first.Several() {
+	if shard.logs.Count() == 1 {
 		return 0
 	}
-	return wire.GroupOf(CredentialName(shard.s, id, shard.first.Count), shard.first.Count)
+	return wire.Owner(shard.logs, CredentialName(shard.s, id, shard.logs.Count()))
 }
 
 // identity is what a device may do as a writer. Gateways of kind "command" get priority.
 func (shard *Shard) identity(id scenario.ID) pki.Identity {
 	return pki.Identity{
-		Name: CredentialName(shard.s, id, shard.first.Count), Role: pki.RoleGateway,
+		Name: CredentialName(shard.s, id, shard.logs.Count()), Role: pki.RoleGateway,
 		Topics: shard.prefixes[id.Group()], Priority: shard.s.Groups[id.Group()].Command,
 	}
 }

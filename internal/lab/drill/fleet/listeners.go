@@ -103,25 +103,28 @@ func (a *audience) connect(credential *tls.Config, gateway bool, config client.C
 	config.Transport = &pacedTransport{shard: a.shard, UDPTransport: client.UDPTransport{
 		TLSTransport: client.TLSTransport{Config: credential, DialContext: a.shard.sockets.Dial},
 	}}
-	if !gateway {
-		config.Transport = link.OneGroup(config.Transport, a.shard.first)
+	if !gateway && !config.AllGroups {
+		config.Transport = link.OneGroup(config.Transport, 0, a.shard.logs.Count())
 	}
 	return client.NewConsumer(config)
 }
 
-// positionAt returns the position before the first record that is not older than a time.
+// positionAt returns the position in the first group before the first record that is not older than a time.
 func (a *audience) positionAt(ctx context.Context, at time.Time) (uint64, error) {
-	scout, err := a.connect(a.scout, false, client.ConsumerConfig{Since: at})
+	scout, err := a.connect(a.scout, false, client.ConsumerConfig{Since: at, AllGroups: true})
 	if err != nil {
 		return 0, err
 	}
 	defer func() { _ = scout.Close() }()
 	for {
 		switch batch, err := scout.Next(ctx); {
-		case err != nil || batch.CaughtUp && len(batch.Records) == 0:
-			return batch.Through, err
+		case err != nil:
+			return 0, err
+		case batch.ServedBy != 0:
 		case len(batch.Records) > 0:
 			return batch.Records[0].Commit - 1, nil
+		case batch.CaughtUp || batch.Groups > 1 && !slices.Contains(batch.Awaited, 0):
+			return batch.Through, nil
 		}
 	}
 }

@@ -26,7 +26,7 @@ func TestGatewaysThatFindNoRoomToWakeAreAccountedFor(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	shard, err := New(s, 0, 1, cluster.Authority, cluster.Gateways(), cluster.Config.Group(0))
+	shard, err := New(s, 0, 1, cluster.Authority, cluster.Gateways(), cluster.Config.Map())
 	if err == nil {
 		err = shard.Warm(t.Context(), []string{cluster.Config.Replicas[0].Link}, secret, 0, time.Now())
 	}

@@ -44,13 +44,16 @@ type mint struct {
 // newMint asks the edges for a greeting in each replication group, and the first group's replicas for the
 // ticket keys' seeds. It asks for those as an edge does, with an edge's credential from the cluster's authority.
 func newMint(ctx context.Context, shard *Shard, replicaLinks []string, edgesSecret [32]byte) (*mint, error) {
-	m := &mint{shard: shard, greetings: make([]wire.Greeting, max(1, shard.first.Count))}
+	m := &mint{shard: shard, greetings: make([]wire.Greeting, shard.logs.Count())}
 	m.random = func(b []byte) { m.unused = m.unused[copy(b, m.unused):] }
 	var secret [16]byte
 	_, _ = rand.Read(secret[:])            // it never fails
 	m.secret, _ = aes.NewCipher(secret[:]) // nor does this, with a key of that size
 	for group := range m.greetings {
-		who := pki.Identity{Name: fmt.Sprint(scenario.Root, "probe", wire.GroupSuffix, group), Role: pki.RoleGateway, Topics: []string{scenario.Root}}
+		who := pki.Identity{Role: pki.RoleGateway, Topics: []string{scenario.Root}}
+		for try := 0; try == 0 || wire.Owner(shard.logs, who.Name) != group; try++ {
+			who.Name = fmt.Sprint(scenario.Root, "probe", try)
+		}
 		err := shard.ask(ctx, who, pki.RoleEdge, shard.edges, func(conn net.Conn) error { return greet(conn, &m.greetings[group]) })
 		if err != nil {
 			return nil, fmt.Errorf("a warm run needs an edge that gives tickets: %w", err)

@@ -35,6 +35,7 @@ type span struct{ from, to time.Duration }
 
 type source struct {
 	through atomic.Uint64 // its saved position
+	cursor  client.Cursor // takes the place of that in a run with splits
 	err     error
 }
 
@@ -45,7 +46,7 @@ func (o *Observer) newConsumer(index int) *consumer {
 	spec := &o.s.Consumers[index]
 	c := &consumer{o: o, spec: spec, sources: make([]source, len(spec.Sources)), limiter: rate.NewLimiter(rate.Inf, chunk)}
 	c.result.Sources = make([]record.Sequence, len(spec.Sources))
-	if speed := spec.Speed / float64(max(1, o.admin().Group.Count)); !math.IsInf(speed, 1) { // each replication group has its part
+	if speed := spec.Speed / float64(o.route.last.Map.Count()); !math.IsInf(speed, 1) { // each replication group has its part
 		// A second may hold a full burst as well as the steady rate.
 		burst := min(chunk, max(1, int(speed/100)))
 		c.limiter = rate.NewLimiter(rate.Limit(speed-float64(burst-1)), burst)
@@ -73,7 +74,11 @@ func (c *consumer) run(ctx context.Context, i int) {
 		if n+1 < len(c.breaks) {
 			reading, cancel = context.WithDeadline(ctx, c.o.start.Add(c.breaks[n+1].from))
 		}
-		if err := c.read(reading, i); reading.Err() == nil {
+		read := c.read
+		if c.o.route.grows {
+			read = c.readAllGroups
+		}
+		if err := read(reading, i); reading.Err() == nil {
 			c.sources[i].err = err
 		}
 		cancel()
@@ -102,6 +107,34 @@ func (c *consumer) read(ctx context.Context, i int) error {
 		c.o.take(nil, batch.Through, position, process)
 		if batch.CaughtUp {
 			_ = link.Sleep(ctx, pollInterval/2)
+		}
+	}
+}
+
+// readAllGroups is read for a run with splits, which the client must follow by itself. The cluster is new, so it begins at the oldest record.
+func (c *consumer) readAllGroups(ctx context.Context, i int) error {
+	s, last := &c.sources[i], c.o.route.last
+	reader, err := client.NewConsumer(client.ConsumerConfig{
+		Edges: c.o.edges, Transport: &client.TLSTransport{Config: c.o.tls}, Prefix: c.o.s.Groups[c.spec.Sources[i]].Prefix(), Cursor: new(s.cursor),
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = reader.Close() }()
+	for {
+		batch, err := reader.Next(ctx)
+		if err != nil {
+			return err
+		}
+		for records := range slices.Chunk(c.o.route.own(batch.Records, false), c.limiter.Burst()) {
+			if err := link.Sleep(ctx, c.limiter.ReserveN(time.Now(), len(records)).Delay()); err != nil {
+				return err
+			}
+			c.process(i, records)
+			s.cursor = batch.CursorAt(&records[len(records)-1])
+		}
+		if s.cursor = batch.Cursor; batch.ServedBy == last.Group {
+			s.through.Store(batch.Through)
 		}
 	}
 }

@@ -49,7 +49,7 @@ func (f *follower) read(ctx context.Context, replica int) error {
 		if err != nil {
 			return err
 		}
-		f.o.take(batch.Records, batch.Through, &f.through, func(records []client.Record, through uint64) {
+		f.o.take(f.o.route.own(batch.Records, true), batch.Through, &f.through, func(records []client.Record, through uint64) {
 			for i := range records {
 				audit.ExtendReplica(&f.result, f.o.after, audited.Record(&records[i]))
 				f.last = records[i].Commit

@@ -21,6 +21,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -40,6 +41,7 @@ type Observer struct {
 	edges  []string
 	tls    *tls.Config
 	lineup atomic.Pointer[lineup]
+	route  route
 	after  uint64 // the last commit number before the run
 	start  time.Time
 
@@ -61,12 +63,13 @@ type Observer struct {
 
 	postponing atomic.Bool // see Postpone
 
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	stop, stopConsumers context.CancelFunc
+	running, consuming  sync.WaitGroup
+	watchAgain          func()
 }
 
-// New makes ready to watch a running cluster. It must return before the first write.
-func New(ctx context.Context, s *scenario.Scenario, cluster config.Cluster, group int) (*Observer, error) {
+// New makes ready to watch one of the groups that a running cluster will have at the end. It must return before the first write.
+func New(ctx context.Context, s *scenario.Scenario, cluster config.Cluster, group wire.Ownership) (*Observer, error) {
 	o, err := connect(s, cluster, group)
 	if err != nil {
 		return nil, err
@@ -78,7 +81,7 @@ func New(ctx context.Context, s *scenario.Scenario, cluster config.Cluster, grou
 	return o, nil
 }
 
-func connect(s *scenario.Scenario, cluster config.Cluster, group int) (*Observer, error) {
+func connect(s *scenario.Scenario, cluster config.Cluster, last wire.Ownership) (*Observer, error) {
 	authority, err := cluster.Authority()
 	if err != nil {
 		return nil, err
@@ -87,12 +90,13 @@ func connect(s *scenario.Scenario, cluster config.Cluster, group int) (*Observer
 	if err != nil {
 		return nil, err
 	}
-	o := &Observer{s: s, edges: cluster.BinaryAddresses(), tls: credential.ClientTLS(pki.RoleEdge), end: open, stop: func() {}}
+	o := &Observer{s: s, edges: cluster.BinaryAddresses(), tls: credential.ClientTLS(pki.RoleEdge), end: open, stop: func() {}, stopConsumers: func() {}}
 	groups, err := admin.OpenGroups(cluster)
 	if err != nil {
 		return nil, err
 	}
-	o.Resized(groups[group], cluster.SizeOf(group))
+	o.route = route{last, cluster.Map(), last.Map.Count() > cluster.GroupCount()}
+	o.Resized(groups[o.route.group()], cluster.SizeOf(o.route.group()))
 	return o, nil
 }
 
@@ -108,6 +112,7 @@ func (o *Observer) setUp(ctx context.Context, replicas int) error {
 	}
 	o.after, o.freed = primary.Commit, primary.Commit
 	o.log = merged{ledger: audit.NewLedger(o.s), through: o.after}
+	o.log.ledger.Shares(o.route.sharedThrough())
 	o.status.begin(primary, o.admin().Group, replicas)
 	for i := range replicas {
 		o.replicas = append(o.replicas, o.newFollower(i))
@@ -127,6 +132,19 @@ func (o *Observer) Postpone() { o.postponing.Store(true) }
 // Start begins to watch a run that starts at the time given. Close ends it.
 func (o *Observer) Start(ctx context.Context, start time.Time) {
 	o.start = start
+	consuming, cancel := context.WithCancel(ctx)
+	o.stopConsumers = cancel
+	for _, c := range o.consumers {
+		for i := range c.sources {
+			o.consuming.Go(func() { c.run(consuming, i) })
+		}
+	}
+	o.watchAgain = func() { o.watch(ctx) }
+	o.watch(ctx)
+}
+
+// watch starts all that must start again after a split.
+func (o *Observer) watch(ctx context.Context) {
 	ctx, o.stop = context.WithCancel(ctx)
 	for i := range o.replicas {
 		o.running.Go(func() { o.sample(ctx, i) })
@@ -141,11 +159,6 @@ func (o *Observer) Start(ctx context.Context, start time.Time) {
 	if o.rover != nil {
 		o.running.Go(func() { o.rove(ctx) })
 	}
-	for _, c := range o.consumers {
-		for i := range c.sources {
-			o.running.Go(func() { c.run(ctx, i) })
-		}
-	}
 	o.running.Go(func() { o.advancePositions(ctx) })
 }
 
@@ -157,10 +170,16 @@ func (o *Observer) followers() []*follower {
 	return o.replicas
 }
 
+func (o *Observer) halt() {
+	o.stop()
+	o.stopConsumers()
+	o.running.Wait()
+	o.consuming.Wait()
+}
+
 // Close stops the observer and releases its connections.
 func (o *Observer) Close() {
-	o.stop()
-	o.running.Wait()
+	o.halt()
 	for _, p := range o.positions {
 		_ = p.keeper.Close()
 	}
@@ -193,13 +212,12 @@ func (o *Observer) Finish(ctx context.Context, gone []int) *record.Observer {
 			await(ctx, func() bool { return c.sources[i].through.Load() >= o.end })
 		}
 	}
-	result := &record.Observer{Index: o.admin().Group.Index, Of: o.admin().Group.Count, After: o.after, End: o.end, NoPrimary: noPrimary, Edges: len(o.edges), Rereads: o.reread(ctx, present)}
+	result := &record.Observer{Index: o.route.last.Group, Of: o.route.last.Map.Count(), After: o.after, End: o.end, NoPrimary: noPrimary, Edges: len(o.edges), Rereads: o.reread(ctx, present)}
 	agreeing, cancelAgreeing := context.WithTimeout(ctx, agreeTimeout)
 	defer cancelAgreeing()
 	await(agreeing, func() bool { return o.status.atOneCommit(gone) })
 
-	o.stop()
-	o.running.Wait()
+	o.halt()
 	if o.rover != nil {
 		result.Log, result.Away = new(o.rover.close()), o.status.away
 		if err := o.postEnd(ctx); err != nil {
@@ -245,7 +263,7 @@ func (o *Observer) take(records []client.Record, through uint64, position *atomi
 }
 
 func (o *Observer) reader(c client.ConsumerConfig) (*client.Consumer, error) {
-	c.Edges, c.Transport = o.edges, link.OneGroup(&client.TLSTransport{Config: o.tls}, o.admin().Group)
+	c.Edges, c.Transport = o.edges, link.OneGroup(&client.TLSTransport{Config: o.tls}, o.route.group(), o.route.known.Count())
 	return client.NewConsumer(c)
 }
 

@@ -60,8 +60,12 @@ func (o *Observer) openPositions(ctx context.Context) error {
 	return nil
 }
 
+func (o *Observer) keeperOf(group string, at uint64) (*client.Consumer, error) {
+	return o.reader(client.ConsumerConfig{Name: positionPrefix + group, Prefix: positionPrefix + group + "/", After: at})
+}
+
 func (o *Observer) openPosition(ctx context.Context, group string, at uint64) error {
-	keeper, err := o.reader(client.ConsumerConfig{Name: positionPrefix + group, Prefix: positionPrefix + group + "/", After: at})
+	keeper, err := o.keeperOf(group, at)
 	if err == nil {
 		o.positions = append(o.positions, position{group, keeper})
 		err = keeper.Commit(ctx, at)

@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/scenario"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -28,7 +29,7 @@ func Witness(ctx context.Context, s *scenario.Scenario, cluster config.Cluster, 
 		return nil, fmt.Errorf("there is no replica %d; they are 0 to %d", replica, len(cluster.Replicas)-1)
 	}
 	group, replica := cluster.Seat(replica)
-	o, err := connect(s, cluster, group.Index)
+	o, err := connect(s, cluster, wire.Ownership{Map: cluster.Map(), Group: group.Index})
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,126 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"corvale.example/harrowgate/internal/lab/drill/record"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/scenario"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// splits returns the times at which every group is split, in order.
+func (p *Plan) splits() (times []float64) {
+	for _, e := range p.clusterEvents() {
+		if e.Action == scenario.Split {
+			times = append(times, e.At.Lo)
+		}
+	}
+	slices.Sort(times)
+	return times
+}
+
+func (p *Plan) checkSplits() error {
+	switch {
+	case len(p.splits()) == 0:
+	case slices.ContainsFunc(p.clusterEvents(), func(e scenario.Event) bool {
+		return e.At.Lo >= p.splits()[0] && slices.Contains([]scenario.Action{scenario.Partition, scenario.Deafen, scenario.Wipe}, e.Action)
+	}):
+		return errors.New("no partition, deafen or wipe may begin after a split")
+	case p.Warm:
+		return errors.New("a warm run cannot have a split")
+	case slices.ContainsFunc(p.Listeners, func(l scenario.Listeners) bool { return l.Gateways < 0 }):
+		return errors.New("in a run with a split, all listeners must be gateways")
+	}
+	return nil
+}
+
+// lastMap returns which group will own each gateway at the end of the run. The splits that are yet to come have no commit numbers.
+func (p *Plan) lastMap(cluster config.Cluster) *wire.Map {
+	m := cluster.Map()
+	for range p.splits() {
+		for parent := range m.Count() {
+			m = m.With(wire.GroupSplit{Parent: parent})
+		}
+	}
+	return m
+}
+
+// A gang is the saboteurs of all the groups that there are so far, and performs the splits.
+type gang struct {
+	*runner
+	watching  observers
+	start     time.Time
+	working   *errgroup.Group
+	saboteurs []*saboteur // by group
+}
+
+// run starts the saboteurs, and then splits. The caller waits for g.working.
+func (g *gang) run(ctx context.Context) error {
+	for group, client := range g.own.Groups {
+		g.enlist(ctx, g.own.Group(group), client, 0)
+	}
+	for _, at := range g.splits() {
+		if err := g.saboteurs[0].until(ctx, at); err != nil {
+			return err
+		}
+		for _, parent := range g.saboteurs {
+			if err := g.split(ctx, parent); err != nil {
+				return fmt.Errorf("split of group %d at %g s: %w", parent.group, at, err)
+			}
+		}
+	}
+	return nil
+}
+
+// enlist starts the next group's saboteur, for the events from a time on.
+func (g *gang) enlist(ctx context.Context, replicas []*local.Replica, client *admin.Client, from float64) {
+	group := len(g.saboteurs)
+	s := newSaboteur(g.Plan, g.own, group, g.start, func() int { return g.watching[group].Progress().Primary })
+	s.aimAt(replicas)
+	s.admin.Store(client)
+	g.saboteurs = append(g.saboteurs, s)
+	s.first, s.resized = g.saboteurs[0], func(client *admin.Client, size int) {
+		for _, o := range g.watching {
+			if o.Watches() == group {
+				o.Resized(client, size)
+			}
+		}
+	}
+	g.working.Go(func() error { return s.run(ctx, from) })
+}
+
+// split returns once the new group serves.
+func (g *gang) split(ctx context.Context, parent *saboteur) error {
+	limited, cancel := context.WithTimeout(ctx, resizeTimeout)
+	defer cancel()
+	began, child := g.now(), len(g.saboteurs)
+	replicas, cluster, err := g.own.Split(limited, parent.group)
+	if err != nil {
+		return err
+	}
+	parent.aiming.Lock()
+	parent.faults = append(parent.faults, record.Fault{At: began, Until: g.now(), What: fmt.Sprintf("split group %d from group %d", child, parent.group)})
+	parent.aiming.Unlock()
+	clients, err := admin.OpenGroups(cluster)
+	if err != nil {
+		return err
+	}
+	g.enlist(ctx, replicas, clients[child], g.now())
+	for _, o := range g.watching {
+		if err := o.FollowSplit(ctx, cluster.Map(), clients[child], len(replicas)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *gang) now() float64 { return time.Since(g.start).Round(time.Millisecond).Seconds() }
