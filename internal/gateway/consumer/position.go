@@ -99,7 +99,7 @@ func (l *track) sendOperation() {
 		} else {
 			m.SetPlace(op.place())
 		}
-		m.Optional = op.Optional && l.witness.View != 0 // the open has shown that the cluster is in format 5
+		m.Optional = op.Optional && l.witness.View != 0                                     // the open has shown that the cluster is in format 5
 		if m.Op == wire.PositionAdvance && cmp.Or(l.witness.View, l.at.View, m.View) != 0 { // the open may have been in format 4
 			m.Unhanded = l.unhanded(m.Commit)
 		}

@@ -44,6 +44,8 @@ type clerk struct {
 	account *account
 	started time.Duration
 	slow    bool
+	// holdsCommits leaves it to a story when the clerk commits.
+	holdsCommits bool
 
 	taken      tally
 	confirmed  tally // as its account had it at the start
@@ -100,7 +102,11 @@ func (b *billing) hire(d *account) *clerk {
 	}
 	k.start(k, config, d.cursor)
 	b.clerks, d.newest = append(b.clerks, k), k
-	k.proc.every(pick(w.rand, 20*ms, 150*ms, 500*ms), k.commit)
+	k.proc.every(pick(w.rand, 20*ms, 150*ms, 500*ms), func() {
+		if !k.holdsCommits {
+			k.commit()
+		}
+	})
 	k.proc.after(0, k.drive)
 	return k
 }

@@ -60,7 +60,7 @@ func TestGatewaysWokenAsTheRunEndsAreAccountedFor(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	shard := &Shard{s: s, meter: newMeter(s, 0, 1)}
+	shard := &Shard{s: s, logs: new(wire.Map), meter: newMeter(s, 0, 1)}
 	shard.clock.Start = time.Now().Add(-time.Minute)
 	shard.ctx, shard.fail = context.WithCancelCause(t.Context())
 	shard.fail(nil)

@@ -101,4 +101,7 @@ func (m *monitor) beginChild(primary admin.Status) {
 	m.table.Registrations, m.table.Evictions = 0, 0
 	m.away = slices.Repeat([]bool{true}, len(m.away))
 	m.states = audit.States{}
+	for i := range m.usage {
+		m.usage[i].PeakBytes = 0
+	}
 }
