@@ -2,7 +2,7 @@
 # Times the ways into a cluster other than the main one, once each, on real
 # processes. It prints a line for each, and stops at the first wrong answer.
 #
-#   bench/ways/run.sh [writes] [files] [restart]    # all three by default
+#   bench/ways/run.sh [doors] [outboxes] [writes] [files] [restart]    # all by default
 #
 # HARROWGATE names the executable to time, which is otherwise built from this tree.
 # restart needs six times BUDGET (default 4GiB, a replica's) free in TMPDIR.
@@ -41,16 +41,39 @@ lines() { head -c $(($1 * $2 * 3 / 4)) /dev/urandom | base64 -w "$2"; } # count,
 printed() { cmp "$work/out" "$work/$1"; }
 counted() { [[ $(wc -l <"$work/out") == "$1" ]] || { echo "expected $1 lines" >&2 && return 1; }; }
 
+library() { # what, flags of bench/peers
+	[[ -e $work/peers ]] || go build -C bench/peers -o "$work/peers" .
+	"$work/peers" run -peer harrowgate -harrowgate "$hg" -window 2s "${@:2}" >"$work/out"
+	grep -qE '"Acked":([0-9]+),.*"Stored":\1,' "$work/out"
+	echo "$1: $(grep -oE '"(PerSec|P50|P99)":[0-9.]+' "$work/out" | xargs)"
+}
+
+doors() {
+	local door
+	for door in https qos1 qos2; do
+		library "$door, 16 B" -peer "harrowgate-$door" -workload W1 -connections 500 -payload 16
+		library "$door, 200 kB" -peer "harrowgate-$door" -workload W1 -connections 16 -payload 200000
+	done
+	library "https, alone" -peer harrowgate-https -workload lone
+	library "qos2, alone" -peer harrowgate-qos2 -workload lone
+}
+
+outboxes() {
+	local input count size
+	start
+	for input in "1 100" "10000 100" "300 200000"; do
+		read -r count size <<<"$input"
+		lines "$count" "$size" >"$work/in"
+		"$hg" credential issue "box-$count" --role gateway --topics box/ --out "$work/box-$count.pem" >/dev/null
+		timed "outbox, $count of $size B" "$hg" publish "box/$count/" "$work/in" --outbox "$work/box-$count" --credential "$work/box-$count.pem"
+		"$hg" consume "box/$count/" >"$work/out"
+		printed in
+	done
+	stop
+	rm -r "$HARROWGATE_DIR"
+}
+
 writes() {
-	go build -C bench/peers -o "$work/peers" .
-	library() {
-		"$work/peers" run -peer harrowgate -harrowgate "$hg" -window 2s "${@:2}" >"$work/out"
-		grep -qE '"Acked":([0-9]+),.*"Stored":\1,' "$work/out"
-		echo "$1: $(grep -oE '"(PerSec|P50|P99)":[0-9.]+' "$work/out" | xargs)"
-	}
-	library "HTTPS, 16 B" -peer harrowgate-https -workload W1 -connections 500 -payload 16
-	library "HTTPS, 256 KiB" -peer harrowgate-https -workload W1 -connections 16 -payload 262144
-	library "HTTPS, alone" -peer harrowgate-https -workload lone
 	library "16 B" -workload W2 -payload 16
 	library "256 KiB" -workload W1 -connections 16 -depth 2 -payload 262144
 	library "one topic" -workload W2
@@ -131,10 +154,10 @@ restart() {
 	rm -r "$HARROWGATE_DIR"
 }
 
-(($#)) || set -- writes files restart
+(($#)) || set -- doors outboxes writes files restart
 for part; do
 	case $part in
-	writes | files | restart) "$part" ;;
+	doors | outboxes | writes | files | restart) "$part" ;;
 	*) echo "no part is named $part" >&2 && exit 2 ;;
 	esac
 done
