@@ -97,6 +97,7 @@ func NewReaders(core *reads.Core, staged func()) *Readers {
 func (r *Readers) Start(now time.Duration, read *Read) {
 	c := &caller{readers: r, way: read.way}
 	if read.collect == nil {
+		c.way.back.Shrink()
 		r.core.Listen(now, &read.registration, c)
 	} else {
 		r.core.Ask(now, reads.NewClient(c), read.collect)

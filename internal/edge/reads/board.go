@@ -69,8 +69,7 @@ func (b *Board) Newest(follows, writes []string) (newest wire.Commit) {
 		if s.filled {
 			from = 1
 		}
-		commit, _ := b.lookUp(from, xxh3.HashString(prefix))
-		newest, known = max(newest, commit), known && s.from != 0
+		newest, known = max(newest, from, b.forgotten, b.lookUp(xxh3.HashString(prefix))), known && s.from != 0
 	}
 	if !known {
 		return 0
@@ -103,33 +102,33 @@ func (b *Board) setFilled(s *stem, filled bool) {
 	s.asked, s.filled = filled, filled
 }
 
-// lookUp takes the number above which the board has every record of the prefix.
-func (b *Board) lookUp(from wire.Commit, hash uint64) (newest wire.Commit, seen bool) {
-	newest, found := b.recent[hash]
-	if !found {
-		newest = b.older[hash]
+// lookUp returns 0 for a prefix that the board lacks.
+func (b *Board) lookUp(hash uint64) wire.Commit {
+	if commit, found := b.recent[hash]; found {
+		return commit
 	}
-	bound := max(from, b.forgotten)
-	return max(newest, bound), newest > bound
+	return b.older[hash]
 }
 
-// newest is as in wire.News, for a prefix under a stem that is being watched. It ignores a backfill,
-// which shows no lost record, and so must not let a reader pass without a scan.
-func (b *Board) newest(s *stem, prefix []byte) (newest wire.Commit, seen bool) {
+// find returns the newest record of a prefix under a stem that is being watched, and the number above which the board has
+// had them all. That ignores a backfill, which shows no lost record, and so must not let a reader pass without a scan.
+func (b *Board) find(s *stem, prefix []byte) (newest, bound wire.Commit) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.lookUp(s.from, xxh3.Hash(prefix))
+	return b.lookUp(xxh3.Hash(prefix)), max(s.from, b.forgotten)
 }
 
-// note takes a record of a prefix.
-func (b *Board) note(prefix []byte, commit wire.Commit) {
+// note takes a record of a prefix, and returns what was its newest.
+func (b *Board) note(prefix []byte, commit wire.Commit) (previous wire.Commit) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.recent) >= boardGeneration {
 		b.recent, b.older, b.forgotten, b.olderThrough = map[uint64]wire.Commit{}, b.recent, b.olderThrough, b.highest
 	}
 	hash := xxh3.Hash(prefix)
-	b.recent[hash], b.highest = max(commit, b.recent[hash], b.older[hash]), max(commit, b.highest)
+	previous = b.lookUp(hash)
+	b.recent[hash], b.highest = max(commit, previous), max(commit, b.highest)
+	return previous
 }
 
 // change runs f, which changes what Newest reads.

@@ -193,9 +193,6 @@ func (c *Core) Ask(now time.Duration, client *Client, request *Request) {
 	// A new client's position may have been made on any connection.
 	client.doubted = client.doubted || request.Placed || client.barrier == 0 && request.Made != 0
 	client.left.complete(&request.Fetch)
-	if request.Once {
-		c.deriveIfQuiet(request)
-	}
 	r := newReader(now, client, request)
 	if client.barrier == 0 || r.Fresh {
 		client.barrier = c.proof.asked + 1

@@ -46,11 +46,10 @@ type feed struct {
 	unused        []*subscription // may have no reader; oldest first
 	chunks        []chunk         // oldest first
 	bytes         int             // in chunks
-	derived       int             // how many subscriptions have a source
 }
 
 // watching returns how many prefixes the replica is asked for.
-func (f *feed) watching() int { return f.subscriptions.Len() - f.derived }
+func (f *feed) watching() int { return f.subscriptions.Len() }
 
 // add has the replica watch a prefix, from the next Tail on.
 func (f *feed) add(prefix string) *subscription {
@@ -102,7 +101,7 @@ func (c *Core) askFeed() {
 		c.leaveFeedLink()
 		f.link = c.newLink(index, true)
 		for prefix, s := range f.subscriptions.All() {
-			if s.active && s.source == nil {
+			if s.active {
 				frames = (&wire.Watch{Prefix: []byte(prefix)}).Append(frames)
 			}
 		}
@@ -167,7 +166,7 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 	}
 	var heaviest *subscription
 	for _, s := range takers {
-		if (heaviest == nil || s.freshBytes > heaviest.freshBytes) && (s.stem == nil || s.stem.users() < fleetUsers) && s.source == nil {
+		if (heaviest == nil || s.freshBytes > heaviest.freshBytes) && (s.stem == nil || s.stem.users() < fleetUsers) {
 			heaviest = s
 		}
 	}
@@ -185,7 +184,7 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 		c.ban(heaviest)
 	}
 	c.unblock()
-	f.forget(c.now, c.feedBytes())
+	c.forgetOld()
 	return nil
 }
 
@@ -214,13 +213,10 @@ func (f *feed) shareOut(data []byte, note func(*wire.Record)) (takers []*subscri
 	return takers, nil
 }
 
-func (c *Core) feedBytes() int {
-	return c.config.FeedBytes + listenerFeedBytes*max(len(c.listeners.timers), c.feed.derived)
-}
-
-// forget drops the oldest records, down to maxBytes and the age of linger.
-func (f *feed) forget(now time.Duration, maxBytes int) {
-	for len(f.chunks) > 0 && (f.bytes > maxBytes || now-f.chunks[0].at > linger) {
+// forgetOld drops the feed's oldest records, down to its limits.
+func (c *Core) forgetOld() {
+	f := &c.feed
+	for bytes, age := c.feedLimits(); len(f.chunks) > 0 && (f.bytes > bytes || c.now-f.chunks[0].at > age); {
 		f.dropChunk()
 	}
 }
@@ -267,7 +263,7 @@ func (c *Core) watchFeed() {
 	if f.asked != 0 && (!c.replicas.serves(f.link.Replica) || c.now-f.askedAt > feedSilence) {
 		c.fail(f.link)
 	}
-	f.forget(c.now, c.feedBytes())
+	c.forgetOld()
 	c.expireSubscriptions()
 }
 

@@ -75,15 +75,17 @@ func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
 		return
 	}
 	l := &registered{reader: r.Reader, id: r.ID, prefix: r.Prefix, after: r.After, waker: waker, stem: s, due: now + min(r.Lasts, wire.MaxListen)}
-	if ls.add(l); s.from != 0 {
+	ls.add(l)
+	s.audience, c.stems.audience = max(s.audience, s.listeners), max(c.stems.audience, len(ls.timers))
+	if s.from != 0 {
 		c.answerListener(l)
 	}
 }
 
 // answerListener gives a listener its first news, once its stem is watched.
 func (c *Core) answerListener(l *registered) {
-	m := wire.News{Result: wire.OK}
-	m.Newest, m.Seen = c.board.newest(l.stem, []byte(l.prefix))
+	newest, bound := c.board.find(l.stem, []byte(l.prefix))
+	m := wire.News{Result: wire.OK, Newest: max(newest, bound), Seen: newest > bound}
 	m.Registered = m.Newest <= l.after && c.now < l.due
 	if l.waker.Tell(m); !m.Registered {
 		c.listeners.remove(l) // its gateway repeats the request until it has an answer
@@ -92,17 +94,12 @@ func (c *Core) answerListener(l *registered) {
 
 // wakeListeners wakes those who wait for a record of exactly this prefix.
 func (c *Core) wakeListeners(s *stem, prefix []byte, commit wire.Commit) {
-	quietSince := commit
 	for l := c.listeners.byPrefix[string(prefix)]; l != nil; {
 		next := l.next
 		if l.stem == s && l.after < commit {
-			quietSince = min(quietSince, l.after)
 			c.wakeListener(l, wire.News{Result: wire.OK, Newest: commit, Seen: true})
 		}
 		l = next
-	}
-	if quietSince < commit {
-		c.derive(s, prefix, quietSince)
 	}
 }
 

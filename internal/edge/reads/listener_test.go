@@ -160,3 +160,30 @@ func TestANewEdgeTellsOnlyTheWritersWithEarlierCommandsToRead(t *testing.T) {
 		t.Errorf("%d gateways without commands are told to read, and the core has %+v", needless, s)
 	}
 }
+
+func TestAGatewayThatIsNotRegisteredHereCollectsWithoutAScan(t *testing.T) {
+	w := newWorld(t)
+	for i := range uint64(fleetUsers) {
+		w.register(i, fmt.Sprintf("commands/%d/", i))
+	}
+	after, want := w.head(), []wire.Commit{}
+	for _, topic := range []string{"commands/x/a", "commands/xy/a", "commands/x/b/c", "commands/y/a", "commands/x/a"} {
+		if w.write(topic, 10); topic[:11] == "commands/x/" {
+			want = append(want, w.head())
+		}
+	}
+	w.pass(2 * linger)
+	for _, commit := range append(want, 0) {
+		l := new(listener)
+		w.core.Ask(w.now, NewClient(l), &Request{Once: true, Fetch: wire.Fetch{ID: 1, After: after, Limit: 1, Prefix: []byte("commands/x/")}})
+		w.pass(3 * tick)
+		if got := l.records(); len(l.answers) != 1 || (len(got) == 0) != (commit == 0) || commit != 0 && got[0].Commit != commit {
+			t.Fatalf("after %d it got %+v, want record %d", after, got, commit)
+		}
+		after = l.answers[0].Through
+		w.core.Taken(w.now, l.answers[0])
+	}
+	if s := w.core.Stats(); s.Scans != 0 {
+		t.Errorf("that took %d scans", s.Scans)
+	}
+}

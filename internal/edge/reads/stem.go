@@ -24,6 +24,11 @@ const (
 	// A stem is watched for so long after its last listener, and after a gateway that follows it has written.
 	listenedLinger = time.Minute
 	askedLinger    = 25 * time.Hour
+	// A fleet's commands are kept for fleetLinger, since its meters may come for them only with their next readings.
+	// For that the feed gets askerFeedBytes more for each write of the busiest review, up to maxAskerFeedBytes.
+	fleetLinger       = 20 * time.Minute
+	askerFeedBytes    = 1 << 10
+	maxAskerFeedBytes = 256 << 20
 )
 
 // A stem is a prefix that the feed watches on behalf of the gateways that follow parts of it: see StemOf.
@@ -35,15 +40,20 @@ type stem struct {
 	asks          int  // of Board.Newest, since the last review
 	asked, filled bool // Board.Newest wants its backfill; that is complete
 
-	subscription       *subscription // nil unless it is watched, or about to be
-	listeners, derived int
-	askers             int           // an estimate from asks
-	bytes              int           // since the last review
-	keptUntil          time.Duration // unless it has listeners
+	subscription *subscription // nil unless it is watched, or about to be
+	backlinks    backlinks
+	listeners    int
+	audience     int           // the most of those lately, since each that is woken leaves for a moment
+	askers       int           // an estimate from asks
+	bytes        int           // since the last review
+	keptUntil    time.Duration // unless it has listeners
 }
 
-// users estimates how many gateways need the stem. Those that have just been woken have derived subscriptions.
-func (s *stem) users() int { return s.listeners + s.derived + s.askers }
+// users estimates how many gateways need the stem.
+func (s *stem) users() int { return s.audience + s.askers }
+
+// fade lets the highest of an hour or so count.
+func fade(n int) int { return n - (n+255)/256 }
 
 type stems struct {
 	all       []*stem
@@ -51,6 +61,8 @@ type stems struct {
 	reviewAt  time.Duration
 	currentAt time.Duration // when the feed was last at about the end of the log
 	backfill  backfill
+	// As in a stem, for all together.
+	audience, askers int
 }
 
 // Board returns the Core's board.
@@ -89,10 +101,6 @@ func (c *Core) watchStem(s *stem) {
 	f := &c.feed
 	c.stems.all = append(c.stems.all, s)
 	sub := f.subscriptions.Get([]byte(s.prefix))
-	if sub != nil && sub.source != nil {
-		c.cancel(sub)
-		sub = f.subscriptions.Get([]byte(s.prefix)) // its readers may have made another
-	}
 	switch {
 	case sub == nil && f.watching() < wire.MaxWatched:
 		sub = f.add(s.prefix)
@@ -124,7 +132,7 @@ func (c *Core) endStem(s *stem, crowded bool) {
 	})
 	s.keptUntil = c.now + crowdedTime
 	if sub := s.subscription; sub != nil {
-		s.subscription, sub.stem = nil, nil
+		s.subscription, s.backlinks, sub.stem = nil, nil, nil
 		c.release(sub)
 		if c.stems.watched.Delete(s.prefix); c.stems.watched.Len() == 0 {
 			c.board.clear()
@@ -132,18 +140,6 @@ func (c *Core) endStem(s *stem, crowded bool) {
 	}
 	for _, l := range c.listeners.of(s) {
 		c.wakeListener(l, wire.News{Result: wire.RetryLater})
-	}
-	if s.derived == 0 {
-		return
-	}
-	var derived []*subscription
-	for _, sub := range c.feed.subscriptions.All() {
-		if sub.source == s {
-			derived = append(derived, sub)
-		}
-	}
-	for _, sub := range derived {
-		c.cancel(sub)
 	}
 }
 
@@ -157,7 +153,7 @@ func (c *Core) reviewStems() {
 	if c.now < c.stems.reviewAt {
 		return
 	}
-	c.stems.reviewAt = c.now + stemReview
+	c.stems.reviewAt, c.stems.askers, c.stems.audience = c.now+stemReview, 0, max(len(c.listeners.timers), fade(c.stems.audience))
 	c.stems.all = slices.DeleteFunc(c.stems.all, func(s *stem) bool {
 		if s.subscription == nil && !s.crowded {
 			return true
@@ -167,8 +163,11 @@ func (c *Core) reviewStems() {
 		if asks > 0 && !s.crowded {
 			s.keptUntil = c.now + askedLinger
 		}
-		// Meters write in bursts, so the busiest review of the last hour or so counts.
-		s.bytes, s.askers = 0, max(asks, s.askers-(s.askers+255)/256)
+		// Meters write in bursts, so the busiest review counts.
+		s.bytes, s.askers = 0, max(asks, fade(s.askers))
+		s.audience = max(s.listeners, fade(s.audience))
+		c.stems.askers += s.askers
+		s.forgetBacklinks()
 		ends := s.listeners == 0 && c.now >= s.keptUntil
 		if ends {
 			c.endStem(s, false)
@@ -179,6 +178,7 @@ func (c *Core) reviewStems() {
 
 // weigh adds what an answer of the feed has brought of a stem.
 func (c *Core) weigh(s *stem, bytes int) {
+	s.forgetBacklinks()
 	if s.bytes += bytes; s.bytes > stemBytes+userBytes*s.users() {
 		c.endStem(s, true)
 	}
@@ -189,7 +189,9 @@ func (c *Core) noteRecord(r *wire.Record) {
 	c.stems.watched.Each(r.Topic, func(s *stem) {
 		for prefix := range s.prefixesOf(r.Topic) {
 			c.wakeListeners(s, prefix, r.Commit)
-			c.board.note(prefix, r.Commit)
+			if previous := c.board.note(prefix, r.Commit); len(prefix) > len(s.prefix) {
+				s.backlinks = append(s.backlinks, backlink{r.Commit, previous, uint8(len(prefix))})
+			}
 		}
 	})
 }
@@ -205,27 +207,11 @@ func (s *stem) prefixesOf(topic []byte) iter.Seq[[]byte] {
 	}
 }
 
-// derive has the feed keep the records of a prefix under a stem, given that it has had none above a commit number.
-// The replica need not be told, since it sends all of the stem. So a gateway that is woken reads without a scan.
-func (c *Core) derive(s *stem, prefix []byte, since wire.Commit) {
-	f := &c.feed
-	if f.subscriptions.Get(prefix) != nil || f.derived >= maxListeners {
-		return
+// feedLimits returns how many bytes of records the feed keeps, and for how long.
+func (c *Core) feedLimits() (bytes int, age time.Duration) {
+	s := &c.stems
+	if age = linger; s.audience+s.askers >= fleetUsers {
+		age = fleetLinger
 	}
-	sub := &subscription{prefix: string(prefix), active: true, since: since, source: s}
-	f.subscriptions.Put(sub.prefix, sub)
-	f.derived, s.derived = f.derived+1, s.derived+1
-	c.release(sub)
-}
-
-// deriveIfQuiet spares a read its scan, if the board shows that there is nothing to find.
-func (c *Core) deriveIfQuiet(r *Request) {
-	if len(r.Prefix) == 0 || r.Prefix[len(r.Prefix)-1] != '/' {
-		return
-	}
-	c.stems.watched.Each(r.Prefix, func(s *stem) {
-		if newest, _ := c.board.newest(s, r.Prefix); newest <= r.After {
-			c.derive(s, r.Prefix, newest)
-		}
-	})
+	return c.config.FeedBytes + listenerFeedBytes*s.audience + min(askerFeedBytes*s.askers, maxAskerFeedBytes), age
 }

@@ -26,7 +26,7 @@ type subscription struct {
 	records []record
 	readers []*reader
 	stem    *stem // that it is watched for, or nil
-	source  *stem // whose watch brings its records, or nil if it has its own
+	excerpt bool  // it is one reader's copy of part of a stem, and the feed adds nothing to it
 
 	fresh, freshBytes int // from the answer being shared out
 	used              time.Duration
@@ -62,9 +62,14 @@ func (s *subscription) forget(through wire.Commit) {
 
 // subscribed reports whether the feed has all that follows a reader's position.
 func (c *Core) subscribed(r *reader) bool {
+	if r.subscription != nil && r.subscription.excerpt {
+		r.subscription = nil // the feed may have moved on
+	}
 	s := r.subscription
 	if s == nil && r.feedable() {
-		s = c.feed.subscriptions.Get(r.Prefix)
+		if s = c.feed.subscriptions.Get(r.Prefix); s == nil && r.Once && r.Wait == 0 {
+			s = c.excerpt(r)
+		}
 	}
 	if s == nil || !s.active || r.After < s.since || !c.feed.mayServe(r) {
 		return false
@@ -194,9 +199,6 @@ func (c *Core) cancel(s *subscription) {
 	if s.ended {
 		return
 	}
-	if s.source != nil {
-		c.feed.derived, s.source.derived = c.feed.derived-1, s.source.derived-1
-	}
 	c.feed.subscriptions.Delete(s.prefix)
 	s.ended = true
 	c.stepAll(c.deactivate(s))
@@ -218,7 +220,7 @@ func (c *Core) deactivate(s *subscription) (readers []*reader) {
 		}
 		c.unsubscribe(r)
 	}
-	if s.active && s.source == nil && f.link.ID != 0 {
+	if s.active && f.link.ID != 0 {
 		f.removed = append(f.removed, s.prefix)
 	}
 	s.active, s.records = false, nil

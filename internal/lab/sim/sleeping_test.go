@@ -106,3 +106,23 @@ func TestAValveIsWokenForACommandThatOvertakesItsRegistration(t *testing.T) {
 		c.requireHeardWithin(2 * time.Second)
 	})
 }
+
+func TestAValveCollectsEveryCommandThatCameWhileItWasPaused(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.ClockRate = 1
+	script(t, p, func(w *World, _ []*machine) {
+		c := w.sleepingValves()
+		c.requireHeardWithin(2 * time.Second)
+		for _, v := range c.valves {
+			v.proc.paused = true
+		}
+		c.send(0)
+		c.send(0)
+		w.runFor(time.Second)
+		for _, v := range c.valves {
+			v.proc.resume()
+		}
+		c.requireHeardWithin(2 * time.Second)
+	})
+}

@@ -71,3 +71,6 @@ func (r *Return) replyCipher() cipher.AEAD {
 	}
 	return r.keys.expandReply()
 }
+
+// Shrink lets go of the ciphers of a Return that is to be kept for long. They take 2.6 kB.
+func (r *Return) Shrink() { r.kept = nil }
