@@ -2,6 +2,7 @@ package grant
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +24,7 @@ type model struct {
 	events   map[time.Duration][]func()
 	trips    []time.Duration
 	batchMax int
+	stalled  time.Duration // nothing leaves the pipeline before then
 }
 
 type modelEdge struct {
@@ -62,7 +64,7 @@ func (m *model) send(e *modelEdge, bytes int) {
 	m.at(e.linkBusy+e.distance, func() {
 		arrived, batch := m.now, e.Enter(m.now, bytes, waited)
 		m.busy = max(m.busy, m.now) + time.Duration(float64(bytes)/m.rate*1e9)
-		m.at(m.busy+m.delay, func() {
+		m.at(max(m.busy, m.stalled)+m.delay, func() {
 			batch.Leave(m.now)
 			m.Passed(m.now, m.now-arrived)
 			m.trips = append(m.trips, m.now-arrived)
@@ -277,5 +279,48 @@ func TestAQueueDoesNotHideThatThePipelineHasBecomeShorter(t *testing.T) {
 	m.expectFullAndShort(t, 10*time.Second)
 	if longest := slices.Max(m.trips); longest > 3*m.wanted()/2 {
 		t.Errorf("measuring made a trip take %v", longest)
+	}
+}
+
+// Replicas in sites 10 ms apart, on machines that often hesitate: those delays are no queue that smaller grants would shorten.
+func TestAPipelineThatHesitatesIsKeptBusy(t *testing.T) {
+	for _, c := range []struct{ every, length time.Duration }{{20 * ms, 10 * ms}, {40 * ms, 25 * ms}, {80 * ms, 50 * ms}} {
+		m := newModel(100e6, 14*ms, make([]float64, 15)...)
+		for i, e := range m.edges {
+			e.offered, e.distance = 20e6, time.Duration(1+4*min(i%3, 1))*ms
+		}
+		random := rand.New(rand.NewPCG(1, 2))
+		draw := func(mean time.Duration) time.Duration { return time.Duration(random.ExpFloat64() * float64(mean)) }
+		var hesitate func()
+		hesitate = func() {
+			m.stalled = max(m.stalled, m.now+draw(c.length))
+			m.at(m.now+draw(c.every), hesitate)
+		}
+		hesitate()
+		m.run(time.Second)
+		used, p99 := m.run(10 * time.Second)
+		t.Logf("stalls of %v in each %v: %.0f%% were carried, with a p99 of %v", c.length, c.every, 100*used, p99)
+		if used < 0.85 {
+			t.Error("that is too little")
+		}
+	}
+}
+
+// A primary that carries little gives way, so a rate that fell with each change would lead to ever more of them.
+func TestOnePrimaryAfterAnotherDoesNotWearTheGrantsDown(t *testing.T) {
+	grants := slices.Repeat([]int{400e3}, 15)
+	for term := range 6 {
+		m := newModel(100e6, 30*ms, make([]float64, len(grants))...)
+		for i, e := range m.edges {
+			e.offered, e.distance, e.grant, e.queue = 20e6, time.Duration(1+4*min(i%3, 1))*ms, grants[i], 10e6
+		}
+		used, _ := m.run(250 * ms)
+		t.Logf("primary %d carried %.0f%%", term, 100*used)
+		if used < 0.6 {
+			t.Error("that is too little")
+		}
+		for i, e := range m.edges {
+			grants[i] = e.grant
+		}
 	}
 }
