@@ -8,9 +8,6 @@
 // quickest trip, since only a standing queue slows them all. It aims for trips that take
 // Slack longer than in an empty pipeline. While they are quicker, it raises the grants of
 // edges that have writes waiting. While they are slower, it lowers all grants in proportion.
-//
-// Where machines or links often hesitate, most trips are far slower than the quickest, however
-// little the pipeline holds. So the aim also allows for how much the trips vary.
 package grant
 
 import (
@@ -42,12 +39,6 @@ const (
 	remeasureRounds = 64
 	drainRounds     = 2
 	echoRounds      = 3
-
-	// The aim allows for jitterTimes the longest stall of a round, as a mean over about jitterTime.
-	// Slack covers a part of that, and the rest is at most mostJitter.
-	jitterTimes = 2
-	mostJitter  = 10 * Slack
-	jitterTime  = 500 * time.Millisecond
 
 	// The primary takes about one small batch in each batchEvery, from all edges together.
 	batchEvery = 200 * time.Microsecond
@@ -90,12 +81,9 @@ type Controller struct {
 
 	shares []*Share
 	empty  time.Duration // a trip through the empty pipeline; 0 at first
-	jitter time.Duration // what the aim allows for trips that vary
 
 	began    time.Duration // this round
 	quickest time.Duration // trip in it; 0 at first
-	last     time.Duration // the latest trip
-	jump     time.Duration // the most by which a trip of this round was longer than the one before it
 	rounds   int           // since empty was measured
 	slow     int           // of those, the latest in a row that were too slow
 	// measuring is how many rounds of a new measurement are left, and measured its result so far.
@@ -147,11 +135,9 @@ func (c *Controller) Passed(now, trip time.Duration) {
 	if c.quickest == 0 || trip < c.quickest {
 		c.quickest = max(trip, 1)
 	}
-	c.jump, c.last = max(c.jump, trip-cmp.Or(c.last, trip)), trip
 	if now-c.began < max(c.quickest, Slack/2) {
 		return
 	}
-	c.weighJump(now - c.began)
 	if c.measuring > 0 {
 		c.measure()
 	} else {
@@ -163,19 +149,10 @@ func (c *Controller) Passed(now, trip time.Duration) {
 			s.most = s.inside
 		}
 	}
-	c.began, c.quickest, c.jump = now, 0, 0
+	c.began, c.quickest = now, 0
 }
 
-func (c *Controller) wanted() time.Duration { return c.steady() + c.jitter }
-
-// steady is the aim for a pipeline that never hesitates.
-func (c *Controller) steady() time.Duration { return c.empty + c.empty/4 + Slack }
-
-// weighJump ends a round. A queue lengthens trips little by little, and a stall does so at once.
-func (c *Controller) weighJump(length time.Duration) {
-	beyond := min(max(jitterTimes*c.jump-Slack, 0), mostJitter)
-	c.jitter += time.Duration(float64(beyond-c.jitter) * min(length.Seconds()/jitterTime.Seconds(), 0.25))
-}
+func (c *Controller) wanted() time.Duration { return c.empty + c.empty/4 + Slack }
 
 func (c *Controller) measure() {
 	c.measured = min(c.measured, c.quickest)
@@ -277,7 +254,7 @@ func (c *Controller) Bytes(s *Share) int {
 // Where several groups share a machine, each takes its part of the batches that one group may have.
 // That never lengthens the pace beyond Slack.
 func (c *Controller) Pace(groups int) time.Duration {
-	alone := min(time.Duration(len(c.shares))*batchEvery, c.steady()/4)
+	alone := min(time.Duration(len(c.shares))*batchEvery, c.wanted()/4)
 	return max(alone, min(time.Duration(groups)*alone, Slack))
 }
 

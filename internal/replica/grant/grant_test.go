@@ -2,7 +2,6 @@ package grant
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -24,7 +23,6 @@ type model struct {
 	events   map[time.Duration][]func()
 	trips    []time.Duration
 	batchMax int
-	stalled  time.Duration // nothing leaves the pipeline before then
 }
 
 type modelEdge struct {
@@ -64,7 +62,7 @@ func (m *model) send(e *modelEdge, bytes int) {
 	m.at(e.linkBusy+e.distance, func() {
 		arrived, batch := m.now, e.Enter(m.now, bytes, waited)
 		m.busy = max(m.busy, m.now) + time.Duration(float64(bytes)/m.rate*1e9)
-		m.at(max(m.busy, m.stalled)+m.delay, func() {
+		m.at(m.busy+m.delay, func() {
 			batch.Leave(m.now)
 			m.Passed(m.now, m.now-arrived)
 			m.trips = append(m.trips, m.now-arrived)
@@ -279,30 +277,6 @@ func TestAQueueDoesNotHideThatThePipelineHasBecomeShorter(t *testing.T) {
 	m.expectFullAndShort(t, 10*time.Second)
 	if longest := slices.Max(m.trips); longest > 3*m.wanted()/2 {
 		t.Errorf("measuring made a trip take %v", longest)
-	}
-}
-
-// Replicas in sites 10 ms apart, on machines that often hesitate: those delays are no queue that smaller grants would shorten.
-func TestAPipelineThatHesitatesIsKeptBusy(t *testing.T) {
-	for _, c := range []struct{ every, length time.Duration }{{20 * ms, 10 * ms}, {40 * ms, 25 * ms}, {80 * ms, 50 * ms}} {
-		m := newModel(100e6, 14*ms, make([]float64, 15)...)
-		for i, e := range m.edges {
-			e.offered, e.distance = 20e6, time.Duration(1+4*min(i%3, 1))*ms
-		}
-		random := rand.New(rand.NewPCG(1, 2))
-		draw := func(mean time.Duration) time.Duration { return time.Duration(random.ExpFloat64() * float64(mean)) }
-		var hesitate func()
-		hesitate = func() {
-			m.stalled = max(m.stalled, m.now+draw(c.length))
-			m.at(m.now+draw(c.every), hesitate)
-		}
-		hesitate()
-		m.run(time.Second)
-		used, p99 := m.run(10 * time.Second)
-		t.Logf("stalls of %v in each %v: %.0f%% were carried, with a p99 of %v", c.length, c.every, 100*used, p99)
-		if used < 0.85 {
-			t.Error("that is too little")
-		}
 	}
 }
 
