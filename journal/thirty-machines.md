@@ -13,3 +13,7 @@ An edge machine carried 80,000 writes/s, so fifteen may carry the peak. Only the
 ## 3. Does the peak survive a lost site once those causes are gone?
 
 Models show each fix alone. The collapse came from packets that real interfaces dropped, which loopback never does.
+
+## 4. What does one group carry, and do four on the same five machines carry as much?
+
+On one machine the replicas share a disk and their cores with the load, so neither figure can be had there. Five replicas, eight edges and seven machines for the drill can offer 900,000 writes/s.

@@ -57,7 +57,10 @@ def prepare(layout_file: Path, program: Path, kit: Path) -> None:
         run("add-edge", host, "--dir", cluster, "--timeout", "1ms")
     head, *listed = (cluster / "cluster.toml").read_text().split("[[edge]]")
     public = len(listed) - len(readers)
-    for name, some in ({"fleet": listed[:public]} | {host: [listed[public + i]] for i, host in enumerate(readers)}).items():
+    views = {"fleet": listed[:public]} | {host: [listed[public + i]] for i, host in enumerate(readers)}
+    regions = layout.get("regions", 1)
+    views |= {f"region-{i}": listed[i:public:regions] for i in range(regions)}
+    for name, some in views.items():
         view = kit / "views" / name
         shutil.copytree(cluster / "authority", view / "authority")
         shutil.copy(cluster / "admin.pem", view)
@@ -96,7 +99,8 @@ class Machine:
             yield f"witness-{name}", host, ["witness", f"--replica={name}", f"--dir={views / host}"]
         shards = len(loads) * self.layout["shards_per_machine"]
         for i in range(shards):
-            yield f"shard-{i}", loads[i % len(loads)], ["shard", f"--shard={i}/{shards}", f"--dir={views / 'fleet'}"]
+            region = f"region-{i % len(loads) % self.layout.get('regions', 1)}"
+            yield f"shard-{i}", loads[i % len(loads)], ["shard", f"--shard={i}/{shards}", f"--dir={views / region}"]
 
     def running(self, name: str) -> int | None:
         """Returns a process's id, if it still runs. After a reboot another program may have that id."""
