@@ -48,7 +48,7 @@ func TestSessionEndedTooSoon(t *testing.T) {
 		"its credential registered": {steps: []step{{3, ended}}, occurrences: rival(scenario.Reregister, 2)},
 		"its clone is yet to come":  {steps: []step{{3, ended}}, occurrences: rival(scenario.Clone, 9), checked: 1, evicted: 1},
 	} {
-		shard := &Shard{s: s, meter: newMeter(s, 0, 1)}
+		shard := &Shard{s: s, logs: new(wire.Map), meter: newMeter(s, 0, 1)}
 		tap := newTap(shard, &scenario.Device{Occurrences: c.occurrences})
 		opening := []step{{0, &wire.Greeting{Lease: 30_000}}, {0, register}, {1, &wire.Answer{Result: wire.Registered, Session: 7, Nonce: nonce}}}
 		for _, step := range append(opening, c.steps...) {
