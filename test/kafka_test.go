@@ -378,6 +378,11 @@ func TestAKafkaGroupFreesAFullDiskThoughAPartitionHasNoRecords(t *testing.T) {
 			read++
 		}
 	}
+	p.nextEdge()
+	first := p.committed("billing", 1)
+	p.expect("the idle partition's read from before the released log", p.read(1, first).code, 0)
+	p.expect("its earliest offset", p.offsetAt(1, kafkaEarliest), first)
+	p.expect("the same read in the other partition", p.read(0, first).code, kafka.OffsetOutOfRange)
 }
 
 func TestKafkaRecordsStayInTheirPartitionThroughASplit(t *testing.T) {
