@@ -214,6 +214,12 @@ groups:
         annotations:
           summary: "{{ $value }} gateways and consumers have under a tenth of their certificate's life left."
           runbook: Expiring certificates
+      - alert: HarrowgateKafkaClientSkipped
+        expr: increase(harrowgate_edge_kafka_refused_commits_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A Kafka client has skipped records, which its consumer group still holds. The log of {{ $labels.instance }} names it. Restart it with auto.offset.reset=earliest."
+          runbook: Full disk
       - alert: HarrowgateNoSigner
         expr: harrowgate_edge_signer_linked == 0
         for: 1h

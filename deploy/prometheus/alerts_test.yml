@@ -124,3 +124,9 @@ tests:
       - expr: *pages
         eval_time: 3m
         exp_samples: [{labels: '{alertname="HarrowgateBackupBehind"}', value: 1}]
+  - name: a Kafka client jumps to the end
+    interval: 1m
+    input_series: [{series: 'harrowgate_edge_kafka_refused_commits_total{instance="e0"}', values: 0x5 3x30}]
+    promql_expr_test:
+      - {expr: &skipped 'count(ALERTS{alertname="HarrowgateKafkaClientSkipped"})', eval_time: 8m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: *skipped, eval_time: 25m, exp_samples: []}
