@@ -19,6 +19,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
@@ -252,7 +253,7 @@ func TestABackupToS3OutlastsItsFaultsAndReportsItsGap(t *testing.T) {
 func TestABackupFollowsAResizeAndASplit(t *testing.T) {
 	c, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
 	stale := c.documentedBackup()
-	c.background("backup", "--follow", "--to", to)
+	end := c.background("backup", "--follow", "--to", to)
 	first := c.storeWidely("first")
 	c.awaitBackup(to)
 	c.resize("resize 5")
@@ -264,6 +265,10 @@ func TestABackupFollowsAResizeAndASplit(t *testing.T) {
 	if v, _ := c.verifyBackup(to); len(v.Groups) != 2 || len(v.Groups[0]) != 1 {
 		t.Errorf("the groups have %v", v.Groups)
 	}
+	c.must(end(syscall.SIGTERM))
+	if replayed := strings.Fields(c.command([]string{"consume", "t", "--from", to})); len(replayed) != len(first)+len(resized)+len(split) {
+		t.Errorf("the backup replays %q", replayed)
+	}
 	stale.command([]string{"restore", "--from", to, "--out", t.TempDir()}, "Group 1 is as it was")
 	latest := c.restoreFrom(to)
 	latest.expectSorted("t", first, resized, split, latest.storeWidely("new"))
@@ -271,4 +276,15 @@ func TestABackupFollowsAResizeAndASplit(t *testing.T) {
 	if earlier.expectSorted("t", first, resized); earlier.Config.GroupCount() != 1 {
 		t.Errorf("before the split it has %d groups", earlier.Config.GroupCount())
 	}
+
+	// As if the cluster had been lost before the new group's first copy.
+	store, _ := bucket.Open(to)
+	all, err := (&backup.Archive{Store: store}).Catalog(c.ctx())
+	c.must(err)
+	all.Chains = slices.DeleteFunc(all.Chains, func(chain catalog.Chain) bool { return chain.Group == 1 })
+	sealed, err := bucket.Seal(catalog.Name, all.Bytes())
+	c.must(err, store.Put(c.ctx(), catalog.Name, sealed))
+	partial := c.restoreFrom(to)
+	kept := slices.DeleteFunc(split, func(payload string) bool { return wire.Owner(c.Config.Map(), payload[:len(payload)-1]) == 1 })
+	partial.expectSorted("t", first, resized, kept, partial.storeWidely("new"))
 }

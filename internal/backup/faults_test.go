@@ -196,12 +196,13 @@ func (w *world) check() error {
 			return err
 		}
 	}
-	times, recent := all.Times(catalog.Undamaged), catalog.Spans{}
+	times, recent := all.Times(catalog.Undamaged), catalog.Spans{{Through: w.now}}
 	for _, span := range times {
 		w.had = w.had.With(span)
 	}
-	if len(w.had) > 0 {
-		recent = recent.With(catalog.Span{From: w.had[len(w.had)-1].Through.Add(-keep), Through: w.now})
+	if plans, err := all.Plans(time.Time{}); err == nil {
+		slowest := slices.MinFunc(plans, func(a, b catalog.Plan) int { return a.Chain.Through.Compare(b.Chain.Through) })
+		recent[0].From = slowest.Chain.Through.Add(-keep)
 	}
 	if got, want := times.Within(recent), w.had.Within(recent); got.String() != want.String() {
 		return fmt.Errorf("it has %v, and has had %v", got, want)
@@ -276,8 +277,12 @@ func (w *world) round() (ok bool) {
 	ok = true
 	for index, c := range w.copiers {
 		caughtUp, err := c.Round(ctx)
+		head := w.groups[index].log[w.groups[index].head()]
 		if err == nil {
 			if task := c.DueBase(ctx); task != nil {
+				for g := w.groups[index]; w.store.fails != nil && g.head() < head.Op+3; {
+					g.write(g.head() - min(g.head(), 4))
+				}
 				err = task()
 			}
 		}
@@ -286,7 +291,7 @@ func (w *world) round() (ok bool) {
 		}
 		if caughtUp {
 			all, _ := w.archive().Catalog(ctx)
-			if plan, ok := all.Plan(index, time.Time{}); !ok || plan.Chain.HeadSum != w.groups[index].log[w.groups[index].head()].Sum {
+			if plan, ok := all.Plan(index, time.Time{}); !ok || plan.Chain.HeadSum != head.Sum {
 				w.t.Errorf("group %d is said to be copied, and its plan is %+v", index, plan.Chain)
 			}
 		}
@@ -369,6 +374,18 @@ func TestRandomFaultsGapsAndSalvages(t *testing.T) {
 	}
 	if gaps == 0 {
 		t.Error("no run had a gap")
+	}
+}
+
+// Each group's copy then has its own few moments, and no time is in them all.
+func TestCopiesWithGapsBetweenThemAreDeletedInTurn(t *testing.T) {
+	all := catalog.Catalog{Groups: make([]catalog.Group, 2)}
+	for number := range 10 {
+		at := time.Unix(int64(1+number/2*86400+number%2), 0)
+		all.Chains = append(all.Chains, catalog.Chain{Number: number, Group: number % 2, Through: at, Bases: []catalog.Base{{From: at}}})
+	}
+	if all.Prune(time.Hour, time.Now()); len(all.Chains) != 4 {
+		t.Errorf("%d chains remain, want each group's last two", len(all.Chains))
 	}
 }
 

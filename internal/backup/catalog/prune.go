@@ -13,12 +13,14 @@ func (c *Catalog) Prune(keep time.Duration, now time.Time) {
 	for i := range c.Chains {
 		c.Chains[i].thin()
 	}
-	whole := c.Times(Undamaged)
-	if keep == 0 || len(whole) == 0 {
+	plans, err := c.Plans(time.Time{})
+	if keep == 0 || err != nil {
 		return
 	}
-	if end := whole[len(whole)-1].Through; end.Before(now) {
-		now = end
+	for _, plan := range plans {
+		if plan.Chain.Through.Before(now) {
+			now = plan.Chain.Through
+		}
 	}
 	for group := range c.Groups {
 		c.dropBefore(group, now.Add(-keep))

@@ -150,6 +150,7 @@ func Promote(old, successor config.Cluster, facts []backup.Facts, replace bool) 
 	if err == nil {
 		err = from.bequeath(successor, replace)
 	}
+	from.trial = !replace
 	return Promotion{from, successor, replace}, err
 }
 

@@ -140,7 +140,7 @@ func (s source) record(successor config.Cluster, replace bool, reports ...*Repor
 				record.Successor = &successor.ID
 			}
 		}
-		if place.Groups = append(place.Groups, report.Shared); err == nil {
+		if place.Groups = append(place.Groups, report.Shared); err == nil && !s.trial {
 			err = s.old.RecordSalvage(record)
 		}
 	}
@@ -204,6 +204,7 @@ type source struct {
 	data     string           // the survivor's data folder, unless the log comes from a backup
 	unread   []string         // the folders of other earlier successors
 	backedUp []backup.Facts   // of each group, if it does
+	trial    bool             // no client will use the successor, so later ones need not know of it
 }
 
 // fill makes the data folders of the survivor's group in a successor, with the revocations that a folder has recorded.
