@@ -12,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -106,7 +107,11 @@ func TestASplitCanBeRepeatedAndCalledOff(t *testing.T) {
 	}
 	c.command(argv("split 1 --call-off"), "keeps its gateways")
 	c.expectGroups(2)
+	unaware := c.Groups[1]
 	c.resize("split 1")
+	_, err := unaware.Commit(c.ctx(), admin.Change{Revoke: []admin.Revocation{{Name: "thief", IssuedBefore: 1}}})
+	c.must(mentions(fmt.Sprint(err), []string{"group 2 has split from this one"}))
+	c.command(argv("handover --to replica-2-1.2"))
 	c.commandFails(argv("split 1 --call-off"), "too late")
 	other.expectGroups(3)
 }

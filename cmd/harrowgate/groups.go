@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -49,7 +50,8 @@ func (op *operator) replicaPlace(text string) (int, error) {
 		return index, op.cluster.CheckReplica(index)
 	}
 	for place := range op.cluster.Replicas {
-		if op.cluster.ReplicaName(place) == "replica-"+short {
+		group, index := op.cluster.Seat(place)
+		if slices.Contains([]string{op.cluster.ReplicaName(place), op.cluster.FolderName(place), fmt.Sprintf("replica-%d-%d", group.Index, index)}, "replica-"+short) {
 			return place, nil
 		}
 	}

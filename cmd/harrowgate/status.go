@@ -280,7 +280,7 @@ func (s clusterStatus) noPrimary() error {
 }
 
 func (s clusterStatus) title() string {
-	if s.inGroup.Group != nil {
+	if s.Group != nil {
 		return fmt.Sprintf("Group %d of cluster %v", s.group.Index, s.Cluster)
 	}
 	return fmt.Sprintf("Cluster %v", s.Cluster)

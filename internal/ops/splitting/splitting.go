@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -140,7 +141,16 @@ func (p *Parent) design(w Wish) (plan config.Splitting, err error) {
 		return plan, fmt.Errorf("%d gateways may write commands, which is more than splits can keep in group 0; issue them again with fewer topics", len(w.Stay))
 	}
 	c.Splitting = &plan
+	for hasFolder(c.AfterSplitting()) { // of another group's split that was called off
+		plan.Lineup.Number++
+	}
 	return plan, c.AfterSplitting().Validate()
+}
+
+// hasFolder reports whether the last group's first replica has one.
+func hasFolder(c config.Cluster) bool {
+	_, err := os.Stat(c.ReplicaDir(c.Place(c.GroupCount()-1, 0)))
+	return err == nil
 }
 
 // announce logs the folder's plan: first in group 0, which refuses it if another has the turn.

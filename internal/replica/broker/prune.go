@@ -33,7 +33,7 @@ const (
 	pruneVouchers
 )
 
-// pruneStep is how many elements one entry looks at, in well under a millisecond.
+// pruneStep is how many elements one entry looks at.
 const pruneStep = 1024
 
 // beginPruning follows each change to what the group owns.
