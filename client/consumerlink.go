@@ -39,7 +39,7 @@ func recycle(frame []byte) {
 // consumerLink is how a Consumer does what its core asks. It has no goroutine
 // while it is idle, other than its transport's.
 type consumerLink struct {
-	groups []*tracks // as many as the merge has Cores
+	groups []*tracks // at least as many as the merge has Cores
 	bulk   bool      // it is no gateway, and may read enough to gain by large segments
 	timer  *time.Timer
 	due    time.Duration // when the timer fires
@@ -201,12 +201,12 @@ func (s *stream) current() bool { return s.consumer.groups[s.group][s.track].str
 
 // trouble returns why a group is not being served, or nil if all are.
 func (c *Consumer) trouble() error {
-	for group, tracks := range c.groups {
+	for group, tracks := range c.groups[:c.merge.Groups()] {
 		if !c.merge.Core(group).Failing() {
 			continue
 		}
 		why := cmp.Or(tracks[0].edges.trouble, consumer.ErrRefused)
-		if len(c.groups) > 1 {
+		if c.merge.Groups() > 1 {
 			why = fmt.Errorf("group %d: %w", group, why)
 		}
 		return why

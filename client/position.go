@@ -91,18 +91,17 @@ func (c *Consumer) operate(ctx context.Context, model consumer.Operation, most i
 		return 0, errNoName
 	}
 	var ops []*consumer.Operation
+	var layout int
 	begin := func() {
-		for group, op := range ops {
-			c.merge.Core(group).Abandon(op)
-		}
-		groups, ops = c.merge.Groups(), nil
+		c.merge.Abandon(ops...)
+		layout, groups, ops = c.merge.Layout(), c.merge.Groups(), nil
 		for group := 0; group < groups && groups <= most && c.merge.Err() == nil; group++ {
 			ops = append(ops, new(model))
 			c.merge.Core(group).Operate(ops[group])
 		}
 	}
 	err = c.await(ctx, begin, func() (done bool, err error) {
-		if c.merge.Groups() != groups { // it has just learned of more
+		if c.merge.Layout() != layout { // it has just learned of other groups
 			begin()
 			c.drive()
 		}
@@ -149,9 +148,7 @@ func (c *Consumer) flushDeclined() error {
 func (c *Consumer) abandon(ops []*consumer.Operation) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for group, op := range ops {
-		c.merge.Core(group).Abandon(op)
-	}
+	c.merge.Abandon(ops...)
 	if !c.closed {
 		c.drive()
 	}

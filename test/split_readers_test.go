@@ -192,6 +192,48 @@ func TestAReaderThatCannotFollowIsNamedAndMissesNothing(t *testing.T) {
 	c.expectLedger("the reader over HTTPS", got, want)
 }
 
+func TestReadersSkipNothingAfterARestoreToBeforeASplit(t *testing.T) {
+	c, to := startCalm(t, oneSmallGroup), t.TempDir()
+	office := c.backOffice()
+	early := c.meterRound("a")
+	c.command([]string{"backup", "--to", to})
+	c.splitGroup(0)
+	c.command(office.sink("meters/"))
+	config := client.ConsumerConfig{Prefix: "meters/", AllGroups: true, Edges: c.Gateways(), Credential: c.clientCredential("reader", pki.RoleConsumer)}
+	half, batch := c.drain(c.consumer(config), 1) // the records of one group
+
+	restored := c.restoreFrom(to)
+	config.Edges = slices.Concat(config.Edges, restored.Gateways())
+	config.Name = "named"
+	c.must(restored.Edges[0].Stop())
+	named, err := client.NewConsumer(config)
+	c.must(err)
+	defer func() { _ = named.Close() }()
+	_, lost := c.drain(named, 0)
+	c.must(c.Edges[0].Stop(), restored.Edges[0].Start())
+	got, _ := c.drain(named, len(early))
+	c.expectLedger("the reader that goes by its name", got, fleetLedger{}.addAll(early...))
+	c.must(named.CommitCursor(c.ctx(), lost.Cursor))
+
+	config.Name, config.Cursor = "", &batch.Cursor
+	for refusals := 0; ; refusals++ {
+		_, err := restored.consumer(config).Next(c.ctx())
+		resume, ok := client.ResumeAt(err)
+		if !ok || refusals == 2 {
+			c.must(err)
+			break
+		}
+		config.Cursor = &resume
+	}
+	got, _ = c.drain(restored.consumer(config), 0)
+	for gateway, had := range half { // records may repeat
+		got[gateway] = slices.Compact(slices.Sorted(slices.Values(append(got[gateway], had...))))
+	}
+	c.expectLedger("the reader with a cursor", got, fleetLedger{}.addAll(early...))
+	restored.command(office.sink("meters/", "--other-cluster"))
+	office.expectPayloads(early)
+}
+
 func TestAnMQTTConsumerReadsEveryGroup(t *testing.T) {
 	c := startCalm(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	dashboard := c.issue("dashboard", pki.RoleConsumer)

@@ -2,6 +2,7 @@
 
 import math
 import re
+from collections.abc import Callable
 from datetime import datetime
 from typing import NamedTuple, Self
 
@@ -73,17 +74,20 @@ class OtherClusterError(ReadError):
     repeat some. That mends this refusal. A salvaged cluster may refuse it once more for each group.
     """
 
-    def __init__(self, message: str, resume: Place | None = None, cluster: str = "") -> None:
+    def __init__(
+        self, message: str, resume: Place | None = None, move: Callable[[Cursor], Cursor] | None = None
+    ) -> None:
         super().__init__(message)
         self.cursor: str | None = None
-        self._resume, self._cluster = resume, cluster  # The place to go on from, or else the edges' cluster.
+        # The place to go on from, or else what makes a cursor one of the edges' cluster.
+        self._resume, self._move = resume, move
 
     def add_cursor(self, reached: Cursor, group: int) -> None:
         """Complete a group's refusal, from the place that the consumer's program has reached."""
         if self._resume is not None:
             self.cursor = str(reached.moved(group, self._resume))
-        elif self._cluster:  # It can judge a place by its view. A bare number could mean anything there.
-            self.cursor = str(Cursor(self._cluster, tuple(p if p.view else Place() for p in reached.places)))
+        elif self._move:
+            self.cursor = str(self._move(reached))
 
 
 class HistoryError(OtherClusterError):

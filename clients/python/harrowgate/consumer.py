@@ -149,6 +149,8 @@ class Consumer:
 
         def attempt() -> None:
             source = self._source
+            if cluster in self._terms.left:
+                return  # The consumer has gone back to its named positions since.
             if isinstance(source, Reader):
                 # A cursor of several groups only serves to find out whether there are several.
                 optional = isinstance(through, str) and len(places) == 1
@@ -204,6 +206,13 @@ class Consumer:
             self._regroup()
 
     def _regroup(self) -> None:
+        if (told := self._terms.told).undone:  # Only a consumer that goes by its name meets that.
+            self._source.close()
+            self._terms = self._terms._replace(told=Told(), left=self._terms.left | {told.cluster})
+            if not self._terms.skip_unread:  # The records above the restored position are owed, however old.
+                self._terms = self._terms._replace(since=None)
+            self._source, self._start = Reader(self._terms, None, (0, 1)), [None]
+            return
         groups, source, start = self._terms.told.groups, self._source, list(self._start)
         reached = [source.place] if isinstance(source, Reader) else [place or Place() for place in start]
         groups.fit(reached, self._terms.cluster)

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from typing import NamedTuple, Self
 
 from . import wire
-from .batches import OtherClusterError, Place
+from .batches import Cursor, OtherClusterError, Place
 
 
 class Origin(NamedTuple):
@@ -72,13 +72,34 @@ class Groups(NamedTuple):
             fitted.append(origin.inherit(fitted[origin.parent]))
         return fitted
 
+    def adopt(self, cluster: str, cursor: Cursor) -> Cursor:
+        """Return a cursor that skips nothing in a cluster of these groups, given one of its predecessor's.
+
+        The cluster can judge a place by its view, and a bare number could mean anything there. It may have
+        gone back to before a split, and any group that is left may have been the parent.
+        """
+        places = [place if place.view else Place() for place in cursor.places]
+        splits = enumerate(zip(self.origins, cursor.places[self.roots :], strict=False), self.roots)
+        kept = min(
+            (group for group, (origin, place) in splits if place.after < origin.at), default=self.total
+        )
+        dropped = [place._replace(accepted=0) for place in places[kept:]]
+        return Cursor(
+            cluster, tuple(min([place, *dropped], key=lambda p: p.after) for place in places[:kept])
+        )
+
 
 class Told:
     """The most groups that any of a consumer's links has been told of."""
 
     def __init__(self) -> None:
-        self.groups, self._lock = Groups(), threading.Lock()
+        self.groups, self.cluster, self._lock = Groups(), "", threading.Lock()
+        self.undone = False  # The consumer has gone on in another cluster, which lacks one of those splits.
 
-    def hear(self, groups: Groups) -> None:
+    def hear(self, cluster: str, groups: Groups) -> None:
         with self._lock:
-            self.groups = max(self.groups, groups)
+            known = self.groups.origins
+            if cluster != self.cluster and groups.origins[: len(known)] != known:
+                self.undone = True
+            elif groups.total >= self.groups.total:
+                self.groups, self.cluster = groups, cluster

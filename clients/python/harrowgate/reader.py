@@ -73,6 +73,7 @@ class Terms(NamedTuple):
     keep_alive: float
     met: set[str]  # The ids that the consumer has been served under: one, and another after each salvage.
     told: Told
+    left: frozenset[str] = frozenset()  # Clusters whose splits the present one has lost.
 
 
 class _Positioned(NamedTuple):
@@ -107,7 +108,7 @@ class Reader:
         self._claim = struct.pack("<HHQ", *terms.share, terms.holder) if terms.share else b""
         self._by_name = bool(terms.name) and after is None  # It has no position but the named one.
         self._pinned = bool(terms.cluster) or not self._by_name  # Or else it goes on in a salvaged cluster.
-        self._rewound = False  # The next batch says so.
+        self._rewound = bool(terms.left)  # The next batch says so.
         self._lost_through = 0  # The highest position that it has had in a history that was lost.
         self._origin = 0  # The position when this connection began to read.
         # Above the named position it asks without since, until a record shows whether since passes over it.

@@ -1,6 +1,7 @@
 """A consumer's connection, which moves from edge to edge until it is served."""
 
 import contextlib
+import functools
 import logging
 import math
 import random
@@ -12,7 +13,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, NoReturn, TypeVar
 
 from . import lookout, rivals, wire
 from .batches import OtherClusterError, ReadError
@@ -25,8 +26,7 @@ STALE_AFTER = 0.5  # Seconds that an answer may wait for its caller, and still s
 
 _LOOK_UP_SECONDS = 60.0  # Longer than a resolver takes to try all its name servers.
 _MAX_DOUBLING = 5
-# For so many seconds all edges must know of too few groups: for a cursor, and after one has told of more.
-_DENIED_AFTER, _FORGOTTEN_AFTER = 2.0, 60.0
+_DENIED_AFTER = 2.0  # For so many seconds all edges must know of fewer groups than a cursor has.
 _ERROR, _CHOOSE, _GROUPS = 7, 27, 28
 _BARRED = (4, 5)  # The error codes forbidden and revoked.
 _HEADER = struct.Struct("<IBB")
@@ -40,7 +40,7 @@ class RetryError(Exception):
 
 
 class MoreGroupsError(Exception):
-    """The cluster has more groups than the link was made for."""
+    """The cluster has more groups, or other ones, than the link was made for."""
 
 
 class InterruptedReadError(Exception):
@@ -109,6 +109,7 @@ class ReadLink:
         self._interrupted = threading.Event()
         self._foreign = 0
         self._told, self._chosen = told, b""  # The frame that the connection began with.
+        self._stranger: tuple[str, int] | None = None  # For _meet_stranger, while that awaits the groups.
         self._deniers, self._denied_since = 0, 0.0  # Edges in a row that have known of too few groups.
 
     def close(self) -> None:
@@ -118,6 +119,7 @@ class ReadLink:
         if self._lookout is not None:
             self._lookout.close()
         self._rivals.close()
+        self._stranger = None
         self._connection, self._lookout, self._incoming, self._asked = None, None, bytearray(), {}
 
     def interrupt(self) -> None:
@@ -210,11 +212,12 @@ class ReadLink:
         self._rivals.close()
         cluster, self.fresh = connection.greeting.cluster.hex(), True
         if self._pinned and self.cluster and cluster != self.cluster:
-            self._foreign = foreign + 1
-            if self._foreign >= len(self._edges):
-                why = f"the edges serve cluster {cluster}, not {self.cluster}"
-                raise OtherClusterError(why, cluster=cluster)
-            raise RetryError(f"it serves cluster {cluster}")
+            if self._choice and self._choice[1] > 1:
+                # The cursor to go on from depends on its groups, which a wrong choice has the edge tell.
+                self._stranger = cluster, foreign
+                connection.outgoing.append(memoryview(frame_of(_CHOOSE, bytes(2))))
+                return
+            self._meet_stranger(cluster, foreign, Groups(1))
         self.cluster = cluster
         # On one group, the choice only tells an edge of format 5 that the reader could follow a split.
         assert isinstance(connection.socket, ssl.SSLSocket)
@@ -333,18 +336,27 @@ class ReadLink:
         if (asked := self._asked.get(kind)) and body[:8] == asked.question.body[:8]:
             asked.answer = body
 
+    def _meet_stranger(self, cluster: str, before: int, groups: Groups) -> NoReturn:
+        """Leave an edge of another cluster, which follows so many others. One does not speak for the rest."""
+        self._foreign = before + 1
+        if self._foreign >= len(self._edges):
+            why = f"the edges serve cluster {cluster}, not {self.cluster}"
+            raise OtherClusterError(why, move=functools.partial(groups.adopt, cluster))
+        raise RetryError(f"it serves cluster {cluster}")
+
     def _take_groups(self, groups: Groups) -> None:
+        if self._stranger:
+            self._meet_stranger(*self._stranger, groups)
         known, now = self._choice[1] if self._choice else 1, time.monotonic()
-        if groups.total >= known:
-            self._told.hear(groups)
-        if groups.total > known:
+        self._told.hear(self.cluster, groups)
+        if groups.total > known or self._told.undone:
             raise MoreGroupsError(f"the cluster has {groups.total} groups")
         if groups.total == known:
             return
         # This edge may have yet to hear of a split.
         self._deniers, self._denied_since = self._deniers + 1, self._denied_since if self._deniers else now
-        wait = _FORGOTTEN_AFTER if self._told.groups.total else _DENIED_AFTER
-        if self._deniers >= len(self._edges) and now >= self._denied_since + wait:
+        all_deny = self._told.groups.total < known and self._deniers >= len(self._edges)
+        if all_deny and now >= self._denied_since + _DENIED_AFTER:
             raise OtherClusterError(f"the cursor is of {known} groups, and this cluster has {groups.total}")
         raise RetryError(f"it knows of {groups.total} groups, not {known}")
 

@@ -3,11 +3,31 @@
 import unittest
 
 from harrowgate import Client, Consumer, GroupsError
+from harrowgate.batches import Cursor, Place
+from harrowgate.groups import Groups, Origin, Told
 
 from .cluster import Cluster
 from .test_cursors import Ledger, read
 
 _METERS = [f"meter{i}" for i in range(12)]
+
+
+class LostSplitTest(unittest.TestCase):
+    def test_a_cursor_goes_back_to_the_earliest_place_of_the_lost_groups(self) -> None:
+        cursor = Cursor("old", (Place(300, 7), Place(150, 7), Place(80, 7)))
+        for groups, wanted in (
+            (Groups(1), [80]),
+            (Groups(3, (Origin(0, 100), Origin(1, 9000))), [80, 80]),
+            (Groups(3, (Origin(0, 50), Origin(0, 70))), [300, 150, 80]),
+        ):
+            self.assertEqual([place.after for place in groups.adopt("new", cursor).places], wanted)
+
+    def test_only_another_cluster_can_have_lost_a_split(self) -> None:
+        told = Told()
+        told.hear("old", Groups(2, (Origin(0, 100),)))
+        for cluster in "old", "new":
+            told.hear(cluster, Groups(1))
+            self.assertEqual(told.undone, cluster == "new")
 
 
 class SplitTest(unittest.TestCase):

@@ -57,7 +57,7 @@ func (c *call) place(number string) cursor.Merge {
 	case err != nil:
 		c.complain("%w", err)
 	case given.Cluster != nil && *given.Cluster != *cluster:
-		c.complain("%w", &otherClusterError{given, given.In(*cluster)})
+		c.complain("%w", &otherClusterError{given, given.In(*cluster, c.knownGroups())})
 	case len(given.Groups) > c.groupsRead() && c.identity.Role != edge.Gateway && !c.awaitSplits() && len(given.Groups) > c.groupsRead():
 		c.complain("%w", &wire.Error{Code: wire.CodeBusy, Text: "the cursor is of more groups than this edge knows of, and it cannot reach them all; try again, or try another edge"})
 	}

@@ -29,12 +29,16 @@ func (c *caller) grown() <-chan struct{} {
 	return c.layout.Grown
 }
 
+func (c *caller) knownGroups() wire.Groups {
+	if c.identity.Role == edge.Gateway {
+		return wire.Groups{Count: 1}
+	}
+	return c.layout.Map.ForReaders()
+}
+
 // widen gives a cursor a place in every group that the caller reads.
 func (c *caller) widen(place *cursor.Merge) error {
-	groups := wire.Groups{Count: 1}
-	if c.identity.Role != edge.Gateway {
-		groups = c.layout.Map.ForReaders()
-	}
+	groups := c.knownGroups()
 	err := place.Learn(groups)
 	if err == nil {
 		place.Widen(int(groups.Count))

@@ -91,8 +91,8 @@ type Config struct {
 	Thrifty bool
 
 	// These are shared by the Cores of a Merge.
-	met    *clusters
-	groups *wire.Groups // the most that an edge has told of; nil if there is no Merge to act on that
+	met  *clusters
+	told *told // nil if there is no Merge to act on it
 }
 
 func (c *Config) start() wire.Place {

@@ -31,40 +31,78 @@ func (l *track) toldGroups(body []byte) error {
 	if err := m.Decode(body); err != nil {
 		return err
 	}
-	most, count := l.config.groups, max(1, int(m.Count))
-	if most != nil && count >= l.groupCount() && m.Count >= most.Count {
-		*most = m
-	}
+	told, count := l.config.told, max(1, int(m.Count))
 	switch {
-	case count == l.groupCount():
-		return nil
-	case count > l.groupCount() && most != nil:
-		return errRegrouped
-	case count > l.groupCount():
+	case l.stranger != nil:
+		return l.metStranger(*l.stranger, m)
+	case !l.greeted:
+		return fmt.Errorf("%w: groups before the greeting", wire.ErrMalformed)
+	case told == nil && count != l.groupCount():
 		l.fail(ErrGroups)
 		return ErrGroups
+	case told == nil:
+		return nil
+	case told.hear(*l.config.Cluster, m) || count > l.groupCount():
+		return errRegrouped
+	case count == l.groupCount():
+		return nil
 	}
-	// This edge may have yet to hear of a split.
+	// This edge may have yet to hear of a split. It is believed only if no other has told of more groups.
 	if l.deniers++; l.deniers == 1 {
 		l.deniedSince = l.now
 	}
-	wait := stoppedAfter
-	if most != nil && most.Count != 0 {
-		wait = forgottenAfter
-	}
-	if l.deniers >= l.config.Edges && l.now >= l.deniedSince+wait {
+	if int(told.Count) < l.groupCount() && l.deniers >= l.config.Edges && l.now >= l.deniedSince+stoppedAfter {
 		l.fail(fmt.Errorf("%w: it is of %d groups, and this one has %d", ErrOtherCluster, l.groupCount(), count))
 	}
 	return fmt.Errorf("the edge knows of %d groups, not %d", count, l.groupCount())
 }
 
-// forgottenAfter is how long all edges must deny a split that one of them has told of. The cluster has then gone back to before it.
-const forgottenAfter = time.Minute
+// told is the most groups that any edge has told a consumer of.
+type told struct {
+	wire.Groups
+	cluster [16]byte
+	// undone says that the consumer has gone on in another cluster, which lacks one of those splits. Only one that goes by its name does.
+	undone bool
+}
+
+func (t *told) hear(cluster [16]byte, groups wire.Groups) (undone bool) {
+	splits := len(t.Origins)
+	switch {
+	case cluster != t.cluster && !slices.Equal(t.Origins, groups.Origins[:min(splits, len(groups.Origins))]):
+		t.undone = true
+	case groups.Count >= t.Count:
+		t.Groups, t.cluster = groups, cluster
+	}
+	return t.undone
+}
+
+// startOver has the consumer begin again at its named positions, once its Cores have left their edges.
+func (m *Merge) startOver(now time.Duration) {
+	if first := m.parts[0].tracks[0]; !m.leaving {
+		m.leaving, m.lost = true, max(first.witness.After, first.at.After)
+		for _, p := range m.parts {
+			p.suspend(now)
+			p.tracks[0].resume = now + stoppedAfter
+		}
+		return
+	}
+	if !m.config.SkipUnread { // the records above the restored position are owed, however old
+		m.config.Since = 0
+	}
+	m.left.add(m.config.told.cluster)
+	m.leaving, m.openBy, m.config.told = false, 0, new(told)
+	m.progress = cursor.NewMerge(cursor.Cursor{Groups: make([]wire.Place, 1)})
+	m.divide()
+}
 
 // regroup acts on what edges have said of the groups, and reports whether there are new Cores.
 func (m *Merge) regroup(now time.Duration) bool {
-	told, had := *m.config.groups, len(m.parts)
-	if known := m.progress.Known(); m.err != nil || told.Count <= known.Count && len(told.Origins) <= len(known.Origins) {
+	if m.config.told.undone && m.err == nil {
+		m.startOver(now)
+		return true
+	}
+	told, had := m.config.told.Groups, len(m.parts)
+	if known := m.progress.Known(); m.err != nil || told.Count < known.Count || told.Count == known.Count && len(told.Origins) <= len(known.Origins) {
 		return false
 	}
 	if !m.takesCursor {
@@ -86,6 +124,7 @@ func (m *Merge) regroup(now time.Duration) bool {
 func (m *Merge) grow(now time.Duration, groups wire.Groups) {
 	unopened := len(m.parts) == 1 && !m.parts[0].tracks[0].opened
 	m.progress.Groups = m.Place()
+	m.layout++
 	for _, p := range m.parts {
 		p.suspend(now)
 	}

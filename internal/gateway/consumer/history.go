@@ -33,6 +33,7 @@ type resumeError struct {
 	error
 	place   wire.Place  // in the group that refused
 	cluster *[16]byte   // set instead if the edges serve another cluster
+	groups  wire.Groups // of that cluster
 	cursor  cursor.Text // over all groups, once a Merge has given the error out
 }
 
@@ -47,7 +48,7 @@ func addCursor(err error, reached cursor.Cursor, group int) {
 	switch e, ok := errors.AsType[*resumeError](err); {
 	case !ok:
 	case e.cluster != nil:
-		e.cursor = cursor.Text(reached.In(*e.cluster).String())
+		e.cursor = cursor.Text(reached.In(*e.cluster, e.groups).String())
 	default:
 		e.cursor = cursor.Text(reached.With(group, e.place).String())
 	}

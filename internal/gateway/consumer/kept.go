@@ -31,6 +31,9 @@ type kept struct {
 // A number that has yet to be stored gives way only to a higher one. A cursor from before
 // a split counts for both sides. It returns an error, and does nothing, if the cursor does not fit the known groups.
 func (m *Merge) Commit(cluster *[16]byte, through []wire.Place) error {
+	if cluster != nil && m.left.has(cluster) {
+		return nil // the consumer has gone back to its named positions since, and reads those records again
+	}
 	fitted, err := cursor.Cursor{Cluster: cluster, Groups: through}.Fit(m.progress.Known())
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrOtherCluster, err)

@@ -40,6 +40,12 @@ type Merge struct {
 	claims      int // of its share, after the first: see claim.go
 	err         error
 	ended       error // of the reading alone
+
+	layout int // see Layout
+	// These are for startOver.
+	leaving bool
+	lost    wire.Commit // see reopening
+	left    clusters
 }
 
 // A part is one group's Core, and what the Merge knows of it.
@@ -53,7 +59,7 @@ type part struct {
 // NewMerge returns a consumer that starts at a place in each group, or with none as
 // config says. It does nothing until Start, Operate or Commit.
 func NewMerge(config Config, after []wire.Place, takesCursor bool) *Merge {
-	config.met, config.groups = new(clusters), new(wire.Groups)
+	config.met, config.told = new(clusters), new(told)
 	if len(after) == 0 {
 		after = make([]wire.Place, 1)
 	}
@@ -65,11 +71,16 @@ func NewMerge(config Config, after []wire.Place, takesCursor bool) *Merge {
 // divide makes a new Core for each place of the cursor.
 func (m *Merge) divide() {
 	m.parts = nil
+	m.layout++
 	for group, place := range m.progress.Groups {
 		config := m.config
 		config.SetStart(place)
 		m.assign(&config, group)
-		m.parts = append(m.parts, &part{Core: New(config)})
+		core := New(config)
+		if core.tracks[0].rewound = len(m.left) > 0; group == 0 {
+			core.tracks[0].lost = m.lost
+		}
+		m.parts = append(m.parts, &part{Core: core})
 	}
 	m.awaitOpening()
 	if m.started {
@@ -98,6 +109,16 @@ func (m *Merge) awaitOpening() {
 
 // Groups returns how many Cores there are now.
 func (m *Merge) Groups() int { return len(m.parts) }
+
+// Layout changes whenever there are new Cores. An operation that was given to the earlier ones must then be repeated.
+func (m *Merge) Layout() int { return m.layout }
+
+// Abandon is Core.Abandon, for an operation of each group.
+func (m *Merge) Abandon(ops ...*Operation) {
+	for group, op := range ops[:min(len(ops), len(m.parts))] {
+		m.parts[group].Abandon(op)
+	}
+}
 
 // Core returns a group's Core, for the host to poll and to tell of its connections.
 func (m *Merge) Core(group int) *Core { return m.parts[group].Core }

@@ -40,7 +40,8 @@ type track struct {
 	unsealed error    // why it has given that up, until the sleeper has seen it
 
 	connected, greeted bool
-	nearby             bool // see nearbyHandshake
+	nearby             bool      // see nearbyHandshake
+	stranger           *[16]byte // the other cluster that has greeted this connection
 	dialled            time.Duration
 	greetingDue        time.Duration
 	waitReason         string // why the edge keeps it waiting for that; empty if it does not
@@ -195,13 +196,13 @@ func (l *track) greet(body []byte) error {
 		return err
 	}
 	if want := l.config.Cluster; want != nil && *want != m.Cluster && !l.adoptsSuccessor() {
-		// One edge that is left over from before a salvage does not speak for the rest.
-		err := fmt.Errorf("it serves cluster %x, not %x", m.Cluster, *want)
-		l.foreign++
-		if l.foreign >= l.config.Edges {
-			l.fail(&resumeError{error: fmt.Errorf("%w: the edges serve cluster %x, not %x", ErrOtherCluster, m.Cluster, *want), cluster: &m.Cluster})
+		if l.groupCount() == 1 {
+			return l.metStranger(m.Cluster, wire.Groups{Count: 1})
 		}
-		return err
+		// The cursor to go on from depends on that cluster's groups, which a wrong choice has the edge tell.
+		l.stranger = &m.Cluster
+		l.send(&wire.Choose{Index: l.config.Group.Index})
+		return nil
 	}
 	l.config.Cluster, l.greeted, l.foreign, l.origin = &m.Cluster, true, 0, l.at.After
 	l.waitReason, l.nearby = "", l.now-l.dialled < nearbyHandshake
@@ -210,6 +211,14 @@ func (l *track) greet(body []byte) error {
 		l.send(&l.config.Group)
 	}
 	return nil
+}
+
+// metStranger follows an edge of another cluster. One that is left over from before a salvage does not speak for the rest.
+func (l *track) metStranger(cluster [16]byte, groups wire.Groups) error {
+	if l.foreign++; l.foreign >= l.config.Edges {
+		l.fail(&resumeError{error: fmt.Errorf("%w: the edges serve cluster %x, not %x", ErrOtherCluster, cluster, *l.config.Cluster), cluster: &cluster, groups: groups})
+	}
+	return fmt.Errorf("it serves cluster %x, not %x", cluster, *l.config.Cluster)
 }
 
 // closed reports that the present connection has ended, or could not be made.
@@ -237,7 +246,7 @@ func (l *track) forgetConnection() {
 		op.id = 0
 	}
 	l.connected, l.greeted, l.expected, l.refusals, l.atEnd, l.streak = false, false, 0, 0, false, 0
-	l.waitReason, l.sealed = "", false
+	l.waitReason, l.sealed, l.stranger = "", false, nil
 }
 
 func (l *track) pause() {

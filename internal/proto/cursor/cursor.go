@@ -11,6 +11,7 @@
 package cursor
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -117,12 +118,35 @@ func (c Cursor) With(group int, place wire.Place) Cursor {
 
 // In returns a cursor that skips nothing in another cluster, which may have been salvaged from this one's.
 // That cluster can judge a place by its view. A bare number could mean anything there, so it starts again.
-func (c Cursor) In(cluster [16]byte) Cursor {
+//
+// The cluster may have gone back to before a split, and then split again in another way. So a place
+// stays that of its group only if it lies beyond the split that has made the group there.
+func (c Cursor) In(cluster [16]byte, groups wire.Groups) Cursor {
 	moved := Cursor{Cluster: &cluster, Groups: make([]wire.Place, len(c.Groups))}
+	kept := min(len(c.Groups), max(1, int(groups.Count)))
 	for group, place := range c.Groups {
 		if place.View != 0 {
 			moved.Groups[group] = place
 		}
+		if origin, split := groups.Origin(group); split && place.After < origin.At {
+			kept = min(kept, group)
+		}
 	}
-	return moved
+	return moved.Fold(kept)
+}
+
+// Fold returns a cursor of at most so many groups, which skips none of the records that the later groups had yet to serve.
+// Any of the groups that stay may have been their parent, so each goes back to the earliest of their places.
+func (c Cursor) Fold(count int) Cursor {
+	if count >= len(c.Groups) {
+		return c
+	}
+	earliest := slices.MinFunc(c.Groups[count:], func(a, b wire.Place) int { return cmp.Compare(a.After, b.After) })
+	c.Groups = slices.Clone(c.Groups[:count])
+	for group, place := range c.Groups {
+		if earliest.After < place.After {
+			c.Groups[group] = wire.Place{View: earliest.View}.At(earliest.After)
+		}
+	}
+	return c
 }

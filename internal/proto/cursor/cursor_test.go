@@ -48,7 +48,7 @@ func TestTextSurvivesAndDamageIsRefused(t *testing.T) {
 
 func TestInAnotherClusterOnlyPlacesWithViewsStay(t *testing.T) {
 	from, _ := Parse("12-00000000000000ab.34")
-	if got, want := from.In([16]byte{15: 1}).String(), "00000000000000000000000000000001.12-00000000000000ab.0"; got != want {
+	if got, want := from.In([16]byte{15: 1}, wire.Groups{Count: 2}).String(), "00000000000000000000000000000001.12-00000000000000ab.0"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }

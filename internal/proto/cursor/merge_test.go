@@ -35,6 +35,23 @@ func TestACursorGrowsWithEachSplit(t *testing.T) {
 	}
 }
 
+func TestACursorSkipsNothingInAClusterThatHasLostASplit(t *testing.T) {
+	const view = "-0000000000000007"
+	given, err := Parse("300" + view + ".150" + view + ".80" + view)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for want, groups := range map[string]wire.Groups{
+		"80" + view:                {Count: 1},
+		"80" + view + ".80" + view: {Count: 3, Origins: []wire.Origin{{At: 100}, {Parent: 1, At: 9000}}},
+		given.String():             {Count: 3, Origins: []wire.Origin{{At: 50}, {At: 70}}},
+	} {
+		if got := (Cursor{Groups: given.In([16]byte{1}, groups).Groups}); got.String() != want {
+			t.Errorf("in %+v it goes on from %s", groups, got)
+		}
+	}
+}
+
 func FuzzGroups(f *testing.F) {
 	f.Add([]byte{3, 0, 100, 0, 0, 0, 0, 0, 0, 0, 1, 200, 0, 0, 0, 0, 0, 0, 0}, "7.8")
 	f.Fuzz(func(t *testing.T, body []byte, text string) {

@@ -33,9 +33,14 @@ func (s *sink) copyThroughRestores(ctx context.Context, conn *pgx.Conn) error {
 		if err := errors.Join(err0, err, err2); err != nil {
 			return err
 		}
-		for group, place := range from.Groups[:min(len(from.Groups), len(to.Groups))] {
+		lostGroups := len(to.Groups) < len(from.Groups) // whose stored records the others now serve
+		from, to = from.Fold(len(to.Groups)), to.Fold(max(1, len(from.Groups)))
+		for group, place := range from.Groups {
 			if to.Groups[group].After >= place.After {
 				to.Groups[group] = place // what was read beyond it has not been stored
+				if lostGroups {
+					p.rereading[group] = uint64(place.After)
+				}
 				continue
 			}
 			if to.Groups[group].After == 0 && !sameCluster(origin, to) && !s.OtherCluster {
