@@ -113,6 +113,7 @@ func TestAValveCollectsEveryCommandThatCameWhileItWasPaused(t *testing.T) {
 	p.ClockRate = 1
 	script(t, p, func(w *World, _ []*machine) {
 		c := w.sleepingValves()
+		c.requireHeardWithin(2 * time.Second)
 		w.runFor(10 * time.Second) // until the edge has dropped the watches of their reads over TLS
 		for _, v := range c.valves {
 			v.proc.paused = true
