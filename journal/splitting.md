@@ -65,3 +65,6 @@ The gateways offered about 3,000 and 18,000 writes a second, far below a group's
 
 `split.pml` holds in 424,605 states, and fails with each of its seven mistakes. It was written after the replicas' code, and found nothing new.
 Of 15 planted bugs the simulator catches 11, and unit tests are relied on for four. "Two take their turn at once" is among those, because the simulator's tests missed it.
+
+The simulator found one real fault (`-focus split,any`, seed 5066, at `1e865f2c`). The first guess was that a parent which writes no checkpoint keeps all that its child needs.
+But its readers pass the moved gateways' records, so its floor rose, and a child's replica that copied again began without records that the child must retain. The floor now stands still until the split has settled.

@@ -88,7 +88,8 @@ func (b *Broker) releaseTopics(n int) {
 		r.kept.through = max(r.kept.through, min(s.done.through, r.bound.commit))
 		r.kept.dropBefore(r.ledger.prefix(nil).oldest)
 	}
-	for t := &b.retention; len(t.marks) > 0 && t.marks[0].commit <= r.kept.limit(); {
+	// A split's child may yet need to copy the log that it has to retain.
+	for t := &b.retention; len(t.marks) > 0 && t.marks[0].commit <= r.kept.limit() && !b.lineups.Branched(); {
 		b.passFloor()
 		t.floor, t.marks = t.marks[0], t.marks[1:]
 	}

@@ -142,6 +142,23 @@ func TestCommandsAreHeldOnlyInTheFirstGroup(t *testing.T) {
 	}
 }
 
+// The parent's readers pass the moved gateways' records without getting them, and the child's replicas may have to copy those again.
+func TestAParentDeletesNoLogUntilItsChildServes(t *testing.T) {
+	p := releasingPrimary()
+	p.head.Format = uint8(wire.Format5)
+	record := p.put(t, "meters/1")
+	p.pass(2 * time.Second)
+	p.split(t, unsplit)
+	p.readUp(t, "billing", false, "meters/")
+	if p.pass(2 * time.Second); p.Floor() >= record {
+		t.Errorf("the floor has risen to %d", p.Floor())
+	}
+	p.commitEntry(AppendSettle(nil, 1))
+	if p.pass(2 * time.Second); p.Floor() < record {
+		t.Errorf("the floor stays at %d", p.Floor())
+	}
+}
+
 func TestSplitsTakeTurns(t *testing.T) {
 	p, two := mqttPrimary5(), &wire.Map{Roots: 2}
 	ofFirst, ofSecond := plannedSplit(two, 0, 1), plannedSplit(two, 1, 1)
