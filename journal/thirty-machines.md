@@ -17,3 +17,7 @@ Models show each fix alone. The collapse came from packets that real interfaces 
 ## 4. What does one group carry, and do four on the same five machines carry as much?
 
 On one machine the replicas share a disk and their cores with the load, so neither figure can be had there. Five replicas, eight edges and seven machines for the drill can offer 900,000 writes/s.
+
+## 5. The target's table, with enough machines for the load
+
+In run 3 the load machines' own tunnels dropped packets, and readers were starved. With those mended, does the table hold? Only real power cuts can show that the last row loses nothing.
