@@ -37,6 +37,12 @@ type stockConsumer struct {
 	outputs []string // one file for each member so far
 }
 
+func kcat(servers, pem string, args ...string) []string {
+	return append([]string{
+		"kcat", "-b", servers, "-X", "security.protocol=ssl", "-X", "ssl.ca.location=" + pem, "-X", "ssl.certificate.location=" + pem, "-X", "ssl.key.location=" + pem,
+	}, args...)
+}
+
 func stockConsumers(c *cluster) []*stockConsumer {
 	binary, err := buildKafkaClients()
 	c.must(err)
@@ -46,10 +52,7 @@ func stockConsumers(c *cluster) []*stockConsumer {
 	return []*stockConsumer{inGo("franz-go"), inGo("sarama"), {
 		cluster: c, name: "kcat", missing: exec.Command("kcat", "-V").Run(),
 		command: func(servers, pem string) []string {
-			return []string{
-				"kcat", "-b", servers, "-X", "security.protocol=ssl", "-X", "ssl.ca.location=" + pem, "-X", "ssl.certificate.location=" + pem,
-				"-X", "ssl.key.location=" + pem, "-u", "-E", "-f", `%p %o %k %s %h\n`, "-G", "kcat", "meters",
-			}
+			return kcat(servers, pem, "-u", "-E", "-f", `%p %o %k %s %h\n`, "-G", "kcat", "meters")
 		},
 	}, {
 		cluster: c, name: "kafkajs", missing: exec.Command("node", "-e", "require('kafkajs')").Run(),
@@ -113,7 +116,7 @@ func (s *stockConsumer) checkCommitted(last [][]uint64) error {
 
 func TestStockKafkaClientsGetEveryRecordThroughKills(t *testing.T) {
 	slow.Skip(t)
-	const groups, shares = 2, 2
+	const groups, shares = 2, 3
 	c := start(t, local.Options{Groups: groups, Replicas: 3})
 	c.addKafkaTopic(shares)
 	var consumers []*stockConsumer
@@ -130,7 +133,7 @@ func TestStockKafkaClientsGetEveryRecordThroughKills(t *testing.T) {
 	acknowledged, last, tag := map[string]bool{}, [][]uint64{make([]uint64, shares), make([]uint64, shares)}, uint64(0)
 	meters := map[string]*client.Client{}
 	write := func() {
-		for partition := range groups * shares {
+		for partition := range groups*shares - 1 { // the last gets no records
 			group, share := partition/shares, partition%shares
 			name := nameInShare(wire.Share{Index: uint16(share), Count: shares}, fmt.Sprint(wire.GroupSuffix, group))
 			if meters[name] == nil {
@@ -188,4 +191,18 @@ func TestStockKafkaClientsGetEveryRecordThroughKills(t *testing.T) {
 		c.kafkaPeer("witness").awaitTopic(0, groups*shares)
 	}
 	await("the records are committed", func(s *stockConsumer) error { return errors.Join(audit(s), s.checkCommitted(last)) })
+}
+
+// librdkafka doubles its fetch size whenever it takes a response for part of a large record, and fails once that passes 1 GiB.
+func TestKcatTakesNoResponseOfAnIdlePartitionForALargeRecord(t *testing.T) {
+	if err := exec.Command("kcat", "-V").Run(); err != nil {
+		t.Skipf("kcat is not installed: %v", err)
+	}
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	args := kcat(c.Config.KafkaAddresses()[0], c.readerFile("kcat"), argv("-C -t meters -o 0 -e -E -d fetch")...)
+	out, err := exec.CommandContext(c.ctx(), args[0], args[1:]...).CombinedOutput()
+	if log := string(out); err != nil || !strings.Contains(log, "Enqueue 0 message(s)") || strings.Contains(log, "Increasing max fetch bytes") {
+		t.Fatalf("%v\n%s", err, log)
+	}
 }

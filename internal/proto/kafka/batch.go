@@ -120,10 +120,11 @@ func (w *Batches) begin() {
 }
 
 func (w *Batches) seal() {
-	const none, magic, summedFrom = math.MaxUint64, 2, 21
+	const none, magic, control, summedFrom = math.MaxUint64, 2, 0x20, 21
 	batch := w.Bytes[w.start:]
 	b := be.AppendUint32(be.AppendUint64(batch[:0], uint64(w.first)), uint32(len(batch)-12))
-	b = append(be.AppendUint32(b, none>>32), magic, 0, 0, 0, 0, 0, 0)
+	// librdkafka takes batches without any record for part of a large one, unless they are what compaction leaves of a control batch.
+	b = append(be.AppendUint32(b, none>>32), magic, 0, 0, 0, 0, 0, wire.Flag(len(w.Bytes) == BatchOverhead, control))
 	b = be.AppendUint64(be.AppendUint64(be.AppendUint32(b, uint32(w.last-w.first)), uint64(w.firstTime)), uint64(w.maxTime))
 	b = be.AppendUint32(be.AppendUint32(be.AppendUint16(be.AppendUint64(b, none), none>>48), none>>32), w.count)
 	be.PutUint32(b[summedFrom-4:], crc32.Checksum(batch[summedFrom:], castagnoli))
