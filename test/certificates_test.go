@@ -115,16 +115,17 @@ func TestRenewalByEST(t *testing.T) {
 
 func TestEnrolment(t *testing.T) {
 	w := startSigning(t)
-	w.run(fmt.Sprintf(`root factory; root rival; printf 'name\r\nm1\r\nm2\r\nm3\r\n' >fleet.csv
+	w.run(fmt.Sprintf(`root factory; root rival; printf 'name\r\nm1\r\nm3\r\n' >fleet.csv
 		device factory m1 /CN=m1; device factory twin /CN=m1; device factory m2 /CN=Meter/serialNumber=m2; device factory m3 /CN=m3
-		device factory unlisted /CN=m9; device rival copy /CN=m3
+		device factory unlisted /CN=m9/serialNumber=m3; device rival copy /CN=m3
 		device factory poser /CN=admin 'subjectAltName=URI:harrowgate://%v/v1/admin?issued=1'`, w.Config.ID))
 	enrol := func(device, name string) string {
 		return fmt.Sprintf("request %[1]s.key %[2]s | est %[1]s.pem simpleenroll --data-binary @-", device, name)
 	}
 	w.refuse(enrol("m1", "m1")+" --retry 0", "curl: (")
 	list := listOf("enrol", "--trust", w.path("factory.crt"), "--list", w.path("fleet.csv"), "--topics", "meters/{name}/", "--follow", "commands/{name}/")
-	w.command(list, "3 are new")
+	w.command(list, "2 are new")
+	w.command(listOf("enrol", "m2", "--by-serial", "--trust", w.path("factory.crt"), "--topics", "meters/{name}/"))
 	w.command(listOf("enrol", "r1", "--trust", w.path("rival.crt"), "--topics", "meters/{name}/"))
 	w.commandFails(listOf("enrol", "m3", "--trust", w.path("rival.crt"), "--topics", "meters/{name}/"), "another factory")
 

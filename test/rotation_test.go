@@ -15,6 +15,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -164,12 +165,16 @@ func TestAFleetWritesThroughARotation(t *testing.T) {
 	old := w.credentialIn("gw-0.pem")
 	w.must(os.WriteFile(w.path("stolen.pem"), old.PEM(), 0o600))
 
+	w.run("mkdir stale; cp -r $GRID/authority $GRID/cluster.toml stale")
+
 	// While a node lacks the new authority, that signs for nobody.
 	w.must(w.Edges[1].Pause())
 	w.commandFails(listOf("authority", "rotate"), "edge-1 has not taken")
 	w.must(w.Edges[1].Resume(), w.Replicas[0].Kill(), w.Signer.Kill())
 	f.progress("a frozen edge and a dead replica")
-	w.command(listOf("authority", "rotate", "--within", "1s"), "Both are trusted")
+	w.commandFails(listOf("authority", "rotate"), "replica-0-0 has not taken")
+	w.command(listOf("authority", "rotate", "--within", "1s", "--offline"), "Both are trusted", "replica-0-0")
+	expectRefusal(t, listOf(w.Signer.Command[0], "authority", "rotate", "--offline", "--dir", w.path("stale")), "newer copy of authority/")
 	w.commandFails(listOf("authority", "retire"), "gw-3", "billing", "asleep", "nothing was retired")
 	w.run("since asleep.pem", "commit")
 	f.progress("the rotation's start")
@@ -203,4 +208,12 @@ func TestAFleetWritesThroughARotation(t *testing.T) {
 		f.awaitRenewals(*certificateLifetime)
 	}
 	f.finish()
+}
+
+func TestNoRotationBeginsBeforeTheUpgrade(t *testing.T) {
+	c := buildRelease(t, release4).start(t)
+	expectRefusal(t, listOf(localtest.Binary(t), "authority", "rotate", "--offline", "--dir", c.Dir), "upgrade")
+	if authority, err := c.Config.Authority(); err != nil || len(authority.Certificates()) != 1 {
+		t.Errorf("the folder's authority has changed (%v)", err)
+	}
 }

@@ -22,8 +22,8 @@ func newEnrolCommand() *cobra.Command {
 		Short:   "Let devices trade their factory certificates for credentials",
 		Long: `Let devices trade their factory certificates for credentials.
 
-A device's name is the common name, or else the serial number, in the subject of its
-factory certificate. It asks an edge by EST, while "harrowgate signer" runs.
+A device's name is the common name of its factory certificate, unless --by-serial.
+It asks an edge by EST, while "harrowgate signer" runs.
 The rights are those of "credential issue". It is safe to repeat a list that has grown.`,
 		Example: "  harrowgate enrol --trust factory.pem --list fleet.csv --topics 'meters/{name}/' --dir grid",
 		Args:    arguments(0, 1, "one name, or --list for many"),
@@ -32,6 +32,7 @@ The rights are those of "credential issue". It is safe to repeat a list that has
 	readRights := addRightsFlags(cmd, &is.Rights, pki.RoleGateway, "gateway (writes) or consumer (reads)")
 	source := newNameSource(cmd)
 	trust := cmd.Flags().String("trust", "", "a `file` with the certificates of the factory's authorities")
+	bySerial := cmd.Flags().Bool("by-serial", false, "the names are the serialNumber in each certificate's subject, and not its common name")
 	cmd.Flags().BoolVar(&is.Readmit, "readmit", false, "also enrol names that have been revoked; whoever has such a device's factory key gets back in")
 	return onFolder(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
 		is.Cluster, is.Warn, is.Progress = op.cluster, op.warn, op.progress("enrolled")
@@ -50,7 +51,7 @@ The rights are those of "credential issue". It is safe to repeat a list that has
 		if err != nil {
 			return err
 		}
-		added, err := is.Enrol(ctx, list, factories)
+		added, err := is.Enrol(ctx, list, factories, *bySerial)
 		if err != nil {
 			return err
 		}

@@ -103,7 +103,10 @@ func askAt[T any](ctx context.Context, n nodes, address string, timeout time.Dur
 func decodeError(response *http.Response, decoder *json.Decoder) error {
 	var body errorBody
 	if err := decoder.Decode(&body); err != nil || body.Error == "" {
-		return fmt.Errorf("%s answered %s", response.Request.URL, response.Status)
+		body.Error = fmt.Sprintf("%s answered %s", response.Request.URL, response.Status)
+		if response.StatusCode != http.StatusNotFound { // which is how an older node meets a newer call
+			return errors.New(body.Error)
+		}
 	}
 	remote := &remoteError{text: body.Error}
 	for _, known := range errorCodes {

@@ -44,7 +44,9 @@ type Grant struct {
 	Authority pki.Pin `json:"authority,omitempty"`
 	// Factories is set in a grant for enrolment. Its device gets its first certificate by showing one from any of these.
 	Factories []pki.Pin `json:"factories,omitempty"`
-	Seen      *Sighting `json:"-"`
+	// BySerial says that the name is the serial number in that certificate's subject, and not its common name.
+	BySerial bool      `json:"by_serial,omitempty"`
+	Seen     *Sighting `json:"-"`
 }
 
 // GrantOf describes a credential.

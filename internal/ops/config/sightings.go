@@ -40,7 +40,7 @@ func (c Cluster) useSightings(writes bool, use func(*bbolt.Tx) error) (err error
 			err = fmt.Errorf("it is damaged: %v", damage)
 		}
 		if err != nil {
-			err = fmt.Errorf("%s: %w", path, err)
+			err = fmt.Errorf("%s: %w; if the file is damaged, delete it, and it fills again as clients connect", path, err)
 		}
 	}()
 	// It is empty for a moment while the signer makes it.

@@ -15,7 +15,7 @@ import (
 // Enrol lets each device of a list trade a certificate from one of some factory authorities for a credential.
 // It records a grant for each, of which the signer makes certificates, so any later revocation covers them all.
 // A name that has the same grant already keeps it, and is not counted as added.
-func (is *Issuer) Enrol(ctx context.Context, list namelist.List, factories []*x509.Certificate) (added int, _ error) {
+func (is *Issuer) Enrol(ctx context.Context, list namelist.List, factories []*x509.Certificate, bySerial bool) (added int, _ error) {
 	var pins []pki.Pin
 	for _, cert := range factories {
 		if !cert.IsCA {
@@ -28,6 +28,9 @@ func (is *Issuer) Enrol(ctx context.Context, list namelist.List, factories []*x5
 		return 0, err
 	}
 	grants, _, err := is.grants(list, nil)
+	for i := range grants {
+		grants[i].BySerial = bySerial
+	}
 	if err == nil && !is.Readmit {
 		err = is.checkNoneShutOut(ctx, list.Names)
 	}
@@ -71,7 +74,7 @@ func (is *Issuer) newEnrolments(ctx context.Context, names []string, grants []co
 		g.Factories, g.Issued = factories, uint64(is.began.UnixNano())
 		standing := slices.DeleteFunc(register.Grants[g.Name], func(old config.Grant) bool { return old.Expired() || old.Issued < revokedBefore[g.Name] })
 		isAnothers := func(old config.Grant) bool {
-			return !slices.ContainsFunc(old.Factories, func(pin pki.Pin) bool { return slices.Contains(factories, pin) })
+			return old.BySerial != g.BySerial || !slices.ContainsFunc(old.Factories, func(pin pki.Pin) bool { return slices.Contains(factories, pin) })
 		}
 		if slices.ContainsFunc(standing, isAnothers) {
 			taken = append(taken, g.Name)

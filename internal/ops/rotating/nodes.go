@@ -2,6 +2,7 @@ package rotating
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ func (r *Rotator) nodes() (nodes []node) {
 }
 
 // spread gives every node the certificate and the trust of a's stage. So it does to the credentials in the
-// cluster's folder, from which nodes are started later. Each keeps its key, and one that is up to date is left alone.
+// cluster's folder, from which nodes are started later. Each keeps its key.
 func (r *Rotator) spread(ctx context.Context, a *pki.Authority) error {
 	operator, err := a.Issue(pki.Identity{Name: pki.AdminName, Role: pki.RoleAdmin})
 	if err != nil {
@@ -53,12 +54,14 @@ func (r *Rotator) spread(ctx context.Context, a *pki.Authority) error {
 		giving.Go(func() { errs[i] = give(ctx, a, admin.NewNode(operator, n.role, n.address)) })
 	}
 	giving.Wait()
-	unstarted := r.unused && !slices.Contains(errs, nil)
+	// A cluster that is wholly stopped needs no --offline if it has no clients yet, or is all on this machine.
+	isRemote := func(n node) bool { return !config.IsLoopback(config.Host(n.address)) }
+	unstarted := !slices.ContainsFunc(errs, hasAnswered) && (r.unused || !slices.ContainsFunc(nodes, isRemote))
 	for i, n := range nodes {
 		switch {
 		case errs[i] == nil:
-		case errors.Is(errs[i], syscall.ECONNREFUSED) && config.IsLoopback(config.Host(n.address)):
-			errs[i] = nil // it is stopped, and runs from this folder
+		case hasAnswered(errs[i]):
+			return fmt.Errorf("%s has not taken its certificate: %w", n.name, errs[i])
 		case r.Offline || unstarted:
 			errs[i] = nil
 			if !slices.Contains(r.Missed, n.name) {
@@ -74,29 +77,36 @@ func (r *Rotator) spread(ctx context.Context, a *pki.Authority) error {
 	return nil
 }
 
+var errSilent = errors.New("it does not answer")
+
+func hasAnswered(err error) bool { return !errors.Is(err, errSilent) }
+
 func give(ctx context.Context, a *pki.Authority, n admin.Node) error {
 	defer n.Close()
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	cert, err := n.Certificate(ctx)
-	if err != nil {
-		return err
+	if _, unknown := errors.AsType[*tls.CertificateVerificationError](err); unknown {
+		return fmt.Errorf("%w; if the authority has been replaced, use a newer copy of authority/", err)
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", errSilent, err)
 	}
 	return renew(a, cert, func(renewed config.Renewal) error {
 		_, err := admin.Post[struct{}](ctx, n, nodeTimeout, admin.PathCertificate, renewed)
+		if errors.Is(err, admin.ErrNotFound) {
+			return errors.New("it runs a version before 0.5.0; upgrade it first")
+		}
 		return err
 	})
 }
 
 var errNotOurs = errors.New("its certificate has ended, or is not of this authority")
 
-// renew delivers the renewal of a certificate, unless that is up to date.
+// renew delivers the renewal of a certificate.
 func renew(a *pki.Authority, cert *x509.Certificate, deliver func(config.Renewal) error) error {
-	id, issuer, err := a.Verify(cert, time.Now())
+	id, _, err := a.Verify(cert, time.Now())
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNotOurs, err)
-	} else if a.IsUpToDate(id, issuer) {
-		return nil
 	}
 	hosts := cert.DNSNames
 	for _, ip := range cert.IPAddresses {

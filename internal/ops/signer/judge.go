@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"crypto/sha256"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,6 +33,7 @@ type claim struct {
 	issuer   pki.Pin
 	expires  time.Time
 	vouchers []pki.Pin // in an enrolment, the factories whose device it is
+	label    pkix.Name // its factory certificate's subject
 	device   []byte    // and the hash of its factory key
 }
 
@@ -51,7 +53,7 @@ func (j judge) prove(job renewal.Job) (c claim, err error) {
 			c.vouchers = append(c.vouchers, pki.PinOf(found[len(found)-1]))
 		}
 		device := sha256.Sum256(leaf.RawSubjectPublicKeyInfo)
-		c.device = device[:]
+		c.device, c.label = device[:], leaf.Subject
 		c.names = slices.DeleteFunc([]string{leaf.Subject.CommonName, leaf.Subject.SerialNumber}, func(name string) bool { return pki.CheckName(name) != nil })
 	} else {
 		c.present, c.issuer, err = j.authority.Verify(leaf, j.now)
@@ -103,7 +105,8 @@ func (j judge) grantFor(c claim, register config.Register) (config.Grant, error)
 
 func enrolmentFor(c claim, register config.Register) (config.Grant, error) {
 	isOwn := func(g config.Grant) bool {
-		return slices.ContainsFunc(g.Factories, func(pin pki.Pin) bool { return slices.Contains(c.vouchers, pin) })
+		named := g.BySerial && g.Name == c.label.SerialNumber || !g.BySerial && g.Name == c.label.CommonName
+		return named && slices.ContainsFunc(g.Factories, func(pin pki.Pin) bool { return slices.Contains(c.vouchers, pin) })
 	}
 	for _, name := range c.names {
 		grants := register.Grants[name]

@@ -105,6 +105,8 @@ func (c *Credential) Successor(certificates []byte, key crypto.PrivateKey, vouch
 	case !slices.ContainsFunc(c.trust.authorities, issuer.Equal) && !slices.Contains(vouched, PinOf(issuer)),
 		next.Certificate().CheckSignatureFrom(issuer) != nil:
 		return nil, errors.New("the new certificate is not from a trusted authority")
+	case len(c.Trust) > 1 && next.Issuer() != c.Trust[1] && !slices.Contains(next.Trust, c.Trust[1]):
+		return nil, errors.New("the new certificate drops the authority that a rotation has brought in; use a newer copy of authority/")
 	case !next.SameGrant(c.Identity):
 		return nil, errors.New("the new certificate has another name, other rights or another time of issue")
 	case next.Renewed <= c.Renewed:

@@ -69,12 +69,6 @@ func (a *Authority) editionFor(role Role) (e Edition) {
 	return e
 }
 
-// IsUpToDate reports whether a certificate of one of a's authorities is what this stage would give its holder.
-func (a *Authority) IsUpToDate(id Identity, issuer Pin) bool {
-	want := a.editionFor(id.Role)
-	return issuer == PinOf(a.signerFor(id.Role).cert) && slices.Equal(id.Trust, want.Trust) && id.RenewFrom == want.RenewFrom && id.RenewBy == want.RenewBy
-}
-
 // ErrRotating refuses a second rotation.
 var ErrRotating = errors.New(`a rotation is under way; finish it first, with "harrowgate authority retire"`)
 

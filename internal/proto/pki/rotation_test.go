@@ -79,6 +79,9 @@ func TestASuccessorComesOnlyFromATrustedAuthority(t *testing.T) {
 	if err != nil || len(next.Authorities()) != 2 {
 		t.Fatalf("a renewal that an edge has vouched for, with a third authority beside it: %v", err)
 	}
+	if _, err := next.Successor(renewalBy(stages[0], next, next.Identity), nil); err == nil {
+		t.Error("the old authority has made it drop the new one")
+	}
 }
 
 // A client that resumed would not see the edge's new certificate, and one of a retired authority would get in.
