@@ -1,16 +1,13 @@
 package replicaserver
 
-import (
-	"sync"
-
-	"corvale.example/harrowgate/internal/base/gather"
-)
+import "sync"
 
 // The goroutine that ran an event sends that event's messages itself, up to these
-// limits, because waking a connection's writer costs more than a small send.
+// limits, because waking a connection's writer costs more than a small send. That goroutine
+// is often a link's reader, and encrypting whole entries for two backups would limit what its edge can send.
 const (
 	inlineSends = 4
-	inlineBytes = gather.Size
+	inlineBytes = recordSize
 )
 
 // A sendQueue holds the bytes that wait for one connection, so that no event ever
