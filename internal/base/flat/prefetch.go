@@ -27,8 +27,13 @@ func Fetch[T any](v *T) {
 func (p *Pool[T]) FetchSaved(refs []Ref) {
 	for _, f := range p.views {
 		for _, r := range refs {
-			if r != 0 && r <= f.last && f.guards[r/pageLen].copyOf != nil {
-				fetchLine(unsafe.Add(unsafe.Pointer(f.guards[r/pageLen].copyOf), r%pageLen*4))
+			if r != 0 && r <= f.last {
+				fetchLine(unsafe.Pointer(&f.guards[r/pageLen]))
+			}
+		}
+		for _, r := range refs {
+			if r != 0 && r <= f.last && f.guards[r/pageLen].groups != nil {
+				fetchLine(unsafe.Add(unsafe.Pointer(f.guards[r/pageLen].groups), uintptr(r%pageLen/groupLen)*unsafe.Sizeof(group{})))
 			}
 		}
 	}

@@ -13,9 +13,13 @@ import (
 type frozen[T any] struct {
 	pages  pages[T]
 	last   Ref
-	guards []guard  // by page
-	copies pages[T] // has room for a copy of every element, from 1 on
+	guards []guard         // by page
+	copies pages[saved[T]] // has room for a copy of every element, from 1 on
+
+	// Each side changes its own cache line, so that neither takes the fields above from the other.
+	_      [64]byte
 	copied Ref
+	_      [64]byte
 
 	passed   atomic.Uint32 // the view will read no element below this one
 	released atomic.Bool
@@ -25,12 +29,37 @@ type frozen[T any] struct {
 // So the pool can wait only for the page that is being read.
 type guard struct {
 	sync.Mutex
-	copyOf *[pageLen]Ref // in frozen.copies, or 0
+	groups *[pageLen / groupLen]group // nil until an element of the page is copied
+}
+
+// A group finds the copies of groupLen neighbouring elements. It is small because the first changes
+// after a Freeze each touch a new page, and so allocate all its groups.
+type group struct {
+	has  uint16 // bit i: element i has a copy
+	last Ref    // in frozen.copies
+}
+
+const groupLen = 16
+
+func groupBit(r Ref) uint16 { return 1 << (r % groupLen) }
+
+// groupOf needs the guard, unless the caller is the pool.
+func (g *guard) groupOf(r Ref) group {
+	if g.groups == nil {
+		return group{}
+	}
+	return g.groups[r%pageLen/groupLen]
+}
+
+// A saved is the copy of an element. It never changes.
+type saved[T any] struct {
+	of, previous Ref // previous is the copy before it in its group
+	value        T
 }
 
 // Freeze returns a view of the present contents. It allocates 24 bytes for each 1,024 elements.
 func (p *Pool[T]) Freeze() View[T] {
-	f := &frozen[T]{pages: p.pages, last: p.used, guards: make([]guard, len(p.pages)), copies: make(pages[T], len(p.pages))}
+	f := &frozen[T]{pages: p.pages, last: p.used, guards: make([]guard, len(p.pages)), copies: make(pages[saved[T]], len(p.pages))}
 	p.dropReleased()
 	p.views = append(p.views, f)
 	return View[T]{f}
@@ -57,19 +86,21 @@ func (p *Pool[T]) save(r Ref) {
 
 func (f *frozen[T]) save(r Ref) {
 	g := &f.guards[r/pageLen]
-	copyOf := g.copyOf // only this goroutine changes it
-	if copyOf == nil {
-		copyOf = new([pageLen]Ref)
-	} else if copyOf[r%pageLen] != 0 {
+	was, groups := g.groupOf(r), g.groups // only this goroutine changes them
+	if was.has&groupBit(r) != 0 {
 		return
+	}
+	if groups == nil {
+		groups = new([pageLen / groupLen]group)
 	}
 	f.copied++
 	if page := &f.copies[f.copied/pageLen]; *page == nil {
-		*page = newPage[T]()
+		*page = newPage[saved[T]]()
 	}
-	*f.copies.at(f.copied) = *f.pages.at(r)
+	c := f.copies.at(f.copied)
+	c.of, c.previous, c.value = r, was.last, *f.pages.at(r)
 	g.Lock()
-	g.copyOf, copyOf[r%pageLen] = copyOf, f.copied
+	g.groups, groups[r%pageLen/groupLen] = groups, group{was.has | groupBit(r), f.copied}
 	g.Unlock()
 }
 
@@ -91,12 +122,18 @@ func (v *View[T]) Read(r Ref, into *T) {
 	f := v.frozen
 	g := &f.guards[r/pageLen]
 	g.Lock()
-	if g.copyOf != nil && g.copyOf[r%pageLen] != 0 {
-		*into = *f.copies.at(g.copyOf[r%pageLen])
-	} else {
+	near := g.groupOf(r)
+	if near.has&groupBit(r) == 0 {
 		*into = *f.pages.at(r)
+		g.Unlock()
+		return
 	}
 	g.Unlock()
+	c := f.copies.at(near.last)
+	for c.of != r {
+		c = f.copies.at(c.previous)
+	}
+	*into = c.value
 }
 
 // Drain yields every element in order of Ref, free ones too. Each is valid until the next. The
@@ -124,17 +161,24 @@ func (v *View[T]) Drain() iter.Seq2[Ref, *T] {
 func (f *frozen[T]) readRun(first Ref, into []T) {
 	g := &f.guards[first/pageLen]
 	g.Lock()
-	defer g.Unlock()
 	live := unsafe.Slice(f.pages.at(first), len(into))
-	if g.copyOf == nil {
+	if g.groups == nil {
 		copy(into, live)
+		g.Unlock()
 		return
 	}
-	for i, saved := range g.copyOf[first%pageLen:][:len(into)] {
-		if saved != 0 {
-			into[i] = *f.copies.at(saved)
-		} else {
+	groups := *g.groups
+	for i := range Ref(len(into)) {
+		if r := first + i; groups[r%pageLen/groupLen].has&groupBit(r) == 0 {
 			into[i] = live[i]
+		}
+	}
+	g.Unlock()
+	for _, near := range groups[first%pageLen/groupLen : (first%pageLen+Ref(len(into))+groupLen-1)/groupLen] {
+		for at := near.last; at != 0; at = f.copies.at(at).previous {
+			if c := f.copies.at(at); c.of-first < Ref(len(into)) {
+				into[c.of-first] = c.value
+			}
 		}
 	}
 }
