@@ -134,7 +134,7 @@ func (b *Builder) mergeSome() bool {
 		}
 		if parts := runs[start : i+1]; len(parts) == fanIn && r.level < topLevel {
 			verdicts, ok := verdictItems(b.index.fs, parts)
-			if merged := merge(b.index.fs, parts); ok && merged != nil {
+			if merged := merge(b.index.fs, parts, len(verdicts)); ok && merged != nil {
 				b.finish(parts, merged, verdicts)
 			}
 			return true

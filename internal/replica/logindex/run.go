@@ -81,7 +81,11 @@ func (w *writer) add(topic []byte, ops []vsr.Op) {
 	if n := len(r.pages); n == 0 || int64(len(r.data))-r.pages[n-1].offset >= pageBytes {
 		r.pages = append(r.pages, page{first: bytes.Clone(topic), offset: int64(len(r.data))})
 	} else {
-		for shared < min(len(topic), len(w.previous)) && topic[shared] == w.previous[shared] {
+		both := min(len(topic), len(w.previous))
+		for shared+8 <= both && le.Uint64(topic[shared:]) == le.Uint64(w.previous[shared:]) {
+			shared += 8
+		}
+		for shared < both && topic[shared] == w.previous[shared] {
 			shared++
 		}
 	}
@@ -175,47 +179,72 @@ func (c *cursor) load(p *page) bool {
 	return true
 }
 
+// pagesBytes returns the bytes of some pages of a run.
+func pagesBytes(pages []page) int {
+	if len(pages) == 0 {
+		return 0
+	}
+	return int(pages[len(pages)-1].end - pages[0].offset)
+}
+
 // merge returns one run in memory for several that follow each other, or nil
-// if one of them is damaged.
-func merge(fs vfs.FS, runs []*run) *run {
+// if one of them is damaged. Its data has room for so many more bytes.
+func merge(fs vfs.FS, runs []*run, room int) *run {
 	w := writer{run: &run{stretch: runs[len(runs)-1].stretch}}
 	w.run.from, w.run.level, w.run.logBytes = runs[0].from, runs[0].level+1, 0
-	cursors := make([]cursor, len(runs))
+	q := cursorQueue{cursors: make([]cursor, len(runs))}
 	for i, r := range runs {
-		w.run.logBytes += r.logBytes
-		cursors[i] = cursor{fs: fs, run: r}
-		cursors[i].next()
-		defer cursors[i].close()
+		w.run.logBytes, room = w.run.logBytes+r.logBytes, room+pagesBytes(r.pages)
+		q.cursors[i] = cursor{fs: fs, run: r}
+		defer q.cursors[i].close()
+		q.advance(i)
 	}
-	var least []*cursor
+	// Growing tens of megabytes would copy them several times, and each copy holds up the garbage collector's pauses.
+	w.run.data = make([]byte, 0, room+room/8)
+	var topic []byte
 	var ops []vsr.Op
-	for {
-		least = least[:0]
-		for i := range cursors {
-			c, order := &cursors[i], -1
-			if c.err != nil {
-				c.run.damaged.Store(true)
-				return nil
-			}
-			if c.valid && len(least) > 0 {
-				order = bytes.Compare(c.topic, least[0].topic)
-			}
-			if c.valid && order < 0 {
-				least = append(least[:0], c)
-			} else if order == 0 {
-				least = append(least, c)
-			}
-		}
-		if len(least) == 0 {
-			return w.run
-		}
-		ops = ops[:0]
-		for _, c := range least {
+	for len(q.order) > 0 {
+		topic, ops = append(topic[:0], q.least().topic...), ops[:0]
+		for more := true; more; more = len(q.order) > 0 && bytes.Equal(q.least().topic, topic) {
+			c := q.least()
 			ops = appendOps(ops, c.run.from, c.ops, len(ops)+len(c.ops))
+			q.advance(q.pop())
 		}
-		w.add(least[0].topic, ops)
-		for _, c := range least {
-			c.next()
+		w.add(topic, ops)
+	}
+	for i := range q.cursors {
+		if c := &q.cursors[i]; c.err != nil {
+			c.run.damaged.Store(true)
+			return nil
 		}
 	}
+	return w.run
+}
+
+// A cursorQueue orders the cursors of consecutive runs by their topics, and then by their runs.
+type cursorQueue struct {
+	cursors []cursor
+	order   []int // those that are at an item, greatest first
+}
+
+func (q *cursorQueue) least() *cursor { return &q.cursors[q.order[len(q.order)-1]] }
+
+func (q *cursorQueue) pop() (i int) {
+	i, q.order = q.order[len(q.order)-1], q.order[:len(q.order)-1]
+	return i
+}
+
+// advance moves on a cursor that is not in the order, and puts it there if it has another item.
+func (q *cursorQueue) advance(i int) {
+	c := &q.cursors[i]
+	if !c.next() {
+		return
+	}
+	at := sort.Search(len(q.order), func(j int) bool {
+		order := bytes.Compare(q.cursors[q.order[j]].topic, c.topic)
+		return order < 0 || order == 0 && q.order[j] < i
+	})
+	q.order = append(q.order, 0)
+	copy(q.order[at+1:], q.order[at:])
+	q.order[at] = i
 }

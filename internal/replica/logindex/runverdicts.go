@@ -45,6 +45,11 @@ func (r *run) addVerdicts(items []byte) {
 
 // verdictItems returns the items of runs that follow each other. It reports false if one is damaged.
 func verdictItems(fs vfs.FS, runs []*run) (items []byte, ok bool) {
+	size := 0
+	for _, r := range runs {
+		size += pagesBytes(r.verdicts)
+	}
+	items = make([]byte, 0, size)
 	for _, r := range runs {
 		c := cursor{fs: fs, run: r}
 		for i := 0; i < len(r.verdicts) && c.load(&r.verdicts[i]); i++ {

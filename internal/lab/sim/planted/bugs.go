@@ -127,6 +127,10 @@ var bugs = append(clockBugs, []bug{
 		"queuedAfter = 100 * time.Millisecond", "queuedAfter = time.Hour",
 	},
 	{
+		"copies: a backup asks for none that is late", "internal/replica/vsr/latecopies.go",
+		"askOneIn*mostAsked {", "0 {",
+	},
+	{
 		"health: trials that gain nothing go on", "internal/replica/health/trial.go",
 		"mostDoublings = 8", "mostDoublings = 0",
 	},
@@ -422,7 +426,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"a merge of the index loses a part's entries", "internal/replica/logindex/run.go",
-		"} else if order == 0 {\n				least = append(least, c)", "} else if order == 0 {\n				c.next()",
+		"appendOps(ops, c.run.from, c.ops,", "appendOps(ops[:0], c.run.from, c.ops,",
 	},
 	{
 		"unread: the floor passes the entry that keeps records", "internal/replica/broker/kept.go",
