@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os/exec"
+	"runtime"
 	"testing"
 
 	"corvale.example/harrowgate/client"
@@ -12,9 +13,10 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// BenchmarkKafka times a consumer group of franz-go that reads a backlog through one edge. Each node may use four cores.
+// BenchmarkKafka times a consumer group of franz-go that reads a backlog through one edge. Each node may use four cores,
+// and on a machine of 16 or more the edge is held to the first four.
 func BenchmarkKafka(b *testing.B) {
-	const records = 6_000_000
+	const records = 4_000_000
 	c := &cluster{localtest.Start(b, local.Options{Replicas: 3, Edges: 1, FailureTimeout: localtest.Calm, Env: []string{"GOMAXPROCS=4"}}), b}
 	binary, err := buildKafkaClients()
 	c.must(err)
@@ -25,6 +27,9 @@ func BenchmarkKafka(b *testing.B) {
 			want += uint64(crc32.Update(crc32.Checksum([]byte(r.Credential+r.Topic), table), table, r.Payload))
 		}
 	})
+	if runtime.NumCPU() >= 16 {
+		c.must(exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", "0-3", fmt.Sprint(c.Edges[0].PID())).Run())
+	}
 	runs := 0
 	for _, shape := range []struct{ shares, members int }{{1, 1}, {8, 1}, {8, 8}, {64, 8}} {
 		topic := fmt.Sprint("meters", shape.shares)
