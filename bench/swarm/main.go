@@ -30,6 +30,7 @@ import (
 type options struct {
 	binary, edgeCores, profile, backup string
 	replicas, gateways, rate, workers  int
+	listeners                          int
 	warmup, length                     time.Duration
 }
 
@@ -43,6 +44,7 @@ func main() {
 	flag.IntVar(&o.gateways, "gateways", 10_000_000, "the size of the fleet")
 	flag.IntVar(&o.rate, "rate", 100_000, "writes that fall due in a second")
 	flag.IntVar(&o.workers, "workers", 8, "goroutines that play the gateways; each manages about 80,000 writes a second")
+	flag.IntVar(&o.listeners, "listeners", 0, "in place of writes, send fleet commands to so many gateways that are woken by TCP")
 	flag.DurationVar(&o.warmup, "warmup", 3*time.Second, "load that is checked but not measured")
 	flag.DurationVar(&o.length, "length", 10*time.Second, "load that is measured")
 	flag.Parse()
@@ -66,6 +68,9 @@ func run(ctx context.Context, o *options) (err error) {
 	ring, err := ticketKeys(ctx, c)
 	if err != nil {
 		return err
+	}
+	if o.listeners > 0 {
+		return broadcast(ctx, o, c, ring)
 	}
 	workers := make([]*worker, o.workers)
 	for i := range workers {
