@@ -123,9 +123,12 @@ func (v *valve) run(ctx context.Context, edge string, turns chan struct{}, heard
 	<-turns
 	position.Op, position.Made = wire.PositionAdvance, opened.Made
 	place, heardAt := opened.Place(), time.Now()
+	var news wire.News
 	for round := 0; err == nil; {
-		var news wire.News
-		if err = v.ask(&wire.Listen{After: place.After, Seconds: 3600, Prefix: v.prefix}, wire.TypeNews, &news); err == nil && news.Registered {
+		if !news.Registered {
+			err = v.ask(&wire.Listen{After: place.After, Seconds: 3600, Prefix: v.prefix}, wire.TypeNews, &news)
+		}
+		if err == nil && news.Registered {
 			heard <- heardAt
 			err = v.receive(wire.TypeNews, &news)
 		}
@@ -160,7 +163,7 @@ func (v *valve) ask(m wire.Message, want wire.Type, answer decoder) error {
 	if _, err := v.conn.Write(seal.AppendToLine(nil, v.sender.Seal(nil, v.clock(), 0, m.Append(nil)))); err != nil {
 		return err
 	}
-	v.sender.Stand(0)
+	v.sender.Stand(int(wire.Flag(want == wire.TypeNews, 1))) // a registration outlasts the other requests
 	return v.receive(want, answer)
 }
 

@@ -66,7 +66,7 @@ func (d *Desk) permit(a *Arrival, k *asker, request *reads.Request) {
 		prefix := string(m.Prefix)
 		r.registration = reads.Registration{
 			Reader: request.Reader, ID: m.ID, After: m.After, Lasts: time.Duration(m.Seconds) * time.Second,
-			Prefix: prefix, Stem: reads.StemOf(prefix, a.identity.Topics),
+			Prefix: prefix, Stem: reads.StemOf(prefix, a.identity.Topics), Reliable: k.route.Line != nil,
 		}
 	} else {
 		r.collect, request.Once = request, true
@@ -134,10 +134,7 @@ func (c *caller) send(m wire.Message) (sent bool) {
 }
 
 // Tell implements reads.Waker.
-func (c *caller) Tell(m wire.News) (unreliable bool) {
-	c.send(&m)
-	return c.way.route.Line == nil
-}
+func (c *caller) Tell(m wire.News) { c.send(&m) }
 
 // Deliver implements reads.Sink.
 func (c *caller) Deliver(a *reads.Answer) {

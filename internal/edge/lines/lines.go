@@ -28,8 +28,9 @@ type Server func(from *Line, datagram []byte) (credential string)
 
 // Lines are all of an edge's lines.
 type Lines struct {
-	serve  Server
-	poller poller
+	serve    Server
+	poller   poller
+	admitted atomic.Uint32
 
 	mu  sync.Mutex
 	all map[*Line]struct{} // nil once Run has ended
@@ -43,6 +44,7 @@ type Line struct {
 	partial  []byte // of the next datagram
 	sweeps   atomic.Int32
 	proved   atomic.Bool
+	serial   uint16
 }
 
 // New returns lines that give their datagrams to serve. The caller calls Run.
@@ -89,7 +91,7 @@ func (ls *Lines) Admit(accepted *accept.Socket, received []byte) {
 		_ = accepted.Close()
 		return
 	}
-	l := &Line{lines: ls, accepted: accepted, socket: socket}
+	l := &Line{lines: ls, accepted: accepted, socket: socket, serial: uint16(ls.admitted.Add(1))}
 	accepted.Keep(socket, l.end)
 	ls.mu.Lock()
 	open := ls.all != nil

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -22,10 +23,14 @@ const (
 // wakeGaps lie between the copies of a wake-up that may be lost. The gateway ends them by registering again.
 var wakeGaps = [...]time.Duration{time.Second, 3 * time.Second / 2, 4 * time.Second, 15 * time.Second, time.Minute, 4 * time.Minute}
 
+// keptWakeUps is how many wake-ups a reliable registration outlasts. With its first and last news, that is
+// as many replies as one request may have. It nearly halves the datagrams that a command takes.
+const keptWakeUps = seal.MaxReplies - 2
+
 // A Waker is a door's way to a listener.
 type Waker interface {
-	// Tell sends news, and reports whether it may be lost on the way. It must neither block nor call the Core.
-	Tell(wire.News) (unreliable bool)
+	// Tell sends news. It must neither block nor call the Core.
+	Tell(wire.News)
 }
 
 // A Registration is a wire.Listen that the edge has permitted.
@@ -35,6 +40,7 @@ type Registration struct {
 	After        wire.Commit
 	Lasts        time.Duration
 	Prefix, Stem string
+	Reliable     bool // no news is lost on the way to it
 }
 
 // A registered is one listener.
@@ -52,6 +58,8 @@ type registered struct {
 	timer          int32 // its place in listeners.timers
 	id             uint32
 	copies         uint8 // of the news, so far
+	wakeUps        uint8 // that it has outlasted
+	reliable       bool
 }
 
 type listeners struct {
@@ -74,7 +82,7 @@ func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
 		waker.Tell(wire.News{Result: wire.Refused})
 		return
 	}
-	l := &registered{reader: r.Reader, id: r.ID, prefix: r.Prefix, after: r.After, waker: waker, stem: s, due: now + min(r.Lasts, wire.MaxListen)}
+	l := &registered{reader: r.Reader, id: r.ID, prefix: r.Prefix, after: r.After, waker: waker, reliable: r.Reliable, stem: s, due: now + min(r.Lasts, wire.MaxListen)}
 	ls.add(l)
 	s.audience, c.stems.audience = max(s.audience, s.listeners), max(c.stems.audience, len(ls.timers))
 	if s.from != 0 {
@@ -96,8 +104,14 @@ func (c *Core) answerListener(l *registered) {
 func (c *Core) wakeListeners(s *stem, prefix []byte, commit wire.Commit) {
 	for l := c.listeners.byPrefix[string(prefix)]; l != nil; {
 		next := l.next
-		if l.stem == s && l.after < commit {
-			c.wakeListener(l, wire.News{Result: wire.OK, Newest: commit, Seen: true})
+		switch news := (wire.News{Result: wire.OK, Newest: commit, Seen: true}); {
+		case l.stem != s || l.after >= commit:
+		case l.reliable && l.wakeUps < keptWakeUps:
+			c.stats.Woken++
+			news.Registered, l.after, l.wakeUps = true, commit, l.wakeUps+1
+			l.waker.Tell(news)
+		default:
+			c.wakeListener(l, news)
 		}
 		l = next
 	}
@@ -112,7 +126,7 @@ func (c *Core) wakeListener(l *registered, news wire.News) {
 }
 
 func (c *Core) repeatNews(l *registered) {
-	if !l.waker.Tell(l.news) || int(l.copies) == len(wakeGaps) {
+	if l.waker.Tell(l.news); l.reliable || int(l.copies) == len(wakeGaps) {
 		c.listeners.remove(l)
 		return
 	}

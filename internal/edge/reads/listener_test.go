@@ -5,19 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A sleeper is a listener's gateway.
-type sleeper struct {
-	news  []wire.News
-	lossy bool
-}
+type sleeper struct{ news []wire.News }
 
-func (s *sleeper) Tell(m wire.News) bool {
-	s.news = append(s.news, m)
-	return s.lossy
-}
+func (s *sleeper) Tell(m wire.News) { s.news = append(s.news, m) }
 
 func (s *sleeper) last() wire.News { return s.news[len(s.news)-1] }
 
@@ -62,7 +57,7 @@ func TestAFleetListensWithOneWatchAndOnlyTheRecipientIsWoken(t *testing.T) {
 			t.Errorf("listener %d is told %+v", i, s.news)
 		}
 	}
-	if s := w.core.Stats(); s.Watched != 1 || s.Listeners != 999 || s.Scans != 0 {
+	if s := w.core.Stats(); s.Watched != 1 || s.Listeners != 1000 || s.Woken != 1 || s.Scans != 0 {
 		t.Errorf("the core has %+v", s)
 	}
 }
@@ -90,7 +85,6 @@ func TestAListenerThatHasMissedARecordIsToldAtOnce(t *testing.T) {
 func TestAWakeUpThatMayBeLostIsRepeatedUntilTheGatewayRegistersAgain(t *testing.T) {
 	w := newWorld(t)
 	away, back := w.register(1, "commands/all/"), w.register(2, "commands/all/")
-	away.lossy, back.lossy = true, true
 	w.write("commands/all/shed", 10)
 	w.pass(2 * time.Second)
 	w.register(2, "commands/all/")
@@ -185,5 +179,21 @@ func TestAGatewayThatIsNotRegisteredHereCollectsWithoutAScan(t *testing.T) {
 	}
 	if s := w.core.Stats(); s.Scans != 0 {
 		t.Errorf("that took %d scans", s.Scans)
+	}
+}
+
+func TestAReliableRegistrationStandsForAsManyRepliesAsARequestMayHave(t *testing.T) {
+	w, s := newWorld(t), new(sleeper)
+	w.core.Listen(w.now, &Registration{After: w.head(), Lasts: time.Hour, Prefix: "commands/7/", Stem: "commands/", Reliable: true}, s)
+	w.pass(2 * tick)
+	for replies := 2; replies <= seal.MaxReplies; replies++ {
+		w.write("commands/7/valve", 10)
+		if w.pass(3 * tick); s.last() != (wire.News{Result: wire.OK, Newest: w.head(), Seen: true, Registered: replies < seal.MaxReplies}) {
+			t.Fatalf("it is told %+v", s.news)
+		}
+	}
+	w.write("commands/7/valve", 10)
+	if w.pass(2 * wakeGaps[0]); len(s.news) != seal.MaxReplies || w.core.Stats().Listeners != 0 {
+		t.Errorf("it is told %+v", s.news)
 	}
 }

@@ -116,7 +116,7 @@ func (l *Listener) answered(p *post, r *seal.Reply) (news News) {
 		l.fail(p)
 	default:
 		l.told(p, &m, r.SentAt)
-		if !m.Registered {
+		if !m.Registered || m.Seen {
 			news = News{m.Newest, m.Seen}
 		}
 	}
@@ -132,11 +132,13 @@ func (l *Listener) told(p *post, m *wire.News, sentAt time.Duration) {
 	switch {
 	case m.Registered && p.state == asking:
 		l.rest(p)
+	case m.Registered && m.Seen && l.after != 0 && m.Newest > l.after:
+		l.edge = p.edge // it works
 	case m.Registered || !first: // it was overtaken, or is a copy
 	default:
 		p.state, p.due, p.every = unregistered, l.now, 0
 		if m.Seen && l.after != 0 {
-			l.edge = p.edge // it works, and has the record at hand
+			l.edge = p.edge // it works
 		} else if !m.Seen && m.Newest != 0 && l.edge == p.edge {
 			l.MoveOn() // an edge that has watched for longer can answer without asking a replica
 		}

@@ -47,7 +47,7 @@ func (m *Listen) Decode(body []byte) error {
 type News struct {
 	// Result is OK, RetryLater (another edge may do better), Refused (the edge cannot watch the prefix) or Forbidden.
 	Result Result
-	// Registered says that the edge keeps the registration. Any other News ends it.
+	// Registered says that the edge keeps the registration. Any other News ends it. On a line, a wake-up may say so too.
 	Registered bool
 	// Newest is a commit number above which the edge knows of no record of the prefix.
 	// Seen says that it saw a record with that number. Otherwise it has only been watching since then.
