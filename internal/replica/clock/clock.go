@@ -113,6 +113,10 @@ func (k *Keeper) Hear(c Count) {
 	switch {
 	case c.Clock == 0:
 	case k.known:
+		// A split's child can hear of its parent's jump while it has a primary, whose expiry clock must not fall by the delay.
+		if c.Skipped > k.skipped && origin-k.origin > wire.ClockJump/2 && k.config.Log().Leading {
+			k.origin += c.Skipped - k.skipped
+		}
 		k.origin, k.skipped = max(k.origin, origin), max(k.skipped, c.Skipped)
 	case !k.isBehindTheLog(c) && k.rumour.confirms(c, origin):
 		k.known, k.origin, k.skipped, k.rumour = true, k.rumour.highest, k.rumour.skipped, rumour{}
