@@ -66,7 +66,9 @@ The gateways offered about 3,000 and 18,000 writes a second, far below a group's
 `split.pml` holds in 424,605 states, and fails with each of its seven mistakes. It was written after the replicas' code, and found nothing new.
 Of 15 planted bugs the simulator catches 11, and unit tests are relied on for four. "Two take their turn at once" is among those, because the simulator's tests missed it.
 
-The simulator found two real faults. One was with `-focus split,any`, seed 5066, at `1e865f2c`. The first guess was that a parent which writes no checkpoint keeps all that its child needs.
+The simulator found three real faults. One was with `-focus split,any`, seed 5066, at `1e865f2c`. The first guess was that a parent which writes no checkpoint keeps all that its child needs.
 But its readers pass the moved gateways' records, so its floor rose, and a child's replica that copied again began without records that the child must retain. The floor now stands still until the split has settled.
 
-In the other (`-focus split,disks`, seed 12162) the parent's clock jumped just after the fork. A late replica brought that count to the child's primary, whose expiry clock fell by the 5 ms of the way. A primary now takes such a jump without losing time.
+In another (`-focus split,disks`, seed 12162) the parent's clock jumped just after the fork. A late replica brought that count to the child's primary, whose expiry clock fell by the 5 ms of the way. A primary now takes such a jump without losing time.
+
+In the third (`-focus split,any`, seed 20861) a backup had taken a snapshot just after the fork, which it could not write. That kept it from installing a peer's checkpoint, and so from ever learning that the split had settled. It now drops such a snapshot.

@@ -113,6 +113,25 @@ func TestAParentKeepsItsLogForAChildThatIsLate(t *testing.T) {
 	})
 }
 
+func TestAParentsBackupThatMissedTheEndOfASplitTakesACheckpoint(t *testing.T) {
+	t.Parallel()
+	p := splitPlan()
+	p.VSR.CheckpointBytes, p.VSR.MostCheckpointBytes, p.Limits.MaxBytes = 1, 1, 2048 // so it begins a checkpoint at the fork itself
+	script(t, p, func(w *World, old []*machine) {
+		s := w.startSplit(3)
+		w.until("the backup had applied the fork", func() bool { return old[1].node.Lineups().Branch.Op != 0 })
+		w.isolate(old[1].index)
+		w.until("the split was done", func() bool { return s.awaited() == "" })
+		for range 300 {
+			w.put()
+			w.runFor(20 * ms)
+		}
+		w.isolate()
+		w.settle()
+		w.expect(old[1].node.Status().Transfers > 0, "it has needed a peer's checkpoint")
+	})
+}
+
 func TestAChildsReplicaThatMissedTheForkJoinsLater(t *testing.T) {
 	t.Parallel()
 	script(t, splitPlan(), func(w *World, _ []*machine) {

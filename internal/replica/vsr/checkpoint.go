@@ -112,6 +112,13 @@ func (r *Replica) saveCheckpoint() {
 	switch {
 	case r.succession.keepsLog:
 		s.wanted, s.freshUntil = false, r.now+r.timeout()
+		if state := s.state; state != nil { // it would hold up a transfer, and only writing it releases it
+			s.state = nil
+			r.run(LaneBulk, "drop a snapshot", func() error {
+				_, err := state.WriteTo(io.Discard)
+				return err
+			}, func() { s.busy = false }, nil)
+		}
 	case s.state != nil && s.at.Op <= r.writer.synced:
 		at, state, began := s.at, &measured{state: s.state}, r.now
 		s.state = nil
