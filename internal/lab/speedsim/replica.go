@@ -59,6 +59,7 @@ func (r *replicaHost) start() {
 	config.Index, config.Replicas, config.CheckpointBytes = r.index, r.replicas, int64(checkpointBytes*w.scale)
 	config.Limits.Sessions, config.Limits.KeepBytes = w.scenario.TableCap, diskBudget/4
 	config.Limits.Receipts = max(1024, int(float64(config.Limits.Receipts)*w.scale))
+	config.Growth.Automatic, config.TableMemory = broker.FieldReceipts, func() int64 { return 16 << 30 }
 	node := replica.New(config, r, r.store, r.store.open())
 	r.node = node
 	p.every(replica.TickInterval, func() {
