@@ -37,6 +37,7 @@ func main() {
 // options are the flags of a recording.
 type options struct {
 	load.Options
+	split  bool
 	binary string
 	dir    string // of a running cluster; otherwise one is started, with the following
 	faults []string
@@ -88,6 +89,8 @@ func command() *cobra.Command {
 	}
 	root.Flags().StringSliceVar(&o.faults, "faults", rig.FaultNames(), "the faults, each applied at least once")
 	root.Flags().IntVar(&o.groups, "groups", 1, "replication groups, of which the last has the load and the faults")
+	root.Flags().BoolVar(&o.split, "split", false, "first have a split give every gateway to a new group, which then has the faults")
+	root.MarkFlagsMutuallyExclusive("groups", "split")
 	root.Flags().IntVar(&o.slots, "sessions", 16, "slots in the session table")
 	root.Flags().DurationVar(&o.lease, "lease", time.Second, "the lease")
 	record.Flags().StringVar(&o.dir, "dir", "", "the cluster's folder, with its authority")
@@ -106,6 +109,11 @@ func command() *cobra.Command {
 func (o *options) inScratch(cmd *cobra.Command, f func() error) (err error) {
 	if o.Gateways < 5 {
 		return errors.New("--gateways must be at least 5, one of each kind")
+	}
+	if o.split && !cmd.Flags().Changed("faults") {
+		o.faults = slices.DeleteFunc(o.faults, rig.NeedsRelays)
+	} else if o.split && slices.ContainsFunc(o.faults, rig.NeedsRelays) {
+		return errors.New("no edge can be cut off from the group that --split makes")
 	}
 	known := append(rig.FaultNames(), rig.TooMuch)
 	if len(o.faults) == 0 || slices.ContainsFunc(o.faults, func(name string) bool { return !slices.Contains(known, name) }) {
@@ -139,6 +147,10 @@ func (o *options) recordLocal(ctx context.Context) error {
 		return err
 	}
 	o.Rebuild = cluster.Rebuild
+	if o.split {
+		powerCutAfter := time.Duration(rand.New(rand.NewPCG(o.Seed, 2<<32)).Int64N(int64(time.Second)))
+		o.Split = func(ctx context.Context, clients rig.Load) error { return cluster.Split(ctx, clients, powerCutAfter) }
+	}
 	o.Faults = func(log *history.Writer, clients rig.Load) {
 		breaker := rig.Breaker{Local: cluster, Log: log, Load: clients, Random: rand.New(rand.NewPCG(o.Seed, 1<<32))}
 		breaker.Run(ctx, o.faults, o.Duration)

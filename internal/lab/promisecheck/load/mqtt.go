@@ -149,9 +149,9 @@ func (p *mqttPublisher) take(conn *raw.MQTT, packet raw.MQTTPacket) error {
 	return fmt.Errorf("at %v it got the MQTT packet %+v, which answers nothing that it sent", p.log.Now(), packet)
 }
 
-// subscribes reports whether the run has subscribers. A consumer can be one only on a cluster of one group.
+// subscribes reports whether the run has subscribers. Of several groups, a gateway may follow only commands.
 func (r *run) subscribes() bool {
-	return r.Rebuild != nil && r.cluster.Groups <= 1 && len(r.cluster.MQTT) > 0
+	return r.Rebuild != nil && r.cluster.Groups <= 1 && r.Split == nil && len(r.cluster.MQTT) > 0
 }
 
 func (r *run) matches(s *history.Subscription) func(topic string) bool {

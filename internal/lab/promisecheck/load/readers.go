@@ -51,7 +51,7 @@ func (r *run) extend(reading *history.Reading, batch client.Batch) {
 		record := history.Record{Commit: got.Commit, Offset: got.Offset, Session: got.Session, Request: got.Request, Credential: got.Credential, Topic: got.Topic, Tag: got.Tag}
 		reading.Records = append(reading.Records, r.log.Intern((&raw.Line{Record: record, Time: got.Time, Payload: got.Payload}).Sighting()))
 	}
-	if batch.Group == max(0, batch.Groups-1) {
+	if batch.ServedBy == max(0, batch.Groups-1) {
 		reading.Through = batch.Through
 	}
 }

@@ -36,6 +36,8 @@ type Options struct {
 	Skew     time.Duration // how far the cluster's clock may be from this machine's
 	// Faults, if set, runs beside the load, which lasts until it returns.
 	Faults func(log *history.Writer, load rig.Load)
+	// Split, if set, gives all the run's gateways to a new group while they write. The readers, the operator and the faults begin after it.
+	Split func(ctx context.Context, load rig.Load) error
 	// Rebuild replaces every replica's disk. If it is set, the cluster is the run's
 	// own: the run changes its limits, and in the end has it drop the log.
 	Rebuild func(ctx context.Context) error
@@ -87,6 +89,20 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 	if r.log, err = history.Create(o.Out, r.header); err != nil {
 		return err
 	}
+	load := r.startLoad(ctx)
+	defer load.end()
+	startGateways := func() {
+		for _, g := range gateways {
+			load.launch(g.name, func() error { return g.run(ctx, load) })
+		}
+	}
+	if o.Split != nil {
+		startGateways()
+		if err := o.Split(ctx, r); err != nil {
+			load.end()
+			return errors.Join(err, r.log.Close())
+		}
+	}
 	reader := raw.NewHTTPS(config, r.log)
 	reader.Groups = cluster.Groups
 	defer reader.Close()
@@ -103,7 +119,10 @@ func Record(ctx context.Context, cluster *rig.Cluster, o Options) error {
 	follower.Go(func() { r.problem("the following consumer", r.follow(following)) })
 	followers := r.startFollowers(following, &follower)
 	tryTicket := r.keepTicket(ctx)
-	revoked := r.drive(ctx, gateways, reader)
+	if o.Split == nil {
+		startGateways()
+	}
+	revoked := r.drive(ctx, load, reader)
 	r.awaitReplicas(ctx)
 	r.awaitFollowers(ctx, reader, followers)
 	stopFollowing()
@@ -191,15 +210,31 @@ func (r *run) issue(ctx context.Context, gateways []gateway) error {
 // Acked implements rig.Load.
 func (r *run) Acked() uint64 { return r.acked.Load() }
 
-// drive runs the load, and returns the credentials that it revoked.
-func (r *run) drive(ctx context.Context, gateways []gateway, reader *raw.HTTPS) (revoked []string) {
-	load, stop := context.WithCancel(ctx)
-	defer stop()
-	var clients sync.WaitGroup
-	launch := func(who string, f func() error) { clients.Go(func() { r.problem(who, f()) }) }
-	for _, g := range gateways {
-		launch(g.name, func() error { return g.run(ctx, load) })
-	}
+// A workload is the run's clients, and the context that ends their work.
+type workload struct {
+	context.Context
+	run     *run
+	stop    context.CancelFunc
+	clients sync.WaitGroup
+}
+
+func (r *run) startLoad(ctx context.Context) *workload {
+	ctx, stop := context.WithCancel(ctx)
+	return &workload{Context: ctx, run: r, stop: stop}
+}
+
+func (w *workload) launch(who string, f func() error) {
+	w.clients.Go(func() { w.run.problem(who, f()) })
+}
+
+func (w *workload) end() {
+	w.stop()
+	w.clients.Wait()
+}
+
+// drive runs the rest of the load, ends it, and returns the credentials that it revoked.
+func (r *run) drive(ctx context.Context, load *workload, reader *raw.HTTPS) (revoked []string) {
+	clients, launch := &load.clients, load.launch
 	launch("the commands that expire", func() error { return r.sendOrders(ctx, load) })
 	launch("the named position", func() error { return r.movePosition(ctx, load, reader) })
 	for i := range 6 { // so that some call is on its way when an edge is cut off
@@ -217,7 +252,7 @@ func (r *run) drive(ctx context.Context, gateways []gateway, reader *raw.HTTPS) 
 	launch("the record", func() error {
 		for rig.Sleep(load, 200*time.Millisecond) {
 			if size, err := r.log.Size(); err != nil || size > maxFile {
-				stop()
+				load.stop()
 				return errors.Join(err, fmt.Errorf("it is full after %v: use fewer gateways", r.log.Now()))
 			}
 		}
@@ -228,8 +263,7 @@ func (r *run) drive(ctx context.Context, gateways []gateway, reader *raw.HTTPS) 
 	} else {
 		rig.Sleep(load, r.Duration)
 	}
-	stop()
-	clients.Wait()
+	load.end()
 	return revoked
 }
 
@@ -242,6 +276,9 @@ func (r *run) problem(who string, err error) {
 }
 
 func (r *run) gatewayName(kind string, i int) string {
+	if r.Split != nil {
+		return rig.MovingName(fmt.Sprint(r.name, "-", kind, i))
+	}
 	return r.cluster.Groups.Name(fmt.Sprint(r.name, "-", kind, i))
 }
 

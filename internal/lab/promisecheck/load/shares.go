@@ -63,7 +63,7 @@ func (r *run) takeBatch(ctx context.Context, w *worker, f *follower) error {
 		if err != nil {
 			return err
 		}
-		if batch.Group == max(0, batch.Groups-1) {
+		if batch.ServedBy == max(0, batch.Groups-1) {
 			reading := history.Reading{Records: w.Records}
 			r.extend(&reading, batch)
 			w.Records, w.cursor, w.through = reading.Records, batch.Cursor, batch.Through
