@@ -149,7 +149,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	config := consumer.Config{
 		Prefix: cfg.Prefix, Name: cfg.Name, Since: wire.Since(cfg.Since),
 		KeepAlive: cmp.Or(cfg.KeepAlive, keepAlive), Edges: len(cfg.Edges), StretchBytes: stretch, Rejected: ErrRejected, Random: rand.Uint64,
-		SkipReleased: cfg.SkipReleased, Rewinds: cfg.Rewind, Gateway: role == pki.RoleGateway,
+		SkipReleased: cfg.SkipReleased, Rewinds: cfg.Rewind, Gateway: role == pki.RoleGateway, IsReplaced: edges.succession.isReplaced,
 	}
 	if config.Wake, err = cfg.wakeConfig(edges.transport); err != nil {
 		return nil, err

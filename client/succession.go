@@ -90,6 +90,11 @@ func (s *succession) known() (replaced [][16]byte, statement []byte) {
 	return s.replaced, s.statement
 }
 
+func (s *succession) isReplaced(cluster [16]byte) bool {
+	replaced, _ := s.known()
+	return slices.Contains(replaced, cluster)
+}
+
 func (s *succession) takeNews() (news bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -83,9 +83,9 @@ func (c *cluster) awaitBackup(from ...string) (until string) {
 	return until
 }
 
-// elsewhere returns the copy of the cluster's folder that the manual asks for, with other ports.
+// elsewhere returns a copy of the cluster's folder without its data, and with other ports.
 func (c *cluster) elsewhere() *cluster {
-	far := c.copyFolder("cluster.toml", "authority/*")
+	far := c.copyFolder("cluster.toml", "authority/*", "*/node.toml")
 	moved := c.Config
 	free, err := local.FreeAddresses(len(moved.Replicas) + len(moved.Edges))
 	c.must(err)

@@ -121,6 +121,7 @@ func TestARegionIsLostUnderLoadAndItsStandbyTakesOver(t *testing.T) {
 	west.awaitStandby(began)
 	fleet := east.startRoamingFleet(12, slices.Concat(west.Gateways(), east.Gateways()))
 	fleet.advance()
+	_, batch := east.readUntil(east.consumer(client.ConsumerConfig{Prefix: "t", AllGroups: true}), "0/0")
 	thief := east.issue("thief", pki.RoleConsumer)
 	east.command(argv("credential revoke thief --allow-unknown --timeout 50s"))
 	backedUp, late := fleet.acknowledged(), west.Group(1)[0]
@@ -136,6 +137,8 @@ func TestARegionIsLostUnderLoadAndItsStandbyTakesOver(t *testing.T) {
 	fleet.advance()
 	beforeWest := fleet.acknowledged()
 	west.expectCode(thief, "GET", "/v1/records", http.StatusForbidden)
+	both := strings.Join(slices.Concat(east.Gateways(), west.Gateways()), ",")
+	west.commandFails(argv(fmt.Sprint("consume t --timeout 30s --edges ", both, " --after ", batch.Cursor)), "run this again with --after")
 	west.must(late.Start())
 	west.eventually("the late replica is promoted", func() error {
 		if west.command(argv("promote --replace-parent")); standby.Waits(late.Dir) {

@@ -55,6 +55,9 @@ none of the cluster's keys, so keep a copy of cluster.toml and authority/ elsewh
 		if job.Store, err = openStore(); err != nil {
 			return err
 		}
+		if bucket.Contains(job.Store, op.cluster.Dir) {
+			return errors.New("the backup's folder would hold the cluster's, with its keys; give --to a folder of its own")
+		}
 		job.Cluster, job.Keep, job.Timeout = op.cluster, keep.Duration, op.timeout
 		job.Tell = func(notice string) { op.warn(errors.New(notice)) }
 		writer, err := job.Run(ctx)

@@ -192,7 +192,7 @@ func printCluster(out *output, c config.Cluster, fleet *fleetFlags, needs *capac
 		fmt.Fprintf(w, "Made cluster %v in %s.\n\n", c.ID, c.Dir)
 		tableRow(w, "COPY", "TO", "AND RUN THERE", "IT ANSWERS AT")
 		for i, node := range result.Replicas {
-			tableRow(w, node.Dir, node.Host, "harrowgate replica --dir "+node.Name, describeAddresses(c.Replicas[i]))
+			tableRow(w, node.Dir, node.Host, "harrowgate replica --dir "+c.FolderName(i), describeAddresses(c.Replicas[i]))
 		}
 		for i, node := range result.Edges {
 			e := c.Edges[i]

@@ -59,7 +59,11 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 			}
 		}
 		defer showReading(op.output, restore.From)()
+		_, absent := os.Lstat(restore.Dir)
 		successor, groups, err := restore.Run(ctx, until, *replace)
+		if err != nil && absent != nil {
+			_ = os.Remove(restore.Dir) // which Run has left empty
+		}
 		if backup.IsDamage(err) {
 			return explainDamage(ctx, restore.From, until, err)
 		} else if err != nil {
@@ -166,7 +170,9 @@ func (f *successorFlags) restore(old config.Cluster) (r salvage.Restore, err err
 		return r, errors.New("--group-size and --listen need --replicas or --site")
 	}
 	r = salvage.Restore{Old: old, Dir: f.out, Place: f.place}
-	r.From, err = f.open()
+	if r.From, err = f.open(); err == nil && bucket.Contains(r.From.Store, f.out) {
+		err = errors.New("--out lies within the backup, which must not hold the authority's key")
+	}
 	return r, err
 }
 

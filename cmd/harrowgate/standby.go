@@ -48,6 +48,10 @@ The new folder has a copy of the authority's key, and each replica's has that of
 		if err != nil {
 			return err
 		}
+		given := cmd.Flags().Changed
+		if elsewhere := given("edges") && (given("replicas") || given("site")) || given("base-port") || op.cluster.Readdressed(); !elsewhere {
+			return errors.New("a standby runs beside its cluster, so give it --replicas and --edges, or another --base-port")
+		}
 		c, err := standby.Make(ctx, restore, key)
 		if err == nil {
 			err = printCluster(op.output, c, nil, nil)

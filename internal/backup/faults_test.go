@@ -408,7 +408,7 @@ func TestVerifyNamesEachLostObjectAndOffersOnlyWhatRemains(t *testing.T) {
 			}
 			v, err := a.Verify(ctx)
 			start, _, _ := strings.Cut(name, "-")
-			if said := fmt.Sprint(v.Faults, err); name != catalog.SpareName && !strings.Contains(said, start) {
+			if said := fmt.Sprint(v.Faults, err); (name != catalog.SpareName || spoilt != nil) && !strings.Contains(said, start) {
 				t.Errorf("without %s it says %s", name, said)
 			}
 			piece, isPiece := catalog.ParsePiece(name)

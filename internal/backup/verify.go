@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -61,6 +62,11 @@ func (a *Archive) Verify(ctx context.Context) (Verdict, error) {
 	}
 	if len(v.Faults) > 0 {
 		clear(reached)
+	}
+	if spare, err := a.Store.Get(ctx, catalog.SpareName); err == nil { // a backup has none in its first minute
+		if _, err := bucket.Unseal(catalog.Name, spare); err != nil {
+			v.Faults = append(v.Faults, (&DamageError{catalog.SpareName, err}).Error())
+		}
 	}
 	now, err := a.Catalog(ctx)
 	if err != nil {

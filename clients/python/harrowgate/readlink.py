@@ -339,7 +339,8 @@ class ReadLink:
     def _meet_stranger(self, cluster: str, before: int, groups: Groups) -> NoReturn:
         """Leave an edge of another cluster, which follows so many others. One does not speak for the rest."""
         self._foreign = before + 1
-        if self._foreign >= len(self._edges):
+        # The edges of a replaced cluster may never answer.
+        if self._foreign >= len(self._edges) or self.cluster in self._context.succession.statements:
             why = f"the edges serve cluster {cluster}, not {self.cluster}"
             raise OtherClusterError(why, move=functools.partial(groups.adopt, cluster))
         raise RetryError(f"it serves cluster {cluster}")

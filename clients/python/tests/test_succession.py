@@ -6,6 +6,7 @@ import tempfile
 import unittest
 from unittest import mock
 
+from harrowgate import Consumer, OtherClusterError
 from harrowgate.connection import load_credential, parse_address
 from harrowgate.succession import ReplacedError
 
@@ -65,6 +66,16 @@ class SuccessionTest(unittest.TestCase):
         self.assertRaises(ReplacedError, earlier.flush)
         self.assertRaises(ReplacedError, dial, parse_address(parent.edges[0]), context)
         wait_until(lambda: len(list(parent.folder.glob("replica-*/replaced.pem"))) > 1)
+
+    def test_one_edge_of_the_successor_ends_a_consumer_that_keeps_its_cursor(self) -> None:
+        parent = self.enterContext(Cluster("--replicas", "3", "--edges", "1"))
+        credential = parent.credential("reader", role="consumer")
+        with Consumer(parent.edges, credential, "t") as consumer:
+            cursor = consumer.next().cursor
+        successor = self.enterContext(Standby(parent, "--replace-parent"))
+        with Consumer(parent.edges + successor.edges, credential, "t", cursor=cursor) as consumer:
+            dial(parse_address(successor.edges[0]), load_credential(credential)).socket.close()
+            self.assertRaises(OtherClusterError, consumer.next, timeout=60)
 
     def test_a_rehearsal_changes_nothing(self) -> None:
         parent = self.enterContext(Cluster("--replicas", "3", "--edges", "1"))

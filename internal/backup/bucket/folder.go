@@ -88,3 +88,11 @@ func (f folder) Delete(_ context.Context, name string) error {
 	}
 	return nil
 }
+
+// Contains reports whether a store is a folder, and a path is that one or lies within it.
+func Contains(s Store, path string) bool {
+	root, isFolder := s.(folder)
+	path, _ = filepath.Abs(path)
+	within, err := filepath.Rel(string(root), path)
+	return isFolder && err == nil && filepath.IsLocal(within)
+}

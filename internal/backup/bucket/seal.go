@@ -86,8 +86,10 @@ func Unseal(name string, stored []byte, keys ...age.Identity) (contents []byte, 
 	}
 	if flags&isEncrypted != 0 {
 		r, err := age.Decrypt(bytes.NewReader(contents), keys...)
-		if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong || len(keys) == 0 {
+		if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); len(keys) == 0 {
 			return nil, ErrLocked
+		} else if wrong {
+			return nil, fmt.Errorf("the key that was given is the wrong one: %w", ErrLocked)
 		}
 		plain := bytes.NewBuffer(make([]byte, 0, len(contents)+bytes.MinRead))
 		if err == nil {

@@ -77,6 +77,8 @@ type Config struct {
 	KeepAlive    time.Duration
 	MaxBytes     uint32 // as in wire.Fetch
 	Edges        int
+	// IsReplaced, if set, reports whether the host has the authority's statement that a cluster is replaced.
+	IsReplaced func(cluster [16]byte) bool
 	// SkipReleased goes on with the records that remain, where the reading would end with ErrTruncated.
 	SkipReleased bool
 	// StretchBytes is how much one connection reads in its turn, while the consumer is
