@@ -44,3 +44,18 @@ That also gave commits that go back, which KafkaJS needs for every seek.
 The versions were read against the requests' definitions in Apache Kafka's repository (`clients/src/main/resources/common/message`). Each range ends before the first version with a feature that edges lack.
 Of 1,200 seeds with `-focus kafka,any`, two failed, in the oracles of fleet commands and of splits. All nine planted bugs were caught within 100 seeds of `-focus kafka`.
 A folder that 0.4.0 had made and run served kcat without a change. No Java client could be installed.
+
+## Speed
+
+The target is a million records a second from an edge of four cores. `go test ./test -run '^$' -bench Kafka -benchtime 1x` has franz-go read four million records of about 190 bytes, and checks the sum of their checksums.
+This is one run on a busy shared machine, with the three replicas, the edge and the client all on three cores:
+
+| shares | members | records/s | edge, ns for a record | replicas, ns for a record |
+|---|---|---|---|---|
+| 1 | 1 | 460,000 | 855 | 1,735 |
+| 8 | 1 | 500,000 | 828 | 3,418 |
+| 8 | 8 | 501,000 | 878 | 3,325 |
+| 64 | 8 | 250,000 | 1,330 | 6,613 |
+
+At 850 ns, four cores would bound the edge at about 4.7 million records a second. In its profile system calls took 31%, copying and clearing memory 19%, the two ciphers 17%, and making batches 14%. Nothing has been tuned.
+The replicas spend more than the edge, and more for each further share, since they test a record against every share's read.
