@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -35,7 +36,7 @@ func (c *cluster) meterRound(round string) (payloads []string) {
 		gateway := c.client(name, 16)
 		for n := range 3 {
 			payloads = append(payloads, fmt.Sprint(name, ":", round, n))
-			c.must(gateway.PublishAsync(c.ctx(), client.Write{Topic: "meters/" + name, Payload: []byte(payloads[len(payloads)-1])}, nil))
+			c.must(gateway.PublishAsync(c.ctx(), client.Write{Topic: "meters/" + name + "/kwh", Payload: []byte(payloads[len(payloads)-1])}, nil))
 		}
 		c.must(gateway.Close(c.ctx()))
 	}
@@ -95,6 +96,26 @@ func (c *cluster) awaitPositions(count int) {
 	})
 }
 
+// awaitRecord begins one HTTPS call that waits for a record, and later gives its body or its error.
+func (c *cluster) awaitRecord(prefix string, after client.Cursor, answer chan<- string) {
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, fmt.Sprintf("%s/v1/records?wait=300&prefix=%s&cursor=%s", c.HTTP()[0], prefix, after), http.NoBody)
+	c.must(err)
+	transport := &http.Transport{TLSClientConfig: c.issue("waiter", pki.RoleConsumer).ClientTLS(pki.RoleEdge), DisableKeepAlives: true}
+	go func() {
+		response, err := transport.RoundTrip(request)
+		for err == nil && response.StatusCode == http.StatusServiceUnavailable { // the machine has stalled
+			_ = response.Body.Close()
+			response, err = transport.RoundTrip(request)
+		}
+		var body []byte
+		if err == nil {
+			body, err = io.ReadAll(response.Body)
+			_ = response.Body.Close()
+		}
+		answer <- fmt.Sprint(string(body), err)
+	}()
+}
+
 func TestEveryKindOfReaderGoesOnThroughTwoSplits(t *testing.T) {
 	c := startCalm(t, oneSmallGroup)
 	office := c.backOffice()
@@ -103,7 +124,7 @@ func TestEveryKindOfReaderGoesOnThroughTwoSplits(t *testing.T) {
 	lasting := c.connectMQTTAs(c.issue("dashboard", pki.RoleConsumer), 0, "lasting", true)
 	passing := c.connectMQTTAs(c.issue("monitor", pki.RoleConsumer), 0, "passing", false)
 	for _, p := range []mqttPeer{lasting, passing} {
-		p.ask(p.Subscribe(1, 1, "meters/+"), mqtt.SubAck)
+		p.ask(p.Subscribe(1, 1, "meters/+/kwh"), mqtt.SubAck)
 	}
 
 	var all []string
@@ -155,7 +176,7 @@ func TestEveryKindOfReaderGoesOnThroughTwoSplits(t *testing.T) {
 		}
 	}
 	lasting.renewPatience()
-	lasting.ask(lasting.Unsubscribe(2, "meters/+"), mqtt.UnsubAck)
+	lasting.ask(lasting.Unsubscribe(2, "meters/+/kwh"), mqtt.UnsubAck)
 	c.awaitPositions(2)
 }
 
@@ -170,8 +191,17 @@ func TestAReaderThatCannotFollowIsNamedAndMissesNothing(t *testing.T) {
 		t.Fatalf("split said %s, and %v", said, err)
 	}
 
+	waiting := make(chan string, 12)
+	for i := range cap(waiting) {
+		c.awaitRecord(fmt.Sprint("meters/meter", i, "/"), batch.Cursor, waiting)
+	}
 	c.splitGroup(0, "--force")
 	want := fleetLedger{}.addAll(c.meterRound("b")...)
+	for range cap(waiting) {
+		if answer := <-waiting; !strings.Contains(answer, `"payload"`) {
+			t.Errorf("a call that waited through the split got %q", answer)
+		}
+	}
 	for {
 		if late, err := numbered.Next(c.ctx()); errors.Is(err, client.ErrGroups) {
 			break
