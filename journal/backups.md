@@ -25,7 +25,35 @@ Only the chosen options were built.
 - `--keep` counted back from the last time that all groups had in common. Nightly copies of several groups, with gaps between them, have no such time, and would never have been deleted.
 - Five bugs were put into the copying and deleting, and the tests of faults caught four. The fifth offered a base too soon, and no test wrote while a checkpoint was copied. Now they do.
 - A promotion gave its replicas 5 s to read the rest of the backup. A standby that was far behind would have lost what the store still had. It now waits while they gain.
+- An independent tester (a model) found that consumers with their own cursors, and the sink, never left a dead region. They waited for every edge to name another cluster. The statement now ends that wait.
 
 ## A write at the moment of the start
 
 A write that is sent within a round trip of a restored cluster's start is still given up as unknown. Its client cannot show that it left after that start, and [without that proof](vouchers.md#after-a-salvage) a second copy of its datagram may have run in the parent. No safe rule was found that saves it, short of asking first after every pause.
+
+## Speed
+
+The aims are a backup at most 5 s behind at 200,000 writes/s, 10 ms more on the writes' p99, a restore at 70% of the disk's rate, and a promotion within 30 s for ten million gateways. No run below reached that load or that fleet, so none shows an aim to be met.
+They used `bench/swarm -backup DIR` and `bench/outlive`, with a folder on the replicas' own disk.
+
+| where | writes/s | behind: median, most | the backup's cores | p99 |
+|---|---|---|---|---|
+| Three cores of a shared machine, overloaded | 58,933 | 0.80 s, 1.50 s | 0.16 | 1.6 s |
+| The same | 43,552 | 1.03 s, 5.66 s | 0.26 | 17 s |
+| 32 cores, with 200,000 a second due | 41,657; 55,682; 78,628 | 0.72 to 0.82 s, 1.33 to 1.71 s | 0.19 to 0.27 | 26, 24, 20 s |
+| The same in turn, without a backup | 40,880; 40,966; 67,860 | | | 27, 25, 22 s |
+
+In the last two rows the machine's processors waited 229 to 502 s for their host's in each run of 40 s, so their p99 says nothing.
+
+On the three cores, with the first row's 1.6 million writes from a fleet of a million:
+
+| | seconds |
+|---|---|
+| `restore`, which wrote 501 MiB | 1.90; later 2.13, 2.09 and 2.17 |
+| `dd` of the same files; of as many zeros | 1.38; 0.54 |
+| `backup verify` | 0.49 |
+| From the start of `restore` to the first write | 10.4 |
+| From the start of `promote` to the first write | 2.3 |
+
+So that restore ran at 28% of the disk's rate for zeros. Its only checkpoint was an early one, so it applied nearly all of the log, on one core. That is the likely limit, but no profile was taken.
+Parsing entries ahead on a second core gained nothing there: 3.30, 3.00 and 2.86 s without it, and 20.2, 3.03 and 2.88 s with it. Those ten lines were not kept.
