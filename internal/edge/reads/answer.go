@@ -17,6 +17,9 @@ const (
 	smallAnswer = 8 << 10
 	// usualAnswer is the size of an answer while there is room.
 	usualAnswer = 1 << 20
+	// A gateway that reads by datagram asks another edge after a second. So once such a read has waited
+	// standingQueue for room, the newest go first. In the order of arrival, every answer would come too late.
+	standingQueue = 250 * time.Millisecond
 )
 
 // WhyDropped is the reason behind Sink.Drop.
@@ -157,7 +160,11 @@ func (c *Core) enqueue(r *reader) {
 func (c *Core) admitQueued() {
 	for len(c.queued) > 0 && c.held+largestScan <= wire.MaxFetchRoom {
 		r := c.queued[0]
-		c.queued[0], c.queued = nil, c.queued[1:]
+		if last := len(c.queued) - 1; r.Once && !r.ended && c.now-r.askedAt > standingQueue {
+			r, c.queued[last], c.queued = c.queued[last], nil, c.queued[:last]
+		} else {
+			c.queued[0], c.queued = nil, c.queued[1:]
+		}
 		r.queued, r.admitted = false, true
 		c.step(r)
 		r.admitted = false
