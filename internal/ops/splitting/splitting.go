@@ -126,6 +126,8 @@ func (p *Parent) design(w Wish) (plan config.Splitting, err error) {
 		return plan, errors.New("the group is being resized; let that finish, or call it off")
 	case log.Splits.Newborn != 0:
 		return plan, fmt.Errorf("group %d has just split from this one, and does not serve yet", log.Splits.Newborn)
+	case len(w.Hosts) == 0 && w.Addresses == nil:
+		return plan, fmt.Errorf("list all %d hosts of the new group with --replicas", w.Size)
 	case log.RestoreUnfinished:
 		return plan, errors.New(`the group has been restored; run "harrowgate restore finish" first`)
 	}
