@@ -21,3 +21,7 @@ On one machine the replicas share a disk and their cores with the load, so neith
 ## 5. The target's table, with enough machines for the load
 
 In run 3 the load machines' own tunnels dropped packets, and readers were starved. With those mended, does the table hold? Only real power cuts can show that the last row loses nothing.
+
+## 6. Do listeners recover from a blackout, and do groups of five pass too?
+
+Also: were the slow alarms the load machines' fault? Three of those dropped packets, so this run has 21 in place of 15.
