@@ -161,6 +161,8 @@ func TestACommandIsSentWatchedAndCancelledOverHTTPS(t *testing.T) {
 	c.expectBody(control, http.MethodDelete, "commands/early", "", `"not_found"`)
 	c.expectBody(control, http.MethodPut, "commands/early", body, `"closed"`)
 	c.expectConsumed("commands/", "shed", "shed")
+	const limit = 8 << 20
+	c.expectBody(control, http.MethodPut, "commands/long", body+strings.Repeat(" ", limit-len(body)), `"pending":2`)
 }
 
 func TestAnExpiredCommandIsPassedWithANotice(t *testing.T) {

@@ -29,9 +29,12 @@ func Capacity(size int) int {
 	return capacity
 }
 
-// Sized returns an empty buffer with room for size bytes, which it must not outgrow.
+// Sized returns an empty buffer with room for size bytes, which it must not outgrow. None above MaxSized is reused.
 func Sized(size int) *[]byte {
 	index, capacity := class(size)
+	if index >= len(sized) {
+		return new(make([]byte, 0, capacity))
+	}
 	if b, ok := sized[index].Get().(*[]byte); ok {
 		*b = (*b)[:0]
 		return b
@@ -41,6 +44,7 @@ func Sized(size int) *[]byte {
 
 // Return takes a buffer from Sized to which nothing refers any more.
 func Return(b *[]byte) {
-	index, _ := class(cap(*b))
-	sized[index].Put(b)
+	if index, _ := class(cap(*b)); index < len(sized) {
+		sized[index].Put(b)
+	}
 }

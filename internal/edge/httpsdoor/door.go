@@ -58,7 +58,7 @@ func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 		ReadTimeout:       httpHeaderTimeout + d.Patience, // a call that reads its body extends this
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(first.Log.Handler(), slog.LevelDebug),
+		ErrorLog:          slog.NewLogLogger(first.Log.Handler(), slog.LevelError), // it makes no handshakes, so this is for panics
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			first.Workers.Add(1)

@@ -70,8 +70,8 @@ type Upload struct {
 	until time.Time
 }
 
-// Begin makes room for a request of at most size bytes, which is at most
-// wire.MaxClientFrame, or returns why not. If the upload is pushed out later, its
+// Begin makes room for a request of at most size bytes,
+// or returns why not. If the upload is pushed out later, its
 // bytes are dropped and pushedOut is called.
 // The caller must call End, and must hold no lock that a pushedOut takes.
 func (r *Room) Begin(credential string, priority bool, size int, pushedOut func(*wire.Error)) (*Upload, *wire.Error) {

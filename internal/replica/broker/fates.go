@@ -217,16 +217,18 @@ func (b *Broker) Reviewing() bool { return b.fates.Reviewing() }
 // reviewEvery is the log time for each recipient that a review looks at, which keeps it to a twentieth of the applying goroutine.
 const reviewEvery = 10 * time.Microsecond
 
-// reviewFates gives an entry's share of the work to a review of fleet commands' recipients.
+// reviewFates tells the table an entry's time, and gives the entry's share of the work to a review of fleet commands' recipients.
 func (b *Broker) reviewFates(elapsed time.Duration, empty bool) {
-	if !b.Reviewing() {
+	if b.fates.Empty() {
+		return
+	}
+	if b.fates.Advance(b.ExpiryClock(), b.commit); !b.Reviewing() {
 		return
 	}
 	n := fates.ReviewStep
 	if !empty {
 		n = int(min(fates.ReviewStep, 1+elapsed/reviewEvery))
 	}
-	b.fates.Advance(b.ExpiryClock(), b.commit)
 	b.fates.ContinueReview(n, b.expectsConfirmation)
 }
 

@@ -33,7 +33,7 @@ func (t *Table) Snapshot() *Snapshot {
 // Encode writes the snapshot for a checkpoint.
 //
 //	| now | its commit | the review's next commit | its repeat | commands | parts |
-//	command: | id | sender | before | after | digest 16 | total | expiry | cancelled | changed | dropped | salvaged | a count for each stage |
+//	command: | id | sender | before | after | digest 16 | total | expiry | expired at | cancelled | changed | dropped | salvaged | a count for each stage |
 //	part:    | its command's id | commit | first | names | stages |
 func (s *Snapshot) Encode(e *flat.Encoder) {
 	e.Uints(s.now, uint64(s.nowAt), uint64(s.review.next))
@@ -45,7 +45,7 @@ func (s *Snapshot) Encode(e *flat.Encoder) {
 			e.Bytes([]byte(text))
 		}
 		e.Raw(c.digest[:])
-		e.Uints(uint64(c.total), c.expiry, uint64(c.cancelled), c.changed, uint64(c.dropped))
+		e.Uints(uint64(c.total), c.expiry, uint64(c.expiredAt), uint64(c.cancelled), c.changed, uint64(c.dropped))
 		e.Bool(c.salvaged)
 		for _, count := range c.counts {
 			e.Uint(uint64(count))
@@ -70,7 +70,8 @@ func (t *Table) Decode(d *flat.Decoder) {
 	for range d.List("fleet commands", MaxCommands) {
 		s := summary{
 			id: text(), sender: text(), before: text(), after: text(), digest: d.Key(),
-			total: count(), expiry: d.Uint(), cancelled: wire.Commit(d.Uint()), changed: d.Uint(), dropped: count(), salvaged: d.Bool(),
+			total: count(), expiry: d.Uint(), expiredAt: wire.Commit(d.Uint()),
+			cancelled: wire.Commit(d.Uint()), changed: d.Uint(), dropped: count(), salvaged: d.Bool(),
 		}
 		for i := range s.counts {
 			s.counts[i] = count()

@@ -9,6 +9,7 @@
 package fates
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -19,6 +20,7 @@ import (
 type Table struct {
 	now      uint64
 	nowAt    wire.Commit // at which it was told that
+	soonest  uint64      // no further command expires before then
 	byID     map[string]*command
 	commands []*command // oldest first
 	parts    []*part    // by commit number
@@ -49,6 +51,7 @@ type summary struct {
 	total         uint32 // 0 if it was cancelled before any part came
 	expiry        uint64
 	cancelled     wire.Commit // at which it was, or 0
+	expiredAt     wire.Commit // at which the log passed its expiry, or 0
 	salvaged      bool        // a history that was lost may have sent and delivered any of it
 	changed       uint64      // when it was last sent, cancelled or confirmed
 	counts        [stageCount]uint32
@@ -139,7 +142,24 @@ func (c *summary) allows(sender []byte, rights wire.Prefixes) bool {
 }
 
 // Advance tells the table the time at a commit number. It never goes back.
-func (t *Table) Advance(now uint64, at wire.Commit) { t.now, t.nowAt = max(t.now, now), at }
+func (t *Table) Advance(now uint64, at wire.Commit) {
+	if t.now, t.nowAt = max(t.now, now), at; t.now < t.soonest {
+		return
+	}
+	t.soonest = math.MaxUint64
+	for _, c := range t.commands {
+		switch {
+		case c.expiry == 0 || c.expiredAt != 0:
+		case c.expiry <= t.now:
+			c.expiredAt = at
+		default:
+			t.soonest = min(t.soonest, c.expiry)
+		}
+	}
+}
+
+// Empty reports whether the table has no command.
+func (t *Table) Empty() bool { return len(t.commands) == 0 }
 
 // A Call is a client's request, at its place in the log.
 type Call struct {
@@ -199,6 +219,9 @@ func (c *command) has(first uint32) bool {
 func (t *Table) add(s summary) *command {
 	if t.byID == nil {
 		t.byID = map[string]*command{}
+	}
+	if s.expiry != 0 {
+		t.soonest = min(t.soonest, s.expiry)
 	}
 	c := &command{summary: s}
 	t.byID[s.id], t.commands = c, append(t.commands, c)
@@ -311,12 +334,8 @@ func (t *Table) setStage(p *part, i int, s stage) {
 // Salvage notes that the log has gone back in time, and is known to share its parent's history through a commit number.
 // The parent may have delivered any command that is not known to have ended by then.
 func (t *Table) Salvage(shared wire.Commit) {
-	sharedTime := t.now
-	if t.nowAt > shared {
-		sharedTime = 0
-	}
 	for _, c := range t.commands {
-		if (c.cancelled == 0 || c.cancelled > shared) && (c.expiry == 0 || c.expiry > sharedTime) {
+		if (c.cancelled == 0 || c.cancelled > shared) && (c.expiredAt == 0 || c.expiredAt > shared) {
 			c.salvaged = true
 		}
 	}
