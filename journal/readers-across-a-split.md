@@ -60,3 +60,5 @@ But which gateways move is known beforehand, so each future group has its observ
 Offsets can then only be checked to rise until the last split.
 
 `drill growth --scale 0.1` passed its audit with 48,384 records. That was on three cores of a machine with a load above 70, where the drill itself ran 3 s late, so its latencies say nothing.
+At `--scale 0.3`, under a load above 110, it passed with 144,633 records, but carried only half the writes in time and ran 20 s late. It has not run at full scale.
+With readers planted to begin the child at the split, the audit failed for all three consumers.
