@@ -190,7 +190,15 @@ func (k *clerk) dial(group int, receive func(wire.Frame), closed func()) *connec
 	return e.w.connectTo(e, k.proc, edge.Identity{Name: billingCredential, Role: edge.Consumer, Speaks: wire.LatestFormat}, receive, closed)
 }
 
-func (*clerk) send(_ int, conn *connection, frame wire.Frame) { conn.send(frame) }
+// send keeps the frames in order once the network has healed, as a stream does. An edge ends
+// a connection whose first request comes before its choice of a group, so progress depends on that.
+func (*clerk) send(_ int, conn *connection, frame wire.Frame) {
+	if w := conn.w; w.healed {
+		conn.toEdge.put(conn.server, w.upTo(w.plan.Clients.Delay), func() { conn.arrive(frame) })
+	} else {
+		conn.send(frame)
+	}
+}
 
 func (b *billing) finish() {
 	var limit time.Duration

@@ -129,6 +129,7 @@ func (w *World) eachFrame(frames []byte, f func(wire.Frame)) {
 // A connection joins a client to an edge. Its messages are lost, repeated and
 // reordered, and those under way still arrive after the client has gone.
 type connection struct {
+	toEdge   pipe // for a client whose frames must keep their order
 	w        *World
 	edge     *edgeHost
 	server   *process
@@ -191,19 +192,21 @@ func (c *connection) greet(remindAt time.Duration) {
 
 // send passes a frame to the edge.
 func (c *connection) send(f wire.Frame) {
-	c.w.transmit(&c.w.plan.Clients, c.server, func() {
-		if c.conn != nil && !c.ended {
-			out := c.edge.core.Frame(c.server.Now(), c.conn, f, c)
-			if out.Chosen && !c.conn.ReadsAtHome() {
-				c.reset() // as a door does if the group is newer than the connection
-			}
-			c.read(out)
-			if out.Ticket {
-				c.giveTicket()
-			}
-			c.edge.flush()
+	c.w.transmit(&c.w.plan.Clients, c.server, func() { c.arrive(f) })
+}
+
+func (c *connection) arrive(f wire.Frame) {
+	if c.conn != nil && !c.ended {
+		out := c.edge.core.Frame(c.server.Now(), c.conn, f, c)
+		if out.Chosen && !c.conn.ReadsAtHome() {
+			c.reset() // as a door does if the group is newer than the connection
 		}
-	})
+		c.read(out)
+		if out.Ticket {
+			c.giveTicket()
+		}
+		c.edge.flush()
+	}
 }
 
 // hangUp ends the connection at the client. The edge learns of it late, or not at all.

@@ -146,6 +146,7 @@ func (o *oracle) read(replica int, request *wire.Fetch, m *wire.Delivery, fromOl
 		case !found && fromOldest && wr.read && (wr.commit <= m.Floor || wr.discarded != 0):
 			lacked = append(lacked, wr)
 		case !found && wr.commit <= o.reference.Floor() && o.inheritedForOthers(wr):
+			o.w.count("split: a child had freed a record of its parent's", 1)
 		case !found:
 			o.w.failf("a read of %q after %d on replica %d gave %v in place of %v", request.Prefix, request.After, replica, got, want)
 		case replica >= 0 && wr.discarded != 0 && m.Head >= wr.discarded:

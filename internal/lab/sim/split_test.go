@@ -181,3 +181,23 @@ func TestEveryGroupComesToHaveTheWholeMap(t *testing.T) {
 		})
 	})
 }
+
+func TestAHealedConnectionBringsAReadersChoiceOfGroupBeforeItsRequests(t *testing.T) {
+	t.Parallel()
+	script(t, splitPlan(), func(w *World, _ []*machine) {
+		s := w.startSplit(3)
+		w.until("the split was done", func() bool { return s.awaited() == "" })
+		w.heal()
+		k := w.addBilling(0).hire(w.cluster.billing.accounts[0])
+		for range 20 {
+			served, closed := false, false
+			conn := k.dial(0, func(f wire.Frame) { served = served || f.Type() == wire.TypeDelivery }, func() { closed = true })
+			w.until("the edge greeted it", func() bool { return conn.conn != nil })
+			k.send(0, conn, (&wire.Choose{Count: 2}).Append(nil))
+			k.send(0, conn, (&wire.Fetch{ID: 1, Prefix: []byte(crewPrefix)}).Append(nil))
+			w.until("the edge answered", func() bool { return served || closed })
+			w.expect(!closed, "the edge serves the fetch")
+			conn.hangUp()
+		}
+	})
+}

@@ -60,7 +60,9 @@ func (o *oracle) catchUp() {
 }
 
 // inheritedForOthers reports whether a child has a record only because it copied its parent's log. It need not keep that.
+// It must keep those of every gateway that it began with, since a reader that has yet to hear of a later split asks it for them.
 func (o *oracle) inheritedForOthers(wr *write) bool {
-	own := wire.Ownership{Map: o.w.cluster.owners, Group: o.w.index}
-	return own.Map.Writer(own.Group, wr.commit) != own.Group && !own.Serves(wr.commit, []byte(wr.device.cred.name), wr.Topic)
+	m, group := o.w.cluster.owners, o.w.index
+	made := m.SplitOf(group)
+	return made != nil && wr.commit <= made.At && (wire.Owner(m.Until(group+1), wr.device.cred.name) != group || m.IsCommand(wr.Topic))
 }
