@@ -3,6 +3,7 @@ package datagramdoor
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/nowait"
@@ -48,19 +49,25 @@ func (c *Commands) Run(ctx context.Context) {
 			return
 		case <-c.staged:
 		}
-		p := new(datagrams.Parcel)
+		p := c.door.parcels.Get().(*datagrams.Parcel)
 		c.relay.With(func(now time.Duration, _ *reads.Core) { c.readers.Take(now, p) })
-		for from := 0; from < p.Len(); from += batchSize {
-			c.door.outflow.add(func() { c.door.counters[0].send(p, from, min(from+batchSize, p.Len())) })
+		var sent atomic.Int64
+		for from, count := 0, p.Len(); from < count; from += batchSize {
+			c.door.outflow.add(func() {
+				to := min(from+batchSize, count)
+				if c.door.counters[0].send(p, from, to); sent.Add(int64(to-from)) == int64(count) {
+					c.door.parcels.Put(p)
+				}
+			})
 		}
 	}
 }
 
 // start begins the reads that the first group's desk has permitted. No hub may be locked.
-func (c *Commands) start(list []datagrams.Read) {
+func (c *Commands) start(list []*datagrams.Read) {
 	c.relay.With(func(now time.Duration, _ *reads.Core) {
-		for i := range list {
-			c.readers.Start(now, &list[i])
+		for _, read := range list {
+			c.readers.Start(now, read)
 		}
 	})
 }

@@ -74,7 +74,7 @@ func (c *counter) serve(lists ...[]*datagrams.Arrival) {
 	}
 }
 
-func (c *counter) receive(lists [][]*datagrams.Arrival) []datagrams.Read {
+func (c *counter) receive(lists [][]*datagrams.Arrival) []*datagrams.Read {
 	now, core := c.hub.Lock(), c.hub.Core
 	defer c.hub.Unlock()
 	unix := c.unix() // read under the lock, it never seems to have been set back

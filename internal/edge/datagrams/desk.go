@@ -56,7 +56,7 @@ type Desk struct {
 	young      []*asker // the requests of the last heldAfter that may get an answer, oldest first
 	assemblies assemblies
 	parcel     Parcel
-	reads      []Read
+	reads      []*Read
 	keys       []wire.Key // scratch space
 }
 

@@ -61,7 +61,7 @@ type Read struct {
 }
 
 func (d *Desk) permit(a *Arrival, k *asker, request *reads.Request) {
-	r := Read{way: way{route: k.route, back: k.back, credit: k.credit, mark: d.guard.Mark()}}
+	r := &Read{way: way{route: k.route, back: k.back, credit: k.credit, mark: d.guard.Mark()}}
 	if m := &a.listen; a.sealed.Frame.Type() == wire.TypeListen {
 		prefix := string(m.Prefix)
 		r.registration = reads.Registration{
@@ -75,7 +75,7 @@ func (d *Desk) permit(a *Arrival, k *asker, request *reads.Request) {
 }
 
 // TakeReads returns the reads that Receive has permitted. They are for the Readers of the first group.
-func (d *Desk) TakeReads() (list []Read) {
+func (d *Desk) TakeReads() (list []*Read) {
 	list, d.reads = d.reads, nil
 	return list
 }

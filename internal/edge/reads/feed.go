@@ -2,6 +2,7 @@ package reads
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/prefixes"
@@ -197,7 +198,7 @@ func (f *feed) shareOut(data []byte, note func(*wire.Record)) (takers []*subscri
 			if s.fresh == 0 {
 				takers = append(takers, s)
 			}
-			s.records, s.fresh, s.freshBytes = append(s.records, kept), s.fresh+1, s.freshBytes+len(kept.bytes)
+			s.records, s.fresh, s.freshBytes = push(s.records, kept), s.fresh+1, s.freshBytes+len(kept.bytes)
 		}
 	}
 	for len(data) > 0 {
@@ -275,4 +276,12 @@ func (c *Core) leaveFeedLink() {
 		}
 		f.link, f.asked, f.removed = Link{}, 0, nil
 	}
+}
+
+// push is append for a list that may reach millions. That would grow it by a quarter at a time, with the read side locked.
+func push[T any](list []T, item T) []T {
+	if len(list) == cap(list) {
+		list = slices.Grow(list, len(list)+1)
+	}
+	return append(list, item)
 }

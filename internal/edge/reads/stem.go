@@ -190,7 +190,7 @@ func (c *Core) noteRecord(r *wire.Record) {
 		for prefix := range s.prefixesOf(r.Topic) {
 			c.wakeListeners(s, prefix, r.Commit)
 			if previous := c.board.note(prefix, r.Commit); len(prefix) > len(s.prefix) {
-				s.backlinks = append(s.backlinks, backlink{r.Commit, previous, uint8(len(prefix))})
+				s.backlinks = push(s.backlinks, backlink{r.Commit, previous, uint8(len(prefix))})
 			}
 		}
 	})

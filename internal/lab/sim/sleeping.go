@@ -146,7 +146,7 @@ func (e *edgeHost) serveValve(route datagrams.Route, datagram []byte, reply func
 	a.Open(d.ring, w.unix(), route, slices.Clone(datagram))
 	d.Receive(run.Now(), w.unix(), &a)
 	for _, read := range d.TakeReads() {
-		d.readers.Start(run.Now(), &read)
+		d.readers.Start(run.Now(), read)
 	}
 	e.flush()
 }
