@@ -76,8 +76,15 @@ func (l *link) fill() {
 		l.pass(2 * TickInterval)
 	}
 	l.pass(time.Second)
-	if !l.node.Status().DiskFull {
-		l.t.Fatalf("writes are refused, and the disk is not full: %+v", l.node.Status().Room)
+	// Each replica takes its checkpoints at its own moments, so the backups' disks may be full before the primary's.
+	withRoom := 0
+	for _, n := range l.nodes {
+		if !n.Status().DiskFull {
+			withRoom++
+		}
+	}
+	if !l.node.applied.Full || !l.node.Status().DiskFull && withRoom > len(l.nodes)/2 {
+		l.t.Fatalf("writes are refused, and %d disks are not full: %+v", withRoom, l.node.Status().Room)
 	}
 }
 
