@@ -47,9 +47,8 @@ func newInspectCommand() *cobra.Command {
 		Short: "Show a credential as each replica sees it: did a request land, and why is it refused?",
 		Long: `Show a credential as each replica sees it: did a request land, and why is it refused?
 
-To learn whether batch 4411 landed, see the last tag: that of its latest record that
-has one. A gateway's writes run in order, so those before it have run or been refused.
-After a salvage some of those may be lost, and the command says so.
+To learn whether batch 4411 landed, give --tag 4411. The answer is only yes, no, or
+no longer known. The last tag, which is shown otherwise, says nothing of earlier ones.
 
 Request numbers start again in each session. Without --session, --request means
 the live session, or else the last one that wrote anything, and the answer is
@@ -57,6 +56,7 @@ the live session, or else the last one that wrote anything, and the answer is
 
 Without a quorum, only what no later entry can change is given as an answer.`,
 		Example: `  harrowgate credential inspect gw-17 --dir grid
+  harrowgate credential inspect gw-17 --tag 4411 --dir grid
   harrowgate credential inspect gw-17 --session 90210 --request 3 --dir grid
   harrowgate credential inspect gw-17 --file gw-17.pem --dir grid    # check this certificate too`,
 		Args: oneArgument("a credential's name"),
@@ -64,9 +64,15 @@ Without a quorum, only what no later entry can change is given as an answer.`,
 	request := cmd.Flags().Uint64("request", 0, "say what became of this request `number`")
 	session := cmd.Flags().Uint64("session", 0, "the `number` of that request's session")
 	file := cmd.Flags().String("file", "", "the credential's PEM `file`, to check for expiry and revocation")
+	tag := cmd.Flags().Uint64("tag", 0, "say only whether it has stored a record with this `number` as its tag")
 	return onCluster(cmd, func(ctx context.Context, op *operator, args []string) (err error) {
 		if err := pki.CheckName(args[0]); err != nil {
 			return err
+		}
+		if given := cmd.Flags().Changed; given("tag") && (*tag == 0 || given("request") || given("session") || given("file")) {
+			return errors.New("--tag takes a number from 1, and does not go with --request, --session or --file")
+		} else if *tag != 0 {
+			return op.inspectTag(ctx, args[0], *tag)
 		}
 		if *request == 0 && (*session != 0 || cmd.Flags().Changed("request")) {
 			return errors.New("give --request a request's number, which is 1 or more")

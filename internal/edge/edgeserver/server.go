@@ -147,6 +147,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		Patience: cmp.Or(options.CallPatience, DefaultCallPatience),
 		Status:   func() any { return s.status() },
 		Own:      cfg.Credential, Desk: s.desk,
+		ReplicasOf: func(group int) httpsdoor.Replicas { return s.links()[group] },
 	}
 	s.hub.Log.Info("edge is listening", "binary", binary.Addr().String(), "https", https.Addr().String(),
 		"max_connections", s.acceptor.Counts().MaxSockets)

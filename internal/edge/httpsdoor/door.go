@@ -43,8 +43,11 @@ type Door struct {
 	Status func() any
 	Own    *pki.Credential // the edge's
 	Desk   *signing.Desk
+	// ReplicasOf returns those of a group.
+	ReplicasOf func(group int) Replicas
 
 	listCalls atomic.Int32 // see maxListCalls
+	asking    atomic.Int32 // see maxAsking
 }
 
 // Serve takes connections from l until ctx ends, which must also close l.

@@ -53,6 +53,8 @@ var allRoutes = []route{
 	{http.MethodPut, "/v1/commands/{id}", []string{"expires", "expires_in"}, (*call).sendCommand},
 	{http.MethodGet, "/v1/commands/{id}", []string{"list"}, (*call).commandStatus},
 	{http.MethodDelete, "/v1/commands/{id}", nil, (*call).cancelCommand},
+	{http.MethodPost, "/v1/gateways/silent", []string{"for"}, (*call).silentGateways},
+	{http.MethodGet, "/v1/gateways/tag", []string{"name", "tag"}, (*call).storedTag},
 	{http.MethodGet, "/v1/admin/status", nil, (*call).status},
 	{http.MethodGet, "/v1/admin/throttled", nil, (*call).throttled},
 	{http.MethodPost, admin.PathCertificate, nil, (*call).takeCertificate},

@@ -75,6 +75,7 @@ type write struct {
 	request     wire.RequestNum
 	at, logTime time.Duration
 	loggedTag   uint64
+	seconds     [2]int64 // see dateRecords
 
 	read      bool           // so the cluster may release it
 	discarded wire.Commit    // the end of the entry in which an operator discarded it
@@ -204,6 +205,7 @@ func (o *oracle) extend(e vsr.Entry) {
 	o.checkLogTime(e, &before)
 	o.checkFormat(e, before.Format)
 	o.bytes += int64(e.Size())
+	lead := o.reference.Lead()
 	o.reference.Apply(e, parts)
 	o.checkClocks(e)
 	o.log = append(o.log, committed{sum: e.Sum, digest: o.reference.Digest(), first: e.First(), last: e.Last})
@@ -219,6 +221,8 @@ func (o *oracle) extend(e vsr.Entry) {
 	o.learnLosses(e, known)
 	o.learnPositions(e, known)
 	o.learnRevocations()
+	o.dateRecords(e, o.records[known:], lead)
+	o.checkQuestions(e)
 	after := o.reference.Stats()
 	o.tallyKept(&before, &after)
 	o.checkGrowth(&before, &after)

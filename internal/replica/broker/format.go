@@ -71,6 +71,7 @@ func (b *Broker) enterFormat5() {
 	b.adoptOldRestore()
 	b.replaceWaivers()
 	b.adoptFilters()
+	b.beginDating()
 	b.anchors.since = b.commit
 	b.fold(uint64(b.format), uint64(b.commit))
 }

@@ -96,7 +96,7 @@ func (b *Broker) prefetchGroup() {
 		for i := range s.submit.Writes {
 			flat.FetchBytes(s.submit.Writes[i].Topic)
 		}
-		if s.isTagged() {
+		if len(s.submit.Writes) > 0 {
 			a.tags.AddLikely(key, s.tag)
 		}
 	}

@@ -77,7 +77,7 @@ func (b *Broker) scoutCredentials(group []step) {
 		if s.wellFormed && s.submit.Session == 0 {
 			registering[r], receipts[r], r = s, hash, r+1
 		}
-		if s.isTagged() {
+		if len(s.submit.Writes) > 0 {
 			tagging[t], tags[t], t = s, hash, t+1
 		}
 	}
@@ -90,8 +90,6 @@ func (b *Broker) scoutCredentials(group []step) {
 		tagging[i].tag = ref
 	}
 }
-
-func (s *step) isTagged() bool { return len(s.submit.Writes) > 0 && s.submit.Writes[0].Tag != 0 }
 
 // scout appends the topic of each of a group's writes, or 0. It is given the hashes of their names.
 func (t *topics) scout(found []flat.Ref, group []step, hashes []uint64) []flat.Ref {

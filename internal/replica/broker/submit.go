@@ -94,8 +94,8 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 	offset := t.records
 	t.records, t.last, b.lastRecord = offset+1, at, at
 
+	b.noteWriter(write.Tag, at)
 	if write.Tag != 0 {
-		b.setTag(&w.command.Key, lastTag{write.Tag, at})
 		b.fold(write.Tag, uint64(at))
 	}
 

@@ -47,7 +47,7 @@ func Largest() Sizes { return Sizes{MaxGateways, MaxTopics, MaxGateways, MaxGate
 
 // elementBytes is the memory that one element takes at its peak, while a checkpoint is written, with names of about
 // 30 bytes. A receipt's includes a voucher. They come from BenchmarkState in package largefleet.
-var elementBytes = Sizes{Receipts: 215, Topics: 245, Tags: 70, Positions: 115, Holds: 85}
+var elementBytes = Sizes{Receipts: 215, Topics: 245, Tags: 88, Positions: 115, Holds: 85}
 
 // Bytes estimates the memory that so many elements take.
 func (s Sizes) Bytes() (total int64) {

@@ -122,6 +122,9 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 		case wire.TypeKafkaHello:
 			err = s.answerKafkaHello(out, frame)
 			continue
+		case wire.TypeQuestion:
+			err = s.answerQuestion(out, frame)
+			continue
 		case wire.TypeCarry:
 			err = s.carrier.take(frame)
 			continue

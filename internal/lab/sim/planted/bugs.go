@@ -268,11 +268,11 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"the last tag is that of a credential's first record", "internal/replica/broker/tags.go",
-		"		*t.last.Edit(ref) = v\n", "",
+		"if tag != 0 || w.tag == 0 {", "if w.tag == 0 {",
 	},
 	{
 		"the last tag is that of a refused write", "internal/replica/broker/submit.go",
-		"		return refusal, true\n", "		b.setTag(&w.command.Key, lastTag{write.Tag, at})\n		return refusal, true\n",
+		"		return refusal, true\n", "		b.noteWriter(write.Tag, at)\n		return refusal, true\n",
 	},
 	{
 		"a checkpoint is replaced while a peer fetches it", "internal/replica/vsr/checkpoint.go",

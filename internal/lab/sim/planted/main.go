@@ -32,7 +32,7 @@ var (
 // allBugs returns every bug. Those of the table come last.
 func allBugs() []bug {
 	return slices.Concat(bugs, mqttBugs, groupBugs, crewBugs, moveBugs, forkBugs, withUnitBugs(splitBugs, splitUnitBugs), historyBugs, readerBugs, expiryBugs,
-		orderBugs, kafkaBugs, withUnitBugs(regroupBugs, regroupUnitBugs),
+		orderBugs, kafkaBugs, questionBugs, withUnitBugs(regroupBugs, regroupUnitBugs),
 		withUnitBugs(nil, unitBugs), sleepBugs, growthBugs, spaceBugs, withUnitBugs(voucherBugs, voucherUnitBugs), tableBugs)
 }
 

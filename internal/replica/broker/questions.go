@@ -1,0 +1,105 @@
+package broker
+
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/question"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/tagruns"
+)
+
+// answerStep is how many gateways one call of Answer looks up, since applying waits for it.
+const answerStep = 4096
+
+// Answer adds to the answer to a valid question about gateways, in the log of a group, and reports whether
+// that is complete. Entries may be applied between calls. The answer has the date of the last.
+func (b *Broker) Answer(group int, q *question.Question, a *question.Answer) (complete bool, _ error) {
+	if err := b.mayAnswer(group, q); err != nil {
+		return false, err
+	}
+	if l := &b.lineage; l.History.Began != 0 || l.Frozen() {
+		a.WentBack = new(time.Unix(0, int64(l.doubted)).UTC())
+	}
+	if q.Tag != 0 {
+		a.Tag = b.hasTag(q.Key(0), q.Tag, a.WentBack != nil)
+		return true, nil
+	}
+	var lookups flat.Lookups
+	t, from := &b.tags, len(a.Stored)/4
+	end := min(from+answerStep, q.Count())
+	for i := from; i < end; i++ {
+		if i%groupSize == 0 {
+			for ahead := i; ahead < min(i+groupSize, end); ahead++ {
+				lookups.Add(q.Key(ahead))
+			}
+			t.last.PrefetchInPlace(&lookups)
+		}
+		var second uint32
+		if ref := t.last.Find(q.Key(i)); ref != 0 {
+			second = t.last.At(ref).stored
+		}
+		a.Stored = le.AppendUint32(a.Stored, second)
+	}
+	a.Unlisted, a.Date = t.unlisted, time.Unix(int64(b.second()), 0).UTC()
+	return end == q.Count(), nil
+}
+
+// mayAnswer refuses a question to which the state could give a wrong answer.
+func (b *Broker) mayAnswer(group int, q *question.Question) error {
+	generation, _ := b.splits.Map.LastSplit(group)
+	switch {
+	case b.err != nil:
+		return b.err
+	case b.commit < q.AtLeast || generation < q.Generation:
+		return question.ErrBehind
+	case b.format < wire.Format5:
+		return question.ErrFormat
+	case generation > q.Generation:
+		return question.ErrSplit
+	}
+	return nil
+}
+
+func (b *Broker) hasTag(key *wire.Key, tag uint64, wentBack bool) *question.TagAnswer {
+	var w writer
+	if ref := b.tags.last.Find(key); ref != 0 {
+		w = *b.tags.last.At(ref)
+	}
+	if w.stored == 0 {
+		w.runs = b.firstRuns(key, w.tag)
+	}
+	a := &question.TagAnswer{Tag: tag, Stored: question.Unknown, Unordered: w.runs.Unordered()}
+	switch has := w.runs.Has(w.tag, tag); {
+	case has == tagruns.Stored:
+		a.Stored = question.Yes
+	case has == tagruns.TooLow:
+		a.Why = question.TooOld
+	case has == tagruns.Blurred:
+		a.Why = question.Untracked
+	case wentBack:
+		a.Why = question.WentBack
+	default:
+		a.Stored = question.No
+	}
+	return a
+}
+
+// NewestRecords captures the topics for a question about a prefix. The capture is cheap, and
+// any goroutine must then call list, once. That goes over every topic of the group.
+func (b *Broker) NewestRecords(group int, q *question.Question) (list func(*question.Answer), _ error) {
+	if err := b.mayAnswer(group, q); err != nil {
+		return nil, err
+	}
+	topics := b.Topics(string(q.Prefix))
+	return func(a *question.Answer) {
+		count := 0
+		for t := range topics {
+			a.Topics = a.Topics.With([]byte(t.Name), t.Last)
+			if count++; count > question.MaxTopics || len(a.Topics) > question.MaxTopicBytes {
+				a.Topics, a.TooMany = nil, true
+				return
+			}
+		}
+	}, nil
+}
