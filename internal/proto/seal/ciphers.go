@@ -6,8 +6,6 @@ import (
 	"crypto/fips140"
 	"crypto/subtle"
 	"sync/atomic"
-
-	"golang.org/x/crypto/chacha20poly1305"
 )
 
 // ciphers are what a ticket's Keys expand to.
@@ -18,17 +16,8 @@ type ciphers struct {
 
 func (k *Keys) expand() *ciphers { return &ciphers{*k, k.expandRequest(), k.expandReply()} }
 
-func (k *Keys) expandRequest() cipher.AEAD { return newChaCha(k) }
-func (k *Keys) expandReply() cipher.AEAD   { return newChaCha(k) }
-
-// newChaCha needs no expanded key. Both directions share one: a datagram's kind is authenticated, and nonces are random.
-func newChaCha(k *Keys) cipher.AEAD {
-	aead, err := chacha20poly1305.New(k[:])
-	if err != nil {
-		panic(err)
-	}
-	return aead
-}
+func (k *Keys) expandRequest() cipher.AEAD { return newAEAD(k[:KeysSize/2]) }
+func (k *Keys) expandReply() cipher.AEAD   { return newAEAD(k[KeysSize/2:]) }
 
 func newAEAD(key []byte) cipher.AEAD {
 	block, err := aes.NewCipher(key)
