@@ -63,4 +63,5 @@ type Stats struct {
 	FramesReceived uint64
 	BytesSent      uint64
 	BytesReceived  uint64
+	TakenBack      uint64 // writes that were queued again, because every copy was known to be dropped
 }

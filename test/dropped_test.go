@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -32,9 +34,10 @@ func TestAWriteAfterAPauseDidNotRunIfTheClusterDroppedIt(t *testing.T) {
 		for _, way := range []string{"datagrams", "TLS"} {
 			t.Run(name+", by "+way, func(t *testing.T) {
 				c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
-				cfg := client.Config{Edges: c.Gateways(), Credential: c.clientCredential("meter", pki.RoleGateway)}
-				if way == "TLS" {
-					cfg.Transport = &client.TLSTransport{Config: cfg.Credential.TLSConfig()}
+				line, config := new(doubler), c.clientCredential("meter", pki.RoleGateway).TLSConfig()
+				cfg := client.Config{Edges: c.Gateways(), Transport: &client.TLSTransport{Config: config}}
+				if way != "TLS" {
+					cfg.Transport = &client.UDPTransport{TLSTransport: client.TLSTransport{Config: config, DialContext: line.dial}, Listen: line.listen}
 				}
 				meter, err := client.New(cfg)
 				c.must(err)
@@ -48,13 +51,16 @@ func TestAWriteAfterAPauseDidNotRunIfTheClusterDroppedIt(t *testing.T) {
 				time.Sleep(session.TakeoverIdle) // the pause, after which only its voucher lets a write go at once
 				ctx, cancel := context.WithCancel(c.ctx())
 				defer cancel()
-				go func(heard uint64) { // its caller gives up soon after the edge has spoken
-					for ctx.Err() == nil && meter.Stats().FramesReceived == heard {
+				line.off.Store(true)
+				go func() {
+					for ctx.Err() == nil && meter.Stats().TakenBack == 0 {
 						time.Sleep(10 * time.Millisecond)
 					}
-					time.AfterFunc(3*time.Second, cancel)
-				}(meter.Stats().FramesReceived)
-				_, err = meter.Publish(ctx, "meters/7", []byte("second"))
+					if line.off.Store(false); name != "a revoked credential" { // which TLS ends by itself
+						cancel()
+					}
+				}()
+				_, err = meter.Publish(ctx, "meters/7", make([]byte, droppedSize))
 				if client.OutcomeOf(err) != client.DidNotRun || name == "a revoked credential" && !errors.Is(err, client.ErrRejected) {
 					t.Errorf("it ended with %v, after %+v", err, meter.Stats())
 				}
@@ -93,4 +99,40 @@ func (m *modem) dial(ctx context.Context, network, addr string) (net.Conn, error
 		return nil, syscall.ENETUNREACH
 	}
 	return new(net.Dialer).DialContext(ctx, network, addr)
+}
+
+// A doubler is a modem that, while it is off, carries only a write and its first repeat, and holds the one until the other comes.
+type doubler struct {
+	modem
+	*net.UDPConn
+	copies [][]byte
+}
+
+func (d *doubler) listen(_ string, receive func([]byte)) (_ client.PacketConn, err error) {
+	if d.UDPConn, err = net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}); err != nil {
+		return nil, err
+	}
+	go func(socket *net.UDPConn) {
+		buffer := make([]byte, seal.MaxDatagram)
+		for n, err := socket.Read(buffer); err == nil; n, err = socket.Read(buffer) {
+			receive(buffer[:n])
+		}
+	}(d.UDPConn)
+	return d, nil
+}
+
+// droppedSize is a payload that makes a datagram larger than any without a write.
+const droppedSize = 500
+
+func (d *doubler) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (n int, err error) {
+	if !d.off.Load() || len(b) < droppedSize {
+		return d.UDPConn.WriteToUDPAddrPort(b, to)
+	}
+	if d.copies = append(d.copies, slices.Clone(b)); len(d.copies) > 2 {
+		return 0, syscall.ENETUNREACH
+	}
+	for i := 0; len(d.copies) == 2 && i < 2 && err == nil; i++ {
+		_, err = d.UDPConn.WriteToUDPAddrPort(d.copies[i], to)
+	}
+	return len(b), err
 }

@@ -49,6 +49,7 @@ type Stats struct {
 	FramesReceived uint64
 	BytesSent      uint64
 	BytesReceived  uint64
+	TakenBack      uint64
 }
 
 // Effects is the work that Poll asks of the host.

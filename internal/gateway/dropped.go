@@ -23,6 +23,7 @@ func (c *Core) dropped(m *wire.Dropped) {
 	for i := range a.Numbered {
 		c.queue.at(i).request = request{}
 	}
+	c.stats.TakenBack += uint64(a.Numbered)
 	c.standing = standing{}
 	c.endAttempt()
 }

@@ -17,7 +17,8 @@ type Sealed struct {
 	// rights of the one that it was got with, and is revoked with it.
 	Issued uint64
 
-	sender *seal.Sender // nil without a ticket
+	sender  *seal.Sender // nil without a ticket
+	refused *seal.Sender // whose ticket an edge has refused, until there is another
 }
 
 // Sender seals the frames that Poll has just put on datagram paths. A host that
@@ -59,7 +60,7 @@ func (s *Sealed) TakeTicket(clock seal.Clock, edge int, frame wire.Frame, keys *
 // Use takes up a sender's ticket.
 func (s *Sealed) Use(clock seal.Clock, sender *seal.Sender) {
 	p := sender.Pass()
-	s.sender = sender
+	s.sender, s.refused = sender, nil
 	s.Core.SetTicket(clock.Now, Ticket{
 		Cluster: p.Cluster, Lease: time.Duration(p.Lease) * time.Millisecond,
 		Ticket: route.Ticket{Renew: clock.Now + sender.Until(clock, p.Renew), End: clock.Now + sender.Until(clock, p.End), MaxFrame: p.MaxFrame(), Pieces: p.Pieces},
@@ -70,6 +71,12 @@ func (s *Sealed) Use(clock seal.Clock, sender *seal.Sender) {
 // that it gave the core, or nil.
 func (s *Sealed) Receive(clock seal.Clock, datagram []byte) wire.Frame {
 	c := s.Core
+	if s.refused != nil { // the replies to a write's other copies may still show that it did not run
+		var m wire.Dropped
+		if r := s.refused.Open(clock, datagram); r.Kind == seal.Answered && r.Frame.Type() == wire.TypeDropped && m.Decode(r.Frame.Body()) == nil {
+			c.dropped(&m)
+		}
+	}
 	if s.sender == nil || s.sender.Pass().Cluster != c.state.Cluster {
 		return nil
 	}
@@ -88,7 +95,7 @@ func (s *Sealed) Receive(clock seal.Clock, datagram []byte) wire.Frame {
 			return r.Frame
 		}
 		// The refusal may be of the ticket alone. If not, TLS will repeat it.
-		s.sender, c.dirty = nil, true
+		s.sender, s.refused, c.dirty = nil, s.sender, true
 		c.route.DropTicket()
 	case seal.Again:
 		c.Resend(clock.Now, r.Edge)
