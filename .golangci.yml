@@ -46,7 +46,8 @@ linters:
             - "**/internal/replica/fates/*.go"
             - "**/internal/replica/offsets/*.go"
             - "**/internal/edge/kafkagroups/*.go"
-            - "**/internal/replica/mqttsessions/*.go"
+            - "**/internal/replica/{mqttsessions,presence,retained}/*.go"
+            - "**/internal/edge/mqttlease/*.go"
             - "**/internal/edge/*.go"
             - "**/internal/edge/uplink/*.go"
             - "**/internal/edge/reads/*.go"
@@ -75,7 +76,7 @@ linters:
             - { pkg: syscall, desc: a core does no I/O }
             - { pkg: crypto/rand, desc: a core is given its randomness }
         state-machine:
-          files: ["**/internal/replica/{broker,capacity,fates,lineup,mqttsessions,offsets}/*.go", "**/internal/gateway/*.go", "!$test"]
+          files: ["**/internal/replica/{broker,capacity,fates,lineup,mqttsessions,offsets,presence,retained}/*.go", "**/internal/gateway/*.go", "!$test"]
           deny:
             - { pkg: math/rand, desc: its state depends only on its inputs }
             - { pkg: runtime, desc: its state depends only on its inputs }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/proto/mqtt"
@@ -344,27 +343,21 @@ func TestWaitingCommandsKeepTheirOrderAcrossMQTTFilters(t *testing.T) {
 func TestAnMQTTSessionExpiresAfterItsEdgeWasStopped(t *testing.T) {
 	const sessionExpiry = "\x11"
 	c := start(t, local.Options{Replicas: 3, Edges: 2})
-	credential := c.issue("gw", pki.RoleGateway)
-	connect := func(edge int) (answer mqttclient.Packet) {
+	credential := c.issue("billing", pki.RoleConsumer)
+	connect := func(edge int) (p mqttPeer, answer mqttclient.Packet) {
 		c.eventually("it is connected", func() (err error) {
-			p := c.dialMQTT(credential, edge)
+			p = c.dialMQTT(credential, edge)
 			forOneSecond := bytes.Replace(p.Connect("device", true, 0), []byte(sessionExpiry+"\x00\x00\x01\x00"), []byte(sessionExpiry+"\x00\x00\x00\x01"), 1)
 			answer, err = p.Ask(forOneSecond, mqtt.ConnAck)
 			return err
 		})
-		return answer
+		return p, answer
 	}
-	connect(0)
-	c.must(c.Edges[0].Stop(), c.Edges[0].Start())
-
-	// The end of a later and longer session shows that the interval has passed.
-	witness := c.connectMQTT(c.issue("billing", pki.RoleConsumer), 1)
-	witness.ask(witness.Subscribe(1, 1, "a/#"), mqtt.SubAck)
-	witness.leaveFor(3)
+	p, _ := connect(0)
+	p.ask(p.Subscribe(1, 1, "a/#"), mqtt.SubAck)
+	c.must(c.Edges[0].Stop())
 	c.awaitNoMQTTPosition()
-	var shown error
-	if connect(1).Present {
-		shown = errors.New("a session of 1 s is present after 3 s")
+	if _, answer := connect(1); answer.Present {
+		t.Error("the session is present, though its position has expired")
 	}
-	knownbug.Allow(t, shown)
 }

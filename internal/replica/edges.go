@@ -159,7 +159,7 @@ func (n *Node) tell(e *Edge) {
 	if r.serving {
 		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.health.Load(n.config.Index))
 		m.Withheld = a.lineage.Withheld
-		m.Leaderless, m.Expired, m.Ready = n.edges.leaderless, a.expiredMQTT, n.readyFor()
+		m.Leaderless, m.Expired, m.Wills, m.Ready = n.edges.leaderless, a.expiredMQTT, a.dueWills, n.readyFor()
 	}
 	if count := n.clock.Told(); r.serving {
 		m.Clock, m.Lead, m.Skipped = count.Millis(), n.clock.OverDate().Milliseconds(), uint64(count.Skipped.Milliseconds())

@@ -51,6 +51,7 @@ type applied struct {
 	expiring          bool
 	due               broker.Due
 	expiredMQTT       bool
+	dueWills          bool
 	// digest is of the state when it first reached commit, since idle entries
 	// move the clock and use no commit number.
 	digest uint64
@@ -67,8 +68,8 @@ func (m *machine) report() applied {
 	a.timing, a.passBytes, a.dates = m.broker.Timing(), m.broker.PassBytes(), m.dates
 	a.expiring, a.due, a.expiredMQTT = m.broker.Expiring(), m.broker.Due(), m.broker.HasExpiredMQTT()
 	a.lineage, a.naming = m.broker.Lineage(), m.broker.Naming()
-	a.gauges = m.broker.Gauges()
-	a.splits, a.deleting = m.broker.Splits(), a.deleting || m.broker.Pruning() || m.broker.Reviewing()
+	a.gauges, a.dueWills = m.broker.Gauges(), m.broker.HasDueWills()
+	a.splits, a.deleting = m.broker.Splits(), a.deleting || m.broker.Pruning() || m.broker.Reviewing() || m.broker.EndingConnections()
 	a.lineups, m.answered = m.broker.Lineups(), nil
 	return a
 }

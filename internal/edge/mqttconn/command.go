@@ -150,7 +150,7 @@ func (c *Conn) Answered(now time.Duration, a *wire.Answer) {
 }
 
 func (c *Conn) committed(cmd *command, a *wire.Answer) {
-	c.command = nil
+	c.command, c.told = nil, c.told || c.saidLast && c.writesAs == c.session
 	if c.aborted == nil {
 		c.drainedBy = c.now + answerPatience
 	}

@@ -57,6 +57,8 @@ type Config struct {
 	// connection of the same client is then logged above it, and so fences this one.
 	Since wire.Commit
 	Nonce wire.Nonce
+	// Lease names this run of the edge: see wire.MQTTRenewal. Issued is when the certificate was.
+	Lease, Issued uint64
 	// Format returns a format that the group which it writes to has reached.
 	Format func() wire.Format
 	// ReadFormat does the same for the group that it reads.
@@ -96,6 +98,8 @@ type Effects struct {
 	// Connected is set once, when the session has been granted. The host should end any
 	// other connection of this credential that has the same Client.
 	Connected bool
+	// Watched changes the count of the connections for which the edge must renew its lease.
+	Watched int
 	// Write goes to the client.
 	Write []byte
 	// HangUp closes the socket. Requests may follow until Done.
@@ -133,6 +137,7 @@ type Conn struct {
 
 	arriving
 	greeting
+	watching
 	handOver
 	commands
 	inbox
@@ -224,6 +229,7 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 	case mqtt.Disconnect:
 		c.persistent = c.persistent && (!p.HasSessionExpiry || p.SessionExpiry > 0)
 		c.setExpiry(p)
+		c.goodbye = p.Reason == mqtt.Success
 		c.end(nil)
 	default:
 		return mqtt.Errorf(mqtt.ProtocolError, "a packet of type %d answers a message at QoS 2, and this server sends none", p.Type)

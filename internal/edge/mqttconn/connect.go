@@ -48,6 +48,9 @@ func (c *Conn) connect(p *mqtt.Packet) *mqtt.Error {
 	c.persistent = p.Version == mqtt.V311 && !p.Clean || p.SessionExpiry > 0
 	c.setExpiry(p)
 	c.clean = p.Clean
+	if err := c.takeWill(p.Will); err != nil {
+		return err
+	}
 	c.register(true)
 	return nil
 }
@@ -64,6 +67,9 @@ func (c *Conn) register(defers bool) {
 	part := wire.MQTTCommand{Client: c.client, Clean: c.clean, Persistent: c.persistent, Expiry: c.expiry, Defers: defers}
 	if c.persistent && c.config.Format() >= wire.Format5 {
 		part.Label = c.label
+	}
+	if c.watched {
+		part.Lease, part.Will = c.config.Lease, c.will
 	}
 	c.command = c.registration(c.config.Nonce, c.config.Since, &part)
 }
@@ -82,8 +88,6 @@ func (c *Conn) registration(nonce wire.Nonce, since wire.Commit, part *wire.MQTT
 
 func (c *Conn) checkConnect(p *mqtt.Packet) *mqtt.Error {
 	switch {
-	case p.Will:
-		return mqtt.Errorf(mqtt.Unsupported, "wills are not supported")
 	case p.HasPassword || len(p.User) > 0 && string(p.User) != c.config.Name:
 		return mqtt.Errorf(mqtt.BadPassword, "the certificate is the identity: give no password, and no user name other than %q", c.config.Name)
 	case p.HasAuthMethod:
@@ -105,7 +109,7 @@ func (c *Conn) connected(a *wire.Answer) {
 		c.abort(errOvertaken)
 		return
 	case a.Result == wire.Refused:
-		c.abort(mqtt.Errorf(mqtt.OverQuota, "%q has %d sessions that are in use, or the cluster has as many as it may; give this client a credential of its own",
+		c.abort(mqtt.Errorf(mqtt.OverQuota, "%q has %d sessions that are in use or too many wills that wait, or the cluster has as many of either as it may; give this client a credential of its own",
 			c.config.Name, wire.MaxMQTTClients))
 		return
 	case a.Result != wire.Registered || found.Decode(a.MQTT) != nil:
@@ -117,6 +121,7 @@ func (c *Conn) connected(a *wire.Answer) {
 		return
 	}
 	c.session, c.passedAt, c.refusedSome, c.out.Connected = a.Session, c.now, found.Refused, true
+	c.will = nil
 	c.heard = c.now // it may have waited for longer than its keep-alive
 	c.inherit(found.Held)
 	c.marks, c.writers = found.Marks, found.Writers

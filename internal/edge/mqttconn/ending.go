@@ -108,7 +108,7 @@ func (c *Conn) finish() {
 	}
 	if last := c.lastWord(); !late && stored && c.deaf && c.writesAs != 0 && !c.saidLast && (last.Ends || last.Expiry != 0) {
 		c.saidLast = true
-		last.Marks = c.raiseMarks()
+		last.Marks, last.Goodbye = c.raiseMarks(), c.watched && c.goodbye
 		c.begin(&last, nil)
 		c.sendCommand()
 	}
@@ -118,6 +118,9 @@ func (c *Conn) finish() {
 			c.stop(c.list[0])
 		}
 		c.dropPartial()
+		if c.watched {
+			c.out.Watched--
+		}
 		c.inbox, c.done, c.out.Done = inbox{}, true, true
 	}
 }

@@ -42,6 +42,7 @@ type client struct {
 	ended    atomic.Bool // its socket is closed
 	// What its logic last said, for other connections of its credential.
 	storing atomic.Bool
+	watched atomic.Bool
 	hash    atomic.Uint64
 	// writeBegan is the time of the Poll whose packets are being written, or 0.
 	writeBegan atomic.Int64
@@ -171,6 +172,12 @@ func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 			r.relay.Close(r.Client)
 			delete(c.readers, id)
 		}
+	}
+	if effects.Watched != 0 {
+		c.watched.Store(effects.Watched > 0)
+		c.home.hub.Lock()
+		c.home.keeper.Count(effects.Watched)
+		c.home.hub.Unlock()
 	}
 	if effects.Connected {
 		c.door.takeOver(c)
@@ -311,6 +318,9 @@ func (c *client) leave() {
 	}
 	if c.conn != nil {
 		c.home.hub.Core.Closed(c.home.hub.Lock(), c.conn)
+		c.mu.Lock()
+		c.reportEnd()
+		c.mu.Unlock()
 		c.home.hub.Unlock()
 	}
 	c.door.forget(c)
@@ -321,7 +331,7 @@ func (c *client) leave() {
 func (c *client) Answer(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Answer:
-		if c.event(func(now time.Duration) { c.logic.Answered(now, m) }) {
+		if c.event(func(now time.Duration) { c.logic.Answered(now, m); c.reportEnd() }) {
 			c.home.stage(c)
 		}
 	case *wire.Positioned:

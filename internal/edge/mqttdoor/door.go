@@ -20,6 +20,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/mqttconn"
+	"corvale.example/harrowgate/internal/edge/mqttlease"
 	"corvale.example/harrowgate/internal/edge/polled"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -31,6 +32,7 @@ type Door struct {
 	homes    []home // by group of groups.First
 	samplers [wire.MaxGroups]sampler
 	room     mqttconn.Room
+	lease    uint64 // see wire.MQTTRenewal.Lease
 	began    time.Time
 	workers  sync.WaitGroup
 
@@ -45,6 +47,7 @@ type home struct {
 	outlet
 	poller *polled.Poller[*client]
 	door   *Door
+	keeper *mqttlease.Keeper // guarded by the hub's lock
 	// What was last seen of the group, for connections, which do not take the hub's lock.
 	format       atomic.Uint32
 	expiryOffset atomic.Int64 // its expiry clock less the door's, in milliseconds
@@ -69,11 +72,12 @@ func (h *home) expiryClock(now time.Duration) uint64 {
 
 // watch keeps what is known of the group up to date, until ctx ends.
 func (h *home) watch(ctx context.Context) {
-	ticker := time.NewTicker(100 * time.Millisecond)
+	ticker := time.NewTicker(50 * time.Millisecond)
 	defer ticker.Stop()
 	for {
 		h.learn(h.hub.Lock())
 		h.hub.Unlock()
+		h.keepLease()
 		select {
 		case <-ctx.Done():
 			return
@@ -110,10 +114,11 @@ func New(live *groups.Live) *Door {
 		groups: live, homes: make([]home, len(set)),
 		began: time.Now(), clients: map[*client]struct{}{}, byName: map[string][]*client{}, sessions: map[sessionKey]*client{},
 	}
-	d.room.Uploads = set[0].Hub.Uploads
+	d.room.Uploads, d.lease = set[0].Hub.Uploads, newLease()
 	for i := range set {
 		d.homes[i].hub, set[i].Hub.Core.Uplink.Summoner = set[i].Hub, &d.homes[i]
 		d.homes[i].door, d.homes[i].connections = d, map[wire.SessionID][]*client{}
+		d.homes[i].keeper = d.homes[i].newKeeper()
 	}
 	return d
 }
@@ -158,16 +163,21 @@ func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPL
 		since := d.sample()
 		return func(conn *tls.Conn, socket *accept.Socket) { d.admit(conn, socket, since) }
 	})
-	d.mu.Lock()
-	clients := slices.Collect(maps.Keys(d.clients))
-	d.mu.Unlock()
-	for _, c := range clients {
+	d.resign()
+	for _, c := range d.allClients() {
 		time.AfterFunc(lingerTime, c.End)
 		c.abort(mqtt.Errorf(mqtt.ShuttingDown, "this edge is stopping"))
 	}
 	d.workers.Wait()
+	d.awaitResignation()
 	stopPolling()
 	return pollers.Wait()
+}
+
+func (d *Door) allClients() []*client {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Collect(maps.Keys(d.clients))
 }
 
 // admit takes over a connection whose handshake is done. since is by group.
@@ -187,7 +197,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		c.guest = d.groups.First.Set[0].Guest(identity, c)
 	}
 	config := mqttconn.Config{
-		Name: identity.Name, Gateway: identity.Role == edge.Gateway, Room: &d.room,
+		Name: identity.Name, Gateway: identity.Role == edge.Gateway, Room: &d.room, Lease: d.lease, Issued: identity.Issued,
 		Priority: identity.Priority, PushedOut: func() { go c.post(func(now time.Duration) { c.logic.GiveWay(now) }) },
 		Reads:    identity.Reads(),
 		MayWrite: func(topic []byte) bool { return c.core.Load().MayWrite(&c.identity, topic) },

@@ -125,6 +125,11 @@ func (u *Uplink) Lease() uint32 { return u.cluster.lease }
 // Full reports whether the cluster's disk budget is nearly used up.
 func (u *Uplink) Full() bool { return u.cluster.full }
 
+// HasDueWills reports whether the primary has last said wire.State.Wills.
+func (u *Uplink) HasDueWills() bool {
+	return u.cluster.primary != NoReplica && u.cluster.replicas[u.cluster.primary].Wills
+}
+
 // HasExpiredMQTT reports whether the primary has last said wire.State.Expired.
 func (u *Uplink) HasExpiredMQTT() bool {
 	return u.cluster.primary != NoReplica && u.cluster.replicas[u.cluster.primary].Expired

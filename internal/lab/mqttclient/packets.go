@@ -17,6 +17,15 @@ type Codec struct {
 	Version mqtt.Version
 	// Properties go into each packet that can have any, in MQTT 5.
 	Properties []byte
+	// Will, if set, goes into each CONNECT.
+	Will *Will
+}
+
+// A Will is a message to store if the connection ends without a goodbye.
+type Will struct {
+	Topic, Payload string
+	Delay          uint32 // seconds, in MQTT 5
+	Retain         bool
 }
 
 func (c Codec) properties(own ...byte) []byte {
@@ -33,8 +42,16 @@ func (c Codec) Connect(client string, persistent bool, keepAlive uint16) []byte 
 	if persistent {
 		flags, expiry = 0, []byte{0x11, 0, 0, 1, 0}
 	}
+	var will []byte
+	if w := c.Will; w != nil {
+		flags |= 4
+		if w.Retain {
+			flags |= 0x20
+		}
+		will = slices.Concat(Codec{Version: c.Version}.properties(be.AppendUint32([]byte{0x18}, w.Delay)...), text(w.Topic), text(w.Payload))
+	}
 	head := be.AppendUint16(append(text("MQTT"), byte(c.Version), flags), keepAlive)
-	return mqtt.AppendPacket(nil, byte(mqtt.Connect<<4), head, c.properties(expiry...), text(client))
+	return mqtt.AppendPacket(nil, byte(mqtt.Connect<<4), head, c.properties(expiry...), text(client), will)
 }
 
 // Publish appends a PUBLISH.

@@ -48,6 +48,10 @@ type mqttClient struct {
 	heard   time.Duration
 	pinged  time.Duration
 
+	keepAlive uint16
+	will      *willModel // nil in a client that sets none
+	awayUntil time.Duration
+
 	mqttSubscriber
 }
 
@@ -77,11 +81,14 @@ func (w *World) startMQTT() {
 		c.omitsDUP, c.tags = w.chance(0.3), c.Version == mqtt.V5 && !c.identical && w.chance(0.5)
 		w.self.every(pick(w.rand, 30*ms, 100*ms, 300*ms), c.tick)
 	}
+	if w.mqttClients > 0 && w.plan.UpgradeBy == 0 && w.chance(0.5) {
+		w.self.every(100*ms, w.addWillClient().comeAndGo)
+	}
 }
 
 // addMQTTClient returns one that does nothing by itself.
 func (w *World) addMQTTClient() *mqttClient {
-	c := &mqttClient{w: w, Codec: mqttclient.Codec{Version: mqtt.V5}, identity: edge.Identity{Name: w.gatewayName(fmt.Sprint("mqtt", len(w.mqtt))), Role: edge.Gateway}, qos: 2}
+	c := &mqttClient{w: w, Codec: mqttclient.Codec{Version: mqtt.V5}, identity: edge.Identity{Name: w.gatewayName(fmt.Sprint("mqtt", len(w.mqtt))), Role: edge.Gateway}, qos: 2, keepAlive: 60}
 	c.records, c.filters = map[wire.Commit]*mqttMessage{}, []string{"a/+"}
 	c.device = &device{w: w, cred: &credential{name: c.identity.Name}}
 	c.template = w.oracle.newWrite(c.device, "a/0")
@@ -98,9 +105,8 @@ func (c *mqttClient) tick() {
 		c.link, c.heard = w.dialMQTT(c), w.now
 	case c.link.server.dead, !w.healed && (awaits && w.now-c.heard > 500*ms || w.chance(0.05)):
 		c.closed()
-	case c.granted && w.now-c.pinged > time.Second:
-		c.pinged = w.now
-		c.link.send(mqttclient.Ping)
+	default:
+		c.ping()
 	}
 	c.changeFilters()
 	if w.healed {
@@ -118,6 +124,13 @@ func (c *mqttClient) tick() {
 	}
 	for ; count > 0 && (w.plan.DiskBudget > 1<<20 || len(c.messages) < 100); count-- {
 		c.publish()
+	}
+}
+
+func (c *mqttClient) ping() {
+	if c.granted && c.w.now-c.pinged > time.Second {
+		c.pinged = c.w.now
+		c.link.send(mqttclient.Ping)
 	}
 }
 
@@ -165,7 +178,7 @@ func (c *mqttClient) send(m *mqttMessage) {
 }
 
 func (c *mqttClient) opened() {
-	c.link.send(c.Connect(mqttClientID, true, 60))
+	c.link.send(c.Connect(mqttClientID, true, c.keepAlive))
 	c.gotHere = map[wire.Commit]bool{}
 	if c.eager {
 		c.resume()

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/mqttconn"
+	"corvale.example/harrowgate/internal/edge/mqttlease"
 	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/proto/mqtt"
@@ -36,6 +37,37 @@ type mqttLink struct {
 type mqttDoor struct {
 	links     []*mqttLink
 	primaries uint64
+	lease     uint64
+	keeper    *mqttlease.Keeper
+}
+
+// mqttDoor returns the door of the edge's present run, which opens at its first use.
+func (e *edgeHost) mqttDoor() *mqttDoor {
+	if d, open := e.core.Uplink.Summoner.(*mqttDoor); open {
+		return d
+	}
+	d := &mqttDoor{lease: e.w.rand.Uint64() | 1}
+	e.core.Uplink.Summoner, d.keeper = d, mqttlease.New(mqttlease.Config{
+		Lease: d.lease, Root: e.core, Lapsed: d.lapsed, Refused: func(name string) { e.w.failf("the will of %s was refused", name) },
+	})
+	e.proc.every(50*ms, func() {
+		d.keeper.Tick(e.proc.Now(), e.core)
+		e.flush()
+	})
+	return d
+}
+
+func (d *mqttDoor) lapsed(_ *edge.Core, below wire.SessionID) {
+	for _, l := range d.links {
+		l.logic.Lapsed(l.server.Now(), below)
+		l.server.after(0, l.drive)
+	}
+}
+
+func (l *mqttLink) reportEnd() {
+	if ended := l.logic.Unreported(); ended != nil {
+		l.door.keeper.Report(ended, l.logic.Session() != 0)
+	}
 }
 
 // Summon implements uplink.Summoner.
@@ -54,7 +86,10 @@ func (d *mqttDoor) SummonsMissed() { d.primaries++ }
 
 // dialMQTT calls the client's opened once the handshake has been answered, or its closed.
 func (w *World) dialMQTT(client *mqttClient) *mqttLink {
-	e := pick(w.rand, w.edges...)
+	return w.dialMQTTAt(pick(w.rand, w.edges...), client)
+}
+
+func (w *World) dialMQTTAt(e *edgeHost, client *mqttClient) *mqttLink {
 	l := &mqttLink{w: w, edge: e, server: e.proc, client: client, readers: map[uint32]*reads.Client{}, wake: mqttconn.Never}
 	l.toEdge(func() {
 		since := e.core.Uplink.Commit()
@@ -86,13 +121,10 @@ func (l *mqttLink) toClient(f func()) {
 
 func (l *mqttLink) admit(since wire.Commit) {
 	core, id, now := l.edge.core, &l.client.identity, l.server.Now()
-	if core.Uplink.Summoner == nil {
-		core.Uplink.Summoner = new(mqttDoor)
-	}
-	l.door = core.Uplink.Summoner.(*mqttDoor)
+	l.door = l.edge.mqttDoor()
 	l.door.links = append(slices.DeleteFunc(l.door.links, func(other *mqttLink) bool { return other.done }), l)
 	config := mqttconn.Config{
-		Name: id.Name, Gateway: true, Since: since, Nonce: wire.Nonce{1}, Room: &mqttconn.Room{Uploads: new(upload.Room)},
+		Name: id.Name, Gateway: true, Since: since, Lease: l.door.lease, Nonce: wire.Nonce{1}, Room: &mqttconn.Room{Uploads: new(upload.Room)},
 		MayWrite: func(topic []byte) bool { return core.MayWrite(id, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(id, prefix) },
 		Format:   core.Uplink.Format, ReadFormat: core.Uplink.Format, ReadsFull: core.Uplink.Full, ExpiryClock: core.Uplink.ExpiryClock,
@@ -184,6 +216,8 @@ func (l *mqttLink) perform(now time.Duration, effects *mqttconn.Effects) {
 	if l.done && l.conn != nil {
 		core.Closed(now, l.conn)
 	}
+	l.door.keeper.Count(effects.Watched)
+	l.reportEnd()
 	if wake := effects.Wake; wake < l.wake {
 		l.wake = wake
 		l.server.after(wake-now, func() {
@@ -198,6 +232,7 @@ func (l *mqttLink) Answer(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Answer:
 		l.logic.Answered(l.server.Now(), m)
+		l.reportEnd()
 	case *wire.Positioned:
 		l.logic.Positioned(l.server.Now(), m)
 	}

@@ -13,6 +13,11 @@ func (o *oracle) learnMQTT(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
 	i := slices.IndexFunc(o.w.mqtt, func(c *mqttClient) bool { return c.identity.Name == string(cmd.Name) })
 	var submit wire.Submit
 	var answer wire.Answer
+	for _, c := range o.w.mqtt {
+		if renewal := new(wire.MQTTRenewal); c.will != nil && cmd.Kind == wire.KindMQTTLease && renewal.Decode(cmd.Body) == nil {
+			c.will.learnRenewal(e, renewal)
+		}
+	}
 	if i < 0 || cmd.Kind != wire.KindSubmit {
 		return
 	}
@@ -20,6 +25,9 @@ func (o *oracle) learnMQTT(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
 		o.w.failf("op %d holds an MQTT command or gives an answer that is malformed", e.Op)
 	}
 	o.w.count("mqtt: command answered "+answer.Result.String(), 1)
+	if will := o.w.mqtt[i].will; will != nil {
+		will.learnCommand(e, &submit, &answer)
+	}
 	for j, reply := range answer.Replies {
 		if reply.Result != wire.Applied {
 			o.w.count("mqtt: write "+reply.Result.String(), 1)
@@ -42,6 +50,13 @@ func (o *oracle) learnMQTT(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
 
 // checkStored requires that QoS 2 or a tag stores a message once, QoS 2 in order, and otherwise QoS 1 once for each time that it was sent.
 func (c *mqttClient) checkStored(wr *write) {
+	if wr.request == wire.MQTTWillRequest {
+		c.checkWill(wr)
+		return
+	}
+	if c.will != nil && c.will.stored && wr.session == c.will.connection {
+		c.w.failf("record %d of %s follows the will of its connection", wr.commit, c.identity.Name)
+	}
 	c.stored++
 	if c.identical {
 		if c.stored > len(c.messages) {

@@ -51,12 +51,13 @@ type Packet struct {
 	Properties
 
 	// Of a CONNECT.
-	Version           Version
-	Bridge            bool // it is another broker, which must not be sent its own messages
-	Clean             bool
-	Will, HasPassword bool
-	KeepAlive         uint16 // seconds
-	Client, User      []byte
+	Version      Version
+	Bridge       bool // it is another broker, which must not be sent its own messages
+	Clean        bool
+	Will         *Packet // as a PUBLISH, or nil
+	HasPassword  bool
+	KeepAlive    uint16 // seconds
+	Client, User []byte
 
 	// Of a PUBLISH.
 	QoS            uint8
@@ -147,14 +148,15 @@ func (p *Packet) connect(r *reader) *Error {
 	}
 	flags := r.byte()
 	p.Version, p.KeepAlive = level, r.u16()
-	p.Clean, p.Will, p.HasPassword = flags&2 != 0, flags&4 != 0, flags&0x40 != 0
-	r.bad = r.bad || flags&1 != 0 || !p.Will && flags&0x38 != 0
+	hasWill, willQoS := flags&4 != 0, flags>>3&3
+	p.Clean, p.HasPassword = flags&2 != 0, flags&0x40 != 0
+	r.bad = r.bad || flags&1 != 0 || !hasWill && flags&0x38 != 0 || willQoS > 2
 	p.readProperties(r, level)
 	p.Client = r.text()
-	if p.Will {
-		new(Properties).readProperties(r, level)
-		r.text()
-		r.binary()
+	if hasWill {
+		p.Will = &Packet{Type: Publish, QoS: willQoS, Retain: flags&0x20 != 0}
+		p.Will.readProperties(r, level)
+		p.Will.Topic, p.Will.Payload = r.text(), r.binary()
 	}
 	if flags&0x80 != 0 {
 		p.User = r.text()

@@ -79,7 +79,7 @@ func (w *Writer) Welcome(b []byte, m *Welcome) []byte {
 }
 
 // returnCodes are the refusals of a CONNECT in MQTT 3.1.1. It has none for a malformed packet.
-var returnCodes = map[Reason]byte{BadVersion: 1, BadClient: 2, Unavailable: 3, Busy: 3, OverQuota: 3, BadPassword: 4, NotAuthorized: 5, Unsupported: 5}
+var returnCodes = map[Reason]byte{BadVersion: 1, BadClient: 2, Unavailable: 3, Busy: 3, OverQuota: 3, BadPassword: 4, NotAuthorized: 5, Unsupported: 5, BadTopic: 5}
 
 // Refuse appends a CONNACK that refuses, if the version has one for the reason.
 func (w *Writer) Refuse(b []byte, err *Error) []byte {

@@ -9,6 +9,7 @@ import (
 type Properties struct {
 	SessionExpiry    uint32
 	HasSessionExpiry bool
+	WillDelay        uint32
 	ReceiveMaximum   uint16 // 0 if it is not given
 	MaxPacketSize    uint32 // likewise
 	Alias            uint16 // likewise
@@ -40,6 +41,7 @@ const (
 	assignedClient  Property = 0x12
 	authMethod      Property = 0x15
 	problemInfo     Property = 0x17
+	willDelay       Property = 0x18
 	reasonString    Property = 0x1f
 	receiveMaximum  Property = 0x21
 	aliasMaximum    Property = 0x22
@@ -62,9 +64,8 @@ const (
 var layouts = [256]uint8{
 	PayloadFormat: 1, MessageExpiry: 4, ContentType: asText, ResponseTopic: asText, CorrelationData: asBytes, UserProperty: asPair,
 	subscriptionID: asVarint, sessionExpiry: 4, authMethod: asText, problemInfo: 1, reasonString: asText, receiveMaximum: 2,
-	aliasMaximum: 2, topicAlias: 2, maxPacketSize: 4,
+	aliasMaximum: 2, topicAlias: 2, maxPacketSize: 4, willDelay: 4,
 	0x16: asBytes, // authentication data
-	0x18: 4,       // will delay interval
 	0x19: 1,       // request response information
 }
 
@@ -130,6 +131,8 @@ func (p *Properties) readProperties(packet *reader, v Version) {
 			p.MaxPacketSize, r.bad = f.Number, r.bad || f.Number == 0
 		case topicAlias:
 			p.Alias, r.bad = uint16(f.Number), r.bad || f.Number == 0
+		case willDelay:
+			p.WillDelay = f.Number
 		case problemInfo:
 			p.Terse = f.Number == 0
 		case authMethod:

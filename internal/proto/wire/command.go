@@ -165,6 +165,8 @@ func SurveyCommands(commands []byte) (s Survey, err error) {
 			used, s.Format = m.Numbers(), max(s.Format, Format5)
 		case KindKafka:
 			s.Format, err = max(s.Format, Format5), new(KafkaRequest).Decode(cmd.Body)
+		case KindMQTTLease:
+			s.Format, err = max(s.Format, Format5), new(MQTTRenewal).Decode(cmd.Body)
 		case KindHandOver, KindMQTTPositions:
 			s.Format = max(s.Format, Format5)
 		default:

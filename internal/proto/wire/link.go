@@ -121,7 +121,7 @@ func NextAnswer(frames []byte) (f Frame, rest []byte, err error) {
 //
 //	| view 8 | commit 8 | credits 4 | priority credits 4 | lease 4 | flags 1 | [replicas 1 | load 1 | more flags 1 | clock 8 | [lead 8] | [skipped 8] | [undecided 8 | cancelled 8 | (shared 8 | end 8) x 4]] |
 //	flags: serving 1, primary 2, pressure 4, full 8, and the format in the high four bits
-//	more flags: leaderless 1, expired 2, withheld 4, and Ready in the high four bits
+//	more flags: leaderless 1, expired 2, withheld 4, wills 8, and Ready in the high four bits
 type State struct {
 	Format          Format // the cluster's, as far as the replica has applied the log
 	View            uint64
@@ -139,6 +139,7 @@ type State struct {
 	Load       uint8  `format:"2"` // a balance.Load
 	Leaderless bool   `format:"2"` // it knows of no working primary
 	Expired    bool   `format:"4"` // a KindMQTTExpired would be given a session
+	Wills      bool   `format:"5"` // a KindMQTTLease would be given wills to store
 	Clock      uint64 `format:"2"` // the cluster's time, in Unix milliseconds
 	// Lead is how many milliseconds Clock is ahead of the cluster's date. It is sent from format 3 on.
 	Lead int64 `format:"3"`
@@ -157,7 +158,7 @@ func (m *State) Append(b []byte) []byte {
 	out = append(out, Flag(m.Serving, 1)|Flag(m.Primary, 2)|Flag(m.Pressure, 4)|Flag(m.Full, 8)|byte(m.Format)<<4)
 	if m.Replicas != 0 {
 		withholds := m.Withheld != Withheld{}
-		out = le.AppendUint64(append(out, m.Replicas, m.Load, Flag(m.Leaderless, 1)|Flag(m.Expired, 2)|Flag(withholds, 4)|byte(m.Ready)<<4), m.Clock)
+		out = le.AppendUint64(append(out, m.Replicas, m.Load, Flag(m.Leaderless, 1)|Flag(m.Expired, 2)|Flag(withholds, 4)|Flag(m.Wills, 8)|byte(m.Ready)<<4), m.Clock)
 		if m.Format >= Format3 {
 			out = le.AppendUint64(out, uint64(m.Lead))
 		}
@@ -180,7 +181,7 @@ func (m *State) Decode(body []byte) error {
 	m.Format = Format(flags >> 4)
 	if c.Len() > 0 {
 		m.Replicas, m.Load, flags, m.Clock = c.U8(), c.U8(), c.U8(), c.U64()
-		m.Leaderless, m.Expired, m.Ready = flags&1 != 0, flags&2 != 0, Format(flags>>4)
+		m.Leaderless, m.Expired, m.Wills, m.Ready = flags&1 != 0, flags&2 != 0, flags&8 != 0, Format(flags>>4)
 		if m.Format >= Format3 {
 			m.Lead = int64(c.U64())
 		}

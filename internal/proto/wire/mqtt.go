@@ -58,7 +58,7 @@ func MQTTHeldLimit(format Format) int {
 //	| client 8, in a CONNECT or a check, or else number | expiry 4, if it expires |
 //	| count 1 | released ids of 2 | count 1 | ids of 2 | subscriptions, if it subscribes | marks |
 //
-// From format 5 on, | 0xff | label length 1 | label | count 1 | tags | may come before the first count.
+// From format 5 on, | 0xff | label length 1 | label | count 1 | tags | may come before the first count, and then the fields of mqttWatched.
 type MQTTCommand struct {
 	// Of a CONNECT.
 	Client     uint64 // a hash of the client identifier
@@ -73,6 +73,9 @@ type MQTTCommand struct {
 	Lapses bool
 	// Label, from format 5 on, is the start of the client identifier, by which an operator is told of the client.
 	Label string
+	// Lease, from format 5 on, has the cluster watch the connection: see KindMQTTLease. Will is then an MQTTWill, or empty.
+	Lease uint64
+	Will  []byte
 
 	// Expiry, from format 4 on, is how many seconds a persistent session outlasts
 	// its connection, or 0 or the highest number for no limit. In a later command it says that the connection is ending.
@@ -94,6 +97,10 @@ type MQTTCommand struct {
 	Subscribes    bool     // Subscriptions replaces the session's
 	Subscriptions []MQTTSubscription
 	Ends          bool // the session is dropped, and only the Marks of this command are kept
+	Goodbye       bool // from format 5 on, with Ends or Expiry: the will is dropped
+
+	// StoresWill, from format 5 on, says that the submit's only write is the will of its Session, whose Client this gives. Its Number is 1, and is not counted.
+	StoresWill bool
 
 	// Marks, from format 4 on, raise the session's. A check may have them too.
 	Marks []MQTTMark
@@ -176,6 +183,7 @@ func (m *MQTTCommand) Append(b []byte) []byte {
 			b = binary.AppendUvarint(b, tag)
 		}
 	}
+	b = m.appendWatched(b)
 	for _, ids := range [...][]uint16{m.Released, m.IDs} {
 		b = append(b, byte(len(ids)))
 		for _, id := range ids {
@@ -216,6 +224,9 @@ func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 		for range c.U8() {
 			m.Tags = append(m.Tags, c.Varint())
 		}
+	}
+	if format >= Format5 {
+		m.decodeWatched(&c)
 	}
 	for _, ids := range [...]*[]uint16{&m.Released, &m.IDs} {
 		for range c.U8() {

@@ -66,6 +66,8 @@ func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
 			a = b.appraiseSubmit(near)
 		case cmd.Kind == wire.KindFleet || cmd.Kind == wire.KindHandOver:
 			a.Use = b.appraiseFleet()
+		case cmd.Kind == wire.KindMQTTLease:
+			a.Use = b.appraiseMQTTLease()
 		case cmd.Kind == wire.KindKafka:
 			a = appraiseKafka(b, near, reach)
 		case cmd.Kind == wire.KindBarrier || cmd.Kind == wire.KindMQTTPositions:
@@ -94,6 +96,8 @@ func (b *Broker) appraiseSubmit(near int64) Appraisal {
 		if used, leased := b.table.LeaseUsed(w.command.Key, id); leased && used >= b.limits.Lease/3 {
 			a.Waning = id
 		}
+	case !b.table.Frozen() && b.mqtt.StoresWill(b.format, s):
+		a.Use = SomeUse
 	case len(s.Writes) == 0:
 		if _, known := b.settleMQTT(); !known {
 			return b.appraiseReader(near)

@@ -189,7 +189,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	} else {
 		b.continueDeletions(deletionStep / 8)
 	}
-	b.finishMQTT(all)
+	b.finishMQTT(all, elapsed)
 	b.finishSplit()
 	b.retain(elapsed, e.Size(), empty)
 	b.fold(uint64(b.commit+wire.Commit(b.time)), uint64(b.retention.floor.commit))
@@ -227,6 +227,8 @@ func (b *Broker) command(part *Part) {
 		b.mqttExpired(out)
 	case kind == wire.KindMQTTPositions && b.format >= wire.Format5:
 		b.listMQTTPositions(out)
+	case kind == wire.KindMQTTLease && b.format >= wire.Format5:
+		b.renewMQTTLease(out)
 	case kind == wire.KindPosition:
 		b.position(out)
 	case kind == wire.KindFleet && b.format >= wire.Format5:

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"time"
+
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
@@ -85,7 +87,10 @@ func (b *Broker) mqttExpired(out *[]byte) {
 }
 
 // finishMQTT follows an entry's commands. It ends the sessions whose time is up, and gives the first part the entry's summonses.
-func (b *Broker) finishMQTT(parts []Part) {
+func (b *Broker) finishMQTT(parts []Part, elapsed time.Duration) {
+	if b.mqtt.Presence.NeedsAdvance() {
+		b.mqtt.Watch(mqttHost{b}, elapsed)
+	}
 	if b.mqtt.IsDue(b.time) {
 		b.walk = &step{at: b.commit} // positions are deleted at the entry's last number
 		b.mqtt.Expire(mqttHost{b})
@@ -97,8 +102,8 @@ func (b *Broker) finishMQTT(parts []Part) {
 
 func (b *Broker) disownMQTT() { b.mqtt.Disown(b.format, b.walk.at) }
 
-// Expiring reports whether some MQTT session may expire, which it does only as entries move log time on.
-func (b *Broker) Expiring() bool { return b.mqtt.Expiring() }
+// Expiring reports whether some MQTT session, lease or delay of a will may run out, which it does only as entries move log time on.
+func (b *Broker) Expiring() bool { return b.mqtt.Expiring() || !b.mqtt.Presence.Idle() }
 
 // HasExpiredMQTT reports whether some expired MQTT session has positions in another group.
 func (b *Broker) HasExpiredMQTT() bool { return b.mqtt.HasExpired() }

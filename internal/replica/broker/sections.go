@@ -59,6 +59,7 @@ var sections = []section{
 	splitsSection,
 	anchorsSection,
 	kafkaSection,
+	presenceSection,
 }
 
 func (b *Broker) captureSections() (images []image) {

@@ -13,6 +13,9 @@ import (
 // would not outlast its connection is not needed for reading, so one that has only been forgotten passes.
 func (r *run) check() (wire.Result, flat.Ref) {
 	if ref := r.find(&r.Command.Key, r.Submit.Session); ref != 0 {
+		if r.table.At(ref).cut {
+			return wire.SessionEnded, 0
+		}
 		return wire.OK, ref
 	}
 	if successor, _, _, _ := r.findSeats(r.command.Client); successor != 0 || r.command.Persistent {

@@ -16,7 +16,7 @@ import (
 //	         | persistent | fences | the wire.MQTTSession |
 //	         | from format 4 on: ended | ousted connection | its number | expiry | review |
 //	         | flags: left 1, lapses 2 | owner | gateway | clock, if it lapses |
-//	         | from format 5 on: refused for their tags | tags | label: credential | client |
+//	         | from format 5 on: refused for their tags | tags | label: credential | client | cut |
 func (t *Table) Capture(format wire.Format) (write func(*flat.Encoder), release func()) {
 	horizon, records := t.horizon, t.records
 	if t.table.Len() == 0 && horizon == 0 && records == 0 {
@@ -50,6 +50,7 @@ func (t *Table) Capture(format wire.Format) (write func(*flat.Encoder), release 
 				s.tags.encode(e)
 				e.Bytes([]byte(s.label.credential))
 				e.Bytes([]byte(s.label.client))
+				e.Bool(s.cut)
 			}
 		}
 	}, view.Release
@@ -75,7 +76,7 @@ func (t *Table) Load(d *flat.Decoder, format wire.Format) {
 		if format >= wire.Format5 {
 			s.refusedTag = uint16(d.AtMost("refusals", math.MaxUint16))
 			s.tags.decode(d)
-			s.label = label{text(d), text(d)}
+			s.label, s.cut = label{text(d), text(d)}, d.Bool()
 		}
 		t.restore(&key, &s)
 	}

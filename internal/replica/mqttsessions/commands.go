@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/presence"
 )
 
 // Apply runs a submit that has an MQTT part, and fills in its answer. That is valid until the
@@ -19,6 +20,8 @@ func (t *Table) Apply(host Host, request Request, a *wire.Answer) bool {
 	switch {
 	case r.Submit.Session == 0:
 		a.Result = r.connect(a)
+	case t.command.StoresWill:
+		a.Result = r.storeWill(a)
 	case t.command.Checks:
 		var ref flat.Ref
 		a.Result, ref = r.check()
@@ -45,6 +48,8 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 		old = *r.table.At(own)
 	}
 	switch {
+	case old.cut && old.nonce == r.Submit.Nonce:
+		return wire.Stale
 	case own != 0 && old.nonce == r.Submit.Nonce:
 		a.Session, a.MQTT = old.connection, old.Append(nil)
 		return wire.Registered
@@ -54,6 +59,8 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 		return wire.Stale
 	case own == 0 && since < horizon && (cmd.Persistent || !cmd.Clean):
 		return wire.Stale
+	case !r.Presence.HasRoom(r.clientOf(cmd.Client), cmd.Will):
+		return wire.Refused
 	case own != 0 && cmd.Defers && r.mayStillStore(&old):
 		r.table.Edit(own).Wanted = true
 		a.Next, a.MQTT = wire.RequestNum(old.number), (&wire.MQTTSession{Unconfirmed: old.Unconfirmed}).Append(nil)
@@ -69,6 +76,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 		own, _ = r.table.Add(free)
 	default:
 		own = victim
+		r.Presence.SessionEnded(r.clientOf(r.table.At(own).client))
 		r.setSubscriptions(r.table.Edit(own), nil)
 		old.horizon, old.Leftovers = r.table.At(own).fence(), r.table.At(own).Leftovers
 	}
@@ -101,6 +109,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 	}
 	a.Session, a.MQTT = s.connection, s.Append(nil)
 	r.use(own)
+	r.watch()
 	return wire.Registered
 }
 
@@ -129,6 +138,10 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 		}
 		a.MQTT = s.news()
 		return wire.OK
+	}
+	if s.cut {
+		a.Next, a.Replies = 0, nil
+		return wire.SessionEnded
 	}
 	held, fits := heldAfterReleases(s.Held, cmd, wire.MQTTHeldLimit(r.Format))
 	if cmd.Number != s.number+1 || !fits {
@@ -161,6 +174,9 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 			s.term.expiry, s.term.left = cmd.Expiry%math.MaxUint32, true
 		}
 		r.watchExpiry(s)
+	}
+	if cmd.Ends || cmd.Expiry != 0 {
+		r.Presence.End(r.clientOf(s.client), s.nonce, presence.Ending{Goodbye: cmd.Goodbye, Most: seconds(cmd.Expiry)})
 	}
 	a.MQTT = s.news()
 	ended := cmd.Ends && len(s.Leftovers) == 0

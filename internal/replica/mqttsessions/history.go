@@ -1,6 +1,9 @@
 package mqttsessions
 
-import "corvale.example/harrowgate/internal/proto/wire"
+import (
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/presence"
+)
 
 // Disown forgets every connection and packet id, for a cluster that has lost the end of its log. An id that was
 // released in the lost part would otherwise swallow the next message that is like it. at is the running command's number.
@@ -8,6 +11,7 @@ import "corvale.example/harrowgate/internal/proto/wire"
 // From format 4 on a session that has positions stays, since nothing else would ever delete them. From format 5
 // on so does every persistent one: its tags name records that the log still has, and its client may have subscribed since.
 func (t *Table) Disown(format wire.Format, at wire.Commit) {
+	t.Presence = presence.Table{} // a client may have said goodbye in the lost part
 	if t.table.Len() == 0 {
 		return
 	}
@@ -32,6 +36,7 @@ func (t *Table) Disown(format wire.Format, at wire.Commit) {
 // They may also have subscribed there, so such a session is doubted until its list is stored again.
 // The copy ended at a commit number. It returns how many sessions those are.
 func (t *Table) Doubt(end wire.Commit) int {
+	t.Presence.Doubt(end)
 	table := &t.table
 	view := table.Freeze()
 	var keys []wire.Key

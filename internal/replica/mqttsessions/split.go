@@ -10,6 +10,7 @@ import (
 
 // Split forgets the expired sessions that are now another group's, whose leftovers an edge would otherwise delete.
 func (t *Table) Split(host Host) {
+	t.Presence.Split()
 	for ref := range t.expired {
 		if host.Disowns(t.table.At(ref).term.owner, true) {
 			t.forget(ref)

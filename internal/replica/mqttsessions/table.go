@@ -13,6 +13,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/presence"
 )
 
 // A Host is the rest of the replicated state.
@@ -26,6 +27,8 @@ type Host interface {
 	HasUnread(name string) bool
 	// Disowns reports whether a split has left a credential's sessions to another group.
 	Disowns(owner string, gateway bool) bool
+	// IsRevoked reports whether a credential's certificate that was issued at a time is revoked.
+	IsRevoked(credential *wire.Key, issued uint64) bool
 	// Fold adds to the digest of the state.
 	Fold(a, b uint64)
 }
@@ -77,6 +80,9 @@ const (
 
 // A Table is all the sessions of one group. Its zero value has none. It is not safe for concurrent use.
 type Table struct {
+	// Presence has a section of its own in a checkpoint.
+	Presence presence.Table
+
 	// table has each credential's sessions under the keys that seatKey gives.
 	// A seat is one such key. Those that may not be forgotten are set aside.
 	table flat.LRU[session]
@@ -103,6 +109,7 @@ type session struct {
 	refusedTag uint16         // likewise, for its tag
 	used       time.Duration
 	ended      bool // from format 4 on: only its fence and its marks are left
+	cut        bool // from format 5 on: its connection is taken for gone, and may do no more
 	persistent bool
 	// fences is set once the client has had a persistent session. A late CONNECT could then
 	// bring a message that a later connection has delivered, so that must be remembered.

@@ -1,10 +1,14 @@
 package main
 
 const (
-	mqttState   = "internal/replica/mqttsessions/commands.go"
-	mqttSend    = "internal/edge/mqttconn/send.go"
-	mqttScopes  = "internal/replica/broker/scopes.go"
-	mqttPublish = "internal/edge/mqttconn/publish.go"
+	mqttState    = "internal/replica/mqttsessions/commands.go"
+	mqttSend     = "internal/edge/mqttconn/send.go"
+	mqttScopes   = "internal/replica/broker/scopes.go"
+	mqttWills    = "internal/replica/presence/presence.go"
+	mqttLeases   = "internal/replica/presence/leases.go"
+	mqttWatching = "internal/replica/mqttsessions/watching.go"
+	mqttKeeper   = "internal/edge/mqttlease/keeper.go"
+	mqttPublish  = "internal/edge/mqttconn/publish.go"
 )
 
 // mqttBugs loosen each of the rules that make QoS 2 exactly once, and those of subscriptions.
@@ -53,4 +57,14 @@ var mqttBugs = []bug{
 	{"mqtt: a record does not age while it waits at the edge", mqttSend, "r.Age(c.now - s.askedAt)", "r.Age(0)"},
 	{"mqtt: the notice of an expired record is published", mqttSend, "case r.Withheld():", ""},
 	{"mqtt: a message's expiry is not stored", "internal/edge/mqttconn/properties.go", "m.Expiry = max(1, ", "_ = max(1, "},
+	{"mqtt will: it stays once it is stored", mqttWills, "\tt.remove(w)\n\terr := will.Decode", "\terr := will.Decode"},
+	{"mqtt will: a goodbye leaves it", mqttWills, "if !how.Goodbye && len(w.will) > 0", "if len(w.will) > 0"},
+	{"mqtt will: a later CONNECT leaves it", mqttWills, "\t\tt.remove(old)\n", "\t\treturn\n"},
+	{"mqtt will: its delay is ignored", mqttWills, "time.Duration(will.Delay)*time.Second", "0"},
+	{"mqtt will: a revocation leaves it", mqttWatching, "r.host.IsRevoked(&r.Command.Key, will.Issued)", "will.Issued == 1"},
+	{"mqtt will: a dead edge keeps its lease", mqttLeases, "t.clock-l.renewed >= wire.MQTTLeaseTime", "false"},
+	{"mqtt will: a lease runs out on a full disk", mqttWatching, "\t\telapsed = 0\n", ""},
+	{"mqtt will: a message follows it", mqttState, "\tif s.cut {\n", "\tif false {\n"},
+	{"mqtt will: its client stays connected", mqttKeeper, "\t\t\tk.config.Lapsed(core, a.Session)\n", ""},
+	{"mqtt will: an end that was not logged is not reported", mqttKeeper, "g.ended = append(g.ended, *e)", ""},
 }

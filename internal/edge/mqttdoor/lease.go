@@ -1,0 +1,69 @@
+package mqttdoor
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/mqttlease"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// resignPatience is how long an edge that stops waits for the cluster to take back its lease. Otherwise that runs out by itself.
+const resignPatience = time.Second
+
+func newLease() uint64 { return rand.Uint64() | 1 }
+
+func (h *home) newKeeper() *mqttlease.Keeper {
+	return mqttlease.New(mqttlease.Config{
+		Lease: h.door.lease, Root: h.hub.Core,
+		Lapsed: func(group *edge.Core, below wire.SessionID) {
+			h.hub.Workers.Go(func() { h.door.lapsed(group, below) })
+		},
+		Refused: func(name string) {
+			h.hub.Sparse.WarnAbout(name, "MQTT: a will was not stored, since it would pass a limit", "credential", name)
+		},
+	})
+}
+
+func (d *Door) lapsed(group *edge.Core, below wire.SessionID) {
+	for _, c := range d.allClients() {
+		if c.watched.Load() && c.core.Load() == group {
+			c.post(func(now time.Duration) { c.logic.Lapsed(now, below) })
+		}
+	}
+}
+
+// keepLease runs the keeper in the home's group and in those that have split from it. It reports whether the keeper is busy.
+func (h *home) keepLease() (busy bool) {
+	now := h.hub.Lock()
+	defer h.hub.Unlock()
+	for _, core := range h.hub.Family() {
+		busy = h.keeper.Tick(now, core) || busy
+	}
+	return busy
+}
+
+func (d *Door) resign() {
+	for i := range d.homes {
+		d.homes[i].hub.Lock()
+		d.homes[i].keeper.Stop()
+		d.homes[i].hub.Unlock()
+	}
+}
+
+func (d *Door) awaitResignation() {
+	deadline := time.Now().Add(resignPatience)
+	for i := range d.homes {
+		for d.homes[i].keepLease() && time.Now().Before(deadline) {
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+}
+
+// reportEnd is called with the hub and c locked.
+func (c *client) reportEnd() {
+	if ended := c.logic.Unreported(); ended != nil {
+		c.home.keeper.Report(ended, c.logic.Session() != 0)
+	}
+}

@@ -1,0 +1,101 @@
+package mqttsessions
+
+import (
+	"math"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/presence"
+)
+
+// This file joins the sessions to package presence, which knows when their connections end.
+
+// clientOf returns a client of the running command's credential.
+func (r *run) clientOf(id uint64) presence.Client {
+	return presence.Client{Name: string(r.Command.Name), ID: id, Gateway: r.Command.Gateway}
+}
+
+func seconds(count uint32) time.Duration { return time.Duration(count) * time.Second }
+
+// watch follows a granted CONNECT. One with a since of 0 is not the client's: its edge only has messages left to store.
+func (r *run) watch() {
+	if r.Submit.Since != 0 {
+		r.Presence.Connect(r.clientOf(r.command.Client), wire.SessionID(r.At), r.Submit.Nonce, r.command.Lease, r.command.Will)
+	}
+}
+
+// Renew runs a wire.KindMQTTLease.
+func (t *Table) Renew(host Host, at wire.Commit, m *wire.MQTTRenewal) wire.Answer {
+	r := t.begin(host, Request{At: at})
+	a := wire.Answer{Result: wire.OK, Commit: at}
+	for _, e := range m.Ended {
+		client := presence.Client{Name: e.Name, ID: e.Client, Gateway: e.Gateway}
+		if host.Disowns(e.Name, e.Gateway) {
+			a.Result = wire.RetryLater // its edge has heard of the split by then
+			continue
+		}
+		r.cut(client, t.Presence.End(client, e.Nonce, presence.Ending{Goodbye: e.Goodbye, Least: presence.MoveTime, Most: seconds(e.Expiry)}), e.Expiry)
+	}
+	switch {
+	case m.Resigns:
+		t.Presence.Resign(m.Lease)
+	case m.Lease != 0:
+		a.Session = wire.SessionID(t.Presence.Renew(m.Lease, at))
+	}
+	if m.Asks {
+		a.MQTT = t.Presence.Offer(&r)
+	}
+	host.Fold(uint64(a.Session), uint64(len(a.MQTT)))
+	return a
+}
+
+// Watch follows each entry's commands, and ends the connections of edges that are gone.
+func (t *Table) Watch(host Host, elapsed time.Duration) {
+	r := t.begin(host, Request{})
+	if r.DiskFull {
+		elapsed = 0
+	}
+	t.Presence.Advance(&r, elapsed)
+}
+
+// Disowns implements presence.Host.
+func (r *run) Disowns(name string, gateway bool) bool { return r.host.Disowns(name, gateway) }
+
+// Cut implements presence.Host.
+func (r *run) Cut(c presence.Client, connection wire.SessionID) { r.cut(c, connection, 0) }
+
+// cut fences a connection that has ended without its last command, and starts its session's interval. An expiry of 0 leaves that as it is.
+func (r *run) cut(c presence.Client, connection wire.SessionID, expiry uint32) {
+	r.Command = &wire.Command{Key: wire.KeyOf(c.Name), Name: []byte(c.Name), Gateway: c.Gateway}
+	r.host.Fold(uint64(connection), uint64(r.Commit))
+	ref := r.find(&r.Command.Key, connection)
+	if ref == 0 || r.table.At(ref).ended {
+		return
+	}
+	s := r.table.Edit(ref)
+	s.cut, s.term.left = true, true
+	if expiry != 0 {
+		s.term.expiry = expiry % math.MaxUint32
+	}
+	r.watchExpiry(s)
+	r.use(ref)
+}
+
+// storeWill runs a command that has wire.MQTTCommand.StoresWill.
+func (r *run) storeWill(a *wire.Answer) wire.Result {
+	if len(r.Submit.Writes) != 1 {
+		return wire.Invalid
+	}
+	will, found := r.Presence.TakeWill(r.clientOf(r.command.Client), r.Submit.Session)
+	if !found || r.host.IsRevoked(&r.Command.Key, will.Issued) {
+		return wire.SessionEnded
+	}
+	r.replies[0] = r.publish(&session{connection: r.Submit.Session}, 0)
+	a.Replies = r.replies[:1]
+	return wire.OK
+}
+
+// StoresWill reports whether a submit is such a command.
+func (t *Table) StoresWill(format wire.Format, s *wire.Submit) bool {
+	return s.First == wire.MQTTWillRequest && t.command.DecodeIn(format, s) == nil && t.command.StoresWill
+}
