@@ -78,8 +78,16 @@ func (g Group) CheckCommands(commands []byte) (err error) {
 	for g.Count > 1 && len(commands) > 0 && err == nil {
 		commands, err = cmd.Next(commands)
 		if err == nil && (cmd.Kind == KindSubmit || cmd.Kind == KindClose) {
-			err = CheckOwn(g, cmd.Name)
+			if err = CheckOwn(g, cmd.Name); err != nil && g.Index == 0 && cmd.isOfMQTTConsumer() {
+				err = nil
+			}
 		}
 	}
 	return err
+}
+
+// isOfMQTTConsumer reports whether a command is about a consumer's MQTT session, which is in the first group whatever its name.
+func (m *Command) isOfMQTTConsumer() bool {
+	var s Submit
+	return m.Kind == KindSubmit && !m.Gateway && m.DecodeSubmit(&s) == nil && s.MQTT != nil && len(s.Writes) == 0
 }

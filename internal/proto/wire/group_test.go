@@ -43,3 +43,13 @@ func TestAGroupRefusesAnotherGroupsSessions(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstGroupTakesTheMQTTSessionOfAnyConsumer(t *testing.T) {
+	for _, gateway := range []bool{false, true} {
+		cmd := Command{Gateway: gateway, Heard: 1, Name: []byte("a@group-1")}
+		cmd.Pack(&Submit{Session: 1, MQTT: (&MQTTCommand{Number: 1}).Append(nil)}, nil)
+		if err := (Group{Index: 0, Count: 2}).CheckCommands(cmd.Append(nil)); (err != nil) != gateway {
+			t.Errorf("from a gateway (%t) it is answered %v", gateway, err)
+		}
+	}
+}
