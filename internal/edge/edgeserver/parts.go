@@ -52,8 +52,17 @@ func (s *server) enlist(p part) groups.Group {
 	return groups.Group{Hub: p.hub, Relay: reading.NewRelay(s.life, p.hub, p.links, rand.Uint64())}
 }
 
-// runLinks keeps a part in touch with its replicas until ctx ends.
-func (s *server) runLinks(ctx context.Context, p part) {
+// runLinks keeps a part in touch with its replicas until its life ends. If the whole edge is stopping, the MQTT door first uses them once more.
+func (s *server) runLinks(life context.Context, p part) {
+	ctx, stop := context.WithCancel(context.WithoutCancel(life))
+	s.running.Go(func() error {
+		defer stop()
+		<-life.Done()
+		if s.life.Err() != nil {
+			s.mqtt.Resign()
+		}
+		return nil
+	})
 	s.running.Go(func() error { return p.links.Run(ctx) })
 	s.running.Go(func() error { tick(ctx, p.hub); return nil })
 }

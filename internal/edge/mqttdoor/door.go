@@ -163,13 +163,12 @@ func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPL
 		since := d.sample()
 		return func(conn *tls.Conn, socket *accept.Socket) { d.admit(conn, socket, since) }
 	})
-	d.resign()
+	d.stopKeepers()
 	for _, c := range d.allClients() {
 		time.AfterFunc(lingerTime, c.End)
 		c.abort(mqtt.Errorf(mqtt.ShuttingDown, "this edge is stopping"))
 	}
 	d.workers.Wait()
-	d.awaitResignation()
 	stopPolling()
 	return pollers.Wait()
 }

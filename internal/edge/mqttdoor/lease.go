@@ -44,7 +44,7 @@ func (h *home) keepLease() (busy bool) {
 	return busy
 }
 
-func (d *Door) resign() {
+func (d *Door) stopKeepers() {
 	for i := range d.homes {
 		d.homes[i].hub.Lock()
 		d.homes[i].keeper.Stop()
@@ -52,7 +52,9 @@ func (d *Door) resign() {
 	}
 }
 
-func (d *Door) awaitResignation() {
+// Resign tells the cluster that all this edge's connections are ending. The edge's links must run until it returns.
+func (d *Door) Resign() {
+	d.stopKeepers()
 	deadline := time.Now().Add(resignPatience)
 	for i := range d.homes {
 		for d.homes[i].keepLease() && time.Now().Before(deadline) {

@@ -82,6 +82,9 @@ func (k *Keeper) Report(e *wire.MQTTEnded, granted bool) {
 
 // Stop gives up the lease, in an edge that is ending all its connections.
 func (k *Keeper) Stop() {
+	if k.stopping {
+		return
+	}
 	k.stopping = true
 	for _, g := range k.groups {
 		g.resigns = g.resigns || k.watched > 0 || len(g.ended) > 0
