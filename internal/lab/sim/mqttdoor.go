@@ -51,16 +51,20 @@ func (e *edgeHost) mqttDoor() *mqttDoor {
 		Lease: d.lease, Root: e.core, Lapsed: d.lapsed, Refused: func(name string) { e.w.failf("the will of %s was refused", name) },
 	})
 	e.proc.every(50*ms, func() {
-		d.keeper.Tick(e.proc.Now(), e.core)
+		for _, member := range e.family.hosts {
+			d.keeper.Tick(e.proc.Now(), member.core)
+		}
 		e.flush()
 	})
 	return d
 }
 
-func (d *mqttDoor) lapsed(_ *edge.Core, below wire.SessionID) {
+func (d *mqttDoor) lapsed(group *edge.Core, below wire.SessionID) {
 	for _, l := range d.links {
-		l.logic.Lapsed(l.server.Now(), below)
-		l.server.after(0, l.drive)
+		if l.edge.core.HomeOf(&l.client.identity) == group {
+			l.logic.Lapsed(l.server.Now(), below)
+			l.server.after(0, l.drive)
+		}
 	}
 }
 
@@ -92,7 +96,7 @@ func (w *World) dialMQTT(client *mqttClient) *mqttLink {
 func (w *World) dialMQTTAt(e *edgeHost, client *mqttClient) *mqttLink {
 	l := &mqttLink{w: w, edge: e, server: e.proc, client: client, readers: map[uint32]*reads.Client{}, wake: mqttconn.Never}
 	l.toEdge(func() {
-		since := e.core.Uplink.Commit()
+		since := e.core.HomeOf(&client.identity).Uplink.Commit()
 		l.toClient(func() {
 			l.toEdge(func() { l.admit(since) })
 			client.opened()

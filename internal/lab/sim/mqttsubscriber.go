@@ -148,6 +148,7 @@ func (c *mqttClient) take(p *mqttclient.Packet) {
 // finishMQTT requires that the subscriber gets every record that it is owed, without standing still, and then ends the clients.
 // It has two round trips for each record where other readers have one, since its edge checks the session before it sends an answer on.
 func (w *World) finishMQTT() {
+	w.finishWills()
 	var awaited *write
 	since := w.now
 	w.await(2*w.readLimit()-comebackLimit, func() string {

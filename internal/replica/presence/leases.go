@@ -113,12 +113,12 @@ func (t *Table) Split() { t.pruning, t.pruneFrom = true, Client{} }
 
 func (t *Table) prune(host Host) {
 	for work := 0; work < entryWork && t.pruning; work++ {
-		w := first(t.byClient, &watch{Client: t.pruneFrom})
-		if w == nil {
+		switch w := first(t.byClient, &watch{Client: t.pruneFrom}); {
+		case w == nil:
 			t.pruning, t.pruneFrom = false, Client{}
-		} else if host.Disowns(w.Name, w.Gateway) {
+		case host.Disowns(w.Name, w.Gateway):
 			t.remove(w)
-		} else {
+		default:
 			t.pruneFrom = Client{Name: w.Name + "\x00"}
 		}
 	}
