@@ -78,7 +78,7 @@ func (c *Conn) register(defers bool) {
 // last for lack of room. With a since of 0 it is refused if the client has any, so nothing is stored out of order.
 func (c *Conn) rejoin() {
 	nonce := xxh3.Hash128Seed(c.config.Nonce[:], uint64(c.submits))
-	c.command = c.registration(nonce.Bytes(), 0, &wire.MQTTCommand{Client: c.client, Clean: true})
+	c.command = c.registration(nonce.Bytes(), 0, &wire.MQTTCommand{Client: c.client, Clean: true, Rejoins: c.watched})
 }
 
 func (c *Conn) registration(nonce wire.Nonce, since wire.Commit, part *wire.MQTTCommand) *command {

@@ -76,6 +76,8 @@ type MQTTCommand struct {
 	// Lease, from format 5 on, has the cluster watch the connection: see KindMQTTLease. Will is then an MQTTWill, or empty.
 	Lease uint64
 	Will  []byte
+	// Rejoins, from format 5 on, says that the client has not returned: its edge only has messages left to store. So the will stays.
+	Rejoins bool
 
 	// Expiry, from format 4 on, is how many seconds a persistent session outlasts
 	// its connection, or 0 or the highest number for no limit. In a later command it says that the connection is ending.

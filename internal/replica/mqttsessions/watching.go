@@ -17,9 +17,9 @@ func (r *run) clientOf(id uint64) presence.Client {
 
 func seconds(count uint32) time.Duration { return time.Duration(count) * time.Second }
 
-// watch follows a granted CONNECT. One with a since of 0 is not the client's: its edge only has messages left to store.
+// watch follows a granted CONNECT.
 func (r *run) watch() {
-	if r.Submit.Since != 0 {
+	if !r.command.Rejoins {
 		r.Presence.Connect(r.clientOf(r.command.Client), wire.SessionID(r.At), r.Submit.Nonce, r.command.Lease, r.command.Will)
 	}
 }
