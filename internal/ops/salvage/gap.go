@@ -34,6 +34,8 @@ type Seam struct {
 
 	shared  wire.Commit
 	lacking []broker.Name
+	// settles, if not 0, is the lineup of a split's child for which the group has kept its log. A log with a hole cannot be kept.
+	settles vsr.Lineup
 }
 
 // names returns those that the successor should have, if it shares the log through a commit number.
@@ -104,6 +106,9 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, rev
 	add(skip, 1, broker.AppendBeginHistory(make([]byte, vsr.HeaderSize), s.ID, s.Parent, s.shared))
 	for _, earlier := range s.Earlier {
 		add(0, 1, broker.AppendBranch(make([]byte, vsr.HeaderSize), wire.Commit(earlier.First), wire.Commit(earlier.Shared)))
+	}
+	if s.settles != 0 {
+		add(0, 1, broker.AppendSettle(make([]byte, vsr.HeaderSize), s.settles))
 	}
 	if s.Map.Version() > 0 {
 		add(0, 1, broker.AppendAdoptMap(make([]byte, vsr.HeaderSize), s.Group, s.Map))

@@ -53,7 +53,8 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 	if later := state.Splits().Map; later.Version() > seam.Map.Version() {
 		return Report{}, fmt.Errorf("the data is of a cluster of %d groups; use a newer %s", later.Count(), config.ClusterFile)
 	}
-	if own := state.Splits(); own.Map != nil && own.Group != seam.Map.Writer(seam.Group, found.Head.Last) {
+	// A log that ends at a split's last shared number may be either side's, since a child's first entry has no number.
+	if own, last := state.Splits(), found.Head.Last; own.Map != nil && own.Group != seam.Map.Writer(seam.Group, last) && own.Group != seam.Map.Writer(seam.Group, last+1) {
 		return Report{}, fmt.Errorf("the data is of group %d, and not of group %d", own.Group, seam.Group)
 	}
 	if state.Lineups().Current.Number > seam.Lineup {
@@ -87,11 +88,15 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 	if seam.Group == 0 { // which alone decides facts
 		seam.Facts = append(slices.Clip(seam.Facts), known.NextEra(len(seam.Earlier)))
 	}
+	crosses := hole > 0 && above.last > state.Spent() // a replica need not keep an entry that only skips numbers
+	if lineups := state.Lineups(); crosses && lineups.Branched() {
+		seam.settles = lineups.Next.Number
+	}
 	due, later := seam.due(found.Head, state.Lead())
 	added := seam.entries(found.Head, replica.SkipInSalvage(found.Head, seam.clock(found.Head, state.Lead()), state.Timing().Skipped, seam.Random), state.Lead(), due)
 	head := added[len(added)-1].Header
 	var bridge *bridge
-	if hole > 0 && above.last > state.Spent() { // a replica need not keep an entry that only skips numbers
+	if crosses {
 		log, err := newRemnant(source, target, hole, above, state.Skips())
 		if err != nil {
 			return Report{}, err
