@@ -129,7 +129,8 @@ func (w *World) eachFrame(frames []byte, f func(wire.Frame)) {
 // A connection joins a client to an edge. Its messages are lost, repeated and
 // reordered, and those under way still arrive after the client has gone.
 type connection struct {
-	toEdge   pipe // for a client whose frames must keep their order
+	guest    *edge.Conn // in the first group, once a split has moved its gateway
+	toEdge   pipe       // for a client whose frames must keep their order
 	w        *World
 	edge     *edgeHost
 	server   *process
@@ -200,6 +201,9 @@ func (c *connection) arrive(f wire.Frame) {
 		out := c.edge.core.Frame(c.server.Now(), c.conn, f, c)
 		if out.Chosen && !c.conn.ReadsAtHome() {
 			c.reset() // as a door does if the group is newer than the connection
+		}
+		if out.Elsewhere {
+			c.askAsGuest(f)
 		}
 		c.read(out)
 		if out.Ticket {

@@ -28,7 +28,7 @@ func (o *oracle) learn(e vsr.Entry, answers []byte) map[*credential]bool {
 		var closing wire.Close
 		var answer wire.Answer
 		switch {
-		case cmd.Kind >= wire.KindBroker || o.disowns(e, cred, frame):
+		case cmd.Kind >= wire.KindBroker || o.disowns(e, &cmd, frame):
 		case cmd.Kind == wire.KindKafka:
 			o.w.kafka.learn(e, &cmd, frame)
 		case cmd.Kind == wire.KindFleet || cmd.Kind == wire.KindHandOver:

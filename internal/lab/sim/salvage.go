@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
@@ -43,10 +44,16 @@ func (w *World) salvageTwice() {
 		second := w.salvage(m, survivor, time.Hour)
 		for _, s := range []*successor{first, second} {
 			for _, cred := range w.oracle.credentials {
-				s.visit(cred)
+				if w.oracle.ownerOf(cred.name) == w.oracle {
+					s.visit(cred)
+				}
 			}
 			for number, old := range w.oracle.sessions {
-				s.requireUnknown(old.cred, number)
+				if w.oracle.ownerOf(old.cred.name) == w.oracle {
+					s.requireUnknown(old.cred, number)
+				} else if s.commit(old.cred, &wire.Submit{Session: number}) != nil {
+					w.failf("a successor answers %s, which a split has moved", old.cred.name)
+				}
 			}
 		}
 		for number, cred := range first.sessions {
@@ -70,7 +77,10 @@ func (w *World) transplant(m *machine, survivor *vfs.Mem, delay time.Duration, r
 	if err != nil {
 		w.failf("salvage cannot open a disk: %v", err)
 	}
-	report, err := salvage.Transplant(source, found, target, salvage.Seam{ID: wire.KeyOf(fmt.Sprint(random())), Parent: clusterID, Now: w.wall().Add(delay), Random: random})
+	report, err := salvage.Transplant(source, found, target, salvage.Seam{
+		ID: wire.KeyOf(fmt.Sprint(random())), Parent: clusterID, Now: w.wall().Add(delay), Random: random,
+		Group: w.index, Map: w.cluster.owners, Lineup: w.successorLineup(), Replicas: m.size(),
+	})
 	if found.Head.Op == 0 {
 		return nil, report
 	}
@@ -147,18 +157,24 @@ func (s *successor) checkRecords(disk *store.Store, survived vsr.Header, through
 
 // ask commits one submit and returns its answer.
 func (s *successor) ask(cred *credential, m *wire.Submit) (a wire.Answer) {
+	if frame := s.commit(cred, m); frame == nil || a.Decode(frame.Body()) != nil {
+		s.w.failf("a successor's answer is malformed")
+	}
+	return a
+}
+
+// commit is ask for a submit that may get no answer.
+func (s *successor) commit(cred *credential, m *wire.Submit) wire.Frame {
 	command := wire.Command{Kind: wire.KindSubmit, Heard: s.head.Last, Key: wire.KeyOf(cred.name), Name: []byte(cred.name), Body: m.AppendBody(nil)}
 	numbers := uint32(m.Numbers())
 	e := vsr.Seal(vsr.Header{
-		Op: s.head.Op + 1, Time: s.head.Time, Last: s.head.Last + wire.Commit(numbers), Numbers: numbers, Kind: vsr.KindBatch,
+		View: s.head.View, Op: s.head.Op + 1, Time: s.head.Time, Last: s.head.Last + wire.Commit(numbers), Numbers: numbers, Kind: vsr.KindBatch,
 	}, command.Append(make([]byte, vsr.HeaderSize)))
 	parts := []broker.Part{{Size: len(e.Body())}}
 	s.state.Apply(e, parts)
 	s.head = e.Header
-	if a.Decode(wire.Frame(parts[0].Answers).Body()) != nil {
-		s.w.failf("a successor's answer is malformed")
-	}
-	return a
+	frame, _, _ := wire.NextAnswer(parts[0].Answers)
+	return frame
 }
 
 // visit registers a credential, if there is a slot, and writes.
@@ -175,4 +191,13 @@ func (s *successor) requireUnknown(cred *credential, session wire.SessionID) {
 	if a := s.ask(cred, &wire.Submit{Session: session}); a.Result != wire.SessionEnded || a.Known {
 		s.w.failf("P7: a successor claims to know a session of %s that another cluster granted, %d, at commit %d: %+v", cred.name, session, s.head.Last, a)
 	}
+}
+
+// successorLineup returns the present lineup, or a number after all others if a survivor may have the fork of a resize that is not committed.
+func (w *World) successorLineup() vsr.Lineup {
+	present := w.machines[0].lineupNumber()
+	if slices.ContainsFunc(w.casts, func(c *cast) bool { return c.plan.Number > present && c.split == nil }) {
+		return vsr.Lineup(len(w.casts))
+	}
+	return present
 }

@@ -81,7 +81,7 @@ func (s *successor) checkLosses(log logread.Log, through wire.Commit, lost []sal
 		switch serve(&q); {
 		case found && (named || r.Offset != wr.offset || !bytes.Equal(r.Topic, wr.Topic) || !bytes.Equal(r.Payload, wr.Payload)):
 			w.failf("the successor of a damaged disk has %v for record %d, and its salvage named %+v", r, wr.commit, lost)
-		case found:
+		case found, w.oracle.inheritedForOthers(wr):
 		case q.Answer.Result != wire.Truncated:
 			w.failf("O12: the successor of a damaged disk lacks record %d, and answers %v to a reader from before it", wr.commit, q.Answer.Result)
 		case !named && !wr.read:

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -26,16 +27,20 @@ const mostSplits = 3
 var faultsOfReplicas = []string{
 	"crash", "crash of all", "crash in a write", "failed sync", "full device", "stalled disk", "slow reads", "wiped disk", "old disk", "bit flip at rest",
 	"bit flip in use", "pause", "partition", "choked replica", "narrow link", "starved replica", "handover", "lagging minority", "broken link",
+	"stepped clocks", "wrong wall clock", "salvage", "retention limit",
 }
 
 // allowSplits takes out of a plan what the oracle cannot follow across a split.
 func (p *plan) allowSplits() {
 	others := []string{"operator", "revocation", "suspended gateway", "stranded edge", "edge crash", "edge pause",
-		"gateway reboot", "gateway silence", "gateway reset", "gateway clone", "old frame"}
+		"gateway reboot", "gateway silence", "gateway reset", "gateway clone", "old frame", "clock jump", "power cut of every node"}
 	p.Faults = slices.DeleteFunc(slices.Clone(p.Faults), func(name string) bool {
 		return !slices.Contains(faultsOfReplicas, name) && !slices.Contains(others, name)
 	})
-	p.UpgradeBy, p.Consumers, p.Holders, p.Strays, p.DiskBudget = 0, 0, 0, 0, 1<<30
+	p.UpgradeBy, p.Consumers, p.Holders = 0, 0, 0
+	if p.DiskBudget < 1<<30 {
+		p.Strays = max(p.Strays, 0.02) // so that nearly every write is to a topic that the clerks read
+	}
 	p.FaultEvery *= 2 // a fork needs all the new replicas and the edges at once
 }
 
@@ -72,7 +77,9 @@ func (w *World) startSplit(size int) *split {
 	s := &split{cast: w.newCast(size), from: w}
 	s.split, s.plan.Splits = s, true
 	s.parent = &cast{plan: s.parent.plan, machines: s.parent.machines} // the real one gets no heir
-	s.planned = c.owners.With(wire.GroupSplit{Parent: w.index, Stay: []wire.Key{wire.KeyOf("gw0")}, Lineup: s.frame()})
+	stay := []wire.Key{wire.KeyOf("gw0"), wire.KeyOf("control")}
+	slices.SortFunc(stay, wire.CompareKeys)
+	s.planned = c.owners.With(wire.GroupSplit{Parent: w.index, Stay: stay, Lineup: s.frame()})
 
 	p := w.plan
 	p.Replicas, p.Gateways, p.Consumers, p.ClockRate, p.Group = size, 0, 0, 0, wire.Group{Index: len(c.groups), Count: 1}
@@ -140,9 +147,11 @@ func (o *oracle) followSplit(e vsr.Entry) {
 	s.parent.heir, s.parent.forkedAt = s.cast, e.Op
 	c.groups, c.owners = append(c.groups, g), o.reference.Splits().Map
 	g.healed, g.oracle = w.healed, o.branch(g)
+	g.mqtt, g.expiries.lives, g.controlRoom = w.mqtt, w.expiries.lives, w.controlRoom.inheritedBy(g)
 	for _, m := range g.machines {
 		m.w = g
 	}
+	g.noteWalls()
 	g.startCouriers()
 	s.born()
 }
@@ -192,11 +201,20 @@ func (c *cluster) awaitSplits() {
 }
 
 // playSplits is play for a cluster that grows.
-func (w *World) playSplits() Result {
+func (w *World) playSplits(seed uint64, with features) Result {
 	w.plan.allowSplits()
+	if with.orders || with.mqtt {
+		w.plan.Limits.Topics = max(w.plan.Limits.Topics, 64)
+	}
 	w.guard(func() {
 		w.logf("plan %+v", w.plan)
 		w.start()
+		if with.expiries { // only the valves listen, for the same reason
+			w.expiries = expiries{dice: rand.New(rand.NewPCG(seed, 1)), lives: map[*write]*life{}}
+		}
+		if with.orders && w.plan.DiskBudget >= 1<<30 {
+			w.addControlRoom(seed).work()
+		}
 		w.cluster.splitOften()
 		w.addBilling(pick(w.rand, 0, 2)).work()
 		w.self.after(300*ms, w.misbehave)

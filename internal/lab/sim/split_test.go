@@ -201,3 +201,39 @@ func TestAHealedConnectionBringsAReadersChoiceOfGroupBeforeItsRequests(t *testin
 		}
 	})
 }
+
+func TestADamagedDiskOfAParentIsSalvagedBeforeItsChildServes(t *testing.T) {
+	t.Parallel()
+	p := splitPlan()
+	p.SegmentSize, p.VSR.CheckpointBytes = 1024, 1024
+	script(t, p, func(w *World, old []*machine) {
+		for range 60 {
+			w.put()
+		}
+		s := w.startSplit(3)
+		w.awaitProposal(s.cast, func() {
+			for _, m := range s.machines {
+				m.crash(true)
+			}
+		})
+		w.until("the fork was committed", s.forked)
+		w.put()
+		w.runFor(time.Second)
+		w.salvageDamaged(old[0], old[0].fs.Clone(1))
+		w.expect(w.Paths["salvage: over a hole"] == 1, "the salvage has crossed a hole in the log")
+		for _, m := range s.machines {
+			m.start()
+		}
+	})
+}
+
+func TestAChildIsSalvagedAtEachOfItsFirstEntries(t *testing.T) {
+	t.Parallel()
+	script(t, splitPlan(), func(w *World, _ []*machine) {
+		s := w.startSplit(3)
+		w.until("the fork was committed", s.forked)
+		for m := s.machines[0]; s.awaited() != ""; w.runFor(ms / 2) {
+			w.expect(s.child.salvage(m, m.fs.Clone(1), time.Minute) != nil, "the disk gives a successor")
+		}
+	})
+}

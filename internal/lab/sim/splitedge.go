@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -61,4 +62,25 @@ func (e childEdge) Discard() {
 	e.family.hosts = slices.DeleteFunc(slices.Clone(e.family.hosts), func(member *edgeHost) bool { return member == e.edgeHost })
 	e.severAll()
 	e.proc = &process{w: e.w, dead: true}
+}
+
+// askAsGuest takes a moved gateway's request about its position on commands to the first group, as a door does.
+func (c *connection) askAsGuest(f wire.Frame) {
+	first, now := c.edge.core, c.server.Now()
+	if c.guest == nil {
+		if c.guest, _ = first.Open(now, c.identity, edge.GuestTerms, c); c.guest == nil {
+			c.reset()
+			return
+		}
+		c.server.after(0, c.watchGuest)
+	}
+	first.Frame(now, c.guest, f, c)
+}
+
+func (c *connection) watchGuest() {
+	if c.ended {
+		c.edge.core.Closed(c.server.Now(), c.guest)
+	} else {
+		c.server.after(20*ms, c.watchGuest)
+	}
 }

@@ -41,12 +41,13 @@ func (o *oracle) ownerOf(name string) *oracle {
 }
 
 // disowns reports whether a logged command is of a gateway that another group owns. It must then have had no effect and no answer.
-func (o *oracle) disowns(e vsr.Entry, cred *credential, answer wire.Frame) bool {
-	if cred == nil || o.ownerOf(cred.name) == o {
+func (o *oracle) disowns(e vsr.Entry, cmd *wire.Command, answer wire.Frame) bool {
+	ofSession := cmd.Kind == wire.KindClose || cmd.DecodeSubmit(new(wire.Submit)) == nil
+	if o.ownerOf(string(cmd.Name)) == o || !ofSession {
 		return false
 	}
 	if answer != nil {
-		o.w.failf("op %d answers %s, which another group owns", e.Op, cred.name)
+		o.w.failf("op %d answers %s, which another group owns", e.Op, cmd.Name)
 	}
 	o.w.count("split: request logged after its gateway had moved", 1)
 	return true
@@ -55,7 +56,7 @@ func (o *oracle) disowns(e vsr.Entry, cred *credential, answer wire.Frame) bool 
 // catchUp gives a child's oracle what the first has been told meanwhile.
 func (o *oracle) catchUp() {
 	if c := o.w.cluster; c.owners.Version() > 0 {
-		o.writes = c.first().oracle.writes
+		o.writes, o.w.jumped = c.first().oracle.writes, c.first().jumped
 	}
 }
 
@@ -65,4 +66,16 @@ func (o *oracle) inheritedForOthers(wr *write) bool {
 	m, group := o.w.cluster.owners, o.w.index
 	made := m.SplitOf(group)
 	return made != nil && wr.commit <= made.At && (wire.Owner(m.Until(group+1), wr.device.cred.name) != group || m.IsCommand(wr.Topic))
+}
+
+// inheritedBy returns what a child's oracle knows of fleet commands: those in the log that it has copied.
+func (c *controlRoom) inheritedBy(child *World) *controlRoom {
+	if c == nil {
+		return nil
+	}
+	copies := map[wire.Commit]*recipient{}
+	for commit, r := range c.copies {
+		copies[commit] = new(*r)
+	}
+	return &controlRoom{w: child, copies: copies}
 }

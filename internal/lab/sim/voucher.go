@@ -48,8 +48,11 @@ func (o *oracle) checkVouched(wr *write, out gateway.Outcome) {
 	if o.salvaged && out.Status == gateway.Acknowledged && wr.commit != 0 && out.Commit != wr.commit {
 		o.w.failf("P7: write %d took effect at %d, and after a salvage again at %d", wr.index, wr.commit, out.Commit)
 	}
-	for _, cold := range wr.device.rest.cold {
-		if cold == wr && out.Status == gateway.Unknown && wr.commit == 0 && o.lost == nil {
+	rest := &wr.device.rest
+	for i, cold := range rest.cold {
+		opened := wr.device.cred.byNonce[rest.attempt.Nonce]
+		ran := wr.commit != 0 || opened != nil && i < len(opened.replies) // a write that the log refused has run, and its receipt may be gone
+		if cold == wr && out.Status == gateway.Unknown && !ran && o.lost == nil {
 			o.w.failf("P7: write %d was sent without asking first, and was given up though it never ran", wr.index)
 		}
 	}

@@ -101,7 +101,7 @@ func runWith(seed uint64, trace io.Writer, with features) Result {
 func (w *World) play(seed uint64, with features) Result {
 	r := w.rand
 	if with.split {
-		return w.playSplits()
+		return w.playSplits(seed, with)
 	}
 	if with.orders {
 		w.plan.Limits.Topics = max(w.plan.Limits.Topics, 64)
