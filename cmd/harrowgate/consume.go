@@ -28,6 +28,7 @@ type follower struct {
 	exec         string
 	replica      int
 	limit        uint64
+	last         bool
 	remove       bool
 	discard      bool
 	json         bool
@@ -65,6 +66,9 @@ command, and --json marks it.
 With --since and --until it prints just the records of that time, and fails if
 any may be gone. With --from it reads a backup, and needs no cluster.
 
+With --last it prints only each topic's newest record. It names the topics
+whose newest is gone, and then fails unless --skip-released is given.
+
 With --share, several workers divide the gateways among them. Each share of a
 name has its own position, and a second worker on a share ends the first.
 
@@ -75,6 +79,7 @@ On a cluster of several groups each gateway's records keep their order, and
   harrowgate consume meters/ --dir demo --name billing --share 0/4 --follow >> billing-0.txt
   harrowgate consume meters/ --dir demo --name archive --follow --exec 'gzip >> archive.gz && sync archive.gz'
   harrowgate consume alarms/ --dir demo --since 2h
+  harrowgate consume meters/ --dir demo --last --json
   harrowgate consume meters/ --from /mnt/backups/grid --since 2027-01-06 --until 2027-01-07
   harrowgate consume --edges edge1:7500 --credential reader.pem --after 1200 --limit 10`,
 		Args: arguments(0, 1, "at most one topic prefix"),
@@ -83,6 +88,7 @@ On a cluster of several groups each gateway's records keep their order, and
 	f.addFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.exec, "exec", "", "give each batch of records to this shell `command`, and move the position only if it reads them all and succeeds")
+	flags.BoolVar(&f.last, "last", false, "print only the newest record of each topic")
 	flags.BoolVar(&f.remove, "delete", false, "delete the position of --name, with all its shares, and print nothing")
 	flags.BoolVar(&f.discard, "discard", false, "move the position of --name even though the records go to a pipe, a socket, a terminal, /dev/null or a file without a name, or --since passes over unread ones")
 	flags.StringVar(&f.after, "after", "", "start after this commit number or `cursor`; with --name, what lies before it counts as read")
@@ -98,6 +104,9 @@ On a cluster of several groups each gateway's records keep their order, and
 }
 
 func (f *follower) run(cmd *cobra.Command, args []string) error {
+	if f.last {
+		return f.printLast(cmd, args)
+	}
 	if cmd.Flags().Changed("replica") {
 		f.cfg.Replica = &f.replica
 	}

@@ -31,6 +31,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/streamdoor"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/question"
 )
 
 const (
@@ -123,13 +124,16 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		herald.run(ctx, s.links, s.hub.Log.Warn)
 		return nil
 	})
+	var calls httpsdoor.Door
 	admit := func(conn *tls.Conn, socket *accept.Socket) {
 		if state := conn.ConnectionState(); state.NegotiatedProtocol == renewal.ALPN {
 			socket.Charge(state.PeerCertificates[0].Subject.CommonName, func() { _ = socket.Close() })
 			s.desk.Serve(ctx, conn)
 			return
 		}
-		if !s.takesAnnouncement(conn, socket) {
+		if conn.ConnectionState().NegotiatedProtocol == question.Protocol {
+			calls.AdmitForLast(conn, socket)
+		} else if !s.takesAnnouncement(conn, socket) {
 			streams[s.home(conn)].Admit(conn, socket)
 		}
 	}
@@ -142,7 +146,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		return err
 	}
 	s.acceptor.Line = commands.Lines.Admit
-	calls := httpsdoor.Door{
+	calls = httpsdoor.Door{
 		Groups: s.live, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: s.mostReplicas,
 		Patience: cmp.Or(options.CallPatience, DefaultCallPatience),
 		Status:   func() any { return s.status() },
@@ -156,7 +160,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	}
 
 	streamTLS := s.clientTLS()
-	streamTLS.NextProtos = append(streamTLS.NextProtos, renewal.ALPN)
+	streamTLS.NextProtos = append(streamTLS.NextProtos, renewal.ALPN, question.Protocol)
 
 	start := func(run func(context.Context)) {
 		group.Go(func() error { run(ctx); return nil })

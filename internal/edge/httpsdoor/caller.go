@@ -3,6 +3,7 @@ package httpsdoor
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"slices"
 	"syscall"
 	"time"
@@ -36,12 +37,17 @@ type caller struct {
 	refusal    error
 	answers    chan wire.Message
 	positioned bool // in several groups, since its last read
+	onlyLast   bool // see AdmitForLast
 }
 
 // newCaller counts a connection against its credential before its first call.
-func (d *Door) newCaller(conn *tls.Conn, heard []wire.Commit) *caller {
-	layout := d.Groups.Now()
-	c := &caller{door: d, layout: layout, tls: conn, heard: layout.Extend(heard), answers: make(chan wire.Message, 1)}
+func (d *Door) newCaller(shaken net.Conn, heard []wire.Commit) *caller {
+	side, onlyLast := shaken.(sideConn)
+	if onlyLast {
+		shaken = side.Conn
+	}
+	conn, layout := shaken.(*tls.Conn), d.Groups.Now()
+	c := &caller{door: d, layout: layout, tls: conn, onlyLast: onlyLast, heard: layout.Extend(heard), answers: make(chan wire.Message, 1)}
 	c.identity, c.refusal = hub.Identify(conn)
 	if c.refusal != nil { // the handshake admits no other certificate without an identity
 		c.refusal = errOnlyEnrols

@@ -48,11 +48,14 @@ type Door struct {
 
 	listCalls atomic.Int32 // see maxListCalls
 	asking    atomic.Int32 // see maxAsking
+	longLists atomic.Int32 // see maxLongLists
+	shaken    atomic.Pointer[shakenListener]
 }
 
 // Serve takes connections from l until ctx ends, which must also close l.
 func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config) error {
 	shaken := &shakenListener{Listener: l, conns: make(chan net.Conn), done: ctx.Done()}
+	d.shaken.Store(shaken)
 	first := d.Groups.First.Set[0].Hub
 	var callers sync.Map // of *caller, by net.Conn
 	web := &http.Server{
@@ -66,7 +69,7 @@ func (d *Door) Serve(ctx context.Context, l *net.TCPListener, config *tls.Config
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			first.Workers.Add(1)
 			heard, _ := shaken.heard.LoadAndDelete(conn)
-			c := d.newCaller(conn.(*tls.Conn), heard.([]wire.Commit))
+			c := d.newCaller(conn, heard.([]wire.Commit))
 			callers.Store(conn, c)
 			return context.WithValue(ctx, callerKey{}, c)
 		},
@@ -113,7 +116,7 @@ type shakenListener struct {
 	done  <-chan struct{}
 }
 
-func (l *shakenListener) offer(conn *tls.Conn, socket *accept.Socket, heard []wire.Commit) {
+func (l *shakenListener) offer(conn net.Conn, socket *accept.Socket, heard []wire.Commit) {
 	l.heard.Store(conn, heard)
 	select {
 	case l.conns <- conn:

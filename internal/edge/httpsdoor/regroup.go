@@ -5,6 +5,7 @@ import (
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/proto/cursor"
+	"corvale.example/harrowgate/internal/proto/question"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -58,7 +59,7 @@ func (c *call) awaitSplits() bool {
 }
 
 func (c *call) obstacle() edge.Obstacle {
-	if c.query.Has("cursor") {
+	if c.query.Has("cursor") || c.r.URL.Path == question.LastPath {
 		return 0
 	}
 	return edge.NoCursor

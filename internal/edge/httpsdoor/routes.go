@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/question"
 	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -53,6 +54,7 @@ var allRoutes = []route{
 	{http.MethodPut, "/v1/commands/{id}", []string{"expires", "expires_in"}, (*call).sendCommand},
 	{http.MethodGet, "/v1/commands/{id}", []string{"list"}, (*call).commandStatus},
 	{http.MethodDelete, "/v1/commands/{id}", nil, (*call).cancelCommand},
+	{http.MethodGet, question.LastPath, []string{"prefix"}, (*call).lastRecords},
 	{http.MethodPost, "/v1/gateways/silent", []string{"for"}, (*call).silentGateways},
 	{http.MethodGet, "/v1/gateways/tag", []string{"name", "tag"}, (*call).storedTag},
 	{http.MethodGet, "/v1/admin/status", nil, (*call).status},
@@ -114,6 +116,9 @@ func serving(handle func(*call) error) http.HandlerFunc {
 }
 
 func (rt route) serve(c *call) (err error) {
+	if c.onlyLast && rt.path != question.LastPath {
+		return errors.New("make this call at the edge's HTTPS port")
+	}
 	if c.query, err = parseQuery(c.r.URL.RawQuery, rt.parameters); err != nil {
 		return err
 	}
