@@ -16,6 +16,12 @@ func (n *Node) judgeHealth() {
 	})
 }
 
+// CheckpointShouldYield reports whether writes are waiting for this replica's disk, and a checkpoint can wait for them.
+// On a tight disk it cannot, since the log is trimmed only behind it.
+func (n *Node) CheckpointShouldYield() bool {
+	return n.health.DiskHoldsUpWrites() && !n.budget.Space(0).IsTight()
+}
+
 // reporter adds what only the node knows to what its beats say of its health.
 type reporter struct {
 	vsr.Health

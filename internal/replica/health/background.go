@@ -125,6 +125,13 @@ func (m *Monitor) needed(i int) bool {
 	return m.outlook.Primary >= 0 && (m.turn(i) == 0 || m.replicas[i].inStep() && before < m.quorum()-1)
 }
 
+// DiskHoldsUpWrites reports whether writes are waiting while this replica is in step, and has time to spare for applying them.
+// If it has none, a checkpoint had better end soon, since applying is slower meanwhile.
+func (m *Monitor) DiskHoldsUpWrites() bool {
+	const noTimeToSpare = 0.7
+	return m.ofPrimary.wait > backgroundWait && m.InStep(m.self) && m.busy < noTimeToSpare && m.margin() >= 0
+}
+
 // Affords implements [vsr.Health]. A replica's owner asks it too, of reads from its own disk.
 func (m *Monitor) Affords(source int) bool { return m.background.credit > 0 || !m.paced(source) }
 

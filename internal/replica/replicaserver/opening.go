@@ -46,7 +46,8 @@ func (s *server) openStore(ctx context.Context) (*store.Store, vsr.Recovered, er
 	return store.Open(s.options.FS, store.Identity{Cluster: s.config.History(), Replica: s.config.Index}, store.Options{
 		SegmentSize: store.SegmentSizeFor(int64(s.config.DiskBudget)),
 		CheckLater:  true, Load: replica.Preload,
-		Patient: func(fs vfs.FS) vfs.FS { return waitForSpace(ctx, fs, s.log) },
+		Patient:  func(fs vfs.FS) vfs.FS { return waitForSpace(ctx, fs, s.log) },
+		NewPacer: func() store.Pacer { return s.newPacer(ctx) },
 		Checked: func(bytes, total int64) {
 			s.opening.checked.Add(bytes)
 			s.opening.total.Store(total)

@@ -149,7 +149,7 @@ func (s *Store) writeCheckpoint(at vsr.Header, state io.WriterTo) error {
 	if err != nil {
 		return err
 	}
-	out := &appender{file: f, block: s.fs.BlockSize(), buf: s.checkpointBuffer()}
+	out := new(s.checkpointAppender(f))
 	if err := errors.Join(encodeCheckpoint(out, s.id.Cluster, at, state), f.Close()); err != nil {
 		return err
 	}

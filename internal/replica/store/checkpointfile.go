@@ -29,14 +29,10 @@ const (
 	pageSize          = 4096
 	pageContents      = pageSize - 8
 
-	// checkpointPiece is how much of a checkpoint is written between syncs. A
+	// checkpointPiece is how much of a checkpoint is written between syncs, unless a Pacer changes that. A
 	// sync of the log flushes the device's whole cache, so it pays for at most
 	// this much of a checkpoint.
 	checkpointPiece = 256 << 10
-	// Where a sync takes 20 ms, a gigabyte of those would take over a minute. So the piece
-	// doubles whenever the file is piecesPerDoubling times as long, up to largestPiece.
-	piecesPerDoubling = 64
-	largestPiece      = 2 << 20
 )
 
 var errBadCheckpoint = fmt.Errorf("the checkpoint is damaged, so %w", vsr.ErrMissing)
@@ -54,17 +50,39 @@ func checkPage(op vsr.Op, off int64, b []byte) (contents, rest []byte, err error
 	return b[:n], b[n+8:], nil
 }
 
+// A Pacer sizes and spaces the pieces of one checkpoint.
+type Pacer interface {
+	// Pace calls write, which writes and syncs a piece, and may then wait. It returns the size of
+	// the next piece, which is that of the first times a power of two.
+	Pace(size int, write func() error) (next int, err error)
+}
+
+func (s *Store) checkpointAppender(f vfs.File) appender {
+	a := appender{file: f, block: s.fs.BlockSize(), buf: s.checkpointBuffer()}
+	if s.opts.NewPacer != nil {
+		a.pacer = s.opts.NewPacer()
+	}
+	return a
+}
+
+// writePiece writes and syncs a full buffer.
+func writePiece(a *appender) error {
+	if a.pacer == nil {
+		return a.sync(0)
+	}
+	next, err := a.pacer.Pace(len(a.buf), func() error { return a.sync(0) })
+	if err == nil && next != len(a.buf) {
+		a.buf = vfs.Aligned(next, a.block) // a full one leaves nothing buffered
+	}
+	return err
+}
+
 // appendPaced appends b and syncs each time the buffer fills.
 func appendPaced(a *appender, b []byte) error {
 	for len(b) > 0 {
 		if a.n == len(a.buf) {
-			if err := a.sync(0); err != nil {
+			if err := writePiece(a); err != nil {
 				return err
-			}
-			if piece := len(a.buf); piece >= checkpointPiece && piece < largestPiece && a.end() >= piecesPerDoubling*int64(piece) {
-				larger := vfs.Aligned(2*piece, a.block)
-				copy(larger, a.buf[:a.n])
-				a.buf = larger
 			}
 		}
 		n := min(len(b), len(a.buf)-a.n)

@@ -55,6 +55,8 @@ type appender struct {
 	base  int64
 	n     int
 	size  int64 // of the file, which may hold older contents after the end
+
+	pacer Pacer // if set, for appendPaced
 }
 
 // end returns the number of bytes appended.

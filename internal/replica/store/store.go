@@ -59,6 +59,8 @@ type Options struct {
 	// Patient, if set, returns a folder that waits for space where the one that it is given finds none.
 	// The store spends its reserve first.
 	Patient func(vfs.FS) vfs.FS
+	// NewPacer, if set, is called for each checkpoint that is written or received.
+	NewPacer func() Pacer
 }
 
 func (o Options) withDefaults() Options {

@@ -88,7 +88,7 @@ func (s *Store) startIncoming(c vsr.Chunk) error {
 	if err != nil {
 		return err
 	}
-	s.incoming = &incoming{c.Op, c.Size, appender{file: f, block: s.fs.BlockSize(), buf: s.checkpointBuffer()}}
+	s.incoming = &incoming{c.Op, c.Size, s.checkpointAppender(f)}
 	return nil
 }
 
