@@ -12,7 +12,8 @@ const (
 	// A sync that grows a file must also write the file's size and extents. So
 	// an append of at most smallAppend bytes that grows the file writes
 	// zeroAhead bytes of zeros after itself, for the next ones to overwrite.
-	// That writes the log twice, which costs a larger append more than those records do.
+	// That writes the log twice, which costs a larger append more than those records do. So
+	// it is not done for a small append among large ones.
 	smallAppend = 16 << 10
 	zeroAhead   = 256 << 10
 )
@@ -153,7 +154,8 @@ func (s *Store) write(w *segmentWriter, entries []vsr.Entry, synced func(*vsr.En
 		w.ends = append(w.ends, w.end())
 	}
 	var ahead int64
-	if w.end()-start <= smallAppend {
+	w.usual += (w.end() - start - w.usual) / 16
+	if max(w.end()-start, w.usual) <= smallAppend {
 		ahead = s.zerosAhead()
 	}
 	if w.allocated > 0 {

@@ -69,6 +69,8 @@ type segmentWriter struct {
 	allocated int64 // appends up to here need not ask for space
 	series    series
 	ends      []int64 // of the frames of the last write
+
+	usual int64 // about the mean size of the latest appends
 }
 
 func (s *Store) segmentBuffer() []byte { return newBuffer(s.fs, min(maxWrite, s.opts.SegmentSize)) }
