@@ -214,3 +214,34 @@ func TestAStandbyTrimsItsLogAndARehearsalNeedsNoStoreAndStopsNothing(t *testing.
 	backUp()
 	east.expectSorted("t", unread, east.store("east", 3))
 }
+
+func TestAStandbyFollowsItsClusterThroughASplit(t *testing.T) {
+	east, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
+	east.background("backup", "--follow", "--to", to)
+	before := east.storeWidely("before")
+	began := east.awaitBackup(to)
+	west := east.warmStandby(to)
+	west.awaitStandby(began)
+	west.commandFails(argv("standby grow"), "no replica of this standby has seen a group 1")
+
+	east.resize("split 0")
+	after := east.storeWidely("after")
+	split := east.awaitBackup(to)
+	west.awaitStandby(split)
+	west.eventually("the standby asks to grow", func() error {
+		s, err := standby.Open(west.Config)
+		west.must(err)
+		if s.Survey(west.ctx()); s.Lacking() == nil {
+			return errors.New("it lacks no group")
+		}
+		return nil
+	})
+	west.commandFails(argv("standby status"), "harrowgate standby grow")
+	west.commandFails(argv("promote --rehearsal"), "harrowgate standby grow")
+
+	west.command(argv("standby grow"))
+	added, err := west.Successors()
+	west.must(err, local.Each(added, (*local.Replica).Start))
+	west.eventually("the standby is promoted", func() error { _, err := west.tryCommand("promote", "--rehearsal"); return err })
+	west.expectSorted("t", before, after, west.storeWidely("west"))
+}

@@ -196,11 +196,7 @@ func (r splitReport) write(w io.Writer) {
 		return
 	}
 	fmt.Fprintf(w, "Group %d is to get half of the gateways of group %d. These are its replicas:\n\n", r.Child, r.Parent)
-	tableRow(w, "COPY", "TO", "AND RUN THERE", "IT ANSWERS AT")
-	for _, f := range r.New {
-		tableRow(w, f.Dir, f.Host, "harrowgate replica --dir "+filepath.Base(f.Dir), describeAddresses(f.Addresses.(config.ReplicaAddresses)))
-	}
-	fmt.Fprintln(w)
+	writeFoldersToStart(w, r.New)
 	if len(r.Kept) > 0 {
 		fmt.Fprintf(w, "These do not move, since they may write commands or were given with --keep: %s.\n", splitting.Some(r.Kept))
 	}
@@ -208,4 +204,12 @@ func (r splitReport) write(w io.Writer) {
 		fmt.Fprintln(w, `If "harrowgate up" runs this cluster, it starts them by itself.`)
 	}
 	fmt.Fprintf(w, "The split is done when this returns: harrowgate status --wait --timeout 1d --dir %s\n", shellWords(r.dir))
+}
+
+func writeFoldersToStart(w io.Writer, folders []nodeFolder) {
+	tableRow(w, "COPY", "TO", "AND RUN THERE", "IT ANSWERS AT")
+	for _, f := range folders {
+		tableRow(w, f.Dir, f.Host, "harrowgate replica --dir "+filepath.Base(f.Dir), describeAddresses(f.Addresses.(config.ReplicaAddresses)))
+	}
+	fmt.Fprintln(w)
 }

@@ -38,7 +38,7 @@ The new folder has a copy of the authority's key, and each replica's has that of
 		Args:    cobra.NoArgs,
 	}
 	flags := addSuccessorFlags(cmd)
-	cmd.AddCommand(newStandbyStatusCommand())
+	cmd.AddCommand(newStandbyStatusCommand(), newStandbyGrowCommand())
 	return onFolder(cmd, func(ctx context.Context, op *operator, _ []string) error {
 		restore, err := flags.restore(op.cluster)
 		var key []byte
@@ -81,6 +81,7 @@ It exits non-zero unless every node could be promoted, and has the last 30 s.`,
 		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 		defer cancel()
 		c.Survey(ctx)
+		err = c.Lacking()
 		for _, n := range c.Nodes {
 			if problem := standbyProblem(n); problem != "" {
 				err = cmp.Or(err, fmt.Errorf("%s: %s", n.Name, problem))

@@ -154,12 +154,7 @@ func (c Cluster) spreadAddresses() error {
 	}
 	for i := range c.Edges {
 		e := Edge{Dir: c.EdgeDir(i)}
-		errs = append(errs, rewrite(e.Dir, &e, func() {
-			e.Groups, e.Resized, e.Replicas, e.Former = c.Groups, c.Resized, c.linkAddresses(), c.formerLinks()
-			if e.Splits = c.Splits; len(c.Splits) > 0 {
-				e.Commands = c.Commands
-			}
-		}))
+		errs = append(errs, rewrite(e.Dir, &e, func() { e.setRoster(c.Roster()) }))
 	}
 	return errors.Join(errs...)
 }

@@ -122,12 +122,12 @@ func (s source) restore(ctx context.Context, from *backup.Archive, c config.Clus
 	return Restored{group, rebuild.Through, report}, err
 }
 
-// standbyRoom is how often a cluster can be resized before its standby must be made again.
-const standbyRoom = 9
+// StandbyRoom is how often a cluster can be resized or split before its standby must be made again.
+const StandbyRoom = 9
 
 // Standby makes a successor without data, and has fill add to its folders. Its replicas each run a [Rebuild], until a [Promotion].
 func (r Restore) Standby(ctx context.Context, fill func(config.Cluster) error) (config.Cluster, error) {
-	from, shape, _, err := r.survey(ctx, time.Time{}, standbyRoom)
+	from, shape, _, err := r.survey(ctx, time.Time{}, StandbyRoom)
 	if err != nil {
 		return shape, err
 	}

@@ -41,17 +41,19 @@ type mirror struct {
 	log      *slog.Logger
 	standing *atomic.Pointer[Standing]
 
-	orders    chan func()
-	interrupt atomic.Pointer[context.CancelFunc] // ends the present round
-	heldUntil time.Time
-	settled   bool
+	orders     chan func()
+	interrupt  atomic.Pointer[context.CancelFunc] // ends the present round
+	heldUntil  time.Time
+	settled    bool
+	toldGroups atomic.Int64 // see inquiry
 
-	archive  *backup.Archive
-	rebuild  *salvage.Rebuild // nil while the data folder is closed
-	outgrown bool
-	facts    int // the number of those that it has saved
-	names    past.Names
-	revoked  *blocklist.List
+	archive *backup.Archive
+	rebuild *salvage.Rebuild // nil while the data folder is closed
+	groups  config.GroupMap  // see Standing
+	lineup  int
+	facts   int // the number of those that it has saved
+	names   past.Names
+	revoked *blocklist.List
 }
 
 func newMirror(replica config.Replica, log *slog.Logger, standing *atomic.Pointer[Standing]) (m *mirror, err error) {
@@ -122,7 +124,8 @@ func (m *mirror) round(ctx context.Context, last vsr.Op) {
 }
 
 func (m *mirror) publish(trouble string, interrupted bool) {
-	s := Standing{Trouble: trouble, Interrupted: interrupted, Outgrown: m.outgrown, Grafted: m.mark.Grafted, Ready: m.mark.Grafted != nil, Names: m.names.Bytes()}
+	s := Standing{Trouble: trouble, Interrupted: interrupted, Grafted: m.mark.Grafted, Ready: m.mark.Grafted != nil, Names: m.names.Bytes()}
+	s.Map, s.Lineup, s.Outgrown, s.Incomplete = m.groups, m.lineup, m.outgrown(), m.groups.Count() > m.mark.Groups
 	if r := m.rebuild; r != nil && r.Ready() {
 		s.Ready, s.Through, s.Head, s.Told = true, r.Through, r.Head(), r.Told()
 	}
@@ -164,21 +167,51 @@ func (m *mirror) advance(ctx context.Context, last vsr.Op) error {
 	if all.Cluster != m.mark.Parent {
 		return fmt.Errorf("%v now has a backup of another cluster", m.archive.Store)
 	}
-	if m.outgrown = len(all.Groups) != m.mark.Groups || all.Lineup >= m.config.Credential.Lineup; m.outgrown {
-		return errors.New("the old cluster has been split, or resized many times, since this standby was made; make a new one")
+	if err := m.learnGroups(all); err != nil {
+		return err
 	}
 	if err := m.saveFacts(ctx, all, group); err != nil {
 		return err
 	}
-	plan, ok := all.Plan(group, time.Time{})
-	if !ok {
-		return errors.New("the backup has yet to finish its first copy")
+	plan, err := m.plan(all, group)
+	if err != nil {
+		return err
 	}
 	if err := m.rebuild.Advance(ctx, m.archive, plan, last); err != nil || m.mark.History == plan.Chain.History {
 		return err
 	}
 	m.mark.History = plan.Chain.History
 	return m.mark.save(m.config.Dir)
+}
+
+func (m *mirror) outgrown() bool { return m.lineup >= m.config.Credential.Lineup }
+
+// learnGroups notes how many groups the old cluster and the standby have.
+func (m *mirror) learnGroups(all *catalog.Catalog) (err error) {
+	if m.lineup = all.Lineup; m.outgrown() {
+		return errors.New("the old cluster has been resized or split too often since this standby was made; make a new one")
+	}
+	if all.Map != nil {
+		m.groups, err = config.GroupMapOf(all.Map)
+	}
+	if told := int(m.toldGroups.Load()); err == nil && told > m.mark.Groups {
+		m.mark.Groups = told
+		err = m.mark.save(m.config.Dir)
+	}
+	return err
+}
+
+// plan returns what to copy. A split's child follows its parent up to the split, until the backup has a copy of its own.
+func (m *mirror) plan(all *catalog.Catalog, group int) (catalog.Plan, error) {
+	if plan, ok := all.Plan(group, time.Time{}); ok {
+		return plan, nil
+	}
+	if split := all.Map.SplitOf(group); split != nil && m.rebuild.Head().Last <= split.At {
+		if plans, err := all.Plans(time.Time{}); err == nil && group < len(plans) {
+			return plans[group], nil
+		}
+	}
+	return catalog.Plan{}, errors.New("the backup has yet to finish its first copy")
 }
 
 func (m *mirror) saveFacts(ctx context.Context, all *catalog.Catalog, group int) error {
@@ -219,7 +252,11 @@ func (m *mirror) empty() error {
 	return vfs.OS(m.config.DataDir()).SyncDir()
 }
 
-func (m *mirror) hold(ctx context.Context) error {
+func (m *mirror) inquire(ctx context.Context, order inquiry) error {
+	if !order.Hold {
+		m.toldGroups.Store(int64(order.Groups))
+		return nil
+	}
 	return m.obey(ctx, func(soon context.Context) error {
 		m.round(soon, math.MaxUint64)
 		return nil

@@ -62,11 +62,11 @@ func (n *node) wait(ctx context.Context, address, metrics string) error {
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		refuse(w, http.StatusServiceUnavailable, errWaiting.Error())
 	})
-	mux.Handle("POST "+pathStanding, handle(n, func(ctx context.Context, hold bool) error {
-		if !hold || n.mirror == nil {
+	mux.Handle("POST "+pathStanding, handle(n, func(ctx context.Context, order inquiry) error {
+		if n.mirror == nil {
 			return nil
 		}
-		return n.mirror.hold(ctx)
+		return n.mirror.inquire(ctx, order)
 	}))
 	mux.HandleFunc("POST "+pathStart, func(w http.ResponseWriter, r *http.Request) {
 		if handle(n, n.start)(w, r); !Waits(n.dir) {
@@ -99,7 +99,7 @@ func Metrics(s Standing) []telemetry.Metric {
 		behind = time.Since(s.Through)
 	}
 	return []telemetry.Metric{
-		telemetry.Flag("standby_ready", "Whether a standby's node could be promoted.", s.Ready && !s.Outgrown),
+		telemetry.Flag("standby_ready", "Whether a standby's node could be promoted.", s.Ready && !s.Outgrown && !s.Incomplete),
 		telemetry.Gauge("standby_behind_seconds", "The age of the last entry that a standby's replica has.", behind.Seconds()),
 	}
 }
@@ -114,6 +114,8 @@ func (n *node) start(ctx context.Context, order startOrder) error {
 	}
 	if err == nil && n.mirror != nil {
 		err = n.mirror.settle(ctx, order)
+	} else if err == nil {
+		err = order.Roster.Extend(n.dir)
 	}
 	if err == nil {
 		err = config.WritePrivate(filepath.Join(n.dir, config.CredentialFile), order.Credential)

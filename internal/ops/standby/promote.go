@@ -88,7 +88,7 @@ func (c *Cluster) From() string { return c.mark.From }
 
 // Survey asks every node how it stands.
 func (c *Cluster) Survey(ctx context.Context) {
-	askAll(ctx, c.Nodes, pathStanding, func(*Node) any { return false })
+	askAll(ctx, c.Nodes, pathStanding, func(*Node) any { return inquiry{Groups: c.folder.GroupCount()} })
 }
 
 func askAll(ctx context.Context, nodes []*Node, path string, order func(*Node) any) {
@@ -170,7 +170,7 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 		if err != nil {
 			return nil, err
 		}
-		orders[n] = startOrder{credential.PEM(), c.mark.Decided.Groups[credential.Group.Index].SeamHead, slices.Contains(c.mark.Decided.Needed, n.Name)}
+		orders[n] = startOrder{credential.PEM(), c.mark.Decided.Groups[credential.Group.Index].SeamHead, slices.Contains(c.mark.Decided.Needed, n.Name), c.folder.Roster()}
 	}
 	if _, err := c.folder.Renew(authority, pki.AdminName); err != nil {
 		return nil, err
@@ -189,7 +189,7 @@ func (c *Cluster) hold(ctx context.Context) {
 		for _, n := range c.Nodes {
 			before[n] = n.Head.Op
 		}
-		askAll(ctx, those(c.Nodes, waiting), pathStanding, func(*Node) any { return true })
+		askAll(ctx, those(c.Nodes, waiting), pathStanding, func(*Node) any { return inquiry{Hold: true} })
 		gaining, c.Troubles = false, nil
 		for group := range c.folder.GroupCount() {
 			if n, err := c.furthest(group); err == nil && n.Trouble != "" {
@@ -202,6 +202,9 @@ func (c *Cluster) hold(ctx context.Context) {
 
 // decide has the replicas add the seam, and saves the outcome.
 func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace bool) error {
+	if err := c.Lacking(); err != nil {
+		return fmt.Errorf("nothing was promoted: %w", err)
+	}
 	leaders, facts := make([]*Node, c.folder.GroupCount()), make([]backup.Facts, c.folder.GroupCount())
 	for group := range leaders {
 		var err error
@@ -240,7 +243,7 @@ func (c *Cluster) furthest(group int) (best *Node, _ error) {
 		case n.Promoted:
 			return nil, fmt.Errorf("%s has been promoted from another copy of this folder; go on from that one", n.Name)
 		case n.Outgrown:
-			return nil, errors.New(`the old cluster has been split, or resized many times, since this standby was made; use "harrowgate restore"`)
+			return nil, errors.New(`the old cluster has been resized or split too often since this standby was made; use "harrowgate restore"`)
 		case n.Ready && (best == nil || best.Grafted == nil && (n.Grafted != nil || n.Head.Last > best.Head.Last)):
 			best = n
 		}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -16,12 +17,18 @@ import (
 // A waiting node takes these from operators, on the port that they use later. Each answer is its Standing.
 // Both are in gob, since a seam has names that need not be UTF-8.
 const (
-	pathStanding = "/v1/standby"       // of bool: whether to catch up once more, and then hold still
+	pathStanding = "/v1/standby"       // of inquiry
 	pathGraft    = "/v1/standby/graft" // of graftOrder
 	pathStart    = "/v1/standby/start" // of startOrder
 
 	maxMessage = 1 << 30
 )
+
+// An inquiry asks a node how it stands.
+type inquiry struct {
+	Hold   bool // it is to catch up once more, and then hold still
+	Groups int  // that the standby has, by the operator's folder
+}
 
 // A graftOrder has a replica add a seam after one entry.
 type graftOrder struct {
@@ -37,6 +44,8 @@ type startOrder struct {
 	Head vsr.Header
 	// Needed says that the group cannot start without this replica, so its empty folder must count as whole.
 	Needed bool
+	// Roster is for an edge, which lacks any group that Grow has added.
+	Roster config.Roster
 }
 
 // errStarted is the answer of a node that no longer waits.

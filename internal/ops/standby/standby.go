@@ -39,6 +39,8 @@ type mark struct {
 	Parent string `json:"parent"`           // the id of the cluster that it is of
 	Groups int    `json:"groups"`           // that the standby has
 	Origin string `json:"origin,omitempty"` // the folder that the standby was made from
+	// Encrypted says that each replica's folder has keyFile.
+	Encrypted bool `json:"encrypted,omitempty"`
 
 	// History is that of the log which a replica has copied.
 	History config.ID `json:"history,omitzero"`
@@ -68,9 +70,15 @@ type Standing struct {
 	Ready   bool      `json:"ready"`
 	Through time.Time `json:"through,omitzero"` // the time of a replica's last entry
 	Trouble string    `json:"trouble,omitempty"`
-	// Outgrown says that the old cluster has changed so that this standby cannot replace it.
+	// Outgrown says that the old cluster has had so many lineups that this standby cannot replace it.
 	Outgrown bool   `json:"outgrown,omitempty"`
 	Grafted  *Graft `json:"-"`
+
+	// Map and Lineup are the old cluster's groups and its highest lineup, by the backup. The map is zero until the first split.
+	Map    config.GroupMap `json:"-"`
+	Lineup int             `json:"-"`
+	// Incomplete says that the standby has fewer groups than that, as far as this replica has been told.
+	Incomplete bool `json:"-"`
 
 	// Interrupted says that it was still reading the backup when it was told to hold still.
 	Interrupted bool `json:"-"`
@@ -96,6 +104,13 @@ func (m mark) save(dir string) error {
 	return config.WritePrivate(filepath.Join(dir, markFile), append(text, '\n'))
 }
 
+func (m mark) saveInReplica(dir string, key []byte) error {
+	if key == nil {
+		return m.save(dir)
+	}
+	return errors.Join(m.save(dir), config.WritePrivate(filepath.Join(dir, keyFile), key))
+}
+
 // Waits reports whether a node's folder is that of a standby which has yet to be promoted.
 func Waits(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, markFile))
@@ -113,11 +128,9 @@ func Make(ctx context.Context, r salvage.Restore, key []byte) (config.Cluster, e
 		if err != nil {
 			return err
 		}
-		m := mark{From: r.From.Store.String(), Parent: r.Old.ID.String(), Groups: c.GroupCount()}
+		m := mark{From: r.From.Store.String(), Parent: r.Old.ID.String(), Groups: c.GroupCount(), Encrypted: key != nil}
 		for place := range c.Replicas {
-			if err = errors.Join(err, m.save(c.ReplicaDir(place))); key != nil {
-				err = errors.Join(err, config.WritePrivate(filepath.Join(c.ReplicaDir(place), keyFile), key))
-			}
+			err = errors.Join(err, m.saveInReplica(c.ReplicaDir(place), key))
 		}
 		for place := range c.Edges {
 			err = errors.Join(err, m.save(c.EdgeDir(place)))
