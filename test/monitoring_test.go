@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"regexp"
@@ -34,7 +35,19 @@ func TestAlertsDashboardAndDocsNameRealMetrics(t *testing.T) {
 	several := localtest.Start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	_, fromSecondGroup := c.scrape(several.Config.Replicas[3].Metrics, "/metrics")
 	_, fromTheirEdge := c.scrape(several.Config.Edges[0].Metrics, "/metrics")
-	served := fromReplica + fromEdge + fromSecondGroup + fromTheirEdge
+	store := t.TempDir()
+	c.command([]string{"backup", "--to", store})
+	west, fromStandby := c.warmStandby(store), ""
+	c.eventually("the standby serves its metrics", func() error {
+		conn, err := net.Dial("tcp", west.Config.Replicas[0].Metrics)
+		if err != nil {
+			return err
+		}
+		conn.Close()
+		_, fromStandby = c.scrape(west.Config.Replicas[0].Metrics, "/metrics")
+		return mentions(fromStandby, []string{"harrowgate_standby_ready 1"})
+	})
+	served := fromStandby + fromReplica + fromEdge + fromSecondGroup + fromTheirEdge
 	for _, reading := range []string{"sessions 1", "writes_total 1", "edge_writes_applied_total 1", "replica_normal 1", "replica_edges 1",
 		`replica_normal{group="1"} 1`, `edge_group_ready{group="1"} 1`} {
 		if !strings.Contains(served, "\nharrowgate_"+reading+"\n") {
