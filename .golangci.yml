@@ -45,6 +45,7 @@ linters:
             - "**/internal/replica/broker/*.go"
             - "**/internal/replica/fates/*.go"
             - "**/internal/replica/offsets/*.go"
+            - "**/internal/replica/tagruns/*.go"
             - "**/internal/edge/kafkagroups/*.go"
             - "**/internal/replica/{mqttsessions,presence,retained}/*.go"
             - "**/internal/edge/mqttlease/*.go"

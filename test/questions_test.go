@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -118,4 +120,34 @@ func TestNoQuestionDeniesARecordThatARestoreHasLost(t *testing.T) {
 	c.output(argv("credential inspect meter --tag 89"), "Yes: ")
 	c.output(argv("credential inspect meter --tag 90"), "No longer known: ", "LOST")
 	c.output(argv("gateways --silent 1d"), "late\tunknown")
+}
+
+func TestBothSidesOfASplitReportAConsumersLag(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	read := argv("consume meters/ --name billing --discard --timeout 1m")
+	c.command(read)
+	c.splitGroup(0)
+	cluster, err := config.LoadCluster(c.Dir)
+	c.must(err)
+	awaitReadings := func(pattern string) {
+		t.Helper()
+		c.eventually("each primary says "+pattern, func() error {
+			found := 0
+			for _, replica := range cluster.AfterSplitting().Replicas {
+				_, served := c.scrape(replica.Metrics, "/metrics")
+				found += len(regexp.MustCompile(pattern).FindAllString(served, -1))
+			}
+			if found != 2 {
+				return fmt.Errorf("%d replicas do", found)
+			}
+			return nil
+		})
+	}
+	c.meterRound("a")
+	awaitReadings(`_consumer_lag_bytes\{consumer="billing".*\} [1-9]`)
+	c.command(read)
+	awaitReadings(`_consumer_lag_bytes\{consumer="billing".*\} 0\n`)
+	c.meterRound("b")
+	c.command(argv("retention --max-age 1s"))
+	awaitReadings(`_consumer_truncated\{consumer="billing".*\} 1\n`)
 }

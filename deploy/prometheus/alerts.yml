@@ -214,6 +214,19 @@ groups:
         annotations:
           summary: "{{ $value }} gateways and consumers have under a tenth of their certificate's life left."
           runbook: Expiring certificates
+      - alert: HarrowgateConsumerBehind
+        expr: max by (consumer) (harrowgate_consumer_lag_seconds) > 15 * 60
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Consumer '{{ $labels.consumer }}' is {{ $value | humanizeDuration }} behind."
+          runbook: Consumer behind
+      - alert: HarrowgateConsumerMissedRecords
+        expr: max by (consumer) (harrowgate_consumer_truncated) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "A retention limit has dropped records that consumer '{{ $labels.consumer }}' had not read."
+          runbook: Consumer behind
       - alert: HarrowgateKafkaClientSkipped
         expr: increase(harrowgate_edge_kafka_refused_commits_total[10m]) > 0
         labels: {severity: ticket}

@@ -124,6 +124,16 @@ tests:
       - expr: *pages
         eval_time: 3m
         exp_samples: [{labels: '{alertname="HarrowgateBackupBehind"}', value: 1}]
+  - name: a consumer stops, and another reads a rare record at once
+    interval: 1m
+    input_series:
+      - {series: 'harrowgate_consumer_lag_seconds{instance="r0", consumer="billing"}', values: 0+60x40}
+      - {series: 'harrowgate_consumer_lag_seconds{instance="r0", consumer="alarms"}', values: 0x29 86400 0x10}
+      - {series: 'harrowgate_consumer_truncated{instance="r0", consumer="billing"}', values: 0x35 1x5}
+    promql_expr_test:
+      - {expr: &lags 'count by (consumer) (ALERTS{alertname=~"HarrowgateConsumer.*", alertstate="firing"})', eval_time: 20m, exp_samples: []}
+      - {expr: *lags, eval_time: 30m, exp_samples: [{labels: '{consumer="billing"}', value: 1}]}
+      - {expr: *lags, eval_time: 38m, exp_samples: [{labels: '{consumer="billing"}', value: 2}]}
   - name: a Kafka client jumps to the end
     interval: 1m
     input_series: [{series: 'harrowgate_edge_kafka_refused_commits_total{instance="e0"}', values: 0x5 3x30}]

@@ -15,10 +15,12 @@ import (
 // ServeMetrics serves a replica's metrics, health and profiles until ctx ends.
 // The replica is ready while it is normal and its disk has room.
 func ServeMetrics(ctx context.Context, replica config.Replica, backend Backend, log *slog.Logger, extra ...prometheus.Collector) error {
+	var lags lagMeter
+	lags.backend, _ = backend.(LagBackend)
 	return telemetry.Serve(ctx, replica.Listen.Metrics, replica.Credential, log, telemetry.Source[Status]{
 		Read:    backend.Status,
 		Ready:   ready,
-		Metrics: Metrics,
+		Metrics: func(s Status) []telemetry.Metric { return append(Metrics(s), lags.metrics(s.IsPrimary)...) },
 	}, extra...)
 }
 
