@@ -1,6 +1,7 @@
 package test
 
 import (
+	"slices"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
@@ -41,4 +42,39 @@ func TestAWillIsStoredIfItsClientOrItsEdgeGoesWithoutAGoodbye(t *testing.T) {
 	connect("stranded")
 	c.must(c.Edges[0].Stop())
 	reader.take("stranded")
+}
+
+// retainedFor subscribes on a clean session, and returns the messages that come before one which a writer then publishes.
+func (c *cluster) retainedFor(reader *pki.Credential, writer mqttPeer) (got []string) {
+	p := c.connectMQTTAs(reader, 0, "dashboard", false)
+	p.ask(p.Subscribe(1, 0, "status/#"), mqtt.SubAck)
+	writer.ask(writer.Publish(nil, 1, 1, "status", []byte("end")), mqtt.PubAck)
+	for m := p.ask(nil, mqtt.Publish); m.Retain; m = p.ask(nil, mqtt.Publish) {
+		got = append(got, m.Topic+"="+string(m.Payload))
+	}
+	return got
+}
+
+func TestRetainedMessagesLastUntilTheyAreClearedOrDiscarded(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	gateway, reader := c.issue("gw", pki.RoleGateway), c.issue("monitor", pki.RoleConsumer)
+	p := c.connectMQTT(gateway, 0)
+	retained := func(topic, payload string) []byte {
+		return mqttclient.MarkRetained(p.Publish(nil, 1, 1, topic, []byte(payload)))
+	}
+	for _, m := range [][2]string{{"status/a", "old"}, {"status/a", "new"}, {"status/b", "up"}, {"status/c", "up"}, {"status/c", ""}} {
+		p.ask(retained(m[0], m[1]), mqtt.PubAck)
+	}
+	p.expectRefusal(retained("commands/valve", "open"), mqtt.PubAck, mqtt.NotAuthorized)
+
+	c.must(c.EachReplica((*local.Replica).Kill), c.EachReplica((*local.Replica).Start))
+	c.ready()
+	p = c.connectMQTT(gateway, 0)
+	if got := c.retainedFor(reader, p); !slices.Equal(got, []string{"status/a=new", "status/b=up"}) {
+		t.Errorf("after a restart the retained messages are %q", got)
+	}
+	c.command(argv("topics status/a --delete --discard"))
+	if got := c.retainedFor(reader, p); !slices.Equal(got, []string{"status/b=up"}) {
+		t.Errorf("after a discard they are %q", got)
+	}
 }

@@ -41,3 +41,8 @@ func (c *Core) MayRead(id *Identity, prefix []byte) bool {
 	}
 	return id.coversReading(prefix)
 }
+
+// IsCommand reports whether all the topics of a prefix are known to be for commands. It needs no lock.
+func (c *Core) IsCommand(prefix []byte) bool {
+	return c.isCommand(prefix) || len(c.config.Commands) == 0 && within(prefix, defaultCommands)
+}

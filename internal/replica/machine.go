@@ -69,7 +69,7 @@ func (m *machine) report() applied {
 	a.expiring, a.due, a.expiredMQTT = m.broker.Expiring(), m.broker.Due(), m.broker.HasExpiredMQTT()
 	a.lineage, a.naming = m.broker.Lineage(), m.broker.Naming()
 	a.gauges, a.dueWills = m.broker.Gauges(), m.broker.HasDueWills()
-	a.splits, a.deleting = m.broker.Splits(), a.deleting || m.broker.Pruning() || m.broker.Reviewing() || m.broker.EndingConnections()
+	a.splits, a.deleting = m.broker.Splits(), a.deleting || m.broker.Pruning() || m.broker.Reviewing() || m.broker.SweepingMQTT()
 	a.lineups, m.answered = m.broker.Lineups(), nil
 	return a
 }

@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/upload"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/telemetry"
+	"corvale.example/harrowgate/internal/proto/mqtt"
 )
 
 // Status is the answer to GET /v1/admin/status.
@@ -34,9 +35,10 @@ type Status struct {
 	Reading   reads.Stats         `json:"reading"`
 	Datagrams datagramdoor.Status `json:"datagrams"`
 	upload.Usage
-	MQTTConnections int             `json:"mqtt_connections"`
-	Kafka           kafkadoor.Stats `json:"kafka"`
-	Signer          signing.Status  `json:"signer"`
+	MQTTConnections int               `json:"mqtt_connections"`
+	MQTTRefusals    map[string]uint64 `json:"mqtt_refusals"` // by reason
+	Kafka           kafkadoor.Stats   `json:"kafka"`
+	Signer          signing.Status    `json:"signer"`
 
 	Groups []GroupStatus `json:"groups,omitempty"` // if there are several
 	// Lineups has the config.Lineup.Text of each group that has been resized, for operators whose folders are older.
@@ -53,7 +55,7 @@ func (s *server) status() Status {
 	if m := s.live.Now().Map; m.Version() > 0 {
 		status.Splits, _ = config.GroupMapOf(m) // the edge has read it before
 	}
-	status.MQTTConnections, status.Kafka = s.mqtt.Connections(), s.kafka.Stats()
+	status.MQTTConnections, status.MQTTRefusals, status.Kafka = s.mqtt.Connections(), s.mqtt.Refusals(), s.kafka.Stats()
 	for index := range s.live.Now().Set {
 		status.add(index, s.groupStatus(index))
 	}
@@ -88,8 +90,17 @@ func answerTimes(h uplink.Histogram) prometheus.Metric {
 	return prometheus.MustNewConstHistogram(answerTimesDesc, h.Count, h.Seconds, buckets)
 }
 
+func mqttMetrics(refusals map[string]uint64) (metrics []telemetry.Metric) {
+	for _, reason := range mqtt.RefusalNames {
+		m := telemetry.Counter("edge_mqtt_refusals_total", "MQTT messages and subscriptions refused, and connections refused or closed.", refusals[reason])
+		m.Labels = map[string]string{"reason": reason}
+		metrics = append(metrics, m)
+	}
+	return metrics
+}
+
 func metrics(s Status) []telemetry.Metric {
-	return append(groupMetrics(s.Groups), []telemetry.Metric{
+	return append(append(groupMetrics(s.Groups), mqttMetrics(s.MQTTRefusals)...), []telemetry.Metric{
 		telemetry.Flag("edge_ready", "Whether the edge hears from a primary.", s.Ready),
 		telemetry.Gauge("edge_view", "The view of the primary that the edge follows.", s.View),
 		telemetry.Gauge("edge_links", "Replicas that the edge hears from.", s.Links),

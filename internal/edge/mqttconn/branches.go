@@ -55,6 +55,9 @@ func (c *Conn) newBranch(model *subscription, group int) *subscription {
 	c.lastReader++
 	s.group, s.trunk, s.reader, s.unlisted = group, model.root(), c.lastReader, false
 	s.positions, s.unacknowledged = slices.Clone(s.positions), slices.Clone(s.unacknowledged)
+	if model.recall != nil { // the model sends the page that it has, and both groups go on from there
+		s.recall = &recall{page: wire.MQTTRetainedPage{Next: model.recall.page.Next}, whole: model.recall.whole}
+	}
 	c.list = append(c.list, s)
 	return s
 }

@@ -47,8 +47,11 @@ type Config struct {
 	Gateway bool
 	// MayWrite and MayRead tell the credential's rights to a topic and to a prefix.
 	MayWrite, MayRead func([]byte) bool
-	// Reads says that it may read some prefix.
-	Reads bool
+	// Reads says that it may read some prefix. ResponsePrefix is one of those, for its response topics, or empty.
+	Reads          bool
+	ResponsePrefix string
+	// IsCommand reports whether all the topics of a prefix are for commands, which are never retained.
+	IsCommand func([]byte) bool
 	// ReadsElsewhere says that it reads another group than the one that it writes to.
 	ReadsElsewhere bool
 	// Groups returns the cluster's groups, for a consumer. It is nil for a client that reads only the first.
@@ -91,6 +94,8 @@ type Effects struct {
 	Positions []Position
 	// Fetches do too. Those with the same Reader replace one another.
 	Fetches []Fetch
+	// Queries go to their groups' primaries, and are answered through Queried.
+	Queries []Query
 	// Groups is how many groups the connection knew of when it made those requests, or 0 without Config.Groups.
 	Groups int
 	// Stopped lists the readers that have ended.
@@ -110,9 +115,10 @@ type Effects struct {
 
 // A Note says what was done, in words that never vary, and why.
 type Note struct {
-	What string
-	Why  *mqtt.Error
-	Loss bool // messages or records are gone, and this may be the only sign of it
+	What     string
+	Why      *mqtt.Error
+	Loss     bool // messages or records are gone, and this may be the only sign of it
+	ByClient bool // the refusal is not the edge's
 }
 
 // A Fetch is a read for one subscription.
@@ -242,7 +248,7 @@ func (c *Conn) note(what string, why *mqtt.Error) {
 }
 
 func (c *Conn) noteLoss(what string, why *mqtt.Error) {
-	c.out.Notes = append(c.out.Notes, Note{what, why, true})
+	c.out.Notes = append(c.out.Notes, Note{What: what, Why: why, Loss: true})
 }
 
 // wakeAt reports whether a time has come, and otherwise has the host call Poll then.

@@ -36,20 +36,22 @@ func TestMain(m *testing.M) {
 type rig struct {
 	*Conn
 	mqttclient.Codec
-	t         testing.TB
-	now       time.Duration
-	got       []mqttclient.Packet
-	notes     []Note
-	submit    *wire.Submit
-	positions []wire.Position
-	fetches   []Fetch
-	last      Effects
-	hungUp    bool
-	format    wire.Format // unless set, it is storyFormat, and the rig answers checks and what a session's own position needs
-	pushedOut bool
-	full      bool   // see Config.ReadsFull
-	waits     bool   // see Config.Waits
-	primaries uint64 // see Config.Primaries
+	t            testing.TB
+	now          time.Duration
+	got          []mqttclient.Packet
+	notes        []Note
+	submit       *wire.Submit
+	positions    []wire.Position
+	fetches      []Fetch
+	last         Effects
+	queries      []Query
+	holdsQueries bool // otherwise the rig answers them with no messages
+	hungUp       bool
+	format       wire.Format // unless set, it is storyFormat, and the rig answers checks and what a session's own position needs
+	pushedOut    bool
+	full         bool   // see Config.ReadsFull
+	waits        bool   // see Config.Waits
+	primaries    uint64 // see Config.Primaries
 }
 
 // rigClock is the expiry clock when a rig begins.
@@ -60,6 +62,7 @@ func newRig(t testing.TB, version mqtt.Version) *rig {
 	r := &rig{Codec: mqttclient.Codec{Version: version}, t: t}
 	r.Conn = New(0, Config{
 		Name: "gw", Gateway: true, MayWrite: own, MayRead: own, Since: 1, Nonce: wire.Nonce{1}, Room: &Room{Uploads: new(upload.Room)},
+		IsCommand: func(prefix []byte) bool { return bytes.HasPrefix(prefix, []byte("own/commands/")) },
 		PushedOut: func() { r.pushedOut = true },
 		Format:    func() wire.Format { return cmp.Or(r.format, storyFormat) }, Waits: func(uint64) bool { return r.waits },
 		ExpiryClock: func(now time.Duration) uint64 { return rigClock + uint64(now.Milliseconds()) }, Primaries: func() uint64 { return r.primaries },
@@ -92,6 +95,9 @@ func (r *rig) poll() {
 	}
 	r.fetches = append(r.fetches, r.last.Fetches...)
 	r.notes, r.hungUp = append(r.notes, r.last.Notes...), r.hungUp || r.last.HangUp
+	if r.queries = append(r.queries, r.last.Queries...); len(r.queries) > 0 && !r.holdsQueries {
+		r.retained(noMark-1, "")
+	}
 	if r.format != 0 {
 		return
 	}
@@ -283,7 +289,11 @@ func TestWhatIsNotSupportedIsRefusedAndNoted(t *testing.T) {
 		{"will", true, func(r *rig) []byte { return connect(r, 4, []byte{0, 0, 1, 't', 0, 0}[5-r.Version:]...) }, "connack (05).", "connack (83)."},
 		{"authentication", true, func(r *rig) []byte { return with(r, 0x15, 0, 1, 'm').Connect("c", false, 0) }, "-", "connack (8c)."},
 		{"no identifier", true, func(r *rig) []byte { return r.Connect("", true, 0) }, "connack (02).", "-"},
-		{"retain", false, func(r *rig) []byte { return append([]byte{0x33}, r.message(1, 1)[1:]...) }, ".", "disconnect (9a)."},
+		{"retain in format 4", false, func(r *rig) []byte { r.format = wire.Format4; return mqttclient.MarkRetained(r.message(1, 1)) }, ".", "disconnect (9a)."},
+		{"retained command", false, func(r *rig) []byte {
+			r.format = wire.Format5
+			return mqttclient.MarkRetained(r.Publish(nil, 1, 1, "own/commands/open", nil))
+		}, ".", "puback 1 (87)"},
 		{"alias", false, func(r *rig) []byte { return with(r, 0x23, 0, maxAliases+1).Publish(nil, 1, 1, "own/t", nil) }, "-", "disconnect (94)."},
 		{"tag", false, func(r *rig) []byte { return r.WithUser(tagProperty, "x").Publish(nil, 2, 1, "own/t", nil) }, "-", "pubrec 1 (83)"},
 		{"another's topic", false, func(r *rig) []byte { return r.Publish(nil, 1, 1, "t", nil) }, ".", "puback 1 (87)"},
@@ -296,7 +306,7 @@ func TestWhatIsNotSupportedIsRefusedAndNoted(t *testing.T) {
 		}, "-", ""},
 		{"larger than the CONNACK allows", false, func(r *rig) []byte { return r.Publish(nil, 1, 1, "own/t", make([]byte, MaxPacket)) }, ".", "disconnect (95)."},
 		{"filters", false, func(r *rig) []byte { return r.Subscribe(1, 1, "$share/g/own/#", "#", "own/a#") }, "suback 1 (808080)", "suback 1 (9e878f)"},
-		{"identifier", false, func(r *rig) []byte { return with(r, 0x0b, 1).Subscribe(1, 1, "own/#") }, "-", "suback 1 (a1)"},
+		{"identifier in format 4", false, func(r *rig) []byte { r.format = wire.Format4; return with(r, 0x0b, 1).Subscribe(1, 1, "own/#") }, "-", "suback 1 (a1)"},
 		{"second connect", false, func(r *rig) []byte { return r.Connect("c", false, 0) }, ".", "disconnect (82)."},
 	} {
 		for version, want := range map[mqtt.Version]string{mqtt.V311: c.old, mqtt.V5: c.five} {

@@ -18,25 +18,29 @@ const receiveMaximum = 2 * wire.MaxMQTTHeld
 
 // greeting is what the CONNECT has settled.
 type greeting struct {
-	began      time.Duration
-	greeted    bool // the CONNECT has come
-	client     uint64
-	assigned   string // the client's identifier, if it gave none
-	label      string // the start of the client's identifier, for an operator
-	clean      bool
-	persistent bool
-	expiry     uint32 // see wire.MQTTCommand.Expiry
-	keepAlive  time.Duration
-	bridge     bool
-	pings      int            // how many PINGRESPs are owed
-	spoke      bool           // a packet has come since the CONNACK
-	session    wire.SessionID // 0 until the cluster has granted it
+	began        time.Duration
+	greeted      bool // the CONNECT has come
+	client       uint64
+	assigned     string // the client's identifier, if it gave none
+	label        string // the start of the client's identifier, for an operator
+	clean        bool
+	persistent   bool
+	expiry       uint32 // see wire.MQTTCommand.Expiry
+	keepAlive    time.Duration
+	bridge       bool
+	responseInfo string         // for the CONNACK
+	pings        int            // how many PINGRESPs are owed
+	spoke        bool           // a packet has come since the CONNACK
+	session      wire.SessionID // 0 until the cluster has granted it
 }
 
 func (c *Conn) connect(p *mqtt.Packet) *mqtt.Error {
 	c.greeted, c.bridge, c.keepAlive = true, p.Bridge, time.Duration(p.KeepAlive)*time.Second
 	c.writer.MaxSize, c.writer.Terse = p.MaxPacketSize, p.Terse
-	c.sendWindow = int(min(cmp.Or(p.ReceiveMaximum, maxUnacknowledged), maxUnacknowledged))
+	c.sendWindow = int(min(cmp.Or(p.ReceiveMaximum, defaultSendWindow), maxSendWindow))
+	if p.AsksResponseInfo {
+		c.responseInfo = c.config.ResponsePrefix
+	}
 	if err := cmp.Or(c.config.Refusal, c.checkConnect(p)); err != nil {
 		return err
 	}
@@ -130,7 +134,7 @@ func (c *Conn) connected(a *wire.Answer) {
 	c.relist = (!c.resume(found.Subscriptions) || found.Doubted && c.config.Reads) && len(found.Held) == 0
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{
 		Present: found.Present && !c.relist, Persistent: c.persistent && (c.expiry == 0 || c.expiry == math.MaxUint32), Assigned: c.assigned,
-		ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket, AliasMaximum: maxAliases,
+		ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket, AliasMaximum: maxAliases, Limited: c.config.Format() < wire.Format5, ResponseInfo: c.responseInfo,
 	})
 	c.answerEarlyRepeats()
 }

@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// maxUnacknowledged bounds the messages at QoS 1 that await their PUBACK, unless the client asks for fewer.
-	maxUnacknowledged = 256
+	// So many messages may await their PUBACK if the client gives no Receive Maximum, and at most if it does.
+	defaultSendWindow, maxSendWindow = 256, 1 << 14
+	// A position waits at the oldest message that is not acknowledged, so all later ones would come again after a reconnection. Once
+	// maxOvertaken of those are acknowledged the subscription waits too, and after overduePatience the connection is closed.
+	maxOvertaken, overduePatience = 1024, 30 * time.Second
 	// A subscription has one answer at a time, of about so many bytes. Gateways are many, and their records few.
 	gatewayBytes, consumerBytes = 8 << 10, 256 << 10
 	// fetchWait is how long a read waits at the edge for a record.
@@ -65,6 +68,12 @@ type subscription struct {
 	lastSent       wire.Commit // the last record that the client was sent for it
 	// repeatsThrough is the last record that an earlier connection can have sent, or noMark while that is not known.
 	repeatsThrough wire.Commit
+	awaited        uint32        // how many messages have joined unacknowledged
+	overdueAt      time.Duration // when the connection is closed for the oldest of those, or 0
+
+	recall *recall // nil unless retained messages are still to be sent
+	// retainedThrough is the last record from before the SUBSCRIBE, if that asked for retained messages, or noMark while it is not known.
+	retainedThrough wire.Commit
 }
 
 // A gap is records that the client will not get, while no message has said so. A position that passes it
@@ -106,6 +115,7 @@ func (c *Conn) runSubscriptions() {
 		if c.staysBeforeGap(s) {
 			c.wakeAt(c.now + gapRecheck)
 		}
+		c.watchOverdue(s)
 		c.keepPositions(s)
 	}
 	c.list = slices.DeleteFunc(c.list, func(s *subscription) bool { return s.ended && len(s.unacknowledged) == 0 && !c.positionLags(s) })

@@ -28,6 +28,11 @@ const (
 	escapedProperty  = ownProperties + "escaped"
 )
 
+// isReserved reports whether a name is neither stored from a user property nor delivered as one.
+func isReserved(name []byte) bool {
+	return bytes.HasPrefix(name, []byte(ownProperties)) || string(name) == wire.MQTTRetainHeader
+}
+
 // A standardHeader stores one of the properties that MQTT 5 defines. A user property is stored under its own name.
 type standardHeader struct {
 	id   mqtt.Property
@@ -83,7 +88,7 @@ func (c *Conn) takeProperties(m *message, list mqtt.PropertyList) *mqtt.Error {
 				return mqtt.Errorf(mqtt.Unsupported, "%s must be a whole number from 1 to 2^64-1, not %.40q", tagProperty, f.Value)
 			}
 			m.tag = tag
-		case !bytes.HasPrefix(f.Name, []byte(ownProperties)):
+		case !isReserved(f.Name):
 			m.Headers = m.Headers.Add(f.Name, f.Value)
 		}
 	}
@@ -98,7 +103,7 @@ func appendHeaders(list mqtt.PropertyList, r *wire.Record) (_ mqtt.PropertyList,
 		switch {
 		case i >= 0 && !given[i] && isValid(standardHeaders[i].id, value, r.Payload):
 			list, given[i] = list.Add(mqtt.Field{ID: standardHeaders[i].id, Number: 1, Value: value}), true
-		case !bytes.HasPrefix(name, []byte(ownProperties)):
+		case !isReserved(name):
 			name, inName := mqtt.EscapeText(name)
 			value, inValue := mqtt.EscapeText(value)
 			list, escaped = list.Add(mqtt.Field{ID: mqtt.UserProperty, Name: name, Value: value}), escaped || inName || inValue

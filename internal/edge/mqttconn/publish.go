@@ -54,8 +54,8 @@ func (m *message) held() wire.MQTTHeld {
 }
 
 func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
-	if p.Retain {
-		return mqtt.Errorf(mqtt.NoRetain, "retained messages are not supported")
+	if p.Retain && c.config.Format() < wire.Format5 {
+		return errNoRetain
 	}
 	if err := c.resolveAlias(p); err != nil {
 		return err
@@ -115,6 +115,9 @@ func (c *Conn) takeContent(m *message, p *mqtt.Packet) *mqtt.Error {
 	case !c.config.MayWrite(p.Topic):
 		return c.forbidden(p.Topic)
 	}
+	if p.Retain {
+		m.Headers = wire.MQTTRetainHeaders()
+	}
 	if err := c.takeProperties(m, p.List); err != nil {
 		return err
 	}
@@ -123,6 +126,11 @@ func (c *Conn) takeContent(m *message, p *mqtt.Packet) *mqtt.Error {
 	if len(m.Payload) > wire.MaxPayload || len(m.Headers) > 0 {
 		if err := m.CheckContent(); err != nil {
 			return mqtt.Errorf(mqtt.OverQuota, "%v", err) // an acknowledgement may not say "packet too large"
+		}
+	}
+	if p.Retain {
+		if err := c.checkRetained(m); err != nil {
+			return err
 		}
 	}
 	if (m.HasExtras() || m.tag != 0) && c.config.Format() < wire.Format5 {
@@ -281,6 +289,8 @@ func (c *Conn) refusalOf(m *message, reply *wire.Reply) *mqtt.Error {
 		return nil
 	case reply.Offset == wire.RefusedForbidden:
 		return c.forbidden(m.Topic)
+	case reply.Offset == wire.RefusedMQTTRetained:
+		return mqtt.Errorf(mqtt.OverQuota, "the retained messages of %q, or of the cluster, have no room for one on %q", c.config.Name, m.Topic)
 	case reply.Offset == wire.RefusedMQTTTag:
 		return mqtt.Errorf(mqtt.Unsupported, "%s %d is that of another message, or is below the session's highest %d, so that it may be", tagProperty, m.tag, wire.MaxMQTTTags)
 	}

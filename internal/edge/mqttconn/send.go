@@ -2,6 +2,7 @@ package mqttconn
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -21,6 +22,7 @@ import (
 // A sent is a message that awaits its PUBACK.
 type sent struct {
 	id     uint16
+	number uint32 // subscription.awaited before it
 	commit wire.Commit
 	after  wire.Commit // how far the position may go until it is acknowledged
 	shared bool        // another subscription sent it
@@ -63,6 +65,9 @@ func (c *Conn) sendInTurn() (left []wire.Commit) {
 // sendInOrder merges a group's subscriptions' records by commit number. Of two that have the same record, one that has
 // a gap to tell of sends it. It returns the commit number of the first record which is left, or 0.
 func (c *Conn) sendInOrder(group int) (left wire.Commit) {
+	if !c.sendRetained(group) {
+		return 0
+	}
 	for {
 		var first *subscription
 		for _, s := range c.list {
@@ -87,7 +92,7 @@ func (c *Conn) sendInOrder(group int) (left wire.Commit) {
 
 func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
 	var r wire.Record
-	for room := c.sendRoom(); len(s.records) > 0; {
+	for len(s.records) > 0 {
 		rest, err := r.NextStamped(s.records)
 		if err != nil {
 			c.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q: %v", s.prefix, err))
@@ -103,12 +108,10 @@ func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
 			c.GiveBack(s.reader) // reading it again tells the log that the position will pass a notice
 			return
 		case r.Withheld():
-		case !c.checked(s.ticket), room <= 0 && c.needsAck(s, &r):
+		case !c.checked(s.ticket), (c.sendRoom() <= 0 || s.isOvertaken()) && c.needsAck(s, &r):
 			return
 		case !c.sendRecord(s, &r, left):
 			c.miss(s, fmt.Sprintf("record %d is larger than the client's maximum packet size", r.Commit))
-		case len(s.unacknowledged) > 0 && s.unacknowledged[len(s.unacknowledged)-1].commit == r.Commit:
-			room--
 		}
 		s.records, s.taken = rest, r.Commit
 	}
@@ -122,14 +125,23 @@ func (c *Conn) isFor(s *subscription, r *wire.Record) bool {
 }
 
 // needsAck reports whether any subscription that a record is for is at QoS 1.
-func (c *Conn) needsAck(s *subscription, r *wire.Record) bool {
-	return s.Options&mqtt.OptionQoS > 0 || slices.ContainsFunc(c.list, func(other *subscription) bool {
-		return other.group == s.group && other.Options&mqtt.OptionQoS > 0 && !other.ended && other.from < r.Commit && c.isFor(other, r)
-	})
+func (c *Conn) needsAck(s *subscription, r *wire.Record) bool { return c.anyHas(mqtt.OptionQoS, s, r) }
+
+// anyHas reports whether an option is set in a subscription, or in any other that its record is for.
+func (c *Conn) anyHas(option uint8, s *subscription, r *wire.Record) bool {
+	return s.Options&option != 0 || slices.ContainsFunc(c.list, func(other *subscription) bool { return other.Options&option != 0 && c.alsoFor(s, other, r) })
+}
+
+// alsoFor reports whether the message that one subscription sends for a record counts for another.
+func (c *Conn) alsoFor(s, other *subscription, r *wire.Record) bool {
+	return other.group == s.group && !other.ended && other.from < r.Commit && !other.meetsRetained(r) && c.isFor(other, r)
 }
 
 // share reports whether another subscription has sent a record. If its PUBACK is still to come, this one awaits that too.
 func (c *Conn) share(s *subscription, r *wire.Record) (shared bool) {
+	if s.meetsRetained(r) {
+		return false // each new subscription gets its retained messages
+	}
 	for _, other := range c.list {
 		if other == s || other.group != s.group || r.Commit <= other.from || r.Commit > other.lastSent || !c.isFor(other, r) {
 			continue
@@ -145,21 +157,28 @@ func (c *Conn) share(s *subscription, r *wire.Record) (shared bool) {
 }
 
 func (s *subscription) await(m sent) {
-	m.after = s.taken
+	m.after, m.number = s.taken, s.awaited
+	s.awaited++
 	s.unacknowledged = append(s.unacknowledged, m)
 }
 
 // sendRoom returns how many more messages at QoS 1 the client will take.
-func (c *Conn) sendRoom() int {
-	room := c.sendWindow
-	for _, s := range c.list {
-		for _, m := range s.unacknowledged {
-			if !m.shared {
-				room--
-			}
-		}
+func (c *Conn) sendRoom() int { return c.sendWindow - len(c.inFlight) }
+
+// isOvertaken reports whether the client has acknowledged maxOvertaken messages that were sent after one which it has not.
+func (s *subscription) isOvertaken() bool {
+	return len(s.unacknowledged) > 0 && int(s.awaited-s.unacknowledged[0].number)-len(s.unacknowledged) >= maxOvertaken
+}
+
+func (c *Conn) watchOverdue(s *subscription) {
+	if !s.isOvertaken() {
+		s.overdueAt = 0
+		return
 	}
-	return room
+	s.overdueAt = cmp.Or(s.overdueAt, c.now+overduePatience)
+	if c.wakeAt(s.overdueAt) {
+		c.dismiss(mqtt.Errorf(mqtt.ProtocolError, "the client has not acknowledged record %d, though it has %d later ones", s.unacknowledged[0].commit, maxOvertaken))
+	}
 }
 
 // expectRepeats notes which of a new subscription's records an earlier connection may have sent: any that was committed
@@ -176,45 +195,73 @@ func (c *Conn) expectRepeats(s *subscription) {
 
 // sendRecord reports false if the record is too large for the client. left is how long it lasts, if it has an expiry.
 func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (fits bool) {
-	topic, escaped := mqtt.EscapeTopic(r.Topic)
-	m := mqtt.Message{Dup: r.Commit <= max(s.repeatsThrough, c.highestSent[s.group]), Topic: topic, Payload: r.Payload}
-	writer := c.groups.Writer(s.group, r.Commit)
+	m := mqtt.Message{Dup: r.Commit <= max(s.repeatsThrough, c.highestSent[s.group])}
 	if c.needsAck(s, r) {
-		m.ID = c.newID(r.Commit + wire.Commit(writer)*groupStride)
+		m.ID = c.newID(r.Commit + wire.Commit(c.groups.Writer(s.group, r.Commit))*groupStride)
 	}
+	if r.Headers.IsMQTTRetained() {
+		m.Retain = s.meetsRetained(r) && len(r.Payload) > 0 || c.anyHas(mqtt.OptionRetainAsPublished, s, r)
+	}
+	// An answer's records are all of one view.
+	fits, tells := c.write(s, &m, r, about{left: left, view: s.at.View, gap: s.gap.open, alone: s.meetsRetained(r)})
+	if !fits {
+		return false
+	}
+	if tells {
+		s.told(m.ID)
+	}
+	s.lastSent, c.highestSent[s.group] = r.Commit, max(c.highestSent[s.group], r.Commit)
+	return true
+}
+
+// about is what a message says beside its record.
+type about struct {
+	left  time.Duration // how long the record lasts, if it has an expiry
+	view  wire.ViewID   // of the record, or 0 if that is not known
+	gap   bool          // records before it were missed
+	alone bool          // it is for one subscription, whichever others match
+}
+
+// write completes a message and sends it. It reports whether the client can take its size, and whether it has told of a gap.
+func (c *Conn) write(s *subscription, m *mqtt.Message, r *wire.Record, a about) (fits, tells bool) {
+	topic, escaped := mqtt.EscapeTopic(r.Topic)
+	full := *m
+	full.Topic, full.Payload = topic, r.Payload
 	// The record matters more than the properties that give its identity
 	// or tell of a gap, so those are left out if they do not fit.
 	var room [128]byte
 	var plain, numbered, all mqtt.PropertyList
 	if c.writer.Version == mqtt.V5 {
-		plain = propertiesOf(room[:0], r, left, escaped)
+		plain = propertiesOf(room[:0], r, a.left, escaped)
+		for _, other := range c.list {
+			if other.ID != 0 && (other == s || !a.alone && c.alsoFor(s, other, r)) {
+				plain = plain.Add(mqtt.Field{ID: mqtt.SubscriptionID, Number: other.ID})
+			}
+		}
 		numbered = appendOwn(plain, commitProperty, strconv.FormatUint(uint64(r.Commit), 10))
 		if c.groups.Count > 1 {
-			numbered = appendOwn(numbered, groupProperty, strconv.Itoa(writer))
+			numbered = appendOwn(numbered, groupProperty, strconv.Itoa(c.groups.Writer(s.group, r.Commit)))
 		}
-		if s.at.View != 0 { // an answer's records are all of one view
-			numbered = appendOwn(numbered, viewProperty, string(cursor.AppendView(nil, s.at.View)))
+		if a.view != 0 {
+			numbered = appendOwn(numbered, viewProperty, string(cursor.AppendView(nil, a.view)))
 		}
 	}
-	if all = numbered; s.gap.open {
+	if all = numbered; a.gap {
 		all = appendOwn(numbered, releasedProperty, "true")
 	}
-	for _, m.Properties = range [...]mqtt.PropertyList{all, numbered, plain} {
-		if c.out.Write, fits = c.writer.Publish(c.out.Write, &m); fits {
+	for _, full.Properties = range [...]mqtt.PropertyList{all, numbered, plain} {
+		if c.out.Write, fits = c.writer.Publish(c.out.Write, &full); fits {
 			break
 		}
 	}
-	if !fits {
-		return false
-	}
-	if m.ID != 0 {
+	if fits && m.ID != 0 {
+		if c.inFlight == nil {
+			c.inFlight = map[uint16]struct{}{}
+		}
+		c.inFlight[m.ID] = struct{}{}
 		s.await(sent{id: m.ID, commit: r.Commit})
 	}
-	if len(m.Properties) == len(all) && s.gap.open {
-		s.told(m.ID)
-	}
-	s.lastSent, c.highestSent[s.group] = r.Commit, max(c.highestSent[s.group], r.Commit)
-	return true
+	return fits, fits && a.gap && len(full.Properties) == len(all)
 }
 
 // told closes the gap, of which the latest message has told. If that has a packet id, the notice is owed until its PUBACK.
@@ -244,10 +291,10 @@ const groupStride = 12_517
 // has the id that it had, and a PUBACK from before a reconnection means the same record. If a recent message had that id,
 // whose PUBACK may yet come twice, the record gets one from the upper half, which is used for nothing else.
 func (c *Conn) newID(commit wire.Commit) uint16 {
-	const half, recent = 1 << 15, 2 * maxUnacknowledged
+	const half, recent = 1 << 15, 2 * defaultSendWindow
 	id := uint16(1 + commit%(half-1))
-	inUse := func(s *subscription) bool { return s.awaits(id) >= 0 }
-	for seed := uint64(commit); slices.Contains(c.recentIDs, id) || slices.ContainsFunc(c.list, inUse); seed++ {
+	inUse := func() bool { _, found := c.inFlight[id]; return found }
+	for seed := uint64(commit); slices.Contains(c.recentIDs, id) || inUse(); seed++ {
 		id = half | uint16(xxh3.HashSeed(nil, seed))
 	}
 	c.recentIDs = append(c.recentIDs[max(0, len(c.recentIDs)+1-recent):], id)
@@ -260,14 +307,18 @@ func (s *subscription) awaits(id uint16) int {
 
 // acknowledged takes a PUBACK. One for an id that is not in use is a repeat, and means nothing.
 func (c *Conn) acknowledged(p *mqtt.Packet) {
+	delete(c.inFlight, p.ID)
 	for _, s := range c.list {
 		i := s.awaits(p.ID)
 		if i < 0 {
 			continue
 		}
 		if p.Reason.Failed() && !s.unacknowledged[i].shared {
-			c.note("a client refused a record", mqtt.Errorf(p.Reason, "its commit number is %d", s.unacknowledged[i].commit))
+			why := mqtt.Errorf(p.Reason, "its commit number is %d", s.unacknowledged[i].commit)
+			c.out.Notes = append(c.out.Notes, Note{What: "a client refused a record", Why: why, ByClient: true})
 		}
-		s.unacknowledged = slices.Delete(s.unacknowledged, i, i+1)
+		// Most acknowledgements come in order, so it is the earlier messages that are moved.
+		copy(s.unacknowledged[1:], s.unacknowledged[:i])
+		s.unacknowledged = s.unacknowledged[1:]
 	}
 }

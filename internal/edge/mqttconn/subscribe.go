@@ -14,20 +14,22 @@ const maxChanges, maxEarlyChanges = 256, 8
 
 // subscriptions is what the client has asked to be sent.
 type subscriptions struct {
-	list       []*subscription
-	groups     wire.Groups      // for which they have branches
-	changes    []*change        // that have not been answered
-	marks      []wire.MQTTMark  // as the session has them, or will with the next command
-	writers    []wire.SessionID // see wire.MQTTSession.Writers
-	lastReader uint32
-	resumed    bool   // the session had some before this connection
-	relist     bool   // the client has been told that its session is absent, and the list is yet to be stored again
-	requests   uint64 // reads and operations on positions so far
+	list          []*subscription
+	groups        wire.Groups      // for which they have branches
+	changes       []*change        // that have not been answered
+	marks         []wire.MQTTMark  // as the session has them, or will with the next command
+	writers       []wire.SessionID // see wire.MQTTSession.Writers
+	lastReader    uint32
+	withoutParent []string // the filters that the session had before this connection, and that lack WithParent
+	resumed       bool     // the session had some before this connection
+	relist        bool     // the client has been told that its session is absent, and the list is yet to be stored again
+	requests      uint64   // reads and operations on positions so far
 
-	sendWindow  int           // how many messages at QoS 1 may be unacknowledged
-	recentIDs   []uint16      // see newID
-	highestSent []wire.Commit // by group, of the records that any subscription has sent
-	left        []wire.Commit // by group: see sendInTurn
+	sendWindow  int                 // how many messages at QoS 1 may be unacknowledged
+	inFlight    map[uint16]struct{} // their packet ids
+	recentIDs   []uint16            // see newID
+	highestSent []wire.Commit       // by group, of the records that any subscription has sent
+	left        []wire.Commit       // by group: see sendInTurn
 	turn        int
 
 	// The edge has said again and again that it is cut off, from the one time to the other.
@@ -39,14 +41,14 @@ type subscriptions struct {
 // opened, then the session's new list is committed, and then it is answered. The list is
 // also committed before a position of the session's own is made, so that none exists which it does not know of.
 type change struct {
-	answer     mqtt.Type
-	id         uint16
-	filters    []wire.MQTTSubscription
-	more       int             // filters after those, which are refused
-	identified bool            // it asks for a subscription identifier
-	reasons    []mqtt.Reason   // for each filter, once it has begun
-	added      []*subscription // likewise; nil for one that is refused or removed
-	refusal    string          // the last one's words
+	answer   mqtt.Type
+	id       uint16
+	filters  []wire.MQTTSubscription
+	more     int             // filters after those, which are refused
+	reasons  []mqtt.Reason   // for each filter, once it has begun
+	added    []*subscription // likewise; nil for one that is refused or removed
+	recalled []*subscription // those of them that are to be sent retained messages
+	refusal  string          // the last one's words
 }
 
 func (c *Conn) queueChange(p *mqtt.Packet) *mqtt.Error {
@@ -56,13 +58,13 @@ func (c *Conn) queueChange(p *mqtt.Packet) *mqtt.Error {
 	case !c.writer.SubAckFits(len(p.Filters) + p.MoreFilters):
 		return mqtt.Errorf(mqtt.TooLarge, "the answer to %d filters would be larger than the client's maximum packet size", len(p.Filters)+p.MoreFilters)
 	}
-	ch := &change{answer: p.Type + 1, id: p.ID, more: p.MoreFilters, identified: p.HasSubscriptionID}
+	ch := &change{answer: p.Type + 1, id: p.ID, more: p.MoreFilters}
 	for _, f := range p.Filters {
 		if c.bridge {
-			f.Options |= mqtt.OptionNoLocal
+			f.Options |= mqtt.OptionNoLocal | mqtt.OptionRetainAsPublished
 		}
 		// One byte over the limit is enough to refuse it.
-		ch.filters = append(ch.filters, wire.MQTTSubscription{Filter: string(f.Text[:min(len(f.Text), wire.MaxTopic+1)]), Options: f.Options})
+		ch.filters = append(ch.filters, wire.MQTTSubscription{Filter: string(f.Text[:min(len(f.Text), wire.MaxTopic+1)]), Options: f.Options, ID: p.SubscriptionID})
 	}
 	c.changes = append(c.changes, ch)
 	return nil
@@ -73,6 +75,9 @@ func (c *Conn) queueChange(p *mqtt.Packet) *mqtt.Error {
 func (c *Conn) resume(stored []wire.MQTTSubscription) (all bool) {
 	c.resumed = len(stored) > 0
 	for _, wanted := range stored {
+		if !wanted.WithParent && !c.config.Gateway {
+			c.withoutParent = append(c.withoutParent, wanted.Filter)
+		}
 		if s, err := c.subscribe(wanted, true); err != nil {
 			c.note("dropped a stored subscription", err)
 		} else {
@@ -94,6 +99,9 @@ func (c *Conn) find(filter string) *subscription {
 
 func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscription, *mqtt.Error) {
 	prefix, valid := mqtt.Prefix(wanted.Filter)
+	if wanted.WithParent {
+		prefix, _ = mqtt.Parent(wanted.Filter)
+	}
 	s := c.find(wanted.Filter)
 	switch {
 	case strings.HasPrefix(wanted.Filter, "$share/"):
@@ -105,6 +113,7 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscripti
 	case s != nil:
 		for _, member := range c.family(s) {
 			member.setOptions(wanted.Options)
+			member.ID = wanted.ID
 		}
 		return s, nil
 	case len(c.current()) == wire.MaxMQTTSubscriptions:
@@ -169,15 +178,38 @@ func (c *Conn) beginChange(ch *change) {
 	for i, wanted := range ch.filters {
 		if ch.answer == mqtt.UnsubAck {
 			ch.reasons[i] = c.unsubscribe(wanted.Filter)
-		} else if ch.identified {
-			c.refuseFilter(ch, i, mqtt.Errorf(mqtt.NoIdentifiers, "subscription identifiers are not supported"))
-		} else if s, err := c.subscribe(wanted, c.persistent); err != nil {
+		} else if err := c.addFilter(ch, i); err != nil {
 			c.refuseFilter(ch, i, err)
-		} else {
-			ch.added[i], ch.reasons[i] = s, mqtt.Reason(s.Options&mqtt.OptionQoS)
 		}
 	}
 	ch.filters = nil
+}
+
+// addFilter makes or changes the subscription for one filter of a SUBSCRIBE.
+func (c *Conn) addFilter(ch *change, i int) *mqtt.Error {
+	wanted := ch.filters[i]
+	if wanted.ID != 0 && c.config.Format() < wire.Format5 {
+		return mqtt.Errorf(mqtt.NoIdentifiers, "subscription identifiers need cluster format 5, and the cluster's upgrade is not finished")
+	}
+	wanted.WithParent = c.readsParent(wanted.Filter)
+	isNew := c.find(wanted.Filter) == nil
+	s, err := c.subscribe(wanted, c.persistent)
+	if err != nil {
+		return err
+	}
+	ch.added[i], ch.reasons[i] = s, mqtt.Reason(s.Options&mqtt.OptionQoS)
+	if wanted.Options&mqtt.OptionNoRetained == 0 && (isNew || wanted.Options&mqtt.OptionRetainedIfNew == 0) {
+		ch.recalled = append(ch.recalled, s)
+	}
+	return nil
+}
+
+// readsParent reports whether a new subscription to a filter such as a/# can read the prefix a. A position's prefix never
+// changes. A gateway's outlasts its subscriptions, and a consumer's outlasts an UNSUBSCRIBE that a SUBSCRIBE follows at once.
+func (c *Conn) readsParent(filter string) bool {
+	parent, found := mqtt.Parent(filter)
+	return found && !c.config.Gateway && !slices.Contains(c.withoutParent, filter) && c.config.Format() >= wire.Format5 &&
+		!wire.IsAudit(filter) && c.config.MayRead([]byte(parent))
 }
 
 func (c *Conn) unsubscribe(filter string) mqtt.Reason {
@@ -272,6 +304,9 @@ func (c *Conn) changeStored(commit wire.Commit) {
 		if s != nil && !s.granted {
 			c.grant(s, commit)
 		}
+	}
+	for _, s := range ch.recalled {
+		c.beginRecall(s, commit)
 	}
 	if c.changes = c.changes[1:]; len(c.changes) == 0 {
 		c.changes, c.abandoned = nil, nil // the session has listed them as its leftovers

@@ -159,6 +159,7 @@ func (c *client) poll(effects *mqttconn.Effects) bool {
 // It reports whether the caller still drives the client.
 func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 	for _, note := range effects.Notes {
+		c.door.refusals.count(note)
 		c.log(note)
 	}
 	for i := range effects.Positions {
@@ -166,6 +167,9 @@ func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 	}
 	for i := range effects.Fetches {
 		pause += c.fetch(&effects.Fetches[i], effects.Groups)
+	}
+	for i := range effects.Queries {
+		c.query(&effects.Queries[i], effects.Groups)
 	}
 	for _, id := range effects.Stopped {
 		if r, found := c.readers[id]; found {
@@ -355,4 +359,9 @@ func (c *client) Moved(to *edge.Core) {
 func (c *client) mayRead(prefix []byte) bool {
 	m := c.door.groups.Now().Map
 	return c.core.Load().MayRead(&c.identity, prefix) && (c.identity.Role != edge.Gateway || m.Version() == 0 || m.IsCommand(prefix))
+}
+
+func (c *client) isCommand(prefix []byte) bool {
+	m := c.door.groups.Now().Map
+	return c.core.Load().IsCommand(prefix) || m.Version() > 0 && m.IsCommand(prefix)
 }

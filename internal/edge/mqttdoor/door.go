@@ -32,6 +32,7 @@ type Door struct {
 	homes    []home // by group of groups.First
 	samplers [wire.MaxGroups]sampler
 	room     mqttconn.Room
+	refusals refusals
 	lease    uint64 // see wire.MQTTRenewal.Lease
 	began    time.Time
 	workers  sync.WaitGroup
@@ -200,9 +201,12 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		Priority: identity.Priority, PushedOut: func() { go c.post(func(now time.Duration) { c.logic.GiveWay(now) }) },
 		Reads:    identity.Reads(),
 		MayWrite: func(topic []byte) bool { return c.core.Load().MayWrite(&c.identity, topic) },
-		MayRead:  c.mayRead,
-		Format:   c.home.lastFormat, ReadFormat: d.homes[0].lastFormat, ExpiryClock: c.home.expiryClock, Primaries: c.home.primaries.Load,
+		MayRead:  c.mayRead, IsCommand: c.isCommand,
+		Format: c.home.lastFormat, ReadFormat: d.homes[0].lastFormat, ExpiryClock: c.home.expiryClock, Primaries: c.home.primaries.Load,
 		ReadsFull: d.homes[0].full.Load, Waits: func(hash uint64) bool { return d.mustWait(identity.Name, hash) },
+	}
+	if readable := identity.Readable(); len(readable) > 0 {
+		config.ResponsePrefix = readable[0]
 	}
 	if !config.Gateway {
 		config.Groups = func() *wire.Map { return d.groups.Now().Map }

@@ -80,6 +80,12 @@ func MarkRepeat(publish []byte) []byte {
 	return publish
 }
 
+// MarkRetained sets the RETAIN flag of a PUBLISH, and returns it.
+func MarkRetained(publish []byte) []byte {
+	publish[0] |= 1
+	return publish
+}
+
 // Ack appends a PUBACK or a PUBREL.
 func (c Codec) Ack(b []byte, t mqtt.Type, id uint16) []byte {
 	first := byte(t << 4)
@@ -111,13 +117,13 @@ var (
 
 // A Packet is one that a server sends.
 type Packet struct {
-	Type         mqtt.Type
-	ID           uint16
-	Present, Dup bool
-	Reasons      []byte // one, or one for each filter; none stands for success
-	Properties   mqtt.PropertyList
-	Topic        string
-	Payload      []byte
+	Type                 mqtt.Type
+	ID                   uint16
+	Present, Dup, Retain bool
+	Reasons              []byte // one, or one for each filter; none stands for success
+	Properties           mqtt.PropertyList
+	Topic                string
+	Payload              []byte
 }
 
 // Failed reports whether the packet refuses anything.
@@ -154,7 +160,7 @@ func (c Codec) Next(data []byte) (p Packet, rest []byte, whole bool) {
 		p.Present, p.Reasons = take(1)[0] == 1, take(1)
 		properties()
 	case mqtt.Publish:
-		p.Topic, p.Dup = string(take(int(be.Uint16(take(2))))), data[0]&8 != 0
+		p.Topic, p.Dup, p.Retain = string(take(int(be.Uint16(take(2))))), data[0]&8 != 0, data[0]&1 != 0
 		if data[0]&6 != 0 {
 			p.ID = be.Uint16(take(2))
 		}

@@ -51,6 +51,8 @@ type mqttClient struct {
 	keepAlive uint16
 	will      *willModel // nil in a client that sets none
 	awayUntil time.Duration
+	retains   bool       // its messages have RETAIN
+	dashboard *dashboard // nil in a gateway
 
 	mqttSubscriber
 }
@@ -83,6 +85,10 @@ func (w *World) startMQTT() {
 	}
 	if w.mqttClients > 0 && w.plan.UpgradeBy == 0 && w.chance(0.5) {
 		w.self.every(100*ms, w.addWillClient().comeAndGo)
+	}
+	if w.mqttClients > 0 && w.plan.UpgradeBy == 0 && !w.plan.Group.Several() && w.chance(0.5) {
+		w.mqtt[0].retains, w.mqtt[len(w.mqtt)-1].retains = w.chance(0.5), true
+		w.addDashboard()
 	}
 }
 
@@ -171,6 +177,9 @@ func (c *mqttClient) send(m *mqttMessage) {
 		codec = codec.With(mqtt.Field{ID: mqtt.MessageExpiry, Number: uint32(m.lasts / time.Second)})
 	}
 	packet := codec.Publish(nil, c.qos, m.id, "a/0", payload)
+	if c.retains {
+		mqttclient.MarkRetained(packet)
+	}
 	if m.sent > 1 && !c.omitsDUP {
 		mqttclient.MarkRepeat(packet)
 	}
@@ -178,7 +187,7 @@ func (c *mqttClient) send(m *mqttMessage) {
 }
 
 func (c *mqttClient) opened() {
-	c.link.send(c.Connect(mqttClientID, true, c.keepAlive))
+	c.link.send(c.Connect(mqttClientID, c.dashboard == nil, c.keepAlive))
 	c.gotHere = map[wire.Commit]bool{}
 	if c.eager {
 		c.resume()
@@ -220,6 +229,8 @@ func (c *mqttClient) receive(packets []byte) {
 			if !c.open {
 				c.resume()
 			}
+		case p.Type == mqtt.Publish && c.dashboard != nil:
+			c.checkRetained(&p)
 		case p.Type == mqtt.Publish:
 			c.take(&p)
 		case p.Type == mqtt.PubAck || p.Type == mqtt.PubRec || p.Type == mqtt.PubComp:

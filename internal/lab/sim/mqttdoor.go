@@ -128,7 +128,7 @@ func (l *mqttLink) admit(since wire.Commit) {
 	l.door = l.edge.mqttDoor()
 	l.door.links = append(slices.DeleteFunc(l.door.links, func(other *mqttLink) bool { return other.done }), l)
 	config := mqttconn.Config{
-		Name: id.Name, Gateway: true, Since: since, Lease: l.door.lease, Nonce: wire.Nonce{1}, Room: &mqttconn.Room{Uploads: new(upload.Room)},
+		Name: id.Name, Gateway: id.Role == edge.Gateway, IsCommand: core.IsCommand, Since: since, Lease: l.door.lease, Nonce: wire.Nonce{1}, Room: &mqttconn.Room{Uploads: new(upload.Room)},
 		MayWrite: func(topic []byte) bool { return core.MayWrite(id, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(id, prefix) },
 		Format:   core.Uplink.Format, ReadFormat: core.Uplink.Format, ReadsFull: core.Uplink.Full, ExpiryClock: core.Uplink.ExpiryClock,
@@ -203,6 +203,13 @@ func (l *mqttLink) perform(now time.Duration, effects *mqttconn.Effects) {
 		if read := core.Receive(now, l.conn, &r, l).Read; read != nil {
 			side.Ask(now, l.readers[m.Reader], read)
 		}
+	}
+	for _, q := range effects.Queries {
+		core.Errand(now, &wire.Command{Kind: wire.KindMQTTRetained, Body: q.Append(nil)}, func(m wire.Message) {
+			a, _ := m.(*wire.Answer)
+			l.logic.Queried(l.server.Now(), q.ID, a, core.Uplink.ExpiryClock(l.server.Now()))
+			l.server.after(0, l.drive)
+		})
 	}
 	for _, reader := range effects.Stopped {
 		if client := l.readers[reader]; client != nil {

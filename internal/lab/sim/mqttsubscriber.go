@@ -73,6 +73,9 @@ func (c *mqttClient) setFilters(filters []string) {
 
 // subscribe brings the session's subscriptions up to date.
 func (c *mqttClient) subscribe() {
+	if c.dashboard != nil {
+		c.askForRetained()
+	}
 	if c.got == nil {
 		return
 	}
@@ -81,7 +84,7 @@ func (c *mqttClient) subscribe() {
 		c.link.send(c.Unsubscribe(61000+uint16(i), filter))
 	}
 	for i, filter := range c.filters {
-		c.link.send(c.Subscribe(60000+uint16(i), 1, filter))
+		c.link.send(c.Subscribe(60000+uint16(i), 1|mqtt.OptionNoRetained, filter))
 	}
 }
 
@@ -100,7 +103,7 @@ func (c *mqttClient) recordOf(p *mqttclient.Packet) *write {
 func (c *mqttClient) checkHandedOver(packets []byte) {
 	w := c.w
 	for p, rest, whole := c.Next(packets); whole; p, rest, whole = c.Next(rest) {
-		if p.Type != mqtt.Publish {
+		if p.Type != mqtt.Publish || c.dashboard != nil && !p.Retain { // a consumer is sent expired records from the log
 			continue
 		}
 		wr, says := c.recordOf(&p), time.Duration(0)
@@ -149,6 +152,7 @@ func (c *mqttClient) take(p *mqttclient.Packet) {
 // It has two round trips for each record where other readers have one, since its edge checks the session before it sends an answer on.
 func (w *World) finishMQTT() {
 	w.finishWills()
+	w.finishRetained()
 	var awaited *write
 	since := w.now
 	w.await(2*w.readLimit()-comebackLimit, func() string {

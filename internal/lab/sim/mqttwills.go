@@ -37,7 +37,7 @@ func (w *World) addWillClient() *mqttClient {
 }
 
 func (c *mqttClient) dialWithWill(e *edgeHost, delay uint32) {
-	c.Will = &mqttclient.Will{Topic: "a/0", Payload: fmt.Sprint(string(c.template.Payload[:4]), "will at ", c.w.now), Delay: delay}
+	c.Will = &mqttclient.Will{Topic: "a/0", Payload: fmt.Sprint(string(c.template.Payload[:4]), "will at ", c.w.now), Delay: delay, Retain: c.retains}
 	c.link, c.heard = c.w.dialMQTTAt(e, c), c.w.now
 }
 

@@ -78,8 +78,11 @@ type Filter struct {
 
 // The subscription options that bear on what is delivered.
 const (
-	OptionQoS     = 3
-	OptionNoLocal = 4
+	OptionQoS               = 3
+	OptionNoLocal           = 4
+	OptionRetainAsPublished = 8
+	// Retained messages are sent at each SUBSCRIBE, unless it has one of these.
+	OptionRetainedIfNew, OptionNoRetained = 0x10, 0x20
 )
 
 // Size returns the length of the packet at the start of data, or 0 if its
@@ -204,7 +207,7 @@ func (p *Packet) filters(r *reader) {
 		if p.Type == Subscribe {
 			f.Options = r.byte()
 		}
-		r.bad = r.bad || f.Options&reserved != 0 || f.Options&OptionQoS == 3
+		r.bad = r.bad || f.Options&reserved != 0 || f.Options&OptionQoS == 3 || f.Options >= OptionRetainedIfNew|OptionNoRetained
 		if len(p.Filters) < maxFilters {
 			p.Filters = append(p.Filters, f)
 		} else {

@@ -57,11 +57,19 @@ type Welcome struct {
 	ReceiveMaximum uint16
 	MaxPacketSize  uint32
 	AliasMaximum   uint16
+	Limited        bool   // there are no retained messages or subscription identifiers
+	ResponseInfo   string // a prefix for the client's response topics
 }
 
 // Welcome appends a CONNACK that accepts.
 func (w *Writer) Welcome(b []byte, m *Welcome) []byte {
-	properties := []byte{byte(retainAvailable), 0, byte(idsAvailable), 0, byte(sharesAvailable), 0}
+	properties := []byte{byte(sharesAvailable), 0}
+	if m.Limited {
+		properties = append(properties, byte(retainAvailable), 0, byte(idsAvailable), 0)
+	}
+	if m.ResponseInfo != "" {
+		properties = appendText(append(properties, byte(responseInfo)), m.ResponseInfo)
+	}
 	properties = be.AppendUint16(append(properties, byte(receiveMaximum)), m.ReceiveMaximum)
 	properties = be.AppendUint32(append(properties, byte(maxPacketSize)), m.MaxPacketSize)
 	properties = be.AppendUint16(append(properties, byte(aliasMaximum)), m.AliasMaximum)
@@ -126,6 +134,7 @@ func (w *Writer) SubAck(b []byte, t Type, id uint16, reasons []Reason, text stri
 type Message struct {
 	ID             uint16 // 0 at QoS 0; any other is sent at QoS 1
 	Dup            bool   // it may have been sent before
+	Retain         bool
 	Topic, Payload []byte
 	Properties     PropertyList // are left out in MQTT 3.1.1
 }
@@ -139,6 +148,9 @@ func (w *Writer) Publish(b []byte, m *Message) ([]byte, bool) {
 	}
 	if m.ID != 0 && m.Dup {
 		first |= 8
+	}
+	if m.Retain {
+		first |= 1
 	}
 	longer := AppendPacket(b, first, w.appendProperties(head, m.Properties), m.Payload)
 	if w.MaxSize != 0 && len(longer)-len(b) > int(w.MaxSize) {

@@ -24,6 +24,12 @@ func Prefix(filter string) (prefix string, valid bool) {
 	return filter, filter != ""
 }
 
+// Parent returns the one topic that a filter matches outside its prefix, if there is one: a for a/#.
+func Parent(filter string) (topic string, found bool) {
+	topic, found = strings.CutSuffix(filter, "/#")
+	return topic, found && topic != "" && !strings.ContainsAny(topic, "+#")
+}
+
 // Matches reports whether a topic matches a valid filter.
 func Matches(filter string, topic []byte) bool {
 	if len(topic) > 0 && topic[0] == '$' && filter[0] != '$' {

@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 )
 
@@ -15,8 +16,8 @@ type Properties struct {
 	Alias            uint16 // likewise
 	Terse            bool   // the client wants no reason strings in acknowledgements
 	HasAuthMethod    bool
-	// HasSubscriptionID says that a SUBSCRIBE asks for an identifier on its messages.
-	HasSubscriptionID bool
+	SubscriptionID   uint32 // 0 if it is not given
+	AsksResponseInfo bool
 	// List is all of them, as they came.
 	List PropertyList
 }
@@ -31,25 +32,27 @@ const (
 	ContentType     Property = 0x03
 	ResponseTopic   Property = 0x08
 	CorrelationData Property = 0x09
+	SubscriptionID  Property = 0x0b
 	UserProperty    Property = 0x26
 )
 
 // The other properties that are read or written by name.
 const (
-	subscriptionID  Property = 0x0b
-	sessionExpiry   Property = 0x11
-	assignedClient  Property = 0x12
-	authMethod      Property = 0x15
-	problemInfo     Property = 0x17
-	willDelay       Property = 0x18
-	reasonString    Property = 0x1f
-	receiveMaximum  Property = 0x21
-	aliasMaximum    Property = 0x22
-	topicAlias      Property = 0x23
-	retainAvailable Property = 0x25
-	maxPacketSize   Property = 0x27
-	idsAvailable    Property = 0x29
-	sharesAvailable Property = 0x2a
+	sessionExpiry    Property = 0x11
+	assignedClient   Property = 0x12
+	authMethod       Property = 0x15
+	problemInfo      Property = 0x17
+	willDelay        Property = 0x18
+	asksResponseInfo Property = 0x19
+	responseInfo     Property = 0x1a
+	reasonString     Property = 0x1f
+	receiveMaximum   Property = 0x21
+	aliasMaximum     Property = 0x22
+	topicAlias       Property = 0x23
+	retainAvailable  Property = 0x25
+	maxPacketSize    Property = 0x27
+	idsAvailable     Property = 0x29
+	sharesAvailable  Property = 0x2a
 )
 
 // The layouts of a property's value, beside a number of 1, 2 or 4 bytes.
@@ -63,10 +66,9 @@ const (
 // layouts has every property that a client may send.
 var layouts = [256]uint8{
 	PayloadFormat: 1, MessageExpiry: 4, ContentType: asText, ResponseTopic: asText, CorrelationData: asBytes, UserProperty: asPair,
-	subscriptionID: asVarint, sessionExpiry: 4, authMethod: asText, problemInfo: 1, reasonString: asText, receiveMaximum: 2,
-	aliasMaximum: 2, topicAlias: 2, maxPacketSize: 4, willDelay: 4,
+	SubscriptionID: asVarint, sessionExpiry: 4, authMethod: asText, problemInfo: 1, reasonString: asText, receiveMaximum: 2,
+	aliasMaximum: 2, topicAlias: 2, maxPacketSize: 4, willDelay: 4, asksResponseInfo: 1,
 	0x16: asBytes, // authentication data
-	0x19: 1,       // request response information
 }
 
 // A Field is one property with its value.
@@ -88,6 +90,8 @@ func (l PropertyList) Add(f Field) PropertyList {
 		return append(l, byte(f.Number))
 	case 4:
 		return be.AppendUint32(l, f.Number)
+	case asVarint:
+		return binary.AppendUvarint(l, uint64(f.Number))
 	case asPair:
 		l = appendText(l, f.Name)
 	}
@@ -137,8 +141,10 @@ func (p *Properties) readProperties(packet *reader, v Version) {
 			p.Terse = f.Number == 0
 		case authMethod:
 			p.HasAuthMethod = true
-		case subscriptionID:
-			p.HasSubscriptionID = true
+		case SubscriptionID:
+			p.SubscriptionID, r.bad = f.Number, r.bad || f.Number == 0
+		case asksResponseInfo:
+			p.AsksResponseInfo = f.Number != 0
 		default: // a message's are read from the list, and a server is free not to use the rest
 		}
 	}

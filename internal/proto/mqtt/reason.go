@@ -35,6 +35,16 @@ const (
 	NoIdentifiers   Reason = 0xa1
 )
 
+// RefusalNames has a name, for metrics, of each reason for which a server refuses something or ends a connection.
+var RefusalNames = map[Reason]string{
+	Malformed: "malformed_packet", ProtocolError: "protocol_error", Unsupported: "implementation_specific", BadVersion: "unsupported_version",
+	BadClient: "invalid_client_identifier", BadPassword: "bad_user_name_or_password", NotAuthorized: "not_authorized", Unavailable: "server_unavailable",
+	Busy: "server_busy", ShuttingDown: "server_shutting_down", BadAuthMethod: "bad_authentication_method", Silent: "keep_alive_timeout",
+	TakenOver: "session_taken_over", BadFilter: "invalid_topic_filter", BadTopic: "invalid_topic_name", TooManyInFlight: "receive_maximum_exceeded",
+	BadAlias: "invalid_topic_alias", TooLarge: "packet_too_large", OverQuota: "quota_exceeded", NoRetain: "retain_not_supported",
+	NoShared: "shared_subscriptions_not_supported", NoIdentifiers: "subscription_identifiers_not_supported",
+}
+
 // Failed reports whether the reason refuses something.
 func (r Reason) Failed() bool { return r >= 0x80 }
 

@@ -167,7 +167,7 @@ func SurveyCommands(commands []byte) (s Survey, err error) {
 			s.Format, err = max(s.Format, Format5), new(KafkaRequest).Decode(cmd.Body)
 		case KindMQTTLease:
 			s.Format, err = max(s.Format, Format5), new(MQTTRenewal).Decode(cmd.Body)
-		case KindHandOver, KindMQTTPositions:
+		case KindHandOver, KindMQTTPositions, KindMQTTRetained:
 			s.Format = max(s.Format, Format5)
 		default:
 			err = fmt.Errorf("%w: an edge cannot send command kind %d", ErrMalformed, cmd.Kind)

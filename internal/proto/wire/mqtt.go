@@ -156,11 +156,17 @@ func (c *Cursor) marks(count int) (marks []MQTTMark) {
 
 // An MQTTSubscription is a topic filter, with its options as MQTT 5 lays them out.
 //
-//	| options 1 | filter length 1 | filter |
+//	| options 1 | filter length 1 | filter | identifier 4, if 128 is added to the options |
 type MQTTSubscription struct {
 	Filter  string
 	Options uint8
+	// From format 5 on.
+	ID uint32 // its Subscription Identifier, or 0
+	// WithParent says that a filter such as a/# reads the prefix a, and so the topic a too. It adds 64 to the options.
+	WithParent bool
 }
+
+const mqttWithParent, mqttIdentified = 64, 128
 
 const mqttChecks, mqttExtended = 16, 0xff
 
@@ -249,14 +255,22 @@ func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 func appendSubscriptions(b []byte, list []MQTTSubscription) []byte {
 	b = append(b, byte(len(list)))
 	for _, s := range list {
-		b = AppendText(append(b, s.Options), s.Filter)
+		b = AppendText(append(b, s.Options|Flag(s.WithParent, mqttWithParent)|Flag(s.ID != 0, mqttIdentified)), s.Filter)
+		if s.ID != 0 {
+			b = le.AppendUint32(b, s.ID)
+		}
 	}
 	return b
 }
 
 func (c *Cursor) subscriptions() (list []MQTTSubscription) {
 	for range c.U8() {
-		list = append(list, MQTTSubscription{Options: c.U8(), Filter: string(c.Text())})
+		options := c.U8()
+		s := MQTTSubscription{Options: options &^ (mqttWithParent | mqttIdentified), WithParent: options&mqttWithParent != 0, Filter: string(c.Text())}
+		if options&mqttIdentified != 0 {
+			s.ID = c.U32()
+		}
+		list = append(list, s)
 	}
 	return list
 }
@@ -428,8 +442,9 @@ func IsMQTTSharedPosition(name string) bool {
 	return strings.HasPrefix(name, mqttSharedMark) || strings.HasPrefix(name, "mqtt-") && !IsMQTTSessionPosition(name) && mqttHashedPosition.MatchString(name)
 }
 
-// isFilterOf reports whether an MQTT filter is valid, and has a prefix before its first wildcard.
+// isFilterOf reports whether an MQTT filter is valid, and has a prefix before its first wildcard or as its parent.
 func isFilterOf(filter, prefix []byte) bool {
 	begins, valid := mqtt.Prefix(string(filter))
-	return valid && begins == string(prefix)
+	parent, hasParent := mqtt.Parent(string(filter))
+	return valid && (begins == string(prefix) || hasParent && parent == string(prefix))
 }

@@ -18,14 +18,18 @@ func requireStable[T any, P interface {
 	}
 }
 
-func FuzzMQTTWills(f *testing.F) {
+func FuzzMQTTWillsAndRetainedMessages(f *testing.F) {
 	will := (&MQTTWill{Topic: []byte("t"), Payload: []byte("gone"), Delay: 5}).Append(nil)
 	f.Add(will)
 	f.Add((&MQTTRenewal{Lease: 1, Ended: []MQTTEnded{{Name: "gw"}}}).Append(nil))
 	f.Add((&MQTTDueWill{Name: "gw", Will: will}).Append(nil))
+	f.Add((&MQTTRetainedQuery{Filter: "a/#"}).Append(nil))
+	f.Add((&MQTTRetainedPage{Messages: []Record{{Topic: []byte("t")}}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		requireStable[MQTTWill](t, data)
 		requireStable[MQTTRenewal](t, data)
+		requireStable[MQTTRetainedQuery](t, data)
+		requireStable[MQTTRetainedPage](t, data)
 		_, _ = DecodeMQTTDueWills(data)
 	})
 }

@@ -70,7 +70,7 @@ func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
 			a.Use = b.appraiseMQTTLease()
 		case cmd.Kind == wire.KindKafka:
 			a = appraiseKafka(b, near, reach)
-		case cmd.Kind == wire.KindBarrier || cmd.Kind == wire.KindMQTTPositions:
+		case cmd.Kind == wire.KindBarrier || cmd.Kind == wire.KindMQTTPositions || cmd.Kind == wire.KindMQTTRetained:
 			a.Use = NoUse // the primary answers it without the log
 		case cmd.Kind == wire.KindPosition && b.decodePosition(&p) == nil:
 			a = b.appraisePosition(&p, near, reach)

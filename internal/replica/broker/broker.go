@@ -24,6 +24,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/mqttsessions"
 	"corvale.example/harrowgate/internal/replica/offsets"
+	"corvale.example/harrowgate/internal/replica/retained"
 	"corvale.example/harrowgate/internal/replica/views"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
@@ -71,6 +72,7 @@ type state struct {
 	follows     follows
 	unnamed     unnamed
 	mqtt        mqttsessions.Table
+	lastValues  retained.Table // MQTT's retained messages
 	discards    logread.Discards
 	trail       auditTrail
 	deletions   []deletion
@@ -229,6 +231,8 @@ func (b *Broker) command(part *Part) {
 		b.listMQTTPositions(out)
 	case kind == wire.KindMQTTLease && b.format >= wire.Format5:
 		b.renewMQTTLease(out)
+	case kind == wire.KindMQTTRetained && b.format >= wire.Format5:
+		b.listRetained(out)
 	case kind == wire.KindPosition:
 		b.position(out)
 	case kind == wire.KindFleet && b.format >= wire.Format5:

@@ -46,6 +46,7 @@ func (b *Broker) discard(prefix string) error {
 		b.waiveDiscard(d)
 	}
 	b.fates.StartReview()
+	b.lastValues.Discard(prefix, d.Through)
 	b.fold(xxh3.HashString(prefix), uint64(d.Through))
 	return nil
 }

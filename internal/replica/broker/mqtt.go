@@ -21,6 +21,9 @@ func (b mqttHost) Now() mqttsessions.Moment {
 }
 
 func (b mqttHost) Write(at wire.Commit, connection wire.SessionID, i int) (value uint64, refused bool) {
+	if b.walk.submit.Writes[i].Headers.IsMQTTRetained() && b.format >= wire.Format5 {
+		return b.writeRetained(at, connection, i)
+	}
 	return b.write(at, connection, i)
 }
 
@@ -91,6 +94,7 @@ func (b *Broker) finishMQTT(parts []Part, elapsed time.Duration) {
 	if b.mqtt.Presence.NeedsAdvance() {
 		b.mqtt.Watch(mqttHost{b}, elapsed)
 	}
+	b.lastValues.Sweep(mqttHost{b})
 	if b.mqtt.IsDue(b.time) {
 		b.walk = &step{at: b.commit} // positions are deleted at the entry's last number
 		b.mqtt.Expire(mqttHost{b})

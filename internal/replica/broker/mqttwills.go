@@ -36,8 +36,8 @@ func (b *Broker) appraiseMQTTLease() Use {
 // HasDueWills reports whether an edge that asked would be given wills to store.
 func (b *Broker) HasDueWills() bool { return !b.table.Frozen() && b.mqtt.Presence.HasDue() }
 
-// EndingConnections reports whether further entries would end MQTT connections of an edge that is gone.
-func (b *Broker) EndingConnections() bool { return b.mqtt.Presence.Busy() }
+// SweepingMQTT reports whether further entries would end the connections of an edge that is gone, or drop retained messages.
+func (b *Broker) SweepingMQTT() bool { return b.mqtt.Presence.Busy() || b.lastValues.Sweeping() }
 
 var presenceSection = section{
 	name: "presence", since: wire.Format5,

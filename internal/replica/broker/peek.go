@@ -63,6 +63,8 @@ func (b *Broker) peek(dst, commands []byte, leads bool, expiryClock uint64) []by
 			dst = b.peekFleet(dst)
 		case kind == wire.KindKafka:
 			dst = peekKafka(b, dst)
+		case kind == wire.KindMQTTRetained:
+			b.listRetained(&dst)
 		case kind == wire.KindMQTTPositions:
 			b.listMQTTPositions(&dst)
 		case kind == wire.KindBarrier && leads:

@@ -43,6 +43,7 @@ func (b *Broker) beginPruning() {
 		b.follows, b.fates, b.pruning.stage = follows{}, fates.Table{}, prunePositions
 	}
 	b.mqtt.Split(mqttHost{b})
+	b.lastValues.Discard("", 0)
 }
 
 // Pruning reports whether further entries would drop state that a split has left behind.

@@ -60,6 +60,7 @@ var sections = []section{
 	anchorsSection,
 	kafkaSection,
 	presenceSection,
+	retainedSection,
 }
 
 func (b *Broker) captureSections() (images []image) {

@@ -1,0 +1,131 @@
+package mqttconn
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// After its SUBACK a subscription is sent the retained messages that it will not meet in the log. Meanwhile
+// no records of that group are sent, for any subscription, so an old value never follows a newer one.
+
+// A Query asks a group's primary for retained messages: see wire.KindMQTTRetained.
+type Query struct {
+	ID    uint64
+	Group int
+	wire.MQTTRetainedQuery
+}
+
+// A recall is a subscription's way through the retained messages.
+type recall struct {
+	query request
+	page  wire.MQTTRetainedPage // what is left of the last
+	whole bool                  // no page follows that
+	// clockOffset is the group's expiry clock less the host's, in milliseconds.
+	clockOffset int64
+}
+
+// checkRetained says why a message cannot be retained, or returns nil.
+func (c *Conn) checkRetained(m *message) *mqtt.Error {
+	switch size := m.size() - messageOverhead; {
+	case c.config.IsCommand(m.Topic):
+		return mqtt.Errorf(mqtt.NotAuthorized, "a command on %q may not be retained, since it would run again at each subscription; it waits for its gateway without that", m.Topic)
+	case size > wire.MaxMQTTRetained:
+		return mqtt.Errorf(mqtt.OverQuota, "a retained message of %d bytes, and the limit is %d", size, wire.MaxMQTTRetained)
+	}
+	return nil
+}
+
+var errNoRetain = mqtt.Errorf(mqtt.NoRetain, "retained messages need cluster format 5, and the cluster's upgrade is not finished")
+
+// beginRecall follows a SUBSCRIBE that was committed at a number of the session's group.
+func (c *Conn) beginRecall(trunk *subscription, commit wire.Commit) {
+	if c.config.ReadFormat() < wire.Format5 || c.config.IsCommand(trunk.prefix) {
+		return
+	}
+	for _, s := range c.family(trunk) {
+		s.recall = new(recall)
+		switch {
+		case len(s.positions) == 0:
+		case c.elsewhere(s):
+			s.retainedThrough = noMark
+		default:
+			s.retainedThrough = commit
+		}
+	}
+}
+
+// meetsRetained reports whether a record from the log stands in for a retained message of the subscription.
+func (s *subscription) meetsRetained(r *wire.Record) bool {
+	return r.Commit <= s.retainedThrough && r.Headers.IsMQTTRetained()
+}
+
+// sendRetained goes on with the recalls in a group, and reports whether all are finished.
+func (c *Conn) sendRetained(group int) (finished bool) {
+	finished = true
+	for _, s := range c.list {
+		if s.recall == nil || s.group != group || !s.reading || !s.started {
+			continue
+		}
+		c.sendPage(s)
+		switch r := s.recall; {
+		case len(r.page.Messages) > 0:
+		case r.whole:
+			s.recall = nil
+		case c.mayAsk(&r.query, true, true):
+			q := wire.MQTTRetainedQuery{ReadsAfter: max(s.from, s.taken), MaxBytes: wire.MaxMQTTRetained, Filter: s.Filter, After: r.page.Next}
+			if c.config.Gateway {
+				q.MaxBytes = gatewayBytes
+			}
+			c.out.Queries = append(c.out.Queries, Query{c.send(&r.query), group, q})
+			c.wakeAt(c.now + answerPatience)
+		}
+		finished = finished && s.recall == nil
+	}
+	return finished
+}
+
+func (c *Conn) sendPage(s *subscription) {
+	for page := &s.recall.page; len(page.Messages) > 0; page.Messages = page.Messages[1:] {
+		r := &page.Messages[0]
+		left := time.Duration(int64(r.Expiry)-s.recall.clockOffset-c.now.Milliseconds()) * time.Millisecond
+		if r.Expiry != 0 && left <= 0 || !c.isFor(s, r) {
+			continue
+		}
+		needsAck := s.Options&mqtt.OptionQoS > 0
+		if needsAck && c.sendRoom() <= 0 {
+			return
+		}
+		r.Expires = int64(r.Expiry) // only whether it is 0 matters
+		m := mqtt.Message{Retain: true}
+		if needsAck {
+			m.ID = c.newID(r.Commit)
+		}
+		if fits, _ := c.write(s, &m, r, about{left: left, alone: true}); !fits {
+			c.miss(s, fmt.Sprintf("the retained message on %q is larger than the client's maximum packet size", r.Topic))
+		}
+	}
+}
+
+// Queried takes the answer to one of Effects.Queries, or nil if there was none, and the expiry clock of its group. It keeps none of the answer.
+func (c *Conn) Queried(now time.Duration, id uint64, a *wire.Answer, expiryClock uint64) {
+	c.now = now
+	i := slices.IndexFunc(c.list, func(s *subscription) bool { return s.recall != nil && s.recall.query.id == id })
+	if i < 0 {
+		return
+	}
+	s := c.list[i]
+	var page wire.MQTTRetainedPage
+	// A primary may have been deposed, or may apply an entry later than the backup that served its records.
+	if a == nil || a.Result != wire.OK || a.Commit < max(s.from, s.taken, c.highestSent[s.group]) || page.Decode(slices.Clone(a.MQTT)) != nil {
+		s.recall.query = request{at: now + retryPause}
+		return
+	}
+	*s.recall = recall{page: page, whole: page.Next == "", clockOffset: int64(expiryClock) - now.Milliseconds()}
+	if s.retainedThrough == noMark {
+		s.retainedThrough = a.Commit
+	}
+}

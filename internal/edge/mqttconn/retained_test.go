@@ -1,0 +1,115 @@
+package mqttconn
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// recallingRig is a listening rig whose further queries for retained messages the test answers.
+func recallingRig(t *testing.T) *rig {
+	if storyFormat < wire.Format5 {
+		t.Skip("retained messages and subscription identifiers need format 5")
+	}
+	r := listeningRig(t, 1, 10)
+	r.holdsQueries = true
+	return r
+}
+
+func (r *rig) retained(commit wire.Commit, next string, messages ...wire.Record) {
+	q := r.queries[0]
+	r.queries = r.queries[1:]
+	r.Queried(r.now, q.ID, &wire.Answer{Result: wire.OK, Commit: commit, MQTT: (&wire.MQTTRetainedPage{Next: next, Messages: messages}).Append(nil)}, rigClock)
+	r.poll()
+}
+
+func retainedRecord(commit wire.Commit, topic string) wire.Record {
+	r := record(commit, topic)
+	r.Headers = wire.MQTTRetainHeaders()
+	return r
+}
+
+func TestRetainedMessagesComeBeforeAnyNewerRecord(t *testing.T) {
+	r := recallingRig(t)
+	r.send(r.Subscribe(2, 1, "own/#"))
+	r.commit()
+	r.deliverTo(1, wire.Delivery{}, retainedRecord(11, "own/new"))
+	r.retained(9, "", retainedRecord(2, "own/from-a-deposed-primary"))
+	r.expect("suback 2 (01)")
+	r.now += retryPause
+	r.poll()
+	expired := retainedRecord(4, "own/expired")
+	expired.Expiry = rigClock
+	r.retained(11, "own/f", retainedRecord(3, "own/a"), expired)
+	if q := r.queries[0]; q.After != "own/f" || q.ReadsAfter != 10 {
+		t.Errorf("the next query is %+v", q)
+	}
+	r.retained(11, "", retainedRecord(5, "own/z"))
+	got := r.got
+	r.expect("publish own/a, publish own/z, publish own/new")
+	if !got[0].Retain || got[2].Retain || bytes.Contains(got[0].Properties, []byte(wire.MQTTRetainHeader)) {
+		t.Errorf("the messages are %+v", got)
+	}
+}
+
+func TestTheOptionsForRetainedMessages(t *testing.T) {
+	for _, handling := range []uint8{mqtt.OptionRetainedIfNew, mqtt.OptionNoRetained} {
+		r := recallingRig(t)
+		r.send(r.Subscribe(2, 1|handling|mqtt.OptionRetainAsPublished, "own/#"))
+		r.commit()
+		r.deliverTo(1, wire.Delivery{}, retainedRecord(11, "own/a"), record(12, "own/a"))
+		if len(r.queries) > 0 || !r.got[1].Retain || r.got[2].Retain {
+			t.Errorf("it asks %+v, and sends %+v", r.queries, r.got)
+		}
+	}
+}
+
+func TestAMessageHasTheIdentifiersOfAllItsSubscriptions(t *testing.T) {
+	r := recallingRig(t)
+	identified := func(id uint32) mqttclient.Codec { return r.With(mqtt.Field{ID: mqtt.SubscriptionID, Number: id}) }
+	r.send(identified(300).Subscribe(2, 1|mqtt.OptionNoRetained, "own/#"), identified(7).Subscribe(3, 1|mqtt.OptionNoRetained, "own/a"))
+	r.positioned(wire.PositionOpen, 10)
+	r.commit()
+	r.got = nil
+	r.deliverTo(1, wire.Delivery{}, record(11, "own/a"), record(12, "own/b"))
+	r.deliverTo(2, wire.Delivery{Through: 12}, record(11, "own/a"))
+	var ids []uint32
+	for _, p := range r.got {
+		for f := range p.Properties.All() {
+			if f.ID == mqtt.SubscriptionID {
+				ids = append(ids, f.Number)
+			}
+		}
+	}
+	var stored wire.MQTTSession
+	if err := stored.Decode((&wire.MQTTSession{Subscriptions: r.current()}).Append(nil)); err != nil || stored.Subscriptions[0].ID != 300 {
+		t.Errorf("a session would keep %+v: %v", stored, err)
+	}
+	if r.expect("publish own/a, publish own/b"); !slices.Equal(ids, []uint32{300, 7, 300}) {
+		t.Errorf("the identifiers are %v", ids)
+	}
+}
+
+func TestAClientGetsAsManyMessagesAsItsReceiveMaximum(t *testing.T) {
+	r := listeningRig(t, 1, 10, 0x21, 0x10, 0)
+	if r.deliver(wire.Delivery{Result: wire.OK}, slices.Repeat([]string{"own/t"}, 5000)...); len(r.got) != 0x1000 {
+		t.Errorf("it got %d", len(r.got))
+	}
+}
+
+func TestOneMissingPubAckHasOnlySoManyMessagesRepeated(t *testing.T) {
+	r := listeningRig(t, 1, 10)
+	r.deliver(wire.Delivery{Result: wire.OK}, slices.Repeat([]string{"own/t"}, 5000)...)
+	for i := 1; i < len(r.got); i++ {
+		r.send(r.Ack(nil, mqtt.PubAck, r.got[i].ID))
+	}
+	r.now += overduePatience
+	if r.poll(); len(r.got) > maxOvertaken+defaultSendWindow+1 || !r.hungUp || !strings.Contains(r.notes[0].Why.Text, "record 11") {
+		t.Errorf("it got %d packets, and the notes are %+v", len(r.got), r.notes)
+	}
+}

@@ -1,0 +1,46 @@
+package broker
+
+import (
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// This file joins package retained to the rest of the state.
+
+// expireWhenFull is how many retained messages are checked for their expiry when one is refused for lack of room.
+const expireWhenFull = 256
+
+// writeRetained is write for an MQTT message that was published with RETAIN.
+func (b mqttHost) writeRetained(at wire.Commit, connection wire.SessionID, i int) (value uint64, refused bool) {
+	name, w := b.walk.command.Name, &b.walk.submit.Writes[i]
+	if len(w.Topic)+len(w.Headers)+len(w.Payload) > wire.MaxMQTTRetained || !b.lastValues.HasRoom(name, w, b.walk.submit.First == wire.MQTTWillRequest) {
+		b.lastValues.Expire(b, expireWhenFull)
+		return wire.RefusedMQTTRetained, true
+	}
+	if value, refused = b.write(at, connection, i); !refused {
+		b.lastValues.Put(b, name, w, at, connection)
+	}
+	return value, refused
+}
+
+func (b mqttHost) HasRecord(topic string, commit wire.Commit) bool {
+	ref := b.topics.find([]byte(topic))
+	return ref != 0 && b.topics.pool.At(ref).first <= commit
+}
+
+// listRetained answers a wire.KindMQTTRetained.
+func (b *Broker) listRetained(out *[]byte) {
+	var q wire.MQTTRetainedQuery
+	if out == nil || q.Decode(b.walk.command.Body) != nil {
+		noAnswer(out)
+		return
+	}
+	page := b.lastValues.Query(mqttHost{b}, &q)
+	*out = (&wire.Answer{Result: wire.OK, Commit: b.commit, MQTT: page.Append(nil)}).Append(*out)
+}
+
+var retainedSection = section{
+	name: "retained", since: wire.Format5,
+	capture: func(b *Broker) image { return image{write: b.lastValues.Capture()} },
+	load:    func(b *Broker, d *flat.Decoder) { b.lastValues.Load(d) },
+}
