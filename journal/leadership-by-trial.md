@@ -1,5 +1,7 @@
 # Leadership by trial
 
+Trials have since been [limited by what the replicas measure](measured-limits.md).
+
 ## The problem
 
 Eight rules could depose a primary, each with a yardstick of its own, and "behind" had a different meaning for elections, relays, readers and `status`.
