@@ -13,8 +13,9 @@ func (c *call) clusterTime() (date time.Time, deadlineLead, expiryLead int64) {
 	h := c.hub
 	now := h.Lock()
 	defer h.Unlock()
-	millis := int64(h.Core.Uplink.Date(now))
-	return time.UnixMilli(millis), int64(h.Core.Uplink.Clock(now)) - millis, int64(h.Core.Uplink.ExpiryClock(now)) - millis
+	own := h.Core.HomeOf(&c.identity).Uplink // a split may have moved the caller, and each group has its own clocks
+	millis := int64(own.Date(now))
+	return time.UnixMilli(millis), int64(own.Clock(now)) - millis, int64(own.ExpiryClock(now)) - millis
 }
 
 // earlierOf returns the earlier of a parameter that gives a date and one that gives a duration from now.
