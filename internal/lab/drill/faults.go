@@ -35,7 +35,7 @@ func (p *Plan) fault(e *scenario.Event, target string) record.Fault {
 // needsInjection reports whether any event takes more than signals and file copies.
 func (p *Plan) needsInjection() bool {
 	return slices.ContainsFunc(p.clusterEvents(), func(e scenario.Event) bool {
-		return slices.Contains([]scenario.Action{scenario.PowerLoss, scenario.Partition, scenario.Deafen, scenario.Cap, scenario.SlowDisk}, e.Action)
+		return slices.Contains([]scenario.Action{scenario.PowerLoss, scenario.Partition, scenario.Deafen, scenario.Cap, scenario.SlowDisk}, cmp.Or(e.Meanwhile, e.Action))
 	})
 }
 
@@ -86,7 +86,7 @@ func (s *saboteur) run(ctx context.Context, from float64) error {
 				return err
 			}
 			if e.Action == scenario.Resize {
-				group.Go(func() error { return s.resize(ctx, e) })
+				group.Go(func() error { return s.resize(ctx, group, e) })
 			} else if err := s.beginAll(ctx, group, e); err != nil {
 				return fmt.Errorf("%s at %g s: %w", e.Action, e.At.Lo, err)
 			}
@@ -162,7 +162,7 @@ func (s *saboteur) begin(ctx context.Context, group *errgroup.Group, e *scenario
 	if e.On == scenario.OnReplicas && len(s.cluster.Groups)+len(s.plan.splits()) > 1 {
 		fault.What += fmt.Sprint(" in group ", s.group)
 	}
-	fault.At = time.Since(s.start).Round(time.Millisecond).Seconds()
+	fault.At = s.now()
 	s.faults = append(s.faults, fault)
 	if slowed := e.Action == scenario.Slow || e.Rate+e.StreamRate > 0; fault.Forever && e.On == scenario.OnReplicas && !slowed {
 		s.gone = append(s.gone, targets...)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"corvale.example/harrowgate/internal/lab/drill/record"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/scenario"
@@ -23,25 +25,25 @@ func (s *saboteur) aimAt(replicas []*local.Replica) {
 }
 
 // resize returns once the new replicas have taken over. Other events strike the old ones until then.
-func (s *saboteur) resize(ctx context.Context, e *scenario.Event) error {
+func (s *saboteur) resize(ctx context.Context, working *errgroup.Group, e *scenario.Event) error {
 	if slices.ContainsFunc(s.plan.clusterEvents(), func(other scenario.Event) bool {
 		return other.At.Lo >= e.At.Lo && slices.Contains([]scenario.Action{scenario.Partition, scenario.Deafen, scenario.Wipe}, other.Action)
 	}) {
 		return errors.New("no partition, deafen or wipe may begin after a resize")
 	}
-	ctx, cancel := context.WithTimeout(ctx, resizeTimeout)
+	limited, cancel := context.WithTimeout(ctx, resizeTimeout)
 	defer cancel()
-	replicas, client, err := s.cluster.Resize(ctx, s.group, e.Size)
+	replicas, client, err := s.cluster.Resize(limited, s.group, e.Size, s.starter(limited, e))
 	if err != nil {
 		return fmt.Errorf("resize at %g s: %w", e.At.Lo, err)
 	}
 	s.aiming.Lock()
-	defer s.aiming.Unlock()
 	s.aimAt(replicas)
 	s.admin.Store(client)
 	s.resized(client, e.Size)
 	s.faults = append(s.faults, record.Fault{
-		At: e.At.Lo, Until: time.Since(s.start).Round(time.Millisecond).Seconds(), What: fmt.Sprintf("resize group %d to %d replicas", s.group, e.Size),
+		At: e.At.Lo, Until: s.now(), What: fmt.Sprintf("resize group %d to %d replicas", s.group, e.Size),
 	})
-	return nil
+	s.aiming.Unlock()
+	return s.strikeFirstPrimary(ctx, working, e)
 }

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,22 +18,18 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// splits returns the times at which every group is split, in order.
-func (p *Plan) splits() (times []float64) {
-	for _, e := range p.clusterEvents() {
-		if e.Action == scenario.Split {
-			times = append(times, e.At.Lo)
-		}
-	}
-	slices.Sort(times)
-	return times
+// splits returns the events at which every group is split, in order.
+func (p *Plan) splits() []scenario.Event {
+	events := slices.DeleteFunc(p.clusterEvents(), func(e scenario.Event) bool { return e.Action != scenario.Split })
+	slices.SortStableFunc(events, func(a, b scenario.Event) int { return cmp.Compare(a.At.Lo, b.At.Lo) })
+	return events
 }
 
 func (p *Plan) checkSplits() error {
 	switch {
 	case len(p.splits()) == 0:
 	case slices.ContainsFunc(p.clusterEvents(), func(e scenario.Event) bool {
-		return e.At.Lo >= p.splits()[0] && slices.Contains([]scenario.Action{scenario.Partition, scenario.Deafen, scenario.Wipe}, e.Action)
+		return e.At.Lo >= p.splits()[0].At.Lo && slices.Contains([]scenario.Action{scenario.Partition, scenario.Deafen, scenario.Wipe}, e.Action)
 	}):
 		return errors.New("no partition, deafen or wipe may begin after a split")
 	case p.Warm:
@@ -68,13 +65,13 @@ func (g *gang) run(ctx context.Context) error {
 	for group, client := range g.own.Groups {
 		g.enlist(ctx, g.own.Group(group), client, 0)
 	}
-	for _, at := range g.splits() {
-		if err := g.saboteurs[0].until(ctx, at); err != nil {
+	for _, e := range g.splits() {
+		if err := g.saboteurs[0].until(ctx, e.At.Lo); err != nil {
 			return err
 		}
 		for _, parent := range g.saboteurs {
-			if err := g.split(ctx, parent); err != nil {
-				return fmt.Errorf("split of group %d at %g s: %w", parent.group, at, err)
+			if err := g.split(ctx, parent, &e); err != nil {
+				return fmt.Errorf("split of group %d at %g s: %w", parent.group, e.At.Lo, err)
 			}
 		}
 	}
@@ -99,11 +96,11 @@ func (g *gang) enlist(ctx context.Context, replicas []*local.Replica, client *ad
 }
 
 // split returns once the new group serves.
-func (g *gang) split(ctx context.Context, parent *saboteur) error {
+func (g *gang) split(ctx context.Context, parent *saboteur, e *scenario.Event) error {
 	limited, cancel := context.WithTimeout(ctx, resizeTimeout)
 	defer cancel()
 	began, child := g.now(), len(g.saboteurs)
-	replicas, cluster, err := g.own.Split(limited, parent.group)
+	replicas, cluster, err := g.own.Split(limited, parent.group, parent.starter(limited, e))
 	if err != nil {
 		return err
 	}
@@ -120,7 +117,7 @@ func (g *gang) split(ctx context.Context, parent *saboteur) error {
 			return err
 		}
 	}
-	return nil
+	return g.saboteurs[child].strikeFirstPrimary(ctx, g.working, e)
 }
 
 func (g *gang) now() float64 { return time.Since(g.start).Round(time.Millisecond).Seconds() }

@@ -136,15 +136,15 @@ func (c *Cluster) FollowResizes(ctx context.Context) (changed bool, _ error) {
 	return true, nil
 }
 
-// Resize runs "harrowgate resize" and starts the new replicas. It returns them, and a client for them, once they have a primary.
+// Resize runs "harrowgate resize" and gives the new replicas to start. It returns them, and a client for them, once they have a primary.
 // Cluster.Replicas stays as it is until FollowResizes.
-func (c *Cluster) Resize(ctx context.Context, group, size int) ([]*Replica, *admin.Client, error) {
+func (c *Cluster) Resize(ctx context.Context, group, size int, start func([]*Replica) error) ([]*Replica, *admin.Client, error) {
 	made, file, err := c.planResize(ctx, group, size)
 	if err == nil && len(made) != size {
 		err = fmt.Errorf("the group has %d replicas already", size)
 	}
 	if err == nil {
-		err = Each(made, (*Replica).Start)
+		err = start(made)
 	}
 	if err != nil {
 		return nil, nil, err

@@ -13,15 +13,15 @@ import (
 // splitRetry is the pause before "harrowgate split" is repeated, or the cluster is asked again whether it is done.
 const splitRetry = 100 * time.Millisecond
 
-// Split runs "harrowgate split" until that succeeds, and starts the new replicas. It returns them, and the cluster's
+// Split runs "harrowgate split" until that succeeds, and gives the new replicas to start. It returns them, and the cluster's
 // file with their group, once they have a primary. Cluster.Replicas stays as it is until FollowResizes.
-func (c *Cluster) Split(ctx context.Context, group int) (made []*Replica, file config.Cluster, err error) {
+func (c *Cluster) Split(ctx context.Context, group int, start func([]*Replica) error) (made []*Replica, file config.Cluster, err error) {
 	for made, file, err = c.planSplit(ctx, group); err != nil; made, file, err = c.planSplit(ctx, group) {
 		if !pause(ctx, splitRetry) {
 			return nil, file, err
 		}
 	}
-	if err := Each(made, (*Replica).Start); err != nil {
+	if err := start(made); err != nil {
 		return nil, file, err
 	}
 	child := file.AfterSplitting().GroupCount() - 1

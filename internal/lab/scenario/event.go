@@ -73,6 +73,8 @@ type Event struct {
 	Period    float64 // in which a slow process runs and stands still
 	Age       float64
 	Size      int // of a resize
+	// Meanwhile, of a resize or a split, strikes a new replica while it copies, and then the new replicas' first primary.
+	Meanwhile Action
 	// In bytes a second, or 0 for no limit.
 	Rate, StreamRate int64
 }

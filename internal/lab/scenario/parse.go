@@ -229,6 +229,8 @@ func (s *Scenario) parseEvent(t *table) Event {
 			t.fail("size", "a group has 5 replicas or 3")
 		}
 	}
+	t.onlyIf(e.Action == Resize || e.Action == Split, "meanwhile", "resize and split")
+	e.Meanwhile = Action(t.text("meanwhile", "", string(Kill), string(PowerLoss), string(Pause)))
 	e.Fraction = t.number("fraction", 1, aChance)
 	e.Every = t.number("every", 0, aLength)
 	factors := aFactor
