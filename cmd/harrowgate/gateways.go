@@ -57,8 +57,8 @@ With --json each is a line of JSON. The totals go to standard error.`,
 		if err = errors.Join(err, out.out.Flush()); err != nil {
 			return fmt.Errorf("the list is not complete: %w", err)
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "harrowgate: %d silent for %v, %d never seen, %d unknown\n",
-			out.counts[question.Silent], &span, out.counts[question.Never], out.counts[question.Unknown])
+		fmt.Fprintf(cmd.ErrOrStderr(), "harrowgate: %d silent, %d never seen, %d unknown\n",
+			out.counts[question.Silent], out.counts[question.Never], out.counts[question.Unknown])
 		return nil
 	})
 	cmd.Flags().Lookup("json").Usage = "print each gateway as a line of JSON"
