@@ -34,6 +34,10 @@ var (
 // shape is a cell with its numbers left out, so that "Pump 7" and "Pump 12" have the same.
 func shape(cell string) string { return digits.ReplaceAllString(cell, "0") }
 
+func hasDigit(cell string) bool {
+	return strings.ContainsFunc(cell, func(c rune) bool { return c >= '0' && c <= '9' })
+}
+
 func (r row) cell(column int) string {
 	if column < len(r.cells) {
 		return r.cells[column]
@@ -60,6 +64,9 @@ func soleHeadingIn(rows []row, column int) int {
 
 // checkTitles refuses rows above the heading that may be devices.
 func checkTitles(titles []row, heading row, body []row, column int) error {
+	if len(titles) == 0 {
+		return nil
+	}
 	shapes := map[string]bool{}
 	for _, r := range body {
 		shapes[shape(r.cell(column))] = true
@@ -119,13 +126,16 @@ func checkHeading(titles []row, heading row, body []row, column int) error {
 func checkOneHeading(heading row, body []row, column int) error {
 	words := slices.Concat(headings, heading.cells)
 	for _, r := range body {
+		if hasDigit(r.cell(column)) && !strings.EqualFold(r.cell(column), heading.cells[column]) {
+			continue
+		}
 		known := map[string]bool{}
 		for _, cell := range r.cells {
 			if cell != "" && slices.ContainsFunc(words, func(word string) bool { return strings.EqualFold(cell, word) }) {
 				known[strings.ToLower(cell)] = true
 			}
 		}
-		if len(known) > 1 && !digits.MatchString(r.cell(column)) || strings.EqualFold(r.cell(column), heading.cells[column]) {
+		if len(known) > 1 || strings.EqualFold(r.cell(column), heading.cells[column]) {
 			return fmt.Errorf("line %d looks like a heading, and so does line %d; a list has one heading, above all its names", r.line, heading.line)
 		}
 	}
@@ -139,14 +149,14 @@ func checkNames(rows []row, names []string) error {
 	othersAreWords := last > 0 && !slices.ContainsFunc(names[:last], func(name string) bool { return strings.Contains(name, " ") })
 	for i, name := range names {
 		var what string
-		switch {
-		case rounded.MatchString(name):
+		switch { // each pattern follows a quicker test, since a list may have millions of names
+		case strings.Contains(name, "+") && rounded.MatchString(name):
 			return fmt.Errorf("line %d: %q is a number that a spreadsheet has rounded; format the column as text and save it again", rows[i].line, name)
 		case strings.HasPrefix(name, "# ") || name[0] == '#' && !allMarked:
 			what = "a comment or a spreadsheet's error"
-		case rule.MatchString(name):
+		case !hasDigit(name) && rule.MatchString(name):
 			what = "a ruled line"
-		case totals.MatchString(name):
+		case (!hasDigit(name) || strings.ContainsAny(name, " :")) && totals.MatchString(name):
 			what = "a row of totals"
 		case i == last && othersAreWords && strings.Count(name, " ") > 2:
 			what = "a footer"

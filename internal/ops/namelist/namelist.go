@@ -55,7 +55,7 @@ func Read(file, column string) (List, error) {
 // Parse reads the names under the heading column or, if that is empty, under a
 // heading such as "name". A list with no heading must have a single column.
 func Parse(text, column string) (List, error) {
-	text = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\x1a", "").Replace(text)
+	text = strings.ReplaceAll(strings.ReplaceAll(strings.ReplaceAll(text, "\r\n", "\n"), "\r", "\n"), "\x1a", "")
 	wanted := headings
 	if column != "" {
 		wanted = []string{strings.TrimSpace(column)}
@@ -117,6 +117,9 @@ func split(text string, separator rune, limit int) ([]row, error) {
 	reader.Comma, reader.FieldsPerRecord = separator, -1
 	reader.TrimLeadingSpace = separator != '\t'
 	var rows []row
+	if limit < 0 {
+		rows = make([]row, 0, strings.Count(text, "\n")+1)
+	}
 	for len(rows) != limit {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
