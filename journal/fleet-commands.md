@@ -40,6 +40,7 @@ The log sees the first and third, and the edge tells it of the fourth. For the s
 | **Whoever withholds a permitted payload tells the log** | Chosen, since that is the rare case. The edge asks for the permit again and says so. The MQTT and HTTPS doors read the record again. Our clients put a range of commit numbers in their next advance. |
 
 A client can let a command lapse, restart, and commit its saved cursor. So the range also covers whatever the committing process has not itself read. The Python client had made no such mark on a cluster of several groups.
+My first version left the range out if the position had been opened in format 4, and so called a lapsed command `delivered`. The simulator found it.
 
 ## Recipients that will never confirm
 

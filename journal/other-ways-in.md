@@ -116,3 +116,24 @@ With the file removed first, three runs at `845c7ca`, in ms:
 | `publish` and `consume` of 1,000 records of 256 KiB | 1,338, 1,353, 1,402; 393, 450, 449 |
 
 The writes of `bench/ways/run.sh` were timed at `fd22cad`. The Python client was not timed again.
+
+## Against version 0.4.0
+
+`bench/ways/run.sh outboxes doors`, alternated on a quiet machine of 32 cores. Every run stored exactly what was acknowledged.
+
+| | `c38d5cd4` | `840c6035` |
+|---|---|---|
+| outbox, 1 line, ms | 29, 24, 25 | 28, 32, 28 |
+| outbox, 10,000 of 100 B, ms | 1,304, 1,244, 1,156 | 1,168, 1,370, 1,219 |
+| outbox, 300 of 200 kB, ms | 834, 694, 661 | 665, 770, 693 |
+| HTTPS, 16 B, thousand writes/s | 114, 112, 122 | 121, 111, 127 |
+| MQTT at QoS 1, the same | 134, 127, 126 | 129, 115, 138 |
+| MQTT at QoS 2, the same | 68.8, 65.5, 66.9 | 63.8, 59.0, 65.1 |
+| HTTPS, 200 kB, writes/s | 2,186, 2,002, 2,004 | 1,868, 1,811, 1,956 |
+| MQTT at QoS 1, the same | 2,119, 1,853, 1,738 | 1,841, 1,594, 1,802 |
+| MQTT at QoS 2, the same | 1,497, 1,342, 1,374 | 1,368, 1,240, 1,312 |
+| HTTPS, alone, writes/s | 808, 735, 780 | 772, 656, 802 |
+| MQTT at QoS 2, alone | 434, 391, 399 | 415, 370, 392 |
+
+Two medians are worse by over 5%: large writes over HTTPS by 7%, and one line through an outbox by 3 ms. Neither was traced.
+For the first, one profile of each version on shared cores showed nothing new, and less processor time for a write than before.

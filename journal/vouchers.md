@@ -84,7 +84,7 @@ The first version made three outcomes worse. A write after a pause ended as "may
 | Get a receipt | A full disk logs no registration, and a revoked credential gets no answer. |
 | **The edge says that it has dropped one copy for good, and the client counts** | Chosen. The edge keeps silent if it has sent the command twice, or if the datagram names no edge. |
 
-Counting is proof only where nothing else makes copies, so the Go client does it for datagrams, and over TLS with its own transport. It also counts a datagram that its system refused to send. An outbox needs none of this, since its writes were never withdrawn. A bounce by ICMP is no proof: anybody can forge one, and the write would then run twice. The simulator's gateways all have outboxes, so unit and process tests cover it, and the simulator does not.
+Counting is proof only where nothing else makes copies, so the Go client does it for datagrams, and over TLS with its own transport. It also counts a datagram that its system refused to send. An outbox needs none of this, since its writes were never withdrawn. A bounce by ICMP is no proof: anybody can forge one, and the write would then run twice. A revoked client used to discard its keys at the first refusal, and so could not read the word for its repeat. The simulator's gateways all have outboxes, so unit and process tests cover it, and the simulator does not.
 
 ## Tests
 

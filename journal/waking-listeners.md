@@ -62,4 +62,29 @@ A command costs the edges 13 datagrams: three wake-ups, and a request and a repl
 A fifth is the system calls, which is the floor for this protocol. A sixth is Go's scheduler, and a fifth runs under the read side's lock, which by arithmetic limits an edge to about 60,000 wake-ups a second. The target needs 20,000 at each of 15 edges.
 I guessed that gathering replies for a millisecond would save much of the scheduler's part. It gave 263 and 292 µs, and was dropped.
 
-Waking by TCP has not been measured with more than 2,000 listeners, since a process here may open only 20,000 files.
+## Collecting at any edge
+
+An edge kept a command only for a gateway that it had woken, for 10 s, in a subscription of that gateway's own. On separate machines every other collection became a scan, of which an edge gets about 3,000 a second, and the p99 passed 10 s. Every sleeping meter's collection was one too.
+
+| option | |
+|---|---|
+| Have gateways collect only where they are registered | The Go client does. It does nothing for meters, or for a gateway that comes late. |
+| Keep each prefix's last two numbers on the board | It adds half to a table of 16 million entries, and fails at the third command. |
+| **Link each kept record to the previous one of its prefix** | Chosen, and the only one built. It takes 24 bytes without a pointer, and replaces three subscriptions for each command. |
+
+The simulator passed at first with those links broken, because its valves still had watches from their reads over TLS. One story now waits until they have gone.
+Growing the long lists then took 7% of an edge's time on separate machines. They now double, which was not measured there again. With 16,000 listeners it showed no gain: 82 and 92 µs a command became 88 and 100, on a busy machine.
+
+## Waking by TCP
+
+`go run ./bench/swarm -replicas 3 -gateways 100000 -listeners 16000 -length 8s` sends one fleet command after another to gateways at one edge, and checks every payload and fate. A process here may open only 20,000 files, so larger fleets have not run.
+Half of the edge's time was in system calls. A registration over TCP now outlasts six wake-ups, which spares a gateway with three edges 6 of its 13 datagrams for most commands. By UDP the new registration is what ends the repeats, so it stays.
+The same change gave the connections a reader for every two processors, in place of one in all. The two were not measured apart.
+
+| whole cluster and gateways on four shared cores | commands/s | edge's µs a command |
+|---|---|---|
+| before | 11,991, 11,984, 13,457, 10,955 | 115, 116, 106, 118 |
+| `840c6035` | 15,791, 15,823 | 89, 91 |
+
+**12 KiB is still missed.** With 2,000 and 4,500 listeners the heap was 5.2 and 5.0 KiB for each. A profile puts about 2.7 of that on three connections and their registrations, and most of the rest on caches of fixed size and on trials.
+The kernel's 11.4 KiB would leave 200 bytes at each edge, for keys, a prefix and every index. That was not attempted.
