@@ -100,7 +100,7 @@ func (c *Conn) heir(parent *subscription, origin wire.Origin, group int) *subscr
 	}
 	s := c.newBranch(parent, group)
 	s.at.Place = cursor.Inherit(s.at.Place, origin)
-	numbers := []*wire.Commit{&s.settled, &s.claimed, &s.from, &s.accepted, &s.taken, &s.lastSent, &s.toldAfter, &s.gap.after}
+	numbers := []*wire.Commit{&s.settled, &s.claimed, &s.from, &s.accepted, &s.taken, &s.lastSent, &s.toldAfter, &s.gap.after, &s.end}
 	for i := range s.unacknowledged {
 		m := &s.unacknowledged[i]
 		m.shared, numbers = true, append(numbers, &m.after, &m.commit)
@@ -111,8 +111,13 @@ func (c *Conn) heir(parent *subscription, origin wire.Origin, group int) *subscr
 	if s.repeatsThrough > origin.At {
 		s.repeatsThrough = noMark
 	}
-	if s.seeksEnd() { // its SUBSCRIBE may be on its way through the log already
+	if s.seeksEnd() && !s.isShare() { // its SUBSCRIBE may be on its way through the log already
 		s.beginAfter(origin.At)
+	}
+	for _, o := range c.outgoing {
+		if o.Commit <= origin.At && slices.Contains(o.holders, parent) {
+			o.holders = append(o.holders, s)
+		}
 	}
 	return s
 }
@@ -133,9 +138,9 @@ func (c *Conn) nameBranch(s *subscription) bool {
 	return true
 }
 
-// seeksEnd reports whether a branch without a position has yet to learn where its group's log ends. It begins there.
+// seeksEnd reports whether a branch without a position, or a share of a clean session, has yet to learn where its group's log ends. It begins there.
 func (s *subscription) seeksEnd() bool {
-	return s.trunk != nil && len(s.positions) == 0 && !s.started && !s.ended
+	return (s.trunk != nil && len(s.positions) == 0 || s.fromEnd && s.end == 0) && !s.started && !s.ended
 }
 
 // seekEnd asks for no records. The answer's head is not below any write that was acknowledged before it was asked.

@@ -78,7 +78,8 @@ func (c *Conn) nextCommand() {
 	part.Released = c.takeReleases()
 	messages := c.takeMessages(part.Released)
 	changes, listed := c.changesToStore(&part), c.listToStore(&part)
-	if len(part.Released) == 0 && len(messages) == 0 && changes == 0 && len(listed) == 0 && !part.Subscribes && !part.Swept {
+	c.outgoingToStore(&part)
+	if len(part.Released) == 0 && len(messages) == 0 && changes == 0 && len(listed) == 0 && !part.Subscribes && !part.Swept && !part.Sends {
 		return
 	}
 	if c.wantsCheck() || changes > 0 || part.Ends {
@@ -143,6 +144,9 @@ func (c *Conn) Answered(now time.Duration, a *wire.Answer) {
 		if !c.ousted {
 			c.passed, c.passedAt = c.submits, now
 		}
+		if news := new(wire.MQTTSession); len(a.MQTT) > 0 && news.Decode(a.MQTT) == nil {
+			c.takeDeals(news.Subscriptions)
+		}
 		if !isCheck {
 			c.committed(cmd, a)
 		}
@@ -155,6 +159,7 @@ func (c *Conn) committed(cmd *command, a *wire.Answer) {
 		c.drainedBy = c.now + answerPatience
 	}
 	c.stored(cmd, a.Replies)
+	c.outgoingStored()
 	var news wire.MQTTSession
 	if cmd.swept {
 		c.leftovers = leftovers{}

@@ -149,6 +149,7 @@ type Conn struct {
 	inbox
 	inherited
 	subscriptions
+	outbox
 	checks
 	leftovers
 	abandonment
@@ -226,7 +227,12 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 		c.named(p.ID)
 		c.releases = append(c.releases, p.ID)
 	case mqtt.PubAck:
-		c.acknowledged(p)
+		if c.outgoingWith(p.ID) < 0 {
+			delete(c.inFlight, p.ID)
+			c.acknowledged(p)
+		}
+	case mqtt.PubRec, mqtt.PubComp:
+		c.takeReceipt(p)
 	case mqtt.Subscribe, mqtt.Unsubscribe:
 		return c.queueChange(p)
 	case mqtt.PingReq:
@@ -238,7 +244,7 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 		c.goodbye = p.Reason == mqtt.Success
 		c.end(nil)
 	default:
-		return mqtt.Errorf(mqtt.ProtocolError, "a packet of type %d answers a message at QoS 2, and this server sends none", p.Type)
+		return mqtt.Errorf(mqtt.ProtocolError, "a client may not send a packet of type %d", p.Type)
 	}
 	return nil
 }
@@ -272,6 +278,7 @@ func (c *Conn) Poll(now time.Duration) Effects {
 	if !c.ending || c.now < c.drainedBy {
 		c.changeSubscriptions()
 		c.runSubscriptions()
+		c.sendReleases()
 		c.sweep()
 		c.deleteAbandoned()
 		c.stayInUse()

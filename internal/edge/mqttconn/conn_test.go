@@ -404,7 +404,7 @@ func (r *rig) deliver(m wire.Delivery, topics ...string) {
 
 func TestAPositionPassesOnlyWhatTheClientHasAcknowledged(t *testing.T) {
 	r := newRig(t, mqtt.V5)
-	r.send(mqttclient.Codec{Version: mqtt.V5, Properties: []byte{0x21, 0, 2}}.Connect("c", true, 0), r.Subscribe(9, 2, "own/+/v"))
+	r.send(mqttclient.Codec{Version: mqtt.V5, Properties: []byte{0x21, 0, 2}}.Connect("c", true, 0), r.Subscribe(9, 1, "own/+/v"))
 	r.grant(wire.MQTTSession{})
 	r.positioned(wire.PositionOpen, 10)
 	if part, _ := r.commit(); !slices.Equal(part.Subscriptions, []wire.MQTTSubscription{{Filter: "own/+/v", Options: 1}}) {

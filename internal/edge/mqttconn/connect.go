@@ -128,6 +128,7 @@ func (c *Conn) connected(a *wire.Answer) {
 	c.will = nil
 	c.heard = c.now // it may have waited for longer than its keep-alive
 	c.inherit(found.Held)
+	c.inheritOutgoing(found.Outgoing)
 	c.marks, c.writers = found.Marks, found.Writers
 	// Only an absent session makes a client subscribe again, and so learn what it may no longer read, or regain what a restore has lost.
 	// But the client would also forget its unfinished messages.
@@ -135,6 +136,7 @@ func (c *Conn) connected(a *wire.Answer) {
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{
 		Present: found.Present && !c.relist, Persistent: c.persistent && (c.expiry == 0 || c.expiry == math.MaxUint32), Assigned: c.assigned,
 		ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket, AliasMaximum: maxAliases, Limited: c.config.Format() < wire.Format5, ResponseInfo: c.responseInfo,
+		Shares: c.mayShare(),
 	})
 	c.answerEarlyRepeats()
 }

@@ -31,6 +31,8 @@ const (
 type subscription struct {
 	wire.MQTTSubscription
 	branch
+	sharing
+	match   string // its filter, without any $share/NAME/
 	reader  uint32
 	prefix  []byte
 	began   time.Duration
@@ -104,6 +106,9 @@ func (c *Conn) runSubscriptions() {
 	putOff := c.command != nil && c.command.putOff || c.config.ReadsFull()
 	for _, s := range c.list {
 		s.reading = (s.granted || putOff || s.putOff) && !s.ended && !c.ending
+		if s.isShare() {
+			c.keepShare(s)
+		}
 	}
 	first := c.sendInTurn()
 	for _, s := range c.list {
@@ -128,7 +133,10 @@ func (c *Conn) staysBeforeGap(s *subscription) bool {
 
 // fetch reads on. If another subscription's record waits for this one to pass its commit number, the read is answered at once.
 func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
-	prompt := awaited > s.at.After+1 || s.repeatsThrough == noMark || s.holdsMovedRecords()
+	if s.isShare() {
+		awaited = 0
+	}
+	prompt := awaited > s.at.After+1 || c.mustPass(s) > s.at.After || s.repeatsThrough == noMark || s.holdsMovedRecords()
 	if len(s.records) > 0 || s.fetching.id != 0 && (s.prompt || !prompt) || !c.wakeAt(s.fetching.at) {
 		return
 	}
@@ -147,7 +155,7 @@ func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
 	}
 	s.at.Ask(&m)
 	if s.prompt = prompt; prompt {
-		m.Wait, m.AtLeast = 0, awaited
+		m.Wait, m.AtLeast = 0, max(awaited, c.mustPass(s))
 	}
 	c.out.Fetches = append(c.out.Fetches, Fetch{s.reader, s.group, m, int(c.writer.MaxSize)})
 }
@@ -163,6 +171,10 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 	s.askedAt, s.fetching = s.fetching.at, request{}
 	switch m.Result {
 	case wire.OK:
+		if s.seeksEnd() && s.isShare() {
+			s.end = m.Head
+			return
+		}
 		if s.seeksEnd() {
 			s.beginAfter(m.Head)
 			return

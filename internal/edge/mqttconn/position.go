@@ -42,10 +42,10 @@ func (c *Conn) namePositions(s *subscription) {
 
 // narrowing returns the subscription's filter if some topic of its prefix does not match, and the cluster can be told.
 func (c *Conn) narrowing(s *subscription) []byte {
-	if len(s.prefix) > 0 && s.Filter[len(s.prefix):] == "#" || c.config.ReadFormat() < wire.Format5 {
+	if len(s.prefix) > 0 && s.match[len(s.prefix):] == "#" || c.config.ReadFormat() < wire.Format5 {
 		return nil
 	}
-	return []byte(s.Filter)
+	return []byte(s.match)
 }
 
 // owesFarewell reports whether a gateway's shared position has yet to be told that its subscription has ended.
@@ -149,7 +149,7 @@ func (c *Conn) keepPositions(s *subscription) {
 		p := &s.positions[i]
 		m := wire.Position{Op: wire.PositionAdvance, Commit: s.settled, Made: p.made}
 		if !p.opened {
-			m = wire.Position{Op: wire.PositionOpen, Made: wire.MadeWhenever}
+			m = wire.Position{Op: wire.PositionOpen, Commit: s.end, Made: wire.MadeWhenever}
 		}
 		if !p.opened && i > 0 && !p.fromOld {
 			m.Commit = max(min(s.positions[0].commit, s.mark), s.settled)
@@ -157,13 +157,13 @@ func (c *Conn) keepPositions(s *subscription) {
 		if m.Unsubscribed = s.settled >= c.delivered(s) && c.owesFarewell(s, p); m.Unsubscribed {
 			m.Commit = max(m.Commit, p.commit)
 		}
-		// A gateway's advance acknowledges a command, and the end of a connection or a subscription waits for its last.
-		m.Optional = p.opened && !c.config.Gateway && !c.ending && !s.ended && c.config.Format() >= wire.Format5
+		// A gateway's advance acknowledges a command, and the end of a connection or a subscription waits for its last. So do PUBRELs, and a share's next member.
+		m.Optional = p.opened && !c.config.Gateway && !c.ending && !s.ended && s.isDealt() && len(c.outgoing) == 0 && c.config.Format() >= wire.Format5
 		wanted := p.opened && (s.settled > p.commit || m.Unsubscribed) || !p.opened && c.mayOpen(s, i)
 		if c.mayAsk(&p.request, wanted, c.elsewhere(s)) {
 			m.ID, m.Name, m.Prefix, m.Filter = c.send(&p.request), []byte(p.name), s.prefix, c.narrowing(s)
 			if !p.opened && c.config.ReadFormat() >= wire.Format5 {
-				m.Filter = []byte(s.Filter) // a position of format 4 must learn even that the filter leaves nothing out
+				m.Filter = []byte(s.match) // a position of format 4 must learn even that the filter leaves nothing out
 			}
 			m.SetPlace(s.placeAt(m.Commit))
 			m.Untold = c.owesNotice(s, m.Commit)
@@ -178,7 +178,7 @@ func (c *Conn) keepPositions(s *subscription) {
 
 func (c *Conn) mayOpen(s *subscription, i int) bool {
 	switch {
-	case c.ending || s.positions[i].own && s.unlisted:
+	case c.ending || s.positions[i].own && s.unlisted || s.seeksEnd():
 		return false
 	case i == 0:
 		return s.trunk == nil || c.nameBranch(s)
@@ -246,6 +246,8 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 		p.request.at = c.now + retryPause
 	case m.Result == wire.Invalid && i > 0 && s.mark != noMark:
 		s.mark = noMark // a restore or a salvage has lost that part of the log
+	case m.Result == wire.Truncated && s.fromEnd && !p.opened:
+		s.end = 0
 	case m.Result == wire.Truncated && i > 0 && !p.fromOld:
 		p.fromOld = true
 	case m.Result == wire.Forbidden && s.trunk != nil && !p.opened && !p.notInherited:

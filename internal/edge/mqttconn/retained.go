@@ -43,7 +43,7 @@ var errNoRetain = mqtt.Errorf(mqtt.NoRetain, "retained messages need cluster for
 
 // beginRecall follows a SUBSCRIBE that was committed at a number of the session's group.
 func (c *Conn) beginRecall(trunk *subscription, commit wire.Commit) {
-	if c.config.ReadFormat() < wire.Format5 || c.config.IsCommand(trunk.prefix) {
+	if c.config.ReadFormat() < wire.Format5 || c.config.IsCommand(trunk.prefix) || trunk.isShare() {
 		return
 	}
 	for _, s := range c.family(trunk) {

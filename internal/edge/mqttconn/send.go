@@ -80,7 +80,7 @@ func (c *Conn) sendInOrder(group int) (left wire.Commit) {
 		}
 		through, before := wire.Commit(math.MaxUint64), len(first.records)
 		for _, s := range c.list {
-			if s != first && s.group == group && c.awaits(s) {
+			if s != first && s.group == group && !s.isShare() && !first.isShare() && c.awaits(s) {
 				through = min(through, s.next())
 			}
 		}
@@ -108,7 +108,7 @@ func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
 			c.GiveBack(s.reader) // reading it again tells the log that the position will pass a notice
 			return
 		case r.Withheld():
-		case !c.checked(s.ticket), (c.sendRoom() <= 0 || s.isOvertaken()) && c.needsAck(s, &r):
+		case c.awaitsID(s, &r), !c.checked(s.ticket), (c.sendRoom() <= 0 || s.isOvertaken()) && c.needsAck(s, &r):
 			return
 		case !c.sendRecord(s, &r, left):
 			c.miss(s, fmt.Sprintf("record %d is larger than the client's maximum packet size", r.Commit))
@@ -121,7 +121,7 @@ func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
 // isFor reports whether a subscription delivers a record. Another group's sessions have numbers of their own.
 func (c *Conn) isFor(s *subscription, r *wire.Record) bool {
 	wrote := s.noLocal() && !c.elsewhere(s) && (r.Session == c.session || slices.Contains(c.writers, r.Session))
-	return !wrote && bytes.HasPrefix(r.Topic, s.prefix) && mqtt.Matches(s.Filter, r.Topic)
+	return !wrote && bytes.HasPrefix(r.Topic, s.prefix) && s.share.Has(r.Credential) && mqtt.Matches(s.match, r.Topic)
 }
 
 // needsAck reports whether any subscription that a record is for is at QoS 1.
@@ -134,7 +134,7 @@ func (c *Conn) anyHas(option uint8, s *subscription, r *wire.Record) bool {
 
 // alsoFor reports whether the message that one subscription sends for a record counts for another.
 func (c *Conn) alsoFor(s, other *subscription, r *wire.Record) bool {
-	return other.group == s.group && !other.ended && other.from < r.Commit && !other.meetsRetained(r) && c.isFor(other, r)
+	return other.group == s.group && !s.isShare() && !other.isShare() && !other.ended && other.from < r.Commit && !other.meetsRetained(r) && c.isFor(other, r)
 }
 
 // share reports whether another subscription has sent a record. If its PUBACK is still to come, this one awaits that too.
@@ -143,7 +143,7 @@ func (c *Conn) share(s *subscription, r *wire.Record) (shared bool) {
 		return false // each new subscription gets its retained messages
 	}
 	for _, other := range c.list {
-		if other == s || other.group != s.group || r.Commit <= other.from || r.Commit > other.lastSent || !c.isFor(other, r) {
+		if other == s || other.group != s.group || s.isShare() || other.isShare() || r.Commit <= other.from || r.Commit > other.lastSent || !c.isFor(other, r) {
 			continue
 		}
 		if i := slices.IndexFunc(other.unacknowledged, func(m sent) bool { return m.commit == r.Commit }); i >= 0 {
@@ -196,7 +196,10 @@ func (c *Conn) expectRepeats(s *subscription) {
 // sendRecord reports false if the record is too large for the client. left is how long it lasts, if it has an expiry.
 func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (fits bool) {
 	m := mqtt.Message{Dup: r.Commit <= max(s.repeatsThrough, c.highestSent[s.group])}
-	if c.needsAck(s, r) {
+	o := c.outgoingFor(s, r.Commit)
+	if o != nil && o.stage == idStored {
+		m.ID, m.ExactlyOnce = o.ID, true
+	} else if c.needsAck(s, r) {
 		m.ID = c.newID(r.Commit + wire.Commit(c.groups.Writer(s.group, r.Commit))*groupStride)
 	}
 	if r.Headers.IsMQTTRetained() {
@@ -206,6 +209,9 @@ func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (
 	fits, tells := c.write(s, &m, r, about{left: left, view: s.at.View, gap: s.gap.open, alone: s.meetsRetained(r)})
 	if !fits {
 		return false
+	}
+	if m.ExactlyOnce {
+		c.notePublished(o, s, r)
 	}
 	if tells {
 		s.told(m.ID)
@@ -293,7 +299,7 @@ const groupStride = 12_517
 func (c *Conn) newID(commit wire.Commit) uint16 {
 	const half, recent = 1 << 15, 2 * defaultSendWindow
 	id := uint16(1 + commit%(half-1))
-	inUse := func() bool { _, found := c.inFlight[id]; return found }
+	inUse := func() bool { _, found := c.inFlight[id]; return found || c.outgoingWith(id) >= 0 }
 	for seed := uint64(commit); slices.Contains(c.recentIDs, id) || inUse(); seed++ {
 		id = half | uint16(xxh3.HashSeed(nil, seed))
 	}
@@ -305,9 +311,8 @@ func (s *subscription) awaits(id uint16) int {
 	return slices.IndexFunc(s.unacknowledged, func(m sent) bool { return m.id == id })
 }
 
-// acknowledged takes a PUBACK. One for an id that is not in use is a repeat, and means nothing.
+// acknowledged takes a PUBACK or a PUBREC. One for an id that is not in use is a repeat, and means nothing.
 func (c *Conn) acknowledged(p *mqtt.Packet) {
-	delete(c.inFlight, p.ID)
 	for _, s := range c.list {
 		i := s.awaits(p.ID)
 		if i < 0 {

@@ -2,7 +2,6 @@ package mqttconn
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
@@ -21,7 +20,7 @@ type subscriptions struct {
 	writers       []wire.SessionID // see wire.MQTTSession.Writers
 	lastReader    uint32
 	withoutParent []string // the filters that the session had before this connection, and that lack WithParent
-	resumed       bool     // the session had some before this connection
+	resumed       bool     // the session had some before this connection, or has had a shared one
 	relist        bool     // the client has been told that its session is absent, and the list is yet to be stored again
 	requests      uint64   // reads and operations on positions so far
 
@@ -82,7 +81,9 @@ func (c *Conn) resume(stored []wire.MQTTSubscription) (all bool) {
 			c.note("dropped a stored subscription", err)
 		} else {
 			c.grant(s, 0)
-			s.unlisted = false
+			for _, part := range c.parts(s) {
+				part.unlisted = false
+			}
 			s.resumed = !slices.Contains(c.unswept, wire.MQTTSessionPositionOf(c.client, s.Filter))
 			c.recallMark(s)
 		}
@@ -98,21 +99,23 @@ func (c *Conn) find(filter string) *subscription {
 }
 
 func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscription, *mqtt.Error) {
-	prefix, valid := mqtt.Prefix(wanted.Filter)
+	if err := c.checkShared(&wanted); err != nil {
+		return nil, err
+	}
+	match := mqtt.Unshared(wanted.Filter)
+	prefix, valid := mqtt.Prefix(match)
 	if wanted.WithParent {
-		prefix, _ = mqtt.Parent(wanted.Filter)
+		prefix, _ = mqtt.Parent(match)
 	}
 	s := c.find(wanted.Filter)
 	switch {
-	case strings.HasPrefix(wanted.Filter, "$share/"):
-		return nil, mqtt.Errorf(mqtt.NoShared, "shared subscriptions are not supported")
 	case !valid || wire.CheckTopic([]byte(wanted.Filter)) != nil:
 		return nil, mqtt.Errorf(mqtt.BadFilter, "%.60q is not a topic filter of at most %d bytes", wanted.Filter, wire.MaxTopic)
 	case !c.config.MayRead([]byte(prefix)):
 		return nil, mqtt.Errorf(mqtt.NotAuthorized, "%q may not read all the topics that begin with %q", c.config.Name, prefix)
 	case s != nil:
-		for _, member := range c.family(s) {
-			member.setOptions(wanted.Options)
+		for _, member := range c.parts(s) {
+			c.setOptions(member, wanted.Options)
 			member.ID = wanted.ID
 		}
 		return s, nil
@@ -120,23 +123,31 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscripti
 		return nil, mqtt.Errorf(mqtt.OverQuota, "a session may have %d subscriptions", wire.MaxMQTTSubscriptions)
 	}
 	c.lastReader++
-	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, prefix: []byte(prefix), began: c.now, stored: stored, mark: noMark}
+	s = &subscription{MQTTSubscription: wanted, reader: c.lastReader, match: match, prefix: []byte(prefix), began: c.now, stored: stored, mark: noMark}
+	if wanted.IsShared() {
+		return c.addShares(s), nil
+	}
 	c.namePositions(s)
-	c.expectRepeats(s)
 	if !stored {
 		c.recallMark(s)
 	}
-	s.setOptions(wanted.Options)
-	c.list = append(c.list, s)
-	c.addBranches(s)
+	c.add(s)
 	return s, nil
 }
 
-// setOptions grants QoS 1 in place of 2, and also of 0 if the subscription has a position. Only a
+func (c *Conn) add(s *subscription) {
+	c.expectRepeats(s)
+	c.setOptions(s, s.Options)
+	c.list = append(c.list, s)
+	c.addBranches(s)
+}
+
+// setOptions grants QoS 1 in place of 0 if the subscription has a position. Only a
 // PUBACK shows that a record has arrived, and the cluster may delete what a position has passed.
-func (s *subscription) setOptions(wanted uint8) {
+// It does so in place of 2 if the session cannot store packet ids, or if another member may have to repeat a message.
+func (c *Conn) setOptions(s *subscription, wanted uint8) {
 	s.Options = wanted
-	if wanted&mqtt.OptionQoS > 1 || len(s.positions) > 0 {
+	if qos := wanted & mqtt.OptionQoS; qos == 0 && len(s.positions) > 0 || qos == 2 && (s.isShare() || c.config.Format() < wire.Format5) {
 		s.Options = wanted&^mqtt.OptionQoS | 1
 	}
 }
@@ -146,7 +157,10 @@ func (s *subscription) noLocal() bool { return s.Options&mqtt.OptionNoLocal != 0
 // current returns the subscriptions that the client has.
 func (c *Conn) current() (list []wire.MQTTSubscription) {
 	for _, s := range c.list {
-		if !s.ended && s.trunk == nil {
+		if !s.ended && s.trunk == nil && s.share.Index == 0 {
+			if s.isShare() {
+				s.Deal = *s.deal
+			}
 			list = append(list, s.MQTTSubscription)
 		}
 	}
@@ -207,9 +221,9 @@ func (c *Conn) addFilter(ch *change, i int) *mqtt.Error {
 // readsParent reports whether a new subscription to a filter such as a/# can read the prefix a. A position's prefix never
 // changes. A gateway's outlasts its subscriptions, and a consumer's outlasts an UNSUBSCRIBE that a SUBSCRIBE follows at once.
 func (c *Conn) readsParent(filter string) bool {
-	parent, found := mqtt.Parent(filter)
+	parent, found := mqtt.Parent(mqtt.Unshared(filter))
 	return found && !c.config.Gateway && !slices.Contains(c.withoutParent, filter) && c.config.Format() >= wire.Format5 &&
-		!wire.IsAudit(filter) && c.config.MayRead([]byte(parent))
+		!wire.IsAudit(parent+"/") && c.config.MayRead([]byte(parent))
 }
 
 func (c *Conn) unsubscribe(filter string) mqtt.Reason {
@@ -217,10 +231,10 @@ func (c *Conn) unsubscribe(filter string) mqtt.Reason {
 	if s == nil {
 		return mqtt.NoSubscription
 	}
-	// It stays in the list until the messages on their way are acknowledged, and a gateway's shared position has passed them.
-	for _, s := range c.family(s) {
+	// It stays in the list until the messages on their way are acknowledged, and any position that outlasts it has passed them.
+	for _, s := range c.parts(s) {
 		s.ended, s.records, s.fetching, c.out.Stopped = true, nil, request{}, append(c.out.Stopped, s.reader)
-		s.positions = slices.DeleteFunc(s.positions, func(p position) bool { return p.own || !p.opened })
+		s.positions = slices.DeleteFunc(s.positions, func(p position) bool { return p.own && !s.isShare() || !p.opened })
 	}
 	if own := wire.MQTTSessionPositionOf(c.client, filter); c.config.Gateway && s.stored && !slices.Contains(c.abandoned, own) {
 		c.abandoned = append(c.abandoned, own)
@@ -235,7 +249,7 @@ func (c *Conn) refuseFilter(ch *change, i int, err *mqtt.Error) {
 
 // refuse ends a subscription whose position cannot be had. One that the client believes in takes the connection with it.
 func (c *Conn) refuse(s *subscription, err *mqtt.Error) {
-	for _, member := range c.family(s) {
+	for _, member := range c.parts(s) {
 		c.stop(member)
 	}
 	if s = s.root(); s.ended {
@@ -247,7 +261,7 @@ func (c *Conn) refuse(s *subscription, err *mqtt.Error) {
 	}
 	for _, ch := range c.changes {
 		for i, added := range ch.added {
-			if added == s {
+			if added == s || added != nil && s.isShare() && added.deal == s.deal {
 				c.refuseFilter(ch, i, err)
 			}
 		}
@@ -272,7 +286,7 @@ func (c *Conn) listToStore(part *wire.MQTTCommand) (listed []*subscription) {
 			listed = append(listed, s)
 		}
 	}
-	if len(listed) > 0 || c.relist && c.spoke && !c.ending {
+	if c.givesUpShares() || len(listed) > 0 || c.relist && c.spoke && !c.ending {
 		c.putList(part)
 	}
 	return listed
@@ -284,7 +298,7 @@ func (c *Conn) putList(part *wire.MQTTCommand) {
 
 // grant lets a subscription read. One without a position begins after a commit number of the session's group.
 func (c *Conn) grant(s *subscription, commit wire.Commit) {
-	for _, member := range c.family(s) {
+	for _, member := range c.parts(s) {
 		member.granted = true
 	}
 	if len(s.positions) == 0 {

@@ -39,7 +39,8 @@ func (c *Conn) takeWill(will *mqtt.Packet) *mqtt.Error {
 		}
 		c.will = stored.Append(nil)
 	}
-	if c.watched = will != nil || able && c.expiry%math.MaxUint32 != 0; c.watched {
+	// A consumer may join a shared subscription, whose other members must learn when it has gone.
+	if c.watched = will != nil || able && (c.expiry%math.MaxUint32 != 0 || !c.config.Gateway); c.watched {
 		c.out.Watched++
 	}
 	return nil

@@ -2,7 +2,9 @@ package mqttdoor
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,7 +49,11 @@ type client struct {
 	// writeBegan is the time of the Poll whose packets are being written, or 0.
 	writeBegan atomic.Int64
 
+	web atomic.Pointer[webSocket] // nil unless it speaks through one
+
 	mu     sync.Mutex
+	spoke  bool // some bytes have come
+	broken bool // its WebSocket has ended
 	logic  *mqttconn.Conn
 	unread bool // the poller waits until the logic wants bytes
 	due    bool // the logic has had an event since its last Poll
@@ -159,7 +165,6 @@ func (c *client) poll(effects *mqttconn.Effects) bool {
 // It reports whether the caller still drives the client.
 func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 	for _, note := range effects.Notes {
-		c.door.refusals.count(note)
 		c.log(note)
 	}
 	for i := range effects.Positions {
@@ -196,6 +201,7 @@ func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 // log names each credential that has lost something or been refused. A link's or the cluster's trouble may
 // end a whole fleet's connections at once, so that is only sampled.
 func (c *client) log(note mqttconn.Note) {
+	c.door.refusals.count(note)
 	message, args := fmt.Sprintf("MQTT: %s (reason %#02x)", note.What, note.Why.Reason), []any{"credential", c.identity.Name, "why", note.Why.Text}
 	passing := []mqtt.Reason{mqtt.Unavailable, mqtt.Busy, mqtt.ShuttingDown, mqtt.Silent, mqtt.TakenOver}
 	if !note.Loss && slices.Contains(passing, note.Why.Reason) {
@@ -215,10 +221,41 @@ func (c *client) finishSlowly(effects mqttconn.Effects, pause time.Duration) {
 }
 
 func (c *client) write(packets []byte) (err error) {
-	if len(packets) > 0 {
+	switch web := c.web.Load(); {
+	case len(packets) == 0:
+	case web != nil:
+		err = web.write(packets)
+	default:
 		_, err = c.tls.Write(packets)
 	}
 	return err
+}
+
+// receive is called with c locked.
+func (c *client) receive(now time.Duration, data []byte) {
+	if !c.spoke && beginsWebSocket(data) {
+		c.web.Store(&webSocket{out: c.tls})
+	}
+	c.spoke = true
+	web := c.web.Load()
+	if web == nil {
+		c.logic.Receive(now, data)
+		return
+	}
+	if c.broken {
+		return
+	}
+	packets, err := web.unwrap(data)
+	if len(packets) > 0 { // a WebSocket's own pings do not count for the keep-alive
+		c.logic.Receive(now, packets)
+	}
+	if c.broken = err != nil; !c.broken {
+		return
+	}
+	c.logic.Closed(now)
+	if !errors.Is(err, io.EOF) {
+		c.log(mqttconn.Note{What: "closed a WebSocket", Why: mqtt.Errorf(mqtt.ProtocolError, "%v", err)})
+	}
 }
 
 // finish follows the write, and reports false if the logic is done.
@@ -226,6 +263,9 @@ func (c *client) finish(effects *mqttconn.Effects, writeErr error) bool {
 	c.releaseSent()
 	if effects.HangUp && writeErr == nil {
 		c.accepted.Dismiss()
+		if web := c.web.Load(); web != nil {
+			_ = web.close()
+		}
 		_ = c.tls.CloseWrite() // the socket is closed next in any case
 	}
 	if (effects.Done || writeErr != nil) && !c.ended.Load() {

@@ -59,7 +59,7 @@ func (t *turn) Feed(c *client, data []byte) {
 	if t.count == clientsPerTurn {
 		t.Flush()
 	}
-	if c.event(func(now time.Duration) { c.logic.Receive(now, data) }) {
+	if c.event(func(now time.Duration) { c.receive(now, data) }) {
 		t.add(c)
 	}
 }

@@ -86,7 +86,7 @@ func MarkRetained(publish []byte) []byte {
 	return publish
 }
 
-// Ack appends a PUBACK or a PUBREL.
+// Ack appends a PUBACK, a PUBREC, a PUBREL or a PUBCOMP.
 func (c Codec) Ack(b []byte, t mqtt.Type, id uint16) []byte {
 	first := byte(t << 4)
 	if t == mqtt.PubRel {
@@ -119,6 +119,7 @@ var (
 type Packet struct {
 	Type                 mqtt.Type
 	ID                   uint16
+	QoS                  uint8
 	Present, Dup, Retain bool
 	Reasons              []byte // one, or one for each filter; none stands for success
 	Properties           mqtt.PropertyList
@@ -161,7 +162,7 @@ func (c Codec) Next(data []byte) (p Packet, rest []byte, whole bool) {
 		properties()
 	case mqtt.Publish:
 		p.Topic, p.Dup, p.Retain = string(take(int(be.Uint16(take(2))))), data[0]&8 != 0, data[0]&1 != 0
-		if data[0]&6 != 0 {
+		if p.QoS = data[0] >> 1 & 3; p.QoS > 0 {
 			p.ID = be.Uint16(take(2))
 		}
 		properties()

@@ -50,6 +50,9 @@ type mqttClient struct {
 
 	keepAlive uint16
 	will      *willModel // nil in a client that sets none
+	clientID  string
+	latest    map[string]wire.Commit // by gateway, in a member of a shared subscription; otherwise nil
+	once      *exactlyOnce           // nil unless it subscribes at QoS 2
 	awayUntil time.Duration
 	retains   bool       // its messages have RETAIN
 	dashboard *dashboard // nil in a gateway
@@ -79,6 +82,9 @@ func (w *World) startMQTT() {
 		c.shuffles, c.eager, c.identical = w.chance(0.3), w.chance(0.5), c.qos == 2 && w.chance(0.5)
 		if i == 1 && !w.plan.Group.Several() { // with several groups a gateway may follow only commands
 			c.becomeSubscriber()
+			if w.plan.UpgradeBy == 0 && w.chance(0.3) {
+				c.filters, c.once = []string{"a/#"}, &exactlyOnce{map[uint16]wire.Commit{}, map[wire.Commit]bool{}}
+			}
 		}
 		c.omitsDUP, c.tags = w.chance(0.3), c.Version == mqtt.V5 && !c.identical && w.chance(0.5)
 		w.self.every(pick(w.rand, 30*ms, 100*ms, 300*ms), c.tick)
@@ -89,12 +95,13 @@ func (w *World) startMQTT() {
 	if w.mqttClients > 0 && w.plan.UpgradeBy == 0 && !w.plan.Group.Several() && w.chance(0.5) {
 		w.mqtt[0].retains, w.mqtt[len(w.mqtt)-1].retains = w.chance(0.5), true
 		w.addDashboard()
+		w.addMembers(pick(w.rand, 0, 2, 3))
 	}
 }
 
 // addMQTTClient returns one that does nothing by itself.
 func (w *World) addMQTTClient() *mqttClient {
-	c := &mqttClient{w: w, Codec: mqttclient.Codec{Version: mqtt.V5}, identity: edge.Identity{Name: w.gatewayName(fmt.Sprint("mqtt", len(w.mqtt))), Role: edge.Gateway}, qos: 2, keepAlive: 60}
+	c := &mqttClient{w: w, Codec: mqttclient.Codec{Version: mqtt.V5}, identity: edge.Identity{Name: w.gatewayName(fmt.Sprint("mqtt", len(w.mqtt))), Role: edge.Gateway}, qos: 2, keepAlive: 60, clientID: mqttClientID}
 	c.records, c.filters = map[wire.Commit]*mqttMessage{}, []string{"a/+"}
 	c.device = &device{w: w, cred: &credential{name: c.identity.Name}}
 	c.template = w.oracle.newWrite(c.device, "a/0")
@@ -187,7 +194,7 @@ func (c *mqttClient) send(m *mqttMessage) {
 }
 
 func (c *mqttClient) opened() {
-	c.link.send(c.Connect(mqttClientID, c.dashboard == nil, c.keepAlive))
+	c.link.send(c.Connect(c.clientID, c.dashboard == nil, c.keepAlive))
 	c.gotHere = map[wire.Commit]bool{}
 	if c.eager {
 		c.resume()
@@ -231,6 +238,11 @@ func (c *mqttClient) receive(packets []byte) {
 			}
 		case p.Type == mqtt.Publish && c.dashboard != nil:
 			c.checkRetained(&p)
+		case p.Type == mqtt.Publish && c.latest != nil:
+			c.takeAsMember(&p)
+		case p.Type == mqtt.PubRel:
+			delete(c.once.held, p.ID)
+			c.link.send(c.Ack(nil, mqtt.PubComp, p.ID))
 		case p.Type == mqtt.Publish:
 			c.take(&p)
 		case p.Type == mqtt.PubAck || p.Type == mqtt.PubRec || p.Type == mqtt.PubComp:

@@ -19,18 +19,21 @@ type dashboard struct {
 func (w *World) addDashboard() *mqttClient {
 	c := w.addMQTTClient()
 	c.identity.Role, c.dashboard = edge.Consumer, new(dashboard)
-	w.self.every(100*ms, func() {
-		switch {
-		case w.mqttFinished:
-		case c.link == nil:
-			c.link = w.dialMQTT(c)
-		case c.link.server.dead || !w.healed && w.chance(0.1):
-			c.closed()
-		default:
-			c.ping()
-		}
-	})
+	w.self.every(100*ms, func() { c.stayConnected(0.1) })
 	return c
+}
+
+// stayConnected is the tick of a client that only reads. Until the world is healed, it drops its connection with some chance.
+func (c *mqttClient) stayConnected(drops float64) {
+	switch w := c.w; {
+	case w.mqttFinished:
+	case c.link == nil:
+		c.link = w.dialMQTT(c)
+	case c.link.server.dead || !w.healed && w.chance(drops):
+		c.closed()
+	default:
+		c.ping()
+	}
 }
 
 // lastRetained returns the record that is the retained message of the MQTT clients' topic, or nil.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -48,7 +49,7 @@ func (c *mqttClient) tellOfHold() {
 func (c *mqttClient) changeFilters() {
 	w := c.w
 	switch filter := pick(w.rand, mqttFilters...); {
-	case c.got == nil || w.oracle.reference.Format() < wire.Format5:
+	case c.got == nil || c.once != nil || w.oracle.reference.Format() < wire.Format5:
 	case w.healed:
 		if !slices.Contains(c.filters, "a/#") {
 			c.setFilters(append(c.filters, "a/#"))
@@ -76,15 +77,19 @@ func (c *mqttClient) subscribe() {
 	if c.dashboard != nil {
 		c.askForRetained()
 	}
-	if c.got == nil {
+	if c.latest != nil {
+		c.link.send(c.Subscribe(1, 1, membersFilter))
+	}
+	if c.got == nil || c.latest != nil {
 		return
 	}
+	qos := 1 + wire.Flag(c.once != nil, 1)
 	for i, filter := range c.givenUp {
 		c.gotHere = nil
 		c.link.send(c.Unsubscribe(61000+uint16(i), filter))
 	}
 	for i, filter := range c.filters {
-		c.link.send(c.Subscribe(60000+uint16(i), 1|mqtt.OptionNoRetained, filter))
+		c.link.send(c.Subscribe(60000+uint16(i), qos|mqtt.OptionNoRetained, filter))
 	}
 }
 
@@ -103,7 +108,7 @@ func (c *mqttClient) recordOf(p *mqttclient.Packet) *write {
 func (c *mqttClient) checkHandedOver(packets []byte) {
 	w := c.w
 	for p, rest, whole := c.Next(packets); whole; p, rest, whole = c.Next(rest) {
-		if p.Type != mqtt.Publish || c.dashboard != nil && !p.Retain { // a consumer is sent expired records from the log
+		if p.Type != mqtt.Publish || c.identity.Role == edge.Consumer && !p.Retain { // a consumer is sent expired records from the log
 			continue
 		}
 		wr, says := c.recordOf(&p), time.Duration(0)
@@ -145,6 +150,10 @@ func (c *mqttClient) take(p *mqttclient.Packet) {
 	if c.got[commit] = true; c.gotHere != nil {
 		c.gotHere[commit] = true
 	}
+	if p.QoS == 2 {
+		c.takeOnce(p.ID, commit)
+		return
+	}
 	c.link.send(c.Ack(nil, mqtt.PubAck, p.ID))
 }
 
@@ -159,6 +168,8 @@ func (w *World) finishMQTT() {
 		for _, c := range w.mqtt {
 			wr := c.firstMissed()
 			switch {
+			case wr == nil && c.once != nil && len(c.once.held) > 0:
+				return fmt.Sprintf("%s has had no PUBREL for %v", c.identity.Name, c.once.held)
 			case wr == nil:
 				continue
 			case wr != awaited:
@@ -198,6 +209,9 @@ func (c *mqttClient) missed(filter string, after, through wire.Commit) *write {
 
 // filterOf returns the filter of one of the subscriber's positions.
 func filterOf(position string) string {
+	if slices.Contains(sharePositions, position) {
+		return mqtt.Unshared(membersFilter)
+	}
 	for _, filter := range mqttFilters {
 		if position == wire.MQTTSharedPosition(filter) || position == wire.MQTTSessionPositionOf(mqttClientHash, filter).Name() {
 			return filter
@@ -219,6 +233,10 @@ func countsFor(position *broker.Consumer, wr *write) bool {
 
 // checkSubscriber follows an entry, and requires that a subscription's position has passed only what its client has.
 func (o *oracle) checkSubscriber(position *broker.Consumer) {
+	if share := slices.Index(sharePositions, position.Name); share >= 0 {
+		o.checkShare(position, share)
+		return
+	}
 	if wr := o.w.mqtt[1].missed(filterOf(position.Name), o.positions[position.Name], position.Position); wr != nil {
 		o.w.failf("the position %q passed record %d, which its client has not had", position.Name, wr.commit)
 	}

@@ -57,13 +57,17 @@ type Welcome struct {
 	ReceiveMaximum uint16
 	MaxPacketSize  uint32
 	AliasMaximum   uint16
+	Shares         bool   // the client may have shared subscriptions
 	Limited        bool   // there are no retained messages or subscription identifiers
 	ResponseInfo   string // a prefix for the client's response topics
 }
 
 // Welcome appends a CONNACK that accepts.
 func (w *Writer) Welcome(b []byte, m *Welcome) []byte {
-	properties := []byte{byte(sharesAvailable), 0}
+	var properties []byte
+	if !m.Shares {
+		properties = append(properties, byte(sharesAvailable), 0)
+	}
 	if m.Limited {
 		properties = append(properties, byte(retainAvailable), 0, byte(idsAvailable), 0)
 	}
@@ -101,8 +105,11 @@ func (w *Writer) Refuse(b []byte, err *Error) []byte {
 	return AppendPacket(b, byte(ConnAck<<4), w.appendProperties([]byte{0, code}, w.explain(err.Text)))
 }
 
-// Ack appends a PUBACK, a PUBREC or a PUBCOMP. Only MQTT 5 can refuse with one.
+// Ack appends a PUBACK, a PUBREC, a PUBREL or a PUBCOMP. Only MQTT 5 can refuse with one.
 func (w *Writer) Ack(b []byte, t Type, id uint16, err *Error) []byte {
+	if t == PubRel {
+		return be.AppendUint16(append(b, byte(t<<4)|2, 2), id)
+	}
 	if err == nil {
 		return be.AppendUint16(append(b, byte(t<<4), 2), id)
 	}
@@ -132,7 +139,8 @@ func (w *Writer) SubAck(b []byte, t Type, id uint16, reasons []Reason, text stri
 
 // A Message is what a server publishes.
 type Message struct {
-	ID             uint16 // 0 at QoS 0; any other is sent at QoS 1
+	ID             uint16 // 0 at QoS 0; any other is sent at QoS 1,
+	ExactlyOnce    bool   // or with this at QoS 2
 	Dup            bool   // it may have been sent before
 	Retain         bool
 	Topic, Payload []byte
@@ -145,6 +153,9 @@ func (w *Writer) Publish(b []byte, m *Message) ([]byte, bool) {
 	first, head := byte(Publish<<4), appendText(headRoom[:0], m.Topic)
 	if m.ID != 0 {
 		first, head = first|2, be.AppendUint16(head, m.ID)
+	}
+	if m.ExactlyOnce {
+		first += 2
 	}
 	if m.ID != 0 && m.Dup {
 		first |= 8

@@ -24,6 +24,23 @@ func Prefix(filter string) (prefix string, valid bool) {
 	return filter, filter != ""
 }
 
+const sharedMark = "$share/"
+
+// IsShared reports whether a filter is that of a shared subscription.
+func IsShared(filter string) bool { return strings.HasPrefix(filter, sharedMark) }
+
+// Unshared returns a filter without any $share/NAME/ before it, or "" if that name is not valid.
+func Unshared(filter string) string {
+	if !IsShared(filter) {
+		return filter
+	}
+	name, rest, _ := strings.Cut(filter[len(sharedMark):], "/")
+	if name == "" || strings.ContainsAny(name, "+#") {
+		return ""
+	}
+	return rest
+}
+
 // Parent returns the one topic that a filter matches outside its prefix, if there is one: a for a/#.
 func Parent(filter string) (topic string, found bool) {
 	topic, found = strings.CutSuffix(filter, "/#")

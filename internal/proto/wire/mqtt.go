@@ -31,6 +31,8 @@ const (
 	MaxMQTTMarks         = 16 // as many as a gateway has shared positions
 	// MaxMQTTHeld bounds the packet ids of QoS 2 messages that one connection has stored and not yet released.
 	MaxMQTTHeld = 16
+	// MaxMQTTOutgoing bounds its deliveries at QoS 2 that are not finished.
+	MaxMQTTOutgoing = 128
 	// MaxMQTTTags is how many of its highest tags a session remembers.
 	MaxMQTTTags = 128
 	// MaxMQTTLabel bounds MQTTCommand.Label.
@@ -58,7 +60,7 @@ func MQTTHeldLimit(format Format) int {
 //	| client 8, in a CONNECT or a check, or else number | expiry 4, if it expires |
 //	| count 1 | released ids of 2 | count 1 | ids of 2 | subscriptions, if it subscribes | marks |
 //
-// From format 5 on, | 0xff | label length 1 | label | count 1 | tags | may come before the first count, and then the fields of mqttWatched.
+// From format 5 on, | 0xff | label length 1 | label | count 1 | tags | may come before the first count, then the fields of mqttWatched, and then | 0xfd | outgoing | if it sends.
 type MQTTCommand struct {
 	// Of a CONNECT.
 	Client     uint64 // a hash of the client identifier
@@ -96,7 +98,9 @@ type MQTTCommand struct {
 	Released      []uint16 // packet ids that are no longer held
 	IDs           []uint16 // the packet id of each write at QoS 2, and 0 for any other; empty if all are 0
 	Tags          []uint64 // from format 5 on: likewise the tag that the client gave each write
-	Subscribes    bool     // Subscriptions replaces the session's
+	Sends         bool     // from format 5 on: Outgoing replaces the session's
+	Outgoing      []MQTTOutgoing
+	Subscribes    bool // Subscriptions replaces the session's
 	Subscriptions []MQTTSubscription
 	Ends          bool // the session is dropped, and only the Marks of this command are kept
 	Goodbye       bool // from format 5 on, with Ends or Expiry: the will is dropped
@@ -156,7 +160,7 @@ func (c *Cursor) marks(count int) (marks []MQTTMark) {
 
 // An MQTTSubscription is a topic filter, with its options as MQTT 5 lays them out.
 //
-//	| options 1 | filter length 1 | filter | identifier 4, if 128 is added to the options |
+//	| options 1 | filter length 1 | filter | identifier 4, if 128 is added to the options | held 1 and due 1, if it is shared |
 type MQTTSubscription struct {
 	Filter  string
 	Options uint8
@@ -164,11 +168,12 @@ type MQTTSubscription struct {
 	ID uint32 // its Subscription Identifier, or 0
 	// WithParent says that a filter such as a/# reads the prefix a, and so the topic a too. It adds 64 to the options.
 	WithParent bool
+	Deal       MQTTDeal
 }
 
 const mqttWithParent, mqttIdentified = 64, 128
 
-const mqttChecks, mqttExtended = 16, 0xff
+const mqttChecks, mqttExtended, mqttSends = 16, 0xff, 0xfd
 
 // IsMQTTCheck reports whether the MQTT part of a submit has Checks set.
 func IsMQTTCheck(part []byte) bool { return len(part) > 0 && part[0]&mqttChecks != 0 }
@@ -191,7 +196,9 @@ func (m *MQTTCommand) Append(b []byte) []byte {
 			b = binary.AppendUvarint(b, tag)
 		}
 	}
-	b = m.appendWatched(b)
+	if b = m.appendWatched(b); m.Sends {
+		b = appendOutgoing(append(b, mqttSends), m.Outgoing)
+	}
 	for _, ids := range [...][]uint16{m.Released, m.IDs} {
 		b = append(b, byte(len(ids)))
 		for _, id := range ids {
@@ -235,6 +242,7 @@ func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 	}
 	if format >= Format5 {
 		m.decodeWatched(&c)
+		m.decodeOutgoing(&c)
 	}
 	for _, ids := range [...]*[]uint16{&m.Released, &m.IDs} {
 		for range c.U8() {
@@ -259,6 +267,9 @@ func appendSubscriptions(b []byte, list []MQTTSubscription) []byte {
 		if s.ID != 0 {
 			b = le.AppendUint32(b, s.ID)
 		}
+		if s.IsShared() {
+			b = append(b, s.Deal.Held, s.Deal.Due)
+		}
 	}
 	return b
 }
@@ -270,9 +281,46 @@ func (c *Cursor) subscriptions() (list []MQTTSubscription) {
 		if options&mqttIdentified != 0 {
 			s.ID = c.U32()
 		}
+		if s.IsShared() {
+			s.Deal = MQTTDeal{c.U8(), c.U8()}
+		}
 		list = append(list, s)
 	}
 	return list
+}
+
+// An MQTTOutgoing is the packet id under which a record is delivered at QoS 2. A list of them is
+//
+//	| count 1 | (id 2 | group 1 | commit less the one before, a varint)... |
+type MQTTOutgoing struct {
+	ID     uint16
+	Group  uint8 // that wrote the record
+	Commit Commit
+}
+
+func appendOutgoing(b []byte, list []MQTTOutgoing) []byte {
+	b = append(b, byte(len(list)))
+	var last Commit
+	for _, o := range list {
+		b, last = binary.AppendUvarint(append(le.AppendUint16(b, o.ID), o.Group), uint64(o.Commit-last)), o.Commit
+	}
+	return b
+}
+
+func (c *Cursor) outgoing() (list []MQTTOutgoing) {
+	var o MQTTOutgoing
+	for range c.U8() {
+		o = MQTTOutgoing{c.U16(), c.U8(), o.Commit + Commit(c.Varint())}
+		list = append(list, o)
+	}
+	return list
+}
+
+func (m *MQTTCommand) decodeOutgoing(c *Cursor) {
+	if m.Sends = c.Len() > 0 && c.b[0] == mqttSends; m.Sends {
+		c.U8()
+		m.Outgoing = c.outgoing()
+	}
 }
 
 // An MQTTHeld is the packet id of a stored QoS 2 message, with that message's MQTTChecksum.
@@ -285,10 +333,10 @@ type MQTTHeld struct {
 func MQTTChecksum(write, tag uint64) uint64 { return write + tag*0x9e3779b97f4a7c15 }
 
 // An MQTTSession is the MQTT part of the Answer that grants a CONNECT. The answer to
-// a later command has one only to tell of Leftovers or Wanted, and a Conflict to tell of Unconfirmed or Crowded.
+// a later command has one only to tell of Leftovers, Wanted or shared Subscriptions, and a Conflict to tell of Unconfirmed or Crowded.
 //
 //	| flags 1: present 1, refused 2, wanted 4, unconfirmed 8, marked 16, written 32, doubted 64, more 128 |
-//	| if more: crowded 1 and the count's high byte | count 1 | (id 2 | checksum 8)... |
+//	| if more: flags 1: crowded 1, outgoing 2; the count's high byte; outgoing | count 1 | (id 2 | checksum 8)... |
 //	| count 1 | subscriptions | count 1 and marks, if marked | count 1 and writers of 8, if written | leftovers of 8 |
 type MQTTSession struct {
 	Present       bool // an earlier connection left it
@@ -309,15 +357,20 @@ type MQTTSession struct {
 
 	// Crowded, from format 5 on, says that all the sessions of the client's credential may be in use. They have been summoned.
 	Crowded bool
+	// Outgoing, from format 5 on, is the deliveries at QoS 2 that may be unfinished.
+	Outgoing []MQTTOutgoing
 }
 
 // Append appends the part.
 func (m *MQTTSession) Append(b []byte) []byte {
-	more := m.Crowded || len(m.Held) > 0xff
+	more := m.Crowded || len(m.Outgoing) > 0 || len(m.Held) > 0xff
 	b = append(b, Flag(m.Present, 1)|Flag(m.Refused, 2)|Flag(m.Wanted, 4)|Flag(m.Unconfirmed, 8)|
 		Flag(len(m.Marks) > 0, 16)|Flag(len(m.Writers) > 0, 32)|Flag(m.Doubted, 64)|Flag(more, 128))
 	if more {
-		b = append(b, Flag(m.Crowded, 1), byte(len(m.Held)>>8))
+		b = append(b, Flag(m.Crowded, 1)|Flag(len(m.Outgoing) > 0, 2), byte(len(m.Held)>>8))
+	}
+	if len(m.Outgoing) > 0 {
+		b = appendOutgoing(b, m.Outgoing)
 	}
 	b = append(b, byte(len(m.Held)))
 	for _, h := range m.Held {
@@ -357,7 +410,11 @@ func (m *MQTTSession) Decode(part []byte) error {
 	*m = MQTTSession{Present: flags&1 != 0, Refused: flags&2 != 0, Wanted: flags&4 != 0, Unconfirmed: flags&8 != 0, Doubted: flags&64 != 0}
 	held := 0
 	if flags&128 != 0 {
-		m.Crowded, held = c.U8() != 0, int(c.U8())<<8
+		more := c.U8()
+		m.Crowded, held = more&1 != 0, int(c.U8())<<8
+		if more&2 != 0 {
+			m.Outgoing = c.outgoing()
+		}
 	}
 	for held += int(c.U8()); held > 0 && !c.Short(); held-- {
 		m.Held = append(m.Held, MQTTHeld{c.U16(), c.U64()})

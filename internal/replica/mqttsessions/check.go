@@ -38,8 +38,8 @@ func (t *Table) Peek(host Host, request Request) (wire.Result, bool) {
 		}
 		return wire.Stale, own != 0 && t.table.At(own).nonce != r.Submit.Nonce && wire.SessionID(r.Submit.Since) < t.table.At(own).connection
 	case r.DiskFull && t.command.Checks:
-		result, _ := r.check()
-		return result, true
+		result, ref := r.check()
+		return result, ref == 0 || slices.Equal(r.dealt(t.table.At(ref)), t.table.At(ref).Subscriptions) // only the log can move a share
 	}
 	return 0, false
 }

@@ -28,6 +28,10 @@ func (t *Table) Apply(host Host, request Request, a *wire.Answer) bool {
 		if ref != 0 {
 			r.raiseMarks(ref)
 			r.use(ref)
+			if s := r.table.Edit(ref); s.shares() {
+				s.Subscriptions = r.dealt(s)
+				a.MQTT = s.news()
+			}
 		}
 	default:
 		a.Result = r.runCommand(a)
@@ -86,7 +90,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 	}
 	if clean || !old.persistent {
 		r.setSubscriptions(&old, nil)
-		old.Held, old.Refused, old.tags = nil, false, tagWindow{}
+		old.Held, old.Outgoing, old.Refused, old.tags = nil, nil, false, tagWindow{}
 	}
 	old.Present, old.Wanted = old.persistent && !clean, false
 	s := r.table.Edit(own)
@@ -99,6 +103,11 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 		ousted: ousted,
 		client: cmd.Client, nonce: r.Submit.Nonce, connection: wire.SessionID(r.At), horizon: old.horizon,
 		persistent: cmd.Persistent, fences: old.fences || cmd.Persistent, MQTTSession: old.MQTTSession, tags: old.tags,
+	}
+	if s.shares() {
+		s.Subscriptions = new(session).keeping(s.Subscriptions)
+		s.Subscriptions = r.dealt(s)
+		r.summonMembers(s)
 	}
 	if s.isForgetful() {
 		s.label = label{string(r.Command.Name), cmd.Label}
@@ -162,11 +171,17 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 		a.Replies[i] = r.publish(s, i)
 	}
 	if cmd.Subscribes {
-		r.setSubscriptions(s, cmd.Subscriptions)
+		r.setSubscriptions(s, s.keeping(cmd.Subscriptions))
+	}
+	if cmd.Subscribes || cmd.Expiry != 0 {
+		r.summonMembers(s)
+	}
+	if s.Subscriptions = r.dealt(s); cmd.Sends {
+		s.Outgoing = cmd.Outgoing
 	}
 	if cmd.Ends {
 		r.setSubscriptions(s, nil)
-		s.Held, s.persistent, s.Marks, s.tags = nil, false, nil, tagWindow{}
+		s.Held, s.Outgoing, s.persistent, s.Marks, s.tags = nil, nil, false, nil, tagWindow{}
 	}
 	r.host.Fold(uint64(len(s.Held))<<8+uint64(len(s.Subscriptions)), s.number)
 	if r.Format >= wire.Format4 && (cmd.Subscribes || cmd.Expiry != 0) {
@@ -194,6 +209,9 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 
 // news returns the MQTT part of the answer to a command.
 func (s *session) news() []byte {
+	if s.shares() {
+		return (&wire.MQTTSession{Subscriptions: s.Subscriptions, Wanted: s.Wanted}).Append(nil)
+	}
 	if len(s.Leftovers) == 0 && !s.Wanted {
 		return nil
 	}
@@ -273,11 +291,14 @@ func (r *run) publish(s *session, i int) wire.Reply {
 // setSubscriptions also deletes a consumer's positions for those that end, and lists a gateway's as leftovers.
 func (r *run) setSubscriptions(s *session, list []wire.MQTTSubscription) {
 	cmd := r.Command
+	r.summonMembers(s)
 	for _, old := range s.Subscriptions {
-		if slices.ContainsFunc(list, func(kept wire.MQTTSubscription) bool { return kept.Filter == old.Filter }) {
+		if slices.ContainsFunc(list, func(kept wire.MQTTSubscription) bool { return kept.Filter == old.Filter }) || old.IsShared() && r.hasOtherMember(s, old.Filter) {
 			continue
 		}
-		r.host.DropPosition(string(cmd.Name), false, wire.MQTTPosition(&cmd.Key, s.client, old.Filter))
+		for _, position := range old.Positions(&cmd.Key, s.client) {
+			r.host.DropPosition(string(cmd.Name), false, position)
+		}
 		own := wire.MQTTSessionPositionOf(s.client, old.Filter)
 		if cmd.Gateway && r.Format >= wire.Format4 && !slices.Contains(s.Leftovers, own) && len(s.Leftovers) < wire.MaxMQTTLeftovers {
 			s.Leftovers = append(slices.Clip(s.Leftovers), own) // an edge makes no new position while there are any
@@ -290,7 +311,7 @@ func (r *run) setSubscriptions(s *session, list []wire.MQTTSubscription) {
 func (t *Table) HasPosition(consumer *wire.Key, position string) bool {
 	for _, s := range t.seatsOf(consumer) {
 		for _, subscription := range s.Subscriptions {
-			if wire.MQTTPosition(consumer, s.client, subscription.Filter) == position {
+			if slices.Contains(subscription.Positions(consumer, s.client), position) {
 				return true
 			}
 		}

@@ -85,7 +85,7 @@ func (s *session) isAbsentConsumer() bool {
 // leavesUnread reports whether a position of a consumer's session has yet to pass a record.
 func (r *run) leavesUnread(s *session) bool {
 	return slices.ContainsFunc(s.Subscriptions, func(sub wire.MQTTSubscription) bool {
-		return r.host.HasUnread(wire.MQTTPosition(new(wire.KeyOf(s.term.owner)), s.client, sub.Filter))
+		return slices.ContainsFunc(sub.Positions(new(wire.KeyOf(s.term.owner)), s.client), r.host.HasUnread)
 	})
 }
 
@@ -169,7 +169,7 @@ func (r *run) endExpired(ref flat.Ref) {
 	s.Leftovers = slices.DeleteFunc(slices.Clone(s.Leftovers), func(p wire.MQTTSessionPosition) bool {
 		return r.host.DropPosition(owner, true, p.Name())
 	})
-	s.Held, s.Marks, s.persistent, s.ended, s.term = nil, nil, false, true, term{}
+	s.Held, s.Outgoing, s.Marks, s.persistent, s.ended, s.term = nil, nil, nil, false, true, term{}
 	if len(s.Leftovers) > 0 {
 		s.term.owner = owner
 	}

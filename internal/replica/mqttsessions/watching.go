@@ -78,6 +78,7 @@ func (r *run) cut(c presence.Client, connection wire.SessionID, expiry uint32) {
 		s.term.expiry = expiry % math.MaxUint32
 	}
 	r.watchExpiry(s)
+	r.summonMembers(s)
 	r.use(ref)
 }
 

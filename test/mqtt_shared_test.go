@@ -1,0 +1,68 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func TestASharedSubscriptionIsDividedByGatewayAndOutlastsAMember(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Groups: 2})
+	var gateways []mqttPeer
+	for i := 0; len(gateways) < 2; i++ { // in both groups, and in shares that two members divide
+		name := fmt.Sprint("gw", i)
+		if n := len(gateways); wire.GroupOf(name, 2) == n && (wire.Share{Index: uint16(n), Count: wire.MQTTShares}).Has([]byte(name)) {
+			gateways = append(gateways, c.connectMQTT(c.issue(name, pki.RoleGateway), 0))
+		}
+	}
+	type delivery struct {
+		member  int
+		payload string
+	}
+	workers, deliveries, ctx := c.issue("workers", pki.RoleConsumer), make(chan delivery, 16), c.ctx()
+	var members []mqttPeer
+	closed := make(chan struct{}, 2)
+	for i := range 2 {
+		p := c.connectMQTTAs(workers, i, fmt.Sprint(i), false)
+		p.ask(p.Subscribe(1, 1, "$share/billing/meters/#"), mqtt.SubAck)
+		members = append(members, p)
+		go func() {
+			for m, err := p.Receive(); err == nil; m, err = p.Receive() {
+				_, _ = p.Write(p.Ack(nil, mqtt.PubAck, m.ID))
+				deliveries <- delivery{i, string(m.Payload)}
+			}
+			closed <- struct{}{}
+		}()
+	}
+	sent := 0
+	round := func() (got [2]int) {
+		for i, gateway := range gateways {
+			sent++
+			gateway.ask(gateway.Publish(nil, 1, 1, "meters/1", fmt.Append(nil, sent)), mqtt.PubAck)
+			select {
+			case d := <-deliveries:
+				if got[i] = d.member; d.payload != fmt.Sprint(sent) {
+					t.Fatalf("%+v came in place of message %d", d, sent)
+				}
+			case <-ctx.Done():
+				t.Fatalf("message %d has not come", sent)
+			}
+		}
+		return got
+	}
+	for got := round(); got[0] == got[1]; {
+		got = round()
+	}
+	members[0].send(mqttclient.Goodbye)
+	<-closed
+	if got := round(); got != [2]int{1, 1} {
+		t.Errorf("the messages went to the members %v", got)
+	}
+	members[1].send(mqttclient.Goodbye)
+	c.awaitNoMQTTPosition()
+}
