@@ -37,6 +37,7 @@ type Event struct {
 	Reopening    *Reopening    `json:",omitzero"`
 	StaleCommit  *StaleCommit  `json:",omitzero"`
 	Message      *Message      `json:",omitzero"`
+	Wills        *Wills        `json:",omitzero"`
 	Resumption   *Resumption   `json:",omitzero"`
 	Subscription *Subscription `json:",omitzero"`
 	Shift        *Shift        `json:",omitzero"`
@@ -210,6 +211,7 @@ func (h *History) add(e Event) error {
 	keep(&h.Reopenings, e.Reopening)
 	keep(&h.StaleCommits, e.StaleCommit)
 	keep(&h.Messages, e.Message)
+	keep(&h.Wills, e.Wills)
 	keep(&h.Resumptions, e.Resumption)
 	keep(&h.Subscriptions, e.Subscription)
 	keep(&h.Shifts, e.Shift)

@@ -18,6 +18,14 @@ type Resumption struct {
 	Present    bool
 }
 
+// Wills are those of one MQTT client that never says goodbye. All are retained, on one topic.
+type Wills struct {
+	Credential string
+	Writes     []Write // one for each CONNECT, in order
+	Granted    bool    // some CONNECT was, and so the client tried until its last one was
+	Retained   string  // the ID of the retained message that a subscriber got in the end
+}
+
 // A Subscription is all that an MQTT 5 subscriber was given for the filter Prefix + "+/" + Leaf.
 type Subscription struct {
 	Prefix, Leaf string // Prefix is within the run's

@@ -32,6 +32,7 @@ type History struct {
 	Reopenings    []Reopening
 	StaleCommits  []StaleCommit
 	Messages      []Message
+	Wills         []Wills
 	Resumptions   []Resumption
 	Subscriptions []Subscription
 	Shifts        []Shift

@@ -180,6 +180,10 @@ func (r *run) cast() (gateways []gateway) {
 		p := &mqttPublisher{author: next(), five: i%2 == 0, qos: 2 - i%4/3, leaf: mqttLeaves[i%3%2]}
 		gateways = append(gateways, gateway{p.author, p.run})
 	}
+	if len(r.cluster.MQTT) > 0 {
+		v := &vanisher{author: next()}
+		gateways = append(gateways, gateway{v.author, v.run})
+	}
 	return gateways
 }
 

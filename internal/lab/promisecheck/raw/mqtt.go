@@ -27,7 +27,7 @@ const (
 	SubAck    = 9
 )
 
-// An MQTT is a connection of a persistent session.
+// An MQTT is a connection.
 type MQTT struct {
 	Present bool // the cluster had the session
 	conn    net.Conn
@@ -41,14 +41,37 @@ type MQTTPacket struct {
 	ID     uint16
 	Reason byte
 	// The rest is of a Publish.
-	Topic    string
-	Payload  []byte
-	Commit   uint64
-	Released bool
+	Topic            string
+	Payload          []byte
+	Commit           uint64
+	Released, Retain bool
 }
 
 // DialMQTT connects in version 5, or else 3.1.1, and waits for the CONNACK.
 func DialMQTT(ctx context.Context, addr string, config *tls.Config, five bool) (*MQTT, error) {
+	const sessionExpiry = 0x11
+	header := []byte{4, 0, 0, keepAlive}
+	if five {
+		header = []byte{5, 0, 0, keepAlive, 5, sessionExpiry, 0, 1, 0, 0}
+	}
+	return dialMQTT(ctx, addr, config, five, append(header, mqttText("promisecheck")...))
+}
+
+const keepAlive = 60
+
+// DialMQTTClean connects with a clean session in version 3.1.1, and with a retained will unless its topic is empty.
+func DialMQTTClean(ctx context.Context, addr string, config *tls.Config, willTopic string, will []byte) (*MQTT, error) {
+	const clean, retainedWill = 2, 0x24
+	fields := append([]byte{4, clean, 0, keepAlive}, mqttText("promisecheck-clean")...)
+	if willTopic != "" {
+		fields[1] |= retainedWill
+		fields = slices.Concat(fields, mqttText(willTopic), mqttText(string(will)))
+	}
+	return dialMQTT(ctx, addr, config, false, fields)
+}
+
+// dialMQTT takes all of the CONNECT that follows the protocol's name.
+func dialMQTT(ctx context.Context, addr string, config *tls.Config, five bool, fields []byte) (*MQTT, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", addr)
@@ -56,12 +79,7 @@ func DialMQTT(ctx context.Context, addr string, config *tls.Config, five bool) (
 		return nil, err
 	}
 	m := &MQTT{conn: conn, in: bufio.NewReader(conn), five: five}
-	const keepAlive, sessionExpiry = 60, 0x11
-	header := []byte{4, 0, 0, keepAlive}
-	if five {
-		header = []byte{5, 0, 0, keepAlive, 5, sessionExpiry, 0, 1, 0, 0}
-	}
-	m.send(connect<<4, mqttText("MQTT"), header, mqttText("promisecheck"))
+	m.send(connect<<4, mqttText("MQTT"), fields)
 	first, body, err := m.read(patience)
 	if err == nil && (first != connAck<<4 || len(body) < 2 || body[1] != 0) {
 		err = fmt.Errorf("the answer to a CONNECT is %x %x", first, body)
@@ -138,7 +156,7 @@ func (m *MQTT) Next() (MQTTPacket, error) {
 	p, f := MQTTPacket{Type: first >> 4}, mqttFields{rest: body}
 	switch p.Type {
 	case Publish:
-		p.Topic, p.ID = f.text(), f.number()
+		p.Topic, p.ID, p.Retain = f.text(), f.number(), first&1 != 0
 		if m.five {
 			f.properties(&p)
 		}

@@ -32,6 +32,9 @@ func (s *story) addFormat3() {
 		})
 	}
 	s.Messages = s.Messages[:5] // the last record is a repeat
+	will := history.Record{Commit: 78, Session: 77, Request: 1<<53 - 1, Credential: "gone", Topic: "w", ID: "will", Time: 11_000, Sum: 1}
+	s.append(will)
+	s.Wills = []history.Wills{{Credential: "gone", Writes: []history.Write{{ID: "will", Topic: "w", Sum: 1}}, Granted: true, Retained: "will"}}
 	s.Resumptions = []history.Resumption{{Credential: "two", Present: true}}
 	s.Subscriptions = []history.Subscription{
 		{Prefix: "m/", Leaf: "a", Connections: [][]history.Delivery{deliveries[:3], nil, deliveries[2:]}},
@@ -47,7 +50,10 @@ func (s *story) addFormat3() {
 }
 
 var format3Doctorings = []doctoring{
-	{"a QoS 2 message is stored twice", ExactlyOnce, func(s *story) { s.append(mqttRecord(77, 7, 3, "two", "down")) }},
+	{"a QoS 2 message is stored twice", ExactlyOnce, func(s *story) { s.append(mqttRecord(79, 7, 3, "two", "down")) }},
+	{"a will is stored twice", WillOnce, func(s *story) { s.append(history.Record{Commit: 79, Session: 77, Credential: "gone", ID: "will"}) }},
+	{"the last will is lost", WillOnce, func(s *story) { s.Wills[0].Writes = append(s.Wills[0].Writes, history.Write{ID: "later"}) }},
+	{"the retained message is an old one", LastValue, func(s *story) { s.Wills[0].Retained = "earlier" }},
 	{"an equal QoS 2 message is taken for a repeat", ExactlyOnce, func(s *story) { s.Records[firstMQTT+1].Credential = "nobody" }},
 	{"the last QoS 2 message is lost", ExactlyOnce, func(s *story) { s.Records[firstMQTT+2].Credential = "nobody" }},
 	{"QoS 2 messages swap", ExactlyOnce, func(s *story) { s.Messages[1], s.Messages[2] = s.Messages[2], s.Messages[1] }},

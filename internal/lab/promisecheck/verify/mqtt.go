@@ -91,3 +91,22 @@ func (c *checker) checkSubscriptions() {
 		c.require(rule, reached >= len(want), "%d of %d messages came", reached, len(want))
 	}
 }
+
+// checkWills uses that a will's record has the commit number of its CONNECT as its session.
+func (c *checker) checkWills() {
+	for _, wills := range c.Wills {
+		var last history.Record
+		for _, r := range c.log {
+			if r.Credential == wills.Credential {
+				c.Seen["MQTT will stored"]++
+				c.require(WillOnce, r.Session > last.Commit, "%+v was stored after the CONNECT of %+v", last, r)
+				last = r
+			}
+		}
+		if wills.Granted {
+			final := wills.Writes[len(wills.Writes)-1]
+			c.require(WillOnce, last.ID == final.ID, "the last will was %s, and the last record is %+v", final.ID, last)
+			c.require(LastValue, wills.Retained == last.ID, "the retained message is %q, and the last record is %+v", wills.Retained, last)
+		}
+	}
+}

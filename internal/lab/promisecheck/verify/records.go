@@ -39,6 +39,11 @@ func (c *checker) origins() map[string]origin {
 	for _, m := range c.Messages {
 		add(origin{write: m.Write, credential: m.Credential, at: m.At, mqtt: true})
 	}
+	for _, wills := range c.Wills {
+		for _, w := range wills.Writes {
+			add(origin{write: w, credential: wills.Credential})
+		}
+	}
 	for _, p := range c.Puts {
 		add(origin{write: p.Write, credential: p.Credential, at: p.At})
 	}

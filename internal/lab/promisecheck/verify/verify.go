@@ -70,6 +70,8 @@ const (
 	ExactlyOnce  Rule = "MQTT: each message at QoS 2 is stored once, in order"
 	AtLeastOnce  Rule = "MQTT: each message at QoS 1 is stored, in order, and no more often than it was sent"
 	Persistent   Rule = "MQTT: a persistent session is present at every edge, after every fault"
+	WillOnce     Rule = "MQTT: a will is stored at most once, and not after a later CONNECT; the last one is stored"
+	LastValue    Rule = "MQTT: the retained message is the last that was stored"
 	Delivered    Rule = "MQTT: a subscriber gets every record that matches, in order"
 	Held         Rule = "retention: a prefix is held for the gateway that follows it, whoever else has read it"
 	Shared       Rule = "shares: they divide the gateways, and a worker goes on where the last one committed"
@@ -85,7 +87,7 @@ var Rules = []Rule{
 	Kept, Recovers, Once, Remembered, KeptReplies, OneCall, OneNumber, Present, StaysEnded, Outdated, Foreign, OldRequest, NeverRan,
 	Active, Tenure, Capped, RequestOrder, HandedOrder, TrueReceipt, Known, HeldOff, Settled, Outbox, Turns, Served, Deadlines, Tags, Headers, NotStale, PassesStale,
 	SameRecords, SameState, CatchesUp, Fresh, CaughtUp, Resumes, Numbering, Times, Genuine, PositionKept, Retained, Remade, Sealed, Replays, Lasts,
-	ExactlyOnce, AtLeastOnce, Persistent, Delivered, Held, Shared, Fenced, Discarded, Hidden,
+	ExactlyOnce, AtLeastOnce, Persistent, WillOnce, LastValue, Delivered, Held, Shared, Fenced, Discarded, Hidden,
 	Rights, NoWider, StaysRevoked, StaysOut, Expires, NotLate, Published, KnownName, Sound, Documented, Complete,
 }
 
@@ -119,6 +121,7 @@ func Check(h *history.History) *Report {
 	c.checkBarred()
 	c.checkCommands()
 	c.checkMessages()
+	c.checkWills()
 	c.checkSubscriptions()
 	c.checkShifts()
 	c.checkDiscards()

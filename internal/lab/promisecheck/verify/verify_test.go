@@ -114,7 +114,7 @@ func newStory() *story {
 	s.addFormat3()
 	s.addOrders()
 	s.Readings = append(s.Readings, history.Reading{Reader: "the primary", Asked: 55 * ms, After: 11, Through: 14, Records: []int{1}, Fresh: true})
-	s.Readings = append(s.Readings, history.Reading{Reader: "the follower", Through: 76, Records: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}, Follows: true})
+	s.Readings = append(s.Readings, history.Reading{Reader: "the follower", Through: 78, Records: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16}, Follows: true})
 	s.Inspections = []history.Inspection{{At: 120 * ms, Credential: "raw", Commit: 16, Session: 10, Nonce: "n1"}}
 	s.Positions = []history.Position{{Raised: 14, Commit: 14}, {Commit: 14, Highest: 16}}
 	s.Tables = []history.Table{
