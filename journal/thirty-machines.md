@@ -25,3 +25,7 @@ In run 3 the load machines' own tunnels dropped packets, and readers were starve
 ## 6. Do listeners recover from a blackout, and do groups of five pass too?
 
 Also: were the slow alarms the load machines' fault? Three of those dropped packets, so this run has 21 in place of 15.
+
+## 7. Does capacity follow splits?
+
+Groups on one machine share its cores, so a split gains nothing there. Replicas of two cores keep the cluster small: four groups of them need no more edges than one group of eight cores did.
