@@ -29,3 +29,7 @@ Also: were the slow alarms the load machines' fault? Three of those dropped pack
 ## 7. Does capacity follow splits?
 
 Groups on one machine share its cores, so a split gains nothing there. Replicas of two cores keep the cluster small: four groups of them need no more edges than one group of eight cores did.
+
+## 8. Does the pass repeat?
+
+One run has met the table, and each set of machines differs. A second set, with a later build, shows whether that was luck.
