@@ -50,25 +50,50 @@ type home struct {
 	door   *Door
 	keeper *mqttlease.Keeper // guarded by the hub's lock
 	// What was last seen of the group, for connections, which do not take the hub's lock.
-	format       atomic.Uint32
-	expiryOffset atomic.Int64 // its expiry clock less the door's, in milliseconds
-	primaries    atomic.Uint64
-	full         atomic.Bool
+	seen      [wire.MaxGroups]sighting // a split may move a client to any of these
+	primaries atomic.Uint64
+	full      atomic.Bool
 
 	connections map[wire.SessionID][]*client // guarded by the door's lock; each group has numbers of its own
 }
 
 // learn is called with the hub locked.
 func (h *home) learn(now time.Duration) {
-	h.format.Store(uint32(h.hub.Core.Uplink.Format()))
 	h.full.Store(h.hub.Core.Uplink.Full())
-	h.expiryOffset.Store(int64(h.hub.Core.Uplink.ExpiryClock(now)) - h.door.now().Milliseconds())
+	for _, core := range h.hub.Family() {
+		if core == h.hub.Core || core.Uplink.Commit() != 0 {
+			h.sight(core, now)
+		}
+	}
 }
 
-func (h *home) lastFormat() wire.Format { return wire.Format(h.format.Load()) }
+// A sighting is what was last seen of a group that clients write to.
+type sighting struct {
+	format       atomic.Uint32
+	expiryOffset atomic.Int64 // its expiry clock less the door's, in milliseconds
+}
 
-func (h *home) expiryClock(now time.Duration) uint64 {
-	return uint64(h.expiryOffset.Load() + now.Milliseconds())
+func (h *home) sight(core *edge.Core, now time.Duration) {
+	seen := &h.seen[core.Group().Index]
+	seen.expiryOffset.Store(int64(core.Uplink.ExpiryClock(now)) - h.door.now().Milliseconds())
+	seen.format.Store(uint32(core.Uplink.Format()))
+}
+
+func (s *sighting) lastFormat() wire.Format { return wire.Format(s.format.Load()) }
+
+// ownGroup returns what was seen of the client's group. Just after a split that may be only the parent, from which the new group goes on.
+func (c *client) ownGroup() *sighting {
+	group, m := c.core.Load().Group().Index, c.door.groups.Now().Map
+	for c.home.seen[group].lastFormat() == 0 && m.SplitOf(group) != nil {
+		group = m.SplitOf(group).Parent
+	}
+	return &c.home.seen[group]
+}
+
+func (c *client) format() wire.Format { return c.ownGroup().lastFormat() }
+
+func (c *client) expiryClock(now time.Duration) uint64 {
+	return uint64(c.ownGroup().expiryOffset.Load() + now.Milliseconds())
 }
 
 // watch keeps what is known of the group up to date, until ctx ends.
@@ -156,7 +181,7 @@ func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPL
 		pollers.Go(func() error { d.homes[i].watch(polling); return nil })
 	}
 
-	config.MinVersion, config.NextProtos = tls.VersionTLS12, []string{"mqtt"}
+	config.MinVersion, config.NextProtos = tls.VersionTLS12, []string{"mqtt", "http/1.1"}
 	config.CipherSuites = []uint16{
 		tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
 	}
@@ -202,7 +227,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		Reads:    identity.Reads(),
 		MayWrite: func(topic []byte) bool { return c.core.Load().MayWrite(&c.identity, topic) },
 		MayRead:  c.mayRead, IsCommand: c.isCommand,
-		Format: c.home.lastFormat, ReadFormat: d.homes[0].lastFormat, ExpiryClock: c.home.expiryClock, Primaries: c.home.primaries.Load,
+		Format: c.format, ReadFormat: d.homes[0].seen[0].lastFormat, ExpiryClock: c.expiryClock, Primaries: c.home.primaries.Load,
 		ReadsFull: d.homes[0].full.Load, Waits: func(hash uint64) bool { return d.mustWait(identity.Name, hash) },
 	}
 	if readable := identity.Readable(); len(readable) > 0 {
