@@ -246,7 +246,11 @@ func (c *connection) Answer(m wire.Message) {
 			c.receive(f)
 		}
 	}
-	if f.Type() == wire.TypeGreeting || f.Type() == wire.TypeWait {
+	// Later frames depend on these, and a stream cannot lose one without ending.
+	if f.Type() == wire.TypeGroups && !c.w.healed && c.w.chance(c.w.plan.Clients.Loss) {
+		c.server.after(0, func() { c.edge.core.Closed(c.server.Now(), c.conn) })
+		c.reset()
+	} else if f.Type() == wire.TypeGreeting || f.Type() == wire.TypeWait || f.Type() == wire.TypeGroups {
 		c.client.after(0, deliver)
 		return
 	}

@@ -131,8 +131,9 @@ func (l *mqttLink) admit(since wire.Commit) {
 		Name: id.Name, Gateway: id.Role == edge.Gateway, IsCommand: core.IsCommand, Since: since, Lease: l.door.lease, Nonce: wire.Nonce{1}, Room: &mqttconn.Room{Uploads: new(upload.Room)},
 		MayWrite: func(topic []byte) bool { return core.MayWrite(id, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(id, prefix) },
-		Format:   core.Uplink.Format, ReadFormat: core.Uplink.Format, ReadsFull: core.Uplink.Full, ExpiryClock: core.Uplink.ExpiryClock,
-		Primaries: func() uint64 { return l.door.primaries }, Waits: func(uint64) bool { return false },
+		Format:   func() wire.Format { return core.HomeOf(id).Uplink.Format() }, ReadFormat: core.Uplink.Format, ReadsFull: core.Uplink.Full,
+		ExpiryClock: func(now time.Duration) uint64 { return core.HomeOf(id).Uplink.ExpiryClock(now) },
+		Primaries:   func() uint64 { return l.door.primaries }, Waits: func(uint64) bool { return false },
 	}
 	wire.AppendU64(config.Nonce[:1], l.w.rand.Uint64())
 	l.conn, _ = core.Open(now, *id, edge.MQTTTerms, l)

@@ -14,7 +14,7 @@ func (o *oracle) learnMQTT(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
 	var submit wire.Submit
 	var answer wire.Answer
 	for _, c := range o.w.mqtt {
-		if renewal := new(wire.MQTTRenewal); c.will != nil && cmd.Kind == wire.KindMQTTLease && renewal.Decode(cmd.Body) == nil {
+		if renewal := new(wire.MQTTRenewal); c.will != nil && o.ownerOf(c.identity.Name) == o && cmd.Kind == wire.KindMQTTLease && renewal.Decode(cmd.Body) == nil {
 			c.will.learnRenewal(e, renewal)
 		}
 	}

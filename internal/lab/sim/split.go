@@ -200,6 +200,18 @@ func (c *cluster) awaitSplits() {
 	}
 }
 
+// addPublishers is startMQTT without subscribers, since after a split a gateway may follow only commands.
+func (w *World) addPublishers() {
+	for range 3 {
+		c := w.addMQTTClient()
+		c.qos, c.window, c.eager, c.tags = pick[uint8](w.rand, 2, 2, 1), pick(w.rand, 1, 4, 40), w.chance(0.5), w.chance(0.5)
+		w.self.every(pick(w.rand, 30*ms, 100*ms, 300*ms), c.tick)
+	}
+	for range 2 {
+		w.self.every(100*ms, w.addWillClient().comeAndGo)
+	}
+}
+
 // playSplits is play for a cluster that grows.
 func (w *World) playSplits(seed uint64, with features) Result {
 	w.plan.allowSplits()
@@ -209,7 +221,10 @@ func (w *World) playSplits(seed uint64, with features) Result {
 	w.guard(func() {
 		w.logf("plan %+v", w.plan)
 		w.start()
-		if with.expiries { // only the valves listen, for the same reason
+		if with.mqtt {
+			w.addPublishers()
+		}
+		if with.expiries { // only the valves listen
 			w.expiries = expiries{dice: rand.New(rand.NewPCG(seed, 1)), lives: map[*write]*life{}}
 		}
 		if with.orders && w.plan.DiskBudget >= 1<<30 {

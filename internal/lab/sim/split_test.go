@@ -237,3 +237,34 @@ func TestAChildIsSalvagedAtEachOfItsFirstEntries(t *testing.T) {
 		}
 	})
 }
+
+func TestAMovedMQTTClientsMessageExpiresByItsOwnGroupsClock(t *testing.T) {
+	t.Parallel()
+	script(t, splitPlan(), func(w *World, old []*machine) {
+		s := w.startSplit(3)
+		c := w.addMQTTClient()
+		for wire.Owner(s.planned, c.identity.Name) == 0 {
+			c = w.addMQTTClient()
+		}
+		c.window, c.tags, w.expiries.lives = 4, true, map[*write]*life{}
+		w.until("the split was done", func() bool { return s.awaited() == "" })
+		w.put()
+		w.settle()
+		for _, m := range old {
+			m.crash(false)
+		}
+		old[2].start()
+		for _, e := range w.edges { // they hear of the child from a replica that cannot tell them the parent's time
+			e.crash()
+			e.start()
+		}
+		w.expiries.dice = w.rand
+		w.self.every(30*ms, c.tick)
+		w.until("a message with an expiry was stored", func() bool { return len(w.expiries.lives) > 0 })
+		for wr := range w.expiries.lives {
+			s.child.oracle.checkExtras(wr, &wire.Record{Extras: wr.Extras})
+		}
+		old[0].start()
+		old[1].start()
+	})
+}
