@@ -33,6 +33,7 @@ from .readlink import Question, ReadLink, RetryError, frame_of
 _POSITION, _POSITIONED, _FETCH, _DELIVERY = 10, 11, 24, 25
 _OPEN, _ADVANCE, _DELETE, _SETTLE, _OPEN_LATE, _ADVANCE_OPTIONAL = 1, 2, 3, 4, 5, 6
 _ADVANCE_UNHANDED, _OPTIONAL_UNHANDED = 7, 8
+_MAX_UNHANDED = 16
 _CAUGHT_UP, _RELEASED, _ONWARD, _FOREIGN, _HAS_TAIL = 1, 8, 16, 32, 64
 _EARLIER, _SURE = 1, 2  # In a Delivery's tail. A Positioned has _EVERYWHERE and _SURE.
 _EVERYWHERE = 1
@@ -252,7 +253,11 @@ class Reader:
         note = b""
         if ranges and (self._witness.view or self.place.view or through.view):
             operation = _OPTIONAL_UNHANDED if optional else _ADVANCE_UNHANDED
-            note = struct.pack("<QQ", min(r[0] for r in ranges), max(r[1] for r in ranges))
+            ranges.sort()
+            first, rest = ranges[: _MAX_UNHANDED - 1], ranges[_MAX_UNHANDED - 1 :]
+            if rest:
+                first.append((rest[0][0], max(r[1] for r in rest)))
+            note = bytes([len(first)]) + b"".join(struct.pack("<QQ", *r) for r in first)
         opens, kept = self._opens, self.kept
         try:
             try:

@@ -42,17 +42,13 @@ func (l *track) noteTaken(b *Batch) {
 	h.through, b.handed = b.Through, h
 }
 
-// unhanded returns the range that an advance to a commit number must bring.
+// unhanded returns the ranges that an advance to a commit number must bring.
 func (l *track) unhanded(to wire.Commit) wire.Unhanded {
 	return l.handed.except.With(max(l.handed.through, l.named.After), to)
 }
 
 // advanced follows an advance that has been stored.
-func (h *handed) advanced(to wire.Commit) {
-	if h.except.After = max(h.except.After, to); to >= h.except.Through {
-		h.except = wire.Unhanded{}
-	}
-}
+func (h *handed) advanced(to wire.Commit) { h.except = h.except.Above(to) }
 
 // SinceFetch returns what the host must give wire.Record.Age for each of the batch's records, as it hands them over.
 // It notes the fleet commands that lose their payloads by that.

@@ -111,3 +111,26 @@ func TestACommandThatIsConfirmedAfterItsExpiryIsDelivered(t *testing.T) {
 		w.expect(o.recipients[1].told == wire.FateDelivered, "the fate was delivered")
 	})
 }
+
+func TestACommandBetweenTwoThatRunOutInTheClientIsDelivered(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, _ []*machine) {
+		c := w.readyControlRoom()
+		w.runFor(time.Second)
+		v := c.valves[1]
+		v.slow = true
+		for _, busy := range []time.Duration{2 * time.Second, 0, 2 * time.Second} {
+			c.ask(&wire.FleetRequest{Op: wire.FleetStatus, ID: []byte("none")})
+			c.settle()
+			c.send(time.Second)
+			v.busyUntil = w.now + busy
+			w.runFor(2500 * ms)
+		}
+		v.slow = false
+		w.runFor(time.Second)
+		c.listAll()
+		for i, want := range []wire.Fate{wire.FateMayHaveHad, wire.FateDelivered, wire.FateMayHaveHad} {
+			w.expect(c.orders[i].recipients[1].told == want, "the fate was "+want.String())
+		}
+	})
+}

@@ -16,7 +16,7 @@ import (
 // MayBeBrief reports whether a gateway's operation can be logged briefly.
 func (m *Position) MayBeBrief() bool {
 	return m.Op == PositionAdvance && m.Commit < 1<<62 && m.Made != 0 && m.Made < MadeToOutbid &&
-		m.Accepted == 0 && m.Claim == Claim{} && !m.Untold && m.Unhanded == Unhanded{} && !m.Unsubscribed
+		m.Accepted == 0 && m.Claim == Claim{} && !m.Untold && len(m.Unhanded) == 0 && !m.Unsubscribed
 }
 
 // Check returns the hash that stands for the operation's position and view.

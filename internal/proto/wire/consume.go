@@ -83,7 +83,7 @@ const positionAdvanceUnhanded, positionOptionalUnhanded = positionAdvanceOptiona
 
 // Format returns the lowest cluster format that understands the operation.
 func (m *Position) Format() Format {
-	if !m.Place().Bare() || len(m.Filter) > 0 || m.Unsubscribed || m.Untold || m.Optional || m.Unhanded.Through != 0 {
+	if !m.Place().Bare() || len(m.Filter) > 0 || m.Unsubscribed || m.Untold || m.Optional || len(m.Unhanded) > 0 {
 		return Format5
 	}
 	if m.Share.Count != 0 || m.Op == PositionSettle {
@@ -107,9 +107,9 @@ func (m *Position) Append(b []byte) []byte {
 	switch {
 	case m.Late:
 		op = positionOpenLate
-	case m.Unhanded.Through != 0 && m.Optional:
+	case len(m.Unhanded) > 0 && m.Optional:
 		op = positionOptionalUnhanded
-	case m.Unhanded.Through != 0:
+	case len(m.Unhanded) > 0:
 		op = positionAdvanceUnhanded
 	case m.Optional:
 		op = positionAdvanceOptional
@@ -117,8 +117,8 @@ func (m *Position) Append(b []byte) []byte {
 	flags := Flag(len(m.Filter) > 0, positionHasFilter) | Flag(m.Unsubscribed, positionUnsubscribed) |
 		Flag(m.Untold, positionUntold) | Flag(!m.Place().Bare(), positionHasPlace)
 	out := AppendU64(append(le.AppendUint64(Begin(b, TypePosition), m.ID), byte(op)|flags), m.Commit)
-	if out = AppendText(AppendText(out, m.Name), m.Prefix); m.Unhanded.Through != 0 {
-		out = AppendU64(AppendU64(out, m.Unhanded.After), m.Unhanded.Through)
+	if out = AppendText(AppendText(out, m.Name), m.Prefix); len(m.Unhanded) > 0 {
+		out = m.Unhanded.append(out)
 	}
 	if len(m.Filter) > 0 {
 		out = AppendText(out, m.Filter)
@@ -149,7 +149,7 @@ func (m *Position) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Position{ID: c.U64(), Op: PositionOp(c.U8()), Commit: c.Commit(), Name: c.Text(), Prefix: c.Text()}
 	if op := m.Op % positionUntold; op == positionAdvanceUnhanded || op == positionOptionalUnhanded { // that is the lowest flag
-		m.Unhanded = Unhanded{c.Commit(), c.Commit()}
+		m.Unhanded = c.unhanded()
 	}
 	hasFilter := m.Op&positionHasFilter != 0
 	if hasFilter {
@@ -167,7 +167,7 @@ func (m *Position) Decode(body []byte) error {
 	switch {
 	case m.Op == positionOpenLate && m.Share.Count != 0:
 		m.Op, m.Late = PositionOpen, true
-	case m.Unhanded.After < m.Unhanded.Through:
+	case len(m.Unhanded) > 0 && len(m.Unhanded) <= MaxUnhanded:
 		m.Op, m.Optional = PositionAdvance, m.Op == positionOptionalUnhanded
 	case m.Op == positionAdvanceOptional:
 		m.Op, m.Optional = PositionAdvance, true

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 )
 
 // A fleet command is one payload for a fixed list of gateways, whose fates the cluster tracks. It is sent
@@ -366,20 +367,53 @@ const (
 // may yet withhold. The log takes a position that passes it for proof of delivery, unless it is told otherwise.
 func (r *Record) IsPermittedCommand() bool { return r.Binding && !r.Expired && r.IsFleetCommand() }
 
-// An Unhanded is a range of commit numbers in which a client's program may not have been given the fleet commands that have an
-// expiry. The client found them expired, or an earlier process read them. The zero Unhanded is empty.
-type Unhanded struct{ After, Through Commit }
+// Unhanded lists ranges of commit numbers in which a client's program may not have been given the fleet commands
+// that have an expiry. The client found them expired, or an earlier process read them.
+//
+//	| count 1 | (after 8 | through 8)... |
+type Unhanded []CommitRange
 
-// Has reports whether a commit number is in the range.
-func (u Unhanded) Has(commit Commit) bool { return u.After < commit && commit <= u.Through }
+// A CommitRange is the numbers after one and through another.
+type CommitRange struct{ After, Through Commit }
 
-// With returns the least range that also has the numbers after one and through another.
+// MaxUnhanded bounds the ranges of an Unhanded, so that an advance fits a datagram.
+const MaxUnhanded = 16
+
+// Has reports whether a commit number is in one of the ranges.
+func (u Unhanded) Has(commit Commit) bool {
+	return slices.ContainsFunc(u, func(r CommitRange) bool { return r.After < commit && commit <= r.Through })
+}
+
+// With returns a list that also has the numbers after one and through another. A full one widens its last range.
 func (u Unhanded) With(after, through Commit) Unhanded {
-	switch {
-	case through <= after:
+	if through <= after {
 		return u
-	case u == Unhanded{}:
-		return Unhanded{after, through}
 	}
-	return Unhanded{min(u.After, after), max(u.Through, through)}
+	if last := MaxUnhanded - 1; len(u) > last {
+		u, after, through = u[:last], min(after, u[last].After), max(through, u[last].Through)
+	}
+	return append(slices.Clip(u), CommitRange{after, through})
+}
+
+// Above returns what is left of the ranges above a commit number.
+func (u Unhanded) Above(commit Commit) (rest Unhanded) {
+	for _, r := range u {
+		rest = rest.With(max(r.After, commit), r.Through)
+	}
+	return rest
+}
+
+func (u Unhanded) append(b []byte) []byte {
+	b = append(b, byte(len(u)))
+	for _, r := range u {
+		b = AppendU64(AppendU64(b, r.After), r.Through)
+	}
+	return b
+}
+
+func (c *Cursor) unhanded() (u Unhanded) {
+	for range c.U8() {
+		u = append(u, CommitRange{c.Commit(), c.Commit()})
+	}
+	return u
 }

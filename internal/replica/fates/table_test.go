@@ -121,7 +121,7 @@ func TestTheFateOfOneRecipient(t *testing.T) {
 				case "confirm", "confirm-another-prefix", "confirm-after-discard":
 					h.confirm("a", map[string]Passage{"confirm": Read, "confirm-another-prefix": NotCovered, "confirm-after-discard": MayBeLost}[step])
 				case "confirm-unhanded":
-					h.Confirm([]byte("a"), 0, at, wire.Unhanded{Through: at}, func([]byte, wire.Commit) Passage { return Read })
+					h.Confirm([]byte("a"), 0, at, wire.Unhanded{{Through: at}}, func([]byte, wire.Commit) Passage { return Read })
 				case "revoke", "reissue":
 					h.ReviewCommand([]byte("c"), func(_, _ []byte, _ wire.Commit) bool { return step == "reissue" })
 				case "get-if-it-fits":
