@@ -7,11 +7,13 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"slices"
 	"strings"
 	"unicode"
 
+	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/textfile"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -179,7 +181,8 @@ func collect(rows []row, column, width int) ([]string, error) {
 		return nil, errors.New("it has no names")
 	}
 	names := make([]string, len(rows))
-	lineOf := make(map[string]int, len(rows))
+	var seen flat.Index // of names, from 1; a map takes several times as long for millions
+	seed := maphash.MakeSeed()
 	for i, r := range rows {
 		if len(r.cells) > width {
 			return nil, fmt.Errorf("line %d has more columns than the heading", r.line)
@@ -191,10 +194,12 @@ func collect(rows []row, column, width int) ([]string, error) {
 		if err := pki.CheckName(name); err != nil {
 			return nil, fmt.Errorf("line %d: %w", r.line, err)
 		}
-		if first, seen := lineOf[name]; seen {
-			return nil, fmt.Errorf("line %d repeats %q from line %d; two devices cannot share a name", r.line, name, first)
+		hash := maphash.String(seed, name)
+		if first := seen.Find(hash, func(ref flat.Ref) bool { return names[ref-1] == name }); first != 0 {
+			return nil, fmt.Errorf("line %d repeats %q from line %d; two devices cannot share a name", r.line, name, rows[first-1].line)
 		}
-		names[i], lineOf[name] = name, r.line
+		names[i] = name
+		seen.Add(hash, flat.Ref(i+1))
 	}
 	return names, checkNames(rows, names)
 }
