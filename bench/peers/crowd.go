@@ -130,7 +130,7 @@ func generateCrowd(args []string) error {
 		case err != nil:
 			return nil, err
 		case args[1] == "mqtt":
-			return dialMQTTGateway(folder.MQTTAddresses()[edge], credential, topic, 1, w.Depth)
+			return dialMQTTGateway(folder.MQTTAddresses()[edge], credential, topic, publishing{qos: 1}, w.Depth)
 		}
 		return dialTLSGateway(folder.BinaryAddresses()[edge], credential, topic)
 	})

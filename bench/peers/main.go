@@ -24,8 +24,10 @@ type peer interface {
 var peers = map[string]peer{
 	"harrowgate":             harrowgate,
 	"harrowgate-https":       httpsPeer{harrowgate},
-	"harrowgate-qos1":        mqttPeer{harrowgate, 1},
-	"harrowgate-qos2":        mqttPeer{harrowgate, 2},
+	"harrowgate-qos1":        mqttPeer{harrowgate, publishing{qos: 1}},
+	"harrowgate-qos1-will":   mqttPeer{harrowgate, publishing{qos: 1, will: true}},
+	"harrowgate-qos1-retain": mqttPeer{harrowgate, publishing{qos: 1, retain: true}},
+	"harrowgate-qos2":        mqttPeer{harrowgate, publishing{qos: 2}},
 	"rabbitmq":               &rabbitPeer{queues: 1},
 	"rabbitmq10":             &rabbitPeer{queues: 10},
 	"nats-always":            &natsPeer{streams: 1, syncAlways: true},

@@ -16,7 +16,13 @@ import (
 // mqttPeer is Harrowgate with gateways that speak MQTT 3.1.1 in persistent sessions.
 type mqttPeer struct {
 	*harrowgatePeer
-	qos uint8
+	publishing
+}
+
+// publishing is how an MQTT client publishes.
+type publishing struct {
+	qos          uint8
+	will, retain bool
 }
 
 func (p mqttPeer) prepare(w workload, _ []int) (func() (result, error), error) {
@@ -27,16 +33,16 @@ func (p mqttPeer) prepare(w workload, _ []int) (func() (result, error), error) {
 		if err != nil {
 			return nil, err
 		}
-		return dialMQTTGateway(edges[conn%len(edges)], credential, "bench/"+strconv.Itoa(conn%p.topics), p.qos, w.Depth)
+		return dialMQTTGateway(edges[conn%len(edges)], credential, "bench/"+strconv.Itoa(conn%p.topics), p.publishing, w.Depth)
 	})
 }
 
-func dialMQTTGateway(edge string, credential *pki.Credential, topic string, qos uint8, depth int) (writer, error) {
+func dialMQTTGateway(edge string, credential *pki.Credential, topic string, how publishing, depth int) (writer, error) {
 	stream, err := mqttclient.Dial(context.Background(), nil, edge, credential.ClientTLS(pki.RoleEdge), mqtt.V311)
 	if err != nil {
 		return nil, err
 	}
-	return startPublisher(stream, credential.Name, true, topic, qos, depth)
+	return startPublisher(stream, credential.Name, true, topic, how, depth)
 }
 
 // A publisher has a message in flight for each of its packet ids. Packets that are ready together share a write.
@@ -53,7 +59,10 @@ type publisher struct {
 
 var errBroken = errors.New("the MQTT connection has ended")
 
-func startPublisher(conn *mqttclient.Conn, client string, persistent bool, topic string, qos uint8, depth int) (writer, error) {
+func startPublisher(conn *mqttclient.Conn, client string, persistent bool, topic string, how publishing, depth int) (writer, error) {
+	if how.will {
+		conn.Will = &mqttclient.Will{Topic: "gone"}
+	}
 	if _, err := conn.Ask(conn.Connect(client, persistent, 0), mqtt.ConnAck); err != nil {
 		return nil, err
 	}
@@ -71,7 +80,13 @@ func startPublisher(conn *mqttclient.Conn, client string, persistent bool, topic
 		case <-p.broken:
 			return errBroken
 		}
-		p.queue(func(b []byte) []byte { return conn.Publish(b, qos, id, topic, payload) })
+		p.queue(func(b []byte) []byte {
+			longer := conn.Publish(b, how.qos, id, topic, payload)
+			if how.retain {
+				mqttclient.MarkRetained(longer[len(b):])
+			}
+			return longer
+		})
 		select {
 		case <-p.finished[id]:
 			p.free <- id

@@ -108,7 +108,7 @@ func (p *rabbitPeer) prepare(w workload, _ []int) (func() (result, error), error
 		if err != nil {
 			return nil, err
 		}
-		return startPublisher(stream, "gateway-"+strconv.Itoa(conn), false, "bench/"+strconv.Itoa(queue), 1, w.Depth)
+		return startPublisher(stream, "gateway-"+strconv.Itoa(conn), false, "bench/"+strconv.Itoa(queue), publishing{qos: 1}, w.Depth)
 	})
 }
 

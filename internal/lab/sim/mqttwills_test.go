@@ -100,7 +100,10 @@ func TestAWillWaitsForRoomOnAFullDiskAndNoLeaseRunsOut(t *testing.T) {
 		w.put()
 		w.fillReserve()
 		gone.link.send(nil)
-		w.runFor(2 * wire.MQTTLeaseTime)
+		for i := range 2 * wire.MQTTLeaseTime / time.Second {
+			w.command(broker.AppendRevoke(nil, "stranger", uint64(1+i))) // only entries move the log's time
+			w.runFor(time.Second)
+		}
 		w.expect(!gone.will.stored, "the disk has had no room")
 		reader.setFilters([]string{"a/#"})
 		w.heal()
