@@ -339,3 +339,30 @@ func TestOutageIsNotReportedAsAShortage(t *testing.T) {
 		}
 	})
 }
+
+// On a busy machine every replica has been slow at some time in the last half minute.
+func TestAPrimaryThatStaysSlowGivesWayToABackupThatOnlyWas(t *testing.T) {
+	t.Parallel()
+	for cause, slow := range map[string]func(*World, *machine){
+		health.Starved: func(w *World, m *machine) { w.starve(m.process, 5*time.Second) },
+		health.Lagging: func(w *World, m *machine) {
+			for at := time.Duration(0); at < 5*time.Second; at += 450 * ms {
+				w.self.after(at, func() { m.stalledTil = w.now + 450*ms })
+			}
+		},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			p := busyPlan()
+			p.VSR.PipelineBytes = 1 << 20 // so that no write waits for the primary's disk
+			script(t, p, func(w *World, cast []*machine) {
+				for _, m := range cast {
+					w.starve(m.process, 500*ms)
+				}
+				w.feed(4)
+				slow(w, cast[0])
+				w.runFor(4 * time.Second)
+				w.expect(!cast[0].leads() && cast[0].node.Status().Health.Cause == cause, "it had given way, since "+cause)
+			})
+		})
+	}
+}

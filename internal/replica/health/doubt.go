@@ -17,6 +17,10 @@ const (
 	// similarBusy of the time that the primary is, and is no quicker from sameBusy on.
 	similarBusy = 0.4
 	sameBusy    = 0.75
+	// While the primary pauses, the backups have nothing to apply. So a replica that has been busy counts as such for about busyMemory.
+	busyMemory = 3 * time.Second
+	// On a busy machine each process is starved in turn, but seldom for as long as starvedFor.
+	starvedFor = 2 * time.Second
 
 	// A link's queue is more than chance from noticeableQueue on.
 	noticeableQueue = 2 * time.Millisecond
@@ -27,7 +31,7 @@ func (m *Monitor) doubt(i int) time.Duration {
 	p, own, applying := &m.replicas[i], &m.own, m.shortOf() == OfProcessor
 	switch {
 	case own.starved && !p.starved:
-		return 0
+		return starvedFor
 	case applying && p.busy >= sameBusy*own.busy && !own.starved:
 		return never
 	case applying && (p.busy >= similarBusy*own.busy || m.outlook.Checkpointing), // the backup writes checkpoints too

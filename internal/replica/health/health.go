@@ -55,6 +55,7 @@ type Monitor struct {
 	milestones milestones
 	lateTicks  average // the share of the time in which this process did not run
 	busy       average // the share in which it was applying entries
+	longBusy   average // likewise, over busyMemory
 	logRate    average // the bytes that it applies in a second
 	workRate   average // and the work
 	order      []int   // the replicas, best first
@@ -133,10 +134,12 @@ func (m *Monitor) observe(r *vsr.Replica, local Local) {
 	m.outlook = r.Outlook()
 	m.milestones.note(m.outlook.Commit, m.now)
 	m.cramped, m.edgesHindered = local.Cramped, local.EdgesHindered
-	m.busy.add(min(1, float64(m.outlook.Applying-before.Applying)/float64(m.elapsed)), m.elapsed, quickly)
+	applying := min(1, float64(m.outlook.Applying-before.Applying)/float64(m.elapsed))
+	m.busy.add(applying, m.elapsed, quickly)
+	m.longBusy.add(applying, m.elapsed, busyMemory)
 	m.own = report{
 		linked: local.Linked, doubted: local.Doubted, full: local.Full, crowded: local.Crowded, disk: local.Disk, starved: m.starved(), keepsUp: m.InStep(m.self) && r.Sight(m.self).Head >= m.outlook.Commit,
-		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(), linkQueue: m.linkQueue(), busy: float64(m.busy),
+		readers: local.Readers, succession: m.succession(), firstLaggard: m.firstLaggard(), linkQueue: m.linkQueue(), busy: float64(max(m.busy, m.longBusy)),
 	}
 	m.logRate.add(float64(m.outlook.AppliedBytes-before.AppliedBytes)/m.elapsed.Seconds(), m.elapsed, slowly)
 	work := m.outlook.AppliedBytes - before.AppliedBytes + numberWork*(m.outlook.AppliedNumbers-before.AppliedNumbers)

@@ -22,6 +22,8 @@ const (
 	// unfitFor is how long a primary has a trouble before it gives way. It lets the peers' beats
 	// show a trouble that they share.
 	unfitFor = 250 * time.Millisecond
+	// After lastingTrouble it also gives way to a backup that has lately had such a trouble, and has recovered.
+	lastingTrouble = 2 * time.Second
 	// Where a quorum's round trip and write take longer than hurry, a term lasts for settlingSteps of those.
 	settlingSteps = 30
 
@@ -58,11 +60,12 @@ type term struct {
 
 // evidence is for how long each reason to give way has held.
 type evidence struct {
-	waited  spell // writes queue
-	queued  spell // and this primary has no time to spare
-	falling spell // short of a backup's promise, while writes queue
-	unfit   spell
-	standIn spell
+	waited   spell // writes queue
+	queued   spell // and this primary has no time to spare
+	falling  spell // short of a backup's promise, while writes queue
+	unfit    spell
+	standIn  spell
+	troubled spell // it is starved or lags, whatever the backups do
 	// congested is for how long its link has been fuller than a backup's. A small difference counts for less.
 	congested spell
 }
@@ -229,7 +232,9 @@ func (m *Monitor) patience(i int) time.Duration {
 // Such a primary gives way even if no write is waiting.
 func (m *Monitor) fitterBackup() (heir int, cause string) {
 	own, need := &m.replicas[m.self], m.quorum()
-	free := func(p *replica) bool { return p.sound() && m.now >= p.ailingTo }
+	m.term.troubled.add(own.starved || own.Degraded, m.elapsed)
+	lasting := m.term.troubled.lasted(lastingTrouble)
+	free := func(p *replica) bool { return p.sound() && (lasting || m.now >= p.ailingTo) }
 	switch {
 	case m.anyLive(func(p *replica) bool { return p.reach() > own.reach() && (!own.linked || p.inStep() && p.Able) }):
 		// Even a full one answers repeats.
