@@ -61,7 +61,7 @@ func (p *primary) commit(commands int, body func(dst []byte) (_ []byte, numbers 
 		}
 		h := &p.head
 		e = vsr.Seal(vsr.Header{
-			Op: h.Op + 1, Kind: vsr.KindBatch, Format: uint8(wire.LatestFormat), Time: h.Time + gap, Clock: h.Clock, Last: h.Last + wire.Commit(numbers), Numbers: uint32(numbers),
+			View: h.View, Op: h.Op + 1, Kind: vsr.KindBatch, Format: uint8(wire.LatestFormat), Time: h.Time + gap, Clock: h.Clock, Last: h.Last + wire.Commit(numbers), Numbers: uint32(numbers),
 		}, p.buf)
 		p.DecodeAhead(&e)
 	}()

@@ -1,9 +1,8 @@
 package broker
 
 import (
-	"cmp"
+	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -16,7 +15,6 @@ import (
 // entry, so no write waits for it. No answer depends on it, since a group refuses a gateway that it does not own.
 type pruning struct {
 	stage pruneStage
-	shelf int // of positions
 	sieve flat.Sieve
 	// due is the log time by which the other side's sessions here have ended, and their receipts are no longer protected.
 	due time.Duration
@@ -26,7 +24,6 @@ type pruneStage uint8
 
 const (
 	pruned pruneStage = iota
-	prunePositions
 	pruneTags
 	pruneMQTT
 	pruneReceipts
@@ -40,7 +37,8 @@ const pruneStep = 1024
 func (b *Broker) beginPruning() {
 	b.pruning = pruning{stage: pruneTags, due: b.time + 2*b.limits.Lease}
 	if b.splits.Group != 0 { // all that concerns commands stays in the first group
-		b.follows, b.fates, b.pruning.stage = follows{}, fates.Table{}, prunePositions
+		b.follows, b.fates = follows{}, fates.Table{}
+		b.dropGatewaysPositions()
 	}
 	b.mqtt.Split(mqttHost{b})
 	b.lastValues.Discard("", 0)
@@ -60,8 +58,6 @@ func (b *Broker) prune() {
 	var done bool
 	p := &b.pruning
 	switch last, hooks := &b.tags.last, tablehook.Of(b.table); p.stage {
-	case prunePositions:
-		done = b.prunePositions()
 	case pruneTags:
 		done = flat.Sift(&p.sieve, last, pruneStep, func(r flat.Ref) bool { return b.hasLeft(last.KeyAt(r), uint64(last.At(r).commit)) }, last.Remove)
 	case pruneMQTT:
@@ -77,27 +73,39 @@ func (b *Broker) prune() {
 	b.fold(uint64(b.tags.last.Len())<<8|uint64(p.stage), uint64(b.mqtt.Len()))
 }
 
-// prunePositions drops some of the gateways' positions, and reports whether none is left.
-func (b *Broker) prunePositions() bool {
-	p, c := &b.pruning, &b.consumers
-	b.walk = &step{at: b.commit} // they are deleted at the entry's last number
-	for work := 0; work < pruneStep/positionCost && p.shelf < len(c.shelves); p.shelf++ {
-		var names []consumerName
-		for _, ref := range c.shelves[p.shelf] {
-			if name := c.at(ref).consumerName; name.gateway != "" {
-				names = append(names, consumerName{gateway: strings.Clone(name.gateway), name: strings.Clone(name.name)})
+// dropGatewaysPositions copies the other positions to a new store. They are few, and the gateways' may be ten million.
+func (b *Broker) dropGatewaysPositions() {
+	old, l := &b.consumers, b.release.ledger
+	if old.len() == len(old.others) {
+		return
+	}
+	var kept consumers
+	renumbered, shown := map[flat.Ref]flat.Ref{}, map[readerKey][]shownPosition{}
+	for _, name := range slices.SortedFunc(maps.Keys(old.others), consumerName.compare) {
+		was := old.others[name]
+		c := old.at(was)
+		renumbered[was] = kept.add(*c)
+		key := readerKey{c.reader(), c.prefix}
+		for _, p := range l.positions[key] {
+			if p.consumer == was {
+				p.consumer = renumbered[was]
+				shown[key] = append(shown[key], p)
 			}
 		}
-		// A shelf's order differs after a restart.
-		slices.SortFunc(names, func(x, y consumerName) int {
-			return cmp.Or(cmp.Compare(x.gateway, y.gateway), cmp.Compare(x.name, y.name))
-		})
-		for _, name := range names {
-			b.dropConsumer(c.find(name))
-		}
-		work += len(names)
 	}
-	return p.shelf >= len(c.shelves)
+	kept.holders = map[wire.Claim][]holding{}
+	for claim, held := range old.holders { // a gateway has no shares
+		for _, h := range held {
+			h.position = renumbered[h.position]
+			kept.holders[claim] = append(kept.holders[claim], h)
+		}
+	}
+	l.mu.Lock()
+	l.positions = shown
+	l.mu.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.consumers = kept
 }
 
 // hasLeft reports whether another group surely owns the credential with a key, which was used here at a commit number.
@@ -115,12 +123,12 @@ func (b *Broker) isInheritedCommand(topic []byte) bool {
 }
 
 func (p pruning) encode(e *flat.Encoder) {
-	e.Uints(uint64(p.stage), uint64(p.shelf), uint64(p.due))
+	e.Uints(uint64(p.stage), uint64(p.due))
 	p.sieve.Encode(e)
 }
 
 func decodePruning(d *flat.Decoder) (p pruning) {
-	p.stage, p.shelf = pruneStage(d.AtMost("a stage of pruning", uint64(pruneVouchers))), int(d.AtMost("a shelf", shelfCount))
+	p.stage = pruneStage(d.AtMost("a stage of pruning", uint64(pruneVouchers)))
 	p.due, p.sieve = time.Duration(d.Uint()), flat.DecodeSieve(d)
 	return p
 }

@@ -188,3 +188,23 @@ func TestSplitsTakeTurns(t *testing.T) {
 		p.requireRestartChangesNothing(t)
 	}
 }
+
+func TestAChildDropsGatewaysPositionsAtOnceAndKeepsSharesAsTheyWere(t *testing.T) {
+	parent, first, second := releasingPrimary(), claimOf(1, 2, 7), claimOf(1, 2, 8)
+	parent.head.Format = uint8(wire.Format5)
+	for i := range 2 * pruneStep {
+		parent.operate(t, fmt.Sprint("valve", i), true, wire.PositionOpen, fmt.Sprint("commands/", i, "/"), 0)
+	}
+	parent.expectPositioned(t, parent.shareNow(wire.PositionOpen, first, 0), wire.OK)
+	p := parent.split(t, unsplit)
+	if p.commitEntry(nil); p.consumers.len() != 2 || p.consumers.pool.Last() != 2 {
+		t.Fatalf("it has %d positions, and room for %d", p.consumers.len(), p.consumers.pool.Last())
+	}
+	for _, want := range []wire.Result{wire.OK, wire.Fenced} {
+		if _, got := p.readShare(t, "reader", "", first); got != want {
+			t.Errorf("the share's first reader is answered %v, not %v", got, want)
+		}
+		p.requireRestartChangesNothing(t)
+		p.expectPositioned(t, p.shareNow(wire.PositionOpen, second, 0), wire.OK)
+	}
+}
