@@ -72,3 +72,56 @@ But its readers pass the moved gateways' records, so its floor rose, and a child
 In another (`-focus split,disks`, seed 12162) the parent's clock jumped just after the fork. A late replica brought that count to the child's primary, whose expiry clock fell by the 5 ms of the way. A primary now takes such a jump without losing time.
 
 In the third (`-focus split,any`, seed 20861) a backup had taken a snapshot just after the fork, which it could not write. That kept it from installing a peer's checkpoint, and so from ever learning that the split had settled. It now drops such a snapshot.
+
+## Two readers that stopped
+
+Two seeds at `b000b32b` (`-focus split,any` 32167, and `split,gateways` 41334) ended with a reader that made no progress. A fault in the reader's regrouping was the natural guess, and was wrong.
+The simulated network reorders a connection's frames even after it has healed. A reader sends its choice of a group and then two requests, and an edge rightly ends a connection whose request comes first.
+That happened two times in three, and in these seeds about 18 times in a row. No stream does it. A healed connection of such a reader now keeps its order.
+
+The oracle excused a child for lacking an inherited record if the *present* map gave it to another group, and asked the product's own `Serves` about that.
+But a child must keep the records of every gateway that it began with, for readers that have yet to hear of its own split. The oracle now asks who owned the gateway at the child's birth. No seed failed for that.
+
+## Splits beside other features
+
+Splits first ran only beside plain faults. Adding clock faults, small disks, salvages, fleet commands and MQTT found these:
+
+| fault | found by | test |
+|---|---|---|
+| A damaged disk of a parent could not be salvaged until its child served, since the floor stood still. | `split,full-disk`, one seed in 100 | `TestADamagedDiskOfAParentIsSalvagedBeforeItsChildServes` |
+| A child's disk that ended at its first entry, which has no commit number, was refused as the parent's. | `split,full-disk,salvage`, four in 150 | `TestAChildIsSalvagedAtEachOfItsFirstEntries` |
+| The MQTT door took a moved client's expiry from the parent's clock. That was 0 on an edge that had heard no serving parent, so the message was stored as expired. | `split,salvage`, one in 150 | `TestAMovedClientGoesByItsNewGroupsClockOnceThatIsKnown` |
+| The HTTPS door did the same with deadlines, on a connection from before the split. | searching the doors for the same mistake | `TestACallerThatASplitHasMovedGoesByItsNewGroupsClock` |
+
+The last two are the price of letting doors go on calling the parent's core.
+
+## Ten million gateways
+
+`BenchmarkSplit` in `internal/lab/largefleet`, one run each, on three cores of a machine whose load was about 100. Every gateway follows commands. The state took 6,623 MiB before the split.
+
+| side | ns for a write while pruning | slowest entry | longest wait at 200,000 writes/s | MiB after pruning | after a restart |
+|---|---|---|---|---|---|
+| parent | 3,023 | 13 ms | 17 ms | 6,625 | 5,381 |
+| child, deleting one shelf of positions with each entry | 13,374 | 226 ms | 68 s | 5,781 | 3,718 |
+| **child, copying the other positions to a new store** | 2,904 | 23 ms | 33 ms | 4,963 | 3,719 |
+
+The first design meant to delete 256 positions with an entry, but could not stop inside a shelf, which has 2,400 at this size. Each deletion also searched the shelf.
+
+The aim of giving back half the memory is missed. With a million gateways, a restarted parent has 552 MiB, of which topics and their ledger are 212 and positions at least 68. Its child has 384, of which topics are 207.
+
+| way to drop topics | why not |
+|---|---|
+| Those whose maker has moved | Other gateways may write to it. Its offsets would begin again at 0. |
+| Those that only their maker has written to | The same for a meter that is replaced under a new name. It needs a comparison on every write, and more of the maker's key in each topic. In a parent the ledger would also become vague for the whole prefix. |
+
+Neither was built. Compacting the tables without a restart was not built either: a fleet that is being split is growing, and uses the free elements.
+
+## The shared lock stays
+
+A datagram write holds an edge's lock for about 2 µs, of 12 to 15 µs in all (see [the edge at ten million](edge-at-ten-million.md)). So the lock would limit an edge at about 500,000 writes/s, which takes seven cores.
+That is an estimate. The edge had the same limit before the split, and more edges or a restart lift it. Capacity after splits has not been measured.
+
+## The scenario `growth`
+
+Two runs at full scale, with a new replica struck while it copies and each new first primary struck, passed their audits with 483,903 records each.
+The machine's load was 80 to 140, and the drill itself ran 5 and 7 s late at its p99, so their latencies say nothing.
