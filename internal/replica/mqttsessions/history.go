@@ -27,6 +27,7 @@ func (t *Table) Disown(format wire.Format, at wire.Commit) {
 	*t = Table{horizon: wire.SessionID(at), records: t.records}
 	for i, s := range kept {
 		s.nonce, s.connection, s.ousted, s.Held, s.Doubted = wire.Nonce{}, t.horizon, oustedConnection{}, nil, true
+		s.term.left = s.term.left || s.shares() // nothing watches its connection any more, and the other members need its shares
 		t.restore(&keys[i], &s)
 	}
 }

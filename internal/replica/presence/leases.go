@@ -28,7 +28,7 @@ const (
 	// while there is a lease, so a longer gap is the cluster's fault, and no edge could have renewed.
 	longestStep = time.Second
 	// entryWork is how many connections one entry ends or prunes.
-	entryWork = 256
+	entryWork = 64
 )
 
 // Renew extends or begins a lease, and returns the commit number at which it began. at is the running command's.
