@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"runtime"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
@@ -47,13 +48,7 @@ func BenchmarkKafka(b *testing.B) {
 				}
 				total += seconds
 			}
-			read, nanoseconds := float64(b.N*records), map[bool]float64{}
-			for i, after := range c.Usage() {
-				nanoseconds[i < len(c.Replicas)] += float64(after.CPU - before[i].CPU)
-			}
-			b.ReportMetric(read/total, "records/s")
-			b.ReportMetric(nanoseconds[false]/read, "edge-ns/record")
-			b.ReportMetric(nanoseconds[true]/read, "replicas-ns/record")
+			c.reportReading(b, before, b.N*records, time.Duration(total*float64(time.Second)))
 		})
 	}
 }

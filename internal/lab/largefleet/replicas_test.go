@@ -224,15 +224,30 @@ func (g *group) failover() (failover, state time.Duration) {
 	return failover, time.Since(start)
 }
 
-// BenchmarkReplicas installs the fleet in a cluster with the default limits, as fast as that goes. It then times a restart of every replica,
-// the replacement of a frozen primary, and how soon an empty replica has the state. No consumer reads the log, so all of it stays.
-func BenchmarkReplicas(b *testing.B) {
+func startGroup(b *testing.B) *group {
 	g := &group{b: b, Cluster: localtest.Start(b, local.Options{Replicas: 3, Edges: 1, DiskBudget: 400 * config.GiB, Env: []string{"GOMAXPROCS=8"}})}
 	g.operator = must(admin.Open(g.Config))
-	defer g.operator.Close()
+	b.Cleanup(g.operator.Close)
 	for i := range g.parts {
 		g.parts[i] = newMeters(i, links)
 	}
+	return g
+}
+
+// install returns the longest time for which a link had no answer.
+func (g *group) install() time.Duration {
+	g.issue()
+	return max(
+		g.run(stage{name: "listen", share: *listening, control: true, do: (*meters).appendListen}),
+		g.run(stage{name: "install", share: 1, do: (*meters).appendReading}),
+		g.run(stage{name: "command", share: *commanded, do: (*meters).appendCommand}),
+		g.untilNextCheckpointIsDue())
+}
+
+// BenchmarkReplicas installs the fleet in a cluster with the default limits, as fast as that goes. It then times a restart of every replica,
+// the replacement of a frozen primary, and how soon an empty replica has the state. No consumer reads the log, so all of it stays.
+func BenchmarkReplicas(b *testing.B) {
+	g := startGroup(b)
 	old, start := g.Replicas[g.primary().Index], time.Now()
 	must(0, old.Pause())
 	g.run(aFewWrites())
@@ -240,13 +255,7 @@ func BenchmarkReplicas(b *testing.B) {
 	must(0, old.Resume())
 	must(0, g.WaitReady(b.Context()))
 
-	g.issue()
-	gap := max(
-		g.run(stage{name: "listen", share: *listening, control: true, do: (*meters).appendListen}),
-		g.run(stage{name: "install", share: 1, do: (*meters).appendReading}),
-		g.run(stage{name: "command", share: *commanded, do: (*meters).appendCommand}),
-		g.untilNextCheckpointIsDue())
-	g.report(gap.Seconds()*1e3, "gap-ms")
+	g.report(g.install().Seconds()*1e3, "gap-ms")
 	g.report(float64(g.primary().Log.Bytes>>20), "disk-MiB")
 	var peak uint64
 	for _, usage := range g.Usage() {

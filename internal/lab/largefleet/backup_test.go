@@ -1,0 +1,31 @@
+package largefleet
+
+import (
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+)
+
+var backupDir = flag.String("backup", "", "the new `folder` in which BenchmarkBackup leaves its backup for bench/outlive")
+
+// BenchmarkBackup installs the fleet, runs its usual traffic until a checkpoint is about due, and times a first backup.
+func BenchmarkBackup(b *testing.B) {
+	dir := *backupDir
+	if dir == "" {
+		dir = b.TempDir()
+	}
+	g := startGroup(b)
+	g.install()
+	g.report(float64(g.primary().Log.Bytes>>20), "disk-MiB")
+	must(0, g.Config.CopyTo(filepath.Join(dir, "cluster")))
+	start := time.Now()
+	if said, err := exec.CommandContext(b.Context(), localtest.Binary(b), "backup", "--dir", g.Dir, "--to", filepath.Join(dir, "store")).CombinedOutput(); err != nil {
+		b.Fatalf("%v: %s", err, said)
+	}
+	g.report(time.Since(start).Seconds(), "backup-s")
+	b.ReportMetric(0, "ns/op")
+}

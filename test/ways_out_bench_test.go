@@ -1,0 +1,122 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net/http"
+	"os/exec"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A lineCounter counts what is written to it.
+type lineCounter struct{ lines, bytes int }
+
+func (c *lineCounter) Write(b []byte) (int, error) {
+	c.lines, c.bytes = c.lines+bytes.Count(b, []byte("\n")), c.bytes+len(b)
+	return len(b), nil
+}
+
+// BenchmarkWaysOut times one reader of each kind on a backlog. MQTT's payloads are checked against the Go client's, and the others' are counted.
+func BenchmarkWaysOut(b *testing.B) {
+	for _, size := range []struct{ bytes, records int }{{16, 2_000_000}, {190, 2_000_000}, {20_000, 40_000}} {
+		b.Run(fmt.Sprint(size.bytes, "B"), func(b *testing.B) { timeWaysOut(b, size.records, size.bytes) })
+	}
+}
+
+func timeWaysOut(b *testing.B, records, size int) {
+	c := &cluster{localtest.Start(b, local.Options{Replicas: 3, Edges: 1, FailureTimeout: localtest.Calm, Env: []string{"GOMAXPROCS=4"}}), b}
+	c.storeRandom(records, size)
+	end, credential, sessions := wire.Commit(c.agree().Commit), c.issue("reader", pki.RoleConsumer), 0
+	var payloadBytes int
+	var sum uint32
+	way := func(name string, read func(c *cluster) (count int)) {
+		b.Run(name, func(b *testing.B) {
+			before := c.Usage()
+			for b.Loop() {
+				if count := read(&cluster{c.Cluster, b}); count != records {
+					b.Fatalf("it read %d records, want %d", count, records)
+				}
+			}
+			c.reportReading(b, before, b.N*records, b.Elapsed())
+		})
+	}
+	c.scan(client.ConsumerConfig{Prefix: "meters/"}, end, func(batch client.Batch) {
+		for _, r := range batch.Records {
+			sum, payloadBytes = crc32.Update(sum, crc32.IEEETable, r.Payload), payloadBytes+len(r.Payload)
+		}
+	})
+	consume := func(c *cluster, flags ...string) (out lineCounter) {
+		cmd := exec.CommandContext(c.ctx(), localtest.Binary(c.t), append([]string{"consume", "meters/", "--dir", c.Dir}, flags...)...)
+		cmd.Stdout = &out
+		c.must(cmd.Run())
+		return out
+	}
+	way("go", func(c *cluster) (count int) {
+		c.scan(client.ConsumerConfig{Prefix: "meters/"}, end, func(batch client.Batch) { count += len(batch.Records) })
+		return count
+	})
+	way("consume", func(c *cluster) int { return consume(c).bytes - payloadBytes })
+	way("json", func(c *cluster) int { return consume(c, "--json").lines })
+	way("https", func(c *cluster) int {
+		request, err := http.NewRequestWithContext(c.ctx(), http.MethodGet, c.HTTP()[0]+"/v1/records?prefix=meters/&cursor=0", http.NoBody)
+		c.must(err)
+		response, err := (&http.Transport{TLSClientConfig: credential.ClientTLS(pki.RoleEdge), DisableKeepAlives: true}).RoundTrip(request)
+		c.must(err)
+		defer response.Body.Close()
+		var out lineCounter
+		_, err = io.Copy(&out, response.Body)
+		c.must(err)
+		return out.lines
+	})
+	way("mqtt", func(c *cluster) (count int) {
+		sessions++
+		p := c.connectMQTTAs(credential, 0, fmt.Sprint("reader", sessions), true)
+		defer p.Close()
+		p.ask(p.Subscribe(1, 1, "meters/#"), mqtt.SubAck)
+		ids, got := make(chan uint16, 1<<16), uint32(0)
+		defer close(ids)
+		go func() { // it acknowledges in one write whatever has come meanwhile
+			var acks []byte
+			for id := range ids {
+				if acks = p.Ack(acks, mqtt.PubAck, id); len(ids) == 0 {
+					_, _ = p.Write(acks)
+					acks = acks[:0]
+				}
+			}
+		}()
+		for ; count < records; count++ {
+			m, err := p.Receive()
+			if err != nil || m.Type != mqtt.Publish {
+				c.t.Fatalf("after %d records came a packet of type %d: %v", count, m.Type, err)
+			}
+			got = crc32.Update(got, crc32.IEEETable, m.Payload)
+			ids <- m.ID
+		}
+		if got != sum {
+			c.t.Fatal("the payloads are not those that the Go client read")
+		}
+		return count
+	})
+}
+
+// reportReading reports the rate of some reading, and the processor time that the servers have taken since it began.
+func (c *cluster) reportReading(b *testing.B, before []local.Usage, records int, took time.Duration) {
+	nanoseconds := map[bool]float64{}
+	for i, after := range c.Usage() {
+		nanoseconds[i < len(c.Replicas)] += float64(after.CPU - before[i].CPU)
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(records)/took.Seconds(), "records/s")
+	b.ReportMetric(nanoseconds[false]/float64(records), "edge-ns/record")
+	b.ReportMetric(nanoseconds[true]/float64(records), "replicas-ns/record")
+}
