@@ -31,6 +31,7 @@ type scans struct {
 	heard  []time.Duration // by replica: when it last answered, or began to owe an answer
 	asked  map[uint64]*piece
 	speeds speeds
+	delays speeds // from asking for a share's piece to its answer
 }
 
 // scanning is a reader's part in that.
@@ -49,7 +50,9 @@ type piece struct {
 	after, until wire.Commit
 	view         wire.ViewID // of after; 0 if that lies ahead of the reader, or is not known
 	replica      int
-	bytes        int // counted in Core.held
+	askedAt      time.Duration
+	ofShare      bool // and it waits for no record
+	bytes        int  // counted in Core.held
 
 	answered bool
 	answer   wire.Delivery
@@ -94,7 +97,12 @@ func (c *Core) scan(r *reader, wait bool) {
 func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	s := &c.scans
 	index, ok := int(r.Replica)-1, r.Replica != 0 && c.replicas.serves(int(r.Replica)-1)
-	if r.Replica == 0 && m.Until != 0 && r.Ahead != 0 { // one of many pieces, which gains nothing from staying at a replica
+	if r.striped() {
+		index, ok = c.replicas.choose(c.now, c.stripeReplica(m.After), s.load)
+		if r.sourced {
+			m.AtLeast = max(m.AtLeast, min(r.After, r.head)) // the last stripe's replica may be ahead of this one
+		}
+	} else if r.Replica == 0 && m.Until != 0 && r.Ahead != 0 { // one of many pieces, which gains nothing from staying at a replica
 		index, ok = c.replicas.choose(c.now, -1, s.speeds.waits(c.now, s.load))
 	} else if r.Replica == 0 {
 		index, ok = c.replicas.choose(c.now, preferred, s.load)
@@ -122,6 +130,7 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	}
 	m.Early = r.View == 0 && m.Accepted != 0
 	p := &piece{reader: r, after: m.After, until: m.Until, view: m.View, replica: index, bytes: int(m.Room)}
+	p.askedAt, p.ofShare = c.now, r.striped() && m.Wait == 0
 	s.asked[m.ID] = p
 	c.held += p.bytes
 	c.stats.Scans++
@@ -134,7 +143,9 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 func (c *Core) scanned(p *piece, m *wire.Delivery, frame []byte) {
 	delete(c.scans.asked, m.ID)
 	c.scans.load[p.replica]--
-	if p.until != 0 && len(m.Data) >= c.config.AnswerBytes {
+	if p.ofShare {
+		c.scans.delays.note(c.now, p.replica, c.now-p.askedAt)
+	} else if p.until != 0 && len(m.Data) >= c.config.AnswerBytes {
 		c.scans.speeds.note(c.now, p.replica, c.now-c.scans.heard[p.replica])
 	}
 	c.scans.heard[p.replica] = c.now
@@ -205,9 +216,12 @@ func (c *Core) takePiece(r *reader) {
 // takes large answers. It judges their length by the piece that it has just had.
 func (c *Core) readAhead(r *reader, last *piece) {
 	size, found := 2*c.config.AnswerBytes, len(last.answer.Data)
-	ask := func(after, until wire.Commit) *piece {
-		m := wire.Fetch{After: after, Until: until, AtLeast: until, MaxBytes: uint32(size + size/4)}
-		m.Room = m.MaxBytes + wire.MaxClientFrame
+	largest, shares, pieces := size+size/4+wire.MaxClientFrame, 1, maxPieces
+	if r.striped() {
+		shares, pieces = int(r.Share.Count), maxSharePieces
+	}
+	ask := func(after, until wire.Commit, room int) *piece {
+		m := wire.Fetch{After: after, Until: until, AtLeast: until, MaxBytes: uint32(min(size+size/4, room)), Room: uint32(room)}
 		if len(c.queued) > 0 || c.held+int(m.Room) > wire.MaxFetchRoom*2/3 {
 			return nil
 		}
@@ -215,27 +229,31 @@ func (c *Core) readAhead(r *reader, last *piece) {
 		return c.askPiece(r, &m, -1)
 	}
 	if len(r.pieces) > 0 && r.After < last.until {
-		rest := ask(r.After, last.until)
+		rest := ask(r.After, last.until, largest)
 		if rest == nil {
 			c.dropPieces(r)
 			return
 		}
 		r.pieces = slices.Insert(r.pieces, 0, rest)
 	}
-	if r.Onward || r.Ahead == 0 || r.MaxBytes != 0 || r.Limit != 0 || last.after == 0 || found < size/8 || last.until == 0 && !last.answer.Full {
+	if r.Onward || r.Ahead == 0 || r.MaxBytes != 0 || r.Limit != 0 || last.after == 0 || found*shares < size/8 || last.until == 0 && !last.answer.Full && shares == 1 {
 		return
 	}
 	span := max(1, (r.After-last.after)*wire.Commit(size)/wire.Commit(found))
-	for len(r.pieces) < maxPieces {
+	for len(r.pieces) < pieces {
 		after := r.After
 		if n := len(r.pieces); n > 0 {
 			after = r.pieces[n-1].until
 		}
-		until := min(after+span, cmp.Or(r.Until, after+span))
+		until, room := min(after+span, cmp.Or(r.Until, after+span)), largest
+		if r.striped() { // hundreds of shares may need room, so each takes only twice what it expects
+			until = min(until, c.stripes().End(after))
+			room = min(room, smallAnswer+int(2*wire.Commit(size)*(until-after)/span))
+		}
 		if until > r.head || until <= after {
 			return
 		}
-		p := ask(after, until)
+		p := ask(after, until, room)
 		if p == nil {
 			return
 		}

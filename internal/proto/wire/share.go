@@ -42,7 +42,12 @@ func (s Share) String() string {
 // Has reports whether a credential's records are in the share. It must never change,
 // or a position would have passed records that it had left to another.
 func (s Share) Has(credential []byte) bool {
-	return s.Count <= 1 || xxh3.Hash(credential)>>32*uint64(s.Count)>>32 == uint64(s.Index)
+	return s.Count <= 1 || ShareOf(credential, s.Count) == s.Index
+}
+
+// ShareOf returns the index of the share, of so many, that has a credential's records.
+func ShareOf(credential []byte, count uint16) uint16 {
+	return uint16(xxh3.Hash(credential) >> 32 * uint64(count) >> 32)
 }
 
 // A Claim is the share that a Fetch or a Position is about. It comes last in its frame,

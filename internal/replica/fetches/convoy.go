@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/balance"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -26,6 +27,7 @@ const (
 // A convoy is the reads of a far pass that is running, or has just ended.
 type convoy struct {
 	low, high wire.Commit // the positions of those that belong with it
+	ofShares  bool        // it is the shares in one stripe. The cache serves those that come late, so it waits for nobody.
 	size      int
 	running   bool
 	ended     time.Duration
@@ -35,8 +37,10 @@ type convoy struct {
 // a reader's many, or a feed, or where its time lies is not yet known.
 func (r *read) alone() bool { return r.Until != 0 || r.Set != nil || r.Since != 0 }
 
+func (r *read) ofShare() bool { return r.Share.Count > 1 }
+
 func (s *Scheduler) belongs(r *read, c *convoy) bool {
-	return !r.alone() && c.low <= s.position(r) && s.position(r) <= c.high
+	return r.ofShare() == c.ofShares && (c.ofShares || !r.alone()) && c.low <= s.position(r) && s.position(r) <= c.high
 }
 
 func (s *Scheduler) readyFor(c *convoy) (count int) {
@@ -55,7 +59,7 @@ func (s *Scheduler) halt(c *convoy) {
 
 // regrouped reports whether a convoy has halted, and its readers are back or late.
 func (s *Scheduler) regrouped(c *convoy) bool {
-	return !c.running && (s.host.Now()-c.ended >= regroupTime || s.readyFor(c) >= c.size)
+	return !c.running && (c.ofShares || s.host.Now()-c.ended >= regroupTime || s.readyFor(c) >= c.size)
 }
 
 // takeConvoy takes the read whose turn it is, and those that lie near it.
@@ -76,18 +80,20 @@ func (s *Scheduler) takeConvoy() (batch []*read, c *convoy) {
 	at := s.position(oldest)
 	reach := (s.applied.Commit - at) / convoyShare
 	c = &convoy{low: at - min(at, reach), high: at + max(reach, 2*passNumbers), running: true}
-	if now-oldest.ready > convoyPatience {
+	if stripes := balance.StripesFor(s.config.EntryBytes); oldest.ofShare() {
+		c.ofShares, c.low, c.high = true, stripes.End(at)-wire.Commit(stripes), stripes.End(at)-1
+	} else if now-oldest.ready > convoyPatience {
 		c.low = at
 	}
 	s.ready[far] = slices.DeleteFunc(s.ready[far], func(r *read) bool {
-		joins := r == oldest || !oldest.alone() && s.belongs(r, c) && len(batch) < maxConvoy
+		joins := r == oldest || s.belongs(oldest, c) && s.belongs(r, c) && len(batch) < maxConvoy
 		if joins {
 			batch = append(batch, r)
 		}
 		return joins
 	})
 	c.size = len(batch)
-	if !oldest.alone() {
+	if s.belongs(oldest, c) {
 		s.convoys = append(s.convoys, c)
 	}
 	return batch, c

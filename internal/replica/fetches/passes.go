@@ -2,7 +2,9 @@ package fetches
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -32,6 +34,9 @@ const SpawnedJobs = 6 + maxLoading + 3
 // A read is near if nearHops reads of the log, each of four full entries, would
 // take it to the end. The store has that much in memory.
 const nearHops = 4
+
+// Once the shares of a pass have read sharesPassBytes of the log, the rest of them wait for the next pass.
+const sharesPassBytes = 32 << 20
 
 // position returns where a read's pass would start.
 func (s *Scheduler) position(r *read) wire.Commit {
@@ -123,27 +128,54 @@ func (s *Scheduler) pass(class class, batch []*read, c *convoy) {
 	scan := s.takeScanner()
 	scan.next, scan.run, scan.bytes = 0, 0, 0
 	s.running[class]++
-	began := s.host.Now()
-	s.host.Spawn(func() { scan.serve(batch) }, func() {
+	began, served := s.host.Now(), 0
+	s.host.Spawn(func() { served = scan.serve(batch) }, func() {
 		s.running[class]--
 		if class == far {
 			s.halt(c)
 			s.config.Allowance.Spend(scan.bytes, s.host.Now()-began)
 		}
-		if r := batch[0]; r.Until == 0 && r.Answer.Through < r.Answer.Head && scan.run >= s.config.EntryBytes/2 {
+		edgeReadsAhead := slices.ContainsFunc(batch, func(r *read) bool { return r.Until != 0 })
+		if r := batch[0]; !edgeReadsAhead && r.Answer.Through < r.Answer.Head && scan.run >= s.config.EntryBytes/2 {
 			s.prefetch(scan.next, min(aheadChunks*len(batch), convoyChunks))
 		}
 		s.scanners = append(s.scanners, scan)
-		for _, r := range batch {
-			if r.link.Send != nil {
+		for i, r := range batch {
+			switch {
+			case r.link.Send == nil:
+			case i < served:
 				s.passed(r)
+			default:
+				s.queueRead(r)
 			}
 		}
 		s.startPasses()
 	})
 }
 
-func (s *scanner) serve(batch []*read) {
+// serve answers a batch, which it reorders, and returns how many reads it came to. The shares go one by one,
+// from the lowest position, so that the first to read a stretch leaves it in the cache for the others.
+func (s *scanner) serve(batch []*read) (served int) {
+	rank := func(r *read) wire.Commit {
+		if r.ofShare() {
+			return max(r.After, 1)
+		}
+		return 0
+	}
+	slices.SortStableFunc(batch, func(a, b *read) int { return cmp.Compare(rank(a), rank(b)) })
+	if served = sort.Search(len(batch), func(i int) bool { return batch[i].ofShare() }); served > 0 {
+		s.serveTogether(batch[:served])
+	}
+	limit, sent := s.bytes+sharesPassBytes, 0
+	for ; served < len(batch) && s.bytes < limit; served++ {
+		s.serveTogether(batch[served:][:1])
+		sent += len(batch[served].Frame)
+	}
+	s.bytes = max(s.bytes, sent) // what comes from the cache still takes the network from commits
+	return served
+}
+
+func (s *scanner) serveTogether(batch []*read) {
 	queries := make([]*logread.Query, len(batch))
 	for i, r := range batch {
 		queries[i] = &r.Query
@@ -166,6 +198,7 @@ func (s *Scheduler) takeScanner() *scanner {
 	if last < 0 {
 		scan := &scanner{ahead: &s.ahead}
 		scan.reader = logread.New(s.config.NewDecoder(), scan, s.index)
+		scan.reader.UseCache(s.shares)
 		return scan
 	}
 	scan := s.scanners[last]

@@ -130,6 +130,7 @@ func (l *Link) watch(m *wire.Watch) error {
 func (s *Scheduler) Tick() {
 	s.advanceIndex()
 	s.ahead.expire(s.host.Now())
+	s.shares.Expire(s.host.Now())
 	waiting := s.waiting
 	s.waiting = waiting[:0] // advanceRead puts back at most the read that it is given
 	for _, r := range waiting {

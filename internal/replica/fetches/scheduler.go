@@ -77,12 +77,13 @@ type Scheduler struct {
 	scarceUntil time.Duration // see shedFarReads
 	scanners    []*scanner
 	ahead       readAhead
+	shares      *logread.ShareCache
 	indexing
 }
 
 // New returns a scheduler with no reads.
 func New(config Config, host Host, disk Disk) *Scheduler {
-	s := &Scheduler{config: config, host: host, disk: disk}
+	s := &Scheduler{config: config, host: host, disk: disk, shares: logread.NewShareCache(config.EntryBytes)}
 	s.ahead.disk = disk
 	s.startIndexing()
 	return s

@@ -21,6 +21,7 @@ const (
 type Reader struct {
 	index    Index
 	viewport viewport
+	share    sharePass
 
 	view     View
 	unpacked unpacked
@@ -38,6 +39,9 @@ func New(decoder Decoder, log Log, index Index) *Reader {
 	r.viewport = viewport{decoder: decoder, log: log, index: index, want: r.wants}
 	return r
 }
+
+// UseCache has the reader use a cache whenever it serves the query of a share by itself.
+func (r *Reader) UseCache(cache *ShareCache) { r.share.cache = cache }
 
 // Serve answers queries from what has been applied, in one pass that starts at
 // the lowest position. It never waits. Its work is bounded, so a query may stop
@@ -70,6 +74,7 @@ func (r *Reader) Serve(queries ...*Query) (err error) {
 	r.plan()
 
 	failed := r.scan()
+	r.share.end(r.at)
 	for _, q := range r.open {
 		switch a := &q.Answer; {
 		case q.done:
@@ -89,7 +94,7 @@ func (r *Reader) Serve(queries ...*Query) (err error) {
 
 func (r *Reader) reset() {
 	r.viewport.reset()
-	*r = Reader{index: r.index, viewport: r.viewport}
+	*r = Reader{index: r.index, viewport: r.viewport, share: r.share}
 }
 
 // plan prepares to match topics against the open queries.
@@ -101,6 +106,7 @@ func (r *Reader) plan() {
 			r.bySet = append(r.bySet, q)
 		case len(r.open) == 1:
 			r.only, r.sought = q, [][]byte{q.Prefix}
+			r.share.begin(q)
 		default:
 			r.byPrefix.Put(string(q.Prefix), append(r.byPrefix.Get(q.Prefix), q))
 		}
@@ -167,7 +173,7 @@ func (r *Reader) first() *Query {
 // scan raises r.at, giving out the records that it passes.
 func (r *Reader) scan() error {
 	budget := passBytes
-	if len(r.open) > 1 {
+	if len(r.open) > 1 || r.share.mayAdd > 0 {
 		budget = sharedPassBytes
 	}
 	var next vsr.Op // the entry to examine
@@ -176,6 +182,10 @@ func (r *Reader) scan() error {
 		stretch.Until = math.MaxUint64
 	}
 	for q := r.first(); q != nil && budget > 0; q = r.first() {
+		if cost, found := r.share.takeBlock(max(r.at, q.Answer.Through)); found {
+			budget -= cost
+			continue
+		}
 		if q.Answer.Through > r.at || next == 0 { // nobody needs what lies between
 			r.at = q.Answer.Through
 			next = max(next, r.locate(r.at))
@@ -209,6 +219,7 @@ func (r *Reader) scan() error {
 		if err != nil {
 			return err
 		}
+		r.share.note(records, r.at)
 		for i := range records {
 			r.give(&records[i])
 		}
