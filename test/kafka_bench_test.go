@@ -36,7 +36,7 @@ func BenchmarkKafka(b *testing.B) {
 		topic := fmt.Sprint("meters", shape.shares)
 		c.command([]string{"kafka", "add", topic, "--prefix", "meters/", "--shares", fmt.Sprint(shape.shares)})
 		b.Run(fmt.Sprintf("shares=%d/members=%d", shape.shares, shape.members), func(b *testing.B) {
-			total, before := 0.0, c.Usage()
+			total, before, readBefore := 0.0, c.Usage(), c.diskReads()
 			for range b.N {
 				runs++
 				name := fmt.Sprint("reader", runs)
@@ -49,6 +49,7 @@ func BenchmarkKafka(b *testing.B) {
 				total += seconds
 			}
 			c.reportReading(b, before, b.N*records, time.Duration(total*float64(time.Second)))
+			b.ReportMetric(float64(c.diskReads()-readBefore)/float64(c.status(c.Replicas[0]).Log.Bytes)/float64(b.N), "logs-read")
 		})
 	}
 }

@@ -31,7 +31,6 @@ type scans struct {
 	heard  []time.Duration // by replica: when it last answered, or began to owe an answer
 	asked  map[uint64]*piece
 	speeds speeds
-	delays speeds // from asking for a share's piece to its answer
 }
 
 // scanning is a reader's part in that.
@@ -50,9 +49,7 @@ type piece struct {
 	after, until wire.Commit
 	view         wire.ViewID // of after; 0 if that lies ahead of the reader, or is not known
 	replica      int
-	askedAt      time.Duration
-	ofShare      bool // and it waits for no record
-	bytes        int  // counted in Core.held
+	bytes        int // counted in Core.held
 
 	answered bool
 	answer   wire.Delivery
@@ -130,7 +127,6 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	}
 	m.Early = r.View == 0 && m.Accepted != 0
 	p := &piece{reader: r, after: m.After, until: m.Until, view: m.View, replica: index, bytes: int(m.Room)}
-	p.askedAt, p.ofShare = c.now, r.striped() && m.Wait == 0
 	s.asked[m.ID] = p
 	c.held += p.bytes
 	c.stats.Scans++
@@ -143,9 +139,7 @@ func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 func (c *Core) scanned(p *piece, m *wire.Delivery, frame []byte) {
 	delete(c.scans.asked, m.ID)
 	c.scans.load[p.replica]--
-	if p.ofShare {
-		c.scans.delays.note(c.now, p.replica, c.now-p.askedAt)
-	} else if p.until != 0 && len(m.Data) >= c.config.AnswerBytes {
+	if p.until != 0 && len(m.Data) >= c.config.AnswerBytes {
 		c.scans.speeds.note(c.now, p.replica, c.now-c.scans.heard[p.replica])
 	}
 	c.scans.heard[p.replica] = c.now

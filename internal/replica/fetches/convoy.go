@@ -22,6 +22,8 @@ const (
 	maxConvoy      = 4096
 	// regroupTime is how long after a pass its readers are waited for.
 	regroupTime = 25 * time.Millisecond
+	// sharePatience is how long a share's read waits for the shares that it outruns.
+	sharePatience = 300 * time.Millisecond
 )
 
 // A convoy is the reads of a far pass that is running, or has just ended.
@@ -38,6 +40,15 @@ type convoy struct {
 func (r *read) alone() bool { return r.Until != 0 || r.Set != nil || r.Since != 0 }
 
 func (r *read) ofShare() bool { return r.Share.Count > 1 }
+
+func (s *Scheduler) stripes() balance.Stripes { return balance.StripesFor(s.config.EntryBytes) }
+
+func (s *Scheduler) endsStripe(r *read) bool { return r.Answer.Through >= s.stripes().End(r.After) }
+
+// awaitsShares reports whether a read should let other shares come closer. One that has nearly caught up never waits.
+func (s *Scheduler) awaitsShares(r *read) bool {
+	return r.ofShare() && s.host.Now() < r.began+sharePatience && s.applied.Commit-s.position(r) > passNumbers && s.shares.Outruns(&r.Fetch)
+}
 
 func (s *Scheduler) belongs(r *read, c *convoy) bool {
 	return r.ofShare() == c.ofShares && (c.ofShares || !r.alone()) && c.low <= s.position(r) && s.position(r) <= c.high
@@ -80,7 +91,7 @@ func (s *Scheduler) takeConvoy() (batch []*read, c *convoy) {
 	at := s.position(oldest)
 	reach := (s.applied.Commit - at) / convoyShare
 	c = &convoy{low: at - min(at, reach), high: at + max(reach, 2*passNumbers), running: true}
-	if stripes := balance.StripesFor(s.config.EntryBytes); oldest.ofShare() {
+	if stripes := s.stripes(); oldest.ofShare() {
 		c.ofShares, c.low, c.high = true, stripes.End(at)-wire.Commit(stripes), stripes.End(at)-1
 	} else if now-oldest.ready > convoyPatience {
 		c.low = at

@@ -135,8 +135,8 @@ func (s *Scheduler) pass(class class, batch []*read, c *convoy) {
 			s.halt(c)
 			s.config.Allowance.Spend(scan.bytes, s.host.Now()-began)
 		}
-		edgeReadsAhead := slices.ContainsFunc(batch, func(r *read) bool { return r.Until != 0 })
-		if r := batch[0]; !edgeReadsAhead && r.Answer.Through < r.Answer.Head && scan.run >= s.config.EntryBytes/2 {
+		goesElsewhere := slices.ContainsFunc(batch, func(r *read) bool { return r.Until != 0 || r.ofShare() && s.endsStripe(r) })
+		if r := batch[0]; !goesElsewhere && r.Answer.Through < r.Answer.Head && scan.run >= s.config.EntryBytes/2 {
 			s.prefetch(scan.next, min(aheadChunks*len(batch), convoyChunks))
 		}
 		s.scanners = append(s.scanners, scan)

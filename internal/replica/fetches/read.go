@@ -146,7 +146,7 @@ func (s *Scheduler) advanceRead(r *read) {
 	case r.link.Send == nil:
 	case !s.config.Serving() || behind && now >= max(r.deadline, r.began+Patience):
 		s.refuse(r)
-	case behind || r.caughtUp && s.applied.Commit <= r.After && now < r.deadline:
+	case behind || r.caughtUp && s.applied.Commit <= r.After && now < r.deadline, s.awaitsShares(r):
 		s.waiting = append(s.waiting, r)
 	default:
 		r.ready = now

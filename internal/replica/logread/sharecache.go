@@ -17,10 +17,6 @@ const (
 	cachedBlocks = 128
 	// CacheLife is how long a ShareCache keeps what nobody reads.
 	CacheLife = 2 * time.Second
-	// maxDivisions bounds the divisions that a ShareCache knows. The shares of any further one each read the log.
-	maxDivisions = 256
-	// A share has company if another share of its division has read within companyStripes of it.
-	companyStripes = 32
 	// blockOverhead is about what a block takes beside its slices.
 	blockOverhead = 192
 	// maxSpareBuffers of evicted blocks are kept for new ones.
@@ -42,18 +38,6 @@ type ShareCache struct {
 	byUse     list.List // of *block, the least recent first
 	bytes     int
 	spare     [][]byte
-}
-
-type divisionKey struct {
-	prefix string
-	shares uint16
-}
-
-// A division is a prefix, as it is read by a certain number of shares.
-type division struct {
-	positions []wire.Commit // by share: 1 more than where it last began to read, or 0
-	blocks    []*block      // in order. They may overlap, but none lies within another.
-	used      time.Duration
 }
 
 // A block has all of a division's records above one commit number and through another.
@@ -100,25 +84,6 @@ func (c *ShareCache) Expire(now time.Duration) {
 }
 
 func (c *ShareCache) oldest() *block { return c.byUse.Front().Value.(*block) }
-
-// join notes where a share reads. It returns the share's division, or nil if there are too many, and whether the share has company.
-func (c *ShareCache) join(prefix []byte, share wire.Share, position wire.Commit) (d *division, company bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	key := divisionKey{string(prefix), share.Count}
-	if d = c.divisions[key]; d == nil && len(c.divisions) == maxDivisions {
-		return nil, false
-	} else if d == nil {
-		d = &division{positions: make([]wire.Commit, share.Count)}
-		c.divisions[key] = d
-	}
-	d.positions[share.Index] = 0
-	company = slices.ContainsFunc(d.positions, func(other wire.Commit) bool {
-		return other != 0 && max(other, position)-min(other, position) <= companyStripes*wire.Commit(c.stripes)
-	})
-	d.positions[share.Index], d.used = position+1, c.now
-	return d, company
-}
 
 // search returns the place of the first block that ends above a position.
 func (d *division) search(position wire.Commit) int {
@@ -175,6 +140,7 @@ func (c *ShareCache) add(d *division, b *block) {
 	for ; i > 0 && d.blocks[i-1].after >= b.after; i-- {
 		c.evict(d.blocks[i-1])
 	}
+	d.weigh(b, c.blockBytes)
 	b.division, b.place, b.used = d, c.byUse.PushBack(b), c.now
 	d.blocks, c.bytes = slices.Insert(d.blocks, i, b), c.bytes+b.size()
 	for c.bytes > cachedBlocks*c.blockBytes {
