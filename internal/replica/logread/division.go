@@ -14,7 +14,7 @@ const (
 	// A share has company if another has read within companyBlocks of it. It outruns one that is more than leadBlocks behind.
 	companyBlocks = 3 * cachedBlocks
 	leadBlocks    = cachedBlocks * 3 / 4
-	// A share is quick if it has come stepBlocks further within stepTime.
+	// A share is quick if it has begun, or come stepBlocks further, within stepTime.
 	stepBlocks = 16
 	stepTime   = 500 * time.Millisecond
 )
@@ -46,7 +46,8 @@ func (d *division) weigh(b *block, blockBytes int) {
 	if d.bytes > float64(stepBlocks*blockBytes) {
 		d.bytes, d.numbers = d.bytes/2, d.numbers/2
 	}
-	d.bytes, d.numbers = d.bytes+float64(len(b.records)), d.numbers+float64(b.through-b.after)
+	numbers := min(b.through-b.after, wire.Commit(blockBytes)) // the log may have skipped any amount
+	d.bytes, d.numbers = d.bytes+float64(len(b.records)), d.numbers+float64(numbers)
 }
 
 // distance returns about how many blocks one position lies above another.
@@ -66,9 +67,9 @@ func (c *ShareCache) join(prefix []byte, share wire.Share, position wire.Commit)
 		c.divisions[key] = d
 	}
 	own := &d.shares[share.Index]
-	if step := c.distance(d, own.stepped, position); own.known && step >= stepBlocks {
+	if step := c.distance(d, own.stepped, position); !own.known || step >= stepBlocks {
 		own.stepped, own.quickUntil = position, c.now+stepTime
-	} else if !own.known || step < -leadBlocks {
+	} else if step < -leadBlocks {
 		own.stepped, own.quickUntil = position, 0
 	}
 	own.known, own.position, d.used = true, position, c.now
