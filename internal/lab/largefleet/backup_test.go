@@ -4,6 +4,7 @@ import (
 	"flag"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 var backupDir = flag.String("backup", "", "the new `folder` in which BenchmarkBackup leaves its backup for bench/outlive")
 
-// BenchmarkBackup installs the fleet, runs its usual traffic until a checkpoint is about due, and times a first backup.
+// BenchmarkBackup installs the fleet, runs some of its usual traffic, and times a first backup.
 func BenchmarkBackup(b *testing.B) {
 	dir := *backupDir
 	if dir == "" {
@@ -20,6 +21,7 @@ func BenchmarkBackup(b *testing.B) {
 	}
 	g := startGroup(b)
 	g.install()
+	g.run(stage{name: "usual", share: 0.4, do: usualTraffic, done: new(atomic.Bool)})
 	g.report(float64(g.primary().Log.Bytes>>20), "disk-MiB")
 	must(0, g.Config.CopyTo(filepath.Join(dir, "cluster")))
 	start := time.Now()

@@ -240,8 +240,7 @@ func (g *group) install() time.Duration {
 	return max(
 		g.run(stage{name: "listen", share: *listening, control: true, do: (*meters).appendListen}),
 		g.run(stage{name: "install", share: 1, do: (*meters).appendReading}),
-		g.run(stage{name: "command", share: *commanded, do: (*meters).appendCommand}),
-		g.untilNextCheckpointIsDue())
+		g.run(stage{name: "command", share: *commanded, do: (*meters).appendCommand}))
 }
 
 // BenchmarkReplicas installs the fleet in a cluster with the default limits, as fast as that goes. It then times a restart of every replica,
@@ -255,7 +254,7 @@ func BenchmarkReplicas(b *testing.B) {
 	must(0, old.Resume())
 	must(0, g.WaitReady(b.Context()))
 
-	g.report(g.install().Seconds()*1e3, "gap-ms")
+	g.report(max(g.install(), g.untilNextCheckpointIsDue()).Seconds()*1e3, "gap-ms")
 	g.report(float64(g.primary().Log.Bytes>>20), "disk-MiB")
 	var peak uint64
 	for _, usage := range g.Usage() {
