@@ -10,6 +10,7 @@ import (
 	"iter"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,7 +49,36 @@ type Archive struct {
 	Store bucket.Store
 	Keys  []age.Identity
 
-	read, group, percent atomic.Int64
+	read     atomic.Int64
+	progress progress
+}
+
+// progress counts the entries of the readings of a log that run at the same time.
+type progress struct {
+	mu             sync.Mutex
+	running, group int
+	given, wanted  vsr.Op
+}
+
+func (p *progress) begin(group int, entries vsr.Op) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.running == 0 {
+		p.given, p.wanted = 0, 0
+	}
+	p.running, p.group, p.wanted = p.running+1, group, p.wanted+entries
+}
+
+func (p *progress) add(entries int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.given += vsr.Op(entries)
+}
+
+func (p *progress) end() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.running--
 }
 
 // ReadKeys reads a file of age's secret keys.
@@ -64,8 +94,13 @@ func ReadKeys(file string) ([]age.Identity, error) {
 	return keys, nil
 }
 
-// Progress says how far the latest call of Entries has come.
-func (a *Archive) Progress() (group, percent int64) { return a.group.Load(), a.percent.Load() }
+// Progress says how far the latest reading of a log has come.
+func (a *Archive) Progress() (group, percent int64) {
+	p := &a.progress
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return int64(p.group), int64(100 * p.given / max(p.wanted, 1))
+}
 
 // Catalog returns the newest.
 func (a *Archive) Catalog(ctx context.Context) (*catalog.Catalog, error) {
@@ -196,17 +231,23 @@ type entriesJob = func(context.Context) ([]vsr.Entry, error)
 // Entries gives a chain's entries from one op through its head, in order, a piece at a time.
 // It gives a DamageError in place of those that it cannot read, and can go on after that.
 func (a *Archive) Entries(ctx context.Context, chain *catalog.Chain, from vsr.Op) iter.Seq2[[]vsr.Entry, error] {
+	return a.EntriesThrough(ctx, chain, from, chain.Head)
+}
+
+// EntriesThrough is Entries, but ends at an op that is not after the head.
+func (a *Archive) EntriesThrough(ctx context.Context, chain *catalog.Chain, from, through vsr.Op) iter.Seq2[[]vsr.Entry, error] {
 	return func(yield func([]vsr.Entry, error) bool) {
+		a.progress.begin(chain.Group, through+1-min(from, through+1))
+		defer a.progress.end()
 		var last vsr.Header
-		for entries, err := range ahead(ctx, a.pieces(ctx, chain, from)) {
+		for entries, err := range ahead(ctx, a.pieces(ctx, chain, from, through)) {
 			if err == nil {
 				first, end := &entries[0], &entries[len(entries)-1]
 				if last.Op != 0 && first.Op == last.Op+1 && first.Parent != last.Sum || end.Op == chain.Head && end.Sum != chain.HeadSum {
 					entries, err = nil, damaged(describeEntries(chain, first.Op, end.Op), errors.New("it is of another log"))
 				}
 				last = end.Header
-				a.group.Store(int64(chain.Group))
-				a.percent.Store(int64(100 * (last.Op + 1 - from) / (chain.Head + 1 - from)))
+				a.progress.add(len(entries))
 			}
 			if !yield(entries, err) {
 				return
@@ -216,7 +257,7 @@ func (a *Archive) Entries(ctx context.Context, chain *catalog.Chain, from vsr.Op
 }
 
 // pieces gives a job for each piece that Entries needs, and for each stretch that has none.
-func (a *Archive) pieces(ctx context.Context, chain *catalog.Chain, next vsr.Op) iter.Seq[entriesJob] {
+func (a *Archive) pieces(ctx context.Context, chain *catalog.Chain, next, end vsr.Op) iter.Seq[entriesJob] {
 	fail := func(err error) entriesJob { return func(context.Context) ([]vsr.Entry, error) { return nil, err } }
 	missing := func(from, through vsr.Op) entriesJob {
 		return fail(&DamageError{describeEntries(chain, from, through), bucket.ErrMissing})
@@ -226,7 +267,7 @@ func (a *Archive) pieces(ctx context.Context, chain *catalog.Chain, next vsr.Op)
 		// A piece that a crash left may lie within a later one, and so be listed first. So only the end of the list proves a hole.
 		var waiting []catalog.Piece
 		use := func(p catalog.Piece) bool {
-			from, through := next, min(p.Last, chain.Head)
+			from, through := next, min(p.Last, end)
 			next = max(next, through+1)
 			return from > through || yield(func(ctx context.Context) ([]vsr.Entry, error) { return a.piece(ctx, p, from, through) })
 		}
@@ -238,22 +279,22 @@ func (a *Archive) pieces(ctx context.Context, chain *catalog.Chain, next vsr.Op)
 			if p, ok := catalog.ParsePiece(name); ok && p.First > next {
 				waiting = append(waiting, p)
 			} else if ok {
-				if waiting = nil; !use(p) || next > chain.Head {
+				if waiting = nil; !use(p) || next > end {
 					return
 				}
 			}
 		}
 		slices.SortFunc(waiting, func(a, b catalog.Piece) int { return cmp.Compare(a.First, b.First) })
 		for _, p := range waiting {
-			if p.First > next && next <= chain.Head && !yield(missing(next, min(p.First-1, chain.Head))) {
+			if p.First > next && next <= end && !yield(missing(next, min(p.First-1, end))) {
 				return
 			}
 			if next = max(next, p.First); !use(p) {
 				return
 			}
 		}
-		if next <= chain.Head {
-			yield(missing(next, chain.Head))
+		if next <= end {
+			yield(missing(next, end))
 		}
 	}
 }

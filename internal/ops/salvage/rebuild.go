@@ -6,7 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/catalog"
@@ -40,7 +44,8 @@ type Rebuild struct {
 	base  catalog.Base
 	first vsr.Op // the oldest entry that it needs
 
-	broken bool // its disk has failed, so its state may be ahead of that
+	filling atomic.Bool // it lacks some of the log from before the base, so it writes no checkpoint
+	broken  atomic.Bool // its disk has failed, so its state may be ahead of that
 
 	sinceCheckpoint int64
 	saving          *checkpointing
@@ -77,6 +82,13 @@ func (r *Rebuild) load(state io.Reader) (err error) {
 }
 
 func (r *Rebuild) apply(entries []vsr.Entry) error {
+	var decoding sync.WaitGroup
+	defer decoding.Wait()
+	decoding.Go(func() {
+		for i := range entries {
+			r.state.DecodeAhead(&entries[i])
+		}
+	})
 	for _, e := range entries {
 		r.state.Apply(e, nil)
 		r.sinceCheckpoint += int64(len(e.Bytes))
@@ -85,7 +97,7 @@ func (r *Rebuild) apply(entries []vsr.Entry) error {
 }
 
 // Ready reports whether the seam could follow.
-func (r *Rebuild) Ready() bool { return r.found.Meta.Keep > 0 && !r.broken }
+func (r *Rebuild) Ready() bool { return r.found.Meta.Keep > 0 && !r.Broken() }
 
 // Head returns the last entry.
 func (r *Rebuild) Head() vsr.Header { return r.found.Head }
@@ -95,37 +107,47 @@ func (r *Rebuild) Told() config.RegisterMark { return config.RegisterMark(r.stat
 
 // Advance adds the entries of a plan that the folder lacks, but none after an op.
 func (r *Rebuild) Advance(ctx context.Context, from *backup.Archive, plan catalog.Plan, last vsr.Op) error {
-	chain, head := plan.Chain, r.found.Head
+	chain, head, loaded := plan.Chain, r.found.Head, func() error { return nil }
 	switch {
 	case head.Op == 0:
-		base, err := r.begin(ctx, from, plan)
-		if r.chain, r.base, r.first = chain.Number, base, base.Needs; err != nil {
-			return err
+		var loading errgroup.Group
+		base, err := r.begin(ctx, from, plan, &loading)
+		if r.chain, r.base, r.first, loaded = chain.Number, base, base.Needs, loading.Wait; err != nil {
+			return errors.Join(err, loaded())
 		}
-	case !r.Ready() && (r.chain != chain.Number || r.base.Needs < chain.First):
+	case !r.Ready() && (r.chain != chain.Number || r.lacks() < chain.First):
 		return ErrStartOver
 	case !r.Ready():
 	case head.Op+1 < chain.First || head.Op >= chain.Head && head.Sum != chain.HeadSum && head.Last < chain.Commit:
 		return ErrStartOver
 	default:
-		if r.base = (catalog.Base{Needs: head.Op + 1}); head.Sum == chain.HeadSum {
+		if r.base = (catalog.Base{Needs: 1}); head.Sum == chain.HeadSum {
 			r.Through = chain.Through
 		}
 	}
-	if r.base.Needs <= min(chain.Head, last) {
-		for entries, err := range from.Entries(ctx, chain, r.base.Needs) {
-			if err != nil {
-				return err
-			}
-			wanted := r.wanted(entries, plan, last)
-			if err := r.add(entries[:wanted]); err != nil {
-				r.broken = true
-				return err
-			}
-			if r.base.Needs += vsr.Op(wanted); wanted < len(entries) {
-				break
-			}
+	// Copying the log from before the base waits for the disk, and loading the base and applying the later log for a core.
+	both, running := errgroup.WithContext(ctx)
+	var copied time.Time
+	if r.base.Needs <= r.base.Op {
+		r.filling.Store(true)
+		both.Go(func() (err error) {
+			copied, err = r.fill(running, from, chain)
+			r.filling.Store(err != nil)
+			return err
+		})
+	}
+	both.Go(func() error {
+		if err := loaded(); err != nil {
+			return r.fail(err)
 		}
+		return r.extend(running, from, plan, last)
+	})
+	err := both.Wait()
+	if r.Through.IsZero() {
+		r.Through = copied
+	}
+	if err != nil {
+		return err
 	}
 	if r.Ready() {
 		return r.checkpoint()
@@ -134,11 +156,63 @@ func (r *Rebuild) Advance(ctx context.Context, from *backup.Archive, plan catalo
 	return r.disk.SaveMeta(r.found.Meta)
 }
 
-// Broken reports that its disk has failed, so it must be closed and opened again.
-func (r *Rebuild) Broken() bool { return r.broken }
+// lacks returns the oldest entry that it has yet to add.
+func (r *Rebuild) lacks() vsr.Op {
+	if r.base.Needs <= r.base.Op {
+		return r.base.Needs
+	}
+	return r.found.Head.Op + 1
+}
 
-// begin starts at the first of a plan's bases that is not damaged.
-func (r *Rebuild) begin(ctx context.Context, from *backup.Archive, plan catalog.Plan) (_ catalog.Base, failure error) {
+// fill stores the entries that the base covers and retains, and returns the time of the last.
+func (r *Rebuild) fill(ctx context.Context, from *backup.Archive, chain *catalog.Chain) (last time.Time, _ error) {
+	for entries, err := range from.EntriesThrough(ctx, chain, r.base.Needs, r.base.Op) {
+		if err == nil {
+			err = r.fail(r.disk.Fill(entries))
+		}
+		if err != nil {
+			return last, err
+		}
+		r.base.Needs += vsr.Op(len(entries))
+		for i := range entries {
+			if date, dated := chain.Leads.Date(&entries[i].Header); dated {
+				last = date
+			}
+		}
+	}
+	return last, nil
+}
+
+// extend adds the entries of a plan that follow the head, but none after an op.
+func (r *Rebuild) extend(ctx context.Context, from *backup.Archive, plan catalog.Plan, last vsr.Op) error {
+	if r.found.Head.Op >= min(plan.Chain.Head, last) {
+		return nil
+	}
+	for entries, err := range from.Entries(ctx, plan.Chain, r.found.Head.Op+1) {
+		if err != nil {
+			return err
+		}
+		wanted := r.wanted(entries, plan, last)
+		if err := r.add(entries[:wanted]); err != nil || wanted < len(entries) {
+			return r.fail(err)
+		}
+	}
+	return nil
+}
+
+// fail returns its argument. Unless that is nil, the rebuild is Broken.
+func (r *Rebuild) fail(err error) error {
+	if err != nil {
+		r.broken.Store(true)
+	}
+	return err
+}
+
+// Broken reports that its disk has failed, so it must be closed and opened again.
+func (r *Rebuild) Broken() bool { return r.broken.Load() }
+
+// begin starts at the first of a plan's bases that is not damaged. It leaves the state loading.
+func (r *Rebuild) begin(ctx context.Context, from *backup.Archive, plan catalog.Plan, loading *errgroup.Group) (_ catalog.Base, failure error) {
 	for _, base := range plan.Bases {
 		if base.Op == 0 {
 			return base, nil
@@ -155,12 +229,9 @@ func (r *Rebuild) begin(ctx context.Context, from *backup.Archive, plan catalog.
 		} else if err != nil {
 			return base, err
 		}
-		stored := make(chan error)
-		go func() { stored <- r.disk.StartAt(at, bytes.NewReader(saved.Bytes())) }()
+		loading.Go(func() error { return r.load(bytes.NewReader(saved.Bytes())) })
 		r.found.Checkpoint, r.found.Head = at, at
-		err = errors.Join(r.load(bytes.NewReader(saved.Bytes())), <-stored)
-		r.broken = err != nil
-		return base, err
+		return base, r.fail(r.disk.StartAt(at, bytes.NewReader(saved.Bytes())))
 	}
 	return catalog.Base{}, errors.Join(errors.New("the backup has no checkpoint to begin from"), failure)
 }
@@ -179,15 +250,8 @@ func (r *Rebuild) wanted(entries []vsr.Entry, plan catalog.Plan, last vsr.Op) in
 	return len(entries)
 }
 
-// add stores entries, and applies those after the head meanwhile.
+// add stores entries, and applies them meanwhile.
 func (r *Rebuild) add(entries []vsr.Entry) error {
-	if len(entries) > 0 && entries[0].Op <= r.found.Head.Op {
-		old := min(len(entries), int(r.found.Head.Op-entries[0].Op+1))
-		if err := r.disk.Fill(entries[:old]); err != nil {
-			return err
-		}
-		entries = entries[old:]
-	}
 	if len(entries) == 0 {
 		return nil
 	} else if entries[0].Parent != r.found.Head.Sum {
@@ -235,7 +299,7 @@ func (w untilDone) Write(b []byte) (int, error) {
 func (r *Rebuild) checkpoint() error {
 	c := r.saving
 	if c == nil {
-		if r.found.Head.Numbers > 0 && r.sinceCheckpoint >= r.Ease*max(r.segment, r.disk.Checkpoints()/3) {
+		if !r.filling.Load() && r.found.Head.Numbers > 0 && r.sinceCheckpoint >= r.Ease*max(r.segment, r.disk.Checkpoints()/3) {
 			c = &checkpointing{at: r.found.Head, spent: r.state.Spent(), state: replica.Snapshot(r.state), done: make(chan error, 1)}
 			c.ctx, c.cancel = context.WithCancel(context.Background())
 			r.saving, r.sinceCheckpoint = c, 0
