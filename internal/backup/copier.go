@@ -60,6 +60,8 @@ type Copier struct {
 	names   past.Names
 	revoked *blocklist.List
 	unsaved bool // those two
+
+	baseWaits bool // as of the last round: see catalog.Chain.BaseWaits
 }
 
 type replicaSet struct {
@@ -103,7 +105,8 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 	if caughtUp = chain.Restorable() && chain.Head >= vsr.Op(pulse.Op); caughtUp {
 		c.report.CaughtUp = pulse.Date
 	}
-	c.quiet = !chain.Restorable() || pulse.Date.Sub(chain.Through) >= markAfter
+	c.baseWaits = chain.BaseWaits()
+	c.quiet = !chain.Restorable() || c.baseWaits || pulse.Date.Sub(chain.Through) >= markAfter
 	return caughtUp, nil
 }
 

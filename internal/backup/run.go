@@ -79,6 +79,7 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 	rounds, bases := j.troubleOf(fmt.Sprint("copying group ", c.group)), j.troubleOf(fmt.Sprint("copying a checkpoint of group ", c.group))
 	var basing chan error
 	var gap time.Time
+	var ending bool // it has caught up, and goes on only until a restore can use its checkpoint
 	for {
 		began := time.Now()
 		caughtUp, err := c.Round(ctx)
@@ -89,22 +90,24 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 			gap = c.report.GapFrom
 			j.Tell(fmt.Sprintf("the copy of group %d has a GAP after %s, since the group deleted entries before they were copied, or went back in time", c.group, gap.Format(catalog.TimeLayout)))
 		}
-		if basing == nil && err == nil {
+		if basing == nil && err == nil && (!ending || !caughtUp) {
 			if task := c.DueBase(ctx); task != nil {
 				basing = make(chan error, 1)
 				go func(done chan<- error) { done <- task() }(basing)
 			}
 		}
-		if last := caughtUp && !j.Follow; len(basing) > 0 || basing != nil && last {
+		last := caughtUp && !j.Follow
+		if ending = ending || last; last && basing == nil && !c.baseWaits {
+			return nil
+		}
+		if len(basing) > 0 || basing != nil && last {
 			if fatal := bases.note(ctx, <-basing); fatal != nil {
 				return fatal
 			}
 			basing = nil
 		}
 		switch {
-		case caughtUp && !j.Follow:
-			return nil
-		case err != nil || caughtUp:
+		case err != nil || caughtUp && j.Follow:
 			_ = pause(ctx, roundPeriod-time.Since(began))
 		default:
 			_ = pause(ctx, roundPeriod/10)

@@ -205,7 +205,7 @@ func (ch *Chain) extend(h *vsr.Header) {
 		return
 	}
 	ch.Through = date
-	if n := len(ch.Bases); n > 0 && ch.Bases[n-1].From.IsZero() && h.Op >= ch.Bases[n-1].Ready {
+	if n := len(ch.Bases); ch.BaseWaits() && h.Op >= ch.Bases[n-1].Ready {
 		ch.Bases[n-1].From = date
 	}
 }
@@ -238,6 +238,11 @@ func (ch *Chain) AddBase(b Base, seen Sighting) {
 	if n := len(ch.Bases); b.Needs >= ch.First && (n == 0 || b.Op > ch.Bases[n-1].Op) {
 		ch.Bases, ch.SinceBase = append(ch.Bases, b), 0
 	}
+}
+
+// BaseWaits reports whether no restore can begin from its newest base until it has more of the log.
+func (ch *Chain) BaseWaits() bool {
+	return len(ch.Bases) > 0 && ch.Bases[len(ch.Bases)-1].From.IsZero()
 }
 
 // HasBase reports whether it has one at an op.
