@@ -27,6 +27,7 @@ const (
 )
 
 // stretchBytes is how much each connection of a consumer that is far behind reads in its turn.
+// A share reads its part of that, so that its stretches stay near those of the other shares.
 const stretchBytes = 8 << 20
 
 // Errors that end a [Consumer], for errors.Is. So do [ErrRejected] and [ErrClosed].
@@ -138,7 +139,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	case cfg.KeepAlive != 0 && (cfg.KeepAlive < MinKeepAlive || cfg.KeepAlive > MaxKeepAlive):
 		return nil, fmt.Errorf("a keep-alive is from %v to %v, not %v", MinKeepAlive, MaxKeepAlive, cfg.KeepAlive)
 	}
-	role, keepAlive, stretch := pki.RoleConsumer, DefaultKeepAlive, stretchBytes
+	role, keepAlive, stretch := pki.RoleConsumer, DefaultKeepAlive, stretchBytes/max(1, cfg.Share.Count)
 	if len(identityOf(cfg.Transport, cfg.Credential).Follow) > 0 {
 		role, keepAlive, stretch = pki.RoleGateway, DefaultGatewayKeepAlive, 0
 	}
