@@ -204,6 +204,34 @@ func TestADamagedBackupIsRefusedWithItsLastWholeTime(t *testing.T) {
 	c.restoreFrom(to, "--until", until).expectSorted("t", whole)
 }
 
+func TestASingleBackupCanBeRestoredFromItsCheckpoint(t *testing.T) {
+	c, to := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 2 * config.GiB}), t.TempDir()
+	c.command(argv("consume --name holder"))
+	stored, bulk := c.store("early", 3), c.client("bulk", 16)
+	for range 1100 { // a backup copies a checkpoint only after 256 MiB of log
+		c.must(bulk.PublishAsync(c.ctx(), client.Write{Topic: "bulk", Payload: make([]byte, 256<<10)}, nil))
+	}
+	c.must(bulk.Close(c.ctx()))
+	stored = append(stored, c.store("late", 3)...)
+	for _, r := range c.Replicas {
+		c.eventually("every replica has a checkpoint", func() error {
+			if c.status(r).Checkpoint == 0 {
+				return errors.New("one has none")
+			}
+			return nil
+		})
+	}
+	c.command([]string{"backup", "--to", to, "--timeout", "50s"})
+	store, err := bucket.Open(to)
+	c.must(err)
+	all, err := (&backup.Archive{Store: store}).Catalog(c.ctx())
+	c.must(err)
+	if plan, _ := all.Plan(0, time.Time{}); plan.Bases[0].Op == 0 {
+		t.Fatalf("a restore would apply the whole log, since the bases are %+v", plan.Chain.Bases)
+	}
+	c.restoreFrom(to).expectSorted("t", stored)
+}
+
 func TestABackupToS3OutlastsItsFaultsAndReportsItsGap(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB})
 	server, always := s3test.New(t), func(*http.Request) bool { return true }

@@ -2,13 +2,17 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"net/http"
 	"os/exec"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
@@ -65,6 +69,9 @@ func timeWaysOut(b *testing.B, records, size int) {
 		c.scan(client.ConsumerConfig{Prefix: "meters/"}, end, func(batch client.Batch) { count += len(batch.Records) })
 		return count
 	})
+	for _, shares := range []int{8, 64} {
+		way(fmt.Sprint("shares=", shares), func(c *cluster) int { return c.readShares(shares) })
+	}
 	way("consume", func(c *cluster) int { return consume(c).bytes - payloadBytes })
 	way("json", func(c *cluster) int { return consume(c, "--json").lines })
 	way("https", func(c *cluster) int {
@@ -107,6 +114,25 @@ func timeWaysOut(b *testing.B, records, size int) {
 		}
 		return count
 	})
+}
+
+// readShares has a Go consumer for each of so many shares read the meters, and returns the number of records.
+func (c *cluster) readShares(shares int) int {
+	var reading errgroup.Group
+	var records atomic.Int64
+	consumers := make([]*client.Consumer, shares)
+	for i := range consumers {
+		consumers[i] = c.consumer(client.ConsumerConfig{Prefix: "meters/", Share: client.Share{Index: i, Count: shares}})
+	}
+	for _, consumer := range consumers {
+		reading.Go(func() error {
+			count, err := readToEnd(c.ctx(), consumer)
+			records.Add(int64(count))
+			return errors.Join(err, consumer.Close())
+		})
+	}
+	c.must(reading.Wait())
+	return int(records.Load())
 }
 
 // reportReading reports the rate of some reading, and the processor time that the servers have taken since it began.

@@ -162,3 +162,25 @@ func TestACachedRecordIsNotServedOnceItIsDiscarded(t *testing.T) {
 		t.Errorf("after %d more entries it gave %d records, and %v: %v", l.decoded.Load()-before, q.Answer.Count, q.Answer.Result, err)
 	}
 }
+
+func TestAShareOutrunsOnlyQuickSharesWithinReach(t *testing.T) {
+	const block = 1 << 12 // commit numbers, until the cache has seen any record
+	cache, leader := NewShareCache(1<<20), new(wire.Fetch)
+	leader.Share.Count = 2
+	expect := func(why string, blocks wire.Commit, want bool) {
+		t.Helper()
+		if leader.After = blocks * block; cache.Outruns(leader) != want {
+			t.Errorf("%s: Outruns is not %v", why, want)
+		}
+	}
+	follower := wire.Share{Index: 1, Count: 2}
+	cache.join(nil, follower, 0)
+	expect("close by", leadBlocks, false)
+	expect("too far ahead", 2*leadBlocks, true)
+	expect("out of reach", companyBlocks+1, false)
+	cache.Expire(stepTime)
+	cache.join(nil, follower, block)
+	expect("the other is slow", 2*leadBlocks, false)
+	cache.join(nil, follower, stepBlocks*block)
+	expect("the other has made a step", 2*leadBlocks, true)
+}
