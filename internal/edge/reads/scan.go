@@ -94,14 +94,15 @@ func (c *Core) scan(r *reader, wait bool) {
 func (c *Core) askPiece(r *reader, m *wire.Fetch, preferred int) *piece {
 	s := &c.scans
 	index, ok := int(r.Replica)-1, r.Replica != 0 && c.replicas.serves(int(r.Replica)-1)
-	if r.striped() {
+	switch {
+	case r.striped():
 		index, ok = c.replicas.choose(c.now, c.stripeReplica(m.After), s.load)
 		if r.sourced {
 			m.AtLeast = max(m.AtLeast, min(r.After, r.head)) // the last stripe's replica may be ahead of this one
 		}
-	} else if r.Replica == 0 && m.Until != 0 && r.Ahead != 0 { // one of many pieces, which gains nothing from staying at a replica
+	case r.Replica == 0 && m.Until != 0 && r.Ahead != 0: // one of many pieces, which gains nothing from staying at a replica
 		index, ok = c.replicas.choose(c.now, -1, s.speeds.waits(c.now, s.load))
-	} else if r.Replica == 0 {
+	case r.Replica == 0:
 		index, ok = c.replicas.choose(c.now, preferred, s.load)
 	}
 	if !ok {

@@ -68,10 +68,12 @@ func (s *sharePass) takeBlock(position wire.Commit) (cost int, found bool) {
 	s.pass(len(b.records), b.through, position)
 	var record wire.Record
 	own := b.of(q.Share.Index)
-	for rest, err := own, error(nil); len(rest) > 0 && !q.done; q.take(&record) {
+	for rest := own; len(rest) > 0 && !q.done; {
+		var err error
 		if rest, err = record.NextStamped(rest); err != nil {
 			panic(fmt.Sprintf("the cached records after commit %d: %v", b.after, err))
 		}
+		q.take(&record)
 	}
 	if !q.done {
 		q.Answer.Through = min(b.through, q.end)
