@@ -33,8 +33,40 @@ A write that is sent within a round trip of a restored cluster's start is still 
 
 ## Speed
 
-The aims are a backup at most 5 s behind at 200,000 writes/s, 10 ms more on the writes' p99, a restore at 70% of the disk's rate, and a promotion within 30 s for ten million gateways. No run below reached that load or that fleet, so none shows an aim to be met.
-They used `bench/swarm -backup DIR` and `bench/outlive`, with a folder on the replicas' own disk.
+The aims are a backup at most 5 s behind at 200,000 writes/s, 10 ms more on the writes' p99, a restore at 70% of the disk's rate, and a promotion within 30 s for ten million gateways.
+
+### On a quiet machine
+
+`bench/swarm -rate 200000 -length 15s` ran on 32 cores, in turn without and with `-backup DIR`. Every audit passed.
+
+| | thousand writes/s | p99, ms | behind at most, s | the backup's cores |
+|---|---|---|---|---|
+| without | 189; 184; 203 | 2,211; 1,474; 289 | | |
+| with | 158; 200; 200 | 4,014; 48; 35 | 1.31; 1.36; 1.33 | 0.29; 0.36; 0.36 |
+
+**The lag meets its aim. The effect on the p99 is not shown.** The one edge was at its limit whenever a write cost it over 17 µs, and that varied from 15.5 to 24.9 with or without a backup.
+
+`go test ./internal/lab/largefleet -run '^$' -bench Backup -benchtime 1x -listening 0.2 -backup DIR` made a backup of ten million gateways in 22 s, with the code of `54ec36d9`. Its log compresses about sixfold, which a real one would not. `bench/outlive` then had one run of each way, with three replicas on one disk:
+
+| | seconds |
+|---|---|
+| From the start of `promote` to the first write | **22.5** |
+| `restore`, which wrote 5,503 MiB; `dd` of as many zeros | 17.0; 3.0 |
+| From the start of `restore` to the first write | 53.8 |
+
+**The promotion meets its aim. The restore misses it,** at 323 MiB/s, or 17% of this disk's 1,850. The seam needs the state, so a restore loads the checkpoint and applies all the log after it, on one core.
+A restart of such a fleet does the same with less log, and takes 12 s. To go at the disk's rate, a restore would have to leave the seam to the replica's first start, which now loads and applies it all a second time. That was not built.
+
+Two changes came from a smaller fleet of 600,000, on four cores of a shared machine:
+
+| change | gain |
+|---|---|
+| Copy the log from before the checkpoint while the state loads and applies, and decode entries ahead, `cda93b68` | None was seen: 1,916 MiB took 10.4 s before and 10.5 s after. The profile then showed that neither restore had used a checkpoint, so only the decoding was tried. |
+| A backup without `--follow` goes on until its checkpoint can be used, `1305259d` | It had ended 310 entries short of that, so its restore applied the whole log. |
+
+### First runs
+
+These reached neither that load nor that fleet. They used `bench/swarm -backup DIR` and `bench/outlive`, with a folder on the replicas' own disk.
 
 | where | writes/s | behind: median, most | the backup's cores | p99 |
 |---|---|---|---|---|

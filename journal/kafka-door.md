@@ -58,4 +58,5 @@ This is one run on a busy shared machine, with the three replicas, the edge and 
 | 64 | 8 | 250,000 | 1,330 | 6,613 |
 
 At 850 ns, four cores would bound the edge at about 4.7 million records a second. In its profile system calls took 31%, copying and clearing memory 19%, the two ciphers 17%, and making batches 14%. Nothing has been tuned.
-The replicas spend more than the edge, and more for each further share, since they test a record against every share's read.
+The replicas spent more than the edge, and more for each further share. [That is mended](shares-read-once.md), and on a quiet machine eight members now get 1.4 to 2.6 million records a second.
+One member got 712,000 from one partition and 966,000 from eight, in one run at `a50b29a4`. Its fetches go one at a time, and each waits for a commit.
