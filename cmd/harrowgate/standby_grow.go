@@ -48,7 +48,7 @@ Under "harrowgate up" it needs no hosts, and up starts the new replicas.`,
 		if err != nil {
 			return err
 		} else if err := c.Lacking(); err != nil {
-			op.output.warn(err)
+			op.warn(err)
 		}
 		group := grown.GroupCount() - 1
 		return op.print(map[string]any{"group": group, "new": foldersOf(grown, group)}, func(w io.Writer) {

@@ -4,7 +4,6 @@ import copy
 import itertools
 import logging
 import random
-import ssl
 import struct
 import threading
 import time
@@ -27,6 +26,7 @@ from .batches import (
     UnreadError,
 )
 from .clock import real_time_after
+from .expiry import Context
 from .groups import Origin, Told
 from .readlink import Question, ReadLink, RetryError, frame_of
 
@@ -62,7 +62,7 @@ class Terms(NamedTuple):
     """What a consumer asks of every group alike."""
 
     edges: Sequence[tuple[str, int]]
-    context: ssl.SSLContext
+    context: Context
     prefix: str
     name: str
     cluster: str

@@ -19,6 +19,7 @@ from . import lookout, rivals, wire
 from .batches import OtherClusterError, ReadError
 from .clock import real_time
 from .connection import HASTY_SECONDS, Connection, EdgeError, WaitedError
+from .expiry import Context
 from .groups import Groups, Told
 
 PATIENCE = 5.0  # Seconds without a byte, beyond the edge's wait, after which a connection counts as dead.
@@ -82,7 +83,7 @@ class ReadLink:
     def __init__(
         self,
         edges: Sequence[tuple[str, int]],
-        context: ssl.SSLContext,
+        context: Context,
         *,
         cluster: str,
         pinned: bool,
