@@ -2,7 +2,7 @@
 
 ## The problem
 
-The only backup was a copy of a stopped replica's folder. A trial's failover from one needed `sed` and SQL, and kept 9,033 of 30,000 acknowledged records. The same trial asked for one day's records, got 32,320 of 60,000, and exit status 0.
+The only backup was a copy of a stopped replica's folder. In a model's trial of the product, a failover from such a copy needed `sed` and SQL, and kept 9,033 of 30,000 acknowledged records. The same trial asked for one day's records, got 32,320 of 60,000, and exit status 0.
 
 ## Choices
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A trial as a utility could not learn which gateways were silent, whether batch 4411 was stored once 4412 was, or a meter's latest reading, and had no metric for a consumer's lag.
+A model that tried the product in the role of a utility could not learn which gateways were silent, whether batch 4411 was stored once 4412 was, or a meter's latest reading, and had no metric for a consumer's lag.
 A replica with ten million gateways had under 1 GiB to spare, and applying was the bottleneck of writes.
 
 ## What is remembered

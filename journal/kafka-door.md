@@ -2,7 +2,7 @@
 
 ## The problem
 
-A trial as a new user ended at the back office: `kcat -L` and franz-go both failed, and every reader had to be written in Go or Python.
+A model that tried the product as a new user could not read it with stock tools: `kcat -L` and franz-go both failed, and every reader had to be written in Go or Python.
 Kafka's model differs from the log's in three ways that matter. An offset is one number, where a cursor also has a view and an accepted loss. A fetch names no consumer group.
 And a client without a valid offset jumps to the end and commits, which costs nothing in Kafka, and here would release unread records.
 

@@ -99,6 +99,11 @@ The last two are the price of letting doors go on calling the parent's core.
 
 `BenchmarkSplit` in `internal/lab/largefleet`, one run each, on three cores of a machine whose load was about 100. Every gateway follows commands. The state took 6,623 MiB before the split.
 
+```sh
+go test ./internal/lab/largefleet -run xxx -bench 'State$' -benchtime 1x -writes 300000 -keep /tmp/fleet
+go test ./internal/lab/largefleet -run xxx -bench Split -benchtime 1x -keep /tmp/fleet
+```
+
 | side | ns for a write while pruning | slowest entry | longest wait at 200,000 writes/s | MiB after pruning | after a restart |
 |---|---|---|---|---|---|
 | parent | 3,023 | 13 ms | 17 ms | 6,625 | 5,381 |
