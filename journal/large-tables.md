@@ -53,6 +53,20 @@ The peaks include about 130 MiB of the benchmark's own, and none of a replica's 
 On eight cores of a machine that ran only [one other benchmark](quick-restart.md#results), `6d9d05d4` with all listening and a new seed peaked at 7,058 MiB. Its slowest entries took 35, 22 and 36 ms.
 But at 200,000 commands a second, entries fell behind by up to 90 ms while it grew, and 419 ms during the checkpoint. When that machine ran nothing else, the state loaded in 4.5, 4.5 and 4.6 s.
 
+## Copies during a checkpoint
+
+The first change to a page during a checkpoint allocated 4 KiB to list its copies. With ten million gateways, nearly every early change met a new page in each of several tables.
+A page now needs 512 bytes, and the writer and the apply loop no longer change a cache line that both read. This is `BenchmarkResume -seed 11`, with all listening, alternated on eight quiet cores:
+
+| during the checkpoint | `7484b8f3` | `3878f044` |
+|---|---|---|
+| entries fell behind by, ms | 26, 24, 21 | 15, 18, 5 |
+| µs a write | 2.4, 2.5, 1.8 | 2.0, 2.0, 1.8 |
+| peak, MiB | 6,916; 6,905; 6,895 | 6,790; 6,786; 6,798 |
+
+So a state that was just loaded never showed the 419 ms. That figure is from `BenchmarkState`, whose heap probably has to fault in new memory for the copies.
+It was run again only once each way, on a busy shared machine with a fifth listening: 692 ms before, and 277 after. **That does not show the target of 50 ms to be met.**
+
 ## What was not built
 
 With every gateway listening, 6 GiB needs about 90 bytes less for each. No one of these gives that, and each makes a common path slower or ties two tables together:

@@ -57,10 +57,28 @@ The simulated runs had 10 s of trouble before, and 8 s after. The last row canno
 
 In the one run that was examined, the rate was lost while writes waited for the quorum's disks, when neither version tries another primary. Why an earlier change of primary helps then was not found.
 
+## Ten million gateways
+
+Three replicas on one disk [changed their primary with no fault](quick-restart.md#results). Their logs show that every such change below was a trial.
+These are the first writes of `BenchmarkReplicas -listening 0.02 -seed 23`, alternated on a quiet machine of 32 cores. Each run was stopped after that stage, and so before the benchmark's count of the writes.
+
+| | `0216a905` | `c5256637` |
+|---|---|---|
+| changes of primary | 6, 3, 2 | 0, 0, 0 |
+| longest time without an answer, ms | 737, 512, 588 | 44, 38, 41 |
+| thousand writes/s | 267, 282, 312 | 324, 324, 329 |
+
+The later commit has many other changes. The pauses that began the trials have gone too, and the runs do not show which change ended them.
+The likely ones are [cheaper copies during a checkpoint](large-tables.md#copies-during-a-checkpoint) and [the index's buffers](slow-disks-and-lost-packets.md).
+
 ## Wrong guesses
 
 - **The median of the latest round trips.** Beats that were held up arrive together, and the latest of them has waited least. A full link measured under 1 ms, and 4 of the 128 runs failed. Every beat now counts, in a mean without the two longest.
 - **That a starved process only delays all beats alike.** With every replica running for a tenth of the time, one gave way for its link. A starved primary's link is no longer judged.
+- **That a quarter of a second shows how busy a backup is.** While the primary pauses, its backups have nothing to apply, and look quicker. Installing 2,500,000 gateways beside busy loops still brought two changes in each of two runs.
+  With a memory of 3 s, and 2 s before a starved primary tries another, two runs had none, and a third did not finish in the time allowed. The case `primary-slow` now takes 1.1 s to hand over in place of 0.7, and its p99 is 349 ms in place of 238.
+  The tables under "Doubting a trial" and "Finding a full link" are from before this change.
+- **That a backup which was lately slow should be passed over for 30 s, whatever happens.** On a busy machine all have been, so a starved primary stayed. One whose trouble has lasted for 2 s now gives way all the same.
 - **That an edge on a slow link always stops sending copies.** It does only if they are 100 ms late. The primary also needs the rule that no queue of its own means no fault of its own.
 
 ## Not changed

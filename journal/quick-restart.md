@@ -56,4 +56,4 @@ With 10,000,000 gateways, of which a fifth listen, `6d9d05d4` had one run on 24 
 | changes of primary in those stages, with no fault | | **6; 4** |
 
 The restart replayed about 2.4 million writes, which is under two thirds of the most that this load can leave. The cause of the changes of primary was not traced. The likeliest is the shared disk, to which
-each replica wrote a checkpoint of 1.2 GB about every 20 s. If so, the shorter distance between checkpoints is partly to blame.
+each replica wrote a checkpoint of 1.2 GB about every 20 s. If so, the shorter distance between checkpoints is partly to blame. They were [later traced to trials](measured-limits.md#ten-million-gateways).
