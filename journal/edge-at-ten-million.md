@@ -87,6 +87,36 @@ That serial part limits one group's share of an edge to about 500,000 writes/s (
 
 Segmentation offload would cut the first row to 0.5 µs in this benchmark, whose gateways share 40 ports. Real ones share none, so it was not built.
 
+## Longer runs, and a second cipher
+
+AES-GCM's two expanded keys are a tenth of an edge's time and most of its garbage. ChaCha20-Poly1305 expands none: sealing a request and a reply under new keys took 0.70 and 0.77 µs, against 1.39 and 1.49, on a shared machine.
+`d94daa0b` replaces the cipher outright, which shows the most that it could gain. That change was applied to `01957fc3`, and the two alternated on the quiet machine. Every audit passed.
+
+| cipher | offered | measured for | thousand writes/s | µs a write | p99 |
+|---|---|---|---|---|---|
+| **AES-GCM, as kept** | 300,000 | 25 s | 242, 252, 249 | 15.2, 14.5, 14.6 | overloaded |
+| | 260,000 | 20 s | 260, 239, 239 | 12.1, 15.4, 15.3 | 34 ms, then twice overloaded |
+| ChaCha20-Poly1305 | 300,000 | 25 s | 269, 278, 257 | 12.6, 12.8, 13.5 | overloaded |
+
+Earlier runs of 7 s, in separate sittings, gave 240, 282 and 258 for AES-GCM at `840c6035`, and 238, 286 and 300 for ChaCha20. The AES-GCM runs beside the latter lost their output.
+
+**It was rejected.** It gains 8%, still misses 300,000, and would be a second cipher for good, of no use to gateways in the field. On separate machines an edge used under one of its eight cores at the target's peak.
+
+The row for 260,000 shows the larger loss. An edge that keeps up takes 12.1 µs a write, which would allow 330,000 writes/s. Once it has fallen behind it takes 15.3, partly for saying *held*, and does not catch up while the load lasts.
+Saying *held* later would improve this benchmark, whose gateways wait 500 ms. Real ones would repeat their writes at another edge, so it was not tried.
+
+### The everyday load
+
+At `01957fc3`, `everyday.toml` cost the servers 168, 164 and 163 µs a write, against an aim of 100. The edges took 107, 106 and 105 of that, and the p99 was 127 ms each time.
+
+| part | µs a write | from profiles on a shared machine |
+|---|---|---|
+| Five replicas | 59 | |
+| 120,000 first contacts | about 52 | Of 1.1 ms each, public-key operations take 0.31, the rest of TLS 0.31, and the socket, the ticket and the first write the remainder. |
+| Eight edges' writes, reads and timers | about 54 | An edge with 20 writes/s already uses a tenth of a core, for its ticks and the replicas' states. |
+
+Even with writes at 12 µs and handshakes at the cost of their public keys alone, the sum would be 86. Nothing was changed for this load.
+
 ## Wrong guesses
 
 - **That the profile showed where a quiet edge's time went.** A quarter was in Go's monitoring thread, which no profile shows. Taking the lock read a clock through a call that wakes that thread. The idle timeouts were blamed first, and removing them changed nothing there.

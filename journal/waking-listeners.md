@@ -86,5 +86,7 @@ The same change gave the connections a reader for every two processors, in place
 | before | 11,991, 11,984, 13,457, 10,955 | 115, 116, 106, 118 |
 | `840c6035` | 15,791, 15,823 | 89, 91 |
 
+On a quiet machine, with five replicas, a four-core edge of `01957fc3` passed on 32,199, 34,314 and 31,268 commands/s to 16,000 listeners, at 81, 79 and 86 µs each. The p99 from sending to hearing was 363, 350 and 398 ms.
+
 **12 KiB is still missed.** With 2,000 and 4,500 listeners the heap was 5.2 and 5.0 KiB for each. A profile puts about 2.7 of that on three connections and their registrations, and most of the rest on caches of fixed size and on trials.
 The kernel's 11.4 KiB would leave 200 bytes at each edge, for keys, a prefix and every index. That was not attempted.
