@@ -32,18 +32,19 @@ const (
 type renewer struct {
 	own *pki.Credential
 
-	mu       sync.Mutex
-	store    credentialStore // nil if a renewal could not be kept
-	users    []*renewalRoute
-	timer    *time.Timer
-	running  chan struct{} // closed when the attempt that is under way ends; nil if there is none
-	cancel   context.CancelFunc
-	edge     pki.Edition   // of the last edge that was met
-	skew     time.Duration // the cluster's date less this machine's
-	datedAt  time.Time     // when that was last learned, or the credential was read
-	retryAt  time.Time
-	failures int
-	err      error
+	mu          sync.Mutex
+	store       credentialStore // nil if a renewal could not be kept
+	users       []*renewalRoute
+	timer       *time.Timer
+	running     chan struct{} // closed when the attempt that is under way ends; nil if there is none
+	cancel      context.CancelFunc
+	edge        pki.Edition   // of the last edge that was met
+	skew        time.Duration // the cluster's date less this machine's
+	datedAt     time.Time     // when that was last learned, or the credential was read
+	retryAt     time.Time
+	failures    int
+	unconfirmed bool // the signer has yet to record that the last renewal is in use
+	err         error
 }
 
 // use has the renewer reach the cluster as a client does, until the function that it returns is called.
@@ -91,7 +92,7 @@ func (r *renewer) update(change func()) {
 	if r.store == nil || len(r.users) == 0 || r.running != nil {
 		return
 	}
-	if wait := max(min(r.untilDue(), r.untilDateIsDoubted()), time.Until(r.retryAt)); wait > 0 {
+	if wait := max(min(r.untilDue(), r.untilVisit()), time.Until(r.retryAt)); wait > 0 {
 		r.timer = time.AfterFunc(min(wait, longestRenewalPause), func() { r.update(func() {}) })
 		return
 	}
@@ -110,8 +111,9 @@ func (r *renewer) untilDue() time.Duration {
 	return time.Until(renewal.Due(r.own.Current(), r.edge)) - r.skew
 }
 
-func (r *renewer) untilDateIsDoubted() time.Duration {
-	if !r.own.ValidAt(time.Now().Add(r.skew)) {
+// untilVisit is how long the client may go without asking an edge anything.
+func (r *renewer) untilVisit() time.Duration {
+	if r.unconfirmed || !r.own.ValidAt(time.Now().Add(r.skew)) {
 		return 0
 	}
 	return min(r.life()/dateChecks, longestSilence) - time.Since(r.datedAt)
@@ -147,9 +149,11 @@ func (r *renewer) renew(ctx context.Context, route *renewalRoute, store credenti
 		return err
 	}
 	r.mu.Lock()
-	wait := r.untilDue()
+	wait, unconfirmed := r.untilDue(), r.unconfirmed
 	r.mu.Unlock()
-	if wait > 0 {
+	if wait > 0 && unconfirmed {
+		return r.confirm(ctx, visit)
+	} else if wait > 0 {
 		return nil
 	}
 	present := r.own.Current()
@@ -174,7 +178,11 @@ func (r *renewer) renew(ctx context.Context, route *renewalRoute, store credenti
 		return fmt.Errorf("save the renewed credential: %w", err)
 	}
 	r.own.Adopt(next)
-	// This shows the signer that the new certificate is in use. If it fails, the next handshake does.
-	_, _, _ = visit.ask(ctx, renewal.Ask{})
-	return nil
+	return r.confirm(ctx, visit)
+}
+
+func (r *renewer) confirm(ctx context.Context, v visit) error {
+	_, _, err := v.ask(ctx, renewal.Ask{Confirm: true})
+	r.update(func() { r.unconfirmed = err != nil })
+	return err
 }

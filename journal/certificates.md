@@ -37,6 +37,7 @@ Recording each renewal when it is signed would be wrong whenever the answer is l
 
 - In the first run of the rotation test, the consumer renewed and none of eight gateways did. Those on TLS had resumed their sessions, even across edges' restarts, and so never saw the new certificate. Each stage now changes the key for TLS sessions. The others had datagram tickets, and are meant to wait for their next handshake.
 - An independent tester (a model) found three holes. A stale copy of the folder could replace the new authority by a third, so a node now never drops the newer one. A stopped node on loopback was taken to run from the operator's folder, so now the operator says `--offline`. A device could enrol under either its common name or its serial number, so now the list says which it has.
+- A client first showed its new certificate in one handshake, and trusted that the signer would hear. When the edge died just then, the gateway held up the rotation until its next handshake, days off. It now repeats until the signer has answered.
 - The Python consumer never renewed, since it reads its socket by another path than the one that looked at the date.
 
 ## Figures

@@ -12,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -227,4 +228,30 @@ func TestAClientRenewsWithoutLosingAnything(t *testing.T) {
 	if got := w.credentialIn("replaced.pem"); got.Issued != newer.Issued {
 		t.Errorf("the file holds %+v", got.Identity)
 	}
+}
+
+func TestTheSignerHearsOfARenewalThoughItAndTheEdgeDieJustThen(t *testing.T) {
+	w := startSigning(t)
+	first := w.due("gw", "gw.pem")
+	credential, err := client.ParseCredential(first.PEM())
+	w.must(err, w.Config.Record([]config.Grant{config.GrantOf(first)}))
+	saved := make(chan error, 1)
+	credential.SaveRenewals(func([]byte) error {
+		saved <- errors.Join(w.Signer.Kill(), w.Edges[0].Kill())
+		return nil
+	})
+	idle, err := client.NewCommander(client.CommanderConfig{Edges: w.Gateways(), Credential: credential}) // it makes no handshake of its own
+	w.must(err)
+	defer idle.Close()
+	w.eventually("the client renews", func() error { return mentions(fmt.Sprint(len(saved)), listOf("1")) })
+	w.must(<-saved, w.Edges[0].Start())
+	w.command(listOf("status", "--wait", "--timeout", "55s"))
+	w.must(w.Edges[0].Kill(), w.Edges[0].Start(), w.Signer.Start())
+	w.eventually("the renewal is recorded", func() error {
+		register, err := w.Config.Register(listOf("gw"))
+		if err == nil && register.Grants["gw"][0].Seen == nil {
+			err = errors.New("it is not")
+		}
+		return err
+	})
 }

@@ -50,6 +50,7 @@ class Renewer:
         self._skew = 0.0  # The cluster's date less this machine's.
         self._dated_at = self._look_at = self._retry_at = real_time()
         self._failures = 0
+        self._unconfirmed = False  # The signer has yet to record that the last renewal is in use.
         self._thread: threading.Thread | None = None
 
     def meet(self, address: _Address, edge: Certificate) -> None:
@@ -64,8 +65,8 @@ class Renewer:
         if now >= self._look_at:
             own = self.context.own
             doubt = min(self._life() / _DATE_CHECKS, _LONGEST_SILENCE) - (now - self._dated_at)
-            believable = own.start <= time.time() + self._skew <= own.end
-            wait = max(min(self._until_due(), doubt) if believable else 0, self._retry_at - now)
+            settled = own.start <= time.time() + self._skew <= own.end and not self._unconfirmed
+            wait = max(min(self._until_due(), doubt) if settled else 0, self._retry_at - now)
             if wait <= 0 and self.edges and not (self._thread and self._thread.is_alive()):
                 self._thread = threading.Thread(target=self._attempt, name=_THREAD, daemon=True)
                 with contextlib.suppress(RuntimeError):  # The program is ending.
@@ -97,11 +98,16 @@ class Renewer:
         self._retry_at = real_time() + random.uniform(pause / 2, pause)
 
     def _renew(self) -> None:
-        """The file is replaced whole and the old certificate stays valid, so a failure loses nothing."""
         self._reread()
         address = self._find_edge()
-        if self._until_due() > 0:
-            return
+        if self._until_due() <= 0:
+            self._rekey(address)
+        if self._unconfirmed:
+            self._ask(address, confirm=True)
+            self._unconfirmed = False
+
+    def _rekey(self, address: _Address) -> None:
+        """The file is replaced whole and the old certificate stays valid, so a failure loses nothing."""
         present, path = self.context, self.context.path.resolve()
         with contextlib.ExitStack() as tidying:
             # A TemporaryDirectory would be removed as soon as the program begins to end.
@@ -126,9 +132,8 @@ class Renewer:
                 raise ValueError("the new certificate has other rights")
             self._reread()
             _replace(path, draft)
+        self._unconfirmed = True
         self._reread()
-        with contextlib.suppress(OSError, ValueError):  # Any later handshake does the same.
-            self._ask(address)  # This shows the signer that the new certificate is in use.
 
     def _reread(self) -> None:
         """Take up a renewal that is in the file. Refuse another credential, which must not be overwritten."""
@@ -148,7 +153,7 @@ class Renewer:
         self._ask(last)
         return last
 
-    def _ask(self, address: _Address, **fields: bytes) -> tuple[dict[str, Any], Certificate]:
+    def _ask(self, address: _Address, **fields: bytes | bool) -> tuple[dict[str, Any], Certificate]:
         context = self.context
         with (
             socket.create_connection(address, _TIMEOUT_SECONDS) as raw,
@@ -161,7 +166,7 @@ class Renewer:
             edge = context.check_edge(secure)
             if context.succession.meet(secure) in context.succession.statements:
                 raise ReplacedError
-            secure.sendall(json.dumps({k: base64.b64encode(v).decode() for k, v in fields.items()}).encode())
+            secure.sendall(json.dumps(fields, default=lambda der: base64.b64encode(der).decode()).encode())
             answer: dict[str, Any] = json.loads(lines.readline(_MAX_ANSWER))
         self.meet(address, edge)
         self._skew, self._dated_at = answer["date_ms"] / 1000 - time.time(), real_time()

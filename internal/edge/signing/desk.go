@@ -128,22 +128,9 @@ func (d *Desk) ask(ctx context.Context, asker string, state tls.ConnectionState,
 			return nil, RefusalError{err}
 		}
 	}
-	w := &waiter{renewal.Job{ID: rand.Uint64(), Enrol: foreign != nil, Ask: ask}, make(chan renewal.Outcome, 1)}
-	for _, cert := range state.PeerCertificates {
-		w.job.Chain = append(w.job.Chain, cert.Raw)
-	}
-	if err := d.enter(asker, w); err != nil {
+	outcome, err := d.await(ctx, asker, state, renewal.Job{Enrol: foreign != nil, Ask: ask})
+	if err != nil {
 		return nil, err
-	}
-	defer d.leave(asker, w.job.ID)
-	var outcome renewal.Outcome
-	select {
-	case outcome = <-w.outcome:
-	case <-time.After(answerWait):
-	case <-ctx.Done():
-	}
-	if outcome.Refusal != "" {
-		return nil, RefusalError{errors.New(outcome.Refusal)}
 	}
 	credential, err := pki.ParseCertificate([]byte(outcome.Certificates))
 	if err != nil {
@@ -153,6 +140,37 @@ func (d *Desk) ask(ctx context.Context, asker string, state tls.ConnectionState,
 		return nil, RefusalError{err}
 	}
 	return credential, nil
+}
+
+// confirm returns once the signer has recorded that a connection's certificate is in use.
+func (d *Desk) confirm(ctx context.Context, state tls.ConnectionState) error {
+	outcome, err := d.await(ctx, state.PeerCertificates[0].Subject.String(), state, renewal.Job{Ask: renewal.Ask{Confirm: true}})
+	if err == nil && !outcome.Recorded {
+		return errNoAnswer
+	}
+	return err
+}
+
+// await gives the signer a job. The outcome is empty if it does not answer.
+func (d *Desk) await(ctx context.Context, asker string, state tls.ConnectionState, job renewal.Job) (outcome renewal.Outcome, _ error) {
+	job.ID = rand.Uint64()
+	w := &waiter{job, make(chan renewal.Outcome, 1)}
+	for _, cert := range state.PeerCertificates {
+		w.job.Chain = append(w.job.Chain, cert.Raw)
+	}
+	if err := d.enter(asker, w); err != nil {
+		return outcome, err
+	}
+	defer d.leave(asker, w.job.ID)
+	select {
+	case outcome = <-w.outcome:
+	case <-time.After(answerWait):
+	case <-ctx.Done():
+	}
+	if outcome.Refusal != "" {
+		return outcome, RefusalError{errors.New(outcome.Refusal)}
+	}
+	return outcome, nil
 }
 
 func (d *Desk) enter(asker string, w *waiter) error {

@@ -25,7 +25,9 @@ func (d *Desk) Serve(ctx context.Context, conn *tls.Conn) {
 	var ask renewal.Ask
 	var answer renewal.Answer
 	err := json.NewDecoder(io.LimitReader(conn, renewal.MaxMessage)).Decode(&ask)
-	if err == nil && len(ask.Request) > 0 {
+	if err == nil && ask.Confirm {
+		err = d.confirm(ctx, conn.ConnectionState())
+	} else if err == nil && len(ask.Request) > 0 {
 		var credential *pki.Credential
 		if credential, err = d.Ask(ctx, conn.ConnectionState(), ask); err == nil {
 			answer.Certificates = string(credential.PEM())

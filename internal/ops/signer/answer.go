@@ -37,6 +37,25 @@ func eachOpen(decisions []decision, step func(i int, d *decision)) {
 
 // answer decides some jobs by the folder as it is now. After an error their devices ask again.
 func (s *signer) answer(jobs []renewal.Job) ([]renewal.Outcome, error) {
+	var requests []renewal.Job
+	var confirmed []renewal.Outcome
+	var inUse [][]byte
+	for _, job := range jobs {
+		if job.Confirm && len(job.Chain) > 0 {
+			confirmed, inUse = append(confirmed, renewal.Outcome{ID: job.ID}), append(inUse, job.Chain[0])
+		} else {
+			requests = append(requests, job)
+		}
+	}
+	unrecorded := s.record(inUse)
+	for i := range confirmed {
+		confirmed[i].Recorded = unrecorded == nil
+	}
+	outcomes, err := s.answerRequests(requests)
+	return append(outcomes, confirmed...), errors.Join(err, unrecorded)
+}
+
+func (s *signer) answerRequests(jobs []renewal.Job) ([]renewal.Outcome, error) {
 	outcomes := make([]renewal.Outcome, len(jobs))
 	for i, job := range jobs {
 		outcomes[i].ID = job.ID

@@ -98,7 +98,7 @@ func FuzzJob(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var job renewal.Job
 		_ = json.Unmarshal(text, &job)
-		if outcome := must(s.answer([]renewal.Job{job}))[0]; outcome.Refusal == "" {
+		if outcome := must(s.answer([]renewal.Job{job}))[0]; outcome.Certificates != "" {
 			if _, err := gateway.Successor([]byte(outcome.Certificates), nil); err != nil {
 				t.Errorf("something was signed that is not the gateway's renewal: %v", err)
 			}

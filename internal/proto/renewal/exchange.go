@@ -23,10 +23,11 @@ type Job struct {
 	Ask
 }
 
-// An Outcome answers a Job. With neither a credential nor a refusal, the device is to try again.
+// An Outcome answers a Job. With nothing but its ID, the device is to try again.
 type Outcome struct {
 	ID           uint64 `json:"id"`
 	Certificates string `json:"certificates,omitempty"` // a credential without its key
+	Recorded     bool   `json:"recorded,omitempty"`     // see Ask.Confirm
 	Refusal      string `json:"refusal,omitempty"`
 }
 

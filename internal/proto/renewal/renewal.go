@@ -23,10 +23,12 @@ const (
 	MaxMessage = 64 << 10
 )
 
-// An Ask is a client's message. One without a Request asks only for the date.
+// An Ask is a client's message. An empty one asks only for the date.
 type Ask struct {
 	Request []byte `json:"request,omitempty"` // a certificate signing request, in DER
 	Proof   []byte `json:"proof,omitempty"`   // see ProofName
+	// Confirm, in place of those, asks the signer to record that the certificate of this connection is in use.
+	Confirm bool `json:"confirm,omitempty"`
 }
 
 // An Answer is the edge's.
