@@ -14,9 +14,20 @@ var splitBugs = []bug{
 	{"split: an idle connection stays with the parent", splitEdge, "int(conn.splits) == len(c.children)", "true"},
 	{"split: a group drops its own gateways' state", "internal/replica/broker/prune.go", "return !s.KeepsKey(key) ||", "return true ||"},
 	{"split: groups do not pass the map on", "internal/replica/carrier.go", "ok && known.Version() > m.Splits", "false"},
+	{"split: a salvage over a hole waits for the child", "internal/ops/salvage/transplant.go", "crosses && lineups.Branched()", "false"},
+	{"split: a child's first entry is taken for its parent's", "internal/ops/salvage/transplant.go", "seam.Group, last+1)", "seam.Group, last)"},
 }
 
 var splitUnitBugs = map[bug][]string{
+	{"split: a child's holders name the old positions", "internal/replica/broker/prune.go", "\t\t\th.position = renumbered[h.position]\n", ""}: {
+		"./internal/replica/broker", "-run", "TestAChildDropsGatewaysPositionsAtOnceAndKeepsSharesAsTheyWere",
+	},
+	{"split: an MQTT client goes by the parent's clock", "internal/edge/mqttdoor/door.go", "group, m := c.core.Load().Group().Index,", "group, m := 0,"}: {
+		"./internal/edge/mqttdoor", "-run", "TestAMovedClientGoesByItsNewGroupsClockOnceThatIsKnown",
+	},
+	{"split: an HTTPS caller goes by the parent's clock", "internal/edge/httpsdoor/deadline.go", "h.Core.HomeOf(&c.identity).Uplink", "h.Core.Uplink"}: {
+		"./internal/edge/httpsdoor", "-run", "TestACallerThatASplitHasMovedGoesByItsNewGroupsClock",
+	},
 	{"split: two take their turn at once", splitRules, "planned.Version() == s.Turn.Version() || s.hasOwnTurn()", "false"}: {
 		"./internal/replica/broker", "-run", "TestSplitsTakeTurns",
 	},

@@ -1,0 +1,40 @@
+package test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/bucket"
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func TestAStandbyGrowsAfterItsClusterIsLostJustAfterASplit(t *testing.T) {
+	east, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
+	endBackup := east.background("backup", "--follow", "--to", to)
+	before := east.storeWidely("before")
+	east.awaitBackup(to)
+	west := east.warmStandby(to)
+	east.resize("split 0")
+	after := east.storeWidely("after")
+	west.awaitStandby(east.awaitBackup(to))
+	east.must(endBackup(syscall.SIGTERM))
+
+	// As if the cluster had been lost before the new group's first copy.
+	store, _ := bucket.Open(to)
+	all, err := (&backup.Archive{Store: store}).Catalog(east.ctx())
+	east.must(err)
+	all.Chains = slices.DeleteFunc(all.Chains, func(chain catalog.Chain) bool { return chain.Group == 1 })
+	sealed, err := bucket.Seal(catalog.Name, all.Bytes())
+	east.must(err, store.Put(east.ctx(), catalog.Name, sealed))
+
+	west.eventually("the standby grows", func() error { _, err := west.tryCommand("standby", "grow"); return err })
+	added, err := west.Successors()
+	west.must(err, local.Each(added, (*local.Replica).Start))
+	west.eventually("the standby is promoted", func() error { _, err := west.tryCommand("promote", "--rehearsal"); return err })
+	kept := slices.DeleteFunc(after, func(payload string) bool { return wire.Owner(east.Config.Map(), payload[:len(payload)-1]) == 1 })
+	west.expectSorted("t", before, kept, west.storeWidely("west"))
+}
