@@ -151,7 +151,7 @@ func TestACommandIsSentWatchedAndCancelledOverHTTPS(t *testing.T) {
 	c := startControlRoom(t, local.Options{Replicas: 3, Edges: 1}, "a")
 	control, body := c.credentials["control@group-0"], `{"topic":"commands/{name}/shed","recipients":["a","b"],"payload":"c2hlZA=="}`
 	for range 2 {
-		c.expectBody(control, http.MethodPut, "commands/one?expires_in=1h", body, `"pending":2`, `"expires_in_ms":`)
+		c.expectBody(control, http.MethodPut, "commands/one?expires_in=7d", body, `"pending":2`, `"expires_in_ms":`)
 	}
 	c.expectBody(control, http.MethodPut, "commands/one", strings.Replace(body, `"b"`, `"c"`, 1), `"conflict"`)
 	c.expectBody(control, http.MethodPut, "commands/two", strings.Replace(body, `"b"`, `""`, 1), `"invalid"`, "recipient 2")
