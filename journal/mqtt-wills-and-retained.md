@@ -50,6 +50,21 @@ Storing which of them have had their PUBREC turned out to be needless, since the
 
 `gobwas/ws` works on bytes, so the door keeps its poller and has no goroutine for each connection. The first byte tells HTTP from MQTT, so there is no new port.
 
+## Cost at QoS 1
+
+`bench/peers`, `run -peer harrowgate-qos1 -workload W1 -window 5s`, on one topic and 32 cores, with the commits in turn. The peers `harrowgate-qos1-will` and `-retain` repeat the last two rows.
+The host was contended: the machine's processors waited for 17 to 173 s in all during a round. The two commits also differ by other work. Every acknowledged write was stored.
+
+| three runs | thousand writes/s | servers' µs for a write | of that, the primary's apply lane |
+|---|---|---|---|
+| before, `b77887b7` | 190, 135, 165 | 60, 72, 66 | 1.5, 1.9, 1.7 |
+| after, `4130f1bb` | 103, 165, 182 | 79, 68, 64 | 1.9, 1.8, 1.7 |
+| with a will on each connection | 92, 153, 216 | 78, 70, 58 | 2.0, 1.9, 1.6 |
+| with every message retained | 100, 118, 153 | 91, 86, 84 | 4.0, 3.9, 3.7 |
+
+Any cost of the unused features, or of wills, is within that noise. Retaining costs about a quarter more processor time, and doubles the apply lane's.
+Shared subscriptions, delivery at QoS 2 and WebSockets were not measured.
+
 ## Stock clients
 
 One run on three replicas and two edges, with one edge killed twice and the primary once, while six Paho clients (three over WebSockets) published 1,200 messages at QoS 1. The log had 1,201.
@@ -62,4 +77,4 @@ One run on three replicas and two edges, with one edge killed twice and the prim
 | `mosquitto_sub` with a will, killed with its edge | Its will was stored once, after 20.3 s. |
 | A Mosquitto bridge with default notifications | Its retained message arrived, and its will after it was killed. |
 | Node-RED, subscribed at QoS 2, publishing retained | It answered a command after the kills. |
-| `mosquitto_sub -c -q 2` | It printed "The connection was lost" at the first kill, and got nothing more. |
+| `mosquitto_sub -c -q 2` | It printed "The connection was lost" at the first kill, and got nothing more. It exits in the same way when Mosquitto is killed under TLS. |

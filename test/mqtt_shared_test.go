@@ -66,3 +66,30 @@ func TestASharedSubscriptionIsDividedByGatewayAndOutlastsAMember(t *testing.T) {
 	members[1].send(mqttclient.Goodbye)
 	c.awaitNoMQTTPosition()
 }
+
+func TestMQTTWillsRetainedMessagesSharesAndQoS2CrossASplit(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	reader := c.issue("monitor", pki.RoleConsumer)
+	gateway := c.connectWithWill(c.issue(movedName("gw"), pki.RoleGateway), 0, "gw", mqttclient.Will{Topic: "status/gw", Payload: "gone"})
+	exact, member := c.connectMQTTAs(reader, 0, "exact", true), c.connectMQTTAs(reader, 0, "member", true)
+	exact.ask(exact.Subscribe(1, 2, "status/+"), mqtt.SubAck)
+	member.ask(member.Subscribe(1, 1, "$share/g/status/+"), mqtt.SubAck)
+	gateway.ask(mqttclient.MarkRetained(gateway.Publish(nil, 1, 1, "status/gw", []byte("up"))), mqtt.PubAck)
+	unreceived, unacknowledged := exact.expectMessage("up"), member.expectMessage("up")
+
+	c.splitGroup(0)
+
+	exact.ask(exact.Ack(nil, mqtt.PubRec, unreceived), mqtt.PubRel)
+	exact = c.connectMQTTAs(reader, 0, "exact", true)
+	exact.send(exact.Ack(nil, mqtt.PubComp, exact.ask(nil, mqtt.PubRel).ID))
+	member.send(member.Ack(nil, mqtt.PubAck, unacknowledged))
+	member.leave()
+	if got := c.retainedFor(reader, gateway); len(got) != 1 || got[0] != "status/gw=up" {
+		t.Errorf("the retained messages are %q", got)
+	}
+	successor := c.connectMQTTAs(reader, 0, "successor", true)
+	successor.ask(successor.Subscribe(1, 1, "$share/g/status/+"), mqtt.SubAck)
+	c.must(gateway.Close())
+	exact.expectMessage("gone")
+	successor.expectMessage("gone")
+}

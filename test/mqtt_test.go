@@ -274,9 +274,9 @@ func pahoC(program string) func(host, port, pem, version string) []string {
 	}
 }
 
-func pahoPython(python string) func(host, port, pem, version string) []string {
+func pahoPython(python, transport string) func(host, port, pem, version string) []string {
 	return func(host, port, pem, version string) []string {
-		return []string{python, "-u", "testdata/paho_client.py", host, port, pem, version}
+		return []string{python, "-u", "testdata/paho_client.py", host, port, pem, version, transport}
 	}
 }
 
@@ -313,11 +313,12 @@ func TestAStockClientThatStartsCleanOrGivesATagHasAnEqualMessageStored(t *testin
 func TestStockMQTTClients(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	host, port, _ := net.SplitHostPort(c.Config.MQTTAddresses()[0])
-	python := pahoPython(pahoInterpreter())
+	python, webSocket := pahoPython(pahoInterpreter(), "tcp"), pahoPython(pahoInterpreter(), "websockets")
 	for name, client := range map[string]stockClient{
 		"mosquitto": {mosquitto("mosquitto_pub"), mosquitto("mosquitto_sub")},
 		"paho-c":    {pahoC("paho_c_pub"), pahoC("paho_c_sub")},
 		"paho-py":   {python, python},
+		"paho-ws":   {webSocket, webSocket},
 	} {
 		for _, version := range []string{"311", "5"} {
 			t.Run(name+" "+version, func(t *testing.T) {

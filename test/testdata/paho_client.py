@@ -5,11 +5,11 @@ import argparse
 from paho.mqtt import client as mqtt
 
 parser = argparse.ArgumentParser()
-for name in ("host", "port", "pem", "version", "-t", "-q", "-m"):
+for name in ("host", "port", "pem", "version", "transport", "-t", "-q", "-m"):
     parser.add_argument(name)
 args = parser.parse_args()
 
-client = mqtt.Client(protocol=mqtt.MQTTv5 if args.version == "5" else mqtt.MQTTv311)
+client = mqtt.Client(protocol=mqtt.MQTTv5 if args.version == "5" else mqtt.MQTTv311, transport=args.transport)
 client.tls_set(args.pem, args.pem)
 client.connect(args.host, int(args.port))
 if args.m is None:
