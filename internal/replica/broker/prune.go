@@ -61,7 +61,7 @@ func (b *Broker) prune() {
 	case pruneTags:
 		done = flat.Sift(&p.sieve, last, pruneStep, func(r flat.Ref) bool { return b.hasLeft(last.KeyAt(r), uint64(last.At(r).commit)) }, last.Remove)
 	case pruneMQTT:
-		done = b.mqtt.Sift(&p.sieve, pruneStep, b.hasLeft)
+		done = b.mqtt.Sift(&p.sieve, pruneStep, b.seatHasLeft)
 	case pruneReceipts:
 		done = hooks.SiftReceipts(&p.sieve, pruneStep, b.hasLeft)
 	default:
