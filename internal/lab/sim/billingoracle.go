@@ -53,7 +53,9 @@ func (k *clerk) checkRecord(g *World, writer int, r *wire.Record) {
 		last = d.taken[cred]
 	}
 	for _, skipped := range g.oracle.between([]byte(crewPrefix), last, r.Commit-1) {
-		if skipped.device.cred == cred && (!d.told || !k.billing.limited(skipped) && skipped.commit > d.taken[cred]) {
+		// A reader that goes by its name follows an earlier run's commit, even if that takes effect only after it has begun.
+		committed := !d.ownsCursor && skipped.commit <= min(d.taken[cred], g.oracle.crewPositions[d.share.Index])
+		if skipped.device.cred == cred && !committed && (!d.told || !k.billing.limited(skipped) && skipped.commit > d.taken[cred]) {
 			g.failf("share %v was given record %d of %s before %d", d.share, r.Commit, cred.name, skipped.commit)
 		}
 	}
