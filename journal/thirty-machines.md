@@ -33,3 +33,7 @@ Groups on one machine share its cores, so a split gains nothing there. Replicas 
 ## 8. Does the pass repeat?
 
 One run has met the table, and each set of machines differs. A second set, with a later build, shows whether that was luck.
+
+## 9. Does more slack between sites keep the grants up?
+
+In run 14 two groups carried a tenth of their capacity while their replicas were idle. A model shows a cause and its cure, but only such machines have that noise.

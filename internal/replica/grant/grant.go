@@ -152,7 +152,11 @@ func (c *Controller) Passed(now, trip time.Duration) {
 	c.began, c.quickest = now, 0
 }
 
-func (c *Controller) wanted() time.Duration { return c.empty + c.empty/4 + Slack }
+// wanted returns the trip that is aimed for. A pipeline that takes over Slack/2 even when empty crosses
+// sites or slow disks. Its usual trip can be twice its quickest with no queue at all, so it gets more slack.
+func (c *Controller) wanted() time.Duration {
+	return c.empty + c.empty/4 + Slack + 2*min(max(c.empty-Slack/2, 0), Slack)
+}
 
 func (c *Controller) measure() {
 	c.measured = min(c.measured, c.quickest)

@@ -182,6 +182,27 @@ func TestAFarEdgeNearlyFillsThePipeline(t *testing.T) {
 	}
 }
 
+// Between sites 10 ms apart, an entry that finds the disks idle takes 11 ms. Any other first
+// waits for syncs that are under way, however few bytes those have.
+func TestSyncsUnderWayAreNotTakenForAQueueBetweenSites(t *testing.T) {
+	m := newModel(100e6, 0, slices.Repeat([]float64{20e6}, 12)...)
+	for i, e := range m.edges {
+		e.distance, e.grant = time.Duration(1+4*(i%2))*ms, 8000
+	}
+	var vary func()
+	vary = func() {
+		if m.delay = 27 * ms; m.now-m.busy > 8*ms {
+			m.delay = 11 * ms
+		}
+		m.at(m.now+step, vary)
+	}
+	vary()
+	m.run(3 * time.Second)
+	if used, _ := m.run(10 * time.Second); used < 0.9 {
+		t.Errorf("%.0f%% were carried", 100*used)
+	}
+}
+
 func TestANewPrimaryGoesOnFromTheOldOnesGrants(t *testing.T) {
 	m := newModel(200e6, 3*ms, 300e6, 300e6)
 	for _, e := range m.edges {
