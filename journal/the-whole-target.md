@@ -50,7 +50,7 @@ Scale 0.15 is 1,500,000 gateways, 150,000 writes/s and 320,000 listeners. It was
 | commands heard, p99 | | 631 ms, 3.5 s, 479 ms |
 | longest gap, ms | 286, 172, 220 | 168, 164, 168 |
 
-So that is about the most that this machine carries. Why the second run was slow was not traced.
+So that is about the most that this machine carries. Why the second run was slow was not traced. Its 26 pending writes probably needed only a longer drain: on separate machines, a p99 of 5.5 s came with a slowest write of 18 s.
 
 ## Readers in an overload
 
@@ -84,7 +84,7 @@ So thirty machines suffice on paper, if a packet costs what it does on loopback.
 
 ## Questions for separate machines
 
-[bench/target](../bench/target/README.md) has the rig. Its rehearsal on loopback addresses passed the audit with two groups at scale 0.01, a silent site and a kill of every node. It has not run on separate machines.
+[bench/target](../bench/target/README.md) has the rig. Its rehearsal on loopback addresses passed the audit with two groups at scale 0.01, a silent site and a kill of every node. [The runs on separate machines](thirty-machines.md) answer these questions.
 
 1. How many datagrams a second does one edge machine pass? Three sites of two machines answer that, and it decides whether thirty are worth starting.
 2. When a site is lost at the peak, do the others' repeats die down if the gateways have processors of their own? Do consumers go on reading meanwhile?
