@@ -130,3 +130,10 @@ That is an estimate. The edge had the same limit before the split, and more edge
 
 Two runs at full scale, with a new replica struck while it copies and each new first primary struck, passed their audits with 483,903 records each.
 The machine's load was 80 to 140, and the drill itself ran 5 and 7 s late at its p99, so their latencies say nothing.
+
+## Open
+
+Two of 350 seeds with `-focus split,salvage,full-disk` failed, and neither fault is fixed.
+
+- A child's expiry clock gained the year by which most of its parent's wall clocks were set, 250 ms after the fork. No edge inherited that count. Three of the child's replicas restarted afterwards, and a replica that follows its parent takes its count, which is the likely way.
+- A salvage applied a survivor's uncommitted fork, and then refused the disk for having more groups than `cluster.toml`. Cutting the fork off would be wrong if it had been committed elsewhere.
