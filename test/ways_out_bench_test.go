@@ -2,12 +2,14 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"net/http"
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -133,6 +135,35 @@ func (c *cluster) readShares(shares int) int {
 	}
 	c.must(reading.Wait())
 	return int(records.Load())
+}
+
+// BenchmarkFollowingShares has shares read records as they are written. The servers' times include the writing.
+func BenchmarkFollowingShares(b *testing.B) {
+	const records = 1_000_000
+	for _, shares := range []int{1, 64} {
+		b.Run(fmt.Sprint("shares=", shares), func(b *testing.B) {
+			c := &cluster{localtest.Start(b, local.Options{Replicas: 3, Edges: 1, FailureTimeout: localtest.Calm, Env: []string{"GOMAXPROCS=4"}}), b}
+			ctx, stop := context.WithCancel(c.ctx())
+			defer stop()
+			var reading sync.WaitGroup
+			var count atomic.Int64
+			for i := range shares {
+				consumer := c.consumer(client.ConsumerConfig{Prefix: "meters/", Share: client.Share{Index: i, Count: shares}})
+				reading.Go(func() {
+					defer stop()
+					for batch, err := consumer.Next(ctx); err == nil && count.Add(int64(len(batch.Records))) < records; {
+						batch, err = consumer.Next(ctx)
+					}
+				})
+			}
+			before, began := c.Usage(), time.Now()
+			c.storeRandom(records, 190)
+			if reading.Wait(); count.Load() != records {
+				b.Fatalf("they read %d records", count.Load())
+			}
+			c.reportReading(b, before, records, time.Since(began))
+		})
+	}
 }
 
 // reportReading reports the rate of some reading, and the processor time that the servers have taken since it began.
