@@ -169,6 +169,9 @@ func (f *follower) run(cmd *cobra.Command, args []string) error {
 	if f.cfg.Name != "" {
 		defer fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the position has not moved, since a terminal or other device keeps no copy of the records; send them to a file, or use --exec, or give --discard")
 	}
+	if !f.cfg.Credential.IsGateway() {
+		growPipe(out, 2*writeBytes) // so that the next lines are made while the last are being read
+	}
 	return f.print(cmd.Context(), cmd, consumer, plainOutput{out})
 }
 
