@@ -38,6 +38,7 @@ type viewport struct {
 	// which of them are records.
 	writes  []wire.Record
 	taken   int
+	filled  int       // the most that writes has held. A share that the cache serves must not pay for clearing all its room.
 	carried []carried // in log order
 }
 
@@ -47,7 +48,7 @@ type carried struct {
 }
 
 func (w *viewport) reset() {
-	clear(w.writes[:cap(w.writes)])
+	clear(w.writes[:w.filled])
 	*w = viewport{decoder: w.decoder, log: w.log, index: w.index, want: w.want, writes: w.writes[:0]}
 }
 
@@ -96,6 +97,7 @@ func (w *viewport) entry(op, applied vsr.Op) (vsr.Entry, error) {
 			w.writes, w.taken = append(w.writes[:0], w.writes[w.taken:]...), 0
 		}
 		w.writes = w.decoder.Decode(w.writes, &e, w.want, w.carry)
+		w.filled = max(w.filled, len(w.writes))
 	}
 	return e, nil
 }
