@@ -123,6 +123,10 @@ func (d *disk) Reach(from vsr.Op, maxBytes int) vsr.Op {
 	return from
 }
 
+func (d *disk) ReadInto(_ *[]byte, from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
+	return d.Read(from, maxBytes)
+}
+
 func (d *disk) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
 	if !d.holds(from) {
 		return nil, vsr.ErrMissing

@@ -187,6 +187,7 @@ func (s *scanner) serveTogether(batch []*read) {
 		batch[0].Frame = *buf
 	}
 	_ = s.reader.Serve(queries...) // an error comes with frames that say retry_later
+	s.freeBuffers()
 	if r := batch[0]; buf != nil && len(r.Frame) < largeFrame {
 		*buf, r.Frame = r.Frame, bytes.Clone(r.Frame)
 		frames.Put(buf)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -20,7 +21,11 @@ const (
 	maxLoading = 2
 	// ChunkLife is how long chunks outlast the last consumer that was behind.
 	ChunkLife = time.Second
+	// A pass that reads largeRead bytes at once does so into a buffer of logBuffers.
+	largeRead = 256 << 10
 )
+
+var logBuffers spare.Buffers
 
 // readAhead reads the log for consumers that are catching up, while their last
 // records are still on the way to them. The store has no page cache to do it.
@@ -118,6 +123,16 @@ type scanner struct {
 	next  vsr.Op // after the last entry read
 	run   int    // bytes read in order, up to there
 	bytes int    // read in this pass
+
+	buffers []*[]byte // that hold the entries which its reader has
+}
+
+// freeBuffers follows Reader.Serve, which keeps no entry.
+func (s *scanner) freeBuffers() {
+	for _, buffer := range s.buffers {
+		logBuffers.Put(buffer)
+	}
+	s.buffers = nil
 }
 
 func (s *scanner) Locate(number wire.Commit) vsr.Op { return s.ahead.disk.Locate(number) }
@@ -127,7 +142,11 @@ func (s *scanner) Read(from vsr.Op, maxBytes int) (entries []vsr.Entry, err erro
 		entries = c.load()
 		entries = entries[min(from-c.from, vsr.Op(len(entries))):]
 	}
-	if len(entries) == 0 {
+	if len(entries) == 0 && maxBytes >= largeRead {
+		buffer := logBuffers.Get()
+		s.buffers = append(s.buffers, buffer)
+		entries, err = s.ahead.disk.ReadInto(buffer, from, maxBytes)
+	} else if len(entries) == 0 {
 		entries, err = s.ahead.disk.Read(from, maxBytes)
 	}
 	if from != s.next {

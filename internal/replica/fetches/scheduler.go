@@ -28,6 +28,8 @@ type Host interface {
 // A Disk is the replica's store.
 type Disk interface {
 	vsr.Disk
+	// ReadInto is Read, but the entries may lie in a buffer, which it overwrites and may enlarge.
+	ReadInto(buffer *[]byte, from vsr.Op, maxBytes int) ([]vsr.Entry, error)
 	// Reach returns, without waiting, about the op after the last that Read
 	// would return; 0 if from is not held.
 	Reach(from vsr.Op, maxBytes int) vsr.Op

@@ -23,15 +23,20 @@ const (
 
 // Read implements vsr.Disk. It may stop well short of maxBytes.
 func (s *Store) Read(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
-	return s.read(from, maxBytes, true)
+	return s.read(new([]byte), from, maxBytes, true)
+}
+
+// ReadInto is Read, but the entries may lie in a buffer, which it overwrites and may enlarge.
+func (s *Store) ReadInto(buffer *[]byte, from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
+	return s.read(buffer, from, maxBytes, true)
 }
 
 // Reread implements vsr.Disk.
 func (s *Store) Reread(from vsr.Op, maxBytes int) ([]vsr.Entry, error) {
-	return s.read(from, maxBytes, false)
+	return s.read(new([]byte), from, maxBytes, false)
 }
 
-func (s *Store) read(from vsr.Op, maxBytes int, cached bool) ([]vsr.Entry, error) {
+func (s *Store) read(buffer *[]byte, from vsr.Op, maxBytes int, cached bool) ([]vsr.Entry, error) {
 	for {
 		s.mu.Lock()
 		r, err := s.index.find(from), s.err
@@ -57,10 +62,11 @@ func (s *Store) read(from vsr.Op, maxBytes int, cached bool) ([]vsr.Entry, error
 		start, end := r.offset(first), r.offset(after)
 		s.mu.Unlock()
 
-		frames, err := s.readFrames(r.seg, start, end)
+		frames, err := s.readFrames(*buffer, r.seg, start, end)
 		if err != nil {
 			return nil, err
 		}
+		*buffer = frames.data
 		if entries := collect(&frames, from, maxBytes); entries != nil {
 			return entries, nil
 		}
@@ -110,25 +116,25 @@ func collect(frames *frameScanner, from vsr.Op, maxBytes int) (entries []vsr.Ent
 }
 
 // readFrames reads the frames in part of a segment.
-func (s *Store) readFrames(seg *segment, start, end int64) (frameScanner, error) {
+func (s *Store) readFrames(buffer []byte, seg *segment, start, end int64) (frameScanner, error) {
 	off := start
-	data, err := s.readBytes(seg, off, end)
+	data, err := s.readBytes(buffer, seg, off, end)
 	if len(data) > 0 && data[0]&shortSignMask == shortSign {
 		off = max(0, start-maxSeriesBytes)
-		data, err = s.readBytes(seg, off, end)
+		data, err = s.readBytes(data, seg, off, end)
 	}
 	return frameScanner{key: seg.key, data: data, off: off, from: start}, err
 }
 
-// readBytes reads part of a segment into new memory. Bytes that the file no
+// readBytes reads part of a segment into a buffer, which may be nil. Bytes that the file no
 // longer has, if it is there at all, are left out.
-func (s *Store) readBytes(seg *segment, start, end int64) ([]byte, error) {
+func (s *Store) readBytes(buffer []byte, seg *segment, start, end int64) ([]byte, error) {
 	buf := <-s.readBuffers
 	if buf == nil {
 		buf = s.segmentBuffer()
 	}
 	defer func() { s.readBuffers <- buf }()
-	block, data := s.fs.BlockSize(), []byte(nil)
+	block, data := s.fs.BlockSize(), buffer[:0]
 	err := withFile(s.fs, seg.name, func(f vfs.File) error {
 		for off := start; off < end; {
 			base := roundDown(off, block)
@@ -174,7 +180,7 @@ func (s *Store) reindex(op, split vsr.Op) error {
 // rescan returns the runs that should replace r, which no longer changes.
 func (s *Store) rescan(r *run, op, split vsr.Op) (index, error) {
 	i := r.span(op)
-	frames, err := s.readFrames(r.seg, r.offset(i), r.offset(i+1))
+	frames, err := s.readFrames(nil, r.seg, r.offset(i), r.offset(i+1))
 	if err != nil {
 		return nil, err
 	}
