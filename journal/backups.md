@@ -43,8 +43,11 @@ The aims are a backup at most 5 s behind at 200,000 writes/s, 10 ms more on the 
 |---|---|---|---|---|
 | without | 189; 184; 203 | 2,211; 1,474; 289 | | |
 | with | 158; 200; 200 | 4,014; 48; 35 | 1.31; 1.36; 1.33 | 0.29; 0.36; 0.36 |
+| without; `-gateways 1000000 -replicas 3 -length 10s` | 164; 200; 200 | 2,914; 31; 27 | | |
+| with; the same | 200; 200; 200 | 264; 29; 35 | 1.35; 1.33; 1.40 | 0.38; 0.32; 0.33 |
 
-**The lag meets its aim. The effect on the p99 is not shown.** The one edge was at its limit whenever a write cost it over 17 µs, and that varied from 15.5 to 24.9 with or without a backup.
+**The lag meets its aim. The effect on the p99 is not shown.** The one edge was at its limit whenever a write cost it over 17 µs, and that varied from 14.9 to 24.9 with or without a backup.
+The last two pairs of runs differ by -2 and +9 ms, which fits the aim, but two pairs of six do not show it. The runs with a backup also had later code for consumers' reads.
 
 `go test ./internal/lab/largefleet -run '^$' -bench Backup -benchtime 1x -listening 0.2 -backup DIR` made a backup of ten million gateways in 22 s, with the code of `54ec36d9`. Its log compresses about sixfold, which a real one would not. `bench/outlive` then had one run of each way, with three replicas on one disk:
 

@@ -48,4 +48,5 @@ These backlogs fit the old memory of verdicts, so the first column shows only th
 
 **The target of 1,000,000 is missed just after a restart.** A replica now starts without verifying its old log, and verifies a whole segment before it gives out any entry of it.
 So each backup reads all of the log, however the pieces are divided, and one disk's rate is the limit: 670,000 of these records a second. That follows from the code and fits the bytes counted.
-It should end when the verification does, but a reader that starts then was not timed. `TestVerdictsThatComeLateAreKnownAfterARestart` shows that the log is read under 1.2 times.
+The summary could list each segment's marks, and its last entry alone could vouch for it. Pieces would then be read before the verification. That was not built.
+The limit should end when the verification does, but a reader that starts then was not timed. `TestVerdictsThatComeLateAreKnownAfterARestart` shows that the log is read under 1.2 times.

@@ -58,5 +58,17 @@ Go consumers had one run of each, with `-bench 'WaysOut/190B/(go|shares)'`:
 | 8 | 934, 3,050 | 3,065, 1,145 |
 | 64 | 450, 1,141 | 6,065, 2,825 |
 
+Two smaller changes followed. A pass reads the log into recycled buffers, and a share that the cache serves no longer clears the reader's whole list of records. They were timed together, alternated on 32 cores, with Go consumers.
+The figures are the replicas' ns for a record. The last row is `-bench Following`, whose shares read at the log's end, and includes the writing.
+
+| shares | before, as in `51389036` | after, as in `6d1eb92a` |
+|---|---|---|
+| none | 765; 735; 660 | 675; 655; 655 |
+| 8 | 1,040; 1,025; 950 | 990; 925; 955 |
+| 64 | 2,005; 2,155; 1,805 | 1,725; 1,605; 1,970 |
+| 64, beside 490,000 writes/s | 9,870; 10,130; 9,940 | 9,580; 9,040; 9,140 |
+
+The medians fall by 7 to 14%, but only the last row's ranges are apart. In one run on a shared machine, the clearing alone gained nothing on a backlog. There the last row took 14,460 without the cache, 12,650 with it, and 11,260 with these two; one share took 8,530.
+
 **A record does not yet cost the same for any number of shares.** In a trace of 64, the members began up to a second apart, and the later ones read the log again until they had joined the first. That is much of so short a backlog.
 Shares that are further apart than the cache reaches still read the log once each.

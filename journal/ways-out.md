@@ -16,6 +16,17 @@ This is one run on 32 cores, with the code of `a50b29a4`. Each cell is thousands
 | HTTPS | 1,457; 0.69, 0.35 | 858; 1.3, 0.83 | 20; 61, 45 |
 | MQTT at QoS 1, persistent | 215; 3.9, 8.6 | 160; 4.8, 11 | not recorded |
 
+## The pipe
+
+`consume` wrote 256 KiB at a time into a pipe of 64 KiB, so making lines and reading them took turns. On Linux it now enlarges the pipe to 512 KiB, unless it moves a position or is a gateway.
+Alternated on 32 cores, in thousands of records of 190 bytes a second. The second commit also has two changes to the replicas, whose part the Go client's row shows.
+
+| | before, as in `51389036` | after, as in `6d1eb92a` |
+|---|---|---|
+| `consume` | 1,983; 2,102; 2,022 | 3,180; 2,910; 2,926 |
+| `consume --json` | 632; 640; 681 | 1,213; 1,320; 1,225 |
+| Go client | 3,361; 3,574; 3,807 | 3,732; 3,846; 3,857 |
+
 ## MQTT
 
 It is the slowest. The first guess was that its answers of 256 KiB make a replica decode each entry several times. A profile on a shared machine showed that reading takes only 8% of the replicas' time.
