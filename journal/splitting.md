@@ -95,6 +95,19 @@ Splits first ran only beside plain faults. Adding clock faults, small disks, sal
 
 The last two are the price of letting doors go on calling the parent's core.
 
+## A child takes no time from its parent after the fork
+
+In seed 52000335 (`-focus split,salvage,full-disk`) a child's expiry clock gained a year. Its parent's wall clocks had been set ahead after the fork, and the parent had then started cold, so its count jumped by that year.
+A trace of every count that was heard showed the way. A replica of the child restarted, and heard the parent's count once. It kept that as the highest, and its peers' counts then made it believe it.
+
+| rule | verdict |
+|---|---|
+| The parent gives a child no count once it has applied the fork. | Not enough: a backup can hear of a jump before it applies the fork. |
+| **That, and no count with a jump that the parent's replica has yet to apply.** | Chosen. Moves and resizes are unchanged. |
+
+The child needs no count from its parent after the fork, since each new replica has one before it offers itself. If all lose it, the child recovers as any group does, from an edge or by a jump.
+`TestAChildsLateReplicaDoesNotBringItsParentsWrongClock` and `TestAParentsBackupTellsAChildOfNoJumpThatItHasYetToApply` fail without the rule.
+
 ## Ten million gateways
 
 `BenchmarkSplit` in `internal/lab/largefleet`, one run each, on three cores of a machine whose load was about 100. Every gateway follows commands. The state took 6,623 MiB before the split.
@@ -133,7 +146,4 @@ The machine's load was 80 to 140, and the drill itself ran 5 and 7 s late at its
 
 ## Open
 
-Two of 350 seeds with `-focus split,salvage,full-disk` failed, and neither fault is fixed.
-
-- A child's expiry clock gained the year by which most of its parent's wall clocks were set, 250 ms after the fork. No edge inherited that count. Three of the child's replicas restarted afterwards, and a replica that follows its parent takes its count, which is the likely way.
-- A salvage applied a survivor's uncommitted fork, and then refused the disk for having more groups than `cluster.toml`. Cutting the fork off would be wrong if it had been committed elsewhere.
+Seed 52000251 with `-focus split,salvage,full-disk` still fails. A salvage applied a survivor's uncommitted fork, and then refused the disk for having more groups than `cluster.toml`. Cutting the fork off would be wrong if it had been committed elsewhere.

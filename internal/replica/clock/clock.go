@@ -107,13 +107,16 @@ func (k *Keeper) Told() Count {
 // IsTold reports whether Told has a count.
 func (k *Keeper) IsTold() bool { return k.known && !k.unlogged }
 
+// HasUnappliedJump reports whether the count includes a jump from an entry that the node has yet to apply.
+func (k *Keeper) HasUnappliedJump() bool { return k.Now().Skipped > k.config.Log().Skipped }
+
 // Hear takes another node's count. Delay on the way only lowers it.
 func (k *Keeper) Hear(c Count) {
 	origin := c.Clock - k.config.Elapsed()
 	switch {
 	case c.Clock == 0:
 	case k.known:
-		// A split's child can hear of its parent's jump while it has a primary, whose expiry clock must not fall by the delay.
+		// If a primary hears of a jump, its expiry clock must not fall by the delay.
 		if c.Skipped > k.skipped && origin-k.origin > wire.ClockJump/2 && k.config.Log().Leading {
 			k.origin += c.Skipped - k.skipped
 		}

@@ -2,6 +2,7 @@ package moving
 
 import (
 	"corvale.example/harrowgate/internal/replica"
+	"corvale.example/harrowgate/internal/replica/clock"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -26,6 +27,10 @@ func StateFor(n *replica.Node, theirs vsr.Lineup) State {
 	s.Serving, s.SplitOff = s.Serving && (s.Next == theirs || s.Current == theirs), splits.HasChild(theirs)
 	if lineups.Branched() && s.Next == theirs {
 		s.Applied, s.Serving, s.Ended, s.Primary = min(s.Applied, lineups.Branch.Op), true, true, -1
+	}
+	// A jump after the fork goes by the parent's wall clocks, which may be wrong. An unapplied one may be after the fork.
+	if lineups.Next.Splits && s.Next == theirs && (lineups.Branched() || n.Clock().HasUnappliedJump()) {
+		s.Clock = clock.Count{}
 	}
 	return s
 }
