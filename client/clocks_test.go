@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/base/steady"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
 )
@@ -230,9 +229,10 @@ func TestGatewayJudgesAnEdgesCertificateWhateverItsClockSays(t *testing.T) {
 		t.Error("a certificate that has expired was accepted")
 	}
 
-	t.Run("a clock that is ahead, to between the ends of the two certificates", func(t *testing.T) {
-		knownbug.Expect(t, shake(edgeFor(year), at(time.Now().Add(2*year))))
-	})
+	// The gateway sees the same whether its clock is two years ahead, or is right and a thief has the key of an expired edge.
+	if _, refused := errors.AsType[*tls.CertificateVerificationError](shake(edgeFor(year), at(time.Now().Add(2*year)))); !refused {
+		t.Error("a certificate was accepted that had expired by a clock within the life of the gateway's own")
+	}
 
 	// A ticket says that this machine is a year ahead, and another that it is a year behind.
 	now := uint32(time.Now().Unix())

@@ -31,6 +31,18 @@ Only the chosen options were built.
 
 A write that is sent within a round trip of a restored cluster's start is still given up as unknown. Its client cannot show that it left after that start, and [without that proof](vouchers.md#after-a-salvage) a second copy of its datagram may have run in the parent. No safe rule was found that saves it, short of asking first after every pause.
 
+## A copy of the authority that is too old
+
+A backup holds no key, so a restore takes the authority from a copy of the operator's folder. With a copy from before a rotation, `promote` succeeded, shut out every renewed gateway, and admitted the retired authority. That cannot be undone.
+
+| option | |
+|---|---|
+| Put the new key in the backup | Whoever reads the bucket could then issue credentials. |
+| Always refuse such a copy | If the newer copy burnt with the region, the records could never be restored. |
+| **Note the trusted authorities' hashes in the catalog, and refuse unless the operator says that the newer copy is lost** | Chosen. `standby status` then fails on the day of the rotation, while the remedy is easy. |
+
+The first version kept the hashes in a replica's memory, so a restart after the loss of the store forgot them. The test of that also showed that such a promotion printed the year 1 as its time.
+
 ## Speed
 
 The aims are a backup at most 5 s behind at 200,000 writes/s, 10 ms more on the writes' p99, a restore at 70% of the disk's rate, and a promotion within 30 s for ten million gateways.

@@ -41,3 +41,15 @@ In that sitting the stored and acknowledged counts were equal. The first did not
 
 In W2 a synced append takes 3.3-4.1 ms, and so holds about 1.2 MB. With the larger grant appends took 4.3-5.0 ms, and the rate hardly rose. That suggests a cost for each byte, of about 300 MB/s for each of five logs on one file system.
 A run with the logs in memory, or on five disks, would tell. It was not made.
+
+## Against 0.4.0
+
+`c38d5cd4` and `d6833629` ran in turn on 32 cores, for 2 s each.
+
+| writes/s | 0.4.0 | `d6833629` |
+|---|---|---|
+| 300 writers that wait for each answer | 73,155; 84,909; 91,782 | 75,961; 86,273; 83,360 |
+| one such writer | 813; 784; 849 | 768; 875; 881 |
+
+So [the loss that was once seen](patience.md#what-it-costs-others) did not show. In one later run of each, W1 had 251 and 217 thousand writes/s, and [the final runs](figures-of-0.5.0.md#a-wrong-conclusion) showed that the loss is real.
+The clients' processor time for a W1 write was the same on three shared cores: 36 and 42 µs, against 35 and 42. Their profiles are flat apart from system calls.

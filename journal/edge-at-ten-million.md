@@ -117,6 +117,40 @@ At `01957fc3`, `everyday.toml` cost the servers 168, 164 and 163 µs a write, ag
 
 Even with writes at 12 µs and handshakes at the cost of their public keys alone, the sum would be 86. Nothing was changed for this load.
 
+## After fewer replies
+
+An edge that is behind now [says *held* less often](fewer-packets.md), and the kernel spreads gateways over its sockets by their tickets. Each pair below alternated on a quiet machine, at 300,000 offered for 15 s. The second machine was slower. Every audit passed.
+
+| build | thousand writes/s | µs a write | % held |
+|---|---|---|---|
+| `d6833629`, before | 225, 272, 280 | 16.2, 13.6, 13.1 | 32, 16, 10 |
+| `62989788`, fewer replies | 256, 258, 271 | 14.1, 14.1, 13.4 | 5, 2, 2 |
+| `d6833629` | 207, 213, 213 | 17.6, 17.3, 17.3 | 43, 34, 32 |
+| `2df727f4`, and even sockets | 226, 214, 213 | 15.7, 16.4, 16.4 | 13, 17, 19 |
+
+**The rate did not change beyond the noise, and 300,000 is still missed.** So *held* was only about a microsecond of what an edge loses by falling behind. The rest is probably cold memory, since it then has 40,000 writes under way, but that was not measured.
+Four cores allow 13.3 µs a write at the aim, and the edge keeps only 3.5 to 3.65 of them busy. A profile of an overloaded edge, on a shared machine, has no large part left that is this project's own:
+
+| part | % |
+|---|---|
+| The kernel, sending and receiving one datagram each | 41 |
+| AES-GCM with two new keys and the ticket, and SHA-256 | 20 |
+| The core, in and out | 21 |
+| The collector | 7 |
+| Parsing, links and the scheduler | 11 |
+
+In `everyday.toml`, a profile of one edge during the first contacts had half its time in `crypto/tls`'s handshake, of which 58% was public-key work. Nothing was changed for that load.
+
+### Priority credentials
+
+The kernel drops what an edge has no time to read, before anybody knows whose it is.
+
+| option | |
+|---|---|
+| Read everything, and drop after opening the ticket | Not built. It moves the limit, and costs the others their throughput. |
+| Another port | Deployed gateways know only one. |
+| **A mark in the ticket, and a socket filter that reads it** | Chosen. Tickets are opaque to gateways, so none has to change. The mark takes one of the nonce's twelve random bytes, and anybody can copy it, which gains only a place in that socket. |
+
 ## Wrong guesses
 
 - **That the profile showed where a quiet edge's time went.** A quarter was in Go's monitoring thread, which no profile shows. Taking the lock read a clock through a call that wakes that thread. The idle timeouts were blamed first, and removing them changed nothing there.
@@ -127,4 +161,3 @@ Even with writes at 12 µs and handshakes at the cost of their public keys alone
 
 - **The TLS door.** In W2 it takes 2.9 µs a write: 43% in the kernel, 20% in cryptography and under a tenth in the core.
 - **Handshakes** cost 1.1 to 1.2 ms each, spread over the standard library and the kernel. In a drill of 50 s in which every gateway is new, they take more of the edges' time than the writes do.
-- An edge that is short of processor time loses datagrams in the kernel, whoever sent them.

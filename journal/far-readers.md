@@ -46,7 +46,22 @@ On 32 cores, alternated, `go run . run -peer harrowgate -workload W2 -window 7s 
 
 These backlogs fit the old memory of verdicts, so the first column shows only the spreading of pieces. That gains about a tenth at the median, and the ranges overlap. No backlog of over twelve million was timed.
 
-**The target of 1,000,000 is missed just after a restart.** A replica now starts without verifying its old log, and verifies a whole segment before it gives out any entry of it.
-So each backup reads all of the log, however the pieces are divided, and one disk's rate is the limit: 670,000 of these records a second. That follows from the code and fits the bytes counted.
-The summary could list each segment's marks, and its last entry alone could vouch for it. Pieces would then be read before the verification. That was not built.
-The limit should end when the verification does, but a reader that starts then was not timed. `TestVerdictsThatComeLateAreKnownAfterARestart` shows that the log is read under 1.2 times.
+## Just after a restart
+
+A replica starts without verifying its old log. It used to verify a whole segment before it gave out any entry of it. So each backup read all of the log, however the pieces were divided, and one disk's rate was the limit: 670,000 of these records a second.
+
+| change | thousand records/s just after a restart | `bfc9fe8c`, in turn with it |
+|---|---|---|
+| `909a269b`, run as `6af81cfa`: the summary says where entries begin, and a segment's last entry vouches for the rest. The window was 6 s, on 16 cores beside other benchmarks. | 648; 664; 579 | 499; 494; 500 |
+| `3a7e4366`, run as `99147671`: the check also takes only a quarter of the time while there are such readers. | 895; 870; 863 | 538; 562; 611 |
+
+We had expected the first change to be enough, but the check in the background then took most of each disk. Before the restart the last row's build read 1,613, 1,544 and 1,447 thousand, and the old one 1,366, 1,662 and 1,562. Every count was exact.
+Another sitting of that comparison had too short a time limit. Only one of its six runs ended, with 952 thousand for the new build.
+
+Neither change weakens P9. A whole check already kept every good entry before a damaged one on the word of the last entry, and a disk still counts as bad until it has been checked. That can now take four times as long.
+
+The summary grew, and no budget counts it. In a simulator story it took the space that a peer's checkpoint needed, so it is now removed in that case.
+
+**The target of 1,000,000 is still missed just after a restart, and the disks are the limit.** They read 940 to 970 bytes for each record, which is 840 of their 950 MB/s. The reader needs 350.
+By estimate the check takes 280, and indexing the last 256 MiB again 250. The indexing is a fixed amount, so a longer backlog should do better, but none was timed. Giving the check less would leave disks unproved for longer.
+`TestVerdictsThatComeLateAreKnownAfterARestart` shows that a reader itself reads the log under 1.2 times.

@@ -78,3 +78,32 @@ was 11 and 6.
 | cut off from the edges | the whole second, which is less than the links' 2 s timeout | 17, 9 |
 
 Every node served again within 660 ms of a fault's end.
+
+One pass (`1x`) at `a360809`, on a busy shared machine, with 4,000 writes/s and faults that last a second:
+
+| fault | longest gap, primary | backup |
+|---|---|---|
+| none | 12 ms | |
+| orderly stop, crash, failed sync, or a stalled, empty, old or damaged disk | 11 to 30 ms | 8 to 13 ms; stalled disk 103 ms |
+| power loss, pause, partition | 153 to 161 ms | 7 to 12 ms |
+| its file system fills | 335 ms | 77 ms |
+| it can send but not hear | 512 ms | 99 ms |
+| no edge reaches it | the whole second | 6 to 11 ms |
+
+Every node served again within 210 ms of a fault's end.
+
+## Thirty minutes without faults
+
+The one run of [that drill](../docs/internals/faults.md#thirty-minutes-without-faults) is of the first release (`c116a7f`), and **has not been repeated on a later version**. It had 20 cores of a 32-core
+AMD EPYC virtual machine, with the simulator on the other 12:
+
+| what | result |
+|---|---|
+| changes of view or status | none |
+| audit | passed: 269,823,816 records, at 149,984 writes/s, with none rejected, unknown or pending |
+| latency | p50 14 ms, p99 60 ms, worst 375 ms; p99 of the worst 10 s, 143 ms |
+| longest gap in acknowledgements | 28 ms |
+| each replica's peak memory | 204 to 212 MiB |
+
+After 1,310 s the typical p99 of 10 s rose in one step, from about 45 ms to about 105. The simulator slowed by a fifth at the
+same moment, so the likely cause is the machine's host. That was not traced.

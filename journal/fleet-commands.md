@@ -73,10 +73,25 @@ These runs alternated two commits on a quiet AMD EPYC of 32 cores. The commits d
 A third run of each passed the 60 s that I had allowed for the script, and gave no figures. The others took 52 to 56 s, mostly outside the timed steps. With the whole cluster on two cores of a shared machine, sending took 4.7 and 6.8 s.
 
 Those runs raised the limit on topics. With default limits and a million credentials issued with `--follow`, one run on the shared machine sent in 1.7 s, listed in 0.5 s and cancelled in 20 ms, with exactly one record for each. Issuing took 253 s, in two runs.
-Everything after the issuing took under a minute, of which the final count took 8 s. So the two runs that passed 60 s are still unexplained.
+Everything after the issuing took under a minute, of which the final count took 8 s. The two runs that passed 60 s probably just met that limit, which was only a tenth above the others' time. No later run has hung.
 
 A complete repeat sends one part, so about 1.7 s of each send is reading and checking the list, and 0.6 s is the cluster's. I left the list's reader alone, since the total is a quarter of the target.
 On the shared machine, `BenchmarkRecipient` takes 1.1 µs to send, permit and confirm one recipient, which is 15 bytes of a checkpoint. At 100,000 a second that is a ninth of the goroutine that applies the log.
 
 `drill scenarios/orders.toml` has 2,000 gateways with power cuts, through a killed primary, a frozen edge, a partition and a power loss of all replicas. Its first run failed the audit as told above. In that run the primary's memory also peaked at 8 GiB, against 200 MiB for the others, which is the size of a buffer for huge pages that has since been removed.
 The second passed, with 33,072 fates and no such peak. Both were on the shared machine, and the drill itself ran seconds late, so their lags say little.
+
+## The apply loop at a million recipients
+
+On thirty machines, a million fleet commands were heard with a p99 of 9.8 s, where the aim is 2. The first group's apply loop was fully busy for 10 s, so the estimate of 1.1 µs above was far too low.
+Its profile had confirmations at 40%, the review of missed recipients at 19%, and storing at 17%. A request for the status starts such a review.
+
+`go test ./internal/lab/largefleet -run - -bench FleetCommand -benchtime 1x -gateways 2000000 -commanded 0.5` repeats that work in one process. Each row adds one change, and is a single run on three cores of a shared machine.
+
+| ns for a recipient | store | hand over | confirm |
+|---|---|---|---|
+| before | 859 | 3,373 | 4,756 |
+| a review gives way to deliveries | 549 | 1,291 | 3,175 |
+| each step prefetches for 32 recipients, `e5d973df` | 462 | 801 | 1,811 |
+
+The first change does not touch storing, so that column's fall from 859 to 549 shows the noise. A slower review at all times would have been simpler, but a million recipients would then take minutes to show as missed.

@@ -45,8 +45,10 @@ The tables have only hashes, so the asker brings the names. A replica looks up 4
 | from the register, all listed | 8.0; 9.5; 8.0 |
 | from `--list` | 20.6; 18.5; 13.3 |
 
-`--list` misses the target of 10 s, in the parser of lists. The first guess was its regular expressions, and commit d8eba358 says so wrongly: guarding them gained 2 s.
-A profile then showed the map that finds repeats, and a flat index gained 5 s more. Asking while parsing is the next step.
+`--list` missed the target of 10 s, in the parser of lists. The first guess was its regular expressions, and commit d8eba358 says so wrongly: guarding them gained 2 s.
+A profile then showed the map that finds repeats, and a flat index gained 5 s more.
+Over half of the parser's remaining time was that index's cache misses. `6dc56474` sizes it first and prefetches 32 names at a time, which took `BenchmarkParse` from 7.2 and 7.3 s to 3.5 and 4.3, on three shared cores.
+Asking while parsing was not built, so a list with a bad row is still refused before anything is printed.
 
 ## Newest records
 

@@ -43,7 +43,28 @@ That also gave commits that go back, which KafkaJS needs for every seek.
 
 The versions were read against the requests' definitions in Apache Kafka's repository (`clients/src/main/resources/common/message`). Each range ends before the first version with a feature that edges lack.
 Of 1,200 seeds with `-focus kafka,any`, two failed, in the oracles of fleet commands and of splits. All nine planted bugs were caught within 100 seeds of `-focus kafka`.
-A folder that 0.4.0 had made and run served kcat without a change. No Java client could be installed.
+A folder that 0.4.0 had made and run served kcat without a change.
+
+## An independent test
+
+A model that had written none of the door ran seven consumers with their defaults beside the PostgreSQL sink, and compared what each got with the gateways' acknowledgements and the log.
+They were kcat, franz-go, Sarama, KafkaJS, and Apache's Java client in three ways: as a group, with `read_committed` and the cooperative assignor, and with assigned partitions.
+The Java client is `kafka-clients-3.6.0.jar` from conda-forge's package `trino-server` 434. That is 750 MB, so CI does not run it.
+
+The runs had killed primaries and edges, a power cut, a split, a restore from a backup, and revocations. Once the faults had ended, no client lacked a record or had a wrong one. Two faults stopped clients while they lasted:
+
+| fault | what happened | now |
+|---|---|---|
+| An edge is cut off from one group. | It kept that group's partitions and its consumer groups, and five of the seven stopped. | Each door's hello says which groups it reaches, and work goes to those that lack the fewest. All seven caught up within 10 s. |
+| Two edges are stopped in turn. | The Java client had asked for the brokers while the first was down, and never again. It stopped with the second. | The one edge that is left names the other too. |
+
+The second took three tries:
+
+| option | result |
+|---|---|
+| Fail one fetch when an edge returns, so that the client asks again (`4f0da817`). | The Java client ignored that error when its group rebalanced at the same moment, which an edge's return causes. |
+| Go on listing the absent edge. | Sarama kept to it as its coordinator, for all of 50 s. |
+| **List it under another id.** | Six clients caught up within 7 s, four times of four. KafkaJS took 4, 11, 35 and over 45 s, in which it dialled the dead edge until it restarted itself. It was as slow with the other two options. |
 
 ## Speed
 

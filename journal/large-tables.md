@@ -38,7 +38,7 @@ At first all seven strands were written at once. They then took every core, and 
 | `8b1d3d00` | 1,425 | 3,793 |
 | `4b6cf156`, which also [scouts](parallel-apply.md) | 692 | 957 |
 
-So a small budget still costs something. But the sweep's rules are unchanged, and they allow it about 200,000 topics a second at most, which is now about a tenth of the loop's time at any size.
+So a small budget still costs something. But the sweep's rules are unchanged, and they allow it about 200,000 topics a second at most, which seemed to be about a tenth of the loop's time at any size. [First releases cost far more](sweep-aside.md).
 The second row's benchmark begins with an empty log, so its sweep has nothing to release for the first fifth of the run.
 
 ## At full size
@@ -65,7 +65,18 @@ A page now needs 512 bytes, and the writer and the apply loop no longer change a
 | peak, MiB | 6,916; 6,905; 6,895 | 6,790; 6,786; 6,798 |
 
 So a state that was just loaded never showed the 419 ms. That figure is from `BenchmarkState`, whose heap probably has to fault in new memory for the copies.
-It was run again only once each way, on a busy shared machine with a fifth listening: 692 ms before, and 277 after. **That does not show the target of 50 ms to be met.**
+It was run again only once each way, on a busy shared machine with a fifth listening: 692 ms before, and 277 after.
+
+Since `ceedeba7` another goroutine touches that memory first. `BenchmarkState -listening 0.2 -writes 1000000 -seed 31` then alternated on eight cores, beside two other benchmarks on other cores:
+
+| during the checkpoint | `bfc9fe8c` | `6af81cfa` |
+|---|---|---|
+| entries fell behind by, ms | 28, 34, 26 | 26, 30, 19 |
+| µs a write | 2.10, 1.85, 2.09 | 1.76, 1.77, 1.74 |
+| µs a write just before it | 1.00, 0.91, 1.18 | 0.82, 0.96, 0.88 |
+| peak, MiB | 5,632; 5,624; 5,652 | 5,658; 5,668; 5,665 |
+
+Both builds meet the target of 50 ms there, so the 277 ms were most likely the busy machine's. Writes were quicker outside the checkpoint too, so these runs do not show what the change gains by itself. The case in which all gateways listen was not run again.
 
 ## What was not built
 

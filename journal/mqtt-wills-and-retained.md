@@ -33,13 +33,16 @@ What went wrong:
 
 They are a copy in the state, ordered by topic. Holding their records in the log would have tied them to every rule of retention.
 A subscription that starts in the past would get the latest value and then its history. So the query leaves out what the subscriber will meet in the log, and those records get RETAIN there.
-Merging one topic's messages across groups needs tombstones and a common order, and was not built.
+Each group keeps its own gateways' messages, and the edge merges their pages by topic and takes the newest by date. So a cleared topic keeps its time. The first version waited for every group, and so let one that was down stop the others' records. It now waits for 10 s.
 
 ## Shared subscriptions
 
 A named consumer's shares cannot have a filter, and fence their old reader at once, which repeats its records in flight whenever a member joins.
 So each of 8 shares has an ordinary position, and the session table deals them: a share moves when its member gives it up or is gone.
 Each share reads the whole filter, because a read that brings no records does not move a position, and a share without gateways would hold the log for ever. That costs 8 reads of each record.
+
+On a full disk no lease runs out, so a member at a dead edge kept its shares, and their records could keep the disk full. Logging renewals there would grow the log without end, and ending the whole lease would cost an entry for every 64 connections.
+So edges call the primary without the log, it names the members at an edge that has missed nine calls of another, and only their end is logged. With real processes, the other member had read all 1,920 records 26 s after the disk had filled.
 
 ## Delivery at QoS 2
 
@@ -63,7 +66,19 @@ The host was contended: the machine's processors waited for 17 to 173 s in all d
 | with every message retained | 100, 118, 153 | 91, 86, 84 | 4.0, 3.9, 3.7 |
 
 Any cost of the unused features, or of wills, is within that noise. Retaining costs about a quarter more processor time, and doubles the apply lane's.
-Shared subscriptions, delivery at QoS 2 and WebSockets were not measured.
+
+## Cost of the ways to deliver
+
+One MQTT.js client read a backlog of 20,000 records of 190 bytes. It shared three cores of a busy machine with the edge and three replicas. The four ways took turns.
+
+| three runs | thousand records/s | edge's µs for a record | replicas' |
+|---|---|---|---|
+| QoS 1 | 57, 53, 43 | 6.5, 6, 9 | 20, 22, 26 |
+| shared, with one member | 43, 40, 46 | 12, 11.5, 9.5 | 32, 30, 27 |
+| over a WebSocket | 17, 17, 17 | 24, 24, 25 | 60, 42, 61 |
+| QoS 2 | 1.8, 2.0, 1.9 | 76, 77, 78 | 212, 248, 242 |
+
+An earlier sitting, with 60,000 records and beside other tests, gave QoS 2 only 0.9 in both its runs, and WebSockets 13 and 23. Neither has been profiled or tuned.
 
 ## Stock clients
 
@@ -78,3 +93,49 @@ One run on three replicas and two edges, with one edge killed twice and the prim
 | A Mosquitto bridge with default notifications | Its retained message arrived, and its will after it was killed. |
 | Node-RED, subscribed at QoS 2, publishing retained | It answered a command after the kills. |
 | `mosquitto_sub -c -q 2` | It printed "The connection was lost" at the first kill, and got nothing more. It exits in the same way when Mosquitto is killed under TLS. |
+
+## An independent test
+
+A model that had written none of this ran MQTT.js 5.18, Node-RED 4.1, Paho for Python, `mosquitto_pub` and a Mosquitto bridge through killed and frozen edges and primaries, power cuts, splits, a restore and a revocation.
+They used wills, retained messages, shared subscriptions, QoS 2 in both directions, topic aliases, WebSockets and a fresh response topic for each request. Their acknowledgements were compared with the log, and the log with what subscribers got.
+Four bugs gave wrong answers. None shows with a client that is written by hand from the standard, as the simulator's is:
+
+- [MQTT.js never came back after a refusal.](bugs/mqtt-passing-refusal-is-final.md)
+- [Node-RED dropped commands that matched two filters.](bugs/mqtt-two-identifiers-dropped.md) Another model found this one.
+- [A connected device's status said `offline`.](bugs/mqtt-will-of-a-client-without-identifier.md)
+- [A message at QoS 2 was lost after a split.](bugs/mqtt-session-absent-on-several-groups.md)
+
+### The interoperability suite
+
+Eclipse's `paho.mqtt.testing` could be read here, but not fetched. So its 38 cases were written anew for a bare client with gateways' credentials, partly from memory.
+They give Mosquitto 2.0.11 30 and version 0.4.0 18, which are the figures reported earlier for the suite itself. This version passes **27**: all 11 for MQTT 3.1.1, and 16 of the 27 for MQTT 5.
+
+| cases that fail | why |
+|---|---|
+| Retained messages, payload format, subscription options, flow control to the client | Only the QoS of delivery: records do not keep the one that they were published with. |
+| User properties | The edge adds its own. |
+| Refused subscription | It wants 0x80, and gets 0x87. |
+| Shared subscriptions | Its clients both publish and share, and no role may do both. |
+| Subscription identifiers | It wants one copy with both, and a gateway's `a/#` to match `a`. Mosquitto fails it too. |
+| The server's topic aliases, the server's keep-alive, closing at the Receive Maximum | The edge does none of these. Nor does Mosquitto. |
+
+### The death of 200,000 connections
+
+`go run ./bench/wills` kills edges whose clients all have retained wills, while other gateways write 2,000 times a second through the one that is left. A process here may have 20,000 open files, so 200,000 clients took eleven edges, which were killed together.
+These are single runs, with all nodes and clients on three cores of a busy machine. The figures are the p99 of each 5 s, in milliseconds.
+
+| clients | before | as the edges die | while their connections end and the wills are stored | afterwards | wills stored, once each |
+|---|---|---|---|---|---|
+| 18,000 | 18, 9, 10 | 10, 11, 10 | 39, 24 | 7 to 12, and once 236 | 19 to 20 s after the death |
+| 200,000 | 17, 17, 40 | 118, 10, 13 | 62, 20, 64, 96, 57 | 9, 63, 16, 10 | 18 to 38 s after |
+
+The median stayed between 4 and 7 ms, but for 12 while the same cores closed 400,000 sockets. No write waited over 133 ms while the wills were stored. So writes go on, but the p99 rises by about 50 ms; how much of that is the shared cores is not known.
+
+### What was not built
+
+| gap | why |
+|---|---|
+| Response topics that go by themselves | Deleting released topics would not help. A gateway's hold keeps a response once its filter's position has given way, so it is never released. And each deletion makes readers' notices of loss vaguer. It needs topics that are declared to be temporary. |
+| `a/#` matching `a` for gateways | A gateway's position outlasts its sessions and certificates, and its prefix cannot change. A narrower certificate would then be refused for good, or would get its commands again. |
+| A burst of over 16 MiB at QoS 2 | Its PUBRELs lie behind the messages, so any bound cuts some burst. MQTT 5 has the server close such a connection much sooner. |
+| A refused message in MQTT 3.1.1 | The only other answer is a PUBACK, which would say that it was stored. |

@@ -42,3 +42,6 @@ The comparison needs both sides whole, so a reread is now one transaction.
 | the sink, `ac7aa31f` | 458, 503, 448 | 541, 631, 603 | 84.7%, 79.7%, 74.3% |
 
 The aim is 80%, so the median just misses it, and the two ranges overlap. That pgx's encoding was the limit was a guess, with no profile. The sink's time also has its start, a commit each second, and the move of its position. The benchmark's other two sizes were not run.
+
+Timers then showed that the sink spent 9 to 17% of each `COPY` on reading and encoding, on three shared cores. Each batch stopped it for 1 to 3 ms, and the socket holds only about 1 ms of PostgreSQL's work.
+Since `b3e50729` a second goroutine prepares the next batch meanwhile. With a million records on those cores, one run before and one after gave 299 and 419 thousand rows/s, while `COPY` gave 511 and 431. Three later runs on 16 cores of a busy machine gave 87%, 63% and 68% of `COPY`. So the aim is still missed, and no alternated runs show the gain.

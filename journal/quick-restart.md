@@ -12,7 +12,7 @@ and replayed up to eight times the checkpoint's size of log. With ten million ga
 | Verify it faster | It is bound by the disk, and grows with the log. |
 | Treat it as a hole until it has been read | A replica with a hole does not rejoin, and would fetch what it already has. |
 | Save the whole index at each checkpoint | That is 24 MB or more each time, and an entry would be served on its own checksum, which does not show that it is of this log. |
-| **Save each closed segment's first and last sums, and check a segment when it is first read** | Chosen. It takes 72 bytes for each 64 MiB, and every entry that is served has been linked to the checkpoint. |
+| **Save each closed segment's first and last sums, and check a segment when it is first read** | Chosen. It takes 72 bytes for each 64 MiB, and every entry that is served has been linked to the checkpoint. A first read [now checks only the last entry](far-readers.md#just-after-a-restart), which takes about 1 KiB. |
 
 A replica can now vote with damage that it has yet to find. One that is running always could, and the [model](model-check.md#voting-before-the-older-log-has-been-checked) shows what must hold: the disk counts as bad until it has been checked.
 So it is not whole until then, and `status --wait` and moves wait. A rolling restart therefore takes as long as before, though each replica is back in its quorum much sooner.

@@ -158,7 +158,7 @@ A target is met only if its worst run meets it.
 | Rebuild 65,536 sessions in 1 s, and 1,048,576 in 8 s | met | 0.39 s at worst for 65,000, and [1.9, 2.1, 2.2 s for 1,040,000](rebuilding.md#figures) (`1973ad1`). Both include a checkpoint's transfer. |
 | A consumer catches up at 2,000,000 records/s | **missed** | 1.20-1.66 million over both sittings; 2.05-2.56 in the first once the writers had stopped. It shares its process with the load, and its cores and disk with everything. |
 | Writers' p99 within 25% meanwhile | **missed** | At worst 34% above the same round's run with no event, and 64% above its own "before". [Whether the disk or the cores cause it](consumer-catch-up.md#from-one-million-records-a-second-to-two) was not traced. |
-| No needless view change in 30 minutes at full load, in overload, or on 2 cores | met at full load; shorter runs only for the other two | [Thirty minutes at 150,000 writes/s](../docs/internals/faults.md#thirty-minutes-without-faults) had none. [Five minutes of `overload`](timeouts-under-starvation.md#later-runs) had none on 8 cores (300,000 writes/s of 1,024 bytes) or on 2 (86,000/s) at `05e3571`, and nor had 18 minutes of an overloaded drill on 2 cores at `afdc145` (one run each, shared). |
+| No needless view change in 30 minutes at full load, in overload, or on 2 cores | met at full load; shorter runs only for the other two | [Thirty minutes at 150,000 writes/s](faults.md#thirty-minutes-without-faults) had none. [Five minutes of `overload`](timeouts-under-starvation.md#later-runs) had none on 8 cores (300,000 writes/s of 1,024 bytes) or on 2 (86,000/s) at `05e3571`, and nor had 18 minutes of an overloaded drill on 2 cores at `afdc145` (one run each, shared). |
 | Timers suit replicas 20 ms apart | met | [Three sites](#faults-under-the-fleet) kept their view until one was cut off. |
 | Past saturation, memory is bounded and the excess is told to retry | met | [660 MiB at most](#past-saturation), and 678 MiB in the five minutes on 8 cores. |
 | Past saturation, throughput holds | **missed** | 70-84% of W2's, with pauses of up to 0.9 s. [At 256 bytes that is the generator starting](memory-in-overload.md#where-that-throughput-goes): a lighter one lost nothing. At 1,024 bytes it still lost 7-31%, and edges copy such frames twice (`9e76a98`, shared). See also the overloaded [`steady`](#300000-gateways-on-one-machine). |

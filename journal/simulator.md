@@ -276,3 +276,37 @@ Seed 5048 reported two entries at one op, which suggested a fork. There was only
 
 After the fixes, none of 20,600 new seeds failed. Two planted bugs passed every story and 1,500 seeds, and each now has a story of its own.
 One more, a primary that goes by its own memory when limits grow, is first caught by seed 1150, so a change in the draws could hide it.
+
+## The sweep of 0.5.0
+
+The aim was a million new seeds. 283,348 ran, at idle priority on a shared machine, in blocks from 200,000,000: 105,258 ordinary ones, 38,831 with `-moves`, and 139,259 with one to three themes.
+
+| commit | seeds | failed | causes |
+|---|---|---|---|
+| `f100ea50` | 19,245 | 3 | [A member never learned its shares](bugs/member-never-learns-its-shares.md). [A backup asked only for a released entry](bugs/primary-mends-only-its-first-hole.md#a-second-case). The oracle called a subscriber stalled that was getting older records. |
+| `927cbe65`, `0d82b3e7`, `6af81cfa`, `accaea15` | 3,049, 6,645, 12,073 and 2,730 | 0 | |
+| `fc94d86c` | 26,822 | 2 | [Members stopped while a new deal waited](bugs/member-never-learns-its-shares.md). The oracle misjudged a jump of the clock at the switch to format 5. |
+| `733c4733` | 24,254 | 1 | [A position stayed closed on a full disk](bugs/member-never-learns-its-shares.md). |
+| `a3521725` | 5,348 | 1 | A simulated worker's cursor lacked the cluster's id. |
+| `93ae9730` | 36,773 | 4 | That again. [An edge kept its readers](bugs/edge-that-can-open-no-link-keeps-its-readers.md). The oracle required order of a packet on an ended connection. **Open:** [a backup keeps its last segment](bugs/backup-keeps-its-last-segment.md). |
+| `06aa0319` | 52,710 | 3 | Simulated Kafka members kept to a cut-off edge. The oracle refused a true `truncated` for a cursor of format 4. It forgot a bit that was flipped during a copy. |
+| `3ea5fb4f` | 93,699 | 3 | The oracle missed acknowledgements after a fork. **Open:** 200402010 [chases checkpoints](bugs/backup-chases-checkpoints.md), and [a salvaged log lacks its first entry](bugs/salvaged-log-lacks-its-first-entry.md). |
+
+### Cheaper seeds
+
+Each figure is one run's processor time for the same 50 seeds, on a busy machine, so compare only within a row. All printed the same counts of paths.
+
+| change | before | after |
+|---|---|---|
+| The oracle looks up MQTT positions' names, and no longer formats them | 19.0 s | 12.9 s |
+| One process for each core, in place of four cores in one | 16.9 s | 12.9 s |
+| A build with `-pgo` | 14.3 s | 11.0 s |
+
+A fixed heap of 350 MiB gained as much again on those seeds, but a longer sweep then spent a third of its time collecting garbage. The first guess was that some seeds are large.
+The simulator was also leaking: some runs with splits left a coroutine suspended, which kept the whole world. The rest of the profile is flat.
+
+### Planted bugs
+
+With a build for each bug, the whole list was too dear to run. One build now holds nearly all, and a run can first try whatever caught each bug before.
+The first whole run missed 19 of 414. Three of those had come to change little or nothing, because a second rule covers the same case, and were rewritten.
+The rest now name a unit test, since a catch by one rare seed is lost whenever the draws shift.

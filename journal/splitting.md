@@ -30,8 +30,8 @@ Pruning goes by keys in the tables' order, since elements' numbers differ after 
 ## Handing connections over
 
 Four doors keep state for each connection under its group's lock. Moving that between two locks would have changed all four.
-Instead the child's core shares its parent's lock on edges that run through the split, and the parent's core passes calls on. The datagram door keeps its guard against replays too.
-The price is that such an edge gains no parallelism until it restarts. That cost has not been measured.
+So at first the child's core shared its parent's lock on edges that ran through the split, and the parent's core passed calls on.
+Such an edge gained no parallelism until it restarted. That design, last in `5abd172d`, has since been [replaced](#a-lock-for-the-child).
 
 The design had a result "moved" for a request that is ordered after the fork. It is not needed. An edge hears of the split first, and sends every unanswered request to the child, as after a failover.
 
@@ -48,6 +48,23 @@ Each group's own log decides its splits, and the groups pass the whole map to ea
 
 Sites are now facts in the directory, because two operators could otherwise break the rule for sites between them. Replicas' present addresses are not, and `moved*.json` stays:
 a cold start needs addresses before any log, so a copy in the directory would replace nothing. Nor would it help an edge that was down throughout a resize of group 0. The new primary now calls each edge instead.
+
+Trying two operators with two copies of the folder showed that moves were the gap, and not resizes or splits. A command followed a moved replica's admin port, but decided by its own file.
+
+| with an older folder | what happened | now |
+|---|---|---|
+| `move` | It put two replicas of a group on one host. | Every command first takes the replicas' moves into its copy of the file. |
+| `replace` | It made a folder for the host that the replica had left. | The same. |
+| Two moves at once | Neither command can know of the other. | The primary checks hosts and sites at the take-over. |
+| Every replica had moved | An edge that had been down could not find the group. | A primary that has moved calls the edges too, and they tell operators. |
+
+Putting the addresses in the directory would have mended only the first two, and would have made a move depend on group 0.
+
+## A standby and a split
+
+A standby that gave itself the new group would need hosts, ports and certificates, which only an operator has. So `standby grow` stays, and the rule is that nothing is silent.
+Two cases were. A standby's replica that restarted without its store forgot the split, and reported that it could be promoted. It now reads the map from its own log.
+And a promotion whose new group had only its parent's log printed just an older time for it. Salvages, restores and promotions now say that the group has no write from after its split.
 
 ## The wait
 
@@ -90,10 +107,13 @@ Splits first ran only beside plain faults. Adding clock faults, small disks, sal
 |---|---|---|
 | A damaged disk of a parent could not be salvaged until its child served, since the floor stood still. | `split,full-disk`, one seed in 100 | `TestADamagedDiskOfAParentIsSalvagedBeforeItsChildServes` |
 | A child's disk that ended at its first entry, which has no commit number, was refused as the parent's. | `split,full-disk,salvage`, four in 150 | `TestAChildIsSalvagedAtEachOfItsFirstEntries` |
+| A child's salvage named its parent's intact records as lost, since it counted offsets only among the records that a child keeps. | `split,salvage,full-disk`, two in 500 | `TestAChildsSalvageNamesNoIntactRecordOfItsParentsAsLost` |
 | The MQTT door took a moved client's expiry from the parent's clock. That was 0 on an edge that had heard no serving parent, so the message was stored as expired. | `split,salvage`, one in 150 | `TestAMovedClientGoesByItsNewGroupsClockOnceThatIsKnown` |
 | The HTTPS door did the same with deadlines, on a connection from before the split. | searching the doors for the same mistake | `TestACallerThatASplitHasMovedGoesByItsNewGroupsClock` |
 
-The last two are the price of letting doors go on calling the parent's core.
+The last two were the price of letting doors go on calling the parent's core.
+
+Running splits after an upgrade found [a fault of shares](bugs/share-left-at-a-skipped-number.md) that needed no split: the simulator had never run shares in format 4.
 
 ## A child takes no time from its parent after the fork
 
@@ -134,16 +154,62 @@ The aim of giving back half the memory is missed. With a million gateways, a res
 
 Neither was built. Compacting the tables without a restart was not built either: a fleet that is being split is growing, and uses the free elements.
 
-## The shared lock stays
+## A lock for the child
 
-A datagram write holds an edge's lock for about 2 µs, of 12 to 15 µs in all (see [the edge at ten million](edge-at-ten-million.md)). So the lock would limit an edge at about 500,000 writes/s, which takes seven cores.
-That is an estimate. The edge had the same limit before the split, and more edges or a restart lift it. Capacity after splits has not been measured.
+With a shared lock, an edge that ran through splits had one lock for all groups. The manual asked for a restart, which costs every gateway a handshake.
+
+| option | why not, or why |
+|---|---|
+| Give only datagrams and new connections to the child's lock. | One old connection that the child's core serves keeps the locks tied. |
+| Share the lock, move every connection in the background, and then part the locks. | It needs all that the next option does, and a second phase. |
+| **Each connection knows its present lock, and a hand-over takes both.** | Chosen, in `24dab940`. The core's passing on of calls is deleted. |
+
+Three things in the doors had been guarded by the shared lock. Frames are now staged for each group, and join a stream's one outlet in order. The MQTT lease's keeper has its own mutex.
+The guard against replays is copied, since a new one would have cost each moved gateway a round trip.
+
+`BenchmarkOneEdgeAfterSplits` in `test` has 2,000 gateways write over TLS through one edge, without pause, and checks every offset. All processes share one quiet machine of 32 cores.
+The two commits ran alternately. Each figure is thousands of writes/s, in each of three runs.
+
+| commit | one group | split into four | then the edge restarted |
+|---|---|---|---|
+| `5abd172d`, shared lock | 809, 859, 962 | 764, 856, 779 | 922, 1,092, 894 |
+| `24dab940`, a lock for each | 863, 955, 909 | **952, 1,132, 1,004** | 915, 1,069, 991 |
+
+So the change by itself gains 1.29 times at the median, and a restart no longer gains anything. With the shared lock, splitting had made this edge slower.
+Four groups carry little more than one here, with the gateways, the edge and twelve replicas on the same cores and disk. Datagrams were not measured.
 
 ## The scenario `growth`
 
 Two runs at full scale, with a new replica struck while it copies and each new first primary struck, passed their audits with 483,903 records each.
 The machine's load was 80 to 140, and the drill itself ran 5 and 7 s late at its p99, so their latencies say nothing.
 
-## Open
+Later, on four cores of a machine whose load was 160, the full scale **failed**: 73,368 writes were still pending at the end, and none was lost, doubled or out of order. The drill itself ran 41 s late.
+The new locks were the suspect, but `d6833629` failed alike there, with 90,656 pending. Both runs used about 520 s of processor time in 130 s, which is all four cores.
+At `--scale 0.3` on those cores, `733c4733` passed with 144,633 writes and all 21 faults and changes.
 
-Seed 52000251 with `-focus split,salvage,full-disk` still fails. A salvage applied a survivor's uncommitted fork, and then refused the disk for having more groups than `cluster.toml`. Cutting the fork off would be wrong if it had been committed elsewhere.
+On 16 shared cores, `c1cd139a` passed at full scale in its one run: 483,903 writes, none rejected, unknown or pending, with all 21.
+The load rose to 98, and the drill ran 8.8 s late at its p99. So the meters' p99 of 7.7 s says nothing, and this scenario's latency has yet to be measured on a quiet machine.
+
+## A disk that ends with a fork
+
+In seed 52000251 (`-focus split,salvage,full-disk`) a salvage applied a survivor's uncommitted fork, and then refused the disk for having more groups than `cluster.toml`.
+
+| option | verdict |
+|---|---|
+| Keep the fork, like any other uncommitted entry. | Half the gateways then belong to a child that may never have begun, and whose disks may end before the fork. |
+| **Keep it only if the cluster's map confirms it, and otherwise end the log before it.** | Chosen. |
+
+The second had been rejected at first, since the fork may have been committed elsewhere. But so it may for a disk that is one entry shorter, and that was always accepted.
+The command asks the child, the edges and the other groups for the map, and says so when it calls a split off.
+
+Writing the rule showed two more faults. An uncommitted fork that a later primary had replaced was accepted, since the number of groups matched, so parent and child disagreed on the last shared commit number.
+And a *committed* fork was refused if no other node ran. That one is now written into `cluster.toml`.
+
+## Counting the shared log once
+
+| figure | options | choice |
+|---|---|---|
+| Lag | Count the shared log in the parent alone; drop the second count in the command; halve it on each side. | Halve it. The first two show 0 for a child that has unread records, and the second does not mend the metric. |
+| Topics | Keep each topic's count at the split; drop the rows that another row includes. | Drop the rows. The count would take 8 bytes for each topic, and a comparison on every write. A topic that both sides go on writing keeps two rows, each with its next offset. |
+
+`publish` without a credential issues a new name for each run. It ended in `@group-G` only once the cluster had several groups, so a first split served half of the earlier runs from the child. Now it always does.

@@ -74,6 +74,19 @@ One round trip means that a write leaves before the client can learn of a salvag
 
 A repeat that is on its way when the greeting comes spoils the second proof. So a hinted registration waits once for the handshake.
 
+### When commit numbers go back
+
+A salvage of one group keeps the cluster's id. If a wrong clock had put the old numbers above the new ones, every gateway's first write was answered `invalid`, and given up.
+
+| option | |
+|---|---|
+| Add `refused for` to `invalid` | Wrong. That refusal ends when the log passes the `since`. In the test, a late copy then stored the write a second time. |
+| Skip the log's numbers past the `since` | One gateway could use up all numbers. |
+| Name the history in the nonce | Needs no state, but changes the answer, the saved voucher and both clients, and misses disks that were put back without a salvage. Not built. |
+| **Bar the nonce, in a voucher's place** | Chosen. It needs no new table, limit or checkpoint section, and no search until a group has barred something. |
+
+The other unknown outcomes remain, since [no client can tell them](../docs/reference/vouchers.md#after-a-salvage) from writes that ran.
+
 ## Writes that are refused
 
 The first version made three outcomes worse. A write after a pause ended as "may have run" on a full disk, with a revoked credential, and with no replica running. A test on real processes showed all three.
@@ -89,7 +102,7 @@ Counting is proof only where nothing else makes copies, so the Go client does it
 ## Tests
 
 The simulator's oracle requires that a write which is sent without asking first is never given up unless it ran, that no registration passes a newer session, and that no write runs on both sides of a salvage.
-Nineteen bugs are planted: thirteen are caught by the simulator's stories, and six by tests of the table or the client's core, since no simulated run lasts for a term.
+Twenty-one bugs are planted: thirteen are caught by the simulator's stories, and eight by tests of the table or the client's core, since no simulated run lasts for a term.
 Two were missed at first. No check forbade a late registration to pass a newer session, and in no story did a client believe that its old session was still there.
 
 Three limits are back where they were: a p50 of 1.5 round trips in two tests on bad links, and the speed simulator's 60 ms.

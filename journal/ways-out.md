@@ -32,3 +32,24 @@ Alternated on 32 cores, in thousands of records of 190 bytes a second. The secon
 It is the slowest. The first guess was that its answers of 256 KiB make a replica decode each entry several times. A profile on a shared machine showed that reading takes only 8% of the replicas' time.
 Most of the rest is replication: the session is checked and its position is advanced in one commit after another. That cost goes with time and not with records, and a cluster with writers makes those commits anyway.
 At the edge, 14% went to searching for a free packet id, and 16% to growing the output buffer.
+
+Three changes followed, in `7c880fca`. Each row adds one, and is a single run on three cores of a shared machine.
+
+| | thousand records/s | edge, µs | replicas, µs |
+|---|---|---|---|
+| before | 114 | 4.5 | 10.0 |
+| a consumer's recent packet ids are a bit set | 136 | 4.0 | 9.3 |
+| the output buffer grows eightfold at a time | 135 | 3.5 | 8.7 |
+| a consumer that took a large answer within 50 ms gets 1 MiB next | 196 | 2.7 | 5.7 |
+
+So the size of an answer did matter, though not for the reason first guessed: each answer waits for a commit that checks the session. Slow subscribers keep the small answers, which bounds what they hold of the edge's memory.
+Reading, checking and sending still take turns. Reading ahead would overlap them, and was not built.
+
+## Against 0.4.0
+
+`bench/ways/run.sh files` ran three times for `c38d5cd4` and for `d6833629`, in turn on 32 cores. Two rows had become slower.
+
+| ms | 0.4.0 | `d6833629` | likely cause |
+|---|---|---|---|
+| `consume --json` of 2,000,000 records into a file | 1,722; 1,380; 1,454 | 1,903; 1,814; 1,710 | Each line now also has a view, a group and a cursor, and is a quarter longer. |
+| `consume` of one record | 23, 17, 15 | 26, 22, 22 | The program has more libraries to initialise. None takes much over 1 ms. |

@@ -1,7 +1,7 @@
 # Whole fleets on version 0.3.0
 
 Rules that had been tuned on a few busy gateways failed with 300,000, so each redesign was run again with the whole fleet, default settings and real faults.
-[Performance](../docs/performance.md#method) describes the machines. *Small* below means ten edge machines of 4 cores, and *large* twelve of 8.
+[The figures of 0.3.0](figures-of-0.3.0.md#method) describe the machines. *Small* below means ten edge machines of 4 cores, and *large* twelve of 8.
 
 Unless a scenario is named, the fleet is `steady`'s with `skew = 4` on its meters, and one consumer of them. Every audit below passed, unless its run says otherwise. Times are the meters' p99 in ms, for each 10 s from 30 s.
 

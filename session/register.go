@@ -43,7 +43,7 @@ const (
 	Busy
 	// Full: every slot holds an active session. Retry later.
 	Full
-	// SinceAhead: Since is not yet committed.
+	// SinceAhead: Since is not yet committed, or was not when the nonce was barred.
 	SinceAhead
 	// BadWindow: Window is out of range.
 	BadWindow
@@ -60,6 +60,7 @@ type Admission struct {
 	Session    ID            // Opened, TookOver, Resumed, Passing
 	Window     int           // Opened, TookOver, Resumed, Passing
 	Yielded    bool          // Opened, TookOver, Resumed: it ends whenever its slot is wanted
+	Barred     bool          // SinceAhead: no copy can open a session within the term of the voucher that was asked for
 	Receipt    Receipt       // Outdated: what ran under this nonce
 	RetryAfter time.Duration // Busy, Full: when the session in the way could be displaced
 	Voucher    time.Duration // with a session, or Outdated: what is left of the term of a voucher that was asked for
@@ -108,7 +109,9 @@ func (t *Table) RegisterInto(a *Admission, at Commit, r *Registration) {
 		t.counts.Outdated++
 	case Busy, Full:
 		t.counts.Deferred++
-	case SinceAhead, BadWindow, NeedsFirst:
+	case SinceAhead:
+		a.Barred = t.bar(r)
+	case BadWindow, NeedsFirst:
 	}
 }
 
@@ -172,7 +175,7 @@ func (t *Table) decide(committed Commit, r *Registration) (ruling, occupants) {
 	switch {
 	case r.Window < 1 || r.Window > MaxWindow:
 		return ruling{Decision: BadWindow}, occupants{}
-	case r.Since > committed:
+	case r.Since > committed || t.isBarred(r):
 		return ruling{Decision: SinceAhead}, occupants{}
 	}
 

@@ -89,6 +89,7 @@ func (t *Table) decodeSpilled(d *flat.Decoder, inMemory int) {
 		if v.decode(d, 0); v.end == 0 {
 			d.Fail("a voucher has no term")
 		}
+		t.mayHaveBars = t.mayHaveBars || v.isBar()
 	}
 	if found := inMemory + t.spilled.Len(); found != t.vouchers {
 		d.Fail("it counts %d vouchers, and has %d", t.vouchers, found)

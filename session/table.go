@@ -35,6 +35,8 @@ type Table struct {
 
 	yielded, protected int // how many are set aside in slots, and in history
 
+	mayHaveBars bool // if not, spilled need not be searched for one
+
 	passing  passing
 	stranger memory // scratch for recall
 	upcoming upcoming

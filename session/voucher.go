@@ -32,7 +32,7 @@ type voucher struct {
 
 func writerOf(nonce *Nonce) uint32 { return binary.LittleEndian.Uint32(nonce[:]) }
 
-func (v *voucher) isOf(writer uint32) bool { return v.end != 0 && v.writer == writer }
+func (v *voucher) isOf(writer uint32) bool { return v.end != 0 && v.writer == writer && !v.isBar() }
 
 // Vouchers returns the most vouchers that a table grants: enough for every remembered credential
 // and live session, and as many again for further writers and for forgotten credentials.
@@ -55,7 +55,7 @@ func (t *Table) voucherFor(r *Registration, m *memory) *voucher {
 	if m.voucher.isOf(writer) {
 		return &m.voucher
 	}
-	if ref := t.spilled.find(&r.Credential, func(v *voucher) bool { return v.writer == writer }); ref != 0 {
+	if ref := t.spilled.find(&r.Credential, func(v *voucher) bool { return v.isOf(writer) }); ref != 0 {
 		return &t.spilled.At(ref).voucher
 	}
 	return nil
@@ -85,16 +85,21 @@ func (t *Table) grantVoucher(r *Registration, likely flat.Ref) time.Duration {
 		inMemory = &t.history.Edit(ref).voucher
 	}
 	writer := writerOf(&r.Nonce)
-	v := t.editVoucher(&r.Credential, inMemory, func(v *voucher) bool { return v.writer == writer })
+	v := t.editVoucher(&r.Credential, inMemory, func(v *voucher) bool { return v.isOf(writer) })
 	if v == nil {
 		if v = t.placeVoucher(&r.Credential, inMemory); v == nil {
 			return 0
 		}
 		*v = voucher{writer: writer, last: ID(r.Since)}
 	}
-	v.end = max(v.end, uint32(min(t.logTime/time.Second+r.Voucher/time.Second+1, math.MaxUint32)))
+	v.end = max(v.end, t.endOfTerm(r))
 	t.fold(uint64(v.last)+uint64(t.vouchers), uint64(v.end)<<32|uint64(writer))
 	return t.termLeft(v)
+}
+
+// endOfTerm returns when a voucher that is granted now would end.
+func (t *Table) endOfTerm(r *Registration) uint32 {
+	return uint32(min(t.logTime/time.Second+r.Voucher/time.Second+1, math.MaxUint32))
 }
 
 // editVoucher returns the first of a credential's vouchers that matches, for writing, or nil.
@@ -149,7 +154,7 @@ func (t *Table) reclaimVouchers() bool {
 // moves into m, the credential's memory, where the writer's next registration finds it without a search.
 func (t *Table) noteInVoucher(credential *Key, m *memory, s *slot) {
 	if writer := writerOf(&s.nonce); !m.voucher.isOf(writer) {
-		ref := t.spilled.find(credential, func(v *voucher) bool { return v.writer == writer })
+		ref := t.spilled.find(credential, func(v *voucher) bool { return v.isOf(writer) })
 		if ref == 0 {
 			return
 		}
@@ -178,7 +183,7 @@ func (t *Table) ReturnVoucher(credential Key, id ID) {
 		nonce = t.slots.At(live).nonce
 	}
 	writer, remembered := writerOf(&nonce), t.history.Find(&credential)
-	switch ref := t.spilled.find(&credential, func(v *voucher) bool { return v.writer == writer }); {
+	switch ref := t.spilled.find(&credential, func(v *voucher) bool { return v.isOf(writer) }); {
 	case nonce == Nonce{}:
 		return
 	case ref != 0:

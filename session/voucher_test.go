@@ -17,6 +17,7 @@ type voucherWorld struct {
 	now         time.Duration
 	sent        []Registration
 	ran         map[Nonce]bool
+	barred      map[Nonce]time.Duration    // until when
 	writers     map[[2]byte]*voucherHolder // by credential and writer
 }
 
@@ -41,6 +42,12 @@ func (w *voucherWorld) submit(r Registration) (a Admission) {
 	if a.Session != 0 && a.Decision != Resumed && w.ran[r.Nonce] {
 		w.Fatalf("nonce %x opened a second session", r.Nonce)
 	}
+	if a.Session != 0 && w.now < w.barred[r.Nonce] {
+		w.Fatalf("nonce %x opened a session, though it was barred", r.Nonce)
+	}
+	if a.Barred {
+		w.barred[r.Nonce] = w.now + r.Voucher
+	}
 	w.ran[r.Nonce] = w.ran[r.Nonce] || a.Session != 0
 	return a
 }
@@ -62,6 +69,9 @@ func (w *voucherWorld) write(*rapid.T) {
 	relies := w.now < h.until && r.Voucher > 0
 	if relies {
 		r.Since = h.since
+	}
+	if rapid.IntRange(0, 7).Draw(w.T, "from a lost history") == 7 {
+		r.Since = w.table.Commit() + 3
 	}
 	w.sent = append(w.sent, r)
 	a := w.submit(r)
@@ -93,7 +103,7 @@ func imageOf(t *Table) []byte {
 func TestVouchersKeepTheirPromises(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		limits := Limits{Slots: rapid.IntRange(1, 3).Draw(t, "slots"), Lease: time.Second, Receipts: rapid.SampledFrom([]int{0, 1, 2, 16}).Draw(t, "receipts")}
-		w := &voucherWorld{T: t, ran: map[Nonce]bool{}, writers: map[[2]byte]*voucherHolder{}}
+		w := &voucherWorld{T: t, ran: map[Nonce]bool{}, barred: map[Nonce]time.Duration{}, writers: map[[2]byte]*voucherHolder{}}
 		w.table, _ = New(limits)
 		w.twin, _ = New(limits)
 		w.write(t)
@@ -180,5 +190,56 @@ func BenchmarkVoucherVisits(b *testing.B) {
 				visit()
 			}
 		})
+	}
+}
+
+func TestAVoucherSaysNothingOfEarlierSessions(t *testing.T) {
+	table, _ := New(Limits{Slots: 1, Lease: time.Second, Receipts: 16})
+	var now time.Duration
+	write := func(nonce Nonce, term time.Duration) Registration {
+		now += TakeoverIdle
+		table.Advance(now)
+		r := Registration{Credential: Key{1}, Nonce: nonce, Since: table.Commit(), Window: 1, Tenure: Yield, First: 1, Requests: 1, Voucher: term}
+		a := table.Register(table.Commit()+1, r)
+		if a.Session == 0 || a.Voucher < term {
+			t.Fatalf("nonce %x is answered %+v", nonce, a)
+		}
+		table.Request(table.Commit()+1, Request{Credential: r.Credential, Session: a.Session, Number: 1}, func() (uint64, bool) { return 0, false })
+		return r
+	}
+	late := write(Nonce{0: 1}, 0)
+	for i := range byte(50) { // another writer uses up the credential's receipts
+		write(Nonce{0: 2, 4: i}, 0)
+	}
+	write(Nonce{0: 1, 4: 1}, time.Hour)
+	late.Voucher = time.Hour // as if it had asked for one when there was no room
+	if a := table.Register(table.Commit()+1, late); a.Decision != Outdated || a.Receipt.Known {
+		t.Errorf("a copy of a registration that ran, and has no receipt, is answered %+v", a)
+	}
+}
+
+func TestABarLastsFromItsLatestAnswer(t *testing.T) {
+	table, _ := New(Limits{Slots: 4, Lease: time.Second, Receipts: 16})
+	write := func(r Registration) Admission {
+		a := table.Register(table.Commit()+1, r)
+		if a.Session != 0 {
+			table.Request(table.Commit()+1, Request{Credential: r.Credential, Session: a.Session, Number: 1}, func() (uint64, bool) { return 0, false })
+		}
+		return a
+	}
+	first := Registration{Credential: Key{1}, Nonce: Nonce{0: 1}, Since: 10, Window: 1, Tenure: Yield, First: 1, Requests: 1, Voucher: time.Minute}
+	write(first) // its answer is lost
+	table.Advance(2 * time.Minute)
+	again := first
+	again.Nonce[4], again.Since = 1, table.Commit()
+	if !write(first).Barred || write(again).Session == 0 {
+		t.Fatal("the write was not refused under its first nonce, and run under the second")
+	}
+	table.Advance(2*time.Minute + TakeoverIdle)
+	for other := byte(2); table.Commit() < first.Since; other++ {
+		table.Register(table.Commit()+1, Registration{Credential: Key{other}})
+	}
+	if a := write(first); a.Session != 0 {
+		t.Errorf("a late copy ran it again: %+v", a)
 	}
 }

@@ -69,13 +69,15 @@ func (p *kafkaPeer) exchange(m kmsg.Request) (kmsg.Response, error) {
 	return r, errors.Join(err, r.ReadFrom(frame[4+wire.Flag(r.IsFlexible(), 1):]))
 }
 
+var kafkaRetries = []kafka.Code{kafka.NotCoordinator, kafka.CoordinatorLoadInProgress, kafka.LeaderNotAvailable, kafka.NotLeaderOrFollower}
+
 func askKafka[R kmsg.Response](p *kafkaPeer, m kmsg.Request, codeOf func(R) kafka.Code) (r R, code kafka.Code) {
 	p.t.Helper()
 	p.eventually(kmsg.NameForKey(m.Key())+" is answered", func() error {
 		response, err := p.exchange(m)
 		if err == nil {
 			r = response.(R)
-			if code = codeOf(r); code == kafka.NotCoordinator || code == kafka.CoordinatorLoadInProgress || code == kafka.LeaderNotAvailable {
+			if code = codeOf(r); slices.Contains(kafkaRetries, code) {
 				err = fmt.Errorf("error code %d", code)
 			}
 		}
@@ -383,6 +385,28 @@ func TestAKafkaGroupFreesAFullDiskThoughAPartitionHasNoRecords(t *testing.T) {
 	p.expect("the idle partition's read from before the released log", p.read(1, first).code, 0)
 	p.expect("its earliest offset", p.offsetAt(1, kafkaEarliest), first)
 	p.expect("the same read in the other partition", p.read(0, first).code, kafka.OffsetOutOfRange)
+}
+
+// One answer to a read has the records of only one view, so the response with the partition's last record stops short of the log's end.
+func TestAKafkaGroupThatStopsAtTheEndIsPastOtherPartitionsRecords(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(2)
+	p := c.kafkaPeer("billing").awaitTopic(0, 2)
+	oldest := p.committed("billing", 0)
+	own := c.publish(c.client(nameInShare(wire.Share{Count: 2}, ""), 1), "meters/1", "own")
+	primary, _ := c.roles()
+	c.must(primary.Kill())
+	other := c.publish(c.client(nameInShare(wire.Share{Index: 1, Count: 2}, ""), 1), "meters/1", "other")
+	c.eventually("a new connection's read ends past both records", func() error { // an edge gives up moving it on if the primary is slow
+		p.nextEdge()
+		read := p.read(0, oldest)
+		if p.expect("the records", read.values, "[own]"); read.next <= int64(other.Commit) {
+			return fmt.Errorf("it ends at %d, and the other partition has the record %d", read.next, other.Commit)
+		}
+		return nil
+	})
+	p.expect("the commit of its record", p.commit("billing", 0, int64(own.Commit)+1), 0)
+	p.expect("whether its position holds the other one", c.positionsIn(0, "billing@meters")[0].Position < other.Commit, false)
 }
 
 func TestKafkaRecordsStayInTheirPartitionThroughASplit(t *testing.T) {

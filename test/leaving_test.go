@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -76,31 +77,61 @@ func (f *fleet) dials() (total int64) {
 	return total
 }
 
-// countDials counts until end is called, or until the machine keeps this process from running: gateways rightly
-// dial when their edge stands still. It does not look at the nodes, so one that stalls by its own fault has no excuse.
-// The count is cut if such a stall ended it.
-func (f *fleet) countDials() (end func() (dials int64, during time.Duration, cut bool)) {
-	const stall = 50 * time.Millisecond // a third of the least that a gateway waits for a pong
+// A dialCount says how often a fleet has dialled.
+type dialCount struct {
+	all         int64
+	beforeStall int64         // the part before the machine first kept this process or a node from running
+	unstalled   time.Duration // how long that took
+}
+
+// countDials counts until end is called. Gateways rightly dial when their edge stands still, so it also watches
+// the machine. It goes by the nodes' waits for a processor, so one that blocks by its own fault has no excuse.
+func (f *fleet) countDials() (end func() dialCount) {
+	const (
+		stall  = 50 * time.Millisecond // a third of the least that a gateway waits for a pong
+		period = 10 * time.Millisecond
+	)
+	type sample struct {
+		at    time.Time
+		dials int64
+		waits map[int]time.Duration
+	}
+	take := func() sample {
+		s := sample{dials: f.dials(), waits: map[int]time.Duration{}}
+		for _, e := range f.Edges {
+			maps.Copy(s.waits, e.Waits())
+		}
+		for _, r := range f.Replicas {
+			maps.Copy(s.waits, r.Waits())
+		}
+		s.at = time.Now()
+		return s
+	}
+	samples := []sample{take()}
 	ctx, stop := context.WithCancel(f.t.Context())
-	var dials int64
-	var cut bool
 	var watcher sync.WaitGroup
-	before, began := f.dials(), time.Now()
-	last := began
 	watcher.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-			total, now := f.dials(), time.Now()
-			if now.Sub(last) > stall {
-				cut = true
+		for ; ctx.Err() == nil; time.Sleep(period) {
+			s := take()
+			longest := s.at.Sub(samples[len(samples)-1].at)
+			for thread, before := range samples[max(0, len(samples)-int(2*stall/period))].waits {
+				longest = max(longest, s.waits[thread]-before)
+			}
+			if longest > stall {
+				// The kernel reports a wait only when it is over.
+				for len(samples) > 1 && s.at.Sub(samples[len(samples)-1].at) < longest {
+					samples = samples[:len(samples)-1]
+				}
 				return
 			}
-			dials, last = total-before, now
+			samples = append(samples, s)
 		}
 	})
-	return func() (int64, time.Duration, bool) {
+	return func() dialCount {
 		stop()
 		watcher.Wait()
-		return dials, last.Sub(began), cut
+		first, last := samples[0], samples[len(samples)-1]
+		return dialCount{f.dials() - first.dials, last.dials - first.dials, last.at.Sub(first.at)}
 	}
 }
 
@@ -127,23 +158,22 @@ func TestALongTimeWithoutAPrimarySetsOffNoReconnectStorm(t *testing.T) {
 			for _, f := range fleets {
 				f.awaitWrites(4)
 			}
-			counts := []func() (int64, time.Duration, bool){fleets[0].countDials(), fleets[1].countDials()}
+			counts := []func() dialCount{fleets[0].countDials(), fleets[1].countDials()}
 			end := test.begin(c)
 			time.Sleep(outage)
 			end()
 			var partial []time.Duration
 			for i, f := range fleets {
 				f.awaitWrites(2)
-				dials, during, cut := counts[i]()
-				if t.Logf("%d gateways dialled %d times in %v; datagrams: %t", size, dials, during, i == 1); dials > test.most[i] {
+				dials := counts[i]()
+				if t.Logf("%d gateways dialled %+v; datagrams: %t", size, dials, i == 1); dials.beforeStall > test.most[i] {
 					t.Errorf("that is more than %d", test.most[i])
-				}
-				if cut {
-					partial = append(partial, during)
+				} else if dials.all > test.most[i] {
+					partial = append(partial, dials.unstalled)
 				}
 			}
 			if len(partial) > 0 { // a failure above stands
-				t.Skipf("NO VERDICT on later dials: the machine stalled, which ended the counting after %v; the outage was %v", partial, outage)
+				t.Skipf("NO VERDICT: there were too many dials only once the machine had stalled, after %v; the outage was %v", partial, outage)
 			}
 		})
 	}

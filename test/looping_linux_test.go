@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -24,7 +23,7 @@ var looping = flag.Int("looping", 0, "faulty devices in the test of newcomers be
 // Faulty devices connect, register and vanish again and again, at two edges that share one core.
 func TestLoopingDevicesDoNotDelayNewcomers(t *testing.T) {
 	if *looping == 0 {
-		t.Skip("give -looping 6000, as .ci/run does")
+		t.Skip("its limit is a target, so it runs only with -looping 6000")
 	}
 	c := &cluster{localtest.Start(t, local.Options{Replicas: 3, Edges: 2}), t}
 	var cores unix.CPUSet
@@ -74,9 +73,7 @@ func TestLoopingDevicesDoNotDelayNewcomers(t *testing.T) {
 	}
 	arriving.Wait()
 	t.Logf("the longest wait was %v", slices.Max(waits))
-	var shown error
 	if longest := slices.Max(waits); longest > 3*time.Second {
-		shown = fmt.Errorf("a newcomer's first write took %v", longest.Round(time.Second))
+		t.Errorf("a newcomer's first write took %v", longest.Round(time.Second))
 	}
-	knownbug.Allow(t, shown)
 }

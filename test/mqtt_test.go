@@ -126,7 +126,9 @@ func TestALaterMQTTConnectionFencesEarlierOnes(t *testing.T) {
 	current := c.connectMQTT(credential, 1)
 	beside.expectRefusal(nil, mqtt.Disconnect, mqtt.TakenOver)
 	elsewhere.expectRefusal(elsewhere.Publish(nil, 2, 1, "t", []byte("fenced")), mqtt.Disconnect, mqtt.TakenOver)
-	abandoned.expectRefusal(abandoned.Publish(abandoned.Connect("device", true, 0), 2, 1, "t", []byte("late")), mqtt.ConnAck, mqtt.Unavailable)
+	if got, err := abandoned.Ask(abandoned.Publish(abandoned.Connect("device", true, 0), 2, 1, "t", []byte("late")), mqtt.ConnAck); got.Type != 0 || os.IsTimeout(err) {
+		t.Fatalf("an abandoned connection was not just closed: %+v, %v", got, err)
+	}
 	current.ask(current.Publish(nil, 2, 1, "t", []byte("current")), mqtt.PubRec)
 	c.expectRecords("t", "current")
 

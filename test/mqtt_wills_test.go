@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -76,5 +77,24 @@ func TestRetainedMessagesLastUntilTheyAreClearedOrDiscarded(t *testing.T) {
 	c.command(argv("topics status/a --delete --discard"))
 	if got := c.retainedFor(reader, p); !slices.Equal(got, []string{"status/b=up"}) {
 		t.Errorf("after a discard they are %q", got)
+	}
+}
+
+func TestATopicThatTwoGroupsRetainHasOneMessage(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	var writers []mqttPeer
+	for group := range 2 {
+		writers = append(writers, c.connectMQTT(c.mqttGatewayIn(group, 2, "gw"), 0))
+	}
+	reader := c.issue("monitor", pki.RoleConsumer)
+	for i, payload := range []string{"first", "second", ""} {
+		c.eventually("the newest message is the only one", func() error { // the groups' clocks may differ slightly
+			p, want := writers[i%2], []string{"status/site=" + payload}[:min(1, len(payload))]
+			p.ask(mqttclient.MarkRetained(p.Publish(nil, 1, 1, "status/site", []byte(payload))), mqtt.PubAck)
+			if got := c.retainedFor(reader, p); !slices.Equal(got, want) {
+				return fmt.Errorf("the retained messages are %q", got)
+			}
+			return nil
+		})
 	}
 }

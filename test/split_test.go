@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -211,4 +212,57 @@ func TestOperatorsShareTheSitesOfHostsInUse(t *testing.T) {
 		_, err := other.tryCommand("resize", "3")
 		return mentions(fmt.Sprint(err), []string{"has 127.0.0.1 at site a"})
 	})
+}
+
+func TestTopicsAreListedOnceAndPublishKeepsItsOrderAcrossASplit(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	file, lines := filepath.Join(t.TempDir(), "line"), ""
+	publish := func(line string) {
+		c.must(os.WriteFile(file, []byte(line), 0o600))
+		c.command([]string{"publish", "runs", file, "--timeout", "50s"})
+		lines += line
+	}
+	for run := range 8 { // a hash of their names would move half of these
+		publish(fmt.Sprintln("before", run))
+	}
+	moved, kept := c.client(movedName("meter"), 1), c.client("room@group-0", 1)
+	for _, topic := range []string{"both", "idle", "kept", "moved"} {
+		c.publish(moved, topic, "before")
+	}
+	c.resize("split 0")
+	publish("after\n")
+	c.publish(moved, "moved", "after")
+	c.publish(moved, "both", "after")
+	c.publish(kept, "both", "after")
+	c.publish(kept, "kept", "after")
+
+	type row struct {
+		Name           string
+		Group, Records int
+	}
+	want := []row{{"both", 0, 2}, {"both", 1, 2}, {"idle", 0, 1}, {"kept", 0, 2}, {"moved", 1, 2}, {"runs", 0, 9}}
+	if got := commandJSON[struct{ Topics []row }](c, "topics").Topics; !slices.Equal(got, want) {
+		t.Errorf("the topics are %v, not %v", got, want)
+	}
+	c.command(argv("topics"), "before the split")
+	if out := c.command(argv("topics moved")); strings.Contains(out, "split") {
+		t.Errorf("a topic with one row has a note:\n%s", out)
+	}
+	// Only one group can give an order, so the other must not be needed.
+	c.must(local.Each(c.Group(1), (*local.Replica).Kill))
+	if got := c.command(argv("consume runs --limit 9 --timeout 50s")); got != lines {
+		t.Errorf("the runs are read as %q", got)
+	}
+}
+
+func TestASalvageLearnsOfASplitThatOnlyItsDiskKnows(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	unaware := c.copyWithAuthority()
+	c.resize("split 0")
+	c.publish(c.client("room@group-0", 1), "t", "after")
+	c.agree()
+	c.must(local.Each(c.Replicas, (*local.Replica).Kill), c.Edges[0].Kill())
+	salvage := []string{"salvage", "0", "--data", c.Config.DataDir(0)}
+	unaware.commandFails(append(salvage, "--out", filepath.Join(t.TempDir(), "new")), "2 groups", "now lists")
+	unaware.command(salvage, "Group 0 has its records")
 }

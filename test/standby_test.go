@@ -17,6 +17,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/standby"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -53,6 +54,7 @@ type roamingFleet struct {
 	acked    []atomic.Int64 // by gateway
 	stop     func()
 	outcomes sync.Map // of error, by payload
+	ackedAt  sync.Map // of time.Time, by payload
 }
 
 func (c *cluster) startRoamingFleet(gateways int, edges []string) *roamingFleet {
@@ -70,6 +72,7 @@ func (c *cluster) startRoamingFleet(gateways int, edges []string) *roamingFleet 
 				payload := fmt.Sprint(g, "/", n)
 				_ = gateway.PublishAsync(ctx, client.Write{Topic: "t", Payload: []byte(payload)}, func(_ client.Result, err error) {
 					if f.outcomes.Store(payload, err); err == nil {
+						f.ackedAt.Store(payload, time.Now())
 						f.acked[g].Add(1)
 					}
 				})
@@ -244,4 +247,93 @@ func TestAStandbyFollowsItsClusterThroughASplit(t *testing.T) {
 	west.must(err, local.Each(added, (*local.Replica).Start))
 	west.eventually("the standby is promoted", func() error { _, err := west.tryCommand("promote", "--rehearsal"); return err })
 	west.expectSorted("t", before, after, west.storeWidely("west"))
+}
+
+func TestNoClusterIsRestoredOrPromotedWithAnAuthorityThatWasReplaced(t *testing.T) {
+	east, to := startCalm(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
+	east.command(argv("backup --timeout 50s --to " + to))
+	west, old := east.warmStandby(to), east.elsewhere()
+	east.command(argv("authority rotate"))
+	east.command(argv("authority retire --force"))
+	var err error
+	east.Authority, err = east.Config.Authority()
+	east.must(err)
+	stored := east.store("east", 3)
+	endBackup := east.background("backup", "--follow", "--to", to)
+	through := east.awaitBackup(to)
+	west.awaitStandby(through)
+	_ = endBackup(syscall.SIGKILL)
+
+	const refusal = "has a newer authority"
+	restore := []string{"restore", "--from", to, "--out", filepath.Join(t.TempDir(), "new")}
+	old.commandFails(restore, refusal)
+	old.command(append(restore, "--older-authority"))
+	west.commandFails(argv("standby status"), refusal)
+	west.must(west.EachReplica((*local.Replica).Kill), os.RemoveAll(to), west.EachReplica((*local.Replica).Start))
+	west.awaitStandby(through) // a promotion would leave out a replica that is still starting
+	west.eventually("restarted replicas without a store refuse too", func() error {
+		said, err := west.tryCommand("promote", "--rehearsal")
+		if err == nil {
+			t.Fatal("it was promoted")
+		} else if strings.Contains(fmt.Sprint(said, err), refusal) {
+			return nil
+		}
+		return err
+	})
+
+	west.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")))
+	west.eventually("the standby is promoted", func() error { _, err := west.tryCommand("promote", "--rehearsal"); return err })
+	if said := west.command(argv("promote --rehearsal")); strings.Contains(said, "at 0001-") {
+		t.Errorf("the promotion does not say what time it has:\n%s", said)
+	}
+	west.expectSorted("t", stored)
+	west.expectCode(east.issue("renewed", pki.RoleConsumer), "GET", "/v1/records", http.StatusOK)
+	west.eventually("every node is seen to be promoted", func() error {
+		s, err := standby.Open(west.Config)
+		west.must(err)
+		s.Survey(west.ctx())
+		if at := slices.IndexFunc(s.Nodes, func(n *standby.Node) bool { return !n.Promoted }); at >= 0 {
+			return errors.New(s.Nodes[at].Error)
+		}
+		return nil
+	})
+}
+
+func TestAStandbyIsNotBehindBecauseItsClustersDiskIsFull(t *testing.T) {
+	east, to := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget}), t.TempDir()
+	east.background("backup", "--follow", "--to", to)
+	east.awaitBackup(to)
+	west := east.warmStandby(to)
+	east.fillDisk()
+	west.awaitStandby(time.Now().Add(3 * time.Second).Format(time.RFC3339))
+}
+
+func TestAPromotionTakesASoundReplicasLogBeforeADamagedOnes(t *testing.T) {
+	east, to := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 << 20}), t.TempDir()
+	backUp := func() string {
+		times := commandJSON[struct{ Times []struct{ Through string } }](east, "backup", "--to", to, "--timeout", "50s").Times
+		return times[len(times)-1].Through
+	}
+	const precious = "a-record-that-nobody-has-read"
+	gateway := east.client("gw", 1)
+	east.publish(gateway, "t", precious)
+	backUp()
+	west := east.warmStandby(to)
+	for range 20 { // so that a checkpoint covers it
+		east.publish(gateway, "bulk", strings.Repeat("x", 200_000))
+	}
+	through := backUp()
+	west.awaitStandby(through)
+	for _, r := range west.Replicas[:2] {
+		west.eventually("it has a checkpoint", func() error {
+			if found, _ := filepath.Glob(filepath.Join(r.Data, "checkpoint-*")); len(found) == 0 {
+				return errors.New(r.Name + " has none")
+			}
+			return nil
+		})
+		west.must(r.Kill(), corrupt(r, precious), r.Start())
+	}
+	west.awaitStandby(through)
+	west.eventually("the standby is promoted", func() error { _, err := west.tryCommand("promote", "--rehearsal"); return err })
+	west.expectSorted("t", []string{precious}, west.store("west", 3))
 }

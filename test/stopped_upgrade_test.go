@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -69,4 +71,41 @@ func TestAReleasesFilesWorkAfterAStop(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAfterAStopTheFirstGroupAwaitsTheOperatorsRegister(t *testing.T) {
+	c := buildRelease(t, release3).startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	nodes := append([]*local.Node(nil), c.Edges...)
+	for _, r := range c.Replicas {
+		nodes = append(nodes, r.Node)
+	}
+	c.must(local.Each(nodes, (*local.Node).Kill))
+	c.recordFollower(c.Config, "asleep")
+	operator := c.documentedBackup()
+	c.must(os.Remove(filepath.Join(c.Dir, "authority", "issued.txt"))) // so that no replica can read it
+	for _, n := range nodes {
+		n.Command[0] = localtest.Binary(t)
+	}
+	c.must(local.Each(nodes, (*local.Node).Start))
+	c.ready()
+
+	awaits := func(group int, want bool) {
+		t.Helper()
+		c.eventually(fmt.Sprintf("whether group %d awaits the register is %t", group, want), func() error {
+			s := c.Groups[group].Glance(c.ctx())
+			if s.Primary == nil {
+				return errors.New("it has no primary")
+			}
+			if p := s.Replicas[*s.Primary]; p.Format != int(wire.LatestFormat) || (p.Register == admin.AwaitedRegister) != want {
+				return fmt.Errorf("it is in format %d, with the mark %v", p.Format, p.Register)
+			}
+			return nil
+		})
+	}
+	awaits(1, false)
+	awaits(0, true)
+	operator.commandFails(argv("status --wait --timeout 50s"), "keeps read records", "harrowgate restore finish")
+	operator.command(argv("restore finish --timeout 50s"), "holds commands for every gateway")
+	awaits(0, false)
+	operator.command(argv("status --wait --timeout 50s"))
 }

@@ -30,7 +30,7 @@ import (
 type options struct {
 	binary, edgeCores, profile, backup string
 	replicas, gateways, rate, workers  int
-	listeners                          int
+	listeners, edges                   int
 	warmup, length                     time.Duration
 }
 
@@ -41,6 +41,7 @@ func main() {
 	flag.StringVar(&o.profile, "profile", "", "save the edge's CPU profile in this file")
 	flag.StringVar(&o.backup, "backup", "", "run a following backup meanwhile, and leave it in this new folder")
 	flag.IntVar(&o.replicas, "replicas", 5, "3 or 5")
+	flag.IntVar(&o.edges, "edges", 1, "the workers are divided among so many; -edge-cores, -profile and -listeners concern the first")
 	flag.IntVar(&o.gateways, "gateways", 10_000_000, "the size of the fleet")
 	flag.IntVar(&o.rate, "rate", 100_000, "writes that fall due in a second")
 	flag.IntVar(&o.workers, "workers", 8, "goroutines that play the gateways; each manages about 80,000 writes a second")
@@ -74,7 +75,7 @@ func run(ctx context.Context, o *options) (err error) {
 	}
 	workers := make([]*worker, o.workers)
 	for i := range workers {
-		if workers[i], err = newWorker(ctx, o, i, ring, c.Gateways()[0]); err != nil {
+		if workers[i], err = newWorker(ctx, o, i, ring, c.Gateways()[i%len(c.Edges)]); err != nil {
 			return err
 		}
 	}
@@ -120,12 +121,16 @@ func report(o *options, t *tally, before, after []local.Usage) error {
 	cost := func(node int) float64 {
 		return (after[node].CPU - before[node].CPU).Seconds() * 1e6 / float64(t.measured)
 	}
-	edge, replicas := len(after)-1, 0.0
-	for node := range edge {
-		replicas += cost(node)
+	edge, edges, replicas := o.replicas, 0.0, 0.0
+	for node := range after {
+		if node < edge {
+			replicas += cost(node)
+		} else {
+			edges += cost(node)
+		}
 	}
 	fmt.Printf("audit: %d writes were each stored once, as answered; %d were repeated\n", t.acknowledged.count, t.repeats)
 	fmt.Printf("%.0f writes/s; p50 %.1f ms, p99 %.1f ms; edge %.2f µs a write, %d MiB; replicas %.1f µs\n",
-		float64(t.measured)/o.length.Seconds(), wait(50), wait(99), cost(edge), after[edge].PeakMemory>>20, replicas)
+		float64(t.measured)/o.length.Seconds(), wait(50), wait(99), edges, after[edge].PeakMemory>>20, replicas)
 	return nil
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a warm, audited drill on separate machines. README.md in this folder has the steps.
+"""Runs an audited drill on separate machines. README.md in this folder has the steps.
 
 It never reaches another machine, except to download the records. You run it on each, and apply the faults.
 """
@@ -51,13 +51,15 @@ def prepare(layout_file: Path, program: Path, kit: Path) -> None:
     placement = [f"--site={name}={','.join(site['replicas'])}" for name, site in sites.items()]
     run("init", "--dir", cluster, *placement, "--edges", ",".join(edges), *layout.get("init", []))
 
-    # The audit reads through edges of its own, on the replicas' and the observers' machines.
+    # The audit reads through an edge on each replica's and observer's machine. Those that have none of the fleet's get their own.
     readers = list(dict.fromkeys([host for site in sites.values() for host in site["replicas"]] + layout["observers"]))
-    for host in readers:
+    private = [host for host in readers if host not in edges]
+    for host in private:
         run("add-edge", host, "--dir", cluster, "--timeout", "1ms")
     head, *listed = (cluster / "cluster.toml").read_text().split("[[edge]]")
-    public = len(listed) - len(readers)
-    views = {"fleet": listed[:public]} | {host: [listed[public + i]] for i, host in enumerate(readers)}
+    edge_on = {host_of(edge["binary"]): text for edge, text in zip(load(cluster / "cluster.toml")["edge"], listed, strict=True)}
+    public = len(listed) - len(private)
+    views = {"fleet": listed[:public]} | {host: [edge_on[host]] for host in readers}
     regions = layout.get("regions", 1)
     views |= {f"region-{i}": listed[i:public:regions] for i in range(regions)}
     for name, some in views.items():
@@ -133,7 +135,8 @@ class Machine:
             self.start_parts("witness")
 
     def start_parts(self, kind: str = "") -> None:
-        shared = [str(self.kit / "scenario.toml"), "--warm", *self.layout.get("drill", []), "--start", (self.work / "start").read_text()]
+        warm = ["--warm"] if self.layout.get("warm", True) else []
+        shared = [str(self.kit / "scenario.toml"), *warm, *self.layout.get("drill", []), "--start", (self.work / "start").read_text()]
         for name, host, args in self.parts():
             record = self.records / f"{name}.json.gz"
             if host == self.host and name.startswith(kind) and not record.exists():

@@ -4,7 +4,7 @@
 #
 #   bench/ways/run.sh [doors] [outboxes] [writes] [files] [restart]    # all by default
 #
-# HARROWGATE names the executable to time, which is otherwise built from this tree.
+# HARROWGATE names the executable to time, and PEERS that of bench/peers. They are otherwise built from this tree.
 # restart needs six times BUDGET (default 4GiB, a replica's) free in TMPDIR.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -42,8 +42,9 @@ printed() { cmp "$work/out" "$work/$1"; }
 counted() { [[ $(wc -l <"$work/out") == "$1" ]] || { echo "expected $1 lines" >&2 && return 1; }; }
 
 library() { # what, flags of bench/peers
-	[[ -e $work/peers ]] || go build -C bench/peers -o "$work/peers" .
-	"$work/peers" run -peer harrowgate -harrowgate "$hg" -window 2s "${@:2}" >"$work/out"
+	local peers=${PEERS:-$work/peers}
+	[[ -e $peers ]] || go build -C bench/peers -o "$peers" .
+	"$peers" run -peer harrowgate -harrowgate "$hg" -window 2s "${@:2}" >"$work/out"
 	grep -qE '"Acked":([0-9]+),.*"Stored":\1,' "$work/out"
 	echo "$1: $(grep -oE '"(PerSec|P50|P99)":[0-9.]+' "$work/out" | xargs)"
 }
@@ -78,6 +79,7 @@ writes() {
 	library "256 KiB" -workload W1 -connections 16 -depth 2 -payload 262144
 	library "one topic" -workload W2
 	library "100,000 topics" -workload W2 -topics 100000
+	library "300 that wait" -workload W1 -connections 300
 	library "alone" -workload lone
 }
 

@@ -6,29 +6,42 @@
 package main
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"io"
 	"maps"
 	"os"
+	"os/signal"
+	"runtime"
 	"runtime/debug"
+	"runtime/pprof"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/sim"
 )
 
+// ballast is never touched, so it takes no memory. It spaces out the garbage collections
+// of most runs, whose live heap is a few megabytes, and lets no large one grow much.
+var ballast []byte
+
 func main() {
 	first := flag.Uint64("first", 1, "the first seed")
 	seeds := flag.Int("seeds", 1000, "how many seeds to run")
 	failures := flag.Int("failures", 10, "stop after this many failing seeds")
+	limit := flag.Duration("for", 0, "start no more seeds after this long")
 	replay := flag.Uint64("replay", 0, "run this seed alone, and print what happens")
 	moves := flag.Bool("moves", false, "also move replicas to new machines; a seed then runs differently")
 	focus := flag.String("focus", "", "make these themes dominate each run, such as mqtt,full-disk or any,any; a seed then runs differently.\n"+
 		"The themes are "+strings.Join(sim.Themes(), ", ")+", and any, for which each seed draws one")
+	profile := flag.String("cpuprofile", "", "write a profile of the sweep to this file")
 	flag.Parse()
-	debug.SetGCPercent(1600) // a run's live heap is a few megabytes
+	ballast = make([]byte, runtime.GOMAXPROCS(0)*100<<20)
+	debug.SetGCPercent(200)
+	runtime.MemProfileRate = 0
 
 	run := sim.Run
 	if *moves {
@@ -52,14 +65,25 @@ func main() {
 		}
 		return
 	}
+	if err := startProfile(*profile); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(2)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the program at once
+	if *limit > 0 {
+		time.AfterFunc(*limit, stop)
+	}
 	start := time.Now()
-	sum := sim.Sweep(func(seed uint64, trace io.Writer) sim.Result {
+	sum := sim.SweepUntil(ctx, func(seed uint64, trace io.Writer) sim.Result {
 		result := run(seed, trace)
 		if result.Err != nil { // at once, so that it can be traced while a long sweep goes on
 			fmt.Printf("seed %d FAILED %v\n", seed, result.Err)
 		}
 		return result
 	}, *first, *seeds, *failures)
+	pprof.StopCPUProfile()
+	runtime.KeepAlive(ballast)
 	for _, path := range slices.Sorted(maps.Keys(sum.Paths)) {
 		fmt.Printf("%12d  %s\n", sum.Paths[path], path)
 	}
@@ -68,4 +92,16 @@ func main() {
 	if len(sum.Failures) > 0 {
 		os.Exit(1)
 	}
+}
+
+// startProfile starts a processor profile, unless path is empty.
+func startProfile(path string) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return pprof.StartCPUProfile(file)
 }

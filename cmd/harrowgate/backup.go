@@ -46,6 +46,7 @@ none of the cluster's keys, so keep a copy of cluster.toml and authority/ elsewh
 	openStore := addStoreFlag(cmd, "to", "the backup's "+urlUsage)
 	cmd.Flags().BoolVarP(&job.Follow, "follow", "f", false, "keep copying what is written")
 	cmd.Flags().Var(&keep, "keep", "delete what no restore of the last so much time needs, such as 35d (default: delete nothing)")
+	cmd.Flag("keep").DefValue = ""
 	cmd.Flags().StringArrayVar(&job.Recipients, "encrypt-to", nil, "encrypt to this public `key`, from \"backup keygen\"; may be repeated")
 	cmd.AddCommand(newBackupVerifyCommand(), newBackupKeygenCommand(), newBackupForgetCommand())
 	return onClusterInSteps(cmd, func(ctx context.Context, op *operator, _ []string) (err error) {

@@ -122,6 +122,7 @@ input. That sends nothing twice, and keeps the first expiry.`,
 	column := flags.String("column", "", "the `heading` of the column that has the names")
 	var life config.Duration
 	flags.Var(&life, "expires", "no gateway is given the command this long after the start (default: never)")
+	flags.Lookup("expires").DefValue = ""
 	flags.StringVar(&command.ID, "id", "", "the command's id (default: a random one)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		switch {

@@ -79,7 +79,7 @@ func (a *access) credential(file, name string, role pki.Role, topics ...string) 
 	}
 	if cluster = cluster.AfterSplitting(); cluster.IsCommand(a.writes) {
 		name += wire.GroupSuffix + "0"
-	} else if a.ordered && cluster.GroupCount() > 1 {
+	} else if a.ordered { // with one group too, since a split would otherwise serve half of the earlier runs' records from the new group
 		name += fmt.Sprint(wire.GroupSuffix, wire.GroupOf(a.writes, cluster.GroupMap().Roots))
 	}
 	issued, err := authority.Issue(pki.Identity{Name: name, Role: role, Topics: topics})

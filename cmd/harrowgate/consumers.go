@@ -18,7 +18,7 @@ import (
 func init() { register(newConsumersCommand) }
 
 func newConsumersCommand() *cobra.Command {
-	const long = "List named consumers. Lag is the commit numbers from a consumer's saved position\nto the newest record of any topic, so 0 means that it has read everything."
+	const long = "List named consumers. Lag is the commit numbers from a consumer's saved position\nto the newest record of any topic, so 0 means that it has read everything.\nOf the log from before a split, each of the two groups counts half."
 	list := func(use string) *cobra.Command {
 		return onCluster(&cobra.Command{
 			Use:     use,

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/issuing"
 )
@@ -19,6 +20,11 @@ func (op *operator) tellFollowers(ctx context.Context) error {
 	if found, err := op.cluster.HasFollowers(); err != nil || !found {
 		return err
 	}
+	return op.tellRegister(ctx)
+}
+
+// tellRegister is tellFollowers even for a register that has no follower.
+func (op *operator) tellRegister(ctx context.Context) error {
 	if err := op.groups[0].TellFollowers(ctx, op.cluster); err != nil {
 		return fmt.Errorf("the cluster could not be told which prefixes gateways follow: %w", err)
 	}
@@ -28,10 +34,16 @@ func (op *operator) tellFollowers(ctx context.Context) error {
 var errUntold = errors.New(`the cluster has not been told of every gateway that this folder issued with --follow, so it may delete their commands unread; ` +
 	`run "harrowgate restore finish" before you send any`)
 
+var errRegisterAwaited = errors.New(`the cluster has been upgraded from 0.3.0 or earlier, and keeps read records until it knows every gateway that was issued with --follow; ` +
+	`run "harrowgate restore finish" from the folder that issued the gateways`)
+
 // checkHolds reports gateways in the register whose commands the cluster may not hold.
 func (op *operator) checkHolds(s clusterStatus) error {
 	if s.Primary == nil || s.group.Index != 0 || s.mostAdvanced().RestoreUnfinished {
 		return nil
+	}
+	if s.mostAdvanced().Register == admin.AwaitedRegister {
+		return errRegisterAwaited
 	}
 	err := op.cluster.Followers(s.mostAdvanced().Register, func(_ uint64, _ config.RegisterMark, grants []config.Grant) error {
 		if slices.ContainsFunc(grants, func(g config.Grant) bool { return len(g.Follow) > 0 }) {
@@ -48,7 +60,7 @@ func (op *operator) checkHolds(s clusterStatus) error {
 // awaitHolds is checkHolds after a wait. It gives a moment to a "credential issue" that is running, or a primary that reads the register itself.
 func (op *operator) awaitHolds(ctx context.Context, s clusterStatus) error {
 	err := op.checkHolds(s)
-	for end := time.Now().Add(2 * time.Second); errors.Is(err, errUntold) && time.Now().Before(end) && ctx.Err() == nil; {
+	for end := time.Now().Add(2 * time.Second); (errors.Is(err, errUntold) || errors.Is(err, errRegisterAwaited)) && time.Now().Before(end) && ctx.Err() == nil; {
 		time.Sleep(statusInterval)
 		if s = op.survey(ctx); s.Primary != nil {
 			err = op.checkHolds(s)

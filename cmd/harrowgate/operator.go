@@ -65,11 +65,21 @@ func onFolder(cmd *cobra.Command, run operation) *cobra.Command {
 			op.locked = true
 		}
 		if op.cluster.HasForks() {
-			op.cluster = admin.Serving(cmd.Context(), op.cluster)
+			op.findReplicas(cmd.Context())
 		}
 		return run(cmd.Context(), op, args)
 	}
 	return cmd
+}
+
+// findReplicas learns what other operators have moved, resized or split. A command that
+// changes the folder waits longer for that, since it would otherwise write old addresses there.
+func (op *operator) findReplicas(ctx context.Context) {
+	if op.locked {
+		op.cluster = admin.ServingWithin(ctx, op.cluster, admin.DefaultTimeout)
+	} else {
+		op.cluster = admin.Serving(ctx, op.cluster)
+	}
 }
 
 // onCluster completes a command that talks to the running cluster.
@@ -88,7 +98,7 @@ func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
 	cmd.Flags().Var(&timeout, "timeout", "how long to wait for the cluster")
 	return onFolder(cmd, func(ctx context.Context, op *operator, args []string) error {
 		if !op.cluster.HasForks() { // another operator may have resized or split it
-			op.cluster = admin.Serving(ctx, op.cluster)
+			op.findReplicas(ctx)
 		}
 		if err := op.connect(timeout.Duration); err != nil {
 			return err

@@ -78,7 +78,8 @@ have run them under other numbers. Their topics are listed, for you to send them
 Topics under the cluster's prefixes for commands, by default commands/, are commands. If
 it would withhold any other, it asks you to name that with --reports or --commands.
 
-It is safe to repeat. In a cluster that waits for nothing it only brings the holds up to date.`,
+It is safe to repeat. In any other cluster it only brings the holds up to date, which one
+that was upgraded from 0.3.0 or earlier waits for before it deletes read records.`,
 		Example: "  harrowgate restore finish --dir grid2\n  harrowgate restore finish --dir grid2 --cancel-commands",
 		Args:    cobra.NoArgs,
 	}
@@ -150,7 +151,11 @@ func (op *operator) reviewRestores(ctx context.Context, saved past.Names, kinds 
 		groups = append(groups, &groupRestore{Group: index, History: status.History, client: op.groups[index], status: status})
 	}
 	// The holds come first: a revocation would end one if the log had yet to learn of its gateway's newer certificate.
-	if err := op.tellFollowers(ctx); err != nil {
+	tell := op.tellFollowers
+	if primaries[0].Register == admin.AwaitedRegister {
+		tell = op.tellRegister
+	}
+	if err := tell(ctx); err != nil {
 		return nil, err
 	}
 	if _, err := op.revoker().Again(ctx, op.tellFollowers); err != nil || len(groups) == 0 {

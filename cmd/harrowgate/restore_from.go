@@ -46,12 +46,14 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 	flags := addSuccessorFlags(cmd)
 	untilText := cmd.Flags().String("until", "", "leave out what was logged after this `time` (2027-01-06T14:30:00Z), date in UTC, or so long ago (90m)")
 	replace := cmd.Flags().Bool("replace-parent", false, "state that the new cluster replaces the old, which then stops if it comes back")
+	olderAuthority := addOlderAuthorityFlag(cmd)
 	cmd.AddCommand(newRestoreFinishCommand())
 	return onFolder(cmd, func(ctx context.Context, op *operator, _ []string) error {
 		restore, err := flags.restore(op.cluster)
 		if err != nil {
 			return err
 		}
+		restore.OlderAuthority = *olderAuthority
 		var until time.Time
 		if *untilText != "" {
 			if until, err = recordline.ParseSince(*untilText, time.Now()); err != nil || until.IsZero() {
@@ -79,6 +81,10 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 			fmt.Fprintf(w, "Then run: harrowgate restore finish --dir %s\n", shellWords(successor.Dir))
 		})
 	})
+}
+
+func addOlderAuthorityFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("older-authority", false, "go on although the old cluster had a newer authority, which is lost; credentials from that one will not work")
 }
 
 type restoredCluster struct {

@@ -21,8 +21,8 @@ func init() { register(newSalvageCommand) }
 func newSalvageCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "salvage INDEX --out FOLDER",
-		Short: "Go back in time: make a new cluster from one replica's data or its backup",
-		Long: `Go back in time: make a new cluster from one replica's data or its backup.
+		Short: "Go back in time: make a new cluster from one replica's data, or a copy of that",
+		Long: `Go back in time: make a new cluster from one replica's data, or a copy of that.
 
 Use it when most disks are lost, or were put back to a backup or a snapshot.
 Writes that the data lacks are lost, even if they were acknowledged. The new cluster
@@ -88,7 +88,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			err = successor.Adopt(listeners)
 		}
 		if err != nil {
-			return err
+			return op.noteSplits(err)
 		}
 		return op.print(struct {
 			Cluster config.ID `json:"cluster"`
@@ -133,7 +133,7 @@ func (op *operator) salvageGroup(ctx context.Context, index int, survivor string
 		err = op.cluster.Adopt(listeners)
 	}
 	if err != nil {
-		return err
+		return op.noteSplits(err)
 	}
 	err = op.print(struct {
 		inGroup
@@ -162,7 +162,30 @@ func (op *operator) salvageGroup(ctx context.Context, index int, survivor string
 	return op.cluster.FinishRemake(group)
 }
 
+// noteSplits explains why a salvage failed. If only the survivor knew of a split, it writes that into cluster.toml.
+func (op *operator) noteSplits(failure error) error {
+	later, split := errors.AsType[salvage.LaterMapError](failure)
+	if !split {
+		return failure
+	}
+	g, err := config.GroupMapOf(later.Map)
+	if err == nil {
+		err = op.cluster.WithSplits(g).SaveGroups()
+	}
+	if err != nil {
+		return errors.Join(failure, err)
+	}
+	return fmt.Errorf("nothing was salvaged, since %w; %s now lists them, so run this again, without --out and --replace-parent, for each group that is lost", later, config.ClusterFile)
+}
+
 func writeDamage(w io.Writer, report salvage.Report, budget config.Size) {
+	if report.BeforeSplit {
+		fmt.Fprintln(w, "This group has NO write from after the split that made it: it has only the log of the group that was split.")
+	}
+	if report.SplitCalledOff {
+		fmt.Fprintln(w, "A split of this group was under way. Neither this disk nor any running node shows that it happened, so it is called off.")
+		fmt.Fprintln(w, "If its new replicas are down, they may have later writes: start them, and salvage again. Otherwise stop them, and delete their folders.")
+	}
 	for _, u := range report.Unreadable {
 		if u.Bytes > 0 {
 			fmt.Fprintf(w, "%d bytes of %s could not be read.\n", u.Bytes, u.File)

@@ -68,7 +68,8 @@ func (f *fleetFlags) writeNeeds(w io.Writer, n *capacity.Needs, made *config.Clu
 	fmt.Fprintf(w, "%d gateways that each write %d bytes every %v make %d writes/s. For peaks of %d times that, plan on:\n\n",
 		f.gateways, capacity.PayloadBytes, f.writeEvery, n.WritesPerSecond, capacity.PeakFactor)
 	tableRow(w, "Replicas", fmt.Sprintf("%d machines of %d cores (--groups %d)", 5*n.Groups, capacity.MachineCores, n.Groups))
-	tableRow(w, "Edges", fmt.Sprintf("%d machines of %d cores", n.EdgeMachines, capacity.MachineCores))
+	tableRow(w, "Edges", fmt.Sprintf("%d machines of %d cores, of which %d may be the replicas' machines",
+		n.EdgeMachines, capacity.MachineCores, min(n.EdgeMachines, 5*n.Groups)))
 	tableRow(w, "Memory", config.Size(n.ReplicaMemory).Rounded()+" for each replica")
 	tableRow(w, "Disk", fmt.Sprintf("%s for each replica, which holds an hour of unread records; %s for each further hour",
 		config.Size(n.ReplicaDisk).Rounded(), config.Size(n.DiskPerHour).Rounded()))

@@ -204,6 +204,7 @@ func (r splitReport) write(w io.Writer) {
 		fmt.Fprintln(w, `If "harrowgate up" runs this cluster, it starts them by itself.`)
 	}
 	fmt.Fprintf(w, "The split is done when this returns: harrowgate status --wait --timeout 1d --dir %s\n", shellWords(r.dir))
+	fmt.Fprintln(w, `If the cluster has a standby, then run "harrowgate standby grow" on it. It cannot be promoted until you have.`)
 }
 
 func writeFoldersToStart(w io.Writer, folders []nodeFolder) {

@@ -81,7 +81,10 @@ It exits non-zero unless every node could be promoted, and has the last 30 s.`,
 		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 		defer cancel()
 		c.Survey(ctx)
-		err = c.Lacking()
+		parent, err := c.Parent(c.ParentCopy())
+		if err == nil {
+			err = cmp.Or(c.Lacking(), c.CheckAuthority(parent))
+		}
 		for _, n := range c.Nodes {
 			if problem := standbyProblem(n); problem != "" {
 				err = cmp.Or(err, fmt.Errorf("%s: %s", n.Name, problem))
@@ -136,6 +139,7 @@ Then run "harrowgate restore finish".`,
 	replace := cmd.Flags().Bool("replace-parent", false, "state that this cluster replaces the old, which then stops if it comes back")
 	rehearsal := cmd.Flags().Bool("rehearsal", false, "leave the old cluster and its clients alone")
 	parentDir := cmd.Flags().String("parent", "", "the newest copy of the old cluster's `folder` (default the one that the standby was made from, or else the copy made then)")
+	olderAuthority := addOlderAuthorityFlag(cmd)
 	timeout := config.Duration{Duration: 5 * time.Minute}
 	cmd.Flags().Var(&timeout, "timeout", "how long to wait for the cluster")
 	return onFolder(alone(cmd), func(ctx context.Context, op *operator, _ []string) error {
@@ -151,6 +155,7 @@ Then run "harrowgate restore finish".`,
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout.Duration)
 		defer cancel()
+		c.OlderAuthority = *olderAuthority
 		groups, err := c.Promote(ctx, parent, *replace)
 		if err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func init() { register(newTopicsCommand) }
@@ -20,6 +21,10 @@ func newTopicsCommand() *cobra.Command {
 		Use:   "topics [PREFIX]",
 		Short: "List topics, or delete them",
 		Long: `List topics, or delete them.
+
+RECORDS is a topic's next offset in one group, so it counts released records too.
+If both sides of a split write to a topic, each has a row that includes the
+records from before the split.
 
 --delete forgets the topics of a prefix that have no retained records, which
 makes room for others. With --discard it forgets the rest too, and their unread
@@ -46,6 +51,9 @@ records no longer hold the log. A topic that is written again starts at offset 0
 			for _, t := range topics {
 				tableRow(w, t.row(quote(t.Name), t.Records, t.LastCommit)...)
 			}
+			if op.cluster.Map().Version() > 0 && repeatsAName(topics) {
+				fmt.Fprintln(w, "\nA topic's rows on both sides of a split each count its records from before the split.")
+			}
 		})
 	})
 }
@@ -70,7 +78,41 @@ func (op *operator) topics(ctx context.Context, prefix string) ([]topicInGroup, 
 	})
 	topics := orEmpty(slices.Concat(groups...))
 	slices.SortStableFunc(topics, func(a, b topicInGroup) int { return strings.Compare(a.Name, b.Name) })
-	return topics, err
+	return withoutInherited(op.cluster.Map(), topics), err
+}
+
+// repeatsAName reports whether a topic has several rows in a sorted list.
+func repeatsAName(topics []topicInGroup) bool {
+	for i := 1; i < len(topics); i++ {
+		if topics[i].Name == topics[i-1].Name {
+			return true
+		}
+	}
+	return false
+}
+
+// withoutInherited drops the rows, of a sorted list, whose records another row counts too. Both sides of a split have every
+// earlier topic. It is listed in each group that has written to it since, or else in the one that stored its records.
+func withoutInherited(m *wire.Map, topics []topicInGroup) []topicInGroup {
+	if m.Version() == 0 {
+		return topics
+	}
+	kept := make([]topicInGroup, 0, len(topics))
+	for first, end := 0, 0; first < len(topics); first = end {
+		for end < len(topics) && topics[end].Name == topics[first].Name {
+			end++
+		}
+		for _, t := range topics[first:end] {
+			last := wire.Commit(t.LastCommit)
+			if !slices.ContainsFunc(topics[first:end], func(other topicInGroup) bool {
+				shared := m.Writer(*other.Group, last) == m.Writer(*t.Group, last) && other.Records >= t.Records
+				return shared && (other.LastCommit > t.LastCommit || other.LastCommit == t.LastCommit && *other.Group < *t.Group)
+			}) {
+				kept = append(kept, t)
+			}
+		}
+	}
+	return kept
 }
 
 func (op *operator) deleteTopics(ctx context.Context, what admin.DeleteTopics) error {

@@ -156,7 +156,7 @@ groups:
         for: 15m
         labels: {severity: page}
         annotations:
-          summary: The cluster was salvaged, and deletes no record and delivers no waiting command until you run harrowgate restore finish.
+          summary: The cluster was salvaged or upgraded with a stop, and keeps read records until you run harrowgate restore finish. After a salvage it also withholds waiting commands.
           runbook: Go back in time
       - alert: HarrowgateBackupBehind
         expr: max(harrowgate_backup_behind_seconds) > 30

@@ -105,6 +105,9 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 	if caughtUp = chain.Restorable() && chain.Head >= vsr.Op(pulse.Op); caughtUp {
 		c.report.CaughtUp = pulse.Date
 	}
+	if caughtUp && pulse.Date.Sub(chain.Through) >= 2*markAfter { // the next round stores this
+		c.w.change(func(all *catalog.Catalog) { all.Newest(c.group).Quiet = pulse.Date })
+	}
 	c.baseWaits = chain.BaseWaits()
 	c.quiet = !chain.Restorable() || c.baseWaits || pulse.Date.Sub(chain.Through) >= markAfter
 	return caughtUp, nil
@@ -141,6 +144,9 @@ func (c *Copier) copyFacts(ctx context.Context, pulse *admin.Pulse) error {
 	var number int
 	c.w.look(func(all *catalog.Catalog) { // the next entry's save stores this too
 		all.Learn(pulse.Given, pulse.Map)
+		if c.group == 0 {
+			all.Authorities = pulse.Authorities
+		}
 		if c.group < len(all.Groups) {
 			number = all.Groups[c.group].Facts + 1
 		}

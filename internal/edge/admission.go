@@ -19,6 +19,8 @@ const (
 	// maxLostRaces is how often a registration goes back to its place in silence
 	// after other edges took the slot that its credit was for.
 	maxLostRaces = 8
+	// The primary counts a wait less exactly than the edge. Its count holds if it is longer by over waitedElsewhere.
+	waitedElsewhere = time.Second
 	// priorityLead puts priority credentials ahead of any real wait.
 	priorityLead = 1 << 62
 )
@@ -215,6 +217,9 @@ func (ad *admission) probed(now time.Duration, cred *credential, nonce wire.Nonc
 		}
 		ad.turnAway(now, cred, time.Duration(refusal.RetryAfter)*time.Millisecond+ad.jitter.around(minHint))
 	case !cred.heaps[queueHeap].present():
+		if since := now - wire.Milliseconds(uint64(refusal.Waited)); since < a.waitingSince-waitedElsewhere {
+			a.waitingSince = since
+		}
 		ad.enqueue(cred)
 	}
 }

@@ -1,13 +1,11 @@
 package edge
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -38,8 +36,13 @@ func TestAFullTableIsEnteredOldestFirstAndPriorityBeforeThat(t *testing.T) {
 
 // The first gateway has waited for 5 s at an edge that has gone, and comes here with the same registration.
 func TestAGatewayKeepsItsPlaceWhenItChangesEdges(t *testing.T) {
-	w := newWorld(t, 1, Config{})
-	holder, first := w.registered("holder"), w.gateway("first")
+	gone, w := newWorld(t, 1, Config{}), newWorld(t, 1, Config{})
+	gone.primary = w.primary
+	holder, there, first := w.registered("holder"), gone.gateway("first"), w.gateway("first")
+	first.nonce, first.since = there.nonce, there.since
+	gone.announce()
+	there.submit(1)
+	gone.settle()
 	w.pass(5 * time.Second)
 	holder.submit(1)
 	w.settle()
@@ -50,12 +53,8 @@ func TestAGatewayKeepsItsPlaceWhenItChangesEdges(t *testing.T) {
 	}
 	holder.close()
 	w.settle()
-	var shown error
-	if first.heard() != "1:applied" {
-		later.expect("1:applied")
-		shown = errors.New("the slot went to a gateway that began to wait 5 s later")
-	}
-	knownbug.Expect(t, shown)
+	first.expect("1:applied")
+	later.expect("")
 }
 
 // The edge that the gateway has left still has its registration, and gets it the slot.

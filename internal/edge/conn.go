@@ -77,7 +77,6 @@ type credential struct {
 // and closes the connection. It never calls closer itself.
 func (c *Core) Open(now time.Duration, identity Identity, terms *Terms, closer Closer) (*Conn, *wire.Error) {
 	key := wire.KeyOf(identity.Name)
-	c = c.homeOf(key, &identity, terms)
 	if refusal := c.refusal(now, key, &identity, terms); refusal != nil {
 		return nil, refusal
 	}
@@ -98,7 +97,7 @@ func (c *Core) refusal(now time.Duration, key wire.Key, identity *Identity, term
 	case c.Uplink.Commit() == 0:
 		// Until then the edge knows neither a commit number nor who is revoked.
 		return &wire.Error{Code: wire.CodeBusy, Text: "this edge has not yet heard from a serving replica"}
-	case identity.Issued < c.revoked[key]:
+	case identity.Issued < c.clientsRevokedBefore(key):
 		return revokedError(identity.Name)
 	case c.hasEnded(now, identity):
 		return expiredError(identity.Name)
@@ -140,7 +139,6 @@ func (conn *Conn) Backdate(knew wire.Commit) { conn.knew = min(conn.knew, knew) 
 
 // Greeting returns what a client must be told before its first request.
 func (c *Core) Greeting(conn *Conn) *wire.Greeting {
-	c = conn.core
 	m := &wire.Greeting{Cluster: c.config.Cluster, Commit: c.Uplink.Commit(), Lease: c.Uplink.Lease()}
 	if conn.identity.Speaks >= wire.Format2 {
 		m.Format = c.Uplink.Format()
@@ -185,7 +183,6 @@ func (c *Core) Closed(now time.Duration, conn *Conn) {
 	if conn.closed {
 		return
 	}
-	c = conn.core
 	conn.closed, conn.closer = true, nil
 	c.stats.Connections--
 	c.scouts.closed(now, conn)

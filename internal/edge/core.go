@@ -76,7 +76,9 @@ type Core struct {
 	timers       credentialHeap // when Tick must next look at each credential
 	revoked      map[wire.Key]uint64
 	newlyRevoked []uint64 // see reads.Cluster.Revoked
-	lastConn     uint64
+	// revokedElsewhere has what other groups have revoked, and revoked lacks.
+	revokedElsewhere map[wire.Key]uint64
+	lastConn         uint64
 
 	scouts    scouts
 	sequencer sequencer
@@ -94,7 +96,7 @@ func New(config Config) *Core {
 	c := &Core{
 		config: config, jitter: jitter{random},
 		timers:  credentialHeap{which: timerHeap},
-		revoked: make(map[wire.Key]uint64),
+		revoked: make(map[wire.Key]uint64), revokedElsewhere: make(map[wire.Key]uint64),
 	}
 	c.Uplink = uplink.New(uplink.Config{
 		Replicas: config.Replicas, Lineups: config.Lineups, FirstID: random.Uint64() >> 1,
@@ -130,7 +132,6 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	if conn.closed {
 		return out
 	}
-	c = conn.home(now)
 	if c.expire(now, conn) { // Tick may be late
 		return out
 	}

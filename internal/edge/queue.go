@@ -23,6 +23,7 @@ type queue struct {
 	flows   int    // credentials that have commands here
 	waited  uint64 // commands, so far
 	turns   bool   // the rest of some turn may be here
+	thrift  Thrift
 }
 
 // A flow is one credential's commands on their way to the log.
@@ -163,6 +164,7 @@ func (q *queue) join(now time.Duration, cred *credential) {
 // leave takes a credential out of a cohort's part of the queue.
 func (q *queue) leave(co *cohort, cred *credential) {
 	co.flows.remove(cred)
+	co.passedOver.remove(cred)
 	if co.bytes == 0 {
 		q.waiting = slices.DeleteFunc(q.waiting, func(other *cohort) bool { return other == co })
 	}
@@ -181,6 +183,7 @@ func (cs *commands) settle(cred *credential) {
 	q, f := &cs.queue, &cred.flow
 	co := f.cohort
 	if f.first != nil {
+		co.passedOver.remove(cred)
 		co.flows.set(cred, f.place())
 		return
 	}
@@ -196,7 +199,7 @@ func (cs *commands) settle(cred *credential) {
 // next returns the cohort to serve: one with the rest of a turn, or else the one that is furthest behind.
 func (q *queue) next() *cohort {
 	for i := 0; q.turns && i < len(q.waiting); i++ {
-		if co := q.waiting[i]; co.flows.first().heaps[flowHeap].key < 0 {
+		if co := q.waiting[i]; co.flows.Len() > 0 && co.flows.first().heaps[flowHeap].key < 0 {
 			return co
 		}
 	}
@@ -214,7 +217,7 @@ func (q *queue) next() *cohort {
 func (cs *commands) drain(now time.Duration) {
 	for q := &cs.queue; q.bytes > 0 && cs.uplink.HasRoom(); {
 		co := q.next()
-		cred := co.flows.first()
+		cred := q.nextFlow(now, co, cs.uplink.Takes(cs.uplink.Grant()))
 		f := &cred.flow
 		co.level = max(co.level, int64(cred.heaps[flowHeap].key+1)*placeBytes)
 		turn := 0

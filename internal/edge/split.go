@@ -9,11 +9,14 @@ import (
 )
 
 // When a group splits, its Core hands the gateways that have moved to the new group's Core, with their
-// connections and unanswered requests. The host keeps both Cores under one lock. So a door goes on calling
-// the Core that it has always called, which passes the call on, and no gateway has to connect again.
+// connections and unanswered requests, so no gateway has to connect again. The host locks both Cores for each
+// hand-over. It calls a Core only about clients that have no Heir there.
 
 // A Mover is a Closer that wants to know when a split has given its connection to another group's Core.
-type Mover interface{ Moved(to *Core) }
+type Mover interface {
+	Closer
+	Moved(to *Core)
+}
 
 // Map returns the latest map of groups that the Core has been given, or nil.
 func (c *Core) Map() *wire.Map { return c.config.Map }
@@ -21,37 +24,25 @@ func (c *Core) Map() *wire.Map { return c.config.Map }
 // LearnMap takes a later map. If the Core's own group has been split, Divide must be called too.
 func (c *Core) LearnMap(m *wire.Map) { c.config.Map = m }
 
-// Children returns the Cores to which Divide has handed gateways.
-func (c *Core) Children() []*Core { return c.children }
-
 // Core returns the one that now serves the connection.
 func (conn *Conn) Core() *Core { return conn.core }
 
-// HomeOf returns the Core that serves a client which a door brings to c: c itself, or one that descends from it.
-func (c *Core) HomeOf(id *Identity) *Core {
+// Heir returns the Core that a split of c's group has given a client to, or nil if none has. That Core may have an heir in turn.
+func (c *Core) Heir(id *Identity) *Core {
 	if len(c.children) == 0 {
-		return c
+		return nil
 	}
-	return c.homeOf(wire.KeyOf(id.Name), id, StreamTerms)
+	return c.heir(wire.KeyOf(id.Name), id, StreamTerms)
 }
 
-func (c *Core) homeOf(key wire.Key, id *Identity, terms *Terms) *Core {
-	if len(c.children) == 0 || id.Role != Gateway || terms.Guest {
-		return c
+func (c *Core) heir(key wire.Key, id *Identity, terms *Terms) *Core {
+	if id.Role != Gateway || terms.Guest {
+		return nil
 	}
-	if home := c.descendant(wire.OwnerByKey(c.config.Map, id.Name, &key)); home != nil {
-		return home
-	}
-	return c // which refuses it
-}
-
-func (c *Core) descendant(group int) *Core {
-	if c.config.Group.Index == group {
-		return c
-	}
-	for _, child := range c.children {
-		if found := child.descendant(group); found != nil {
-			return found
+	m := c.config.Map
+	for group := wire.OwnerByKey(m, id.Name, &key); m.SplitOf(group) != nil; group = m.SplitOf(group).Parent {
+		if i := slices.IndexFunc(c.children, func(child *Core) bool { return child.config.Group.Index == group }); i >= 0 {
+			return c.children[i]
 		}
 	}
 	return nil
@@ -59,13 +50,17 @@ func (c *Core) descendant(group int) *Core {
 
 // Divide follows a split of c's group, of which both Cores have been told through LearnMap. The host calls it before it
 // gives either a frame with a commit number from after the split, since the other group would refuse a gateway that had it.
-func (c *Core) Divide(now time.Duration, child *Core) {
+// It returns the askers that the child now answers.
+func (c *Core) Divide(now time.Duration, child *Core) (moved []Asker) {
 	c.children = append(c.children, child)
 	child.Uplink.Inherit(now, c.Uplink, c.config.Map.SplitOf(child.config.Group.Index).At)
 	own := child.revoked
 	child.revoked, child.lastConn = maps.Clone(c.revoked), c.lastConn
 	for key, before := range own {
 		child.revoked[key] = max(child.revoked[key], before)
+	}
+	for key, before := range c.revokedElsewhere {
+		child.revokedElsewhere[key] = max(child.revokedElsewhere[key], before)
 	}
 
 	leaving := c.busyConnsOf(child)
@@ -81,22 +76,29 @@ func (c *Core) Divide(now time.Duration, child *Core) {
 	}
 	for i := range requests {
 		child.takeCommand(now, &requests[i])
+		moved = append(moved, requests[i].asker)
 	}
+	return moved
 }
 
-// home returns the Core that is to take the connection's next request. One that had nothing under way at a split is
-// handed over only now, since handing over 100,000 at once would stop the edge for half a second.
-func (conn *Conn) home(now time.Duration) *Core {
+// Heir returns the Core to which the connection must move before its next request, or nil. One that had nothing
+// under way at a split is handed over only then, since handing over 100,000 at once would stop the edge for half a second.
+func (conn *Conn) Heir() *Core {
 	c := conn.core
-	if int(conn.splits) == len(c.children) {
-		return c
+	if int(conn.splits) == len(c.children) || conn.closed {
+		return nil
 	}
-	conn.splits = uint8(len(c.children))
-	if home := c.homeOf(conn.credential.key, &conn.identity, conn.terms); home != c {
-		c.leaveStandIns(now, []*Conn{conn})
-		home.takeConn(now, conn)
+	heir := c.heir(conn.credential.key, &conn.identity, conn.terms)
+	if heir == nil {
+		conn.splits = uint8(len(c.children))
 	}
-	return conn.core
+	return heir
+}
+
+// MoveTo hands the connection to its Heir.
+func (conn *Conn) MoveTo(now time.Duration, heir *Core) {
+	conn.core.leaveStandIns(now, []*Conn{conn})
+	heir.takeConn(now, conn)
 }
 
 // busyConnsOf returns those of c's connections with requests under way that a child is to serve, and marks them as the child's.
@@ -106,7 +108,7 @@ func (c *Core) busyConnsOf(child *Core) (conns []*Conn) {
 			continue
 		}
 		for _, conn := range cred.conns {
-			if c.homeOf(cred.key, &conn.identity, conn.terms) == child {
+			if c.heir(cred.key, &conn.identity, conn.terms) == child {
 				conn.core, conns = child, append(conns, conn)
 			}
 		}
@@ -180,7 +182,7 @@ func (c *Core) leaveStandIns(now time.Duration, conns []*Conn) map[*Conn]*Conn {
 func (c *Core) takeConn(now time.Duration, conn *Conn) {
 	key, id, heard, knew := conn.credential.key, conn.id, conn.heard, conn.knew
 	_ = c.attach(now, key, c.credentials.find(key), conn) // the other Core has kept their number within the limit
-	conn.id, conn.heard, conn.knew = id, heard, knew
+	conn.id, conn.heard, conn.knew, conn.splits = id, heard, knew, 0
 	if conn.visits {
 		c.commands.visits.open++
 		c.commands.visits.mayEnd(conn.credential)

@@ -60,7 +60,6 @@ func (s *spares[T]) next(count int) []*T { return (*s)[max(0, len(*s)-count):] }
 // Visit is Open for a door without connections, which calls it for each request. key is that of the name.
 // The door never calls Closed. After the next Tick, or frame from a replica, the Conn may be another's: see Conn.ID.
 func (c *Core) Visit(now time.Duration, key wire.Key, identity *Identity, terms *Terms) (*Conn, *wire.Error) {
-	c = c.homeOf(key, identity, terms)
 	v, cred := &c.commands.visits, c.credentials.find(key)
 	if cred != nil {
 		for _, conn := range cred.conns {

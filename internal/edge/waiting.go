@@ -16,7 +16,6 @@ func (c *Core) Wait(now time.Duration, identity *Identity) *wire.Wait {
 	if identity.Role != Gateway || identity.Speaks < wire.Format3 {
 		return nil
 	}
-	c = c.HomeOf(identity)
 	outlook, _ := c.Uplink.Outlook(now)
 	if outlook == uplink.Worse || outlook == uplink.AsGood && c.Uplink.Commit() != 0 {
 		return nil

@@ -139,6 +139,30 @@ func TestOvertakenWriteIsRepeatedAtTheGap(t *testing.T) {
 	w.wantStored("1", "2", "3", "4", "5")
 }
 
+func TestAGatewayLeavesASessionThatAwaitsAnAnsweredRequest(t *testing.T) {
+	begin := func() (*world, *device) {
+		w := newWorld(t, 1, nil)
+		d := w.connected("gw")
+		d.write("kept")
+		w.run(time.Second)
+		return w, d
+	}
+	copied, _ := begin()
+	w, d := begin()
+	d.write("lost")
+	w.run(time.Second)
+	w.cluster = copied.cluster
+	for range 5 { // so that its commit numbers pass the gateway's
+		w.cluster.EndSession(w.now, "nobody")
+	}
+	d.write("doubtful")
+	w.run(5 * time.Second)
+	d.write("new")
+	w.run(time.Minute)
+	d.wantOutcomes(Acknowledged, Acknowledged, Unknown, Acknowledged)
+	w.wantStored("kept", "new")
+}
+
 // Pulsar 6273: a duplicate and new writes share a frame.
 func TestRepeatSharesAFrameWithNewWrites(t *testing.T) {
 	w := newWorld(t, 1, nil)

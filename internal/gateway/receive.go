@@ -118,7 +118,7 @@ func (c *Core) answered(now time.Duration, m *wire.Answer) {
 		c.fillGap(now)
 	case wire.Invalid:
 		// The log has never reached the since, which is therefore of a history that was lost.
-		c.giveUp()
+		c.loseHistory(c.visit.alibi.clearsAtRefusal(now, wire.Milliseconds(uint64(m.RefusedFor))))
 		c.state.Commit = m.Commit
 	default:
 		c.pause(now, m)

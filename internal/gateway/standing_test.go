@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/standin"
 )
 
@@ -87,33 +85,51 @@ func TestAWriteMadeAfterARestoreOrASalvageIsStored(t *testing.T) {
 	}
 }
 
-// A client that asks first stores these writes. One that relies on its voucher cannot prove that they are newer than the new history.
-func TestAWriteMadeAfterARestoreOrASalvageIsStoredWithoutProofOfItsAge(t *testing.T) {
-	for name, goBack := range map[string]func(*device){
-		"at the moment of a restore": func(d *device) { d.cluster = d.cluster.Successor(d.now); d.reboot() },
-		"at the moment of a salvage": func(d *device) {
-			d.cluster, d.edges[0].keyless = d.cluster.Successor(d.now), true
-			d.cluster.ID[0]++
+func TestAWriteMadeAfterCommitNumbersWentBackIsStoredOnce(t *testing.T) {
+	for _, reboots := range []bool{false, true} {
+		w := newWorld(t, 1, nil)
+		for _, name := range numbered("earlier", 10) {
+			w.oneOff(name, name)
+		}
+		d := w.withTicket("gw")
+		d.timed("lost")
+		w.cluster = w.cluster.Rewound(w.now)
+		if w.run(5 * time.Second); reboots {
 			d.reboot()
-		},
-		"under lower commit numbers":                func(d *device) { d.cluster = standin.NewCluster(nil); d.run(5 * time.Second) },
-		"under lower commit numbers, after a start": func(d *device) { d.cluster = standin.NewCluster(nil); d.reboot() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 1, nil)
-			d := w.withTicket("gw")
-			d.timed("lost")
-			goBack(d)
-			var shown error
-			d.onFinish = func(f Finished) {
-				if f.Status == Unknown {
-					shown = errors.New("the write is given up as unknown")
-				}
-			}
-			d.write("new")
-			w.run(time.Minute)
-			knownbug.Expect(t, shown)
-		})
+		}
+		refused := len(d.sent)
+		d.timed("new")
+		d.wantOutcomes(Acknowledged, Acknowledged)
+
+		// A copy of the refused registration arrives once the log has passed its since.
+		later := numbered("later", 20)
+		for _, name := range later {
+			w.oneOff(name, name)
+		}
+		w.run(time.Minute)
+		w.cluster.Handle(w.now, "gw", d.sent[refused])
+		w.wantStored(append([]string{"new"}, later...)...)
+	}
+}
+
+// The new history begins while a write's only datagram is on its way. The client hears the same whether or not
+// the network gave the old cluster a copy too, so it must report the write as unknown.
+func TestAWriteMadeWithinARoundTripOfANewHistorysStartIsUnknown(t *testing.T) {
+	for _, salvaged := range []bool{false, true} {
+		w := newWorld(t, 1, nil)
+		d := w.withTicket("gw")
+		d.timed("first")
+		w.run(time.Minute)
+		d.write("doubtful")
+		w.cluster.Handle(w.now, "gw", d.sent[len(d.sent)-1])
+		w.wantStored("first", "doubtful")
+		if w.cluster = w.cluster.Successor(w.now); salvaged {
+			w.cluster.ID[0]++
+			w.edges[0].keyless = true
+		}
+		w.run(time.Minute)
+		d.wantOutcomes(Acknowledged, Unknown)
+		w.wantStored()
 	}
 }
 

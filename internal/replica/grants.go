@@ -12,6 +12,7 @@ func (n *Node) enter(e *Edge, b *wire.Batch) grant.Batch {
 	if e.share == nil {
 		e.share = n.term.grants.Add()
 	}
+	n.term.grants.Groups = n.sharing
 	e.noteCopies(n.host.Now(), b)
 	return e.share.Enter(n.host.Now(), len(b.Commands), time.Duration(b.Waited)*time.Millisecond)
 }

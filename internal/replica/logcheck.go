@@ -15,22 +15,43 @@ import (
 // checkDelay is how long a replica that does not serve yet leaves its disk to the replay of the log.
 const checkDelay = 30 * time.Second
 
+// While consumers read the old log, and for readerMemory more, they have the disk to themselves for readersTurn times as long as each segment's check took.
+const readerMemory, readersTurn = time.Second, 3
+
 type logChecker struct {
 	began time.Duration
 	busy  bool
+	// A check may begin once either of these times has come.
+	rested, readersGone time.Duration
+}
+
+// due reports whether a check may begin, given whether a consumer is reading the old log.
+func (c *logChecker) due(now time.Duration, reading bool) bool {
+	if reading {
+		c.readersGone = now + readerMemory
+	}
+	return !c.busy && now >= min(c.rested, c.readersGone)
+}
+
+func (c *logChecker) finish(began, now time.Duration) {
+	c.busy, c.rested = false, now+readersTurn*(now-began)
 }
 
 // checkLog checks one more segment, if the allowance for background work permits.
 func (n *Node) checkLog() {
 	c, allowance := &n.checker, ownDisk{n}
-	if c.busy || n.disk.Unchecked() == 0 || !n.serving() && n.host.Now()-c.began < checkDelay || !allowance.Affords() {
+	if n.disk.Unchecked() == 0 {
+		return
+	}
+	now := n.host.Now()
+	if !c.due(now, n.reads.Stats().FarPasses > 0) || !n.serving() && now-c.began < checkDelay || !allowance.Affords() {
 		return
 	}
 	c.busy = true
 	var bytes int64
 	var err error
 	n.host.Spawn(func() { bytes, err = n.disk.CheckNext() }, func() {
-		c.busy = false
+		c.finish(now, n.host.Now())
 		if n.health.Spend(n.config.Index, int(bytes)); err != nil {
 			n.vsr.Stop(err)
 		}

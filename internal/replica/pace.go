@@ -9,11 +9,12 @@ import (
 
 // An entry takes no further batch beyond fullBytes. Each stage of the pipeline takes an entry whole, so only
 // many small ones keep all the stages busy. Batches have patience only while the pipeline has time to spare.
+// An entry may always hold what arrives within the edges' pace, or a group would spend most on packets just when it is busiest.
 const fullBytes, fullPatientBytes = 96 << 10, 512 << 10
 
 // hasRoom reports whether a proposal takes a sender's commands.
-func (p *proposal) hasRoom(s *sender, entryBytes int) bool {
-	limit := fullBytes
+func (p *proposal) hasRoom(s *sender, paceBytes, entryBytes int) bool {
+	limit := min(max(fullBytes, paceBytes), fullPatientBytes)
 	if min(p.patience, s.patience) > 0 {
 		limit = fullPatientBytes
 	}

@@ -70,21 +70,26 @@ func (l *link) positioned(id uint64) wire.Result {
 	return a.Result
 }
 
-// fill has many gateways write alike until the disk takes no more.
+// fill has many gateways write alike until the primary's own disk takes no more.
 func (l *link) fill() {
-	for gateway := 0; l.write(fmt.Sprint("meter-", gateway), 1, int(l.node.config.DiskBudget/500)) == wire.Applied; gateway++ {
-		l.pass(2 * TickInterval)
-	}
-	l.pass(time.Second)
-	// Each replica takes its checkpoints at its own moments, so the backups' disks may be full before the primary's.
-	withRoom := 0
-	for _, n := range l.nodes {
-		if !n.Status().DiskFull {
-			withRoom++
+	// Each replica takes its checkpoints at its own moments, so a few bytes would decide whether two full
+	// backups stop the writes first. They have a larger budget for as long as the writes last.
+	changeBackupsBudgets := func(by int64) {
+		for _, n := range l.nodes {
+			if n != l.node {
+				n.config.DiskBudget += by
+			}
 		}
 	}
-	if !l.node.applied.Full || !l.node.Status().DiskFull && withRoom > len(l.nodes)/2 {
-		l.t.Fatalf("writes are refused, and %d disks are not full: %+v", withRoom, l.node.Status().Room)
+	budget := l.node.config.DiskBudget
+	changeBackupsBudgets(budget / 50)
+	for gateway := 0; l.write(fmt.Sprint("meter-", gateway), 1, int(budget/500)) == wire.Applied; gateway++ {
+		l.pass(2 * TickInterval)
+	}
+	changeBackupsBudgets(-budget / 50)
+	l.pass(time.Second)
+	if !l.node.Status().DiskFull || !l.node.applied.Full {
+		l.t.Fatalf("writes are refused, and the disk is not full: %+v", l.node.Status().Room)
 	}
 }
 

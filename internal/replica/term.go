@@ -97,7 +97,7 @@ func (n *Node) followView() {
 func (n *Node) enqueue(s sender, commands []byte) {
 	t := n.term
 	s.size = len(commands)
-	if last := len(t.queue) - 1; last < 0 || !t.queue[last].hasRoom(&s, n.config.EntryBytes) {
+	if last := len(t.queue) - 1; last < 0 || !t.queue[last].hasRoom(&s, t.grants.PaceBytes(), n.config.EntryBytes) {
 		t.queue = append(t.queue, t.newProposal(n.host.Now()))
 	}
 	p := t.queue[len(t.queue)-1]

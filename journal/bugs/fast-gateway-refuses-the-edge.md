@@ -1,6 +1,6 @@
-# A gateway whose clock is years ahead refuses a valid edge (open)
+# A gateway whose clock is years ahead refuses a valid edge
 
-**Found by** a review, and shown on real processes by an independent tester (a model). **It is open.**
+**Found by** a review, and shown on real processes by an independent tester (a model). No program can avoid it, so it is a [stated condition](../../docs/reference/guarantees.md#what-the-promises-assume).
 
 **How it shows.** A gateway has no ticket, and its clock is past the end of the edge's certificate but not of its own. It takes the edge's for expired.
 
@@ -8,4 +8,4 @@
 
 The refusal is the safe side: no write is lost, and the error names the dates. It ends when the clock is set, or `renew` gives the edges certificates that outlast the gateway's.
 
-**Test.** A case of `TestGatewayJudgesAnEdgesCertificateWhateverItsClockSays` in `client`, which is expected to fail.
+**Test.** A case of `TestGatewayJudgesAnEdgesCertificateWhateverItsClockSays` in `client`, which requires the refusal.

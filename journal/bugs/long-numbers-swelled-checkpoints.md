@@ -1,6 +1,6 @@
 # Long commit numbers made checkpoints over half as large again
 
-**Found by** an independent tester's script for another bug, whose set-up no longer fitted its disk budget.
+**Found by** a model's script for another bug, whose set-up no longer fitted its disk budget.
 
 **How it showed.** With 300,000 topics a checkpoint took 14 MB, against under 9 MB in the last release. Two of them left so little of a budget of 48 MiB that a writer was refused after 12 MB.
 

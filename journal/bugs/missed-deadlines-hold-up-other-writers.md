@@ -15,6 +15,10 @@ so delays that come seconds apart cost an election each. On far links, a backup 
 **Fix.** None yet. A longer allowance would save the elections by letting commands run later, which is the worse fault. A real fix voids an entry within its view.
 Backups would then have to hold back each entry with a deadline until they know its fate, and a new primary would have to learn that too. That changes the rules of the log, and has not been tried.
 
+The simplest such rule was worked out on paper. The primary logs a second entry that voids the late writes, and commits the two only together. Elections need no change: a new primary has both entries, or else neither was committed.
+But what an entry does then depends on a later one. A backup, a replay, a checkpoint, a follower, a backup copy and a salvage can each stop between the two today, and each would then run a write that was reported late.
+That risk of a wrong answer was judged worse than the delay.
+
 **Test.** `TestWritesThatMissTheirDeadlinesChangeNoView`, in `internal/lab/sim`, is expected to fail.
 
 **Cost.** Writers wait for an election each time. Nothing is lost or doubled. Deadlines that are longer than the slowest commits avoid it.

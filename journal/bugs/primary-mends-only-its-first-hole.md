@@ -10,3 +10,12 @@
 - **Test:** `TestReplicasThatWaitToBeAdmittedHelpABackupCatchUp` in `internal/replica/vsr`, which withholds the primary's repairs altogether, and stopped for good without the fix. The seed passes too.
   `TestACheckpointThatIsNotLinkedToThePrimaryHelpsNoBackup` keeps the old rule's purpose.
 - **Cost:** None.
+
+## A second case
+
+- **Found by:** seed 200032033 at `f100ea50`.
+- **Cause:** The primary and one backup had both come from checkpoints. Only the third replica knew that the floor was at op 9, and it restarted, so its release excused nothing.
+  The backup then asked for op 4, which nobody had, and never for op 9, by which it would have found the floor itself. It could not join, so the third could not be admitted.
+- **Fix:** A replica first fetches what a proved peer still retains. What excuses an entry, and what makes a disk whole, are as they were.
+- **Rejected:** A primary that remembers the excuse and passes it on. It may never have had one, since a cold start can elect a replica with holes.
+- **Test:** `TestReplicasWithHolesFindTheFloorThoughNoMemberKnowsIt`, which stopped for good without the fix.

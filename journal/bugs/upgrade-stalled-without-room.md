@@ -1,6 +1,6 @@
 # A rolling upgrade stalled when every file system was nearly full
 
-**Found by** an independent tester's upgrade script, run again with 86% of each file system's reserve used.
+**Found by** a model's upgrade script, run again with 86% of each file system's reserve used.
 
 **How it showed.** The first replica to be upgraded stayed `recovering`, for want of room, and `status --wait --except disk` failed.
 

@@ -1,4 +1,4 @@
-"""The "Publishing" section of docs/protocol.md, without I/O: frames and the time go in, frames come out."""
+"""The "Publishing" section of docs/reference/protocol.md, without I/O: its caller gives frames and time."""
 
 import math
 import random
@@ -369,7 +369,10 @@ class Publisher:
             if self.asking_tag and session.asks_tag and answer.last_tag:
                 self.asking_tag, self.last_tag = False, answer.last_tag
             self._voucher.hear(answer, session.began)
-            if answer.refused_for:
+            if answer.result is Result.INVALID:  # The log has never reached the since.
+                self._lose_history(session, answer.refused_for / 1000, now)
+                self._seen = answer.commit
+            elif answer.refused_for:
                 self._lose_history(session, answer.refused_for / 1000, now)
             elif answer.result in (Result.REGISTERED, Result.OK):
                 self._take_replies(session, answer, now)
@@ -380,9 +383,6 @@ class Publisher:
                 self._end(session, answer.receipt, kept, now)
             elif answer.result is Result.GAP:
                 self._fill_gap()
-            elif answer.result is Result.INVALID:  # The log has never reached the since.
-                self._abandon(_LOST_HISTORY)
-                self._seen = answer.commit
             elif answer.result is Result.RETRY_LATER:
                 self._wait(answer, now)
 

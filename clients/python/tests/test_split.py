@@ -1,5 +1,6 @@
 """Consumers of a real cluster whose groups are split."""
 
+import signal
 import unittest
 
 from harrowgate import Client, Consumer, GroupsError
@@ -85,3 +86,29 @@ class SplitTest(unittest.TestCase):
                 if batch.caught_up:
                     break
             self.assertEqual(served, {(0, 0), (0, 1), (0, 2)})
+
+    def test_a_consumer_goes_on_through_a_split_whose_primary_freezes(self) -> None:
+        edges, pem = self.cluster.edges, self.reader
+        worker = self.enterContext(Consumer(edges, pem, "meters/", name="w", all_groups=True))
+        first = self.write("a")
+        got, batch = read(worker, 24)
+        self.assertEqual(got, first)
+
+        primary = self.cluster.primary()["index"]
+        self.cluster.run("split", "0")
+        self.cluster.signal("replicas", primary, signal.SIGSTOP)
+        try:
+            worker.commit(batch.cursor)
+            second = self.write("b")
+            got, batch = read(worker, 24)
+        finally:
+            self.cluster.signal("replicas", primary, signal.SIGCONT)
+        self.assertEqual(got, second)
+        self.cluster.run("status", "--wait", "--timeout", "120s")
+
+        third = self.write("c")
+        worker.commit(batch.cursor)
+        worker.flush()
+        self.assertEqual(read(worker, 24)[0], third)
+        with Consumer(edges, pem, "meters/", name="w", all_groups=True) as successor:
+            self.assertEqual(read(successor)[0], third)

@@ -79,6 +79,17 @@ class VoucherTest(unittest.TestCase):
         self.assertEqual(list(self.publisher.waiting), [self.entry])
         self.expect(DAY + 0.1, 110)
 
+    def test_a_write_that_is_newer_than_a_history_with_lower_numbers_is_sent_again(self) -> None:
+        self.poll(DAY)
+        self.answer(DAY + 0.1, Result.INVALID, commit=7, refused_for=1000)
+        self.assertEqual(list(self.publisher.waiting), [self.entry])
+        self.expect(DAY + 0.1, 7)
+
+    def test_a_write_whose_nonce_such_a_history_has_not_barred_is_unknown(self) -> None:
+        self.poll(DAY)
+        self.answer(DAY, Result.INVALID, commit=7)
+        self.assertIsInstance(self.entry.outcome, MayHaveRunError)
+
     def test_a_write_that_is_older_than_a_salvage_is_unknown(self) -> None:
         self.poll(DAY)
         self.answer(DAY + 2, Result.STALE, refused_for=1000)

@@ -23,14 +23,32 @@ const (
 	tries = 4
 	// answerTimeout bounds the wait for the start of each answer.
 	answerTimeout = 10 * time.Second
-	// callTimeout bounds all the tries to move one object.
-	callTimeout = 2 * time.Minute
+	// stallTimeout bounds the time in which a call moves none of its object. One that does move may take any time, since many share a link.
+	stallTimeout = 2 * time.Minute
 )
 
 // An s3 has its objects under a prefix of a bucket. Each is put with one request, so a crash leaves no partial upload.
 type s3 struct {
 	client              *minio.Client
 	bucket, prefix, url string
+}
+
+// A watchdog ends a call that has stalled. Each Read and Write tells it that the call has not.
+type watchdog func()
+
+func (w watchdog) Read(b []byte) (int, error)  { w(); return len(b), nil }
+func (w watchdog) Write(b []byte) (int, error) { return w.Read(b) }
+
+// watch returns a call's context. The function end must get the call's error, and makes it name a stall.
+func watch(ctx context.Context) (_ context.Context, _ watchdog, end func(*error)) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("the store has stalled for %v", stallTimeout)) })
+	return ctx, func() { timer.Reset(stallTimeout) }, func(err *error) {
+		if timer.Stop(); *err != nil && ctx.Err() != nil {
+			*err = context.Cause(ctx)
+		}
+		cancel(nil)
+	}
 }
 
 // openS3 uses only the address and the keys that it is given: it has no default host, and asks no metadata service.
@@ -68,19 +86,19 @@ func openS3(u *url.URL) (Store, error) {
 
 func (s *s3) String() string { return s.url }
 
-func (s *s3) Put(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+func (s *s3) Put(ctx context.Context, name string, data []byte) (err error) {
+	ctx, moved, end := watch(ctx)
+	defer end(&err)
 	// The server checks the MD5, so it stores nothing that was damaged on its way.
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true, Progress: moved}
+	_, err = s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), options)
 	return err
 }
 
 // Get tries again itself if an answer breaks off, since the library repeats only requests that got none.
 func (s *s3) Get(ctx context.Context, name string) (data []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+	ctx, moved, end := watch(ctx)
+	defer end(&err)
 	for range tries {
 		body, info, _, failure := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
 		switch {
@@ -92,7 +110,7 @@ func (s *s3) Get(ctx context.Context, name string) (data []byte, err error) {
 			return nil, errors.Join(ErrDamaged, body.Close())
 		}
 		data = make([]byte, info.Size)
-		_, err = io.ReadFull(body, data)
+		_, err = io.ReadFull(io.TeeReader(body, moved), data)
 		if _ = body.Close(); err == nil {
 			return data, nil
 		}
@@ -117,8 +135,8 @@ func (s *s3) List(ctx context.Context, prefix, after string) iter.Seq2[string, e
 	}
 }
 
-func (s *s3) Delete(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+func (s *s3) Delete(ctx context.Context, name string) (err error) {
+	ctx, _, end := watch(ctx)
+	defer end(&err)
 	return s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
 }

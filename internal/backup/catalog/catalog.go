@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -26,6 +27,8 @@ type Catalog struct {
 	// Writer is drawn by each process that takes the backup over. Any other then stops.
 	Writer     string   `json:"writer"`
 	Recipients []string `json:"recipients,omitempty"` // the public keys to which objects are encrypted
+	// Authorities are those that the cluster last trusted.
+	Authorities []pki.Anchor `json:"authorities,omitempty"`
 	// Lineup is the highest number that any group has given to a set of replicas.
 	Lineup    int       `json:"lineup"`
 	Map       *wire.Map `json:"map,omitempty"`
@@ -56,6 +59,8 @@ type Chain struct {
 	Commit  wire.Commit  `json:"commit"`           // the last commit number
 	Through time.Time    `json:"through,omitzero"` // the time of the last entry that has one
 	Leads   broker.Leads `json:"leads,omitempty"`
+	// Quiet is a time by which the group had committed nothing after Head. It dates a log that is too full for a further entry.
+	Quiet time.Time `json:"quiet,omitzero"`
 
 	Bases     []Base   `json:"bases"` // oldest first
 	SinceBase int64    `json:"bytes_since_base"`

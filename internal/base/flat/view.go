@@ -17,9 +17,11 @@ type frozen[T any] struct {
 	copies pages[saved[T]] // has room for a copy of every element, from 1 on
 
 	// Each side changes its own cache line, so that neither takes the fields above from the other.
-	_      [64]byte
-	copied Ref
-	_      [64]byte
+	_         [64]byte
+	copied    Ref
+	newCopies supply[saved[T]]
+	newGroups supply[[pageLen / groupLen]group]
+	_         [64]byte
 
 	passed   atomic.Uint32 // the view will read no element below this one
 	released atomic.Bool
@@ -57,9 +59,13 @@ type saved[T any] struct {
 	value        T
 }
 
+// A view of largePool elements or more may need megabytes for its copies.
+const largePool = 1 << 18
+
 // Freeze returns a view of the present contents. It allocates 24 bytes for each 1,024 elements.
 func (p *Pool[T]) Freeze() View[T] {
 	f := &frozen[T]{pages: p.pages, last: p.used, guards: make([]guard, len(p.pages)), copies: make(pages[saved[T]], len(p.pages))}
+	f.newCopies.ahead, f.newGroups.ahead = p.used >= largePool, p.used >= largePool
 	p.dropReleased()
 	p.views = append(p.views, f)
 	return View[T]{f}
@@ -91,11 +97,11 @@ func (f *frozen[T]) save(r Ref) {
 		return
 	}
 	if groups == nil {
-		groups = new([pageLen / groupLen]group)
+		groups = f.newGroups.take(1)
 	}
 	f.copied++
 	if page := &f.copies[f.copied/pageLen]; *page == nil {
-		*page = newPage[saved[T]]()
+		*page = f.newCopies.take(pageLen)
 	}
 	c := f.copies.at(f.copied)
 	c.of, c.previous, c.value = r, was.last, *f.pages.at(r)

@@ -3,6 +3,7 @@ package accept
 import (
 	"container/list"
 	"math/bits"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -77,6 +78,10 @@ func (g *gate) enter(device string, obeys bool) bool {
 
 // pace delays the holder for as long as the edge's other work should go first.
 func (g *gate) pace() {
+	// On one processor the gate would otherwise always be free, and hellos would wait in the scheduler's queue, which knows no ranks.
+	if runtime.GOMAXPROCS(0) == 1 {
+		runtime.Gosched()
+	}
 	for g.behind() && time.Since(g.passed) < g.interval {
 		time.Sleep(time.Millisecond)
 	}

@@ -3,7 +3,6 @@ package datagramdoor
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/nowait"
@@ -12,6 +11,9 @@ import (
 	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/reads"
 )
+
+// Beyond maxUnstarted reads that wait for the relay, further ones are dropped, and their gateways repeat them.
+const maxUnstarted = 1 << 15
 
 // Commands is the part of a door at which gateways listen for their commands and collect them.
 type Commands struct {
@@ -24,6 +26,9 @@ type Commands struct {
 	readers  *datagrams.Readers // guarded by the relay
 	staged   chan struct{}
 	arrivals sync.Pool
+
+	mu        sync.Mutex
+	unstarted []*datagrams.Read
 }
 
 // ServeCommands joins the door to the first group's relay. It must come before Run, and the caller runs its result too.
@@ -50,26 +55,31 @@ func (c *Commands) Run(ctx context.Context) {
 		case <-c.staged:
 		}
 		p := c.door.parcels.Get().(*datagrams.Parcel)
-		c.relay.With(func(now time.Duration, _ *reads.Core) { c.readers.Take(now, p) })
-		var sent atomic.Int64
-		for from, count := 0, p.Len(); from < count; from += batchSize {
-			c.door.outflow.add(func() {
-				to := min(from+batchSize, count)
-				if c.door.counters[0].send(p, from, to); sent.Add(int64(to-from)) == int64(count) {
-					c.door.parcels.Put(p)
-				}
-			})
-		}
+		list := c.takeUnstarted() // before the relay reads its clock, so that none is dated before its arrival
+		c.relay.With(func(now time.Duration, _ *reads.Core) {
+			for _, read := range list {
+				c.readers.Start(now, read)
+			}
+			c.readers.Take(now, p)
+		})
+		c.door.counters()[0].sendInBatches(p, c.door.outflow.add)
 	}
 }
 
-// start begins the reads that the first group's desk has permitted. No hub may be locked.
+// start has Run begin the reads that the first group's desk has permitted. If its caller
+// waited for the relay's lock, a busy read side would keep the door from reading writes.
 func (c *Commands) start(list []*datagrams.Read) {
-	c.relay.With(func(now time.Duration, _ *reads.Core) {
-		for _, read := range list {
-			c.readers.Start(now, read)
-		}
-	})
+	c.mu.Lock()
+	c.unstarted = append(c.unstarted, list[:min(len(list), maxUnstarted-len(c.unstarted))]...)
+	c.mu.Unlock()
+	nowait.Send(c.staged)
+}
+
+func (c *Commands) takeUnstarted() (list []*datagrams.Read) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	list, c.unstarted = c.unstarted, nil
+	return list
 }
 
 func (c *Commands) serveLine(from *lines.Line, datagram []byte) (credential string) {
@@ -77,6 +87,6 @@ func (c *Commands) serveLine(from *lines.Line, datagram []byte) (credential stri
 	defer c.arrivals.Put(a)
 	a.Open(d.ring.Load(), d.unix(), datagrams.Route{Line: from}, datagram)
 	a.LookUp(c.board)
-	d.counters[a.Group(d.Map)].serve([]*datagrams.Arrival{a})
+	d.serveOne(a)
 	return a.Sender()
 }

@@ -28,13 +28,11 @@ const (
 
 // A Door is an edge's UDP port.
 type Door struct {
-	// Map leads each gateway to one of the door's hubs. It must be set before Run if any of those is of a split's child.
-	Map *wire.Map
 	// OwnExpiry returns when the edge's certificate ends. It must be set before Ticket is called.
 	OwnExpiry func() time.Time
 
-	hub           *hub.Hub   // of the first group, which has the ticket keys
-	counters      []*counter // by group
+	hub           *hub.Hub // of the first group, which has the ticket keys
+	layout        atomic.Pointer[layout]
 	sockets       []*socket
 	stop, stopped *os.File // the ends of a pipe: closing the first wakes the readers
 	drops         drops
@@ -48,6 +46,7 @@ type Door struct {
 	turn            atomic.Uint32 // chooses the socket that sends
 	parcels, drafts sync.Pool
 	outflow         outflow
+	sent            atomic.Uint64 // replies
 }
 
 // A counter is the part of a door that serves one group, by that group's clock.
@@ -58,17 +57,20 @@ type counter struct {
 	clients  atomic.Int64    // of its core
 	leeway   atomic.Int64    // of its uplink, in nanoseconds
 	patience atomic.Int64    // likewise
+	// generation is the number of groups after this one was last split, or 0. It is guarded by the hub.
+	generation int
 }
 
 // New returns a door for each group's hub. It has no keys and no socket yet.
 func New(cluster [16]byte, secret [32]byte, hubs ...*hub.Hub) *Door {
-	d := &Door{Map: &wire.Map{Roots: len(hubs)}, hub: hubs[0], locker: seal.NewLocker(secret, cluster), epochs: make(map[int]uint64), stored: make(map[int]*seal.Ring)}
+	d := &Door{hub: hubs[0], locker: seal.NewLocker(secret, cluster), epochs: make(map[int]uint64), stored: make(map[int]*seal.Ring)}
+	first := &layout{owners: &wire.Map{Roots: len(hubs)}}
 	for _, h := range hubs {
-		c := &counter{door: d, hub: h}
-		c.patience.Store(int64(wire.MaxPatience))
+		c := d.newCounter(h)
 		c.desk = datagrams.NewDesk(h.Core, random, func() { h.Flush(c) })
-		d.counters = append(d.counters, c)
+		first.counters = append(first.counters, c)
 	}
+	d.layout.Store(first)
 	d.outflow.spawn = d.hub.Workers.Go
 	d.ring.Store(seal.NewRing(cluster, secret))
 	d.parcels.New = func() any { return new(datagrams.Parcel) }
@@ -86,13 +88,9 @@ type Status struct {
 	datagrams.Counts
 }
 
-// Status gives the counts of one group, whose hub must be locked. They include those of any groups that have split from it since New.
+// Status gives the counts of one group, whose hub must be locked.
 func (d *Door) Status(group int) Status {
-	s := Status{Listening: len(d.sockets) > 0, Keys: d.ring.Load().Len(), Lines: d.commands.Lines.Len()}
-	if group < len(d.counters) {
-		s.Counts = d.counters[group].desk.Counts
-	}
-	return s
+	return Status{Listening: len(d.sockets) > 0, Keys: d.ring.Load().Len(), Lines: d.commands.Lines.Len(), Counts: d.counters()[group].desk.Counts}
 }
 
 // Run serves until ctx ends, and closes the sockets.
@@ -104,13 +102,16 @@ func (d *Door) Run(ctx context.Context) {
 	ticks, erasures := time.NewTicker(edge.TickInterval), time.NewTicker(time.Minute)
 	defer ticks.Stop()
 	defer erasures.Stop()
+	began, short := time.Now(), shortage{machine: dropCount{read: unsentPackets}}
 	for {
 		select {
 		case <-ticks.C:
 			d.countDrops()
-			for _, c := range d.counters {
-				c.desk.Tick(c.hub.Lock(), c.unix())
-				c.hub.Unlock()
+			now := time.Since(began)
+			short.tick(now, d.sent.Load(), d.hub.Behind())
+			d.outflow.smooth.Store(now < short.smoothUntil)
+			for _, c := range d.counters() {
+				c.tick(short.thrift)
 			}
 		case <-erasures.C:
 			d.hub.Lock()
@@ -124,6 +125,13 @@ func (d *Door) Run(ctx context.Context) {
 	}
 }
 
+func (c *counter) tick(thrift edge.Thrift) {
+	now := c.hub.Lock()
+	defer c.hub.Unlock()
+	c.hub.Core.SetThrift(thrift)
+	c.desk.Tick(now, c.unix())
+}
+
 // HandOver implements hub.Outlet. The caller is mostly a link's reader, and later answers wait
 // for it. So it sends only as many replies as fit the leeway, and leaves more to other goroutines.
 func (c *counter) HandOver() (send func()) {
@@ -131,27 +139,32 @@ func (c *counter) HandOver() (send func()) {
 	p := d.parcels.Get().(*datagrams.Parcel)
 	c.desk.Take(p)
 	return func() {
-		count := p.Len()
-		if count <= batchSize && time.Duration(count)*replyTime <= time.Duration(c.leeway.Load()) {
+		count, smooth := p.Len(), d.outflow.smooth.Load()
+		switch {
+		case smooth:
+			c.sendInBatches(p, d.outflow.add)
+		case count <= batchSize && time.Duration(count)*replyTime <= time.Duration(c.leeway.Load()):
 			c.send(p, 0, count)
 			d.parcels.Put(p)
-			return
+		case c.patience.Load() == 0: // some writer is waiting to make its next write
+			c.sendInBatches(p, func(_ int, send func()) { d.hub.Workers.Go(send) })
+		default:
+			c.sendInBatches(p, d.outflow.add)
 		}
-		start := d.outflow.add
-		if c.patience.Load() == 0 {
-			start = d.hub.Workers.Go // some writer is waiting to make its next write
-		}
-		var left atomic.Int64
-		left.Store(int64(count))
-		for from := 0; from < count; from += batchSize {
-			start(func() {
-				to := min(from+batchSize, count)
-				c.send(p, from, to)
-				if left.Add(int64(from-to)) == 0 {
-					d.parcels.Put(p)
-				}
-			})
-		}
+	}
+}
+
+// sendInBatches gives start the work of sending each batch of a parcel, which is recycled after the last.
+func (c *counter) sendInBatches(p *datagrams.Parcel, start func(replies int, send func())) {
+	var sent atomic.Int64
+	for from, count := 0, p.Len(); from < count; from += batchSize {
+		to := min(from+batchSize, count)
+		start(to-from, func() {
+			c.send(p, from, to)
+			if sent.Add(int64(to-from)) == int64(count) {
+				c.door.parcels.Put(p)
+			}
+		})
 	}
 }
 
@@ -159,6 +172,7 @@ func (c *counter) send(p *datagrams.Parcel, from, to int) {
 	d := c.door
 	out, unix := d.drafts.Get().(*batch), c.unix()
 	defer d.drafts.Put(out)
+	d.sent.Add(uint64(to - from))
 	count := 0
 	for i := from; i < to; i++ {
 		if datagram, route := p.Append(out.buffer(count)[:0], i, unix, random); route.Line != nil {

@@ -39,10 +39,24 @@ func TestADoorIsDroppingOnlyJustAfterItsSocketHasOverflowed(t *testing.T) {
 	if !send(4 * socketBuffer / len(datagram)) { // Linux grants up to twice what is asked
 		t.Fatal("the overflow went unnoticed")
 	}
-	if d.drops.take(d.drops.at.Add(dropMemory-time.Millisecond), d.drops.count); !d.Dropping() {
+	if d.drops.take(d.drops.at.Add(dropMemory-time.Millisecond), d.drops.count, overflows); !d.Dropping() {
 		t.Error("it was forgotten too soon")
 	}
-	if d.drops.take(d.drops.at.Add(dropMemory), d.drops.count); d.Dropping() {
+	if d.drops.take(d.drops.at.Add(dropMemory), d.drops.count, overflows); d.Dropping() {
 		t.Error("it was not forgotten")
+	}
+}
+
+func TestADatagramWithAWrongChecksumIsNoSignOfOverload(t *testing.T) {
+	var d drops
+	now, overflowed := time.Now(), uint64(7)
+	counter := func() uint64 { return overflowed }
+	d.take(now, 7, counter)
+	if d.take(now.Add(dropMemory), 8, counter); d.recent.Load() {
+		t.Error("a drop without an overflow counts")
+	}
+	overflowed++
+	if d.take(now.Add(dropMemory), 9, counter); !d.recent.Load() {
+		t.Error("a later overflow does not")
 	}
 }

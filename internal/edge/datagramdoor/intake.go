@@ -2,6 +2,7 @@ package datagramdoor
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,7 @@ type intake struct {
 	sockets  [batchSize]*socket // that each came from
 	arrivals [batchSize]datagrams.Arrival
 	sorted   [wire.MaxGroups][]*datagrams.Arrival // by group
+	groups   int                                  // that there were when those were sorted
 }
 
 // fill adds what waits at a socket, as far as there is room, and returns how many that was.
@@ -41,20 +43,25 @@ func (d *Door) fill(in *intake, s *socket) int {
 
 // open does all the work on an intake that needs no lock.
 func (d *Door) open(in *intake) {
-	ring, unix := d.ring.Load(), d.unix()
+	ring, unix, l := d.ring.Load(), d.unix(), d.layout.Load()
+	in.groups = len(l.counters)
 	for i := range in.count {
 		datagram, route := in.sockets[i].arrival(in.batch, i)
 		a := &in.arrivals[i]
 		a.Open(ring, unix, route, datagram)
 		a.LookUp(d.commands.board)
-		group := a.Group(d.Map)
+		group := a.Group(l.owners)
 		in.sorted[group] = append(in.sorted[group], a)
 	}
 }
 
 // serve hands opened intakes to the cores, and empties them.
 func (d *Door) serve(intakes ...*intake) {
-	for group, c := range d.counters {
+	groups := wire.MaxGroups
+	for _, in := range intakes {
+		groups = min(groups, in.groups)
+	}
+	for group, c := range d.counters() {
 		lists := make([][]*datagrams.Arrival, 0, intakesPerLock)
 		for _, in := range intakes {
 			if list := in.sorted[group]; len(list) > 0 {
@@ -63,21 +70,31 @@ func (d *Door) serve(intakes ...*intake) {
 			in.count = 0
 		}
 		if len(lists) > 0 {
-			c.serve(lists...)
+			c.serve(groups, lists...)
 		}
 	}
 }
 
-func (c *counter) serve(lists ...[]*datagrams.Arrival) {
-	if reads := c.receive(lists); len(reads) > 0 {
+// serve takes arrivals that were this counter's when there were so many groups.
+func (c *counter) serve(groups int, lists ...[]*datagrams.Arrival) {
+	now := c.hub.Lock()
+	if c.generation > groups { // a split has just given some of them to another
+		c.hub.Unlock()
+		for _, a := range slices.Concat(lists...) {
+			c.door.serveOne(a)
+		}
+		return
+	}
+	reads := c.receive(now, lists)
+	c.hub.Unlock()
+	if len(reads) > 0 {
 		c.door.commands.start(reads)
 	}
 }
 
-func (c *counter) receive(lists [][]*datagrams.Arrival) []*datagrams.Read {
-	now, core := c.hub.Lock(), c.hub.Core
-	defer c.hub.Unlock()
-	unix := c.unix() // read under the lock, it never seems to have been set back
+// receive is called with the hub locked.
+func (c *counter) receive(now time.Duration, lists [][]*datagrams.Arrival) []*datagrams.Read {
+	core, unix := c.hub.Core, c.unix() // read under the lock, it never seems to have been set back
 	if unix == 0 && core.Group().Several() {
 		return nil // this edge has never heard the group, so the gateways should try another
 	}

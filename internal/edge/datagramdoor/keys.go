@@ -13,7 +13,7 @@ import (
 
 // unix returns the time of the first group that the edge has heard, or 0.
 func (d *Door) unix() uint32 {
-	for _, c := range d.counters {
+	for _, c := range d.counters() {
 		if unix := c.unix(); unix != 0 {
 			return unix
 		}
@@ -88,7 +88,8 @@ func (d *Door) merge(theirs *seal.Ring) {
 
 // Ticket answers the gateway of a connection that asks for one. Its group's hub must be locked.
 func (d *Door) Ticket(id *edge.Identity, conn *tls.Conn) *wire.Ticket {
-	c, state := d.counters[wire.Owner(d.Map, id.Name)], conn.ConnectionState()
+	l := d.layout.Load()
+	c, state := l.counters[wire.Owner(l.owners, id.Name)], conn.ConnectionState()
 	keys, err := state.ExportKeyingMaterial(seal.ExporterLabel, nil, seal.KeysSize)
 	// A gateway takes a ticket's date for one that has been reached, and judges edges' certificates by it.
 	if err != nil || len(d.sockets) == 0 || int64(c.unix()) > d.OwnExpiry().Unix() {

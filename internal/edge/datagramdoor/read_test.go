@@ -57,7 +57,7 @@ func TestEachDatagramReachesTheCoreOnce(t *testing.T) {
 			received := func() uint64 {
 				d.hub.Lock()
 				defer d.hub.Unlock()
-				return d.counters[0].desk.Received
+				return d.counters()[0].desk.Received
 			}
 			var sent uint64
 			for began := time.Now(); time.Since(began) < 3*shift; {
@@ -90,9 +90,9 @@ func TestAReaderRestsOnlyWhenNobodyWouldNotice(t *testing.T) {
 		"many, and one is quick": {20_000, 0, 200 * µs, 100 * µs},
 	} {
 		d := newDoor()
-		d.counters[0].clients.Store(c.gateways)
-		d.counters[0].leeway.Store(int64(100 * µs))
-		if d.counters[0].patience.Store(int64(c.patience)); d.rest(c.gap, 0) != c.want {
+		d.counters()[0].clients.Store(c.gateways)
+		d.counters()[0].leeway.Store(int64(100 * µs))
+		if d.counters()[0].patience.Store(int64(c.patience)); d.rest(c.gap, 0) != c.want {
 			t.Errorf("%s: it rests for %v, want %v", name, d.rest(c.gap, 0), c.want)
 		}
 	}

@@ -38,7 +38,7 @@ func (p *pace) turn(began time.Time, count int) time.Duration {
 func (d *Door) rest(gap, worked time.Duration) time.Duration {
 	var gateways, leeway int64
 	patience := wire.MaxPatience
-	for _, c := range d.counters {
+	for _, c := range d.counters() {
 		gateways, leeway = gateways+c.clients.Load(), max(leeway, c.leeway.Load())
 		patience = min(patience, time.Duration(c.patience.Load()))
 	}

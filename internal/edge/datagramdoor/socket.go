@@ -36,9 +36,11 @@ func (d *Door) Listen(ctx context.Context, address string) (err error) {
 		controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
 		return errors.Join(controlErr, err)
 	}}
-	for range min(runtime.GOMAXPROCS(0), maxSockets) {
+	ordinary := min(runtime.GOMAXPROCS(0), maxSockets)
+	for range ordinary + prioritySockets {
 		conn, err := config.ListenPacket(ctx, "udp", address)
 		if err == nil {
+			address = conn.LocalAddr().String() // a name or port 0 could lead elsewhere the next time
 			err = d.adopt(conn.(*net.UDPConn))
 		}
 		if err != nil {
@@ -46,6 +48,9 @@ func (d *Door) Listen(ctx context.Context, address string) (err error) {
 			d.sockets = nil
 			return fmt.Errorf("datagram listener: %w", err)
 		}
+	}
+	if err := d.sockets[0].steer(ordinary); err != nil {
+		d.hub.Log.Warn("priority credentials' datagrams get no socket of their own", "error", err)
 	}
 	return nil
 }

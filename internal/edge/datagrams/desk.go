@@ -5,6 +5,7 @@ package datagrams
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -17,6 +18,8 @@ const (
 	// heldAfter is how long a request goes unanswered before its gateway is told
 	// that this edge holds it.
 	heldAfter = 50 * time.Millisecond
+	// lateHeldAfter takes its place for a request whose edge.Conn.CanAwaitAnswer.
+	lateHeldAfter = 120 * time.Millisecond
 	// amplification bounds the bytes of all replies to a request, by its own. The
 	// address that it came from may be forged, whatever its ticket says.
 	amplification = 3
@@ -54,6 +57,7 @@ type Desk struct {
 	staged func() // is told when the parcel gets its first reply
 
 	young      []*asker // the requests of the last heldAfter that may get an answer, oldest first
+	older      []*asker // the same for lateHeldAfter
 	assemblies assemblies
 	parcel     Parcel
 	reads      []*Read
@@ -229,15 +233,25 @@ func (d *Desk) hold(now time.Duration, k *asker) {
 func (d *Desk) Tick(now time.Duration, unix uint32) {
 	d.guard.Tick(unix)
 	d.dropAssemblies(now)
-	old := 0
-	for ; old < len(d.young) && now-d.young[old].arrived >= heldAfter; old++ {
-		if k := d.young[old]; !k.answered && k.credit >= heldCredit {
+	d.young = takeArrivedBy(d.young, now-heldAfter, func(k *asker) {
+		if k.conn.ID() == k.visit && k.conn.CanAwaitAnswer() {
+			d.older = append(d.older, k)
+		} else {
 			d.hold(now, k)
 		}
+	})
+	d.older = takeArrivedBy(d.older, now-lateHeldAfter, func(k *asker) { d.hold(now, k) })
+}
+
+// takeArrivedBy removes the oldest requests of a list, and calls waits for each that may yet be told that it is held.
+func takeArrivedBy(list []*asker, by time.Duration, waits func(*asker)) []*asker {
+	old := 0
+	for ; old < len(list) && list[old].arrived <= by; old++ {
+		if k := list[old]; !k.answered && k.credit >= heldCredit {
+			waits(k)
+		}
 	}
-	left := copy(d.young, d.young[old:])
-	clear(d.young[left:])
-	d.young = d.young[:left]
+	return slices.Delete(list, 0, old)
 }
 
 // Ticket answers a request for which the core has set Outcome.Ticket. keys are

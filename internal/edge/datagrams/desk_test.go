@@ -28,6 +28,7 @@ type bench struct {
 	desk    *Desk
 	primary *standin.Primary
 	cutOff  bool
+	speaks  wire.Format // its new gateways
 }
 
 func newBench(t testing.TB) *bench {
@@ -78,7 +79,7 @@ type gateway struct {
 func (b *bench) gateway(name string) gateway {
 	var keys seal.Keys
 	random(keys[:])
-	ticket := b.desk.Ticket(b.ring, b.unix(), &edge.Identity{Name: name, Topics: []string{name}}, firstSecond+seal.Period, &keys)
+	ticket := b.desk.Ticket(b.ring, b.unix(), &edge.Identity{Name: name, Topics: []string{name}, Speaks: b.speaks}, firstSecond+seal.Period, &keys)
 	pass, err := seal.NewPass(b.unix(), new(wire.Greeting), ticket, &keys, random)
 	b.must(err)
 	return gateway{b, seal.NewSender(pass, 1, random)}

@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A part is an edge's core for one group, and its links.
@@ -23,7 +24,7 @@ type part struct {
 	links *links.Links
 }
 
-// newPart returns the part for one of a configuration's groups. It has a hub even if there is an error.
+// newPart returns the part for one of a configuration's groups.
 func (s *server) newPart(cfg config.Edge, index int, newHub func(edge.Config, *slog.Logger) *hub.Hub) (p part, err error) {
 	core := edge.Config{Cluster: cfg.Cluster, Commands: cfg.Commands, Seed: rand.Uint64()}
 	core.Group, _ = cfg.Group(index)
@@ -80,11 +81,11 @@ func (s *server) runReading(g groups.Group) {
 // takesAnnouncement reports whether a connection is a replica's, which then says where its group is.
 func (s *server) takesAnnouncement(conn *tls.Conn, socket *accept.Socket) bool {
 	state := conn.ConnectionState()
-	if len(state.PeerCertificates) == 0 || !slices.Contains(state.PeerCertificates[0].DNSNames, pki.RoleReplica.ServerName()) {
+	if state.NegotiatedProtocol != wire.AnnouncementProtocol {
 		return false
 	}
 	from, err := pki.PeerIdentity(state)
-	if err != nil || from.Lineup == 0 || from.Group.Index >= len(s.links()) {
+	if err != nil || from.Role != pki.RoleReplica || from.Group.Index >= len(s.links()) {
 		return false // the door refuses it
 	}
 	if err := s.links()[from.Group.Index].Announced(conn, from); err != nil {

@@ -32,6 +32,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/question"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -160,7 +161,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	}
 
 	streamTLS := s.clientTLS()
-	streamTLS.NextProtos = append(streamTLS.NextProtos, renewal.ALPN, question.Protocol)
+	streamTLS.NextProtos = append(streamTLS.NextProtos, renewal.ALPN, question.Protocol, wire.AnnouncementProtocol)
 
 	start := func(run func(context.Context)) {
 		group.Go(func() error { run(ctx); return nil })
@@ -257,7 +258,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, cfg.TicketKey, hubs...)
 	s.links()[0].Keys, s.datagrams.OwnExpiry = s.datagrams, func() time.Time { return cfg.Credential.Current().Expires }
 	s.live = groups.NewLive(first, cfg.GroupMap().Wire())
-	s.datagrams.Map = s.live.First.Map
+	s.datagrams.SetMap(s.live.First.Map)
 	s.mqtt, s.kafka = mqttdoor.New(s.live), kafkadoor.New(s.live, cfg.Cluster.String())
 	for _, l := range s.links() {
 		l.Kafka = s.kafka

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -45,7 +46,6 @@ func (sp *splits) open(m *wire.Map) (groups.Child, error) {
 	}
 	p, err := s.newPart(sp.config.WithSplits(g), index, s.live.Now().Set[m.SplitOf(index).Parent].Hub.NewChild)
 	if err != nil {
-		p.hub.Discard()
 		return nil, err
 	}
 	p.links.Kafka = s.kafka
@@ -64,7 +64,6 @@ type child struct {
 func (c *child) Discard() {
 	c.stop()
 	c.links.Discard()
-	c.hub.Discard()
 }
 
 func (c *child) Serve(m *wire.Map) {
@@ -73,14 +72,13 @@ func (c *child) Serve(m *wire.Map) {
 	sp.config = sp.config.WithSplits(g)
 	before, group := s.live.Now().Set, s.enlist(c.part)
 
-	now := c.hub.Lock()
-	for _, core := range c.hub.Family() {
-		core.LearnMap(m)
-	}
-	s.live.Grow(group, m)
-	before[parent].Hub.Core.Divide(now, c.hub.Core)
-	c.hub.Unlock()
-
+	before[parent].Hub.Divide(c.hub, func(now time.Duration) {
+		old := before[parent].Hub.Core
+		old.LearnMap(m)
+		c.hub.Core.LearnMap(m)
+		s.live.Grow(group, m)
+		s.datagrams.Divide(c.hub, m, old.Divide(now, c.hub.Core))
+	})
 	for _, other := range before {
 		other.Hub.Lock()
 		other.Hub.Core.LearnMap(m)

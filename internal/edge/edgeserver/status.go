@@ -42,8 +42,9 @@ type Status struct {
 
 	Groups []GroupStatus `json:"groups,omitempty"` // if there are several
 	// Lineups has the config.Lineup.Text of each group that has been resized, for operators whose folders are older.
-	Lineups map[int]string  `json:"lineups,omitempty"`
-	Splits  config.GroupMap `json:"splits,omitzero"` // likewise, if there has been one
+	Lineups map[int]string             `json:"lineups,omitempty"`
+	Splits  config.GroupMap            `json:"splits,omitzero"` // likewise, if there has been one
+	Moves   map[int][]config.Residence `json:"moves,omitempty"` // likewise, of each group whose replicas have moved
 }
 
 // status describes the edge. Of several groups it gives the sums, and is ready if any is, since
@@ -51,7 +52,7 @@ type Status struct {
 func (s *server) status() Status {
 	status := Status{Name: s.config.Credential.Name, Listen: s.config.Listen, Counts: s.acceptor.Counts(), Usage: s.hub.Uploads.Usage()}
 	status.CertificateExpires, status.Signer = s.config.Credential.Current().Expires, s.desk.Status()
-	status.Lineups = s.lineups()
+	status.Lineups, status.Moves = s.lineups()
 	if m := s.live.Now().Map; m.Version() > 0 {
 		status.Splits, _ = config.GroupMapOf(m) // the edge has read it before
 	}
@@ -167,14 +168,17 @@ func metrics(s Status) []telemetry.Metric {
 	}...)
 }
 
-func (s *server) lineups() map[int]string {
-	texts := map[int]string{}
+func (s *server) lineups() (texts map[int]string, moves map[int][]config.Residence) {
+	texts, moves = map[int]string{}, map[int][]config.Residence{}
 	for index, g := range s.live.Now().Set {
+		if made := s.links()[index].Moves(); made != nil {
+			moves[index] = made
+		}
 		g.Hub.Lock()
 		if text := g.Hub.Core.Uplink.Lineups().Current.Addresses; text != "" {
 			texts[index] = text
 		}
 		g.Hub.Unlock()
 	}
-	return texts
+	return texts, moves
 }

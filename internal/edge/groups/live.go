@@ -36,8 +36,8 @@ func (l *Layout) Extend(commits []wire.Commit) []wire.Commit {
 
 // Live holds an edge's present layout. It is safe for concurrent use.
 type Live struct {
-	// First is the layout that the edge started with. A door needs to know only these groups to serve writes:
-	// the core that is a gateway's home in First passes calls on to its present home, which has the same lock.
+	// First is the layout that the edge started with. A door needs to know only these groups to serve connections:
+	// a hub.Seat leads from a gateway's home in First to its present home.
 	First *Layout
 	now   atomic.Pointer[Layout]
 }

@@ -25,8 +25,9 @@ type callerKey struct{}
 // A caller is an HTTPS connection.
 type caller struct {
 	door       *Door
-	layout     *groups.Layout  // when it connected, or a consumer last looked
-	hub        *hub.Hub        // of its home group when it connected
+	layout     *groups.Layout // when it connected, or a consumer last looked
+	hub        *hub.Hub       // of its home group when it connected, for all that needs no lock
+	seat       hub.Seat
 	guests     []*groups.Guest // in each group that it reads; nil for a consumer's home
 	heard      []wire.Commit   // by group, before its handshake
 	tls        *tls.Conn
@@ -53,6 +54,7 @@ func (d *Door) newCaller(shaken net.Conn, heard []wire.Commit) *caller {
 		c.refusal = errOnlyEnrols
 	}
 	c.hub, c.guests = layout.Set[layout.Home(&c.identity)].Hub, make([]*groups.Guest, c.groupsRead())
+	c.seat.Place(c.hub, &c.identity)
 	socket := conn.NetConn().(*accept.Socket)
 	c.socket = &gatherer{ReadWriteCloser: socket.TCPConn}
 	c.raw, _ = socket.SyscallConn() // it fails only for a nil connection
@@ -95,6 +97,9 @@ func (c *caller) Close(*wire.Error) {
 	c.hub.Workers.Go(c.hangUp)
 }
 
+// Moved implements edge.Mover.
+func (c *caller) Moved(to *edge.Core) { c.seat.Moved(to) }
+
 func (c *caller) hangUp() {
 	_ = c.tls.NetConn().Close()
 }
@@ -103,8 +108,8 @@ func (c *caller) hangUp() {
 // to make a call, whose answer says why.
 func (c *caller) open() {
 	if c.refusal == nil {
-		h := c.hub
-		conn, refusal := h.Core.Open(h.Lock(), c.identity, edge.CallTerms, c)
+		h, now := c.seat.Lock()
+		conn, refusal := c.seat.Open(now, edge.CallTerms, c)
 		if refusal == nil {
 			conn.Backdate(c.door.Groups.Now().Extend(c.heard)[conn.Core().Group().Index])
 		}
@@ -133,8 +138,9 @@ func (c *caller) end() {
 	for _, guest := range c.guests {
 		guest.Leave()
 	}
-	if h := c.hub; c.conn != nil {
-		h.Core.Closed(h.Lock(), c.conn)
+	if c.conn != nil {
+		h, now := c.seat.Lock()
+		c.seat.Leave(now)
 		h.Unlock()
 		c.conn = nil
 	}
@@ -153,8 +159,8 @@ func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m 
 	if err := set(&r, &c.identity, m); err != nil {
 		return nil, nil, err
 	}
-	h, guest := c.hub, c.guests[c.group]
-	now := h.Lock()
+	guest := c.guests[c.group]
+	h, now := c.seat.Lock()
 	if c.identity.Role != edge.Gateway {
 		c.conn.MergeGroup(c.group, c.layout.Map, c.obstacle())
 	}

@@ -153,8 +153,8 @@ func (l *listing) close() {
 		late := <-l.arrivals
 		late.source.relay.Taken(late.answer)
 	}
-	if h := l.hub; l.served > 0 && l.conn != nil {
-		h.Lock()
+	if l.served > 0 && l.conn != nil {
+		h, _ := l.seat.Lock()
 		h.Core.ReadsServed(l.conn, l.served)
 		h.Unlock()
 		l.served = 0

@@ -69,9 +69,9 @@ func (c *call) addWrite(m *wire.Submit) {
 }
 
 func (c *call) clusterFormat() wire.Format {
-	c.hub.Lock()
-	defer c.hub.Unlock()
-	return c.hub.Core.Uplink.Format()
+	h, _ := c.seat.Lock()
+	defer h.Unlock()
+	return h.Core.Uplink.Format()
 }
 
 // headers returns the record's headers, which are the parameters named header in their order.

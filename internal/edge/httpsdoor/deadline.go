@@ -10,10 +10,9 @@ import (
 
 // clusterTime returns the cluster's date, and by how many milliseconds the clocks for deadlines and for expiries are ahead of it.
 func (c *call) clusterTime() (date time.Time, deadlineLead, expiryLead int64) {
-	h := c.hub
-	now := h.Lock()
+	h, now := c.seat.Lock() // a split may have moved the caller, and each group has its own clocks
 	defer h.Unlock()
-	own := h.Core.HomeOf(&c.identity).Uplink // a split may have moved the caller, and each group has its own clocks
+	own := h.Core.Uplink
 	millis := int64(own.Date(now))
 	return time.UnixMilli(millis), int64(own.Clock(now)) - millis, int64(own.ExpiryClock(now)) - millis
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/hub"
@@ -20,7 +21,8 @@ func TestACallerThatASplitHasMovedGoesByItsNewGroupsClock(t *testing.T) {
 		c.identity.Name = fmt.Sprint("meter-", i)
 	}
 	parent.Core.LearnMap(m)
-	parent.Core.Divide(0, child.Core)
+	c.seat.Place(parent, &c.identity)
+	parent.Divide(child, func(now time.Duration) { parent.Core.Divide(now, child.Core) })
 	for h, jumped := range map[*hub.Hub]uint64{parent: jump, child: 0} {
 		state := wire.State{Format: wire.Format5, View: 1, Commit: 2, Serving: true, Primary: true, Replicas: 3, Clock: date + jumped, Lead: int64(jumped), Skipped: jumped}
 		if err := h.Core.Uplink.Frame(0, 0, state.Append(nil)); err != nil {

@@ -118,8 +118,8 @@ func (p *picker) take(a *reads.Answer, askedAt time.Time) (err error) {
 			}
 		}
 	}
-	if h := p.hub; p.conn != nil {
-		h.Lock()
+	if p.conn != nil {
+		h, _ := p.seat.Lock()
 		h.Core.ReadsServed(p.conn, 1)
 		h.Unlock()
 	}

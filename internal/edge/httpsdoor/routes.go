@@ -127,8 +127,9 @@ func (rt route) serve(c *call) (err error) {
 
 // charge has the credential pay for a call that achieved nothing.
 func (c *call) charge() {
-	if h := c.hub; c.conn != nil {
-		pause := h.Core.Wasted(h.Lock(), c.conn)
+	if c.conn != nil {
+		h, now := c.seat.Lock()
+		pause := h.Core.Wasted(now, c.conn)
 		h.Unlock()
 		time.Sleep(pause)
 	}

@@ -21,10 +21,7 @@ func (h *Hub) now() time.Duration {
 	if time.Duration(now.UnixNano()-h.real.compared).Abs() >= compareEvery {
 		// After a pause between the two readings this call still gets the real time, and the next one compares again.
 		h.real.compared = now.UnixNano()
-		missed := h.real.clock.Now() - now.Sub(started)
-		for _, member := range h.hubs {
-			member.Core.Uplink.Correct(missed)
-		}
+		h.Core.Uplink.Correct(h.real.clock.Now() - now.Sub(started))
 	}
 	return now.Sub(started)
 }

@@ -7,7 +7,6 @@ package hub
 import (
 	"crypto/tls"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,47 +47,15 @@ type Hub struct {
 	behindUntil atomic.Int64    // since started
 	due         []chan struct{} // by replica
 
-	*family
-}
-
-// A family is the lock of a group that the edge started with, and of those that have split from it since.
-type family struct {
-	mu      sync.Mutex
-	real    realTime
-	outlets []Outlet // have been given answers since mu was locked
-	hubs    []*Hub
+	mu       sync.Mutex
+	real     realTime
+	outlets  []Outlet // have been given answers since mu was locked
+	children []*Hub   // of the groups that have split from this one while the edge ran
 }
 
 // New returns the hub of a new core.
 func New(config edge.Config, log *slog.Logger) *Hub {
-	return (&family{real: realTime{clock: steady.New(steady.Unslewed())}}).add(config, log, new(upload.Room))
-}
-
-// NewChild returns the hub of a group that is to split from h's. They share a lock, so that their cores can share connections.
-func (h *Hub) NewChild(config edge.Config, log *slog.Logger) *Hub {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.add(config, log, h.Uploads)
-}
-
-// Discard follows NewChild if the split is called off.
-func (h *Hub) Discard() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.hubs = slices.DeleteFunc(h.hubs, func(other *Hub) bool { return other == h })
-}
-
-// Family returns the cores that share the hub's lock, which the caller holds.
-func (h *Hub) Family() (cores []*edge.Core) {
-	for _, member := range h.hubs {
-		cores = append(cores, member.Core)
-	}
-	return cores
-}
-
-func (f *family) add(config edge.Config, log *slog.Logger, uploads *upload.Room) *Hub {
-	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log), Uploads: uploads, family: f}
-	f.hubs = append(f.hubs, h)
+	h := &Hub{Core: edge.New(config), Log: log, Sparse: sparselog.New(log), Uploads: new(upload.Room), real: realTime{clock: steady.New(steady.Unslewed())}}
 	for range wire.MaxReplicas {
 		h.due = append(h.due, make(chan struct{}, 1))
 	}
@@ -107,17 +74,21 @@ func (h *Hub) Flush(o Outlet) { h.outlets = append(h.outlets, o) }
 
 // Unlock gives the core back, and sends what it produced meanwhile.
 func (h *Hub) Unlock() {
-	signals := make([]chan struct{}, 0, 2*wire.MaxReplicas)
-	for _, member := range h.hubs {
-		signals = member.settle(signals)
-	}
-	sends := make([]func(), 0, 4)
+	dispatch(h.release(make([]chan struct{}, 0, wire.MaxReplicas), make([]func(), 0, 4)))
+}
+
+// release unlocks the core, and appends the work that dispatch must then do.
+func (h *Hub) release(signals []chan struct{}, sends []func()) ([]chan struct{}, []func()) {
+	signals = h.settle(signals)
 	for _, o := range h.outlets {
 		sends = append(sends, o.HandOver())
 	}
 	h.outlets = h.outlets[:0]
 	h.mu.Unlock()
+	return signals, sends
+}
 
+func dispatch(signals []chan struct{}, sends []func()) {
 	for _, signal := range signals {
 		nowait.Send(signal)
 	}

@@ -81,7 +81,7 @@ func (c *conn) newFetch(m *kmsg.FetchRequest) *fetch {
 		out := make([]kmsg.FetchResponseTopicPartition, len(t.Partitions))
 		f.response.Topics = append(f.response.Topics, kmsg.FetchResponseTopic{Topic: t.Topic, Partitions: out})
 		for i, asked := range t.Partitions {
-			p, code := c.partition(t.Topic, asked.Partition)
+			p, code := c.partitionToRead(t.Topic, asked.Partition)
 			if code == 0 && asked.FetchOffset < 0 {
 				code = kafka.OffsetOutOfRange
 			} else if code == 0 && seen[p] {
@@ -295,7 +295,7 @@ func (f *fetch) takeRecords(p *part, a *reads.Answer) bool {
 func (f *fetch) finish(ctx context.Context) {
 	var moved []*part
 	for _, p := range f.parts {
-		if s := p.stream; s != nil && p.out.ErrorCode == 0 && s.place.After > p.after && (p.records > 0 || s.head != 0 && (p.eager || time.Since(s.toldAt) >= progressEvery)) {
+		if s := p.stream; s != nil && p.out.ErrorCode == 0 && s.place.After > p.after && (p.records > 0 || s.head != 0 && (p.eager || p.atEnd && s.toldShort || time.Since(s.toldAt) >= progressEvery)) {
 			moved = append(moved, p)
 		}
 	}
@@ -336,7 +336,7 @@ func (f *fetch) finish(ctx context.Context) {
 
 func (f *fetch) include(p *part) {
 	s := p.stream
-	s.told, s.toldAt = s.place.After, time.Now()
+	s.told, s.toldAt, s.toldShort = s.place.After, time.Now(), s.place.After < s.head
 	if p.records > 0 || f.request.Version > 4 { // kafka-python 2.0 uses that version, and fails at a batch without records
 		p.batches.Finish(s.told)
 		p.out.RecordBatches = p.batches.Bytes

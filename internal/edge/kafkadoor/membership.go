@@ -72,7 +72,7 @@ func (c *conn) findCoordinator(m *kmsg.FindCoordinatorRequest) *kmsg.FindCoordin
 	if m.CoordinatorType != 0 {
 		return &kmsg.FindCoordinatorResponse{ErrorCode: kafka.TransactionalIDAuthorizationFailed, ErrorMessage: new(errReadOnly.Error()), NodeID: -1, Port: -1}
 	}
-	d := c.door.latest.Load().doorOf(c.identity.Name, m.CoordinatorKey)
+	d := c.door.latest.Load().coordinatorOf(kafkagroups.Key{Credential: c.identity.Name, Group: m.CoordinatorKey})
 	return &kmsg.FindCoordinatorResponse{NodeID: d.Edge, Host: d.Host, Port: int32(d.Port)}
 }
 

@@ -58,6 +58,15 @@ func (c *conn) partition(name string, number int32) (partition, kafka.Code) {
 	return partition{source{t, int(number) / int(t.Shares)}, uint16(int(number) % int(t.Shares))}, 0
 }
 
+// partitionToRead is partition for a request that a client sends to the leader.
+func (c *conn) partitionToRead(name string, number int32) (partition, kafka.Code) {
+	p, code := c.partition(name, number)
+	if code == 0 && c.door.hasHandedOver(p.group) {
+		code = kafka.NotLeaderOrFollower
+	}
+	return p, code
+}
+
 func (c *conn) metadata(m *kmsg.MetadataRequest) *kmsg.MetadataResponse {
 	var names []string
 	for _, t := range m.Topics {
@@ -72,8 +81,8 @@ func (c *conn) metadata(m *kmsg.MetadataRequest) *kmsg.MetadataResponse {
 	slices.Sort(names)
 
 	catalog := c.door.latest.Load()
-	r := &kmsg.MetadataResponse{ClusterID: &c.door.cluster, ControllerID: catalog.doorOf().Edge}
-	for _, d := range catalog.doors {
+	r := &kmsg.MetadataResponse{ClusterID: &c.door.cluster, ControllerID: catalog.doorOf(0).Edge}
+	for _, d := range catalog.brokers() {
 		r.Brokers = append(r.Brokers, kmsg.MetadataResponseBroker{NodeID: d.Edge, Host: d.Host, Port: int32(d.Port)})
 	}
 	for _, name := range slices.Compact(names) {
@@ -81,7 +90,7 @@ func (c *conn) metadata(m *kmsg.MetadataRequest) *kmsg.MetadataResponse {
 		shown := kmsg.MetadataResponseTopic{Topic: &name, ErrorCode: code}
 		for group := 0; code == 0 && group < len(c.door.groups.Now().Set); group++ {
 			// The shares of a group go to one edge, so that one entry in the log notes a fetch of them all.
-			leader := []int32{catalog.doorOf(c.identity.Name, name, strconv.Itoa(group)).Edge}
+			leader := []int32{catalog.doorOf(1<<group, c.identity.Name, name, strconv.Itoa(group)).Edge}
 			for range t.Shares {
 				shown.Partitions = append(shown.Partitions, kmsg.MetadataResponseTopicPartition{
 					Partition: int32(len(shown.Partitions)), Leader: leader[0], LeaderEpoch: -1, Replicas: leader, ISR: leader,

@@ -124,7 +124,7 @@ func (c *conn) listOffsets(ctx context.Context, m *kmsg.ListOffsetsRequest) *kms
 	for i, t := range m.Topics {
 		r.Topics[i] = kmsg.ListOffsetsResponseTopic{Topic: t.Topic, Partitions: make([]kmsg.ListOffsetsResponseTopicPartition, len(t.Partitions))}
 		for j, asked := range t.Partitions {
-			p, code := c.partition(t.Topic, asked.Partition)
+			p, code := c.partitionToRead(t.Topic, asked.Partition)
 			if code == 0 && asked.Timestamp < earliest {
 				code = kafka.UnsupportedVersion
 			}

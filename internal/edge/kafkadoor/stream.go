@@ -28,6 +28,8 @@ type stream struct {
 	// told is where the last response with a batch left the client, and toldAt when.
 	told           wire.Commit
 	toldAt, usedAt time.Time
+	// toldShort says that the log went on beyond told. The client is then moved on as soon as it reaches the end, where it may stop.
+	toldShort bool
 
 	arrived atomic.Pointer[reads.Answer]
 

@@ -7,17 +7,22 @@ import (
 
 	"corvale.example/harrowgate/internal/base/nowait"
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// Announced takes a connection on which one of the group's replicas says where its lineup is, and echoes that.
+// Announced takes a connection on which one of the group's replicas says where its lineup is, and which of its replicas have moved.
 // The edge turns to that lineup only if it has no primary.
 func (s *Links) Announced(conn *tls.Conn, from pki.Identity) error {
 	var m wire.Lineup
 	limited := conn.SetDeadline(time.Now().Add(dialTimeout))
 	frame, err := wire.ReadFrame(conn, nil, wire.MaxClientFrame)
 	if err != nil || frame.Type() != wire.TypeLineup {
+		return errors.Join(err, wire.ErrMalformed)
+	}
+	book, err := wire.ReadFrame(conn, nil, wire.MaxClientFrame)
+	if err != nil || book.Type() != wire.TypeBook {
 		return errors.Join(err, wire.ErrMalformed)
 	}
 	if err := errors.Join(limited, m.Decode(frame.Body()), from.CheckGroup(s.hub.Core.Group()), from.CheckLineup(int(m.Number))); err != nil {
@@ -31,9 +36,16 @@ func (s *Links) Announced(conn *tls.Conn, from pki.Identity) error {
 		core.Uplink.Announced(m)
 		nowait.Send(s.resized)
 	}
-	known := core.Uplink.Lineups().Current.Number >= m.Number
-	if s.hub.Unlock(); known && err == nil {
-		_, err = conn.Write(frame)
+	s.hub.Unlock()
+	current := s.current.Load()
+	if err != nil || current.number < m.Number { // the replica tries again, by when the links have turned to its lineup
+		return err
+	} else if current.number == m.Number {
+		(&link{Links: s, lineup: current}).learn(book.Body())
 	}
+	_, err = conn.Write(frame)
 	return err
 }
+
+// Moves returns what the edge has heard of the moves of the replicas that serve the group.
+func (s *Links) Moves() []config.Residence { return s.current.Load().book.Moves() }

@@ -56,6 +56,8 @@ type Links struct {
 	tls     *tls.Config
 	dial    Dialer
 	carried []chan []byte // Carry frames from other groups, by replica
+	poll    firstPoll
+	polled  atomic.Bool // see othersPolled
 }
 
 // Keys are an edge's ticket keys. The edge keeps sending them to every replica,
@@ -86,6 +88,7 @@ func New(h *hub.Hub, cfg config.Edge, hosts *Hosts, dial Dialer) (*Links, error)
 	settings.DynamicRecordSizingDisabled, settings.Time = true, h.CertificateTime
 	s := &Links{hub: h, config: cfg, hosts: hosts, tls: settings, dial: dial, resized: make(chan struct{}, 1), carried: newCarryQueues(wire.MaxReplicas)}
 	s.Groups = func() []*Links { return nil }
+	s.poll.extend(time.Now())
 	first, err := s.open(h.Core.Uplink.Lineups().Current)
 	if err != nil {
 		return nil, err
@@ -190,6 +193,9 @@ func (l *link) run(ctx context.Context) error {
 		if errors.Is(err, uplink.ErrWrongSize) {
 			return err
 		}
+		if l.lineup == l.current.Load() {
+			l.poll.noteFailure(l.index)
+		}
 		if !complained && ctx.Err() == nil {
 			complained = true
 			l.hub.Log.Warn("no link to a replica; retrying", "replica", l.index, "error", err)
@@ -275,27 +281,42 @@ func (l *link) read(conn *tls.Conn) error {
 			err = l.learnSplits(id, frame)
 			continue
 		}
-		var moved error
-		if frame.Type() == wire.TypeState {
-			moved = l.book.CheckCertificate(l.index, id.Issued)
+		err = l.deliver(id, frame)
+	}
+	return err
+}
+
+// deliver takes a frame that needs the hub.
+func (l *link) deliver(id edge.Identity, frame wire.Frame) (err error) {
+	var moved error
+	if frame.Type() == wire.TypeState {
+		moved = l.book.CheckCertificate(l.index, id.Issued)
+		if l.lineup == l.current.Load() {
+			l.poll.noteState(l.index)
 		}
-		now := l.hub.Lock()
-		if frame.Type() != wire.TypeAnswers {
-			err = cmp.Or(moved, l.hub.Core.CheckRevoked(id)) // the replica may have been replaced
+		if !l.othersPolled(time.Now()) {
+			return moved // the core admits nobody before its first State, and another follows soon
 		}
-		switch {
-		case err != nil:
-		case (frame.Type() == wire.TypeTicketKeys || frame.Type() == wire.TypeLockedKeys) && l.Keys != nil:
-			if l.isCurrent() {
-				err = l.Keys.TakeKeys(now, l.index, frame)
-			}
-		default:
-			err = l.take(now, frame)
+	}
+	now := l.hub.Lock()
+	if frame.Type() != wire.TypeAnswers {
+		err = cmp.Or(moved, l.hub.Core.CheckRevoked(id)) // the replica may have been replaced
+	}
+	switch {
+	case err != nil:
+	case (frame.Type() == wire.TypeTicketKeys || frame.Type() == wire.TypeLockedKeys) && l.Keys != nil:
+		if l.isCurrent() {
+			err = l.Keys.TakeKeys(now, l.index, frame)
 		}
-		l.hub.Unlock()
-		if t := frame.Type(); l.Keys != nil && (t == wire.TypeRevoked || t == wire.TypeState && !l.Keys.HasKeys()) {
-			nowait.Send(l.keysDue)
-		}
+	default:
+		err = l.take(now, frame)
+	}
+	l.hub.Unlock()
+	if err == nil && frame.Type() == wire.TypeRevoked {
+		err = l.spreadRevocations(frame.Body())
+	}
+	if t := frame.Type(); l.Keys != nil && (t == wire.TypeRevoked || t == wire.TypeState && !l.Keys.HasKeys()) {
+		nowait.Send(l.keysDue)
 	}
 	return err
 }

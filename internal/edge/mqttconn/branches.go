@@ -56,7 +56,7 @@ func (c *Conn) newBranch(model *subscription, group int) *subscription {
 	s.group, s.trunk, s.reader, s.unlisted = group, model.root(), c.lastReader, false
 	s.positions, s.unacknowledged = slices.Clone(s.positions), slices.Clone(s.unacknowledged)
 	if model.recall != nil { // the model sends the page that it has, and both groups go on from there
-		s.recall = &recall{page: wire.MQTTRetainedPage{Next: model.recall.page.Next}, whole: model.recall.whole}
+		s.recall = &recall{page: wire.MQTTRetainedPage{Next: model.recall.page.Next}, whole: model.recall.whole, usedAt: c.now}
 	}
 	c.list = append(c.list, s)
 	return s

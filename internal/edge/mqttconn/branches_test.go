@@ -97,3 +97,61 @@ func TestABusyGroupLeavesTheOthersATurn(t *testing.T) {
 		d.send(d.Ack(nil, mqtt.PubAck, id))
 	}
 }
+
+func TestATopicsRetainedMessageIsTheNewestOfAnyGroup(t *testing.T) {
+	d := newDashboard(t, 2)
+	d.holdsQueries = true
+	d.send(d.Subscribe(2, 1, "own/#"))
+	d.commit()
+	d.got = nil
+	at := func(time int64, topic, payload string) wire.Record {
+		return wire.Record{Commit: wire.Commit(time), Time: time, Topic: []byte("own/" + topic), Payload: []byte(payload)}
+	}
+	d.serve(0, 11, 11)
+	d.retained(11, "", at(1, "a", "replaced"), at(4, "b", "b"), at(5, "c", "cleared"), at(7, "e", "e"))
+	d.expect("")
+	d.retained(11, "own/b", at(2, "a", "a"), at(3, "b", "replaced"))
+	d.poll()
+	d.retained(11, "", at(6, "c", ""), at(8, "d", "d"))
+	d.poll()
+	var got []string
+	for _, p := range d.got {
+		got = append(got, string(p.Payload))
+	}
+	if !slices.Equal(got, []string{"a", "b", "d", "e", ""}) { // the last is the record
+		t.Errorf("the client got %q", got)
+	}
+}
+
+func TestRetainedMessagesDoNotWaitLongForAGroupThatIsDown(t *testing.T) {
+	d := newDashboard(t, 2)
+	d.holdsQueries = true
+	d.send(d.Subscribe(2, 1, "own/#"))
+	d.commit()
+	d.serve(0, 11, 11)
+	d.retained(11, "", retainedRecord(1, "own/old"))
+	d.expect("suback 2 (01)")
+	d.now += mergePatience
+	d.poll()
+	d.expect("publish own/old, publish own/a")
+	d.serve(1, 11, 11)
+	d.retained(11, "", retainedRecord(2, "own/late"))
+	d.expect("publish own/late, publish own/b")
+}
+
+// A client that is told of no session drops the messages at QoS 2 that await their PUBREL.
+func TestASessionIsPresentThoughItsSubscriptionHasBranchesOrShares(t *testing.T) {
+	for filter, groups := range map[string]int{"own/#": 2, "$share/g/own/#": 1} {
+		r := newRig(t, mqtt.V5)
+		r.format, r.config.Gateway, r.config.Lease, r.config.Groups = wire.Format5, false, 1, func() *wire.Map { return &wire.Map{Roots: groups} }
+		r.send(r.Connect("c", true, 0))
+		r.grant(wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: filter, Options: 2}}})
+		if flags := r.last.Write[2]; flags != 1 {
+			t.Errorf("with %s on %d groups, the CONNACK has the flags %d", filter, groups, flags)
+		}
+	}
+}
+
+func TestAPubRelWaitsUntilTheEdgeKnowsItsRecordsGroup(t *testing.T) {
+	exactRig(t, wire.MQTTOutgoing{ID: 700, Group: 1, Commit: 200}).expect("")
+}

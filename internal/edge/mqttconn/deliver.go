@@ -17,6 +17,8 @@ const (
 	maxOvertaken, overduePatience = 1024, 30 * time.Second
 	// A subscription has one answer at a time, of about so many bytes. Gateways are many, and their records few.
 	gatewayBytes, consumerBytes = 8 << 10, 256 << 10
+	// Each answer waits for a commit, so a consumer that took the last one within quickAnswer gets up to backlogBytes.
+	backlogBytes, quickAnswer = 1 << 20, 50 * time.Millisecond
 	// fetchWait is how long a read waits at the edge for a record.
 	fetchWait = 20 * time.Minute
 	// cutOffGap is more than lies between two answers of an edge that stays cut off.
@@ -61,6 +63,7 @@ type subscription struct {
 	askedAt   time.Duration // for that answer; its records' lives count from then
 	ticket    ticket        // which they wait for
 	gaveBack  bool          // see GiveBack; until the client keeps up again
+	behind    bool          // that answer was a large one
 	gap       gap
 	toldAfter wire.Commit // see sent.tells
 	// taken is how far the records have been sent or passed over. Answers without records
@@ -148,6 +151,8 @@ func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
 	size := uint32(consumerBytes)
 	if c.config.Gateway || s.gaveBack {
 		size = gatewayBytes
+	} else if s.behind && c.now-s.askedAt < quickAnswer {
+		size = backlogBytes
 	}
 	m := wire.Fetch{
 		ID: c.send(&s.fetching), MaxBytes: size, Wait: uint32(fetchWait.Milliseconds()),
@@ -181,7 +186,7 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 		}
 		s.records = slices.Concat(records...)
 		s.at.Take(m)
-		s.accepted = m.Accepted
+		s.accepted, s.behind = m.Accepted, len(s.records) > consumerBytes/2
 		if m.CaughtUp {
 			s.repeatsThrough = min(s.repeatsThrough, m.Through)
 		}

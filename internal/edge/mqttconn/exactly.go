@@ -67,7 +67,7 @@ func (c *Conn) outgoingFor(s *subscription, commit wire.Commit) *outgoing {
 
 // mayMeet reports whether a subscription reads a log that has a delivery's record.
 func (c *Conn) mayMeet(s *subscription, o *outgoing) bool {
-	return !s.isShare() && c.groups.Writer(s.group, o.Commit) == int(o.Group)
+	return !s.isShare() && c.groups.Writer(s.group, o.Commit) == int(o.Group) && s.copyMark() == o.Filter
 }
 
 // awaitsID reports whether a subscription's next record is to be sent at QoS 2, and its id is not stored yet.
@@ -92,7 +92,7 @@ func (c *Conn) awaitsID(s *subscription, r *wire.Record) bool {
 
 func (c *Conn) chooseID(s *subscription, commit wire.Commit) *outgoing {
 	writer := c.groups.Writer(s.group, commit)
-	o := &outgoing{MQTTOutgoing: wire.MQTTOutgoing{ID: c.newID(commit + wire.Commit(writer)*groupStride), Group: uint8(writer), Commit: commit}}
+	o := &outgoing{MQTTOutgoing: wire.MQTTOutgoing{ID: c.newID(s, commit), Group: uint8(writer), Commit: commit, Filter: s.copyMark()}}
 	if c.outgoing, c.outgoingChanged = append(c.outgoing, o), c.persistent; !c.persistent {
 		o.stage = idStored // no later connection continues this session
 	}
@@ -131,7 +131,8 @@ func (c *Conn) notePublished(o *outgoing, s *subscription, r *wire.Record) {
 // mayComeAgain reports whether this connection or a later one could still send a delivery's record.
 func (c *Conn) mayComeAgain(o *outgoing) bool {
 	if o.stage < published {
-		return slices.ContainsFunc(c.list, func(s *subscription) bool {
+		unknownGroup := o.Group > 0 && int(o.Group) >= int(c.groups.Count) // the edge has yet to hear of a split
+		return unknownGroup || slices.ContainsFunc(c.list, func(s *subscription) bool {
 			return !s.ended && c.mayMeet(s, o) && (!s.started || s.next() <= o.Commit)
 		})
 	}

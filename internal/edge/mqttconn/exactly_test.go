@@ -1,6 +1,7 @@
 package mqttconn
 
 import (
+	"fmt"
 	"testing"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
@@ -44,6 +45,38 @@ func TestAResumedSessionFinishesItsDeliveriesUnderTheirIDs(t *testing.T) {
 		t.Errorf("the repeat is %+v", r.got[1])
 	}
 	r.expect("pubrel 701, publish own/a")
+}
+
+func TestEachCopyOfARecordIsRepeatedUnderItsOwnID(t *testing.T) {
+	resume := func(first wire.Commit, outgoing []wire.MQTTOutgoing) *rig {
+		r := newRig(t, mqtt.V5)
+		r.config.Gateway = false
+		r.send(r.Connect("c", true, 0))
+		r.grant(wire.MQTTSession{Present: true, Outgoing: outgoing, Subscriptions: []wire.MQTTSubscription{{Filter: "own/#", Options: 2, ID: 1}, {Filter: "own/a", Options: 2, ID: 2}}})
+		for i, commit := range []wire.Commit{first, 10} {
+			r.Positioned(r.now, &wire.Positioned{ID: r.positions[i].ID, Result: wire.OK, Commit: commit, Made: 3})
+		}
+		r.poll()
+		r.deliverTo(2, wire.Delivery{}, record(11, "own/a"))
+		return r
+	}
+	if storyFormat < wire.Format5 {
+		t.Skip("delivery at QoS 2 needs format 5")
+	}
+	r := resume(10, nil)
+	r.commit()
+	r.deliverTo(1, wire.Delivery{}, record(11, "own/a"))
+	if r.submit == nil {
+		t.Fatal("no id is stored for the second copy")
+	}
+	stored, _ := r.commit()
+	narrow, wide := r.got[1].ID, r.got[2].ID
+
+	r = resume(11, stored.Outgoing) // the wide filter's copy had its PUBREC
+	got := r.got
+	if r.expect(fmt.Sprintf("connack, pubrel %d, publish own/a", wide)); got[2].ID != narrow || narrow == wide {
+		t.Errorf("the copies had the ids %d and %d, and the first is repeated as %d", narrow, wide, got[2].ID)
+	}
 }
 
 func TestRecordsGoAtQoS1WhileTheClusterHasNoRoomForTheirIDs(t *testing.T) {

@@ -165,3 +165,31 @@ func TestALeftoverPositionThatMustWaitHoldsUpNoOther(t *testing.T) {
 		t.Errorf("the command is %+v", part)
 	}
 }
+
+// That position may be left from an earlier subscription to the filter, and be what fills the disk.
+func TestALeftoverThatMustWaitKeepsNoOtherFiltersPositionClosed(t *testing.T) {
+	for leftover, want := range map[string]bool{"own/idle": true, "own/#": false} {
+		r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
+		r.format, r.unswept = wire.Format5, []wire.MQTTSessionPosition{wire.MQTTSessionPositionOf(r.client, leftover)}
+		r.send(r.Subscribe(1, 1, "own/#"))
+		opened := false
+		for range 10 {
+			if r.submit != nil {
+				r.commit()
+			}
+			for _, p := range r.positions {
+				a := wire.Positioned{ID: p.ID, Result: wire.RetryLater}
+				if p.Op == wire.PositionOpen {
+					a.Result, a.Commit = wire.OK, 10
+					opened = opened || string(p.Name) == wire.MQTTSessionPositionOf(r.client, "own/#").Name()
+				}
+				r.Positioned(r.now, &a)
+			}
+			r.positions, r.now = nil, r.now+retryPause
+			r.poll()
+		}
+		if opened != want {
+			t.Errorf("while the position of %s waits to be deleted, that of own/# is opened: %t", leftover, opened)
+		}
+	}
+}

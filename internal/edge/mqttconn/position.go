@@ -183,7 +183,13 @@ func (c *Conn) mayOpen(s *subscription, i int) bool {
 	case i == 0:
 		return s.trunk == nil || c.nameBranch(s)
 	}
-	return s.positions[0].opened && (s.resumed || len(c.unswept) == 0 && c.deleting.id == 0)
+	return s.positions[0].opened && (s.resumed || !c.awaitsSweep(s) && c.deleting.id == 0)
+}
+
+// awaitsSweep reports whether leftovers must go before a subscription opens its own position. Those of other
+// filters need not if a full disk has put them off, since that position may exist already, and hold the log.
+func (c *Conn) awaitsSweep(s *subscription) bool {
+	return len(c.unswept) > 0 && (!c.sweepPutOff || slices.Contains(c.unswept, wire.MQTTSessionPositionOf(c.client, s.Filter)))
 }
 
 // mayAsk reports whether an operation on a position can be sent now. If the last has had no answer,
@@ -242,6 +248,8 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 			s.resumed = false
 			s.start()
 		}
+	case i > 0 && !p.opened && m.Result == wire.Refused && len(c.unswept) > 0: // the leftovers will make room
+		s.putOff, p.request = true, request{at: c.now + retryPause, ticket: c.askCheck()}
 	case m.Result == wire.RetryLater || m.Result == wire.Deferred:
 		p.request.at = c.now + retryPause
 	case m.Result == wire.Invalid && i > 0 && s.mark != noMark:
@@ -261,10 +269,11 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 
 // leftovers are the positions that the connection must delete: see wire.MQTTSession.Leftovers.
 type leftovers struct {
-	unswept  []wire.MQTTSessionPosition // as the session lists them
-	queued   int                        // how many of the first have joined the queue
-	queue    []wire.MQTTSessionPosition // those of them that are not gone yet
-	sweeping request
+	unswept     []wire.MQTTSessionPosition // as the session lists them
+	queued      int                        // how many of the first have joined the queue
+	queue       []wire.MQTTSessionPosition // those of them that are not gone yet
+	sweeping    request
+	sweepPutOff bool
 }
 
 func (c *Conn) sweptAll() bool {
@@ -285,7 +294,7 @@ func (c *Conn) swept(m *wire.Positioned) {
 	if m.Result == wire.RetryLater {
 		c.sweeping = request{at: c.now + retryPause, ticket: c.askCheck()} // a later connection may have made it anew
 		// It goes to the end, since the cluster may have room to delete another but not this one.
-		c.queue = append(c.queue, c.queue[0])
+		c.queue, c.sweepPutOff = append(c.queue, c.queue[0]), true
 	}
 	c.queue = c.queue[1:]
 }

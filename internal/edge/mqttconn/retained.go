@@ -1,6 +1,8 @@
 package mqttconn
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +13,9 @@ import (
 
 // After its SUBACK a subscription is sent the retained messages that it will not meet in the log. Meanwhile
 // no records of that group are sent, for any subscription, so an old value never follows a newer one.
+
+// mergePatience is how long the other groups' retained messages and records wait for a page from one that may be down.
+const mergePatience = 10 * time.Second
 
 // A Query asks a group's primary for retained messages: see wire.KindMQTTRetained.
 type Query struct {
@@ -24,6 +29,8 @@ type recall struct {
 	query request
 	page  wire.MQTTRetainedPage // what is left of the last
 	whole bool                  // no page follows that
+	// usedAt is when the recall began, or last got a page or used a message.
+	usedAt time.Duration
 	// clockOffset is the group's expiry clock less the host's, in milliseconds.
 	clockOffset int64
 }
@@ -47,7 +54,7 @@ func (c *Conn) beginRecall(trunk *subscription, commit wire.Commit) {
 		return
 	}
 	for _, s := range c.family(trunk) {
-		s.recall = new(recall)
+		s.recall = &recall{usedAt: c.now}
 		switch {
 		case len(s.positions) == 0:
 		case c.elsewhere(s):
@@ -70,13 +77,11 @@ func (c *Conn) sendRetained(group int) (finished bool) {
 		if s.recall == nil || s.group != group || !s.reading || !s.started {
 			continue
 		}
-		c.sendPage(s)
-		switch r := s.recall; {
-		case len(r.page.Messages) > 0:
-		case r.whole:
-			s.recall = nil
-		case c.mayAsk(&r.query, true, true):
-			q := wire.MQTTRetainedQuery{ReadsAfter: max(s.from, s.taken), MaxBytes: wire.MaxMQTTRetained, Filter: s.Filter, After: r.page.Next}
+		c.mergePages(slices.DeleteFunc(c.family(s), func(s *subscription) bool {
+			return s.recall == nil || s.lacksPage() && c.wakeAt(s.recall.usedAt+mergePatience)
+		}))
+		if r := s.recall; r != nil && s.lacksPage() && c.mayAsk(&r.query, true, true) {
+			q := wire.MQTTRetainedQuery{ReadsAfter: max(s.from, s.taken), MaxBytes: wire.MaxMQTTRetained, Merges: c.groups.Count > 1, Filter: s.Filter, After: r.page.Next}
 			if c.config.Gateway {
 				q.MaxBytes = gatewayBytes
 			}
@@ -88,26 +93,60 @@ func (c *Conn) sendRetained(group int) (finished bool) {
 	return finished
 }
 
-func (c *Conn) sendPage(s *subscription) {
-	for page := &s.recall.page; len(page.Messages) > 0; page.Messages = page.Messages[1:] {
-		r := &page.Messages[0]
-		left := time.Duration(int64(r.Expiry)-s.recall.clockOffset-c.now.Milliseconds()) * time.Millisecond
-		if r.Expiry != 0 && left <= 0 || !c.isFor(s, r) {
-			continue
-		}
-		needsAck := s.Options&mqtt.OptionQoS > 0
-		if needsAck && c.sendRoom() <= 0 {
+func (s *subscription) lacksPage() bool { return len(s.recall.page.Messages) == 0 && !s.recall.whole }
+
+// mergePages sends one message for each topic in a subscription's pages from several groups, until one of those needs its next page.
+func (c *Conn) mergePages(branches []*subscription) {
+	for len(branches) > 0 && !slices.ContainsFunc(branches, (*subscription).lacksPage) {
+		from, r := nextRetained(branches)
+		if from != nil && !c.sendRecalled(from, r) {
 			return
 		}
-		r.Expires = int64(r.Expiry) // only whether it is 0 matters
-		m := mqtt.Message{Retain: true}
-		if needsAck {
-			m.ID = c.newID(r.Commit)
+		if len(branches) > 1 {
+			c.wakeAt(c.now + 1) // another group may have had its turn already
 		}
-		if fits, _ := c.write(s, &m, r, about{left: left, alone: true}); !fits {
-			c.miss(s, fmt.Sprintf("the retained message on %q is larger than the client's maximum packet size", r.Topic))
+		for _, s := range branches {
+			if page := &s.recall.page; from == nil {
+				s.recall = nil
+			} else if len(page.Messages) > 0 && bytes.Equal(page.Messages[0].Topic, r.Topic) {
+				page.Messages, s.recall.usedAt = page.Messages[1:], c.now
+			}
+		}
+		if from == nil {
+			return
 		}
 	}
+}
+
+// nextRetained returns the newest message on the first topic that is left in any page, and whose page that is; or nil.
+func nextRetained(branches []*subscription) (from *subscription, next *wire.Record) {
+	for _, s := range branches {
+		if list := s.recall.page.Messages; len(list) > 0 && (next == nil || cmp.Or(bytes.Compare(list[0].Topic, next.Topic), cmp.Compare(next.Time, list[0].Time)) < 0) {
+			from, next = s, &list[0]
+		}
+	}
+	return from, next
+}
+
+// sendRecalled sends a retained message, unless it is not for the client. It reports false if the message must wait.
+func (c *Conn) sendRecalled(s *subscription, r *wire.Record) bool {
+	left := time.Duration(int64(r.Expiry)-s.recall.clockOffset-c.now.Milliseconds()) * time.Millisecond
+	if len(r.Payload) == 0 || r.Expiry != 0 && left <= 0 || !c.isFor(s, r) {
+		return true
+	}
+	needsAck := s.Options&mqtt.OptionQoS > 0
+	if needsAck && c.sendRoom() <= 0 {
+		return false
+	}
+	r.Expires = int64(r.Expiry) // only whether it is 0 matters
+	m := mqtt.Message{Retain: true}
+	if needsAck {
+		m.ID = c.newID(s, r.Commit)
+	}
+	if fits, _ := c.write(s, &m, r, about{left: left}); !fits {
+		c.miss(s, fmt.Sprintf("the retained message on %q is larger than the client's maximum packet size", r.Topic))
+	}
+	return true
 }
 
 // Queried takes the answer to one of Effects.Queries, or nil if there was none, and the expiry clock of its group. It keeps none of the answer.
@@ -124,7 +163,7 @@ func (c *Conn) Queried(now time.Duration, id uint64, a *wire.Answer, expiryClock
 		s.recall.query = request{at: now + retryPause}
 		return
 	}
-	*s.recall = recall{page: page, whole: page.Next == "", clockOffset: int64(expiryClock) - now.Milliseconds()}
+	*s.recall = recall{page: page, whole: page.Next == "", usedAt: now, clockOffset: int64(expiryClock) - now.Milliseconds()}
 	if s.retainedThrough == noMark {
 		s.retainedThrough = a.Commit
 	}

@@ -69,7 +69,8 @@ func TestTheOptionsForRetainedMessages(t *testing.T) {
 	}
 }
 
-func TestAMessageHasTheIdentifiersOfAllItsSubscriptions(t *testing.T) {
+// Node-RED acknowledges and drops a message that has two identifiers.
+func TestEachSubscriptionWithAnIdentifierGetsItsOwnCopy(t *testing.T) {
 	r := recallingRig(t)
 	identified := func(id uint32) mqttclient.Codec { return r.With(mqtt.Field{ID: mqtt.SubscriptionID, Number: id}) }
 	r.send(identified(300).Subscribe(2, 1|mqtt.OptionNoRetained, "own/#"), identified(7).Subscribe(3, 1|mqtt.OptionNoRetained, "own/a"))
@@ -90,8 +91,13 @@ func TestAMessageHasTheIdentifiersOfAllItsSubscriptions(t *testing.T) {
 	if err := stored.Decode((&wire.MQTTSession{Subscriptions: r.current()}).Append(nil)); err != nil || stored.Subscriptions[0].ID != 300 {
 		t.Errorf("a session would keep %+v: %v", stored, err)
 	}
-	if r.expect("publish own/a, publish own/b"); !slices.Equal(ids, []uint32{300, 7, 300}) {
+	got := r.got
+	if r.expect("publish own/a, publish own/a, publish own/b"); !slices.Equal(ids, []uint32{300, 7, 300}) {
 		t.Errorf("the identifiers are %v", ids)
+	}
+	r.send(r.Ack(nil, mqtt.PubAck, got[0].ID))
+	if to := r.advances(); to["mqtt own/#"] != 11 || to["mqtt own/a"] > 10 {
+		t.Errorf("the PUBACK of the first copy takes the positions to %v", to)
 	}
 }
 

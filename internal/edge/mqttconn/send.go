@@ -17,7 +17,7 @@ import (
 )
 
 // This file sends the client the records that its subscriptions have read. A record that
-// several of them match is sent once, and its PUBACK counts for each.
+// several of them match is sent once, and its PUBACK counts for each: see sharesWith.
 
 // A sent is a message that awaits its PUBACK.
 type sent struct {
@@ -132,9 +132,23 @@ func (c *Conn) anyHas(option uint8, s *subscription, r *wire.Record) bool {
 	return s.Options&option != 0 || slices.ContainsFunc(c.list, func(other *subscription) bool { return other.Options&option != 0 && c.alsoFor(s, other, r) })
 }
 
+// sharesWith reports whether one message can serve two subscriptions. One that has an identifier gets its own
+// copy. The standard also allows one message with several identifiers, but Node-RED acknowledges and drops that.
+func (s *subscription) sharesWith(other *subscription) bool {
+	return other.group == s.group && !s.isShare() && !other.isShare() && s.ID == 0 && other.ID == 0
+}
+
+// copyMark tells a subscription's own copies from those of others: see wire.MQTTOutgoing.Filter.
+func (s *subscription) copyMark() uint64 {
+	if s.ID == 0 {
+		return 0
+	}
+	return wire.MQTTFilterHash(s.Filter)
+}
+
 // alsoFor reports whether the message that one subscription sends for a record counts for another.
 func (c *Conn) alsoFor(s, other *subscription, r *wire.Record) bool {
-	return other.group == s.group && !s.isShare() && !other.isShare() && !other.ended && other.from < r.Commit && !other.meetsRetained(r) && c.isFor(other, r)
+	return s.sharesWith(other) && !other.ended && other.from < r.Commit && !other.meetsRetained(r) && c.isFor(other, r)
 }
 
 // share reports whether another subscription has sent a record. If its PUBACK is still to come, this one awaits that too.
@@ -143,7 +157,7 @@ func (c *Conn) share(s *subscription, r *wire.Record) (shared bool) {
 		return false // each new subscription gets its retained messages
 	}
 	for _, other := range c.list {
-		if other == s || other.group != s.group || s.isShare() || other.isShare() || r.Commit <= other.from || r.Commit > other.lastSent || !c.isFor(other, r) {
+		if other == s || !s.sharesWith(other) || r.Commit <= other.from || r.Commit > other.lastSent || !c.isFor(other, r) {
 			continue
 		}
 		if i := slices.IndexFunc(other.unacknowledged, func(m sent) bool { return m.commit == r.Commit }); i >= 0 {
@@ -200,13 +214,13 @@ func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (
 	if o != nil && o.stage == idStored {
 		m.ID, m.ExactlyOnce = o.ID, true
 	} else if c.needsAck(s, r) {
-		m.ID = c.newID(r.Commit + wire.Commit(c.groups.Writer(s.group, r.Commit))*groupStride)
+		m.ID = c.newID(s, r.Commit)
 	}
 	if r.Headers.IsMQTTRetained() {
 		m.Retain = s.meetsRetained(r) && len(r.Payload) > 0 || c.anyHas(mqtt.OptionRetainAsPublished, s, r)
 	}
 	// An answer's records are all of one view.
-	fits, tells := c.write(s, &m, r, about{left: left, view: s.at.View, gap: s.gap.open, alone: s.meetsRetained(r)})
+	fits, tells := c.write(s, &m, r, about{left: left, view: s.at.View, gap: s.gap.open})
 	if !fits {
 		return false
 	}
@@ -222,11 +236,13 @@ func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (
 
 // about is what a message says beside its record.
 type about struct {
-	left  time.Duration // how long the record lasts, if it has an expiry
-	view  wire.ViewID   // of the record, or 0 if that is not known
-	gap   bool          // records before it were missed
-	alone bool          // it is for one subscription, whichever others match
+	left time.Duration // how long the record lasts, if it has an expiry
+	view wire.ViewID   // of the record, or 0 if that is not known
+	gap  bool          // records before it were missed
 }
+
+// publishOverhead is the most that a PUBLISH has beside its topic, properties and payload.
+const publishOverhead = 13
 
 // write completes a message and sends it. It reports whether the client can take its size, and whether it has told of a gap.
 func (c *Conn) write(s *subscription, m *mqtt.Message, r *wire.Record, a about) (fits, tells bool) {
@@ -239,10 +255,8 @@ func (c *Conn) write(s *subscription, m *mqtt.Message, r *wire.Record, a about) 
 	var plain, numbered, all mqtt.PropertyList
 	if c.writer.Version == mqtt.V5 {
 		plain = propertiesOf(room[:0], r, a.left, escaped)
-		for _, other := range c.list {
-			if other.ID != 0 && (other == s || !a.alone && c.alsoFor(s, other, r)) {
-				plain = plain.Add(mqtt.Field{ID: mqtt.SubscriptionID, Number: other.ID})
-			}
+		if s.ID != 0 {
+			plain = plain.Add(mqtt.Field{ID: mqtt.SubscriptionID, Number: s.ID})
 		}
 		numbered = appendOwn(plain, commitProperty, strconv.FormatUint(uint64(r.Commit), 10))
 		if c.groups.Count > 1 {
@@ -254,6 +268,9 @@ func (c *Conn) write(s *subscription, m *mqtt.Message, r *wire.Record, a about) 
 	}
 	if all = numbered; a.gap {
 		all = appendOwn(numbered, releasedProperty, "true")
+	}
+	if written := len(c.out.Write); written > 0 && cap(c.out.Write)-written < len(topic)+len(all)+len(r.Payload)+publishOverhead {
+		c.out.Write = slices.Grow(c.out.Write, min(7*written, len(s.records))) // append alone would add only a quarter each time
 	}
 	for _, full.Properties = range [...]mqtt.PropertyList{all, numbered, plain} {
 		if c.out.Write, fits = c.writer.Publish(c.out.Write, &full); fits {
@@ -293,17 +310,18 @@ func (s *subscription) untoldAfter() wire.Commit {
 // groupStride keeps apart the packet ids of two groups that have split, and so have much the same commit numbers.
 const groupStride = 12_517
 
-// newID returns the packet id for a record. It depends on the record alone, so a message that comes again
+// newID returns the packet id for a record. It depends only on the record and the copy, so a message that comes again
 // has the id that it had, and a PUBACK from before a reconnection means the same record. If a recent message had that id,
 // whose PUBACK may yet come twice, the record gets one from the upper half, which is used for nothing else.
-func (c *Conn) newID(commit wire.Commit) uint16 {
-	const half, recent = 1 << 15, 2 * defaultSendWindow
+func (c *Conn) newID(s *subscription, commit wire.Commit) uint16 {
+	const half = 1 << 15
+	commit += wire.Commit(c.groups.Writer(s.group, commit))*groupStride + wire.Commit(s.copyMark())
 	id := uint16(1 + commit%(half-1))
 	inUse := func() bool { _, found := c.inFlight[id]; return found || c.outgoingWith(id) >= 0 }
-	for seed := uint64(commit); slices.Contains(c.recentIDs, id) || inUse(); seed++ {
+	for seed := uint64(commit); c.recentIDs.has(id) || inUse(); seed++ {
 		id = half | uint16(xxh3.HashSeed(nil, seed))
 	}
-	c.recentIDs = append(c.recentIDs[max(0, len(c.recentIDs)+1-recent):], id)
+	c.recentIDs.add(id, !c.config.Gateway)
 	return id
 }
 

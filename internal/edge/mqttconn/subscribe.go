@@ -26,7 +26,7 @@ type subscriptions struct {
 
 	sendWindow  int                 // how many messages at QoS 1 may be unacknowledged
 	inFlight    map[uint16]struct{} // their packet ids
-	recentIDs   []uint16            // see newID
+	recentIDs   recentIDs           // see newID
 	highestSent []wire.Commit       // by group, of the records that any subscription has sent
 	left        []wire.Commit       // by group: see sendInTurn
 	turn        int
@@ -88,7 +88,7 @@ func (c *Conn) resume(stored []wire.MQTTSubscription) (all bool) {
 			c.recallMark(s)
 		}
 	}
-	return len(c.list) == len(stored)
+	return len(c.current()) == len(stored)
 }
 
 func (c *Conn) find(filter string) *subscription {

@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
+	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/mqttconn"
 	"corvale.example/harrowgate/internal/edge/polled"
 	"corvale.example/harrowgate/internal/edge/reads"
@@ -34,8 +35,8 @@ const (
 type client struct {
 	door     *Door
 	home     *home
-	guest    *groups.Guest             // in the first group, if it follows commands
-	core     atomic.Pointer[edge.Core] // that now serves it
+	guest    *groups.Guest // in the first group, if it follows commands
+	seat     hub.Seat
 	identity edge.Identity
 	tls      *tls.Conn
 	accepted *accept.Socket
@@ -184,9 +185,7 @@ func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 	}
 	if effects.Watched != 0 {
 		c.watched.Store(effects.Watched > 0)
-		c.home.hub.Lock()
 		c.home.keeper.Count(effects.Watched)
-		c.home.hub.Unlock()
 	}
 	if effects.Connected {
 		c.door.takeOver(c)
@@ -285,10 +284,10 @@ func (c *client) position(m *mqttconn.Position, groupCount int) (pause time.Dura
 		c.Answer(&wire.Positioned{ID: m.ID, Result: wire.Forbidden})
 		return 0
 	}
-	now := c.home.hub.Lock()
+	h, now := c.seat.Lock()
 	c.aim(m.Group, groupCount)
-	out := c.home.hub.Core.Receive(now, c.conn, r, c)
-	c.home.hub.Unlock()
+	out := h.Core.Receive(now, c.conn, r, c)
+	h.Unlock()
 	if !out.Elsewhere {
 		return out.Pause
 	}
@@ -309,11 +308,11 @@ func (c *client) fetch(m *mqttconn.Fetch, groupCount int) (pause time.Duration) 
 	served := c.served
 	c.served = 0
 	c.mu.Unlock()
-	now := c.home.hub.Lock()
-	c.home.hub.Core.ReadsServed(c.conn, served)
+	h, now := c.seat.Lock()
+	h.Core.ReadsServed(c.conn, served)
 	c.aim(m.Group, groupCount)
-	out := c.home.hub.Core.Receive(now, c.conn, r, c)
-	c.home.hub.Unlock()
+	out := h.Core.Receive(now, c.conn, r, c)
+	h.Unlock()
 	if out.Read == nil {
 		return out.Pause
 	}
@@ -361,11 +360,12 @@ func (c *client) leave() {
 		guest.Leave()
 	}
 	if c.conn != nil {
-		c.home.hub.Core.Closed(c.home.hub.Lock(), c.conn)
+		h, now := c.seat.Lock()
+		c.seat.Leave(now)
 		c.mu.Lock()
 		c.reportEnd()
 		c.mu.Unlock()
-		c.home.hub.Unlock()
+		h.Unlock()
 	}
 	c.door.forget(c)
 	c.door.workers.Done()
@@ -376,7 +376,8 @@ func (c *client) Answer(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Answer:
 		if c.event(func(now time.Duration) { c.logic.Answered(now, m); c.reportEnd() }) {
-			c.home.stage(c)
+			h := c.seat.Hub()
+			c.door.outlets[h.Core.Group().Index].stage(h, c)
 		}
 	case *wire.Positioned:
 		c.post(func(now time.Duration) { c.logic.Positioned(now, m) })
@@ -388,9 +389,12 @@ func (c *client) Answer(m wire.Message) {
 // Close implements edge.Closer.
 func (c *client) Close(reason *wire.Error) { c.abort(reasonOf(reason, mqtt.Busy)) }
 
+// core returns the one that serves the client, or that has yet to hand it over.
+func (c *client) core() *edge.Core { return c.seat.Hub().Core }
+
 // Moved implements edge.Mover.
 func (c *client) Moved(to *edge.Core) {
-	c.core.Store(to)
+	c.seat.Moved(to)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.logic.Moved()
@@ -398,10 +402,10 @@ func (c *client) Moved(to *edge.Core) {
 
 func (c *client) mayRead(prefix []byte) bool {
 	m := c.door.groups.Now().Map
-	return c.core.Load().MayRead(&c.identity, prefix) && (c.identity.Role != edge.Gateway || m.Version() == 0 || m.IsCommand(prefix))
+	return c.core().MayRead(&c.identity, prefix) && (c.identity.Role != edge.Gateway || m.Version() == 0 || m.IsCommand(prefix))
 }
 
 func (c *client) isCommand(prefix []byte) bool {
 	m := c.door.groups.Now().Map
-	return c.core.Load().IsCommand(prefix) || m.Version() > 0 && m.IsCommand(prefix)
+	return c.core().IsCommand(prefix) || m.Version() > 0 && m.IsCommand(prefix)
 }

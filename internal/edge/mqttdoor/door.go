@@ -31,6 +31,7 @@ type Door struct {
 	groups   *groups.Live
 	homes    []home // by group of groups.First
 	samplers [wire.MaxGroups]sampler
+	outlets  [wire.MaxGroups]outlet
 	room     mqttconn.Room
 	refusals refusals
 	lease    uint64 // see wire.MQTTRenewal.Lease
@@ -45,10 +46,10 @@ type Door struct {
 
 // A home serves the clients that write to one group, or to any that has split from it.
 type home struct {
-	outlet
+	hub    *hub.Hub // of the group that the edge started with
 	poller *polled.Poller[*client]
 	door   *Door
-	keeper *mqttlease.Keeper // guarded by the hub's lock
+	keeper *mqttlease.Keeper
 	// What was last seen of the group, for connections, which do not take the hub's lock.
 	seen      [wire.MaxGroups]sighting // a split may move a client to any of these
 	primaries atomic.Uint64
@@ -57,13 +58,13 @@ type home struct {
 	connections map[wire.SessionID][]*client // guarded by the door's lock; each group has numbers of its own
 }
 
-// learn is called with the hub locked.
-func (h *home) learn(now time.Duration) {
-	h.full.Store(h.hub.Core.Uplink.Full())
-	for _, core := range h.hub.Family() {
-		if core == h.hub.Core || core.Uplink.Commit() != 0 {
-			h.sight(core, now)
-		}
+// learn is called with the hub of that core locked.
+func (h *home) learn(core *edge.Core, now time.Duration) {
+	if core == h.hub.Core {
+		h.full.Store(core.Uplink.Full())
+	}
+	if core == h.hub.Core || core.Uplink.Commit() != 0 {
+		h.sight(core, now)
 	}
 }
 
@@ -83,7 +84,7 @@ func (s *sighting) lastFormat() wire.Format { return wire.Format(s.format.Load()
 
 // ownGroup returns what was seen of the client's group. Just after a split that may be only the parent, from which the new group goes on.
 func (c *client) ownGroup() *sighting {
-	group, m := c.core.Load().Group().Index, c.door.groups.Now().Map
+	group, m := c.core().Group().Index, c.door.groups.Now().Map
 	for c.home.seen[group].lastFormat() == 0 && m.SplitOf(group) != nil {
 		group = m.SplitOf(group).Parent
 	}
@@ -96,13 +97,11 @@ func (c *client) expiryClock(now time.Duration) uint64 {
 	return uint64(c.ownGroup().expiryOffset.Load() + now.Milliseconds())
 }
 
-// watch keeps what is known of the group up to date, until ctx ends.
+// watch keeps what is known of the groups up to date, until ctx ends.
 func (h *home) watch(ctx context.Context) {
 	ticker := time.NewTicker(50 * time.Millisecond)
 	defer ticker.Stop()
 	for {
-		h.learn(h.hub.Lock())
-		h.hub.Unlock()
 		h.keepLease()
 		select {
 		case <-ctx.Done():
@@ -218,6 +217,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		return
 	}
 	c.home = d.homeOf(&identity)
+	c.seat.Place(c.home.hub, &c.identity)
 	if len(identity.Follow) > 0 { // a split can move it at any time
 		c.guest = d.groups.First.Set[0].Guest(identity, c)
 	}
@@ -225,7 +225,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		Name: identity.Name, Gateway: identity.Role == edge.Gateway, Room: &d.room, Lease: d.lease, Issued: identity.Issued,
 		Priority: identity.Priority, PushedOut: func() { go c.post(func(now time.Duration) { c.logic.GiveWay(now) }) },
 		Reads:    identity.Reads(),
-		MayWrite: func(topic []byte) bool { return c.core.Load().MayWrite(&c.identity, topic) },
+		MayWrite: func(topic []byte) bool { return c.core().MayWrite(&c.identity, topic) },
 		MayRead:  c.mayRead, IsCommand: c.isCommand,
 		Format: c.format, ReadFormat: d.homes[0].seen[0].lastFormat, ExpiryClock: c.expiryClock, Primaries: c.home.primaries.Load,
 		ReadsFull: d.homes[0].full.Load, Waits: func(hash uint64) bool { return d.mustWait(identity.Name, hash) },
@@ -243,28 +243,27 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 	d.clients[c], d.byName[identity.Name] = struct{}{}, append(d.byName[identity.Name], c)
 	d.mu.Unlock()
 
-	now := c.home.hub.Lock()
-	c.core.Store(c.home.hub.Core.HomeOf(&identity))
-	group := c.core.Load().Group().Index
+	h, now := c.seat.Lock()
+	group := h.Core.Group().Index
 	config.ReadsElsewhere, config.Since = group != 0, d.groups.Now().Extend(since)[group]
 	config.Refusal = c.open(now)
 	if config.Refusal != nil {
 		socket.Dismiss()
 	}
 	c.logic = mqttconn.New(d.now(), config) // before the core can close it
-	c.home.hub.Unlock()
+	h.Unlock()
 	c.home.poller.Add(c)
 	drive(c)
 }
 
 // open has the core admit the client, or returns why its CONNECT must be refused. The hub is locked.
 func (c *client) open(now time.Duration) *mqtt.Error {
-	core := c.home.hub.Core
-	c.home.learn(now)
+	core := c.core()
+	c.home.learn(core, now)
 	if c.identity.Role != edge.Gateway && len(c.door.groups.Now().Set) > 1 && core.Uplink.Format() == wire.Format4 {
 		return mqtt.Errorf(mqtt.NotAuthorized, "this cluster has %d groups, and a consumer can read them over MQTT only once its upgrade is finished", len(c.door.groups.Now().Set))
 	}
-	conn, refusal := core.Open(now, c.identity, edge.MQTTTerms, c)
+	conn, refusal := c.seat.Open(now, edge.MQTTTerms, c)
 	if refusal != nil {
 		return reasonOf(refusal, mqtt.Unavailable)
 	}

@@ -16,7 +16,7 @@ func newLease() uint64 { return rand.Uint64() | 1 }
 
 func (h *home) newKeeper() *mqttlease.Keeper {
 	return mqttlease.New(mqttlease.Config{
-		Lease: h.door.lease, Root: h.hub.Core,
+		Lease: h.door.lease,
 		Lapsed: func(group *edge.Core, below wire.SessionID) {
 			h.hub.Workers.Go(func() { h.door.lapsed(group, below) })
 		},
@@ -28,27 +28,40 @@ func (h *home) newKeeper() *mqttlease.Keeper {
 
 func (d *Door) lapsed(group *edge.Core, below wire.SessionID) {
 	for _, c := range d.allClients() {
-		if c.watched.Load() && c.core.Load() == group {
+		if c.watched.Load() && c.isOf(group) {
 			c.post(func(now time.Duration) { c.logic.Lapsed(now, below) })
 		}
 	}
 }
 
-// keepLease runs the keeper in the home's group and in those that have split from it. It reports whether the keeper is busy.
+// isOf reports whether the client's session is in a core's group. An idle client that a split has moved is still at the parent's core.
+func (c *client) isOf(core *edge.Core) bool {
+	if c.identity.Role != edge.Gateway {
+		return c.core() == core
+	}
+	return c.door.groups.Now().Home(&c.identity) == core.Group().Index
+}
+
+// keepLease looks at the home's group and at those that have split from it, and runs the keeper there. It reports whether the keeper is busy.
 func (h *home) keepLease() (busy bool) {
-	now := h.hub.Lock()
-	defer h.hub.Unlock()
-	for _, core := range h.hub.Family() {
-		busy = h.keeper.Tick(now, core) || busy
+	layout := h.door.groups.Now()
+	for origin, g := range layout.Set {
+		for origin >= len(h.door.homes) {
+			origin = layout.Map.SplitOf(origin).Parent
+		}
+		if &h.door.homes[origin] == h {
+			now := g.Hub.Lock()
+			h.learn(g.Hub.Core, now)
+			busy = h.keeper.Tick(now, g.Hub.Core) || busy
+			g.Hub.Unlock()
+		}
 	}
 	return busy
 }
 
 func (d *Door) stopKeepers() {
 	for i := range d.homes {
-		d.homes[i].hub.Lock()
 		d.homes[i].keeper.Stop()
-		d.homes[i].hub.Unlock()
 	}
 }
 
@@ -66,6 +79,6 @@ func (d *Door) Resign() {
 // reportEnd is called with the hub and c locked.
 func (c *client) reportEnd() {
 	if ended := c.logic.Unreported(); ended != nil {
-		c.home.keeper.Report(ended, c.logic.Session() != 0)
+		c.home.keeper.Report(c.core(), ended, c.logic.Session() != 0)
 	}
 }

@@ -28,6 +28,7 @@ type step struct {
 	client  *client
 	effects mqttconn.Effects
 	submit  edge.Request
+	unsent  bool // the core has yet to get that
 	pause   time.Duration
 }
 
@@ -88,26 +89,19 @@ func (t *turn) keep(run func(*step) bool) {
 func (s *step) poll() bool { return s.client.poll(&s.effects) }
 
 func (t *turn) submit() {
-	steps, some := t.steps[:t.count], false
+	steps := t.steps[:t.count]
 	for i := range steps {
 		s := &steps[i]
-		s.pause = 0
-		if s.effects.Submit != nil {
+		s.pause, s.unsent = 0, s.effects.Submit != nil
+		if s.unsent {
 			s.submit.SetMQTT(&s.client.identity, s.effects.Submit)
-			some = true
 		}
 	}
-	if !some {
-		return
-	}
-	h := steps[0].client.home.hub
-	now := h.Lock()
 	for i := range steps {
-		if s := &steps[i]; s.effects.Submit != nil {
-			s.pause = h.Core.Receive(now, s.client.conn, &s.submit, s.client).Pause
+		if steps[i].unsent {
+			submitFrom(steps[i:])
 		}
 	}
-	h.Unlock()
 	for i := range steps {
 		if s := &steps[i]; s.effects.Submit != nil {
 			s.submit.Release()
@@ -116,16 +110,27 @@ func (t *turn) submit() {
 	}
 }
 
-// An outlet holds the clients that the core has answered since its hub was locked, which guards it.
+// submitFrom gives the first step's submit to its client's core, with the later ones for the same core.
+// That is all of them, unless their home's group has been split.
+func submitFrom(steps []step) {
+	h, now := steps[0].client.seat.Lock()
+	defer h.Unlock()
+	for i := range steps {
+		if s := &steps[i]; s.unsent && s.client.seat.IsAt(h) {
+			s.pause, s.unsent = h.Core.Receive(now, s.client.conn, &s.submit, s.client).Pause, false
+		}
+	}
+}
+
+// An outlet holds the clients that one core has answered since its hub was locked, which guards it.
 type outlet struct {
-	hub      *hub.Hub
 	answered []*client
 }
 
-func (o *outlet) stage(c *client) {
+func (o *outlet) stage(h *hub.Hub, c *client) {
 	o.answered = append(o.answered, c)
 	if len(o.answered) == 1 {
-		o.hub.Flush(o)
+		h.Flush(o)
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	// maxAnswerBacklog is how many bytes of answers a peer may leave unread,
 	// beyond the kernel's buffers, before it is disconnected.
 	maxAnswerBacklog = 16 << 10
+	// maxPageBacklog is the most that AllowPage adds to that.
+	maxPageBacklog = 4 << 20
 	// writeTimeout is how long a peer may take none of a backlog.
 	writeTimeout = 60 * time.Second
 	// largeWrite is the least of a large write that goes to the kernel at once.
@@ -42,6 +44,7 @@ type Socket struct {
 	mu        sync.Mutex
 	backlog   []byte
 	allowance int           // backlog permitted beyond maxAnswerBacklog, for records
+	pages     int           // the same, for pages of a list
 	drained   chan struct{} // non-nil while a backlog drains; closed when it is gone
 	filled    chan struct{} // non-nil while a large write fills the backlog; signalled as it does
 }
@@ -85,7 +88,7 @@ func (s *Socket) Write(p []byte) (int, error) {
 		rest, s.drained = p[n:], make(chan struct{})
 		go s.drain(nil)
 	}
-	if len(s.backlog)+len(rest) > maxAnswerBacklog+s.allowance {
+	if len(s.backlog)+len(rest) > maxAnswerBacklog+s.allowance+s.pages {
 		return 0, ErrSlowReader
 	}
 	s.backlog = append(s.backlog, rest...)
@@ -122,6 +125,13 @@ func (s *Socket) drain(filled <-chan struct{}) {
 		s.backlog = s.backlog[len(chunk):]
 		s.mu.Unlock()
 	}
+}
+
+// AllowPage raises the backlog's limit for an answer of about size bytes, whose writer cannot wait as WriteLarge does.
+func (s *Socket) AllowPage(size int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pages = min(s.pages+size+size/32, maxPageBacklog)
 }
 
 // WriteLarge lets write add about size bytes to the backlog, and then waits

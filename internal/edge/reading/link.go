@@ -5,11 +5,13 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"sync"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/shrink"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -26,7 +28,9 @@ type link struct {
 	id     reads.Link
 	cancel context.CancelFunc
 	due    chan struct{}
-	unsent []byte // guarded by the relay
+
+	mu     sync.Mutex // not the relay's, so that a request leaves while the core is still busy
+	unsent []byte
 }
 
 func (l *link) run(ctx context.Context) {
@@ -51,9 +55,9 @@ func (l *link) write(ctx context.Context, conn *tls.Conn) {
 			return
 		case <-l.due:
 		}
-		l.relay.mu.Lock()
+		l.mu.Lock()
 		frames, l.unsent = l.unsent, frames[:0]
-		l.relay.mu.Unlock()
+		l.mu.Unlock()
 		if _, err := conn.Write(frames); err != nil {
 			_ = conn.NetConn().Close() // and read reports it
 			return
@@ -86,6 +90,9 @@ func (l *link) read(conn *tls.Conn) error {
 			frame = make([]byte, size)
 		}
 		if _, err := io.ReadFull(in, frame); err != nil {
+			return err
+		}
+		if frame, err = shrink.Expand(frame); err != nil {
 			return err
 		}
 		err = r.core.Frame(r.lock(), l.id, frame)

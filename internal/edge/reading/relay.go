@@ -134,7 +134,9 @@ func (h host) Send(id reads.Link, frames []byte) {
 		r.links[id] = l
 		r.hub.Workers.Go(func() { l.run(ctx) })
 	}
+	l.mu.Lock()
 	l.unsent = append(l.unsent, frames...)
+	l.mu.Unlock()
 	nowait.Send(l.due)
 }
 

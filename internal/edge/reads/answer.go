@@ -91,7 +91,7 @@ func (c *Core) refuse(r *reader, result wire.Result) {
 func (c *Core) passRefusal(r *reader, m *wire.Delivery) {
 	a := &Answer{}
 	a.Foreign, a.View, a.Accepted, a.Sure = m.Foreign, m.View, m.Accepted, m.Sure
-	a.Result, a.Through, a.Elsewhere = m.Result, r.told.After, m.Result == wire.RetryLater && c.replicas.CutOff
+	a.Result, a.Through, a.Elsewhere = m.Result, r.told.After, m.Result == wire.RetryLater && (c.replicas.CutOff || c.outage.lasts(c.now))
 	r.client.doubted = r.client.doubted || m.Result == wire.Truncated
 	c.deliver(r, a)
 }

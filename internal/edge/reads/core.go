@@ -94,6 +94,7 @@ type Core struct {
 	proof    proof
 	feed     feed
 	scans    scans
+	outage   linkOutage
 	expiry   expiry
 	permits  permits
 	withheld wire.Withheld
@@ -105,14 +106,15 @@ type Core struct {
 	stems     stems
 	listeners listeners
 
-	timers  timers    // every reader
-	blocked []*reader // await a barrier, or the feed's reaching one
-	queued  []*reader // await memory, in order
-	held    int       // bytes: see Stats.HeldBytes
-	leaving int       // of those, in answers that have been dropped and not yet taken
-	untaken list.List // of *Answer, oldest first
-	slow    slowRoom
-	frames  []byte // scratch space
+	timers   timers    // every reader
+	blocked  []*reader // await a barrier, or the feed's reaching one
+	laggards laggards
+	queued   []*reader // await memory, in order
+	held     int       // bytes: see Stats.HeldBytes
+	leaving  int       // of those, in answers that have been dropped and not yet taken
+	untaken  list.List // of *Answer, oldest first
+	slow     slowRoom
+	frames   []byte // scratch space
 }
 
 // New returns a core that knows of no replica until Tick.
@@ -234,6 +236,7 @@ func (c *Core) Frame(now time.Duration, link Link, frame wire.Frame) error {
 		return err
 	}
 	defer c.begin(now)()
+	c.outage = linkOutage{}
 	switch link {
 	case c.feed.link:
 		return c.fed(&m, cap(frame))
@@ -250,6 +253,7 @@ func (c *Core) Frame(now time.Duration, link Link, frame wire.Frame) error {
 // Down reports that a link has ended, or could not be made.
 func (c *Core) Down(now time.Duration, link Link) {
 	defer c.begin(now)()
+	c.outage.failed(now)
 	c.fail(link)
 }
 

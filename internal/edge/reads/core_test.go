@@ -23,6 +23,8 @@ type world struct {
 	cluster Cluster
 	log     []wire.Record // by commit number, from 1; a barrier has no topic
 
+	refusal *wire.Delivery // the answer to the next scan, if not nil
+
 	released   wire.Commit // a replica no longer has these records, though the feed may
 	view       wire.ViewID // of the whole log, unless 0
 	remembered wire.Commit // the edge takes the log to reach at least this far
@@ -31,6 +33,7 @@ type world struct {
 	barrier       bool // one is under way
 	noQuorum      bool
 	stalled       bool // the primary leads, but commits nothing
+	refusesLinks  bool
 	holdScans     bool
 	lagging       int    // a backup that says it has applied nothing, unless 0
 	mute          int    // a backup that announces itself and answers no read, unless 0
@@ -99,6 +102,10 @@ func (w *world) answer(l *link, f *wire.Fetch) wire.Frame {
 		m.Result, m.Foreign = wire.Invalid, true
 		return m.Seal(frame)
 	}
+	if !l.Feed && w.refusal != nil {
+		m.Result, m.Foreign, w.refusal = w.refusal.Result, w.refusal.Foreign, nil
+		return m.Seal(frame)
+	}
 	if !l.Feed && f.After != 0 && f.After < w.released {
 		if m.Released = f.Onward; !f.Onward {
 			m.Result = wire.Truncated
@@ -143,7 +150,9 @@ func (w *world) pass(d time.Duration) {
 			w.core.Confirmed(w.now, Confirmation{Commit: w.head(), ExpiryClock: w.clock()})
 		}
 		for _, l := range slices.Clone(w.links) {
-			if asked := l.asked; (l.Feed || !w.holdScans) && w.cluster.Replicas[l.Replica].Serves && (w.mute == 0 || l.Replica != w.mute) {
+			if w.refusesLinks {
+				w.core.Down(w.now, l.Link)
+			} else if asked := l.asked; (l.Feed || !w.holdScans) && w.cluster.Replicas[l.Replica].Serves && (w.mute == 0 || l.Replica != w.mute) {
 				l.asked = nil
 				for i := range asked {
 					if err := w.core.Frame(w.now, l.Link, w.answer(l, &asked[i])); err != nil {
@@ -501,5 +510,37 @@ func TestANewNamedReaderIsToldReleasedThoughTheFeedHasItsRecords(t *testing.T) {
 		if w.pass(5 * tick); c.records != records+1 || w.core.Stats().Scans != scans {
 			t.Errorf("its next read gets %d records from %d scans", c.records-records, w.core.Stats().Scans-scans)
 		}
+	}
+}
+
+// It may have yet to apply a worker's takeover of its share, or the opening of the reader's view.
+func TestALaggingReplicasRefusalIsNotPassedOn(t *testing.T) {
+	for _, refusal := range []wire.Delivery{{Result: wire.Fenced}, {Result: wire.Invalid, Foreign: true}} {
+		w := newWorld(t)
+		w.write("t", 1)
+		w.view, w.refusal = 7, &refusal
+		w.pass(tick)
+		if a := w.askOnce(Request{Fetch: wire.Fetch{After: 1, View: w.view, Prefix: []byte("t")}}).waiting; a == nil || a.Count != 1 || w.refusal != nil {
+			t.Errorf("after a replica's %v, the reader gets %+v", refusal.Result, a)
+		}
+	}
+}
+
+func TestAnEdgeThatCanOpenNoLinkForReadingSendsItsReadersElsewhere(t *testing.T) {
+	w := newWorld(t)
+	w.write("t", 1)
+	w.refusesLinks = true
+	read := Request{Fetch: wire.Fetch{After: 1, Prefix: []byte("t"), Wait: 600_000}}
+	c := w.askOnce(read)
+	if w.pass(9 * time.Second); c.waiting != nil {
+		t.Fatalf("within 10 s the reader gets %+v", c.waiting)
+	}
+	if w.pass(3 * time.Second); c.waiting == nil || !c.waiting.Elsewhere {
+		t.Fatalf("after 12 s the reader gets %+v", c.waiting)
+	}
+	w.refusesLinks = false
+	w.pass(time.Second)
+	if a := w.askOnce(read).waiting; a == nil || a.Count != 1 {
+		t.Errorf("once links can be opened, a reader gets %+v", a)
 	}
 }

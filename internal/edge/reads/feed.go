@@ -38,6 +38,7 @@ type feed struct {
 	views       feedViews
 	head, floor wire.Commit   // it holds no record that had been released or discarded by head, since it has none at or below floor
 	keptUp      time.Duration // when an answer last had room for all that there was
+	behind      bool          // its last answer had not
 	weighedAt   time.Duration // see spreadEvery
 	weighed     uint64        // Stats.FeedBytes then
 
@@ -146,15 +147,19 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 		c.fail(f.link)
 		return nil
 	}
-	takers, err := f.shareOut(m.Data, c.noteRecord)
-	if err != nil {
-		c.restartFeed() // some have taken records beyond its position
-		return err
-	}
-	belowFloor := m.Floor > f.floor || f.position < f.floor
+	before, belowFloor := f.position, m.Floor > f.floor || f.position < f.floor
 	f.asked, f.position, f.head, f.floor = 0, max(f.position, m.Through), max(f.head, m.Head), max(f.floor, m.Floor)
 	f.views = f.views.add(m)
 	c.stats.FeedBytes += uint64(len(m.Data))
+	if f.behind = m.Full; f.behind && len(f.added) == 0 {
+		c.askFeed() // so the replica reads on while these records are shared out
+	}
+	takers, err := f.shareOut(m.Data, c.noteRecord)
+	if err != nil {
+		f.position = before
+		c.restartFeed() // some have taken records beyond its position
+		return err
+	}
 	if len(takers) > 0 {
 		for _, s := range takers {
 			size += s.fresh * recordOverhead
@@ -185,6 +190,7 @@ func (c *Core) fed(m *wire.Delivery, size int) error {
 		c.ban(heaviest)
 	}
 	c.unblock()
+	c.stepLaggards()
 	c.forgetOld()
 	return nil
 }
@@ -256,7 +262,7 @@ func (c *Core) restartFeed() {
 	for _, s := range all {
 		c.cancel(s)
 	}
-	f.position = 0
+	f.position, f.behind = 0, false
 }
 
 func (c *Core) watchFeed() {
@@ -266,6 +272,7 @@ func (c *Core) watchFeed() {
 	}
 	c.forgetOld()
 	c.expireSubscriptions()
+	c.stepLaggards()
 }
 
 func (c *Core) leaveFeedLink() {

@@ -41,6 +41,7 @@ type Registration struct {
 	Lasts        time.Duration
 	Prefix, Stem string
 	Reliable     bool // no news is lost on the way to it
+	Quiet        bool // as in wire.Listen
 }
 
 // A registered is one listener.
@@ -51,15 +52,15 @@ type registered struct {
 	waker  Waker
 	stem   *stem // nil once it has been woken
 
-	previous, next *registered // of the same prefix, until it is woken
-	older          *registered // of the same credential
-	news           wire.News   // with which it was woken
-	due            time.Duration
-	timer          int32 // its place in listeners.timers
-	id             uint32
-	copies         uint8 // of the news, so far
-	wakeUps        uint8 // that it has outlasted
-	reliable       bool
+	previous, next  *registered // of the same prefix, until it is woken
+	older           *registered // of the same credential
+	news            wire.News   // with which it was woken
+	due             time.Duration
+	timer           int32 // its place in listeners.timers
+	id              uint32
+	copies          uint8 // of the news, so far
+	wakeUps         uint8 // that it has outlasted
+	reliable, quiet bool
 }
 
 type listeners struct {
@@ -82,7 +83,7 @@ func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
 		waker.Tell(wire.News{Result: wire.Refused})
 		return
 	}
-	l := &registered{reader: r.Reader, id: r.ID, prefix: r.Prefix, after: r.After, waker: waker, reliable: r.Reliable, stem: s, due: now + min(r.Lasts, wire.MaxListen)}
+	l := &registered{reader: r.Reader, id: r.ID, prefix: r.Prefix, after: r.After, waker: waker, reliable: r.Reliable, quiet: r.Quiet, stem: s, due: now + min(r.Lasts, wire.MaxListen)}
 	ls.add(l)
 	s.audience, c.stems.audience = max(s.audience, s.listeners), max(c.stems.audience, len(ls.timers))
 	if s.from != 0 {
@@ -95,8 +96,14 @@ func (c *Core) answerListener(l *registered) {
 	newest, bound := c.board.find(l.stem, []byte(l.prefix))
 	m := wire.News{Result: wire.OK, Newest: max(newest, bound), Seen: newest > bound}
 	m.Registered = m.Newest <= l.after && c.now < l.due
-	if l.waker.Tell(m); !m.Registered {
-		c.listeners.remove(l) // its gateway repeats the request until it has an answer
+	switch {
+	case l.quiet && m.Registered:
+	case l.quiet:
+		c.wakeListener(l, m)
+	default:
+		if l.waker.Tell(m); !m.Registered {
+			c.listeners.remove(l) // its gateway repeats the request until it has an answer
+		}
 	}
 }
 
@@ -130,7 +137,7 @@ func (c *Core) repeatNews(l *registered) {
 		c.listeners.remove(l)
 		return
 	}
-	l.due, l.copies = c.now+wakeGaps[l.copies], l.copies+1
+	l.due, l.copies, l.news.Repeated = c.now+wakeGaps[l.copies], l.copies+1, true
 	heap.Fix(&c.listeners.timers, int(l.timer))
 }
 

@@ -197,3 +197,22 @@ func TestAReliableRegistrationStandsForAsManyRepliesAsARequestMayHave(t *testing
 		t.Errorf("it is told %+v", s.news)
 	}
 }
+
+func TestAQuietRegistrationIsAnsweredOnlyByAWakeUp(t *testing.T) {
+	w := newWorld(t)
+	w.register(1, "commands/1/")
+	w.write("commands/1/valve", 10)
+	w.pass(3 * tick)
+	current, behind := new(sleeper), new(sleeper)
+	for i, s := range []*sleeper{current, behind} {
+		w.core.Listen(w.now, &Registration{ID: uint32(i), After: w.head() - wire.Commit(i), Lasts: time.Hour, Prefix: "commands/1/", Stem: "commands/", Quiet: true}, s)
+	}
+	w.pass(2 * time.Second)
+	if len(current.news) != 0 || len(behind.news) != 2 || behind.news[0].Repeated || !behind.news[1].Repeated {
+		t.Errorf("they are told %+v and %+v", current.news, behind.news)
+	}
+	w.write("commands/1/valve", 10)
+	if w.pass(3 * tick); len(current.news) != 1 || current.last().Newest != w.head() {
+		t.Errorf("of the next command it is told %+v", current.news)
+	}
+}

@@ -46,6 +46,7 @@ type reader struct {
 	due                    time.Duration
 	timer                  int // its place in Core.timers
 	blocked, queued, ended bool
+	lagging                bool // it is in Core.laggards
 }
 
 func newReader(now time.Duration, client *Client, request *Request) *reader {
@@ -125,7 +126,7 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 	case waited && atEnd && c.caughtUp(r):
 		c.answer(r, &Answer{})
 		return 0, true
-	case c.replicas.CutOff && (atEnd || held || feedLags || c.now < r.resume):
+	case c.replicas.CutOff && (atEnd || held || feedLags || c.now < r.resume), c.now < r.resume && c.outage.lasts(c.now):
 		c.refuse(r, wire.RetryLater)
 		return 0, true
 	case c.now >= giveUp && !atEnd && r.After > r.told.After:
@@ -141,6 +142,8 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 			return alone, false
 		}
 	case len(r.pieces) > 0 || r.queued:
+	case fed && r.subscription.excerpt && c.feed.behind:
+		c.laggards.add(r)
 	case feedLags || fed && waited || atEnd && waited && !c.proved(r):
 		c.block(r)
 	case fed, atEnd && !waited && c.subscribe(r):

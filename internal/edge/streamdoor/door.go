@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"maps"
 	"slices"
+	"sync"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
@@ -27,16 +28,15 @@ type Door struct {
 	// Replaced takes the body of a wire.TypeReplaced, and returns why its connection is closed. It is set before Run.
 	Replaced func(statement []byte) *wire.Error
 
-	outlets    [OutletCount]outlet
-	bulkOutlet outlet
+	outlets [OutletCount + 1]outlet // the last is bulkOutlet
+	trays   [wire.MaxGroups]*tray   // each guarded by its group's hub
 
-	// Guarded by the hub.
+	mu         sync.Mutex
 	streams    map[*stream]struct{}
 	nextOutlet int
-	staged     []*outlet // have been given frames since the hub was locked
 }
 
-// A Ticketer answers a gateway that asks for a ticket. It is called with the hub locked.
+// A Ticketer answers a gateway that asks for a ticket. It is called with the gateway's hub locked.
 type Ticketer func(*edge.Identity, *tls.Conn) *wire.Ticket
 
 // New returns a door that lasts until ctx ends. The caller calls Run, and at last Close.
@@ -47,7 +47,7 @@ func New(ctx context.Context, all *groups.Live, home int, ticket Ticketer) (*Doo
 	}
 	return &Door{
 		ctx: ctx, hub: all.First.Set[home].Hub, groups: all, home: home, poller: poller, ticket: ticket,
-		bulkOutlet: outlet{bulk: true}, streams: make(map[*stream]struct{}),
+		streams: make(map[*stream]struct{}),
 	}, nil
 }
 
@@ -56,9 +56,9 @@ func (d *Door) Run() error { return d.poller.Run(d.ctx, &hub.Lag{Hub: d.hub}) }
 
 // Close ends every connection. It must follow Run and the last Admit.
 func (d *Door) Close() {
-	d.hub.Lock()
+	d.mu.Lock()
 	streams := slices.Collect(maps.Keys(d.streams))
-	d.hub.Unlock()
+	d.mu.Unlock()
 	for _, st := range streams {
 		st.End()
 	}
@@ -69,6 +69,7 @@ func (d *Door) Close() {
 func (d *Door) Admit(conn *tls.Conn, accepted *accept.Socket) {
 	identity, err := hub.Identify(conn)
 	st := &stream{door: d, identity: identity, tls: conn, accepted: accepted}
+	st.seat.Place(d.hub, &st.identity)
 	st.readFirstGroup()
 	st.invite()
 	if err == nil {
@@ -81,28 +82,28 @@ func (d *Door) Admit(conn *tls.Conn, accepted *accept.Socket) {
 	}
 	accepted.Charge(identity.Name, st.End)
 
-	now := d.hub.Lock()
+	h, now := st.seat.Lock()
 	if st.ended.Load() { // it has had to make room already
-		d.hub.Unlock()
+		h.Unlock()
 		return
 	}
-	d.streams[st] = struct{}{}
-	st.outlet = &d.bulkOutlet
-	if identity.Role == edge.Gateway { // even one that listens, since its records are few
-		st.outlet = &d.outlets[d.nextOutlet]
-		d.nextOutlet = (d.nextOutlet + 1) % len(d.outlets)
-	}
+	d.add(st)
 	st.greet(now, 0)
-	d.hub.Unlock()
+	h.Unlock()
 	d.poller.Add(st)
 }
 
-// HandOver implements hub.Outlet.
-func (d *Door) HandOver() (send func()) {
-	frames := &delivery{writers: &d.hub.Workers}
-	for _, o := range d.staged {
-		frames.add(o)
+func (d *Door) add(st *stream) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.streams[st], st.outlet = struct{}{}, bulkOutlet
+	if st.identity.Role == edge.Gateway { // even one that listens, since its records are few
+		st.outlet, d.nextOutlet = d.nextOutlet, (d.nextOutlet+1)%OutletCount
 	}
-	d.staged = d.staged[:0]
-	return frames.run
+}
+
+func (d *Door) remove(st *stream) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.streams, st)
 }

@@ -18,7 +18,7 @@ var errEarly = &wire.Error{Code: wire.CodeBusy, Text: "this edge does not hear t
 // greet greets or refuses a stream, or keeps it waiting. Its client is next told to
 // wait at remindAt. The hub is locked.
 func (st *stream) greet(now, remindAt time.Duration) {
-	h := st.door.hub
+	h := st.seat.Hub()
 	if wait := h.Core.Wait(now, &st.identity); wait != nil {
 		st.waiting.Store(true)
 		if now >= remindAt {
@@ -26,7 +26,7 @@ func (st *stream) greet(now, remindAt time.Duration) {
 			remindAt = now + wire.WaitRepeat
 		}
 		time.AfterFunc(waitPoll/2+rand.N(waitPoll), func() {
-			now := h.Lock()
+			h, now := st.seat.Lock()
 			defer h.Unlock()
 			if !st.ended.Load() && !st.refused.Load() {
 				st.greet(now, remindAt)
@@ -34,7 +34,7 @@ func (st *stream) greet(now, remindAt time.Duration) {
 		})
 		return
 	}
-	opened, refusal := h.Core.Open(now, st.identity, edge.StreamTerms, st)
+	opened, refusal := st.seat.Open(now, edge.StreamTerms, st)
 	if refusal != nil {
 		st.Close(refusal)
 		return

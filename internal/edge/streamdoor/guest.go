@@ -38,9 +38,9 @@ func (st *stream) choose(index int) {
 	}
 	group, guest := st.door.groups.Now().Set[index], st.invited[index]
 	st.invited = nil
-	st.door.hub.Lock()
+	h, _ := st.seat.Lock()
 	st.relay, st.guest = group.Relay, guest
-	st.door.hub.Unlock()
+	h.Unlock()
 	if st.ended.Load() {
 		guest.Leave()
 	}
@@ -73,9 +73,9 @@ type visitor struct{ stream *stream }
 
 // Answer implements edge.Asker.
 func (v visitor) Answer(m wire.Message) {
-	positioned, h := *m.(*wire.Positioned), v.stream.door.hub
-	h.Workers.Go(func() {
-		h.Lock()
+	positioned := *m.(*wire.Positioned)
+	v.stream.door.hub.Workers.Go(func() {
+		h, _ := v.stream.seat.Lock()
 		defer h.Unlock()
 		if !v.stream.refused.Load() {
 			v.stream.Answer(&positioned)

@@ -97,9 +97,29 @@ func (in *intake) Flush() {
 	if in.count == 0 {
 		return
 	}
-	h := in.streams[0].door.hub
-	now := h.Lock()
-	for i, st := range in.streams[:in.count] {
+	for i := range in.count {
+		if in.streams[i] != nil {
+			in.serveFrom(i)
+		}
+	}
+	for _, call := range in.reads {
+		call.run()
+	}
+	in.reads = slices.Delete(in.reads, 0, len(in.reads))
+	in.count = 0
+}
+
+// serveFrom gives one request to its stream's core, with the later ones for the same core, and clears their streams.
+// That is all of them, unless the door's group has been split.
+func (in *intake) serveFrom(first int) {
+	h, now := in.streams[first].seat.Lock()
+	defer h.Unlock()
+	for i := first; i < in.count; i++ {
+		st := in.streams[i]
+		if st == nil || !st.seat.IsAt(h) {
+			continue
+		}
+		in.streams[i] = nil
 		out := h.Core.Receive(now, st.conn, &in.requests[i], st)
 		if out.Backlog || now-st.backlogAt > backlogMemory {
 			st.backlogged, st.backlogAt = out.Backlog, now
@@ -116,13 +136,6 @@ func (in *intake) Flush() {
 			st.Answer(st.door.ticket(&st.identity, st.tls))
 		}
 	}
-	h.Unlock()
-	for _, call := range in.reads {
-		call.run()
-	}
-	in.reads = slices.Delete(in.reads, 0, len(in.reads))
-	clear(in.streams[:in.count])
-	in.count = 0
 }
 
 func (in *intake) endUploads() {

@@ -4,12 +4,16 @@ import (
 	"slices"
 	"sync"
 
+	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
 	// OutletCount is how many outlets the gateways share.
 	OutletCount = 16
+	// bulkOutlet is the consumers'. A write there may wait while records are
+	// encrypted for the same stream, so it gets a goroutine of its own.
+	bulkOutlet = OutletCount
 	// writesPerWriter is how many writes are worth another goroutine.
 	writesPerWriter = 24
 	// inlineWrites is how many are not worth even one.
@@ -21,12 +25,6 @@ const (
 // of the core. That never blocks (see polled.Socket), so an outlet holds only what
 // came while it was being written.
 type outlet struct {
-	// bulk marks the consumers' outlet. A write there may wait while records are
-	// encrypted for the same stream, so it gets a goroutine of its own.
-	bulk bool
-
-	staged parcel // guarded by the hub
-
 	mu      sync.Mutex
 	ready   parcel
 	spare   parcel
@@ -51,9 +49,8 @@ func (p *parcel) reset() {
 	p.frames, p.items = p.frames[:0], p.items[:0]
 }
 
-// stage queues a frame, and reports whether it is the first since handOver.
-func (o *outlet) stage(to *stream, m wire.Message, last bool) (first bool) {
-	p := &o.staged
+// stage queues a frame, and reports whether it is the first.
+func (p *parcel) stage(to *stream, m wire.Message, last bool) (first bool) {
 	start := len(p.frames)
 	p.frames = m.Append(p.frames)
 	size := len(p.frames) - start
@@ -66,14 +63,52 @@ func (o *outlet) stage(to *stream, m wire.Message, last bool) (first bool) {
 	return len(p.items) == 1
 }
 
-// handOver makes the staged frames ready. Unless someone is writing already, it
+// A tray holds the frames that one group's core has given a door's streams since its hub was locked.
+// A stream keeps its outlet when a split moves it, so its frames stay in order.
+type tray struct {
+	door    *Door
+	hub     *hub.Hub
+	parcels [OutletCount + 1]parcel // by outlet
+	filled  []int                   // the outlets whose parcels have frames
+}
+
+// trayOf is called with that hub locked.
+func (d *Door) trayOf(h *hub.Hub) *tray {
+	t := &d.trays[h.Core.Group().Index]
+	if *t == nil {
+		*t = &tray{door: d, hub: h}
+	}
+	return *t
+}
+
+func (t *tray) stage(to *stream, m wire.Message, last bool) {
+	if t.parcels[to.outlet].stage(to, m, last) {
+		t.filled = append(t.filled, to.outlet)
+		if len(t.filled) == 1 {
+			t.hub.Flush(t)
+		}
+	}
+}
+
+// HandOver implements hub.Outlet.
+func (t *tray) HandOver() (send func()) {
+	frames := &delivery{writers: &t.hub.Workers}
+	for _, i := range t.filled {
+		o := &t.door.outlets[i]
+		frames.add(o, o.handOver(&t.parcels[i]), i == bulkOutlet)
+	}
+	t.filled = t.filled[:0]
+	return frames.run
+}
+
+// handOver makes a parcel's frames ready, and empties it. Unless someone is writing already, it
 // returns how many writes they need, and the caller must see to write.
-func (o *outlet) handOver() (writes int) {
+func (o *outlet) handOver(staged *parcel) (writes int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.ready.frames = append(o.ready.frames, o.staged.frames...)
-	o.ready.items = append(o.ready.items, o.staged.items...)
-	o.staged.reset()
+	o.ready.frames = append(o.ready.frames, staged.frames...)
+	o.ready.items = append(o.ready.items, staged.items...)
+	staged.reset()
 	if o.writing {
 		return 0
 	}
@@ -110,10 +145,10 @@ type delivery struct {
 	writers *sync.WaitGroup
 }
 
-func (d *delivery) add(o *outlet) {
-	switch writes := o.handOver(); {
+func (d *delivery) add(o *outlet, writes int, bulk bool) {
+	switch {
 	case writes == 0:
-	case o.bulk:
+	case bulk:
 		d.bulk = o
 	default:
 		d.outlets[d.count] = o

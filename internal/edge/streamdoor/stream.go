@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
+	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/polled"
 	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/reads"
@@ -30,7 +31,8 @@ type stream struct {
 	tls      *tls.Conn
 	accepted *accept.Socket
 	socket   *polled.Socket
-	outlet   *outlet
+	seat     hub.Seat
+	outlet   int        // in Door.outlets
 	conn     *edge.Conn // nil while it waits, or if the core refused it
 
 	// The reader's own.
@@ -77,16 +79,15 @@ func (st *stream) TurnEnded() {
 
 // fail refuses a stream that sent what err describes.
 func (st *stream) fail(err error) {
-	h := st.door.hub
-	h.Core.Fail(h.Lock(), st.conn, err)
+	h, now := st.seat.Lock()
+	h.Core.Fail(now, st.conn, err)
 	h.Unlock()
 	h.Sparse.Warn("closed a connection for a bad frame", "credential", st.identity.Name, "error", err)
 }
 
 // turnAway closes a stream for a reason that is not its client's fault.
 func (st *stream) turnAway(reason *wire.Error) {
-	h := st.door.hub
-	now := h.Lock()
+	h, now := st.seat.Lock()
 	defer h.Unlock()
 	if st.refused.Load() {
 		return
@@ -98,7 +99,12 @@ func (st *stream) turnAway(reason *wire.Error) {
 }
 
 // Answer implements edge.Asker.
-func (st *stream) Answer(m wire.Message) { st.stage(m, false) }
+func (st *stream) Answer(m wire.Message) {
+	if a, ok := m.(*wire.FleetAnswer); ok && a.Result == wire.OK && len(a.Data) > 0 {
+		st.socket.AllowPage(len(a.Data)) // of a command's recipients
+	}
+	st.stage(m, false)
+}
 
 // Close implements edge.Closer.
 func (st *stream) Close(reason *wire.Error) {
@@ -110,14 +116,10 @@ func (st *stream) Close(reason *wire.Error) {
 	})
 }
 
-func (st *stream) stage(m wire.Message, last bool) {
-	if d := st.door; st.outlet.stage(st, m, last) {
-		d.staged = append(d.staged, st.outlet)
-		if len(d.staged) == 1 {
-			d.hub.Flush(d)
-		}
-	}
-}
+// Moved implements edge.Mover.
+func (st *stream) Moved(to *edge.Core) { st.seat.Moved(to) }
+
+func (st *stream) stage(m wire.Message, last bool) { st.door.trayOf(st.seat.Hub()).stage(st, m, last) }
 
 // write is called by the stream's outlet.
 func (st *stream) write(frames []byte, last bool) {
@@ -140,9 +142,8 @@ func (st *stream) End() {
 	if st.ended.Swap(true) {
 		return
 	}
-	h := st.door.hub
-	now := h.Lock()
-	delete(st.door.streams, st)
+	h, now := st.seat.Lock()
+	st.door.remove(st)
 	if st.conn != nil {
 		h.Core.Closed(now, st.conn)
 	}

@@ -46,6 +46,10 @@ type field struct {
 	heardAt time.Duration
 	bytes   int
 	batches int
+	replies int // that the edges have sealed
+
+	losesQuiet bool           // the network loses quiet registrations
+	listens    map[string]int // that have arrived, by edge and ID
 }
 
 type fieldEvent struct {
@@ -61,7 +65,7 @@ type flow struct {
 }
 
 func newField(t *testing.T, way listen.Way, edges int, seed uint64) *field {
-	f := &field{t: t, random: rand.New(rand.NewPCG(seed, 1)), now: time.Second, last: 1, forgetsTCP: Never, forgetsUDP: Never, waiting: map[string]*func(){}}
+	f := &field{t: t, random: rand.New(rand.NewPCG(seed, 1)), now: time.Second, last: 1, forgetsTCP: Never, forgetsUDP: Never, waiting: map[string]*func(){}, listens: map[string]int{}}
 	f.frozen, f.udp, f.ring = make([]bool, edges), make([]flow, edges), new(seal.Ring)
 	f.core = New(Config{
 		Prefix: "commands/gateway-1234567/", KeepAlive: 210 * time.Second, Thrifty: true, Edges: edges, Random: f.random.Uint64, Rejected: errors.New("rejected"),
@@ -198,6 +202,7 @@ func (f *field) open(s *flow, datagram []byte, overhead int) {
 	} else if f.ring.Open(f.unix(), datagram, &r) == nil {
 		f.serve(s, r.Frame, func(frame []byte) {
 			back, _ := r.Next()
+			f.replies++
 			f.down(s, back.AppendReply(nil, f.unix(), 1, frame, f.fill), overhead)
 		})
 	}
@@ -231,12 +236,26 @@ func (f *field) serve(s *flow, frame wire.Frame, reply func([]byte)) {
 		ticket.Sealed, ticket.End = f.ring.Issue(f.unix(), &holder, &f.keys, f.fill)
 		reply(ticket.Append(nil))
 	case frame.Type() == wire.TypeListen && listen.Decode(frame.Body()) == nil:
-		reply((&wire.News{Result: wire.OK, Registered: listen.After >= f.last, Newest: f.last, Seen: true}).Append(nil))
-		end := func() { reply((&wire.News{Result: wire.OK, Newest: f.last, Seen: true}).Append(nil)) }
+		key := fmt.Sprint(s.edge, listen.ID)
+		if listen.Quiet && f.losesQuiet {
+			return
+		}
+		if f.listens[key]++; !listen.Quiet || listen.After < f.last {
+			reply((&wire.News{Result: wire.OK, Registered: listen.After >= f.last, Newest: f.last, Seen: true}).Append(nil))
+		}
+		end := func() {
+			news, listens := wire.News{Result: wire.OK, Newest: f.last, Seen: true}, f.listens[key]
+			reply(news.Append(nil))
+			f.after(time.Second, func() {
+				if news.Repeated = true; f.losesQuiet && f.listens[key] == listens {
+					reply(news.Append(nil))
+				}
+			})
+		}
 		if life := time.Duration(listen.Seconds) * time.Second; listen.After > f.last {
 			f.after(life, end)
 		} else if listen.After == f.last {
-			wait(fmt.Sprint(s.edge, listen.ID), life, end)
+			wait(key, life, end)
 		}
 	case frame.Type() == wire.TypeCollect && m.Decode(frame.Body()) == nil, m.Fetch.Decode(frame.Body()) == nil && (m.Wait == 0 || m.After < f.last):
 		deliver()
@@ -399,6 +418,35 @@ func TestAMeterThatSleepsCollectsAtTheEdgeThatAnsweredItsWrite(t *testing.T) {
 		f.core.Wrote(f.last, edge)
 		if f.pass(time.Minute); f.heard < f.last || f.heardAt-wrote >= time.Second {
 			t.Errorf("with only edge %d left, it has heard %d of %d after %v", edge, f.heard, f.last, f.heardAt-wrote)
+		}
+	}
+}
+
+func TestACommandByUDPTakesThreeWakeUpsItsDeliveryAndOneAnswerToARegistration(t *testing.T) {
+	f := newField(t, listen.ByUDP, 3, 1)
+	f.pass(time.Minute)
+	for range 3 {
+		before := f.replies
+		if took := f.command(); took > time.Second || f.replies-before != 5 {
+			t.Errorf("a command took %v and %d replies", took, f.replies-before)
+		}
+	}
+}
+
+func TestAListenerWhoseQuietRegistrationsAreLostIsStillWokenByAnyOneEdge(t *testing.T) {
+	for edge := range 3 {
+		for _, outage := range []bool{false, true} {
+			f := newField(t, listen.ByUDP, 3, 1)
+			f.pass(time.Minute)
+			if f.losesQuiet = true; outage { // from just after the delivery has left, so the repeated wake-ups are lost too
+				f.after(5*oneWay/2, func() { f.forgetsUDP = 0 })
+				f.after(1400*time.Millisecond, func() { f.forgetsUDP = Never })
+			}
+			f.command()
+			f.frozen = []bool{edge != 0, edge != 1, edge != 2}
+			if took := f.command(); took > time.Second {
+				t.Errorf("at edge %d, after an outage (%v), the next command took %v", edge, outage, took)
+			}
 		}
 	}
 }

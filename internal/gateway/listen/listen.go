@@ -200,7 +200,7 @@ func (l *Listener) Receive(now time.Duration, line int, datagram []byte) Reply {
 	case r.Slot == posts:
 		l.trialAnswered(&r)
 	case r.Slot >= 0:
-		return Reply{News: l.answered(&l.posts[r.Slot], &r)}
+		return Reply{News: l.answered(&l.posts[r.Slot%Lines], &r)}
 	default:
 		return l.errandAnswered(&r)
 	}

@@ -15,6 +15,9 @@ const (
 	checkEveryByUDP = 10 * time.Minute
 	// A registration by UDP lasts a little longer than that takes. One on a line lasts wire.MaxListen.
 	udpLife = (posts + 1) * checkEveryByUDP
+	// An edge repeats a wake-up by UDP until the gateway registers again. So within quietWithin
+	// of the first copy, a registration needs no answer: if it is lost, the next copy soon shows that.
+	quietWithin = time.Second
 
 	// A post that fails pauses for a quarter of the time for which it has been failing, within these bounds.
 	// While no edge can wake the gateway, it is in a hurry.
@@ -32,7 +35,15 @@ type post struct {
 	every        time.Duration // between its checks, or 0 if they must be spread among those of the other posts
 	repeats      int           // of the unanswered request
 	failingSince time.Duration // 0 unless its last try failed
+
+	quietUntil time.Duration // its next registration is quiet if it is made before then
+	quiet      bool          // its latest one was
+	otherSlot  bool          // see slot
 }
+
+// slot returns the seal.Sender's slot for the post's latest request. A quiet one takes
+// the other of the post's two, since the edge may yet reply to the request before it.
+func (p *post) slot() int { return p.number + int(wire.Flag(p.otherSlot, Lines)) }
 
 type state uint8
 
@@ -65,8 +76,18 @@ func (l *Listener) timeOut(p *post) {
 	case l.now < p.due:
 	case p.state == asking && l.config.Way == ByUDP && p.repeats < 2:
 		p.state, p.repeats = unregistered, p.repeats+1
+		for i := range l.posts {
+			l.doubtQuiet(&l.posts[i]) // the link may have lost those, and the edges' copies too
+		}
 	case p.state == asking, p.state == checking:
 		l.fail(p)
+	}
+}
+
+// doubtQuiet has a quiet registration made again, with an answer.
+func (l *Listener) doubtQuiet(p *post) {
+	if p.quiet && p.state == registered {
+		p.state, p.due, p.every = unregistered, l.now, 0
 	}
 }
 
@@ -83,7 +104,9 @@ func (l *Listener) tend(p *post) time.Duration {
 		l.register(p, l.after, wire.MaxListen)
 	default:
 		l.register(p, l.after, udpLife)
-		p.due = l.now + l.Patience()
+		if p.due = l.now + l.Patience(); p.quiet {
+			l.rest(p)
+		}
 	}
 	return p.due
 }
@@ -95,9 +118,11 @@ func (l *Listener) register(p *post, after wire.Commit, life time.Duration) {
 	if !p.dialled && !p.sound && p.repeats == 0 {
 		l.sender.Met(p.edge, 0) // it may have restarted, or the address may now lead to another
 	}
-	m := wire.Listen{ID: l.id + uint32(p.number), After: after, Seconds: uint16(life / time.Second), Prefix: []byte(l.config.Prefix)}
+	p.quiet, p.quietUntil = l.now < p.quietUntil && p.edge != l.edge, 0 // one post still tests the link
+	p.otherSlot = p.otherSlot != p.quiet
+	m := wire.Listen{Quiet: p.quiet, ID: l.id + uint32(p.number), After: after, Seconds: uint16(life / time.Second), Prefix: []byte(l.config.Prefix)}
 	l.send(p, p.edge, m.Append(nil))
-	l.sender.Stand(p.number)
+	l.sender.Stand(p.slot())
 	p.state, p.due = asking, l.now+l.linePatience()
 }
 
@@ -106,6 +131,8 @@ func (l *Listener) answered(p *post, r *seal.Reply) (news News) {
 	var m wire.News
 	switch {
 	case p.state == unregistered && !p.sound:
+	case r.Slot != p.slot(), r.Kind == seal.Again && p.quiet:
+		l.doubtQuiet(p)
 	case r.Kind == seal.Again && p.state == asking && p.repeats < 2:
 		p.state, p.due, p.repeats = unregistered, l.now, p.repeats+1
 		if p.sound {
@@ -127,7 +154,7 @@ func (l *Listener) told(p *post, m *wire.News, sentAt time.Duration) {
 	if p.state == asking {
 		l.sample(sentAt)
 	}
-	first := p.state != unregistered
+	first, wakeUp := p.state != unregistered, p.state == registered
 	p.sound, p.repeats, p.failingSince = true, 0, 0
 	switch {
 	case m.Registered && p.state == asking:
@@ -137,6 +164,9 @@ func (l *Listener) told(p *post, m *wire.News, sentAt time.Duration) {
 	case m.Registered || !first: // it was overtaken, or is a copy
 	default:
 		p.state, p.due, p.every = unregistered, l.now, 0
+		if wakeUp && m.Seen && !m.Repeated && l.config.Way == ByUDP {
+			p.quietUntil = l.now + quietWithin
+		}
 		if m.Seen && l.after != 0 {
 			l.edge = p.edge // it works
 		} else if !m.Seen && m.Newest != 0 && l.edge == p.edge {

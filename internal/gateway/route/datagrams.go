@@ -207,6 +207,14 @@ func (d *datagrams) sent(now time.Duration, size int) {
 	d.large = d.large || size > safeFrame
 }
 
+// triesSecondEdgeBriefly reports whether a window has met one silent edge, and gives the next no longer before it tries a third. A quick
+// link seldom loses a datagram, so the first has probably failed, perhaps with its whole site. Cellular fleets, whose repeats could overload edges, are slower.
+func (r *Router) triesSecondEdgeBriefly() bool {
+	const quickTrip = 40 * time.Millisecond
+	p := &r.pace
+	return r.datagrams.misses == 1 && p.backoff == 1 && p.strain == 0 && p.measured && p.mean < quickTrip && len(r.edges.order) > 2
+}
+
 func (r *Router) datagramOverdue(now time.Duration) {
 	d := &r.datagrams
 	switch {

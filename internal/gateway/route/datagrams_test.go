@@ -108,3 +108,25 @@ func TestHeldHasTimeToCrossALinkThatIsLittleKnown(t *testing.T) {
 		t.Errorf("it repeats after %v", wait)
 	}
 }
+
+func TestOnlyAQuickLinkLeavesItsSecondEdgeAsSoonAsItsFirst(t *testing.T) {
+	for _, c := range []struct {
+		trip  time.Duration
+		edges int
+		grows bool
+	}{{20 * time.Millisecond, 3, false}, {20 * time.Millisecond, 2, true}, {60 * time.Millisecond, 3, true}} {
+		r := wokenRouter(0)
+		r.edges, r.pace = newEdges(c.edges, 0, r.random), pacer{}
+		r.pace.sample(c.trip)
+		var waits [3]time.Duration
+		var now time.Duration
+		for i := range waits {
+			waits[i] = r.RepeatAt(now) - now
+			now += waits[i]
+			r.Overdue(now)
+		}
+		if waits[1] > waits[0] != c.grows || waits[2] != waits[0]*9/4 {
+			t.Errorf("with %d edges and a link of %v the timeouts are %v", c.edges, c.trip, waits)
+		}
+	}
+}

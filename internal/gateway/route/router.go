@@ -156,6 +156,8 @@ func (r *Router) RepeatAt(sentAt time.Duration) time.Duration {
 		return Never
 	case r.path.Datagram && d.held && sentAt <= d.heldAt:
 		return max(d.heldAt+r.heldWait(), d.expectedUntil())
+	case r.path.Datagram && r.triesSecondEdgeBriefly():
+		return sentAt + r.pace.datagramBase()
 	case r.path.Datagram:
 		return sentAt + max(r.pace.timeout(true), d.silentWait())
 	case r.need.Bytes > smallWindow && s.uploading():

@@ -99,6 +99,15 @@ func (c *Cluster) Sever(a, b int) (heal func() error, err error) {
 	return c.cut([]route{{a, b}, {b, a}})
 }
 
+// CutOffFrom stops all traffic between an edge and these replicas, and restores that with any others.
+func (n *Node) CutOffFrom(replicas ...*Replica) error {
+	var addresses []string
+	for _, r := range replicas {
+		addresses = append(addresses, n.cluster.Config.Replicas[r.Index].Link)
+	}
+	return n.order(func(o *fault.Order) { o.Settings.CutTo, o.Settings.CutFrom = addresses, addresses })
+}
+
 func (c *Cluster) routesInto(targets []int) (routes []route) {
 	for _, to := range targets {
 		for from := range c.Replicas {

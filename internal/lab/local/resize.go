@@ -113,7 +113,7 @@ func (c *Cluster) FollowResizes(ctx context.Context) (changed bool, _ error) {
 	if err != nil || !file.HasForks() {
 		return false, err
 	}
-	file = admin.Serving(ctx, file)
+	file = admin.ServingWithin(ctx, file, admin.DefaultTimeout)
 	c.spares.mu.Lock()
 	defer c.spares.mu.Unlock()
 	var serving []*Replica

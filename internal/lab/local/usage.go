@@ -47,6 +47,18 @@ func (n *Node) Usage() Usage {
 	return u
 }
 
+// Waits returns, by thread id, how long each of the node's threads has been ready to run without getting a processor.
+func (n *Node) Waits() map[int]time.Duration {
+	waits := map[int]time.Duration{}
+	threads, _ := procfs.AllThreads(n.PID()) // a node that is down has none
+	for _, thread := range threads {
+		if stat, err := thread.Schedstat(); err == nil {
+			waits[thread.PID] = time.Duration(stat.WaitingNanoseconds)
+		}
+	}
+	return waits
+}
+
 // finalCPU is the CPU time of a process that has ended, or 0 if there was none.
 func (p *process) finalCPU() time.Duration {
 	if p == nil {

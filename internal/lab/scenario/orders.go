@@ -14,6 +14,8 @@ type Orders struct {
 	Count int
 	// A command is sent at First and then Every so often, and expires after Life.
 	First, Every, Life float64
+	// The shards begin sending their shares one after another, across Spread.
+	Spread float64
 	// Every second command is cancelled so long after its sending began, unless that is 0.
 	CancelAfter float64
 	// A gateway has power for On on average, and then none for Off. Without Off it never loses power.
@@ -29,6 +31,7 @@ func (s *Scenario) parseOrders(t *table) Orders {
 	o := Orders{
 		Name: s.parseName(t), Count: int(t.number("count", 1, integers(1, maxTopics))), First: t.number("first", 1, aTime),
 		Every: t.number("every", 10, aTime), Life: t.number("life", 60, aTime), CancelAfter: t.number("cancel_after", 0, aTime),
+		Spread: t.number("spread", 0, aTime),
 	}
 	power := t.pair("power", aTime, aTime)
 	o.On, o.Off = power[0], power[1]

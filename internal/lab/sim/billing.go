@@ -97,6 +97,9 @@ func (b *billing) hire(d *account) *clerk {
 	if d.ownsCursor {
 		k.taken = maps.Clone(d.taken)
 	}
+	if d.cursor != nil { // as text, it has the cluster's id too
+		config.Cluster = new(clusterID)
+	}
 	if d.newest != nil {
 		k.rivalled, d.newest.rivalled = true, true
 	}
@@ -135,7 +138,7 @@ func (k *clerk) commit() {
 		k.billing.checkConfirmed(k.account)
 	}
 	k.committing = maps.Clone(k.taken)
-	if err := k.merge.Commit(nil, k.merge.Place()); err != nil {
+	if err := k.merge.Commit(new(clusterID), k.merge.Place()); err != nil { // every batch's cursor has the id
 		k.billing.w.failf("a clerk's own cursor was refused: %v", err)
 	}
 	k.merge.Flush()

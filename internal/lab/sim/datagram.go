@@ -85,8 +85,9 @@ func overhear[T any](w *World, kept *[]T, item T) {
 // A desk is one run of an edge's datagram side.
 type desk struct {
 	*datagrams.Desk
-	ring   *seal.Ring
-	byEcho map[uint64]*request
+	byGroup []*datagrams.Desk // that one, and then those of the groups that splits have made
+	ring    *seal.Ring
+	byEcho  map[uint64]*request
 	// Made at a valve's first datagram.
 	readers  *datagrams.Readers
 	toValves map[uint64]func(reply []byte) // by echo
@@ -100,12 +101,15 @@ func (e *edgeHost) openDesk() {
 	if w.plan.ClockRate == 0 {
 		return
 	}
-	e.desk = desk{datagrams.NewDesk(e.core, w.fill, func() {}), &seal.Ring{Cluster: clusterID}, map[uint64]*request{}, nil, nil}
+	first := datagrams.NewDesk(e.core, w.fill, func() {})
+	e.desk = desk{first, []*datagrams.Desk{first}, &seal.Ring{Cluster: clusterID}, map[uint64]*request{}, nil, nil}
 	e.proc.every(25*ms, func() {
 		if w.chance(0.5) {
 			e.desk.ring = e.desk.ring.InEpoch(w.air.ring.Epoch).Merge(w.unix(), w.air.ring)
 		}
-		e.desk.Tick(e.proc.Now(), w.unix())
+		for _, d := range e.desk.byGroup {
+			d.Tick(e.proc.Now(), w.unix())
+		}
 		e.flush()
 	})
 }
@@ -140,7 +144,7 @@ func (e *edgeHost) carry(r *request) {
 		id := r.bytes[3+binary.LittleEndian.Uint16(r.bytes[1:]):]
 		e.desk.byEcho[binary.LittleEndian.Uint64(id)], r.earned = r, r.earned+len(r.bytes)
 		before := e.accepted()
-		e.desk.Receive(run.Now(), w.unix(), &a)
+		e.desk.byGroup[a.Group(e.family.Map)].Receive(run.Now(), w.unix(), &a)
 		if e.accepted() > before {
 			switch {
 			case slices.Contains(r.takenBy, run):
@@ -159,12 +163,11 @@ func (e *edgeHost) carry(r *request) {
 
 // sendReplies sends what the desk has staged.
 func (e *edgeHost) sendReplies() {
-	if e.desk.Desk == nil {
-		return
+	for _, d := range e.desk.byGroup {
+		var p datagrams.Parcel
+		d.Take(&p)
+		e.send(&p)
 	}
-	var p datagrams.Parcel
-	e.desk.Take(&p)
-	e.send(&p)
 }
 
 func (e *edgeHost) send(p *datagrams.Parcel) {

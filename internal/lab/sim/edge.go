@@ -154,18 +154,20 @@ func (w *World) connect(client *process, id edge.Identity, receive func(wire.Fra
 func (w *World) connectTo(e *edgeHost, client *process, id edge.Identity, receive func(wire.Frame), closed func()) *connection {
 	e = e.door(&id)
 	c := &connection{w: w, edge: e, server: e.proc, client: client, receive: receive, closed: closed, name: id.Name, identity: id}
-	if e.proc.dead {
-		c.reset()
-		return c
+	for _, host := range slices.Compact([]*edgeHost{e, c.hostRead()}) { // in a real edge, the two crash together
+		if host.proc.dead {
+			c.reset()
+			return c
+		}
+		host.conns = append(slices.DeleteFunc(host.conns, func(c *connection) bool { return c.ended }), c)
 	}
-	e.conns = append(slices.DeleteFunc(e.conns, func(c *connection) bool { return c.ended }), c)
 	c.server.after(w.upTo(w.plan.Clients.Delay), func() { c.greet(0) })
 	return c
 }
 
 // greet greets or refuses the connection, or keeps it waiting as the edge's door does.
 func (c *connection) greet(remindAt time.Duration) {
-	core, now := c.edge.core, c.server.Now()
+	core, now := c.edge.homeOf(&c.identity), c.server.Now()
 	if wait := core.Wait(now, &c.identity); wait != nil && c.w.plan.Waiting {
 		if now >= remindAt {
 			c.Answer(wait)
@@ -198,7 +200,7 @@ func (c *connection) send(f wire.Frame) {
 
 func (c *connection) arrive(f wire.Frame) {
 	if c.conn != nil && !c.ended {
-		out := c.edge.core.Frame(c.server.Now(), c.conn, f, c)
+		out := follow(c.server.Now(), c.conn).Frame(c.server.Now(), c.conn, f, c)
 		if out.Chosen && !c.conn.ReadsAtHome() {
 			c.reset() // as a door does if the group is newer than the connection
 		}
@@ -220,7 +222,7 @@ func (c *connection) hangUp() {
 		c.server.after(c.w.upTo(c.w.plan.Clients.Lateness), func() {
 			if c.conn != nil && !c.ended {
 				c.ended = true
-				c.edge.core.Closed(c.server.Now(), c.conn)
+				c.conn.Core().Closed(c.server.Now(), c.conn)
 				c.edge.flush()
 			}
 		})
@@ -248,7 +250,7 @@ func (c *connection) Answer(m wire.Message) {
 	}
 	// Later frames depend on these, and a stream cannot lose one without ending.
 	if f.Type() == wire.TypeGroups && !c.w.healed && c.w.chance(c.w.plan.Clients.Loss) {
-		c.server.after(0, func() { c.edge.core.Closed(c.server.Now(), c.conn) })
+		c.server.after(0, func() { c.conn.Core().Closed(c.server.Now(), c.conn) })
 		c.reset()
 	} else if f.Type() == wire.TypeGreeting || f.Type() == wire.TypeWait || f.Type() == wire.TypeGroups {
 		c.client.after(0, deliver)

@@ -115,13 +115,13 @@ func (c *connection) read(out edge.Outcome) {
 		return
 	}
 	if c.sink == nil {
-		c.sink = &sink{connection: c, side: c.edge.reads}
-		c.sink.client = c.edge.reads.newClient(c.sink, out.Read == nil || out.Read.Replica != 0)
+		c.sink = &sink{connection: c, side: c.hostRead().reads}
+		c.sink.client = c.sink.side.newClient(c.sink, out.Read == nil || out.Read.Replica != 0)
 	}
 	if s := c.sink; out.Read == nil {
-		s.side.core.Continue(c.server.Now(), s.client, out.Continue)
+		s.side.core.Continue(s.side.proc.Now(), s.client, out.Continue)
 	} else {
-		s.side.core.Ask(c.server.Now(), s.client, out.Read)
+		s.side.core.Ask(s.side.proc.Now(), s.client, out.Read)
 	}
 }
 
@@ -131,7 +131,7 @@ func (s *sink) Deliver(a *reads.Answer) {
 	if !w.healed && w.chance(0.02) {
 		delay = w.while()
 	}
-	s.server.after(delay, func() {
+	s.side.proc.after(delay, func() {
 		frame := a.Frame()
 		arrive := func() {
 			if !s.hungUp {
@@ -140,13 +140,13 @@ func (s *sink) Deliver(a *reads.Answer) {
 		}
 		switch {
 		case s.ended:
-			s.side.core.Close(s.server.Now(), s.client)
+			s.side.core.Close(s.side.proc.Now(), s.client)
 		case w.healed: // a stream keeps its order, and a consumer's speed depends on that
 			s.stream.put(s.connection.client, w.upTo(w.plan.Clients.Delay), arrive)
 		default:
 			w.transmit(&w.plan.Clients, s.connection.client, arrive)
 		}
-		s.side.core.Taken(s.server.Now(), a)
+		s.side.core.Taken(s.side.proc.Now(), a)
 	})
 }
 

@@ -52,10 +52,12 @@ func (f *following) start() {
 		m.runNode(disk, found)
 		return
 	}
-	f.copying = w.spawn()
+	f.copying, m.rotten = w.spawn(), false
 	t.start(f.copying, func() { found, err = follower.Copy(context.Background(), found) }, func() {
 		f.copying = nil
-		if m.begin(); err != nil {
+		rotten := m.rotten // the node takes over the open store, so this is still the same run
+		m.begin()
+		if m.rotten = rotten; err != nil {
 			w.count("follower: copy cut short", 1)
 			m.stopped(err)
 			return

@@ -252,6 +252,9 @@ func (m *kafkaMember) fetch() {
 		request.Items = append(request.Items, item)
 	}
 	e := pick(m.dice, m.w.edges...)
+	if m.w.healed && e == m.w.enduring.cutEdge { // a real one gives up its partitions after 3 s
+		e = m.w.edges[m.edge]
+	}
 	m.ask(e, func(reply func(func())) {
 		m.send(e, &request, func(a *wire.KafkaAnswer) {
 			reply(func() {

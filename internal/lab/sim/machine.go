@@ -244,6 +244,8 @@ func (m *machine) Send(to int, message vsr.Message) {
 	}
 	if !m.superseded() {
 		m.checkMessage(message)
+	} else if ack, ok := message.(*vsr.Ack); ok {
+		w.oracle.vouched[m.process] = vsr.Stamp{View: ack.View, Op: ack.Op}
 	}
 	if _, ok := message.(*vsr.Invite); ok {
 		m.noteOverrun()

@@ -29,6 +29,7 @@ type mqttClient struct {
 	identical bool // so are all its payloads
 	shuffles  bool // what it sends again
 	eager     bool // it sends before the CONNACK
+	stays     bool // a story has it keep its connection, and make no other
 	window    int
 	omitsDUP  bool // when it sends a message again, as Paho for Python can
 	// tags says that its messages have properties and a tag, once the cluster takes those. It then also

@@ -48,7 +48,7 @@ func (e *edgeHost) mqttDoor() *mqttDoor {
 	}
 	d := &mqttDoor{lease: e.w.rand.Uint64() | 1}
 	e.core.Uplink.Summoner, d.keeper = d, mqttlease.New(mqttlease.Config{
-		Lease: d.lease, Root: e.core, Lapsed: d.lapsed, Refused: func(name string) { e.w.failf("the will of %s was refused", name) },
+		Lease: d.lease, Lapsed: d.lapsed, Refused: func(name string) { e.w.failf("the will of %s was refused", name) },
 	})
 	e.proc.every(50*ms, func() {
 		for _, member := range e.family.hosts {
@@ -61,7 +61,7 @@ func (e *edgeHost) mqttDoor() *mqttDoor {
 
 func (d *mqttDoor) lapsed(group *edge.Core, below wire.SessionID) {
 	for _, l := range d.links {
-		if l.edge.core.HomeOf(&l.client.identity) == group {
+		if l.edge.homeOf(&l.client.identity) == group {
 			l.logic.Lapsed(l.server.Now(), below)
 			l.server.after(0, l.drive)
 		}
@@ -70,7 +70,7 @@ func (d *mqttDoor) lapsed(group *edge.Core, below wire.SessionID) {
 
 func (l *mqttLink) reportEnd() {
 	if ended := l.logic.Unreported(); ended != nil {
-		l.door.keeper.Report(ended, l.logic.Session() != 0)
+		l.door.keeper.Report(l.edge.core, ended, l.logic.Session() != 0)
 	}
 }
 
@@ -96,7 +96,7 @@ func (w *World) dialMQTT(client *mqttClient) *mqttLink {
 func (w *World) dialMQTTAt(e *edgeHost, client *mqttClient) *mqttLink {
 	l := &mqttLink{w: w, edge: e, server: e.proc, client: client, readers: map[uint32]*reads.Client{}, wake: mqttconn.Never}
 	l.toEdge(func() {
-		since := e.core.HomeOf(&client.identity).Uplink.Commit()
+		since := e.homeOf(&client.identity).Uplink.Commit()
 		l.toClient(func() {
 			l.toEdge(func() { l.admit(since) })
 			client.opened()
@@ -131,12 +131,12 @@ func (l *mqttLink) admit(since wire.Commit) {
 		Name: id.Name, Gateway: id.Role == edge.Gateway, IsCommand: core.IsCommand, Since: since, Lease: l.door.lease, Nonce: wire.Nonce{1}, Room: &mqttconn.Room{Uploads: new(upload.Room)},
 		MayWrite: func(topic []byte) bool { return core.MayWrite(id, topic) },
 		MayRead:  func(prefix []byte) bool { return core.MayRead(id, prefix) },
-		Format:   func() wire.Format { return core.HomeOf(id).Uplink.Format() }, ReadFormat: core.Uplink.Format, ReadsFull: core.Uplink.Full,
-		ExpiryClock: func(now time.Duration) uint64 { return core.HomeOf(id).Uplink.ExpiryClock(now) },
+		Format:   func() wire.Format { return l.edge.homeOf(id).Uplink.Format() }, ReadFormat: core.Uplink.Format, ReadsFull: core.Uplink.Full,
+		ExpiryClock: func(now time.Duration) uint64 { return l.edge.homeOf(id).Uplink.ExpiryClock(now) },
 		Primaries:   func() uint64 { return l.door.primaries }, Waits: func(uint64) bool { return false },
 	}
 	wire.AppendU64(config.Nonce[:1], l.w.rand.Uint64())
-	l.conn, _ = core.Open(now, *id, edge.MQTTTerms, l)
+	l.conn, _ = l.edge.homeOf(id).Open(now, *id, edge.MQTTTerms, l)
 	if l.conn == nil {
 		config.Refusal = mqtt.Errorf(mqtt.Unavailable, "the edge is not ready")
 	}
@@ -189,11 +189,11 @@ func (l *mqttLink) perform(now time.Duration, effects *mqttconn.Effects) {
 	var r edge.Request
 	if effects.Submit != nil {
 		r.SetMQTT(id, effects.Submit)
-		core.Receive(now, l.conn, &r, l)
+		follow(now, l.conn).Receive(now, l.conn, &r, l)
 	}
 	for i := range effects.Positions {
 		_ = r.SetPosition(id, &effects.Positions[i].Position) // the logic has checked its rights
-		core.Receive(now, l.conn, &r, l)
+		follow(now, l.conn).Receive(now, l.conn, &r, l)
 	}
 	for i := range effects.Fetches {
 		m := &effects.Fetches[i]
@@ -201,7 +201,7 @@ func (l *mqttLink) perform(now time.Duration, effects *mqttconn.Effects) {
 		if l.readers[m.Reader] == nil {
 			l.readers[m.Reader] = l.edge.reads.newClient(l, false)
 		}
-		if read := core.Receive(now, l.conn, &r, l).Read; read != nil {
+		if read := follow(now, l.conn).Receive(now, l.conn, &r, l).Read; read != nil {
 			side.Ask(now, l.readers[m.Reader], read)
 		}
 	}
@@ -226,7 +226,7 @@ func (l *mqttLink) perform(now time.Duration, effects *mqttconn.Effects) {
 	}
 	l.done = effects.Done
 	if l.done && l.conn != nil {
-		core.Closed(now, l.conn)
+		l.conn.Core().Closed(now, l.conn)
 	}
 	l.door.keeper.Count(effects.Watched)
 	l.reportEnd()
@@ -247,6 +247,8 @@ func (l *mqttLink) Answer(m wire.Message) {
 		l.reportEnd()
 	case *wire.Positioned:
 		l.logic.Positioned(l.server.Now(), m)
+	case *wire.Delivery: // a refusal
+		l.logic.Delivered(l.server.Now(), m)
 	}
 	l.server.after(0, l.drive)
 }

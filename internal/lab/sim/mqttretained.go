@@ -26,10 +26,10 @@ func (w *World) addDashboard() *mqttClient {
 // stayConnected is the tick of a client that only reads. Until the world is healed, it drops its connection with some chance.
 func (c *mqttClient) stayConnected(drops float64) {
 	switch w := c.w; {
-	case w.mqttFinished:
+	case w.mqttFinished, c.stays && c.link == nil:
 	case c.link == nil:
 		c.link = w.dialMQTT(c)
-	case c.link.server.dead || !w.healed && w.chance(drops):
+	case c.link.server.dead || !w.healed && !c.stays && w.chance(drops):
 		c.closed()
 	default:
 		c.ping()

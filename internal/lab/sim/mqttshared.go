@@ -30,10 +30,12 @@ func (w *World) addMembers(count int) {
 func (c *mqttClient) takeAsMember(p *mqttclient.Packet) {
 	wr := c.recordOf(p)
 	if gateway := wr.device.cred.name; !c.got[wr.commit] {
-		if wr.commit < c.latest[gateway] {
+		// An edge cannot recall a packet of a connection that it has ended, and the next member cannot be sent a record that has gone.
+		overtaken := c.link.done && c.w.oracle.losses[wr].op != 0
+		if wr.commit < c.latest[gateway] && !overtaken {
 			c.w.failf("a member gets record %d of %s after record %d", wr.commit, gateway, c.latest[gateway])
 		}
-		c.got[wr.commit], c.latest[gateway] = true, wr.commit
+		c.got[wr.commit], c.latest[gateway] = true, max(c.latest[gateway], wr.commit)
 	}
 	c.w.count("mqtt: record delivered to member "+c.clientID, 1)
 	c.link.send(c.Ack(nil, mqtt.PubAck, p.ID))

@@ -163,7 +163,7 @@ func (w *World) finishMQTT() {
 	w.finishWills()
 	w.finishRetained()
 	var awaited *write
-	since := w.now
+	since, had := w.now, 0
 	w.await(2*w.readLimit()-comebackLimit, func() string {
 		for _, c := range w.mqtt {
 			wr := c.firstMissed()
@@ -172,8 +172,8 @@ func (w *World) finishMQTT() {
 				return fmt.Sprintf("%s has had no PUBREL for %v", c.identity.Name, c.once.held)
 			case wr == nil:
 				continue
-			case wr != awaited:
-				awaited, since = wr, w.now
+			case wr != awaited || len(c.got) != had: // records that it is not owed may come first
+				awaited, since, had = wr, w.now, len(c.got)
 			case w.now-since > comebackLimit:
 				w.failf("%s has waited %v for record %d", c.identity.Name, w.now-since, wr.commit)
 			}
@@ -208,17 +208,20 @@ func (c *mqttClient) missed(filter string, after, through wire.Commit) *write {
 }
 
 // filterOf returns the filter of one of the subscriber's positions.
-func filterOf(position string) string {
-	if slices.Contains(sharePositions, position) {
-		return mqtt.Unshared(membersFilter)
-	}
+func filterOf(position string) string { return positionFilters[position] }
+
+// positionFilters is made once, since the oracle consults it for each position and unread record of every entry.
+var positionFilters = func() map[string]string {
+	filters := map[string]string{}
 	for _, filter := range mqttFilters {
-		if position == wire.MQTTSharedPosition(filter) || position == wire.MQTTSessionPositionOf(mqttClientHash, filter).Name() {
-			return filter
-		}
+		filters[wire.MQTTSharedPosition(filter)] = filter
+		filters[wire.MQTTSessionPositionOf(mqttClientHash, filter).Name()] = filter
 	}
-	return ""
-}
+	for _, position := range sharePositions {
+		filters[position] = mqtt.Unshared(membersFilter)
+	}
+	return filters
+}()
 
 func isMQTTPosition(name string) bool { return filterOf(name) != "" }
 

@@ -113,3 +113,34 @@ func TestAWillWaitsForRoomOnAFullDiskAndNoLeaseRunsOut(t *testing.T) {
 		idle.closed()
 	})
 }
+
+func TestAMemberTakesOverFromOneWhoseEdgeDiesWhileTheDiskIsFull(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.Gateways, p.Edges, p.DiskBudget, p.SegmentSize = 8, 2, 96<<10, 1024
+	script(t, p, func(w *World, _ []*machine) {
+		_, holder := w.addMQTTClient(), w.addMQTTClient() // the oracle takes the second for the subscriber
+		w.addMembers(2)
+		lost, survivor := w.mqtt[2], w.mqtt[3]
+		lost.link, survivor.link = w.dialMQTTAt(w.edges[0], lost), w.dialMQTTAt(w.edges[1], survivor)
+		lost.stays, survivor.stays = true, true
+		holder.becomeSubscriber()
+		holder.tellOfHold()
+		w.writeStrays()
+		w.fillReserve()
+		w.runFor(2 * wire.MQTTLeaseTime)
+		w.expect(lost.link != nil && survivor.link != nil, "members at edges that live stay connected")
+
+		w.edges[0].proc.paused = true
+		w.runFor(2 * wire.MQTTLeaseTime)
+		w.expect(len(survivor.link.readers) == wire.MQTTShares, "the other member reads every share")
+		w.edges[0].proc.resume()
+		w.runFor(wire.MQTTLeaseTime)
+		w.expect(lost.link == nil, "the member that was taken for gone is disconnected")
+
+		lost.stays, survivor.stays = false, false
+		holder.setFilters([]string{"a/#"})
+		w.heal()
+		w.self.every(100*ms, holder.tick)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
@@ -87,13 +88,15 @@ func (w *World) addControlRoom(seed uint64) *controlRoom {
 func (c *controlRoom) work() {
 	w := c.w
 	for _, v := range c.valves[:valveCount-1] {
-		if w.plan.ClockRate > 0 && v.identity.Speaks >= wire.Format5 {
+		if w.plan.ClockRate > 0 && v.identity.Speaks >= wire.Format5 && wire.GroupOf(v.identity.Name, w.plan.Group.Count) == 0 { // each simulated group has its own ticket keys
 			v.way = pick(c.dice, 0, listen.ByTCP, listen.ByTCP, listen.ByUDP, listen.ByWrites)
 		}
 		w.self.after(pick(c.dice, 0, 0, time.Second), v.start)
 	}
 	w.self.every(250*ms, func() {
 		switch {
+		case w.healed && w.plan.Strays > 0: // its unread commands may be what fills a small disk
+			c.valves[valveCount-1].start()
 		case w.healed:
 		case c.clock == 0:
 			if len(c.requests) == 0 {
@@ -160,6 +163,9 @@ func (c *controlRoom) repeat() {
 		c.conn.hangUp()
 	}
 	identity := edge.Identity{Name: "control", Role: edge.Gateway, Topics: []string{"commands/"}, Priority: true, Speaks: wire.Format5}
+	if w.plan.Group.Several() {
+		identity.Name += wire.GroupSuffix + "0"
+	}
 	c.heardAt, c.dialledAt = 0, w.now
 	c.conn = w.connect(w.self, identity, c.receive, func() { c.conn = nil })
 }
@@ -254,7 +260,7 @@ func (v *valve) drive() {
 			break
 		}
 		v.check(&batch, batch.SinceFetch(now))
-		v.place, v.owes = batch.Place(), v.owes || batch.Count > 0
+		v.place, v.owes = batch.Place(), v.owes || v.passesOrder(&batch)
 	}
 	if v.owes && (!v.slow || w.healed) && (v.confirming == nil || v.confirming.Done) {
 		v.confirming, v.owes = &consumer.Operation{Op: wire.PositionAdvance}, false
@@ -276,6 +282,16 @@ func (v *valve) drive() {
 			v.conns[track].send(frame)
 		}
 	}
+}
+
+// passesOrder reports whether a batch has a record, or passes one. A client of format 4 gets no notice of a command that is withheld.
+func (v *valve) passesOrder(b *consumer.Batch) bool {
+	for commit, r := range v.room.copies {
+		if b.After < commit && commit <= b.Through && strings.HasPrefix(r.topic(), v.identity.Follow[0]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (v *valve) dial(track int) {

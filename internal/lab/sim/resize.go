@@ -75,7 +75,7 @@ func (w *World) resizeOften() {
 		return name == "wrong size" || name == "backup of every disk" || name == "salvage"
 	})
 	w.self.every(700*ms, func() {
-		if w.healed || w.now < 300*ms || w.resizing() != "" || w.chance(0.3) {
+		if !w.mayFork() || w.resizing() != "" || w.chance(0.3) {
 			return
 		}
 		c := w.startResize(pick(w.rand, 3, 5, otherSize(w.plan.Replicas), otherSize(w.plan.Replicas)))
@@ -86,6 +86,11 @@ func (w *World) resizeOften() {
 			w.self.after(w.while(), func() { w.harass(c) })
 		}
 	})
+}
+
+// mayFork reports whether an operator may ask for a resize or a split now. The commands refuse until an upgrade has reached format 5.
+func (w *World) mayFork() bool {
+	return !w.healed && w.now >= 300*ms && w.oracle.reference.Admission().Format >= wire.Format5
 }
 
 // startResize plans a lineup, and starts its machines.
@@ -105,6 +110,9 @@ func (w *World) newCast(size int) *cast {
 	}
 	c := &cast{plan: lineup.Plan{Number: vsr.Lineup(len(w.casts)), Size: size}, parent: w.machines[0].cast}
 	w.logf("lineup %d of %d replicas is planned", c.plan.Number, size)
+	if w.plan.UpgradeBy > 0 {
+		w.count("lineup: planned after an upgrade", 1)
+	}
 	w.casts = append(w.casts, c)
 	for index := range size {
 		c.machines = append(c.machines, w.newSuccessor(c, index))

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -153,6 +154,20 @@ func TestANewReplicaHasNoVoteUntilItHasSyncedTheFork(t *testing.T) {
 }
 
 // The old replicas have retired, so it never reaches the fork. But its disk has lost nothing, and must not count as a second bad one.
+func TestNewReplicasThatAreStillCopyingDoNotSayThatWritesMayBeLost(t *testing.T) {
+	t.Parallel()
+	script(t, planOf(3), func(w *World, _ []*machine) {
+		w.put()
+		c := w.startResize(5)
+		w.awaitProposal(c, func() {
+			for _, m := range c.machines {
+				reason := m.node.Status().Reason
+				w.expect(strings.Contains(reason, "yet to copy"), "a new replica said what it waits for, and not: "+reason)
+			}
+		})
+	})
+}
+
 func TestANewReplicaThatMissedTheForkCountsAsWhole(t *testing.T) {
 	t.Parallel()
 	script(t, planOf(5), func(w *World, old []*machine) {

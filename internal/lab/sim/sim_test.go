@@ -3,13 +3,21 @@ package sim
 import (
 	"flag"
 	"maps"
+	"runtime"
 	"strings"
 	"testing"
+	"weak"
 
 	"corvale.example/harrowgate/internal/lab/slow"
 )
 
-var seeds = flag.Int("seeds", 1500, "how many seeds TestSeeds runs")
+// enoughSeeds reach every rare path.
+const enoughSeeds = 1500
+
+var (
+	seeds     = flag.Int("seeds", enoughSeeds, "how many seeds TestSeeds runs")
+	firstSeed = flag.Uint64("first", 1, "the first of them")
+)
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
@@ -17,11 +25,11 @@ func TestSeeds(t *testing.T) {
 	if testing.Short() {
 		count = 30
 	}
-	sum := Sweep(Run, 1, count, 1)
+	sum := Sweep(Run, *firstSeed, count, 1)
 	for _, f := range sum.Failures {
 		t.Fatalf("seed %d: %v\nreplay it with: go run ./cmd/harrowgate-sim -replay %[1]d", f.Seed, f.Err)
 	}
-	if testing.Short() {
+	if count < enoughSeeds {
 		return // so few seeds do not reach every path
 	}
 	rare := []string{
@@ -68,6 +76,23 @@ func TestASeedAlwaysRunsTheSame(t *testing.T) {
 		quiet := Run(seed, nil)
 		if first.String() != second.String() || a.Steps != b.Steps || a.Steps != quiet.Steps || !maps.Equal(a.Paths, quiet.Paths) {
 			t.Fatalf("seed %d ran in %d, %d and %d steps", seed, a.Steps, b.Steps, quiet.Steps)
+		}
+	}
+}
+
+// A coroutine that is left suspended keeps its whole world in memory, for as long as the sweep lasts.
+func TestARunWithSplitsLeavesNothingBehind(t *testing.T) {
+	slow.Skip(t)
+	run, err := Focused("split")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for seed := range uint64(10) {
+		trace := new(strings.Builder) // which the world refers to
+		left := weak.Make(trace)
+		run(seed, trace)
+		if runtime.GC(); left.Value() != nil {
+			t.Errorf("the world of seed %d is still in memory", seed)
 		}
 	}
 }

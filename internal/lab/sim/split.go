@@ -37,7 +37,7 @@ func (p *plan) allowSplits() {
 	p.Faults = slices.DeleteFunc(slices.Clone(p.Faults), func(name string) bool {
 		return !slices.Contains(faultsOfReplicas, name) && !slices.Contains(others, name)
 	})
-	p.UpgradeBy, p.Consumers, p.Holders = 0, 0, 0
+	p.Consumers, p.Holders = 0, 0
 	if p.DiskBudget < 1<<30 {
 		p.Strays = max(p.Strays, 0.02) // so that nearly every write is to a topic that the clerks read
 	}
@@ -49,7 +49,7 @@ func (c *cluster) splitOften() {
 	w := c.first()
 	w.self.every(500*ms, func() {
 		g := pick(w.rand, c.groups...)
-		if w.healed || w.now < 300*ms || g.resizing() != "" || w.chance(0.2) {
+		if !g.mayFork() || g.resizing() != "" || w.chance(0.2) {
 			return
 		}
 		var made *cast
@@ -207,7 +207,7 @@ func (w *World) addPublishers() {
 		c.qos, c.window, c.eager, c.tags = pick[uint8](w.rand, 2, 2, 1), pick(w.rand, 1, 4, 40), w.chance(0.5), w.chance(0.5)
 		w.self.every(pick(w.rand, 30*ms, 100*ms, 300*ms), c.tick)
 	}
-	for range 2 {
+	for i := 0; i < 2 && w.plan.UpgradeBy == 0; i++ { // format 4 has no wills
 		w.self.every(100*ms, w.addWillClient().comeAndGo)
 	}
 }
@@ -227,7 +227,7 @@ func (w *World) playSplits(seed uint64, with features) Result {
 		if with.expiries { // only the valves listen
 			w.expiries = expiries{dice: rand.New(rand.NewPCG(seed, 1)), lives: map[*write]*life{}}
 		}
-		if with.orders && w.plan.DiskBudget >= 1<<30 {
+		if with.orders {
 			w.addControlRoom(seed).work()
 		}
 		w.cluster.splitOften()

@@ -3,9 +3,11 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -266,5 +268,62 @@ func TestAMovedMQTTClientsMessageExpiresByItsOwnGroupsClock(t *testing.T) {
 		}
 		old[0].start()
 		old[1].start()
+	})
+}
+
+// uncommittedFork returns a split whose fork is proposed and not committed, and a copy of the primary's disk.
+func (w *World) uncommittedFork() (*split, *machine, *vfs.Mem) {
+	w.put()
+	s, primary := w.startSplit(3), w.primary()
+	w.awaitProposal(s.cast, func() { w.isolate(primary.index) })
+	w.runFor(30 * ms)
+	w.expect(!s.forked(), "the fork has not been committed")
+	w.self.after(time.Second, func() { w.isolate() })
+	return s, primary, primary.fs.Clone(1)
+}
+
+func TestADiskThatEndsWithAnUncommittedSplitIsSalvaged(t *testing.T) {
+	t.Parallel()
+	script(t, splitPlan(), func(w *World, _ []*machine) {
+		s, m, disk := w.uncommittedFork()
+		made := w.salvage(m, disk, time.Minute)
+		known := made.state.Splits()
+		w.expect(known.Map.Version() == 0 && known.Turn == nil, "the successor has not split, and waits for no split")
+		made.visit(s.mover().cred)
+	})
+}
+
+func TestASalvageDropsAForkThatALaterOneReplaced(t *testing.T) {
+	t.Parallel()
+	script(t, splitPlan(), func(w *World, _ []*machine) {
+		s, m, disk := w.uncommittedFork()
+		_, found := m.inspect(disk)
+		before, other := w.cluster.owners, *s.planned.SplitOf(1)
+		other.At = found.Head.Last + 5 // as if a later primary had dropped that entry, and forked again
+		w.cluster.owners = before.With(other)
+		got := w.salvage(m, disk, time.Minute).state.Splits().Map.SplitOf(1).At
+		w.cluster.owners = before
+		w.expect(got == other.At, fmt.Sprintf("the successor has the split at commit %d, as its child does, and not at %d", other.At, got))
+	})
+}
+
+func TestAChildsSalvageNamesNoIntactRecordOfItsParentsAsLost(t *testing.T) {
+	t.Parallel()
+	p := splitPlan()
+	p.SegmentSize, p.VSR.CheckpointBytes = 1024, 1024
+	script(t, p, func(w *World, _ []*machine) {
+		for range 60 { // by a gateway that stays in the parent
+			w.put()
+		}
+		s := w.startSplit(3)
+		w.until("the split was done", func() bool { return s.awaited() == "" })
+		disk := s.machines[0].fs.Clone(1)
+		names, _ := disk.List()
+		names = slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !strings.HasPrefix(name, "log-") })
+		disk.FlipBit(names[len(names)/2], 8*700)
+		_, report := s.child.transplant(s.machines[0], disk, 0, w.rand.Uint64)
+		w.expect(report.Holes != nil && len(report.Holes.Lost) == 1, "the salvage names one loss")
+		loss := report.Holes.Lost[0]
+		w.expect(loss.FirstOffset != nil && loss.LastOffset-*loss.FirstOffset < loss.Through-loss.After, fmt.Sprintf("it names only the hole's offsets: %+v", loss))
 	})
 }

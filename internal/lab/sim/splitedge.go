@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/groups"
@@ -52,7 +53,11 @@ func (e childEdge) Serve(m *wire.Map) {
 	for _, member := range e.family.hosts {
 		member.core.LearnMap(m)
 	}
-	e.coreIn(e.w.cluster.groups[m.SplitOf(e.w.index).Parent]).core.Divide(e.proc.Now(), e.core)
+	parent := m.SplitOf(e.w.index).Parent
+	moved := e.coreIn(e.w.cluster.groups[parent]).core.Divide(e.proc.Now(), e.core)
+	if d := &e.family.hosts[0].desk; d.Desk != nil {
+		d.byGroup = append(d.byGroup, d.byGroup[parent].Divide(e.core, moved, func() {}))
+	}
 	s := e.core.Stats(e.proc.Now())
 	e.w.count("split: connection handed over", uint64(s.Connections))
 	e.w.count("split: requests handed over", uint64(min(1, s.PendingBytes)))
@@ -64,23 +69,49 @@ func (e childEdge) Discard() {
 	e.proc = &process{w: e.w, dead: true}
 }
 
-// askAsGuest takes a moved gateway's request about its position on commands to the first group, as a door does.
+// homeOf returns the core that serves a client which comes to the edge now.
+func (e *edgeHost) homeOf(id *edge.Identity) *edge.Core {
+	core := e.core
+	for heir := core.Heir(id); heir != nil; heir = core.Heir(id) {
+		core = heir
+	}
+	return core
+}
+
+// follow hands a connection to the core that is to take its next request, as hub.Seat does, and returns that.
+func follow(now time.Duration, conn *edge.Conn) *edge.Core {
+	for heir := conn.Heir(); heir != nil; heir = conn.Heir() {
+		conn.MoveTo(now, heir)
+	}
+	return conn.Core()
+}
+
+// hostRead returns the edge's core for the group that the connection reads. A gateway reads the first, whichever it writes to.
+func (c *connection) hostRead() *edgeHost {
+	if len(c.identity.Follow) > 0 {
+		return c.edge.coreIn(c.w.cluster.first())
+	}
+	return c.edge
+}
+
+// askAsGuest takes another group's gateway's request about its position on commands to the first group, as a door does.
 func (c *connection) askAsGuest(f wire.Frame) {
-	first, now := c.edge.core, c.server.Now()
+	first, now := c.hostRead().core, c.hostRead().proc.Now()
 	if c.guest == nil {
 		if c.guest, _ = first.Open(now, c.identity, edge.GuestTerms, c); c.guest == nil {
 			c.reset()
 			return
 		}
-		c.server.after(0, c.watchGuest)
+		c.watchGuest(c.hostRead().proc)
 	}
 	first.Frame(now, c.guest, f, c)
+	c.hostRead().flush()
 }
 
-func (c *connection) watchGuest() {
+func (c *connection) watchGuest(run *process) {
 	if c.ended {
-		c.edge.core.Closed(c.server.Now(), c.guest)
+		c.guest.Core().Closed(run.Now(), c.guest)
 	} else {
-		c.server.after(20*ms, c.watchGuest)
+		run.after(20*ms, func() { c.watchGuest(run) })
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"io"
 	"runtime"
 	"sync"
@@ -21,6 +22,11 @@ type Failure struct {
 
 // Sweep runs consecutive seeds on every core, until maxFailures have failed.
 func Sweep(run func(seed uint64, trace io.Writer) Result, first uint64, seeds, maxFailures int) Summary {
+	return SweepUntil(context.Background(), run, first, seeds, maxFailures)
+}
+
+// SweepUntil is Sweep, but starts no seed once ctx is done. Those that have begun finish, so the seeds that ran are consecutive.
+func SweepUntil(ctx context.Context, run func(seed uint64, trace io.Writer) Result, first uint64, seeds, maxFailures int) Summary {
 	sum := Summary{Paths: map[string]int{}}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
@@ -29,7 +35,7 @@ func Sweep(run func(seed uint64, trace io.Writer) Result, first uint64, seeds, m
 		wg.Go(func() {
 			mu.Lock()
 			defer mu.Unlock()
-			for next < first+uint64(seeds) && len(sum.Failures) < maxFailures {
+			for next < first+uint64(seeds) && len(sum.Failures) < maxFailures && ctx.Err() == nil {
 				seed := next
 				next++
 				mu.Unlock()

@@ -89,7 +89,7 @@ func Focused(names ...string) (func(seed uint64, trace io.Writer) Result, error)
 	return func(seed uint64, trace io.Writer) Result {
 		r := rand.New(rand.NewPCG(seed, 0x666f_6375_73))
 		w, with := newWorld(r, drawPlan(r), trace), featuresOf(seed)
-		with.shared, with.grouped = false, false // they would rule out an upgrade, and groups rule out expiries
+		with.shared, with.grouped = false, false // only their own themes bring these, since groups rule out an upgrade and expiries
 		if r.IntN(2) == 0 {
 			w.plan.Faults = nil // only the themes' faults, and the one below
 		}

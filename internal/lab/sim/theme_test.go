@@ -1,6 +1,11 @@
 package sim
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/slow"
+)
 
 // A plan's fault that has no injector is passed over in silence.
 func TestThemesNameFaultsThatExist(t *testing.T) {
@@ -35,5 +40,30 @@ func TestAFocusedRunUsesItsThemes(t *testing.T) {
 	}
 	if _, err := Focused("mqqt"); err == nil {
 		t.Error("a misspelt theme was accepted")
+	}
+}
+
+func TestThemesRunTogether(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	for focus, paths := range map[string][]string{
+		"split,upgrade":      {"lineup: planned after an upgrade", "split: fork"},
+		"resize,upgrade":     {"lineup: planned after an upgrade", "resize: fork under faults"},
+		"commands,groups":    {"orders: delivered", "groups: audited together"},
+		"commands,full-disk": {"orders: delivered"},
+	} {
+		t.Run(focus, func(t *testing.T) {
+			t.Parallel()
+			run, _ := Focused(strings.Split(focus, ",")...)
+			sum := Sweep(run, 1, 60, 1)
+			for _, f := range sum.Failures {
+				t.Fatalf("%v\nreplay it with: go run ./cmd/harrowgate-sim -focus %s -replay %d", f.Err, focus, f.Seed)
+			}
+			for _, path := range paths {
+				if sum.Paths[path] == 0 {
+					t.Errorf("no seed reached %q", path)
+				}
+			}
+		})
 	}
 }

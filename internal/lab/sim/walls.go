@@ -70,6 +70,11 @@ func (o *oracle) checkClocks(e vsr.Entry) {
 		o.lostCounts++
 		if wire.Format(e.Format) >= wire.Format5 && e.Kind == vsr.KindBatch {
 			o.jumpedTo = now
+			if o.reference.Timing().Skipped == 0 {
+				// The primary jumped in format 4, and this entry raises the format. So the
+				// log does not say where the jump ended, only how far an earlier deadline can reach.
+				o.jumpedTo += wire.MaxDeadline + wire.MaxGrace - wire.ClockJump
+			}
 		}
 		w.count("the count of the clock was lost", 1)
 		if made := o.made[e.Sum]; made == nil || bits.OnesCount(o.heardWalls[made.by]) < w.plan.Replicas-1 {

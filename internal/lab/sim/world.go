@@ -28,8 +28,9 @@ type Result struct {
 
 // A timeline is the present, and all that is to happen.
 type timeline struct {
-	now   time.Duration
-	queue eventqueue.Queue[event]
+	now      time.Duration
+	queue    eventqueue.Queue[event]
+	cleanups []func() // for the end of the run, of every group
 }
 
 // A World is one simulated deployment, or one of its groups.
@@ -66,7 +67,6 @@ type World struct {
 	resizes      bool       // it is resized at random
 	casts        []*cast    // by lineup; none until the group is first resized
 	moves        []*move
-	cleanups     []func() // for the end of the run
 }
 
 // Run simulates one seed. If trace is not nil, the run tells its story there.
@@ -110,7 +110,7 @@ func (w *World) play(seed uint64, with features) Result {
 		w.mqttClients, w.plan.Limits.Topics = 1+r.IntN(3), 64
 	}
 	moved, shared, grouped := with.moved, with.shared && !with.grouped, with.grouped
-	if w.resizes = with.resized && !moved; moved || w.resizes || shared || grouped {
+	if w.resizes = with.resized && !moved; moved || grouped {
 		w.plan.UpgradeBy = 0
 	}
 	if grouped {
@@ -128,7 +128,7 @@ func (w *World) play(seed uint64, with features) Result {
 		if with.expiries && !grouped {
 			w.addExpiries(seed)
 		}
-		if with.orders && !grouped && w.plan.DiskBudget >= 1<<30 {
+		if with.orders {
 			w.addControlRoom(seed).work()
 		}
 		if with.kafka && !grouped {
@@ -267,6 +267,9 @@ func (w *World) await(limit time.Duration, lacking func() string) {
 		}
 		if w.now >= end {
 			w.logf("state: %+v", w.oracle.reference.Stats())
+			for _, c := range w.oracle.reference.Consumers()() {
+				w.logf("position: %+v", c)
+			}
 			for i, e := range w.edges {
 				w.logf("edge %d: %+v", i, e.core.Stats(e.proc.Now()))
 			}

@@ -37,7 +37,7 @@ type edgeHost struct {
 
 // newEdgeHost gives so many edges together the links of fullEdges machines, however few they are.
 func newEdgeHost(w *world, edges int) *edgeHost {
-	e := &edgeHost{machine: newMachine(w)}
+	e := &edgeHost{machine: newMachine(w, len(w.edges))}
 	e.link *= max(1, fullEdges/float64(edges))
 	return e
 }

@@ -14,6 +14,7 @@ var supported = map[scenario.TargetKind][]scenario.Action{
 	scenario.OnGroup:    {scenario.Surge, scenario.Reset},
 	scenario.OnReplicas: {scenario.Kill, scenario.PowerLoss, scenario.Pause, scenario.Wipe, scenario.Slow, scenario.Cap, scenario.SlowDisk},
 	scenario.OnEdges:    {scenario.Kill, scenario.Pause, scenario.Slow, scenario.Cap},
+	scenario.OnSite:     {scenario.Kill, scenario.PowerLoss, scenario.Pause},
 }
 
 func checkSupported(s *scenario.Scenario) error {
@@ -51,6 +52,12 @@ func (w *world) primary() int {
 type node interface{ start() }
 
 func (w *world) perform(e *scenario.Event) {
+	if e.On == scenario.OnSite {
+		onReplicas, onEdges := w.scenario.AtSite(e, w.primary(), len(w.replicas), len(w.edges))
+		w.perform(&onReplicas)
+		w.perform(&onEdges)
+		return
+	}
 	var machines []*machine
 	var nodes []node
 	if e.On == scenario.OnEdges {

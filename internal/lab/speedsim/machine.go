@@ -14,8 +14,9 @@ var (
 )
 
 const (
-	streamRate = 130e6 // of one connection
-	hopDelay   = ms    // between two machines, one way
+	streamRate = 130e6  // of one connection
+	hopDelay   = ms     // between two machines, one way
+	siteDelay  = 5 * ms // likewise, if they are in different sites
 	syncDelay  = 700 * time.Microsecond
 
 	// What a message costs does not grow as the scale shrinks, since a small cluster sends
@@ -33,7 +34,8 @@ const (
 
 // A machine is a processor, a network link and a disk. Events in a scenario slow them down.
 type machine struct {
-	w *world
+	w    *world
+	site int
 
 	// These are its speeds when nothing is wrong.
 	link, disk, speed float64
@@ -50,9 +52,10 @@ type machine struct {
 	sentBytes       int64
 }
 
-func newMachine(w *world) *machine {
+// newMachine returns the machine of the replica or edge with an index.
+func newMachine(w *world, index int) *machine {
 	draw := func(r [2]float64) float64 { return r[0] + w.rand.Float64()*(r[1]-r[0]) }
-	m := &machine{w: w, link: draw(linkRates) * w.scale, disk: draw(diskRates) * w.scale, speed: draw(processorSpeeds)}
+	m := &machine{w: w, site: index % w.scenario.Sites, link: draw(linkRates) * w.scale, disk: draw(diskRates) * w.scale, speed: draw(processorSpeeds)}
 	m.process = &process{machine: m, dead: true}
 	return m
 }

@@ -8,7 +8,7 @@ import (
 const (
 	// socketBytes is what the kernel holds for a connection at each end, at scale 1.
 	socketBytes = 4 << 20
-	// A stream's window is sent in so many segments, which share a link with other streams' segments.
+	// Within a site, a stream's window is sent in so many segments, which share a link with other streams' segments.
 	segmentsPerWindow = 4
 	// silenceLimit is how long a connection to a frozen or silent machine lasts.
 	silenceLimit = 1500 * ms
@@ -84,9 +84,17 @@ func (s *stream) send(size int, handle func()) {
 	s.pump()
 }
 
+// delay returns the time that a byte travels, one way.
+func (s *stream) delay() time.Duration {
+	if s.from.site != s.to.site {
+		return siteDelay
+	}
+	return hopDelay
+}
+
 func (s *stream) window() int {
 	rate := capped(capped(streamRate*s.w.scale, s.from.streamCap), s.to.streamCap)
-	return max(segmentsPerWindow, int(rate*(2*hopDelay).Seconds()))
+	return max(segmentsPerWindow, int(rate*(2*s.delay()).Seconds()))
 }
 
 // pump sends what the window and the receiver have room for.
@@ -96,7 +104,7 @@ func (s *stream) pump() {
 		s.inFlight -= s.returning.pop().size
 	}
 	for s.unsentBytes > 0 && !s.broken && !s.from.dead && s.unreadBytes < w.socketBytes() {
-		size := min(s.unsentBytes, window/segmentsPerWindow)
+		size := min(s.unsentBytes, max(1, window/int(segmentsPerWindow*s.delay()/hopDelay)))
 		if s.inFlight+size > window {
 			if s.returning.len() > 0 && !s.waiting {
 				s.waiting = true
@@ -119,7 +127,7 @@ func (s *stream) transmit(size int) {
 	s.segments.push(seg)
 	m.sentBytes += int64(size)
 	m.out = max(m.out, s.w.now) + m.passage(size)
-	s.w.at(m.out+hopDelay, s.arrive)
+	s.w.at(m.out+s.delay(), s.arrive)
 }
 
 // passage returns how long a segment occupies the machine's link.
@@ -148,7 +156,7 @@ func (s *stream) takeIn() {
 		s.unreadBytes += s.inbox.items[s.inbox.head+s.arrived].size
 		s.arrived++
 	}
-	s.returning.push(acknowledgement{s.w.now + hopDelay, seg.size})
+	s.returning.push(acknowledgement{s.w.now + s.delay(), seg.size})
 	s.readNext()
 	if s.unsentBytes > 0 {
 		s.pump()

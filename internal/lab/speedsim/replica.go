@@ -42,7 +42,7 @@ type replicaHost struct {
 }
 
 func newReplicaHost(w *world, index, replicas int) *replicaHost {
-	r := &replicaHost{machine: newMachine(w), index: index, replicas: replicas}
+	r := &replicaHost{machine: newMachine(w, index), index: index, replicas: replicas}
 	r.store = newDisk(vsr.Meta{Whole: true, Replicas: replicas}, w.scale, &r.usage)
 	return r
 }

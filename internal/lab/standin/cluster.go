@@ -35,9 +35,14 @@ func NewCluster(adjust func(*broker.Limits)) *Cluster {
 }
 
 // Successor returns a cluster that begins now, from a copy of c's disks that was made before any write.
-func (c *Cluster) Successor(now time.Duration) *Cluster {
+func (c *Cluster) Successor(now time.Duration) *Cluster { return c.goBack(now, c.last.Last+1<<20) }
+
+// Rewound is like Successor, but its commit numbers are below c's.
+func (c *Cluster) Rewound(now time.Duration) *Cluster { return c.goBack(now, 1) }
+
+func (c *Cluster) goBack(now time.Duration, skip wire.Commit) *Cluster {
 	next := NewCluster(nil)
-	next.ID, next.Now, next.began, next.skip = c.ID, now, now, c.last.Last+1<<20
+	next.ID, next.Now, next.began, next.skip = c.ID, now, now, skip
 	next.EndSession(now, "nobody")
 	return next
 }

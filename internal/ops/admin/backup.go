@@ -83,6 +83,7 @@ type Pulse struct {
 	Lineup      int          `json:"lineup"`
 	Given       int          `json:"given"` // as in Lineups
 	Map         *wire.Map    `json:"map,omitempty"`
+	Authorities []pki.Anchor `json:"authorities"`
 	Names       []byte       `json:"names,omitempty"`   // as in names.bin, if the backup has others
 	Revoked     []byte       `json:"revoked,omitempty"` // some that it may lack: key 16, issued before 8, ...
 	MoreRevoked bool         `json:"more_revoked,omitempty"`

@@ -48,18 +48,28 @@ var ErrNoPrimary = errors.New("it has no primary that answers")
 // version 0.4.0 found the group to be restored. It stays until format 5.
 var UnsureRegister = config.RegisterMark(broker.Unsure)
 
+// AwaitedRegister says that a group has been upgraded from version 0.2.0 or 0.3.0, and
+// releases no read record until it has been told of a whole register.
+var AwaitedRegister = config.RegisterMark(broker.Awaited)
+
 // TellFollowers commits what a primary with this status lacks of a folder's register.
 func TellFollowers(cluster config.Cluster, primary *Status, commit func(Change) error) error {
-	return cluster.Followers(primary.Register, func(from uint64, to config.RegisterMark, grants []config.Grant) error {
+	var end config.RegisterMark
+	err := cluster.Followers(primary.Register, func(from uint64, to config.RegisterMark, grants []config.Grant) error {
 		piece := &Followers{From: from, To: to}
-		if primary.Register == UnsureRegister {
+		if primary.Register == UnsureRegister || primary.Register == AwaitedRegister {
 			piece.From = noRegister
 		}
 		for _, g := range grants {
 			piece.Gateways = append(piece.Gateways, Follower{g.Name, g.Issued, g.Follow})
 		}
+		end = to
 		return commit(Change{Followers: piece})
 	})
+	if err != nil || primary.Register != AwaitedRegister {
+		return err
+	}
+	return commit(Change{Followers: &Followers{To: end}})
 }
 
 // TellFollowers brings the cluster up to date with a folder's register. It does not

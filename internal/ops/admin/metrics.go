@@ -44,7 +44,8 @@ func (s Status) metrics() []telemetry.Metric {
 	return append([]telemetry.Metric{
 		flag("replica_normal", "Whether the replica is serving.", s.Status == Normal),
 		flag("history_lost", "Whether it has met, within a day, a commit number that its log has lost without a salvage.", s.LostHistory != nil || s.PutBack != nil),
-		flag("restore_unfinished", "Whether it has gone back in time, and releases nothing until the restore is finished.", s.RestoreUnfinished),
+		flag("restore_unfinished", "Whether it has gone back in time or been upgraded with a stop, and keeps read records until \"restore finish\".",
+			s.RestoreUnfinished || s.Register == AwaitedRegister),
 		flag("replica_primary", "Whether the replica is the primary.", s.IsPrimary),
 		flag("replica_whole", "Whether its disk lacks nothing that it should hold.", s.Whole),
 		telemetry.Gauge("replica_writing_seconds", "How long the present write and sync of its log has taken so far.", float64(s.WritingMS)/1000),

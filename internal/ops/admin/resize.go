@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -47,9 +48,14 @@ type Lineups struct {
 	Successor *config.Lineup `json:"successor,omitempty"`
 }
 
-// Serving returns a cluster's file with the groups that splits have added, and the lineup that serves each group now,
-// which the file cannot know. Where no replica answers, it takes the later of the two that the file has. It changes nothing on disk.
+// Serving returns a cluster's file with the groups that splits have added, the lineup that serves each group now, and the moves of
+// its replicas, which the file cannot know. Where no replica answers, it takes the later of the two that the file has. It changes nothing on disk.
 func Serving(ctx context.Context, c config.Cluster) config.Cluster {
+	return ServingWithin(ctx, c, peekTimeout)
+}
+
+// ServingWithin is Serving with a time for each node's answer, which takes three round trips.
+func ServingWithin(ctx context.Context, c config.Cluster, patience time.Duration) config.Cluster {
 	credential, err := c.Admin()
 	if err != nil {
 		return c // a command that needs it reports that
@@ -59,14 +65,15 @@ func Serving(ctx context.Context, c config.Cluster) config.Cluster {
 		found := make([]finding, c.GroupCount()-asked)
 		var asking sync.WaitGroup
 		for i := range found {
+			found[i].patience = patience
 			asking.Go(func() { found[i].lineup = found[i].seek(ctx, c, asked+i, credential) })
 		}
 		asking.Wait()
 		for _, f := range found {
-			c, asked = c.WithLineup(asked, f.lineup).WithSplits(f.splits), asked+1
+			c, asked = c.WithLineup(asked, f.lineup).WithMoves(asked, f.moves[f.lineup.Number]).WithSplits(f.splits), asked+1
 		}
 		if slices.ContainsFunc(found, func(f finding) bool { return !f.serves }) {
-			c = withPlannedChild(ctx, c, credential)
+			c = withPlannedChild(ctx, c, credential, patience)
 		}
 	}
 	return c
@@ -75,14 +82,18 @@ func Serving(ctx context.Context, c config.Cluster) config.Cluster {
 // edgeNews is the part of an edge's status that says where the groups are.
 type edgeNews struct {
 	Lineups map[int]string
+	Moves   map[int][]config.Residence
 	Splits  config.GroupMap
 }
 
 // A finding is what the nodes say of one group.
 type finding struct {
+	patience time.Duration // for each answer
+
 	lineup config.Lineup
 	serves bool
-	splits config.GroupMap // the longest that any has told of
+	splits config.GroupMap            // the longest that any has told of
+	moves  map[int][]config.Residence // by lineup; the latest that any of its replicas has told of
 }
 
 func (f *finding) hear(g config.GroupMap) {
@@ -91,9 +102,22 @@ func (f *finding) hear(g config.GroupMap) {
 	}
 }
 
+func (f *finding) hearMoves(lineup int, moves []config.Residence) {
+	if f.moves == nil {
+		f.moves = map[int][]config.Residence{}
+	}
+	for i, move := range moves {
+		if i == len(f.moves[lineup]) {
+			f.moves[lineup] = append(f.moves[lineup], move)
+		} else if move.Since > f.moves[lineup][i].Since {
+			f.moves[lineup][i] = move
+		}
+	}
+}
+
 // ServingLineup returns the lineup that serves one group.
 func ServingLineup(ctx context.Context, c config.Cluster, group int, credential *pki.Credential) config.Lineup {
-	return new(finding).seek(ctx, c, group, credential)
+	return (&finding{patience: peekTimeout}).seek(ctx, c, group, credential)
 }
 
 func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credential *pki.Credential) config.Lineup {
@@ -112,15 +136,28 @@ func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credent
 	// The replicas that the file lists may have retired and gone. An edge's word counts only if replicas bear it out.
 	edges := newNodes(credential.ClientTLS(pki.RoleEdge), c.HTTPSAddresses())
 	defer edges.http.CloseIdleConnections()
-	for _, a := range askAll[edgeNews](ctx, edges, peekTimeout, EdgeStatusPath, nil) {
+	for _, a := range askAll[edgeNews](ctx, edges, f.patience, EdgeStatusPath, nil) {
 		f.hear(a.Value.Splits)
-		if told, err := config.ParseLineup(a.Value.Lineups[group]); err == nil && told.Number > l.Number {
+		if told, news := a.Value.lineupAfter(l, group); news {
 			if told, answered = f.followLineups(ctx, n, []config.Lineup{told}); answered {
 				return told
 			}
 		}
 	}
 	return l
+}
+
+// lineupAfter returns a group's replicas where the edge has them, and reports whether that is news to one who knows of a lineup.
+func (e edgeNews) lineupAfter(known config.Lineup, group int) (config.Lineup, bool) {
+	told, err := config.ParseLineup(e.Lineups[group])
+	if err != nil {
+		told = known
+		told.Replicas = slices.Clone(known.Replicas)
+	}
+	for i, move := range e.Moves[group][:min(len(e.Moves[group]), len(told.Replicas))] {
+		told.Replicas[i] = told.Replicas[i].After(move)
+	}
+	return told, told.Number > known.Number || told.Number == known.Number && !slices.Equal(told.Replicas, known.Replicas)
 }
 
 // followLineups asks the replicas of one lineup or two, and then any later ones that they name. It reports whether one answered that has not retired.
@@ -136,7 +173,7 @@ func (f *finding) followLineups(ctx context.Context, n nodes, known []config.Lin
 		for _, r := range l.Replicas {
 			asked++
 			go func() {
-				status, err := askAt[Status](ctx, n, r.Admin, peekTimeout, pathStatus, nil)
+				status, err := askAt[Status](ctx, n, r.Admin, f.patience, pathStatus, nil)
 				answers <- answer{l, Answer[Status]{status, err}}
 			}()
 		}
@@ -146,9 +183,12 @@ func (f *finding) followLineups(ctx context.Context, n nodes, known []config.Lin
 	for range asked {
 		a := <-answers
 		f.hear(a.Value.Splits.GroupMap)
-		switch s := a.Value.Lineups; {
-		case a.Err != nil || s.Own != a.of.Number:
+		s := a.Value.Lineups
+		if a.Err != nil || s.Own != a.of.Number {
 			continue
+		}
+		f.hearMoves(s.Own, a.Value.Moves)
+		switch {
 		case s.Successor != nil && s.Successor.Number == latest.Number && s.Successor.Since == latest.Since:
 			known = known[len(known)-1:]
 		case s.Successor != nil && s.Successor.Number > s.Own:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -52,11 +53,11 @@ func (c Change) concernsEveryGroup() bool {
 }
 
 // withPlannedChild asks the replicas of the split that a cluster's file plans whether it has happened. Their parent may be down.
-func withPlannedChild(ctx context.Context, c config.Cluster, credential *pki.Credential) config.Cluster {
+func withPlannedChild(ctx context.Context, c config.Cluster, credential *pki.Credential, patience time.Duration) config.Cluster {
 	if c.Splitting == nil {
 		return c
 	}
-	var f finding
+	f := finding{patience: patience}
 	f.seek(ctx, c.AfterSplitting(), c.GroupCount(), credential)
 	return c.WithSplits(f.splits)
 }

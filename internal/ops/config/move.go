@@ -2,7 +2,9 @@ package config
 
 import (
 	"errors"
+	"fmt"
 	"maps"
+	"net"
 	"slices"
 )
 
@@ -41,6 +43,50 @@ func (c *Cluster) MoveReplica(place int, host string, rate Size, pending bool) e
 		return err
 	}
 	*c = next
+	return nil
+}
+
+// After returns a replica's addresses once it has moved.
+func (r ReplicaAddresses) After(move Residence) ReplicaAddresses {
+	if move.Since == 0 || checkDial("address", []string{move.Peer, move.Link, move.Admin}) != nil {
+		return r
+	}
+	if _, port, err := net.SplitHostPort(r.Metrics); err == nil && net.ParseIP(Host(move.Peer)).IsLoopback() {
+		r.Metrics = net.JoinHostPort(Host(move.Peer), port) // as in addressesOn
+	}
+	return ReplicaAddresses{move.Peer, move.Link, move.Admin, r.Metrics}
+}
+
+// WithMoves returns c with the moves of a group's replicas that were made from other copies of the folder. They are as Book.Moves gives them.
+func (c Cluster) WithMoves(group int, moves []Residence) Cluster {
+	for index, move := range moves[:min(len(moves), c.SizeOf(group))] {
+		place := c.Place(group, index)
+		if name := c.ReplicaName(place); move.Since > c.MovedAt[name] {
+			c.Replicas, c.Former = slices.Clone(c.Replicas), maps.Clone(c.Former)
+			c.Replicas[place], c.MovedAt = c.Replicas[place].After(move), merged(maps.Clone(c.MovedAt), map[string]uint64{name: move.Since})
+			delete(c.Former, name)
+		}
+	}
+	return c
+}
+
+// CheckArrival is Cluster.CheckMachine and Cluster.CheckSite for a primary, when a replica is about to take over at a peer address.
+// It goes by where the others are now, which a command cannot know while another operator's move is under way. sites is by host.
+func (b *Book) CheckArrival(index int, address string, sites map[string]string) error {
+	host, former, beside := Host(address), Host(b.Address(index, 0)), 0
+	for other := range b.Len() {
+		there := Host(b.Address(other, 0))
+		switch {
+		case other == index:
+		case sameMachine(there, host) && b.Residence(other).Since > 0:
+			return fmt.Errorf("%s has replica %d, and its loss would then cost the group two replicas; move this one elsewhere", host, other)
+		case sites[there] == sites[host]:
+			beside++
+		}
+	}
+	if site := sites[host]; site != "" && site != sites[former] && beside >= b.Len()/2 {
+		return fmt.Errorf("site %s already has %d of the group's %d replicas; move this one elsewhere", site, beside, b.Len())
+	}
 	return nil
 }
 

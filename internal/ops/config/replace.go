@@ -58,13 +58,18 @@ func (c *Cluster) remakeReplica(index int, host string, copyRate Size) (*pki.Cre
 		return nil, err
 	}
 	folder, old := next.replica(index), Replica{}
-	if load(filepath.Join(folder.Dir, NodeFile), &old) == nil {
-		if host == "" && old.Moved == nil {
+	found := load(filepath.Join(folder.Dir, NodeFile), &old) == nil
+	moved := host != "" || old.Moved != nil || c.MovedAt[c.ReplicaName(index)] != 0 // the last if another operator has moved it
+	if found {
+		if !moved {
 			return credential, nil
 		}
 		folder.DiskBudget, folder.FailureTimeout = old.DiskBudget, old.FailureTimeout
 	}
-	if host != "" || old.Moved != nil {
+	if moved {
+		if err := c.listEdgesIn(folder.Dir); err != nil {
+			return nil, err
+		}
 		at := next.Replicas[index]
 		folder.Moved = &Moved{Since: credential.Issued, Link: at.Link, Admin: at.Admin, CopyRate: copyRate}
 		next.MovedAt = map[string]uint64{}

@@ -16,7 +16,6 @@ type Forked struct {
 	Parent   int      `toml:"from_lineup"`
 	Peers    []string `toml:"from,multiline"`
 	CopyRate Size     `toml:"copy_rate"`
-	Edges    []string `toml:"edges,multiline,omitempty"` // that it tells where its lineup is
 }
 
 func (f *Forked) validate() error {
@@ -92,7 +91,7 @@ func (c Cluster) PlanLineup(group int, l Lineup, rate Size, running Running) (Cl
 }
 
 func (c Cluster) forkOf(parent int, l Lineup, rate Size) Forked {
-	return Forked{Since: l.Since, Parent: c.Lineup(parent).Number, Peers: c.peerAddresses(parent), CopyRate: rate, Edges: c.BinaryAddresses()}
+	return Forked{Since: l.Since, Parent: c.Lineup(parent).Number, Peers: c.peerAddresses(parent), CopyRate: rate}
 }
 
 // makeForkedFolders makes those of a group of the next cluster, whose replicas copy the log of one of c's.
@@ -110,7 +109,7 @@ func (c Cluster) makeForkedFolders(parent int, next Cluster, group int, forked F
 		if _, err := next.Renew(authority, next.ReplicaName(place)); err != nil {
 			return err
 		}
-		if err := errors.Join(next.emptyData(place), folder.Save()); err != nil {
+		if err := errors.Join(next.emptyData(place), c.listEdgesIn(folder.Dir), folder.Save()); err != nil {
 			return err
 		}
 		if _, err := next.FitReplacement(place, running.Budget(), running); err != nil {

@@ -182,8 +182,16 @@ func collect(rows []row, column, width int) ([]string, error) {
 	}
 	names := make([]string, len(rows))
 	var seen flat.Index // of names, from 1; a map takes several times as long for millions
+	seen.Reserve(len(rows))
 	seed := maphash.MakeSeed()
+	var hashes [32]uint64 // of the next names, so that their cache misses overlap
 	for i, r := range rows {
+		if i%len(hashes) == 0 {
+			for j, next := range rows[i:min(len(rows), i+len(hashes))] {
+				hashes[j] = maphash.String(seed, next.cell(column))
+			}
+			seen.Fetch(hashes[:])
+		}
 		if len(r.cells) > width {
 			return nil, fmt.Errorf("line %d has more columns than the heading", r.line)
 		}
@@ -194,7 +202,7 @@ func collect(rows []row, column, width int) ([]string, error) {
 		if err := pki.CheckName(name); err != nil {
 			return nil, fmt.Errorf("line %d: %w", r.line, err)
 		}
-		hash := maphash.String(seed, name)
+		hash := hashes[i%len(hashes)]
 		if first := seen.Find(hash, func(ref flat.Ref) bool { return names[ref-1] == name }); first != 0 {
 			return nil, fmt.Errorf("line %d repeats %q from line %d; two devices cannot share a name", r.line, name, rows[first-1].line)
 		}

@@ -61,6 +61,10 @@ func (b *bridge) cross() (*Holes, error) {
 
 // count reads every record that has not been released, and returns what is missing among them.
 func (b *bridge) count() ([]Loss, error) {
+	// A split's child keeps no record of another group's gateways. Those have offsets too, and would otherwise seem to be missing.
+	defer func(own *logread.Reader) { b.reader = own }(b.reader)
+	b.reader = b.state.NewReader(b.log)
+	b.reader.IncludeOthers()
 	tally, kept := newTally(b.state.RemainingThrough(b.end)), b.state.Keeping()
 	for _, p := range b.log.pieces {
 		if p.lost && p.last > kept.Through {

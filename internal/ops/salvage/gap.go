@@ -36,6 +36,15 @@ type Seam struct {
 	lacking []broker.Name
 	// settles, if not 0, is the lineup of a split's child for which the group has kept its log. A log with a hole cannot be kept.
 	settles vsr.Lineup
+	// callsOff, if not 0, is the lineup of a split that the survivor planned and did not make. Its replicas are of the old history.
+	callsOff vsr.Lineup
+}
+
+// confirms reports whether the new cluster's map has the split that a state plans, at a commit number.
+func (s Seam) confirms(state *broker.Broker, at wire.Commit) bool {
+	planned := state.Splits().Turn
+	want, made := planned.SplitOf(planned.Count()-1), s.Map.SplitOf(planned.Count()-1)
+	return made != nil && made.Parent == want.Parent && made.Lineup.Number == want.Lineup.Number && made.At == at
 }
 
 // names returns those that the successor should have, if it shares the log through a commit number.
@@ -109,6 +118,9 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, rev
 	}
 	if s.settles != 0 {
 		add(0, 1, broker.AppendSettle(make([]byte, vsr.HeaderSize), s.settles))
+	}
+	if s.callsOff != 0 {
+		add(0, 1, broker.AppendCallOff(make([]byte, vsr.HeaderSize), s.callsOff))
 	}
 	if s.Map.Version() > 0 {
 		add(0, 1, broker.AppendAdoptMap(make([]byte, vsr.HeaderSize), s.Group, s.Map))

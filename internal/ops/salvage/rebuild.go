@@ -65,7 +65,8 @@ func OpenRebuild(folder vfs.FS, id store.Identity, budget config.Size) (*Rebuild
 		err = r.disk.ReadCheckpoint(r.load)
 	}
 	if err == nil {
-		err = scan(r.disk, r.found.Checkpoint.Op+1, r.found.Head.Op, r.apply)
+		r.noteDate(&r.found.Checkpoint)
+		err = scan(r.disk, r.found.Checkpoint.Op+1, r.found.Head.Op, r.replay)
 	}
 	if err == nil && r.state.Lineage().History.ID == id.Cluster { // a crash has cut its seam short
 		err = ErrStartOver
@@ -74,6 +75,21 @@ func OpenRebuild(folder vfs.FS, id store.Identity, budget config.Size) (*Rebuild
 		return nil, errors.Join(err, r.disk.Close())
 	}
 	return r, nil
+}
+
+// replay applies entries that the folder already has. Not every entry has a date.
+func (r *Rebuild) replay(entries []vsr.Entry) error {
+	err := r.apply(entries)
+	for i := range entries {
+		r.noteDate(&entries[i].Header)
+	}
+	return err
+}
+
+func (r *Rebuild) noteDate(h *vsr.Header) {
+	if date, dated := r.state.Leads().Date(h); dated {
+		r.Through = date
+	}
 }
 
 func (r *Rebuild) load(state io.Reader) (err error) {
@@ -101,6 +117,9 @@ func (r *Rebuild) Ready() bool { return r.found.Meta.Keep > 0 && !r.Broken() }
 
 // Head returns the last entry.
 func (r *Rebuild) Head() vsr.Header { return r.found.Head }
+
+// Forks returns the map of groups that the log has, which is nil before the first split, and the highest lineup that it has planned.
+func (r *Rebuild) Forks() (*wire.Map, int) { return r.state.Splits().Map, int(r.state.Lineups().Given) }
 
 // Told returns how much of the register the log has.
 func (r *Rebuild) Told() config.RegisterMark { return config.RegisterMark(r.state.Stats().Register) }

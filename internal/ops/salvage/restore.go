@@ -12,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // A Restore makes a successor of a cluster from its backup.
@@ -21,6 +22,18 @@ type Restore struct {
 	Dir  string
 	// Place gives the successor its hosts, once it is known how many groups that has. It may change their size.
 	Place func(config.Cluster) (config.Cluster, error)
+	// OlderAuthority goes on in spite of CheckAuthority.
+	OlderAuthority bool
+}
+
+// CheckAuthority refuses a copy of a cluster's folder that is from before the cluster's last change of authority.
+// A successor that was made from it would shut out renewed gateways, or admit those of a retired authority.
+func CheckAuthority(folder config.Cluster, trusted []pki.Anchor) error {
+	authority, err := folder.Authority()
+	if err == nil && authority.Predates(trusted) {
+		return fmt.Errorf(`the backed-up cluster has a newer authority than %s; copy the newest authority/ there, or if that is lost, give "restore" or "promote" --older-authority`, folder.Dir)
+	}
+	return err
 }
 
 // Restored is what became of one group.
@@ -67,6 +80,9 @@ func (r Restore) survey(ctx context.Context, until time.Time, room int) (from so
 	}
 	if all.Cluster != r.Old.ID.String() {
 		return from, shape, nil, fmt.Errorf("the backup is of cluster %s, and %s is the folder of cluster %v", all.Cluster, r.Old.Dir, r.Old.ID)
+	}
+	if !r.OlderAuthority {
+		err = CheckAuthority(r.Old, all.Authorities)
 	}
 	facts := make([]backup.Facts, len(all.Groups))
 	for group := 0; group < len(facts) && err == nil; group++ {

@@ -58,6 +58,10 @@ type Report struct {
 	Unread []string `json:"folders_unread,omitempty"`
 	// Unreadable lists the survivor's files that could not be read whole.
 	Unreadable []Unreadable `json:"unreadable,omitempty"`
+	// SplitCalledOff says that the survivor's log planned a split, and did not show that it had happened.
+	SplitCalledOff bool `json:"split_called_off,omitempty"`
+	// BeforeSplit says that the group came from a split, and that its data ends before that.
+	BeforeSplit bool `json:"before_split,omitempty"`
 	// Holes is set if entries were missing between Floor and Through.
 	Holes *Holes `json:"holes,omitempty"`
 
@@ -75,6 +79,7 @@ func Run(old config.Cluster, index int, data, dir string, replace bool) (success
 	if _, err := os.Stat(data); err != nil {
 		return successor, report, err
 	}
+	old.Splitting = nil // its folders are of the old cluster
 	from, err := newSource(old, nil)
 	if err != nil {
 		return successor, report, err

@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -38,7 +39,7 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 			return Report{}, err
 		}
 	}
-	shared, last, err := copyLog(source, found, target, state)
+	shared, last, err := copyLog(source, found, target, state, seam)
 	if err != nil {
 		return Report{}, err
 	}
@@ -51,7 +52,7 @@ func Transplant(source *store.Store, found vsr.Recovered, target *store.Store, s
 func graft(source *store.Store, found vsr.Recovered, target *store.Store, state *broker.Broker, seam Seam) (Report, error) {
 	base, shared := found.Checkpoint.Op, seam.shared
 	if later := state.Splits().Map; later.Version() > seam.Map.Version() {
-		return Report{}, fmt.Errorf("the data is of a cluster of %d groups; use a newer %s", later.Count(), config.ClusterFile)
+		return Report{}, LaterMapError{later}
 	}
 	// A log that ends at a split's last shared number may be either side's, since a child's first entry has no number.
 	if own, last := state.Splits(), found.Head.Last; own.Map != nil && own.Group != seam.Map.Writer(seam.Group, last) && own.Group != seam.Map.Writer(seam.Group, last+1) {
@@ -91,6 +92,8 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 	crosses := hole > 0 && above.last > state.Spent() // a replica need not keep an entry that only skips numbers
 	if lineups := state.Lineups(); crosses && lineups.Branched() {
 		seam.settles = lineups.Next.Number
+	} else if lineups.Next.Splits && !lineups.Branched() && state.Splits().Map.Version() == seam.Map.Version() {
+		seam.callsOff = lineups.Next.Number
 	}
 	due, later := seam.due(found.Head, state.Lead())
 	added := seam.entries(found.Head, replica.SkipInSalvage(found.Head, seam.clock(found.Head, state.Lead()), state.Timing().Skipped, seam.Random), state.Lead(), due)
@@ -118,8 +121,9 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		}
 		head = bridge.head
 	}
-	limits := state.Stats().Limits
+	limits, born := state.Stats().Limits, seam.Map.SplitOf(seam.Group)
 	return Report{
+		SplitCalledOff: seam.callsOff != 0, BeforeSplit: born != nil && found.Head.Last < born.At,
 		EarlierThrough: seam.earlierThrough(skips, uint64(shared)), Began: uint64(skips[len(skips)-1].To),
 		Floor: uint64(stats.Floor), Through: uint64(shared), Last: uint64(found.Head.Last), Shared: state.Views().Place(shared),
 		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
@@ -133,12 +137,15 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 //
 // The survivor does not know whether its last entries were committed. They may have been acknowledged, so they are
 // kept. A later primary may also have given their numbers to other records, so the histories share only those before.
-func copyLog(source *store.Store, found vsr.Recovered, target *store.Store, state *broker.Broker) (shared wire.Commit, last vsr.Header, err error) {
+// A split among them is kept only if the new cluster's map confirms it, since it would give gateways to a group that may never have begun.
+func copyLog(source *store.Store, found vsr.Recovered, target *store.Store, state *broker.Broker, seam Seam) (shared wire.Commit, last vsr.Header, err error) {
 	shared, last = found.Checkpoint.Last, found.Checkpoint
 	err = scan(source, found.Checkpoint.Op+1, found.Head.Op, func(entries []vsr.Entry) error {
+		var ended error
 		for i, e := range entries {
-			if e.View.Lineup() < state.Lineups().Current.Number { // it follows a fork, and nobody has applied it
-				entries = entries[:i]
+			followsFork := e.View.Lineup() < state.Lineups().Current.Number // so nobody has applied it
+			if followsFork || e.Op > found.Head.Commit && state.WouldSplit(&e) && !seam.confirms(state, e.Last) {
+				entries, ended = entries[:i], errLogEnds
 				break
 			}
 			if state.Apply(e, nil); e.Op <= found.Head.Commit {
@@ -147,11 +154,24 @@ func copyLog(source *store.Store, found vsr.Recovered, target *store.Store, stat
 			last = e.Header
 		}
 		if len(entries) == 0 {
-			return nil
+			return ended
 		}
-		return target.Append(entries)
+		return cmp.Or(target.Append(entries), ended)
 	})
+	if errors.Is(err, errLogEnds) {
+		err = nil
+	}
 	return shared, last, err
+}
+
+// errLogEnds stops copyLog's scan.
+var errLogEnds = errors.New("no later entry is wanted")
+
+// A LaterMapError says that the data has a committed split, which the cluster's folder and its running nodes do not know of.
+type LaterMapError struct{ Map *wire.Map }
+
+func (e LaterMapError) Error() string {
+	return fmt.Sprintf("the data is of a cluster that has been split into %d groups", e.Map.Count())
 }
 
 // A laterLineupError says that the data is of a later lineup than the cluster's folder knows of. A log never returns

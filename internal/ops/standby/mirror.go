@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,7 +52,8 @@ type mirror struct {
 	rebuild *salvage.Rebuild // nil while the data folder is closed
 	groups  config.GroupMap  // see Standing
 	lineup  int
-	facts   int // the number of those that it has saved
+	quiet   time.Time // the newest Chain.Quiet whose entries it has
+	facts   int       // the number of those that it has saved
 	names   past.Names
 	revoked *blocklist.List
 }
@@ -124,10 +126,13 @@ func (m *mirror) round(ctx context.Context, last vsr.Op) {
 }
 
 func (m *mirror) publish(trouble string, interrupted bool) {
-	s := Standing{Trouble: trouble, Interrupted: interrupted, Grafted: m.mark.Grafted, Ready: m.mark.Grafted != nil, Names: m.names.Bytes()}
+	s := Standing{Trouble: trouble, Interrupted: interrupted, Grafted: m.mark.Grafted, Ready: m.mark.Grafted != nil, Names: m.names.Bytes(), Authorities: m.mark.Authorities}
 	s.Map, s.Lineup, s.Outgrown, s.Incomplete = m.groups, m.lineup, m.outgrown(), m.groups.Count() > m.mark.Groups
 	if r := m.rebuild; r != nil && r.Ready() {
 		s.Ready, s.Through, s.Head, s.Told = true, r.Through, r.Head(), r.Told()
+		if m.quiet.After(s.Through) {
+			s.Through = m.quiet
+		}
 	}
 	m.standing.Store(&s)
 }
@@ -140,6 +145,9 @@ func (m *mirror) identity() store.Identity {
 func (m *mirror) open() (err error) {
 	if m.rebuild == nil {
 		m.rebuild, err = salvage.OpenRebuild(vfs.OS(m.config.DataDir()), m.identity(), m.config.DiskBudget)
+		if err == nil {
+			err = m.recallGroups()
+		}
 		m.publish(m.standing.Load().Trouble, false)
 	}
 	if err != nil || m.archive != nil {
@@ -151,6 +159,15 @@ func (m *mirror) open() (err error) {
 	}
 	if err == nil {
 		m.archive = archive
+	}
+	return err
+}
+
+// recallGroups notes the splits that the replica's own log has, since the store may be out of reach.
+func (m *mirror) recallGroups() (err error) {
+	if groups, lineup := m.rebuild.Forks(); groups.Version() > len(m.groups.Splits) {
+		m.lineup = max(m.lineup, lineup)
+		m.groups, err = config.GroupMapOf(groups)
 	}
 	return err
 }
@@ -167,7 +184,7 @@ func (m *mirror) advance(ctx context.Context, last vsr.Op) error {
 	if all.Cluster != m.mark.Parent {
 		return fmt.Errorf("%v now has a backup of another cluster", m.archive.Store)
 	}
-	if err := m.learnGroups(all); err != nil {
+	if err := errors.Join(m.learnGroups(all), m.learnAuthorities(all)); err != nil {
 		return err
 	}
 	if err := m.saveFacts(ctx, all, group); err != nil {
@@ -177,8 +194,14 @@ func (m *mirror) advance(ctx context.Context, last vsr.Op) error {
 	if err != nil {
 		return err
 	}
-	if err := m.rebuild.Advance(ctx, m.archive, plan, last); err != nil || m.mark.History == plan.Chain.History {
+	if err := m.rebuild.Advance(ctx, m.archive, plan, last); err != nil {
 		return err
+	}
+	if m.rebuild.Head().Sum == plan.Chain.HeadSum {
+		m.quiet = plan.Chain.Quiet
+	}
+	if m.mark.History == plan.Chain.History {
+		return nil
 	}
 	m.mark.History = plan.Chain.History
 	return m.mark.save(m.config.Dir)
@@ -199,6 +222,14 @@ func (m *mirror) learnGroups(all *catalog.Catalog) (err error) {
 		err = m.mark.save(m.config.Dir)
 	}
 	return err
+}
+
+func (m *mirror) learnAuthorities(all *catalog.Catalog) error {
+	if slices.Equal(m.mark.Authorities, all.Authorities) {
+		return nil
+	}
+	m.mark.Authorities = all.Authorities
+	return m.mark.save(m.config.Dir)
 }
 
 // plan returns what to copy. A split's child follows its parent up to the split, until the backup has a copy of its own.

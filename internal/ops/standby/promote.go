@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -37,6 +38,8 @@ type Cluster struct {
 	Nodes []*Node
 	// Troubles are what Promote went on in spite of.
 	Troubles []error
+	// OlderAuthority has Promote go on in spite of CheckAuthority.
+	OlderAuthority bool
 }
 
 // A Node is one of them, with its last answer.
@@ -48,7 +51,7 @@ type Node struct {
 	// Untold says, after Promote, that no order to start can have reached it.
 	Untold bool `json:"-"`
 
-	remote remote
+	remotes []remote // one for each credential that it may accept
 }
 
 // A decision is how a promotion ends.
@@ -68,11 +71,19 @@ func Open(folder config.Cluster) (c *Cluster, err error) {
 	if err = errors.Join(err, loading); err != nil {
 		return nil, err
 	}
+	credentials := []*pki.Credential{operator}
+	if renewed, err := folder.Admin(); err == nil && c.mark.Decided != nil {
+		credentials = append(credentials, renewed) // a promoted node may trust only a newer authority
+	}
 	add := func(name, address string, role pki.Role) {
-		transport := &http.Transport{
-			TLSClientConfig: operator.ClientTLS(role), DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout, DisableKeepAlives: true,
+		n := &Node{Name: name}
+		for _, credential := range credentials {
+			transport := &http.Transport{
+				TLSClientConfig: credential.ClientTLS(role), DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout, DisableKeepAlives: true,
+			}
+			n.remotes = append(n.remotes, remote{address, &http.Client{Transport: transport}})
 		}
-		c.Nodes = append(c.Nodes, &Node{Name: name, remote: remote{address, &http.Client{Transport: transport}}})
+		c.Nodes = append(c.Nodes, n)
 	}
 	for place, r := range folder.Replicas {
 		add(folder.ReplicaName(place), r.Admin, pki.RoleReplica)
@@ -102,7 +113,12 @@ func askAll(ctx context.Context, nodes []*Node, path string, order func(*Node) a
 	for _, n := range nodes {
 		asking.Go(func() {
 			var err error
-			n.Standing, err = n.remote.ask(ctx, path, order(n))
+			for _, r := range n.remotes {
+				n.Standing, err = r.ask(ctx, path, order(n))
+				if _, untrusted := errors.AsType[x509.UnknownAuthorityError](err); !untrusted {
+					break
+				}
+			}
 			n.Promoted, n.Error = errors.Is(err, errStarted) || err == nil && path == pathStart, ""
 			if err != nil && !n.Promoted {
 				n.Error = err.Error()
@@ -126,7 +142,7 @@ func waiting(n *Node) bool { return n.Error == "" && !n.Promoted }
 func (c *Cluster) Parent(dir string) (parent config.Cluster, err error) {
 	choices := []string{dir}
 	if dir == "" {
-		choices = []string{c.mark.Origin, filepath.Join(c.folder.Dir, parentFolder)}
+		choices = []string{c.mark.Origin, c.ParentCopy()}
 	}
 	for _, dir := range choices {
 		if parent, err = config.LoadCluster(dir); err == nil && parent.ID.String() != c.mark.Parent {
@@ -139,6 +155,15 @@ func (c *Cluster) Parent(dir string) (parent config.Cluster, err error) {
 		}
 	}
 	return parent, err
+}
+
+// ParentCopy returns where the standby keeps its copy of the old cluster's folder.
+func (c *Cluster) ParentCopy() string { return filepath.Join(c.folder.Dir, parentFolder) }
+
+// CheckAuthority is salvage.CheckAuthority, by what the replicas last said.
+func (c *Cluster) CheckAuthority(parent config.Cluster) error {
+	newest := slices.MaxFunc(c.Nodes, func(a, b *Node) int { return a.Through.Compare(b.Through) })
+	return salvage.CheckAuthority(parent, newest.Authorities)
 }
 
 // Promote has every node that answers start as an ordinary one. It may be repeated, for
@@ -203,6 +228,9 @@ func (c *Cluster) hold(ctx context.Context) {
 // decide has the replicas add the seam, and saves the outcome.
 func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace bool) error {
 	if err := c.Lacking(); err != nil {
+		return fmt.Errorf("nothing was promoted: %w", err)
+	}
+	if err := c.CheckAuthority(parent); err != nil && !c.OlderAuthority {
 		return fmt.Errorf("nothing was promoted: %w", err)
 	}
 	leaders, facts := make([]*Node, c.folder.GroupCount()), make([]backup.Facts, c.folder.GroupCount())
@@ -274,11 +302,19 @@ func (c *Cluster) graft(ctx context.Context, promotion salvage.Promotion, group 
 		}
 		return Graft{}, nil, fmt.Errorf("no node was started, so this may be run again:\n%w", err)
 	}
-	graft := *done[0].Grafted
+	graft := *slices.MinFunc(done, func(a, b *Node) int { return a.Grafted.damage() - b.Grafted.damage() }).Grafted
 	graft.Unheld, graft.Unread = found.Unheld, found.Unread
 	lacking := those(replicas, func(n *Node) bool { return n.Grafted == nil || n.Grafted.SeamHead != graft.SeamHead })
 	for _, n := range lacking[:max(0, c.folder.SizeOf(group)/2+1-len(replicas)+len(lacking))] {
 		needed = append(needed, n.Name)
 	}
 	return graft, needed, nil
+}
+
+// damage ranks the logs that have a seam, of which only one is kept.
+func (g *Graft) damage() int {
+	if g.Holes == nil {
+		return 0
+	}
+	return 1 + len(g.Holes.Lost)
 }

@@ -44,6 +44,8 @@ type mark struct {
 
 	// History is that of the log which a replica has copied.
 	History config.ID `json:"history,omitzero"`
+	// Authorities are those that the old cluster last trusted.
+	Authorities []pki.Anchor `json:"authorities,omitempty"`
 	// Grafted is set in a replica's folder once its log has the seam.
 	Grafted *Graft `json:"grafted,omitempty"`
 	// Decided is set in the cluster's folder before any node is started. A promotion never goes back on it.
@@ -68,7 +70,7 @@ func (g Graft) restored() salvage.Restored {
 type Standing struct {
 	// Ready says that it could be promoted. An edge always could.
 	Ready   bool      `json:"ready"`
-	Through time.Time `json:"through,omitzero"` // the time of a replica's last entry
+	Through time.Time `json:"through,omitzero"` // a replica has all that was committed by then
 	Trouble string    `json:"trouble,omitempty"`
 	// Outgrown says that the old cluster has had so many lineups that this standby cannot replace it.
 	Outgrown bool   `json:"outgrown,omitempty"`
@@ -77,6 +79,8 @@ type Standing struct {
 	// Map and Lineup are the old cluster's groups and its highest lineup, by the backup. The map is zero until the first split.
 	Map    config.GroupMap `json:"-"`
 	Lineup int             `json:"-"`
+	// Authorities are those that the old cluster trusts.
+	Authorities []pki.Anchor `json:"-"`
 	// Incomplete says that the standby has fewer groups than that, as far as this replica has been told.
 	Incomplete bool `json:"-"`
 

@@ -91,15 +91,17 @@ func (w *Writer) Welcome(b []byte, m *Welcome) []byte {
 }
 
 // returnCodes are the refusals of a CONNECT in MQTT 3.1.1. It has none for a malformed packet.
-var returnCodes = map[Reason]byte{BadVersion: 1, BadClient: 2, Unavailable: 3, Busy: 3, OverQuota: 3, BadPassword: 4, NotAuthorized: 5, Unsupported: 5, BadTopic: 5}
+var returnCodes = map[Reason]byte{BadVersion: 1, BadClient: 2, OverQuota: 3, BadPassword: 4, NotAuthorized: 5, Unsupported: 5, BadTopic: 5}
 
-// Refuse appends a CONNACK that refuses, if the version has one for the reason.
+// Refuse appends a CONNACK that refuses, if the version has one for the reason. It appends none for trouble that will
+// pass: MQTT.js and Mosquitto's clients give up for good at any refusal, but try again if the connection only closes.
 func (w *Writer) Refuse(b []byte, err *Error) []byte {
-	code := byte(err.Reason.in(ConnAck))
+	reason := err.Reason.in(ConnAck)
+	code := byte(reason)
 	if w.Version != V5 {
-		code = returnCodes[Reason(code)]
+		code = returnCodes[reason]
 	}
-	if code == 0 {
+	if code == 0 || reason == Unavailable || reason == Busy {
 		return b
 	}
 	return AppendPacket(b, byte(ConnAck<<4), w.appendProperties([]byte{0, code}, w.explain(err.Text)))

@@ -27,18 +27,20 @@ func TestNoPacketHasAReasonThatTheStandardForbidsInIt(t *testing.T) {
 		"DISCONNECT": {func(r Reason) []byte { return w.Disconnect(nil, &Error{Reason: r}) }, 2, "80 81 82 83 87 89 8b 8d 8e 8f 90 93 94 95 96 97 98 99 9a 9b 9c 9d 9e 9f a0 a1 a2"},
 	} {
 		for r := Reason(0x80); r != 0; r++ {
-			if sent := c.write(r)[c.at]; bytes.IndexByte(unhex(c.refusals), sent) < 0 {
-				t.Errorf("for %#x a %s has %#x", r, name, sent)
+			if sent := c.write(r); (len(sent) > 0 || name != "CONNACK") && bytes.IndexByte(unhex(c.refusals), sent[c.at]) < 0 {
+				t.Errorf("for %#x a %s has %#x", r, name, sent[c.at])
 				break
 			}
 		}
 	}
 }
 
-func TestAClientThatWaitsAtAnEdgeThatStopsIsToldToTryAgain(t *testing.T) {
-	for version, want := range map[Version]string{V5: "20 03 00 88 00", V311: "20 02 00 03"} {
-		if got := (&Writer{Version: version}).Refuse(nil, &Error{Reason: ShuttingDown}); !bytes.Equal(got, unhex(want)) {
-			t.Errorf("version %d gets %x", version, got)
+func TestAClientThatShouldTryAgainGetsNoConnAck(t *testing.T) {
+	for _, version := range []Version{V5, V311} {
+		for reason, final := range map[Reason]bool{ShuttingDown: false, Unavailable: false, Busy: false, TakenOver: false, NotAuthorized: true, OverQuota: true} {
+			if got := (&Writer{Version: version}).Refuse(nil, &Error{Reason: reason}); len(got) > 0 != final {
+				t.Errorf("for %#x version %d gets %x", reason, version, got)
+			}
 		}
 	}
 }

@@ -139,3 +139,21 @@ func FuzzParseDuringARotation(f *testing.F) {
 		}
 	})
 }
+
+func TestACopyOfAnAuthorityPredatesOnlyALaterSetOfTrustedOnes(t *testing.T) {
+	stages := stagesOf(t)
+	old, set := PinOf(stages[0].signers[0].cert), []int{0, 1, 1, 1, 2}
+	for _, a := range stages {
+		if cert := a.signers[0].cert; PinOf(cert) == old {
+			cert.NotBefore = cert.NotBefore.Add(-time.Hour)
+		}
+	}
+	for i, copied := range stages {
+		for j, cluster := range stages {
+			trusted := issue(t, cluster, Identity{Name: "replica-0", Role: RoleReplica}).Anchors()
+			if got := copied.Predates(trusted); got != (set[i] < set[j]) {
+				t.Errorf("a copy of stage %d, and a cluster at stage %d: %v", i, j, got)
+			}
+		}
+	}
+}

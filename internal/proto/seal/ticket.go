@@ -40,6 +40,7 @@ func (ring *Ring) Issue(now uint32, h *Holder, keys *Keys, random Random) (ticke
 		under = &k.ticketKey
 	}
 	b, plain := appendNonce(le.AppendUint32(append(make([]byte, 0, 2*minTicket+len(h.Name)), ring.Cluster[:]...), under.id), random)
+	b[plain-1] = classByte(h.Priority, b[plain-1])
 	b = le.AppendUint32(le.AppendUint64(append(b, keys[:]...), h.Issued), h.Expires)
 	b = wire.AppendText(append(b, wire.Flag(h.Priority, 1)|wire.Flag(h.Format5, 2)|wire.Flag(len(h.Follow) > 0, 4)), h.Name)
 	if len(h.Follow) > 0 {

@@ -15,19 +15,21 @@ const (
 
 // A KafkaDoor is where one edge serves Kafka clients.
 //
-//	| edge 4 | port 2 | host length 1 | host |
+//	| edge 4 | reaches 8 | port 2 | host length 1 | host |
 type KafkaDoor struct {
 	Edge int32
 	Port uint16
 	Host string
+	// Reaches has a bit for each group whose primary the edge has just heard from.
+	Reaches uint64
 }
 
 func (d KafkaDoor) append(b []byte) []byte {
-	return AppendText(le.AppendUint16(le.AppendUint32(b, uint32(d.Edge)), d.Port), d.Host)
+	return AppendText(le.AppendUint16(le.AppendUint64(le.AppendUint32(b, uint32(d.Edge)), d.Reaches), d.Port), d.Host)
 }
 
 func (c *Cursor) kafkaDoor() KafkaDoor {
-	return KafkaDoor{Edge: int32(c.U32()), Port: c.U16(), Host: string(c.Text())}
+	return KafkaDoor{Edge: int32(c.U32()), Reaches: c.U64(), Port: c.U16(), Host: string(c.Text())}
 }
 
 // A KafkaTopic is the name under which Kafka clients read a prefix. Each share of each group is a partition.

@@ -20,30 +20,37 @@ const MaxListen = 12 * time.Hour
 // A Listen asks an edge to say when a prefix has a record above a commit number. The edge answers with News
 // at once. If that reports no such record, it keeps the registration, and sends News again when the registration ends.
 //
-//	| id 4 | after 8 | seconds 2 | prefix length 1 | prefix |
+//	| id 4 | after 8 | seconds 2 | prefix length 1 | prefix | [1, if quiet] |
 type Listen struct {
 	ID      uint32 // it replaces the credential's earlier registration with this ID
 	After   Commit
 	Seconds uint16 // how long the registration lasts
 	Prefix  []byte
+	// Quiet asks for no first News if the edge keeps the registration. It is for answering a wake-up, which the edge repeats if the Listen is lost.
+	Quiet bool
 }
 
 // Append appends the frame.
 func (m *Listen) Append(b []byte) []byte {
 	out := AppendU64(le.AppendUint32(Begin(b, TypeListen), m.ID), m.After)
-	return End(AppendText(le.AppendUint16(out, m.Seconds), m.Prefix), len(b))
+	out = AppendText(le.AppendUint16(out, m.Seconds), m.Prefix)
+	if m.Quiet {
+		out = append(out, 1)
+	}
+	return End(out, len(b))
 }
 
 // Decode reads a body.
 func (m *Listen) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = Listen{ID: c.U32(), After: c.Commit(), Seconds: c.U16(), Prefix: c.Text()}
+	m.Quiet = c.Len() > 0 && c.U8()&1 != 0
 	return c.Finish("listen")
 }
 
 // News answers a Listen. It is only a reason to read, and never moves a reader's place.
 //
-//	| result 1 | flags 1: registered 1, seen 2 | newest 8 |
+//	| result 1 | flags 1: registered 1, seen 2, repeated 4 | newest 8 |
 type News struct {
 	// Result is OK, RetryLater (another edge may do better), Refused (the edge cannot watch the prefix) or Forbidden.
 	Result Result
@@ -53,11 +60,13 @@ type News struct {
 	// Seen says that it saw a record with that number. Otherwise it has only been watching since then.
 	Newest Commit
 	Seen   bool
+	// Repeated says that the edge has sent this wake-up before, and may not do so again soon.
+	Repeated bool
 }
 
 // Append appends the frame.
 func (m *News) Append(b []byte) []byte {
-	out := append(Begin(b, TypeNews), byte(m.Result), Flag(m.Registered, 1)|Flag(m.Seen, 2))
+	out := append(Begin(b, TypeNews), byte(m.Result), Flag(m.Registered, 1)|Flag(m.Seen, 2)|Flag(m.Repeated, 4))
 	return End(AppendU64(out, m.Newest), len(b))
 }
 
@@ -65,7 +74,7 @@ func (m *News) Append(b []byte) []byte {
 func (m *News) Decode(body []byte) error {
 	c := NewCursor(body)
 	result, flags := Result(c.U8()), c.U8()
-	*m = News{Result: result, Registered: flags&1 != 0, Seen: flags&2 != 0, Newest: c.Commit()}
+	*m = News{Result: result, Registered: flags&1 != 0, Seen: flags&2 != 0, Repeated: flags&4 != 0, Newest: c.Commit()}
 	return c.Finish("news")
 }
 

@@ -11,7 +11,7 @@ func FuzzListening(f *testing.F) {
 		Message
 		Decode([]byte) error
 	}
-	for _, m := range []Message{&Listen{1, 2, 3, []byte("a/")}, &News{OK, true, 7, true}, &Collect{Fetch{Limit: 1, View: 3, Prefix: []byte("a/")}, 200}} {
+	for _, m := range []Message{&Listen{1, 2, 3, []byte("a/"), true}, &News{OK, true, 7, true, true}, &Collect{Fetch{Limit: 1, View: 3, Prefix: []byte("a/")}, 200}} {
 		f.Add(Frame(m.Append(nil)).Body())
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

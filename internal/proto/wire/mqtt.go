@@ -291,11 +291,14 @@ func (c *Cursor) subscriptions() (list []MQTTSubscription) {
 
 // An MQTTOutgoing is the packet id under which a record is delivered at QoS 2. A list of them is
 //
-//	| count 1 | (id 2 | group 1 | commit less the one before, a varint)... |
+//	| count 1 | (id 2 | group 1 | commit less the one before | filter)... |
+//
+// The last two are varints.
 type MQTTOutgoing struct {
 	ID     uint16
 	Group  uint8 // that wrote the record
 	Commit Commit
+	Filter uint64 // the MQTTFilterHash of a subscription that gets its own copy, or 0
 }
 
 func appendOutgoing(b []byte, list []MQTTOutgoing) []byte {
@@ -303,6 +306,7 @@ func appendOutgoing(b []byte, list []MQTTOutgoing) []byte {
 	var last Commit
 	for _, o := range list {
 		b, last = binary.AppendUvarint(append(le.AppendUint16(b, o.ID), o.Group), uint64(o.Commit-last)), o.Commit
+		b = binary.AppendUvarint(b, o.Filter)
 	}
 	return b
 }
@@ -310,7 +314,7 @@ func appendOutgoing(b []byte, list []MQTTOutgoing) []byte {
 func (c *Cursor) outgoing() (list []MQTTOutgoing) {
 	var o MQTTOutgoing
 	for range c.U8() {
-		o = MQTTOutgoing{c.U16(), c.U8(), o.Commit + Commit(c.Varint())}
+		o = MQTTOutgoing{c.U16(), c.U8(), o.Commit + Commit(c.Varint()), c.Varint()}
 		list = append(list, o)
 	}
 	return list

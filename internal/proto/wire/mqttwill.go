@@ -17,10 +17,12 @@ const KindMQTTLease Kind = 21
 const (
 	// MQTTLeaseTime is how long an edge's lease lasts after a renewal or a CONNECT.
 	MQTTLeaseTime = 15 * time.Second
+	// MQTTRenewEvery is how often an edge renews it.
+	MQTTRenewEvery = 2 * time.Second
 	// MaxMQTTWill bounds a will's topic, headers and payload together.
 	MaxMQTTWill = 8 << 10
-	// MaxMQTTEnded bounds MQTTRenewal.Ended.
-	MaxMQTTEnded = 256
+	// MaxMQTTEnded bounds MQTTRenewal.Ended. A full disk has room only for small commands.
+	MaxMQTTEnded, MaxMQTTEndedWhenFull = 256, 8
 	// MQTTWillRequest is the request number of a will's record. It is above
 	// those of the connection's messages, and the highest that JSON carries exactly.
 	MQTTWillRequest RequestNum = 1<<53 - 1
@@ -28,9 +30,10 @@ const (
 
 // An MQTTWill is the message to store if a connection ends without a goodbye. Numbers without a size are varints.
 //
-//	| issued 8 | delay | lasts | topic length 1 | topic | headers length | headers | payload |
+//	| issued 8 | anonymous 1 | delay | lasts | topic length 1 | topic | headers length | headers | payload |
 type MQTTWill struct {
 	Issued         uint64 // when the client's certificate was, in Unix nanoseconds
+	Anonymous      bool   // the client gave no identifier, so it is assigned another at each CONNECT
 	Delay          uint32 // seconds
 	Lasts          uint64 // the milliseconds from its storing to its expiry, or 0 if it has none
 	Topic, Payload []byte
@@ -39,14 +42,14 @@ type MQTTWill struct {
 
 // Append appends it.
 func (m *MQTTWill) Append(b []byte) []byte {
-	b = binary.AppendUvarint(binary.AppendUvarint(le.AppendUint64(b, m.Issued), uint64(m.Delay)), m.Lasts)
+	b = binary.AppendUvarint(binary.AppendUvarint(append(le.AppendUint64(b, m.Issued), Flag(m.Anonymous, 1)), uint64(m.Delay)), m.Lasts)
 	return append(appendCounted(AppendText(b, m.Topic), m.Headers), m.Payload...)
 }
 
 // Decode reads it, and then aliases its argument.
 func (m *MQTTWill) Decode(b []byte) error {
 	c := NewCursor(b)
-	*m = MQTTWill{Issued: c.U64(), Delay: uint32(c.Varint()), Lasts: c.Varint(), Topic: c.Text(), Headers: c.counted(), Payload: c.Rest()}
+	*m = MQTTWill{Issued: c.U64(), Anonymous: c.U8() != 0, Delay: uint32(c.Varint()), Lasts: c.Varint(), Topic: c.Text(), Headers: c.counted(), Payload: c.Rest()}
 	if size := len(m.Topic) + len(m.Headers) + len(m.Payload); size > MaxMQTTWill {
 		return fmt.Errorf("%w: a will of %d bytes, and the limit is %d", ErrTooLarge, size, MaxMQTTWill)
 	}
@@ -61,13 +64,16 @@ func (c *Cursor) counted() []byte { return c.headers(c.Varint()) }
 
 // An MQTTRenewal is what an edge tells a group about its watched connections.
 //
-//	| lease 8 | flags 1: resigns 1, asks 2 | ended connections |
+//	| lease 8 | flags 1: resigns 1, asks 2, calls 4 | ended connections |
 //	ended: | name length 1 | name | client 8 | nonce 16 | expiry 4 | goodbye 1 | gateway 1 |
 type MQTTRenewal struct {
 	Lease   uint64 // a random number that names this run of the edge, or 0 to renew nothing
 	Resigns bool   // the lease ends now
 	Asks    bool   // the edge offers to store wills that are due
-	Ended   []MQTTEnded
+	// Calls says that the disk is full, so that this may be answered without the log. Such an Answer has the result RetryLater.
+	// Its MQTT part is an MQTTRenewal whose Ended are the members of shared subscriptions at edges that have stopped calling.
+	Calls bool
+	Ended []MQTTEnded
 }
 
 // An MQTTEnded is a connection that has ended, though its last command may not have been logged.
@@ -82,7 +88,7 @@ type MQTTEnded struct {
 
 // Append appends it.
 func (m *MQTTRenewal) Append(b []byte) []byte {
-	b = append(le.AppendUint64(b, m.Lease), Flag(m.Resigns, 1)|Flag(m.Asks, 2))
+	b = append(le.AppendUint64(b, m.Lease), Flag(m.Resigns, 1)|Flag(m.Asks, 2)|Flag(m.Calls, 4))
 	for _, e := range m.Ended {
 		b = append(le.AppendUint64(AppendText(b, e.Name), e.Client), e.Nonce[:]...)
 		b = append(le.AppendUint32(b, e.Expiry), Flag(e.Goodbye, 1), Flag(e.Gateway, 1))
@@ -94,7 +100,7 @@ func (m *MQTTRenewal) Append(b []byte) []byte {
 func (m *MQTTRenewal) Decode(b []byte) error {
 	c := NewCursor(b)
 	lease, flags := c.U64(), c.U8()
-	*m = MQTTRenewal{Lease: lease, Resigns: flags&1 != 0, Asks: flags&2 != 0}
+	*m = MQTTRenewal{Lease: lease, Resigns: flags&1 != 0, Asks: flags&2 != 0, Calls: flags&4 != 0}
 	for c.Len() > 0 && !c.Short() && len(m.Ended) < MaxMQTTEnded {
 		m.Ended = append(m.Ended, MQTTEnded{string(c.Text()), c.U64(), c.ID(), c.U32(), c.U8() != 0, c.U8() != 0})
 	}

@@ -19,6 +19,7 @@ type Outcome struct {
 	LastTag    *wire.LastTag     // if the submit asks for it and was logged
 	Requests   []session.Answer  // for its writes, as far as they were decided
 	RefusedFor time.Duration     // see wire.AnswerTail
+	Waited     time.Duration     // likewise
 }
 
 // A Writer appends answers. The zero Writer is ready.
@@ -63,8 +64,9 @@ func (w *Writer) Submit(dst []byte, table *session.Table, key *wire.Key, s *wire
 	case session.Full:
 		a.Result, a.RetryAfter = wire.RetryLater, milliseconds(min(admission.RetryAfter, spread(&s.Nonce)))
 		a.Pressure = s.Tenure != wire.Lease // it may not yield, and has to wait for a lease
+		a.Waited = whole(o.Waited, time.Millisecond)
 	default:
-		a.Result = wire.Invalid
+		a.Result, a.RefusedFor = wire.Invalid, whole(o.RefusedFor, time.Millisecond)
 	}
 	a.Voucher = whole(o.Admission.Voucher, time.Second)
 	if o.LastTag != nil && a.Result == wire.Registered {
@@ -118,8 +120,14 @@ func Barrier(dst []byte, commit wire.Commit, expiryClock uint64) []byte {
 // Later appends retry_later for a command that was not decided. For a close, s
 // has only its Session, and for a barrier nothing.
 func Later(dst []byte, key *wire.Key, s *wire.Submit, commit wire.Commit) []byte {
+	return AwaitsLease(dst, key, s, commit, 0)
+}
+
+// AwaitsLease is Later for the probe of a registration that has waited so long for a lease.
+func AwaitsLease(dst []byte, key *wire.Key, s *wire.Submit, commit wire.Commit, waited time.Duration) []byte {
 	return (&wire.Answer{
 		Result: wire.RetryLater, RetryAfter: milliseconds(spread(key)), Session: s.Session, Commit: commit, Nonce: s.Nonce, First: s.First,
+		AnswerTail: wire.AnswerTail{Waited: whole(waited, time.Millisecond)},
 	}).Append(dst)
 }
 

@@ -74,7 +74,7 @@ func (b *Broker) advanceConsumer(ref flat.Ref, to wire.Place) {
 	}
 	if accepted := max(c.accepted, b.release.ledger.accepted(to.Accepted, b.moment(b.walk.at))); accepted != 0 && to.After >= was {
 		prefix := []byte(c.prefix)
-		if max(b.release.ledger.prefix(prefix).released, b.discards.Reach(prefix)) > c.position && accepted > c.position {
+		if accepted > c.position && (b.discards.Reach(prefix) > c.position || b.gone() > c.position && b.release.ledger.prefix(prefix).released > c.position) {
 			c.accepted = accepted
 		} else if c.position > was {
 			c.accepted = 0

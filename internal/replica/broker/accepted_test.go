@@ -92,7 +92,7 @@ func TestRaisingAndReopeningANewPositionHidesNoLoss(t *testing.T) {
 
 func testRaisingAndReopening(t *testing.T, format wire.Format) {
 	p, commits := keptPrimary(t)
-	p.head.Format = uint8(format)
+	p.upgradeTo(format)
 	p.commitEntry(position(wire.PositionOpen, "x", "b/", commits[1]))
 	p.pass(time.Second) // which releases b/1, between the other two
 	for _, op := range []wire.PositionOp{wire.PositionOpen, wire.PositionDelete, wire.PositionOpen} {
@@ -109,6 +109,46 @@ func testRaisingAndReopening(t *testing.T, format wire.Format) {
 	if got, last := p.fetchAll(t, read); last.Result != wire.Truncated {
 		t.Errorf("a reader that brings its own number gets %q and %+v", got, last)
 	}
+}
+
+func TestAnotherNameOfTheSameCredentialHidesNoDiscard(t *testing.T) {
+	inFormats4And5(t, testAnotherName)
+}
+
+func testAnotherName(t *testing.T, format wire.Format) {
+	p := newPrimary2(nil)
+	p.head.Format = uint8(format)
+	do := func(op wire.PositionOp, name string, commit wire.Commit) {
+		t.Helper()
+		p.expectPositioned(t, p.positionNow("r", op, name, commit), wire.OK)
+	}
+	expect := func(who string, read wire.Fetch, want wire.Result) {
+		t.Helper()
+		p.requireRestartChangesNothing(t)
+		read.Reader = wire.ReaderOf(wire.KeyOf("r"))
+		if _, last := p.fetchAll(t, read); last.Result != want {
+			t.Errorf("%s gets %v, want %v", who, last.Result, want)
+		}
+	}
+	nameless := func(after wire.Commit) wire.Fetch {
+		return wire.Fetch{After: after, Made: wire.MadeWhenever, Resumed: true}
+	}
+	do(wire.PositionOpen, "billing", 0)
+	read := p.put(t, "m/1")
+	do(wire.PositionAdvance, "billing", read)
+	p.put(t, "m/2")
+	p.put(t, "m/1")
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "m/2", true)))
+	do(wire.PositionOpen, "report", 0)
+
+	expect("the new name's reader", p.readFrom("report", false), wire.OK)
+	expect("the old name's reader", p.readFrom("billing", false), wire.Truncated)
+	expect("the same without its name", nameless(read), wire.Truncated)
+	do(wire.PositionAdvance, "report", read)
+	expect("a reader that may be of either", nameless(read), wire.Truncated)
+	do(wire.PositionDelete, "billing", 0)
+	expect("the reader of the only name", p.readFrom("report", false), wire.OK)
+	expect("a reader at no position", nameless(read+1), wire.Truncated)
 }
 
 // With many topics, a limit releases a topic's records some entries before the floor passes them.

@@ -99,7 +99,7 @@ func (b *Broker) appraiseSubmit(near int64) Appraisal {
 	case !b.table.Frozen() && b.mqtt.StoresWill(b.format, s):
 		a.Use = SomeUse
 	case len(s.Writes) == 0:
-		if _, known := b.settleMQTT(); !known {
+		if _, _, known := b.settleMQTT(); !known {
 			return b.appraiseReader(near)
 		}
 	}

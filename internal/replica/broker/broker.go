@@ -37,6 +37,8 @@ type Broker struct {
 	foreign  wire.Commit // see Foreign
 	unbroken unbrokenRun
 
+	leaseWaits leaseWaits
+
 	clock time.Time // of the entry being applied; see vsr.Header.Clock
 
 	// Scratch for Apply and Peek.
@@ -83,6 +85,7 @@ type state struct {
 	pruning     pruning
 	anchors     anchors
 	fates       fates.Table
+	fleetSteps  int // recipients that the running entry has stored, handed over or confirmed; 0 between entries
 	kafka       offsets.Table
 	growth      Growth
 }

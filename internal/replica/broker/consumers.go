@@ -171,7 +171,7 @@ func (c *consumers) list(ref flat.Ref, v *consumer) {
 
 func (c *consumers) tally(v *consumer, change int) {
 	c.count += change
-	c.lengths.add(len(v.prefix), change)
+	c.lengths.add(v.prefix, change)
 	if v.isSharedMQTT() {
 		c.sharedMQTT += change
 	}
@@ -452,6 +452,7 @@ type Consumer struct {
 	Idle         time.Duration // since it was made or last advanced
 	// Lag is the commit numbers from Position to the latest record of any
 	// topic, or 0 if Prefix has no record after Position. LagBytes is about how much log that is.
+	// Of the log from before a split they count only this group's part: see unreadLog.
 	Lag       uint64
 	LagBytes  int64
 	Truncated bool // an age or size limit released records beyond Position
@@ -474,7 +475,7 @@ func (b *Broker) Consumers() func() []Consumer {
 // may call its result, once, to list a page: shared names in order, then gateways'.
 func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 	view, h, r, truncated := b.consumers.freeze(), b.header, b.retention, b.truncation()
-	skips, topics := b.skips, b.Topics("")
+	skips, topics, own := b.skips, b.Topics(""), b.splits.Ownership
 	return func() []Consumer {
 		defer view.Release()
 		found := view.sorted(page)
@@ -486,7 +487,7 @@ func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 				Truncated: truncated(c), Filter: c.filter, Retired: c.standing == retired,
 			}
 			if c.position < *newest.Get([]byte(c.prefix)) && (c.filter == "" || c.position < matching[c.filter]) {
-				v.Lag, v.LagBytes = skips.Between(c.position, h.lastRecord), int64(h.bytes-r.before(c.position).bytes)
+				v.Lag, v.LagBytes = unreadLog(own, c, h.lastRecord, skips.Between), r.unreadBytes(own, c, h.bytes)
 			}
 			list = append(list, v)
 		}

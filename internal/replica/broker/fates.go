@@ -76,7 +76,11 @@ func (b *Broker) storePart(p *wire.FleetPart) (refusal string) {
 	var space [wire.MaxTopic]byte
 	var refs [wire.MaxPartRecipients]flat.Ref
 	var made []flat.Ref
+	unfetched := p.Names
 	for i, name := range p.Names.All() {
+		if i%groupSize == 0 {
+			unfetched = b.prefetchRecipients(&p.Topic, unfetched)
+		}
 		topic, before := p.Topic.AppendTopic(space[:0], name), b.topics.len()
 		if refs[i] = b.topicFor(topic, 0); refs[i] == 0 {
 			for _, ref := range made {
@@ -95,6 +99,7 @@ func (b *Broker) storePart(p *wire.FleetPart) (refusal string) {
 		b.fold(uint64(ref)<<40+t.records, uint64(at))
 		t.records, t.last, b.lastRecord = t.records+1, at, at
 	}
+	b.fleetSteps += int(p.Count)
 	return ""
 }
 
@@ -109,6 +114,9 @@ func (d *Decoder) decodePart(writes []wire.Record, time int64, want func([]byte)
 	for i, name := range p.Names.All() {
 		if i == int(p.Count) {
 			break
+		}
+		if cap(topics)-len(topics) < wire.MaxTopic { // the earlier records keep the old buffer, so nothing is copied
+			topics = make([]byte, 0, min(4*cap(topics), 16<<10))
 		}
 		start := len(topics)
 		if topics = p.Topic.AppendTopic(topics, name); !want(topics[start:]) {
@@ -128,7 +136,11 @@ func (b *Broker) handOver(out *[]byte) {
 	list := wire.HandOver(b.walk.command.Body)
 	a := wire.FleetAnswer{Result: wire.OK, Clock: b.ExpiryClock(), Data: make([]byte, list.Len())}
 	b.fates.Advance(a.Clock, b.walk.at)
+	b.fleetSteps += len(a.Data)
 	for i := range a.Data {
+		if i%groupSize == 0 {
+			b.fates.PrefetchHandOvers(list, i, min(i+groupSize, len(a.Data)))
+		}
 		a.Data[i] = byte(b.fates.HandOver(list.At(i)))
 		b.fold(uint64(a.Data[i]), uint64(i))
 	}
@@ -180,6 +192,7 @@ func (b *Broker) confirmCommands(gateway string, over scope, from wire.Commit, p
 		}
 		return fates.Read
 	})
+	b.fleetSteps += settled
 	b.fold(uint64(settled), uint64(p.Commit))
 }
 
@@ -214,12 +227,14 @@ func (b *Broker) expectsConfirmation(gateway, topic []byte, commit wire.Commit) 
 // Reviewing reports whether a review of fleet commands' recipients is under way. It goes on only with further entries.
 func (b *Broker) Reviewing() bool { return b.fates.Reviewing() }
 
-// reviewEvery is the log time for each recipient that a review looks at, which keeps it to a twentieth of the applying goroutine.
-const reviewEvery = 10 * time.Microsecond
+// reviewEvery is the log time for each recipient that a review looks at. Each step of a delivery takes
+// the place of reviewsPerStep of those, so a review stands still while a large command is being delivered.
+const reviewEvery, reviewsPerStep = 10 * time.Microsecond, 4
 
 // reviewFates tells the table an entry's time, and gives the entry's share of the work to a review of fleet commands' recipients.
 func (b *Broker) reviewFates(elapsed time.Duration, empty bool) {
-	if b.fates.Empty() {
+	steps := b.fleetSteps
+	if b.fleetSteps = 0; b.fates.Empty() {
 		return
 	}
 	if b.fates.Advance(b.ExpiryClock(), b.commit); !b.Reviewing() {
@@ -227,7 +242,7 @@ func (b *Broker) reviewFates(elapsed time.Duration, empty bool) {
 	}
 	n := fates.ReviewStep
 	if !empty {
-		n = int(min(fates.ReviewStep, 1+elapsed/reviewEvery))
+		n = max(1, int(min(fates.ReviewStep, 1+elapsed/reviewEvery))-steps*reviewsPerStep)
 	}
 	b.fates.ContinueReview(n, b.expectsConfirmation)
 }

@@ -47,6 +47,18 @@ type RegisterMark struct{ Size, Hash uint64 }
 // From format 4 on, records are then kept even after they have been read. Format 5 turns it into Lineage.Unfinished.
 var Unsure = RegisterMark{Hash: 1}
 
+// Awaited says that the list of gateways may be incomplete, because the group has come straight from version 0.2.0
+// or 0.3.0, which could issue a follower without telling it. Records are kept even after they have been read,
+// until a follow command from size 0 replaces this mark.
+var Awaited = RegisterMark{Hash: 2}
+
+// awaitRegister runs when the log passes from format 2 or 3 to format 5.
+func (b *Broker) awaitRegister() {
+	if b.follows.told != Unsure {
+		b.follows.told = Awaited
+	}
+}
+
 // A hold is a gateway's claim on the prefixes that it follows.
 type hold struct {
 	Follower
@@ -186,7 +198,7 @@ func (b *Broker) countHold(ref flat.Ref, sign int) {
 		if place++; slices.ContainsFunc(positions, func(position scope) bool { return position.coversAll(prefix) }) {
 			continue
 		}
-		s.lengths.add(len(prefix), sign)
+		s.lengths.add(prefix, sign)
 		reading := slices.ContainsFunc(positions, func(position scope) bool { return position.overlaps(prefix) })
 		if !reading && place < lonePlaces && s.countLone(flat.Ref(place)<<holdBits|ref, prefix, sign) {
 			continue
@@ -267,12 +279,12 @@ func (b *Broker) countAllWaiting() {
 		if kinds[ref] != waits {
 			return 0, false
 		}
-		s.lengths.add(len(s.lonePrefix(ref)), +1)
+		s.lengths.add(s.lonePrefix(ref), +1)
 		return textHash(s.lonePrefix(ref)), true
 	}, func(earlier, ref flat.Ref) bool {
 		if s.lonePrefix(earlier) == s.lonePrefix(ref) {
 			kinds[ref] = unusual
-			s.lengths.add(len(s.lonePrefix(ref)), -1)
+			s.lengths.add(s.lonePrefix(ref), -1)
 		}
 		return kinds[ref] == unusual
 	})

@@ -14,6 +14,12 @@ func releasingPrimary() *primary {
 	return p
 }
 
+// upgradeTo takes the log to a format, and tells it of an empty register, as the operator does after an upgrade.
+func (p *primary) upgradeTo(format wire.Format) {
+	p.head.Format = uint8(format)
+	p.commitEntry(AppendFollow(nil, 0, RegisterMark{}, nil))
+}
+
 // put writes a record whose payload is its topic.
 func (p *primary) put(t *testing.T, topic string) wire.Commit {
 	t.Helper()
@@ -152,4 +158,25 @@ func TestARevocationEndsAHoldOnlyOnceItIsRepeatedByName(t *testing.T) {
 	p.issue("gw", 10, "commands/")
 	p.pass(2 * time.Second)
 	p.requireReleased(t, "commands/valves", record, true)
+}
+
+func TestAnUpgradeWithAStopReleasesNothingUntilItIsToldOfTheRegister(t *testing.T) {
+	for _, old := range []wire.Format{wire.Format2, wire.Format3} {
+		p := releasingPrimary()
+		p.head.Format = uint8(old)
+		other := p.put(t, "commands/nobody/valves")
+		p.head.Format = uint8(wire.Format5)
+		command := p.put(t, "commands/gw-7/valves")
+		p.readUp(t, "audit", false, "commands/")
+		p.requireReleased(t, "commands/gw-7/valves", command, false)
+
+		p.commitEntry(AppendFollow(nil, 1<<64-1, RegisterMark{Size: 9}, []Follower{{"gw-7", 1, []string{"commands/gw-7/"}}}))
+		p.pass(2 * time.Second)
+		p.requireReleased(t, "commands/nobody/valves", other, false)
+
+		p.commitEntry(AppendFollow(nil, 0, RegisterMark{Size: 9}, nil))
+		p.pass(2 * time.Second)
+		p.requireReleased(t, "commands/nobody/valves", other, true)
+		p.requireReleased(t, "commands/gw-7/valves", command, false)
+	}
 }

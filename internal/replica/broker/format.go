@@ -17,6 +17,9 @@ func (b *Broker) Err() error { return b.err }
 
 // enterFormat takes the state through each format up to that of the entry being applied.
 func (b *Broker) enterFormat(format wire.Format) {
+	if (b.format == wire.Format2 || b.format == wire.Format3) && format >= wire.Format5 {
+		b.awaitRegister()
+	}
 	if b.format < wire.Format2 && format >= wire.Format2 {
 		b.enterFormat2()
 	}

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -12,17 +13,17 @@ import (
 
 // A ledger says which records have been released, topic by topic, and answers
 // for a whole prefix in time proportional to its length. Only the goroutine
-// that applies changes it. Any may read it.
+// that applies changes it, or has that done: see flushAside. Any may read it.
 //
 // It is a crit-bit tree of the topics that the sweep has reached, in which each
 // fork sums up the topics beneath it. Those it lacks have no record up to swept.
 type ledger struct {
-	mu     sync.Mutex
-	names  names
-	leaves flat.Pool[node] // by topic number
-	forks  flat.Pool[node]
-	root   link
-	staged []leafUpdate
+	mu      sync.Mutex
+	names   names
+	leaves  flat.Pool[node] // by topic number
+	forks   flat.Pool[node]
+	root    link
+	updates updates
 
 	swept     wire.Commit // the bound of the last whole pass of the sweep
 	cut       wire.Commit // the last record that the age and size limits have released, with all before it
@@ -94,9 +95,8 @@ func (l *ledger) edit(to link) *node {
 	return l.forks.Edit(flat.Ref(to))
 }
 
-// descend follows a name down to a leaf, or to the first fork at or after a bit.
-func (l *ledger) descend(name []byte, bit int32) link {
-	to := l.root
+// descend follows a name from a node down to a leaf, or to the first fork at or after a bit.
+func (l *ledger) descend(to link, name []byte, bit int32) link {
 	for to != 0 && to&leafLink == 0 {
 		n := l.at(to)
 		if n.bit >= bit {
@@ -109,7 +109,8 @@ func (l *ledger) descend(name []byte, bit int32) link {
 
 // beneath returns the node that has just the topics of a prefix, or 0.
 func (l *ledger) beneath(prefix []byte) link {
-	to := l.descend(prefix, int32(len(prefix))*bitsPerByte)
+	l.await()
+	to := l.descend(l.root, prefix, int32(len(prefix))*bitsPerByte)
 	if to == 0 || !hasPrefix(l.names.of(l.at(to).name), string(prefix)) {
 		return 0
 	}
@@ -118,13 +119,14 @@ func (l *ledger) beneath(prefix []byte) link {
 
 // topic returns a topic's extent. It is for the goroutine that applies.
 func (l *ledger) topic(ref flat.Ref) (e extent, entered bool) {
-	if ref > l.leaves.Last() || l.leaves.At(ref).name == 0 {
+	if l.await(); ref > l.leaves.Last() || l.leaves.At(ref).name == 0 {
 		return noRecords, false
 	}
 	return l.leaves.At(ref).extent, true
 }
 
-func (l *ledger) enter(ref flat.Ref, text nameRef) {
+// enter adds a topic to the tree. It is quickest if near is the leaf to which the name leads, but that may be any leaf, or 0.
+func (l *ledger) enter(ref flat.Ref, text nameRef, near link) {
 	l.leaves.Extend(ref)
 	leaf, name := link(ref)|leafLink, l.names.of(text)
 	*l.edit(leaf) = (node{extent: noRecords, name: text})
@@ -132,17 +134,8 @@ func (l *ledger) enter(ref flat.Ref, text nameRef) {
 		l.root = leaf
 		return
 	}
-	sibling := l.descend(name, math.MaxInt32)
-	nearest, i := l.names.of(l.at(sibling).name), 0
-	for symbol(name, i) == symbol(nearest, i) {
-		i++
-	}
-	bit := int32((i+1)*bitsPerByte - bits.Len(symbol(name, i)^symbol(nearest, i)))
-
+	sibling, bit := l.placeFor(name, cmp.Or(near, l.root))
 	fork, parent := link(l.forks.Alloc()), l.at(sibling).parent
-	for parent != 0 && l.at(parent).bit > bit {
-		sibling, parent = parent, l.at(parent).parent
-	}
 	n := node{extent: l.at(sibling).extent, name: text, parent: parent, children: [2]link{sibling, sibling}, bit: bit}
 	n.children[bitOf(name, bit)] = leaf
 	*l.edit(fork), l.edit(leaf).parent, l.edit(sibling).parent = n, fork, fork
@@ -151,6 +144,25 @@ func (l *ledger) enter(ref flat.Ref, text nameRef) {
 	} else {
 		p := l.edit(parent)
 		p.children[bitOf(name, p.bit)] = fork
+	}
+}
+
+// placeFor returns the node beside which a new name belongs, and the first bit in which the two differ. It may begin at any node.
+func (l *ledger) placeFor(name []byte, from link) (sibling link, bit int32) {
+	for {
+		sibling = l.descend(from, name, math.MaxInt32)
+		other, i := l.names.of(l.at(sibling).name), 0
+		for i < min(len(name), len(other)) && name[i] == other[i] {
+			i++
+		}
+		bit = int32((i+1)*bitsPerByte - bits.Len(symbol(name, i)^symbol(other, i)))
+		for from = l.at(sibling).parent; from != 0 && l.at(from).bit > bit; {
+			sibling, from = from, l.at(from).parent
+		}
+		// If a fork divides names by that very bit, those on its other side are nearer.
+		if from == 0 || l.at(from).bit < bit {
+			return sibling, bit
+		}
 	}
 }
 
@@ -214,7 +226,7 @@ func (l *ledger) prefix(prefix []byte) extent {
 func (l *ledger) Released(topic []byte) wire.Commit {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if to := l.descend(topic, math.MaxInt32); to != 0 && string(l.names.of(l.at(to).name)) == string(topic) {
+	if to := l.descend(l.root, topic, math.MaxInt32); to != 0 && string(l.names.of(l.at(to).name)) == string(topic) {
 		n := l.at(to)
 		if n.oldest == none {
 			return n.released
@@ -245,5 +257,6 @@ func (l *ledger) bytes() int64 {
 	if l == nil {
 		return 0
 	}
+	l.await()
 	return l.leaves.Bytes() + l.forks.Bytes()
 }

@@ -1,7 +1,12 @@
 package broker
 
 import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // In a large ledger, each step up or down the tree is a cache miss that depends on the one before. So the sweep
@@ -10,18 +15,33 @@ import (
 // updateBatch is the most topics that are changed together.
 const updateBatch = 64
 
+// asideFrom changes are worth waking another core. One that enters a topic counts as enteringCost more.
+const asideFrom, enteringCost = 256, 2
+
 type leafUpdate struct {
 	topic flat.Ref
+	name  nameRef // set only if the topic has yet to be entered
 	extent
 }
 
-// stage is set, except that the ledger may not show the change until flush.
+// updates are the changes that a ledger does not show yet.
+type updates struct {
+	staged   []leafUpdate // each of another topic
+	entering int          // how many of those have a name
+
+	// aside counts the goroutine that flushAside has started. Meanwhile released is what the tree's root will have, and otherwise 0.
+	aside    sync.WaitGroup
+	released atomic.Uint64
+}
+
+// stage is set, except that the ledger does not show the change until it is flushed.
 func (l *ledger) stage(topics *topics, ref flat.Ref, e extent) {
-	if old, entered := l.topic(ref); entered && e == old {
-		return
-	}
-	if l.staged = append(l.staged, leafUpdate{ref, e}); len(l.staged) == updateBatch {
-		l.flush(topics)
+	switch old, entered := l.topic(ref); {
+	case !entered:
+		l.updates.staged = append(l.updates.staged, leafUpdate{ref, topics.pool.At(ref).name, e})
+		l.updates.entering++
+	case e != old:
+		l.updates.staged = append(l.updates.staged, leafUpdate{ref, 0, e})
 	}
 }
 
@@ -32,27 +52,77 @@ func (l *ledger) set(topics *topics, ref flat.Ref, e extent) {
 }
 
 func (l *ledger) flush(topics *topics) {
-	if len(l.staged) == 0 {
+	if len(l.updates.staged) > 0 {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.change(l.takeStaged(topics))
+	}
+}
+
+// flushAside is flush for changes that lower no extent's released. If they are many, another goroutine
+// makes them while the next entry is applied. Nobody can tell: that goroutine takes over l.mu,
+// and the goroutine that applies calls await before it looks at the tree.
+func (l *ledger) flushAside(topics *topics) {
+	u := &l.updates
+	if len(u.staged)+enteringCost*u.entering < asideFrom {
+		l.flush(topics)
 		return
 	}
-	l.fetchWaysDown(topics)
+	released := l.lastReleased()
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	for i := range l.staged {
-		u := &l.staged[i]
-		if _, entered := l.topic(u.topic); !entered {
-			l.names = topics.names
-			l.enter(u.topic, topics.pool.At(u.topic).name)
+	list := l.takeStaged(topics)
+	for i := range list {
+		released = max(released, list[i].released)
+	}
+	u.released.Store(uint64(released))
+	u.aside.Add(1)
+	go func() {
+		defer l.mu.Unlock()
+		defer u.aside.Done()
+		l.change(list)
+		u.released.Store(0)
+	}()
+}
+
+// await returns once the tree shows all that has been flushed.
+func (l *ledger) await() { l.updates.aside.Wait() }
+
+// lastReleased returns the highest released of the topics in the tree. It seldom has to wait for a flush.
+func (l *ledger) lastReleased() wire.Commit {
+	if released := l.updates.released.Load(); released != 0 {
+		return wire.Commit(released)
+	}
+	if l.await(); l.root == 0 {
+		return 0
+	}
+	return l.at(l.root).released
+}
+
+// takeStaged makes the staged changes that lie outside the tree, and returns them. The caller holds l.mu.
+func (l *ledger) takeStaged(topics *topics) []leafUpdate {
+	list := l.updates.staged
+	for i := range list {
+		l.lastLoss = max(l.lastLoss, list[i].loss.moment(0))
+	}
+	l.names, l.updates.staged, l.updates.entering = topics.names, list[:0], 0
+	return list
+}
+
+// change touches only the tree.
+func (l *ledger) change(list []leafUpdate) {
+	for batch := range slices.Chunk(list, updateBatch) {
+		for i, near := range l.nearestLeaves(batch) {
+			if i < len(batch) && batch[i].name != 0 {
+				l.enter(batch[i].topic, batch[i].name, near)
+			}
 		}
-		l.lastLoss = max(l.lastLoss, u.loss.moment(0))
+		var buffer [updateBatch]ascent
+		changed := buffer[:0]
+		for i := range batch {
+			changed = l.leaves.Edit(batch[i].topic).update(changed, &batch[i].extent, &batch[i].extent)
+		}
+		l.sumUp(changed)
 	}
-	var buffer [updateBatch]ascent
-	changed := buffer[:0]
-	for i := range l.staged {
-		changed = l.leaves.Edit(l.staged[i].topic).update(changed, &l.staged[i].extent, &l.staged[i].extent)
-	}
-	l.staged = l.staged[:0]
-	l.sumUp(changed)
 }
 
 // An ascent is a node whose parent has yet to learn of its change.
@@ -100,31 +170,33 @@ func (l *ledger) sumUp(changed []ascent) {
 	}
 }
 
-// fetchWaysDown asks for what entering the new topics among the staged ones will read.
-func (l *ledger) fetchWaysDown(topics *topics) {
-	type way struct {
-		name []byte
-		to   link
-	}
-	var buffer [updateBatch]way
-	ways := buffer[:0]
-	for i := range l.staged {
-		if _, entered := l.topic(l.staged[i].topic); !entered && l.root != 0 {
-			ways = append(ways, way{topics.name(l.staged[i].topic), l.root})
+// nearestLeaves returns the leaf to which each new topic's name leads, or 0, and asks for what entering it will read.
+func (l *ledger) nearestLeaves(batch []leafUpdate) (nearest [updateBatch]link) {
+	var names [updateBatch][]byte
+	var buffer [updateBatch]uint8
+	descending := buffer[:0]
+	for i := range batch {
+		if batch[i].name != 0 && l.root != 0 {
+			names[i], nearest[i], descending = l.names.of(batch[i].name), l.root, append(descending, uint8(i))
 		}
 	}
-	for len(ways) > 1 {
-		further := ways[:0]
-		for _, w := range ways {
-			n := l.at(w.to)
-			if w.to&leafLink != 0 {
-				flat.FetchBytes(l.names.of(n.name))
-				continue
+	for len(descending) > 0 {
+		further := descending[:0]
+		for _, i := range descending {
+			if nearest[i]&leafLink == 0 {
+				n := l.forks.At(flat.Ref(nearest[i]))
+				nearest[i], further = n.children[bitOf(names[i], n.bit)], append(further, i)
 			}
-			w.to = n.children[bitOf(w.name, n.bit)]
-			flat.Fetch(l.at(w.to))
-			further = append(further, w)
 		}
-		ways = further
+		for _, i := range further {
+			flat.Fetch(l.at(nearest[i]))
+		}
+		descending = further
 	}
+	for _, leaf := range nearest {
+		if leaf != 0 {
+			flat.FetchBytes(l.names.of(l.at(leaf).name))
+		}
+	}
+	return nearest
 }

@@ -37,7 +37,7 @@ func (p *primary) positionAt(t *testing.T, op wire.PositionOp, name string, at w
 // keptAroundALoss has a/1 and a/2 kept, and b/1 between them released.
 func keptAroundALoss(t *testing.T) (p *primary, commits []wire.Commit) {
 	p, commits = keptPrimary(t)
-	p.head.Format = uint8(wire.Format5)
+	p.upgradeTo(wire.Format5)
 	p.commitEntry(position(wire.PositionOpen, "x", "b/", commits[1]))
 	p.pass(time.Second)
 	return p, commits
@@ -64,7 +64,7 @@ func TestOnlyAPlaceThatAcceptedALossPassesIt(t *testing.T) {
 // The record that goes later has the lower number, and the log is idle, so that no commit number lies between.
 func TestALaterLossOfAnOlderRecordTruncates(t *testing.T) {
 	p, commits := keptPrimary(t)
-	p.head.Format = uint8(wire.Format5)
+	p.upgradeTo(wire.Format5)
 	p.commitEntry(position(wire.PositionOpen, "x", "a/2", commits[2]))
 	p.commitEntry(p.operatorNow(AppendConfigure(nil, Limits{MaxAge: 4 * time.Hour}, FieldMaxAge)))
 	p.pass(time.Second)

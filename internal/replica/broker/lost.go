@@ -25,7 +25,7 @@ func (b *Broker) ReleaseRead(commit wire.Commit) (through wire.Commit) {
 	// The log cannot begin before its hole, so this is the one release that does not wait for the restore to be finished.
 	unfinished := b.lineage.Unfinished
 	t.sweep.visited, b.lineage.Unfinished = 0, false
-	b.releaseTopics(b.topics.slots)
+	b.releaseTopics(b.topics.slots, b.topics.slots)
 	b.lineage.Unfinished = unfinished
 	b.mu.Lock()
 	defer b.mu.Unlock()

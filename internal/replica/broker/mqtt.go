@@ -67,16 +67,16 @@ func (b *Broker) mqttSubmit(out *[]byte) {
 	}
 }
 
-// settleMQTT returns the result of such a submit, if that is known without the log.
-func (b *Broker) settleMQTT() (_ wire.Result, known bool) {
+// settleMQTT is mqttsessions.Table.Peek for such a submit.
+func (b *Broker) settleMQTT() (_ wire.Result, news []byte, settled bool) {
 	return b.mqtt.Peek(mqttHost{b}, mqttsessions.Request{Command: &b.walk.command, Submit: &b.walk.submit})
 }
 
 // peekMQTT answers such a submit without the log.
 func (b *Broker) peekMQTT(dst []byte) []byte {
 	w := b.walk
-	if result, known := b.settleMQTT(); known {
-		return (&wire.Answer{Result: result, Session: w.submit.Session, Nonce: w.submit.Nonce, Commit: b.commit}).Append(dst)
+	if result, news, _ := b.settleMQTT(); result != 0 {
+		return (&wire.Answer{Result: result, Session: w.submit.Session, Nonce: w.submit.Nonce, Commit: b.commit, MQTT: news}).Append(dst)
 	}
 	return answer.Later(dst, &w.command.Key, &w.submit, b.commit)
 }

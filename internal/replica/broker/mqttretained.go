@@ -28,6 +28,8 @@ func (b mqttHost) HasRecord(topic string, commit wire.Commit) bool {
 	return ref != 0 && b.topics.pool.At(ref).first <= commit
 }
 
+func (b mqttHost) Date() int64 { return b.date().UnixNano() }
+
 // listRetained answers a wire.KindMQTTRetained.
 func (b *Broker) listRetained(out *[]byte) {
 	var q wire.MQTTRetainedQuery

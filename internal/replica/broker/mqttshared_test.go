@@ -43,6 +43,36 @@ func TestAShareMovesOnlyOnceItsMemberHasGivenItUpOrIsGone(t *testing.T) {
 	expect(member(3).share(0), 0xff, 0xff)
 }
 
+// Otherwise nobody reads its shares, and their records keep the disk full for good.
+func TestAMemberThatMissedAnAnswerLearnsItsSharesOnAFullDisk(t *testing.T) {
+	testAMembersCheckOnAFullDisk(t, false)
+}
+
+func TestAMemberReadsOnWhileANewDealWaitsForRoom(t *testing.T) { testAMembersCheckOnAFullDisk(t, true) }
+
+func testAMembersCheckOnAFullDisk(t *testing.T, joined bool) {
+	p := mqttPrimary5()
+	member := p.dial(t, "workers", wire.MQTTCommand{Client: 1, Persistent: true, Lease: 1}).log(wire.Registered)
+	dealt := member.share(0)
+	if joined {
+		p.dial(t, "workers", wire.MQTTCommand{Client: 2, Persistent: true, Lease: 1}).log(wire.Registered).share(0)
+	}
+	p.commitEntry(AppendFull(nil, true))
+	check := member.check(wire.MQTTCommand{Client: 1, Persistent: true}).Append(nil)
+	if use := p.Appraise(check, 0)[0].Use; (use != NoUse) != joined {
+		t.Errorf("logging its check has use %d", use)
+	}
+
+	var a wire.Answer
+	if err := a.Decode(wire.Frame(p.Peek(nil, check)).Body()); err != nil || a.Result != wire.OK {
+		t.Fatalf("its check is answered %v: %v", a.Result, err)
+	}
+	var told wire.MQTTSession
+	if err := told.Decode(a.MQTT); err != nil || len(told.Subscriptions) != 1 || told.Subscriptions[0].Deal != dealt {
+		t.Errorf("it has been dealt %08b, and is told %+v: %v", dealt, told.Subscriptions, err)
+	}
+}
+
 // BenchmarkEndingADeadEdgesConnections shows what each entry has to wait for, after an edge with 200,000 wills has gone.
 func BenchmarkEndingADeadEdgesConnections(b *testing.B) {
 	for b.Loop() {

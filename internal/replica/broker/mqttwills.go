@@ -1,8 +1,12 @@
 package broker
 
 import (
+	"maps"
+	"slices"
+
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/presence"
 )
 
 // This file joins package presence to the rest of the state.
@@ -24,13 +28,44 @@ func (b *Broker) renewMQTTLease(out *[]byte) {
 	}
 }
 
-// appraiseMQTTLease spares a full disk, on which no lease runs out and no will is stored.
+// appraiseMQTTLease spares a full disk, on which no lease runs out and no will is stored. But nobody
+// reads the shares of a shared subscription's member until its end is logged, and their records may be what fills the disk.
 func (b *Broker) appraiseMQTTLease() Use {
+	endsMember := func(e wire.MQTTEnded) bool {
+		client := presence.Client{Name: e.Name, ID: e.Client}
+		return b.mqtt.Presence.Watches(client, e.Nonce) && slices.Contains(b.mqtt.Members(mqttHost{b}, e.Name), client)
+	}
 	var m wire.MQTTRenewal
-	if b.table.Frozen() || m.Decode(b.walk.command.Body) != nil || m.Lease == 0 && len(m.Ended) == 0 && !b.HasDueWills() {
+	switch err := m.Decode(b.walk.command.Body); {
+	case err == nil && slices.ContainsFunc(m.Ended, endsMember):
+		return Unblocks
+	case err != nil || b.table.Frozen() || m.Lease == 0 && len(m.Ended) == 0 && !b.HasDueWills():
 		return NoUse
 	}
 	return SomeUse
+}
+
+// peekMQTTLease answers a wire.KindMQTTLease without the log: see wire.MQTTRenewal.Calls.
+func peekMQTTLease(b *Broker, dst []byte) []byte {
+	var m, silent wire.MQTTRenewal
+	if m.Decode(b.walk.command.Body) != nil || !m.Calls {
+		return wire.AppendNoAnswer(dst)
+	}
+	b.mqtt.Presence.Call(m.Lease)
+	consumers := map[string]bool{}
+	for name, position := range b.consumers.shared.first {
+		if wire.IsMQTTPosition(name) {
+			consumers[b.consumers.at(position).owner] = true
+		}
+	}
+	for _, consumer := range slices.Sorted(maps.Keys(consumers)) {
+		for _, member := range b.mqtt.Members(mqttHost{b}, consumer) {
+			if nonce, gone := b.mqtt.Presence.Silent(member, m.Lease); gone && len(silent.Ended) < wire.MaxMQTTEndedWhenFull {
+				silent.Ended = append(silent.Ended, wire.MQTTEnded{Name: consumer, Client: member.ID, Nonce: nonce})
+			}
+		}
+	}
+	return (&wire.Answer{Result: wire.RetryLater, Commit: b.commit, MQTT: silent.Append(nil)}).Append(dst)
 }
 
 // HasDueWills reports whether an edge that asked would be given wills to store.

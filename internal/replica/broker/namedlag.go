@@ -32,7 +32,7 @@ func (b *Broker) Lags(date time.Time) func() []Lag {
 		return func() []Lag { return nil }
 	}
 	view, count, h, r, past, truncated := b.consumers.freeze(), len(b.consumers.others), b.header, b.retention, b.release.past, b.truncation()
-	names, topics, end := b.topics.names, b.topics.pool.Freeze(), mark{commit: none, time: b.time}
+	names, topics, end, own := b.topics.names, b.topics.pool.Freeze(), mark{commit: none, time: b.time}, b.splits.Ownership
 	if b.clock.Unix() > 0 { // log time moves only with entries
 		h.time += max(0, date.Sub(b.date()))
 	}
@@ -44,7 +44,7 @@ func (b *Broker) Lags(date time.Time) func() []Lag {
 			lag := Lag{Name: c.name, Truncated: truncated(c)}
 			if behind[c] {
 				next, _ := slices.BinarySearchFunc(marks, c.position+1, func(m mark, commit wire.Commit) int { return cmp.Compare(m.commit, commit) })
-				lag.Time, lag.Bytes = h.time-marks[next].time, int64(h.bytes-r.before(c.position).bytes)
+				lag.Time, lag.Bytes = h.time-marks[next].time, r.unreadBytes(own, c, h.bytes)
 			}
 			byName[c.name] = lag.Join(byName[c.name])
 		}

@@ -19,8 +19,11 @@ func (b *Broker) Probe(dst, commands []byte) []byte {
 		}
 		switch decision := o.Admission.Decision; {
 		case decision == session.Opened && w.submit.Tenure == wire.Lease:
-			dst = answer.Later(dst, &w.command.Key, &w.submit, b.commit)
+			dst = answer.AwaitsLease(dst, &w.command.Key, &w.submit, b.commit, b.waited())
 		case decision == session.Busy || decision == session.Full:
+			if decision == session.Full {
+				o.Waited = b.waited()
+			}
 			dst = b.answers.Submit(dst, b.table, &w.command.Key, &w.submit, &o)
 		default:
 			dst = wire.AppendNoAnswer(dst)
@@ -63,6 +66,8 @@ func (b *Broker) peek(dst, commands []byte, leads bool, expiryClock uint64) []by
 			dst = b.peekFleet(dst)
 		case kind == wire.KindKafka:
 			dst = peekKafka(b, dst)
+		case kind == wire.KindMQTTLease:
+			dst = peekMQTTLease(b, dst)
 		case kind == wire.KindMQTTRetained:
 			b.listRetained(&dst)
 		case kind == wire.KindMQTTPositions:

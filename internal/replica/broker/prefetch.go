@@ -87,12 +87,16 @@ func (b *Broker) prefetchGroup() {
 			table.Expect(tablehook.WillClose, key, 0)
 		case s.command.Kind == wire.KindPosition && s.command.Gateway:
 			a.readers = append(a.readers, topicHash(s.command.Name))
+			if b.fates.Awaits() {
+				b.fates.ExpectReader(wire.ReaderOf(*key))
+			}
 		case s.wellFormed && s.submit.Session == 0:
 			table.Expect(tablehook.WillRegister, key, s.receipt)
 		case s.wellFormed:
 			table.Expect(tablehook.WillRequest, key, 0)
 		}
 		writes += len(s.submit.Writes)
+		flat.FetchBytes(s.command.Name)
 		for i := range s.submit.Writes {
 			flat.FetchBytes(s.submit.Writes[i].Topic)
 		}
@@ -122,7 +126,32 @@ func (b *Broker) prefetchGroup() {
 	if len(a.readers) > 0 {
 		b.consumers.fetch(&b.consumers.byGateway, a.readers)
 		a.readers = a.readers[:0]
+		b.prefetchConfirmations()
 	}
+}
+
+// prefetchConfirmations asks for the fleet commands that the group's gateways may confirm, and for their topics.
+func (b *Broker) prefetchConfirmations() {
+	if !b.fates.Awaits() {
+		return
+	}
+	hashes := make([]uint64, 0, groupSize)
+	b.fates.PrefetchConfirmations(func(topic []byte) { hashes = append(hashes, topicHash(topic)) })
+	b.topics.prefetch(make([]flat.Ref, 0, groupSize), hashes)
+}
+
+// prefetchRecipients asks for the topics of a fleet command's first groupSize names, and returns the other names.
+func (b *Broker) prefetchRecipients(topic *wire.Template, names wire.Names) (rest wire.Names) {
+	var space [wire.MaxTopic]byte
+	hashes, rest := make([]uint64, 0, groupSize), names
+	for i, name := range names.All() {
+		if i == groupSize {
+			break
+		}
+		hashes, rest = append(hashes, topicHash(topic.AppendTopic(space[:0], name))), rest[1+len(name):]
+	}
+	b.topics.prefetch(make([]flat.Ref, 0, groupSize), hashes)
+	return rest
 }
 
 // prefetch asks for the topics with these hashes, and appends its guess at each, or 0.

@@ -56,8 +56,8 @@ func (b *Broker) noteRecord(ref flat.Ref, t *topic, at wire.Commit) {
 // empty reports whether all of a topic's records have been released, from format 2 on.
 func (t *topic) empty() bool { return t.first > t.last || t.last == 0 }
 
-// releaseTopics takes the sweep n topics further, and raises the floor.
-func (b *Broker) releaseTopics(n int) {
+// releaseTopics takes the sweep n topics further, and raises the floor. It stops early once it has met about mostNew that the ledger lacks.
+func (b *Broker) releaseTopics(n, mostNew int) {
 	s, r := &b.retention.sweep, &b.release
 	if s.visited == 0 {
 		s.current = finding{through: b.commit}
@@ -65,7 +65,7 @@ func (b *Broker) releaseTopics(n int) {
 	}
 	now := b.moment(b.commit) + 1
 	var buffer [updateBatch]flat.Ref
-	for end := min(s.visited+n, b.topics.slots); s.visited < end; {
+	for end := min(s.visited+n, b.topics.slots); s.visited < end && r.ledger.updates.entering < mostNew; {
 		due := buffer[:0]
 		for s.visited < end && len(due) < len(buffer) {
 			if s.visited++; b.concernsSweep(b.topics.pool.At(flat.Ref(s.visited))) {
@@ -79,7 +79,7 @@ func (b *Broker) releaseTopics(n int) {
 			}
 		}
 	}
-	r.ledger.flush(&b.topics)
+	r.ledger.flushAside(&b.topics)
 	if s.visited == b.topics.slots {
 		s.done, s.visited = s.current, 0
 		r.ledger.passed(r.bound.commit)
@@ -178,7 +178,7 @@ func (b *Broker) releaseTopic(ref flat.Ref, now wire.Commit) (unread wire.Commit
 // for has read it, or an operator has discarded it.
 func (b *Broker) readThrough(topic []byte) wire.Commit {
 	var read wire.Commit
-	unsure := b.follows.told == Unsure && b.format >= wire.Format4 || b.lineage.Frozen()
+	unsure := b.follows.told == Unsure && b.format >= wire.Format4 || b.follows.told == Awaited || b.lineage.Frozen()
 	if ref := b.consumers.slowestOn(topic); ref != 0 && !unsure && b.follows.holding(topic, b.format) == nil {
 		if slowest := b.consumers.pool.At(ref); slowest.bits&unscopedFlag == 0 || b.consumers.hasReader(topic) {
 			read = slowest.position
@@ -213,7 +213,7 @@ func (b *Broker) passFloor() {
 // gone returns a commit number above which no record has been released.
 func (b *Broker) gone() wire.Commit {
 	if l := b.release.ledger; l != nil {
-		return max(b.Floor(), l.prefix(nil).released)
+		return max(b.Floor(), l.lastReleased(), l.forgotten.widen(noRecords, nil).released)
 	}
 	return b.Floor()
 }
@@ -266,6 +266,7 @@ var releaseSection = section{name: "release", share: 2, capture: captureRelease,
 func captureRelease(b *Broker) image {
 	r, l := b.release, b.release.ledger
 	r.past, r.silences = slices.Clip(r.past), r.silences.clone()
+	l.await()
 	swept, forgotten, leaves := l.swept, l.forgotten, l.leaves.Freeze()
 	numbers, format, lastLoss, lastDiscard, undated := seriesOf(b.format), b.format, l.lastLoss, l.lastDiscard, l.undated
 	return image{release: leaves.Release, write: func(e *flat.Encoder) {

@@ -13,7 +13,7 @@ import (
 
 func filteringPrimary() *primary {
 	p := releasingPrimary()
-	p.head.Format = uint8(wire.Format5)
+	p.upgradeTo(wire.Format5)
 	return p
 }
 

@@ -63,6 +63,24 @@ func (b *Broker) admit(v vsr.View) bool {
 	return admitted
 }
 
+// WouldSplit reports whether applying an entry, which is the next, would make the split that is planned.
+func (b *Broker) WouldSplit(e *vsr.Entry) bool {
+	s := b.lineups
+	if !s.Next.Splits || s.Branched() || e.Kind != vsr.KindBatch {
+		return false
+	}
+	var cmd wire.Command
+	for rest, err := cmd.Next(e.Body()); err == nil; rest, err = cmd.Next(rest) {
+		if cmd.Kind == kindCallOff && len(cmd.Body) == 2 {
+			_ = s.CallOff(vsr.Lineup(le.Uint16(cmd.Body)))
+		} else if cmd.Kind == kindFork {
+			number, _, _ := lineup.DecodeFork(cmd.Body)
+			_ = s.Begin(number, vsr.Fork{Op: e.Op})
+		}
+	}
+	return s.Branched()
+}
+
 // finishSplit follows each entry's commands. A fork takes effect only then, so all of its entry is the parent's work.
 func (b *Broker) finishSplit() {
 	if b.lineups.Branch.Op == b.op && b.splits.Turn != nil {

@@ -145,7 +145,7 @@ func TestCommandsAreHeldOnlyInTheFirstGroup(t *testing.T) {
 // The parent's readers pass the moved gateways' records without getting them, and the child's replicas may have to copy those again.
 func TestAParentDeletesNoLogUntilItsChildServes(t *testing.T) {
 	p := releasingPrimary()
-	p.head.Format = uint8(wire.Format5)
+	p.upgradeTo(wire.Format5)
 	record := p.put(t, "meters/1")
 	p.pass(2 * time.Second)
 	p.split(t, unsplit)
@@ -206,5 +206,32 @@ func TestAChildDropsGatewaysPositionsAtOnceAndKeepsSharesAsTheyWere(t *testing.T
 		}
 		p.requireRestartChangesNothing(t)
 		p.expectPositioned(t, p.shareNow(wire.PositionOpen, second, 0), wire.OK)
+	}
+}
+
+func TestTheSidesOfASplitDivideAConsumersLag(t *testing.T) {
+	parent := releasingPrimary()
+	parent.head.Format = uint8(wire.Format5)
+	for _, prefix := range []string{"commands/", "meters/"} {
+		parent.operate(t, prefix, false, wire.PositionOpen, prefix, 0)
+	}
+	for range 500 {
+		parent.put(t, "commands/1")
+		parent.put(t, "meters/1")
+	}
+	figures := func(p *primary, i int) []int64 {
+		c, lags := p.Consumers()()[i], p.Lags(time.Time{})()
+		return []int64{int64(c.Lag), c.LagBytes, lags[slices.IndexFunc(lags, func(l Lag) bool { return l.Name == c.Name })].Bytes}
+	}
+	before := [][]int64{figures(parent, 0), figures(parent, 1)}
+	for group, p := range []*primary{parent, parent.split(t, unsplit)} {
+		p.commitEntry(nil)
+		for i, percent := range []int64{100 - 100*int64(group), 50} { // commands stay in the first group
+			for f, got := range figures(p, i) {
+				if whole := before[i][f]; got < whole*(percent-2)/100 || got > whole*(percent+2)/100 {
+					t.Errorf("group %d: figure %d of consumer %d is %d, and not %d%% of %d", group, f, i, got, percent, whole)
+				}
+			}
+		}
 	}
 }

@@ -32,6 +32,9 @@ func (b *Broker) submit(out *[]byte) {
 		id = o.Admission.Session
 		if id == 0 {
 			writes, o.RefusedFor = 0, b.refusedFor()
+			if o.Admission.Barred {
+				o.RefusedFor = b.unbroken.age(b.time)
+			}
 		} else if !o.Admission.Yielded && o.Admission.Decision != session.Passing {
 			b.table.NameHolder(*key, w.command.Name)
 		}

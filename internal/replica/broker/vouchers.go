@@ -31,8 +31,15 @@ type unbrokenRun struct {
 // from before the cluster went back in time. It is 0 for any other, and for one that does not ask for a voucher.
 func (b *Broker) refusedFor() time.Duration {
 	since := b.walk.submit.Since
-	if b.voucherAsked() == 0 || !b.unbroken.begun || since >= b.lineage.History.Began && !b.skips.Holds(since) {
+	if b.voucherAsked() == 0 || since >= b.lineage.History.Began && !b.skips.Holds(since) {
 		return 0
 	}
-	return b.time - b.unbroken.since
+	return b.unbroken.age(b.time)
+}
+
+func (r *unbrokenRun) age(logTime time.Duration) time.Duration {
+	if !r.begun {
+		return 0
+	}
+	return logTime - r.since
 }

@@ -1,6 +1,8 @@
 package budget
 
 import (
+	"strconv"
+
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/health"
@@ -83,6 +85,8 @@ func (r *Ration) Admits(s *Standing, cmd *wire.Command, a *broker.Appraisal) boo
 		return true
 	case a.Optional && !a.Strides:
 		return false // its reader goes on, and will offer a higher number
+	case cmd.Kind == wire.KindHandOver && a.Use == broker.Unblocks && !s.reaches(consumersShare):
+		return r.chargeReaders(s, wire.HandOver(cmd.Body), cost)
 	}
 	switch a.Use {
 	case broker.Frees:
@@ -98,6 +102,15 @@ func (r *Ration) Admits(s *Standing, cmd *wire.Command, a *broker.Appraisal) boo
 		return s.Overdraft < deliveryShare
 	}
 	return false
+}
+
+// chargeReaders divides the cost of an edge's hand-over among its gateways, and reports whether any of them had an allowance left.
+func (r *Ration) chargeReaders(s *Standing, list wire.HandOver, cost int64) (allowed bool) {
+	for i := range list.Len() {
+		own := r.credentials.of("\x00" + strconv.FormatUint(list.At(i).Reader, 16)) // no credential has such a name
+		allowed = own.spend(s.Now, cost/int64(list.Len()), allowanceSize(s.Reserve, true)) || allowed
+	}
+	return allowed
 }
 
 func (r *Ration) admitsConsumers(s *Standing) bool {

@@ -52,6 +52,14 @@ func TestDefaultsGrowToTenMillionInTheMemoryThatInitAsksFor(t *testing.T) {
 	}
 }
 
+// bench/target/thirty.toml is the layout that has carried this fleet's peak.
+func TestTenMillionGatewaysAreGivenFourGroupsAndThirtyEdges(t *testing.T) {
+	needs := Fleet{Gateways: 10_000_000, WriteEvery: 50 * time.Second}.Needs()
+	if needs.WritesPerSecond*PeakFactor != 1_000_000 || needs.Groups != 4 || needs.EdgeMachines != 30 {
+		t.Errorf("%+v", needs)
+	}
+}
+
 func TestAnExcessEarnsNoRoom(t *testing.T) {
 	gs := empty()
 	gs[Topics].Used, gs[Topics].Excess = gs[Topics].Limit/2+100, gs[Topics].Limit/2

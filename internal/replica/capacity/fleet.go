@@ -16,11 +16,11 @@ const (
 	topicsEach   = 2 // one for its readings and one for its commands
 )
 
-// What machines of MachineCores have carried: see docs/reference/settings.md.
+// What machines of MachineCores have carried for ten million gateways, with a site lost: see docs/reference/settings.md.
 const (
 	MachineCores     = 8
-	writesPerGroup   = 450_000 // a second
-	writesPerEdge    = 60_000
+	writesPerGroup   = 250_000 // a second
+	writesPerEdge    = 50_000  // on a machine that also has a replica
 	gatewaysPerGroup = 16_000_000
 	logBytesPerWrite = PayloadBytes + 80
 	checkpointBytes  = 250 // for each gateway

@@ -98,6 +98,7 @@ func (t *Table) Awaits() bool { return t.awaited.gateways.Len() > 0 }
 type awaited struct {
 	gateways flat.LRU[chain]
 	links    flat.Pool[link]
+	prefetching
 }
 
 type chain struct{ first, last flat.Ref }

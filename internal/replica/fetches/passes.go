@@ -1,12 +1,12 @@
 package fetches
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sort"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/spare"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -25,11 +25,11 @@ const (
 )
 
 // maxPasses is how many passes of each class run at once.
-var maxPasses = [classes]int{feeds: 1, lateFeeds: 1, near: 1, far: 3}
+var maxPasses = [classes]int{feeds: 1, lateFeeds: 2, near: 1, far: 3}
 
 // SpawnedJobs is the most jobs that a Scheduler has with Host.Spawn at a time. A
 // host that runs them all at once keeps the classes of reads apart.
-const SpawnedJobs = 6 + maxLoading + 3
+const SpawnedJobs = 7 + maxLoading + 3
 
 // A read is near if nearHops reads of the log, each of four full entries, would
 // take it to the end. The store has that much in memory.
@@ -189,7 +189,7 @@ func (s *scanner) serveTogether(batch []*read) {
 	_ = s.reader.Serve(queries...) // an error comes with frames that say retry_later
 	s.freeBuffers()
 	if r := batch[0]; buf != nil && len(r.Frame) < largeFrame {
-		*buf, r.Frame = r.Frame, bytes.Clone(r.Frame)
+		*buf, r.Frame = r.Frame, append(*spare.Sized(len(r.Frame)), r.Frame...)
 		frames.Put(buf)
 	}
 }

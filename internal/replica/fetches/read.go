@@ -18,8 +18,8 @@ const (
 	// Patience is how long a read waits for this replica to catch up with
 	// it, or for an applied entry to reach the disk, before it is told to retry.
 	Patience = time.Second
-	// largeFrame is the size from which a frame's memory is used again.
-	largeFrame = 512 << 10
+	// A frame's memory is used again from smallFrame on. From largeFrame on, it is sent in the buffer in which it was gathered.
+	smallFrame, largeFrame = 8 << 10, spare.MaxSized
 )
 
 // frames holds buffers in which to gather records.
@@ -28,9 +28,12 @@ var frames spare.Buffers
 // Sent takes back a frame that a Scheduler handed to a link, once nothing refers to
 // it any more. A host need not call it.
 func Sent(frame []byte) {
-	if f := wire.Frame(frame); len(f) >= largeFrame && f.Type() == wire.TypeDelivery {
-		buf := frame // only this copy escapes
-		frames.Put(&buf)
+	switch f := wire.Frame(frame); {
+	case len(f) < smallFrame || f.Type() != wire.TypeDelivery:
+	case len(f) >= largeFrame:
+		frames.Put(new(frame))
+	case cap(f) == spare.Capacity(len(f)):
+		spare.Return(new(frame))
 	}
 }
 

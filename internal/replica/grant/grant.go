@@ -31,6 +31,9 @@ const (
 	leastBytes = 32 << 10
 	// No grant grows beyond what its edge delivers in longestLoop.
 	longestLoop = 250 * time.Millisecond
+	// The exception is an edge that is starved of processor time, which sends its whole grant at once and
+	// then falls silent for longer than that. Up to starvedBytes, such a burst may double a grant, and silence does not lower it.
+	starvedBytes = 256 << 10
 
 	// The trip through an empty pipeline is measured anew after slowRounds in a row that
 	// were too slow, and every remeasureRounds if it matters. Grants are cut to a quarter for
@@ -78,6 +81,8 @@ type Controller struct {
 	Most int
 	// Pipeline, if set, is how many bytes the pipeline holds. Grants beyond that only queue in front of it.
 	Pipeline int
+	// Groups is how many groups share the machines, if that is known.
+	Groups int
 
 	shares []*Share
 	empty  time.Duration // a trip through the empty pipeline; 0 at first
@@ -91,7 +96,8 @@ type Controller struct {
 	measured  time.Duration
 	opening   bool // it is the term's first, for which no grant was cut
 
-	heavy bool
+	recentRate float64 // bytes a second
+	heavy      bool
 }
 
 // Add returns the share of a new edge.
@@ -192,6 +198,7 @@ func (c *Controller) resize(now time.Duration) {
 		if s.bytes == 0 {
 			s.bytes = float64(s.most) // it has kept to an earlier primary's grant
 		}
+		kept := min(s.bytes, starvedBytes)
 		switch {
 		case s.passed == 0 && (s.inside > 0 || s.waited > 0 && now-s.heard < longestLoop):
 		case s.waited > 0 && s.passed > 0:
@@ -200,6 +207,9 @@ func (c *Controller) resize(now time.Duration) {
 			s.bytes *= factor
 		default:
 			s.bytes = max(s.bytes-s.bytes/fadeRounds, headroom*rate*wanted)
+		}
+		if s.passed == 0 {
+			s.bytes = max(s.bytes, kept)
 		}
 		if s.heard > 0 {
 			s.bytes = min(max(s.bytes, least/float64(len(c.shares))), float64(c.Most))
@@ -217,7 +227,9 @@ func (c *Controller) weigh() {
 	for _, s := range c.shares {
 		recent += s.recent
 	}
-	rate := recent / longestLoop.Seconds()
+	c.recentRate = recent / longestLoop.Seconds()
+	// A machine sends its own primary's bytes twice, and relays those of each other group about once.
+	rate := c.recentRate * float64(1+max(1, c.Groups)) / 2
 	c.heavy = rate >= heavyRate || c.heavy && rate >= heavyRate*3/4
 }
 
@@ -230,7 +242,8 @@ func (c *Controller) resizeBusy(s *Share, rate, mean float64) {
 	wanted, trip, under := float64(c.wanted()), float64(c.quickest), cmp.Or(s.under, s.bytes)
 	// Only a part of a far edge's grant is in the pipeline, and only that part should change.
 	factor := 1 + min(1, rate*trip/under)*(wanted/trip-1)
-	s.bytes = min((under+(mean-under)/4)*min(max(factor, 1.0/mostChange), mostChange), max(s.recent, under))
+	most := max(s.recent, under, min(mostChange*float64(s.passed), starvedBytes))
+	s.bytes = min((under+(mean-under)/4)*min(max(factor, 1.0/mostChange), mostChange), most)
 }
 
 // busyMean returns the mean grant of the edges that have writes waiting. Each of those is
@@ -261,6 +274,9 @@ func (c *Controller) Pace(groups int) time.Duration {
 	alone := min(time.Duration(len(c.shares))*batchEvery, c.wanted()/4)
 	return max(alone, min(time.Duration(groups)*alone, Slack))
 }
+
+// PaceBytes returns how many bytes arrive within one Pace.
+func (c *Controller) PaceBytes() int { return int(c.recentRate * c.Pace(c.Groups).Seconds()) }
 
 // Waiting returns how long writes have been waiting at the median edge of those that are sending.
 func (c *Controller) Waiting(now time.Duration) time.Duration {

@@ -31,6 +31,7 @@ type modelEdge struct {
 	distance          time.Duration
 	link              float64       // bytes a second, if it is thin
 	linkBusy          time.Duration // until when
+	runsEvery         time.Duration // if it is starved of processor time
 	grant, unanswered int
 	queue             float64
 	carried           int
@@ -86,7 +87,7 @@ func (m *model) advance(d time.Duration) {
 		delete(m.events, m.now)
 		for _, e := range m.edges {
 			e.queue += e.offered * step.Seconds()
-			for m.now%ms == 0 && e.queue >= 1 && e.unanswered < e.grant {
+			for m.now%max(ms, e.runsEvery) == 0 && e.queue >= 1 && e.unanswered < e.grant {
 				m.send(e, min(int(e.queue), m.batchMax, e.grant-e.unanswered+300))
 			}
 		}
@@ -253,6 +254,19 @@ func TestAGrantDoesNotOutgrowAThinLink(t *testing.T) {
 	}
 }
 
+func TestAnEdgeThatSeldomRunsGetsAGrantForAllThatItHas(t *testing.T) {
+	for _, every := range []time.Duration{100 * ms, 400 * ms, 900 * ms} {
+		m := newModel(200e6, 3*ms, 0.2e6, 20e6, 20e6)
+		m.advance(time.Second)
+		starved := m.edges[0]
+		starved.runsEvery = every
+		m.advance(20 * every)
+		if m.run(10 * every); starved.queue > starved.offered*every.Seconds() {
+			t.Errorf("an edge that runs every %v has %.1f s of writes waiting, and a grant of %d", every, starved.queue/starved.offered, starved.grant)
+		}
+	}
+}
+
 func TestPaceKeepsThePrimarysPacketsLevelAsEdgesAreAdded(t *testing.T) {
 	for _, edges := range []int{5, 10} {
 		m := newModel(100e6, 2*ms, make([]float64, edges)...)
@@ -317,5 +331,23 @@ func TestOnePrimaryAfterAnotherDoesNotWearTheGrantsDown(t *testing.T) {
 		for i, e := range m.edges {
 			grants[i] = e.grant
 		}
+	}
+}
+
+func TestGroupsThatShareMachinesAskForCopiesSooner(t *testing.T) {
+	for groups, want := range map[int]bool{0: false, 1: false, 4: true} {
+		m := newModel(400e6, 2*ms, slices.Repeat([]float64{3e6}, 10)...)
+		m.Groups = groups
+		if m.advance(time.Second); m.Heavy() != want {
+			t.Errorf("with %d groups, 30 MB/s is heavy: %v", groups, m.Heavy())
+		}
+	}
+}
+
+func TestPaceBytesFollowTheRate(t *testing.T) {
+	m := newModel(400e6, 2*ms, slices.Repeat([]float64{25e6}, 10)...)
+	m.advance(2 * time.Second)
+	if got, want := float64(m.PaceBytes()), 250e6*m.Pace(1).Seconds(); got < 0.9*want || got > 1.1*want {
+		t.Errorf("%.0f bytes arrive within a pace, want %.0f", got, want)
 	}
 }

@@ -170,13 +170,23 @@ type Remains struct {
 	Examined       int // bytes of log; an entry that is only partly in the stretch counts by its records
 }
 
+// IncludeOthers has LogRemains and ParcelRemains also give the records from before a split that another group serves.
+func (r *Reader) IncludeOthers() { r.withOthers = true }
+
+func (r *Reader) keptPortion() portion {
+	if r.withOthers {
+		return portion{}
+	}
+	return inheritance(r.view.Ownership)
+}
+
 // LogRemains reads the log from after towards until, which lie between the floor
 // and what the ledger has swept. It stops before a record that would take it past
 // room bytes, and once it has enough bytes or has examined so many.
 func (r *Reader) LogRemains(after, until wire.Commit, enough, room, examine int) (Remains, error) {
 	defer r.reset()
 	r.view, r.only = r.viewport.decoder.View(), &Query{}
-	s, own := Remains{After: after, Through: after}, inheritance(r.view.Ownership)
+	s, own := Remains{After: after, Through: after}, r.keptPortion()
 	for op := r.locate(after); s.Through < until && (s.Through == after || s.Examined < examine); op++ {
 		e, err := r.viewport.moveTo(op, r.view.Op)
 		if err != nil {
@@ -214,7 +224,7 @@ func (r *Reader) LogRemains(after, until wire.Commit, enough, room, examine int)
 func (r *Reader) ParcelRemains(parcels []Parcel) (Remains, error) {
 	defer r.reset()
 	r.view = r.viewport.decoder.View()
-	s, own := Remains{After: parcels[0].First - 1, Through: parcels[len(parcels)-1].Last}, inheritance(r.view.Ownership)
+	s, own := Remains{After: parcels[0].First - 1, Through: parcels[len(parcels)-1].Last}, r.keptPortion()
 	for i := range parcels {
 		records, err := r.unpack(&parcels[i])
 		if err != nil {

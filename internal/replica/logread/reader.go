@@ -19,9 +19,10 @@ const (
 
 // A Reader keeps nothing between calls but buffers. Use one for each goroutine.
 type Reader struct {
-	index    Index
-	viewport viewport
-	share    sharePass
+	index      Index
+	viewport   viewport
+	share      sharePass
+	withOthers bool // see IncludeOthers
 
 	view     View
 	unpacked unpacked
@@ -94,7 +95,7 @@ func (r *Reader) Serve(queries ...*Query) (err error) {
 
 func (r *Reader) reset() {
 	r.viewport.reset()
-	*r = Reader{index: r.index, viewport: r.viewport, share: r.share}
+	*r = Reader{index: r.index, viewport: r.viewport, share: r.share, withOthers: r.withOthers}
 }
 
 // plan prepares to match topics against the open queries.
@@ -106,7 +107,7 @@ func (r *Reader) plan() {
 			r.bySet = append(r.bySet, q)
 		case len(r.open) == 1:
 			r.only, r.sought = q, [][]byte{q.Prefix}
-			r.share.begin(q)
+			r.share.begin(q, r.view.Skips)
 		default:
 			r.byPrefix.Put(string(q.Prefix), append(r.byPrefix.Get(q.Prefix), q))
 		}

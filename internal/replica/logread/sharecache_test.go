@@ -19,6 +19,7 @@ type plainLog struct {
 	entries  []vsr.Entry
 	records  [][]wire.Record // by entry
 	discards Discards
+	skips    wire.Skips
 	decoded  atomic.Int64 // entries
 }
 
@@ -50,7 +51,7 @@ func (l *plainLog) Locate(number wire.Commit) vsr.Op {
 }
 
 func (l *plainLog) View() View {
-	return View{Op: vsr.Op(len(l.entries)), Commit: l.end(), Discards: l.discards}
+	return View{Op: vsr.Op(len(l.entries)), Commit: l.end(), Discards: l.discards, Skips: l.skips}
 }
 
 func (l *plainLog) Decode(writes []wire.Record, e *vsr.Entry, want func([]byte) bool, _ func(vsr.Op, []byte)) []wire.Record {
@@ -114,6 +115,26 @@ func TestSharesGetJustTheirRecordsWhateverTheCacheHolds(t *testing.T) {
 		}
 		if cache.Expire(CacheLife + 1); cache.Bytes() != 0 || len(cache.divisions) != 0 {
 			t.Errorf("%d bytes and %d divisions outlast their readers", cache.Bytes(), len(cache.divisions))
+		}
+	}
+}
+
+// The log skips numbers at each start of all replicas, and at a salvage. A reader that stood at one would be told that its history is lost.
+func TestNoAnswerLeavesAShareAtANumberThatTheLogHasSkipped(t *testing.T) {
+	const gap = 1 << 30
+	l := newPlainLog(rand.New(rand.NewPCG(1, 2)), 200)
+	l.skips = wire.Skips{{From: l.entries[99].Last, To: l.entries[99].Last + gap}}
+	for op := 100; op < len(l.entries); op++ {
+		l.entries[op].Last += gap
+		for i := range l.records[op] {
+			l.records[op][i].Commit += gap
+		}
+	}
+	r := l.reader(NewShareCache(1 << 20))
+	for index := range uint16(3) { // the later ones read from the cache
+		read := wire.Fetch{}
+		for read.Share = (wire.Share{Index: index, Count: 3}); read.After < l.end(); {
+			read.After = l.check(t, r, read)
 		}
 	}
 }

@@ -20,6 +20,7 @@ type sharePass struct {
 
 	query    *Query // nil unless it is such a pass
 	division *division
+	skips    wire.Skips
 	began    wire.Commit
 	passed   int // bytes of the division's records since then
 	mayAdd   int // blocks
@@ -36,13 +37,13 @@ type shareRun struct {
 	size  uint32
 }
 
-func (s *sharePass) begin(q *Query) {
+func (s *sharePass) begin(q *Query, skips wire.Skips) {
 	if s.cache == nil || q.Share.Count <= 1 {
 		return
 	}
 	if d, company := s.cache.join(q.Prefix, q.Share, q.Answer.Through); d != nil {
 		s.query, s.division, s.began, s.after = q, d, q.Answer.Through, q.Answer.Through
-		s.mayAdd = int(wire.Flag(company, passBlocks))
+		s.skips, s.mayAdd = skips, int(wire.Flag(company, passBlocks))
 	}
 }
 
@@ -83,9 +84,12 @@ func (s *sharePass) takeBlock(position wire.Commit) (cost int, found bool) {
 
 // pass counts records that end at a commit number. If they are dense, the query ends with the stripe after
 // a position, since its reader reads the next stripe at another replica.
+// It never ends at a number that the log has skipped, since its reader would then be refused as coming from a lost history.
 func (s *sharePass) pass(bytes int, through, position wire.Commit) {
 	if s.passed += bytes; wire.Commit(s.passed/denseBytes) >= through-s.began {
-		s.query.end = min(s.query.end, s.cache.stripes.End(position))
+		if end := s.cache.stripes.End(position); !s.skips.Holds(end) {
+			s.query.end = min(s.query.end, end)
+		}
 	}
 }
 

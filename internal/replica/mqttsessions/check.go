@@ -24,24 +24,36 @@ func (r *run) check() (wire.Result, flat.Ref) {
 	return wire.OK, 0
 }
 
-// Peek answers a submit without the log, or reports false if it must wait. It answers a CONNECT that a later one has
+// Peek answers a submit without the log, or returns the result 0 if it must wait. It also reports whether logging
+// the submit would change nothing. It answers a CONNECT that a later one has
 // overtaken, or that is one too many, since those would waste a full disk's reserve.
 // On a full disk it answers a check, since the reading that waits for that may free space.
-func (t *Table) Peek(host Host, request Request) (wire.Result, bool) {
+func (t *Table) Peek(host Host, request Request) (_ wire.Result, news []byte, settled bool) {
 	r := t.begin(host, request)
 	switch {
 	case r.Submit.Session > wire.SessionID(r.Commit) || t.command.DecodeIn(r.Format, r.Submit) != nil:
 	case r.Submit.Session == 0:
 		own, _, _, _, contested := r.chooseSeat()
 		if contested && r.DiskFull {
-			return wire.Refused, true
+			return wire.Refused, nil, true
 		}
-		return wire.Stale, own != 0 && t.table.At(own).nonce != r.Submit.Nonce && wire.SessionID(r.Submit.Since) < t.table.At(own).connection
+		if own != 0 && t.table.At(own).nonce != r.Submit.Nonce && wire.SessionID(r.Submit.Since) < t.table.At(own).connection {
+			return wire.Stale, nil, true
+		}
 	case r.DiskFull && t.command.Checks:
 		result, ref := r.check()
-		return result, ref == 0 || slices.Equal(r.dealt(t.table.At(ref)), t.table.At(ref).Subscriptions) // only the log can move a share
+		if ref == 0 || !t.table.At(ref).shares() {
+			return result, nil, true
+		}
+		// Only the log can move a share. But the answer that told the member of a move may have been lost.
+		s := t.table.At(ref)
+		keeps := func(next, now wire.MQTTSubscription) bool { return now.Deal.Held&^next.Deal.Held == 0 }
+		// While a new deal waits for room, the member goes on reading the shares that it holds.
+		if dealt := r.dealt(s); slices.EqualFunc(dealt, s.Subscriptions, keeps) {
+			return result, s.news(), slices.Equal(dealt, s.Subscriptions)
+		}
 	}
-	return 0, false
+	return 0, nil, false
 }
 
 // refuseOusted answers the command of a connection that has lost its session. If that command

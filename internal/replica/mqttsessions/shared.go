@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/presence"
 )
 
 // This file deals the shares of shared subscriptions to their connected members: see wire.MQTTDeal. A share
@@ -74,6 +75,17 @@ func (r *run) summonMembers(s *session) {
 			r.summon(other)
 		}
 	}
+}
+
+// Members returns a consumer's connected clients that have a shared subscription.
+func (t *Table) Members(host Host, consumer string) (clients []presence.Client) {
+	r := t.begin(host, Request{})
+	for _, s := range t.seatsOf(new(wire.KeyOf(consumer))) {
+		if s.shares() && r.isConnected(s) {
+			clients = append(clients, presence.Client{Name: consumer, ID: s.client})
+		}
+	}
+	return clients
 }
 
 // hasOtherMember reports whether a shared subscription outlasts its end in one session.

@@ -39,6 +39,7 @@ func (t *Table) Renew(id uint64, at wire.Commit) (since wire.Commit) {
 		l = t.lease(id)
 	}
 	l.renewed = t.clock
+	delete(t.rollCall.byLease, id) // so the next call counts for it too
 	return l.since
 }
 
@@ -47,6 +48,12 @@ func (t *Table) lease(id uint64) *lease {
 		return &t.leases[i]
 	}
 	return nil
+}
+
+// isUnderLease reports whether a connection's edge still vouches for it.
+func (t *Table) isUnderLease(w *watch) bool {
+	l := t.lease(w.lease)
+	return l != nil && wire.Commit(w.connection) >= l.since
 }
 
 // Resign ends a lease.
@@ -100,7 +107,7 @@ func (t *Table) firstOrphan() *watch {
 		if w == nil {
 			break
 		}
-		if l := t.lease(w.lease); l == nil || wire.Commit(w.connection) < l.since {
+		if !t.isUnderLease(w) {
 			return w
 		}
 		id = w.lease + 1

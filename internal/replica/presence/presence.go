@@ -57,6 +57,8 @@ type Table struct {
 	byClient, byLease, byOffer *btree.BTreeG[*watch]
 	willBytes                  int
 	mayHaveOrphans             bool // false only if every connection in byLease is under a lease that lasts
+
+	rollCall rollCall // not replicated
 }
 
 // progress is the state of fixed size.
@@ -116,18 +118,39 @@ func first(index *btree.BTreeG[*watch], pivot *watch) (found *watch) {
 	return found
 }
 
+func (t *Table) ofCredential(name string) (list []*watch) {
+	if t.byClient != nil {
+		t.byClient.Ascend(&watch{Client: Client{Name: name}}, func(w *watch) bool {
+			if w.Name == name {
+				list = append(list, w)
+			}
+			return w.Name == name
+		})
+	}
+	return list
+}
+
+// withSameWill returns a credential's connections that have this will, if its client has no identifier. Only the will
+// shows that such a client has come back, and one that is stored after that would report a connected device as gone.
+func (t *Table) withSameWill(name string, encoded []byte) []*watch {
+	var will wire.MQTTWill
+	if len(encoded) == 0 || will.Decode(encoded) != nil || !will.Anonymous {
+		return nil
+	}
+	return slices.DeleteFunc(t.ofCredential(name), func(w *watch) bool { return !slices.Equal(w.will, encoded) })
+}
+
 // HasRoom reports whether a client may replace its will by this one.
 func (t *Table) HasRoom(c Client, will []byte) bool {
 	if len(will) == 0 || t.byClient == nil {
 		return true
 	}
 	others := 0
-	t.byClient.Ascend(&watch{Client: Client{Name: c.Name}}, func(w *watch) bool {
-		if w.Name == c.Name && w.ID != c.ID && len(w.will) > 0 {
+	for _, w := range t.ofCredential(c.Name) {
+		if w.ID != c.ID && len(w.will) > 0 {
 			others++
 		}
-		return w.Name == c.Name
-	})
+	}
 	return others < MaxWillsEach && t.willBytes-t.find(c).size()+willOverhead+len(will) <= MaxWillBytes
 }
 
@@ -135,6 +158,11 @@ func (t *Table) HasRoom(c Client, will []byte) bool {
 func (t *Table) Connect(c Client, connection wire.SessionID, nonce wire.Nonce, lease uint64, will []byte) {
 	if old := t.find(c); old != nil {
 		t.remove(old)
+	}
+	for _, old := range t.withSameWill(c.Name, will) {
+		if old.lease == 0 {
+			t.remove(old) // it has ended
+		}
 	}
 	if lease != 0 {
 		t.Renew(lease, wire.Commit(connection))
@@ -156,6 +184,10 @@ func (t *Table) End(c Client, nonce wire.Nonce, how Ending) wire.SessionID {
 		return 0
 	}
 	t.remove(w)
+	succeeds := func(other *watch) bool { return other.connection > w.connection && t.isUnderLease(other) }
+	if how.Least > 0 && slices.ContainsFunc(t.withSameWill(w.Name, w.will), succeeds) {
+		return w.connection // its client has already moved
+	}
 	var will wire.MQTTWill
 	if !how.Goodbye && len(w.will) > 0 && will.Decode(w.will) == nil {
 		t.offerIn(*w, max(how.Least, min(how.Most, time.Duration(will.Delay)*time.Second)))

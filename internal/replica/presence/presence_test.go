@@ -117,3 +117,31 @@ func TestACredentialHasOnlySoManyWills(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientWithoutAnIdentifierIsKnownByItsWill(t *testing.T) {
+	anonymous := func(payload string) []byte {
+		return (&wire.MQTTWill{Anonymous: true, Topic: []byte("t"), Payload: []byte(payload)}).Append(nil)
+	}
+	const dead, alive = 7, 8
+	for name, c := range map[string]struct {
+		first, second []byte
+		after         time.Duration
+		lease         uint64
+		stored        int
+	}{
+		"it returns before the lease has run out": {anonymous("a"), anonymous("a"), 10 * time.Second, alive, 0},
+		"it returns after that":                   {anonymous("a"), anonymous("a"), wire.MQTTLeaseTime + time.Second, alive, 0},
+		"another program has another will":        {anonymous("a"), anonymous("b"), 10 * time.Second, alive, 1},
+		"clients with identifiers have one will":  {someWill, someWill, 10 * time.Second, alive, 1},
+		"both were at the dead edge":              {anonymous("a"), anonymous("a"), 0, dead, 2},
+	} {
+		r := &rig{t: t}
+		r.Connect(Client{Name: "gw", ID: 1}, 1, wire.Nonce{1}, dead, c.first)
+		r.pass(c.after)
+		r.Connect(Client{Name: "gw", ID: 2}, 2, wire.Nonce{2}, c.lease, c.second)
+		r.pass(wire.MQTTLeaseTime + MoveTime + time.Second - c.after)
+		if stored := r.store(); stored != c.stored {
+			t.Errorf("if %s, %d wills are stored", name, stored)
+		}
+	}
+}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -14,44 +16,77 @@ import (
 // announceEvery is the time between two tries to reach an edge that is down.
 const announceEvery = time.Second
 
-// announce tells each edge where a new lineup is, once in each run in which this replica leads.
-// An edge that was down throughout a resize has no other way to find the group once the old replicas have gone.
+// announce has a replica at a new address tell each edge where its group is, once in each run in which it leads.
+// An edge that was down while all the replicas changed their machines has no other way to find the group.
 func (s *server) announce(ctx context.Context) {
-	if s.config.Forked == nil {
+	listed := s.config.EdgesToTell()
+	if len(listed) == 0 {
 		return
 	}
 	var telling sync.WaitGroup
-	for _, address := range s.config.Forked.Edges {
-		telling.Go(func() {
-			ctx, told := context.WithCancel(ctx)
-			defer told()
-			every(ctx, announceEvery, func() {
-				var own wire.Lineup
-				s.enter(func() {
-					if p := s.node.Lineups().Current; s.node.Status().IsPrimary && p.Addresses != "" {
-						own = wire.Lineup{Number: uint16(p.Number), Size: uint8(p.Size), Begun: true, Addresses: p.Addresses}
-					}
-				})
-				if own.Begun && s.tellEdge(ctx, address, own) == nil {
-					told()
-				}
-			})
-		})
-	}
+	begun := map[string]bool{}
+	every(ctx, announceEvery, func() {
+		for _, address := range slices.Concat(listed, s.edgesInDirectory()) {
+			if !begun[address] {
+				begun[address] = true
+				telling.Go(func() { s.announceTo(ctx, address) })
+			}
+		}
+	})
 	telling.Wait()
 }
 
-// tellEdge returns nil once the edge has echoed the frame.
+// primaryDirectory is empty unless this replica is the primary.
+func (s *server) primaryDirectory() (d admin.Directory) {
+	s.enter(func() {
+		if known, leads := s.node.PrimaryDirectory(); leads {
+			d.Facts = known.Facts()
+		}
+	})
+	return d
+}
+
+// edgesInDirectory returns the binary addresses of the edges that any operator has added.
+func (s *server) edgesInDirectory() (addresses []string) {
+	for _, e := range s.primaryDirectory().Edges() {
+		if e.Addresses != nil {
+			addresses = append(addresses, e.Addresses.Binary)
+		}
+	}
+	return addresses
+}
+
+// announceTo returns once an edge has been told, or ctx has ended.
+func (s *server) announceTo(ctx context.Context, address string) {
+	ctx, told := context.WithCancel(ctx)
+	defer told()
+	every(ctx, announceEvery, func() {
+		var own wire.Lineup
+		s.enter(func() {
+			if p := s.node.Lineups().Current; s.node.Status().IsPrimary && s.node.Format() >= wire.Format5 && p.Number == s.lineup() {
+				own = wire.Lineup{Number: uint16(p.Number), Size: uint8(s.book.Len()), Begun: true, Addresses: p.Addresses}
+			}
+		})
+		if own.Begun && s.tellEdge(ctx, address, own) == nil {
+			told()
+		}
+	})
+}
+
+// tellEdge sends the lineup and the book. It returns nil once the edge has echoed the lineup.
 func (s *server) tellEdge(ctx context.Context, address string, own wire.Lineup) error {
 	ctx, cancel := context.WithTimeout(ctx, pulseTimeout)
 	defer cancel()
-	conn, err := (&tls.Dialer{Config: s.config.Credential.ClientTLS(pki.RoleEdge)}).DialContext(ctx, "tcp", address)
+	settings := s.config.Credential.ClientTLS(pki.RoleEdge)
+	settings.NextProtos = []string{wire.AnnouncementProtocol}
+	conn, err := (&tls.Dialer{Config: settings}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	limited := conn.SetDeadline(time.Now().Add(pulseTimeout))
-	_, sent := conn.Write(own.Append(nil))
+	book, _ := s.book.Encode()
+	_, sent := conn.Write(wire.AppendBook(own.Append(nil), book))
 	echo, err := wire.ReadFrame(conn, nil, wire.MaxClientFrame)
 	if err == nil && echo.Type() != wire.TypeLineup {
 		err = wire.ErrMalformed

@@ -18,8 +18,12 @@ const registerPeriod = 200 * time.Millisecond
 // "harrowgate up". While it is the primary it tells the cluster of the followers there,
 // so that those issued while the cluster was stopped need no operator's command.
 func (s *server) watchRegister(ctx context.Context) {
+	if s.config.Group().Index != 0 {
+		s.forgoRegister(ctx)
+		return
+	}
 	cluster, err := config.LoadCluster(filepath.Join(s.config.Dir, ".."))
-	if err != nil || cluster.ID != s.config.Cluster || s.config.Group().Index != 0 {
+	if err != nil || cluster.ID != s.config.Cluster {
 		return
 	}
 	var told int64 // the register's size when it was last gone through
@@ -44,6 +48,27 @@ func (s *server) watchRegister(ctx context.Context) {
 			told = size
 		} else if ctx.Err() == nil && s.warnings.Allow() {
 			s.log.Warn("the cluster has yet to learn which prefixes gateways follow", "error", err)
+		}
+	})
+}
+
+// forgoRegister ends the wait for the register that follows an upgrade with a stop. It is
+// for the groups other than the first, whose records no gateway follows.
+func (s *server) forgoRegister(ctx context.Context) {
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	every(ctx, registerPeriod, func() {
+		var leads bool
+		s.enter(func() { leads = s.node.Status().IsPrimary && s.node.Format() >= wire.OldestFormat })
+		if !leads {
+			return
+		}
+		status, err := backend{s}.Status(ctx)
+		if err == nil && status.Register == admin.AwaitedRegister {
+			_, err = backend{s}.Commit(ctx, admin.Change{Followers: &admin.Followers{}})
+		}
+		if err == nil {
+			done()
 		}
 	})
 }

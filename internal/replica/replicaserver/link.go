@@ -133,6 +133,8 @@ func (s *server) readLink(c *conn, out *sendQueue, edge *replica.Edge, relieved 
 			continue
 		case wire.TypeBatch, wire.TypeCopy:
 			c.socket.ReadAhead()
+		case wire.TypeTail:
+			out.shrinks.Store(c.speaks >= wire.Format5)
 		}
 		err = request.Parse(frame)
 		if err == nil {

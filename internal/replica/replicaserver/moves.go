@@ -89,7 +89,7 @@ func (s *server) tradeBooks(c *conn) error {
 func (s *server) tellMoves(out *sendQueue, sent *int) {
 	if book, version := s.book.Encode(); version != *sent {
 		*sent = version
-		s.enter(func() { s.post(out, wire.End(append(wire.Begin(nil, wire.TypeBook), book...), 0)) })
+		s.enter(func() { s.post(out, wire.AppendBook(nil, book)) })
 	}
 }
 
@@ -134,6 +134,9 @@ func (h host) CheckOthers(ctx context.Context, but int, ready []int) error {
 func (h host) CheckMove(ctx context.Context, replica int, since uint64, address string) (err error) {
 	h.enter(func() { err = h.checkStillWanted(replica, since) })
 	if err != nil || address == "" {
+		return err
+	}
+	if err := h.book.CheckArrival(replica, address, h.primaryDirectory().Sites()); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, pulseTimeout)

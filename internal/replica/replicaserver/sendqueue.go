@@ -1,6 +1,11 @@
 package replicaserver
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+
+	"corvale.example/harrowgate/internal/proto/shrink"
+)
 
 // The goroutine that ran an event sends that event's messages itself, up to these
 // limits, because waking a connection's writer costs more than a small send. That goroutine
@@ -13,11 +18,12 @@ const (
 // A sendQueue holds the bytes that wait for one connection, so that no event ever
 // waits for the network.
 type sendQueue struct {
-	conn   *conn
-	limit  int
-	wake   chan struct{}     // hands the sending to the writer
-	sent   func(part []byte) // if set, it is given each part that has been written
-	posted bool              // it is in server.posted; guarded by the node's lock
+	conn    *conn
+	limit   int
+	wake    chan struct{}     // hands the sending to the writer
+	sent    func(part []byte) // if set, it is given each part that has been written
+	posted  bool              // it is in server.posted; guarded by the node's lock
+	shrinks atomic.Bool       // the writer may compress its parts
 
 	mu      sync.Mutex
 	parts   [][]byte
@@ -27,6 +33,7 @@ type sendQueue struct {
 	// That goroutine's own.
 	taken      [][]byte
 	takenBytes int
+	shrinker   shrink.Shrinker
 }
 
 func newSendQueue(c *conn, limit int) *sendQueue {
@@ -115,12 +122,24 @@ func (o *sendQueue) drain(done <-chan struct{}) error {
 		case <-o.wake:
 		}
 		for more := true; more; more = o.next() {
-			if err := o.conn.send(o.taken...); err != nil {
+			if err := o.conn.send(o.toWrite()...); err != nil {
 				return err
 			}
 			o.forget()
 		}
 	}
+}
+
+// toWrite returns the parts that have been taken, in the form in which they are sent.
+func (o *sendQueue) toWrite() [][]byte {
+	if !o.shrinks.Load() {
+		return o.taken
+	}
+	frames := make([][]byte, len(o.taken))
+	for i, frame := range o.taken {
+		frames[i] = o.shrinker.Shrink(frame)
+	}
+	return frames
 }
 
 func totalSize(parts [][]byte) (size int) {

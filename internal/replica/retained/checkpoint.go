@@ -11,7 +11,7 @@ import (
 // Capture returns what writes the table into a checkpoint, on any goroutine, or nil if it is empty.
 //
 //	| messages | sweeps | the next topic to check for expiry |
-//	message: | topic | writer | commit | session | expiry | headers | payload |
+//	message: | topic | writer | commit | session | time | expiry | headers | payload |
 //	sweep:   | prefix | from | through |
 func (t *Table) Capture() func(*flat.Encoder) {
 	if t.byTopic == nil {
@@ -23,7 +23,7 @@ func (t *Table) Capture() func(*flat.Encoder) {
 		messages.Scan(func(m *message) bool {
 			e.Bytes([]byte(m.topic))
 			e.Bytes([]byte(m.writer))
-			e.Uints(uint64(m.commit), uint64(m.session), m.Expiry)
+			e.Uints(uint64(m.commit), uint64(m.session), uint64(m.time), m.Expiry)
 			e.Bytes(m.Headers)
 			e.Bytes(m.payload)
 			return true
@@ -43,7 +43,7 @@ func (t *Table) Load(d *flat.Decoder) {
 	text := func() string { return string(d.Bytes("a name", math.MaxUint8+1)) }
 	content := func() []byte { return slices.Clone(d.Bytes("a retained message", wire.MaxMQTTRetained)) }
 	for range d.List("retained messages", math.MaxInt32) {
-		t.add(&message{text(), text(), wire.Commit(d.Uint()), wire.SessionID(d.Uint()), wire.Extras{Expiry: d.Uint(), Headers: content()}, content()})
+		t.add(&message{text(), text(), wire.Commit(d.Uint()), wire.SessionID(d.Uint()), int64(d.Uint()), wire.Extras{Expiry: d.Uint(), Headers: content()}, content()})
 	}
 	for range d.List("sweeps of retained messages", math.MaxInt32) {
 		t.sweeps = append(t.sweeps, sweep{text(), text(), wire.Commit(d.Uint())})

@@ -1,5 +1,8 @@
 // Package retained is the replicated state of MQTT's retained messages: a copy of the last one on each
 // topic, which outlasts its record. Each belongs to the gateway that wrote it, and follows that through a split.
+//
+// Gateways of several groups may write one topic, and an edge then takes the newest of the groups' messages. So a
+// message that is cleared or has expired stays without its payload, to show that another group's is older.
 package retained
 
 import (
@@ -26,6 +29,8 @@ type Host interface {
 	// HasRecord reports whether readers of the log are still given a record.
 	HasRecord(topic string, commit wire.Commit) bool
 	ExpiryClock() uint64
+	// Date returns that of the running command, in Unix nanoseconds.
+	Date() int64
 }
 
 // A message is replaced and never changed, so a snapshot may share it.
@@ -33,6 +38,7 @@ type message struct {
 	topic, writer string
 	commit        wire.Commit
 	session       wire.SessionID
+	time          int64
 	wire.Extras
 	payload []byte
 }
@@ -76,7 +82,9 @@ func (t *Table) remove(m *message) {
 
 func (t *Table) count(m *message, sign int) {
 	size := sign * (overhead + m.contentSize())
-	t.bytes += size
+	if t.bytes += size; len(m.payload) == 0 {
+		return // clearing a topic gives its writer all its room back
+	}
 	t.byWriter[m.writer] += size
 	if t.byWriter[m.writer] == 0 {
 		delete(t.byWriter, m.writer)
@@ -104,21 +112,28 @@ func (t *Table) HasRoom(writer []byte, w *wire.Write, isWill bool) bool {
 	own, old := all, t.find(w.Topic)
 	if old != nil {
 		all -= overhead + old.contentSize()
-		if old.writer == string(writer) {
+		if old.writer == string(writer) && len(old.payload) > 0 {
 			own = all
 		}
 	}
 	return len(w.Payload) == 0 || own <= 0 || isWill && old != nil || t.bytes+all <= MaxBytes && t.byWriter[string(writer)]+own <= MaxBytesEach
 }
 
-// Put makes a write that has become a record its topic's retained message. One without a payload only removes the last.
+// Put makes a write that has become a record its topic's retained message. One without a payload clears the topic.
 func (t *Table) Put(host Host, writer []byte, w *wire.Write, at wire.Commit, session wire.SessionID) {
 	if len(w.Payload) > 0 {
-		t.add(&message{string(w.Topic), string(writer), at, session, wire.Extras{Expiry: w.Expiry, Headers: slices.Clone(w.Headers)}, slices.Clone(w.Payload)})
-	} else if old := t.find(w.Topic); old != nil {
-		t.remove(old)
+		t.add(&message{string(w.Topic), string(writer), at, session, host.Date(), wire.Extras{Expiry: w.Expiry, Headers: slices.Clone(w.Headers)}, slices.Clone(w.Payload)})
+	} else {
+		t.clear(&message{topic: string(w.Topic), writer: string(writer), commit: at, time: host.Date()})
 	}
 	t.Expire(host, 2)
+}
+
+// clear replaces a topic's message by one without a payload. Those never take more than half of the room.
+func (t *Table) clear(m *message) {
+	if t.add(m); t.bytes > MaxBytes/2 {
+		t.remove(m)
+	}
 }
 
 // Expire looks at the next few topics in turn, and frees the room of messages that have expired.
@@ -131,7 +146,7 @@ func (t *Table) Expire(host Host, topics int) {
 		}
 		t.expireFrom = m.topic + "\x00"
 		if m.Expiry != 0 && m.Expiry <= host.ExpiryClock() {
-			t.remove(m)
+			t.clear(&message{topic: m.topic, writer: m.writer, commit: m.commit, time: m.time})
 		}
 	}
 }
@@ -177,13 +192,19 @@ func (t *Table) Query(host Host, q *wire.MQTTRetainedQuery) (page wire.MQTTRetai
 	work, room := 0, min(int(q.MaxBytes), wire.MaxMQTTRetained)
 	// take reports false if the page is full.
 	take := func(m *message) bool {
-		if !mqtt.Matches(q.Filter, []byte(m.topic)) || t.isDiscarded(host, m) || m.commit > q.ReadsAfter && host.HasRecord(m.topic, m.commit) {
+		if !mqtt.Matches(q.Filter, []byte(m.topic)) || t.isDiscarded(host, m) {
+			return true
+		}
+		if m.commit > q.ReadsAfter && host.HasRecord(m.topic, m.commit) {
+			m = &message{topic: m.topic, time: m.time}
+		}
+		if len(m.payload) == 0 && !q.Merges {
 			return true
 		}
 		if room -= wire.MQTTRetainedOverhead + m.contentSize(); room < 0 && len(page.Messages) > 0 {
 			return false
 		}
-		page.Messages = append(page.Messages, wire.Record{Commit: m.commit, Session: m.session, Extras: m.Extras, Topic: []byte(m.topic), Payload: m.payload})
+		page.Messages = append(page.Messages, wire.Record{Commit: m.commit, Session: m.session, Time: m.time, Extras: m.Extras, Topic: []byte(m.topic), Payload: m.payload})
 		return true
 	}
 	if parent, has := mqtt.Parent(q.Filter); has && q.After == "" && t.find([]byte(parent)) != nil {

@@ -23,6 +23,7 @@ type rig struct {
 func (r *rig) Disowns(name string, _ bool) bool            { return name == r.moved }
 func (r *rig) HasRecord(_ string, commit wire.Commit) bool { return commit > r.released }
 func (r *rig) ExpiryClock() uint64                         { return r.clock }
+func (r *rig) Date() int64                                 { return int64(r.commit) }
 
 func (r *rig) put(writer, topic string, size int) (fits bool) {
 	w := wire.Write{Topic: []byte(topic), Payload: make([]byte, size), Extras: wire.Extras{Expiry: r.clock + 100}}
@@ -68,6 +69,13 @@ func TestAQueryGivesWhatMatchesAndIsNotStillToComeFromTheLog(t *testing.T) {
 	r.expect("a/#", 4, "a a/")
 	r.released = 5
 	r.expect("a/#", 4, "a a/ a/2")
+	var merged []string
+	for _, m := range r.Query(r, &wire.MQTTRetainedQuery{ReadsAfter: 4, MaxBytes: 999, Merges: true, Filter: "a/+/#"}).Messages {
+		merged = append(merged, fmt.Sprintf("%s at %d has %d", m.Topic, m.Time, len(m.Payload)))
+	}
+	if got := strings.Join(merged, ", "); got != "a/ at 3 has 1, a/1/x at 8 has 0, a/2 at 5 has 1, a/gone at 9 has 0" {
+		t.Errorf("an edge that merges groups is told: %s", got)
+	}
 }
 
 func TestADiscardAndASplitTakeEffectAtOnceAndFreeTheirRoomLater(t *testing.T) {

@@ -36,7 +36,8 @@ type run struct {
 	parent, lastSum uint64
 	end             int64
 	closed          bool // it will not grow
-	unchecked       bool // it is taken from the summary, and has one mark: see unchecked.go
+	unchecked       bool // it is taken from the summary, and has fewer marks: see unchecked.go
+	vouched         bool // it is unchecked, but its last entry has been read and has lastSum
 }
 
 func (r *run) first() vsr.Op { return r.marks[0].op }

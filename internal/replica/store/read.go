@@ -47,9 +47,9 @@ func (s *Store) read(buffer *[]byte, from vsr.Op, maxBytes int, cached bool) ([]
 			s.mu.Unlock()
 			return nil, err
 		}
-		if r.unchecked {
+		if r.unchecked && !r.vouched {
 			s.mu.Unlock()
-			if err := s.check(r); err != nil {
+			if err := s.vouch(r); err != nil {
 				return nil, err
 			}
 			continue
@@ -71,7 +71,12 @@ func (s *Store) read(buffer *[]byte, from vsr.Op, maxBytes int, cached bool) ([]
 			return entries, nil
 		}
 		// Either it is damaged, or it was trimmed or truncated meanwhile.
-		if err := s.reindex(from, 0); err != nil {
+		if r.unchecked {
+			err = s.check(r)
+		} else {
+			err = s.reindex(from, 0)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -134,7 +139,7 @@ func (s *Store) readBytes(buffer []byte, seg *segment, start, end int64) ([]byte
 		buf = s.segmentBuffer()
 	}
 	defer func() { s.readBuffers <- buf }()
-	block, data := s.fs.BlockSize(), buffer[:0]
+	block, data := s.fs.BlockSize(), slices.Grow(buffer[:0], int(end-start))
 	err := withFile(s.fs, seg.name, func(f vfs.File) error {
 		for off := start; off < end; {
 			base := roundDown(off, block)
@@ -179,6 +184,9 @@ func (s *Store) reindex(op, split vsr.Op) error {
 
 // rescan returns the runs that should replace r, which no longer changes.
 func (s *Store) rescan(r *run, op, split vsr.Op) (index, error) {
+	if r.unchecked { // every piece will count as checked
+		r = &run{seg: r.seg, marks: r.marks[:1], end: r.end}
+	}
 	i := r.span(op)
 	frames, err := s.readFrames(nil, r.seg, r.offset(i), r.offset(i+1))
 	if err != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"io/fs"
 
@@ -17,13 +18,17 @@ import (
 //	| sum 8 | "HGSUMM" | version 2 | cluster 16 | count 8 | segments | zeros, to the end of a block |
 //
 //	segment: | sequence 8 | seed 8 | file's size 8 | end 8 | first op 8 | its first commit number 8 | its parent 8 | last op 8 | its sum 8 |
+//	         | count | further marks |
+//	mark:    | op | commit number | offset |, each as its distance from the mark before
 //
-// Little-endian. The sum is XXH3-64 of all that follows it. The file is only a short cut: without a good one, Open reads every segment.
+// Little-endian, and varints where no size is given. The sum is XXH3-64 of all that follows it. The file is only a short cut: without a good one, Open reads every segment.
 const (
 	summaryName, nextSummaryName = "summary", "summary.next"
-	summaryMagic                 = "HGSUMM\x01\x00"
+	summaryMagic                 = "HGSUMM\x02\x00"
 	summaryHeadSize              = 40
-	summaryItemSize              = 72
+
+	// A summary keeps marksPerSegment marks of a segment, so that a read need not begin at its start. A long log has about mostSummaryMarks in all.
+	marksPerSegment, mostSummaryMarks = 128, 1 << 17
 
 	// A new summary is written once the last one leaves out so many segments that it could list.
 	summaryLag = 4
@@ -33,8 +38,8 @@ const (
 type segmentSummary struct {
 	seq, seed       uint64
 	size, end       int64
-	first, last     vsr.Op
-	number          wire.Commit
+	marks           []mark
+	last            vsr.Op
 	parent, lastSum uint64
 }
 
@@ -43,17 +48,37 @@ func (m *segmentSummary) describes(seg *segment) bool {
 }
 
 func (m *segmentSummary) run(seg *segment) *run {
-	return &run{seg: seg, marks: []mark{{op: m.first, number: m.number}}, last: m.last, parent: m.parent, lastSum: m.lastSum, end: m.end, closed: true, unchecked: true}
+	return &run{seg: seg, marks: m.marks, last: m.last, parent: m.parent, lastSum: m.lastSum, end: m.end, closed: true, unchecked: true}
+}
+
+// fewerMarks returns a run's first and last marks, and enough others that no span which it joins is longer than a limit.
+func (r *run) fewerMarks(limit int64) []mark {
+	kept := []mark{r.marks[0]}
+	for i := 1; i < len(r.marks); i++ {
+		if i == len(r.marks)-1 || r.offset(i+1)-kept[len(kept)-1].off > limit {
+			kept = append(kept, r.marks[i])
+		}
+	}
+	return kept
 }
 
 func encodeSummary(cluster [16]byte, list []segmentSummary, block int) []byte {
-	file := vfs.Aligned(int(roundUp(int64(summaryHeadSize+summaryItemSize*len(list)), block)), block)
-	b := le.AppendUint64(append(append(file[:8], summaryMagic...), cluster[:]...), uint64(len(list)))
+	b := le.AppendUint64(append(append(make([]byte, 8), summaryMagic...), cluster[:]...), uint64(len(list)))
 	for _, m := range list {
-		for _, v := range [...]uint64{m.seq, m.seed, uint64(m.size), uint64(m.end), uint64(m.first), uint64(m.number), m.parent, uint64(m.last), m.lastSum} {
+		before := m.marks[0]
+		for _, v := range [...]uint64{m.seq, m.seed, uint64(m.size), uint64(m.end), uint64(before.op), uint64(before.number), m.parent, uint64(m.last), m.lastSum} {
 			b = le.AppendUint64(b, v)
 		}
+		b = binary.AppendUvarint(b, uint64(len(m.marks)-1))
+		for _, next := range m.marks[1:] {
+			for _, distance := range [...]uint64{uint64(next.op - before.op), uint64(next.number - before.number), uint64(next.off - before.off)} {
+				b = binary.AppendUvarint(b, distance)
+			}
+			before = next
+		}
 	}
+	file := vfs.Aligned(int(roundUp(int64(len(b)), block)), block)
+	copy(file, b)
 	le.PutUint64(file, xxh3.Hash(file[8:]))
 	return file
 }
@@ -66,8 +91,16 @@ func decodeSummary(cluster [16]byte, file []byte) map[uint64]segmentSummary {
 	found, c := map[uint64]segmentSummary{}, wire.NewCursor(file[summaryHeadSize:])
 	for range le.Uint64(file[32:]) {
 		m := segmentSummary{seq: c.U64(), seed: c.U64(), size: int64(c.U64()), end: int64(c.U64())}
-		m.first, m.number, m.parent, m.last, m.lastSum = vsr.Op(c.U64()), wire.Commit(c.U64()), c.U64(), vsr.Op(c.U64()), c.U64()
-		if c.Short() || m.first == 0 || m.first > m.last || m.end <= 0 || m.end > m.size {
+		at := mark{op: vsr.Op(c.U64()), number: wire.Commit(c.U64())}
+		m.marks, m.parent, m.last, m.lastSum = []mark{at}, c.U64(), vsr.Op(c.U64()), c.U64()
+		for range c.Varint() {
+			next := mark{at.op + vsr.Op(c.Varint()), at.number + wire.Commit(c.Varint()), at.off + int64(c.Varint())}
+			if next.op <= at.op || next.number < at.number || next.off <= at.off || next.off >= m.end {
+				return nil
+			}
+			at, m.marks = next, append(m.marks, next)
+		}
+		if c.Short() || m.marks[0].op == 0 || at.op > m.last || m.end <= 0 || m.end > m.size {
 			return nil
 		}
 		found[m.seq] = m
@@ -96,9 +129,10 @@ func (s *Store) summarise() error {
 	var list []segmentSummary
 	var unlisted []*segment
 	s.mu.Lock()
+	span := max(s.opts.SegmentSize/marksPerSegment, s.opts.SegmentSize*int64(len(s.index))/mostSummaryMarks)
 	for _, r := range s.index {
 		if seg, first := r.seg, r.marks[0]; r.last <= s.current().at.Op && !seg.busy && first.off == 0 && r.end == seg.end && r.lastSum != 0 {
-			list = append(list, segmentSummary{seg.seq, seg.key.seed, seg.size, r.end, first.op, r.last, first.number, r.parent, r.lastSum})
+			list = append(list, segmentSummary{seg.seq, seg.key.seed, seg.size, r.end, r.fewerMarks(span), r.last, r.parent, r.lastSum})
 			if !seg.summarised {
 				unlisted = append(unlisted, seg)
 			}
@@ -123,6 +157,23 @@ func (s *Store) summarise() error {
 		seg.summarised = true
 	}
 	return s.fs.SyncDir()
+}
+
+// yieldSummary removes the summary if the file system has too little free for a file of a size. No budget
+// counts the summary, so it may have taken space that was left for a checkpoint. It needs Store.publishing.
+func (s *Store) yieldSummary(size int64) error {
+	if free, err := s.fs.Free(); err == nil && free >= roundUp(size, s.fs.BlockSize()) {
+		return nil
+	}
+	s.mu.Lock()
+	for _, seg := range s.segments {
+		seg.summarised = false
+	}
+	s.mu.Unlock()
+	if err := s.fs.Remove(summaryName); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func writeSynced(fsys vfs.FS, name string, blocks []byte) error {

@@ -84,6 +84,9 @@ func (s *Store) startIncoming(c vsr.Chunk) error {
 	s.publishing.Lock()
 	defer s.publishing.Unlock()
 	s.received = nil
+	if err := s.yieldSummary(c.Size); err != nil {
+		return err
+	}
 	f, err := s.fs.Open(incomingName, vfs.Direct|vfs.Create)
 	if err != nil {
 		return err

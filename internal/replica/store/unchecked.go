@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/vfs"
@@ -12,9 +13,10 @@ import (
 )
 
 // With Options.CheckLater, Open takes the segments that the summary lists for what it says, and their runs are unchecked.
-// No entry of such a run is given out: a Read first has the whole segment checked. Its last entry must then have the sum
-// that the summary gave, and by which Open linked it to the checkpoint. A segment's bytes are never written twice, so that
-// entry also vouches for those before any damage. Whatever fails the check becomes a hole, like damage that is found later.
+// No entry of such a run is given out until the segment's last entry has been read, and has the sum that the summary gave,
+// by which Open linked it to the checkpoint. A segment's bytes are never written twice, so that entry vouches for every
+// earlier one whose frame verifies. The run stays unchecked until all of it has been read, since it may have damage.
+// Whatever fails that check becomes a hole, like damage that is found later.
 
 // readFolder chooses the checkpoint, and meanwhile reads every segment that it cannot take on trust.
 // It returns the checkpoints that it passed over, and what the segments hold.
@@ -103,6 +105,23 @@ func (s *Store) CheckNext() (int64, error) {
 		return 0, nil
 	}
 	return r.end, s.check(r)
+}
+
+// vouch reads the end of an unchecked run. If that is not as the summary says, it checks the whole run.
+func (s *Store) vouch(r *run) error {
+	last := r.marks[len(r.marks)-1]
+	frames, err := s.readFrames(nil, r.seg, last.off, r.end)
+	if err != nil {
+		return err
+	}
+	entries := collect(&frames, last.op, math.MaxInt)
+	if n := len(entries); n == 0 || entries[n-1].Op != r.last || entries[n-1].Sum != r.lastSum {
+		return s.check(r)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.vouched = true
+	return nil
 }
 
 // check replaces an unchecked run by what its segment really holds.

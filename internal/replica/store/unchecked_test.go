@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"io"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -33,14 +35,16 @@ func (r *rig) checkAll() {
 	}
 }
 
-func TestOldSegmentsAreCheckedWhenTheyAreFirstRead(t *testing.T) {
+func TestOldSegmentsCanBeReadBeforeTheyAreChecked(t *testing.T) {
 	r := summarisedRig(t)
 	r.opts.Load = func(state io.Reader) any { return string(must(io.ReadAll(state))) }
 	if found := r.crash(42, false); found.State != "state" {
 		t.Errorf("it loaded %v", found.State)
 	}
 	r.unchecked(35)
-	r.holds(13, 13)
+	r.holds(1, 42)
+	r.unchecked(35)
+	must(r.CheckNext())
 	r.unchecked(30)
 
 	r.add(30)
@@ -63,6 +67,29 @@ func TestDamageToAnUncheckedSegmentBecomesAHoleAndIsMended(t *testing.T) {
 		r.crash(42, false) // the summary still calls the segment sound
 		r.unchecked(30)
 		r.holds(1, 42)
+	}
+}
+
+func TestAReadThatMeetsDamageHasItsSegmentChecked(t *testing.T) {
+	for _, c := range []struct{ damaged, first vsr.Op }{{11, 11}, {13, 13}, {15, 11}} {
+		r := summarisedRig(t)
+		r.flip(c.damaged, 150)
+		r.crash(42, false)
+		if entries, err := r.Read(c.first, 1); !errors.Is(err, vsr.ErrMissing) {
+			t.Fatalf("with op %d damaged, reading op %d gives %d entries and %v", c.damaged, c.first, len(entries), err)
+		}
+		r.unchecked(30)
+		r.lacks(c.first, c.damaged)
+	}
+}
+
+func TestAnUncheckedSegmentIsLocatedAsCloselyAsBefore(t *testing.T) {
+	r := summarisedRig(t)
+	r.crash(42, false)
+	number := r.want[15].First()
+	early := r.Locate(number)
+	if r.checkAll(); early <= 11 || early != r.Locate(number) {
+		t.Errorf("op 15 is looked for from op %d, and from %d after the check", early, r.Locate(number))
 	}
 }
 
@@ -103,7 +130,7 @@ func FuzzSummary(f *testing.F) {
 	f.Add(readFile(summarisedRig(f).fs, summaryName)[8:])
 	f.Fuzz(func(t *testing.T, summed []byte) {
 		found := decodeSummary(testID.Cluster, append(le.AppendUint64(nil, xxh3.Hash(summed)), summed...))
-		if again := decodeSummary(testID.Cluster, encodeSummary(testID.Cluster, slices.Collect(maps.Values(found)), 512)); !maps.Equal(found, again) {
+		if again := decodeSummary(testID.Cluster, encodeSummary(testID.Cluster, slices.Collect(maps.Values(found)), 512)); len(found)+len(again) > 0 && !reflect.DeepEqual(found, again) {
 			t.Fatalf("%v became %v", found, again)
 		}
 	})

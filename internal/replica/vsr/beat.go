@@ -72,6 +72,20 @@ func (r *Replica) watchClock() {
 	r.pulse.ticked = r.now
 }
 
+// secondComplaints ends the slack of a backup that hears two others complain, and nobody else. Since their beats
+// arrive, the primary's silence is not this process's doing, and with two of five gone they have no quorum without it.
+func (r *Replica) secondComplaints() {
+	if r.mode != following || r.pulse.slack == 0 || r.complaining() {
+		return
+	}
+	heard := func(i int) bool { return r.live(i) && r.now-r.peers[i].heard < r.cfg.Silence }
+	complains := func(i int) bool { return heard(i) && r.peers[i].Complaining && r.peers[i].Member }
+	silent := r.now-r.peers[r.cfg.primaryOf(r.meta.View)].heard >= r.cfg.Silence
+	if others := r.count(complains); silent && others >= 2 && others == r.cfg.quorum()-1 && others == r.count(heard) {
+		r.pulse.slack, r.backup.patience = 0, r.now
+	}
+}
+
 func (r *Replica) complaining() bool {
 	return (r.mode == waiting || r.mode == following) && r.now >= r.backup.patience
 }

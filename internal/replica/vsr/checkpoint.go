@@ -22,13 +22,17 @@ const logPerCheckpoint = 8
 // its size, provided that the replica has since rested for restFactor times as long as it took to write that one.
 const replayBytes, restFactor = 1 << 30, 2
 
+// Applying is slower while a checkpoint is written. So one of costlyBytes or more is followed by
+// at least replayBytes, unless the replica has since rested for easeFactor times as long as it took.
+const costlyBytes, easeFactor = 16 << 20, 32
+
 // A saver takes checkpoints.
 type saver struct {
 	current, previous Op
 	damaged           Op            // a checkpoint that no longer reads well
 	owed              int64         // bytes applied since the last snapshot
 	size              int64         // of the last that it wrote
-	rested            time.Duration // when it will have rested from that
+	written, took     time.Duration // when that was on disk, and how long it took
 	floor             wire.Commit   // the last snapshot has at least this one
 	urgent            bool
 	urgentThrough     Op            // what had been applied when that was asked
@@ -41,6 +45,18 @@ type saver struct {
 	busy  bool // from the snapshot until it is on disk
 	at    Header
 	state io.WriterTo // a snapshot that waits for its entry to be synced
+}
+
+// spacing returns how much log should follow the last checkpoint that was written.
+func (s *saver) spacing(now time.Duration) int64 {
+	limit, rested := logPerCheckpoint*s.size, now-s.written
+	if rested >= restFactor*s.took {
+		limit = min(limit, max(replayBytes, s.size*2/3))
+	}
+	if s.size >= costlyBytes && rested < easeFactor*s.took {
+		limit = max(limit, replayBytes)
+	}
+	return limit
 }
 
 // measured notes the size of a snapshot as it is written.
@@ -100,11 +116,7 @@ func (r *Replica) lend(op Op) {
 // writing one at the same time by design.
 func (r *Replica) saveCheckpoint() {
 	s, a := &r.saver, &r.applier
-	limit := logPerCheckpoint * s.size
-	if r.now >= s.rested {
-		limit = min(limit, max(replayBytes, s.size*2/3))
-	}
-	limit = max(r.cfg.CheckpointBytes, min(limit, r.cfg.MostCheckpointBytes))
+	limit := max(r.cfg.CheckpointBytes, min(s.spacing(r.now), r.cfg.MostCheckpointBytes))
 	limit += limit * int64(r.cfg.Index) / 16
 	if s.current == 0 {
 		limit /= staleShare // an empty peer asks for a checkpoint only if there is one
@@ -125,7 +137,7 @@ func (r *Replica) saveCheckpoint() {
 		r.run(LaneBulk, "write a checkpoint", func() error { return r.disk.WriteCheckpoint(at, state) }, func() {
 			s.previous, s.current, s.size, s.busy = s.current, at.Op, state.size, false
 			s.olderLent, s.currentLent = s.currentLent, 0
-			s.rested = r.now + restFactor*(r.now-began)
+			s.written, s.took = r.now, r.now-began
 			r.retention.due = 0 // a small disk can fill between two timed releases
 			s.promised, s.wanted, s.freshUntil = s.promised || s.wanted, false, r.now+freshTimeouts*r.timeout()
 			if s.urgent {

@@ -60,6 +60,7 @@ func (r *Replica) electorate() (members int, everyone bool, damaged int) {
 // considerStanding starts a view change once enough replicas complain. Each
 // waits a turn for every better candidate, which may be unable to hear a quorum.
 func (r *Replica) considerStanding() {
+	r.secondComplaints()
 	e := &r.election
 	if r.hasPrimary() {
 		e.governed = r.now

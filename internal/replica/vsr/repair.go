@@ -17,6 +17,17 @@ type repair struct {
 // hole returns the first run of entries that the replica needs, lacks and can hope to fetch.
 func (r *Replica) hole() (first, last Op, found bool) { return r.holeFrom(max(r.keep(), r.excused())) }
 
+// holeToMend returns the run of entries to fetch next. Those that a proved peer retains come first, though only a member's
+// release excuses the rest: nobody may have the older ones, and with the later ones this replica can find its own floor.
+func (r *Replica) holeToMend() (first, last Op, found bool) {
+	if first, last, found = r.hole(); found {
+		if later, end, ok := r.holeFrom(max(first, r.releasedBy(r.peerIsProved))); ok {
+			return later, end, true
+		}
+	}
+	return first, last, found
+}
+
 // holeFrom returns the first run of missing entries that are at or after keep, or have yet to be applied.
 func (r *Replica) holeFrom(keep Op) (first, last Op, found bool) {
 	from := max(1, min(keep, r.unapplied()))
@@ -35,7 +46,7 @@ func (r *Replica) mendHistory() {
 	if r.transfer.installing {
 		return
 	}
-	first, last, found := r.hole()
+	first, last, found := r.holeToMend()
 	if first != m.from {
 		m.from, m.misses = first, 0
 	}

@@ -88,3 +88,24 @@ func TestReplicasThatWaitToBeAdmittedHelpABackupCatchUp(t *testing.T) {
 	c.do("damage r1 first; crash r0 r2; start r0 r2; wait 5s; propose fourth; wait 1s")
 	c.expectApplied("first second third fourth", 0, 1, 2, 3, 4)
 }
+
+// Only r0 and r1 can tell at which op the floor is, and their admission needs the others.
+func TestReplicasWithHolesFindTheFloorThoughNoMemberKnowsIt(t *testing.T) {
+	c := newCluster(t)
+	c.do("start r0 r1 r2 r3 r4; wait 100ms; isolate r2 r3")
+	long := strings.Repeat("x", 64<<10) // so that the next entry begins a segment
+	c.do("propose first " + long + " release third; wait 1s; checkpoint r0 r1 r4; wait 50ms")
+	withheld := vsr.Op(100)
+	c.lose = func(_, _ int, m vsr.Message) bool {
+		fetch, fetches := m.(*vsr.Fetch)
+		return fetches && fetch.Repair && fetch.From < withheld
+	}
+	floor := c.members[0].replica.Status().Keep
+	c.do("isolate; wait 1s; crash r4; wipe r4; start r4; wait 1s")
+	c.do("crash r0 r1 r2 r3 r4; start r0 r1 r2 r3 r4; wait 2s")
+	c.do("crash r0 r1; start r0 r1; wait 100ms") // in a second cold start, r2 comes to lead
+	c.do("crash r0 r1; start r0 r1; wait 100ms")
+	withheld = floor // as if their segments had been deleted
+	c.do("wait 5s; propose fourth; wait 1s")
+	c.expectApplied("first "+long+" release third fourth", 0, 1, 2, 3, 4)
+}

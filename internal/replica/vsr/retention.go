@@ -65,12 +65,15 @@ func (r *Replica) locateFloor() {
 
 // excused returns the op before which this replica fetches nothing, because a member of its view
 // has released it. A replica that lacks those entries cannot tell which op its own floor is at.
-func (r *Replica) excused() (op Op) {
+func (r *Replica) excused() Op { return r.releasedBy(r.peerIsMember) }
+
+// releasedBy returns the op before which some such peer of this view has released the log.
+func (r *Replica) releasedBy(counts func(peer int) bool) (op Op) {
 	if r.mode != leading && !r.linked() {
 		return 0
 	}
 	for i := range r.cfg.Replicas {
-		if p := &r.peers[i]; p.View == r.meta.View && r.peerIsMember(i) {
+		if p := &r.peers[i]; p.View == r.meta.View && counts(i) {
 			op = max(op, p.Keep)
 		}
 	}

@@ -133,6 +133,8 @@ func (r *Replica) stallReason() (reason string, absent []int) {
 	switch _, _, damaged := r.electorate(); {
 	case members >= r.cfg.quorum():
 		return "choosing a primary", nil
+	case damaged >= r.cfg.quorum() && r.cfg.Lineup > 0 && r.log.head().Op > 0 && r.meta.View == r.cfg.Lineup.FirstView():
+		return fmt.Sprintf("%d of %d new replicas have yet to copy the whole log from the replicas that they take over from", damaged, r.cfg.Replicas), absent
 	case damaged >= r.cfg.quorum():
 		return fmt.Sprintf("%d of %d disks are empty or damaged, so acknowledged writes may be lost; "+
 			"the cluster will not start by itself", damaged, r.cfg.Replicas), absent

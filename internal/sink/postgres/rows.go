@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -23,10 +24,7 @@ type rowSource struct {
 	// more returns the batch that follows one, unless the COPY is to end there.
 	more func(last *client.Batch) (client.Batch, bool)
 
-	taken   int // of the batch's records
-	types   *pgtype.Map
-	encoded []byte // and not yet read
-	ended   bool
+	types *pgtype.Map
 }
 
 // These are of COPY's binary format. The rows are encoded here, which spares an allocation and a lookup for each value.
@@ -39,30 +37,68 @@ const (
 
 var be = binary.BigEndian
 
-// copyInto returns the number of rows.
+// copyInto returns the number of rows. It reads and encodes each batch while the database takes the one before.
 func (s *rowSource) copyInto(ctx context.Context, tx pgx.Tx, table Table) (int64, error) {
-	s.types, s.encoded = pgtype.NewMap(), []byte(copyHeader)
-	copied, err := tx.Conn().PgConn().CopyFrom(ctx, s, fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", table, columnNames()))
+	s.types = pgtype.NewMap()
+	chunks, unwanted := make(chan []byte), make(chan struct{})
+	data := &chunkReader{chunks: chunks, rest: []byte(copyHeader)}
+	var encoding sync.WaitGroup
+	encoding.Go(func() {
+		data.end = s.encode(chunks, unwanted)
+		close(chunks)
+	})
+	copied, err := tx.Conn().PgConn().CopyFrom(ctx, data, fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", table, columnNames()))
+	close(unwanted)
+	encoding.Wait()
 	return copied.RowsAffected(), err
 }
 
-func (s *rowSource) Read(p []byte) (n int, err error) {
-	for len(s.encoded) < len(p) && !s.ended && err == nil {
-		if s.taken < len(s.batch.Records) {
-			s.encoded, err = s.appendRow(s.encoded, &s.batch.Records[s.taken])
-			s.taken++
-		} else if next, ok := s.more(&s.batch); ok {
-			s.batch, s.taken = next, 0
-		} else {
-			s.encoded, s.ended = append(s.encoded, copyTrailer...), true
+// encode sends each batch's rows and then the trailer, after which it returns io.EOF.
+// It uses two buffers in turn, since the receiver is done with one when it takes the next.
+func (s *rowSource) encode(chunks chan<- []byte, unwanted <-chan struct{}) (err error) {
+	send := func(chunk []byte) bool {
+		select {
+		case chunks <- chunk:
+			return true
+		case <-unwanted:
+			return false
 		}
 	}
-	if err == nil && len(s.encoded) == 0 {
-		return 0, io.EOF
+	for rows, sent := []byte(nil), []byte(nil); ; rows, sent = sent[:0], rows {
+		for i := range s.batch.Records {
+			if rows, err = s.appendRow(rows, &s.batch.Records[i]); err != nil {
+				return err
+			}
+		}
+		if !send(rows) {
+			return io.ErrClosedPipe
+		}
+		next, ok := s.more(&s.batch)
+		if !ok {
+			send([]byte(copyTrailer))
+			return io.EOF
+		}
+		s.batch = next
 	}
-	n = copy(p, s.encoded)
-	s.encoded = append(s.encoded[:0], s.encoded[n:]...)
-	return n, err
+}
+
+// A chunkReader reads what comes on a channel.
+type chunkReader struct {
+	chunks <-chan []byte
+	rest   []byte
+	end    error // set before the channel is closed
+}
+
+func (r *chunkReader) Read(p []byte) (int, error) {
+	for len(r.rest) == 0 {
+		var open bool
+		if r.rest, open = <-r.chunks; !open {
+			return 0, r.end
+		}
+	}
+	n := copy(p, r.rest)
+	r.rest = r.rest[n:]
+	return n, nil
 }
 
 func (s *rowSource) appendRow(b []byte, r *client.Record) (_ []byte, err error) {

@@ -29,6 +29,7 @@ type controlRoom struct {
 	shard     *Shard
 	spec      *scenario.Orders
 	names     []string
+	delay     float64 // its turn within the scenario's spread, in seconds
 	commander *client.Commander
 	calls     sync.WaitGroup
 
@@ -70,7 +71,7 @@ func newControlRoom(shard *Shard, spec *scenario.Orders, index int, names []stri
 // start sends the scenario's commands in the background.
 func (c *controlRoom) start(ctx context.Context) {
 	c.calls.Go(func() {
-		for n, at := 0, c.spec.First; at < c.shard.s.Duration && len(c.names) > 0; n, at = n+1, at+c.spec.Every {
+		for n, at := 0, c.spec.First+c.delay; at < c.shard.s.Duration && len(c.names) > 0; n, at = n+1, at+c.spec.Every {
 			if link.Sleep(ctx, scenario.Seconds(at)-c.shard.now()) != nil {
 				return
 			}

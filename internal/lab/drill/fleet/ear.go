@@ -38,6 +38,7 @@ type ear struct {
 	awake    *awakeEar // nil while it has no request under way
 	messages uint32    // on its link
 	table    uint8
+	quiet    [earPosts]bool     // its latest registration there asked for no answer
 	edges    [earPosts]uint8    // at which it registers
 	edge     uint8              // to which its other requests go
 	serials  [earRequests]uint8 // tell a reply to the latest request of each kind
@@ -47,8 +48,9 @@ type awakeEar struct {
 	sender   *seal.Sender
 	prefix   []byte
 	requests [earRequests]earRequest
-	newest   wire.Commit    // of which it has been told
-	lapsed   [earPosts]bool // it registers again once it has caught up
+	newest   wire.Commit             // of which it has been told
+	lapsed   [earPosts]bool          // it registers again once it has caught up
+	wokenAt  [earPosts]time.Duration // by the first copy of a wake-up, or 0
 	alarm    time.Duration
 }
 
@@ -97,6 +99,17 @@ func (c *crowd) ask(i uint32, kind int) {
 	c.rouse(i).requests[kind] = earRequest{due: 1, began: c.x.clock.Now()}
 }
 
+// register replaces a registration, quietly where the Go client would.
+func (c *crowd) register(i uint32, post int) {
+	e, a := &c.ears[i], c.ears[i].awake
+	e.quiet[post] = a.wokenAt[post] != 0 && c.x.clock.Now() < a.wokenAt[post]+earPatience && e.edges[post] != e.edge && e.made != 0
+	a.lapsed[post], a.wokenAt[post] = false, 0
+	if c.ask(i, post); e.quiet[post] {
+		c.send(i, post)
+		a.requests[post].due = 0
+	}
+}
+
 // step sends what is due, and lets the ear fall asleep if it can.
 func (c *crowd) step(i uint32) {
 	e, now := &c.ears[i], c.x.clock.Now()
@@ -107,8 +120,7 @@ func (c *crowd) step(i uint32) {
 	next := record.Forever
 	for kind := range a.requests {
 		if kind < earPosts && a.lapsed[kind] && a.requests[collecting].due == 0 {
-			a.lapsed[kind] = false
-			c.ask(i, kind)
+			c.register(i, kind)
 		}
 		if r := &a.requests[kind]; r.due != 0 && (e.made != 0 || kind == positioning) {
 			if now >= r.due {
@@ -147,7 +159,7 @@ func (c *crowd) send(i uint32, kind int) {
 			position.SetPlace(e.place)
 		}
 	default:
-		m, edge = &wire.Listen{ID: uint32(kind), After: e.place.After, Seconds: uint16(wire.MaxListen / time.Second), Prefix: a.prefix}, &e.edges[kind]
+		m, edge = &wire.Listen{ID: uint32(kind), After: e.place.After, Seconds: uint16(wire.MaxListen / time.Second), Prefix: a.prefix, Quiet: e.quiet[kind]}, &e.edges[kind]
 	}
 	if r.tries > 0 && r.edge == *edge && (kind >= earPosts || edges > earPosts) {
 		next := uint8((int(*edge) + 1) % edges)
@@ -168,6 +180,11 @@ func (c *crowd) send(i uint32, kind int) {
 // replied takes a datagram that has come over an ear's link.
 func (c *crowd) replied(i uint32, echoed uint8, datagram []byte) {
 	e, kind := &c.ears[i], int(echoed%8)
+	if kind < earPosts && e.quiet[kind] && echoed-uint8(kind) == e.serials[kind]-8 { // the wake-up again, so its registration was lost
+		c.rouse(i).lapsed[kind] = true
+		c.step(i)
+		return
+	}
 	if kind >= earRequests || echoed-uint8(kind) != e.serials[kind] || e.awake == nil && kind >= earPosts {
 		return
 	}
@@ -180,6 +197,9 @@ func (c *crowd) replied(i uint32, echoed uint8, datagram []byte) {
 	switch {
 	case frame == nil || frame.Type() == wire.TypeHeld || kind >= earPosts && r.due == 0:
 	case frame.Type() == wire.TypeNews && news.Decode(frame.Body()) == nil && (news.Result == wire.OK || r.due == 0):
+		if r.due == 0 && news.Seen && !news.Registered && !news.Repeated {
+			a.wokenAt[kind] = c.x.clock.Now()
+		}
 		if r.due = 0; news.Seen && !news.Registered && a.requests[collecting].due == 0 {
 			e.edge = e.edges[kind]
 		}

@@ -44,6 +44,7 @@ func newValves(shard *Shard, index, of int) (all []*valves, err error) {
 		if v.room, err = newControlRoom(shard, spec, index, names); err != nil {
 			return nil, err
 		}
+		v.room.delay = spec.Spread * float64(index) / float64(of)
 		all = append(all, v)
 	}
 	return all, nil

@@ -21,10 +21,6 @@ var bugs = append(clockBugs, []bug{
 		"	case !behind:", "	case !behind || true:",
 	},
 	{
-		"a gateway waits for a restored session to fill its gap", "internal/gateway/receive.go",
-		"return m.Next <= c.state.Done &&", "return false &&",
-	},
-	{
 		"a backup acknowledges before it syncs", "internal/replica/vsr/backup.go",
 		"return min(r.backup.match, r.writer.synced)", "return r.backup.match",
 	},
@@ -104,7 +100,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"a backup that waits for a copy never fetches its entry", "internal/replica/vsr/catchup.go",
-		"r.lateOutline(patience)", "r.lateOutline(patience+time.Hour)",
+		"if waited >= patience {", "if len(b.outlines) > 0 {\nreturn gap.from\n} else if waited >= patience {",
 	},
 	{
 		"a backup acknowledges an outline that it has yet to fill", "internal/replica/vsr/outline.go",
@@ -141,10 +137,6 @@ var bugs = append(clockBugs, []bug{
 	{
 		"health: the promise of an untried backup never fades", "internal/replica/health/showing.go",
 		"s.promise.add(0, m.elapsed, promiseMemory)", "if m.calm() || s.recordedAt > h.calmAt {\ns.promise.add(0, m.elapsed, promiseMemory)\n}",
-	},
-	{
-		"health: one dip is a new trouble", "internal/replica/health/trial.go",
-		"promiseMemory && m.steadyRate() <", "promiseMemory && m.own.rate <",
 	},
 	{
 		"health: a back-off outlives its cause", "internal/replica/health/showing.go",
@@ -201,10 +193,6 @@ var bugs = append(clockBugs, []bug{
 	{
 		"a late copy of a delete takes a position that was made anew", "internal/gateway/consumer/position.go",
 		"		op.Commit = askWhenMade\n", "",
-	},
-	{
-		"remade: a consumer follows a position that was made anew", "internal/replica/broker/positions.go",
-		"p.Made != 0 && c.created > p.Made:", "false:",
 	},
 	{
 		"an age limit releases younger records", "internal/replica/broker/release.go",
@@ -372,10 +360,6 @@ var bugs = append(clockBugs, []bug{
 		"uint8(s.replies()), outcome{", "1, outcome{",
 	},
 	{
-		"asking again does not renew a receipt's protection", "session/register.go",
-		"		t.askedAfter(&r.Credential, a.Receipt.Session)\n", "",
-	},
-	{
 		"the reserve is kept from priority credentials too", "session/register.go",
 		"if t.upgraded && !r.Priority {", "if t.upgraded {",
 	},
@@ -410,11 +394,6 @@ var bugs = append(clockBugs, []bug{
 	{
 		"a reader has caught up short of the barrier", "internal/edge/reads/proof.go",
 		"max(r.head, r.AtLeast, c.proof.commit)", "max(r.head, r.AtLeast)",
-	},
-	{
-		"a stale replica shows that a position is another cluster's", "internal/gateway/consumer/reading.go",
-		"case m.Result == wire.RetryLater:\n",
-		"case m.Head != 0 && m.Head < l.config.After:\n		l.stopReading(ErrOtherCluster)\n	case m.Result == wire.RetryLater:\n",
 	},
 	{
 		"the rest of a stretch is passed over", "internal/edge/reads/scan.go",

@@ -16,10 +16,6 @@ var crewBugs = []bug{
 	{"shares: a replaced worker may read", "internal/replica/logread/query.go", "q.Holder != 0 && !v.Holds(&q.Fetch)", "false"},
 	{"shares: a worker is given every share's records", "internal/replica/logread/query.go", " || !q.Share.Has(r.Credential)", ""},
 	{"shares: an edge serves a share from its feed", "internal/edge/reads/reader.go", " && r.Share.Count == 0", ""},
-	{
-		"shares: a replica that lags fences the new worker", "internal/edge/reads/scan.go",
-		"m.Result == wire.Truncated || m.Result == wire.Fenced ||", "m.Result == wire.Truncated ||",
-	},
 	{"cursors: records come before every group has the position", merge, `m.open = len(m.parts) == 1 || m.config.Name == ""`, "m.open = true"},
 	{"cursors: one group's word that it has caught up stands for all", merge, " && m.progress.End(m.turn)", ""},
 	{"cursors: a stopped group holds up a reader that restarts", merge, "if p.tracks[0].everywhere && m.openBy == 0 {", "if false {"},

@@ -3,7 +3,5 @@ package main
 // growthBugs let a limit grow that must not, keep one from growing, or take a long log on trust.
 var growthBugs = []bug{
 	{"long log: a disk is whole before it has been checked", "internal/replica/vsr/status.go", "s.Whole = s.Unchecked == 0", "s.Whole = true"},
-	{"growth: the primary goes by its own memory", "internal/replica/growth.go", "(memory == 0 || theirs < memory)", "memory == 0"},
-	{"growth: a primary raises the limits only once", "internal/replica/growth.go", "{ t.growing = false }", "{}"},
 	{"growth: a limit that an operator gave grows", "internal/replica/broker/growth.go", " && !isDefault", " && false"},
 }

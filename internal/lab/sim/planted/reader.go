@@ -13,7 +13,6 @@ var readerBugs = []bug{
 	{"cursor: an unknown view shares the entries that the copies were unsure of", viewsFile, "through = min(place.After, v.sure)", "through = min(place.After, v.after)"},
 	{"cursor: a replica's answer spans two views", queryFile, "q.views.At(r.Commit).Last", "^wire.Commit(0)"},
 	{"cursor: the feed's answer spans two views", subscriptionFile, "view := f.views.at(records[0].commit)", "view := f.views.at(f.position)"},
-	{"cursor: a replica that lags calls a new view lost", "internal/edge/reads/scan.go", " || m.Foreign && p.view != 0)", ")"},
 	{"loss: a release is dated by its record's number", lossesFile, "markLoss(max(now, through, e.loss.moment(e.released)), exact)", "markLoss(max(through, min(now, 0), e.loss.moment(e.released)), exact)"},
 	{"loss: a discard is dated by its records' numbers", "internal/replica/broker/discards.go", "d.Moment = b.release.ledger.noteDiscard(b.walk.at)", "b.release.ledger.noteDiscard(b.walk.at)"},
 	{"loss: a reader that has accepted one loss passes any", lossesFile, "read.AcceptsAll() {", "read.AcceptsAll() || read.Accepted != 0 {"},

@@ -10,7 +10,7 @@ var splitBugs = []bug{
 	{"split: the child takes itself for its parent", splitBroker, "\t\tb.splits.Enter(&b.lineups, v.Lineup())\n", ""},
 	{"split: an edge is not told at once", "internal/replica/split.go", "m.Map != nil && m != e.splits {", "m.Map != nil && m != e.splits && (m.Planned || n.config.Group > 0) {"},
 	{"split: an edge drops the requests of moved gateways", splitEdge, "\t\tchild.takeCommand(now, &requests[i])\n", "\t\t_ = i\n"},
-	{"split: an edge greets moved gateways at the parent", splitEdge, "len(c.children) == 0 || id.Role != Gateway", "true || id.Role != Gateway"},
+	{"split: an edge greets moved gateways at the parent", splitEdge, "if len(c.children) == 0 {", "if true {"},
 	{"split: an idle connection stays with the parent", splitEdge, "int(conn.splits) == len(c.children)", "true"},
 	{"split: a group drops its own gateways' state", "internal/replica/broker/prune.go", "return !s.KeepsKey(key) ||", "return true ||"},
 	{"split: groups do not pass the map on", "internal/replica/carrier.go", "ok && known.Version() > m.Splits", "false"},
@@ -22,10 +22,10 @@ var splitUnitBugs = map[bug][]string{
 	{"split: a child's holders name the old positions", "internal/replica/broker/prune.go", "\t\t\th.position = renumbered[h.position]\n", ""}: {
 		"./internal/replica/broker", "-run", "TestAChildDropsGatewaysPositionsAtOnceAndKeepsSharesAsTheyWere",
 	},
-	{"split: an MQTT client goes by the parent's clock", "internal/edge/mqttdoor/door.go", "group, m := c.core.Load().Group().Index,", "group, m := 0,"}: {
+	{"split: an MQTT client goes by the parent's clock", "internal/edge/mqttdoor/door.go", "group, m := c.core().Group().Index,", "group, m := 0,"}: {
 		"./internal/edge/mqttdoor", "-run", "TestAMovedClientGoesByItsNewGroupsClockOnceThatIsKnown",
 	},
-	{"split: an HTTPS caller goes by the parent's clock", "internal/edge/httpsdoor/deadline.go", "h.Core.HomeOf(&c.identity).Uplink", "h.Core.Uplink"}: {
+	{"split: an HTTPS caller goes by the parent's clock", "internal/edge/httpsdoor/deadline.go", "c.seat.Lock()", "c.hub, c.hub.Lock()"}: {
 		"./internal/edge/httpsdoor", "-run", "TestACallerThatASplitHasMovedGoesByItsNewGroupsClock",
 	},
 	{"split: two take their turn at once", splitRules, "planned.Version() == s.Turn.Version() || s.hasOwnTurn()", "false"}: {

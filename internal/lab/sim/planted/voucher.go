@@ -2,7 +2,6 @@ package main
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 )
 
@@ -29,8 +28,10 @@ var voucherBugs = []bug{
 
 // These need terms to end, or a request to outlive a restore. A test of one package finds each.
 var voucherUnitBugs = map[bug][]string{
-	{"voucher: it covers sessions from before it", tableVoucher, "last: ID(r.Since)}", "last: 0}"}:                                     modelTest("TestVouchersKeepTheirPromises"),
-	{"voucher: another writer's serves", tableVoucher, "	if m.voucher.isOf(writer) {\n		return", "	if m.voucher.end != 0 {\n		return"}: modelTest("TestVouchersKeepTheirPromises"),
+	{"voucher: it covers sessions from before it", tableVoucher, "last: ID(r.Since)}", "last: 0}"}:                                     {"./session", "-run", "TestAVoucherSaysNothingOfEarlierSessions"},
+	{"voucher: another writer's serves", tableVoucher, "	if m.voucher.isOf(writer) {\n		return", "	if m.voucher.end != 0 {\n		return"}: {"./session", "-run", "TestVouchersKeepTheirPromises"},
+	{"voucher: a late copy of a barred registration runs", "session/register.go", " || t.isBarred(r)", ""}:                             coreTest("TestAWriteMadeAfterCommitNumbersWentBackIsStoredOnce"),
+	{"voucher: a checkpoint's bars are overlooked", "session/spill.go", "t.mayHaveBars || v.isBar()", "false"}:                         {"./session", "-run", "TestVouchersKeepTheirPromises"},
 	{"voucher: a write is as old as its nonce", "internal/gateway/send.go", "v.alibi.fresh && !e.Offered", "v.alibi.fresh"}:            coreTest("TestAWriteThatWasTurnedBackBeforeARestoreIsNotSentAThirdTime"),
 	{"voucher: a missing copy is overlooked at a greeting", alibi, "return a.missing == 0 && ", "return "}:                             coreTest("TestAWriteThatTheLostHistoryMayHaveTakenIsNotSentAgain"),
 	{"voucher: a missing copy is overlooked at a refusal", alibi, "!a.blind && ", ""}:                                                  coreTest("TestAWriteThatTheLostHistoryMayHaveTakenIsNotSentAgain"),
@@ -42,16 +43,4 @@ func coreTest(name string) []string { return []string{"./internal/gateway", "-ru
 // withUnitBugs adds to a list the bugs that a test outside the simulator must catch.
 func withUnitBugs(list []bug, tests map[bug][]string) []bug {
 	return slices.AppendSeq(slices.Clone(list), maps.Keys(tests))
-}
-
-var testFailure = regexp.MustCompile(`--- FAIL: (\S+).*\n\s*(.{0,150})`)
-
-func testFails(test []string) func(out string) (catch, bool) {
-	return func(out string) (catch, bool) {
-		found := testFailure.FindStringSubmatch(out)
-		if found == nil {
-			return catch{}, false
-		}
-		return catch{found[1] + ": " + found[2], slices.Concat([]string{"test", "-vet=off"}, test)}, true
-	}
 }

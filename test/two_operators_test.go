@@ -1,0 +1,68 @@
+package test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// byAnotherOperator returns the same cluster, for an operator whose copy of the folder is made now and never again.
+func (m *removal) byAnotherOperator() *removal {
+	return &removal{m.cluster, m.copyWithAuthority(), m.arrivals}
+}
+
+func TestOperatorsWithOlderFoldersGoByWhereTheReplicasAreNow(t *testing.T) {
+	day := startRemoval(t, smallCluster)
+	night, late := day.byAnotherOperator(), day.byAnotherOperator()
+	day.operator.command(argv("move 1 --host 127.0.0.2"))
+	night.operator.command(argv("move 2 --host 127.0.0.2")) // no node knows of the other move yet
+	day.arrive(day.Replicas[1])
+	day.operator.command(argv("status --wait --timeout 50s"))
+
+	for _, index := range []int{0, 2} { // a command goes by the first that answers
+		day.eventually("the others know of the move", func() error {
+			status, err := day.Admin.ReplicaStatus(day.ctx(), index)
+			if err == nil && len(status.Moves) == 0 {
+				return fmt.Errorf("replica %d does not", index)
+			}
+			return err
+		})
+	}
+	late.operator.commandFails(argv("move 0 --host 127.0.0.2"), "has replica-1")
+	night.arrive(day.Replicas[2])
+	night.awaitNewMachine(night.folder(), 2, "has replica 1")
+
+	// A replacement goes where the replica is now, and not where the folder had it.
+	moved := day.arrivals[day.Replicas[1]]
+	_, _ = moved.Process.Kill(), moved.Wait()
+	late.operator.command(argv("replace 1 --timeout 50s"), "to 127.0.0.2")
+	late.arrive(day.Replicas[1])
+	day.operator.command(argv("status --wait --timeout 50s"))
+}
+
+func TestAnEdgeAndAnOperatorThatWereAwayFindAGroupWhoseReplicasHaveAllMoved(t *testing.T) {
+	day := startRemoval(t, smallCluster)
+	night, edge := day.byAnotherOperator(), day.Edges[0]
+	day.must(local.Each(day.Edges, (*local.Node).Kill))
+	for i, r := range day.Replicas {
+		day.operator.command([]string{"move", r.Name, "--host", fmt.Sprint("127.0.0.", i+2)})
+		day.arrive(r)
+	}
+	day.operator.command(argv("status --wait --timeout 50s --except " + edge.Name))
+	day.must(day.EachReplica((*local.Replica).Kill), edge.Start())
+	day.operator.command(argv("status --wait --timeout 50s"))
+
+	// Only the edge can tell this operator where the replicas are.
+	night.operator.command(argv("resize 3 --replicas 127.0.0.2,127.0.0.5,127.0.0.6 --timeout 50s"))
+	made, err := config.LoadReplica(filepath.Join(night.operator.Dir, "replica-0.1"))
+	day.must(err)
+	for _, r := range day.folder().Replicas {
+		if !slices.Contains(made.Forked.Peers, r.Peer) || slices.Contains(made.Peers, r.Peer) {
+			t.Errorf("a replica is at %s, and the new ones are to be at %v and copy from %v", r.Peer, made.Peers, made.Forked.Peers)
+		}
+	}
+}
