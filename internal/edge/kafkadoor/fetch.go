@@ -61,6 +61,7 @@ type part struct {
 
 	eager bool // its client is owed news of the end of the log, so it waits for no record
 	asked bool // the stream has asked during this fetch, so "caught up" is news
+	ahead bool // of all that its stream's last answer knew of the log
 	atEnd bool
 	done  bool
 	noted bool // by the log
@@ -113,6 +114,7 @@ func (f *fetch) run(ctx context.Context) *kmsg.FetchResponse {
 		case <-ctx.Done():
 		}
 	}
+	f.refuseBeyondLog(ctx)
 	f.finish(ctx)
 	return f.response
 }
@@ -227,7 +229,7 @@ func (f *fetch) pull(p *part) {
 			f.door.starts.tellOfLoss(f.reader(p.partition), p.after)
 			f.refuse(p)
 		case a.CaughtUp && a.Head < p.after:
-			f.refuse(p)
+			p.ahead, p.done, f.urgent = true, true, true
 		case a.Result == wire.OK:
 			s.place, p.done = a.Place(), (p.atEnd || s.asking) && f.wait(p) == 0
 		case a.Foreign && p.records == 0:
@@ -255,6 +257,22 @@ func (f *fetch) refuse(p *part) {
 	if p.done, p.atEnd, f.urgent = true, false, true; p.records == 0 {
 		p.out.ErrorCode = kafka.OffsetOutOfRange
 	}
+}
+
+// refuseBeyondLog refuses the offsets that the log has not reached. Only a barrier that is sent after the request shows
+// that. The head in a stream's answer does not, since both its replica and its barrier may be behind the client.
+func (f *fetch) refuseBeyondLog(ctx context.Context) {
+	ahead := slices.DeleteFunc(slices.Clone(f.parts), func(p *part) bool { return !p.ahead })
+	each(bySource(ahead), func(parts []*part) {
+		ctx, cancel := context.WithTimeout(ctx, fetchGrace)
+		defer cancel()
+		head := f.head(ctx, parts[0].group)
+		for _, p := range parts {
+			if p.atEnd = false; head != 0 && head < p.after {
+				p.out.ErrorCode = kafka.OffsetOutOfRange
+			}
+		}
+	})
 }
 
 // takeRecords puts an answer's records in the response, and reports whether all of them are there.
