@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/ops/consuming"
 )
 
 const (
@@ -21,6 +20,8 @@ const (
 	batchGap = 100 * time.Millisecond
 	// leastSpan keeps a sink that follows a busy cluster from making a transaction of every few records.
 	leastSpan = 50 * time.Millisecond
+	// verifyPeriod is how often a sink without records looks whether its tables have been changed.
+	verifyPeriod = 2 * time.Second
 	// releasePeriod is how often the named position follows the stored cursor.
 	releasePeriod = time.Second
 )
@@ -78,7 +79,7 @@ func release(ctx context.Context, consumer *client.Consumer, stored <-chan clien
 
 // storeBatches makes one transaction after another, and leaves the newest cursor in stored.
 func (s *sink) storeBatches(ctx context.Context, conn *pgx.Conn, consumer *client.Consumer, stored chan client.Cursor) error {
-	feed := feed{consumer: consumer, tell: s.Tell}
+	feed := feed{consumer: consumer, tell: s.Tell, pace: &s.pace}
 	for {
 		first, ok := feed.next(ctx, s.patience())
 		if ok {
@@ -95,6 +96,10 @@ func (s *sink) storeBatches(ctx context.Context, conn *pgx.Conn, consumer *clien
 				return nil
 			}
 			first = rows.batch
+		} else if feed.err == nil && s.Follow {
+			if err := s.verifyTables(ctx, conn); err != nil {
+				return err
+			}
 		}
 		if feed.err != nil {
 			return feed.err
@@ -107,7 +112,7 @@ func (s *sink) storeBatches(ctx context.Context, conn *pgx.Conn, consumer *clien
 
 func (s *sink) patience() time.Duration {
 	if s.Follow {
-		return time.Hour
+		return verifyPeriod
 	}
 	return s.Timeout
 }
@@ -136,13 +141,13 @@ func (s *sink) rowsFrom(ctx context.Context, first client.Batch, feed *feed) *ro
 	if len(s.progress.rereading) > 0 {
 		return s.rowsUntilCaughtUp(ctx, first, feed)
 	}
-	began := time.Now()
+	began, taken := time.Now(), 0
 	return &rowSource{batch: first, more: func(last *client.Batch) (client.Batch, bool) {
 		left := transactionSpan - time.Since(began)
 		if last.CaughtUp {
 			left = leastSpan - time.Since(began)
 		}
-		if left <= 0 || last.CaughtUp && !s.Follow {
+		if taken += len(last.Records); taken >= s.pace.rows || left <= 0 || last.CaughtUp && !s.Follow {
 			return client.Batch{}, false
 		}
 		return feed.next(ctx, min(left, batchGap))
@@ -152,53 +157,46 @@ func (s *sink) rowsFrom(ctx context.Context, first client.Batch, feed *feed) *ro
 // transact stores the rows with the cursor that follows them. After an error, the progress must be taken again.
 func (s *sink) transact(ctx context.Context, conn *pgx.Conn, rows *rowSource) error {
 	var count int64
-	p := &s.progress
-	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) (err error) {
-		if len(p.rereading) > 0 {
-			count, err = p.target.insertAbsent(ctx, tx, rows, p.rereading)
-		} else {
-			count, err = rows.copyInto(ctx, tx, p.target)
-		}
-		if err != nil {
-			return fmt.Errorf("copy into table %s: %w", p.target, err)
-		}
-		p.cursor = rows.batch.Cursor
-		clear(p.rereading)
-		return p.save(ctx, tx)
+	var storage string
+	p, began, divisible := &s.progress, time.Now(), len(s.progress.rereading) == 0
+	err := watch(ctx, s.pace.patience, func(ctx context.Context, w watchdog) error {
+		rows.watchdog = w
+		return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) (err error) {
+			if storage, err = p.verify(ctx, tx); err != nil {
+				return err
+			}
+			if divisible {
+				count, err = rows.copyInto(ctx, tx, p.target)
+			} else {
+				count, err = p.target.insertAbsent(ctx, tx, rows, p.rereading)
+			}
+			if err != nil {
+				return fmt.Errorf("copy into table %s: %w", p.target, err)
+			}
+			return p.save(ctx, tx, rows.batch.Cursor)
+		})
 	})
-	if err == nil {
-		s.committed(count)
-	}
-	return err
-}
-
-// A feed reads batches, and keeps the error that ends them.
-type feed struct {
-	consumer *client.Consumer
-	tell     func(string)
-	silences consuming.Silences
-	losses   consuming.Losses
-	err      error
-}
-
-func (f *feed) next(ctx context.Context, patience time.Duration) (client.Batch, bool) {
-	waiting, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	asked := time.Now()
-	batch, err := f.consumer.Next(waiting)
-	f.silences.Wait(time.Since(asked))
 	if err != nil {
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
-			f.err = err
+		if verified := storage != ""; verified {
+			s.pace.failed(err, time.Since(began), divisible)
 		}
-		return batch, false
+		return err
 	}
-	f.silences.Hear(batch.ServedBy)
-	if notice := f.losses.Notice(&batch, time.Now()); notice != "" {
-		f.tell(notice)
+	p.advance()
+	if divisible && count > 0 {
+		p.witness = witness{storage, rows.last}
 	}
-	if batch.Hint != "" {
-		f.tell("no records: " + batch.Hint)
-	}
-	return batch, true
+	s.pace.stored(rows.count, time.Since(began), s.Timeout)
+	s.committed(count)
+	return nil
+}
+
+// verifyTables is for a sink that has had nothing to store.
+func (s *sink) verifyTables(ctx context.Context, conn *pgx.Conn) error {
+	return watch(ctx, s.Timeout, func(ctx context.Context, _ watchdog) error {
+		return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+			_, err := s.progress.verify(ctx, tx)
+			return err
+		})
+	})
 }

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/proto/cursor"
 )
 
 // progressTable is in the schema of the records' table, and has a row for each share of each sink.
@@ -31,49 +34,128 @@ type progress struct {
 	share        client.Share
 	target, in   Table
 
-	// run counts the connections that have taken the row. Only the last may change it.
-	run    int64
+	// run is the number under which this connection has taken the row. Only the last to take it may change it.
+	run int64
+	// saved is the row's cursor, and offered the last that a transaction has tried to store.
+	saved, offered client.Cursor
+	// serverStart tells a server that has run all along, in which only somebody's SQL can have set the tables back.
+	serverStart time.Time
+	// setBack says that such SQL has changed the cursor since the last transaction. It may have left later rows in the target.
+	setBack bool
+	witness witness
+
+	// cursor is where the reading goes on.
 	cursor client.Cursor
 	// rereading has the groups in which the cursor has moved back, and the commit number that it went back to. The target
 	// may already have the records that follow. Such a cursor is not saved until all of those have been read.
 	rereading map[int]uint64
 }
 
+// ownRowSQL selects the row by its name, share, run and saved cursor.
+const ownRowSQL = "name = $2 AND share = $3 AND run = $4 AND cursor = $5"
+
+// takeSQL gives the row a new run, unless a newer copy has it. A run is the server's time in milliseconds, followed by
+// runRandomBits. So it is higher than all before it, and unlike them, even if the row has been deleted or restored.
+const (
+	runRandomBits = 20
+	takeSQL       = `INSERT INTO %s AS stored (name, share, shares, prefix, target, run)
+		VALUES ($1, $2, $3, $4, $5, ((extract(epoch FROM clock_timestamp()) * 1000)::bigint << %d) + $7::bigint)
+		ON CONFLICT (name, share) DO UPDATE SET run = greatest(excluded.run, stored.run + 1 + $7::bigint) WHERE stored.run <= $6 OR $6 = 0
+		RETURNING run, cursor`
+)
+
 // take prepares the tables, and loads the row. No transaction that began earlier can then commit,
 // whether of another copy or of this one's lost connection.
 func (p *progress) take(ctx context.Context, conn *pgx.Conn) error {
-	p.rereading = map[int]uint64{}
-	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) (err error) {
-		if _, err = tx.Exec(ctx, "SELECT pg_advisory_xact_lock($1)", setUpLock); err != nil {
-			return err
-		}
-		var created bool
-		if p.target, created, err = p.target.ensure(ctx, tx, columnDefinitions()); err != nil {
-			return err
-		}
-		if err = p.target.check(ctx, tx); err != nil {
-			return err
-		}
-		if p.in, _, err = (Table{p.target.Schema, progressTable}).ensure(ctx, tx, progressDefinitions); err != nil {
-			return err
-		}
-		if created { // a new table lacks all that a dropped one of its name had
-			if _, err = tx.Exec(ctx, "DELETE FROM "+p.in.String()+" WHERE target = $1", p.target.Name); err != nil {
-				return err
-			}
-		}
-		if err = p.checkOthers(ctx, tx); err != nil {
-			return err
-		}
-		err = tx.QueryRow(ctx, "INSERT INTO "+p.in.String()+` AS stored (name, share, shares, prefix, target) VALUES ($1, $2, $3, $4, $5)
-			ON CONFLICT (name, share) DO UPDATE SET run = stored.run + 1 WHERE stored.run <= $6 OR $6 = 0
-			RETURNING run, cursor`,
-			p.name, p.share.Index, p.share.Count, p.prefix, p.target.Name, p.run).Scan(&p.run, &p.cursor)
-		if errors.Is(err, pgx.ErrNoRows) {
-			return ErrTakenOver
-		}
+	if err := p.endPredecessor(ctx, conn); err != nil {
 		return err
+	}
+	var serverStart time.Time
+	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if err := tx.QueryRow(ctx, "SELECT pg_postmaster_start_time() FROM pg_advisory_xact_lock($1)", setUpLock).Scan(&serverStart); err != nil {
+			return err
+		}
+		if err := p.prepare(ctx, tx); err != nil {
+			return err
+		}
+		return p.takeRow(ctx, tx, serverStart.Equal(p.serverStart))
 	})
+	if err != nil {
+		return err
+	}
+	p.serverStart, p.cursor, p.rereading = serverStart, p.saved, map[int]uint64{}
+	if !p.setBack {
+		return nil
+	}
+	from, err := cursor.Parse(string(p.saved))
+	p.rereading[0] = 0
+	for group, place := range from.Groups {
+		p.rereading[group] = uint64(place.After)
+	}
+	return err
+}
+
+// endPredecessor ends the session that has the row, unless that is a newer copy's. A session whose sink is frozen or cut off
+// in the middle of a COPY would keep its locks for hours. Each session is known by the advisory lock on its run.
+// The runs of 0.5.0 are small numbers, which other programs may use for locks of their own.
+func (p *progress) endPredecessor(ctx context.Context, conn *pgx.Conn) error {
+	target, err := p.target.find(ctx, conn)
+	if err == nil {
+		_, err = conn.Exec(ctx, `SELECT pg_terminate_backend(pid) FROM pg_locks, `+Table{target.Schema, progressTable}.String()+`
+			WHERE name = $1 AND share = $2 AND (run <= $3 OR $3 = 0) AND run > 1::bigint << 60
+				AND locktype = 'advisory' AND objsubid = 1 AND (classid::bigint << 32) + objid::bigint = run AND pid <> pg_backend_pid()
+				AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`, p.name, p.share.Index, p.run)
+	}
+	// There is no predecessor without the tables. One of another user ends by itself, unless it is frozen.
+	if errors.Is(err, pgx.ErrNoRows) || hasCode(err, undefinedTable, insufficientPrivilege) {
+		return nil
+	}
+	return err
+}
+
+// prepare creates the tables that are missing, and checks the target.
+func (p *progress) prepare(ctx context.Context, tx pgx.Tx) (err error) {
+	var created bool
+	if p.target, created, err = p.target.ensure(ctx, tx, columnDefinitions()); err != nil {
+		return err
+	}
+	if err = p.target.check(ctx, tx); err != nil {
+		return err
+	}
+	p.in, _, err = Table{p.target.Schema, progressTable}.ensure(ctx, tx, progressDefinitions)
+	if err == nil && created { // a new table lacks all that a dropped one of its name had
+		_, err = tx.Exec(ctx, "DELETE FROM "+p.in.String()+" WHERE target = $1", p.target.Name)
+	}
+	return err
+}
+
+// takeRow gives the row a new run, and reads its cursor. sameServer says that this sink has taken it before, and the server has not stopped since.
+func (p *progress) takeRow(ctx context.Context, tx pgx.Tx, sameServer bool) error {
+	var exists bool
+	if err := tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+p.in.String()+" WHERE name = $1 AND share = $2)", p.name, p.share.Index).Scan(&exists); err != nil {
+		return err
+	} else if sameServer && !exists {
+		return errRemoved
+	}
+	if err := p.checkOthers(ctx, tx); err != nil {
+		return err
+	}
+	var stored client.Cursor
+	err := tx.QueryRow(ctx, fmt.Sprintf(takeSQL, p.in, runRandomBits),
+		p.name, p.share.Index, p.share.Count, p.prefix, p.target.Name, p.run, rand.Int64N(1<<runRandomBits)).Scan(&p.run, &stored)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return ErrTakenOver
+	} else if err != nil {
+		return err
+	}
+	if stored != p.saved && stored != p.offered {
+		p.setBack, p.witness = sameServer, witness{}
+	}
+	p.saved, p.offered = stored, stored
+	if _, err = tx.Exec(ctx, "SELECT pg_advisory_lock_shared($1)", p.run); err == nil && p.witness.storage == "" {
+		p.witness, err = newWitness(ctx, tx, p.target)
+	}
+	return err
 }
 
 // checkOthers refuses a start after which a record would be two rows, or none.
@@ -100,12 +182,19 @@ func (p *progress) checkOthers(ctx context.Context, tx pgx.Tx) error {
 	return err
 }
 
-// save stores the cursor, unless the row has been taken since.
-func (p *progress) save(ctx context.Context, tx pgx.Tx) error {
-	updated, err := tx.Exec(ctx, "UPDATE "+p.in.String()+" SET cursor = $1, saved = now() WHERE name = $2 AND share = $3 AND run = $4",
-		string(p.cursor), p.name, p.share.Index, p.run)
+// save stores a cursor, if the row is still as this connection left it.
+func (p *progress) save(ctx context.Context, tx pgx.Tx, next client.Cursor) error {
+	p.offered = next
+	updated, err := tx.Exec(ctx, "UPDATE "+p.in.String()+" SET cursor = $1, saved = now() WHERE "+ownRowSQL,
+		string(next), p.name, p.share.Index, p.run, string(p.saved))
 	if err == nil && updated.RowsAffected() == 0 {
-		return ErrTakenOver
+		return errRowChanged
 	}
 	return err
+}
+
+// advance follows the commit of a transaction that has called save.
+func (p *progress) advance() {
+	p.saved, p.cursor, p.setBack = p.offered, p.offered, false
+	clear(p.rereading)
 }

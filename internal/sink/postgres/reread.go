@@ -52,10 +52,13 @@ const (
 	pairingSQL  = contentsSQL + ` AS contents, row_number() OVER (PARTITION BY ` + contentsSQL + ` ORDER BY commit) AS nth`
 )
 
+// liftTimeoutsSQL is for a transaction that cannot be made smaller.
+const liftTimeoutsSQL = "SELECT set_config(name, '0', true) FROM pg_settings WHERE name IN ('statement_timeout', 'transaction_timeout')"
+
 // insertAbsent copies the rows whose writes the table lacks. They must be all that the cluster has
 // after the commit numbers at which these groups resumed, since a row counts as lost if it is not among them.
 func (t Table) insertAbsent(ctx context.Context, tx pgx.Tx, rows *rowSource, resumed map[int]uint64) (int64, error) {
-	if _, err := tx.Exec(ctx, "CREATE TEMPORARY TABLE harrowgate_reread "+columnDefinitions()+" ON COMMIT DROP"); err != nil {
+	if _, err := tx.Exec(ctx, liftTimeoutsSQL+"; CREATE TEMPORARY TABLE harrowgate_reread "+columnDefinitions()+" ON COMMIT DROP"); err != nil {
 		return 0, err
 	}
 	released, more := map[int]bool{}, rows.more
@@ -78,9 +81,11 @@ func (t Table) insertAbsent(ctx context.Context, tx pgx.Tx, rows *rowSource, res
 	var afters []uint64
 	var histories []string
 	var releases []bool
-	for group, after := range resumed {
-		groups, afters, releases = append(groups, group), append(afters, after), append(releases, released[group])
-		histories = append(histories, string(cursor.AppendView(nil, end.Groups[group].View)[:4]))
+	for group, place := range end.Groups {
+		if after, reread := resumed[group]; reread {
+			groups, afters, releases = append(groups, group), append(afters, after), append(releases, released[group])
+			histories = append(histories, string(cursor.AppendView(nil, place.View)[:4]))
+		}
 	}
 	if _, err := tx.Exec(ctx, "ANALYZE pg_temp.harrowgate_reread"); err != nil {
 		return 0, err

@@ -24,7 +24,11 @@ type rowSource struct {
 	// more returns the batch that follows one, unless the COPY is to end there.
 	more func(last *client.Batch) (client.Batch, bool)
 
+	watchdog watchdog
+
 	types *pgtype.Map
+	count int    // of the rows so far
+	last  uint64 // the commit number of the last row
 }
 
 // These are of COPY's binary format. The rows are encoded here, which spares an allocation and a lookup for each value.
@@ -41,7 +45,7 @@ var be = binary.BigEndian
 func (s *rowSource) copyInto(ctx context.Context, tx pgx.Tx, table Table) (int64, error) {
 	s.types = pgtype.NewMap()
 	chunks, unwanted := make(chan []byte), make(chan struct{})
-	data := &chunkReader{chunks: chunks, rest: []byte(copyHeader)}
+	data := &chunkReader{chunks: chunks, rest: []byte(copyHeader), watchdog: s.watchdog}
 	var encoding sync.WaitGroup
 	encoding.Go(func() {
 		data.end = s.encode(chunks, unwanted)
@@ -84,12 +88,16 @@ func (s *rowSource) encode(chunks chan<- []byte, unwanted <-chan struct{}) (err 
 
 // A chunkReader reads what comes on a channel.
 type chunkReader struct {
-	chunks <-chan []byte
-	rest   []byte
-	end    error // set before the channel is closed
+	chunks   <-chan []byte
+	rest     []byte
+	end      error // set before the channel is closed
+	watchdog watchdog
 }
 
+// Read is called whenever the connection has taken all that it was given.
 func (r *chunkReader) Read(p []byte) (int, error) {
+	r.watchdog.pause()
+	defer r.watchdog.restart()
 	for len(r.rest) == 0 {
 		var open bool
 		if r.rest, open = <-r.chunks; !open {
@@ -102,6 +110,7 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 }
 
 func (s *rowSource) appendRow(b []byte, r *client.Record) (_ []byte, err error) {
+	s.count, s.last = s.count+1, r.Commit
 	var view, tag, headers []byte
 	if r.View != 0 {
 		view = cursor.AppendView(make([]byte, 0, 16), wire.ViewID(r.View))

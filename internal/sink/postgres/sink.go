@@ -1,18 +1,17 @@
 // Package postgres copies records into a PostgreSQL table, each exactly once.
 //
-// Every transaction stores rows together with the cursor that follows them, and every
+// Every transaction stores rows together with the cursor that follows them, if the stored cursor is still the one before them. Every
 // connection begins at the stored cursor. So nothing depends on how a transaction seemed to end.
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"corvale.example/harrowgate/client"
 )
@@ -39,7 +38,7 @@ type Config struct {
 	Consumer client.ConsumerConfig
 	// Follow keeps the sink running when it has caught up, and through any outage.
 	Follow bool
-	// Timeout is how long a sink that does not follow waits out an outage.
+	// Timeout is how long a sink that does not follow waits out an outage. A database that is silent for so long has one.
 	Timeout time.Duration
 	// OtherCluster lets it go on in a cluster that cannot show that it was salvaged from the cursor's.
 	OtherCluster bool
@@ -51,6 +50,7 @@ type Config struct {
 type sink struct {
 	Config
 	progress progress
+	pace     pace
 	rows     int64
 	toldAt   time.Time // of the present outage
 	failing  time.Time // since when nothing could be stored
@@ -58,7 +58,9 @@ type sink struct {
 
 // Run copies until it has caught up or, with Follow, until ctx ends. It returns the number of rows that it saw committed.
 func Run(ctx context.Context, cfg Config) (rows int64, err error) {
-	s := &sink{Config: cfg, progress: progress{name: cfg.Consumer.Name, prefix: cfg.Consumer.Prefix, share: cfg.Consumer.Share, target: cfg.Table}}
+	cfg.Database = cfg.Database.Copy()
+	cfg.Database.ConnectTimeout = cmp.Or(cfg.Database.ConnectTimeout, cfg.Timeout) // for each host, so that a silent one leaves time for the next
+	s := &sink{Config: cfg, pace: newPace(cfg.Timeout), progress: progress{name: cfg.Consumer.Name, prefix: cfg.Consumer.Prefix, share: cfg.Consumer.Share, target: cfg.Table}}
 	for fenced := false; ; {
 		outage, err := s.connectAndCopy(ctx)
 		switch {
@@ -67,6 +69,7 @@ func Run(ctx context.Context, cfg Config) (rows int64, err error) {
 		case errors.Is(err, client.ErrFenced) && !fenced:
 			// Two copies may reach the cluster and the database in different orders. The database's counts.
 			fenced = true
+		case errors.Is(err, errRowChanged):
 		case !outage:
 			return s.rows, err
 		default:
@@ -79,29 +82,29 @@ func Run(ctx context.Context, cfg Config) (rows int64, err error) {
 
 // connectAndCopy works on one connection, and reports whether its error is an outage of the database.
 func (s *sink) connectAndCopy(ctx context.Context) (outage bool, err error) {
-	connecting, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
-	conn, err := pgx.ConnectConfig(connecting, s.Database)
+	began := time.Now()
+	conn, err := pgx.ConnectConfig(ctx, s.Database)
 	if err != nil {
+		s.failing = cmp.Or(s.failing, began)
 		return isOutage(err, true), err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	if _, err = conn.Exec(ctx, sessionSettings); err == nil {
-		err = s.progress.take(ctx, conn)
+	err = watch(ctx, s.Timeout, func(ctx context.Context, _ watchdog) error {
+		if _, err := conn.Exec(ctx, sessionSettings); err != nil {
+			return err
+		}
+		return s.progress.take(ctx, conn)
+	})
+	if err == nil && s.progress.setBack {
+		s.Tell(fmt.Sprintf("the cursor in %s has been set back; copying the records that table %s lacks", progressTable, s.progress.target))
 	}
 	if err == nil {
 		err = s.copyThroughRestores(ctx, conn)
 	}
-	return err != nil && isOutage(err, conn.IsClosed()), err
-}
-
-func isOutage(err error, disconnected bool) bool {
-	refusal, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok {
-		return disconnected
+	if errors.Is(err, errSilent) {
+		s.failing = cmp.Or(s.failing, time.Now().Add(-s.Timeout))
 	}
-	// The classes of SQLSTATE for connections, transactions' states (a standby is read-only), rollbacks, resources and shutdowns.
-	return slices.Contains([]string{"08", "25", "40", "53", "57"}, fmt.Sprintf("%.2s", refusal.Code))
+	return err != nil && isOutage(err, conn.IsClosed()), err
 }
 
 // waitOut pauses before the next connection, or gives up.

@@ -84,19 +84,23 @@ func (t Table) identifier() pgx.Identifier {
 	return pgx.Identifier{t.Schema, t.Name}
 }
 
+// find returns the table with its schema, or pgx.ErrNoRows.
+func (t Table) find(ctx context.Context, conn *pgx.Conn) (Table, error) {
+	err := conn.QueryRow(ctx, `SELECT nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass($1)`, t.String()).Scan(&t.Schema)
+	return t, err
+}
+
 // ensure creates the table unless it exists, and returns it with its schema. Unlike
 // CREATE TABLE IF NOT EXISTS, it needs the right to create only when it does so.
 func (t Table) ensure(ctx context.Context, tx pgx.Tx, definitions string) (_ Table, created bool, err error) {
-	find := func() error {
-		return tx.QueryRow(ctx, `SELECT nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass($1)`, t.String()).Scan(&t.Schema)
+	if t, err = t.find(ctx, tx.Conn()); !errors.Is(err, pgx.ErrNoRows) {
+		return t, false, err
 	}
-	if err = find(); errors.Is(err, pgx.ErrNoRows) {
-		if _, err = tx.Exec(ctx, "CREATE TABLE "+t.String()+definitions); err != nil {
-			return t, false, fmt.Errorf("create table %s: %w", t, err)
-		}
-		created, err = true, find()
+	if _, err = tx.Exec(ctx, "CREATE TABLE "+t.String()+definitions); err != nil {
+		return t, false, fmt.Errorf("create table %s: %w", t, err)
 	}
-	return t, created, err
+	t, err = t.find(ctx, tx.Conn())
+	return t, true, err
 }
 
 // check refuses a table that could not take every record, or could lose one.

@@ -1,0 +1,169 @@
+package test
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/pgtest"
+)
+
+// These tests change the database, or make it slow, under a sink.
+
+func calmBackOffice(t *testing.T) *backOffice {
+	o := startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
+	o.command(o.sink())
+	return o
+}
+
+func (o *backOffice) awaitSQL(query string) {
+	o.t.Helper()
+	o.eventually("a query has a row", func() error {
+		if !pgtest.Column[bool](o.db, "SELECT EXISTS ("+query+")")[0] {
+			return fmt.Errorf("%s has none", query)
+		}
+		return nil
+	})
+}
+
+// hold runs statements in a transaction, and returns what ends that.
+func (o *backOffice) hold(sql string) (release func()) {
+	conn := o.db.Connect()
+	_, err := conn.Exec(o.ctx(), "BEGIN; "+sql)
+	o.must(err)
+	return func() { o.must(conn.Close(o.ctx())) }
+}
+
+// onEachRow has the table run a statement of PL/pgSQL when it has taken a row.
+func (o *backOffice) onEachRow(statement string) {
+	o.db.Exec(`CREATE FUNCTION work() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + statement + `; RETURN NULL; END $$;
+		CREATE TRIGGER work AFTER INSERT ON readings FOR EACH ROW EXECUTE FUNCTION work()`)
+}
+
+func TestARunningSinkRefillsTablesThatAreSetBack(t *testing.T) {
+	o := calmBackOffice(t)
+	o.follow()
+	const cursorBack = "TRUNCATE harrowgate_sinks; INSERT INTO harrowgate_sinks SELECT * FROM old_sinks;"
+	var want []string
+	for i, restore := range []string{"TRUNCATE readings; INSERT INTO readings SELECT * FROM old_readings;" + cursorBack, "LOCK readings;" + cursorBack} {
+		want = append(want, o.store(fmt.Sprint("dumped", i), 3)...)
+		o.awaitRows(len(want))
+		o.db.Exec("CREATE TABLE old_readings AS TABLE readings; CREATE TABLE old_sinks AS TABLE harrowgate_sinks")
+		want = append(want, o.store(fmt.Sprint("undone", i), 3)...)
+		o.awaitRows(len(want))
+		o.db.Exec(restore + "DROP TABLE old_readings, old_sinks")
+		want = append(want, o.store(fmt.Sprint("later", i), 3)...)
+		o.awaitSQL("SELECT FROM readings WHERE payload = '" + want[len(want)-1] + "'")
+		o.expectPayloads(want)
+	}
+}
+
+func TestARunningSinkRefusesATableThatWasChanged(t *testing.T) {
+	o := calmBackOffice(t)
+	var want []string
+	for change, word := range map[string]string{
+		"ALTER TABLE readings ALTER topic_offset TYPE numeric": `"topic_offset" is numeric`,
+		"ALTER TABLE readings SET UNLOGGED":                    "unlogged",
+		"ALTER TABLE readings RENAME TO earlier":               "renamed",
+		"TRUNCATE readings":                                    "truncated",
+		"TRUNCATE readings, harrowgate_sinks":                  "deleted",
+	} {
+		sink := o.follow()
+		for _, sql := range []string{"VACUUM FULL readings", "ALTER TABLE readings ADD note text", change} {
+			want = append(want, o.store(fmt.Sprint("gw", len(want)), 1)...)
+			o.awaitRows(len(want))
+			o.db.Exec(sql)
+		}
+		want = append(want, o.store(fmt.Sprint("gw", len(want)), 1)...)
+		o.expectEnd(sink, 1, word)
+		o.db.Exec("DROP TABLE IF EXISTS readings")
+		o.command(o.sink())
+		o.expectPayloads(want)
+	}
+}
+
+func TestASinkYieldsToTheCopyThatHasMadeItsTableAnew(t *testing.T) {
+	o := startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
+	before, first := o.store("before", 3), o.follow()
+	o.awaitSQL("SELECT FROM pg_class WHERE relname = 'readings'")
+	o.awaitRows(3)
+	release := o.hold("LOCK readings") // so that the sink is frozen outside a transaction that has the table
+	o.must(first.Process.Signal(syscall.SIGSTOP))
+	o.db.Exec("SELECT pg_cancel_backend(pid) FROM pg_locks WHERE NOT granted")
+	release()
+	o.db.Exec("ALTER TABLE readings RENAME TO earlier")
+	o.follow()
+	o.awaitSQL("SELECT FROM pg_class WHERE relname = 'readings'")
+	after := o.store("after", 3)
+	o.awaitRows(6)
+	o.must(first.Process.Signal(syscall.SIGCONT))
+	o.expectEnd(first, 1, "taken over")
+	o.expectPayloads(before, after)
+}
+
+// The first copy's COPY has put its rows in the index, and stays active.
+func TestASinkThatIsFrozenInACopyDoesNotBlockItsSuccessor(t *testing.T) {
+	o := calmBackOffice(t)
+	o.db.Exec("CREATE UNIQUE INDEX ON readings (replica_group, commit, view)")
+	o.onEachRow("PERFORM pg_sleep(3600) WHERE current_setting('application_name') = 'frozen'")
+	stored, frozen := o.store("a", 3), o.follow("--dsn", o.db.DSN+" application_name=frozen")
+	o.awaitSQL("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+	o.must(frozen.Process.Signal(syscall.SIGSTOP))
+	o.command(o.sink())
+	o.must(frozen.Process.Signal(syscall.SIGCONT))
+	o.expectEnd(frozen, 1, "taken over")
+	o.expectPayloads(stored)
+}
+
+func TestASilentDatabaseIsAnOutage(t *testing.T) {
+	o := calmBackOffice(t)
+	o.db.Exec("CREATE SEQUENCE tries")
+	o.onEachRow("PERFORM pg_sleep(3600) WHERE nextval('tries') <= 2")
+	stored := o.store("a", 3)
+	o.commandFails(o.sink("--timeout", "5s"), "has not answered for 5s")
+	o.follow("--timeout", "2s")
+	o.awaitRows(3)
+	o.expectPayloads(stored)
+}
+
+func TestAFollowingSinkOutlastsTheServersTimeouts(t *testing.T) {
+	o := calmBackOffice(t)
+	o.onEachRow("PERFORM pg_sleep(0.01)")
+	stored, release := o.store("a", 150), o.hold("CREATE INDEX ON readings (commit)")
+	sink := o.follow("--dsn", o.db.DSN+" lock_timeout=700 statement_timeout=1000")
+	waited := map[int]bool{}
+	o.eventually("a second connection waits for the index", func() error {
+		for _, pid := range pgtest.Column[int](o.db, "SELECT pid FROM pg_locks WHERE NOT granted") {
+			waited[pid] = true
+		}
+		if len(waited) < 2 {
+			return fmt.Errorf("%d have", len(waited))
+		}
+		return nil
+	})
+	release()
+	o.awaitRows(len(stored))
+	o.must(sink.Process.Signal(syscall.SIGTERM))
+	o.expectEnd(sink, 0)
+	o.expectPayloads(stored)
+}
+
+func TestTheManualsStepsMendATableWithMissingDoubledAndWrongRows(t *testing.T) {
+	o := calmBackOffice(t)
+	o.store("a", 5)
+	o.command(o.sink())
+	const all = "SELECT readings::text FROM readings"
+	want := pgtest.Column[string](o.db, all)
+	o.db.Exec(`DELETE FROM readings WHERE payload = 'a1'; INSERT INTO readings SELECT * FROM readings WHERE payload = 'a2';
+		UPDATE readings SET topic_offset = 0 WHERE payload = 'a3'`)
+	o.command(o.sink("--name", "check", "--table", "readings_check"))
+	_, section, _ := strings.Cut(fileText("../docs/manual/postgres.md"), "## Check a table")
+	for _, block := range regexp.MustCompile("(?s)```sql(.*?)```").FindAllStringSubmatch(section, -1) {
+		o.db.Exec(block[1])
+	}
+	o.command(o.sink())
+	o.expectRows(all, want...)
+}
