@@ -19,6 +19,8 @@ type Registration struct {
 	// Voucher, if not 0, asks the table to promise for so long that it can prove a later registration of this writer
 	// never to have run, however many receipts it drops. A writer's nonces all begin with the same four bytes.
 	Voucher time.Duration
+	// Bars asks the table to bar the nonce for the voucher's term if the decision is SinceAhead.
+	Bars bool
 
 	// The requests that follow the registration in its command: Requests of them,
 	// numbered from First. They matter only to a session that gets no slot.
@@ -110,7 +112,7 @@ func (t *Table) RegisterInto(a *Admission, at Commit, r *Registration) {
 	case Busy, Full:
 		t.counts.Deferred++
 	case SinceAhead:
-		a.Barred = t.bar(r)
+		a.Barred = r.Bars && t.bar(r)
 	case BadWindow, NeedsFirst:
 	}
 }

@@ -64,7 +64,7 @@ func (w *voucherWorld) write(*rapid.T) {
 	id, h := w.draw()
 	r := Registration{
 		Credential: Key{id[0]}, Nonce: Nonce{0: id[1], 4: byte(len(w.sent)), 5: byte(len(w.sent) >> 8)}, Since: w.table.Commit(),
-		Window: 1, Tenure: Yield, First: 1, Requests: 1, Voucher: rapid.SampledFrom([]time.Duration{time.Hour, time.Minute, 0}).Draw(w.T, "term"),
+		Window: 1, Tenure: Yield, First: 1, Requests: 1, Bars: true, Voucher: rapid.SampledFrom([]time.Duration{time.Hour, time.Minute, 0}).Draw(w.T, "term"),
 	}
 	relies := w.now < h.until && r.Voucher > 0
 	if relies {
@@ -85,6 +85,15 @@ func (w *voucherWorld) write(*rapid.T) {
 	}
 	h.session, h.since, h.until = a.Session, w.table.Commit(), max(h.until, w.now+a.Voucher)
 	w.pass(TakeoverIdle)
+}
+
+// deliverLateCopy submits an earlier registration again. If it runs only now, its writer had abandoned it
+// without an outcome, and a client that does so gives up its voucher.
+func (w *voucherWorld) deliverLateCopy(t *rapid.T) {
+	r := rapid.SampledFrom(w.sent).Draw(t, "copy")
+	if ranBefore := w.ran[r.Nonce]; w.submit(r).Session != 0 && !ranBefore {
+		w.writers[[2]byte{r.Credential[0], r.Nonce[0]}].until = 0
+	}
 }
 
 func (w *voucherWorld) pass(d time.Duration) {
@@ -110,7 +119,7 @@ func TestVouchersKeepTheirPromises(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"writes":    func(*rapid.T) { w.write(t); w.write(t); w.write(t); w.write(t) },
 			"write":     w.write,
-			"late copy": func(*rapid.T) { w.submit(rapid.SampledFrom(w.sent).Draw(t, "copy")) },
+			"late copy": w.deliverLateCopy,
 			"time":      func(*rapid.T) { w.pass(40 * time.Second) },
 			"leave": func(*rapid.T) {
 				id, h := w.draw()
@@ -227,7 +236,7 @@ func TestABarLastsFromItsLatestAnswer(t *testing.T) {
 		}
 		return a
 	}
-	first := Registration{Credential: Key{1}, Nonce: Nonce{0: 1}, Since: 10, Window: 1, Tenure: Yield, First: 1, Requests: 1, Voucher: time.Minute}
+	first := Registration{Credential: Key{1}, Nonce: Nonce{0: 1}, Since: 10, Window: 1, Tenure: Yield, First: 1, Requests: 1, Voucher: time.Minute, Bars: true}
 	write(first) // its answer is lost
 	table.Advance(2 * time.Minute)
 	again := first

@@ -39,7 +39,7 @@ func TestAnHTTPSReaderPagesOverAnEarlierDiscardDuringTheUpgrade(t *testing.T) {
 	for _, r := range c.Replicas {
 		upgradeNode(r.Node)
 	}
-	c.eventually("the cluster is in format 5", (&upgrade{cluster: c}).format)
+	c.eventually("the cluster is in the latest format", (&upgrade{cluster: c}).format)
 	expect("d")
 	expect("e")
 	cursor = marked

@@ -20,6 +20,7 @@ const (
 	release2 = "8c068cd"  // 0.2.0, in cluster format 2
 	release3 = "cd3fe51"  // 0.3.0, in cluster format 3
 	release4 = "c38d5cd4" // 0.4.0, in cluster format 4
+	release5 = "d6833629" // 0.5.0, in cluster format 5
 )
 
 // A release is an earlier version, built from the repository's history.

@@ -18,7 +18,7 @@ import (
 // Every file here is the release's own: the cluster's folder with its keys and
 // node files, the replicas' data, the credentials, and an outbox that holds a write.
 func TestAReleasesFilesWorkAfterAStop(t *testing.T) {
-	for _, commit := range []string{release1, release2, release3, release4} {
+	for _, commit := range []string{release1, release2, release3, release4, release5} {
 		t.Run(commit, func(t *testing.T) {
 			release := buildRelease(t, commit)
 			c, folder := release.start(t), t.TempDir()

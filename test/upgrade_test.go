@@ -64,7 +64,7 @@ func (u *upgrade) checkpoint() {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	for _, commit := range []string{release4} {
+	for _, commit := range []string{release4, release5} {
 		t.Run(commit, func(t *testing.T) { upgradeUnderLoad(t, buildRelease(t, commit)) })
 	}
 }
@@ -89,7 +89,7 @@ func upgradeUnderLoad(t *testing.T, release release) {
 		}
 		return nil
 	})
-	u.statusSays("format 5 begins once this version runs on every connected edge")
+	u.statusSays("format 6 begins once this version runs on every connected edge")
 
 	// So far it can be rolled back, and the release reads what today's build has stored.
 	u.restartAs(release.binary, u.Edges[0])
@@ -110,12 +110,12 @@ func upgradeUnderLoad(t *testing.T, release release) {
 	u.command(argv("handover --to 0"))
 	u.old.progress()
 	u.command(argv("handover --to 1"))
-	u.statusSays("format 5 begins once this version runs on replica-0")
+	u.statusSays("format 6 begins once this version runs on replica-0")
 	valve := client.Write{Topic: "valves/7", Payload: []byte("open"), Deadline: time.Now().Add(time.Hour)}
 	_, err := u.client("control", 1).PublishWrite(u.ctx(), valve)
 	u.must(err)
 	u.restartAs(today, u.Replicas[0].Node)
-	u.eventually("the cluster is in format 5", u.format)
+	u.eventually("the cluster is in format 6", u.format)
 	u.old.progress()
 	release.run(c, "status", "--wait")
 	release.run(c, "credential", "revoke", "stolen-later", "--allow-unknown")
@@ -137,7 +137,7 @@ func upgradeUnderLoad(t *testing.T, release release) {
 	}
 }
 
-// expectNoWayBack starts the release on a folder of format 5. It must stop without harm.
+// expectNoWayBack starts the release on a folder of format 6. It must stop without harm.
 func (u *upgrade) expectNoWayBack(release release, today string) {
 	if crashes := u.Crashes(); len(crashes) > 0 {
 		u.t.Fatal(crashes)
@@ -148,7 +148,7 @@ func (u *upgrade) expectNoWayBack(release release, today string) {
 	u.must(r.Start())
 	code, err := r.Wait(u.ctx())
 	if u.must(err); code == 0 || !strings.Contains(r.LogTail(), "version") {
-		u.t.Errorf("the release ended with %d on a folder of format 5:\n%s", code, r.LogTail())
+		u.t.Errorf("the release ended with %d on a folder of format 6:\n%s", code, r.LogTail())
 	}
 	u.restartAs(today, r.Node)
 	if s := u.status(r); !s.Whole || s.Counters.Transfers > 0 {

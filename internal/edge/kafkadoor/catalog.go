@@ -136,7 +136,7 @@ type catalogs struct {
 }
 
 // AppendHello implements links.Kafka.
-func (cs *catalogs) AppendHello(frames []byte) []byte {
+func (cs *catalogs) AppendHello(frames []byte, format wire.Format) []byte {
 	self := cs.self.Load()
 	if self == nil {
 		return frames
@@ -146,7 +146,7 @@ func (cs *catalogs) AppendHello(frames []byte) []byte {
 	defer cs.taking.Unlock()
 	recent := time.Now().Add(-reachedWithin)
 	for group, at := range &cs.heardAt {
-		if at.After(recent) {
+		if at.After(recent) && format >= wire.Format6 {
 			hello.Door.Reaches |= 1 << group
 		}
 	}

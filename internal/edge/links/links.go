@@ -73,8 +73,8 @@ type Keys interface {
 
 // Kafka is what an edge's Kafka door tells the replicas, and learns from them. Its methods must not take a hub's lock.
 type Kafka interface {
-	// AppendHello appends a KafkaHello frame, if the door is open.
-	AppendHello(frames []byte) []byte
+	// AppendHello appends a KafkaHello frame for a group in that format, if the door is open.
+	AppendHello(frames []byte, format wire.Format) []byte
 	// TakeCatalog takes the body of a group's KafkaCatalog frame.
 	TakeCatalog(group int, body []byte) error
 }
@@ -353,8 +353,8 @@ func (l *link) appendPing(frames []byte) []byte {
 	if l.isCurrent() && l.hub.Core.Uplink.Unfit(now, l.index) {
 		frames = wire.AppendEmpty(frames, wire.TypeUnfit)
 	}
-	if l.Kafka != nil && l.hub.Core.Uplink.Format() >= wire.Format5 {
-		frames = l.Kafka.AppendHello(frames)
+	if format := l.hub.Core.Uplink.Format(); l.Kafka != nil && format >= wire.Format5 {
+		frames = l.Kafka.AppendHello(frames, format)
 	}
 	heard := l.hub.Core.Uplink.Heard()
 	if l.lostAt != 0 {

@@ -99,6 +99,9 @@ func TestABusyGroupLeavesTheOthersATurn(t *testing.T) {
 }
 
 func TestATopicsRetainedMessageIsTheNewestOfAnyGroup(t *testing.T) {
+	if storyFormat < wire.Format6 {
+		t.Skip("retained messages have times from format 6 on")
+	}
 	d := newDashboard(t, 2)
 	d.holdsQueries = true
 	d.send(d.Subscribe(2, 1, "own/#"))

@@ -21,7 +21,7 @@ var storyFormat wire.Format
 // TestMain tells every story in each format in which clients are served.
 func TestMain(m *testing.M) {
 	flag.Parse()
-	for _, storyFormat = range []wire.Format{wire.Format5, wire.Format4} {
+	for _, storyFormat = range []wire.Format{wire.Format6, wire.Format5, wire.Format4} {
 		if m.Run() != 0 {
 			fmt.Println("in format", storyFormat)
 			return

@@ -81,7 +81,8 @@ func (c *Conn) sendRetained(group int) (finished bool) {
 			return s.recall == nil || s.lacksPage() && c.wakeAt(s.recall.usedAt+mergePatience)
 		}))
 		if r := s.recall; r != nil && s.lacksPage() && c.mayAsk(&r.query, true, true) {
-			q := wire.MQTTRetainedQuery{ReadsAfter: max(s.from, s.taken), MaxBytes: wire.MaxMQTTRetained, Merges: c.groups.Count > 1, Filter: s.Filter, After: r.page.Next}
+			r.page.Dated = c.groups.Count > 1 && c.config.ReadFormat() >= wire.Format6
+			q := wire.MQTTRetainedQuery{ReadsAfter: max(s.from, s.taken), MaxBytes: wire.MaxMQTTRetained, Merges: r.page.Dated, Filter: s.Filter, After: r.page.Next}
 			if c.config.Gateway {
 				q.MaxBytes = gatewayBytes
 			}
@@ -157,7 +158,7 @@ func (c *Conn) Queried(now time.Duration, id uint64, a *wire.Answer, expiryClock
 		return
 	}
 	s := c.list[i]
-	var page wire.MQTTRetainedPage
+	page := wire.MQTTRetainedPage{Dated: s.recall.page.Dated}
 	// A primary may have been deposed, or may apply an entry later than the backup that served its records.
 	if a == nil || a.Result != wire.OK || a.Commit < max(s.from, s.taken, c.highestSent[s.group]) || page.Decode(slices.Clone(a.MQTT)) != nil {
 		s.recall.query = request{at: now + retryPause}

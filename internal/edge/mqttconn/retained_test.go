@@ -24,7 +24,7 @@ func recallingRig(t *testing.T) *rig {
 func (r *rig) retained(commit wire.Commit, next string, messages ...wire.Record) {
 	q := r.queries[0]
 	r.queries = r.queries[1:]
-	r.Queried(r.now, q.ID, &wire.Answer{Result: wire.OK, Commit: commit, MQTT: (&wire.MQTTRetainedPage{Next: next, Messages: messages}).Append(nil)}, rigClock)
+	r.Queried(r.now, q.ID, &wire.Answer{Result: wire.OK, Commit: commit, MQTT: (&wire.MQTTRetainedPage{Dated: q.Merges, Next: next, Messages: messages}).Append(nil)}, rigClock)
 	r.poll()
 }
 

@@ -31,9 +31,8 @@ func (c *Conn) takeWill(will *mqtt.Packet) *mqtt.Error {
 			return mqtt.Errorf(mqtt.OverQuota, "a will of %d bytes, and the limit is %d", size, wire.MaxMQTTWill)
 		}
 		// The end of the session ends the delay too.
-		stored := wire.MQTTWill{
-			Issued: c.config.Issued, Anonymous: c.assigned != "", Delay: min(will.WillDelay, c.expiry), Topic: m.Topic, Payload: m.Payload, Headers: m.Headers,
-		}
+		stored := wire.MQTTWill{Issued: c.config.Issued, Delay: min(will.WillDelay, c.expiry), Topic: m.Topic, Payload: m.Payload, Headers: m.Headers}
+		stored.Anonymous = c.assigned != "" && c.config.Format() >= wire.Format6
 		for f := range will.List.All() {
 			if f.ID == mqtt.MessageExpiry {
 				stored.Lasts = max(1, uint64(f.Number)*1000)

@@ -128,6 +128,7 @@ func (c *Core) wakeListeners(s *stem, prefix []byte, commit wire.Commit) {
 func (c *Core) wakeListener(l *registered, news wire.News) {
 	c.stats.Woken++
 	c.listeners.stopWaiting(l)
+	news.MayBeQuiet = news.Seen && !l.reliable
 	l.news = news
 	c.repeatNews(l)
 }
@@ -137,7 +138,7 @@ func (c *Core) repeatNews(l *registered) {
 		c.listeners.remove(l)
 		return
 	}
-	l.due, l.copies, l.news.Repeated = c.now+wakeGaps[l.copies], l.copies+1, true
+	l.due, l.copies, l.news.MayBeQuiet = c.now+wakeGaps[l.copies], l.copies+1, false
 	heap.Fix(&c.listeners.timers, int(l.timer))
 }
 

@@ -53,7 +53,7 @@ func TestAFleetListensWithOneWatchAndOnlyTheRecipientIsWoken(t *testing.T) {
 	w.write("commands/7/valve", 10)
 	w.pass(3 * tick)
 	for i, s := range fleet {
-		if woken := s.last() == (wire.News{Result: wire.OK, Newest: w.head(), Seen: true}); woken != (i == 7) {
+		if woken := s.last() == (wire.News{Result: wire.OK, Newest: w.head(), Seen: true, MayBeQuiet: true}); woken != (i == 7) {
 			t.Errorf("listener %d is told %+v", i, s.news)
 		}
 	}
@@ -208,7 +208,7 @@ func TestAQuietRegistrationIsAnsweredOnlyByAWakeUp(t *testing.T) {
 		w.core.Listen(w.now, &Registration{ID: uint32(i), After: w.head() - wire.Commit(i), Lasts: time.Hour, Prefix: "commands/1/", Stem: "commands/", Quiet: true}, s)
 	}
 	w.pass(2 * time.Second)
-	if len(current.news) != 0 || len(behind.news) != 2 || behind.news[0].Repeated || !behind.news[1].Repeated {
+	if len(current.news) != 0 || len(behind.news) != 2 || !behind.news[0].MayBeQuiet || behind.news[1].MayBeQuiet {
 		t.Errorf("they are told %+v and %+v", current.news, behind.news)
 	}
 	w.write("commands/1/valve", 10)

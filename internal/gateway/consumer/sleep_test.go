@@ -244,10 +244,10 @@ func (f *field) serve(s *flow, frame wire.Frame, reply func([]byte)) {
 			reply((&wire.News{Result: wire.OK, Registered: listen.After >= f.last, Newest: f.last, Seen: true}).Append(nil))
 		}
 		end := func() {
-			news, listens := wire.News{Result: wire.OK, Newest: f.last, Seen: true}, f.listens[key]
+			news, listens := wire.News{Result: wire.OK, Newest: f.last, Seen: true, MayBeQuiet: true}, f.listens[key]
 			reply(news.Append(nil))
 			f.after(time.Second, func() {
-				if news.Repeated = true; f.losesQuiet && f.listens[key] == listens {
+				if news.MayBeQuiet = false; f.losesQuiet && f.listens[key] == listens {
 					reply(news.Append(nil))
 				}
 			})

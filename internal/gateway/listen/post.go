@@ -164,7 +164,7 @@ func (l *Listener) told(p *post, m *wire.News, sentAt time.Duration) {
 	case m.Registered || !first: // it was overtaken, or is a copy
 	default:
 		p.state, p.due, p.every = unregistered, l.now, 0
-		if wakeUp && m.Seen && !m.Repeated && l.config.Way == ByUDP {
+		if wakeUp && m.Seen && m.MayBeQuiet && l.config.Way == ByUDP {
 			p.quietUntil = l.now + quietWithin
 		}
 		if m.Seen && l.after != 0 {

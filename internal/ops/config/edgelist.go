@@ -17,6 +17,9 @@ func (c Cluster) listEdgesIn(dir string) error {
 // EdgesToTell returns the binary addresses of the edges that there were when the replica got a new address.
 // It is empty if the replica is where the cluster was made.
 func (r Replica) EdgesToTell() []string {
-	text, _ := os.ReadFile(filepath.Join(r.Dir, edgesFile))
+	text, err := os.ReadFile(filepath.Join(r.Dir, edgesFile))
+	if err != nil && r.Forked != nil {
+		return r.Forked.Edges
+	}
 	return strings.Fields(string(text))
 }

@@ -16,6 +16,7 @@ type Forked struct {
 	Parent   int      `toml:"from_lineup"`
 	Peers    []string `toml:"from,multiline"`
 	CopyRate Size     `toml:"copy_rate"`
+	Edges    []string `toml:"edges,multiline,omitempty"` // where 0.5.0 listed them: see Replica.EdgesToTell
 }
 
 func (f *Forked) validate() error {

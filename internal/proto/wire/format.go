@@ -14,12 +14,13 @@ const (
 	Format3
 	Format4
 	Format5
+	Format6
 
 	// OldestFormat is the lowest in which this build works with other nodes and serves clients.
 	// It applies a stored log of an earlier one, and then turns to LatestFormat at once.
 	OldestFormat = Format4
 	// LatestFormat is the highest that this build understands.
-	LatestFormat = Format5
+	LatestFormat = Format6
 )
 
 // The TLS application protocols. By each, a peer shows that it understands a
@@ -29,15 +30,18 @@ const (
 	ALPN3 = "harrowgate/3"
 	ALPN4 = "harrowgate/4"
 	ALPN5 = "harrowgate/5"
+	ALPN6 = "harrowgate/6"
 )
 
 // Protocols returns the application protocols that a node speaks, newest first.
-func Protocols() []string { return []string{ALPN5, ALPN4, ALPN3, ALPN} }
+func Protocols() []string { return []string{ALPN6, ALPN5, ALPN4, ALPN3, ALPN} }
 
 // FormatSpoken returns the highest format that a peer understands, given the
 // protocol that its TLS handshake chose.
 func FormatSpoken(negotiated string) Format {
 	switch negotiated {
+	case ALPN6:
+		return Format6
 	case ALPN5:
 		return Format5
 	case ALPN4:

@@ -50,7 +50,7 @@ func (m *Listen) Decode(body []byte) error {
 
 // News answers a Listen. It is only a reason to read, and never moves a reader's place.
 //
-//	| result 1 | flags 1: registered 1, seen 2, repeated 4 | newest 8 |
+//	| result 1 | flags 1: registered 1, seen 2, may be quiet 4 | newest 8 |
 type News struct {
 	// Result is OK, RetryLater (another edge may do better), Refused (the edge cannot watch the prefix) or Forbidden.
 	Result Result
@@ -60,13 +60,13 @@ type News struct {
 	// Seen says that it saw a record with that number. Otherwise it has only been watching since then.
 	Newest Commit
 	Seen   bool
-	// Repeated says that the edge has sent this wake-up before, and may not do so again soon.
-	Repeated bool
+	// MayBeQuiet says that the edge takes a quiet Listen, and will soon repeat this wake-up if none arrives.
+	MayBeQuiet bool
 }
 
 // Append appends the frame.
 func (m *News) Append(b []byte) []byte {
-	out := append(Begin(b, TypeNews), byte(m.Result), Flag(m.Registered, 1)|Flag(m.Seen, 2)|Flag(m.Repeated, 4))
+	out := append(Begin(b, TypeNews), byte(m.Result), Flag(m.Registered, 1)|Flag(m.Seen, 2)|Flag(m.MayBeQuiet, 4))
 	return End(AppendU64(out, m.Newest), len(b))
 }
 
@@ -74,7 +74,7 @@ func (m *News) Append(b []byte) []byte {
 func (m *News) Decode(body []byte) error {
 	c := NewCursor(body)
 	result, flags := Result(c.U8()), c.U8()
-	*m = News{Result: result, Registered: flags&1 != 0, Seen: flags&2 != 0, Repeated: flags&4 != 0, Newest: c.Commit()}
+	*m = News{Result: result, Registered: flags&1 != 0, Seen: flags&2 != 0, MayBeQuiet: flags&4 != 0, Newest: c.Commit()}
 	return c.Finish("news")
 }
 

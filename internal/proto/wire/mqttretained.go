@@ -32,12 +32,12 @@ func (h Headers) IsMQTTRetained() bool { return bytes.HasPrefix(h, retainHeader)
 
 // An MQTTRetainedQuery asks for the retained messages that match a filter, in order of topic.
 //
-//	| reads after 8 | max bytes 2 | merges 1 | filter length 1 | filter | after length 1 | after |
+//	| reads after 8 | max bytes 2 | filter length 1 | filter | after length 1 | after | [1, if it merges] |
 type MQTTRetainedQuery struct {
 	// ReadsAfter is where the subscriber stands in the log. A later message is left out while the log has its record.
 	ReadsAfter Commit
 	MaxBytes   uint16 // of the page, unless its first message is larger
-	// Merges says that the edge will compare the answers of several groups. It is then also given,
+	// Merges, from format 6 on, says that the edge will compare the answers of several groups. It is then also given,
 	// without a payload, each message that has cleared its topic, has expired or would be left out.
 	Merges bool
 	Filter string
@@ -46,13 +46,18 @@ type MQTTRetainedQuery struct {
 
 // Append appends it.
 func (m *MQTTRetainedQuery) Append(b []byte) []byte {
-	return AppendText(AppendText(append(le.AppendUint16(AppendU64(b, m.ReadsAfter), m.MaxBytes), Flag(m.Merges, 1)), m.Filter), m.After)
+	b = AppendText(AppendText(le.AppendUint16(AppendU64(b, m.ReadsAfter), m.MaxBytes), m.Filter), m.After)
+	if m.Merges {
+		b = append(b, 1)
+	}
+	return b
 }
 
 // Decode reads it.
 func (m *MQTTRetainedQuery) Decode(b []byte) error {
 	c := NewCursor(b)
-	*m = MQTTRetainedQuery{c.Commit(), c.U16(), c.U8() != 0, string(c.Text()), string(c.Text())}
+	*m = MQTTRetainedQuery{ReadsAfter: c.Commit(), MaxBytes: c.U16(), Filter: string(c.Text()), After: string(c.Text())}
+	m.Merges = c.Len() > 0 && c.U8() != 0
 	if _, valid := mqtt.Prefix(m.Filter); !valid {
 		return fmt.Errorf("%w: %q is not an MQTT filter", ErrMalformed, m.Filter)
 	}
@@ -62,10 +67,12 @@ func (m *MQTTRetainedQuery) Decode(b []byte) error {
 // An MQTTRetainedPage answers such a query.
 //
 //	| next length 1 | next | messages |
-//	message: | commit 8 | session 8 | time 8 | expiry | headers length | headers | topic length 1 | topic | payload length | payload |
+//	message: | commit 8 | session 8 | [time 8] | expiry | headers length | headers | topic length 1 | topic | payload length | payload |
 type MQTTRetainedPage struct {
 	Next     string   // the last topic that was looked at, or empty if there are no more
 	Messages []Record // with only those fields
+	// Dated says that the messages have times, as they do if the query merges. It is not sent, so set it before Decode.
+	Dated bool
 }
 
 // MQTTRetainedOverhead is the most that a message takes in a page beside its topic, headers and payload.
@@ -76,7 +83,11 @@ func (m *MQTTRetainedPage) Append(b []byte) []byte {
 	b = AppendText(b, m.Next)
 	for i := range m.Messages {
 		r := &m.Messages[i]
-		b = binary.AppendUvarint(le.AppendUint64(AppendU64(AppendU64(b, r.Commit), r.Session), uint64(r.Time)), r.Expiry)
+		b = AppendU64(AppendU64(b, r.Commit), r.Session)
+		if m.Dated {
+			b = le.AppendUint64(b, uint64(r.Time))
+		}
+		b = binary.AppendUvarint(b, r.Expiry)
 		b = appendCounted(AppendText(appendCounted(b, r.Headers), r.Topic), r.Payload)
 	}
 	return b
@@ -85,11 +96,14 @@ func (m *MQTTRetainedPage) Append(b []byte) []byte {
 // Decode reads it, and then aliases its argument.
 func (m *MQTTRetainedPage) Decode(b []byte) error {
 	c := NewCursor(b)
-	*m = MQTTRetainedPage{Next: string(c.Text())}
+	*m = MQTTRetainedPage{Next: string(c.Text()), Dated: m.Dated}
 	for c.Len() > 0 && !c.Short() {
-		m.Messages = append(m.Messages, Record{
-			Commit: c.Commit(), Session: c.SessionID(), Time: int64(c.U64()), Extras: c.packedExtras(), Topic: c.Text(), Payload: c.counted(),
-		})
+		r := Record{Commit: c.Commit(), Session: c.SessionID()}
+		if m.Dated {
+			r.Time = int64(c.U64())
+		}
+		r.Extras, r.Topic, r.Payload = c.packedExtras(), c.Text(), c.counted()
+		m.Messages = append(m.Messages, r)
 	}
 	return c.Finish("page of retained messages")
 }

@@ -30,10 +30,10 @@ const (
 
 // An MQTTWill is the message to store if a connection ends without a goodbye. Numbers without a size are varints.
 //
-//	| issued 8 | anonymous 1 | delay | lasts | topic length 1 | topic | headers length | headers | payload |
+//	| issued 8 | delay, plus 2^32 if anonymous | lasts | topic length 1 | topic | headers length | headers | payload |
 type MQTTWill struct {
 	Issued         uint64 // when the client's certificate was, in Unix nanoseconds
-	Anonymous      bool   // the client gave no identifier, so it is assigned another at each CONNECT
+	Anonymous      bool   // from format 6 on: the client gave no identifier, so it is assigned another at each CONNECT
 	Delay          uint32 // seconds
 	Lasts          uint64 // the milliseconds from its storing to its expiry, or 0 if it has none
 	Topic, Payload []byte
@@ -42,14 +42,16 @@ type MQTTWill struct {
 
 // Append appends it.
 func (m *MQTTWill) Append(b []byte) []byte {
-	b = binary.AppendUvarint(binary.AppendUvarint(append(le.AppendUint64(b, m.Issued), Flag(m.Anonymous, 1)), uint64(m.Delay)), m.Lasts)
+	delay := uint64(Flag(m.Anonymous, 1))<<32 | uint64(m.Delay)
+	b = binary.AppendUvarint(binary.AppendUvarint(le.AppendUint64(b, m.Issued), delay), m.Lasts)
 	return append(appendCounted(AppendText(b, m.Topic), m.Headers), m.Payload...)
 }
 
 // Decode reads it, and then aliases its argument.
 func (m *MQTTWill) Decode(b []byte) error {
 	c := NewCursor(b)
-	*m = MQTTWill{Issued: c.U64(), Anonymous: c.U8() != 0, Delay: uint32(c.Varint()), Lasts: c.Varint(), Topic: c.Text(), Headers: c.counted(), Payload: c.Rest()}
+	issued, delay := c.U64(), c.Varint()
+	*m = MQTTWill{Issued: issued, Anonymous: delay>>32 != 0, Delay: uint32(delay), Lasts: c.Varint(), Topic: c.Text(), Headers: c.counted(), Payload: c.Rest()}
 	if size := len(m.Topic) + len(m.Headers) + len(m.Payload); size > MaxMQTTWill {
 		return fmt.Errorf("%w: a will of %d bytes, and the limit is %d", ErrTooLarge, size, MaxMQTTWill)
 	}

@@ -227,13 +227,16 @@ func (b *Broker) expectsConfirmation(gateway, topic []byte, commit wire.Commit) 
 // Reviewing reports whether a review of fleet commands' recipients is under way. It goes on only with further entries.
 func (b *Broker) Reviewing() bool { return b.fates.Reviewing() }
 
-// reviewEvery is the log time for each recipient that a review looks at. Each step of a delivery takes
+// reviewEvery is the log time for each recipient that a review looks at. From format 6 on, each step of a delivery takes
 // the place of reviewsPerStep of those, so a review stands still while a large command is being delivered.
 const reviewEvery, reviewsPerStep = 10 * time.Microsecond, 4
 
 // reviewFates tells the table an entry's time, and gives the entry's share of the work to a review of fleet commands' recipients.
 func (b *Broker) reviewFates(elapsed time.Duration, empty bool) {
 	steps := b.fleetSteps
+	if b.format < wire.Format6 {
+		steps = 0
+	}
 	if b.fleetSteps = 0; b.fates.Empty() {
 		return
 	}

@@ -52,7 +52,7 @@ var Unsure = RegisterMark{Hash: 1}
 // until a follow command from size 0 replaces this mark.
 var Awaited = RegisterMark{Hash: 2}
 
-// awaitRegister runs when the log passes from format 2 or 3 to format 5.
+// awaitRegister runs when the log passes from format 2 or 3 to format 6.
 func (b *Broker) awaitRegister() {
 	if b.follows.told != Unsure {
 		b.follows.told = Awaited

@@ -17,7 +17,7 @@ func (b *Broker) Err() error { return b.err }
 
 // enterFormat takes the state through each format up to that of the entry being applied.
 func (b *Broker) enterFormat(format wire.Format) {
-	if (b.format == wire.Format2 || b.format == wire.Format3) && format >= wire.Format5 {
+	if (b.format == wire.Format2 || b.format == wire.Format3) && format >= wire.Format6 {
 		b.awaitRegister()
 	}
 	if b.format < wire.Format2 && format >= wire.Format2 {
@@ -31,6 +31,9 @@ func (b *Broker) enterFormat(format wire.Format) {
 	}
 	if b.format < wire.Format5 && format >= wire.Format5 {
 		b.enterFormat5()
+	}
+	if b.format < wire.Format6 && format >= wire.Format6 {
+		b.enterFormat6()
 	}
 }
 
@@ -76,6 +79,13 @@ func (b *Broker) enterFormat5() {
 	b.adoptFilters()
 	b.beginDating()
 	b.anchors.since = b.commit
+	b.fold(uint64(b.format), uint64(b.commit))
+}
+
+// enterFormat6 runs once, before the commands of the first entry in format 6.
+// It carries the state of format 5 over to the new rules.
+func (b *Broker) enterFormat6() {
+	b.format = wire.Format6
 	b.fold(uint64(b.format), uint64(b.commit))
 }
 

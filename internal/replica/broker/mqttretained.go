@@ -28,7 +28,12 @@ func (b mqttHost) HasRecord(topic string, commit wire.Commit) bool {
 	return ref != 0 && b.topics.pool.At(ref).first <= commit
 }
 
-func (b mqttHost) Date() int64 { return b.date().UnixNano() }
+func (b mqttHost) Date() int64 {
+	if b.format < wire.Format6 {
+		return 0
+	}
+	return b.date().UnixNano()
+}
 
 // listRetained answers a wire.KindMQTTRetained.
 func (b *Broker) listRetained(out *[]byte) {
@@ -43,6 +48,6 @@ func (b *Broker) listRetained(out *[]byte) {
 
 var retainedSection = section{
 	name: "retained", since: wire.Format5,
-	capture: func(b *Broker) image { return image{write: b.lastValues.Capture()} },
-	load:    func(b *Broker, d *flat.Decoder) { b.lastValues.Load(d) },
+	capture: func(b *Broker) image { return image{write: b.lastValues.Capture(b.format)} },
+	load:    func(b *Broker, d *flat.Decoder) { b.lastValues.Load(d, b.format) },
 }

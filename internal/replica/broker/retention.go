@@ -66,7 +66,7 @@ const (
 	// From format 3 on no entry visits more than sweepStep topics, and an empty one visits that many.
 	sweepStep = 2048
 	// A topic's first release enters it in the ledger, which costs as much as a write. A fleet that was installed at once is due for that
-	// at once. So from format 5 on one is entered for each bytesPerNewLeaf of log, until the log is twice as long as Limits.KeepBytes.
+	// at once. So from format 6 on one is entered for each bytesPerNewLeaf of log, until the log is twice as long as Limits.KeepBytes.
 	bytesPerNewLeaf = 384
 )
 
@@ -90,7 +90,7 @@ func (b *Broker) retain(elapsed time.Duration, size int, empty bool) {
 			n = sweepStep
 		}
 		mostNew := n
-		if b.format >= wire.Format5 && !empty && !b.table.Frozen() && b.retained() < 2*uint64(b.limits.KeepBytes) {
+		if b.format >= wire.Format6 && !empty && !b.table.Frozen() && b.retained() < 2*uint64(b.limits.KeepBytes) {
 			mostNew = share(sweepAtEase) + size/bytesPerNewLeaf
 		}
 		b.releaseTopics(n, mostNew)

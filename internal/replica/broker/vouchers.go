@@ -10,6 +10,7 @@ import (
 // registration is the running submit's. From format 5 on, its nonce can ask for a voucher.
 func (b *Broker) registration(r *session.Registration) *session.Registration {
 	b.walk.registration(r).Voucher = b.voucherAsked()
+	r.Bars = b.format >= wire.Format6
 	return r
 }
 

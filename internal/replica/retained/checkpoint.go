@@ -11,9 +11,9 @@ import (
 // Capture returns what writes the table into a checkpoint, on any goroutine, or nil if it is empty.
 //
 //	| messages | sweeps | the next topic to check for expiry |
-//	message: | topic | writer | commit | session | time | expiry | headers | payload |
+//	message: | topic | writer | commit | session | time, from format 6 on | expiry | headers | payload |
 //	sweep:   | prefix | from | through |
-func (t *Table) Capture() func(*flat.Encoder) {
+func (t *Table) Capture(format wire.Format) func(*flat.Encoder) {
 	if t.byTopic == nil {
 		return nil
 	}
@@ -23,7 +23,11 @@ func (t *Table) Capture() func(*flat.Encoder) {
 		messages.Scan(func(m *message) bool {
 			e.Bytes([]byte(m.topic))
 			e.Bytes([]byte(m.writer))
-			e.Uints(uint64(m.commit), uint64(m.session), uint64(m.time), m.Expiry)
+			e.Uints(uint64(m.commit), uint64(m.session))
+			if format >= wire.Format6 {
+				e.Uint(uint64(m.time))
+			}
+			e.Uint(m.Expiry)
 			e.Bytes(m.Headers)
 			e.Bytes(m.payload)
 			return true
@@ -39,11 +43,16 @@ func (t *Table) Capture() func(*flat.Encoder) {
 }
 
 // Load reads what Capture wrote into an empty table.
-func (t *Table) Load(d *flat.Decoder) {
+func (t *Table) Load(d *flat.Decoder, format wire.Format) {
 	text := func() string { return string(d.Bytes("a name", math.MaxUint8+1)) }
 	content := func() []byte { return slices.Clone(d.Bytes("a retained message", wire.MaxMQTTRetained)) }
 	for range d.List("retained messages", math.MaxInt32) {
-		t.add(&message{text(), text(), wire.Commit(d.Uint()), wire.SessionID(d.Uint()), int64(d.Uint()), wire.Extras{Expiry: d.Uint(), Headers: content()}, content()})
+		m := &message{topic: text(), writer: text(), commit: wire.Commit(d.Uint()), session: wire.SessionID(d.Uint())}
+		if format >= wire.Format6 {
+			m.time = int64(d.Uint())
+		}
+		m.Extras, m.payload = wire.Extras{Expiry: d.Uint(), Headers: content()}, content()
+		t.add(m)
 	}
 	for range d.List("sweeps of retained messages", math.MaxInt32) {
 		t.sweeps = append(t.sweeps, sweep{text(), text(), wire.Commit(d.Uint())})

@@ -1,8 +1,8 @@
 // Package retained is the replicated state of MQTT's retained messages: a copy of the last one on each
 // topic, which outlasts its record. Each belongs to the gateway that wrote it, and follows that through a split.
 //
-// Gateways of several groups may write one topic, and an edge then takes the newest of the groups' messages. So a
-// message that is cleared or has expired stays without its payload, to show that another group's is older.
+// Gateways of several groups may write one topic, and an edge then takes the newest of the groups' messages. So from
+// format 6 on, a message that is cleared or has expired stays without its payload, to show that another group's is older.
 package retained
 
 import (
@@ -29,8 +29,9 @@ type Host interface {
 	// HasRecord reports whether readers of the log are still given a record.
 	HasRecord(topic string, commit wire.Commit) bool
 	ExpiryClock() uint64
-	// Date returns that of the running command, in Unix nanoseconds.
+	// Date returns that of the running command, in Unix nanoseconds. It is 0 before format 6.
 	Date() int64
+	Format() wire.Format
 }
 
 // A message is replaced and never changed, so a snapshot may share it.
@@ -124,13 +125,19 @@ func (t *Table) Put(host Host, writer []byte, w *wire.Write, at wire.Commit, ses
 	if len(w.Payload) > 0 {
 		t.add(&message{string(w.Topic), string(writer), at, session, host.Date(), wire.Extras{Expiry: w.Expiry, Headers: slices.Clone(w.Headers)}, slices.Clone(w.Payload)})
 	} else {
-		t.clear(&message{topic: string(w.Topic), writer: string(writer), commit: at, time: host.Date()})
+		t.clear(host, &message{topic: string(w.Topic), writer: string(writer), commit: at, time: host.Date()})
 	}
 	t.Expire(host, 2)
 }
 
 // clear replaces a topic's message by one without a payload. Those never take more than half of the room.
-func (t *Table) clear(m *message) {
+func (t *Table) clear(host Host, m *message) {
+	if host.Format() < wire.Format6 {
+		if old := t.find([]byte(m.topic)); old != nil {
+			t.remove(old)
+		}
+		return
+	}
 	if t.add(m); t.bytes > MaxBytes/2 {
 		t.remove(m)
 	}
@@ -146,7 +153,7 @@ func (t *Table) Expire(host Host, topics int) {
 		}
 		t.expireFrom = m.topic + "\x00"
 		if m.Expiry != 0 && m.Expiry <= host.ExpiryClock() {
-			t.clear(&message{topic: m.topic, writer: m.writer, commit: m.commit, time: m.time})
+			t.clear(host, &message{topic: m.topic, writer: m.writer, commit: m.commit, time: m.time})
 		}
 	}
 }

@@ -24,6 +24,7 @@ func (r *rig) Disowns(name string, _ bool) bool            { return name == r.mo
 func (r *rig) HasRecord(_ string, commit wire.Commit) bool { return commit > r.released }
 func (r *rig) ExpiryClock() uint64                         { return r.clock }
 func (r *rig) Date() int64                                 { return int64(r.commit) }
+func (r *rig) Format() wire.Format                         { return wire.LatestFormat }
 
 func (r *rig) put(writer, topic string, size int) (fits bool) {
 	w := wire.Write{Topic: []byte(topic), Payload: make([]byte, size), Extras: wire.Extras{Expiry: r.clock + 100}}
@@ -39,11 +40,11 @@ func (r *rig) expect(filter string, readsAfter wire.Commit, want string) {
 	r.t.Helper()
 	var b bytes.Buffer
 	e := flat.NewEncoder(&b)
-	r.Capture()(e)
+	r.Capture(r.Format())(e)
 	_, err := e.Flush()
 	d := flat.NewDecoder(bufio.NewReader(&b))
 	r.Table = Table{}
-	r.Load(d)
+	r.Load(d, r.Format())
 	var got []string
 	for q, more := (wire.MQTTRetainedQuery{ReadsAfter: readsAfter, Filter: filter}), true; more; more = q.After != "" {
 		page := r.Query(r, &q)

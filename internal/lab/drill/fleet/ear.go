@@ -197,7 +197,7 @@ func (c *crowd) replied(i uint32, echoed uint8, datagram []byte) {
 	switch {
 	case frame == nil || frame.Type() == wire.TypeHeld || kind >= earPosts && r.due == 0:
 	case frame.Type() == wire.TypeNews && news.Decode(frame.Body()) == nil && (news.Result == wire.OK || r.due == 0):
-		if r.due == 0 && news.Seen && !news.Registered && !news.Repeated {
+		if r.due == 0 && news.Seen && !news.Registered && news.MayBeQuiet {
 			a.wokenAt[kind] = c.x.clock.Now()
 		}
 		if r.due = 0; news.Seen && !news.Registered && a.requests[collecting].due == 0 {
