@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -37,10 +38,35 @@ type Record struct {
 	Cancelled bool
 	// StaleAt is when it expires by this machine's clocks, or a little earlier. It is zero if Expires is.
 	StaleAt time.Time
+
+	life life
+}
+
+// A life is what a consumer knows of the expiry of a record that it has handed over.
+type life struct {
+	consumer *Consumer
+	ends     time.Duration // on the consumer's clock
+	command  wire.Commit   // the record's number, if it is a fleet command for this gateway
+}
+
+// over reports whether the record has expired. If so, its program is about to pass it over, and the cluster must hear of that.
+func (l life) over() bool {
+	c := l.consumer
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	over := c.now() >= l.ends
+	if over && l.command != 0 {
+		c.merge.Core(0).Lapsed(l.command)
+	}
+	return over
 }
 
 // Stale reports whether the record has expired by now. A device that takes time over its commands asks just before it acts on each.
+// Once it has reported that of a [Command], a commit no longer makes the command count as delivered.
 func (r *Record) Stale() bool {
+	if r.life.consumer != nil {
+		return r.Expired || r.life.over()
+	}
 	now := time.Now()
 	// Only the wall clock counts a suspend, and only the monotonic one is never set back.
 	return r.Expired || !r.StaleAt.IsZero() && (!now.Before(r.StaleAt) || !now.Round(0).Before(r.StaleAt))
@@ -86,9 +112,16 @@ type Batch struct {
 	accepted wire.Commit // see wire.Delivery
 }
 
+// A taking is the moment at which a consumer took an answer for its program.
+type taking struct {
+	consumer   *Consumer
+	wall       time.Time
+	steady     time.Duration // the same on the consumer's clock
+	sinceFetch time.Duration
+}
+
 // decodeRecords allocates once, unless there are headers or notices: all topics and names share one string.
-// The answer's fetch was sent sinceFetch before now.
-func decodeRecords(records []Record, m *wire.Delivery, now time.Time, sinceFetch time.Duration) (_, notices []Record, err error) {
+func decodeRecords(records []Record, m *wire.Delivery, taken taking) (_, notices []Record, err error) {
 	var names strings.Builder
 	names.Grow(min(int(m.Count)*32, len(m.Data)))
 	intern := func(b []byte) string {
@@ -114,8 +147,12 @@ func decodeRecords(records []Record, m *wire.Delivery, now time.Time, sinceFetch
 		}
 		last := &records[len(records)-1]
 		last.Headers = decodeHeaders(r.Headers)
-		if left := r.Age(sinceFetch); r.Expires != 0 {
-			last.Expires, last.StaleAt, last.Expired, last.Payload = time.UnixMilli(r.Expires), now.Add(left), r.Expired, r.Payload
+		if left := r.Age(taken.sinceFetch); r.Expires != 0 {
+			last.Expires, last.StaleAt, last.Expired, last.Payload = time.UnixMilli(r.Expires), taken.wall.Add(left), r.Expired, r.Payload
+			last.life = life{consumer: taken.consumer, ends: taken.steady + min(left, math.MaxInt64-taken.steady)}
+			if r.IsPermittedCommand() {
+				last.life.command = r.Commit
+			}
 		}
 		if last.Cancelled = r.Cancelled; r.Withheld() {
 			records, notices = records[:len(records)-1], append(notices, *last)

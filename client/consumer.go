@@ -196,12 +196,12 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 	}
 	var batch Batch
 	var taken consumer.Batch
-	var takenAt time.Time
-	var sinceFetch time.Duration
+	moment := taking{consumer: c}
 	err := c.await(ctx, c.merge.Start, func() (ok bool, err error) {
 		taken, batch.ServedBy, ok, err = c.merge.Take(c.now())
 		if ok {
-			takenAt, sinceFetch = time.Now(), taken.SinceFetch(c.now())
+			moment.wall, moment.steady = time.Now(), c.now()
+			moment.sinceFetch = taken.SinceFetch(moment.steady)
 			c.frame, batch.Group, batch.Groups = taken.Frame, c.merge.Writer(batch.ServedBy, &taken), c.merge.Groups()
 			batch.Cursor = Cursor(cursor.Cursor{Cluster: &taken.Cluster, Groups: c.merge.Place()}.String())
 		}
@@ -214,7 +214,7 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 	if err != nil {
 		return Batch{}, err
 	}
-	c.records, batch.Expired, c.broken = decodeRecords(c.records[:0], &taken.Delivery, takenAt, sinceFetch)
+	c.records, batch.Expired, c.broken = decodeRecords(c.records[:0], &taken.Delivery, moment)
 	if c.broken != nil {
 		return Batch{}, c.broken
 	}

@@ -159,7 +159,7 @@ func TestConsumerErrors(t *testing.T) {
 func FuzzDecodeRecords(f *testing.F) {
 	f.Add((&wire.Record{Topic: []byte("t"), Payload: []byte("p")}).AppendStamped(nil), uint32(1))
 	f.Fuzz(func(t *testing.T, data []byte, count uint32) {
-		if records, notices, err := decodeRecords(nil, &wire.Delivery{Count: count, Data: data}, time.Time{}, 0); err == nil && len(records)+len(notices) != int(count) {
+		if records, notices, err := decodeRecords(nil, &wire.Delivery{Count: count, Data: data}, taking{}); err == nil && len(records)+len(notices) != int(count) {
 			t.Errorf("%d records, and %d announced", len(records), count)
 		}
 	})

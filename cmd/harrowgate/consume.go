@@ -252,7 +252,9 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 		}
 		count += uint64(len(records))
 		for i := range batch.Expired {
-			tellExpired(cmd.ErrOrStderr(), &batch.Expired[i])
+			if !full || batch.Expired[i].Commit < records[len(records)-1].Commit { // the next run tells of the others
+				tellExpired(cmd.ErrOrStderr(), &batch.Expired[i])
+			}
 		}
 		if err := out.write(ctx, &batch, records, chooseFormat(f.json, terminal, &batch)); err != nil {
 			if f.follow && errors.Is(err, context.Canceled) {

@@ -121,6 +121,12 @@ class GroupsError(ReadError):
     """The cluster has several groups, and this reader does not take a cursor."""
 
 
+class WatchedTime(float):
+    """The stale_at of a fleet command, which remembers whether stale() has found it past."""
+
+    found_past = False
+
+
 class Record(NamedTuple):
     commit: int
     topic: str
@@ -140,8 +146,14 @@ class Record(NamedTuple):
     cancelled: bool = False  # The notice of a fleet command that was called off, or is for another gateway.
 
     def stale(self) -> bool:
-        """Tell whether it has expired by now. A device that takes time asks just before it acts."""
-        return self.expired or (self.expires is not None and real_time() >= self.stale_at)
+        """Tell whether it has expired by now. A device that takes time asks just before it acts.
+
+        Once it has said so of a fleet command, a commit no longer makes that count as delivered.
+        """
+        stale = self.expired or (self.expires is not None and real_time() >= self.stale_at)
+        if stale and isinstance(self.stale_at, WatchedTime):
+            self.stale_at.found_past = True
+        return stale
 
 
 class Batch(NamedTuple):

@@ -24,6 +24,7 @@ from .batches import (
     Record,
     TruncatedError,
     UnreadError,
+    WatchedTime,
 )
 from .clock import real_time_after
 from .expiry import Context
@@ -132,8 +133,9 @@ class Reader:
         self._offered = 0.0  # When that was last offered.
         self._resumed = False  # It began at a number of its own, which may be from an earlier position.
         self._at_end = self._ever_caught_up = self._matched = self._onward = False
-        # Ranges (after, through) in which the program may not have been given the fleet commands that expire.
+        # Ranges (after, through) in which the program may not have been given the fleet commands.
         self._unhanded: set[tuple[int, int]] = set()
+        self._watched: dict[int, WatchedTime] = {}  # The uncommitted fleet commands that will expire.
         self._asked_again = False  # See _fetch.
         self._unread: dict[str, Any] = {}  # See unread.
         self._attach(terms, choice)
@@ -248,6 +250,8 @@ class Reader:
     def _advance(self, through: Place, until: float, *, optional: bool) -> None:
         # The view in the answer to its open has shown that the cluster is in format 5.
         operation = _ADVANCE_OPTIONAL if optional and self._witness.view else _ADVANCE
+        watched = [item for item in self._watched.copy().items() if item[0] <= through.after]
+        self._unhanded.update((commit - 1, commit) for commit, end in watched if end.found_past)
         # This process knows nothing of records that it has not read.
         ranges = [r for r in (*self._unhanded.copy(), (self.place.after, through.after)) if r[0] < r[1]]
         note = b""
@@ -271,6 +275,8 @@ class Reader:
             raise
         if answer.result != _DEFERRED:
             self._unhanded.difference_update(r for r in ranges if r[1] <= through.after)
+            for commit, _ in watched:
+                self._watched.pop(commit, None)
         if kept is None or through.after >= kept.after:
             self.kept, self._offered = through if answer.result == _DEFERRED else None, time.monotonic()
 
@@ -398,6 +404,7 @@ class Reader:
         self._unread = {name: getattr(self, name) for name in _PROGRESS}
         if (end := self._screen(records, through)) is not None:
             records, through, caught_up = [r for r in records if r.commit <= end], end, False
+        self._watch_commands(records, through)
         # The first to catch up speaks of when the reading started, which stays true.
         caught_up = caught_up and not (self._ever_caught_up and self._reads.neglected)
         self._ever_caught_up = self._ever_caught_up or caught_up
@@ -417,6 +424,19 @@ class Reader:
         cursor = str(Cursor(cluster, (self.place,)))
         batch = Batch(records, given.after, cluster, caught_up, released, rewound, cursor)
         return batch._replace(may_have_missed=released and not sure, accepted=accepted)
+
+    def _watch_commands(self, records: list[Record], through: int) -> None:
+        """Note what since has passed over in an answer, and which of its fleet commands may yet expire."""
+        if not self._name:
+            return
+        if self._since:
+            skipped = {r for r in self._unhanded.copy() if r[0] == 0}
+            end = max([records[0].commit - 1 if records else through, *(r[1] for r in skipped)])
+            self._unhanded.add((0, end))
+            self._unhanded.difference_update(skipped - {(0, end)})
+        for record in records:
+            if isinstance(record.stale_at, WatchedTime) and record.session == record.commit:
+                self._watched[record.commit] = record.stale_at
 
     def _note_given(self, place: Place, *, rewound: bool) -> None:
         earlier = [] if rewound else self._given
@@ -525,4 +545,6 @@ def _extras(frame: bytes, at: int, flags: int, asked_at: float) -> tuple[dict[st
         fields["expired"], fields["binding"] = bool(verdict & _EXPIRED), bool(verdict & _BINDING)
         fields["cancelled"] = bool(verdict & _CANCELLED)
         fields["stale_at"] = real_time_after(asked_at, life / 1000)
+        if fields["binding"] and not fields["expired"]:
+            fields["stale_at"] = WatchedTime(fields["stale_at"])
     return fields, at

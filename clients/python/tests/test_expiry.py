@@ -3,7 +3,7 @@
 import json
 import time
 import unittest
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from unittest import mock
 
@@ -88,6 +88,31 @@ class ExpiryTest(unittest.TestCase):
         self.assertEqual((off.cancelled, lapses.cancelled), (True, False))
         counts = count("off", "cancelled"), count("lapses", "may_have_had"), count("runs", "delivered")
         self.assertEqual(counts, (1, 1, 1))
+
+    def test_a_command_that_the_program_passes_over_is_not_delivered(self) -> None:
+        edges, device = self.cluster.edges, self.device("g")
+        names = device.with_suffix(".csv")
+        names.write_text("g\n")
+        send = ("command", "send", "commands/{name}/shed", "--list", str(names), "--expires", "1h", "--id")
+        self.cluster.run(*send, "acts")
+        self.cluster.run(*send, "dawdles")
+        with Consumer(edges, device, "commands/g/", name="commands") as listener:
+            (acts, dawdles), _ = catch_up(listener, 2)
+            self.assertFalse(acts.stale())
+            with mock.patch("harrowgate.batches.real_time", lambda: real_time() + 7200):
+                self.assertTrue(dawdles.stale())
+            listener.commit(dawdles.commit)
+            self.cluster.run(*send, "skipped")
+            (skipped,), _ = catch_up(listener, 1)
+        assert skipped.time
+        since = skipped.time + timedelta(milliseconds=1)
+        with Consumer(edges, device, "commands/g/", name="commands", since=since, skip_unread=True) as later:
+            while not (batch := later.next(timeout=60)).caught_up:
+                pass
+            later.commit(batch.through)
+        for command, fate in ("acts", "delivered"), ("dawdles", "may_have_had"), ("skipped", "may_have_had"):
+            status = json.loads(self.cluster.run("command", "status", command, "--json"))
+            self.assertEqual(status[fate], 1, status)
 
     def test_a_command_that_waited_in_the_socket_is_not_handed_over(self) -> None:
         with Consumer(self.cluster.edges, self.device("b"), "commands/b/", keep_alive=60) as listener:

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/proto/cursor"
@@ -37,7 +39,7 @@ var positionErrors = map[wire.Result]string{
 }
 
 func (c *call) position(op wire.PositionOp) error {
-	m := wire.Position{Op: op, Name: []byte(c.r.PathValue("name")), Prefix: c.prefix(), Made: wire.MadeWhenever, Claim: c.claim()}
+	m := wire.Position{Op: op, Name: []byte(c.r.PathValue("name")), Prefix: c.prefix(), Made: wire.MadeWhenever, Claim: c.claim(), Unhanded: c.skipped()}
 	var place cursor.Merge
 	if op != wire.PositionDelete {
 		place = c.place("commit")
@@ -67,6 +69,25 @@ func (c *call) position(op wire.PositionOp) error {
 	}
 	c.answer(result, &r)
 	return nil
+}
+
+// skipped returns the commit numbers whose fleet commands the caller says that its program has not had.
+func (c *call) skipped() (ranges wire.Unhanded) {
+	if !c.query.Has("skipped") {
+		return nil
+	}
+	for item := range strings.SplitSeq(c.query.Get("skipped"), ",") {
+		first, last, isRange := strings.Cut(item, "-")
+		if !isRange {
+			last = first
+		}
+		from := c.number("a number in skipped", first, 0, math.MaxUint64)
+		ranges = ranges.With(wire.Commit(max(from, 1)-1), wire.Commit(c.number("the end of a range in skipped", last, from, math.MaxUint64)))
+	}
+	if !c.keepsAccepted(0) {
+		return nil // such a format has no fleet commands either
+	}
+	return ranges
 }
 
 // positionRefusal describes one group's refusal of a cursor, and gives the cursor to go on with if there is one.

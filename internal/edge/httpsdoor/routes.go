@@ -49,7 +49,7 @@ var allRoutes = []route{
 	{http.MethodDelete, "/v1/sessions/{session}", nil, (*call).closeSession},
 	{http.MethodGet, "/v1/records", []string{"prefix", "after", "since", "limit", "wait", "replica", "cluster", "cursor", "share", "holder", "notices"}, (*call).records},
 	{http.MethodPost, "/v1/positions/{name...}", []string{"prefix", "commit", "cursor", "share", "holder"}, (*call).openPosition},
-	{http.MethodPut, "/v1/positions/{name...}", []string{"prefix", "commit", "cursor", "share", "holder"}, (*call).advancePosition},
+	{http.MethodPut, "/v1/positions/{name...}", []string{"prefix", "commit", "cursor", "share", "holder", "skipped"}, (*call).advancePosition},
 	{http.MethodDelete, "/v1/positions/{name...}", nil, (*call).deletePosition},
 	{http.MethodPut, "/v1/commands/{id}", []string{"expires", "expires_in"}, (*call).sendCommand},
 	{http.MethodGet, "/v1/commands/{id}", []string{"list"}, (*call).commandStatus},

@@ -31,16 +31,25 @@ func (l *track) asksAgain(m *wire.Delivery) bool {
 // counts every command that a position passes as delivered, unless the advance says otherwise.
 type handed struct {
 	through wire.Commit // the end of the last batch, or 0
-	// except has the commands that ran out in this client, and whatever lay between the named position and the first batch.
+	// except has the commands that ran out in this client or its program, and whatever lay between the named position and the first record.
 	except wire.Unhanded
 }
 
 // noteTaken follows a batch that the program is about to get.
 func (l *track) noteTaken(b *Batch) {
 	h := &l.handed
-	h.except = h.except.With(max(h.through, l.named.After), b.After)
+	h.except = h.except.With(max(h.through, l.named.After), max(b.After, b.skipped))
 	h.through, b.handed = b.Through, h
 }
+
+func (h *handed) drop(command wire.Commit) {
+	if !h.except.Has(command) {
+		h.except = h.except.With(command-1, command)
+	}
+}
+
+// Lapsed reports that the program has been told that a fleet command which it took has expired. No later commit proves that one delivered.
+func (c *Core) Lapsed(command wire.Commit) { c.tracks[0].handed.drop(command) }
 
 // unhanded returns the ranges that an advance to a commit number must bring.
 func (l *track) unhanded(to wire.Commit) wire.Unhanded {
@@ -60,7 +69,7 @@ func (b *Batch) SinceFetch(now time.Duration) time.Duration {
 			break // its reader is no gateway
 		}
 		if r.IsPermittedCommand() && r.Age(age) == 0 {
-			b.handed.except = b.handed.except.With(r.Commit-1, r.Commit)
+			b.handed.drop(r.Commit)
 		}
 	}
 	return age

@@ -37,6 +37,7 @@ type Batch struct {
 	arrived time.Duration
 	askedAt time.Duration // when its fetch was sent
 	handed  *handed       // of its consumer, once it has been taken
+	skipped wire.Commit   // Config.Since may have passed over records through here
 	groups  int           // how many the consumer knew of then
 }
 
@@ -194,6 +195,10 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	l.succeeded(l.now - l.awaited)
 	l.witnessOpen(m)
 	void := l.screen(m)
+	var skipped wire.Commit
+	if l.since != 0 {
+		skipped = beforeFirst(m)
+	}
 	if m.Count > 0 {
 		l.since = 0 // times never fall
 	}
@@ -208,7 +213,7 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	}
 	l.batches = append(l.batches, Batch{
 		Delivery: *m, Frame: frame, After: l.at.After, follows: l.at.View, Cluster: *l.config.Cluster, Rewound: l.rewound, arrived: l.now, askedAt: l.askedAt,
-		groups: l.groupCount(),
+		groups: l.groupCount(), skipped: skipped,
 	})
 	l.rewound = false
 	l.at.Take(m)

@@ -55,6 +55,16 @@ func (l *track) screen(m *wire.Delivery) (void bool) {
 	return true
 }
 
+// beforeFirst returns the commit number before an answer's first record, or its end if it has none.
+func beforeFirst(m *wire.Delivery) wire.Commit {
+	if m.Count == 0 {
+		return m.Through
+	}
+	var first wire.Record
+	_, _ = first.NextStamped(m.Data) // whoever takes the batch meets any error
+	return max(first.Commit, 1) - 1
+}
+
 // cutAfter ends an answer at a commit number.
 func cutAfter(m *wire.Delivery, through wire.Commit) {
 	var r wire.Record

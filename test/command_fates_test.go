@@ -1,0 +1,110 @@
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/client"
+)
+
+// deviceArgs returns the arguments with which a gateway consumes its commands under a name.
+func (c controlRoom) deviceArgs(name string, flags ...string) []string {
+	file := filepath.Join(c.t.TempDir(), "device.pem")
+	c.must(os.WriteFile(file, c.credentials[name].PEM(), 0o600))
+	return append([]string{"consume", "commands/" + name + "/", "--credential", file, "--name", "commands", "--timeout", "1m"}, flags...)
+}
+
+func lasting(life time.Duration, command client.Command) client.Command {
+	command.Expires = time.Now().Add(life)
+	return command
+}
+
+// expectUndelivered takes a command for one gateway. On a slow machine it may have expired before the gateway asked.
+func (c controlRoom) expectUndelivered(id string) {
+	c.t.Helper()
+	if s, err := c.control.Status(c.ctx(), id); err != nil || s.MayHaveHad+s.Expired != 1 {
+		c.t.Errorf("the device's program has not had the command, whose status is %+v: %v", s, err)
+	}
+}
+
+func TestACommandThatExpiresInsideConsumeIsNotDelivered(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup, "valve")
+	c.order(lasting(time.Hour, shed("open", "valve")))
+	c.order(lasting(2*time.Second, shed("close", "valve")))
+	if got := c.command(c.deviceArgs("valve", "--exec", "cat; sleep 2.1")); got != "open\n" {
+		t.Fatalf("the program got %q", got)
+	}
+	c.awaitFates("open", 0, 1, 0, 0, 0)
+	c.expectUndelivered("close")
+}
+
+func TestACommandThatAProgramFindsStaleIsNotDelivered(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup, "valve")
+	brief := lasting(2*time.Second, shed("close", "valve"))
+	c.order(brief)
+	c.order(lasting(time.Hour, shed("open", "valve")))
+	valve := c.listen("valve")
+	_, batch := c.readUntil(valve, "open")
+	time.Sleep(time.Until(brief.Expires) + 5*time.Millisecond)
+	for _, r := range batch.Records {
+		if r.Stale() != (string(r.Payload) == "close") {
+			t.Errorf("%s is stale: %v", r.Payload, r.Stale())
+		}
+	}
+	c.must(valve.Commit(c.ctx(), batch.Through))
+	c.awaitFates("open", 0, 1, 0, 0, 0)
+	c.expectUndelivered("close")
+}
+
+func TestACommandThatIsFetchedAndThenSkippedIsNotDelivered(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup, "since", "web")
+	c.order(shed("first", "since", "web"))
+	skipped := []client.Command{lasting(time.Hour, shed("expiring", "since", "web"))}
+	for _, command := range skipped {
+		c.order(command)
+	}
+	_, batch := c.readUntil(c.consumer(client.ConsumerConfig{Prefix: "commands/web/"}), "expiring")
+	first, last := batch.Records[0], batch.Records[len(skipped)]
+
+	if got := c.command(c.deviceArgs("since", "--limit", "1", "--discard")); got != "first\n" {
+		t.Fatalf("with a limit the device got %q", got)
+	}
+	if got := c.command(c.deviceArgs("since", "--discard", "--since", last.Time.Add(time.Millisecond).Format(time.RFC3339Nano))); got != "" {
+		t.Fatalf("from a later time the device got %q", got)
+	}
+
+	web, position := c.credentials["web"], "positions/commands?prefix=commands/web/"
+	c.expectBody(web, http.MethodPost, position, "", `"ok"`)
+	c.expectBody(web, http.MethodGet, "records?prefix=commands/web/", "", "expiring")
+	c.expectBody(web, http.MethodPut, fmt.Sprint(position, "&commit=", last.Commit, "&skipped=9-8"), "", `"invalid"`)
+	c.expectBody(web, http.MethodPut, fmt.Sprint(position, "&commit=", last.Commit, "&skipped=", first.Commit+1, "-", last.Commit), "", `"ok"`)
+
+	c.awaitFates("first", 0, 2, 0, 0, 0)
+	for _, command := range skipped {
+		if s, err := c.control.Status(c.ctx(), command.ID); err != nil || s.MayHaveHad != 2 {
+			t.Errorf("the status is %+v: %v", s, err)
+		}
+	}
+}
+
+func TestConsumeWithALimitTellsOfEachExpiredCommandOnce(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup, "valve")
+	c.order(shed("first", "valve"))
+	c.order(lasting(-time.Hour, shed("late", "valve")))
+	var notes strings.Builder
+	for range 2 {
+		line := c.folderArgs(c.deviceArgs("valve", "--limit", "1", "--discard")...)
+		cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+		cmd.Stderr = &notes
+		c.must(cmd.Run())
+	}
+	if strings.Count(notes.String(), "is left out") != 1 {
+		t.Errorf("two runs said %q", notes.String())
+	}
+}
