@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -209,7 +210,7 @@ func TestKeptCopiesHaveHeadersAndExpiries(t *testing.T) {
 }
 
 func TestHeadersAndExpiriesBesideVersion040(t *testing.T) {
-	old, today := buildRelease(t, release4), localtest.Binary(t)
+	old, today := buildRelease(t, releases.Format4), localtest.Binary(t)
 	c := old.startAs(t, local.Options{Replicas: 3, Edges: 1})
 	upgrade := func(n *local.Node) {
 		c.must(n.Stop())

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
@@ -110,7 +111,7 @@ func TestEachReplacementGetsTheBudgetInUse(t *testing.T) {
 }
 
 func TestAReplacementBeforeFormat5CanBeRolledBack(t *testing.T) {
-	old := buildRelease(t, release4)
+	old := buildRelease(t, releases.Format4)
 	c := old.start(t)
 	_, backups := c.roles()
 	dead := backups[0]

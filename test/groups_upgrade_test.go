@@ -7,11 +7,12 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestAnOldReplicaHoldsTheFormatOfEveryGroup(t *testing.T) {
-	today, release := localtest.Binary(t), buildRelease(t, release4)
+	today, release := localtest.Binary(t), buildRelease(t, releases.Format4)
 	c := release.startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	old := c.Group(1)[2]
 	restart := func(n *local.Node) {

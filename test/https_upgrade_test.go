@@ -7,10 +7,11 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/lab/releases"
 )
 
 func TestAnHTTPSReaderPagesOverAnEarlierDiscardDuringTheUpgrade(t *testing.T) {
-	c := buildRelease(t, release4).startAs(t, local.Options{Replicas: 3, Edges: 1})
+	c := buildRelease(t, releases.Format4).startAs(t, local.Options{Replicas: 3, Edges: 1})
 	upgradeNode := func(n *local.Node) {
 		c.must(n.Stop())
 		n.Command[0] = localtest.Binary(t)

@@ -10,36 +10,16 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
-	"corvale.example/harrowgate/internal/lab/slow"
+	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/ops/config"
-)
-
-// The commits of the earlier versions.
-const (
-	release1 = "0f406fd"  // 0.1.0, in cluster format 1
-	release2 = "8c068cd"  // 0.2.0, in cluster format 2
-	release3 = "cd3fe51"  // 0.3.0, in cluster format 3
-	release4 = "c38d5cd4" // 0.4.0, in cluster format 4
-	release5 = "d6833629" // 0.5.0, in cluster format 5
 )
 
 // A release is an earlier version, built from the repository's history.
 type release struct{ source, binary string }
 
-// buildRelease trims paths, so that the build cache serves each release whichever folder it is unpacked in.
 func buildRelease(t *testing.T, commit string) release {
-	slow.Skip(t)
-	if exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run() != nil {
-		t.Skip("this copy lacks commit", commit, "; .ci/run requires it")
-	}
-	r := release{source: t.TempDir()}
-	r.binary = filepath.Join(r.source, "harrowgate")
-	build := exec.CommandContext(t.Context(), "sh", "-ec",
-		`git -C .. archive "$1" | tar -xC "$2"; cd "$2"; go build -trimpath -buildvcs=false ./cmd/harrowgate`, "sh", commit, r.source)
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build %s: %v\n%s", commit, err, out)
-	}
-	return r
+	source := releases.Unpack(t, commit)
+	return release{string(source), source.Build(t, "harrowgate")}
 }
 
 // run requires one of the release's commands to succeed.

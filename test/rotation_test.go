@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -211,7 +212,7 @@ func TestAFleetWritesThroughARotation(t *testing.T) {
 }
 
 func TestNoRotationBeginsBeforeTheUpgrade(t *testing.T) {
-	c := buildRelease(t, release4).start(t)
+	c := buildRelease(t, releases.Format4).start(t)
 	expectRefusal(t, listOf(localtest.Binary(t), "authority", "rotate", "--offline", "--dir", c.Dir), "upgrade")
 	if authority, err := c.Config.Authority(); err != nil || len(authority.Certificates()) != 1 {
 		t.Errorf("the folder's authority has changed (%v)", err)

@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -18,7 +19,7 @@ import (
 // Every file here is the release's own: the cluster's folder with its keys and
 // node files, the replicas' data, the credentials, and an outbox that holds a write.
 func TestAReleasesFilesWorkAfterAStop(t *testing.T) {
-	for _, commit := range []string{release1, release2, release3, release4, release5} {
+	for _, commit := range []string{releases.Format1, releases.Format2, releases.Format3, releases.Format4, releases.Format5} {
 		t.Run(commit, func(t *testing.T) {
 			release := buildRelease(t, commit)
 			c, folder := release.start(t), t.TempDir()
@@ -74,7 +75,7 @@ func TestAReleasesFilesWorkAfterAStop(t *testing.T) {
 }
 
 func TestAfterAStopTheFirstGroupAwaitsTheOperatorsRegister(t *testing.T) {
-	c := buildRelease(t, release3).startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c := buildRelease(t, releases.Format3).startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	nodes := append([]*local.Node(nil), c.Edges...)
 	for _, r := range c.Replicas {
 		nodes = append(nodes, r.Node)

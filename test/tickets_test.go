@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -136,7 +137,7 @@ func TestAReplicaKnowsNoTicketKeyAndItsReplacementEndsNoTicket(t *testing.T) {
 }
 
 func TestTicketsOutlastTheUpgradeButAReplacementEndsThoseThatAReplicaCouldMake(t *testing.T) {
-	c := buildRelease(t, release4).startAs(t, local.Options{Replicas: 3, Edges: 2})
+	c := buildRelease(t, releases.Format4).startAs(t, local.Options{Replicas: 3, Edges: 2})
 	c.store("reading", 1)
 	old, forged := c.sealer(c.issue("old", pki.RoleGateway)), c.forger()
 	c.storedKeys(nil)

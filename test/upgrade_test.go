@@ -11,6 +11,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -64,7 +65,7 @@ func (u *upgrade) checkpoint() {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	for _, commit := range []string{release4, release5} {
+	for _, commit := range []string{releases.Format4, releases.Format5} {
 		t.Run(commit, func(t *testing.T) { upgradeUnderLoad(t, buildRelease(t, commit)) })
 	}
 }
