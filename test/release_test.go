@@ -22,10 +22,16 @@ func buildRelease(t *testing.T, commit string) release {
 	return release{string(source), source.Build(t, "harrowgate")}
 }
 
-// run requires one of the release's commands to succeed.
+// run requires one of the release's commands to succeed. Its output is a file, since a named consumer refuses a pipe.
 func (r release) run(c *cluster, args ...string) {
 	c.t.Helper()
-	if out, err := exec.CommandContext(c.ctx(), r.binary, append(args, "--dir", c.Dir)...).CombinedOutput(); err != nil {
+	output, err := os.Create(filepath.Join(c.t.TempDir(), "output"))
+	c.must(err)
+	defer output.Close()
+	command := exec.CommandContext(c.ctx(), r.binary, append(args, "--dir", c.Dir)...)
+	command.Stdout, command.Stderr = output, output
+	if err := command.Run(); err != nil {
+		out, _ := os.ReadFile(output.Name())
 		c.must(fmt.Errorf("the release's %q: %w\n%s", args, err, out))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -150,7 +151,7 @@ func TestTicketsOutlastTheUpgradeButAReplacementEndsThoseThatAReplicaCouldMake(t
 		}
 	})
 	c.eventually("the cluster has switched", func() error {
-		return mentions(c.command(argv("status --wait --timeout 50s --json")), []string{`"format":5`})
+		return mentions(c.command(argv("status --wait --timeout 50s --json")), []string{fmt.Sprintf(`"format":%d`, wire.LatestFormat)})
 	})
 	c.throughout(time.Second, func() error {
 		old.awaitReply(1, seal.Answered, wire.TypePong)
