@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -65,7 +66,7 @@ func TestACommandThatAProgramFindsStaleIsNotDelivered(t *testing.T) {
 func TestACommandThatIsFetchedAndThenSkippedIsNotDelivered(t *testing.T) {
 	c := startControlRoom(t, oneSmallGroup, "since", "web")
 	c.order(shed("first", "since", "web"))
-	skipped := []client.Command{lasting(time.Hour, shed("expiring", "since", "web"))}
+	skipped := []client.Command{shed("plain", "since", "web"), lasting(time.Hour, shed("expiring", "since", "web"))}
 	for _, command := range skipped {
 		c.order(command)
 	}
@@ -107,4 +108,13 @@ func TestConsumeWithALimitTellsOfEachExpiredCommandOnce(t *testing.T) {
 	if strings.Count(notes.String(), "is left out") != 1 {
 		t.Errorf("two runs said %q", notes.String())
 	}
+}
+
+func TestADeviceCannotCancelTheControlRoomsCommandInAdvance(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup)
+	meter := c.commander("meter", "--role gateway --topics commands/{name}/ack/")
+	if _, _, err := meter.Cancel(c.ctx(), "peak"); !errors.Is(err, client.ErrNoCommand) {
+		t.Errorf("the meter was told: %v", err)
+	}
+	c.order(shed("peak", "valve"))
 }

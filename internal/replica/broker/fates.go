@@ -20,7 +20,7 @@ const (
 
 // fleetCall returns the running command, if it is a fleet request.
 func (b *Broker) fleetCall() (call fates.Call, wellFormed bool) {
-	call = fates.Call{FleetRequest: new(wire.FleetRequest), Sender: b.walk.command.Name, At: b.walk.at}
+	call = fates.Call{FleetRequest: new(wire.FleetRequest), Sender: b.walk.command.Name, At: b.walk.at, Format: b.format}
 	return call, call.Decode(b.walk.command.Body) == nil
 }
 
@@ -183,7 +183,7 @@ func (b *Broker) confirmCommands(gateway string, over scope, from wire.Commit, p
 		return
 	}
 	b.fates.Advance(b.ExpiryClock(), b.walk.at)
-	settled := b.fates.Confirm([]byte(gateway), from, p.Commit, p.Unhanded, func(topic []byte, commit wire.Commit) fates.Passage {
+	settled := b.fates.Confirm(b.format, []byte(gateway), from, p.Commit, p.Unhanded, func(topic []byte, commit wire.Commit) fates.Passage {
 		if !over.covers(topic) {
 			return fates.NotCovered
 		}
@@ -253,10 +253,10 @@ func (b *Broker) reviewFates(elapsed time.Duration, empty bool) {
 var fleetSection = section{
 	name: "fleet", since: wire.Format5, share: 1,
 	capture: func(b *Broker) image {
-		if s := b.fates.Snapshot(); s != nil {
+		if s := b.fates.Snapshot(b.format); s != nil {
 			return image{write: s.Encode}
 		}
 		return image{}
 	},
-	load: func(b *Broker, d *flat.Decoder) { b.fates.Decode(d) },
+	load: func(b *Broker, d *flat.Decoder) { b.fates.Decode(d, b.format) },
 }

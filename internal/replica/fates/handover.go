@@ -65,8 +65,8 @@ const (
 // Confirm notes that a gateway's position has risen from one commit number to another, and returns how many commands it has settled.
 //
 // It does not matter how late that is. An edge tells the log before it gives a notice in place of a permitted payload,
-// and a client that does so names the command in unhanded.
-func (t *Table) Confirm(gateway []byte, from, to wire.Commit, unhanded wire.Unhanded, judge func(topic []byte, commit wire.Commit) Passage) (settled int) {
+// and a client that does so names the command in unhanded. Format 5 heeds that only for a command with an expiry.
+func (t *Table) Confirm(format wire.Format, gateway []byte, from, to wire.Commit, unhanded wire.Unhanded, judge func(topic []byte, commit wire.Commit) Passage) (settled int) {
 	var topic []byte
 	t.awaited.removeWhere(readerOf(gateway), func(commit wire.Commit) (remove, more bool) {
 		if commit <= from || commit > to {
@@ -78,7 +78,7 @@ func (t *Table) Confirm(gateway []byte, from, to wire.Commit, unhanded wire.Unha
 		switch passage := judge(topic, commit); {
 		case passage == NotCovered:
 			return false, true
-		case passage == MayBeLost || c.expiry != 0 && unhanded.Has(commit):
+		case passage == MayBeLost || (format >= wire.Format6 || c.expiry != 0) && unhanded.Has(commit):
 			t.setStage(p, i, unknowable)
 		default:
 			t.setStage(p, i, delivered)

@@ -1,6 +1,7 @@
 package fates
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -61,6 +62,48 @@ func (t *Table) makeRoom(newCommand bool, size, keepBytes int64) (refusal string
 	return ""
 }
 
+// A usage is what some commands take of the table.
+type usage struct{ commands, parts, bytes int64 }
+
+func (u *usage) add(c *command) {
+	u.commands, u.parts, u.bytes = u.commands+1, u.parts+int64(len(c.parts)), u.bytes+c.bytes
+}
+
+// A share of the table counts as so many commands. Any sender may take leastShare.
+const wholeTable, leastShare = MaxCommands, 16
+
+// share returns how near the usage is to the nearest of the table's limits.
+func (u *usage) share() int64 {
+	return max(u.commands, u.parts*wholeTable/maxParts, u.bytes*wholeTable/MaxBytes)
+}
+
+// checkShare returns why a sender may take no more of the table, or "". One that lacks the right to the whole
+// first level of its topic may take no more than remains, and none of the last quarter. So a few devices cannot
+// keep the control room from sending.
+func (t *Table) checkShare(call Call) (refusal string) {
+	level := call.Part.Topic.Before
+	if end := bytes.IndexByte(level, '/'); end >= 0 {
+		level = level[:end+1]
+	}
+	kept := usage{int64(len(t.commands)), int64(len(t.parts)), t.bytes}
+	if call.Format < wire.Format6 || kept.share() < wholeTable/2 || call.Rights.Cover(level) {
+		return ""
+	}
+	var own, all usage
+	for _, c := range t.commands {
+		if c.forgettable(t.now) {
+			continue
+		}
+		if all.add(c); c.sender == string(call.Sender) {
+			own.add(c)
+		}
+	}
+	if own.share() < leastShare || own.share()+all.share() < wholeTable && all.share() < wholeTable*3/4 {
+		return ""
+	}
+	return fmt.Sprintf("this credential has taken its share of the table of commands, with %d that had not ended 10 minutes ago; cancel those that are no longer needed", own.commands)
+}
+
 func (t *Table) full(of string) string {
 	reason := fmt.Sprintf("the cluster tracks %s, and no command among them ended over 10 minutes ago", of)
 	if at := slices.IndexFunc(t.commands, func(c *command) bool { return c.state(t.now).Counts[wire.FatePending] > 0 }); at >= 0 {
@@ -80,7 +123,7 @@ func (t *Table) dropPart(c *command) int64 {
 	first, _ := slices.BinarySearch(c.firsts, p.first)
 	c.parts, c.firsts, t.parts = without(c.parts, 0), without(c.firsts, first), without(t.parts, slices.Index(t.parts, p))
 	size := sizeOf(p.names, len(p.stages))
-	c.dropped, t.bytes = c.dropped+1, t.bytes-size
+	c.dropped, c.bytes, t.bytes = c.dropped+1, c.bytes-size, t.bytes-size
 	return size
 }
 

@@ -1,6 +1,8 @@
 package fates
 
 import (
+	"slices"
+
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -12,15 +14,17 @@ type Snapshot struct {
 	review   review
 	commands []summary
 	parts    []part
+	early    []*early
+	format   wire.Format
 }
 
 // Snapshot copies no recipient. It returns nil if the table has never been used.
-func (t *Table) Snapshot() *Snapshot {
+func (t *Table) Snapshot(format wire.Format) *Snapshot {
 	if t.nowAt == 0 {
 		return nil
 	}
 	t.epoch++
-	s := &Snapshot{t.now, t.nowAt, t.review, make([]summary, len(t.commands)), make([]part, len(t.parts))}
+	s := &Snapshot{t.now, t.nowAt, t.review, make([]summary, len(t.commands)), make([]part, len(t.parts)), slices.Clone(t.early.all), format}
 	for i, c := range t.commands {
 		s.commands[i] = c.summary
 	}
@@ -32,7 +36,7 @@ func (t *Table) Snapshot() *Snapshot {
 
 // Encode writes the snapshot for a checkpoint.
 //
-//	| now | its commit | the review's next commit | its repeat | commands | parts |
+//	| now | its commit | the review's next commit | its repeat | commands | parts | early cancellations, from format 6 on |
 //	command: | id | sender | before | after | digest 16 | total | expiry | expired at | cancelled | changed | dropped | salvaged | a count for each stage |
 //	part:    | its command's id | commit | first | names | stages |
 func (s *Snapshot) Encode(e *flat.Encoder) {
@@ -59,10 +63,13 @@ func (s *Snapshot) Encode(e *flat.Encoder) {
 		e.Bytes(p.names)
 		e.Bytes(p.stages)
 	}
+	if s.format >= wire.Format6 {
+		encodeEarly(e, s.early)
+	}
 }
 
 // Decode fills an empty table with what Encode wrote.
-func (t *Table) Decode(d *flat.Decoder) {
+func (t *Table) Decode(d *flat.Decoder, format wire.Format) {
 	text := func() string { return string(d.Bytes("a text of a command", wire.MaxTopic)) }
 	count := func() uint32 { return uint32(d.AtMost("a number of recipients", wire.MaxRecipients)) }
 	t.now, t.nowAt = d.Uint(), wire.Commit(d.Uint())
@@ -91,6 +98,9 @@ func (t *Table) Decode(d *flat.Decoder) {
 		}
 		t.addPart(p)
 		next = p.commit + wire.Commit(len(p.stages))
+	}
+	if format >= wire.Format6 {
+		t.early.decode(d)
 	}
 }
 

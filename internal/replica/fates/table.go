@@ -27,6 +27,7 @@ type Table struct {
 	bytes    int64      // the sum of the parts' sizes
 	awaited  awaited
 	review   review
+	early    earlyCancellations
 	// epoch counts snapshots. A part's stages are shared with one unless the part is of this epoch.
 	epoch uint64
 }
@@ -48,7 +49,7 @@ type summary struct {
 	id, sender    string
 	before, after string // its wire.Template
 	digest        [16]byte
-	total         uint32 // 0 if it was cancelled before any part came
+	total         uint32 // 0 if it was cancelled before any part came, in format 5
 	expiry        uint64
 	cancelled     wire.Commit // at which it was, or 0
 	expiredAt     wire.Commit // at which the log passed its expiry, or 0
@@ -62,6 +63,7 @@ type command struct {
 	summary
 	parts  []*part  // by commit number
 	firsts []uint32 // those of its parts, sorted
+	bytes  int64    // the sum of their sizes
 }
 
 // A part is consecutive recipients, with consecutive commit numbers.
@@ -166,6 +168,7 @@ type Call struct {
 	*wire.FleetRequest
 	Sender []byte
 	At     wire.Commit
+	Format wire.Format
 }
 
 // Send adds a part to its command, unless it is there already. It calls store to make the part's
@@ -173,6 +176,8 @@ type Call struct {
 func (t *Table) Send(call Call, keepBytes int64, store func() (refusal string)) (_ wire.Result, reason string) {
 	p, c := &call.Part, t.byID[string(call.ID)]
 	switch {
+	case c == nil && t.early.stop(call):
+		return wire.Closed, wasCancelled
 	case c == nil:
 	case !c.allows(call.Sender, call.Rights):
 		return wire.Forbidden, notAllowed
@@ -181,7 +186,7 @@ func (t *Table) Send(call Call, keepBytes int64, store func() (refusal string)) 
 	case c.total != 0 && c.stored() == c.total || c.has(p.First):
 		return wire.OK, ""
 	case c.cancelled != 0:
-		return wire.Closed, "it has been cancelled"
+		return wire.Closed, wasCancelled
 	case c.expired(t.now):
 		return wire.Closed, "it has expired"
 	case c.salvaged:
@@ -191,6 +196,9 @@ func (t *Table) Send(call Call, keepBytes int64, store func() (refusal string)) 
 	}
 	if err := p.Check(); err != nil {
 		return wire.Invalid, err.Error()
+	}
+	if reason = t.checkShare(call); reason != "" {
+		return wire.Refused, reason
 	}
 	if reason = t.makeRoom(c == nil, sizeOf(p.Names, int(p.Count)), keepBytes); reason == "" {
 		reason = store()
@@ -209,7 +217,10 @@ func (t *Table) Send(call Call, keepBytes int64, store func() (refusal string)) 
 	return wire.OK, ""
 }
 
-const notAllowed = "another credential has sent it, and this one lacks the right to its topics"
+const (
+	notAllowed   = "another credential has sent it, and this one lacks the right to its topics"
+	wasCancelled = "it has been cancelled"
+)
 
 func (c *command) has(first uint32) bool {
 	_, found := slices.BinarySearch(c.firsts, first)
@@ -238,12 +249,16 @@ func (t *Table) addPart(p *part) {
 	}
 	at, _ := slices.BinarySearch(c.firsts, p.first)
 	c.parts, c.firsts = append(c.parts, p), slices.Insert(c.firsts, at, p.first)
-	p.epoch, t.parts, t.bytes = t.epoch, append(t.parts, p), t.bytes+sizeOf(p.names, len(p.stages))
+	size := sizeOf(p.names, len(p.stages))
+	p.epoch, t.parts, c.bytes, t.bytes = t.epoch, append(t.parts, p), c.bytes+size, t.bytes+size
 }
 
 // Cancel ends a command, unless it has ended. An id that is unknown is remembered, since its first part may be on its way.
 func (t *Table) Cancel(call Call) (_ wire.Result, reason string) {
 	c := t.byID[string(call.ID)]
+	if c == nil && call.Format >= wire.Format6 {
+		return t.early.remember(call, t.now)
+	}
 	if c == nil {
 		if reason = t.makeRoom(true, 0, MaxBytes); reason != "" {
 			return wire.Refused, reason
@@ -274,6 +289,8 @@ func (t *Table) Describe(call Call, result wire.Result, reason string) (a wire.F
 	}
 	switch {
 	case result != wire.OK:
+	case c == nil && t.early.own(call) != nil:
+		a.Result, a.Cancelled, a.Data = wire.NotFound, true, []byte("no command has this id, and since it is cancelled none will that this credential may cancel")
 	case c == nil:
 		a.Result, a.Data = wire.NotFound, []byte("no command has this id")
 	case !c.allows(call.Sender, call.Rights):

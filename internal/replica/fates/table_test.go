@@ -16,10 +16,15 @@ type history struct {
 	Table
 	last wire.Commit
 	keep int64
+	// device makes the calls in place of the control room.
+	device string
 }
 
 func (h *history) call(id string, numbers int) Call {
-	call := Call{FleetRequest: &wire.FleetRequest{ID: []byte(id)}, Sender: []byte("control"), At: h.last + 1}
+	call := Call{FleetRequest: &wire.FleetRequest{ID: []byte(id)}, Sender: []byte("control"), At: h.last + 1, Format: wire.Format6}
+	if call.Rights = wire.PrefixesOf([]string{"commands/" + h.device}); h.device != "" {
+		call.Sender = []byte(h.device)
+	}
 	h.Advance(0, call.At)
 	h.last += wire.Commit(numbers)
 	return call
@@ -41,7 +46,7 @@ func (h *history) hand(commit wire.Commit, name string) wire.Permit {
 }
 
 func (h *history) confirm(name string, passage Passage) {
-	h.Confirm([]byte(name), 0, h.last, wire.Unhanded{}, func([]byte, wire.Commit) Passage { return passage })
+	h.Confirm(wire.Format6, []byte(name), 0, h.last, wire.Unhanded{}, func([]byte, wire.Commit) Passage { return passage })
 }
 
 func (h *history) list(id string) string {
@@ -68,7 +73,7 @@ func encode(s *Snapshot) []byte {
 
 func decode(image []byte) (t Table, _ error) {
 	d := flat.NewDecoder(bufio.NewReader(bytes.NewReader(image)))
-	t.Decode(d)
+	t.Decode(d, wire.Format6)
 	return t, d.Err()
 }
 
@@ -121,7 +126,7 @@ func TestTheFateOfOneRecipient(t *testing.T) {
 				case "confirm", "confirm-another-prefix", "confirm-after-discard":
 					h.confirm("a", map[string]Passage{"confirm": Read, "confirm-another-prefix": NotCovered, "confirm-after-discard": MayBeLost}[step])
 				case "confirm-unhanded":
-					h.Confirm([]byte("a"), 0, at, wire.Unhanded{{Through: at}}, func([]byte, wire.Commit) Passage { return Read })
+					h.Confirm(wire.Format5, []byte("a"), 0, at, wire.Unhanded{{Through: at}}, func([]byte, wire.Commit) Passage { return Read })
 				case "revoke", "reissue":
 					h.ReviewCommand([]byte("c"), func(_, _ []byte, _ wire.Commit) bool { return step == "reissue" })
 				case "get-if-it-fits":
@@ -135,7 +140,7 @@ func TestTheFateOfOneRecipient(t *testing.T) {
 				}
 				if restarts {
 					var err error
-					if h.Table, err = decode(encode(h.Snapshot())); err != nil {
+					if h.Table, err = decode(encode(h.Snapshot(wire.Format6))); err != nil {
 						t.Fatal(err)
 					}
 				}
@@ -163,7 +168,7 @@ func TestALargeCommandIsReviewedInStepsThatOutlastRestarts(t *testing.T) {
 	for steps := 1; h.Reviewing(); steps++ {
 		var err error
 		h.ContinueReview(step, isEven)
-		if h.Table, err = decode(encode(h.Snapshot())); err != nil || looks > steps*step {
+		if h.Table, err = decode(encode(h.Snapshot(wire.Format6))); err != nil || looks > steps*step {
 			t.Fatalf("%d steps have looked at %d recipients: %v", steps, looks, err)
 		}
 	}
@@ -184,7 +189,7 @@ func TestNoPartIsAddedAfterASalvage(t *testing.T) {
 func TestASnapshotDoesNotChange(t *testing.T) {
 	h := new(history)
 	at, _ := h.send("c", 0, 2, 0, "a")
-	s := h.Snapshot()
+	s := h.Snapshot(wire.Format6)
 	before := encode(s)
 	h.hand(at, "a")
 	h.send("c", 0, 2, 1, "b")
@@ -220,7 +225,7 @@ func FuzzDecode(f *testing.F) {
 	h := new(history)
 	at, _ := h.send("c", 5, 3, 0, "a", "b")
 	h.hand(at, "a")
-	f.Add(encode(h.Snapshot()))
+	f.Add(encode(h.Snapshot(wire.Format6)))
 	f.Fuzz(func(_ *testing.T, image []byte) {
 		if table, err := decode(image); err == nil {
 			h := &history{Table: table, last: table.nowAt + wire.MaxPartRecipients}
@@ -251,7 +256,7 @@ func BenchmarkRecipient(b *testing.B) {
 		if a := h.Describe(h.call("c", 1), wire.OK, ""); int(a.Counts[wire.FateDelivered]) != len(names) {
 			b.Fatalf("%+v", a.CommandState)
 		}
-		b.ReportMetric(float64(len(encode(h.Snapshot())))/float64(len(names)), "checkpoint-B/recipient")
+		b.ReportMetric(float64(len(encode(h.Snapshot(wire.Format6))))/float64(len(names)), "checkpoint-B/recipient")
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(names)), "ns/recipient")
 }
