@@ -71,8 +71,8 @@ func TestExecMovesThePositionOnlyIfItsCommandReadsAllAndSucceeds(t *testing.T) {
 }
 
 // startExec starts a follower, and returns what its commands print.
-func (c *cluster) startExec(command string) (*exec.Cmd, *bufio.Reader) {
-	line := c.folderArgs("consume", "--name", "n", "--follow", "--exec", command)
+func (c *cluster) startExec(command string, flags ...string) (*exec.Cmd, *bufio.Reader) {
+	line := c.folderArgs(append([]string{"consume", "--name", "n", "--follow", "--exec", command}, flags...)...)
 	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
 	in, out, err := os.Pipe()
 	cmd.Stdout = out
@@ -108,4 +108,42 @@ func TestTheCommandOfExecGetsWholeRecordsHoweverConsumeEnds(t *testing.T) {
 		}
 	}
 	c.expectConsumed("--name n") // SIGTERM let the batch finish
+}
+
+func TestExecHoldsNoRecordBackForAnIdleGroup(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	gateway := c.client(inGroup("meter", 0), 1)
+	cmd, out := c.startExec("cat", "--keep-alive", "20m")
+	for _, alarm := range []string{"first", "second", "third"} {
+		c.publish(gateway, "t", alarm)
+		if line, err := out.ReadString('\n'); line != alarm+"\n" {
+			t.Fatalf("the command printed %q for %q: %v", line, alarm, err)
+		}
+	}
+	c.must(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait())
+}
+
+func TestTheArchiveRecipeOutlastsAnInterruptAKillAndAFullDisk(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	recipe := quoted(t, "docs/manual/consume.md", `--name archive --follow --exec '([^']*)'`)[0]
+	c.command(argv("consume --help"), recipe)
+	want := strings.Join(c.store("r", 2000), "\n") + "\n"
+	// Each fault comes when gzip has written part of its output.
+	for name, fault := range map[string]string{"interrupt": `kill -INT -- -$PPID; sleep 0.2; cat`, "kill": `kill -KILL $PPID 0`, "full": `cat > /dev/full`} {
+		dir := t.TempDir()
+		run := func(line ...string) ([]byte, error) {
+			cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+			cmd.Dir, cmd.SysProcAttr = dir, &syscall.SysProcAttr{Setpgid: true}
+			return cmd.CombinedOutput()
+		}
+		faulty := `gzip() { command gzip | { dd bs=1 count=100 status=none; ` + fault + `; }; }; `
+		if said, err := run(c.folderArgs("consume", "--name", name, "--exec", faulty+recipe, "--follow")...); (err == nil) != (name == "interrupt") {
+			t.Errorf("%s: the first run ended with %v: %s", name, err, said)
+		}
+		_, err := run(c.folderArgs("consume", "--name", name, "--exec", recipe)...)
+		c.must(err)
+		if got, err := run("sh", "-c", "zcat archive*.gz"); err != nil || string(got) != want {
+			t.Errorf("%s: the archive has %d bytes of %d: %v", name, len(got), len(want), err)
+		}
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/base/stdio"
 	"corvale.example/harrowgate/internal/ops/consuming"
-	"corvale.example/harrowgate/internal/proto/recordline"
 )
 
 func init() { register(newConsumeCommand) }
@@ -24,6 +23,7 @@ type follower struct {
 	after, since string
 	until        string
 	span         span
+	began        time.Time
 	archive      *archiveFlags
 	exec         string
 	replica      int
@@ -52,6 +52,8 @@ an error: start it again on the new file.
 --exec runs a command in bash, with pipefail, for each batch of records, which
 it gets on standard input. It confirms them by reading them all and exiting
 with 0. Otherwise consume fails, and its next run begins with that batch.
+A run may be killed halfway, so the command must leave nothing that spoils the
+next. At Ctrl-C it has --timeout to finish its batch; a second Ctrl-C ends it.
 
 The cluster may drop what a position has passed. So, unless --discard is given,
 --name is refused if the records go to a pipe or a socket, which does not show
@@ -77,7 +79,7 @@ On a cluster of several groups each gateway's records keep their order, and
 		Example: `  harrowgate consume valves/ --dir demo
   harrowgate consume meters/ --dir demo --name billing --follow --json >> billing.jsonl
   harrowgate consume meters/ --dir demo --name billing --share 0/4 --follow >> billing-0.txt
-  harrowgate consume meters/ --dir demo --name archive --follow --exec 'gzip >> archive.gz && sync archive.gz'
+  harrowgate consume meters/ --dir demo --name archive --follow --exec 'f=archive-$(date +%s%N)-$$; gzip > $f.part && sync $f.part && mv $f.part $f.gz && sync .'
   harrowgate consume alarms/ --dir demo --since 2h
   harrowgate consume meters/ --dir demo --last --json
   harrowgate consume meters/ --from /mnt/backups/grid --since 2027-01-06 --until 2027-01-07
@@ -124,14 +126,16 @@ func (f *follower) run(cmd *cobra.Command, args []string) error {
 	if err := f.chooseStart(); err != nil {
 		return err
 	}
-	if err := f.chooseEnd(); err != nil {
-		return err
-	}
 	if cmd.Flags().Changed("from") || cmd.Flags().Changed("key") {
 		return f.printBackup(cmd, append(args, "")[0])
 	}
-	f.span.settle(cmd.Context())
 	if err := f.configure(cmd, args); err != nil {
+		return err
+	}
+	if err := f.useClustersDate(cmd.Context(), f.patient(cmd)); err != nil {
+		return f.explain(cmd.Context(), err)
+	}
+	if err := f.awaitSpan(cmd.Context()); err != nil {
 		return err
 	}
 	consumer, err := client.NewConsumer(f.cfg)
@@ -176,17 +180,17 @@ func (f *follower) run(cmd *cobra.Command, args []string) error {
 }
 
 // chooseStart sets where reading begins. --after and --since take the place of a named position.
-func (f *follower) chooseStart() (err error) {
+func (f *follower) chooseStart() error {
 	if f.after != "" || f.since != "" {
 		f.cfg.Cursor, f.cfg.Rewind = new(client.Cursor(f.after)), f.after == ""
 	}
-	if f.since != "" {
-		if f.cfg.Since, err = recordline.ParseSince(f.since, time.Now()); err != nil {
-			return fmt.Errorf("--since: %w", err)
-		}
-	}
-	f.cfg.SkipUnread, f.cfg.AllGroups = f.discard, true
-	return nil
+	f.cfg.SkipUnread, f.cfg.AllGroups, f.began = f.discard, true, time.Now()
+	return f.chooseTimes(f.began)
+}
+
+// patient reports whether the command waits for its first answer through any outage.
+func (f *follower) patient(cmd *cobra.Command) bool {
+	return f.follow && !cmd.Flags().Changed("timeout")
 }
 
 // printAndMove prints, and has the named position follow.
@@ -223,28 +227,25 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 	if f.exec == "" {
 		out.stdout = cmd.OutOrStdout()
 	}
-	for count, patient := uint64(0), f.follow && !cmd.Flags().Changed("timeout"); ; patient = f.follow {
-		asked := time.Now()
-		batch, err := f.next(ctx, consumer, patient)
+	for count, patient := uint64(0), f.patient(cmd); ; patient = f.follow {
+		asked, due := time.Now(), to.due()
+		batch, err := f.next(ctx, consumer, patient, due)
 		heard.Wait(time.Since(asked))
-		if err != nil {
+		if !due.IsZero() && errors.Is(err, context.DeadlineExceeded) {
+			if err := out.endBatch(out.through, true); err != nil {
+				return err
+			}
+			continue
+		} else if err != nil {
 			return f.explain(ctx, err)
 		}
 		heard.Hear(batch.ServedBy)
-		if notice := told.Notice(&batch, time.Now()); notice != "" {
-			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate:", notice)
-		}
-		if batch.Rewound {
-			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the cluster was restored or salvaged, and has lost the end of its log; going on from the position that it has, so records may repeat")
-		}
-		if batch.Hint != "" {
-			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: no records:", batch.Hint)
-		}
-		wanted, ended, err := f.span.cut(&batch, f.cfg.SkipReleased)
+		ended, err := f.span.cut(&batch, f.cfg.SkipReleased)
 		if err != nil {
 			return err
 		}
-		records, through := batch.Records[:wanted], batch.Cursor
+		tellNews(cmd.ErrOrStderr(), &told, &batch)
+		records, through := batch.Records, batch.Cursor
 		full := f.limit > 0 && count+uint64(len(records)) >= f.limit
 		if full {
 			records = records[:f.limit-count]
@@ -288,8 +289,13 @@ func (f *follower) explain(ctx context.Context, err error) error {
 	return err
 }
 
-// next gives up after the timeout, unless it is patient.
-func (f *follower) next(ctx context.Context, consumer *client.Consumer, patient bool) (client.Batch, error) {
+// next gives up after the timeout, unless it is patient. If due is not zero, it gives up then.
+func (f *follower) next(ctx context.Context, consumer *client.Consumer, patient bool, due time.Time) (client.Batch, error) {
+	if !due.IsZero() {
+		ctx, cancel := context.WithDeadline(ctx, due)
+		defer cancel()
+		return consumer.Next(ctx)
+	}
 	if patient {
 		return consumer.Next(ctx)
 	}
@@ -300,6 +306,19 @@ func (f *follower) next(ctx context.Context, consumer *client.Consumer, patient 
 		err = fmt.Errorf("no answer in %v, so there may be more records: %w", f.timeout, err)
 	}
 	return batch, err
+}
+
+// tellNews passes on what a batch says beside its records.
+func tellNews(stderr io.Writer, told *consuming.Losses, batch *client.Batch) {
+	if notice := told.Notice(batch, time.Now()); notice != "" {
+		fmt.Fprintln(stderr, "harrowgate:", notice)
+	}
+	if batch.Rewound {
+		fmt.Fprintln(stderr, "harrowgate: the cluster was restored or salvaged, and has lost the end of its log; going on from the position that it has, so records may repeat")
+	}
+	if batch.Hint != "" {
+		fmt.Fprintln(stderr, "harrowgate: no records:", batch.Hint)
+	}
 }
 
 // tellExpired says that a gateway was not given a command.

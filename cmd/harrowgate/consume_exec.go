@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"syscall"
 	"time"
 
@@ -15,9 +16,11 @@ import (
 )
 
 // A consumer that is behind gathers records for one run of its command until it has execBytes, or for execDelay.
+// It stops sooner if no batch comes for execPause.
 const (
 	execBytes = 8 << 20
 	execDelay = time.Second
+	execPause = 50 * time.Millisecond
 )
 
 // A batchRunner is a destination that gives records to a shell command, and
@@ -40,6 +43,13 @@ func (r *batchRunner) endBatch(through client.Cursor, caughtUp bool) error {
 		return r.flush()
 	}
 	return nil
+}
+
+func (r *batchRunner) due() time.Time {
+	if r.Len() == 0 {
+		return time.Time{}
+	}
+	return time.Now().Add(execPause)
 }
 
 // flush hands over what has been gathered. After a failure it does nothing.
@@ -72,12 +82,14 @@ func (c shellCommand) run(ctx context.Context, input []byte, through client.Curs
 		return fmt.Errorf("prepare the input of --exec: %w", err)
 	}
 	// CommandContext would refuse to start after a signal, though these records have been read.
-	stopping, stop := context.WithCancel(context.WithoutCancel(ctx))
+	stopping, stop := withGrace(ctx, c.grace)
 	defer stop()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(c.grace, stop) })()
 	shell := exec.CommandContext(stopping, "bash", "-o", "pipefail", "-c", "--", c.text) //nolint:gosec // the user's own command
 	shell.Stdin, shell.Stdout, shell.Stderr = pipe, c.stdout, c.stderr
 	shell.Env = append(os.Environ(), "HARROWGATE_CURSOR="+string(through))
+	// In a session of its own it misses the terminal's Ctrl-C, which would end it halfway through its batch.
+	shell.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
 	if err := shell.Run(); err != nil {
 		// Programs that the shell has left behind may still be reading, and must get their whole input.
 		go func() { _ = feeder.Wait() }()
@@ -91,6 +103,21 @@ func (c shellCommand) run(ctx context.Context, input []byte, through client.Curs
 		return fmt.Errorf("the command of --exec ended with %d of its %d bytes unread, so its records do not count as read", unread, len(input))
 	}
 	return nil
+}
+
+// withGrace returns a context that ends so long after ctx, or at the next signal after that.
+func withGrace(ctx context.Context, grace time.Duration) (context.Context, context.CancelFunc) {
+	longer, end := context.WithCancel(context.WithoutCancel(ctx))
+	forget := context.AfterFunc(ctx, func() {
+		again, stop := signal.NotifyContext(longer, os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		select {
+		case <-again.Done():
+		case <-time.After(grace):
+		}
+		end()
+	})
+	return longer, func() { forget(); end() }
 }
 
 // feed returns a pipe that yields the input. Another process fills it from a file, so that
@@ -112,7 +139,7 @@ func feed(input []byte) (pipe *os.File, feeder *exec.Cmd, err error) {
 		return nil, nil, err
 	}
 	defer func() { _ = end.Close() }()
-	// It must also outlast a signal to the whole process group, which the command may choose to ignore.
+	// It must also outlast a signal to the whole process group, as the command does.
 	feeder = exec.Command("cat") //nolint:noctx // it ends with its reader
 	feeder.Stdin, feeder.Stdout, feeder.SysProcAttr = file, end, &syscall.SysProcAttr{Setpgid: true}
 	if err := feeder.Start(); err != nil {

@@ -2,17 +2,12 @@ package main
 
 import (
 	"bufio"
-	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,14 +16,6 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/base/stdio"
 	"corvale.example/harrowgate/internal/proto/question"
-)
-
-const (
-	// lastRetry is the pause before the next edge is asked, and lastDial how long each has to shake hands.
-	lastRetry = 200 * time.Millisecond
-	lastDial  = 3 * time.Second
-	// longestLine is more than a record takes as JSON.
-	longestLine = 1 << 20
 )
 
 // printLast runs consume --last.
@@ -43,62 +30,13 @@ func (f *follower) printLast(cmd *cobra.Command, args []string) (err error) {
 	} else if err := f.configure(cmd, args); err != nil {
 		return err
 	}
-	for turn, end := 0, time.Now().Add(f.timeout); ; turn++ {
-		again, err := f.askLast(cmd, f.cfg.Edges[turn%len(f.cfg.Edges)])
-		if !again || cmd.Context().Err() != nil {
-			return err
-		} else if time.Now().After(end) && turn+1 >= len(f.cfg.Edges) {
-			return fmt.Errorf("no answer in %v: %w", f.timeout, err)
+	return f.call(cmd.Context(), question.LastPath, "prefix="+queryEscape(f.cfg.Prefix), func(response *http.Response, asked time.Time) error {
+		if hint := response.Header.Get("Harrowgate-Hint"); hint != "" {
+			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: no records:", hint)
 		}
-		time.Sleep(lastRetry)
-	}
+		return f.printLastLines(cmd, response.Body, asked)
+	})
 }
-
-// A patientConn fails a read that brings nothing for so long.
-type patientConn struct {
-	net.Conn
-	patience time.Duration
-}
-
-func (c patientConn) Read(b []byte) (int, error) {
-	_ = c.SetReadDeadline(time.Now().Add(c.patience)) // the read meets the same error
-	return c.Conn.Read(b)
-}
-
-// askLast asks one edge, and reports whether it is worth asking again. Nothing has been printed if so.
-func (f *follower) askLast(cmd *cobra.Command, edge string) (again bool, _ error) {
-	ctx, cancel := context.WithCancel(cmd.Context())
-	defer cancel()
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: max(lastDial, f.timeout/3)}, Config: f.cfg.Credential.TLSConfig()}
-	dialer.Config.NextProtos = []string{question.Protocol}
-	conn, err := dialer.DialContext(ctx, "tcp", edge)
-	if err != nil {
-		return true, fmt.Errorf("%s: %w", edge, err)
-	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	asked := time.Now()
-	request := &http.Request{Host: "edge.harrowgate", URL: &url.URL{Path: question.LastPath, RawQuery: "prefix=" + queryEscape(f.cfg.Prefix)}}
-	if err := request.Write(conn); err != nil {
-		return true, fmt.Errorf("%s: %w", edge, err)
-	}
-	response, err := http.ReadResponse(bufio.NewReader(patientConn{conn, f.timeout}), request)
-	if err != nil {
-		return true, fmt.Errorf("%s: %w", edge, err)
-	}
-	defer func() { _, _ = conn.Close(), response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		var refusal struct{ Error string }
-		_ = json.NewDecoder(io.LimitReader(response.Body, longestLine)).Decode(&refusal) // the status says enough
-		return response.StatusCode == http.StatusServiceUnavailable, fmt.Errorf("%s answered %s: %s", edge, response.Status, refusal.Error)
-	}
-	if hint := response.Header.Get("Harrowgate-Hint"); hint != "" {
-		fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: no records:", hint)
-	}
-	return false, f.printLastLines(cmd, response.Body, asked)
-}
-
-// queryEscape writes a space as %20, since an edge refuses a + that could mean a plus.
-func queryEscape(text string) string { return strings.ReplaceAll(url.QueryEscape(text), "+", "%20") }
 
 // A lastLine is what the command uses of a line of the answer.
 type lastLine struct {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"io"
+	"time"
 
 	"corvale.example/harrowgate/client"
 )
@@ -12,12 +13,15 @@ type destination interface {
 	io.Writer
 	// endBatch says that it has been given every record up to a place, and whether it must not wait for more.
 	endBatch(through client.Cursor, urgent bool) error
+	// due returns when an urgent endBatch must come if no further batch has, or zero if it holds no records back.
+	due() time.Time
 }
 
 // A plainOutput is a destination that moves no position.
 type plainOutput struct{ io.Writer }
 
 func (plainOutput) endBatch(client.Cursor, bool) error { return nil }
+func (plainOutput) due() time.Time                     { return time.Time{} }
 
 // writeBytes is about how much is written at once. Each write ends with a record.
 const writeBytes = 256 << 10

@@ -66,6 +66,8 @@ func (k *positionKeeper) endBatch(through client.Cursor, _ bool) error {
 	return nil
 }
 
+func (*positionKeeper) due() time.Time { return time.Time{} }
+
 // run stores the position now and then, until ctx ends. After an error the keeper must not be
 // used again, since a second sync could succeed for data that is lost.
 func (k *positionKeeper) run(ctx context.Context) error {

@@ -1,133 +1,120 @@
 package main
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
-	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
-
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/backup"
-	"corvale.example/harrowgate/internal/base/stdio"
+	"corvale.example/harrowgate/internal/proto/question"
 	"corvale.example/harrowgate/internal/proto/recordline"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// spanSettles is how long after its end a span is read, so that what was logged within it has been committed.
-const spanSettles = 2 * time.Second
+// spanPatience is how long consume waits for the cluster's date to pass --until.
+const spanPatience = 3 * time.Second
 
-// A span is the end of --since and --until, and which groups have reached it.
+// A span is the time between --since and --until, and which groups have reached its end.
 type span struct {
-	until  time.Time
-	passed [wire.MaxGroups]bool
+	since, until time.Time
+	fell         []wire.Commit // see question.Settled
+	passed       [wire.MaxGroups]bool
 }
 
-func (f *follower) chooseEnd() (err error) {
+// chooseTimes reads --since and --until, given the present date.
+func (f *follower) chooseTimes(now time.Time) (err error) {
+	if f.since != "" {
+		if f.span.since, err = recordline.ParseSince(f.since, now); err != nil {
+			return fmt.Errorf("--since: %w", err)
+		}
+		f.cfg.Since = f.span.since
+	}
 	if f.until == "" {
 		return nil
 	}
-	switch f.span.until, err = recordline.ParseSince(f.until, time.Now()); {
+	switch f.span.until, err = recordline.ParseSince(f.until, now); {
 	case err != nil:
 		return fmt.Errorf("--until: %w", err)
-	case f.since == "" || !f.span.until.After(f.cfg.Since):
+	case f.since == "" || !f.span.until.After(f.span.since):
 		return errors.New("--until needs an earlier --since")
 	case f.follow || f.cfg.Name != "" || f.after != "":
 		return errors.New("--until does not go with --follow, --name or --after")
-	case time.Until(f.span.until) > spanSettles:
-		return errors.New("--until is in the future, so more records may come")
 	}
 	return nil
 }
 
-// settle waits until the span can be read.
-func (s *span) settle(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(s.until.Add(spanSettles))):
-	}
+func isDuration(text string) bool {
+	_, err := time.ParseDuration(text)
+	return err == nil
 }
 
-// cut returns how many of a batch's records are in the span, and whether every group has now passed that.
-func (s *span) cut(batch *client.Batch, mayLack bool) (count int, done bool, _ error) {
+// useClustersDate counts a time such as 90m back from the cluster's date, by which records are dated.
+func (f *follower) useClustersDate(ctx context.Context, patient bool) error {
+	for isDuration(f.since) || isDuration(f.until) {
+		var answer struct {
+			Time int64 `json:"time_ms"`
+		}
+		err := f.call(ctx, question.TimePath, "", intoJSON(&answer))
+		switch refusal, refused := errors.AsType[*callRefusalError](err); {
+		case err == nil:
+			return f.chooseTimes(time.UnixMilli(answer.Time).Add(-time.Since(f.began)))
+		case refused && refusal.status == http.StatusBadRequest:
+			return nil // an edge of 0.5.0 does not tell the date at this port
+		case refused || !patient || ctx.Err() != nil:
+			return fmt.Errorf("ask for the cluster's date: %w", err)
+		}
+		f.cfg.OnTrouble(err)
+	}
+	return nil
+}
+
+// awaitSpan returns once the cluster has committed every record of the span.
+func (f *follower) awaitSpan(ctx context.Context) error {
+	s := &f.span
+	for !s.until.IsZero() {
+		var settled question.Settled
+		if err := f.call(ctx, question.SettledPath, "before="+s.until.UTC().Format(time.RFC3339Nano), intoJSON(&settled)); err != nil {
+			return fmt.Errorf("the cluster has not confirmed that it has committed every record from before --until: %w", err)
+		}
+		left := s.until.Sub(settled.Through)
+		if s.fell = settled.Fell; left <= 0 {
+			break
+		} else if left > spanPatience {
+			return fmt.Errorf("--until is in the future by the cluster's date, which is about %s, so more records may come", settled.Through.Format(time.RFC3339))
+		}
+		time.Sleep(left)
+	}
+	return nil
+}
+
+// cut takes the records that are not in the span out of a batch, and reports whether every group has now passed its end.
+func (s *span) cut(batch *client.Batch, mayLack bool) (done bool, _ error) {
+	group := batch.ServedBy
 	switch {
 	case s.until.IsZero():
-		return len(batch.Records), false, nil
-	case s.passed[batch.ServedBy]:
-		return 0, false, nil
+		return false, nil
+	case s.passed[group]:
+		batch.Records, batch.Expired, batch.Released = nil, nil, false
+		return false, nil
 	case batch.Released && !mayLack:
-		return 0, false, errors.New("the cluster has deleted records that may be of that time. Read a backup with --from, or give --skip-released for those that remain")
+		return false, errors.New("the cluster has deleted records that may be of that time. Read a backup with --from, or give --skip-released for those that remain")
 	}
-	if count = slices.IndexFunc(batch.Records, func(r client.Record) bool { return !r.Time.Before(s.until) }); count < 0 {
-		return len(batch.Records), false, nil
+	outside := func(r client.Record) bool {
+		later := !r.Time.Before(s.until)
+		s.passed[group] = s.passed[group] || later && r.Commit > s.lastFall(group)
+		return later || r.Time.Before(s.since)
 	}
-	s.passed[batch.ServedBy] = true
-	return count, !slices.Contains(s.passed[:max(1, batch.Groups)], false), nil
+	batch.Records, batch.Expired = slices.DeleteFunc(batch.Records, outside), slices.DeleteFunc(batch.Expired, outside)
+	return !slices.Contains(s.passed[:max(1, batch.Groups)], false), nil
 }
 
-// printBackup is consume with --from.
-func (f *follower) printBackup(cmd *cobra.Command, prefix string) (err error) {
-	cmd.Flags().Visit(func(flag *pflag.Flag) {
-		if !slices.Contains([]string{"from", "key", "since", "until", "limit", "json", "dir"}, flag.Name) {
-			err = fmt.Errorf("--from reads a backup, and does not go with --%s", flag.Name)
-		}
-	})
-	archive, opening := f.archive.open()
-	if err = cmp.Or(err, opening); err != nil {
-		return err
+// lastFall returns a commit number after which a group's date does not fall back into the span.
+func (s *span) lastFall(group int) uint64 {
+	if group < len(s.fell) {
+		return uint64(s.fell[group])
 	}
-	out := newLogPrinter(cmd, f.json, f.limit)
-	if err = archive.Replay(cmd.Context(), prefix, f.cfg.Since, f.span.until, out.print); errors.Is(err, errEnough) {
-		err = nil
-	}
-	return errors.Join(err, out.Flush())
-}
-
-var errEnough = errors.New("the limit is reached")
-
-// A logPrinter prints records that come from a log, and not from a cluster.
-type logPrinter struct {
-	*bufio.Writer
-	cmd            *cobra.Command
-	json, terminal bool
-	count, limit   uint64
-	lines          recordline.Writer[[]byte]
-}
-
-func newLogPrinter(cmd *cobra.Command, json bool, limit uint64) *logPrinter {
-	return &logPrinter{Writer: bufio.NewWriterSize(cmd.OutOrStdout(), writeBytes), cmd: cmd, json: json, terminal: stdio.IsTerminal(cmd.OutOrStdout()), limit: limit}
-}
-
-func (p *logPrinter) print(batch backup.Batch) error {
-	for i := range batch.Records {
-		r, b := &batch.Records[i], p.AvailableBuffer()
-		switch {
-		case p.json:
-			line := recordline.Record[[]byte]{
-				Commit: uint64(r.Commit), Topic: r.Topic, Offset: r.Offset, Credential: r.Credential, Session: uint64(r.Session), Request: uint64(r.Request),
-				Payload: r.Payload, Tag: r.Tag, View: batch.View,
-			}
-			if line.SetExtras(r, 0); r.Time != 0 {
-				line.Time = time.Unix(0, r.Time)
-			}
-			b = p.lines.Append(b, &line)
-			b = fmt.Appendf(b[:len(b)-len("}\n")], `,"group":%d}`+"\n", batch.Group)
-		case p.terminal:
-			b = appendPayloadForTerminal(b, &client.Record{Payload: r.Payload})
-		default:
-			b = appendPayload(b, &client.Record{Payload: r.Payload})
-		}
-		if _, err := p.Write(b); err != nil {
-			return err
-		}
-		if p.count++; p.count == p.limit {
-			return errEnough
-		}
-	}
-	return p.cmd.Context().Err()
+	return uint64(slices.Max(s.fell)) // it has since been split from one of the others
 }

@@ -95,6 +95,28 @@ func (c *call) storedTag() error {
 	return err
 }
 
+// settled answers GET /v1/settled.
+func (c *call) settled() error {
+	before, err := time.Parse(time.RFC3339, c.query.Get("before"))
+	if err != nil {
+		c.complain("before is %.40q, not a time such as 2031-05-01T12:00:00Z", c.query.Get("before"))
+		return c.err
+	}
+	answer, err := inquire(c, func(ctx context.Context, cluster *question.Cluster) (question.Settled, error) {
+		if c.identity.Role == edge.Gateway {
+			return cluster.Settled(ctx, before, c.groupsRead())
+		}
+		return cluster.Settled(ctx, before, len(cluster.Groups))
+	})
+	if err == nil {
+		c.respond(http.StatusOK, struct {
+			Result string `json:"result"`
+			question.Settled
+		}{wire.OK.String(), answer})
+	}
+	return err
+}
+
 // silentGateways answers POST /v1/gateways/silent.
 func (c *call) silentGateways() error {
 	var span config.Duration

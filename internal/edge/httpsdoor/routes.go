@@ -42,7 +42,7 @@ type route struct {
 var allRoutes = []route{
 	{http.MethodPut, "/v1/writes/{nonce}", []string{"topic", "since", "finished", "tag", "deadline", "timeout", "expires", "expires_in", "header"}, (*call).writeOnce},
 	{http.MethodGet, "/v1/since", nil, (*call).firstSince},
-	{http.MethodGet, "/v1/time", nil, (*call).tellTime},
+	{http.MethodGet, question.TimePath, nil, (*call).tellTime},
 	{http.MethodPost, "/v1/sessions", nil, (*call).register},
 	{http.MethodPut, "/v1/sessions/{session}/requests/{request}", []string{"topic", "tag", "deadline", "timeout", "expires", "expires_in", "header"}, (*call).write},
 	{http.MethodPost, "/v1/sessions/{session}/keep-alive", nil, (*call).keepAlive},
@@ -55,6 +55,7 @@ var allRoutes = []route{
 	{http.MethodGet, "/v1/commands/{id}", []string{"list"}, (*call).commandStatus},
 	{http.MethodDelete, "/v1/commands/{id}", nil, (*call).cancelCommand},
 	{http.MethodGet, question.LastPath, []string{"prefix"}, (*call).lastRecords},
+	{http.MethodGet, question.SettledPath, []string{"before"}, (*call).settled},
 	{http.MethodPost, "/v1/gateways/silent", []string{"for"}, (*call).silentGateways},
 	{http.MethodGet, "/v1/gateways/tag", []string{"name", "tag"}, (*call).storedTag},
 	{http.MethodGet, "/v1/admin/status", nil, (*call).status},
@@ -116,7 +117,7 @@ func serving(handle func(*call) error) http.HandlerFunc {
 }
 
 func (rt route) serve(c *call) (err error) {
-	if c.onlyLast && rt.path != question.LastPath {
+	if c.onlyLast && !slices.Contains(sidePaths, rt.path) {
 		return errors.New("make this call at the edge's HTTPS port")
 	}
 	if c.query, err = parseQuery(c.r.URL.RawQuery, rt.parameters); err != nil {

@@ -38,6 +38,8 @@ type Question struct {
 	// Newest, without keys, asks for the newest record of each topic that begins with Prefix.
 	Newest bool   `json:"newest,omitempty"`
 	Prefix []byte `json:"prefix,omitempty"`
+	// Before, without keys, asks whether every record that is dated before this time has been committed. It is in Unix nanoseconds.
+	Before int64 `json:"before,omitempty"`
 }
 
 // Count returns the number of keys.
@@ -46,10 +48,10 @@ func (q *Question) Count() int { return len(q.Keys) / keySize }
 // Key returns one of them.
 func (q *Question) Key(i int) *wire.Key { return (*wire.Key)(q.Keys[i*keySize:]) }
 
-// Validate refuses a question that has none of the three forms.
+// Validate refuses a question that has none of the four forms.
 func (q *Question) Validate() error {
-	if len(q.Keys)%keySize != 0 || q.Count() > MaxKeys || q.Newest != (q.Count() == 0) || q.Tag != 0 && q.Count() != 1 || len(q.Prefix) > wire.MaxTopic {
-		return fmt.Errorf("%w: a question has a prefix, or one key and a tag, or 1 to %d keys", wire.ErrMalformed, MaxKeys)
+	if len(q.Keys)%keySize != 0 || q.Count() > MaxKeys || (q.Newest || q.Before != 0) != (q.Count() == 0) || q.Tag != 0 && q.Count() != 1 || len(q.Prefix) > wire.MaxTopic {
+		return fmt.Errorf("%w: a question has a prefix, or a time, or one key and a tag, or 1 to %d keys", wire.ErrMalformed, MaxKeys)
 	}
 	return nil
 }
@@ -77,6 +79,11 @@ type Answer struct {
 	Unlisted uint32 `json:"unlisted,omitempty"`
 
 	Tag *TagAnswer `json:"tag,omitempty"`
+
+	// Settled is a time before which every record has been committed that ever will be.
+	Settled time.Time `json:"settled,omitzero"`
+	// Fell is a commit number after which the date does not fall back to before Question.Before.
+	Fell wire.Commit `json:"fell,omitempty"`
 
 	Topics  TopicList `json:"topics,omitempty"`
 	TooMany bool      `json:"too_many,omitempty"` // the topics are over a limit, and left out

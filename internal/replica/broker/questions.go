@@ -103,3 +103,13 @@ func (b *Broker) NewestRecords(group int, q *question.Question) (list func(*ques
 		}
 	}, nil
 }
+
+// LastFall returns the question.Answer.Fell for a question about a time.
+func (b *Broker) LastFall(group int, q *question.Question) (after wire.Commit, _ error) {
+	for _, e := range b.dates.eras {
+		if int64(e.clock-e.lead) < q.Before {
+			after = e.after
+		}
+	}
+	return after, b.mayAnswer(group, q)
+}

@@ -11,6 +11,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/question"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
@@ -24,6 +25,9 @@ var topicPass = make(chan struct{}, 1)
 func (b backend) Answer(ctx context.Context, q *question.Question) (_ question.Answer, err error) {
 	if q.Newest {
 		return b.newestRecords(ctx, q)
+	}
+	if q.Before != 0 {
+		return b.settled(ctx, q)
 	}
 	var a question.Answer
 	for complete := false; err == nil && !complete; {
@@ -55,6 +59,35 @@ func (b backend) newestRecords(ctx context.Context, q *question.Question) (a que
 	}))
 	if err == nil {
 		list(&a)
+	}
+	return a, err
+}
+
+// settlePause is how often a question looks whether the primary's entries have been committed.
+const settlePause = 10 * time.Millisecond
+
+func (b backend) settled(ctx context.Context, q *question.Question) (a question.Answer, err error) {
+	findFall := func() error {
+		return errors.Join(served(b, func(state *broker.Broker) (err error) {
+			a.Fell, err = state.LastFall(b.config.Group().Index, q)
+			return err
+		}))
+	}
+	var settling replica.Settling
+	if err = findFall(); err == nil {
+		b.enter(func() { settling, err = b.node.Settle(time.Unix(0, q.Before)) })
+	}
+	for done := false; err == nil; {
+		b.enter(func() { done, err = b.node.Settled(settling) })
+		if done {
+			a.Settled, err = settling.Date.UTC(), findFall() // the entries since may have another
+			break
+		}
+		select {
+		case <-ctx.Done():
+			err = errors.New("the primary has logged records that it has yet to commit")
+		case <-time.After(settlePause):
+		}
 	}
 	return a, err
 }

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/question"
+)
+
+const (
+	// callRetry is the pause before the next edge is asked, and callDial how long each has to shake hands.
+	callRetry = 200 * time.Millisecond
+	callDial  = 3 * time.Second
+	// longestLine is more than a record takes as JSON.
+	longestLine = 1 << 20
+)
+
+// An answerTaker reads the answer to a call that has succeeded. It is told when that call was made.
+type answerTaker func(response *http.Response, asked time.Time) error
+
+// intoJSON returns the answerTaker for an answer that is one JSON object.
+func intoJSON(answer any) answerTaker {
+	return func(response *http.Response, _ time.Time) error {
+		return json.NewDecoder(io.LimitReader(response.Body, longestLine)).Decode(answer)
+	}
+}
+
+// A callRefusalError is an edge's answer to a call that has failed.
+type callRefusalError struct {
+	status int
+	Reason string `json:"error"`
+}
+
+func (e *callRefusalError) Error() string {
+	return fmt.Sprintf("%d %s: %s", e.status, http.StatusText(e.status), e.Reason)
+}
+
+// call makes an HTTP call at the edges' binary ports, until one gives a final answer or the timeout has passed.
+func (r *reading) call(ctx context.Context, path, query string, take answerTaker) error {
+	for turn, end := 0, time.Now().Add(r.timeout); ; turn++ {
+		again, err := r.callEdge(ctx, r.cfg.Edges[turn%len(r.cfg.Edges)], &url.URL{Path: path, RawQuery: query}, take)
+		if !again || ctx.Err() != nil {
+			return err
+		} else if time.Now().After(end) && turn+1 >= len(r.cfg.Edges) {
+			return fmt.Errorf("no answer in %v: %w", r.timeout, err)
+		}
+		time.Sleep(callRetry)
+	}
+}
+
+// A patientConn fails a read that brings nothing for so long.
+type patientConn struct {
+	net.Conn
+	patience time.Duration
+}
+
+func (c patientConn) Read(b []byte) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(c.patience)) // the read meets the same error
+	return c.Conn.Read(b)
+}
+
+// callEdge asks one edge, and reports whether it is worth asking again. take has not been called if so.
+func (r *reading) callEdge(ctx context.Context, edge string, target *url.URL, take answerTaker) (again bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: max(callDial, r.timeout/3)}, Config: r.cfg.Credential.TLSConfig()}
+	dialer.Config.NextProtos = []string{question.Protocol}
+	conn, err := dialer.DialContext(ctx, "tcp", edge)
+	if err != nil {
+		return true, fmt.Errorf("%s: %w", edge, err)
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	asked, request := time.Now(), &http.Request{Host: "edge.harrowgate", URL: target}
+	if err := request.Write(conn); err != nil {
+		return true, fmt.Errorf("%s: %w", edge, err)
+	}
+	response, err := http.ReadResponse(bufio.NewReader(patientConn{conn, r.timeout}), request)
+	if err != nil {
+		return true, fmt.Errorf("%s: %w", edge, err)
+	}
+	defer func() { _, _ = conn.Close(), response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		refusal := &callRefusalError{status: response.StatusCode}
+		_ = intoJSON(refusal)(response, asked) // the status says enough
+		return response.StatusCode == http.StatusServiceUnavailable, fmt.Errorf("%s answered %w", edge, refusal)
+	}
+	return false, take(response, asked)
+}
+
+// queryEscape writes a space as %20, since an edge refuses a + that could mean a plus.
+func queryEscape(text string) string { return strings.ReplaceAll(url.QueryEscape(text), "+", "%20") }
