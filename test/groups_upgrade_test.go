@@ -40,10 +40,10 @@ func TestAnOldReplicaHoldsTheFormatOfEveryGroup(t *testing.T) {
 	c.throughout(7*time.Second, inFormat(wire.Format4))
 	c.must(old.Stop())
 	c.throughout(7*time.Second, inFormat(wire.Format4))
-	c.awaitStatus("group 0: 4; format 5 begins once an edge finds the other groups ready",
-		"group 1: 4; format 5 begins once this version runs on replica-1-2", "You can roll back")
+	c.awaitStatus("group 0: 4; format 6 begins once an edge finds the other groups ready",
+		"group 1: 4; format 6 begins once this version runs on replica-1-2", "You can roll back")
 
 	restart(old.Node)
-	c.eventually("every group has switched", inFormat(wire.Format5))
-	c.awaitStatus("Format 5.")
+	c.eventually("every group has switched", inFormat(wire.LatestFormat))
+	c.awaitStatus("Format 6.")
 }
