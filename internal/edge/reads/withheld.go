@@ -17,7 +17,7 @@ func (c *Core) learnWithheld(cluster *Cluster) {
 }
 
 // withhold turns a gateway's answer into a refusal if it has a command that waits for the operator, so that later
-// commands do not overtake it. It takes cancelled and uncertain ones out, and has the answer say so.
+// commands do not overtake it. After the decision it takes cancelled and uncertain ones out, and has the answer say so.
 func (c *Core) withhold(r *reader, a *Answer) {
 	w := &c.withheld
 	if !r.Gateway || a.Count == 0 || a.follows >= max(w.Undecided, w.Cancelled, w.Uncertain[0].End) {
@@ -25,11 +25,14 @@ func (c *Core) withhold(r *reader, a *Answer) {
 	}
 	frame, count, waits := make([]byte, wire.DeliveryHeadSize), uint32(0), false
 	whole := eachRecord(a, func(record *wire.Record) {
-		isCommand := !w.Reports.Cover(record.Topic)
-		if isCommand && (record.Commit <= w.Cancelled || w.Uncertain.Have(record.Commit)) {
-			return
+		switch isCommand := !w.Reports.Cover(record.Topic); {
+		case isCommand && record.Commit <= w.Cancelled:
+		case isCommand && record.Commit <= w.Undecided:
+			waits = true // also if it is uncertain: the operator has yet to see it listed, and may call it a report
+		case isCommand && w.Uncertain.Have(record.Commit):
+		default:
+			frame, count = record.AppendStamped(frame), count+1
 		}
-		frame, count, waits = record.AppendStamped(frame), count+1, waits || isCommand && record.Commit <= w.Undecided
 	})
 	switch {
 	case waits || !whole:

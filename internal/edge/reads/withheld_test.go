@@ -23,3 +23,18 @@ func TestNoGatewayGetsACommandOfARestoredLogsLastEntries(t *testing.T) {
 		}
 	}
 }
+
+func TestNoGatewayPassesARestoredLogsLastEntriesBeforeTheDecision(t *testing.T) {
+	w := newWorld(t)
+	after := w.head()
+	w.command("last", 0)
+	for i := range w.cluster.Replicas {
+		w.cluster.Replicas[i].Withheld = wire.Withheld{Undecided: after + 1, Uncertain: wire.Tails{{Shared: after, End: after + 1}}}
+	}
+	w.pass(tick)
+	l := w.listen(Request{Gateway: true, Fetch: wire.Fetch{After: after}})
+	w.pass(5 * tick)
+	if a := l.answers[0]; a.Result != wire.RetryLater || a.Through != after {
+		t.Errorf("the answer is %v through %d, and the undecided command is %d", a.Result, a.Through, after+1)
+	}
+}

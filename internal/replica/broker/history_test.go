@@ -165,3 +165,16 @@ func FuzzHistoryCommands(f *testing.F) {
 		p.requireRestartChangesNothing(t)
 	})
 }
+
+func TestAReviewListsCommandsWhoseGatewayHasNeitherPositionNorHold(t *testing.T) {
+	p := releasingPrimary()
+	p.put(t, "commands/done/valves")
+	p.readUp(t, "done", true, "commands/done/")
+	shared := p.put(t, "meters/1")
+	p.put(t, "commands/unknown/valves")
+	p.salvageAfter(shared)
+	r, want := RestoreReview{Commands: wire.PrefixesOf([]string{"commands/"})}, []string{"commands/unknown/valves"}
+	if p.ReviewRestore(&r, 0); !slices.Equal(r.Waiting.First, want) || !slices.Equal(r.Uncertain.First, want) {
+		t.Errorf("the review is %+v", r)
+	}
+}

@@ -50,13 +50,13 @@ func (b *Broker) ReviewRestore(r *RestoreReview, from int) (next int) {
 	h, end, reports := &b.lineage.History, from+reviewStep, cmp.Or(r.Reports, b.lineage.Reports)
 	for ref := flat.Ref(from + 1); int(ref) <= min(end, b.topics.slots); ref++ {
 		t := b.topics.pool.At(ref)
-		if name := b.topics.name(ref); !t.empty() && !reports.Cover(name) && b.awaitedByGateway(name, t.first, min(t.last, b.lineage.Undecided)) {
+		if name := b.topics.name(ref); !t.empty() && !reports.Cover(name) && b.awaitedByGateway(name, r.Commands, t.first, min(t.last, b.lineage.Undecided)) {
 			r.Waiting.add(name, r.Commands)
 		}
 	}
 	for i := from; i < min(end, len(b.lineage.lastWritten)); i++ {
 		t := b.lineage.lastWritten[i]
-		if name := []byte(t.name); !reports.Cover(name) && b.awaitedByGateway(name, t.last, t.last) {
+		if name := []byte(t.name); !reports.Cover(name) && b.awaitedByGateway(name, r.Commands, t.last, t.last) {
 			r.Uncertain.add(name, r.Commands)
 		}
 	}
@@ -74,18 +74,21 @@ func (b *Broker) ReviewRestore(r *RestoreReview, from int) (next int) {
 }
 
 // awaitedByGateway reports whether a gateway may have yet to read a topic's records from first through last.
-func (b *Broker) awaitedByGateway(topic []byte, first, last wire.Commit) bool {
+// That includes any commands for which no gateway has a position: theirs may keep its own, or have made one in the lost time.
+func (b *Broker) awaitedByGateway(topic []byte, commands wire.Prefixes, first, last wire.Commit) bool {
 	if first > last || last <= max(b.lineage.Cancelled, b.discards.Of(topic)) {
 		return false
 	}
 	if b.follows.holding(topic, b.format) != nil {
 		return true
 	}
-	var awaited bool
+	var followed, awaited bool
 	look := func(positions []flat.Ref) {
 		awaited = awaited || slices.ContainsFunc(positions, func(ref flat.Ref) bool {
 			c := b.consumers.at(ref)
-			return c.gateway != "" && c.position < last && c.scope().covers(topic)
+			follows := c.gateway != "" && c.scope().covers(topic)
+			followed = followed || follows
+			return follows && c.position < last
 		})
 	}
 	for prefix := range b.consumers.lengths.prefixes(topic) {
@@ -94,5 +97,5 @@ func (b *Broker) awaitedByGateway(topic []byte, first, last wire.Commit) bool {
 	if len(b.consumers.filtered.heaps) > 0 {
 		b.consumers.filtered.visit(nil, topic, look)
 	}
-	return awaited
+	return awaited || !followed && commands.Cover(topic)
 }
