@@ -2,12 +2,15 @@ package test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/lab/releases"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -49,4 +52,34 @@ func TestAFolderOfTheLastReleaseBringsItsFactsToTheDirectory(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestALimitThatWasLiftedBeforeTheUpgradeStaysLiftedAfterASalvage(t *testing.T) {
+	old := buildRelease(t, releases.Format4).startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	old.command(argv("retention --max-age 1h --max-size 100MiB"))
+	survivor, data := old.primaryOf(1).Index, filepath.Join(t.TempDir(), "data")
+	r := old.Group(1)[survivor]
+	old.command(argv("status --wait --timeout 50s"))
+	old.must(r.Kill(), os.CopyFS(data, os.DirFS(r.Data)), r.Start())
+	old.command(argv("status --wait --timeout 50s"))
+	old.command(argv("retention --max-age 0"))
+	_, err := old.Groups[1].Commit(old.ctx(), admin.Change{Configure: &admin.Configure{MaxBytes: new(int64(200 << 20))}})
+	old.must(err, old.Close())
+
+	c := old.launchSuccessor(old.Dir)
+	c.ready()
+	generous := func() error {
+		for group := range 2 {
+			if r := c.primaryOf(group).Retention; r.MaxAgeMS != 0 || r.MaxBytes != 200<<20 {
+				return fmt.Errorf("group %d has %+v", group, r)
+			}
+		}
+		return nil
+	}
+	c.eventually("both groups have the more generous limits", generous)
+
+	_, err = c.Salvage(c.ctx(), c.Group(1)[survivor], "--data", data)
+	c.must(err)
+	c.finishRestore()
+	c.must(generous())
 }

@@ -161,6 +161,9 @@ func (op *operator) reviewRestores(ctx context.Context, saved past.Names, kinds 
 	if _, err := op.revoker().Again(ctx, op.tellFollowers); err != nil || len(groups) == 0 {
 		return nil, err
 	}
+	if err := op.groups.PoolFacts(ctx); err != nil {
+		return nil, err
+	}
 	names, err := op.groups.Names(ctx)
 	if err != nil {
 		return nil, err

@@ -13,17 +13,21 @@ import (
 // A Courier connects a node to a directory.Carrier. Its methods are called as the node's are, one at a time.
 type Courier struct {
 	*directory.Carrier
-	node *Node
+	node  *Node
+	first bool // the node is of the first group
 }
 
 // NewCourier returns the node's courier. The group takes no revocation of the names in own from other groups.
 // Those are its own replicas: after a restore it may be running on certificates that it had replaced.
 func NewCourier(n *Node, config directory.Config, own []wire.Key) Courier {
-	return Courier{directory.NewCarrier(config, &carriedLog{node: n, own: own}), n}
+	return Courier{directory.NewCarrier(config, &carriedLog{node: n, own: own}), n, config.Group == 0}
 }
 
 // Tick is the Carrier's, with the groups that splits have added.
 func (c Courier) Tick(now time.Duration) []directory.Message {
+	if c.first {
+		c.node.inheritLimits()
+	}
 	known := c.node.applied.splits.Map
 	if known != nil {
 		c.Grow(known.Count())
@@ -94,5 +98,6 @@ func (l *carriedLog) Wants(r wire.Revocation) bool {
 }
 
 func (l *carriedLog) Adopt(facts []directory.Fact, revocations []wire.Revocation, done func(error)) {
+	facts = l.node.withOwnLimits(facts)
 	l.node.Commit(broker.AppendAdopt(nil, facts, revocations), len(facts)+len(revocations), func(_ wire.Commit, err error) { done(err) })
 }

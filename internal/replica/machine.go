@@ -7,6 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/capacity"
+	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -41,6 +42,7 @@ type applied struct {
 	splits            lineup.Splits
 	newborn           bool // the node is of a split's child, and its log ends in the fork
 	naming            broker.Naming
+	inherited         []directory.Fact
 	gauges            capacity.Gauges
 	answered          []*proposal // by that job
 	unreleased        []broker.Sample
@@ -67,7 +69,7 @@ func (m *machine) report() applied {
 	}
 	a.timing, a.passBytes, a.dates = m.broker.Timing(), m.broker.PassBytes(), m.dates
 	a.expiring, a.due, a.expiredMQTT = m.broker.Expiring(), m.broker.Due(), m.broker.HasExpiredMQTT()
-	a.lineage, a.naming = m.broker.Lineage(), m.broker.Naming()
+	a.lineage, a.naming, a.inherited = m.broker.Lineage(), m.broker.Naming(), m.broker.InheritedLimits()
 	a.gauges, a.dueWills = m.broker.Gauges(), m.broker.HasDueWills()
 	a.splits, a.deleting = m.broker.Splits(), a.deleting || m.broker.Pruning() || m.broker.Reviewing() || m.broker.SweepingMQTT()
 	a.lineups, m.answered = m.broker.Lineups(), nil

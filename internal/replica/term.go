@@ -36,9 +36,10 @@ type term struct {
 
 	growing bool // higher limits are on their way through the log
 
-	forking forking
-	keeper  keeper
-	heldUp  wire.Commit // see makeWayFor
+	inheriting inheriting
+	forking    forking
+	keeper     keeper
+	heldUp     wire.Commit // see makeWayFor
 
 	verdicts  vsr.Op // the log carries those of entries through here
 	sweep     sweeping

@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/directory"
 )
 
 // A consumer's name holds records in each group by itself. So a group that has gone back in time
@@ -152,4 +153,25 @@ func (c *Client) GiveNames(ctx context.Context, wanted []broker.Name) error {
 		}
 	}
 	return nil
+}
+
+// PoolFacts gives each restored group the facts that any group has, so that it deletes nothing by limits that have since been changed.
+func (gs Groups) PoolFacts(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*workTimeout)
+	defer cancel()
+	all, err := AskGroups(gs, func(c *Client) (Directory, error) { return c.Directory(ctx) })
+	var pooled directory.Directory
+	for i := 0; i < len(all) && err == nil; i++ {
+		pooled, err = pooled.With(all[i].Facts...)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = AskGroups(gs, func(c *Client) (uint64, error) {
+		if primary, err := c.Primary(ctx); err != nil || !primary.RestoreUnfinished {
+			return 0, err
+		}
+		return c.Adopt(ctx, pooled.Facts())
+	})
+	return err
 }
