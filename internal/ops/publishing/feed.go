@@ -17,43 +17,50 @@ type feeder struct {
 	began  time.Time
 	topic  string
 	input  source
+	lines  *lineReader
 	shares *shares
 	stderr io.Writer
 
 	// queuing ends when no more lines are to be queued, and sending when the queued ones are given up.
 	queuing, sending context.Context
 	stopReading      context.CancelCauseFunc
+}
 
-	unqueued []uint64 // lines that were taken from a stream, and came after the queuing had ended
+// read gives the feeder its input.
+func (f *feeder) read(input source) {
+	f.input, f.lines = input, newLineReader(input)
+	f.lines.arrived = input.arrived
+	f.lines.bind(f.topic)
 }
 
 func (f *feeder) feed() error {
-	lines := newLineReader(f.input)
-	lines.beforeRead, lines.arrived = f.beforeRead, f.input.arrived
-	lines.bind(f.topic)
+	lines := f.lines
+	lines.beforeRead = f.beforeRead
 	if f.Resume {
-		if err := f.skipTaken(lines); err != nil {
+		err := f.skipTaken(lines)
+		if lines.owed = lines.again; err != nil { // an earlier run has reported the others
 			return err
 		}
 	}
-	var failure error
 	for lines.next() {
 		if err := f.checkWhole(lines); err != nil {
-			return cmp.Or(failure, f.beforeRead(), err)
+			return cmp.Or(f.beforeRead(), err)
 		}
-		if failure == nil {
-			failure = f.queue(lines)
+		if err := f.queue(lines); err != nil {
+			return cmp.Or(err, f.beforeRead())
 		}
-		if failure == nil {
-			continue
-		}
-		if !f.isStream() {
-			break
-		}
-		f.stopReading(failure)
-		f.unqueued = append(f.unqueued, lines.number)
+		lines.owed = false
 	}
-	return cmp.Or(failure, f.beforeRead(), lines.err())
+	return cmp.Or(f.beforeRead(), lines.err())
+}
+
+// unqueued ends a stream that has stopped for a reason, and returns the lines that were taken from it and given to no client.
+func (f *feeder) unqueued(why error) []uint64 {
+	if why == nil || !f.isStream() {
+		return nil
+	}
+	f.stopReading(why)
+	return f.lines.rest()
 }
 
 // isStream reports that a line which has been read cannot be read again, and so is owed an outcome.

@@ -22,6 +22,8 @@ const (
 	timedReadSize = 4 << 10
 	// signalPoll is how often the wait for a silent pipe looks whether it is to end.
 	signalPoll = 50 * time.Millisecond
+	// finishLine is how long a stream that is to end waits for the rest of a line.
+	finishLine = time.Second
 )
 
 // A source is publish's input.
@@ -70,18 +72,22 @@ type chunk struct {
 
 func (c *chunk) weight() int64 { return int64(max(len(c.data), leastChunk)) }
 
-// newStream begins to read at once. When ctx ends, the stream gives what it has read, and then fails
+// newStream begins to read at once. What has arrived already counts as having come at began.
+// When ctx ends, the stream gives what it has read, and then fails
 // with the cause. It leaves a goroutine behind if a terminal stays silent, since a read cannot be interrupted.
-func newStream(ctx context.Context, input io.Reader) *stream {
+func newStream(ctx context.Context, input io.Reader, began time.Time) *stream {
 	s := &stream{ctx: ctx, pipe: stdio.IsPipe(input), chunks: make(chan chunk, aheadBytes/leastChunk+2), taken: make(chan struct{}, 1)}
-	go s.fill(input)
+	go s.fill(input, began)
 	return s
 }
 
-func (s *stream) fill(input io.Reader) {
+func (s *stream) fill(input io.Reader, began time.Time) {
 	buf := make([]byte, readSize) // so that each read empties a pipe
 	var stalled time.Duration
-	defer func() { s.chunks <- chunk{err: context.Cause(s.ctx)} }() // never taken if the input has ended
+	if !isDrained(input, 0) {
+		stalled = time.Since(began)
+	}
+	last, lastAt := byte('\n'), began
 	for s.awaitInput(input) {
 		n, err := input.Read(buf)
 		// What came while nothing was read may have waited for all of that time.
@@ -89,13 +95,39 @@ func (s *stream) fill(input io.Reader) {
 		s.ahead.Add(c.weight())
 		s.chunks <- c
 		began := time.Now()
-		if err != nil || !s.awaitRoom() {
+		if err != nil {
 			return
+		} else if n > 0 {
+			last, lastAt = buf[n-1], c.at
+		}
+		if !s.awaitRoom() {
+			break
 		}
 		if stalled = time.Since(began); isDrained(input, 0) {
 			stalled = 0
 		}
 	}
+	end := chunk{err: context.Cause(s.ctx), at: lastAt}
+	if s.pipe && last != '\n' {
+		end.data = restOfLine(input)
+	}
+	s.chunks <- end
+}
+
+// restOfLine reads a pipe up to its next line end and no further, so that its next reader does not take half a line
+// for a record. It gives up after finishLine.
+func restOfLine(input io.Reader) (rest []byte) {
+	var next [1]byte
+	for end := time.Now().Add(finishLine); next[0] != '\n' && time.Now().Before(end); {
+		if isDrained(input, signalPoll) {
+			continue
+		}
+		if _, err := io.ReadFull(input, next[:]); err != nil {
+			break
+		}
+		rest = append(rest, next[0])
+	}
+	return rest
 }
 
 // awaitInput reports whether to read. What is taken out of a pipe is owed an outcome,

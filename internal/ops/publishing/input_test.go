@@ -16,7 +16,7 @@ func TestALineIsTimedFromItsArrivalHoweverLongItWaits(t *testing.T) {
 	for _, end := range []string{"\n", "\r"} {
 		synctest.Test(t, func(t *testing.T) {
 			r, w := io.Pipe()
-			input, began := newStream(t.Context(), r), time.Now()
+			input, began := newStream(t.Context(), r, time.Now()), time.Now()
 			for range 100 {
 				_, _ = io.WriteString(w, "line"+end)
 				time.Sleep(time.Second)
@@ -39,7 +39,7 @@ func TestALineIsTimedFromItsArrivalHoweverLongItWaits(t *testing.T) {
 func TestALineThatWaitedUnreadIsTimedFromWhenReadingStopped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		many := strings.Repeat("x\n", aheadBytes)
-		input, began := newStream(t.Context(), io.MultiReader(strings.NewReader(many), strings.NewReader("last\n"))), time.Now()
+		input, began := newStream(t.Context(), io.MultiReader(strings.NewReader(many), strings.NewReader("last\n")), time.Now()), time.Now()
 		time.Sleep(time.Minute)
 		lines := newLineReader(input)
 		for lines.arrived = input.arrived; lines.next(); {
@@ -77,7 +77,7 @@ func TestALineThatComesAfterAStallIsNotBackdated(t *testing.T) {
 	defer func() { _ = errors.Join(r.Close(), w.Close()) }()
 	synctest.Test(t, func(t *testing.T) {
 		pipe := &stagedPipe{strings.NewReader(strings.Repeat("x\n", aheadBytes)), r, w, time.Hour}
-		input, began := newStream(t.Context(), pipe), time.Now()
+		input, began := newStream(t.Context(), pipe, time.Now()), time.Now()
 		time.Sleep(time.Minute)
 		lines := newLineReader(input)
 		for lines.arrived = input.arrived; lines.next(); {
@@ -106,7 +106,7 @@ func TestWhatWasTakenFromAPipeAsASignalCameIsStillGiven(t *testing.T) {
 	}
 	defer func() { _, _ = in.Close(), out.Close() }()
 	ctx, interrupt := context.WithCancel(t.Context())
-	s := newStream(ctx, slowPipe{in, func() { interrupt(); time.Sleep(50 * time.Millisecond) }})
+	s := newStream(ctx, slowPipe{in, func() { interrupt(); time.Sleep(50 * time.Millisecond) }}, time.Now())
 	if _, err := out.WriteString("line\n"); err != nil {
 		t.Fatal(err)
 	}

@@ -3,6 +3,7 @@ package publishing
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -27,7 +28,10 @@ const (
 
 var lineEnd = []byte("\n")
 
-var errMixedEnds = errors.New("it has an LF, but the input began with more than a record's worth of lines that end in CR alone")
+var (
+	errMixedEnds = errors.New("it has an LF, but the input began with more than a record's worth of lines that end in CR alone")
+	errTooLong   = fmt.Errorf("it is longer than a record's %d bytes", client.MaxPayload)
+)
 
 // A lineReader yields the lines of a text that are not blank, each as soon as
 // its end has arrived.
@@ -42,14 +46,16 @@ type lineReader struct {
 	failed  error          // reading the input
 	sawLF   bool
 	endsCR  bool // the input's lines end with CR alone
+	ended   bool
 
-	number  uint64 // of the current line, counting blank ones
-	text    []byte
-	at      time.Time // when its end arrived, or earlier
-	open    bool      // the input ended before this line did
-	again   bool      // next yields this line once more
-	tooLong bool
-	sum     uint32
+	number uint64 // of the current line, counting blank ones
+	text   []byte
+	at     time.Time // when its end arrived, or earlier
+	open   bool      // the input ended before this line did
+	again  bool      // next yields this line once more
+	owed   bool      // it has no outcome yet, which is for the caller to change
+	unfit  error     // why it cannot be a record
+	sum    uint32
 	// sumBefore is sum without the current line.
 	sumBefore uint32
 	// bareSum covers the lines' bytes alone. Outboxes that commit 0f406fd wrote
@@ -99,7 +105,7 @@ func (l *lineReader) noteFailure(err error) {
 }
 
 // split ends a line at LF or CRLF. A CR alone is part of a record, unless the
-// input turns out to have no LF. What a failed read cut short is not a line.
+// input turns out to have no LF. A line that a failed read cut short is unfit.
 func (l *lineReader) split(data []byte, atEOF bool) (advance int, line []byte, err error) {
 	if !l.sawLF && !l.endsCR {
 		l.sawLF = bytes.Contains(data, lineEnd)
@@ -108,18 +114,20 @@ func (l *lineReader) split(data []byte, atEOF bool) (advance int, line []byte, e
 	if l.endsCR {
 		if end := bytes.IndexAny(data, "\r\n"); end >= 0 {
 			if data[end] == '\n' {
-				l.failed = errMixedEnds
-				return 0, nil, l.failed
+				l.unfit = errMixedEnds
 			}
 			l.open = false
 			return end + 1, data[:end], nil
 		}
 	}
-	advance, line, err = bufio.ScanLines(data, atEOF && l.failed == nil)
-	l.open = advance > 0 && data[advance-1] != '\n'
+	advance, line, err = bufio.ScanLines(data, atEOF || len(data) == readSize)
+	if l.open = advance > 0 && data[advance-1] != '\n'; l.open && atEOF {
+		l.unfit = l.failed
+	}
 	return advance, line, err
 }
 
+// next goes to the next line that is not blank. It reports false at the end, and at an unfit line.
 func (l *lineReader) next() bool {
 	if l.again {
 		l.again = false
@@ -128,14 +136,16 @@ func (l *lineReader) next() bool {
 	if l.scanner == nil {
 		l.start()
 	}
-	for l.number++; l.scanner.Scan(); l.number++ {
+	for l.number++; l.scan(); l.number++ {
 		// Files that were joined bring a byte order mark each.
 		l.text = bytes.TrimPrefix(l.scanner.Bytes(), []byte(byteOrderMark))
-		l.tooLong = len(l.text) > client.MaxPayload
-		if l.tooLong {
+		if len(l.text) > client.MaxPayload {
+			l.unfit = errTooLong
+		}
+		if l.owed = len(bytes.TrimSpace(l.text)) > 0; l.unfit != nil {
 			return false
 		}
-		if len(bytes.TrimSpace(l.text)) > 0 {
+		if l.owed {
 			l.sumBefore, l.sum = l.sum, endLine(crc32.Update(l.sum, crc32.IEEETable, l.text))
 			if l.number == 1 {
 				l.bareSum = crc32.ChecksumIEEE(l.text)
@@ -145,15 +155,34 @@ func (l *lineReader) next() bool {
 			return true
 		}
 	}
+	l.owed, l.ended = false, true
 	return false
 }
 
-func (l *lineReader) err() error {
-	if l.tooLong || errors.Is(l.scanner.Err(), bufio.ErrTooLong) {
-		return fmt.Errorf("stopped at line %d: it is longer than a record's %d bytes", l.number, client.MaxPayload)
+// scan goes to the next line. Of one that does not fit the buffer it gives only the start.
+func (l *lineReader) scan() bool {
+	for l.open {
+		if !l.scanner.Scan() {
+			return false
+		}
 	}
-	if l.failed != nil {
-		return fmt.Errorf("stopped at line %d: %w", l.number, l.failed)
+	l.unfit = nil
+	return l.scanner.Scan()
+}
+
+// rest reads to the end, and returns the numbers of the lines that are owed an outcome, from the current one on.
+func (l *lineReader) rest() (numbers []uint64) {
+	for l.again = false; !l.ended; l.next() {
+		if l.owed {
+			numbers = append(numbers, l.number)
+		}
+	}
+	return numbers
+}
+
+func (l *lineReader) err() error {
+	if why := cmp.Or(l.unfit, l.failed); why != nil {
+		return fmt.Errorf("stopped at line %d: %w", l.number, why)
 	}
 	return l.scanner.Err()
 }

@@ -82,8 +82,9 @@ func (p *Order) Run(ctx context.Context, topic string, input io.Reader, stdout, 
 	reading, stopReading := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopReading(nil)
 	f := feeder{Order: p, topic: topic, stderr: stderr, stopReading: stopReading, began: time.Now()}
-	if (p.Deadline > 0 || p.Expires > 0) && !isRegularFile(input) {
-		f.input = newStream(reading, input) // lines that arrive while the clients connect are timed
+	credentials, err := p.loadCredentials()
+	if err != nil {
+		return err
 	}
 	tally := newTally(outcomeWriter(ctx, stdout, f.Patience), p.JSON)
 	cfg := client.Config{Edges: p.Edges, Window: p.Window, Recovered: tally.recovered, PrivateTags: p.Tag == 0}
@@ -94,22 +95,30 @@ func (p *Order) Run(ctx context.Context, topic string, input io.Reader, stdout, 
 		defer func() { err = errors.Join(err, tally.outbox.close()) }()
 		cfg.Outbox, tally.found = tally.outbox.store, uint64(tally.outbox.found)
 	}
-	clients, err := p.connect(ctx, cfg)
+	if (p.Deadline > 0 || p.Expires > 0) && p.Outbox == "" && !isRegularFile(input) {
+		f.read(newStream(reading, input, f.began)) // lines that arrive while the clients connect are timed
+	}
+	clients, err := p.connect(ctx, cfg, credentials)
 	defer func() {
 		for _, c := range clients {
 			c.Kill()
 		}
 	}()
-	if err != nil {
-		return err
+	switch {
+	case f.input != nil:
+	case err != nil:
+		return err // nothing has been read
+	case isRegularFile(input):
+		f.read(&fileSource{file: input, timed: p.Deadline > 0, connecting: time.Since(f.began)})
+	default:
+		f.read(newStream(reading, input, f.began))
 	}
-	if isRegularFile(input) {
-		f.input = &fileSource{file: input, timed: p.Deadline > 0, connecting: time.Since(f.began)}
-	} else if f.input == nil {
-		f.input = newStream(reading, input)
+	if err == nil {
+		f.shares = newShares(clients, tally)
+		err = f.deliver(ctx)
 	}
-	f.shares = newShares(clients, tally)
-	return tally.conclude(topic, f.deliver(ctx))
+	tally.neverQueued(f.unqueued(err), err)
+	return tally.conclude(topic, err)
 }
 
 // deliver publishes the input, and closes the clients.
@@ -135,7 +144,7 @@ func (f *feeder) deliver(ctx context.Context) error {
 	})()
 
 	err := f.feed()
-	defer tally.neverQueued(f.unqueued, err)
+	f.stopReading(err)
 	tally.ended.Store(true)
 	for _, c := range clients {
 		closeErr := c.Close(sending)
@@ -148,11 +157,7 @@ func (f *feeder) deliver(ctx context.Context) error {
 }
 
 // connect returns the clients that it has made, even with an error.
-func (p *Order) connect(ctx context.Context, cfg client.Config) ([]*client.Client, error) {
-	credentials, err := p.loadCredentials()
-	if err != nil {
-		return nil, err
-	}
+func (p *Order) connect(ctx context.Context, cfg client.Config, credentials []*client.Credential) ([]*client.Client, error) {
 	if cfg.Outbox != nil {
 		cfg.Credential = credentials[0]
 		c, err := client.New(cfg) // it stores lines while the cluster is out of reach
@@ -178,7 +183,7 @@ func (p *Order) connect(ctx context.Context, cfg client.Config) ([]*client.Clien
 			return err
 		})
 	}
-	err = dials.Wait()
+	err := dials.Wait()
 	return slices.DeleteFunc(clients, func(c *client.Client) bool { return c == nil }), err
 }
 
