@@ -28,6 +28,8 @@ func (h *hooks) Revise() {
 
 func (h *hooks) CompactSnapshots() { h.compact = true }
 
+func (h *hooks) KeepStranded() { h.strands = true }
+
 // Upgrade gives the rules of version 2 to a table that was loaded from a snapshot of version 1.
 //
 // Deprecated: a table from New has them already.

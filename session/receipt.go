@@ -54,9 +54,10 @@ type stub struct {
 	digest    Digest
 }
 
-func (m *memory) receipt(i int) Receipt {
-	s := &m.kept[i]
-	return Receipt{Known: true, Session: s.id, Nonce: s.nonce, Watermark: s.watermark, Refused: m.refused[i], Digest: s.digest}
+func (m *memory) receipt(i int) Receipt { return m.kept[i].receipt(m.refused[i]) }
+
+func (s *stub) receipt(refused uint16) Receipt {
+	return Receipt{Known: true, Session: s.id, Nonce: s.nonce, Watermark: s.watermark, Refused: refused, Digest: s.digest}
 }
 
 // byNonce returns the receipt for a nonce that is not live and never will be.
@@ -85,7 +86,7 @@ func (t *Table) Receipt(applied Commit, credential Key, id ID) Receipt {
 	if t.upgraded && id > m.latest {
 		return Receipt{} // the credential never had it, so it may be a session under another log
 	}
-	return Receipt{Known: id > m.horizon}
+	return t.orStranded(Receipt{Known: id > m.horizon}, &credential, func(s *stub) bool { return s.id == id })
 }
 
 // recall returns the memory of a credential, which for one that is not
@@ -119,7 +120,13 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 	}
 	m.latest = s.id
 	t.noteInVoucher(credential, m, s)
+	if s.watermark == 0 && how == superseded {
+		t.strand(credential, strandedSession{stub: stub{nonce: s.nonce, id: s.id}})
+	}
 	if s.watermark > 0 {
+		if m.replies > 0 && writerOf(&m.kept[0].nonce) != writerOf(&s.nonce) { // it keeps replies until its writer has finished
+			t.strand(credential, strandedSession{m.kept[0], m.refused[0]})
+		}
 		t.dropReplies(m)
 		m.horizon = max(m.horizon, m.kept[1].id)
 		m.kept[1], m.refused[1] = m.kept[0], m.refused[0]

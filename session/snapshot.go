@@ -45,11 +45,17 @@ import (
 //	a credential: | voucher, with last xor the credential's latest |
 //	the whole:    | v | v times: key 16, number, voucher (see spill.go) |
 //	voucher:      | end, or 0 for none and nothing more | writer | last |
+//
+// Version 5 adds to the end of:
+//
+//	the whole: | s | s times: key 16, stranded sessions, and a 0 unless there are 8 (see stranded.go) |
+//	stranded:  | id | nonce 16 | watermark | refused | digest 8 |
 const (
 	firstVersion    = 1
 	upgradedVersion = 2
 	revisedVersion  = 3
 	voucherVersion  = 4
+	strandedVersion = 5
 )
 
 // Snapshot is an unchanging image of a Table. Any one goroutine may use it.
@@ -61,6 +67,8 @@ type Snapshot struct {
 	history flat.LRUView[memory]
 	earlier flat.LRUView[piece]
 	spilled flat.LRUView[spilledVoucher]
+
+	stranded flat.LRUView[strandedSessions]
 }
 
 // Snapshot returns an image of the table without copying its records: the
@@ -70,7 +78,7 @@ func (t *Table) Snapshot() *Snapshot {
 	t.requireNonePassing()
 	return &Snapshot{
 		header: t.header, slots: t.slots.Freeze(), rings: t.rings.Freeze(), names: t.names.Freeze(),
-		history: t.history.Freeze(), earlier: t.earlier.Freeze(), spilled: t.spilled.Freeze(),
+		history: t.history.Freeze(), earlier: t.earlier.Freeze(), spilled: t.spilled.Freeze(), stranded: t.stranded.Freeze(),
 	}
 }
 
@@ -82,6 +90,7 @@ func (s *Snapshot) Release() {
 	s.history.Release()
 	s.earlier.Release()
 	s.spilled.Release()
+	s.stranded.Release()
 }
 
 // WriteTo writes the snapshot in the form that Load reads.
@@ -120,6 +129,9 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	}
 	if s.vouchers > 0 {
 		s.encodeSpilled(e)
+	}
+	if s.strands {
+		s.encodeStranded(e)
 	}
 	return e.Flush()
 }
@@ -168,6 +180,9 @@ func Load(r *bufio.Reader) (*Table, error) {
 	}
 	if t.vouchers > 0 {
 		t.decodeSpilled(d, vouchers)
+	}
+	if t.strands {
+		t.decodeStranded(d)
 	}
 	if err := d.Err(); err != nil {
 		return nil, fmt.Errorf("session table: %w", err)
@@ -234,6 +249,8 @@ func refusals(d *flat.Decoder) uint16 { return uint16(d.AtMost("a set of refusal
 
 func (h *header) encode(e *flat.Encoder) {
 	switch {
+	case h.strands:
+		e.Uint(strandedVersion)
 	case h.compact:
 		e.Uint(voucherVersion)
 	case h.revised:
@@ -269,10 +286,11 @@ func (h *header) encode(e *flat.Encoder) {
 
 func (h *header) decode(d *flat.Decoder) {
 	version := d.Uint()
-	h.revised = version == revisedVersion || version == voucherVersion
+	h.strands = version == strandedVersion
+	h.revised = version == revisedVersion || version == voucherVersion || h.strands
 	h.upgraded = version == upgradedVersion || h.revised
 	if !h.upgraded && version != firstVersion {
-		d.Fail("format version %d is not supported; this build reads versions %d to %d", version, firstVersion, voucherVersion)
+		d.Fail("format version %d is not supported; this build reads versions %d to %d", version, firstVersion, strandedVersion)
 	}
 	h.limits.Slots = int(d.AtMost("the slot limit", MaxSlots))
 	h.limits.Lease = duration(d)
@@ -296,7 +314,7 @@ func (h *header) decode(d *flat.Decoder) {
 	if h.revised {
 		h.revisedAt = duration(d)
 	}
-	if h.compact = version == voucherVersion; h.compact {
+	if h.compact = version == voucherVersion || h.strands; h.compact {
 		h.vouchers = int(d.AtMost("the number of vouchers", math.MaxInt32))
 	}
 }

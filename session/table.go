@@ -31,7 +31,9 @@ type Table struct {
 	history flat.LRU[memory] // credentials, by when a session last ended; those with a protected receipt are set aside
 	earlier flat.LRU[piece]  // the receipts' replies before the last
 	spilled spill            // the vouchers that are not in history
-	lapse   lapseCount
+
+	stranded flat.LRU[strandedSessions] // by credential
+	lapse    lapseCount
 
 	yielded, protected int // how many are set aside in slots, and in history
 
@@ -63,6 +65,7 @@ type header struct {
 	revisedAt time.Duration // in log time
 
 	compact bool // its snapshots are of version 4
+	strands bool // it keeps stranded sessions, and its snapshots are of version 5
 }
 
 // slot is a live session.

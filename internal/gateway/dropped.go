@@ -45,7 +45,36 @@ func (c *Core) Unsent(frames []byte) {
 			}
 		}
 		if frame.Type() == wire.TypeSubmit && m.Decode(frame.Body()) == nil && len(m.Writes) > 0 {
-			c.dropped(&wire.Dropped{Nonce: m.Nonce, Writes: uint8(len(m.Writes))})
+			c.unsent(&m)
 		}
 	}
+}
+
+// unsent takes one such request. Within a session the writes give their numbers back, and wait until the session has been confirmed.
+func (c *Core) unsent(m *wire.Submit) {
+	v, a := &c.visit, &c.state.Attempt
+	if m.Session == 0 {
+		c.dropped(&wire.Dropped{Nonce: m.Nonce, Writes: uint8(len(m.Writes))})
+		return
+	}
+	if !c.cfg.Transient || m.Session != a.Session || a.Numbered == 0 {
+		return
+	}
+	all := true
+	for i := range a.Numbered {
+		e := c.queue.at(i)
+		if number := a.Done + 1 + wire.RequestNum(i); m.First <= number && number < m.First+wire.RequestNum(len(m.Writes)) {
+			e.unsent++
+		}
+		all = all && e.unsent == e.sends
+	}
+	if !all {
+		return
+	}
+	for i := range a.Numbered {
+		c.queue.at(i).request = request{}
+	}
+	c.stats.TakenBack += uint64(a.Numbered)
+	a.Numbered, v.bytes, c.dirty = 0, 0, true
+	c.standing, v.confirming, v.bare = standing{}, true, request{}
 }

@@ -51,3 +51,25 @@ func TestAWriteIsTakenBackOnlyIfEveryCopyIsKnownToBeDropped(t *testing.T) {
 		w.wantStored("first", "second")
 	}
 }
+
+func TestAWriteInALiveSessionIsTakenBackIfNoCopyHasLeftTheHost(t *testing.T) {
+	for _, oneHasLeft := range []bool{false, true} {
+		w := newWorld(t, 1, nil)
+		w.transient = true
+		d := w.withTicket("gw")
+		d.timed("first")
+		d.out.loss = 1
+		for d.write("second"); d.core.queue.at(0).sends <= uint32(wire.Flag(oneHasLeft, 1)); {
+			w.run(ms)
+		}
+		s := &d.core.state
+		d.core.Unsent((&wire.Submit{Session: s.Session, First: s.Done + 1, Writes: []wire.Write{d.core.queue.at(0).Write.Write}}).Append(nil))
+		if d.step(); s.Session == 0 || (s.Numbered == 0) == oneHasLeft {
+			t.Errorf("a copy has left: %v; session %d has %d writes in flight", oneHasLeft, s.Session, s.Numbered)
+		}
+		d.out.loss = 0
+		w.run(time.Minute)
+		d.wantOutcomes(Acknowledged, Acknowledged)
+		w.wantStored("first", "second")
+	}
+}

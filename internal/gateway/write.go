@@ -59,6 +59,7 @@ type Finished struct {
 type request struct {
 	sentAt time.Duration // of the last transmission
 	sends  uint32
+	unsent uint32 // of those, the ones that never left the host
 }
 
 func (r *request) sent(now time.Duration) { r.sentAt, r.sends = now, r.sends+1 }

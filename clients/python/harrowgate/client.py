@@ -3,6 +3,7 @@
 import functools
 import math
 import os
+import threading
 import time
 import weakref
 from collections.abc import Sequence
@@ -101,7 +102,7 @@ class Client:
         headers: wire.Headers = (),
     ) -> Ack:
         """Append one record to a topic and wait for it. See submit, and Pending.result for the errors."""
-        started = time.monotonic()
+        started, timeout = time.monotonic(), _seconds(timeout)
         pending = self.submit(
             topic, payload, timeout, tag=tag, deadline=deadline, expires=expires, headers=headers
         )
@@ -125,6 +126,7 @@ class Client:
         runs after that, but no listening gateway is given its payload. headers go into the record,
         as a mapping or as pairs of a name and a value. A value that is a str is stored as UTF-8.
         """
+        timeout = _seconds(timeout)
         if not isinstance(tag, int) or not 0 <= tag <= wire.MAX_TAG:
             raise DidNotRunError(f"the tag is {tag!r}; it must be a whole number from 0 to 2**64 - 1")
         if deadline is not None and not deadline <= _FURTHEST_SECONDS:
@@ -206,3 +208,12 @@ class Client:
             error.add_note(str(also))
             if not isinstance(error, WriteError):  # Whoever catches it need not think of writes.
                 process.report(str(also))
+
+
+def _seconds(timeout: float | None) -> float | None:
+    """Check a timeout before a write is queued, since an error after that would not stop the write."""
+    if timeout is None:
+        return None
+    if math.isnan(timeout):  # That raises TypeError for what is no number.
+        raise DidNotRunError("the timeout is nan; it counts seconds")
+    return None if timeout >= threading.TIMEOUT_MAX else float(timeout)

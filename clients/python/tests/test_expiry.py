@@ -135,6 +135,14 @@ class ExpiryTest(unittest.TestCase):
             records, notices = catch_up(listener, 1)
         self.assertEqual(([r.payload for r in records], notices, list(slow)), ([b"valid"], [], []))
 
+    def test_a_bad_timeout_stores_nothing(self) -> None:
+        with self.assertRaises(TypeError):
+            self.control.publish("timeouts", b"text", timeout="5")  # type: ignore[arg-type]
+        with self.assertRaisesRegex(DidNotRunError, "counts seconds"):
+            self.control.publish("timeouts", b"nan", timeout=float("nan"))
+        self.control.publish("timeouts", b"endless", timeout=float("inf"))
+        self.assertEqual(self.cluster.run("consume", "timeouts"), b"endless\n")
+
     def test_bad_headers_and_expiries_do_not_run(self) -> None:
         with self.assertRaisesRegex(DidNotRunError, "the limit is 16384"):
             self.control.publish("t", b"", headers={"n": bytes(70_000)})

@@ -39,6 +39,8 @@ type Hooks interface {
 	Revise()
 	// CompactSnapshots makes a revised table write the snapshots of cluster format 5, as granting a voucher does.
 	CompactSnapshots()
+	// KeepStranded gives such a table the rule of cluster format 6: it keeps the receipts of sessions that their writers have not finished with.
+	KeepStranded()
 	// SiftReceipts is flat.Sift for what the table remembers of credentials that have gone to another table.
 	// gone is also given the number of the credential's latest session. SiftVouchers does so for the vouchers that are stored apart.
 	SiftReceipts(s *flat.Sieve, steps int, gone func(credential *[16]byte, latest uint64) bool) (done bool)

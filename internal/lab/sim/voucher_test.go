@@ -96,7 +96,7 @@ func TestAVoucherDoesNotDenyAWriteThatRan(t *testing.T) {
 		wr := w.loseAnswer(d)
 		w.otherPrograms(d, 4)
 		d.boot()
-		w.expectOutcome(wr, gateway.Unknown)
+		w.expectOutcome(wr, gateway.ReplyLost)
 	})
 }
 

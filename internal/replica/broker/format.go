@@ -86,6 +86,7 @@ func (b *Broker) enterFormat5() {
 // It carries the state of format 5 over to the new rules.
 func (b *Broker) enterFormat6() {
 	b.format = wire.Format6
+	tablehook.Of(b.table).KeepStranded()
 	b.fold(uint64(b.format), uint64(b.commit))
 }
 

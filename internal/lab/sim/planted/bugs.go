@@ -333,7 +333,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"a dropped receipt reads as proof that nothing ran", "session/receipt.go",
-		"return Receipt{Known: id > m.horizon}", "return Receipt{Known: true}",
+		"Receipt{Known: id > m.horizon}", "Receipt{Known: true}",
 	},
 	{
 		"a session without a slot leaves no receipt", "session/yield.go",

@@ -14,7 +14,7 @@ var orderBugs = []bug{
 	{"orders: a part is stored again", fatesTable, "c.stored() == c.total || c.has(p.First):", "c.stored() == c.total:"},
 	{"orders: a cancelled command takes parts", fatesTable, "	case c.cancelled != 0:\n		return wire.Closed", "	case c.cancelled != 0 && c.total == 0:\n		return wire.Closed"},
 	{"orders: an unconfirmed command is called cancelled", fatesTable, "case s == handed || c.salvaged:", "case c.salvaged:"},
-	{"orders: a client hides that a payload ran out in it", "internal/gateway/consumer/expiry.go", "With(r.Commit-1, r.Commit)", "With(r.Commit, r.Commit)"},
+	{"orders: a client hides that a payload ran out in it", "internal/gateway/consumer/expiry.go", "With(command-1, command)", "With(command, command)"},
 	{"orders: a cancelled command is permitted", fatesHandOver, "case c.live(t.now):", "case !c.expired(t.now):"},
 	{"orders: any gateway is permitted", fatesHandOver, "case readerOf(p.name(i)) != r.Reader:", "case r.Reader == 0:"},
 	{"orders: passing a notice counts as delivery", fatesHandOver, "		next = unknowable\n", ""},
