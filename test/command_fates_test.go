@@ -118,3 +118,23 @@ func TestADeviceCannotCancelTheControlRoomsCommandInAdvance(t *testing.T) {
 	}
 	c.order(shed("peak", "valve"))
 }
+
+func TestCommandSendSaysWhatItTookFromItsListAndWhichNamesNobodyHas(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup, "valve-1", "valve-2")
+	list := filepath.Join(t.TempDir(), "feeder.csv")
+	say := func(sheet, args string) string {
+		c.must(os.WriteFile(list, []byte(sheet), 0o600))
+		line := c.folderArgs(append(argv(args+" --timeout 1m --list"), list)...)
+		said, err := exec.CommandContext(c.ctx(), line[0], line[1:]...).CombinedOutput()
+		c.must(err)
+		return string(said)
+	}
+	const send = "command send commands/{name}/shed"
+	for _, args := range []string{send, "gateways --silent 1h"} {
+		said := say("Boilerhouse\nname,street\nvalve-1,A\nvalve-2,B\n", args)
+		if c.must(mentions(said, []string{"Boilerhouse", "street", "from valve-1 to valve-2"})); strings.Contains(said, "knows no gateway") {
+			t.Errorf("of names that gateways have, it said: %s", said)
+		}
+	}
+	c.must(mentions(say("valve-1\nValve-2\n", send), []string{`for 1 of the names, such as ["Valve-2"]`}))
+}

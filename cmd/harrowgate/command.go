@@ -118,15 +118,14 @@ input. That sends nothing twice, and keeps the first expiry.`,
 	}
 	r.addFlags(cmd)
 	flags := cmd.Flags()
-	list := flags.String("list", "", "a `file` with the gateways' names: one on each line, or a sheet saved as CSV")
-	column := flags.String("column", "", "the `heading` of the column that has the names")
+	list := newNameSource(cmd)
 	var life config.Duration
 	flags.Var(&life, "expires", "no gateway is given the command this long after the start (default: never)")
 	flags.Lookup("expires").DefValue = ""
 	flags.StringVar(&command.ID, "id", "", "the command's id (default: a random one)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		switch {
-		case *list == "":
+		case list.file == "":
 			return errors.New("say which gateways the command is for, with --list")
 		case flags.Changed("expires") && life.Duration == 0:
 			return fmt.Errorf("--expires %v leaves no time; for none, leave it out", life)
@@ -140,7 +139,7 @@ input. That sends nothing twice, and keeps the first expiry.`,
 		if err = cmp.Or(err, wire.CheckCommandID([]byte(command.ID))); err != nil {
 			return err
 		}
-		names, err := namelist.Read(*list, *column)
+		names, err := list.read(nil)
 		if err != nil {
 			return err
 		}
@@ -194,6 +193,10 @@ func (r *controlRoom) send(cmd *cobra.Command, command client.Command) error {
 		return fmt.Errorf("command %s had been stored for all its recipients, and has been cancelled", command.ID)
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "The command is stored for %s, and is %s.\n", numberOf(status.Recipients, "gateway"), status.State)
+	if u := status.Unknown; u != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "harrowgate: for %d of the names, such as %q, the cluster knows no gateway that may read the command's topic. "+
+			"Check their spelling and letter case, and what they were issued to --follow\n", u.Count, u.Names)
+	}
 	return nil
 }
 

@@ -29,17 +29,21 @@ func newNameSource(cmd *cobra.Command) *nameSource {
 	return s
 }
 
+var errColumnAlone = errors.New("--column goes with --list")
+
 // read returns the names in the file, or else those given as arguments.
 func (s *nameSource) read(args []string) (namelist.List, error) {
 	switch {
 	case (s.file == "") == (len(args) == 0):
 		return namelist.List{}, errors.New("give either a credential's name or --list")
+	case s.file == "" && s.column != "":
+		return namelist.List{}, errColumnAlone
 	case s.file == "":
 		return namelist.List{Names: args}, nil
 	default:
 		list, err := namelist.Read(s.file, s.column)
-		if err == nil && len(list.Titles) > 0 {
-			fmt.Fprintf(s.cmd.ErrOrStderr(), "harrowgate: these rows above the list's heading are taken for titles, and not for names: %q\n", list.Titles)
+		if err == nil {
+			fmt.Fprintln(s.cmd.ErrOrStderr(), "harrowgate:", list.Describe())
 		}
 		return list, err
 	}

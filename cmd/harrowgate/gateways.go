@@ -15,7 +15,6 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/ops/config"
-	"corvale.example/harrowgate/internal/ops/namelist"
 	"corvale.example/harrowgate/internal/proto/question"
 )
 
@@ -44,16 +43,15 @@ With --json each is a line of JSON. The totals go to standard error.`,
 	}
 	var span config.Duration
 	cmd.Flags().Var(&span, "silent", "for how long a gateway must have stored nothing")
-	list := cmd.Flags().String("list", "", "ask about the names in this `file`: one on each line, or a column of a CSV sheet")
-	column := cmd.Flags().String("column", "", "the `heading` of the names' column in that sheet")
+	list := newNameSource(cmd)
 	onClusterInSteps(cmd, func(ctx context.Context, op *operator, _ []string) error {
 		if span.Duration <= 0 {
 			return errors.New("give --silent a length of time, such as 1h or 2d")
-		} else if *column != "" && *list == "" {
-			return errors.New("--column goes with --list")
+		} else if list.column != "" && list.file == "" {
+			return errColumnAlone
 		}
 		out := &silenceWriter{out: bufio.NewWriterSize(cmd.OutOrStdout(), writeBytes), json: op.json, counts: map[string]int{}}
-		err := op.findSilent(ctx, span.Duration, out.write, func(visit func(string) error) error { return op.eachName(*list, *column, visit) })
+		err := op.findSilent(ctx, span.Duration, out.write, func(visit func(string) error) error { return op.eachName(list, visit) })
 		if err = errors.Join(err, out.out.Flush()); err != nil {
 			return fmt.Errorf("the list is not complete: %w", err)
 		}
@@ -66,15 +64,15 @@ With --json each is a line of JSON. The totals go to standard error.`,
 }
 
 // eachName visits the names in a file or, without one, the register's gateways.
-func (op *operator) eachName(file, column string, visit func(string) error) error {
-	if file == "" {
+func (op *operator) eachName(source *nameSource, visit func(string) error) error {
+	if source.file == "" {
 		complete, err := op.cluster.EachGateway(visit)
 		if err == nil && !complete {
 			err = errors.New("this folder has no record of some credentials, as if its authority is elsewhere; give the gateways' names with --list")
 		}
 		return err
 	}
-	list, err := namelist.Read(file, column)
+	list, err := source.read(nil)
 	for i := 0; i < len(list.Names) && err == nil; i++ {
 		err = visit(list.Names[i])
 	}

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // A list's heading and titles are found by guessing. These checks refuse a list in
@@ -81,7 +82,7 @@ func checkTitles(titles []row, heading row, body []row, column int) error {
 		if len(r.cells) >= width && (word || width > 1) {
 			tabular++ // one such row may be a title, but two are a table
 		}
-		if tabular > 1 || shapes[shape(value)] || word && digits.MatchString(value) {
+		if tabular > 1 || shapes[shape(value)] || word && (digits.MatchString(value) || width == 1 && value == strings.ToLower(value)) {
 			return fmt.Errorf("line %d, %q, looks like a name, but line %d, %q, like the heading; a list has one heading, above all its names",
 				r.line, value, heading.line, heading.cells[column])
 		}
@@ -137,6 +138,44 @@ func checkOneHeading(heading row, body []row, column int) error {
 		}
 		if len(known) > 1 || strings.EqualFold(r.cell(column), heading.cells[column]) {
 			return fmt.Errorf("line %d looks like a heading, and so does line %d; a list has one heading, above all its names", r.line, heading.line)
+		}
+	}
+	return nil
+}
+
+// checkOneColumn refuses a heading in which a second column could have the names.
+func checkOneColumn(heading row, column int, wanted []string) error {
+	for i, cell := range heading.cells {
+		if i != column && slices.ContainsFunc(wanted, func(word string) bool { return strings.EqualFold(cell, word) }) {
+			return fmt.Errorf("line %d has the headings %q and %q, and either may be that of the names; choose one with --column, or rename the other",
+				heading.line, heading.cells[min(i, column)], heading.cells[max(i, column)])
+		}
+	}
+	return nil
+}
+
+// checkLongCells refuses a cell of several lines that may have swallowed rows. Two ditto marks, or any two stray quotation marks, make one.
+func checkLongCells(rows []row, separator rune, column int) error {
+	shapes := sync.OnceValue(func() map[string]bool {
+		shapes := map[string]bool{}
+		for _, r := range rows {
+			shapes[shape(r.cell(column))] = true
+		}
+		return shapes
+	})
+	readsAsRow := func(line string) bool {
+		cells := strings.Split(line, string(separator))
+		name := strings.TrimSpace(row{cells: cells}.cell(column))
+		return name != "" && (shapes()[shape(name)] || len(cells) > 1 && !strings.Contains(name, " "))
+	}
+	for _, r := range rows {
+		for _, cell := range r.long {
+			lines := strings.Split(cell, "\n")
+			first, _, _ := strings.Cut(lines[0], string(separator))
+			if strings.TrimSpace(first) == "" && strings.ContainsRune(cell, separator) || slices.ContainsFunc(lines[1:], readsAsRow) {
+				return fmt.Errorf("line %d has a quotation mark that makes one cell of %.60q, which may hide other rows; "+
+					"write out any ditto marks, or put that cell on one line", r.line, cell)
+			}
 		}
 	}
 	return nil

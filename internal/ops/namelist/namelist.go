@@ -32,6 +32,7 @@ var headings = []string{"name", "names", "credential", "credentials", "gateway",
 // A List is the names in a file, in order, each once.
 type List struct {
 	Names   []string
+	Heading string   // of their column, if it has one
 	Ignored []string // the headings of the other columns
 	Titles  []string // the rows above the heading
 }
@@ -39,6 +40,7 @@ type List struct {
 type row struct {
 	line  int
 	cells []string
+	long  []string // those that span lines, untrimmed
 }
 
 // Read reads the list in a file. See [Parse].
@@ -74,16 +76,18 @@ func Parse(text, column string) (List, error) {
 		return bare(rows)
 	}
 	top := slices.IndexFunc(rows, func(r row) bool { return r.line == heading.line })
+	swallowed := checkLongCells(rows, separator, at)
 	titles := slices.DeleteFunc(rows[:top], row.namesSeparator)
 	body := slices.DeleteFunc(rows[top+1:], func(r row) bool { return slices.EqualFunc(r.cells, heading.cells, strings.EqualFold) })
 	var doubt error
 	if column == "" && !strings.HasPrefix(strings.ToLower(heading.cells[at]), "name") { // no device is of the type "name"
 		doubt = checkHeading(titles, heading, body, at)
 	}
-	if err := cmp.Or(checkTitles(titles, heading, body, at), doubt, checkOneHeading(heading, body, at)); err != nil {
+	if err := cmp.Or(checkTitles(titles, heading, body, at), doubt, checkOneHeading(heading, body, at),
+		checkOneColumn(heading, at, wanted), swallowed); err != nil {
 		return List{}, err
 	}
-	var list List
+	list := List{Heading: heading.cells[at]}
 	for _, r := range titles {
 		list.Titles = append(list.Titles, strings.Join(r.cells, string(separator)))
 	}
@@ -132,14 +136,18 @@ func split(text string, separator rune, limit int) ([]row, error) {
 		}
 		line, _ := reader.FieldPos(0)
 		filled := 0
+		var long []string
 		for i := range cells {
+			if strings.Contains(cells[i], "\n") {
+				long = append(long, cells[i])
+			}
 			cells[i] = strings.TrimSpace(cells[i])
 			if cells[i] != "" {
 				filled = i + 1
 			}
 		}
 		if filled > 0 && !strings.HasPrefix(cells[0], codeFence) {
-			rows = append(rows, row{line, cells[:filled]})
+			rows = append(rows, row{line, cells[:filled], long})
 		}
 	}
 	return rows, nil

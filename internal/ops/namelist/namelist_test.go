@@ -73,7 +73,7 @@ func TestDoubtfulListsAreRefusedByLine(t *testing.T) {
 		"gw-1\n# south 2\ngw-2\n":              "line 2, \"# south 2\", looks like a comment",
 		"100234\n100235\n\nGateways\n200011\n": `line 1, "100234", looks like a name`,
 		"Pump 7\nGateways\nPump 12\n":          `line 1, "Pump 7", looks like a name`,
-		"north\nsouth\ngateway\neast\n":        `line 2, "south", looks like a name`,
+		"north\nsouth\ngateway\neast\n":        `line 1, "north", looks like a name`,
 		"Meter,Site\nm-1,North\n,\nGateway,Site\ngw-3,South\n": `line 2, "m-1", looks like a name`,
 		"Gateway,Site\ngw-4,North\nName,Site\ngw-6,South\n":    `line 2, "gw-4", looks like a name`,
 		"Name,Site\ngw-4,North\nSite,Gateway\nSouth,gw-6\n":    "line 3 looks like a heading",
@@ -197,5 +197,25 @@ func TestOtherHeadingsAndRulesAreNotTakenForNames(t *testing.T) {
 		if list, err := Parse(text, ""); err != nil || len(list.Names) != 3 {
 			t.Errorf("%q: read %q, %v", text, list.Names, err)
 		}
+	}
+}
+
+func TestNoColumnIsGuessedAndNoRowIsSwallowed(t *testing.T) {
+	for text, want := range map[string]string{
+		"gateway,name\nvalve-1,North Dairy\n":                    `line 1 has the headings "gateway" and "name"`,
+		"name;Name\nvalve-1;North Dairy\n":                       "line 1 has the headings",
+		"name,street\ngw-1,High St\ngw-2,\"\nOld mill,\"\n":      "line 3 has a quotation mark",
+		"street;name\nHigh St;gw-1\n\";gw-2\n\";gw-3\n":          "line 3 has a quotation mark",
+		"name,street,kW\ngw-1,A,1\ngw-2, \",2\ngw-3, \",3\n":     "line 3 has a quotation mark",
+		"name,note\ngw-1,\"Old mill\nnorth,\ngw-3,pipe of 5\"\n": "line 2 has a quotation mark",
+		"boilerhouse\nname\nvalve-1\nvalve-2\n":                  `line 1, "boilerhouse", looks like a name`,
+	} {
+		if list, err := Parse(text, ""); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: read %q, %v", text, list.Names, err)
+		}
+	}
+	list, err := Parse("gateway,name,address\nvalve-1,North Dairy,\"1 High St,\nOld Town, Kent\"\n", "gateway")
+	if err != nil || !slices.Equal(list.Names, []string{"valve-1"}) {
+		t.Errorf("read %q, %v", list.Names, err)
 	}
 }

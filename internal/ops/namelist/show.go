@@ -14,6 +14,24 @@ func Quote(name string) string {
 	return name
 }
 
+// Describe says what was taken from the file and what was not, so that a person can see a wrong guess.
+func (l List) Describe() string {
+	text := fmt.Sprintf("the list has %d names, from %s to %s", len(l.Names), Quote(l.Names[0]), Quote(l.Names[len(l.Names)-1]))
+	if len(l.Names) == 1 {
+		text = "the list has one name, " + Quote(l.Names[0])
+	}
+	if l.Heading != "" {
+		text += fmt.Sprintf(", under the heading %q", l.Heading)
+	}
+	if len(l.Ignored) > 0 {
+		text += fmt.Sprintf("; its other columns are not used: %q", l.Ignored)
+	}
+	if len(l.Titles) > 0 {
+		text += fmt.Sprintf("; these rows above the list's heading are taken for titles, and not for names: %q", l.Titles)
+	}
+	return text
+}
+
 // Some returns as many of the names as a message should show.
 func Some(names []string) []string { return names[:min(len(names), 10)] }
 

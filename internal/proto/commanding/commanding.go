@@ -5,6 +5,7 @@ package commanding
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,6 +57,8 @@ type Status struct {
 	State string `json:"state"`
 	// ExpiresInMillis is the life that a live command has left, or 0 if it has no expiry.
 	ExpiresInMillis uint64 `json:"expires_in_ms,omitempty"`
+	// Unknown is set only by a send, if it has met recipients for which the cluster knows no gateway that may read the command.
+	Unknown *wire.UnknownRecipients `json:"unknown,omitempty"`
 }
 
 func statusOf(id string, a *wire.FleetAnswer) Status {
@@ -85,6 +88,25 @@ const recipientsPerSecond, recipientsAtOnce = 110_000, 10_000
 // Send stores the parts that the cluster lacks, so many at a time. Expiry is given a reading of the cluster's
 // expiry clock, and returns the command's expiry or 0. A command that the cluster knows keeps the one that it has.
 func (ask Asker) Send(ctx context.Context, p *Plan, window int, expiry func(clock uint64) uint64) (Status, error) {
+	var mu sync.Mutex
+	var unknown wire.UnknownRecipients
+	noting := Asker(func(ctx context.Context, m *wire.FleetRequest) (*wire.FleetAnswer, error) {
+		a, err := ask(ctx, m)
+		if err == nil && m.Op == wire.FleetSend && a.Result == wire.OK {
+			mu.Lock()
+			defer mu.Unlock()
+			unknown.AddData(a.Data)
+		}
+		return a, err
+	})
+	status, err := noting.sendParts(ctx, p, window, expiry)
+	if err == nil && unknown.Count > 0 {
+		status.Unknown = &unknown
+	}
+	return status, err
+}
+
+func (ask Asker) sendParts(ctx context.Context, p *Plan, window int, expiry func(clock uint64) uint64) (Status, error) {
 	status := &wire.FleetRequest{Op: wire.FleetStatus, ID: p.ID}
 	began := time.Now()
 	a, err := ask.call(ctx, status)

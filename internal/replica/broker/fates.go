@@ -2,6 +2,7 @@ package broker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -68,7 +69,23 @@ func (b *Broker) answerFleet(dst []byte, call fates.Call, result wire.Result, re
 	if a.Result == wire.NotFound && b.lineage.History.Began != 0 {
 		a.Data = append(a.Data, "; if it was sent in the time that a salvage has lost, gateways may have had it"...)
 	}
+	if a.Result == wire.OK && call.Op == wire.FleetSend && len(dst) <= mostPageBytes {
+		a.Data = b.unknownRecipients(&call.Part).Data()
+	}
 	return a.Append(dst)
+}
+
+func (b *Broker) unknownRecipients(p *wire.FleetPart) *wire.UnknownRecipients {
+	var unknown wire.UnknownRecipients
+	var topic []byte
+	for _, name := range p.Names.All() {
+		topic = p.Topic.AppendTopic(topic[:0], name)
+		ref := b.follows.find(string(name))
+		if ref == 0 || !slices.ContainsFunc(b.follows.at(ref).Prefixes, func(prefix string) bool { return hasPrefix(topic, prefix) }) {
+			unknown.Add(1, string(name))
+		}
+	}
+	return &unknown
 }
 
 // storePart makes a record for each recipient, or for none.
