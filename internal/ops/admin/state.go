@@ -88,6 +88,7 @@ type Consumer struct {
 	LagBytes  int64  `json:"lag_bytes"`         // about how much log that is
 	Owner     string `json:"owner"`             // the credential that made it
 	Gateway   bool   `json:"gateway,omitempty"` // the owner is a gateway, whose names are its own
+	Made      uint64 `json:"made,omitempty"`    // the commit number at which it was made
 	IdleMS    int64  `json:"idle_ms"`           // since it was made or last advanced
 	Truncated bool   `json:"truncated"`         // an age or size limit released records beyond Position
 	// NameBytes is set if the name is not UTF-8, since a JSON string cannot carry it then.

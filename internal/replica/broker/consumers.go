@@ -448,6 +448,7 @@ type Consumer struct {
 	Share        wire.Share
 	Owner        string // the credential that made it
 	Gateway      bool   // the owner is a gateway
+	Made         wire.Commit
 	Position     wire.Commit
 	Idle         time.Duration // since it was made or last advanced
 	// Lag is the commit numbers from Position to the latest record of any
@@ -484,7 +485,7 @@ func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 		for _, c := range found {
 			v := Consumer{
 				Name: c.name, Share: c.share(), Prefix: c.prefix, Owner: c.owner, Gateway: c.gateway != "", Position: c.position, Idle: h.time - c.updated,
-				Truncated: truncated(c), Filter: c.filter, Retired: c.standing == retired,
+				Truncated: truncated(c), Filter: c.filter, Retired: c.standing == retired, Made: c.created,
 			}
 			if c.position < *newest.Get([]byte(c.prefix)) && (c.filter == "" || c.position < matching[c.filter]) {
 				v.Lag, v.LagBytes = unreadLog(own, c, h.lastRecord, skips.Between), r.unreadBytes(own, c, h.bytes)

@@ -156,7 +156,7 @@ func (b backend) Consumers(_ context.Context, query admin.ConsumerQuery) ([]admi
 	for _, c := range found {
 		consumers = append(consumers, admin.Consumer{
 			Name: c.Name, Share: c.Share.String(), Prefix: c.Prefix, Filter: c.Filter, Position: uint64(c.Position), Lag: c.Lag,
-			LagBytes: c.LagBytes, Owner: c.Owner, Gateway: c.Gateway, IdleMS: c.Idle.Milliseconds(), Truncated: c.Truncated,
+			LagBytes: c.LagBytes, Owner: c.Owner, Gateway: c.Gateway, IdleMS: c.Idle.Milliseconds(), Truncated: c.Truncated, Made: uint64(c.Made),
 		})
 	}
 	return consumers, nil
