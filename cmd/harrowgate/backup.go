@@ -67,7 +67,7 @@ none of the cluster's keys, so keep a copy of cluster.toml and authority/ elsewh
 		} else if err != nil {
 			return err
 		}
-		times := orEmpty(writer.Catalog().Times(catalog.Undamaged))
+		times := orEmpty(writer.Catalog().Times())
 		return op.print(map[string]any{"bytes": writer.Written(), "times": times}, func(w io.Writer) {
 			fmt.Fprintf(w, "Stored %v in %v, which now has all that the cluster had when this began.\n", config.Size(writer.Written()).Rounded(), job.Store)
 			fmt.Fprintf(w, "With --until it can restore %v.\n", catalog.Spans(times))
@@ -131,7 +131,8 @@ func newBackupVerifyCommand() *cobra.Command {
 		Long: `Read a whole backup, and say which times it can restore.
 
 It names each object that is missing or damaged, and then exits non-zero.
-It needs no cluster, changes nothing, and may run beside "backup --follow".`,
+It leaves a note of those in the store, so that the backup makes a new copy.
+It needs no cluster, and may run beside "backup --follow".`,
 		Example: "  harrowgate backup verify --from /mnt/backups/grid",
 		Args:    cobra.NoArgs,
 	}
@@ -145,6 +146,9 @@ It needs no cluster, changes nothing, and may run beside "backup --follow".`,
 		v, err := archive.Verify(cmd.Context())
 		if err != nil {
 			return err
+		}
+		if err := archive.Report(cmd.Context(), v); err != nil {
+			out.warn(fmt.Errorf("the backup's process does not learn of this result unless you run this with the right to write to the store: %w", err))
 		}
 		err = out.print(v, func(w io.Writer) {
 			for _, fault := range v.Faults {

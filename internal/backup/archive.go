@@ -1,15 +1,12 @@
 package backup
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
-	"os"
-	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +15,7 @@ import (
 
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/base/textfile"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -82,14 +80,23 @@ func (p *progress) end() {
 }
 
 // ReadKeys reads a file of age's secret keys.
-func ReadKeys(file string) ([]age.Identity, error) {
-	text, err := os.ReadFile(file)
+func ReadKeys(file string) (keys []age.Identity, _ error) {
+	text, err := textfile.Read(file)
 	if err != nil {
 		return nil, err
 	}
-	keys, err := age.ParseIdentities(bytes.NewReader(text))
-	if err != nil { // its text could show a part of the secret
-		return nil, fmt.Errorf("%s is not a file of secret keys, as \"harrowgate backup keygen\" makes one", file)
+	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n", "\ufeff", "").Replace(string(text)), "\n") {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		key, err := age.ParseIdentities(strings.NewReader(line))
+		if err != nil { // its text could show a part of the secret
+			return nil, fmt.Errorf(`%s: line %d is not a whole secret key, which begins with "AGE-SECRET-KEY-"; give the file that "harrowgate backup keygen" made`, file, i+1)
+		}
+		keys = append(keys, key...)
+	}
+	if len(keys) == 0 {
+		return nil, fmt.Errorf(`%s has no secret key; give the file that "harrowgate backup keygen" made`, file)
 	}
 	return keys, nil
 }
@@ -104,41 +111,49 @@ func (a *Archive) Progress() (group, percent int64) {
 
 // Catalog returns the newest.
 func (a *Archive) Catalog(ctx context.Context) (*catalog.Catalog, error) {
-	return readCatalog(ctx, a.Store)
+	c, _, err := readCatalog(ctx, a.Store)
+	return c, err
 }
 
 // BytesRead returns how many bytes of contents it has read.
 func (a *Archive) BytesRead() int64 { return a.read.Load() }
 
-func readCatalog(ctx context.Context, from bucket.Store) (c *catalog.Catalog, err error) {
-	text, err := (&Archive{Store: from}).get(ctx, catalog.Name)
+// readCatalog also returns the catalog's object.
+func readCatalog(ctx context.Context, from bucket.Store) (c *catalog.Catalog, stored []byte, err error) {
+	stored, err = from.Get(ctx, catalog.Name)
+	text, err := new(Archive).unseal(catalog.Name, stored, err)
 	if errors.Is(err, bucket.ErrMissing) {
 		empty := true
 		for _, failure := range from.List(ctx, catalog.LogPrefix, "") {
 			if empty = false; failure != nil {
-				return nil, failure
+				return nil, nil, failure
 			}
 			break
 		}
 		if empty {
-			return nil, fmt.Errorf("%w in %v", ErrNoBackup, from)
+			return nil, nil, fmt.Errorf("%w in %v", ErrNoBackup, from)
 		}
 	}
 	if IsDamage(err) {
-		return nil, fmt.Errorf("in %v, %w; if there is a %s, which is about a minute older, copy it to that name", from, err, catalog.SpareName)
+		return nil, nil, fmt.Errorf("in %v, %w; if there is a %s, which is about a minute older, copy it to that name", from, err, catalog.SpareName)
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if c, err = catalog.Parse(text); err != nil {
-		return nil, fmt.Errorf("the catalog in %v cannot be used: %w", from, err)
+		return nil, nil, misfitError{fmt.Errorf("the catalog in %v cannot be used: %w", from, err)}
 	}
-	return c, nil
+	return c, stored, nil
 }
 
 func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
-	contents, err := a.Store.Get(ctx, name)
+	stored, err := a.Store.Get(ctx, name)
+	return a.unseal(name, stored, err)
+}
+
+// unseal takes the results of a Get, and returns the object's contents.
+func (a *Archive) unseal(name string, stored []byte, err error) (contents []byte, _ error) {
 	if err == nil {
-		contents, err = bucket.Unseal(name, contents, a.Keys...)
+		contents, err = bucket.Unseal(name, stored, a.Keys...)
 	}
 	switch {
 	case errors.Is(err, bucket.ErrMissing) || errors.Is(err, bucket.ErrDamaged):
@@ -150,13 +165,20 @@ func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
 	return contents, nil
 }
 
-// Facts returns a group's, or none if the catalog lists none.
+// Facts returns a group's, or none if the catalog lists none. If a writer has deleted them since, it returns the newer ones.
 func (a *Archive) Facts(ctx context.Context, c *catalog.Catalog, group int) (Facts, error) {
 	if c.Groups[group].Facts == 0 {
 		return Facts{}, nil
 	}
 	name := catalog.FactsName(group, c.Groups[group].Facts)
 	contents, err := a.get(ctx, name)
+	if errors.Is(err, bucket.ErrMissing) {
+		if now, failure := a.Catalog(ctx); failure != nil {
+			return Facts{}, failure
+		} else if group < len(now.Groups) && now.Groups[group].Facts > c.Groups[group].Facts {
+			return a.Facts(ctx, now, group)
+		}
+	}
 	if err != nil {
 		return Facts{}, err
 	}
@@ -258,43 +280,19 @@ func (a *Archive) EntriesThrough(ctx context.Context, chain *catalog.Chain, from
 
 // pieces gives a job for each piece that Entries needs, and for each stretch that has none.
 func (a *Archive) pieces(ctx context.Context, chain *catalog.Chain, next, end vsr.Op) iter.Seq[entriesJob] {
-	fail := func(err error) entriesJob { return func(context.Context) ([]vsr.Entry, error) { return nil, err } }
-	missing := func(from, through vsr.Op) entriesJob {
-		return fail(&DamageError{describeEntries(chain, from, through), bucket.ErrMissing})
-	}
 	return func(yield func(entriesJob) bool) {
-		prefix, after := catalog.PiecesFrom(chain.Number, next)
-		// A piece that a crash left may lie within a later one, and so be listed first. So only the end of the list proves a hole.
-		var waiting []catalog.Piece
-		use := func(p catalog.Piece) bool {
-			from, through := next, min(p.Last, end)
-			next = max(next, through+1)
-			return from > through || yield(func(ctx context.Context) ([]vsr.Entry, error) { return a.piece(ctx, p, from, through) })
-		}
-		for name, err := range a.Store.List(ctx, prefix, after) {
-			if err != nil {
-				yield(fail(fmt.Errorf("listing %s: %w", prefix, err)))
-				return
+		for r, err := range runsOf(ctx, a.Store, chain.Number, next, end) {
+			if err == nil && r.piece == nil {
+				err = &DamageError{describeEntries(chain, r.from, r.through), bucket.ErrMissing}
 			}
-			if p, ok := catalog.ParsePiece(name); ok && p.First > next {
-				waiting = append(waiting, p)
-			} else if ok {
-				if waiting = nil; !use(p) || next > end {
-					return
+			if !yield(func(ctx context.Context) ([]vsr.Entry, error) {
+				if err != nil {
+					return nil, err
 				}
-			}
-		}
-		slices.SortFunc(waiting, func(a, b catalog.Piece) int { return cmp.Compare(a.First, b.First) })
-		for _, p := range waiting {
-			if p.First > next && next <= end && !yield(missing(next, min(p.First-1, end))) {
+				return a.piece(ctx, *r.piece, r.from, r.through)
+			}) {
 				return
 			}
-			if next = max(next, p.First); !use(p) {
-				return
-			}
-		}
-		if next <= end {
-			yield(missing(next, end))
 		}
 	}
 }

@@ -26,7 +26,7 @@ const (
 
 var (
 	errRoundIsOver = errors.New("the round is over")
-	errOtherLog    = errors.New("the group's log is no longer the one that was copied")
+	errChainEnds   = errors.New("the copy is damaged, or the group's log is no longer the one that was copied")
 )
 
 // A Source is one group of a running cluster.
@@ -59,7 +59,7 @@ type Copier struct {
 	quiet   bool // the log needs an entry that dates its end
 	names   past.Names
 	revoked *blocklist.List
-	unsaved bool // those two
+	facts   int // the number of the object that has those two, or 0
 
 	baseWaits bool // as of the last round: see catalog.Chain.BaseWaits
 }
@@ -72,7 +72,7 @@ type replicaSet struct {
 // Copier returns one for a group. The cluster expects one that follows to go on.
 func (w *Writer) Copier(group int, source Source, follows bool) *Copier {
 	revoked, _ := blocklist.Decode("", nil)
-	return &Copier{w: w, group: group, source: source, follows: follows, report: admin.Backup{To: w.store.String()}, quiet: true, revoked: revoked, unsaved: true}
+	return &Copier{w: w, group: group, source: source, follows: follows, report: admin.Backup{To: w.store.String()}, quiet: true, revoked: revoked}
 }
 
 // Close ends its connections.
@@ -86,11 +86,16 @@ func (c *Copier) Close() {
 // Round copies what the group has committed. It reports whether the store can now restore all that the group had when the round began.
 func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 	pulse, err := c.askPrimary(ctx)
+	var t *term
 	if err == nil {
-		err = c.copyFacts(ctx, &pulse)
+		t, err = c.w.open(ctx)
 	}
 	if err == nil {
-		err = errors.Join(c.copyLog(ctx, &pulse), c.w.save(ctx))
+		err = c.copyFacts(ctx, t, &pulse)
+	}
+	if err == nil {
+		err = c.copyLog(ctx, t, &pulse)
+		err = cmp.Or(t.save(ctx), err)
 	}
 	saved := c.w.Catalog()
 	if gap := saved.Gap(c.group); !gap.From.IsZero() {
@@ -101,15 +106,13 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 		c.Close() // the replicas may have moved
 		return false, err
 	}
-	chain := saved.Newest(c.group)
-	if caughtUp = chain.Restorable() && chain.Head >= vsr.Op(pulse.Op); caughtUp {
+	chain := cmp.Or(saved.Newest(c.group), new(catalog.Chain)) // another task may have found the store set back
+	caughtUp = chain.Restorable() && chain.Head >= vsr.Op(pulse.Op)
+	if _, err := saved.Plans(time.Time{}); caughtUp && err == nil {
 		c.report.CaughtUp = pulse.Date
 	}
-	if caughtUp && pulse.Date.Sub(chain.Through) >= 2*markAfter { // the next round stores this
-		c.w.change(func(all *catalog.Catalog) { all.Newest(c.group).Quiet = pulse.Date })
-	}
 	c.baseWaits = chain.BaseWaits()
-	c.quiet = !chain.Restorable() || c.baseWaits || pulse.Date.Sub(chain.Through) >= markAfter
+	c.quiet = !chain.Restorable() || c.baseWaits || chain.End().Before(saved.LastStart()) || pulse.Date.Sub(chain.Through) >= markAfter
 	return caughtUp, nil
 }
 
@@ -123,7 +126,7 @@ func (c *Copier) askPrimary(ctx context.Context) (admin.Pulse, error) {
 		}
 		pulse, history, err := c.source.Pulse(ctx, query)
 		if err == nil && len(pulse.Names) > 0 {
-			c.unsaved = true
+			c.facts = 0
 			c.names, err = past.ParseNames(pulse.Names)
 		}
 		if err != nil {
@@ -134,71 +137,79 @@ func (c *Copier) askPrimary(ctx context.Context) (admin.Pulse, error) {
 			c.tap, c.tapped = c.source.Tap(), set
 		}
 		news := len(c.revoked.Add(parseRevocations(pulse.Revoked))) > 0
-		if c.unsaved = c.unsaved || news; !news || !pulse.MoreRevoked {
+		if news {
+			c.facts = 0
+		}
+		if !news || !pulse.MoreRevoked {
 			return pulse, nil
 		}
 	}
 }
 
-func (c *Copier) copyFacts(ctx context.Context, pulse *admin.Pulse) error {
-	var number int
-	c.w.look(func(all *catalog.Catalog) { // the next entry's save stores this too
+func (c *Copier) copyFacts(ctx context.Context, t *term, pulse *admin.Pulse) error {
+	var known, listed bool
+	t.look(func(all *catalog.Catalog) { // the next entry's save stores this too
 		all.Learn(pulse.Given, pulse.Map)
 		if c.group == 0 {
 			all.Authorities = pulse.Authorities
 		}
-		if c.group < len(all.Groups) {
-			number = all.Groups[c.group].Facts + 1
-		}
+		known = c.group < len(all.Groups)
+		listed = known && c.facts != 0 && all.Groups[c.group].Facts == c.facts && all.Groups[c.group].Spoilt != c.facts
 	})
-	if number == 0 {
+	if !known {
 		return errors.New("the group does not know of the split that made it")
-	} else if !c.unsaved {
+	} else if listed {
 		return nil
 	}
-	if err := c.w.put(ctx, catalog.FactsName(c.group, number), Facts{c.names, c.revoked.All()}.bytes()); err != nil {
+	var number int
+	t.change(func(all *catalog.Catalog) { number = all.Groups[c.group].ReserveFacts() })
+	if err := t.save(ctx); err != nil {
 		return err
 	}
-	c.unsaved = false
-	c.w.change(func(all *catalog.Catalog) { all.Groups[c.group].Facts = number })
+	if err := t.put(ctx, catalog.FactsName(c.group, number), Facts{c.names, c.revoked.All()}.bytes()); err != nil {
+		return err
+	}
+	c.facts = number
+	t.change(func(all *catalog.Catalog) { all.Groups[c.group].Facts = number })
 	return nil
 }
 
 // copyLog extends the group's chain, or begins another if it cannot.
-func (c *Copier) copyLog(ctx context.Context, pulse *admin.Pulse) error {
-	err := c.extend(ctx, pulse)
-	if !errors.Is(err, errOtherLog) && !errors.Is(err, moving.ErrLeftBehind) {
+func (c *Copier) copyLog(ctx context.Context, t *term, pulse *admin.Pulse) error {
+	err := c.extend(ctx, t, pulse)
+	if !errors.Is(err, errChainEnds) && !errors.Is(err, moving.ErrLeftBehind) {
 		return err
 	}
 	state, err := c.tap.State(ctx)
 	if err != nil {
 		return err
 	}
-	c.w.change(func(all *catalog.Catalog) {
+	t.change(func(all *catalog.Catalog) {
 		all.Begin(c.group, c.tapped.history, catalog.Sighting{Applied: state.Applied, Keep: state.Keep}, state.Checkpoint)
 	})
-	if err := c.w.save(ctx); err != nil { // or a crash could give its number to another chain
+	if err := t.save(ctx); err != nil { // or a crash could give its number to another chain
 		return err
 	}
-	return c.extend(ctx, pulse)
+	return c.extend(ctx, t, pulse)
 }
 
 // An upload is a piece on its way to the store.
 type upload struct {
 	catalog.Piece
-	headers []vsr.Header
-	stored  bool
+	steps  []catalog.Step
+	stored bool
 }
 
 // extend copies no entry beyond the pulse, whose leads might not date it.
-func (c *Copier) extend(ctx context.Context, pulse *admin.Pulse) error {
+func (c *Copier) extend(ctx context.Context, t *term, pulse *admin.Pulse) error {
 	var chain catalog.Chain
-	c.w.look(func(all *catalog.Catalog) { chain = *cmp.Or(all.Newest(c.group), &chain) })
-	if !chain.LeadsTo(c.tapped.history, vsr.Op(pulse.Op), pulse.Commit) {
-		return errOtherLog
+	t.look(func(all *catalog.Catalog) { chain = *cmp.Or(all.Newest(c.group), &chain) })
+	if chain.Spoilt() || !chain.LeadsTo(c.tapped.history, vsr.Op(pulse.Op), pulse.Commit) {
+		return errChainEnds
 	}
 	storing, running := errgroup.WithContext(ctx)
-	storing.SetLimit(inFlight)
+	size, atOnce := c.w.pace.batch()
+	storing.SetLimit(atOnce)
 	var uploads []*upload
 	var contents []byte
 	next, began := new(upload), time.Now()
@@ -207,10 +218,10 @@ func (c *Copier) extend(ctx context.Context, pulse *admin.Pulse) error {
 		if len(data) == 0 {
 			return
 		}
-		u.Chain, u.First, u.Last = chain.Number, u.headers[0].Op, u.headers[len(u.headers)-1].Op
+		u.Chain, u.First, u.Last = chain.Number, u.steps[0].Op, u.steps[len(u.steps)-1].Op
 		uploads, next, contents = append(uploads, u), new(upload), nil
 		storing.Go(func() error {
-			err := c.w.put(ctx, u.Name(), data)
+			err := t.put(ctx, u.Name(), data)
 			u.stored = err == nil
 			return err
 		})
@@ -219,14 +230,17 @@ func (c *Copier) extend(ctx context.Context, pulse *admin.Pulse) error {
 		for i := range entries {
 			e := &entries[i]
 			if e.Op != chain.Head+1 || e.Parent != chain.HeadSum && !chain.Empty() {
-				return errOtherLog
+				return errChainEnds
 			}
 			if date, dated := pulse.Leads.Date(&e.Header); dated && date.After(next.Latest) {
 				next.Latest = date
 			}
-			chain.Head, chain.HeadSum, next.headers, contents = e.Op, e.Sum, append(next.headers, e.Header), append(contents, e.Bytes...)
-			if len(contents) >= c.w.pieceBytes {
+			chain.Head, chain.HeadSum, next.steps, contents = e.Op, e.Sum, append(next.steps, catalog.StepOf(e)), append(contents, e.Bytes...)
+			if len(contents) >= size {
 				send()
+			}
+			if len(contents) == 0 && time.Since(began) > roundSpan {
+				return errRoundIsOver
 			}
 		}
 		if time.Since(began) > roundSpan {
@@ -240,7 +254,11 @@ func (c *Copier) extend(ctx context.Context, pulse *admin.Pulse) error {
 	send()
 	err = cmp.Or(storing.Wait(), err)
 	for ; len(uploads) > 0 && uploads[0].stored; uploads = uploads[1:] {
-		c.w.change(func(all *catalog.Catalog) { all.Extend(c.group, pulse.Leads, uploads[0].headers) })
+		t.change(func(all *catalog.Catalog) { all.Extend(c.group, pulse.Leads, uploads[0].steps) })
+	}
+	t.look(func(all *catalog.Catalog) { chain = *all.Newest(c.group) })
+	if err == nil && chain.Head == vsr.Op(pulse.Op) && pulse.Date.Sub(chain.Through) >= 2*markAfter {
+		t.change(func(all *catalog.Catalog) { all.Newest(c.group).Quiet = pulse.Date })
 	}
 	return err
 }
@@ -249,33 +267,33 @@ func (c *Copier) extend(ctx context.Context, pulse *admin.Pulse) error {
 // The task may run beside later rounds, and must end before DueBase is called again.
 func (c *Copier) DueBase(ctx context.Context) func() error {
 	state, err := c.tap.State(ctx)
-	var chain int
-	var due bool
-	c.w.look(func(all *catalog.Catalog) {
-		newest := all.Newest(c.group)
-		chain, due = newest.Number, err == nil && newest.WantsBase(state.Checkpoint, c.w.keep)
-	})
-	if !due {
+	chain := c.w.Catalog().Newest(c.group)
+	if err != nil || chain == nil || !chain.WantsBase(state.Checkpoint, c.w.settings.Keep) {
 		return nil
 	}
 	tap := c.source.Tap()
 	return func() error {
 		defer tap.Close()
-		return c.w.copyBase(ctx, chain, tap)
+		return c.w.copyBase(ctx, chain.Number, tap)
 	}
 }
 
 func (w *Writer) copyBase(ctx context.Context, chain int, tap Tap) error {
+	t, err := w.open(ctx)
+	if err != nil {
+		return err
+	}
 	storing, running := errgroup.WithContext(ctx)
-	storing.SetLimit(inFlight / 2) // the log comes first
+	size, atOnce := w.pace.batch()
+	storing.SetLimit(max(1, atOnce/2)) // the log comes first
 	base := catalog.Base{ID: rand.Uint32()}
 	var contents []byte
 	state, err := tap.Checkpoint(running, func(chunk vsr.Chunk) error {
 		base.Op, base.Size, contents = chunk.Op, chunk.Size, append(contents, chunk.Data...)
-		if len(contents) >= w.pieceBytes || chunk.Offset+int64(len(chunk.Data)) >= chunk.Size {
+		if len(contents) >= size || chunk.Offset+int64(len(chunk.Data)) >= chunk.Size {
 			name, data := catalog.PartName(chain, base, base.Parts), contents
 			base.Parts, contents = base.Parts+1, nil
-			storing.Go(func() error { return w.put(running, name, data) })
+			storing.Go(func() error { return t.put(running, name, data) })
 		}
 		return running.Err()
 	})
@@ -286,10 +304,10 @@ func (w *Writer) copyBase(ctx context.Context, chain int, tap Tap) error {
 		}
 		return err
 	}
-	w.change(func(all *catalog.Catalog) {
+	t.change(func(all *catalog.Catalog) {
 		if ch := all.Chain(chain); ch != nil && ch == all.Newest(ch.Group) {
 			ch.AddBase(base, catalog.Sighting{Applied: state.Applied, Keep: state.Keep})
 		}
 	})
-	return w.save(ctx)
+	return t.save(ctx)
 }

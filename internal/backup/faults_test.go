@@ -1,154 +1,30 @@
-package backup
+package backup_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
-	"io"
-	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/backup/bucket"
+	"filippo.io/age"
+
+	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/catalog"
-	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/lab/slow"
-	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/wire"
-	"corvale.example/harrowgate/internal/replica/moving"
-	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 var seeds = flag.Int("seeds", 12, "how many random runs")
-
-var errFault = errors.New("an injected fault")
-
-// A memory is a store that fails when it is told to.
-type memory struct {
-	mu      sync.Mutex
-	objects map[string][]byte
-	// fails says whether the next call fails, and whether it takes effect all the same.
-	fails   func() (fails, done bool)
-	changed func()
-}
-
-func (m *memory) call(changes bool, do func()) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	var fails, done bool
-	if m.fails != nil {
-		fails, done = m.fails()
-	}
-	if !fails || done {
-		if do(); changes && m.changed != nil {
-			m.changed()
-		}
-	}
-	if fails {
-		return errFault
-	}
-	return nil
-}
-
-func (m *memory) String() string { return "memory" }
-
-func (m *memory) Put(_ context.Context, name string, data []byte) error {
-	return m.call(true, func() { m.objects[name] = data })
-}
-
-func (m *memory) Delete(_ context.Context, name string) error {
-	return m.call(true, func() { delete(m.objects, name) })
-}
-
-func (m *memory) Get(_ context.Context, name string) (data []byte, err error) {
-	if err = m.call(false, func() { data = m.objects[name] }); err == nil && data == nil {
-		err = bucket.ErrMissing
-	}
-	return data, err
-}
-
-func (m *memory) List(_ context.Context, prefix, after string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		var names []string
-		if err := m.call(false, func() { names = slices.Sorted(maps.Keys(m.objects)) }); err != nil {
-			yield("", err)
-			return
-		}
-		for _, name := range names {
-			if strings.HasPrefix(name, prefix) && name > after && !yield(name, nil) {
-				return
-			}
-		}
-	}
-}
-
-// A group stands for the replicas of one. Its state after an op is just that op's number.
-type group struct {
-	w          *world
-	history    [16]byte
-	log        []vsr.Entry // by op, from 0
-	needs      []vsr.Op    // the oldest entry that the state after each op retains
-	checkpoint vsr.Op
-	report     admin.Backup
-}
-
-func stateAt(op vsr.Op) []byte { return bytes.Repeat(fmt.Append(nil, op), 200) }
-
-func (g *group) head() vsr.Op { return vsr.Op(len(g.log) - 1) }
-
-func (g *group) write(needs vsr.Op) {
-	g.w.now = g.w.now.Add(time.Duration(g.w.rng.IntN(3)) * time.Second)
-	last := g.log[g.head()]
-	h := vsr.Header{Parent: last.Sum, Op: last.Op + 1, Last: last.Last + 1, Numbers: 1, Kind: vsr.KindBatch, Format: uint8(wire.Format5), Clock: uint64(g.w.now.UnixMilli())}
-	g.log = append(g.log, vsr.Seal(h, append(make([]byte, vsr.HeaderSize), g.history[:]...)))
-	g.needs = append(g.needs, max(needs, g.needs[last.Op]))
-	g.w.histories[g.history] = g
-}
-
-func (g *group) Pulse(_ context.Context, q admin.PulseQuery) (admin.Pulse, [16]byte, error) {
-	if g.report = *q.Report; q.Mark {
-		g.write(0)
-	}
-	return admin.Pulse{Date: g.w.now, Op: uint64(g.head()), Commit: g.log[g.head()].Last}, g.history, nil
-}
-
-func (g *group) Tap() Tap { return g }
-func (g *group) Close()   {}
-
-func (g *group) State(context.Context) (moving.State, error) {
-	return moving.State{Applied: g.head(), Keep: g.needs[g.head()], Checkpoint: g.checkpoint}, nil
-}
-
-func (g *group) Entries(_ context.Context, from, through vsr.Op, take func([]vsr.Entry) error) error {
-	if from > through {
-		return nil
-	} else if from < min(g.needs[g.head()], g.checkpoint+1) {
-		return moving.ErrLeftBehind
-	}
-	return take(g.log[from : through+1])
-}
-
-func (g *group) Checkpoint(ctx context.Context, take func(vsr.Chunk) error) (moving.State, error) {
-	disk, _, err := store.Open(vfs.NewMem(1), store.Identity{Cluster: g.history}, store.Options{SegmentSize: 8 << 10})
-	if err == nil {
-		err = disk.StartAt(g.log[g.checkpoint].Header, bytes.NewReader(stateAt(g.checkpoint)))
-	}
-	for chunk := (vsr.Chunk{Size: 1}); err == nil && chunk.Offset+int64(len(chunk.Data)) < chunk.Size; {
-		if chunk, err = disk.CheckpointChunk(0, chunk.Offset+int64(len(chunk.Data)), 200); err == nil {
-			err = take(chunk)
-		}
-	}
-	state, _ := g.State(ctx)
-	return state, err
-}
 
 const keep = 40 * time.Second
 
@@ -158,32 +34,42 @@ type world struct {
 	rng       *rand.Rand
 	now       time.Time
 	groups    []*group
-	histories map[[16]byte]*group
+	histories map[[16]byte]*history
+	splits    *wire.Map
+	born      map[int]time.Time // the time of each split, by its child
 	store     *memory
-	writer    *Writer
-	copiers   []*Copier
-	had       catalog.Spans // every time that the store has offered
+	writer    *backup.Writer
+	copiers   []*backup.Copier
+	had       catalog.Spans      // every time that the store has offered
+	standbys  []*salvage.Rebuild // by group
+	restored  map[string]bool
+	damaged   bool // the test has spoilt an object
 }
 
 func newWorld(t *testing.T, seed int) *world {
-	w := &world{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), now: time.UnixMilli(1 << 40).UTC(), histories: map[[16]byte]*group{}}
+	w := &world{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), now: time.Unix(1<<30, 0).UTC(), histories: map[[16]byte]*history{}, born: map[int]time.Time{}, restored: map[string]bool{}}
 	w.store = &memory{objects: map[string][]byte{}, changed: func() {
-		if err := w.check(); err != nil && !t.Failed() {
+		if err := w.check(); err != nil && !t.Failed() && !w.damaged {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}}
-	for index := range 2 {
-		w.groups = append(w.groups, &group{w: w, history: [16]byte{1, byte(index)}, log: make([]vsr.Entry, 1), needs: []vsr.Op{1}})
+	for range 2 {
+		g := &group{w: w, history: &history{log: make([]vsr.Entry, 1), needs: []vsr.Op{1}}}
+		g.history, w.groups = g.branch(0), append(w.groups, g)
 	}
 	return w
 }
 
-func (w *world) archive() *Archive { return &Archive{Store: &memory{objects: w.store.objects}} }
+func (w *world) archive() *backup.Archive {
+	return &backup.Archive{Store: &memory{objects: maps.Clone(w.store.objects)}}
+}
 
 func (w *world) check() error {
 	ctx, a := context.Background(), w.archive()
 	all, err := a.Catalog(ctx)
-	if err != nil {
+	if errors.Is(err, backup.ErrNoBackup) && len(w.had) == 0 {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	for i := range all.Chains {
@@ -192,11 +78,11 @@ func (w *world) check() error {
 		}
 	}
 	for group := range all.Groups {
-		if _, err := a.Facts(ctx, all, group); err != nil {
-			return err
+		if facts, err := a.Facts(ctx, all, group); err != nil || len(facts.Revoked) < w.groups[group].revokedCopied {
+			return errors.Join(err, fmt.Errorf("group %d has %d revocations", group, len(facts.Revoked)))
 		}
 	}
-	times, recent := all.Times(catalog.Undamaged), catalog.Spans{{Through: w.now}}
+	times, recent := all.Times(), catalog.Spans{{Through: w.now}}
 	for _, span := range times {
 		w.had = w.had.With(span)
 	}
@@ -210,7 +96,7 @@ func (w *world) check() error {
 	return nil
 }
 
-func (w *world) checkChain(a *Archive, chain *catalog.Chain) error {
+func (w *world) checkChain(a *backup.Archive, chain *catalog.Chain) error {
 	truth, next := w.histories[chain.History], chain.First
 	for entries, err := range a.Entries(context.Background(), chain, chain.First) {
 		if err != nil {
@@ -229,9 +115,7 @@ func (w *world) checkChain(a *Archive, chain *catalog.Chain) error {
 		if !b.From.IsZero() && (b.Ready > chain.Head || b.From.UnixMilli() < int64(truth.log[b.Ready].Clock)) {
 			return fmt.Errorf("%+v is offered too soon", b)
 		}
-		var state []byte
-		_, err := a.Checkpoint(context.Background(), chain, b, func(r io.Reader) (err error) { state, err = io.ReadAll(r); return err })
-		if b.Op > 0 && (err != nil || !bytes.Equal(state, stateAt(b.Op))) {
+		if at, err := a.Checkpoint(context.Background(), chain, b, nil); b.Op > 0 && (err != nil || at != truth.log[b.Op].Header) {
 			return errors.Join(fmt.Errorf("the checkpoint of %+v is wrong", b), err)
 		}
 	}
@@ -241,13 +125,8 @@ func (w *world) checkChain(a *Archive, chain *catalog.Chain) error {
 // work has a group write, release and checkpoint. A rough one may release what has not been copied, or go back in time.
 func (w *world) work(index int, rough bool) {
 	g := w.groups[index]
-	if back := g.head() / 2; rough && w.rng.IntN(25) == 0 {
-		next := *g
-		next.history[15]++
-		next.log, next.needs, next.checkpoint = slices.Clone(g.log[:back+1]), slices.Clone(g.needs[:back+1]), back
-		w.histories[g.history] = new(*g)
-		*g = next
-		g.write(0)
+	if rough {
+		w.reshape(index)
 	}
 	needs := g.head() - min(g.head(), 8)
 	if rough && w.rng.IntN(8) == 0 {
@@ -261,47 +140,82 @@ func (w *world) work(index int, rough bool) {
 	}
 }
 
+// reshape may salvage, split or resize a group, or revoke a credential.
+func (w *world) reshape(index int) {
+	switch g, choice := w.groups[index], w.rng.IntN(25); {
+	case choice < 2 && g.head() > 0:
+		back := max(1, g.head()/2)
+		for _, split := w.splits.LastSplit(index); back < g.head() && g.log[back].Last <= split; {
+			back++
+		}
+		g.salvage(back)
+	case choice < 4 && len(w.groups) < 5:
+		w.split(index)
+	case choice < 5:
+		g.lineup++
+	case choice < 15:
+		g.revoked++
+	}
+}
+
+func (w *world) split(index int) {
+	g := w.groups[index]
+	g.write(0)
+	w.now = w.now.Add(time.Second) // or a millisecond that has been offered would come to need the child
+	g.write(0)
+	child := &group{w: w, history: g.branch(g.head()), checkpoint: g.checkpoint, lineup: g.lineup + 1}
+	w.splits = cmp.Or(w.splits, &wire.Map{Roots: 2}).With(wire.GroupSplit{Parent: index, At: g.log[g.head()].Last, ID: child.id})
+	w.born[len(w.groups)], w.groups = w.now, append(w.groups, child)
+}
+
 // round starts the process if it is dead, and reports whether all went well.
 func (w *world) round() (ok bool) {
 	ctx := context.Background()
 	if w.writer == nil {
-		writer, err := NewWriter(ctx, w.store, Settings{Cluster: "c", Roots: len(w.groups), Keep: keep})
-		if err != nil {
-			return false
-		}
-		w.writer, writer.pieceBytes, w.copiers = writer, 250, nil
-		for index, g := range w.groups {
-			w.copiers = append(w.copiers, writer.Copier(index, g, true))
-		}
+		w.writer, _ = backup.NewWriter(w.store, backup.Settings{Cluster: "c", Roots: 2, Keep: keep})
+		w.writer.SetPieceBytes(250)
+		w.copiers = nil
 	}
-	ok = true
+	for index := len(w.copiers); index < len(w.writer.Catalog().Groups); index++ {
+		w.copiers = append(w.copiers, w.writer.Copier(index, w.groups[index], true))
+	}
+	ok = len(w.copiers) == len(w.groups)
 	for index, c := range w.copiers {
+		if w.groups[index].down {
+			continue
+		}
 		caughtUp, err := c.Round(ctx)
 		head := w.groups[index].log[w.groups[index].head()]
 		if err == nil {
 			if task := c.DueBase(ctx); task != nil {
-				for g := w.groups[index]; w.store.fails != nil && g.head() < head.Op+3; {
+				for g := w.groups[index]; w.store.fate != nil && g.head() < head.Op+3; {
 					g.write(g.head() - min(g.head(), 4))
 				}
 				err = task()
 			}
 		}
-		if ok = ok && caughtUp && err == nil; err != nil && !errors.Is(err, errFault) {
+		if ok = ok && caughtUp && err == nil; err != nil && w.store.fate == nil {
 			w.t.Error(err)
 		}
 		if caughtUp {
+			w.groups[index].revokedCopied = w.groups[index].revoked
 			all, _ := w.archive().Catalog(ctx)
 			if plan, ok := all.Plan(index, time.Time{}); !ok || plan.Chain.HeadSum != head.Sum {
 				w.t.Errorf("group %d is said to be copied, and its plan is %+v", index, plan.Chain)
 			}
 		}
 	}
-	return w.writer.Tidy(ctx, w.now) == nil && ok
+	return errors.Join(w.writer.ReadReport(ctx), w.writer.FindMissing(ctx), w.writer.Tidy(ctx, w.now)) == nil && ok
 }
 
 // finish ends the faults, and requires a whole backup with no garbage, whose gaps the primaries know of.
 func (w *world) finish() {
-	w.store.fails = nil
+	w.store.fate = nil
+	w.store.comeBack()
+	w.store.deliver(func() bool { return true })
+	for _, g := range w.groups {
+		g.down = false
+	}
 	settle := func() {
 		w.round()
 		if w.round(); !w.round() {
@@ -309,8 +223,16 @@ func (w *world) finish() {
 		}
 	}
 	settle()
+	if err := w.restoreAll(); err != nil {
+		w.t.Error(err)
+	}
+	w.follow(0)
+	heads := w.follow(0)
 	for index, g := range w.groups {
-		if times := w.writer.Catalog().GroupTimes(index, catalog.Undamaged); len(times) > 1 && !g.report.GapTo.After(times[len(times)-2].Through) {
+		if heads[index] != g.log[g.head()].Header || !w.standbys[index].Ready() {
+			w.t.Errorf("the standby of group %d stays at entry %d of %d", index, heads[index].Op, g.head())
+		}
+		if times := w.writer.Catalog().GroupTimes(index); len(times) > 1 && !g.report.GapTo.After(times[len(times)-2].Through) {
 			w.t.Errorf("group %d has %v, and has been told %+v", index, times, g.report)
 		}
 	}
@@ -332,16 +254,24 @@ func (w *world) finish() {
 
 func TestACrashOrAnErrorAtAnyCallLosesNothing(t *testing.T) {
 	slow.Skip(t)
-	for _, mode := range []struct{ crashes, done bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+	for _, mode := range []struct {
+		crashes bool
+		fate    fate
+	}{{false, refused}, {false, unanswered}, {true, refused}, {true, unanswered}, {false, delayed}, {false, vanished}} {
 		t.Run(fmt.Sprintf("%+v", mode), func(t *testing.T) {
 			t.Parallel()
 			for at, calls := 1, 1; at <= calls && !t.Failed(); at++ {
 				w := newWorld(t, 1)
 				var dead bool
-				calls, w.store.fails = 0, func() (bool, bool) {
+				calls, w.store.fate = 0, func() fate {
 					calls++
 					dead = dead || calls == at && mode.crashes
-					return dead || calls == at, calls == at && mode.done
+					if calls == at {
+						return mode.fate
+					} else if dead {
+						return refused
+					}
+					return answered
 				}
 				for range 5 {
 					w.work(0, false)
@@ -349,6 +279,7 @@ func TestACrashOrAnErrorAtAnyCallLosesNothing(t *testing.T) {
 					if w.round(); dead {
 						w.writer, dead = nil, false
 					}
+					w.store.comeBack()
 				}
 				w.finish()
 			}
@@ -356,24 +287,81 @@ func TestACrashOrAnErrorAtAnyCallLosesNothing(t *testing.T) {
 	}
 }
 
-func TestRandomFaultsGapsAndSalvages(t *testing.T) {
+func TestEveryTimeThatIsOfferedCanBeRestoredWhateverTheStoreDoes(t *testing.T) {
 	t.Parallel()
-	gaps := 0
+	var gaps, orphans int
 	for seed := 0; seed < *seeds && !t.Failed(); seed++ {
 		w, faults := newWorld(t, seed), rand.New(rand.NewPCG(uint64(seed), 1))
-		w.store.fails = func() (bool, bool) { return faults.IntN(4+seed%20) == 0, faults.IntN(2) == 0 }
-		for range 30 {
-			w.work(w.rng.IntN(2), true)
-			if w.round(); w.rng.IntN(5) == 0 {
+		w.store.fate = func() fate {
+			if faults.IntN(4+seed%12*5) > 0 {
+				return answered
+			}
+			return []fate{refused, unanswered, delayed, delayed, vanished}[faults.IntN(5)]
+		}
+		for range 40 {
+			w.work(w.rng.IntN(len(w.groups)), true)
+			for _, g := range w.groups[2:] { // a split's child may go uncopied for long
+				g.down = seed%2 == 0 && (g.down || g.report.To == "") && w.rng.IntN(20) > 0
+			}
+			if w.round(); w.rng.IntN(8) == 0 {
 				w.writer = nil
 			}
+			w.store.comeBack()
+			w.store.deliver(func() bool { return faults.IntN(4) == 0 })
+			w.follow(10)
+			if err := w.restoreAll(); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
+		if slices.ContainsFunc(w.groups, func(g *group) bool { return g.down }) {
+			orphans++
 		}
 		if w.finish(); len(w.had) > 1 {
 			gaps++
 		}
+		if t.Failed() {
+			t.Fatal("that was seed", seed)
+		}
 	}
-	if gaps == 0 {
-		t.Error("no run had a gap")
+	if gaps == 0 || orphans == 0 {
+		t.Errorf("%d runs had a gap, and %d an uncopied group", gaps, orphans)
+	}
+}
+
+func TestABackupOffersLaterTimesAgainOnceItsDamageIsFound(t *testing.T) {
+	for victim, victims := 0, 1; victim < 2*victims; victim++ {
+		w := newWorld(t, 1)
+		for range 4 {
+			for _, g := range w.groups {
+				g.write(2) // so that every later time needs nearly all of the log
+				g.write(2)
+				g.checkpoint = g.head()
+			}
+			w.round()
+		}
+		names := slices.DeleteFunc(slices.Sorted(maps.Keys(w.store.objects)), func(name string) bool { return !strings.Contains(name, "/") })
+		name := names[victim/2]
+		if victims, w.damaged = len(names), true; victim%2 == 0 {
+			delete(w.store.objects, name) // which the writer finds by itself
+		} else {
+			w.store.objects[name] = []byte("rot")
+			a := &backup.Archive{Store: w.store}
+			if v, err := a.Verify(t.Context()); errors.Join(err, a.Report(t.Context(), v)) != nil {
+				t.Fatal(err)
+			}
+		}
+		found := w.now
+		for range 5 {
+			w.now = w.now.Add(time.Second)
+			w.round()
+		}
+		v, err := w.archive().Verify(t.Context())
+		if offered := w.writer.Catalog().Times(); err != nil || len(v.Times) == 0 || !v.Times[len(v.Times)-1].Through.After(found) || len(offered.Without(v.Times)) > 0 {
+			t.Fatalf("after the loss of %s at %v, it offers %v and can restore %v: %v", name, found, offered, v.Times, err)
+		}
+		if err := w.restoreAll(); err != nil {
+			t.Fatalf("after the loss of %s: %v", name, err)
+		}
 	}
 }
 
@@ -397,12 +385,12 @@ func TestVerifyNamesEachLostObjectAndOffersOnlyWhatRemains(t *testing.T) {
 		w.round()
 	}
 	all := w.writer.Catalog()
-	if v, err := w.archive().Verify(ctx); err != nil || len(v.Faults) > 0 || v.Times.String() != all.Times(catalog.Undamaged).String() {
+	if v, err := w.archive().Verify(ctx); err != nil || len(v.Faults) > 0 || v.Times.String() != all.Times().String() {
 		t.Fatalf("a whole backup gives %+v, %v", v, err)
 	}
 	for name, data := range w.store.objects {
 		for _, spoilt := range [][]byte{nil, data[:len(data)-1]} {
-			a := &Archive{Store: &memory{objects: maps.Clone(w.store.objects)}}
+			a := &backup.Archive{Store: &memory{objects: maps.Clone(w.store.objects)}}
 			if a.Store.(*memory).objects[name] = spoilt; spoilt == nil {
 				_ = a.Store.Delete(ctx, name)
 			}
@@ -428,19 +416,20 @@ func TestVerifyNamesEachLostObjectAndOffersOnlyWhatRemains(t *testing.T) {
 func TestAStoreHasOneWriterAndOneCluster(t *testing.T) {
 	w, ctx := newWorld(t, 1), t.Context()
 	w.round()
-	for _, s := range []Settings{{Cluster: "other"}, {Cluster: "c", Recipients: []string{"age1"}}} {
-		if _, err := NewWriter(ctx, w.store, s); err == nil {
+	key, _ := age.GenerateX25519Identity()
+	for _, s := range []backup.Settings{{Cluster: "other"}, {Cluster: "c", Recipients: []string{key.Recipient().String()}}} {
+		if other, err := backup.NewWriter(w.store, s); err != nil || other.Tidy(ctx, w.now) == nil {
 			t.Errorf("%+v may write to it", s)
 		}
 	}
 	old := w.writer
 	w.writer = nil
 	w.round()
-	if err := old.Tidy(ctx, w.now); !errors.Is(err, ErrTakenOver) {
+	if err := old.Tidy(ctx, w.now); !errors.Is(err, backup.ErrTakenOver) {
 		t.Errorf("the older writer gets %v", err)
 	}
 	delete(w.store.objects, catalog.Name)
-	if _, err := NewWriter(ctx, w.store, Settings{Cluster: "c"}); err == nil || w.writer.Tidy(ctx, w.now) == nil {
+	if other, _ := backup.NewWriter(w.store, backup.Settings{Cluster: "c"}); other.Tidy(ctx, w.now) == nil || w.writer.Tidy(ctx, w.now) == nil {
 		t.Error("a writer goes on without the catalog")
 	}
 	w.store.objects[catalog.Name] = w.store.objects[catalog.SpareName]
@@ -448,11 +437,11 @@ func TestAStoreHasOneWriterAndOneCluster(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add(Facts{Revoked: make([]wire.Revocation, 2)}.bytes())
+	f.Add(backup.FactsBytes(backup.Facts{Revoked: make([]wire.Revocation, 2)}))
 	f.Add([]byte(catalog.Piece{First: 1, Last: 2}.Name()))
 	f.Add([]byte(`{"version":1,"groups":[{},{}],"map":{"Roots":1,"Splits":[{}]},"next_chain":1,"chains":[{"first":1,"bases":[{"needs":1}]}]}`))
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		_, _ = parseFacts(data)
+		_, _ = backup.ParseFacts(data)
 		new(catalog.Catalog).IsGarbage(string(data))
 		if all, err := catalog.Parse(data); err == nil {
 			_, _ = all.Plans(time.Time{})

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -135,18 +136,26 @@ func (a *Archive) findStretch(ctx context.Context, all *catalog.Catalog, group i
 		s.inherited = split.At
 	}
 	chains := all.Of(group)
-	for i, chain := range slices.Backward(chains) {
+	for i, chain := range chains { // the oldest is best, as for a restore
 		if s.chain = chain; !chain.Restorable() || until.After(chain.Through) || until.IsZero() && i < len(chains)-1 || since.IsZero() && i > 0 {
 			continue
 		}
-		if s.from, err = a.Seek(ctx, chain, since); err != nil || s.from > chain.First || chain.First == 1 || since.IsZero() && s.inherited == 0 {
+		if i > 0 && len(chain.Undone.Within(catalog.Spans{{From: since, Through: cmp.Or(until, chain.Through)}})) > 0 {
+			continue
+		}
+		if later := chains[i+1:]; len(chain.Damage) > 0 && !since.IsZero() && slices.ContainsFunc(later, func(c *catalog.Chain) bool { return c.Covers(since, until) }) {
+			continue
+		}
+		// The backup's beginning is that of each chain. But where it has a split, it must have all that the child then wrote.
+		hasSplit := s.inherited != 0 && all.HasTimeBefore(group)
+		if s.from, err = a.Seek(ctx, chain, since); err != nil || s.from > chain.First || chain.First == 1 || since.IsZero() && !hasSplit {
 			return s, err
 		}
 		if early, err := a.beginsBefore(ctx, s, since); err != nil || early {
 			return s, err
 		}
 	}
-	return s, fmt.Errorf("the backup lacks some of that time; of group %d it has %v", group, all.GroupTimes(group, catalog.Undamaged))
+	return s, fmt.Errorf("the backup lacks some of that time; of group %d it has %v", group, all.GroupTimes(group))
 }
 
 // beginsBefore reports whether a chain's first entries show that the group wrote no record before them at a time or later.
@@ -176,12 +185,17 @@ func (a *Archive) replayStretch(ctx context.Context, s stretch, prefix string, s
 			return err
 		}
 	}
-	begun := false // once it has, no record is too old, since the date can fall
+	begun := since.IsZero() // once it has, no record is too old, since the date can fall
+	var undated bool        // records of format 1 have come, and no time since
 	for batch, err := range Records(state, a.Entries(ctx, s.chain, min(s.from, base.Op+1)), prefix) {
 		date, dated := s.chain.Leads.Date(&batch.Entry)
-		if err != nil || dated && !until.IsZero() && !date.Before(until) {
+		ended := dated && !until.IsZero() && !date.Before(until)
+		if err == nil && undated && dated && (ended || !begun && !date.Before(since)) {
+			return fmt.Errorf("the records from before %s have no times, since release 0.1.0 stored them; give a later --since, or none and a later --until", date.Format(catalog.TimeLayout))
+		} else if err != nil || ended {
 			return err
 		}
+		undated = !dated && (undated || len(batch.Records) > 0)
 		begun, batch.Group = begun || dated && !date.Before(since), s.chain.Group
 		if begun && len(batch.Records) > 0 && batch.Entry.Last > s.inherited {
 			if err := take(batch); err != nil {

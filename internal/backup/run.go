@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ const (
 	// roundPeriod is the time from one round's start to the next one's, for a backup that has caught up.
 	roundPeriod = time.Second
 	tidyPeriod  = time.Minute
+	// listPeriod is how often a following backup looks for missing objects.
+	listPeriod = time.Hour
 	// troublePeriod is how often a lasting failure is reported.
 	troublePeriod = time.Minute
 	// copyRate is the bytes a second that a tap takes from a replica, unless the log was written faster than half of that.
@@ -46,9 +49,14 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 	if err := j.heedStatement(ctx); err != nil {
 		return nil, err
 	}
-	w, err := NewWriter(ctx, j.Store, Settings{j.Cluster.ID.String(), j.Cluster.GroupMap().Roots, j.Recipients, j.Keep})
+	w, err := NewWriter(j.Store, Settings{j.Cluster.ID.String(), j.Cluster.GroupMap().Roots, j.Recipients, j.Keep})
 	if err != nil {
 		return nil, err
+	}
+	if !j.Follow {
+		if err := j.insist(ctx, "checking the store", w.ReadReport, w.FindMissing); err != nil {
+			return w, err
+		}
 	}
 	tasks, running := errgroup.WithContext(ctx)
 	var mu sync.Mutex
@@ -62,13 +70,44 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 			tasks.Go(func() error { return j.copyGroup(running, copier, startGroups) })
 		}
 	}
+	tidy := func(ctx context.Context) error { return w.Tidy(ctx, time.Now()) }
 	if startGroups(); j.Follow {
-		tasks.Go(func() error { return j.attend(running, w) })
+		tasks.Go(func() error { return j.repeat(running, "looking for a statement", 2*roundPeriod, j.heedStatement) })
+		tasks.Go(func() error {
+			return j.repeat(running, "deleting old objects", min(tidyPeriod, max(cmp.Or(j.Keep, tidyPeriod), roundPeriod)), tidy)
+		})
+		tasks.Go(func() error { return j.repeat(running, "reading what verify has found", 2*roundPeriod, w.ReadReport) })
+		tasks.Go(func() error { return j.repeat(running, "looking for missing objects", listPeriod, w.FindMissing) })
 	}
 	if err := tasks.Wait(); err != nil {
 		return w, err
 	}
-	return w, w.Tidy(ctx, time.Now())
+	return w, j.insist(ctx, "deleting old objects", tidy)
+}
+
+// insist tries each step of a task until it succeeds, or the job is to end.
+func (j Job) insist(ctx context.Context, task string, steps ...func(context.Context) error) error {
+	for tries := j.troubleOf(task); len(steps) > 0; {
+		err := steps[0](ctx)
+		if fatal := tries.note(ctx, err); fatal != nil {
+			return fatal
+		} else if err == nil {
+			steps = steps[1:]
+		} else if err := pause(ctx, roundPeriod); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repeat insists on a task now, and again after each period.
+func (j Job) repeat(ctx context.Context, task string, period time.Duration, do func(context.Context) error) (err error) {
+	for err == nil {
+		if err = j.insist(ctx, task, do); err == nil {
+			err = pause(ctx, period)
+		}
+	}
+	return err
 }
 
 func pause(ctx context.Context, d time.Duration) error { return moving.SystemClock{}.Sleep(ctx, d) }
@@ -79,7 +118,7 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 	rounds, bases := j.troubleOf(fmt.Sprint("copying group ", c.group)), j.troubleOf(fmt.Sprint("copying a checkpoint of group ", c.group))
 	var basing chan error
 	var gap time.Time
-	var ending bool // it has caught up, and goes on only until a restore can use its checkpoint
+	var ending bool // it has caught up, and goes on only until a restore can use its checkpoint, and the groups have a time in common
 	for {
 		began := time.Now()
 		caughtUp, err := c.Round(ctx)
@@ -88,7 +127,7 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 		}
 		if afterRound(); !gap.Equal(c.report.GapFrom) {
 			gap = c.report.GapFrom
-			j.Tell(fmt.Sprintf("the copy of group %d has a GAP after %s, since the group deleted entries before they were copied, or went back in time", c.group, gap.Format(catalog.TimeLayout)))
+			j.Tell(fmt.Sprintf("the copy of group %d has a GAP after %s, since the group deleted entries before they were copied, it went back in time, or the copy is damaged", c.group, gap.Format(catalog.TimeLayout)))
 		}
 		if basing == nil && err == nil && (!ending || !caughtUp) {
 			if task := c.DueBase(ctx); task != nil {
@@ -97,7 +136,9 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 			}
 		}
 		last := caughtUp && !j.Follow
-		if ending = ending || last; last && basing == nil && !c.baseWaits {
+		ending = ending || last
+		done := last && basing == nil && !c.baseWaits
+		if done && c.w.Catalog().Overlap() {
 			return nil
 		}
 		if len(basing) > 0 || basing != nil && last {
@@ -109,28 +150,12 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 		switch {
 		case err != nil || caughtUp && j.Follow:
 			_ = pause(ctx, roundPeriod-time.Since(began))
+		case done:
+			_ = pause(ctx, roundPeriod/4)
 		default:
 			_ = pause(ctx, roundPeriod/10)
 		}
 	}
-}
-
-// attend does a following job's occasional work.
-func (j Job) attend(ctx context.Context, w *Writer) error {
-	tidying, period := j.troubleOf("deleting old objects"), tidyPeriod
-	if j.Keep > 0 {
-		period = min(period, j.Keep)
-	}
-	for tidied := time.Now(); pause(ctx, 2*roundPeriod) == nil; {
-		err := j.heedStatement(ctx)
-		if err == nil && time.Since(tidied) >= period {
-			err, tidied = tidying.note(ctx, w.Tidy(ctx, time.Now())), time.Now()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
 }
 
 // heedStatement shows the replicas any statement in the store that replaces their cluster.
@@ -179,10 +204,13 @@ func (t *trouble) note(ctx context.Context, err error) error {
 		t.since, t.told = time.Time{}, time.Time{}
 		return nil
 	}
+	if errors.Is(err, ErrReplaced) {
+		return err
+	}
 	if t.since.IsZero() {
 		t.since = time.Now()
 	}
-	if errors.Is(err, ErrTakenOver) || errors.Is(err, admin.ErrForbidden) || errors.Is(err, admin.ErrNoDirectory) || !t.Follow && time.Since(t.since) >= t.Timeout {
+	if needsOperator(err) || !t.Follow && time.Since(t.since) >= t.Timeout {
 		return fmt.Errorf("%s: %w", t.task, err)
 	}
 	if time.Since(t.told) >= troublePeriod {
@@ -190,6 +218,12 @@ func (t *trouble) note(ctx context.Context, err error) error {
 		t.Tell(fmt.Sprintf("still trying: %s: %v", t.task, err))
 	}
 	return nil
+}
+
+// needsOperator reports whether no further try could succeed.
+func needsOperator(err error) bool {
+	_, misfit := errors.AsType[misfitError](err)
+	return misfit || errors.Is(err, ErrTakenOver) || errors.Is(err, bucket.ErrUnconditional) || errors.Is(err, admin.ErrForbidden) || errors.Is(err, admin.ErrNoDirectory)
 }
 
 // reach reads an operator's folder, which may have changed, and finds the replicas that serve now.

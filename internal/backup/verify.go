@@ -2,11 +2,12 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
-	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // A Verdict is what reading a whole backup has shown.
@@ -14,24 +15,19 @@ type Verdict struct {
 	Cluster string   `json:"cluster"`
 	Bytes   int64    `json:"bytes"`
 	Faults  []string `json:"faults"` // each names an object that is missing or damaged
-	// Unfinished says why there is nothing to restore yet, if that is so.
+	// Unfinished says why there is no time to restore, if damage is not the reason.
 	Unfinished string `json:"unfinished,omitempty"`
 	// Times are those that the whole cluster can be restored to, and Groups those of each group.
 	Times  catalog.Spans   `json:"times"`
 	Groups []catalog.Spans `json:"groups"`
+
+	found findings
 }
 
-// A fault is damage that concerns the entries or the base at an op of a chain.
+// A fault is damage, with the error that names its object.
 type fault struct {
-	chain int
-	op    vsr.Op
-	base  bool
-	err   error
-}
-
-type baseKey struct {
-	chain int
-	op    vsr.Op
+	catalog.Damage
+	err error
 }
 
 // Verify reads every object that the catalog lists. A writer may be at work meanwhile.
@@ -40,94 +36,96 @@ func (a *Archive) Verify(ctx context.Context) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	v, before := Verdict{Cluster: all.Cluster, Faults: []string{}}, a.BytesRead()
-	for group := range all.Groups {
+	v, before := Verdict{Cluster: all.Cluster, Faults: []string{}, Times: catalog.Spans{}}, a.BytesRead()
+	for group, g := range all.Groups {
 		if _, err := a.Facts(ctx, all, group); IsDamage(err) {
 			v.Faults = append(v.Faults, err.Error()+", and every restore needs its revocations")
+			v.found.Facts = append(v.found.Facts, catalog.FactsName(group, g.Facts))
 		} else if err != nil {
 			return v, err
 		}
 	}
-	if _, err := all.Plans(time.Time{}); err != nil {
-		v.Unfinished = err.Error()
-	}
 	var faults []fault
-	reached := map[baseKey]time.Time{}
 	for i := range all.Chains {
-		found, err := a.verifyChain(ctx, &all.Chains[i], reached)
+		found, err := a.verifyChain(ctx, all, &all.Chains[i])
 		if err != nil {
 			return v, err
 		}
 		faults = append(faults, found...)
 	}
-	if len(v.Faults) > 0 {
-		clear(reached)
+	spare, err := a.Store.Get(ctx, catalog.SpareName)
+	if err == nil {
+		_, err = bucket.Unseal(catalog.Name, spare)
 	}
-	if spare, err := a.Store.Get(ctx, catalog.SpareName); err == nil { // a backup has none in its first minute
-		if _, err := bucket.Unseal(catalog.Name, spare); err != nil {
-			v.Faults = append(v.Faults, (&DamageError{catalog.SpareName, err}).Error())
-		}
+	if errors.Is(err, bucket.ErrDamaged) { // it may be missing, as in a backup's first minute
+		v.Faults = append(v.Faults, (&DamageError{catalog.SpareName, err}).Error())
 	}
 	now, err := a.Catalog(ctx)
 	if err != nil {
 		return v, err
 	}
 	for _, f := range faults {
-		if chain := now.Chain(f.chain); chain != nil && (f.base && chain.HasBase(f.op) || !f.base && f.op >= chain.First) {
+		if now.Concerns(f.Damage) {
 			v.Faults = append(v.Faults, f.err.Error())
 		}
+		v.found.Damage = append(v.found.Damage, f.Damage)
 	}
-	reach := func(chain *catalog.Chain, b catalog.Base) time.Time { return reached[baseKey{chain.Number, b.Op}] }
-	for group := range all.Groups {
-		v.Groups = append(v.Groups, append(catalog.Spans{}, all.GroupTimes(group, reach)...))
-	}
-	v.Times, v.Bytes = append(catalog.Spans{}, all.Times(reach)...), a.BytesRead()-before
+	all.SetDamage(catalog.ByListing, nil)
+	all.SetDamage(catalog.ByReading, v.found.Damage)
+	v.found.Damage = slices.DeleteFunc(v.found.Damage, func(d catalog.Damage) bool { return !now.Concerns(d) })
+	v.conclude(all)
+	v.Bytes = a.BytesRead() - before
 	return v, nil
 }
 
-// verifyChain notes until when each base can restore.
-func (a *Archive) verifyChain(ctx context.Context, chain *catalog.Chain, reached map[baseKey]time.Time) (faults []fault, _ error) {
-	var sound []catalog.Base
+// conclude takes the times from a catalog that has the damage which was found.
+func (v *Verdict) conclude(all *catalog.Catalog) {
+	if len(v.found.Facts) > 0 {
+		v.Groups = slices.Repeat([]catalog.Spans{{}}, len(all.Groups))
+		return
+	}
+	for group := range all.Groups {
+		v.Groups = append(v.Groups, append(catalog.Spans{}, all.GroupTimes(group)...))
+	}
+	v.Times = append(v.Times, all.Times()...)
+	if _, err := all.Plans(time.Time{}); err != nil {
+		v.Unfinished = err.Error()
+	} else if len(v.Times) == 0 && len(v.Faults) == 0 {
+		v.Unfinished = `the groups' copies have no time in common, so only a restore without --until can use them; run "harrowgate backup" again`
+	}
+}
+
+// verifyChain also dates the chain anew, by its entries.
+func (a *Archive) verifyChain(ctx context.Context, all *catalog.Catalog, chain *catalog.Chain) (faults []fault, _ error) {
 	for _, b := range chain.Bases {
-		var err error
-		if b.Op > 0 {
-			_, err = a.Checkpoint(ctx, chain, b, nil)
+		if b.Op == 0 {
+			continue
 		}
-		if err == nil {
-			sound = append(sound, b)
-		} else if faults = append(faults, fault{chain.Number, b.Op, true, err}); !IsDamage(err) {
+		if _, err := a.Checkpoint(ctx, chain, b, nil); IsDamage(err) {
+			faults = append(faults, fault{catalog.Damage{Chain: chain.Number, Last: b.Op, Base: true, By: catalog.ByReading}, err})
+		} else if err != nil {
 			return nil, err
 		}
 	}
-	var first, last vsr.Op // of the entries since the last fault
-	var date time.Time
-	reach := func(until time.Time) {
-		for _, b := range sound {
-			if first != 0 && first <= b.Needs && b.Ready <= last {
-				reached[baseKey{chain.Number, b.Op}] = until
-			}
-		}
-	}
-	open := len(faults) // the faults from here on reach to the next entry that is read
+	next := catalog.Damage{Chain: chain.Number, First: chain.First, Last: chain.Head, By: catalog.ByReading}
+	open, reading := len(faults), all.Reread(chain) // the faults from open on reach to the next entry that is read
 	for entries, err := range a.Entries(ctx, chain, chain.First) {
 		if IsDamage(err) {
-			reach(date.Add(-time.Millisecond)) // the next entry may be of the same time
-			faults, first = append(faults, fault{chain.Number, chain.Head, false, err}), 0
+			faults = append(faults, fault{next, err})
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		if last = entries[len(entries)-1].Op; first == 0 {
-			for first = entries[0].Op; open < len(faults); open++ {
-				faults[open].op = first - 1
-			}
+		for ; open < len(faults); open++ {
+			faults[open].Last = entries[0].Op - 1
 		}
 		for i := range entries {
-			if at, dated := chain.Leads.Date(&entries[i].Header); dated {
-				date = at
-			}
+			reading.Add(catalog.StepOf(&entries[i]))
+		}
+		next.First = entries[len(entries)-1].Op + 1
+		if date := reading.Through(); !date.IsZero() {
+			next.Sound = date.Add(-time.Millisecond) // the next entry may be of the same time
 		}
 	}
-	reach(date)
 	return faults, nil
 }

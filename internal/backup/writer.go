@@ -5,6 +5,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -22,13 +23,6 @@ import (
 	"corvale.example/harrowgate/internal/backup/catalog"
 )
 
-const (
-	// pieceBytes is about the size of an object.
-	pieceBytes = 8 << 20
-	// inFlight bounds the objects that one task moves at once, and so its memory.
-	inFlight = 8
-)
-
 // ErrTakenOver ends a backup when another process has begun to write to its store.
 var ErrTakenOver = errors.New("another backup process has taken this store over")
 
@@ -40,37 +34,27 @@ type Settings struct {
 	Keep       time.Duration // 0 keeps everything
 }
 
-// A Writer owns a store's catalog. It is safe for concurrent use.
+// A misfitError says that a store holds a backup which a writer's Settings do not fit.
+type misfitError struct{ error }
+
+// A Writer adds to the backup in a store. It is safe for concurrent use.
 type Writer struct {
 	store      bucket.Store
-	keep       time.Duration
+	settings   Settings
+	id         string // as in Catalog.Writer
 	recipients []age.Recipient
-	pieceBytes int
+	pace       *pace
 	written    atomic.Int64
+	saved      atomic.Pointer[catalog.Catalog]
 
-	mu      sync.Mutex
-	current *catalog.Catalog // lists only objects that are stored
-	changes int
-
-	saving       sync.Mutex // take it before mu
-	saved        *catalog.Catalog
-	savedChanges int
+	opening sync.Mutex
+	term    *term
 }
 
-// NewWriter takes over the backup in a store, or begins one.
-func NewWriter(ctx context.Context, store bucket.Store, s Settings) (w *Writer, err error) {
-	w = &Writer{store: store, keep: s.Keep, pieceBytes: pieceBytes}
+// NewWriter returns one that takes over the backup in a store, or begins one, when it is first used.
+func NewWriter(store bucket.Store, s Settings) (w *Writer, err error) {
 	s.Recipients = slices.Sorted(slices.Values(s.Recipients))
-	switch w.current, err = readCatalog(ctx, store); {
-	case errors.Is(err, ErrNoBackup):
-		w.current = &catalog.Catalog{Version: catalog.Version, Cluster: s.Cluster, Recipients: s.Recipients, Groups: make([]catalog.Group, s.Roots)}
-	case err != nil:
-		return nil, err
-	case w.current.Cluster != s.Cluster:
-		return nil, fmt.Errorf("%v has a backup of cluster %s, and this is cluster %s; give each cluster a URL of its own, also one that was restored", store, w.current.Cluster, s.Cluster)
-	case !slices.Equal(w.current.Recipients, s.Recipients):
-		return nil, fmt.Errorf("the backup in %v is encrypted to %q, and that cannot change; give the same keys, or a new URL", store, w.current.Recipients)
-	}
+	w = &Writer{store: store, settings: s, id: rand.Text(), pace: newPace(pieceBytes)}
 	if len(s.Recipients) > 0 {
 		if w.recipients, err = age.ParseRecipients(strings.NewReader(strings.Join(s.Recipients, "\n"))); err == nil {
 			_, err = bucket.Seal("", nil, w.recipients...)
@@ -79,95 +63,77 @@ func NewWriter(ctx context.Context, store bucket.Store, s Settings) (w *Writer, 
 			return nil, errors.New(`the keys to encrypt to must be public keys of one kind, which begin with "age1"`)
 		}
 	}
-	w.current.Writer = rand.Text()
-	w.saved = w.current.Clone()
-	return w, w.putCatalog(ctx, catalog.Name, w.saved)
+	w.saved.Store(&catalog.Catalog{Version: catalog.Version, Cluster: s.Cluster, Recipients: s.Recipients, Groups: make([]catalog.Group, s.Roots)})
+	return w, nil
 }
 
-// Catalog returns the one that was last stored.
-func (w *Writer) Catalog() *catalog.Catalog {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.saved
-}
+// Catalog returns the one that it last stored, or an empty one.
+func (w *Writer) Catalog() *catalog.Catalog { return w.saved.Load() }
 
 // Written returns how many bytes it has stored.
 func (w *Writer) Written() int64 { return w.written.Load() }
 
-func (w *Writer) put(ctx context.Context, name string, contents []byte) error {
-	sealed, err := bucket.Seal(name, contents, w.recipients...)
-	if err == nil {
-		err = w.store.Put(ctx, name, sealed)
+// open returns the present term, or begins one if that has ended.
+// It begins by storing a catalog, after which no late request of an earlier term can replace that.
+func (w *Writer) open(ctx context.Context) (*term, error) {
+	w.opening.Lock()
+	defer w.opening.Unlock()
+	if old := w.term; old != nil {
+		if old.ended() == nil {
+			return old, nil
+		}
+		old.saving.Lock() // its last save may be under way
+		defer old.saving.Unlock()
 	}
-	if err != nil {
-		return fmt.Errorf("storing %s: %w", name, err)
+	last := w.Catalog()
+	found, stored, err := readCatalog(ctx, w.store)
+	switch {
+	case errors.Is(err, ErrNoBackup) && last.Serial == 0:
+		found = last.Clone()
+	case errors.Is(err, ErrNoBackup):
+		return nil, fmt.Errorf("%w any more; it goes on when the store is back, or begins anew if you restart it", err)
+	case err != nil:
+		return nil, err
+	case found.Cluster != last.Cluster:
+		return nil, misfitError{fmt.Errorf("%v has a backup of cluster %s, and this is cluster %s; give each cluster a URL of its own, also one that was restored", w.store, found.Cluster, last.Cluster)}
+	case !slices.Equal(found.Recipients, last.Recipients):
+		return nil, misfitError{fmt.Errorf("the backup in %v is encrypted to %q, and that cannot change; give the same keys, or a new URL", w.store, found.Recipients)}
+	case found.Supersedes(last):
+		return nil, ErrTakenOver
 	}
-	w.written.Add(int64(len(sealed)))
-	return nil
-}
-
-// putCatalog does not encrypt, since a writer has no secret key. The spare is sealed so that it can be renamed.
-func (w *Writer) putCatalog(ctx context.Context, name string, c *catalog.Catalog) error {
-	sealed, err := bucket.Seal(catalog.Name, c.Bytes())
-	if err == nil {
-		err = w.store.Put(ctx, name, sealed)
+	if err := passUsedNumbers(ctx, w.store, found); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return fmt.Errorf("storing %s: %w", name, err)
-	}
-	return nil
-}
-
-func (w *Writer) look(at func(*catalog.Catalog)) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	at(w.current)
-}
-
-func (w *Writer) change(do func(*catalog.Catalog)) {
-	w.look(func(c *catalog.Catalog) {
-		do(c)
-		w.changes++
-	})
-}
-
-// save stores every change so far. Callers that wait for each other share one request.
-func (w *Writer) save(ctx context.Context) error {
-	var wanted int
-	w.look(func(*catalog.Catalog) { wanted = w.changes })
-	w.saving.Lock()
-	defer w.saving.Unlock()
-	if w.savedChanges >= wanted {
-		return nil
-	}
-	var next *catalog.Catalog
-	w.look(func(c *catalog.Catalog) { next, wanted = c.Clone(), w.changes })
-	// A catalog that has gone is not written again: the objects that it listed may have gone with it.
-	if stored, err := readCatalog(ctx, w.store); err != nil {
-		return err
-	} else if stored.Writer != next.Writer {
-		return ErrTakenOver
-	}
-	if err := w.putCatalog(ctx, catalog.Name, next); err != nil {
-		return err
-	}
-	w.look(func(*catalog.Catalog) { w.saved, w.savedChanges = next, wanted })
-	return nil
+	found.Origin, found.Writer, found.Serial = cmp.Or(found.Origin, w.id), w.id, max(found.Serial, last.Serial)
+	w.term = &term{w: w, current: found, changes: 1, stored: stored}
+	return w.term, w.term.save(ctx)
 }
 
 // Tidy deletes what is no longer to be kept, and what crashes have left behind.
 func (w *Writer) Tidy(ctx context.Context, now time.Time) error {
-	w.change(func(c *catalog.Catalog) { c.Prune(w.keep, now) })
-	if err := w.save(ctx); err != nil {
+	t, err := w.open(ctx)
+	if err != nil {
+		return err
+	}
+	// The save that follows shows that this is not the spare of a later writer.
+	spare, err := w.store.Get(ctx, catalog.SpareName)
+	if err != nil && !errors.Is(err, bucket.ErrMissing) {
+		return fmt.Errorf("reading %s: %w", catalog.SpareName, err)
+	}
+	t.change(func(c *catalog.Catalog) { c.Prune(w.settings.Keep, now) })
+	if err := t.save(ctx); err != nil {
 		return err
 	}
 	saved := w.Catalog()
-	if err := w.putCatalog(ctx, catalog.SpareName, saved); err != nil {
-		return err
+	sealed, err := sealCatalog(saved) // under the catalog's name, so that it can be renamed
+	if err == nil {
+		err = w.store.Swap(ctx, catalog.SpareName, spare, sealed)
+	}
+	if err != nil {
+		return t.end(catalog.SpareName, err)
 	}
 	deleting, ctx := errgroup.WithContext(ctx)
 	deleting.SetLimit(inFlight)
-	var err error
 	for _, prefix := range []string{catalog.FactsPrefix, catalog.StatePrefix, catalog.LogPrefix} {
 		for after, more := "", true; more && err == nil; {
 			after, more, err = w.findGarbage(ctx, saved, prefix, after, func(name string) {

@@ -33,3 +33,14 @@ func (n *Node) confirmBarriers() {
 		_ = n.peek(u.from, &u.batch, u.division, answer) // it takes the room that it has just left
 	}
 }
+
+// AskIfLeading is a barrier for an operator's question. Its result reports whether the node is known to have led since this call.
+func (n *Node) AskIfLeading() (confirmed func() bool) {
+	t := n.term
+	if t == nil {
+		return func() bool { return false }
+	}
+	defer n.proceed()
+	beat := n.vsr.AskForBeats()
+	return func() bool { return n.term == t && !t.forking.proposed && n.vsr.LedAt(beat) }
+}

@@ -2,6 +2,7 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,10 +21,22 @@ var (
 	ErrDamaged = errors.New("damaged")
 )
 
+var (
+	// ErrChanged says that a Swap did not find the old contents.
+	ErrChanged = errors.New("it is not as this process last saw it")
+	// ErrUnconditional says that a server cannot do a Swap.
+	ErrUnconditional = errors.New("the S3 server does not honour If-Match and If-None-Match on a PUT, so one slow request could set the backup back; use a server or a version that has conditional writes")
+)
+
 // A Store has objects, whose names are paths with slashes. It is safe for concurrent use.
+//
+// Every call ends when its context does, or when it makes no progress. A call that has failed may still take effect, at any later time.
 type Store interface {
 	// Put is durable when it returns. After an error the object is either as it was, or whole.
 	Put(ctx context.Context, name string, data []byte) error
+	// Swap is a Put that takes effect only while the object has the old contents, or does not exist if those are nil.
+	// Only a Swap makes the folder of a new store.
+	Swap(ctx context.Context, name string, old, data []byte) error
 	// Get returns ErrMissing if there is no such object.
 	Get(ctx context.Context, name string) ([]byte, error)
 	// List gives, in order, the names after one name that have a prefix. That ends with a slash.
@@ -34,11 +47,23 @@ type Store interface {
 	String() string
 }
 
+// compare takes the results of a Get, and returns nil if a Swap may go on.
+func compare(stored []byte, err error, old []byte) error {
+	missing := errors.Is(err, ErrMissing)
+	switch {
+	case err != nil && !missing:
+		return err
+	case missing != (old == nil) || !bytes.Equal(stored, old):
+		return ErrChanged
+	}
+	return nil
+}
+
 // Open returns the store at a folder's path, a file: URL or an s3: URL. It does not touch the store.
 func Open(where string) (Store, error) {
 	if !strings.Contains(where, "://") && !strings.HasPrefix(where, "s3:") {
 		path, err := filepath.Abs(where)
-		return folder(path), err
+		return &folder{root: path}, err
 	}
 	u, err := url.Parse(where)
 	switch {
@@ -47,7 +72,7 @@ func Open(where string) (Store, error) {
 	case u.Scheme == "s3":
 		return openS3(u)
 	case u.Scheme == "file" && u.Host == "" && u.Path != "" && u.RawQuery == "" && u.Fragment == "":
-		return folder(filepath.Clean(u.Path)), nil
+		return &folder{root: filepath.Clean(u.Path)}, nil
 	}
 	return nil, fmt.Errorf("%q is not a folder's path, file:///PATH or s3://BUCKET/PREFIX", where)
 }

@@ -43,6 +43,7 @@ func checkStore(t *testing.T, s Store, objects int) {
 	if _, err := s.Get(ctx, "log/absent"); !errors.Is(err, ErrMissing) {
 		t.Fatalf("an absent object gives %v", err)
 	}
+	checkSwap(t, s)
 	var names []string
 	var putting errgroup.Group
 	putting.SetLimit(16)
@@ -91,7 +92,9 @@ func TestS3(t *testing.T) {
 		}
 	}
 
-	server.Intercept(func(r *http.Request) bool { return r.URL.Query().Has("continuation-token") }, s3test.Refusal(http.StatusForbidden, "AccessDenied"))
+	server.Intercept(func(r *http.Request) bool {
+		return r.URL.Query().Has("continuation-token") || r.URL.Query().Has("start-after")
+	}, s3test.Refusal(http.StatusForbidden, "AccessDenied"))
 	if names, err := list(t.Context(), s, "log/", ""); err == nil {
 		t.Errorf("a list whose second page fails ends as if it had only %d names", len(names))
 	}

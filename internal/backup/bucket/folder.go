@@ -1,16 +1,20 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"iter"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 )
@@ -22,77 +26,242 @@ const (
 	abandonedAfter = time.Hour
 )
 
-// A folder has a file for each object.
-type folder string
+// A folder has a file for each object. It may be on a network share, which can hang or be unmounted at any moment.
+type folder struct {
+	root string
+	// home is the directory in which a Swap last succeeded. The path leads to another while the file system is unmounted.
+	home atomic.Pointer[fs.FileInfo]
+}
 
-func (f folder) String() string { return string(f) }
+func (f *folder) String() string { return f.root }
 
-func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
+// open returns the directory that the path leads to now. It fails unless that is home.
+func (f *folder) open() (*os.Root, error) {
+	dir, err := os.OpenRoot(f.root)
+	home := f.home.Load()
+	if home == nil || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return dir, err
+	}
+	if err == nil {
+		if info, err := dir.Stat("."); err == nil && os.SameFile(info, *home) {
+			return dir, nil
+		}
+		_ = dir.Close()
+	}
+	return nil, fmt.Errorf("%s is no longer the folder that holds the backup; is its file system mounted?", f.root)
+}
 
-func (f folder) Put(_ context.Context, name string, data []byte) error {
-	path, partial := f.path(name), f.path(partialFolder)
-	for _, dir := range []string{partial, filepath.Dir(path)} {
-		if err := vfs.MakeDir(dir); err != nil {
+func (f *folder) Put(ctx context.Context, name string, data []byte) error {
+	return runDetached(ctx, func(moved func()) error {
+		dir, err := f.open()
+		if err != nil {
 			return err
 		}
-	}
-	leftovers, _ := os.ReadDir(partial)
-	for _, file := range leftovers {
-		if info, err := file.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
-			_ = os.Remove(filepath.Join(partial, file.Name()))
+		defer dir.Close()
+		mode := fs.FileMode(0o600)
+		if !strings.Contains(name, "/") { // a note for the backup's process, which may be another user's
+			mode = 0o644
 		}
-	}
-	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(partial)); err != nil {
-		return err
-	}
-	return vfs.OS(filepath.Dir(path)).SyncDir()
+		return replace(dir, name, mode, data, moved, func(string) error { return nil })
+	})
 }
 
-func (f folder) Get(_ context.Context, name string) ([]byte, error) {
-	info, err := os.Stat(f.path(name))
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, ErrMissing
-	case err == nil && (info.Size() > MaxObject || !info.Mode().IsRegular()):
-		return nil, ErrDamaged
-	}
-	return os.ReadFile(f.path(name))
-}
-
-func (f folder) List(_ context.Context, prefix, after string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		err := fs.WalkDir(os.DirFS(string(f)), strings.TrimSuffix(prefix, "/"), func(name string, entry fs.DirEntry, err error) error {
-			switch {
-			case errors.Is(err, fs.ErrNotExist):
-			case err != nil:
+// Swap takes no lock, which a paused process would hold for ever. Each call writes its file, deletes the files of any
+// other calls, compares, and renames. So of two calls, one either finds its file deleted or sees what the other stored.
+func (f *folder) Swap(ctx context.Context, name string, old, data []byte) error {
+	home, err := detached(ctx, func(moved func()) (fs.FileInfo, error) {
+		dir, err := f.openToSwap(old)
+		if err != nil {
+			return nil, err
+		}
+		defer dir.Close()
+		err = replace(dir, name, 0o600, data, moved, func(own string) error {
+			if err := removePartial(dir, func(file fs.FileInfo) bool {
+				return file.Name() != own && strings.HasPrefix(file.Name(), partialPrefix(name))
+			}); err != nil {
 				return err
-			case entry.IsDir() && name+"/" < after && !strings.HasPrefix(after, name+"/"):
-				return fs.SkipDir
-			case !entry.IsDir() && name > after && !yield(name, nil):
-				return fs.SkipAll
 			}
-			return nil
+			stored, err := readFile(dir.FS(), name, moved)
+			return compare(stored, err, old)
 		})
 		if err != nil {
-			yield("", err)
+			return nil, err
 		}
+		return dir.Stat(".")
+	})
+	if err == nil {
+		f.home.Store(&home)
 	}
+	return err
 }
 
-func (f folder) Delete(_ context.Context, name string) error {
-	if err := os.Remove(f.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// openToSwap takes any directory if there are old contents to know it by, since mounting it again can change its identity.
+func (f *folder) openToSwap(old []byte) (*os.Root, error) {
+	if old != nil {
+		return os.OpenRoot(f.root)
+	}
+	if f.home.Load() == nil {
+		if err := vfs.MakeDir(f.root); err != nil {
+			return nil, err
+		}
+	}
+	return f.open()
+}
+
+func partialPrefix(name string) string { return path.Base(name) + "@" }
+
+// replace writes a file in partialFolder, and renames it unless check, which gets that file's name, fails.
+func replace(dir *os.Root, name string, mode fs.FileMode, data []byte, moved func(), check func(partial string) error) error {
+	own := partialPrefix(name) + rand.Text()
+	partial := path.Join(partialFolder, own)
+	err := makeDir(dir, partialFolder)
+	if err == nil {
+		_ = removePartial(dir, func(file fs.FileInfo) bool { return time.Since(file.ModTime()) > abandonedAfter })
+		err = writeFile(dir, partial, mode, data, moved)
+	}
+	if err == nil {
+		err = errors.Join(check(own), makeDir(dir, path.Dir(name)))
+	}
+	if err == nil {
+		err = dir.Rename(partial, name)
+	}
+	if err != nil {
+		_ = dir.Remove(partial)
 		return err
 	}
-	if strings.Contains(name, "/") {
-		_ = os.Remove(filepath.Dir(f.path(name))) // if it is empty
+	return syncDir(dir, path.Dir(name))
+}
+
+func removePartial(dir *os.Root, chosen func(fs.FileInfo) bool) error {
+	files, err := fs.ReadDir(dir.FS(), partialFolder)
+	for _, file := range files {
+		info, failure := file.Info()
+		if failure == nil && chosen(info) {
+			failure = dir.Remove(path.Join(partialFolder, file.Name()))
+		}
+		if !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
 	}
-	return nil
+	return err
+}
+
+func writeFile(dir *os.Root, name string, mode fs.FileMode, data []byte, moved func()) error {
+	file, err := dir.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	for part := range slices.Chunk(data, 256<<10) {
+		if _, err := file.Write(part); err != nil {
+			return errors.Join(err, file.Close())
+		}
+		moved()
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// makeDir makes a directory and its parents, durably.
+func makeDir(dir *os.Root, name string) error {
+	if _, err := dir.Stat(name); name == "." || !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makeDir(dir, path.Dir(name)); err != nil {
+		return err
+	}
+	if err := dir.Mkdir(name, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDir(dir, path.Dir(name))
+}
+
+func syncDir(dir *os.Root, name string) error {
+	file, err := dir.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (f *folder) Get(ctx context.Context, name string) ([]byte, error) {
+	return detached(ctx, func(moved func()) ([]byte, error) { return readFile(os.DirFS(f.root), name, moved) })
+}
+
+func readFile(dir fs.FS, name string, moved func()) ([]byte, error) {
+	info, err := fs.Stat(dir, name)
+	if err == nil && (info.Size() > MaxObject || !info.Mode().IsRegular()) {
+		return nil, ErrDamaged
+	}
+	var file fs.File
+	if err == nil {
+		file, err = dir.Open(name)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrMissing
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
+	_, err = data.ReadFrom(watchedReader{file, func(int) { moved() }})
+	return data.Bytes(), err
+}
+
+func (f *folder) List(ctx context.Context, prefix, after string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) { f.walk(ctx, strings.TrimSuffix(prefix, "/"), after, yield) }
+}
+
+// walk reports whether the listing is to go on.
+func (f *folder) walk(ctx context.Context, within, after string, yield func(string, error) bool) bool {
+	entries, err := detached(ctx, func(func()) ([]fs.DirEntry, error) {
+		dir, err := f.open()
+		if err != nil {
+			return nil, err
+		}
+		defer dir.Close()
+		return fs.ReadDir(dir.FS(), within)
+	})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		yield("", err)
+		return false
+	}
+	for _, entry := range entries {
+		name, more := path.Join(within, entry.Name()), true
+		if entry.IsDir() && (name+"/" > after || strings.HasPrefix(after, name+"/")) {
+			more = f.walk(ctx, name, after, yield)
+		} else if !entry.IsDir() && name > after {
+			more = yield(name, nil)
+		}
+		if !more {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *folder) Delete(ctx context.Context, name string) error {
+	return runDetached(ctx, func(func()) error {
+		dir, err := f.open()
+		if err != nil {
+			return err
+		}
+		defer dir.Close()
+		if err := dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if strings.Contains(name, "/") {
+			_ = dir.Remove(path.Dir(name)) // if it is empty
+		}
+		return nil
+	})
 }
 
 // Contains reports whether a store is a folder, and a path is that one or lies within it.
 func Contains(s Store, path string) bool {
-	root, isFolder := s.(folder)
+	f, isFolder := s.(*folder)
+	if !isFolder {
+		return false
+	}
 	path, _ = filepath.Abs(path)
-	within, err := filepath.Rel(string(root), path)
-	return isFolder && err == nil && filepath.IsLocal(within)
+	within, err := filepath.Rel(f.root, path)
+	return err == nil && filepath.IsLocal(within)
 }

@@ -8,10 +8,11 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
-	"time"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -21,34 +22,15 @@ import (
 const (
 	// tries is how often a request is made before its error is returned.
 	tries = 4
-	// answerTimeout bounds the wait for the start of each answer.
-	answerTimeout = 10 * time.Second
-	// stallTimeout bounds the time in which a call moves none of its object. One that does move may take any time, since many share a link.
-	stallTimeout = 2 * time.Minute
+	// probeName is the object on which a server's conditional writes are tried.
+	probeName = "probe"
 )
 
 // An s3 has its objects under a prefix of a bucket. Each is put with one request, so a crash leaves no partial upload.
 type s3 struct {
 	client              *minio.Client
 	bucket, prefix, url string
-}
-
-// A watchdog ends a call that has stalled. Each Read and Write tells it that the call has not.
-type watchdog func()
-
-func (w watchdog) Read(b []byte) (int, error)  { w(); return len(b), nil }
-func (w watchdog) Write(b []byte) (int, error) { return w.Read(b) }
-
-// watch returns a call's context. The function end must get the call's error, and makes it name a stall.
-func watch(ctx context.Context) (_ context.Context, _ watchdog, end func(*error)) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("the store has stalled for %v", stallTimeout)) })
-	return ctx, func() { timer.Reset(stallTimeout) }, func(err *error) {
-		if timer.Stop(); *err != nil && ctx.Err() != nil {
-			*err = context.Cause(ctx)
-		}
-		cancel(nil)
-	}
+	probed              atomic.Bool // the server has been seen to honour conditions
 }
 
 // openS3 uses only the address and the keys that it is given: it has no default host, and asks no metadata service.
@@ -75,68 +57,152 @@ func openS3(u *url.URL) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.ResponseHeaderTimeout = answerTimeout
+	transport.ResponseHeaderTimeout = 0 // a watchedTransport allows for the size of the request
 	s := &s3{bucket: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}
 	s.url = (&url.URL{Scheme: "s3", Host: s.bucket, Path: strings.TrimSuffix("/"+s.prefix, "/"), RawQuery: "endpoint=" + endpoint.Scheme + "://" + endpoint.Host + "&region=" + url.QueryEscape(region)}).String()
 	s.client, err = minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: secure, Region: region, Transport: transport, MaxRetries: tries,
+		Creds: credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: secure, Region: region, Transport: watchedTransport{transport}, MaxRetries: tries,
 	})
 	return s, err
 }
 
 func (s *s3) String() string { return s.url }
 
-func (s *s3) Put(ctx context.Context, name string, data []byte) (err error) {
-	ctx, moved, end := watch(ctx)
-	defer end(&err)
+func (s *s3) Put(ctx context.Context, name string, data []byte) error {
+	return s.put(ctx, name, data, func(*minio.PutObjectOptions) {})
+}
+
+// A condition is one on which a server is to store an object.
+type condition func(*minio.PutObjectOptions)
+
+func ifAbsent(o *minio.PutObjectOptions) { o.SetMatchETagExcept("*") }
+
+func ifTagged(tag string) condition { return func(o *minio.PutObjectOptions) { o.SetMatchETag(tag) } }
+
+func (s *s3) put(ctx context.Context, name string, data []byte, when condition) error {
 	// The server checks the MD5, so it stores nothing that was damaged on its way.
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true, Progress: moved}
-	_, err = s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	when(&options)
+	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
+		return ErrChanged
+	}
 	return err
 }
 
-// Get tries again itself if an answer breaks off, since the library repeats only requests that got none.
-func (s *s3) Get(ctx context.Context, name string) (data []byte, err error) {
-	ctx, moved, end := watch(ctx)
-	defer end(&err)
-	for range tries {
-		body, info, _, failure := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
-		switch {
-		case minio.ToErrorResponse(failure).Code == minio.NoSuchKey:
-			return nil, ErrMissing
-		case failure != nil:
-			return nil, failure
-		case info.Size < 0 || info.Size > MaxObject:
-			return nil, errors.Join(ErrDamaged, body.Close())
-		}
-		data = make([]byte, info.Size)
-		_, err = io.ReadFull(io.TeeReader(body, moved), data)
-		if _ = body.Close(); err == nil {
-			return data, nil
-		}
+func (s *s3) Swap(ctx context.Context, name string, old, data []byte) error {
+	if err := s.probe(ctx); err != nil {
+		return err
 	}
-	return nil, err
+	stored, tag, err := s.get(ctx, name)
+	if err := compare(stored, err, old); err != nil {
+		return err
+	}
+	when := ifTagged(tag)
+	if old == nil {
+		when = ifAbsent
+	}
+	err = s.put(ctx, name, data, when)
+	if errors.Is(err, ErrChanged) { // perhaps by an earlier try of this request, whose answer was lost
+		stored, err := s.Get(ctx, name)
+		return compare(stored, err, data)
+	}
+	return err
 }
 
+// probe fails unless the server refuses a write on each kind of condition that does not hold.
+func (s *s3) probe(ctx context.Context) error {
+	if s.probed.Load() {
+		return nil
+	}
+	text := []byte("A backup tries conditional writes on this object.\n")
+	if err := s.Put(ctx, probeName, text); err != nil {
+		return err
+	}
+	for _, unmet := range []condition{ifAbsent, ifTagged(strings.Repeat("0", 32))} {
+		if err := s.put(ctx, probeName, text, unmet); err == nil || minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
+			return ErrUnconditional
+		} else if !errors.Is(err, ErrChanged) {
+			return err
+		}
+	}
+	s.probed.Store(true)
+	return nil
+}
+
+func (s *s3) Get(ctx context.Context, name string) ([]byte, error) {
+	data, _, err := s.get(ctx, name)
+	return data, err
+}
+
+// get also returns the object's ETag. If an answer breaks off, it asks for the rest: the library repeats only requests that got no answer.
+func (s *s3) get(ctx context.Context, name string) (_ []byte, tag string, err error) {
+	data, most := bytes.NewBuffer([]byte{}), 0
+	for failures := 0; failures < tries; failures++ {
+		var options minio.GetObjectOptions
+		if data.Len() > 0 {
+			data.Truncate(data.Len() - 1) // a range must not be empty
+			options.Set("Range", fmt.Sprintf("bytes=%d-", data.Len()))
+		}
+		body, info, header, failure := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.prefix+name, options)
+		// The library gives that code also to a proxy's own 404, which has no XML and says nothing of the object.
+		if refusal := minio.ToErrorResponse(failure); refusal.Code == minio.NoSuchKey && refusal.XMLName.Local != "" {
+			return nil, "", ErrMissing
+		} else if failure != nil {
+			return nil, "", failure
+		}
+		if header.Get("Content-Range") == "" {
+			data.Reset()
+		} else if info.ETag != tag {
+			data.Reset()
+			err = errors.Join(errors.New("it changed while it was read"), body.Close())
+			continue
+		}
+		if tag = info.ETag; info.Size > MaxObject {
+			return nil, "", errors.Join(ErrDamaged, body.Close())
+		}
+		data.Grow(int(max(0, info.Size)) + bytes.MinRead) // an answer in chunks has the size -1
+		_, err = data.ReadFrom(io.LimitReader(body, int64(MaxObject+1-data.Len())))
+		_ = body.Close()
+		switch {
+		case data.Len() > MaxObject:
+			return nil, "", ErrDamaged
+		case err == nil:
+			return data.Bytes(), tag, nil
+		case data.Len() > most:
+			most, failures = data.Len(), 0
+		}
+	}
+	return nil, "", err
+}
+
+// List goes on after the last name if a page fails.
 func (s *s3) List(ctx context.Context, prefix, after string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true}
 		if after != "" {
 			options.StartAfter = s.prefix + after
 		}
-		for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
-			if !yield(strings.TrimPrefix(object.Key, s.prefix), object.Err) || object.Err != nil {
+		var err error
+		for failures := 0; failures < tries; failures++ {
+			err = nil
+			for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+				if err = object.Err; err != nil {
+					break
+				}
+				options.StartAfter, failures = object.Key, 0
+				if !yield(strings.TrimPrefix(object.Key, s.prefix), nil) {
+					return
+				}
+			}
+			if err = cmp.Or(ctx.Err(), err); err == nil { // the library ends a listing that is called off as if it were whole
 				return
 			}
 		}
-		if ctx.Err() != nil { // the library ends such a listing as if it were whole
-			yield("", ctx.Err())
-		}
+		yield("", fmt.Errorf("listing %s: %w", prefix, err))
 	}
 }
 
-func (s *s3) Delete(ctx context.Context, name string) (err error) {
-	ctx, _, end := watch(ctx)
-	defer end(&err)
+func (s *s3) Delete(ctx context.Context, name string) error {
 	return s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
 }

@@ -55,7 +55,7 @@ func (l *slowLink) RoundTrip(r *http.Request) (_ *http.Response, err error) {
 func TestS3WaitsForASlowLinkAndNotForAStalledOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := &slowLink{pause: 10 * time.Second}
-		client, err := minio.New("127.0.0.1", &minio.Options{Creds: credentials.NewStaticV4("id", "secret", ""), Region: "here", Transport: link})
+		client, err := minio.New("127.0.0.1", &minio.Options{Creds: credentials.NewStaticV4("id", "secret", ""), Region: "here", Transport: watchedTransport{link}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -69,7 +69,8 @@ func TestS3WaitsForASlowLinkAndNotForAStalledOne(t *testing.T) {
 
 		link.pause = time.Hour
 		_, getting := s.Get(t.Context(), "x")
-		for _, err := range []error{getting, s.Put(t.Context(), "x", object)} {
+		_, listing := list(t.Context(), s, "log/", "")
+		for _, err := range []error{getting, listing, s.Put(t.Context(), "x", object)} {
 			if err == nil || !strings.Contains(err.Error(), "stalled") {
 				t.Errorf("a stalled call gives %v", err)
 			}

@@ -25,7 +25,10 @@ type Catalog struct {
 	Version int    `json:"version"`
 	Cluster string `json:"cluster"`
 	// Writer is drawn by each process that takes the backup over. Any other then stops.
-	Writer     string   `json:"writer"`
+	Writer string `json:"writer"`
+	// Origin is the first Writer, and tells two backups apart. Serial rises each time that the catalog is stored, so no two are equal.
+	Origin     string   `json:"origin,omitempty"`
+	Serial     int64    `json:"serial,omitempty"`
 	Recipients []string `json:"recipients,omitempty"` // the public keys to which objects are encrypted
 	// Authorities are those that the cluster last trusted.
 	Authorities []pki.Anchor `json:"authorities,omitempty"`
@@ -43,6 +46,16 @@ type Group struct {
 	Born time.Time `json:"born,omitzero"`
 	// Facts numbers the object that has its revocations, consumers' names and directory. It is 0 until there is one.
 	Facts int `json:"facts"`
+	// Reserved is the highest such number under which an object may have been sent.
+	Reserved int `json:"reserved,omitempty"`
+	// Spoilt is the last such number whose object was found damaged.
+	Spoilt int `json:"spoilt,omitempty"`
+}
+
+// ReserveFacts returns a number for new facts. It may be used once, after the catalog has been stored.
+func (g *Group) ReserveFacts() int {
+	g.Reserved = max(g.Reserved, g.Facts) + 1
+	return g.Reserved
 }
 
 // A Chain is an unbroken stretch of one group's committed log. A group gets a
@@ -61,6 +74,9 @@ type Chain struct {
 	Leads   broker.Leads `json:"leads,omitempty"`
 	// Quiet is a time by which the group had committed nothing after Head. It dates a log that is too full for a further entry.
 	Quiet time.Time `json:"quiet,omitzero"`
+	// Undone has the times that this log passes over because the group went back in time. Only an earlier chain can restore them.
+	Undone Spans    `json:"undone,omitempty"`
+	Damage []Damage `json:"damage,omitempty"`
 
 	Bases     []Base   `json:"bases"` // oldest first
 	SinceBase int64    `json:"bytes_since_base"`
@@ -133,6 +149,20 @@ func (c *Catalog) Clone() *Catalog {
 	return &clone
 }
 
+// Supersedes reports whether another writer has gone on from a catalog that was stored.
+func (c *Catalog) Supersedes(stored *Catalog) bool {
+	return stored.Serial > 0 && c.Origin == stored.Origin && c.Serial > stored.Serial && c.Writer != stored.Writer
+}
+
+// Pass sees to it that the number in an object's name is not given out again.
+func (c *Catalog) Pass(name string) {
+	if p, ok := ParsePiece(name); ok {
+		c.NextChain = max(c.NextChain, p.Chain+1)
+	} else if group, number, ok := parseFacts(name); ok && group < len(c.Groups) {
+		c.Groups[group].Reserved = max(c.Groups[group].Reserved, number)
+	}
+}
+
 // Of returns a group's chains, oldest first.
 func (c *Catalog) Of(group int) (chains []*Chain) {
 	for i := range c.Chains {
@@ -167,11 +197,11 @@ func (c *Catalog) Learn(lineup int, m *wire.Map) {
 }
 
 // Extend adds entries that have been stored to a group's newest chain. The leads date them.
-func (c *Catalog) Extend(group int, leads broker.Leads, headers []vsr.Header) {
+func (c *Catalog) Extend(group int, leads broker.Leads, steps []Step) {
 	ch := c.Newest(group)
 	ch.Leads = leads
-	for i := range headers {
-		ch.extend(&headers[i])
+	for i := range steps {
+		c.extend(ch, &steps[i])
 		for child := len(c.Groups) - c.Map.Version(); child < len(c.Groups); child++ {
 			if split := c.Map.SplitOf(child); split.Parent == group && split.At == ch.Commit {
 				c.Groups[child].Born = ch.Through
@@ -182,9 +212,12 @@ func (c *Catalog) Extend(group int, leads broker.Leads, headers []vsr.Header) {
 
 // Begin adds a chain that starts with all that a replica holds. The replica's newest checkpoint is at an op.
 func (c *Catalog) Begin(group int, history [16]byte, seen Sighting, checkpoint vsr.Op) {
-	c.Chains = slices.DeleteFunc(c.Chains, func(ch Chain) bool { return ch.Group == group && ch.Empty() })
 	first := min(max(seen.Keep, 1), checkpoint+1)
 	ch := Chain{Number: c.NextChain, Group: group, History: history, First: first, Head: first - 1, Released: seen}
+	if last := c.Newest(group); last != nil {
+		ch.Undone = last.Undone
+	}
+	c.Chains = slices.DeleteFunc(c.Chains, func(ch Chain) bool { return ch.Group == group && ch.Empty() })
 	if first == 1 {
 		ch.Bases = []Base{{Needs: 1, Ready: 1}}
 	}
@@ -200,18 +233,22 @@ func (ch *Chain) LeadsTo(history [16]byte, op vsr.Op, commit wire.Commit) bool {
 	return ch.History == history && (ch.Empty() || op > ch.Head || commit <= ch.Commit)
 }
 
-func (ch *Chain) extend(h *vsr.Header) {
+// End returns the last time at which the chain is known to have all that the group had committed.
+func (ch *Chain) End() time.Time {
+	if ch.Quiet.After(ch.Through) {
+		return ch.Quiet
+	}
+	return ch.Through
+}
+
+func (c *Catalog) extend(ch *Chain, h *Step) {
 	if h.Op != ch.Head+1 || h.Parent != ch.HeadSum && !ch.Empty() {
 		panic(fmt.Sprintf("entry %d does not follow entry %d of chain %d", h.Op, ch.Head, ch.Number))
 	}
 	ch.Head, ch.HeadSum, ch.Commit, ch.SinceBase = h.Op, h.Sum, h.Last, ch.SinceBase+int64(h.Size())
-	date, dated := ch.Leads.Date(h)
-	if !dated {
-		return
-	}
-	ch.Through = date
-	if n := len(ch.Bases); ch.BaseWaits() && h.Op >= ch.Bases[n-1].Ready {
-		ch.Bases[n-1].From = date
+	dated := c.date(ch, h)
+	if n := len(ch.Bases); dated && ch.BaseWaits() && h.Op >= ch.Bases[n-1].Ready {
+		ch.Bases[n-1].From = ch.Through
 	}
 }
 

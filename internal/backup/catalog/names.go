@@ -12,6 +12,8 @@ const (
 	Name = "catalog"
 	// SpareName is a recent copy of the catalog, which lists no object that has been deleted.
 	SpareName = "catalog.spare"
+	// DamageName has what "backup verify" last found.
+	DamageName = "damage"
 	// StatementName has the authority's statement that the cluster is replaced.
 	StatementName = "replaced.pem"
 

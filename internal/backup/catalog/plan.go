@@ -4,90 +4,65 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// TimeLayout is how times are shown. Entries are dated to the millisecond.
-const TimeLayout = "2006-01-02T15:04:05.000Z07:00"
-
-// A Span is the times from one through another.
-type Span struct {
-	From    time.Time `json:"from"`
-	Through time.Time `json:"through"`
+// times returns those that can be restored from a base.
+func (ch *Chain) times(b Base) Spans {
+	until, _ := ch.reach(b)
+	return Spans{}.With(Span{b.From, until}).Without(ch.Undone)
 }
 
-// Spans are in order, and do not overlap.
-type Spans []Span
-
-func (s Spans) String() string {
-	var texts []string
-	for _, span := range s {
-		texts = append(texts, "from "+span.From.Format(TimeLayout)+" through "+span.Through.Format(TimeLayout))
-	}
-	if len(s) == 0 {
-		return "no time"
-	}
-	return "the times " + strings.Join(texts, ", and ")
+// Covers reports whether the chain can restore every time from one through another.
+func (ch *Chain) Covers(from, through time.Time) bool {
+	return ch.Restorable() && len(Spans{{from, through}}.Without(ch.times(ch.Bases[0]))) == 0
 }
-
-// With returns the times that are in s or in another span.
-func (s Spans) With(span Span) (joined Spans) {
-	if span.From.IsZero() || span.Through.Before(span.From) {
-		return s
-	}
-	for _, next := range slices.SortedFunc(slices.Values(append(slices.Clip(s), span)), func(a, b Span) int { return a.From.Compare(b.From) }) {
-		if n := len(joined); n == 0 || next.From.After(joined[n-1].Through) {
-			joined = append(joined, next)
-		} else if next.Through.After(joined[n-1].Through) {
-			joined[n-1].Through = next.Through
-		}
-	}
-	return joined
-}
-
-// Within returns the times that are in both.
-func (s Spans) Within(other Spans) (both Spans) {
-	for _, a := range s {
-		for _, b := range other {
-			if a.From.After(b.From) {
-				b.From = a.From
-			}
-			if a.Through.Before(b.Through) {
-				b.Through = a.Through
-			}
-			both = both.With(b)
-		}
-	}
-	return both
-}
-
-// A Reach says until when a restore from a base would meet no damage. It is zero if the base itself is damaged.
-type Reach func(*Chain, Base) time.Time
-
-// Undamaged is the Reach of a backup that has all that its catalog lists.
-func Undamaged(ch *Chain, _ Base) time.Time { return ch.Through }
 
 // GroupTimes returns the times to which one group can be restored.
-func (c *Catalog) GroupTimes(group int, reach Reach) (spans Spans) {
+func (c *Catalog) GroupTimes(group int) (spans Spans) {
 	for _, ch := range c.Of(group) {
 		for _, b := range ch.Bases {
-			spans = spans.With(Span{b.From, reach(ch, b)})
+			for _, span := range ch.times(b) {
+				spans = spans.With(span)
+			}
 		}
 	}
 	return spans
 }
 
 // Times returns those to which the whole cluster can be restored.
-func (c *Catalog) Times(reach Reach) Spans {
-	spans := c.GroupTimes(0, reach)
+func (c *Catalog) Times() Spans {
+	spans := c.GroupTimes(0)
 	for group := 1; group < len(c.Groups); group++ {
 		unborn := Span{time.UnixMilli(0), c.Birth(group).Add(-time.Millisecond)}
-		spans = spans.Within(c.GroupTimes(group, reach).With(unborn))
+		spans = spans.Within(c.GroupTimes(group).With(unborn))
 	}
 	return spans
+}
+
+// LastStart returns the latest time at which a group's newest chain begins to be of use.
+func (c *Catalog) LastStart() (last time.Time) {
+	for group := range c.Groups {
+		if ch := c.Newest(group); ch != nil && ch.Restorable() {
+			if times := ch.times(ch.Bases[0]); len(times) > 0 && times[len(times)-1].From.After(last) {
+				last = times[len(times)-1].From
+			}
+		}
+	}
+	return last
+}
+
+// Overlap reports whether the newest chains of all groups have a time in common.
+func (c *Catalog) Overlap() bool {
+	start := c.LastStart()
+	for group := range c.Groups {
+		if ch := c.Newest(group); ch == nil || !ch.Restorable() || ch.End().Before(start) {
+			return false
+		}
+	}
+	return true
 }
 
 // Birth returns the time from which a restore needs a group.
@@ -100,24 +75,28 @@ func (c *Catalog) Birth(group int) time.Time {
 	born := c.Birth(split.Parent)
 	for _, ch := range c.Of(split.Parent) {
 		if ch.Restorable() && ch.Commit < split.At {
-			born = ch.Through.Add(time.Millisecond)
+			born = ch.End().Add(time.Millisecond)
 		}
 	}
 	return born
 }
 
+// HasTimeBefore reports whether the backup has the parent of a group from before the split that made that group.
+func (c *Catalog) HasTimeBefore(child int) bool {
+	times := c.GroupTimes(c.Map.SplitOf(child).Parent)
+	return len(times) > 0 && times[0].From.Before(c.Birth(child))
+}
+
 // Gap returns the newest stretch of time that a group's copy lacks, after one that it has. Through is zero if it has yet to end.
-func (c *Catalog) Gap(group int) (gap Span) {
-	var end time.Time
-	for _, ch := range c.Of(group) {
-		if gap = (Span{From: end}); ch.Restorable() {
-			gap.Through, end = ch.Bases[0].From, ch.Through
-		}
+func (c *Catalog) Gap(group int) Span {
+	times := c.GroupTimes(group)
+	switch n := len(times); {
+	case n > 0 && !c.Newest(group).Restorable():
+		return Span{From: times[n-1].Through}
+	case n > 1:
+		return Span{times[n-2].Through, times[n-1].From}
 	}
-	if gap.From.IsZero() {
-		return Span{}
-	}
-	return gap
+	return Span{}
 }
 
 // Restorable reports whether the chain is enough to restore its last entry.
@@ -142,34 +121,79 @@ func (c *Catalog) Plans(until time.Time) (plans []Plan, _ error) {
 		count--
 	}
 	for group := range count {
-		plan, ok := c.Plan(group, until)
-		switch split := c.Map.SplitOf(group); {
+		plan, ok := c.planOrInherit(group, until)
+		switch {
 		case ok:
-		case split != nil && (until.IsZero() || until.Before(c.Birth(group))):
-			plan = plans[split.Parent]
-			plan.Split = cmp.Or(plan.Split, split.At)
 		case until.IsZero():
 			return nil, fmt.Errorf("the backup has yet to finish its first copy of group %d", group)
 		default:
-			return nil, fmt.Errorf("the backup cannot restore %s; it has %v", until.UTC().Format(TimeLayout), c.Times(Undamaged))
+			return nil, fmt.Errorf("the backup cannot restore %s; it has %v", until.UTC().Format(TimeLayout), c.Times())
 		}
 		plans = append(plans, plan)
 	}
 	return plans, nil
 }
 
+// Follow returns what a standby of a group is to copy, if it has the log through a commit number.
+// That is what a restore would take, unless that would take a split's child back to its parent.
+func (c *Catalog) Follow(group int, has wire.Commit) (Plan, bool) {
+	plan, ok := c.planOrInherit(group, time.Time{})
+	return plan, ok && (plan.Split == 0 || has <= plan.Split)
+}
+
+// planOrInherit is Plan, but gives a split's child its parent's plan for the moment before that split, if it has none of its own.
+func (c *Catalog) planOrInherit(group int, until time.Time) (Plan, bool) {
+	plan, ok := c.Plan(group, until)
+	split, born := c.Map.SplitOf(group), c.Birth(group)
+	if ok || split == nil || !until.IsZero() && !until.Before(born) {
+		return plan, ok
+	}
+	plan, ok = c.planOrInherit(split.Parent, cmp.Or(until, born.Add(-time.Millisecond)))
+	if _, copied := c.Plan(split.Parent, until); !ok && !copied && until.IsZero() {
+		plan, ok = c.planOrInherit(split.Parent, until)
+	}
+	plan.Until, plan.Split = until, cmp.Or(plan.Split, split.At)
+	return plan, ok
+}
+
 // Plan returns that of one group, if its own copy has the time.
+//
+// Of several chains that have a time it takes the oldest. That was the group's log then, and a later one may have lost a part of it.
 func (c *Catalog) Plan(group int, until time.Time) (Plan, bool) {
-	for _, ch := range slices.Backward(c.Of(group)) {
-		plan := Plan{Chain: ch, Until: until}
-		for _, b := range slices.Backward(ch.Bases) {
-			if !b.From.IsZero() && (until.IsZero() || !until.Before(b.From) && !until.After(ch.Through)) {
-				plan.Bases = append(plan.Bases, b)
+	if until.IsZero() {
+		return c.furthest(group)
+	}
+	sound := func(ch *Chain, b Base) bool { return ch.times(b).Has(until) }
+	// A restore then names the damaged object, or finds that somebody has put it back.
+	listed := func(ch *Chain, b Base) bool {
+		return Spans{}.With(Span{b.From, ch.End()}).Without(ch.Undone).Has(until)
+	}
+	for _, serves := range []func(*Chain, Base) bool{sound, listed} {
+		for _, ch := range c.Of(group) {
+			if plan := ch.plan(until, serves); len(plan.Bases) > 0 {
+				return plan, true
 			}
-		}
-		if len(plan.Bases) > 0 {
-			return plan, true
 		}
 	}
 	return Plan{}, false
+}
+
+// furthest returns the plan for the end of a group's newest chain, unless the copy of that has yet to overtake an older one.
+func (c *Catalog) furthest(group int) (plan Plan, ok bool) {
+	for _, ch := range c.Of(group) {
+		if ch.Restorable() && (!ok || ch.Commit >= plan.Chain.Commit || !ch.Through.Before(plan.Chain.Through)) {
+			plan, ok = ch.plan(time.Time{}, func(_ *Chain, b Base) bool { return !b.From.IsZero() }), true
+		}
+	}
+	return plan, ok
+}
+
+func (ch *Chain) plan(until time.Time, serves func(*Chain, Base) bool) Plan {
+	plan := Plan{Chain: ch, Until: until}
+	for _, b := range slices.Backward(ch.Bases) {
+		if serves(ch, b) {
+			plan.Bases = append(plan.Bases, b)
+		}
+	}
+	return plan
 }

@@ -22,28 +22,34 @@ func (c *Catalog) Prune(keep time.Duration, now time.Time) {
 			now = plan.Chain.Through
 		}
 	}
+	oldest := slices.Repeat([]time.Time{now.Add(-keep)}, len(c.Groups))
+	for _, plan := range plans { // that of a split's child may begin far back in its parent's chain
+		if group, from := plan.Chain.Group, plan.Bases[0].From; from.Before(oldest[group]) {
+			oldest[group] = from
+		}
+	}
 	for group := range c.Groups {
-		c.dropBefore(group, now.Add(-keep))
+		c.dropBefore(group, oldest[group])
 	}
 }
 
-// dropBefore keeps a group's last base from before a time, and all that follows.
+// dropBefore keeps a group's last base from before a time, and all that a later time needs.
 func (c *Catalog) dropBefore(group int, oldest time.Time) {
-	for _, ch := range slices.Backward(c.Of(group)) {
+	covered := -1 // the newest chain with such a base
+	for _, ch := range c.Of(group) {
 		for i, b := range slices.Backward(ch.Bases) {
-			if !b.From.IsZero() && !b.From.After(oldest) {
-				number := ch.Number
-				ch.Bases, ch.First = ch.Bases[i:], b.Needs
-				c.Chains = slices.DeleteFunc(c.Chains, func(other Chain) bool { return other.Group == group && other.Number < number })
-				return
+			if !b.From.IsZero() && !b.From.After(oldest) && !ch.lacksCheckpoint(b) {
+				ch.Bases, ch.First, covered = ch.Bases[i:], b.Needs, ch.Number
+				break
 			}
 		}
 	}
+	c.Chains = slices.DeleteFunc(c.Chains, func(ch Chain) bool { return ch.Group == group && ch.Number < covered && ch.End().Before(oldest) })
 }
 
-// thin drops a base whose neighbours are close together for their age. It keeps the first and the last two.
+// thin drops a base whose neighbours are close together for their age. It keeps the first and the last two, and all of a damaged chain.
 func (ch *Chain) thin() {
-	for i := len(ch.Bases) - 3; i > 0; i-- {
+	for i := len(ch.Bases) - 3; i > 0 && len(ch.Damage) == 0; i-- {
 		before, after := ch.Bases[i-1].From, ch.Bases[i+1].From
 		if after.Sub(before) <= min(baseSpacing, ch.Through.Sub(after)/2) {
 			ch.Bases = slices.Delete(ch.Bases, i, i+1)

@@ -37,8 +37,9 @@ var Keys = map[string]string{"AWS_ACCESS_KEY_ID": keyID, "AWS_SECRET_ACCESS_KEY"
 
 // A Server lasts until its test ends. Clients reach it through a proxy, which can stand in for its faults.
 type Server struct {
-	proxy *httptest.Server
-	fault atomic.Pointer[fault]
+	http.Handler // passes a request to the server itself
+	proxy        *httptest.Server
+	fault        atomic.Pointer[fault]
 }
 
 type fault struct {
@@ -57,6 +58,7 @@ func New(t testing.TB) *Server {
 	address := launch(t, program)
 	s, forward := new(Server), httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	forward.ErrorLog = log.New(io.Discard, "", 0)
+	s.Handler = forward
 	s.proxy = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if f := s.fault.Load(); f != nil && f.matches(r) {
 			f.answer.ServeHTTP(w, r)

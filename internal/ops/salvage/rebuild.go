@@ -165,6 +165,9 @@ func (r *Rebuild) Advance(ctx context.Context, from *backup.Archive, plan catalo
 	if r.Through.IsZero() {
 		r.Through = copied
 	}
+	if err == nil && !plan.Until.IsZero() && r.found.Head.Clock == 0 { // a catalog of release 0.5.0 offers such times
+		err = errors.New(`the log has no times that early, since release 0.1.0 wrote it; "harrowgate backup verify" shows those that can be restored`)
+	}
 	if err != nil {
 		return err
 	}

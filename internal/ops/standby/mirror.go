@@ -183,6 +183,8 @@ func (m *mirror) advance(ctx context.Context, last vsr.Op) error {
 	group := m.config.Group().Index
 	if all.Cluster != m.mark.Parent {
 		return fmt.Errorf("%v now has a backup of another cluster", m.archive.Store)
+	} else if group >= len(all.Groups) {
+		return fmt.Errorf("the backup in %v no longer has a group %d", m.archive.Store, group)
 	}
 	if err := errors.Join(m.learnGroups(all), m.learnAuthorities(all)); err != nil {
 		return err
@@ -190,9 +192,9 @@ func (m *mirror) advance(ctx context.Context, last vsr.Op) error {
 	if err := m.saveFacts(ctx, all, group); err != nil {
 		return err
 	}
-	plan, err := m.plan(all, group)
-	if err != nil {
-		return err
+	plan, ok := all.Follow(group, m.rebuild.Head().Last)
+	if !ok {
+		return errors.New("the backup has yet to finish its first copy")
 	}
 	if err := m.rebuild.Advance(ctx, m.archive, plan, last); err != nil {
 		return err
@@ -230,19 +232,6 @@ func (m *mirror) learnAuthorities(all *catalog.Catalog) error {
 	}
 	m.mark.Authorities = all.Authorities
 	return m.mark.save(m.config.Dir)
-}
-
-// plan returns what to copy. A split's child follows its parent up to the split, until the backup has a copy of its own.
-func (m *mirror) plan(all *catalog.Catalog, group int) (catalog.Plan, error) {
-	if plan, ok := all.Plan(group, time.Time{}); ok {
-		return plan, nil
-	}
-	if split := all.Map.SplitOf(group); split != nil && m.rebuild.Head().Last <= split.At {
-		if plans, err := all.Plans(time.Time{}); err == nil && group < len(plans) {
-			return plans[group], nil
-		}
-	}
-	return catalog.Plan{}, errors.New("the backup has yet to finish its first copy")
 }
 
 func (m *mirror) saveFacts(ctx context.Context, all *catalog.Catalog, group int) error {

@@ -25,11 +25,11 @@ func (b *Broker) Leads() (leads Leads) {
 	return leads
 }
 
-// Date returns the time of an entry's records. It reports false for an entry that has no place in their order.
+// Date returns the time of an entry's records. It reports false for an entry that has no place in their order, and for one of format 1, which has no time.
 func (l Leads) Date(h *vsr.Header) (time.Time, bool) {
 	millis := int64(h.Clock)
 	if next := sort.Search(len(l), func(i int) bool { return l[i].After >= h.Last }); len(l) > 0 {
 		millis -= l[max(next, 1)-1].Millis
 	}
-	return time.UnixMilli(max(0, millis)).UTC(), h.Kind == vsr.KindBatch && h.Numbers > 0
+	return time.UnixMilli(max(0, millis)).UTC(), h.Kind == vsr.KindBatch && h.Numbers > 0 && h.Clock > 0
 }

@@ -74,6 +74,9 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 			return p, err
 		}
 	}
+	if err := b.confirmLead(ctx); err != nil {
+		return p, err
+	}
 	_, err = b.query(func(state *broker.Broker) {
 		op, commit := state.Applied()
 		p.Op, p.Commit, p.Leads, p.Lineup = uint64(op), commit, state.Leads(), int(state.Lineups().Current.Number)
@@ -91,6 +94,21 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 		p.Revoked = wire.AppendU64(append(p.Revoked, r.Key[:]...), r.IssuedBefore)
 	}
 	return p, err
+}
+
+// confirmLead fails unless the replica still leads. One that has been replaced would say that the group has committed nothing since.
+func (b backend) confirmLead(ctx context.Context) error {
+	var confirmed func() bool
+	b.enter(func() { confirmed = b.node.AskIfLeading() })
+	for end := time.Now().Add(datingWait); confirmed != nil && ctx.Err() == nil && time.Now().Before(end); {
+		time.Sleep(2 * time.Millisecond)
+		var leads bool
+		b.enter(func() { leads = confirmed() })
+		if leads {
+			return nil
+		}
+	}
+	return admin.ErrNotPrimary
 }
 
 func (b backend) backupKey(to string) string {

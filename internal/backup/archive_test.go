@@ -1,0 +1,112 @@
+package backup_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+
+	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/bucket"
+	"corvale.example/harrowgate/internal/backup/catalog"
+)
+
+// rewrite edits the stored catalog.
+func (w *world) rewrite(edit func(*catalog.Chain)) *catalog.Catalog {
+	all := w.writer.Catalog().Clone()
+	for i := range all.Chains {
+		edit(&all.Chains[i])
+	}
+	w.store.objects[catalog.Name], _ = bucket.Seal(catalog.Name, all.Bytes())
+	return all
+}
+
+func (w *world) expectOffered(want catalog.Spans) {
+	w.t.Helper()
+	if v, err := w.archive().Verify(w.t.Context()); err != nil || v.Times.String() != want.String() {
+		w.t.Errorf("verify offers %v, %v; want %v", v.Times, err, want)
+	}
+}
+
+func TestNoTimeIsOfferedForEntriesThatHaveNone(t *testing.T) {
+	w := newWorld(t, 1)
+	for _, g := range w.groups {
+		g.firstRelease = true
+		g.write(0)
+		g.write(0)
+		g.firstRelease = false
+	}
+	upgraded := w.now
+	w.round()
+	w.now = w.now.Add(time.Minute)
+	w.round()
+	times := w.writer.Catalog().Times()
+	if len(times) != 1 || times[0].From.Before(upgraded) {
+		t.Fatalf("it offers %v", times)
+	}
+	old := w.rewrite(func(ch *catalog.Chain) { ch.Bases[0].From = time.UnixMilli(0) }) // as release 0.5.0 did
+	w.expectOffered(times)
+	plan, _ := old.Plan(0, upgraded.Add(-time.Hour))
+	if r := w.newRebuild(); errors.Join(r.Advance(t.Context(), w.archive(), plan, plan.Chain.Head), r.Close()) == nil {
+		t.Error("it restores a time before the upgrade")
+	}
+}
+
+func TestVerifyOffersNoTimeThatASalvageLostFromAnOlderCatalog(t *testing.T) {
+	w := newWorld(t, 1)
+	for step := range 6 {
+		if w.now = w.now.Add(3 * time.Second); step == 3 {
+			w.groups[1].write(0)
+			w.groups[1].salvage(2)
+		}
+		w.round()
+	}
+	times := w.writer.Catalog().Times()
+	if old := w.rewrite(func(ch *catalog.Chain) { ch.Undone = nil }); len(times) != 2 || len(old.Times()) != 1 {
+		t.Fatalf("it offers %v, and release 0.5.0 %v", times, old.Times())
+	}
+	w.expectOffered(times)
+}
+
+func TestAWholeReplayNeedsASplitsChildFromItsBirthOnlyIfItHasThatTime(t *testing.T) {
+	for _, beganBefore := range []bool{false, true} {
+		w := newWorld(t, 1)
+		if beganBefore {
+			w.round()
+		}
+		w.split(0)
+		for _, g := range w.groups {
+			for range 4 {
+				g.write(g.head())
+			}
+			g.checkpoint = g.head()
+		}
+		for range 3 {
+			w.round()
+		}
+		if err := w.archive().Replay(t.Context(), "", time.Time{}, time.Time{}, nil); (err != nil) != beganBefore {
+			t.Errorf("with the time of the split (%v), a whole replay gives %v", beganBefore, err)
+		}
+	}
+}
+
+func TestKeysAreReadAsEditorsSaveThem(t *testing.T) {
+	identity, _ := age.GenerateX25519Identity()
+	key, file := identity.String(), filepath.Join(t.TempDir(), "key")
+	for text, refusal := range map[string]string{
+		"\ufeff# a key\r\n" + key + "\r\n": "",
+		"# a key \n \n  " + key + " \t":    "",
+		"# a key\n" + key[:40]:             "line 2",
+		"# a key\n":                        "no secret key",
+	} {
+		_ = os.WriteFile(file, []byte(text), 0o600)
+		keys, err := backup.ReadKeys(file)
+		if refusal == "" && len(keys) != 1 || refusal != "" && (err == nil || !strings.Contains(err.Error(), refusal) || strings.Contains(err.Error(), key[20:40])) {
+			t.Errorf("%q gives %d keys, %v", text, len(keys), err)
+		}
+	}
+}

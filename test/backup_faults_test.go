@@ -1,0 +1,90 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/s3test"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+func TestABackupOutlastsALateRequestAndAStoreThatIsDownAtItsStart(t *testing.T) {
+	c, server := startCalm(t, local.Options{Replicas: 3, Edges: 1}), s3test.New(t)
+	to, stored, held := server.URL("grid"), c.store("first", 3), make(chan *http.Request, 1)
+	var holding atomic.Bool
+	server.Intercept(func(r *http.Request) bool {
+		return r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/catalog") && !holding.Swap(true)
+	}, func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		late := r.Clone(t.Context())
+		late.Body = io.NopCloser(bytes.NewReader(body))
+		held <- late
+		panic(http.ErrAbortHandler)
+	})
+	c.command([]string{"backup", "--to", to, "--timeout", "50s"})
+	server.ServeHTTP(httptest.NewRecorder(), <-held)
+	c.expectSorted("t --from "+to, stored)
+
+	server.Intercept(func(*http.Request) bool { return true }, s3test.ShortBody)
+	end := c.background("backup", "--follow", "--to", to)
+	c.awaitStatus("is failing")
+	server.Mend()
+	later := c.store("later", 3)
+	c.awaitBackup(to)
+	c.must(end(syscall.SIGTERM))
+	c.restoreFrom(to).expectSorted("t", stored, later)
+}
+
+func TestABackupOutlastsItsFolderBeingAwayAndMendsItself(t *testing.T) {
+	c, to := startCalm(t, local.Options{Replicas: 3, Edges: 1}), filepath.Join(t.TempDir(), "grid")
+	c.background("backup", "--follow", "--to", to)
+	first := c.store("first", 3)
+	c.awaitBackup(to)
+	c.must(os.Rename(to, to+".away"))
+	meanwhile := c.store("meanwhile", 3)
+	c.awaitStatus("is failing")
+	c.must(os.RemoveAll(to), os.Rename(to+".away", to))
+	c.awaitBackup(to)
+
+	pieces, err := filepath.Glob(filepath.Join(to, "log/*/*/*"))
+	c.must(err, os.Truncate(pieces[0], 30))
+	c.eventually("the damaged backup has a time to restore again", func() error {
+		if v, _ := c.verifyBackup(to); len(v.Faults) != 1 || len(v.Times) == 0 {
+			return fmt.Errorf("verify says %+v", v)
+		}
+		return nil
+	})
+	c.restoreFrom(to).expectSorted("t", first, meanwhile)
+}
+
+func TestAFirstBackupOfSeveralTrimmedGroupsHasATimeToRestore(t *testing.T) {
+	c, to := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2, DiskBudget: 32 * config.MiB}), t.TempDir()
+	c.command(argv("retention --max-size 2MiB"))
+	for group := range 2 {
+		bulk := c.client(fmt.Sprint("bulk@group-", group), 1)
+		c.eventually("the group has deleted its first entries", func() error {
+			for range 10 {
+				c.publish(bulk, "bulk", strings.Repeat("x", 200_000))
+			}
+			for _, r := range c.Group(group) {
+				if s := c.status(r); s.Checkpoint == 0 || s.Floor == 0 {
+					return fmt.Errorf("%s has not", r.Name)
+				}
+			}
+			return nil
+		})
+	}
+	c.command([]string{"backup", "--to", to, "--timeout", "50s"}, "it can restore the times from")
+	_, err := c.verifyBackup(to)
+	c.must(err)
+}
