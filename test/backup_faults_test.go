@@ -33,7 +33,7 @@ func TestABackupOutlastsALateRequestAndAStoreThatIsDownAtItsStart(t *testing.T) 
 	})
 	c.command([]string{"backup", "--to", to, "--timeout", "50s"})
 	server.ServeHTTP(httptest.NewRecorder(), <-held)
-	c.expectSorted("t --from "+to, stored)
+	c.command([]string{"consume", "t", "--from", to}, stored...)
 
 	server.Intercept(func(*http.Request) bool { return true }, s3test.ShortBody)
 	end := c.background("backup", "--follow", "--to", to)
@@ -73,11 +73,11 @@ func TestAFirstBackupOfSeveralTrimmedGroupsHasATimeToRestore(t *testing.T) {
 	for group := range 2 {
 		bulk := c.client(fmt.Sprint("bulk@group-", group), 1)
 		c.eventually("the group has deleted its first entries", func() error {
-			for range 10 {
+			for range 25 {
 				c.publish(bulk, "bulk", strings.Repeat("x", 200_000))
 			}
 			for _, r := range c.Group(group) {
-				if s := c.status(r); s.Checkpoint == 0 || s.Floor == 0 {
+				if found, _ := filepath.Glob(filepath.Join(r.Data, "checkpoint-*")); len(found) == 0 {
 					return fmt.Errorf("%s has not", r.Name)
 				}
 			}

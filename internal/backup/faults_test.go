@@ -91,7 +91,7 @@ func (w *world) check() error {
 		recent[0].From = slowest.Chain.Through.Add(-keep)
 	}
 	if got, want := times.Within(recent), w.had.Within(recent); got.String() != want.String() {
-		return fmt.Errorf("it has %v, and has had %v", got, want)
+		return fmt.Errorf("it has %v, and has had %v\n%s", got, want, all.Bytes())
 	}
 	return nil
 }

@@ -42,10 +42,13 @@ type Job struct {
 	Follow  bool
 	Timeout time.Duration
 	Tell    func(notice string)
+
+	finder *finder
 }
 
 // Run returns the writer, which knows what the store now has. A job that follows returns only with an error.
 func (j Job) Run(ctx context.Context) (*Writer, error) {
+	j.finder = &finder{dir: j.Cluster.Dir, id: j.Cluster.ID}
 	if err := j.heedStatement(ctx); err != nil {
 		return nil, err
 	}
@@ -66,7 +69,7 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		for ; started < len(w.Catalog().Groups); started++ {
-			copier := w.Copier(started, &liveGroup{dir: j.Cluster.Dir, id: j.Cluster.ID, index: started}, j.Follow)
+			copier := w.Copier(started, &liveGroup{finder: j.finder, index: started}, j.Follow)
 			tasks.Go(func() error { return j.copyGroup(running, copier, startGroups) })
 		}
 	}
@@ -172,12 +175,12 @@ func (j Job) heedStatement(ctx context.Context) error {
 	if err != nil {
 		return nil // it proves nothing
 	}
-	for told := false; ; told = true {
-		if _, groups, err := reach(ctx, j.Cluster.Dir, j.Cluster.ID); err == nil {
+	for try := 0; ; try++ {
+		if _, groups, err := j.finder.find(ctx, try, nil); err == nil {
 			_, _ = admin.AskGroups(groups, func(c *admin.Client) (bool, error) { c.ShowStatement(ctx, statement); return true, nil })
 			groups.Close()
 		}
-		if j.Follow && !told {
+		if j.Follow && try == 0 {
 			j.Tell(ErrReplaced.Error())
 		}
 		if !j.Follow || pause(ctx, roundPeriod) != nil {
@@ -224,50 +227,4 @@ func (t *trouble) note(ctx context.Context, err error) error {
 func needsOperator(err error) bool {
 	_, misfit := errors.AsType[misfitError](err)
 	return misfit || errors.Is(err, ErrTakenOver) || errors.Is(err, bucket.ErrUnconditional) || errors.Is(err, admin.ErrForbidden) || errors.Is(err, admin.ErrNoDirectory)
-}
-
-// reach reads an operator's folder, which may have changed, and finds the replicas that serve now.
-func reach(ctx context.Context, dir string, id config.ID) (config.Cluster, admin.Groups, error) {
-	cluster, err := config.LoadCluster(dir)
-	if err == nil && cluster.ID != id {
-		err = fmt.Errorf("%s is now the folder of another cluster", dir)
-	}
-	if err != nil {
-		return cluster, nil, err
-	}
-	cluster = admin.Serving(ctx, cluster)
-	groups, err := admin.OpenGroups(cluster)
-	return cluster, groups, err
-}
-
-// A liveGroup is the Source of a running cluster. After any failure it looks for the group's replicas again.
-type liveGroup struct {
-	dir     string
-	id      config.ID
-	index   int
-	cluster config.Cluster
-	client  *admin.Client
-}
-
-func (g *liveGroup) Pulse(ctx context.Context, query admin.PulseQuery) (admin.Pulse, [16]byte, error) {
-	if g.client == nil {
-		cluster, groups, err := reach(ctx, g.dir, g.id)
-		if err == nil && g.index >= len(groups) {
-			err = errors.New("no node that answers knows where the group is")
-		}
-		if err != nil {
-			return admin.Pulse{}, [16]byte{}, err
-		}
-		g.cluster, g.client = cluster, groups[g.index]
-	}
-	pulse, err := g.client.Pulse(ctx, query)
-	if err != nil {
-		g.client.Close()
-		g.client = nil
-	}
-	return pulse, g.cluster.History(g.index), err
-}
-
-func (g *liveGroup) Tap() Tap {
-	return moving.NewTap(g.cluster.SizeOf(g.index), copyRate, g.client.DialTap)
 }

@@ -57,7 +57,7 @@ func (f *folder) Put(ctx context.Context, name string, data []byte) error {
 		if err != nil {
 			return err
 		}
-		defer dir.Close()
+		defer func() { _ = dir.Close() }()
 		mode := fs.FileMode(0o600)
 		if !strings.Contains(name, "/") { // a note for the backup's process, which may be another user's
 			mode = 0o644
@@ -74,7 +74,7 @@ func (f *folder) Swap(ctx context.Context, name string, old, data []byte) error 
 		if err != nil {
 			return nil, err
 		}
-		defer dir.Close()
+		defer func() { _ = dir.Close() }()
 		err = replace(dir, name, 0o600, data, moved, func(own string) error {
 			if err := removePartial(dir, func(file fs.FileInfo) bool {
 				return file.Name() != own && strings.HasPrefix(file.Name(), partialPrefix(name))
@@ -200,7 +200,7 @@ func readFile(dir fs.FS, name string, moved func()) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }()
 	data := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
 	_, err = data.ReadFrom(watchedReader{file, func(int) { moved() }})
 	return data.Bytes(), err
@@ -217,7 +217,7 @@ func (f *folder) walk(ctx context.Context, within, after string, yield func(stri
 		if err != nil {
 			return nil, err
 		}
-		defer dir.Close()
+		defer func() { _ = dir.Close() }()
 		return fs.ReadDir(dir.FS(), within)
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -244,7 +244,7 @@ func (f *folder) Delete(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		defer dir.Close()
+		defer func() { _ = dir.Close() }()
 		if err := dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -42,7 +42,7 @@ func (c *Catalog) SetDamage(by Check, found []Damage) (changed bool) {
 		old := slices.DeleteFunc(slices.Clone(ch.Damage), func(d Damage) bool { return d.By != by })
 		own := slices.DeleteFunc(slices.Clone(found), func(d Damage) bool { return d.Chain != ch.Number || !c.Concerns(d) })
 		if !slices.EqualFunc(old, own, func(a, b Damage) bool { return a.First == b.First && a.Last == b.Last && a.Base == b.Base }) {
-			ch.Damage, changed = append(others, own...), true
+			ch.Damage, changed = slices.Concat(others, own), true
 		}
 	}
 	return changed

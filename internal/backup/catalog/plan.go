@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -74,7 +73,7 @@ func (c *Catalog) Birth(group int) time.Time {
 	// The split's entry has not been copied. So it lies before all of the parent's chains, in a gap, or after them.
 	born := c.Birth(split.Parent)
 	for _, ch := range c.Of(split.Parent) {
-		if ch.Restorable() && ch.Commit < split.At {
+		if ch.Restorable() && ch.Commit < split.At && !ch.End().Before(born) {
 			born = ch.End().Add(time.Millisecond)
 		}
 	}
@@ -141,18 +140,22 @@ func (c *Catalog) Follow(group int, has wire.Commit) (Plan, bool) {
 	return plan, ok && (plan.Split == 0 || has <= plan.Split)
 }
 
-// planOrInherit is Plan, but gives a split's child its parent's plan for the moment before that split, if it has none of its own.
+// planOrInherit is Plan, but a split's child that has no plan of its own gets one for its parent's log from before that split.
 func (c *Catalog) planOrInherit(group int, until time.Time) (Plan, bool) {
 	plan, ok := c.Plan(group, until)
-	split, born := c.Map.SplitOf(group), c.Birth(group)
-	if ok || split == nil || !until.IsZero() && !until.Before(born) {
-		return plan, ok
+	for split := c.Map.SplitOf(group); !ok && split != nil; split = c.Map.SplitOf(group) {
+		born := c.Birth(group)
+		group = split.Parent
+		switch before := c.GroupTimes(group).Without(Spans{{born, never}}); {
+		case !until.IsZero() && !until.Before(born):
+			return Plan{}, false
+		case !until.IsZero():
+			plan, ok = c.Plan(group, until)
+		case len(before) > 0:
+			plan, ok = c.Plan(group, before[len(before)-1].Through)
+		}
+		plan.Until, plan.Split = until, split.At
 	}
-	plan, ok = c.planOrInherit(split.Parent, cmp.Or(until, born.Add(-time.Millisecond)))
-	if _, copied := c.Plan(split.Parent, until); !ok && !copied && until.IsZero() {
-		plan, ok = c.planOrInherit(split.Parent, until)
-	}
-	plan.Until, plan.Split = until, cmp.Or(plan.Split, split.At)
 	return plan, ok
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/telemetry"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -77,6 +78,7 @@ type PulseQuery struct {
 // A Pulse says how far a group's log is committed, and what the group keeps beside it.
 type Pulse struct {
 	Date        time.Time    `json:"date"`
+	History     config.ID    `json:"history,omitzero"` // release 0.5.0 does not say
 	Op          uint64       `json:"op"`
 	Commit      wire.Commit  `json:"commit"`
 	Leads       broker.Leads `json:"leads"`

@@ -82,7 +82,7 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 		p.Op, p.Commit, p.Leads, p.Lineup = uint64(op), commit, state.Leads(), int(state.Lineups().Current.Number)
 		p.Given, p.Map = max(p.Lineup, int(state.Lineups().Given)), state.Splits().Map
 	})
-	p.Authorities = b.config.Credential.Current().Anchors()
+	p.History, p.Authorities = b.config.History(), b.config.Credential.Current().Anchors()
 	if names := b.names.saved.Load(); names.Commit != q.Names {
 		p.Names = names.Bytes()
 	}

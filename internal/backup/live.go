@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/replica/moving"
+)
+
+// A finder finds the replicas that serve a cluster now.
+type finder struct {
+	dir string // the operator's folder
+	id  config.ID
+
+	mu       sync.Mutex
+	answered *config.Cluster // as it was when a group last answered
+}
+
+// find starts from the operator's folder, which may have changed. Every second try starts instead
+// from where the replicas last answered, since the folder may list only hosts that the cluster has left.
+func (f *finder) find(ctx context.Context, try int, answered *config.Cluster) (config.Cluster, admin.Groups, error) {
+	f.mu.Lock()
+	answered = cmp.Or(answered, f.answered)
+	f.mu.Unlock()
+	cluster, err := config.LoadCluster(f.dir)
+	if err == nil && cluster.ID != f.id {
+		err = fmt.Errorf("%s is now the folder of another cluster", f.dir)
+	}
+	if err != nil {
+		return cluster, nil, err
+	}
+	if answered != nil && try%2 == 1 {
+		cluster = *answered
+	}
+	cluster = admin.Serving(ctx, cluster)
+	groups, err := admin.OpenGroups(cluster)
+	return cluster, groups, err
+}
+
+func (f *finder) remember(answered *config.Cluster) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.answered = answered
+}
+
+// A liveGroup is the Source of a running cluster. After any failure it looks for the group's replicas again.
+type liveGroup struct {
+	finder   *finder
+	index    int
+	tries    int
+	cluster  config.Cluster
+	answered *config.Cluster // as it was when this group last answered
+	client   *admin.Client
+}
+
+func (g *liveGroup) Pulse(ctx context.Context, query admin.PulseQuery) (admin.Pulse, [16]byte, error) {
+	if g.client == nil {
+		cluster, groups, err := g.finder.find(ctx, g.tries, g.answered)
+		if g.tries++; err == nil && g.index >= len(groups) {
+			err = errors.New("no node that answers knows where the group is")
+		}
+		if err != nil {
+			return admin.Pulse{}, [16]byte{}, err
+		}
+		g.cluster, g.client = cluster, groups[g.index]
+	}
+	pulse, err := g.client.Pulse(ctx, query)
+	if err != nil {
+		g.client.Close()
+		g.client = nil
+	} else {
+		g.answered, g.tries = new(g.cluster), 0
+		g.finder.remember(g.answered)
+	}
+	return pulse, cmp.Or(pulse.History, g.cluster.History(g.index)), err
+}
+
+func (g *liveGroup) Tap() Tap {
+	return moving.NewTap(g.cluster.SizeOf(g.index), copyRate, g.client.DialTap)
+}
