@@ -65,7 +65,7 @@ func TestAnInterruptedSalvageOfAGroupIsNotTakenForTheSurvivor(t *testing.T) {
 	// This is all that the command does before it reports.
 	folder, err := config.LoadCluster(c.Dir)
 	c.must(err)
-	first, err := salvage.RunGroup(&folder, folder.Place(1, survivor.Index%3), survivor.Data, nil)
+	first, err := salvage.RunGroup(&folder, salvage.Survivor{Place: folder.Place(1, survivor.Index%3), Data: survivor.Data}, nil, false)
 	c.must(err)
 
 	original := filepath.Join(c.Dir, config.ReplacedFolder, survivor.Name+"-unfinished", "data")

@@ -75,7 +75,7 @@ func TestARestoredClusterHoldsCommandsForGatewaysIssuedSince(t *testing.T) {
 	c.must(err, os.WriteFile(filepath.Join(successor.Dir, "authority", "issued.txt"), register, 0o600))
 	successor.command(argv("status --wait --timeout 50s"), "restore finish")
 	c.must(c.checkUnfinished(0, true))
-	successor.command(argv("restore finish"), "holds it lacked: 1", `"valve"`, "is finished")
+	successor.command(argv("restore finish --without-names"), "holds it lacked: 1", `"valve"`, "is finished")
 	f.releaseMuch()
 	c.expectConsumed("commands/valve/", "open")
 }

@@ -247,7 +247,7 @@ func TestASalvageTakesDataFromEitherSideOfAResize(t *testing.T) {
 			c.must(c.Close())
 			next := c.launchSuccessor(dir)
 			next.ready()
-			next.command(argv("restore finish"))
+			next.finishRestore()
 			next.expectSize(0, size)
 			next.resize(fmt.Sprint("resize ", 8-size))
 			next.expectRecords("t", want...)

@@ -40,9 +40,10 @@ func (c *cluster) goBack(group int, flags ...string) string {
 	return string(printed)
 }
 
+// finishRestore takes whatever names there are. Many tests salvage a lone disk, or one that has only just started.
 func (c *cluster) finishRestore(words ...string) string {
 	c.t.Helper()
-	return c.command(argv("restore finish --deliver-commands --timeout 50s"), words...)
+	return c.command(argv("restore finish --deliver-commands --without-names --timeout 50s"), words...)
 }
 
 // backUp copies every replica's disk. Its result takes the cluster back to those copies, as the manual says.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/past"
 )
 
@@ -42,6 +44,7 @@ type restoredName struct {
 	Prefix string `json:"prefix"`
 	Owner  string `json:"owner"`
 	Shares int    `json:"shares,omitempty"`
+	Filter string `json:"filter,omitempty"`
 }
 
 // The values of groupRestore.Commands.
@@ -65,7 +68,8 @@ no record, and gives no gateway a record from before the salvage.
 
 This command gives it the named consumers and the gateways' holds that its log lacks,
 and lists them. It takes names from the other groups, from each replica's names.bin
-and from --names, and holds from this folder's register.
+and from --names, and holds from this folder's register. If none of those shows which
+names the lost time made, it fails until you give --names or --without-names.
 
 Commands that were waiting may have been carried out or cancelled in the history that
 was lost. If there are any, it lists their topics, and finishes only when you say what
@@ -86,6 +90,7 @@ that was upgraded from 0.3.0 or earlier waits for before it deletes read records
 	deliver := cmd.Flags().Bool("deliver-commands", false, "give gateways the commands that were waiting")
 	cancel := cmd.Flags().Bool("cancel-commands", false, "never give gateways the commands that were waiting")
 	files := cmd.Flags().StringArray("names", nil, "a names.bin `file` from an old replica's folder; may be repeated")
+	withoutNames := cmd.Flags().Bool("without-names", false, "finish although no names.bin is newer than the data, so newer consumers and limits are not brought back")
 	var kinds admin.TopicKinds
 	cmd.Flags().StringArrayVar(&kinds.Reports, "reports", nil, "a `prefix` that gateways read, and whose records are not commands; may be repeated")
 	cmd.Flags().StringArrayVar(&kinds.Commands, "commands", nil, "a further `prefix` whose records are commands; may be repeated")
@@ -97,20 +102,18 @@ that was upgraded from 0.3.0 or earlier waits for before it deletes read records
 		if err := kinds.Validate(); err != nil {
 			return err
 		}
-		var saved past.Names
+		given := givenNames{waived: *withoutNames}
 		for _, file := range *files {
 			names, err := past.ReadNamesFile(file)
 			if err != nil {
 				return err
 			}
-			if names.Commit >= saved.Commit {
-				saved = names
-			}
+			given.files = append(given.files, names)
 		}
 		if len(*files) > 0 && op.severalGroups() {
 			return errors.New("the replicas of several groups keep their folders through a salvage, and their names.bin is read there; leave --names out")
 		}
-		groups, err := op.reviewRestores(ctx, saved, kinds)
+		groups, err := op.reviewRestores(ctx, given, kinds)
 		if err != nil {
 			return fmt.Errorf("the restore is NOT finished: %w", err)
 		}
@@ -132,7 +135,7 @@ that was upgraded from 0.3.0 or earlier waits for before it deletes read records
 }
 
 // reviewRestores gives the groups whose restores are unfinished what they lack, and returns what they then have.
-func (op *operator) reviewRestores(ctx context.Context, saved past.Names, kinds admin.TopicKinds) (groups []*groupRestore, _ error) {
+func (op *operator) reviewRestores(ctx context.Context, given givenNames, kinds admin.TopicKinds) (groups []*groupRestore, _ error) {
 	primaries, err := eachGroup(op, func(op *operator) (admin.Status, error) {
 		ctx, cancel := context.WithTimeout(ctx, op.timeout)
 		defer cancel()
@@ -161,19 +164,48 @@ func (op *operator) reviewRestores(ctx context.Context, saved past.Names, kinds 
 	if _, err := op.revoker().Again(ctx, op.tellFollowers); err != nil || len(groups) == 0 {
 		return nil, err
 	}
-	if err := op.groups.PoolFacts(ctx); err != nil {
+	if err := op.groups.PoolFacts(ctx, given.factsOf(groups[0].History)); err != nil {
 		return nil, err
 	}
-	names, err := op.groups.Names(ctx)
+	names, current, err := op.groups.Names(ctx)
 	if err != nil {
 		return nil, err
 	}
+	saved := past.Merge(given.files...)
 	for _, g := range groups {
+		if history := cmp.Or(g.History, &admin.History{}); !current && !given.waived && (uint64(saved.Commit) <= history.End || uint64(saved.LeftOut) > history.Shared) {
+			return nil, op.noNewerNames()
+		}
 		if err := g.review(ctx, names, saved, kinds); err != nil {
 			return nil, err
 		}
 	}
 	return groups, nil
+}
+
+// givenNames is what the operator has said of the names of the lost time.
+type givenNames struct {
+	files  []past.Names
+	waived bool
+}
+
+// factsOf returns the facts of the files that may be of a history's parent. Another cluster's limits could delete records.
+func (n givenNames) factsOf(history *admin.History) (facts []directory.Fact) {
+	for _, file := range n.files {
+		if history != nil && (file.History == history.Parent || file.History == [16]byte{}) {
+			facts = append(facts, file.Facts...)
+		}
+	}
+	return facts
+}
+
+func (op *operator) noNewerNames() error {
+	supply := "give it with --names"
+	if op.severalGroups() {
+		supply = "copy it into the folder of one of that group's replicas"
+	}
+	return fmt.Errorf("no names.bin shows all the consumers and limits that are newer than the restored data, so the cluster could delete records that they need. "+
+		"If an old replica's folder has a newer one, %s. Otherwise start every named consumer, check \"harrowgate retention\", and run this again with --without-names", supply)
 }
 
 func (g *groupRestore) review(ctx context.Context, names []broker.Name, saved past.Names, kinds admin.TopicKinds) error {
@@ -188,7 +220,7 @@ func (g *groupRestore) review(ctx context.Context, names []broker.Name, saved pa
 	g.found, g.Uncertain, g.UncertainCount = found, orEmpty(found.Uncertain.First), found.Uncertain.Count
 	g.Names, g.Holds, g.HoldCount, g.Topics, g.TopicCount = []restoredName{}, orEmpty(found.Followers), found.FollowerCount, orEmpty(found.Waiting.First), found.Waiting.Count
 	for _, n := range found.Names {
-		g.Names = append(g.Names, restoredName{string(n.Name), string(n.Prefix), n.Owner, int(n.Shares)})
+		g.Names = append(g.Names, restoredName{string(n.Name), string(n.Prefix), n.Owner, int(n.Shares), n.Filter})
 	}
 	if g.TopicCount > 0 {
 		g.Commands = commandsUndecided
@@ -249,7 +281,7 @@ func (op *operator) writeRestores(w io.Writer, groups []*groupRestore) {
 		}
 		fmt.Fprintf(w, "Named consumers that the restored log lacked: %d. They begin at the oldest record.\n", len(g.Names))
 		for _, n := range g.Names {
-			fmt.Fprintf(w, "  %q on %q, of %s\n", n.Name, n.Prefix, n.Owner)
+			fmt.Fprintf(w, "  %q on %q, of %s\n", n.Name, cmp.Or(n.Filter, n.Prefix), n.Owner)
 		}
 		writeSome(w, "Gateways whose holds it lacked", g.Holds, g.HoldCount)
 		writeSome(w, "Topics with commands that were waiting for gateways", g.Topics, g.TopicCount)

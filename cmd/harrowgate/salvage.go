@@ -13,6 +13,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 )
 
@@ -73,20 +74,16 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			return fmt.Errorf("an earlier salvage was interrupted after it had set this replica's data aside; to do it again give --data %s, or if the group has run since, --data %s",
 				shellWords(original), shellWords(op.cluster.DataDir(op.place(index))))
 		}
-		survivor := cmp.Or(*data, op.cluster.DataDir(op.place(index)))
+		survivor := salvage.Survivor{Place: op.place(index), Data: cmp.Or(*data, op.cluster.DataDir(op.place(index))), Seen: status.highestNumber()}
 		running, _ := op.runningSettings(status, index)
-		op.cluster.DiskBudget = cmp.Or(*budget, max(running.Budget(), config.BudgetBeside(survivor)), op.cluster.DiskBudget)
-		var listeners config.Running
+		op.cluster.DiskBudget = cmp.Or(*budget, max(running.Budget(), config.BudgetBeside(survivor.Data)), op.cluster.DiskBudget)
 		if !op.cluster.Readdressed() {
-			listeners = op.cluster.Listeners(running)
+			survivor.Listeners = op.cluster.Listeners(running)
 		}
 		if op.severalGroups() {
-			return op.salvageGroup(ctx, index, survivor, listeners)
+			return op.salvageGroup(ctx, survivor)
 		}
-		successor, report, err := salvage.Run(op.cluster, index, survivor, *out, *replace)
-		if err == nil {
-			err = successor.Adopt(listeners)
-		}
+		successor, report, err := salvage.Run(op.cluster, survivor, *out, *replace)
 		if err != nil {
 			return op.noteSplits(err)
 		}
@@ -99,6 +96,9 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			writeDamage(w, report, op.cluster.DiskBudget)
 			fmt.Fprintf(w, "It has the %d revocations that this folder recorded. Repeat any later ones that were made from another.\n", report.Revocations)
 			fmt.Fprintf(w, "It keeps records %s. If that was changed after the newest names.bin, set it again before you finish.\n", describeRetention(report.Retention))
+			if report.NamesUnknown {
+				fmt.Fprintln(w, `No names.bin is newer than this data. Look for one in the other replicas' folders, since "restore finish" will ask for it.`)
+			}
 			writePostponed(w, report)
 			writeUnheld(w, report)
 			if report.Damaged {
@@ -124,22 +124,26 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 	})
 }
 
-func (op *operator) salvageGroup(ctx context.Context, index int, survivor string, listeners config.Running) error {
-	group := op.client.Group.Index
-	names, err := op.groups.Names(ctx)
-	unknown := err != nil
-	report, err := salvage.RunGroup(&op.cluster, op.place(index), survivor, names)
-	if err == nil {
-		err = op.cluster.Adopt(listeners)
+// highestNumber returns the highest commit number of the group that any node has reported.
+func (s clusterStatus) highestNumber() wire.Commit {
+	seen, _ := s.seenByEdges()
+	for _, r := range s.Replicas {
+		seen = max(seen, r.LastNumber)
 	}
+	return wire.Commit(seen)
+}
+
+func (op *operator) salvageGroup(ctx context.Context, survivor salvage.Survivor) error {
+	group := op.client.Group.Index
+	names, current, _ := op.groups.Names(ctx) // "restore finish" asks again
+	report, err := salvage.RunGroup(&op.cluster, survivor, names, current)
 	if err != nil {
 		return op.noteSplits(err)
 	}
 	err = op.print(struct {
 		inGroup
 		salvage.Report
-		NamesUnknown bool `json:"names_unknown,omitempty"`
-	}{op.inGroup(), report, unknown}, func(w io.Writer) {
+	}{op.inGroup(), report}, func(w io.Writer) {
 		fmt.Fprintf(w, "Group %d has its records after commit %d through commit %d. Its later writes are lost.\n", group, report.Floor, report.Last)
 		writeDamage(w, report, op.cluster.DiskBudget)
 		writePostponed(w, report)
@@ -151,7 +155,7 @@ func (op *operator) salvageGroup(ctx context.Context, index int, survivor string
 		fmt.Fprintf(w, "A consumer that had read past commit %d of this group may be stopped, with an error that says where to go on.\n", report.Through)
 		writeEarlier(w, report)
 		fmt.Fprintf(w, "Stop the group's old replicas, copy its %d new folders to their hosts, and start them all. %s holds the data.\n",
-			op.cluster.SizeOf(group), op.cluster.ReplicaDir(op.place(index)))
+			op.cluster.SizeOf(group), op.cluster.ReplicaDir(survivor.Place))
 		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")
 		fmt.Fprintln(w, "Give this folder's new cluster.toml to every other operator, whose own no longer reaches this group.")
 		fmt.Fprintln(w, "Last, run: harrowgate restore finish")
@@ -229,6 +233,10 @@ func writeEarlier(w io.Writer, report salvage.Report) {
 }
 
 func writePostponed(w io.Writer, report salvage.Report) {
+	if names := report.Rehearsed; len(names) > 0 {
+		fmt.Fprintf(w, "%d credentials were revoked only in a rehearsal, such as %q, and are NOT revoked here. Revoke any again that were meant in earnest.\n",
+			len(names), names[:min(len(names), shownNames)])
+	}
 	if names := report.Postponed; len(names) > 0 {
 		fmt.Fprintf(w, "%d revocations are dated after this machine's time, such as those of %q, and are NOT in force. Check the clock, and revoke those names again.\n",
 			len(names), names[:min(len(names), shownNames)])

@@ -45,26 +45,26 @@ func (n *Node) coldSkip(head vsr.Header) (numbers wire.Commit, clock uint64) {
 // SkipAfter returns how many commit numbers to pass over after an entry, in a history that
 // begins at a time of the cluster's clock. That is at least as many as could have been used since.
 func SkipAfter(head vsr.Header, clock uint64, skipped time.Duration, random func() uint64) wire.Commit {
-	return skipAhead(head, clock, skipped, 0, random)
-}
-
-func skipAhead(head vsr.Header, clock uint64, skipped, lead time.Duration, random func() uint64) wire.Commit {
 	jumps := uint64(skipped.Milliseconds())
 	head.Clock, clock = head.Clock-min(head.Clock, jumps), clock-min(clock, jumps)
-	dated := skipToDate(head, clock+uint64(lead.Milliseconds()))
+	dated := skipToDate(head, clock)
 	if clock <= head.Clock {
 		return dated + wire.Commit(blindSkipMillis+random()%(3*blindSkipMillis))*numbersPerMilli
 	}
 	return max(wire.Commit(min(clock-head.Clock, longestSkipMillis))*numbersPerMilli, dated)
 }
 
-// salvageLead is how far ahead of the date a salvage puts its commit numbers. Its parent's may be ahead too: by up to
-// six days after a start with a clock that was behind, and in format 4 by a wire.ClockJump for each outage of all its nodes.
+// salvageLead is how far a salvage puts its commit numbers ahead of all that it knows of. The lost time may have gone further:
+// by as much as a clock was wrong, by up to six days for each start with a clock that was behind the log, and in format 4
+// by a wire.ClockJump for each outage of all nodes.
 const salvageLead = 6 * wire.ClockJump
 
-// SkipInSalvage is SkipAfter for a history that a salvage begins.
-func SkipInSalvage(head vsr.Header, clock uint64, skipped time.Duration, random func() uint64) wire.Commit {
-	return skipAhead(head, clock, skipped, salvageLead, random)
+// SkipInSalvage is SkipAfter for a history that a salvage begins. seen is the highest number that any other history of
+// the group is known to have reached. The lead comes on top of any that those had, or a second salvage would have none.
+func SkipInSalvage(head vsr.Header, seen wire.Commit, clock uint64, skipped time.Duration, random func() uint64) wire.Commit {
+	furthest := head
+	furthest.Last = max(head.Last, min(seen, (lastMillis-firstMillis)*numbersPerMilli))
+	return furthest.Last - head.Last + SkipAfter(furthest, clock, skipped, random) + wire.Commit(salvageLead.Milliseconds())*numbersPerMilli
 }
 
 // skipToDate returns how many commit numbers lie between an entry's and those of a time.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,24 +25,28 @@ type Name struct {
 	Prefix []byte `json:"prefix"`
 	Owner  string `json:"owner"`
 	Shares uint16 `json:"shares"`
+	Filter string `json:"filter,omitempty"`
+	Root   uint64 `json:"root,omitempty"`
 }
 
 // NameOf returns that form.
-func NameOf(n broker.Name) Name { return Name{[]byte(n.Name), []byte(n.Prefix), n.Owner, n.Shares} }
+func NameOf(n broker.Name) Name {
+	return Name{[]byte(n.Name), []byte(n.Prefix), n.Owner, n.Shares, n.Filter, uint64(n.Root)}
+}
 
 // InLog is the reverse of NameOf.
 func (m *Name) InLog() broker.Name {
-	return broker.Name{Name: string(m.Name), Prefix: string(m.Prefix), Owner: m.Owner, Shares: m.Shares}
+	return broker.Name{Name: string(m.Name), Prefix: string(m.Prefix), Owner: m.Owner, Shares: m.Shares, Filter: m.Filter, Root: wire.Commit(m.Root)}
 }
 
 func (m *Name) validate() error {
-	if len(m.Name) == 0 || len(m.Prefix) > wire.MaxTopic || m.Shares > wire.MaxShares {
-		return fmt.Errorf("a position has a name, a prefix of at most %d bytes, and at most %d shares", wire.MaxTopic, wire.MaxShares)
+	if len(m.Name) == 0 || max(len(m.Prefix), len(m.Filter)) > wire.MaxTopic || m.Shares > wire.MaxShares {
+		return fmt.Errorf("a position has a name, a prefix and a filter of at most %d bytes, and at most %d shares", wire.MaxTopic, wire.MaxShares)
 	}
 	return errors.Join(validateConsumer(string(m.Name)), pki.CheckName(m.Owner))
 }
 
-// names lists the group's names, but for those of gateways, which only one group has.
+// names lists the group's names as groups compare them, but for those of gateways, which only one group has.
 func (c *Client) names(ctx context.Context) (names []broker.Name, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*workTimeout)
 	defer cancel()
@@ -49,7 +54,8 @@ func (c *Client) names(ctx context.Context) (names []broker.Name, err error) {
 	for _, p := range positions {
 		if last := len(names) - 1; !p.Gateway && (last < 0 || names[last].Name != p.Name) {
 			share, _ := wire.ParseShare(p.Share) // none, if it is empty
-			names = append(names, broker.Name{Name: p.Name, Prefix: p.Prefix, Owner: p.Owner, Shares: share.Count})
+			name := broker.Name{Name: p.Name, Prefix: p.Prefix, Owner: p.Owner, Shares: share.Count, Filter: p.Filter}
+			names = append(names, broker.MadeName{Name: name, Made: wire.Commit(p.Made)}.Pooled())
 		}
 	}
 	return names, err
@@ -58,27 +64,35 @@ func (c *Client) names(ctx context.Context) (names []broker.Name, err error) {
 // LostNames is what a replica remembers of the names.
 type LostNames struct {
 	Commit uint64 `json:"commit"` // as of which it remembers them
-	// Names has those whose making the log has lost, and that have not been made again.
+	// Names has them if the log has lost that commit, but for those that have been made or deleted since.
 	Names []Name `json:"names"`
+	// LeftOut, if it is not 0, says that there were too many. Some that were made through this number are missing.
+	LeftOut uint64 `json:"left_out,omitempty"`
 }
 
 func (s *server) lostNames(ctx context.Context, _ call[struct{}]) (LostNames, error) {
 	return s.backend.LostNames(ctx)
 }
 
-// withLostNames brings a restored group's names up to the latest that one of its replicas remembers.
-func (c *Client) withLostNames(ctx context.Context, names []broker.Name) []broker.Name {
+// withLostNames brings a restored group's names up to the latest that one of its replicas remembers. That counts
+// as remembering the lost time if it is newer than the restored log, or if most replicas have nothing newer.
+func (c *Client) withLostNames(ctx context.Context, names []broker.Name, history *History) (_ []broker.Name, remembered bool) {
 	var latest LostNames
-	for _, answer := range askAll[LostNames](ctx, c.replicas, workTimeout, pathLostNames, nil) {
-		if answer.Err == nil && answer.Value.Commit > latest.Commit {
+	answers, files := askAll[LostNames](ctx, c.replicas, workTimeout, pathLostNames, nil), 0
+	for _, answer := range answers {
+		if answer.Err != nil {
+			continue
+		}
+		if files++; answer.Value.Commit > latest.Commit {
 			latest = answer.Value
 		}
 	}
+	remembered = (latest.Commit > history.End || files > len(answers)/2) && latest.LeftOut <= history.Shared
 	var lost []broker.Name
 	for _, n := range latest.Names {
 		lost = append(lost, n.InLog())
 	}
-	return WithNewerNames(names, lost)
+	return WithNewerNames(names, lost), remembered
 }
 
 // WithNewerNames returns both lists, with only the newer form of a name that is in both.
@@ -94,6 +108,8 @@ func WithNewerNames(names, newer []broker.Name) []broker.Name {
 type testimony struct {
 	names []broker.Name
 	sure  bool // it has no unfinished restore
+	// remembered says that its replicas know which names the lost time made.
+	remembered bool
 }
 
 // testify does not wait for a group that has no primary.
@@ -106,15 +122,16 @@ func (c *Client) testify(ctx context.Context) (t testimony, err error) {
 		return t, err
 	}
 	if t.sure = !primary.RestoreUnfinished; !t.sure {
-		t.names = c.withLostNames(ctx, t.names)
+		t.names, t.remembered = c.withLostNames(ctx, t.names, cmp.Or(primary.History, &History{}))
 	}
 	return t, nil
 }
 
-// Names returns the names that every group must have.
-func (gs Groups) Names(ctx context.Context) ([]broker.Name, error) {
+// Names returns the names that every group must have. Unless they are current, no group knows which the lost time made.
+func (gs Groups) Names(ctx context.Context) (names []broker.Name, current bool, _ error) {
 	all, err := AskGroups(gs, func(c *Client) (testimony, error) { return c.testify(ctx) })
-	return agreeOnNames(all, err)
+	names, err = agreeOnNames(all, err)
+	return names, err == nil && slices.ContainsFunc(all, func(t testimony) bool { return t.sure || t.remembered }), err
 }
 
 // agreeOnNames goes by the groups that are sure. Without one, any group's copy may be the newest, so
@@ -132,7 +149,7 @@ func agreeOnNames(all []testimony, unanswered error) (names []broker.Name, err e
 		for _, n := range t.names {
 			if first, found := seen[n.Name]; !found {
 				seen[n.Name], names = n, append(names, n)
-			} else if first != n && !anySure {
+			} else if first.Form() != n.Form() && !anySure {
 				return nil, fmt.Errorf("the groups' copies differ in the prefix, the owner or the shares of consumer %q; "+
 					"delete it with \"harrowgate consumers delete\", start it again, and repeat this command", n.Name)
 			}
@@ -147,7 +164,7 @@ func (c *Client) GiveNames(ctx context.Context, wanted []broker.Name) error {
 	if err != nil {
 		return err
 	}
-	for _, n := range broker.LackingNames(has, wanted) {
+	for _, n := range broker.LackingNames(c.Group.Index, has, wanted) {
 		if err := c.commitPiece(ctx, Change{MakeName: new(NameOf(n))}); err != nil {
 			return err
 		}
@@ -155,11 +172,12 @@ func (c *Client) GiveNames(ctx context.Context, wanted []broker.Name) error {
 	return nil
 }
 
-// PoolFacts gives each restored group the facts that any group has, so that it deletes nothing by limits that have since been changed.
-func (gs Groups) PoolFacts(ctx context.Context) error {
+// PoolFacts gives each restored group the facts that any group has, and some more, so that it deletes nothing by limits that have since been changed.
+func (gs Groups) PoolFacts(ctx context.Context, more []directory.Fact) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*workTimeout)
 	defer cancel()
 	all, err := AskGroups(gs, func(c *Client) (Directory, error) { return c.Directory(ctx) })
+	all = append(all, Directory{Facts: more})
 	var pooled directory.Directory
 	for i := 0; i < len(all) && err == nil; i++ {
 		pooled, err = pooled.With(all[i].Facts...)

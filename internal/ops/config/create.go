@@ -7,10 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 
-	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -62,12 +60,13 @@ func Create(dir string, spec Spec, fill func(Cluster) error) (Cluster, error) {
 	for id := range c.Edges {
 		c.Edges[id].Name = pki.EdgeName(id)
 	}
-	return c.create(authority, []byte(registerStart), fill)
+	return c.create(authority, []byte(registerStart), fill, nil)
 }
 
 // CreateSuccessor makes, in dir, a cluster with a new id and c's authority,
-// addresses and settings. fill makes its data folders.
-func (c Cluster) CreateSuccessor(dir string, fill func(successor Cluster) error) (Cluster, error) {
+// addresses and settings. fill makes its data folders. last, if it is not nil, runs when
+// only cluster.toml is missing, so no command can use a folder for which it has not.
+func (c Cluster) CreateSuccessor(dir string, fill, last func(successor Cluster) error) (Cluster, error) {
 	authority, err := c.Authority()
 	if err != nil {
 		return Cluster{}, err
@@ -85,59 +84,27 @@ func (c Cluster) CreateSuccessor(dir string, fill func(successor Cluster) error)
 			return err
 		}
 		return fill(successor)
-	})
+	}, last)
 }
 
-func (c Cluster) create(authority *pki.Authority, register []byte, fill func(Cluster) error) (Cluster, error) {
+func (c Cluster) create(authority *pki.Authority, register []byte, fill, last func(Cluster) error) (Cluster, error) {
 	if err := c.Validate(); err != nil {
 		return Cluster{}, err
 	}
-	made, err := c.claimFolders()
-	if err == nil {
-		err = fill(c)
-	}
-	if err == nil {
-		err = c.populate(authority, register)
-	}
+	draft, err := c.beginDraft()
 	if err != nil {
-		for _, path := range made {
-			err = errors.Join(err, os.RemoveAll(path))
-		}
 		return Cluster{}, err
 	}
-	return c, nil
-}
-
-// claimFolders makes the cluster's folders, and returns the paths that are now
-// this call's to fill or remove. It fails if one exists.
-func (c Cluster) claimFolders() (made []string, err error) {
-	inUse := func(path string) error {
-		return fmt.Errorf("%s already exists; a new cluster needs a folder of its own", path)
+	if err = fill(c); err == nil {
+		err = c.populate(authority, register)
 	}
-	for _, name := range []string{ClusterFile, AdminFile} {
-		if _, err := os.Lstat(filepath.Join(c.Dir, name)); err == nil {
-			return nil, inUse(filepath.Join(c.Dir, name))
-		}
+	if err == nil && last != nil {
+		err = last(c)
 	}
-	if err := vfs.MakeDir(c.Dir); err != nil {
-		return nil, err
+	if err != nil {
+		return Cluster{}, errors.Join(err, draft.discard())
 	}
-	folders := []string{c.authorityFile("")}
-	for i := range c.Replicas {
-		folders = append(folders, c.ReplicaDir(i))
-	}
-	for i := range c.Edges {
-		folders = append(folders, c.EdgeDir(i))
-	}
-	for _, folder := range folders {
-		if err := os.Mkdir(folder, folderMode); errors.Is(err, os.ErrExist) {
-			return made, inUse(folder)
-		} else if err != nil {
-			return made, err
-		}
-		made = append(made, folder)
-	}
-	return append(made, filepath.Join(c.Dir, AdminFile)), nil
+	return c, draft.complete()
 }
 
 func (c Cluster) populate(authority *pki.Authority, register []byte) error {
@@ -164,7 +131,7 @@ func (c Cluster) populate(authority *pki.Authority, register []byte) error {
 			return err
 		}
 	}
-	return c.Save() // last, so that a folder with a cluster.toml is complete
+	return nil
 }
 
 func (c Cluster) replica(place int) Replica {

@@ -18,10 +18,12 @@ type Salvage struct {
 	Group  int    `json:"group"`
 	First  uint64 `json:"first"`  // the lowest position that only the new history has
 	Shared uint64 `json:"shared"` // the last commit number that both have
-	// Folder is the successor's, if that is a whole cluster.
+	// Folder is the successor's, if that is a whole cluster. Only the first group's record has it.
 	Folder string `json:"folder,omitempty"`
 	// Successor is its id, if the operator said that it replaces this cluster.
 	Successor *ID `json:"successor,omitempty"`
+	// Cluster is the id of a successor that is a whole cluster, in each group's record. Version 0.5.0 left it out.
+	Cluster *ID `json:"cluster,omitempty"`
 }
 
 // RecordSalvage adds a salvage to the folder's list, durably.
@@ -30,8 +32,8 @@ func (c Cluster) RecordSalvage(s Salvage) error {
 	return appendLines(c.authorityFile(salvagesFile), func(out io.Writer) { fmt.Fprintf(out, "salvage\t%s\n", text) })
 }
 
-// Salvages returns those of a group that the folder has recorded.
-func (c Cluster) Salvages(group int) (salvages []Salvage, err error) {
+// Salvages returns those that the folder has recorded, of all groups, oldest first.
+func (c Cluster) Salvages() (salvages []Salvage, err error) {
 	file := c.authorityFile(salvagesFile)
 	text, err := os.ReadFile(file)
 	if errors.Is(err, os.ErrNotExist) {
@@ -45,9 +47,7 @@ func (c Cluster) Salvages(group int) (salvages []Salvage, err error) {
 		if _, text, _ := strings.Cut(line, "\t"); json.Unmarshal([]byte(text), &s) != nil {
 			return nil, fmt.Errorf("%s: the line %q %w", file, line, errDamagedLine)
 		}
-		if s.Group == group {
-			salvages = append(salvages, s)
-		}
+		salvages = append(salvages, s)
 	}
 	return salvages, err
 }

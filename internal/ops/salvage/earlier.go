@@ -1,28 +1,119 @@
 package salvage
 
 import (
+	"cmp"
 	"errors"
+	"math"
+	"path/filepath"
+	"slices"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A cluster may be salvaged again, when a better disk turns up. Its earlier successors share its authority, so
 // the credentials that were issued from their folders work in the new one, and those that were revoked must not.
 
-// earlierSuccessors opens the folders that earlier salvages made from a cluster's, and names those that it cannot.
-func earlierSuccessors(old config.Cluster) (earlier []config.Cluster, unread []string, _ error) {
-	salvages, err := old.Salvages(0)
-	for _, s := range salvages {
-		if s.Folder == "" {
-			continue
+// kin is what a cluster's folder knows of its earlier successors, and what their folders know of theirs.
+type kin struct {
+	real       []config.Cluster // those that have replaced their parents, oldest first
+	rehearsals []config.Cluster
+	unread     []string // the folders that are wanted, and cannot be read
+	salvages   []config.Salvage
+	rehearsed  map[config.ID]bool
+}
+
+// findKin leaves out the cluster that is being made, in a folder and perhaps with an id: an earlier try may have recorded it.
+func findKin(old config.Cluster, dir string, id config.ID, replace bool) (k kin, err error) {
+	if dir, err = filepath.Abs(dir); err != nil {
+		return k, err
+	}
+	k.rehearsed = map[config.ID]bool{}
+	visited := map[config.ID]bool{old.ID: true, id: true}
+	for next, direct := []config.Cluster{old}, true; len(next) > 0; next, direct = next[1:], false {
+		salvages, err := next[0].Salvages()
+		if err != nil {
+			return k, err
 		}
-		if c, err := config.LoadCluster(s.Folder); err != nil || c.AuthorityID() != old.AuthorityID() {
-			unread = append(unread, s.Folder)
-		} else {
-			earlier = append(earlier, c)
+		for _, s := range salvages {
+			if of := cmp.Or(s.Cluster, s.Successor); of != nil && (*of == id || *of == old.ID) || !k.add(s, direct) || s.Folder == "" {
+				continue
+			}
+			c, err := config.LoadCluster(s.Folder)
+			var replaced [][16]byte
+			if err == nil {
+				replaced, err = c.Replaces()
+			}
+			switch {
+			case err != nil || c.AuthorityID() != old.AuthorityID():
+				if (s.Successor != nil || !replace) && s.Folder != dir && !config.IsDraft(s.Folder) {
+					k.unread = append(k.unread, s.Folder)
+				}
+			case visited[c.ID]:
+			case len(replaced) == 0:
+				visited[c.ID], k.rehearsals = true, append(k.rehearsals, c)
+			default:
+				visited[c.ID], k.real, next = true, append(k.real, c), append(next, c)
+			}
 		}
 	}
-	return earlier, unread, err
+	return k, nil
+}
+
+// add takes a record, and reports whether it is new. One from another folder than the old
+// cluster's says what it shares with that folder's cluster, which may itself share less with this one.
+func (k *kin) add(s config.Salvage, direct bool) bool {
+	if slices.ContainsFunc(k.salvages, func(known config.Salvage) bool { return known.Group == s.Group && known.First == s.First }) {
+		return false
+	}
+	if !direct {
+		s = k.indirect(s)
+	}
+	if s.Folder != "" && s.Successor == nil && s.Cluster != nil {
+		k.rehearsed[*s.Cluster] = true
+	}
+	k.salvages = append(k.salvages, s)
+	return true
+}
+
+// indirect returns a record that claims to share no more than any known history of its group does.
+func (k *kin) indirect(s config.Salvage) config.Salvage {
+	for _, known := range k.salvagesOf(s.Group) {
+		s.Shared = min(s.Shared, known.Shared)
+	}
+	return s
+}
+
+func (k *kin) salvagesOf(group int) []config.Salvage {
+	return slices.DeleteFunc(slices.Clone(k.salvages), func(s config.Salvage) bool { return s.Group != group })
+}
+
+// highest returns the number at which the furthest of a group's histories began. A rehearsal's does not count.
+func (k *kin) highest(group int) (first wire.Commit) {
+	for _, s := range k.salvagesOf(group) {
+		if rehearsal := s.Folder != "" && s.Successor == nil || s.Cluster != nil && k.rehearsed[*s.Cluster]; !rehearsal {
+			first = max(first, wire.Commit(s.First))
+		}
+	}
+	return first
+}
+
+// revokedInRehearsals returns the names that only a rehearsal's folder has revoked.
+func (k *kin) revokedInRehearsals(successor config.Cluster) (names []string) {
+	has, _ := successor.Revocations() // the salvage has read them before
+	latest := map[string]uint64{}
+	for _, r := range has {
+		latest[r.Name] = r.Latest()
+	}
+	for _, c := range k.rehearsals {
+		theirs, _ := c.Revocations() // nothing in a rehearsal's folder may stop a real salvage
+		for _, r := range theirs {
+			if r.Latest() > latest[r.Name] {
+				latest[r.Name], names = math.MaxUint64, append(names, r.Name)
+			}
+		}
+	}
+	return names
 }
 
 // inheritRevocations records in a successor's folder the revocations of another folder that it lacks.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
@@ -27,7 +28,8 @@ type Seam struct {
 	Earlier     []config.Salvage     // of the same group, whose histories readers may have seen
 	Follow      [][]byte             // the commands that tell of the register's followers, whose holds the survivor may lack
 	Names       []broker.Name        // that the other groups have now, if any could say
-	Remembered  past.Names           // the newest that one of the group's replicas kept beside its data
+	Remembered  past.Names           // the past.Merge of all that was kept beside the group's logs
+	Seen        wire.Commit          // the highest number that another history of the group is known to have reached
 	Facts       []directory.Fact     // of the directory, which its replicas kept likewise
 	Map         *wire.Map            // of the new cluster, whose splits the survivor may lack
 	Edges       []int                // if not nil, the ids of the new cluster's edges. Any others are removed.
@@ -49,7 +51,7 @@ func (s Seam) confirms(state *broker.Broker, at wire.Commit) bool {
 
 // names returns those that the successor should have, if it shares the log through a commit number.
 func (s Seam) names(shared wire.Commit) []broker.Name {
-	return append(s.Remembered.MadeAfter(shared), s.Names...)
+	return admin.WithNewerNames(s.Remembered.MadeAfter(shared), s.Names)
 }
 
 // clock returns the cluster's clock for the seam's entries. That is ahead of the date by the survivor's lead.
@@ -103,10 +105,13 @@ func following(head vsr.Header, skipped wire.Commit, numbers int, buf []byte) vs
 }
 
 // entries returns those that follow the survivor's last. The first skips so many commit numbers,
-// and begins the history. A successor is in format 5, whatever its survivor was in.
+// and begins the history. A successor is at least in format 5, and in the one that its names need.
 func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, revocations []config.Revocation) []vsr.Entry {
 	var entries []vsr.Entry
 	head.View = max(head.View, s.Lineup.FirstView())
+	for _, name := range s.lacking {
+		head.Format = max(head.Format, uint8(name.Format()))
+	}
 	add := func(skipped wire.Commit, numbers int, buf []byte) {
 		head.Format, head.Clock = max(head.Format, uint8(wire.Format5)), s.clock(head, lead)
 		e := following(head, skipped, numbers, buf)

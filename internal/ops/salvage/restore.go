@@ -46,21 +46,21 @@ type Restored struct {
 // Run restores a time, or with the zero time all that the backup has. Each group's first replica gets its log.
 // Only a successor that is to replace the old cluster has the authority's statement of that.
 func (r Restore) Run(ctx context.Context, until time.Time, replace bool) (config.Cluster, []Restored, error) {
-	from, shape, plans, err := r.survey(ctx, until, 0)
+	from, shape, plans, err := r.survey(ctx, until, 0, replace)
 	if err != nil {
 		return shape, nil, err
 	}
 	groups := make([]Restored, len(plans))
 	successor, err := shape.CreateSuccessor(r.Dir, func(c config.Cluster) error {
-		err := from.bequeath(c, replace)
+		err := from.bequeath(c)
 		for group := 0; group < len(plans) && err == nil; group++ {
 			groups[group], err = from.restore(ctx, r.From, c, group, plans[group])
 		}
 		return err
+	}, func(c config.Cluster) error {
+		from.record(c, reportsOf(groups)...)
+		return nil
 	})
-	if err == nil {
-		from.record(successor, replace, reportsOf(groups)...)
-	}
 	return successor, groups, err
 }
 
@@ -73,7 +73,7 @@ func reportsOf(groups []Restored) (reports []*Report) {
 
 // survey reads the catalog and the newest facts, and returns what the successor is to look like.
 // Its lineup leaves room for so many more resizes and splits of the old cluster.
-func (r Restore) survey(ctx context.Context, until time.Time, room int) (from source, shape config.Cluster, plans []catalog.Plan, _ error) {
+func (r Restore) survey(ctx context.Context, until time.Time, room int, replace bool) (from source, shape config.Cluster, plans []catalog.Plan, _ error) {
 	all, err := r.From.Catalog(ctx)
 	if err != nil {
 		return from, shape, nil, err
@@ -92,9 +92,12 @@ func (r Restore) survey(ctx context.Context, until time.Time, room int) (from so
 		plans, err = all.Plans(until)
 	}
 	if err == nil {
-		from, err = newSource(r.Old, facts)
+		from, err = newSource(r.Old, config.Cluster{Dir: r.Dir}, facts, replace)
 	}
 	if err == nil {
+		for _, chain := range all.Chains {
+			from.seen[chain.Group] = max(from.seen[chain.Group], chain.Commit)
+		}
 		shape, err = from.known().WithGroups(all.Map, len(plans))
 	}
 	if err != nil {
@@ -134,7 +137,7 @@ func (s source) restore(ctx context.Context, from *backup.Archive, c config.Clus
 		return Restored{}, err
 	}
 	report.Unheld, report.Unread, report.Unreadable = found.Unheld, found.Unread, found.Unreadable
-	err = errors.Join(formatJustEnough(c, s.place, report.Head.View), s.writeBlocklists(c, &report))
+	err = errors.Join(formatJustEnough(c, s.place, report.Head.View), s.writeBlocklists(c, &report), s.writeNames(c, group, &report))
 	return Restored{group, rebuild.Through, report}, err
 }
 
@@ -143,31 +146,31 @@ const StandbyRoom = 9
 
 // Standby makes a successor without data, and has fill add to its folders. Its replicas each run a [Rebuild], until a [Promotion].
 func (r Restore) Standby(ctx context.Context, fill func(config.Cluster) error) (config.Cluster, error) {
-	from, shape, _, err := r.survey(ctx, time.Time{}, StandbyRoom)
+	from, shape, _, err := r.survey(ctx, time.Time{}, StandbyRoom, false)
 	if err != nil {
 		return shape, err
 	}
-	return shape.WithEdgesApart().CreateSuccessor(r.Dir, func(c config.Cluster) error { return errors.Join(from.bequeath(c, false), fill(c)) })
+	from.kin.rehearsals = nil // it may be promoted in earnest
+	return shape.WithEdgesApart().CreateSuccessor(r.Dir, func(c config.Cluster) error { return errors.Join(from.bequeath(c), fill(c)) }, nil)
 }
 
 // A Promotion does for a standby what Restore.Run does beside the data folders.
 type Promotion struct {
 	from      source
 	successor config.Cluster
-	replace   bool
 }
 
 // Promote brings a standby's folder up to date with the old cluster's.
 func Promote(old, successor config.Cluster, facts []backup.Facts, replace bool) (Promotion, error) {
-	from, err := newSource(old, facts)
+	from, err := newSource(old, successor, facts, replace)
 	if err == nil {
 		err = errors.Join(old.Endow(successor), os.RemoveAll(successor.StatementPath())) // of a try that was given up
 	}
 	if err == nil {
-		err = from.bequeath(successor, replace)
+		err = from.bequeath(successor)
 	}
 	from.trial = !replace
-	return Promotion{from, successor, replace}, err
+	return Promotion{from, successor}, err
 }
 
 // Seam returns that of a group, but for its Parent. The report has what could not be read.
@@ -177,5 +180,5 @@ func (p Promotion) Seam(group int, told config.RegisterMark) (Seam, Report, erro
 
 // Record notes the successor in the old folder, and completes the reports.
 func (p Promotion) Record(groups []Restored) {
-	p.from.record(p.successor, p.replace, reportsOf(groups)...)
+	p.from.record(p.successor, reportsOf(groups)...)
 }

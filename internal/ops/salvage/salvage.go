@@ -25,6 +25,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/past"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -56,6 +57,10 @@ type Report struct {
 	Unheld []string `json:"unheld,omitempty"`
 	// Unread lists the folders of earlier salvages whose registers could not be read. The same goes for their followers, and their revocations may be missing.
 	Unread []string `json:"folders_unread,omitempty"`
+	// Rehearsed names the credentials that were revoked only in a rehearsal. The successor accepts them.
+	Rehearsed []string `json:"revoked_in_rehearsals,omitempty"`
+	// NamesUnknown says that no source shows which names and limits the lost time made.
+	NamesUnknown bool `json:"names_unknown,omitempty"`
 	// Unreadable lists the survivor's files that could not be read whole.
 	Unreadable []Unreadable `json:"unreadable,omitempty"`
 	// SplitCalledOff says that the survivor's log planned a split, and did not show that it had happened.
@@ -72,81 +77,98 @@ type Report struct {
 	inForce []wire.Revocation // in the successor's log
 }
 
-// Run makes a successor of old in dir, from the data folder of old's replica
-// index, which it only reads. The same replica of the successor gets the log.
+// A Survivor is one replica's data folder, and what the old nodes that still answer have said.
+type Survivor struct {
+	Place     int // of the replica, among all the cluster's
+	Data      string
+	Seen      wire.Commit    // the highest number of its group that any of them knows
+	Listeners config.Running // where they listen
+}
+
+// Run makes a successor of old in dir, from a survivor, which it only reads. The same replica of the successor gets the log.
 // Only a successor that is to replace old has the authority's statement of that.
-func Run(old config.Cluster, index int, data, dir string, replace bool) (successor config.Cluster, report Report, err error) {
-	if _, err := os.Stat(data); err != nil {
+func Run(old config.Cluster, survivor Survivor, dir string, replace bool) (successor config.Cluster, report Report, err error) {
+	if _, err := os.Stat(survivor.Data); err != nil {
 		return successor, report, err
 	}
 	old.Splitting = nil // its folders are of the old cluster
-	from, err := newSource(old, nil)
+	from, err := newSource(old, config.Cluster{Dir: dir}, nil, replace)
 	if err != nil {
 		return successor, report, err
 	}
-	from.place, from.data = index, data
+	from.place, from.data, from.seen[0] = survivor.Place, survivor.Data, survivor.Seen
 	fill := func(c config.Cluster) (err error) {
-		if err := from.bequeath(c, replace); err != nil {
+		if err := from.bequeath(c); err != nil {
 			return err
 		}
 		if report, err = from.fill(c, c, nil); err != nil {
 			return err
 		}
-		return from.writeBlocklists(c, &report)
+		return errors.Join(from.writeBlocklists(c, &report), from.writeNames(c, 0, &report))
 	}
-	successor, err = from.known().CreateSuccessor(dir, fill)
+	last := func(c config.Cluster) error {
+		from.record(c, &report)
+		return c.Adopt(survivor.Listeners)
+	}
+	successor, err = from.known().CreateSuccessor(dir, fill, last)
 	if lineup, later := errors.AsType[laterLineupError](err); later {
-		successor, err = from.known().Renumbered(0, int(lineup)+1).CreateSuccessor(dir, fill)
-	}
-	if err == nil {
-		from.record(successor, replace, &report)
+		successor, err = from.known().Renumbered(0, int(lineup)+1).CreateSuccessor(dir, fill, last)
 	}
 	return successor, report, err
 }
 
-// newSource is for a successor of the whole cluster.
-func newSource(old config.Cluster, backedUp []backup.Facts) (s source, err error) {
-	s = source{old: old, backedUp: backedUp}
-	s.earlier, s.unread, err = earlierSuccessors(old)
+// newSource needs only the successor's folder, and its id if it has one yet.
+func newSource(old, successor config.Cluster, backedUp []backup.Facts, replace bool) (s source, err error) {
+	s = source{old: old, backedUp: backedUp, replace: replace, seen: map[int]wire.Commit{}}
+	s.kin, err = findKin(old, successor.Dir, successor.ID, replace)
 	return s, err
+}
+
+// earlier returns the earlier successors whose revocations and registers the new one takes over. A real one takes no rehearsal's.
+func (s source) earlier() []config.Cluster {
+	if s.replace {
+		return s.kin.real
+	}
+	return slices.Concat(s.kin.real, s.kin.rehearsals)
 }
 
 // known returns the old cluster's file, with the edges that have been added and removed from other folders.
 func (s source) known() config.Cluster {
-	return edges.Known(s.old, admin.Directory{Facts: s.rememberedFacts().Facts()})
+	return edges.Known(s.old, admin.Directory{Facts: s.rememberedFacts()})
 }
 
 // bequeath gives a successor's folder the revocations of the old folders, and the statement if it is to replace their clusters.
-func (s source) bequeath(successor config.Cluster, replace bool) error {
+func (s source) bequeath(successor config.Cluster) error {
 	err := s.old.CopyRevocations(successor)
-	for _, e := range s.earlier {
+	for _, e := range s.earlier() {
 		err = errors.Join(err, inheritRevocations(successor, e))
 	}
-	if err == nil && replace {
-		err = stateReplacement(s.old, successor)
+	if err == nil && s.replace {
+		err = s.stateReplacement(successor)
 	}
 	return err
 }
 
 // record notes a successor in the old folder, and completes the report of each of its groups. The first says what failed.
-func (s source) record(successor config.Cluster, replace bool, reports ...*Report) {
+func (s source) record(successor config.Cluster, reports ...*Report) {
 	first, place := reports[0], cursor.Cursor{Cluster: new([16]byte(successor.ID))}
-	for _, e := range s.earlier {
+	for _, e := range s.earlier() {
 		if inheritGrants(successor, e) != nil {
 			first.Unread = append(first.Unread, e.Dir)
 		}
 	}
-	first.Unread = slices.Compact(slices.Sorted(slices.Values(append(first.Unread, s.unread...))))
+	first.Unread = slices.Compact(slices.Sorted(slices.Values(append(first.Unread, s.kin.unread...))))
+	first.Rehearsed = s.kin.revokedInRehearsals(successor)
 	folder, err := filepath.Abs(successor.Dir)
 	for group, report := range reports {
-		record := config.Salvage{Group: group, First: report.Began, Shared: report.Through}
+		record := config.Salvage{Group: group, First: report.Began, Shared: report.Through, Cluster: &successor.ID}
 		if group == 0 {
-			if record.Folder = folder; replace {
+			if record.Folder = folder; s.replace {
 				record.Successor = &successor.ID
 			}
 		}
 		if place.Groups = append(place.Groups, report.Shared); err == nil && !s.trial {
-			err = s.old.RecordSalvage(record)
+			err = s.note(record)
 		}
 	}
 	if first.Cursor = place.String(); err != nil {
@@ -154,38 +176,52 @@ func (s source) record(successor config.Cluster, replace bool, reports ...*Repor
 	}
 }
 
-// stateReplacement has a successor replace old, whatever old has replaced, and old's earlier successors but for rehearsals.
-func stateReplacement(old, successor config.Cluster) error {
-	authority, err := old.Authority()
-	if err != nil {
-		return err
+// note adds a record to the folders of all the clusters that the successor replaces, since the next salvage may begin from any.
+func (s source) note(record config.Salvage) error {
+	err := s.old.RecordSalvage(record)
+	for i := 0; i < len(s.kin.real) && s.replace; i++ {
+		err = errors.Join(err, s.kin.real[i].RecordSalvage(s.kin.indirect(record)))
 	}
-	replaced, err := old.Replaces()
-	if err != nil {
-		return err
-	}
-	earlier, err := old.Salvages(0)
-	if err != nil {
-		return err
-	}
-	for _, s := range earlier {
-		if s.Successor != nil {
-			replaced = append(replaced, *s.Successor)
-		}
-	}
-	return successor.State(authority, append(replaced, old.ID))
+	return err
 }
 
-// RunGroup is Run for one of several groups, which gets a new history and new folders
-// within the cluster's own. The other groups go on as they are, and have these names if any could say.
-func RunGroup(c *config.Cluster, place int, data string, names []broker.Name) (report Report, err error) {
-	if _, err := os.Stat(data); err != nil {
+// stateReplacement has a successor replace the old cluster, whatever that has replaced, and its earlier successors but for rehearsals.
+func (s source) stateReplacement(successor config.Cluster) error {
+	authority, err := s.old.Authority()
+	if err != nil {
+		return err
+	}
+	replaced, err := s.old.Replaces()
+	if err != nil {
+		return err
+	}
+	for _, earlier := range s.kin.salvages {
+		if id := earlier.Successor; id != nil && !slices.Contains(replaced, [16]byte(*id)) {
+			replaced = append(replaced, *id)
+		}
+	}
+	return successor.State(authority, append(replaced, s.old.ID))
+}
+
+// RunGroup is Run for one of several groups, which gets a new history and new folders within the cluster's own.
+// The other groups go on as they are, and have these names if any could say. If those are current, no others are wanted.
+func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current bool) (report Report, err error) {
+	if _, err := os.Stat(survivor.Data); err != nil {
 		return report, err
 	}
-	group, _ := c.Seat(place)
-	from := source{old: *c, place: place, data: data}
+	group, _ := c.Seat(survivor.Place)
+	from, err := newSource(*c, *c, nil, true)
+	if err != nil {
+		return report, err
+	}
+	from.place, from.data, from.seen[group.Index] = survivor.Place, survivor.Data, survivor.Seen
+	withNames := func(seam *Seam) {
+		if seam.Names = names; current {
+			seam.Remembered = past.Names{} // its other names have been deleted since
+		}
+	}
 	fill := func(next config.Cluster) (err error) {
-		if report, err = from.fill(next, *c, names); err != nil {
+		if report, err = from.fill(next, *c, withNames); err != nil {
 			return err
 		}
 		if err := c.RecordSalvage(config.Salvage{Group: group.Index, First: report.Began, Shared: report.Through}); err != nil {
@@ -198,22 +234,27 @@ func RunGroup(c *config.Cluster, place int, data string, names []broker.Name) (r
 		*c = c.Renumbered(group.Index, int(lineup)+1)
 		err = c.RemakeGroup(group.Index, fill)
 	}
+	if report.NamesUnknown = !current; err == nil {
+		err = c.Adopt(survivor.Listeners)
+	}
 	return report, err
 }
 
 // A source is what a salvage reads.
 type source struct {
 	old      config.Cluster
-	earlier  []config.Cluster // its earlier successors
-	place    int              // of the survivor
-	data     string           // the survivor's data folder, unless the log comes from a backup
-	unread   []string         // the folders of other earlier successors
-	backedUp []backup.Facts   // of each group, if it does
-	trial    bool             // no client will use the successor, so later ones need not know of it
+	kin      kin
+	place    int                 // of the survivor
+	data     string              // the survivor's data folder, unless the log comes from a backup
+	backedUp []backup.Facts      // of each group, if it does
+	seen     map[int]wire.Commit // the highest number of each group that the backup or a running node has
+	replace  bool                // it is no rehearsal
+	trial    bool                // no client will use the successor, so later ones need not know of it
 }
 
 // fill makes the data folders of the survivor's group in a successor, with the revocations that a folder has recorded.
-func (s source) fill(successor, recorder config.Cluster, names []broker.Name) (report Report, err error) {
+// amend, if it is not nil, may change the seam.
+func (s source) fill(successor, recorder config.Cluster, amend func(*Seam)) (report Report, err error) {
 	old, place, data := s.old, s.place, s.data
 	lock, err := vfs.OS(data).Lock()
 	if err != nil {
@@ -225,7 +266,9 @@ func (s source) fill(successor, recorder config.Cluster, names []broker.Name) (r
 	if err != nil {
 		return report, err
 	}
-	seam.Names = names
+	if amend != nil {
+		amend(&seam)
+	}
 	// Opening a folder changes it, so a copy is opened.
 	scratch := filepath.Join(successor.ReplicaDir(place), "survivor")
 	unreadable, err := rescueFolder(os.DirFS(data), scratch)
@@ -244,24 +287,21 @@ func (s source) fill(successor, recorder config.Cluster, names []broker.Name) (r
 func (s source) seam(successor, recorder config.Cluster, group int, told config.RegisterMark) (seam Seam, found Report, err error) {
 	seam = Seam{
 		ID: successor.History(group), Group: group, Lineup: vsr.Lineup(successor.Lineup(group).Number), Replicas: successor.SizeOf(group),
-		Facts: s.rememberedFacts().Facts(), Map: successor.Map(), Random: rand.Uint64, Now: time.Now(),
+		Facts: s.rememberedFacts(), Map: successor.Map(), Random: rand.Uint64, Now: time.Now(),
 	}
 	if seam.Revocations, err = recorder.Revocations(); err != nil {
 		return seam, found, err
 	}
-	if s.old.GroupCount() == 1 { // several groups keep their replicas' folders, whose names the restore is finished with
-		seam.Remembered, found.Unreadable = remembered(s.replicaFolders())
-	}
+	remembered := s.remembered(group)
+	seam.Remembered, found.Unreadable = remembered.Names, remembered.unreadable
+	seam.Earlier, seam.Seen = s.kin.salvagesOf(group), max(s.kin.highest(group), remembered.Commit, s.seen[group])
 	if s.backedUp != nil {
-		if names := s.backedUp[group].Names; names.Commit > seam.Remembered.Commit {
-			seam.Remembered = names
-		}
 		for place := range successor.Edges {
 			seam.Edges = append(seam.Edges, successor.EdgeID(place))
 		}
 	}
-	if seam.Earlier, err = s.old.Salvages(group); err == nil && group == 0 { // which has all that gateways follow
-		found.Unheld, found.Unread, err = followers(s.old, s.earlier, told, &seam)
+	if group == 0 { // which has all that gateways follow
+		found.Unheld, found.Unread, err = followers(s.old, s.earlier(), told, &seam)
 	}
 	return seam, found, err
 }
@@ -311,7 +351,7 @@ func (s source) replicaFolders() (dirs []string) {
 	if s.data != "" {
 		dirs = []string{filepath.Join(s.data, "..")}
 	}
-	for _, c := range append([]config.Cluster{s.old}, s.earlier...) {
+	for _, c := range append([]config.Cluster{s.old}, s.earlier()...) {
 		for other := range c.Replicas {
 			if dir := c.ReplicaDir(other); !slices.Contains(dirs, dir) {
 				dirs = append(dirs, dir)

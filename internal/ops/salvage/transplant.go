@@ -80,7 +80,7 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 			return Report{}, err
 		}
 	}
-	seam.lacking = broker.LackingNames(namesOf(state), seam.names(shared))
+	seam.lacking = broker.LackingNames(seam.Group, namesOf(state), seam.names(shared))
 	known, err := state.Shared().Directory.With(seam.Facts...)
 	if err != nil {
 		return Report{}, err
@@ -96,7 +96,7 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		seam.callsOff = lineups.Next.Number
 	}
 	due, later := seam.due(found.Head, state.Lead())
-	added := seam.entries(found.Head, replica.SkipInSalvage(found.Head, seam.clock(found.Head, state.Lead()), state.Timing().Skipped, seam.Random), state.Lead(), due)
+	added := seam.entries(found.Head, replica.SkipInSalvage(found.Head, seam.Seen, seam.clock(found.Head, state.Lead()), state.Timing().Skipped, seam.Random), state.Lead(), due)
 	head := added[len(added)-1].Header
 	var bridge *bridge
 	if crosses {

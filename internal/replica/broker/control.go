@@ -170,7 +170,7 @@ func (b *Broker) control() error {
 	case cmd.Kind == kindRestored && b.format >= wire.Format4 && c.Len() == 8:
 		b.restored(wire.Commit(c.U64()))
 		return nil
-	case cmd.Kind >= kindBeginHistory && cmd.Kind <= kindConfirmDisks && b.format >= wire.Format5:
+	case cmd.Kind >= kindBeginHistory && cmd.Kind <= kindConfirmDisks && b.format >= wire.Format5, cmd.Kind == kindRemakeMQTT && b.format >= wire.Format6:
 		return b.historyCommand()
 	case cmd.Kind >= kindDecide && cmd.Kind <= kindAdoptRevocation && b.format >= wire.Format5:
 		return b.directoryCommand()

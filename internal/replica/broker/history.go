@@ -20,6 +20,7 @@ const (
 	kindFinishRestore                               // | began 8 | cancel 1 | wire.Prefixes of reports |
 	kindPutBack                                     // | shared 8 | seen 8 |
 	kindConfirmDisks                                // empty
+	kindRemakeMQTT                                  // from format 6 on; | root 8 | filter length 2 | filter |, and then as kindRemakeName
 )
 
 // maxDeletedNames bounds lineage.deleted. A further name may be made again, which loses nothing.
@@ -88,13 +89,6 @@ func AppendBeginHistory(dst []byte, id, parent [16]byte, shared wire.Commit) []b
 	return (&wire.Command{Kind: kindBeginHistory, Body: wire.AppendU64(slices.Concat(id[:], parent[:]), shared)}).Append(dst)
 }
 
-// AppendRemake appends the command that gives an unfinished restore a name that it lacks, at the oldest record,
-// or replaces an older form of it. It leaves alone a name that has been made or deleted since the history began.
-func (n Name) AppendRemake(dst []byte) []byte {
-	body := append(wire.AppendText(le.AppendUint16(nil, n.Shares), n.Name), n.Prefix...)
-	return named(kindRemakeName, n.Owner, body).Append(dst)
-}
-
 // AppendFinishRestore appends the command that lets the history which began at a commit number release records.
 // It also delivers the commands that were waiting for gateways, or cancels them. Topics under reports are not commands.
 func AppendFinishRestore(dst []byte, began wire.Commit, cancel bool, reports ...string) []byte {
@@ -115,12 +109,12 @@ func AppendConfirmDisks(dst []byte) []byte {
 // historyCommand runs one of those commands.
 func (b *Broker) historyCommand() (err error) {
 	cmd, at, l := &b.walk.command, b.walk.at, &b.lineage
+	name, remakes := decodeRemake(cmd)
 	switch c := wire.NewCursor(cmd.Body); {
 	case cmd.Kind == kindBeginHistory && c.Len() == 40 && len(b.skips) > 0 && b.skips[len(b.skips)-1].To == at-1:
 		b.beginHistory([16]byte(cmd.Body), [16]byte(cmd.Body[16:]), wire.Commit(le.Uint64(cmd.Body[32:])))
-	case cmd.Kind == kindRemakeName && c.Len() > 3 && c.Len() >= 3+int(cmd.Body[2]):
-		shares, name := c.U16(), c.Text()
-		err = b.remakeName(Name{Name: string(name), Prefix: string(cmd.Body[3+len(name):]), Owner: string(cmd.Name), Shares: shares})
+	case remakes:
+		err = b.remakeName(name)
 	case cmd.Kind == kindFinishRestore && c.Len() >= 9 && c.Len() <= 9+wire.MaxReportsSize:
 		err = l.finish(c.Commit(), c.U8() != 0, wire.Prefixes(cmd.Body[9:]))
 		if err == nil && l.Cancelled == l.History.Began {
@@ -181,38 +175,6 @@ func (l *lineage) noteDeletion(n consumerName) {
 	if l.Unfinished && n.gateway == "" && len(l.deleted) < maxDeletedNames && !slices.Contains(l.deleted, n.name) {
 		l.deleted = append(l.deleted, n.name)
 	}
-}
-
-// remakeName runs a command of kindRemakeName.
-func (b *Broker) remakeName(n Name) error {
-	l, name := &b.lineage, consumerName{name: n.Name}
-	if n.Name == "" || len(n.Prefix) > wire.MaxTopic || n.Shares > wire.MaxShares {
-		return fmt.Errorf("%w: no position has such a name or prefix, or so many shares", wire.ErrMalformed)
-	}
-	if !l.Unfinished || slices.Contains(l.deleted, n.Name) {
-		return nil
-	}
-	if ref := b.consumers.find(name); ref != 0 {
-		c := b.consumers.at(ref)
-		if l.History.Began != 0 && c.created > l.History.Began || n == (Name{c.name, c.prefix, c.owner, c.shares}) {
-			return nil
-		}
-		// The name was not deleted in this history, and its workers must not be told that it was.
-		deletion, abandoned, deleted := *b.changes.deletion(name), b.changes.abandoned, l.deleted
-		b.dropConsumer(ref)
-		*b.changes.deletion(name), b.changes.abandoned, l.deleted = deletion, abandoned, deleted
-	}
-	open := wire.Position{Op: wire.PositionOpen, Name: []byte(n.Name), Prefix: []byte(n.Prefix), Made: wire.MadeWhenever}
-	if n.Shares != 0 {
-		open.Claim = wire.Claim{Share: wire.Share{Count: n.Shares}, Holder: wire.Nobody}
-	}
-	b.walk.command.Heard = b.walk.at // lineage.deleted has said exactly whether this undoes a deletion
-	result, position := b.addConsumer(name, &open)
-	b.fold(xxh3.HashString(n.Name)+uint64(result), uint64(position))
-	if result != wire.OK {
-		return fmt.Errorf("consumer %q cannot be made: %w", n.Name, ErrNoRoomForName)
-	}
-	return nil
 }
 
 // adoptOldRestore runs on entering format 5. A group that 0.4.0 had found to be restored, and

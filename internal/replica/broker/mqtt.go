@@ -109,8 +109,9 @@ func (b *Broker) disownMQTT() { b.mqtt.Disown(b.format, b.walk.at) }
 // Expiring reports whether some MQTT session, lease or delay of a will may run out, which it does only as entries move log time on.
 func (b *Broker) Expiring() bool { return b.mqtt.Expiring() || !b.mqtt.Presence.Idle() }
 
-// HasExpiredMQTT reports whether some expired MQTT session has positions in another group.
-func (b *Broker) HasExpiredMQTT() bool { return b.mqtt.HasExpired() }
+// HasExpiredMQTT reports whether some expired MQTT session has positions in another group,
+// which edges should delete. They delete none on the word of a log that may be old.
+func (b *Broker) HasExpiredMQTT() bool { return b.mqtt.HasExpired() && !b.lineage.Frozen() }
 
 // ForgetfulClients is mqttsessions.Table.ForgetfulClients.
 func (b *Broker) ForgetfulClients(most int) (count int, fullest []mqttsessions.ForgetfulClient) {
@@ -119,9 +120,10 @@ func (b *Broker) ForgetfulClients(most int) (count int, fullest []mqttsessions.F
 
 // lacksSubscription reports whether a position is that of a consumer's subscription which no session
 // of the running command's credential has. Nothing would ever advance or delete it.
+// A restore makes one all the same, for the client to find when it subscribes again.
 func (b *Broker) lacksSubscription(position string) bool {
 	cmd := &b.walk.command
-	return b.format >= wire.Format3 && !cmd.Gateway && wire.IsMQTTPosition(position) && !b.mqtt.HasPosition(&cmd.Key, position)
+	return b.format >= wire.Format3 && !cmd.Gateway && cmd.Kind != kindRemakeMQTT && wire.IsMQTTPosition(position) && !b.mqtt.HasPosition(&cmd.Key, position)
 }
 
 // lacksSessionPosition reports whether an operation would make the position of a gateway's MQTT session

@@ -12,6 +12,10 @@ func (b *Broker) listMQTTPositions(out *[]byte) {
 	if out == nil {
 		return
 	}
+	if b.lineage.Frozen() { // an edge would take a position that the restore has lost for one that has ended, and delete its branches
+		*out = (&wire.Answer{Result: wire.RetryLater, Commit: b.commit}).Append(*out)
+		return
+	}
 	after := string(b.walk.command.Body)
 	names := func(yield func(string) bool) {
 		for name := range b.consumers.shared.first {

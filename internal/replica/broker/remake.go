@@ -1,11 +1,16 @@
 package broker
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/base/least"
+	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -15,21 +20,136 @@ import (
 type Name struct {
 	Name, Prefix, Owner string
 	Shares              uint16 // 0 if it is not divided
+	Filter              string // of an MQTT subscription, unless that takes the whole prefix
+	// Root is set in the position of an MQTT subscription that the first group lacks. It is the commit number at which
+	// the lost time made that position. The position keeps it, because its branches in the other groups are named for it.
+	Root wire.Commit
 }
 
-// LackingNames returns the wanted names that a group lacks, or has in another form.
-// A name that only the group has is not wrong: it may be the newest.
-func LackingNames(has, wanted []Name) (lacking []Name) {
+// Form returns what two groups must agree on. That leaves out the filter, which follows from the name, and which old lists lack.
+func (n Name) Form() Name {
+	n.Filter = ""
+	return n
+}
+
+// Format returns the first format that can remake the name.
+func (n Name) Format() wire.Format {
+	if n.Filter != "" || n.Root != 0 {
+		return wire.Format6
+	}
+	return wire.Format5
+}
+
+// Pooled returns the name as groups compare it. An MQTT subscription's position goes by the name of its branches.
+func (n MadeName) Pooled() Name {
+	if wire.IsMQTTPosition(n.Name.Name) {
+		n.Name.Name = wire.MQTTBranch(n.Name.Name, n.Made)
+	}
+	return n.Name
+}
+
+// LackingNames returns the wanted names that a group lacks, or has in another form, as it must make them.
+// Both lists are [MadeName.Pooled]. A name that only the group has is not wrong: it may be the newest.
+func LackingNames(group int, has, wanted []Name) (lacking []Name) {
 	present := map[Name]bool{}
 	for _, n := range has {
-		present[n] = true
+		present[n.Form()] = true
 	}
 	for _, n := range wanted {
-		if !present[n] {
-			lacking = append(lacking, n)
+		if present[n.Form()] {
+			continue
 		}
+		if position, root, isMQTT := wire.ParseMQTTBranch(n.Name); isMQTT && group == 0 {
+			n.Name, n.Root = position, root
+		}
+		lacking = append(lacking, n)
 	}
 	return lacking
+}
+
+// AppendRemake appends the command that gives an unfinished restore a name that it lacks, at the oldest record,
+// or replaces an older form of it. It leaves alone a name that has been made or deleted since the history began.
+func (n Name) AppendRemake(dst []byte) []byte {
+	kind, body := kindRemakeName, []byte(nil)
+	if n.Format() >= wire.Format6 {
+		kind, body = kindRemakeMQTT, append(le.AppendUint16(wire.AppendU64(nil, n.Root), uint16(len(n.Filter))), n.Filter...)
+	}
+	body = append(wire.AppendText(le.AppendUint16(body, n.Shares), n.Name), n.Prefix...)
+	return named(kind, n.Owner, body).Append(dst)
+}
+
+// decodeRemake is the reverse of AppendRemake.
+func decodeRemake(cmd *wire.Command) (n Name, whole bool) {
+	c := wire.NewCursor(cmd.Body)
+	switch cmd.Kind {
+	case kindRemakeName:
+	case kindRemakeMQTT:
+		n.Root, n.Filter = c.Commit(), string(c.Bytes(int(c.U16())))
+	default:
+		return n, false
+	}
+	whole = c.Len() > 3
+	n.Owner, n.Shares, n.Name = string(cmd.Name), c.U16(), string(c.Text())
+	n.Prefix = string(c.Bytes(c.Len()))
+	return n, whole && !c.Short()
+}
+
+// remakeName runs that command.
+func (b *Broker) remakeName(n Name) error {
+	l, name := &b.lineage, consumerName{name: n.Name}
+	_, valid := mqtt.Prefix(n.Filter)
+	if n.Name == "" || len(n.Prefix) > wire.MaxTopic || n.Shares > wire.MaxShares || n.Filter != "" && (!valid || !strings.HasPrefix(n.Filter, n.Prefix)) {
+		return fmt.Errorf("%w: no position has such a name, prefix or filter, or so many shares", wire.ErrMalformed)
+	}
+	if !l.Unfinished || slices.Contains(l.deleted, n.Name) {
+		return nil
+	}
+	if ref := b.consumers.find(name); ref != 0 {
+		c := b.consumers.at(ref)
+		sameForm := n.Prefix == c.prefix && n.Owner == c.owner && n.Shares == c.shares
+		if l.History.Began != 0 && c.created > l.History.Began || sameForm && c.created >= n.Root {
+			return nil
+		}
+		// The name was not deleted in this history, and its workers must not be told that it was.
+		deletion, abandoned, deleted := *b.changes.deletion(name), b.changes.abandoned, l.deleted
+		b.dropConsumer(ref)
+		*b.changes.deletion(name), b.changes.abandoned, l.deleted = deletion, abandoned, deleted
+	}
+	open := wire.Position{Op: wire.PositionOpen, Name: []byte(n.Name), Prefix: []byte(n.Prefix), Made: wire.MadeWhenever}
+	if n.Shares != 0 {
+		open.Claim = wire.Claim{Share: wire.Share{Count: n.Shares}, Holder: wire.Nobody}
+	}
+	b.walk.command.Heard = b.walk.at // lineage.deleted has said exactly whether this undoes a deletion
+	result, position := b.addConsumer(name, &open)
+	b.fold(xxh3.HashString(n.Name)+uint64(result), uint64(position))
+	switch {
+	case result == wire.Refused:
+		return fmt.Errorf("consumer %q cannot be made: %w", n.Name, ErrNoRoomForName)
+	case result != wire.OK:
+		return fmt.Errorf("consumer %q cannot be made: the group answers %v", n.Name, result)
+	case n.Format() >= wire.Format6:
+		b.remakeSubscription(n)
+	}
+	return nil
+}
+
+// remakeSubscription gives the positions that remakeName has just made their filter and their root.
+func (b *Broker) remakeSubscription(n Name) {
+	for index := range max(n.Shares, 1) {
+		ref := b.consumers.find(consumerName{name: n.Name, index: index})
+		if n.Filter != "" {
+			b.rescope(ref, b.consumers.at(ref).narrowing(n.Filter), false, active)
+		}
+		if n.Root != 0 && n.Root < b.walk.at {
+			b.consumers.change(ref, func(c *consumer) {
+				b.consumers.shared.note(c, 0)
+				c.created = n.Root
+				b.consumers.shared.note(c, ref)
+			})
+			b.fold(xxh3.HashString(n.Name), uint64(n.Root))
+		}
+		b.showPosition(ref)
+	}
 }
 
 // sharedNames indexes the names that are no gateway's, which may be a few among millions of positions.
@@ -71,16 +191,20 @@ type MadeName struct {
 	Made wire.Commit
 }
 
-// Names returns those that are no gateway's, in no order, or none if there are more than
-// most. It also returns a commit number at or after their last change.
+// Names returns those that are no gateway's, newest first, up to most. It also returns a commit number at or after their last change.
 func (b *Broker) Names(most int) (names []MadeName, changed wire.Commit) {
-	if first := b.consumers.shared.first; len(first) <= most {
-		for _, ref := range first {
+	all := func(yield func(MadeName) bool) {
+		for _, ref := range b.consumers.shared.first {
 			c := b.consumers.at(ref)
-			names = append(names, MadeName{Name{c.name, c.prefix, c.owner, c.shares}, c.created})
+			if !yield(MadeName{Name{Name: c.name, Prefix: c.prefix, Owner: c.owner, Shares: c.shares, Filter: c.filter}, c.created}) {
+				return
+			}
 		}
 	}
-	return names, b.changes.position
+	newestFirst := func(x, y MadeName) int {
+		return cmp.Or(cmp.Compare(y.Made, x.Made), cmp.Compare(x.Name.Name, y.Name.Name))
+	}
+	return least.Of(all, most, newestFirst), max(b.changes.position, b.lineage.Confirmed)
 }
 
 // ChangedAfter reports whether such a name was made after a commit number, or deleted during an unfinished restore.

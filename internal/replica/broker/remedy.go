@@ -22,7 +22,7 @@ func IsRemedy(commands []byte) bool {
 		switch cmd.Kind {
 		case kindDropConsumer, kindDropTopics:
 		case kindRevoke, kindAdoptRevocation: // it ends a gateway's holds, and must never wait for space in any case
-		case kindRemakeName, kindFinishRestore, kindConfirmDisks: // nothing is released until a restore is finished
+		case kindRemakeName, kindRemakeMQTT, kindFinishRestore, kindConfirmDisks: // nothing is released until a restore is finished
 		case kindConfigure:
 			if len(cmd.Body) == 0 || Fields(cmd.Body[0])&(FieldMaxAge|FieldMaxBytes) == 0 {
 				return false

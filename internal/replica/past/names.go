@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -18,16 +19,24 @@ import (
 const (
 	// NamesFile lies in the replica's folder. It is not JSON, since a name need not be UTF-8.
 	NamesFile = "names.bin"
-	// MaxNames bounds the names that are remembered. Of a log that has more, none is.
+	// MaxNames bounds the names that are remembered. Of a log that has more, those are the newest.
 	MaxNames = 1 << 14
 )
 
 // Names are the consumers' names, and the directory, that a log had at a commit number. They outlast a restore of the data folder.
 type Names struct {
-	Commit wire.Commit
+	Commit wire.Commit       // at or after their last change
 	List   []broker.MadeName // by name; its elements never change
 	Facts  []directory.Fact
+
+	// Version 0.5.0 and earlier saved none of the following.
+	History [16]byte    // the id of the group's history, which alone gives the numbers a meaning
+	Through wire.Commit // the log reached this number without changing them
+	LeftOut wire.Commit // if the log had more than MaxNames, List lacks some that were made through this number
 }
+
+// Reach returns the highest commit number at which the log is known to have had these names.
+func (n Names) Reach() wire.Commit { return max(n.Commit, n.Through) }
 
 // ReadNames returns those of a replica's folder, if it has any.
 func ReadNames(dir string) (Names, error) {
@@ -78,3 +87,24 @@ func (n Names) MadeAfter(commit wire.Commit) (newer []broker.Name) {
 	}
 	return newer
 }
+
+// Trimmed takes names whose List has the newest first, and returns them as they are saved.
+func (n Names) Trimmed() Names {
+	if len(n.List) > MaxNames {
+		n.List, n.LeftOut = n.List[:MaxNames], max(1, n.List[MaxNames].Made)
+	}
+	n.List = slices.SortedFunc(slices.Values(n.List), byName)
+	return n
+}
+
+// After returns what to save in the place of the saved names, if anything.
+func (n Names) After(saved Names) (_ Names, due bool) {
+	if !slices.Equal(n.List, saved.List) || !slices.Equal(n.Facts, saved.Facts) {
+		return n, n.Commit > saved.Commit
+	}
+	n.Commit = saved.Commit // a backup copies them again only if that changes
+	return n, n.Through > saved.Reach()
+}
+
+// IsReplicas reports whether a running replica saved the names. A salvage also saves some, for each new replica to start with.
+func (n Names) IsReplicas() bool { return n.Through != 0 || n.History == [16]byte{} }

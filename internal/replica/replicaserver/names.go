@@ -2,23 +2,29 @@ package replicaserver
 
 import (
 	"context"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/past"
 )
 
-// namesPause is the least time between two saves of the names.
-const namesPause = 100 * time.Millisecond
+const (
+	// namesPause is the least time between two saves of the names.
+	namesPause = 100 * time.Millisecond
+	// namesRefresh is how often names that have not changed are saved with the log's last commit number.
+	// That shows a salvage that they are newer than its data.
+	namesRefresh = time.Minute
+)
 
 // namesKeeper keeps the replica's past.Names up to date.
 type namesKeeper struct {
 	saved   atomic.Pointer[past.Names]
 	unsaved chan struct{}
 	seen    broker.Naming // guarded by the node's lock
+	// joinedAt is where the log ended when the replica first served. Until it has applied that, its state may be of an earlier history.
+	joinedAt wire.Commit
 }
 
 func (s *server) openNames() {
@@ -28,7 +34,6 @@ func (s *server) openNames() {
 	}
 	s.names.saved.Store(&names)
 	s.names.unsaved = make(chan struct{}, 1)
-	signal(s.names.unsaved)
 }
 
 // watchNames follows each event.
@@ -41,15 +46,27 @@ func (s *server) watchNames() {
 
 // saveNames saves the names whenever they have changed, until ctx ends.
 func (s *server) saveNames(ctx context.Context) {
-	for {
+	for !s.hasOwnNames() {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.names.unsaved:
+		case <-time.After(namesPause / 5):
+		}
+	}
+	for signal(s.names.unsaved); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.names.unsaved:
+		case <-time.After(namesRefresh):
 		}
 		next, due := s.unsavedNames()
 		if !due {
 			continue
+		}
+		if next.LeftOut != 0 && s.warnings.Allow() {
+			s.log.Error("there are too many consumers' names to record, so a restore of old data cannot bring back the oldest", "most", past.MaxNames)
 		}
 		pause := namesPause
 		if err := next.Save(s.config.Dir); err == nil {
@@ -68,22 +85,30 @@ func (s *server) saveNames(ctx context.Context) {
 	}
 }
 
+// hasOwnNames reports whether the state has come as far as the replica's own history.
+func (s *server) hasOwnNames() bool {
+	status := backend{s}.status()
+	if s.names.joinedAt == 0 && status.Serving {
+		s.names.joinedAt = status.LastNumber
+	}
+	return s.names.joinedAt != 0 && status.Number >= s.names.joinedAt
+}
+
 // unsavedNames returns the log's names, if they are to take the place of the saved ones.
 // Those of a restored log are older at first, and then unsure until the restore is finished.
 func (s *server) unsavedNames() (next past.Names, due bool) {
-	_, err := backend{s}.query(func(state *broker.Broker) {
-		if !state.Naming().Unsure {
-			next.List, next.Commit = state.Names(past.MaxNames)
+	status, err := backend{s}.query(func(state *broker.Broker) {
+		if due = !state.Naming().Unsure; due {
+			next.List, next.Commit = state.Names(past.MaxNames + 1)
 			next.Facts = state.Shared().Directory.Facts()
 			for _, f := range next.Facts {
 				next.Commit = max(next.Commit, f.Commit)
 			}
 		}
 	})
-	if err != nil {
+	if err != nil || !due {
 		return next, false
 	}
-	slices.SortFunc(next.List, func(a, b broker.MadeName) int { return strings.Compare(a.Name.Name, b.Name.Name) })
-	saved := s.names.saved.Load()
-	return next, next.Commit > saved.Commit && (!slices.Equal(next.List, saved.List) || !slices.Equal(next.Facts, saved.Facts))
+	next.History, next.Through = s.config.History(), status.Number
+	return next.Trimmed().After(*s.names.saved.Load())
 }

@@ -3,6 +3,7 @@ package replicaserver
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -50,8 +51,8 @@ func (b backend) ReviewRestore(ctx context.Context, kinds admin.TopicKinds) (adm
 	review := admin.RestoreReview{Followers: found.Followers, FollowerCount: found.Held, Waiting: admin.TopicList(found.Waiting), Uncertain: admin.TopicList(found.Uncertain)}
 	newer, err := served(b, func(state *broker.Broker) []broker.MadeName {
 		names, _ := state.Names(broker.MaxConsumers)
-		began := state.Lineage().History.Began
-		return slices.DeleteFunc(names, func(n broker.MadeName) bool { return began == 0 || n.Made < began })
+		history := state.Lineage().History
+		return slices.DeleteFunc(names, func(n broker.MadeName) bool { return history.Began == 0 || n.Made <= history.End })
 	})
 	slices.SortFunc(newer, func(a, b broker.MadeName) int { return strings.Compare(a.Name.Name, b.Name.Name) })
 	for _, n := range newer {
@@ -85,19 +86,30 @@ func checkRestore(change admin.Change, format wire.Format) error {
 	if (change.MakeName != nil || change.FinishRestore != nil) && format < wire.Format5 {
 		return errRestoreFormat
 	}
+	if n := change.MakeName; n != nil && format < n.InLog().Format() {
+		return fmt.Errorf("%w: the position %q of an MQTT consumer can be brought back only in cluster format 6; finish the upgrade first", admin.ErrInvalid, n.Name)
+	}
 	return nil
 }
 
+// LostNames reads the file again, since an operator may have just put it there.
 func (b backend) LostNames(context.Context) (admin.LostNames, error) {
-	saved := b.names.saved.Load()
-	return served(b, func(state *broker.Broker) admin.LostNames { return lostNames(*saved, state) })
+	saved, err := past.ReadNamesFile(filepath.Join(b.config.Dir, past.NamesFile))
+	if err != nil {
+		return admin.LostNames{}, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
+	}
+	saved = past.Merge(saved)
+	return served(b, func(state *broker.Broker) admin.LostNames { return lostNames(saved, state) })
 }
 
 func lostNames(saved past.Names, state *broker.Broker) admin.LostNames {
-	lost, history := admin.LostNames{Commit: uint64(saved.Commit)}, state.Lineage().History
+	lost, history := admin.LostNames{Commit: uint64(saved.Commit), LeftOut: uint64(saved.LeftOut)}, state.Lineage().History
+	// The log has skipped the number if version 0.4.0 found the restore, or if an earlier one was left unfinished.
+	if newer := history.Began != 0 && saved.Commit > history.Shared; !newer && !state.Skips().Holds(saved.Commit) {
+		return lost
+	}
 	for _, n := range saved.List {
-		// A restore that version 0.4.0 found has no history, but the numbers that it lost were skipped.
-		if n.Made > history.Shared && (history.Began != 0 || state.Skips().Holds(n.Made)) && !state.ChangedAfter(n.Name.Name, saved.Commit) {
+		if !state.ChangedAfter(n.Name.Name, saved.Commit) {
 			lost.Names = append(lost.Names, admin.NameOf(n.Name))
 		}
 	}

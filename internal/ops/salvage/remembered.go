@@ -1,0 +1,97 @@
+package salvage
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/directory"
+	"corvale.example/harrowgate/internal/replica/past"
+)
+
+// This file gathers what is kept outside the log, and may be newer than a survivor: names, limits and commit numbers.
+
+// A memory is what all sources remember of one group.
+type memory struct {
+	past.Names
+	unreadable []Unreadable
+	// complete says that the sources include a backup, or most of the group's replicas. No newer one is then to be had.
+	complete bool
+}
+
+// remembered merges the files in the replicas' folders, and the backup's. It leaves rehearsals out.
+func (s source) remembered(group int) (m memory) {
+	var sources []past.Names
+	add := func(names past.Names, of config.Cluster) {
+		if names.History == [16]byte{} { // version 0.5.0 and earlier did not say
+			names.History = of.ID
+		}
+		sources = append(sources, names)
+	}
+	read := func(of config.Cluster, dirs []string) (found int) {
+		for _, dir := range dirs {
+			file := filepath.Join(dir, past.NamesFile)
+			if names, err := past.ReadNamesFile(file); err == nil {
+				add(names, of)
+				if names.IsReplicas() {
+					found++
+				}
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				m.unreadable = append(m.unreadable, Unreadable{File: file})
+			}
+		}
+		return found
+	}
+	dirs := foldersOf(s.old, group)
+	m.complete = read(s.old, dirs) > len(dirs)/2
+	if beside := filepath.Join(s.data, ".."); s.data != "" && slices.Contains(dirs, s.old.ReplicaDir(s.place)) && !slices.Contains(dirs, beside) {
+		read(s.old, []string{beside})
+	}
+	if group < len(s.backedUp) {
+		add(s.backedUp[group].Names, s.old)
+		m.complete = true
+	}
+	for _, c := range s.kin.real {
+		read(c, foldersOf(c, group))
+	}
+	m.Names = past.Merge(sources...)
+	return m
+}
+
+// foldersOf returns those of a group's replicas, within the cluster's own.
+func foldersOf(c config.Cluster, group int) (dirs []string) {
+	for place := range c.Replicas {
+		if own, _ := c.Seat(place); own.Index == group {
+			dirs = append(dirs, c.ReplicaDir(place))
+		}
+	}
+	return dirs
+}
+
+// rememberedFacts returns the directory, from the sources of all groups.
+func (s source) rememberedFacts() []directory.Fact {
+	var groups []past.Names
+	for group := range max(s.old.GroupCount(), len(s.backedUp)) {
+		groups = append(groups, past.Names{Facts: s.remembered(group).Facts})
+	}
+	return past.Merge(groups...).Facts
+}
+
+// writeNames gives each of a group's replicas in a new cluster the names that are newer than its log, where
+// "restore finish" looks for them. If no source shows what the lost time made, they get no file, and the finish asks for one.
+func (s source) writeNames(successor config.Cluster, group int, report *Report) (err error) {
+	m := s.remembered(group)
+	if report.NamesUnknown = !m.complete && uint64(m.Commit) <= report.Last; report.NamesUnknown {
+		return nil
+	}
+	m.List = slices.DeleteFunc(m.List, func(n broker.MadeName) bool { return uint64(n.Made) <= report.Through })
+	m.History, m.Commit = successor.History(group), wire.Commit(report.Began)
+	for _, dir := range foldersOf(successor, group) {
+		err = errors.Join(err, m.Save(dir))
+	}
+	return err
+}

@@ -1,0 +1,51 @@
+package past
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/directory"
+)
+
+func listOf(history byte, commit wire.Commit, prefix string, names ...string) Names {
+	n := Names{History: [16]byte{history}, Commit: commit, Facts: []directory.Fact{directory.Directory{}.NextEra(int(history))}}
+	for _, name := range names {
+		n.List = append(n.List, broker.MadeName{Name: broker.Name{Name: name, Prefix: prefix}, Made: 1})
+	}
+	return n
+}
+
+func TestAMergeHasTheNewestNamesOfEachHistory(t *testing.T) {
+	merged := Merge(
+		listOf(3, 50, "later/", "both", "successor's"),
+		listOf(2, 60, "", "deleted"),
+		listOf(2, 70, "", "both", "parent's"),
+		listOf(1, 10, "", "older than the data"),
+	)
+	want := []broker.Name{{Name: "both", Prefix: "later/"}, {Name: "parent's"}, {Name: "successor's", Prefix: "later/"}}
+	if got := merged.MadeAfter(20); !slices.Equal(got, want) || merged.Commit != 70 {
+		t.Errorf("it has %+v, through commit %d", got, merged.Commit)
+	}
+}
+
+func TestOfTooManyNamesTheNewestAreSavedAndTheRestAreKnownToBeMissing(t *testing.T) {
+	var n Names
+	for made := wire.Commit(MaxNames + 5); made > 0; made-- {
+		n.List = append(n.List, broker.MadeName{Name: broker.Name{Name: fmt.Sprint(made)}, Made: made})
+	}
+	saved, err := ParseNames(n.Trimmed().Bytes())
+	if merged := Merge(saved); err != nil || len(merged.List) != MaxNames || merged.LeftOut != 5 {
+		t.Errorf("%d are saved, and those through %d are left out: %v", len(merged.List), merged.LeftOut, err)
+	}
+}
+
+func TestTheNamesOfAnOldLogDoNotReplaceNewerOnes(t *testing.T) {
+	saved, old := listOf(1, 70, "", "newer", "old"), listOf(1, 60, "", "old")
+	old.Through = 1000 // after a cold start
+	if _, due := old.After(saved); due {
+		t.Error("they are replaced")
+	}
+}

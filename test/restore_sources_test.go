@@ -1,0 +1,130 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvage"
+)
+
+// useSuccessor starts a cluster that a salvage has made, finishes its restore, and stops it after use.
+func (c *cluster) useSuccessor(dir string, use func(*cluster)) {
+	next := c.launchSuccessor(dir)
+	next.ready()
+	next.command(argv("restore finish --timeout 50s"))
+	use(next)
+	next.must(next.Close())
+}
+
+func (c *cluster) salvageTo(flags ...string) (dir string, report salvage.Report) {
+	dir = filepath.Join(c.t.TempDir(), "successor")
+	return dir, commandJSON[salvage.Report](c, append([]string{"salvage", "0", "--out", dir, "--timeout", "1s"}, flags...)...)
+}
+
+func TestASalvageHasTheNamesOfEveryHistoryAndNothingOfARehearsal(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
+	putBack := c.copyGroup(0)
+	c.expectConsumed("--name billing m/")
+	c.awaitRecordOfName("billing")
+	putBack()
+	c.must(c.Close())
+
+	for name, flags := range map[string][]string{"trial": nil, "first": {"--replace-parent"}} {
+		dir, _ := c.salvageTo(flags...)
+		c.useSuccessor(dir, func(next *cluster) {
+			next.command(argv("consumers delete billing"))
+			next.command(argv("credential revoke --allow-unknown gateway-of-" + name))
+			next.expectConsumed("--name " + name + " m/")
+			next.awaitRecordOfName(name)
+		})
+	}
+	dir := filepath.Join(t.TempDir(), "second")
+	printed := c.command([]string{"salvage", "0", "--out", dir, "--replace-parent", "--timeout", "1s"})
+	c.useSuccessor(dir, func(next *cluster) {
+		next.expectNames("billing  m/", "first  m/")
+		if revoked := next.revokedInFolder(); !slices.Equal(revoked, []string{"gateway-of-first"}) || !strings.Contains(printed, "gateway-of-trial") {
+			t.Errorf("%q are revoked, and the salvage printed:\n%s", revoked, printed)
+		}
+	})
+}
+
+func (c *cluster) revokedInFolder() (names []string) {
+	revoked, err := c.Config.Revocations()
+	c.must(err)
+	for _, r := range revoked {
+		names = append(names, r.Name)
+	}
+	return names
+}
+
+// The salvages begin from the parent, from its first successor, and from the parent again.
+func TestEachSalvageLeadsAllEarlierOnesBySixtyDaysOfNumbers(t *testing.T) {
+	const lead = uint64(60*24*time.Hour/time.Millisecond) * 2048
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
+	c.agree()
+	c.must(c.Close())
+	dir, last := c.salvageTo("--replace-parent")
+	first := &cluster{&local.Cluster{Dir: dir}, t}
+	for i, from := range []*cluster{c, first, c} {
+		_, report := from.salvageTo("--replace-parent")
+		if report.Resumes < last.Resumes+lead-1000 {
+			t.Errorf("salvage %d goes on from %d, and the one before it from %d", i+2, report.Resumes, last.Resumes)
+		}
+		last = report
+	}
+}
+
+func TestAKilledSalvageLeavesNoClusterAndCanBeRunAgain(t *testing.T) {
+	if exec.Command("strace", "true").Run() != nil {
+		t.Skip("it needs strace")
+	}
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
+	c.expectConsumed("--name billing t")
+	c.awaitRecordOfName("billing")
+	want := c.store("kept", 3)
+	c.agree()
+	c.must(c.Close())
+	dir := filepath.Join(t.TempDir(), "successor")
+	args := []string{"salvage", "0", "--out", dir, "--replace-parent", "--timeout", "1s"}
+	const calls = "write,pwrite64,?rename,?renameat,?renameat2"
+	for _, file := range []string{dir + "/authority/replaced.pem", dir + "/edge-0/node.toml", c.Dir + "/authority/salvages.txt", dir + "/cluster.toml"} {
+		kill := []string{"-f", "-o", os.DevNull, "-P", file, "-e", "trace=" + calls, "-e", "inject=" + calls + ":error=EIO:signal=KILL"}
+		if out, err := exec.Command("strace", append(kill, c.folderArgs(args...)...)...).CombinedOutput(); err == nil || len(out) > 0 {
+			t.Fatalf("it was not killed at %s: %v: %s", file, err, out)
+		}
+		if _, err := config.LoadCluster(dir); err == nil {
+			t.Fatalf("killed at %s, it has left a folder that commands take for a cluster's", file)
+		}
+	}
+	if report := commandJSON[salvage.Report](c, args...); len(report.Unread) > 0 {
+		t.Errorf("it takes %q for an earlier successor", report.Unread)
+	}
+	c.useSuccessor(dir, func(next *cluster) { next.expectConsumed("t", want...) })
+}
+
+// A snapshot of one replica's folder has a names.bin, which is no newer than its data.
+func TestTheFinishFailsWithoutNamesThatAreNewerThanTheData(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.expectConsumed("--name old m/")
+	c.awaitRecordOfName("old")
+	c.must(c.Replicas[0].Kill())
+	c.expectConsumed("--name billing --timeout 50s m/")
+	c.must(c.EachReplica((*local.Replica).Kill))
+	c.forgetNames(c.Replicas[1])
+	c.forgetNames(c.Replicas[2])
+	if printed := c.goBack(0); !strings.Contains(printed, "No names.bin is newer") {
+		t.Errorf("the salvage printed:\n%s", printed)
+	}
+	c.agree()
+	c.commandFails(argv("restore finish --timeout 50s"), "NOT finished", "--names", "--without-names")
+	c.must(c.checkUnfinished(0, true))
+	c.command(argv("restore finish --without-names"))
+	c.expectNames("old  m/")
+}
