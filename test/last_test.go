@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -101,4 +103,26 @@ func TestLastGivesAGatewayNoCommandThatHasEnded(t *testing.T) {
 		}
 	}
 	c.expectLast("commands/", "expired", "live", "cancelled")
+}
+
+func TestDeletingTopicsDoesNotMakeAnOlderRecordTheNewest(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2, DiskBudget: config.MinDiskBudget})
+	read := func() { c.command(argv("consume site/ --name billing --timeout 1m --exec wc")) }
+	read()
+	busy := c.client(inGroup("busy", 1), 1)
+	c.publish(c.client(inGroup("idle", 0), 1), "site/valve", "open")
+	c.publish(busy, "site/vacant", "junk")
+	c.publish(busy, "site/valve", "closed")
+	c.eventually("the busy group can delete its old topics", func() error {
+		for range 8 {
+			c.publish(busy, "site/meter", strings.Repeat("x", 200_000))
+		}
+		read()
+		c.commandFails(argv("topics site/ --delete --timeout 1m"), "are left")
+		if left := c.command(argv("topics site/")); strings.Contains(left, "vacant") {
+			return errors.New(left)
+		}
+		return nil
+	})
+	c.commandFails(argv("consume site/valve --last --timeout 1m"), "may not be its newest")
 }

@@ -26,7 +26,7 @@ RECORDS is a topic's next offset in one group, so it counts released records too
 If both sides of a split write to a topic, each has a row that includes the
 records from before the split.
 
---delete forgets the topics of a prefix that have no retained records, which
+--delete forgets the topics of a prefix of which no group retains a record, which
 makes room for others. With --discard it forgets the rest too, and their unread
 records no longer hold the log. A topic that is written again starts at offset 0.`,
 		Example: "  harrowgate topics --dir grid\n  harrowgate topics meters/ --dir grid --json\n  harrowgate topics junk/ --delete --dir grid",
@@ -65,6 +65,12 @@ type topicInGroup struct {
 }
 
 func (op *operator) topics(ctx context.Context, prefix string) ([]topicInGroup, error) {
+	topics, err := op.topicsOfEachGroup(ctx, prefix)
+	return withoutInherited(op.cluster.Map(), topics), err
+}
+
+// topicsOfEachGroup returns every group's rows, sorted by name.
+func (op *operator) topicsOfEachGroup(ctx context.Context, prefix string) ([]topicInGroup, error) {
 	groups, err := eachGroup(op, func(op *operator) (topics []topicInGroup, _ error) {
 		for query := (admin.TopicQuery{Prefix: prefix, Limit: admin.MaxTopicPage}); ; query.After = topics[len(topics)-1].Name {
 			page, err := op.client.Topics(ctx, query)
@@ -78,7 +84,7 @@ func (op *operator) topics(ctx context.Context, prefix string) ([]topicInGroup, 
 	})
 	topics := orEmpty(slices.Concat(groups...))
 	slices.SortStableFunc(topics, func(a, b topicInGroup) int { return strings.Compare(a.Name, b.Name) })
-	return withoutInherited(op.cluster.Map(), topics), err
+	return topics, err
 }
 
 // repeatsAName reports whether a topic has several rows in a sorted list.
@@ -120,16 +126,25 @@ func (op *operator) deleteTopics(ctx context.Context, what admin.DeleteTopics) e
 	if err != nil {
 		return err
 	}
-	topics, err := op.topics(ctx, what.Prefix)
+	topics, err := op.topicsOfEachGroup(ctx, what.Prefix)
 	if err != nil {
 		return err
 	}
-	found := len(topics)
+	found := len(withoutInherited(op.cluster.Map(), topics))
 	if found == 0 {
 		return fmt.Errorf("no topic begins with %q", what.Prefix)
 	}
-	if _, err := op.groups.CommitSince(ctx, admin.Change{DeleteTopics: &what}, began); err != nil {
-		return err
+	prefixes := []string{what.Prefix}
+	if !what.Discard {
+		prefixes = prefixesToTidy(op.cluster.Map(), what.Prefix, topics)
+	}
+	for done, prefix := range prefixes {
+		_, err := op.groups.CommitSince(ctx, admin.Change{DeleteTopics: &admin.DeleteTopics{Prefix: prefix, Discard: what.Discard}}, began)
+		if err != nil && done > 0 {
+			return fmt.Errorf("only the topics before %q have been dealt with, so run this again: %w", prefix, err)
+		} else if err != nil {
+			return err
+		}
 	}
 	left, err := op.topics(ctx, what.Prefix)
 	switch {

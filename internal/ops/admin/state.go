@@ -74,6 +74,8 @@ type Topic struct {
 	Name       string `json:"name"`
 	Records    uint64 `json:"records"` // ever written, retained or not
 	LastCommit uint64 `json:"last_commit"`
+	// Deletable says that the group has none of its records any more.
+	Deletable bool `json:"deletable,omitempty"`
 }
 
 // Consumer describes a named position.

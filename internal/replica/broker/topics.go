@@ -221,16 +221,18 @@ type Topic struct {
 	Name    string
 	Records uint64      // ever written; offsets run from 0 to Records-1
 	Last    wire.Commit // the commit number of the latest record
+	// Deletable says that the log has none of its records, so that a deletion without a discard would take it.
+	Deletable bool
 }
 
 // Topics captures the topics that begin with prefix.
 // The capture is cheap, and any goroutine may range over it, once.
 func (b *Broker) Topics(prefix string) iter.Seq[Topic] {
-	names, view := b.topics.names, b.topics.pool.Freeze()
+	names, view, floor := b.topics.names, b.topics.pool.Freeze(), b.Floor()
 	return func(yield func(Topic) bool) {
 		defer view.Release()
 		for _, t := range view.Drain() {
-			if name := names.of(t.name); t.name != 0 && hasPrefix(name, prefix) && !yield(Topic{string(name), t.records, t.last}) {
+			if name := names.of(t.name); t.name != 0 && hasPrefix(name, prefix) && !yield(Topic{string(name), t.records, t.last, t.empty() && t.last <= floor}) {
 				return
 			}
 		}

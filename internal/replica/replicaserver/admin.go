@@ -133,7 +133,7 @@ func (b backend) Topics(_ context.Context, query admin.TopicQuery) ([]admin.Topi
 	}
 	later := func(yield func(admin.Topic) bool) {
 		for t := range all {
-			if t.Name > query.After && !yield(admin.Topic{Name: t.Name, Records: t.Records, LastCommit: uint64(t.Last)}) {
+			if t.Name > query.After && !yield(admin.Topic{Name: t.Name, Records: t.Records, LastCommit: uint64(t.Last), Deletable: t.Deletable}) {
 				return
 			}
 		}
