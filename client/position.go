@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway/consumer"
@@ -85,12 +86,32 @@ func (c *Consumer) DeletePosition(ctx context.Context) error {
 	return err
 }
 
+// Position returns the named position, or the empty Cursor if there is none. Unlike Next, it neither makes the position nor takes its share.
+func (c *Consumer) Position(ctx context.Context) (Cursor, error) {
+	groups, ops, err := c.operateInEach(ctx, consumer.Operation{Op: wire.PositionAdvance, Looks: true}, wire.MaxGroups)
+	if err != nil || !slices.ContainsFunc(ops, func(op *consumer.Operation) bool { return op.Found != nil }) {
+		return "", err
+	}
+	place := cursor.Cursor{Groups: make([]wire.Place, groups)}
+	for group, op := range ops {
+		if op.Found != nil {
+			place.Groups[group] = *op.Found
+		}
+	}
+	return Cursor(place.String()), nil
+}
+
 // operate runs an operation in every group, unless there are more than most. It returns how many there are.
 func (c *Consumer) operate(ctx context.Context, model consumer.Operation, most int) (groups int, err error) {
+	groups, _, err = c.operateInEach(ctx, model, most)
+	return groups, err
+}
+
+// operateInEach is operate, and also returns each group's operation.
+func (c *Consumer) operateInEach(ctx context.Context, model consumer.Operation, most int) (groups int, ops []*consumer.Operation, err error) {
 	if c.cfg.Name == "" {
-		return 0, errNoName
+		return 0, nil, errNoName
 	}
-	var ops []*consumer.Operation
 	var layout int
 	begin := func() {
 		c.merge.Abandon(ops...)
@@ -117,7 +138,7 @@ func (c *Consumer) operate(ctx context.Context, model consumer.Operation, most i
 	if err != nil {
 		c.abandon(ops)
 	}
-	return groups, err
+	return groups, ops, err
 }
 
 func (c *Consumer) keep(op *consumer.Operation) {

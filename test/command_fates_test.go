@@ -138,3 +138,12 @@ func TestCommandSendSaysWhatItTookFromItsListAndWhichNamesNobodyHas(t *testing.T
 	}
 	c.must(mentions(say("valve-1\nValve-2\n", send), []string{`for 1 of the names, such as ["Valve-2"]`}))
 }
+
+func TestAnHTTPSReadWaitsOnPastAnExpiredCommand(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup, "valve")
+	c.order(lasting(-time.Hour, shed("late", "valve")))
+	began := time.Now()
+	if body := c.expectBody(c.credentials["valve"], http.MethodGet, "records?prefix=commands/valve/&wait=2", ""); body != "" || time.Since(began) < 1900*time.Millisecond {
+		t.Errorf("after %v the answer was %q", time.Since(began), body)
+	}
+}

@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,4 +36,41 @@ func TestAStretchIsNotReadWhileItsRecordsWaitForTheDisks(t *testing.T) {
 	if late := c.command(argv(read + " --timeout 50s")); err == nil && early != late {
 		t.Errorf("the stretch had %q during the stall, and has %q now", early, late)
 	}
+}
+
+func TestADiscardFailsOnlyTheStretchThatItIsOf(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	gateway, first := c.client("gw", 1), instant()
+	c.publish(gateway, "test", "before")
+	since := instant()
+	var want []string
+	for i := range 12 { // more than one answer holds
+		want = append(want, fmt.Sprint(i, strings.Repeat("x", 200_000)))
+		c.publish(gateway, "t", want[i])
+	}
+	until := instant()
+	c.publish(gateway, "test", "after")
+	last := instant()
+	c.command(argv("topics test --delete --discard"))
+	c.expectConsumed(fmt.Sprint("t --timeout 50s --since ", since, " --until ", until), want...)
+	for _, span := range [][2]string{{first, until}, {since, last}, {until, last}} {
+		if _, err := c.tryCommand("consume", "t", "--timeout", "50s", "--since", span[0], "--until", span[1]); err == nil || !strings.Contains(err.Error(), "has deleted records") {
+			t.Errorf("the stretch %v, which lacks a record, ended with %.200v", span, err)
+		}
+	}
+}
+
+func TestTheFirstCursorOfAReadFromATimeIsAtThatTimeInEveryGroup(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	gateways := []*client.Client{c.client(inGroup("gw", 0), 1), c.client(inGroup("gw", 1), 1)}
+	write := func(payload string) {
+		for _, gateway := range gateways {
+			c.publish(gateway, "t", payload)
+		}
+	}
+	write("old")
+	since := instant()
+	write("new")
+	line := commandJSON[struct{ Cursor string }](c, "consume", "--limit", "1", "--since", since)
+	c.expectConsumed("--after "+line.Cursor, "new")
 }

@@ -254,6 +254,11 @@ func (r *controlRoom) watch(cmd *cobra.Command, commander *client.Commander, id 
 		ctx, cancel := r.within(cmd.Context(), 0)
 		s, err := commander.Status(ctx, id)
 		cancel()
+		if shown != "" && err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			fmt.Fprintf(cmd.ErrOrStderr(), format, "harrowgate: still trying: "+err.Error())
+			shown = err.Error()
+			continue
+		}
 		if err != nil || !follow {
 			return s, err
 		}
@@ -295,6 +300,11 @@ It is safe to repeat.`,
 		ctx, cancel := r.within(cmd.Context(), 0)
 		defer cancel()
 		status, reached, err := commander.Cancel(ctx, args[0])
+		if err != nil && ctx.Err() != nil && status.Recipients >= recipientsPerTimeout { // it is cancelled, and its list takes longer
+			ctx, cancel := r.within(cmd.Context(), status.Recipients)
+			defer cancel()
+			reached, err = commander.Recipients(ctx, args[0], client.FateDelivered, client.FateMayHaveHad)
+		}
 		switch {
 		case errors.Is(err, client.ErrNoCommand):
 			return err

@@ -171,7 +171,7 @@ func (f *follower) run(cmd *cobra.Command, args []string) error {
 		return f.printAndMove(cmd, consumer, &positionKeeper{Writer: out, position: position})
 	}
 	if f.cfg.Name != "" {
-		defer fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the position has not moved, since a terminal or other device keeps no copy of the records; send them to a file, or use --exec, or give --discard")
+		return f.look(cmd, consumer)
 	}
 	if !f.cfg.Credential.IsGateway() {
 		growPipe(out, 2*writeBytes) // so that the next lines are made while the last are being read
@@ -191,6 +191,30 @@ func (f *follower) chooseStart() error {
 // patient reports whether the command waits for its first answer through any outage.
 func (f *follower) patient(cmd *cobra.Command) bool {
 	return f.follow && !cmd.Flags().Changed("timeout")
+}
+
+// look prints what a named consumer would get, and changes nothing in the cluster.
+func (f *follower) look(cmd *cobra.Command, named *client.Consumer) error {
+	defer fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: the position has not moved, and none was made, since a terminal or other device keeps no copy of the records; "+
+		"send them to a file, or use --exec, or give --discard")
+	if f.cfg.Name = ""; f.cfg.Cursor == nil {
+		ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
+		defer cancel()
+		if f.patient(cmd) {
+			ctx = cmd.Context()
+		}
+		position, err := named.Position(ctx)
+		if err != nil {
+			return f.explain(cmd.Context(), err)
+		}
+		f.cfg.Cursor = &position
+	}
+	onlooker, err := client.NewConsumer(f.cfg)
+	if err = errors.Join(err, named.Close()); err != nil {
+		return err
+	}
+	defer func() { _ = onlooker.Close() }()
+	return f.print(cmd.Context(), cmd, onlooker, plainOutput{cmd.OutOrStdout()})
 }
 
 // printAndMove prints, and has the named position follow.
@@ -240,7 +264,7 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 			return f.explain(ctx, err)
 		}
 		heard.Hear(batch.ServedBy)
-		ended, err := f.span.cut(&batch, f.cfg.SkipReleased)
+		ended, err := f.cutToSpan(ctx, &batch, out.through)
 		if err != nil {
 			return err
 		}

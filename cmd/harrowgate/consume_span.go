@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/question"
 	"corvale.example/harrowgate/internal/proto/recordline"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -16,6 +17,8 @@ import (
 
 // spanPatience is how long consume waits for the cluster's date to pass --until.
 const spanPatience = 3 * time.Second
+
+var errSpanLacks = errors.New("the cluster has deleted records that may be of that time. Read a backup with --from, or give --skip-released for those that remain")
 
 // A span is the time between --since and --until, and which groups have reached its end.
 type span struct {
@@ -90,6 +93,41 @@ func (f *follower) awaitSpan(ctx context.Context) error {
 	return nil
 }
 
+// cutToSpan is span.cut for the batch that follows a place. A loss does not count if the span had ended by there.
+func (f *follower) cutToSpan(ctx context.Context, batch *client.Batch, after client.Cursor) (done bool, err error) {
+	if done, err = f.span.cut(batch, f.cfg.SkipReleased); err == nil {
+		return done, nil
+	}
+	reached, _ := cursor.Parse(string(after)) // the client wrote it
+	if group := batch.ServedBy; group < len(reached.Groups) && f.spanEndsBy(ctx, group, uint64(reached.Groups[group].After)) {
+		f.span.passed[group] = true
+		return f.span.cut(batch, false)
+	}
+	return false, err
+}
+
+// spanEndsBy reports whether a group is known to have logged nothing of the span after a commit number.
+// A read from the span's end shows that: its first answer stops before any later record, also one that is discarded.
+func (f *follower) spanEndsBy(ctx context.Context, group int, commit uint64) bool {
+	config := f.cfg
+	config.Since = f.span.until
+	later, err := client.NewConsumer(config)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = later.Close() }()
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	for {
+		switch batch, err := later.Next(ctx); {
+		case err != nil:
+			return false
+		case batch.ServedBy == group:
+			return !batch.Released && batch.Through <= commit
+		}
+	}
+}
+
 // cut takes the records that are not in the span out of a batch, and reports whether every group has now passed its end.
 func (s *span) cut(batch *client.Batch, mayLack bool) (done bool, _ error) {
 	group := batch.ServedBy
@@ -98,9 +136,8 @@ func (s *span) cut(batch *client.Batch, mayLack bool) (done bool, _ error) {
 		return false, nil
 	case s.passed[group]:
 		batch.Records, batch.Expired, batch.Released = nil, nil, false
-		return false, nil
 	case batch.Released && !mayLack:
-		return false, errors.New("the cluster has deleted records that may be of that time. Read a backup with --from, or give --skip-released for those that remain")
+		return false, errSpanLacks
 	}
 	outside := func(r client.Record) bool {
 		later := !r.Time.Before(s.until)

@@ -62,6 +62,8 @@ class Merge:
         self._turn = 0
         self._open_by = math.inf  # When the reading may begin, though a group has not answered.
         self._fenced: FencedError | None = None
+        self._seeking = terms.since is not None  # Its cursor has yet to say where since lies.
+        self._seek_by = math.inf  # When it goes on, though a group has not said that.
 
     def __len__(self) -> int:
         return len(self._parts)
@@ -74,6 +76,7 @@ class Merge:
         part = _Part(reader, reader.place if reader.opened else start)
         part.wanted, reader.kept = reader.kept or Place(), None
         self._parts, self._begun = [part], reader.opened
+        self._seeking = self._seeking and not reader.place.after
 
     def grow(self, groups: Groups) -> None:
         """Go on in the groups that splits have made, too."""
@@ -121,9 +124,10 @@ class Merge:
                 if not rechecked and time.monotonic() < min(recheck_by, until):
                     self._changed.wait(min(recheck_by, until) - time.monotonic())
                     continue
-                if self._is_open() and (batch := self._take()) is not None:
+                now = time.monotonic()
+                if self._is_open() and self._is_placed() and (batch := self._take()) is not None:
                     return batch
-                self._wait(until, self._open_by if time.monotonic() < self._open_by else math.inf)
+                self._wait(until, min(due for due in (self._open_by, self._seek_by, math.inf) if due > now))
 
     def commit(self, through: Sequence[Place], cluster: str, until: float) -> None:
         """Raise the named position in every group that answers in good time. The others go on trying."""
@@ -171,6 +175,24 @@ class Merge:
             return time.monotonic() >= self._open_by
         for part in self._parts:
             self._store(part)
+        return True
+
+    def _is_placed(self) -> bool:
+        """Hold the first batch back until each group has said where since lies, as a cursor has no time."""
+        if not self._seeking:
+            return True
+        first = [(part, part.batch) for part in self._parts if part.batch is not None]
+        if first:
+            self._seek_by = min(self._seek_by, time.monotonic() + _STOPPED_AFTER)
+        if len(first) < len(self) and time.monotonic() < self._seek_by:
+            return False
+        losses = [batch.may_have_missed for _, batch in first if batch.released]
+        for part, batch in first:
+            before = batch.records[0].commit - 1 if batch.records else batch.through
+            part.place = Cursor.parse(batch.cursor).places[0]._replace(accepted=batch.accepted).at(before)
+            if losses:  # Whichever batch is taken first passes them all.
+                part.batch = batch._replace(released=True, may_have_missed=all(losses))
+        self._seeking = False
         return True
 
     def _take(self) -> Batch | None:

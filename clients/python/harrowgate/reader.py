@@ -36,7 +36,7 @@ _OPEN, _ADVANCE, _DELETE, _SETTLE, _OPEN_LATE, _ADVANCE_OPTIONAL = 1, 2, 3, 4, 5
 _ADVANCE_UNHANDED, _OPTIONAL_UNHANDED = 7, 8
 _MAX_UNHANDED = 16
 _CAUGHT_UP, _RELEASED, _ONWARD, _FOREIGN, _HAS_TAIL = 1, 8, 16, 32, 64
-_EARLIER, _SURE = 1, 2  # In a Delivery's tail. A Positioned has _EVERYWHERE and _SURE.
+_EARLIER, _SURE, _FORETOLD = 1, 2, 4  # In a Delivery's tail. A Positioned has _EVERYWHERE and _SURE.
 _EVERYWHERE = 1
 _SAYS_MADE, _RESUMED, _FETCH_HAS_PLACE, _POSITION_HAS_PLACE = 4, 8, 16, 128
 _MAX_GIVEN = 16
@@ -119,6 +119,7 @@ class Reader:
         self._since = 0 if terms.since is None else _nanoseconds(terms.since)
         # After a restore it asks by time again, unless the records above the restored position are owed.
         self._since_again = self._since if terms.skip_unread else 0
+        self._by_time = terms.since is not None
         self._skip_released = terms.skip_released
         self.place, self.opened = self._after, not terms.name
         self._given = [self._after]  # The last place in each view that its program has had: see commit.
@@ -419,6 +420,8 @@ class Reader:
         self._onward = bool(flags & _ONWARD)
         rewound, self._rewound = self._rewound, False
         cluster, released = self._reads.cluster, bool(flags & _RELEASED)
+        if more & _FORETOLD and self._by_time:  # The loss may be of a time that it does not read.
+            released = False
         self._met.add(cluster)
         self._note_given(given, rewound=rewound)
         cursor = str(Cursor(cluster, (self.place,)))

@@ -8,6 +8,7 @@ import time
 import unittest
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from unittest import mock
 
 from harrowgate import (
@@ -51,6 +52,24 @@ class GroupsTest(unittest.TestCase):
     @staticmethod
     def names(groups: Iterable[int]) -> list[str]:
         return [f"meter{i}@group-{group}" for group in groups for i in range(3)]
+
+    def test_the_first_cursor_from_a_time_is_at_that_time_in_every_group(self) -> None:
+        edges, folder = self.cluster.edges, self.cluster.folder
+
+        def write(payload: bytes) -> None:
+            for group in range(2):
+                with Client(edges, folder / f"{self.names([group])[0]}.pem") as client:
+                    client.publish(self.id(), payload)
+
+        write(b"old")
+        time.sleep(0.3)
+        since = datetime.now(UTC)
+        time.sleep(0.3)
+        write(b"new")
+        with Consumer(edges, folder / "reader.pem", self.id(), all_groups=True, since=since) as consumer:
+            batch = consumer.next(timeout=60)
+        rest = self.cluster.run("consume", self.id(), "--after", batch.cursor).split()
+        self.assertEqual([r.payload for r in batch.records] + rest, [b"new", b"new"])
 
     def test_a_caller_that_takes_time_over_each_batch_catches_up_again(self) -> None:
         pem = self.cluster.folder / "reader.pem"

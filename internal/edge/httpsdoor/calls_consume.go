@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
@@ -233,7 +234,8 @@ func (l *listing) proceed() (err error) {
 		return err
 	}
 	l.begin()
-	for _, s := range l.sources {
+	for _, group := range rand.Perm(len(l.sources)) { // or else a busy group would fill every page before the next had its turn
+		s := l.sources[group]
 		if held := s.held; held != nil && err == nil && l.left > 0 {
 			s.held = nil
 			err = s.take(held)

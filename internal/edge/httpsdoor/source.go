@@ -140,7 +140,7 @@ func (s *source) take(a *reads.Answer) error {
 		if a.Released && !l.begun {
 			l.released, l.sure = true, l.sure || a.Sure
 		}
-		if a.Count > 0 && !l.begun {
+		if !l.begun && l.hasLineFor(a) {
 			s.held = a
 			return nil
 		}
@@ -153,7 +153,7 @@ func (s *source) take(a *reads.Answer) error {
 		return s.refused(&a.Delivery)
 	case s.from.After > a.Head:
 		return fmt.Errorf("the position is %d, and this cluster has reached only %d", s.from.After, a.Head)
-	case a.Released && !l.released:
+	case a.Released && !a.Foretold && !l.released:
 		return errUntold
 	}
 	if err := l.write(s.group, a); err != nil {
@@ -173,6 +173,23 @@ func (s *source) take(a *reads.Answer) error {
 		return nil // the next answer comes unasked
 	}
 	return s.ask()
+}
+
+// hasLineFor reports whether an answer has more than notices that the caller does not want.
+func (l *listing) hasLineFor(a *reads.Answer) bool {
+	if l.notices || !a.Extended {
+		return a.Count > 0
+	}
+	var r wire.Record
+	for _, data := range a.Records() {
+		for len(data) > 0 {
+			var err error
+			if data, err = r.NextStamped(data); err != nil || !r.Withheld() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // placeBeforeHeld moves the listing's place up to the first record.

@@ -78,6 +78,7 @@ func (c *Core) answer(r *reader, a *Answer) {
 	}
 	a.View, a.Accepted, r.passed, r.Onward = r.View, max(r.Accepted, r.passed), 0, false
 	a.Released, a.Sure, r.released, r.sure = r.released, r.sure, false, false
+	a.Foretold, r.lacks = a.Released && !r.lacks, false
 	r.told, r.deadline, r.client.doubted = r.Place(), c.now, r.client.doubted && r.doubted
 	r.client.left.move(a.follows, r.told, r.Prefix)
 	c.deliver(r, a)

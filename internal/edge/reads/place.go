@@ -82,6 +82,7 @@ func (r *reader) follow(m *wire.Delivery) {
 	// Format 4 cannot date a release, so there the agreement to skip stays open until the client is answered.
 	r.Onward = r.Onward && m.Onward && m.View == 0
 	r.released, r.sure = r.released || m.Released, r.sure || m.Sure
+	r.lacks = r.lacks || m.Released && !m.Foretold
 }
 
 // A lastPlace is where a client's last answer left it. It completes the next read of a client that brings

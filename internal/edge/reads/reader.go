@@ -31,6 +31,7 @@ type reader struct {
 	floor      wire.Commit // and where it begins
 	sourced    bool        // it has had such a source
 	released   bool        // its next answer says wire.Delivery.Released
+	lacks      bool        // and not wire.Delivery.Foretold
 	sure       bool        // and wire.Delivery.Sure
 	doubted    bool        // its client is, or a replica has said truncated, so only a current replica may serve it
 	askedAt    time.Duration

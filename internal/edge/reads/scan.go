@@ -204,6 +204,8 @@ func (c *Core) takePiece(r *reader) {
 		a := &Answer{Buffer: p.frame[:wire.DeliveryHeadSize+len(m.Data)], bytes: p.bytes}
 		a.Count, a.Extended, a.Earlier = m.Count, m.Extended, m.Earlier
 		c.answer(r, a)
+	} else if m.Foretold && m.Sure { // it has stopped before a loss
+		c.answer(r, new(Answer))
 	}
 }
 

@@ -39,6 +39,7 @@ func (c *Core) withhold(r *reader, a *Answer) {
 		c.giveUpJudging(r, a)
 	case count < a.Count:
 		a.Released, a.Sure = true, true
+		a.Foretold = false
 		c.replaceRecords(a, frame, count)
 	}
 }

@@ -37,6 +37,7 @@ type Merge struct {
 	open        bool          // the reading may begin
 	openBy      time.Duration // when it may, though a group has not answered; 0 until one has
 	turn        int
+	placing     sincePlacing
 	claims      int // of its share, after the first: see claim.go
 	err         error
 	ended       error // of the reading alone
@@ -148,8 +149,12 @@ func (m *Merge) Step(now time.Duration) (again bool, deadline time.Duration) {
 	}
 	again = m.watchOpening(now) || again
 	again = m.watchClaim() || again
+	m.watchFirstAnswer(now)
 	if !m.open && m.openBy != 0 {
 		deadline = min(deadline, m.openBy)
+	}
+	if m.placing.by > now && !m.placing.done {
+		deadline = min(deadline, m.placing.by)
 	}
 	for _, p := range m.parts {
 		if due := p.tracks[0].recheckBy; due > now {
@@ -205,6 +210,9 @@ func (m *Merge) Take(now time.Duration) (batch Batch, group int, ok bool, err er
 	if err = cmp.Or(m.err, m.ended); err != nil {
 		return Batch{}, 0, false, err
 	}
+	if !m.placeAtSince(now) {
+		return Batch{}, 0, false, nil
+	}
 	turns := len(m.parts)
 	if oldest := m.oldestPart(); m.readFor(oldest) < len(m.parts) {
 		m.turn, turns = slices.Index(m.parts, oldest)+len(m.parts)-1, 1
@@ -222,6 +230,7 @@ func (m *Merge) Take(now time.Duration) (batch Batch, group int, ok bool, err er
 			return Batch{}, 0, false, m.ended
 		}
 		if ok {
+			m.placing.tell(&batch)
 			m.progress.Widen(batch.groups)
 			m.progress.Cluster, m.progress.Groups[m.turn] = p.tracks[0].config.Cluster, batch.Place()
 			batch.CaughtUp = batch.CaughtUp && batch.groups == len(m.parts) && m.progress.End(m.turn)

@@ -22,6 +22,9 @@ type Operation struct {
 	Cluster *[16]byte
 	// Optional lets a full disk decline an advance: see wire.Position.
 	Optional bool
+	// Looks, in an advance to 0, neither makes the position nor takes its share. Found is then the position, unless there is none.
+	Looks bool
+	Found *wire.Place
 	// Done is set when it has finished, Err if it failed, and Deferred if it was declined.
 	Done, Deferred bool
 	Err            error
@@ -57,7 +60,7 @@ func (l *track) operate(op *Operation) {
 			return
 		}
 	}
-	if op.Op == wire.PositionAdvance && !l.opened {
+	if op.Op == wire.PositionAdvance && !l.opened && !op.Looks {
 		open := l.newOpen(false)
 		open.serves, l.operations = op, append(l.operations, open)
 	}
@@ -103,6 +106,9 @@ func (l *track) sendOperation() {
 		if m.Op == wire.PositionAdvance && cmp.Or(l.witness.View, l.at.View, m.View) != 0 { // the open may have been in format 4
 			m.Unhanded = l.unhanded(m.Commit)
 		}
+		if op.Looks && m.Holder != 0 {
+			m.Holder = wire.Onlooker
+		}
 		m.Late = m.Op == wire.PositionOpen && m.Holder != 0 && l.config.Group.Count > 1
 		if m.Late && m.Made == wire.MadeWhenever {
 			m.Made = wire.MadeToOutbid
@@ -122,7 +128,7 @@ func (l *track) positioned(body []byte) error {
 		op.SetPlace(wire.Place{}) // the position is made at the oldest record that remains
 		return nil
 	}
-	if m.Result == wire.Invalid && l.commitsLostHistory(op) {
+	if m.Result == wire.Invalid && l.commitsLostHistory(op) || m.Result == wire.NotFound && op.Looks {
 		l.finish(nil)
 		return nil
 	}
@@ -163,6 +169,8 @@ func (l *track) positioned(body []byte) error {
 // found learns from an operation that has succeeded.
 func (l *track) found(op *Operation, m *wire.Positioned) {
 	switch {
+	case op.Looks:
+		op.Found = new(m.Place())
 	case op.Op == wire.PositionDelete && !l.placed:
 		l.opened, l.made, l.lost = false, 0, 0
 	case op.Op == wire.PositionOpen && !l.opened:

@@ -195,6 +195,9 @@ func (l *track) accept(m *wire.Delivery, frame wire.Frame) {
 	l.succeeded(l.now - l.awaited)
 	l.witnessOpen(m)
 	void := l.screen(m)
+	if m.Foretold && l.config.Since != 0 {
+		m.Released = false // the loss may be of a time that it does not read, so it is told only once it passes one
+	}
 	var skipped wire.Commit
 	if l.since != 0 {
 		skipped = beforeFirst(m)

@@ -3,6 +3,8 @@ package consumer
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -85,4 +87,49 @@ func (l *track) checkUnread(through wire.Commit) error {
 		return fmt.Errorf("position %q: %w; the first is commit %d", l.config.Name, ErrUnread, first)
 	}
 	return nil
+}
+
+// A cursor has no time in it. So a Merge that begins at one holds its first batch back until every
+// group has said where that time lies, or seems to have stopped. Its cursors then lead to no older record.
+type sincePlacing struct {
+	by             time.Duration // when it goes on without a group; 0 until one has answered
+	done           bool
+	released, sure bool // the places pass over a loss, of which the first batch must tell
+}
+
+func (m *Merge) watchFirstAnswer(now time.Duration) {
+	if m.config.Since != 0 && m.placing.by == 0 && slices.ContainsFunc(m.parts, func(p *part) bool { return len(p.tracks[0].batches) > 0 }) {
+		m.placing.by = now + stoppedAfter
+	}
+}
+
+// placeAtSince reports whether batches may be taken.
+func (m *Merge) placeAtSince(now time.Duration) bool {
+	s := &m.placing
+	if s.done || m.config.Since == 0 || len(m.parts) == 1 || !m.open {
+		return true
+	}
+	for _, p := range m.parts {
+		if l := p.tracks[0]; l.err != nil {
+			return true
+		}
+	}
+	if (s.by == 0 || now < s.by) && slices.ContainsFunc(m.parts, func(p *part) bool { return len(p.tracks[0].batches) == 0 }) {
+		return false
+	}
+	for group, p := range m.parts[:min(len(m.parts), len(m.progress.Groups))] {
+		if batches := p.tracks[0].batches; len(batches) > 0 && batches[0].skipped > batches[0].After {
+			first := &batches[0]
+			m.progress.Groups[group] = first.PlaceAt(first.skipped)
+			s.released, s.sure = s.released || first.Released, s.sure || first.Released && first.Sure
+		}
+	}
+	return true
+}
+
+// tell completes the first batch that is taken.
+func (s *sincePlacing) tell(b *Batch) {
+	if !s.done {
+		s.done, b.Released, b.Sure = true, b.Released || s.released, b.Sure || s.sure
+	}
 }

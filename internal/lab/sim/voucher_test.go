@@ -92,12 +92,23 @@ func (w *World) loseAnswer(d *device) *write {
 
 func TestAVoucherDoesNotDenyAWriteThatRan(t *testing.T) {
 	t.Parallel()
-	voucherStory(t, 64, func(w *World, d *device) {
-		wr := w.loseAnswer(d)
-		w.otherPrograms(d, 4)
-		d.boot()
-		w.expectOutcome(wr, gateway.ReplyLost)
-	})
+	// Its receipt outlasts programs that finish, and is pushed out by so many that are cut off.
+	for cutOff, want := range map[int]gateway.Status{0: gateway.ReplyLost, 8: gateway.Unknown} {
+		voucherStory(t, 64, func(w *World, d *device) {
+			wr := w.loseAnswer(d)
+			w.otherPrograms(d, 1)
+			for range cutOff {
+				program := w.addDevice(d.cred)
+				own := w.oracle.newWrite(program, topics[0])
+				program.queue(own, 0)
+				w.expectOutcome(own, gateway.Acknowledged)
+				program.vanish()
+			}
+			w.otherPrograms(d, 3)
+			d.boot()
+			w.expectOutcome(wr, want)
+		})
+	}
 }
 
 // afterSalvage tells a story that goes on after a salvage, of which the device has not been told.

@@ -179,7 +179,7 @@ const (
 //
 //	| id 8 | result 1 | flags 1: caught up 1, full 2, elsewhere 4, released 8, onward 16, foreign 32, tail 64, extended 128 |
 //	| through 8 | floor 8 | head 8 | count 4 | records |
-//	| view 8 | accepted 8 | flags 1: earlier 1, sure 2 |, if it has a tail
+//	| view 8 | accepted 8 | flags 1: earlier 1, sure 2, foretold 4 |, if it has a tail
 //
 // To build one in place, reserve DeliveryHeadSize bytes, add each record with
 // Record.AppendStamped, and call Seal.
@@ -219,6 +219,8 @@ type Delivery struct {
 	// Sure comes with Truncated or Released if the reader is known to lack a record. Without it, it may lack none.
 	// It comes with Foreign unless the place is a bare number that both histories may have.
 	Sure bool `format:"5"`
+	// Foretold comes with Released if this answer itself passes over nothing, and only a later one may.
+	Foretold bool `format:"5"`
 }
 
 // Place returns the place from which the reader goes on: after the answer, or after agreeing to a refusal.
@@ -258,7 +260,7 @@ func (m *Delivery) appendTail(b []byte) []byte {
 	if m.View == 0 {
 		return b
 	}
-	return append(appendPlace(b, Place{View: m.View, Accepted: m.Accepted}), Flag(m.Earlier, 1)|Flag(m.Sure, 2))
+	return append(appendPlace(b, Place{View: m.View, Accepted: m.Accepted}), Flag(m.Earlier, 1)|Flag(m.Sure, 2)|Flag(m.Foretold, 4))
 }
 
 // Append appends the frame.
@@ -287,7 +289,7 @@ func (m *Delivery) Decode(body []byte) error {
 		m.Data = c.Bytes(c.Len() - DeliveryTailSize)
 		m.View, m.Accepted = c.place()
 		more := c.U8()
-		m.Earlier, m.Sure = more&1 != 0, more&2 != 0
+		m.Earlier, m.Sure, m.Foretold = more&1 != 0, more&2 != 0, more&4 != 0
 	}
 	return c.Finish("delivery")
 }

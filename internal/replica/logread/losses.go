@@ -38,6 +38,7 @@ func (q *Query) judge(v *View) {
 	}
 	answer.Released = a.Passed != LacksNone || q.After < v.Discards.ReachBetween(q.Prefix, 0, a.Accepted)
 	answer.Sure, answer.Onward = q.isSure(a.Passed), answer.Released && (q.AcceptsAll() || q.Early)
+	answer.Foretold = answer.Released && a.Passed == LacksNone && q.After >= v.Floor
 	if q.After < v.Floor {
 		q.sift, answer.Through = v.Floor, max(q.After, min(a.Oldest-1, v.Floor, q.end))
 	}
@@ -69,7 +70,11 @@ func (q *Query) truncate(lack Lack) {
 func (q *Query) meetDiscarded(r *wire.Record) {
 	switch a := &q.Answer; {
 	case q.discards.When(r.Topic, r.Commit) <= a.Accepted:
-		a.Released, a.Sure = true, true
+		// A reader without a position may want only a stretch of time, which may have ended by here.
+		stops := q.Made == 0 && r.Commit > q.After+1 && (a.Foretold || !a.Released) && (q.Since != 0 || !q.AcceptsAll())
+		if a.Released, a.Sure, a.Foretold = true, true, stops; stops {
+			a.Through, q.done = r.Commit-1, true
+		}
 	case a.Count > 0:
 		a.Through, q.done = r.Commit-1, true
 	default:

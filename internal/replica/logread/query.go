@@ -102,6 +102,7 @@ func (q *Query) seal(v *View) {
 		a.View = q.View // this replica cannot vouch for a number that it has yet to reach
 	}
 	a.Onward = a.Onward && a.Through < max(v.Floor, q.discarded)
+	a.Foretold = a.Foretold && a.Released
 	size := len(q.Frame)
 	q.Frame = a.Seal(q.Frame)
 	a.Data = q.Frame[wire.DeliveryHeadSize:size]
