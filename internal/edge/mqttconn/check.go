@@ -22,6 +22,7 @@ type checks struct {
 	passedAt                time.Duration
 	nextCheck               time.Duration // none is sent before then
 	primaries               uint64        // Config.Primaries when it last sent a submit
+	checkStores             uint64        // the revision of the outbox that the last check had, or 0
 }
 
 func (c *Conn) askCheck() ticket {
@@ -56,7 +57,17 @@ func (c *Conn) stayInUse() {
 
 func (c *Conn) wantsCheck() bool { return c.wanted > c.passed && !c.ousted }
 
+// outboxWantsCheck reports whether a check must store the outbox. A command could wait behind messages for which the disk has no room.
+func (c *Conn) outboxWantsCheck() bool {
+	return !c.isStored(c.revision) && c.revisesOutbox() && !c.ending
+}
+
 func (c *Conn) check() *wire.Submit {
 	part := wire.MQTTCommand{Checks: true, Client: c.client, Persistent: c.persistent || c.resumed, Marks: c.raiseMarks()}
+	// A full disk that has refused the outbox still answers a check without it, and a position may wait for that.
+	refused := !c.isStored(c.checkStores)
+	if c.checkStores = 0; c.revisesOutbox() && (!refused || !c.wantsCheck()) {
+		c.checkStores = c.outboxToStore(&part)
+	}
 	return &wire.Submit{Session: c.session, MQTT: part.Append(nil)}
 }

@@ -30,6 +30,7 @@ type command struct {
 	changes  int             // how many of the first it stores
 	listed   []*subscription // those whose positions wait for it
 	swept    bool
+	stores   uint64        // the revision of the outbox that it has, or 0
 	putOff   bool          // it has been told to retry later
 	at       time.Duration // when it may be sent
 	began    time.Duration
@@ -51,7 +52,7 @@ func (c *Conn) sendCommand() {
 	case c.awaited != nil:
 	case cmd != nil && c.wakeAt(cmd.at) && !c.holdsConnect():
 		c.submit(&cmd.Submit)
-	case c.wantsCheck() && c.wakeAt(c.nextCheck):
+	case (c.wantsCheck() || c.outboxWantsCheck()) && c.wakeAt(c.nextCheck):
 		c.submit(c.check())
 	}
 	if c.awaited != nil && c.wakeAt(c.sentAt+answerPatience) {
@@ -78,8 +79,8 @@ func (c *Conn) nextCommand() {
 	part.Released = c.takeReleases()
 	messages := c.takeMessages(part.Released)
 	changes, listed := c.changesToStore(&part), c.listToStore(&part)
-	c.outgoingToStore(&part)
-	if len(part.Released) == 0 && len(messages) == 0 && changes == 0 && len(listed) == 0 && !part.Subscribes && !part.Swept && !part.Sends {
+	sends := !c.isStored(c.revision) && !c.revisesOutbox() && !c.ending
+	if len(part.Released) == 0 && len(messages) == 0 && changes == 0 && len(listed) == 0 && !part.Subscribes && !part.Swept && !sends {
 		return
 	}
 	if c.wantsCheck() || changes > 0 || part.Ends {
@@ -92,6 +93,7 @@ func (c *Conn) nextCommand() {
 // begin makes a command.
 func (c *Conn) begin(part *wire.MQTTCommand, messages []message) {
 	cmd := &command{Submit: wire.Submit{Session: c.writesAs}, released: part.Released, messages: messages, swept: part.Swept, began: c.now}
+	cmd.stores = c.outboxToStore(part)
 	holds, tagged := false, false
 	for i := range messages {
 		if m := &messages[i]; m.refusal == nil {
@@ -147,7 +149,9 @@ func (c *Conn) Answered(now time.Duration, a *wire.Answer) {
 		if news := new(wire.MQTTSession); len(a.MQTT) > 0 && news.Decode(a.MQTT) == nil {
 			c.takeDeals(news.Subscriptions)
 		}
-		if !isCheck {
+		if isCheck {
+			c.storedRevision = max(c.storedRevision, c.checkStores)
+		} else {
 			c.committed(cmd, a)
 		}
 	}
@@ -159,7 +163,7 @@ func (c *Conn) committed(cmd *command, a *wire.Answer) {
 		c.drainedBy = c.now + answerPatience
 	}
 	c.stored(cmd, a.Replies)
-	c.outgoingStored()
+	c.storedRevision = max(c.storedRevision, cmd.stores)
 	var news wire.MQTTSession
 	if cmd.swept {
 		c.leftovers = leftovers{}
@@ -172,6 +176,7 @@ func (c *Conn) committed(cmd *command, a *wire.Answer) {
 	}
 	for _, s := range cmd.listed {
 		s.unlisted = false
+		c.noteListed()
 	}
 	for range cmd.changes {
 		c.changeStored(a.Commit)

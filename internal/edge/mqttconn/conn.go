@@ -154,6 +154,7 @@ type Conn struct {
 	leftovers
 	abandonment
 	departure
+	review review
 }
 
 // New returns a connection whose TLS handshake has just ended.
@@ -227,7 +228,7 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 		c.named(p.ID)
 		c.releases = append(c.releases, p.ID)
 	case mqtt.PubAck:
-		if c.outgoingWith(p.ID) < 0 {
+		if c.outgoingWith(p.ID) == nil {
 			delete(c.inFlight, p.ID)
 			c.acknowledged(p)
 		}
@@ -278,7 +279,6 @@ func (c *Conn) Poll(now time.Duration) Effects {
 	if !c.ending || c.now < c.drainedBy {
 		c.changeSubscriptions()
 		c.runSubscriptions()
-		c.sendReleases()
 		c.sweep()
 		c.deleteAbandoned()
 		c.stayInUse()

@@ -44,6 +44,7 @@ type rig struct {
 	positions    []wire.Position
 	fetches      []Fetch
 	last         Effects
+	kept         wire.MQTTSession // the subscriptions and the outbox that the cluster would have
 	queries      []Query
 	holdsQueries bool // otherwise the rig answers them with no messages
 	hungUp       bool
@@ -121,12 +122,21 @@ func (r *rig) send(packets ...[]byte) {
 }
 
 func (r *rig) answer(a *wire.Answer) {
+	if part := new(wire.MQTTCommand); r.submit != nil && a.Result == wire.OK && part.Decode(r.submit) == nil {
+		if part.Sends {
+			r.kept.Revise(&part.MQTTOutbox)
+		}
+		if part.Subscribes {
+			r.kept.Subscriptions = part.Subscriptions
+		}
+	}
 	r.submit = nil
 	r.Answered(r.now, a)
 	r.poll()
 }
 
 func (r *rig) grant(found wire.MQTTSession) {
+	r.kept = found
 	r.answer(&wire.Answer{Result: wire.Registered, Session: 5, MQTT: found.Append(nil)})
 }
 

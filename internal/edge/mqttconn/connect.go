@@ -37,7 +37,7 @@ type greeting struct {
 func (c *Conn) connect(p *mqtt.Packet) *mqtt.Error {
 	c.greeted, c.bridge, c.keepAlive = true, p.Bridge, time.Duration(p.KeepAlive)*time.Second
 	c.writer.MaxSize, c.writer.Terse = p.MaxPacketSize, p.Terse
-	c.sendWindow = int(min(cmp.Or(p.ReceiveMaximum, defaultSendWindow), maxSendWindow))
+	c.receiveMaximum, c.sendWindow = int(p.ReceiveMaximum), int(min(cmp.Or(p.ReceiveMaximum, defaultSendWindow), maxSendWindow))
 	if p.AsksResponseInfo {
 		c.responseInfo = c.config.ResponsePrefix
 	}
@@ -128,15 +128,19 @@ func (c *Conn) connected(a *wire.Answer) {
 	c.will = nil
 	c.heard = c.now // it may have waited for longer than its keep-alive
 	c.inherit(found.Held)
-	c.inheritOutgoing(found.Outgoing)
+	c.inheritOutbox(&found.MQTTOutbox)
 	c.marks, c.writers = found.Marks, found.Writers
 	// Only an absent session makes a client subscribe again, and so learn what it may no longer read, or regain what a restore has lost.
 	// But the client would also forget its unfinished messages.
-	c.relist = (!c.resume(found.Subscriptions) || found.Doubted && c.config.Reads) && len(found.Held) == 0
+	c.relist = (!c.resume(found.Subscriptions) && len(found.Outgoing) == 0 || found.Doubted && c.config.Reads) && len(found.Held) == 0
+	for _, o := range c.outgoing {
+		o.Received = o.Received && !c.relist // a salvage may repeat a record, and must not lose it
+	}
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{
 		Present: found.Present && !c.relist, Persistent: c.persistent && (c.expiry == 0 || c.expiry == math.MaxUint32), Assigned: c.assigned,
 		ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket, AliasMaximum: maxAliases, Limited: c.config.Format() < wire.Format5, ResponseInfo: c.responseInfo,
 		Shares: c.mayShare(),
 	})
+	c.refundInherited()
 	c.answerEarlyRepeats()
 }

@@ -44,6 +44,10 @@ type subscription struct {
 	ended   bool // by an UNSUBSCRIBE
 	putOff  bool // the making of its own position has been
 
+	inherited bool // the session had it before this connection
+	isNew     bool // its client has not had it before, as far as the session knows
+	deferred  bool // see followsInherited
+
 	mark      wire.Commit // where its client last stood, or noMark: see position
 	positions []position
 	unlisted  bool // the session does not have the subscription yet, so its own position must wait
@@ -69,8 +73,9 @@ type subscription struct {
 	// taken is how far the records have been sent or passed over. Answers without records
 	// leave it alone, so that an idle subscription costs the log nothing.
 	taken          wire.Commit
-	unacknowledged []sent      // in order
-	lastSent       wire.Commit // the last record that the client was sent for it
+	unacknowledged []sent        // in order
+	hadBefore      wire.Unhanded // has the fleet commands that it has passed for that reason
+	lastSent       wire.Commit   // the last record that the client was sent for it
 	// repeatsThrough is the last record that an earlier connection can have sent, or noMark while that is not known.
 	repeatsThrough wire.Commit
 	awaited        uint32        // how many messages have joined unacknowledged
@@ -101,19 +106,28 @@ func (c *Conn) send(r *request) uint64 {
 	return r.id
 }
 
-func (c *Conn) runSubscriptions() {
-	if len(c.list) == 0 {
-		return
-	}
+// sendAll sends what the subscriptions and the queues have ready, and returns what sendInTurn does.
+func (c *Conn) sendAll() (first []wire.Commit) {
 	// Records may come before their SUBACK. They must if that is put off, since reading them may be what frees the disk.
-	putOff := c.command != nil && c.command.putOff || c.config.ReadsFull()
-	for _, s := range c.list {
-		s.reading = (s.granted || putOff || s.putOff) && !s.ended && !c.ending
-		if s.isShare() {
-			c.keepShare(s)
+	putOff := len(c.list) > 0 && (c.command != nil && c.command.putOff || c.config.ReadsFull())
+	for again := len(c.list)+len(c.outgoing) > 0; again; {
+		for _, s := range c.list {
+			s.deferred = c.followsInherited(s)
+			s.reading = (s.granted || putOff || s.putOff) && !s.ended && !c.ending && !s.deferred
+			if s.isShare() {
+				c.keepShare(s)
+			}
+			c.noteFormer(s)
 		}
+		first = c.sendInTurn()
+		again = c.sendReleases() || c.forgetDeliveries() || c.changeSubscriptions() ||
+			slices.ContainsFunc(c.list, func(s *subscription) bool { return s.deferred && !c.followsInherited(s) })
 	}
-	first := c.sendInTurn()
+	return first
+}
+
+func (c *Conn) runSubscriptions() {
+	first := c.sendAll()
 	for _, s := range c.list {
 		if s.reading && s.started {
 			c.fetch(s, first[s.group])
@@ -167,7 +181,10 @@ func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
 
 // Delivered takes the answer to one of Effects.Fetches, with its records in runs, and keeps none of it.
 func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte) {
-	c.now = now
+	if c.now = now; m.ID == c.review.request.id {
+		c.reviewed(m, slices.Concat(records...))
+		return
+	}
 	i := slices.IndexFunc(c.list, func(s *subscription) bool { return s.fetching.id == m.ID })
 	if i < 0 || c.ending {
 		return

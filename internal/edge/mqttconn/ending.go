@@ -89,7 +89,7 @@ func (c *Conn) beginToEnd(why *mqtt.Error) {
 	if c.ending {
 		return
 	}
-	c.ending, c.farewell, c.endedAt, c.drainedBy, c.changes = true, why, c.now, c.now+answerPatience, nil
+	c.ending, c.farewell, c.endedAt, c.drainedBy = true, why, c.now, c.now+answerPatience
 	if why != nil {
 		c.note("closed a connection", why)
 	}
@@ -109,6 +109,9 @@ func (c *Conn) finish() {
 	if last := c.lastWord(); !late && stored && c.deaf && c.writesAs != 0 && !c.saidLast && (last.Ends || last.Expiry != 0) {
 		c.saidLast = true
 		last.Marks, last.Goodbye = c.raiseMarks(), c.watched && c.goodbye
+		if c.changedAtEnd && c.persistent {
+			c.putList(&last)
+		}
 		c.begin(&last, nil)
 		c.sendCommand()
 	}
@@ -116,6 +119,9 @@ func (c *Conn) finish() {
 		c.noteDropped()
 		for len(c.list) > 0 {
 			c.stop(c.list[0])
+		}
+		if c.review.reader != 0 {
+			c.out.Stopped = append(c.out.Stopped, c.review.reader)
 		}
 		c.dropPartial()
 		if c.watched {

@@ -9,177 +9,221 @@ import (
 )
 
 // This file delivers at QoS 2. A client takes a PUBLISH for a repeat if it has had that packet id and no PUBREL since.
-// So two rules make delivery exactly once, whichever connection or edge fails:
+// Most clients hand the message to their program at the PUBREL, and answer a PUBREL even if they have lost its message.
+// These rules make delivery exactly once, in order and in time, whichever connection or edge fails:
 //
 //   - The session stores a record's packet id before the first PUBLISH, and every repeat has that id.
-//   - The PUBREL waits until the positions have passed the record, so that no repeat can follow it.
+//   - The session stores that the PUBREC has come before the PUBREL is sent, and no PUBLISH follows that.
+//   - A group's PUBRELs leave in the order of their records, and no message at a lower QoS passes them.
+//   - A command that has expired or been cancelled gets no PUBREL, and its id is not used again.
+//   - The positions pass a record at its PUBCOMP. The session keeps the delivery until they have.
+//   - A PUBCOMP proves a delivery only on the connection that carried the PUBLISH.
+//
+// A session of format 5 cannot store a PUBREC. Its positions pass the record then, and the PUBREL waits for them.
 
-// Ids are stored for up to readAheadIDs records at a time. That leaves some room for whichever record is next in order.
-const readAheadIDs = wire.MaxMQTTOutgoing * 3 / 4
-
-// idPatience is how long the cluster may put off the storing of ids. Then new records go at QoS 1, since reading them may be what frees the disk.
-const idPatience = 5 * time.Second
-
-// outbox is the deliveries at QoS 2 that have yet to get their PUBCOMP.
-type outbox struct {
-	outgoing []*outgoing
-	// outgoingChanged says that the next command must store their ids. Those of finished ones may linger, and cost only a needless PUBREL.
-	outgoingChanged bool
+// mayEnd reports whether a record's PUBREL could have to be withheld.
+func (c *Conn) mayEnd(r *wire.Record) bool {
+	return c.config.Gateway && (r.Expires != 0 || r.IsFleetCommand())
 }
 
-type outgoing struct {
-	wire.MQTTOutgoing
-	stage     stage
-	inherited bool            // an earlier connection may have sent it
-	holders   []*subscription // those that would send it again until their positions have passed it
-}
-
-type stage uint8
-
-const (
-	idChosen stage = iota
-	idStoring
-	idStored
-	published
-	received // the PUBREC has come
-	released // the PUBREL has been sent
-)
-
-func (c *Conn) inheritOutgoing(list []wire.MQTTOutgoing) {
-	for _, stored := range list {
-		c.outgoing = append(c.outgoing, &outgoing{MQTTOutgoing: stored, stage: idStored, inherited: true})
+// beginDelivery puts a delivery at the end of its group's queue. left is how long its record lasts, if that has an expiry.
+func (c *Conn) beginDelivery(o *outgoing, s *subscription, r *wire.Record, left time.Duration) {
+	c.wakeUnmet()
+	o.Repeated = o.Repeated || o.stage == dormant && !o.Received
+	o.group, o.sender, o.holders, o.MayEnd = s.group, s, c.holdersOf(s, r), c.mayEnd(r)
+	o.endsAt, o.unjudged = Never, c.config.Gateway && r.IsFleetCommand()
+	if r.Binding {
+		o.endsAt = c.now + left
 	}
+	c.enqueue(o, published)
 }
 
-func (c *Conn) outgoingWith(id uint16) int {
-	return slices.IndexFunc(c.outgoing, func(o *outgoing) bool { return o.ID == id })
+func (c *Conn) enqueue(o *outgoing, at stage) {
+	i := slices.Index(c.outgoing, o)
+	o.stage, c.outgoing = at, append(slices.Delete(c.outgoing, i, i+1), o)
+	c.takeWindow(o.ID)
 }
 
-// outgoingFor returns the delivery that a record must be sent as, or nil.
-func (c *Conn) outgoingFor(s *subscription, commit wire.Commit) *outgoing {
-	for _, o := range c.outgoing {
-		if o.Commit == commit && o.stage < published && c.mayMeet(s, o) {
-			return o
-		}
-	}
-	return nil
-}
-
-// mayMeet reports whether a subscription reads a log that has a delivery's record.
-func (c *Conn) mayMeet(s *subscription, o *outgoing) bool {
-	return !s.isShare() && c.groups.Writer(s.group, o.Commit) == int(o.Group) && s.copyMark() == o.Filter
-}
-
-// awaitsID reports whether a subscription's next record is to be sent at QoS 2, and its id is not stored yet.
-func (c *Conn) awaitsID(s *subscription, r *wire.Record) bool {
+// resumeDelivery goes on with an earlier connection's delivery of a record that must not be published again, and reports whether there is one.
+func (c *Conn) resumeDelivery(s *subscription, r *wire.Record, left time.Duration) bool {
 	o := c.outgoingFor(s, r.Commit)
-	if o == nil && !c.anyHas(2, s, r) {
+	if o == nil || o.stage != dormant || !o.Received && !r.Withheld() {
 		return false
 	}
-	if o == nil && len(c.outgoing) < wire.MaxMQTTOutgoing {
-		o = c.chooseID(s, r.Commit)
-		var later wire.Record
-		for rest, err := s.records, error(nil); c.persistent && len(rest) > 0 && err == nil && len(c.outgoing) < readAheadIDs; {
-			rest, err = later.NextStamped(rest)
-			if err == nil && c.isFor(s, &later) && c.anyHas(2, s, &later) && c.outgoingFor(s, later.Commit) == nil {
-				c.chooseID(s, later.Commit)
-			}
+	c.beginDelivery(o, s, r, left)
+	o.stage, o.Received, o.unproven = received, true, true
+	s.await(sent{id: o.ID, commit: r.Commit})
+	c.noteSent(s, r)
+	return true
+}
+
+// hasYetToMeet reports whether a subscription could still come to a delivery's record.
+func (c *Conn) hasYetToMeet(s *subscription, o *outgoing) bool {
+	return !s.ended && c.mayMeet(s, o) && (!s.started || s.next() <= o.Commit)
+}
+
+// isUnmet reports whether every subscription has passed a delivery that has not begun.
+func (c *Conn) isUnmet(o *outgoing) bool {
+	unknownGroup := o.Group > 0 && o.Group >= c.groups.Count // the edge has yet to hear of a split
+	if unknownGroup || o.Unlisted && !c.subscribed {         // a client that has had no SUBACK subscribes again
+		return false
+	}
+	return !slices.ContainsFunc(c.list, func(s *subscription) bool { return c.hasYetToMeet(s, o) && (!s.deferred || o.Unlisted) })
+}
+
+// wakeUnmet queues the deliveries of earlier connections whose records this one will not read. They were
+// finished, or their records or subscriptions have gone. Nothing then shows that a command is still live.
+func (c *Conn) wakeUnmet() {
+	unmet := func(o *outgoing) bool { return o.stage == dormant && c.isUnmet(o) }
+	for i := slices.IndexFunc(c.outgoing, unmet); i >= 0; i = slices.IndexFunc(c.outgoing, unmet) {
+		o := c.outgoing[i]
+		if !o.MayEnd {
+			o.Received, o.endsAt = true, Never
 		}
-	}
-	noRoom := c.command != nil && c.command.putOff && c.wakeAt(c.command.began+idPatience)
-	return (o == nil || o.stage < idStored) && !noRoom
-}
-
-func (c *Conn) chooseID(s *subscription, commit wire.Commit) *outgoing {
-	writer := c.groups.Writer(s.group, commit)
-	o := &outgoing{MQTTOutgoing: wire.MQTTOutgoing{ID: c.newID(s, commit), Group: uint8(writer), Commit: commit, Filter: s.copyMark()}}
-	if c.outgoing, c.outgoingChanged = append(c.outgoing, o), c.persistent; !c.persistent {
-		o.stage = idStored // no later connection continues this session
-	}
-	return o
-}
-
-// outgoingToStore puts the ids into a command, if they have changed.
-func (c *Conn) outgoingToStore(part *wire.MQTTCommand) {
-	if !c.outgoingChanged || c.ending {
-		return
-	}
-	part.Sends, c.outgoingChanged = true, false
-	for _, o := range c.outgoing {
-		part.Outgoing, o.stage = append(part.Outgoing, o.MQTTOutgoing), max(o.stage, idStoring)
+		c.enqueue(o, received)
 	}
 }
 
-// outgoingStored follows each command.
-func (c *Conn) outgoingStored() {
-	for _, o := range c.outgoing {
-		if o.stage == idStoring {
-			o.stage = idStored
-		}
-	}
-}
-
-func (c *Conn) notePublished(o *outgoing, s *subscription, r *wire.Record) {
-	o.stage = published
-	for _, other := range c.list {
-		if other == s || c.alsoFor(s, other, r) {
-			o.holders = append(o.holders, other)
-		}
-	}
-}
-
-// mayComeAgain reports whether this connection or a later one could still send a delivery's record.
-func (c *Conn) mayComeAgain(o *outgoing) bool {
-	if o.stage < published {
-		unknownGroup := o.Group > 0 && int(o.Group) >= int(c.groups.Count) // the edge has yet to hear of a split
-		return unknownGroup || slices.ContainsFunc(c.list, func(s *subscription) bool {
-			return !s.ended && c.mayMeet(s, o) && (!s.started || s.next() <= o.Commit)
+// followsInherited reports whether a new subscription must wait for the deliveries of earlier connections, which may fill the client's window.
+func (c *Conn) followsInherited(s *subscription) bool {
+	return !s.inherited && slices.ContainsFunc(c.outgoing, func(o *outgoing) bool {
+		return o.stage == dormant && slices.ContainsFunc(c.list, func(old *subscription) bool {
+			return old.inherited && old.group == s.group && c.hasYetToMeet(old, o) && c.awaits(old)
 		})
-	}
-	return c.persistent && slices.ContainsFunc(o.holders, func(s *subscription) bool {
-		return !s.ended && slices.ContainsFunc(s.positions, func(p position) bool { return (p.opened || !s.putOff) && p.commit < o.Commit }) && slices.Contains(c.list, s)
 	})
 }
 
 // mustPass returns the commit number up to which a subscription has to read at once, so that inherited deliveries can finish.
 func (c *Conn) mustPass(s *subscription) (through wire.Commit) {
 	for _, o := range c.outgoing {
-		if o.inherited && o.stage < published && c.mayMeet(s, o) {
+		if o.stage == dormant && c.mayMeet(s, o) {
 			through = max(through, o.Commit)
 		}
 	}
 	return through
 }
 
-// sendReleases sends each PUBREL that is due. An id that was never used is dropped.
-func (c *Conn) sendReleases() {
-	c.outgoing = slices.DeleteFunc(c.outgoing, func(o *outgoing) bool {
-		switch {
-		case c.ending || o.stage == published || o.stage == released:
-		case o.stage < published && !o.inherited:
-			return !slices.ContainsFunc(c.list, func(s *subscription) bool { return len(s.records) > 0 && c.mayMeet(s, o) && s.taken < o.Commit })
-		case !c.mayComeAgain(o):
-			o.stage, c.out.Write = released, c.writer.Ack(c.out.Write, mqtt.PubRel, o.ID, nil)
-		}
-		return false
-	})
+// awaitsQueue reports whether a subscription's next record must wait for deliveries that have begun.
+func (c *Conn) awaitsQueue(s *subscription, r *wire.Record) bool {
+	if c.outgoingFor(s, r.Commit) != nil {
+		return !c.hasRoomAtQoS2()
+	}
+	return c.owesRelease(s.group)
 }
 
-// takeReceipt takes a PUBREC or a PUBCOMP. A PUBREC that refuses its message ends the delivery.
+// owesRelease reports whether a message that the client hands on at once would pass one of a group's queue.
+func (c *Conn) owesRelease(group int) bool {
+	return slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.awaitsRelease() && c.isInQueueOf(group, o) })
+}
+
+// isInQueueOf reports whether a group's log has a delivery's record. One from before a split is in the queues of both groups.
+func (c *Conn) isInQueueOf(group int, o *outgoing) bool {
+	return c.groups.Writer(group, o.Commit) == int(o.Group)
+}
+
+func (o *outgoing) awaitsRelease() bool { return o.stage == published || o.stage == received }
+
+// isFinal reports whether no connection will publish a delivery again.
+func (c *Conn) isFinal(o *outgoing) bool {
+	return o.stage == received && (o.Received && c.isStored(o.revision) || !o.Received && c.laggingHolder(o) == nil)
+}
+
+// sendReleases takes what is due from the front of each group's queue, and reports whether there was any.
+func (c *Conn) sendReleases() (some bool) {
+	if c.ending {
+		return false
+	}
+	c.wakeUnmet()
+	var waits [wire.MaxGroups]bool
+	for _, o := range c.outgoing {
+		switch {
+		case !c.isFinal(o) || waits[o.group]:
+		case c.now >= o.endsAt:
+			c.withhold(o)
+			some = true
+		case o.unjudged:
+			c.askReview(o)
+		default:
+			o.stage, c.out.Write, some = released, c.writer.Ack(c.out.Write, mqtt.PubRel, o.ID, nil), true
+		}
+		for group := 0; o.awaitsRelease() && group < max(1, int(c.groups.Count)); group++ {
+			waits[group] = waits[group] || c.isInQueueOf(group, o)
+		}
+	}
+	return some
+}
+
+// withhold ends a delivery without its PUBREL. The client keeps the message for good.
+func (c *Conn) withhold(o *outgoing) {
+	o.unproven = true
+	c.spend(&c.withheld, o.ID)
+	c.finishDelivery(o, &mqtt.Packet{ID: o.ID})
+	c.refund(1)
+}
+
+// takeReceipt takes a PUBREC or a PUBCOMP. Any that is out of turn is a repeat.
 func (c *Conn) takeReceipt(p *mqtt.Packet) {
-	i := c.outgoingWith(p.ID)
-	if i < 0 {
-		return // it is a repeat
-	}
-	o := c.outgoing[i]
-	finished := p.Type == mqtt.PubComp && o.stage == released
-	if p.Type == mqtt.PubRec && o.stage == published {
+	switch o := c.outgoingWith(p.ID); {
+	case o == nil:
+	case p.Type == mqtt.PubComp && o.stage == released:
+		o.unproven = o.unproven || p.Reason.Failed()
+		c.finishDelivery(o, &mqtt.Packet{ID: p.ID})
+	case p.Type == mqtt.PubComp || o.stage != published:
+	case p.Reason.Failed():
+		o.unproven = true
+		c.finishDelivery(o, p)
+	case c.persistent && !c.revisesOutbox():
+		o.stage = received
 		c.acknowledged(p)
-		o.stage, finished = received, p.Reason.Failed()
+	default:
+		o.stage, o.Received, o.revision = received, true, c.revise()
 	}
-	if finished {
-		delete(c.inFlight, p.ID)
-		c.outgoing = slices.Delete(c.outgoing, i, i+1)
-		c.outgoingChanged = c.outgoingChanged || c.persistent && len(c.outgoing) == 0
+}
+
+func (c *Conn) finishDelivery(o *outgoing, last *mqtt.Packet) {
+	o.stage = finished
+	delete(c.inFlight, o.ID)
+	c.acknowledged(last)
+}
+
+// laggingHolder returns a subscription whose position has yet to pass a delivery's record, or nil.
+func (c *Conn) laggingHolder(o *outgoing) *subscription {
+	for _, s := range o.holders {
+		lags := func(p position) bool { return (p.opened || !s.putOff) && p.commit < o.Commit }
+		if slices.ContainsFunc(s.positions, lags) && slices.Contains(c.list, s) {
+			return s
+		}
 	}
+	return nil
+}
+
+// forgetDeliveries drops those that are over, and ids that were not needed. It reports whether there were any.
+func (c *Conn) forgetDeliveries() (some bool) {
+	c.outgoing = slices.DeleteFunc(c.outgoing, func(o *outgoing) bool {
+		if o.stage != finished && (o.stage != reserved || !c.ending && !c.isUnmet(o)) {
+			return false
+		}
+		if s := c.laggingHolder(o); s != nil && (c.persistent || o.unproven) {
+			o.group = s.group // after a split, that may be another
+			return false
+		}
+		if o.Repeated { // Mosquitto's library keeps both copies, and would hand on the second at the id's next PUBREL
+			c.spend(&c.doubled, o.ID)
+		}
+		c.revise()
+		some = true
+		return true
+	})
+	return some
+}
+
+// unhanded lists the records that an advance passes and does not prove to be delivered.
+func (c *Conn) unhanded(s *subscription, from, to wire.Commit) wire.Unhanded {
+	list := s.hadBefore.Above(from)
+	for _, o := range c.outgoing {
+		if o.unproven && o.MayEnd && from < o.Commit && o.Commit <= to {
+			list = list.With(o.Commit-1, o.Commit)
+		}
+	}
+	return list
 }

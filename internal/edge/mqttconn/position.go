@@ -157,7 +157,7 @@ func (c *Conn) keepPositions(s *subscription) {
 		if m.Unsubscribed = s.settled >= c.delivered(s) && c.owesFarewell(s, p); m.Unsubscribed {
 			m.Commit = max(m.Commit, p.commit)
 		}
-		// A gateway's advance acknowledges a command, and the end of a connection or a subscription waits for its last. So do PUBRELs, and a share's next member.
+		// A gateway's advance acknowledges a command, and the end of a connection or a subscription waits for its last. So do the ids of QoS 2, and a share's next member.
 		m.Optional = p.opened && !c.config.Gateway && !c.ending && !s.ended && s.isDealt() && len(c.outgoing) == 0 && c.config.Format() >= wire.Format5
 		wanted := p.opened && (s.settled > p.commit || m.Unsubscribed) || !p.opened && c.mayOpen(s, i)
 		if c.mayAsk(&p.request, wanted, c.elsewhere(s)) {
@@ -167,6 +167,9 @@ func (c *Conn) keepPositions(s *subscription) {
 			}
 			m.SetPlace(s.placeAt(m.Commit))
 			m.Untold = c.owesNotice(s, m.Commit)
+			if p.opened {
+				m.Unhanded = c.unhanded(s, p.commit, m.Commit)
+			}
 			p.asked, p.asksThat = m.Commit, m.Unsubscribed
 			if p.own && !p.opened { // until now nothing moved the position of an earlier subscription with this filter
 				c.spare(wire.MQTTSessionPositionOf(c.client, s.Filter))

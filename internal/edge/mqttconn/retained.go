@@ -29,6 +29,8 @@ type recall struct {
 	query request
 	page  wire.MQTTRetainedPage // what is left of the last
 	whole bool                  // no page follows that
+	// shared says that this is the second way through them. It is for those in the log that the subscription will pass because the client has had them.
+	shared bool
 	// usedAt is when the recall began, or last got a page or used a message.
 	usedAt time.Duration
 	// clockOffset is the group's expiry clock less the host's, in milliseconds.
@@ -83,6 +85,9 @@ func (c *Conn) sendRetained(group int) (finished bool) {
 		if r := s.recall; r != nil && s.lacksPage() && c.mayAsk(&r.query, true, true) {
 			r.page.Dated = c.groups.Count > 1 && c.config.ReadFormat() >= wire.Format6
 			q := wire.MQTTRetainedQuery{ReadsAfter: max(s.from, s.taken), MaxBytes: wire.MaxMQTTRetained, Merges: r.page.Dated, Filter: s.Filter, After: r.page.Next}
+			if r.shared {
+				q.ReadsAfter = c.othersThrough(s)
+			}
 			if c.config.Gateway {
 				q.MaxBytes = gatewayBytes
 			}
@@ -106,17 +111,32 @@ func (c *Conn) mergePages(branches []*subscription) {
 		if len(branches) > 1 {
 			c.wakeAt(c.now + 1) // another group may have had its turn already
 		}
+		if from == nil {
+			c.endRecalls(branches)
+			return
+		}
 		for _, s := range branches {
-			if page := &s.recall.page; from == nil {
-				s.recall = nil
-			} else if len(page.Messages) > 0 && bytes.Equal(page.Messages[0].Topic, r.Topic) {
+			if page := &s.recall.page; len(page.Messages) > 0 && bytes.Equal(page.Messages[0].Topic, r.Topic) {
 				page.Messages, s.recall.usedAt = page.Messages[1:], c.now
 			}
 		}
-		if from == nil {
-			return
+	}
+}
+
+func (c *Conn) endRecalls(branches []*subscription) {
+	again := slices.ContainsFunc(branches, func(s *subscription) bool { return s.isNew && c.othersThrough(s) > max(s.from, s.taken) })
+	for _, s := range branches {
+		if again && !s.recall.shared {
+			s.recall = &recall{shared: true, usedAt: c.now}
+		} else {
+			s.recall = nil
 		}
 	}
+}
+
+// willShare reports whether a subscription has yet to come to a record, and will then not send it.
+func (c *Conn) willShare(s *subscription, r *wire.Record) bool {
+	return r.Commit > max(s.from, s.taken) && (c.hadBefore(s, r) || slices.ContainsFunc(c.list, func(other *subscription) bool { return c.hasSent(other, s, r) }))
 }
 
 // nextRetained returns the newest message on the first topic that is left in any page, and whose page that is; or nil.
@@ -132,11 +152,11 @@ func nextRetained(branches []*subscription) (from *subscription, next *wire.Reco
 // sendRecalled sends a retained message, unless it is not for the client. It reports false if the message must wait.
 func (c *Conn) sendRecalled(s *subscription, r *wire.Record) bool {
 	left := time.Duration(int64(r.Expiry)-s.recall.clockOffset-c.now.Milliseconds()) * time.Millisecond
-	if len(r.Payload) == 0 || r.Expiry != 0 && left <= 0 || !c.isFor(s, r) {
+	if len(r.Payload) == 0 || r.Expiry != 0 && left <= 0 || !c.isFor(s, r) || s.recall.shared && !c.willShare(s, r) {
 		return true
 	}
 	needsAck := s.Options&mqtt.OptionQoS > 0
-	if needsAck && c.sendRoom() <= 0 {
+	if needsAck && c.sendRoom() <= 0 || c.owesRelease(s.group) {
 		return false
 	}
 	r.Expires = int64(r.Expiry) // only whether it is 0 matters
@@ -164,7 +184,7 @@ func (c *Conn) Queried(now time.Duration, id uint64, a *wire.Answer, expiryClock
 		s.recall.query = request{at: now + retryPause}
 		return
 	}
-	*s.recall = recall{page: page, whole: page.Next == "", usedAt: now, clockOffset: int64(expiryClock) - now.Milliseconds()}
+	*s.recall = recall{page: page, whole: page.Next == "", shared: s.recall.shared, usedAt: now, clockOffset: int64(expiryClock) - now.Milliseconds()}
 	if s.retainedThrough == noMark {
 		s.retainedThrough = a.Commit
 	}

@@ -119,3 +119,28 @@ func TestOneMissingPubAckHasOnlySoManyMessagesRepeated(t *testing.T) {
 		t.Errorf("it got %d packets, and the notes are %+v", len(r.got), r.notes)
 	}
 }
+
+func TestRecordsWithRetainComeOnceOnOverlappingFilters(t *testing.T) {
+	r := recallingRig(t)
+	r.holdsQueries = false
+	r.addSubscription("own/a", 0)
+	r.list[0].from, r.list[0].at.After, r.fetches[0].After = 0, 0, 0 // both have a backlog from before the SUBSCRIBE, which is number 9
+	r.deliverTo(1, wire.Delivery{}, retainedRecord(2, "own/a"), retainedRecord(3, "own/a"))
+	r.deliverTo(2, wire.Delivery{}, retainedRecord(2, "own/a"), retainedRecord(3, "own/a"))
+	got := r.got
+	if r.expect("suback 2 (01), publish own/a, publish own/a"); !got[2].Retain {
+		t.Error("the retained message lacks RETAIN")
+	}
+}
+
+func TestANewFilterGetsARetainedMessageThatItPassesInTheLog(t *testing.T) {
+	r := recallingRig(t)
+	r.addSubscription("own/a", 0)
+	r.retained(10, "") // it is left out, since the log has it
+	if len(r.queries) != 1 || r.queries[0].ReadsAfter != 10 {
+		t.Fatalf("it asks %+v", r.queries)
+	}
+	r.retained(10, "", retainedRecord(3, "own/a"))
+	r.deliverTo(2, wire.Delivery{}, retainedRecord(2, "own/a"), retainedRecord(3, "own/a"))
+	r.expect("suback 2 (01), publish own/a")
+}

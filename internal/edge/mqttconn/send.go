@@ -9,15 +9,13 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // This file sends the client the records that its subscriptions have read. A record that
-// several of them match is sent once, and its PUBACK counts for each: see sharesWith.
+// several of them match is sent once, and its PUBACK counts for each: see overlap.go.
 
 // A sent is a message that awaits its PUBACK.
 type sent struct {
@@ -41,7 +39,10 @@ func (s *subscription) next() wire.Commit {
 // awaits reports whether other subscriptions' records must keep their order with this one's. One whose position
 // a full disk cannot make is not waited for long, since reading the others may be what frees the disk.
 func (c *Conn) awaits(s *subscription) bool {
-	return !s.ended && (s.reading && s.started || !c.wakeAt(s.began+startPatience))
+	if s.ended || s.deferred {
+		return false
+	}
+	return s.reading && s.started || s.granted && !c.config.ReadsFull() || !c.wakeAt(s.began+startPatience)
 }
 
 // sendInTurn sends the records of every group, and returns what sendInOrder does for each.
@@ -107,8 +108,11 @@ func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
 		case r.Withheld() && permitted:
 			c.GiveBack(s.reader) // reading it again tells the log that the position will pass a notice
 			return
+		case c.resumeDelivery(s, &r, left):
 		case r.Withheld():
 		case c.awaitsID(s, &r), !c.checked(s.ticket), (c.sendRoom() <= 0 || s.isOvertaken()) && c.needsAck(s, &r):
+			return
+		case c.awaitsQueue(s, &r):
 			return
 		case !c.sendRecord(s, &r, left):
 			c.miss(s, fmt.Sprintf("record %d is larger than the client's maximum packet size", r.Commit))
@@ -127,57 +131,11 @@ func (c *Conn) isFor(s *subscription, r *wire.Record) bool {
 // needsAck reports whether any subscription that a record is for is at QoS 1.
 func (c *Conn) needsAck(s *subscription, r *wire.Record) bool { return c.anyHas(mqtt.OptionQoS, s, r) }
 
-// anyHas reports whether an option is set in a subscription, or in any other that its record is for.
-func (c *Conn) anyHas(option uint8, s *subscription, r *wire.Record) bool {
-	return s.Options&option != 0 || slices.ContainsFunc(c.list, func(other *subscription) bool { return other.Options&option != 0 && c.alsoFor(s, other, r) })
-}
-
-// sharesWith reports whether one message can serve two subscriptions. One that has an identifier gets its own
-// copy. The standard also allows one message with several identifiers, but Node-RED acknowledges and drops that.
-func (s *subscription) sharesWith(other *subscription) bool {
-	return other.group == s.group && !s.isShare() && !other.isShare() && s.ID == 0 && other.ID == 0
-}
-
-// copyMark tells a subscription's own copies from those of others: see wire.MQTTOutgoing.Filter.
-func (s *subscription) copyMark() uint64 {
-	if s.ID == 0 {
-		return 0
-	}
-	return wire.MQTTFilterHash(s.Filter)
-}
-
-// alsoFor reports whether the message that one subscription sends for a record counts for another.
-func (c *Conn) alsoFor(s, other *subscription, r *wire.Record) bool {
-	return s.sharesWith(other) && !other.ended && other.from < r.Commit && !other.meetsRetained(r) && c.isFor(other, r)
-}
-
-// share reports whether another subscription has sent a record. If its PUBACK is still to come, this one awaits that too.
-func (c *Conn) share(s *subscription, r *wire.Record) (shared bool) {
-	if s.meetsRetained(r) {
-		return false // each new subscription gets its retained messages
-	}
-	for _, other := range c.list {
-		if other == s || !s.sharesWith(other) || r.Commit <= other.from || r.Commit > other.lastSent || !c.isFor(other, r) {
-			continue
-		}
-		if i := slices.IndexFunc(other.unacknowledged, func(m sent) bool { return m.commit == r.Commit }); i >= 0 {
-			s.await(sent{id: other.unacknowledged[i].id, commit: r.Commit, shared: true})
-			return true
-		}
-		// Only a PUBACK lets a position pass a record.
-		shared = shared || other.Options&mqtt.OptionQoS > 0 || len(s.positions) == 0
-	}
-	return shared
-}
-
 func (s *subscription) await(m sent) {
 	m.after, m.number = s.taken, s.awaited
 	s.awaited++
 	s.unacknowledged = append(s.unacknowledged, m)
 }
-
-// sendRoom returns how many more messages at QoS 1 the client will take.
-func (c *Conn) sendRoom() int { return c.sendWindow - len(c.inFlight) }
 
 // isOvertaken reports whether the client has acknowledged maxOvertaken messages that were sent after one which it has not.
 func (s *subscription) isOvertaken() bool {
@@ -211,13 +169,16 @@ func (c *Conn) expectRepeats(s *subscription) {
 func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (fits bool) {
 	m := mqtt.Message{Dup: r.Commit <= max(s.repeatsThrough, c.highestSent[s.group])}
 	o := c.outgoingFor(s, r.Commit)
-	if o != nil && o.stage == idStored {
+	if o != nil {
 		m.ID, m.ExactlyOnce = o.ID, true
 	} else if c.needsAck(s, r) {
 		m.ID = c.newID(s, r.Commit)
 	}
 	if r.Headers.IsMQTTRetained() {
-		m.Retain = s.meetsRetained(r) && len(r.Payload) > 0 || c.anyHas(mqtt.OptionRetainAsPublished, s, r)
+		recalls := func(other *subscription) bool {
+			return other.meetsRetained(r) && (other == s || c.alsoFor(s, other, r))
+		}
+		m.Retain = slices.ContainsFunc(c.list, recalls) && len(r.Payload) > 0 || c.anyHas(mqtt.OptionRetainAsPublished, s, r)
 	}
 	// An answer's records are all of one view.
 	fits, tells := c.write(s, &m, r, about{left: left, view: s.at.View, gap: s.gap.open})
@@ -225,13 +186,17 @@ func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (
 		return false
 	}
 	if m.ExactlyOnce {
-		c.notePublished(o, s, r)
+		c.beginDelivery(o, s, r, left)
 	}
 	if tells {
 		s.told(m.ID)
 	}
-	s.lastSent, c.highestSent[s.group] = r.Commit, max(c.highestSent[s.group], r.Commit)
+	c.noteSent(s, r)
 	return true
+}
+
+func (c *Conn) noteSent(s *subscription, r *wire.Record) {
+	s.lastSent, c.highestSent[s.group] = r.Commit, max(c.highestSent[s.group], r.Commit)
 }
 
 // about is what a message says beside its record.
@@ -278,10 +243,7 @@ func (c *Conn) write(s *subscription, m *mqtt.Message, r *wire.Record, a about) 
 		}
 	}
 	if fits && m.ID != 0 {
-		if c.inFlight == nil {
-			c.inFlight = map[uint16]struct{}{}
-		}
-		c.inFlight[m.ID] = struct{}{}
+		c.takeWindow(m.ID)
 		s.await(sent{id: m.ID, commit: r.Commit})
 	}
 	return fits, fits && a.gap && len(full.Properties) == len(all)
@@ -305,24 +267,6 @@ func (s *subscription) untoldAfter() wire.Commit {
 		return s.gap.after
 	}
 	return noMark
-}
-
-// groupStride keeps apart the packet ids of two groups that have split, and so have much the same commit numbers.
-const groupStride = 12_517
-
-// newID returns the packet id for a record. It depends only on the record and the copy, so a message that comes again
-// has the id that it had, and a PUBACK from before a reconnection means the same record. If a recent message had that id,
-// whose PUBACK may yet come twice, the record gets one from the upper half, which is used for nothing else.
-func (c *Conn) newID(s *subscription, commit wire.Commit) uint16 {
-	const half = 1 << 15
-	commit += wire.Commit(c.groups.Writer(s.group, commit))*groupStride + wire.Commit(s.copyMark())
-	id := uint16(1 + commit%(half-1))
-	inUse := func() bool { _, found := c.inFlight[id]; return found || c.outgoingWith(id) >= 0 }
-	for seed := uint64(commit); c.recentIDs.has(id) || inUse(); seed++ {
-		id = half | uint16(xxh3.HashSeed(nil, seed))
-	}
-	c.recentIDs.add(id, !c.config.Gateway)
-	return id
 }
 
 func (s *subscription) awaits(id uint16) int {

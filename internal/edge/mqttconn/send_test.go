@@ -66,7 +66,7 @@ func TestOverlappingFiltersDeliverOneCopyWhosePubackMovesBoth(t *testing.T) {
 	}
 }
 
-func TestALaterSubscriptionGetsOnlyWhatTheConnectionHasNotHad(t *testing.T) {
+func TestALaterSubscriptionGetsNothingThatTheClientHasHad(t *testing.T) {
 	r := listeningRig(t, 1, 10)
 	r.deliverTo(1, wire.Delivery{}, record(11, "own/valve"), record(12, "own/valve"))
 	got := r.got
@@ -74,8 +74,7 @@ func TestALaterSubscriptionGetsOnlyWhatTheConnectionHasNotHad(t *testing.T) {
 	r.advances()
 	r.addSubscription("own/valve", 7)
 	r.deliverTo(2, wire.Delivery{}, record(9, "own/valve"), record(11, "own/valve"), record(12, "own/valve"))
-	r.send(r.Ack(nil, mqtt.PubAck, r.got[len(r.got)-1].ID))
-	r.expect("publish own/valve, publish own/valve, suback 2 (01), publish own/valve")
+	r.expect("publish own/valve, publish own/valve, suback 2 (01)")
 	if to := r.advances(); to["mqtt own/valve"] != 11 {
 		t.Errorf("the positions go to %v, though record 12 is not acknowledged", to)
 	}

@@ -87,7 +87,7 @@ func (s *subscription) restart() {
 	p := s.positions[0]
 	*s = subscription{
 		MQTTSubscription: s.MQTTSubscription, branch: s.branch, sharing: s.sharing, reader: s.reader, match: s.match, prefix: s.prefix, began: s.began,
-		granted: s.granted, stored: s.stored, unlisted: s.unlisted, mark: noMark, repeatsThrough: noMark,
+		granted: s.granted, inherited: s.inherited, stored: s.stored, unlisted: s.unlisted, mark: noMark, repeatsThrough: noMark,
 		positions: []position{{name: p.name, own: true, notInherited: p.notInherited}},
 	}
 }

@@ -22,14 +22,17 @@ type subscriptions struct {
 	withoutParent []string // the filters that the session had before this connection, and that lack WithParent
 	resumed       bool     // the session had some before this connection, or has had a shared one
 	relist        bool     // the client has been told that its session is absent, and the list is yet to be stored again
+	subscribed    bool     // a SUBSCRIBE has begun
+	changedAtEnd  bool     // the connection's end has overtaken some changes, so its last word stores the list
 	requests      uint64   // reads and operations on positions so far
 
-	sendWindow  int                 // how many messages at QoS 1 may be unacknowledged
-	inFlight    map[uint16]struct{} // their packet ids
-	recentIDs   recentIDs           // see newID
-	highestSent []wire.Commit       // by group, of the records that any subscription has sent
-	left        []wire.Commit       // by group: see sendInTurn
-	turn        int
+	receiveMaximum int                 // the client's, or 0
+	sendWindow     int                 // how many messages at QoS 1 or 2 may be unacknowledged
+	inFlight       map[uint16]struct{} // their packet ids
+	recentIDs      recentIDs           // see newID
+	highestSent    []wire.Commit       // by group, of the records that any subscription has sent
+	left           []wire.Commit       // by group: see sendInTurn
+	turn           int
 
 	// The edge has said again and again that it is cut off, from the one time to the other.
 	cutOffFrom, cutOffUntil time.Duration
@@ -82,7 +85,7 @@ func (c *Conn) resume(stored []wire.MQTTSubscription) (all bool) {
 		} else {
 			c.grant(s, 0)
 			for _, part := range c.parts(s) {
-				part.unlisted = false
+				part.unlisted, part.inherited, part.isNew = false, true, false
 			}
 			s.resumed = !slices.Contains(c.unswept, wire.MQTTSessionPositionOf(c.client, s.Filter))
 			c.recallMark(s)
@@ -103,11 +106,8 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscripti
 		return nil, err
 	}
 	match := mqtt.Unshared(wanted.Filter)
-	prefix, valid := mqtt.Prefix(match)
-	if wanted.WithParent {
-		prefix, _ = mqtt.Parent(match)
-	}
-	s := c.find(wanted.Filter)
+	_, valid := mqtt.Prefix(match)
+	s, prefix := c.find(wanted.Filter), prefixOf(&wanted)
 	switch {
 	case !valid || wire.CheckTopic([]byte(wanted.Filter)) != nil:
 		return nil, mqtt.Errorf(mqtt.BadFilter, "%.60q is not a topic filter of at most %d bytes", wanted.Filter, wire.MaxTopic)
@@ -131,8 +131,19 @@ func (c *Conn) subscribe(wanted wire.MQTTSubscription, stored bool) (*subscripti
 	if !stored {
 		c.recallMark(s)
 	}
+	s.isNew = s.mark == noMark
 	c.add(s)
 	return s, nil
+}
+
+// prefixOf returns the prefix that a subscription reads.
+func prefixOf(s *wire.MQTTSubscription) string {
+	match := mqtt.Unshared(s.Filter)
+	prefix, _ := mqtt.Prefix(match)
+	if s.WithParent {
+		prefix, _ = mqtt.Parent(match)
+	}
+	return prefix
 }
 
 func (c *Conn) add(s *subscription) {
@@ -174,13 +185,29 @@ func (c *Conn) stop(s *subscription) {
 	}
 }
 
-// changeSubscriptions begins the changes that have come.
-func (c *Conn) changeSubscriptions() {
+// changeSubscriptions begins the changes that have come, and reports whether there were any.
+func (c *Conn) changeSubscriptions() (some bool) {
 	for _, ch := range c.changes {
+		if c.awaitsStart(ch) {
+			break
+		}
 		if c.session != 0 && ch.reasons == nil {
 			c.beginChange(ch)
+			some = true
 		}
 	}
+	if c.ending && c.session != 0 && len(c.changes) > 0 {
+		c.changes, c.changedAtEnd = nil, true
+	}
+	return some
+}
+
+// awaitsStart reports whether a change would end an inherited subscription before the connection has learnt how far that had come: see noteFormer.
+func (c *Conn) awaitsStart(ch *change) bool {
+	return ch.answer == mqtt.UnsubAck && !c.ending && slices.ContainsFunc(c.list, func(s *subscription) bool {
+		unknown := !s.started || slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.stage == dormant && c.hasYetToMeet(s, o) })
+		return s.inherited && unknown && !s.isShare() && c.awaits(s) && slices.ContainsFunc(ch.filters, func(f wire.MQTTSubscription) bool { return f.Filter == s.Filter })
+	})
 }
 
 func (c *Conn) changesHaveRoom() bool {
@@ -202,6 +229,7 @@ func (c *Conn) beginChange(ch *change) {
 // addFilter makes or changes the subscription for one filter of a SUBSCRIBE.
 func (c *Conn) addFilter(ch *change, i int) *mqtt.Error {
 	wanted := ch.filters[i]
+	c.subscribed = true
 	if wanted.ID != 0 && c.config.Format() < wire.Format5 {
 		return mqtt.Errorf(mqtt.NoIdentifiers, "subscription identifiers need cluster format 5, and the cluster's upgrade is not finished")
 	}
@@ -210,6 +238,9 @@ func (c *Conn) addFilter(ch *change, i int) *mqtt.Error {
 	s, err := c.subscribe(wanted, c.persistent)
 	if err != nil {
 		return err
+	}
+	if isNew {
+		c.forgetFormer(s.Filter)
 	}
 	ch.added[i], ch.reasons[i] = s, mqtt.Reason(s.Options&mqtt.OptionQoS)
 	if wanted.Options&mqtt.OptionNoRetained == 0 && (isNew || wanted.Options&mqtt.OptionRetainedIfNew == 0) {
@@ -272,7 +303,7 @@ func (c *Conn) refuse(s *subscription, err *mqtt.Error) {
 // subscriptions are up to date. It returns how many those are.
 func (c *Conn) changesToStore(part *wire.MQTTCommand) int {
 	waits := func(s *subscription) bool { return !s.opened() || s.seeksEnd() || s.ended && c.positionLags(s) }
-	if len(c.changes) == 0 || slices.ContainsFunc(c.list, waits) {
+	if len(c.changes) == 0 || c.changes[len(c.changes)-1].reasons == nil || slices.ContainsFunc(c.list, waits) {
 		return 0
 	}
 	c.putList(part)

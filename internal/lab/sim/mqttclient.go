@@ -15,9 +15,9 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// An mqttClient has a persistent session, and behaves as real ones do: it ignores Session
+// An mqttClient has a persistent session, and behaves as real ones do: as a publisher it ignores Session
 // Present and the receive maximum, uses a packet id again as soon as it may, and gives up
-// on a connection that is slow.
+// on a connection that is slow. As a subscriber it heeds Session Present.
 type mqttClient struct {
 	w *World
 	mqttclient.Codec
@@ -84,7 +84,7 @@ func (w *World) startMQTT() {
 		if i == 1 && !w.plan.Group.Several() { // with several groups a gateway may follow only commands
 			c.becomeSubscriber()
 			if w.plan.UpgradeBy == 0 && w.chance(0.3) {
-				c.filters, c.once = []string{"a/#"}, &exactlyOnce{map[uint16]wire.Commit{}, map[wire.Commit]bool{}}
+				c.subscribeAtQoS2()
 			}
 		}
 		c.omitsDUP, c.tags = w.chance(0.3), c.Version == mqtt.V5 && !c.identical && w.chance(0.5)
@@ -233,7 +233,9 @@ func (c *mqttClient) receive(packets []byte) {
 		case p.Failed():
 			c.closed()
 		case p.Type == mqtt.ConnAck:
-			c.granted = true
+			if c.granted = true; !p.Present && c.once != nil {
+				clear(c.once.held)
+			}
 			if !c.open {
 				c.resume()
 			}
@@ -242,8 +244,7 @@ func (c *mqttClient) receive(packets []byte) {
 		case p.Type == mqtt.Publish && c.latest != nil:
 			c.takeAsMember(&p)
 		case p.Type == mqtt.PubRel:
-			delete(c.once.held, p.ID)
-			c.link.send(c.Ack(nil, mqtt.PubComp, p.ID))
+			c.takeRelease(p.ID)
 		case p.Type == mqtt.Publish:
 			c.take(&p)
 		case p.Type == mqtt.PubAck || p.Type == mqtt.PubRec || p.Type == mqtt.PubComp:

@@ -51,24 +51,3 @@ func (o *oracle) checkShare(position *broker.Consumer, index int) {
 		}
 	}
 }
-
-// An exactlyOnce is the state of a subscriber at QoS 2.
-type exactlyOnce struct {
-	held  map[uint16]wire.Commit // the packet ids that await their PUBREL
-	taken map[wire.Commit]bool
-}
-
-// takeOnce requires that the client takes a message at QoS 2 for a repeat exactly if it is one.
-func (c *mqttClient) takeOnce(id uint16, commit wire.Commit) {
-	held, isRepeat := c.once.held[id]
-	switch {
-	case isRepeat && held != commit:
-		c.w.failf("%s takes record %d for a repeat of record %d", c.identity.Name, commit, held)
-	case isRepeat:
-		c.w.count("mqtt: repeat at QoS 2 recognised", 1)
-	case c.once.taken[commit]:
-		c.w.failf("%s takes record %d twice at QoS 2", c.identity.Name, commit)
-	}
-	c.once.held[id], c.once.taken[commit] = commit, true
-	c.link.send(c.Ack(nil, mqtt.PubRec, id))
-}

@@ -49,7 +49,7 @@ func (c *mqttClient) tellOfHold() {
 func (c *mqttClient) changeFilters() {
 	w := c.w
 	switch filter := pick(w.rand, mqttFilters...); {
-	case c.got == nil || c.once != nil || w.oracle.reference.Format() < wire.Format5:
+	case c.got == nil || w.oracle.reference.Format() < wire.Format5:
 	case w.healed:
 		if !slices.Contains(c.filters, "a/#") {
 			c.setFilters(append(c.filters, "a/#"))
@@ -59,6 +59,8 @@ func (c *mqttClient) changeFilters() {
 	case !w.chance(0.1):
 	case !slices.Contains(c.filters, filter):
 		c.setFilters(append(c.filters, filter))
+	case c.once != nil && !slices.ContainsFunc(c.filters, func(other string) bool { return other != filter && matches(other, []byte(filter)) }):
+		// A subscriber at QoS 2 only replaces a filter by a wider one, so it is owed every record throughout.
 	case len(c.filters) > 1:
 		w.count("mqtt: filter given up", 1)
 		c.setFilters(slices.DeleteFunc(slices.Clone(c.filters), func(other string) bool { return other == filter }))
@@ -83,13 +85,18 @@ func (c *mqttClient) subscribe() {
 	if c.got == nil || c.latest != nil {
 		return
 	}
-	qos := 1 + wire.Flag(c.once != nil, 1)
+	if c.once != nil {
+		c.link.send(c.Subscribe(60000, 2|mqtt.OptionNoRetained, c.filters...))
+	}
 	for i, filter := range c.givenUp {
 		c.gotHere = nil
 		c.link.send(c.Unsubscribe(61000+uint16(i), filter))
 	}
+	if c.once != nil {
+		return
+	}
 	for i, filter := range c.filters {
-		c.link.send(c.Subscribe(60000+uint16(i), qos|mqtt.OptionNoRetained, filter))
+		c.link.send(c.Subscribe(60000+uint16(i), 1|mqtt.OptionNoRetained, filter))
 	}
 }
 
@@ -108,6 +115,9 @@ func (c *mqttClient) recordOf(p *mqttclient.Packet) *write {
 func (c *mqttClient) checkHandedOver(packets []byte) {
 	w := c.w
 	for p, rest, whole := c.Next(packets); whole; p, rest, whole = c.Next(rest) {
+		if c.once != nil {
+			c.checkRelease(&p)
+		}
 		if p.Type != mqtt.Publish || c.identity.Role == edge.Consumer && !p.Retain { // a consumer is sent expired records from the log
 			continue
 		}
@@ -134,7 +144,8 @@ func (c *mqttClient) checkHandedOver(packets []byte) {
 // take checks a message that has arrived.
 func (c *mqttClient) take(p *mqttclient.Packet) {
 	w, name := c.w, c.identity.Name
-	commit := c.recordOf(p).commit
+	wr := c.recordOf(p)
+	commit := wr.commit
 	switch {
 	case c.gotHere[commit]:
 		w.failf("%s was sent record %d twice on one connection", name, commit)
@@ -147,13 +158,14 @@ func (c *mqttClient) take(p *mqttclient.Packet) {
 		}
 	}
 	w.count("mqtt: record delivered", 1)
-	if c.got[commit] = true; c.gotHere != nil {
+	if c.gotHere != nil {
 		c.gotHere[commit] = true
 	}
-	if p.QoS == 2 {
-		c.takeOnce(p.ID, commit)
+	if c.once != nil {
+		c.takeOnce(p, wr)
 		return
 	}
+	c.got[commit] = true
 	c.link.send(c.Ack(nil, mqtt.PubAck, p.ID))
 }
 
@@ -168,8 +180,8 @@ func (w *World) finishMQTT() {
 		for _, c := range w.mqtt {
 			wr := c.firstMissed()
 			switch {
-			case wr == nil && c.once != nil && len(c.once.held) > 0:
-				return fmt.Sprintf("%s has had no PUBREL for %v", c.identity.Name, c.once.held)
+			case wr == nil && c.unreleased() != 0:
+				return fmt.Sprintf("%s has had no PUBREL for record %d", c.identity.Name, c.unreleased())
 			case wr == nil:
 				continue
 			case wr != awaited || len(c.got) != had: // records that it is not owed may come first

@@ -31,8 +31,6 @@ const (
 	MaxMQTTMarks         = 16 // as many as a gateway has shared positions
 	// MaxMQTTHeld bounds the packet ids of QoS 2 messages that one connection has stored and not yet released.
 	MaxMQTTHeld = 16
-	// MaxMQTTOutgoing bounds its deliveries at QoS 2 that are not finished.
-	MaxMQTTOutgoing = 128
 	// MaxMQTTTags is how many of its highest tags a session remembers.
 	MaxMQTTTags = 128
 	// MaxMQTTLabel bounds MQTTCommand.Label.
@@ -60,7 +58,7 @@ func MQTTHeldLimit(format Format) int {
 //	| client 8, in a CONNECT or a check, or else number | expiry 4, if it expires |
 //	| count 1 | released ids of 2 | count 1 | ids of 2 | subscriptions, if it subscribes | marks |
 //
-// From format 5 on, | 0xff | label length 1 | label | count 1 | tags | may come before the first count, then the fields of mqttWatched, and then | 0xfd | outgoing | if it sends.
+// From format 5 on, | 0xff | label length 1 | label | count 1 | tags | may come before the first count, then the fields of mqttWatched, and then | 0xfd or 0xfc | outbox | if it sends.
 type MQTTCommand struct {
 	// Of a CONNECT.
 	Client     uint64 // a hash of the client identifier
@@ -90,16 +88,16 @@ type MQTTCommand struct {
 	Checks bool
 
 	// Of a later command. Its parts run in this order.
-	Number        uint64   // counts the connection's commands, from 1
-	Swept         bool     // from format 4 on: the session's Leftovers have been deleted
-	Refuses       bool     // from format 4 on: the edge refuses a message at QoS 2
-	Unconfirmed   bool     // from format 4 on: some of its writes are at QoS 0
-	NoLocal       bool     // from format 4 on: the connection is listed among the session's Writers
-	Released      []uint16 // packet ids that are no longer held
-	IDs           []uint16 // the packet id of each write at QoS 2, and 0 for any other; empty if all are 0
-	Tags          []uint64 // from format 5 on: likewise the tag that the client gave each write
-	Sends         bool     // from format 5 on: Outgoing replaces the session's
-	Outgoing      []MQTTOutgoing
+	Number      uint64   // counts the connection's commands, from 1
+	Swept       bool     // from format 4 on: the session's Leftovers have been deleted
+	Refuses     bool     // from format 4 on: the edge refuses a message at QoS 2
+	Unconfirmed bool     // from format 4 on: some of its writes are at QoS 0
+	NoLocal     bool     // from format 4 on: the connection is listed among the session's Writers
+	Released    []uint16 // packet ids that are no longer held
+	IDs         []uint16 // the packet id of each write at QoS 2, and 0 for any other; empty if all are 0
+	Tags        []uint64 // from format 5 on: likewise the tag that the client gave each write
+	Sends       bool     // from format 5 on: the outbox revises the session's. From format 6 on, a check may have it too.
+	MQTTOutbox
 	Subscribes    bool // Subscriptions replaces the session's
 	Subscriptions []MQTTSubscription
 	Ends          bool // the session is dropped, and only the Marks of this command are kept
@@ -173,7 +171,7 @@ type MQTTSubscription struct {
 
 const mqttWithParent, mqttIdentified = 64, 128
 
-const mqttChecks, mqttExtended, mqttSends = 16, 0xff, 0xfd
+const mqttChecks, mqttExtended = 16, 0xff
 
 // IsMQTTCheck reports whether the MQTT part of a submit has Checks set.
 func IsMQTTCheck(part []byte) bool { return len(part) > 0 && part[0]&mqttChecks != 0 }
@@ -196,9 +194,7 @@ func (m *MQTTCommand) Append(b []byte) []byte {
 			b = binary.AppendUvarint(b, tag)
 		}
 	}
-	if b = m.appendWatched(b); m.Sends {
-		b = appendOutgoing(append(b, mqttSends), m.Outgoing)
-	}
+	b = m.appendOutbox(m.appendWatched(b))
 	for _, ids := range [...][]uint16{m.Released, m.IDs} {
 		b = append(b, byte(len(ids)))
 		for _, id := range ids {
@@ -212,7 +208,7 @@ func (m *MQTTCommand) Append(b []byte) []byte {
 }
 
 // Decode reads the MQTT part of a submit. It reuses the memory of Released, IDs and Tags.
-func (m *MQTTCommand) Decode(s *Submit) error { return m.DecodeIn(Format5, s) }
+func (m *MQTTCommand) Decode(s *Submit) error { return m.DecodeIn(LatestFormat, s) }
 
 // DecodeIn reads it as a log of some format does. After a restore, an edge may send what is of a later one.
 func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
@@ -242,7 +238,7 @@ func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 	}
 	if format >= Format5 {
 		m.decodeWatched(&c)
-		m.decodeOutgoing(&c)
+		m.decodeOutbox(format, &c)
 	}
 	for _, ids := range [...]*[]uint16{&m.Released, &m.IDs} {
 		for range c.U8() {
@@ -254,7 +250,7 @@ func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 	}
 	m.Marks = c.marks(min(c.Len()/mqttMarkSize, mostMarks))
 	if m.Number == 0 && len(s.Writes) > 0 || m.Checks != (s.Session != 0 && m.Number == 0) || len(m.IDs) != 0 && len(m.IDs) != len(s.Writes) ||
-		len(m.Tags) != 0 && len(m.Tags) != len(s.Writes) || len(m.Label) > MaxMQTTLabel || len(m.Released) > MaxMQTTReleases || len(m.Subscriptions) > MaxMQTTSubscriptions {
+		len(m.Tags) != 0 && len(m.Tags) != len(s.Writes) || len(m.Label) > MaxMQTTLabel || len(m.Released) > MaxMQTTReleases || len(m.Subscriptions) > MaxMQTTSubscriptions || !m.fits() {
 		return fmt.Errorf("%w: an MQTT command does not fit its submit or its limits", ErrMalformed)
 	}
 	return c.Finish("MQTT command")
@@ -289,44 +285,6 @@ func (c *Cursor) subscriptions() (list []MQTTSubscription) {
 	return list
 }
 
-// An MQTTOutgoing is the packet id under which a record is delivered at QoS 2. A list of them is
-//
-//	| count 1 | (id 2 | group 1 | commit less the one before | filter)... |
-//
-// The last two are varints.
-type MQTTOutgoing struct {
-	ID     uint16
-	Group  uint8 // that wrote the record
-	Commit Commit
-	Filter uint64 // the MQTTFilterHash of a subscription that gets its own copy, or 0
-}
-
-func appendOutgoing(b []byte, list []MQTTOutgoing) []byte {
-	b = append(b, byte(len(list)))
-	var last Commit
-	for _, o := range list {
-		b, last = binary.AppendUvarint(append(le.AppendUint16(b, o.ID), o.Group), uint64(o.Commit-last)), o.Commit
-		b = binary.AppendUvarint(b, o.Filter)
-	}
-	return b
-}
-
-func (c *Cursor) outgoing() (list []MQTTOutgoing) {
-	var o MQTTOutgoing
-	for range c.U8() {
-		o = MQTTOutgoing{c.U16(), c.U8(), o.Commit + Commit(c.Varint()), c.Varint()}
-		list = append(list, o)
-	}
-	return list
-}
-
-func (m *MQTTCommand) decodeOutgoing(c *Cursor) {
-	if m.Sends = c.Len() > 0 && c.b[0] == mqttSends; m.Sends {
-		c.U8()
-		m.Outgoing = c.outgoing()
-	}
-}
-
 // An MQTTHeld is the packet id of a stored QoS 2 message, with that message's MQTTChecksum.
 type MQTTHeld struct {
 	ID       uint16
@@ -340,7 +298,7 @@ func MQTTChecksum(write, tag uint64) uint64 { return write + tag*0x9e3779b97f4a7
 // a later command has one only to tell of Leftovers, Wanted or shared Subscriptions, and a Conflict to tell of Unconfirmed or Crowded.
 //
 //	| flags 1: present 1, refused 2, wanted 4, unconfirmed 8, marked 16, written 32, doubted 64, more 128 |
-//	| if more: flags 1: crowded 1, outgoing 2; the count's high byte; outgoing | count 1 | (id 2 | checksum 8)... |
+//	| if more: flags 1: crowded 1, plain outbox 2, revised outbox 4; the count's high byte; outbox | count 1 | (id 2 | checksum 8)... |
 //	| count 1 | subscriptions | count 1 and marks, if marked | count 1 and writers of 8, if written | leftovers of 8 |
 type MQTTSession struct {
 	Present       bool // an earlier connection left it
@@ -361,20 +319,21 @@ type MQTTSession struct {
 
 	// Crowded, from format 5 on, says that all the sessions of the client's credential may be in use. They have been summoned.
 	Crowded bool
-	// Outgoing, from format 5 on, is the deliveries at QoS 2 that may be unfinished.
-	Outgoing []MQTTOutgoing
+	// The outbox is from format 5 on.
+	MQTTOutbox
 }
 
 // Append appends the part.
 func (m *MQTTSession) Append(b []byte) []byte {
-	more := m.Crowded || len(m.Outgoing) > 0 || len(m.Held) > 0xff
+	sends := m.isRevised() || len(m.Outgoing) > 0
+	more := m.Crowded || sends || len(m.Held) > 0xff
 	b = append(b, Flag(m.Present, 1)|Flag(m.Refused, 2)|Flag(m.Wanted, 4)|Flag(m.Unconfirmed, 8)|
 		Flag(len(m.Marks) > 0, 16)|Flag(len(m.Writers) > 0, 32)|Flag(m.Doubted, 64)|Flag(more, 128))
 	if more {
-		b = append(b, Flag(m.Crowded, 1)|Flag(len(m.Outgoing) > 0, 2), byte(len(m.Held)>>8))
+		b = append(b, Flag(m.Crowded, 1)|Flag(sends && !m.isRevised(), 2)|Flag(m.isRevised(), 4), byte(len(m.Held)>>8))
 	}
-	if len(m.Outgoing) > 0 {
-		b = appendOutgoing(b, m.Outgoing)
+	if sends {
+		b = m.appendDeliveries(b)
 	}
 	b = append(b, byte(len(m.Held)))
 	for _, h := range m.Held {
@@ -416,8 +375,8 @@ func (m *MQTTSession) Decode(part []byte) error {
 	if flags&128 != 0 {
 		more := c.U8()
 		m.Crowded, held = more&1 != 0, int(c.U8())<<8
-		if more&2 != 0 {
-			m.Outgoing = c.outgoing()
+		if more&(2|4) != 0 {
+			m.MQTTOutbox = c.outbox(more&4 != 0)
 		}
 	}
 	for held += int(c.U8()); held > 0 && !c.Short(); held-- {

@@ -98,10 +98,25 @@ func (b *Broker) appraiseSubmit(near int64) Appraisal {
 		}
 	case !b.table.Frozen() && b.mqtt.StoresWill(b.format, s):
 		a.Use = SomeUse
+	case b.mqtt.RevisesOutbox(b.format, s):
+		return b.appraiseOutbox(near)
 	case len(s.Writes) == 0:
 		if _, _, known := b.settleMQTT(); !known {
 			return b.appraiseReader(near)
 		}
+	}
+	return a
+}
+
+// appraiseOutbox rates a step of a delivery at QoS 2. Every record needs such steps, so they count as the advance that they lead to.
+// A gateway's positions may be in another group.
+func (b *Broker) appraiseOutbox(near int64) Appraisal {
+	a := b.appraiseReader(near)
+	switch {
+	case a.Use == Unblocks:
+		a.Use = Frees
+	case b.walk.command.Gateway:
+		a.Use = Acknowledges
 	}
 	return a
 }

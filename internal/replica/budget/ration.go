@@ -71,6 +71,9 @@ func (r *Ration) Admits(s *Standing, cmd *wire.Command, a *broker.Appraisal) boo
 	cost := int64(cmd.Size() + vsr.HeaderSize)
 	own := func() *allowance { return r.credentials.of(string(cmd.Name)) }
 	allowed := func() bool { return own().spend(s.Now, cost, allowanceSize(s.Reserve, cmd.Gateway)) }
+	if s.Full && cmd.Gateway && cmd.Kind == wire.KindPosition && (a.Use == broker.Frees || a.Use == broker.Acknowledges) {
+		*r.ofReader(wire.ReaderOf(cmd.Key)) = allowance{} // it is not stuck, though at QoS 2 each command is handed over twice
+	}
 	switch {
 	case a.Use == broker.NoUse:
 		return false
@@ -107,10 +110,13 @@ func (r *Ration) Admits(s *Standing, cmd *wire.Command, a *broker.Appraisal) boo
 // chargeReaders divides the cost of an edge's hand-over among its gateways, and reports whether any of them had an allowance left.
 func (r *Ration) chargeReaders(s *Standing, list wire.HandOver, cost int64) (allowed bool) {
 	for i := range list.Len() {
-		own := r.credentials.of("\x00" + strconv.FormatUint(list.At(i).Reader, 16)) // no credential has such a name
-		allowed = own.spend(s.Now, cost/int64(list.Len()), allowanceSize(s.Reserve, true)) || allowed
+		allowed = r.ofReader(list.At(i).Reader).spend(s.Now, cost/int64(list.Len()), allowanceSize(s.Reserve, true)) || allowed
 	}
 	return allowed
+}
+
+func (r *Ration) ofReader(reader uint64) *allowance {
+	return r.credentials.of("\x00" + strconv.FormatUint(reader, 16)) // no credential has such a name
 }
 
 func (r *Ration) admitsConsumers(s *Standing) bool {

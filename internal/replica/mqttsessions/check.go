@@ -27,7 +27,7 @@ func (r *run) check() (wire.Result, flat.Ref) {
 // Peek answers a submit without the log, or returns the result 0 if it must wait. It also reports whether logging
 // the submit would change nothing. It answers a CONNECT that a later one has
 // overtaken, or that is one too many, since those would waste a full disk's reserve.
-// On a full disk it answers a check, since the reading that waits for that may free space.
+// On a full disk it answers a check that has no outbox, since the reading that waits for that may free space.
 func (t *Table) Peek(host Host, request Request) (_ wire.Result, news []byte, settled bool) {
 	r := t.begin(host, request)
 	switch {
@@ -40,7 +40,7 @@ func (t *Table) Peek(host Host, request Request) (_ wire.Result, news []byte, se
 		if own != 0 && t.table.At(own).nonce != r.Submit.Nonce && wire.SessionID(r.Submit.Since) < t.table.At(own).connection {
 			return wire.Stale, nil, true
 		}
-	case r.DiskFull && t.command.Checks:
+	case r.DiskFull && t.command.Checks && t.command.Revision == 0:
 		result, ref := r.check()
 		if ref == 0 || !t.table.At(ref).shares() {
 			return result, nil, true
@@ -54,6 +54,11 @@ func (t *Table) Peek(host Host, request Request) (_ wire.Result, news []byte, se
 		}
 	}
 	return 0, nil, false
+}
+
+// RevisesOutbox reports whether a submit is a check that stores how far deliveries have come.
+func (t *Table) RevisesOutbox(format wire.Format, s *wire.Submit) bool {
+	return wire.IsMQTTCheck(s.MQTT) && t.command.DecodeIn(format, s) == nil && t.command.Revision != 0
 }
 
 // refuseOusted answers the command of a connection that has lost its session. If that command

@@ -28,7 +28,11 @@ func (t *Table) Apply(host Host, request Request, a *wire.Answer) bool {
 		if ref != 0 {
 			r.raiseMarks(ref)
 			r.use(ref)
-			if s := r.table.Edit(ref); s.shares() {
+			s := r.table.Edit(ref)
+			if t.command.Revision != 0 {
+				s.Revise(&t.command.MQTTOutbox)
+			}
+			if s.shares() {
 				s.Subscriptions = r.dealt(s)
 				a.MQTT = s.news()
 			}
@@ -90,7 +94,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 	}
 	if clean || !old.persistent {
 		r.setSubscriptions(&old, nil)
-		old.Held, old.Outgoing, old.Refused, old.tags = nil, nil, false, tagWindow{}
+		old.Held, old.MQTTOutbox, old.Refused, old.tags = nil, wire.MQTTOutbox{}, false, tagWindow{}
 	}
 	old.Present, old.Wanted = old.persistent && !clean, false
 	s := r.table.Edit(own)
@@ -177,11 +181,11 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 		r.summonMembers(s)
 	}
 	if s.Subscriptions = r.dealt(s); cmd.Sends {
-		s.Outgoing = cmd.Outgoing
+		s.Revise(&cmd.MQTTOutbox)
 	}
 	if cmd.Ends {
 		r.setSubscriptions(s, nil)
-		s.Held, s.Outgoing, s.persistent, s.Marks, s.tags = nil, nil, false, nil, tagWindow{}
+		s.Held, s.MQTTOutbox, s.persistent, s.Marks, s.tags = nil, wire.MQTTOutbox{}, false, nil, tagWindow{}
 	}
 	r.host.Fold(uint64(len(s.Held))<<8+uint64(len(s.Subscriptions)), s.number)
 	if r.Format >= wire.Format4 && (cmd.Subscribes || cmd.Expiry != 0) {

@@ -192,7 +192,7 @@ func (t *Table) Sweep(host Host) {
 
 // Query changes nothing. Its answer may have messages that have expired, which the edge judges.
 func (t *Table) Query(host Host, q *wire.MQTTRetainedQuery) (page wire.MQTTRetainedPage) {
-	if t.byTopic == nil {
+	if page.Dated = q.Merges; t.byTopic == nil {
 		return page
 	}
 	prefix, _ := mqtt.Prefix(q.Filter)

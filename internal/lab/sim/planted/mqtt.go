@@ -3,6 +3,8 @@ package main
 const (
 	mqttState    = "internal/replica/mqttsessions/commands.go"
 	mqttSend     = "internal/edge/mqttconn/send.go"
+	mqttOverlap  = "internal/edge/mqttconn/overlap.go"
+	mqttExactly  = "internal/edge/mqttconn/exactly.go"
 	mqttScopes   = "internal/replica/broker/scopes.go"
 	mqttWills    = "internal/replica/presence/presence.go"
 	mqttLeases   = "internal/replica/presence/leases.go"
@@ -36,7 +38,7 @@ var mqttBugs = []bug{
 		"\t\tc.named(p.ID)\n", "\t\tc.out.Write, c.reused = c.writer.Ack(c.out.Write, mqtt.PubComp, p.ID, nil), append(c.reused, p.ID)\n",
 	},
 	{"mqtt: an edge stops reading while messages wait for an id", mqttPublish, "c.waitsForAnID() && slices.", "false && slices."},
-	{"mqtt: a session that holds ids is forgotten", "internal/replica/mqttsessions/table.go", "return s.guardsRepeats() || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0", "return false"},
+	{"mqtt: a session that holds ids is forgotten", "internal/replica/mqttsessions/table.go", "return s.guardsRepeats() || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0 || s.Revision != 0", "return false"},
 	{"mqtt: forgetting a session does not raise the horizon", "internal/replica/mqttsessions/seats.go", "\t\tr.horizon = max(r.horizon, r.table.At(oldest).fence())\n", ""},
 	{"mqtt: ids that a connection has not named are dropped", "internal/edge/mqttconn/inherited.go", "c.unnamed = append(c.unnamed, h.ID)", "c.reuse(h.ID)"},
 	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/budget/ration.go", "Unblocks:\n\t\treturn allowed()", "Unblocks:\n\t\treturn cmd.Kind != wire.KindSubmit && allowed()"},
@@ -44,7 +46,7 @@ var mqttBugs = []bug{
 	{"mqtt: a position releases topics that its filter does not match", "internal/edge/mqttconn/position.go", "c.ask(s.group, &m)", "m.Filter = nil\nc.ask(s.group, &m)"},
 	{"mqtt: a filter that was given up holds the log", mqttScopes, "for range retireStep {", "for range 0 {"},
 	{"mqtt: overlapping filters each send a copy", mqttSend, ", c.share(s, &r):", ":"},
-	{"mqtt: a filter's position passes a record that another has only sent", mqttSend, "s.await(sent{id: other.unacknowledged[i].id, commit: r.Commit, shared: true})", "_ = i"},
+	{"mqtt: a filter's position passes a record that another has only sent", mqttOverlap, "s.await(sent{id: other.unacknowledged[i].id, commit: r.Commit, shared: true})", "_ = i"},
 	{"mqtt: a repeat lacks DUP", mqttSend, "max(s.repeatsThrough, c.highestSent[s.group])", "c.highestSent[s.group]"},
 	{"mqtt: a repeat without DUP is stored", mqttPublish, "if c.holds(m.id) && slices.Contains(c.held, m.held()) {", "if p.Dup && c.holds(m.id) && slices.Contains(c.held, m.held()) {"},
 	{"mqtt: a user property is dropped", "internal/edge/mqttconn/properties.go", "m.Headers = m.Headers.Add(f.Name, f.Value)", ""},
@@ -57,7 +59,10 @@ var mqttBugs = []bug{
 	{"mqtt: the notice of an expired record is published", mqttSend, "case r.Withheld():", ""},
 	{"mqtt: a message's expiry is not stored", "internal/edge/mqttconn/properties.go", "m.Expiry = max(1, ", "_ = max(1, "},
 	{"mqtt retained: the first is never replaced", "internal/replica/retained/retained.go", "if len(w.Payload) > 0 {", "if t.find(w.Topic) != nil {\n\t} else if len(w.Payload) > 0 {"},
-	{"mqtt QoS 2: a session forgets its deliveries", "internal/edge/mqttconn/connect.go", "\tc.inheritOutgoing(found.Outgoing)\n", ""},
+	{"mqtt QoS 2: a session forgets its deliveries", "internal/edge/mqttconn/connect.go", "\tc.inheritOutbox(&found.MQTTOutbox)\n", ""},
+	{"mqtt QoS 2: a position passes a record at its PUBREC", mqttExactly, "case c.persistent && !c.revisesOutbox():", "case c.persistent:"},
+	{"mqtt QoS 2: an expired record gets its PUBREL", mqttExactly, "case c.now >= o.endsAt:", "case false:"},
+	{"mqtt QoS 2: a wider filter repeats records", mqttOverlap, "if r.Commit <= other.from && c.defersTo(s, other)", "if false && c.defersTo(s, other)"},
 	{"mqtt shared: a share goes to no member", "internal/replica/mqttsessions/shared.go", "for share := rank;", "for share := rank + members;"},
 	{"mqtt will: it stays once it is stored", mqttWills, "\tt.remove(w)\n\terr := will.Decode", "\terr := will.Decode"},
 	{"mqtt will: a goodbye leaves it", mqttWills, "if !how.Goodbye && len(w.will) > 0", "if len(w.will) > 0"},

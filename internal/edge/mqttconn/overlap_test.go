@@ -1,0 +1,45 @@
+package mqttconn
+
+import (
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func TestAWiderFilterRepeatsNothingOnAnyLaterConnection(t *testing.T) {
+	needFormat(t, wire.Format6)
+	for _, replaces := range []bool{false, true} {
+		r := resumedRig(t, true, atQoS2("own/valve"))
+		if r.send(r.Subscribe(1, 2, "own/#")); replaces {
+			r.send(r.Unsubscribe(2, "own/valve"))
+		}
+		r.open(10, 0)
+		r.advances()
+		r.commit()
+
+		r = resumedRig(t, true, r.kept)
+		if !replaces {
+			r.open(10)
+		}
+		r.open(0)
+		r.deliverTo(r.lastReader, wire.Delivery{}, record(8, "own/lamp"), fleetCommand(9))
+		r.expect("publish own/lamp")
+	}
+}
+
+// Another session of the gateway has acknowledged the records under the wider filter.
+func TestAnOlderFilterLosesNothingToANewOneThatStartsFurtherOn(t *testing.T) {
+	needFormat(t, wire.Format6)
+	r := resumedRig(t, true, atQoS2("own/valve", "own/#"), 10, 20)
+	r.deliverTo(1, wire.Delivery{}, record(11, "own/valve"))
+	r.expect("publish own/valve")
+}
+
+func TestChangesJustBeforeAGoodbyeAreStored(t *testing.T) {
+	r := resumedRig(t, false, atQoS2("own/old"), 10)
+	r.send(r.Unsubscribe(1, "own/old"), r.Subscribe(2, 1, "own/new"), mqttclient.Goodbye)
+	if r.commit(); len(r.kept.Subscriptions) != 1 || r.kept.Subscriptions[0].Filter != "own/new" || !r.last.Done {
+		t.Errorf("the session keeps %+v", r.kept.Subscriptions)
+	}
+}

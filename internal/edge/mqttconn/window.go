@@ -1,0 +1,43 @@
+package mqttconn
+
+import "corvale.example/harrowgate/internal/proto/mqtt"
+
+// This file keeps the client from being sent more unfinished messages than it takes.
+
+// assumedMaximum is how many messages at QoS 2 a client takes that gives no Receive Maximum.
+// A Mosquitto bridge in MQTT 3.1.1 acknowledges any further ones, and drops them.
+const assumedMaximum = 20
+
+// sendRoom returns how many more messages at QoS 1 the client will take.
+func (c *Conn) sendRoom() int { return c.sendWindow - len(c.inFlight) }
+
+// hasRoomAtQoS2 reports whether a client that has sendRoom will take a message at QoS 2.
+func (c *Conn) hasRoomAtQoS2() bool {
+	return c.receiveMaximum != 0 || len(c.inFlight)+min(len(c.withheld.ids), assumedMaximum/2) < assumedMaximum
+}
+
+func (c *Conn) takeWindow(id uint16) {
+	if c.inFlight == nil {
+		c.inFlight = map[uint16]struct{}{}
+	}
+	c.inFlight[id] = struct{}{}
+}
+
+// refund makes up for so many more messages that the client may hold beside those in its window. Mosquitto counts them against its
+// maximum, and then fails or drops the next PUBLISH. Each PUBCOMP that it sends gives it a place back, even one for an id that has no message.
+//
+// Most clients that give no Receive Maximum count nothing. So their window shrinks by up to half before they are sent such PUBRELs.
+func (c *Conn) refund(held int) {
+	count := min(c.sendWindow, c.sendWindow+held-c.receiveMaximum)
+	if c.receiveMaximum == 0 {
+		count = min(held, min(len(c.withheld.ids), assumedMaximum)-assumedMaximum/2)
+	}
+	for ; count > 0 && !c.isInUse(emptyID); count-- {
+		c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRel, emptyID, nil)
+	}
+}
+
+// refundInherited follows the CONNACK.
+func (c *Conn) refundInherited() {
+	c.refund(len(c.withheld.ids) + len(c.doubled.ids) + len(c.outgoing))
+}

@@ -1,0 +1,181 @@
+package test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+)
+
+// An mqttValve is a control room whose gateway "valve" is a stock client behind a link.
+type mqttValve struct {
+	controlRoom
+	link *mqttLink
+}
+
+func startMQTTValve(t *testing.T, options local.Options) mqttValve {
+	options.Replicas, options.Edges = 3, 1
+	c := startControlRoom(t, options, "valve")
+	return mqttValve{c, c.newMQTTLink(c.credentials["valve"])}
+}
+
+// tell sends the valve a command for each id, which is also its payload.
+func (c mqttValve) tell(ids ...string) {
+	c.t.Helper()
+	for _, id := range ids {
+		c.order(shed(id, "valve"))
+	}
+}
+
+// bridge starts a Mosquitto broker that takes the valve's commands through a bridge, and returns its subscriber.
+func (c mqttValve) bridge() (program *stockProgram) {
+	dir, err := os.MkdirTemp("", "bridge") // a socket's path must be short
+	c.must(err)
+	c.t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	settings, socket := filepath.Join(dir, "conf"), filepath.Join(dir, "socket")
+	c.must(os.WriteFile(settings, fmt.Appendf(nil, "user root\nlog_dest stdout\nlog_type subscribe\nlog_type information\nlistener 0 %s\nallow_anonymous true\n"+
+		"connection up\naddress 127.0.0.1:%s\nnotifications false\ncleansession false\nrestart_timeout 1\ntopic commands/valve/# in 2\n", socket, c.link.port), 0o600))
+	broker := c.startStock("/usr/sbin/mosquitto", "-c", settings)
+	for !strings.HasSuffix(broker.next(), "running") {
+		continue
+	}
+	program = c.startStock("mosquitto_sub", "--unix", socket, "-q", "2", "-t", "#")
+	for !strings.HasSuffix(broker.next(), " 2 #") {
+		continue
+	}
+	return program
+}
+
+func TestAStockClientGetsCommandsOnceAndInOrderAsItsFiltersChange(t *testing.T) {
+	c := startMQTTValve(t, local.Options{})
+	waiting := numerals(1, 10)
+	for i, id := range waiting {
+		command := shed(id, "valve")
+		command.Topic = "commands/{name}/" + []string{"open", "shed"}[i%2]
+		c.order(command)
+	}
+	for i, filters := range []string{"-t commands/valve/open -t commands/valve/shed", "-t commands/valve/+", "-t commands/valve/# -U commands/valve/+ -U commands/valve/open -U commands/valve/shed"} {
+		last := fmt.Sprint("last", i)
+		program := c.link.subscriber("-c " + filters)
+		program.expect(waiting...)
+		c.eventually("the new filter has a position", func() error {
+			if list := c.command(argv("consumers")); !strings.Contains(list, "mqtt "+argv(filters)[1]) {
+				return fmt.Errorf("the positions are\n%s", list)
+			}
+			return nil
+		})
+		c.tell(last)
+		program.expect(last)
+		c.awaitFates(last, 0, 1, 0, 0, 0)
+		program.kill()
+		waiting = nil
+	}
+}
+
+func TestAStockClientThatIsKilledBeforeAPubRelHasATrueFate(t *testing.T) {
+	for name, persistent := range map[string]bool{"clean": false, "persistent": true} {
+		t.Run(name, func(t *testing.T) {
+			c, flags := startMQTTValve(t, local.Options{}), "-t commands/valve/#"
+			if persistent {
+				flags += " -c"
+			}
+			program := c.link.subscriber(flags)
+			c.link.hold(mqtt.PubRel, 1, func() { c.tell("open") })
+			program.kill()
+			program = c.link.subscriber(flags)
+			if c.tell("later"); persistent {
+				program.expect("later")
+				c.awaitFates("open", 0, 0, 0, 0, 1)
+			} else {
+				program.expect("open", "later")
+				c.awaitFates("open", 0, 1, 0, 0, 0)
+			}
+		})
+	}
+}
+
+func TestAStockClientDoesNotRunACommandThatExpiredBeforeItsPubRel(t *testing.T) {
+	c := startMQTTValve(t, local.Options{})
+	program := c.link.subscriber("-c -t commands/valve/#")
+	c.tell("first")
+	program.expect("first")
+	c.link.hold(mqtt.PubRel, 1, func() { c.order(lasting(10*time.Second, shed("open", "valve"))) })
+	c.awaitFates("open", 0, 0, 0, 0, 1)
+	c.link.cut()
+	c.tell("later")
+	program.expect("later")
+}
+
+// Mosquitto counts each message that has had no PUBREL against a window of 20.
+func TestStockClientsGoOnAfterTwoHundredWithheldPubRels(t *testing.T) {
+	for name, begin := range map[string]func(mqttValve) *stockProgram{
+		"3.1.1":  func(c mqttValve) *stockProgram { return c.link.subscriber("-c -t commands/valve/#") },
+		"5":      func(c mqttValve) *stockProgram { return c.link.subscriber("-c -V 5 -t commands/valve/#") },
+		"bridge": mqttValve.bridge,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startMQTTValve(t, local.Options{})
+			program := begin(c)
+			for round := range 20 {
+				ids := numerals(10*round, 10)
+				pass := c.link.hold(mqtt.PubRec, len(ids), func() { c.tell(ids...) })
+				for _, id := range ids {
+					_, _, err := c.control.Cancel(c.ctx(), id)
+					c.must(err)
+				}
+				if round%8 == 1 {
+					c.link.cut()
+				} else {
+					pass()
+				}
+			}
+			backlog := numerals(200, 50)
+			pass := c.link.hold(mqtt.Connect, 1, c.link.cut)
+			c.tell(backlog...)
+			pass()
+			program.expect(backlog...)
+			c.awaitFates("199", 0, 0, 0, 0, 1)
+			c.awaitFates("249", 0, 1, 0, 0, 0)
+		})
+	}
+}
+
+func TestAStockClientAtQoS2GetsItsCommandsFromAFullDisk(t *testing.T) {
+	c := startMQTTValve(t, local.Options{DiskBudget: config.MinDiskBudget})
+	backlog := numerals(1, 100)
+	c.tell(backlog...)
+	c.fillDisk()
+	var program *stockProgram
+	c.link.hold(mqtt.PubRel, 20, func() { program = c.link.subscriber("-c -t commands/valve/#") })()
+	program.expect(backlog...)
+}
+
+func TestEachNodeOfANodeREDFlowFiresOnce(t *testing.T) {
+	c, home := startMQTTValve(t, local.Options{}), t.TempDir()
+	host, port, _ := net.SplitHostPort(c.Config.MQTTAddresses()[0])
+	flow, err := os.ReadFile("testdata/node_red_flow.json")
+	pem, settings := filepath.Join(home, "valve.pem"), filepath.Join(home, "settings.js")
+	c.must(err, os.WriteFile(pem, c.credentials["valve"].PEM(), 0o600),
+		os.WriteFile(filepath.Join(home, "flows.json"), []byte(strings.NewReplacer("$HOST", host, "$PORT", port, "$PEM", pem).Replace(string(flow))), 0o600),
+		os.WriteFile(settings, []byte(`module.exports = {httpAdminRoot: false, httpNodeRoot: false, flowFile: "flows.json", credentialSecret: false, telemetry: {enabled: false}}`), 0o600))
+	program, fired := c.startStock("node-red", "--userDir", home, "--settings", settings), map[string]string{}
+	for _, id := range []string{"a", "b", "c"} {
+		c.tell(id)
+		for !strings.HasSuffix(fired["act"], id) || !strings.HasSuffix(fired["note"], id) {
+			if _, line, found := strings.Cut(program.next(), "[debug:"); found {
+				node, payload, _ := strings.Cut(line, "] ")
+				fired[node] += payload
+			}
+		}
+	}
+	if fired["act"] != "abc" || fired["note"] != "abc" {
+		t.Errorf("the nodes got %q", fired)
+	}
+}
