@@ -8,10 +8,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 )
 
 // deviceArgs returns the arguments with which a gateway consumes its commands under a name.
@@ -141,9 +143,25 @@ func TestCommandSendSaysWhatItTookFromItsListAndWhichNamesNobodyHas(t *testing.T
 
 func TestAnHTTPSReadWaitsOnPastAnExpiredCommand(t *testing.T) {
 	c := startControlRoom(t, oneSmallGroup, "valve")
-	c.order(lasting(-time.Hour, shed("late", "valve")))
+	var sending sync.WaitGroup
+	defer sending.Wait()
 	began := time.Now()
-	if body := c.expectBody(c.credentials["valve"], http.MethodGet, "records?prefix=commands/valve/&wait=2", ""); body != "" || time.Since(began) < 1900*time.Millisecond {
+	sending.Go(func() {
+		time.Sleep(500 * time.Millisecond) // so that the read is waiting
+		if _, err := c.control.Send(t.Context(), lasting(-time.Hour, shed("late", "valve"))); err != nil {
+			t.Error(err)
+		}
+	})
+	if body := c.expectBody(c.credentials["valve"], http.MethodGet, "records?prefix=commands/valve/&wait=3", ""); body != "" || time.Since(began) < 2900*time.Millisecond {
 		t.Errorf("after %v the answer was %q", time.Since(began), body)
 	}
+}
+
+func TestADeviceCannotTakeTheControlRoomsNextID(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup)
+	meter := c.commander("meter", "--role gateway --topics commands/{name}/ack/")
+	_, err := meter.Send(c.ctx(), client.Command{ID: "peak", Topic: "commands/{name}/ack/", Recipients: []string{"meter"}})
+	c.must(err)
+	_, err = c.control.Send(c.ctx(), shed("peak", "valve"))
+	knownbug.Expect(t, err)
 }

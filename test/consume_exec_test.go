@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 )
 
@@ -102,8 +103,8 @@ func TestTheCommandOfExecGetsWholeRecordsHoweverConsumeEnds(t *testing.T) {
 	c.publish(c.client("gw", 1), "t", record)
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
 		cmd, out := c.startExec(fmt.Sprintf(`kill -%d $PPID; wc -c`, signal))
-		failure := cmd.Wait()
-		if got, err := io.ReadAll(out); err != nil || strings.TrimSpace(string(got)) != fmt.Sprint(len(record)+1) || (failure == nil) != (signal == syscall.SIGTERM) {
+		got, err := io.ReadAll(out)
+		if failure := cmd.Wait(); err != nil || strings.TrimSpace(string(got)) != fmt.Sprint(len(record)+1) || (failure == nil) != (signal == syscall.SIGTERM) {
 			t.Errorf("after %v the command counted %q, and consume ended with %v", signal, got, failure)
 		}
 	}
@@ -146,4 +147,25 @@ func TestTheArchiveRecipeOutlastsAnInterruptAKillAndAFullDisk(t *testing.T) {
 			t.Errorf("%s: the archive has %d bytes of %d: %v", name, len(got), len(want), err)
 		}
 	}
+}
+
+func TestExecMovesNoPositionOverOutputThatNobodyHasRead(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	want := c.store("r", 2)
+	// The program fails once the command has ended, without having read anything.
+	script := `"$@" | { until [ -e written ]; do sleep 0.01; done; exit 1; }`
+	cmd := exec.CommandContext(c.ctx(), "sh", append([]string{"-c", script, "sh"}, c.folderArgs("consume", "--name", "n", "--exec", "cat; touch written")...)...)
+	cmd.Dir = t.TempDir()
+	if said, _ := cmd.CombinedOutput(); !strings.Contains(string(said), "do not count as read") {
+		t.Errorf("consume said %q", said)
+	}
+	c.expectConsumed("--name n", want...)
+}
+
+func TestExecMovesNoPositionIfTheProgramBehindItsPipeFails(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.store("r", 2)
+	line := append([]string{"-c", `"$@" | { cat; exit 1; }; exit 0`, "sh"}, c.folderArgs("consume", "--name", "n", "--exec", "cat")...)
+	c.must(exec.CommandContext(c.ctx(), "sh", line...).Run())
+	knownbug.Expect(t, mentions(c.command(argv("consume --name n")), []string{"r0"}))
 }

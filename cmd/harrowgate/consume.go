@@ -237,11 +237,15 @@ func (f *follower) printAndMove(cmd *cobra.Command, consumer *client.Consumer, k
 // printToCommand has the command of --exec take the records.
 func (f *follower) printToCommand(cmd *cobra.Command, consumer *client.Consumer, position *namedPosition) error {
 	ctx, shell := cmd.Context(), shellCommand{text: f.exec, stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(), grace: f.timeout}
+	relayed := &relayedPosition{position: position, out: shell.stdout}
+	if f.discard {
+		relayed.out = nil
+	}
 	runner := &batchRunner{
 		run:    func(input []byte, through client.Cursor) error { return shell.run(ctx, input, through) },
-		commit: func(through client.Cursor) error { return position.store(ctx, through) },
+		commit: func(through client.Cursor) error { return relayed.store(ctx, through) },
 	}
-	return errors.Join(f.print(ctx, cmd, consumer, runner), runner.flush(), position.flush(ctx))
+	return errors.Join(f.print(ctx, cmd, consumer, runner), runner.flush(), relayed.flush(ctx))
 }
 
 // print prints batches until the command is to end.

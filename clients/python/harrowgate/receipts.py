@@ -51,5 +51,5 @@ def _outcome(receipt: Receipt, request: int) -> Outcome | None:
     if request > receipt.through:
         return None
     if receipt.refused >> (receipt.through - request) & 1:
-        return RefusedError("the cluster refused the topic")
+        return RefusedError("the cluster refused it for its topic or its deadline, and no longer knows which")
     return Ack(None, None)

@@ -140,7 +140,7 @@ func (s *source) take(a *reads.Answer) error {
 		if a.Released && !l.begun {
 			l.released, l.sure = true, l.sure || a.Sure
 		}
-		if !l.begun && l.hasLineFor(a) {
+		if a.Count > 0 && !l.begun {
 			s.held = a
 			return nil
 		}
@@ -164,8 +164,8 @@ func (s *source) take(a *reads.Answer) error {
 	}
 	atEnd := a.Through >= s.head
 	switch {
-	case atEnd && !l.begun && !s.waiting && time.Now().Before(l.waitUntil):
-		s.waiting = true
+	case atEnd && !l.begun && time.Until(l.waitUntil) >= time.Millisecond:
+		s.waiting = true // again, if it was woken by a command that had expired
 	case atEnd || l.left == 0:
 		s.done = true
 		return nil
@@ -173,23 +173,6 @@ func (s *source) take(a *reads.Answer) error {
 		return nil // the next answer comes unasked
 	}
 	return s.ask()
-}
-
-// hasLineFor reports whether an answer has more than notices that the caller does not want.
-func (l *listing) hasLineFor(a *reads.Answer) bool {
-	if l.notices || !a.Extended {
-		return a.Count > 0
-	}
-	var r wire.Record
-	for _, data := range a.Records() {
-		for len(data) > 0 {
-			var err error
-			if data, err = r.NextStamped(data); err != nil || !r.Withheld() {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // placeBeforeHeld moves the listing's place up to the first record.
