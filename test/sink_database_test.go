@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/pgtest"
 )
@@ -149,6 +150,17 @@ func TestAFollowingSinkOutlastsTheServersTimeouts(t *testing.T) {
 	o.must(sink.Process.Signal(syscall.SIGTERM))
 	o.expectEnd(sink, 0)
 	o.expectPayloads(stored)
+}
+
+func TestTheSinkStoresAnyHeaderInADatabaseWithoutAnEncoding(t *testing.T) {
+	o := calmBackOffice(t)
+	o.db.Exec("CREATE DATABASE plain ENCODING 'SQL_ASCII' LOCALE 'C' TEMPLATE template0")
+	o.db.DSN += " dbname=plain"
+	const value = "a\u2028b\u2029\\u2028"
+	gateway := o.client("gw", 1)
+	o.must(gateway.PublishAsync(o.ctx(), client.Write{Topic: "t", Headers: []client.Header{{Name: "note", Value: []byte(value)}}}, nil), gateway.Close(o.ctx()))
+	o.command(o.sink())
+	o.expectRows("SELECT headers -> 0 ->> 'value' FROM readings", value)
 }
 
 func TestTheManualsStepsMendATableWithMissingDoubledAndWrongRows(t *testing.T) {

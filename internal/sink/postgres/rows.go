@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -119,7 +121,7 @@ func (s *rowSource) appendRow(b []byte, r *client.Record) (_ []byte, err error) 
 		tag, err = s.types.Encode(pgtype.NumericOID, pgtype.BinaryFormatCode, r.Tag, nil)
 	}
 	if len(r.Headers) > 0 && err == nil {
-		headers, err = s.types.Encode(pgtype.JSONBOID, pgtype.BinaryFormatCode, headersAsJSON(r.Headers), nil)
+		headers, err = headersAsJSONB(r.Headers)
 	}
 	b = be.AppendUint16(b, uint16(len(columns)))
 	for _, number := range [...]uint64{r.Commit, r.Offset, r.Session, r.Request} {
@@ -148,7 +150,11 @@ func appendTime(b []byte, t time.Time) []byte {
 	return be.AppendUint64(be.AppendUint32(b, 8), uint64(t.UnixMicro()-year2000))
 }
 
-func headersAsJSON(headers []client.Header) []map[string]any {
+// plainSeparators undoes the only escapes beyond ASCII that package json makes. A database in SQL_ASCII refuses those.
+var plainSeparators = strings.NewReplacer(`\\`, `\\`, `\u2028`, "\u2028", `\u2029`, "\u2029")
+
+// headersAsJSONB returns jsonb's binary form, which is its version and then the text.
+func headersAsJSONB(headers []client.Header) ([]byte, error) {
 	objects := make([]map[string]any, len(headers))
 	for i, header := range headers {
 		objects[i] = map[string]any{}
@@ -160,5 +166,6 @@ func headersAsJSON(headers []client.Header) []map[string]any {
 			}
 		}
 	}
-	return objects
+	text, err := json.Marshal(objects)
+	return []byte("\x01" + plainSeparators.Replace(string(text))), err
 }
