@@ -38,7 +38,8 @@ func (p *kafkaPeer) checkFetch(partition int32, want kafka.Code) error {
 }
 
 // The Java client would otherwise know only one edge, and stop for as long as that one is down next.
-func TestAKafkaClientIsToldOfBothEdgesWhileOneIsDown(t *testing.T) {
+// Sarama and franz-go would wait for an absent edge whenever they start.
+func TestOnlyKafkasJavaClientIsToldOfAnEdgeThatIsDown(t *testing.T) {
 	slow.Skip(t)
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 2})
 	c.addKafkaTopic(1)
@@ -51,7 +52,11 @@ func TestAKafkaClientIsToldOfBothEdgesWhileOneIsDown(t *testing.T) {
 		}
 		return nil
 	})
-	p.awaitTopic(0, 1) // which requires a broker for each edge
+	metadata, _ := askKafka(p, new(kmsg.MetadataRequest), func(*kmsg.MetadataResponse) kafka.Code { return 0 })
+	p.expect("the number of brokers for any other client", len(metadata.Brokers), 1)
+	askKafka(p, &kmsg.ApiVersionsRequest{ClientSoftwareName: "apache-kafka-java"}, func(*kmsg.ApiVersionsResponse) kafka.Code { return 0 })
+	metadata, _ = askKafka(p, new(kmsg.MetadataRequest), func(*kmsg.MetadataResponse) kafka.Code { return 0 })
+	p.expect("the number for the Java client", len(metadata.Brokers), 2)
 }
 
 func TestAnEdgeThatIsCutOffFromOneGroupHandsOverItsKafkaClients(t *testing.T) {

@@ -1,9 +1,21 @@
 package test
 
 import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/slow"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/kafka"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // An edge reads from the backups in turn, and reuses a barrier for half a second. So after it has served a record,
@@ -28,4 +40,255 @@ func TestAKafkaOffsetIsNotOutOfRangeBecauseAReplicaLags(t *testing.T) {
 		heal()
 		c.ready()
 	}
+}
+
+// A kafkaAudience is a consumer group of each stock client, and the values that all should get, in order.
+type kafkaAudience struct {
+	*cluster
+	groups []*stockConsumer
+	want   []string
+}
+
+func (a *kafkaAudience) join() {
+	for _, s := range a.groups {
+		s.addMember()
+	}
+}
+
+func (a *kafkaAudience) write(gateway, topic string, values ...string) {
+	meter := a.client(gateway, 1)
+	for _, value := range values {
+		if a.publish(meter, topic, value); value != "lost" {
+			a.want = append(a.want, value)
+		}
+	}
+	a.must(meter.Close(a.ctx()))
+}
+
+func (s *stockConsumer) values() (values []string) {
+	for _, output := range s.outputs {
+		for line := range strings.Lines(fileText(output)) {
+			if fields := strings.Fields(line); len(fields) > 4 {
+				values = append(values, fields[3])
+			}
+		}
+	}
+	return values
+}
+
+// await waits until every group has had the last value. Each must have had all, in order. A rebalance may repeat some.
+func (a *kafkaAudience) await() {
+	a.t.Helper()
+	for _, s := range a.groups {
+		a.eventually(s.name+" has the last record", func() error { return mentions(fmt.Sprint(s.values()), a.want[len(a.want)-1:]) })
+		var firsts []string
+		for _, value := range s.values() {
+			if !slices.Contains(firsts, value) {
+				firsts = append(firsts, value)
+			}
+		}
+		if !slices.Equal(firsts, a.want) {
+			a.t.Fatalf("%s got %q, want %q", s.name, s.values(), a.want)
+		}
+	}
+}
+
+// leave stops the groups, once they have committed all.
+func (a *kafkaAudience) leave() {
+	for _, s := range a.groups {
+		a.eventually(s.name+" has committed", func() error {
+			if slices.ContainsFunc(a.positionsIn(0, s.name+"@meters"), func(p admin.Consumer) bool { return p.Lag > 0 }) {
+				return errors.New("it lags")
+			}
+			return nil
+		})
+	}
+	a.must(local.Each(a.groups, (*stockConsumer).stop))
+}
+
+// dropAll has an age limit take every record through a commit number.
+func (c *cluster) dropAll(through uint64) {
+	c.command(argv("retention --max-age 1ms"))
+	c.awaitFloor(through)
+	c.command(argv("retention --max-age 0"))
+}
+
+// awaitFloor writes records, which a consumer reads, until the log no longer has a commit number.
+func (c *cluster) awaitFloor(commit uint64) {
+	filler, payload := c.client("filler", 1), make([]byte, 128<<10)
+	c.eventually("the log has moved on", func() error {
+		for range 16 {
+			_, _ = rand.Read(payload)
+			c.publish(filler, "filler", string(payload))
+		}
+		c.command(argv("consume filler --name filler --skip-released"))
+		for _, r := range c.Replicas {
+			if floor := c.status(r).Log.Floor; floor < commit {
+				return fmt.Errorf("the floor of %s is %d, below %d", r.Name, floor, commit)
+			}
+		}
+		return nil
+	})
+	c.must(filler.Close(c.ctx()))
+}
+
+func (c *cluster) truncatedShares(group string) (list []bool) {
+	for _, p := range c.positionsIn(0, group+"@meters") {
+		list = append(list, p.Truncated)
+	}
+	return list
+}
+
+func TestStockKafkaGroupsGetAllThatRemainsAfterALoss(t *testing.T) {
+	slow.Skip(t)
+	for name, lose := range map[string]func(*kafkaAudience){
+		"to a discard": func(a *kafkaAudience) {
+			for _, value := range []string{"between", "beyond"} {
+				a.write("faulty", "meters/faulty", "lost")
+				a.write("meter", "meters/1", value)
+			}
+			a.command(argv("topics meters/faulty --delete --discard"))
+		},
+		"to an age limit": func(a *kafkaAudience) {
+			a.write("meter", "meters/1", "lost")
+			a.dropAll(a.agree().Commit)
+			a.write("meter", "meters/1", "beyond")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCalm(t, local.Options{Replicas: 3, Edges: 3, DiskBudget: config.MinDiskBudget})
+			c.addKafkaTopic(1)
+			a := &kafkaAudience{cluster: c, groups: stockConsumers(c)}
+			a.write("meter", "meters/1", "first")
+			a.join()
+			a.await()
+			a.leave()
+			p := c.kafkaPeer("sarama").sibling("sarama") // with the credential and the client id of a group that has left
+			stored := int64(c.positionsIn(0, "sarama@meters")[0].Position) + 1
+			lose(a)
+			p.expect("the code for a client that keeps its own offset", p.read(0, stored).code, kafka.OffsetOutOfRange)
+			a.join()
+			a.await()
+			for _, s := range a.groups {
+				p.expect("whether "+s.name+" got a committed record again", slices.Contains(s.values()[1:], "first"), false)
+				p.expect("whether the position of "+s.name+" shows the loss", c.truncatedShares(s.name), "[true]")
+			}
+			a.leave()
+			c.command(argv("consumers"), "dropped records")
+		})
+	}
+}
+
+// The first fetch of a member that has nothing to read is answered at once, to move it on through the log.
+func TestStockKafkaGroupsGetNoCommittedRecordAgainAfterARestart(t *testing.T) {
+	slow.Skip(t)
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	a := &kafkaAudience{cluster: c, groups: stockConsumers(c)}
+	a.write("meter", "meters/1", "first")
+	a.join()
+	a.await()
+	a.leave()
+	other := c.publish(c.client("other", 1), "elsewhere", "")
+	a.join()
+	for _, s := range a.groups {
+		c.eventually(s.name+" has fetched", func() error {
+			if c.positionsIn(0, s.name+"@meters")[0].Position < other.Commit {
+				return errors.New("its position has not moved")
+			}
+			return nil
+		})
+	}
+	a.write("meter", "meters/1", "second")
+	a.await()
+	for _, s := range a.groups {
+		if slices.Contains(s.values()[1:], "first") {
+			t.Errorf("%s got %q", s.name, s.values())
+		}
+	}
+}
+
+func TestStockKafkaGroupsGoOnThroughARestore(t *testing.T) {
+	slow.Skip(t)
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	// KafkaJS ends by itself when no broker answers for some seconds.
+	a := &kafkaAudience{cluster: c, groups: slices.DeleteFunc(stockConsumers(c), func(s *stockConsumer) bool { return s.name == "kafkajs" })}
+	a.write("meter", "meters/1", "first")
+	a.join()
+	a.await()
+	restore := c.backUp()
+	a.write("meter", "meters/1", "undone")
+	a.await()
+	restore()
+	a.write("other", "meters/1", "new", "newest")
+	a.await()
+}
+
+func TestStockKafkaGroupsFindTheNewPartitionsOfASplit(t *testing.T) {
+	slow.Skip(t)
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 2})
+	c.addKafkaTopic(1)
+	a, moves := &kafkaAudience{cluster: c, groups: stockConsumers(c)}, "meter"
+	for wire.Owner(&wire.Map{Roots: 1, Splits: make([]wire.GroupSplit, 1)}, moves) == 0 {
+		moves += "1"
+	}
+	a.write(moves, "meters/1", "before")
+	a.join()
+	a.await()
+	p := c.kafkaPeer("witness")
+	p.offsetAt(0, kafkaLatest)
+	c.resize("split 0")
+	a.write(moves, "meters/1", "after")
+	a.await()
+	_, err := p.exchange(new(kmsg.ListGroupsRequest)) // kcat ends if all its connections close, unless it is given -E
+	p.expect("the error on a connection from before the split", err, nil)
+}
+
+func TestTheEarliestKafkaOffsetPassesNoOffsetThatHasLostNothing(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.addKafkaTopic(1)
+	p := c.kafkaPeer("stream").awaitTopic(0, 1)
+	stored := p.offsetAt(0, kafkaLatest)
+	other := c.publish(c.client("other", 1), "filler", "")
+	p.expect("whether it has, before any release", p.offsetAt(0, kafkaEarliest) > stored, false)
+	c.awaitFloor(other.Commit)
+	c.publish(c.client("meter", 1), "meters/1", "a")
+	p.expect("whether it has, after other topics were released", p.offsetAt(0, kafkaEarliest) > stored, false)
+	p.expect("the records from the earliest offset", p.read(0, p.offsetAt(0, kafkaEarliest)).values, "[a]")
+}
+
+func TestAKafkaCommitThatGoesBackHoldsItsRecordsOrIsRefused(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.addKafkaTopic(1)
+	meter, p := c.client("meter", 1), c.kafkaPeer("billing").awaitTopic(0, 1)
+	a, b := c.publish(meter, "meters/1", "a").Commit, c.publish(meter, "meters/1", "b").Commit
+	end := p.read(0, p.committed("billing", 0)).next
+	p.expect("a commit of both", p.commit("billing", 0, end), 0)
+	p.expect("a commit that goes back", p.commit("billing", 0, int64(b)), 0)
+	c.awaitFloor(b)
+	p.nextEdge()
+	p.expect("a commit before a released record", p.commit("billing", 0, int64(a)), kafka.OffsetOutOfRange)
+	p.expect("the group's records", p.read(0, p.committed("billing", 0)).values, "[b]")
+	p.expect("whether it has lost any", c.truncatedShares("billing"), "[false]")
+}
+
+func TestAKafkaGroupThatHasReadEverythingLosesNothingToAnAgeLimit(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.addKafkaTopic(2)
+	p := c.kafkaPeer("billing").awaitTopic(0, 2)
+	oldest := p.sibling("admin").committed("billing", 0)
+	idle := p.read(1, oldest).next
+	last := c.publish(c.client(nameInShare(wire.Share{Count: 2}, ""), 1), "meters/1", "a")
+	end := p.read(0, oldest).next
+	c.eventually("a commit takes the idle partition along", func() error { // an edge gives that up if the cluster is slow
+		if p.expect("the commit", p.commit("billing", 0, end), 0); c.positionsIn(0, "billing@meters")[1].Lag > 0 {
+			return errors.New("it lags")
+		}
+		return nil
+	})
+	c.dropAll(last.Commit)
+	p.nextEdge()
+	p.expect("the code of the idle partition's next read", p.read(1, idle).code, 0)
+	p.expect("whether the positions show a loss", c.truncatedShares("billing"), "[false false]")
 }

@@ -27,6 +27,7 @@ import (
 type kafkaPeer struct {
 	*cluster
 	credential *pki.Credential
+	id         string // its client id
 	edge       int
 	conn       net.Conn
 }
@@ -35,6 +36,13 @@ func (c *cluster) kafkaPeer(name string, topics ...string) *kafkaPeer {
 	p := &kafkaPeer{cluster: c, credential: c.issue(name, pki.RoleConsumer, topics...)}
 	c.t.Cleanup(p.nextEdge)
 	return p
+}
+
+// sibling returns a peer with the same credential, and another client id.
+func (p *kafkaPeer) sibling(id string) *kafkaPeer {
+	other := &kafkaPeer{cluster: p.cluster, credential: p.credential, id: id}
+	p.t.Cleanup(other.nextEdge)
+	return other
 }
 
 func (c *cluster) addKafkaTopic(shares int) {
@@ -60,13 +68,13 @@ func (p *kafkaPeer) exchange(m kmsg.Request) (kmsg.Response, error) {
 	m.SetVersion(kafka.Versions[slices.IndexFunc(kafka.Versions, func(v kmsg.ApiVersionsResponseApiKey) bool { return v.ApiKey == m.Key() })].MaxVersion)
 	_ = p.conn.SetDeadline(time.Now().Add(localtest.Patience))
 	var size uint32
-	_, err := p.conn.Write(new(kmsg.RequestFormatter).AppendRequest(nil, m, 1))
+	_, err := p.conn.Write(kmsg.NewRequestFormatter(kmsg.FormatterClientID(p.id)).AppendRequest(nil, m, 1))
 	if err = errors.Join(err, binary.Read(p.conn, binary.BigEndian, &size)); err != nil {
 		return nil, err
 	}
 	frame, r := make([]byte, size), m.ResponseKind()
 	_, err = io.ReadFull(p.conn, frame)
-	return r, errors.Join(err, r.ReadFrom(frame[4+wire.Flag(r.IsFlexible(), 1):]))
+	return r, errors.Join(err, r.ReadFrom(frame[4+wire.Flag(r.IsFlexible() && m.Key() != kmsg.ApiVersions.Int16(), 1):]))
 }
 
 var kafkaRetries = []kafka.Code{kafka.NotCoordinator, kafka.CoordinatorLoadInProgress, kafka.LeaderNotAvailable, kafka.NotLeaderOrFollower}
@@ -292,11 +300,11 @@ func TestKafkaTopicsAndRights(t *testing.T) {
 	})
 }
 
-func TestAKafkaClientIsToldOfRecordsThatAreGone(t *testing.T) {
+func TestAKafkaClientThatKeepsItsOwnOffsetsIsToldOfRecordsThatAreGone(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	c.addKafkaTopic(1)
 	meter, p := c.client("meter", 1), c.kafkaPeer("billing").awaitTopic(0, 1)
-	oldest := p.committed("billing", 0)
+	oldest := p.sibling("admin").committed("billing", 0) // as in Flink, whose readers only commit
 	for _, value := range []string{"a", "b", "c"} {
 		c.publish(meter, "meters/"+value, value)
 	}

@@ -81,7 +81,7 @@ func listConsumers(ctx context.Context, op *operator, _ []string) error {
 			var note string
 			switch {
 			case c.Truncated:
-				note = "retention dropped records that it had not read"
+				note = "retention or a discard dropped records that it had not read"
 			case c.Filter != "":
 				note = "only " + quote(c.Filter)
 			}

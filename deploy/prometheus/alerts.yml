@@ -225,13 +225,13 @@ groups:
         expr: max by (consumer) (harrowgate_consumer_truncated) == 1
         labels: {severity: ticket}
         annotations:
-          summary: "A retention limit has dropped records that consumer '{{ $labels.consumer }}' had not read."
+          summary: "A retention limit or a discard has dropped records that consumer '{{ $labels.consumer }}' had not read."
           runbook: Consumer behind
       - alert: HarrowgateKafkaClientSkipped
         expr: increase(harrowgate_edge_kafka_refused_commits_total[10m]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "A Kafka client has skipped records, which its consumer group still holds. The log of {{ $labels.instance }} names it. Restart it with auto.offset.reset=earliest."
+          summary: "A Kafka client has skipped records, which its consumer group still holds. The log of {{ $labels.instance }} names it. Restart it, and it goes on from its group's offsets."
           runbook: Full disk
       - alert: HarrowgateNoSigner
         expr: harrowgate_edge_signer_linked == 0

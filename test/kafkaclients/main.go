@@ -1,7 +1,7 @@
 // Command kafkaclients reads a topic in a consumer group with a stock Go client, for the tests in the folder above. It is a module
 // of its own so that the product does not depend on those clients. Every setting is the client's default, but for TLS.
 //
-//	kafkaclients franz-go|sarama SERVERS CREDENTIAL.pem GROUP TOPIC
+//	kafkaclients franz-go|sarama|kafka-go SERVERS CREDENTIAL.pem GROUP TOPIC
 //
 // prints a line for each record until it is interrupted: partition, offset, key, value and headers.
 //
@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/IBM/sarama"
+	"github.com/segmentio/kafka-go"
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
@@ -55,6 +56,8 @@ func main() {
 	switch os.Args[1] {
 	case "sarama":
 		t.sarama(ctx)
+	case "kafka-go":
+		t.kafkaGo(ctx)
 	case "franz-go":
 		t.franz(ctx, func(r *kgo.Record) {
 			var headers []string
@@ -115,6 +118,27 @@ func (t target) sarama(ctx context.Context) {
 		}
 	}
 	must(0, group.Close())
+}
+
+func (t target) kafkaGo(ctx context.Context) {
+	dialer := *kafka.DefaultDialer
+	dialer.TLS = t.tls
+	reader := kafka.NewReader(kafka.ReaderConfig{Brokers: t.servers, GroupID: t.group, Topic: t.topic, Dialer: &dialer, ErrorLogger: kafka.LoggerFunc(log.Printf)})
+	defer reader.Close()
+	for ctx.Err() == nil {
+		m, err := reader.FetchMessage(ctx)
+		if err == nil {
+			var headers []string
+			for _, h := range m.Headers {
+				headers = append(headers, h.Key+"="+string(h.Value))
+			}
+			show(int32(m.Partition), m.Offset, m.Key, m.Value, headers)
+			err = reader.CommitMessages(ctx, m)
+		}
+		if err != nil {
+			log.Print(err)
+		}
+	}
 }
 
 type printer struct{}

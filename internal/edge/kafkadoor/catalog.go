@@ -67,10 +67,11 @@ func (c *catalog) topic(name string) (wire.KafkaTopic, bool) {
 	return c.topics[at], true
 }
 
-// brokers returns the doors that clients are told of. Most clients forget their bootstrap servers, and ask again only after an
-// error. One that knew a single door would stop with that, though the other had returned, as in a rolling restart of two edges.
-func (c *catalog) brokers() []listedDoor {
-	if len(c.doors) == 1 && c.doors[0].Edge != c.absent.Edge && c.heard.Sub(c.absentAt) < returnsWithin {
+// brokers returns the doors that a client is told of. The Java client forgets its bootstrap servers, and asks again only after an error.
+// If it knew a single door it would stop with that, though the other had returned, as in a rolling restart of two edges.
+// Other clients are not told of an absent door, since they would wait for its machine, which may be off.
+func (c *catalog) brokers(java bool) []listedDoor {
+	if java && len(c.doors) == 1 && c.doors[0].Edge != c.absent.Edge && c.heard.Sub(c.absentAt) < returnsWithin {
 		absent := c.absent
 		absent.Edge += absentOffset
 		return []listedDoor{c.doors[0], {KafkaDoor: absent}}

@@ -31,18 +31,17 @@ const (
 
 var terms = &edge.Terms{GatewayConns: 4, OtherConns: 2048, RefusesExcess: true}
 
-var (
-	errCutOff = errors.New("this edge hears from no primary in cluster format 5")
-	errSplit  = errors.New("a split has added partitions, and a client looks for those when it reconnects")
-)
+var errCutOff = errors.New("this edge hears from no primary in cluster format 5 or later")
 
 // A conn is one client's connection. It answers one request at a time, as a Kafka broker does.
 type conn struct {
 	door     *Door
 	identity edge.Identity
 	host     string
+	java     bool // the client has said that it is Apache's
 	end      context.CancelCauseFunc
 	refresh  func() // waits for a new catalog, once in each request
+	client   uint64 // of the present request: see wire.KafkaRequest.Client
 
 	mu      sync.Mutex
 	entered map[*hub.Hub]*edge.Conn
@@ -50,6 +49,9 @@ type conn struct {
 	streams map[partition]*stream
 	wake    chan struct{} // a stream has an answer
 	fetches int           // so far
+	nudges  uint64        // of the door's, those that the client has had
+	// astray has the partitions in which a consumer group's reader asks for a lost history, and since when.
+	astray map[partition]time.Time
 }
 
 // Close implements edge.Closer.
@@ -62,6 +64,7 @@ func (d *Door) serve(ctx context.Context, secure *tls.Conn, socket *accept.Socke
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	identity, err := hub.Identify(secure)
 	c := &conn{door: d, identity: identity, end: end, entered: map[*hub.Hub]*edge.Conn{}, streams: map[partition]*stream{}, wake: make(chan struct{}, 1)}
+	c.nudges, c.astray = d.nudges.Load(), map[partition]time.Time{}
 	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	if err == nil {
 		_, err = c.enter(d.groups.Now().Home(&identity))
@@ -113,7 +116,7 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 	if c.door.latest.Load().heard.IsZero() { // the edge may just have started
 		c.door.refresh(ctx)
 	}
-	for layout := c.door.groups.Now(); ; {
+	for {
 		_ = secure.SetDeadline(time.Now().Add(idleLimit))
 		if _, err := in.Peek(1); err != nil {
 			return err
@@ -130,9 +133,8 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 		case err != nil:
 		case c.door.latest.Load().cutOff():
 			err = errCutOff
-		case c.door.groups.Now() != layout:
-			err = errSplit
 		default:
+			c.client = kafka.ClientBits(r.ClientID)
 			c.refresh = sync.OnceFunc(func() { c.door.refresh(ctx) })
 			err = c.answer(ctx, r, send)
 		}
@@ -171,6 +173,7 @@ func (c *conn) answer(ctx context.Context, r kafka.Request, send func(kmsg.Respo
 		}
 		return send(refuseProduce(m))
 	case *kmsg.ApiVersionsRequest:
+		c.java = m.ClientSoftwareName == "apache-kafka-java"
 		versions := kmsg.NewPtrApiVersionsResponse()
 		versions.ApiKeys = kafka.Versions
 		return send(versions)

@@ -23,7 +23,12 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-const tickInterval = 100 * time.Millisecond
+const (
+	tickInterval = 100 * time.Millisecond
+	// After a split, clients are made to look for new partitions at once, and again after secondNudge.
+	// The first time, they may ask an edge that has yet to hear of the split.
+	secondNudge = 10 * time.Second
+)
 
 // A Door serves Kafka clients.
 type Door struct {
@@ -37,6 +42,7 @@ type Door struct {
 	batches, frames  spare.Buffers
 	streams, errands atomic.Int32
 	starts           starts
+	nudges           atomic.Uint64                 // how often clients have been made to look for new partitions
 	ends             [wire.MaxGroups]atomic.Uint64 // the last commit number that a client was told is the latest
 
 	connections             atomic.Int32
@@ -83,13 +89,21 @@ func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPL
 }
 
 func (d *Door) tick(ctx context.Context) {
+	var nudgeAt []time.Duration
 	for layout := d.groups.Now(); pause(ctx, tickInterval); {
-		now, before := d.lock(), layout
-		layout = d.groups.Now()
+		now := d.lock()
+		if latest := d.groups.Now(); latest != layout {
+			layout, nudgeAt = latest, []time.Duration{now, now + secondNudge}
+		}
+		nudge := len(nudgeAt) > 0 && now >= nudgeAt[0]
+		if nudge {
+			nudgeAt = nudgeAt[1:]
+			d.nudges.Add(1)
+		}
 		for _, key := range d.coordinator.Keys() {
 			if d.coordinates(key) != 0 {
 				d.coordinator.Resign(key)
-			} else if layout != before {
+			} else if nudge {
 				d.coordinator.Rebalance(now, key)
 			}
 		}

@@ -38,6 +38,7 @@ type fetch struct {
 	request  *kmsg.FetchRequest
 	response *kmsg.FetchResponse
 	parts    []*part
+	doubted  []*part // whose doubts are yet to be settled
 	deadline time.Time
 
 	size, limit int  // bytes of batches
@@ -57,11 +58,14 @@ type part struct {
 	from    wire.Place
 	buffer  *[]byte
 	batches kafka.Batches
+	through wire.Commit // where they leave the client, once they are in the response
 	records int
+
+	doubt    doubt
+	pastLoss wire.Place // with overLoss, the place from which a read passes over the loss
 
 	eager bool // its client is owed news of the end of the log, so it waits for no record
 	asked bool // the stream has asked during this fetch, so "caught up" is news
-	ahead bool // of all that its stream's last answer knew of the log
 	atEnd bool
 	done  bool
 	noted bool // by the log
@@ -77,15 +81,20 @@ func (c *conn) newFetch(m *kmsg.FetchRequest) *fetch {
 		f.response.ErrorCode, f.urgent = kafka.FetchSessionIDNotFound, true
 		return f
 	}
-	seen := map[partition]bool{}
+	seen, nudges := map[partition]bool{}, c.door.nudges.Load()
+	defer func() { c.nudges = nudges }()
 	for _, t := range m.Topics {
 		out := make([]kmsg.FetchResponseTopicPartition, len(t.Partitions))
 		f.response.Topics = append(f.response.Topics, kmsg.FetchResponseTopic{Topic: t.Topic, Partitions: out})
 		for i, asked := range t.Partitions {
 			p, code := c.partitionToRead(t.Topic, asked.Partition)
-			if code == 0 && asked.FetchOffset < 0 {
+			switch {
+			case code != 0:
+			case nudges != c.nudges:
+				code = kafka.NotLeaderOrFollower // the client then asks for the partitions again
+			case asked.FetchOffset < 0:
 				code = kafka.OffsetOutOfRange
-			} else if code == 0 && seen[p] {
+			case seen[p]:
 				code = kafka.InvalidRequest
 			}
 			out[i] = kmsg.FetchResponseTopicPartition{
@@ -103,7 +112,16 @@ func (c *conn) newFetch(m *kmsg.FetchRequest) *fetch {
 func (f *fetch) run(ctx context.Context) *kmsg.FetchResponse {
 	f.fetches++
 	f.findStreams(ctx)
-	for !f.gather() && ctx.Err() == nil {
+	for again := true; again; again = f.settleDoubts(ctx) {
+		f.await(ctx)
+	}
+	f.finish(ctx)
+	return f.response
+}
+
+// await gathers until the response is due, or a part has a doubt.
+func (f *fetch) await(ctx context.Context) {
+	for !f.gather() && len(f.doubted) == 0 && ctx.Err() == nil {
 		until := f.deadline
 		if !time.Now().Before(until) {
 			until = until.Add(fetchGrace)
@@ -114,9 +132,6 @@ func (f *fetch) run(ctx context.Context) *kmsg.FetchResponse {
 		case <-ctx.Done():
 		}
 	}
-	f.refuseBeyondLog(ctx)
-	f.finish(ctx)
-	return f.response
 }
 
 // findStreams gives each part the connection's stream if that stands where the client does, and otherwise a new one.
@@ -136,7 +151,7 @@ func (f *fetch) findStreams(ctx context.Context) {
 	each(bySource(lacking), func(parts []*part) {
 		ctx, cancel := context.WithTimeout(ctx, fetchGrace)
 		defer cancel()
-		m := parts[0].request(wire.KafkaResume)
+		m := f.about(parts[0].source, wire.KafkaResume)
 		for _, p := range parts {
 			m.Items = append(m.Items, wire.KafkaItem{Share: p.share, After: p.after})
 		}
@@ -219,6 +234,7 @@ func (f *fetch) pull(p *part) {
 			}
 			return
 		}
+		s.lost = s.lost || a.Released
 		if a.Result == wire.OK && !f.takeRecords(p, a) {
 			p.done, p.atEnd, f.urgent = true, false, true
 			return
@@ -226,10 +242,10 @@ func (f *fetch) pull(p *part) {
 		p.atEnd, s.asking = a.CaughtUp && p.asked, a.More()
 		switch {
 		case a.Result == wire.Truncated:
-			f.door.starts.tellOfLoss(f.reader(p.partition), p.after)
-			f.refuse(p)
+			p.pastLoss = a.Place()
+			f.doubt(p, overLoss)
 		case a.CaughtUp && a.Head < p.after:
-			p.ahead, p.done, f.urgent = true, true, true
+			f.doubt(p, beyondLog)
 		case a.Result == wire.OK:
 			s.place, p.done = a.Place(), (p.atEnd || s.asking) && f.wait(p) == 0
 		case a.Foreign && p.records == 0:
@@ -252,27 +268,13 @@ func (f *fetch) wait(p *part) uint32 {
 	return uint32(max(0, (time.Until(f.deadline) + time.Millisecond - 1).Milliseconds()))
 }
 
-// refuse tells the client that its offset is not one of the partition. After any records, it meets that with its next fetch.
-func (f *fetch) refuse(p *part) {
-	if p.done, p.atEnd, f.urgent = true, false, true; p.records == 0 {
-		p.out.ErrorCode = kafka.OffsetOutOfRange
+// doubt ends a part whose offset may be out of range. After any records, the client meets that with its next fetch.
+func (f *fetch) doubt(p *part, why doubt) {
+	if p.done, p.atEnd = true, false; p.records == 0 {
+		p.doubt, f.doubted = why, append(f.doubted, p)
+	} else {
+		f.urgent = true
 	}
-}
-
-// refuseBeyondLog refuses the offsets that the log has not reached. Only a barrier that is sent after the request shows
-// that. The head in a stream's answer does not, since both its replica and its barrier may be behind the client.
-func (f *fetch) refuseBeyondLog(ctx context.Context) {
-	ahead := slices.DeleteFunc(slices.Clone(f.parts), func(p *part) bool { return !p.ahead })
-	each(bySource(ahead), func(parts []*part) {
-		ctx, cancel := context.WithTimeout(ctx, fetchGrace)
-		defer cancel()
-		head := f.head(ctx, parts[0].group)
-		for _, p := range parts {
-			if p.atEnd = false; head != 0 && head < p.after {
-				p.out.ErrorCode = kafka.OffsetOutOfRange
-			}
-		}
-	})
 }
 
 // takeRecords puts an answer's records in the response, and reports whether all of them are there.
@@ -297,7 +299,7 @@ func (f *fetch) takeRecords(p *part, a *reads.Answer) bool {
 			}
 			rest, err := r.NextStamped(s.unread[0])
 			if err == nil && r.Commit <= p.after {
-				f.refuse(p) // the client's history had another record there, and it would pass over this one
+				f.doubt(p, otherHistory)
 			}
 			if err != nil || p.done || !p.batches.Add(&r, limit) {
 				return false
@@ -313,16 +315,16 @@ func (f *fetch) takeRecords(p *part, a *reads.Answer) bool {
 func (f *fetch) finish(ctx context.Context) {
 	var moved []*part
 	for _, p := range f.parts {
-		if s := p.stream; s != nil && p.out.ErrorCode == 0 && s.place.After > p.after && (p.records > 0 || s.head != 0 && (p.eager || p.atEnd && s.toldShort || time.Since(s.toldAt) >= progressEvery)) {
+		if s := p.stream; s != nil && p.out.ErrorCode == 0 && s.place.After > p.after && (p.records > 0 || s.head != 0 && (p.eager || s.lost || p.atEnd && s.toldShort || time.Since(s.toldAt) >= progressEvery)) {
 			moved = append(moved, p)
 		}
 	}
 	each(bySource(moved), func(parts []*part) {
 		ctx, cancel := context.WithTimeout(ctx, fetchGrace)
 		defer cancel()
-		m := parts[0].request(wire.KafkaFetched)
+		m := f.about(parts[0].source, wire.KafkaFetched)
 		for _, p := range parts {
-			item := wire.KafkaItem{Share: p.share, View: p.stream.place.View, After: min(p.after, p.from.After), Through: p.stream.place.After}
+			item := wire.KafkaItem{Share: p.share, View: p.stream.place.View, After: min(p.after, p.from.After), Through: p.stream.place.After, Lost: p.stream.lost}
 			if p.records > 0 {
 				item.Last = p.stream.quiet
 			}
@@ -354,12 +356,19 @@ func (f *fetch) finish(ctx context.Context) {
 
 func (f *fetch) include(p *part) {
 	s := p.stream
-	s.told, s.toldAt, s.toldShort = s.place.After, time.Now(), s.place.After < s.head
-	if p.records > 0 || f.request.Version > 4 { // kafka-python 2.0 uses that version, and fails at a batch without records
-		p.batches.Finish(s.told)
-		p.out.RecordBatches = p.batches.Bytes
-		f.door.records.Add(uint64(p.records))
+	s.told, s.toldAt, s.toldShort, s.lost = s.place.After, time.Now(), s.place.After < s.head, false
+	// At a batch without records, kafka-python 2.0 fails and kafka-go goes back to the start. These are their versions.
+	switch needsRecords := f.request.Version == 4 || f.request.Version == 10; {
+	case !needsRecords:
+		p.through = s.told
+	case p.records > 0:
+		p.through = s.quiet
+	default:
+		return
 	}
+	p.batches.Finish(p.through)
+	p.out.RecordBatches = p.batches.Bytes
+	f.door.records.Add(uint64(p.records))
 }
 
 func (p *part) goBack() {
@@ -373,10 +382,7 @@ func (p *part) goBack() {
 
 // end returns the last commit number of the partition, as the client is told it. A client that stands there has caught up.
 func (p *part) end() wire.Commit {
-	stands := p.after
-	if len(p.out.RecordBatches) > 0 {
-		stands = p.stream.told
-	}
+	stands := max(p.after, p.through)
 	switch {
 	case p.atEnd:
 		return stands

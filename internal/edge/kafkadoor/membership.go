@@ -59,13 +59,26 @@ func (c *conn) membership(ctx context.Context, r kafka.Request) kmsg.Response {
 			return groups.Heartbeat(now, key, m.MemberID, m.Generation)
 		})}
 	case *kmsg.LeaveGroupRequest:
-		return &kmsg.LeaveGroupResponse{ErrorCode: c.coordinate(m.Group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
-			return groups.Leave(now, key, m.MemberID)
-		})}
+		return c.leave(ctx, m)
 	case *kmsg.DescribeGroupsRequest:
 		return c.describeGroups(m)
 	}
 	return c.listGroups()
+}
+
+func (c *conn) leave(ctx context.Context, m *kmsg.LeaveGroupRequest) *kmsg.LeaveGroupResponse {
+	var farewells []kafkagroups.Farewell
+	code := c.coordinate(m.Group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
+		code := c.door.coordinator.Leave(now, key, m.MemberID)
+		if code == 0 {
+			farewells = c.door.coordinator.Farewells(key)
+		}
+		return code
+	})
+	ctx, cancel := context.WithTimeout(ctx, fetchGrace)
+	defer cancel()
+	each(farewells, func(f kafkagroups.Farewell) { c.try(ctx, f.Group, &f.Request) })
+	return &kmsg.LeaveGroupResponse{ErrorCode: code}
 }
 
 func (c *conn) findCoordinator(m *kmsg.FindCoordinatorRequest) *kmsg.FindCoordinatorResponse {

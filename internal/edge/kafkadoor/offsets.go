@@ -110,6 +110,7 @@ func (c *conn) committed(ctx context.Context, m *kmsg.OffsetFetchRequest) *kmsg.
 		}
 	}
 	r.ErrorCode = cmp.Or(c.claim(ctx, m.Group, wire.KafkaOffsets, offsets, func(time.Duration, kafkagroups.Key) kafka.Code { return 0 }, func(cl *claim) {
+		cl.request.Client = c.client
 		if a := c.call(ctx, cl.group, &cl.request); c.answered(cl, a.Result) {
 			for _, o := range cl.offsets {
 				*o.value = kafka.Offset(a.Items[o.share].After)
@@ -162,7 +163,12 @@ func (c *conn) commit(ctx context.Context, m *kmsg.OffsetCommitRequest) *kmsg.Of
 	}
 	c.claim(ctx, m.Group, wire.KafkaCommit, offsets, func(now time.Duration, key kafkagroups.Key) kafka.Code {
 		return c.door.coordinator.MayCommit(now, key, m.MemberID, m.Generation)
-	}, func(cl *claim) { c.store(ctx, cl) })
+	}, func(cl *claim) {
+		if m.Generation >= 0 { // a client that is no member may keep its own offsets, and commit only for others to see
+			cl.request.Client = c.client
+		}
+		c.store(ctx, cl)
+	})
 	return r
 }
 
@@ -189,6 +195,7 @@ func (c *conn) store(ctx context.Context, cl *claim) {
 		if !c.answered(cl, a.Result) {
 			return
 		}
+		c.moveStragglers(ctx, cl.source, a.Items[len(cl.offsets):])
 		gaps := map[uint16]wire.KafkaPlace{}
 		for i, o := range cl.offsets {
 			if a.Items[i].Result == wire.Gap {
@@ -217,10 +224,43 @@ func (c *conn) passGap(ctx context.Context, cl *claim, o offset, gap wire.KafkaP
 
 // bridge has the log note a stretch as fetched, or the first part of a long one. If a record remains there, it returns that instead.
 func (c *conn) bridge(ctx context.Context, p partition, from wire.Place, through wire.Commit) (record wire.Commit, noted bool) {
-	f, ok := c.search(ctx, p, from, wire.Fetch{Until: through})
+	f, ok := c.search(ctx, p, from, wire.Fetch{Onward: true, Until: through})
 	if ok && f.record && f.place.After < through {
 		return f.place.After + 1, false
 	}
-	empty := wire.KafkaItem{Share: p.share, View: f.place.View, After: from.After, Through: max(from.After, min(f.place.After, through))}
-	return 0, ok && c.call(ctx, p.group, p.request(wire.KafkaFetched, empty)).Result == wire.OK
+	return 0, ok && c.call(ctx, p.group, c.about(p.source, wire.KafkaFetched, f.empty(p.share, from.After, through))).Result == wire.OK
+}
+
+// empty returns the part of a stretch in which a search has found no record.
+func (f finding) empty(share uint16, after, through wire.Commit) wire.KafkaItem {
+	return wire.KafkaItem{Share: share, View: f.place.View, After: after, Through: max(after, min(f.place.After, through)), Lost: f.lost}
+}
+
+// moveStragglers takes the positions of partitions without records past the records that their group has committed in others.
+// Otherwise a group that stopped now would seem to be behind, and to lose those records to a retention limit.
+// If it fails, the partitions' next fetches do the same.
+func (c *conn) moveStragglers(ctx context.Context, s source, shares []wire.KafkaPlace) {
+	ctx, cancel := context.WithTimeout(ctx, fetchGrace)
+	defer cancel()
+	var items []*wire.KafkaItem
+	for share, gap := range shares {
+		if gap.Result == wire.Gap {
+			items = append(items, &wire.KafkaItem{Share: uint16(share)})
+		}
+	}
+	each(items, func(item *wire.KafkaItem) {
+		gap := shares[item.Share]
+		if f, ok := c.search(ctx, partition{s, item.Share}, gap.Place, wire.Fetch{Until: gap.Bound, AtLeast: gap.Bound}); ok {
+			*item = f.empty(item.Share, gap.After, gap.Bound)
+		}
+	})
+	m := c.about(s, wire.KafkaFetched)
+	for _, item := range items {
+		if item.Through > item.After {
+			m.Items = append(m.Items, *item)
+		}
+	}
+	if len(m.Items) > 0 {
+		c.try(ctx, s.group, m)
+	}
 }

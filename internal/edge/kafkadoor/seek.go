@@ -25,9 +25,11 @@ type finding struct {
 	record bool // the next number is a record's
 	time   int64
 	atEnd  bool
+	lost   bool // it has passed over records that are gone
 }
 
-// search looks for a partition's next record that is still there, within the Since and Until of a read. It reports false if the cluster does not answer.
+// search looks for a partition's next record that is still there, within the Since and Until of a read.
+// It reports false if the cluster does not answer, or if it meets a loss and the read is not Onward.
 func (c *conn) search(ctx context.Context, p partition, from wire.Place, within wire.Fetch) (f finding, ok bool) {
 	s := c.newStream(p, from, make(chan struct{}, 1))
 	if s == nil {
@@ -35,9 +37,12 @@ func (c *conn) search(ctx context.Context, p partition, from wire.Place, within 
 	}
 	defer s.close()
 	until, began := within.Until, time.Now()
-	within.Limit, within.Onward = 1, true
+	within.Limit = 1
+	lost := false
+	defer func() { f.lost = lost }()
 	for until == 0 || s.place.After < until {
 		m, r := s.readOne(ctx, within)
+		lost = lost || m.Released
 		switch {
 		case m.Result == wire.Invalid && !m.Foreign && within.Until != 0: // the log has skipped that number
 			within.Until = 0
@@ -90,7 +95,7 @@ func (c *conn) locate(ctx context.Context, p partition, when int64) (after wire.
 		}
 		return after, -1
 	}
-	f, ok := c.search(ctx, p, wire.Place{}, wire.Fetch{Since: min(max(0, when), math.MaxInt64/1_000_000) * 1e6})
+	f, ok := c.search(ctx, p, wire.Place{}, wire.Fetch{Onward: true, Since: min(max(0, when), math.MaxInt64/1_000_000) * 1e6})
 	if !ok {
 		return 0, -1
 	}
@@ -98,7 +103,7 @@ func (c *conn) locate(ctx context.Context, p partition, when int64) (after wire.
 	switch {
 	case when == earliest:
 		// Some clients take any offset below this one for lost, so it is not above one from which a reader can go on.
-		groups := c.call(ctx, p.group, p.request(wire.KafkaResume, wire.KafkaItem{Share: p.share}))
+		groups := c.call(ctx, p.group, c.about(p.source, wire.KafkaResume, wire.KafkaItem{Share: p.share}))
 		if groups.Result != wire.OK {
 			return 0, -1
 		}
@@ -146,16 +151,18 @@ func (c *conn) listOffsets(ctx context.Context, m *kmsg.ListOffsetsRequest) *kms
 	return r
 }
 
-// A reader is one credential in one partition.
+// A reader is one client id of one credential, in one partition.
 type reader struct {
 	credential string
+	client     uint64
 	partition
 }
 
-func (c *conn) reader(p partition) reader { return reader{c.identity.Name, p} }
+func (c *conn) reader(p partition) reader { return reader{c.identity.Name, c.client, p} }
 
 // starts remembers the last place that each reader was given to start from. An offset does not say which losses its
 // reader has accepted. So without this, one that begins at the oldest record would be stopped by every gap among older records.
+// Only clients that keep their own offsets need it, and one that is forgotten is just told of its loss again.
 type starts struct {
 	mu       sync.Mutex
 	byReader map[reader]start

@@ -30,6 +30,8 @@ type stream struct {
 	toldAt, usedAt time.Time
 	// toldShort says that the log went on beyond told. The client is then moved on as soon as it reaches the end, where it may stop.
 	toldShort bool
+	// lost says that it has passed over records that are gone, and the log has yet to note that.
+	lost bool
 
 	arrived atomic.Pointer[reads.Answer]
 

@@ -64,13 +64,19 @@ func (c *Coordinator) open(now time.Duration, key Key) (*group, kafka.Code) {
 	case c.total.groups == MaxGroups || own.groups == MaxGroups/4:
 		return nil, kafka.CoordinatorNotAvailable
 	default:
-		g = &group{holder: c.random() | 1<<63, taken: map[part]bool{}, own: own, total: &c.total}
+		g = &group{own: own, total: &c.total}
+		c.renew(g)
 		c.groups[key], c.usages[key.Credential] = g, own
 		c.total.groups++
 		own.groups++
 	}
 	g.used = now
 	return g, 0
+}
+
+// renew gives a group a new holder, which has yet to take any position.
+func (c *Coordinator) renew(g *group) {
+	g.holder, g.taken = c.random()|1<<63, map[part]wire.KafkaTopic{}
 }
 
 // Resign forgets a group, and sends its members to look for their coordinator.
@@ -204,8 +210,9 @@ func (c *Coordinator) Request(now time.Duration, key Key, op wire.KafkaOp, topic
 	}
 	g.serial++
 	name := kafka.PositionName(key.Group, topic.Name)
+	_, taken := g.taken[part{name, group}]
 	return wire.KafkaRequest{
-		Op: op, Take: !g.taken[part{name, group}], Shares: topic.Shares, Holder: g.holder, Serial: g.serial, Name: name, Prefix: topic.Prefix,
+		Op: op, Take: !taken, Shares: topic.Shares, Holder: g.holder, Serial: g.serial, Name: name, Prefix: topic.Prefix,
 	}, 0
 }
 
@@ -216,7 +223,7 @@ func (c *Coordinator) Answered(key Key, m *wire.KafkaRequest, group int, result 
 	switch result {
 	case wire.OK:
 		if current {
-			g.taken[part{m.Name, group}] = true
+			g.taken[part{m.Name, group}] = wire.KafkaTopic{Prefix: m.Prefix, Shares: m.Shares}
 		}
 		return 0
 	case wire.Fenced, wire.NotFound:
@@ -231,6 +238,28 @@ func (c *Coordinator) Answered(key Key, m *wire.KafkaRequest, group int, result 
 		return kafka.PolicyViolation
 	}
 	return kafka.CoordinatorLoadInProgress
+}
+
+// A Farewell tells one of the cluster's groups that a consumer group's last member has left.
+type Farewell struct {
+	Group   int
+	Request wire.KafkaRequest
+}
+
+// Farewells follows a Leave that has succeeded. If no member remains, it returns what to send, in no order.
+// The next member takes the positions under a new holder, so a farewell that arrives late does nothing.
+func (c *Coordinator) Farewells(key Key) (list []Farewell) {
+	g := c.groups[key]
+	if len(g.members) > 0 {
+		return nil
+	}
+	for p, topic := range g.taken {
+		list = append(list, Farewell{p.group, wire.KafkaRequest{
+			Op: wire.KafkaOffsets, Left: true, Shares: topic.Shares, Holder: g.holder, Name: p.position, Prefix: topic.Prefix,
+		}})
+	}
+	c.renew(g)
+	return list
 }
 
 // Describe describes a group. One that is not known may still have offsets, and is called empty.

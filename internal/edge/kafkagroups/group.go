@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"corvale.example/harrowgate/internal/proto/kafka"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -39,7 +40,7 @@ type group struct {
 	used                   time.Duration
 
 	holder, serial uint64 // as in wire.KafkaRequest
-	taken          map[part]bool
+	taken          map[part]wire.KafkaTopic
 	own, total     *usage
 }
 

@@ -191,6 +191,9 @@ func (m *kafkaMember) claim(op wire.KafkaOp, items []wire.KafkaItem, then func(*
 		}
 		request, _ := c.Request(e.proc.Now(), kafkaKey, op, kafkaTopic, 0)
 		request.Items = items
+		if e.core.Uplink.Format() >= wire.Format6 {
+			request.Client = kafka.ClientBits(id)
+		}
 		m.send(e, &request, func(a *wire.KafkaAnswer) {
 			code := c.Answered(kafkaKey, &request, 0, a.Result)
 			reply(func() {
@@ -221,11 +224,21 @@ func (m *kafkaMember) items() (items []wire.KafkaItem) {
 }
 
 func (m *kafkaMember) commit() {
-	m.claim(wire.KafkaCommit, m.items(), func(a *wire.KafkaAnswer) {
-		for _, item := range a.Items {
-			if item.Result != wire.OK && !m.jumped {
+	items := m.items()
+	for i, item := range items {
+		if had := m.recordsOf(item.Share, 0, item.Through); len(had) > 0 && m.chance(0.1) { // KafkaJS seeks by committing
+			items[i].Through = pick(m.dice, had...).commit - 1
+			m.places[item.Share] = items[i].Through
+		}
+	}
+	m.claim(wire.KafkaCommit, items, func(a *wire.KafkaAnswer) {
+		for i, item := range a.Items[:len(items)] {
+			switch {
+			case item.Result == wire.Invalid && m.mayBeGone(items[i].Through):
+				m.places = nil
+			case item.Result != wire.OK && !m.jumped:
 				m.w.failf("a Kafka client that had fetched everything was told %v when it committed", item.Result)
-			} else if item.Result != wire.OK && m.chance(0.3) {
+			case item.Result != wire.OK && m.chance(0.3):
 				m.places = nil
 			}
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,6 +23,8 @@ type kafkaHistory struct {
 		holder, serial      uint64 // of the last commit
 		committed, position wire.Commit
 		highest             wire.Commit // that was ever committed
+		start               wire.Commit // of the position
+		rewound             bool        // the last commit went back, in format 6
 	}
 }
 
@@ -29,6 +32,12 @@ func (g *kafkaGroup) recordsOf(share uint16, after, through wire.Commit) []*writ
 	return slices.DeleteFunc(g.w.oracle.between([]byte(kafkaTopic.Prefix), after, through), func(wr *write) bool {
 		return !wire.Share{Index: share, Count: kafkaShares}.Has([]byte(wr.device.cred.name))
 	})
+}
+
+// mayBeGone reports whether the cluster may have released or discarded a record of the topic above a number.
+func (g *kafkaGroup) mayBeGone(after wire.Commit) bool {
+	o := g.w.oracle
+	return slices.ContainsFunc(o.between([]byte(kafkaTopic.Prefix), after, o.lastRecord()), func(wr *write) bool { return wr.read || wr.discarded != 0 })
 }
 
 func (g *kafkaGroup) learnGeneration(joined *kmsg.JoinGroupResponse) {
@@ -88,6 +97,7 @@ func (g *kafkaGroup) learn(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
 			} else if s.holder == m.Holder && m.Serial <= s.serial {
 				g.w.count("kafka: late copy of a commit", 1)
 			} else {
+				s.rewound = item.Through < s.committed && m.Client != 0
 				s.holder, s.serial, s.committed, s.highest = m.Holder, m.Serial, item.Through, max(s.highest, item.Through)
 			}
 		}
@@ -95,6 +105,7 @@ func (g *kafkaGroup) learn(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
 }
 
 // checkPosition requires that a share's position has passed only records that were both fetched and committed, or may be released.
+// After a commit that goes back, it must hold the later records again.
 func (g *kafkaGroup) checkPosition(p *broker.Consumer) {
 	s := &g.shares[p.Share.Index]
 	for _, wr := range g.recordsOf(p.Share.Index, s.position, p.Position) {
@@ -102,6 +113,15 @@ func (g *kafkaGroup) checkPosition(p *broker.Consumer) {
 			g.w.failf("the position of Kafka partition %d passed over record %d, which is unread", p.Share.Index, wr.commit)
 		}
 	}
+	if s.rewound {
+		for _, wr := range g.recordsOf(p.Share.Index, s.committed, p.Position) {
+			if g.fetched[wr.commit] && wr.commit > s.start {
+				g.w.failf("Kafka partition %d has gone back to %d, and does not hold record %d", p.Share.Index, s.committed, wr.commit)
+			}
+		}
+	}
+	s.start = cmp.Or(s.start, p.Position)
+	g.w.count("kafka: position lowered", uint64(wire.Flag(p.Position < s.position, 1)))
 	g.w.count("kafka: idle partition's position raised", uint64(wire.Flag(s.position != 0 && p.Position > max(s.position, s.highest), 1)))
 	s.position = p.Position
 }

@@ -164,7 +164,9 @@ func SurveyCommands(commands []byte) (s Survey, err error) {
 			err = m.Decode(cmd.Body)
 			used, s.Format = m.Numbers(), max(s.Format, Format5)
 		case KindKafka:
-			s.Format, err = max(s.Format, Format5), new(KafkaRequest).Decode(cmd.Body)
+			var m KafkaRequest
+			err = m.Decode(cmd.Body)
+			s.Format = max(s.Format, m.Format())
 		case KindMQTTLease:
 			s.Format, err = max(s.Format, Format5), new(MQTTRenewal).Decode(cmd.Body)
 		case KindHandOver, KindMQTTPositions, KindMQTTRetained:

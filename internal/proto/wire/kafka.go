@@ -26,12 +26,21 @@ const (
 	KafkaFetched
 	// KafkaResume returns the place from which to serve a client that asks for the records above each item's After.
 	KafkaResume
+	// KafkaRecognize asks whether the Client reads for a consumer group, at each item's After. It needs format 6.
+	KafkaRecognize
+)
+
+// The flags of a KafkaRequest. All but the first need format 6.
+const (
+	kafkaTake = 1 << iota
+	kafkaHasClient
+	kafkaLeft
 )
 
 // A KafkaRequest is about some shares of one prefix.
 //
-//	| op 1 | take 1 | shares 2 | holder, serial: varints | name length 1 | name | prefix length 1 | prefix |
-//	| (share 1 | view 8 | after, through, last: varints)... |
+//	| op 1 | flags 1: take 1, client 2, left 4 | shares 2 | holder, serial: varints | name length 1 | name | prefix length 1 | prefix |
+//	| client 8, if flagged | (share 1 | view 8 | after, through, last: varints | lost 1, if the client is flagged)... |
 type KafkaRequest struct {
 	Op KafkaOp
 	// Take first makes the position if it is new, and gives all its shares to Holder.
@@ -42,6 +51,19 @@ type KafkaRequest struct {
 	Serial       uint64
 	Name, Prefix string
 	Items        []KafkaItem // by rising share
+
+	// Client stands for the Kafka client's id, as a few bits. KafkaOffsets and KafkaCommit add them to those of the group's readers.
+	Client uint64 `format:"6"`
+	// Left comes with KafkaOffsets when the group's last member has left. The group then forgets its readers, if Holder still has it.
+	Left bool `format:"6"`
+}
+
+// Format returns the lowest cluster format that understands the request.
+func (m *KafkaRequest) Format() Format {
+	if m.Client != 0 || m.Left || m.Op == KafkaRecognize {
+		return Format6
+	}
+	return Format5
 }
 
 // A KafkaItem is one share's part of a KafkaRequest.
@@ -50,14 +72,23 @@ type KafkaItem struct {
 	View           ViewID // of Through, if it is known
 	After, Through Commit
 	Last           Commit // the last record that is fetched, or 0 if there is none
+	// Lost says that the fetch has passed over records that are gone. It is sent only with a Client.
+	Lost bool `format:"6"`
 }
 
 // AppendBody appends the command's body.
 func (m *KafkaRequest) AppendBody(b []byte) []byte {
-	b = appendVarints(le.AppendUint16(append(b, byte(m.Op), Flag(m.Take, 1)), m.Shares), m.Holder, m.Serial)
+	flags := Flag(m.Take, kafkaTake) | Flag(m.Client != 0, kafkaHasClient) | Flag(m.Left, kafkaLeft)
+	b = appendVarints(le.AppendUint16(append(b, byte(m.Op), flags), m.Shares), m.Holder, m.Serial)
 	b = AppendText(AppendText(b, m.Name), m.Prefix)
+	if m.Client != 0 {
+		b = AppendU64(b, m.Client)
+	}
 	for _, item := range m.Items {
 		b = appendVarints(AppendU64(append(b, byte(item.Share)), item.View), item.After, item.Through, item.Last)
+		if m.Client != 0 {
+			b = append(b, Flag(item.Lost, 1))
+		}
 	}
 	return b
 }
@@ -65,9 +96,15 @@ func (m *KafkaRequest) AppendBody(b []byte) []byte {
 // Decode reads a body.
 func (m *KafkaRequest) Decode(body []byte) error {
 	c := NewCursor(body)
-	*m = KafkaRequest{Op: KafkaOp(c.U8()), Take: c.U8() != 0, Shares: c.U16(), Holder: c.Varint(), Serial: c.Varint(), Name: string(c.Text()), Prefix: string(c.Text())}
+	op, flags := KafkaOp(c.U8()), c.U8()
+	*m = KafkaRequest{Op: op, Shares: c.U16(), Holder: c.Varint(), Serial: c.Varint(), Name: string(c.Text()), Prefix: string(c.Text())}
+	m.Take, m.Left = flags&kafkaTake != 0, flags&kafkaLeft != 0
+	if flags&kafkaHasClient != 0 {
+		m.Client = c.U64()
+	}
 	for next := uint16(0); c.Len() > 0; {
 		item := KafkaItem{Share: uint16(c.U8()), View: ViewID(c.U64()), After: Commit(c.Varint()), Through: Commit(c.Varint()), Last: Commit(c.Varint())}
+		item.Lost = m.Client != 0 && c.U8() != 0
 		if item.Share < next || item.Share >= m.Shares || m.Op == KafkaFetched && max(item.After, item.Last) > item.Through {
 			return fmt.Errorf("%w: share %d of a Kafka request is out of order or range", ErrMalformed, item.Share)
 		}
@@ -76,7 +113,7 @@ func (m *KafkaRequest) Decode(body []byte) error {
 	switch err := c.Finish("Kafka request"); {
 	case err != nil:
 		return err
-	case m.Op < KafkaOffsets || m.Op > KafkaResume || m.Shares == 0 || m.Shares > MaxShares:
+	case m.Op < KafkaOffsets || m.Op > KafkaRecognize || m.Shares == 0 || m.Shares > MaxShares:
 		return fmt.Errorf("%w: Kafka operation %d on %d shares", ErrMalformed, m.Op, m.Shares)
 	case (m.Name != "") != (m.Op < KafkaFetched) || len(m.Name) > MaxName || (m.Take || m.Op == KafkaCommit) && (m.Holder == 0 || m.Name == ""):
 		return fmt.Errorf("%w: Kafka operation %d has the wrong name or holder", ErrMalformed, m.Op)
@@ -98,9 +135,14 @@ type KafkaAnswer struct {
 //
 // A commit is OK, or Invalid if the log has not reached its number. It is Gap if it passes
 // numbers that nobody has fetched, of which the first stretch is above After and through Bound.
+// From format 6 on, a commit that leaves no fetched record uncommitted may be followed by one more element for each share.
+// That is Gap if the share is still before a record that another share has committed, with the stretch up to that record.
 //
 // KafkaResume is OK if a consumer group vouches for the Place, and otherwise NotFound. Either way
-// Bound is the lowest number from which one of the credential's groups can go on, or 0 if it has none.
+// Bound is the lowest number from which the client or one of the credential's groups can go on, or 0 if none is known.
+//
+// KafkaRecognize is OK if the client is a reader of a group that can stand there, Gap if
+// it is a reader only of groups that stand elsewhere, and otherwise NotFound.
 type KafkaPlace struct {
 	Result Result
 	Place
@@ -120,7 +162,7 @@ func (m *KafkaAnswer) Append(b []byte) []byte {
 func (m *KafkaAnswer) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = KafkaAnswer{Result: Result(c.U8())}
-	for c.Len() > 0 && len(m.Items) < MaxShares {
+	for c.Len() > 0 && len(m.Items) < 2*MaxShares {
 		m.Items = append(m.Items, KafkaPlace{Result(c.U8()), Place{ViewID(c.U64()), Commit(c.Varint()), Commit(c.Varint())}, Commit(c.Varint())})
 	}
 	return c.Finish("Kafka answer")

@@ -103,18 +103,18 @@ func (b *Broker) spare(ref flat.Ref, moment wire.Commit) {
 }
 
 // truncation returns a test of whether a limit has released records that a
-// position had yet to read. Any goroutine may use it.
+// position had yet to read, or its Kafka consumer group has lately passed over a loss. Any goroutine may use it.
 func (b *Broker) truncation() func(*consumer) bool {
 	floor, l := b.retention.floor, b.release.ledger
 	if l == nil {
 		return func(c *consumer) bool { return floor.truncates(c.position) }
 	}
-	cut := l.cut
+	cut, passedLoss := l.cut, b.kafkaLosses()
 	return func(c *consumer) bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		// The ledger may be newer than the position, which only the limits can have passed.
-		return cut > c.position && l.lacks(c.search(c.acceptance)) != logread.LacksNone
+		return passedLoss(c) || cut > c.position && l.lacks(c.search(c.acceptance)) != logread.LacksNone
 	}
 }
 

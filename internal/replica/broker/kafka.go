@@ -1,8 +1,6 @@
 package broker
 
 import (
-	"cmp"
-
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -26,7 +24,7 @@ type kafkaCall struct {
 // newKafkaCall returns nil unless the running command is a whole one.
 func newKafkaCall(b *Broker) *kafkaCall {
 	k := &kafkaCall{b: b, answer: wire.KafkaAnswer{Result: wire.OK}}
-	if b.format < wire.Format5 || k.Decode(b.walk.command.Body) != nil || b.walk.command.Gateway {
+	if k.Decode(b.walk.command.Body) != nil || b.format < k.Format() || b.walk.command.Gateway {
 		return nil
 	}
 	if b.uncheckedRevocation() {
@@ -81,6 +79,9 @@ func appraiseKafka(b *Broker, near, reach int64) Appraisal {
 			continue
 		}
 		before := k.group(g.Name)
+		if g.Readers&^before.Readers != 0 { // the client cannot begin without this
+			best.Use = max(best.Use, b.appraiseReader(near).Use)
+		}
 		for _, item := range k.Items {
 			was, is, c := before.Shares[item.Share], g.Shares[item.Share], *b.consumers.at(k.position(g.Name, item.Share))
 			to, isNear := wire.Position{Commit: is.Position}, b.bytesAt(c.position) <= near
@@ -171,6 +172,8 @@ func (k *kafkaCall) decide() {
 		k.fetched()
 	case wire.KafkaResume:
 		k.resume()
+	case wire.KafkaRecognize:
+		k.recognize()
 	}
 }
 
@@ -201,13 +204,19 @@ func (k *kafkaCall) list() {
 	for _, s := range g.Shares {
 		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.OK, Place: wire.Place{After: s.Committed}})
 	}
-	if k.Take {
+	readers := g.Readers
+	g.Readers |= k.Client
+	if k.Left && k.b.consumers.at(k.position(k.Name, 0)).holder == k.Holder {
+		g.Readers = 0
+	}
+	if k.Take || g.Readers != readers {
 		k.changed = append(k.changed, g)
 	}
 }
 
 func (k *kafkaCall) commit() {
 	g := k.group(k.Name)
+	g.Readers |= k.Client
 	if g.Holder != k.Holder {
 		g.Holder = k.Holder
 		for index := range g.Shares {
@@ -221,17 +230,23 @@ func (k *kafkaCall) commit() {
 			// A client that read a history which has been lost has had the records through the last number that both share.
 			through = k.b.views.Shared(wire.Place{After: through}, k.b.skips)
 		}
-		if gap, unfetched := s.Gap(through); through > k.b.commit {
+		through = max(through, 1) // a read after 0 would hide losses, and 1 is never a record
+		rewinds := k.b.format >= wire.Format6 && !k.made && s.Rewinds(max(through, k.origin()), k.Serial)
+		if gap, unfetched := s.Gap(through); through > k.b.commit || rewinds && !k.canHold(max(through, k.origin())) {
 			outcome.Result = wire.Invalid
 		} else if unfetched {
 			outcome = wire.KafkaPlace{Result: wire.Gap, Place: k.b.views.Place(gap.After), Bound: gap.Through}
 		} else {
+			if rewinds {
+				*s = s.Rewind(max(through, k.origin()))
+			}
 			lost := k.lacks(g, item.Share, s.Position)
-			*s = s.Commit(max(through, 1), k.Serial, lost) // a read after 0 would hide losses, and 1 is never a record
+			*s = s.Commit(through, k.Serial, lost)
 			k.drift(g, item.Share)
 		}
 		k.answer.Items = append(k.answer.Items, outcome)
 	}
+	k.listStragglers(g)
 	k.changed = append(k.changed, g)
 }
 
@@ -245,6 +260,9 @@ func (k *kafkaCall) fetched() {
 			if item.Through > k.b.commit || k.b.isLost(wire.Place{View: item.View, After: item.Through}) {
 				k.answer.Result, k.changed = wire.Invalid, nil
 				return
+			}
+			if item.Lost && g.Name != "" && item.Through > max(s.Position, s.Loss.Through) && k.mayHaveLost(g, item.Share) {
+				s.Loss, news = offsets.Loss{Through: item.Through, At: k.b.time}, true
 			}
 			if !s.Covers(span) {
 				*s, news = s.Fetch(span, item.Last), true
@@ -283,12 +301,13 @@ func (k *kafkaCall) lacks(g *offsets.Group, index uint16, after wire.Commit) boo
 }
 
 func (k *kafkaCall) resume() {
+	whole := max(k.b.release.ledger.prefix([]byte(k.Prefix)).released, 1) // no record above here has been released
 	for _, item := range k.Items {
 		place := wire.Place{After: item.After}
 		if item.After <= k.b.commit && !k.b.isLost(place) {
 			place = k.b.views.Place(item.After)
 		}
-		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.NotFound, Place: place})
+		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.NotFound, Place: place, Bound: whole})
 	}
 	for _, g := range k.groups() {
 		for i, item := range k.Items {
@@ -301,8 +320,8 @@ func (k *kafkaCall) resume() {
 					found.Result, found.Place = wire.OK, place
 				}
 			}
-			if after, _ := s.Resume(s.Committed); !k.lacks(g, item.Share, after) {
-				found.Bound = min(cmp.Or(found.Bound, s.Committed), s.Committed)
+			if after, _ := s.Resume(s.Committed); g.ReadBy(k.Client) || !k.lacks(g, item.Share, after) {
+				found.Bound = min(found.Bound, s.Committed)
 			}
 		}
 	}
@@ -316,6 +335,9 @@ func (k *kafkaCall) store() {
 		for _, item := range k.Items {
 			ref, to := k.position(g.Name, item.Share), g.Shares[item.Share].Position
 			if ref != 0 && (k.Op == wire.KafkaCommit || to > b.consumers.pool.At(ref).position) {
+				if to < b.consumers.pool.At(ref).position {
+					b.rewindConsumer(ref, to)
+				}
 				b.advanceConsumer(ref, wire.Place{After: to})
 				b.showPosition(ref)
 				b.fold(uint64(item.Share), uint64(to))
@@ -331,6 +353,6 @@ func (c *consumer) kafkaSource() offsets.Source {
 
 var kafkaSection = section{
 	name: "kafka", since: wire.Format5,
-	capture: func(b *Broker) image { return image{write: b.kafka.Capture()} },
-	load:    func(b *Broker, d *flat.Decoder) { b.kafka = offsets.Decode(d, b.commit) },
+	capture: func(b *Broker) image { return image{write: b.kafka.Capture(b.format)} },
+	load:    func(b *Broker, d *flat.Decoder) { b.kafka = offsets.Decode(d, b.format, b.commit) },
 }

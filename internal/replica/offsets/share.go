@@ -11,6 +11,7 @@ package offsets
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -33,6 +34,13 @@ type Share struct {
 	Serial uint64      // of the last commit
 	// Fetched lies above Position, in order. Its elements never change.
 	Fetched []Span
+	Loss    Loss
+}
+
+// A Loss is the last time that a fetch passed over records which were gone before a share's group had them. It is zero before format 6.
+type Loss struct {
+	Through wire.Commit   // none of those records is above this number
+	At      time.Duration // in log time
 }
 
 // At returns the share after its named position was found at a number. Another kind of reader may have advanced it.
@@ -99,20 +107,32 @@ func (s Share) Gap(through wire.Commit) (gap Span, _ bool) {
 	return gap, gap.After < gap.Through
 }
 
-// Commit returns the share after a commit that has no Gap. The position never falls.
+// Commit returns the share after a commit that has no Gap. Only Rewind lowers the position.
 // lost says that records above the position may be gone, which nobody can have fetched.
 func (s Share) Commit(through wire.Commit, serial uint64, lost bool) Share {
 	if serial <= s.Serial {
 		return s
 	}
 	if through > s.Position {
-		if s.Quiet = max(s.Quiet, min(s.Newest, through)); lost {
+		if s.Quiet = max(s.Quiet, min(s.Newest, through)); lost || s.Loss.Through > s.Position {
 			s.Quiet = through
 		}
 		s = s.raise(through)
 	}
 	s.Committed, s.Serial = through, serial
 	return s
+}
+
+// Rewinds reports whether a commit goes back to records that the position has passed.
+func (s Share) Rewinds(through wire.Commit, serial uint64) bool {
+	return serial > s.Serial && through < min(s.Committed, s.Quiet)
+}
+
+// Rewind returns the share with its position lowered for such a commit. What had been fetched may be committed again.
+func (s Share) Rewind(through wire.Commit) Share {
+	fetched, quiet := Span{through, min(s.Newest, s.Position)}, Span{s.Quiet, s.Position}
+	s.Position, s.Quiet = through, through
+	return s.Fetch(fetched, 0).Fetch(quiet, 0)
 }
 
 // Idle reports whether the position can be raised to Reach without passing a record of the share, which has none through origin.
@@ -122,7 +142,17 @@ func (s Share) Idle(origin wire.Commit) bool {
 
 // Drift returns an Idle share with its position raised. Most clients commit only after a record,
 // so a partition that gets none would otherwise hold the other partitions' records for good.
-func (s Share) Drift() Share { return s.raise(s.Reach()) }
+func (s Share) Drift() Share {
+	if s.Loss.Through > s.Position {
+		s.Quiet = min(s.Loss.Through, s.Reach())
+	}
+	return s.raise(s.Reach())
+}
+
+// Spans reports whether a client that follows the group's offsets can stand after a number.
+func (s Share) Spans(after wire.Commit) bool {
+	return min(s.Committed, s.Quiet) <= after && after <= s.Reach()
+}
 
 // Resume returns the number after which to read for a client that asks for the records above another.
 // The share has no record between the two. It reports false unless this group can be the one that asks.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -29,8 +30,13 @@ type Group struct {
 	Name   string      // of its position
 	Holder uint64      // whose serials its shares have
 	Used   wire.Commit // when it last changed
-	Shares []Share
+	// Readers joins the wire.KafkaRequest.Client of the clients that go by the group's offsets. It is 0 before format 6.
+	Readers uint64
+	Shares  []Share
 }
+
+// ReadBy reports whether a client is among the readers. Clients with other ids can have the same bits.
+func (g *Group) ReadBy(client uint64) bool { return client != 0 && g.Readers&client == client }
 
 // Clone returns a copy that may be changed.
 func (g *Group) Clone() *Group {
@@ -68,6 +74,17 @@ func (t *Table) Named(source Source) (groups []*Group) {
 		groups = append(groups, t.groups[at])
 	}
 	return groups
+}
+
+// Clone returns a copy that any goroutine may read.
+func (t *Table) Clone() *Table { return &Table{slices.Clone(t.groups), t.named, t.unnamed} }
+
+// Loss returns that of a group's share, or zero if the table lacks the group.
+func (t *Table) Loss(source Source, name string, share uint16) Loss {
+	if at, found := t.search(source, name); found {
+		return t.groups[at].Shares[share].Loss
+	}
+	return Loss{}
 }
 
 // HasRoom reports whether the table has a group with this name, or can take it.
@@ -114,7 +131,9 @@ func (t *Table) tally(name string) *int {
 // Capture returns what writes the table as it is now, on any goroutine. It is nil for an empty table.
 //
 //	| groups | (owner | prefix | name | holder | used | shares | (position | committed | quiet | newest | serial | spans | (after | through)...)...)... |
-func (t *Table) Capture() func(*flat.Encoder) {
+//
+// From format 6 on each share ends with its loss, as | through | at |, and each group with its readers.
+func (t *Table) Capture(format wire.Format) func(*flat.Encoder) {
 	if len(t.groups) == 0 {
 		return nil
 	}
@@ -131,13 +150,19 @@ func (t *Table) Capture() func(*flat.Encoder) {
 				for _, span := range s.Fetched {
 					e.Uints(uint64(span.After), uint64(span.Through))
 				}
+				if format >= wire.Format6 {
+					e.Uints(uint64(s.Loss.Through), uint64(s.Loss.At))
+				}
+			}
+			if format >= wire.Format6 {
+				e.Uint(g.Readers)
 			}
 		}
 	}
 }
 
 // Decode reads what Capture wrote of a log that has reached a commit number.
-func Decode(d *flat.Decoder, commit wire.Commit) (t Table) {
+func Decode(d *flat.Decoder, format wire.Format, commit wire.Commit) (t Table) {
 	text := func() string { return string(d.Bytes("a text of a Kafka group", wire.MaxTopic)) }
 	number := func() wire.Commit { return wire.Commit(d.AtMost("a commit number of a Kafka group", uint64(commit))) }
 	for i := range d.List("Kafka groups", MaxNamed+MaxUnnamed) {
@@ -147,7 +172,13 @@ func Decode(d *flat.Decoder, commit wire.Commit) (t Table) {
 			for range d.List("fetched stretches", MaxSpans) {
 				s.Fetched = append(s.Fetched, Span{number(), number()})
 			}
+			if format >= wire.Format6 {
+				s.Loss = Loss{number(), time.Duration(d.Uint())}
+			}
 			g.Shares = append(g.Shares, s)
+		}
+		if format >= wire.Format6 {
+			g.Readers = d.Uint()
 		}
 		if g.Count = uint16(len(g.Shares)); g.Count == 0 || i > 0 && compare(t.groups[i-1], g) >= 0 {
 			d.Fail("Kafka group %q has no shares, or is out of order", g.Name)

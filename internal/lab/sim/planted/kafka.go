@@ -12,6 +12,7 @@ var kafkaBugs = []bug{
 	{"kafka: a fetch after a jump counts for the gap", kafkaShare, "len(s.Fetched) > 0 && s.Fetched[0].After <= s.Position {", "len(s.Fetched) > 0 {"},
 	{"kafka: a fetch counts as a commit", kafkaShare, "s.Newest <= max(s.Position, origin) && ", ""},
 	{"kafka: an idle partition holds the log", kafkaCalls, "*s = s.Drift()", "_ = s"},
+	{"kafka: a commit that goes back holds nothing", kafkaShare, "through < min(s.Committed, s.Quiet)", "false"},
 	{"kafka: a late commit undoes a later one", kafkaShare, "if serial <= s.Serial {", "if serial == 0 {"},
 	{"kafka: a new coordinator's commits are taken for late", kafkaCalls, "g.Shares[index].Serial = 0", "_ = index"},
 	{"kafka: a replaced coordinator commits", kafkaCalls, "return wire.Fenced", "continue"},

@@ -1,0 +1,90 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/offsets"
+)
+
+// This file has the rules of format 6 for Kafka consumer groups that meet records which are gone.
+//
+// Kafka's protocol can report a loss only by refusing the offset, and most clients then skip to the end. So the
+// readers of a consumer group are not refused. They go on with the records that remain, and the group records the loss.
+
+// kafkaLossShown is how long a position counts as truncated after its group has passed over a loss.
+const kafkaLossShown = 24 * time.Hour
+
+func (k *kafkaCall) recognize() {
+	groups := slices.DeleteFunc(k.groups(), func(g *offsets.Group) bool { return !g.ReadBy(k.Client) })
+	for _, item := range k.Items {
+		result := wire.NotFound
+		if slices.ContainsFunc(groups, func(g *offsets.Group) bool { return g.Shares[item.Share].Spans(item.After) }) {
+			result = wire.OK
+		} else if len(groups) > 0 {
+			result = wire.Gap
+		}
+		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: result})
+	}
+}
+
+// mayHaveLost reports whether records of the prefix above a share's position have been released or discarded since it was made.
+func (k *kafkaCall) mayHaveLost(g *offsets.Group, index uint16) bool {
+	c := k.b.consumers.at(k.position(g.Name, index))
+	return k.lacks(g, index, c.position) || k.b.discards.ReachBetween([]byte(k.Prefix), c.accepted, none) > c.position
+}
+
+// canHold reports whether a position that went back to a number would hold every later record that can still be read.
+// A release is final, though the log keeps the record for a while. It also refuses a number before the oldest record, if some after it are gone.
+func (k *kafkaCall) canHold(after wire.Commit) bool {
+	l, floor := k.b.release.ledger, k.b.Floor()
+	s := search{scope: scope{prefix: k.Prefix}, after: after, floor: none}
+	if oldest := l.prefix([]byte(k.Prefix)).oldest; after >= min(floor, oldest-1) {
+		s.after = max(after, floor)
+	}
+	if s.after >= k.b.release.bound.commit { // the sweep has released nothing above here, and discarded records cannot be read
+		s.accepted = l.lastDiscard
+	}
+	return l.lacks(s) == logread.LacksNone
+}
+
+// rewindConsumer lowers a position, which then counts as new.
+func (b *Broker) rewindConsumer(ref flat.Ref, to wire.Commit) {
+	b.consumers.change(ref, func(c *consumer) { c.position, c.acceptance = to, acceptance{} })
+	b.consumers.advance(ref, to, b.time) // which puts it in order among its prefix's positions
+	b.excuseNewcomer(ref)
+}
+
+// listStragglers completes the answer to a commit after which a group has committed every record that was fetched.
+// A position holds its whole prefix, so a share without records may still hold the other shares'. The edge moves it past them.
+func (k *kafkaCall) listStragglers(g *offsets.Group) {
+	var newest wire.Commit
+	for _, s := range g.Shares {
+		if s.Newest > s.Position {
+			return
+		}
+		newest = max(newest, s.Newest)
+	}
+	if k.b.format < wire.Format6 || !slices.ContainsFunc(g.Shares, func(s offsets.Share) bool { return s.Reach() < newest }) {
+		return
+	}
+	for _, s := range g.Shares {
+		place := wire.KafkaPlace{Result: wire.OK}
+		if s.Reach() < newest {
+			place = wire.KafkaPlace{Result: wire.Gap, Place: k.b.views.Place(s.Reach()), Bound: newest}
+		}
+		k.answer.Items = append(k.answer.Items, place)
+	}
+}
+
+// kafkaLosses returns a test of whether a position's consumer group has lately passed over a loss. Any goroutine may use it.
+func (b *Broker) kafkaLosses() func(*consumer) bool {
+	table, now := b.kafka.Clone(), b.time
+	return func(c *consumer) bool {
+		loss := table.Loss(c.kafkaSource(), c.name, c.index)
+		return loss.Through != 0 && now-loss.At < kafkaLossShown
+	}
+}
