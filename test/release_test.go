@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -27,10 +28,9 @@ func (r release) run(c *cluster, args ...string) {
 	c.t.Helper()
 	output, err := os.Create(filepath.Join(c.t.TempDir(), "output"))
 	c.must(err)
-	defer output.Close()
 	command := exec.CommandContext(c.ctx(), r.binary, append(args, "--dir", c.Dir)...)
 	command.Stdout, command.Stderr = output, output
-	if err := command.Run(); err != nil {
+	if err := errors.Join(command.Run(), output.Close()); err != nil {
 		out, _ := os.ReadFile(output.Name())
 		c.must(fmt.Errorf("the release's %q: %w\n%s", args, err, out))
 	}

@@ -141,6 +141,7 @@ func (m *Mem) move(verb, from, to string) error {
 	if file == nil {
 		return &fs.PathError{Op: verb, Path: from, Err: fs.ErrNotExist}
 	}
+	file.unreadable = nil // a file is renamed to be overwritten, and a sector that then fails is a new fault
 	m.record(dirOp{from, to, file})
 	return nil
 }

@@ -65,7 +65,7 @@ func (m *Mem) survivors(rng *rand.Rand) map[string]*inode {
 	}
 	for _, name := range sortedNames(names) {
 		data := names[name].replayTorn(slices.Clone(names[name].durable), rng)
-		names[name] = &inode{cache: data, durable: slices.Clone(data), allocated: names[name].allocated}
+		names[name] = &inode{cache: data, durable: slices.Clone(data), allocated: names[name].allocated, unreadable: slices.Clone(names[name].unreadable)}
 	}
 	return names
 }
@@ -117,6 +117,22 @@ func (m *Mem) FlipBit(name string, bit int64) bool {
 // FlipRandomBit inverts one synced bit of a file chosen at random, and returns
 // the file's name, or "" if every file is empty.
 func (m *Mem) FlipRandomBit() string {
+	return m.spoilAtRandom(func(f *inode, bit int64) { f.flip(bit) })
+}
+
+// LoseSector makes every read of the 4 KiB around a byte of a file fail with EIO, until that byte is written again.
+func (m *Mem) LoseSector(name string, offset int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.names[name].unreadable = append(m.names[name].unreadable, offset)
+}
+
+// LoseRandomSector is to LoseSector what FlipRandomBit is to FlipBit.
+func (m *Mem) LoseRandomSector() string {
+	return m.spoilAtRandom(func(f *inode, bit int64) { f.unreadable = append(f.unreadable, bit/8) })
+}
+
+func (m *Mem) spoilAtRandom(spoil func(f *inode, bit int64)) string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	names := slices.DeleteFunc(sortedNames(m.names), func(name string) bool {
@@ -126,7 +142,7 @@ func (m *Mem) FlipRandomBit() string {
 		return ""
 	}
 	name := names[m.rng.IntN(len(names))]
-	m.names[name].flip(m.rng.Int64N(8 * int64(len(m.names[name].durable))))
+	spoil(m.names[name], m.rng.Int64N(8*int64(len(m.names[name].durable))))
 	return name
 }
 

@@ -16,7 +16,8 @@ type inode struct {
 	opData  []byte   // the bytes that they wrote, end to end
 	stale   bool     // a failed sync left writes in cache that are on no disk
 
-	allocated int64 // see File.Allocate
+	allocated  int64   // see File.Allocate
+	unreadable []int64 // offsets whose blocks of osBlockSize cannot be read until they are written again
 }
 
 // space returns what the file takes of the capacity.
@@ -48,6 +49,7 @@ func (f *inode) record(op fileOp, data ...byte) {
 	if op.truncate {
 		f.allocated = 0
 	}
+	f.unreadable = slices.DeleteFunc(f.unreadable, func(at int64) bool { return int(at) >= op.off && (op.truncate || int(at) < op.off+op.n) })
 	f.cache = op.apply(f.cache, data)
 	f.ops = append(f.ops, op)
 	f.opData = append(f.opData, data...)
@@ -131,6 +133,9 @@ func (f *memFile) ReadAt(b []byte, off int64) (int, error) {
 	defer f.m.mu.Unlock()
 	if err := f.check(b, off); err != nil {
 		return 0, err
+	}
+	if slices.ContainsFunc(f.inode.unreadable, func(at int64) bool { return at|(osBlockSize-1) >= off && at&^(osBlockSize-1) < off+int64(len(b)) }) {
+		return 0, syscall.EIO
 	}
 	cache := f.inode.cache
 	n := copy(b, cache[min(off, int64(len(cache))):])

@@ -225,9 +225,16 @@ func (w *World) keepCopies(machines ...*machine) {
 	}
 }
 
+// flipBits damages a disk. Every other machine's disk notices a little damage, and refuses to read that sector.
 func (w *World) flipBits(m *machine) {
-	for range pick(w.rand, 1, 3, 20) {
-		m.fs.FlipRandomBit()
+	count := pick(w.rand, 1, 3, 20)
+	for range count {
+		if count <= 3 && m.index%2 == 1 {
+			m.fs.LoseRandomSector()
+			w.count("unreadable sector", 1)
+		} else {
+			m.fs.FlipRandomBit()
+		}
 	}
 }
 

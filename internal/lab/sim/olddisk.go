@@ -52,7 +52,9 @@ func (w *World) overlay(m *machine, old *vfs.Mem) {
 	m.fs.SetCapacity(roomyDisk)
 	names, err := old.List()
 	for _, name := range names {
-		err = errors.Join(err, copyFile(m.fs, old, name))
+		if failure := copyFile(m.fs, old, name); !vfs.IsUnreadable(failure) { // such a file is cut short, as by cp
+			err = errors.Join(err, failure)
+		}
 	}
 	if err := errors.Join(err, m.fs.SyncDir()); err != nil {
 		w.failf("a copy cannot be put back: %v", err)

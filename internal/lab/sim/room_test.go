@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/slow"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -159,6 +162,32 @@ func TestASmallBackupStaysWithinItsBudgetWhileTwoOthersPause(t *testing.T) {
 		w.releaseAll()
 	})
 	knownbug.Expect(t, shown)
+}
+
+func TestABackupThatCommitsNeedTrimsBeforeItPassesItsBudget(t *testing.T) {
+	t.Parallel()
+	const budget = 4 * smallBudget
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		small := cast[4]
+		small.crash(false)
+		small.budget = budget
+		small.start()
+		w.settle()
+		w.releaseAll()
+		cast[2].crash(false)
+		cast[3].crash(false)
+		large := bytes.Repeat(broker.AppendEndSession(nil, strings.Repeat("n", 200), 0), 64)
+		for i := range 200 {
+			if i%50 == 0 {
+				small.slowTil = w.now + 300*ms // its checkpoints and trimming wait
+			}
+			answered, primary := false, w.primary()
+			primary.run(func() { primary.node.Commit(large, 64, func(wire.Commit, error) { answered = true }) })
+			w.until("the commands were answered", func() bool { return answered })
+			w.expect(small.node.Status().DiskUsed <= budget, "it kept within its budget")
+		}
+		w.expect(small.node.Status().Head > 100, "it stored several times its budget")
+	})
 }
 
 // A write that finds no space fails the story. On a real disk it would wait, and all trimming behind it.

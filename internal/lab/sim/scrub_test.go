@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 )
 
 // flip changes one byte near the start of a running replica's file.
@@ -29,5 +30,42 @@ func TestTheScrubFindsDamageBehindTheCacheAndInTheCheckpoint(t *testing.T) {
 		checkpoint := m.node.Status().Checkpoint
 		m.flip(fmt.Sprintf("checkpoint-%020d", checkpoint))
 		w.until("the checkpoint was replaced", func() bool { return m.node.Status().Checkpoint > checkpoint })
+	})
+}
+
+// A restart applies all entries after the checkpoint again, even those whose records have been released.
+func TestDamageToReleasedEntriesThatARestartNeedsIsMended(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.VSR.CheckpointBytes, p.VSR.MostCheckpointBytes, p.Limits.MaxAge = 1<<30, 1<<30, time.Second
+	script(t, p, func(w *World, cast []*machine) {
+		m := cast[4]
+		w.churn(150)
+		written := m.node.Status().Commit
+		w.until("the records were released", func() bool { return m.node.Status().Keep > written*3/4 })
+		w.expect(m.node.Status().Checkpoint == 0, "no checkpoint covered them")
+		m.flip(m.segments()[1])
+		w.until("a checkpoint covered the damage", func() bool { s := m.node.Status(); return s.Checkpoint >= written && s.Whole })
+		m.crash(true)
+		m.start()
+		w.expect(m.node.Status().Head >= written, "the restarted replica had its log")
+	})
+}
+
+func TestTheScrubBeginsAgainThoughWritesGoOn(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.VSR.CheckpointBytes, p.VSR.MostCheckpointBytes = 1<<30, 1<<30
+	script(t, p, func(w *World, cast []*machine) {
+		m := cast[4]
+		writeFor := func(d time.Duration) {
+			for end := w.now + d; w.now < end && m.node.Status().DamageRepairs == 0; {
+				w.put()
+			}
+		}
+		writeFor(2 * time.Second)
+		m.flip(m.segments()[1])
+		writeFor(20 * time.Second)
+		w.expect(m.node.Status().DamageRepairs > 0, "the entry was mended")
 	})
 }

@@ -8,7 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
+
+	"corvale.example/harrowgate/internal/base/vfs"
 )
 
 // A Residence is where a replica has been since it last moved. The zero Residence
@@ -77,13 +78,10 @@ func (e Edge) openBook(group, lineup int, links, former []string) (*Book, error)
 
 func (b *Book) load(history ID) error {
 	text, err := os.ReadFile(b.file)
-	if errors.Is(err, syscall.EIO) { // removing the file does not mend the disk
-		return err
-	}
 	if err == nil {
 		err = json.Unmarshal(text, &b.kept)
 	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err != nil && !errors.Is(err, os.ErrNotExist) && !vfs.IsUnreadable(err) {
 		return fmt.Errorf("%s: %w; remove it, and the node learns the same from its peers", b.file, err)
 	}
 	if count := len(b.configured); b.kept.History != history || len(b.kept.Residences) != count || len(b.kept.Configured) != count {

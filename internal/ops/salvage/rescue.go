@@ -7,8 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
+	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 )
 
@@ -19,11 +19,6 @@ const sectorSize = 4 << 10
 type Unreadable struct {
 	File  string `json:"file"`
 	Bytes int64  `json:"bytes,omitempty"` // that were taken for zeros; 0 if the file could not even be opened
-}
-
-// isDamage tells the errors of a bad disk or file system from those that the operator can mend, such as a lack of rights.
-func isDamage(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA)
 }
 
 // rescueFolder copies the files of a data folder to a new one. It leaves out
@@ -77,7 +72,7 @@ func rescueFile(from fs.FS, name string, use func(io.Reader) error) (unreadable 
 	if err == nil {
 		in, err = from.Open(name)
 	}
-	if isDamage(err) {
+	if vfs.IsUnreadable(err) {
 		return []Unreadable{{File: name}}, nil
 	} else if err != nil {
 		return nil, err
@@ -99,12 +94,12 @@ type patient struct {
 
 // ReadAt implements io.ReaderAt.
 func (p *patient) ReadAt(buf []byte, off int64) (n int, err error) {
-	if n, err = p.file.ReadAt(buf, off); !isDamage(err) {
+	if n, err = p.file.ReadAt(buf, off); !vfs.IsUnreadable(err) {
 		return n, err
 	}
 	for n = 0; n < len(buf); {
 		sector := buf[n:min(n+sectorSize-int((off+int64(n))%sectorSize), len(buf))]
-		if got, err := p.file.ReadAt(sector, off+int64(n)); isDamage(err) {
+		if got, err := p.file.ReadAt(sector, off+int64(n)); vfs.IsUnreadable(err) {
 			clear(sector[got:])
 			p.bytes += int64(len(sector) - got)
 		} else if err != nil {

@@ -9,8 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
+	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -38,10 +38,8 @@ func Open(dir string) (l *List, sound bool, err error) {
 	l = &List{file: file{path: filepath.Join(dir, FileName)}}
 	data, err := os.ReadFile(l.file.path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist), vfs.IsUnreadable(err):
 		return l, false, nil
-	case errors.Is(err, syscall.EIO): // removing the file does not mend the disk
-		return nil, false, err
 	case err != nil:
 		return nil, false, fmt.Errorf("%w; remove it, and the replica learns the same from its log and its peers", err)
 	}

@@ -46,7 +46,7 @@ func TestAReleasesLogsGiveItsState(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			defer steps.Close()
+			defer func() { _ = steps.Close() }()
 			run := exec.CommandContext(t.Context(), simulator, "-focus", theme, "-seeds", fmt.Sprint(*releasedSeeds))
 			run.ExtraFiles, run.Env = []*os.File{sent}, append(os.Environ(), "GOMAXPROCS=1")
 			if err := errors.Join(run.Start(), sent.Close()); err != nil {

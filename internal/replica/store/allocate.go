@@ -70,10 +70,7 @@ func (s *Store) Reserve() int64 { return s.reserve.held() }
 // prepareLog gives the log a segment in which the entries have their space, if there is any to be had.
 // An append that ran out of space halfway could not move to a piece of the reserve. It reports whether the segment is new.
 func (s *Store) prepareLog(entries []vsr.Entry) (fresh bool, err error) {
-	w, size := &s.log, int64(0)
-	for i := range entries {
-		size += frameSize(&entries[i].Header)
-	}
+	w, size := &s.log, framesSize(entries)
 	if w.seg != nil && w.end() < s.opts.SegmentSize {
 		if err := s.allocate(size); !vfs.IsNoSpace(err) || s.reserve.isEmpty() {
 			return false, unlessNoSpace(err)
@@ -96,12 +93,7 @@ func unlessNoSpace(err error) error {
 // recycled returns the file for a new segment that begins with so many bytes: a spare, or a
 // piece of the reserve if the file system is full. It has no name if a new file is to be made.
 func (s *Store) recycled(size int64) (old spare) {
-	s.mu.Lock()
-	if len(s.spares) > 0 {
-		old, s.spares = s.spares[0], s.spares[1:]
-	}
-	s.mu.Unlock()
-	if old.name != "" || s.reserve.isEmpty() {
+	if old = s.takeSpare(); old.name != "" || s.reserve.isEmpty() {
 		return old
 	}
 	if free, err := s.fs.Free(); err == nil && free < size+int64(s.fs.BlockSize()) {
@@ -122,7 +114,8 @@ func (s *Store) allocate(size int64) error {
 		return nil
 	}
 	want = max(want, min(need+min(allocateAhead, s.opts.SegmentSize/8), s.opts.SegmentSize))
-	if err := s.shrinkReserve(want - max(w.size, w.allocated)); err != nil {
+	more := want - max(w.size, w.allocated)
+	if err := errors.Join(s.makeWay(more), s.shrinkReserve(more)); err != nil {
 		return err
 	}
 	err := w.file.Allocate(want)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -101,6 +102,10 @@ func (s *Store) fillPiece(entries []vsr.Entry) error {
 		}
 		entries, err := s.lackingAndLinked(entries)
 		if err != nil || len(entries) == 0 {
+			return err
+		}
+		more := framesSize(entries)
+		if err := errors.Join(s.makeWay(more), s.shrinkReserve(more)); err != nil {
 			return err
 		}
 		w := &s.patch

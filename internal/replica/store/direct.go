@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 )
@@ -13,29 +12,6 @@ func roundUp(n int64, block int) int64   { return roundDown(n+int64(block)-1, bl
 // newBuffer returns a buffer for direct I/O of at least n bytes.
 func newBuffer(fsys vfs.FS, n int64) []byte {
 	return vfs.Aligned(int(roundUp(n, fsys.BlockSize())), fsys.BlockSize())
-}
-
-// readAt fills buf from off, at most piece bytes at a time, and returns the
-// part of it that the file covers.
-func readAt(f vfs.File, buf []byte, off int64, piece int) ([]byte, error) {
-	size, err := f.Size()
-	if err != nil {
-		return nil, err
-	}
-	want, n := int(min(max(size-off, 0), int64(len(buf)))), 0
-	for n < want {
-		got, err := f.ReadAt(buf[n:min(n+piece, len(buf))], off+int64(n))
-		n += got
-		// After a short read at the end of the file, ReadAt asks again from
-		// an unaligned offset, which some file systems refuse.
-		if errors.Is(err, io.EOF) || n >= want {
-			break
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return buf[:n], nil
 }
 
 // withFile opens a file for direct I/O around use.

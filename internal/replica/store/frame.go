@@ -53,6 +53,13 @@ func (k frameKey) header(off int64, synced vsr.Op, entrySum uint64) (b [frameHea
 
 func frameSize(h *vsr.Header) int64 { return frameHeaderSize + int64(h.Size()) }
 
+func framesSize(entries []vsr.Entry) (size int64) {
+	for i := range entries {
+		size += frameSize(&entries[i].Header)
+	}
+	return size
+}
+
 // A frameScanner finds the good entries in part of a segment.
 type frameScanner struct {
 	key    frameKey

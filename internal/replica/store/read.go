@@ -177,9 +177,18 @@ func (s *Store) reindex(op, split vsr.Op) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if i := s.index.search(op); i < len(s.index) && s.index[i] == r {
-		s.index = slices.Replace(s.index, i, i+1, pieces...)
+		s.replaceRun(i, pieces)
 	}
 	return nil
+}
+
+// replaceRun puts what has been read of a run in its place. It needs Store.mu.
+func (s *Store) replaceRun(i int, pieces index) {
+	r := s.index[i]
+	if _, _, lacking := pieces.hole(r.first(), r.last); lacking {
+		r.seg.spoilt = true
+	}
+	s.index = slices.Replace(s.index, i, i+1, pieces...)
 }
 
 // rescan returns the runs that should replace r, which no longer changes.

@@ -3,19 +3,23 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"slices"
 )
 
 // leanShare: checkpoints are kept in two files, and not three, once three would
 // take this share of the budget.
 const leanShare = 3
 
-// MakeRoom gives up the files that only save time, so far as they would take the
-// folder into the last tenth of its budget or leave Free below so many bytes.
+// MakeRoom gives up the files that only save time, so far as they would take the folder into the last tenth of its budget
+// or leave Free below so many bytes. It also deletes the segments that damage has made useless.
 // It may be called from any one goroutine.
 func (s *Store) MakeRoom(budget, wantFree int64) error {
 	s.mu.Lock()
 	s.budget = budget
 	s.mu.Unlock()
+	if err := errors.Join(s.dropDead(budget, wantFree), s.makeWay(0)); err != nil {
+		return err
+	}
 	budget -= budget / 10
 	for {
 		free, err := s.Free()
@@ -23,21 +27,68 @@ func (s *Store) MakeRoom(budget, wantFree int64) error {
 			return err
 		}
 		usage := s.Usage()
-		var surplus spare
 		s.mu.Lock()
 		size := s.current().size
 		s.lean = free < wantFree || s.scratchSize == 0 && usage.Used()+size > budget || (keptCheckpoints+1)*size > budget/leanShare
-		if len(s.spares) > 0 && (free < wantFree || usage.Used()+usage.Spare > budget) {
-			surplus, s.spares = s.spares[0], s.spares[1:]
-		}
 		s.mu.Unlock()
-		if surplus.name == "" {
+		if free >= wantFree {
 			return nil
 		}
-		if err := s.fs.Remove(surplus.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if dropped, err := s.dropSpare(); !dropped {
 			return err
 		}
 	}
+}
+
+// dropDead deletes the segments that damage has left no entry. A salvage could still
+// use parts of one, so while there is room it stays until its entries have been fetched again.
+func (s *Store) dropDead(budget, wantFree int64) error {
+	free, err := s.Free()
+	if err != nil {
+		return err
+	}
+	short := free < wantFree || s.Used() >= budget-budget/4
+	return s.dropSegments(func(seg *segment) bool {
+		return seg.spoilt && (short || s.index.find(seg.last) != nil) && !slices.ContainsFunc(s.index, func(r *run) bool { return r.seg == seg })
+	})
+}
+
+// makeWay deletes spares until the folder can grow by so many bytes and stay out of the last tenth of its budget.
+// Whatever grows a file calls it first, since spares do not count as used.
+func (s *Store) makeWay(more int64) error {
+	for {
+		usage := s.Usage()
+		s.mu.Lock()
+		fits := s.budget == 0 || usage.Used()+usage.Spare+more <= s.budget-s.budget/10
+		s.mu.Unlock()
+		if fits {
+			return nil
+		}
+		if dropped, err := s.dropSpare(); !dropped {
+			return err
+		}
+	}
+}
+
+// takeSpare returns one without a name if there is none.
+func (s *Store) takeSpare() (old spare) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.spares) > 0 {
+		old, s.spares = s.spares[0], s.spares[1:]
+	}
+	return old
+}
+
+func (s *Store) dropSpare() (dropped bool, _ error) {
+	old := s.takeSpare()
+	if old.name == "" {
+		return false, nil
+	}
+	if err := s.fs.Remove(old.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	return true, nil
 }
 
 // reuseOlderCheckpoint has the next checkpoint overwrite the one before the

@@ -48,13 +48,18 @@ func (s *Store) scanSegments(segments []*segment, all *segmentScan) error {
 			if err != nil {
 				return fmt.Errorf("%s: %w", seg.name, err)
 			}
-			if seg.last, seg.end = scans[i].last, scans[i].end; s.opts.Checked != nil {
+			seg.last, seg.end, seg.unreadableEnd = scans[i].last, scans[i].end, scans[i].unreadableEnd
+			seg.spoilt = seg.unreadableEnd > 0
+			if s.opts.Checked != nil {
 				s.opts.Checked(seg.size, total)
 			}
 		}
 		return nil
 	})
-	for _, scan := range scans {
+	for i, scan := range scans {
+		if scan.synced < scan.last { // the frames that Fill writes call their own entries synced
+			all.appendedTo = max(all.appendedTo, segments[i].seq)
+		}
 		all.runs = append(all.runs, scan.runs...)
 		all.synced, all.replicas = max(all.synced, scan.synced), max(all.replicas, scan.replicas)
 	}
@@ -68,6 +73,9 @@ type segmentScan struct {
 	end      int64  // of that entry's frame
 	synced   vsr.Op // the highest op that any frame says was synced
 	replicas int    // the cluster's size, if any entry shows it
+
+	unreadableEnd int64  // see readAround
+	appendedTo    uint64 // of several segments: the log had left all whose seq is lower
 }
 
 // scan reads the file through buf, which is longer than it or than any frame, a piece at a time.
@@ -75,10 +83,11 @@ func (sc *segmentScan) scan(seg *segment, f vfs.File, buf []byte, block, piece i
 	frames := frameScanner{key: seg.key}
 	var base int64
 	for have := 0; ; {
-		data, err := readAt(f, buf[have:], base+int64(have), piece)
+		data, unreadableEnd, err := readAround(f, buf[have:], base+int64(have), piece)
 		if err != nil {
 			return err
 		}
+		sc.unreadableEnd = max(sc.unreadableEnd, unreadableEnd)
 		have += len(data)
 		frames.data = buf[frames.off-base : have]
 		stop := base + int64(have)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -37,6 +38,9 @@ type segment struct {
 	size   int64  // of the file
 	stride int64  // between its index marks
 	busy   bool   // being written or cut, so Trim leaves it alone
+	spoilt bool   // damage has been found in it
+
+	unreadableEnd int64 // of the last block that Open could not read, or 0
 
 	allocated int64 // while the log is appended to it
 }
@@ -141,24 +145,31 @@ func (s *Store) Trim(before vsr.Op) error {
 				return err
 			}
 		}
-		for _, seg := range s.release(before) {
-			if err := s.retire(seg); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-		}
-		return nil
+		return s.dropSegments(func(seg *segment) bool { return seg.last < before })
 	})
 }
 
-// release forgets and returns the segments that lie wholly before an op.
-func (s *Store) release(before vsr.Op) (released []*segment) {
+// dropSegments retires the chosen ones of those that the checkpoint covers. It calls chosen with Store.mu held.
+func (s *Store) dropSegments(chosen func(*segment) bool) (failure error) {
+	for _, seg := range s.release(chosen) {
+		if err := s.retire(seg); !errors.Is(err, fs.ErrNotExist) {
+			failure = cmp.Or(failure, err)
+		}
+		s.mu.Lock()
+		s.retiring -= seg.end
+		s.mu.Unlock()
+	}
+	return failure
+}
+
+// release forgets and returns such segments.
+func (s *Store) release(chosen func(*segment) bool) (released []*segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	before = min(before, s.current().at.Op+1)
-	unwanted := func(seg *segment) bool { return !seg.busy && seg.last < before }
+	unwanted := func(seg *segment) bool { return !seg.busy && seg.last <= s.current().at.Op && chosen(seg) }
 	for _, seg := range s.segments {
 		if unwanted(seg) {
-			released = append(released, seg)
+			released, s.retiring = append(released, seg), s.retiring+seg.end
 		}
 	}
 	if released != nil {
@@ -178,7 +189,7 @@ func (s *Store) retire(seg *segment) error {
 	// The unused end of a file that is too large would outlast every trimming.
 	usual := seg.size >= s.opts.SegmentSize/2 && seg.size <= s.opts.SegmentSize*3/2+int64(s.fs.BlockSize())
 	s.mu.Lock()
-	keep := len(s.spares) < maxSpares && usual && s.spareBytes()+seg.size <= free
+	keep := len(s.spares) < maxSpares && usual && !seg.spoilt && s.spareBytes()+seg.size <= free
 	s.mu.Unlock()
 	if !keep {
 		return s.fs.Remove(seg.name)

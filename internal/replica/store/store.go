@@ -109,6 +109,7 @@ type Store struct {
 	allChecked  bool // no run in it is unchecked
 	cache       cache
 	segments    []*segment // oldest first
+	retiring    int64      // bytes of the segments that have been released, and are still in the folder
 	spares      []spare
 	nextSeq     uint64
 	checkpoints []checkpoint // the current one, then the one before it

@@ -78,7 +78,7 @@ func (s *Store) startIncoming(c vsr.Chunk) error {
 	if err := s.dropIncoming(); err != nil {
 		return err
 	}
-	if err := s.makeRoomForIncoming(); err != nil {
+	if err := errors.Join(s.makeRoomForIncoming(), s.makeWay(c.Size)); err != nil {
 		return err
 	}
 	s.publishing.Lock()

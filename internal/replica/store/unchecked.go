@@ -152,7 +152,7 @@ func (s *Store) check(r *run) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if i := s.index.search(r.last); i < len(s.index) && s.index[i] == r {
-		s.index = slices.Replace(s.index, i, i+1, pieces...)
+		s.replaceRun(i, pieces)
 	}
 	return nil
 }

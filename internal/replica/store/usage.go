@@ -18,7 +18,7 @@ func (u Usage) Used() int64 { return u.Log + u.Checkpoints }
 func (s *Store) Usage() Usage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	u := Usage{Log: s.logBytes(), Checkpoints: s.scratchSize + s.checkpointDebt(), Spare: s.spareBytes()}
+	u := Usage{Log: s.logBytes() + s.retiring, Checkpoints: s.scratchSize + s.checkpointDebt(), Spare: s.spareBytes()}
 	for _, seg := range s.segments {
 		u.Spare += seg.size - seg.end
 	}

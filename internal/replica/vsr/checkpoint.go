@@ -112,6 +112,21 @@ func (r *Replica) lend(op Op) {
 	}
 }
 
+// needsNewCheckpoint reports whether a restart would meet damage that peers cannot mend: in the
+// checkpoint, or in the released entries after it, which a restart applies again.
+func (r *Replica) needsNewCheckpoint() bool {
+	s := &r.saver
+	if s.damaged == s.current && s.current > 0 {
+		return true
+	}
+	mendedFrom := min(r.keep(), r.unapplied(), r.writer.synced+1)
+	if mendedFrom <= s.current+1 {
+		return false
+	}
+	_, _, found := r.disk.Hole(s.current+1, mendedFrom-1)
+	return found
+}
+
 // saveCheckpoint staggers the replicas' checkpoints, so that a quorum is never
 // writing one at the same time by design.
 func (r *Replica) saveCheckpoint() {
@@ -151,7 +166,7 @@ func (r *Replica) saveCheckpoint() {
 		if s.urgent {
 			s.previous, s.urgent = s.current, false
 		}
-	case s.urgent || s.wanted || s.damaged == s.current && s.current > 0 || s.owed >= limit && r.now >= s.olderLent:
+	case s.urgent || s.wanted || r.needsNewCheckpoint() || s.owed >= limit && r.now >= s.olderLent:
 		s.busy, s.at, s.owed, s.floor = true, a.last, 0, a.floor
 		var state io.WriterTo
 		r.run(LaneApply, "take a snapshot", func() error {

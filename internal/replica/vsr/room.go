@@ -14,6 +14,8 @@ const (
 	neededTimeouts = 4
 	// A checkpoint is not asked for again for so many timeouts, or far more if one came and the floor stays.
 	roomTimeouts, sameFloorTimeouts = 2 * freshTimeouts, 200
+	// An entry of up to remedyBytes never waits for trimming. The entries that free space are that small.
+	remedyBytes = 8 << 10
 )
 
 // Room says how many more bytes a disk may hold.
@@ -85,8 +87,24 @@ func (r *Replica) hasRoomFor(e *Entry) bool {
 		return false
 	}
 	b.wants = 0
-	return true
+	return !r.trimsBefore(e)
 }
+
+// trimsBefore reports whether a backup that commits need should first make room for an entry, and sees to that.
+// It passes its budget only once it has stored and applied all that it has, and trimmed all that this has released.
+func (r *Replica) trimsBefore(e *Entry) bool {
+	if m := &r.room; !m.known || int64(e.Size()) <= max(m.Left, remedyBytes) || r.holdsUpCommits() {
+		return false
+	}
+	t := &r.retention
+	if t.released > r.saver.previous+1 && !r.saver.urgent {
+		r.Checkpoint()
+	}
+	t.due = 0
+	return t.released > t.trimmed || r.writer.synced < r.log.head().Op || r.applier.finished < r.commit
+}
+
+func (r *Replica) holdsUpCommits() bool { return r.now-r.room.committed > neededTimeouts*r.timeout() }
 
 // hasMoreRoom reports whether a peer can better take entries than this replica, which has no room.
 // Passing a budget does less harm than filling a file system.
@@ -108,7 +126,7 @@ func (r *Replica) waitsForRoom() bool {
 // standsAside reports whether this is a backup that has no room, and that commits do not need.
 // One that they need goes on, since whatever frees space has to be committed too.
 func (r *Replica) standsAside() bool {
-	if !r.roomless() || r.mode != following || r.now-r.room.committed > neededTimeouts*r.timeout() {
+	if !r.roomless() || r.mode != following || r.holdsUpCommits() {
 		return false
 	}
 	others := 0

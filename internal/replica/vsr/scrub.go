@@ -2,10 +2,11 @@ package vsr
 
 import "time"
 
-// A scrubber reads the retained log and the checkpoint round and round, slowly, so that
+// A scrubber reads the checkpoint, and the log that is retained or follows it, round and round, slowly, so that
 // damage is found while peers can still mend it.
 type scrubber struct {
 	op     Op    // the next to read
+	end    Op    // of this pass over the log, which would otherwise follow new entries for ever
 	of     Op    // the checkpoint that it is reading
 	offset int64 // in that
 	due    time.Duration
@@ -33,9 +34,12 @@ func (r *Replica) scrub() {
 // scrubLog leaves what it finds to mendHistory, since a bad entry becomes a hole.
 func (r *Replica) scrubLog() {
 	s := &r.scrubber
-	from := max(s.op, r.keep(), 1)
-	s.op = 0
-	if from > min(r.commit, r.writer.synced) {
+	first, last := max(min(r.keep(), r.saver.current+1), 1), min(r.commit, r.writer.synced)
+	from := max(s.op, first)
+	if from > min(s.end, last) {
+		from, s.end = first, last
+	}
+	if from > last {
 		return
 	}
 	s.busy = true

@@ -90,7 +90,7 @@ func (r *Replica) Status() Status {
 	}
 	first, last, hole := r.hole()
 	_, _, lacking := r.holeFrom(r.keep())
-	s.State, s.Whole = StateRecovering, r.writer.saved.Whole && !lacking
+	s.State, s.Whole = StateRecovering, r.writer.saved.Whole && !lacking && !r.needsNewCheckpoint()
 	if s.Whole && r.cfg.Unchecked != nil {
 		s.Unchecked = r.cfg.Unchecked()
 		s.Whole = s.Unchecked == 0

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+)
+
+func TestAnUnreadableSectorIsDamageLikeAnyOther(t *testing.T) {
+	for name, damaged := range map[string]bool{summaryName: false, metaNames[0]: false, metaNames[1]: false, checkpointName(37): true} {
+		r := summarisedRig(t)
+		r.mem.LoseSector(name, 0)
+		r.crash(42, damaged)
+		r.checkAll()
+		r.holds(1, 42)
+	}
+}
+
+func TestAnUnreadableSectorOfTheOldLogIsAHoleThatIsMended(t *testing.T) {
+	r := summarisedRig(t)
+	r.mem.LoseSector(r.files(segmentPrefix)[2], 0)
+	r.crash(42, false)
+	r.checkAll()
+	r.lacks(11, 15)
+	check(t, r.Fill(r.want[11:16]))
+	check(t, r.MakeRoom(1<<20, 0))
+	r.crash(42, false)
+	r.holds(1, 42)
+}
+
+// No later frame shows that the last append was synced, so wrong bytes there pass for a torn write.
+func TestAnUnreadableSectorIsNeverTakenForTheEndOfTheLog(t *testing.T) {
+	r := newRig(t, vfs.NewMem(1), 1, Options{SegmentSize: 1 << 16, CacheSize: -1})
+	r.add(1)
+	check(t, r.Append(r.extend(2*pageSize)))
+	r.mem.LoseSector(r.files(segmentPrefix)[0], pageSize)
+	r.crash(1, true)
+}
+
+func TestADeviceThatReadsNothingKeepsItsFiles(t *testing.T) {
+	r := newRig(t, vfs.NewMem(1), 1, Options{SegmentSize: 1 << 18, CacheSize: -1})
+	check(t, r.Append(r.extend(20*pageSize)))
+	r.checkpoint(1, "state")
+	r.mem.LoseSector(checkpointName(1), 0)
+	for page := range int64(20) {
+		r.mem.LoseSector(r.files(segmentPrefix)[0], page*pageSize)
+	}
+	r.mem.PowerCut()
+	if _, _, err := Open(r.fs, testID, r.opts); !errors.Is(err, syscall.EIO) || len(r.files(checkpointPrefix)) != 1 {
+		t.Fatalf("opening gave %v, and left the checkpoints %q", err, r.files(checkpointPrefix))
+	}
+}

@@ -1,0 +1,14 @@
+# One unreadable sector stopped a replica at every start
+
+**Found by** an independent test, by a model.
+
+**How it showed.** After a power cut, one replica could not read a sector of `summary`. It exited at each start, and a cold start needs all five.
+
+**Cause.** The store survived wrong bytes, but returned `EIO` as fatal. So did `revoked.bin` and the record of moves.
+
+**Fix.** `readAt` gives zeros for such a block, and checksums do the rest. One after the head of the newest segment marks the disk as damaged, since it may hide synced entries. The two small files count as missing, and peers supply what they held.
+More than 16 bad blocks in one read are still fatal. Otherwise a device that was away for a moment would have its checkpoints deleted, perhaps on every replica that shares it.
+
+**What failed.** At first any segment with an unreadable end marked the disk as damaged. The simulator showed that a released segment then made a whole disk count as damaged.
+
+**Tests.** `unreadable_test.go` in `internal/replica/store`, and `TestAnUnreadableFileCountsAsDamaged`, which replaces a test that required the stop. The simulator's disks now lose sectors. It forgets one whose file is recycled, since that would be a new fault when the log reached it.
