@@ -263,3 +263,15 @@ func TestAPendingReplacementWaitsForTheNewMachine(t *testing.T) {
 	c.command(argv("credential revoke --again"))
 	c.awaitApplied(old)
 }
+
+func TestStatusFindsALapsedRevocationBehindManyNewerOnes(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	recorded, change := []config.Revocation{{Name: "thief", IssuedBefore: 1}}, admin.Change{}
+	for i := range admin.MaxRevoke {
+		name := fmt.Sprint("newer-", i)
+		recorded, change.Revoke = append(recorded, config.Revocation{Name: name, IssuedBefore: 2}), append(change.Revoke, admin.Revocation{Name: name, IssuedBefore: 2})
+	}
+	_, err := c.Admin.Commit(c.ctx(), change)
+	c.must(err, c.Config.RecordRevocations(config.RevocationAsked, recorded), c.Config.RecordRevocations(config.RevocationApplied, recorded))
+	c.command(argv("status"), "1 revocations from this folder are NOT in force", "thief")
+}

@@ -12,9 +12,12 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -123,6 +126,26 @@ func TestAnOperatorCarriesTheStatementToTheParent(t *testing.T) {
 	parent.must(err, parent.EachReplica(func(r *local.Replica) error {
 		return os.WriteFile(filepath.Join(r.Dir, config.StatementFile), statement, 0o600)
 	}))
+	parent.awaitReplaced(1)
+}
+
+// No client carries the statement, and no backup is running.
+func TestASuccessorStopsAParentThatComesBack(t *testing.T) {
+	parent, store := startParent(t), t.TempDir()
+	parent.command([]string{"backup", "--to", store})
+	far, out := parent.elsewhere(), filepath.Join(t.TempDir(), "restored")
+	moved, err := config.LoadCluster(far.Dir)
+	parent.must(err)
+	folder, err := bucket.Open(store)
+	parent.must(err, parent.Edges[0].Kill())
+	restore := salvage.Restore{Old: parent.Config, From: &backup.Archive{Store: folder}, Dir: out, Place: func(c config.Cluster) (config.Cluster, error) {
+		c.Replicas, c.Edges = moved.Replicas, moved.Edges
+		return c, nil
+	}}
+	_, _, err = restore.Run(parent.ctx(), time.Time{}, true)
+	parent.must(err)
+	parent.launchSuccessor(out).ready()
+	parent.must(parent.Edges[0].Start())
 	parent.awaitReplaced(1)
 }
 

@@ -46,7 +46,7 @@ func (h *herald) run(ctx context.Context, groups func() []*links.Links, warn fun
 		return
 	case frame = <-h.statement:
 	}
-	warn("a client has shown that an operator has replaced this cluster, so its replicas are told to stop")
+	warn("a client or the successor has shown that an operator has replaced this cluster, so its replicas are told to stop")
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	for _, group := range groups() {

@@ -162,6 +162,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 
 	streamTLS := s.clientTLS()
 	streamTLS.NextProtos = append(streamTLS.NextProtos, renewal.ALPN, question.Protocol, wire.AnnouncementProtocol)
+	herald.hearVisits(streamTLS)
 
 	start := func(run func(context.Context)) {
 		group.Go(func() error { run(ctx); return nil })
@@ -173,6 +174,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	}
 	start(s.datagrams.Run)
 	start(commands.Run)
+	start(func(ctx context.Context) { visitParent(ctx, cfg, s.hub.Log.Warn) })
 	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, admit) })
 	group.Go(func() error { return calls.Serve(ctx, https, s.clientTLS()) })
 	if mqtt != nil {

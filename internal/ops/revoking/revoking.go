@@ -6,7 +6,6 @@
 package revoking
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,17 +87,10 @@ func (r Revoker) commit(ctx context.Context, c *admin.Client, list []admin.Revoc
 }
 
 // Lacking names those whose revocation the folder has recorded, and a group lacks. It changes nothing, and names none if
-// the group has no primary. To stay quick it asks only about the pending ones and the newest others, which a restore loses first.
+// the group has no primary.
 func (r Revoker) Lacking(ctx context.Context, c *admin.Client, overview admin.Overview) (names []string, _ error) {
 	recorded, err := r.Cluster.Revocations()
-	slices.SortStableFunc(recorded, func(a, b config.RevokedName) int { return cmp.Compare(b.Latest(), a.Latest()) })
-	applied := 0
-	recorded = slices.DeleteFunc(recorded, func(n config.RevokedName) bool {
-		if len(n.Pending) == 0 {
-			applied++
-		}
-		return len(n.Pending) == 0 && applied > admin.MaxRevoke || r.isOtherGroupsReplica(c.Group.Index, n.Name)
-	})
+	recorded = slices.DeleteFunc(recorded, func(n config.RevokedName) bool { return r.isOtherGroupsReplica(c.Group.Index, n.Name) })
 	if err != nil || len(recorded) == 0 || overview.Primary == nil {
 		return nil, err
 	}

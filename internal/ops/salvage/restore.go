@@ -52,7 +52,7 @@ func (r Restore) Run(ctx context.Context, until time.Time, replace bool) (config
 	}
 	groups := make([]Restored, len(plans))
 	successor, err := shape.CreateSuccessor(r.Dir, func(c config.Cluster) error {
-		err := from.bequeath(c)
+		err := from.furnish(c)
 		for group := 0; group < len(plans) && err == nil; group++ {
 			groups[group], err = from.restore(ctx, r.From, c, group, plans[group])
 		}
@@ -151,7 +151,7 @@ func (r Restore) Standby(ctx context.Context, fill func(config.Cluster) error) (
 		return shape, err
 	}
 	from.kin.rehearsals = nil // it may be promoted in earnest
-	return shape.WithEdgesApart().CreateSuccessor(r.Dir, func(c config.Cluster) error { return errors.Join(from.bequeath(c), fill(c)) }, nil)
+	return shape.WithEdgesApart().CreateSuccessor(r.Dir, func(c config.Cluster) error { return errors.Join(from.furnish(c), fill(c)) }, nil)
 }
 
 // A Promotion does for a standby what Restore.Run does beside the data folders.

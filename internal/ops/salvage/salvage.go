@@ -98,7 +98,7 @@ func Run(old config.Cluster, survivor Survivor, dir string, replace bool) (succe
 	}
 	from.place, from.data, from.seen[0] = survivor.Place, survivor.Data, survivor.Seen
 	fill := func(c config.Cluster) (err error) {
-		if err := from.bequeath(c); err != nil {
+		if err := from.furnish(c); err != nil {
 			return err
 		}
 		if report, err = from.fill(c, c, nil); err != nil {
@@ -135,6 +135,11 @@ func (s source) earlier() []config.Cluster {
 // known returns the old cluster's file, with the edges that have been added and removed from other folders.
 func (s source) known() config.Cluster {
 	return edges.Known(s.old, admin.Directory{Facts: s.rememberedFacts()})
+}
+
+// furnish is bequeath for a folder that has just been made. It also tells the new edges where the old ones are.
+func (s source) furnish(successor config.Cluster) error {
+	return errors.Join(s.bequeath(successor), successor.WriteParentEdges(append([]config.Cluster{s.old}, s.kin.real...)...))
 }
 
 // bequeath gives a successor's folder the revocations of the old folders, and the statement if it is to replace their clusters.

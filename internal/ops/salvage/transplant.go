@@ -56,7 +56,7 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 	}
 	// A log that ends at a split's last shared number may be either side's, since a child's first entry has no number.
 	if own, last := state.Splits(), found.Head.Last; own.Map != nil && own.Group != seam.Map.Writer(seam.Group, last) && own.Group != seam.Map.Writer(seam.Group, last+1) {
-		return Report{}, fmt.Errorf("the data is of group %d, and not of group %d", own.Group, seam.Group)
+		return Report{}, otherGroupError(own.Group, seam.Group)
 	}
 	if state.Lineups().Current.Number > seam.Lineup {
 		return Report{}, laterLineupError(state.Lineups().Current.Number)
@@ -107,6 +107,9 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		bridge = newBridge(log, state, head)
 	}
 	err = checkRevoked(state, added, due)
+	if own := state.Splits(); own.Map != nil && own.Group != seam.Group { // its checkpoint is from after the fork
+		err = otherGroupError(own.Group, seam.Group)
+	}
 	if err == nil {
 		err = target.Append(added)
 	}
@@ -144,7 +147,7 @@ func copyLog(source *store.Store, found vsr.Recovered, target *store.Store, stat
 		var ended error
 		for i, e := range entries {
 			followsFork := e.View.Lineup() < state.Lineups().Current.Number // so nobody has applied it
-			if followsFork || e.Op > found.Head.Commit && state.WouldSplit(&e) && !seam.confirms(state, e.Last) {
+			if followsFork || e.Last == found.Head.Last && seam.leavesAtFork(state, &e) || e.Op > found.Head.Commit && state.WouldSplit(&e) && !seam.confirms(state, e.Last) {
 				entries, ended = entries[:i], errLogEnds
 				break
 			}
@@ -162,6 +165,20 @@ func copyLog(source *store.Store, found vsr.Recovered, target *store.Store, stat
 		err = nil
 	}
 	return shared, last, err
+}
+
+func otherGroupError(is, wanted int) error {
+	return fmt.Errorf("the data is of group %d, and not of group %d", is, wanted)
+}
+
+// leavesAtFork reports whether an entry without commit numbers follows a split's fork, on the other side than the seam's group.
+func (s Seam) leavesAtFork(state *broker.Broker, e *vsr.Entry) bool {
+	lineups, splits := state.Lineups(), state.Splits()
+	if _, at := state.Applied(); !lineups.Branched() || lineups.Branch.Op+1 != e.Op || e.Last != at {
+		return false
+	}
+	ofChild := e.View.Lineup() == lineups.Next.Number
+	return ofChild != (s.Map.Writer(s.Group, e.Last+1) == splits.Newborn(&lineups))
 }
 
 // errLogEnds stops copyLog's scan.

@@ -1,0 +1,66 @@
+package edgeserver
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// A replaced cluster may come back at any time, and stock MQTT and HTTPS clients would write to it. So the successor's
+// edges keep visiting the old edges. An edge's certificate is the statement, and a handshake is all that it takes to show it.
+
+// visitPeriod is the pause between two visits, and bounds each of them.
+const visitPeriod = 2 * time.Second
+
+// visitParent does that until ctx ends, if the edge's cluster replaces another.
+func visitParent(ctx context.Context, cfg config.Edge, warn func(string, ...any)) {
+	if len(cfg.Credential.Replaces) == 0 {
+		return
+	}
+	addresses, err := cfg.ParentEdges()
+	if err != nil {
+		warn("this edge cannot tell the cluster that its own has replaced to stop", "error", err)
+	}
+	dialer := tls.Dialer{Config: cfg.Credential.ClientTLS(pki.RoleEdge)}
+	dialer.Config.VerifyConnection = nil // the statement is public, and nothing else is sent
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for _, address := range addresses {
+		wg.Go(func() {
+			for ctx.Err() == nil {
+				visit(ctx, dialer, address)
+				select {
+				case <-ctx.Done():
+				case <-time.After(visitPeriod):
+				}
+			}
+		})
+	}
+}
+
+// visit drops every error, since an old edge is usually gone.
+func visit(ctx context.Context, dialer tls.Dialer, address string) {
+	ctx, cancel := context.WithTimeout(ctx, visitPeriod)
+	defer cancel()
+	if conn, err := dialer.DialContext(ctx, "tcp", address); err == nil {
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		_, _ = io.Copy(io.Discard, conn) // closing first could reset the connection before the certificate is read
+	}
+}
+
+// hearVisits has the herald take the statement from the handshake of a successor's edge, which is then refused as usual.
+func (h *herald) hearVisits(config *tls.Config) {
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		err := verify(state)
+		if err != nil && len(state.PeerCertificates) > 0 {
+			_ = h.take(state.PeerCertificates[0].Raw)
+		}
+		return err
+	}
+}

@@ -1,0 +1,14 @@
+# A replaced cluster ran on until a client or its backup told it
+
+**Found by** an independent test, by a model. It had been turned into a condition of the guarantees.
+
+**How it showed.** After a promotion or a restore elsewhere, the old site came back. It acknowledged the writes of MQTT and HTTPS clients, which the successor never got.
+
+**Cause.** Only Go and Python clients and the old backup process carried the statement.
+
+**Fix.** Each of the successor's edges has the old edges' addresses, and makes a handshake with each every two seconds. Its certificate is the statement, so the old edge stops its replicas.
+A gateway's credential for these visits would also stop a parent of 0.5.0. It was rejected, because a stolen edge would keep that credential after its own revocation.
+
+**What remains.** A parent that no node or informed client can reach hears exactly what it would hear if it had never been replaced. Only a lease from outside could stop it, and that would stop healthy clusters too.
+
+**Test.** `TestASuccessorStopsAParentThatComesBack`.
