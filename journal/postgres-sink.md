@@ -12,7 +12,7 @@ The main job ends when a reading has been read once, and every user had to write
 | A commit whose answer is lost | Remember the batch and ask what became of it. Or forget everything with the connection. | Every connection takes the cursor's row, which waits for any transaction that holds it, and starts a new consumer there. A kill, a crash of the database and its restore are then one case. |
 | Two copies | An advisory lock for the whole run, which a frozen copy would keep. A random owner, by which a sink would take a restored database's older owner for a newer copy. A counter. | A number that rises: a copy yields only to a higher one. A plain counter [could repeat](bugs/two-sinks-doubled-rows-after-a-rename.md). |
 | Records that come again after a salvage | The highest commit stored of each view, which needs no scan, but misses a write that the old cluster stored under another number, and records without a view. Or a comparison with the table. | The comparison, by session, request, credential, topic and payload, and only from a step back until the sink has caught up. Both were designed, and the first added nothing but speed in a rare case. |
-| Another cluster's id | Always go on, which mixes in a test cluster's records after a wrong address. Always stop, which needs a person after every salvage. | Go on if the cluster recognises the cursor's views. Otherwise `--other-cluster` is needed. |
+| Another cluster's id | Always go on, which mixes in a test cluster's records after a wrong address. Always stop, which needs a person after every salvage. | Go on if the cluster recognises the cursor's views, or shares a view with the table. Otherwise `--other-cluster` is needed. |
 
 `jsonb` refuses U+0000, so one gateway's header could have stopped the sink for good. Such text is stored in base64.
 A server with `synchronous_commit = off` could lose rows whose records the cluster had been told to delete, so the sink turns it on for its session.

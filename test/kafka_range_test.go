@@ -4,12 +4,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -223,6 +225,45 @@ func TestStockKafkaGroupsGoOnThroughARestore(t *testing.T) {
 	restore()
 	a.write("other", "meters/1", "new", "newest")
 	a.await()
+}
+
+// The survivor has a record that it does not know to be committed, and the client's offset is above that.
+func TestAKafkaGroupsReaderHasTimeToRejoinAfterARestore(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	meter, p := c.client("meter", 1), c.kafkaPeer("billing").awaitTopic(0, 1)
+	c.publish(meter, "elsewhere", "")
+	oldest := p.committed("billing", 0)
+	c.command(argv("status --wait --timeout 50s --except disk"))
+	var survivor *local.Replica
+	var disk local.DiskCopy
+	var values []string
+	c.eventually("a primary has stored a write before it missed its backups", func() (lacks error) {
+		primary, backups := c.roles()
+		value := fmt.Sprint("not-known-to-be-committed-", len(values))
+		c.must(local.Each(backups, (*local.Replica).Pause), meter.PublishAsync(c.ctx(), client.Write{Topic: "meters/1", Payload: []byte(value)}, nil))
+		c.eventually("it has the write, or has stepped down", func() error {
+			if lacks = exec.Command("grep", "-rq", value, primary.Data).Run(); !c.status(primary).IsPrimary {
+				return nil
+			}
+			return lacks
+		})
+		survivor, disk, values = primary, c.copyDisk(primary), append(values, value)
+		c.must(local.Each(backups, (*local.Replica).Resume), meter.Flush(c.ctx()))
+		return lacks
+	})
+	lost := p.read(0, oldest).next
+	c.must(survivor.Kill(), survivor.RestoreDisk(disk))
+	_, err := c.Salvage(c.ctx(), survivor)
+	c.must(err)
+	c.finishRestore()
+
+	p = c.kafkaPeer("billing").awaitTopic(0, 1)
+	p.expect("the code for a client that keeps its own offset", p.sibling("stream").read(0, lost).code, kafka.OffsetOutOfRange)
+	read := kafkaRead{next: lost}
+	p.fetch(0, &read, 1<<20)
+	p.expect("what the group's reader gets", fmt.Sprint(read.code, read.next, read.values), fmt.Sprint(0, lost, []string{}))
+	p.expect("its records once it has rejoined", p.read(0, p.committed("billing", 0)).values, values)
 }
 
 func TestStockKafkaGroupsFindTheNewPartitionsOfASplit(t *testing.T) {

@@ -298,7 +298,7 @@ func TestTheSinkStoresNoRecordAgainThatASalvageMakesItReread(t *testing.T) {
 	o.db.Exec("UPDATE readings SET commit = commit + 1000, view = 'another' WHERE payload = 'same19'")
 	restore()
 	alike := o.store("same", 20)
-	o.command(o.sink("--other-cluster"), ": 20\n")
+	o.command(o.sink(), ": 20\n")
 	o.expectPayloads(kept, lost, alike)
 }
 

@@ -55,8 +55,7 @@ several workers divide the gateways among them.`,
 			rows, err := postgres.Run(cmd.Context(), cfg)
 			switch {
 			case errors.Is(err, postgres.ErrUnrelated):
-				return fmt.Errorf("%w. That is also so if all replicas were restarted after the salvaged copy was taken. "+
-					"If this is the right cluster, run this again with --other-cluster, which stores no record twice", err)
+				return fmt.Errorf("%w. If this is the right cluster, run this again with --other-cluster, which stores no record twice", err)
 			case errors.Is(err, client.ErrTruncated):
 				return adviseSkipping(err)
 			case err != nil && (!cfg.Follow || cmd.Context().Err() == nil):

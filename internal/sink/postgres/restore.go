@@ -9,6 +9,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/proto/cursor"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // ErrUnrelated refuses a cluster whose records may not belong in the table: see [Config.OtherCluster].
@@ -44,7 +45,9 @@ func (s *sink) copyThroughRestores(ctx context.Context, conn *pgx.Conn) error {
 				continue
 			}
 			if to.Groups[group].After == 0 && !sameCluster(origin, to) && !s.OtherCluster {
-				return ErrUnrelated
+				if err := s.checkRelated(ctx, conn); err != nil {
+					return err
+				}
 			}
 			p.rereading[group] = uint64(to.Groups[group].After)
 		}
@@ -53,6 +56,51 @@ func (s *sink) copyThroughRestores(ctx context.Context, conn *pgx.Conn) error {
 		}
 		s.Tell(fmt.Sprintf("%v; going on from %s. Rows of records that the cluster has lost stay in the table, and none is stored twice", refusal, resume))
 		p.cursor = resume
+	}
+}
+
+// checkRelated is for a cluster that does not know the cursor's view. It returns ErrUnrelated unless the table has
+// a row from the view of the cluster's oldest record. A view's id is random, so only a copy of the log can share one.
+func (s *sink) checkRelated(ctx context.Context, conn *pgx.Conn) error {
+	view, err := s.oldestView(ctx)
+	if err != nil {
+		return err
+	}
+	var related bool
+	err = watch(ctx, s.pace.patience, func(ctx context.Context, _ watchdog) error {
+		return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+			if _, err := tx.Exec(ctx, liftTimeoutsSQL); err != nil {
+				return err
+			}
+			return tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+s.progress.target.String()+" WHERE view = $1)", string(cursor.AppendView(nil, view))).Scan(&related)
+		})
+	})
+	if err != nil {
+		s.pace.failed(err, 0, false)
+	} else if !related {
+		return ErrUnrelated
+	}
+	return err
+}
+
+// oldestView returns the view of the first record that the sink would get from the start, or 0 if there is none.
+func (s *sink) oldestView(ctx context.Context) (wire.ViewID, error) {
+	config := s.Consumer
+	config.Name, config.Cursor = "", new(client.Cursor)
+	consumer, err := client.NewConsumer(config)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = consumer.Close() }()
+	for feed := (feed{consumer: consumer, tell: func(string) {}}); ; {
+		switch batch, ok := feed.read(ctx, s.patience()); {
+		case feed.err != nil || batch.CaughtUp && len(batch.Records) == 0:
+			return 0, feed.err
+		case len(batch.Records) > 0:
+			return wire.ViewID(batch.Records[0].View), nil
+		case !s.Follow && (!ok || feed.silences.Stopped(batch.Awaited, s.Timeout)):
+			return 0, s.silence()
+		}
 	}
 }
 
