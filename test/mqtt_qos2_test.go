@@ -179,3 +179,13 @@ func TestEachNodeOfANodeREDFlowFiresOnce(t *testing.T) {
 		t.Errorf("the nodes got %q", fired)
 	}
 }
+
+func TestAStockMQTT5ClientComesBackAfterItsEdgeRestarts(t *testing.T) {
+	c := startMQTTValve(t, local.Options{})
+	program := c.link.subscriber("-c -V 5 -t commands/valve/#")
+	c.tell("before")
+	program.expect("before")
+	c.link.hold(mqtt.Connect, 1, func() { c.must(c.Edges[0].Stop(), c.Edges[0].Start()); c.ready() })()
+	c.tell("after")
+	program.expect("after")
+}

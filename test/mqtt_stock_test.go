@@ -88,3 +88,30 @@ func TestStatusNamesAnMQTTClientThatKeepsForgettingItsPacketIDs(t *testing.T) {
 		t.Errorf("status says:\n%s", status)
 	}
 }
+
+func TestTheOperatorIsToldWhatASubscriberInMQTT311HasMissed(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	reader, writer := c.issue("billing", pki.RoleConsumer), c.connectMQTT(c.issue("gw", pki.RoleGateway), 0)
+	connect := func() (p mqttPeer) {
+		c.eventually("an MQTT client is connected", func() error {
+			p = c.dialMQTT(reader, 0)
+			p.Version = mqtt.V311
+			_, err := p.Ask(p.Connect("billing", true, 0), mqtt.ConnAck)
+			return err
+		})
+		return p
+	}
+	p := connect()
+	p.ask(p.Subscribe(1, 1, "meters/#"), mqtt.SubAck)
+	p.leave()
+	writer.ask(writer.Publish(nil, 1, 1, "meters/1", []byte("lost")), mqtt.PubAck)
+	c.command(argv("topics meters/1 --delete --discard"))
+	writer.ask(writer.With(mqtt.Field{ID: mqtt.MessageExpiry}).Publish(nil, 1, 2, "meters/2", []byte("stale")), mqtt.PubAck)
+	p = connect()
+	p.take("stale")
+	p.leave()
+	c.command(argv("consumers --json"), `"untold"`)
+	c.command(argv("consumers"), "has missed records, and has not been told")
+	_, metrics := c.scrape(c.Config.Edges[0].Metrics, "/metrics")
+	c.must(mentions(metrics, []string{`edge_mqtt_missed_total{reason="gone"} 1`, `edge_mqtt_missed_total{reason="expiry_unmarked"} 1`}))
+}

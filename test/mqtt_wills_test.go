@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -97,4 +98,42 @@ func TestATopicThatTwoGroupsRetainHasOneMessage(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+func TestAnAcceptedWillIsStoredThoughTheLimitOnTopicsIsReachedMeanwhile(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	gateway, reader := c.issue("gw", pki.RoleGateway), c.connectMQTT(c.issue("monitor", pki.RoleConsumer), 0)
+	reader.ask(reader.Subscribe(1, 1, "status/#"), mqtt.SubAck)
+	p := c.connectWithWill(gateway, 0, "early", mqttclient.Will{Topic: "status/early", Payload: "gone"})
+	p.ask(p.Publish(nil, 1, 1, "t", nil), mqtt.PubAck)
+	c.command(argv("limits --topics 1"))
+	c.must(p.Close())
+	reader.take("gone")
+
+	late := c.dialMQTT(gateway, 0)
+	late.Will = &mqttclient.Will{Topic: "status/late"}
+	late.expectRefusal(late.Connect("late", false, 0), mqtt.ConnAck, mqtt.OverQuota)
+}
+
+func TestAWillsDelayEndsWithItsSessionAsThatLastStood(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 2})
+	gateway, reader := c.issue("gw", pki.RoleGateway), c.connectMQTT(c.issue("monitor", pki.RoleConsumer), 1)
+	reader.ask(reader.Subscribe(1, 1, "status/#"), mqtt.SubAck)
+	const sessionExpiry = 0x11
+	connect := func(client string) (p mqttPeer) { // with a session that lasts a second
+		c.eventually("an MQTT client is connected", func() error {
+			p = c.dialMQTT(gateway, 0)
+			p.Will = &mqttclient.Will{Topic: "status/gw", Payload: client, Delay: 3600}
+			_, err := p.Ask(bytes.Replace(p.Connect(client, true, 0), []byte{sessionExpiry, 0, 0, 1, 0}, []byte{sessionExpiry, 0, 0, 0, 1}, 1), mqtt.ConnAck)
+			return err
+		})
+		return p
+	}
+	const withWill = 4
+	if got, err := connect("raised").Ask([]byte{byte(mqtt.Disconnect << 4), 7, withWill, 5, sessionExpiry, 0, 1, 0, 0}, 0); err == nil {
+		t.Fatalf("a DISCONNECT was answered %+v", got)
+	}
+	connect("stranded")
+	c.must(c.Edges[0].Kill())
+	reader.take("stranded")
 }

@@ -82,6 +82,8 @@ func listConsumers(ctx context.Context, op *operator, _ []string) error {
 			switch {
 			case c.Truncated:
 				note = "retention or a discard dropped records that it had not read"
+			case c.Untold:
+				note = "its MQTT client has missed records, and has not been told"
 			case c.Filter != "":
 				note = "only " + quote(c.Filter)
 			}

@@ -1,6 +1,10 @@
 package acked
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // Bytes returns the count since the connection began, or 0 if the socket is closed.
 func Bytes(s Socket) (count uint64) {
@@ -10,4 +14,24 @@ func Bytes(s Socket) (count uint64) {
 		}
 	})
 	return count
+}
+
+// queued returns how many bytes the peer has yet to acknowledge. This and the next two fail only on a socket that is closed.
+func queued(s Socket) uint64 {
+	var count int
+	_ = s.Control(func(fd uintptr) { count, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	return uint64(count)
+}
+
+func resetAtClose(s Socket) {
+	_ = s.Control(func(fd uintptr) {
+		_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
+}
+
+// setStallLimit takes 0 for the system's own limit.
+func setStallLimit(s Socket, limit time.Duration) {
+	_ = s.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/datagramdoor"
 	"corvale.example/harrowgate/internal/edge/kafkadoor"
+	"corvale.example/harrowgate/internal/edge/mqttconn"
 	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/edge/uplink"
@@ -37,6 +38,7 @@ type Status struct {
 	upload.Usage
 	MQTTConnections int               `json:"mqtt_connections"`
 	MQTTRefusals    map[string]uint64 `json:"mqtt_refusals"` // by reason
+	MQTTMissed      map[string]uint64 `json:"mqtt_missed"`   // likewise
 	Kafka           kafkadoor.Stats   `json:"kafka"`
 	Signer          signing.Status    `json:"signer"`
 
@@ -56,6 +58,7 @@ func (s *server) status() Status {
 	if m := s.live.Now().Map; m.Version() > 0 {
 		status.Splits, _ = config.GroupMapOf(m) // the edge has read it before
 	}
+	status.MQTTMissed = s.mqtt.Misses()
 	status.MQTTConnections, status.MQTTRefusals, status.Kafka = s.mqtt.Connections(), s.mqtt.Refusals(), s.kafka.Stats()
 	for index := range s.live.Now().Set {
 		status.add(index, s.groupStatus(index))
@@ -91,7 +94,12 @@ func answerTimes(h uplink.Histogram) prometheus.Metric {
 	return prometheus.MustNewConstHistogram(answerTimesDesc, h.Count, h.Seconds, buckets)
 }
 
-func mqttMetrics(refusals map[string]uint64) (metrics []telemetry.Metric) {
+func mqttMetrics(refusals, missed map[string]uint64) (metrics []telemetry.Metric) {
+	for _, reason := range mqttconn.MissNames {
+		m := telemetry.Counter("edge_mqtt_missed_total", "Times that an MQTT subscriber was not sent records, or not told that one had expired.", missed[reason])
+		m.Labels = map[string]string{"reason": reason}
+		metrics = append(metrics, m)
+	}
 	for _, reason := range mqtt.RefusalNames {
 		m := telemetry.Counter("edge_mqtt_refusals_total", "MQTT messages and subscriptions refused, and connections refused or closed.", refusals[reason])
 		m.Labels = map[string]string{"reason": reason}
@@ -101,7 +109,7 @@ func mqttMetrics(refusals map[string]uint64) (metrics []telemetry.Metric) {
 }
 
 func metrics(s Status) []telemetry.Metric {
-	return append(append(groupMetrics(s.Groups), mqttMetrics(s.MQTTRefusals)...), []telemetry.Metric{
+	return append(append(groupMetrics(s.Groups), mqttMetrics(s.MQTTRefusals, s.MQTTMissed)...), []telemetry.Metric{
 		telemetry.Flag("edge_ready", "Whether the edge hears from a primary.", s.Ready),
 		telemetry.Gauge("edge_view", "The view of the primary that the edge follows.", s.View),
 		telemetry.Gauge("edge_links", "Replicas that the edge hears from.", s.Links),

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/acked"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
@@ -33,6 +34,7 @@ type caller struct {
 	tls        *tls.Conn
 	socket     *gatherer
 	raw        syscall.RawConn
+	guard      acked.Guard // for commands that expire
 	identity   edge.Identity
 	conn       *edge.Conn // nil if the core refused it
 	refusal    error
@@ -58,6 +60,7 @@ func (d *Door) newCaller(shaken net.Conn, heard []wire.Commit) *caller {
 	socket := conn.NetConn().(*accept.Socket)
 	c.socket = &gatherer{ReadWriteCloser: socket.TCPConn}
 	c.raw, _ = socket.SyscallConn() // it fails only for a nil connection
+	c.guard.Socket, c.guard.Close = c.raw, c.hangUp
 	socket.Divert(c.socket)
 	if c.refusal != nil {
 		socket.Charge("\t"+conn.ConnectionState().PeerCertificates[0].Subject.String(), c.hangUp) // no name has a tab

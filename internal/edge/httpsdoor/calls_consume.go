@@ -43,8 +43,9 @@ type listing struct {
 	begun          bool
 	served         int // answers with records
 
-	writer recordline.Writer[[]byte]
-	lines  []byte // a buffer
+	writer  recordline.Writer[[]byte]
+	lines   []byte    // a buffer
+	expires time.Time // when the first command in it does, or zero
 }
 
 func (c *call) records() error {
@@ -346,6 +347,9 @@ func (l *listing) write(group int, a *reads.Answer) (err error) {
 					continue
 				}
 				line.SetExtras(&r, left)
+				if expires := time.Now().Add(left); r.Binding && !r.Expired && (l.expires.IsZero() || expires.Before(l.expires)) {
+					l.expires = expires
+				}
 			}
 			l.lines = l.writer.Append(l.lines, &line)
 			if len(l.lines) >= linesPiece {
@@ -361,8 +365,18 @@ func (l *listing) write(group int, a *reads.Answer) (err error) {
 	return l.sendLines()
 }
 
-// sendLines gives each piece its own deadline, since one line may take a slow link many minutes.
 func (l *listing) sendLines() error {
+	if l.expires.IsZero() {
+		return l.sendPieces()
+	}
+	written := l.guard.Watch(l.expires)
+	defer written()
+	l.expires = time.Time{}
+	return cmp.Or(l.sendPieces(), http.NewResponseController(l.w).Flush())
+}
+
+// sendPieces gives each piece its own deadline, since one line may take a slow link many minutes.
+func (l *listing) sendPieces() error {
 	lines := l.lines
 	l.lines = l.lines[:0]
 	for piece := range slices.Chunk(lines, longestPiece) {

@@ -125,6 +125,10 @@ func (l *lastValues) sendRecord(r *wire.Record, askedAt time.Time) error {
 		return &wire.Error{Code: wire.CodeBusy, Text: fmt.Sprint(errLapsed, "; repeat the call")}
 	}
 	line.SetExtras(r, left)
+	if r.Binding && !r.Expired {
+		written := l.guard.Watch(time.Now().Add(left))
+		defer written()
+	}
 	if _, err := l.out.Write(l.writer.Append(l.out.AvailableBuffer(), &line)); err != nil || !r.Binding {
 		return err
 	} else if err := l.out.Flush(); err != nil {

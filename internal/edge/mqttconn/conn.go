@@ -89,6 +89,8 @@ type Config struct {
 type Effects struct {
 	// Notes are refusals and losses, for the log.
 	Notes []Note
+	// Missed counts what a subscriber has not been sent, for the metrics.
+	Missed [len(MissNames)]int
 	// Submit and Positions go to the edge's core. Each gets one answer.
 	Submit    *wire.Submit
 	Positions []Position
@@ -107,6 +109,8 @@ type Effects struct {
 	Watched int
 	// Write goes to the client.
 	Write []byte
+	// Expires is when the first command that Write hands over does, or 0.
+	Expires time.Duration
 	// HangUp closes the socket. Requests may follow until Done.
 	HangUp, Done bool
 	// Wake is when Poll must be called again.
@@ -120,6 +124,18 @@ type Note struct {
 	Loss     bool // messages or records are gone, and this may be the only sign of it
 	ByClient bool // the refusal is not the edge's
 }
+
+// A Miss is a reason why a subscriber lacks something.
+type Miss uint8
+
+const (
+	missedGone     Miss = iota // a stretch of records was deleted first
+	missedTooLarge             // a record was above its Maximum Packet Size
+	missedExpiry               // a consumer got an expired record in MQTT 3.1.1, which cannot mark it
+)
+
+// MissNames has a name for each Miss.
+var MissNames = [...]string{missedGone: "gone", missedTooLarge: "too_large", missedExpiry: "expiry_unmarked"}
 
 // A Fetch is a read for one subscription.
 type Fetch struct {

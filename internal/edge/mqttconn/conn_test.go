@@ -174,6 +174,14 @@ func (r *rig) expect(want string) {
 	}
 }
 
+// expectClosed requires that the connection has ended for a reason that will pass, and so without a DISCONNECT.
+func (r *rig) expectClosed(reason mqtt.Reason) {
+	r.t.Helper()
+	if r.expect(""); !r.hungUp || r.farewell.Reason != reason {
+		r.t.Fatalf("it has hung up: %t, for %v", r.hungUp, r.farewell)
+	}
+}
+
 func (r *rig) message(qos uint8, id uint16) []byte {
 	return r.Publish(nil, qos, id, "own/t", []byte("same"))
 }
@@ -361,7 +369,8 @@ func TestSilenceEndsAConnection(t *testing.T) {
 	client.send(mqttclient.Ping)
 	client.now = client.last.Wake
 	client.poll()
-	client.expect("pingresp, disconnect (8d)")
+	client.expect("pingresp")
+	client.expectClosed(mqtt.Silent)
 
 	cluster := connectedRig(t, mqtt.V5, wire.MQTTSession{})
 	cluster.send(cluster.message(1, 1))
@@ -369,7 +378,8 @@ func TestSilenceEndsAConnection(t *testing.T) {
 	cluster.send(mqttclient.Ping)
 	cluster.now = cluster.last.Wake
 	cluster.poll()
-	cluster.expect("pingresp, disconnect (89)")
+	cluster.expect("pingresp")
+	cluster.expectClosed(mqtt.Unavailable)
 	if client.now != 29*time.Second || cluster.now != answerPatience {
 		t.Errorf("they ended at %v and %v", client.now, cluster.now)
 	}
@@ -386,7 +396,7 @@ func TestAMessageThatIsPutOffAgainAndAgainEndsItsConnection(t *testing.T) {
 	r.poll()
 	r.now += farewellPatience
 	r.poll()
-	r.expect("disconnect (89)")
+	r.expectClosed(mqtt.Unavailable)
 }
 
 func (r *rig) positioned(op wire.PositionOp, commit wire.Commit) {

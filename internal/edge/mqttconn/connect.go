@@ -113,7 +113,8 @@ func (c *Conn) connected(a *wire.Answer) {
 		c.abort(errOvertaken)
 		return
 	case a.Result == wire.Refused:
-		c.abort(mqtt.Errorf(mqtt.OverQuota, "%q has %d sessions that are in use or too many wills that wait, or the cluster has as many of either as it may; give this client a credential of its own",
+		c.abort(mqtt.Errorf(mqtt.OverQuota, "%q has %d sessions that are in use or too many wills that wait, or the cluster has as many of either as it may; give this client a credential of its own. "+
+			"Or its will is beyond the limit on topics or on retained messages",
 			c.config.Name, wire.MaxMQTTClients))
 		return
 	case a.Result != wire.Registered || found.Decode(a.MQTT) != nil:

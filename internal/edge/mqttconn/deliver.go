@@ -69,6 +69,7 @@ type subscription struct {
 	gaveBack  bool          // see GiveBack; until the client keeps up again
 	behind    bool          // that answer was a large one
 	gap       gap
+	hasMissed bool        // it has had a gap
 	toldAfter wire.Commit // see sent.tells
 	// taken is how far the records have been sent or passed over. Answers without records
 	// leave it alone, so that an idle subscription costs the log nothing.
@@ -211,6 +212,7 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 			s.ticket = c.askCheck()
 		}
 		if m.Released {
+			c.out.Missed[missedGone]++
 			c.miss(s, "some of its records were gone before it had them")
 		}
 		if (m.Released || s.holdsMovedRecords()) && len(s.records) == 0 {
@@ -234,7 +236,11 @@ func (c *Conn) readRefused(s *subscription, m *wire.Delivery) {
 		s.at.Place, s.from, s.mark = m.Place(), m.Floor, noMark
 		return
 	}
-	c.dismiss(mqtt.Errorf(mqtt.Unsupported, "reading %q was answered %v", s.prefix, m.Result))
+	reason := mqtt.Unsupported
+	if m.Foreign {
+		reason = mqtt.Unavailable // the next connection starts from a position of the new history
+	}
+	c.dismiss(mqtt.Errorf(reason, "reading %q was answered %v", s.prefix, m.Result))
 }
 
 // HasUnsent reports whether records that a reader was delivered have yet to be given to Effects.Write.
@@ -274,7 +280,7 @@ func (c *Conn) cutOff() {
 }
 
 func (c *Conn) miss(s *subscription, why string) {
-	if s.gap.open {
+	if s.hasMissed = true; s.gap.open {
 		return
 	}
 	c.noteLoss("a subscription has missed records", mqtt.Errorf(mqtt.Success, "%q goes on, though %s", s.Filter, why))

@@ -203,15 +203,20 @@ func TestAcknowledgementsCountBeforeAndAfterAnUnsubscribe(t *testing.T) {
 }
 
 func TestOnlyAnEdgeThatStaysCutOffSendsASubscriberAway(t *testing.T) {
-	for elsewhere, want := range map[bool]string{false: "disconnect (89)", true: ""} {
+	for _, elsewhere := range []bool{false, true} {
 		r := listeningRig(t, 1, 10)
 		r.config.ReadsElsewhere = elsewhere
 		for r.now = time.Second; r.now <= time.Second+answerPatience; r.now += time.Second {
-			r.expect("")
-			r.poll()
+			if r.poll(); r.hungUp {
+				t.Fatalf("it hangs up after %v", r.now)
+			}
 			r.deliver(wire.Delivery{Result: wire.RetryLater, Elsewhere: true})
 		}
-		r.expect(want)
+		if !elsewhere {
+			r.expectClosed(mqtt.Unavailable)
+		} else if r.hungUp {
+			t.Error("another group's outage ends the connection")
+		}
 	}
 }
 

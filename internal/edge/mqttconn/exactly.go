@@ -145,6 +145,7 @@ func (c *Conn) sendReleases() (some bool) {
 			c.askReview(o)
 		default:
 			o.stage, c.out.Write, some = released, c.writer.Ack(c.out.Write, mqtt.PubRel, o.ID, nil), true
+			c.noteExpiry(o.endsAt)
 		}
 		for group := 0; o.awaitsRelease() && group < max(1, int(c.groups.Count)); group++ {
 			waits[group] = waits[group] || c.isInQueueOf(group, o)

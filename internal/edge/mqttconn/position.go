@@ -58,6 +58,11 @@ func (c *Conn) owesNotice(s *subscription, through wire.Commit) bool {
 	return c.writer.Version == mqtt.V5 && s.untoldAfter() < through && c.config.ReadFormat() >= wire.Format5
 }
 
+// cannotTell reports whether a client of MQTT 3.1.1 has missed records. Its position keeps that for the operator.
+func (c *Conn) cannotTell(s *subscription) bool {
+	return c.writer.Version != mqtt.V5 && s.hasMissed && c.config.ReadFormat() >= wire.Format5
+}
+
 const noMark = wire.Commit(math.MaxUint64)
 
 func (c *Conn) recallMark(s *subscription) {
@@ -101,7 +106,7 @@ func (s *subscription) start() {
 	s.at.Place = s.placeAt(s.at.After)
 	s.settled, s.from = s.at.After, s.at.After
 	if slices.ContainsFunc(s.positions, func(p position) bool { return p.untold }) {
-		s.gap = gap{open: true, after: s.from}
+		s.gap, s.hasMissed = gap{open: true, after: s.from}, true
 	}
 }
 
@@ -166,7 +171,7 @@ func (c *Conn) keepPositions(s *subscription) {
 				m.Filter = []byte(s.match) // a position of format 4 must learn even that the filter leaves nothing out
 			}
 			m.SetPlace(s.placeAt(m.Commit))
-			m.Untold = c.owesNotice(s, m.Commit)
+			m.Untold = c.owesNotice(s, m.Commit) || c.cannotTell(s)
 			if p.opened {
 				m.Unhanded = c.unhanded(s, p.commit, m.Commit)
 			}
@@ -265,6 +270,8 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 		p.notInherited = true
 	case m.Result == wire.Refused:
 		c.refuse(s, mqtt.Errorf(mqtt.OverQuota, "%q has as many named positions as it may; an operator can delete those of old subscriptions", c.config.Name))
+	case p.opened && s.granted: // an operator or a salvage has taken it, and the next connection opens it anew
+		c.refuse(s, mqtt.Errorf(mqtt.Unavailable, "position %q was answered %v", p.name, m.Result))
 	default:
 		c.refuse(s, mqtt.Errorf(mqtt.Unsupported, "position %q was answered %v", p.name, m.Result))
 	}

@@ -165,6 +165,7 @@ func (c *Conn) sendRecalled(s *subscription, r *wire.Record) bool {
 		m.ID = c.newID(s, r.Commit)
 	}
 	if fits, _ := c.write(s, &m, r, about{left: left}); !fits {
+		c.out.Missed[missedTooLarge]++
 		c.miss(s, fmt.Sprintf("the retained message on %q is larger than the client's maximum packet size", r.Topic))
 	}
 	return true

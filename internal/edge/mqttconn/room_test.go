@@ -115,6 +115,6 @@ func TestTheLargestHolderOfMessagesGivesWay(t *testing.T) {
 	stuck[i].got = nil
 	stuck[i].GiveWay(0)
 	stuck[i].poll()
-	stuck[i].expect("disconnect (89)")
+	stuck[i].expectClosed(mqtt.Busy)
 	rigIn(t, room, -2).sendLargeInPieces()
 }

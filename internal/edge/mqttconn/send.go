@@ -115,6 +115,7 @@ func (c *Conn) sendRecords(s *subscription, through wire.Commit) {
 		case c.awaitsQueue(s, &r):
 			return
 		case !c.sendRecord(s, &r, left):
+			c.out.Missed[missedTooLarge]++
 			c.miss(s, fmt.Sprintf("record %d is larger than the client's maximum packet size", r.Commit))
 		}
 		s.records, s.taken = rest, r.Commit
@@ -188,11 +189,24 @@ func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (
 	if m.ExactlyOnce {
 		c.beginDelivery(o, s, r, left)
 	}
+	if r.Binding {
+		c.noteExpiry(c.now + left)
+	}
+	if r.Expired && c.writer.Version != mqtt.V5 {
+		c.out.Missed[missedExpiry]++
+	}
 	if tells {
 		s.told(m.ID)
 	}
 	c.noteSent(s, r)
 	return true
+}
+
+// noteExpiry follows a packet that must not arrive after a time.
+func (c *Conn) noteExpiry(at time.Duration) {
+	if at < cmp.Or(c.out.Expires, Never) {
+		c.out.Expires = at
+	}
 }
 
 func (c *Conn) noteSent(s *subscription, r *wire.Record) {

@@ -30,8 +30,11 @@ func (c *Conn) takeWill(will *mqtt.Packet) *mqtt.Error {
 		if size := m.size() - messageOverhead; size > wire.MaxMQTTWill {
 			return mqtt.Errorf(mqtt.OverQuota, "a will of %d bytes, and the limit is %d", size, wire.MaxMQTTWill)
 		}
-		// The end of the session ends the delay too.
-		stored := wire.MQTTWill{Issued: c.config.Issued, Delay: min(will.WillDelay, c.expiry), Topic: m.Topic, Payload: m.Payload, Headers: m.Headers}
+		stored := wire.MQTTWill{Issued: c.config.Issued, Delay: will.WillDelay, Topic: m.Topic, Payload: m.Payload, Headers: m.Headers}
+		// The end of the session ends the delay too. From format 6 on the cluster sees to that, since a DISCONNECT can raise an expiry other than 0.
+		if c.expiry == 0 || c.config.Format() < wire.Format6 {
+			stored.Delay = min(stored.Delay, c.expiry)
+		}
 		stored.Anonymous = c.assigned != "" && c.config.Format() >= wire.Format6
 		for f := range will.List.All() {
 			if f.ID == mqtt.MessageExpiry {

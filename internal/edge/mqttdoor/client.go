@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/acked"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
@@ -41,8 +42,9 @@ type client struct {
 	tls      *tls.Conn
 	accepted *accept.Socket
 	socket   *polled.Socket
-	conn     *edge.Conn  // nil if the core refused it
-	ended    atomic.Bool // its socket is closed
+	guard    *acked.Guard // nil until a command with an expiry is written
+	conn     *edge.Conn   // nil if the core refused it
+	ended    atomic.Bool  // its socket is closed
 	// What its logic last said, for other connections of its credential.
 	storing atomic.Bool
 	watched atomic.Bool
@@ -168,6 +170,7 @@ func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 	for _, note := range effects.Notes {
 		c.log(note)
 	}
+	c.door.misses.count(effects)
 	for i := range effects.Positions {
 		pause += c.position(&effects.Positions[i], effects.Groups)
 	}
@@ -190,7 +193,7 @@ func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 	if effects.Connected {
 		c.door.takeOver(c)
 	}
-	if pause > 0 || len(effects.Write) > smallWrite || len(effects.Write) > 0 && c.socket.Backlogged() {
+	if pause > 0 || effects.Expires != 0 || len(effects.Write) > smallWrite || len(effects.Write) > 0 && c.socket.Backlogged() {
 		go c.finishSlowly(*effects, min(pause, maxPause))
 		return false
 	}
@@ -212,11 +215,21 @@ func (c *client) log(note mqttconn.Note) {
 
 // finishSlowly waits until the client has taken what is written, and for a pause.
 func (c *client) finishSlowly(effects mqttconn.Effects, pause time.Duration) {
-	err := c.socket.WriteLarge(len(effects.Write), func() error { return c.write(effects.Write) })
-	if c.finish(&effects, err) {
+	if c.finish(&effects, c.writeSlowly(&effects)) {
 		time.Sleep(pause)
 		drive(c)
 	}
+}
+
+func (c *client) writeSlowly(effects *mqttconn.Effects) error {
+	if effects.Expires != 0 {
+		if c.guard == nil {
+			c.guard = &acked.Guard{Socket: c.socket, Close: c.End}
+		}
+		written := c.guard.Watch(time.Now().Add(effects.Expires - c.door.now()))
+		defer written()
+	}
+	return c.socket.WriteLarge(len(effects.Write), func() error { return c.write(effects.Write) })
 }
 
 func (c *client) write(packets []byte) (err error) {

@@ -34,6 +34,7 @@ type Door struct {
 	outlets  [wire.MaxGroups]outlet
 	room     mqttconn.Room
 	refusals refusals
+	misses   misses
 	lease    uint64 // see wire.MQTTRenewal.Lease
 	began    time.Time
 	workers  sync.WaitGroup

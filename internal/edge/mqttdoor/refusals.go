@@ -24,3 +24,23 @@ func (d *Door) Refusals() map[string]uint64 {
 	}
 	return counts
 }
+
+// misses adds up mqttconn.Effects.Missed.
+type misses [len(mqttconn.MissNames)]atomic.Uint64
+
+func (m *misses) count(effects *mqttconn.Effects) {
+	for miss, count := range effects.Missed {
+		if count > 0 {
+			m[miss].Add(uint64(count))
+		}
+	}
+}
+
+// Misses returns those counts, by the name of each reason.
+func (d *Door) Misses() map[string]uint64 {
+	counts := map[string]uint64{}
+	for miss, name := range mqttconn.MissNames {
+		counts[name] = d.misses[miss].Load()
+	}
+	return counts
+}

@@ -48,6 +48,9 @@ func (d *rawSocket) writeAll(p []byte, timeout time.Duration) error {
 
 func (d *rawSocket) acknowledge() {}
 
+// Control is needed only on Linux.
+func (d *rawSocket) Control(func(uintptr)) error { return errors.ErrUnsupported }
+
 func (d *rawSocket) acked() uint64 { return 0 }
 
 func (d *rawSocket) close() error { return d.tcp.Close() }

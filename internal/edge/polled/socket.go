@@ -67,6 +67,9 @@ func (s *Socket) Acknowledge() { s.raw.acknowledge() }
 // Acked returns how many bytes the peer has acknowledged.
 func (s *Socket) Acked() uint64 { return s.raw.acked() }
 
+// Control implements acked.Socket.
+func (s *Socket) Control(f func(fd uintptr)) error { return s.raw.Control(f) }
+
 // Backlogged reports whether some of what was written still waits for the kernel.
 func (s *Socket) Backlogged() bool {
 	s.mu.Lock()

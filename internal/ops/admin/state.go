@@ -93,6 +93,8 @@ type Consumer struct {
 	Made      uint64 `json:"made,omitempty"`    // the commit number at which it was made
 	IdleMS    int64  `json:"idle_ms"`           // since it was made or last advanced
 	Truncated bool   `json:"truncated"`         // an age or size limit released records beyond Position
+	// Untold says that an MQTT subscription has missed records, and that its client has not been told.
+	Untold bool `json:"untold,omitempty"`
 	// NameBytes is set if the name is not UTF-8, since a JSON string cannot carry it then.
 	NameBytes []byte `json:"name_bytes,omitempty"`
 	// PrefixBytes is the same for a prefix, which may end within a character.

@@ -175,12 +175,14 @@ func (w *Writer) Publish(b []byte, m *Message) ([]byte, bool) {
 // PingResp appends the answer to a PINGREQ.
 func (w *Writer) PingResp(b []byte) []byte { return append(b, byte(PingResp<<4), 0) }
 
-// Disconnect appends a DISCONNECT, which a server can send only in MQTT 5.
+// Disconnect appends a DISCONNECT, if the version has one. It appends none for trouble that will pass:
+// Mosquitto's clients give up for good at any, but try again if the connection only closes.
 func (w *Writer) Disconnect(b []byte, err *Error) []byte {
-	if w.Version != V5 {
+	reason := err.Reason.in(Disconnect)
+	if w.Version != V5 || reason == Busy || reason == ShuttingDown || reason == Silent {
 		return b
 	}
-	return AppendPacket(b, byte(Disconnect<<4), w.appendProperties([]byte{byte(err.Reason.in(Disconnect))}, w.explain(err.Text)))
+	return AppendPacket(b, byte(Disconnect<<4), w.appendProperties([]byte{byte(reason)}, w.explain(err.Text)))
 }
 
 // propertiesLengthGrowth is the most bytes that a reason string adds to the field with the properties' length.

@@ -27,7 +27,7 @@ func TestNoPacketHasAReasonThatTheStandardForbidsInIt(t *testing.T) {
 		"DISCONNECT": {func(r Reason) []byte { return w.Disconnect(nil, &Error{Reason: r}) }, 2, "80 81 82 83 87 89 8b 8d 8e 8f 90 93 94 95 96 97 98 99 9a 9b 9c 9d 9e 9f a0 a1 a2"},
 	} {
 		for r := Reason(0x80); r != 0; r++ {
-			if sent := c.write(r); (len(sent) > 0 || name != "CONNACK") && bytes.IndexByte(unhex(c.refusals), sent[c.at]) < 0 {
+			if sent := c.write(r); (len(sent) > 0 || name != "CONNACK" && name != "DISCONNECT") && bytes.IndexByte(unhex(c.refusals), sent[c.at]) < 0 {
 				t.Errorf("for %#x a %s has %#x", r, name, sent[c.at])
 				break
 			}
@@ -41,6 +41,14 @@ func TestAClientThatShouldTryAgainGetsNoConnAck(t *testing.T) {
 			if got := (&Writer{Version: version}).Refuse(nil, &Error{Reason: reason}); len(got) > 0 != final {
 				t.Errorf("for %#x version %d gets %x", reason, version, got)
 			}
+		}
+	}
+}
+
+func TestAClientThatShouldComeBackGetsNoDisconnect(t *testing.T) {
+	for reason, final := range map[Reason]bool{ShuttingDown: false, Unavailable: false, Busy: false, Silent: false, TakenOver: true, NotAuthorized: true, OverQuota: true} {
+		if got := (&Writer{Version: V5}).Disconnect(nil, &Error{Reason: reason}); len(got) > 0 != final {
+			t.Errorf("for %#x it gets %x", reason, got)
 		}
 	}
 }

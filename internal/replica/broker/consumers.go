@@ -445,6 +445,7 @@ type Consumer struct {
 	Name, Prefix string
 	Filter       string // if it is set, the position counts only for the topics that match this MQTT filter
 	Retired      bool   // it counts for none
+	Untold       bool   // see wire.Position.Untold
 	Share        wire.Share
 	Owner        string // the credential that made it
 	Gateway      bool   // the owner is a gateway
@@ -485,7 +486,7 @@ func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 		for _, c := range found {
 			v := Consumer{
 				Name: c.name, Share: c.share(), Prefix: c.prefix, Owner: c.owner, Gateway: c.gateway != "", Position: c.position, Idle: h.time - c.updated,
-				Truncated: truncated(c), Filter: c.filter, Retired: c.standing == retired, Made: c.created,
+				Truncated: truncated(c), Filter: c.filter, Retired: c.standing == retired, Untold: c.untold, Made: c.created,
 			}
 			if c.position < *newest.Get([]byte(c.prefix)) && (c.filter == "" || c.position < matching[c.filter]) {
 				v.Lag, v.LagBytes = unreadLog(own, c, h.lastRecord, skips.Between), r.unreadBytes(own, c, h.bytes)

@@ -13,7 +13,9 @@ const expireWhenFull = 256
 // writeRetained is write for an MQTT message that was published with RETAIN.
 func (b mqttHost) writeRetained(at wire.Commit, connection wire.SessionID, i int) (value uint64, refused bool) {
 	name, w := b.walk.command.Name, &b.walk.submit.Writes[i]
-	if len(w.Topic)+len(w.Headers)+len(w.Payload) > wire.MaxMQTTRetained || !b.lastValues.HasRoom(name, w, b.walk.submit.First == wire.MQTTWillRequest) {
+	isWill := b.walk.submit.First == wire.MQTTWillRequest
+	hasRoom := isWill && b.format >= wire.Format6 || b.lastValues.HasRoom(name, w, isWill) // see HasRoomFor
+	if len(w.Topic)+len(w.Headers)+len(w.Payload) > wire.MaxMQTTRetained || !hasRoom {
 		b.lastValues.Expire(b, expireWhenFull)
 		return wire.RefusedMQTTRetained, true
 	}

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -116,5 +117,26 @@ func TestAConnectedMQTTPublisherOutlastsSubscribersThatAreLongGone(t *testing.T)
 	meter.run(meter.check(persistent), wire.OK, 0)
 	if sessions := p.Stats().MQTTSessions; sessions != wire.MaxMQTTClients+2 {
 		t.Errorf("the gateway has %d sessions", sessions)
+	}
+}
+
+func TestAnMQTTSessionKeepsItsNewestOutboxAmongNewcomers(t *testing.T) {
+	p := mqttPrimary(64)
+	p.head.Format = uint8(wire.Format6)
+	valve := p.dial(t, "gateway", persistent).log(wire.Registered)
+	outbox := wire.MQTTOutbox{
+		Revision: 2, Outgoing: []wire.MQTTOutgoing{{ID: 7, Commit: 3, Received: true}}, Withheld: []uint16{5}, Doubled: []uint16{6},
+		Former: []wire.MQTTFormer{{MQTTSubscription: wire.MQTTSubscription{Filter: "a/#"}, Through: []wire.Commit{2}}},
+	}
+	for _, stored := range []wire.MQTTOutbox{outbox, {Revision: 1}} {
+		valve.run(valve.check(wire.MQTTCommand{Client: 1, Persistent: true, Sends: true, MQTTOutbox: stored}), wire.OK, 0)
+	}
+	valve.run(valve.next(wire.MQTTCommand{Expiry: math.MaxUint32}), wire.OK, 0)
+	for client := range uint64(wire.MaxMQTTSeats) {
+		p.now += time.Second
+		p.dial(t, "gateway", wire.MQTTCommand{Client: 100 + client, Persistent: true}).log(wire.Registered)
+	}
+	if found := p.dial(t, "gateway", persistent).log(wire.Registered).MQTTOutbox; !reflect.DeepEqual(found, outbox) {
+		t.Errorf("the session has %+v", found)
 	}
 }

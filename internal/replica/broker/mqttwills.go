@@ -79,3 +79,13 @@ var presenceSection = section{
 	capture: func(b *Broker) image { return image{write: b.mqtt.Presence.Capture()} },
 	load:    func(b *Broker, d *flat.Decoder) { b.mqtt.Presence.Load(d) },
 }
+
+func (b mqttHost) HasRoomFor(will *wire.Write) bool {
+	return (b.topics.find(will.Topic) != 0 || b.mayMakeTopic()) && (!will.Headers.IsMQTTRetained() || b.lastValues.HasRoom(b.walk.command.Name, will, true))
+}
+
+func (b mqttHost) ForceTopic(name []byte) {
+	if b.topics.find(name) == 0 && b.topics.len() < MaxTopics {
+		b.topics.add(name, topic{maker: makerOf(&b.walk.command.Key)})
+	}
+}

@@ -106,17 +106,20 @@ func (b *Broker) topicFor(name []byte, guess flat.Ref) flat.Ref {
 	if guess != 0 && int(guess) <= t.slots && len(name) > 0 && bytes.Equal(t.name(guess), name) {
 		return guess
 	}
-	if ref := t.find(name); ref != 0 || t.len() >= b.limits.Topics {
+	if ref := t.find(name); ref != 0 || !b.mayMakeTopic() {
 		return ref
 	}
 	if b.format < wire.Format2 {
 		return t.add(name, topic{})
 	}
-	maker := makerOf(&b.walk.command.Key)
-	if further := t.made.Get(maker) - FirstTopics; further >= 0 && further >= b.limits.Topics/2-t.further && !b.fleetExplainsTopic() {
-		return 0
-	}
-	return t.add(name, topic{maker: maker})
+	return t.add(name, topic{maker: makerOf(&b.walk.command.Key)})
+}
+
+// mayMakeTopic reports whether the cluster, and the running command's credential, have room for one more.
+func (b *Broker) mayMakeTopic() bool {
+	t := &b.topics
+	further := t.made.Get(makerOf(&b.walk.command.Key)) - FirstTopics
+	return t.len() < b.limits.Topics && (b.format < wire.Format2 || further < 0 || further < b.limits.Topics/2-t.further || b.fleetExplainsTopic())
 }
 
 func makerOf(credential *wire.Key) uint64 { return flat.Hash(credential) | 1 }

@@ -67,7 +67,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 		return wire.Stale
 	case own == 0 && since < horizon && (cmd.Persistent || !cmd.Clean):
 		return wire.Stale
-	case !r.Presence.HasRoom(r.clientOf(cmd.Client), cmd.Will):
+	case !r.Presence.HasRoom(r.clientOf(cmd.Client), cmd.Will) || !r.willFits():
 		return wire.Refused
 	case own != 0 && cmd.Defers && r.mayStillStore(&old):
 		r.table.Edit(own).Wanted = true

@@ -71,7 +71,7 @@ func (r *run) spareConnected(victim flat.Ref) (free *wire.Key, givesWay flat.Ref
 		s := r.table.At(ref)
 		subscribers += min(len(s.Subscriptions), 1)
 		switch {
-		case len(s.Subscriptions) == 0 || len(s.Held)+len(s.tags.recent) > 0 || r.isConnected(s):
+		case len(s.Subscriptions) == 0 || len(s.Held)+len(s.tags.recent) > 0 || s.mayHaveReleased() || r.isConnected(s):
 			others++
 		case longestAway == 0 || s.used < r.table.At(longestAway).used:
 			longestAway = ref

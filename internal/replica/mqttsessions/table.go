@@ -9,6 +9,7 @@ package mqttsessions
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -21,6 +22,10 @@ type Host interface {
 	Now() Moment
 	// Write makes a record of write i of the running submit. It returns the offset, or why the write is refused.
 	Write(at wire.Commit, connection wire.SessionID, i int) (value uint64, refused bool)
+	// HasRoomFor reports whether a will of the running command's credential is within the limits on topics and retained messages.
+	HasRoomFor(will *wire.Write) bool
+	// ForceTopic makes a topic for that credential, whatever the limit on topics.
+	ForceTopic(name []byte)
 	// DropPosition deletes a position of a gateway, or of another credential, and reports whether it had that.
 	DropPosition(owner string, gateway bool, name string) bool
 	// HasUnread reports whether a consumer's position has yet to pass a record.
@@ -134,9 +139,14 @@ func (s *session) pinned() bool {
 	return s.guardsRepeats() || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0 || s.Revision != 0
 }
 
-// guardsRepeats reports whether a message could be stored twice if the session were forgotten.
+// guardsRepeats reports whether a message could be stored or handed over twice if the session were forgotten.
 func (s *session) guardsRepeats() bool {
-	return s.persistent && len(s.Held)+len(s.tags.recent) > 0
+	return s.persistent && (len(s.Held)+len(s.tags.recent) > 0 || s.mayHaveReleased())
+}
+
+// mayHaveReleased reports whether its client may have had a PUBREL that its positions do not show yet.
+func (s *session) mayHaveReleased() bool {
+	return slices.ContainsFunc(s.Outgoing, func(o wire.MQTTOutgoing) bool { return o.Received })
 }
 
 // fence returns the connection that a CONNECT must know of once s is forgotten.

@@ -61,6 +61,21 @@ func (t *Table) Watch(host Host, elapsed time.Duration) {
 // Disowns implements presence.Host.
 func (r *run) Disowns(name string, gateway bool) bool { return r.host.Disowns(name, gateway) }
 
+// Expiry implements presence.Host.
+func (r *run) Expiry(c presence.Client, connection wire.SessionID) time.Duration {
+	if ref := r.find(new(wire.KeyOf(c.Name)), connection); ref != 0 && r.table.At(ref).term.expiry != 0 && r.Format >= wire.Format6 {
+		return seconds(r.table.At(ref).term.expiry)
+	}
+	return math.MaxInt64
+}
+
+// willFits reports whether a CONNECT's will could be stored now. From format 6 on it is then stored, even if the limits are reached meanwhile.
+func (r *run) willFits() bool {
+	var will wire.MQTTWill
+	return r.Format < wire.Format6 || len(r.command.Will) == 0 || will.Decode(r.command.Will) != nil ||
+		r.host.HasRoomFor(&wire.Write{Topic: will.Topic, Payload: will.Payload, Extras: wire.Extras{Headers: will.Headers}})
+}
+
 // Cut implements presence.Host.
 func (r *run) Cut(c presence.Client, connection wire.SessionID) { r.cut(c, connection, 0) }
 
@@ -90,6 +105,9 @@ func (r *run) storeWill(a *wire.Answer) wire.Result {
 	will, found := r.Presence.TakeWill(r.clientOf(r.command.Client), r.Submit.Session)
 	if !found || r.host.IsRevoked(&r.Command.Key, will.Issued) {
 		return wire.SessionEnded
+	}
+	if r.Format >= wire.Format6 {
+		r.host.ForceTopic(r.Submit.Writes[0].Topic)
 	}
 	r.replies[0] = r.publish(&session{connection: r.Submit.Session}, 0)
 	a.Replies = r.replies[:1]

@@ -1,7 +1,6 @@
 package presence
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -12,6 +11,8 @@ import (
 type Host interface {
 	// Disowns reports whether a split has left a credential's sessions to another group.
 	Disowns(name string, gateway bool) bool
+	// Expiry returns how long a connection's session would outlast it.
+	Expiry(c Client, connection wire.SessionID) time.Duration
 	// Cut ends a connection that has lost its lease, so that none of its messages can follow its will.
 	Cut(c Client, connection wire.SessionID)
 }
@@ -96,7 +97,7 @@ func (t *Table) endOrphans(host Host) {
 			t.mayHaveOrphans = false
 			return
 		}
-		host.Cut(w.Client, t.End(w.Client, w.nonce, Ending{Least: MoveTime, Most: math.MaxInt64}))
+		host.Cut(w.Client, t.End(w.Client, w.nonce, Ending{Least: MoveTime, Most: host.Expiry(w.Client, w.connection)}))
 	}
 }
 

@@ -23,7 +23,8 @@ type rig struct {
 func (r *rig) Disowns(name string, _ bool) bool {
 	return r.moved != "" && strings.HasPrefix(name, r.moved)
 }
-func (r *rig) Cut(Client, wire.SessionID) { r.cut++ }
+func (*rig) Expiry(Client, wire.SessionID) time.Duration { return time.Hour }
+func (r *rig) Cut(Client, wire.SessionID)                { r.cut++ }
 
 func (r *rig) entry(elapsed time.Duration) {
 	if write := r.Capture(); write != nil {

@@ -155,7 +155,7 @@ func (b backend) Consumers(_ context.Context, query admin.ConsumerQuery) ([]admi
 	consumers := make([]admin.Consumer, 0, len(found))
 	for _, c := range found {
 		consumers = append(consumers, admin.Consumer{
-			Name: c.Name, Share: c.Share.String(), Prefix: c.Prefix, Filter: c.Filter, Position: uint64(c.Position), Lag: c.Lag,
+			Name: c.Name, Share: c.Share.String(), Prefix: c.Prefix, Filter: c.Filter, Untold: c.Untold, Position: uint64(c.Position), Lag: c.Lag,
 			LagBytes: c.LagBytes, Owner: c.Owner, Gateway: c.Gateway, IdleMS: c.Idle.Milliseconds(), Truncated: c.Truncated, Made: uint64(c.Made),
 		})
 	}

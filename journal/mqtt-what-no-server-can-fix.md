@@ -1,0 +1,21 @@
+# Four limits that were checked again
+
+A model that had written neither the code nor the arguments tried to find a fix for each. It reasoned from the code and the recorded packets, and ran no new experiment.
+A limit holds if two runs need different answers, and look the same to whoever must answer.
+
+| limit | one run | the other | verdict |
+|---|---|---|---|
+| [A restarted client's new message is taken for a repeat.](bugs/mqtt-restarted-client-taken-for-a-repeat.md) | The PUBREC for id 1 is lost, and the client sends the PUBLISH again with DUP. One record is right. | The client dies before its PUBREL, and restarts. It publishes an equal message as id 1, that copy is lost, and it sends it again with DUP. Two are right. | Holds. The edge gets the same packets. Without DUP the pair is `mosquitto_pub` and Paho for Python. Refusing the message only has both send it again. |
+| [A PUBLISH after its PUBREL is stored twice.](bugs/mqtt-publish-after-pubrel.md) | The PUBCOMP arrives, and the client later publishes an equal message under that id. | The PUBCOMP is lost, and the client publishes the old one again. | Holds. TCP's acknowledgement of the PUBCOMP does not help, since it can be lost in the first run. Withholding the PUBCOMP would stop every client. |
+| A salvage forgets packet ids and wills. | After the copy was taken, the client sent its PUBREL or said goodbye. | It did not. | Holds. The copy is the same. Keeping the ids would lose the first client's next equal message, and keeping the will would store a false one. |
+| An expired command reaches a stock device. | The device reads it at once. | A proxy or the device's own kernel acknowledges it, and the program reads it an hour later. | Holds only for bytes that have left the edge. For those that are still in its socket it did not, and that [is fixed](bugs/expired-command-crosses-stalled-link.md). |
+
+Two more limits on time hold as well:
+
+- A new primary may find a write that one run had committed in time, with the help of the replicas that are now down, and another had not. It must keep the write in both, however late.
+- After every node was down, an outage of an hour with clocks that were set back by an hour leaves the same disks and clocks as one of a second.
+
+## A subscriber that forgets
+
+A persistent subscriber at QoS 2 restarts after the edge has sent a PUBREL, and no PUBCOMP has come. In one run its program had the message, and in the other the PUBREL was lost.
+On the next connection both answer the PUBREL with a plain PUBCOMP. The edge does not publish again, so a command is never run twice, and its fate is `may_have_had`.
