@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -164,4 +165,21 @@ func TestADeviceCannotTakeTheControlRoomsNextID(t *testing.T) {
 	c.must(err)
 	_, err = c.control.Send(c.ctx(), shed("peak", "valve"))
 	knownbug.Expect(t, err)
+}
+
+func TestACommandWhoseHTTPSResponseWasLostIsNotDeliveredByALaterReadFromATime(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup, "web")
+	web, position, records := c.credentials["web"], "positions/commands?prefix=commands/web/", "records?prefix=commands/web/"
+	c.expectBody(web, http.MethodPost, position, "", `"ok"`)
+	c.order(shed("lost", "web"))
+	c.expectBody(web, http.MethodGet, records, "", "lost")
+	records += "&since=" + instant()
+	c.order(shed("read", "web"))
+	var line struct{ Commit uint64 }
+	c.must(json.Unmarshal([]byte(c.expectBody(web, http.MethodGet, records, "", "read")), &line))
+	c.order(shed("unrelated", "other"))
+	c.expectBody(web, http.MethodGet, fmt.Sprint(records, "&after=", line.Commit), "")
+	c.expectBody(web, http.MethodPut, fmt.Sprint(position, "&commit=", line.Commit), "", `"ok"`)
+	c.awaitFates("read", 0, 1, 0, 0, 0)
+	c.expectUndelivered("lost")
 }

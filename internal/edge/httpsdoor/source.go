@@ -26,6 +26,7 @@ type source struct {
 	askedAt time.Time     // of the last fetch
 	from    wire.Place    // as the call gave it
 	head    wire.Commit   // where the log ended when the first fetch was answered
+	skipped wire.Commit   // see reportSkipped
 	held    *reads.Answer // its first records, until the response begins
 	waiting bool          // it has reached the end, and waits for a record
 	done    bool
@@ -134,6 +135,11 @@ func (s *source) refused(m *wire.Delivery) error {
 func (s *source) take(a *reads.Answer) error {
 	l := s.listing
 	if a.Result == wire.OK && s.from.After <= a.Head && !s.done {
+		if !s.reportSkipped(a) {
+			s.relay.Taken(a)
+			s.fail(errNotCurrent)
+			return nil
+		}
 		if s.head == 0 {
 			s.head = a.Head
 		}
@@ -173,6 +179,37 @@ func (s *source) take(a *reads.Answer) error {
 		return nil // the next answer comes unasked
 	}
 	return s.ask()
+}
+
+// skipPatience is how long an answer waits for reportSkipped.
+const skipPatience = 2 * time.Second
+
+// reportSkipped tells the log which commit numbers a gateway's read passes over because of its since, and reports whether
+// the answer may be given. The gateway's next raise of its position does not say that, as a client's would.
+func (s *source) reportSkipped(a *reads.Answer) bool {
+	l, passed := s.listing, wire.CommitRange{After: max(s.reader.After, s.skipped), Through: a.Through}
+	if s.fetch.Since == 0 || l.identity.Role != edge.Gateway {
+		return true
+	}
+	if a.Count > 0 {
+		passed.Through = firstCommit(a) - 1
+	}
+	h, logged := l.layout.Set[s.group].Hub, make(chan bool, 1)
+	if now := h.Lock(); passed.Through > passed.After && h.Core.Uplink.Format() >= wire.Format6 {
+		h.Core.HandOver(now, wire.SkipOver(wire.ReaderOf(wire.KeyOf(l.identity.Name)), passed), func(a *wire.FleetAnswer) { logged <- a.Result == wire.OK })
+	} else {
+		logged <- true
+	}
+	h.Unlock()
+	select {
+	case ok := <-logged:
+		if ok {
+			s.skipped = passed.Through
+		}
+		return ok
+	case <-time.After(skipPatience):
+		return false
+	}
 }
 
 // placeBeforeHeld moves the listing's place up to the first record.

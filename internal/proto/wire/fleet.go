@@ -353,6 +353,23 @@ func (h HandOver) At(i int) Handing {
 	return Handing{Commit(first &^ (1 << 63)), le.Uint64(h[i*handOverSize+8:]), first>>63 != 0}
 }
 
+// skippedMark is in both commit numbers of a HandOver that SkipOver has made.
+const skippedMark Commit = 1 << 62
+
+// SkipOver returns a HandOver that asks for no permit. It says that a gateway's read has passed over a
+// range, so that its position proves nothing of the commands in that. It needs format 6.
+func SkipOver(reader uint64, r CommitRange) HandOver {
+	return HandOver(nil).Add(Handing{Commit: r.After | skippedMark, Reader: reader}).Add(Handing{Commit: r.Through | skippedMark})
+}
+
+// Skipped returns what SkipOver was given, if it has made h.
+func (h HandOver) Skipped(format Format) (reader uint64, r CommitRange, ok bool) {
+	if format < Format6 || h.Len() != 2 || h.At(0).Commit&skippedMark == 0 {
+		return 0, r, false
+	}
+	return h.At(0).Reader, CommitRange{h.At(0).Commit &^ skippedMark, h.At(1).Commit &^ skippedMark}, true
+}
+
 // A Permit is the log's decision on one record of a HandOver. Unless it is PermitGranted, the gateway gets a notice.
 type Permit uint8
 
@@ -367,8 +384,8 @@ const (
 // may yet withhold. The log takes a position that passes it for proof of delivery, unless it is told otherwise.
 func (r *Record) IsPermittedCommand() bool { return r.Binding && !r.Expired && r.IsFleetCommand() }
 
-// Unhanded lists ranges of commit numbers in which a client's program may not have been given the fleet commands
-// that have an expiry. The client found them expired, or an earlier process read them.
+// Unhanded lists ranges of commit numbers in which a client's program may not have been given the fleet commands.
+// The client found them expired or passed over them, or an earlier process read them.
 //
 //	| count 1 | (after 8 | through 8)... |
 type Unhanded []CommitRange

@@ -153,6 +153,10 @@ func (b *Broker) handOver(out *[]byte) {
 	list := wire.HandOver(b.walk.command.Body)
 	a := wire.FleetAnswer{Result: wire.OK, Clock: b.ExpiryClock(), Data: make([]byte, list.Len())}
 	b.fates.Advance(a.Clock, b.walk.at)
+	if reader, skipped, ok := list.Skipped(b.format); ok {
+		a.Data = nil
+		b.fold(uint64(b.fates.Skip(reader, skipped)), reader)
+	}
 	b.fleetSteps += len(a.Data)
 	for i := range a.Data {
 		if i%groupSize == 0 {
@@ -176,6 +180,11 @@ func (b *Broker) appraiseFleet() Use {
 		return SomeUse
 	}
 	list := wire.HandOver(b.walk.command.Body)
+	if reader, skipped, ok := list.Skipped(b.format); ok && b.fates.WouldSkip(reader, skipped) {
+		return Frees
+	} else if ok {
+		return NoUse
+	}
 	for i := range list.Len() {
 		if b.fates.WouldChange(list.At(i)) {
 			return Frees
@@ -187,6 +196,10 @@ func (b *Broker) appraiseFleet() Use {
 // peekFleet answers a command of either kind that is not being logged. Only a full disk has a status answered so,
 // since that is as of the table's last change. A sender must not take that time for the present, so it waits.
 func (b *Broker) peekFleet(dst []byte) []byte {
+	reader, skipped, skips := wire.HandOver(b.walk.command.Body).Skipped(b.format)
+	if b.walk.command.Kind == wire.KindHandOver && skips && !b.fates.WouldSkip(reader, skipped) {
+		return (&wire.FleetAnswer{Result: wire.OK}).Append(dst)
+	}
 	call, wellFormed := b.fleetCall()
 	if b.walk.command.Kind == wire.KindFleet && wellFormed && call.Op == wire.FleetStatus && b.table.Frozen() && b.fates.Has(call.ID) && !b.uncheckedRevocation() {
 		return b.answerFleet(dst, call, wire.OK, "")

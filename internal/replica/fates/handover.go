@@ -52,6 +52,32 @@ func (t *Table) decide(p *part, i int, r wire.Handing) (_ wire.Permit, next stag
 	return wire.PermitExpired, next
 }
 
+// WouldSkip reports whether Skip would change the table.
+func (t *Table) WouldSkip(reader uint64, r wire.CommitRange) (found bool) {
+	key := keyOf(reader)
+	if gateway := t.awaited.gateways.Find(&key); gateway != 0 {
+		for ref := t.awaited.gateways.At(gateway).first; ref != 0 && !found; ref = t.awaited.links.At(ref).next {
+			found = wire.Unhanded{r}.Has(t.awaited.links.At(ref).commit)
+		}
+	}
+	return found
+}
+
+// Skip notes that a gateway's read has passed over a range. If an earlier answer with one of its commands
+// was lost, it will not get that again. It returns how many commands that concerns.
+func (t *Table) Skip(reader uint64, r wire.CommitRange) (doubted int) {
+	t.awaited.removeWhere(reader, func(commit wire.Commit) (remove, more bool) {
+		if remove = (wire.Unhanded{r}).Has(commit); remove {
+			part, index := t.find(commit)
+			t.setStage(part, index, unknowable)
+			part.command.changed = t.now
+			doubted++
+		}
+		return remove, true
+	})
+	return doubted
+}
+
 // A Passage says what a position's advance means for one record.
 type Passage uint8
 
