@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/backup/catalog"
-	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/standby"
 )
@@ -83,10 +82,13 @@ It exits non-zero unless every node could be promoted, and has the last 30 s.`,
 		c.Survey(ctx)
 		parent, err := c.Parent(c.ParentCopy())
 		if err == nil {
-			err = cmp.Or(c.Lacking(), c.CheckAuthority(parent))
+			err = cmp.Or(c.Unfinished(), c.Lacking(), c.CheckAuthority(parent))
+			if lacking := c.CheckRegister(parent); lacking != nil {
+				op.warn(lacking)
+			}
 		}
 		for _, n := range c.Nodes {
-			if problem := standbyProblem(n); problem != "" {
+			if problem := n.Problem(); problem != "" {
 				err = cmp.Or(err, fmt.Errorf("%s: %s", n.Name, problem))
 			}
 		}
@@ -97,26 +99,10 @@ It exits non-zero unless every node could be promoted, and has the last 30 s.`,
 				if !n.Through.IsZero() {
 					through = n.Through.Format(catalog.TimeLayout)
 				}
-				tableRow(w, n.Name, through, cmp.Or(standbyProblem(n), "ready"))
+				tableRow(w, n.Name, through, cmp.Or(n.Problem(), "ready"))
 			}
 		}), err)
 	})
-}
-
-func standbyProblem(n *standby.Node) string {
-	switch {
-	case n.Promoted:
-		return `promoted; see "harrowgate status"`
-	case n.Error != "":
-		return "unreachable: " + n.Error
-	case n.Trouble != "":
-		return fmt.Sprintf("failing: %q", n.Trouble)
-	case !n.Ready:
-		return "making its first copy"
-	case !n.Through.IsZero() && time.Since(n.Through) > admin.BackupLate:
-		return fmt.Sprintf("%v behind", time.Since(n.Through).Round(time.Second))
-	}
-	return ""
 }
 
 func newPromoteCommand() *cobra.Command {
@@ -131,7 +117,8 @@ cluster: "harrowgate export" gets them from any old disk that survives.
 With --replace-parent, clients move to the new cluster, and the old one stops for good
 if it learns of it. With --rehearsal, neither happens.
 
-It needs most of each group's replicas. Run it again for any node that was down.
+It needs most of each group's replicas. Run it again if it is interrupted,
+and for any node that was down.
 Then run "harrowgate restore finish".`,
 		Example: "  harrowgate promote --dir west --replace-parent",
 		Args:    cobra.NoArgs,

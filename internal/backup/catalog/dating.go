@@ -15,7 +15,10 @@ type Step struct {
 }
 
 // StepOf returns that of an entry.
-func StepOf(e *vsr.Entry) Step { return Step{e.Header, broker.BeginsHistory(e)} }
+func StepOf(e *vsr.Entry) Step {
+	_, seam := broker.BeginsHistory(e)
+	return Step{e.Header, seam}
+}
 
 // date notes the time of a chain's next entry, and reports whether it has one.
 func (c *Catalog) date(ch *Chain, h *Step) bool {

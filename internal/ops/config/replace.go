@@ -146,7 +146,7 @@ func (c Cluster) moveDataAside(index int, makeAside func() (string, error)) erro
 			return err
 		}
 	}
-	return vfs.MakeDir(data)
+	return errors.Join(vfs.MakeDir(data), c.endStandbyIfPromoted(index))
 }
 
 // spreadAddresses puts the replicas' addresses in each node folder that is

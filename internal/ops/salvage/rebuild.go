@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,9 @@ import (
 // ErrStartOver says that a Rebuild cannot go on from what its folder has, and needs an empty one.
 var ErrStartOver = errors.New("the backup does not go on from this copy")
 
+// ErrServed says that a folder holds a history of its own, which no backup of its parent may replace.
+var ErrServed = errors.New("this replica has served since its promotion; delete " + config.StandbyFile + " from its folder, and restart it")
+
 // A Rebuild makes a successor's data folder from a backup of one group. It stores and applies the
 // log, so the seam can follow at any moment. Until then the folder is not whole, and can start no cluster.
 type Rebuild struct {
@@ -49,9 +53,11 @@ type Rebuild struct {
 
 	sinceCheckpoint int64
 	saving          *checkpointing
+	scrub           scrub
 }
 
 // OpenRebuild goes on with the one in a folder, or begins one if that is empty.
+// It takes off any seam that the folder has, unless a replica has served with that.
 func OpenRebuild(folder vfs.FS, id store.Identity, budget config.Size) (*Rebuild, error) {
 	r := &Rebuild{Ease: 1, segment: store.SegmentSizeFor(int64(budget)), state: broker.New()}
 	var err error
@@ -66,10 +72,7 @@ func OpenRebuild(folder vfs.FS, id store.Identity, budget config.Size) (*Rebuild
 	}
 	if err == nil {
 		r.noteDate(&r.found.Checkpoint)
-		err = scan(r.disk, r.found.Checkpoint.Op+1, r.found.Head.Op, r.replay)
-	}
-	if err == nil && r.state.Lineage().History.ID == id.Cluster { // a crash has cut its seam short
-		err = ErrStartOver
+		err = r.replay(id)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.disk.Close())
@@ -77,13 +80,41 @@ func OpenRebuild(folder vfs.FS, id store.Identity, budget config.Size) (*Rebuild
 	return r, nil
 }
 
-// replay applies entries that the folder already has. Not every entry has a date.
-func (r *Rebuild) replay(entries []vsr.Entry) error {
-	err := r.apply(entries)
-	for i := range entries {
-		r.noteDate(&entries[i].Header)
+// replay applies the entries that follow the folder's checkpoint, and cuts off the successor's seam.
+func (r *Rebuild) replay(id store.Identity) error {
+	var seam vsr.Header
+	head := r.found.Checkpoint
+	err := scan(r.disk, head.Op+1, r.found.Head.Op, func(entries []vsr.Entry) (ended error) {
+		for i := range entries {
+			if history, begins := broker.BeginsHistory(&entries[i]); begins && history == id.Cluster {
+				seam, entries, ended = entries[i].Header, entries[:i], errLogEnds
+				break
+			}
+		}
+		err := r.apply(entries)
+		for i := range entries {
+			head = entries[i].Header
+			r.noteDate(&head)
+		}
+		return cmp.Or(err, ended)
+	})
+	lineage := r.state.Lineage()
+	inCheckpoint := lineage.History.ID == id.Cluster
+	switch {
+	case err != nil && !errors.Is(err, errLogEnds):
+		return err
+	case seam.Op > 0 && r.found.Head.View != seam.View, inCheckpoint && (r.found.Head != r.found.Checkpoint || !lineage.Unfinished):
+		return ErrServed
+	case inCheckpoint: // as a bridge leaves it
+		return ErrStartOver
+	case seam.Op == 0 && !r.found.Meta.Whole:
+		return nil
 	}
-	return err
+	r.found.Head, r.found.Meta = head, vsr.Meta{Keep: min(r.found.Meta.Keep, head.Op), Replicas: id.Replicas}
+	if err := r.disk.SaveMeta(r.found.Meta); err != nil {
+		return err
+	}
+	return r.disk.Truncate(head)
 }
 
 func (r *Rebuild) noteDate(h *vsr.Header) {

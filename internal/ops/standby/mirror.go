@@ -46,6 +46,7 @@ type mirror struct {
 	interrupt  atomic.Pointer[context.CancelFunc] // ends the present round
 	heldUntil  time.Time
 	settled    bool
+	served     bool         // see salvage.ErrServed
 	toldGroups atomic.Int64 // see inquiry
 
 	archive *backup.Archive
@@ -126,9 +127,11 @@ func (m *mirror) round(ctx context.Context, last vsr.Op) {
 }
 
 func (m *mirror) publish(trouble string, interrupted bool) {
-	s := Standing{Trouble: trouble, Interrupted: interrupted, Grafted: m.mark.Grafted, Ready: m.mark.Grafted != nil, Names: m.names.Bytes(), Authorities: m.mark.Authorities}
+	s := Standing{Trouble: trouble, Interrupted: interrupted, Grafted: m.mark.Grafted, Names: m.names.Bytes(), Authorities: m.mark.Authorities}
 	s.Map, s.Lineup, s.Outgrown, s.Incomplete = m.groups, m.lineup, m.outgrown(), m.groups.Count() > m.mark.Groups
-	if r := m.rebuild; r != nil && r.Ready() {
+	if s.Grafted != nil {
+		s.Through = s.Grafted.Time
+	} else if r := m.rebuild; r != nil && r.Ready() {
 		s.Ready, s.Through, s.Head, s.Told = true, r.Through, r.Head(), r.Told()
 		if m.quiet.After(s.Through) {
 			s.Through = m.quiet
@@ -145,13 +148,20 @@ func (m *mirror) identity() store.Identity {
 func (m *mirror) open() (err error) {
 	if m.rebuild == nil {
 		m.rebuild, err = salvage.OpenRebuild(vfs.OS(m.config.DataDir()), m.identity(), m.config.DiskBudget)
-		if err == nil {
+		if m.served = errors.Is(err, salvage.ErrServed); err == nil {
 			err = m.recallGroups()
 		}
 		m.publish(m.standing.Load().Trouble, false)
 	}
-	if err != nil || m.archive != nil {
+	if err != nil {
 		return err
+	}
+	return m.openArchive()
+}
+
+func (m *mirror) openArchive() (err error) {
+	if m.archive != nil {
+		return nil
 	}
 	archive := new(backup.Archive)
 	if archive.Keys, err = backup.ReadKeys(filepath.Join(m.config.Dir, keyFile)); err == nil || errors.Is(err, fs.ErrNotExist) {
@@ -202,11 +212,13 @@ func (m *mirror) advance(ctx context.Context, last vsr.Op) error {
 	if m.rebuild.Head().Sum == plan.Chain.HeadSum {
 		m.quiet = plan.Chain.Quiet
 	}
-	if m.mark.History == plan.Chain.History {
-		return nil
+	if m.mark.History != plan.Chain.History {
+		m.mark.History = plan.Chain.History
+		if err := m.mark.save(m.config.Dir); err != nil {
+			return err
+		}
 	}
-	m.mark.History = plan.Chain.History
-	return m.mark.save(m.config.Dir)
+	return m.rebuild.Mend(ctx, m.archive, plan.Chain)
 }
 
 func (m *mirror) outgrown() bool { return m.lineup >= m.config.Credential.Lineup }
@@ -278,9 +290,41 @@ func (m *mirror) inquire(ctx context.Context, order inquiry) error {
 		return nil
 	}
 	return m.obey(ctx, func(soon context.Context) error {
+		if order.Withdraw {
+			if err := m.withdraw(soon); err != nil {
+				return err
+			}
+		}
 		m.round(soon, math.MaxUint64)
 		return nil
 	})
+}
+
+// withdraw has the replica follow the backup again. Opening its folder then takes the seam off.
+func (m *mirror) withdraw(ctx context.Context) error {
+	if m.settled = false; m.mark.Grafted == nil {
+		return nil
+	}
+	// A seam that bridges damage cannot come off. The whole copy goes with it, so it stays unless the store has another.
+	if m.mark.Grafted.Holes != nil && !m.storeAnswers(ctx) {
+		return nil
+	}
+	following := m.mark
+	following.Grafted = nil
+	if err := following.save(m.config.Dir); err != nil {
+		return err
+	}
+	m.mark = following
+	m.publish("", false)
+	return nil
+}
+
+func (m *mirror) storeAnswers(ctx context.Context) bool {
+	err := m.openArchive()
+	if err == nil {
+		_, err = m.archive.Catalog(ctx)
+	}
+	return err == nil
 }
 
 func (m *mirror) graft(ctx context.Context, order graftOrder) error {
@@ -294,7 +338,7 @@ func (m *mirror) graft(ctx context.Context, order graftOrder) error {
 		order.Seam.Parent, order.Seam.Random = m.mark.History, rand.NewPCG(order.Seed, 0).Uint64
 		report, inForce, err := m.rebuild.Graft(order.Seam)
 		grafted := m.mark
-		grafted.Grafted = &Graft{salvage.Restored{Group: order.Seam.Group, Time: m.rebuild.Through, Report: report}, report.Began, report.Shared, report.Head}
+		grafted.Grafted = &Graft{salvage.Restored{Group: order.Seam.Group, Time: m.rebuild.Through, Report: report}, report.Began, report.Shared, report.Head, order.Attempt}
 		m.revoked.Add(inForce)
 		for _, r := range order.Seam.Revocations {
 			m.revoked.Add([]wire.Revocation{{Key: wire.KeyOf(r.Name), IssuedBefore: r.Applied}})
@@ -313,7 +357,7 @@ func (m *mirror) graft(ctx context.Context, order graftOrder) error {
 // settle leaves a data folder on which the replica can start.
 func (m *mirror) settle(ctx context.Context, order startOrder) error {
 	return m.obey(ctx, func(context.Context) error {
-		if m.settled = true; m.mark.Grafted != nil && m.mark.Grafted.SeamHead == order.Head {
+		if m.settled = true; m.served || m.mark.Grafted != nil && m.mark.Grafted.SeamHead == order.Head {
 			return nil
 		}
 		if err := m.empty(); err != nil || !order.Needed {

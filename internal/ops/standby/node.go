@@ -5,9 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/telemetry"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -63,7 +62,9 @@ func (n *node) wait(ctx context.Context, address, metrics string) error {
 		refuse(w, http.StatusServiceUnavailable, errWaiting.Error())
 	})
 	mux.Handle("POST "+pathStanding, handle(n, func(ctx context.Context, order inquiry) error {
-		if n.mirror == nil {
+		if n.started() {
+			return errStarted
+		} else if n.mirror == nil {
 			return nil
 		}
 		return n.mirror.inquire(ctx, order)
@@ -86,21 +87,29 @@ func (n *node) wait(ctx context.Context, address, metrics string) error {
 		return telemetry.Serve(ctx, metrics, n.own, n.log, telemetry.Source[Standing]{
 			Read:    func(context.Context) (Standing, error) { return *n.standing.Load(), nil },
 			Ready:   func(Standing) error { return errWaiting },
-			Metrics: Metrics,
+			Metrics: n.metrics,
 		})
 	})
 	return tasks.Wait()
 }
 
-// Metrics lists those of a waiting node.
-func Metrics(s Standing) []telemetry.Metric {
-	var behind time.Duration
+// started waits for any order to start that is being carried out.
+func (n *node) started() bool {
+	n.ordered.Lock()
+	defer n.ordered.Unlock()
+	return !Waits(n.dir)
+}
+
+func (n *node) metrics(s Standing) []telemetry.Metric {
+	var behind float64
 	if !s.Through.IsZero() {
-		behind = time.Since(s.Through)
+		behind = time.Since(s.Through).Seconds()
+	} else if n.mirror != nil {
+		behind = math.Inf(1)
 	}
 	return []telemetry.Metric{
 		telemetry.Flag("standby_ready", "Whether a standby's node could be promoted.", s.Ready && !s.Outgrown && !s.Incomplete),
-		telemetry.Gauge("standby_behind_seconds", "The age of the last entry that a standby's replica has.", behind.Seconds()),
+		telemetry.Gauge("standby_behind_seconds", "The age of the last entry that a standby's replica has, or +Inf if that is not known.", behind),
 	}
 }
 
@@ -124,5 +133,5 @@ func (n *node) start(ctx context.Context, order startOrder) error {
 		return err
 	}
 	n.log.Info("promoted")
-	return errors.Join(os.RemoveAll(filepath.Join(n.dir, markFile)), os.RemoveAll(filepath.Join(n.dir, keyFile)), vfs.OS(n.dir).SyncDir())
+	return config.EndStandby(n.dir)
 }

@@ -1,185 +1,51 @@
 package standby
 
 import (
+	"cmp"
 	"context"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"net"
-	"net/http"
-	"path/filepath"
 	"slices"
-	"sync"
-	"time"
 
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/past"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
-
-const (
-	// connectTimeout is how long a node has to take a connection, and again to shake hands.
-	connectTimeout = 3 * time.Second
-	// A node counts as absent if it takes longer than these to hold still, or to carry out another order.
-	holdTimeout  = 2 * lastLook
-	orderTimeout = holdFor
-)
-
-// A Cluster is a standby, as its operator sees it.
-type Cluster struct {
-	folder config.Cluster
-	mark   mark
-	// Nodes has the replicas in the order of the cluster's file, and then the edges.
-	Nodes []*Node
-	// Troubles are what Promote went on in spite of.
-	Troubles []error
-	// OlderAuthority has Promote go on in spite of CheckAuthority.
-	OlderAuthority bool
-}
-
-// A Node is one of them, with its last answer.
-type Node struct {
-	Name string `json:"name"`
-	Standing
-	Promoted bool   `json:"promoted,omitempty"`
-	Error    string `json:"error,omitempty"`
-	// Untold says, after Promote, that no order to start can have reached it.
-	Untold bool `json:"-"`
-
-	remotes []remote // one for each credential that it may accept
-}
 
 // A decision is how a promotion ends.
 type decision struct {
 	Replaces bool     `json:"replaces"`
 	Groups   []Graft  `json:"groups"`
 	Needed   []string `json:"needed"` // see startOrder
-}
-
-// Open returns the standby whose folder this is.
-func Open(folder config.Cluster) (c *Cluster, err error) {
-	c = &Cluster{folder: folder}
-	if c.mark, err = readMark(folder.Dir); errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf(`%s is not a folder that "harrowgate standby" has made`, folder.Dir)
-	}
-	operator, loading := pki.Load(filepath.Join(folder.Dir, operatorFile))
-	if err = errors.Join(err, loading); err != nil {
-		return nil, err
-	}
-	credentials := []*pki.Credential{operator}
-	if renewed, err := folder.Admin(); err == nil && c.mark.Decided != nil {
-		credentials = append(credentials, renewed) // a promoted node may trust only a newer authority
-	}
-	add := func(name, address string, role pki.Role) {
-		n := &Node{Name: name}
-		for _, credential := range credentials {
-			transport := &http.Transport{
-				TLSClientConfig: credential.ClientTLS(role), DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout, DisableKeepAlives: true,
-			}
-			n.remotes = append(n.remotes, remote{address, &http.Client{Transport: transport}})
-		}
-		c.Nodes = append(c.Nodes, n)
-	}
-	for place, r := range folder.Replicas {
-		add(folder.ReplicaName(place), r.Admin, pki.RoleReplica)
-	}
-	for place, e := range folder.Edges {
-		add(folder.EdgeName(place), e.HTTPS, pki.RoleEdge)
-	}
-	return c, nil
-}
-
-// From returns the URL of the backup that it follows.
-func (c *Cluster) From() string { return c.mark.From }
-
-// Survey asks every node how it stands.
-func (c *Cluster) Survey(ctx context.Context) {
-	askAll(ctx, c.Nodes, pathStanding, func(*Node) any { return inquiry{Groups: c.folder.GroupCount()} })
-}
-
-func askAll(ctx context.Context, nodes []*Node, path string, order func(*Node) any) {
-	timeout := orderTimeout
-	if path == pathStanding {
-		timeout = holdTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var asking sync.WaitGroup
-	for _, n := range nodes {
-		asking.Go(func() {
-			var err error
-			for _, r := range n.remotes {
-				n.Standing, err = r.ask(ctx, path, order(n))
-				if _, untrusted := errors.AsType[x509.UnknownAuthorityError](err); !untrusted {
-					break
-				}
-			}
-			n.Promoted, n.Error = errors.Is(err, errStarted) || err == nil && path == pathStart, ""
-			if err != nil && !n.Promoted {
-				n.Error = err.Error()
-			}
-		})
-	}
-	asking.Wait()
-}
-
-func (c *Cluster) replicasOf(group int) []*Node {
-	return c.Nodes[c.folder.Place(group, 0):c.folder.Place(group+1, 0)]
-}
-
-func those(nodes []*Node, keep func(*Node) bool) []*Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !keep(n) })
-}
-
-func waiting(n *Node) bool { return n.Error == "" && !n.Promoted }
-
-// Parent returns the old cluster's folder: the given one, or else the one that the standby was made from, or else its copy of that.
-func (c *Cluster) Parent(dir string) (parent config.Cluster, err error) {
-	choices := []string{dir}
-	if dir == "" {
-		choices = []string{c.mark.Origin, c.ParentCopy()}
-	}
-	for _, dir := range choices {
-		if parent, err = config.LoadCluster(dir); err == nil && parent.ID.String() != c.mark.Parent {
-			err = fmt.Errorf("%s is not the folder of cluster %s, which this standby follows", dir, c.mark.Parent)
-		} else if err == nil {
-			_, err = parent.Authority()
-		}
-		if err == nil {
-			break
-		}
-	}
-	return parent, err
-}
-
-// ParentCopy returns where the standby keeps its copy of the old cluster's folder.
-func (c *Cluster) ParentCopy() string { return filepath.Join(c.folder.Dir, parentFolder) }
-
-// CheckAuthority is salvage.CheckAuthority, by what the replicas last said.
-func (c *Cluster) CheckAuthority(parent config.Cluster) error {
-	newest := slices.MaxFunc(c.Nodes, func(a, b *Node) int { return a.Through.Compare(b.Through) })
-	return salvage.CheckAuthority(parent, newest.Authorities)
+	// Untold has the nodes to which no order to start has been sent.
+	Untold []string `json:"untold,omitempty"`
 }
 
 // Promote has every node that answers start as an ordinary one. It may be repeated, for
 // the others or after a crash. It needs most of each group's replicas, and the data of one.
 func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bool) (groups []salvage.Restored, err error) {
-	if c.Survey(ctx); c.mark.Decided == nil {
+	c.Survey(ctx)
+	if c.afresh = c.noneStarted(); c.afresh && c.mark.Decided != nil {
+		c.mark.Decided = nil
+		if err := c.mark.save(c.folder.Dir); err != nil {
+			return nil, err
+		}
+	}
+	if c.mark.Decided == nil {
 		c.hold(ctx)
 	}
 	present := those(c.Nodes, waiting)
 	if c.mark.Decided == nil {
-		for _, n := range c.Nodes {
-			n.Untold = n.Error != ""
-		}
 		err = c.decide(ctx, parent, replace)
 	} else if c.mark.Decided.Replaces != replace {
 		err = errors.New("this standby has already been promoted the other way, and that cannot change")
+	} else {
+		err = c.checkSeams()
 	}
 	if err != nil {
 		return nil, err
@@ -200,26 +66,76 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 	if _, err := c.folder.Renew(authority, pki.AdminName); err != nil {
 		return nil, err
 	}
-	askAll(ctx, present, pathStart, func(n *Node) any { return orders[n] })
+	if err := c.noteTold(present); err != nil {
+		return nil, err
+	}
+	askAll(ctx, orderTimeout, present, pathStart, func(n *Node) any { return orders[n] })
+	for _, n := range those(c.Nodes, func(n *Node) bool { return n.Promoted }) { // or the operator's copy of its folder would start as a standby
+		if err := config.EndStandby(n.dir); err != nil {
+			return nil, err
+		}
+	}
 	for _, g := range c.mark.Decided.Groups {
 		groups = append(groups, g.restored())
 	}
 	return groups, nil
 }
 
+// noneStarted reports whether the last answers prove that no node has started. An earlier promotion then
+// binds nobody, and is done again: its seam would leave out all that the old cluster has written since.
+func (c *Cluster) noneStarted() bool {
+	var absent, foreign bool
+	for _, n := range c.Nodes {
+		told := c.mark.Decided != nil && !slices.Contains(c.mark.Decided.Untold, n.Name)
+		if n.Promoted || told && !waiting(n) {
+			return false
+		}
+		absent = absent || !waiting(n)
+		foreign = foreign || n.Grafted != nil && (n.Grafted.Attempt == "" || n.Grafted.Attempt != c.mark.Attempt)
+	}
+	return !absent || !foreign // another copy of the folder may have started an absent node
+}
+
+// checkSeams fails unless each group has a replica that is started, or can be, with the seam that was decided on.
+func (c *Cluster) checkSeams() error {
+	for group, g := range c.mark.Decided.Groups {
+		if !slices.ContainsFunc(c.replicasOf(group), func(n *Node) bool { return n.Promoted || n.Grafted != nil && n.Grafted.SeamHead == g.SeamHead }) {
+			return fmt.Errorf("no replica that has the promoted log of group %d answers; run this again when one is back", group)
+		}
+	}
+	return nil
+}
+
+// noteTold saves that some nodes are about to be told to start.
+func (c *Cluster) noteTold(told []*Node) error {
+	var untold []string
+	for _, n := range c.Nodes {
+		if n.Untold = slices.Contains(c.mark.Decided.Untold, n.Name) && !slices.Contains(told, n); n.Untold {
+			untold = append(untold, n.Name)
+		}
+	}
+	c.mark.Decided.Untold = untold
+	return c.mark.save(c.folder.Dir)
+}
+
 // hold has the replicas read the rest of the backup, and stay there. It waits for as long as a group's furthest is gaining.
 func (c *Cluster) hold(ctx context.Context) {
+	if c.afresh && c.Unfinished() != nil { // a replica then loads its state again, which takes time
+		askAll(ctx, orderTimeout, those(c.Nodes, waiting), pathStanding, func(*Node) any { return inquiry{Hold: true, Withdraw: true} })
+	}
 	for gaining := true; gaining; {
 		before := map[*Node]vsr.Op{}
 		for _, n := range c.Nodes {
 			before[n] = n.Head.Op
 		}
-		askAll(ctx, those(c.Nodes, waiting), pathStanding, func(*Node) any { return inquiry{Hold: true} })
+		askAll(ctx, holdTimeout, those(c.Nodes, waiting), pathStanding, func(*Node) any { return inquiry{Hold: true} })
 		gaining, c.Troubles = false, nil
 		for group := range c.folder.GroupCount() {
 			if n, err := c.furthest(group); err == nil && n.Trouble != "" {
 				gaining = gaining || n.Interrupted && n.Head.Op > before[n]
 				c.Troubles = append(c.Troubles, fmt.Errorf("the backup may have more of group %d, whose replicas could read no further: %q", group, n.Trouble))
+			} else if err == nil && n.Grafted != nil {
+				c.Troubles = append(c.Troubles, fmt.Errorf("the backup may have more of group %d, whose replicas stopped following at an earlier promotion", group))
 			}
 		}
 	}
@@ -243,6 +159,10 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 			return fmt.Errorf("nothing was promoted: %w", err)
 		}
 	}
+	c.mark.Attempt = cmp.Or(c.mark.Attempt, fmt.Sprintf("%016x", rand.Uint64()))
+	if err := c.mark.save(c.folder.Dir); err != nil {
+		return err
+	}
 	promotion, err := salvage.Promote(parent, c.folder, facts, replace)
 	if err != nil {
 		return err
@@ -259,11 +179,14 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 	for group := range groups {
 		d.Groups[group].Restored = groups[group]
 	}
+	for _, n := range c.Nodes {
+		d.Untold = append(d.Untold, n.Name)
+	}
 	c.mark.Decided = &d
 	return c.mark.save(c.folder.Dir)
 }
 
-// furthest returns the replica of a group whose log the others are to have: one that has a seam already, or else the longest.
+// furthest returns the replica of a group whose log the others are to have: one with a seam on which a node may have started, or else the longest.
 func (c *Cluster) furthest(group int) (best *Node, _ error) {
 	replicas := c.replicasOf(group)
 	for _, n := range replicas {
@@ -272,7 +195,7 @@ func (c *Cluster) furthest(group int) (best *Node, _ error) {
 			return nil, fmt.Errorf("%s has been promoted from another copy of this folder; go on from that one", n.Name)
 		case n.Outgrown:
 			return nil, errors.New(`the old cluster has been resized or split too often since this standby was made; use "harrowgate restore"`)
-		case n.Ready && (best == nil || best.Grafted == nil && (n.Grafted != nil || n.Head.Last > best.Head.Last)):
+		case (n.Ready || n.Grafted != nil) && (best == nil || c.isBetter(n, best)):
 			best = n
 		}
 	}
@@ -284,6 +207,21 @@ func (c *Cluster) furthest(group int) (best *Node, _ error) {
 	return best, nil
 }
 
+func (c *Cluster) isBetter(n, than *Node) bool {
+	if !c.afresh && (n.Grafted != nil || than.Grafted != nil) {
+		return than.Grafted == nil
+	}
+	return n.copied() > than.copied() || n.copied() == than.copied() && than.Grafted != nil
+}
+
+// copied returns the last commit number that a replica has of the old cluster's.
+func (n *Node) copied() wire.Commit {
+	if n.Grafted != nil {
+		return wire.Commit(n.Grafted.Last)
+	}
+	return n.Head.Last
+}
+
 // graft returns a group's seam, and the replicas without it that its majority needs.
 func (c *Cluster) graft(ctx context.Context, promotion salvage.Promotion, group int, leader Standing) (_ Graft, needed []string, _ error) {
 	replicas := those(c.replicasOf(group), waiting)
@@ -292,8 +230,8 @@ func (c *Cluster) graft(ctx context.Context, promotion salvage.Promotion, group 
 		return Graft{}, nil, err
 	}
 	if leader.Grafted == nil {
-		order := graftOrder{leader.Head, seam, rand.Uint64()}
-		askAll(ctx, replicas, pathGraft, func(*Node) any { return order })
+		order := graftOrder{leader.Head, seam, rand.Uint64(), c.mark.Attempt}
+		askAll(ctx, orderTimeout, replicas, pathGraft, func(*Node) any { return order })
 	}
 	done := those(replicas, func(n *Node) bool { return n.Grafted != nil })
 	if len(done) == 0 {

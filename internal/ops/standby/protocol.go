@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -26,15 +27,18 @@ const (
 
 // An inquiry asks a node how it stands.
 type inquiry struct {
-	Hold   bool // it is to catch up once more, and then hold still
-	Groups int  // that the standby has, by the operator's folder
+	Hold bool // it is to catch up once more, and then hold still
+	// Withdraw, with Hold, has it first take off any seam. The operator knows that no node has started on that.
+	Withdraw bool
+	Groups   int // that the standby has, by the operator's folder
 }
 
 // A graftOrder has a replica add a seam after one entry.
 type graftOrder struct {
-	After vsr.Header
-	Seam  salvage.Seam
-	Seed  uint64 // for Seam.Random
+	After   vsr.Header
+	Seam    salvage.Seam
+	Seed    uint64 // for Seam.Random
+	Attempt string // as in the operator's mark
 }
 
 // A startOrder ends a node's wait.
@@ -58,7 +62,10 @@ func handle[T any](n *node, do func(context.Context, T) error) http.HandlerFunc 
 		if err == nil {
 			err = do(r.Context(), order)
 		}
-		if err != nil {
+		if errors.Is(err, errStarted) {
+			refuse(w, http.StatusNotFound, err.Error())
+			return
+		} else if err != nil {
 			refuse(w, http.StatusConflict, err.Error())
 			return
 		}
@@ -100,6 +107,8 @@ func (r remote) ask(ctx context.Context, path string, order any) (s Standing, _ 
 		var refusal struct{ Error string }
 		err = json.NewDecoder(answer).Decode(&refusal)
 		return s, errors.Join(errors.New(refusal.Error), err)
+	case http.StatusNotFound, http.StatusForbidden: // an ordinary node has no such path, and may know this credential to be revoked
+		return s, errStarted
 	}
-	return s, errStarted
+	return s, fmt.Errorf("it answered %s", response.Status)
 }

@@ -23,10 +23,7 @@ import (
 )
 
 const (
-	// markFile makes a node's folder a standby's. The cluster's folder has one too.
-	markFile = "standby.json"
-	// keyFile, in a replica's folder, opens an encrypted backup.
-	keyFile = "backup.key"
+	markFile, keyFile = config.StandbyFile, config.BackupKeyFile
 	// parentFolder, in the cluster's, is a copy of the old cluster's folder.
 	parentFolder = "parent"
 	// operatorFile is the credential with which nodes are reached before their promotion, which may change the authority.
@@ -48,7 +45,9 @@ type mark struct {
 	Authorities []pki.Anchor `json:"authorities,omitempty"`
 	// Grafted is set in a replica's folder once its log has the seam.
 	Grafted *Graft `json:"grafted,omitempty"`
-	// Decided is set in the cluster's folder before any node is started. A promotion never goes back on it.
+	// Attempt is drawn in the cluster's folder before a promotion from that folder changes anything.
+	Attempt string `json:"attempt,omitempty"`
+	// Decided is set in the cluster's folder before any node is started. It is final once any may have been.
 	Decided *decision `json:"decided,omitempty"`
 }
 
@@ -59,6 +58,8 @@ type Graft struct {
 	SeamBegan  uint64
 	SeamShared wire.Place
 	SeamHead   vsr.Header
+	// Attempt is that of the folder which ordered it.
+	Attempt string `json:",omitempty"`
 }
 
 func (g Graft) restored() salvage.Restored {
@@ -68,7 +69,7 @@ func (g Graft) restored() salvage.Restored {
 
 // A Standing is what a node says of itself.
 type Standing struct {
-	// Ready says that it could be promoted. An edge always could.
+	// Ready says that it follows the backup, and has a whole copy. An edge is always ready.
 	Ready   bool      `json:"ready"`
 	Through time.Time `json:"through,omitzero"` // a replica has all that was committed by then
 	Trouble string    `json:"trouble,omitempty"`

@@ -5,12 +5,14 @@ import (
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
-// BeginsHistory reports whether an entry is the first that a salvage or a restore added to the log.
-func BeginsHistory(e *vsr.Entry) bool {
+// BeginsHistory reports whether an entry is the first that a salvage or a restore added to the log, and returns that history's id.
+func BeginsHistory(e *vsr.Entry) (id [16]byte, begins bool) {
 	if e.Kind != vsr.KindBatch || e.Numbers != 1 {
-		return false
+		return id, false
 	}
 	var cmd wire.Command
-	_, err := cmd.Next(e.Body())
-	return err == nil && cmd.Kind == kindBeginHistory
+	if _, err := cmd.Next(e.Body()); err != nil || cmd.Kind != kindBeginHistory || len(cmd.Body) < len(id) {
+		return id, false
+	}
+	return [16]byte(cmd.Body), true
 }

@@ -1,0 +1,229 @@
+package standby
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+const (
+	// connectTimeout is how long a node has to take a connection, and again to shake hands.
+	connectTimeout = 3 * time.Second
+	// A node counts as absent if it takes longer than these to hold still, or to carry out another order.
+	holdTimeout  = 2 * lastLook
+	orderTimeout = holdFor
+)
+
+// A Cluster is a standby, as its operator sees it.
+type Cluster struct {
+	folder config.Cluster
+	mark   mark
+	// Nodes has the replicas in the order of the cluster's file, and then the edges.
+	Nodes []*Node
+	// Troubles are what Promote went on in spite of.
+	Troubles []error
+	// OlderAuthority has Promote go on in spite of CheckAuthority.
+	OlderAuthority bool
+
+	afresh bool // as noneStarted found at the start of Promote
+}
+
+// A Node is one of them, with its last answer.
+type Node struct {
+	Name string `json:"name"`
+	Standing
+	Promoted bool   `json:"promoted,omitempty"`
+	Error    string `json:"error,omitempty"`
+	// Untold says, after Promote, that no order to start can have reached it.
+	Untold bool `json:"-"`
+
+	dir       string // the operator's copy of its folder
+	isReplica bool
+	remotes   []remote // one for each credential that it may accept
+}
+
+// Open returns the standby whose folder this is.
+func Open(folder config.Cluster) (c *Cluster, err error) {
+	c = &Cluster{folder: folder}
+	if c.mark, err = readMark(folder.Dir); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf(`%s is not a folder that "harrowgate standby" has made`, folder.Dir)
+	}
+	operator, loading := pki.Load(filepath.Join(folder.Dir, operatorFile))
+	if err = errors.Join(err, loading); err != nil {
+		return nil, err
+	}
+	credentials := []*pki.Credential{operator}
+	if renewed, err := folder.Admin(); err == nil && c.mark.Decided != nil {
+		credentials = append(credentials, renewed) // a promoted node may trust only a newer authority
+	}
+	if authority, err := folder.Authority(); err == nil { // and so may one that Grow has added
+		if present, err := authority.For(folder.ID).Issue(pki.Identity{Name: pki.AdminName, Role: pki.RoleAdmin}); err == nil {
+			credentials = append(credentials, present)
+		}
+	}
+	add := func(name, dir, address string, role pki.Role) {
+		n := &Node{Name: name, dir: dir, isReplica: role == pki.RoleReplica}
+		for _, credential := range credentials {
+			transport := &http.Transport{
+				TLSClientConfig: credential.ClientTLS(role), DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout, DisableKeepAlives: true,
+			}
+			n.remotes = append(n.remotes, remote{address, &http.Client{Transport: transport}})
+		}
+		c.Nodes = append(c.Nodes, n)
+	}
+	for place, r := range folder.Replicas {
+		add(folder.ReplicaName(place), folder.ReplicaDir(place), r.Admin, pki.RoleReplica)
+	}
+	for place, e := range folder.Edges {
+		add(folder.EdgeName(place), folder.EdgeDir(place), e.HTTPS, pki.RoleEdge)
+	}
+	return c, nil
+}
+
+// From returns the URL of the backup that it follows.
+func (c *Cluster) From() string { return c.mark.From }
+
+// Survey asks every node how it stands.
+func (c *Cluster) Survey(ctx context.Context) {
+	askAll(ctx, holdTimeout, c.Nodes, pathStanding, func(*Node) any { return inquiry{Groups: c.folder.GroupCount()} })
+}
+
+func askAll(ctx context.Context, timeout time.Duration, nodes []*Node, path string, order func(*Node) any) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, n := range nodes {
+		asking.Go(func() {
+			var err error
+			for _, r := range n.remotes {
+				n.Standing, err = r.ask(ctx, path, order(n))
+				if _, untrusted := errors.AsType[x509.UnknownAuthorityError](err); !untrusted {
+					break
+				}
+			}
+			n.Promoted, n.Error = errors.Is(err, errStarted) || err == nil && path == pathStart, ""
+			if err != nil && !n.Promoted {
+				n.Error = err.Error()
+			}
+		})
+	}
+	asking.Wait()
+}
+
+func (c *Cluster) replicasOf(group int) []*Node {
+	return c.Nodes[c.folder.Place(group, 0):c.folder.Place(group+1, 0)]
+}
+
+func those(nodes []*Node, keep func(*Node) bool) []*Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !keep(n) })
+}
+
+func waiting(n *Node) bool { return n.Error == "" && !n.Promoted }
+
+// Parent returns the old cluster's folder: the given one, or else the newer of the one that the standby was made from and its copy of that.
+func (c *Cluster) Parent(dir string) (config.Cluster, error) {
+	if dir != "" {
+		return c.loadParent(dir)
+	}
+	origin, lost := c.loadParent(c.mark.Origin)
+	copied, err := c.loadParent(c.ParentCopy())
+	if lost != nil || err == nil && predates(origin, copied) {
+		return copied, err
+	}
+	return origin, nil
+}
+
+func (c *Cluster) loadParent(dir string) (config.Cluster, error) {
+	parent, err := config.LoadCluster(dir)
+	if err == nil && parent.ID.String() != c.mark.Parent {
+		err = fmt.Errorf("%s is not the folder of cluster %s, which this standby follows", dir, c.mark.Parent)
+	} else if err == nil {
+		_, err = parent.Authority()
+	}
+	return parent, err
+}
+
+// predates reports whether one copy of a cluster's folder has an older authority than another, or the same and a shorter register.
+func predates(a, b config.Cluster) bool {
+	hasOlderAuthority := func(a, b config.Cluster) bool {
+		var anchors []pki.Anchor
+		if authority, err := b.Authority(); err == nil {
+			for _, cert := range authority.Certificates() {
+				anchors = append(anchors, pki.Anchor{Pin: pki.PinOf(cert), Since: cert.NotBefore})
+			}
+		}
+		return salvage.CheckAuthority(a, anchors) != nil
+	}
+	return hasOlderAuthority(a, b) || !hasOlderAuthority(b, a) && a.RegisterSize() < b.RegisterSize()
+}
+
+// CheckRegister fails if the old cluster is known to have issued credentials that a copy of its folder does not list.
+// The log shows that for gateways that follow commands. For others only the folder that the standby was made from can.
+func (c *Cluster) CheckRegister(parent config.Cluster) error {
+	var size int64
+	if origin, err := c.loadParent(c.mark.Origin); err == nil {
+		size = origin.RegisterSize()
+	}
+	for _, n := range c.Nodes {
+		size = max(size, int64(n.Told.Size))
+	}
+	if size > parent.RegisterSize() {
+		return fmt.Errorf("%s lacks credentials that were issued since it was copied. They would work after a promotion, but not be listed or renewed; copy the newest authority/ there", parent.Dir)
+	}
+	return nil
+}
+
+// ParentCopy returns where the standby keeps its copy of the old cluster's folder.
+func (c *Cluster) ParentCopy() string { return filepath.Join(c.folder.Dir, parentFolder) }
+
+// CheckAuthority is salvage.CheckAuthority, by what the replicas last said.
+func (c *Cluster) CheckAuthority(parent config.Cluster) error {
+	newest := slices.MaxFunc(c.Nodes, func(a, b *Node) int { return a.Through.Compare(b.Through) })
+	return salvage.CheckAuthority(parent, newest.Authorities)
+}
+
+var errUnfinished = errors.New(`a promotion was begun and not finished; run "harrowgate promote" again, or make a new standby`)
+
+// Unfinished returns an error if a promotion has begun, and by the last answers has started no node.
+func (c *Cluster) Unfinished() error {
+	begun := c.mark.Decided != nil || slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Grafted != nil })
+	if (begun || c.mark.Attempt != "") && !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Promoted }) {
+		return errUnfinished
+	}
+	return nil
+}
+
+// Problem says why a node is not ready to take over with all but the last moments, or is empty.
+func (n *Node) Problem() string {
+	switch {
+	case n.Promoted:
+		return `promoted; see "harrowgate status"`
+	case n.Error != "":
+		return "unreachable: " + n.Error
+	case n.Grafted != nil:
+		return "STOPPED following, for a promotion that is unfinished"
+	case n.Trouble != "":
+		return fmt.Sprintf("failing: %q", n.Trouble)
+	case !n.Ready:
+		return "making its first copy"
+	case !n.isReplica:
+	case n.Through.IsZero():
+		return "behind by an unknown time"
+	case time.Since(n.Through) > admin.BackupLate:
+		return fmt.Sprintf("%v behind", time.Since(n.Through).Round(time.Second))
+	}
+	return ""
+}

@@ -1,0 +1,168 @@
+package test
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/standby"
+)
+
+var fileWrite = regexp.MustCompile(`\b(fsync|rename\w*)\(`)
+
+// promoteUntil runs promote, and kills it at the first sync or rename that is chosen. It reports whether the command ended before that.
+func (c *cluster) promoteUntil(chosen func(call string) bool) (ended bool) {
+	c.t.Helper()
+	const calls = "fsync,/^rename"
+	cmd := exec.CommandContext(c.ctx(), "strace", slices.Concat(argv("-f -qq -y -e signal=none -e trace="+calls+" -e inject="+calls+":delay_enter=10ms"), c.folderArgs("promote", "--replace-parent"))...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	trace, err := cmd.StderrPipe()
+	c.must(err, cmd.Start())
+	var said []string
+	for lines := bufio.NewScanner(trace); lines.Scan(); {
+		if !fileWrite.MatchString(lines.Text()) {
+			said = append(said, lines.Text())
+		} else if chosen(lines.Text()) {
+			_, _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL), cmd.Wait()
+			return false
+		}
+	}
+	if err := cmd.Wait(); err != nil {
+		c.t.Fatalf("promote: %v: %q", err, said)
+	}
+	return true
+}
+
+func startWithStandby(t *testing.T, options local.Options) (east, west *cluster, to string) {
+	east, to = startCalm(t, options), filepath.Join(t.TempDir(), "backup")
+	east.background("backup", "--follow", "--to", to)
+	began := east.awaitBackup(to)
+	west = east.warmStandby(to)
+	west.awaitStandby(began)
+	return east, west, to
+}
+
+func needStrace(t *testing.T) {
+	if exec.Command("strace", "true").Run() != nil {
+		t.Skip("it needs strace")
+	}
+}
+
+func TestPromoteCanBeKilledAtEveryFileWriteAndRunAgain(t *testing.T) {
+	needStrace(t)
+	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	stored := east.storeWidely("east")
+	west.awaitStandby(east.awaitBackup(to))
+	west.must(west.Group(1)[2].Kill())
+	kills := 0
+	for ; ; kills++ {
+		left := kills
+		if west.promoteUntil(func(string) bool { left--; return left < 0 }) {
+			break
+		}
+	}
+	if kills < 20 {
+		t.Errorf("it was killed only %d times", kills)
+	}
+	west.expectSorted("t", stored, west.storeWidely("west"))
+}
+
+func TestAnInterruptedPromotionIsReportedAndItsRerunHasLaterWrites(t *testing.T) {
+	needStrace(t)
+	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1})
+	var stored []string
+	for _, file := range []string{"salvages.txt", config.AdminFile} { // before it has saved its decision, and after
+		if west.promoteUntil(func(call string) bool {
+			return strings.Contains(call, file) && west.EachReplica((*local.Replica).Kill) == nil && west.Edges[0].Kill() == nil
+		}) {
+			t.Fatal("promote did not write", file)
+		}
+		west.must(west.EachReplica((*local.Replica).Start), west.Edges[0].Start())
+		west.eventually("status reports every replica", func() error {
+			if said, err := west.tryCommand("standby", "status"); err == nil || strings.Count(said, "STOPPED") != 3 || strings.Contains(said, "unreachable") {
+				return errors.New(said)
+			}
+			return nil
+		})
+		if _, metrics := west.scrape(west.Config.Replicas[0].Metrics, "/metrics"); !regexp.MustCompile(`harrowgate_standby_ready\S* 0\n`).MatchString(metrics) {
+			t.Errorf("no alert would fire:\n%s", metrics)
+		}
+		stored = append(stored, east.store(file[:5], 3)...)
+		east.awaitBackup(to)
+	}
+	west.command(argv("promote --replace-parent"))
+	west.expectSorted("t", stored)
+}
+
+func TestAStandbyMendsItsOlderLogFromTheBackup(t *testing.T) {
+	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 << 20})
+	const precious = "a-record-that-nobody-has-read"
+	gateway := east.client("gw", 1)
+	east.publish(gateway, "t", precious)
+	for range 20 { // so that a checkpoint covers it
+		east.publish(gateway, "bulk", strings.Repeat("x", 200_000))
+	}
+	west.awaitStandby(east.awaitBackup(to))
+	west.must(west.EachReplica(func(r *local.Replica) error { return corrupt(r, precious) }))
+	for _, r := range west.Replicas {
+		west.eventually("it has the record again", func() error {
+			logs, _ := filepath.Glob(filepath.Join(r.Data, "log-*"))
+			if !slices.ContainsFunc(logs, func(log string) bool { text, _ := os.ReadFile(log); return bytes.Contains(text, []byte(precious)) }) {
+				return fmt.Errorf("%s does not", r.Name)
+			}
+			return nil
+		})
+	}
+	west.must(os.Rename(to, to+".away"))
+	west.command(argv("promote --rehearsal"))
+	west.expectSorted("t", []string{precious})
+}
+
+func TestAPromotedClusterMakesNoStandbyFolders(t *testing.T) {
+	_, west, _ := startWithStandby(t, local.Options{Replicas: 3, Edges: 1})
+	r := west.Replicas[2]
+	file := filepath.Join(r.Dir, config.StandbyFile)
+	mark, err := os.ReadFile(file)
+	west.command(argv("promote --rehearsal"))
+	stored := west.store("west", 3)
+	west.ready()
+	// On real hosts the node deletes only its own copy of that file, and the operator's can come back.
+	west.must(err, r.Kill(), os.WriteFile(file, mark, 0o600), r.Start())
+	west.eventually("the replica keeps its data", func() error {
+		_, err := west.tryCommand("standby", "status")
+		return mentions(fmt.Sprint(err), []string{"has served"})
+	})
+	west.must(r.Kill())
+	if west.command(argv("replace 2 --timeout 50s")); standby.Waits(r.Dir) {
+		t.Fatal("the new folder is a standby's")
+	}
+	west.expectSorted("t", stored)
+}
+
+func TestAPromotionTakesTheNewerCopyOfTheOldFolder(t *testing.T) {
+	east, to, out := startCalm(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir(), filepath.Join(t.TempDir(), "west")
+	east.background("backup", "--follow", "--to", to)
+	east.awaitBackup(to)
+	origin := east.elsewhere()
+	origin.command([]string{"standby", "--out", out, "--from", to})
+	west := east.launchSuccessor(out)
+	east.command(argv("authority rotate"))
+	east.command(argv("authority retire --force"))
+	east.command(argv("credential issue valve --role gateway --all-topics --follow commands/valve/ --timeout 50s --out " + filepath.Join(t.TempDir(), "valve.pem")))
+	west.awaitStandby(east.awaitBackup(to))
+	west.commandFails(argv("standby status"), "newer authority", "lacks credentials")
+	west.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")))
+	west.command(argv("standby status"))
+	west.command(argv("promote --rehearsal"), filepath.Join("west", "parent"))
+}
