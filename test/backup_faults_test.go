@@ -12,9 +12,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/s3test"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -87,4 +90,35 @@ func TestAFirstBackupOfSeveralTrimmedGroupsHasATimeToRestore(t *testing.T) {
 	c.command([]string{"backup", "--to", to, "--timeout", "50s"}, "it can restore the times from")
 	_, err := c.verifyBackup(to)
 	c.must(err)
+}
+
+func TestTheClusterKeepsLogForAFollowingBackupWhileItHasRoom(t *testing.T) {
+	c, to := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 128 * config.MiB}), t.TempDir()
+	end := c.background("backup", "--follow", "--to", to)
+	c.awaitBackup(to)
+	c.must(end(syscall.SIGTERM))
+	reader, bulk := c.consumer(client.ConsumerConfig{Name: "bulk", Prefix: "bulk"}), c.client("bulk", 1)
+	for range 220 { // more than the quarter of the budget that is otherwise kept
+		result, err := bulk.Publish(c.ctx(), "bulk", make([]byte, 256<<10))
+		c.must(err, reader.Commit(c.ctx(), result.Commit))
+	}
+	if primary, _ := c.roles(); c.status(primary).Log.Floor != 0 {
+		t.Error("the cluster has released log that the backup lacks")
+	}
+	c.command([]string{"backup", "--to", to, "--timeout", "50s"})
+	if v, err := c.verifyBackup(to); err != nil || len(v.Times) != 1 {
+		t.Errorf("the backup has %v, %v", v.Times, err)
+	}
+}
+
+func TestABackupFindsAResizedClusterAgainWithoutItsEdges(t *testing.T) {
+	c, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
+	c.anotherOperator("backup-host").background("backup", "--follow", "--to", to)
+	c.awaitBackup(to)
+	c.resize("resize 5")
+	c.awaitBackup(to)
+	c.must(c.Edges[0].Kill(), c.EachReplica((*local.Replica).Kill))
+	time.Sleep(admin.DefaultTimeout + 2*time.Second) // the outage, which one of the backup's rounds must meet
+	c.must(c.EachReplica((*local.Replica).Start))
+	c.awaitBackup(to)
 }

@@ -34,8 +34,9 @@ It goes on where the last run stopped, and ends when it has all that the cluster
 had at its start. With --follow it keeps copying, through any outage, and "status"
 warns if it stops. Any time that it has copied can be restored.
 
-The cluster does not wait for a backup. If it deletes records before they are
-copied, the backup has a gap, which it reports, and makes a whole new copy.
+The cluster keeps records for a following backup while it has room, but no write
+waits for one. If records are deleted before they are copied, the backup has a
+gap, which it reports, and makes a whole new copy.
 
 An S3 store's keys go in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. The backup has
 none of the cluster's keys, so keep a copy of cluster.toml and authority/ elsewhere.`,

@@ -78,6 +78,7 @@ func (n *Node) watchCluster() {
 	// Records that have been read must not keep anybody from writing, nor a backup from holding the log.
 	// A full disk keeps none by itself. Otherwise the limit goes with the disk budget, which an operator may have changed.
 	limits := n.config.Limits
+	limits.KeepBytes = n.bytesToKeep()
 	if t.refusing || n.health.ReleaseWouldMakeRoom() {
 		limits.KeepBytes = 0
 	}

@@ -58,6 +58,8 @@ type Config struct {
 	vsr.Config
 	Limits     broker.Limits // committed if this node is a new cluster's first primary
 	DiskBudget int64
+	// BackupKeys is the prefix for ExpectedBackups. The primary keeps log for those while it has room.
+	BackupKeys string
 
 	// Growth is committed with Limits.
 	Growth broker.Growth

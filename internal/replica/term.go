@@ -48,6 +48,7 @@ type term struct {
 	full      bool  // as last put in the queue
 	refusing  bool  // it is full, or refuses the largest holders
 	keepBytes int64 // Limits.KeepBytes, as last put in the queue
+	backups   backupProgress
 	ration    budget.Ration
 	ageing    budget.Ageing
 

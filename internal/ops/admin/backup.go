@@ -45,6 +45,8 @@ type Backup struct {
 	// CaughtUp is the cluster's time when it last had all that the backup can restore. It is zero before the first whole copy.
 	CaughtUp time.Time `json:"caught_up,omitzero"`
 	Trouble  string    `json:"trouble,omitempty"`
+	// Copied is the last commit number that it has.
+	Copied wire.Commit `json:"copied,omitempty"`
 	// GapFrom and GapTo are the newest stretch of time that cannot be restored.
 	GapFrom time.Time `json:"gap_from,omitzero"`
 	GapTo   time.Time `json:"gap_to,omitzero"`

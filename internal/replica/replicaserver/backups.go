@@ -5,14 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/directory"
@@ -67,6 +68,7 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 		if fact.Key = b.backupKey(r.To); fact.Value == r.To || b.expectBackup(ctx, fact, r.To, p.Date) == nil {
 			r.Trouble = r.Trouble[:min(len(r.Trouble), maxTrouble)]
 			b.backups.Store(r.To, backupReport{*r, p.Date})
+			b.enter(func() { b.node.NoteBackedUp(r.To, r.Copied) })
 		}
 	}
 	if q.Mark && !full {
@@ -111,8 +113,11 @@ func (b backend) confirmLead(ctx context.Context) error {
 	return admin.ErrNotPrimary
 }
 
+// backupKeys returns the prefix of a cluster's own backupFacts. It may also have those of the one that it was restored from.
+func backupKeys(cfg config.Replica) string { return backupFacts.Key(fmt.Sprint(cfg.Cluster, "/")) }
+
 func (b backend) backupKey(to string) string {
-	return backupFacts.Key(fmt.Sprintf("%v/%016x", b.config.Cluster, xxh3.HashString(to)))
+	return fmt.Sprintf("%s%016x", backupKeys(b.config), xxh3.HashString(to))
 }
 
 // expectBackup gives one of the backupFacts another value.
@@ -144,16 +149,15 @@ func (b backend) describeBackups(s *admin.Status) {
 	var now time.Time
 	var facts []directory.Fact
 	b.enter(func() { now = b.node.Date() })
-	if _, err := b.query(func(state *broker.Broker) { facts = state.Shared().Directory.Facts() }); err != nil {
+	if _, err := b.query(func(state *broker.Broker) {
+		facts = replica.ExpectedBackups(state.Shared().Directory, backupKeys(b.config))
+	}); err != nil {
 		return
 	}
-	own := backupFacts.Key(fmt.Sprint(b.config.Cluster))
 	for _, f := range facts {
-		if strings.HasPrefix(f.Key, own) && f.Value != "" {
-			heard, _ := b.backups.Load(f.Value)
-			report, _ := heard.(backupReport)
-			report.To = f.Value
-			s.Backups = append(s.Backups, report.At(now, time.UnixMilli(int64(f.Stamp)), report.heard))
-		}
+		heard, _ := b.backups.Load(f.Value)
+		report, _ := heard.(backupReport)
+		report.To = f.Value
+		s.Backups = append(s.Backups, report.At(now, time.UnixMilli(int64(f.Stamp)), report.heard))
 	}
 }

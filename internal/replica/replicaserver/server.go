@@ -186,7 +186,7 @@ func nodeConfig(cfg config.Replica) replica.Config {
 	return replica.Config{
 		Config:     vsr.Config{Index: cfg.Index, Replicas: len(cfg.Peers), Lineup: vsr.Lineup(cfg.Credential.Lineup), Silence: cfg.Silence()},
 		DiskBudget: int64(cfg.DiskBudget), Wall: time.Now, Elapsed: elapsed.Now, Preferred: preferred, Group: cfg.Group().Index, OneOfSeveral: cfg.Group().Several(),
-		Growth: l.Growth(),
+		Growth: l.Growth(), BackupKeys: backupKeys(cfg),
 		Limits: broker.Limits{
 			Sessions: l.Sessions, Lease: l.Lease.Duration, Receipts: l.Receipts, Topics: l.Topics,
 			KeepBytes: int64(cfg.DiskBudget) / 4,

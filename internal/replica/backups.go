@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"strings"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/directory"
+)
+
+// backupProgress is what a primary knows of the following backups that its cluster expects.
+type backupProgress struct {
+	copied    map[string]wire.Commit // by destination; 0 until that backup reports
+	directory uint64                 // the sum of the one that the destinations are from
+}
+
+// ExpectedBackups returns the facts whose keys have a prefix, and whose values are the destinations of following backups.
+func ExpectedBackups(d directory.Directory, prefix string) (facts []directory.Fact) {
+	for _, f := range d.Facts() {
+		if prefix != "" && strings.HasPrefix(f.Key, prefix) && f.Value != "" {
+			facts = append(facts, f)
+		}
+	}
+	return facts
+}
+
+// NoteBackedUp tells a primary that the backup to a destination has the log through a commit number.
+func (n *Node) NoteBackedUp(to string, commit wire.Commit) {
+	if n.term == nil {
+		return
+	}
+	if _, expected := n.backupsCopied()[to]; expected {
+		n.term.backups.copied[to] = commit
+	}
+}
+
+func (n *Node) backupsCopied() map[string]wire.Commit {
+	p, d := &n.term.backups, n.applied.shared.Directory
+	if p.directory != d.Sum() {
+		copied := map[string]wire.Commit{}
+		for _, f := range ExpectedBackups(d, n.config.BackupKeys) {
+			copied[f.Value] = p.copied[f.Value]
+		}
+		p.copied, p.directory = copied, d.Sum()
+	}
+	return p.copied
+}
+
+// bytesToKeep returns for how much newer log a record stays after it has been read. That is more while a backup is far behind.
+func (n *Node) bytesToKeep() int64 {
+	usual := n.config.Limits.KeepBytes
+	for _, commit := range n.backupsCopied() {
+		if n.applied.keeping.Behind(commit) > usual/2 {
+			return max(usual, n.budget.Spare())
+		}
+	}
+	return usual
+}
