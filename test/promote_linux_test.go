@@ -19,7 +19,7 @@ func TestAStandbyIsPromotedWhileItsStoreHangs(t *testing.T) {
 	hung := t.TempDir()
 	file, err := os.Create(filepath.Join(hung, "catalog"))
 	west.must(err)
-	defer file.Close()
+	defer func() { _ = file.Close() }()
 	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != nil {
 		t.Skip("it needs leases on files:", err)
 	}

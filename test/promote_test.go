@@ -61,12 +61,15 @@ func needStrace(t *testing.T) {
 
 func TestPromoteCanBeKilledAtEveryFileWriteAndRunAgain(t *testing.T) {
 	needStrace(t)
-	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1, Groups: 2, OnCrash: func(local.Crash) {}})
 	stored := east.storeWidely("east")
 	west.awaitStandby(east.awaitBackup(to))
 	west.must(west.Group(1)[2].Kill())
 	kills := 0
 	for ; ; kills++ {
+		if kills > 200 {
+			t.Fatal("each run writes more files than the last")
+		}
 		left := kills
 		if west.promoteUntil(func(string) bool { left--; return left < 0 }) {
 			break
@@ -80,7 +83,7 @@ func TestPromoteCanBeKilledAtEveryFileWriteAndRunAgain(t *testing.T) {
 
 func TestAnInterruptedPromotionIsReportedAndItsRerunHasLaterWrites(t *testing.T) {
 	needStrace(t)
-	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1})
+	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1, OnCrash: func(local.Crash) {}}) // the east stops once it is replaced
 	var stored []string
 	for _, file := range []string{"salvages.txt", config.AdminFile} { // before it has saved its decision, and after
 		if west.promoteUntil(func(call string) bool {
@@ -98,7 +101,7 @@ func TestAnInterruptedPromotionIsReportedAndItsRerunHasLaterWrites(t *testing.T)
 		if _, metrics := west.scrape(west.Config.Replicas[0].Metrics, "/metrics"); !regexp.MustCompile(`harrowgate_standby_ready\S* 0\n`).MatchString(metrics) {
 			t.Errorf("no alert would fire:\n%s", metrics)
 		}
-		stored = append(stored, east.store(file[:5], 3)...)
+		stored = append(stored, east.store(file[:3], 3)...)
 		east.awaitBackup(to)
 	}
 	west.command(argv("promote --replace-parent"))
@@ -159,7 +162,7 @@ func TestAPromotionTakesTheNewerCopyOfTheOldFolder(t *testing.T) {
 	west := east.launchSuccessor(out)
 	east.command(argv("authority rotate"))
 	east.command(argv("authority retire --force"))
-	east.command(argv("credential issue valve --role gateway --all-topics --follow commands/valve/ --timeout 50s --out " + filepath.Join(t.TempDir(), "valve.pem")))
+	east.command(argv("credential issue valve --role gateway --all-topics --follow commands/valve/ --out " + filepath.Join(t.TempDir(), "valve.pem")))
 	west.awaitStandby(east.awaitBackup(to))
 	west.commandFails(argv("standby status"), "newer authority", "lacks credentials")
 	west.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")))

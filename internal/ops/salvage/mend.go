@@ -13,7 +13,7 @@ import (
 
 // A scrub is how far a Rebuild has come in reading its folder again.
 type scrub struct {
-	op         vsr.Op // the next to read
+	op, end    vsr.Op // the next to read, and the last of this pass
 	checkpoint vsr.Op
 	offset     int64 // in that
 }
@@ -43,11 +43,12 @@ func (r *Rebuild) Mend(ctx context.Context, from *backup.Archive, chain *catalog
 
 // scrubLog turns a damaged entry into a hole, by reading it.
 func (r *Rebuild) scrubLog() error {
-	if r.scrub.op < r.found.Meta.Keep || r.scrub.op > r.found.Head.Op {
-		r.scrub.op = r.found.Meta.Keep
+	from := max(r.scrub.op, r.found.Meta.Keep)
+	entries, err := r.disk.Reread(from, chunkBytes)
+	if r.scrub.op = from + vsr.Op(max(1, len(entries))); r.scrub.op > r.scrub.end {
+		r.scrub.op, r.scrub.end = 0, r.found.Head.Op
 	}
-	entries, err := r.disk.Reread(r.scrub.op, chunkBytes)
-	if r.scrub.op += vsr.Op(max(1, len(entries))); errors.Is(err, vsr.ErrMissing) {
+	if errors.Is(err, vsr.ErrMissing) {
 		return nil
 	}
 	return err

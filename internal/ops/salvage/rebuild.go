@@ -65,7 +65,8 @@ func OpenRebuild(folder vfs.FS, id store.Identity, budget config.Size) (*Rebuild
 		return nil, err
 	}
 	r.found.Meta.Replicas = id.Replicas
-	if r.found.Head.Op > 0 && (r.found.Damaged || !r.Ready()) {
+	useless := r.found.Head.Op > 0 && (r.found.Damaged || !r.Ready())
+	if useless && r.found.Meta.View == 0 { // one that is in a view may have served, which replay finds out
 		err = ErrStartOver
 	} else if r.found.Checkpoint.Op > 0 {
 		err = r.disk.ReadCheckpoint(r.load)
@@ -73,6 +74,9 @@ func OpenRebuild(folder vfs.FS, id store.Identity, budget config.Size) (*Rebuild
 	if err == nil {
 		r.noteDate(&r.found.Checkpoint)
 		err = r.replay(id)
+	}
+	if err == nil && useless {
+		err = ErrStartOver
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.disk.Close())

@@ -40,11 +40,12 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 		c.hold(ctx)
 	}
 	present := those(c.Nodes, waiting)
-	if c.mark.Decided == nil {
+	switch {
+	case c.mark.Decided == nil:
 		err = c.decide(ctx, parent, replace)
-	} else if c.mark.Decided.Replaces != replace {
+	case c.mark.Decided.Replaces != replace:
 		err = errors.New("this standby has already been promoted the other way, and that cannot change")
-	} else {
+	default:
 		err = c.checkSeams()
 	}
 	if err != nil {
