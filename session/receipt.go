@@ -118,15 +118,12 @@ func (t *Table) remember(credential *Key, s *slot, how ending) {
 	} else {
 		m = t.history.Use(r)
 	}
+	if t.strands {
+		t.findStranded(credential, m, s, how)
+	}
 	m.latest = s.id
 	t.noteInVoucher(credential, m, s)
-	if s.watermark == 0 && how == superseded {
-		t.strand(credential, strandedSession{stub: stub{nonce: s.nonce, id: s.id}})
-	}
 	if s.watermark > 0 {
-		if m.replies > 0 && writerOf(&m.kept[0].nonce) != writerOf(&s.nonce) { // it keeps replies until its writer has finished
-			t.strand(credential, strandedSession{m.kept[0], m.refused[0]})
-		}
 		t.dropReplies(m)
 		m.horizon = max(m.horizon, m.kept[1].id)
 		m.kept[1], m.refused[1] = m.kept[0], m.refused[0]

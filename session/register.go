@@ -165,7 +165,7 @@ func (t *Table) admit(a *Admission, committed Commit, r *Registration) occupants
 		a.Session, a.Window = s.id, int(s.window)
 		t.vouch(a, r)
 	case Outdated:
-		a.Receipt = t.orStranded(t.memoryAt(o.memory).byNonce(r.Nonce, r.Since), &r.Credential, func(s *stub) bool { return s.nonce == r.Nonce })
+		a.Receipt = t.orStranded(t.memoryAt(o.memory).byNonce(r.Nonce, r.Since), &r.Credential, func(s *stub) bool { return s.watermark > 0 && s.nonce == r.Nonce })
 		t.vouch(a, r)
 	case Busy, Full, SinceAhead, BadWindow, NeedsFirst:
 	}

@@ -6,7 +6,8 @@
 
 **Cause.** All writers of a credential shared its last two receipts.
 
-**Fix.** From format 6 on, the receipt of a session that its writer has not finished with is copied aside when another writer's session follows it. Each credential has room for eight.
+**Fix.** From format 6 on, the receipt of a session that its writer has not finished with is copied aside when another writer's session follows it. So is the number of a session that ran nothing. Each credential has room for eight.
+The first fix missed such a session if another gateway had taken its slot, which a further independent test found. Copying every session that ends so would let a busy fleet push out the ones that matter.
 Keeping it in the writer's voucher was rejected. A credential has eight vouchers, and an outbox holds one for 35 days, so from the ninth day most files would have none.
 
 **Tests.** `TestAWriterThatWasCutOffGetsItsReceiptAfterManyOthers`.
