@@ -51,7 +51,14 @@ func TestAMoveThatWasCalledOffCannotTakeOver(t *testing.T) {
 		t.Errorf("cluster.toml was %+v, and is %+v", before, after)
 	}
 	m.startArrival(m.Replicas[2], abandoned.Dir)
-	m.awaitNewMachine(during, 2, "called off")
+	during.Former = nil // so that only the new machine is asked
+	client, err := admin.Open(during)
+	m.must(err)
+	defer client.Close()
+	m.eventually("the take-over is refused", func() error {
+		status, err := client.ReplicaStatus(m.ctx(), 2)
+		return errors.Join(err, mentions(status.Waiting, []string{"called off"}))
+	})
 	m.operator.command(argv("status --wait --timeout 50s"))
 
 	m.operator.command(argv("move 2 --host 127.0.0.3"))

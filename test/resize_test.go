@@ -297,3 +297,14 @@ func TestAResizeKeepsOldRecordsPositionsRevocationsAndConnections(t *testing.T) 
 	c.command(argv("consume t --name billing --limit 1"), "new")
 	c.command(argv("credential inspect thief"), "revoked")
 }
+
+func TestCallingOffFailsOnceAsManyOtherReplicasHaveTakenOver(t *testing.T) {
+	c := start(t, smallCluster)
+	c.command(argv("resize 3 --call-off"), "keeps them")
+	c.resize("resize 5")
+	c.resize("resize 3")
+	c.commandFails(argv("resize 3 --call-off"), "too late", "leave them running")
+	c.planResize("resize 5")
+	c.command(argv("resize 3 --call-off"), "called off")
+	c.command(argv("resize 3 --call-off"), "keeps them")
+}

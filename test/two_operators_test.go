@@ -19,7 +19,9 @@ func TestOperatorsWithOlderFoldersGoByWhereTheReplicasAreNow(t *testing.T) {
 	day := startRemoval(t, smallCluster)
 	night, late := day.byAnotherOperator(), day.byAnotherOperator()
 	day.operator.command(argv("move 1 --host 127.0.0.2"))
-	night.operator.command(argv("move 2 --host 127.0.0.2")) // no node knows of the other move yet
+	night.operator.commandFails(argv("move 2 --host 127.0.0.2"), "has replica-1")
+	racing := night.folder() // as if the two commands had run at once
+	night.must(racing.MoveReplica(2, "127.0.0.2", config.DefaultCopyRate, false))
 	day.arrive(day.Replicas[1])
 	day.operator.command(argv("status --wait --timeout 50s"))
 
@@ -65,4 +67,22 @@ func TestAnEdgeAndAnOperatorThatWereAwayFindAGroupWhoseReplicasHaveAllMoved(t *t
 			t.Errorf("a replica is at %s, and the new ones are to be at %v and copy from %v", r.Peer, made.Peers, made.Forked.Peers)
 		}
 	}
+}
+
+func TestEveryOperatorKnowsOfAMoveThatIsUnderWay(t *testing.T) {
+	day := startRemoval(t, smallCluster)
+	watcher, night := day.anotherOperator("watcher"), day.byAnotherOperator()
+	day.operator.command(argv("move 1 --host 127.0.0.2"))
+	watcher.commandFails(argv("status --wait --timeout 1s"), "replica-1 has yet to move", "127.0.0.2")
+	night.operator.commandFails(argv("resize 5"), "replica-1 has yet to move")
+	night.operator.commandFails(argv("split 0"), "replica-1 has yet to move")
+
+	night.operator.command(argv("move 1 --host 127.0.0.1"), "stays on 127.0.0.1")
+	day.operator.command(argv("status --wait --timeout 50s"))
+
+	day.operator.command(argv("move 1 --host 127.0.0.3"))
+	day.arrive(day.Replicas[1])
+	watcher.command(argv("status --wait --timeout 50s"))
+	day.must(day.Replicas[1].Kill(), day.Replicas[2].Kill())
+	watcher.command(argv("status --wait --timeout 50s --except 2"))
 }

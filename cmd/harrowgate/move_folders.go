@@ -15,7 +15,17 @@ import (
 
 func (op *operator) surveyGroups(ctx context.Context) []clusterStatus {
 	statuses, _ := eachGroup(op, func(op *operator) (clusterStatus, error) { return op.surveyAfterElection(ctx), nil })
+	for group, status := range statuses {
+		op.learnMovePlans(group, status)
+	}
 	return statuses
+}
+
+// learnMovePlans takes in the moves of a group that other operators have asked for, or called off.
+func (op *operator) learnMovePlans(group int, status clusterStatus) {
+	for _, p := range status.MovePlans() {
+		op.cluster = op.cluster.WithMovePlan(op.cluster.Place(group, p.Index), p.Residence, status.Arrived(p.Index), p.CalledOff)
+	}
 }
 
 // pendingMoves returns the places of the replicas that were told to move, and that are still on their old machines by
@@ -62,6 +72,9 @@ func (op *operator) remakeFolders(ctx context.Context, statuses []clusterStatus,
 		if status := statuses[group.Index]; status.Primary == nil {
 			return fmt.Errorf("the move of %s needs a primary (%s); for a replica that is dead, see \"harrowgate replace\"", m.Name, status.Problem)
 		}
+		if m.begun && !op.cluster.HasMovedFolder(m.place) {
+			return fmt.Errorf("nothing was changed, since %s has yet to move to %s, and its new folder is not here; let that move finish, or call it off", m.Name, m.Host)
+		}
 		leaving[m.From]++
 	}
 	pending := op.pendingMoves(statuses)
@@ -96,7 +109,13 @@ func (op *operator) remakeFolder(ctx context.Context, status clusterStatus, m mo
 	if err == nil {
 		_, err = op.cluster.FitReplacement(m.place, running.Budget(), running)
 	}
-	return err
+	if err != nil || m.CalledOff {
+		return err
+	}
+	if err := client.PlanMove(ctx, op.cluster.History(group.Index), index, op.cluster.Destination(m.place)); err != nil {
+		return fmt.Errorf("its group has not logged the move, so do not start its new folder: %w", err)
+	}
+	return nil
 }
 
 // checkNoneMoving refuses to renew a replica that has yet to move. A take-over shuts out

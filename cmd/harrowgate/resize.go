@@ -42,7 +42,7 @@ and up starts the new replicas.`,
 	}
 	hosts := cmd.Flags().StringSlice("replicas", nil, "the `hosts` of all the group's replicas, those that stay included")
 	chooseGroup := addGroupFlag(cmd, "the `group` to resize, if there are several")
-	callOff := cmd.Flags().Bool("call-off", false, "only call a resize off, and fail if the group no longer has this size")
+	callOff := cmd.Flags().Bool("call-off", false, "only call a resize off, and fail if it is too late")
 	rate := addCopyRateFlag(cmd)
 	return onCluster(alone(cmd), withSites(func(ctx context.Context, op *operator, args []string) error {
 		size, _ := strconv.Atoi(args[0])
@@ -63,7 +63,7 @@ and up starts the new replicas.`,
 		case *rate < config.MiB:
 			return fmt.Errorf("--copy-rate is %v; it must be at least 1MiB", *rate)
 		}
-		return op.resize(ctx, resizing.Wish{Size: size, Hosts: *hosts, CopyRate: *rate})
+		return op.resize(ctx, resizing.Wish{Size: size, Hosts: *hosts, CopyRate: *rate, OnlyCallOff: *callOff})
 	}))
 }
 
@@ -84,6 +84,7 @@ func (op *operator) forkable(ctx context.Context, wish *resizing.Wish) (resizing
 	if status.Primary == nil {
 		return resizing.Group{}, fmt.Errorf("a resize or split needs a primary (%s)", status.Problem)
 	}
+	op.learnMovePlans(group, status)
 	if moving := op.pendingIn(group, status); len(moving) > 0 {
 		return resizing.Group{}, fmt.Errorf("%s has yet to move; let that finish, or call it off", op.cluster.ReplicaName(moving[0]))
 	}

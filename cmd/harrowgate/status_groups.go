@@ -30,6 +30,7 @@ func (op *operator) joinStatuses(groups []clusterStatus) groupsStatus {
 			all.Warnings = append(all.Warnings, fmt.Sprintf("group %d has NO PRIMARY, so its gateways wait: %s", index, s.Problem))
 		default:
 			primaries = append(primaries, s.mostAdvanced().Status)
+			op.learnMovePlans(index, s)
 			place := op.cluster.Place(index, *s.Primary)
 			addresses := op.cluster.Replicas[place]
 			if s.Replicas[*s.Primary].Moving != "" {

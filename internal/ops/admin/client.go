@@ -88,6 +88,9 @@ func (c *Client) ReplicaStatus(ctx context.Context, index int) (Status, error) {
 		return Status{}, fmt.Errorf("%s lists %d replicas, and the cluster has %d", config.ClusterFile, listed, len(status.Standings))
 	}
 	c.learnMoves(status.Moves)
+	if status.IsPrimary && status.Status == Normal {
+		c.learnPlans(&status)
+	}
 	return status, err
 }
 

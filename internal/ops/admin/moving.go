@@ -21,6 +21,8 @@ type home struct {
 	// former is its address before that move, and unmoved says that it is still asked there.
 	former  string
 	unmoved bool
+	// calledOff is the since of its latest move that is known to be called off.
+	calledOff uint64
 }
 
 func (h *home) current() string {

@@ -39,6 +39,8 @@ type Status struct {
 	Splits  Splits  `json:"splits,omitzero"`
 	// Moves has where each replica is, once any has moved.
 	Moves []config.Residence `json:"moves,omitempty"`
+	// MovePlans has the moves that its log knows to be asked for, and that have not happened.
+	MovePlans []MovePlan `json:"move_plans,omitempty"`
 	// Run names this run of its process. LastNumber is the highest commit number in its log,
 	// committed or not. SetAside counts the entries that it gave up and saved after a cold start.
 	Run        string `json:"run,omitempty"`

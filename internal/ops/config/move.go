@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"path/filepath"
 	"slices"
 )
 
@@ -96,20 +97,57 @@ func (c Cluster) IsMoving(place int, arrived Residence) bool {
 	return told && c.MovedAt[c.ReplicaName(place)] > arrived.Since
 }
 
+// WithMovePlan returns c with a move that was asked for, or called off, from another copy of the folder.
+func (c Cluster) WithMovePlan(place int, to, arrived Residence, calledOff bool) Cluster {
+	name, addresses := c.ReplicaName(place), c.Replicas[place].After(to)
+	if to.Since <= arrived.Since || to.Since < c.MovedAt[name] || to.Since == c.MovedAt[name] && !calledOff {
+		return c
+	}
+	if c.IsMoving(place, arrived) {
+		c = c.withoutPendingMove(place, arrived)
+	}
+	if !calledOff {
+		c.Former = maps.Collect(maps.All(c.Former))
+		c.Former[name] = c.Replicas[place].After(arrived)
+		c.Replicas = slices.Clone(c.Replicas)
+		c.Replicas[place], c.MovedAt = addresses, merged(maps.Clone(c.MovedAt), map[string]uint64{name: to.Since})
+	}
+	return c
+}
+
+func (c Cluster) withoutPendingMove(place int, arrived Residence) Cluster {
+	name := c.ReplicaName(place)
+	c.Replicas, c.Former, c.MovedAt = slices.Clone(c.Replicas), maps.Clone(c.Former), maps.Clone(c.MovedAt)
+	c.Replicas[place] = c.Former[name]
+	delete(c.Former, name)
+	delete(c.MovedAt, name)
+	if arrived.Since > 0 {
+		c.MovedAt[name] = arrived.Since
+	}
+	return c
+}
+
+// Destination returns where a replica was last told to move.
+func (c Cluster) Destination(place int) Residence {
+	at := c.Replicas[place]
+	return Residence{Since: c.MovedAt[c.ReplicaName(place)], Peer: at.Peer, Link: at.Link, Admin: at.Admin}
+}
+
+// HasMovedFolder reports whether a replica's folder here is the one for its Destination.
+func (c Cluster) HasMovedFolder(place int) bool {
+	var r Replica
+	return load(filepath.Join(c.ReplicaDir(place), NodeFile), &r) == nil && r.Residence().Since == c.Destination(place).Since
+}
+
 // CallOffMove puts a replica's addresses and its folder back to where it is, which is where it last arrived.
 func (c *Cluster) CallOffMove(place int, arrived Residence) error {
 	authority, err := c.Authority()
 	if err != nil {
 		return err
 	}
-	name, next := c.ReplicaName(place), *c
-	next.Replicas, next.Former, next.MovedAt = slices.Clone(c.Replicas), maps.Clone(c.Former), maps.Clone(c.MovedAt)
-	next.Replicas[place] = c.Former[name]
-	delete(next.Former, name)
-	delete(next.MovedAt, name)
+	name, next := c.ReplicaName(place), c.withoutPendingMove(place, arrived)
 	folder := next.replica(place)
 	if arrived.Since > 0 {
-		next.MovedAt[name] = arrived.Since
 		folder.Moved = &Moved{Since: arrived.Since, Link: arrived.Link, Admin: arrived.Admin}
 	}
 	if _, err := next.Renew(authority, name); err != nil {

@@ -29,6 +29,8 @@ type Wish struct {
 	Size     int
 	Hosts    []string // so many, or none for those that the group has or is getting
 	CopyRate config.Size
+	// OnlyCallOff makes it an error if the group's latest resize has happened.
+	OnlyCallOff bool
 	// Addresses, if set, chooses the new replicas' addresses when there are no Hosts.
 	Addresses func(count int) ([]config.ReplicaAddresses, error)
 }
@@ -54,6 +56,8 @@ func (g *Group) Resize(ctx context.Context, w Wish) (out Outcome, err error) {
 	switch splits := g.primary().Splits; {
 	case splits.Newborn != 0 || splits.Turn != nil && splits.Turn.Parent == g.index():
 		return out, errors.New("the group is being split; let that finish, or call it off")
+	case w.OnlyCallOff && logged == nil && own == nil && g.latestResizeServes():
+		return out, fmt.Errorf("it is too late to call the resize off, since the replicas on %s have taken over: leave them running", strings.Join(present.Hosts(), ","))
 	case w.isMetBy(present):
 		out.CalledOff, err = g.callOff(ctx, own)
 		return out, err
@@ -77,6 +81,22 @@ func (g *Group) Resize(ctx context.Context, w Wish) (out Outcome, err error) {
 	}
 	out.Next = &next
 	return out, g.announce(ctx, l)
+}
+
+// latestResizeServes reports whether the group has been resized, and every lineup that it has planned since has become another group.
+func (g *Group) latestResizeServes() bool {
+	log := g.primary().Lineups
+	later := log.Given - log.Own
+	for _, s := range g.Cluster.Splits {
+		if s.Parent == g.index() && s.Lineup.Number > log.Own {
+			later--
+		}
+	}
+	first := 0
+	if origin := g.Cluster.Map().SplitOf(g.index()); origin != nil {
+		first = int(origin.Lineup.Number)
+	}
+	return log.Own > first && later <= 0
 }
 
 // ownPlan returns the lineup whose folders this operator has made, if that can still take over.

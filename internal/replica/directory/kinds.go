@@ -20,6 +20,9 @@ const (
 	KafkaTopic Kind = "kafka"
 	// Site is named by a host of replicas, in lower case. The value is its site, which only operators read.
 	Site Kind = "site"
+	// Move is named by a replica. The value is where it was last asked to move, and the stamp is when.
+	// The replica's own group adopts it, since a move must work without the first group.
+	Move Kind = "move"
 	// Era has one fact, with no value: see Directory.NextEra.
 	Era Kind = "era"
 )

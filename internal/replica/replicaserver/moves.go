@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -146,6 +147,21 @@ func (h host) CheckMove(ctx context.Context, replica int, since uint64, address 
 		return fmt.Errorf("the primary cannot reach it at %s, so check its name and its firewall: %w", address, err)
 	}
 	return probe.Close()
+}
+
+// movePlans returns the moves in a directory that have not happened.
+func (h host) movePlans(d directory.Directory) (plans []admin.MovePlan) {
+	for replica := range h.book.Len() {
+		name := h.name(replica)
+		to := admin.LoggedMove(d, h.config.History(), int(h.lineup()), name)
+		if to.Since <= h.book.Residence(replica).Since {
+			continue
+		}
+		replaced := h.node.Revoked(name, to.Since)
+		calledOff := h.node.Revoked(admin.MovesOf(name), to.Since) && !h.IsShutOut(replica, to.Since)
+		plans = append(plans, admin.MovePlan{Index: replica, Residence: to, CalledOff: calledOff || replaced})
+	}
+	return plans
 }
 
 // checkStillWanted fails if a move was called off, or if its take-over would not shut the old machine out. The caller holds the node.

@@ -66,7 +66,8 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	b.enter(func() { s.RevocationsUnsaved = b.revocations.saved.Load() < uint64(b.node.LastRevocation()) })
 	b.describeCopies(&s)
 	s.ForgetfulMQTT, s.Capacity = forgetful, b.describeCapacity(&stats)
-	s.Moves = b.book.Moves()
+	s.MovePlans = host(b).movePlans(shared.Directory)
+	s.Moves = b.book.Moves() // after the plans, so that a move which ends meanwhile is in one of the two
 	s.Register = config.RegisterMark(stats.Register)
 	describeHistory(&s, &node)
 	b.describeLineups(&s)

@@ -1,0 +1,90 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/directory"
+)
+
+// A move is logged before its new machine is started. So every operator's commands know of it, whichever folder they run from.
+
+// A MovePlan is the latest move that was asked of a replica which has not arrived since.
+type MovePlan struct {
+	Index int `json:"index"`
+	config.Residence
+	CalledOff bool `json:"called_off,omitempty"`
+}
+
+// A loggedMove is the value of a fact of the kind directory.Move. It holds only for the replicas that the group had then.
+type loggedMove struct {
+	History config.ID `json:"history"`
+	Lineup  int       `json:"lineup"`
+	config.Residence
+}
+
+// PlanMove logs that a replica is to move. It may be repeated. A group in format 4 has no directory to keep that in.
+func (c *Client) PlanMove(ctx context.Context, history config.ID, index int, to config.Residence) error {
+	primary, err := c.Primary(ctx)
+	if err != nil || primary.Format < int(wire.Format5) {
+		return err
+	}
+	value, _ := json.Marshal(loggedMove{history, c.Lineup, to})
+	_, err = c.Adopt(ctx, []directory.Fact{{Key: directory.Move.Key(pki.ReplicaNameIn(c.Group, index)), Value: string(value), Stamp: to.Since}})
+	return err
+}
+
+// LoggedMove returns where a replica of a lineup was last asked to move, or the zero Residence.
+func LoggedMove(d directory.Directory, history config.ID, lineup int, replica string) config.Residence {
+	var m loggedMove
+	if json.Unmarshal([]byte(d.Get(directory.Move.Key(replica)).Value), &m) != nil || m.History != history || m.Lineup != lineup {
+		return config.Residence{}
+	}
+	return m.Residence
+}
+
+// MovePlans returns the primary's.
+func (o Overview) MovePlans() []MovePlan {
+	if o.Primary == nil {
+		return nil
+	}
+	return o.Replicas[*o.Primary].MovePlans
+}
+
+// learnPlans follows the moves that other operators have asked for, or called off.
+func (c *Client) learnPlans(primary *Status) {
+	for _, p := range primary.MovePlans {
+		if p.Index < 0 || p.Index >= len(c.replicas.homes) {
+			continue
+		}
+		var arrived uint64
+		if p.Index < len(primary.Moves) {
+			arrived = primary.Moves[p.Index].Since
+		}
+		if c.replicas.homes[p.Index].learnPlan(p, arrived) {
+			c.moves.Add(1)
+		}
+	}
+}
+
+// learnPlan reports whether a plan is news. arrived is the Since of the replica's last finished move.
+func (h *home) learnPlan(p MovePlan, arrived uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	pending := h.former != "" && h.since > arrived
+	switch {
+	case p.CalledOff && pending && h.since <= p.Since:
+		h.address, h.former, h.since, h.calledOff = h.former, "", arrived, p.Since
+	case !p.CalledOff && p.Since > max(h.since, h.calledOff):
+		if !pending {
+			h.former = h.address
+		}
+		h.address, h.since, h.unmoved = p.Admin, p.Since, true
+	default:
+		return false
+	}
+	return true
+}
