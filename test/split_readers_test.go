@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -301,4 +303,28 @@ func TestAnMQTTConsumerReadsEveryGroup(t *testing.T) {
 	c.connectMQTTAs(dashboard, 0, "c", false).leave()
 	c.must(local.Each(c.Group(1), (*local.Replica).Start))
 	c.awaitPositions(0)
+}
+
+func TestAGatewayThatFollowsMoreThanCommandsHoldsUpASplitOrIsStoppedAtOnce(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	unaware := c.copyWithAuthority()
+	first, _ := c.issueByCommand("siren --role gateway --topics meters/siren/ --follow alarms/")
+	listener := c.connectMQTT(first, 0)
+	listener.ask(listener.Subscribe(1, 1, "alarms/#"), mqtt.SubAck)
+	c.publish(c.client("sensor", 1), "alarms/a", "before")
+	listener.take("before")
+	_, second := c.issueByCommand("siren --role gateway --topics meters/siren/ --follow commands/siren/")
+	c.commandFails(argv("split 0"), `"siren"`, "credential revoke --keep")
+
+	for _, folder := range commandJSON[struct{ New []struct{ Dir string } }](unaware, "split", "0").New {
+		(&removal{cluster: c, arrivals: map[*local.Replica]*exec.Cmd{}}).startArrival(nil, folder.Dir)
+	}
+	unaware.command(argv("status --wait --timeout 50s"))
+	listener.renewPatience()
+	if m, err := listener.Receive(); errors.Is(err, os.ErrDeadlineExceeded) || err == nil && m.Type != mqtt.Disconnect {
+		t.Errorf("the listener, which would miss the new group's alarms, got %+v and %v", m, err)
+	}
+
+	c.command([]string{"credential", "revoke", "siren", "--keep", second})
+	c.command(argv("split 0"))
 }

@@ -147,7 +147,8 @@ func (op *operator) keepCommandsTogether(f *splitFlags) error {
 		return err
 	case len(census.Strays) > 0:
 		return fmt.Errorf("with several groups a gateway can follow only commands, which begin with %q, and %s follow other prefixes; "+
-			"list those too with --commands, or issue these gateways again with another --follow", f.Commands, splitting.Some(census.Strays))
+			`list those too with --commands, or issue these gateways again with another --follow and end their old certificates with "credential revoke --keep"`,
+			f.Commands, splitting.Some(census.Strays))
 	case !census.Complete && !f.force:
 		return errors.New("this folder's list of issued credentials is incomplete, so it cannot tell which gateways write commands; name them with --keep, and add --force")
 	}

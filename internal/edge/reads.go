@@ -26,6 +26,7 @@ func (c *Core) read(conn *Conn, r *Request, asker Asker) *reads.Request {
 		permitted.Placed, conn.listens = conn.positioned && !conn.listens, true
 		c.unsplittable.noteRead(conn)
 		conn.merges.describe(&permitted, conn.readsGroup)
+		permitted.OneGroup = permitted.Gateway && c.groupCount() == 1
 		permitted.Filter = slices.Clone(permitted.Filter)
 		permitted.Prefix, permitted.Reader = slices.Clone(permitted.Prefix), wire.ReaderOf(conn.credential.key)
 		return &permitted
@@ -43,7 +44,7 @@ func (c *Core) ReadsServed(conn *Conn, answers int) {
 func (c *Core) Cluster(now time.Duration) reads.Cluster {
 	cluster := reads.Cluster{Replicas: make([]reads.Replica, c.Uplink.Size()), Commit: c.Uplink.Commit(), CutOff: !c.Uplink.InTouch(now)}
 	cluster.ExpiryClock, cluster.Date = c.Uplink.ExpiryClock(now), c.Uplink.Date(now)
-	cluster.Lineup, cluster.Generation = c.Uplink.Lineups().Current.Number, c.generation()
+	cluster.Lineup, cluster.Generation, cluster.Map = c.Uplink.Lineups().Current.Number, c.generation(), c.config.Map
 	cluster.Revoked, c.newlyRevoked = c.newlyRevoked, nil
 	for i := range cluster.Replicas {
 		if s, serves := c.Uplink.Serving(now, i); serves {
@@ -58,7 +59,7 @@ func (c *Core) Cluster(now time.Duration) reads.Cluster {
 func (c *Core) Barrier(now time.Duration, done func(reads.Confirmation)) {
 	c.Errand(now, &wire.Command{Kind: wire.KindBarrier}, func(m wire.Message) {
 		if a, ok := m.(*wire.Answer); ok && a.Result != wire.RetryLater {
-			done(reads.Confirmation{Commit: a.Commit, ExpiryClock: a.ExpiryClock, Generation: c.generation()})
+			done(reads.Confirmation{Commit: a.Commit, ExpiryClock: a.ExpiryClock, Generation: c.generation(), Map: c.config.Map})
 		} else {
 			done(reads.Confirmation{})
 		}

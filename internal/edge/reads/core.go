@@ -100,7 +100,8 @@ type Core struct {
 	withheld wire.Withheld
 	lastID   uint64 // of a link or a request on one
 
-	generation uint8 // the group's latest: see split.go
+	generation uint8     // the group's latest: see split.go
+	groups     *wire.Map // as of that generation
 
 	board     Board
 	stems     stems
@@ -173,6 +174,8 @@ type Request struct {
 	// Merged says that its client reads every group, as they were at Generation. SplitAt is the commit number of that split.
 	Merged  bool
 	SplitAt wire.Commit
+	// OneGroup says that it is a gateway's, and was permitted while the cluster had a single group.
+	OneGroup bool
 }
 
 // Refusal returns the answer that refuses the request.
@@ -283,7 +286,7 @@ func (c *Core) Tick(now time.Duration, cluster Cluster) {
 	wentBack := cluster.Commit < c.replicas.Commit
 	resized := cluster.Lineup != c.replicas.Lineup
 	c.replicas.observe(now, cluster)
-	c.learnGeneration(cluster.Generation)
+	c.learnGeneration(cluster.Generation, cluster.Map)
 	if resized {
 		c.leaveLineup()
 	}

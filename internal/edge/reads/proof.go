@@ -42,14 +42,15 @@ type proof struct {
 // A Confirmation is the primary's answer to a barrier. It is zero if the barrier did not pass.
 type Confirmation struct {
 	Commit      wire.Commit
-	ExpiryClock uint64 // as in wire.Answer
-	Generation  uint8  // as in Cluster, when the answer came
+	ExpiryClock uint64    // as in wire.Answer
+	Generation  uint8     // as in Cluster, when the answer came
+	Map         *wire.Map // likewise
 }
 
 // Confirmed gives the answer to the barrier that the host was last asked for.
 func (c *Core) Confirmed(now time.Duration, answer Confirmation) {
 	defer c.begin(now)()
-	c.learnGeneration(answer.Generation)
+	c.learnGeneration(answer.Generation, answer.Map)
 	p, commit := &c.proof, answer.Commit
 	p.inFlight = false
 	// A number below one that the edge knew is of a log that has gone back. It says nothing

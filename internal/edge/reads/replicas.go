@@ -28,6 +28,7 @@ type Cluster struct {
 	Commit   wire.Commit // the highest heard of
 	// Generation is the group's latest: see wire.Fetch.Generation.
 	Generation uint8
+	Map        *wire.Map // of the cluster's groups, or nil if none has been split
 	// CutOff says that another edge may do better.
 	CutOff bool
 	// ExpiryClock and Date are the edge's own count of the cluster's times at one instant, in milliseconds. It may be behind.

@@ -18,7 +18,8 @@ type Census struct {
 	Complete bool     // as in config.Register
 }
 
-// Survey reads the register, for these prefixes of commands. It goes by each name's newest certificate, unless that is revoked.
+// Survey reads the register, for these prefixes of commands. It goes by every certificate that is not revoked, since
+// a device may go on using and renewing its old one after its name has been issued again.
 func Survey(c config.Cluster, commands []string) (census Census, err error) {
 	c.Commands = commands
 	meetsCommands := func(right string) bool {
@@ -26,13 +27,11 @@ func Survey(c config.Cluster, commands []string) (census Census, err error) {
 	}
 	writers, strays := map[string]uint64{}, map[string]uint64{} // when each was issued
 	census.Complete, err = c.EachGrant(func(g config.Grant) {
-		delete(writers, g.Name)
-		delete(strays, g.Name)
 		if g.Role == pki.RoleGateway && (len(g.Topics) == 0 || slices.ContainsFunc(g.Topics, meetsCommands)) {
-			writers[g.Name] = g.Issued
+			writers[g.Name] = max(writers[g.Name], g.Issued)
 		}
 		if slices.ContainsFunc(g.Follow, func(prefix string) bool { return !c.IsCommand(prefix) }) {
-			strays[g.Name] = g.Issued
+			strays[g.Name] = max(strays[g.Name], g.Issued)
 		}
 	})
 	if err != nil {

@@ -140,7 +140,7 @@ func (p *Parent) design(w Wish) (plan config.Splitting, err error) {
 		listed += len(s.Stay)
 	}
 	if listed > wire.MaxStay {
-		return plan, fmt.Errorf("%d gateways may write commands, which is more than splits can keep in group 0; issue them again with fewer topics", len(w.Stay))
+		return plan, fmt.Errorf("%d gateways may write commands, which is more than splits can keep in group 0; issue them again with fewer topics, and revoke their old certificates", len(w.Stay))
 	}
 	c.Splitting = &plan
 	for hasFolder(c.AfterSplitting()) { // of another group's split that was called off

@@ -153,6 +153,11 @@ func (o Ownership) Serves(commit Commit, credential, topic []byte) bool {
 	return m.heir(writer, commit, &key) == o.Group
 }
 
+// ServesNone reports whether the group has the records of a topic, or of all of a prefix, only because it has split from the group that serves them.
+func (o Ownership) ServesNone(prefix []byte) bool {
+	return o.Map.SplitOf(o.Group) != nil && o.Map.IsCommand(prefix)
+}
+
 // IsCommand reports whether a topic, or all of a prefix, lies under Commands.
 func (m *Map) IsCommand(topic []byte) bool {
 	return slices.ContainsFunc(m.Commands, func(prefix string) bool { return len(topic) >= len(prefix) && string(topic[:len(prefix)]) == prefix })

@@ -36,9 +36,9 @@ func (b *Broker) startFor(prefix []byte, from wire.Place) (start wire.Place, lac
 	switch {
 	case from.After != 0:
 		if lastLost > from.After {
-			start.Accepted = l.accepted(from.Accepted, b.moment(b.walk.at))
+			start.Accepted = b.accepted(from.Accepted)
 		}
-		return start, l.lacks(search{scope: scope{prefix: string(prefix)}, after: from.After, floor: none, accepted: start.Accepted})
+		return start, b.lacks(search{scope: scope{prefix: string(prefix)}, after: from.After, floor: none, accepted: start.Accepted})
 	case b.format < wire.Format5:
 		start.Accepted = lastLost // a waiver
 	case lastLost != 0:
@@ -72,7 +72,7 @@ func (b *Broker) advanceConsumer(ref flat.Ref, to wire.Place) {
 	if c.position >= c.spared {
 		c.spared = 0
 	}
-	if accepted := max(c.accepted, b.release.ledger.accepted(to.Accepted, b.moment(b.walk.at))); accepted != 0 && to.After >= was {
+	if accepted := max(c.accepted, b.accepted(to.Accepted)); accepted != 0 && to.After >= was {
 		prefix := []byte(c.prefix)
 		if accepted > c.position && (b.discards.Reach(prefix) > c.position || b.gone() > c.position && b.release.ledger.prefix(prefix).released > c.position) {
 			c.accepted = accepted
@@ -89,13 +89,13 @@ func (c *consumer) search(a acceptance) search {
 
 // spare keeps a position from being taken to lack records just because the ledger is about to forget which topics had them.
 func (b *Broker) spare(ref flat.Ref, moment wire.Commit) {
-	l, c := b.release.ledger, b.consumers.at(ref)
+	c := b.consumers.at(ref)
 	whatever := c.search(acceptance{spared: c.spared})
 	whatever.held = whatever.held && c.accepted == 0
 	switch {
-	case l.lacks(whatever) == logread.LacksNone:
+	case b.lacks(whatever) == logread.LacksNone:
 		c.spared = max(c.spared, moment)
-	case l.lacks(c.search(c.acceptance)) == logread.LacksNone && b.discards.ReachBetween([]byte(c.prefix), c.accepted, moment) <= c.position:
+	case b.lacks(c.search(c.acceptance)) == logread.LacksNone && b.discards.ReachBetween([]byte(c.prefix), c.accepted, moment) <= c.position:
 		c.accepted = max(c.accepted, moment)
 	}
 	b.consumers.edit(ref, c)
@@ -109,12 +109,14 @@ func (b *Broker) truncation() func(*consumer) bool {
 	if l == nil {
 		return func(c *consumer) bool { return floor.truncates(c.position) }
 	}
-	cut, passedLoss := l.cut, b.kafkaLosses()
+	cut, passedLoss, ownership := l.cut, b.kafkaLosses(), b.splits.Ownership
 	return func(c *consumer) bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
+		s := c.search(c.acceptance)
+		s.ownership = ownership
 		// The ledger may be newer than the position, which only the limits can have passed.
-		return passedLoss(c) || cut > c.position && l.lacks(c.search(c.acceptance)) != logread.LacksNone
+		return passedLoss(c) || cut > c.position && l.lacks(s) != logread.LacksNone
 	}
 }
 

@@ -297,7 +297,7 @@ func (k *kafkaCall) lacks(g *offsets.Group, index uint16, after wire.Commit) boo
 	if s.after = max(after, k.origin()); s.after < c.position {
 		s.held, s.spared = false, 0
 	}
-	return k.b.release.ledger.lacks(s) != logread.LacksNone
+	return k.b.lacks(s) != logread.LacksNone
 }
 
 func (k *kafkaCall) resume() {

@@ -48,7 +48,7 @@ func (k *kafkaCall) canHold(after wire.Commit) bool {
 	if s.after >= k.b.release.bound.commit { // the sweep has released nothing above here, and discarded records cannot be read
 		s.accepted = l.lastDiscard
 	}
-	return l.lacks(s) == logread.LacksNone
+	return k.b.lacks(s) == logread.LacksNone
 }
 
 // rewindConsumer lowers a position, which then counts as new.

@@ -80,20 +80,33 @@ type search struct {
 	spared   wire.Commit // see acceptance
 	// held says that a named position has kept the records above after from release ever since accepted.
 	held bool
+	// ownership leaves out the records that another group serves, and so answers for.
+	ownership wire.Ownership
 
 	found logread.Lack
 	spent int
 }
 
+// lacks runs a search for a logged command. Before format 6 that counts the group's copies of another group's commands.
+func (b *Broker) lacks(s search) logread.Lack {
+	if b.format >= wire.Format6 {
+		s.ownership = b.splits.Ownership
+	}
+	return b.release.ledger.lacks(s)
+}
+
 // lacks runs a search. The caller holds l.mu, or is the goroutine that applies.
 func (l *ledger) lacks(s search) logread.Lack {
+	if s.ownership.ServesNone([]byte(s.prefix)) {
+		return logread.LacksNone
+	}
 	if s.accepted != 0 && s.accepted < l.undated {
 		s.accepted = 0
 		return min(l.lacks(s), logread.MayLack)
 	}
 	for _, f := range l.forgotten {
 		moment, within := f.loss.moment(f.released), s.coversAll(f.prefix)
-		if f.overlaps(s.prefix) && f.released > s.after && moment > s.accepted && (within || moment > s.spared) {
+		if f.overlaps(s.prefix) && f.released > s.after && moment > s.accepted && (within || moment > s.spared) && !s.ownership.ServesNone([]byte(f.prefix)) {
 			// The moment may be of another record than the last. That one was lost after its own commit, though.
 			s.note(within && f.loss.exact() && s.accepted < f.released && f.released <= s.floor)
 		}
@@ -120,7 +133,7 @@ func (s *search) visit(l *ledger, to link) {
 		return
 	}
 	switch s.spent++; {
-	case s.spent > maxSearch:
+	case s.spent > maxSearch, s.ownership.ServesNone(l.stem(to)):
 	case to&leafLink == 0:
 		s.visit(l, n.children[0])
 		s.visit(l, n.children[1])
@@ -130,12 +143,31 @@ func (s *search) visit(l *ledger, to link) {
 	}
 }
 
+// stem returns the bytes with which all names beneath a node begin.
+func (l *ledger) stem(to link) []byte {
+	n := l.at(to)
+	if to&leafLink != 0 {
+		return l.names.of(n.name)
+	}
+	return l.names.of(n.name)[:n.bit/bitsPerByte]
+}
+
 // accepted returns the moment that a reader's wire.Place.Accepted stands for, given the present one.
+// An acceptance without a date may be older than any loss, so it covers none once losses have dates.
 func (l *ledger) accepted(said, now wire.Commit) wire.Commit {
 	if said == wire.BeforeFormat5 && l.hasMoments {
-		return l.undated
+		return min(1, l.undated)
 	}
 	return min(said, now)
+}
+
+// accepted is ledger.accepted for the running command. In format 5 an acceptance without a date covers all losses of format 4.
+func (b *Broker) accepted(said wire.Commit) wire.Commit {
+	l := b.release.ledger
+	if said == wire.BeforeFormat5 && b.format == wire.Format5 {
+		return l.undated
+	}
+	return l.accepted(said, b.moment(b.walk.at))
 }
 
 // Account implements logread.Ledger.
@@ -144,7 +176,7 @@ func (l *ledger) Account(read *wire.Fetch, v *logread.View) logread.Account {
 	defer l.mu.Unlock()
 	e, floor := l.prefix(read.Prefix), v.Floor
 	a := logread.Account{Released: e.released, Oldest: e.oldest, Newest: e.newest, Now: max(v.Commit, l.lastLoss)}
-	s := search{scope: scope{string(read.Prefix), string(read.Filter)}, after: read.After, floor: floor}
+	s := search{scope: scope{string(read.Prefix), string(read.Filter)}, after: read.After, floor: floor, ownership: v.Ownership}
 	if a.Accepted = l.accepted(read.Accepted, a.Now); l.hasMoments || read.Accepted == wire.BeforeFormat5 {
 		s.accepted = a.Accepted
 	}

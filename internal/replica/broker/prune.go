@@ -117,11 +117,6 @@ func (b *Broker) hasLeft(key *wire.Key, used uint64) bool {
 	return !s.KeepsKey(key) && !b.anchors.mayHave(key, wire.Commit(used))
 }
 
-// isInheritedCommand reports whether a topic is here only because the group has split from the first, which serves it.
-func (b *Broker) isInheritedCommand(topic []byte) bool {
-	return b.splits.Map.SplitOf(b.splits.Group) != nil && b.splits.Map.IsCommand(topic)
-}
-
 func (p pruning) encode(e *flat.Encoder) {
 	e.Uints(uint64(p.stage), uint64(p.due))
 	p.sieve.Encode(e)

@@ -183,7 +183,7 @@ func (b *Broker) readThrough(topic []byte) wire.Commit {
 		if slowest := b.consumers.pool.At(ref); slowest.bits&unscopedFlag == 0 || b.consumers.hasReader(topic) {
 			read = slowest.position
 		}
-	} else if ref == 0 && b.isInheritedCommand(topic) {
+	} else if ref == 0 && b.splits.ServesNone(topic) {
 		read = b.commit
 	}
 	return max(read, b.discards.Of(topic))

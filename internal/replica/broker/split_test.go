@@ -235,3 +235,37 @@ func TestTheSidesOfASplitDivideAConsumersLag(t *testing.T) {
 		}
 	}
 }
+
+func TestAChildsCopiesOfCommandsAreNoLossToAnyReader(t *testing.T) {
+	parent := newPrimary2(func(l *Limits) { l.KeepBytes = 0 })
+	parent.upgradeTo(wire.Format5)
+	parent.upgradeTo(wire.Format6)
+	from := wire.Place{After: parent.put(t, "commands/a")}
+	parent.put(t, "commands/a")
+	last := parent.put(t, "commands/b")
+	child := parent.split(t, unsplit)
+	release := func(through wire.Commit) {
+		for range 3 {
+			child.pass(time.Hour)
+		}
+		if child.Floor() < through {
+			t.Fatalf("the child's floor is %d, below record %d", child.Floor(), through)
+		}
+	}
+	release(last)
+	for _, prefix := range []string{"commands/a", "commands/", ""} {
+		if got := child.readOne(t, prefix, from); got.Result != wire.OK || got.Released {
+			t.Errorf("a reader of %q gets %+v", prefix, got)
+		}
+	}
+	if got := child.positionAt(t, wire.PositionOpen, "all", from); got.Result != wire.OK {
+		t.Fatalf("a new position gets %+v", got)
+	}
+
+	own := child.answered(t, child.visitNow("gw-0", newWrite("commandments", ""))).Replies[0].Commit
+	child.positionAt(t, wire.PositionAdvance, "all", wire.Place{After: own})
+	release(own)
+	if got := child.readOne(t, "", from); got.Result != wire.Truncated {
+		t.Errorf("a reader that lacks one of the child's own records gets %+v", got)
+	}
+}

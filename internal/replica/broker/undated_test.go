@@ -62,7 +62,14 @@ func TestAReaderThatBeganInFormat4MayHaveMissedWhatWasReleasedThen(t *testing.T)
 		if next := p.readOne(t, "", wire.Place{After: first.Through, Accepted: first.Head}); next.Result != wire.Truncated || next.Sure && next.View != 0 {
 			t.Errorf("in format %d the reader that was to get b/1 next gets %+v", p.format, next)
 		}
-		if next := p.readOne(t, "", wire.Place{After: first.Through, Accepted: wire.BeforeFormat5}); next.Result != wire.OK || !next.Released {
+		agreed := wire.Place{After: first.Through, Accepted: wire.BeforeFormat5}
+		if p.format >= wire.Format5 {
+			refusal := p.readOne(t, "", agreed)
+			if agreed = refusal.Place(); refusal.Result != wire.Truncated {
+				t.Errorf("an agreement without a date gets %+v", refusal)
+			}
+		}
+		if next := p.readOne(t, "", agreed); next.Result != wire.OK || !next.Released {
 			t.Errorf("in format %d, once it agrees to skip, it gets %+v", p.format, next)
 		}
 	})
@@ -71,16 +78,39 @@ func TestAReaderThatBeganInFormat4MayHaveMissedWhatWasReleasedThen(t *testing.T)
 	}
 }
 
-func TestAMarkedCursorPassesNoLossOfFormat5(t *testing.T) {
+func TestAMarkedCursorPassesNoLossOnceLossesHaveDates(t *testing.T) {
 	p := withADiscard(t)
 	marked := wire.Fetch{After: p.readOne(t, "", wire.Place{}).Through, Accepted: wire.BeforeFormat5}
-	p.acrossTheSwitch(func() {
-		if _, last := p.fetchAll(t, marked); last.Result != wire.OK || !last.Released {
-			t.Errorf("in format %d it gets %+v", p.format, last)
-		}
-	})
+	if _, last := p.fetchAll(t, marked); last.Result != wire.OK || !last.Released {
+		t.Errorf("in format 4 it gets %+v", last)
+	}
 	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "b/", true)))
+	p.upgradeTo(wire.Format6)
 	if _, last := p.fetchAll(t, marked); last.Result != wire.Truncated {
 		t.Errorf("after another discard it gets %+v", last)
+	}
+}
+
+func TestAWaiverDoesNotCoverALaterDiscardAfterTheUpgrade(t *testing.T) {
+	p := withADiscard(t)
+	p.limits.KeepBytes = 0
+	opened := p.positionAt(t, wire.PositionOpen, "all", wire.Place{})
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "b/", true)))
+	for range 3 {
+		p.pass(time.Hour)
+		k := p.Keeping()
+		remains, err := p.NewReader(&p.log).LogRemains(k.Through, k.Swept, 1<<20, 1<<20, 1<<20)
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.commitEntry(AppendKeep(nil, &remains))
+		p.put(t, "a/3")
+	}
+	if p.pass(time.Hour); len(p.discards.List) > 0 {
+		t.Fatalf("the state still has the dates of %+v", p.discards.List)
+	}
+	p.upgradeTo(wire.Format6)
+	if _, last := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); last.Result != wire.Truncated {
+		t.Errorf("the reader that was to get b/1 gets %+v", last)
 	}
 }

@@ -42,8 +42,9 @@ func (b *Broker) waivedDiscards(c *consumer) wire.Commit {
 	return moment
 }
 
-// replaceWaivers runs on entering format 5. A position whose waiver covers all that it lacks accepts every loss so far.
-func (b *Broker) replaceWaivers() {
+// replaceWaivers runs on leaving format 4 for another. If that is format 5, a position whose waiver covers all that it lacks
+// accepts every loss so far. Later formats do not grant that, since a discard may have come after the waiver.
+func (b *Broker) replaceWaivers(next wire.Format) {
 	l := b.release.ledger
 	var undated wire.Commit
 	if l.prefix(nil).released != 0 || len(b.discards.List) > 0 {
@@ -59,7 +60,7 @@ func (b *Broker) replaceWaivers() {
 		c := b.consumers.at(ref)
 		if old := c.waiverAsAcceptance(); l.cut <= c.position {
 			c.acceptance = acceptance{b.waivedDiscards(c), old.spared}
-			if c.waived != 0 && l.lacks(c.search(old)) == logread.LacksNone && b.discards.ReachBetween([]byte(c.prefix), c.accepted, none) <= c.position {
+			if next == wire.Format5 && c.waived != 0 && l.lacks(c.search(old)) == logread.LacksNone && b.discards.ReachBetween([]byte(c.prefix), c.accepted, none) <= c.position {
 				c.accepted = undated
 			}
 		}
