@@ -172,6 +172,7 @@ func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m 
 	h.Unlock()
 	var refusal *wire.Error
 	if out.Elsewhere {
+		h = c.layout.Set[c.group].Hub
 		out.Pause, refusal = guest.Position(&r, c.caller)
 	} else if out.Read != nil && guest != nil && !atHome {
 		refusal = guest.Enter()
@@ -185,22 +186,26 @@ func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m 
 	if out.Read != nil {
 		return nil, out.Read, nil
 	}
-	answer, ok := any(c.await(c.r.Context())).(*A)
+	answer, ok := any(c.await(c.r.Context(), h)).(*A)
 	if !ok {
 		return nil, nil, &wire.Error{Code: wire.CodeBusy, Text: "the cluster did not answer in time; the request may still run"}
 	}
 	return answer, nil, nil
 }
 
-// await returns nil if no answer comes in time.
-func (c *caller) await(ctx context.Context) wire.Message {
-	timeout := time.NewTimer(callTimeout)
-	defer timeout.Stop()
-	select {
-	case m := <-c.answers:
-		return m
-	case <-ctx.Done():
-	case <-timeout.C:
+// await returns nil if no answer comes from a group in time.
+func (c *caller) await(ctx context.Context, group *hub.Hub) wire.Message {
+	for began, waits := time.Now(), true; waits; {
+		select {
+		case m := <-c.answers:
+			return m
+		case <-ctx.Done():
+			waits = false
+		case <-time.After(callTimeout):
+			now := group.Lock()
+			waits = time.Since(began) < min(2*group.Core.Uplink.SlowestAnswer(now), slowCallTimeout)
+			group.Unlock()
+		}
 	}
 	// The next call starts afresh, so this one's late answer cannot reach it.
 	c.end()

@@ -78,6 +78,7 @@ func (u *Uplink) answered(now time.Duration, m *wire.Answers) error {
 		u.clients.Answered(now, it.waiter, b.frame[it.body:it.end], message, b.sends > 1)
 	}
 	u.stats.AnswerTimes.add(now-b.oldest, len(b.items))
+	u.slowest.note(now, now-b.oldest)
 	if i < u.batches.sent && b.class == WriteClass {
 		u.trip += (min(now-b.sent, longestTrip) - u.trip) / 8
 	}

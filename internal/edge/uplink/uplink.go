@@ -62,6 +62,7 @@ type Uplink struct {
 	queue         queue
 	demand        demand
 	trip          time.Duration // the usual time from sending a batch of WriteClass to its answer
+	slowest       slowest
 	sentAt        time.Duration // when batches were last sent
 	shortage      spell         // of capacity; see worthCopying
 	strainedUntil time.Duration // see Strained

@@ -165,6 +165,28 @@ func TestTwoStallsDoNotLetAWriteOutlastAThird(t *testing.T) {
 	})
 }
 
+func TestSmallWritesKeepTheirDeadlinesSoonAfterLargeOnesHaveStalled(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		w.plan.Pieced = 1
+		w.stallCommand(3 * time.Second)
+		w.order(time.Second, each(cast[1:], func(m *machine) { m.stalledTil = w.now + 3*time.Second }))
+		w.plan.Pieced = 0
+		// Nobody repeats the large command, whose quick commit would show that the stalls are over.
+		w.devices[0].powerOff()
+		for _, e := range w.edges {
+			e.crash()
+			e.start()
+		}
+		w.runFor(7 * time.Second)
+		w.expect(cast[0].node.Status().Overruns == 2 && w.primary() == cast[0], "one primary left two views, and leads the next")
+		small := w.devices[1].queue(w.oracle.newWrite(w.devices[1], topics[0]), 500*ms)
+		w.until("the small command was answered", func() bool { return small.told })
+		w.expect(small.commit != 0, "the small command ran")
+		w.devices[0].boot()
+	})
+}
+
 func TestAStallAfterTwoOthersMakesNoWriteLate(t *testing.T) {
 	t.Parallel()
 	script(t, calmPlan(), func(w *World, _ []*machine) {

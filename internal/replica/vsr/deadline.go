@@ -19,10 +19,15 @@ import (
 // overrunMemory is how long a primary allows for entries that took too long in two views in a row.
 const overrunMemory = time.Minute
 
+// recoveredAfter is how long after a slow commit a quick one of any size ends that allowance.
+// A large entry that was dropped is repeated sooner, and may need it.
+const recoveredAfter = 3 * time.Second
+
 // An overrun is the last time that this replica left its view because an entry took too long.
 type overrun struct {
 	at, allowed time.Duration
-	size        int // of that entry
+	size        int           // of that entry
+	slowAt      time.Duration // when an entry last took longer than usual
 }
 
 // deadline returns that of an entry, on the scale of Header.Clock, or 0.
@@ -54,10 +59,14 @@ func (r *Replica) usualGrace() time.Duration {
 	return r.cfg.Suspect + 2*max(r.primary.transit, min(r.primary.quickest, longestTransit))
 }
 
-// forgetOverrun ends the allowance for overruns once an entry like the last of them has committed in the usual time.
+// forgetOverrun ends the allowance for overruns once commits take the usual time again.
 func (r *Replica) forgetOverrun(committed *slot) {
-	if committed.Kind == KindBatch && 2*int(committed.Length) > r.overrun.size && r.now-committed.proposed <= r.usualGrace() {
-		r.overrun.allowed = 0
+	switch o := &r.overrun; {
+	case committed.Kind != KindBatch:
+	case r.now-committed.proposed > r.usualGrace():
+		o.slowAt = r.now
+	case 2*int(committed.Length) > o.size || r.now-o.slowAt >= recoveredAfter:
+		o.allowed = 0
 	}
 }
 
@@ -81,7 +90,7 @@ func (r *Replica) overran() {
 		// It may be that every such entry will take as long. Or these were two stalls, so the allowance grows by steps.
 		allowed = 2 * min(took, max(longestTransit, r.overrun.allowed))
 	}
-	r.overrun = overrun{r.now, allowed, int(r.log.at(r.commit + 1).Length)}
+	r.overrun = overrun{at: r.now, allowed: allowed, size: int(r.log.at(r.commit + 1).Length), slowAt: r.now}
 	r.counts.Overruns++
 	r.stand(false)
 }
