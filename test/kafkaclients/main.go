@@ -124,7 +124,7 @@ func (t target) kafkaGo(ctx context.Context) {
 	dialer := *kafka.DefaultDialer
 	dialer.TLS = t.tls
 	reader := kafka.NewReader(kafka.ReaderConfig{Brokers: t.servers, GroupID: t.group, Topic: t.topic, Dialer: &dialer, ErrorLogger: kafka.LoggerFunc(log.Printf)})
-	defer reader.Close()
+	defer func() { _ = reader.Close() }()
 	for ctx.Err() == nil {
 		m, err := reader.FetchMessage(ctx)
 		if err == nil {
