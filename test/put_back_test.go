@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"corvale.example/harrowgate/client"
@@ -128,4 +129,24 @@ func TestAReaderExposesARollbackThatNobodyElseSaw(t *testing.T) {
 	c.commandFails([]string{"consume", "--after", string(read.Cursor)}, "restored")
 	c.awaitStatus("old copies", "harrowgate salvage")
 	c.store("newer", 1)
+}
+
+// The edge is put back too, so only the backup knows that the second start follows no power cut.
+func TestABackupThatHasTheLostHistoryStopsARolledBackCluster(t *testing.T) {
+	c, store := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
+	backUp := []string{"backup", "--to", store}
+	c.command(backUp)
+	c.must(c.EachReplica((*local.Replica).Kill), c.EachReplica((*local.Replica).Start))
+	putBack := c.backUpMachines()
+	lost := c.store("lost", 3)
+	c.command(backUp)
+
+	c.must(c.Edges[0].Kill())
+	putBack()
+	c.must(c.EachReplica((*local.Replica).Start), c.Edges[0].Start())
+	c.ready()
+	stop := c.background(append(backUp, "--follow")...)
+	c.expectStopped("a backup or an edge has seen commit")
+	_ = stop(syscall.SIGKILL)
+	c.restoreFrom(store).expectConsumed("t", lost...)
 }

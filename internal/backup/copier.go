@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 	"corvale.example/harrowgate/internal/replica/moving"
 	"corvale.example/harrowgate/internal/replica/past"
@@ -61,7 +63,8 @@ type Copier struct {
 	revoked *blocklist.List
 	facts   int // the number of the object that has those two, or 0
 
-	baseWaits bool // as of the last round: see catalog.Chain.BaseWaits
+	testified wire.Commit // the Pulse.Skipped that the copy has been compared with
+	baseWaits bool        // as of the last round: see catalog.Chain.BaseWaits
 }
 
 type replicaSet struct {
@@ -89,6 +92,9 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 	var t *term
 	if err == nil {
 		t, err = c.w.open(ctx)
+	}
+	if err == nil {
+		err = c.testify(ctx, t, &pulse)
 	}
 	if err == nil {
 		err = c.copyFacts(ctx, t, &pulse)
@@ -145,6 +151,28 @@ func (c *Copier) askPrimary(ctx context.Context) (admin.Pulse, error) {
 			return pulse, nil
 		}
 	}
+}
+
+// testify tells the group where its copy ends, if the log has since skipped numbers, as it does at a cold start. A group that was
+// put back to old disks then stops, before its old names and revocations replace the store's.
+func (c *Copier) testify(ctx context.Context, t *term, pulse *admin.Pulse) error {
+	var copied wire.Commit
+	t.look(func(all *catalog.Catalog) {
+		for _, chain := range all.Chains {
+			if chain.Group == c.group && chain.History == c.tapped.history {
+				copied = max(copied, chain.Commit)
+			}
+		}
+	})
+	if copied == 0 || copied >= pulse.Skipped || pulse.Skipped == c.testified {
+		return nil
+	}
+	summary := c.revoked.Summary()
+	if _, _, err := c.source.Pulse(ctx, admin.PulseQuery{Names: c.names.Commit, Revoked: summary[:], Copied: copied}); err != nil {
+		return fmt.Errorf("the group has not confirmed that it has commit %d, which the backup has: %w", copied, err)
+	}
+	c.testified = pulse.Skipped
+	return nil
 }
 
 func (c *Copier) copyFacts(ctx context.Context, t *term, pulse *admin.Pulse) error {

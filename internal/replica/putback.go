@@ -11,13 +11,13 @@ import (
 //
 //   - The host says that the disk is a copy. It then counts as a damaged one in a cold start, so
 //     a group with a majority of such disks does not start.
-//   - An edge has heard of a commit number that the log has skipped. The primary logs that, and no
+//   - An edge or a backup has heard of a commit number that the log has skipped. The primary logs that, and no
 //     replica serves. A client's number would not do, since it may be made up.
 
 // diskDoubt holds those causes at one node, as far as they are not in the log.
 type diskDoubt struct {
 	copied    bool           // until the operator has confirmed the disk, or the replica has rejoined
-	proof     broker.PutBack // the highest that an edge has brought
+	proof     broker.PutBack // the highest that an edge or a backup has brought
 	confirmed wire.Commit    // the operator has told this node to overlook numbers through here
 }
 
@@ -52,6 +52,12 @@ func (n *Node) watchDisks() {
 		t.putBack = proof.Seen
 		n.enqueue(sender{numbers: 1}, broker.AppendPutBack(nil, proof))
 	}
+}
+
+// HearFromBackup takes a commit number that a backup has copied from this history.
+func (n *Node) HearFromBackup(number wire.Commit) {
+	n.doubt.hear(n.applied.skips, number)
+	n.proceed()
 }
 
 // OnCopy reports that the disk is a copy which no operator has confirmed, and that the replica has yet to rejoin.

@@ -75,6 +75,9 @@ type PulseQuery struct {
 	// Names and Revoked say what the backup has: the commit number of a past.Names, and a blocklist.Summary.
 	Names   wire.Commit `json:"names,omitempty"`
 	Revoked []byte      `json:"revoked,omitempty"`
+	// Copied is a commit number that the backup has. A group whose log has skipped it is on old disks, and stops.
+	// Release 0.5.0 refuses the field, so it is sent only after a Pulse with Skipped.
+	Copied wire.Commit `json:"copied,omitempty"`
 }
 
 // A Pulse says how far a group's log is committed, and what the group keeps beside it.
@@ -83,6 +86,7 @@ type Pulse struct {
 	History     config.ID    `json:"history,omitzero"` // release 0.5.0 does not say
 	Op          uint64       `json:"op"`
 	Commit      wire.Commit  `json:"commit"`
+	Skipped     wire.Commit  `json:"skipped,omitempty"` // the end of the last numbers that the log has skipped
 	Leads       broker.Leads `json:"leads"`
 	Lineup      int          `json:"lineup"`
 	Given       int          `json:"given"` // as in Lineups

@@ -100,7 +100,7 @@ func (n Names) Trimmed() Names {
 // After returns what to save in the place of the saved names, if anything.
 func (n Names) After(saved Names) (_ Names, due bool) {
 	if !slices.Equal(n.List, saved.List) || !slices.Equal(n.Facts, saved.Facts) {
-		return n, n.Commit > saved.Commit
+		return n, n.Commit >= saved.Commit // an earlier version saved the same names without their filters
 	}
 	n.Commit = saved.Commit // a backup copies them again only if that changes
 	return n, n.Through > saved.Reach()

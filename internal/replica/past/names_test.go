@@ -49,3 +49,11 @@ func TestTheNamesOfAnOldLogDoNotReplaceNewerOnes(t *testing.T) {
 		t.Error("they are replaced")
 	}
 }
+
+func TestAFileWithoutFiltersIsReplacedThoughNoNameHasChanged(t *testing.T) {
+	saved, current := listOf(1, 70, "m/", "office"), listOf(1, 70, "m/", "office")
+	current.List[0].Filter = "m/+/kwh"
+	if _, due := current.After(saved); !due {
+		t.Error("it stays")
+	}
+}

@@ -49,7 +49,10 @@ func (b backend) HearStatement(statement []byte) error { return b.hearStatement(
 func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, err error) {
 	var known directory.Directory
 	var full bool
-	b.enter(func() { p.Date, err = b.node.Date(), b.check(admin.Change{}) })
+	b.enter(func() {
+		b.node.HearFromBackup(q.Copied)
+		p.Date, err = b.node.Date(), b.check(admin.Change{})
+	})
 	if err == nil {
 		_, err = b.query(func(state *broker.Broker) { known, full = state.Shared().Directory, state.Admission().Full })
 	}
@@ -80,6 +83,9 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 		return p, err
 	}
 	_, err = b.query(func(state *broker.Broker) {
+		if skips := state.Skips(); len(skips) > 0 {
+			p.Skipped = skips[len(skips)-1].To
+		}
 		op, commit := state.Applied()
 		p.Op, p.Commit, p.Leads, p.Lineup = uint64(op), commit, state.Leads(), int(state.Lineups().Current.Number)
 		p.Given, p.Map = max(p.Lineup, int(state.Lineups().Given)), state.Splits().Map

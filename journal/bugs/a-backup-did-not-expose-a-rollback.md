@@ -1,0 +1,13 @@
+# A backup that had the lost history did not expose a rollback
+
+**Found by** reading the code, by a model. That a rollback of all machines goes unnoticed was a known issue.
+
+**How it showed.** Every machine was put back to a snapshot. The cluster served as after a power cut, without the later writes and revocations. The backup, which had them, began another chain, and replaced its names and revocations with the old ones.
+
+**Cause.** Only an edge could bring the proof that stops a group.
+
+**Fix.** After the log has skipped numbers, the backup tells the primary the last number that it has copied, before it stores anything. If the log has skipped that number, the group stops and offers its two remedies.
+
+**What remains.** With no edge, backup or reader that outlived the snapshot, the restarted machines are in the very state that a power cut at that moment would have left. No program can tell the two apart. The group also serves until the backup first reaches it.
+
+**Test.** `TestABackupThatHasTheLostHistoryStopsARolledBackCluster`.
