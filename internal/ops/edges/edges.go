@@ -67,6 +67,9 @@ func (l *List) Add(ctx context.Context, host string, basePort int) (added Added,
 	}
 	added.Place, err = l.Cluster.AddEdge(authority, addresses)
 	added.Unconfirmed = l.seen == 0
+	if err == nil {
+		err = l.dropIntent()
+	}
 	return added, err
 }
 
@@ -87,6 +90,9 @@ func (l *List) reserve(ctx context.Context, host string, basePort int) (config.E
 		if err != nil {
 			return config.EdgeAddresses{}, err
 		}
+		if reserved, found := l.resumeIntent(host); found {
+			return reserved, nil
+		}
 		id, addresses := l.Cluster.UnusedEdgeID(), l.Cluster.NextEdge(host, basePort)
 		if id == tried {
 			return addresses, refusal
@@ -95,8 +101,14 @@ func (l *List) reserve(ctx context.Context, host string, basePort int) (config.E
 		if _, err := l.Cluster.WithEdge(addresses); err != nil || !kept {
 			return addresses, err
 		}
+		if err := l.saveIntent(addresses); err != nil {
+			return addresses, err
+		}
 		if _, refusal = l.decide(ctx, admin.DirectoryChange{AddEdge: &admin.Edge{ID: id, Addresses: &addresses, Request: rand.Text()}}); !errors.Is(refusal, admin.ErrInvalid) {
 			return addresses, refusal
+		}
+		if err := l.dropIntent(); err != nil {
+			return addresses, err
 		}
 	}
 }
