@@ -86,16 +86,26 @@ func (j *judge) settle(op vsr.Op, verdicts []byte) {
 		if u.entry.Op == op {
 			batch.Records = j.decoder.Judge(u.writes, u.entry, verdicts)
 		}
-		if view := j.state.Views().At(u.entry.Last); !view.Earlier {
-			batch.View = view.ID
-		}
-		for i := range batch.Records {
-			if r := &batch.Records[i]; r.Expiry != 0 {
-				r.Expires = max(1, int64(min(r.Expiry, 1<<62))+(j.state.Timing().Skipped-j.state.Lead()).Milliseconds())
-			}
-		}
-		j.judged = append(j.judged, batch)
+		j.judged = append(j.judged, batch.completed(j.state, u.entry.Last))
 	}
+}
+
+// completed gives a batch the view of a commit number, and its records their Expires.
+func (b Batch) completed(state *broker.Broker, commit wire.Commit) Batch {
+	if view := state.Views().At(commit); !view.Earlier {
+		b.View = view.ID
+	}
+	for i := range b.Records {
+		if r := &b.Records[i]; r.Expiry != 0 {
+			r.Expires = max(1, int64(min(r.Expiry, 1<<62))+(state.Timing().Skipped-state.Lead()).Milliseconds())
+		}
+	}
+	return b
+}
+
+// BatchOfKept returns the batch of a record that has outlived its entry.
+func BatchOfKept(state *broker.Broker, r wire.Record) Batch {
+	return Batch{Records: []wire.Record{r}}.completed(state, r.Commit)
 }
 
 // Replay gives the records of a prefix that were logged at since or later and before until, group by group.

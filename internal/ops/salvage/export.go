@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -35,11 +37,9 @@ func Export(data, scratch string, histories []*admin.History, prefix string, tak
 		return fmt.Errorf("%s: %w", data, err)
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
-	state := broker.New()
-	if found.Checkpoint.Op > 0 {
-		if err := source.ReadCheckpoint(func(r io.Reader) (err error) { state, _, err = replica.LoadSnapshot(r); return err }); err != nil {
-			return err
-		}
+	state, err := loadState(source, found.Checkpoint)
+	if err != nil {
+		return err
 	}
 	// The two sides of a split have one id, so which group wrote a record is known only once its entry is applied.
 	shared, root := found.Head.Last, -1
@@ -60,6 +60,19 @@ func Export(data, scratch string, histories []*admin.History, prefix string, tak
 		}
 		return root, root >= len(histories) || histories[root] == nil || uint64(commit) > histories[root].Shared
 	}
+	give := func(batch backup.Batch, commit wire.Commit) (err error) {
+		var lacking bool
+		if batch.Group, lacking = lacks(commit); lacking && len(batch.Records) > 0 {
+			err = take(batch)
+		}
+		return err
+	}
+	if hole > 0 && above.last > shared {
+		err = eachKept(source, found, shared, above.last, prefix, func(r wire.Record) error { return give(backup.BatchOfKept(state, r), r.Commit) })
+	}
+	if err != nil {
+		return err
+	}
 	first := min(max(source.Locate(shared+1), hole+1), found.Checkpoint.Op+1)
 	for batch, err := range backup.Records(state, func(yield func([]vsr.Entry, error) bool) {
 		if err := scan(source, first, found.Head.Op, func(entries []vsr.Entry) error {
@@ -71,18 +84,60 @@ func Export(data, scratch string, histories []*admin.History, prefix string, tak
 			yield(nil, err)
 		}
 	}, prefix) {
-		var lacking bool
-		if batch.Group, lacking = lacks(batch.Entry.Last); err == nil && lacking && len(batch.Records) > 0 {
-			err = take(batch)
+		if err == nil {
+			err = give(batch, batch.Entry.Last)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	if _, lacking := lacks(above.last); hole > 0 && lacking {
-		return fmt.Errorf("this is NOT all: the folder's log lacks entries through commit %d. Try another replica's. If all had deleted those, a salvage without --replace-parent has the ones that were unread", above.last)
+		return fmt.Errorf("this is NOT all: the folder's log lacks entries through commit %d, and has only unread records of those. Try another replica's", above.last)
 	} else if found.Damaged || !found.Meta.Whole {
 		return errors.New("this may not be all: the folder is damaged or was being rebuilt, so try another replica's")
+	}
+	return nil
+}
+
+func loadState(source *store.Store, checkpoint vsr.Header) (state *broker.Broker, err error) {
+	if checkpoint.Op == 0 {
+		return broker.New(), nil
+	}
+	err = source.ReadCheckpoint(func(r io.Reader) (err error) { state, _, err = replica.LoadSnapshot(r); return err })
+	return state, err
+}
+
+// eachKept gives the records of a prefix, after one commit number and through another, that were copied to later entries because they were unread.
+func eachKept(source *store.Store, found vsr.Recovered, after, through wire.Commit, prefix string, take func(wire.Record) error) error {
+	state, err := loadState(source, found.Checkpoint)
+	if err == nil { // only the last state knows where they are now
+		err = scan(source, found.Checkpoint.Op+1, found.Head.Op, func(entries []vsr.Entry) error {
+			for _, e := range entries {
+				state.Apply(e, nil)
+			}
+			return state.Err()
+		})
+	}
+	if err != nil {
+		return err
+	}
+	reader := state.NewReader(source)
+	reader.IncludeOthers()
+	for _, parcel := range state.Keeping().Parcels {
+		if parcel.Last <= after || parcel.First > through {
+			continue
+		}
+		remains, err := reader.ParcelRemains([]logread.Parcel{parcel})
+		for records := remains.Records; err == nil && len(records) > 0; {
+			var r wire.Record
+			records, err = r.NextStamped(records)
+			if err == nil && after < r.Commit && r.Commit <= through && bytes.HasPrefix(r.Topic, []byte(prefix)) {
+				err = take(r)
+			}
+		}
+		if err != nil && !errors.Is(err, vsr.ErrMissing) { // Export reports the hole
+			return err
+		}
 	}
 	return nil
 }
