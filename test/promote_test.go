@@ -167,5 +167,7 @@ func TestAPromotionTakesTheNewerCopyOfTheOldFolder(t *testing.T) {
 	west.commandFails(argv("standby status"), "newer authority", "lacks credentials")
 	west.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")))
 	west.command(argv("standby status"))
+	west.command(argv("credential issue western --role consumer --all-topics --out " + filepath.Join(t.TempDir(), "western.pem")))
 	west.command(argv("promote --rehearsal"), filepath.Join("west", "parent"))
+	west.command(argv("credential list"), "valve", "western")
 }

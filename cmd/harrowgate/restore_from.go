@@ -72,7 +72,7 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 			return err
 		}
 		if *replace {
-			postStatement(ctx, op.output, restore.From.Store.String(), successor)
+			postStatement(ctx, op.output, restore.From.Store.String(), successor, putStatement)
 		}
 		return op.print(restoredCluster{successor.ID, groups[0].Cursor, groups}, func(w io.Writer) {
 			fmt.Fprintf(w, "Made cluster %v in %s.\n", successor.ID, successor.Dir)
@@ -126,20 +126,6 @@ func explainDamage(ctx context.Context, archive *backup.Archive, until time.Time
 		}
 	}
 	return fmt.Errorf("nothing was restored, because %w. The backup can restore %v", damage, v.Times)
-}
-
-// postStatement puts a successor's statement in the old cluster's backup, whose process shows it to the old replicas.
-func postStatement(ctx context.Context, out *output, url string, successor config.Cluster) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	store, opening := bucket.Open(url)
-	statement, err := os.ReadFile(successor.StatementPath())
-	if err = cmp.Or(opening, err); err == nil {
-		err = store.Put(ctx, catalog.StatementName, statement)
-	}
-	if err != nil {
-		out.warn(fmt.Errorf("the old cluster's backup will not stop it until you copy %s into %s: %w", successor.StatementPath(), url, err))
-	}
 }
 
 // successorFlags are those that restore and standby share.

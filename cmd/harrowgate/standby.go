@@ -37,7 +37,7 @@ The new folder has a copy of the authority's key, and each replica's has that of
 		Args:    cobra.NoArgs,
 	}
 	flags := addSuccessorFlags(cmd)
-	cmd.AddCommand(newStandbyStatusCommand(), newStandbyGrowCommand())
+	cmd.AddCommand(newStandbyStatusCommand(), newStandbyGrowCommand(), newPutStatementCommand())
 	return onFolder(cmd, func(ctx context.Context, op *operator, _ []string) error {
 		restore, err := flags.restore(op.cluster)
 		var key []byte
@@ -150,7 +150,7 @@ Then run "harrowgate restore finish".`,
 		started := make(chan error)
 		go func() { started <- op.awaitPromoted(ctx, c.Nodes, timeout.Duration) }()
 		if *replace {
-			postStatement(ctx, op.output, c.From(), op.cluster)
+			postStatement(ctx, op.output, c.From(), op.cluster, putStatementApart)
 		}
 		for _, trouble := range c.Troubles {
 			op.warn(trouble)

@@ -173,6 +173,9 @@ func Promote(old, successor config.Cluster, facts []backup.Facts, replace bool) 
 	return Promotion{from, successor}, err
 }
 
+// Inherit adds to the successor's register what another copy of its folder has issued. Promote replaces that register.
+func (p Promotion) Inherit(from config.Cluster) error { return inheritGrants(p.successor, from) }
+
 // Seam returns that of a group, but for its Parent. The report has what could not be read.
 func (p Promotion) Seam(group int, told config.RegisterMark) (Seam, Report, error) {
 	return p.from.seam(p.successor, p.successor, group, told)

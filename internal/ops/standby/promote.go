@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 
 	"corvale.example/harrowgate/internal/backup"
@@ -160,11 +161,7 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 			return fmt.Errorf("nothing was promoted: %w", err)
 		}
 	}
-	c.mark.Attempt = cmp.Or(c.mark.Attempt, fmt.Sprintf("%016x", rand.Uint64()))
-	if err := c.mark.save(c.folder.Dir); err != nil {
-		return err
-	}
-	promotion, err := salvage.Promote(parent, c.folder, facts, replace)
+	promotion, err := c.begin(parent, facts, replace)
 	if err != nil {
 		return err
 	}
@@ -185,6 +182,25 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 	}
 	c.mark.Decided = &d
 	return c.mark.save(c.folder.Dir)
+}
+
+// begin notes that a promotion has begun, and then brings the folder up to date with the old cluster's.
+func (c *Cluster) begin(parent config.Cluster, facts []backup.Facts, replace bool) (salvage.Promotion, error) {
+	own := filepath.Join(c.folder.Dir, ownFolder)
+	if c.mark.Attempt == "" && c.mark.Register != nil && *c.mark.Register != c.folder.RegisterSize() {
+		if err := c.folder.CopyTo(own); err != nil {
+			return salvage.Promotion{}, err
+		}
+	}
+	c.mark.Attempt = cmp.Or(c.mark.Attempt, fmt.Sprintf("%016x", rand.Uint64()))
+	if err := c.mark.save(c.folder.Dir); err != nil {
+		return salvage.Promotion{}, err
+	}
+	promotion, err := salvage.Promote(parent, c.folder, facts, replace)
+	if before, absent := config.LoadCluster(own); err == nil && absent == nil {
+		err = promotion.Inherit(before)
+	}
+	return promotion, err
 }
 
 // furthest returns the replica of a group whose log the others are to have: one with a seam on which a node may have started, or else the longest.

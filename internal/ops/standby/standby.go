@@ -26,6 +26,8 @@ const (
 	markFile, keyFile = config.StandbyFile, config.BackupKeyFile
 	// parentFolder, in the cluster's, is a copy of the old cluster's folder.
 	parentFolder = "parent"
+	// ownFolder is a copy of the cluster's own from before its promotion, if it had issued credentials by then.
+	ownFolder = "before-promotion"
 	// operatorFile is the credential with which nodes are reached before their promotion, which may change the authority.
 	operatorFile = "standby.pem"
 )
@@ -36,6 +38,8 @@ type mark struct {
 	Parent string `json:"parent"`           // the id of the cluster that it is of
 	Groups int    `json:"groups"`           // that the standby has
 	Origin string `json:"origin,omitempty"` // the folder that the standby was made from
+	// Register is the size of the register that the cluster's folder was made with.
+	Register *int64 `json:"register,omitempty"`
 	// Encrypted says that each replica's folder has keyFile.
 	Encrypted bool `json:"encrypted,omitempty"`
 
@@ -140,6 +144,7 @@ func Make(ctx context.Context, r salvage.Restore, key []byte) (config.Cluster, e
 		for place := range c.Edges {
 			err = errors.Join(err, m.save(c.EdgeDir(place)))
 		}
+		m.Register = new(c.RegisterSize())
 		m.Origin, _ = filepath.Abs(r.Old.Dir)
 		return errors.Join(err, r.Old.CopyTo(filepath.Join(c.Dir, parentFolder)), config.WritePrivate(filepath.Join(c.Dir, operatorFile), operator.PEM()), m.save(c.Dir))
 	})

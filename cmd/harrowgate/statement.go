@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/backup/bucket"
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// postStatement puts a successor's statement in the old cluster's backup, whose process shows it to the old replicas.
+func postStatement(ctx context.Context, out *output, url string, successor config.Cluster, put func(ctx context.Context, url, file string) error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, 10*time.Second, errors.New("the store does not answer"))
+	defer cancel()
+	if err := put(ctx, url, successor.StatementPath()); err != nil {
+		out.warn(fmt.Errorf("the old cluster's backup will not stop it until you copy %s into %s: %w", successor.StatementPath(), url, err))
+	}
+}
+
+func putStatement(ctx context.Context, url, file string) error {
+	store, err := bucket.Open(url)
+	if err != nil {
+		return err
+	}
+	statement, err := os.ReadFile(file)
+	if err != nil {
+		return err
+	}
+	return store.Put(ctx, catalog.StatementName, statement)
+}
+
+// putStatementApart runs putStatement in a process of its own. One that has touched a share whose server is lost may be unable to exit.
+func putStatementApart(ctx context.Context, url, file string) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	done := make(chan error, 1)
+	go func() {
+		said, err := exec.CommandContext(ctx, program, "standby", "put-statement", "--", url, file).CombinedOutput()
+		if err != nil && len(said) > 0 {
+			err = errors.New(strings.TrimSpace(strings.TrimPrefix(string(said), "harrowgate:")))
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func newPutStatementCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "put-statement URL FILE",
+		Short:  `Do the part of "promote" that writes to the backup's store`,
+		Hidden: true,
+		Args:   cobra.ExactArgs(2),
+		RunE:   func(cmd *cobra.Command, args []string) error { return putStatement(cmd.Context(), args[0], args[1]) },
+	}
+}
