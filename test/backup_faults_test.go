@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -121,4 +122,21 @@ func TestABackupFindsAResizedClusterAgainWithoutItsEdges(t *testing.T) {
 	time.Sleep(admin.DefaultTimeout + 2*time.Second) // the outage, which one of the backup's rounds must meet
 	c.must(c.EachReplica((*local.Replica).Start))
 	c.awaitBackup(to)
+}
+
+func TestAReplayGoesOnFromADamagedCopyToTheNewOne(t *testing.T) {
+	c, to := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget}), t.TempDir()
+	load, backUp := c.billedLoad(), argv("backup --timeout 50s --to "+to)
+	for range 6 { // until the cluster has released the first entries
+		load.write(2*config.MiB, "stray/1")
+		c.command(backUp)
+	}
+	load.write(config.MiB/4, "stray/1")
+	c.command(backUp)
+	pieces, err := filepath.Glob(filepath.Join(to, "log/*/*/*"))
+	c.must(err, os.Remove(pieces[len(pieces)-1]))
+	c.command(backUp)
+	if got := strings.Fields(c.command(argv("consume stray/ --from " + to))); !slices.Equal(got, load.unread["stray/1"]) {
+		t.Errorf("it replays %q, want %q", got, load.unread["stray/1"])
+	}
 }

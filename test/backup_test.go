@@ -167,6 +167,7 @@ func TestARestoreHasTheRecordsOfItsTimeAndTheNewestRevocations(t *testing.T) {
 	}
 	then.expectSorted("meter", argv("in the backup"))
 	then.commandFails(follow, "a URL of its own")
+	then.commandFails([]string{"backup", "forget", "--to", to}, "expects no backup")
 
 	latest := c.restoreFrom(to, "--key", key)
 	latest.expectSorted("t", read, unread, later, latest.storeWidely("new"))

@@ -302,6 +302,9 @@ func TestEveryTimeThatIsOfferedCanBeRestoredWhateverTheStoreDoes(t *testing.T) {
 			w.work(w.rng.IntN(len(w.groups)), true)
 			for _, g := range w.groups[2:] { // a split's child may go uncopied for long
 				g.down = seed%2 == 0 && (g.down || g.report.To == "") && w.rng.IntN(20) > 0
+				if g.down {
+					orphans++
+				}
 			}
 			if w.round(); w.rng.IntN(8) == 0 {
 				w.writer = nil
@@ -313,9 +316,6 @@ func TestEveryTimeThatIsOfferedCanBeRestoredWhateverTheStoreDoes(t *testing.T) {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 		}
-		if slices.ContainsFunc(w.groups, func(g *group) bool { return g.down }) {
-			orphans++
-		}
 		if w.finish(); len(w.had) > 1 {
 			gaps++
 		}
@@ -324,7 +324,7 @@ func TestEveryTimeThatIsOfferedCanBeRestoredWhateverTheStoreDoes(t *testing.T) {
 		}
 	}
 	if gaps == 0 || orphans == 0 {
-		t.Errorf("%d runs had a gap, and %d an uncopied group", gaps, orphans)
+		t.Errorf("%d runs had a gap, and %d steps an uncopied group", gaps, orphans)
 	}
 }
 

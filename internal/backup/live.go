@@ -56,6 +56,8 @@ type liveGroup struct {
 	cluster  config.Cluster
 	answered *config.Cluster // as it was when this group last answered
 	client   *admin.Client
+	// takesCopied says that the last answer was of a later release than 0.5.0, which refuses a report with that field.
+	takesCopied bool
 }
 
 func (g *liveGroup) Pulse(ctx context.Context, query admin.PulseQuery) (admin.Pulse, [16]byte, error) {
@@ -69,7 +71,12 @@ func (g *liveGroup) Pulse(ctx context.Context, query admin.PulseQuery) (admin.Pu
 		}
 		g.cluster, g.client = cluster, groups[g.index]
 	}
+	if query.Report != nil && !g.takesCopied {
+		query.Report = new(*query.Report)
+		query.Report.Copied = 0
+	}
 	pulse, err := g.client.Pulse(ctx, query)
+	g.takesCopied = pulse.History != config.ID{}
 	if err != nil {
 		g.client.Close()
 		g.client = nil

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/backup/catalog"
@@ -120,11 +119,11 @@ func (a *Archive) Replay(ctx context.Context, prefix string, since, until time.T
 		if !until.IsZero() && !until.After(all.Birth(group)) {
 			continue
 		}
-		s, err := a.findStretch(ctx, all, group, since, until)
+		s, err := a.findStretches(ctx, all, group, since, until)
 		if err != nil {
 			return err
 		}
-		stretches = append(stretches, s)
+		stretches = append(stretches, s...)
 	}
 	for _, s := range stretches {
 		if err := a.replayStretch(ctx, s, prefix, since, until, take); err != nil {
@@ -134,38 +133,54 @@ func (a *Archive) Replay(ctx context.Context, prefix string, since, until time.T
 	return nil
 }
 
-// A stretch is where a group's part of a replay begins.
+// A stretch is the part of a replay that one chain gives.
 type stretch struct {
-	chain     *catalog.Chain
-	from      vsr.Op
-	inherited wire.Commit // the records through this number are its parent's
+	chain         *catalog.Chain
+	from, through vsr.Op
+	inherited     wire.Commit // the records through this number are its parent's
 }
 
-func (a *Archive) findStretch(ctx context.Context, all *catalog.Catalog, group int, since, until time.Time) (s stretch, err error) {
-	if split := all.Map.SplitOf(group); split != nil {
+func (a *Archive) findStretches(ctx context.Context, all *catalog.Catalog, group int, since, until time.Time) ([]stretch, error) {
+	logs := all.Logs(group)
+	for i, chains := range logs { // the oldest is best, as for a restore
+		last := chains[len(chains)-1]
+		if !last.Restorable() || until.After(last.Through) || until.IsZero() && i < len(logs)-1 || since.IsZero() && i > 0 {
+			continue
+		}
+		if i > 0 && len(last.Undone.Within(catalog.Spans{{From: since, Through: cmp.Or(until, last.Through)}})) > 0 {
+			continue
+		}
+		if s, found, err := a.findStart(ctx, all, chains[0], since); err != nil || found {
+			return s.goingOnIn(chains[1:]), err
+		}
+	}
+	return nil, fmt.Errorf("the backup lacks some of that time; of group %d it has %v", group, all.GroupTimes(group))
+}
+
+// findStart returns the rest of a chain from a time on, and reports whether the chain begins early enough for that.
+func (a *Archive) findStart(ctx context.Context, all *catalog.Catalog, chain *catalog.Chain, since time.Time) (s stretch, found bool, err error) {
+	s = stretch{chain: chain, through: chain.Head}
+	if split := all.Map.SplitOf(chain.Group); split != nil {
 		s.inherited = split.At
 	}
-	chains := all.Of(group)
-	for i, chain := range chains { // the oldest is best, as for a restore
-		if s.chain = chain; !chain.Restorable() || until.After(chain.Through) || until.IsZero() && i < len(chains)-1 || since.IsZero() && i > 0 {
-			continue
-		}
-		if i > 0 && len(chain.Undone.Within(catalog.Spans{{From: since, Through: cmp.Or(until, chain.Through)}})) > 0 {
-			continue
-		}
-		if later := chains[i+1:]; len(chain.Damage) > 0 && !since.IsZero() && slices.ContainsFunc(later, func(c *catalog.Chain) bool { return c.Covers(since, until) }) {
-			continue
-		}
-		// The backup's beginning is that of each chain. But where it has a split, it must have all that the child then wrote.
-		hasSplit := s.inherited != 0 && all.HasTimeBefore(group)
-		if s.from, err = a.Seek(ctx, chain, since); err != nil || s.from > chain.First || chain.First == 1 || since.IsZero() && !hasSplit {
-			return s, err
-		}
-		if early, err := a.beginsBefore(ctx, s, since); err != nil || early {
-			return s, err
-		}
+	// The backup's beginning is that of each chain. But where it has a split, it must have all that the child then wrote.
+	hasSplit := s.inherited != 0 && all.HasTimeBefore(chain.Group)
+	if s.from, err = a.Seek(ctx, chain, since); err != nil || s.from > chain.First || chain.First == 1 || since.IsZero() && !hasSplit {
+		return s, true, err
 	}
-	return s, fmt.Errorf("the backup lacks some of that time; of group %d it has %v", group, all.GroupTimes(group))
+	found, err = a.beginsBefore(ctx, s, since)
+	return s, found, err
+}
+
+// goingOnIn adds later copies of a stretch's log. Each takes over as early as it can, since the one before it is damaged.
+func (s stretch) goingOnIn(later []*catalog.Chain) (all []stretch) {
+	for _, next := range later {
+		if s.through = next.First - 1; s.from <= s.through {
+			all = append(all, s)
+		}
+		s = stretch{next, max(s.from, next.First), next.Head, s.inherited}
+	}
+	return append(all, s)
 }
 
 // beginsBefore reports whether a chain's first entries show that the group wrote no record before them at a time or later.
@@ -208,9 +223,10 @@ func (a *Archive) replayStretch(ctx context.Context, s stretch, prefix string, s
 		undated = !dated && (undated || len(batch.Records) > 0)
 		begun, batch.Group = begun || dated && !date.Before(since), s.chain.Group
 		if begun && len(batch.Records) > 0 && batch.Entry.Last > s.inherited {
-			if err := take(batch); err != nil {
-				return err
-			}
+			err = take(batch)
+		}
+		if err != nil || batch.Entry.Op >= s.through {
+			return err
 		}
 	}
 	return nil

@@ -44,16 +44,21 @@ type Job struct {
 	Tell    func(notice string)
 
 	finder *finder
+	finish *finish
 }
 
 // Run returns the writer, which knows what the store now has. A job that follows returns only with an error.
 func (j Job) Run(ctx context.Context) (*Writer, error) {
 	j.finder = &finder{dir: j.Cluster.Dir, id: j.Cluster.ID}
+	j.finish = &finish{done: map[int]bool{}}
 	if err := j.heedStatement(ctx); err != nil {
 		return nil, err
 	}
 	w, err := NewWriter(j.Store, Settings{j.Cluster.ID.String(), j.Cluster.GroupMap().Roots, j.Recipients, j.Keep})
 	if err != nil {
+		return nil, err
+	}
+	if _, err := w.open(ctx); needsOperator(err) { // before the cluster comes to expect this backup
 		return nil, err
 	}
 	if !j.Follow {
@@ -141,8 +146,8 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 		last := caughtUp && !j.Follow
 		ending = ending || last
 		done := last && basing == nil && !c.baseWaits
-		if done && c.w.Catalog().Overlap() {
-			return nil
+		if end, err := j.finish.reach(c.group, done, c.w.Catalog()); end {
+			return err
 		}
 		if len(basing) > 0 || basing != nil && last {
 			if fatal := bases.note(ctx, <-basing); fatal != nil {

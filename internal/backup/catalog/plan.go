@@ -14,9 +14,17 @@ func (ch *Chain) times(b Base) Spans {
 	return Spans{}.With(Span{b.From, until}).Without(ch.Undone)
 }
 
-// Covers reports whether the chain can restore every time from one through another.
-func (ch *Chain) Covers(from, through time.Time) bool {
-	return ch.Restorable() && len(Spans{{from, through}}.Without(ch.times(ch.Bases[0]))) == 0
+// Logs returns a group's chains, oldest first, in runs that are each one unbroken log. Damage makes a backup copy a log again.
+func (c *Catalog) Logs(group int) (logs [][]*Chain) {
+	var last *Chain
+	for _, ch := range c.Of(group) {
+		sameLog := last != nil && ch.History == last.History && len(ch.Undone) == len(last.Undone)
+		if !sameLog || !last.Restorable() || !ch.Restorable() || ch.First > last.Head || ch.Head < last.Head {
+			logs = append(logs, nil)
+		}
+		logs[len(logs)-1], last = append(logs[len(logs)-1], ch), ch
+	}
+	return logs
 }
 
 // GroupTimes returns the times to which one group can be restored.
