@@ -350,7 +350,11 @@ func (x *trial) checkDebts(t *rapid.T) {
 // with what really ran.
 func TestAgainstModel(t *testing.T) {
 	seen := map[string]int{}
-	for _, c := range []struct{ receipts, ballast, rounds int }{{0, 0, 6}, {2, 0, 6}, {8, 0, 6}, {8, 63, 2}} {
+	// 10 decisions, 7 verdicts, an outdated nonce known or not to have run or not, and protection.
+	const paths = 10 + 7 + 4 + 1
+	cases := []struct{ receipts, ballast, rounds int }{{0, 0, 6}, {2, 0, 6}, {8, 0, 6}, {8, 63, 2}}
+	for i := 0; i < len(cases) || len(seen) < paths && !t.Failed() && i < 20*len(cases); i++ { // one pass may miss a path by chance
+		c := cases[i%len(cases)]
 		receipts := c.receipts
 		t.Run(fmt.Sprintf("%+v", c), rapid.MakeCheck(func(t *rapid.T) {
 			x := &trial{dead: map[session.Nonce]bool{}, owed: map[session.Key]debt{}, seen: seen, ballast: c.ballast}
@@ -376,8 +380,7 @@ func TestAgainstModel(t *testing.T) {
 		}))
 	}
 	t.Log(seen)
-	// 10 decisions, 7 verdicts, an outdated nonce known or not to have run or not, and protection.
-	if len(seen) != 10+7+4+1 {
+	if len(seen) != paths {
 		t.Error("some outcomes never occurred")
 	}
 }

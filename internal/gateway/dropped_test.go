@@ -64,6 +64,7 @@ func TestAWriteInALiveSessionIsTakenBackIfNoCopyHasLeftTheHost(t *testing.T) {
 		}
 		s := &d.core.state
 		d.core.Unsent((&wire.Submit{Session: s.Session, First: s.Done + 1, Writes: []wire.Write{d.core.queue.at(0).Write.Write}}).Append(nil))
+		d.core.pause(w.now, &wire.Answer{Result: wire.RetryLater}) // a late answer to an earlier request
 		if d.step(); s.Session == 0 || (s.Numbered == 0) == oneHasLeft {
 			t.Errorf("a copy has left: %v; session %d has %d writes in flight", oneHasLeft, s.Session, s.Numbered)
 		}

@@ -54,7 +54,7 @@ func (c *Core) transmit(now time.Duration, buf []byte) []byte {
 	if !c.awaiting() || !asked && !v.paused {
 		v.retrying, v.paused = false, false
 	}
-	repeat := asked && v.retrying && now >= v.retryAt
+	repeat := (asked || v.confirming && v.paused) && v.retrying && now >= v.retryAt
 	if !repeat && (v.paused || (c.route.Congested() || c.route.Draining()) && a.Numbered > 0) {
 		return buf
 	}

@@ -235,7 +235,7 @@ func (x *trial) checkFloor(t *rapid.T) {
 // replica's checkpoints do not depend on when it restarted.
 func TestReadersSeeExactlyWhatWasApplied(t *testing.T) {
 	var released, voided int
-	rapid.Check(t, func(t *rapid.T) {
+	property := func(t *rapid.T) {
 		x := &trial{primary: newPrimary(), backup: New(), offsets: map[string]uint64{}, positions: map[string]trialPosition{}}
 		limits := Limits{
 			Sessions: 2, Lease: 3 * time.Second, Receipts: rapid.IntRange(0, 2).Draw(t, "receipts"), Topics: 5,
@@ -254,7 +254,11 @@ func TestReadersSeeExactlyWhatWasApplied(t *testing.T) {
 			released++
 		}
 		voided += len(x.pending.voided)
-	})
+	}
+	// A round may miss a path by chance.
+	for round := 0; round < 50 && (released == 0 || voided == 0); round++ {
+		rapid.Check(t, property)
+	}
 	if released == 0 || voided == 0 {
 		t.Errorf("a path never ran: %d logs released, %d voids", released, voided)
 	}
