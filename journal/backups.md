@@ -27,6 +27,42 @@ Only the chosen options were built.
 - A promotion gave its replicas 5 s to read the rest of the backup. A standby that was far behind would have lost what the store still had. It now waits while they gain.
 - An independent tester (a model) found that consumers with their own cursors, and the sink, never left a dead region. They waited for every edge to name another cluster. The statement now ends that wait.
 
+## A store that answers late, or vanishes
+
+Independent tests, by models, showed that a request which had been given up could overwrite a newer catalog, and that an unmounted folder left holes.
+
+| option | |
+|---|---|
+| Number the catalogs, never overwrite one, and read the highest | It needs nothing of the server. But 0.5.0's standbys could not follow during an upgrade, nor its backup go on after a rollback. Not built. |
+| **Replace the catalog on a condition** | Chosen. The layout stays. A server without conditional writes is refused. One that checks the condition only when a request begins cannot be told by a probe. |
+| A lock, for folders | A paused or hung writer would hold it for ever. Each writer deletes the other's unfinished file instead. |
+| After a failed save, try it again with the same changes | That was the bug. A failed write now drops every unsaved change, also those of other groups, which then copy up to one round again. |
+
+The first guess for folders was that only a new backup may make the root. That fails if the root is the mount point itself, so the writer also remembers which directory it is.
+
+The seeded test found two mistakes in the first version of the new plans. An uncopied group had no plan if its parent's copy had a gap at the split. And a half-copied chain made a later split seem earlier than it was.
+It also caught each of four bugs that were put back: a reused number of facts, changes kept after a failure, pruning that ignored a plan, and times that a salvage had cut out. Its uploads run side by side, so a seed does not repeat exactly.
+
+## Keeping log for a backup
+
+The first choice above, to keep none, left gaps while disks were three quarters empty.
+
+| option | |
+|---|---|
+| A replicated position for the backup | An entry each second, a new format, and a second rule for giving up. Not built. |
+| Each replica puts off trimming | Every replica must then hear from the backup, and a new one lacks that log. Not built. |
+| **The primary raises the replicated limit on log that has been read** | Chosen. The rule that drops that limit when space is short already exists. It goes to about half the budget, since releasing and trimming lag, and writes are rationed from 80%. |
+
+## Damage
+
+A writer has no secret key, and reading a whole backup again costs money in a cloud. So the writer only lists the store, and `verify` leaves it a note of what reading has found.
+A damaged log gets a whole new chain. A new base alone would still need the old entries that are retained, and would leave a standby stuck before the damage.
+
+## An interrupted promotion
+
+A replica cannot take its seam off by itself, since it cannot know whether another has started on it. So it stops and says so, and the next `promote` decides.
+Saving the first run's plan and finishing that was rejected: a promotion days later would have lacked all writes since.
+
 ## A write at the moment of the start
 
 A write that is sent within a round trip of a restored cluster's start is still given up as unknown. Its client cannot show that it left after that start, and [without that proof](vouchers.md#after-a-salvage) a second copy of its datagram may have run in the parent. No safe rule was found that saves it, short of asking first after every pause.

@@ -1,0 +1,7 @@
+# A salvaged group's new copy hid records of its old one
+
+- **Found by:** an independent test, by a model.
+- **How it showed:** `restore --until` a time before a salvage succeeded without records that the backup had copied.
+- **Cause:** The newest chain was taken, and that seemed to span the time that the salvage had lost.
+- **Fix:** The oldest chain with a time is taken, and no chain offers the time before a seam.
+- **Test:** `TestEveryTimeThatIsOfferedCanBeRestoredWhateverTheStoreDoes`.
