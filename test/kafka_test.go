@@ -249,6 +249,32 @@ func TestAKafkaGroupCommitsOnlyWhatHasBeenFetched(t *testing.T) {
 	p.expect("its commit at the end", p.commit("later", 0, jumped.next), kafka.PolicyViolation)
 }
 
+// The first member never joins again, so the second one's join is never answered.
+func TestAKafkaClientThatGoesAwayWhileItJoinsIsNoMember(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	p := c.kafkaPeer("billing").awaitTopic(0, 1)
+	join := &kmsg.JoinGroupRequest{Group: "billing", SessionTimeoutMillis: 600_000, ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}}}
+	askKafka(p, join, func(r *kmsg.JoinGroupResponse) kafka.Code { return r.ErrorCode })
+	awaitMembers := func(want int) {
+		t.Helper()
+		c.eventually(fmt.Sprint("the group's members number ", want), func() error {
+			r, _ := askKafka(p, &kmsg.DescribeGroupsRequest{Groups: []string{"billing"}}, func(r *kmsg.DescribeGroupsResponse) kafka.Code { return r.Groups[0].ErrorCode })
+			if got := len(r.Groups[0].Members); got != want {
+				return fmt.Errorf("it has %d", got)
+			}
+			return nil
+		})
+	}
+	second := p.sibling("second")
+	second.offsetAt(0, kafkaLatest) // which connects
+	_, err := second.conn.Write(new(kmsg.RequestFormatter).AppendRequest(nil, join, 1))
+	c.must(err)
+	awaitMembers(2)
+	second.nextEdge()
+	awaitMembers(1)
+}
+
 func TestKafkaTopicsAndRights(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	p := c.kafkaPeer("billing", "meters/").awaitTopic(kafka.UnknownTopicOrPartition, 0)

@@ -116,8 +116,10 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 	if c.door.latest.Load().heard.IsZero() { // the edge may just have started
 		c.door.refresh(ctx)
 	}
+	var watching sync.WaitGroup
 	for {
 		_ = secure.SetDeadline(time.Now().Add(idleLimit))
+		watching.Wait()
 		if _, err := in.Peek(1); err != nil {
 			return err
 		}
@@ -136,6 +138,14 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 		default:
 			c.client = kafka.ClientBits(r.ClientID)
 			c.refresh = sync.OnceFunc(func() { c.door.refresh(ctx) })
+			if r.Key() == kmsg.JoinGroup.Int16() { // its wait must end if the client goes away
+				_ = secure.SetReadDeadline(time.Time{})
+				watching.Go(func() {
+					if _, err := in.Peek(1); err != nil {
+						c.end(err)
+					}
+				})
+			}
 			err = c.answer(ctx, r, send)
 		}
 		if err != nil {

@@ -45,6 +45,10 @@ func (c *conn) membership(ctx context.Context, r kafka.Request) kmsg.Response {
 	case *kmsg.FindCoordinatorRequest:
 		return c.findCoordinator(m)
 	case *kmsg.JoinGroupRequest:
+		defer c.coordinate(m.Group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
+			groups.Abandon(now, key, m)
+			return 0
+		})
 		return await(c.coordinate(m.Group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
 			groups.Join(now, key.Credential, kafkagroups.Client{ID: r.ClientID, Host: c.host}, m, reply)
 			return 0

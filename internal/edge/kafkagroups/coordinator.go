@@ -131,6 +131,14 @@ func (c *Coordinator) Join(now time.Duration, credential string, from Client, m 
 	}
 }
 
+// Abandon says that nobody waits for the response to a join any longer. A new member that has had none is removed.
+// Without its id it could neither return nor leave, so the others would wait for the end of its session.
+func (c *Coordinator) Abandon(now time.Duration, key Key, join *kmsg.JoinGroupRequest) {
+	if g := c.groups[key]; g != nil && g.removeIf(kafka.UnknownMemberID, func(m *member) bool { return m.first == join }) {
+		g.tick(now)
+	}
+}
+
 // JoinRefusal returns the response that refuses a join.
 func JoinRefusal(code kafka.Code) kmsg.Response {
 	return &kmsg.JoinGroupResponse{ErrorCode: code, Generation: -1}

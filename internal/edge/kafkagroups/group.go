@@ -51,8 +51,9 @@ type member struct {
 	heard              time.Duration
 	protocols          []kmsg.JoinGroupRequestProtocol
 	assignment         []byte
-	bytes              int                 // counted in the usages
-	joining, syncing   func(kmsg.Response) // set while it waits for that response
+	bytes              int                    // counted in the usages
+	joining, syncing   func(kmsg.Response)    // set while it waits for that response
+	first              *kmsg.JoinGroupRequest // that it came with, until it has been told its id
 }
 
 func (m *member) offer(name string) *kmsg.JoinGroupRequestProtocol {
@@ -132,7 +133,7 @@ func (g *group) join(now time.Duration, from Client, r *kmsg.JoinGroupRequest, r
 		return kafka.GroupMaxSizeReached
 	case m == nil:
 		g.admitted++
-		m = &member{id: fmt.Sprintf("%016x-%d", g.holder, g.admitted)}
+		m = &member{id: fmt.Sprintf("%016x-%d", g.holder, g.admitted), first: r}
 	}
 	size, protocols := memberBytes+len(from.ID), slices.Clone(r.Protocols)
 	for i, p := range protocols {
@@ -214,7 +215,7 @@ func (g *group) beginGeneration(now time.Duration) {
 			r.Members = append(r.Members, kmsg.JoinGroupResponseMember{MemberID: g.members[i].id, ProtocolMetadata: g.members[i].offer(g.protocol).Metadata})
 		}
 		m.joining(r)
-		m.joining, m.heard = nil, now
+		m.joining, m.first, m.heard = nil, nil, now
 	}
 }
 
