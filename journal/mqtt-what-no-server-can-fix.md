@@ -1,6 +1,6 @@
 # Four limits that were checked again
 
-A model that had written neither the code nor the arguments tried to find a fix for each. It reasoned from the code and the recorded packets, and ran no new experiment.
+Two models that had written neither the code nor the arguments each tried to find a fix. They reasoned from the code and the recorded packets, and ran no new experiment.
 A limit holds if two runs need different answers, and look the same to whoever must answer.
 
 | limit | one run | the other | verdict |
@@ -14,6 +14,9 @@ Two more limits on time hold as well:
 
 - A new primary may find a write that one run had committed in time, with the help of the replicas that are now down, and another had not. It must keep the write in both, however late.
 - After every node was down, an outage of an hour with clocks that were set back by an hour leaves the same disks and clocks as one of a second.
+
+After a salvage the next CONNACK says that no session is present. That is a choice, and no such limit. The edge could say that it is present, close the connection once nothing is unfinished, and say otherwise at the next CONNECT.
+That would narrow the time in which a client drops its unacknowledged messages, and is not built. Nor is a list of the dropped wills for the operator.
 
 ## A subscriber that forgets
 

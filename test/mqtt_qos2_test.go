@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -35,13 +36,14 @@ func (c mqttValve) tell(ids ...string) {
 }
 
 // bridge starts a Mosquitto broker that takes the valve's commands through a bridge, and returns its subscriber.
-func (c mqttValve) bridge() (program *stockProgram) {
+func (c mqttValve) bridge(version string) (program *stockProgram) {
 	dir, err := os.MkdirTemp("", "bridge") // a socket's path must be short
 	c.must(err)
 	c.t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	settings, socket := filepath.Join(dir, "conf"), filepath.Join(dir, "socket")
 	c.must(os.WriteFile(settings, fmt.Appendf(nil, "user root\nlog_dest stdout\nlog_type subscribe\nlog_type information\nlistener 0 %s\nallow_anonymous true\n"+
-		"connection up\naddress 127.0.0.1:%s\nnotifications false\ncleansession false\nrestart_timeout 1\ntopic commands/valve/# in 2\n", socket, c.link.port), 0o600))
+		"connection up\naddress 127.0.0.1:%s\nnotifications false\ncleansession false\nrestart_timeout 1\ntopic commands/valve/# in 2\nbridge_protocol_version %s\n",
+		socket, c.link.port, version), 0o600))
 	broker := c.startStock("/usr/sbin/mosquitto", "-c", settings)
 	for !strings.HasSuffix(broker.next(), "running") {
 		continue
@@ -113,13 +115,34 @@ func TestAStockClientDoesNotRunACommandThatExpiredBeforeItsPubRel(t *testing.T) 
 	program.expect("later")
 }
 
+// mosquittos start each kind of Mosquitto client with a persistent session.
+var mosquittos = map[string]func(mqttValve) *stockProgram{
+	"3.1.1":  func(c mqttValve) *stockProgram { return c.link.subscriber("-c -t commands/valve/#") },
+	"5":      func(c mqttValve) *stockProgram { return c.link.subscriber("-c -V 5 -t commands/valve/#") },
+	"bridge": func(c mqttValve) *stockProgram { return c.bridge("mqttv311") },
+}
+
+func TestStockClientsGetEachCommandOnceThoughTheirLinkFailsWithAFullWindow(t *testing.T) {
+	for name, begin := range mosquittos {
+		t.Run(name, func(t *testing.T) {
+			c := startMQTTValve(t, local.Options{})
+			program := begin(c)
+			for i, lost := range []mqtt.Type{mqtt.PubRec, mqtt.PubRel, mqtt.PubComp, mqtt.PubRec} {
+				ids := numerals(50*i, 50)
+				c.link.hold(lost, 20, func() { c.tell(ids...) })
+				c.link.cut()
+				program.expect(ids...)
+				c.awaitFates(ids[49], 0, 1, 0, 0, 0)
+			}
+		})
+	}
+}
+
 // Mosquitto counts each message that has had no PUBREL against a window of 20.
 func TestStockClientsGoOnAfterTwoHundredWithheldPubRels(t *testing.T) {
-	for name, begin := range map[string]func(mqttValve) *stockProgram{
-		"3.1.1":  func(c mqttValve) *stockProgram { return c.link.subscriber("-c -t commands/valve/#") },
-		"5":      func(c mqttValve) *stockProgram { return c.link.subscriber("-c -V 5 -t commands/valve/#") },
-		"bridge": mqttValve.bridge,
-	} {
+	clients := maps.Clone(mosquittos)
+	clients["bridge 5"] = func(c mqttValve) *stockProgram { return c.bridge("mqttv50") } // its session ends with each connection
+	for name, begin := range clients {
 		t.Run(name, func(t *testing.T) {
 			c := startMQTTValve(t, local.Options{})
 			program := begin(c)
@@ -188,4 +211,32 @@ func TestAStockMQTT5ClientComesBackAfterItsEdgeRestarts(t *testing.T) {
 	c.link.hold(mqtt.Connect, 1, func() { c.must(c.Edges[0].Stop(), c.Edges[0].Start()); c.ready() })()
 	c.tell("after")
 	program.expect("after")
+}
+
+func TestPahoGetsEachCommandOnceIfItLeavesAtEveryMessage(t *testing.T) {
+	c, pem := startMQTTValve(t, local.Options{}), filepath.Join(t.TempDir(), "valve.pem")
+	c.must(os.WriteFile(pem, c.credentials["valve"].PEM(), 0o600))
+	host, port, _ := net.SplitHostPort(c.Config.MQTTAddresses()[0])
+	const poll = `import sys, paho.mqtt.subscribe as subscribe
+host, port, pem = sys.argv[1:]
+print(subscribe.simple("commands/valve/#", qos=2, hostname=host, port=int(port), tls=dict(ca_certs=pem, certfile=pem)).payload.decode())`
+	c.tell("open", "close")
+	for _, id := range []string{"open", "close"} {
+		c.startStock(pahoInterpreter(), "-c", poll, host, port, pem).expect(id)
+		c.awaitFates(id, 0, 0, 0, 0, 1)
+	}
+}
+
+func TestAStockMQTT5ClientTakesABurstAfterManyRepeats(t *testing.T) {
+	c, few, burst := startMQTTValve(t, local.Options{}), numerals(0, 5), numerals(5, 40)
+	program := c.link.subscriber("-c -V 5 -t commands/valve/#")
+	c.link.hold(mqtt.PubRec, len(few), func() { c.tell(few...) })
+	c.link.hold(mqtt.PubRec, len(few), c.link.cut)
+	c.link.cut()
+	program.expect(few...)
+	c.awaitFates("4", 0, 1, 0, 0, 0)
+	pass := c.link.hold(mqtt.Connect, 1, c.link.cut)
+	c.tell(burst...)
+	pass()
+	program.expect(burst...)
 }

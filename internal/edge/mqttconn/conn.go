@@ -81,6 +81,8 @@ type Config struct {
 	Room *Room
 	// Priority is the credential's.
 	Priority bool
+	// AllArrived, if set, reports whether the client's TCP has acknowledged every earlier Effects.Write.
+	AllArrived func() bool
 	// PushedOut tells the host to call GiveWay. It is called from any goroutine, and must not wait.
 	PushedOut func()
 }
@@ -259,6 +261,7 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 		c.persistent = c.persistent && (!p.HasSessionExpiry || p.SessionExpiry > 0)
 		c.setExpiry(p)
 		c.goodbye = p.Reason == mqtt.Success
+		c.justLeft = c.goodbye && !c.ending
 		c.end(nil)
 	default:
 		return mqtt.Errorf(mqtt.ProtocolError, "a client may not send a packet of type %d", p.Type)
@@ -288,6 +291,7 @@ func (c *Conn) Poll(now time.Duration) Effects {
 	if c.done {
 		return Effects{Done: true, Wake: Never}
 	}
+	c.finishAtGoodbye()
 	c.followSplits()
 	c.out.Groups = int(c.groups.Count)
 	c.watchClient()
@@ -326,6 +330,8 @@ func (c *Conn) watchClient() {
 	case c.ending:
 	case c.session == 0 && c.wakeAt(c.began+connectPatience):
 		c.abort(mqtt.Errorf(mqtt.Unavailable, "no session was made in %v", connectPatience))
+	case c.session != 0 && c.refusesAt != 0 && c.wakeAt(c.refusesAt):
+		c.dismiss(nil)
 	case c.session != 0 && c.keepAlive > 0 && c.wakeAt(c.heard+c.keepAlive*3/2):
 		c.dropUnacknowledged()
 		c.end(mqtt.Errorf(mqtt.Silent, "nothing came for one and a half times the keep-alive of %v", c.keepAlive))

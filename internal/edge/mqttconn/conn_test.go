@@ -274,7 +274,7 @@ func TestReleasesOfOtherIDsAreNotReadWithoutEnd(t *testing.T) {
 
 func TestAClientThatNeverReleasesIsSentAwayAndGivesItsMemoryBack(t *testing.T) {
 	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
-	for id := uint16(1); !r.hungUp && id < 200; id++ {
+	for id := uint16(1); !r.hungUp && id < 2*MaxBuffered/wire.MaxPayload; id++ {
 		r.send(r.Publish(nil, 2, id, "own/t", make([]byte, wire.MaxPayload)))
 		for r.submit != nil {
 			r.commit()
@@ -337,7 +337,10 @@ func TestWhatIsNotSupportedIsRefusedAndNoted(t *testing.T) {
 					r = connectedRig(t, version, wire.MQTTSession{})
 				}
 				r.send(c.packet(r))
-				if r.submit != nil && len(r.submit.Writes) == 0 {
+				r.now += refusalDelay
+				r.poll()
+				r.now += closePatience
+				if r.poll(); r.submit != nil && len(r.submit.Writes) == 0 {
 					r.commit()
 				}
 				packets, closed := strings.CutSuffix(want, ".")
@@ -346,6 +349,29 @@ func TestWhatIsNotSupportedIsRefusedAndNoted(t *testing.T) {
 					t.Errorf("it is closed: %t, with the notes %v and the command %+v", r.hungUp, r.notes, r.submit)
 				}
 			})
+		}
+	}
+}
+
+func TestAMessageThatMQTT311CannotRefuseKeepsNoLaterOneOut(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r.send(r.Publish(nil, 1, 1, "own/a\t", nil), r.message(1, 2))
+	r.commit()
+	r.expect("puback 2")
+	r.now = r.last.Wake
+	if r.poll(); !r.hungUp || r.now != refusalDelay {
+		t.Errorf("at %v it has hung up: %t", r.now, r.hungUp)
+	}
+}
+
+func TestAClientMayHaveAKilobyteInFlightUnderEveryPacketID(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	for id := uint16(1); id != 0; id++ {
+		if r.send(r.Publish(nil, 2, id, "own/t", make([]byte, 1024))); r.ending {
+			t.Fatalf("it is cut off at message %d", id)
+		}
+		if r.submit != nil {
+			r.commit()
 		}
 	}
 }

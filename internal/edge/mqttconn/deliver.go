@@ -82,7 +82,8 @@ type subscription struct {
 	awaited        uint32        // how many messages have joined unacknowledged
 	overdueAt      time.Duration // when the connection is closed for the oldest of those, or 0
 
-	recall *recall // nil unless retained messages are still to be sent
+	recall   *recall // nil unless retained messages are still to be sent
+	recalled bool    // it has asked for them
 	// retainedThrough is the last record from before the SUBSCRIBE, if that asked for retained messages, or noMark while it is not known.
 	retainedThrough wire.Commit
 }
@@ -182,7 +183,7 @@ func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
 
 // Delivered takes the answer to one of Effects.Fetches, with its records in runs, and keeps none of it.
 func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte) {
-	if c.now = now; m.ID == c.review.request.id {
+	if c.now = now; m.ID == c.review.request.id && !c.ending {
 		c.reviewed(m, slices.Concat(records...))
 		return
 	}
@@ -213,6 +214,7 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 		}
 		if m.Released {
 			c.out.Missed[missedGone]++
+			c.recallMissed(s)
 			c.miss(s, "some of its records were gone before it had them")
 		}
 		if (m.Released || s.holdsMovedRecords()) && len(s.records) == 0 {

@@ -22,6 +22,7 @@ const (
 // departure is how far the connection's end has got.
 type departure struct {
 	ending    bool          // it delivers no more, and takes only messages at QoS 0
+	justLeft  bool          // its client's goodbye has ended it since the last Poll
 	deaf      bool          // it takes no packets at all
 	farewell  *mqtt.Error   // why it ends, if the client is to be told
 	aborted   *mqtt.Error   // why it makes no more requests

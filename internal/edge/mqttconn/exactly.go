@@ -29,7 +29,7 @@ func (c *Conn) mayEnd(r *wire.Record) bool {
 // beginDelivery puts a delivery at the end of its group's queue. left is how long its record lasts, if that has an expiry.
 func (c *Conn) beginDelivery(o *outgoing, s *subscription, r *wire.Record, left time.Duration) {
 	c.wakeUnmet()
-	o.Repeated = o.Repeated || o.stage == dormant && !o.Received
+	o.Repeated = o.Repeated || o.maybeSent
 	o.group, o.sender, o.holders, o.MayEnd = s.group, s, c.holdersOf(s, r), c.mayEnd(r)
 	o.endsAt, o.unjudged = Never, c.config.Gateway && r.IsFleetCommand()
 	if r.Binding {
@@ -137,6 +137,8 @@ func (c *Conn) sendReleases() (some bool) {
 	var waits [wire.MaxGroups]bool
 	for _, o := range c.outgoing {
 		switch {
+		case o.refused:
+			c.askReview(o)
 		case !c.isFinal(o) || waits[o.group]:
 		case c.now >= o.endsAt:
 			c.withhold(o)
@@ -167,9 +169,15 @@ func (c *Conn) takeReceipt(p *mqtt.Packet) {
 	switch o := c.outgoingWith(p.ID); {
 	case o == nil:
 	case p.Type == mqtt.PubComp && o.stage == released:
+		for _, other := range c.outgoing {
+			other.followed = other.stage == released
+		}
 		o.unproven = o.unproven || p.Reason.Failed()
 		c.finishDelivery(o, &mqtt.Packet{ID: p.ID})
-	case p.Type == mqtt.PubComp || o.stage != published:
+	case p.Type == mqtt.PubComp || o.stage != published || o.refused:
+	case p.Reason == mqtt.OverQuota && !o.retried:
+		o.refused, o.retried = true, true
+		c.refund(c.sendWindow)
 	case p.Reason.Failed():
 		o.unproven = true
 		c.finishDelivery(o, p)
@@ -178,6 +186,20 @@ func (c *Conn) takeReceipt(p *mqtt.Packet) {
 		c.acknowledged(p)
 	default:
 		o.stage, o.Received, o.revision = received, true, c.revise()
+	}
+}
+
+// finishAtGoodbye takes a goodbye in place of a PUBCOMP, if it is a clean session's next packet after a PUBREL has arrived. Paho for
+// Python sends no PUBCOMP if its program disconnects on getting a message, and such a program would get the same command at every poll.
+func (c *Conn) finishAtGoodbye() {
+	if !c.justLeft {
+		return
+	}
+	c.justLeft = false
+	i := slices.IndexFunc(c.outgoing, func(o *outgoing) bool { return o.stage == released })
+	if i >= 0 && !c.persistent && !c.outgoing[i].followed && c.config.AllArrived != nil && c.config.AllArrived() {
+		c.outgoing[i].unproven = true
+		c.finishDelivery(c.outgoing[i], &mqtt.Packet{ID: c.outgoing[i].ID})
 	}
 }
 

@@ -328,3 +328,22 @@ func TestQoS2GoesOnBehindAMessageThatAFullDiskPutsOff(t *testing.T) {
 		t.Errorf("the client got %+v", r.got)
 	}
 }
+
+func TestAGoodbyeFinishesOnlyADeliveryWhosePubRelItAnswers(t *testing.T) {
+	needFormat(t, wire.Format5)
+	for name, c := range map[string]struct {
+		arrived, completes bool
+		want               wire.Commit
+	}{"it answers the first": {true, false, 11}, "it crosses them": {false, false, 0}, "it follows the first's PUBCOMP": {true, true, 11}} {
+		r := listeningRig(t, 2, 10)
+		r.config.AllArrived = func() bool { return c.arrived }
+		r.deliver(wire.Delivery{Result: wire.OK}, "own/a", "own/b")
+		if r.send(r.Ack(nil, mqtt.PubRec, 12), r.Ack(nil, mqtt.PubRec, 13)); c.completes {
+			r.send(r.Ack(nil, mqtt.PubComp, 12))
+		}
+		r.send(mqttclient.Goodbye)
+		if to := r.advances()["mqtt own/#"]; to != c.want {
+			t.Errorf("if %s, the position goes to %d", name, to)
+		}
+	}
+}

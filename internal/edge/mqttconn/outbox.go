@@ -27,15 +27,19 @@ type outbox struct {
 // An outgoing is one delivery at QoS 2.
 type outgoing struct {
 	wire.MQTTOutgoing
-	stage    stage
-	revision uint64 // at which it last changed
-	group    int    // that reads it, and whose room it takes
+	stage     stage
+	revision  uint64 // at which it last changed
+	maybeSent bool   // it was within an earlier connection's window
+	group     int    // that reads it, and whose room it takes
 
 	// These are set when it begins.
 	sender   *subscription
 	holders  []*subscription // those that would send its record again until their positions have passed it
 	endsAt   time.Duration   // its PUBREL is withheld from then on
 	unjudged bool            // it is a fleet command, and the log has yet to permit its PUBREL: see review.go
+	refused  bool            // the client had no room for it, and it waits to be published again: see review.go
+	followed bool            // another delivery's PUBCOMP has come since its PUBREL was sent
+	retried  bool            // that happens only once
 	unproven bool            // its end does not show that the client's program has had it
 }
 
@@ -59,6 +63,13 @@ func (c *Conn) inheritOutbox(found *wire.MQTTOutbox) {
 		c.outgoing = append(c.outgoing, &outgoing{MQTTOutgoing: stored, group: int(stored.Group)})
 	}
 	slices.SortStableFunc(c.outgoing, func(a, b *outgoing) int { return cmp.Compare(a.Commit, b.Commit) })
+	var unreceived [256]int
+	for _, o := range c.outgoing {
+		if !o.Received {
+			o.maybeSent = unreceived[o.Group] < cmp.Or(c.receiveMaximum, assumedMaximum) || o.AnyCopy
+			unreceived[o.Group]++
+		}
+	}
 }
 
 // revisesOutbox reports whether the session stores all of its outbox. In format 5 it stores only the ids of deliveries.

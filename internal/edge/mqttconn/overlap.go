@@ -41,6 +41,8 @@ func (c *Conn) defersTo(s, other *subscription) bool {
 	switch {
 	case s == other || s.group != other.group || s.isShare() || other.isShare():
 		return false
+	case len(other.positions) == 0 && !other.stored || other.began > s.began: // its start says nothing of what this client has had
+		return false
 	case !s.sharesWith(other): // its copy may have been unfinished when the other's was acknowledged
 		return s.isNew && !other.isNew
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -42,4 +43,16 @@ func TestChangesJustBeforeAGoodbyeAreStored(t *testing.T) {
 	if r.commit(); len(r.kept.Subscriptions) != 1 || r.kept.Subscriptions[0].Filter != "own/new" || !r.last.Done {
 		t.Errorf("the session keeps %+v", r.kept.Subscriptions)
 	}
+}
+
+func TestACleanConsumerLosesNothingToALaterFilterThatStartsAtThePresent(t *testing.T) {
+	r := newRig(t, mqtt.V5)
+	r.config.Gateway = false
+	r.send(r.Connect("c", false, 0), r.Subscribe(1, 1, "own/a"))
+	r.grant(wire.MQTTSession{})
+	r.commit()
+	r.send(r.Subscribe(2, 1, "own/#"))
+	r.answer(&wire.Answer{Result: wire.OK, Commit: 20})
+	r.deliverTo(1, wire.Delivery{}, record(15, "own/a"))
+	r.expect("connack, suback 1 (01), suback 2 (01), publish own/a")
 }

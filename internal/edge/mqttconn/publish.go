@@ -2,6 +2,7 @@ package mqttconn
 
 import (
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -10,6 +11,11 @@ import (
 const (
 	// No more is read while readAhead bytes of messages wait, unless they wait for a PUBREL.
 	readAhead = 32 << 10
+	// readAheadForAcks is a whole receive maximum of the largest messages.
+	readAheadForAcks = receiveMaximum * wire.MaxPayload
+	// refusalDelay is how long a connection goes on after a message that only closing can refuse. Its client sends
+	// that message first on every connection, and would otherwise never have a later one stored.
+	refusalDelay = 2 * time.Second
 	// messageOverhead is about the memory that a waiting message takes beside its topic and payload.
 	messageOverhead = 128
 	// repeatSearch is how many waiting messages are searched for the first copy of a repeat at QoS 1.
@@ -28,6 +34,7 @@ type inbox struct {
 	// refusedSome says that the session has had a message at QoS 2 refused.
 	refusedSome bool
 	aliases     map[uint16][]byte // see resolveAlias
+	refusesAt   time.Duration     // see refusalDelay; 0 unless a message has been refused so
 }
 
 type message struct {
@@ -68,6 +75,12 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 	case c.writer.Version == mqtt.V5 && m.refusal.Reason == mqtt.OverQuota:
 		// The CONNACK allowed this packet, and closing would lose the client's next messages at QoS 0 too.
 		c.noteLoss("dropped a message at QoS 0", m.refusal)
+		return nil
+	case m.qos > 0:
+		if c.refusesAt == 0 {
+			c.refusesAt = c.now + refusalDelay
+			c.note("refused a message", m.refusal)
+		}
 		return nil
 	default:
 		return m.refusal
@@ -180,10 +193,10 @@ func (c *Conn) inboxHasRoom() bool {
 		c.waitsForAnID() && slices.ContainsFunc(c.held, func(h wire.MQTTHeld) bool { return c.blocks(h.ID) }))
 }
 
-// readsOnForAcks reports whether PUBACKs may lie behind messages that are put off. Half of MaxBuffered is a whole
-// receive maximum of the largest. It leaves half of the room to others, so that nobody has to give way for it.
+// readsOnForAcks reports whether PUBACKs may lie behind messages that are put off.
+// It leaves half of the room to others, so that nobody has to give way for it.
 func (c *Conn) readsOnForAcks() bool {
-	return c.messagesPutOff() && c.sendRoom() < c.sendWindow && c.waitingBytes < MaxBuffered/2 && c.config.Room.hasUnder(MaxShared/2)
+	return c.messagesPutOff() && c.sendRoom() < c.sendWindow && c.waitingBytes < readAheadForAcks && c.config.Room.hasUnder(MaxShared/2)
 }
 
 func (c *Conn) messagesPutOff() bool {

@@ -31,6 +31,8 @@ type recall struct {
 	whole bool                  // no page follows that
 	// shared says that this is the second way through them. It is for those in the log that the subscription will pass because the client has had them.
 	shared bool
+	// after leaves out the messages up to a commit number: see recallMissed.
+	after wire.Commit
 	// usedAt is when the recall began, or last got a page or used a message.
 	usedAt time.Duration
 	// clockOffset is the group's expiry clock less the host's, in milliseconds.
@@ -56,7 +58,7 @@ func (c *Conn) beginRecall(trunk *subscription, commit wire.Commit) {
 		return
 	}
 	for _, s := range c.family(trunk) {
-		s.recall = &recall{usedAt: c.now}
+		s.recall, s.recalled = &recall{usedAt: c.now}, true
 		switch {
 		case len(s.positions) == 0:
 		case c.elsewhere(s):
@@ -67,9 +69,24 @@ func (c *Conn) beginRecall(trunk *subscription, commit wire.Commit) {
 	}
 }
 
+// recallMissed follows a loss. A new subscription without a position holds no records, so it may have lost a retained message that it was to meet in the log.
+func (c *Conn) recallMissed(s *subscription) {
+	if s.recalled && s.recall == nil && len(s.positions) == 0 && s.lastSent == 0 {
+		s.recall = &recall{after: s.from, usedAt: c.now}
+	}
+}
+
 // meetsRetained reports whether a record from the log stands in for a retained message of the subscription.
 func (s *subscription) meetsRetained(r *wire.Record) bool {
 	return r.Commit <= s.retainedThrough && r.Headers.IsMQTTRetained()
+}
+
+// hasRetain reports whether the message for a record from the log has RETAIN.
+func (c *Conn) hasRetain(s *subscription, r *wire.Record) bool {
+	recalls := func(other *subscription) bool {
+		return other.meetsRetained(r) && (other == s || c.alsoFor(s, other, r))
+	}
+	return r.Headers.IsMQTTRetained() && (slices.ContainsFunc(c.list, recalls) && len(r.Payload) > 0 || c.anyHas(mqtt.OptionRetainAsPublished, s, r))
 }
 
 // sendRetained goes on with the recalls in a group, and reports whether all are finished.
@@ -152,7 +169,10 @@ func nextRetained(branches []*subscription) (from *subscription, next *wire.Reco
 // sendRecalled sends a retained message, unless it is not for the client. It reports false if the message must wait.
 func (c *Conn) sendRecalled(s *subscription, r *wire.Record) bool {
 	left := time.Duration(int64(r.Expiry)-s.recall.clockOffset-c.now.Milliseconds()) * time.Millisecond
-	if len(r.Payload) == 0 || r.Expiry != 0 && left <= 0 || !c.isFor(s, r) || s.recall.shared && !c.willShare(s, r) {
+	if len(r.Payload) == 0 || r.Expiry != 0 && left <= 0 || !c.isFor(s, r) {
+		return true
+	}
+	if r.Commit <= s.recall.after || s.recall.shared && !c.willShare(s, r) {
 		return true
 	}
 	needsAck := s.Options&mqtt.OptionQoS > 0
@@ -185,7 +205,7 @@ func (c *Conn) Queried(now time.Duration, id uint64, a *wire.Answer, expiryClock
 		s.recall.query = request{at: now + retryPause}
 		return
 	}
-	*s.recall = recall{page: page, whole: page.Next == "", shared: s.recall.shared, usedAt: now, clockOffset: int64(expiryClock) - now.Milliseconds()}
+	*s.recall = recall{page: page, whole: page.Next == "", shared: s.recall.shared, after: s.recall.after, usedAt: now, clockOffset: int64(expiryClock) - now.Milliseconds()}
 	if s.retainedThrough == noMark {
 		s.retainedThrough = a.Commit
 	}

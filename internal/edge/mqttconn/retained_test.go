@@ -144,3 +144,18 @@ func TestANewFilterGetsARetainedMessageThatItPassesInTheLog(t *testing.T) {
 	r.deliverTo(2, wire.Delivery{}, retainedRecord(2, "own/a"), retainedRecord(3, "own/a"))
 	r.expect("suback 2 (01), publish own/a")
 }
+
+func TestARetainedMessageComesThoughItsRecordGoesBeforeItIsRead(t *testing.T) {
+	needFormat(t, wire.Format5)
+	r := newRig(t, mqtt.V5)
+	r.config.Gateway, r.holdsQueries = false, true
+	r.send(r.Connect("c", false, 0), r.Subscribe(1, 0, "own/#"))
+	r.grant(wire.MQTTSession{})
+	r.commit()
+	r.retained(20, "", retainedRecord(3, "own/old")) // the log still has own/new
+	if r.deliverTo(1, wire.Delivery{Released: true, Through: 20}); len(r.queries) == 0 {
+		t.Fatal("it does not ask again")
+	}
+	r.retained(20, "", retainedRecord(15, "own/new"), retainedRecord(3, "own/old"))
+	r.expect("connack, suback 1, publish own/old, publish own/new")
+}

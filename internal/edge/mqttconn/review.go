@@ -9,6 +9,8 @@ import (
 
 // A fleet command can be cancelled between its PUBLISH and its PUBREL. So the connection reads
 // it again just before the PUBREL. As any read, that brings the payload only if the log permits it.
+//
+// A record is also read again if the client had no room for it. A Mosquitto bridge in MQTT 5 keeps the messages of its earlier sessions, which the edge has forgotten.
 type review struct {
 	reader     uint32
 	request    request
@@ -26,11 +28,12 @@ func (c *Conn) askReview(first *outgoing) {
 		r.reader = c.lastReader
 	}
 	through := first.Commit
-	for _, o := range c.outgoing[slices.Index(c.outgoing, first):] {
+	r.deliveries = []*outgoing{first}
+	for _, o := range c.outgoing[slices.Index(c.outgoing, first)+1:] {
 		if !o.awaitsRelease() {
 			continue
 		}
-		if o.sender != s || o.Commit < through || !c.isFinal(o) {
+		if first.refused || o.sender != s || o.Commit < through || !c.isFinal(o) {
 			break
 		}
 		r.deliveries, through = append(r.deliveries, o), o.Commit
@@ -42,7 +45,7 @@ func (c *Conn) askReview(first *outgoing) {
 
 // reviewed takes the answer. A command whose record has gone is treated as one that has ended.
 func (c *Conn) reviewed(m *wire.Delivery, records []byte) {
-	deliveries := c.review.deliveries
+	deliveries, age := c.review.deliveries, c.now-c.review.request.at
 	c.review.request, c.review.deliveries = request{}, nil
 	switch m.Result {
 	case wire.OK:
@@ -56,9 +59,20 @@ func (c *Conn) reviewed(m *wire.Delivery, records []byte) {
 	var permitted []wire.Commit
 	var r wire.Record
 	for err := error(nil); len(records) > 0 && err == nil; {
-		if records, err = r.NextStamped(records); err == nil && !r.Withheld() {
-			permitted = append(permitted, r.Commit)
+		records, err = r.NextStamped(records)
+		left := r.Age(age)
+		if err != nil || r.Withheld() {
+			continue
 		}
+		permitted = append(permitted, r.Commit)
+		if o := deliveries[0]; o.refused && o.Commit == r.Commit {
+			fits, _ := c.write(o.sender, &mqtt.Message{ID: o.ID, ExactlyOnce: true, Retain: c.hasRetain(o.sender, &r)}, &r, about{left: left, view: m.View})
+			o.refused = !fits
+		}
+	}
+	if o := deliveries[0]; o.refused && o.Commit <= m.Through {
+		o.refused, o.unproven = false, true
+		c.finishDelivery(o, &mqtt.Packet{ID: o.ID, Reason: mqtt.OverQuota})
 	}
 	for _, o := range deliveries {
 		if !o.unjudged || o.Commit > m.Through {

@@ -11,13 +11,13 @@ import (
 
 const (
 	// MaxBuffered bounds the whole messages that one connection has not yet passed on. Only a client that
-	// ignores the receive maximum at QoS 2 comes near it.
-	MaxBuffered = 16 << 20
+	// ignores the receive maximum at QoS 2 comes near it. It has room for a message of 1 KiB under every packet id.
+	MaxBuffered = 80 << 20
 	// MaxShared bounds the same for all of an edge's connections, beyond ownBytes for each.
 	MaxShared = 256 << 20
 	ownBytes  = 4 << 10
 	// leavingBytes more may be held while those that have been told to give way do so.
-	leavingBytes = 2 * MaxBuffered
+	leavingBytes = 32 << 20
 )
 
 var errNoMemory = mqtt.Errorf(mqtt.Busy, "this edge has no memory for more messages now")

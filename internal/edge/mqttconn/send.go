@@ -175,12 +175,7 @@ func (c *Conn) sendRecord(s *subscription, r *wire.Record, left time.Duration) (
 	} else if c.needsAck(s, r) {
 		m.ID = c.newID(s, r.Commit)
 	}
-	if r.Headers.IsMQTTRetained() {
-		recalls := func(other *subscription) bool {
-			return other.meetsRetained(r) && (other == s || c.alsoFor(s, other, r))
-		}
-		m.Retain = slices.ContainsFunc(c.list, recalls) && len(r.Payload) > 0 || c.anyHas(mqtt.OptionRetainAsPublished, s, r)
-	}
+	m.Retain = c.hasRetain(s, r)
 	// An answer's records are all of one view.
 	fits, tells := c.write(s, &m, r, about{left: left, view: s.at.View, gap: s.gap.open})
 	if !fits {
@@ -256,7 +251,7 @@ func (c *Conn) write(s *subscription, m *mqtt.Message, r *wire.Record, a about) 
 			break
 		}
 	}
-	if fits && m.ID != 0 {
+	if _, again := c.inFlight[m.ID]; fits && m.ID != 0 && !again {
 		c.takeWindow(m.ID)
 		s.await(sent{id: m.ID, commit: r.Commit})
 	}

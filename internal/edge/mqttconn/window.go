@@ -37,7 +37,11 @@ func (c *Conn) refund(held int) {
 	}
 }
 
-// refundInherited follows the CONNACK.
+// refundInherited follows the CONNACK. Mosquitto's library keeps a copy for each repeat, and those are not counted.
 func (c *Conn) refundInherited() {
-	c.refund(len(c.withheld.ids) + len(c.doubled.ids) + len(c.outgoing))
+	held := len(c.withheld.ids)
+	if repeated := len(c.doubled.ids) + len(c.outgoing); repeated > 0 {
+		held += max(repeated, defaultSendWindow)
+	}
+	c.refund(held)
 }
