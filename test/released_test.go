@@ -103,7 +103,9 @@ func openReleased(t *testing.T, files fs.FS) *released {
 		r.must(err, os.CopyFS(folder.DataDir(i), data))
 	}
 	r.cluster = r.launchSuccessor(folder.Dir)
-	if _, err := fs.Stat(files, "data-0/original"); err == nil { // from 0.4.0 on, a folder shows that it has been copied
+	_, in4 := fs.Stat(files, "data-0/original")
+	_, later := fs.Stat(files, "data-0/marker")
+	if in4 == nil || later == nil { // from 0.4.0 on, a folder shows that it has been copied
 		r.expectStopped("are copies")
 		r.command(argv("start --disks-are-current"))
 	}

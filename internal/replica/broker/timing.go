@@ -73,9 +73,7 @@ func (b *Broker) judgeDeadline(deadline uint64) (refusal uint64) {
 	}
 	now, t := uint64(b.clock.UnixMilli()), &b.dates.timing
 	if b.format >= wire.Format5 && deadline > wire.Overdue {
-		// One that is further off could outlast a jump, or was set in a history that had more of them.
-		tooFar := deadline > now+uint64((wire.MaxDeadline+wire.MaxGrace).Milliseconds())
-		if deadline < t.countedFrom || tooFar || now >= wire.LastJump {
+		if deadline < t.countedFrom || deadline > b.furthestDeadline(now) || now >= wire.LastJump {
 			return wire.RefusedTimeUnknown
 		}
 	}
@@ -86,6 +84,15 @@ func (b *Broker) judgeDeadline(deadline uint64) (refusal uint64) {
 		return wire.RefusedTooSlow
 	}
 	return 0
+}
+
+// furthestDeadline returns the last that is taken. One beyond wire.MaxDeadline may have been set in a lost history, whose clock had
+// jumped more often. A log that has never gone back has no such history, so there it comes from an outbox of version 0.4.0 or earlier.
+func (b *Broker) furthestDeadline(now uint64) uint64 {
+	if b.format >= wire.Format6 && b.lineage.History.Began == 0 && b.lineage.Confirmed == 0 {
+		return wire.LastJump
+	}
+	return now + uint64((wire.MaxDeadline + wire.MaxGrace).Milliseconds())
 }
 
 // timingSection is the timing, unless all of it is 0.

@@ -67,3 +67,17 @@ func TestFormat4LimitsNoDeadline(t *testing.T) {
 		t.Errorf("a deadline that is far off got reason %d", got)
 	}
 }
+
+func TestAFarDeadlineIsTakenUnlessTheLogMayHaveGoneBack(t *testing.T) {
+	p := newPrimary2(nil)
+	p.upgradeTo(wire.Format6)
+	far := p.head.Clock + millis(wire.ClockJump)
+	if got := p.refusalOf(t, far); got != 0 {
+		t.Errorf("it got reason %d", got)
+	}
+	p.commitEntry(AppendPutBack(nil, PutBack{Shared: 1, Seen: 2}))
+	p.commitEntry(AppendConfirmDisks(nil))
+	if got := p.refusalOf(t, far); got != wire.RefusedTimeUnknown {
+		t.Errorf("on disks that were put back it got reason %d", got)
+	}
+}

@@ -1,0 +1,97 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
+	"corvale.example/harrowgate/internal/lab/releases"
+	"corvale.example/harrowgate/internal/proto/cursor"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// restartAllAsToday kills each node in turn, and starts today's program on its folder.
+func (c *cluster) restartAllAsToday() {
+	var nodes []*local.Node
+	for _, r := range c.Replicas {
+		nodes = append(nodes, r.Node)
+	}
+	for _, n := range slices.Concat(nodes, c.Edges) {
+		c.must(n.Kill())
+		n.Command[0] = localtest.Binary(c.t)
+		c.must(n.Start())
+		c.command(argv("status --wait --timeout 50s"))
+	}
+}
+
+func TestFoldersFromAReleasesResizeAndSplitStillWork(t *testing.T) {
+	release := buildRelease(t, releases.Format5)
+	c := release.startAs(t, smallCluster)
+	c.publish(c.client(movedName("early"), 1), "moved", "before")
+	for _, line := range []string{"split 0", "resize 5 --group 0"} {
+		release.run(c, argv(line)...)
+		made, err := c.Successors()
+		c.must(err, local.Each(made, (*local.Replica).Start))
+		c.finishResize()
+	}
+	c.restartAllAsToday()
+
+	for _, r := range []*local.Replica{c.Group(0)[1], c.Group(1)[1]} {
+		c.must(r.Kill())
+		c.command(argv("replace --timeout 50s " + r.Name))
+		c.must(r.Start())
+		c.command(argv("status --wait --timeout 50s"))
+	}
+	c.publish(c.client(movedName("late"), 1), "moved", "after")
+	c.command(argv("consume moved"), "before\nafter\n")
+	c.resize("resize 3 --group 0")
+	c.expectSize(0, 3)
+}
+
+func TestAnOldOutboxWithFarDeadlinesDrainsAfterTheUpgrade(t *testing.T) {
+	release := buildRelease(t, releases.Format4)
+	c, folder := release.startAs(t, smallCluster), t.TempDir()
+	meter, lines, outbox := filepath.Join(folder, "meter.pem"), filepath.Join(folder, "lines"), filepath.Join(folder, "outbox")
+	release.run(c, "credential", "issue", "meter", "--role", "gateway", "--topics", "meters/", "--out", meter)
+	publish := []string{"publish", "meters/1", lines, "--credential", meter, "--outbox", outbox, "--resume", "--deadline", "240h"}
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	c.must(err, os.WriteFile(lines, []byte("queued\n"), 0o600))
+	defer silent.Close()
+	offline := exec.CommandContext(c.ctx(), release.binary, append(publish, "--edges", silent.Addr().String())...)
+	c.must(offline.Start())
+	c.eventually("the write is in the outbox", func() error {
+		saved, err := os.ReadFile(outbox)
+		return errors.Join(err, mentions(string(saved), []string{"queued"}))
+	})
+	_, _ = offline.Process.Kill(), offline.Wait()
+
+	c.restartAllAsToday()
+	c.eventually("the cluster is in the latest format", func() error {
+		if s := c.agree(); s.Format != int(wire.LatestFormat) {
+			return fmt.Errorf("it is in format %d", s.Format)
+		}
+		return nil
+	})
+	release.run(c, publish...)
+	c.expectRecords("meters/", "queued")
+}
+
+// A cursor without a view cannot say which losses its reader has accepted.
+func TestAnIdleGroupGivesFullCursorsAfterItsUpgrade(t *testing.T) {
+	c := buildRelease(t, releases.Format4).startAs(t, smallCluster)
+	c.restartAllAsToday()
+	c.eventually("a cursor names its view", func() error {
+		text := c.webOK("GET", "records?prefix=t/&cursor=0").header.Get("Harrowgate-Cursor")
+		if at, err := cursor.Parse(text); err != nil || at.Groups[0].View == 0 {
+			return errors.Join(fmt.Errorf("it is %q", text), err)
+		}
+		return nil
+	})
+}
