@@ -308,3 +308,25 @@ func TestCallingOffFailsOnceAsManyOtherReplicasHaveTakenOver(t *testing.T) {
 	c.command(argv("resize 3 --call-off"), "called off")
 	c.command(argv("resize 3 --call-off"), "keeps them")
 }
+
+func TestTheLoserOfTwoResizesAtOnceStops(t *testing.T) {
+	c := start(t, smallCluster)
+	other := c.copyWithAuthority()
+	folder, err := config.LoadCluster(other.Dir)
+	c.must(err)
+	addresses, err := local.FreeAddresses(3)
+	c.must(err)
+	lost, err := folder.PlanLineup(0, config.Lineup{Number: 1, Since: 1, Replicas: addresses}, config.DefaultCopyRate, config.Running{})
+	c.must(err)
+	expectStop := func() {
+		loser := exec.CommandContext(c.ctx(), localtest.Binary(t), "replica", "--dir", lost.ReplicaDir(0))
+		if log, _ := loser.CombinedOutput(); loser.ProcessState.ExitCode() != 3 {
+			t.Fatalf("the loser's replica ended with %v: %s", loser.ProcessState, log)
+		}
+	}
+	made := c.planResize("resize 5")
+	expectStop()
+	c.must(local.Each(made, (*local.Replica).Start))
+	c.finishResize()
+	other.expectSize(0, 5)
+}

@@ -315,8 +315,9 @@ func TestAGatewayThatFollowsMoreThanCommandsHoldsUpASplitOrIsStoppedAtOnce(t *te
 	listener.take("before")
 	_, second := c.issueByCommand("siren --role gateway --topics meters/siren/ --follow commands/siren/")
 	c.commandFails(argv("split 0"), `"siren"`, "credential revoke --keep")
+	unaware.commandFails(argv("split 0"), "another copy of this folder")
 
-	for _, folder := range commandJSON[struct{ New []struct{ Dir string } }](unaware, "split", "0").New {
+	for _, folder := range commandJSON[struct{ New []struct{ Dir string } }](unaware, "split", "0", "--force").New {
 		(&removal{cluster: c, arrivals: map[*local.Replica]*exec.Cmd{}}).startArrival(nil, folder.Dir)
 	}
 	unaware.command(argv("status --wait --timeout 50s"))

@@ -266,3 +266,19 @@ func TestASalvageLearnsOfASplitThatOnlyItsDiskKnows(t *testing.T) {
 	unaware.commandFails(append(salvage, "--out", filepath.Join(t.TempDir(), "new")), "2 groups", "now lists")
 	unaware.command(salvage, "Group 0 has its records")
 }
+
+func TestASplitThatOnlyGroup0HasLoggedGivesWayToAResize(t *testing.T) {
+	for _, next := range []string{"split 1 --call-off", "split 1"} {
+		t.Run(next, func(t *testing.T) {
+			c := start(t, local.Options{Replicas: 3, Groups: 2, Edges: 1})
+			hosts := c.Config.FreeAddresses(argv("127.0.0.2 127.0.0.3 127.0.0.4"))
+			plan := c.Config.GroupMap().With(config.Split{Parent: 1, ID: c.Config.History(1), Lineup: config.Lineup{Number: 1, Since: 1, Replicas: hosts}})
+			_, err := c.Groups[0].Commit(c.ctx(), admin.Change{Split: &admin.Split{Plan: &plan}}) // and then its command was killed
+			c.must(err)
+			c.resize("resize 5 --group 1")
+			c.commandFails(argv("split 0"), "split 1 --call-off")
+			c.command(argv(next), "called off")
+			c.command(argv("split 1"), "AND RUN THERE")
+		})
+	}
+}

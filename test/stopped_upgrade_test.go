@@ -106,6 +106,7 @@ func TestAfterAStopTheFirstGroupAwaitsTheOperatorsRegister(t *testing.T) {
 	awaits(1, false)
 	awaits(0, true)
 	operator.commandFails(argv("status --wait --timeout 50s"), "keeps read records", "harrowgate restore finish")
+	operator.anotherOperator("night").commandFails(argv("restore finish --timeout 50s"), "from the folder that issued")
 	operator.command(argv("restore finish --timeout 50s"), "holds commands for every gateway")
 	awaits(0, false)
 	operator.command(argv("status --wait --timeout 50s"))

@@ -25,6 +25,11 @@ func (op *operator) tellFollowers(ctx context.Context) error {
 
 // tellRegister is tellFollowers even for a register that has no follower.
 func (op *operator) tellRegister(ctx context.Context) error {
+	if op.cluster.RegisterSize() == 0 {
+		if _, err := op.cluster.Authority(); err != nil { // only a folder that issues can know that it has issued nothing
+			return errRegisterAwaited
+		}
+	}
 	if err := op.groups[0].TellFollowers(ctx, op.cluster); err != nil {
 		return fmt.Errorf("the cluster could not be told which prefixes gateways follow: %w", err)
 	}

@@ -17,6 +17,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/edgeserver"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/resizing"
 	"corvale.example/harrowgate/internal/ops/splitting"
 )
 
@@ -106,6 +107,9 @@ func (op *operator) split(ctx context.Context, f splitFlags) error {
 			return fmt.Errorf("nothing was changed, since these readers could not go on after a split: %s. They would stop with an error, and miss nothing. Change them, or add --force",
 				strings.Join(stopped, "; "))
 		}
+		if err := checkRegister(group); err != nil && !f.force {
+			return fmt.Errorf("nothing was changed: %w", err)
+		}
 		f.Size = cmp.Or(len(f.Hosts), op.cluster.SizeOf(r.Parent))
 		if next, calledOff, err = parent.Split(ctx, f.Wish); err == nil {
 			r.Child, r.New = next.GroupCount()-1, foldersOf(next, next.GroupCount()-1)
@@ -118,6 +122,19 @@ func (op *operator) split(ctx context.Context, f splitFlags) error {
 		r.CalledOff = foldersOf(*calledOff, calledOff.GroupCount()-1)
 	}
 	return op.print(r, r.write)
+}
+
+// checkRegister fails if group 0 has been told of credentials that the folder's register lacks.
+func checkRegister(g resizing.Group) error {
+	if g.Client.Group.Index != 0 {
+		return nil
+	}
+	current, err := g.Cluster.RegisterBeginsWith(g.Overview.Replicas[*g.Overview.Primary].Register)
+	if err == nil && !current {
+		err = errors.New("another copy of this folder has issued gateways, so this one cannot tell which write commands or follow other prefixes; " +
+			"split from that copy, or name the writers with --keep and add --force")
+	}
+	return err
 }
 
 // unsplittable describes the readers at any edge that a split would stop.

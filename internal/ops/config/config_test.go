@@ -219,13 +219,13 @@ func TestReplaceReplicaOnAnotherHost(t *testing.T) {
 func TestAReplacementKeepsTheFailureTimeout(t *testing.T) {
 	c := create(t)
 	edited := must(LoadReplica(c.ReplicaDir(1)))
-	edited.FailureTimeout = &Duration{2 * time.Second}
+	edited.FailureTimeout, edited.TableMemory = &Duration{2 * time.Second}, GiB
 	if err := edited.Save(); err != nil {
 		t.Fatal(err)
 	}
 	must(c.ReplaceReplica(1, "r9"))
-	if got := must(LoadReplica(c.ReplicaDir(1))).Silence(); got != 2*time.Second {
-		t.Errorf("the replacement has %v", got)
+	if got := must(LoadReplica(c.ReplicaDir(1))); got.Silence() != 2*time.Second || got.TableMemory != GiB {
+		t.Errorf("the replacement has %v, and %v for its tables", got.Silence(), got.TableMemory)
 	}
 	// Earlier versions refuse a key that they do not know.
 	if text := string(must(os.ReadFile(filepath.Join(c.ReplicaDir(0), NodeFile)))); strings.Contains(text, "failure_timeout") {

@@ -90,6 +90,15 @@ func (c Cluster) HasFollowers() (found bool, err error) {
 	return found, err
 }
 
+// RegisterBeginsWith reports whether the register has all that a mark stands for.
+func (c Cluster) RegisterBeginsWith(mark RegisterMark) (has bool, err error) {
+	err = c.readRegister(func(r *registerReader) error {
+		has = mark.Size == 0 || mark == r.index.Mark || hashOf(r, 0, int64(mark.Size)).Sum64() == mark.Hash
+		return nil
+	})
+	return has, err
+}
+
 // Followers goes through the grants that give a gateway prefixes to follow, or take
 // them away, a piece of the register at a time. It begins after told, or at the start
 // if this register does not begin as told says.

@@ -64,7 +64,7 @@ func (c *Cluster) remakeReplica(index int, host string, copyRate Size) (*pki.Cre
 		if !moved {
 			return credential, nil
 		}
-		folder.DiskBudget, folder.FailureTimeout = old.DiskBudget, old.FailureTimeout
+		folder.DiskBudget, folder.FailureTimeout, folder.TableMemory = old.DiskBudget, old.FailureTimeout, old.TableMemory
 	}
 	if moved {
 		if err := c.listEdgesIn(folder.Dir); err != nil {

@@ -51,6 +51,10 @@ func (p *Parent) MadeOn(hosts []string) int {
 // Split plans the split that a wish describes, in place of any other of this folder's, and returns the cluster as it will be. It may be repeated.
 func (p *Parent) Split(ctx context.Context, w Wish) (next config.Cluster, calledOff *config.Cluster, err error) {
 	turn, err := p.turn(ctx)
+	if err == nil && turn != nil && p.isVoid(turn) {
+		calledOff, err = p.callOff(ctx, turn)
+		turn = nil
+	}
 	own := p.ownPlan()
 	switch {
 	case err != nil:
@@ -61,7 +65,7 @@ func (p *Parent) Split(ctx context.Context, w Wish) (next config.Cluster, called
 		return next, nil, fmt.Errorf("another operator is splitting the group, onto %s; let that finish, or add --call-off", strings.Join(turn.Lineup.Hosts(), ","))
 	case own != nil && (len(w.Hosts) == 0 || config.SameHosts(w.Hosts, own.Lineup.Hosts())) &&
 		slices.Equal(own.Stay, p.stay(w)) && slices.Equal(p.Cluster.Splitting.Commands, w.Commands):
-		return p.Cluster.AfterSplitting(), nil, p.announce(ctx)
+		return p.Cluster.AfterSplitting(), calledOff, p.announce(ctx)
 	}
 	plan, err := p.design(w)
 	if err != nil {
@@ -93,6 +97,12 @@ func (p *Parent) turn(ctx context.Context) (*config.Split, error) {
 		}
 	}
 	return turn, nil
+}
+
+// isVoid reports whether the parent's log shows that a split, which has not happened, never will. Its lineup's number may be a resize's by now.
+func (p *Parent) isVoid(s *config.Split) bool {
+	log := p.primary()
+	return s.Parent == p.index() && s.Lineup.Number <= log.Lineups.Given && !s.Is(log.Splits.Turn)
 }
 
 // ownPlan returns the split of this parent whose folders this operator has made, if that can still happen.
@@ -189,7 +199,11 @@ func (p *Parent) CallOff(ctx context.Context) (*config.Cluster, error) {
 
 // callOff tells the parent first, since only its log can say that the split will never happen.
 func (p *Parent) callOff(ctx context.Context, s *config.Split) (*config.Cluster, error) {
-	for _, group := range slices.Compact([]*admin.Client{p.Client, p.First}) {
+	groups := slices.Compact([]*admin.Client{p.Client, p.First})
+	if p.isVoid(s) {
+		groups = groups[1:]
+	}
+	for _, group := range groups {
 		change := admin.Split{Group: group.Group.Index, CallOff: &admin.CalledOffSplit{Parent: s.Parent, Lineup: s.Lineup.Number}}
 		if _, err := group.Commit(ctx, admin.Change{Split: &change}); err != nil {
 			return nil, p.explainCallOff(ctx, err)

@@ -37,16 +37,19 @@ type Fork struct {
 func (*Fork) sign(*request) {}
 
 func (k *Fork) judge(a *answer) error {
-	if a.Given >= k.Lineup && a.Current != k.Lineup && a.Next != k.Lineup && !a.SplitOff {
+	if k.isRival(a.Since) || a.Given >= k.Lineup && a.Current != k.Lineup && a.Next != k.Lineup && !a.SplitOff {
 		return ErrCalledOff
 	}
 	return nil
 }
 
+// isRival reports whether the plan from a time, which has this lineup's number, is another operator's.
+func (k *Fork) isRival(since uint64) bool { return since != 0 && since != k.Since }
+
 // stranded asks a peer, since the old replicas go once the new ones have a primary. A replica that is late then rejoins as any other.
 func (k *Fork) stranded(ctx context.Context, f *Follower, node Node) error {
 	if node != nil && k.reached(node) != nil {
-		return errReached
+		return k.reached(node)
 	}
 	if f.haste.on {
 		return nil // another source is quicker
@@ -82,7 +85,10 @@ func (k *Fork) askPeer(ctx context.Context, clock Clock) (a answer) {
 }
 
 func (k *Fork) reached(node Node) error {
-	if node.Lineups().Current.Number == k.Lineup || node.Elected() {
+	switch current := node.Lineups().Current; {
+	case current.Number == k.Lineup && k.isRival(current.Since):
+		return ErrCalledOff
+	case current.Number == k.Lineup || node.Elected():
 		return errReached
 	}
 	return nil

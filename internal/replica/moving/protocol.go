@@ -80,6 +80,7 @@ type State struct {
 	Elected              bool       // its own lineup has had a primary
 	Ended                bool       // it has lent all that it ever will, at Applied
 	SplitOff             bool       // the asker's lineup has become another group
+	Since                uint64     // of the plan that has the number of the asker's lineup, or 0 if that is not known
 }
 
 // A line carries requests, and their answers in the same order.

@@ -25,6 +25,11 @@ func StateOf(n *replica.Node) State {
 func StateFor(n *replica.Node, theirs vsr.Lineup) State {
 	s, lineups, splits := StateOf(n), n.Lineups(), n.Splits()
 	s.Serving, s.SplitOff = s.Serving && (s.Next == theirs || s.Current == theirs), splits.HasChild(theirs)
+	if s.Next == theirs {
+		s.Since = lineups.Next.Since
+	} else if s.Current == theirs {
+		s.Since = lineups.Current.Since
+	}
 	if lineups.Branched() && s.Next == theirs {
 		s.Applied, s.Serving, s.Ended, s.Primary = min(s.Applied, lineups.Branch.Op), true, true, -1
 	}
