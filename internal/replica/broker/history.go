@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -71,6 +72,8 @@ type lineage struct {
 	deleted []string
 	// doubted is the date of the last of these commands, in Unix nanoseconds. The log may lack what was done before.
 	doubted uint64
+	// finished is the log time at which the last restore was finished. It is 0 before format 6.
+	finished time.Duration
 	// lastWritten has the topics with a record among the uncertain last entries, until the restore is finished. Its elements never change.
 	lastWritten []lastWrite
 }
@@ -116,6 +119,9 @@ func (b *Broker) historyCommand() (err error) {
 	case remakes:
 		err = b.remakeName(name)
 	case cmd.Kind == kindFinishRestore && c.Len() >= 9 && c.Len() <= 9+wire.MaxReportsSize:
+		if l.Unfinished && b.format >= wire.Format6 {
+			l.finished = b.time
+		}
 		err = l.finish(c.Commit(), c.U8() != 0, wire.Prefixes(cmd.Body[9:]))
 		if err == nil && l.Cancelled == l.History.Began {
 			b.fates.CancelSalvaged(at)
@@ -186,11 +192,11 @@ func (b *Broker) adoptOldRestore() {
 }
 
 // | id 16 | parent 16 | unfinished | doubted | shared | end | began | undecided | cancelled | put back: shared, seen | confirmed | (shared | end) x 4 | deleted names |
-// | reports | (topic | last)... |
+// | reports | (topic | last)... | finished, from format 6 on |
 var lineageSection = section{
 	name: "lineage", since: wire.Format5,
 	capture: func(b *Broker) image {
-		l := b.lineage
+		l, format := b.lineage, b.format
 		if l.Lineage == (Lineage{}) {
 			return image{}
 		}
@@ -212,6 +218,9 @@ var lineageSection = section{
 				e.Bytes([]byte(t.name))
 				e.Uint(uint64(t.last))
 			}
+			if format >= wire.Format6 {
+				e.Uint(uint64(l.finished))
+			}
 		}}
 	},
 	load: func(b *Broker, d *flat.Decoder) {
@@ -226,6 +235,9 @@ var lineageSection = section{
 		l.Reports = wire.Prefixes(d.Bytes("the prefixes of reports", wire.MaxReportsSize))
 		for range d.List("topics of the last entries", uint64(b.commit)) {
 			l.lastWritten = append(l.lastWritten, lastWrite{string(text(d)), wire.Commit(d.Uint())})
+		}
+		if b.format >= wire.Format6 {
+			l.finished = time.Duration(bounded(d))
 		}
 	},
 }

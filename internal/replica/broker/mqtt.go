@@ -15,9 +15,16 @@ import (
 type mqttHost struct{ *Broker }
 
 func (b mqttHost) Now() mqttsessions.Moment {
-	return mqttsessions.Moment{
+	now := mqttsessions.Moment{
 		Format: b.format, Commit: b.commit, Time: b.time, LeaseClock: b.table.Clock(), DiskFull: b.table.Frozen(), Receipts: b.limits.Receipts,
 	}
+	if l := &b.lineage; l.History.Began != 0 && b.format >= wire.Format6 {
+		now.Restored = wire.SessionID(l.History.Began + 1)
+		if !l.Unfinished {
+			now.SinceRestore = b.time - l.finished
+		}
+	}
+	return now
 }
 
 func (b mqttHost) Write(at wire.Commit, connection wire.SessionID, i int) (value uint64, refused bool) {

@@ -130,3 +130,29 @@ func TestAGatewaysSessionDoesNotExpireOnAFullDisk(t *testing.T) {
 		t.Errorf("the next connection finds %+v", next.MQTTSession)
 	}
 }
+
+// Its client may have returned in the lost time, and then counts on the whole interval.
+func TestARestoredMQTTSessionHasItsWholeIntervalAfterTheFinish(t *testing.T) {
+	p := mqttPrimary5()
+	e := p.dial(t, "billing", wire.MQTTCommand{Client: 1, Persistent: true, Expiry: 60}).log(wire.Registered)
+	e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}}), wire.OK, 0)
+	p.positioned(t, p.positionNow("billing", wire.PositionOpen, wire.MQTTPosition(new(wire.KeyOf("billing")), 1, "a/#"), 0))
+	e.run(e.next(wire.MQTTCommand{Expiry: 60}), wire.OK, 0)
+	after := func(wait time.Duration, positions int) {
+		t.Helper()
+		p.now += wait
+		p.commitEntry(nil)
+		p.requireRestartChangesNothing(t)
+		if got := p.Stats().Consumers; got != positions {
+			t.Fatalf("there are %d positions, want %d", got, positions)
+		}
+	}
+	after(59*time.Second, 1)
+	p.goBack()
+	p.head.Format = uint8(wire.Format6)
+	after(time.Hour, 1)
+	after(30*time.Second, 1)
+	p.commitEntry(AppendFinishRestore(nil, p.Lineage().History.Began, false))
+	after(59*time.Second, 1)
+	after(2*time.Second, 0)
+}

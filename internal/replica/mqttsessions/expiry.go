@@ -58,12 +58,22 @@ func (s *session) grace() time.Duration {
 // the log, so that time does not count.
 func (r *run) timeLeft(s *session) time.Duration {
 	if s.term.lapses {
-		return s.grace() - (r.LeaseClock - s.term.clock)
+		return s.grace() - r.unusedFor(s, r.LeaseClock-s.term.clock)
 	}
 	return r.logTimeLeft(s)
 }
 
-func (r *run) logTimeLeft(s *session) time.Duration { return s.grace() - (r.Time - s.used) }
+func (r *run) logTimeLeft(s *session) time.Duration {
+	return s.grace() - r.unusedFor(s, r.Time-s.used)
+}
+
+// unusedFor returns how much counts of the time for which the log has not heard of a session.
+func (r *run) unusedFor(s *session, byLog time.Duration) time.Duration {
+	if r.Restored != 0 && s.connection <= r.Restored {
+		return min(byLog, r.SinceRestore)
+	}
+	return byLog
+}
 
 // untilReview returns how long a session is left alone, or at most 0 if it ends now.
 func (r *run) untilReview(s *session) time.Duration {

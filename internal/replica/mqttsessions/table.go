@@ -46,6 +46,10 @@ type Moment struct {
 	LeaseClock time.Duration // which stands still while DiskFull
 	DiskFull   bool
 	Receipts   int // the limit on sessions that may be forgotten
+	// Restored, if it is not 0, is the last connection from before the log went back in time. The client of such
+	// a session may have returned in the lost time, so the session has been unused for at most SinceRestore.
+	Restored     wire.SessionID
+	SinceRestore time.Duration
 }
 
 // A Request is a command that is being applied.
