@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"filippo.io/age"
+	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/catalog"
@@ -42,12 +43,13 @@ type world struct {
 	copiers   []*backup.Copier
 	had       catalog.Spans      // every time that the store has offered
 	standbys  []*salvage.Rebuild // by group
+	checked   map[int]uint64     // a hash of each chain and its objects, as they were last checked
 	restored  map[string]bool
 	damaged   bool // the test has spoilt an object
 }
 
 func newWorld(t *testing.T, seed int) *world {
-	w := &world{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), now: time.Unix(1<<30, 0).UTC(), histories: map[[16]byte]*history{}, born: map[int]time.Time{}, restored: map[string]bool{}}
+	w := &world{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), now: time.Unix(1<<30, 0).UTC(), histories: map[[16]byte]*history{}, born: map[int]time.Time{}, checked: map[int]uint64{}, restored: map[string]bool{}}
 	w.store = &memory{objects: map[string][]byte{}, changed: func() {
 		if err := w.check(); err != nil && !t.Failed() && !w.damaged {
 			t.Errorf("seed %d: %v", seed, err)
@@ -97,6 +99,17 @@ func (w *world) check() error {
 }
 
 func (w *world) checkChain(a *backup.Archive, chain *catalog.Chain) error {
+	state := xxh3.HashString(fmt.Sprint(*chain))
+	folder := fmt.Sprintf("/%06d/", chain.Number)
+	for name, data := range w.store.objects {
+		if strings.Contains(name, folder) {
+			state += xxh3.HashSeed(data, xxh3.HashString(name))
+		}
+	}
+	if w.checked[chain.Number] == state {
+		return nil
+	}
+	w.checked[chain.Number] = state
 	truth, next := w.histories[chain.History], chain.First
 	for entries, err := range a.Entries(context.Background(), chain, chain.First) {
 		if err != nil {
