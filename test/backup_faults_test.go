@@ -116,8 +116,11 @@ func TestABackupFindsAResizedClusterAgainWithoutItsEdges(t *testing.T) {
 	c, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
 	c.anotherOperator("backup-host").background("backup", "--follow", "--to", to)
 	c.awaitBackup(to)
+	old := c.Replicas
 	c.resize("resize 5")
 	c.awaitBackup(to)
+	c.awaitRetired(old...)
+	c.must(local.Each(old, (*local.Replica).Kill))
 	c.must(c.Edges[0].Kill(), c.EachReplica((*local.Replica).Kill))
 	time.Sleep(admin.DefaultTimeout + 2*time.Second) // the outage, which one of the backup's rounds must meet
 	c.must(c.EachReplica((*local.Replica).Start))

@@ -160,7 +160,10 @@ Then run "harrowgate restore finish".`,
 				op.warn(fmt.Errorf("%s is still a standby (%s); run this again when it is back", n.Name, n.Error))
 			}
 		}
-		return errors.Join(<-started, op.print(restoredCluster{op.cluster.ID, groups[0].Cursor, groups}, func(w io.Writer) {
+		if err = <-started; err == nil {
+			err = c.Finish()
+		}
+		return errors.Join(err, op.print(restoredCluster{op.cluster.ID, groups[0].Cursor, groups}, func(w io.Writer) {
 			fmt.Fprintf(w, "Promoted cluster %v, with the authority and the register of %s.\n", op.cluster.ID, parent.Dir)
 			writeRestored(w, op.cluster, groups, *replace)
 			fmt.Fprintf(w, "Next, run: harrowgate restore finish --dir %s\n", shellWords(op.cluster.Dir))

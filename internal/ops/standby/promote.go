@@ -120,6 +120,12 @@ func (c *Cluster) noteTold(told []*Node) error {
 	return c.mark.save(c.folder.Dir)
 }
 
+// Finish notes that every group has had a primary. No later run may start one without an absent replica, which may by then have been replaced and have voted.
+func (c *Cluster) Finish() error {
+	c.mark.Decided.Untold = nil
+	return c.mark.save(c.folder.Dir)
+}
+
 // hold has the replicas read the rest of the backup, and stay there. It waits for as long as a group's furthest is gaining.
 func (c *Cluster) hold(ctx context.Context) {
 	if c.afresh && c.Unfinished() != nil { // a replica then loads its state again, which takes time
