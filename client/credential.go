@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,18 @@ func (c *Credential) renewWith(store credentialStore) {
 	if role := c.inner.Role; role == pki.RoleGateway || role == pki.RoleConsumer {
 		c.renewer.update(func() { c.renewer.store = store })
 	}
+}
+
+// Replace gives new connections another certificate and key, for a program that gets those by itself. They must be of the same name and role.
+func (c *Credential) Replace(pem []byte) error {
+	next, err := pki.Parse(pem)
+	if err != nil {
+		return err
+	} else if next.Name != c.inner.Name || next.Role != c.inner.Role {
+		return fmt.Errorf("%s %q cannot replace %s %q", next.Role, next.Name, c.inner.Role, c.inner.Name)
+	}
+	c.inner.Adopt(next)
+	return nil
 }
 
 // Expires returns when the present certificate ends.

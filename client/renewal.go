@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -38,9 +39,10 @@ type renewer struct {
 	timer       *time.Timer
 	running     chan struct{} // closed when the attempt that is under way ends; nil if there is none
 	cancel      context.CancelFunc
-	edge        pki.Edition   // of the last edge that was met
-	skew        time.Duration // the cluster's date less this machine's
-	datedAt     time.Time     // when that was last learned, or the credential was read
+	edge        pki.Edition     // of the last edge that was met
+	outdated    *pki.Credential // one that still trusts an authority which the edges have retired
+	skew        time.Duration   // the cluster's date less this machine's
+	datedAt     time.Time       // when that was last learned, or the credential was read
 	retryAt     time.Time
 	failures    int
 	unconfirmed bool // the signer has yet to record that the last renewal is in use
@@ -72,8 +74,13 @@ func (r *renewer) use(route *renewalRoute) (leave func(patience time.Duration)) 
 
 // meet notes what a verified edge's certificate says of a rotation.
 func (r *renewer) meet(state tls.ConnectionState) {
-	if edge, err := pki.PeerIdentity(state); err == nil && edge.RenewBy != 0 {
+	edge, err := pki.PeerIdentity(state)
+	switch own := r.own.Current(); {
+	case err != nil:
+	case edge.RenewBy != 0:
 		r.update(func() { r.edge = edge.Edition })
+	case len(own.Trust) > 0 && len(edge.Trust) == 0 && bytes.Equal(state.PeerCertificates[0].AuthorityKeyId, own.Certificate().AuthorityKeyId) && own.Issuer() != own.Trust[0]:
+		r.update(func() { r.outdated = own })
 	}
 }
 
@@ -108,6 +115,9 @@ func (r *renewer) life() time.Duration {
 }
 
 func (r *renewer) untilDue() time.Duration {
+	if r.outdated == r.own.Current() {
+		return 0
+	}
 	return time.Until(renewal.Due(r.own.Current(), r.edge)) - r.skew
 }
 

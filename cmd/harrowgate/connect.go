@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -86,5 +87,26 @@ func (a *access) credential(file, name string, role pki.Role, topics ...string) 
 	if err != nil {
 		return nil, err
 	}
-	return client.ParseCredential(issued.PEM())
+	credential, err := client.ParseCredential(issued.PEM())
+	if err == nil {
+		followAuthority(cluster, authority, issued.Identity, credential)
+	}
+	return credential, err
+}
+
+// authorityPeriod is how often a command with a credential from its folder looks for a rotation.
+const authorityPeriod = 2 * time.Second
+
+// followAuthority issues such a credential again whenever the folder's authority has changed, until the process ends.
+func followAuthority(cluster config.Cluster, issuer *pki.Authority, id pki.Identity, credential *client.Credential) {
+	time.AfterFunc(authorityPeriod, func() {
+		if authority, err := cluster.Authority(); err == nil && !bytes.Equal(authority.PEM(), issuer.PEM()) {
+			// It keeps its time of issue, so that a revocation still covers it.
+			next, err := authority.Issue(pki.Identity{Name: id.Name, Role: id.Role, Topics: id.Topics, Issued: id.Issued})
+			if err == nil && credential.Replace(next.PEM()) == nil {
+				issuer = authority
+			}
+		}
+		followAuthority(cluster, issuer, id, credential)
+	})
 }

@@ -30,6 +30,11 @@ func (f *follower) printLast(cmd *cobra.Command, args []string) (err error) {
 	} else if err := f.configure(cmd, args); err != nil {
 		return err
 	}
+	renewing, err := client.NewConsumer(f.cfg) // it reads nothing, and renews the credential if that is due
+	if err != nil {
+		return err
+	}
+	defer func() { _ = renewing.Close() }()
 	return f.call(cmd.Context(), question.LastPath, "prefix="+queryEscape(f.cfg.Prefix), func(response *http.Response, asked time.Time) error {
 		if hint := response.Header.Get("Harrowgate-Hint"); hint != "" {
 			fmt.Fprintln(cmd.ErrOrStderr(), "harrowgate: no records:", hint)

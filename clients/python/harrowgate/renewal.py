@@ -52,12 +52,17 @@ class Renewer:
         self._failures = 0
         self._unconfirmed = False  # The signer has yet to record that the last renewal is in use.
         self._thread: threading.Thread | None = None
+        self._outdated, self._outdated_at = b"", float("-inf")  # See meet.
 
     def meet(self, address: _Address, edge: Certificate) -> None:
         """Note an edge whose certificate has been verified."""
         self.edges = [address, *(other for other in self.edges if other != address)]
         if edge.renew_by:
             self._window, self._look_at = (edge.renew_from, edge.renew_by), self._retry_at
+        elif self.context.own.trust and not edge.trust and real_time() >= self._outdated_at + _LONGEST_PAUSE:
+            # The edges have retired an authority that this certificate still trusts.
+            self._outdated, self._outdated_at = self.context.own.der, real_time()
+            self._look_at = self._retry_at
 
     def tend(self) -> float:
         """Begin an attempt if one is due. Return the real_time at which to call again."""
@@ -80,6 +85,8 @@ class Renewer:
     def _until_due(self) -> float:
         """Follow renewal.Due of the Go client, so that programs which share a credential agree."""
         own, (start, end) = self.context.own, self._window
+        if own.der == self._outdated:
+            return 0
         chance = int.from_bytes(hashlib.sha256(own.der).digest()[:4]) / (1 << 32)
         due = own.began + self._life() * (4 + chance) / 6
         if own.began < start:

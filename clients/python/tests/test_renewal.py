@@ -47,6 +47,7 @@ class RenewalTest(unittest.TestCase):
         self.assertEqual([r.payload for r in cluster.records("a")], [b"before", b"after", b"fresh"])
         self.assertNotIn(before, gateway.read_text())
         self.assertEqual(gateway.stat().st_mode & 0o777, 0o640)
+        wait_until(lambda: gateway.read_text().count("BEGIN CERTIFICATE") == 2)  # It drops the old authority.
 
     def test_a_renewal_does_not_overwrite_a_newer_issue(self) -> None:
         path = self.cluster.credential("gw")

@@ -267,7 +267,8 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	}
 	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.live.First.Behind, s.hub.Sparse)
 	s.desk = signing.NewDesk(s.live.First.CertificateTime, s.checkRevoked, s.hub.Sparse)
-	s.acceptor.Dropping, s.acceptor.Shook = s.datagrams.Dropping, s.desk.Saw
+	s.acceptor.Dropping = s.datagrams.Dropping
+	s.acceptor.Shook = func(state tls.ConnectionState) { s.desk.Saw(state, len(cfg.Credential.Current().Trust) > 0) }
 	return s, nil
 }
 

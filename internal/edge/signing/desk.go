@@ -91,8 +91,9 @@ func (d *Desk) Status() Status {
 func (d *Desk) linked() bool { return d.exchanges > 0 || time.Since(d.lastHeard) < linkGrace }
 
 // Saw notes a client's certificate, if the register alone cannot tell that it is in use: it is a renewal, or from a rotation.
-func (d *Desk) Saw(state tls.ConnectionState) {
-	if id, err := pki.PeerIdentity(state); err != nil || id.Renewed == 0 && len(id.Trust) == 0 {
+// While the edge is in a rotation it notes them all, since a credential may have a second holder that has not renewed.
+func (d *Desk) Saw(state tls.ConnectionState, rotating bool) {
+	if id, err := pki.PeerIdentity(state); err != nil || id.Renewed == 0 && len(id.Trust) == 0 && !rotating {
 		return
 	}
 	d.mu.Lock()

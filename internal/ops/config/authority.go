@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/x509"
 	"errors"
@@ -51,7 +52,7 @@ func (c Cluster) DropRequestKey() error { return os.Remove(c.authorityFile(reque
 // Factories returns the authorities that "enrol" has been given.
 func (c Cluster) Factories() ([]*x509.Certificate, error) {
 	text, err := os.ReadFile(c.authorityFile(factoriesFile))
-	if errors.Is(err, os.ErrNotExist) {
+	if errors.Is(err, os.ErrNotExist) || err == nil && len(bytes.Trim(text, "\ufeff \t\r\n")) == 0 {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -86,5 +87,5 @@ func (c Cluster) copySignerFiles(successor Cluster) error {
 	if len(factories) > 0 {
 		err = successor.AddFactories(factories)
 	}
-	return errors.Join(err, c.copySightings(successor))
+	return errors.Join(err, c.copySightings(successor), c.copySigned(successor))
 }

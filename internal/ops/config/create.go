@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -60,7 +61,12 @@ func Create(dir string, spec Spec, fill func(Cluster) error) (Cluster, error) {
 	for id := range c.Edges {
 		c.Edges[id].Name = pki.EdgeName(id)
 	}
-	return c.create(authority, []byte(registerStart), fill, nil)
+	return c.create(authority, []byte(registerStart), func(c Cluster) error {
+		if err := c.BeginSigned(time.Unix(0, 0)); err != nil {
+			return err
+		}
+		return fill(c)
+	}, nil)
 }
 
 // CreateSuccessor makes, in dir, a cluster with a new id and c's authority,

@@ -45,8 +45,17 @@ type Grant struct {
 	// Factories is set in a grant for enrolment. Its device gets its first certificate by showing one from any of these.
 	Factories []pki.Pin `json:"factories,omitempty"`
 	// BySerial says that the name is the serial number in that certificate's subject, and not its common name.
-	BySerial bool      `json:"by_serial,omitempty"`
-	Seen     *Sighting `json:"-"`
+	BySerial bool `json:"by_serial,omitempty"`
+	// Readmitted, in an enrolment, is the time before which its name had been revoked. Earlier enrolments bind it to no device.
+	Readmitted uint64 `json:"readmitted,omitempty"`
+
+	// The rest is what has become of it, which the register does not have.
+	Seen *Sighting `json:"-"`
+	// Signed has, by authority, the last end of the certificates that the signer has made of it, in Unix seconds.
+	Signed map[pki.Pin]int64 `json:"-"`
+	// Unrecorded is the last end of any that it may have made before it kept that record.
+	Unrecorded time.Time `json:"-"`
+	claimed    bool      // a device has enrolled by it
 }
 
 // GrantOf describes a credential.
@@ -56,7 +65,7 @@ func GrantOf(c *pki.Credential) Grant {
 		g.Authority = c.Issuer()
 	}
 	if c.Renewed != 0 {
-		g.Seen = &Sighting{c.Renewed, c.Expires.Unix(), c.Issuer()}
+		g.Seen = &Sighting{Renewed: c.Renewed, Expires: c.Expires.Unix(), Authority: c.Issuer()}
 	}
 	return g
 }
@@ -74,18 +83,51 @@ func (g Grant) Identity() pki.Identity {
 }
 
 // End returns when the certificate ends, or else the newest renewal of it that has been used.
+// Once that has ended, one that was only signed counts too.
 func (g Grant) End() time.Time {
+	end := time.Unix(0, int64(g.Issued)).Add(g.Lifetime.Duration).Unix()
 	if g.Seen != nil {
-		return time.Unix(g.Seen.Expires, 0).UTC()
+		end = g.Seen.Expires
 	}
-	return time.Unix(0, int64(g.Issued)).Add(g.Lifetime.Duration).Truncate(time.Second).UTC()
+	if time.Now().After(time.Unix(end, 0)) || g.Seen == nil && g.IsEnrolment() {
+		for _, signed := range g.Signed {
+			end = max(end, signed)
+		}
+	}
+	return time.Unix(end, 0).UTC()
 }
 
-// Unclaimed reports whether g is for an enrolment, and its device has yet to connect.
-func (g Grant) Unclaimed() bool { return len(g.Factories) > 0 && g.Seen == nil }
+// IsEnrolment reports whether g lets a device enrol. It does so until it is revoked or replaced, even if it has Expired.
+func (g Grant) IsEnrolment() bool { return len(g.Factories) > 0 }
+
+// Unclaimed reports whether g is an enrolment, and its device has yet to use it.
+func (g Grant) Unclaimed() bool {
+	return g.IsEnrolment() && g.Seen == nil && g.Signed == nil && !g.claimed
+}
 
 // Expired reports whether End has passed. A grant does not end while it is Unclaimed.
 func (g Grant) Expired() bool { return !g.Unclaimed() && time.Now().After(g.End()) }
+
+// SameRights reports whether two grants make the same certificates.
+func (g Grant) SameRights(other Grant) bool {
+	return g.Role == other.Role && slices.Equal(g.Topics, other.Topics) && slices.Equal(g.Follow, other.Follow) && g.Priority == other.Priority && g.Lifetime == other.Lifetime
+}
+
+// Enrolment takes one name's grants, and returns its newest enrolment of any role, or the zero Grant.
+// It also returns when a credential of that role was last issued, which replaces the enrolments before it.
+func Enrolment(grants []Grant) (newest Grant, replacedBefore uint64) {
+	for _, g := range grants {
+		if g.IsEnrolment() && g.Issued > newest.Issued {
+			newest = g
+		}
+	}
+	for _, g := range grants {
+		if !g.IsEnrolment() && g.Role == newest.Role {
+			replacedBefore = max(replacedBefore, g.Issued)
+		}
+	}
+	return newest, replacedBefore
+}
 
 // A Register is what the cluster's folder knows of some names.
 type Register struct {

@@ -19,7 +19,7 @@ func TestTheIndexChangesNoAnswer(t *testing.T) {
 	leastIndexed, indexStep = 1, 400
 	name := rapid.StringMatching(`[ab]{1,3}`)
 	plain, indexed, used := Cluster{Dir: t.TempDir()}, Cluster{Dir: t.TempDir()}, 0
-	property := func(t *rapid.T) {
+	rapid.Check(t, func(t *rapid.T) {
 		must := func(err error) {
 			if err != nil {
 				t.Fatal(err)
@@ -83,10 +83,7 @@ func TestTheIndexChangesNoAnswer(t *testing.T) {
 				t.Fatalf("of the register\n%s\nthe index gives\n%s\nand a scan\n%s", strings.Join(lines, ""), got, want)
 			}
 		}
-	}
-	for round := 0; round < 50 && used == 0; round++ { // a round may make no index by chance
-		rapid.Check(t, property)
-	}
+	})
 	if used == 0 {
 		t.Error("no index was made")
 	}

@@ -1,7 +1,7 @@
 package config
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -21,7 +21,7 @@ const (
 	sightingsPatience = time.Minute
 )
 
-// Both are keyed by grantKey.
+// Both are keyed by grantKey. The devices are a second copy: see BindDevices.
 var sightingsBucket, devicesBucket = []byte("seen"), []byte("devices")
 
 // A Sighting is the newest of a grant's certificates with which a client has connected.
@@ -29,18 +29,26 @@ type Sighting struct {
 	Renewed   uint64  `json:"renewed,omitempty"` // see pki.Edition
 	Expires   int64   `json:"expires"`           // Unix seconds
 	Authority pki.Pin `json:"authority"`
+	// First is when it was first seen. OldUse is when, in a rotation, any of the grant's
+	// certificates from the old authority was last seen. Both are in Unix milliseconds.
+	First  int64 `json:"first,omitempty"`
+	OldUse int64 `json:"old_use,omitempty"`
 }
 
 func grantKey(g *Grant) []byte { return binary.BigEndian.AppendUint64([]byte(g.Name+"\t"), g.Issued) }
 
-func (c Cluster) useSightings(writes bool, use func(*bbolt.Tx) error) (err error) {
-	path := c.authorityFile(sightingsFile)
+func (c Cluster) useSightings(writes bool, use func(*bbolt.Tx) error) error {
+	return useDatabase(c.authorityFile(sightingsFile), "delete it, and it fills again as clients connect", writes, use)
+}
+
+// useDatabase runs one transaction. It skips one that only reads, if there is no such file.
+func useDatabase(path, ifDamaged string, writes bool, use func(*bbolt.Tx) error) (err error) {
 	defer func() {
 		if damage := recover(); damage != nil { // which is how bbolt reports it
 			err = fmt.Errorf("it is damaged: %v", damage)
 		}
 		if err != nil {
-			err = fmt.Errorf("%s: %w; if the file is damaged, delete it, and it fills again as clients connect", path, err)
+			err = fmt.Errorf("%s: %w; if the file is damaged, %s", path, err, ifDamaged)
 		}
 	}()
 	// It is empty for a moment while the signer makes it.
@@ -68,9 +76,9 @@ func (c Cluster) updateSightings(bucket []byte, update func(*bbolt.Bucket) error
 	})
 }
 
-// addSightings fills in each grant's Seen.
+// addSightings fills in what has become of each grant.
 func (c Cluster) addSightings(lists ...[]Grant) error {
-	return c.useSightings(false, func(tx *bbolt.Tx) (err error) {
+	err := c.useSightings(false, func(tx *bbolt.Tx) (err error) {
 		b := tx.Bucket(sightingsBucket)
 		for _, grants := range lists {
 			for i := 0; i < len(grants) && b != nil && err == nil; i++ {
@@ -79,8 +87,10 @@ func (c Cluster) addSightings(lists ...[]Grant) error {
 				}
 			}
 		}
+		markClaimed(tx, lists)
 		return err
 	})
+	return cmp.Or(err, c.addSigned(lists))
 }
 
 // RecordSightings stores the Seen of each grant, unless a later renewal has been seen.
@@ -88,33 +98,20 @@ func (c Cluster) RecordSightings(grants []Grant) error {
 	return c.updateSightings(sightingsBucket, func(b *bbolt.Bucket) error {
 		for _, g := range grants {
 			var known Sighting
-			if json.Unmarshal(b.Get(grantKey(&g)), &known) == nil && known.Renewed >= g.Seen.Renewed {
+			next := *g.Seen
+			if json.Unmarshal(b.Get(grantKey(&g)), &known) == nil && known.Renewed >= next.Renewed {
+				next = known
+			}
+			if next.OldUse = max(known.OldUse, g.Seen.OldUse); next == known {
 				continue
 			}
-			text, _ := json.Marshal(g.Seen)
+			text, _ := json.Marshal(next)
 			if err := b.Put(grantKey(&g), text); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-}
-
-// BindDevices gives each grant for enrolment to the first device that asks for it, and reports whether
-// that is the one given. A device is known by the hash of its factory certificate's key.
-func (c Cluster) BindDevices(grants []Grant, devices [][]byte) (bound []bool, _ error) {
-	err := c.updateSightings(devicesBucket, func(b *bbolt.Bucket) error {
-		for i, g := range grants {
-			if b.Get(grantKey(&g)) == nil {
-				if err := b.Put(grantKey(&g), devices[i]); err != nil {
-					return err
-				}
-			}
-			bound = append(bound, bytes.Equal(b.Get(grantKey(&g)), devices[i]))
-		}
-		return nil
-	})
-	return bound, err
 }
 
 func (c Cluster) copySightings(successor Cluster) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/x509"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -71,20 +70,24 @@ func (is *Issuer) newEnrolments(ctx context.Context, names []string, grants []co
 	}
 	var taken []string
 	for _, g := range grants {
-		g.Factories, g.Issued = factories, uint64(is.began.UnixNano())
-		standing := slices.DeleteFunc(register.Grants[g.Name], func(old config.Grant) bool { return old.Expired() || old.Issued < revokedBefore[g.Name] })
+		g.Factories, g.Issued, g.Readmitted = factories, uint64(is.began.UnixNano()), revokedBefore[g.Name]
+		last, replacedBefore := config.Enrolment(register.Grants[g.Name])
+		inForce := last.IsEnrolment() && last.Issued >= max(replacedBefore, g.Readmitted)
+		standing := slices.DeleteFunc(register.Grants[g.Name], func(old config.Grant) bool {
+			return old.IsEnrolment() || old.Expired() || old.Issued < g.Readmitted
+		})
+		if inForce {
+			standing = append(standing, last)
+		}
 		isAnothers := func(old config.Grant) bool {
 			return old.BySerial != g.BySerial || !slices.ContainsFunc(old.Factories, func(pin pki.Pin) bool { return slices.Contains(factories, pin) })
 		}
 		if slices.ContainsFunc(standing, isAnothers) {
 			taken = append(taken, g.Name)
 		}
-		if last := is.Rights.last(standing); last != nil {
-			if last.Issued, last.Seen = g.Issued, nil; reflect.DeepEqual(*last, g) {
-				continue
-			}
+		if !inForce || !last.SameRights(g) || !slices.Equal(last.Factories, g.Factories) {
+			fresh = append(fresh, g)
 		}
-		fresh = append(fresh, g)
 	}
 	if len(taken) > 0 {
 		return nil, fmt.Errorf("nothing was enrolled: %d of the list's names have a credential, or are enrolled for another factory, such as %q. "+

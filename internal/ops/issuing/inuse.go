@@ -3,6 +3,7 @@ package issuing
 import (
 	"context"
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
 )
@@ -10,9 +11,13 @@ import (
 // inUsePage is how many names InUse holds at once.
 const inUsePage = 1 << 14
 
+// A certificate that makes a handshake over copySlack after its successor's first has a second holder, for copyCounts from then.
+const copySlack, copyCounts = time.Second, 24 * time.Hour
+
 // InUse visits, by name, the wanted grants that a client may still connect with. It leaves out one that
 // has ended or is revoked, an enrolment that no device has used, and one whose holder has connected with a newer one.
-func InUse(ctx context.Context, cluster config.Cluster, wanted func(config.Grant) bool, visit func(config.Grant)) error {
+// wanted is also told whether a second holder uses a certificate of a rotation's old authority.
+func InUse(ctx context.Context, cluster config.Cluster, wanted func(g config.Grant, oldCopy bool) bool, visit func(config.Grant)) error {
 	revocations, err := cluster.Revocations()
 	if err != nil {
 		return err
@@ -27,15 +32,20 @@ func InUse(ctx context.Context, cluster config.Cluster, wanted func(config.Grant
 			return err
 		}
 		page.After = grants[len(grants)-1].Name
-		newestSeen := map[[2]string]uint64{}
+		newestSeen, movedOn := map[[2]string]uint64{}, map[[2]string]int64{}
 		holder := func(g config.Grant) [2]string { return [2]string{g.Name, string(g.Role)} }
 		for _, g := range grants {
 			if g.Seen != nil {
 				newestSeen[holder(g)] = max(newestSeen[holder(g)], g.Issued)
 			}
+			if g.Seen != nil && g.Issued == newestSeen[holder(g)] {
+				movedOn[holder(g)] = g.Seen.First
+			}
 		}
 		grants = slices.DeleteFunc(grants, func(g config.Grant) bool {
-			return g.Unclaimed() || g.Expired() || g.Issued < newestSeen[holder(g)] || !wanted(g)
+			oldCopy := g.Seen != nil && g.Seen.OldUse > movedOn[holder(g)]+copySlack.Milliseconds() && time.Since(time.UnixMilli(g.Seen.OldUse)) < copyCounts
+			ended := g.Expired() && time.Now().After(g.Unrecorded)
+			return g.Unclaimed() || ended || g.Issued < newestSeen[holder(g)] && !oldCopy || !wanted(g, oldCopy)
 		})
 		asked := make(map[string]uint64, len(grants))
 		askApplied(ctx, cluster, grants, asked)

@@ -83,7 +83,7 @@ func (is *Issuer) grantsInForce(names []string) ([]config.Grant, error) {
 		revokedBefore[r.Name] = r.Applied
 	}
 	grants, err := is.Cluster.RelatedGrants(names)
-	return slices.DeleteFunc(grants, func(g config.Grant) bool { return g.Expired() || g.Issued < revokedBefore[g.Name] }), err
+	return slices.DeleteFunc(grants, func(g config.Grant) bool { return g.Expired() && !g.IsEnrolment() || g.Issued < revokedBefore[g.Name] }), err
 }
 
 func checkClaims(claims []claim) error {

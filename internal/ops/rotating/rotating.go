@@ -60,6 +60,9 @@ func ReadCertificates(files ...string) (all []*x509.Certificate, _ error) {
 		if err != nil {
 			return nil, err
 		}
+		if _, err := pki.ParseCertificates(data); errors.Is(err, pki.ErrBadBlock) {
+			return nil, fmt.Errorf("%s: %w", file, err)
+		}
 		certs := parseCertificates(data)
 		if len(certs) == 0 {
 			return nil, fmt.Errorf("%s has no certificates in PEM, DER or PKCS #7", file)
@@ -180,7 +183,10 @@ func Stragglers(ctx context.Context, cluster config.Cluster, visit func(config.G
 		return false, err
 	}
 	fresh := pki.PinOf(a.Certificates()[1])
-	isOld := func(g config.Grant) bool { return g.Authority != fresh && (g.Seen == nil || g.Seen.Authority != fresh) }
+	isOld := func(g config.Grant, oldCopy bool) bool {
+		onlyFresh := g.IsEnrolment() && g.Unrecorded.IsZero() && len(g.Signed) == 1 && g.Signed[fresh] != 0
+		return g.Authority != fresh && !onlyFresh && (oldCopy || g.Seen == nil || g.Seen.Authority != fresh)
+	}
 	return complete, issuing.InUse(ctx, cluster, isOld, visit)
 }
 

@@ -47,7 +47,7 @@ func (s *signer) answer(jobs []renewal.Job) ([]renewal.Outcome, error) {
 			requests = append(requests, job)
 		}
 	}
-	unrecorded := s.record(inUse)
+	unrecorded := s.record(sightings{inUse, time.Now()})
 	for i := range confirmed {
 		confirmed[i].Recorded = unrecorded == nil
 	}
@@ -82,10 +82,7 @@ func (s *signer) decide(jobs []renewal.Job) ([]decision, error) {
 	if err != nil {
 		return nil, err
 	}
-	factories, err := s.cluster.Factories()
-	if err != nil {
-		return nil, err
-	}
+	factories, _ := s.cluster.Factories() // see send
 	j, decisions := judge{authority, pki.Pool(factories...), time.Now()}, make([]decision, len(jobs))
 	eachOpen(decisions, func(i int, d *decision) { d.claim, d.refusal = j.prove(jobs[i]) })
 	var names []string
@@ -98,27 +95,50 @@ func (s *signer) decide(jobs []renewal.Job) ([]decision, error) {
 		return nil, err
 	}
 	eachOpen(decisions, func(_ int, d *decision) { d.grant, d.refusal = j.grantFor(d.claim, register) })
-	if err := s.bind(decisions); err != nil {
+	if err := s.bind(decisions, register); err != nil {
 		return nil, err
 	}
 	eachOpen(decisions, func(_ int, d *decision) { d.credential, d.refusal = j.sign(d.claim, d.grant) })
+	var signed []*pki.Credential
+	for _, d := range decisions {
+		if d.refusal == nil {
+			signed = append(signed, d.credential)
+		}
+	}
+	if len(signed) > 0 {
+		if err := s.cluster.RecordSigned(signed); err != nil {
+			return nil, err
+		}
+	}
 	return decisions, nil
 }
 
 // bind refuses each enrolment whose name another device has taken.
-func (s *signer) bind(decisions []decision) error {
+func (s *signer) bind(decisions []decision, register config.Register) error {
 	var enrolling []*decision
-	var grants []config.Grant
-	var devices [][]byte
 	for i, d := range decisions {
 		if d.refusal == nil && d.device != nil {
-			enrolling, grants, devices = append(enrolling, &decisions[i]), append(grants, d.grant), append(devices, d.device)
+			enrolling = append(enrolling, &decisions[i])
 		}
 	}
 	if len(enrolling) == 0 {
 		return nil
 	}
-	bound, err := s.cluster.BindDevices(grants, devices)
+	revocations, err := s.cluster.Revocations() // an enrolment by version 0.5.0 does not say that it readmits its name
+	if err != nil {
+		return err
+	}
+	revokedBefore := make(map[string]uint64, len(revocations))
+	for _, r := range revocations {
+		revokedBefore[r.Name] = r.Latest()
+	}
+	var bindings []config.Binding
+	for _, d := range enrolling {
+		g := d.grant
+		_, replacedBefore := config.Enrolment(register.Grants[g.Name])
+		bindings = append(bindings, config.Binding{Grant: g, Device: d.device, From: min(g.Issued, max(replacedBefore, g.Readmitted, revokedBefore[g.Name]))})
+	}
+	bound, err := s.cluster.BindDevices(bindings)
 	for i, isOwn := range bound {
 		if !isOwn {
 			enrolling[i].refusal = errTaken

@@ -93,6 +93,14 @@ func (j judge) grantFor(c claim, register config.Register) (config.Grant, error)
 		return config.Grant{}, fmt.Errorf("only gateways and consumers renew in the field, and %q has the role %s", id.Name, id.Role)
 	}
 	last := newest(register.Grants[id.Name], func(g config.Grant) bool { return g.Role == id.Role })
+	if own := newest(register.Grants[id.Name], func(g config.Grant) bool { return g.Issued == id.Issued }); own.IsEnrolment() {
+		enrolment, replacedBefore := config.Enrolment(register.Grants[id.Name])
+		if !enrolment.SameRights(own) {
+			return enrolment, fmt.Errorf("%q has been issued anew by an enrolment with other rights, so its device must enrol again", id.Name)
+		} else if id.Issued >= max(replacedBefore, enrolment.Readmitted) {
+			last = own // a later enrolment differs only in its factories
+		}
+	}
 	if last.Issued > id.Issued {
 		return last, fmt.Errorf("%q has been issued anew, so its older certificate is not renewed", id.Name)
 	}
@@ -109,12 +117,11 @@ func enrolmentFor(c claim, register config.Register) (config.Grant, error) {
 		return named && slices.ContainsFunc(g.Factories, func(pin pki.Pin) bool { return slices.Contains(c.vouchers, pin) })
 	}
 	for _, name := range c.names {
-		grants := register.Grants[name]
-		own := newest(grants, isOwn)
-		if own.Issued == 0 {
+		own, replacedBefore := config.Enrolment(register.Grants[name])
+		if !isOwn(own) {
 			continue
 		}
-		if newest(grants, func(g config.Grant) bool { return g.Role == own.Role }).Issued > own.Issued {
+		if replacedBefore > own.Issued {
 			return own, fmt.Errorf("%q has been issued anew since it was enrolled", name)
 		}
 		return own, nil

@@ -30,12 +30,12 @@ type signer struct {
 	cluster config.Cluster
 	log     *slog.Logger
 	sparse  *sparselog.Log
-	seen    chan [][]byte
+	seen    chan sightings
 	census  atomic.Pointer[renewal.Census]
 }
 
 func newSigner(cluster config.Cluster, log *slog.Logger) *signer {
-	s := &signer{cluster: cluster, log: log, sparse: sparselog.New(log), seen: make(chan [][]byte, maxUnrecorded)}
+	s := &signer{cluster: cluster, log: log, sparse: sparselog.New(log), seen: make(chan sightings, maxUnrecorded)}
 	s.census.Store(new(renewal.Census))
 	return s
 }
@@ -45,6 +45,9 @@ func Run(ctx context.Context, cluster config.Cluster, log *slog.Logger) error {
 	if _, err := cluster.Authority(); err != nil {
 		return err
 	}
+	if err := cluster.BeginSigned(time.Now()); err != nil {
+		return err
+	}
 	s := newSigner(cluster, log)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -52,6 +55,9 @@ func Run(ctx context.Context, cluster config.Cluster, log *slog.Logger) error {
 	running.Go(func() { s.keepCounting(ctx) })
 	serving := map[string]context.CancelFunc{}
 	for pause := maxRedial; ; pause = edgesPeriod {
+		if _, err := cluster.Factories(); err != nil {
+			s.sparse.Warn("no device can enrol", "error", err)
+		}
 		addresses := cluster.HTTPSAddresses()
 		for address, stop := range serving {
 			if !slices.Contains(addresses, address) {
@@ -153,10 +159,7 @@ func connect(cluster config.Cluster, address string) (admin.Node, error) {
 }
 
 func send(ctx context.Context, cluster config.Cluster, edge admin.Node, report renewal.Report) (renewal.Work, error) {
-	factories, err := cluster.Factories()
-	if err != nil {
-		return renewal.Work{}, err
-	}
+	factories, _ := cluster.Factories() // a damaged file stops only enrolments, and the signer says so
 	for _, cert := range factories {
 		report.Factories = append(report.Factories, cert.Raw)
 	}

@@ -10,8 +10,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-
-	"corvale.example/harrowgate/internal/base/textfile"
 )
 
 // An authority's file has, for each authority: its certificate, its key, and the certificates above it.
@@ -69,8 +67,8 @@ func parseSigners(data []byte) (signers []keyPair, _ error) {
 		return nil, err
 	}
 	var keys [][]byte
-	text, _ := textfile.Decode(data) // ParseCertificates has read it
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+	blocks, _ := readPEM(data) // ParseCertificates has read them
+	for _, block := range blocks {
 		if strings.HasSuffix(block.Type, keyBlock) {
 			keys = append(keys, pem.EncodeToMemory(block))
 		}

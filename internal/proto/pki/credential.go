@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -11,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/textfile"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -79,11 +79,15 @@ func credentialOf(pair tls.Certificate) (*Credential, error) {
 }
 
 func parseKeyPair(data []byte) (tls.Certificate, error) {
-	data, err := textfile.Decode(data)
+	blocks, err := readPEM(data)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	pair, err := tls.X509KeyPair(data, data)
+	var text []byte
+	for _, block := range blocks {
+		text = append(text, pem.EncodeToMemory(block)...)
+	}
+	pair, err := tls.X509KeyPair(text, text)
 	if err != nil {
 		return pair, fmt.Errorf("not a PEM certificate with its key: %w", err)
 	}

@@ -1,11 +1,14 @@
 package pki
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"corvale.example/harrowgate/internal/base/textfile"
 )
@@ -16,16 +19,39 @@ const (
 	keyBlock         = "PRIVATE KEY"
 )
 
-func pemBlocks(data []byte, types ...string) (blocks [][]byte) {
+// pemText returns the text of a file as editors save it. Files that were joined may bring a byte order mark each, and lack a last line end.
+func pemText(data []byte) []byte {
 	data, _ = textfile.Decode(data) // what is not text has no blocks
-	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
-		for _, wanted := range types {
-			if block.Type == wanted {
-				blocks = append(blocks, block.Bytes)
-			}
+	return bytes.ReplaceAll(data, []byte("\ufeff"), nil)
+}
+
+// readPEM returns the blocks of a file, and fails if one of them cannot be read.
+func readPEM(data []byte) (blocks []*pem.Block, _ error) {
+	const begin = "-----BEGIN "
+	pieces := strings.Split(string(pemText(data)), begin)
+	line := 1 + strings.Count(pieces[0], "\n")
+	for _, piece := range pieces[1:] {
+		block, _ := pem.Decode([]byte(begin + piece))
+		if block == nil {
+			return nil, fmt.Errorf("%w at line %d: it is indented, cut short or damaged", ErrBadBlock, line)
+		}
+		blocks, line = append(blocks, block), line+strings.Count(piece, "\n")
+	}
+	return blocks, nil
+}
+
+// ErrBadBlock is the cause for PEM text of which a part cannot be read.
+var ErrBadBlock = errors.New("cannot read the PEM block")
+
+// pemBlocks returns the contents of the blocks of some types, or none if any block cannot be read.
+func pemBlocks(data []byte, types ...string) (contents [][]byte) {
+	blocks, _ := readPEM(data)
+	for _, block := range blocks {
+		if slices.Contains(types, block.Type) {
+			contents = append(contents, block.Bytes)
 		}
 	}
-	return blocks
+	return contents
 }
 
 func certificatePEM(der []byte) []byte {
@@ -42,6 +68,9 @@ func CertificatesPEM(certs ...*x509.Certificate) (text []byte) {
 
 // ParseCertificates returns the certificates in PEM text, of which there must be one at least.
 func ParseCertificates(text []byte) ([]*x509.Certificate, error) {
+	if _, err := readPEM(text); err != nil {
+		return nil, err
+	}
 	blocks := pemBlocks(text, certificateBlock)
 	if len(blocks) == 0 {
 		return nil, errors.New("not a PEM certificate")

@@ -1,0 +1,153 @@
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"math"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// signedFile has what the signer has handed out, which it records first. Unlike the sightings it cannot be made again.
+const signedFile = "signed.db"
+
+var (
+	// signedBucket has each Grant.Signed, by grantKey. The file has a devicesBucket too.
+	signedBucket = []byte("signed")
+	// sinceKey, in that bucket, has the time from which the file lacks nothing, in Unix nanoseconds.
+	sinceKey = []byte("\tsince")
+)
+
+func (c Cluster) useSigned(writes bool, use func(*bbolt.Tx) error) error {
+	return useDatabase(c.authorityFile(signedFile), "delete it; retiring an authority then waits for every credential that may have been renewed", writes, use)
+}
+
+// updateSigned runs a transaction in which the file has its buckets. If it makes them, the file is complete from since.
+func (c Cluster) updateSigned(since int64, update func(*bbolt.Tx) error) error {
+	return c.useSigned(true, func(tx *bbolt.Tx) error {
+		if tx.Bucket(signedBucket) == nil {
+			b, err := tx.CreateBucket(signedBucket)
+			if err != nil {
+				return err
+			}
+			_, err = tx.CreateBucket(devicesBucket)
+			if err = cmp.Or(err, b.Put(sinceKey, binary.BigEndian.AppendUint64(nil, uint64(since)))); err != nil {
+				return err
+			}
+		}
+		return update(tx)
+	})
+}
+
+// BeginSigned makes the record of what the signer hands out, unless there is one. Nothing may be signed from that time on without it.
+func (c Cluster) BeginSigned(since time.Time) error {
+	return c.updateSigned(since.UnixNano(), func(*bbolt.Tx) error { return nil })
+}
+
+// RecordSigned notes certificates, durably.
+func (c Cluster) RecordSigned(credentials []*pki.Credential) error {
+	return c.updateSigned(time.Now().UnixNano(), func(tx *bbolt.Tx) error {
+		b := tx.Bucket(signedBucket)
+		for _, credential := range credentials {
+			g := Grant{Name: credential.Name, Issued: credential.Issued, Signed: map[pki.Pin]int64{}}
+			if err := g.readSigned(b); err != nil {
+				return err
+			}
+			g.Signed[credential.Issuer()] = max(g.Signed[credential.Issuer()], credential.Expires.Unix())
+			text, _ := json.Marshal(g.Signed)
+			if err := b.Put(grantKey(&g), text); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (g *Grant) readSigned(b *bbolt.Bucket) error {
+	if text := b.Get(grantKey(g)); text != nil {
+		return json.Unmarshal(text, &g.Signed)
+	}
+	return nil
+}
+
+// addSigned fills in each grant's Signed and Unrecorded.
+func (c Cluster) addSigned(lists [][]Grant) error {
+	since := uint64(math.MaxInt64) // without the file, nothing is being recorded
+	err := c.useSigned(false, func(tx *bbolt.Tx) (err error) {
+		b := tx.Bucket(signedBucket)
+		if b == nil {
+			return nil
+		}
+		since = binary.BigEndian.Uint64(b.Get(sinceKey))
+		for _, grants := range lists {
+			for i := range grants {
+				err = cmp.Or(err, grants[i].readSigned(b))
+			}
+		}
+		markClaimed(tx, lists)
+		return err
+	})
+	for _, grants := range lists {
+		for i := range grants {
+			if g := &grants[i]; g.Issued < since && !g.Unclaimed() && (g.Role == pki.RoleGateway || g.Role == pki.RoleConsumer) {
+				g.Unrecorded = time.Unix(0, int64(since)).Add(g.Lifetime.Duration)
+			}
+		}
+	}
+	return err
+}
+
+func markClaimed(tx *bbolt.Tx, lists [][]Grant) {
+	devices := tx.Bucket(devicesBucket)
+	for _, grants := range lists {
+		for i := 0; i < len(grants) && devices != nil; i++ {
+			g := &grants[i]
+			g.claimed = g.claimed || g.IsEnrolment() && devices.Get(grantKey(g)) != nil
+		}
+	}
+}
+
+// A Binding ties an enrolled name to a device, which is known by the hash of its factory certificate's key.
+type Binding struct {
+	Grant  Grant
+	Device []byte
+	// From is the Issued of the name's oldest enrolment that still binds it, or an earlier time.
+	From uint64
+}
+
+// owner returns the device of the name's newest binding in a file, or nil.
+func (b *Binding) owner(devices *bbolt.Bucket) (device []byte) {
+	first, cursor := grantKey(&Grant{Name: b.Grant.Name, Issued: b.From}), devices.Cursor()
+	for key, value := cursor.Seek(first); bytes.HasPrefix(key, []byte(b.Grant.Name+"\t")); key, value = cursor.Next() {
+		device = value
+	}
+	return device
+}
+
+// BindDevices gives each name to the first device that asks for it, and reports whether that is the one given.
+// The sightings have the bindings too. So either file may be lost, and those that version 0.5.0 made still hold.
+func (c Cluster) BindDevices(bindings []Binding) (bound []bool, _ error) {
+	err := c.updateSightings(devicesBucket, func(second *bbolt.Bucket) error {
+		return c.updateSigned(time.Now().UnixNano(), func(tx *bbolt.Tx) (err error) {
+			first := tx.Bucket(devicesBucket)
+			for _, b := range bindings {
+				allows := func(owner []byte) bool { return owner == nil || bytes.Equal(owner, b.Device) }
+				own := allows(b.owner(first)) && allows(b.owner(second))
+				if bound = append(bound, own); own {
+					err = cmp.Or(err, first.Put(grantKey(&b.Grant), b.Device), second.Put(grantKey(&b.Grant), b.Device))
+				}
+			}
+			return err
+		})
+	})
+	return bound, err
+}
+
+func (c Cluster) copySigned(successor Cluster) error {
+	return c.useSigned(false, func(tx *bbolt.Tx) error { return tx.CopyFile(successor.authorityFile(signedFile), fileMode) })
+}

@@ -1,0 +1,91 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// enrolling is the script by which a device enrols under a name, and saves its credential.
+func enrolling(device, name string) string {
+	return fmt.Sprintf("request %[1]s.key %[2]s | est %[1]s.pem simpleenroll --data-binary @- >got; "+
+		"grep -q BEGIN got || { cat got; exit 1; }; { cat got %[1]s.key; est %[1]s.pem cacerts; } >%[1]s-own.pem", device, name)
+}
+
+func (w workbench) enrolArgs(name, trust, flags string) []string {
+	return append(argv("enrol "+name+" "+flags+" --trust"), w.path(trust))
+}
+
+func (w workbench) expectTaken(device, name string) {
+	w.t.Helper()
+	w.refuse(fmt.Sprintf("request %[1]s.key %[2]s | est %[1]s.pem simpleenroll --data-binary @-", device, name), "another device")
+}
+
+func TestAnEnrolledNameStaysWithItsKey(t *testing.T) {
+	w := startSigning(t)
+	w.run(`root factory; root other; cat factory.crt other.crt >both.crt; device factory m1 /CN=m1; device factory twin /CN=m1`)
+	const rights = "--topics meters/{name}/"
+	w.command(w.enrolArgs("m1", "factory.crt", rights))
+	w.run(enrolling("m1", "m1"))
+
+	w.command(w.enrolArgs("m1", "both.crt", rights))
+	w.expectTaken("twin", "m1")
+	w.run("request m1.key m1 | est m1-own.pem simplereenroll --data-binary @-", "BEGIN CERTIFICATE")
+
+	w.command(w.enrolArgs("m1", "both.crt", rights+" --lifetime 30d"))
+	w.must(os.Remove(filepath.Join(w.Dir, "authority", "seen.db")))
+	w.expectTaken("twin", "m1")
+	w.run(enrolling("m1", "m1"))
+}
+
+func TestTheNewestEnrolmentDecidesTheRole(t *testing.T) {
+	w := startSigning(t)
+	w.run(`root factory; device factory m1 /CN=m1`)
+	meant := w.enrolArgs("m1", "factory.crt", "--topics meters/{name}/")
+	w.command(meant)
+	w.command(w.enrolArgs("m1", "factory.crt", "--role consumer --all-topics"))
+	w.run(enrolling("m1", "m1") + "; mv m1-own.pem mistaken.pem")
+	w.command(meant, "1 are new")
+	if w.run(enrolling("m1", "m1")); w.credentialIn("m1-own.pem").Role != pki.RoleGateway {
+		t.Error("the device has not become a gateway")
+	}
+	w.refuse("request m1.key m1 | est mistaken.pem simplereenroll --data-binary @-", "enrol again")
+}
+
+func TestAnEnrolmentOutlastsItsCertificate(t *testing.T) {
+	w := startSigning(t)
+	w.run(`root factory; root rival; device factory m1 /CN=m1; device factory twin /CN=m1`)
+	const rights = "--topics meters/{name}/ --lifetime 4s"
+	w.command(w.enrolArgs("m1", "factory.crt", rights))
+	w.run(enrolling("m1", "m1") + "; since m1-own.pem || true")
+	w.eventually("the certificate ends", func() error { return mentions(w.command(argv("credential list m1")), listOf("expired")) })
+
+	w.command(w.enrolArgs("m1", "factory.crt", rights), "0 are new")
+	w.commandFails(w.enrolArgs("m1", "rival.crt", rights), "another factory")
+	w.commandFails(append(argv("credential issue m1/1 --role gateway --topics meters/{name}/ --out"), w.path("part.pem")), "covers")
+	w.expectTaken("twin", "m1")
+}
+
+func TestDeletingTheLastFactoryStopsOnlyItsEnrolments(t *testing.T) {
+	w := startSigning(t)
+	w.run(`root factory; root next; device factory m1 /CN=m1; device factory m2 /CN=m2; printf 'm1\nm2\n' >fleet`)
+	w.command(append(w.enrolArgs("", "factory.crt", "--all-topics"), "--list", w.path("fleet")))
+	w.run(enrolling("m1", "m1") + "; : >$GRID/authority/factories.pem")
+	w.run("request m1.key m1 | est m1-own.pem simplereenroll --data-binary @-", "BEGIN CERTIFICATE")
+	if out, err := w.try(enrolling("m2", "m2")); err == nil {
+		t.Errorf("a device of the deleted factory has enrolled: %s", out)
+	}
+	w.command(w.enrolArgs("m3", "next.crt", "--all-topics"))
+}
+
+func TestAJoinedTrustFileIsReadWholeOrRefused(t *testing.T) {
+	w := startSigning(t)
+	w.run(`root one; root two; { printf '\357\273\277'; cat one.crt; printf '\357\273\277'; cat two.crt; } >joined.crt
+		{ head -3 one.crt; cat two.crt; } >cut.crt; device two m1 /CN=m1`)
+	w.commandFails(w.enrolArgs("m1", "cut.crt", "--all-topics"), "line 1", "cut short")
+	w.command(w.enrolArgs("m1", "joined.crt", "--all-topics"))
+	w.run(enrolling("m1", "m1"))
+}

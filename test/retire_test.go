@@ -1,0 +1,94 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+func (w workbench) issueReader(name, flags string) {
+	w.t.Helper()
+	w.command(append(argv("credential issue "+name+" --role consumer --all-topics "+flags+" --out"), w.path(name+".pem")))
+}
+
+// awaitRenewal reads with a credential until its file has been replaced.
+func (w workbench) awaitRenewal(file string, flags ...string) {
+	w.t.Helper()
+	before := fileText(w.path(file))
+	w.eventually(file+" is renewed", func() error {
+		if w.command(append(listOf("consume", "t", "--credential", w.path(file)), flags...)); fileText(w.path(file)) == before {
+			return errors.New("it is as it was")
+		}
+		return nil
+	})
+}
+
+func TestRetireWaitsForARenewalThatWasNeverSeen(t *testing.T) {
+	w := startSigning(t)
+	first := w.due("meter", "meter.pem")
+	// The register has the certificate as one that has ended, so that the test need not wait for that.
+	grant := config.GrantOf(first)
+	grant.Lifetime.Duration = 8 * time.Hour
+	w.must(w.Config.Record([]config.Grant{grant}))
+	w.run("request meter.pem meter | est meter.pem simplereenroll --data-binary @-", "BEGIN CERTIFICATE")
+	w.command(argv("credential list meter"), "valid")
+	w.command(argv("authority rotate"))
+	w.commandFails(argv("authority retire"), "meter", "nothing was retired")
+
+	// An older folder has no record of what was signed.
+	w.must(os.Remove(filepath.Join(w.Dir, "authority", "signed.db")))
+	w.commandFails(argv("authority retire"), "meter", "nothing was retired")
+}
+
+func TestRetireWaitsForEveryCopyOfACredentialAndClientsThenDropTheOldAuthority(t *testing.T) {
+	w := startSigning(t)
+	w.issueReader("billing", "")
+	w.run("cp billing.pem copy.pem")
+	w.command(argv("authority rotate --within 1s"))
+	w.awaitRenewal("billing.pem")
+	w.eventually("the copy counts as in use", func() error {
+		w.run("curl -sS --cert copy.pem --cacert copy.pem $EDGE/v1/time", "ok")
+		return mentions(w.command(argv("authority status")), listOf("billing"))
+	})
+	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
+	w.awaitRenewal("copy.pem")
+	w.eventually("the old authority is retired", func() error {
+		_, err := w.tryCommand(argv("authority retire")...)
+		return err
+	})
+
+	if w.awaitRenewal("billing.pem"); len(w.credentialIn("billing.pem").Authorities()) != 1 {
+		t.Error("the client still trusts the retired authority")
+	}
+}
+
+func TestConsumeLastRenewsItsCredential(t *testing.T) {
+	w := startSigning(t)
+	w.issueReader("board", "")
+	w.command(argv("authority rotate --within 1s"))
+	w.awaitRenewal("board.pem", "--last")
+}
+
+func TestACommandThatRunsWithTheFolderOutlastsARotation(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	cmd, out := c.startExec("cat")
+	pass := func(word string) {
+		t.Helper()
+		c.pipe("publish", "t", "--timeout", "50s").send(word + "\n").end().exits(0)
+		if line, err := out.ReadString('\n'); line != word+"\n" {
+			t.Fatalf("the consumer printed %q for %q: %v", line, word, err)
+		}
+	}
+	pass("before")
+	c.command(argv("authority rotate"))
+	c.command(argv("authority retire"))
+	c.must(c.Edges[0].Kill(), c.Edges[0].Start())
+	c.command(argv("status --wait --timeout 55s"))
+	pass("after")
+	c.must(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait())
+}
