@@ -114,3 +114,15 @@ func TestAWaiverDoesNotCoverALaterDiscardAfterTheUpgrade(t *testing.T) {
 		t.Errorf("the reader that was to get b/1 gets %+v", last)
 	}
 }
+
+func TestAWaiverStillCoversEarlierReleasesAfterTheUpgrade(t *testing.T) {
+	p, commits := keptPrimary(t)
+	p.upgradeTo(wire.Format4)
+	p.commitEntry(position(wire.PositionOpen, "x", "b/", commits[1]))
+	p.pass(time.Second)
+	opened := p.positionAt(t, wire.PositionOpen, "all", wire.Place{})
+	p.upgradeTo(wire.Format6)
+	if got, last := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); got != "a/1 a/2 " || !last.Released {
+		t.Errorf("a reader that began after b/1 had gone gets %q and %+v", got, last)
+	}
+}

@@ -42,8 +42,8 @@ func (b *Broker) waivedDiscards(c *consumer) wire.Commit {
 	return moment
 }
 
-// replaceWaivers runs on leaving format 4 for another. If that is format 5, a position whose waiver covers all that it lacks
-// accepts every loss so far. Later formats do not grant that, since a discard may have come after the waiver.
+// replaceWaivers runs on leaving format 4 for another. A position whose waiver covers all that it lacks accepts
+// every loss so far. Formats after 5 do not grant that if a discard may have come after the waiver.
 func (b *Broker) replaceWaivers(next wire.Format) {
 	l := b.release.ledger
 	var undated wire.Commit
@@ -60,7 +60,7 @@ func (b *Broker) replaceWaivers(next wire.Format) {
 		c := b.consumers.at(ref)
 		if old := c.waiverAsAcceptance(); l.cut <= c.position {
 			c.acceptance = acceptance{b.waivedDiscards(c), old.spared}
-			if next == wire.Format5 && c.waived != 0 && l.lacks(c.search(old)) == logread.LacksNone && b.discards.ReachBetween([]byte(c.prefix), c.accepted, none) <= c.position {
+			if (next == wire.Format5 || !l.hasDeletionAhead(c)) && c.waived != 0 && l.lacks(c.search(old)) == logread.LacksNone && b.discards.ReachBetween([]byte(c.prefix), c.accepted, none) <= c.position {
 				c.accepted = undated
 			}
 		}
@@ -71,6 +71,12 @@ func (b *Broker) replaceWaivers(next wire.Format) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.hasMoments, l.undated, l.lastLoss = true, undated, undated
+}
+
+// hasDeletionAhead reports whether deleted topics may have had records that a position has yet to pass. A position holds its
+// records against all but a limit or a discard, and those topics are the trace that an old discard leaves.
+func (l *ledger) hasDeletionAhead(c *consumer) bool {
+	return slices.ContainsFunc(l.forgotten, func(f forgotten) bool { return f.released > c.position && f.overlaps(c.prefix) })
 }
 
 // following returns a hash of a position's credential and prefix.
