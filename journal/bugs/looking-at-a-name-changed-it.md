@@ -6,6 +6,6 @@
 
 **Cause.** For a terminal or `/dev/null`, `consume` left out only the commits. It still opened the position.
 
-**Fix.** It asks where the position stands with an advance to 0, which changes nothing, and then reads without a name. For a share it names a holder that stands for an onlooker. The log treats that as any fenced advance, and only the answer differs.
+**Fix.** It asks where the position stands with an advance to 0, which changes nothing, and then reads without a name. For a share it marks the advance by a value of `made`. The log treats that as any fenced advance, and only the answer differs.
 
 **Tests.** `TestLookingAtANameChangesNothing`.

@@ -107,7 +107,7 @@ func (l *track) sendOperation() {
 			m.Unhanded = l.unhanded(m.Commit)
 		}
 		if op.Looks && m.Holder != 0 {
-			m.Holder = wire.Onlooker
+			m.Made = wire.MadeToLook
 		}
 		m.Late = m.Op == wire.PositionOpen && m.Holder != 0 && l.config.Group.Count > 1
 		if m.Late && m.Made == wire.MadeWhenever {

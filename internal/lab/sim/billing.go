@@ -92,7 +92,7 @@ func (b *billing) hire(d *account) *clerk {
 		Rejected: errors.New("rejected"), Random: w.rand.Uint64,
 	}
 	if b.shares > 0 {
-		config.Claim = wire.Claim{Share: d.share, Holder: holderOf(len(b.clerks))}
+		config.Claim = wire.Claim{Share: d.share, Holder: uint64(len(b.clerks) + 1)}
 	}
 	if d.ownsCursor {
 		k.taken = maps.Clone(d.taken)

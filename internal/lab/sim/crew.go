@@ -77,7 +77,7 @@ func (c *crew) hire(share int) *worker {
 	w := c.w
 	k := &worker{mergeHost: mergeHost{proc: w.spawn()}, crew: c, started: w.now, lostAt: make([]wire.Commit, len(c.groups))}
 	if c.shares > 0 {
-		k.claim = wire.Claim{Share: wire.Share{Index: uint16(share), Count: uint16(c.shares)}, Holder: holderOf(len(c.workers))}
+		k.claim = wire.Claim{Share: wire.Share{Index: uint16(share), Count: uint16(c.shares)}, Holder: uint64(len(c.workers) + 1)}
 	}
 	config := consumer.Config{
 		Prefix: crewPrefix, Name: crewName, Claim: k.claim, Own: w.chance(0.5), SkipReleased: true, Edges: len(w.edges),
@@ -175,6 +175,3 @@ func (c *crew) finish() {
 		k.stop()
 	}
 }
-
-// holderOf returns the holder of the worker with an index. Like a real one, it is neither wire.Nobody nor wire.Onlooker.
-func holderOf(index int) uint64 { return 1<<32 | uint64(index+1) }

@@ -27,6 +27,8 @@ const (
 	// MadeToOutbid takes its place in a Late open whose sender claims again after Positioned.Holder.
 	// Earlier versions take it for MadeWhenever. See Position.GivesWayTo.
 	MadeToOutbid = MadeWhenever - 1
+	// MadeToLook takes its place in an advance to 0 that asks where a share stands, whoever holds it.
+	MadeToLook = MadeWhenever - 2
 )
 
 // A Position operates on a consumer's named position.

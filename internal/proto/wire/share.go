@@ -64,9 +64,6 @@ type Claim struct {
 // Nobody holds the first share of a name that a salvage or an operator has made, until a worker opens it.
 const Nobody = 1
 
-// Onlooker holds no share. In an advance to 0, it asks where a share's position stands.
-const Onlooker = 2
-
 // NewHolder returns a Holder whose upper half says when its reader began.
 func NewHolder(unixMillis int64, random uint32) uint64 {
 	return uint64(unixMillis)<<32 | uint64(random) | 1

@@ -38,7 +38,7 @@ func (b *Broker) position(out *[]byte) {
 	}
 	b.fold(xxh3.Hash(p.Name)+uint64(a.Result), uint64(a.Commit))
 	if out != nil {
-		if a.Result == wire.Fenced && p.Holder == wire.Onlooker && p.Op == wire.PositionAdvance && p.Commit == 0 {
+		if a.Result == wire.Fenced && p.Made == wire.MadeToLook && p.Op == wire.PositionAdvance && p.Commit == 0 {
 			c := b.consumers.at(b.consumers.find(name))
 			a.Result, a.Commit = wire.OK, c.position
 			b.describe(c, &a, &p, b.walk.at)
