@@ -89,3 +89,14 @@ func TestAJoinedTrustFileIsReadWholeOrRefused(t *testing.T) {
 	w.command(w.enrolArgs("m1", "joined.crt", "--all-topics"))
 	w.run(enrolling("m1", "m1"))
 }
+
+func TestARevokedEnrolmentIsNotRenewedOnceItsReplacementHasEnded(t *testing.T) {
+	w := startSigning(t)
+	w.run(`root factory`)
+	enrol := w.enrolArgs("m1", "factory.crt", "--all-topics")
+	w.command(enrol)
+	w.command(argv("credential revoke m1"))
+	w.command(append(argv("credential issue m1 --role gateway --lifetime 1s --out"), w.path("m1.pem")))
+	w.eventually("the replacement ends", func() error { return mentions(w.command(argv("credential list m1")), listOf("expired")) })
+	w.commandFails(enrol, "--readmit")
+}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -91,4 +93,17 @@ func TestACommandThatRunsWithTheFolderOutlastsARotation(t *testing.T) {
 	c.command(argv("status --wait --timeout 55s"))
 	pass("after")
 	c.must(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait())
+}
+
+func TestTwoCopiesOfTheFolderInARotation(t *testing.T) {
+	w := startCalm(t, oneSmallGroup).workbench()
+	w.run("mkdir -p other/edge-0; cp -r $GRID/authority $GRID/cluster.toml $GRID/admin.pem other; cp $GRID/edge-0/node.pem other/edge-0")
+	inOther := func(args string) []string {
+		return slices.Concat(w.folderArgs()[:1], argv(args), listOf("--dir", w.path("other")))
+	}
+	w.command(argv("authority rotate"))
+	expectRefusal(t, inOther("add-edge 127.0.0.1"), "newer copy of authority/")
+
+	w.run("cp -r $GRID/authority $GRID/admin.pem other")
+	w.run(strings.Join(inOther("authority retire"), " "), "trusts only this authority")
 }

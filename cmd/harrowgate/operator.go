@@ -12,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/rotating"
 )
 
 const dirVariable = "HARROWGATE_DIR"
@@ -99,6 +100,11 @@ func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
 	return onFolder(cmd, func(ctx context.Context, op *operator, args []string) error {
 		if !op.cluster.HasForks() { // another operator may have resized or split it
 			op.findReplicas(ctx)
+		}
+		if op.locked {
+			if err := rotating.CheckCurrent(ctx, op.cluster); err != nil {
+				return err
+			}
 		}
 		if err := op.connect(timeout.Duration); err != nil {
 			return err

@@ -6,7 +6,7 @@
 
 **Cause.** A binding belonged to one grant, and was only in the file of sightings. `enrol` and the signer each had their own rule for which enrolment counts.
 
-**Fix.** One function names a name's newest enrolment, of any role. That stays in force until it is revoked or replaced. A binding holds across enrolments until then too, and is stored in `signed.db` as well. An enrolment that changes only the factories does not end renewals.
+**Fix.** One function names a name's newest enrolment, of any role. That stays in force until it is revoked or replaced. A binding holds across enrolments until then too, and is stored in `signed.db` as well. An enrolment that changes only the factories does not end renewals. One that was revoked needs `--readmit`, also after its replacement's credential has ended.
 
 **Tests.** `test/enrolment_test.go`.
 

@@ -16,11 +16,11 @@ type Renewal struct {
 var renewing sync.Mutex
 
 // GiveTo checks the renewal, writes it to a loaded credential's file, and has that credential adopt it.
-// Only an authority that the credential trusts can make one, so whoever delivers it needs no trust.
-func (r Renewal) GiveTo(own *pki.Credential) error {
+// Only an authority that the credential trusts can make one, so whoever delivers it needs no trust. A caller may vouch for others.
+func (r Renewal) GiveTo(own *pki.Credential, vouched ...pki.Pin) error {
 	renewing.Lock()
 	defer renewing.Unlock()
-	next, err := own.Current().Successor([]byte(r.Certificates), nil)
+	next, err := own.Current().Successor([]byte(r.Certificates), nil, vouched...)
 	if err != nil {
 		return err
 	}

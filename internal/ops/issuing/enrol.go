@@ -82,7 +82,8 @@ func (is *Issuer) newEnrolments(ctx context.Context, names []string, grants []co
 		isAnothers := func(old config.Grant) bool {
 			return old.BySerial != g.BySerial || !slices.ContainsFunc(old.Factories, func(pin pki.Pin) bool { return slices.Contains(factories, pin) })
 		}
-		if slices.ContainsFunc(standing, isAnothers) {
+		revoked := last.IsEnrolment() && last.Issued < g.Readmitted // its factory key may have been stolen
+		if slices.ContainsFunc(standing, isAnothers) || revoked && !is.Readmit {
 			taken = append(taken, g.Name)
 		}
 		if !inForce || !last.SameRights(g) || !slices.Equal(last.Factories, g.Factories) {
@@ -90,7 +91,7 @@ func (is *Issuer) newEnrolments(ctx context.Context, names []string, grants []co
 		}
 	}
 	if len(taken) > 0 {
-		return nil, fmt.Errorf("nothing was enrolled: %d of the list's names have a credential, or are enrolled for another factory, such as %q. "+
+		return nil, fmt.Errorf("nothing was enrolled: %d of the list's names have a credential, or are enrolled for another factory, or had their enrolment revoked, such as %q. "+
 			"Take them out of the list, or revoke them and give --readmit", len(taken), namelist.Some(taken))
 	}
 	return fresh, nil

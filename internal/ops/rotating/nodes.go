@@ -128,10 +128,13 @@ func (r *Rotator) renewFiles(a *pki.Authority) error {
 	for _, folder := range folders {
 		files = append(files, filepath.Join(r.Cluster.Dir, folder.Name(), config.CredentialFile))
 	}
+	// A file may have missed the start of a rotation that another copy of the folder made.
+	authorities := a.Certificates()
+	newest := pki.PinOf(authorities[len(authorities)-1])
 	for _, file := range files {
 		own, err := pki.Load(file)
 		if err == nil {
-			err = renew(a, own.Certificate(), func(renewed config.Renewal) error { return renewed.GiveTo(own) })
+			err = renew(a, own.Certificate(), func(renewed config.Renewal) error { return renewed.GiveTo(own, newest) })
 		}
 		if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, errNotOurs) {
 			return fmt.Errorf("%s: %w", file, err)
