@@ -313,6 +313,14 @@ func TestAGatewayThatFollowsMoreThanCommandsHoldsUpASplitOrIsStoppedAtOnce(t *te
 	listener.ask(listener.Subscribe(1, 1, "alarms/#"), mqtt.SubAck)
 	c.publish(c.client("sensor", 1), "alarms/a", "before")
 	listener.take("before")
+	resting := &actuator{c: c}
+	resting.Config = first.ClientTLS(pki.RoleEdge)
+	alarms, err := client.NewConsumer(client.ConsumerConfig{Edges: c.Gateways(), Transport: resting, Prefix: "alarms/"})
+	c.must(err)
+	t.Cleanup(func() { _ = alarms.Close() })
+	_, err = alarms.Next(c.ctx())
+	c.must(err)
+	resting.awaitSleep()
 	_, second := c.issueByCommand("siren --role gateway --topics meters/siren/ --follow commands/siren/")
 	c.commandFails(argv("split 0"), `"siren"`, "credential revoke --keep")
 	unaware.commandFails(argv("split 0"), "another copy of this folder")
@@ -325,6 +333,10 @@ func TestAGatewayThatFollowsMoreThanCommandsHoldsUpASplitOrIsStoppedAtOnce(t *te
 	if m, err := listener.Receive(); errors.Is(err, os.ErrDeadlineExceeded) || err == nil && m.Type != mqtt.Disconnect {
 		t.Errorf("the listener, which would miss the new group's alarms, got %+v and %v", m, err)
 	}
+	for ctx := c.ctx(); err == nil; {
+		_, err = alarms.Next(ctx)
+	}
+	c.must(mentions(err.Error(), []string{"forbidden"}))
 
 	c.command([]string{"credential", "revoke", "siren", "--keep", second})
 	c.command(argv("split 0"))

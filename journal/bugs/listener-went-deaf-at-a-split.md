@@ -6,8 +6,8 @@
 
 **Cause.** `split` went by each name's newest certificate. The edge judged a gateway's prefix only when a read was asked, and not while it waited.
 
-**Fix.** `split` counts every certificate that is not revoked, for writers of commands too. The first split ends each gateway's waiting read that is not of commands, and the edge then refuses it. Ending every waiting read would make all listeners ask again at once.
+**Fix.** `split` counts every certificate that is not revoked, for writers of commands too. The first split ends each gateway's waiting read that is not of commands, and the edge then refuses it. A gateway that rests without a read is woken for the same refusal. The first fix overlooked those. Ending every waiting read would make all listeners ask again at once.
 
-**Tests.** `TestAGatewayThatFollowsMoreThanCommandsHoldsUpASplitOrIsStoppedAtOnce`.
+**Tests.** `TestAGatewayThatFollowsMoreThanCommandsHoldsUpASplitOrIsStoppedAtOnce`, `TestASplitWakesOnlyTheListenersOfOtherPrefixesThanCommands`.
 
 **Cost.** An operator must revoke such old certificates before a split.

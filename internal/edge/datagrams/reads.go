@@ -66,7 +66,7 @@ func (d *Desk) permit(a *Arrival, k *asker, request *reads.Request) {
 		prefix := string(m.Prefix)
 		r.registration = reads.Registration{
 			Reader: request.Reader, ID: m.ID, After: m.After, Lasts: time.Duration(m.Seconds) * time.Second,
-			Prefix: prefix, Stem: reads.StemOf(prefix, a.identity.Topics), Reliable: k.route.Line != nil, Quiet: m.Quiet,
+			Prefix: prefix, Stem: reads.StemOf(prefix, a.identity.Topics), Reliable: k.route.Line != nil, Quiet: m.Quiet, OneGroup: request.OneGroup,
 		}
 	} else {
 		r.collect, request.Once = request, true

@@ -43,6 +43,7 @@ type Board struct {
 	// By the prefix's hash. A collision can only raise a number, which costs a needless read.
 	recent, older                    map[uint64]wire.Commit
 	highest, olderThrough, forgotten wire.Commit
+	groups                           *wire.Map // as in Core
 }
 
 // Newest returns a commit number above which the edge knows of no record for a gateway.
@@ -52,6 +53,9 @@ func (b *Board) Newest(follows, writes []string) (newest wire.Commit) {
 	defer b.mu.Unlock()
 	known := !b.stale
 	for _, prefix := range follows {
+		if isDivided(b.groups, []byte(prefix)) {
+			return 0
+		}
 		name := b.choose(prefix, StemOf(prefix, writes))
 		s := b.stems[name]
 		if s == nil && len(b.stems) < maxAskedStems {

@@ -42,6 +42,7 @@ type Registration struct {
 	Prefix, Stem string
 	Reliable     bool // no news is lost on the way to it
 	Quiet        bool // as in wire.Listen
+	OneGroup     bool // as in Request
 }
 
 // A registered is one listener.
@@ -74,7 +75,7 @@ func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
 	defer c.begin(now)()
 	ls := &c.listeners
 	ls.makeWay(r.Reader, r.ID)
-	if c.replicas.CutOff {
+	if c.replicas.CutOff || r.OneGroup && isDivided(c.groups, []byte(r.Prefix)) {
 		waker.Tell(wire.News{Result: wire.RetryLater})
 		return
 	}

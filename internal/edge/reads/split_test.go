@@ -46,3 +46,20 @@ func TestTheFeedDoesNotServeTheLogFromBeforeASplit(t *testing.T) {
 		t.Errorf("no replica has answered, and the reader gets %+v", a)
 	}
 }
+
+func TestASplitWakesOnlyTheListenersOfOtherPrefixesThanCommands(t *testing.T) {
+	w := newWorld(t)
+	valve, siren := w.register(1, "commands/1/"), w.register(2, "alarms/")
+	tells := func(prefix string) bool { return w.core.board.Newest([]string{prefix}, []string{"meters/"}) != 0 }
+	if !tells("alarms/") {
+		t.Fatal("the board does not know of alarms before the split")
+	}
+	w.cluster.Generation, w.cluster.Map = 2, &wire.Map{Roots: 1, Commands: []string{"commands/"}}
+	w.pass(tick)
+	if !valve.last().Registered || siren.last().Registered {
+		t.Errorf("the listener of commands is told %+v, and that of alarms %+v", valve.news, siren.news)
+	}
+	if !tells("commands/1/") || tells("alarms/") {
+		t.Error("the board should answer for commands, and only for those")
+	}
+}
