@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/past"
 )
 
 // expectStopped requires that the cluster has stopped for this cause, and that status names both remedies.
@@ -149,4 +151,36 @@ func TestABackupThatHasTheLostHistoryStopsARolledBackCluster(t *testing.T) {
 	c.expectStopped("a backup or an edge has seen commit")
 	_ = stop(syscall.SIGKILL)
 	c.restoreFrom(store).expectConsumed("t", lost...)
+}
+
+// The rolled-back replicas have higher commit numbers than the lost time, and older names.
+func TestTheNamesOfARolledBackClusterDoNotPassForTheNewest(t *testing.T) {
+	c, store := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()}), t.TempDir()
+	putBack := c.backUpMachines()
+	c.expectConsumed("--name billing m/")
+	c.awaitRecordOfName("billing")
+	c.command([]string{"backup", "--to", store})
+	file := c.keepCopy(filepath.Join(c.Replicas[0].Dir, "names.bin"))
+	c.must(c.Edges[0].Kill())
+	putBack()
+	c.must(c.EachReplica((*local.Replica).Start), c.Edges[0].Start())
+	c.ready()
+	c.expectConsumed("--name later m/")
+	c.awaitRecordOfName("later")
+	stop := c.background("backup", "--to", store, "--follow")
+	c.expectStopped("has seen commit")
+	_ = stop(syscall.SIGKILL)
+
+	c.eventually("every replica doubts its names", func() error {
+		return c.EachReplica(func(r *local.Replica) error {
+			if names, err := past.ReadNames(r.Dir); !names.Doubted {
+				return errors.Join(err, errors.New("one does not"))
+			}
+			return nil
+		})
+	})
+	c.goBack(0)
+	c.commandFails(argv("restore finish --timeout 50s"), "--without-names")
+	c.command([]string{"restore", "finish", "--without-names", "--names", file})
+	c.expectNames("billing  m/", "later  m/")
 }

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
@@ -81,6 +83,20 @@ func TestEachSalvageLeadsAllEarlierOnesBySixtyDaysOfNumbers(t *testing.T) {
 	}
 }
 
+func TestASalvageFromAnOldCopyOfTheFolderLeadsTwoThatItDoesNotKnow(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
+	old := c.copyWithAuthority()
+	c.agree()
+	c.must(c.Close())
+	c.salvageTo("--replace-parent")
+	_, second := c.salvageTo("--replace-parent")
+	var shown error
+	if _, third := old.salvageTo("--replace-parent", "--data", c.Replicas[0].Data); third.Resumes <= second.Resumes {
+		shown = fmt.Errorf("it goes on from %d, and the one before it from %d", third.Resumes, second.Resumes)
+	}
+	knownbug.Expect(t, shown)
+}
+
 func TestAKilledSalvageLeavesNoClusterAndCanBeRunAgain(t *testing.T) {
 	if exec.Command("strace", "true").Run() != nil {
 		t.Skip("it needs strace")
@@ -127,4 +143,20 @@ func TestTheFinishFailsWithoutNamesThatAreNewerThanTheData(t *testing.T) {
 	c.must(c.checkUnfinished(0, true))
 	c.command(argv("restore finish --without-names"))
 	c.expectNames("old  m/")
+}
+
+func TestASalvageTakesOverFromOneThatTheLastReleaseMadeWithoutReplacing(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
+	c.expectConsumed("--name old m/")
+	c.awaitRecordOfName("old")
+	c.must(c.Close())
+	first, report := c.salvageTo()
+	c.must(os.Remove(filepath.Join(c.Dir, "authority", "salvages.txt")))
+	c.must(c.Config.RecordSalvage(config.Salvage{First: report.Resumes, Shared: report.Through, Folder: first})) // as that release wrote it
+	c.useSuccessor(first, func(next *cluster) {
+		next.expectConsumed("--name billing m/")
+		next.awaitRecordOfName("billing")
+	})
+	second, _ := c.salvageTo("--replace-parent")
+	c.useSuccessor(second, func(next *cluster) { next.expectNames("billing  m/", "old  m/") })
 }

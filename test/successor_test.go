@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -146,6 +147,18 @@ func TestASuccessorStopsAParentThatComesBack(t *testing.T) {
 	parent.must(err)
 	parent.launchSuccessor(out).ready()
 	parent.must(parent.Edges[0].Start())
+	parent.awaitReplaced(1)
+}
+
+// The standby is made without the old edges' addresses, so only the promotion can give it those.
+func TestAPromotedStandbyStopsItsParent(t *testing.T) {
+	parent, store := startParent(t), t.TempDir()
+	endBackup := parent.background("backup", "--follow", "--to", store)
+	through := parent.awaitBackup(store)
+	west := parent.warmStandby(store)
+	west.awaitStandby(through)
+	_ = endBackup(syscall.SIGKILL)
+	west.command([]string{"promote", "--replace-parent", "--parent", parent.Dir})
 	parent.awaitReplaced(1)
 }
 

@@ -213,7 +213,9 @@ func (g *groupRestore) review(ctx context.Context, names []broker.Name, saved pa
 	if g.History != nil {
 		shared = wire.Commit(g.History.Shared)
 	}
-	if err := g.client.GiveNames(ctx, admin.WithNewerNames(slices.Clone(names), saved.MadeAfter(shared))); err != nil {
+	// A file with lower numbers may still be of a lost time, if the disks had been put back. It only adds names.
+	names = admin.WithNewerNames(saved.MadeAfter(0), names)
+	if err := g.client.GiveNames(ctx, admin.WithNewerNames(names, saved.MadeAfter(shared))); err != nil {
 		return err
 	}
 	found, err := g.client.ReviewRestore(ctx, kinds)

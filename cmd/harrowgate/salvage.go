@@ -116,7 +116,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			if *replace {
 				fmt.Fprintf(w, "It replaces cluster %v. An old replica stops for good once a client shows it that, or you copy %s into its folder.\n", op.cluster.ID, successor.StatementPath())
 			} else {
-				fmt.Fprintln(w, "Without --replace-parent this is a rehearsal: if the old cluster runs again, both take writes. If it is not, salvage again with that flag.")
+				fmt.Fprintln(w, "Without --replace-parent this is a rehearsal: if the old cluster runs again, both take writes. If it is not, salvage again with that flag before you start it: that takes nothing from this one.")
 			}
 			fmt.Fprintf(w, "Stop every old node, copy each new folder to its host, and start them all. %s holds the data.\n", successor.ReplicaDir(index))
 			fmt.Fprintf(w, "Then run: harrowgate restore finish --dir %s\n", shellWords(*out))

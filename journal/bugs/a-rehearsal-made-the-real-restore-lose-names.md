@@ -11,3 +11,8 @@ A replica with more than 16,384 names saved an empty list.
 An operator may have used a "rehearsal" in earnest, so the salvage lists the credentials that were revoked only there. Of too many names the newest are saved, with the number through which some are missing.
 
 **Tests.** `TestASalvageHasTheNamesOfEveryHistoryAndNothingOfARehearsal`, and those of `internal/replica/past`.
+
+**Two regressions of that fix,** found by an independent test:
+
+- After a rollback of all machines, the old names had the higher number, and beat the backup's. The file now has its log's skips, and does not outdate a list whose number it has skipped. See `TestAMergeKeepsTheNamesThatARollbackHasLost`.
+- A successor that 0.5.0 made on its parent's addresses without the flag may have served in earnest, and was ignored. It counts again, but for its limits. See `TestASalvageTakesOverFromOneThatTheLastReleaseMadeWithoutReplacing`.

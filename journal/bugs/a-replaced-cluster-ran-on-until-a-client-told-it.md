@@ -11,4 +11,6 @@ A gateway's credential for these visits would also stop a parent of 0.5.0. It wa
 
 **What remains.** A parent that no node or informed client can reach hears exactly what it would hear if it had never been replaced. Only a lease from outside could stop it, and that would stop healthy clusters too.
 
-**Test.** `TestASuccessorStopsAParentThatComesBack`.
+An independent test then showed that a standby had only the addresses from when it was made, or none. `promote` now sends its edges the current ones.
+
+**Tests.** `TestASuccessorStopsAParentThatComesBack` and `TestAPromotedStandbyStopsItsParent`.

@@ -13,3 +13,6 @@
 **Test.** `TestTheFinishFailsWithoutNamesThatAreNewerThanTheData`.
 
 **Cost.** One small synced write a minute on each busy replica. A script that salvages a lone disk needs the new flag.
+
+**After a rollback.** An independent test showed that the files of a group which had been stopped as rolled back still counted as "most replicas", and that `--names` ignored a file of that lost time for its low numbers.
+Such a group now marks its files as doubted, and a file that the operator gives always adds the names that are missing. See `TestTheNamesOfARolledBackClusterDoNotPassForTheNewest`.

@@ -13,3 +13,7 @@ A salvage follows the records in earlier successors' folders, and adds its own t
 
 **Cost.** Each real salvage uses up 60 days of numbers, so they stay exact in JSON for about 800 salvages. Rehearsals do not add up.
 The date alone no longer orders successors. From a copy of the folder that lacks the records of two earlier salvages, a third lies below the second.
+
+**That is open, and 0.5.0 got it right.** An independent test showed it with right clocks. `TestASalvageFromAnOldCopyOfTheFolderLeadsTwoThatItDoesNotKnow` is expected to fail.
+The third salvage sees exactly what a first one would see at that moment, so it must choose as a first one would. The second must leave the first a margin, or one wrong clock defeats it. No rule that goes by the folder and the date does both.
+The margin was kept: a clock that is seconds wrong is ordinary, and a salvage that misses two successors also loses their revocations. A witness outside the folder, such as a note in the backup, would narrow the case. That was not tried.

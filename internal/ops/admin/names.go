@@ -68,6 +68,8 @@ type LostNames struct {
 	Names []Name `json:"names"`
 	// LeftOut, if it is not 0, says that there were too many. Some that were made through this number are missing.
 	LeftOut uint64 `json:"left_out,omitempty"`
+	// Doubted says that they are of a log that had been put back, and so show nothing of the lost time.
+	Doubted bool `json:"doubted,omitempty"`
 }
 
 func (s *server) lostNames(ctx context.Context, _ call[struct{}]) (LostNames, error) {
@@ -80,7 +82,7 @@ func (c *Client) withLostNames(ctx context.Context, names []broker.Name, history
 	var latest LostNames
 	answers, files := askAll[LostNames](ctx, c.replicas, workTimeout, pathLostNames, nil), 0
 	for _, answer := range answers {
-		if answer.Err != nil {
+		if answer.Err != nil || answer.Value.Doubted {
 			continue
 		}
 		if files++; answer.Value.Commit > latest.Commit {

@@ -14,22 +14,12 @@ import (
 // ParentEdgesFile lies in the folders of a successor's edges. Each line is the address of one of the old cluster's edges.
 const ParentEdgesFile = "parent-edges.txt"
 
-// WriteParentEdges writes that file for each of a new cluster's edges. It leaves out the addresses that those have taken over.
-func (c Cluster) WriteParentEdges(parents ...Cluster) (err error) {
-	var text []byte
-	known := map[string]bool{}
-	for i, cluster := range append([]Cluster{c}, parents...) {
-		for _, e := range cluster.Edges {
-			if i > 0 && !known[e.Binary] {
-				text = fmt.Appendln(text, e.Binary)
-			}
-			known[e.Binary] = true
-		}
+// WriteParentEdges writes that file in an edge's folder, if there are any addresses.
+func WriteParentEdges(dir string, addresses []string) error {
+	if len(addresses) == 0 {
+		return nil
 	}
-	for i := 0; i < len(c.Edges) && len(text) > 0; i++ {
-		err = errors.Join(err, WritePrivate(filepath.Join(c.EdgeDir(i), ParentEdgesFile), text))
-	}
-	return err
+	return WritePrivate(filepath.Join(dir, ParentEdgesFile), []byte(strings.Join(addresses, "\n")+"\n"))
 }
 
 // ParentEdges returns the addresses in the edge's ParentEdgesFile, if it has one. With an error it returns those that are sound.

@@ -21,6 +21,9 @@ type kin struct {
 	unread     []string // the folders that are wanted, and cannot be read
 	salvages   []config.Salvage
 	rehearsed  map[config.ID]bool
+	// undeclared are those of real that version 0.5.0 or earlier made on their parents' addresses, without replacing them.
+	// Those versions promised that the next salvage takes over from any such cluster, so it may have served in earnest.
+	undeclared map[config.ID]bool
 }
 
 // findKin leaves out the cluster that is being made, in a folder and perhaps with an id: an earlier try may have recorded it.
@@ -28,7 +31,7 @@ func findKin(old config.Cluster, dir string, id config.ID, replace bool) (k kin,
 	if dir, err = filepath.Abs(dir); err != nil {
 		return k, err
 	}
-	k.rehearsed = map[config.ID]bool{}
+	k.rehearsed, k.undeclared = map[config.ID]bool{}, map[config.ID]bool{}
 	visited := map[config.ID]bool{old.ID: true, id: true}
 	for next, direct := []config.Cluster{old}, true; len(next) > 0; next, direct = next[1:], false {
 		salvages, err := next[0].Salvages()
@@ -50,9 +53,10 @@ func findKin(old config.Cluster, dir string, id config.ID, replace bool) (k kin,
 					k.unread = append(k.unread, s.Folder)
 				}
 			case visited[c.ID]:
-			case len(replaced) == 0:
+			case len(replaced) == 0 && (s.Cluster != nil || c.Replicas[0].Peer != next[0].Replicas[0].Peer):
 				visited[c.ID], k.rehearsals = true, append(k.rehearsals, c)
 			default:
+				k.undeclared[c.ID] = len(replaced) == 0
 				visited[c.ID], k.real, next = true, append(k.real, c), append(next, c)
 			}
 		}

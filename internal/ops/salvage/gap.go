@@ -50,8 +50,14 @@ func (s Seam) confirms(state *broker.Broker, at wire.Commit) bool {
 }
 
 // names returns those that the successor should have, if it shares the log through a commit number.
-func (s Seam) names(shared wire.Commit) []broker.Name {
-	return admin.WithNewerNames(s.Remembered.MadeAfter(shared), s.Names)
+// A list whose number the log has skipped is also newer than the log, which was put back to before that.
+func (s Seam) names(shared wire.Commit, rolledBack wire.Skips) (names []broker.Name) {
+	for _, n := range s.Remembered.List {
+		if n.Made > shared || rolledBack.Holds(n.Made) {
+			names = append(names, n.Name)
+		}
+	}
+	return admin.WithNewerNames(names, s.Names)
 }
 
 // clock returns the cluster's clock for the seam's entries. That is ahead of the date by the survivor's lead.

@@ -21,6 +21,8 @@ type memory struct {
 	unreadable []Unreadable
 	// complete says that the sources include a backup, or most of the group's replicas. No newer one is then to be had.
 	complete bool
+	// reaches has that of each source but for those of logs that were proved old.
+	reaches []wire.Commit
 }
 
 // remembered merges the files in the replicas' folders, and the backup's. It leaves rehearsals out.
@@ -30,6 +32,12 @@ func (s source) remembered(group int) (m memory) {
 		if names.History == [16]byte{} { // version 0.5.0 and earlier did not say
 			names.History = of.ID
 		}
+		if !names.Doubted {
+			m.reaches = append(m.reaches, names.Reach())
+		}
+		if s.kin.undeclared[of.ID] {
+			names.Facts = nil // if it was a rehearsal after all, its limits could delete records
+		}
 		sources = append(sources, names)
 	}
 	read := func(of config.Cluster, dirs []string) (found int) {
@@ -37,7 +45,7 @@ func (s source) remembered(group int) (m memory) {
 			file := filepath.Join(dir, past.NamesFile)
 			if names, err := past.ReadNamesFile(file); err == nil {
 				add(names, of)
-				if names.IsReplicas() {
+				if names.IsReplicas() && !names.Doubted {
 					found++
 				}
 			} else if !errors.Is(err, fs.ErrNotExist) {
@@ -85,7 +93,8 @@ func (s source) rememberedFacts() []directory.Fact {
 // "restore finish" looks for them. If no source shows what the lost time made, they get no file, and the finish asks for one.
 func (s source) writeNames(successor config.Cluster, group int, report *Report) (err error) {
 	m := s.remembered(group)
-	if report.NamesUnknown = !m.complete && uint64(m.Commit) <= report.Last; report.NamesUnknown {
+	lostTime := func(reach wire.Commit) bool { return uint64(reach) > report.Last || report.rolledBack.Holds(reach) }
+	if report.NamesUnknown = !m.complete && !slices.ContainsFunc(m.reaches, lostTime); report.NamesUnknown {
 		return nil
 	}
 	m.List = slices.DeleteFunc(m.List, func(n broker.MadeName) bool { return uint64(n.Made) <= report.Through })

@@ -185,3 +185,6 @@ func (p Promotion) Seam(group int, told config.RegisterMark) (Seam, Report, erro
 func (p Promotion) Record(groups []Restored) {
 	p.from.record(p.successor, reportsOf(groups)...)
 }
+
+// ParentEdges returns the addresses at which the standby's edges are to look for the old ones.
+func (p Promotion) ParentEdges() []string { return p.from.parentEdges(p.successor) }

@@ -74,7 +74,8 @@ type Report struct {
 	Shared wire.Place `json:"-"` // Through, with its view
 	Head   vsr.Header `json:"-"` // the successor's last entry
 
-	inForce []wire.Revocation // in the successor's log
+	inForce    []wire.Revocation // in the successor's log
+	rolledBack wire.Skips        // the numbers that the survivor's own history has skipped
 }
 
 // A Survivor is one replica's data folder, and what the old nodes that still answer have said.
@@ -139,7 +140,24 @@ func (s source) known() config.Cluster {
 
 // furnish is bequeath for a folder that has just been made. It also tells the new edges where the old ones are.
 func (s source) furnish(successor config.Cluster) error {
-	return errors.Join(s.bequeath(successor), successor.WriteParentEdges(append([]config.Cluster{s.old}, s.kin.real...)...))
+	addresses, err := s.parentEdges(successor), s.bequeath(successor)
+	for place := range successor.Edges {
+		err = errors.Join(err, config.WriteParentEdges(successor.EdgeDir(place), addresses))
+	}
+	return err
+}
+
+// parentEdges returns the addresses of the edges of the clusters that a successor replaces, but for those that it has taken over.
+func (s source) parentEdges(successor config.Cluster) (addresses []string) {
+	for _, c := range append([]config.Cluster{s.known()}, s.kin.real...) {
+		for _, e := range c.Edges {
+			taken := slices.ContainsFunc(successor.Edges, func(own config.EdgeAddresses) bool { return own.Binary == e.Binary })
+			if !taken && !slices.Contains(addresses, e.Binary) {
+				addresses = append(addresses, e.Binary)
+			}
+		}
+	}
+	return addresses
 }
 
 // bequeath gives a successor's folder the revocations of the old folders, and the statement if it is to replace their clusters.

@@ -80,7 +80,8 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 			return Report{}, err
 		}
 	}
-	seam.lacking = broker.LackingNames(seam.Group, namesOf(state), seam.names(shared))
+	rolledBack := slices.DeleteFunc(slices.Clone(state.Skips()), func(s wire.Skip) bool { return s.To <= state.Lineage().History.Began })
+	seam.lacking = broker.LackingNames(seam.Group, namesOf(state), seam.names(shared, rolledBack))
 	known, err := state.Shared().Directory.With(seam.Facts...)
 	if err != nil {
 		return Report{}, err
@@ -132,7 +133,7 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
 		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes, MinAgeMS: state.Shared().MinAge().Milliseconds()},
 		Topics:    stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
-		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), Head: head,
+		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), Head: head, rolledBack: rolledBack,
 	}, target.SaveMeta(vsr.Meta{View: head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
 }
 

@@ -124,7 +124,7 @@ func (n *node) start(ctx context.Context, order startOrder) error {
 	if err == nil && n.mirror != nil {
 		err = n.mirror.settle(ctx, order)
 	} else if err == nil {
-		err = order.Roster.Extend(n.dir)
+		err = errors.Join(order.Roster.Extend(n.dir), config.WriteParentEdges(n.dir, order.ParentEdges))
 	}
 	if err == nil {
 		err = config.WritePrivate(filepath.Join(n.dir, config.CredentialFile), order.Credential)

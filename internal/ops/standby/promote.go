@@ -20,9 +20,10 @@ import (
 
 // A decision is how a promotion ends.
 type decision struct {
-	Replaces bool     `json:"replaces"`
-	Groups   []Graft  `json:"groups"`
-	Needed   []string `json:"needed"` // see startOrder
+	Replaces    bool     `json:"replaces"`
+	Groups      []Graft  `json:"groups"`
+	Needed      []string `json:"needed"` // see startOrder
+	ParentEdges []string `json:"parent_edges,omitempty"`
 	// Untold has the nodes to which no order to start has been sent.
 	Untold []string `json:"untold,omitempty"`
 }
@@ -63,7 +64,7 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 		if err != nil {
 			return nil, err
 		}
-		orders[n] = startOrder{credential.PEM(), c.mark.Decided.Groups[credential.Group.Index].SeamHead, slices.Contains(c.mark.Decided.Needed, n.Name), c.folder.Roster()}
+		orders[n] = startOrder{credential.PEM(), c.mark.Decided.Groups[credential.Group.Index].SeamHead, slices.Contains(c.mark.Decided.Needed, n.Name), c.folder.Roster(), c.mark.Decided.ParentEdges}
 	}
 	if _, err := c.folder.Renew(authority, pki.AdminName); err != nil {
 		return nil, err
@@ -171,7 +172,7 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 	if err != nil {
 		return err
 	}
-	d, groups := decision{Replaces: replace}, []salvage.Restored{}
+	d, groups := decision{ParentEdges: promotion.ParentEdges(), Replaces: replace}, []salvage.Restored{}
 	for group, leader := range leaders {
 		graft, needed, err := c.graft(ctx, promotion, group, leader.Standing)
 		if err != nil {

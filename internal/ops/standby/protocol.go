@@ -50,6 +50,8 @@ type startOrder struct {
 	Needed bool
 	// Roster is for an edge, which lacks any group that Grow has added.
 	Roster config.Roster
+	// ParentEdges is for an edge's config.ParentEdgesFile.
+	ParentEdges []string
 }
 
 // errStarted is the answer of a node that no longer waits.

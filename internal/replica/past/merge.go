@@ -12,7 +12,8 @@ import (
 
 // Merge joins all that some sources remember of one group.
 //
-// Each history counts with its newest list. A name that another history lacks was not deleted there, and a higher
+// Each history counts with its newest list, and a log that was put back is a history of its own.
+// A name that another history lacks was not deleted there, and a higher
 // number there does not make that list the newer, so the result has the names of all. Of two forms of a name it has
 // the one from the later era, or else from the later argument. Each name is [broker.MadeName.Pooled], and has
 // its list's Reach as its Made. So MadeAfter returns the names of the lists that are newer than a commit number.
@@ -21,11 +22,8 @@ func Merge(sources ...Names) (merged Names) {
 	var facts directory.Directory
 	for _, n := range sources {
 		facts, _ = facts.With(n.Facts...) // it takes none of a source that is not sound
-		switch at := slices.IndexFunc(newest, func(other Names) bool { return other.History == n.History }); {
-		case at < 0 || n.History == [16]byte{}:
-			newest = append(newest, n)
-		case n.Reach() > newest[at].Reach():
-			newest[at] = n
+		if !slices.ContainsFunc(newest, func(other Names) bool { return other.outdates(n) }) {
+			newest = append(slices.DeleteFunc(newest, n.outdates), n)
 		}
 	}
 	slices.SortStableFunc(newest, func(a, b Names) int { return cmp.Compare(a.era(), b.era()) })

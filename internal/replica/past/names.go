@@ -33,6 +33,13 @@ type Names struct {
 	History [16]byte    // the id of the group's history, which alone gives the numbers a meaning
 	Through wire.Commit // the log reached this number without changing them
 	LeftOut wire.Commit // if the log had more than MaxNames, List lacks some that were made through this number
+	Skips   wire.Skips  // of the log. They tell it from one of the same history that was lost when the disks were put back.
+	Doubted bool        // the log has been proved to be an old one, so newer names may be lost
+}
+
+// outdates reports whether these names are of a log that went on from another list's.
+func (n Names) outdates(other Names) bool {
+	return n.History == other.History && n.History != [16]byte{} && n.Reach() >= other.Reach() && !n.Skips.Holds(other.Reach())
 }
 
 // Reach returns the highest commit number at which the log is known to have had these names.
@@ -103,7 +110,7 @@ func (n Names) After(saved Names) (_ Names, due bool) {
 		return n, n.Commit >= saved.Commit // an earlier version saved the same names without their filters
 	}
 	n.Commit = saved.Commit // a backup copies them again only if that changes
-	return n, n.Through > saved.Reach()
+	return n, n.Through > saved.Reach() || saved.Doubted
 }
 
 // IsReplicas reports whether a running replica saved the names. A salvage also saves some, for each new replica to start with.

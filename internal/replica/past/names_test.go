@@ -57,3 +57,13 @@ func TestAFileWithoutFiltersIsReplacedThoughNoNameHasChanged(t *testing.T) {
 		t.Error("it stays")
 	}
 }
+
+func TestAMergeKeepsTheNamesThatARollbackHasLost(t *testing.T) {
+	lost, rolledBack := listOf(1, 70, "", "lost", "old"), listOf(1, 60, "", "old")
+	rolledBack.Through, rolledBack.Skips = 1000, wire.Skips{{From: 65, To: 990}}
+	for _, merged := range []Names{Merge(lost, rolledBack), Merge(rolledBack, lost)} {
+		if got := merged.MadeAfter(65); !slices.Equal(got, []broker.Name{{Name: "lost"}, {Name: "old"}}) {
+			t.Errorf("it has %+v", got)
+		}
+	}
+}

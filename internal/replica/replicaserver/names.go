@@ -47,6 +47,7 @@ func (s *server) watchNames() {
 // saveNames saves the names whenever they have changed, until ctx ends.
 func (s *server) saveNames(ctx context.Context) {
 	for !s.hasOwnNames() {
+		s.doubtNames()
 		select {
 		case <-ctx.Done():
 			return
@@ -61,6 +62,7 @@ func (s *server) saveNames(ctx context.Context) {
 		case <-s.names.unsaved:
 		case <-time.After(namesRefresh):
 		}
+		s.doubtNames()
 		next, due := s.unsavedNames()
 		if !due {
 			continue
@@ -85,6 +87,23 @@ func (s *server) saveNames(ctx context.Context) {
 	}
 }
 
+// doubtNames marks the saved names if the disks are proved to be old, unless the file itself is from the lost time.
+func (s *server) doubtNames() {
+	saved, proof := *s.names.saved.Load(), backend{s}.status().PutBack
+	if proof.Seen == 0 || saved.Doubted || saved.Reach() == 0 {
+		return
+	}
+	_, err := backend{s}.query(func(state *broker.Broker) { saved.Doubted = !state.Skips().Holds(saved.Reach()) })
+	if err != nil || !saved.Doubted {
+		return
+	}
+	if err := saved.Save(s.config.Dir); err == nil {
+		s.names.saved.Store(&saved)
+	} else {
+		s.warn("the record of consumers' names cannot be saved", "error", err)
+	}
+}
+
 // hasOwnNames reports whether the state has come as far as the replica's own history.
 func (s *server) hasOwnNames() bool {
 	status := backend{s}.status()
@@ -100,7 +119,7 @@ func (s *server) unsavedNames() (next past.Names, due bool) {
 	status, err := backend{s}.query(func(state *broker.Broker) {
 		if due = !state.Naming().Unsure; due {
 			next.List, next.Commit = state.Names(past.MaxNames + 1)
-			next.Facts = state.Shared().Directory.Facts()
+			next.Facts, next.Skips = state.Shared().Directory.Facts(), state.Skips()
 			for _, f := range next.Facts {
 				next.Commit = max(next.Commit, f.Commit)
 			}

@@ -98,12 +98,12 @@ func (b backend) LostNames(context.Context) (admin.LostNames, error) {
 	if err != nil {
 		return admin.LostNames{}, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 	}
-	saved = past.Merge(saved)
 	return served(b, func(state *broker.Broker) admin.LostNames { return lostNames(saved, state) })
 }
 
-func lostNames(saved past.Names, state *broker.Broker) admin.LostNames {
-	lost, history := admin.LostNames{Commit: uint64(saved.Commit), LeftOut: uint64(saved.LeftOut)}, state.Lineage().History
+func lostNames(file past.Names, state *broker.Broker) admin.LostNames {
+	saved := past.Merge(file)
+	lost, history := admin.LostNames{Commit: uint64(saved.Commit), LeftOut: uint64(saved.LeftOut), Doubted: file.Doubted}, state.Lineage().History
 	// The log has skipped the number if version 0.4.0 found the restore, or if an earlier one was left unfinished.
 	if newer := history.Began != 0 && saved.Commit > history.Shared; !newer && !state.Skips().Holds(saved.Commit) {
 		return lost
