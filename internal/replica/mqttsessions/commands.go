@@ -27,12 +27,11 @@ func (t *Table) Apply(host Host, request Request, a *wire.Answer) bool {
 		a.Result, ref = r.check()
 		if ref != 0 {
 			r.raiseMarks(ref)
-			r.use(ref)
-			s := r.table.Edit(ref)
 			if t.command.Revision != 0 {
-				s.Revise(&t.command.MQTTOutbox)
+				r.table.Edit(ref).Revise(&t.command.MQTTOutbox)
 			}
-			if s.shares() {
+			r.use(ref)
+			if s := r.table.Edit(ref); s.shares() {
 				s.Subscriptions = r.dealt(s)
 				a.MQTT = s.news()
 			}

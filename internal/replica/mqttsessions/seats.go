@@ -117,6 +117,7 @@ func (r *run) givesWayBefore(s, other *session) bool {
 }
 
 // use makes a session the last to be forgotten, and forgets others if there are too many.
+// It must follow any change to whether the session is pinned, since Load goes by that.
 func (r *run) use(ref flat.Ref) {
 	r.noteLeftovers(ref)
 	r.noteForgetful(ref)
