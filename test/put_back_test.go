@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/past"
 )
@@ -183,4 +184,16 @@ func TestTheNamesOfARolledBackClusterDoNotPassForTheNewest(t *testing.T) {
 	c.commandFails(argv("restore finish --timeout 50s"), "--without-names")
 	c.command([]string{"restore", "finish", "--without-names", "--names", file})
 	c.expectNames("billing  m/", "later  m/")
+}
+
+// A lost history is ahead of the rolled-back one if it had a cold start with clocks that were slow.
+func TestABackupThatIsAheadOfTheLogStopsTheCluster(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	last := wire.Commit(c.agree().Commit)
+	_, err := c.Admin.Pulse(c.ctx(), admin.PulseQuery{Copied: last})
+	c.must(err)
+	if _, err := c.Admin.Pulse(c.ctx(), admin.PulseQuery{Copied: last + 1<<38}); err == nil {
+		t.Fatal("the backup may go on")
+	}
+	c.expectStopped("has seen commit")
 }

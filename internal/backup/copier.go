@@ -160,11 +160,11 @@ func (c *Copier) testify(ctx context.Context, t *term, pulse *admin.Pulse) error
 	t.look(func(all *catalog.Catalog) {
 		for _, chain := range all.Chains {
 			if chain.Group == c.group && chain.History == c.tapped.history {
-				copied = max(copied, chain.Commit)
+				copied = cmp.Or(chain.Commit, copied) // the newest: an operator may have given up an older one
 			}
 		}
 	})
-	if copied == 0 || copied >= pulse.Skipped || pulse.Skipped == c.testified {
+	if copied == 0 || pulse.Skipped == 0 || pulse.Skipped == c.testified {
 		return nil
 	}
 	summary := c.revoked.Summary()

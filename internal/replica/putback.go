@@ -54,8 +54,13 @@ func (n *Node) watchDisks() {
 	}
 }
 
-// HearFromBackup takes a commit number that a backup has copied from this history.
+// HearFromBackup takes a commit number that a backup has copied from this history. The node must have
+// confirmed, since the backup asked, that it leads. Its log then has all that was ever committed, unless the disks are old.
 func (n *Node) HearFromBackup(number wire.Commit) {
+	if skips := n.applied.skips; len(skips) > 0 && number > n.vsr.Status().LastNumber {
+		last := skips[len(skips)-1] // the lost history passed its end too, and the log can record only a number below its own
+		n.doubt.proof = broker.PutBack{Shared: last.Sure(), Seen: last.To}
+	}
 	n.doubt.hear(n.applied.skips, number)
 	n.proceed()
 }

@@ -10,4 +10,6 @@
 
 **What remains.** With no edge, backup or reader that outlived the snapshot, the restarted machines are in the very state that a power cut at that moment would have left. No program can tell the two apart. The group also serves until the backup first reaches it.
 
-**Test.** `TestABackupThatHasTheLostHistoryStopsARolledBackCluster`.
+An independent test then showed that the lost numbers can lie beyond the skip, after a cold start with slow clocks. A confirmed primary now also stops for a number beyond its log.
+
+**Tests.** `TestABackupThatHasTheLostHistoryStopsARolledBackCluster` and `TestABackupThatIsAheadOfTheLogStopsTheCluster`.

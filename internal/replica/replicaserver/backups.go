@@ -49,10 +49,7 @@ func (b backend) HearStatement(statement []byte) error { return b.hearStatement(
 func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, err error) {
 	var known directory.Directory
 	var full bool
-	b.enter(func() {
-		b.node.HearFromBackup(q.Copied)
-		p.Date, err = b.node.Date(), b.check(admin.Change{})
-	})
+	b.enter(func() { p.Date, err = b.node.Date(), b.check(admin.Change{}) })
 	if err == nil {
 		_, err = b.query(func(state *broker.Broker) { known, full = state.Shared().Directory, state.Admission().Full })
 	}
@@ -81,6 +78,13 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 	}
 	if err := b.confirmLead(ctx); err != nil {
 		return p, err
+	}
+	b.enter(func() {
+		b.node.HearFromBackup(q.Copied)
+		err = b.check(admin.Change{})
+	})
+	if err != nil {
+		return p, operatorError(err)
 	}
 	_, err = b.query(func(state *broker.Broker) {
 		if skips := state.Skips(); len(skips) > 0 {
