@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 )
 
@@ -73,4 +74,23 @@ func TestTheFirstCursorOfAReadFromATimeIsAtThatTimeInEveryGroup(t *testing.T) {
 	write("new")
 	line := commandJSON[struct{ Cursor string }](c, "consume", "--limit", "1", "--since", since)
 	c.expectConsumed("--after "+line.Cursor, "new")
+}
+
+func TestACursorFromATimeIsAtThatTimeInAGroupThatWasStopped(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	c.publish(c.client(inGroup("gw", 1), 1), "t", "old")
+	since := instant()
+	c.publish(c.client(inGroup("gw", 0), 1), "t", "new")
+	for _, r := range c.Replicas[3:] {
+		c.must(r.Pause())
+	}
+	line := commandJSON[struct{ Cursor string }](c, "consume", "--limit", "1", "--timeout", "50s", "--since", since)
+	for _, r := range c.Replicas[3:] {
+		c.must(r.Resume())
+	}
+	var shown error
+	if rest := c.command(argv("consume --timeout 50s --after " + line.Cursor)); rest != "" {
+		shown = fmt.Errorf("going on from the cursor gave %q", rest)
+	}
+	knownbug.Expect(t, shown)
 }

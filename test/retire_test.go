@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -106,4 +107,26 @@ func TestTwoCopiesOfTheFolderInARotation(t *testing.T) {
 
 	w.run("cp -r $GRID/authority $GRID/admin.pem other")
 	w.run(strings.Join(inOther("authority retire"), " "), "trusts only this authority")
+}
+
+func TestRetireWaitsForACopyThatMakesNoHandshake(t *testing.T) {
+	w := startSigning(t)
+	w.issueReader("billing", "")
+	w.run("cp billing.pem copy.pem")
+	cmd, out := w.startExec("cat", "--credential", w.path("copy.pem"))
+	defer func() { w.must(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait()) }()
+	w.store("r", 1)
+	_, err := out.ReadString('\n')
+	w.must(err)
+	w.command(argv("authority rotate --within 1s"))
+	w.awaitRenewal("billing.pem")
+	knownbug.Allow(t, mentions(w.command(argv("authority status")), listOf("billing")))
+}
+
+func TestRetireWaitsForACredentialFromAnotherCopyOfTheFolder(t *testing.T) {
+	w := startCalm(t, oneSmallGroup).workbench()
+	w.run("mkdir other; cp -r $GRID/authority $GRID/cluster.toml $GRID/admin.pem other; " +
+		w.folderArgs()[0] + " credential issue elsewhere --role gateway --all-topics --out elsewhere.pem --dir other")
+	w.command(argv("authority rotate"))
+	knownbug.Expect(t, mentions(w.command(argv("authority status")), listOf("elsewhere")))
 }
