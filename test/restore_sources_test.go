@@ -160,3 +160,21 @@ func TestASalvageTakesOverFromOneThatTheLastReleaseMadeWithoutReplacing(t *testi
 	second, _ := c.salvageTo("--replace-parent")
 	c.useSuccessor(second, func(next *cluster) { next.expectNames("billing  m/", "old  m/") })
 }
+
+func TestASecondSalvageHasTheNamesOfASuccessorThatWasNeverFinished(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
+	c.expectConsumed("--name old m/")
+	c.awaitRecordOfName("old")
+	c.must(c.Close())
+	dir, _ := c.salvageTo("--replace-parent")
+	first := c.launchSuccessor(dir)
+	first.ready()
+	first.expectConsumed("--name billing m/")
+	first.agree()
+	first.must(first.EachReplica((*local.Replica).Stop), first.Close())
+
+	var shown error
+	dir, _ = c.salvageTo("--replace-parent")
+	c.useSuccessor(dir, func(second *cluster) { shown = mentions(second.command(argv("consumers")), []string{"billing"}) })
+	knownbug.Expect(t, shown)
+}
