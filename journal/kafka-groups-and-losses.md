@@ -17,7 +17,7 @@ Only the last was built.
 | Remember at the edge who has accepted which loss | That was 0.5.0. The coordinator and the leader are different edges. |
 | **The log knows each group's readers, by credential and client id** | Chosen. It costs eight bytes for a group, and one command when a fetch meets a loss. |
 
-A client becomes a reader by reading the group's offsets, or by committing as a member. A client that only commits its own offsets for others to see does neither. The readers are forgotten when the last member leaves. They are kept when its session merely runs out, since a paused member may wake and fetch.
+A client becomes a reader by reading the group's offsets, or by committing as a member. A client that only commits its own offsets for others to see does neither. The readers are forgotten when the last member leaves, or the last client of a group without members hangs up. They are kept when its session merely runs out, since a paused member may wake and fetch.
 
 ## What cannot be told apart
 

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -264,6 +265,44 @@ func TestAKafkaGroupsReaderHasTimeToRejoinAfterARestore(t *testing.T) {
 	p.fetch(0, &read, 1<<20)
 	p.expect("what the group's reader gets", fmt.Sprint(read.code, read.next, read.values), fmt.Sprint(0, lost, []string{}))
 	p.expect("its records once it has rejoined", p.read(0, p.committed("billing", 0)).values, values)
+}
+
+// ownOffsetAtLoss returns a peer that has read a group's offsets, before a discarded record. It also returns a check
+// that another program, with the same credential and client id, is told of that loss.
+func ownOffsetAtLoss(t *testing.T) (reader *kafkaPeer, isTold func() error) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	meter, reader := c.client("meter", 1), c.kafkaPeer("billing").awaitTopic(0, 1)
+	oldest := reader.committed("billing", 0)
+	for _, value := range []string{"a", "b", "c"} {
+		c.publish(meter, "meters/"+value, value)
+	}
+	c.command(argv("topics meters/b --delete --discard"))
+	other := reader.sibling(reader.id)
+	return reader, func() error {
+		defer other.nextEdge()
+		if read := other.read(0, oldest); read.code != kafka.OffsetOutOfRange {
+			return fmt.Errorf("it gets %q, and the code %d", read.values, read.code)
+		}
+		return nil
+	}
+}
+
+func TestTheEarliestKafkaOffsetServesAnotherClientIDOfItsCredential(t *testing.T) {
+	reader, _ := ownOffsetAtLoss(t)
+	driver := reader.kafkaPeer("spark")
+	driver.expect("the records", driver.sibling("executor").read(0, driver.offsetAt(0, kafkaEarliest)).values, "[a c]")
+}
+
+func TestAKafkaClientIsNotTakenForAReaderThatHasHungUp(t *testing.T) {
+	reader, isTold := ownOffsetAtLoss(t)
+	reader.nextEdge()
+	reader.eventually("a client that keeps its own offset is told of the loss", isTold)
+}
+
+func TestAKafkaClientIsNotTakenForARunningReaderOfItsCredentialAndID(t *testing.T) {
+	_, isTold := ownOffsetAtLoss(t)
+	knownbug.Expect(t, isTold())
 }
 
 func TestStockKafkaGroupsFindTheNewPartitionsOfASplit(t *testing.T) {

@@ -132,8 +132,8 @@ func TestASilentDatabaseIsAnOutage(t *testing.T) {
 
 func TestAFollowingSinkOutlastsTheServersTimeouts(t *testing.T) {
 	o := calmBackOffice(t)
-	o.onEachRow("PERFORM pg_sleep(0.01)")
-	stored, release := o.store("a", 150), o.hold("CREATE INDEX ON readings (commit)")
+	o.onEachRow("PERFORM pg_sleep(0.08)")
+	stored, release := o.store("a", 20), o.hold("CREATE INDEX ON readings (commit)")
 	sink := o.follow("--dsn", o.db.DSN+" lock_timeout=700 statement_timeout=1000")
 	waited := map[int]bool{}
 	o.eventually("a second connection waits for the index", func() error {
@@ -150,6 +150,39 @@ func TestAFollowingSinkOutlastsTheServersTimeouts(t *testing.T) {
 	o.must(sink.Process.Signal(syscall.SIGTERM))
 	o.expectEnd(sink, 0)
 	o.expectPayloads(stored)
+}
+
+// Together the rows take longer than the timeout.
+func TestASinkThatDoesNotFollowFillsASlowTable(t *testing.T) {
+	o := calmBackOffice(t)
+	o.onEachRow("PERFORM pg_sleep(0.02)")
+	stored := o.store("a", 520)
+	o.command(o.sink("--timeout", "10s"))
+	o.expectPayloads(stored)
+}
+
+func TestASinkThatDoesNotFollowRefillsASlowTableAfterASalvage(t *testing.T) {
+	o := start(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
+	kept, restore := o.store("kept", 1), o.backUp()
+	lost := o.store("lost", 1)
+	o.command(o.sink())
+	restore()
+	later := o.store("new", 1)
+	o.onEachRow("PERFORM pg_sleep(11)")
+	o.command(o.sink("--timeout", "10s"))
+	o.expectPayloads(kept, lost, later)
+}
+
+func TestASinkFollowsThroughTheDeletionOfAllRows(t *testing.T) {
+	o := calmBackOffice(t)
+	o.follow()
+	o.store("a", 3)
+	o.awaitRows(3)
+	o.db.Exec("DELETE FROM readings")
+	o.db.Exec("VACUUM FULL readings")
+	later := o.store("b", 3)
+	o.awaitRows(3)
+	o.expectPayloads(later)
 }
 
 func TestTheSinkStoresAnyHeaderInADatabaseWithoutAnEncoding(t *testing.T) {

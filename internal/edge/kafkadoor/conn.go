@@ -16,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/kafkagroups"
 	"corvale.example/harrowgate/internal/proto/kafka"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -23,6 +24,8 @@ import (
 const (
 	// idleLimit closes a connection without requests, as a Kafka broker does by default.
 	idleLimit = 10 * time.Minute
+	// A client may close a connection that has been idle for clientIdleLimit, and go on reading. The Java client does after 9 minutes.
+	clientIdleLimit = 8 * time.Minute
 	// transferLimit is how long a request may take to arrive, or a response to leave.
 	transferLimit = time.Minute
 	// gatewayBytes is all that a gateway may send on a connection. It is enough to learn that it has no right here.
@@ -42,6 +45,8 @@ type conn struct {
 	end      context.CancelCauseFunc
 	refresh  func() // waits for a new catalog, once in each request
 	client   uint64 // of the present request: see wire.KafkaRequest.Client
+	askedAt  time.Time
+	visited  []kafkagroups.Key
 
 	mu      sync.Mutex
 	entered map[*hub.Hub]*edge.Conn
@@ -72,6 +77,7 @@ func (d *Door) serve(ctx context.Context, secure *tls.Conn, socket *accept.Socke
 	if err == nil {
 		socket.Charge(identity.Name, func() { end(net.ErrClosed); _ = socket.Close() })
 		err = c.run(ctx, secure)
+		c.endVisits(ctx, errors.Is(err, io.EOF) && time.Since(c.askedAt) < clientIdleLimit)
 	}
 	end(err)
 	var network net.Error
@@ -136,7 +142,7 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 		case c.door.latest.Load().cutOff():
 			err = errCutOff
 		default:
-			c.client = kafka.ClientBits(r.ClientID)
+			c.client, c.askedAt = kafka.ClientBits(r.ClientID), time.Now()
 			c.refresh = sync.OnceFunc(func() { c.door.refresh(ctx) })
 			if r.Key() == kmsg.JoinGroup.Int16() { // its wait must end if the client goes away
 				_ = secure.SetReadDeadline(time.Time{})

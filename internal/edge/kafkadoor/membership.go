@@ -79,10 +79,42 @@ func (c *conn) leave(ctx context.Context, m *kmsg.LeaveGroupRequest) *kmsg.Leave
 		}
 		return code
 	})
+	c.sendFarewells(ctx, farewells)
+	return &kmsg.LeaveGroupResponse{ErrorCode: code}
+}
+
+func (c *conn) sendFarewells(ctx context.Context, farewells []kafkagroups.Farewell) {
 	ctx, cancel := context.WithTimeout(ctx, fetchGrace)
 	defer cancel()
 	each(farewells, func(f kafkagroups.Farewell) { c.try(ctx, f.Group, &f.Request) })
-	return &kmsg.LeaveGroupResponse{ErrorCode: code}
+}
+
+// maxVisits bounds the groups that a connection is remembered to have visited. A further one keeps the client among its readers.
+const maxVisits = 64
+
+// visit notes that the client has read a group's offsets. The caller holds the door's lock.
+func (c *conn) visit(_ time.Duration, key kafkagroups.Key) kafka.Code {
+	if len(c.visited) < maxVisits && len(key.Group) <= kafkagroups.MaxGroupID && !slices.Contains(c.visited, key) {
+		c.visited = append(c.visited, key)
+		c.door.visitors[key]++
+	}
+	return 0
+}
+
+// endVisits follows the connection's end. A client that chooses its own partitions sends no LeaveGroup, so it has left if it has hung up.
+func (c *conn) endVisits(ctx context.Context, hungUp bool) {
+	var farewells []kafkagroups.Farewell
+	c.door.mu.Lock()
+	for _, key := range c.visited {
+		if c.door.visitors[key]--; c.door.visitors[key] > 0 {
+			continue
+		}
+		if delete(c.door.visitors, key); hungUp {
+			farewells = append(farewells, c.door.coordinator.Farewells(key)...)
+		}
+	}
+	c.door.mu.Unlock()
+	c.sendFarewells(ctx, farewells)
 }
 
 func (c *conn) findCoordinator(m *kmsg.FindCoordinatorRequest) *kmsg.FindCoordinatorResponse {

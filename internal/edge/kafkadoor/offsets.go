@@ -109,7 +109,7 @@ func (c *conn) committed(ctx context.Context, m *kmsg.OffsetFetchRequest) *kmsg.
 			}
 		}
 	}
-	r.ErrorCode = cmp.Or(c.claim(ctx, m.Group, wire.KafkaOffsets, offsets, func(time.Duration, kafkagroups.Key) kafka.Code { return 0 }, func(cl *claim) {
+	r.ErrorCode = cmp.Or(c.claim(ctx, m.Group, wire.KafkaOffsets, offsets, c.visit, func(cl *claim) {
 		cl.request.Client = c.client
 		if a := c.call(ctx, cl.group, &cl.request); c.answered(cl, a.Result) {
 			for _, o := range cl.offsets {

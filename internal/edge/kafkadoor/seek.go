@@ -151,14 +151,13 @@ func (c *conn) listOffsets(ctx context.Context, m *kmsg.ListOffsetsRequest) *kms
 	return r
 }
 
-// A reader is one client id of one credential, in one partition.
+// A reader is one credential in one partition. Its client id may vary: Spark asks for offsets under one, and fetches under others.
 type reader struct {
 	credential string
-	client     uint64
 	partition
 }
 
-func (c *conn) reader(p partition) reader { return reader{c.identity.Name, c.client, p} }
+func (c *conn) reader(p partition) reader { return reader{c.identity.Name, p} }
 
 // starts remembers the last place that each reader was given to start from. An offset does not say which losses its
 // reader has accepted. So without this, one that begins at the oldest record would be stopped by every gap among older records.

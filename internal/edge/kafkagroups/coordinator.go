@@ -248,17 +248,17 @@ func (c *Coordinator) Answered(key Key, m *wire.KafkaRequest, group int, result 
 	return kafka.CoordinatorLoadInProgress
 }
 
-// A Farewell tells one of the cluster's groups that a consumer group's last member has left.
+// A Farewell tells one of the cluster's groups that a consumer group's last reader has left.
 type Farewell struct {
 	Group   int
 	Request wire.KafkaRequest
 }
 
-// Farewells follows a Leave that has succeeded. If no member remains, it returns what to send, in no order.
+// Farewells follows a reader's departure. If the group has no member, it returns what to send, in no order.
 // The next member takes the positions under a new holder, so a farewell that arrives late does nothing.
 func (c *Coordinator) Farewells(key Key) (list []Farewell) {
 	g := c.groups[key]
-	if len(g.members) > 0 {
+	if g == nil || len(g.members) > 0 {
 		return nil
 	}
 	for p, topic := range g.taken {

@@ -52,8 +52,10 @@ func (p *progress) verify(ctx context.Context, tx pgx.Tx) (storage string, err e
 	if err = p.target.check(ctx, tx); err != nil || p.witness.storage == "" || p.witness.storage == storage {
 		return storage, err
 	}
+	// VACUUM FULL keeps the table's id, and counts its rows. TRUNCATE leaves the count unknown.
 	var kept bool
-	err = tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+p.target.String()+" WHERE $1::bigint IN (0, commit))", p.witness.commit).Scan(&kept)
+	err = tx.QueryRow(ctx, "SELECT oid::text = split_part($2, '/', 1) AND reltuples >= 0 OR EXISTS (SELECT FROM "+p.target.String()+
+		" WHERE $3::bigint IN (0, commit)) FROM pg_class WHERE oid = to_regclass($1)", p.target.String(), p.witness.storage, p.witness.commit).Scan(&kept)
 	if kept {
 		p.witness.storage = storage
 	} else if err == nil {

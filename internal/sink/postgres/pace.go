@@ -5,10 +5,11 @@ import (
 	"time"
 )
 
-// The bounds on pace.rows, at the start and for good.
+// The bounds on pace.rows, at the start, after a timeout, and for good.
 const (
-	firstRows = 1 << 11
-	maxRows   = 1 << 22
+	firstRows   = 1 << 4
+	timeoutRows = 1 << 9
+	maxRows     = 1 << 22
 )
 
 // A pace fits transactions to the database's speed. The time that sending takes does not show that speed,
@@ -37,7 +38,7 @@ func (p *pace) failed(err error, took time.Duration, divisible bool) {
 	silent := errors.Is(err, errSilent)
 	switch {
 	case divisible && (silent || hasCode(err, queryCanceled, transactionTimeout)):
-		p.rows, p.quick = max(1, min(p.rows, firstRows)/4), min(p.quick, took/4)
+		p.rows, p.quick = max(1, min(p.rows/4, timeoutRows)), min(p.quick, took/4)
 	case silent:
 		p.patience *= 2
 	}

@@ -82,7 +82,7 @@ func Run(ctx context.Context, cfg Config) (rows int64, err error) {
 
 // connectAndCopy works on one connection, and reports whether its error is an outage of the database.
 func (s *sink) connectAndCopy(ctx context.Context) (outage bool, err error) {
-	began := time.Now()
+	began, patience := time.Now(), s.pace.patience
 	conn, err := pgx.ConnectConfig(ctx, s.Database)
 	if err != nil {
 		s.failing = cmp.Or(s.failing, began)
@@ -101,7 +101,9 @@ func (s *sink) connectAndCopy(ctx context.Context) (outage bool, err error) {
 	if err == nil {
 		err = s.copyThroughRestores(ctx, conn)
 	}
-	if errors.Is(err, errSilent) {
+	if s.pace.patience > patience {
+		s.failing = time.Time{} // the transaction may only need more time, and the next connection shows whether the database answers
+	} else if errors.Is(err, errSilent) {
 		s.failing = cmp.Or(s.failing, time.Now().Add(-s.Timeout))
 	}
 	return err != nil && isOutage(err, conn.IsClosed()), err
