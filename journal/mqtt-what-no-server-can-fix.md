@@ -22,3 +22,18 @@ That would narrow the time in which a client drops its unacknowledged messages, 
 
 A persistent subscriber at QoS 2 restarts after the edge has sent a PUBREL, and no PUBCOMP has come. In one run its program had the message, and in the other the PUBREL was lost.
 On the next connection both answer the PUBREL with a plain PUBCOMP. The edge does not publish again, so a command is never run twice, and its fate is `may_have_had`.
+
+## The independent check
+
+One of the two checks is recorded here in full. A model made it by reading only: the code from before format 6, this journal, and the source of Paho for Python 1.6.1. It cited the standard from memory, ran none of the pairs, and tried no fix.
+
+| limit | its verdict | what it added |
+|---|---|---|
+| A restarted client's equal message | No fix exists. | The argument needs no faulty Paho, since a client that obeys the standard can send the same bytes. The standard then demands that the message be taken for a repeat. The edge could count such messages that lack DUP, which would only make the loss visible. |
+| A PUBLISH after its PUBREL | No fix exists for the whole. | If no PUBCOMP was ever written, no correct client can have used the id again, so the edge could go on holding it. That covers only a link that fails during one commit, and makes the first limit more likely. It advised against that. |
+| A salvage forgets packet ids | No answer is always right. | Keeping the ids, for repeats with DUP on the first connection, would trade many doubles for a rare silent loss. It found the present choice defensible. |
+| A salvage says that no session is present | **It disagreed:** this is a choice, and it loses messages. | The edge could first finish what the client repeats, and call the session absent only at the next CONNECT. |
+| A salvage drops wills | The cluster cannot decide, but it could tell. | A dead device's retained status stays `online`. `restore finish` could list the wills of clients that have not returned, and let the operator store them. |
+| A write is committed after its deadline | No fix exists. | The survivors cannot know whether the old primary acknowledged it. It was still logged in time. |
+| An expired command crosses a stalled link | It can be fixed only in part. | A reset takes back only what the edge's kernel still has. Judging again at the PUBREL helps at QoS 2. Both have since been built. An HTTPS caller can count the command's life from when it sent its request. |
+| Expiry after every node was down | The cluster cannot know the time. | Ending every expiring command after such an outage would always be safe. Trusting the clocks is thus a choice for availability. |

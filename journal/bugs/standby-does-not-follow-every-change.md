@@ -1,0 +1,7 @@
+# Open: a standby needs an operator after a split or a change of authority
+
+- **Found by:** reading the documents, by a model.
+- **How it shows:** After a split, `promote` refuses until `standby grow` has run. After a rotation, `standby status` fails until the standby has a newer copy of the folder.
+- **Cause:** A new group needs replicas' folders, which only an operator makes. A backup carries neither the authority's key nor the register of issued credentials.
+- **Why it is open:** No fix has been tried. The backup could carry the register; the key must travel by hand.
+- **Test:** `TestAStandbyCanBePromotedAfterASplit` is expected to fail.

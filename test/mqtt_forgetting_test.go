@@ -1,0 +1,64 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// These tests show what the cluster forgets of an MQTT client, though the standard says that it must not.
+
+func TestAPersistentMQTTSessionOutlastsItsCredentialsOthers(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	credential := c.issue("gw", pki.RoleGateway)
+	visit := func(client string) (present bool) {
+		var p mqttPeer
+		c.eventually("an MQTT client is connected", func() error {
+			p = c.dialMQTT(credential, 0)
+			connected, err := p.Ask(p.Connect(client, true, 0), mqtt.ConnAck)
+			present = connected.Present
+			return err
+		})
+		p.ask(p.Publish(nil, 1, 1, "t", []byte(client)), mqtt.PubAck)
+		p.leave()
+		return present
+	}
+	if visit("first"); !visit("first") {
+		t.Fatal("a credential's only session is not present")
+	}
+	for i := range 16 {
+		visit(fmt.Sprint("other", i))
+	}
+	var shown error
+	if !visit("first") {
+		shown = errors.New("the session has gone before its expiry")
+	}
+	knownbug.Expect(t, shown)
+}
+
+func TestAGoodbyeThatDiesWithItsEdgeDropsTheWill(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 2})
+	credential := c.issue("gw", pki.RoleGateway)
+	polite := c.connectWithWill(credential, 0, "polite", mqttclient.Will{Topic: "status", Payload: "false"})
+	c.connectWithWill(credential, 0, "silent", mqttclient.Will{Topic: "status", Payload: "later", Delay: 7})
+	c.must(c.Edges[0].Pause())
+	polite.send(mqttclient.Goodbye)
+	c.must(c.Edges[0].Kill())
+	var stored string
+	c.eventually("the later will is stored", func() error {
+		stored = c.command(argv("consume status"))
+		return mentions(stored, listOf("later"))
+	})
+	var shown error
+	if strings.Contains(stored, "false") {
+		shown = errors.New("the will of a client that said goodbye is stored")
+	}
+	knownbug.Expect(t, shown)
+}

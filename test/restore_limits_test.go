@@ -1,0 +1,111 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// These tests show what still goes wrong when a cluster goes back in time.
+
+func TestASalvageKeepsAnMQTTSessionWhole(t *testing.T) {
+	c := start(t, oneSmallGroup)
+	credential, _ := c.issueByCommand("pump --role gateway --all-topics --follow commands/pump/")
+	p := c.connectWithWill(credential, 0, "device", mqttclient.Will{Topic: "status/pump", Payload: "offline"})
+	message := p.Publish(nil, 2, 1, "t", []byte("pulse"))
+	p.ask(message, mqtt.PubRec)
+	c.agree()
+	putBack := c.copyGroup(0)
+	putBack()
+	printed := c.goBack(0) + c.finishRestore() + c.command(argv("consume status/ --json"))
+	t.Run("its will is stored or listed", func(t *testing.T) {
+		var shown error
+		if !strings.Contains(printed, "status/pump") {
+			shown = errors.New("neither a record nor the output of the salvage or its finish names the will")
+		}
+		knownbug.Expect(t, shown)
+	})
+
+	var connected mqttclient.Packet
+	c.eventually("the client is connected again", func() (err error) {
+		p = c.dialMQTT(credential, 0)
+		connected, err = p.Ask(p.Connect("device", true, 0), mqtt.ConnAck)
+		return err
+	})
+	t.Run("it is present", func(t *testing.T) {
+		var shown error
+		if !connected.Present {
+			shown = errors.New("the CONNACK says that no session is present, so the client must drop its unfinished messages")
+		}
+		knownbug.Expect(t, shown)
+	})
+
+	p.ask(mqttclient.MarkRepeat(message), mqtt.PubRec)
+	p.ask(p.Ack(nil, mqtt.PubRel, 1), mqtt.PubComp)
+	records := strings.Count(c.command(argv("consume t")), "pulse")
+	t.Run("its unfinished message is stored once", func(t *testing.T) {
+		var shown error
+		if records > 1 {
+			shown = fmt.Errorf("%d records are stored for one message", records)
+		}
+		knownbug.Expect(t, shown)
+	})
+}
+
+func TestARollbackThatNothingOutlivedLosesNoWriteInSilence(t *testing.T) {
+	c := start(t, oneSmallGroup)
+	kept := c.store("kept", 1)
+	c.agree()
+	putBack := c.backUpMachines()
+	lost := c.store("lost", 1)
+	c.must(c.Edges[0].Kill())
+	putBack()
+	c.must(c.EachReplica((*local.Replica).Start), c.Edges[0].Start())
+	c.ready()
+	knownbug.Expect(t, mentions(c.command(argv("consume t"), kept...), lost))
+}
+
+func TestAReplacedClusterThatNothingHasReachedTakesNoWrite(t *testing.T) {
+	parent, store := start(t, oneSmallGroup), t.TempDir()
+	parent.command([]string{"backup", "--to", store})
+	parent.must(parent.Edges[0].Kill(), parent.EachReplica((*local.Replica).Kill))
+	parent.elsewhere().command([]string{"restore", "--replace-parent", "--from", store, "--out", t.TempDir() + "/successor"})
+	parent.must(parent.EachReplica((*local.Replica).Start), parent.Edges[0].Start())
+	parent.ready()
+	p := parent.connectMQTT(parent.issue("gw", pki.RoleGateway), 0)
+	var shown error
+	if _, err := p.Ask(p.Publish(nil, 1, 1, "t", []byte("pulse")), mqtt.PubAck); err == nil {
+		shown = errors.New("the replaced cluster acknowledged a message, which its successor will never have")
+	}
+	knownbug.Expect(t, shown)
+}
+
+func TestARestoreKnowsAConsumerThatIsNewerThanItsBackup(t *testing.T) {
+	c, store := start(t, oneSmallGroup), t.TempDir()
+	c.store("gw", 1)
+	c.command([]string{"backup", "--to", store})
+	c.command(argv("consume t --name latecomer"))
+	c.command(argv("consumers"), "latecomer")
+	c.must(c.Edges[0].Kill(), c.EachReplica((*local.Replica).Kill))
+	next := c.restoreFrom(store)
+	next.command(argv("restore finish --timeout 50s"))
+	knownbug.Expect(t, mentions(next.command(argv("consumers")), listOf("latecomer")))
+}
+
+func TestAStandbyCanBePromotedAfterASplit(t *testing.T) {
+	east, west, to := startWithStandby(t, oneSmallGroup)
+	east.resize("split 0")
+	west.awaitStandby(east.awaitBackup(to))
+	_, err := west.tryCommand(argv("promote --rehearsal")...)
+	if err != nil {
+		west.must(mentions(err.Error(), listOf("standby grow")))
+	}
+	knownbug.Expect(t, err)
+}
