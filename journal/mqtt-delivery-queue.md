@@ -27,7 +27,13 @@ MQTT cannot take a message back, so the client keeps it. Mosquitto counts it aga
 | Say that no session is present. | Not built. By their sources, Mosquitto and Paho keep their messages all the same. |
 | **A PUBREL for an id that has no message.** | Chosen. The standard has each PUBCOMP restore the quota, and Mosquitto 2.0.11 goes on after 200 withheld ones. A client that gives no Receive Maximum gets none until 10 are withheld, in case it takes them badly. |
 
+## Cost
+
+`mosquitto_sub -c -q 2` read 9,000 records of 190 bytes four times, twice in each version, on a busy machine. With 0.5.0 that was 2,100 to 17,800 a second, and afterwards 10,200 to 11,100. The noise hides any cost.
+
 ## What went wrong on the way
 
-- A delivery that was cut short at an UNSUBSCRIBE was first kept for a later subscription. In 11 of 1,000 seeds its client then held the id for ever. It now gets its PUBREL and counts as had, so it is never doubled.
+- A delivery that was cut short at an UNSUBSCRIBE was first kept for a later subscription. In 11 of 1,000 seeds its client then held the id for ever. Next it got its PUBREL and counted as had, which [lost commands](bugs/mqtt-unsubscribe-lost-unfinished-commands.md). It is now published again.
+- An ended subscription was first remembered only as far as the session's older ones had come, so a later filter could repeat the rest. It now names those that it does not speak for.
+- On a full disk, finished deliveries waited for a position that could not be made, and filled the outbox. And a filter whose SUBACK waited was overtaken by the others. The simulator found all three, in about one seed of 500 with `-focus mqtt,full-disk`.
 - On a full disk, records go before their subscription is stored. The table forgot such a session, and records came twice. An outbox now keeps its session.

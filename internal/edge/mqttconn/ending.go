@@ -99,7 +99,7 @@ func (c *Conn) beginToEnd(why *mqtt.Error) {
 // finish hangs up once all is stored, and is done once the cluster has had the last word.
 func (c *Conn) finish() {
 	late := c.wakeAt(c.drainedBy)
-	stored := c.saidLast || c.command == nil && !c.storingPositions()
+	stored := c.saidLast || c.command == nil && !c.storingPositions() && (len(c.changes) == 0 || c.session == 0)
 	if !c.hungUp && (late || stored && !c.midPacket() || !c.deaf && c.wakeAt(c.endedAt+farewellPatience)) {
 		c.hungUp, c.hungUpAt, c.out.HangUp = true, c.now, true
 		c.sayFarewell()

@@ -29,13 +29,18 @@ func (c *Conn) mayEnd(r *wire.Record) bool {
 // beginDelivery puts a delivery at the end of its group's queue. left is how long its record lasts, if that has an expiry.
 func (c *Conn) beginDelivery(o *outgoing, s *subscription, r *wire.Record, left time.Duration) {
 	c.wakeUnmet()
+	o.holders = c.holdersOf(s, r)
+	c.noteRecord(o, s, r, left)
+	c.enqueue(o, published)
+}
+
+func (c *Conn) noteRecord(o *outgoing, s *subscription, r *wire.Record, left time.Duration) {
 	o.Repeated = o.Repeated || o.maybeSent
-	o.group, o.sender, o.holders, o.MayEnd = s.group, s, c.holdersOf(s, r), c.mayEnd(r)
+	o.group, o.sender, o.MayEnd = s.group, s, c.mayEnd(r)
 	o.endsAt, o.unjudged = Never, c.config.Gateway && r.IsFleetCommand()
 	if r.Binding {
 		o.endsAt = c.now + left
 	}
-	c.enqueue(o, published)
 }
 
 func (c *Conn) enqueue(o *outgoing, at stage) {
@@ -71,18 +76,29 @@ func (c *Conn) isUnmet(o *outgoing) bool {
 	return !slices.ContainsFunc(c.list, func(s *subscription) bool { return c.hasYetToMeet(s, o) && (!s.deferred || o.Unlisted) })
 }
 
-// wakeUnmet queues the deliveries of earlier connections whose records this one will not read. They were
-// finished, or their records or subscriptions have gone. Nothing then shows that a command is still live.
+// wakeUnmet queues the deliveries of earlier connections whose records no subscription will read. They were
+// finished, or their records or subscriptions have gone.
 func (c *Conn) wakeUnmet() {
 	unmet := func(o *outgoing) bool { return o.stage == dormant && c.isUnmet(o) }
 	for i := slices.IndexFunc(c.outgoing, unmet); i >= 0; i = slices.IndexFunc(c.outgoing, unmet) {
 		o := c.outgoing[i]
-		if !o.MayEnd {
-			o.Received, o.endsAt = true, Never
+		if c.enqueue(o, published); !o.Received && !o.AnyCopy {
+			o.sources = c.formerSenders(o)
 		}
-		c.enqueue(o, received)
+		if !o.awaitsRecord() {
+			o.releaseUnread()
+		}
 	}
 }
+
+// releaseUnread lets a delivery go on without its record. Nothing then shows that a command is still live.
+func (o *outgoing) releaseUnread() {
+	if o.stage = received; !o.MayEnd {
+		o.Received, o.endsAt = true, Never
+	}
+}
+
+func (o *outgoing) awaitsRecord() bool { return len(o.sources) > 0 }
 
 // followsInherited reports whether a new subscription must wait for the deliveries of earlier connections, which may fill the client's window.
 func (c *Conn) followsInherited(s *subscription) bool {
@@ -106,7 +122,7 @@ func (c *Conn) mustPass(s *subscription) (through wire.Commit) {
 // awaitsQueue reports whether a subscription's next record must wait for deliveries that have begun.
 func (c *Conn) awaitsQueue(s *subscription, r *wire.Record) bool {
 	if c.outgoingFor(s, r.Commit) != nil {
-		return !c.hasRoomAtQoS2()
+		return !c.hasRoomAtQoS2() || slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.awaitsRecord() && c.isInQueueOf(s.group, o) })
 	}
 	return c.owesRelease(s.group)
 }
@@ -123,9 +139,9 @@ func (c *Conn) isInQueueOf(group int, o *outgoing) bool {
 
 func (o *outgoing) awaitsRelease() bool { return o.stage == published || o.stage == received }
 
-// isFinal reports whether no connection will publish a delivery again.
+// isFinal reports whether no connection will publish a delivery again. In format 5 a fleet command is judged before that, since its position will call it delivered.
 func (c *Conn) isFinal(o *outgoing) bool {
-	return o.stage == received && (o.Received && c.isStored(o.revision) || !o.Received && c.laggingHolder(o) == nil)
+	return o.stage == received && (o.Received && c.isStored(o.revision) || !o.Received && (o.unjudged || o.endsAt == 0 || c.laggingHolder(o) == nil))
 }
 
 // sendReleases takes what is due from the front of each group's queue, and reports whether there was any.
@@ -137,7 +153,7 @@ func (c *Conn) sendReleases() (some bool) {
 	var waits [wire.MaxGroups]bool
 	for _, o := range c.outgoing {
 		switch {
-		case o.refused:
+		case o.awaitsRecord():
 			c.askReview(o)
 		case !c.isFinal(o) || waits[o.group]:
 		case c.now >= o.endsAt:
@@ -174,16 +190,17 @@ func (c *Conn) takeReceipt(p *mqtt.Packet) {
 		}
 		o.unproven = o.unproven || p.Reason.Failed()
 		c.finishDelivery(o, &mqtt.Packet{ID: p.ID})
-	case p.Type == mqtt.PubComp || o.stage != published || o.refused:
+	case p.Type == mqtt.PubComp || o.stage != published || o.awaitsRecord():
 	case p.Reason == mqtt.OverQuota && !o.retried:
-		o.refused, o.retried = true, true
+		o.sources, o.retried = []*subscription{o.sender}, true
 		c.refund(c.sendWindow)
 	case p.Reason.Failed():
 		o.unproven = true
 		c.finishDelivery(o, p)
 	case c.persistent && !c.revisesOutbox():
-		o.stage = received
-		c.acknowledged(p)
+		if o.stage = received; !o.unjudged {
+			c.acknowledged(p)
+		}
 	default:
 		o.stage, o.Received, o.revision = received, true, c.revise()
 	}
@@ -210,9 +227,10 @@ func (c *Conn) finishDelivery(o *outgoing, last *mqtt.Packet) {
 }
 
 // laggingHolder returns a subscription whose position has yet to pass a delivery's record, or nil.
+// A position that is made after its subscription has started begins where the other stands.
 func (c *Conn) laggingHolder(o *outgoing) *subscription {
 	for _, s := range o.holders {
-		lags := func(p position) bool { return (p.opened || !s.putOff) && p.commit < o.Commit }
+		lags := func(p position) bool { return (p.opened || !s.started) && p.commit < o.Commit }
 		if slices.ContainsFunc(s.positions, lags) && slices.Contains(c.list, s) {
 			return s
 		}

@@ -347,3 +347,50 @@ func TestAGoodbyeFinishesOnlyADeliveryWhosePubRelItAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestInFormat5APositionPassesAFleetCommandOnlyOnceItIsJudged(t *testing.T) {
+	if storyFormat != wire.Format5 {
+		t.Skip("only in format 5 does a position move before the PUBREL")
+	}
+	r := resumedRig(t, true, atQoS2("own/#"), 10)
+	r.deliverTo(1, wire.Delivery{}, fleetCommand(11))
+	r.commit()
+	r.send(r.Ack(nil, mqtt.PubRec, 12))
+	r.expectNoAdvance("the command may have been cancelled")
+	r.deliverTo(r.review.reader, wire.Delivery{}, fleetCommand(11))
+	r.positioned(wire.PositionAdvance, 11)
+	r.expect("publish own/valve, pubrel 12")
+
+	r.deliverTo(1, wire.Delivery{}, fleetCommand(12))
+	r.commit()
+	r.send(r.Ack(nil, mqtt.PubRec, 13))
+	r.deliverTo(r.review.reader, wire.Delivery{}, noticeOf(fleetCommand(12)))
+	r.commit()
+	r.positioned(wire.PositionAdvance, 12)
+	r.expect("publish own/valve")
+}
+
+func TestADeliveryThatAnUnsubscribeAndAGoodbyeCutShortIsFinished(t *testing.T) {
+	needFormat(t, wire.Format6)
+	r := exactRig(t)
+	r.deliverTo(1, wire.Delivery{}, record(11, "own/a"))
+	r.send(r.Unsubscribe(1, "own/#"), mqttclient.Goodbye)
+	r.commit()
+	r = resumedRig(t, false, r.kept)
+	r.expect("")
+	if r.deliverTo(r.review.reader, wire.Delivery{}, record(11, "own/a")); r.got[0].ID != 12 || len(r.run(true)) != 1 || len(r.kept.Outgoing) > 0 {
+		t.Errorf("the session is left with %+v", r.kept.MQTTOutbox)
+	}
+}
+
+func TestASubscriptionThatAFullDiskCannotStoreReadsMoreThanItsOutboxHolds(t *testing.T) {
+	needFormat(t, wire.Format6)
+	r := resumedRig(t, true, atQoS2())
+	r.send(r.message(1, 1))
+	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 60_000})
+	r.send(r.Subscribe(2, 2, "own/#"))
+	r.open(10)
+	if r.deliverTo(1, wire.Delivery{}, records(10, 300, "own/a")...); len(r.run(true)) != 300 {
+		t.Error("the records do not all come")
+	}
+}

@@ -37,9 +37,9 @@ type outgoing struct {
 	holders  []*subscription // those that would send its record again until their positions have passed it
 	endsAt   time.Duration   // its PUBREL is withheld from then on
 	unjudged bool            // it is a fleet command, and the log has yet to permit its PUBREL: see review.go
-	refused  bool            // the client had no room for it, and it waits to be published again: see review.go
+	sources  []*subscription // unless empty, it waits to be published again, and one of these may read its record: see review.go
 	followed bool            // another delivery's PUBCOMP has come since its PUBREL was sent
-	retried  bool            // that happens only once
+	retried  bool            // the client has had no room for it before
 	unproven bool            // its end does not show that the client's program has had it
 }
 

@@ -72,9 +72,25 @@ func (c *Conn) hadBefore(s *subscription, r *wire.Record) bool {
 		}
 	}
 	return !s.isShare() && slices.ContainsFunc(c.former, func(f wire.MQTTFormer) bool {
-		return r.Commit <= c.formerThrough(&f, s.group) &&
-			c.isFor(&subscription{MQTTSubscription: f.MQTTSubscription, branch: s.branch, match: f.Filter, prefix: []byte(prefixOf(&f.MQTTSubscription))}, r)
+		return r.Commit <= c.formerThrough(&f, s.group) && !slices.Contains(f.Spares, wire.MQTTFilterHash(s.Filter)) && c.isFor(revive(&f, s.group), r)
 	})
+}
+
+// revive returns enough of an ended subscription to read and send its records in a group.
+func revive(f *wire.MQTTFormer, group int) *subscription {
+	return &subscription{MQTTSubscription: f.MQTTSubscription, branch: branch{group: group}, match: f.Filter, prefix: []byte(prefixOf(&f.MQTTSubscription))}
+}
+
+// formerSenders returns the ended subscriptions that may have begun a delivery, latest first.
+func (c *Conn) formerSenders(o *outgoing) (senders []*subscription) {
+	for _, f := range slices.Backward(c.former) {
+		for group := range max(1, int(c.groups.Count)) {
+			if s := revive(&f, group); o.Commit <= c.formerThrough(&f, group) && c.mayMeet(s, o) && c.config.MayRead(s.prefix) {
+				senders = append(senders, s)
+			}
+		}
+	}
+	return senders
 }
 
 // hasSent reports whether another subscription has sent a record on this connection, in a message that counts for this one.
@@ -94,6 +110,12 @@ func (c *Conn) share(s *subscription, r *wire.Record) (shared bool) {
 		}
 		// Only a PUBACK lets a position pass a record.
 		shared = shared || other.Options&mqtt.OptionQoS > 0 || len(s.positions) == 0
+	}
+	for _, o := range c.outgoing {
+		if o.Commit == r.Commit && published <= o.stage && o.stage < finished && !o.AnyCopy && !slices.Contains(c.list, o.sender) && c.mayMeet(s, o) && c.hadBefore(s, r) {
+			s.await(sent{id: o.ID, commit: r.Commit, shared: true}) // an ended subscription began it
+			return true
+		}
 	}
 	if o := c.outgoingFor(s, r.Commit); shared || o != nil && o.stage == dormant && !o.AnyCopy || !c.hadBefore(s, r) {
 		return shared
@@ -139,11 +161,6 @@ func (c *Conn) noteFormer(s *subscription) {
 		return
 	}
 	through := c.acknowledgedThrough(s)
-	for _, other := range c.list {
-		if !other.ended && other.group == s.group && !other.isShare() && !c.defersTo(other, s) {
-			through = min(through, c.acknowledgedThrough(other))
-		}
-	}
 	known := wire.MQTTFormer{}
 	i := slices.IndexFunc(c.former, func(f wire.MQTTFormer) bool { return f.Filter == s.Filter })
 	if i >= 0 {
@@ -153,6 +170,11 @@ func (c *Conn) noteFormer(s *subscription) {
 		return
 	}
 	f := wire.MQTTFormer{MQTTSubscription: s.MQTTSubscription}
+	for _, other := range c.list {
+		if !other.ended && other.group == s.group && !other.isShare() && !c.defersTo(other, s) {
+			f.Spares = append(f.Spares, wire.MQTTFilterHash(other.Filter))
+		}
+	}
 	for group := range max(len(known.Through), s.group+1) {
 		f.Through = append(f.Through, c.formerThrough(&known, group))
 	}
@@ -163,11 +185,18 @@ func (c *Conn) noteFormer(s *subscription) {
 	c.reviseFormer()
 }
 
-// forgetFormer lets a consumer that subscribes to the same filter anew begin at the oldest record.
-func (c *Conn) forgetFormer(filter string) {
-	if i := slices.IndexFunc(c.former, func(f wire.MQTTFormer) bool { return f.Filter == filter }); i >= 0 && !c.config.Gateway {
-		c.former[i].Through = nil
-		c.reviseFormer()
+// noteNewFilter has a new subscription defer to all that have ended. But a consumer that subscribes to the same filter anew begins at the oldest record.
+func (c *Conn) noteNewFilter(filter string) {
+	for i := range c.former {
+		f := &c.former[i]
+		if at := slices.Index(f.Spares, wire.MQTTFilterHash(filter)); at >= 0 {
+			f.Spares = slices.Delete(f.Spares, at, at+1)
+			c.reviseFormer()
+		}
+		if f.Filter == filter && !c.config.Gateway {
+			f.Through = nil
+			c.reviseFormer()
+		}
 	}
 }
 
@@ -184,8 +213,5 @@ func (c *Conn) acknowledgedThrough(s *subscription) wire.Commit {
 			return max(s.from, m.after)
 		}
 	}
-	if s.ended || !s.started {
-		return max(s.from, s.taken)
-	}
-	return s.next() - 1
+	return max(s.from, s.taken)
 }

@@ -56,3 +56,24 @@ func TestACleanConsumerLosesNothingToALaterFilterThatStartsAtThePresent(t *testi
 	r.deliverTo(1, wire.Delivery{}, record(15, "own/a"))
 	r.expect("connack, suback 1 (01), suback 2 (01), publish own/a")
 }
+
+func TestAFilterThatIsGivenUpCountsForLaterOnesAndNotForEarlierOnes(t *testing.T) {
+	needFormat(t, wire.Format6)
+	r := resumedRig(t, false, atQoS2("own/a/1", "own/+/1", "own/b/+"), 5, 20, 5)
+	r.send(r.Unsubscribe(1, "own/+/1"))
+	r.commit()
+	r = resumedRig(t, false, r.kept, 5, 5)
+	r.deliverTo(1, wire.Delivery{Through: 20}, record(11, "own/a/1"))
+	r.deliverTo(2, wire.Delivery{Through: 20}, record(12, "own/b/1"))
+	r.expect("publish own/a/1")
+}
+
+func TestAnUnsubscribeBetweenAConnectAndAGoodbyeKeepsHowFarItsFilterHadCome(t *testing.T) {
+	needFormat(t, wire.Format6)
+	r := resumedRig(t, false, atQoS2("own/old"))
+	r.send(r.Unsubscribe(1, "own/old"), mqttclient.Goodbye)
+	r.open(10)
+	if r.commit(); len(r.kept.Former) != 1 || r.kept.Former[0].Through[0] != 10 || len(r.kept.Subscriptions) > 0 || !r.last.Done {
+		t.Errorf("the session keeps %+v", r.kept)
+	}
+}

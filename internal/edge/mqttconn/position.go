@@ -186,7 +186,9 @@ func (c *Conn) keepPositions(s *subscription) {
 
 func (c *Conn) mayOpen(s *subscription, i int) bool {
 	switch {
-	case c.ending || s.positions[i].own && s.unlisted || s.seeksEnd():
+	case c.ending && (!s.inherited || len(c.changes) == 0): // see awaitsStart
+		return false
+	case s.positions[i].own && s.unlisted || s.seeksEnd():
 		return false
 	case i == 0:
 		return s.trunk == nil || c.nameBranch(s)

@@ -2,30 +2,33 @@ package mqttconn
 
 import (
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// A fleet command can be cancelled between its PUBLISH and its PUBREL. So the connection reads
-// it again just before the PUBREL. As any read, that brings the payload only if the log permits it.
+// A review reads the records of deliveries again. As any read, it brings a fleet command's payload only if the log permits that. It is needed:
 //
-// A record is also read again if the client had no room for it. A Mosquitto bridge in MQTT 5 keeps the messages of its earlier sessions, which the edge has forgotten.
+//   - just before a fleet command's PUBREL, since it may have been cancelled;
+//   - to repeat a PUBLISH whose subscription has ended;
+//   - to repeat one that the client had no room for. A Mosquitto bridge in MQTT 5 keeps the messages of sessions that the edge has forgotten.
 type review struct {
 	reader     uint32
 	request    request
 	deliveries []*outgoing // that the read is for
 }
 
-// askReview reads the record of the first delivery in the queue, with those that are ready behind it.
+// askReview reads the record of a delivery. If it is for a PUBREL, it also reads those that are ready behind it.
 func (c *Conn) askReview(first *outgoing) {
 	r, s := &c.review, first.sender
 	if r.request.id != 0 || !c.wakeAt(r.request.at) {
 		return
 	}
-	if r.reader == 0 {
-		c.lastReader++
-		r.reader = c.lastReader
+	c.lastReader++
+	r.reader = c.lastReader
+	if first.awaitsRecord() {
+		s = first.sources[0]
 	}
 	through := first.Commit
 	r.deliveries = []*outgoing{first}
@@ -33,7 +36,7 @@ func (c *Conn) askReview(first *outgoing) {
 		if !o.awaitsRelease() {
 			continue
 		}
-		if first.refused || o.sender != s || o.Commit < through || !c.isFinal(o) {
+		if first.awaitsRecord() || o.sender != s || o.Commit < through || !c.isFinal(o) {
 			break
 		}
 		r.deliveries, through = append(r.deliveries, o), o.Commit
@@ -46,40 +49,59 @@ func (c *Conn) askReview(first *outgoing) {
 // reviewed takes the answer. A command whose record has gone is treated as one that has ended.
 func (c *Conn) reviewed(m *wire.Delivery, records []byte) {
 	deliveries, age := c.review.deliveries, c.now-c.review.request.at
-	c.review.request, c.review.deliveries = request{}, nil
-	switch m.Result {
-	case wire.OK:
-	case wire.RetryLater:
-		c.review.request.at = c.now + retryPause
-		return
-	default:
-		c.dismiss(mqtt.Errorf(mqtt.Unavailable, "reading a command again was answered %v", m.Result))
-		return
-	}
-	var permitted []wire.Commit
+	c.out.Stopped, c.review = append(c.out.Stopped, c.review.reader), review{} // the next may be of another group
+	var permitted []wire.Record
 	var r wire.Record
 	for err := error(nil); len(records) > 0 && err == nil; {
 		records, err = r.NextStamped(records)
-		left := r.Age(age)
-		if err != nil || r.Withheld() {
-			continue
-		}
-		permitted = append(permitted, r.Commit)
-		if o := deliveries[0]; o.refused && o.Commit == r.Commit {
-			fits, _ := c.write(o.sender, &mqtt.Message{ID: o.ID, ExactlyOnce: true, Retain: c.hasRetain(o.sender, &r)}, &r, about{left: left, view: m.View})
-			o.refused = !fits
+		if r.Age(age); err == nil && !r.Withheld() {
+			permitted = append(permitted, r)
 		}
 	}
-	if o := deliveries[0]; o.refused && o.Commit <= m.Through {
-		o.refused, o.unproven = false, true
+	switch first := deliveries[0]; {
+	case m.Result == wire.RetryLater || m.Result == wire.OK && m.Through < first.Commit:
+		c.review.request.at = c.now + retryPause
+	case first.awaitsRecord():
+		c.publishAgain(first, permitted, age, m.View)
+	case m.Result != wire.OK:
+		c.dismiss(mqtt.Errorf(mqtt.Unavailable, "reading a command again was answered %v", m.Result))
+	default:
+		for _, o := range deliveries {
+			if o.unjudged && o.Commit <= m.Through {
+				c.judge(o, slices.ContainsFunc(permitted, func(r wire.Record) bool { return r.Commit == o.Commit }))
+			}
+		}
+	}
+}
+
+func (c *Conn) judge(o *outgoing, permitted bool) {
+	switch o.unjudged = false; {
+	case !permitted:
+		o.endsAt = 0
+	case !o.Received: // in format 5 its position now calls it delivered, so the PUBREL must follow
+		o.endsAt = Never
+		c.acknowledged(&mqtt.Packet{ID: o.ID})
+	}
+}
+
+// publishAgain takes what a delivery's first source has read, which is its record or nothing.
+func (c *Conn) publishAgain(o *outgoing, found []wire.Record, age time.Duration, view wire.ViewID) {
+	s := o.sources[0]
+	if o.sources = o.sources[1:]; len(found) > 0 && found[0].Commit == o.Commit {
+		r, left := &found[0], found[0].Age(age)
+		m := mqtt.Message{ID: o.ID, ExactlyOnce: true, Dup: !o.retried, Retain: c.hasRetain(s, r)}
+		if fits, _ := c.write(s, &m, r, about{left: left, view: view}); fits {
+			o.sources = nil
+			c.noteRecord(o, s, r, left)
+			return
+		}
+	}
+	switch {
+	case o.awaitsRecord():
+	case o.retried:
+		o.unproven = true
 		c.finishDelivery(o, &mqtt.Packet{ID: o.ID, Reason: mqtt.OverQuota})
-	}
-	for _, o := range deliveries {
-		if !o.unjudged || o.Commit > m.Through {
-			continue
-		}
-		if o.unjudged = false; !slices.Contains(permitted, o.Commit) {
-			o.endsAt = 0
-		}
+	default:
+		o.releaseUnread()
 	}
 }

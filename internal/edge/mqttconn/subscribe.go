@@ -196,7 +196,7 @@ func (c *Conn) changeSubscriptions() (some bool) {
 			some = true
 		}
 	}
-	if c.ending && c.session != 0 && len(c.changes) > 0 {
+	if c.ending && len(c.changes) > 0 && c.changes[len(c.changes)-1].reasons != nil {
 		c.changes, c.changedAtEnd = nil, true
 	}
 	return some
@@ -204,8 +204,8 @@ func (c *Conn) changeSubscriptions() (some bool) {
 
 // awaitsStart reports whether a change would end an inherited subscription before the connection has learnt how far that had come: see noteFormer.
 func (c *Conn) awaitsStart(ch *change) bool {
-	return ch.answer == mqtt.UnsubAck && !c.ending && slices.ContainsFunc(c.list, func(s *subscription) bool {
-		unknown := !s.started || slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.stage == dormant && c.hasYetToMeet(s, o) })
+	return ch.answer == mqtt.UnsubAck && (!c.ending || !c.ousted && !c.wakeAt(c.endedAt+startPatience)) && slices.ContainsFunc(c.list, func(s *subscription) bool {
+		unknown := !s.started || !c.ending && slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.stage == dormant && c.hasYetToMeet(s, o) })
 		return s.inherited && unknown && !s.isShare() && c.awaits(s) && slices.ContainsFunc(ch.filters, func(f wire.MQTTSubscription) bool { return f.Filter == s.Filter })
 	})
 }
@@ -240,7 +240,7 @@ func (c *Conn) addFilter(ch *change, i int) *mqtt.Error {
 		return err
 	}
 	if isNew {
-		c.forgetFormer(s.Filter)
+		c.noteNewFilter(s.Filter)
 	}
 	ch.added[i], ch.reasons[i] = s, mqtt.Reason(s.Options&mqtt.OptionQoS)
 	if wanted.Options&mqtt.OptionNoRetained == 0 && (isNew || wanted.Options&mqtt.OptionRetainedIfNew == 0) {
@@ -303,7 +303,7 @@ func (c *Conn) refuse(s *subscription, err *mqtt.Error) {
 // subscriptions are up to date. It returns how many those are.
 func (c *Conn) changesToStore(part *wire.MQTTCommand) int {
 	waits := func(s *subscription) bool { return !s.opened() || s.seeksEnd() || s.ended && c.positionLags(s) }
-	if len(c.changes) == 0 || c.changes[len(c.changes)-1].reasons == nil || slices.ContainsFunc(c.list, waits) {
+	if len(c.changes) == 0 || c.ending || c.changes[len(c.changes)-1].reasons == nil || slices.ContainsFunc(c.list, waits) {
 		return 0
 	}
 	c.putList(part)

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/lab/mqttclient"
 )
 
 // A CONNECT and a message stall on their way. The client sends the message again on another
@@ -23,6 +25,9 @@ func TestAStalledMQTTMessageOutlastsItsSession(t *testing.T) {
 		for _, client := range []*mqttClient{c, other} {
 			client.link = w.dialMQTT(client)
 			w.until("a client was served", func() bool { return client.granted && len(client.outstanding) == 0 })
+			link := client.link
+			link.send(mqttclient.Goodbye)
+			w.until("it has left", func() bool { return link.done })
 		}
 		w.expect(w.oracle.reference.Stats().MQTTSessions == 1, "the first session is forgotten")
 		w.runFor(11 * time.Second)

@@ -87,3 +87,10 @@ func (c *mqttClient) unreleased() (oldest wire.Commit) {
 	}
 	return oldest
 }
+
+// giveUp follows the end of one of some filters. Order is no longer owed for a first filter that none of the others covers.
+func (e *exactlyOnce) giveUp(ended string, filters []string) {
+	e.ordered = slices.DeleteFunc(slices.Clone(e.ordered), func(first string) bool {
+		return !slices.ContainsFunc(filters, func(other string) bool { return other != ended && matches(other, []byte(first)) })
+	})
+}

@@ -59,10 +59,10 @@ func (c *mqttClient) changeFilters() {
 	case !w.chance(0.1):
 	case !slices.Contains(c.filters, filter):
 		c.setFilters(append(c.filters, filter))
-	case c.once != nil && !slices.ContainsFunc(c.filters, func(other string) bool { return other != filter && matches(other, []byte(filter)) }):
-		// A subscriber at QoS 2 only replaces a filter by a wider one, so it is owed every record throughout.
 	case len(c.filters) > 1:
-		w.count("mqtt: filter given up", 1)
+		if w.count("mqtt: filter given up", 1); c.once != nil {
+			c.once.giveUp(filter, c.filters)
+		}
 		c.setFilters(slices.DeleteFunc(slices.Clone(c.filters), func(other string) bool { return other == filter }))
 	}
 }

@@ -18,7 +18,7 @@ const (
 //	plain:   | count 1 | (id 2 | group 1 | commit less the one before)... |
 //	revised: | revision | count 1 | (the same | flags 1 | filter 8, unless it is 0)... |
 //	         | count | withheld ids of 2 | count | doubled ids of 2 |
-//	         | count 1 | former subscriptions | for each of those: count 1, and so many commit numbers |
+//	         | count 1 | former subscriptions | for each of those: count 1 and commit numbers, count 1 and filters of 8 |
 type MQTTOutbox struct {
 	// Revision rises with each change, so that a check which is logged late undoes none.
 	Revision uint64
@@ -50,6 +50,8 @@ type MQTTOutgoing struct {
 type MQTTFormer struct {
 	MQTTSubscription
 	Through []Commit
+	// Spares is the MQTTFilterHash of each of the session's other subscriptions that must not pass records for this one's sake.
+	Spares []uint64
 }
 
 // Revise applies a command's outbox to the session's. It changes no slice, so a snapshot may share those.
@@ -108,6 +110,10 @@ func (m *MQTTOutbox) appendDeliveries(b []byte) []byte {
 		for _, commit := range f.Through {
 			b = binary.AppendUvarint(b, uint64(commit))
 		}
+		b = append(b, byte(len(f.Spares)))
+		for _, filter := range f.Spares {
+			b = le.AppendUint64(b, filter)
+		}
 	}
 	return b
 }
@@ -153,6 +159,9 @@ func (c *Cursor) outbox(revised bool) (m MQTTOutbox) {
 		for range c.U8() {
 			f.Through = append(f.Through, Commit(c.Varint()))
 		}
+		for range c.U8() {
+			f.Spares = append(f.Spares, c.U64())
+		}
 		m.Former = append(m.Former, f)
 	}
 	return m
@@ -160,7 +169,7 @@ func (c *Cursor) outbox(revised bool) (m MQTTOutbox) {
 
 func (m *MQTTOutbox) fits() bool {
 	return max(len(m.Withheld), len(m.Doubled)) <= MaxMQTTSpent && len(m.Former) <= MaxMQTTFormer &&
-		!slices.ContainsFunc(m.Former, func(f MQTTFormer) bool { return len(f.Through) > MaxGroups })
+		!slices.ContainsFunc(m.Former, func(f MQTTFormer) bool { return len(f.Through) > MaxGroups || len(f.Spares) > MaxMQTTSubscriptions })
 }
 
 // One of these bytes comes before the outbox of a command.

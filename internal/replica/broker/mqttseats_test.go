@@ -140,3 +140,13 @@ func TestAnMQTTSessionKeepsItsNewestOutboxAmongNewcomers(t *testing.T) {
 		t.Errorf("the session has %+v", found)
 	}
 }
+
+func TestAConnectedMQTTSessionOutlastsTheLimitOnReceipts(t *testing.T) {
+	p := mqttPrimary(1)
+	p.head.Format = uint8(wire.Format6)
+	meter, other := p.dial(t, "gateway", persistent).log(wire.Registered), p.dial(t, "billing", persistent).log(wire.Registered)
+	meter.run(meter.next(wire.MQTTCommand{IDs: []uint16{0}, Expiry: math.MaxUint32}), wire.OK, 1) // and it leaves
+	if other.run(other.check(persistent), wire.OK, 1); p.Stats().MQTTSessions != 1 {
+		t.Errorf("%d sessions are left", p.Stats().MQTTSessions)
+	}
+}

@@ -135,6 +135,10 @@ func (r *run) use(ref flat.Ref) {
 		if r.table.Len() <= min(r.Receipts, r.mostSessions()) || oldest == 0 || oldest == ref {
 			return
 		}
+		if r.Format >= wire.Format6 && r.isConnected(r.table.At(oldest)) && r.table.Len() <= r.mostSessions() {
+			r.table.Use(oldest) // busy clients could otherwise keep another from ever finishing a message
+			continue
+		}
 		r.horizon = max(r.horizon, r.table.At(oldest).fence())
 		r.table.Remove(oldest)
 	}

@@ -1,0 +1,45 @@
+package mqttconn
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func expectBug(t *testing.T, shows bool, what string) {
+	t.Helper()
+	var shown error
+	if shows {
+		shown = errors.New(what)
+	}
+	knownbug.Expect(t, shown)
+}
+
+// Mosquitto's library keeps an unreleased message through a clean start, and hands it on at its id's next PUBREL.
+func TestACleanStartAvoidsTheIDsOfUnreleasedMessages(t *testing.T) {
+	needFormat(t, wire.Format6)
+	first, second := listeningRig(t, 2, 10), listeningRig(t, 2, 11)
+	first.deliverTo(1, wire.Delivery{}, record(11, "own/cancelled"))
+	second.deliverTo(1, wire.Delivery{}, record(11+1<<15-1, "own/later"))
+	expectBug(t, first.got[0].ID == second.got[0].ID, "a later record gets the id of a message that the client may still hold")
+}
+
+func TestASessionAvoidsEveryIDThatWasPublishedTwice(t *testing.T) {
+	var doubled []uint16
+	for id := range uint16(wire.MaxMQTTSpent + 1) {
+		doubled = wire.AddMQTTSpent(doubled, 1+id)
+	}
+	expectBug(t, !slices.Contains(doubled, 1), "the oldest id is used again")
+}
+
+// These are the packets of Paho's subscribe.simple.
+func TestAClientThatLeavesOnGettingACommandAtQoS1GetsItOnce(t *testing.T) {
+	r := listeningRig(t, 1, 10)
+	r.deliverTo(1, wire.Delivery{}, record(11, "own/valve"))
+	r.send(mqttclient.Goodbye)
+	expectBug(t, len(r.positions) == 0, "the command comes again at every connection")
+}
