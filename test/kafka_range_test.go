@@ -372,3 +372,16 @@ func TestAKafkaGroupThatHasReadEverythingLosesNothingToAnAgeLimit(t *testing.T) 
 	p.expect("the code of the idle partition's next read", p.read(1, idle).code, 0)
 	p.expect("whether the positions show a loss", c.truncatedShares("billing"), "[false false]")
 }
+
+func TestAKafkaClientIsNotToldOfAnotherPartitionsLoss(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.addKafkaTopic(2)
+	p := c.kafkaPeer("stream").awaitTopic(0, 2)
+	stored := p.offsetAt(1, kafkaLatest)
+	c.dropAll(c.publish(c.client(nameInShare(wire.Share{Count: 2}, ""), 1), "meters/1", "a").Commit)
+	var shown error
+	if code := p.read(1, stored).code; code != 0 {
+		shown = fmt.Errorf("a partition that never had a record gives the code %d", code)
+	}
+	knownbug.Expect(t, shown)
+}

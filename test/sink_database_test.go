@@ -1,13 +1,16 @@
 package test
 
 import (
+	"errors"
 	"fmt"
+	"os/exec"
 	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/pgtest"
 )
@@ -183,6 +186,19 @@ func TestASinkFollowsThroughTheDeletionOfAllRows(t *testing.T) {
 	later := o.store("b", 3)
 	o.awaitRows(3)
 	o.expectPayloads(later)
+}
+
+func TestTheSinkRefillsOrRefusesATableThatWasTruncatedBetweenItsRuns(t *testing.T) {
+	o := calmBackOffice(t)
+	o.store("a", 3)
+	o.command(o.sink())
+	o.db.Exec("TRUNCATE readings")
+	var shown error
+	line := o.folderArgs(o.sink()...)
+	if exec.CommandContext(o.ctx(), line[0], line[1:]...).Run() == nil && len(pgtest.Column[int](o.db, "SELECT 1 FROM readings")) == 0 {
+		shown = errors.New("the sink succeeds, and the table stays empty")
+	}
+	knownbug.Expect(t, shown)
 }
 
 func TestTheSinkStoresAnyHeaderInADatabaseWithoutAnEncoding(t *testing.T) {

@@ -1,0 +1,7 @@
+# A Kafka client is told of another partition's loss
+
+- **Found by:** reading the code, by a model.
+- **How it showed:** a client that keeps its own offsets gets `OFFSET_OUT_OF_RANGE` in a partition that has lost nothing.
+- **Cause:** the ledger of released records knows their topics, but not their gateways, which decide the partition.
+- **Fix:** none yet.
+- **Test:** `TestAKafkaClientIsNotToldOfAnotherPartitionsLoss`, which is expected to fail.
