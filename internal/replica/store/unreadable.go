@@ -7,9 +7,9 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 )
 
-// maxUnreadable is how many blocks of one read may be unreadable. Beyond that the device has failed as a whole, perhaps
-// only for a while. The read then fails, and so stops the replica before it replaces files that may be sound.
-const maxUnreadable = 16
+// probeEvery is after how many unreadable blocks a read looks whether any part of the file can be read. If none can, the device
+// has failed as a whole, perhaps only for a while. The read then fails, and so stops the replica before it replaces files that may be sound.
+const probeEvery = 16
 
 // readAt fills buf from off, at most piece bytes at a time, and returns the part of it that the file covers.
 // A block that the device cannot read is given as zeros, so that checksums find it like any other damage.
@@ -38,7 +38,7 @@ func readAround(f vfs.File, buf []byte, off int64, piece int) (_ []byte, unreada
 			return buf[:n+got], unreadableEnd, nil
 		case err == nil:
 			n += got
-		case !vfs.IsUnreadable(err) || unreadable == maxUnreadable:
+		case !vfs.IsUnreadable(err) || (unreadable+1)%probeEvery == 0 && !readsAnywhere(f, size):
 			return nil, 0, err
 		case !byPages:
 			byPages = true
@@ -49,4 +49,16 @@ func readAround(f vfs.File, buf []byte, off int64, piece int) (_ []byte, unreada
 		}
 	}
 	return buf[:n], unreadableEnd, nil
+}
+
+// readsAnywhere tries a few blocks, from a file's first to its last.
+func readsAnywhere(f vfs.File, size int64) bool {
+	const steps = 8
+	block := vfs.Aligned(pageSize, pageSize)
+	for step := range int64(steps + 1) {
+		if n, _ := f.ReadAt(block, roundDown((size-1)*step/steps, pageSize)); n > 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -39,12 +39,22 @@ func TestAnUnreadableSectorIsNeverTakenForTheEndOfTheLog(t *testing.T) {
 	r.crash(1, true)
 }
 
+func TestALongUnreadableStretchIsDamageToo(t *testing.T) {
+	r := newRig(t, vfs.NewMem(1), 1, Options{SegmentSize: 1 << 19, CacheSize: -1})
+	r.add(1)
+	check(t, r.Append(r.extend(60*pageSize)))
+	for page := range int64(50) {
+		r.mem.LoseSector(r.files(segmentPrefix)[0], (1+page)*pageSize)
+	}
+	r.crash(1, true)
+}
+
 func TestADeviceThatReadsNothingKeepsItsFiles(t *testing.T) {
 	r := newRig(t, vfs.NewMem(1), 1, Options{SegmentSize: 1 << 18, CacheSize: -1})
 	check(t, r.Append(r.extend(20*pageSize)))
 	r.checkpoint(1, "state")
 	r.mem.LoseSector(checkpointName(1), 0)
-	for page := range int64(20) {
+	for page := range r.sizeOf(segmentPrefix)/pageSize + 1 {
 		r.mem.LoseSector(r.files(segmentPrefix)[0], page*pageSize)
 	}
 	r.mem.PowerCut()
