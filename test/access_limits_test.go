@@ -62,16 +62,7 @@ func TestARevocationCoversACertificateFromAFastClock(t *testing.T) {
 	c.command(argv("credential revoke meter --allow-unknown"))
 	c.must(c.Edges[0].Kill(), c.Edges[0].Start()) // so that the edge surely has the revocation
 	c.ready()
-	credential, err := client.ParseCredential(ahead.PEM())
-	c.must(err)
-	gateway, err := client.New(client.Config{Edges: c.Gateways(), Credential: credential})
-	c.must(err)
-	defer gateway.Kill()
-	var shown error
-	if _, err := gateway.Publish(c.ctx(), "t", []byte("reading")); err == nil {
-		shown = errors.New("a certificate that was issued before its name was revoked can still write")
-	}
-	knownbug.Expect(t, shown)
+	knownbug.Expect(t, c.writesThoughRevoked(ahead))
 }
 
 func TestTwoFoldersGiveTheirNewEdgesDifferentNamesInAnOutage(t *testing.T) {
@@ -85,4 +76,31 @@ func TestTwoFoldersGiveTheirNewEdgesDifferentNamesInAnOutage(t *testing.T) {
 		shown = fmt.Errorf("both edges are %s", name)
 	}
 	knownbug.Expect(t, shown)
+}
+
+func TestAGroupThatComesBackAloneRefusesANameThatWasRevokedMeanwhile(t *testing.T) {
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	name := inGroup("meter", 1)
+	credential := c.issue(name, pki.RoleGateway)
+	c.must(local.Each(c.Group(1), (*local.Replica).Kill))
+	c.eventually("group 0 has the revocation", func() error {
+		_, err := c.tryCommand(argv("credential revoke " + name + " --allow-unknown --timeout 2s")...)
+		return mentions(fmt.Sprint(err), listOf("in force in the other groups"))
+	})
+	c.must(c.Edges[0].Kill(), local.Each(c.Group(0), (*local.Replica).Kill))
+	c.must(local.Each(c.Group(1), (*local.Replica).Start), c.Edges[0].Start())
+	knownbug.Expect(t, c.writesThoughRevoked(credential))
+}
+
+// writesThoughRevoked returns an error if the cluster stores a write of this credential.
+func (c *cluster) writesThoughRevoked(revoked *pki.Credential) error {
+	credential, err := client.ParseCredential(revoked.PEM())
+	c.must(err)
+	gateway, err := client.New(client.Config{Edges: c.Gateways(), Credential: credential})
+	c.must(err)
+	defer gateway.Kill()
+	if _, err := gateway.Publish(c.ctx(), "t", []byte("reading")); err == nil {
+		return errors.New("a certificate that was issued before its name was revoked can still write")
+	}
+	return nil
 }
