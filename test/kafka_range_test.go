@@ -385,3 +385,45 @@ func TestAKafkaClientIsNotToldOfAnotherPartitionsLoss(t *testing.T) {
 	}
 	knownbug.Expect(t, shown)
 }
+
+func TestAKafkaReaderThatSeeksBackOverALossIsNotSentToTheEnd(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	meter, p := c.client("meter", 1), c.kafkaPeer("billing").awaitTopic(0, 1)
+	first := c.publish(meter, "meters/a", "a")
+	c.publish(meter, "meters/b", "b")
+	p.expect("a commit", p.commit("billing", 0, p.read(0, p.committed("billing", 0)).next), 0)
+	c.publish(meter, "meters/a", "unread")
+	c.command(argv("topics meters/b --delete --discard"))
+	p.expect("the records after the seek", p.read(0, int64(first.Commit)).values, "[a unread]")
+	p.expect("whether the position shows the loss", c.truncatedShares("billing"), "[true]")
+}
+
+// The unread record of another topic keeps the released ones in the log.
+func TestAKafkaMemberCanAlwaysCommitTheEarliestOffsetByItsName(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.addKafkaTopic(1)
+	meter, p := c.client("meter", 1), c.kafkaPeer("billing").awaitTopic(0, 1)
+	c.publish(meter, "elsewhere", "")
+	first := c.publish(meter, "meters/a", "a")
+	c.publish(meter, "meters/b", "b")
+	p.expect("a commit", p.commit("billing", 0, p.read(0, p.committed("billing", 0)).next), 0)
+	end, payload := p.committed("billing", 0), make([]byte, 128<<10)
+	c.eventually("a commit before them is refused", func() error {
+		_, _ = rand.Read(payload)
+		if c.publish(meter, "elsewhere", string(payload)); p.commit("billing", 0, int64(first.Commit)) == kafka.OffsetOutOfRange {
+			return nil
+		}
+		p.expect("a commit at the end", p.commit("billing", 0, end), 0)
+		return errors.New("they have not been released")
+	})
+
+	join := &kmsg.JoinGroupRequest{Group: "billing", SessionTimeoutMillis: 600_000, ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}}}
+	member, _ := askKafka(p, join, func(r *kmsg.JoinGroupResponse) kafka.Code { return r.ErrorCode })
+	askKafka(p, &kmsg.SyncGroupRequest{Group: "billing", MemberID: member.MemberID, Generation: member.Generation}, func(r *kmsg.SyncGroupResponse) kafka.Code { return r.ErrorCode })
+	m := &kmsg.OffsetCommitRequest{Group: "billing", MemberID: member.MemberID, Generation: member.Generation}
+	m.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: "meters", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: kafkaEarliest}}}}
+	_, code := askKafka(p, m, func(r *kmsg.OffsetCommitResponse) kafka.Code { return r.Topics[0].Partitions[0].ErrorCode })
+	p.expect("the code of KafkaJS's seek to the beginning", code, 0)
+	p.expect("the group's first record", p.readSome(0, p.committed("billing", 0), 1).values, "[a]")
+}

@@ -175,6 +175,10 @@ func (c *conn) commit(ctx context.Context, m *kmsg.OffsetCommitRequest) *kmsg.Of
 // store commits a claim's offsets. The log refuses one that passes numbers which nobody has fetched. If the
 // partition has no record among those, store has them noted as fetched, and commits again.
 func (c *conn) store(ctx context.Context, cl *claim) {
+	oldest := map[uint16]bool{}
+	for _, o := range cl.offsets {
+		oldest[o.share] = *o.value == earliest
+	}
 	each(cl.offsets, func(o offset) {
 		if *o.value < 0 { // some clients reset an offset by committing the name of one end
 			after, _ := c.locate(ctx, o.partition, *o.value)
@@ -189,7 +193,7 @@ func (c *conn) store(ctx context.Context, cl *claim) {
 		}
 		cl.request.Items = nil
 		for _, o := range cl.offsets {
-			cl.request.Items = append(cl.request.Items, wire.KafkaItem{Share: o.share, Through: kafka.After(*o.value)})
+			cl.request.Items = append(cl.request.Items, wire.KafkaItem{Share: o.share, Through: kafka.After(*o.value), Lost: oldest[o.share]})
 		}
 		a := c.call(ctx, cl.group, &cl.request)
 		if !c.answered(cl, a.Result) {

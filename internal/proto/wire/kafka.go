@@ -72,7 +72,8 @@ type KafkaItem struct {
 	View           ViewID // of Through, if it is known
 	After, Through Commit
 	Last           Commit // the last record that is fetched, or 0 if there is none
-	// Lost says that the fetch has passed over records that are gone. It is sent only with a Client.
+	// Lost says that the fetch passes over records that are gone. In a commit, it says that the
+	// client wants whatever is oldest, even if that cannot be held. It is sent only with a Client.
 	Lost bool `format:"6"`
 }
 
@@ -141,8 +142,8 @@ type KafkaAnswer struct {
 // KafkaResume is OK if a consumer group vouches for the Place, and otherwise NotFound. Either way
 // Bound is the lowest number from which the client or one of the credential's groups can go on, or 0 if none is known.
 //
-// KafkaRecognize is OK if the client is a reader of a group that can stand there, Gap if
-// it is a reader only of groups that stand elsewhere, and otherwise NotFound.
+// KafkaRecognize is OK if the client is a reader of a group that has got that far, Gap if
+// it is a reader only of groups that have not, and otherwise NotFound.
 type KafkaPlace struct {
 	Result Result
 	Place

@@ -79,7 +79,7 @@ func appraiseKafka(b *Broker, near, reach int64) Appraisal {
 			continue
 		}
 		before := k.group(g.Name)
-		if g.Readers&^before.Readers != 0 { // the client cannot begin without this
+		if g.Readers&^before.Readers != 0 || k.Op == wire.KafkaRecognize { // the client cannot go on without this
 			best.Use = max(best.Use, b.appraiseReader(near).Use)
 		}
 		for _, item := range k.Items {
@@ -232,7 +232,7 @@ func (k *kafkaCall) commit() {
 		}
 		through = max(through, 1) // a read after 0 would hide losses, and 1 is never a record
 		rewinds := k.b.format >= wire.Format6 && !k.made && s.Rewinds(max(through, k.origin()), k.Serial)
-		if gap, unfetched := s.Gap(through); through > k.b.commit || rewinds && !k.canHold(max(through, k.origin())) {
+		if gap, unfetched := s.Gap(through); through > k.b.commit || rewinds && !item.Lost && !k.canHold(max(through, k.origin())) {
 			outcome.Result = wire.Invalid
 		} else if unfetched {
 			outcome = wire.KafkaPlace{Result: wire.Gap, Place: k.b.views.Place(gap.After), Bound: gap.Through}
