@@ -37,3 +37,8 @@ MQTT cannot take a message back, so the client keeps it. Mosquitto counts it aga
 - An ended subscription was first remembered only as far as the session's older ones had come, so a later filter could repeat the rest. It now names those that it does not speak for.
 - On a full disk, finished deliveries waited for a position that could not be made, and filled the outbox. And a filter whose SUBACK waited was overtaken by the others. The simulator found all three, in about one seed of 500 with `-focus mqtt,full-disk`.
 - On a full disk, records go before their subscription is stored. The table forgot such a session, and records came twice. An outbox now keeps its session.
+
+## Still open
+
+A later filter can repeat a record if an UNSUBSCRIBE and a goodbye both come before the connection has met its earlier deliveries again.
+By reading the code, so can a filter that is given up and taken again on a connection that ends before it has stored either change.

@@ -43,3 +43,11 @@ func TestAClientThatLeavesOnGettingACommandAtQoS1GetsItOnce(t *testing.T) {
 	r.send(mqttclient.Goodbye)
 	expectBug(t, len(r.positions) == 0, "the command comes again at every connection")
 }
+
+func TestAnUnsubscribeAndAGoodbyeThatOvertakeUnfinishedDeliveriesDoubleNothing(t *testing.T) {
+	needFormat(t, wire.Format6)
+	r := exactRig(t, wire.MQTTOutgoing{ID: 12, Commit: 11})
+	r.send(r.Unsubscribe(1, "own/#"), mqttclient.Goodbye)
+	r.commit()
+	expectBug(t, r.kept.Former[0].Through[0] < 11, "the next connection releases record 11, and a later filter sends it again")
+}

@@ -166,10 +166,11 @@ func (c *Conn) noteFormer(s *subscription) {
 	if i >= 0 {
 		known = c.former[i]
 	}
-	if through <= c.formerThrough(&known, s.group) {
+	had, renewed := c.formerThrough(&known, s.group), c.find(s.Filter) != nil
+	if through <= had && renewed == known.Renewed {
 		return
 	}
-	f := wire.MQTTFormer{MQTTSubscription: s.MQTTSubscription}
+	f := wire.MQTTFormer{MQTTSubscription: s.MQTTSubscription, Renewed: renewed}
 	for _, other := range c.list {
 		if !other.ended && other.group == s.group && !other.isShare() && !c.defersTo(other, s) {
 			f.Spares = append(f.Spares, wire.MQTTFilterHash(other.Filter))
@@ -178,7 +179,7 @@ func (c *Conn) noteFormer(s *subscription) {
 	for group := range max(len(known.Through), s.group+1) {
 		f.Through = append(f.Through, c.formerThrough(&known, group))
 	}
-	if f.Through[s.group] = through; i >= 0 {
+	if f.Through[s.group] = max(had, through); i >= 0 {
 		c.former = slices.Delete(c.former, i, i+1)
 	}
 	c.former = append(c.former[max(0, len(c.former)+1-wire.MaxMQTTFormer):], f)
@@ -193,11 +194,18 @@ func (c *Conn) noteNewFilter(filter string) {
 			f.Spares = slices.Delete(f.Spares, at, at+1)
 			c.reviseFormer()
 		}
-		if f.Filter == filter && !c.config.Gateway {
-			f.Through = nil
+		if f.Filter == filter {
+			if f.Renewed = true; !c.config.Gateway {
+				f.Through = nil
+			}
 			c.reviseFormer()
 		}
 	}
+}
+
+// wasEnding reports whether an earlier connection had ended a subscription that the session still lists. The others have gone on without it.
+func (c *Conn) wasEnding(filter string) bool {
+	return slices.ContainsFunc(c.former, func(f wire.MQTTFormer) bool { return f.Filter == filter && !f.Renewed })
 }
 
 func (c *Conn) reviseFormer() {

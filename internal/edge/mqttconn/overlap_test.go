@@ -77,3 +77,23 @@ func TestAnUnsubscribeBetweenAConnectAndAGoodbyeKeepsHowFarItsFilterHadCome(t *t
 		t.Errorf("the session keeps %+v", r.kept)
 	}
 }
+
+func TestAFilterWhoseUnsubscribeWasNotStoredRepeatsNothingThatALaterOneSent(t *testing.T) {
+	needFormat(t, wire.Format6)
+	found := atQoS2("own/#", "own/a")
+	found.Revision, found.Former = 1, []wire.MQTTFormer{{MQTTSubscription: found.Subscriptions[0], Through: []wire.Commit{10}}}
+	r := resumedRig(t, false, found, 10, 20)
+	r.deliverTo(1, wire.Delivery{}, record(11, "own/a"), record(12, "own/b"))
+	r.expect("publish own/b")
+}
+
+func TestAnUnsubscribeThatWaitsForUnfinishedDeliveriesDiesWithItsLink(t *testing.T) {
+	needFormat(t, wire.Format6)
+	r := exactRig(t, wire.MQTTOutgoing{ID: 12, Commit: 11})
+	r.send(r.Unsubscribe(1, "own/#"))
+	r.Closed(r.now)
+	r.poll()
+	if r.commit(); len(r.kept.Subscriptions) != 1 || !r.last.Done {
+		t.Errorf("the session keeps %+v", r.kept)
+	}
+}

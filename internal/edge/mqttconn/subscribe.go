@@ -85,7 +85,7 @@ func (c *Conn) resume(stored []wire.MQTTSubscription) (all bool) {
 		} else {
 			c.grant(s, 0)
 			for _, part := range c.parts(s) {
-				part.unlisted, part.inherited, part.isNew = false, true, false
+				part.unlisted, part.inherited, part.isNew = false, true, c.wasEnding(s.Filter)
 			}
 			s.resumed = !slices.Contains(c.unswept, wire.MQTTSessionPositionOf(c.client, s.Filter))
 			c.recallMark(s)
@@ -187,8 +187,11 @@ func (c *Conn) stop(s *subscription) {
 
 // changeSubscriptions begins the changes that have come, and reports whether there were any.
 func (c *Conn) changeSubscriptions() (some bool) {
-	for _, ch := range c.changes {
+	for i, ch := range c.changes {
 		if c.awaitsStart(ch) {
+			if c.ending && !c.goodbye {
+				c.changes = c.changes[:i] // its client has had no UNSUBACK, and cannot take it to have arrived
+			}
 			break
 		}
 		if c.session != 0 && ch.reasons == nil {
@@ -205,7 +208,7 @@ func (c *Conn) changeSubscriptions() (some bool) {
 // awaitsStart reports whether a change would end an inherited subscription before the connection has learnt how far that had come: see noteFormer.
 func (c *Conn) awaitsStart(ch *change) bool {
 	return ch.answer == mqtt.UnsubAck && (!c.ending || !c.ousted && !c.wakeAt(c.endedAt+startPatience)) && slices.ContainsFunc(c.list, func(s *subscription) bool {
-		unknown := !s.started || !c.ending && slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.stage == dormant && c.hasYetToMeet(s, o) })
+		unknown := !s.started || !c.goodbye && slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.stage == dormant && c.hasYetToMeet(s, o) })
 		return s.inherited && unknown && !s.isShare() && c.awaits(s) && slices.ContainsFunc(ch.filters, func(f wire.MQTTSubscription) bool { return f.Filter == s.Filter })
 	})
 }

@@ -18,7 +18,7 @@ const (
 //	plain:   | count 1 | (id 2 | group 1 | commit less the one before)... |
 //	revised: | revision | count 1 | (the same | flags 1 | filter 8, unless it is 0)... |
 //	         | count | withheld ids of 2 | count | doubled ids of 2 |
-//	         | count 1 | former subscriptions | for each of those: count 1 and commit numbers, count 1 and filters of 8 |
+//	         | count 1 | former subscriptions | for each of those: renewed 1, count 1 and commit numbers, count 1 and filters of 8 |
 type MQTTOutbox struct {
 	// Revision rises with each change, so that a check which is logged late undoes none.
 	Revision uint64
@@ -52,6 +52,8 @@ type MQTTFormer struct {
 	Through []Commit
 	// Spares is the MQTTFilterHash of each of the session's other subscriptions that must not pass records for this one's sake.
 	Spares []uint64
+	// Renewed says that the client has subscribed to its filter again.
+	Renewed bool
 }
 
 // Revise applies a command's outbox to the session's. It changes no slice, so a snapshot may share those.
@@ -106,7 +108,7 @@ func (m *MQTTOutbox) appendDeliveries(b []byte) []byte {
 	}
 	b = appendSubscriptions(b, ended)
 	for _, f := range m.Former {
-		b = append(b, byte(len(f.Through)))
+		b = append(b, Flag(f.Renewed, 1), byte(len(f.Through)))
 		for _, commit := range f.Through {
 			b = binary.AppendUvarint(b, uint64(commit))
 		}
@@ -155,7 +157,7 @@ func (c *Cursor) outbox(revised bool) (m MQTTOutbox) {
 		}
 	}
 	for _, ended := range c.subscriptions() {
-		f := MQTTFormer{MQTTSubscription: ended}
+		f := MQTTFormer{MQTTSubscription: ended, Renewed: c.U8() != 0}
 		for range c.U8() {
 			f.Through = append(f.Through, Commit(c.Varint()))
 		}
