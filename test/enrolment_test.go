@@ -100,3 +100,11 @@ func TestARevokedEnrolmentIsNotRenewedOnceItsReplacementHasEnded(t *testing.T) {
 	w.eventually("the replacement ends", func() error { return mentions(w.command(argv("credential list m1")), listOf("expired")) })
 	w.commandFails(enrol, "--readmit")
 }
+
+func TestEnrolTakesNoNameThatMayHaveBeenRenewedUnrecorded(t *testing.T) {
+	w := startCalm(t, oneSmallGroup).workbench()
+	w.run("root factory; rm $GRID/authority/signed.db")
+	w.command(append(argv("credential issue m1 --role gateway --all-topics --lifetime 1s --out"), w.path("m1.pem")))
+	w.eventually("the certificate ends", func() error { return mentions(w.command(argv("credential list m1")), listOf("expired")) })
+	w.commandFails(w.enrolArgs("m1", "factory.crt", "--all-topics"), "have a credential")
+}

@@ -130,3 +130,14 @@ func TestRetireWaitsForACredentialFromAnotherCopyOfTheFolder(t *testing.T) {
 	w.command(argv("authority rotate"))
 	knownbug.Expect(t, mentions(w.command(argv("authority status")), listOf("elsewhere")))
 }
+
+func TestACertificateThatLastsAsLongAsItsAuthorityDropsTheRetiredOne(t *testing.T) {
+	w := startSigning(t)
+	w.issueReader("billing", "--lifetime 36500d")
+	w.command(argv("authority rotate --within 1s"))
+	w.issueReader("billing", "--lifetime 36500d")
+	w.command(argv("authority retire --force"))
+	if w.awaitRenewal("billing.pem"); len(w.credentialIn("billing.pem").Authorities()) != 1 {
+		t.Error("the client still trusts the retired authority")
+	}
+}

@@ -6,7 +6,7 @@
 
 **Cause.** A certificate from a rotation pins both authorities, and nothing prompted another renewal. `--last` made its call without a client.
 
-**Fix.** The Go and Python clients renew once they meet an edge that has finished the rotation. `--last` keeps a client while it runs.
+**Fix.** The Go and Python clients renew once they meet an edge that has finished the rotation. The signer allows that even if the certificate cannot last longer. `--last` keeps a client while it runs.
 
 **Tests.** `test/retire_test.go`, and `test_clients_follow_a_rotation` in Python.
 

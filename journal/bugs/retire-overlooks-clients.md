@@ -1,8 +1,8 @@
-# Open: `authority retire` overlooks two kinds of client
+# Open: `authority retire` overlooks some clients
 
 **Found by** an independent test, by a model.
 
-**How it showed.** `authority status` does not list a credential that another copy of the folder has issued. Nor does it list a host that has a copy of a renewed credential, and has kept its connection since before the rotation. `retire` then shuts them out.
+**How it showed.** `authority status` does not list a credential that another copy of the folder has issued. Nor does it list a host that has a copy of a renewed credential, and has kept its connection since before the rotation. A third copy is forgotten once the second renews, and so is a copy that connected while the signer was down. `retire` then shuts them out.
 
 **Cause.** It goes by this folder's register, and by handshakes.
 

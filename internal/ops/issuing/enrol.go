@@ -74,7 +74,7 @@ func (is *Issuer) newEnrolments(ctx context.Context, names []string, grants []co
 		last, replacedBefore := config.Enrolment(register.Grants[g.Name])
 		inForce := last.IsEnrolment() && last.Issued >= max(replacedBefore, g.Readmitted)
 		standing := slices.DeleteFunc(register.Grants[g.Name], func(old config.Grant) bool {
-			return old.IsEnrolment() || old.Expired() || old.Issued < g.Readmitted
+			return old.IsEnrolment() || old.Expired() && is.began.After(old.Unrecorded) || old.Issued < g.Readmitted
 		})
 		if inForce {
 			standing = append(standing, last)

@@ -134,7 +134,7 @@ func (j judge) sign(c claim, g config.Grant) (*pki.Credential, error) {
 	id := g.Identity()
 	id.Issued, id.Renewed = g.Issued, c.present.Renewed
 	credential, err := j.authority.Renew(c.key, g.Lifetime.Duration, id)
-	if err == nil && credential.Issuer() == c.issuer && !c.expires.Before(credential.Authorities()[0].NotAfter) {
+	if err == nil && credential.Issuer() == c.issuer && len(credential.Trust) >= len(c.present.Trust) && !c.expires.Before(credential.Authorities()[0].NotAfter) {
 		return nil, errors.New(`the certificate lasts as long as its authority does; see "harrowgate authority rotate"`)
 	}
 	return credential, err
