@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -178,8 +179,27 @@ func TestACommandWhoseHTTPSResponseWasLostIsNotDeliveredByALaterReadFromATime(t 
 	var line struct{ Commit uint64 }
 	c.must(json.Unmarshal([]byte(c.expectBody(web, http.MethodGet, records, "", "read")), &line))
 	c.order(shed("unrelated", "other"))
+	c.expectBody(web, http.MethodGet, "records?prefix=commands/web/config&since=1h", "")
 	c.expectBody(web, http.MethodGet, fmt.Sprint(records, "&after=", line.Commit), "")
 	c.expectBody(web, http.MethodPut, fmt.Sprint(position, "&commit=", line.Commit), "", `"ok"`)
 	c.awaitFates("read", 0, 1, 0, 0, 0)
 	c.expectUndelivered("lost")
+}
+
+func TestAnIdleDeviceConfirmsItsCommandOnceItsLogHasBeenRead(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup, "valve")
+	line := c.folderArgs(c.deviceArgs("valve", "--follow", "--exec", "cat")...)
+	cmd := exec.CommandContext(t.Context(), line[0], line[1:]...)
+	out, err := cmd.StdoutPipe()
+	c.must(err, cmd.Start())
+	for _, id := range []string{"one", "two"} {
+		c.order(shed(id, "valve"))
+		_, err = out.Read(make([]byte, 1))
+		c.must(err)
+		time.Sleep(time.Second) // longer than consume waits for the pipe before it goes on
+		_, err = io.ReadFull(out, make([]byte, len(id)))
+		c.must(err)
+		c.awaitFates(id, 0, 1, 0, 0, 0)
+	}
+	c.must(cmd.Process.Signal(os.Interrupt), cmd.Wait())
 }

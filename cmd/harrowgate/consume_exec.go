@@ -30,6 +30,7 @@ type batchRunner struct {
 	through client.Cursor // the place after the buffer's records
 	since   time.Time     // when the first of them came
 	failed  bool
+	owes    bool // the last commit was put off
 
 	run    func(input []byte, through client.Cursor) error
 	commit func(client.Cursor) error
@@ -46,7 +47,7 @@ func (r *batchRunner) endBatch(through client.Cursor, caughtUp bool) error {
 }
 
 func (r *batchRunner) due() time.Time {
-	if r.Len() == 0 {
+	if r.Len() == 0 && !r.owes {
 		return time.Time{}
 	}
 	return time.Now().Add(execPause)
@@ -62,6 +63,9 @@ func (r *batchRunner) flush() (err error) {
 	}
 	if err == nil {
 		err = r.commit(r.through)
+	}
+	if r.owes = errors.Is(err, errPutOff); r.owes {
+		err = nil
 	}
 	r.Reset()
 	r.since, r.failed = time.Time{}, err != nil

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -22,14 +23,20 @@ type relayedPosition struct {
 	since    time.Time
 }
 
-// store follows a run of the command that has succeeded.
+var errPutOff = errors.New("the output has yet to be taken")
+
+// store follows a run of the command that has succeeded. After errPutOff it must be called again.
 func (r *relayedPosition) store(ctx context.Context, through client.Cursor) error {
 	if r.owed == "" {
 		r.since = time.Now()
 	}
 	r.owed = through
 	overdue := time.Since(r.since) > r.position.timeout
-	return r.settle(ctx, func() bool { return ctx.Err() != nil || !overdue && time.Since(r.since) > relayPause })
+	err := r.settle(ctx, func() bool { return ctx.Err() != nil || !overdue && time.Since(r.since) > relayPause })
+	if err == nil && r.owed != "" {
+		return errPutOff
+	}
+	return err
 }
 
 // settle stores what is owed, unless it gives up before the pipe is empty.

@@ -196,7 +196,7 @@ func (s *source) reportSkipped(a *reads.Answer) bool {
 	}
 	h, logged := l.layout.Set[s.group].Hub, make(chan bool, 1)
 	if now := h.Lock(); passed.Through > passed.After && h.Core.Uplink.Format() >= wire.Format6 {
-		h.Core.HandOver(now, wire.SkipOver(wire.ReaderOf(wire.KeyOf(l.identity.Name)), passed), func(a *wire.FleetAnswer) { logged <- a.Result == wire.OK })
+		h.Core.HandOver(now, wire.SkipOver(wire.ReaderOf(wire.KeyOf(l.identity.Name)), s.fetch.Prefix, passed), func(a *wire.FleetAnswer) { logged <- a.Result == wire.OK })
 	} else {
 		logged <- true
 	}

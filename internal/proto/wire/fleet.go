@@ -356,18 +356,35 @@ func (h HandOver) At(i int) Handing {
 // skippedMark is in both commit numbers of a HandOver that SkipOver has made.
 const skippedMark Commit = 1 << 62
 
-// SkipOver returns a HandOver that asks for no permit. It says that a gateway's read has passed over a
-// range, so that its position proves nothing of the commands in that. It needs format 6.
-func SkipOver(reader uint64, r CommitRange) HandOver {
-	return HandOver(nil).Add(Handing{Commit: r.After | skippedMark, Reader: reader}).Add(Handing{Commit: r.Through | skippedMark})
+// A SkippedRead is a gateway's read of a prefix that has passed over a range. Its position proves nothing of the commands in that.
+type SkippedRead struct {
+	Reader uint64
+	CommitRange
+	prefix uint64 // its prefixMark
 }
 
-// Skipped returns what SkipOver was given, if it has made h.
-func (h HandOver) Skipped(format Format) (reader uint64, r CommitRange, ok bool) {
+// prefixMark is part of a prefix's hash, and then its length in one byte.
+func prefixMark(prefix []byte) uint64 {
+	return ReaderOf(KeyOf(string(prefix)))<<8 | uint64(len(prefix))
+}
+
+// Covers reports whether the read has passed over a record.
+func (s SkippedRead) Covers(topic []byte, commit Commit) bool {
+	length := int(uint8(s.prefix))
+	return s.After < commit && commit <= s.Through && length <= len(topic) && prefixMark(topic[:length]) == s.prefix
+}
+
+// SkipOver returns a HandOver that asks for no permit, and reports a SkippedRead. It needs format 6.
+func SkipOver(reader uint64, prefix []byte, r CommitRange) HandOver {
+	return HandOver(nil).Add(Handing{Commit: r.After | skippedMark, Reader: reader}).Add(Handing{Commit: r.Through | skippedMark, Reader: prefixMark(prefix)})
+}
+
+// Skipped returns what h reports, if SkipOver has made it.
+func (h HandOver) Skipped(format Format) (_ SkippedRead, ok bool) {
 	if format < Format6 || h.Len() != 2 || h.At(0).Commit&skippedMark == 0 {
-		return 0, r, false
+		return SkippedRead{}, false
 	}
-	return h.At(0).Reader, CommitRange{h.At(0).Commit &^ skippedMark, h.At(1).Commit &^ skippedMark}, true
+	return SkippedRead{h.At(0).Reader, CommitRange{h.At(0).Commit &^ skippedMark, h.At(1).Commit &^ skippedMark}, h.At(1).Reader}, true
 }
 
 // A Permit is the log's decision on one record of a HandOver. Unless it is PermitGranted, the gateway gets a notice.

@@ -153,9 +153,9 @@ func (b *Broker) handOver(out *[]byte) {
 	list := wire.HandOver(b.walk.command.Body)
 	a := wire.FleetAnswer{Result: wire.OK, Clock: b.ExpiryClock(), Data: make([]byte, list.Len())}
 	b.fates.Advance(a.Clock, b.walk.at)
-	if reader, skipped, ok := list.Skipped(b.format); ok {
+	if skipped, ok := list.Skipped(b.format); ok {
 		a.Data = nil
-		b.fold(uint64(b.fates.Skip(reader, skipped)), reader)
+		b.fold(uint64(b.fates.Skip(skipped)), skipped.Reader)
 	}
 	b.fleetSteps += len(a.Data)
 	for i := range a.Data {
@@ -180,7 +180,7 @@ func (b *Broker) appraiseFleet() Use {
 		return SomeUse
 	}
 	list := wire.HandOver(b.walk.command.Body)
-	if reader, skipped, ok := list.Skipped(b.format); ok && b.fates.WouldSkip(reader, skipped) {
+	if skipped, ok := list.Skipped(b.format); ok && b.fates.WouldSkip(skipped) {
 		return Frees
 	} else if ok {
 		return NoUse
@@ -196,8 +196,8 @@ func (b *Broker) appraiseFleet() Use {
 // peekFleet answers a command of either kind that is not being logged. Only a full disk has a status answered so,
 // since that is as of the table's last change. A sender must not take that time for the present, so it waits.
 func (b *Broker) peekFleet(dst []byte) []byte {
-	reader, skipped, skips := wire.HandOver(b.walk.command.Body).Skipped(b.format)
-	if b.walk.command.Kind == wire.KindHandOver && skips && !b.fates.WouldSkip(reader, skipped) {
+	skipped, skips := wire.HandOver(b.walk.command.Body).Skipped(b.format)
+	if b.walk.command.Kind == wire.KindHandOver && skips && !b.fates.WouldSkip(skipped) {
 		return (&wire.FleetAnswer{Result: wire.OK}).Append(dst)
 	}
 	call, wellFormed := b.fleetCall()

@@ -53,21 +53,26 @@ func (t *Table) decide(p *part, i int, r wire.Handing) (_ wire.Permit, next stag
 }
 
 // WouldSkip reports whether Skip would change the table.
-func (t *Table) WouldSkip(reader uint64, r wire.CommitRange) (found bool) {
-	key := keyOf(reader)
+func (t *Table) WouldSkip(r wire.SkippedRead) (found bool) {
+	key := keyOf(r.Reader)
 	if gateway := t.awaited.gateways.Find(&key); gateway != 0 {
 		for ref := t.awaited.gateways.At(gateway).first; ref != 0 && !found; ref = t.awaited.links.At(ref).next {
-			found = wire.Unhanded{r}.Has(t.awaited.links.At(ref).commit)
+			found = t.isSkipped(r, t.awaited.links.At(ref).commit)
 		}
 	}
 	return found
 }
 
+func (t *Table) isSkipped(r wire.SkippedRead, commit wire.Commit) bool {
+	part, index := t.find(commit)
+	return r.Covers(part.command.appendTopic(nil, part.name(index)), commit)
+}
+
 // Skip notes that a gateway's read has passed over a range. If an earlier answer with one of its commands
 // was lost, it will not get that again. It returns how many commands that concerns.
-func (t *Table) Skip(reader uint64, r wire.CommitRange) (doubted int) {
-	t.awaited.removeWhere(reader, func(commit wire.Commit) (remove, more bool) {
-		if remove = (wire.Unhanded{r}).Has(commit); remove {
+func (t *Table) Skip(r wire.SkippedRead) (doubted int) {
+	t.awaited.removeWhere(r.Reader, func(commit wire.Commit) (remove, more bool) {
+		if remove = t.isSkipped(r, commit); remove {
 			part, index := t.find(commit)
 			t.setStage(part, index, unknowable)
 			part.command.changed = t.now
