@@ -427,3 +427,17 @@ func TestAKafkaMemberCanAlwaysCommitTheEarliestOffsetByItsName(t *testing.T) {
 	p.expect("the code of KafkaJS's seek to the beginning", code, 0)
 	p.expect("the group's first record", p.readSome(0, p.committed("billing", 0), 1).values, "[a]")
 }
+
+func TestACheckOfAKafkaGroupsLagLeavesItsReaderKnown(t *testing.T) {
+	reader, _ := ownOffsetAtLoss(t)
+	reader.must(reader.Edges[0].Kill(), reader.Edges[0].Start())
+	monitor := reader.sibling("monitor").awaitTopic(0, 1)
+	oldest := monitor.committed("billing", 0)
+	reader.eventually("the monitor is forgotten", func() error {
+		if monitor.nextEdge(); monitor.read(0, oldest).code == 0 {
+			return errors.New("it passes over the loss")
+		}
+		return nil
+	})
+	reader.expect("the reader's records", reader.read(0, oldest).values, "[a c]")
+}

@@ -50,7 +50,7 @@ type Door struct {
 
 	mu          sync.Mutex
 	coordinator *kafkagroups.Coordinator
-	visitors    map[kafkagroups.Key]int // the open connections that have read each group's offsets
+	visitors    map[kafkagroups.Key]*visitors
 }
 
 // Stats describe a Door. The last two are totals since it opened.
@@ -63,7 +63,7 @@ type Stats struct {
 // New returns a door to an edge's groups. Their links must be given it before they run.
 func New(live *groups.Live, cluster string) *Door {
 	d := &Door{groups: live, cluster: cluster, began: time.Now(), room: semaphore.NewWeighted(maxResponses), coordinator: kafkagroups.New(rand.Uint64)}
-	d.visitors = map[kafkagroups.Key]int{}
+	d.visitors = map[kafkagroups.Key]*visitors{}
 	d.latest.Store(&catalog{replaced: make(chan struct{})})
 	return d
 }

@@ -86,7 +86,30 @@ func (c *conn) leave(ctx context.Context, m *kmsg.LeaveGroupRequest) *kmsg.Leave
 func (c *conn) sendFarewells(ctx context.Context, farewells []kafkagroups.Farewell) {
 	ctx, cancel := context.WithTimeout(ctx, fetchGrace)
 	defer cancel()
-	each(farewells, func(f kafkagroups.Farewell) { c.try(ctx, f.Group, &f.Request) })
+	each(farewells, func(f kafkagroups.Farewell) { c.call(ctx, f.Group, &f.Request) })
+}
+
+// visitors are the open connections that have read one consumer group's offsets.
+type visitors struct {
+	count int
+	// earlier has each position's readers from before the first of them. Those may still be running.
+	earlier map[groupPosition]uint64
+}
+
+type groupPosition struct {
+	group int
+	name  string
+}
+
+// noteEarlier takes the readers that a position had before a visitor's request.
+func (d *Door) noteEarlier(key kafkagroups.Key, p groupPosition, readers uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if v := d.visitors[key]; v != nil {
+		if _, known := v.earlier[p]; !known {
+			v.earlier[p] = readers
+		}
+	}
 }
 
 // maxVisits bounds the groups that a connection is remembered to have visited. A further one keeps the client among its readers.
@@ -96,7 +119,10 @@ const maxVisits = 64
 func (c *conn) visit(_ time.Duration, key kafkagroups.Key) kafka.Code {
 	if len(c.visited) < maxVisits && len(key.Group) <= kafkagroups.MaxGroupID && !slices.Contains(c.visited, key) {
 		c.visited = append(c.visited, key)
-		c.door.visitors[key]++
+		if c.door.visitors[key] == nil {
+			c.door.visitors[key] = &visitors{earlier: map[groupPosition]uint64{}}
+		}
+		c.door.visitors[key].count++
 	}
 	return 0
 }
@@ -106,11 +132,18 @@ func (c *conn) endVisits(ctx context.Context, hungUp bool) {
 	var farewells []kafkagroups.Farewell
 	c.door.mu.Lock()
 	for _, key := range c.visited {
-		if c.door.visitors[key]--; c.door.visitors[key] > 0 {
+		v := c.door.visitors[key]
+		if v.count--; v.count > 0 {
 			continue
 		}
-		if delete(c.door.visitors, key); hungUp {
-			farewells = append(farewells, c.door.coordinator.Farewells(key)...)
+		if delete(c.door.visitors, key); !hungUp {
+			continue
+		}
+		for _, f := range c.door.coordinator.Farewells(key) {
+			if earlier, visited := v.earlier[groupPosition{f.Group, f.Request.Name}]; visited {
+				f.Request.Client = earlier
+				farewells = append(farewells, f)
+			}
 		}
 	}
 	c.door.mu.Unlock()

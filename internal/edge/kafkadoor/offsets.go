@@ -112,6 +112,7 @@ func (c *conn) committed(ctx context.Context, m *kmsg.OffsetFetchRequest) *kmsg.
 	r.ErrorCode = cmp.Or(c.claim(ctx, m.Group, wire.KafkaOffsets, offsets, c.visit, func(cl *claim) {
 		cl.request.Client = c.client
 		if a := c.call(ctx, cl.group, &cl.request); c.answered(cl, a.Result) {
+			c.door.noteEarlier(cl.key, groupPosition{cl.group, cl.request.Name}, uint64(a.Items[0].Bound))
 			for _, o := range cl.offsets {
 				*o.value = kafka.Offset(a.Items[o.share].After)
 			}

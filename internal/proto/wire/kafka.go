@@ -54,7 +54,7 @@ type KafkaRequest struct {
 
 	// Client stands for the Kafka client's id, as a few bits. KafkaOffsets and KafkaCommit add them to those of the group's readers.
 	Client uint64 `format:"6"`
-	// Left comes with KafkaOffsets when the group's last member has left. The group then forgets its readers, if Holder still has it.
+	// Left comes with KafkaOffsets when the group's last reader has left. The group then forgets all readers but those in Client, if Holder still has it.
 	Left bool `format:"6"`
 }
 
@@ -138,6 +138,8 @@ type KafkaAnswer struct {
 // numbers that nobody has fetched, of which the first stretch is above After and through Bound.
 // From format 6 on, a commit that leaves no fetched record uncommitted may be followed by one more element for each share.
 // That is Gap if the share is still before a record that another share has committed, with the stretch up to that record.
+//
+// For KafkaOffsets, the first share's Bound has the bits of the group's readers before the request.
 //
 // KafkaResume is OK if a consumer group vouches for the Place, and otherwise NotFound. Either way
 // Bound is the lowest number from which the client or one of the credential's groups can go on, or 0 if none is known.

@@ -204,10 +204,11 @@ func (k *kafkaCall) list() {
 	for _, s := range g.Shares {
 		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.OK, Place: wire.Place{After: s.Committed}})
 	}
+	k.answer.Items[0].Bound = wire.Commit(g.Readers)
 	readers := g.Readers
 	g.Readers |= k.Client
 	if k.Left && k.b.consumers.at(k.position(k.Name, 0)).holder == k.Holder {
-		g.Readers = 0
+		g.Readers = readers & k.Client
 	}
 	if k.Take || g.Readers != readers {
 		k.changed = append(k.changed, g)
