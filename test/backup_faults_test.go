@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -37,7 +38,7 @@ func TestABackupOutlastsALateRequestAndAStoreThatIsDownAtItsStart(t *testing.T) 
 	})
 	c.command([]string{"backup", "--to", to, "--timeout", "50s"})
 	server.ServeHTTP(httptest.NewRecorder(), <-held)
-	c.command([]string{"consume", "t", "--from", to}, stored...)
+	c.expectConsumed("t --from "+to, stored...)
 
 	server.Intercept(func(*http.Request) bool { return true }, s3test.ShortBody)
 	end := c.background("backup", "--follow", "--to", to)
@@ -80,9 +81,9 @@ func TestAFirstBackupOfSeveralTrimmedGroupsHasATimeToRestore(t *testing.T) {
 			for range 25 {
 				c.publish(bulk, "bulk", strings.Repeat("x", 200_000))
 			}
-			for _, r := range c.Group(group) {
-				if found, _ := filepath.Glob(filepath.Join(r.Data, "checkpoint-*")); len(found) == 0 {
-					return fmt.Errorf("%s has not", r.Name)
+			for index, r := range c.Group(group) {
+				if s, err := c.Groups[group].ReplicaStatus(c.ctx(), index); s.Checkpoint == 0 || s.Log.Floor == 0 {
+					return errors.Join(err, fmt.Errorf("%s has not", r.Name))
 				}
 			}
 			return nil

@@ -61,7 +61,7 @@ func needStrace(t *testing.T) {
 
 func TestPromoteCanBeKilledAtEveryFileWriteAndRunAgain(t *testing.T) {
 	needStrace(t)
-	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1, Groups: 2, OnCrash: func(local.Crash) {}})
+	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1, Groups: 2, OnCrash: onlyIfReplaced(t)})
 	stored := east.storeWidely("east")
 	west.awaitStandby(east.awaitBackup(to))
 	west.must(west.Group(1)[2].Kill())
@@ -83,7 +83,7 @@ func TestPromoteCanBeKilledAtEveryFileWriteAndRunAgain(t *testing.T) {
 
 func TestAnInterruptedPromotionIsReportedAndItsRerunHasLaterWrites(t *testing.T) {
 	needStrace(t)
-	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1, OnCrash: func(local.Crash) {}}) // the east stops once it is replaced
+	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1, OnCrash: onlyIfReplaced(t)})
 	var stored []string
 	for _, file := range []string{"salvages.txt", config.AdminFile} { // before it has saved its decision, and after
 		if west.promoteUntil(func(call string) bool {

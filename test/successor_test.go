@@ -53,8 +53,15 @@ func (c *cluster) awaitReplaced(times int) {
 		return nil
 	})
 	for _, crash := range c.Crashes() {
+		onlyIfReplaced(c.t)(crash)
+	}
+}
+
+// onlyIfReplaced fails the test at any exit but that of a node which has learnt of a successor.
+func onlyIfReplaced(t testing.TB) func(local.Crash) {
+	return func(crash local.Crash) {
 		if crash.State != "exit status 3" || !strings.Contains(crash.LogTail, "an operator has replaced this cluster") {
-			c.t.Error(crash)
+			t.Error(crash)
 		}
 	}
 }
