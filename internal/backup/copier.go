@@ -115,7 +115,9 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 	chain := cmp.Or(saved.Newest(c.group), new(catalog.Chain)) // another task may have found the store set back
 	c.report.Copied = chain.Commit
 	caughtUp = chain.Restorable() && chain.Head >= vsr.Op(pulse.Op)
-	if _, err := saved.Plans(time.Time{}); caughtUp && err == nil {
+	if _, err := saved.SetBack(c.group); err != nil {
+		c.report.Trouble = err.Error()
+	} else if _, err := saved.Plans(time.Time{}); caughtUp && err == nil {
 		c.report.CaughtUp = pulse.Date
 	}
 	c.baseWaits = chain.BaseWaits()

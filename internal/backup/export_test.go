@@ -1,7 +1,18 @@
 package backup
 
+import "corvale.example/harrowgate/internal/backup/catalog"
+
 // SetPieceBytes has a writer make small objects.
 func (w *Writer) SetPieceBytes(n int) { w.pace = newPace(n) }
+
+// Finish reports whether a backup that does not follow ends, and how, once every group has caught up.
+func Finish(all *catalog.Catalog) (ends bool, err error) {
+	f := finish{done: map[int]bool{}}
+	for group := range all.Groups {
+		ends, err = f.reach(group, true, all)
+	}
+	return ends, err
+}
 
 // For FuzzParse.
 var (

@@ -21,7 +21,7 @@ type finish struct {
 	reached bool
 }
 
-// reach notes whether a group has all that it needs, and reports whether the backup is to end.
+// reach notes whether a group has all that it needs, and reports whether the backup is to end, and if so with which error.
 func (f *finish) reach(group int, done bool, all *catalog.Catalog) (bool, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -30,6 +30,11 @@ func (f *finish) reach(group int, done bool, all *catalog.Catalog) (bool, error)
 	}
 	if !done || !f.reached && len(f.done) < len(all.Groups) {
 		return false, nil
+	}
+	for group := range all.Groups {
+		if by, err := all.SetBack(group); err != nil && !f.reached {
+			return time.Since(f.since)+by > overlapWait, err
+		}
 	}
 	if f.reached = f.reached || all.Overlap(); !f.reached && time.Since(f.since) > overlapWait {
 		return true, errNoCommonTime

@@ -92,6 +92,11 @@ func (v *Verdict) conclude(all *catalog.Catalog) {
 		v.Unfinished = err.Error()
 	} else if len(v.Times) == 0 && len(v.Faults) == 0 {
 		v.Unfinished = `the groups' copies have no time in common, so only a restore without --until can use them; run "harrowgate backup" again`
+		for group := range all.Groups {
+			if _, err := all.SetBack(group); err != nil {
+				v.Unfinished = err.Error()
+			}
+		}
 	}
 }
 

@@ -72,6 +72,25 @@ func (c *Catalog) Overlap() bool {
 	return true
 }
 
+// SetBack reports that a group's copy has no time, because the group's date has fallen to before the copy began. It also returns by how much.
+func (c *Catalog) SetBack(group int) (time.Duration, error) {
+	ch := c.Newest(group)
+	if ch == nil || !ch.Restorable() {
+		return 0, nil
+	}
+	began := ch.Bases[0].From
+	for _, b := range ch.Bases {
+		if !b.From.IsZero() && b.From.Before(began) {
+			began = b.From
+		}
+	}
+	if !ch.End().Before(began) {
+		return 0, nil
+	}
+	return began.Sub(ch.End()), fmt.Errorf("the date of group %d has fallen to before %s, when its copy began, so until then only a restore without --until can use that; check the replicas' clocks",
+		group, began.Format(TimeLayout))
+}
+
 // Birth returns the time from which a restore needs a group.
 func (c *Catalog) Birth(group int) time.Time {
 	split := c.Map.SplitOf(group)

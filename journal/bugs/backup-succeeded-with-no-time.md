@@ -1,0 +1,7 @@
+# A backup succeeded with no time to restore
+
+- **Found by:** an independent test, by a model.
+- **How it showed:** After a cold start with clocks 30 s slow, `backup` exited 0 and said that it could restore no time. `verify` failed, and blamed the groups of a cluster that had one.
+- **Cause:** The date had fallen to before the copy's first entry. The check for a common time took a group with no times to fit any.
+- **Fix:** `backup` waits up to 30 s for the date to pass that entry, and otherwise fails and names the clocks. So does `verify`. A following backup goes on copying, and reports that it is failing.
+- **Test:** `TestABackupWithNoTimeAfterTheDateHasFallenIsFailing`.
