@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -56,7 +57,7 @@ func TestNoTimeIsOfferedForEntriesThatHaveNone(t *testing.T) {
 	}
 }
 
-func TestVerifyOffersNoTimeThatASalvageLostFromAnOlderCatalog(t *testing.T) {
+func TestAnOlderCatalogGivesNoTimeThatASalvageLost(t *testing.T) {
 	w := newWorld(t, 1)
 	for step := range 6 {
 		if w.now = w.now.Add(3 * time.Second); step == 3 {
@@ -70,6 +71,39 @@ func TestVerifyOffersNoTimeThatASalvageLostFromAnOlderCatalog(t *testing.T) {
 		t.Fatalf("it offers %v, and release 0.5.0 %v", times, old.Times())
 	}
 	w.expectOffered(times)
+	for at := times[0].From; !at.After(times[1].Through); at = at.Add(time.Second / 2) {
+		old := w.rewrite(func(ch *catalog.Chain) { ch.Undone = nil })
+		if _, err := w.archive().Plans(t.Context(), old, at); (err == nil) != times.Has(at) {
+			t.Errorf("it has %v, and a restore of %v gives %v", times, at, err)
+		}
+	}
+	if err := w.archive().Replay(t.Context(), "", times[0].From, times[1].Through, nil); err == nil {
+		t.Error("a replay passes over the lost time")
+	}
+	if err := w.archive().Replay(t.Context(), "", times[1].From.Add(time.Millisecond), times[1].Through, nil); err != nil {
+		t.Error("a replay of a later time:", err)
+	}
+}
+
+func TestABackupWithNoTimeAfterTheDateHasFallenIsFailing(t *testing.T) {
+	w := newWorld(t, 1)
+	w.round()
+	w.damaged = true // it ceases to offer times that it has had
+	for _, step := range []time.Duration{-time.Hour, 2 * time.Hour} {
+		w.now = w.now.Add(step)
+		for _, g := range w.groups {
+			g.write(0)
+		}
+		w.round()
+		w.round()
+		v, _ := w.archive().Verify(t.Context())
+		ends, err := backup.Finish(w.writer.Catalog())
+		for _, said := range []string{v.Unfinished, w.groups[0].report.Trouble, fmt.Sprint(err)} {
+			if !ends || strings.Contains(said, "has fallen") != (step < 0) {
+				t.Errorf("after a step of %v it has %v, and says %q; it ends: %v", step, v.Times, said, ends)
+			}
+		}
+	}
 }
 
 func TestAWholeReplayNeedsASplitsChildFromItsBirthOnlyIfItHasThatTime(t *testing.T) {

@@ -147,8 +147,13 @@ func (a *Archive) findStretches(ctx context.Context, all *catalog.Catalog, group
 		if !last.Restorable() || until.After(last.Through) || until.IsZero() && i < len(logs)-1 || since.IsZero() && i > 0 {
 			continue
 		}
-		if i > 0 && len(last.Undone.Within(catalog.Spans{{From: since, Through: cmp.Or(until, last.Through)}})) > 0 {
-			continue
+		if i > 0 {
+			wanted := catalog.Span{From: since, Through: cmp.Or(until, last.Through)}
+			if err := a.redate(ctx, all, last, wanted.From, wanted.Through); err != nil {
+				return nil, err
+			} else if len(last.Undone.Within(catalog.Spans{wanted})) > 0 {
+				continue
+			}
 		}
 		if s, found, err := a.findStart(ctx, all, chains[0], since); err != nil || found {
 			return s.goingOnIn(chains[1:]), err

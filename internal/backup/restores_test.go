@@ -47,7 +47,7 @@ func (w *world) restoreAll() error {
 		}
 	}
 	for _, at := range times {
-		plans, err := all.Plans(at)
+		plans, err := a.Plans(ctx, all.Clone(), at)
 		for group := 0; group < len(plans) && err == nil; group++ {
 			err = w.restore(a, group, plans[group], at)
 		}

@@ -89,7 +89,7 @@ func (r Restore) survey(ctx context.Context, until time.Time, room int, replace 
 		facts[group], err = r.From.Facts(ctx, all, group)
 	}
 	if err == nil {
-		plans, err = all.Plans(until)
+		plans, err = r.From.Plans(ctx, all, until)
 	}
 	if err == nil {
 		from, err = newSource(r.Old, config.Cluster{Dir: r.Dir}, facts, replace)

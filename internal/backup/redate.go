@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// Plans is Catalog.Plans, but first corrects what the catalog says of that time: see catalog.Rereading.
+func (a *Archive) Plans(ctx context.Context, all *catalog.Catalog, until time.Time) ([]catalog.Plan, error) {
+	for i := 0; i < len(all.Chains) && !until.IsZero(); i++ {
+		if err := a.redate(ctx, all, &all.Chains[i], until, until); err != nil {
+			return nil, err
+		}
+	}
+	return all.Plans(until)
+}
+
+// redate rereads a chain from its last entry before one time through its first after another.
+// It passes over damage, which is reported by whatever needs those entries.
+func (a *Archive) redate(ctx context.Context, all *catalog.Catalog, chain *catalog.Chain, since, until time.Time) error {
+	if chain.Empty() || !chain.Through.After(since) {
+		return nil
+	}
+	from, err := a.Seek(ctx, chain, since)
+	if err == nil {
+		from, err = a.lastBatchBefore(ctx, chain, from)
+	}
+	if err != nil {
+		return err
+	}
+	reading := all.Reread(chain)
+	for entries, err := range a.Entries(ctx, chain, from) {
+		if err != nil && !IsDamage(err) {
+			return err
+		}
+		for i := range entries {
+			if reading.Add(catalog.StepOf(&entries[i])); reading.Through().After(until) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// lastBatchBefore returns the last entry before an op that has commands, and so may have a time, or else the chain's first.
+func (a *Archive) lastBatchBefore(ctx context.Context, chain *catalog.Chain, op vsr.Op) (vsr.Op, error) {
+	for op = min(op-1, chain.Head); op > chain.First; op-- {
+		for entries, err := range a.EntriesThrough(ctx, chain, op, op) {
+			if IsDamage(err) || err == nil && entries[0].Kind == vsr.KindBatch && entries[0].Numbers > 0 {
+				return op, nil
+			} else if err != nil {
+				return 0, err
+			}
+		}
+	}
+	return chain.First, nil
+}
