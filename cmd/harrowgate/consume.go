@@ -138,6 +138,9 @@ func (f *follower) run(cmd *cobra.Command, args []string) error {
 	if err := f.awaitSpan(cmd.Context()); err != nil {
 		return err
 	}
+	if err := f.checkUntimed(cmd.Context()); err != nil {
+		return err
+	}
 	consumer, err := client.NewConsumer(f.cfg)
 	if err != nil {
 		return err
@@ -298,9 +301,13 @@ func (f *follower) print(ctx context.Context, cmd *cobra.Command, consumer *clie
 			return nil
 		}
 		if heard.Stopped(batch.Awaited, f.timeout) && !f.follow {
-			return fmt.Errorf("no answer in %v from group %s, so there may be more records", f.timeout, strings.Trim(fmt.Sprint(batch.Awaited), "[]"))
+			return f.errSilent(batch.Awaited)
 		}
 	}
+}
+
+func (f *follower) errSilent(groups []int) error {
+	return fmt.Errorf("no answer in %v from group %s, so there may be more records", f.timeout, strings.Trim(fmt.Sprint(groups), "[]"))
 }
 
 // explain adds the next step to the error that has ended reading.
