@@ -38,8 +38,12 @@ func init() { // for the commands that tests run
 
 // background runs an operator's command until the test ends, or the result is called with a signal.
 func (c *cluster) background(args ...string) (end func(syscall.Signal) error) {
-	line, said := c.folderArgs(args...), new(bytes.Buffer)
-	cmd := exec.CommandContext(c.t.Context(), line[0], line[1:]...)
+	return c.backgroundOf(localtest.Binary(c.t), args...)
+}
+
+// backgroundOf is background for any version's program.
+func (c *cluster) backgroundOf(binary string, args ...string) (end func(syscall.Signal) error) {
+	cmd, said := exec.CommandContext(c.t.Context(), binary, c.folderArgs(args...)[1:]...), new(bytes.Buffer)
 	cmd.Stderr = said
 	c.must(cmd.Start())
 	c.t.Cleanup(func() {

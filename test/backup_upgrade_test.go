@@ -1,11 +1,18 @@
 package test
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/lab/releases"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestAReleasesBackupAndStandbyGoOn(t *testing.T) {
@@ -22,4 +29,88 @@ func TestAReleasesBackupAndStandbyGoOn(t *testing.T) {
 	release.run(east, "backup", "--to", to, "--timeout", "50s") // as after a rollback
 	west.command(argv("promote --rehearsal"))
 	west.expectSorted("t", before, after)
+}
+
+// restartAsToday stops every node, and starts today's program on its folder.
+func (c *cluster) restartAsToday() {
+	nodes := slices.Clone(c.Edges)
+	for _, r := range c.Replicas {
+		nodes = append(nodes, r.Node)
+	}
+	c.must(local.Each(nodes, (*local.Node).Kill))
+	for _, n := range nodes {
+		n.Command[0] = localtest.Binary(c.t)
+	}
+	c.must(local.Each(nodes, (*local.Node).Start))
+}
+
+// upgradeWithAStop is restartAsToday, and waits for the latest format.
+func (c *cluster) upgradeWithAStop() {
+	c.restartAsToday()
+	c.ready()
+	c.eventually("the cluster is in the latest format", func() error {
+		if s := c.status(c.Replicas[0]); s.Format != int(wire.LatestFormat) {
+			return fmt.Errorf("it is in format %d", s.Format)
+		}
+		return nil
+	})
+}
+
+func TestAReleasesBackupAndStandbyStopLoudlyAtTheSwitchAndLoseNothing(t *testing.T) {
+	release := buildRelease(t, releases.Format5)
+	east, to, out := release.startAs(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir(), filepath.Join(t.TempDir(), "west")
+	before, end := east.store("before", 3), east.backgroundOf(release.binary, "backup", "--follow", "--to", to)
+	copied := east.awaitBackup(to)
+	release.run(east.elsewhere(), "standby", "--from", to, "--out", out)
+	west := &cluster{t: t}
+	west.eventually("the standby is launched", func() (err error) {
+		west.Cluster, err = local.Launch(local.Options{Binary: release.binary, Dir: out, OnCrash: func(crash local.Crash) { t.Error(crash) }})
+		return err
+	})
+	t.Cleanup(func() { west.must(west.Close()) })
+	west.awaitStandby(copied)
+
+	east.upgradeWithAStop()
+	after := east.store("after", 3)
+	east.awaitStatus("is failing", "so upgrade it")
+	east.must(end(syscall.SIGTERM))
+	east.background("backup", "--follow", "--to", to)
+	copied = east.awaitBackup(to)
+	if v, err := east.verifyBackup(to); err != nil || len(v.Times) != 1 {
+		t.Errorf("the backup has %v, %v", v.Times, err)
+	}
+
+	west.eventually("the standby's status fails, and says why", func() error {
+		if said, err := west.tryCommand("standby", "status"); err == nil || strings.Count(said, "so upgrade it") < len(west.Replicas) {
+			return fmt.Errorf("it says %s", said)
+		}
+		return nil
+	})
+	west.restartAsToday()
+	west.awaitStandby(copied)
+	west.command(argv("promote --rehearsal"))
+	west.expectSorted("t", before, after)
+}
+
+func TestNoStretchPassesOverTheFirstReleasesRecords(t *testing.T) {
+	release := buildRelease(t, releases.Format1)
+	c, lines, to := release.start(t), filepath.Join(t.TempDir(), "lines"), t.TempDir()
+	c.must(os.WriteFile(lines, []byte("untimed\n"), 0o600))
+	first := instant()
+	release.run(c, "publish", "t", lines)
+	second := instant()
+	c.upgradeWithAStop()
+	c.store("early", 1)
+	third, late, last := instant(), c.store("late", 1), instant()
+	c.command([]string{"backup", "--to", to, "--timeout", "50s"})
+	for _, source := range []string{"--timeout 50s", "--from " + to} {
+		span := func(since, until string) string {
+			return fmt.Sprint("t ", source, " --since ", since, " --until ", until)
+		}
+		c.commandFails(argv("consume "+span(first, second)), "0.1.0")
+		c.commandFails(argv("consume "+span(first, last)), "0.1.0")
+		c.expectConsumed(span(third, last), late...)
+	}
+	c.expectConsumed("t --timeout 50s --skip-released --since "+first+" --until "+last, "early0", "late0")
+	c.expectConsumed("other --timeout 50s --since " + first + " --until " + last)
 }
