@@ -78,6 +78,8 @@ func TestEveryOperatorKnowsOfAMoveThatIsUnderWay(t *testing.T) {
 	night.operator.commandFails(argv("split 0"), "replica-1 has yet to move")
 
 	night.operator.command(argv("move 1 --host 127.0.0.1"), "stays on 127.0.0.1")
+	day.operator.commandFails(argv("status --wait --timeout 50s"), "called off", "KEEP")
+	day.operator.command(argv("move 1 --host 127.0.0.1"), "stays on 127.0.0.1")
 	day.operator.command(argv("status --wait --timeout 50s"))
 
 	day.operator.command(argv("move 1 --host 127.0.0.3"))

@@ -28,28 +28,44 @@ processes can then be stopped.`
 
 func newMoveCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "move INDEX --host HOST",
+		Use:     "move INDEX {--host HOST | --call-off}",
 		Short:   "Move a running replica to another machine",
 		Long:    "Move a running replica to another machine.\n\n" + howAMoveGoes,
 		Example: "  harrowgate move 3 --host r5 --dir grid\n  harrowgate move 1-3 --host r5 --dir wide    # replica 3 of group 1",
 		Args:    oneArgument("a replica's index"),
 	}
 	host := cmd.Flags().String("host", "", "the new machine")
+	callOff := cmd.Flags().Bool("call-off", false, "call the replica's move off, and fail if it is too late")
+	back := cmd.Flags().Bool("back", false, "move the replica to the host that it has left")
 	rate := addCopyRateFlag(cmd)
 	return onCluster(alone(cmd), withSites(func(ctx context.Context, op *operator, args []string) error {
 		place, err := op.replicaPlace(args[0])
 		if err != nil {
 			return err
 		}
-		if *host == "" {
+		if *callOff && (*host != "" || *back) {
+			return errors.New("give --call-off without --host or --back")
+		} else if !*callOff && *host == "" {
 			return errors.New("give the new machine with --host")
 		}
 		statuses := op.surveyGroups(ctx)
 		pending := op.pendingMoves(statuses)
-		switch {
+		name, at, moving := op.cluster.ReplicaName(place), config.Host(op.cluster.Replicas[place].Peer), slices.Contains(pending, place)
+		group, _ := op.cluster.Seat(place)
+		meantToStay := *callOff || !*back && op.hasLeft(place, *host)
+		switch status := statuses[group.Index]; {
+		case *callOff && moving:
+			*host = config.Host(op.cluster.Former[name].Peer)
 		case op.callsOff(place, *host, pending):
-		case strings.EqualFold(*host, config.Host(op.cluster.Replicas[place].Peer)) && !slices.Contains(pending, place):
-			return fmt.Errorf("the folder of %s is already for %s", op.cluster.ReplicaName(place), *host)
+		case strings.EqualFold(*host, at) && !moving:
+			return fmt.Errorf("the folder of %s is already for %s", name, *host)
+		case meantToStay && status.Primary == nil:
+			return fmt.Errorf("nothing was changed, since the move of %s needs a primary (%s)", name, status.Problem)
+		case *callOff && op.cluster.MovedAt[name] == 0:
+			return fmt.Errorf("no move of %s is under way; it is on %s", name, at)
+		case meantToStay && !moving:
+			return fmt.Errorf("it is too late to call off the move of %s to %s, which has taken over: leave it running there. "+
+				"To move it back, give its old host with --host, and add --back", name, at)
 		default:
 			if err := cmp.Or(op.cluster.CheckMachine(place, *host, pending...), op.cluster.CheckSite(place, *host, pending...)); err != nil {
 				return err
@@ -97,8 +113,9 @@ is left out is emptied. Few replicas move, and those of a group take over one at
 		}
 		var begun []int
 		for place, r := range op.cluster.Replicas {
-			switch {
+			switch group, _ := op.cluster.Seat(place); {
 			case !strings.EqualFold(spread[place], config.Host(r.Peer)):
+			case slices.Contains(pending, place) && op.wasCalledOff(place, statuses[group.Index]): // it needs a new folder
 			case slices.Contains(pending, place):
 				begun = append(begun, place)
 			default:

@@ -16,15 +16,34 @@ import (
 func (op *operator) surveyGroups(ctx context.Context) []clusterStatus {
 	statuses, _ := eachGroup(op, func(op *operator) (clusterStatus, error) { return op.surveyAfterElection(ctx), nil })
 	for group, status := range statuses {
+		if status.Primary != nil { // a replica may have taken over since the command began
+			op.cluster = op.cluster.WithMoves(group, status.mostAdvanced().Moves)
+		}
 		op.learnMovePlans(group, status)
 	}
 	return statuses
 }
 
-// learnMovePlans takes in the moves of a group that other operators have asked for, or called off.
+// learnMovePlans takes in the moves of a group that other operators have asked for. One of this folder's that
+// they have called off stays pending, and so fails every wait, until this operator calls it off too or asks for another.
 func (op *operator) learnMovePlans(group int, status clusterStatus) {
 	for _, p := range status.MovePlans() {
-		op.cluster = op.cluster.WithMovePlan(op.cluster.Place(group, p.Index), p.Residence, status.Arrived(p.Index), p.CalledOff)
+		if !p.CalledOff {
+			op.cluster = op.cluster.WithMovePlan(op.cluster.Place(group, p.Index), p.Residence, status.Arrived(p.Index), false)
+		}
+	}
+}
+
+// wasCalledOff reports whether a group's log has called off the last move that the folder has for one of its replicas.
+func (op *operator) wasCalledOff(place int, status clusterStatus) bool {
+	_, index := op.cluster.Seat(place)
+	return status.MoveCalledOff(index, op.cluster.Destination(place).Since)
+}
+
+// forgetCalledOffMove puts a replica of the operator's group back where it is, if its move was called off.
+func (op *operator) forgetCalledOffMove(index int, status clusterStatus) {
+	if place := op.place(index); op.wasCalledOff(place, status) {
+		op.cluster = op.cluster.WithMovePlan(place, op.cluster.Destination(place), status.Arrived(index), true)
 	}
 }
 
@@ -53,7 +72,7 @@ func knowsOfMoves(status clusterStatus) bool {
 func (op *operator) unconfirmedIn(group int, status clusterStatus) (places []int) {
 	for index, r := range status.Replicas {
 		place, atNewAddress := op.cluster.Place(group, index), knowsOfMoves(status) && !r.Absent() && r.Moving == ""
-		if !atNewAddress && op.cluster.IsMoving(place, status.Arrived(index)) {
+		if (!atNewAddress || op.wasCalledOff(place, status)) && op.cluster.IsMoving(place, status.Arrived(index)) {
 			places = append(places, place)
 		}
 	}
@@ -63,6 +82,18 @@ func (op *operator) unconfirmedIn(group int, status clusterStatus) (places []int
 // callsOff reports whether a host is the one that a replica has yet to leave.
 func (op *operator) callsOff(place int, host string, pending []int) bool {
 	return slices.Contains(pending, place) && strings.EqualFold(host, config.Host(op.cluster.Former[op.cluster.ReplicaName(place)].Peer))
+}
+
+// hasLeft reports whether the folder shows that a replica, which is not moving, has moved away from a host.
+func (op *operator) hasLeft(place int, host string) bool {
+	name := op.cluster.ReplicaName(place)
+	isThere := func(at config.ReplicaAddresses) bool { return strings.EqualFold(host, config.Host(at.Peer)) }
+	for filedPlace, at := range op.filed.Replicas {
+		if op.filed.ReplicaName(filedPlace) == name && op.filed.MovedAt[name] < op.cluster.MovedAt[name] && isThere(at) {
+			return true
+		}
+	}
+	return isThere(op.filed.Former[name])
 }
 
 func (op *operator) remakeFolders(ctx context.Context, statuses []clusterStatus, moves []move, rate config.Size) error {
@@ -91,7 +122,7 @@ func (op *operator) remakeFolders(ctx context.Context, statuses []clusterStatus,
 func (op *operator) remakeFolder(ctx context.Context, status clusterStatus, m move, rate config.Size, pending bool) error {
 	group, index := op.cluster.Seat(m.place)
 	client := op.groups[group.Index]
-	if pending && !m.begun {
+	if pending && !m.begun && !op.wasCalledOff(m.place, status) {
 		if err := client.CallOffMove(ctx, m.Name, op.cluster.MovedAt[m.Name]); err != nil {
 			return err
 		}

@@ -25,7 +25,8 @@ type operator struct {
 	client  *admin.Client // of the group that is being worked on; at first, the first
 	timeout time.Duration
 
-	locked bool // this command has the folder's lock
+	filed  config.Cluster // as cluster.toml had it, without what the nodes have told since
+	locked bool           // this command has the folder's lock
 }
 
 type operation func(ctx context.Context, op *operator, args []string) error
@@ -65,6 +66,7 @@ func onFolder(cmd *cobra.Command, run operation) *cobra.Command {
 			defer lock.Close()
 			op.locked = true
 		}
+		op.filed = op.cluster
 		if op.cluster.HasForks() {
 			op.findReplicas(cmd.Context())
 		}

@@ -66,6 +66,7 @@ it votes or answers.`,
 			return fmt.Errorf("replica %d is running (its status is %s); stop it first, or see \"harrowgate move\"", index, r.Status.Status)
 		}
 		op.learnMovePlans(op.client.Group.Index, status)
+		op.forgetCalledOffMove(index, status)
 		if err := op.cluster.CheckReplacement(op.place(index), *host, op.unconfirmedIn(op.client.Group.Index, status)...); err != nil {
 			if !knowsOfMoves(status) && op.cluster.CheckReplacement(op.place(index), *host) == nil {
 				return fmt.Errorf("no replica answers, so it is not known whether an earlier move has happened. If not, %w. Start a replica first, or give another host", err)

@@ -86,7 +86,11 @@ func (op *operator) forkable(ctx context.Context, wish *resizing.Wish) (resizing
 	}
 	op.learnMovePlans(group, status)
 	if moving := op.pendingIn(group, status); len(moving) > 0 {
-		return resizing.Group{}, fmt.Errorf("%s has yet to move; let that finish, or call it off", op.cluster.ReplicaName(moving[0]))
+		name := op.cluster.ReplicaName(moving[0])
+		if op.wasCalledOff(moving[0], status) {
+			return resizing.Group{}, fmt.Errorf(`the move of %s was called off; first accept that with "harrowgate move %[1]s --call-off"`, name)
+		}
+		return resizing.Group{}, fmt.Errorf("%s has yet to move; let that finish, or call it off", name)
 	}
 	if !slices.ContainsFunc(op.cluster.Lineup(group).Hosts(), func(host string) bool { return !config.IsLoopback(host) }) && len(op.cluster.Sites) == 0 {
 		wish.Addresses = local.FreeAddresses

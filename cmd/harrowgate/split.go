@@ -99,6 +99,11 @@ func (op *operator) split(ctx context.Context, f splitFlags) error {
 	var calledOff *config.Cluster
 	switch {
 	case f.callOff:
+		if op.filed.Splitting != nil && op.cluster.Splitting == nil { // a split has happened since, which ended the folder's plan
+			if err := op.cluster.SaveGroups(); err != nil {
+				return err
+			}
+		}
 		calledOff, err = parent.CallOff(ctx)
 	case r.Child != 0:
 		err = op.cluster.SaveGroups()
@@ -174,12 +179,13 @@ func (op *operator) keepCommandsTogether(f *splitFlags) error {
 }
 
 // awaitSplits waits until no group is being split, or until end, and turns the operator to all the groups that there are then.
-func (op *operator) awaitSplits(ctx context.Context, end time.Time) {
+func (op *operator) awaitSplits(ctx context.Context, plans []awaitedPlans, end time.Time) {
 	for waited := false; ctx.Err() == nil; waited = true {
 		busy, _ := eachGroup(op, func(op *operator) (bool, error) {
 			ctx, cancel := context.WithTimeout(ctx, probeTimeout/10)
 			defer cancel()
 			primary, err := op.client.Primary(ctx)
+			plans[op.client.Group.Index].note(op.client.Group.Index, &primary)
 			turn := primary.Splits.Turn
 			return turn != nil && turn.Parent == op.client.Group.Index || err != nil && op.cluster.Splitting != nil, nil
 		})

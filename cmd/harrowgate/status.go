@@ -66,7 +66,7 @@ non-zero if there is no primary, after giving an election that is under way 2 s 
 
 With --wait it succeeds only once every replica is normal, has a whole disk and
 stores a new entry within a second, every edge is ready, and no writes are refused
-for lack of disk.
+for lack of disk. It waits for moves, resizes and splits, and fails if one is called off.
 
 Of several groups it shows a line for each, and needs all of them to be well.`,
 		Example: `  harrowgate status --dir grid
@@ -83,15 +83,18 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 		if err != nil {
 			return err
 		}
-		end := time.Now().Add(op.timeout)
+		end, plans := time.Now().Add(op.timeout), op.plansOfFolder()
 		if *wait {
-			op.awaitSplits(ctx, end)
+			op.awaitSplits(ctx, plans, end)
 		}
 		look := func(op *operator) (status clusterStatus, err error) {
+			awaited := &plans[op.client.Group.Index]
 			if *wait {
-				status, err = op.awaitSound(ctx, except, end)
+				status, err = op.awaitSound(ctx, awaited, except, end)
 			} else if status = op.survey(ctx); status.Primary == nil {
 				err = status.noPrimary()
+			} else {
+				status.Warnings = append(status.Warnings, op.calledOff(awaited, status, nil)...)
 			}
 			if *wait && err == nil {
 				err = op.awaitHolds(ctx, status)

@@ -33,7 +33,7 @@ func (op *operator) joinStatuses(groups []clusterStatus) groupsStatus {
 			op.learnMovePlans(index, s)
 			place := op.cluster.Place(index, *s.Primary)
 			addresses := op.cluster.Replicas[place]
-			if s.Replicas[*s.Primary].Moving != "" {
+			if slices.Contains(op.pendingIn(index, s), place) {
 				addresses = op.cluster.Former[op.cluster.ReplicaName(place)]
 			}
 			all.hosts[index] = config.Host(addresses.Peer)

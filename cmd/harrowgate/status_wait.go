@@ -67,10 +67,13 @@ func (p *probe) missedBy(s clusterStatus, except []string) (err error) {
 // awaitSound waits until the cluster can spare a node, or until end. It
 // returns its last survey and what is still wrong. The end never cuts a survey
 // short, nor the first probe.
-func (op *operator) awaitSound(ctx context.Context, except []string, end time.Time) (clusterStatus, error) {
+func (op *operator) awaitSound(ctx context.Context, awaited *awaitedPlans, except []string, end time.Time) (clusterStatus, error) {
 	var p *probe
 	for ; ; time.Sleep(statusInterval) {
 		status := op.survey(ctx)
+		if err := op.checkPlans(awaited, status, except); err != nil {
+			return status, err
+		}
 		if status.Resizing != "" || status.Primary == nil {
 			op.followResize(ctx)
 		}

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"slices"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -17,6 +18,17 @@ type MovePlan struct {
 	Index int `json:"index"`
 	config.Residence
 	CalledOff bool `json:"called_off,omitempty"`
+}
+
+// Ends reports whether p calls off, or replaces, its replica's move with this [config.Residence.Since].
+func (p MovePlan) Ends(since uint64) bool { return p.Since > since || p.Since == since && p.CalledOff }
+
+// Arrived returns where the replica knows that one of its group last moved to, or the zero Residence.
+func (s *Status) Arrived(index int) config.Residence {
+	if index < len(s.Moves) {
+		return s.Moves[index]
+	}
+	return config.Residence{}
 }
 
 // A loggedMove is the value of a fact of the kind directory.Move. It holds only for the replicas that the group had then.
@@ -54,17 +66,18 @@ func (o Overview) MovePlans() []MovePlan {
 	return o.Replicas[*o.Primary].MovePlans
 }
 
+// MoveCalledOff reports whether a replica's move, and any later one, has been called off.
+func (o Overview) MoveCalledOff(index int, since uint64) bool {
+	return slices.ContainsFunc(o.MovePlans(), func(p MovePlan) bool { return p.Index == index && p.CalledOff && p.Ends(since) })
+}
+
 // learnPlans follows the moves that other operators have asked for, or called off.
 func (c *Client) learnPlans(primary *Status) {
 	for _, p := range primary.MovePlans {
 		if p.Index < 0 || p.Index >= len(c.replicas.homes) {
 			continue
 		}
-		var arrived uint64
-		if p.Index < len(primary.Moves) {
-			arrived = primary.Moves[p.Index].Since
-		}
-		if c.replicas.homes[p.Index].learnPlan(p, arrived) {
+		if c.replicas.homes[p.Index].learnPlan(p, primary.Arrived(p.Index).Since) {
 			c.moves.Add(1)
 		}
 	}

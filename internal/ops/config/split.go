@@ -57,6 +57,11 @@ func (g GroupMap) Wire() *wire.Map {
 // Count returns the number of groups.
 func (g GroupMap) Count() int { return g.Roots + len(g.Splits) }
 
+// Has reports whether a plan is among the map's splits.
+func (g GroupMap) Has(plan *Split) bool {
+	return slices.ContainsFunc(g.Splits, func(s Split) bool { return s.Is(plan) })
+}
+
 // With returns the map after one more split.
 func (g GroupMap) With(s Split) GroupMap {
 	g.Splits = append(slices.Clip(g.Splits), s)
