@@ -48,6 +48,8 @@ func TestAStoppedClusterMovesToNewDisksAndLosesNothing(t *testing.T) {
 		c.must(os.Rename(r.Dir, old), os.CopyFS(r.Dir, os.DirFS(old)))
 	}
 	c.must(c.Replicas[0].Start(), c.Replicas[1].Start())
+	c.status(c.Replicas[0])
+	c.status(c.Replicas[1])
 	c.commandFails(argv("start --disks-are-current --timeout 2s"), "replica 2 does not answer")
 	c.must(c.Replicas[2].Start())
 	c.expectStopped("are copies")
