@@ -14,4 +14,4 @@ While a cluster is still in format 4 this cannot be done, since its checkpoints 
 
 **Tests.** `TestAMarkedCursorPassesNoLossOnceLossesHaveDates`, `TestAWaiverDoesNotCoverALaterDiscardAfterTheUpgrade`, `TestAWaiverStillCoversEarlierReleasesAfterTheUpgrade`.
 
-**Cost.** A reader that is among lost records at the switch must agree to skip them again.
+**Cost.** A reader that is among lost records at the switch must agree to skip them again. That needless `truncated` is an open bug: `TestAPositionOfFormat4PassesADiscardFromBeforeItWasMade`. Once a discard is swept, format 4 no longer says whether it came before a position or after.

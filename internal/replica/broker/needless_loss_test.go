@@ -21,3 +21,15 @@ func TestAReaderThatMissedNothingGoesOnAfterADeletion(t *testing.T) {
 	}
 	knownbug.Expect(t, shown)
 }
+
+func TestAPositionOfFormat4PassesADiscardFromBeforeItWasMade(t *testing.T) {
+	p := withADiscard(t)
+	opened := p.positionAt(t, wire.PositionOpen, "all", wire.Place{})
+	p.forgetDiscards(t)
+	p.upgradeTo(wire.Format6)
+	var shown error
+	if _, got := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); got.Result == wire.Truncated {
+		shown = errors.New("a reader that began after the only discard is truncated by the upgrade")
+	}
+	knownbug.Expect(t, shown)
+}

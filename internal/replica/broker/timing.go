@@ -86,10 +86,10 @@ func (b *Broker) judgeDeadline(deadline uint64) (refusal uint64) {
 	return 0
 }
 
-// furthestDeadline returns the last that is taken. One beyond wire.MaxDeadline may have been set in a lost history, whose clock had
-// jumped more often. A log that has never gone back has no such history, so there it comes from an outbox of version 0.4.0 or earlier.
+// furthestDeadline returns the last that is taken. One beyond wire.MaxDeadline may have outlasted a jump, or been set in a lost history
+// whose clock had jumped more often. A log that has neither jumped nor gone back can judge it, as outboxes of version 0.4.0 or earlier need.
 func (b *Broker) furthestDeadline(now uint64) uint64 {
-	if b.format >= wire.Format6 && b.lineage.History.Began == 0 && b.lineage.Confirmed == 0 {
+	if b.format >= wire.Format6 && b.dates.timing.skipped == 0 && b.lineage.History.Began == 0 && b.lineage.Confirmed == 0 {
 		return wire.LastJump
 	}
 	return now + uint64((wire.MaxDeadline + wire.MaxGrace).Milliseconds())

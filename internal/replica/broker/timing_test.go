@@ -1,9 +1,11 @@
 package broker
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -80,4 +82,28 @@ func TestAFarDeadlineIsTakenUnlessTheLogMayHaveGoneBack(t *testing.T) {
 	if got := p.refusalOf(t, far); got != wire.RefusedTimeUnknown {
 		t.Errorf("on disks that were put back it got reason %d", got)
 	}
+}
+
+// refusalAfterAJump is refusalOf for a deadline that was so far ahead before the cluster lost count of the time.
+func refusalAfterAJump(t *testing.T, ahead time.Duration) uint64 {
+	p := newPrimary2(nil)
+	p.upgradeTo(wire.Format6)
+	deadline := p.head.Clock + millis(ahead)
+	p.head.Clock += millis(wire.ClockJump)
+	p.retime(func(t *Timing) { t.Skipped = wire.ClockJump })
+	return p.refusalOf(t, deadline)
+}
+
+func TestAFarDeadlineIsRefusedAfterAJump(t *testing.T) {
+	if got := refusalAfterAJump(t, 2*wire.ClockJump); got != wire.RefusedTimeUnknown {
+		t.Errorf("it got reason %d", got)
+	}
+}
+
+func TestAJumpEndsAnOldClientsDeadlineThatLiesJustBeyondIt(t *testing.T) {
+	var shown error
+	if refusalAfterAJump(t, wire.ClockJump+time.Hour) == 0 {
+		shown = errors.New("the write ran, though nobody knows how long the outage was")
+	}
+	knownbug.Expect(t, shown)
 }

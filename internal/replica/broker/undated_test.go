@@ -91,11 +91,9 @@ func TestAMarkedCursorPassesNoLossOnceLossesHaveDates(t *testing.T) {
 	}
 }
 
-func TestAWaiverDoesNotCoverALaterDiscardAfterTheUpgrade(t *testing.T) {
-	p := withADiscard(t)
+// forgetDiscards sweeps the log until the state no longer says when they were made.
+func (p *primary) forgetDiscards(t *testing.T) {
 	p.limits.KeepBytes = 0
-	opened := p.positionAt(t, wire.PositionOpen, "all", wire.Place{})
-	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "b/", true)))
 	for range 3 {
 		p.pass(time.Hour)
 		k := p.Keeping()
@@ -109,6 +107,13 @@ func TestAWaiverDoesNotCoverALaterDiscardAfterTheUpgrade(t *testing.T) {
 	if p.pass(time.Hour); len(p.discards.List) > 0 {
 		t.Fatalf("the state still has the dates of %+v", p.discards.List)
 	}
+}
+
+func TestAWaiverDoesNotCoverALaterDiscardAfterTheUpgrade(t *testing.T) {
+	p := withADiscard(t)
+	opened := p.positionAt(t, wire.PositionOpen, "all", wire.Place{})
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "b/", true)))
+	p.forgetDiscards(t)
 	p.upgradeTo(wire.Format6)
 	if _, last := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); last.Result != wire.Truncated {
 		t.Errorf("the reader that was to get b/1 gets %+v", last)
