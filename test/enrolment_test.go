@@ -86,6 +86,16 @@ func TestAJoinedTrustFileIsReadWholeOrRefused(t *testing.T) {
 	w.run(`root one; root two; { printf '\357\273\277'; cat one.crt; printf '\357\273\277'; cat two.crt; } >joined.crt
 		{ head -3 one.crt; cat two.crt; } >cut.crt; device two m1 /CN=m1`)
 	w.commandFails(w.enrolArgs("m1", "cut.crt", "--all-topics"), "line 1", "cut short")
+	w.run(`wide() { printf '\377\376'; iconv -t UTF-16LE $1; }; der() { openssl x509 -in $1 -outform DER; }
+		pkcs7() { openssl crl2pkcs7 -nocrl -certfile $1; }; trusted() { openssl x509 -in $1 -trustout; }; dashless() { tail -c +2 $1; }
+		described() { openssl x509 -in $1 -text; }
+		for a in cat wide der pkcs7 described; do for b in cat wide der pkcs7 trusted dashless; do { $a one.crt; $b two.crt; } >$a+$b; done; done`)
+	for _, mixed := range argv("cat+wide wide+cat cat+der der+cat wide+der cat+pkcs7 pkcs7+pkcs7 cat+trusted cat+dashless") {
+		w.commandFails(w.enrolArgs("m1", mixed, "--all-topics"), mixed, "cannot be read whole")
+	}
+	for _, alike := range argv("wide+wide der+der described+cat") {
+		w.command(w.enrolArgs("m2", alike, "--all-topics"))
+	}
 	w.command(w.enrolArgs("m1", "joined.crt", "--all-topics"))
 	w.run(enrolling("m1", "m1"))
 }

@@ -60,7 +60,7 @@ func ReadCertificates(files ...string) (all []*x509.Certificate, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		if _, err := pki.ParseCertificates(data); errors.Is(err, pki.ErrBadBlock) {
+		if err := pki.CheckJoined(data); err != nil {
 			return nil, fmt.Errorf("%s: %w", file, err)
 		}
 		certs := parseCertificates(data)

@@ -17,6 +17,8 @@ const (
 	certificateBlock = "CERTIFICATE"
 	requestBlock     = "CERTIFICATE REQUEST"
 	keyBlock         = "PRIVATE KEY"
+
+	blockBegin, blockEnd = "-----BEGIN ", "-----END "
 )
 
 // pemText returns the text of a file as editors save it. Files that were joined may bring a byte order mark each, and lack a last line end.
@@ -27,11 +29,10 @@ func pemText(data []byte) []byte {
 
 // readPEM returns the blocks of a file, and fails if one of them cannot be read.
 func readPEM(data []byte) (blocks []*pem.Block, _ error) {
-	const begin = "-----BEGIN "
-	pieces := strings.Split(string(pemText(data)), begin)
+	pieces := strings.Split(string(pemText(data)), blockBegin)
 	line := 1 + strings.Count(pieces[0], "\n")
 	for _, piece := range pieces[1:] {
-		block, _ := pem.Decode([]byte(begin + piece))
+		block, _ := pem.Decode([]byte(blockBegin + piece))
 		if block == nil {
 			return nil, fmt.Errorf("%w at line %d: it is indented, cut short or damaged", ErrBadBlock, line)
 		}
