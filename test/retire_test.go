@@ -31,6 +31,27 @@ func (w workbench) awaitRenewal(file string, flags ...string) {
 	})
 }
 
+func (w workbench) handshake(file string) {
+	w.t.Helper()
+	w.run("curl -sS --cert "+file+" --cacert "+file+" $EDGE/v1/time", "ok")
+}
+
+// awaitSighting connects with a credential, and waits until the signer has recorded that certificate.
+func (w workbench) awaitSighting(file string) {
+	w.t.Helper()
+	w.handshake(file)
+	own := w.credentialIn(file)
+	w.eventually(file+" is seen", func() error {
+		grants, _, err := w.Config.Grants(config.Page{Limit: 100})
+		if err == nil && !slices.ContainsFunc(grants, func(g config.Grant) bool {
+			return g.Issued == own.Issued && g.Seen != nil && g.Seen.Renewed == own.Renewed
+		}) {
+			return errors.New("it is not recorded")
+		}
+		return err
+	})
+}
+
 func TestRetireWaitsForARenewalThatWasNeverSeen(t *testing.T) {
 	w := startSigning(t)
 	first := w.due("meter", "meter.pem")
@@ -60,14 +81,72 @@ func TestRetireWaitsForEveryCopyOfACredentialAndClientsThenDropTheOldAuthority(t
 	})
 	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
 	w.awaitRenewal("copy.pem")
-	w.eventually("the old authority is retired", func() error {
-		_, err := w.tryCommand(argv("authority retire")...)
-		return err
-	})
+	// The handshake may as well have been that of a third copy, which has not renewed.
+	w.awaitSighting("copy.pem")
+	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
+	w.command(argv("authority retire --force"))
 
 	if w.awaitRenewal("billing.pem"); len(w.credentialIn("billing.pem").Authorities()) != 1 {
 		t.Error("the client still trusts the retired authority")
 	}
+}
+
+// startWithACopy begins a rotation in which billing.pem has been issued anew and not yet used. copy.pem is its predecessor.
+func startWithACopy(t *testing.T) workbench {
+	t.Helper()
+	w := startSigning(t)
+	w.issueReader("billing", "")
+	w.run("cp billing.pem copy.pem")
+	w.command(argv("authority rotate"))
+	w.issueReader("billing", "")
+	return w
+}
+
+// useTheCopy connects with copy.pem, too late for that to be a handshake that the first holder had under way.
+func (w workbench) useTheCopy() {
+	w.t.Helper()
+	time.Sleep(3 * time.Second)
+	w.handshake("copy.pem")
+}
+
+func TestRetireWaitsForACopyThatConnectedWhileTheSignerWasDown(t *testing.T) {
+	w := startWithACopy(t)
+	w.must(w.Signer.Kill())
+	w.handshake("billing.pem") // the edge may yet give this one to the dead signer
+	w.handshake("billing.pem")
+	w.useTheCopy()
+	w.must(w.Signer.Start())
+	w.awaitSighting("billing.pem")
+	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
+
+	w.issueReader("billing", "")
+	w.awaitSighting("billing.pem")
+	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
+}
+
+func TestRetireWaitsForACopyThatNoSignerHasHeardOf(t *testing.T) {
+	w := startWithACopy(t)
+	w.awaitSighting("billing.pem")
+	w.must(w.Signer.Kill())
+	w.useTheCopy()
+	knownbug.Expect(t, w.retireSpares("billing"))
+}
+
+func TestRetireWaitsForACopyWhoseSightingWasLost(t *testing.T) {
+	w := startWithACopy(t)
+	w.awaitSighting("billing.pem")
+	w.useTheCopy()
+	w.eventually("the copy is recorded", func() error { return mentions(w.command(argv("authority status")), listOf("billing")) })
+	w.must(os.Remove(filepath.Join(w.Dir, "authority", "seen.db")))
+	w.awaitSighting("billing.pem")
+	knownbug.Expect(t, w.retireSpares("billing"))
+}
+
+func (w workbench) retireSpares(name string) error {
+	if _, err := w.tryCommand(argv("authority retire")...); err == nil {
+		return errors.New("retire has shut out a copy of " + name)
+	}
+	return nil
 }
 
 func TestConsumeLastRenewsItsCredential(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -49,12 +48,18 @@ type Desk struct {
 	waiting   map[uint64]*waiter
 	askers    map[string]bool // by the subject of their certificates
 	queue     []uint64        // of those waiting that the signer has yet to fetch
-	seen      map[string][]byte
+	seen      map[string]sighting
 	factories []*x509.Certificate
 	status    Status
 	exchanges int // under way
 	lastHeard time.Time
 	started   time.Time
+}
+
+// A sighting is a certificate, in DER, and the times of its first and last handshake.
+type sighting struct {
+	certificate []byte
+	first, last time.Time
 }
 
 type waiter struct {
@@ -75,7 +80,7 @@ type Status struct {
 func NewDesk(date func() time.Time, revoked func(pki.Identity) error, log *sparselog.Log) *Desk {
 	return &Desk{
 		date: date, revoked: revoked, log: log, news: make(chan struct{}, 1), started: time.Now(),
-		waiting: map[uint64]*waiter{}, askers: map[string]bool{}, seen: map[string][]byte{},
+		waiting: map[uint64]*waiter{}, askers: map[string]bool{}, seen: map[string]sighting{},
 	}
 }
 
@@ -98,8 +103,11 @@ func (d *Desk) Saw(state tls.ConnectionState, rotating bool) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if cert := state.PeerCertificates[0]; len(d.seen) < maxSeen {
-		d.seen[string(cert.Signature)] = cert.Raw
+	cert, now := state.PeerCertificates[0], time.Now()
+	if earlier, known := d.seen[string(cert.Signature)]; known {
+		d.seen[string(cert.Signature)] = sighting{cert.Raw, earlier.first, now}
+	} else if len(d.seen) < maxSeen {
+		d.seen[string(cert.Signature)] = sighting{cert.Raw, now, now}
 		nowait.Send(d.news)
 	}
 }
@@ -230,7 +238,11 @@ func (d *Desk) Exchange(ctx context.Context, report renewal.Report) (renewal.Wor
 		return renewal.Work{}, ctx.Err()
 	}
 	d.lastHeard = time.Now()
-	work := renewal.Work{Seen: slices.Collect(maps.Values(d.seen))}
+	var work renewal.Work
+	for _, s := range d.seen {
+		work.Seen = append(work.Seen, s.certificate)
+		work.Ages = append(work.Ages, renewal.Age{First: d.lastHeard.Sub(s.first), Last: d.lastHeard.Sub(s.last)})
+	}
 	clear(d.seen)
 	for ; len(d.queue) > 0 && len(work.Jobs) < renewal.MaxJobs; d.queue = d.queue[1:] {
 		work.Jobs = append(work.Jobs, d.waiting[d.queue[0]].job)

@@ -29,8 +29,8 @@ type Sighting struct {
 	Renewed   uint64  `json:"renewed,omitempty"` // see pki.Edition
 	Expires   int64   `json:"expires"`           // Unix seconds
 	Authority pki.Pin `json:"authority"`
-	// First is when it was first seen. OldUse is when, in a rotation, any of the grant's
-	// certificates from the old authority was last seen. Both are in Unix milliseconds.
+	// First is when any of the grant's certificates from that authority was first seen. OldUse is when,
+	// in a rotation, any from the old authority was last seen. Both are in Unix milliseconds.
 	First  int64 `json:"first,omitempty"`
 	OldUse int64 `json:"old_use,omitempty"`
 }
@@ -101,6 +101,9 @@ func (c Cluster) RecordSightings(grants []Grant) error {
 			next := *g.Seen
 			if json.Unmarshal(b.Get(grantKey(&g)), &known) == nil && known.Renewed >= next.Renewed {
 				next = known
+			}
+			if known.Authority == g.Seen.Authority {
+				next.First = min(known.First, g.Seen.First)
 			}
 			if next.OldUse = max(known.OldUse, g.Seen.OldUse); next == known {
 				continue

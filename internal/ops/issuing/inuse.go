@@ -32,18 +32,23 @@ func InUse(ctx context.Context, cluster config.Cluster, wanted func(g config.Gra
 			return err
 		}
 		page.After = grants[len(grants)-1].Name
-		newestSeen, movedOn := map[[2]string]uint64{}, map[[2]string]int64{}
+		newestSeen, movedOn := map[[2]string]uint64{}, map[[2]string]config.Sighting{}
 		holder := func(g config.Grant) [2]string { return [2]string{g.Name, string(g.Role)} }
 		for _, g := range grants {
 			if g.Seen != nil {
 				newestSeen[holder(g)] = max(newestSeen[holder(g)], g.Issued)
 			}
 			if g.Seen != nil && g.Issued == newestSeen[holder(g)] {
-				movedOn[holder(g)] = g.Seen.First
+				movedOn[holder(g)] = *g.Seen
+			}
+		}
+		for _, g := range grants { // a later move to the same authority says nothing of the copies that stayed behind
+			if moved := movedOn[holder(g)]; g.Seen != nil && g.Seen.Authority == moved.Authority && g.Seen.First < moved.First {
+				movedOn[holder(g)] = *g.Seen
 			}
 		}
 		grants = slices.DeleteFunc(grants, func(g config.Grant) bool {
-			oldCopy := g.Seen != nil && g.Seen.OldUse > movedOn[holder(g)]+copySlack.Milliseconds() && time.Since(time.UnixMilli(g.Seen.OldUse)) < copyCounts
+			oldCopy := g.Seen != nil && g.Seen.OldUse > movedOn[holder(g)].First+copySlack.Milliseconds() && time.Since(time.UnixMilli(g.Seen.OldUse)) < copyCounts
 			ended := g.Expired() && time.Now().After(g.Unrecorded)
 			return g.Unclaimed() || ended || g.Issued < newestSeen[holder(g)] && !oldCopy || !wanted(g, oldCopy)
 		})

@@ -39,15 +39,16 @@ func eachOpen(decisions []decision, step func(i int, d *decision)) {
 func (s *signer) answer(jobs []renewal.Job) ([]renewal.Outcome, error) {
 	var requests []renewal.Job
 	var confirmed []renewal.Outcome
-	var inUse [][]byte
+	var inUse []sighting
+	now := time.Now()
 	for _, job := range jobs {
 		if job.Confirm && len(job.Chain) > 0 {
-			confirmed, inUse = append(confirmed, renewal.Outcome{ID: job.ID}), append(inUse, job.Chain[0])
+			confirmed, inUse = append(confirmed, renewal.Outcome{ID: job.ID}), append(inUse, sighting{job.Chain[0], now, now})
 		} else {
 			requests = append(requests, job)
 		}
 	}
-	unrecorded := s.record(sightings{inUse, time.Now()})
+	unrecorded := s.record(inUse...)
 	for i := range confirmed {
 		confirmed[i].Recorded = unrecorded == nil
 	}

@@ -27,16 +27,21 @@ const (
 	minCensusPause = 5 * time.Second
 )
 
-// sightings are certificates that clients have connected with, in DER, and when the signer heard of that.
-type sightings struct {
-	certificates [][]byte
-	at           time.Time
+// A sighting is a certificate that clients have connected with, in DER, and the times of the first and last handshake.
+type sighting struct {
+	certificate []byte
+	first, last time.Time
 }
 
-func (s *signer) offerSightings(seen [][]byte) {
+func (s *signer) offerSightings(work renewal.Work) {
+	seen, ages, now := make([]sighting, len(work.Seen)), make([]renewal.Age, len(work.Seen)), time.Now()
+	copy(ages, work.Ages)
+	for i, der := range work.Seen {
+		seen[i] = sighting{der, now.Add(-max(ages[i].First, 0)), now.Add(-max(ages[i].Last, 0))}
+	}
 	if len(seen) > 0 {
 		select {
-		case s.seen <- sightings{seen, time.Now()}:
+		case s.seen <- seen:
 		default:
 		}
 	}
@@ -54,14 +59,13 @@ func (s *signer) recordSightings(ctx context.Context) {
 			clear(recorded)
 			since = time.Now()
 		}
-		fresh := make([]sightings, len(s.seen))
-		for i := range fresh {
-			fresh[i] = <-s.seen
-			fresh[i].certificates = slices.DeleteFunc(fresh[i].certificates, func(der []byte) (known bool) {
-				hash := sha256.Sum256(der)
+		var fresh []sighting
+		for range len(s.seen) {
+			fresh = append(fresh, slices.DeleteFunc(<-s.seen, func(seen sighting) (known bool) {
+				hash := sha256.Sum256(seen.certificate)
 				known, recorded[hash] = recorded[hash], true
 				return known
-			})
+			})...)
 		}
 		if err := s.record(fresh...); err != nil {
 			s.sparse.Warn("cannot record which certificates are in use", "error", err)
@@ -70,8 +74,8 @@ func (s *signer) recordSightings(ctx context.Context) {
 	}
 }
 
-func (s *signer) record(lists ...sightings) error {
-	if !slices.ContainsFunc(lists, func(list sightings) bool { return len(list.certificates) > 0 }) {
+func (s *signer) record(all ...sighting) error {
+	if len(all) == 0 {
 		return nil
 	}
 	authority, err := s.cluster.Authority()
@@ -79,26 +83,24 @@ func (s *signer) record(lists ...sightings) error {
 		return err
 	}
 	var grants []config.Grant
-	for _, list := range lists {
-		for _, der := range list.certificates {
-			if g, err := sighted(authority, der, list.at); err == nil {
-				grants = append(grants, g)
-			}
+	for _, seen := range all {
+		if g, err := sighted(authority, seen); err == nil {
+			grants = append(grants, g)
 		}
 	}
 	return s.cluster.RecordSightings(grants)
 }
 
 // sighted returns the grant of a certificate that was seen at some time.
-func sighted(authority *pki.Authority, der []byte, at time.Time) (config.Grant, error) {
-	cert, err := x509.ParseCertificate(der)
+func sighted(authority *pki.Authority, s sighting) (config.Grant, error) {
+	cert, err := x509.ParseCertificate(s.certificate)
 	if err != nil {
 		return config.Grant{}, err
 	}
 	id, issuer, err := authority.Verify(cert, time.Now())
-	seen := &config.Sighting{Renewed: id.Renewed, Expires: cert.NotAfter.Unix(), Authority: issuer, First: at.UnixMilli()}
+	seen := &config.Sighting{Renewed: id.Renewed, Expires: cert.NotAfter.Unix(), Authority: issuer, First: s.first.UnixMilli()}
 	if authority.Rotation().Stage == pki.Renewing && issuer == pki.PinOf(authority.Certificates()[0]) {
-		seen.OldUse = seen.First
+		seen.OldUse = s.last.UnixMilli()
 	}
 	return config.Grant{Name: id.Name, Issued: id.Issued, Seen: seen}, err
 }

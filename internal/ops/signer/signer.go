@@ -30,12 +30,12 @@ type signer struct {
 	cluster config.Cluster
 	log     *slog.Logger
 	sparse  *sparselog.Log
-	seen    chan sightings
+	seen    chan []sighting
 	census  atomic.Pointer[renewal.Census]
 }
 
 func newSigner(cluster config.Cluster, log *slog.Logger) *signer {
-	s := &signer{cluster: cluster, log: log, sparse: sparselog.New(log), seen: make(chan sightings, maxUnrecorded)}
+	s := &signer{cluster: cluster, log: log, sparse: sparselog.New(log), seen: make(chan []sighting, maxUnrecorded)}
 	s.census.Store(new(renewal.Census))
 	return s
 }
@@ -138,7 +138,7 @@ func (s *signer) exchange(ctx context.Context, address string, linked func()) er
 		if err != nil {
 			return err
 		}
-		s.offerSightings(work.Seen)
+		s.offerSightings(work)
 		if report.Outcomes, err = s.answer(work.Jobs); err != nil {
 			s.sparse.Warn("cannot decide requests", "error", err)
 		}

@@ -35,6 +35,14 @@ type Outcome struct {
 type Work struct {
 	Jobs []Job    `json:"jobs"`
 	Seen [][]byte `json:"seen"` // certificates that clients have connected with, in DER
+	// Ages has one entry for each of Seen. An edge of version 0.5.0 sends none.
+	Ages []Age `json:"ages,omitempty"`
+}
+
+// An Age says how long ago a certificate made its first and its last handshake since the edge last showed it.
+type Age struct {
+	First time.Duration `json:"first_ns"`
+	Last  time.Duration `json:"last_ns"`
 }
 
 // A Report is what the signer has for an edge.
