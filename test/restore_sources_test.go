@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/replica/past"
 )
 
 // useSuccessor starts a cluster that a salvage has made, finishes its restore, and stops it after use.
@@ -131,6 +132,7 @@ func TestTheFinishFailsWithoutNamesThatAreNewerThanTheData(t *testing.T) {
 	c.expectConsumed("--name old m/")
 	c.awaitRecordOfName("old")
 	c.must(c.Replicas[0].Kill())
+	oldNames := c.keepCopy(filepath.Join(c.Replicas[0].Dir, past.NamesFile))
 	c.expectConsumed("--name billing --timeout 50s m/")
 	c.must(c.EachReplica((*local.Replica).Kill))
 	c.forgetNames(c.Replicas[1])
@@ -140,6 +142,10 @@ func TestTheFinishFailsWithoutNamesThatAreNewerThanTheData(t *testing.T) {
 	}
 	c.agree()
 	c.commandFails(argv("restore finish --timeout 50s"), "NOT finished", "--names", "--without-names")
+	doubted, err := past.ReadNamesFile(oldNames) // as a replica saves it once its disk is proved to have been put back
+	doubted.Through, doubted.Doubted = doubted.Reach()+1<<30, true
+	c.must(err, os.WriteFile(oldNames, doubted.Bytes(), 0o600))
+	c.commandFails([]string{"restore", "finish", "--names", oldNames}, "NOT finished", "--without-names")
 	c.must(c.checkUnfinished(0, true))
 	c.command(argv("restore finish --without-names"))
 	c.expectNames("old  m/")
@@ -177,4 +183,20 @@ func TestASecondSalvageHasTheNamesOfASuccessorThatWasNeverFinished(t *testing.T)
 	dir, _ = c.salvageTo("--replace-parent")
 	c.useSuccessor(dir, func(second *cluster) { shown = mentions(second.command(argv("consumers")), []string{"billing"}) })
 	knownbug.Expect(t, shown)
+}
+
+func TestAnOlderNamesFileRevivesNoDeletedConsumer(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.expectConsumed("--name old m/")
+	c.expectConsumed("--name gone m/")
+	c.awaitRecordOfName("gone")
+	file := c.keepCopy(filepath.Join(c.Replicas[0].Dir, past.NamesFile))
+	c.command(argv("consumers delete gone"))
+	c.expectConsumed("--name later m/")
+	c.awaitRecordOfName("later")
+	c.agree()
+	c.must(c.EachReplica((*local.Replica).Kill))
+	c.goBack(0)
+	c.command([]string{"restore", "finish", "--without-names", "--timeout", "50s", "--names", file})
+	c.expectNames("later  m/", "old  m/")
 }

@@ -171,12 +171,13 @@ func (op *operator) reviewRestores(ctx context.Context, given givenNames, kinds 
 	if err != nil {
 		return nil, err
 	}
-	saved := past.Merge(given.files...)
+	// A doubted file has high numbers, but shows nothing of the lost time.
+	saved := past.Merge(slices.DeleteFunc(slices.Clone(given.files), func(n past.Names) bool { return n.Doubted })...)
 	for _, g := range groups {
 		if history := cmp.Or(g.History, &admin.History{}); !current && !given.waived && (uint64(saved.Commit) <= history.End || uint64(saved.LeftOut) > history.Shared) {
 			return nil, op.noNewerNames()
 		}
-		if err := g.review(ctx, names, saved, kinds); err != nil {
+		if err := g.review(ctx, names, given.files, kinds); err != nil {
 			return nil, err
 		}
 	}
@@ -208,12 +209,16 @@ func (op *operator) noNewerNames() error {
 		"If an old replica's folder has a newer one, %s. Otherwise start every named consumer, check \"harrowgate retention\", and run this again with --without-names", supply)
 }
 
-func (g *groupRestore) review(ctx context.Context, names []broker.Name, saved past.Names, kinds admin.TopicKinds) error {
+func (g *groupRestore) review(ctx context.Context, names []broker.Name, files []past.Names, kinds admin.TopicKinds) error {
 	var shared wire.Commit
 	if g.History != nil {
 		shared = wire.Commit(g.History.Shared)
 	}
 	// A file with lower numbers may still be of a lost time, if the disks had been put back. It only adds names.
+	// If the log has been through the file's number, then the names that it lacks were deleted.
+	saved := past.Merge(slices.DeleteFunc(slices.Clone(files), func(n past.Names) bool {
+		return n.Reach() <= shared && g.client.HasNotSkipped(ctx, n.Reach())
+	})...)
 	names = admin.WithNewerNames(saved.MadeAfter(0), names)
 	if err := g.client.GiveNames(ctx, admin.WithNewerNames(names, saved.MadeAfter(shared))); err != nil {
 		return err

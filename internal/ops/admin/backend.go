@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A Backend is one replica. Its methods are called concurrently, and return
@@ -28,6 +29,8 @@ type Backend interface {
 	Topics(ctx context.Context, query TopicQuery) ([]Topic, error)
 	Consumers(ctx context.Context, query ConsumerQuery) ([]Consumer, error) // up to ConsumerPage
 	LostNames(ctx context.Context) (LostNames, error)
+	// Skips returns the commit numbers that the log has passed over.
+	Skips(ctx context.Context) (wire.Skips, error)
 	ReviewRestore(ctx context.Context, kinds TopicKinds) (RestoreReview, error)
 	Directory(ctx context.Context) (Directory, error)
 	Holders(ctx context.Context, query HolderQuery) (Holders, error)

@@ -17,7 +17,10 @@ import (
 // must get the names that were made since, before it releases anything. The other groups have
 // those, and its own replicas remember them beside their data.
 
-const pathLostNames = "/v1/lost-names"
+const (
+	pathLostNames = "/v1/lost-names"
+	pathSkips     = "/v1/skips"
+)
 
 // A Name is a broker.Name in a form that JSON can carry.
 type Name struct {
@@ -74,6 +77,16 @@ type LostNames struct {
 
 func (s *server) lostNames(ctx context.Context, _ call[struct{}]) (LostNames, error) {
 	return s.backend.LostNames(ctx)
+}
+
+func (s *server) skips(ctx context.Context, _ call[struct{}]) (wire.Skips, error) {
+	return s.backend.Skips(ctx)
+}
+
+// HasNotSkipped reports whether a serving replica says that the log has not skipped a commit number.
+func (c *Client) HasNotSkipped(ctx context.Context, number wire.Commit) bool {
+	answers := askAll[wire.Skips](ctx, c.replicas, workTimeout, pathSkips, nil)
+	return slices.ContainsFunc(answers, func(a Answer[wire.Skips]) bool { return a.Err == nil && !a.Value.Holds(number) })
 }
 
 // withLostNames brings a restored group's names up to the latest that one of its replicas remembers. That counts

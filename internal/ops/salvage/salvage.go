@@ -176,7 +176,7 @@ func (s source) bequeath(successor config.Cluster) error {
 func (s source) record(successor config.Cluster, reports ...*Report) {
 	first, place := reports[0], cursor.Cursor{Cluster: new([16]byte(successor.ID))}
 	for _, e := range s.earlier() {
-		if inheritGrants(successor, e) != nil {
+		if errors.Join(inheritGrants(successor, e), successor.InheritSignerFiles(e)) != nil {
 			first.Unread = append(first.Unread, e.Dir)
 		}
 	}

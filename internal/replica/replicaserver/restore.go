@@ -101,6 +101,10 @@ func (b backend) LostNames(context.Context) (admin.LostNames, error) {
 	return served(b, func(state *broker.Broker) admin.LostNames { return lostNames(saved, state) })
 }
 
+func (b backend) Skips(context.Context) (wire.Skips, error) {
+	return served(b, (*broker.Broker).Skips)
+}
+
 func lostNames(file past.Names, state *broker.Broker) admin.LostNames {
 	saved := past.Merge(file)
 	lost, history := admin.LostNames{Commit: uint64(saved.Commit), LeftOut: uint64(saved.LeftOut), Doubted: file.Doubted}, state.Lineage().History
