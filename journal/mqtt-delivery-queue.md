@@ -42,3 +42,4 @@ MQTT cannot take a message back, so the client keeps it. Mosquitto counts it aga
 
 A later filter can repeat a record if an UNSUBSCRIBE and a goodbye both come before the connection has met its earlier deliveries again.
 By reading the code, so can a filter that is given up and taken again on a connection that ends before it has stored either change.
+On a full disk, so can [a change of filters that was never stored](bugs/mqtt-unstored-filter-change-doubles-a-record.md).

@@ -115,8 +115,9 @@ func (c *Conn) sendAll() (first []wire.Commit) {
 	for again := len(c.list)+len(c.outgoing) > 0; again; {
 		for _, s := range c.list {
 			s.deferred = c.followsInherited(s)
-			// A SUBACK that is long in coming must not let the other subscriptions' records pass this one's.
-			s.reading = (s.granted || putOff || s.putOff || s.started && len(s.positions) > 0 && c.wakeAt(s.began+startPatience)) && !s.ended && !c.ending && !s.deferred
+			// A SUBACK that is long in coming must not let the other subscriptions' records pass this one's. Nor can a SUBACK come while awaitsStart holds up a change.
+			early := s.started && len(s.positions) > 0 && !s.granted && (c.owesUnlisted(s) || c.wakeAt(s.began+startPatience))
+			s.reading = (s.granted || putOff || s.putOff || early) && !s.ended && !c.ending && !s.deferred
 			if s.isShare() {
 				c.keepShare(s)
 			}

@@ -73,7 +73,14 @@ func (c *Conn) isUnmet(o *outgoing) bool {
 	if unknownGroup || o.Unlisted && !c.subscribed {         // a client that has had no SUBACK subscribes again
 		return false
 	}
-	return !slices.ContainsFunc(c.list, func(s *subscription) bool { return c.hasYetToMeet(s, o) && (!s.deferred || o.Unlisted) })
+	return !slices.ContainsFunc(c.list, func(s *subscription) bool {
+		return c.hasYetToMeet(s, o) && (!s.deferred || o.Unlisted || o.wasUnlisted)
+	})
+}
+
+// owesUnlisted reports whether a subscription could still come to a delivery that an earlier connection began for one which it never stored.
+func (c *Conn) owesUnlisted(s *subscription) bool {
+	return slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.stage == dormant && o.wasUnlisted && c.hasYetToMeet(s, o) })
 }
 
 // wakeUnmet queues the deliveries of earlier connections whose records no subscription will read. They were
@@ -82,7 +89,7 @@ func (c *Conn) wakeUnmet() {
 	unmet := func(o *outgoing) bool { return o.stage == dormant && c.isUnmet(o) }
 	for i := slices.IndexFunc(c.outgoing, unmet); i >= 0; i = slices.IndexFunc(c.outgoing, unmet) {
 		o := c.outgoing[i]
-		if c.enqueue(o, published); !o.Received && !o.AnyCopy {
+		if c.enqueue(o, published); (!o.Received || o.MayEnd) && !o.AnyCopy {
 			o.sources = c.formerSenders(o)
 		}
 		if !o.awaitsRecord() {

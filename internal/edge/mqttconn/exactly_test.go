@@ -394,3 +394,83 @@ func TestASubscriptionThatAFullDiskCannotStoreReadsMoreThanItsOutboxHolds(t *tes
 		t.Error("the records do not all come")
 	}
 }
+
+func TestReadingAheadGivesNoIDToARecordThatTheClientHasHad(t *testing.T) {
+	needFormat(t, wire.Format6)
+	found := atQoS2("own/#")
+	found.Revision = 1
+	found.Former = []wire.MQTTFormer{{MQTTSubscription: wire.MQTTSubscription{Filter: "own/had", Options: 2}, Through: []wire.Commit{41}}}
+	backlog := append(records(10, 30, "own/new"), record(41, "own/had")) // more than the client's window
+	r := resumedRig(t, false, found, 10)
+	r.deliverTo(1, wire.Delivery{}, backlog...)
+
+	found.Outgoing = r.kept.Outgoing
+	r = resumedRig(t, false, found, 10)
+	r.deliverTo(1, wire.Delivery{}, backlog...)
+	if got := r.run(true); len(got) != 30 || slices.Contains(got, "own/had") {
+		t.Errorf("the program gets %s", got)
+	}
+}
+
+func TestAnUnsubscribeWaitsForTheDeliveriesOfAFilterThatWasNeverStored(t *testing.T) {
+	needFormat(t, wire.Format6)
+	found := atQoS2()
+	found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 12, Commit: 11, Unlisted: true}}
+	r := resumedRig(t, true, found)
+	r.send(r.Subscribe(1, 2, "own/#"), r.Unsubscribe(2, "own/#"))
+	r.open(10)
+	r.expect("")
+	r.deliverTo(1, wire.Delivery{}, record(11, "own/a"))
+	r.expect("publish own/a")
+	r.send(r.Ack(nil, mqtt.PubRec, 12))
+	r.commit()
+	if r.expect("suback 1 (02), unsuback 2, pubrel 12"); len(r.former) != 1 || r.former[0].Through[0] != 11 {
+		t.Errorf("the session remembers %+v", r.former)
+	}
+}
+
+func TestStoringAFilterAtLastDoesNotReleaseItsDeliveriesUnread(t *testing.T) {
+	needFormat(t, wire.Format6)
+	found := atQoS2("own/old")
+	found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 12, Commit: 11, Unlisted: true}, {ID: 22, Commit: 21}}
+	r := resumedRig(t, false, found, 20)
+	r.send(r.Subscribe(1, 2, "own/new"))
+	r.commit()
+	r.expect("")
+	r.open(10)
+	r.commit()
+	r.deliverTo(1, wire.Delivery{}, record(21, "own/old"))
+	r.deliverTo(2, wire.Delivery{Through: 21}, record(11, "own/new"))
+	if last := r.got[len(r.got)-1]; last.Topic != "own/new" || last.ID != 12 {
+		t.Errorf("the client gets %+v", r.got)
+	}
+}
+
+func TestACommandWhoseFilterEndsAfterItsPubRecIsStillJudged(t *testing.T) {
+	needFormat(t, wire.Format6)
+	for _, live := range []bool{true, false} {
+		found, command := atQoS2(), fleetCommand(11)
+		found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 12, Commit: 11, Received: true, MayEnd: true}}
+		found.Former = []wire.MQTTFormer{{MQTTSubscription: wire.MQTTSubscription{Filter: "own/#", Options: 2}, Through: []wire.Commit{11}}}
+		r := resumedRig(t, true, found)
+		if r.review.reader == 0 {
+			t.Fatal("the command is not read again")
+		}
+		if !live {
+			r.deliverTo(r.review.reader, wire.Delivery{}, noticeOf(command))
+			r.expect("")
+			continue
+		}
+		r.deliverTo(r.review.reader, wire.Delivery{}, command)
+		r.deliverTo(r.review.reader, wire.Delivery{}, command)
+		r.expect("pubrel 12")
+
+		r.send(r.Subscribe(1, 2, "own/#"))
+		r.open(10)
+		r.commit()
+		r.deliverTo(r.lastReader, wire.Delivery{}, command)
+		if r.send(r.Ack(nil, mqtt.PubComp, 12)); len(r.positions) == 0 || !r.positions[0].Unhanded.Has(11) {
+			t.Errorf("a PUBCOMP without its PUBLISH proves nothing, but the advances are %+v", r.positions)
+		}
+	}
+}

@@ -51,3 +51,19 @@ func TestAnUnsubscribeAndAGoodbyeThatOvertakeUnfinishedDeliveriesDoubleNothing(t
 	r.commit()
 	expectBug(t, r.kept.Former[0].Through[0] < 11, "the next connection releases record 11, and a later filter sends it again")
 }
+
+func TestAChangeOfFiltersThatWasNeverStoredDoublesNothing(t *testing.T) {
+	needFormat(t, wire.Format6)
+	r := resumedRig(t, true, atQoS2("own/a"), 10)
+	r.send(r.message(1, 1))
+	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 60_000})
+	r.send(r.Subscribe(2, 2, "own/#"))
+	r.open(10)
+	r.send(r.Unsubscribe(3, "own/a"))
+	if r.deliverTo(2, wire.Delivery{}, record(11, "own/a")); len(r.run(true)) != 1 {
+		t.Fatal("the new filter does not deliver the record")
+	}
+	r = resumedRig(t, true, r.kept, 10)
+	r.deliverTo(1, wire.Delivery{}, record(11, "own/a"))
+	expectBug(t, len(r.run(true)) > 0, "the filter that was given up sends record 11 again")
+}

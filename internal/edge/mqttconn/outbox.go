@@ -31,6 +31,8 @@ type outgoing struct {
 	revision  uint64 // at which it last changed
 	maybeSent bool   // it was within an earlier connection's window
 	group     int    // that reads it, and whose room it takes
+	// wasUnlisted says that it was Unlisted when this connection inherited it, so its subscription is one of the new ones.
+	wasUnlisted bool
 
 	// These are set when it begins.
 	sender   *subscription
@@ -60,7 +62,7 @@ func (c *Conn) inheritOutbox(found *wire.MQTTOutbox) {
 		revision: found.Revision, storedRevision: found.Revision, revised: found.Revision != 0,
 	}
 	for _, stored := range found.Outgoing {
-		c.outgoing = append(c.outgoing, &outgoing{MQTTOutgoing: stored, group: int(stored.Group)})
+		c.outgoing = append(c.outgoing, &outgoing{MQTTOutgoing: stored, group: int(stored.Group), wasUnlisted: stored.Unlisted})
 	}
 	slices.SortStableFunc(c.outgoing, func(a, b *outgoing) int { return cmp.Compare(a.Commit, b.Commit) })
 	var unreceived [256]int
@@ -180,9 +182,10 @@ func (c *Conn) reserveIDs(s *subscription, r *wire.Record) *outgoing {
 	first := c.reserveID(s, r)
 	var later wire.Record
 	// Reading ahead leaves room for the records of the group's other subscriptions.
+	// A record that the client has had gets no id, since a later connection would take that for an unfinished delivery.
 	for rest, err := s.records, error(nil); c.persistent && len(rest) > 0 && err == nil && 5*own < 3*spare; {
 		rest, err = later.NextStamped(rest)
-		if err == nil && !later.Withheld() && c.isFor(s, &later) && c.anyHas(2, s, &later) && c.outgoingFor(s, later.Commit) == nil {
+		if err == nil && !later.Withheld() && c.isFor(s, &later) && c.anyHas(2, s, &later) && c.outgoingFor(s, later.Commit) == nil && !c.hasHad(s, &later) {
 			c.reserveID(s, &later)
 			own, spare = own+1, spare-1
 		}

@@ -98,6 +98,11 @@ func (c *Conn) hasSent(other, s *subscription, r *wire.Record) bool {
 	return other != s && s.sharesWith(other) && other.from < r.Commit && r.Commit <= other.lastSent && c.isFor(other, r)
 }
 
+// hasHad reports whether another subscription has brought the client a record, on this connection or before.
+func (c *Conn) hasHad(s *subscription, r *wire.Record) bool {
+	return c.hadBefore(s, r) || slices.ContainsFunc(c.list, func(other *subscription) bool { return c.hasSent(other, s, r) })
+}
+
 // share reports whether the client has had a record through another subscription. If its acknowledgement is still to come, this one awaits that too.
 func (c *Conn) share(s *subscription, r *wire.Record) (shared bool) {
 	for _, other := range c.list {
@@ -114,6 +119,9 @@ func (c *Conn) share(s *subscription, r *wire.Record) (shared bool) {
 	for _, o := range c.outgoing {
 		if o.Commit == r.Commit && published <= o.stage && o.stage < finished && !o.AnyCopy && !slices.Contains(c.list, o.sender) && c.mayMeet(s, o) && c.hadBefore(s, r) {
 			s.await(sent{id: o.ID, commit: r.Commit, shared: true}) // an ended subscription began it
+			if o.Received {
+				o.holders = append(o.holders, s) // its advance must say if the delivery is unproven
+			}
 			return true
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // A review reads the records of deliveries again. As any read, it brings a fleet command's payload only if the log permits that. It is needed:
 //
 //   - just before a fleet command's PUBREL, since it may have been cancelled;
-//   - to repeat a PUBLISH whose subscription has ended;
+//   - to repeat a PUBLISH, or judge a PUBREL, whose subscription has ended;
 //   - to repeat one that the client had no room for. A Mosquitto bridge in MQTT 5 keeps the messages of sessions that the edge has forgotten.
 type review struct {
 	reader     uint32
@@ -84,11 +84,16 @@ func (c *Conn) judge(o *outgoing, permitted bool) {
 	}
 }
 
-// publishAgain takes what a delivery's first source has read, which is its record or nothing.
+// publishAgain takes what a delivery's first source has read, which is its record or nothing. After a PUBREC, only the PUBREL can follow.
 func (c *Conn) publishAgain(o *outgoing, found []wire.Record, age time.Duration, view wire.ViewID) {
 	s := o.sources[0]
 	if o.sources = o.sources[1:]; len(found) > 0 && found[0].Commit == o.Commit {
 		r, left := &found[0], found[0].Age(age)
+		if o.Received {
+			o.sources, o.stage, o.unproven = nil, received, true
+			c.noteRecord(o, s, r, left)
+			return
+		}
 		m := mqtt.Message{ID: o.ID, ExactlyOnce: true, Dup: !o.retried, Retain: c.hasRetain(s, r)}
 		if fits, _ := c.write(s, &m, r, about{left: left, view: view}); fits {
 			o.sources = nil

@@ -205,11 +205,12 @@ func (c *Conn) changeSubscriptions() (some bool) {
 	return some
 }
 
-// awaitsStart reports whether a change would end an inherited subscription before the connection has learnt how far that had come: see noteFormer.
+// awaitsStart reports whether a change would end an earlier connection's subscription before this one has learnt how far that had come: see noteFormer.
 func (c *Conn) awaitsStart(ch *change) bool {
 	return ch.answer == mqtt.UnsubAck && (!c.ending || !c.ousted && !c.wakeAt(c.endedAt+startPatience)) && slices.ContainsFunc(c.list, func(s *subscription) bool {
 		unknown := !s.started || !c.goodbye && slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.stage == dormant && c.hasYetToMeet(s, o) })
-		return s.inherited && unknown && !s.isShare() && c.awaits(s) && slices.ContainsFunc(ch.filters, func(f wire.MQTTSubscription) bool { return f.Filter == s.Filter })
+		waits := s.inherited && unknown && c.awaits(s) || !c.goodbye && c.owesUnlisted(s) && (s.deferred || c.awaits(s))
+		return waits && !s.isShare() && slices.ContainsFunc(ch.filters, func(f wire.MQTTSubscription) bool { return f.Filter == s.Filter })
 	})
 }
 
