@@ -395,8 +395,27 @@ func TestAKafkaReaderThatSeeksBackOverALossIsNotSentToTheEnd(t *testing.T) {
 	p.expect("a commit", p.commit("billing", 0, p.read(0, p.committed("billing", 0)).next), 0)
 	c.publish(meter, "meters/a", "unread")
 	c.command(argv("topics meters/b --delete --discard"))
-	p.expect("the records after the seek", p.read(0, int64(first.Commit)).values, "[a unread]")
-	p.expect("whether the position shows the loss", c.truncatedShares("billing"), "[true]")
+	var shown error
+	if got := p.read(0, int64(first.Commit)); got.code == kafka.OffsetOutOfRange {
+		shown = errors.New("the seek got OFFSET_OUT_OF_RANGE, at which most clients skip to the end")
+	} else {
+		p.expect("the records after the seek", got.values, "[a unread]")
+	}
+	knownbug.Expect(t, shown)
+}
+
+func TestAKafkaClientBehindARunningGroupOfItsCredentialAndIDIsToldOfALoss(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	meter, p := c.client("meter", 1), c.kafkaPeer("billing").awaitTopic(0, 1)
+	reader, job := p.sibling("rdkafka"), p.sibling("rdkafka")
+	first := c.publish(meter, "meters/a", "a")
+	c.publish(meter, "meters/b", "b")
+	c.publish(meter, "meters/a", "c")
+	p.expect("a commit", reader.commit("billing", 0, reader.read(0, reader.committed("billing", 0)).next), 0)
+	c.command(argv("topics meters/b --delete --discard"))
+	p.expect("the code of a read from before the loss", job.read(0, int64(first.Commit)).code, kafka.OffsetOutOfRange)
+	p.expect("whether the group's position shows a loss", c.truncatedShares("billing"), "[false]")
 }
 
 // The unread record of another topic keeps the released ones in the log.

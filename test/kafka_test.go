@@ -418,7 +418,7 @@ func TestAKafkaGroupFreesAFullDiskThoughAPartitionHasNoRecords(t *testing.T) {
 	first := p.committed("billing", 1)
 	p.expect("the idle partition's read from before the released log", p.read(1, first).code, 0)
 	p.expect("its earliest offset", p.offsetAt(1, kafkaEarliest), first)
-	p.expect("the same read in the other partition", p.sibling("stream").read(0, first).code, kafka.OffsetOutOfRange)
+	p.expect("the same read in the other partition", p.read(0, first).code, kafka.OffsetOutOfRange)
 }
 
 // One answer to a read has the records of only one view, so the response with the partition's last record stops short of the log's end.

@@ -44,7 +44,7 @@ func (f *fetch) settleDoubts(ctx context.Context) (readOn bool) {
 		defer cancel()
 		m := f.about(parts[0].source, wire.KafkaRecognize)
 		for _, p := range parts {
-			m.Items = append(m.Items, wire.KafkaItem{Share: p.share, After: p.after, Lost: p.doubt == overLoss})
+			m.Items = append(m.Items, wire.KafkaItem{Share: p.share, After: p.after})
 		}
 		head := sync.OnceValue(func() wire.Commit { return f.head(ctx, parts[0].group) })
 		recognized := sync.OnceValue(func() *wire.KafkaAnswer { return f.call(ctx, parts[0].group, m) })

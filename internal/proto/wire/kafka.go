@@ -144,8 +144,8 @@ type KafkaAnswer struct {
 // KafkaResume is OK if a consumer group vouches for the Place, and otherwise NotFound. Either way
 // Bound is the lowest number from which the client or one of the credential's groups can go on, or 0 if none is known.
 //
-// KafkaRecognize is OK if the client is a reader of a group that has got that far, Gap if
-// it is a reader only of groups that have not, and otherwise NotFound.
+// KafkaRecognize is OK if the client is a reader of a group that can stand there, Gap if
+// it is a reader only of groups that stand elsewhere, and otherwise NotFound.
 type KafkaPlace struct {
 	Result Result
 	Place

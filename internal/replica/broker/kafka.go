@@ -79,7 +79,7 @@ func appraiseKafka(b *Broker, near, reach int64) Appraisal {
 			continue
 		}
 		before := k.group(g.Name)
-		if g.Readers&^before.Readers != 0 || k.Op == wire.KafkaRecognize { // the client cannot go on without this
+		if g.Readers&^before.Readers != 0 { // the client cannot begin without this
 			best.Use = max(best.Use, b.appraiseReader(near).Use)
 		}
 		for _, item := range k.Items {

@@ -18,25 +18,16 @@ import (
 // kafkaLossShown is how long a position counts as truncated after its group has passed over a loss.
 const kafkaLossShown = 24 * time.Hour
 
-// recognize also records the loss of a reader that has gone back before its group's offset, since no position will pass that loss.
 func (k *kafkaCall) recognize() {
 	groups := slices.DeleteFunc(k.groups(), func(g *offsets.Group) bool { return !g.ReadBy(k.Client) })
 	for _, item := range k.Items {
-		result, replays := wire.NotFound, true
-		if len(groups) > 0 {
+		result := wire.NotFound
+		if slices.ContainsFunc(groups, func(g *offsets.Group) bool { return g.Shares[item.Share].Spans(item.After) }) {
+			result = wire.OK
+		} else if len(groups) > 0 {
 			result = wire.Gap
 		}
-		for _, g := range groups {
-			if s := g.Shares[item.Share]; item.After <= s.Reach() {
-				result, replays = wire.OK, replays && s.Replays(item.After)
-			}
-		}
 		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: result})
-		for _, g := range groups {
-			if s := &g.Shares[item.Share]; item.Lost && replays && s.Replays(item.After) {
-				s.Loss, k.changed = offsets.Loss{Through: max(s.Loss.Through, s.Position), At: k.b.time}, groups
-			}
-		}
 	}
 }
 

@@ -149,8 +149,10 @@ func (s Share) Drift() Share {
 	return s.raise(s.Reach())
 }
 
-// Replays reports whether a client that stands after a number has gone back before the group's offset.
-func (s Share) Replays(after wire.Commit) bool { return after < min(s.Committed, s.Quiet) }
+// Spans reports whether a client that follows the group's offsets can stand after a number.
+func (s Share) Spans(after wire.Commit) bool {
+	return min(s.Committed, s.Quiet) <= after && after <= s.Reach()
+}
 
 // Resume returns the number after which to read for a client that asks for the records above another.
 // The share has no record between the two. It reports false unless this group can be the one that asks.
