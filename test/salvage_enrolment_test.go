@@ -1,11 +1,9 @@
 package test
 
 import (
-	"errors"
 	"syscall"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 )
 
@@ -17,8 +15,8 @@ func TestASecondSalvageKeepsANameThatWasEnrolledAtTheFirstSuccessor(t *testing.T
 	w.agree()
 	w.must(w.Close())
 
-	// Each successor has its parent's addresses.
-	enrolAtASuccessor := func(name string, then func()) {
+	// Each successor has its parent's addresses. An enrolment shows that its signer serves.
+	for _, name := range listOf("m1", "m2") {
 		dir, _ := w.salvageTo("--replace-parent")
 		w.useSuccessor(dir, func(next *cluster) {
 			stop := next.background("signer")
@@ -26,16 +24,8 @@ func TestASecondSalvageKeepsANameThatWasEnrolledAtTheFirstSuccessor(t *testing.T
 				_, err := w.try(enrolling(name, name))
 				return err
 			})
-			then()
+			w.expectTaken("twin", "m1")
 			next.must(stop(syscall.SIGTERM))
 		})
 	}
-	enrolAtASuccessor("m1", func() { w.expectTaken("twin", "m1") })
-	var shown error
-	enrolAtASuccessor("m2", func() {
-		if _, err := w.try(enrolling("twin", "m1")); err == nil {
-			shown = errors.New("another key has taken the name")
-		}
-	})
-	knownbug.Expect(t, shown)
 }
