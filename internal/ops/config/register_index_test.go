@@ -19,7 +19,7 @@ func TestTheIndexChangesNoAnswer(t *testing.T) {
 	leastIndexed, indexStep = 1, 400
 	name := rapid.StringMatching(`[ab]{1,3}`)
 	plain, indexed, used := Cluster{Dir: t.TempDir()}, Cluster{Dir: t.TempDir()}, 0
-	rapid.Check(t, func(t *rapid.T) {
+	property := func(t *rapid.T) {
 		must := func(err error) {
 			if err != nil {
 				t.Fatal(err)
@@ -83,8 +83,17 @@ func TestTheIndexChangesNoAnswer(t *testing.T) {
 				t.Fatalf("of the register\n%s\nthe index gives\n%s\nand a scan\n%s", strings.Join(lines, ""), got, want)
 			}
 		}
-	})
-	if used == 0 {
+	}
+	checkUntilIndexed(t, property, &used)
+}
+
+// checkUntilIndexed repeats the check, since a round may make no index by chance.
+func checkUntilIndexed(t *testing.T, property func(*rapid.T), used *int) {
+	t.Helper()
+	for round := 0; round < 50 && *used == 0; round++ {
+		rapid.Check(t, property)
+	}
+	if *used == 0 {
 		t.Error("no index was made")
 	}
 }
