@@ -203,3 +203,26 @@ func TestAnIdleDeviceConfirmsItsCommandOnceItsLogHasBeenRead(t *testing.T) {
 	}
 	c.must(cmd.Process.Signal(os.Interrupt), cmd.Wait())
 }
+
+func TestADeviceRunsItsCommandsThoughNobodyReadsItsLog(t *testing.T) {
+	c, ran := startControlRoom(t, oneSmallGroup, "valve"), filepath.Join(t.TempDir(), "ran")
+	line := c.folderArgs(c.deviceArgs("valve", "--follow", "--timeout", "5s", "--exec", `tee -a "$RAN"`)...)
+	cmd := exec.CommandContext(t.Context(), line[0], line[1:]...)
+	cmd.Env = append(os.Environ(), "RAN="+ran)
+	out, err := cmd.StdoutPipe()
+	c.must(err, cmd.Start())
+	runs := func(id string) {
+		c.order(shed(id, "valve"))
+		c.eventually("the device has run command "+id, func() error {
+			text, _ := os.ReadFile(ran)
+			return mentions(string(text), []string{id})
+		})
+	}
+	runs("one")
+	time.Sleep(6 * time.Second) // longer than its timeout
+	runs("two")
+	_, err = io.ReadFull(out, make([]byte, len("one\ntwo\n")))
+	c.must(err)
+	c.awaitFates("two", 0, 1, 0, 0, 0)
+	c.must(cmd.Process.Signal(os.Interrupt), cmd.Wait())
+}

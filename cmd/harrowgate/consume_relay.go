@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"corvale.example/harrowgate/client"
@@ -15,7 +16,7 @@ import (
 const relayPause = 250 * time.Millisecond
 
 // A relayedPosition is the position of --exec. Its command may only pass the records on into a pipe, so
-// the position moves once that pipe is empty. Later batches do not wait for that until the timeout has passed.
+// the position moves once that pipe is empty. Later batches wait for that only once the timeout has passed, and while the pipe is being read.
 type relayedPosition struct {
 	position *namedPosition
 	out      io.Writer
@@ -31,8 +32,13 @@ func (r *relayedPosition) store(ctx context.Context, through client.Cursor) erro
 		r.since = time.Now()
 	}
 	r.owed = through
-	overdue := time.Since(r.since) > r.position.timeout
-	err := r.settle(ctx, func() bool { return ctx.Err() != nil || !overdue && time.Since(r.since) > relayPause })
+	overdue, waitsFrom, unread := time.Since(r.since) > r.position.timeout, r.since, int64(math.MaxInt64)
+	err := r.settle(ctx, func() bool {
+		if left := stdio.Unread(r.out); overdue && left < unread {
+			waitsFrom, unread = time.Now(), left
+		}
+		return ctx.Err() != nil || time.Since(waitsFrom) > relayPause
+	})
 	if err == nil && r.owed != "" {
 		return errPutOff
 	}

@@ -39,6 +39,8 @@ func (a *alibi) clearsAtGreeting(now, uptime time.Duration) bool {
 const (
 	handshakeTrips = 4
 	handshakeSlack = 250 * time.Millisecond
+	// A hint that took longer than slowestTrip was held up on its way, and says nothing of the link.
+	slowestTrip = time.Second
 )
 
 // TurnedBack reports, once for a datagram, that an edge did not take the Submit or piece of one that was sent at sentAt.
@@ -51,7 +53,7 @@ func (c *Core) TurnedBack(now, sentAt time.Duration, hint bool) {
 	// The handshake may show another cluster, and a repeat that was on its way by then would be missing.
 	if v.alibi.missing--; hint && v.alibi.missing == 0 && !v.alibi.waited && !v.paused && c.state.Session == 0 && c.state.Numbered > 0 {
 		v.alibi.waited, v.trustUntil = true, 0
-		v.retry(now + handshakeTrips*(now-sentAt) + handshakeSlack)
+		v.retry(now + handshakeTrips*min(now-sentAt, max(slowestTrip, 2*c.route.Trip())) + handshakeSlack)
 	}
 }
 

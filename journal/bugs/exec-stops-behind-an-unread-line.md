@@ -1,7 +1,11 @@
-# Open: `consume --follow --exec` stops while its output is unread
+# `consume --follow --exec` stopped behind an unread line
 
-- **Found by:** an independent test, by a model.
-- **How it shows:** The command prints a line into a pipe whose reader is away. A record that comes after `--timeout` has passed is not run. 0.5.0 ran it.
-- **Cause:** A commit waits until the pipe is read, and blocks once it is overdue.
-- **Why it is open:** No fix has been tried.
-- **Test:** none.
+**Found by** an independent test, by a model. No release had it.
+
+**How it showed.** A device's handler printed five bytes into a pipe whose reader was away. After `--timeout` the device ran no further command, and said nothing.
+
+**Cause.** The position moves only once that pipe is empty. So that a busy pipe could not put that off for ever, `consume` waited for it after the timeout, without a limit.
+
+**Fix.** It waits only while the pipe is being read. The position still stays until the pipe is empty.
+
+**Test.** `TestADeviceRunsItsCommandsThoughNobodyReadsItsLog` in `test`.
