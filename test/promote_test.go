@@ -171,3 +171,18 @@ func TestAPromotionTakesTheNewerCopyOfTheOldFolder(t *testing.T) {
 	west.command(argv("promote --rehearsal"), filepath.Join("west", "parent"))
 	west.command(argv("credential list"), "valve", "western")
 }
+
+func TestAStandbyThatGrowsUnderANewerAuthorityIsPromoted(t *testing.T) {
+	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1})
+	east.command(argv("authority rotate"))
+	east.command(argv("authority retire --force"))
+	own := filepath.Join(west.Dir, "authority")
+	west.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")), exec.Command("cp", "-a", filepath.Join(east.Dir, "authority")+"/.", own).Run())
+	east.resize("split 0")
+	split := east.awaitBackup(to)
+	west.awaitStandby(split)
+	west.eventually("the standby grows", func() error { _, err := west.tryCommand("standby", "grow"); return err })
+	added, err := west.Successors()
+	west.must(err, local.Each(added, (*local.Replica).Start))
+	west.eventually("the standby is promoted", func() error { _, err := west.tryCommand("promote", "--rehearsal"); return err })
+}

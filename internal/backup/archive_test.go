@@ -144,3 +144,19 @@ func TestKeysAreReadAsEditorsSaveThem(t *testing.T) {
 		}
 	}
 }
+
+func TestNoChainsNumberIsUsedAgainAfterTheCatalogIsPutBack(t *testing.T) {
+	w := newWorld(t, 1)
+	w.round()
+	spare := w.store.objects[catalog.SpareName]
+	salvage := func() (chain int) {
+		w.groups[1].salvage(1)
+		w.round()
+		return w.writer.Catalog().Newest(1).Number
+	}
+	used := salvage()
+	w.store.objects[catalog.Name], w.writer, w.damaged = spare, nil, true
+	if salvage() == used {
+		t.Errorf("two logs have their pieces in chain %d", used)
+	}
+}
