@@ -19,11 +19,9 @@ func TestAFolderOfTheLastReleaseBringsItsFactsToTheDirectory(t *testing.T) {
 	c := release.startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 2})
 	night := c.anotherOperator("night")
 
-	// Before the switch the commands work as they did, and leave a folder that the release can read.
-	c.command(argv("limits --sessions 77"))
-	c.command(argv("add-edge 127.0.1.1"), "edge-2")
-	c.commandFails(argv("remove-edge 2"), "format 5")
-	release.run(c, "status")
+	release.run(c, argv("limits --sessions 77")...)
+	release.run(c, argv("add-edge 127.0.1.1")...)
+	c.commandFails(argv("remove-edge 2"), "a version before 0.5.0")
 
 	c.must(c.EachReplica((*local.Replica).Stop), local.Each(c.Edges, (*local.Node).Stop))
 	expectRefusal(t, []string{release.binary, "credential", "revoke", "thief", "--timeout", "200ms", "--dir", c.Dir}, "pending")
@@ -55,14 +53,15 @@ func TestAFolderOfTheLastReleaseBringsItsFactsToTheDirectory(t *testing.T) {
 }
 
 func TestALimitThatWasLiftedBeforeTheUpgradeStaysLiftedAfterASalvage(t *testing.T) {
-	old := buildRelease(t, releases.Format4).startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
-	old.command(argv("retention --max-age 1h --max-size 100MiB"))
+	release := buildRelease(t, releases.Format4)
+	old := release.startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	release.run(old, argv("retention --max-age 1h --max-size 100MiB")...)
 	survivor, data := old.primaryOf(1).Index, filepath.Join(t.TempDir(), "data")
 	r := old.Group(1)[survivor]
-	old.command(argv("status --wait --timeout 50s"))
+	release.run(old, argv("status --wait --timeout 50s")...)
 	old.must(r.Kill(), os.CopyFS(data, os.DirFS(r.Data)), r.Start())
-	old.command(argv("status --wait --timeout 50s"))
-	old.command(argv("retention --max-age 0"))
+	release.run(old, argv("status --wait --timeout 50s")...)
+	release.run(old, argv("retention --max-age 0")...)
 	_, err := old.Groups[1].Commit(old.ctx(), admin.Change{Configure: &admin.Configure{MaxBytes: new(int64(200 << 20))}})
 	old.must(err, old.Close())
 

@@ -209,44 +209,11 @@ func TestKeptCopiesHaveHeadersAndExpiries(t *testing.T) {
 	c.expectRead(valve.listen(), `by="go" [] expired`, `by="go" [valid]`)
 }
 
-func TestHeadersAndExpiriesBesideVersion040(t *testing.T) {
+func TestReadersOfVersion040AndExpiries(t *testing.T) {
 	old, today := buildRelease(t, releases.Format4), localtest.Binary(t)
 	c := old.startAs(t, local.Options{Replicas: 3, Edges: 1})
-	upgrade := func(n *local.Node) {
-		c.must(n.Stop())
-		n.Command[0] = today
-		c.must(n.Start())
-		c.ready()
-	}
-	control := c.client("control", 4)
-	expectRefused := func() {
-		t.Helper()
-		if _, err := control.PublishWrite(c.ctx(), commandFor("refused", time.Hour)); !errors.Is(err, client.ErrOldCluster) || client.OutcomeOf(err) != client.DidNotRun {
-			t.Fatalf("a cluster in format 4 gave %v", err)
-		}
-		c.publish(control, "plain", "taken")
-	}
-	expectRefused()
-	upgrade(c.Edges[0])
-	expectRefused()
-	web := c.issue("web", pki.RoleGateway)
-	request, err := http.NewRequestWithContext(c.ctx(), http.MethodPut, fmt.Sprintf("%s/v1/writes/%032x?topic=t&since=%d&expires_in=1h", c.HTTP()[0], 1, c.firstSince(web)), http.NoBody)
-	c.must(err)
-	response, err := (&http.Transport{TLSClientConfig: web.ClientTLS(pki.RoleEdge), DisableKeepAlives: true}).RoundTrip(request)
-	c.must(err)
-	var refusal struct{ Error string }
-	if c.must(json.NewDecoder(response.Body).Decode(&refusal), response.Body.Close()); !strings.Contains(refusal.Error, "need cluster format 5") {
-		t.Fatalf("over HTTPS it gave %d and %q", response.StatusCode, refusal.Error)
-	}
-
-	for _, r := range c.Replicas {
-		upgrade(r.Node)
-	}
-	c.eventually("the cluster takes an expiry", func() error {
-		_, err := control.PublishWrite(c.ctx(), commandFor("stale", time.Millisecond))
-		return err
-	})
-	c.send(control, commandFor("valid", time.Hour))
+	c.upgradeWithAStop()
+	c.send(c.client("control", 4), commandFor("stale", time.Millisecond), commandFor("valid", time.Hour))
 	run := func(binary string, args ...string) string {
 		command := exec.CommandContext(c.ctx(), binary, append(args, "--dir", c.Dir)...)
 		command.Stderr = os.Stderr

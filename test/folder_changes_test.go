@@ -110,8 +110,8 @@ func TestEachReplacementGetsTheBudgetInUse(t *testing.T) {
 	operator.command(argv("replace 2"), fmt.Sprint("budget is ", config.GiB))
 }
 
-func TestAReplacementBeforeFormat5CanBeRolledBack(t *testing.T) {
-	old := buildRelease(t, releases.Format4)
+func TestAReplacementBeforeTheSwitchCanBeRolledBack(t *testing.T) {
+	old := buildRelease(t, releases.Format5)
 	c := old.start(t)
 	_, backups := c.roles()
 	dead := backups[0]

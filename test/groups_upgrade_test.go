@@ -12,7 +12,7 @@ import (
 )
 
 func TestAnOldReplicaHoldsTheFormatOfEveryGroup(t *testing.T) {
-	today, release := localtest.Binary(t), buildRelease(t, releases.Format4)
+	today, release := localtest.Binary(t), buildRelease(t, releases.Format5)
 	c := release.startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	old := c.Group(1)[2]
 	restart := func(n *local.Node) {
@@ -37,11 +37,11 @@ func TestAnOldReplicaHoldsTheFormatOfEveryGroup(t *testing.T) {
 			return nil
 		}
 	}
-	c.throughout(7*time.Second, inFormat(wire.Format4))
+	c.throughout(7*time.Second, inFormat(wire.Format5))
 	c.must(old.Stop())
-	c.throughout(7*time.Second, inFormat(wire.Format4))
-	c.awaitStatus("group 0: 4; format 6 begins once an edge finds the other groups ready",
-		"group 1: 4; format 6 begins once this version runs on replica-1-2", "You can roll back")
+	c.throughout(7*time.Second, inFormat(wire.Format5))
+	c.awaitStatus("group 0: 5; format 6 begins once an edge finds the other groups ready",
+		"group 1: 5; format 6 begins once this version runs on replica-1-2", "You can roll back")
 
 	restart(old.Node)
 	c.eventually("every group has switched", inFormat(wire.LatestFormat))

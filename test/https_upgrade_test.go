@@ -6,19 +6,11 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
-	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/lab/releases"
 )
 
-func TestAnHTTPSReaderPagesOverAnEarlierDiscardDuringTheUpgrade(t *testing.T) {
+func TestAnHTTPSReaderPagesOverAnEarlierDiscardAcrossTheUpgrade(t *testing.T) {
 	c := buildRelease(t, releases.Format4).startAs(t, local.Options{Replicas: 3, Edges: 1})
-	upgradeNode := func(n *local.Node) {
-		c.must(n.Stop())
-		n.Command[0] = localtest.Binary(t)
-		c.must(n.Start())
-		c.ready()
-		c.command(argv("status --wait --timeout 1m"))
-	}
 	gateway, web, cursor := c.client("gw", 1), c.webReader("web", ""), "0"
 	for _, topic := range []string{"a", "b", "c", "d", "junk", "e", "f", "junk"} {
 		c.publish(gateway, topic, topic)
@@ -34,15 +26,17 @@ func TestAnHTTPSReaderPagesOverAnEarlierDiscardDuringTheUpgrade(t *testing.T) {
 	}
 	expect("a")
 	marked := cursor
-	upgradeNode(c.Edges[0])
+	c.upgradeWithAStop()
 	expect("b")
-	expect("c") // from a replica of the release, after a cursor of today's edge
-	for _, r := range c.Replicas {
-		upgradeNode(r.Node)
-	}
-	c.eventually("the cluster is in the latest format", (&upgrade{cluster: c}).format)
+	expect("c")
 	expect("d")
+	// The release's cursor does not say when its reader agreed to skip, so the reader is asked again.
+	_, cursor, code := web.page(cursor, 1)
+	if code != http.StatusGone {
+		t.Errorf("at the discard it got %d", code)
+	}
 	expect("e")
+	expect("f")
 	cursor = marked
 	expect("b")
 

@@ -65,13 +65,7 @@ func (u *upgrade) checkpoint() {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	for _, commit := range []string{releases.Format4, releases.Format5} {
-		t.Run(commit, func(t *testing.T) { upgradeUnderLoad(t, buildRelease(t, commit)) })
-	}
-}
-
-func upgradeUnderLoad(t *testing.T, release release) {
-	today := localtest.Binary(t)
+	today, release := localtest.Binary(t), buildRelease(t, releases.Format5)
 	c := release.start(t)
 	release.run(c, "credential", "revoke", "stolen", "--allow-unknown")
 	u := &upgrade{c, release.startClients(c), c.startWriting(lightTraffic)}

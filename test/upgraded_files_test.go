@@ -17,18 +17,33 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// restartAllAsToday kills each node in turn, and starts today's program on its folder.
-func (c *cluster) restartAllAsToday() {
-	var nodes []*local.Node
+func (c *cluster) allNodes() (nodes []*local.Node) {
 	for _, r := range c.Replicas {
 		nodes = append(nodes, r.Node)
 	}
-	for _, n := range slices.Concat(nodes, c.Edges) {
+	return slices.Concat(nodes, c.Edges)
+}
+
+// restartEachAs kills each node in turn, and starts another program on its folder.
+func (c *cluster) restartEachAs(binary string) {
+	for _, n := range c.allNodes() {
 		c.must(n.Kill())
-		n.Command[0] = localtest.Binary(c.t)
+		n.Command[0] = binary
 		c.must(n.Start())
 		c.command(argv("status --wait --timeout 50s"))
 	}
+}
+
+func (c *cluster) awaitFormat(want wire.Format) {
+	c.t.Helper()
+	c.eventually(fmt.Sprint("the cluster is in format ", want), func() error {
+		for _, r := range c.Replicas {
+			if format := c.status(r).Format; format != int(want) {
+				return fmt.Errorf("%s is in format %d", r.Name, format)
+			}
+		}
+		return nil
+	})
 }
 
 func TestFoldersFromAReleasesResizeAndSplitStillWork(t *testing.T) {
@@ -41,7 +56,7 @@ func TestFoldersFromAReleasesResizeAndSplitStillWork(t *testing.T) {
 		c.must(err, local.Each(made, (*local.Replica).Start))
 		c.finishResize()
 	}
-	c.restartAllAsToday()
+	c.restartEachAs(localtest.Binary(t))
 
 	for _, r := range []*local.Replica{c.Group(0)[1], c.Group(1)[1]} {
 		c.must(r.Kill())
@@ -72,13 +87,11 @@ func TestAnOldOutboxWithFarDeadlinesDrainsAfterTheUpgrade(t *testing.T) {
 	})
 	_, _ = offline.Process.Kill(), offline.Wait()
 
-	c.restartAllAsToday()
-	c.eventually("the cluster is in the latest format", func() error {
-		if s := c.agree(); s.Format != int(wire.LatestFormat) {
-			return fmt.Errorf("it is in format %d", s.Format)
-		}
-		return nil
-	})
+	// A stop would end every deadline, so the way leads through the next release.
+	c.restartEachAs(buildRelease(t, releases.Format5).binary)
+	c.awaitFormat(wire.Format5)
+	c.restartEachAs(localtest.Binary(t))
+	c.awaitFormat(wire.LatestFormat)
 	release.run(c, publish...)
 	c.expectRecords("meters/", "queued")
 }
@@ -86,7 +99,7 @@ func TestAnOldOutboxWithFarDeadlinesDrainsAfterTheUpgrade(t *testing.T) {
 // A cursor without a view cannot say which losses its reader has accepted.
 func TestAnIdleGroupGivesFullCursorsAfterItsUpgrade(t *testing.T) {
 	c := buildRelease(t, releases.Format4).startAs(t, smallCluster)
-	c.restartAllAsToday()
+	c.upgradeWithAStop()
 	c.eventually("a cursor names its view", func() error {
 		text := c.webOK("GET", "records?prefix=t/&cursor=0").header.Get("Harrowgate-Cursor")
 		if at, err := cursor.Parse(text); err != nil || at.Groups[0].View == 0 {

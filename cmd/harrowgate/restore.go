@@ -148,9 +148,6 @@ func (op *operator) reviewRestores(ctx context.Context, given givenNames, kinds 
 		if !status.RestoreUnfinished {
 			continue
 		}
-		if status.Format < int(wire.Format5) {
-			return nil, errors.New("that needs cluster format 5, so upgrade every node first")
-		}
 		groups = append(groups, &groupRestore{Group: index, History: status.History, client: op.groups[index], status: status})
 	}
 	// The holds come first: a revocation would end one if the log had yet to learn of its gateway's newer certificate.

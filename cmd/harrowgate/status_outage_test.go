@@ -38,7 +38,7 @@ func (restoredReplica) Directory(context.Context) (admin.Directory, error) {
 func (r restoredReplica) Status(context.Context) (admin.Status, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s := admin.Status{Index: r.index, Status: admin.Normal, IsPrimary: r.index == 0, Whole: true, Format: int(wire.Format4)}
+	s := admin.Status{Index: r.index, Status: admin.Normal, IsPrimary: r.index == 0, Whole: true, Format: int(wire.LatestFormat), LatestFormat: int(wire.LatestFormat)}
 	if !r.settled {
 		s.Register, s.RestoreUnfinished = admin.UnsureRegister, true
 	}

@@ -231,5 +231,5 @@ func (t *trouble) note(ctx context.Context, err error) error {
 // needsOperator reports whether no further try could succeed.
 func needsOperator(err error) bool {
 	_, misfit := errors.AsType[misfitError](err)
-	return misfit || errors.Is(err, ErrTakenOver) || errors.Is(err, bucket.ErrUnconditional) || errors.Is(err, admin.ErrForbidden) || errors.Is(err, admin.ErrNoDirectory)
+	return misfit || errors.Is(err, ErrTakenOver) || errors.Is(err, bucket.ErrUnconditional) || errors.Is(err, admin.ErrForbidden)
 }

@@ -74,7 +74,6 @@ func (cs *commands) accept(conn *Conn, r *Request, asker Asker) *command {
 		// It may have lain unread since then, while its client went elsewhere. Even if the
 		// uplink had heard nothing it is not 0, since such a command cannot say that it is a gateway's.
 		cmd.heard = max(conn.knew, 1)
-		cmd.brief = cmd.brief && cs.uplink.Format() >= wire.Format5
 	}
 	cred.count(cmd)
 	return cmd

@@ -137,7 +137,7 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 	}
 	conn.heard = now
 	if r.needs > c.Uplink.Format() {
-		c.Fail(now, conn, r.tooNew())
+		c.Fail(now, conn, ErrNoCursors)
 		return out
 	}
 	r.groups = cmp.Or(conn.merges.groups, r.groups) // a guest's request has been through its home
@@ -151,7 +151,7 @@ func (c *Core) Receive(now time.Duration, conn *Conn, r *Request, asker Asker) (
 			if conn.identity.Speaks >= wire.Format2 {
 				m.Clock = c.Uplink.Clock(now)
 			}
-			if conn.identity.Speaks >= wire.Format5 && c.Uplink.Format() >= wire.Format5 {
+			if conn.identity.Speaks >= wire.Format5 {
 				m.ExpiryClock = c.Uplink.ExpiryClock(now)
 			}
 			asker.Answer(&m)

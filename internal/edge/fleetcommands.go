@@ -73,7 +73,7 @@ func (c *Core) refusesFleet(now time.Duration, conn *Conn, r *Request, asker Ask
 	meetsCommands := func(right string) bool {
 		return slices.ContainsFunc(commands, func(prefix string) bool { return strings.HasPrefix(prefix, right) || strings.HasPrefix(right, prefix) })
 	}
-	result, reason := wire.Forbidden, r.fleet.denial
+	reason := r.fleet.denial
 	switch {
 	case reason != "":
 	case r.bulk && !within([]byte(r.fleet.topics), commands):
@@ -85,14 +85,10 @@ func (c *Core) refusesFleet(now time.Duration, conn *Conn, r *Request, asker Ask
 	case c.config.Group.Index != 0:
 		c.Fail(now, conn, &wire.Error{Code: wire.CodeBusy, Text: "this edge had not heard of the first group, which has the commands"})
 		return true
-	case c.Uplink.Format() >= wire.Format5:
-		return false
-	case c.Uplink.InTouch(now):
-		result, reason = wire.Refused, "fleet commands need cluster format 5, and the cluster has yet to turn to it"
 	default:
-		result = wire.RetryLater
+		return false
 	}
-	asker.Answer(&wire.FleetAnswer{Token: r.id, Result: result, Data: []byte(reason)})
+	asker.Answer(&wire.FleetAnswer{Token: r.id, Result: wire.Forbidden, Data: []byte(reason)})
 	return true
 }
 

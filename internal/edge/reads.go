@@ -10,8 +10,8 @@ import (
 
 // This file is all that package reads, which serves readers, needs of the Core.
 
-// ErrNoCursors turns away a reader that brings more than a commit number while the cluster's upgrade is not finished.
-var ErrNoCursors = &wire.Error{Code: wire.CodeBusy, Text: "this cursor needs cluster format 5, and the cluster has yet to turn to it"}
+// ErrNoCursors turns away a reader that brings more than a commit number before the edge knows that the cluster's format has such places.
+var ErrNoCursors = &wire.Error{Code: wire.CodeBusy, Text: "this edge has not heard that the cluster is in the format which this request needs"}
 
 // read returns a read that is permitted, or else answers it.
 func (c *Core) read(conn *Conn, r *Request, asker Asker) *reads.Request {

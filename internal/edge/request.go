@@ -178,21 +178,7 @@ func (r *Request) noteSubmit(id *Identity) {
 		if !id.covers(m.Writes[i].Topic) {
 			r.denied |= 1 << i
 		}
-		if m.Writes[i].HasExtras() {
-			r.needs = wire.Format5
-		}
 	}
-}
-
-// ErrNoExtras turns away a write with headers or an expiry while the cluster's upgrade is not finished.
-var ErrNoExtras = &wire.Error{Code: wire.CodeBusy, Text: "headers and expiries need cluster format 5, and the cluster has yet to turn to it"}
-
-// tooNew returns the refusal of a request that needs a later format than the cluster's.
-func (r *Request) tooNew() error {
-	if r.frameType == wire.TypeSubmit {
-		return ErrNoExtras
-	}
-	return ErrNoCursors
 }
 
 func (r *Request) noteRead(id *Identity, read reads.Request) {

@@ -52,7 +52,7 @@ func (c Courier) Receive(m directory.Message) (directory.Message, bool) {
 
 // Send gives a wire.Carry frame to one edge. It is drawn at random, so no single edge can keep two groups apart.
 func (c Courier) Send(frame []byte) {
-	edges := slices.DeleteFunc(slices.Clone(c.node.edges.list), func(e *Edge) bool { return !e.pinged || e.speaks < wire.Format5 })
+	edges := slices.DeleteFunc(slices.Clone(c.node.edges.list), func(e *Edge) bool { return !e.pinged })
 	if len(edges) > 0 {
 		edges[c.node.host.Random()%uint64(len(edges))].send(frame)
 	}

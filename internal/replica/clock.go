@@ -25,7 +25,6 @@ func (n *Node) loggedTime() clock.Log {
 	if n.vsr != nil {
 		log.Clock = time.Duration(n.vsr.Head().Clock) * time.Millisecond
 		log.Following = n.term == nil && n.vsr.Serving()
-		log.Format4 = n.Format() == wire.Format4
 		log.Cold = n.applied.dates.op < n.vsr.ColdOpening()
 	}
 	if n.term != nil {
@@ -44,17 +43,12 @@ func (n *Node) deadlineClock() uint64 {
 
 // wantedTiming returns what the log should say of the time from the next entry on.
 func (n *Node) wantedTiming() broker.Timing {
-	t := n.term
-	wanted := t.timing
-	if t.format >= wire.Format3 {
-		wanted.Lead = n.clock.OverDate()
-	}
-	if t.format >= wire.Format5 {
-		wanted.Skipped = n.clock.Now().Skipped
-		// The margin is a quarter more than is needed, so that commits can slow down further without a new command each time.
-		if needed := max(0, n.vsr.Grace()-wire.MaxGrace); needed > wanted.Margin || needed < wanted.Margin/2 {
-			wanted.Margin = (needed + needed/4 + time.Millisecond - 1).Truncate(time.Millisecond)
-		}
+	wanted := n.term.timing
+	wanted.Lead = n.clock.OverDate()
+	wanted.Skipped = n.clock.Now().Skipped
+	// The margin is a quarter more than is needed, so that commits can slow down further without a new command each time.
+	if needed := max(0, n.vsr.Grace()-wire.MaxGrace); needed > wanted.Margin || needed < wanted.Margin/2 {
+		wanted.Margin = (needed + needed/4 + time.Millisecond - 1).Truncate(time.Millisecond)
 	}
 	return wanted
 }
@@ -85,7 +79,7 @@ const quorumSeen = 5 * time.Millisecond
 // timing comes at the end of its entry, too late for the writes in it.
 func (n *Node) mayStamp(p *proposal, now time.Duration) bool {
 	t := n.term
-	if t.format >= wire.Format5 && t.timing.Skipped != n.clock.Now().Skipped {
+	if t.timing.Skipped != n.clock.Now().Skipped {
 		return false
 	}
 	return !slices.ContainsFunc(p.senders, func(s sender) bool { return s.deadlines }) ||

@@ -10,20 +10,20 @@ import (
 )
 
 // A command that an older edge has held back, such as a delete of a position, must never reach the log.
-func TestAnEdgeFromBeforeFormat4IsRefused(t *testing.T) {
+func TestAnEdgeFromBeforeFormat5IsRefused(t *testing.T) {
 	c := newCluster(t, func(c *Config) { c.Format = wire.OldestFormat })
 	for speaks := wire.Format1; speaks <= wire.LatestFormat; speaks++ {
-		if _, err := c.primary().Connect(speaks, func([]byte) {}); errors.Is(err, ErrOldFormat) != (speaks < wire.Format4) {
+		if _, err := c.primary().Connect(speaks, func([]byte) {}); errors.Is(err, ErrOldFormat) != (speaks < wire.Format5) {
 			t.Errorf("an edge that speaks format %d got %v", speaks, err)
 		}
 	}
 }
 
-func TestALogFromBeforeFormat4ServesNobodyUntilItIsInTheNewest(t *testing.T) {
-	c := newCluster(t, func(c *Config) { c.Format = wire.Format3 })
+func TestALogFromBeforeFormat5ServesNobodyUntilItIsInTheNewest(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.Format = wire.Format4 })
 	primary := c.nodes[slices.IndexFunc(c.nodes, func(n *Node) bool { return n.term != nil })]
 	l := c.connect(primary)
-	expect(t, "the old log's format", primary.Format(), wire.Format3)
+	expect(t, "the old log's format", primary.Format(), wire.Format4)
 	expect(t, "whether it is served", l.state.Serving || l.state.Primary, false)
 
 	for _, n := range c.nodes {

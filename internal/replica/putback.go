@@ -44,11 +44,11 @@ func (n *Node) serving() bool {
 	return n.vsr.Serving() && n.putBack().Seen == 0 && !n.ended() && !n.applied.newborn
 }
 
-// watchDisks runs after each event. Before format 5 a group stays stopped only while its replicas run.
+// watchDisks runs after each event.
 func (n *Node) watchDisks() {
 	n.doubt.copied = n.doubt.copied && !n.vsr.Serving()
 	t := n.term
-	if proof := n.putBack(); t != nil && t.format >= wire.Format5 && proof.Seen > t.putBack && n.applied.lineage.PutBack.Seen == 0 {
+	if proof := n.putBack(); t != nil && proof.Seen > t.putBack && n.applied.lineage.PutBack.Seen == 0 {
 		t.putBack = proof.Seen
 		n.enqueue(sender{numbers: 1}, broker.AppendPutBack(nil, proof))
 	}
@@ -75,7 +75,7 @@ func (n *Node) ConfirmDisks(done func(err error)) {
 	defer n.proceed()
 	stopped := n.putBack().Seen != 0
 	n.doubt.copied, n.doubt.confirmed = false, n.applied.commit
-	if t := n.term; t == nil || t.format < wire.Format5 || !stopped {
+	if t := n.term; t == nil || !stopped {
 		done(nil)
 		return
 	}

@@ -23,7 +23,7 @@ func (n *Node) hearFromGroup(group int, m *wire.Map) {
 	t, a := n.term, &n.applied
 	var command []byte
 	switch {
-	case t == nil || t.forking.learning || t.format < wire.Format5:
+	case t == nil || t.forking.learning:
 		return
 	case group != 0 && group == a.splits.Newborn(&a.lineups):
 		command = broker.AppendSettle(nil, a.lineups.Next.Number)

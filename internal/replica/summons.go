@@ -9,8 +9,6 @@ func (n *Node) summon(connections []wire.SessionID) {
 	}
 	frame := (&wire.Summons{Connections: connections}).Append(nil)
 	for _, e := range n.edges.list {
-		if e.speaks >= wire.Format5 {
-			e.send(frame)
-		}
+		e.send(frame)
 	}
 }

@@ -259,7 +259,7 @@ func takeArrivedBy(list []*asker, by time.Duration, waits func(*asker)) []*asker
 func (d *Desk) Ticket(ring *seal.Ring, unix uint32, id *edge.Identity, expires uint32, keys *seal.Keys) *wire.Ticket {
 	m := &wire.Ticket{Time: unix, Edge: d.guard.Mark()}
 	holder := seal.Holder{Name: id.Name, Topics: id.Topics, Priority: id.Priority, Issued: id.Issued, Expires: expires, Format5: id.Speaks >= wire.Format5}
-	if holder.Format5 && d.core.Uplink.Format() >= wire.Format5 { // an earlier edge would take them for topics to write
+	if holder.Format5 {
 		holder.Follow = id.Follow
 	}
 	if m.Sealed, m.End = ring.Issue(unix, &holder, keys, d.random); m.Sealed == nil {

@@ -75,7 +75,7 @@ func abandonedBranches(list, first []wire.MQTTListed) (abandoned []wire.MQTTList
 
 func (g Group) listsPositions() bool {
 	defer g.Hub.Unlock()
-	return g.Hub.Core.Uplink.Ready(g.Hub.Lock()) == nil && g.Hub.Core.Uplink.Format() >= wire.Format5
+	return g.Hub.Core.Uplink.Ready(g.Hub.Lock()) == nil
 }
 
 func (g Group) lastCommit() wire.Commit {

@@ -84,9 +84,6 @@ func (c *call) skipped() (ranges wire.Unhanded) {
 		from := c.number("a number in skipped", first, 0, math.MaxUint64)
 		ranges = ranges.With(wire.Commit(max(from, 1)-1), wire.Commit(c.number("the end of a range in skipped", last, from, math.MaxUint64)))
 	}
-	if !c.keepsAccepted(0) {
-		return nil // such a format has no fleet commands either
-	}
 	return ranges
 }
 
@@ -126,7 +123,7 @@ func (c *call) inKnownGroups(m wire.Position, place cursor.Cursor) (result wire.
 	result, several, given := wire.OK, len(place.Groups) > 1, cursor.Cursor{Cluster: place.Cluster, Groups: slices.Clone(place.Groups)}
 	for c.group = range place.Groups {
 		answer := &wire.Positioned{Result: wire.RetryLater}
-		m.SetPlace(c.storable(c.group, place.Groups[c.group]))
+		m.SetPlace(place.Groups[c.group])
 		if !several || c.err != nil || !c.isStopped(c.group) {
 			answer, _, err = ask[wire.Positioned](c, (*edge.Request).SetPosition, &m)
 		}

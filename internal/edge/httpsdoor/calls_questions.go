@@ -52,17 +52,13 @@ func inquire[T any](c *call, ask func(context.Context, *question.Cluster) (T, er
 			reached, replicas := g.Reached(ctx), c.door.ReplicasOf(index)
 			g.Hub.Lock()
 			defer g.Hub.Unlock()
-			switch uplink := g.Hub.Core.Uplink; {
-			case reached == 0:
+			if reached == 0 {
 				return nil, errors.New("this edge cannot reach a primary; try again, or try another edge")
-			case uplink.Format() < wire.Format5:
-				return nil, question.ErrFormat
-			default:
-				return &question.Group{AtLeast: reached, Replicas: replicas.Count(), Primary: uplink.Stats().Primary, Ask: replicas.Ask}, nil
 			}
+			return &question.Group{AtLeast: reached, Replicas: replicas.Count(), Primary: g.Hub.Core.Uplink.Stats().Primary, Ask: replicas.Ask}, nil
 		}))
 	}
-	if answer, err = ask(ctx, cluster); err != nil && !errors.Is(err, question.ErrFormat) && !errors.Is(err, question.ErrTooManyTopics) {
+	if answer, err = ask(ctx, cluster); err != nil && !errors.Is(err, question.ErrTooManyTopics) {
 		err = &wire.Error{Code: wire.CodeBusy, Text: err.Error()}
 	}
 	return answer, err

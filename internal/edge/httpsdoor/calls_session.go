@@ -1,7 +1,6 @@
 package httpsdoor
 
 import (
-	"cmp"
 	"encoding/hex"
 	"fmt"
 	"math"
@@ -58,20 +57,11 @@ func (c *call) addWrite(m *wire.Submit) {
 	}
 	w := wire.Write{Topic: topic, Tag: c.queryNumber("tag", 0, math.MaxUint64), Deadline: c.deadline()}
 	w.Expiry, w.Headers = c.expiry(), c.headers()
-	if w.HasExtras() && c.err == nil && c.clusterFormat() < wire.Format5 {
-		c.err = cmp.Or(c.refusal, error(edge.ErrNoExtras))
-	}
 	w.Payload = c.body(int64(wire.MaxPayload - len(w.Headers)))
 	if c.err == nil {
 		w.Checksum = w.Sum()
 		m.Writes = []wire.Write{w}
 	}
-}
-
-func (c *call) clusterFormat() wire.Format {
-	h, _ := c.seat.Lock()
-	defer h.Unlock()
-	return h.Core.Uplink.Format()
 }
 
 // headers returns the record's headers, which are the parameters named header in their order.

@@ -26,14 +26,6 @@ func (c *caller) isStopped(group int) bool {
 	return h.Core.Uplink.Ready(h.Lock()) != nil
 }
 
-// keepsAccepted reports whether a group is in a format whose positions keep wire.Place.Accepted.
-func (c *caller) keepsAccepted(group int) bool {
-	h := c.layout.Set[group].Hub
-	h.Lock()
-	defer h.Unlock()
-	return h.Core.Uplink.Format() >= wire.Format5
-}
-
 // An otherClusterError refuses a cursor, and has one that skips nothing in this cluster.
 type otherClusterError struct{ given, resume cursor.Cursor }
 
@@ -75,14 +67,6 @@ func placeIn(answer *wire.Delivery, after wire.Commit) wire.Place {
 		return wire.Place{Accepted: wire.BeforeFormat5}.At(after)
 	}
 	return answer.PlaceAt(after)
-}
-
-// storable returns as much of a place as a group's named positions can keep.
-func (c *caller) storable(group int, place wire.Place) wire.Place {
-	if place.View == 0 && place.Accepted != 0 && !c.keepsAccepted(group) {
-		place.Accepted = 0
-	}
-	return place
 }
 
 // claim returns the share that the call names, and its holder. Either may be zero.

@@ -27,7 +27,7 @@ func (s *Links) carry(frame wire.Frame) error {
 	now := to.hub.Lock()
 	defer to.hub.Unlock()
 	for index, queue := range to.carried {
-		if state, serving := to.hub.Core.Uplink.Serving(now, index); serving && state.Primary && state.Format >= wire.Format5 {
+		if state, serving := to.hub.Core.Uplink.Serving(now, index); serving && state.Primary {
 			select {
 			case queue <- slices.Clone(frame):
 			default:

@@ -15,9 +15,6 @@ type dashboard struct {
 }
 
 func newDashboard(t *testing.T, roots int) *dashboard {
-	if storyFormat < wire.Format5 {
-		t.Skip("a consumer reads several groups only from format 5 on")
-	}
 	d := &dashboard{newRig(t, mqtt.V5), &wire.Map{Roots: roots}}
 	d.config.Gateway, d.config.Groups = false, func() *wire.Map { return d.groups }
 	d.send(d.Connect("c", true, 0))

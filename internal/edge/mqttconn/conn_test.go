@@ -21,7 +21,7 @@ var storyFormat wire.Format
 // TestMain tells every story in each format in which clients are served.
 func TestMain(m *testing.M) {
 	flag.Parse()
-	for _, storyFormat = range []wire.Format{wire.Format6, wire.Format5, wire.Format4} {
+	for _, storyFormat = range []wire.Format{wire.Format6, wire.Format5} {
 		if m.Run() != 0 {
 			fmt.Println("in format", storyFormat)
 			return
@@ -307,7 +307,6 @@ func TestWhatIsNotSupportedIsRefusedAndNoted(t *testing.T) {
 		{"will", true, func(r *rig) []byte { return connect(r, 4, []byte{0, 0, 1, 't', 0, 0}[5-r.Version:]...) }, "connack (05).", "connack (83)."},
 		{"authentication", true, func(r *rig) []byte { return with(r, 0x15, 0, 1, 'm').Connect("c", false, 0) }, "-", "connack (8c)."},
 		{"no identifier", true, func(r *rig) []byte { return r.Connect("", true, 0) }, "connack (02).", "-"},
-		{"retain in format 4", false, func(r *rig) []byte { r.format = wire.Format4; return mqttclient.MarkRetained(r.message(1, 1)) }, ".", "disconnect (9a)."},
 		{"retained command", false, func(r *rig) []byte {
 			r.format = wire.Format5
 			return mqttclient.MarkRetained(r.Publish(nil, 1, 1, "own/commands/open", nil))
@@ -324,7 +323,6 @@ func TestWhatIsNotSupportedIsRefusedAndNoted(t *testing.T) {
 		}, "-", ""},
 		{"larger than the CONNACK allows", false, func(r *rig) []byte { return r.Publish(nil, 1, 1, "own/t", make([]byte, MaxPacket)) }, ".", "disconnect (95)."},
 		{"filters", false, func(r *rig) []byte { return r.Subscribe(1, 1, "$share/g/own/#", "#", "own/a#") }, "suback 1 (808080)", "suback 1 (9e878f)"},
-		{"identifier in format 4", false, func(r *rig) []byte { r.format = wire.Format4; return with(r, 0x0b, 1).Subscribe(1, 1, "own/#") }, "-", "suback 1 (a1)"},
 		{"second connect", false, func(r *rig) []byte { return r.Connect("c", false, 0) }, ".", "disconnect (82)."},
 	} {
 		for version, want := range map[mqtt.Version]string{mqtt.V311: c.old, mqtt.V5: c.five} {

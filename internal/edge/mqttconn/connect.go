@@ -69,7 +69,7 @@ func (c *Conn) setExpiry(p *mqtt.Packet) {
 // register asks for the client's session.
 func (c *Conn) register(defers bool) {
 	part := wire.MQTTCommand{Client: c.client, Clean: c.clean, Persistent: c.persistent, Expiry: c.expiry, Defers: defers}
-	if c.persistent && c.config.Format() >= wire.Format5 {
+	if c.persistent {
 		part.Label = c.label
 	}
 	if c.watched {
@@ -139,7 +139,7 @@ func (c *Conn) connected(a *wire.Answer) {
 	}
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{
 		Present: found.Present && !c.relist, Persistent: c.persistent && (c.expiry == 0 || c.expiry == math.MaxUint32), Assigned: c.assigned,
-		ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket, AliasMaximum: maxAliases, Limited: c.config.Format() < wire.Format5, ResponseInfo: c.responseInfo,
+		ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket, AliasMaximum: maxAliases, ResponseInfo: c.responseInfo,
 		Shares: c.mayShare(),
 	})
 	c.refundInherited()

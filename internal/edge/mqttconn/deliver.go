@@ -25,8 +25,6 @@ const (
 	cutOffGap = 5 * time.Second
 	// startPatience is how long records wait for another subscription to begin reading.
 	startPatience = 5 * time.Second
-	// gapRecheck is how often the connection checks for format 5 while a position waits before a gap.
-	gapRecheck = time.Second
 )
 
 // A subscription is a reader of what its filter's topics begin with.
@@ -89,7 +87,7 @@ type subscription struct {
 }
 
 // A gap is records that the client will not get, while no message has said so. A position that passes it
-// keeps the notice for a later connection: see wire.Position.Untold. One of format 4 cannot, and stays before the gap.
+// keeps the notice for a later connection: see wire.Position.Untold.
 type gap struct {
 	open  bool
 	after wire.Commit // where it begins
@@ -138,18 +136,10 @@ func (c *Conn) runSubscriptions() {
 		} else if s.seeksEnd() && !c.ending {
 			c.seekEnd(s)
 		}
-		if c.staysBeforeGap(s) {
-			c.wakeAt(c.now + gapRecheck)
-		}
 		c.watchOverdue(s)
 		c.keepPositions(s)
 	}
 	c.list = slices.DeleteFunc(c.list, func(s *subscription) bool { return s.ended && len(s.unacknowledged) == 0 && !c.positionLags(s) })
-}
-
-// staysBeforeGap reports whether a subscription's positions must wait for a message to tell of its gap, since they cannot keep the notice.
-func (c *Conn) staysBeforeGap(s *subscription) bool {
-	return c.writer.Version == mqtt.V5 && c.config.ReadFormat() < wire.Format5 && s.untoldAfter() != noMark
 }
 
 // fetch reads on. If another subscription's record waits for this one to pass its commit number, the read is answered at once.

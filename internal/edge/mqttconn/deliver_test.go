@@ -64,31 +64,6 @@ func TestAPositionWaitsForAPubackThoughQoS0WasAskedFor(t *testing.T) {
 	r.positioned(wire.PositionAdvance, 11)
 }
 
-func TestAPositionStaysBeforeAGapUntilWordOfItIsAcknowledged(t *testing.T) {
-	if storyFormat >= wire.Format5 {
-		t.Skip("from format 5 on, a position keeps the notice instead")
-	}
-	r := listeningRig(t, 1, 10)
-	r.Delivered(r.now, &wire.Delivery{ID: r.fetches[0].ID, Result: wire.OK, Released: true, Through: 20})
-	r.poll()
-	r.expectNoAdvance("no message has told of the gap")
-	r.deliver(wire.Delivery{Result: wire.OK}, "own/a")
-	r.expectNoAdvance("the message that tells of the gap may not have arrived")
-	r.send(r.Ack(nil, mqtt.PubAck, r.got[0].ID))
-	r.positioned(wire.PositionAdvance, 21)
-}
-
-func TestNoNumberOfRecordsTakesAPositionOfFormat4PastAGap(t *testing.T) {
-	r := listeningRig(t, 1, 10)
-	r.config.ReadFormat = func() wire.Format { return wire.Format4 }
-	var expired []wire.Record
-	for i := range wire.Commit(5000) {
-		expired = append(expired, expiring(21+i, 0, true))
-	}
-	r.deliverTo(1, wire.Delivery{Released: true}, expired...)
-	r.expectNoAdvance("no message has told of the gap")
-}
-
 func TestAFleetCommandThatExpiresAtTheEdgeIsReadAgain(t *testing.T) {
 	r := listeningRig(t, 1, 10)
 	command := expiring(11, time.Second, true)
@@ -111,9 +86,6 @@ func (r *rig) advanced(commit wire.Commit, untold bool) {
 }
 
 func TestAGapThatAPositionHasPassedIsToldOnALaterConnection(t *testing.T) {
-	if storyFormat < wire.Format5 {
-		t.Skip("a position of format 4 cannot keep a notice")
-	}
 	const maxPacketSize = 0x27
 	r := listeningRig(t, 1, 10, maxPacketSize, 0, 0, 0, 150)
 	r.full = true
@@ -142,17 +114,7 @@ func TestAGapHoldsNoRecordsOnAFullDisk(t *testing.T) {
 	const maxPacketSize = 0x27
 	r := listeningRig(t, 1, 10, maxPacketSize, 0, 0, 0, 150)
 	r.deliver(wire.Delivery{Result: wire.OK}, "own/"+strings.Repeat("x", 200))
-	if r.full = true; storyFormat < wire.Format5 {
-		r.expectNoAdvance("no message has told of the gap")
-		r.now += time.Second
-		r.poll()
-		r.expectNoAdvance("a position of format 4 would lose the notice")
-		if r.last.Wake > r.now+gapRecheck {
-			t.Errorf("the connection sleeps for %v", r.last.Wake-r.now)
-		}
-		r.now, r.config.ReadFormat = r.now+gapRecheck, func() wire.Format { return wire.Format5 }
-		r.poll()
-	}
+	r.full = true
 	r.positioned(wire.PositionAdvance, 11)
 	r.deliver(wire.Delivery{Result: wire.OK}, "own/a")
 	if len(r.got) != 1 || !bytes.Contains(r.got[0].Properties, []byte(releasedProperty)) {

@@ -30,7 +30,6 @@ func atQoS2(filters ...string) wire.MQTTSession {
 
 // resumedRig resumes a session whose subscriptions have these positions.
 func resumedRig(t *testing.T, gateway bool, found wire.MQTTSession, positions ...wire.Commit) *rig {
-	needFormat(t, wire.Format5)
 	r := newRig(t, mqtt.V5)
 	r.config.Gateway = gateway
 	r.send(r.Connect("c", true, 0))
@@ -195,7 +194,6 @@ func TestNoPubRelPassesOneFromBeforeASplit(t *testing.T) {
 }
 
 func TestACleanSessionsPositionWaitsForThePubComp(t *testing.T) {
-	needFormat(t, wire.Format5)
 	r := listeningRig(t, 2, 10)
 	r.deliver(wire.Delivery{Result: wire.OK}, "own/a")
 	r.send(r.Ack(nil, mqtt.PubRec, 12))
@@ -269,7 +267,6 @@ func TestTheIDOfARepeatedPublishIsNotUsedAgain(t *testing.T) {
 }
 
 func TestAClientThatGivesNoReceiveMaximumHasTwentyMessagesUnfinished(t *testing.T) {
-	needFormat(t, wire.Format5)
 	r := listeningRig(t, 2, 10)
 	if r.deliverTo(1, wire.Delivery{}, records(10, 50, "own/a")...); len(r.got) != 20 || len(r.run(true)) != 50 {
 		t.Errorf("it is sent %d at once, or not all in the end", len(r.got))
@@ -330,7 +327,6 @@ func TestQoS2GoesOnBehindAMessageThatAFullDiskPutsOff(t *testing.T) {
 }
 
 func TestAGoodbyeFinishesOnlyADeliveryWhosePubRelItAnswers(t *testing.T) {
-	needFormat(t, wire.Format5)
 	for name, c := range map[string]struct {
 		arrived, completes bool
 		want               wire.Commit

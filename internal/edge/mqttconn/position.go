@@ -40,9 +40,9 @@ func (c *Conn) namePositions(s *subscription) {
 	}
 }
 
-// narrowing returns the subscription's filter if some topic of its prefix does not match, and the cluster can be told.
+// narrowing returns the subscription's filter if some topic of its prefix does not match.
 func (c *Conn) narrowing(s *subscription) []byte {
-	if len(s.prefix) > 0 && s.match[len(s.prefix):] == "#" || c.config.ReadFormat() < wire.Format5 {
+	if len(s.prefix) > 0 && s.match[len(s.prefix):] == "#" {
 		return nil
 	}
 	return []byte(s.match)
@@ -50,17 +50,17 @@ func (c *Conn) narrowing(s *subscription) []byte {
 
 // owesFarewell reports whether a gateway's shared position has yet to be told that its subscription has ended.
 func (c *Conn) owesFarewell(s *subscription, p *position) bool {
-	return s.ended && !p.unsubscribed && len(s.unacknowledged) == 0 && !c.ousted && c.find(s.Filter) == nil && c.config.ReadFormat() >= wire.Format5
+	return s.ended && !p.unsubscribed && len(s.unacknowledged) == 0 && !c.ousted && c.find(s.Filter) == nil
 }
 
 // owesNotice reports whether the client has yet to learn of a gap that begins before a commit number. MQTT 3.1.1 has no way to tell it.
 func (c *Conn) owesNotice(s *subscription, through wire.Commit) bool {
-	return c.writer.Version == mqtt.V5 && s.untoldAfter() < through && c.config.ReadFormat() >= wire.Format5
+	return c.writer.Version == mqtt.V5 && s.untoldAfter() < through
 }
 
 // cannotTell reports whether a client of MQTT 3.1.1 has missed records. Its position keeps that for the operator.
 func (c *Conn) cannotTell(s *subscription) bool {
-	return c.writer.Version != mqtt.V5 && s.hasMissed && c.config.ReadFormat() >= wire.Format5
+	return c.writer.Version != mqtt.V5 && s.hasMissed
 }
 
 const noMark = wire.Commit(math.MaxUint64)
@@ -127,9 +127,6 @@ func (c *Conn) delivered(s *subscription) wire.Commit {
 	if len(s.unacknowledged) > 0 {
 		through = s.unacknowledged[0].after
 	}
-	if c.staysBeforeGap(s) {
-		return min(through, s.untoldAfter())
-	}
 	return through
 }
 
@@ -163,11 +160,11 @@ func (c *Conn) keepPositions(s *subscription) {
 			m.Commit = max(m.Commit, p.commit)
 		}
 		// A gateway's advance acknowledges a command, and the end of a connection or a subscription waits for its last. So do the ids of QoS 2, and a share's next member.
-		m.Optional = p.opened && !c.config.Gateway && !c.ending && !s.ended && s.isDealt() && len(c.outgoing) == 0 && c.config.Format() >= wire.Format5
+		m.Optional = p.opened && !c.config.Gateway && !c.ending && !s.ended && s.isDealt() && len(c.outgoing) == 0
 		wanted := p.opened && (s.settled > p.commit || m.Unsubscribed) || !p.opened && c.mayOpen(s, i)
 		if c.mayAsk(&p.request, wanted, c.elsewhere(s)) {
 			m.ID, m.Name, m.Prefix, m.Filter = c.send(&p.request), []byte(p.name), s.prefix, c.narrowing(s)
-			if !p.opened && c.config.ReadFormat() >= wire.Format5 {
+			if !p.opened {
 				m.Filter = []byte(s.match) // a position of format 4 must learn even that the filter leaves nothing out
 			}
 			m.SetPlace(s.placeAt(m.Commit))

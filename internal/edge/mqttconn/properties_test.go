@@ -89,14 +89,6 @@ func TestAPropertyThatNeedsNoStoringEndsNoConnection(t *testing.T) {
 	r.expect("connack, puback 1, unsuback 2 (11)")
 }
 
-func TestFormat4RefusesAPropertyThatItCannotStore(t *testing.T) {
-	r := connectedRig(t, mqtt.V5, wire.MQTTSession{})
-	r.format = wire.Format4
-	r.send(r.With(mqtt.Field{ID: mqtt.MessageExpiry, Number: 9}).Publish(nil, 1, 1, "own/t", nil))
-	r.commit()
-	r.expect("puback 1 (83)")
-}
-
 // Whatever headers a record has, its message can be read.
 func FuzzHeadersAsProperties(f *testing.F) {
 	f.Add([]byte(wire.Headers{}.Add([]byte("mqtt-content-type"), []byte("\x00")).Add([]byte("a"), []byte("\xff"))))

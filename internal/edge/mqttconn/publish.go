@@ -61,9 +61,6 @@ func (m *message) held() wire.MQTTHeld {
 }
 
 func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
-	if p.Retain && c.config.Format() < wire.Format5 {
-		return errNoRetain
-	}
 	if err := c.resolveAlias(p); err != nil {
 		return err
 	}
@@ -145,9 +142,6 @@ func (c *Conn) takeContent(m *message, p *mqtt.Packet) *mqtt.Error {
 		if err := c.checkRetained(m); err != nil {
 			return err
 		}
-	}
-	if (m.HasExtras() || m.tag != 0) && c.config.Format() < wire.Format5 {
-		return mqtt.Errorf(mqtt.Unsupported, "storing a message's properties needs cluster format 5, and the cluster's upgrade is not finished")
 	}
 	m.Checksum = m.Sum()
 	return nil

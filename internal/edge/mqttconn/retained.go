@@ -50,11 +50,9 @@ func (c *Conn) checkRetained(m *message) *mqtt.Error {
 	return nil
 }
 
-var errNoRetain = mqtt.Errorf(mqtt.NoRetain, "retained messages need cluster format 5, and the cluster's upgrade is not finished")
-
 // beginRecall follows a SUBSCRIBE that was committed at a number of the session's group.
 func (c *Conn) beginRecall(trunk *subscription, commit wire.Commit) {
-	if c.config.ReadFormat() < wire.Format5 || c.config.IsCommand(trunk.prefix) || trunk.isShare() {
+	if c.config.IsCommand(trunk.prefix) || trunk.isShare() {
 		return
 	}
 	for _, s := range c.family(trunk) {

@@ -13,9 +13,6 @@ import (
 
 // recallingRig is a listening rig whose further queries for retained messages the test answers.
 func recallingRig(t *testing.T) *rig {
-	if storyFormat < wire.Format5 {
-		t.Skip("retained messages and subscription identifiers need format 5")
-	}
 	r := listeningRig(t, 1, 10)
 	r.holdsQueries = true
 	return r
@@ -146,7 +143,6 @@ func TestANewFilterGetsARetainedMessageThatItPassesInTheLog(t *testing.T) {
 }
 
 func TestARetainedMessageComesThoughItsRecordGoesBeforeItIsRead(t *testing.T) {
-	needFormat(t, wire.Format5)
 	r := newRig(t, mqtt.V5)
 	r.config.Gateway, r.holdsQueries = false, true
 	r.send(r.Connect("c", false, 0), r.Subscribe(1, 0, "own/#"))

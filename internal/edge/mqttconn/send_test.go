@@ -163,18 +163,16 @@ func TestAConsumerIsToldHowLongARecordLastsOrThatItHasExpired(t *testing.T) {
 func TestAPositionIsToldItsFilterAndThatItsSubscriptionHasEnded(t *testing.T) {
 	r := listeningRig(t, 1, 10)
 	r.send(r.Subscribe(2, 1, "own/+"))
-	if filter := string(r.positions[0].Filter); (filter == "own/+") != (storyFormat >= wire.Format5) {
+	if filter := string(r.positions[0].Filter); filter != "own/+" {
 		t.Errorf("the position is opened with the filter %q", filter)
 	}
 	r.positioned(wire.PositionOpen, 10)
 	r.commit()
 	r.send(r.Unsubscribe(3, "own/+"))
-	if storyFormat >= wire.Format5 {
-		if !r.positions[0].Unsubscribed {
-			t.Errorf("its last operation is %+v", r.positions[0])
-		}
-		r.positioned(wire.PositionAdvance, 10)
+	if !r.positions[0].Unsubscribed {
+		t.Errorf("its last operation is %+v", r.positions[0])
 	}
+	r.positioned(wire.PositionAdvance, 10)
 	r.commit()
 	r.expect("suback 2 (01), unsuback 3")
 }

@@ -158,7 +158,7 @@ func (c *Conn) add(s *subscription) {
 // It does so in place of 2 if the session cannot store packet ids, or if another member may have to repeat a message.
 func (c *Conn) setOptions(s *subscription, wanted uint8) {
 	s.Options = wanted
-	if qos := wanted & mqtt.OptionQoS; qos == 0 && len(s.positions) > 0 || qos == 2 && (s.isShare() || c.config.Format() < wire.Format5) {
+	if qos := wanted & mqtt.OptionQoS; qos == 0 && len(s.positions) > 0 || qos == 2 && s.isShare() {
 		s.Options = wanted&^mqtt.OptionQoS | 1
 	}
 }
@@ -234,9 +234,6 @@ func (c *Conn) beginChange(ch *change) {
 func (c *Conn) addFilter(ch *change, i int) *mqtt.Error {
 	wanted := ch.filters[i]
 	c.subscribed = true
-	if wanted.ID != 0 && c.config.Format() < wire.Format5 {
-		return mqtt.Errorf(mqtt.NoIdentifiers, "subscription identifiers need cluster format 5, and the cluster's upgrade is not finished")
-	}
 	wanted.WithParent = c.readsParent(wanted.Filter)
 	isNew := c.find(wanted.Filter) == nil
 	s, err := c.subscribe(wanted, c.persistent)
@@ -257,7 +254,7 @@ func (c *Conn) addFilter(ch *change, i int) *mqtt.Error {
 // changes. A gateway's outlasts its subscriptions, and a consumer's outlasts an UNSUBSCRIBE that a SUBSCRIBE follows at once.
 func (c *Conn) readsParent(filter string) bool {
 	parent, found := mqtt.Parent(mqtt.Unshared(filter))
-	return found && !c.config.Gateway && !slices.Contains(c.withoutParent, filter) && c.config.Format() >= wire.Format5 &&
+	return found && !c.config.Gateway && !slices.Contains(c.withoutParent, filter) &&
 		!wire.IsAudit(parent+"/") && c.config.MayRead([]byte(parent))
 }
 

@@ -261,9 +261,6 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 func (c *client) open(now time.Duration) *mqtt.Error {
 	core := c.core()
 	c.home.learn(core, now)
-	if c.identity.Role != edge.Gateway && len(c.door.groups.Now().Set) > 1 && core.Uplink.Format() == wire.Format4 {
-		return mqtt.Errorf(mqtt.NotAuthorized, "this cluster has %d groups, and a consumer can read them over MQTT only once its upgrade is finished", len(c.door.groups.Now().Set))
-	}
 	conn, refusal := c.seat.Open(now, edge.MQTTTerms, c)
 	if refusal != nil {
 		return reasonOf(refusal, mqtt.Unavailable)

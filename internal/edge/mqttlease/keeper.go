@@ -114,7 +114,7 @@ func (k *Keeper) Tick(now time.Duration, core *edge.Core) (busy bool) {
 	k.mu.Lock()
 	g := k.group(core.Group().Index)
 	k.mu.Unlock()
-	if core.Uplink.Format() < wire.Format5 || core.Uplink.Ready(now) != nil {
+	if core.Uplink.Ready(now) != nil {
 		return false
 	}
 	if core.Uplink.Full() {

@@ -133,17 +133,7 @@ func (f *follower) exposeNow() {
 }
 
 // mayHaveMissed reports whether the follower has yet to read past such records.
-func (f *follower) mayHaveMissed() bool { return f.from < f.exposed || f.forgotWhatItAccepted() }
-
-// forgotWhatItAccepted reports whether the run began from a cursor of format 4, which
-// cannot say so, and lacks a record that had gone before the position was made.
-func (f *follower) forgotWhatItAccepted() bool {
-	o := f.w.oracle
-	return !f.agreed.byName && f.place.View == 0 && slices.ContainsFunc(o.between([]byte(f.config.Prefix), f.position, ^wire.Commit(0)), func(wr *write) bool {
-		l := o.losses[wr]
-		return l.op != 0 && l.op < o.madeIn[f.config.Name] && l.format < wire.Format5
-	})
-}
+func (f *follower) mayHaveMissed() bool { return f.from < f.exposed }
 
 // lostPosition checks an entry that has deleted the named position.
 func (f *follower) lostPosition(e vsr.Entry) {

@@ -74,7 +74,6 @@ type agreement struct {
 	dialled  vsr.Op // the settledOp when its main connection began
 	fetch    uint64 // the ID of its last fetch
 	agreeing bool   // that accepts every loss so far
-	undated  bool   // it has been told of a loss by a cluster in format 4
 }
 
 // sent follows a fetch on the main connection. One with a limit only asks whether a restore has lost the open.
@@ -94,7 +93,6 @@ func (f *follower) heard(frame wire.Frame) {
 	if frame.Type() != wire.TypeDelivery || m.Decode(frame.Body()) != nil || m.ID>>32 != a.fetch>>32 {
 		return // the follower ignores a late answer to an earlier fetch
 	}
-	a.undated = a.undated || m.Released && m.View == 0
 	if m.Onward {
 		f.w.failf("%s was asked to pass over losses that have yet to happen", f.identity.Name)
 	}
@@ -128,19 +126,9 @@ func (f *follower) passed(wr *write) {
 		w.failf("%s went on past record %d, which remains", f.identity.Name, wr.commit)
 	case l.op <= f.agreed.by:
 		w.count("consumer: passed a loss that it had accepted", 1)
-	case f.agreed.undated && l.format < wire.Format5 && wr.discarded != 0 && f.predatesPosition(wr):
-		// A stated condition: format 4 stores which records a new position may pass, but not when each was lost.
-		w.count("consumer: a position of format 4 passed a later discard", 1)
 	default:
 		w.failf("%s went on past record %d, which went in op %d. It last agreed to skip by op %d", f.identity.Name, wr.commit, l.op, f.agreed.by)
 	}
-}
-
-// predatesPosition reports whether a record is older than the follower's named position.
-func (f *follower) predatesPosition(wr *write) bool {
-	o := f.w.oracle
-	made := int(o.madeIn[f.config.Name])
-	return made > 0 && made <= len(o.log) && wr.commit <= o.log[made-1].last
 }
 
 // bringLostPlaces follows a restore from copies that knew the old log to be committed through sure. It tries

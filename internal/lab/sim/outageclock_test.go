@@ -154,27 +154,6 @@ func TestACountThatHasMissedAJumpIsNoCount(t *testing.T) {
 	})
 }
 
-// Format 4 refuses the command as late, and only the gateway's own reading of the clock shows the jump.
-func TestAJumpInFormat4CallsNoTimelyWriteLate(t *testing.T) {
-	t.Parallel()
-	p := calmPlan()
-	p.UpgradeBy = year
-	script(t, p, func(w *World, _ []*machine) {
-		d := w.devices[0]
-		w.expect(w.runs(time.Second) && w.primary().node.Format() == wire.Format4, "a command ran before, in format 4")
-		var command *write
-		w.powerCut(time.Second, func() {
-			command = w.valve(time.Minute)
-			w.runFor(50 * ms)
-			d.powerOff()
-		})
-		d.bootID = [16]byte{}
-		d.boot()
-		w.until("the command was answered", func() bool { return command.told })
-		w.expect(command.refusal == wire.RefusedTimeUnknown, "it was refused, since the time is unknown")
-	})
-}
-
 // Another outage would lose the jump, and so add it to every deadline that had been set by it.
 func TestNoEdgeIsToldOfAJumpBeforeItIsCommitted(t *testing.T) {
 	t.Parallel()

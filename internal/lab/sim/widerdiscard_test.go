@@ -11,7 +11,7 @@ import (
 // The consumer reads every topic, and is away until the log no longer has the discarded record.
 func TestAConsumerOfAWiderPrefixIsStoppedByADiscardThatItMissed(t *testing.T) {
 	t.Parallel()
-	for format, upgradeBy := range map[wire.Format]time.Duration{wire.Format4: year, wire.LatestFormat: 0} {
+	for format, upgradeBy := range map[wire.Format]time.Duration{wire.OldestFormat: year, wire.LatestFormat: 0} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			t.Parallel()
 			p := calmPlan()

@@ -138,9 +138,6 @@ func (c *Client) Pulse(ctx context.Context, query PulseQuery) (Pulse, error) {
 	if err != nil {
 		return Pulse{}, err
 	}
-	if primary.Format < int(wire.Format5) {
-		return Pulse{}, ErrNoDirectory
-	}
 	return ask[Pulse](ctx, c.replicas, primary.Index, workTimeout, pathBackup, query)
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/telemetry"
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
 )
 
@@ -73,8 +72,6 @@ func (s Status) CapacityWarnings() (warnings []string) {
 			continue
 		case table.Limit == capacity.Largest()[t]:
 			cause = "it is the most that one group can have"
-		case s.Format < int(wire.Format5):
-			cause = "the cluster is not yet in format 5; finish the upgrade"
 		case !table.Automatic:
 			cause = fmt.Sprintf("an operator has set it; run \"harrowgate limits --%s auto\"", table.Name)
 		case s.Log.Full:

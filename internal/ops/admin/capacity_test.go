@@ -7,10 +7,9 @@ import (
 
 func TestCapacityWarningsNameTheCause(t *testing.T) {
 	for want, change := range map[string]func(*Status){
-		"":                    func(*Status) {},
-		"not yet in format 5": func(s *Status) { s.Format, s.Capacity.Tables[0].NearlyFull = 4, true },
-		"replica 2 has 1":     func(s *Status) { s.Capacity.Bytes = 800 << 20 },
-		"raise disk_budget":   func(s *Status) { s.Log.CheckpointBytes = 2100 << 20 },
+		"":                  func(*Status) {},
+		"replica 2 has 1":   func(s *Status) { s.Capacity.Bytes = 800 << 20 },
+		"raise disk_budget": func(s *Status) { s.Log.CheckpointBytes = 2100 << 20 },
 	} {
 		s := Status{Format: 5, Log: Log{Budget: 4 << 30, CheckpointBytes: 1 << 30}}
 		s.Capacity = &Capacity{Tables: []Table{{Name: "receipts", Used: 8, Limit: 10}}, Bytes: 700 << 20, Memory: 1 << 30, Smallest: 2}

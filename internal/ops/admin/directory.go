@@ -23,9 +23,6 @@ const (
 	peekTimeout = 500 * time.Millisecond
 )
 
-// ErrNoDirectory refuses what a cluster can do only from format 5 on.
-var ErrNoDirectory = fmt.Errorf("%w: this needs cluster format 5; finish the upgrade of every node first", ErrInvalid)
-
 // A Directory is one replica's copy of the cluster's facts.
 type Directory struct {
 	Facts []directory.Fact `json:"facts"`
@@ -109,13 +106,21 @@ func (s *server) directory(ctx context.Context, _ call[struct{}]) (Directory, er
 	return s.backend.Directory(ctx)
 }
 
-// Directory asks the primary. One of release 0.4.0 has none, which is the same as an empty one.
+// Directory asks the primary.
 func (c *Client) Directory(ctx context.Context) (Directory, error) {
-	primary, err := c.Primary(ctx)
-	if err != nil || primary.LatestFormat < int(wire.Format5) {
+	if _, err := c.primaryWithDirectory(ctx); err != nil {
 		return Directory{}, err
 	}
 	return askPrimary[Directory](ctx, c, pathDirectory, nil)
+}
+
+// primaryWithDirectory is Primary, and refuses one whose version has no directory.
+func (c *Client) primaryWithDirectory(ctx context.Context) (Status, error) {
+	primary, err := c.Primary(ctx)
+	if err == nil && primary.LatestFormat < int(wire.OldestFormat) {
+		err = fmt.Errorf("%w: the cluster runs a version before 0.5.0; use that version's program, or stop every node and upgrade them all", ErrInvalid)
+	}
+	return primary, err
 }
 
 // PeekDirectory returns the copy of whichever replica of the cluster answers first, which may be a
@@ -175,17 +180,10 @@ func (gs Groups) Configure(ctx context.Context, limits Configure) error {
 	if err := change.Validate(); err != nil {
 		return err
 	}
-	primary, err := gs[0].Primary(ctx)
+	primary, err := gs[0].primaryWithDirectory(ctx)
 	if err != nil && len(gs) > 1 {
 		return fmt.Errorf("nothing was changed, because group 0 decides the limits: %w", err)
 	} else if err != nil {
-		return err
-	}
-	if primary.Format < int(wire.Format5) { // during an upgrade, each group still has limits of its own
-		if limits.MinAgeMS != nil {
-			return ErrNoDirectory
-		}
-		_, err := gs.Commit(ctx, change)
 		return err
 	}
 	change.Since = primary.Commit
@@ -194,13 +192,7 @@ func (gs Groups) Configure(ctx context.Context, limits Configure) error {
 	}
 	decided, err := gs[0].Directory(ctx)
 	if err == nil {
-		_, err = AskGroups(gs, func(c *Client) (uint64, error) {
-			if own, err := c.Primary(ctx); err != nil || own.Format >= int(wire.Format5) {
-				return c.Adopt(ctx, decided.Facts)
-			}
-			changed, err := c.Commit(ctx, Change{Configure: &limits})
-			return changed.Commit, err
-		})
+		_, err = AskGroups(gs, func(c *Client) (uint64, error) { return c.Adopt(ctx, decided.Facts) })
 	}
 	if err != nil {
 		return fmt.Errorf("%w; the change is made, and a group that lacks it gets it from the others when it is back", err)

@@ -31,8 +31,6 @@ func (gs Groups) SetKafkaTopic(ctx context.Context, topic wire.KafkaTopic) (was 
 	}
 	switch {
 	case err != nil || was == topic:
-	case primary.Format < int(wire.Format5):
-		err = ErrNoDirectory
 	case topic.Shares == 0 && was.Shares == 0:
 		err = fmt.Errorf("there is no Kafka topic %s; \"harrowgate kafka list\" shows them", topic.Name)
 	case topic.Shares != 0 && was.Shares != 0:

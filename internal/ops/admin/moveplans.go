@@ -7,7 +7,6 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/directory"
 )
 
@@ -38,14 +37,10 @@ type loggedMove struct {
 	config.Residence
 }
 
-// PlanMove logs that a replica is to move. It may be repeated. A group in format 4 has no directory to keep that in.
+// PlanMove logs that a replica is to move. It may be repeated.
 func (c *Client) PlanMove(ctx context.Context, history config.ID, index int, to config.Residence) error {
-	primary, err := c.Primary(ctx)
-	if err != nil || primary.Format < int(wire.Format5) {
-		return err
-	}
 	value, _ := json.Marshal(loggedMove{history, c.Lineup, to})
-	_, err = c.Adopt(ctx, []directory.Fact{{Key: directory.Move.Key(pki.ReplicaNameIn(c.Group, index)), Value: string(value), Stamp: to.Since}})
+	_, err := c.Adopt(ctx, []directory.Fact{{Key: directory.Move.Key(pki.ReplicaNameIn(c.Group, index)), Value: string(value), Stamp: to.Since}})
 	return err
 }
 

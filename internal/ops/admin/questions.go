@@ -51,8 +51,6 @@ func (c *Client) questions(ctx context.Context) (*question.Group, error) {
 	primary, err := c.Primary(ctx)
 	if err != nil {
 		return nil, err
-	} else if primary.Format < int(wire.Format5) {
-		return nil, question.ErrFormat
 	}
 	return &question.Group{
 		AtLeast: wire.Commit(primary.Commit), Replicas: len(c.replicas.homes), Primary: primary.Index,

@@ -169,7 +169,7 @@ func (o Overview) CheckConfirm(absent []int, seen uint64, by string) error {
 // ConfirmDisks tells each replica that answers in an overview that the group's disks are current.
 func (c *Client) ConfirmDisks(ctx context.Context, o Overview) (err error) {
 	for _, r := range o.Replicas {
-		if r.Absent() || r.LatestFormat < int(wire.Format5) { // version 0.4.0 doubts no disk
+		if r.Absent() {
 			continue
 		}
 		if _, refusal := ask[struct{}](ctx, c.replicas, r.Index, 2*workTimeout, pathConfirmDisks, struct{}{}); refusal != nil {

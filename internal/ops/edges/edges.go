@@ -15,7 +15,6 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // Known returns a cluster's file with the edges that other operators have added, and without those that they have removed.
@@ -86,8 +85,7 @@ func (l *List) running(ctx context.Context) (bool, error) {
 func (l *List) reserve(ctx context.Context, host string, basePort int) (config.EdgeAddresses, error) {
 	var refusal error
 	for tried := -1; ; {
-		kept, err := l.exchange(ctx)
-		if err != nil {
+		if err := l.exchange(ctx); err != nil {
 			return config.EdgeAddresses{}, err
 		}
 		if reserved, found := l.resumeIntent(host); found {
@@ -98,7 +96,7 @@ func (l *List) reserve(ctx context.Context, host string, basePort int) (config.E
 			return addresses, refusal
 		}
 		addresses.Name, tried = pki.EdgeName(id), id
-		if _, err := l.Cluster.WithEdge(addresses); err != nil || !kept {
+		if _, err := l.Cluster.WithEdge(addresses); err != nil {
 			return addresses, err
 		}
 		if err := l.saveIntent(addresses); err != nil {
@@ -118,15 +116,10 @@ func (l *List) decide(ctx context.Context, change admin.DirectoryChange) (admin.
 }
 
 // exchange tells the directory of the edges that only the folder knows of, and the reverse.
-// It reports whether the cluster keeps a directory, which it does from format 5 on.
-func (l *List) exchange(ctx context.Context) (kept bool, err error) {
-	primary, err := l.Groups[0].Primary(ctx)
-	if err != nil {
-		return false, err
-	}
+func (l *List) exchange(ctx context.Context) error {
 	d, err := l.Groups[0].Directory(ctx)
 	if err != nil {
-		return false, err
+		return err
 	}
 	// A file of an earlier release can have lost its last edge by hand, and with it every trace of that id.
 	for _, id := range d.Linked {
@@ -134,21 +127,19 @@ func (l *List) exchange(ctx context.Context) (kept bool, err error) {
 			l.Cluster.NextEdgeID = id + 1
 		}
 	}
-	if primary.Format < int(wire.Format5) {
-		return false, nil
-	}
 	for _, change := range lacking(d, l.Cluster) {
 		if _, err := l.decide(ctx, change); err != nil && !errors.Is(err, admin.ErrInvalid) { // or another operator was first
-			return true, err
+			return err
 		}
 	}
-	if primary, err = l.Groups[0].Primary(ctx); err != nil {
-		return true, err
+	primary, err := l.Groups[0].Primary(ctx)
+	if err != nil {
+		return err
 	}
 	l.seen = primary.Commit
 	d, err = l.Groups[0].Directory(ctx)
 	l.Cluster = Known(l.Cluster, d)
-	return true, err
+	return err
 }
 
 // lacking returns the changes that would give a directory all that a cluster's file knows.
@@ -186,11 +177,8 @@ func CheckRemovable(c config.Cluster, id int) error {
 
 // Remove retires an edge: every group refuses all its certificates from then on. It may be repeated.
 func (l *List) Remove(ctx context.Context, id int) error {
-	kept, err := l.exchange(ctx)
-	switch {
-	case err == nil && !kept:
-		err = admin.ErrNoDirectory
-	case err == nil:
+	err := l.exchange(ctx)
+	if err == nil {
 		err = CheckRemovable(l.Cluster, id)
 	}
 	if err != nil {

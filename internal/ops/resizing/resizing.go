@@ -13,7 +13,6 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // A Group is one that may be resized. The caller holds its folder's lock.
@@ -118,8 +117,6 @@ func (g *Group) Design(w Wish) (l config.Lineup, err error) {
 		l.Number = max(l.Number, earlier.Lineup.Number+1)
 	}
 	switch {
-	case g.primary().Format < int(wire.Format5):
-		return l, errors.New("a resize or split needs cluster format 5; finish the upgrade of every node first")
 	case l.Number > config.MaxLineup:
 		return l, fmt.Errorf("the group has had %d resizes and splits, which is the most", config.MaxLineup)
 	case len(w.Hosts) > 0:

@@ -58,7 +58,6 @@ type Welcome struct {
 	MaxPacketSize  uint32
 	AliasMaximum   uint16
 	Shares         bool   // the client may have shared subscriptions
-	Limited        bool   // there are no retained messages or subscription identifiers
 	ResponseInfo   string // a prefix for the client's response topics
 }
 
@@ -67,9 +66,6 @@ func (w *Writer) Welcome(b []byte, m *Welcome) []byte {
 	var properties []byte
 	if !m.Shares {
 		properties = append(properties, byte(sharesAvailable), 0)
-	}
-	if m.Limited {
-		properties = append(properties, byte(retainAvailable), 0, byte(idsAvailable), 0)
 	}
 	if m.ResponseInfo != "" {
 		properties = appendText(append(properties, byte(responseInfo)), m.ResponseInfo)

@@ -18,7 +18,7 @@ const (
 
 	// OldestFormat is the lowest in which this build works with other nodes and serves clients.
 	// It applies a stored log of an earlier one, and then turns to LatestFormat at once.
-	OldestFormat = Format4
+	OldestFormat = Format5
 	// LatestFormat is the highest that this build understands.
 	LatestFormat = Format6
 )

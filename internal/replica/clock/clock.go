@@ -56,9 +56,7 @@ type Log struct {
 	Leading bool          // this node is the primary
 	// Following says that it is a backup that has rejoined, and so applies entries as they are made.
 	Following bool
-	// Format4 says that the cluster serves in that format. Its nodes and frames may not count jumps, so nobody does.
-	Format4 bool
-	Cold    bool // no primary has dated an entry since the cluster started cold
+	Cold      bool // no primary has dated an entry since the cluster started cold
 }
 
 // Config describes a Keeper.
@@ -180,9 +178,7 @@ func (k *Keeper) Lead(elected, hasServed bool) bool {
 		k.known, k.origin, k.skipped = true, max(byWalls, log.Clock-now, time.Millisecond-now), log.Skipped
 		if hasServed && k.Now().Millis() < wire.LastJump {
 			k.origin, k.unlogged = k.origin+wire.ClockJump, true
-			if !log.Format4 {
-				k.skipped += wire.ClockJump
-			}
+			k.skipped += wire.ClockJump
 		}
 	}
 	k.origin = max(k.origin, log.Clock-now)

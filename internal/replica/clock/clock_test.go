@@ -116,16 +116,6 @@ func TestAWallClockThatHasBeenResetDoesNotSetTheDate(t *testing.T) {
 	}
 }
 
-// An edge passes such a count on without its jumps, so nodes would differ by ten days over every expiry.
-func TestAJumpInFormat4IsPartOfTheExpiryClock(t *testing.T) {
-	r := newRig()
-	r.log.Format4 = true
-	r.pass(2 * Patience)
-	if !r.Lead(true, true) || r.Now().Clock < began+wire.ClockJump || r.Now().Skipped != 0 {
-		t.Errorf("the count is %+v", r.Now())
-	}
-}
-
 func TestTwoLostCountsAddAStepOfTheWallClocksOnce(t *testing.T) {
 	const step = time.Hour
 	r := newRig()

@@ -222,9 +222,6 @@ func (b backend) check(change admin.Change) error {
 	if !b.node.Status().IsPrimary || b.node.Format() < wire.OldestFormat {
 		return replica.ErrNotPrimary
 	}
-	if (change.Resize != nil || change.Split != nil) && b.node.Format() < wire.Format5 {
-		return admin.ErrNoDirectory
-	}
 	if s := change.Split; s != nil && s.Group != b.config.Group().Index {
 		return fmt.Errorf("%w: this is not group %d", admin.ErrInvalid, s.Group)
 	}

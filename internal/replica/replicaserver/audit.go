@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -17,12 +16,10 @@ const (
 	startAuditWait = time.Minute
 )
 
-// audited adds the audit record to the commands of an operator's request, from format 5 on.
+// audited adds the audit record to the commands of an operator's request.
 func (b backend) audited(ctx context.Context, change any, commands []byte, count int) ([]byte, int) {
-	var format wire.Format
-	b.enter(func() { format = b.node.Format() })
 	operator := admin.OperatorOf(ctx)
-	if format < wire.Format5 || operator == "" { // the replica's own changes have none
+	if operator == "" { // the replica's own changes have none
 		return commands, count
 	}
 	return broker.AppendAudit(commands, operator, count, admin.Describe(operator, change, broker.MaxAuditText)), count + 1

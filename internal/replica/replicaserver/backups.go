@@ -143,9 +143,6 @@ func (b backend) commitSoon(ctx context.Context, command []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, datingWait)
 	defer cancel()
 	_, err := b.commit(ctx, func() error {
-		if b.node.Format() < wire.Format5 {
-			return admin.ErrNoDirectory
-		}
 		return b.check(admin.Change{})
 	}, command, 1)
 	return err

@@ -98,34 +98,24 @@ func (s *server) endWith(ctx context.Context, last time.Time, end func()) {
 // Date implements [admin.Backend].
 func (b backend) Date() time.Time { return b.certificateTime() }
 
-// pulseSize returns the size of a pulse on a connection.
+// pulseSize is the size of a pulse. Its times are in nanoseconds:
 //
-//	| wall clock 8 | the cluster's clock, or 0 8 | from format 5 on, the sum of its jumps 8 |
-//
-// All are in nanoseconds.
-func pulseSize(c *conn) int {
-	if c.speaks < wire.Format5 {
-		return 16
-	}
-	return 24
-}
+//	| wall clock 8 | the cluster's clock, or 0 8 | the sum of its jumps 8 |
+const pulseSize = 24
 
-func (s *server) pulse(c *conn) []byte {
+func (s *server) pulse() []byte {
 	var count clock.Count
 	if origin := s.clocks.count.Load(); origin != nil {
 		count = clock.Count{Clock: origin.Clock + s.clocks.running(), Skipped: origin.Skipped}
 	}
 	le := binary.LittleEndian
-	pulse := le.AppendUint64(make([]byte, 0, 24), uint64(time.Now().UnixNano()))
-	return le.AppendUint64(le.AppendUint64(pulse, uint64(count.Clock)), uint64(count.Skipped))[:pulseSize(c)]
+	pulse := le.AppendUint64(make([]byte, 0, pulseSize), uint64(time.Now().UnixNano()))
+	return le.AppendUint64(le.AppendUint64(pulse, uint64(count.Clock)), uint64(count.Skipped))
 }
 
 func (s *server) hearPulse(peer int, pulse []byte) {
 	c := wire.NewCursor(pulse)
-	wall, count := time.Unix(0, int64(c.U64())), clock.Count{Clock: time.Duration(c.U64())}
-	if c.Len() > 0 {
-		count.Skipped = time.Duration(c.U64())
-	}
+	wall, count := time.Unix(0, int64(c.U64())), clock.Count{Clock: time.Duration(c.U64()), Skipped: time.Duration(c.U64())}
 	s.enter(func() {
 		s.node.Clock().HearWall(peer, wall)
 		s.node.Clock().Hear(count)

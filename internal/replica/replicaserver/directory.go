@@ -8,7 +8,6 @@ import (
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
@@ -26,24 +25,19 @@ func (b backend) Directory(context.Context) (admin.Directory, error) {
 }
 
 // directoryCommands returns the commands of a change that goes through the directory, or none for any other.
-// A format never falls, so they may be logged at any later time.
 func (b backend) directoryCommands(change admin.Change) (commands []byte, count int, _ error) {
-	var format wire.Format
-	b.enter(func() { format = b.node.Format() })
 	first := b.config.Group().Index == 0
 	switch d := change.Directory; {
-	case change.Configure != nil && first && format >= wire.Format5:
+	case change.Configure != nil && first:
 		changes := broker.LimitChanges(limitsOf(change.Configure))
 		if least := change.Configure.MinAgeMS; least != nil {
 			changes = append(changes, broker.MinAgeChange(time.Duration(*least)*time.Millisecond))
 		}
 		return broker.AppendDecide(nil, changes), 1, nil
 	case change.Configure != nil && change.Configure.MinAgeMS != nil:
-		return nil, 0, admin.ErrNoDirectory
+		return nil, 0, fmt.Errorf("%w: only group 0 decides how long records are kept", admin.ErrInvalid)
 	case d == nil:
 		return nil, 0, nil
-	case format < wire.Format5:
-		return nil, 0, admin.ErrNoDirectory
 	case d.Decision() == nil:
 		return broker.AppendAdopt(nil, d.Adopt, nil), len(d.Adopt), nil
 	case !first:

@@ -2,13 +2,10 @@ package replicaserver
 
 import (
 	"context"
-	"encoding/binary"
 	"sync"
 	"time"
 
-	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/past"
-	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // pastRetry is the pause after a file of package past could not be saved.
@@ -67,22 +64,4 @@ func (s *server) savePast(ctx context.Context) {
 		case <-time.After(pastRetry):
 		}
 	}
-}
-
-// tellStarts sends a peer of version 0.4.0 the list that it expects when it is dialled, with nothing in it.
-func tellStarts(c *conn, r *route) error {
-	if c.speaks >= wire.Format5 || r.channel != vsr.ChannelControl {
-		return nil
-	}
-	return c.send(binary.LittleEndian.AppendUint32(nil, 0))
-}
-
-// skipStarts reads that list from such a peer.
-func skipStarts(c *conn, r *route) error {
-	if c.speaks >= wire.Format5 || r.channel != vsr.ChannelControl {
-		return nil
-	}
-	_ = c.socket.SetReadDeadline(time.Now().Add(handshakeTimeout)) // if it fails, so does the read
-	_, err := readMessage(c)
-	return err
 }

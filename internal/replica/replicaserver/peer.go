@@ -16,14 +16,13 @@ import (
 // A replica dials each peer once for each of its routes, and sends only on the
 // connections that it dialled:
 //
-//	dialler:  | version 1 | route 1 | process 8 | [revocations | length 4 | starts] | length 4 | book | (length 4 | message)...
-//	listener: | process 8 | [blocklist's summary] | length 4 | book | (wall clock 8 | [cluster's clock 8])... |
+//	dialler:  | version 1 | route 1 | process 8 | [revocations] | length 4 | book | (length 4 | message)...
+//	listener: | process 8 | [blocklist's summary] | length 4 | book | pulse... |
 //
-// The summary, the revocations and the past.Starts are on the control route, between builds that know format 4. The
+// The summary and the revocations are on the control route. The
 // revocations are (length 4 | the body of a Revoked frame)..., and then a length of 0.
 //
-// A pulse is the listener's wall clock, in Unix nanoseconds, and from format 3 on its
-// count of the cluster's clock.
+// A pulse is the listener's wall clock and its count of the cluster's clock.
 // It shows the dialler that the route still works. Without it a healed
 // partition would wait for TCP's retransmission timer, which grows to minutes.
 const (
@@ -81,7 +80,7 @@ func (s *server) dial(ctx context.Context, r *route, address string, config *tls
 		if err := s.checkDialled(c.peer, r.peer); err != nil {
 			return err
 		}
-		if err := errors.Join(c.send([]byte{peerVersion, r.number}), s.tradeProcesses(c), s.tellRevocations(c, r), tellStarts(c, r), s.tradeBooks(c)); err != nil {
+		if err := errors.Join(c.send([]byte{peerVersion, r.number}), s.tradeProcesses(c), s.tellRevocations(c, r), s.tradeBooks(c)); err != nil {
 			return err
 		}
 		out := newSendQueue(c, r.queue())
@@ -95,7 +94,7 @@ func (s *server) dial(ctx context.Context, r *route, address string, config *tls
 }
 
 func (s *server) awaitPulses(c *conn, r *route) error {
-	pulse := make([]byte, pulseSize(c))
+	pulse := make([]byte, pulseSize)
 	wait := max(pulseTimeout, s.config.Silence()+pulsePeriod) // the peer takes a closed connection for a failure
 	for {
 		if err := c.socket.SetReadDeadline(time.Now().Add(wait)); err != nil {
@@ -125,7 +124,7 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 		return nil
 	}
 	if err == nil {
-		err = errors.Join(s.tradeProcesses(c), s.learnRevocations(c, r), skipStarts(c, r), s.tradeBooks(c))
+		err = errors.Join(s.tradeProcesses(c), s.learnRevocations(c, r), s.tradeBooks(c))
 	}
 	if err == nil {
 		err = s.refuseCopy(ctx, c, r.peer)
@@ -149,7 +148,7 @@ func (s *server) servePeer(ctx context.Context, c *conn) error {
 		signal(r.redial)
 	}
 	s.running.Go(func() {
-		for c.send(s.pulse(c)) == nil {
+		for c.send(s.pulse()) == nil {
 			select {
 			case <-ctx.Done():
 				return

@@ -14,9 +14,6 @@ import (
 	"corvale.example/harrowgate/internal/replica/past"
 )
 
-// errRestoreFormat refuses what only format 5 can log.
-var errRestoreFormat = fmt.Errorf("%w: a restore can be finished only in cluster format 5; finish the upgrade first", admin.ErrInvalid)
-
 // describeHistory adds to a status what the replica knows of going back in time.
 func describeHistory(s *admin.Status, node *replica.Status) {
 	s.OnCopy, s.RestoreUnfinished = node.OnCopy, node.Lineage.Unfinished || s.Register == admin.UnsureRegister
@@ -83,9 +80,6 @@ func (b backend) ConfirmDisks(ctx context.Context) error {
 
 // checkRestore refuses the changes that finish a restore, in a format that cannot log them.
 func checkRestore(change admin.Change, format wire.Format) error {
-	if (change.MakeName != nil || change.FinishRestore != nil) && format < wire.Format5 {
-		return errRestoreFormat
-	}
 	if n := change.MakeName; n != nil && format < n.InLog().Format() {
 		return fmt.Errorf("%w: the position %q of an MQTT consumer can be brought back only in cluster format 6; finish the upgrade first", admin.ErrInvalid, n.Name)
 	}

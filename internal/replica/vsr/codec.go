@@ -175,12 +175,10 @@ func (m *Beat) fields(c *codec) {
 	for i := range m.Echoes {
 		number(c, &m.Echoes[i])
 	}
-	if c.version >= uint8(wire.Format5) {
-		number(c, &m.Note.TableMemory)
-		c.flags(&m.Note.Unchecked)
-		number(c, &m.Note.LinkQueue)
-		number(c, &m.Note.Applying)
-	}
+	number(c, &m.Note.TableMemory)
+	c.flags(&m.Note.Unchecked)
+	number(c, &m.Note.LinkQueue)
+	number(c, &m.Note.Applying)
 }
 
 func (m *Invite) fields(c *codec) {

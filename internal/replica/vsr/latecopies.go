@@ -3,8 +3,6 @@ package vsr
 import (
 	"fmt"
 	"slices"
-
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // One lost packet can hold up an edge's copies to a backup for 200 ms. Fetching whole entries is so dear
@@ -50,9 +48,6 @@ func (m *Lacks) fields(c *codec) {
 // askForLateCopies asks once for each outline that has waited, while a commit may depend on it.
 func (r *Replica) askForLateCopies() {
 	b := &r.backup
-	if wire.Format(r.log.head().Format) < wire.Format5 {
-		return
-	}
 	for i := range b.outlines {
 		m := &b.outlines[i]
 		if m.asked || m.Op <= b.commit || r.now-m.arrived < r.cfg.Heartbeat/latePart {
