@@ -37,7 +37,7 @@ func (n *Node) watchDisk() {
 	short := b.Full()
 	if t := n.term; t != nil {
 		n.watchCluster()
-		t.ageing.Tick(now, n.applied.due.Pending && !n.timeStandsStill())
+		n.countTime(now)
 		// Backups' checkpoints are of the same state, and may fill their disks a little sooner.
 		short = short || !t.full && t.refusing || t.full && b.CrowdedByCheckpoints()
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/budget"
 	"corvale.example/harrowgate/session"
@@ -69,18 +70,36 @@ func (n *Node) watchSweep(now time.Duration) {
 // timeStandsStill reports whether entries must leave log time as it is, because sessions and receipts
 // would run out while nobody can renew them. On a full disk leases are frozen, but MQTT sessions still expire.
 func (n *Node) timeStandsStill() bool {
+	return n.lacksGateways() || n.shutsOutConsumer() && (!n.agesAlone() || !n.term.ageing.Due(n.applied.due.AgesIn))
+}
+
+func (n *Node) lacksGateways() bool {
 	a := &n.applied
-	if len(a.due.Absent) > 0 {
-		s := n.standing(0)
-		if slices.ContainsFunc(a.due.Absent, func(c broker.AbsentConsumer) bool { return !n.term.ration.WouldAdmit(&s, c) }) {
-			return true
-		}
-	}
 	return (!a.Full && a.Sessions+a.Protected > 0 || a.expiring) && !n.hearsGateways()
 }
 
-// moveTime decides what the next entry does to log time.
-func (n *Node) moveTime() {
+// shutsOutConsumer reports whether a full disk would refuse the consumer of an MQTT session that is expiring.
+func (n *Node) shutsOutConsumer() bool {
+	if len(n.applied.due.Absent) == 0 {
+		return false
+	}
+	s := n.standing(0)
+	return slices.ContainsFunc(n.applied.due.Absent, func(c broker.AbsentConsumer) bool { return !n.term.ration.WouldAdmit(&s, c) })
+}
+
+// agesAlone reports whether an age limit waits for log time, and an entry can bring that without expiring such a session.
+func (n *Node) agesAlone() bool { return n.applied.due.Ages && n.term.format >= wire.Format6 }
+
+// countTime counts the time on a full disk, for an entry to carry later.
+func (n *Node) countTime(now time.Duration) {
+	t, shutOut := n.term, n.shutsOutConsumer()
+	counts := n.applied.due.Pending && !n.lacksGateways() && (!shutOut || n.agesAlone())
+	t.ageing.Tick(now, counts)
+	t.shutOut = t.shutOut || counts && shutOut
+}
+
+// moveTime decides what a proposal does to log time.
+func (n *Node) moveTime(p *proposal) {
 	t, still := n.term, n.timeStandsStill()
 	n.vsr.HoldTime(still)
 	if still {
@@ -89,6 +108,9 @@ func (n *Node) moveTime() {
 	// Only with no entry under way is it certain that the leases are frozen when this one is applied.
 	if owed := t.ageing.Take(); t.full && n.applied.Full && t.unapplied == nil {
 		n.vsr.LeapTime(owed)
+	}
+	if t.shutOut || n.shutsOutConsumer() {
+		t.shutOut, p.buf, p.numbers = false, broker.AppendShutOut(p.buf), p.numbers+1
 	}
 }
 

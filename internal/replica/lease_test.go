@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/session"
@@ -218,23 +217,16 @@ func TestAnMQTTSessionDoesNotExpireWhileASpentFileSystemRefusesItsConsumer(t *te
 }
 
 func TestAnAgeLimitWorksWhileAnExpiringMQTTSessionsConsumerIsRefused(t *testing.T) {
-	ages := func(withSession bool) bool {
-		l, _ := stoppedConsumer(t, 32<<20, 0)
-		expect(t, "an age limit", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxAge: time.Minute}, broker.FieldMaxAge)), nil)
-		if withSession {
-			l.leaveSubscription("dashboard", "t/", 3600)
-		}
-		expect(t, "a record", l.write("meter", 1, 10), wire.Applied)
-		l.shrink(100<<10, 0, 1, 2)
-		l.pass(5 * time.Minute)
-		return l.primary().machine.broker.Stats().Time >= time.Minute
-	}
-	expect(t, "without a session, the record's coming of age", ages(false), true)
-	var shown error
-	if !ages(true) {
-		shown = errors.New("log time stands still, so the record outlasts the age limit")
-	}
-	knownbug.Expect(t, shown)
+	l, _ := stoppedConsumer(t, 32<<20, 0)
+	expect(t, "an age limit", l.operate(broker.AppendConfigure(nil, broker.Limits{MaxAge: time.Minute}, broker.FieldMaxAge)), nil)
+	l.leaveSubscription("dashboard", "t/", 30)
+	expect(t, "a record", l.write("meter", 1, 10), wire.Applied)
+	l.shrink(100<<10, 0, 1, 2)
+	expect(t, "its return", follower{name: "dashboard"}.connectMQTT(l), wire.RetryLater)
+	l.pass(5 * time.Minute)
+	state := l.primary().machine.broker
+	expect(t, "the record's coming of age", state.Stats().Time >= time.Minute, true)
+	expect(t, "the positions of the session and of billing", state.Stats().Consumers, 2)
 }
 
 func TestAnMQTTSessionThatHasFilledTheDiskExpiresThoughTheReserveIsInUse(t *testing.T) {

@@ -51,6 +51,7 @@ type term struct {
 	backups   backupProgress
 	ration    budget.Ration
 	ageing    budget.Ageing
+	shutOut   bool // ageing has counted time during which shutsOutConsumer held
 
 	proposed, commanded time.Duration // when any entry was last proposed, and one with commands
 	delivered           time.Duration // when one was last applied
@@ -165,12 +166,12 @@ func (n *Node) propose() {
 func (n *Node) seal(p *proposal, now time.Duration) {
 	t := n.term
 	n.stamp(p)
+	n.moveTime(p)
 	buf, through := n.machine.broker.AppendVerdicts(p.buf, t.verdicts, vsr.HeaderSize+vsr.MaxBody-len(p.buf))
 	if through != t.verdicts {
 		p.numbers++
 	}
 	t.verdicts, t.spare, t.proposed, p.buf = through, buf, now, nil
-	n.moveTime()
 	t.unapplied = p
 	n.counts.Entries++
 	n.vsr.Propose(bytes.Clone(buf), p.numbers, p)

@@ -42,7 +42,8 @@ type Broker struct {
 	clock time.Time // of the entry being applied; see vsr.Header.Clock
 
 	// Scratch for Apply and Peek.
-	walk    *step // the command that is running
+	walk    *step         // the command that is running
+	elapsed time.Duration // by how much the entry that is being applied has moved log time
 	decided [wire.MaxWindow]session.Answer
 	answers answer.Writer
 	verdict verdictWriter
@@ -165,7 +166,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 		panic(fmt.Sprintf("broker: apply op %d from number %d, after op %d and number %d", e.Op, e.First(), b.op, b.commit))
 	}
 	elapsed := max(0, e.Time-b.time)
-	b.op, b.time = e.Op, b.time+elapsed
+	b.op, b.time, b.elapsed = e.Op, b.time+elapsed, elapsed
 	b.table.Advance(b.time)
 	b.clock = time.UnixMilli(int64(e.Clock))
 	b.enterFormat(wire.Format(e.Format))

@@ -78,7 +78,7 @@ type consumers struct {
 	// first, of all the positions of the prefix. Those that have a filter are in filtered instead.
 	lone       flat.Index
 	crowds     map[string][]flat.Ref
-	filtered   filterIndex
+	filtered   filterIndex[flat.Ref]
 	place      flat.Pool[int32] // of each position in its heap
 	lengths    prefixLengths    // of the positions' prefixes
 	unscoped   map[string]int   // how many of each prefix's positions are unscoped

@@ -130,6 +130,9 @@ func (b *Broker) control() error {
 	case cmd.Kind == kindFull && c.Len() == 1:
 		b.table.SetFrozen(c.U8() != 0)
 		return nil
+	case cmd.Kind == kindShutOut && b.format >= wire.Format6 && c.Len() == 0:
+		b.shutOut()
+		return nil
 	case cmd.Kind == kindRevoke && c.Len() == 8:
 		return b.revoke(wire.Revocation{Key: cmd.Key, IssuedBefore: c.U64()}, cmd.Name)
 	case cmd.Kind == kindEndSession && c.Len() == 8:

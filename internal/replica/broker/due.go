@@ -14,6 +14,9 @@ type Due struct {
 	// Pending says that an age limit, or the end of an MQTT session, is to release records after In.
 	Pending bool
 	In      time.Duration
+	// Ages and AgesIn say the same of an age limit alone.
+	Ages   bool
+	AgesIn time.Duration
 	// Absent are the consumers of those sessions. Time must not count against one that could not come back.
 	Absent []AbsentConsumer
 }
@@ -36,20 +39,38 @@ func (b *Broker) Due() Due {
 	if in, holds := b.untilOldEnough(); holds {
 		d.Pending, d.In = true, min(d.In, in)
 	}
+	d.Ages, d.AgesIn = d.Pending, d.In
 	if !b.Expiring() {
 		return d
 	}
-	for name, position := range b.consumers.shared.first { // consumers are few, and gateways' sessions are many
-		owner := b.consumers.at(position).owner
-		if !wire.IsMQTTPosition(name) || slices.ContainsFunc(d.Absent, func(c AbsentConsumer) bool { return c.Name == owner }) {
-			continue
-		}
+	for _, owner := range b.mqttConsumers() {
 		if in, found := b.mqtt.UntilExpiry(mqttHost{b}, owner); found {
 			d.Pending, d.In = true, min(d.In, in)
 			d.Absent = append(d.Absent, AbsentConsumer{owner, b.holdsLog(owner)})
 		}
 	}
 	return d
+}
+
+// mqttConsumers returns the consumers that have the position of an MQTT subscription, in no fixed order. They are few, and gateways' sessions are many.
+func (b *Broker) mqttConsumers() (owners []string) {
+	for name, position := range b.consumers.shared.first {
+		if owner := b.consumers.at(position).owner; wire.IsMQTTPosition(name) && !slices.Contains(owners, owner) {
+			owners = append(owners, owner)
+		}
+	}
+	return owners
+}
+
+const kindShutOut = wire.KindBroker + 37 // from format 6 on; empty
+
+// AppendShutOut appends the command that keeps its entry's time from counting against consumers' MQTT sessions, since a full disk has refused some.
+func AppendShutOut(dst []byte) []byte { return (&wire.Command{Kind: kindShutOut}).Append(dst) }
+
+func (b *Broker) shutOut() {
+	for _, owner := range b.mqttConsumers() {
+		b.mqtt.Excuse(mqttHost{b}, owner, b.elapsed)
+	}
 }
 
 // untilAged returns the log time until the age limit passes the next mark, or until an entry would leave one.

@@ -54,20 +54,20 @@ const retireStep = 256
 // isSharedMQTT reports whether all of a gateway's MQTT sessions move the position.
 func (c *consumer) isSharedMQTT() bool { return c.gateway != "" && wire.IsMQTTSharedPosition(c.name) }
 
-// filterIndex finds the positions whose filters match a topic, without looking at the other filters.
-type filterIndex struct {
-	heaps map[string][]flat.Ref // by filter, slowest first
-	stems map[string]int32      // how many filters begin with each run of whole levels, such as "a/+/"
+// filterIndex finds the positions or scopes whose filters match a topic, without looking at the other filters.
+type filterIndex[T any] struct {
+	heaps map[string][]T   // by filter; positions are slowest first
+	stems map[string]int32 // how many filters begin with each run of whole levels, such as "a/+/"
 }
 
 // maxStem is room for any filter that matches a topic, in which an empty level may become "+".
 const maxStem = 2*wire.MaxTopic + 4
 
 // set replaces the heap of one filter.
-func (x *filterIndex) set(filter string, order []flat.Ref) {
+func (x *filterIndex[T]) set(filter string, order []T) {
 	_, had := x.heaps[filter]
 	if x.heaps == nil {
-		x.heaps, x.stems = map[string][]flat.Ref{}, map[string]int32{}
+		x.heaps, x.stems = map[string][]T{}, map[string]int32{}
 	}
 	x.heaps[filter] = order
 	change := int32(1)
@@ -87,7 +87,7 @@ func (x *filterIndex) set(filter string, order []flat.Ref) {
 }
 
 // visit passes on the heap of each filter that begins with a stem, and whose other levels match the rest of a topic.
-func (x *filterIndex) visit(stem, rest []byte, found func([]flat.Ref)) {
+func (x *filterIndex[T]) visit(stem, rest []byte, found func([]T)) {
 	level, after, more := bytes.Cut(rest, []byte("/"))
 	try := func(filter []byte) {
 		if order := x.heaps[string(filter)]; order != nil {
@@ -182,7 +182,7 @@ func (c *consumers) scopesOf(gateway string) (scopes []scope) {
 
 // watchMatching returns topics that, once they have been gone through, leave the latest record of each of these positions' filters in a map.
 func watchMatching(positions []*consumer, topics iter.Seq[Topic]) (_ iter.Seq[Topic], newest map[string]wire.Commit) {
-	var index filterIndex
+	var index filterIndex[flat.Ref]
 	for i, c := range positions {
 		if c.filter != "" {
 			index.set(c.filter, []flat.Ref{flat.Ref(i)})

@@ -2,23 +2,40 @@ package broker
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestGatewaysWithManyDifferentFiltersHoldNoTopicThatAllRead(t *testing.T) {
 	var w waiting
-	for i := range maxPlans + 1 {
-		if !w.allRead([]byte("a/all"), wire.LatestFormat) {
-			t.Fatalf("%d gateways hold the topic", i)
+	var gateways [][]scope
+	random, answers := rand.New(rand.NewPCG(1, 1)), map[bool]int{}
+	for i := range 20 * maxPlans {
+		wide := []scope{{"a/", "a/+"}, {prefix: "a/all"}, {"a/all", "a/all/#"}}[random.IntN(3)]
+		if random.IntN(3*maxPlans) == 0 {
+			wide = scope{"a/", "a/+/none"}
 		}
-		w.count("a/", []scope{{"a/", []string{"a/+", "a/all"}[i%2]}, {prefix: fmt.Sprint("a/", i)}}, 1)
+		gateways = append(gateways, []scope{wide, {prefix: fmt.Sprint("a/", i)}})
+		if w.count("a/", gateways[len(gateways)-1], 1); len(gateways) > 2*maxPlans {
+			w.count("a/", gateways[0], -1)
+			gateways = gateways[1:]
+		}
+		for _, topic := range []string{"a/all", "a/all/none", fmt.Sprint("a/", i)} {
+			want := !slices.ContainsFunc(gateways, func(scopes []scope) bool {
+				return !slices.ContainsFunc(scopes, func(s scope) bool { return s.covers([]byte(topic)) })
+			})
+			if w.allRead([]byte(topic), wire.Format6) != want {
+				t.Fatalf("at step %d, all of %d gateways read %s: %t", i, len(gateways), topic, want)
+			}
+			if len(gateways) > maxPlans && topic == "a/all" {
+				answers[want]++
+			}
+		}
 	}
-	var shown error
-	if !w.allRead([]byte("a/all"), wire.LatestFormat) {
-		shown = fmt.Errorf("%d gateways hold the topic", maxPlans+1)
+	if len(answers) < 2 {
+		t.Errorf("the only answers were %v", answers)
 	}
-	knownbug.Expect(t, shown)
 }

@@ -142,6 +142,15 @@ func (t *Table) UntilExpiry(host Host, consumer string) (in time.Duration, found
 	return in, found
 }
 
+// Excuse keeps a stretch of log time from counting against a consumer's absent sessions.
+func (t *Table) Excuse(host Host, consumer string, stretch time.Duration) {
+	for ref, s := range t.seatsOf(new(wire.KeyOf(consumer))) {
+		if s.isAbsentConsumer() {
+			t.table.Edit(ref).used = min(s.used+stretch, host.Now().Time)
+		}
+	}
+}
+
 // Expire follows each entry's commands. Void reviews are not counted, since a replica that has restarted lacks them.
 func (t *Table) Expire(host Host) {
 	r := t.begin(host, Request{})
