@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"corvale.example/harrowgate/internal/base/userstate"
 	"corvale.example/harrowgate/internal/gateway/outbox"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -38,11 +39,7 @@ func newStatementFiles(transport Transport, cred *Credential) statementFiles {
 		f.authorities = func() [][]byte { return [][]byte{own} }
 	}
 	service, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
-	user := os.Getenv("XDG_STATE_HOME")
-	if home, err := os.UserHomeDir(); err == nil && !filepath.IsAbs(user) {
-		user = filepath.Join(home, ".local", "state")
-	}
-	f.folders = append(f.folders, service, filepath.Join(user, "harrowgate"))
+	f.folders = append(f.folders, service, userstate.Dir())
 	return f
 }
 

@@ -87,7 +87,7 @@ func (c *cluster) awaitBackup(from ...string) (until string) {
 	return until
 }
 
-// elsewhere returns a copy of the cluster's folder without its data, and with other ports.
+// elsewhere returns a copy of the cluster's folder without its data, and with other ports. Its successors cannot reach this cluster's edges.
 func (c *cluster) elsewhere() *cluster {
 	far := c.copyFolder("cluster.toml", "authority/*", "*/node.toml")
 	moved := c.Config
@@ -98,7 +98,7 @@ func (c *cluster) elsewhere() *cluster {
 		moved.Edges[i] = config.EdgeAddresses{Name: moved.Edges[i].Name, Binary: at.Peer, HTTPS: at.Link, MQTT: "off", Kafka: "off"}
 	}
 	release, err := local.SetAside(moved)
-	c.must(err, moved.Save())
+	c.must(err, moved.Save(), far.forgetEdges())
 	c.t.Cleanup(release)
 	return far
 }

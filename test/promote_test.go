@@ -44,6 +44,16 @@ func (c *cluster) promoteUntil(chosen func(call string) bool) (ended bool) {
 	return true
 }
 
+// killAtWriteOf runs a command, which is killed as it is about to write a file.
+func (c *cluster) killAtWriteOf(file string, args ...string) {
+	c.t.Helper()
+	const calls = "write,pwrite64,?rename,?renameat,?renameat2"
+	kill := []string{"-f", "-o", os.DevNull, "-P", file, "-e", "trace=" + calls, "-e", "inject=" + calls + ":error=EIO:signal=KILL"}
+	if out, err := exec.Command("strace", append(kill, c.folderArgs(args...)...)...).CombinedOutput(); err == nil || len(out) > 0 {
+		c.t.Fatalf("it was not killed at %s: %v: %s", file, err, out)
+	}
+}
+
 func startWithStandby(t *testing.T, options local.Options) (east, west *cluster, to string) {
 	east, to = startCalm(t, options), filepath.Join(t.TempDir(), "backup")
 	east.background("backup", "--follow", "--to", to)
@@ -85,12 +95,9 @@ func TestAnInterruptedPromotionIsReportedAndItsRerunHasLaterWrites(t *testing.T)
 	needStrace(t)
 	east, west, to := startWithStandby(t, local.Options{Replicas: 3, Edges: 1, OnCrash: onlyIfReplaced(t)})
 	var stored []string
-	for _, file := range []string{"salvages.txt", config.AdminFile} { // before it has saved its decision, and after
-		if west.promoteUntil(func(call string) bool {
-			return strings.Contains(call, file) && west.EachReplica((*local.Replica).Kill) == nil && west.Edges[0].Kill() == nil
-		}) {
-			t.Fatal("promote did not write", file)
-		}
+	for _, file := range []string{"parent/authority/salvages.txt", config.AdminFile} { // before it has saved its decision, and after
+		west.killAtWriteOf(filepath.Join(west.Dir, file), "promote", "--replace-parent")
+		west.must(west.EachReplica((*local.Replica).Kill), west.Edges[0].Kill())
 		west.must(west.EachReplica((*local.Replica).Start), west.Edges[0].Start())
 		west.eventually("status reports every replica", func() error {
 			if said, err := west.tryCommand("standby", "status"); err == nil || strings.Count(said, "STOPPED") != 3 || strings.Contains(said, "unreachable") {

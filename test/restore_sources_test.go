@@ -1,17 +1,20 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/replica/past"
@@ -84,7 +87,59 @@ func TestEachSalvageLeadsAllEarlierOnesBySixtyDaysOfNumbers(t *testing.T) {
 	}
 }
 
+// Each way has one thing in common between the third salvage and the two before it.
 func TestASalvageFromAnOldCopyOfTheFolderLeadsTwoThatItDoesNotKnow(t *testing.T) {
+	for _, common := range []string{"disk", "user", "backup", "following backup", "standby"} {
+		t.Run(common, func(t *testing.T) {
+			c, store, state := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()}), t.TempDir(), os.DevNull
+			old := c.copyWithAuthority()
+			salvageFrom := func(index int) []string {
+				return argv(fmt.Sprint("salvage --timeout 1s ", index, " --data ", c.Replicas[index].Data, " --out ", t.TempDir(), "/successor"))
+			}
+			third := []string{"restore", "--from", store, "--out", t.TempDir() + "/successor"}
+			switch common {
+			case "disk":
+				third = salvageFrom(0)
+			case "user":
+				third, state = salvageFrom(1), t.TempDir()
+			case "following backup":
+				end := c.anotherOperator("backup-host").background("backup", "--follow", "--to", store)
+				c.awaitBackup(store)
+				c.eventually("the survivor has noted the backup", func() error {
+					saved, _ := os.ReadFile(filepath.Join(c.Replicas[0].Dir, past.NamesFile))
+					return mentions(string(saved), []string{store})
+				})
+				c.must(end(syscall.SIGTERM))
+			default:
+				c.command([]string{"backup", "--to", store, "--timeout", "50s"})
+			}
+			if common == "standby" {
+				old, third = c.warmStandby(store), []string{"promote"}
+				old.awaitStandby("2020-01-01T00:00:00Z")
+			}
+			c.agree()
+			c.must(c.Close())
+			resumes := func(from *cluster, args []string) uint64 {
+				cmd := exec.CommandContext(c.ctx(), "env", slices.Concat([]string{"XDG_STATE_HOME=" + state}, from.folderArgs(args...), argv("--replace-parent --json"))...)
+				printed, err := localtest.Output(t, cmd)
+				var report struct {
+					Resumes uint64
+					Groups  []salvage.Report
+				}
+				if c.must(err, json.Unmarshal(printed, &report)); len(report.Groups) > 0 {
+					return report.Groups[0].Resumes
+				}
+				return report.Resumes
+			}
+			resumes(c, salvageFrom(0))
+			if second, third := resumes(c, salvageFrom(0)), resumes(old, third); third <= second {
+				t.Errorf("it goes on from %d, and the one before it from %d", third, second)
+			}
+		})
+	}
+}
+
+func TestASalvageThatHasNothingInCommonWithTwoEarlierOnesLeadsThem(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
 	old := c.copyWithAuthority()
 	c.agree()
@@ -92,7 +147,8 @@ func TestASalvageFromAnOldCopyOfTheFolderLeadsTwoThatItDoesNotKnow(t *testing.T)
 	c.salvageTo("--replace-parent")
 	_, second := c.salvageTo("--replace-parent")
 	var shown error
-	if _, third := old.salvageTo("--replace-parent", "--data", c.Replicas[0].Data); third.Resumes <= second.Resumes {
+	args := []string{"salvage", "1", "--data", c.Replicas[1].Data, "--out", t.TempDir() + "/third", "--replace-parent", "--timeout", "1s"}
+	if third := commandJSON[salvage.Report](old, args...); third.Resumes <= second.Resumes {
 		shown = fmt.Errorf("it goes on from %d, and the one before it from %d", third.Resumes, second.Resumes)
 	}
 	knownbug.Expect(t, shown)
@@ -110,12 +166,8 @@ func TestAKilledSalvageLeavesNoClusterAndCanBeRunAgain(t *testing.T) {
 	c.must(c.Close())
 	dir := filepath.Join(t.TempDir(), "successor")
 	args := []string{"salvage", "0", "--out", dir, "--replace-parent", "--timeout", "1s"}
-	const calls = "write,pwrite64,?rename,?renameat,?renameat2"
 	for _, file := range []string{dir + "/authority/replaced.pem", dir + "/edge-0/node.toml", c.Dir + "/authority/salvages.txt", dir + "/cluster.toml"} {
-		kill := []string{"-f", "-o", os.DevNull, "-P", file, "-e", "trace=" + calls, "-e", "inject=" + calls + ":error=EIO:signal=KILL"}
-		if out, err := exec.Command("strace", append(kill, c.folderArgs(args...)...)...).CombinedOutput(); err == nil || len(out) > 0 {
-			t.Fatalf("it was not killed at %s: %v: %s", file, err, out)
-		}
+		c.killAtWriteOf(file, args...)
 		if _, err := config.LoadCluster(dir); err == nil {
 			t.Fatalf("killed at %s, it has left a folder that commands take for a cluster's", file)
 		}

@@ -35,7 +35,7 @@ func (c *cluster) standby(flags ...string) *cluster {
 	far, spare := c.copyFolder("cluster.toml", "authority/*", "*/node.toml"), localtest.Start(c.t, local.Options{Replicas: 3, Edges: 1, Dir: c.t.TempDir()}) // with Dir its ports stay set aside
 	moved, err := config.LoadCluster(far.Dir)
 	moved.Replicas, moved.Edges = spare.Config.Replicas, spare.Config.Edges
-	c.must(err, moved.Save(), spare.Close())
+	c.must(err, moved.Save(), far.forgetEdges(), spare.Close())
 	far.command(append([]string{"salvage", "2", "--data", data, "--out", out}, flags...))
 	next := c.launchSuccessor(out)
 	next.ready()

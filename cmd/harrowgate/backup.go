@@ -49,7 +49,7 @@ none of the cluster's keys, so keep a copy of cluster.toml and authority/ elsewh
 	cmd.Flags().Var(&keep, "keep", "delete what no restore of the last so much time needs, such as 35d (default: delete nothing)")
 	cmd.Flag("keep").DefValue = ""
 	cmd.Flags().StringArrayVar(&job.Recipients, "encrypt-to", nil, "encrypt to this public `key`, from \"backup keygen\"; may be repeated")
-	cmd.AddCommand(newBackupVerifyCommand(), newBackupKeygenCommand(), newBackupForgetCommand())
+	cmd.AddCommand(newBackupVerifyCommand(), newBackupKeygenCommand(), newBackupForgetCommand(), newExchangeTracesCommand())
 	return onClusterInSteps(cmd, func(ctx context.Context, op *operator, _ []string) (err error) {
 		if cmd.Flags().Changed("keep") && keep.Duration <= 0 {
 			return errors.New("--keep must be above 0; to keep everything, leave it out")
@@ -68,6 +68,7 @@ none of the cluster's keys, so keep a copy of cluster.toml and authority/ elsewh
 		} else if err != nil {
 			return err
 		}
+		_ = op.cluster.NoteBackup(job.Store.String()) // the folder may be read-only. The cluster itself knows of a backup that follows.
 		times := orEmpty(writer.Catalog().Times())
 		return op.print(map[string]any{"bytes": writer.Written(), "times": times}, func(w io.Writer) {
 			fmt.Fprintf(w, "Stored %v in %v, which now has all that the cluster had when this began.\n", config.Size(writer.Written()).Rounded(), job.Store)

@@ -60,6 +60,8 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 				return fmt.Errorf("--until: %w", cmp.Or(err, errors.New("no backup is that old")))
 			}
 		}
+		witnesses := op.witnesses(op.cluster, salvage.Survivor{}, restore.From.Store.String())
+		restore.Seen = witnesses.read(ctx)
 		defer showReading(op.output, restore.From)()
 		_, absent := os.Lstat(restore.Dir)
 		successor, groups, err := restore.Run(ctx, until, *replace)
@@ -72,6 +74,7 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 			return err
 		}
 		if *replace {
+			witnesses.leave(ctx, salvage.TraceOf(groups))
 			postStatement(ctx, op.output, restore.From.Store.String(), successor, putStatement)
 		}
 		return op.print(restoredCluster{successor.ID, groups[0].Cursor, groups}, func(w io.Writer) {

@@ -80,12 +80,17 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		if !op.cluster.Readdressed() {
 			survivor.Listeners = op.cluster.Listeners(running)
 		}
+		witnesses := op.witnesses(op.cluster, survivor)
+		survivor.Seen = max(survivor.Seen, witnesses.read(ctx)[op.client.Group.Index])
 		if op.severalGroups() {
-			return op.salvageGroup(ctx, survivor)
+			return op.salvageGroup(ctx, survivor, witnesses)
 		}
 		successor, report, err := salvage.Run(op.cluster, survivor, *out, *replace)
 		if err != nil {
 			return op.noteSplits(err)
+		}
+		if *replace {
+			witnesses.leave(ctx, salvage.Trace{0: wire.Commit(report.Began)})
 		}
 		return op.print(struct {
 			Cluster config.ID `json:"cluster"`
@@ -133,13 +138,14 @@ func (s clusterStatus) highestNumber() wire.Commit {
 	return wire.Commit(seen)
 }
 
-func (op *operator) salvageGroup(ctx context.Context, survivor salvage.Survivor) error {
+func (op *operator) salvageGroup(ctx context.Context, survivor salvage.Survivor, witnesses witnesses) error {
 	group := op.client.Group.Index
 	names, current, _ := op.groups.Names(ctx) // "restore finish" asks again
 	report, err := salvage.RunGroup(&op.cluster, survivor, names, current)
 	if err != nil {
 		return op.noteSplits(err)
 	}
+	witnesses.leave(ctx, salvage.Trace{group: wire.Commit(report.Began)})
 	err = op.print(struct {
 		inGroup
 		salvage.Report

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/ops/standby"
 )
 
@@ -142,15 +144,18 @@ Then run "harrowgate restore finish".`,
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout.Duration)
 		defer cancel()
-		c.OlderAuthority = *olderAuthority
+		witnesses, found := op.witnesses(parent, salvage.Survivor{}, c.From()), make(chan salvage.Trace, 1)
+		go func() { found <- witnesses.read(ctx) }() // while the replicas wait for the same store
+		c.OlderAuthority, c.Seen = *olderAuthority, sync.OnceValue(func() salvage.Trace { return <-found })
 		groups, err := c.Promote(ctx, parent, *replace)
-		if err != nil {
+		if c.Seen(); err != nil {
 			return err
 		}
 		started := make(chan error)
 		go func() { started <- op.awaitPromoted(ctx, c.Nodes, timeout.Duration) }()
 		if *replace {
 			postStatement(ctx, op.output, c.From(), op.cluster, putStatementApart)
+			witnesses.leave(ctx, salvage.TraceOf(groups))
 		}
 		for _, trouble := range c.Troubles {
 			op.warn(trouble)

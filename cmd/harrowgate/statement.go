@@ -16,9 +16,11 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
+var errSilentStore = errors.New("the store does not answer")
+
 // postStatement puts a successor's statement in the old cluster's backup, whose process shows it to the old replicas.
 func postStatement(ctx context.Context, out *output, url string, successor config.Cluster, put func(ctx context.Context, url, file string) error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, 10*time.Second, errors.New("the store does not answer"))
+	ctx, cancel := context.WithTimeoutCause(ctx, 10*time.Second, errSilentStore)
 	defer cancel()
 	if err := put(ctx, url, successor.StatementPath()); err != nil {
 		out.warn(fmt.Errorf("the old cluster's backup will not stop it until you copy %s into %s: %w", successor.StatementPath(), url, err))
@@ -37,25 +39,34 @@ func putStatement(ctx context.Context, url, file string) error {
 	return store.Put(ctx, catalog.StatementName, statement)
 }
 
-// putStatementApart runs putStatement in a process of its own. One that has touched a share whose server is lost may be unable to exit.
+// putStatementApart is putStatement by runApart.
 func putStatementApart(ctx context.Context, url, file string) error {
+	_, err := runApart(ctx, "standby", "put-statement", "--", url, file)
+	return err
+}
+
+// runApart runs a command of this program in a process of its own, and returns its output.
+// A process that has touched a share whose server is lost may be unable to exit.
+func runApart(ctx context.Context, args ...string) (string, error) {
 	program, err := os.Executable()
 	if err != nil {
-		return err
+		return "", err
 	}
+	var printed []byte
 	done := make(chan error, 1)
 	go func() {
-		said, err := exec.CommandContext(ctx, program, "standby", "put-statement", "--", url, file).CombinedOutput()
-		if err != nil && len(said) > 0 {
-			err = errors.New(strings.TrimSpace(strings.TrimPrefix(string(said), "harrowgate:")))
+		var err error
+		printed, err = exec.CommandContext(ctx, program, args...).Output()
+		if failed, ok := errors.AsType[*exec.ExitError](err); ok && len(failed.Stderr) > 0 {
+			err = errors.New(strings.TrimSpace(strings.TrimPrefix(string(failed.Stderr), "harrowgate:")))
 		}
 		done <- err
 	}()
 	select {
 	case err := <-done:
-		return err
+		return string(printed), err
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return "", context.Cause(ctx)
 	}
 }
 

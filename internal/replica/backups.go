@@ -7,6 +7,10 @@ import (
 	"corvale.example/harrowgate/internal/replica/directory"
 )
 
+// BackupFacts say which following backups a cluster expects. Each is named by the cluster's id and a hash of
+// its destination, which is its value until it is forgotten. Any group may log one, stamped with the date.
+const BackupFacts directory.Kind = "backup"
+
 // backupProgress is what a primary knows of the following backups that its cluster expects.
 type backupProgress struct {
 	copied    map[string]wire.Commit // by destination; 0 until that backup reports

@@ -9,8 +9,11 @@
 **Fix.** Each of the successor's edges has the old edges' addresses, and makes a handshake with each every two seconds. Its certificate is the statement, so the old edge stops its replicas.
 A gateway's credential for these visits would also stop a parent of 0.5.0. It was rejected, because a stolen edge would keep that credential after its own revocation.
 
-**What remains.** A parent that no node or informed client can reach hears exactly what it would hear if it had never been replaced. Only a lease from outside could stop it, and that would stop healthy clusters too.
+**What remains.** Take two runs in which a whole site and its MQTT clients are cut off from all else. In one an operator outside replaces the cluster, and in the other nobody does. The site hears the same in both, and in the second it must take writes. Only a lease from outside could stop it, and that would stop healthy clusters too.
 
 An independent test then showed that a standby had only the addresses from when it was made, or none. `promote` now sends its edges the current ones.
 
-**Tests.** `TestASuccessorStopsAParentThatComesBack` and `TestAPromotedStandbyStopsItsParent`.
+Reading the code showed three more gaps: a grandparent, addresses that were edited out of `cluster.toml`, and an edge from `add-edge`. The addresses came from that file alone, and went only to the edges of the moment.
+Now `authority/` keeps those of the cluster's own edges and of its ancestors', and each successor inherits both. For a folder of 0.5.0, the edges' own folders show where they were.
+
+**Tests.** `TestASuccessorStopsAParentThatComesBack`, `TestAPromotedStandbyStopsItsParent`, `TestASuccessorStopsItsGrandparent`, `TestASuccessorStopsAParentWhoseAddressesWereEditedOut` and `TestAnAddedEdgeIsToldOfTheParentsEdges`.

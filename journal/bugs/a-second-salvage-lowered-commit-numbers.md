@@ -12,8 +12,35 @@ A salvage follows the records in earlier successors' folders, and adds its own t
 **Tests.** `TestEachSalvageLeadsAllEarlierOnesBySixtyDaysOfNumbers` and `TestNumbersRiseThroughASeriesOfSalvages`.
 
 **Cost.** Each real salvage uses up 60 days of numbers, so they stay exact in JSON for about 800 salvages. Rehearsals do not add up.
-The date alone no longer orders successors. From a copy of the folder that lacks the records of two earlier salvages, a third lies below the second.
+The date alone no longer orders successors.
 
-**That is open, and 0.5.0 got it right.** An independent test showed it with right clocks. `TestASalvageFromAnOldCopyOfTheFolderLeadsTwoThatItDoesNotKnow` is expected to fail.
-The third salvage sees exactly what a first one would see at that moment, so it must choose as a first one would. The second must leave the first a margin, or one wrong clock defeats it. No rule that goes by the folder and the date does both.
-The margin was kept: a clock that is seconds wrong is ordinary, and a salvage that misses two successors also loses their revocations. A witness outside the folder, such as a note in the backup, would narrow the case. That was not tried.
+## That fix lowered a third salvage's numbers
+
+**Found by** another independent test, with right clocks. From a copy of the folder that lacked the records of two salvages, a third lay 60 days below the second. 0.5.0 got that right.
+
+**Fix.** A real salvage leaves a trace of its numbers in every other place that the next one can have in common with it, and reads those first: the cluster's backups, the survivor's replica's folder, and the user's state folder. `backup` notes its store in the cluster's folder for that.
+
+**Test.** `TestASalvageFromAnOldCopyOfTheFolderLeadsTwoThatItDoesNotKnow` has one case for each place, and one for a promotion.
+
+**Cost.** A store that hangs delays the command by 5 s before its work, and 5 s after it. A promotion spends the first of those waiting for its replicas anyway.
+
+| option | why not |
+|---|---|
+| Go by the date again | One start with a clock that is seconds wrong puts a successor days ahead, and the next salvage has no margin. |
+| A smaller margin for later salvages | The third then lies below for a shorter time, and clocks may be less wrong. Both bugs stay. |
+| A larger lead from any copy of the folder | A salvage from the original then lies below a single one from a copy. |
+| Let salvages' numbers rise much faster than the date's | Numbers that stay exact in JSON for 30 years leave a factor of 4. Sixty days in a second needs millions. |
+
+## What remains, and why
+
+A salvage may have nothing in common with the earlier ones: another copy of the folder, another disk, another machine, and no store that both could reach. Call it *blind*. Everything that it reads is the same as if it were the first.
+
+Take a first salvage, whose numbers begin at N. A moment later there is a second, which knows of the first and has none of its disks. A moment after that there is a blind one.
+
+- In run A, the first successor has started with clocks a month fast, and used numbers a month above N. In run B it has not. The second salvage reads the same in both, so in both it must begin over a month above N.
+- In run C there were no earlier salvages. The blind one reads the same in B and in C, so it begins where a first one would at that moment.
+
+To be right in B, a first salvage's numbers would have to rise by a month in every moment, and 53 bits allow only some hundreds of such steps. So no rule is right in both A and B. The rule that is right in A was kept: a wrong clock is ordinary, and a blind salvage also loses its predecessors' revocations.
+`TestASalvageThatHasNothingInCommonWithTwoEarlierOnesLeadsThem` is expected to fail.
+
+Likewise a parent whose clock was wrong by more than the lead, after the last copy that survives, leaves the same copy as one whose clock was right. Any finite lead has such a run.

@@ -86,7 +86,7 @@ func (c Cluster) CreateSuccessor(dir string, fill, last func(successor Cluster) 
 	c.Dir, c.Origin, c.Former, c.MovedAt = dir, new(c.AuthorityID()), nil, nil
 	rand.Read(c.ID[:])
 	return c.create(authority.For(c.ID), register, func(successor Cluster) error {
-		if err := parent.copySignerFiles(successor); err != nil {
+		if err := errors.Join(parent.copySignerFiles(successor), parent.bequeathNotes(successor)); err != nil {
 			return err
 		}
 		return fill(successor)
@@ -122,6 +122,7 @@ func (c Cluster) populate(authority *pki.Authority, register []byte) error {
 		WritePrivate(c.authorityFile(authorityCertFile), authority.CertificatePEM()),
 		WritePrivate(c.authorityFile(ticketKeyFile), append(keyText, '\n')),
 		WritePrivate(c.authorityFile(registerFile), register),
+		c.noteEdges(),
 	)
 	for i := range c.Replicas {
 		err = errors.Join(err, c.replica(i).Save())

@@ -102,7 +102,7 @@ func (c *Cluster) AddEdge(authority *pki.Authority, addresses EdgeAddresses) (in
 	if _, err := next.Renew(authority, next.EdgeName(place)); err != nil {
 		return 0, err
 	}
-	if err := errors.Join(next.edge(place, key).Save(), next.Save()); err != nil {
+	if err := errors.Join(next.edge(place, key).Save(), next.TellOfParent(place), next.noteEdges(), next.Save()); err != nil {
 		return 0, err
 	}
 	*c = next

@@ -6,13 +6,68 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"corvale.example/harrowgate/internal/base/textfile"
 )
 
-// ParentEdgesFile lies in the folders of a successor's edges. Each line is the address of one of the old cluster's edges.
-const ParentEdgesFile = "parent-edges.txt"
+const (
+	// ParentEdgesFile lies in the folders of a successor's edges, and beside its authority's key.
+	// Each line is the address of an edge of a cluster that it replaces.
+	ParentEdgesFile = "parent-edges.txt"
+	// ownEdgesFile, beside the authority's key, has the binary addresses for which edges' folders were made. An edit of cluster.toml leaves it alone.
+	ownEdgesFile = "own-edges.txt"
+)
+
+func (c Cluster) noteEdges() error {
+	return Notes(c.authorityFile(ownEdgesFile)).Add(c.BinaryAddresses()...)
+}
+
+// EdgesEver returns each binary address at which an edge of this cluster, or of one that it replaces, may run.
+// It passes over files that cannot be read, since those must not stop a salvage.
+func (c Cluster) EdgesEver() []string {
+	ancestors, _ := Notes(c.authorityFile(ParentEdgesFile)).Read()
+	own, _ := Notes(c.authorityFile(ownEdgesFile)).Read()
+	for place := range c.Edges { // version 0.5.0 and earlier kept no ownEdgesFile
+		own = append(own, c.addressesBeforeEdit(place)...)
+	}
+	return slices.Concat(ancestors, own, c.BinaryAddresses())
+}
+
+// addressesBeforeEdit returns those that an edge's folder was made for, if cluster.toml now has another.
+func (c Cluster) addressesBeforeEdit(place int) (addresses []string) {
+	e, err := LoadEdge(c.EdgeDir(place))
+	if err != nil {
+		return nil
+	}
+	_, port, _ := net.SplitHostPort(e.Listen.Binary)
+	for _, host := range e.Credential.Hosts() {
+		addresses = append(addresses, net.JoinHostPort(host, port))
+	}
+	if slices.Contains(addresses, c.Edges[place].Binary) {
+		return nil
+	}
+	return addresses
+}
+
+// NoteParentEdges adds to the addresses at which the cluster's edges are to look for those that they replace.
+func (c Cluster) NoteParentEdges(addresses []string) error {
+	return Notes(c.authorityFile(ParentEdgesFile)).Add(addresses...)
+}
+
+// ParentEdges returns the addresses from NoteParentEdges, but for those that the cluster has taken over.
+func (c Cluster) ParentEdges() ([]string, error) {
+	addresses, err := Notes(c.authorityFile(ParentEdgesFile)).Read()
+	own := c.BinaryAddresses()
+	return slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(own, address) }), err
+}
+
+// TellOfParent writes the cluster's ParentEdges in the folder of one of its edges.
+func (c Cluster) TellOfParent(place int) error {
+	addresses, err := c.ParentEdges()
+	return errors.Join(err, WriteParentEdges(c.EdgeDir(place), addresses))
+}
 
 // WriteParentEdges writes that file in an edge's folder, if there are any addresses.
 func WriteParentEdges(dir string, addresses []string) error {

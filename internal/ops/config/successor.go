@@ -82,7 +82,7 @@ func (c Cluster) WithEdgesApart() Cluster {
 
 // Endow gives a successor that has issued nothing c's authority and register, as they are now.
 func (c Cluster) Endow(successor Cluster) error {
-	return errors.Join(c.copyAuthorityFiles(successor, authorityKeyFile, authorityCertFile, registerFile), c.copySignerFiles(successor))
+	return errors.Join(c.copyAuthorityFiles(successor, authorityKeyFile, authorityCertFile, registerFile), c.copySignerFiles(successor), c.bequeathNotes(successor))
 }
 
 // CopyTo makes a folder with all of c's that a restore needs.
@@ -92,7 +92,7 @@ func (c Cluster) CopyTo(dir string) error {
 	if err := vfs.MakeDir(to.authorityFile("")); err != nil {
 		return err
 	}
-	return errors.Join(c.Endow(to), c.CopyRevocations(to), c.copyAuthorityFiles(to, StatementFile, salvagesFile), to.Save())
+	return errors.Join(c.Endow(to), c.CopyRevocations(to), c.copyAuthorityFiles(to, StatementFile, salvagesFile, ownEdgesFile, ParentEdgesFile), to.Save())
 }
 
 // copyAuthorityFiles passes over those that c lacks.

@@ -24,6 +24,8 @@ type Restore struct {
 	Place func(config.Cluster) (config.Cluster, error)
 	// OlderAuthority goes on in spite of CheckAuthority.
 	OlderAuthority bool
+	// Seen is what was found of earlier salvages outside the old folder.
+	Seen Trace
 }
 
 // CheckAuthority refuses a copy of a cluster's folder that is from before the cluster's last change of authority.
@@ -59,7 +61,7 @@ func (r Restore) Run(ctx context.Context, until time.Time, replace bool) (config
 		return err
 	}, func(c config.Cluster) error {
 		from.record(c, reportsOf(groups)...)
-		return nil
+		return c.NoteBackup(r.From.Store.String())
 	})
 	return successor, groups, err
 }
@@ -95,6 +97,7 @@ func (r Restore) survey(ctx context.Context, until time.Time, room int, replace 
 		from, err = newSource(r.Old, config.Cluster{Dir: r.Dir}, facts, replace)
 	}
 	if err == nil {
+		from.seen.Join(r.Seen)
 		for _, chain := range all.Chains {
 			from.seen[chain.Group] = max(from.seen[chain.Group], chain.Commit)
 		}
@@ -151,7 +154,9 @@ func (r Restore) Standby(ctx context.Context, fill func(config.Cluster) error) (
 		return shape, err
 	}
 	from.kin.rehearsals = nil // it may be promoted in earnest
-	return shape.WithEdgesApart().CreateSuccessor(r.Dir, func(c config.Cluster) error { return errors.Join(from.furnish(c), fill(c)) }, nil)
+	return shape.WithEdgesApart().CreateSuccessor(r.Dir, func(c config.Cluster) error { return errors.Join(from.furnish(c), fill(c)) }, func(c config.Cluster) error {
+		return c.NoteBackup(r.From.Store.String())
+	})
 }
 
 // A Promotion does for a standby what Restore.Run does beside the data folders.
@@ -161,8 +166,9 @@ type Promotion struct {
 }
 
 // Promote brings a standby's folder up to date with the old cluster's.
-func Promote(old, successor config.Cluster, facts []backup.Facts, replace bool) (Promotion, error) {
+func Promote(old, successor config.Cluster, facts []backup.Facts, seen Trace, replace bool) (Promotion, error) {
 	from, err := newSource(old, successor, facts, replace)
+	from.seen.Join(seen)
 	if err == nil {
 		err = errors.Join(old.Endow(successor), os.RemoveAll(successor.StatementPath())) // of a try that was given up
 	}
@@ -185,6 +191,3 @@ func (p Promotion) Seam(group int, told config.RegisterMark) (Seam, Report, erro
 func (p Promotion) Record(groups []Restored) {
 	p.from.record(p.successor, reportsOf(groups)...)
 }
-
-// ParentEdges returns the addresses at which the standby's edges are to look for the old ones.
-func (p Promotion) ParentEdges() []string { return p.from.parentEdges(p.successor) }

@@ -120,7 +120,7 @@ func Run(old config.Cluster, survivor Survivor, dir string, replace bool) (succe
 
 // newSource needs only the successor's folder, and its id if it has one yet.
 func newSource(old, successor config.Cluster, backedUp []backup.Facts, replace bool) (s source, err error) {
-	s = source{old: old, backedUp: backedUp, replace: replace, seen: map[int]wire.Commit{}}
+	s = source{old: old, backedUp: backedUp, replace: replace, seen: Trace{}}
 	s.kin, err = findKin(old, successor.Dir, successor.ID, replace)
 	return s, err
 }
@@ -140,29 +140,19 @@ func (s source) known() config.Cluster {
 
 // furnish is bequeath for a folder that has just been made. It also tells the new edges where the old ones are.
 func (s source) furnish(successor config.Cluster) error {
-	addresses, err := s.parentEdges(successor), s.bequeath(successor)
+	err := s.bequeath(successor)
 	for place := range successor.Edges {
-		err = errors.Join(err, config.WriteParentEdges(successor.EdgeDir(place), addresses))
+		err = errors.Join(err, successor.TellOfParent(place))
 	}
 	return err
 }
 
-// parentEdges returns the addresses of the edges of the clusters that a successor replaces, but for those that it has taken over.
-func (s source) parentEdges(successor config.Cluster) (addresses []string) {
-	for _, c := range append([]config.Cluster{s.known()}, s.kin.real...) {
-		for _, e := range c.Edges {
-			taken := slices.ContainsFunc(successor.Edges, func(own config.EdgeAddresses) bool { return own.Binary == e.Binary })
-			if !taken && !slices.Contains(addresses, e.Binary) {
-				addresses = append(addresses, e.Binary)
-			}
-		}
-	}
-	return addresses
-}
-
-// bequeath gives a successor's folder the revocations of the old folders, and the statement if it is to replace their clusters.
+// bequeath gives a successor's folder the revocations and the edges' addresses of the old folders, and the statement if it is to replace their clusters.
 func (s source) bequeath(successor config.Cluster) error {
 	err := s.old.CopyRevocations(successor)
+	for _, c := range append([]config.Cluster{s.known()}, s.kin.real...) {
+		err = errors.Join(err, successor.NoteParentEdges(c.EdgesEver()))
+	}
 	for _, e := range s.earlier() {
 		err = errors.Join(err, inheritRevocations(successor, e))
 	}
@@ -267,12 +257,12 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 type source struct {
 	old      config.Cluster
 	kin      kin
-	place    int                 // of the survivor
-	data     string              // the survivor's data folder, unless the log comes from a backup
-	backedUp []backup.Facts      // of each group, if it does
-	seen     map[int]wire.Commit // the highest number of each group that the backup or a running node has
-	replace  bool                // it is no rehearsal
-	trial    bool                // no client will use the successor, so later ones need not know of it
+	place    int            // of the survivor
+	data     string         // the survivor's data folder, unless the log comes from a backup
+	backedUp []backup.Facts // of each group, if it does
+	seen     Trace          // what the backup, a running node or the Witnesses know
+	replace  bool           // it is no rehearsal
+	trial    bool           // no client will use the successor, so later ones need not know of it
 }
 
 // fill makes the data folders of the survivor's group in a successor, with the revocations that a folder has recorded.

@@ -37,6 +37,8 @@ type Cluster struct {
 	Troubles []error
 	// OlderAuthority has Promote go on in spite of CheckAuthority.
 	OlderAuthority bool
+	// Seen gives Promote what was found of earlier salvages outside the old folder.
+	Seen func() salvage.Trace
 
 	afresh bool // as noneStarted found at the start of Promote
 }
@@ -57,7 +59,7 @@ type Node struct {
 
 // Open returns the standby whose folder this is.
 func Open(folder config.Cluster) (c *Cluster, err error) {
-	c = &Cluster{folder: folder}
+	c = &Cluster{folder: folder, Seen: func() salvage.Trace { return nil }}
 	if c.mark, err = readMark(folder.Dir); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf(`%s is not a folder that "harrowgate standby" has made`, folder.Dir)
 	}

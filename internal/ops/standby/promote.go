@@ -172,7 +172,10 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 	if err != nil {
 		return err
 	}
-	d, groups := decision{ParentEdges: promotion.ParentEdges(), Replaces: replace}, []salvage.Restored{}
+	d, groups := decision{Replaces: replace}, []salvage.Restored{}
+	if d.ParentEdges, err = c.folder.ParentEdges(); err != nil {
+		return err
+	}
 	for group, leader := range leaders {
 		graft, needed, err := c.graft(ctx, promotion, group, leader.Standing)
 		if err != nil {
@@ -203,7 +206,7 @@ func (c *Cluster) begin(parent config.Cluster, facts []backup.Facts, replace boo
 	if err := c.mark.save(c.folder.Dir); err != nil {
 		return salvage.Promotion{}, err
 	}
-	promotion, err := salvage.Promote(parent, c.folder, facts, replace)
+	promotion, err := salvage.Promote(parent, c.folder, facts, c.Seen(), replace)
 	if before, absent := config.LoadCluster(own); err == nil && absent == nil {
 		err = promotion.Inherit(before)
 	}

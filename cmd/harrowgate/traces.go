@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/salvage"
+)
+
+// traceTimeout is how long going back in time waits for each store, which may be lost too.
+const traceTimeout = 5 * time.Second
+
+// witnesses are salvage.Witnesses whose failures are warnings.
+type witnesses struct {
+	salvage.Witnesses
+	out *output
+}
+
+func (op *operator) witnesses(old config.Cluster, survivor salvage.Survivor, stores ...string) witnesses {
+	w := witnesses{salvage.WitnessesOf(old, survivor, stores...), op.output}
+	w.Reach = func(ctx context.Context, url, authority string, leave salvage.Trace) (salvage.Trace, error) {
+		ctx, cancel := context.WithTimeoutCause(ctx, traceTimeout, errSilentStore)
+		defer cancel()
+		printed, err := runApart(ctx, append([]string{"backup", "exchange-traces", "--", url, authority}, leave.Words()...)...)
+		return salvage.ParseTrace(strings.Fields(printed)), err
+	}
+	return w
+}
+
+func (w witnesses) read(ctx context.Context) salvage.Trace {
+	found, err := w.Exchange(ctx, nil)
+	if err != nil {
+		w.out.warn(fmt.Errorf("a backup cannot be asked about earlier salvages, so be sure that this is the newest copy of the old folder: %w", err))
+	}
+	return found
+}
+
+func (w witnesses) leave(ctx context.Context, trace salvage.Trace) {
+	if _, err := w.Exchange(ctx, trace); err != nil {
+		w.out.warn(fmt.Errorf("a backup cannot be told of the new commit numbers, so bring every copy of the old folder's authority/ up to date: %w", err))
+	}
+}
+
+func newExchangeTracesCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "exchange-traces URL AUTHORITY [TRACE...]",
+		Short:  "Do the part of going back in time that notes commit numbers in a backup's store",
+		Hidden: true,
+		Args:   cobra.MinimumNArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			found, err := salvage.ExchangeTraces(cmd.Context(), args[0], args[1], salvage.ParseTrace(args[2:]))
+			fmt.Fprintln(cmd.OutOrStdout(), strings.Join(found.Words(), " "))
+			return err
+		},
+	}
+}
