@@ -62,6 +62,22 @@ func TestOperatorStartsAClusterWithoutTwoReplicas(t *testing.T) {
 	c.expectRecords("meter", "before", "after")
 }
 
+func TestStartWaitsForReplicasThatHaveYetToHearEachOther(t *testing.T) {
+	c := start(t, local.Options{Faults: true})
+	c.must(c.EachReplica((*local.Replica).Kill))
+	heal, err := c.Sever(0, 1)
+	c.must(err, local.Each(c.Replicas[:4], (*local.Replica).Start))
+	c.eventually("status offers to start without the fifth", func() error {
+		out, _ := c.tryCommand("status")
+		return mentions(out, []string{"start --without 4 "})
+	})
+	end := c.background(argv("start --without 4 --timeout 60s")...)
+	c.eventually("the severed replicas have been asked, and the next one too", func() error {
+		return mentions(c.Replicas[2].LogTail(), []string{"operator gave leave"})
+	})
+	c.must(heal(), end(0))
+}
+
 func TestStartWithoutAReplicaIsRefusedIfAnEdgeHasSeenMore(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3})
 	g := c.gateway("meter").register(1)

@@ -197,7 +197,7 @@ func (op *operator) awaitPromoted(ctx context.Context, nodes []*standby.Node, ti
 			case ctx.Err() != nil:
 				return false, errors.New(`the nodes are promoted, but have no primary yet; see "harrowgate status"`)
 			case len(absent) > 0:
-				_ = op.client.StartWithout(ctx, overview, absent) // they refuse until all have opened their folders
+				_ = op.client.StartWithout(ctx, overview, absent, 0) // they refuse until all have opened their folders
 			}
 		}
 	})

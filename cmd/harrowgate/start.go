@@ -146,9 +146,8 @@ func (op *operator) startWithout(ctx context.Context, absent []int, current bool
 		if err := op.client.ConfirmDisks(ctx, status.Overview); err != nil {
 			return err
 		}
-		time.Sleep(statusInterval * 4) // several beats, in which each replica hears that the others now count as whole
 	}
-	if err := op.client.StartWithout(ctx, status.Overview, absent); err != nil {
+	if err := op.client.StartWithout(ctx, status.Overview, absent, op.timeout/2); err != nil {
 		return err
 	}
 	primary, err := op.client.Primary(ctx)

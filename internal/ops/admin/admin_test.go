@@ -373,7 +373,7 @@ func TestAStartThatOvertakesItsLeaveIsNoFailure(t *testing.T) {
 	} {
 		f.replicas[0].edit(func(s *scripted) { s.leave = c.first })
 		f.replicas[1].edit(func(s *scripted) { s.leave = c.second })
-		if err := f.client.StartWithout(t.Context(), overview, []int{4}); (err != nil) != c.fails {
+		if err := f.client.StartWithout(t.Context(), overview, []int{4}, 0); (err != nil) != c.fails {
 			t.Errorf("after the answers %v and %v: %v", c.first, c.second, err)
 		}
 	}

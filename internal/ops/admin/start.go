@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -91,27 +92,31 @@ func (o Overview) checkPresent(absent []int) error {
 	return nil
 }
 
-// StartWithout gives the runs in an overview leave to start without the absent replicas.
-// They start only if all of them accept it.
-func (c *Client) StartWithout(ctx context.Context, o Overview, absent []int) error {
+// StartWithout gives the runs in an overview leave to start without the absent replicas. They start only if all
+// of them accept it. A replica refuses until it has heard the others' latest state, so it is asked again while patience lasts.
+func (c *Client) StartWithout(ctx context.Context, o Overview, absent []int, patience time.Duration) error {
 	request := startRequest{make([]string, len(o.Replicas))}
 	for _, r := range o.Replicas {
 		request.Runs[r.Index] = r.Run
 	}
-	var errs []error
-	accepted := false
-	for i := range o.Replicas {
-		if slices.Contains(absent, i) {
-			continue
+	accepted := map[int]bool{}
+	for end := time.Now().Add(patience); ; {
+		var errs []error
+		for i := range o.Replicas {
+			if accepted[i] || slices.Contains(absent, i) {
+				continue
+			}
+			switch _, err := ask[struct{}](ctx, c.replicas, i, c.Timeout, pathStart, request); {
+			case err == nil:
+				accepted[i] = true
+			case len(accepted) > 0 && strings.Contains(err.Error(), vsr.ErrHasPrimary.Error()):
+				// This one had its leave from an earlier try, so the start did not wait for it to be asked again.
+			default:
+				errs = append(errs, fmt.Errorf("replica %d refused: %w", i, err))
+			}
 		}
-		switch _, err := ask[struct{}](ctx, c.replicas, i, c.Timeout, pathStart, request); {
-		case err == nil:
-			accepted = true
-		case accepted && strings.Contains(err.Error(), vsr.ErrHasPrimary.Error()):
-			// This one had its leave from an earlier try, so the start did not wait for it to be asked again.
-		default:
-			errs = append(errs, fmt.Errorf("replica %d refused: %w", i, err))
+		if errs == nil || time.Now().After(end) || !pause(ctx) {
+			return errors.Join(errs...)
 		}
 	}
-	return errors.Join(errs...)
 }
