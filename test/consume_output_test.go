@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/base/stdio"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/admin"
 )
@@ -251,4 +252,38 @@ func TestAFollowerThatBeganAtATimeGoesOnAfterARestore(t *testing.T) {
 	restore()
 	c.awaitStored("n", c.publish(c.client("third", 1), "t", "new"))
 	c.must(r.Process.Signal(os.Interrupt), r.Wait(), mentions(fileText(r.out), []string{"new"}))
+}
+
+func TestExecMovesItsPositionThoughItsPipeIsNeverEmpty(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	gateway, line := c.client("gw", 1), c.folderArgs(argv("consume --follow --name n --exec cat")...)
+	in, out, err := os.Pipe()
+	cmd := exec.CommandContext(t.Context(), line[0], line[1:]...)
+	cmd.Stdout = out
+	c.must(err, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() })
+	const record = "reading"
+	lineSize := len(record) + 1
+	awaitUnread := func(lines int) {
+		c.eventually("the command has passed its record on", func() error {
+			if unread := stdio.Unread(out); unread != int64(lines*lineSize) {
+				return fmt.Errorf("the pipe holds %d bytes", unread)
+			}
+			return nil
+		})
+	}
+	first := c.publish(gateway, "t", record)
+	awaitUnread(1)
+	c.eventually("the position has passed what the reader took", func() error {
+		newest := c.publish(gateway, "t", record)
+		awaitUnread(2)
+		position := append(c.positionsIn(0, "n"), admin.Consumer{})[0].Position
+		if position >= newest.Commit {
+			t.Fatal("the position has passed a record that lies in the pipe")
+		}
+		if _, err := io.ReadFull(in, make([]byte, lineSize)); err != nil || position >= first.Commit {
+			return err
+		}
+		return fmt.Errorf("it is at %d", position)
+	})
 }

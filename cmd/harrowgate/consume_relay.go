@@ -5,71 +5,87 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"time"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/base/stdio"
 )
 
-// relayPause is how long the next batch waits for the output of the last to be taken.
-const relayPause = 250 * time.Millisecond
+const (
+	// relayPause is how long the next batch waits for the output of the last to be taken.
+	relayPause = 250 * time.Millisecond
+	// Beyond maxOwed places, a new one replaces the last.
+	maxOwed = 1024
+)
 
-// A relayedPosition is the position of --exec. Its command may only pass the records on into a pipe, so
-// the position moves once that pipe is empty. Later batches wait for that only once the timeout has passed, and while the pipe is being read.
+// A relayedPosition is the position of --exec. Its command may only pass the records on into a pipe,
+// so the position passes a batch once the pipe has lost as many bytes as it held when the command ended.
 type relayedPosition struct {
 	position *namedPosition
 	out      io.Writer
-	owed     client.Cursor // the command has succeeded through here, but its output has not been taken
-	since    time.Time
+	owed     []owedPlace // oldest first
+	unread   int64       // what the pipe held at the last look
+	taken    int64       // what it has been seen to lose, which is at most what its reader has taken
+}
+
+// An owedPlace is one through which the command has succeeded. It is due when so much has been taken.
+type owedPlace struct {
+	cursor client.Cursor
+	taken  int64
 }
 
 var errPutOff = errors.New("the output has yet to be taken")
 
 // store follows a run of the command that has succeeded. After errPutOff it must be called again.
 func (r *relayedPosition) store(ctx context.Context, through client.Cursor) error {
-	if r.owed == "" {
-		r.since = time.Now()
+	if r.position.consumer == nil {
+		return nil
 	}
-	r.owed = through
-	overdue, waitsFrom, unread := time.Since(r.since) > r.position.timeout, r.since, int64(math.MaxInt64)
-	err := r.settle(ctx, func() bool {
-		if left := stdio.Unread(r.out); overdue && left < unread {
-			waitsFrom, unread = time.Now(), left
-		}
-		return ctx.Err() != nil || time.Since(waitsFrom) > relayPause
-	})
-	if err == nil && r.owed != "" {
+	r.look()
+	place, end := owedPlace{through, r.taken + r.unread}, time.Now().Add(relayPause)
+	if last := len(r.owed) - 1; last >= 0 && r.owed[last].cursor == through {
+		end = time.Time{}
+	} else {
+		r.owed = append(r.owed[:min(len(r.owed), maxOwed-1)], place)
+	}
+	err := r.settle(ctx, func() bool { return ctx.Err() != nil || time.Now().After(end) })
+	if err == nil && len(r.owed) > 0 {
 		return errPutOff
 	}
 	return err
 }
 
-// settle stores what is owed, unless it gives up before the pipe is empty.
+func (r *relayedPosition) look() {
+	unread := stdio.Unread(r.out)
+	r.taken += max(r.unread-unread, 0)
+	r.unread = unread
+}
+
+// settle waits until the pipe is empty or it gives up, and stores the newest place that is due.
 func (r *relayedPosition) settle(ctx context.Context, givesUp func() bool) error {
-	if r.position.consumer != nil && stdio.Unread(r.out) > 0 {
-		if err := awaitReader(context.WithoutCancel(ctx), r.out, 0, givesUp); err != nil {
+	if r.unread > 0 {
+		if err := awaitReader(context.WithoutCancel(ctx), r.out, 0, func() bool { r.look(); return givesUp() }); err != nil {
 			return err
 		}
-		if stdio.Unread(r.out) > 0 {
-			return nil
-		}
+		r.look()
 	}
-	through := r.owed
-	r.owed = ""
-	return r.position.store(ctx, through)
+	due := r.position.stored
+	for ; len(r.owed) > 0 && r.owed[0].taken <= r.taken; r.owed = r.owed[1:] {
+		due = r.owed[0].cursor
+	}
+	return r.position.store(ctx, due)
 }
 
 // flush stores the last position in every group.
 func (r *relayedPosition) flush(ctx context.Context) error {
-	if end := time.Now().Add(r.position.timeout); r.owed != "" {
+	if end := time.Now().Add(r.position.timeout); len(r.owed) > 0 {
 		if err := r.settle(ctx, func() bool { return time.Now().After(end) }); err != nil {
 			return err
 		}
 	}
-	if r.owed != "" {
+	if len(r.owed) > 0 {
 		return fmt.Errorf("nobody has read the last %d bytes that the command of --exec wrote to a pipe, so its records do not count as read; "+
-			"put the whole pipeline inside --exec", stdio.Unread(r.out))
+			"put the whole pipeline inside --exec", r.unread)
 	}
 	return r.position.flush(ctx)
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Only the command of `--exec` was judged, and `cat` succeeds once the pipe has its output.
 
-**Fix.** The position now moves only once that pipe is empty, and a run that leaves output in it fails. A program that reads everything and then fails still loses the records. `consume` sees the same as when it succeeds.
+**Fix.** The position now passes only what has left that pipe, and a run that leaves output in it fails. A program that reads everything and then fails still loses the records. `consume` sees the same as when it succeeds.
 Refusing every pipe would end that too. It was rejected because it stops each `--exec` that runs under Docker or systemd, or whose output a script collects.
 
 **Tests.** `TestExecMovesNoPositionOverOutputThatNobodyHasRead`. `TestExecMovesNoPositionIfTheProgramBehindItsPipeFails` is expected to fail.
