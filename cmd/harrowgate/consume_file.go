@@ -16,6 +16,7 @@ import (
 // An outputFile is standard output, when that is a regular file. It holds only whole records.
 type outputFile struct {
 	file  *os.File
+	notes io.Writer
 	alias string // a path that leads to the open file, whatever its name
 	name  string // as it was at first; empty where the system does not tell
 	// linked says that it had a name at first. One that had none may be a temporary file or a deleted one.
@@ -34,7 +35,7 @@ func asOutput(out, notes io.Writer) (io.Writer, error) {
 	if !ok || stdio.FileType(out) != 0 {
 		return out, nil
 	}
-	f := &outputFile{file: file}
+	f := &outputFile{file: file, notes: notes}
 	err := stdio.Control(file, func(fd int) error {
 		flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
 		if err != nil {
@@ -52,29 +53,48 @@ func asOutput(out, notes io.Writer) (io.Writer, error) {
 	f.end.Store(f.synced)
 	f.linked = isLinked(info)
 	f.name, _ = os.Readlink(f.alias)
-	if f.endsInMidLine() {
-		fmt.Fprintln(notes, "harrowgate: the output file ended in the middle of a line, so that line may be only part of a record; going on in a new line")
-		_, err = f.Write([]byte{'\n'})
+	// Other shares may have inherited the same open file, and with it the offset that tells where a write went.
+	if own, err := os.OpenFile(f.alias, os.O_WRONLY|os.O_APPEND, 0); err == nil {
+		f.file = own
+	}
+	if f.tellOfTornLine(f.synced) {
+		_, err = f.appendWhole([]byte{'\n'})
 	}
 	return f, err
 }
 
 func isLinked(info os.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink > 0 }
 
-// endsInMidLine reports false if the file may not be read.
-func (f *outputFile) endsInMidLine() bool {
+// tellOfTornLine reports whether an unfinished line ends at this offset. It reports false if the file may not be read.
+func (f *outputFile) tellOfTornLine(offset int64) bool {
 	again, err := os.Open(f.alias)
 	if err != nil {
 		return false
 	}
 	defer func() { _ = again.Close() }()
 	var last [1]byte
-	_, err = again.ReadAt(last[:], f.end.Load()-1)
-	return err == nil && last[0] != '\n'
+	if _, err = again.ReadAt(last[:], offset-1); err != nil || last[0] == '\n' {
+		return false
+	}
+	fmt.Fprintln(f.notes, "harrowgate: the output file ended in the middle of a line, so that line may be only part of a record; going on in a new line")
+	return true
 }
 
-// Write takes back a write that is cut short, as by a full disk, unless another program has written since.
+// Write repeats records that have landed behind the unfinished line of a share that was killed.
 func (f *outputFile) Write(records []byte) (int, error) {
+	for {
+		n, err := f.appendWhole(records)
+		if err != nil || n == 0 {
+			return n, err
+		}
+		if end, err := f.file.Seek(0, io.SeekCurrent); err != nil || !f.tellOfTornLine(end-int64(n)) {
+			return n, err
+		}
+	}
+}
+
+// appendWhole takes back a write that is cut short, as by a full disk, unless another program has written since.
+func (f *outputFile) appendWhole(records []byte) (int, error) {
 	n, failure := f.file.Write(records)
 	if failure == nil || n == 0 {
 		f.end.Add(int64(n))
