@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,11 +13,15 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
+	"corvale.example/harrowgate/internal/proto/wire"
+	state "corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/past"
 )
 
@@ -91,7 +96,7 @@ func TestEachSalvageLeadsAllEarlierOnesBySixtyDaysOfNumbers(t *testing.T) {
 func TestASalvageFromAnOldCopyOfTheFolderLeadsTwoThatItDoesNotKnow(t *testing.T) {
 	for _, common := range []string{"disk", "user", "backup", "following backup", "standby"} {
 		t.Run(common, func(t *testing.T) {
-			c, store, state := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()}), t.TempDir(), os.DevNull
+			c, store, home := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()}), t.TempDir(), os.DevNull
 			old := c.copyWithAuthority()
 			salvageFrom := func(index int) []string {
 				return argv(fmt.Sprint("salvage --timeout 1s ", index, " --data ", c.Replicas[index].Data, " --out ", t.TempDir(), "/successor"))
@@ -101,7 +106,7 @@ func TestASalvageFromAnOldCopyOfTheFolderLeadsTwoThatItDoesNotKnow(t *testing.T)
 			case "disk":
 				third = salvageFrom(0)
 			case "user":
-				third, state = salvageFrom(1), t.TempDir()
+				third, home = salvageFrom(1), t.TempDir()
 			case "following backup":
 				end := c.anotherOperator("backup-host").background("backup", "--follow", "--to", store)
 				c.awaitBackup(store)
@@ -120,7 +125,7 @@ func TestASalvageFromAnOldCopyOfTheFolderLeadsTwoThatItDoesNotKnow(t *testing.T)
 			c.agree()
 			c.must(c.Close())
 			resumes := func(from *cluster, args []string) uint64 {
-				cmd := exec.CommandContext(c.ctx(), "env", slices.Concat([]string{"XDG_STATE_HOME=" + state}, from.folderArgs(args...), argv("--replace-parent --json"))...)
+				cmd := exec.CommandContext(c.ctx(), "env", slices.Concat([]string{"XDG_STATE_HOME=" + home}, from.folderArgs(args...), argv("--replace-parent --json"))...)
 				printed, err := localtest.Output(t, cmd)
 				var report struct {
 					Resumes uint64
@@ -227,14 +232,94 @@ func TestASecondSalvageHasTheNamesOfASuccessorThatWasNeverFinished(t *testing.T)
 	dir, _ := c.salvageTo("--replace-parent")
 	first := c.launchSuccessor(dir)
 	first.ready()
+	first.command(argv("retention --max-age 77h"))
 	first.expectConsumed("--name billing m/")
-	first.agree()
-	first.must(first.EachReplica((*local.Replica).Stop), first.Close())
+	first.awaitUnfinishedName("billing")
+	first.must(first.Close())
 
-	var shown error
+	dir, report := c.salvageTo("--replace-parent")
+	c.useSuccessor(dir, func(second *cluster) { second.expectNames("billing  m/", "old  m/") })
+	if report.Retention.MaxAgeMS != (77 * time.Hour).Milliseconds() {
+		t.Errorf("its retention is %+v", report.Retention)
+	}
+}
+
+func (c *cluster) awaitUnfinishedName(name string) {
+	c.eventually("the first replica remembers "+name, func() error {
+		saved, err := past.ReadNames(c.Replicas[0].Dir)
+		return errors.Join(err, mentions(fmt.Sprint(saved.Unfinished), []string{name}))
+	})
+}
+
+func TestTheNamesOfAnUnfinishedRestoreComeBackFromItsBackupAndItsFile(t *testing.T) {
+	c, store := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()}), t.TempDir()
+	unaware := c.copyWithAuthority()
+	c.agree()
+	c.must(c.Close())
+	dir, _ := c.salvageTo("--replace-parent")
+	first := c.launchSuccessor(dir)
+	first.background("backup", "--follow", "--to", store)
+	before := first.awaitBackup(store)
+	first.awaitBackup(store)
+	first.expectConsumed("--name billing m/")
+	first.awaitUnfinishedName("billing")
+	folder, _ := bucket.Open(store)
+	first.eventually("the backup has the name", func() error {
+		archive := &backup.Archive{Store: folder}
+		all, err := archive.Catalog(c.ctx())
+		c.must(err)
+		facts, err := archive.Facts(c.ctx(), all, 0)
+		return errors.Join(err, mentions(fmt.Sprint(facts.Names), []string{"billing"}))
+	})
+	restored := first.restoreFrom(store, "--until", before)
+	restored.finishRestore()
+	restored.expectNames("billing  m/")
+	first.must(first.Close())
+
+	file := filepath.Join(first.Replicas[0].Dir, past.NamesFile)
+	for _, copied := range []bool{false, true} {
+		dir, _ = unaware.salvageTo("--data", c.Replicas[0].Data)
+		second, finish := c.launchSuccessor(dir), argv("restore finish --without-names --timeout 50s")
+		if second.ready(); copied {
+			second.must(second.Replicas[1].Kill(), exec.Command("cp", file, second.Replicas[1].Dir).Run(), second.Replicas[1].Start())
+			second.agree()
+		} else {
+			finish = append(finish, "--names", file)
+		}
+		second.command(finish)
+		second.expectNames("billing  m/")
+		second.must(second.Close())
+	}
+}
+
+// The first salvage is only the quick way to make so many names.
+func TestASalvageBringsBackTwentyThousandNames(t *testing.T) {
+	const count = 20_000
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
+	c.agree()
+	made := past.Names{Commit: wire.Commit(c.status(c.Replicas[0]).LastNumber) + 1<<20}
+	for i := range count {
+		made.List = append(made.List, state.MadeName{Name: state.Name{Name: fmt.Sprint("n", i), Prefix: "m/", Owner: fmt.Sprint("o", i)}})
+	}
+	c.must(c.Close(), made.Save(c.Replicas[0].Dir))
+	dir, _ := c.salvageTo("--replace-parent")
+	c.useSuccessor(dir, func(first *cluster) {
+		first.eventually("each replica has saved its own names", func() error {
+			return first.EachReplica(func(r *local.Replica) error {
+				if saved, err := past.ReadNames(r.Dir); !saved.IsReplicas() || len(saved.Unfinished) > 0 {
+					return errors.Join(err, fmt.Errorf("%s has not", r.Name))
+				}
+				return nil
+			})
+		})
+	})
+	c.forgetNames(c.Replicas[0])
 	dir, _ = c.salvageTo("--replace-parent")
-	c.useSuccessor(dir, func(second *cluster) { shown = mentions(second.command(argv("consumers")), []string{"billing"}) })
-	knownbug.Expect(t, shown)
+	c.useSuccessor(dir, func(second *cluster) {
+		if names := strings.Count(second.command(argv("consumers --json --timeout 50s")), `"m/"`); names != count {
+			t.Errorf("it has %d names", names)
+		}
+	})
 }
 
 func TestAnOlderNamesFileRevivesNoDeletedConsumer(t *testing.T) {

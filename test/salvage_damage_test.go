@@ -181,3 +181,30 @@ func TestSalvageGetsPastBadSectorsAndTellsTheReadersOfWhatIsLost(t *testing.T) {
 		next.ready()
 	}
 }
+
+// The first entry has no commit numbers, so its loss takes no record.
+func TestEveryReplicaJoinsAfterASalvageOfALogWithoutItsFirstEntry(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 256 * config.MiB, Dir: t.TempDir()})
+	survivor, stored := c.Replicas[0], c.store("early", 3)
+	c.checkpointAfresh(survivor, c.client("gateway", 1))
+	c.must(c.Close())
+	disk, _, err := store.Open(vfs.OS(survivor.Data), datadir.Identity(c.Config, 0), store.Options{SegmentSize: store.SegmentSizeFor(int64(c.Config.DiskBudget))})
+	c.must(err)
+	entries, err := disk.Read(1, 1)
+	c.must(err, disk.Close())
+	c.must(corrupt(survivor, string(entries[0].Bytes[:vsr.HeaderSize])))
+
+	dir, _ := c.salvageTo()
+	next := c.launchSuccessor(dir)
+	next.ready()
+	next.eventually("every replica is whole", func() error {
+		out, _ := next.tryCommand("status")
+		for _, r := range next.Replicas {
+			if s := next.status(r); !s.Whole {
+				return errors.New(out)
+			}
+		}
+		return nil
+	})
+	next.expectSorted("t", stored)
+}

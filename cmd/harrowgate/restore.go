@@ -108,7 +108,7 @@ that was upgraded from 0.3.0 or earlier waits for before it deletes read records
 			if err != nil {
 				return err
 			}
-			given.files = append(given.files, names)
+			given.files = append(given.files, names.Lists()...)
 		}
 		if len(*files) > 0 && op.severalGroups() {
 			return errors.New("the replicas of several groups keep their folders through a salvage, and their names.bin is read there; leave --names out")

@@ -129,7 +129,7 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 func (c *Copier) askPrimary(ctx context.Context) (admin.Pulse, error) {
 	for mark := c.quiet; ; mark = false {
 		summary := c.revoked.Summary()
-		query := admin.PulseQuery{Mark: mark, Names: c.names.Commit, Revoked: summary[:]}
+		query := admin.PulseQuery{Mark: mark, Names: c.names.Changed(), Revoked: summary[:]}
 		if c.follows {
 			query.Report = &c.report
 		}
@@ -170,7 +170,7 @@ func (c *Copier) testify(ctx context.Context, t *term, pulse *admin.Pulse) error
 		return nil
 	}
 	summary := c.revoked.Summary()
-	if _, _, err := c.source.Pulse(ctx, admin.PulseQuery{Names: c.names.Commit, Revoked: summary[:], Copied: copied}); err != nil {
+	if _, _, err := c.source.Pulse(ctx, admin.PulseQuery{Names: c.names.Changed(), Revoked: summary[:], Copied: copied}); err != nil {
 		return fmt.Errorf("the group has not confirmed that it has commit %d, which the backup has: %w", copied, err)
 	}
 	c.testified = pulse.Skipped

@@ -69,6 +69,8 @@ type LostNames struct {
 	Commit uint64 `json:"commit"` // as of which it remembers them
 	// Names has them if the log has lost that commit, but for those that have been made or deleted since.
 	Names []Name `json:"names"`
+	// Unfinished are those that the log lacks, of earlier successors whose restores were never finished.
+	Unfinished []Name `json:"unfinished,omitempty"`
 	// LeftOut, if it is not 0, says that there were too many. Some that were made through this number are missing.
 	LeftOut uint64 `json:"left_out,omitempty"`
 	// Doubted says that they are of a log that had been put back, and so show nothing of the lost time.
@@ -95,6 +97,7 @@ func (c *Client) withLostNames(ctx context.Context, names []broker.Name, history
 	var latest LostNames
 	answers, files := askAll[LostNames](ctx, c.replicas, workTimeout, pathLostNames, nil), 0
 	for _, answer := range answers {
+		names = WithNewerNames(inLog(answer.Value.Unfinished), names)
 		if answer.Err != nil || answer.Value.Doubted {
 			continue
 		}
@@ -103,11 +106,14 @@ func (c *Client) withLostNames(ctx context.Context, names []broker.Name, history
 		}
 	}
 	remembered = (latest.Commit > history.End || files > len(answers)/2) && latest.LeftOut <= history.Shared
-	var lost []broker.Name
-	for _, n := range latest.Names {
-		lost = append(lost, n.InLog())
+	return WithNewerNames(names, inLog(latest.Names)), remembered
+}
+
+func inLog(names []Name) (converted []broker.Name) {
+	for _, n := range names {
+		converted = append(converted, n.InLog())
 	}
-	return WithNewerNames(names, lost), remembered
+	return converted
 }
 
 // WithNewerNames returns both lists, with only the newer form of a name that is in both.

@@ -24,7 +24,7 @@ type bridge struct {
 	state  *broker.Broker
 	reader *logread.Reader
 	head   vsr.Header  // of the successor's log
-	end    wire.Commit // of the last hole
+	end    wire.Commit // of the last hole, and above 0 so that the floor moves
 
 	resumeLimit func() int64
 }
@@ -32,7 +32,7 @@ type bridge struct {
 // newBridge is called before the seam is applied.
 func newBridge(log *remnant, state *broker.Broker, head vsr.Header) *bridge {
 	return &bridge{
-		log: log, state: state, reader: state.NewReader(log), head: head, end: log.pieces[len(log.pieces)-1].last,
+		log: log, state: state, reader: state.NewReader(log), head: head, end: max(1, log.pieces[len(log.pieces)-1].last),
 		resumeLimit: state.SuspendMaxBytes(),
 	}
 }

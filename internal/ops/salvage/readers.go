@@ -11,7 +11,7 @@ import (
 
 // namesOf returns the names that a state has, but for those of gateways.
 func namesOf(state *broker.Broker) (names []broker.Name) {
-	made, _ := state.Names(broker.MaxConsumers)
+	made, _ := state.Names()
 	for _, n := range made {
 		names = append(names, n.Pooled())
 	}

@@ -90,7 +90,8 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 	if seam.Group == 0 { // which alone decides facts
 		seam.Facts = append(slices.Clip(seam.Facts), known.NextEra(len(seam.Earlier)))
 	}
-	crosses := hole > 0 && above.last > state.Spent() // a replica need not keep an entry that only skips numbers
+	// A replica need not keep an entry that only skips numbers. Until its floor has moved, it needs every entry.
+	crosses := hole > 0 && (above.last > state.Spent() || stats.Floor == 0)
 	if lineups := state.Lineups(); crosses && lineups.Branched() {
 		seam.settles = lineups.Next.Number
 	} else if lineups.Next.Splits && !lineups.Branched() && state.Splits().Map.Version() == seam.Map.Version() {

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
-	"corvale.example/harrowgate/internal/base/least"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -191,20 +189,14 @@ type MadeName struct {
 	Made wire.Commit
 }
 
-// Names returns those that are no gateway's, newest first, up to most. It also returns a commit number at or after their last change.
-func (b *Broker) Names(most int) (names []MadeName, changed wire.Commit) {
-	all := func(yield func(MadeName) bool) {
-		for _, ref := range b.consumers.shared.first {
-			c := b.consumers.at(ref)
-			if !yield(MadeName{Name{Name: c.name, Prefix: c.prefix, Owner: c.owner, Shares: c.shares, Filter: c.filter}, c.created}) {
-				return
-			}
-		}
+// Names returns those that are no gateway's, in no order. It also returns a commit number at or after their last change.
+func (b *Broker) Names() (names []MadeName, changed wire.Commit) {
+	names = make([]MadeName, 0, len(b.consumers.shared.first))
+	for _, ref := range b.consumers.shared.first {
+		c := b.consumers.at(ref)
+		names = append(names, MadeName{Name{Name: c.name, Prefix: c.prefix, Owner: c.owner, Shares: c.shares, Filter: c.filter}, c.created})
 	}
-	newestFirst := func(x, y MadeName) int {
-		return cmp.Or(cmp.Compare(y.Made, x.Made), cmp.Compare(x.Name.Name, y.Name.Name))
-	}
-	return least.Of(all, most, newestFirst), max(b.changes.position, b.lineage.Confirmed)
+	return names, max(b.changes.position, b.lineage.Confirmed)
 }
 
 // ChangedAfter reports whether such a name was made after a commit number, or deleted during an unfinished restore.

@@ -82,7 +82,7 @@ func TestAWorkerGoesOnThoughARestoreBroughtBackAnOlderFormOfItsName(t *testing.T
 	p.expectPositioned(t, p.shareNow(wire.PositionOpen, claimOf(0, 1, 5), 0), wire.OK)
 	lost := p.goBack()
 	p.commitEntry(Name{Name: "billing", Owner: "reader", Shares: 2}.AppendRemake(nil))
-	if names, _ := p.Names(1); len(names) != 1 || names[0].Shares != 2 {
+	if names, _ := p.Names(); len(names) != 1 || names[0].Shares != 2 {
 		t.Fatalf("the names are %+v", names)
 	}
 

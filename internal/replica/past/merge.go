@@ -18,9 +18,12 @@ import (
 // the one from the later era, or else from the later argument. Each name is [broker.MadeName.Pooled], and has
 // its list's Reach as its Made. So MadeAfter returns the names of the lists that are newer than a commit number.
 func Merge(sources ...Names) (merged Names) {
-	var newest []Names
+	var lists, newest []Names
 	var facts directory.Directory
 	for _, n := range sources {
+		lists = append(lists, n.Lists()...)
+	}
+	for _, n := range lists {
 		facts, _ = facts.With(n.Facts...) // it takes none of a source that is not sound
 		if !slices.ContainsFunc(newest, func(other Names) bool { return other.outdates(n) }) {
 			newest = append(slices.DeleteFunc(newest, n.outdates), n)
@@ -33,7 +36,9 @@ func Merge(sources ...Names) (merged Names) {
 			name := made.Pooled()
 			union[name.Name] = broker.MadeName{Name: name, Made: max(n.Reach(), union[name.Name].Made)}
 		}
-		merged.Commit, merged.LeftOut = max(merged.Commit, n.Reach()), max(merged.LeftOut, n.LeftOut)
+		if merged.LeftOut = max(merged.LeftOut, n.LeftOut); !n.Partial {
+			merged.Commit = max(merged.Commit, n.Reach())
+		}
 	}
 	merged.List, merged.Facts = slices.SortedFunc(maps.Values(union), byName), facts.Facts()
 	return merged

@@ -2,6 +2,7 @@ package past
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -19,8 +20,13 @@ import (
 const (
 	// NamesFile lies in the replica's folder. It is not JSON, since a name need not be UTF-8.
 	NamesFile = "names.bin"
-	// MaxNames bounds the names that are remembered. Of a log that has more, those are the newest.
-	MaxNames = 1 << 14
+	// maxNameBytes bounds the names that are remembered, to what a backup can fetch at once. That is about half a million.
+	// Of a log that has more, those are the newest.
+	maxNameBytes = 64 << 20
+	// nameOverhead is the most that a name takes beside its texts.
+	nameOverhead = 48
+	// maxUnfinished bounds Names.Unfinished. The oldest gives way.
+	maxUnfinished = 8
 )
 
 // Names are the consumers' names, and the directory, that a log had at a commit number. They outlast a restore of the data folder.
@@ -35,11 +41,47 @@ type Names struct {
 	LeftOut wire.Commit // if the log had more than MaxNames, List lacks some that were made through this number
 	Skips   wire.Skips  // of the log. They tell it from one of the same history that was lost when the disks were put back.
 	Doubted bool        // the log has been proved to be an old one, so newer names may be lost
+
+	// Unfinished has a Partial list for each later history whose restore was never seen to finish. The rest stays as it was, for that finish.
+	Unfinished []Names
+	// Partial says that List has only the names that its history added to the restored log. So it shows nothing of any lost time.
+	Partial bool
+}
+
+// Lists returns the names without Unfinished, and then each of those.
+func (n Names) Lists() []Names {
+	lists := append([]Names{n}, n.Unfinished...)
+	lists[0].Unfinished = nil
+	return lists
+}
+
+// Changed returns a commit number that changes whenever any of the Lists does.
+func (n Names) Changed() wire.Commit {
+	if last := len(n.Unfinished) - 1; last >= 0 {
+		return n.Unfinished[last].Commit - 1 // the whole list that follows the finish can have the same Commit
+	}
+	return n.Commit
+}
+
+// Beside returns the saved names with these among their Unfinished, and whether that is to be saved.
+func (n Names) Beside(saved Names) (_ Names, due bool) {
+	own := func(other Names) bool { return other.History == n.History }
+	if i := slices.IndexFunc(saved.Unfinished, own); i >= 0 && (n.equals(saved.Unfinished[i]) || n.Commit < saved.Unfinished[i].Commit) {
+		return saved, false
+	}
+	n.Partial, saved.Doubted = true, saved.Doubted || saved.Reach() == 0 // a new file must not pass for one of the lost time
+	saved.Unfinished = append(slices.DeleteFunc(slices.Clone(saved.Unfinished), own), n)
+	saved.Unfinished = saved.Unfinished[max(0, len(saved.Unfinished)-maxUnfinished):]
+	return saved, true
+}
+
+func (n Names) equals(other Names) bool {
+	return slices.Equal(n.List, other.List) && slices.Equal(n.Facts, other.Facts)
 }
 
 // outdates reports whether these names are of a log that went on from another list's.
 func (n Names) outdates(other Names) bool {
-	return n.History == other.History && n.History != [16]byte{} && n.Reach() >= other.Reach() && !n.Skips.Holds(other.Reach())
+	return (!n.Partial || other.Partial) && n.History == other.History && n.History != [16]byte{} && n.Reach() >= other.Reach() && !n.Skips.Holds(other.Reach())
 }
 
 // Reach returns the highest commit number at which the log is known to have had these names.
@@ -95,18 +137,23 @@ func (n Names) MadeAfter(commit wire.Commit) (newer []broker.Name) {
 	return newer
 }
 
-// Trimmed takes names whose List has the newest first, and returns them as they are saved.
+// Trimmed returns the names as they are saved. It reorders their List.
 func (n Names) Trimmed() Names {
-	if len(n.List) > MaxNames {
-		n.List, n.LeftOut = n.List[:MaxNames], max(1, n.List[MaxNames].Made)
+	slices.SortFunc(n.List, func(a, b broker.MadeName) int { return cmp.Or(cmp.Compare(b.Made, a.Made), byName(a, b)) })
+	size := 0
+	for i, name := range n.List {
+		if size += nameOverhead + len(name.Name.Name) + len(name.Prefix) + len(name.Owner) + len(name.Filter); size > maxNameBytes {
+			n.List, n.LeftOut = n.List[:i], max(1, name.Made)
+			break
+		}
 	}
-	n.List = slices.SortedFunc(slices.Values(n.List), byName)
+	slices.SortFunc(n.List, byName)
 	return n
 }
 
 // After returns what to save in the place of the saved names, if anything.
 func (n Names) After(saved Names) (_ Names, due bool) {
-	if !slices.Equal(n.List, saved.List) || !slices.Equal(n.Facts, saved.Facts) {
+	if !n.equals(saved) || len(saved.Unfinished) > 0 {
 		return n, n.Commit >= saved.Commit // an earlier version saved the same names without their filters
 	}
 	n.Commit = saved.Commit // a backup copies them again only if that changes

@@ -3,6 +3,7 @@ package past
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -32,13 +33,25 @@ func TestAMergeHasTheNewestNamesOfEachHistory(t *testing.T) {
 }
 
 func TestOfTooManyNamesTheNewestAreSavedAndTheRestAreKnownToBeMissing(t *testing.T) {
+	const size, most = 1024, maxNameBytes / 1024
 	var n Names
-	for made := wire.Commit(MaxNames + 5); made > 0; made-- {
-		n.List = append(n.List, broker.MadeName{Name: broker.Name{Name: fmt.Sprint(made)}, Made: made})
+	filter := strings.Repeat("f", size-nameOverhead-6)
+	for made := range wire.Commit(most + 5) {
+		n.List = append(n.List, broker.MadeName{Name: broker.Name{Name: fmt.Sprintf("%06d", made), Filter: filter}, Made: made + 1})
 	}
 	saved, err := ParseNames(n.Trimmed().Bytes())
-	if merged := Merge(saved); err != nil || len(merged.List) != MaxNames || merged.LeftOut != 5 {
+	if merged := Merge(saved); err != nil || len(merged.List) != most || merged.LeftOut != 5 {
 		t.Errorf("%d are saved, and those through %d are left out: %v", len(merged.List), merged.LeftOut, err)
+	}
+}
+
+func TestTheNamesOfAnUnfinishedRestoreAddToTheLostOnesAndProveNothing(t *testing.T) {
+	saved, _ := listOf(1, 90, "", "new").Beside(listOf(1, 70, "", "lost"))
+	if merged := Merge(saved); merged.Commit != 70 || !slices.Equal(merged.MadeAfter(0), []broker.Name{{Name: "lost"}, {Name: "new"}}) {
+		t.Errorf("it has %+v", merged)
+	}
+	if alone, due := listOf(1, 90, "", "new").Beside(Names{}); !due || !alone.Doubted || alone.Changed() == 0 || alone.Changed() == 90 {
+		t.Errorf("without a file it saves %+v", alone)
 	}
 }
 

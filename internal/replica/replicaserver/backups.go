@@ -20,9 +20,6 @@ import (
 )
 
 const (
-	// backupFacts say which following backups a cluster expects. Each is named by the cluster's id and a hash of
-	// its destination, which is its value until it is forgotten. Any group may log one, stamped with the date.
-	backupFacts directory.Kind = "backup"
 	// revokedPerPulse bounds the revocations in one answer.
 	revokedPerPulse = 1 << 20
 	// datingWait bounds the wait for the entry that dates a quiet log.
@@ -95,7 +92,7 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 		p.Given, p.Map = max(p.Lineup, int(state.Lineups().Given)), state.Splits().Map
 	})
 	p.History, p.Authorities = b.config.History(), b.config.Credential.Current().Anchors()
-	if names := b.names.saved.Load(); names.Commit != q.Names {
+	if names := b.names.saved.Load(); names.Changed() != q.Names {
 		p.Names = names.Bytes()
 	}
 	var has blocklist.Summary
@@ -123,14 +120,16 @@ func (b backend) confirmLead(ctx context.Context) error {
 	return admin.ErrNotPrimary
 }
 
-// backupKeys returns the prefix of a cluster's own backupFacts. It may also have those of the one that it was restored from.
-func backupKeys(cfg config.Replica) string { return backupFacts.Key(fmt.Sprint(cfg.Cluster, "/")) }
+// backupKeys returns the prefix of a cluster's own replica.BackupFacts. It may also have those of the one that it was restored from.
+func backupKeys(cfg config.Replica) string {
+	return replica.BackupFacts.Key(fmt.Sprint(cfg.Cluster, "/"))
+}
 
 func (b backend) backupKey(to string) string {
 	return fmt.Sprintf("%s%016x", backupKeys(b.config), xxh3.HashString(to))
 }
 
-// expectBackup gives one of the backupFacts another value.
+// expectBackup gives one of the replica.BackupFacts another value.
 func (b backend) expectBackup(ctx context.Context, fact directory.Fact, to string, now time.Time) error {
 	fact.Value, fact.Stamp = to, max(fact.Stamp+1, uint64(now.UnixMilli()))
 	if err := fact.Validate(); err != nil {

@@ -2,6 +2,7 @@ package replicaserver
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 const (
 	// namesPause is the least time between two saves of the names.
 	namesPause = 100 * time.Millisecond
+	// pausePerName makes that longer for very many names, since writes wait while they are listed.
+	pausePerName = 10 * time.Microsecond
 	// namesRefresh is how often names that have not changed are saved with the log's last commit number.
 	// That shows a salvage that they are newer than its data.
 	namesRefresh = time.Minute
@@ -67,10 +70,11 @@ func (s *server) saveNames(ctx context.Context) {
 		if !due {
 			continue
 		}
-		if next.LeftOut != 0 && s.warnings.Allow() {
-			s.log.Error("there are too many consumers' names to record, so a restore of old data cannot bring back the oldest", "most", past.MaxNames)
+		own := next.Lists()[len(next.Unfinished)]
+		if own.LeftOut != 0 && s.warnings.Allow() {
+			s.log.Error("there are too many consumers' names to record, so a restore of old data cannot bring back the oldest", "most", len(own.List))
 		}
-		pause := namesPause
+		pause := max(namesPause, time.Duration(len(own.List))*pausePerName)
 		if err := next.Save(s.config.Dir); err == nil {
 			s.names.saved.Store(&next)
 		} else {
@@ -113,12 +117,14 @@ func (s *server) hasOwnNames() bool {
 	return s.names.joinedAt != 0 && status.Number >= s.names.joinedAt
 }
 
-// unsavedNames returns the log's names, if they are to take the place of the saved ones.
-// Those of a restored log are older at first, and then unsure until the restore is finished.
+// unsavedNames returns what is to take the place of the saved names, if anything. Those of a restored log are older at first.
+// Until the restore is finished, the names that it has gained are saved beside those of the lost time.
 func (s *server) unsavedNames() (next past.Names, due bool) {
+	var lineage broker.Lineage
 	status, err := backend{s}.query(func(state *broker.Broker) {
-		if due = !state.Naming().Unsure; due {
-			next.List, next.Commit = state.Names(past.MaxNames + 1)
+		lineage = state.Lineage()
+		if due = !state.Naming().Unsure || lineage.Unfinished && lineage.History.Began != 0 && lineage.PutBack.Seen == 0; due {
+			next.List, next.Commit = state.Names()
 			next.Facts, next.Skips = state.Shared().Directory.Facts(), state.Skips()
 			for _, f := range next.Facts {
 				next.Commit = max(next.Commit, f.Commit)
@@ -129,5 +135,13 @@ func (s *server) unsavedNames() (next past.Names, due bool) {
 		return next, false
 	}
 	next.History, next.Through = s.config.History(), status.Number
-	return next.Trimmed().After(*s.names.saved.Load())
+	if !lineage.Unfinished {
+		return next.Trimmed().After(*s.names.saved.Load())
+	}
+	saved, err := past.ReadNames(s.config.Dir) // an operator may have just put it there
+	if err != nil {
+		return next, false // or be doing that
+	}
+	next.List = slices.DeleteFunc(next.List, func(n broker.MadeName) bool { return n.Made <= lineage.History.Shared })
+	return next.Trimmed().Beside(saved)
 }

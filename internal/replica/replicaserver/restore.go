@@ -47,7 +47,7 @@ func (b backend) ReviewRestore(ctx context.Context, kinds admin.TopicKinds) (adm
 	}
 	review := admin.RestoreReview{Followers: found.Followers, FollowerCount: found.Held, Waiting: admin.TopicList(found.Waiting), Uncertain: admin.TopicList(found.Uncertain)}
 	newer, err := served(b, func(state *broker.Broker) []broker.MadeName {
-		names, _ := state.Names(broker.MaxConsumers)
+		names, _ := state.Names()
 		history := state.Lineage().History
 		return slices.DeleteFunc(names, func(n broker.MadeName) bool { return history.Began == 0 || n.Made <= history.End })
 	})
@@ -100,8 +100,14 @@ func (b backend) Skips(context.Context) (wire.Skips, error) {
 }
 
 func lostNames(file past.Names, state *broker.Broker) admin.LostNames {
-	saved := past.Merge(file)
+	saved := past.Merge(file.Lists()[0])
 	lost, history := admin.LostNames{Commit: uint64(saved.Commit), LeftOut: uint64(saved.LeftOut), Doubted: file.Doubted}, state.Lineage().History
+	earlier := slices.DeleteFunc(file.Unfinished, func(n past.Names) bool { return n.History == history.ID })
+	for _, n := range past.Merge(earlier...).MadeAfter(history.Shared) {
+		if !state.ChangedAfter(n.Name, 0) {
+			lost.Unfinished = append(lost.Unfinished, admin.NameOf(n))
+		}
+	}
 	// The log has skipped the number if version 0.4.0 found the restore, or if an earlier one was left unfinished.
 	if newer := history.Began != 0 && saved.Commit > history.Shared; !newer && !state.Skips().Holds(saved.Commit) {
 		return lost
