@@ -37,9 +37,9 @@ MQTT cannot take a message back, so the client keeps it. Mosquitto counts it aga
 - An ended subscription was first remembered only as far as the session's older ones had come, so a later filter could repeat the rest. It now names those that it does not speak for.
 - On a full disk, finished deliveries waited for a position that could not be made, and filled the outbox. And a filter whose SUBACK waited was overtaken by the others. The simulator found all three, in about one seed of 500 with `-focus mqtt,full-disk`.
 - On a full disk, records go before their subscription is stored. The table forgot such a session, and records came twice. An outbox now keeps its session.
+- A later filter repeated records after [an early goodbye](bugs/mqtt-goodbye-overtook-inherited-deliveries.md), or [a change that was never stored](bugs/mqtt-unstored-filter-change-doubles-a-record.md).
 
-## Still open
+## During an upgrade
 
-A later filter can repeat a record if an UNSUBSCRIBE and a goodbye both come before the connection has met its earlier deliveries again.
-By reading the code, so can a filter that is given up and taken again on a connection that ends before it has stored either change.
-On a full disk, so can [a change of filters that was never stored](bugs/mqtt-unstored-filter-change-doubles-a-record.md).
+A test saw commands out of order, and `mosquitto_sub -V 5` exit, while it upgraded 0.5.0 under load and cut links. In three more runs that noted each step, all of those came before the last edge of 0.5.0 was replaced, and none afterwards in either format.
+That release has both faults: [PUBRELs out of order](bugs/mqtt-pubrels-out-of-order.md), and exits at [a DISCONNECT](bugs/mqtt-disconnect-is-final.md) or [after repeats](bugs/mqtt-repeats-fill-mosquittos-window.md).

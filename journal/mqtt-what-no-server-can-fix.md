@@ -1,4 +1,4 @@
-# Four limits that were checked again
+# What no MQTT server can fix
 
 Two models that had written neither the code nor the arguments each tried to find a fix. They reasoned from the code and the recorded packets, and ran no new experiment.
 A limit holds if two runs need different answers, and look the same to whoever must answer.
@@ -15,13 +15,34 @@ Two more limits on time hold as well:
 - A new primary may find a write that one run had committed in time, with the help of the replicas that are now down, and another had not. It must keep the write in both, however late.
 - After every node was down, an outage of an hour with clocks that were set back by an hour leaves the same disks and clocks as one of a second.
 
-After a salvage the next CONNACK says that no session is present. That is a choice, and no such limit. The edge could say that it is present, close the connection once nothing is unfinished, and say otherwise at the next CONNECT.
-That would narrow the time in which a client drops its unacknowledged messages, and is not built. Nor is a list of the dropped wills for the operator.
+Saying at once after a salvage that no session is present was a choice, and no such limit. That [has been changed](bugs/salvage-breaks-mqtt-sessions.md).
 
 ## A subscriber that forgets
 
 A persistent subscriber at QoS 2 restarts after the edge has sent a PUBREL, and no PUBCOMP has come. In one run its program had the message, and in the other the PUBREL was lost.
 On the next connection both answer the PUBREL with a plain PUBCOMP. The edge does not publish again, so a command is never run twice, and its fate is `may_have_had`.
+
+## Further limits
+
+These, and the subscriber that forgets, have had no independent check yet.
+
+| limit | one run | the other | what the edge does |
+|---|---|---|---|
+| [A client that leaves before its PUBACK](bugs/mqtt-goodbye-before-pubcomp.md) gets the command at every connection. | Paho's `subscribe.simple` hands the command to its program, which disconnects. Paho never sends the PUBACK. | The program disconnects while the command lies unread in a proxy or in its library. Or it acknowledges by hand, has failed, and leaves in order to get the command again. | Both send CONNECT, SUBSCRIBE and DISCONNECT, and TCP acknowledges the PUBLISH. It repeats the command, since a position passes only what is confirmed. |
+| [The packet ids run out.](mqtt-packet-ids.md) | Each id has been published twice, and libmosquitto has had both copies. Any PUBREL hands on an old message. | The first copies were lost, or the program has restarted, or it is on Paho. Any id is safe, and refusing them all stops it for good. | It gets the same packets. It uses the oldest id. |
+| A persistent session gives way to a ninth. | The eight clients return. | The device makes up an identifier at each start. Refusing the ninth shuts it out, and keeping all needs endless room. | Nothing differs until one returns. It forgets the one that has been away longest, unless that could double a message, and its CONNACK says so. |
+| A will follows a goodbye that died with its edge. | The DISCONNECT reached the edge, which died before it could log that. | The client died too. | The replicas see the same, and MQTT does not acknowledge a DISCONNECT. The will is stored. |
+| A client drops a message when its session is called absent after a salvage. | It had subscribed in the lost time, and does so again only if its session is absent. | It had not, and has begun a message since its last connection. | The CONNECT is the same. It says absent, after one connection for finishing. A client that first published in the lost time does not get that. |
+| A subscriber in MQTT 3.1.1 is told of no loss, nor a consumer of an expiry. | A record was deleted, and the next follows. | There was no such record. | That version's PUBLISH has no field that could differ, a close is taken for a failed link, and a made-up message would be run as a command. It tells the operator. |
+| A record above a subscriber's Maximum Packet Size is skipped. | The client will return with a higher limit. | It never will, and waiting stops all its later records. | It skips the record, as the standard requires, and says so in the next message. |
+| A former member of a shared subscription gets a record after the next member has had later ones. | The record was lost with the connection, and then discarded. | It was only delayed. | It cannot recall the packet, nor send the next member a record that has gone. Waiting would stop the share for good. So the simulator excuses this, if the connection has ended and the record is gone. |
+
+Three or four polls with `subscribe.simple` got one message so often. A Mosquitto broker keeps nothing for a clean session, and repeats nothing at QoS 0, so it loses the command in the other run.
+
+| server | QoS 0 | QoS 1, clean | QoS 1, persistent |
+|---|---|---|---|
+| Mosquitto 2.0.11 | once | once | every time |
+| Harrowgate 0.5.0 | every time | every time | not run |
 
 ## The independent check
 

@@ -240,3 +240,15 @@ func TestAStockMQTT5ClientTakesABurstAfterManyRepeats(t *testing.T) {
 	pass()
 	program.expect(burst...)
 }
+
+func TestAStockClientWithoutASessionNeverRunsACancelledCommandThatItHolds(t *testing.T) {
+	c := startMQTTValve(t, local.Options{})
+	program := c.startStock(argv("mosquitto_sub -h 127.0.0.1 -q 2 -t commands/valve/# -p " + c.link.port)...)
+	c.link.hold(mqtt.PubRec, 1, func() { c.tell("open") })
+	_, _, err := c.control.Cancel(c.ctx(), "open")
+	c.must(err)
+	c.link.cut()
+	later := numerals(1, 30)
+	c.tell(later...)
+	program.expect(later...)
+}

@@ -59,20 +59,6 @@ func TestASubscriberInMQTT311PassesNoLossUntold(t *testing.T) {
 	knownbug.Expect(t, shown)
 }
 
-func TestAGatewaysWildcardMatchesItsParentTopic(t *testing.T) {
-	c := startCalm(t, oneSmallGroup)
-	valve, _ := c.valveAndControl(1)
-	p, control := c.connectMQTT(valve, 0), c.client("dispatcher", 1)
-	p.ask(p.Subscribe(1, 1, "commands/gw/valve/#"), mqtt.SubAck)
-	c.publish(control, "commands/gw/valve", "parent")
-	c.publish(control, "commands/gw/valve/7", "child")
-	var shown error
-	if got, err := p.Ask(nil, mqtt.Publish); err == nil && string(got.Payload) == "child" {
-		shown = errors.New("the subscriber never gets the parent topic's record")
-	}
-	knownbug.Expect(t, shown)
-}
-
 func TestACommandThatAnHTTPSPositionPassesUnreadIsNotDelivered(t *testing.T) {
 	c := startControlRoom(t, oneSmallGroup, "web")
 	c.order(shed("open", "web"))

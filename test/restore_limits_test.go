@@ -39,16 +39,23 @@ func TestASalvageKeepsAnMQTTSessionWhole(t *testing.T) {
 		connected, err = p.Ask(p.Connect("device", true, 0), mqtt.ConnAck)
 		return err
 	})
-	t.Run("it is present", func(t *testing.T) {
-		var shown error
-		if !connected.Present {
-			shown = errors.New("the CONNACK says that no session is present, so the client must drop its unfinished messages")
-		}
-		knownbug.Expect(t, shown)
-	})
+	if !connected.Present {
+		t.Error("the CONNACK says that no session is present, so the client must drop its unfinished messages")
+	}
 
 	p.ask(mqttclient.MarkRepeat(message), mqtt.PubRec)
 	p.ask(p.Ack(nil, mqtt.PubRel, 1), mqtt.PubComp)
+	if got, err := p.Receive(); err == nil {
+		t.Fatalf("the edge sends %+v, and does not close the connection", got)
+	}
+	c.eventually("the client is told to subscribe again", func() (err error) {
+		_ = p.Close()
+		p = c.dialMQTT(credential, 0)
+		if connected, err = p.Ask(p.Connect("device", true, 0), mqtt.ConnAck); connected.Present {
+			return errors.New("its session is present")
+		}
+		return err
+	})
 	records := strings.Count(c.command(argv("consume t")), "pulse")
 	t.Run("its unfinished message is stored once", func(t *testing.T) {
 		var shown error

@@ -1,8 +1,9 @@
-# Mosquitto's library can hand on an old message in place of a new one (open)
+# Mosquitto's library handed on an old message in place of a new one
 
 - **Found by:** an independent test, by a model.
-- **How it showed:** `mosquitto_sub -q 2` with a clean session ran a cancelled command 33,000 records later, and lost the record that had its packet id. With a persistent session, 225 failures of its link under load doubled 351 of 67,000 records, and lost as many. After 150 none was.
-- **Cause:** The library keeps every copy of a PUBLISH that has had no PUBREL, also through a clean start. The edge avoids those ids only in a persistent session, and only the last 4,096 of each kind.
-- **Tried:** Counting only the ids that were within the client's window, which took the limit from about 40 failures to about 200. A longer list would only put it off, since there are 65,535 ids.
-- **Remedy:** Use a persistent session and restart the program now and then, or subscribe at QoS 1.
-- **Test:** `TestACleanStartAvoidsTheIDsOfUnreleasedMessages` and `TestASessionAvoidsEveryIDThatWasPublishedTwice` in `internal/edge/mqttconn`, which are expected to fail.
+- **How it showed:** `mosquitto_sub -q 2` with a clean session ran a cancelled command 33,000 records later, and lost the record that had its packet id. With a persistent session, 225 failures of its link under load doubled 351 of 67,000 records, and lost as many.
+- **Cause:** The library keeps every copy of a PUBLISH that has had no PUBREL, also through a clean start. Ids came round with the commit numbers. The edge avoided such ids only in a persistent session, and only the last 4,096.
+- **Fix:** Deliveries [reuse the few ids](../mqtt-packet-ids.md) that are known to be free, and draw others from a count that outlasts the session.
+- **Test:** `TestMosquittoGetsEachRecordOnceAfterThousandsOfFailuresWithAFullWindow` and `TestACleanStartAvoidsTheIDsOfUnreleasedMessages` in `internal/edge/mqttconn`; `TestAStockClientWithoutASessionNeverRunsACancelledCommandThatItHolds` in `test`; the simulator.
+- **Cost:** A clean session waits for a commit when it needs more ids than it has had. Its credential keeps a seat for the count.
+- **Still open:** The ids run out in the end, which [no server can prevent](../mqtt-what-no-server-can-fix.md#further-limits). `TestASessionThatHasGivenUpEveryPacketIDUsesNoneAgain` is expected to fail. If a salvage or the limit on receipts forgets all of a credential's sessions, its new count can meet a held id by chance.

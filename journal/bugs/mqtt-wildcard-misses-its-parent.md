@@ -1,7 +1,7 @@
-# Open: a gateway's filter `a/#` does not match the topic `a`
+# A gateway's filter `a/#` did not match the topic `a`
 
 - **Found by:** reading the documents, by a model.
-- **How it shows:** A gateway subscribes to `commands/gw/valve/#`. It gets no record of `commands/gw/valve`, though the standard says that it should.
-- **Cause:** Only a consumer's subscription is widened to the parent topic.
-- **Why it is open:** No fix has been tried.
-- **Test:** `TestAGatewaysWildcardMatchesItsParentTopic` is expected to fail.
+- **How it showed:** A gateway subscribed to `commands/gw/valve/#`. It got no record of `commands/gw/valve`, though the standard says that it should.
+- **Cause:** Only a consumer's subscription was widened to the parent topic, since a gateway's position outlasts its subscriptions and its prefix could not change.
+- **Fix:** In format 6 that prefix follows the reader's. A position that has passed stored records of the parent topic stays as it is, since widening it would release them unread.
+- **Test:** `TestAGatewaysWildcardMatchesItsParentTopic` and the one after it in `test`.

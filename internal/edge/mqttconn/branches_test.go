@@ -123,6 +123,17 @@ func TestATopicsRetainedMessageIsTheNewestOfAnyGroup(t *testing.T) {
 	}
 }
 
+func TestNoRetainedMessageWithoutATimeHidesAnothers(t *testing.T) {
+	needFormat(t, wire.Format6)
+	d := newDashboard(t, 2)
+	d.holdsQueries = true
+	d.send(d.Subscribe(2, 1, "own/#"))
+	d.commit()
+	d.retained(11, "", retainedRecord(2, "own/a"))
+	d.retained(11, "", retainedRecord(1, "own/a"))
+	d.expect("suback 2 (01), publish own/a, publish own/a")
+}
+
 func TestRetainedMessagesDoNotWaitLongForAGroupThatIsDown(t *testing.T) {
 	d := newDashboard(t, 2)
 	d.holdsQueries = true

@@ -59,7 +59,7 @@ func (c *Conn) wantsCheck() bool { return c.wanted > c.passed && !c.ousted }
 
 // outboxWantsCheck reports whether a check must store the outbox. A command could wait behind messages for which the disk has no room.
 func (c *Conn) outboxWantsCheck() bool {
-	return !c.isStored(c.revision) && c.revisesOutbox() && !c.ending
+	return c.outboxLags() && c.revisesOutbox() && !c.ending
 }
 
 func (c *Conn) check() *wire.Submit {

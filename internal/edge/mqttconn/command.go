@@ -79,7 +79,7 @@ func (c *Conn) nextCommand() {
 	part.Released = c.takeReleases()
 	messages := c.takeMessages(part.Released)
 	changes, listed := c.changesToStore(&part), c.listToStore(&part)
-	sends := !c.isStored(c.revision) && !c.revisesOutbox() && !c.ending
+	sends := c.outboxLags() && !c.revisesOutbox() && !c.ending
 	if len(part.Released) == 0 && len(messages) == 0 && changes == 0 && len(listed) == 0 && !part.Subscribes && !part.Swept && !sends {
 		return
 	}

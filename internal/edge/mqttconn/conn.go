@@ -304,6 +304,7 @@ func (c *Conn) Poll(now time.Duration) Effects {
 		c.stayInUse()
 		c.refuseAtLimit()
 		c.sendCommand()
+		c.reopen()
 	}
 	for ; c.pings > 0 && c.session != 0; c.pings-- {
 		c.out.Write = c.writer.PingResp(c.out.Write)

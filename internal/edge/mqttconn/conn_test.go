@@ -136,6 +136,9 @@ func (r *rig) answer(a *wire.Answer) {
 }
 
 func (r *rig) grant(found wire.MQTTSession) {
+	if r.config.Format() >= wire.Format6 {
+		found.Drawn = cmp.Or(found.Drawn, 11) // so record 11 has the same packet id in every format
+	}
 	r.kept = found
 	r.answer(&wire.Answer{Result: wire.Registered, Session: 5, MQTT: found.Append(nil)})
 }
@@ -304,7 +307,7 @@ func TestWhatIsNotSupportedIsRefusedAndNoted(t *testing.T) {
 	}{
 		{"password", true, func(r *rig) []byte { return connect(r, 0xc0, 0, 2, 'g', 'w', 0, 1, 'p') }, "connack (04).", "connack (86)."},
 		{"another's name", true, func(r *rig) []byte { return connect(r, 0x80, 0, 1, 'x') }, "connack (04).", "connack (86)."},
-		{"will", true, func(r *rig) []byte { return connect(r, 4, []byte{0, 0, 1, 't', 0, 0}[5-r.Version:]...) }, "connack (05).", "connack (83)."},
+		{"a will on a forbidden topic", true, func(r *rig) []byte { return connect(r, 4, []byte{0, 0, 1, 't', 0, 0}[5-r.Version:]...) }, "connack (05).", "connack (87)."},
 		{"authentication", true, func(r *rig) []byte { return with(r, 0x15, 0, 1, 'm').Connect("c", false, 0) }, "-", "connack (8c)."},
 		{"no identifier", true, func(r *rig) []byte { return r.Connect("", true, 0) }, "connack (02).", "-"},
 		{"retained command", false, func(r *rig) []byte {

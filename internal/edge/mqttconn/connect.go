@@ -30,6 +30,7 @@ type greeting struct {
 	bridge       bool
 	responseInfo string         // for the CONNACK
 	pings        int            // how many PINGRESPs are owed
+	reopensAt    time.Duration  // see reopen; 0 if there is no need
 	spoke        bool           // a packet has come since the CONNACK
 	session      wire.SessionID // 0 until the cluster has granted it
 }
@@ -130,13 +131,9 @@ func (c *Conn) connected(a *wire.Answer) {
 	c.heard = c.now // it may have waited for longer than its keep-alive
 	c.inherit(found.Held)
 	c.inheritOutbox(&found.MQTTOutbox)
+	c.extendFormer(found.Outgoing, found.Subscriptions)
 	c.marks, c.writers = found.Marks, found.Writers
-	// Only an absent session makes a client subscribe again, and so learn what it may no longer read, or regain what a restore has lost.
-	// But the client would also forget its unfinished messages.
-	c.relist = (!c.resume(found.Subscriptions) && len(found.Outgoing) == 0 || found.Doubted && c.config.Reads) && len(found.Held) == 0
-	for _, o := range c.outgoing {
-		o.Received = o.Received && !c.relist // a salvage may repeat a record, and must not lose it
-	}
+	c.decidePresence(&found, c.resume(found.Subscriptions))
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{
 		Present: found.Present && !c.relist, Persistent: c.persistent && (c.expiry == 0 || c.expiry == math.MaxUint32), Assigned: c.assigned,
 		ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket, AliasMaximum: maxAliases, ResponseInfo: c.responseInfo,

@@ -35,7 +35,6 @@ func (c *Conn) beginDelivery(o *outgoing, s *subscription, r *wire.Record, left 
 }
 
 func (c *Conn) noteRecord(o *outgoing, s *subscription, r *wire.Record, left time.Duration) {
-	o.Repeated = o.Repeated || o.maybeSent
 	o.group, o.sender, o.MayEnd = s.group, s, c.mayEnd(r)
 	o.endsAt, o.unjudged = Never, c.config.Gateway && r.IsFleetCommand()
 	if r.Binding {
@@ -182,7 +181,7 @@ func (c *Conn) sendReleases() (some bool) {
 // withhold ends a delivery without its PUBREL. The client keeps the message for good.
 func (c *Conn) withhold(o *outgoing) {
 	o.unproven = true
-	c.spend(&c.withheld, o.ID)
+	c.withholdID(o.ID)
 	c.finishDelivery(o, &mqtt.Packet{ID: o.ID})
 	c.refund(1)
 }
@@ -255,9 +254,7 @@ func (c *Conn) forgetDeliveries() (some bool) {
 			o.group = s.group // after a split, that may be another
 			return false
 		}
-		if o.Repeated { // Mosquitto's library keeps both copies, and would hand on the second at the id's next PUBREL
-			c.spend(&c.doubled, o.ID)
-		}
+		c.returnID(o)
 		c.revise()
 		some = true
 		return true

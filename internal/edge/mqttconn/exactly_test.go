@@ -257,7 +257,9 @@ func TestACommandThatHasEndedGetsNoPubRel(t *testing.T) {
 
 func TestTheIDOfARepeatedPublishIsNotUsedAgain(t *testing.T) {
 	needFormat(t, wire.Format6)
-	r := exactRig(t, wire.MQTTOutgoing{ID: 12, Commit: 11})
+	r := exactRig(t)
+	r.deliverTo(1, wire.Delivery{}, record(11, "own/a"))
+	r = resumedRig(t, false, r.kept, 10)
 	r.deliverTo(1, wire.Delivery{}, record(11, "own/a"))
 	r.run(true)
 	r = resumedRig(t, false, r.kept, 11)

@@ -2,21 +2,20 @@ package mqttconn
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// This file gives deliveries their packet ids, and keeps the session's wire.MQTTOutbox up to date. exactly.go has the rules that need them.
+// This file makes deliveries at QoS 2, and keeps the session's wire.MQTTOutbox up to date. exactly.go has the rules that need them.
 
 type outbox struct {
 	// outgoing is the deliveries at QoS 2. Those of one group that have begun are its queue, in the order in which the client's program must get them.
-	outgoing          []*outgoing
-	withheld, doubled spentIDs
-	former            []wire.MQTTFormer
+	outgoing []*outgoing
+	former   []wire.MQTTFormer
+	packetIDs
 
 	// revision counts the changes, and the session has those through storedRevision.
 	revision, storedRevision uint64
@@ -27,10 +26,9 @@ type outbox struct {
 // An outgoing is one delivery at QoS 2.
 type outgoing struct {
 	wire.MQTTOutgoing
-	stage     stage
-	revision  uint64 // at which it last changed
-	maybeSent bool   // it was within an earlier connection's window
-	group     int    // that reads it, and whose room it takes
+	stage    stage
+	revision uint64 // at which it last changed
+	group    int    // that reads it, and whose room it takes
 	// wasUnlisted says that it was Unlisted when this connection inherited it, so its subscription is one of the new ones.
 	wasUnlisted bool
 
@@ -58,20 +56,14 @@ const (
 
 func (c *Conn) inheritOutbox(found *wire.MQTTOutbox) {
 	c.outbox = outbox{
-		withheld: spentIDs{ids: found.Withheld}, doubled: spentIDs{ids: found.Doubled}, former: found.Former,
-		revision: found.Revision, storedRevision: found.Revision, revised: found.Revision != 0,
+		packetIDs: packetIDs{found.Drawn, found.Spare, found.Repeated, withheldIDs{ids: found.Withheld}}, former: found.Former,
+		revision: found.Revision, storedRevision: found.Revision, revised: found.Revision != 0 || found.Drawn != 0,
 	}
 	for _, stored := range found.Outgoing {
+		stored.Repeated = stored.Repeated || !stored.Received
 		c.outgoing = append(c.outgoing, &outgoing{MQTTOutgoing: stored, group: int(stored.Group), wasUnlisted: stored.Unlisted})
 	}
 	slices.SortStableFunc(c.outgoing, func(a, b *outgoing) int { return cmp.Compare(a.Commit, b.Commit) })
-	var unreceived [256]int
-	for _, o := range c.outgoing {
-		if !o.Received {
-			o.maybeSent = unreceived[o.Group] < cmp.Or(c.receiveMaximum, assumedMaximum) || o.AnyCopy
-			unreceived[o.Group]++
-		}
-	}
 }
 
 // revisesOutbox reports whether the session stores all of its outbox. In format 5 it stores only the ids of deliveries.
@@ -80,50 +72,40 @@ func (c *Conn) revisesOutbox() bool {
 	return c.revised
 }
 
-// revise notes a change, and returns the revision that has it.
+// revise notes a change that only a persistent session stores, and returns the revision that has it.
 func (c *Conn) revise() uint64 {
+	if !c.persistent {
+		return 0
+	}
 	c.revision++
 	return c.revision
 }
 
 // isStored reports whether any later connection of the session will know of a revision.
-func (c *Conn) isStored(revision uint64) bool { return revision <= c.storedRevision || !c.persistent }
+func (c *Conn) isStored(revision uint64) bool { return revision <= c.storedRevision }
+
+func (c *Conn) outboxLags() bool { return !c.isStored(c.revision) && !c.ousted }
 
 // outboxToStore puts the outbox into a command or a check if it has changed, and returns the revision that it then has.
 func (c *Conn) outboxToStore(part *wire.MQTTCommand) (revision uint64) {
-	if c.isStored(c.revision) {
+	if !c.outboxLags() {
 		return 0
+	}
+	part.Sends = true
+	if c.revisesOutbox() {
+		part.Revision, part.Drawn = c.revision, c.drawn
+	}
+	if !c.persistent {
+		return c.revision
 	}
 	for _, o := range c.outgoing {
 		part.Outgoing = append(part.Outgoing, o.MQTTOutgoing)
 	}
-	if part.Sends = true; c.revisesOutbox() {
-		part.Revision = c.revision
-	}
-	part.Withheld, part.Doubled = c.newlySpent(&c.withheld), c.newlySpent(&c.doubled)
+	part.Withheld, part.Spare, part.Repeated = c.newlyWithheld(), c.spareIDs, c.repeated
 	if !c.isStored(c.formerRevision) {
 		part.Former = c.former
 	}
 	return c.revision
-}
-
-// spentIDs is wire.MQTTOutbox.Withheld or Doubled.
-type spentIDs struct {
-	ids      []uint16
-	added    int    // how many of the last the session may lack
-	revision uint64 // that has those
-}
-
-// spend keeps an id from being used again.
-func (c *Conn) spend(list *spentIDs, id uint16) {
-	*list = spentIDs{wire.AddMQTTSpent(list.ids, id), len(c.newlySpent(list)) + 1, c.revise()}
-}
-
-func (c *Conn) newlySpent(list *spentIDs) []uint16 {
-	if c.isStored(list.revision) {
-		return nil
-	}
-	return list.ids[max(0, len(list.ids)-list.added):]
 }
 
 func (c *Conn) outgoingWith(id uint16) *outgoing {
@@ -156,49 +138,110 @@ func (c *Conn) awaitsID(s *subscription, r *wire.Record) bool {
 	if o == nil && !c.anyHas(2, s, r) {
 		return false
 	}
-	if o == nil {
-		o = c.reserveIDs(s, r)
+	if o == nil && c.hasRoomFor(s, r) {
+		o = c.reserveID(c.exactSender(s, r), r)
 	}
 	return o == nil || !c.isStored(o.revision)
 }
 
-// reserveIDs makes a delivery for a subscription's next record, and for some later ones, so that one commit stores them all.
-// It returns nil if the group has no room.
+// exactSender returns a subscription at QoS 2 whose next record is that of another, or else that other.
+func (c *Conn) exactSender(s *subscription, r *wire.Record) *subscription {
+	for _, other := range c.list {
+		if !s.isExact() && other.isExact() && c.alsoFor(s, other, r) && len(other.records) > 0 && other.next() == r.Commit {
+			return other
+		}
+	}
+	return s
+}
+
+func (s *subscription) isExact() bool { return s.Options&2 != 0 }
+
+// spareRoom returns how many deliveries the outbox has room for, beside one for each group.
+func (c *Conn) spareRoom() int { return wire.MaxMQTTOutgoing - len(c.outgoing) - int(c.groups.Count) }
+
+// hasRoomFor reports whether a subscription's next record may have a delivery.
 //
 // A group takes no more of the outbox than it leaves free, so one that is down cannot stop the others. And a group with an
 // empty queue always gets an id for its next record, since the deliveries that take up its room may all be of later records.
-func (c *Conn) reserveIDs(s *subscription, r *wire.Record) *outgoing {
+func (c *Conn) hasRoomFor(s *subscription, r *wire.Record) bool {
 	own, begun := 0, false
 	for _, o := range c.outgoing {
 		if o.group == s.group && o.stage != dormant {
 			own, begun = own+1, begun || o.stage >= published && o.Commit <= r.Commit
 		}
 	}
-	free := wire.MaxMQTTOutgoing - len(c.outgoing)
-	spare := free - int(c.groups.Count)
-	if free == 0 || begun && own >= spare {
-		return nil
-	}
-	first := c.reserveID(s, r)
-	var later wire.Record
-	// Reading ahead leaves room for the records of the group's other subscriptions.
-	// A record that the client has had gets no id, since a later connection would take that for an unfinished delivery.
-	for rest, err := s.records, error(nil); c.persistent && len(rest) > 0 && err == nil && 5*own < 3*spare; {
-		rest, err = later.NextStamped(rest)
-		if err == nil && !later.Withheld() && c.isFor(s, &later) && c.anyHas(2, s, &later) && c.outgoingFor(s, later.Commit) == nil && !c.hasHad(s, &later) {
-			c.reserveID(s, &later)
-			own, spare = own+1, spare-1
+	return len(c.outgoing) < wire.MaxMQTTOutgoing && (!begun || own < c.spareRoom() && c.mayTakeID())
+}
+
+// mayTakeID reports whether a delivery should take an id, rather than wait for another's. A clean session gives up all that it draws, and a full disk may not let it draw any.
+func (c *Conn) mayTakeID() bool {
+	return c.persistent || !c.revisesOutbox() || len(c.spareIDs) > 0 || !c.config.ReadsFull() && len(c.outgoing) < c.windowAtQoS2()
+}
+
+// reserveAhead makes deliveries for a group's next records, so that they need no commit each. A later connection must give up
+// the id of each that has had no PUBREC, so there are no more of those than the client's window.
+func (c *Conn) reserveAhead(group int) {
+	own, ahead := 0, c.windowAtQoS2()
+	for _, o := range c.outgoing {
+		if o.group == group && o.stage != dormant {
+			own++
+		}
+		if o.group == group && (o.stage <= published && !o.Received || !c.persistent) {
+			ahead--
 		}
 	}
-	return first
+	for s, r := range c.unsentAtQoS2(group) {
+		if ahead <= 0 || 5*own >= 3*c.spareRoom() || !c.mayTakeID() { // the rest is for records that have yet to be read
+			return
+		}
+		// A record that the client has had gets no id, since a later connection would take that for an unfinished delivery.
+		if !r.Withheld() && c.isFor(s, r) && c.outgoingFor(s, r.Commit) == nil && !c.hasHad(s, r) {
+			c.reserveID(s, r)
+			own, ahead = own+1, ahead-1
+		}
+	}
+}
+
+// unsentAtQoS2 yields the records that a group's subscriptions at QoS 2 have read and not sent, in order.
+func (c *Conn) unsentAtQoS2(group int) iter.Seq2[*subscription, *wire.Record] {
+	return func(yield func(*subscription, *wire.Record) bool) {
+		type head struct {
+			s      *subscription
+			record wire.Record
+			rest   []byte
+		}
+		var heads []*head
+		advance := func(h *head) {
+			if rest, err := h.record.NextStamped(h.rest); err == nil {
+				h.rest, heads = rest, append(heads, h)
+			}
+		}
+		for _, s := range c.list {
+			if s.group == group && s.reading && s.isExact() {
+				advance(&head{s: s, rest: s.records})
+			}
+		}
+		for len(heads) > 0 {
+			first := slices.MinFunc(heads, func(a, b *head) int { return cmp.Compare(a.record.Commit, b.record.Commit) })
+			if !yield(first.s, &first.record) {
+				return
+			}
+			heads = slices.DeleteFunc(heads, func(h *head) bool { return h == first })
+			advance(first)
+		}
+	}
 }
 
 func (c *Conn) reserveID(s *subscription, r *wire.Record) *outgoing {
-	o := &outgoing{stage: reserved, revision: c.revise(), group: s.group, MQTTOutgoing: wire.MQTTOutgoing{
-		ID: c.newID(s, r.Commit), Group: uint8(c.groups.Writer(s.group, r.Commit)), Commit: r.Commit, Filter: s.copyMark(),
+	o := &outgoing{stage: reserved, group: s.group, MQTTOutgoing: wire.MQTTOutgoing{
+		ID: c.takeID(s, r.Commit), Group: uint8(c.groups.Writer(s.group, r.Commit)), Commit: r.Commit, Filter: s.copyMark(),
 		MayEnd: c.mayEnd(r), Unlisted: s.unlisted,
 	}}
-	c.outgoing = append(c.outgoing, o)
+	if s.isExact() && int(o.Group) == s.group && c.acknowledgedThrough(s) >= s.taken {
+		o.Sender = wire.MQTTFilterHash(s.Filter)
+	}
+	c.revise()
+	o.revision, c.outgoing = c.revision, append(c.outgoing, o)
 	return o
 }
 
@@ -210,30 +253,4 @@ func (c *Conn) noteListed() {
 	for _, o := range c.outgoing {
 		o.Unlisted = false
 	}
-}
-
-const (
-	// groupStride keeps apart the packet ids of two groups that have split, and so have much the same commit numbers.
-	groupStride = 12_517
-	// emptyID is the packet id of no message: see refund.
-	emptyID = 1 << 15
-)
-
-// newID returns the packet id for a record. It depends only on the record and the copy, so a message that comes again
-// has the id that it had, and a PUBACK from before a reconnection means the same record. If a recent message had that id,
-// whose PUBACK may yet come twice, the record gets one from the upper half, which is used for nothing else.
-func (c *Conn) newID(s *subscription, commit wire.Commit) uint16 {
-	const half = 1 << 15
-	commit += wire.Commit(c.groups.Writer(s.group, commit))*groupStride + wire.Commit(s.copyMark())
-	id := uint16(1 + commit%(half-1))
-	for seed := uint64(commit); id == emptyID || c.recentIDs.has(id) || c.isInUse(id); seed++ {
-		id = half | uint16(xxh3.HashSeed(nil, seed))
-	}
-	c.recentIDs.add(id, !c.config.Gateway)
-	return id
-}
-
-func (c *Conn) isInUse(id uint16) bool {
-	_, inFlight := c.inFlight[id]
-	return inFlight || c.outgoingWith(id) != nil || slices.Contains(c.withheld.ids, id) || slices.Contains(c.doubled.ids, id)
 }

@@ -163,9 +163,11 @@ func (c *Conn) formerThrough(f *wire.MQTTFormer, group int) wire.Commit {
 	return 0
 }
 
-// noteFormer remembers how far the client has acknowledged a subscription that has ended.
+// noteFormer remembers how far the client has acknowledged a subscription that a later connection may not resume from there.
+// That is one which has ended, or which has sent records at QoS 2 before it has its own position, as on a full disk.
 func (c *Conn) noteFormer(s *subscription) {
-	if !s.ended || !s.started || s.isShare() || !s.stored && !c.config.Gateway {
+	early := s.isExact() && !s.opened() && (s.lastSent != 0 || len(s.records) > 0)
+	if !s.ended && !early || !s.started || s.isShare() || !s.stored && !c.config.Gateway {
 		return
 	}
 	through := c.acknowledgedThrough(s)
@@ -174,14 +176,16 @@ func (c *Conn) noteFormer(s *subscription) {
 	if i >= 0 {
 		known = c.former[i]
 	}
-	had, renewed := c.formerThrough(&known, s.group), c.find(s.Filter) != nil
-	if through <= had && renewed == known.Renewed {
+	had := c.formerThrough(&known, s.group)
+	f := wire.MQTTFormer{MQTTSubscription: s.MQTTSubscription, Renewed: c.find(s.Filter) != nil}
+	if i >= 0 && through <= had && f.Renewed == known.Renewed {
 		return
 	}
-	f := wire.MQTTFormer{MQTTSubscription: s.MQTTSubscription, Renewed: renewed}
 	for _, other := range c.list {
-		if !other.ended && other.group == s.group && !other.isShare() && !c.defersTo(other, s) {
-			f.Spares = append(f.Spares, wire.MQTTFilterHash(other.Filter))
+		filter := wire.MQTTFilterHash(other.Filter)
+		deferred := i >= 0 && s.from <= had && !slices.Contains(known.Spares, filter) && s.sharesWith(other)
+		if other.Filter != s.Filter && !other.ended && other.group == s.group && !other.isShare() && !c.defersTo(other, s) && !deferred {
+			f.Spares = append(f.Spares, filter)
 		}
 	}
 	for group := range max(len(known.Through), s.group+1) {
@@ -194,15 +198,38 @@ func (c *Conn) noteFormer(s *subscription) {
 	c.reviseFormer()
 }
 
-// noteNewFilter has a new subscription defer to all that have ended. But a consumer that subscribes to the same filter anew begins at the oldest record.
-func (c *Conn) noteNewFilter(filter string) {
+// extendFormer has each ended subscription reach over the deliveries that it made, though its last connection never came to them.
+func (c *Conn) extendFormer(deliveries []wire.MQTTOutgoing, listed []wire.MQTTSubscription) {
+	for i := range c.former {
+		f := &c.former[i]
+		if f.Renewed && slices.ContainsFunc(listed, func(s wire.MQTTSubscription) bool { return s.Filter == f.Filter }) {
+			continue
+		}
+		for _, o := range deliveries {
+			if o.Sender == wire.MQTTFilterHash(f.Filter) && int(o.Group) < len(f.Through) && f.Through[o.Group] < o.Commit {
+				f.Through[o.Group] = o.Commit
+				c.reviseFormer()
+			}
+		}
+	}
+}
+
+// deferToFormer has a filter pass the records of all the subscriptions that have ended.
+func (c *Conn) deferToFormer(filter string) {
 	for i := range c.former {
 		f := &c.former[i]
 		if at := slices.Index(f.Spares, wire.MQTTFilterHash(filter)); at >= 0 {
 			f.Spares = slices.Delete(f.Spares, at, at+1)
 			c.reviseFormer()
 		}
-		if f.Filter == filter {
+	}
+}
+
+// noteNewFilter has a new subscription defer to all that have ended. But a consumer that subscribes to the same filter anew begins at the oldest record.
+func (c *Conn) noteNewFilter(filter string) {
+	c.deferToFormer(filter)
+	for i := range c.former {
+		if f := &c.former[i]; f.Filter == filter {
 			if f.Renewed = true; !c.config.Gateway {
 				f.Through = nil
 			}

@@ -259,6 +259,9 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 		s.putOff, p.request = true, request{at: c.now + retryPause, ticket: c.askCheck()}
 	case m.Result == wire.RetryLater || m.Result == wire.Deferred:
 		p.request.at = c.now + retryPause
+	case m.Result == wire.Conflict && c.config.Gateway && s.WithParent && i == 0 && !p.opened: // it has passed records of the parent topic unread
+		s.WithParent = false
+		s.prefix = []byte(prefixOf(&s.MQTTSubscription))
 	case m.Result == wire.Invalid && i > 0 && s.mark != noMark:
 		s.mark = noMark // a restore or a salvage has lost that part of the log
 	case m.Result == wire.Truncated && s.fromEnd && !p.opened:

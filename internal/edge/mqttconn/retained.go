@@ -131,7 +131,8 @@ func (c *Conn) mergePages(branches []*subscription) {
 			return
 		}
 		for _, s := range branches {
-			if page := &s.recall.page; len(page.Messages) > 0 && bytes.Equal(page.Messages[0].Topic, r.Topic) {
+			// Messages from before format 6 have no time, so none is known to replace another.
+			if page := &s.recall.page; len(page.Messages) > 0 && bytes.Equal(page.Messages[0].Topic, r.Topic) && (s == from || r.Time != 0) {
 				page.Messages, s.recall.usedAt = page.Messages[1:], c.now
 			}
 		}
@@ -177,8 +178,8 @@ func (c *Conn) sendRecalled(s *subscription, r *wire.Record) bool {
 	if needsAck && c.sendRoom() <= 0 || c.owesRelease(s.group) {
 		return false
 	}
-	r.Expires = int64(r.Expiry) // only whether it is 0 matters
-	m := mqtt.Message{Retain: true}
+	r.Expires = int64(r.Expiry)                                         // only whether it is 0 matters
+	m := mqtt.Message{Retain: s.recall.after == 0 || c.hasRetain(s, r)} // after a loss it stands in for a record
 	if needsAck {
 		m.ID = c.newID(s, r.Commit)
 	}

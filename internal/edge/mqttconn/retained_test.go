@@ -153,5 +153,8 @@ func TestARetainedMessageComesThoughItsRecordGoesBeforeItIsRead(t *testing.T) {
 		t.Fatal("it does not ask again")
 	}
 	r.retained(20, "", retainedRecord(15, "own/new"), retainedRecord(3, "own/old"))
-	r.expect("connack, suback 1, publish own/old, publish own/new")
+	got := r.got
+	if r.expect("connack, suback 1, publish own/old, publish own/new"); !got[2].Retain || got[3].Retain {
+		t.Errorf("only the message from before the SUBSCRIBE should have RETAIN: %+v", got[2:])
+	}
 }

@@ -86,6 +86,9 @@ func (c *Conn) sendInOrder(group int) (left wire.Commit) {
 			}
 		}
 		if c.sendRecords(first, through); len(first.records) == before {
+			if c.outgoingFor(first, first.next()) != nil {
+				c.reserveAhead(group)
+			}
 			return first.next()
 		}
 	}

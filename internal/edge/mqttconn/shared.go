@@ -36,7 +36,7 @@ func (c *Conn) checkShared(wanted *wire.MQTTSubscription) *mqtt.Error {
 	switch {
 	case !wanted.IsShared():
 	case !c.mayShare():
-		return mqtt.Errorf(mqtt.NoShared, "a shared subscription needs a consumer's credential, and a connection that was made in cluster format 5")
+		return mqtt.Errorf(mqtt.NoShared, "a shared subscription needs a consumer's credential")
 	case wanted.Options&mqtt.OptionNoLocal != 0 && !c.bridge:
 		return mqtt.Errorf(mqtt.BadFilter, "a shared subscription cannot have No Local")
 	}

@@ -77,7 +77,9 @@ func (c *Conn) queueChange(p *mqtt.Packet) *mqtt.Error {
 func (c *Conn) resume(stored []wire.MQTTSubscription) (all bool) {
 	c.resumed = len(stored) > 0
 	for _, wanted := range stored {
-		if !wanted.WithParent && !c.config.Gateway {
+		if c.config.Gateway {
+			wanted.WithParent = c.readsParent(wanted.Filter)
+		} else if !wanted.WithParent {
 			c.withoutParent = append(c.withoutParent, wanted.Filter)
 		}
 		if s, err := c.subscribe(wanted, true); err != nil {
@@ -243,6 +245,9 @@ func (c *Conn) addFilter(ch *change, i int) *mqtt.Error {
 	if isNew {
 		c.noteNewFilter(s.Filter)
 	}
+	if s.isExact() {
+		c.drawAhead()
+	}
 	ch.added[i], ch.reasons[i] = s, mqtt.Reason(s.Options&mqtt.OptionQoS)
 	if wanted.Options&mqtt.OptionNoRetained == 0 && (isNew || wanted.Options&mqtt.OptionRetainedIfNew == 0) {
 		ch.recalled = append(ch.recalled, s)
@@ -250,11 +255,11 @@ func (c *Conn) addFilter(ch *change, i int) *mqtt.Error {
 	return nil
 }
 
-// readsParent reports whether a new subscription to a filter such as a/# can read the prefix a. A position's prefix never
-// changes. A gateway's outlasts its subscriptions, and a consumer's outlasts an UNSUBSCRIBE that a SUBSCRIBE follows at once.
+// readsParent reports whether a subscription to a filter such as a/# can read the prefix a. The prefix of a consumer's position never
+// changes, and that outlasts an UNSUBSCRIBE that a SUBSCRIBE follows at once. A gateway's can change from format 6 on.
 func (c *Conn) readsParent(filter string) bool {
 	parent, found := mqtt.Parent(mqtt.Unshared(filter))
-	return found && !c.config.Gateway && !slices.Contains(c.withoutParent, filter) &&
+	return found && (!c.config.Gateway || c.config.ReadFormat() >= wire.Format6) && !slices.Contains(c.withoutParent, filter) &&
 		!wire.IsAudit(parent+"/") && c.config.MayRead([]byte(parent))
 }
 
@@ -263,6 +268,7 @@ func (c *Conn) unsubscribe(filter string) mqtt.Reason {
 	if s == nil {
 		return mqtt.NoSubscription
 	}
+	c.deferToFormer(filter) // a later connection resumes it if this change is never stored
 	// It stays in the list until the messages on their way are acknowledged, and any position that outlasts it has passed them.
 	for _, s := range c.parts(s) {
 		s.ended, s.records, s.fetching, c.out.Stopped = true, nil, request{}, append(c.out.Stopped, s.reader)

@@ -18,11 +18,7 @@ type watching struct {
 
 // takeWill follows a CONNECT's other fields.
 func (c *Conn) takeWill(will *mqtt.Packet) *mqtt.Error {
-	able := c.config.Lease != 0 && c.config.Format() >= wire.Format5
 	if will != nil {
-		if !able {
-			return mqtt.Errorf(mqtt.Unsupported, "a will needs cluster format 5, and the cluster's upgrade is not finished")
-		}
 		var m message
 		if err := c.takeContent(&m, will); err != nil {
 			return mqtt.Errorf(err.Reason, "the will cannot be stored: %s", err.Text)
@@ -44,7 +40,7 @@ func (c *Conn) takeWill(will *mqtt.Packet) *mqtt.Error {
 		c.will = stored.Append(nil)
 	}
 	// A consumer may join a shared subscription, whose other members must learn when it has gone.
-	if c.watched = will != nil || able && (c.expiry%math.MaxUint32 != 0 || !c.config.Gateway); c.watched {
+	if c.watched = will != nil || c.config.Lease != 0 && (c.expiry%math.MaxUint32 != 0 || !c.config.Gateway); c.watched {
 		c.out.Watched++
 	}
 	return nil

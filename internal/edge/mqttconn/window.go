@@ -1,6 +1,10 @@
 package mqttconn
 
-import "corvale.example/harrowgate/internal/proto/mqtt"
+import (
+	"cmp"
+
+	"corvale.example/harrowgate/internal/proto/mqtt"
+)
 
 // This file keeps the client from being sent more unfinished messages than it takes.
 
@@ -15,6 +19,8 @@ func (c *Conn) sendRoom() int { return c.sendWindow - len(c.inFlight) }
 func (c *Conn) hasRoomAtQoS2() bool {
 	return c.receiveMaximum != 0 || len(c.inFlight)+min(len(c.withheld.ids), assumedMaximum/2) < assumedMaximum
 }
+
+func (c *Conn) windowAtQoS2() int { return cmp.Or(c.receiveMaximum, assumedMaximum) }
 
 func (c *Conn) takeWindow(id uint16) {
 	if c.inFlight == nil {
@@ -40,8 +46,8 @@ func (c *Conn) refund(held int) {
 // refundInherited follows the CONNACK. Mosquitto's library keeps a copy for each repeat, and those are not counted.
 func (c *Conn) refundInherited() {
 	held := len(c.withheld.ids)
-	if repeated := len(c.doubled.ids) + len(c.outgoing); repeated > 0 {
-		held += max(repeated, defaultSendWindow)
+	if c.repeated || len(c.outgoing) > 0 {
+		held += defaultSendWindow
 	}
 	c.refund(held)
 }

@@ -12,6 +12,7 @@ import (
 type exactlyOnce struct {
 	// atRelease says that the program gets a message at its PUBREL, as with Mosquitto, Paho for Python and MQTT.js, and not at its PUBLISH.
 	atRelease bool
+	repeated  map[uint16]bool   // the ids under which it has had a repeat, which Mosquitto's library would keep
 	held      map[uint16]*write // the messages that await their PUBREL, by packet id
 	sent      map[uint16]*write // what an edge last published under each id
 	ordered   []string          // the filters of its first SUBSCRIBE, whose records must come in order
@@ -20,7 +21,7 @@ type exactlyOnce struct {
 
 func (c *mqttClient) subscribeAtQoS2() {
 	c.filters = pick(c.w.rand, []string{"a/#"}, []string{"a/0", "a/1"}, []string{"a/1", "a/+"})
-	c.once = &exactlyOnce{atRelease: c.w.chance(0.7), held: map[uint16]*write{}, sent: map[uint16]*write{}, ordered: c.filters}
+	c.once = &exactlyOnce{atRelease: c.w.chance(0.7), held: map[uint16]*write{}, sent: map[uint16]*write{}, ordered: c.filters, repeated: map[uint16]bool{}}
 }
 
 // takeOnce requires that the client takes a message at QoS 2 for a repeat exactly if it is one.
@@ -29,9 +30,12 @@ func (c *mqttClient) takeOnce(p *mqttclient.Packet, wr *write) {
 	switch {
 	case p.QoS != 2:
 		c.w.failf("%s is sent record %d at QoS %d", c.identity.Name, wr.commit, p.QoS)
+	case !isRepeat && c.once.repeated[p.ID]:
+		c.w.failf("%s is sent record %d under an id for which it may have kept an earlier repeat", c.identity.Name, wr.commit)
 	case isRepeat && held != wr:
 		c.w.failf("%s takes record %d for a repeat of record %d", c.identity.Name, wr.commit, held.commit)
 	case isRepeat:
+		c.once.repeated[p.ID] = c.w.oracle.reference.Format() >= wire.Format6
 		c.w.count("mqtt: repeat at QoS 2 recognised", 1)
 	case !c.once.atRelease:
 		c.handToProgram(wr)
@@ -45,6 +49,9 @@ func (c *mqttClient) takeRelease(id uint16) {
 	if wr := c.once.held[id]; wr != nil && c.once.atRelease {
 		c.w.count("mqtt: record handed over at its PUBREL", 1)
 		c.handToProgram(wr)
+	}
+	if c.once.held[id] == c.once.sent[id] {
+		delete(c.once.sent, id) // the id is free for another record
 	}
 	delete(c.once.held, id)
 	c.link.send(c.Ack(nil, mqtt.PubComp, id))

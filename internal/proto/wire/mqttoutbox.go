@@ -8,25 +8,31 @@ import (
 // The limits of an MQTTOutbox.
 const (
 	MaxMQTTOutgoing = 255
-	MaxMQTTSpent    = 4096 // for each of Withheld and Doubled
+	MaxMQTTWithheld = 4096
 	MaxMQTTFormer   = 16
 )
 
-// An MQTTOutbox is what a persistent session knows of its deliveries, beside its positions. Numbers without a size are varints.
-// Format 5 has only the plain layout, whose Revision is 0.
+// An MQTTOutbox is what a persistent session knows of its deliveries, beside its positions. Any other session has only Revision and Drawn.
+// Numbers without a size are varints. Format 5 has only the plain layout, whose Revision is 0.
 //
 //	plain:   | count 1 | (id 2 | group 1 | commit less the one before)... |
-//	revised: | revision | count 1 | (the same | flags 1 | filter 8, unless it is 0)... |
-//	         | count | withheld ids of 2 | count | doubled ids of 2 |
+//	revised: | revision | count 1 | (the same | flags 1 | filter 8, unless it is 0 | sender 8, unless it is as before)... |
+//	         | count | withheld ids of 2 | count | spare ids of 2 | repeated 1 | drawn |
 //	         | count 1 | former subscriptions | for each of those: renewed 1, count 1 and commit numbers, count 1 and filters of 8 |
 type MQTTOutbox struct {
 	// Revision rises with each change, so that a check which is logged late undoes none.
 	Revision uint64
 	// Outgoing is the deliveries at QoS 2 that may be unfinished.
 	Outgoing []MQTTOutgoing
-	// Withheld and Doubled are spent packet ids, oldest first. The client may still hold a message under each, since its PUBREL was withheld or its PUBLISH
-	// was sent twice. A PUBREL would hand that message to its program, so they are not used again. Those of a command are added to the session's.
-	Withheld, Doubled []uint16
+	// Drawn counts round the packet ids for such deliveries, from any start above 0. The client may still hold a message under an id that has been
+	// drawn, even after a clean start, and a PUBREL would hand that to its program. So the count outlasts the session, and new ids come from beyond it.
+	Drawn uint64
+	// Spare is the drawn ids under which the client is known to hold nothing.
+	Spare []uint16
+	// Repeated says that some finished delivery may have been published twice.
+	Repeated bool
+	// Withheld is the ids whose PUBREL was withheld, oldest first. They are left out even when Drawn comes round. Those of a command are added to the session's.
+	Withheld []uint16
 	// Former is the subscriptions that have ended, oldest first. Those of a command replace the session's, unless it has none.
 	Former []MQTTFormer
 }
@@ -39,6 +45,7 @@ type MQTTOutgoing struct {
 
 	// The plain layout stores none of these, and is read with AnyCopy.
 	Filter   uint64 // the MQTTFilterHash of a subscription that gets its own copy, or 0
+	Sender   uint64 // likewise of a subscription whose earlier records have all been acknowledged or are in the outbox, or 0
 	AnyCopy  bool   // Filter is not known
 	Received bool   // the PUBREC has come, so the PUBREL may have been sent, and the PUBLISH must not be repeated
 	Repeated bool   // the PUBLISH may have been sent twice
@@ -61,47 +68,66 @@ func (m *MQTTOutbox) Revise(by *MQTTOutbox) {
 	if m.Revision != 0 && by.Revision <= m.Revision {
 		return
 	}
-	m.Revision, m.Outgoing = by.Revision, by.Outgoing
-	m.Withheld, m.Doubled = AddMQTTSpent(m.Withheld, by.Withheld...), AddMQTTSpent(m.Doubled, by.Doubled...)
+	m.Revision, m.Outgoing, m.Spare, m.Drawn = by.Revision, by.Outgoing, by.Spare, max(m.Drawn, by.Drawn)
+	m.Withheld, m.Repeated = AddMQTTWithheld(m.Withheld, by.Withheld...), by.Repeated
 	if len(by.Former) > 0 {
 		m.Former = by.Former
 	}
 }
 
-// AddMQTTSpent returns a list of spent ids that has some more, and lacks the oldest beyond MaxMQTTSpent. It does not change the list that it is given.
-func AddMQTTSpent(spent []uint16, more ...uint16) []uint16 {
-	spent = slices.Clip(spent)
-	for _, id := range more {
-		if !slices.Contains(spent, id) {
-			spent = append(spent, id)
-		}
+// End drops all that ends with the session.
+func (m *MQTTOutbox) End() { *m = MQTTOutbox{Drawn: m.Drawn} }
+
+// lostDraws is how many packet ids a session is taken to have drawn in a history that is lost.
+const lostDraws = 1 << 14
+
+// Doubt gives up the packet ids that may have been used in a history that is lost. It changes no slice.
+func (m *MQTTOutbox) Doubt() {
+	if m.Drawn == 0 {
+		return
 	}
-	return spent[max(0, len(spent)-MaxMQTTSpent):]
+	m.Drawn, m.Spare, m.Repeated, m.Outgoing = m.Drawn+lostDraws, nil, true, slices.Clone(m.Outgoing)
+	for i := range m.Outgoing {
+		m.Outgoing[i].Repeated = true
+	}
 }
 
-func (m *MQTTOutbox) isRevised() bool { return m.Revision != 0 }
+// AddMQTTWithheld returns a list of ids that has some more, and lacks the oldest beyond MaxMQTTWithheld. It does not change the list that it is given.
+func AddMQTTWithheld(ids []uint16, more ...uint16) []uint16 {
+	ids = slices.Clip(ids)
+	for _, id := range more {
+		if !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids[max(0, len(ids)-MaxMQTTWithheld):]
+}
+
+func (m *MQTTOutbox) isRevised() bool { return m.Revision != 0 || m.Drawn != 0 }
 
 func (m *MQTTOutbox) appendDeliveries(b []byte) []byte {
 	if m.isRevised() {
 		b = binary.AppendUvarint(b, m.Revision)
 	}
 	b = append(b, byte(len(m.Outgoing)))
-	var last Commit
+	var last MQTTOutgoing
 	for _, o := range m.Outgoing {
-		b, last = binary.AppendUvarint(append(le.AppendUint16(b, o.ID), o.Group), uint64(o.Commit-last)), o.Commit
+		b = binary.AppendUvarint(append(le.AppendUint16(b, o.ID), o.Group), uint64(o.Commit-last.Commit))
 		if m.isRevised() {
-			b = o.appendState(b)
+			b = o.appendState(b, o.Sender != last.Sender)
 		}
+		last = o
 	}
 	if !m.isRevised() {
 		return b
 	}
-	for _, ids := range [...][]uint16{m.Withheld, m.Doubled} {
+	for _, ids := range [...][]uint16{m.Withheld, m.Spare} {
 		b = binary.AppendUvarint(b, uint64(len(ids)))
 		for _, id := range ids {
 			b = le.AppendUint16(b, id)
 		}
 	}
+	b = binary.AppendUvarint(append(b, Flag(m.Repeated, 1)), m.Drawn)
 	var ended []MQTTSubscription
 	for _, f := range m.Former {
 		ended = append(ended, f.MQTTSubscription)
@@ -120,10 +146,13 @@ func (m *MQTTOutbox) appendDeliveries(b []byte) []byte {
 	return b
 }
 
-func (o *MQTTOutgoing) appendState(b []byte) []byte {
-	b = append(b, Flag(o.Filter != 0, 1)|Flag(o.AnyCopy, 2)|Flag(o.Received, 4)|Flag(o.Repeated, 8)|Flag(o.MayEnd, 16)|Flag(o.Unlisted, 32))
+func (o *MQTTOutgoing) appendState(b []byte, newSender bool) []byte {
+	b = append(b, Flag(o.Filter != 0, 1)|Flag(o.AnyCopy, 2)|Flag(o.Received, 4)|Flag(o.Repeated, 8)|Flag(o.MayEnd, 16)|Flag(o.Unlisted, 32)|Flag(newSender, 64))
 	if o.Filter != 0 {
 		b = le.AppendUint64(b, o.Filter)
+	}
+	if newSender {
+		b = le.AppendUint64(b, o.Sender)
 	}
 	return b
 }
@@ -134,15 +163,18 @@ func (o *MQTTOutgoing) decodeState(c *Cursor) {
 	if flags&1 != 0 {
 		o.Filter = c.U64()
 	}
+	if flags&64 != 0 {
+		o.Sender = c.U64()
+	}
 }
 
 func (c *Cursor) outbox(revised bool) (m MQTTOutbox) {
 	if revised {
-		m.Revision = max(1, c.Varint())
+		m.Revision = c.Varint()
 	}
 	var o MQTTOutgoing
 	for range c.U8() {
-		o = MQTTOutgoing{ID: c.U16(), Group: c.U8(), Commit: o.Commit + Commit(c.Varint()), AnyCopy: true}
+		o = MQTTOutgoing{ID: c.U16(), Group: c.U8(), Commit: o.Commit + Commit(c.Varint()), AnyCopy: true, Sender: o.Sender}
 		if revised {
 			o.decodeState(c)
 		}
@@ -151,10 +183,14 @@ func (c *Cursor) outbox(revised bool) (m MQTTOutbox) {
 	if !revised {
 		return m
 	}
-	for _, ids := range [...]*[]uint16{&m.Withheld, &m.Doubled} {
+	for _, ids := range [...]*[]uint16{&m.Withheld, &m.Spare} {
 		for left := c.Varint(); left > 0 && !c.Short(); left-- {
 			*ids = append(*ids, c.U16())
 		}
+	}
+	m.Repeated, m.Drawn = c.U8() != 0, c.Varint()
+	if m.Drawn == 0 {
+		m.Revision = max(1, m.Revision)
 	}
 	for _, ended := range c.subscriptions() {
 		f := MQTTFormer{MQTTSubscription: ended, Renewed: c.U8() != 0}
@@ -170,7 +206,7 @@ func (c *Cursor) outbox(revised bool) (m MQTTOutbox) {
 }
 
 func (m *MQTTOutbox) fits() bool {
-	return max(len(m.Withheld), len(m.Doubled)) <= MaxMQTTSpent && len(m.Former) <= MaxMQTTFormer &&
+	return len(m.Withheld) <= MaxMQTTWithheld && len(m.Spare) <= MaxMQTTOutgoing && len(m.Former) <= MaxMQTTFormer &&
 		!slices.ContainsFunc(m.Former, func(f MQTTFormer) bool { return len(f.Through) > MaxGroups || len(f.Spares) > MaxMQTTSubscriptions })
 }
 

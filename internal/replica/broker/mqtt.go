@@ -120,6 +120,11 @@ func (b *Broker) Expiring() bool { return b.mqtt.Expiring() || !b.mqtt.Presence.
 // which edges should delete. They delete none on the word of a log that may be old.
 func (b *Broker) HasExpiredMQTT() bool { return b.mqtt.HasExpired() && !b.lineage.Frozen() }
 
+// Wills is presence.Table.Wills.
+func (b *Broker) Wills(yield func(credential string, will wire.MQTTWill) bool) {
+	b.mqtt.Presence.Wills(yield)
+}
+
 // ForgetfulClients is mqttsessions.Table.ForgetfulClients.
 func (b *Broker) ForgetfulClients(most int) (count int, fullest []mqttsessions.ForgetfulClient) {
 	return b.mqtt.ForgetfulClients(most)

@@ -125,7 +125,7 @@ func TestAnMQTTSessionKeepsItsNewestOutboxAmongNewcomers(t *testing.T) {
 	p.head.Format = uint8(wire.Format6)
 	valve := p.dial(t, "gateway", persistent).log(wire.Registered)
 	outbox := wire.MQTTOutbox{
-		Revision: 2, Outgoing: []wire.MQTTOutgoing{{ID: 7, Commit: 3, Received: true}}, Withheld: []uint16{5}, Doubled: []uint16{6},
+		Revision: 2, Outgoing: []wire.MQTTOutgoing{{ID: 7, Commit: 3, Received: true}}, Withheld: []uint16{5}, Spare: []uint16{6}, Drawn: 7,
 		Former: []wire.MQTTFormer{{MQTTSubscription: wire.MQTTSubscription{Filter: "a/#"}, Through: []wire.Commit{2}}},
 	}
 	for _, stored := range []wire.MQTTOutbox{outbox, {Revision: 1}} {
@@ -148,5 +148,29 @@ func TestAConnectedMQTTSessionOutlastsTheLimitOnReceipts(t *testing.T) {
 	meter.run(meter.next(wire.MQTTCommand{IDs: []uint16{0}, Expiry: math.MaxUint32}), wire.OK, 1) // and it leaves
 	if other.run(other.check(persistent), wire.OK, 1); p.Stats().MQTTSessions != 1 {
 		t.Errorf("%d sessions are left", p.Stats().MQTTSessions)
+	}
+}
+
+func TestCleanMQTTClientsEndNoPersistentSession(t *testing.T) {
+	for _, name := range []string{"gateway", "billing"} {
+		p := mqttPrimary(64)
+		p.head.Format = uint8(wire.Format6)
+		visitAll := func() (present int) {
+			for client := range uint64(wire.MaxMQTTClients) {
+				e := p.dial(t, name, wire.MQTTCommand{Client: client, Persistent: true, Spares: true}).log(wire.Registered)
+				if e.run(e.next(wire.MQTTCommand{Expiry: math.MaxUint32}), wire.OK, 0); e.Present {
+					present++
+				}
+			}
+			return present
+		}
+		visitAll()
+		for client := range uint64(wire.MaxMQTTClients) {
+			p.now += time.Second
+			p.dial(t, name, wire.MQTTCommand{Client: 100 + client, Clean: true, Spares: true}).log(wire.Registered)
+		}
+		if present := visitAll(); present != wire.MaxMQTTClients {
+			t.Errorf("%s has %d sessions left", name, present)
+		}
 	}
 }

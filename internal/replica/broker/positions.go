@@ -105,6 +105,8 @@ func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result,
 		return b.addConsumer(name, p)
 	case ref == 0 || p.Op != wire.PositionOpen && p.Made != 0 && c.created > p.Made:
 		return wire.NotFound, 0
+	case b.changesParent(&c, p):
+		b.changePrefix(ref, p)
 	case c.prefix != string(p.Prefix) || c.shares != p.Share.Count:
 		return wire.Conflict, c.position
 	}

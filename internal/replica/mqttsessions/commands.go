@@ -54,6 +54,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 	if own != 0 {
 		old = *r.table.At(own)
 	}
+	drawn := r.mostDrawn(&r.Command.Key)
 	switch {
 	case old.cut && old.nonce == r.Submit.Nonce:
 		return wire.Stale
@@ -93,7 +94,8 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 	}
 	if clean || !old.persistent {
 		r.setSubscriptions(&old, nil)
-		old.Held, old.MQTTOutbox, old.Refused, old.tags = nil, wire.MQTTOutbox{}, false, tagWindow{}
+		old.Held, old.MQTTOutbox, old.Refused, old.tags = nil, wire.MQTTOutbox{Drawn: drawn}, false, tagWindow{}
+		old.Doubted, old.Publishes, old.Finishing = false, false, false
 	}
 	old.Present, old.Wanted = old.persistent && !clean, false
 	s := r.table.Edit(own)
@@ -184,7 +186,8 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 	}
 	if cmd.Ends {
 		r.setSubscriptions(s, nil)
-		s.Held, s.MQTTOutbox, s.persistent, s.Marks, s.tags = nil, wire.MQTTOutbox{}, false, nil, tagWindow{}
+		s.Held, s.persistent, s.Marks, s.tags = nil, false, nil, tagWindow{}
+		s.End()
 	}
 	r.host.Fold(uint64(len(s.Held))<<8+uint64(len(s.Subscriptions)), s.number)
 	if r.Format >= wire.Format4 && (cmd.Subscribes || cmd.Expiry != 0) {
@@ -194,15 +197,14 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 		r.watchExpiry(s)
 	}
 	if cmd.Ends || cmd.Expiry != 0 {
+		s.Finishing = false
 		r.Presence.End(r.clientOf(s.client), s.nonce, presence.Ending{Goodbye: cmd.Goodbye, Most: seconds(cmd.Expiry)})
 	}
 	a.MQTT = s.news()
 	ended := cmd.Ends && len(s.Leftovers) == 0
 	s.ended = ended && r.Format >= wire.Format4
-	if ended && s.fence() == 0 && len(cmd.Marks) == 0 {
-		delete(r.expired, ref)
-		delete(r.forgetful, ref)
-		r.table.Remove(ref)
+	if ended && s.fence() == 0 && len(cmd.Marks) == 0 && r.handOnDrawn(ref) {
+		r.forget(ref)
 	} else {
 		r.raiseMarks(ref)
 		r.use(ref)
@@ -266,6 +268,7 @@ func (r *run) publish(s *session, i int) wire.Reply {
 	if len(cmd.Tags) > 0 {
 		message.tag = cmd.Tags[i]
 	}
+	s.Publishes = s.Publishes || r.Format >= wire.Format6 && s.persistent && (id != 0 || !cmd.Unconfirmed)
 	reply, refused := wire.Reply{Result: wire.Applied, Commit: r.FirstWrite + wire.Commit(i)}, false
 	switch s.tags.classify(message) {
 	case tagNew:
@@ -307,7 +310,7 @@ func (r *run) setSubscriptions(s *session, list []wire.MQTTSubscription) {
 			s.Leftovers = append(slices.Clip(s.Leftovers), own) // an edge makes no new position while there are any
 		}
 	}
-	s.Subscriptions, s.Doubted = list, false
+	s.Subscriptions, s.Doubted = list, s.Finishing
 }
 
 // HasPosition reports whether some session of a consumer has the subscription that a wire.MQTTPosition is for.

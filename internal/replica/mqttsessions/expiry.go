@@ -188,7 +188,8 @@ func (r *run) endExpired(ref flat.Ref) {
 	s.Leftovers = slices.DeleteFunc(slices.Clone(s.Leftovers), func(p wire.MQTTSessionPosition) bool {
 		return r.host.DropPosition(owner, true, p.Name())
 	})
-	s.Held, s.MQTTOutbox, s.Marks, s.persistent, s.ended, s.term = nil, wire.MQTTOutbox{}, nil, false, true, term{}
+	s.Held, s.Marks, s.persistent, s.ended, s.term = nil, nil, false, true, term{}
+	s.End()
 	if len(s.Leftovers) > 0 {
 		s.term.owner = owner
 	}

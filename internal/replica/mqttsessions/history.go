@@ -19,7 +19,7 @@ func (t *Table) Disown(format wire.Format, at wire.Commit) {
 	var keys []wire.Key
 	var kept []session
 	for key, s := range view.All() {
-		if format >= wire.Format4 && len(s.Subscriptions)+len(s.Leftovers) > 0 || format >= wire.Format5 && s.persistent {
+		if format >= wire.Format4 && len(s.Subscriptions)+len(s.Leftovers) > 0 || format >= wire.Format5 && s.persistent || s.Drawn != 0 {
 			keys, kept = append(keys, *key), append(kept, *s)
 		}
 	}
@@ -28,6 +28,9 @@ func (t *Table) Disown(format wire.Format, at wire.Commit) {
 	for i, s := range kept {
 		s.nonce, s.connection, s.ousted, s.Held, s.Doubted = wire.Nonce{}, t.horizon, oustedConnection{}, nil, true
 		s.term.left = s.term.left || s.shares() // nothing watches its connection any more, and the other members need its shares
+		s.Finishing = s.Publishes
+		s.Doubt()
+		s.ended = s.ended || s.Drawn != 0 && !s.persistent && !s.pinned() // it stays only for that count
 		t.restore(&keys[i], &s)
 	}
 }

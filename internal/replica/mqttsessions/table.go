@@ -140,7 +140,7 @@ type oustedConnection struct {
 
 // pinned is also true in a session's last connection if that has subscriptions, whose positions would otherwise be left behind.
 func (s *session) pinned() bool {
-	return s.guardsRepeats() || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0 || s.Revision != 0
+	return s.guardsRepeats() || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0 || s.persistent && s.Revision != 0
 }
 
 // guardsRepeats reports whether a message could be stored or handed over twice if the session were forgotten.

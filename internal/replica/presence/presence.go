@@ -247,3 +247,14 @@ func (t *Table) TakeWill(c Client, connection wire.SessionID) (will wire.MQTTWil
 	err := will.Decode(w.will)
 	return will, err == nil
 }
+
+// Wills yields each will that is yet to be stored, with its credential's name, in the order of those names.
+func (t *Table) Wills(yield func(credential string, will wire.MQTTWill) bool) {
+	if t.byClient == nil {
+		return
+	}
+	t.byClient.Scan(func(w *watch) bool {
+		var will wire.MQTTWill
+		return len(w.will) == 0 || will.Decode(w.will) != nil || yield(w.Name, will)
+	})
+}

@@ -38,7 +38,7 @@ var mqttBugs = []bug{
 		"\t\tc.named(p.ID)\n", "\t\tc.out.Write, c.reused = c.writer.Ack(c.out.Write, mqtt.PubComp, p.ID, nil), append(c.reused, p.ID)\n",
 	},
 	{"mqtt: an edge stops reading while messages wait for an id", mqttPublish, "c.waitsForAnID() && slices.", "false && slices."},
-	{"mqtt: a session that holds ids is forgotten", "internal/replica/mqttsessions/table.go", "return s.guardsRepeats() || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0 || s.Revision != 0", "return false"},
+	{"mqtt: a session that holds ids is forgotten", "internal/replica/mqttsessions/table.go", "return s.guardsRepeats() || len(s.Subscriptions) > 0 || len(s.Leftovers) > 0 || s.persistent && s.Revision != 0", "return false"},
 	{"mqtt: forgetting a session does not raise the horizon", "internal/replica/mqttsessions/seats.go", "\t\tr.horizon = max(r.horizon, r.table.At(oldest).fence())\n", ""},
 	{"mqtt: ids that a connection has not named are dropped", "internal/edge/mqttconn/inherited.go", "c.unnamed = append(c.unnamed, h.ID)", "c.reuse(h.ID)"},
 	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/budget/ration.go", "Unblocks:\n\t\treturn allowed()", "Unblocks:\n\t\treturn cmd.Kind != wire.KindSubmit && allowed()"},

@@ -1,0 +1,42 @@
+package broker
+
+import (
+	"strings"
+
+	"corvale.example/harrowgate/internal/base/flat"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A subscription to a/# reads the prefix a if its credential may, and otherwise a/. A gateway's position outlasts its subscriptions,
+// its rights, and format 5, in which that prefix was always a/. So from format 6 on the position takes whichever of the two its reader has.
+
+// changesParent reports whether an operation adds the parent topic to a gateway's MQTT position, or takes that out.
+// The shared position is not widened over a record that it has passed, since that would release the record unread.
+func (b *Broker) changesParent(c *consumer, p *wire.Position) bool {
+	if b.format < wire.Format6 || c.prefix == string(p.Prefix) || !c.isSharedMQTT() && !c.ofSession() {
+		return false
+	}
+	if c.prefix != string(p.Prefix)+"/" {
+		return c.prefix+"/" == string(p.Prefix) && c.filter == c.prefix+"/#"
+	}
+	return c.filter == "" && string(p.Filter) == c.prefix+"#" && (c.ofSession() || !b.mayHaveRecordThrough(p.Prefix, c.position))
+}
+
+func (b *Broker) mayHaveRecordThrough(topic []byte, commit wire.Commit) bool {
+	ref := b.topics.find(topic)
+	return ref != 0 && b.topics.pool.At(ref).first <= commit && min(commit, b.topics.pool.At(ref).last) > b.release.cut.commit
+}
+
+func (b *Broker) changePrefix(ref flat.Ref, p *wire.Position) {
+	c := *b.consumers.at(ref)
+	c.name, c.owner, c.gateway = strings.Clone(c.name), strings.Clone(c.owner), strings.Clone(c.gateway)
+	b.listPosition(ref)
+	b.countWaiting(c.gateway, -1)
+	b.consumers.remove(ref)
+	c.prefix, c.filter, c.unscoped = string(p.Prefix), "", false
+	if len(p.Filter) > 0 {
+		c.filter = c.narrowing(string(p.Filter))
+	}
+	b.showPosition(b.consumers.add(c))
+	b.countWaiting(c.gateway, +1)
+}
