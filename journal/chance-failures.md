@@ -47,6 +47,8 @@ Two runs say nothing about the rate of failures.
 | Lengthen only the waits that end a view by silence | It would have prevented at most 2 of the 147. |
 | Those, and the time for which a primary must be slow or unfit | Chosen. About 120 process tests use it, through `startCalm`. Those that stop a node or restore a disk are fault tests, and keep the default. `local.Options` refuses it together with injected faults or a pause. |
 
+`TestALoadedClusterWithDefaultTimeoutsKeepsItsPrimary` fails on the needless election that `startCalm` would hide. It passed eight runs side by side at a load average of 80, and fails if the primary is paused for a second.
+
 The first run's failure was a `status` that met a handover and said `NO PRIMARY`. A user's check would have failed too, so `status` now gives a change of view 2 s to end.
 A third run, with the long timeout, failed once in 561. A first `start --without` had reached only one of two replicas. The second try completed the leave, and then reported as a refusal
 that the cluster had a primary. That too was the product's fault, and is fixed.
