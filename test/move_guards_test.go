@@ -83,7 +83,8 @@ func TestARenewalDoesNotDefeatAMove(t *testing.T) {
 	m.operator.command(argv("move 2 --host 127.0.0.2"))
 	m.operator.commandFails(argv("renew"), "replica-2 has yet to move")
 
-	m.command(argv("renew replica-2")) // from a folder that knows nothing of the move
+	_, err := m.Config.Renew(m.Authority, old.Name) // as if another operator's "renew" had run at the same moment
+	m.must(err)
 	m.must(old.Stop(), old.Start())
 	m.ready()
 	m.arrive(old)

@@ -52,8 +52,17 @@ func newMoveCommand() *cobra.Command {
 		pending := op.pendingMoves(statuses)
 		name, at, moving := op.cluster.ReplicaName(place), config.Host(op.cluster.Replicas[place].Peer), slices.Contains(pending, place)
 		group, _ := op.cluster.Seat(place)
-		meantToStay := *callOff || !*back && op.hasLeft(place, *host)
-		switch status := statuses[group.Index]; {
+		status, meantToStay, overtaken := statuses[group.Index], *callOff, ""
+		if *callOff {
+			overtaken, err = op.overtakenMove(ctx, place, status)
+		} else if !*back {
+			meantToStay, err = op.hasLeft(ctx, place, *host, status)
+		}
+		switch {
+		case err != nil:
+			return err
+		case overtaken != "" && !moving:
+			return op.accept(op.cluster.ForgetReturn(place), overtaken)
 		case *callOff && moving:
 			*host = config.Host(op.cluster.Former[name].Peer)
 		case op.callsOff(place, *host, pending):

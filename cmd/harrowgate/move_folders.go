@@ -84,16 +84,23 @@ func (op *operator) callsOff(place int, host string, pending []int) bool {
 	return slices.Contains(pending, place) && strings.EqualFold(host, config.Host(op.cluster.Former[op.cluster.ReplicaName(place)].Peer))
 }
 
-// hasLeft reports whether the folder shows that a replica, which is not moving, has moved away from a host.
-func (op *operator) hasLeft(place int, host string) bool {
+// hasLeft reports whether the folder or the log shows that a replica, which is not moving, has moved away from a host.
+func (op *operator) hasLeft(ctx context.Context, place int, host string, status clusterStatus) (bool, error) {
 	name := op.cluster.ReplicaName(place)
 	isThere := func(at config.ReplicaAddresses) bool { return strings.EqualFold(host, config.Host(at.Peer)) }
 	for filedPlace, at := range op.filed.Replicas {
 		if op.filed.ReplicaName(filedPlace) == name && op.filed.MovedAt[name] < op.cluster.MovedAt[name] && isThere(at) {
-			return true
+			return true, nil
 		}
 	}
-	return isThere(op.filed.Former[name])
+	if isThere(op.filed.Former[name]) {
+		return true, nil
+	}
+	if op.cluster.MovedAt[name] == 0 || status.Primary == nil { // without one, no move is planned either
+		return false, nil
+	}
+	d, err := op.groups[status.group.Index].Directory(ctx)
+	return strings.EqualFold(host, d.HostLeft(name, op.cluster.MovedAt[name])), err
 }
 
 func (op *operator) remakeFolders(ctx context.Context, statuses []clusterStatus, moves []move, rate config.Size) error {
@@ -143,7 +150,7 @@ func (op *operator) remakeFolder(ctx context.Context, status clusterStatus, m mo
 	if err != nil || m.CalledOff {
 		return err
 	}
-	if err := client.PlanMove(ctx, op.cluster.History(group.Index), index, op.cluster.Destination(m.place)); err != nil {
+	if err := client.PlanMove(ctx, op.cluster.History(group.Index), index, m.From, op.cluster.Destination(m.place)); err != nil {
 		return fmt.Errorf("its group has not logged the move, so do not start its new folder: %w", err)
 	}
 	return nil
@@ -153,13 +160,16 @@ func (op *operator) remakeFolder(ctx context.Context, status clusterStatus, m mo
 // the certificates from before the move, so it would miss an old machine with a new one.
 // It returns the replicas of which nobody can say that, and whose renewal can wait until somebody can.
 func (op *operator) checkNoneMoving(ctx context.Context, names []string) (unknown []string, _ error) {
-	if !slices.ContainsFunc(names, func(name string) bool { return op.cluster.Former[name].Peer != "" }) {
-		return nil, nil
-	}
-	if err := op.connect(askTimeout); err != nil {
+	filed := slices.ContainsFunc(names, func(name string) bool { return op.cluster.Former[name].Peer != "" })
+	if err := op.connect(askTimeout); err != nil && filed {
 		return nil, err
+	} else if err != nil {
+		return nil, nil //nolint:nilerr // renewing is how the folder gets a usable admin.pem
 	}
 	defer op.groups.Close()
+	if !filed && !slices.ContainsFunc(names, op.groups.PeekDirectory(ctx).HasMove) {
+		return nil, nil
+	}
 	for group, status := range op.surveyGroups(ctx) {
 		for _, place := range op.unconfirmedIn(group, status) {
 			switch name := op.cluster.ReplicaName(place); {

@@ -105,6 +105,9 @@ func (op *operator) resize(ctx context.Context, wish resizing.Wish) error {
 		return err
 	}
 	group := op.client.Group.Index
+	if overtaken := op.overtakenResize(group, g.Overview); wish.OnlyCallOff && overtaken != "" {
+		return op.accept(op.cluster, overtaken)
+	}
 	out, err := g.Resize(ctx, wish)
 	if err != nil {
 		return err

@@ -25,7 +25,7 @@ func init() { register(newSplitCommand) }
 
 type splitFlags struct {
 	splitting.Wish
-	callOff, force bool
+	callOff bool
 }
 
 func newSplitCommand() *cobra.Command {
@@ -51,9 +51,10 @@ and up starts the new replicas.`,
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.Hosts, "replicas", nil, "the `hosts` of the new group: five or three")
 	flags.StringSliceVar(&f.Commands, "commands", nil, "at the first split of a cluster of one group, the `prefixes` that gateways may follow from then on (default commands/)")
-	flags.StringSliceVar(&f.Stay, "keep", nil, "`names` of gateways that are not to move, beside those that may write commands")
+	flags.StringSliceVar(&f.Keep, "keep", nil, "`names` of gateways that no split of this group is to move, beside those that may write commands")
+	flags.IntVar(&f.Into, "into", 0, "the `number` of the new group, which tells another split of this group from a repeat of its last")
 	flags.BoolVar(&f.callOff, "call-off", false, "call the group's split off, and fail if it is too late")
-	flags.BoolVar(&f.force, "force", false, "go on although some readers will stop, or the list of issued credentials is incomplete")
+	flags.BoolVar(&f.Force, "force", false, "go on although some readers will stop, or the list of issued credentials is incomplete")
 	rate := addCopyRateFlag(cmd)
 	return onClusterInSteps(alone(cmd), withSites(func(ctx context.Context, op *operator, args []string) error {
 		group, err := strconv.Atoi(args[0])
@@ -67,7 +68,7 @@ and up starts the new replicas.`,
 		case f.CopyRate < config.MiB:
 			return fmt.Errorf("--copy-rate is %v; it must be at least 1MiB", f.CopyRate)
 		}
-		op.client = op.groups[group]
+		op.client, f.Stay = op.groups[group], f.Keep
 		return op.split(ctx, f)
 	}))
 }
@@ -80,7 +81,8 @@ type splitReport struct {
 	CalledOff []nodeFolder `json:"called_off"`
 	Kept      []string     `json:"kept"` // gateways that the parent keeps, if it has them
 
-	dir string
+	dir    string
+	groups int
 }
 
 func (op *operator) split(ctx context.Context, f splitFlags) error {
@@ -94,7 +96,11 @@ func (op *operator) split(ctx context.Context, f splitFlags) error {
 		return err
 	}
 	parent := splitting.Parent{Group: group, First: op.groups[0]}
-	r := splitReport{op.client.Group.Index, parent.MadeOn(f.Hosts), []nodeFolder{}, []nodeFolder{}, orEmpty(f.Stay), op.cluster.Dir}
+	made, err := parent.Made(f.Wish)
+	if err != nil {
+		return err
+	}
+	r := splitReport{op.client.Group.Index, 0, []nodeFolder{}, []nodeFolder{}, orEmpty(f.Stay), op.cluster.Dir, op.cluster.GroupCount()}
 	var next config.Cluster
 	var calledOff *config.Cluster
 	switch {
@@ -105,14 +111,14 @@ func (op *operator) split(ctx context.Context, f splitFlags) error {
 			}
 		}
 		calledOff, err = parent.CallOff(ctx)
-	case r.Child != 0:
-		err = op.cluster.SaveGroups()
+	case made != 0:
+		r.Child, err = made, op.cluster.SaveGroups()
 	default:
-		if stopped := op.unsplittable(ctx); len(stopped) > 0 && !f.force {
+		if stopped := op.unsplittable(ctx); len(stopped) > 0 && !f.Force {
 			return fmt.Errorf("nothing was changed, since these readers could not go on after a split: %s. They would stop with an error, and miss nothing. Change them, or add --force",
 				strings.Join(stopped, "; "))
 		}
-		if err := checkRegister(group); err != nil && !f.force {
+		if err := checkRegister(group); err != nil && !f.Force {
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
 		f.Size = cmp.Or(len(f.Hosts), op.cluster.SizeOf(r.Parent))
@@ -171,7 +177,7 @@ func (op *operator) keepCommandsTogether(f *splitFlags) error {
 		return fmt.Errorf("with several groups a gateway can follow only commands, which begin with %q, and %s follow other prefixes; "+
 			`list those too with --commands, or issue these gateways again with another --follow and end their old certificates with "credential revoke --keep"`,
 			f.Commands, splitting.Some(census.Strays))
-	case !census.Complete && !f.force:
+	case !census.Complete && !f.Force:
 		return errors.New("this folder's list of issued credentials is incomplete, so it cannot tell which gateways write commands; name them with --keep, and add --force")
 	}
 	f.Stay = slices.Concat(f.Stay, census.Writers)
@@ -216,7 +222,7 @@ func (r splitReport) write(w io.Writer) {
 		fmt.Fprintf(w, "Group %d keeps its gateways.\n", r.Parent)
 		return
 	case len(r.New) == 0:
-		fmt.Fprintf(w, "Group %d has been split onto these hosts already, which made group %d.\n", r.Parent, r.Child)
+		fmt.Fprintf(w, "Group %d has been split onto these hosts already, which made group %d. To split it again, add --into %d.\n", r.Parent, r.Child, r.groups)
 		return
 	}
 	fmt.Fprintf(w, "Group %d is to get half of the gateways of group %d. These are its replicas:\n\n", r.Child, r.Parent)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -95,6 +96,11 @@ Of several groups it shows a line for each, and needs all of them to be well.`,
 				err = status.noPrimary()
 			} else {
 				status.Warnings = append(status.Warnings, op.calledOff(awaited, status, nil)...)
+			}
+			if overtaken := op.checkNotOvertaken(ctx, status, except); *wait {
+				err = errors.Join(err, overtaken)
+			} else if overtaken != nil {
+				status.Warnings = append(status.Warnings, strings.Split(overtaken.Error(), "\n")...)
 			}
 			if *wait && err == nil {
 				err = op.awaitHolds(ctx, status)

@@ -61,7 +61,7 @@ func (op *operator) calledOff(a *awaitedPlans, s clusterStatus, except []string)
 	// The command that takes a plan out of the folder would also call off any that has replaced it, so it is then not advised.
 	add := func(what string, advise bool, command string) {
 		if advise {
-			what += fmt.Sprintf("; ask for it again, or accept that with: harrowgate %s --call-off --dir %s", command, shellWords(op.cluster.Dir))
+			what += op.adviseCallOff(command)
 		}
 		ended = append(ended, what)
 	}
@@ -92,4 +92,8 @@ func (op *operator) checkPlans(a *awaitedPlans, s clusterStatus, except []string
 		a.note(s.group.Index, &s.Replicas[*s.Primary].Status)
 	}
 	return nil
+}
+
+func (op *operator) adviseCallOff(command string) string {
+	return fmt.Sprintf("; ask for it again, or accept that with: harrowgate %s --call-off --dir %s", command, shellWords(op.cluster.Dir))
 }

@@ -6,8 +6,8 @@
 
 **Cause.** One command line meant both a call-off and a move back.
 
-**Fix.** `move --call-off` only calls off. `move` with the host that the replica has left fails as too late, unless it has `--back`.
+**Fix.** `move --call-off` only calls off. `move` with the host that the replica has left fails as too late, unless it has `--back`. The logged plan names that host, so this holds from every folder.
 
 **Test.** `TestCallingAMoveOffFailsOnceItHasTakenOver`.
 
-**Cost.** A script that moves a replica back needs `--back`. Another operator's folder that was saved since the take-over no longer has the old host, so only `--call-off` is sure there.
+**Cost.** A script that moves a replica back needs `--back`.

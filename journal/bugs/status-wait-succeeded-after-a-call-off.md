@@ -10,4 +10,10 @@
 
 **Tests.** `TestAWaitFailsOnceAnotherOperatorHasCalledItsPlanOff`, `TestASpreadThatWasPartlyCalledOffIsNotForgottenAndCanBeRepeated`, `TestEveryOperatorKnowsOfAMoveThatIsUnderWay`.
 
-**Still open.** A wait that begins after a later move or resize has taken over cannot tell whether its own happened first, and succeeds.
+**A wait that begins later.** The log keeps only a replica's latest plan, so the first fix missed a wait that began after a later move or resize had taken over. That wait now compares its folder with where the replicas are.
+It fails if a replica is on the host that the folder's move was to leave, whatever put it there. It also fails if the replica is on a third host and a move was called off since, or if the serving lineup copied its log from one before the folder's.
+Logging every call-off was rejected: the list would have no bound, and would not cover a move that succeeded and was then undone, which is as dangerous.
+`TestAWaitFailsThoughALaterMoveHasTakenOverSinceTheCallOff` and `TestAWaitFailsThoughALaterResizeHasTakenOverSinceTheCallOff` show it.
+
+**Cost.** `status` writes nothing, so a folder does not know that its operator saw a move finish. If another operator moves that replica back, its waits fail until `move --call-off` accepts that.
+Any command that saves `cluster.toml` accepts the other two cases, in which no folder that the operator would delete is in use.

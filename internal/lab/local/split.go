@@ -45,7 +45,11 @@ func (c *Cluster) Split(ctx context.Context, group int, start func([]*Replica) e
 func (c *Cluster) planSplit(ctx context.Context, group int) (made []*Replica, file config.Cluster, err error) {
 	c.spares.planning.Lock()
 	defer c.spares.planning.Unlock()
-	if said, err := exec.CommandContext(ctx, c.options.Binary, "split", fmt.Sprint(group), "--dir", c.Dir).CombinedOutput(); err != nil {
+	if file, err = config.LoadCluster(c.Dir); err != nil {
+		return nil, file, err
+	}
+	child := fmt.Sprint(admin.ServingWithin(ctx, file, admin.DefaultTimeout).GroupCount())
+	if said, err := exec.CommandContext(ctx, c.options.Binary, "split", fmt.Sprint(group), "--into", child, "--dir", c.Dir).CombinedOutput(); err != nil {
 		return nil, file, fmt.Errorf("%w: %s", err, said)
 	}
 	if file, err = config.LoadCluster(c.Dir); err == nil {

@@ -34,12 +34,13 @@ func (s *Status) Arrived(index int) config.Residence {
 type loggedMove struct {
 	History config.ID `json:"history"`
 	Lineup  int       `json:"lineup"`
+	From    string    `json:"from,omitempty"` // the host that it leaves
 	config.Residence
 }
 
 // PlanMove logs that a replica is to move. It may be repeated.
-func (c *Client) PlanMove(ctx context.Context, history config.ID, index int, to config.Residence) error {
-	value, _ := json.Marshal(loggedMove{history, c.Lineup, to})
+func (c *Client) PlanMove(ctx context.Context, history config.ID, index int, from string, to config.Residence) error {
+	value, _ := json.Marshal(loggedMove{history, c.Lineup, from, to})
 	_, err := c.Adopt(ctx, []directory.Fact{{Key: directory.Move.Key(pki.ReplicaNameIn(c.Group, index)), Value: string(value), Stamp: to.Since}})
 	return err
 }
@@ -51,6 +52,21 @@ func LoggedMove(d directory.Directory, history config.ID, lineup int, replica st
 		return config.Residence{}
 	}
 	return m.Residence
+}
+
+// HasMove reports whether a move of a replica was ever logged.
+func (d Directory) HasMove(replica string) bool {
+	return slices.ContainsFunc(d.Facts, func(f directory.Fact) bool { return f.Key == directory.Move.Key(replica) })
+}
+
+// HostLeft returns the host that a replica left by its move with this [config.Residence.Since], or "" if that is not its last logged move.
+func (d Directory) HostLeft(replica string, since uint64) string {
+	for _, f := range d.Facts {
+		if m := new(loggedMove); f.Key == directory.Move.Key(replica) && json.Unmarshal([]byte(f.Value), m) == nil && m.Since == since {
+			return m.From
+		}
+	}
+	return ""
 }
 
 // MovePlans returns the primary's.

@@ -34,10 +34,10 @@ func (h *home) current() string {
 	return h.address
 }
 
-func (h *home) both() (address, former string) {
+func (h *home) both() (address, former string, since uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.address, h.former
+	return h.address, h.former, h.since
 }
 
 func (h *home) setUnmoved(unmoved bool) {
@@ -63,7 +63,7 @@ func (c *Client) learnMoves(moves []config.Residence) {
 // the answer of the one that is the replica now. Later requests go to that one.
 func (c *Client) statusWherever(ctx context.Context, index int) (Status, error) {
 	n, h := c.replicas, c.replicas.homes[index]
-	address, former := h.both()
+	address, former, since := h.both()
 	if former == "" {
 		return ask[Status](ctx, n, index, c.Timeout, pathStatus, nil)
 	}
@@ -78,6 +78,10 @@ func (c *Client) statusWherever(ctx context.Context, index int) (Status, error) 
 		}
 	}()
 	status, err := askAt[Status](ctx, n, address, c.Timeout, pathStatus, nil)
+	leftOver := err == nil && status.CertificateIssued < since
+	if leftOver {
+		status, err = Status{}, fmt.Errorf("%s is still served by a process from before the move; stop that one", address)
+	}
 	if err == nil && !status.Arriving {
 		h.setUnmoved(false)
 		return status, nil
@@ -90,6 +94,8 @@ func (c *Client) statusWherever(ctx context.Context, index int) (Status, error) 
 	old.Value.Moving = "its new machine, " + config.Host(address) + ", does not answer"
 	if err == nil {
 		old.Value.Moving = "its new machine, " + config.Host(address) + ", is " + status.Waiting
+	} else if leftOver {
+		old.Value.Moving = err.Error()
 	}
 	return old.Value, nil
 }
@@ -123,6 +129,12 @@ func (c *Client) CallOffMove(ctx context.Context, replica string, since uint64) 
 		err = fmt.Errorf("the old machine of %s has been shut out already; let that move finish, or see \"harrowgate replace\"", replica)
 	}
 	return err
+}
+
+// HasCalledOffSince reports whether any move of a replica has been called off, from the one with this [config.Residence.Since] on.
+func (c *Client) HasCalledOffSince(ctx context.Context, replica string, since uint64) (bool, error) {
+	before, err := c.replicaRevokedBefore(ctx, MovesOf(replica))
+	return before > since, err
 }
 
 // replicaRevokedBefore asks the primary.

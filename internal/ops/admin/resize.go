@@ -43,6 +43,8 @@ type Lineups struct {
 	Own     int  `json:"own"`
 	Waiting bool `json:"waiting,omitempty"` // it has not seen its own lineup take over
 	Given   int  `json:"given"`             // a new plan needs a higher number
+	// From is the lineup whose log its own copied, if its folder says that.
+	From *int `json:"from,omitempty"`
 	// Next is planned to follow its own lineup, and Successor has.
 	Next      *config.Lineup `json:"next,omitempty"`
 	Successor *config.Lineup `json:"successor,omitempty"`

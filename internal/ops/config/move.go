@@ -7,6 +7,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // DefaultCopyRate is how fast a moving replica copies old records, in bytes a second.
@@ -65,8 +66,26 @@ func (c Cluster) WithMoves(group int, moves []Residence) Cluster {
 		if name := c.ReplicaName(place); move.Since > c.MovedAt[name] {
 			c.Replicas, c.Former = slices.Clone(c.Replicas), maps.Clone(c.Former)
 			c.Replicas[place], c.MovedAt = c.Replicas[place].After(move), merged(maps.Clone(c.MovedAt), map[string]uint64{name: move.Since})
-			delete(c.Former, name)
+			if !c.IsBack(place) {
+				delete(c.Former, name)
+			}
 		}
+	}
+	return c
+}
+
+// IsBack reports whether another operator has put a replica on the host that its last move from this folder was to leave.
+// The folder keeps that until ForgetReturn, so that no wait tells its operator to delete the replica there.
+func (c Cluster) IsBack(place int) bool {
+	former, moved := c.Former[c.ReplicaName(place)]
+	return moved && strings.EqualFold(Host(former.Peer), Host(c.Replicas[place].Peer))
+}
+
+// ForgetReturn returns c with IsBack false of a replica.
+func (c Cluster) ForgetReturn(place int) Cluster {
+	if c.IsBack(place) {
+		c.Former = maps.Clone(c.Former)
+		delete(c.Former, c.ReplicaName(place))
 	}
 	return c
 }
@@ -163,7 +182,7 @@ func (c *Cluster) CallOffMove(place int, arrived Residence) error {
 // former lists an address of each of some replicas from before its last move, or "". It is nil if none has moved.
 func (c Cluster) former(first, end int, address func(ReplicaAddresses) string) (addresses []string) {
 	for place := first; place < end; place++ {
-		addresses = append(addresses, address(c.Former[c.ReplicaName(place)]))
+		addresses = append(addresses, address(c.ForgetReturn(place).Former[c.ReplicaName(place)]))
 	}
 	if slices.Max(addresses) == "" {
 		return nil
@@ -172,7 +191,9 @@ func (c Cluster) former(first, end int, address func(ReplicaAddresses) string) (
 }
 
 // FormerAdminAddress returns where operators reached a replica before its last move, or "".
-func (c Cluster) FormerAdminAddress(place int) string { return c.Former[c.ReplicaName(place)].Admin }
+func (c Cluster) FormerAdminAddress(place int) string {
+	return c.ForgetReturn(place).Former[c.ReplicaName(place)].Admin
+}
 
 func checkFormer(former, present []string) error {
 	if len(former) > 0 && len(former) != len(present) {

@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"corvale.example/harrowgate/internal/ops/config"
-	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // A Census is what the register says of the gateways that have to do with commands. Only group 0 stores those, so that
@@ -22,12 +20,9 @@ type Census struct {
 // a device may go on using and renewing its old one after its name has been issued again.
 func Survey(c config.Cluster, commands []string) (census Census, err error) {
 	c.Commands = commands
-	meetsCommands := func(right string) bool {
-		return c.IsCommand(right) || slices.ContainsFunc(commands, func(prefix string) bool { return strings.HasPrefix(prefix, right) })
-	}
 	writers, strays := map[string]uint64{}, map[string]uint64{} // when each was issued
 	census.Complete, err = c.EachGrant(func(g config.Grant) {
-		if g.Role == pki.RoleGateway && (len(g.Topics) == 0 || slices.ContainsFunc(g.Topics, meetsCommands)) {
+		if c.MayWriteCommands(g) {
 			writers[g.Name] = max(writers[g.Name], g.Issued)
 		}
 		if slices.ContainsFunc(g.Follow, func(prefix string) bool { return !c.IsCommand(prefix) }) {

@@ -29,23 +29,33 @@ type Wish struct {
 	resizing.Wish
 	Commands []string // the cluster's prefixes of commands
 	Stay     []string // names that the parent keeps: see Survey
+	Keep     []string // those of them that the operator has named
+	Into     int      // the new group, or 0 for whichever is next
+	// Force lets gateways move that earlier splits kept, if there is no room to keep them again.
+	Force bool
 }
 
 func (p *Parent) index() int { return p.Client.Group.Index }
 
 func (p *Parent) primary() *admin.Status { return &p.Overview.Replicas[*p.Overview.Primary].Status }
 
-// MadeOn returns the child of the parent's latest split if it began on these hosts, and otherwise 0.
-func (p *Parent) MadeOn(hosts []string) int {
-	g := p.Cluster.GroupMap()
-	for i, s := range slices.Backward(g.Splits) {
-		if s.Parent == p.index() && config.SameHosts(hosts, s.Lineup.Hosts()) {
-			return g.Roots + i
-		} else if s.Parent == p.index() {
-			break
-		}
+// Made returns the group that an earlier run of a wish has made, or 0 if there is none. A wish that
+// names no group is that of the parent's latest split, unless it has other hosts or another split is planned.
+func (p *Parent) Made(w Wish) (int, error) {
+	m := p.Cluster.Map()
+	child := w.Into
+	if own := p.Cluster.Splitting; child == 0 && (own == nil || own.Parent != p.index() || len(w.Hosts) > 0) {
+		count, _ := m.LastSplit(p.index())
+		child = count - 1
 	}
-	return 0
+	s := m.SplitOf(child)
+	switch {
+	case s != nil && s.Parent == p.index() && (len(w.Hosts) == 0 || config.SameHosts(w.Hosts, p.Cluster.Splits[child-m.Roots].Lineup.Hosts())):
+		return child, nil
+	case w.Into != 0 && w.Into != m.Count():
+		return 0, fmt.Errorf("nothing was changed, since the next split makes group %d, and not group %d", m.Count(), w.Into)
+	}
+	return 0, nil
 }
 
 // Split plans the split that a wish describes, in place of any other of this folder's, and returns the cluster as it will be. It may be repeated.
@@ -114,16 +124,48 @@ func (p *Parent) ownPlan() *config.Split {
 	return nil
 }
 
-// stay returns the keys of the names that must stay, and would otherwise move.
-func (p *Parent) stay(w Wish) (keys []config.ID) {
-	m := p.Cluster.Map().With(wire.GroupSplit{Parent: p.index()})
+// stay returns the keys that the split lists: those of Stay that would move, those of Keep in any case, so
+// that later splits know of them, and those that the parent's earlier splits listed and that would move now.
+func (p *Parent) stay(w Wish) []config.ID {
+	before := p.Cluster.Map()
+	m := before.With(wire.GroupSplit{Parent: p.index()})
+	var keys []config.ID
 	for _, name := range w.Stay {
 		if wire.Owner(m, name) == m.Count()-1 {
 			keys = append(keys, wire.KeyOf(name))
 		}
 	}
+	all := slices.Clone(keys)
+	for _, name := range w.Keep {
+		if wire.Owner(before, name) == p.index() {
+			all = append(all, wire.KeyOf(name))
+		}
+	}
+	for _, s := range before.Splits {
+		for _, key := range s.Stay {
+			if s.Parent == p.index() && m.Moves(m.Count()-1, &key) {
+				all = append(all, key)
+			}
+		}
+	}
+	if all = inOrder(all); w.Force && len(all) > p.roomToStay() {
+		return inOrder(keys)
+	}
+	return all
+}
+
+func inOrder(keys []config.ID) []config.ID {
 	slices.SortFunc(keys, func(a, b config.ID) int { return wire.CompareKeys(a, b) })
 	return slices.Compact(keys)
+}
+
+// roomToStay returns how many keys the next split may list.
+func (p *Parent) roomToStay() int {
+	room := wire.MaxStay
+	for _, s := range p.Cluster.Splits {
+		room -= len(s.Stay)
+	}
+	return room
 }
 
 // design returns the plan for a wish, or why there must be none.
@@ -145,12 +187,9 @@ func (p *Parent) design(w Wish) (plan config.Splitting, err error) {
 	if plan.Lineup, err = p.Design(w.Wish); err != nil {
 		return plan, err
 	}
-	listed := len(plan.Stay)
-	for _, s := range c.Splits {
-		listed += len(s.Stay)
-	}
-	if listed > wire.MaxStay {
-		return plan, fmt.Errorf("%d gateways may write commands, which is more than splits can keep in group 0; issue them again with fewer topics, and revoke their old certificates", len(w.Stay))
+	if len(plan.Stay) > p.roomToStay() {
+		return plan, fmt.Errorf("%d gateways must stay, and splits can keep only %d more; issue writers of commands again with fewer topics, revoke their old "+
+			"certificates, and add --force to let those move that only earlier splits have kept", len(plan.Stay), p.roomToStay())
 	}
 	c.Splitting = &plan
 	for hasFolder(c.AfterSplitting()) { // of another group's split that was called off

@@ -217,6 +217,9 @@ func (s *server) describeLineups(status *admin.Status) {
 		return nil
 	}
 	status.Lineups = admin.Lineups{Own: int(s.lineup()), Waiting: known.Current.Number < s.lineup(), Given: int(known.Given), Next: describe(known.Next)}
+	if forked := s.config.Forked; forked != nil && forked.Group == nil {
+		status.Lineups.From = &forked.Parent
+	}
 	if s.describeSplits(status); known.Next.Splits {
 		status.Lineups.Next = nil
 	}

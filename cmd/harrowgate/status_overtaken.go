@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+)
+
+// A folder's move or resize is overtaken if another operator's later change has left the replicas elsewhere than it
+// asked. The log keeps only the latest plan, so a wait that begins then compares the folder with where the replicas are.
+
+// checkNotOvertaken has a line for each such plan of the operator's group.
+func (op *operator) checkNotOvertaken(ctx context.Context, s clusterStatus, except []string) (err error) {
+	add := func(overtaken, command string) {
+		if overtaken != "" {
+			err = errors.Join(err, errors.New(overtaken+op.adviseCallOff(command)))
+		}
+	}
+	for index := range s.Replicas {
+		if name := s.name(index); !slices.Contains(except, name) {
+			overtaken, unknown := op.overtakenMove(ctx, op.place(index), s)
+			err = errors.Join(err, unknown)
+			add(overtaken, "move "+name)
+		}
+	}
+	add(op.overtakenResize(s.group.Index, s.Overview), fmt.Sprintf("resize %d --group %d", len(s.Replicas), s.group.Index))
+	return err
+}
+
+// overtakenMove says how the folder's move of a replica was overtaken, or returns "".
+func (op *operator) overtakenMove(ctx context.Context, place int, s clusterStatus) (string, error) {
+	group := s.group.Index
+	if s.Primary == nil || s.lineup.Number != op.cluster.Lineup(group).Number {
+		return "", nil
+	}
+	_, index := op.cluster.Seat(place)
+	now, name, filed := op.cluster.WithMoves(group, s.mostAdvanced().Moves), s.name(index), op.filed
+	host := config.Host(now.Replicas[place].Peer)
+	if now.IsBack(place) {
+		return fmt.Sprintf("%s was to leave %s, but another operator has put it there since, so KEEP it running there", name, host), nil
+	}
+	if _, moved := filed.Former[name]; !moved || filed.MovedAt[name] == now.MovedAt[name] {
+		return "", nil
+	}
+	wanted := config.Host(filed.Replicas[filed.Place(group, index)].Peer)
+	if strings.EqualFold(wanted, host) {
+		return "", nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if calledOff, err := op.groups[group].HasCalledOffSince(ctx, name, filed.MovedAt[name]); !calledOff {
+		return "", err
+	}
+	return fmt.Sprintf("the move of %s to %s, or a later one, was called off, and another operator has put it on %s", name, wanted, host), nil
+}
+
+// overtakenResize says how the folder's resize of a group was overtaken, or returns "".
+func (op *operator) overtakenResize(group int, o admin.Overview) string {
+	filed := op.filed.Resized.Of(group)
+	if o.Primary == nil || filed.Other == nil || filed.Other.Number > filed.Lineup {
+		return ""
+	}
+	wanted, now := op.filed.Lineup(group), op.cluster.Lineup(group)
+	skipped := now.Number > wanted.Number && slices.ContainsFunc(o.Replicas, func(r admin.Replica) bool {
+		return r.Lineups.From != nil && *r.Lineups.From < wanted.Number
+	})
+	if !skipped || config.SameHosts(wanted.Hosts(), now.Hosts()) {
+		return ""
+	}
+	return fmt.Sprintf("the resize onto %s was called off, and another operator has put the group on %s", strings.Join(wanted.Hosts(), ","), strings.Join(now.Hosts(), ","))
+}
+
+// accept saves the cluster as it is now, so that waits from this folder succeed again.
+func (op *operator) accept(now config.Cluster, overtaken string) error {
+	if err := now.SaveGroups(); err != nil {
+		return err
+	}
+	return op.printf(map[string]string{"accepted": overtaken}, "This folder no longer waits for that: %s.", overtaken)
+}

@@ -1,0 +1,13 @@
+# A split moved writers of commands
+
+**Found by** reading the code, by a model.
+
+**How it showed.** A gateway's commands were refused after a split, if an earlier split had kept it by `--keep`, or if it was issued with wide rights during the copy.
+
+**Cause.** Each split listed only the names that it would itself have moved, and did not read earlier lists. `credential issue` looked only for rights within the commands, where `split` also counts wider ones.
+
+**Fix.** A split lists every name of `--keep`, and keeps all that its group's earlier splits listed. During a split, `credential issue` goes by the same rule as `split`.
+
+**Test.** `TestARepeatedSplitSplitsOnceAndALaterOneKeepsWhomTheFirstKept`, `TestNoWriterOfCommandsIsIssuedIntoTheWayOfASplit`.
+
+**Cost.** Those names count towards the limit of 8,192.
