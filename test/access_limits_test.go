@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -15,18 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
-// These tests show the holes that remain in revocation and in the audit trail.
-
-func TestIssuingACredentialIsAudited(t *testing.T) {
-	c := startCalm(t, oneSmallGroup)
-	before := c.auditTrail()
-	c.issueByCommand("reader --role consumer --all-topics")
-	var shown error
-	if slices.Equal(c.auditTrail(), before) {
-		shown = errors.New("the audit trail has no record of a credential that reads every topic")
-	}
-	knownbug.Expect(t, shown)
-}
+// These tests show the holes that remain in revocation.
 
 func TestAClientRefusesARevokedEdge(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 2})
@@ -55,7 +43,7 @@ func TestAClientRefusesARevokedEdge(t *testing.T) {
 	knownbug.Expect(t, shown)
 }
 
-func TestARevocationCoversACertificateFromAFastClock(t *testing.T) {
+func TestARevocationCoversAFastCertificateThatNobodyKnowsOf(t *testing.T) {
 	c := start(t, oneSmallGroup)
 	ahead, err := c.Authority.Issue(pki.Identity{Name: "meter", Role: pki.RoleGateway, Issued: uint64(time.Now().Add(time.Hour).UnixNano())})
 	c.must(err)

@@ -47,7 +47,7 @@ func TestEveryOperatorsChangeIsInTheAuditTrailAndStaysThere(t *testing.T) {
 		_, err := c.tryCommand(argv("start --without 2")...)
 		return err
 	})
-	want := "[night[configure] admin[revoke] night[handover] night[delete_topics] admin[start_without]]"
+	want := "[admin[command] night[configure] admin[revoke] night[handover] night[delete_topics] admin[start_without]]"
 	c.eventually("the trail is whole", func() error {
 		if got := fmt.Sprint(c.auditTrail()); got != want {
 			return fmt.Errorf("it is %s", got)
@@ -93,4 +93,25 @@ func TestAWaitingReaderGetsEachGroupsAuditRecord(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestCommandsThatWorkInTheFolderAreAudited(t *testing.T) {
+	w := start(t, oneSmallGroup).workbench()
+	w.run("root factory; printf 'm1\\nm2\\n' >fleet")
+	w.issueByCommand("reader --role consumer --all-topics")
+	w.command(append(w.enrolArgs("", "factory.crt", "--all-topics"), "--list", w.path("fleet")))
+	w.anotherOperator("night")
+	w.command(argv("authority rotate"))
+	w.commandFails(argv("authority retire"), "nothing was retired")
+
+	w.must(w.EachReplica((*local.Replica).Kill))
+	w.issueByCommand("in-outage --role consumer --all-topics")
+	w.must(w.EachReplica((*local.Replica).Start))
+	w.ready()
+	w.eventually("the next command has delivered every record", func() error {
+		w.command(argv("renew admin"))
+		return mentions(w.command(listOf("consume", wire.AuditPrefix)), listOf(
+			`["credential","issue","reader","--all-topics=true"`, `"names":["m1","m2"]`, `["add-operator","night"`, `["authority","rotate"`,
+			`["authority","retire"`, `"outcome":"failed"`, `["credential","issue","in-outage"`, `["renew","admin"`))
+	})
 }

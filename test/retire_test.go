@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -177,15 +176,30 @@ func TestACommandThatRunsWithTheFolderOutlastsARotation(t *testing.T) {
 
 func TestTwoCopiesOfTheFolderInARotation(t *testing.T) {
 	w := startCalm(t, oneSmallGroup).workbench()
-	w.run("mkdir -p other/edge-0; cp -r $GRID/authority $GRID/cluster.toml $GRID/admin.pem other; cp $GRID/edge-0/node.pem other/edge-0")
-	inOther := func(args string) []string {
-		return slices.Concat(w.folderArgs()[:1], argv(args), listOf("--dir", w.path("other")))
+	w.run("root factory")
+	copyNow := func() *cluster { return w.copyFolder("*.*", "authority/*", "edge-0/node.pem") }
+	issue := append(argv("credential issue gw --role gateway --all-topics --out"), w.path("gw.pem"))
+	expectStale := func(folder *cluster) {
+		t.Helper()
+		for _, args := range [][]string{
+			argv("add-edge 127.0.0.1"), issue, w.enrolArgs("m1", "factory.crt", "--all-topics"), argv("renew admin"), argv("authority status"),
+			listOf("add-operator", "night", "--out", w.path("night")),
+		} {
+			folder.commandFails(args, "newer copy of authority/")
+		}
 	}
+	before := copyNow()
 	w.command(argv("authority rotate"))
-	expectRefusal(t, inOther("add-edge 127.0.0.1"), "newer copy of authority/")
+	expectStale(before)
 
-	w.run("cp -r $GRID/authority $GRID/admin.pem other")
-	w.run(strings.Join(inOther("authority retire"), " "), "trusts only this authority")
+	other := copyNow()
+	w.run("cp " + filepath.Join(before.Dir, "edge-0", "node.pem") + " " + filepath.Join(other.Dir, "edge-0"))
+	other.command(argv("authority retire"), "trusts only this authority")
+	expectStale(before)
+	expectStale(w.cluster)
+	w.command(argv("authority retire"), "trusts only this authority")
+	w.command(issue)
+	w.handshake("gw.pem")
 }
 
 func TestRetireWaitsForACopyThatMakesNoHandshake(t *testing.T) {

@@ -23,6 +23,9 @@ func newAuthorityStatusCommand() *cobra.Command {
 	}
 	limit := addStragglerLimit(cmd)
 	return onFolder(cmd, func(ctx context.Context, op *operator, _ []string) error {
+		if err := op.checkAuthority(ctx); err != nil {
+			return err
+		}
 		state, err := describeAuthorities(ctx, op.cluster, *limit)
 		if err != nil {
 			return err

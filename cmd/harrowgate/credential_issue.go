@@ -49,8 +49,8 @@ For a device whose key never leaves it, give its certificate signing request wit
 	cmd.Flags().BoolVar(&is.Readmit, "readmit", false, "with --list, also issue names that have been revoked")
 	cmd.Flags().Bool("offline", false, "")
 	_ = cmd.Flags().MarkDeprecated("offline", "and does nothing: --follow needs the cluster, and nothing else does")
-	return onFolder(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
-		is.Cluster, is.Warn = op.cluster, op.warn
+	return onAuthority(cmd, func(ctx context.Context, op *operator, args []string) error {
+		is.Cluster, is.Warn, is.Offline = op.cluster, op.warn, op.unanswered
 		if err := readRights(); err != nil {
 			return err
 		}
@@ -64,6 +64,7 @@ For a device whose key never leaves it, give its certificate signing request wit
 		if source.file == "" {
 			return issueOne(ctx, op.output, &is, list.Names[0])
 		}
+		op.record.SetNames(list.Names)
 		return issueAll(ctx, op.output, &is, list)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/edges"
 	"corvale.example/harrowgate/internal/ops/revoking"
 )
 
@@ -52,6 +53,7 @@ that, and --again commits it. So do "salvage" and "restore finish".`,
 		if err != nil {
 			return err
 		}
+		op.groups.UseEdges(edges.Known(op.cluster, op.groups.PeekDirectory(ctx)))
 		revocations, commit, err := op.revoker().Execute(ctx, revoking.Order{Names: list.Names, Keep: *keep, AllowUnknown: *allowUnknown}, op.tellFollowers)
 		if err != nil {
 			return err

@@ -34,8 +34,8 @@ The rights are those of "credential issue". It is safe to repeat a list that has
 	trust := cmd.Flags().String("trust", "", "a `file` with the certificates of the factory's authorities")
 	bySerial := cmd.Flags().Bool("by-serial", false, "the names are the serialNumber in each certificate's subject, and not its common name")
 	cmd.Flags().BoolVar(&is.Readmit, "readmit", false, "also enrol names that have been revoked; whoever has such a device's factory key gets back in")
-	return onFolder(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
-		is.Cluster, is.Warn, is.Progress = op.cluster, op.warn, op.progress("enrolled")
+	return onAuthority(cmd, func(ctx context.Context, op *operator, args []string) error {
+		is.Cluster, is.Warn, is.Progress, is.Offline = op.cluster, op.warn, op.progress("enrolled"), op.unanswered
 		if err := readRights(); err != nil {
 			return err
 		} else if is.Rights.Role == pki.RoleAdmin {
@@ -51,6 +51,7 @@ The rights are those of "credential issue". It is safe to repeat a list that has
 		if err != nil {
 			return err
 		}
+		op.record.SetNames(list.Names)
 		added, err := is.Enrol(ctx, list, factories, *bySerial)
 		if err != nil {
 			return err

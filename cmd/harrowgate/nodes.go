@@ -29,7 +29,7 @@ certificates work until they expire, so there is no hurry between the steps.`,
 	}
 	var edgeNames []string
 	addEdgeNameFlag(cmd, &edgeNames)
-	return onFolder(alone(cmd), func(ctx context.Context, op *operator, names []string) error {
+	return onAuthority(cmd, func(ctx context.Context, op *operator, names []string) error {
 		members := op.cluster.Members()
 		for _, name := range names {
 			if !slices.Contains(members, name) {

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/auditing"
 	"corvale.example/harrowgate/internal/ops/config"
-	"corvale.example/harrowgate/internal/ops/rotating"
 )
 
 const dirVariable = "HARROWGATE_DIR"
@@ -27,6 +27,9 @@ type operator struct {
 
 	filed  config.Cluster // as cluster.toml had it, without what the nodes have told since
 	locked bool           // this command has the folder's lock
+
+	unanswered bool           // no replica answered as the command began
+	record     auditing.Entry // of this command
 }
 
 type operation func(ctx context.Context, op *operator, args []string) error
@@ -70,7 +73,7 @@ func onFolder(cmd *cobra.Command, run operation) *cobra.Command {
 		if op.cluster.HasForks() {
 			op.findReplicas(cmd.Context())
 		}
-		return run(cmd.Context(), op, args)
+		return audited(cmd, run)(cmd.Context(), op, args)
 	}
 	return cmd
 }
@@ -104,7 +107,7 @@ func onClusterInSteps(cmd *cobra.Command, run operation) *cobra.Command {
 			op.findReplicas(ctx)
 		}
 		if op.locked {
-			if err := rotating.CheckCurrent(ctx, op.cluster); err != nil {
+			if err := op.checkAuthority(ctx); err != nil {
 				return err
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/issuing"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -29,7 +30,7 @@ To renew the credential, run this again. To end it, run "credential revoke NAME"
 		Args:    oneArgument("the operator's name"),
 	}
 	out := cmd.Flags().String("out", "", "the new `folder`")
-	return onFolder(alone(cmd), func(_ context.Context, op *operator, args []string) error {
+	return onAuthority(cmd, func(ctx context.Context, op *operator, args []string) error {
 		name := args[0]
 		if *out == "" {
 			return errors.New("say where to write with --out")
@@ -42,7 +43,11 @@ To renew the credential, run this again. To end it, run "credential revoke NAME"
 		if slices.ContainsFunc(register.Grants[name], otherRole) || slices.Contains(op.cluster.Members(), name) {
 			return fmt.Errorf("%s is in use, and a revocation goes by name; choose another", quote(name))
 		}
-		credential, err := op.cluster.AddOperator(name, *out)
+		earliest, err := issuing.EarliestDates(ctx, op.cluster, args, op.unanswered)
+		if err != nil {
+			return err
+		}
+		credential, err := op.cluster.AddOperator(name, *out, earliest[name])
 		if err != nil {
 			return err
 		}

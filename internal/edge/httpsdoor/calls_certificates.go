@@ -138,3 +138,11 @@ func (c *call) takeCertificate() error {
 	c.respond(http.StatusOK, struct{}{})
 	return nil
 }
+
+func (c *call) postdated() error {
+	if err := c.requireAdmin(); err != nil {
+		return err
+	}
+	c.respond(http.StatusOK, c.door.Desk.Postdated())
+	return nil
+}

@@ -61,6 +61,7 @@ var allRoutes = []route{
 	{http.MethodGet, "/v1/admin/status", nil, (*call).status},
 	{http.MethodGet, "/v1/admin/throttled", nil, (*call).throttled},
 	{http.MethodPost, admin.PathCertificate, nil, (*call).takeCertificate},
+	{http.MethodGet, renewal.PostdatedPath, nil, (*call).postdated},
 	{http.MethodPost, renewal.ExchangePath, nil, (*call).exchangeWithSigner},
 	{http.MethodGet, estPath + "cacerts", nil, (*call).authorities},
 	{http.MethodGet, estPath + "csrattrs", nil, (*call).noAttributes},

@@ -49,6 +49,7 @@ type Desk struct {
 	askers    map[string]bool // by the subject of their certificates
 	queue     []uint64        // of those waiting that the signer has yet to fetch
 	seen      map[string]sighting
+	postdated postdated
 	factories []*x509.Certificate
 	status    Status
 	exchanges int // under way
@@ -98,11 +99,17 @@ func (d *Desk) linked() bool { return d.exchanges > 0 || time.Since(d.lastHeard)
 // Saw notes a client's certificate, if the register alone cannot tell that it is in use: it is a renewal, or from a rotation.
 // While the edge is in a rotation it notes them all, since a credential may have a second holder that has not renewed.
 func (d *Desk) Saw(state tls.ConnectionState, rotating bool) {
-	if id, err := pki.PeerIdentity(state); err != nil || id.Renewed == 0 && len(id.Trust) == 0 && !rotating {
+	id, err := pki.PeerIdentity(state)
+	if err != nil {
 		return
 	}
+	date := d.date()
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.postdated.note(id, date)
+	if id.Renewed == 0 && len(id.Trust) == 0 && !rotating {
+		return
+	}
 	cert, now := state.PeerCertificates[0], time.Now()
 	if earlier, known := d.seen[string(cert.Signature)]; known {
 		d.seen[string(cert.Signature)] = sighting{cert.Raw, earlier.first, now}

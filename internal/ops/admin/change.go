@@ -30,11 +30,14 @@ type Change struct {
 	FinishRestore *FinishRestore `json:"finish_restore,omitempty"`
 	Resize        *Resize        `json:"resize,omitempty"`
 	Split         *Split         `json:"split,omitempty"`
+	Command       *FolderCommand `json:"command,omitempty"`
 
 	// DeleteConsumerBytes stands for a DeleteConsumer that is not UTF-8.
 	DeleteConsumerBytes []byte `json:"delete_consumer_bytes,omitempty"`
 	// Owner narrows DeleteConsumer to one credential's position. A gateway's needs it.
 	Owner string `json:"owner,omitempty"`
+	// Postdated lets Revoke be dated after the cluster's date, since a certificate is known to be.
+	Postdated bool `json:"postdated,omitempty"`
 	// Since is a commit number that the operator has seen. The change undoes nothing
 	// that was committed after it. [Client.Commit] sets it.
 	Since uint64 `json:"since,omitempty"`
@@ -147,6 +150,9 @@ func (c Change) Validate() error {
 	}
 	if c.Split != nil {
 		checks = append(checks, c.Split.validate())
+	}
+	if c.Command != nil {
+		checks = append(checks, c.Command.validate())
 	}
 	if c.MakeName != nil {
 		checks = append(checks, c.MakeName.validate())

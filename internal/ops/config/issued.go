@@ -29,6 +29,7 @@ const (
 	registerFile = "issued.txt"
 	// registerStart begins a register that is as old as its authority.
 	registerStart = "# Every credential that this authority has issued.\n"
+	maxLine       = 64 << 10 // longer than any line
 )
 
 // A Grant is what one certificate allows.
@@ -253,6 +254,26 @@ func (c Cluster) RelatedGrants(names []string) ([]Grant, error) {
 	return grants, cmp.Or(err, c.addSightings(grants))
 }
 
+// LastGrant returns the one that was recorded last, or the zero Grant.
+func (c Cluster) LastGrant() (last Grant, _ error) {
+	offset := max(c.RegisterSize()-2*maxLine, 0)
+	var grants grantList
+	err := c.readRegister(func(r *registerReader) error {
+		partial := offset > 0
+		return r.each(offset, func(line []byte) error {
+			if partial {
+				partial = false
+				return nil
+			}
+			return grants.add(line)
+		})
+	})
+	if len(grants) > 0 {
+		last = grants[len(grants)-1]
+	}
+	return last, err
+}
+
 // RegisterSize returns the register's length in bytes, or 0 if there is none.
 func (c Cluster) RegisterSize() int64 {
 	info, err := os.Stat(c.authorityFile(registerFile))
@@ -308,7 +329,7 @@ func dropUnfinishedLine(file *os.File) error {
 	if err != nil {
 		return err
 	}
-	tail := make([]byte, min(size, 64<<10)) // longer than any line
+	tail := make([]byte, min(size, maxLine))
 	start := size - int64(len(tail))
 	if _, err := file.ReadAt(tail, start); err != nil {
 		return err

@@ -10,12 +10,13 @@ import (
 )
 
 // AddOperator makes a new folder with the cluster's addresses, and an admin credential of some name.
-func (c Cluster) AddOperator(name, dir string) (*pki.Credential, error) {
+// That is dated now, unless issued is above 0.
+func (c Cluster) AddOperator(name, dir string, issued uint64) (*pki.Credential, error) {
 	authority, err := c.Authority()
 	if err != nil {
 		return nil, err
 	}
-	credential, err := authority.Issue(pki.Identity{Name: name, Role: pki.RoleAdmin})
+	credential, err := authority.Issue(pki.Identity{Name: name, Role: pki.RoleAdmin, Issued: issued})
 	if err != nil {
 		return nil, err
 	}

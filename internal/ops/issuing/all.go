@@ -27,7 +27,7 @@ func (is *Issuer) All(ctx context.Context, list namelist.List) (rotated int, _ e
 	}
 	total := len(list.Names)
 	list.Names = list.Names[out.Done:]
-	if err := is.begin(list.Names, true); err != nil {
+	if err := is.begin(ctx, list.Names, true); err != nil {
 		return 0, err
 	}
 	grants, rotated, err := is.grants(list, nil)

@@ -23,7 +23,7 @@ func (is *Issuer) Enrol(ctx context.Context, list namelist.List, factories []*x5
 		pins = append(pins, pki.PinOf(cert))
 	}
 	slices.Sort(pins)
-	if err := is.begin(list.Names, true); err != nil {
+	if err := is.begin(ctx, list.Names, true); err != nil {
 		return 0, err
 	}
 	grants, _, err := is.grants(list, nil)
@@ -70,7 +70,7 @@ func (is *Issuer) newEnrolments(ctx context.Context, names []string, grants []co
 	}
 	var taken []string
 	for _, g := range grants {
-		g.Factories, g.Issued, g.Readmitted = factories, uint64(is.began.UnixNano()), revokedBefore[g.Name]
+		g.Factories, g.Issued, g.Readmitted = factories, is.dateOf(g.Name), revokedBefore[g.Name]
 		last, replacedBefore := config.Enrolment(register.Grants[g.Name])
 		inForce := last.IsEnrolment() && last.Issued >= max(replacedBefore, g.Readmitted)
 		standing := slices.DeleteFunc(register.Grants[g.Name], func(old config.Grant) bool {

@@ -53,7 +53,7 @@ func InUse(ctx context.Context, cluster config.Cluster, wanted func(g config.Gra
 			return g.Unclaimed() || ended || g.Issued < newestSeen[holder(g)] && !oldCopy || !wanted(g, oldCopy)
 		})
 		asked := make(map[string]uint64, len(grants))
-		askApplied(ctx, cluster, grants, asked)
+		askApplied(ctx, cluster, namesOf(grants), asked)
 		for _, g := range grants {
 			if g.Issued >= max(applied[g.Name], asked[g.Name]) {
 				visit(g)

@@ -22,6 +22,7 @@ type Issuer struct {
 	// Requests, if set, is a certificate signing request's file for One, and a folder with a NAME.csr for each name for All.
 	Requests string
 	Readmit  bool        // All also issues names that have been revoked
+	Offline  bool        // the cluster is known not to answer
 	Warn     func(error) // is told of what failed after the credentials were written
 	// Progress is told how many names of a list are issued, after each part of it but the last.
 	Progress func(done, of int)
@@ -29,17 +30,21 @@ type Issuer struct {
 	authority *pki.Authority
 	keys      map[string]crypto.PublicKey // by name, from the requests
 	began     time.Time                   // not after any of its certificates
+	earliest  map[string]uint64           // see EarliestDates
 
 	affectsFollowing bool                    // some grant has prefixes to follow, or its name may have a hold
 	before           map[string]config.Grant // the last grant of each name that is to follow something
 }
 
-func (is *Issuer) begin(names []string, inFolder bool) (err error) {
-	is.began, is.before = time.Now(), map[string]config.Grant{}
+func (is *Issuer) begin(ctx context.Context, names []string, inFolder bool) (err error) {
 	if is.authority, err = is.Cluster.Authority(); err != nil {
 		return err
 	}
 	is.index()
+	if is.earliest, err = EarliestDates(ctx, is.Cluster, names, is.Offline); err != nil {
+		return err
+	}
+	is.began, is.before = time.Now(), map[string]config.Grant{}
 	return is.loadRequests(names, inFolder)
 }
 
@@ -52,7 +57,7 @@ func (is *Issuer) index() {
 // One issues one name.
 func (is *Issuer) One(ctx context.Context, name string) (*pki.Credential, error) {
 	list := namelist.List{Names: []string{name}}
-	if err := is.begin(list.Names, false); err != nil {
+	if err := is.begin(ctx, list.Names, false); err != nil {
 		return nil, err
 	}
 	replaced, err := checkReplaceable(is.Out, name)
@@ -93,10 +98,12 @@ func (is *Issuer) loadRequests(names []string, inFolder bool) (err error) {
 
 // issue makes the credential of a grant, and fills in the grant's time and the lifetime that it really has.
 func (is *Issuer) issue(g *config.Grant) (c *pki.Credential, err error) {
+	id := g.Identity()
+	id.Issued = max(uint64(time.Now().UnixNano()), is.dateOf(g.Name))
 	if key := is.keys[g.Name]; key != nil {
-		c, err = is.authority.Certify(key, g.Lifetime.Duration, g.Identity())
+		c, err = is.authority.Certify(key, g.Lifetime.Duration, id)
 	} else {
-		c, err = is.authority.IssueFor(g.Lifetime.Duration, g.Identity())
+		c, err = is.authority.IssueFor(g.Lifetime.Duration, id)
 	}
 	if err == nil {
 		made := config.GrantOf(c)

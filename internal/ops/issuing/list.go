@@ -47,7 +47,7 @@ func List(ctx context.Context, cluster config.Cluster, page config.Page, expirin
 	if err != nil {
 		return Listing{}, err
 	}
-	askApplied(ctx, cluster, grants, applied)
+	askApplied(ctx, cluster, namesOf(grants), applied)
 	slices.SortFunc(grants, func(a, b config.Grant) int {
 		return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role), cmp.Compare(a.Issued, b.Issued))
 	})
@@ -81,10 +81,10 @@ func List(ctx context.Context, cluster config.Cluster, page config.Page, expirin
 	return list, nil
 }
 
-// askApplied asks the cluster which of some grants' names are revoked.
+// askApplied asks the cluster which of some names are revoked.
 // If every group answers, that replaces what the folder has recorded.
-func askApplied(ctx context.Context, cluster config.Cluster, grants []config.Grant, applied map[string]uint64) {
-	if len(grants) == 0 {
+func askApplied(ctx context.Context, cluster config.Cluster, names []string, applied map[string]uint64) {
+	if len(names) == 0 {
 		return
 	}
 	clients, err := admin.OpenGroups(cluster)
@@ -92,10 +92,6 @@ func askApplied(ctx context.Context, cluster config.Cluster, grants []config.Gra
 		return
 	}
 	defer clients.Close()
-	names := make([]string, len(grants))
-	for i, g := range grants {
-		names[i] = g.Name
-	}
 	groups, err := admin.AskGroups(clients, func(c *admin.Client) (admin.Revoked, error) { return c.Revoked(ctx, c.Glance(ctx), names) })
 	for i := 0; i < len(names) && err == nil; i++ {
 		applied[names[i]] = groups[0].Before[i]
@@ -103,4 +99,12 @@ func askApplied(ctx context.Context, cluster config.Cluster, grants []config.Gra
 			applied[names[i]] = min(applied[names[i]], g.Before[i])
 		}
 	}
+}
+
+func namesOf(grants []config.Grant) []string {
+	names := make([]string, len(grants))
+	for i, g := range grants {
+		names[i] = g.Name
+	}
+	return names
 }

@@ -1,6 +1,7 @@
 package revoking
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,9 @@ func (r Revoker) Again(ctx context.Context, first func(context.Context) error) (
 	if err != nil || len(recorded) == 0 {
 		return done, err
 	}
+	uncovered := r.coverAgain(ctx, recorded)
 	groups, err := admin.AskGroups(r.Groups, func(c *admin.Client) (held, error) { return r.againIn(ctx, c, recorded, first) })
+	err = cmp.Or(err, uncovered)
 	done = Repeated{Names: len(recorded), Commit: groups[0].commit}
 	for _, g := range groups {
 		done.Committed = max(done.Committed, g.committed)

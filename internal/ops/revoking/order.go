@@ -48,8 +48,11 @@ func (r Revoker) Execute(ctx context.Context, o Order, first func(context.Contex
 		}
 	}
 	commit, err = r.Revoke(ctx, revocations)
-	if err == nil && !keeping {
-		err = checkCovered(revocations, register)
+	if !keeping && !errors.Is(err, admin.ErrInvalid) {
+		later, uncovered := r.cover(ctx, revocations, register)
+		if commit = max(commit, later); err == nil && uncovered != nil {
+			err = fmt.Errorf("a certificate that is dated ahead of this machine's clock still works: %w", uncovered)
+		}
 	}
 	if err == nil && !keeping && !o.AllowUnknown {
 		err = r.checkKnown(ctx, o.Names, register)
@@ -70,19 +73,6 @@ func (r Revoker) checkLockout(revocations []admin.Revocation, keeping bool) erro
 		}
 		if _, _, isReplica := r.replicaNamed(each.Name); isReplica && !keeping {
 			return fmt.Errorf("that would shut a replica out of the cluster; use \"harrowgate replace %s\", or --keep", strings.TrimPrefix(each.Name, "replica-"))
-		}
-	}
-	return nil
-}
-
-// checkCovered fails if a recorded certificate is dated after its revocation, and so still works.
-func checkCovered(revocations []admin.Revocation, register config.Register) error {
-	for _, each := range revocations {
-		for _, g := range register.Grants[each.Name] {
-			if g.Issued >= each.IssuedBefore {
-				return fmt.Errorf("a certificate of %s still works: it is dated %s, which this machine's clock has not reached. Check the clock, and run this again after that time",
-					namelist.Quote(each.Name), FormatTime(g.Issued))
-			}
 		}
 	}
 	return nil

@@ -23,6 +23,8 @@ type Revoker struct {
 	Timeout time.Duration // of each step
 	// Warn is told if the folder cannot record a revocation, which does not stand in its way.
 	Warn func(error)
+
+	postdated bool // see admin.Change
 }
 
 // Revoke succeeds only when every group has all the revocations, and returns a commit number of the first
@@ -73,7 +75,8 @@ type progress struct {
 func (r Revoker) commit(ctx context.Context, c *admin.Client, list []admin.Revocation) (p progress, _ error) {
 	for chunk := range slices.Chunk(list, admin.MaxRevoke) {
 		step, cancel := context.WithTimeout(ctx, r.Timeout)
-		changed, err := c.Commit(step, admin.Change{Revoke: chunk})
+		isAhead := func(each admin.Revocation) bool { return each.IssuedBefore > latestRevocable(time.Now()) }
+		changed, err := c.Commit(step, admin.Change{Revoke: chunk, Postdated: r.postdated && slices.ContainsFunc(chunk, isAhead)})
 		cancel()
 		if err != nil {
 			p.refused = errors.Is(err, admin.ErrInvalid)

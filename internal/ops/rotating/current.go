@@ -2,7 +2,7 @@ package rotating
 
 import (
 	"context"
-	"crypto/x509"
+	"crypto/tls"
 	"errors"
 	"slices"
 	"time"
@@ -15,37 +15,74 @@ import (
 // glancePatience is how long CheckCurrent waits for a replica.
 const glancePatience = 2 * time.Second
 
-var errOutdated = errors.New("the cluster has begun to replace its authority, and this folder lacks the new one, so what it issues would be shut out; use a newer copy of authority/")
+var (
+	errOutdated = errors.New("the cluster has begun to replace its authority, and this folder lacks the new one, so what it issues would be shut out; use a newer copy of authority/")
+	errReplaced = errors.New("the cluster's replicas have an authority that this folder lacks, so what it issues would be shut out; use a newer copy of authority/")
+	// ErrRetired refuses a folder that has the new authority, and has missed the end of its rotation.
+	ErrRetired = errors.New(`the cluster has retired this folder's old authority; use a newer copy of authority/, or run "harrowgate authority retire" here too`)
+)
 
-// CheckCurrent fails if the first replica that answers is in a rotation which the folder's authority knows nothing of.
-func CheckCurrent(ctx context.Context, cluster config.Cluster) error {
+// CheckCurrent fails if the replicas' certificates show that the folder has missed the start or the end of a rotation.
+// It goes by the first that the folder's authority has issued, if there is any, and reports whether a replica answered.
+func CheckCurrent(ctx context.Context, cluster config.Cluster) (answered bool, verdict error) {
 	a, err := cluster.Authority()
 	if err != nil {
-		return nil //nolint:nilerr // such a folder issues nothing
+		return true, nil //nolint:nilerr // such a folder issues nothing
 	}
 	operator, err := a.Issue(pki.Identity{Name: pki.AdminName, Role: pki.RoleAdmin})
 	if err != nil {
-		return nil //nolint:nilerr // the same
+		return true, nil //nolint:nilerr // the same
 	}
 	ctx, cancel := context.WithTimeout(ctx, glancePatience)
 	defer cancel()
-	shown := make(chan *x509.Certificate, len(cluster.Replicas))
+	verdicts := make(chan error, len(cluster.Replicas))
 	for _, replica := range cluster.Replicas {
-		go func() {
-			n := admin.NewNode(operator, pki.RoleReplica, replica.Admin)
-			defer n.Close()
-			cert, _ := n.Certificate(ctx) // the command meets any error itself
-			shown <- cert
-		}()
+		go func() { verdicts <- compare(ctx, a, admin.NewNode(operator, pki.RoleReplica, replica.Admin)) }()
 	}
 	for range cluster.Replicas {
-		if cert := <-shown; cert != nil {
-			id, _ := pki.IdentityOf(cert) // the handshake has read it
-			if len(id.Trust) > 1 && !slices.ContainsFunc(a.Certificates(), func(own *x509.Certificate) bool { return pki.PinOf(own) == id.Trust[1] }) {
-				return errOutdated
-			}
-			break
+		if err := <-verdicts; errors.Is(err, errReplaced) {
+			verdict = err // unless this one has only been started from an old folder
+		} else if hasAnswered(err) {
+			return true, err
 		}
 	}
+	return verdict != nil, verdict
+}
+
+// compare judges an authority by one replica's certificate.
+func compare(ctx context.Context, a *pki.Authority, n admin.Node) error {
+	defer n.Close()
+	cert, err := n.Certificate(ctx)
+	if refused, is := errors.AsType[*tls.CertificateVerificationError](err); is {
+		cert = refused.UnverifiedCertificates[0]
+		if id, err := pki.IdentityOf(cert); err == nil && id.Cluster == a.Cluster() && a.IssuerOf(cert) == "" && !slices.Contains(id.Trust, a.Newest()) {
+			return errReplaced
+		}
+	}
+	if err != nil {
+		return errSilent // the command meets that error itself
+	}
+	switch id, _ := pki.IdentityOf(cert); { // the handshake has read it
+	case len(id.Trust) > 1 && !a.Has(id.Trust[1]):
+		return errOutdated
+	case len(id.Trust) == 0 && a.Rotation().Stage != pki.Settled && a.IssuerOf(cert) == a.Newest():
+		return ErrRetired
+	}
 	return nil
+}
+
+// CatchUp ends the rotation in a folder that CheckCurrent has refused with ErrRetired.
+func CatchUp(cluster config.Cluster) error {
+	a, err := cluster.Authority()
+	if err != nil {
+		return err
+	}
+	r, settled := Rotator{Cluster: cluster}, a.At(pki.Rotation{})
+	if err := r.renewFiles(a.At(pki.Rotation{Stage: pki.Retiring})); err != nil {
+		return err
+	}
+	if err := r.renewFiles(settled); err != nil {
+		return err
+	}
+	return cluster.SaveAuthority(settled)
 }

@@ -129,8 +129,7 @@ func (r *Rotator) renewFiles(a *pki.Authority) error {
 		files = append(files, filepath.Join(r.Cluster.Dir, folder.Name(), config.CredentialFile))
 	}
 	// A file may have missed the start of a rotation that another copy of the folder made.
-	authorities := a.Certificates()
-	newest := pki.PinOf(authorities[len(authorities)-1])
+	newest := a.Newest()
 	for _, file := range files {
 		own, err := pki.Load(file)
 		if err == nil {

@@ -13,6 +13,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/sparselog"
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/auditing"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/edges"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -76,6 +77,11 @@ func Run(ctx context.Context, cluster config.Cluster, log *slog.Logger) error {
 			return nil
 		}
 		cluster = s.findEdges(ctx, cluster)
+		cluster.UnlessChanging(func() {
+			if err := auditing.Deliver(ctx, cluster); err != nil {
+				s.sparse.Warn("cannot deliver the folder's audit records", "error", err)
+			}
+		})
 	}
 }
 
@@ -93,7 +99,8 @@ func (s *signer) findEdges(ctx context.Context, known config.Cluster) config.Clu
 	cluster, err := config.LoadCluster(known.Dir)
 	var groups admin.Groups
 	if err == nil {
-		groups, err = admin.OpenGroups(admin.Serving(ctx, cluster))
+		cluster = admin.Serving(ctx, cluster)
+		groups, err = admin.OpenGroups(cluster)
 	}
 	if err != nil {
 		s.sparse.Warn("cannot read the cluster's folder", "error", err)

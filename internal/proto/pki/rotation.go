@@ -49,6 +49,24 @@ func (a *Authority) Certificates() (certs []*x509.Certificate) {
 	return certs
 }
 
+// Newest returns the pin of the only authority, or of a rotation's new one.
+func (a *Authority) Newest() Pin { return PinOf(a.signers[len(a.signers)-1].cert) }
+
+// Has reports whether a pin is that of one of a's authorities.
+func (a *Authority) Has(pin Pin) bool {
+	return slices.ContainsFunc(a.signers, func(s keyPair) bool { return PinOf(s.cert) == pin })
+}
+
+// IssuerOf returns which of a's authorities has signed a certificate, if any has. It checks no date.
+func (a *Authority) IssuerOf(cert *x509.Certificate) Pin {
+	for _, s := range a.signers {
+		if cert.CheckSignatureFrom(s.cert) == nil {
+			return PinOf(s.cert)
+		}
+	}
+	return ""
+}
+
 func (a *Authority) signerFor(role Role) keyPair {
 	if stage := a.rotation.Stage; stage == Introducing || stage == Renewing && role.serves() {
 		return a.signers[0]

@@ -5,6 +5,8 @@ import "time"
 const (
 	// ExchangePath is where the signer posts a Report to an edge, whose answer is the next Work.
 	ExchangePath = "/v1/admin/signer"
+	// PostdatedPath gives, by name, the date of issue of certificates that clients have shown an edge before that date.
+	PostdatedPath = "/v1/admin/postdated"
 	// SignerName is the name of the admin credential with which it does so.
 	SignerName = "signer"
 	// ExchangeWait is how long an edge without work keeps the signer waiting.

@@ -58,6 +58,11 @@ func AppendAdopt(dst []byte, facts []directory.Fact, revocations []wire.Revocati
 	return dst
 }
 
+// AppendPostdatedRevoke is [AppendRevoke] for a time that the cluster's date need not have reached.
+func AppendPostdatedRevoke(dst []byte, name string, issuedBefore uint64) []byte {
+	return named(kindAdoptRevocation, name, le.AppendUint64(nil, issuedBefore)).Append(dst)
+}
+
 // Shared is the part of the state that all groups come to have alike.
 type Shared struct {
 	Directory      directory.Directory

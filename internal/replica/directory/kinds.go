@@ -23,6 +23,8 @@ const (
 	// Move is named by a replica. The value is where it was last asked to move, and the stamp is when.
 	// The replica's own group adopts it, since a move must work without the first group.
 	Move Kind = "move"
+	// Register is named by a copy of the authority's register. The value is that copy's last grant, which only operators read.
+	Register Kind = "register"
 	// Era has one fact, with no value: see Directory.NextEra.
 	Era Kind = "era"
 )

@@ -228,9 +228,15 @@ func (b backend) check(change admin.Change) error {
 	if err := checkRestore(change, b.node.Format()); err != nil {
 		return err
 	}
-	now := b.node.Date()
+	if change.Command != nil && (b.node.Format() < wire.Format5 || b.config.Group().Index != 0) {
+		return admin.ErrNoDirectory
+	}
+	now, postdated := b.node.Date(), change.Postdated
+	if postdated && b.node.Format() < wire.Format5 {
+		return admin.ErrNoDirectory
+	}
 	for _, r := range change.Revoke {
-		if r.IssuedBefore > uint64(now.Add(broker.RevocationLead).UnixNano()) {
+		if !postdated && r.IssuedBefore > uint64(now.Add(broker.RevocationLead).UnixNano()) {
 			return fmt.Errorf("%w: the cluster's time is %s; check this machine's clock", broker.ErrFutureRevocation, now.UTC().Format(time.RFC3339))
 		}
 	}
@@ -252,6 +258,8 @@ func commandsOf(change admin.Change) (commands []byte, count int) {
 		return change.MakeName.InLog().AppendRemake(nil), 1
 	case change.FinishRestore != nil:
 		return broker.AppendFinishRestore(nil, wire.Commit(change.FinishRestore.Began), change.FinishRestore.CancelCommands, change.FinishRestore.Reports...), 1
+	case change.Command != nil && change.Command.Register != nil:
+		return broker.AppendDecide(nil, change.Command.Decision()), 1
 	case change.Split != nil:
 		return splitCommand(change.Split), 1
 	case change.Resize != nil:
@@ -260,7 +268,11 @@ func commandsOf(change admin.Change) (commands []byte, count int) {
 		return broker.AppendDropTopics(nil, change.DeleteTopics.Prefix, change.DeleteTopics.Discard), 1
 	}
 	for _, r := range change.Revoke {
-		commands = broker.AppendRevoke(commands, r.Name, r.IssuedBefore)
+		if change.Postdated {
+			commands = broker.AppendPostdatedRevoke(commands, r.Name, r.IssuedBefore)
+		} else {
+			commands = broker.AppendRevoke(commands, r.Name, r.IssuedBefore)
+		}
 	}
 	return commands, len(change.Revoke)
 }

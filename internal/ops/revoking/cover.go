@@ -1,0 +1,68 @@
+package revoking
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/renewal"
+)
+
+// slowClock is how far this machine's clock may be behind the cluster's date before a revocation goes by the latter.
+const slowClock = time.Second
+
+// cover extends revocations that are dated by this machine's clock to the certificates with later dates. Those come from a clock
+// that is ahead of this one, and are known from the register, from the edges that have met them, or from the cluster's date.
+// It runs after the plain revocations, so that they wait for none of this.
+func (r Revoker) cover(ctx context.Context, revocations []admin.Revocation, register config.Register) (commit uint64, _ error) {
+	first := r.Groups[0]
+	met := admin.AskEdges[map[string]uint64](ctx, first, renewal.PostdatedPath)
+	var lag time.Duration
+	if answer, err := first.Revoked(ctx, first.Glance(ctx), []string{revocations[0].Name}); err == nil && time.Until(answer.Date) > slowClock {
+		lag = time.Until(answer.Date)
+	}
+	var later []admin.Revocation
+	for i, each := range revocations {
+		before := each.IssuedBefore + uint64(lag)
+		for _, g := range register.Grants[each.Name] {
+			before = max(before, g.Issued+1)
+		}
+		for _, edge := range met {
+			// An edge admits no certificate that is dated further ahead, so a stolen one cannot block a name for long.
+			if date := edge.Value[each.Name]; date < each.IssuedBefore+uint64(lag+25*time.Hour) {
+				before = max(before, date+1)
+			}
+		}
+		if before > each.IssuedBefore {
+			revocations[i].IssuedBefore = before
+			later = append(later, revocations[i])
+		}
+	}
+	if len(later) == 0 {
+		return 0, nil
+	}
+	r.postdated = true
+	return r.Revoke(ctx, later)
+}
+
+// coverAgain commits the recorded revocations that are dated in the future to cover a certificate in the register.
+func (r Revoker) coverAgain(ctx context.Context, recorded []config.RevokedName) error {
+	limit := latestRevocable(time.Now())
+	ahead := slices.DeleteFunc(slices.Clone(recorded), func(n config.RevokedName) bool { return n.Latest() <= limit })
+	if len(ahead) == 0 {
+		return nil
+	}
+	register, err := r.Cluster.Register(namesOf(ahead))
+	var list []admin.Revocation
+	for _, n := range ahead {
+		if slices.ContainsFunc(register.Grants[n.Name], func(g config.Grant) bool { return g.Issued+1 == n.Latest() }) {
+			list = append(list, admin.Revocation{Name: n.Name, IssuedBefore: n.Latest()})
+		}
+	}
+	if r.postdated = true; err == nil && len(list) > 0 {
+		_, err = admin.AskGroups(r.Groups, func(c *admin.Client) (progress, error) { return r.commit(ctx, c, list) })
+	}
+	return err
+}

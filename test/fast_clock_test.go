@@ -1,0 +1,61 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/issuing"
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// issueAhead writes NAME.pem as a machine does whose clock is an hour ahead, and which reaches no cluster.
+func (w workbench) issueAhead(name string) []config.Grant {
+	w.t.Helper()
+	ahead, err := w.Authority.Issue(pki.Identity{Name: name, Role: pki.RoleGateway, Issued: uint64(time.Now().Add(time.Hour).UnixNano())})
+	w.must(err, os.WriteFile(w.path(name+".pem"), ahead.PEM(), 0o600))
+	return []config.Grant{config.GrantOf(ahead)}
+}
+
+func (w workbench) awaitRevoked(file string) {
+	w.t.Helper()
+	w.eventually(file+" is refused", func() error {
+		out, _ := w.try("since " + file)
+		return mentions(out, listOf("revoked"))
+	})
+}
+
+func TestARevocationCoversACertificateFromAFastClock(t *testing.T) {
+	w := start(t, oneSmallGroup).workbench()
+	night := w.anotherOperator("night")
+	w.must(w.Config.Record(w.issueAhead("listed")))
+	w.command(argv("credential revoke listed"))
+	w.issueAhead("met")
+	w.handshake("met.pem")
+	night.command(argv("credential revoke met --allow-unknown"))
+
+	w.must(w.Config.Record(w.issueAhead("pending")), w.EachReplica((*local.Replica).Kill))
+	w.commandFails(argv("credential revoke pending --timeout 100ms"), "pending")
+	w.must(w.EachReplica((*local.Replica).Start))
+	w.ready()
+	w.command(argv("credential revoke --again"))
+
+	for _, name := range listOf("listed", "met", "pending") {
+		w.awaitRevoked(name + ".pem")
+		w.issueFile(name, "next.pem")
+		w.run("since next.pem", "commit")
+		w.command(argv("credential revoke " + name))
+		w.awaitRevoked("next.pem")
+	}
+}
+
+func TestNothingIsIssuedOnAClockThatIsAheadOfTheClusters(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	c.eventually("the clock is refused", func() error {
+		_, err := issuing.ClockLead(c.ctx(), c.Config, func() time.Time { return time.Now().Add(time.Hour) })
+		return mentions(fmt.Sprint(err), listOf("ahead of the cluster's date"))
+	})
+}
