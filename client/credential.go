@@ -1,14 +1,17 @@
 package client
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/proto/seal"
 )
 
@@ -20,6 +23,9 @@ type Credential struct {
 	known   *atomic.Pointer[knownTime]
 	folder  string // that its file is in, if it has one
 	renewer *renewer
+	holder  renewal.Holder
+	revoked *revokedEdges
+	date    *attestedDate
 }
 
 // knownTime is what a gateway's ticket says of the cluster's time.
@@ -34,7 +40,11 @@ func LoadCredential(path string) (*Credential, error) {
 	c, err := wrapCredential(pki.Load(path))
 	if err == nil {
 		c.folder, _ = filepath.Abs(filepath.Dir(path)) // without it, only the state folders are used
-		c.renewWith(credentialFile(filepath.Join(c.folder, filepath.Base(path))))
+		path = filepath.Join(c.folder, filepath.Base(path))
+		machine, _ := os.ReadFile("/etc/machine-id") // either of these two tells hosts apart
+		host, _ := os.Hostname()
+		c.holder = renewal.HolderOf(string(machine), host, path)
+		c.renewWith(credentialFile(path))
 	}
 	return c, err
 }
@@ -46,7 +56,12 @@ func wrapCredential(inner *pki.Credential, err error) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Credential{inner: inner, known: new(atomic.Pointer[knownTime]), renewer: &renewer{own: inner, datedAt: time.Now()}}, nil
+	holder := make(renewal.Holder, renewal.HolderSize)
+	rand.Read(holder)
+	return &Credential{
+		inner: inner, known: new(atomic.Pointer[knownTime]), renewer: &renewer{own: inner, datedAt: time.Now()},
+		holder: holder, revoked: new(revokedEdges), date: new(attestedDate),
+	}, nil
 }
 
 // SaveRenewals has each renewed credential given to save, and not written to a file. The text has
@@ -91,13 +106,7 @@ func (c *Credential) IsGateway() bool { return c.inner.Role == pki.RoleGateway }
 func (c *Credential) TLSConfig() *tls.Config {
 	config := c.inner.ClientTLS(pki.RoleEdge)
 	verify := config.VerifyConnection
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		err := verify(state)
-		if err == nil {
-			c.renewer.meet(state)
-		}
-		return err
-	}
+	config.VerifyConnection = func(state tls.ConnectionState) error { return c.checkEdge(state, verify) }
 	config.Time = c.now
 	return config
 }
@@ -120,7 +129,7 @@ func identityOf(transport Transport, cred *Credential) pki.Identity {
 // now returns the time by which an edge's certificate may have expired. Only a clock that is
 // ahead can lock a gateway out, so it is the earlier of this machine's and the cluster's.
 func (c *Credential) now() time.Time {
-	now, known := time.Now(), c.known.Load()
+	now, known := c.date.bound(time.Now()), c.known.Load()
 	if known == nil {
 		return now
 	}

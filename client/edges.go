@@ -53,7 +53,11 @@ func newEdges(addrs []string, cred *Credential, role pki.Role, transport Transpo
 		}
 		transport = &UDPTransport{TLSTransport: TLSTransport{Config: cred.TLSConfig()}}
 	}
-	return edges{transport: transport, addrs: addrs, succession: &succession{files: newStatementFiles(transport, cred)}}, nil
+	s := &succession{files: newStatementFiles(transport, cred)}
+	if cred != nil {
+		s.holder = cred.holder
+	}
+	return edges{transport: transport, addrs: addrs, succession: s}, nil
 }
 
 func (e *edges) next() string {

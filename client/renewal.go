@@ -84,6 +84,22 @@ func (r *renewer) meet(state tls.ConnectionState) {
 	}
 }
 
+// reread takes up a renewal that another program has saved in the credential's file, and reports whether there was one.
+func (r *renewer) reread() bool {
+	r.mu.Lock()
+	file, isFile := r.store.(credentialFile)
+	r.mu.Unlock()
+	if !isFile {
+		return false
+	}
+	found, err := file.read(r.own.Current())
+	if err != nil || found.Renewed <= r.own.Current().Renewed {
+		return false
+	}
+	r.own.Adopt(found)
+	return true
+}
+
 func (r *renewer) learnSkew(skew time.Duration) {
 	r.update(func() { r.skew, r.datedAt = skew, time.Now() })
 }
@@ -153,6 +169,7 @@ func (r *renewer) renew(ctx context.Context, route *renewalRoute, store credenti
 		return err
 	} else if newer != nil {
 		r.own.Adopt(newer)
+		r.update(func() { r.unconfirmed = true })
 	}
 	visit, err := r.findEdge(ctx, route)
 	if err != nil {
@@ -192,7 +209,7 @@ func (r *renewer) renew(ctx context.Context, route *renewalRoute, store credenti
 }
 
 func (r *renewer) confirm(ctx context.Context, v visit) error {
-	_, _, err := v.ask(ctx, renewal.Ask{Confirm: true})
+	_, _, err := v.ask(ctx, renewal.Ask{Confirm: true, Holder: v.succession.holder})
 	r.update(func() { r.unconfirmed = err != nil })
 	return err
 }

@@ -74,6 +74,10 @@ func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error
 	if certificate != nil {
 		config.NextProtos = append(config.NextProtos, wire.Device(certificate, time.Now()))
 	}
+	s, known := ctx.Value(successionKey{}).(*succession)
+	if known && s.holder != nil {
+		config.NextProtos = append(config.NextProtos, s.holder.Protocol(time.Now()))
+	}
 	if fallsBack, _ := ctx.Value(fallbackKey{}).(bool); fallsBack {
 		config.NextProtos = append(config.NextProtos, wire.Fallback)
 	}
@@ -86,7 +90,7 @@ func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error
 		_ = raw.Close()
 		return nil, err
 	}
-	if s, known := ctx.Value(successionKey{}).(*succession); known {
+	if known {
 		if err := s.admit(&conn); err != nil {
 			return nil, err
 		}

@@ -1,8 +1,6 @@
 package test
 
 import (
-	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"testing"
@@ -12,36 +10,10 @@ import (
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica/blocklist"
 )
 
 // These tests show the holes that remain in revocation.
-
-func TestAClientRefusesARevokedEdge(t *testing.T) {
-	c := start(t, local.Options{Replicas: 3, Edges: 2})
-	stolen := c.issue(pki.EdgeName(1), pki.RoleEdge)
-	c.must(c.Edges[1].Kill())
-	c.command(argv("remove-edge 1 --stolen"))
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", stolen.ServerTLS(pki.RoleGateway))
-	c.must(err)
-	context.AfterFunc(c.ctx(), func() { _ = listener.Close() })
-
-	gateway, err := client.New(client.Config{Edges: listOf(listener.Addr().String()), Credential: c.clientCredential("meter", pki.RoleGateway)})
-	c.must(err)
-	defer gateway.Kill()
-	go func() { _, _ = gateway.Publish(t.Context(), "t", []byte("reading")) }()
-
-	// On a busy machine a handshake can time out, and the client then makes another.
-	var shown error
-	for try := 0; try < 5 && shown == nil; try++ {
-		conn, err := listener.Accept()
-		c.must(err)
-		if conn.(*tls.Conn).HandshakeContext(c.ctx()) == nil {
-			shown = errors.New("a client whose credential is newer than the revocation took the revoked certificate for an edge's")
-		}
-		_ = conn.Close()
-	}
-	knownbug.Expect(t, shown)
-}
 
 func TestARevocationCoversAFastCertificateThatNobodyKnowsOf(t *testing.T) {
 	c := start(t, oneSmallGroup)
@@ -66,17 +38,38 @@ func TestTwoFoldersGiveTheirNewEdgesDifferentNamesInAnOutage(t *testing.T) {
 	knownbug.Expect(t, shown)
 }
 
-func TestAGroupThatComesBackAloneRefusesANameThatWasRevokedMeanwhile(t *testing.T) {
-	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
-	name := inGroup("meter", 1)
-	credential := c.issue(name, pki.RoleGateway)
+// revokeWithoutItsGroup stops the second of two groups, and revokes one of its gateways in the first.
+func (c *cluster) revokeWithoutItsGroup() *pki.Credential {
+	credential := c.issue(inGroup("meter", 1), pki.RoleGateway)
 	c.must(local.Each(c.Group(1), (*local.Replica).Kill))
 	c.eventually("group 0 has the revocation", func() error {
-		_, err := c.tryCommand(argv("credential revoke " + name + " --allow-unknown --timeout 2s")...)
+		_, err := c.tryCommand(argv("credential revoke " + credential.Name + " --allow-unknown --timeout 2s")...)
 		return mentions(fmt.Sprint(err), listOf("in force in the other groups"))
+	})
+	return credential
+}
+
+func TestAGroupThatComesBackAloneRefusesANameThatWasRevokedMeanwhile(t *testing.T) {
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	credential := c.revokeWithoutItsGroup()
+	c.eventually("the edge has stored the revocation", func() error {
+		list, _, err := blocklist.Open(c.Config.EdgeDir(0))
+		if err == nil && !list.Refuses(credential.Name, credential.Issued) {
+			err = errors.New("it has not")
+		}
+		return err
 	})
 	c.must(c.Edges[0].Kill(), local.Each(c.Group(0), (*local.Replica).Kill))
 	c.must(local.Each(c.Group(1), (*local.Replica).Start), c.Edges[0].Start())
+	c.publish(c.client(inGroup("other", 1), 1), "t", "reading")
+	c.must(c.writesThoughRevoked(credential))
+}
+
+func TestAGroupAndAnEdgeThatWereBothDownRefuseANameThatWasRevokedMeanwhile(t *testing.T) {
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c.must(c.Edges[0].Kill())
+	credential := c.revokeWithoutItsGroup()
+	c.must(local.Each(c.Group(0), (*local.Replica).Kill), local.Each(c.Group(1), (*local.Replica).Start), c.Edges[0].Start())
 	knownbug.Expect(t, c.writesThoughRevoked(credential))
 }
 

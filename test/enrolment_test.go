@@ -118,3 +118,11 @@ func TestEnrolTakesNoNameThatMayHaveBeenRenewedUnrecorded(t *testing.T) {
 	w.eventually("the certificate ends", func() error { return mentions(w.command(argv("credential list m1")), listOf("expired")) })
 	w.commandFails(w.enrolArgs("m1", "factory.crt", "--all-topics"), "have a credential")
 }
+
+func TestAFileThatWasJoinedByHandIsNotPartlyRead(t *testing.T) {
+	w := startCalm(t, oneSmallGroup).workbench()
+	w.issueFile("gw", "gw.pem")
+	w.run(`root one; root two; openssl x509 -in two.crt -outform DER >two.der; cat two.der >>gw.pem; cat one.crt two.der >$GRID/authority/factories.pem`)
+	w.commandFails(w.enrolArgs("m1", "one.crt", "--all-topics"), "factories.pem", "cannot be read whole")
+	w.commandFails(listOf("consume", "t", "--credential", w.path("gw.pem")), "gw.pem", "cannot be read whole")
+}

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"crypto/tls"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -128,7 +129,7 @@ func TestRetireWaitsForACopyThatNoSignerHasHeardOf(t *testing.T) {
 	w.awaitSighting("billing.pem")
 	w.must(w.Signer.Kill())
 	w.useTheCopy()
-	knownbug.Expect(t, w.retireSpares("billing"))
+	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
 }
 
 func TestRetireWaitsForACopyWhoseSightingWasLost(t *testing.T) {
@@ -138,14 +139,7 @@ func TestRetireWaitsForACopyWhoseSightingWasLost(t *testing.T) {
 	w.eventually("the copy is recorded", func() error { return mentions(w.command(argv("authority status")), listOf("billing")) })
 	w.must(os.Remove(filepath.Join(w.Dir, "authority", "seen.db")))
 	w.awaitSighting("billing.pem")
-	knownbug.Expect(t, w.retireSpares("billing"))
-}
-
-func (w workbench) retireSpares(name string) error {
-	if _, err := w.tryCommand(argv("authority retire")...); err == nil {
-		return errors.New("retire has shut out a copy of " + name)
-	}
-	return nil
+	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
 }
 
 func TestConsumeLastRenewsItsCredential(t *testing.T) {
@@ -210,10 +204,12 @@ func TestRetireWaitsForACopyThatMakesNoHandshake(t *testing.T) {
 	defer func() { w.must(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait()) }()
 	w.store("r", 1)
 	_, err := out.ReadString('\n')
-	w.must(err)
+	w.must(err, cmd.Process.Signal(syscall.SIGSTOP)) // so that it surely makes no handshake
+	defer func() { w.must(cmd.Process.Signal(syscall.SIGCONT)) }()
 	w.command(argv("authority rotate --within 1s"))
 	w.awaitRenewal("billing.pem")
-	knownbug.Allow(t, mentions(w.command(argv("authority status")), listOf("billing")))
+	w.awaitSighting("billing.pem")
+	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
 }
 
 func TestRetireWaitsForACredentialFromAnotherCopyOfTheFolder(t *testing.T) {
@@ -221,7 +217,73 @@ func TestRetireWaitsForACredentialFromAnotherCopyOfTheFolder(t *testing.T) {
 	w.run("mkdir other; cp -r $GRID/authority $GRID/cluster.toml $GRID/admin.pem other; " +
 		w.folderArgs()[0] + " credential issue elsewhere --role gateway --all-topics --out elsewhere.pem --dir other")
 	w.command(argv("authority rotate"))
-	knownbug.Expect(t, mentions(w.command(argv("authority status")), listOf("elsewhere")))
+	w.issueReader("here", "")
+	w.commandFails(argv("authority retire"), "elsewhere", w.path("other"), "nothing was retired")
+
+	w.run("grep -vxFf $GRID/authority/issued.txt other/authority/issued.txt >theirs; cat theirs >>$GRID/authority/issued.txt")
+	w.commandFails(argv("authority retire"), "elsewhere", "in use: 1\n")
+	w.command(argv("credential revoke elsewhere"))
+	w.command(argv("authority retire"))
+}
+
+func TestRetireWaitsForAClientThatNoRegisterLists(t *testing.T) {
+	w := startCalm(t, oneSmallGroup).workbench()
+	w.due("unlisted", "unlisted.pem")
+	w.command(argv("authority rotate"))
+	w.handshake("unlisted.pem")
+	w.commandFails(argv("authority retire"), "unlisted", "nothing was retired")
+	w.command(argv("credential revoke unlisted --allow-unknown"))
+	w.command(argv("authority retire"))
+}
+
+func TestRetireSucceedsOnceEveryCopyHasRenewed(t *testing.T) {
+	w := startSigning(t)
+	w.issueReader("billing", "")
+	w.run("cp billing.pem early.pem; cp billing.pem late.pem")
+	// This copy connects before any renewal is due, and then pauses.
+	w.command(argv("authority rotate --within 36500d"))
+	w.command(listOf("consume", "t", "--credential", w.path("early.pem")))
+	w.command(argv("authority rotate --within 0s"))
+	w.awaitRenewal("billing.pem")
+	w.awaitSighting("billing.pem")
+	time.Sleep(2 * time.Second) // so that the next handshake cannot be one that the first holder had under way
+	w.awaitRenewal("late.pem")
+	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
+	w.awaitRenewal("early.pem")
+	w.eventually("the old authority is retired", func() error {
+		for _, file := range listOf("billing.pem", "early.pem", "late.pem") {
+			w.command(listOf("consume", "t", "--credential", w.path(file)))
+		}
+		_, err := w.tryCommand(argv("authority retire")...)
+		return err
+	})
+}
+
+func TestAProgramTakesUpTheRenewalOfAnotherWithTheSameFile(t *testing.T) {
+	w := startSigning(t)
+	w.issueReader("billing", "")
+	running, err := client.LoadCredential(w.path("billing.pem"))
+	w.must(err)
+	w.command(argv("authority rotate --within 0s"))
+	w.awaitRenewal("billing.pem")
+	w.command(argv("authority retire --force"))
+	conn, err := (&tls.Dialer{Config: running.TLSConfig()}).DialContext(w.ctx(), "tcp", w.Gateways()[0])
+	w.must(err)
+	_ = conn.Close()
+}
+
+func TestALifetimeThatTheAuthorityCutShortIsWholeUnderTheNext(t *testing.T) {
+	w := startSigning(t)
+	w.command(listOf("authority", "request", "--out", w.path("grid.csr")))
+	w.run("root corporate; sign corporate grid '" + intermediate + "'")
+	w.command(listOf("authority", "install", w.path("grid.crt"), w.path("corporate.crt")))
+	w.issueReader("billing", "--lifetime 5000d")
+	w.command(argv("authority rotate --within 0s"))
+	for _, replace := range []func(){func() { w.awaitRenewal("billing.pem") }, func() { w.issueReader("billing", "") }} {
+		if replace(); time.Until(w.credentialIn("billing.pem").Expires) < 4999*24*time.Hour {
+			t.Errorf("it ends on %v", w.credentialIn("billing.pem").Expires)
+		}
+	}
 }
 
 func TestACertificateThatLastsAsLongAsItsAuthorityDropsTheRetiredOne(t *testing.T) {

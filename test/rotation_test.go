@@ -17,6 +17,9 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/lab/releases"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/rotating"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -217,4 +220,31 @@ func TestNoRotationBeginsBeforeTheUpgrade(t *testing.T) {
 	if authority, err := c.Config.Authority(); err != nil || len(authority.Certificates()) != 1 {
 		t.Errorf("the folder's authority has changed (%v)", err)
 	}
+}
+
+func TestARotationThatAnotherHasOvertakenChangesNoNode(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	begin := func() (*cluster, config.Cluster, *pki.Authority) {
+		operator := c.copyFolder("*.*", "authority/*")
+		folder, err := config.LoadCluster(operator.Dir)
+		next, rotateErr := c.Authority.Rotate()
+		c.must(err, rotateErr, folder.SaveAuthority(next))
+		return operator, folder, next
+	}
+	winner, _, authority := begin()
+	_, loser, _ := begin()
+
+	// The winner has reached only the first node when the loser, which has passed its checks, goes on.
+	operator := c.issue(pki.AdminName, pki.RoleAdmin)
+	first := admin.NewNode(operator, pki.RoleReplica, c.Config.Replicas[0].Admin)
+	defer first.Close()
+	own, err := pki.Load(c.Config.CredentialPath(c.Replicas[0].Name))
+	c.must(err)
+	renewed, err := authority.Renew(own.Certificate().PublicKey, time.Hour, own.Identity)
+	c.must(err)
+	_, err = admin.Post[struct{}](c.ctx(), first, time.Minute, admin.PathCertificate, config.Renewal{Certificates: string(renewed.PEM())})
+	c.must(err)
+	c.must(mentions(fmt.Sprint((&rotating.Rotator{Cluster: loser}).Rotate(c.ctx())), listOf("newer copy")))
+
+	winner.command(argv("authority rotate"), "Both are trusted")
 }

@@ -97,9 +97,9 @@ func newAuthorityRetireCommand() *cobra.Command {
 		Short: "End the old authority, once no credential of it is in use",
 		Long: `End the old authority, once no credential of it is in use. No node restarts.
 
-A credential is in use until it ends or is revoked, or until its holder has connected
-with one of the new authority while the signer was running. If any is, this lists
-them and changes nothing. Otherwise the old key is deleted.`,
+A credential is in use until it ends or is revoked, or until each of its holders has
+connected with one of the new authority while the signer was running. If any is, this
+lists them and changes nothing. Otherwise the old key is deleted.`,
 		Example: "  harrowgate authority retire --dir grid",
 		Args:    cobra.NoArgs,
 	}
@@ -113,7 +113,12 @@ them and changes nothing. Otherwise the old key is deleted.`,
 		case *force || state.Stage != pki.Renewing:
 		case state.InUse > 0:
 			return errors.Join(op.print(state, state.write),
-				errors.New("nothing was retired, since credentials of the old authority are in use. Let them renew, issue them again, or revoke them; --force shuts them out"))
+				errors.New("nothing was retired, since credentials of the old authority are in use. Let them renew, issue them again, or revoke them. One that has its new certificate must also connect anew. --force shuts them out"))
+		case len(state.Lacking) > 0:
+			return errors.Join(op.print(state, state.write),
+				errors.New("nothing was retired, since credentials that this folder does not list may be using the old authority. If none is, give --force"))
+		case state.Unasked != "" && !r.Offline:
+			return fmt.Errorf("nothing was retired: %s\nRun this again once every edge answers and is upgraded, or give --offline", state.Unasked)
 		case !state.Complete:
 			return errors.New("nothing was retired: this folder's register is newer than the old authority, so clients that it does not list may be using that. If none is, give --force")
 		}

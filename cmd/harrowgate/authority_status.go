@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/rotating"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -22,10 +24,11 @@ func newAuthorityStatusCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	limit := addStragglerLimit(cmd)
-	return onFolder(cmd, func(ctx context.Context, op *operator, _ []string) error {
+	return onClusterInSteps(cmd, func(ctx context.Context, op *operator, _ []string) error {
 		if err := op.checkAuthority(ctx); err != nil {
 			return err
 		}
+		op.learnEdges(ctx)
 		state, err := describeAuthorities(ctx, op.cluster, *limit)
 		if err != nil {
 			return err
@@ -40,11 +43,13 @@ func addStragglerLimit(cmd *cobra.Command) *uint {
 
 type authoritiesState struct {
 	pki.Rotation
-	Authorities []authorityState `json:"authorities"` // the old one first
-	InUse       int              `json:"old_in_use"`
-	Stragglers  []straggler      `json:"old_credentials"`
-	Complete    bool             `json:"complete"` // see config.Register
-	Missed      []string         `json:"nodes_missed,omitempty"`
+	Authorities []authorityState    `json:"authorities"` // the old one first
+	InUse       int                 `json:"old_in_use"`
+	Stragglers  []straggler         `json:"old_credentials"`
+	Complete    bool                `json:"complete"` // see config.Register
+	Missed      []string            `json:"nodes_missed,omitempty"`
+	Lacking     []admin.RegisterEnd `json:"issued_elsewhere,omitempty"`
+	Unasked     string              `json:"edges_unasked,omitempty"`
 }
 
 type authorityState struct {
@@ -69,11 +74,16 @@ func describeAuthorities(ctx context.Context, cluster config.Cluster, limit uint
 	for _, cert := range authority.Certificates() {
 		state.Authorities = append(state.Authorities, authorityState{pki.PinOf(cert), cert.Subject.String(), cert.Issuer.String(), cert.NotAfter})
 	}
-	state.Complete, err = rotating.Stragglers(ctx, cluster, func(g config.Grant) {
+	doubts, err := rotating.Stragglers(ctx, cluster, func(g config.Grant) {
 		if state.InUse++; uint(len(state.Stragglers)) < limit {
 			state.Stragglers = append(state.Stragglers, straggler{g.Name, g.Role, g.End()})
 		}
 	})
+	state.Complete, state.Lacking = !doubts.Incomplete, doubts.Lacking
+	if doubts.Unasked != nil {
+		state.Unasked = doubts.Unasked.Error()
+	}
+	slices.SortStableFunc(state.Stragglers, func(a, b straggler) int { return strings.Compare(a.Name, b.Name) })
 	return state, err
 }
 
@@ -95,6 +105,12 @@ func (s authoritiesState) write(w io.Writer) {
 	}
 	if s.Stage != pki.Settled {
 		fmt.Fprintf(w, "Credentials of the old authority in use: %d\n", s.InUse)
+	}
+	for _, end := range s.Lacking {
+		fmt.Fprintf(w, "This folder lacks credentials that were issued in %s, such as %s. Add the lines that only that folder's authority/issued.txt has to this one's.\n", end.Folder, quote(end.Name))
+	}
+	if s.Unasked != "" {
+		fmt.Fprintln(w, s.Unasked)
 	}
 	if len(s.Stragglers) > 0 {
 		tableRow(w, "\nNAME", "ROLE", "EXPIRES")

@@ -55,6 +55,9 @@ that, and --again commits it. So do "salvage" and "restore finish".`,
 		}
 		op.groups.UseEdges(edges.Known(op.cluster, op.groups.PeekDirectory(ctx)))
 		revocations, commit, err := op.revoker().Execute(ctx, revoking.Order{Names: list.Names, Keep: *keep, AllowUnknown: *allowUnknown}, op.tellFollowers)
+		if !errors.Is(err, admin.ErrInvalid) {
+			op.announceRevokedEdges(ctx, revocations)
+		}
 		if err != nil {
 			return err
 		}

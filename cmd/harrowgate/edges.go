@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/edges"
+	"corvale.example/harrowgate/internal/ops/rotating"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -62,7 +64,8 @@ The replicas refuse every certificate of that edge from then on, and its number
 is never given to another. If it is still running, its clients move to other edges.
 
 Gateways keep their tickets, so they need no new handshake. But an edge holds the
-keys to those tickets: if it was stolen, give --stolen, which replaces them.`,
+keys to those tickets: if it was stolen, give --stolen, which replaces them, and
+has the Go and Python clients refuse that edge.`,
 		Example: "  harrowgate remove-edge 2 --dir grid\n  harrowgate remove-edge 2 --stolen --dir grid",
 		Args:    oneArgument("an edge's number"),
 	}
@@ -78,7 +81,10 @@ keys to those tickets: if it was stolen, give --stolen, which replaces them.`,
 			if known := edges.Known(op.cluster, op.groups.PeekDirectory(ctx)); id >= known.UnusedEdgeID() {
 				return edges.CheckRemovable(known, id)
 			}
-			_, unrevoked = op.revoker().Revoke(ctx, []admin.Revocation{{Name: name, IssuedBefore: uint64(time.Now().UnixNano())}})
+			theft := []admin.Revocation{{Name: name, IssuedBefore: uint64(time.Now().UnixNano())}}
+			if _, unrevoked = op.revoker().Revoke(ctx, theft); !errors.Is(unrevoked, admin.ErrInvalid) {
+				op.announceRevokedEdges(ctx, theft, id)
+			}
 		}
 		ctx, cancel := context.WithTimeout(ctx, op.timeout)
 		defer cancel()
@@ -95,6 +101,42 @@ keys to those tickets: if it was stolen, give --stolen, which replaces them.`,
 		}
 		return op.printf(map[string]any{"removed": name, "tickets_ended": *stolen}, "Removed %s. %s", name, next)
 	})
+}
+
+// announceRevokedEdges has clients told of those among some revocations that are of edges. It visits none of the edges that are gone.
+func (op *operator) announceRevokedEdges(ctx context.Context, revocations []admin.Revocation, gone ...int) {
+	var revoked []pki.RevokedEdge
+	for _, r := range revocations {
+		if id, isEdge := pki.EdgeID(r.Name); isEdge {
+			revoked = append(revoked, pki.RevokedEdge{ID: id, Before: r.IssuedBefore})
+		}
+	}
+	if len(revoked) == 0 {
+		return
+	}
+	known := edges.Known(op.cluster, op.groups.PeekDirectory(ctx))
+	if revoked = slices.DeleteFunc(revoked, func(r pki.RevokedEdge) bool { return r.ID >= known.UnusedEdgeID() }); len(revoked) == 0 {
+		return
+	}
+	for _, id := range gone {
+		known = known.WithoutEdge(id)
+	}
+	announce := func() error {
+		if !op.locked {
+			lock, err := new(known).Lock(ctx, func() {})
+			if err != nil {
+				return err
+			}
+			defer lock.Close()
+		}
+		if _, err := rotating.CheckCurrent(ctx, known); err != nil {
+			return err
+		}
+		return rotating.AnnounceRevokedEdges(ctx, known, revoked...)
+	}
+	if err := announce(); err != nil {
+		op.warn(fmt.Errorf("not every edge tells its clients of this revocation yet. Run this again from the folder with authority/, once the edges answer: %w", err))
+	}
 }
 
 // learnEdges has a command that only reads ask the edges that the cluster has now, which its folder may not list.

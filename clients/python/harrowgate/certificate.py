@@ -32,6 +32,10 @@ class Certificate:
         self.trust = query.get("trust", [])  # The pins of a rotation's two authorities.
         # An edge asks clients whose certificates are older than these times to renew between them.
         self.renew_from, self.renew_by = map(int, query.get("renew", ["0-0"])[0].split("-"))
+        self.cluster, self.issued_ns = uri.netloc, int(query.get("issued", ["0"])[0])
+        # By an edge's name, the time before which its certificates are revoked.
+        listed = (text.partition("-") for text in parse_qs(uri.fragment).get("revoked", []))
+        self.revoked_edges = {f"edge-{int(number)}": int(before) for number, _, before in listed}
         self.rights = uri.path, {key: value for key, value in query.items() if key not in _EDITION}
 
 

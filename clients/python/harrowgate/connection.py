@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from . import wire
-from .expiry import Context
+from .expiry import Context, ExpiredError
 from .renewal import Renewer
 from .succession import ReplacedError, Succession
 
@@ -102,6 +102,8 @@ class Connection:
         try:
             secure = yield from self._shake(context)
         except ssl.SSLCertVerificationError as error:
+            if self._renewer and self._renewer.reread():
+                raise OSError("another program has renewed the credential meanwhile") from error
             self.socket.close()
             yield from self._connect(places)
             if not (yield from self._is_edge()):
@@ -109,7 +111,12 @@ class Connection:
             raise
         self.opened = True
         if isinstance(context, Context):
-            edge = context.check_edge(secure)
+            try:
+                edge = context.check_edge(secure)
+            except ExpiredError:
+                if self._renewer:
+                    self._renewer.doubt_clock(address)
+                raise
             if self._renewer:
                 self._renewer.meet(address, edge)
         self._cluster = self._succession.meet(secure)

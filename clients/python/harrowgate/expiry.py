@@ -1,6 +1,9 @@
 """What depends on the date in a handshake, on a machine whose clock may be wrong by any amount."""
 
+import contextlib
 import hashlib
+import os
+import socket
 import ssl
 import threading
 import time
@@ -10,7 +13,8 @@ from typing import Any, Self
 
 from . import wire
 from .certificate import Certificate, certificates_in, trusted_by
-from .succession import Succession
+from .clock import real_time
+from .succession import RevokedEdgeError, Succession
 
 _NO_CHECK_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME.
 
@@ -29,6 +33,8 @@ class Context(ssl.SSLContext):
     own: Certificate
     authorities: list[bytes]  # In DER.
     succession: Succession
+    holder: bytes  # Names this copy of the credential, so that a rotation waits for each copy.
+    attested: float | None = None  # The date by the authority's word, less real_time.
     _labelling: threading.Lock
 
     @classmethod
@@ -50,24 +56,43 @@ class Context(ssl.SSLContext):
             raise ValueError(f"{path} has a missing or damaged key or certificate: {error}") from error
         context.path, context._labelling, context.succession = path.absolute(), threading.Lock(), Succession()
         context.succession.use_files(path, context.authorities)
+        context.holder = _holder_of(path)
         return context
 
     def wrap_socket(self, *args: Any, protocols: Sequence[str] = (), **options: Any) -> ssl.SSLSocket:
         """Offer the label by which a busy edge tells this device from others at its address."""
         day = int(time.time() // 86_400).to_bytes(8, "little", signed=True)
         label = "harrowgate-device/" + hashlib.sha256(self.own.der + day).hexdigest()[:16]
+        number = day[1::-1]
+        mark = "hg-copy/" + (number + hashlib.sha256(self.holder + number).digest()[:6]).hex()
         with self._labelling:  # OpenSSL does not guard the list while it copies it.
-            self.set_alpn_protocols([*(protocols or wire.PROTOCOLS), label])
+            self.set_alpn_protocols([*(protocols or wire.PROTOCOLS), label, mark])
             return super().wrap_socket(*args, **options)
 
-    def check_edge(self, secure: ssl.SSLSocket) -> Certificate:
+    def check_edge(self, secure: ssl.SSLSocket, by_clock: bool = True) -> Certificate:
         """Return an edge's certificate, or raise ExpiredError. None is ever too new.
 
         A time at which the client's own is not valid is taken for a wrong one, and its start is used
         instead. If it has in truth expired, the edge refuses it.
         """
         own, edge, now = self.own, Certificate(secure.getpeercert(binary_form=True) or b""), time.time()
-        if (now if own.start <= now <= own.end else own.start) > edge.end:
+        if self.attested is not None:
+            now = min(now, self.attested + real_time())
+        if (now if by_clock and own.start <= now <= own.end else own.start) > edge.end:
             day = time.strftime("%Y-%m-%d", time.gmtime(edge.end))
             raise ExpiredError(f"its certificate expired on {day}, or this machine's clock is ahead")
+        subject: Any = (secure.getpeercert() or {}).get("subject", ())
+        name = next((value for part in subject for key, value in part if key == "commonName"), "")
+        if edge.issued_ns < own.revoked_edges.get(name, 0):
+            raise RevokedEdgeError(name)
+        self.succession.check_edge(name, edge)
         return edge
+
+
+def _holder_of(path: Path) -> bytes:
+    """Follow renewal.HolderOf of the Go client, so that programs which share a file agree."""
+    machine = b""
+    with contextlib.suppress(OSError):
+        machine = Path("/etc/machine-id").read_bytes()
+    parts = machine, socket.gethostname().encode(), os.fsencode(os.path.abspath(path))
+    return hashlib.sha256(b"\0".join(parts)).digest()[:16]

@@ -53,6 +53,7 @@ class Renewer:
         self._unconfirmed = False  # The signer has yet to record that the last renewal is in use.
         self._thread: threading.Thread | None = None
         self._outdated, self._outdated_at = b"", float("-inf")  # See meet.
+        self._doubts_clock = False
 
     def meet(self, address: _Address, edge: Certificate) -> None:
         """Note an edge whose certificate has been verified."""
@@ -64,13 +65,27 @@ class Renewer:
             self._outdated, self._outdated_at = self.context.own.der, real_time()
             self._look_at = self._retry_at
 
+    def doubt_clock(self, address: _Address) -> None:
+        """Ask the authority for the date, since an edge's certificate has ended by this machine's clock."""
+        self.edges = [address, *(other for other in self.edges if other != address)]
+        self._doubts_clock, self._look_at = True, self._retry_at
+        self.tend()
+
+    def reread(self) -> bool:
+        """Take up a renewal that another program has saved, and tell whether there was one."""
+        present = self.context
+        with contextlib.suppress(OSError, ValueError):
+            self._reread()
+        return self.context is not present
+
     def tend(self) -> float:
         """Begin an attempt if one is due. Return the real_time at which to call again."""
         now = real_time()
         if now >= self._look_at:
             own = self.context.own
             doubt = min(self._life() / _DATE_CHECKS, _LONGEST_SILENCE) - (now - self._dated_at)
-            settled = own.start <= time.time() + self._skew <= own.end and not self._unconfirmed
+            pending = self._unconfirmed or self._doubts_clock
+            settled = own.start <= time.time() + self._skew <= own.end and not pending
             wait = max(min(self._until_due(), doubt) if settled else 0, self._retry_at - now)
             if wait <= 0 and self.edges and not (self._thread and self._thread.is_alive()):
                 self._thread = threading.Thread(target=self._attempt, name=_THREAD, daemon=True)
@@ -105,13 +120,30 @@ class Renewer:
         self._retry_at = real_time() + random.uniform(pause / 2, pause)
 
     def _renew(self) -> None:
+        if self._doubts_clock:
+            self._doubts_clock = False
+            self._fetch_date(self.edges[0])
         self._reread()
         address = self._find_edge()
         if self._until_due() <= 0:
             self._rekey(address)
         if self._unconfirmed:
-            self._ask(address, confirm=True)
+            self._ask(address, confirm=True, holder=self.context.holder)
             self._unconfirmed = False
+
+    def _fetch_date(self, address: _Address) -> None:
+        """Get a certificate that the authority has made for a nonce, and that begins at the present date."""
+        nonce, asked_at = os.urandom(16), real_time()
+        answer, _ = self._ask(address, date_nonce=nonce)
+        attested = Certificate(certificates_in(answer["certificates"].encode())[0])
+        with tempfile.TemporaryDirectory() as folder:
+            draft, trusted = Path(folder, "date"), Path(folder, "trusted")
+            draft.write_bytes(_pem([attested.der]))
+            trusted.write_bytes(_pem(self.context.authorities))
+            _openssl("verify", "-partial_chain", "-no_check_time", "-trusted", trusted, draft)
+        if attested.rights != ("/v1/date", {"nonce": [nonce.hex()]}):
+            raise ValueError("the answer is not the authority's statement of the date")
+        self.context.attested = attested.start - asked_at
 
     def _rekey(self, address: _Address) -> None:
         """The file is replaced whole and the old certificate stays valid, so a failure loses nothing."""
@@ -149,7 +181,9 @@ class Renewer:
             raise ValueError("the file now holds another credential; restart the program to use that")
         if found.own.signed_ns > present.own.signed_ns:
             found.succession.statements = present.succession.statements
-            self.context = found
+            found.succession.revoked_edges = present.succession.revoked_edges
+            found.attested = present.attested
+            self.context, self._unconfirmed = found, True
 
     def _find_edge(self) -> _Address:
         *others, last = self.edges
@@ -170,7 +204,7 @@ class Renewer:
             secure.makefile("rb") as lines,
         ):
             secure.do_handshake()
-            edge = context.check_edge(secure)
+            edge = context.check_edge(secure, by_clock="date_nonce" not in fields)
             if context.succession.meet(secure) in context.succession.statements:
                 raise ReplacedError
             secure.sendall(json.dumps(fields, default=lambda der: base64.b64encode(der).decode()).encode())

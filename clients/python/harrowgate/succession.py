@@ -5,6 +5,9 @@ shows the certificate to any old edge that it meets, which makes that cluster st
 
 Later programs find each statement in the file harrowgate-AUTHORITY-CLUSTER.replaced, which the Go client
 uses too. The name alone says that the cluster is replaced, so a file that a power cut left empty counts.
+
+Edges' certificates also list the edges that are revoked. Each of those gets the file
+harrowgate-AUTHORITY-CLUSTER-EDGE.revoked, whose lines are times before which its certificates are refused.
 """
 
 import contextlib
@@ -15,8 +18,11 @@ import ssl
 from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 
+from .certificate import Certificate
+
 _MAX_STATEMENT = 8 << 10
 _CLUSTER = re.compile("[0-9a-f]{32}")
+_EDGE = re.compile("edge-[0-9]+")
 
 
 class ReplacedError(OSError):
@@ -26,11 +32,19 @@ class ReplacedError(OSError):
         super().__init__("its cluster has been replaced by another")
 
 
+class RevokedEdgeError(OSError):
+    """The server has the certificate of an edge that is revoked."""
+
+    def __init__(self, name: str) -> None:
+        super().__init__(f"the server claims to be {name}, and its certificate is revoked")
+
+
 class Succession:
-    """What one client knows of which clusters have been replaced."""
+    """What one client knows of which clusters have been replaced, and which edges revoked."""
 
     def __init__(self) -> None:
         self.statements: dict[str, bytes] = {}  # In DER, by the id of the cluster that each replaces.
+        self.revoked_edges: dict[str, int] = {}  # See Certificate.revoked_edges.
         self._folders: list[Path] = []
         self._authorities: list[str] = []
 
@@ -60,6 +74,23 @@ class Succession:
             self.statements.setdefault(uri.netloc, max(copies, key=len))
         return uri.netloc
 
+    def check_edge(self, name: str, edge: Certificate) -> None:
+        """Take the revocations in a verified edge's certificate, and refuse it if it is revoked itself."""
+        for revoked, before in edge.revoked_edges.items():
+            if before > self.revoked_edges.get(revoked, 0):
+                self.revoked_edges[revoked] = before
+                for path in self._revoked_paths(edge.cluster, revoked):
+                    with contextlib.suppress(OSError):  # A device that can store nothing must still work.
+                        if _revoked_before(path) < before:
+                            _create(path, b"\n%d\n" % before, "ab")
+        stored = map(_revoked_before, self._revoked_paths(edge.cluster, name))
+        if edge.issued_ns < max([self.revoked_edges.get(name, 0), *stored]):
+            raise RevokedEdgeError(name)
+
+    def _revoked_paths(self, cluster: str, edge: str) -> list[Path]:
+        paths = self._paths(cluster) if _EDGE.fullmatch(edge) else []
+        return [path.with_name(f"{path.stem}-{edge}.revoked") for path in paths]
+
     def _paths(self, cluster: str) -> list[Path]:
         names = [f"harrowgate-{authority}-{cluster}.replaced" for authority in self._authorities]
         return (
@@ -77,10 +108,14 @@ def _read(path: Path) -> bytes:
         return b""
 
 
-def _create(path: Path, content: bytes) -> None:
+def _revoked_before(path: Path) -> int:
+    return max((int(word) for word in _read(path).split() if word.isdigit() and len(word) < 20), default=0)
+
+
+def _create(path: Path, content: bytes, mode: str = "xb") -> None:
     changed = [path.parent, *(folder.parent for folder in path.parents if not folder.exists())]
     path.parent.mkdir(parents=True, exist_ok=True)
-    with path.open("xb") as file:
+    with path.open(mode) as file:
         file.write(content)
         file.flush()
         os.fsync(file.fileno())

@@ -1,9 +1,12 @@
 """Certificates that renew themselves, on a real cluster."""
 
 import json
+import socket
+import ssl
 import subprocess
 import sys
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harrowgate import Client, Consumer
@@ -57,3 +60,33 @@ class RenewalTest(unittest.TestCase):
         renewer.edges = [parse_address(self.cluster.edges[0])]
         self.assertRaisesRegex(ValueError, "another credential", renewer._renew)
         self.assertEqual(path.read_bytes(), newer)
+
+    def test_a_revoked_edge_is_refused(self) -> None:
+        cluster, older = self.cluster, self.cluster.credential("older")
+        stolen = Path(json.loads(cluster.run("add-edge", "127.0.0.1", "--json"))["dir"], "node.pem")
+        thief = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        thief.load_cert_chain(stolen)
+
+        def meet_thief(credential: Path) -> None:
+            near, far = socket.socketpair()
+            with near, far, ThreadPoolExecutor() as pool:
+                served = pool.submit(thief.wrap_socket, far, server_side=True)
+                context = load_credential(credential)
+                with context.wrap_socket(near, server_hostname="edge.harrowgate") as secure, served.result():
+                    context.check_edge(secure)
+
+        meet_thief(older)
+        cluster.run("remove-edge", "1", "--stolen")
+        self.assertRaisesRegex(OSError, "revoked", meet_thief, cluster.credential("newer"))
+        with Client(cluster.edges, older) as client:
+            client.publish("a", b"")
+        self.assertRaisesRegex(OSError, "revoked", meet_thief, older)
+
+    def test_a_clock_past_the_end_of_the_edges_certificate(self) -> None:
+        credential = self.cluster.credential("gw", "--all-topics", "--lifetime", "3650d")
+        program = (
+            "import harrowgate, time; right = time.time; time.time = lambda: right() + 7 * 365 * 86400\n"
+            f"harrowgate.Client({self.cluster.edges}, {str(credential)!r}).publish('a', b'x')"
+        )
+        subprocess.run([sys.executable, "-c", program], cwd=Path(__file__).parents[1], check=True, timeout=90)
+        self.assertEqual([r.payload for r in self.cluster.records("a")], [b"x"])

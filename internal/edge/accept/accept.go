@@ -52,8 +52,9 @@ type Acceptor struct {
 	// Line, if it is set before Serve, takes over a connection that carries sealed datagrams in place of TLS.
 	// It is given what has been read after seal.LineMark, which includes a whole datagram.
 	Line func(s *Socket, received []byte)
-	// Shook, if it is set before Serve, is told of each handshake that succeeds.
-	Shook func(tls.ConnectionState)
+	// Shook, if it is set before Serve, is told of each handshake that succeeds, and of the protocols
+	// that its hello offered. Peers has its result for as long as that connection is open.
+	Shook func(state tls.ConnectionState, offered []string) (peer any)
 
 	maxSockets    int64
 	maxHandshakes int64
@@ -263,7 +264,10 @@ func (a *Acceptor) shake(ctx context.Context, s *Socket, config *tls.Config) *tl
 	_ = s.SetDeadline(time.Time{})
 	state := conn.ConnectionState()
 	if a.Shook != nil {
-		a.Shook(state)
+		peer := a.Shook(state, h.offered)
+		a.mu.Lock()
+		s.peer = peer
+		a.mu.Unlock()
 	}
 	if state.DidResume {
 		a.resumed.Add(1)

@@ -50,7 +50,8 @@ type handshake struct {
 	received     int
 	waited       time.Duration // for the peer, in all; trickling bytes does not reset it
 	waitingSince time.Time
-	line         []byte // what has come, if the connection is a line: see Acceptor.Line
+	offered      []string // the protocols of its hello
+	line         []byte   // what has come, if the connection is a line: see Acceptor.Line
 }
 
 // paced returns config for handshakes that wait at the gate, between the hello and any work on it.
@@ -58,7 +59,7 @@ func paced(config *tls.Config) *tls.Config {
 	config, choose := config.Clone(), config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		h, device := hello.Conn.(*Socket).transport.(*handshake), wire.DeviceIn(hello.SupportedProtos)
-		h.labelled = device != ""
+		h.labelled, h.offered = device != "", hello.SupportedProtos
 		if dropping := h.acceptor.Dropping; dropping != nil && slices.Contains(hello.SupportedProtos, wire.Fallback) && dropping() {
 			return nil, errDropping
 		}

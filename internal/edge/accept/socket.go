@@ -20,6 +20,7 @@ type Socket struct {
 	// Guarded by acceptor.mu.
 	holder *holder
 	place  *list.Element
+	peer   any    // see Acceptor.Shook
 	evict  func() // ends the connection to make room
 }
 
@@ -74,4 +75,19 @@ func (s *Socket) Close() error {
 	a.mu.Unlock()
 	defer a.sockets.Add(-1)
 	return s.closer.Close()
+}
+
+// Peers returns what Shook gave for each connection that is open.
+func (a *Acceptor) Peers() []any {
+	peers := make([]any, 0, a.sockets.Load())
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, h := range a.parties.holders {
+		for e := h.sockets.Front(); e != nil; e = e.Next() {
+			if peer := e.Value.(*Socket).peer; peer != nil {
+				peers = append(peers, peer)
+			}
+		}
+	}
+	return peers
 }

@@ -82,6 +82,7 @@ type server struct {
 	running *errgroup.Group
 	kafka   *kafkadoor.Door
 	desk    *signing.Desk
+	kept    keptRevocations
 }
 
 // Run serves until ctx ends.
@@ -174,6 +175,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	}
 	start(s.datagrams.Run)
 	start(commands.Run)
+	start(func(ctx context.Context) { s.kept.run(ctx, s.hub.Sparse.Warn) })
 	start(func(ctx context.Context) { visitParent(ctx, cfg, s.hub.Log.Warn) })
 	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, admit) })
 	group.Go(func() error { return calls.Serve(ctx, https, s.clientTLS()) })
@@ -268,12 +270,17 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.live.First.Behind, s.hub.Sparse)
 	s.desk = signing.NewDesk(s.live.First.CertificateTime, s.checkRevoked, s.hub.Sparse)
 	s.acceptor.Dropping = s.datagrams.Dropping
-	s.acceptor.Shook = func(state tls.ConnectionState) { s.desk.Saw(state, len(cfg.Credential.Current().Trust) > 0) }
-	return s, nil
+	s.acceptor.Shook = func(state tls.ConnectionState, offered []string) any {
+		return s.desk.Saw(state, offered, cfg.Credential.Current().Trust)
+	}
+	return s, s.kept.open(cfg.Dir, hubs)
 }
 
 // checkRevoked asks every group's core, since any may be the first to know.
 func (s *server) checkRevoked(id pki.Identity) (err error) {
+	if s.kept.list.Refuses(id.Name, id.Issued) {
+		return fmt.Errorf("this certificate of %q is revoked", id.Name)
+	}
 	for _, g := range s.live.First.Set {
 		g.Hub.Lock()
 		err = cmp.Or(err, g.Hub.Core.CheckRevoked(edge.Identity{Name: id.Name, Issued: id.Issued}))

@@ -61,14 +61,33 @@ func (c *call) enrol() error {
 		return err
 	}
 	credential, err := c.door.Desk.Ask(c.r.Context(), state, ask)
-	if _, refused := errors.AsType[signing.RefusalError](err); refused {
-		return &wire.Error{Code: wire.CodeForbidden, Text: err.Error()}
-	} else if err != nil {
-		c.w.Header().Set("Retry-After", estRetry)
-		c.respond(http.StatusServiceUnavailable, failure(wire.RetryLater, err.Error()))
-		return nil
+	if err != nil {
+		return c.unsigned(err)
 	}
 	return c.respondCertificates(credential.Certificate())
+}
+
+// signedAuthorities is cacerts in a form that no edge can forge.
+func (c *call) signedAuthorities() error {
+	message, err := c.door.Desk.Attest(c.r.Context(), c.tls.ConnectionState(), renewal.Ask{Authorities: true})
+	if err != nil {
+		return c.unsigned(err)
+	}
+	c.extendWriteDeadline()
+	c.w.Header().Set("Content-Type", "application/x-pem-file")
+	c.w.Header().Set("Content-Length", fmt.Sprint(len(message)))
+	_, _ = io.WriteString(c.w, message) // a failed write ends the connection
+	return nil
+}
+
+// unsigned answers a request that the signer has refused, or has not answered.
+func (c *call) unsigned(why error) error {
+	if _, refused := errors.AsType[signing.RefusalError](why); refused {
+		return &wire.Error{Code: wire.CodeForbidden, Text: why.Error()}
+	}
+	c.w.Header().Set("Retry-After", estRetry)
+	c.respond(http.StatusServiceUnavailable, failure(wire.RetryLater, why.Error()))
+	return nil
 }
 
 // fromBase64 ignores white space. It returns anything else as it is, since that may be PEM or DER.
@@ -119,6 +138,7 @@ func (c *call) exchangeWithSigner() error {
 	_, _ = io.Copy(io.Discard, c.r.Body) // only after the body's end does net/http notice that a caller has gone
 	work, err := c.door.Desk.Exchange(c.r.Context(), report)
 	if err == nil {
+		work.Trusted = c.door.Own.Current().Anchors()
 		c.respond(http.StatusOK, work)
 	}
 	return err
@@ -144,5 +164,14 @@ func (c *call) postdated() error {
 		return err
 	}
 	c.respond(http.StatusOK, c.door.Desk.Postdated())
+	return nil
+}
+
+func (c *call) uses() error {
+	var query renewal.UsesQuery
+	if err := c.decodeFromAdmin(renewal.MaxMessage, &query); err != nil {
+		return err
+	}
+	c.respond(http.StatusOK, c.door.Desk.Uses(query, c.door.Acceptor.Peers()))
 	return nil
 }

@@ -57,7 +57,8 @@ type Links struct {
 	dial    Dialer
 	carried []chan []byte // Carry frames from other groups, by replica
 	poll    firstPoll
-	polled  atomic.Bool // see othersPolled
+	polled  atomic.Bool             // see othersPolled
+	keep    func([]wire.Revocation) // see KeepRevocations
 }
 
 // Keys are an edge's ticket keys. The edge keeps sending them to every replica,

@@ -12,6 +12,9 @@ import (
 // A group that was down lacks the revocations that were made meanwhile, until another group answers it.
 // So an edge refuses a client that any group has revoked, and asks every group before it serves the first.
 
+// KeepRevocations, if it is called before Run, has keep told of the revocations that this group sends while there are other groups.
+func (s *Links) KeepRevocations(keep func([]wire.Revocation)) { s.keep = keep }
+
 // spreadRevocations gives the body of a Revoked frame to the other groups' cores. No hub may be locked.
 func (s *Links) spreadRevocations(body []byte) error {
 	var m wire.Revoked
@@ -19,6 +22,9 @@ func (s *Links) spreadRevocations(body []byte) error {
 		return err
 	}
 	s.poll.extend(time.Now())
+	if s.keep != nil && len(s.Groups()) > 1 {
+		s.keep(m.List)
+	}
 	for _, other := range s.Groups() {
 		if other != s {
 			other.hub.Core.RevokedElsewhere(other.hub.Lock(), m.List)

@@ -48,8 +48,9 @@ type Desk struct {
 	waiting   map[uint64]*waiter
 	askers    map[string]bool // by the subject of their certificates
 	queue     []uint64        // of those waiting that the signer has yet to fetch
-	seen      map[string]sighting
+	seen      map[sightingKey]sighting
 	postdated postdated
+	recent    recent
 	factories []*x509.Certificate
 	status    Status
 	exchanges int // under way
@@ -61,6 +62,11 @@ type Desk struct {
 type sighting struct {
 	certificate []byte
 	first, last time.Time
+}
+
+type sightingKey struct {
+	signature string
+	mark      renewal.Mark
 }
 
 type waiter struct {
@@ -81,7 +87,7 @@ type Status struct {
 func NewDesk(date func() time.Time, revoked func(pki.Identity) error, log *sparselog.Log) *Desk {
 	return &Desk{
 		date: date, revoked: revoked, log: log, news: make(chan struct{}, 1), started: time.Now(),
-		waiting: map[uint64]*waiter{}, askers: map[string]bool{}, seen: map[string]sighting{},
+		waiting: map[uint64]*waiter{}, askers: map[string]bool{}, seen: map[sightingKey]sighting{},
 	}
 }
 
@@ -97,26 +103,31 @@ func (d *Desk) Status() Status {
 func (d *Desk) linked() bool { return d.exchanges > 0 || time.Since(d.lastHeard) < linkGrace }
 
 // Saw notes a client's certificate, if the register alone cannot tell that it is in use: it is a renewal, or from a rotation.
-// While the edge is in a rotation it notes them all, since a credential may have a second holder that has not renewed.
-func (d *Desk) Saw(state tls.ConnectionState, rotating bool) {
+// While the edge's own certificate has the pins of a rotation it notes them all, since a credential
+// may have a second holder that has not renewed. It returns what Uses needs to know of the connection.
+func (d *Desk) Saw(state tls.ConnectionState, offered []string, rotation []pki.Pin) (peer any) {
 	id, err := pki.PeerIdentity(state)
 	if err != nil {
-		return
+		return nil
 	}
-	date := d.date()
+	cert, now, date := state.PeerCertificates[0], time.Now(), d.date()
+	key := sightingKey{string(cert.Signature), renewal.MarkIn(offered)}
+	v := visitorOf(state, id, key.mark)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.postdated.note(id, date)
-	if id.Renewed == 0 && len(id.Trust) == 0 && !rotating {
-		return
+	if v != nil && len(rotation) > 0 && v.issuer.Value() == rotation[0] {
+		d.recent.note(*v, now)
 	}
-	cert, now := state.PeerCertificates[0], time.Now()
-	if earlier, known := d.seen[string(cert.Signature)]; known {
-		d.seen[string(cert.Signature)] = sighting{cert.Raw, earlier.first, now}
-	} else if len(d.seen) < maxSeen {
-		d.seen[string(cert.Signature)] = sighting{cert.Raw, now, now}
+	switch earlier, known := d.seen[key]; {
+	case id.Renewed == 0 && len(id.Trust)+len(rotation) == 0:
+	case known:
+		d.seen[key] = sighting{cert.Raw, earlier.first, now}
+	case len(d.seen) < maxSeen:
+		d.seen[key] = sighting{cert.Raw, now, now}
 		nowait.Send(d.news)
 	}
+	return v
 }
 
 // Ask returns a new certificate for the client of a connection, as a credential without its key.
@@ -159,12 +170,26 @@ func (d *Desk) ask(ctx context.Context, asker string, state tls.ConnectionState,
 }
 
 // confirm returns once the signer has recorded that a connection's certificate is in use.
-func (d *Desk) confirm(ctx context.Context, state tls.ConnectionState) error {
-	outcome, err := d.await(ctx, state.PeerCertificates[0].Subject.String(), state, renewal.Job{Ask: renewal.Ask{Confirm: true}})
+func (d *Desk) confirm(ctx context.Context, state tls.ConnectionState, holder renewal.Holder) error {
+	outcome, err := d.await(ctx, state.PeerCertificates[0].Subject.String(), state, renewal.Job{Ask: renewal.Ask{Confirm: true, Holder: holder}})
 	if err == nil && !outcome.Recorded {
 		return errNoAnswer
 	}
 	return err
+}
+
+// Attest returns the signer's answer, in PEM, to a request that IsForAttestation.
+func (d *Desk) Attest(ctx context.Context, state tls.ConnectionState, ask renewal.Ask) (string, error) {
+	if id, foreign := pki.PeerIdentity(state); foreign == nil {
+		if err := d.revoked(id); err != nil {
+			return "", RefusalError{err}
+		}
+	}
+	outcome, err := d.await(ctx, state.PeerCertificates[0].Subject.String(), state, renewal.Job{Ask: ask})
+	if err == nil && outcome.Certificates == "" {
+		err = errNoAnswer
+	}
+	return outcome.Certificates, err
 }
 
 // await gives the signer a job. The outcome is empty if it does not answer.
@@ -246,9 +271,9 @@ func (d *Desk) Exchange(ctx context.Context, report renewal.Report) (renewal.Wor
 	}
 	d.lastHeard = time.Now()
 	var work renewal.Work
-	for _, s := range d.seen {
+	for key, s := range d.seen {
 		work.Seen = append(work.Seen, s.certificate)
-		work.Ages = append(work.Ages, renewal.Age{First: d.lastHeard.Sub(s.first), Last: d.lastHeard.Sub(s.last)})
+		work.Ages = append(work.Ages, renewal.Age{First: d.lastHeard.Sub(s.first), Last: d.lastHeard.Sub(s.last), Mark: key.mark})
 	}
 	clear(d.seen)
 	for ; len(d.queue) > 0 && len(work.Jobs) < renewal.MaxJobs; d.queue = d.queue[1:] {

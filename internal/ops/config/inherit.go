@@ -20,7 +20,8 @@ func (c Cluster) InheritSignerFiles(from Cluster) error {
 	}
 	signed := from.useSigned(false, func(theirs *bbolt.Tx) error {
 		return c.updateSigned(time.Now().UnixNano(), func(own *bbolt.Tx) error {
-			return cmp.Or(mergeBucket(own, theirs, signedBucket, mergeSigned), mergeBucket(own, theirs, devicesBucket, keepBinding))
+			return cmp.Or(mergeBucket(own, theirs, signedBucket, mergeSigned), mergeBucket(own, theirs, devicesBucket, keepBinding),
+				mergeBucket(own, theirs, copiesBucket, takeTheirs))
 		})
 	})
 	seen := from.useSightings(false, func(theirs *bbolt.Tx) error {
@@ -53,6 +54,9 @@ func mergeBucket(own, theirs *bbolt.Tx, name []byte, merge func(key, own, theirs
 
 func keepBinding(_, own, _ []byte) ([]byte, error) { return own, nil }
 
+// takeTheirs suits what an earlier successor began with, and has only brought up to date.
+func takeTheirs(_, _, theirs []byte) ([]byte, error) { return theirs, nil }
+
 // mergeSigned keeps the later expiry under each authority, and the later time from which nothing is lacking.
 func mergeSigned(key, own, theirs []byte) ([]byte, error) {
 	if bytes.Equal(key, sinceKey) {
@@ -68,15 +72,14 @@ func mergeSigned(key, own, theirs []byte) ([]byte, error) {
 	return json.Marshal(a)
 }
 
-// mergeSightings keeps the later renewal, and the later use of an old authority's certificate.
+// mergeSightings keeps the later renewal.
 func mergeSightings(_, own, theirs []byte) ([]byte, error) {
 	var a, b Sighting
 	if err := cmp.Or(json.Unmarshal(own, &a), json.Unmarshal(theirs, &b)); err != nil {
 		return nil, err
 	}
 	if b.Renewed > a.Renewed {
-		a, b = b, a
+		return theirs, nil
 	}
-	a.OldUse = max(a.OldUse, b.OldUse)
-	return json.Marshal(a)
+	return own, nil
 }

@@ -41,6 +41,8 @@ type Grant struct {
 	Priority bool     `json:"priority"`
 	Issued   uint64   `json:"issued"` // Unix nanoseconds
 	Lifetime Duration `json:"lifetime"`
+	// Wanted is the lifetime that was asked for, if the authority's end has cut Lifetime short.
+	Wanted Duration `json:"wanted_lifetime,omitzero"`
 	// Authority is its issuer, if it was issued during a rotation.
 	Authority pki.Pin `json:"authority,omitempty"`
 	// Factories is set in a grant for enrolment. Its device gets its first certificate by showing one from any of these.

@@ -29,10 +29,6 @@ type Sighting struct {
 	Renewed   uint64  `json:"renewed,omitempty"` // see pki.Edition
 	Expires   int64   `json:"expires"`           // Unix seconds
 	Authority pki.Pin `json:"authority"`
-	// First is when any of the grant's certificates from that authority was first seen. OldUse is when,
-	// in a rotation, any from the old authority was last seen. Both are in Unix milliseconds.
-	First  int64 `json:"first,omitempty"`
-	OldUse int64 `json:"old_use,omitempty"`
 }
 
 func grantKey(g *Grant) []byte { return binary.BigEndian.AppendUint64([]byte(g.Name+"\t"), g.Issued) }
@@ -98,17 +94,10 @@ func (c Cluster) RecordSightings(grants []Grant) error {
 	return c.updateSightings(sightingsBucket, func(b *bbolt.Bucket) error {
 		for _, g := range grants {
 			var known Sighting
-			next := *g.Seen
-			if json.Unmarshal(b.Get(grantKey(&g)), &known) == nil && known.Renewed >= next.Renewed {
-				next = known
-			}
-			if known.Authority == g.Seen.Authority {
-				next.First = min(known.First, g.Seen.First)
-			}
-			if next.OldUse = max(known.OldUse, g.Seen.OldUse); next == known {
+			if json.Unmarshal(b.Get(grantKey(&g)), &known) == nil && known.Renewed >= g.Seen.Renewed {
 				continue
 			}
-			text, _ := json.Marshal(next)
+			text, _ := json.Marshal(g.Seen)
 			if err := b.Put(grantKey(&g), text); err != nil {
 				return err
 			}

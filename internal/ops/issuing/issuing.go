@@ -109,7 +109,7 @@ func (is *Issuer) issue(g *config.Grant) (c *pki.Credential, err error) {
 		made := config.GrantOf(c)
 		g.Issued, g.Authority = made.Issued, made.Authority
 		if cut := made.Lifetime; cut.Duration < g.Lifetime.Duration-time.Second {
-			g.Lifetime = cut // by the authority's own end
+			g.Wanted, g.Lifetime = g.Lifetime, cut // by the authority's own end
 		}
 	}
 	return c, err

@@ -141,7 +141,7 @@ func (r *Rights) grant(name string, last *config.Grant) config.Grant {
 	g := config.Grant{Name: name, Role: r.Role, Lifetime: config.Duration{Duration: pki.DefaultLifetime}}
 	g.Topics, g.Follow = prefixesFor(name, r.Topics), prefixesFor(name, r.Follow)
 	if last != nil {
-		g.Priority, g.Lifetime = last.Priority, last.Lifetime
+		g.Priority, g.Lifetime = last.Priority, cmp.Or(last.Wanted, last.Lifetime)
 		if !r.NoFollow && len(r.Follow) == 0 {
 			g.Follow = last.Follow
 		}

@@ -21,6 +21,9 @@ import (
 // nodeTimeout is how long a node has to take its certificate.
 const nodeTimeout = 10 * time.Second
 
+// maxDeciders bounds the nodes that spread waits for in turn. If so many are silent, the first group is down.
+const maxDeciders = 3
+
 type node struct {
 	name, address string
 	role          pki.Role
@@ -50,8 +53,18 @@ func (r *Rotator) spread(ctx context.Context, a *pki.Authority) error {
 	nodes := r.nodes()
 	errs := make([]error, len(nodes))
 	var giving sync.WaitGroup
+	// A node takes only one new authority. So the first that answers decides between two folders that begin a rotation at once.
+	decided := a.Rotation().Stage != pki.Introducing
 	for i, n := range nodes {
-		giving.Go(func() { errs[i] = give(ctx, a, admin.NewNode(operator, n.role, n.address)) })
+		if decided {
+			giving.Go(func() { errs[i] = give(ctx, a, admin.NewNode(operator, n.role, n.address)) })
+			continue
+		}
+		errs[i] = give(ctx, a, admin.NewNode(operator, n.role, n.address))
+		if decided = hasAnswered(errs[i]); decided && errs[i] != nil {
+			return fmt.Errorf("%s has not taken its certificate: %w", n.name, errs[i])
+		}
+		decided = decided || i == maxDeciders-1
 	}
 	giving.Wait()
 	// A cluster that is wholly stopped needs no --offline if it has no clients yet, or is all on this machine.
@@ -128,16 +141,23 @@ func (r *Rotator) renewFiles(a *pki.Authority) error {
 	for _, folder := range folders {
 		files = append(files, filepath.Join(r.Cluster.Dir, folder.Name(), config.CredentialFile))
 	}
-	// A file may have missed the start of a rotation that another copy of the folder made.
-	newest := a.Newest()
 	for _, file := range files {
-		own, err := pki.Load(file)
-		if err == nil {
-			err = renew(a, own.Certificate(), func(renewed config.Renewal) error { return renewed.GiveTo(own, newest) })
+		if err := renewFile(a, file); err != nil {
+			return err
 		}
-		if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, errNotOurs) {
-			return fmt.Errorf("%s: %w", file, err)
-		}
+	}
+	return nil
+}
+
+// renewFile passes over a file that is missing, or is not of the authority.
+func renewFile(a *pki.Authority, file string) error {
+	own, err := pki.Load(file)
+	if err == nil {
+		// The file may have missed the start of a rotation that another copy of the folder made.
+		err = renew(a, own.Certificate(), func(renewed config.Renewal) error { return renewed.GiveTo(own, a.Newest()) })
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, errNotOurs) {
+		return fmt.Errorf("%s: %w", file, err)
 	}
 	return nil
 }

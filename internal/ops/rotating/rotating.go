@@ -17,7 +17,6 @@ import (
 
 	"corvale.example/harrowgate/internal/base/textfile"
 	"corvale.example/harrowgate/internal/ops/config"
-	"corvale.example/harrowgate/internal/ops/issuing"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -171,23 +170,6 @@ func (r *Rotator) step(ctx context.Context, a *pki.Authority) error {
 		return err
 	}
 	return r.spread(ctx, a)
-}
-
-// Stragglers visits the credentials of the old authority that are in use. The register may lack some, unless it is complete.
-func Stragglers(ctx context.Context, cluster config.Cluster, visit func(config.Grant)) (complete bool, _ error) {
-	a, err := cluster.Authority()
-	if err != nil || len(a.Certificates()) == 1 {
-		return true, err
-	}
-	if _, complete, err = cluster.Grants(config.Page{Limit: 1}); err != nil {
-		return false, err
-	}
-	fresh := pki.PinOf(a.Certificates()[1])
-	isOld := func(g config.Grant, oldCopy bool) bool {
-		onlyFresh := g.IsEnrolment() && g.Unrecorded.IsZero() && len(g.Signed) == 1 && g.Signed[fresh] != 0
-		return g.Authority != fresh && !onlyFresh && (oldCopy || g.Seen == nil || g.Seen.Authority != fresh)
-	}
-	return complete, issuing.InUse(ctx, cluster, isOld, visit)
 }
 
 // Retire gives the nodes certificates of the new authority, and then ends their trust in the old one, whoever still uses it.

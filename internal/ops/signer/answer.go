@@ -15,6 +15,8 @@ import (
 
 var errTaken = errors.New("another device, with another factory key, has enrolled under this name")
 
+var errOutdated = errors.New("this folder has missed a rotation of the authority; use a newer copy of authority/")
+
 // A decision is a job on its way to an outcome.
 type decision struct {
 	claim
@@ -36,15 +38,36 @@ func eachOpen(decisions []decision, step func(i int, d *decision)) {
 }
 
 // answer decides some jobs by the folder as it is now. After an error their devices ask again.
-func (s *signer) answer(jobs []renewal.Job) ([]renewal.Outcome, error) {
+func (s *signer) answer(jobs []renewal.Job, edgeTrusts ...pki.Anchor) ([]renewal.Outcome, error) {
+	if len(jobs) == 0 {
+		return nil, nil
+	}
+	authority, err := s.cluster.Authority()
+	if err == nil && authority.Predates(edgeTrusts) {
+		err = errOutdated
+	}
 	var requests []renewal.Job
-	var confirmed []renewal.Outcome
+	var confirmed, others []renewal.Outcome
 	var inUse []sighting
 	now := time.Now()
 	for _, job := range jobs {
-		if job.Confirm && len(job.Chain) > 0 {
-			confirmed, inUse = append(confirmed, renewal.Outcome{ID: job.ID}), append(inUse, sighting{job.Chain[0], now, now})
-		} else {
+		switch outcome := (renewal.Outcome{ID: job.ID}); {
+		case err != nil:
+			others = append(others, outcome)
+		case job.Confirm && len(job.Chain) > 0:
+			seen := sighting{certificate: job.Chain[0], first: now, last: now}
+			if len(job.Holder) == renewal.HolderSize {
+				seen.holder = job.Holder
+			}
+			confirmed, inUse = append(confirmed, outcome), append(inUse, seen)
+		case job.IsForAttestation() && len(job.Chain) > 0:
+			if text, err := attest(authority, job); err != nil {
+				outcome.Refusal = err.Error()
+			} else {
+				outcome.Certificates = string(text)
+			}
+			others = append(others, outcome)
+		default:
 			requests = append(requests, job)
 		}
 	}
@@ -52,8 +75,8 @@ func (s *signer) answer(jobs []renewal.Job) ([]renewal.Outcome, error) {
 	for i := range confirmed {
 		confirmed[i].Recorded = unrecorded == nil
 	}
-	outcomes, err := s.answerRequests(requests)
-	return append(outcomes, confirmed...), errors.Join(err, unrecorded)
+	outcomes, undecided := s.answerRequests(requests)
+	return slices.Concat(outcomes, confirmed, others), errors.Join(err, undecided, unrecorded)
 }
 
 func (s *signer) answerRequests(jobs []renewal.Job) ([]renewal.Outcome, error) {

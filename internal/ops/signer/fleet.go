@@ -31,13 +31,15 @@ const (
 type sighting struct {
 	certificate []byte
 	first, last time.Time
+	mark        renewal.Mark
+	holder      renewal.Holder // if a client has confirmed its renewal
 }
 
 func (s *signer) offerSightings(work renewal.Work) {
 	seen, ages, now := make([]sighting, len(work.Seen)), make([]renewal.Age, len(work.Seen)), time.Now()
 	copy(ages, work.Ages)
 	for i, der := range work.Seen {
-		seen[i] = sighting{der, now.Add(-max(ages[i].First, 0)), now.Add(-max(ages[i].Last, 0))}
+		seen[i] = sighting{der, now.Add(-max(ages[i].First, 0)), now.Add(-max(ages[i].Last, 0)), ages[i].Mark, nil}
 	}
 	if len(seen) > 0 {
 		select {
@@ -55,7 +57,9 @@ func (s *signer) recordSightings(ctx context.Context) {
 			continue
 		}
 		// In a rotation every handshake counts. Otherwise one counts again only in case the record has been deleted.
-		if a, err := s.cluster.Authority(); err != nil || a.Rotation().Stage != pki.Settled || time.Since(since) > remembered || len(recorded) > maxRemembered {
+		a, err := s.cluster.Authority()
+		rotating := err != nil || a.Rotation().Stage != pki.Settled
+		if rotating || time.Since(since) > remembered || len(recorded) > maxRemembered {
 			clear(recorded)
 			since = time.Now()
 		}
@@ -64,7 +68,7 @@ func (s *signer) recordSightings(ctx context.Context) {
 			fresh = append(fresh, slices.DeleteFunc(<-s.seen, func(seen sighting) (known bool) {
 				hash := sha256.Sum256(seen.certificate)
 				known, recorded[hash] = recorded[hash], true
-				return known
+				return known && !rotating
 			})...)
 		}
 		if err := s.record(fresh...); err != nil {
@@ -83,26 +87,30 @@ func (s *signer) record(all ...sighting) error {
 		return err
 	}
 	var grants []config.Grant
+	var handshakes []config.Handshake
 	for _, seen := range all {
-		if g, err := sighted(authority, seen); err == nil {
-			grants = append(grants, g)
+		cert, err := x509.ParseCertificate(seen.certificate)
+		if err != nil {
+			continue
+		}
+		id, issuer, err := authority.Verify(cert, time.Now())
+		if err != nil {
+			continue
+		}
+		grants = append(grants, config.Grant{Name: id.Name, Issued: id.Issued, Seen: &config.Sighting{Renewed: id.Renewed, Expires: cert.NotAfter.Unix(), Authority: issuer}})
+		if client, counts := renewal.ClientOf(id, cert.NotAfter, seen.mark); counts && authority.Rotation().Stage != pki.Settled {
+			handshakes = append(handshakes, config.Handshake{
+				Client: client, First: seen.first.UnixMilli(), Last: seen.last.UnixMilli(), IsOld: issuer != authority.Newest(), Holder: seen.holder,
+			})
+		}
+	}
+	// These come first, so that no credential counts as moved while it is unknown which of its copies has.
+	if len(handshakes) > 0 {
+		if err := s.cluster.RecordHandshakes(authority.Newest(), handshakes); err != nil {
+			return err
 		}
 	}
 	return s.cluster.RecordSightings(grants)
-}
-
-// sighted returns the grant of a certificate that was seen at some time.
-func sighted(authority *pki.Authority, s sighting) (config.Grant, error) {
-	cert, err := x509.ParseCertificate(s.certificate)
-	if err != nil {
-		return config.Grant{}, err
-	}
-	id, issuer, err := authority.Verify(cert, time.Now())
-	seen := &config.Sighting{Renewed: id.Renewed, Expires: cert.NotAfter.Unix(), Authority: issuer, First: s.first.UnixMilli()}
-	if authority.Rotation().Stage == pki.Renewing && issuer == pki.PinOf(authority.Certificates()[0]) {
-		seen.OldUse = s.last.UnixMilli()
-	}
-	return config.Grant{Name: id.Name, Issued: id.Issued, Seen: seen}, err
 }
 
 func (s *signer) keepCounting(ctx context.Context) {
@@ -126,7 +134,7 @@ func count(ctx context.Context, cluster config.Cluster) (census renewal.Census, 
 		return census, err
 	}
 	census.AuthorityEnds = authority.Certificates()[0].NotAfter.Unix()
-	endsSoon := func(g config.Grant, _ bool) bool {
+	endsSoon := func(g config.Grant) bool {
 		return g.Role != pki.RoleAdmin && !g.Expired() && time.Until(g.End()) < g.Lifetime.Duration/10
 	}
 	var last string

@@ -146,7 +146,7 @@ func (s *signer) exchange(ctx context.Context, address string, linked func()) er
 			return err
 		}
 		s.offerSightings(work)
-		if report.Outcomes, err = s.answer(work.Jobs); err != nil {
+		if report.Outcomes, err = s.answer(work.Jobs, work.Trusted...); err != nil {
 			s.sparse.Warn("cannot decide requests", "error", err)
 		}
 	}

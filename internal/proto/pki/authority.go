@@ -49,6 +49,8 @@ type Authority struct {
 	rotation Rotation
 	origin   [16]byte // the cluster that it was made for
 	cluster  [16]byte
+
+	revokedEdges RevokedEdges
 }
 
 // NewAuthority makes the authority, and so the id, of a new cluster. The
@@ -162,8 +164,12 @@ func (a *Authority) certify(key crypto.PublicKey, lifetime time.Duration, id Ide
 	if lifetime <= 0 {
 		return nil, errors.New("a certificate's lifetime must be above zero")
 	}
+	revokedEdges := a.revokedEdges.With(id.RevokedEdges...) // another copy of the folder may have listed some
 	id.Cluster, id.Edition = a.cluster, a.editionFor(id.Role)
 	id.Renewed = renewed
+	if id.Role != RoleReplica {
+		id.RevokedEdges = revokedEdges
+	}
 	if id.Issued == 0 {
 		id.Issued = uint64(time.Now().UnixNano())
 	}

@@ -19,6 +19,7 @@ const stateBlock = "HARROWGATE ROTATION"
 type stateText struct {
 	Origin string `json:"origin"`
 	Rotation
+	RevokedEdges RevokedEdges `json:"revoked_edges,omitempty"`
 }
 
 // LoadAuthority reads an authority from a PEM file.
@@ -49,7 +50,7 @@ func ParseAuthority(data []byte) (*Authority, error) {
 		if err != nil || len(id) != len(origin) || !slices.Contains([]Stage{Settled, Introducing, Renewing, Retiring}, state.Stage) {
 			return nil, fmt.Errorf("its block %q is damaged", stateBlock)
 		}
-		origin, a.rotation = [16]byte(id), state.Rotation
+		origin, a.rotation, a.revokedEdges = [16]byte(id), state.Rotation, state.RevokedEdges
 	} else if !isOwn {
 		return nil, fmt.Errorf(`%q is not a cluster's authority; to use your own, see "harrowgate authority request"`, signers[0].cert.Subject.CommonName)
 	}
@@ -98,10 +99,10 @@ func (a *Authority) PEM() (text []byte) {
 	for _, s := range a.signers {
 		text = slices.Concat(text, certificatePEM(s.cert.Raw), KeyPEM(s.key), CertificatesPEM(s.above...))
 	}
-	if _, _, isOwn := describeAuthority(a.signers[0].cert); isOwn && a.rotation.Stage == Settled {
+	if _, _, isOwn := describeAuthority(a.signers[0].cert); isOwn && a.rotation.Stage == Settled && len(a.revokedEdges) == 0 {
 		return text
 	}
-	state, _ := json.Marshal(stateText{hex.EncodeToString(a.origin[:]), a.rotation})
+	state, _ := json.Marshal(stateText{hex.EncodeToString(a.origin[:]), a.rotation, a.revokedEdges})
 	return append(text, pem.EncodeToMemory(&pem.Block{Type: stateBlock, Bytes: state})...)
 }
 

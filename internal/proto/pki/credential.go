@@ -56,6 +56,9 @@ func Load(file string) (*Credential, error) {
 
 // Parse decodes a credential: certificate, key and authority, in PEM.
 func Parse(data []byte) (*Credential, error) {
+	if err := CheckJoined(data); err != nil {
+		return nil, err
+	}
 	pair, err := parseKeyPair(data)
 	if err != nil {
 		return nil, err
@@ -191,6 +194,9 @@ func (c *Credential) baseTLS(accept []Role) *tls.Config {
 			}
 			if peer.Role == RoleReplica && c.Role == RoleReplica {
 				return peer.checkGroup(c.Group)
+			}
+			if !c.Role.serves() {
+				return c.Current().RevokedEdges.Check(peer)
 			}
 			return nil
 		},

@@ -65,6 +65,8 @@ type Identity struct {
 	Group    wire.Group // of a replica, in a cluster of several
 	Lineup   int        // of a replica: which set of its group's replicas it is one of
 	Replaces [][16]byte // the clusters that an edge's own has replaced: see statement.go
+	// Transient marks one that a command has made for itself from the folder, and makes again after a rotation.
+	Transient bool
 	Edition
 }
 
@@ -147,7 +149,9 @@ func (id Identity) Validate() error {
 // The name is the certificate's common name. The rest is its one URI:
 //
 //	harrowgate://CLUSTER/v1/ROLE?issued=NANOSECONDS[&priority=1][&topic=PREFIX]...[&follow=PREFIX]...[&group=INDEX-COUNT-ID][&replaces=CLUSTER]...
-//		[&renewed=NANOSECONDS][&trust=PIN&trust=PIN][&renew=FROM-BY][&origin=CLUSTER]
+//		[&renewed=NANOSECONDS][&trust=PIN&trust=PIN][&renew=FROM-BY][&origin=CLUSTER][#[revoked=EDGE-NANOSECONDS]...[&transient=1]]
+//
+// The fragment has what clients of version 0.5.0 must pass over. They would take a new part of the query for a change of rights.
 const (
 	uriScheme  = "harrowgate"
 	uriVersion = "v1"
@@ -168,11 +172,19 @@ func (id Identity) uri() *url.URL {
 		query.Add("replaces", hex.EncodeToString(replaced[:]))
 	}
 	id.addTo(query)
+	fragment := url.Values{}
+	for _, r := range id.RevokedEdges {
+		fragment.Add("revoked", fmt.Sprintf("%d-%d", r.ID, r.Before))
+	}
+	if id.Transient {
+		fragment.Set("transient", "1")
+	}
 	return &url.URL{
 		Scheme:   uriScheme,
 		Host:     hex.EncodeToString(id.Cluster[:]),
 		Path:     "/" + uriVersion + "/" + string(id.Role),
 		RawQuery: query.Encode(),
+		Fragment: fragment.Encode(),
 	}
 }
 
@@ -238,6 +250,15 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	}
 	if id.Edition, err = editionIn(query); err != nil {
 		return Identity{}, fmt.Errorf("certificate has a malformed renewal: %w", err)
+	}
+	fragment, _ := url.ParseQuery(cert.URIs[0].Fragment) // a part that is not understood is for a later version
+	id.Transient = fragment.Has("transient")
+	for _, text := range fragment["revoked"] {
+		var r RevokedEdge
+		if _, err := fmt.Sscanf(text, "%d-%d", &r.ID, &r.Before); err != nil {
+			return Identity{}, fmt.Errorf("certificate names a malformed edge %q as revoked", text)
+		}
+		id.RevokedEdges = append(id.RevokedEdges, r)
 	}
 	return id, id.Validate()
 }

@@ -69,7 +69,7 @@ func CertificatesPEM(certs ...*x509.Certificate) (text []byte) {
 
 // ParseCertificates returns the certificates in PEM text, of which there must be one at least.
 func ParseCertificates(text []byte) ([]*x509.Certificate, error) {
-	if _, err := readPEM(text); err != nil {
+	if err := CheckJoined(text); err != nil {
 		return nil, err
 	}
 	blocks := pemBlocks(text, certificateBlock)

@@ -22,6 +22,7 @@ type Edition struct {
 	// seconds. Clients whose certificates are older than both renew at a random time between them.
 	RenewFrom, RenewBy int64
 	Origin             [16]byte // see Credential.Authority; only under a utility's authority, whose own certificate does not say
+	RevokedEdges       RevokedEdges
 }
 
 func (e Edition) addTo(query url.Values) {
@@ -127,14 +128,17 @@ func (c *Credential) Current() *Credential {
 }
 
 // ResumeWith has a configuration from c.ServerTLS resume the sessions of all servers that share a secret.
-// Each stage of a rotation ends those, since a client that resumes one does not see the server's new certificate.
+// Each stage of a rotation ends those, as does an edge's revocation, since a client that resumes one does not see the server's new certificate.
 func (c *Credential) ResumeWith(config *tls.Config, secret [32]byte) {
 	keys := func(e Edition) [][32]byte {
-		if len(e.Trust) == 0 {
+		if len(e.Trust)+len(e.RevokedEdges) == 0 {
 			return [][32]byte{secret}
 		}
 		mac := hmac.New(sha256.New, secret[:])
 		fmt.Fprint(mac, e.Trust, e.RenewFrom, e.RenewBy)
+		for _, r := range e.RevokedEdges {
+			fmt.Fprint(mac, r)
+		}
 		return [][32]byte{[32]byte(mac.Sum(nil))}
 	}
 	config.SetSessionTicketKeys(keys(c.Edition))

@@ -103,6 +103,9 @@ func LoadCertificate(file string) (*Credential, error) {
 
 // ParseCertificate is [Parse] for text that may lack the key. The result cannot connect.
 func ParseCertificate(data []byte) (*Credential, error) {
+	if err := CheckJoined(data); err != nil {
+		return nil, err
+	}
 	chain := pemBlocks(data, certificateBlock)
 	if len(chain) == 0 {
 		return nil, errors.New("not a PEM certificate")

@@ -1,6 +1,10 @@
 package renewal
 
-import "time"
+import (
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+)
 
 const (
 	// ExchangePath is where the signer posts a Report to an edge, whose answer is the next Work.
@@ -28,7 +32,7 @@ type Job struct {
 // An Outcome answers a Job. With nothing but its ID, the device is to try again.
 type Outcome struct {
 	ID           uint64 `json:"id"`
-	Certificates string `json:"certificates,omitempty"` // a credential without its key
+	Certificates string `json:"certificates,omitempty"` // a credential without its key, or what is attested
 	Recorded     bool   `json:"recorded,omitempty"`     // see Ask.Confirm
 	Refusal      string `json:"refusal,omitempty"`
 }
@@ -39,12 +43,15 @@ type Work struct {
 	Seen [][]byte `json:"seen"` // certificates that clients have connected with, in DER
 	// Ages has one entry for each of Seen. An edge of version 0.5.0 sends none.
 	Ages []Age `json:"ages,omitempty"`
+	// Trusted has the edge's authorities. An edge of version 0.5.0 sends none.
+	Trusted []pki.Anchor `json:"trusted,omitempty"`
 }
 
 // An Age says how long ago a certificate made its first and its last handshake since the edge last showed it.
 type Age struct {
 	First time.Duration `json:"first_ns"`
 	Last  time.Duration `json:"last_ns"`
+	Mark  Mark          `json:"mark,omitempty"` // of those handshakes
 }
 
 // A Report is what the signer has for an edge.

@@ -21,6 +21,8 @@ const (
 	ALPN = "harrowgate-renewal"
 	// MaxMessage bounds each of those, and an EST request.
 	MaxMessage = 64 << 10
+	// NonceSize is the length of Ask.DateNonce.
+	NonceSize = 16
 )
 
 // An Ask is a client's message. An empty one asks only for the date.
@@ -28,8 +30,16 @@ type Ask struct {
 	Request []byte `json:"request,omitempty"` // a certificate signing request, in DER
 	Proof   []byte `json:"proof,omitempty"`   // see ProofName
 	// Confirm, in place of those, asks the signer to record that the certificate of this connection is in use.
-	Confirm bool `json:"confirm,omitempty"`
+	Confirm bool   `json:"confirm,omitempty"`
+	Holder  Holder `json:"holder,omitempty"` // with Confirm
+	// DateNonce, in place of all those, asks for the authority's word on the date: see pki.Authority.AttestDate.
+	DateNonce []byte `json:"date_nonce,omitempty"`
+	// Authorities asks instead for the authorities' certificates, in a message that the device's own authority has signed.
+	Authorities bool `json:"authorities,omitempty"`
 }
+
+// IsForAttestation reports whether it has DateNonce or Authorities.
+func (a Ask) IsForAttestation() bool { return a.Authorities || len(a.DateNonce) > 0 }
 
 // An Answer is the edge's.
 type Answer struct {

@@ -228,15 +228,12 @@ func (b backend) check(change admin.Change) error {
 	if err := checkRestore(change, b.node.Format()); err != nil {
 		return err
 	}
-	if change.Command != nil && (b.node.Format() < wire.Format5 || b.config.Group().Index != 0) {
-		return admin.ErrNoDirectory
+	if change.Command != nil && b.config.Group().Index != 0 {
+		return fmt.Errorf("%w: only group 0 records a folder's commands", admin.ErrInvalid)
 	}
-	now, postdated := b.node.Date(), change.Postdated
-	if postdated && b.node.Format() < wire.Format5 {
-		return admin.ErrNoDirectory
-	}
+	now := b.node.Date()
 	for _, r := range change.Revoke {
-		if !postdated && r.IssuedBefore > uint64(now.Add(broker.RevocationLead).UnixNano()) {
+		if !change.Postdated && r.IssuedBefore > uint64(now.Add(broker.RevocationLead).UnixNano()) {
 			return fmt.Errorf("%w: the cluster's time is %s; check this machine's clock", broker.ErrFutureRevocation, now.UTC().Format(time.RFC3339))
 		}
 	}

@@ -1,0 +1,51 @@
+package edgeserver
+
+import (
+	"context"
+
+	"corvale.example/harrowgate/internal/base/nowait"
+	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/blocklist"
+)
+
+// keptRevocations are all that an edge of several groups has heard of, in a file in its folder.
+// After a restart the edge may reach only a group that was down when they were made.
+type keptRevocations struct {
+	list *blocklist.List
+	news chan struct{}
+}
+
+// open reads the file, and gives its revocations to the groups' cores.
+func (k *keptRevocations) open(dir string, hubs []*hub.Hub) (err error) {
+	k.news = make(chan struct{}, 1)
+	if k.list, _, err = blocklist.Open(dir); err != nil {
+		return err
+	}
+	all := k.list.All()
+	for _, h := range hubs {
+		h.Core.RevokedElsewhere(h.Lock(), all)
+		h.Unlock()
+	}
+	return nil
+}
+
+func (k *keptRevocations) add(list []wire.Revocation) {
+	if len(k.list.Add(list)) > 0 {
+		nowait.Send(k.news)
+	}
+}
+
+// run saves what is added, until ctx ends.
+func (k *keptRevocations) run(ctx context.Context, warn func(string, ...any)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-k.news:
+		}
+		if err := k.list.Save(); err != nil {
+			warn("cannot store revocations, so after a restart this edge knows only those of the groups that it reaches", "error", err)
+		}
+	}
+}

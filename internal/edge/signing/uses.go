@@ -1,0 +1,73 @@
+package signing
+
+import (
+	"crypto/tls"
+	"slices"
+	"strings"
+	"time"
+	"unique"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/renewal"
+)
+
+const (
+	// An edge remembers between maxRecent and twice as many clients of a rotation's old authority. The signer records them for longer.
+	maxRecent = 1 << 15
+	// usesPage is how many uses make a page full.
+	usesPage = 1 << 16
+)
+
+// A visitor is a client, and the authority of its certificate. Each open connection holds one.
+type visitor struct {
+	renewal.Client
+	issuer unique.Handle[pki.Pin]
+}
+
+// visitorOf returns nil for a peer that no rotation has to wait for.
+func visitorOf(state tls.ConnectionState, id pki.Identity, mark renewal.Mark) *visitor {
+	id.Role = unique.Make(id.Role).Value() // or it would hold the whole URI
+	client, counts := renewal.ClientOf(id, state.PeerCertificates[0].NotAfter, mark)
+	if !counts || len(state.VerifiedChains) == 0 {
+		return nil
+	}
+	chain := state.VerifiedChains[0]
+	return &visitor{client, unique.Make(pki.PinOf(chain[len(chain)-1]))}
+}
+
+// recent has the time of each visitor's last handshake, in two generations.
+type recent [2]map[visitor]time.Time
+
+func (r *recent) note(v visitor, now time.Time) {
+	if r[0] == nil || len(r[0]) >= maxRecent {
+		r[0], r[1] = map[visitor]time.Time{}, r[0]
+	}
+	r[0][v] = now
+}
+
+// Uses answers a query. open has what Saw returned for each connection that is still open.
+func (d *Desk) Uses(query renewal.UsesQuery, open []any) (page renewal.UsesPage) {
+	issuer := unique.Make(query.Authority)
+	isWanted := func(v *visitor) bool { return v != nil && v.issuer == issuer && v.Name > query.After }
+	for _, peer := range open {
+		if v, _ := peer.(*visitor); isWanted(v) {
+			page.Uses = append(page.Uses, renewal.Use{Client: v.Client, Open: true})
+		}
+	}
+	d.mu.Lock()
+	for _, generation := range d.recent {
+		for v, last := range generation {
+			if isWanted(&v) {
+				page.Uses = append(page.Uses, renewal.Use{Client: v.Client, Age: time.Since(last)})
+			}
+		}
+	}
+	d.mu.Unlock()
+	slices.SortFunc(page.Uses, func(a, b renewal.Use) int { return strings.Compare(a.Name, b.Name) })
+	for end := usesPage; end < len(page.Uses); end++ {
+		if page.Uses[end].Name != page.Uses[end-1].Name {
+			return renewal.UsesPage{Uses: page.Uses[:end], More: true}
+		}
+	}
+	return page
+}

@@ -1,0 +1,142 @@
+package rotating
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/auditing"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/issuing"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/renewal"
+)
+
+// usesPatience is how long an edge has to give one page of its clients.
+const usesPatience = 5 * time.Second
+
+// Doubts are the reasons why there may be more stragglers than were found.
+type Doubts struct {
+	Incomplete bool                // the register is newer than the authority
+	Lacking    []admin.RegisterEnd // the last grants of other copies of the register
+	Unasked    error               // of the edges that may be running, and have not listed their clients
+}
+
+// A search finds each straggler once.
+type search struct {
+	cluster    config.Cluster
+	old, fresh pki.Pin
+	visit      func(config.Grant)
+
+	mu    sync.Mutex
+	found map[credentialKey]bool
+}
+
+type credentialKey struct {
+	name   string
+	issued uint64
+}
+
+// Stragglers visits the credentials of the old authority that are in use. Those are the register's that have
+// not moved, and any of which a copy has stayed behind, by the signer's record or by the edges' word.
+func Stragglers(ctx context.Context, cluster config.Cluster, visit func(config.Grant)) (doubts Doubts, _ error) {
+	a, err := cluster.Authority()
+	if err != nil || len(a.Certificates()) == 1 {
+		return doubts, err
+	}
+	_, complete, err := cluster.Grants(config.Page{Limit: 1})
+	if err != nil {
+		return doubts, err
+	}
+	doubts.Incomplete = !complete
+	s := &search{cluster: cluster, old: pki.PinOf(a.Certificates()[0]), fresh: a.Newest(), visit: visit, found: map[credentialKey]bool{}}
+	if err := issuing.InUse(ctx, cluster, s.isOld, s.add); err != nil {
+		return doubts, err
+	}
+	operator, err := a.Issue(pki.Identity{Name: pki.AdminName, Role: pki.RoleAdmin})
+	if err != nil {
+		return doubts, err
+	}
+	// The edges come first, since what one has forgotten by now it has given to the signer.
+	doubts.Unasked = s.askEdges(ctx, operator)
+	if err := cluster.RecordedBehind(s.fresh, func(behind []renewal.Client) error { return s.addClients(ctx, behind) }); err != nil {
+		return doubts, err
+	}
+	first := admin.NewClient(cluster, operator)
+	defer first.Close()
+	directory := admin.Groups{first}.PeekDirectory(ctx)
+	if first.Glance(ctx).Primary != nil {
+		asking, cancel := context.WithTimeout(ctx, nodeTimeout)
+		defer cancel()
+		if directory, err = first.Directory(asking); err != nil {
+			return doubts, err
+		}
+	}
+	doubts.Lacking, err = auditing.LackingEnds(cluster, directory.RegisterEnds())
+	return doubts, err
+}
+
+func (s *search) isOld(g config.Grant) bool {
+	onlyFresh := g.IsEnrolment() && g.Unrecorded.IsZero() && len(g.Signed) == 1 && g.Signed[s.fresh] != 0
+	return g.Authority != s.fresh && !onlyFresh && (g.Seen == nil || g.Seen.Authority != s.fresh)
+}
+
+func (s *search) add(g config.Grant) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if key := (credentialKey{g.Name, g.Issued}); !s.found[key] {
+		s.found[key] = true
+		s.visit(g)
+	}
+}
+
+func (s *search) addClients(ctx context.Context, behind []renewal.Client) error {
+	grants := make([]config.Grant, len(behind))
+	for i, c := range behind {
+		grants[i] = config.Grant{Name: c.Name, Role: c.Role, Issued: c.Issued, Seen: &config.Sighting{Expires: c.Expires, Authority: s.old}}
+	}
+	return issuing.EachUnrevoked(ctx, s.cluster, grants, s.add)
+}
+
+func (s *search) askEdges(ctx context.Context, operator *pki.Credential) error {
+	errs := make([]error, len(s.cluster.Edges))
+	var asking sync.WaitGroup
+	for i, address := range s.cluster.HTTPSAddresses() {
+		asking.Go(func() {
+			// An edge that is stopped has no clients.
+			if err := s.askEdge(ctx, admin.NewNode(operator, pki.RoleEdge, address)); err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
+				errs[i] = fmt.Errorf("%s has not listed its clients: %w", s.cluster.EdgeName(i), err)
+			}
+		})
+	}
+	asking.Wait()
+	return errors.Join(errs...)
+}
+
+func (s *search) askEdge(ctx context.Context, edge admin.Node) error {
+	defer edge.Close()
+	for query := (renewal.UsesQuery{Authority: s.old}); ; {
+		asked := time.Now()
+		page, err := admin.Post[renewal.UsesPage](ctx, edge, usesPatience, renewal.UsesPath, query)
+		if err != nil || len(page.Uses) == 0 {
+			return err
+		}
+		uses := make([]config.Handshake, len(page.Uses))
+		for i, use := range page.Uses {
+			uses[i] = config.Handshake{Client: use.Client, Open: use.Open, Last: asked.Add(-use.Age).UnixMilli()}
+		}
+		behind, err := s.cluster.StayedBehind(s.fresh, uses)
+		if err == nil {
+			err = s.addClients(ctx, behind)
+		}
+		last := page.Uses[len(page.Uses)-1].Name
+		if err != nil || !page.More || last <= query.After {
+			return err
+		}
+		query.After = last
+	}
+}

@@ -1,0 +1,55 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"errors"
+	"net/url"
+	"slices"
+	"time"
+)
+
+// An attested date is a certificate that begins at that date, and has a client's nonce. It has no
+// identity, and nobody keeps its key. Any TLS library can check it, and no edge can forge it.
+const dateRole = "date"
+
+// AttestDate returns one in PEM. It is signed by the authority with a pin.
+func (a *Authority) AttestDate(issuer Pin, nonce []byte, date time.Time) ([]byte, error) {
+	key, err := NewKey()
+	if err != nil {
+		return nil, err
+	}
+	uri := &url.URL{Scheme: uriScheme, Host: hex.EncodeToString(a.cluster[:]), Path: "/" + uriVersion + "/" + dateRole, RawQuery: "nonce=" + hex.EncodeToString(nonce)}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: dateRole}, URIs: []*url.URL{uri}, NotBefore: date, NotAfter: date}
+	cert, signer := a.SigningKey(issuer)
+	der, err := x509.CreateCertificate(rand.Reader, template, cert, key.Public(), signer)
+	return certificatePEM(der), err
+}
+
+// AttestedDate returns the date that one of c's authorities has attested for a nonce.
+func (c *Credential) AttestedDate(text, nonce []byte) (time.Time, error) {
+	certs, err := ParseCertificates(text)
+	if err != nil || len(certs) == 0 {
+		return time.Time{}, errNotAttested
+	}
+	_, role, query, err := parseURI(certs[0])
+	hasSigned := func(authority *x509.Certificate) bool { return certs[0].CheckSignatureFrom(authority) == nil }
+	if err != nil || role != dateRole || query.Get("nonce") != hex.EncodeToString(nonce) || !slices.ContainsFunc(c.trust.authorities, hasSigned) {
+		return time.Time{}, errNotAttested
+	}
+	return certs[0].NotBefore, nil
+}
+
+var errNotAttested = errors.New("the answer is not the authority's statement of the date")
+
+// SigningKey returns the certificate and key of the authority with a pin, or else of the one that signs for the edges.
+func (a *Authority) SigningKey(pin Pin) (*x509.Certificate, crypto.Signer) {
+	s := a.signerFor(RoleEdge)
+	if at := slices.IndexFunc(a.signers, func(s keyPair) bool { return PinOf(s.cert) == pin }); at >= 0 {
+		s = a.signers[at]
+	}
+	return s.cert, s.key
+}

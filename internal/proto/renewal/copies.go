@@ -1,0 +1,97 @@
+package renewal
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"corvale.example/harrowgate/internal/proto/pki"
+)
+
+// Several hosts may have copies of one credential, and each must renew in a rotation. Their
+// certificates are the same, so the Go and Python clients say which copy they are.
+
+// HolderSize is the length of a Holder.
+const HolderSize = 16
+
+// A Holder names one copy of a credential. It crosses the network only inside TLS.
+type Holder []byte
+
+// HolderOf returns the holder of a credential's file on a machine.
+func HolderOf(machine, host, path string) Holder {
+	sum := sha256.Sum256([]byte(machine + "\x00" + host + "\x00" + path))
+	return sum[:HolderSize]
+}
+
+// A Mark stands for a Holder in the hellos of one day, which are not encrypted. It is 0 if a hello has none.
+//
+//	| the day's number 2 | the start of the SHA-256 of the holder and those two bytes 6 |, big-endian
+type Mark uint64
+
+const markPrefix = "hg-copy/"
+
+func (h Holder) mark(day uint16) Mark {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint16(slices.Clip(h), day))
+	return Mark(day)<<48 | Mark(binary.BigEndian.Uint64(sum[:])>>16)
+}
+
+// Made reports whether a mark of any day is this holder's.
+func (h Holder) Made(m Mark) bool { return len(h) > 0 && h.mark(uint16(m>>48)) == m }
+
+// Protocol returns the protocol name that gives a hello its mark. No edge chooses it.
+func (h Holder) Protocol(now time.Time) string {
+	return fmt.Sprintf("%s%016x", markPrefix, h.mark(uint16(now.Unix()/(24*60*60))))
+}
+
+// MarkIn finds the mark among the protocols that a client offers.
+func MarkIn(protocols []string) Mark {
+	for _, protocol := range protocols {
+		if digits, found := strings.CutPrefix(protocol, markPrefix); found {
+			mark, _ := strconv.ParseUint(digits, 16, 64) // a malformed one matches no holder
+			return Mark(mark)
+		}
+	}
+	return 0
+}
+
+// A Client is what a handshake shows of one copy of a credential.
+type Client struct {
+	Name    string   `json:"name"`
+	Role    pki.Role `json:"role"`
+	Issued  uint64   `json:"issued"`
+	Expires int64    `json:"expires"` // Unix seconds
+	Mark    Mark     `json:"mark,omitempty"`
+}
+
+// ClientOf returns that. It reports false for a certificate that a rotation replaces
+// by itself: a node's, the first operator's, and one that a command makes from its folder.
+func ClientOf(id pki.Identity, expires time.Time, mark Mark) (Client, bool) {
+	isOperator := id.Role == pki.RoleAdmin && id.Name != pki.AdminName && id.Name != SignerName
+	return Client{id.Name, id.Role, id.Issued, expires.Unix(), mark}, !id.Transient && (isOperator || id.Role == pki.RoleGateway || id.Role == pki.RoleConsumer)
+}
+
+// UsesPath is where an operator posts a UsesQuery to an edge, whose answer is a UsesPage.
+const UsesPath = "/v1/admin/uses"
+
+// A UsesQuery asks who is connected with a certificate of an authority, or has lately connected with one in a rotation from it.
+type UsesQuery struct {
+	Authority pki.Pin `json:"authority"`
+	After     string  `json:"after"` // only later names
+}
+
+// A UsesPage has all the uses of some names, in their order.
+type UsesPage struct {
+	Uses []Use `json:"uses"`
+	More bool  `json:"more"`
+}
+
+// A Use is an open connection, or a handshake that was made so long ago.
+type Use struct {
+	Client
+	Open bool          `json:"open,omitempty"`
+	Age  time.Duration `json:"age_ns,omitempty"`
+}
