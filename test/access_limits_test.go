@@ -13,8 +13,6 @@ import (
 	"corvale.example/harrowgate/internal/replica/blocklist"
 )
 
-// These tests show the holes that remain in revocation.
-
 func TestARevocationCoversAFastCertificateThatNobodyKnowsOf(t *testing.T) {
 	c := start(t, oneSmallGroup)
 	ahead, err := c.Authority.Issue(pki.Identity{Name: "meter", Role: pki.RoleGateway, Issued: uint64(time.Now().Add(time.Hour).UnixNano())})
@@ -31,11 +29,9 @@ func TestTwoFoldersGiveTheirNewEdgesDifferentNamesInAnOutage(t *testing.T) {
 	add := func(host string) string {
 		return commandJSON[struct{ Name string }](c.copyFolder("*.*", "authority/*", "edge-0/*"), "add-edge", host).Name
 	}
-	var shown error
-	if name := add("127.0.1.1"); name != "" && name == add("127.0.1.2") {
-		shown = fmt.Errorf("both edges are %s", name)
+	if name := add("127.0.1.1"); name == add("127.0.1.2") {
+		t.Errorf("both edges are %q", name)
 	}
-	knownbug.Expect(t, shown)
 }
 
 // revokeWithoutItsGroup stops the second of two groups, and revokes one of its gateways in the first.

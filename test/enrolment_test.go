@@ -2,11 +2,16 @@ package test
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/signer"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // enrolling is the script by which a device enrols under a name, and saves its credential.
@@ -125,4 +130,28 @@ func TestAFileThatWasJoinedByHandIsNotPartlyRead(t *testing.T) {
 	w.run(`root one; root two; openssl x509 -in two.crt -outform DER >two.der; cat two.der >>gw.pem; cat one.crt two.der >$GRID/authority/factories.pem`)
 	w.commandFails(w.enrolArgs("m1", "one.crt", "--all-topics"), "factories.pem", "cannot be read whole")
 	w.commandFails(listOf("consume", "t", "--credential", w.path("gw.pem")), "gw.pem", "cannot be read whole")
+}
+
+func TestASuccessorFromAnOldCopyOfTheFolderKeepsEnrolledNames(t *testing.T) {
+	w := start(t, local.Options{Replicas: 3, Edges: 1, Signer: true}).workbench()
+	w.run(`root factory; device factory m1 /CN=m1; device factory twin /CN=m1`)
+	w.command(w.enrolArgs("m1", "factory.crt", "--all-topics"))
+	old, store, out := w.copyFolder("*.*", "authority/*"), w.path("store"), w.path("next")
+	w.run(enrolling("m1", "m1"))
+	w.command(listOf("backup", "--to", store))
+	w.must(w.Close())
+	old.command(listOf("restore", "--from", store, "--out", out))
+
+	next := workbench{w.launchSuccessor(out), w.dir}
+	next.ready()
+	var signing sync.WaitGroup
+	t.Cleanup(signing.Wait)
+	signing.Go(func() { _ = signer.Run(t.Context(), next.Config, slog.New(slog.DiscardHandler)) })
+	next.eventually("the signer answers", func() error {
+		_, err := next.try("curl -fsS --cert m1.pem --cacert m1-own.pem $EDGE/.well-known/est/signedcacerts")
+		return err
+	})
+	next.expectTaken("twin", "m1")
+	next.run(enrolling("m1", "m1"))
+	next.eventually("the restore is audited", func() error { return mentions(next.command(listOf("consume", wire.AuditPrefix)), listOf(`["restore"`)) })
 }

@@ -30,7 +30,8 @@ func newAddEdgeCommand() *cobra.Command {
 		Long: `Make the folder of one more edge. No running node needs a restart.
 
 The cluster gives the edge a number that no other has ever had. If no replica
-answers, as before the first start, the number comes from this folder.`,
+answers, the number is drawn at random. Before the first start, the folder that
+"init" made takes the next one.`,
 		Example: "  harrowgate add-edge e2.example.net --dir grid",
 		Args:    oneArgument("the edge's host"),
 	}
@@ -46,8 +47,7 @@ answers, as before the first start, the number comes from this folder.`,
 		}
 		node, addresses := edgeFolder(list.Cluster, added.Place), list.Cluster.Edges[added.Place]
 		if added.Unconfirmed {
-			fmt.Fprintf(cmd.ErrOrStderr(), "harrowgate: no replica answers in cluster format 5, so %s is only the next name that this folder knows of. "+
-				"If edges have been added from another copy of authority/, do not start it.\n", node.Name)
+			fmt.Fprintf(cmd.ErrOrStderr(), "harrowgate: no replica answers, so other operators learn of %s only after the next add-edge or remove-edge from this folder.\n", node.Name)
 		}
 		return op.printf(node, "Copy %s to %s and run there: harrowgate edge --dir %s\nGateways reach it at %s and https://%s.",
 			node.Dir, node.Host, node.Name, addresses.Binary, addresses.HTTPS)

@@ -18,7 +18,11 @@ var rotationCommands = []string{"authority rotate", "authority retire"}
 // checkAuthority refuses a folder that has missed a step of a rotation, as far as any replica answers.
 func (op *operator) checkAuthority(ctx context.Context) error {
 	answered, err := rotating.CheckCurrent(ctx, op.cluster)
-	if op.unanswered = !answered; errors.Is(err, rotating.ErrRetired) && slices.Contains(rotationCommands, nameOf(op.cmd)) {
+	op.unanswered = !answered
+	if answered && op.locked {
+		op.cluster.MarkStarted()
+	}
+	if errors.Is(err, rotating.ErrRetired) && slices.Contains(rotationCommands, nameOf(op.cmd)) {
 		op.warn(errors.New("the cluster had retired this folder's old authority, so that is now dropped here too"))
 		return rotating.CatchUp(op.cluster)
 	}

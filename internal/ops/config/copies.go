@@ -138,35 +138,18 @@ const copiesPage = 1 << 14
 
 // RecordedBehind is StayedBehind for the handshakes that the signer has recorded. It gives them to visit in parts.
 func (c Cluster) RecordedBehind(authority pki.Pin, visit func([]renewal.Client) error) error {
-	for next := []byte{}; next != nil; {
-		var behind []renewal.Client
-		from := next
-		next = nil
-		err := c.useSigned(false, func(tx *bbolt.Tx) error {
-			b := tx.Bucket(copiesBucket)
-			if b == nil {
-				return nil
+	var behind []renewal.Client
+	read := func(_, text []byte) error {
+		copies, err := readCopies(text, authority)
+		for _, use := range copies.Old {
+			if copies.stayedBehind(use, time.Now()) {
+				behind = append(behind, use.Client)
 			}
-			cursor := b.Cursor()
-			key, text := cursor.Seek(from)
-			for count := 0; key != nil && count < copiesPage; count++ {
-				copies, err := readCopies(text, authority)
-				if err != nil {
-					return err
-				}
-				for _, use := range copies.Old {
-					if copies.stayedBehind(use, time.Now()) {
-						behind = append(behind, use.Client)
-					}
-				}
-				key, text = cursor.Next()
-			}
-			next = bytes.Clone(key)
-			return nil
-		})
-		if err = cmp.Or(err, visit(behind)); err != nil {
-			return err
 		}
+		return err
 	}
-	return nil
+	return scanInParts(c.useSigned, copiesBucket, copiesPage, read, func() error {
+		defer func() { behind = nil }()
+		return visit(behind)
+	})
 }

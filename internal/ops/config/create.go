@@ -62,7 +62,7 @@ func Create(dir string, spec Spec, fill func(Cluster) error) (Cluster, error) {
 		c.Edges[id].Name = pki.EdgeName(id)
 	}
 	return c.create(authority, []byte(registerStart), func(c Cluster) error {
-		if err := c.BeginSigned(time.Unix(0, 0)); err != nil {
+		if err := errors.Join(c.BeginSigned(time.Unix(0, 0)), c.markUnstarted()); err != nil {
 			return err
 		}
 		return fill(c)

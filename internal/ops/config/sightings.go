@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
@@ -108,4 +109,35 @@ func (c Cluster) RecordSightings(grants []Grant) error {
 
 func (c Cluster) copySightings(successor Cluster) error {
 	return c.useSightings(false, func(tx *bbolt.Tx) error { return tx.CopyFile(successor.authorityFile(sightingsFile), fileMode) })
+}
+
+// scanInParts reads a bucket. After each part of so many keys it closes the file, so that others get a turn, and calls flush.
+func scanInParts(use func(writes bool, _ func(*bbolt.Tx) error) error, bucket []byte, keys int, read func(key, value []byte) error, flush func() error) error {
+	for next := []byte{}; next != nil; {
+		from, count := next, 0
+		next = nil
+		err := use(false, func(tx *bbolt.Tx) error {
+			b := tx.Bucket(bucket)
+			if b == nil {
+				return nil
+			}
+			cursor := b.Cursor()
+			key, value := cursor.Seek(from)
+			for ; key != nil && count < keys; count++ {
+				if err := read(key, value); err != nil {
+					return err
+				}
+				key, value = cursor.Next()
+			}
+			next = bytes.Clone(key)
+			return nil
+		})
+		if err == nil && count > 0 {
+			err = flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -148,6 +148,39 @@ func (c Cluster) BindDevices(bindings []Binding) (bound []bool, _ error) {
 	return bound, err
 }
 
+// HaveDevices reports for each binding whether its name is bound to any device.
+func (c Cluster) HaveDevices(bindings []Binding) ([]bool, error) {
+	owned := make([]bool, len(bindings))
+	look := func(tx *bbolt.Tx) error {
+		for i, devices := 0, tx.Bucket(devicesBucket); i < len(bindings) && devices != nil; i++ {
+			owned[i] = owned[i] || bindings[i].owner(devices) != nil
+		}
+		return nil
+	}
+	return owned, cmp.Or(c.useSigned(false, look), c.useSightings(false, look))
+}
+
+// EachBinding visits the bindings of both files, in parts of at most so many. Each replaces those of its name's earlier enrolments.
+func (c Cluster) EachBinding(most int, visit func([]Binding) error) error {
+	for _, use := range []func(bool, func(*bbolt.Tx) error) error{c.useSigned, c.useSightings} {
+		var part []Binding
+		read := func(key, device []byte) error {
+			name, date, _ := bytes.Cut(key, []byte("\t"))
+			issued := binary.BigEndian.Uint64(date)
+			part = append(part, Binding{Grant{Name: string(name), Issued: issued}, bytes.Clone(device), issued})
+			return nil
+		}
+		err := scanInParts(use, devicesBucket, most, read, func() error {
+			defer func() { part = nil }()
+			return visit(part)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c Cluster) copySigned(successor Cluster) error {
 	return c.useSigned(false, func(tx *bbolt.Tx) error { return tx.CopyFile(successor.authorityFile(signedFile), fileMode) })
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	mathrand "math/rand/v2"
 	"slices"
 	"time"
 
@@ -50,6 +51,9 @@ type Added struct {
 	Unconfirmed bool
 }
 
+// If the cluster cannot give out an id, Add skips a random number of them, since another copy of the folder may be doing the same.
+const leastLeap, mostLeap = 10_000, 1_000_000
+
 // Add gives a new edge an id and the first free addresses on a host, and makes its folder.
 func (l *List) Add(ctx context.Context, host string, basePort int) (added Added, err error) {
 	authority, err := l.Cluster.Authority()
@@ -60,6 +64,8 @@ func (l *List) Add(ctx context.Context, host string, basePort int) (added Added,
 	running, err := l.running(ctx)
 	if running && err == nil {
 		addresses, err = l.reserve(ctx, host, basePort)
+	} else if !l.Cluster.IsUnstarted() {
+		addresses.Name = pki.EdgeName(l.Cluster.UnusedEdgeID() + leastLeap + mathrand.IntN(mostLeap-leastLeap))
 	}
 	if err != nil {
 		return added, fmt.Errorf("no edge was added: %w", err)

@@ -13,8 +13,6 @@ import (
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
 
-var errTaken = errors.New("another device, with another factory key, has enrolled under this name")
-
 var errOutdated = errors.New("this folder has missed a rotation of the authority; use a newer copy of authority/")
 
 // A decision is a job on its way to an outcome.
@@ -89,7 +87,10 @@ func (s *signer) answerRequests(jobs []renewal.Job) ([]renewal.Outcome, error) {
 	}
 	decisions, err := s.decide(jobs)
 	for i, d := range decisions {
-		if d.refusal != nil {
+		if errors.Is(d.refusal, errLater) {
+			s.sparse.Warn("an enrolment must wait", "names", d.names, "error", d.refusal)
+			continue
+		} else if d.refusal != nil {
 			outcomes[i].Refusal = d.refusal.Error()
 			s.sparse.Warn("refused a certificate", "names", d.names, "error", d.refusal)
 			continue
@@ -135,38 +136,4 @@ func (s *signer) decide(jobs []renewal.Job) ([]decision, error) {
 		}
 	}
 	return decisions, nil
-}
-
-// bind refuses each enrolment whose name another device has taken.
-func (s *signer) bind(decisions []decision, register config.Register) error {
-	var enrolling []*decision
-	for i, d := range decisions {
-		if d.refusal == nil && d.device != nil {
-			enrolling = append(enrolling, &decisions[i])
-		}
-	}
-	if len(enrolling) == 0 {
-		return nil
-	}
-	revocations, err := s.cluster.Revocations() // an enrolment by version 0.5.0 does not say that it readmits its name
-	if err != nil {
-		return err
-	}
-	revokedBefore := make(map[string]uint64, len(revocations))
-	for _, r := range revocations {
-		revokedBefore[r.Name] = r.Latest()
-	}
-	var bindings []config.Binding
-	for _, d := range enrolling {
-		g := d.grant
-		_, replacedBefore := config.Enrolment(register.Grants[g.Name])
-		bindings = append(bindings, config.Binding{Grant: g, Device: d.device, From: min(g.Issued, max(replacedBefore, g.Readmitted, revokedBefore[g.Name]))})
-	}
-	bound, err := s.cluster.BindDevices(bindings)
-	for i, isOwn := range bound {
-		if !isOwn {
-			enrolling[i].refusal = errTaken
-		}
-	}
-	return err
 }

@@ -33,6 +33,8 @@ type signer struct {
 	sparse  *sparselog.Log
 	seen    chan []sighting
 	census  atomic.Pointer[renewal.Census]
+	// logBindings is bindingLog.commit.
+	logBindings func([]config.Binding) (taken []bool, _ error)
 }
 
 func newSigner(cluster config.Cluster, log *slog.Logger) *signer {
@@ -50,10 +52,14 @@ func Run(ctx context.Context, cluster config.Cluster, log *slog.Logger) error {
 		return err
 	}
 	s := newSigner(cluster, log)
+	var latest atomic.Pointer[config.Cluster]
+	latest.Store(new(cluster))
+	s.logBindings = bindingLog{ctx, func() config.Cluster { return *latest.Load() }}.commit
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { s.recordSightings(ctx) })
 	running.Go(func() { s.keepCounting(ctx) })
+	running.Go(func() { s.logEarlierBindings(ctx) })
 	serving := map[string]context.CancelFunc{}
 	for pause := maxRedial; ; pause = edgesPeriod {
 		if _, err := cluster.Factories(); err != nil {
@@ -77,6 +83,7 @@ func Run(ctx context.Context, cluster config.Cluster, log *slog.Logger) error {
 			return nil
 		}
 		cluster = s.findEdges(ctx, cluster)
+		latest.Store(new(cluster))
 		cluster.UnlessChanging(func() {
 			if err := auditing.Deliver(ctx, cluster); err != nil {
 				s.sparse.Warn("cannot deliver the folder's audit records", "error", err)
@@ -152,13 +159,17 @@ func (s *signer) exchange(ctx context.Context, address string, linked func()) er
 	}
 }
 
-// connect uses a new credential each time, since the authority may have been rotated.
-func connect(cluster config.Cluster, address string) (admin.Node, error) {
+// credentialOf makes a new credential each time, since the authority may have been rotated.
+func credentialOf(cluster config.Cluster) (*pki.Credential, error) {
 	authority, err := cluster.Authority()
 	if err != nil {
-		return admin.Node{}, err
+		return nil, err
 	}
-	credential, err := authority.Issue(pki.Identity{Name: renewal.SignerName, Role: pki.RoleAdmin})
+	return authority.Issue(pki.Identity{Name: renewal.SignerName, Role: pki.RoleAdmin})
+}
+
+func connect(cluster config.Cluster, address string) (admin.Node, error) {
+	credential, err := credentialOf(cluster)
 	if err != nil {
 		return admin.Node{}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
@@ -23,7 +24,9 @@ func must[T any](value T, err error) T {
 func signerOfNewFolder(t testing.TB) *signer {
 	var spec config.Spec
 	must(0, spec.Place([]string{"localhost", "localhost", "localhost"}, []string{"localhost"}, 1, config.DefaultBasePort))
-	return newSigner(must(config.Create(t.TempDir(), spec, func(config.Cluster) error { return nil })), slog.New(slog.DiscardHandler))
+	s := newSigner(must(config.Create(t.TempDir(), spec, func(config.Cluster) error { return nil })), slog.New(slog.DiscardHandler))
+	s.logBindings = func([]config.Binding) ([]bool, error) { return nil, admin.ErrNoBindings }
+	return s
 }
 
 // issue records a gateway whose certificate lasts 100 hours, and has some age.

@@ -66,6 +66,7 @@ type state struct {
 	retention   retention
 	release     release
 	revocations revocations
+	bindings    bindings
 	directory   directory.Directory
 	tags        tags
 	changes     changes

@@ -183,6 +183,9 @@ func (b *Broker) control() error {
 		return b.lineupCommand()
 	case cmd.Kind >= kindPlanSplit && cmd.Kind <= kindAdoptMap && b.format >= wire.Format5:
 		return b.splitCommand()
+	case cmd.Kind == kindBind && b.format >= wire.Format6 && c.Len() == bindSize:
+		b.bind()
+		return nil
 	case cmd.Kind == kindAudit && b.format >= wire.Format5:
 		return b.audit()
 	case cmd.Kind > kindDisown:

@@ -123,6 +123,10 @@ func (b *Broker) revoke(v wire.Revocation, name []byte) error {
 	switch before := r.latest[v.Key].before; {
 	case v.IssuedBefore == before && b.unnamed[v.Key]:
 		b.settleHold(v, name)
+		if b.format >= wire.Format6 && edgeName.Match(name) {
+			b.endTicketKeys(v, name) // its number was beyond those that NamesOf tries
+			b.fold(flat.Hash(&v.Key), uint64(r.edge))
+		}
 	case b.format >= wire.Format5 && before == ForGood && edgeName.Match(name):
 		r.edge = b.walk.at // it was removed, and has since turned out to be stolen
 		b.fold(flat.Hash(&v.Key), uint64(r.edge))

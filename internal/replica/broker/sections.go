@@ -61,6 +61,7 @@ var sections = []section{
 	kafkaSection,
 	presenceSection,
 	retainedSection,
+	bindingsSection,
 }
 
 func (b *Broker) captureSections() (images []image) {

@@ -1,0 +1,125 @@
+package signer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/replica/broker"
+)
+
+// bindPatience is how long the first group has to commit some bindings. Renewals at the same edge wait meanwhile.
+const bindPatience = 3 * time.Second
+
+var (
+	errTaken = errors.New("another device, with another factory key, has enrolled under this name")
+	// errLater is no refusal: the device asks again.
+	errLater = errors.New("the cluster has not stored this enrolment")
+)
+
+// bind refuses each enrolment whose name another device has taken. The cluster decides
+// on a name that has no device in this folder, which may be an old copy, and only then does the folder record it.
+func (s *signer) bind(decisions []decision, register config.Register) error {
+	enrolling, bindings, err := s.bindingsOf(decisions, register)
+	if err != nil || len(enrolling) == 0 {
+		return err
+	}
+	owned, err := s.cluster.HaveDevices(bindings)
+	if err != nil {
+		return err
+	}
+	var asking []*decision
+	var fresh []config.Binding
+	for i, d := range enrolling {
+		if !owned[i] {
+			asking, fresh = append(asking, d), append(fresh, bindings[i])
+		}
+	}
+	if len(fresh) > 0 {
+		taken, err := s.logBindings(fresh)
+		for i, d := range asking {
+			if err == nil && taken[i] {
+				d.refusal = errTaken
+			} else if err != nil && !errors.Is(err, admin.ErrNoBindings) {
+				d.refusal = errors.Join(errLater, err)
+			}
+		}
+	}
+	var granted []*decision
+	var recorded []config.Binding
+	for i, d := range enrolling {
+		if d.refusal == nil {
+			granted, recorded = append(granted, d), append(recorded, bindings[i])
+		}
+	}
+	bound, err := s.cluster.BindDevices(recorded)
+	for i, isOwn := range bound {
+		if !isOwn {
+			granted[i].refusal = errTaken
+		}
+	}
+	return err
+}
+
+// bindingsOf returns the enrolments among some decisions, and the binding that each needs.
+func (s *signer) bindingsOf(decisions []decision, register config.Register) (enrolling []*decision, bindings []config.Binding, _ error) {
+	for i, d := range decisions {
+		if d.refusal == nil && d.device != nil {
+			enrolling = append(enrolling, &decisions[i])
+		}
+	}
+	if len(enrolling) == 0 {
+		return nil, nil, nil
+	}
+	revocations, err := s.cluster.Revocations() // an enrolment by version 0.5.0 does not say that it readmits its name
+	revokedBefore := make(map[string]uint64, len(revocations))
+	for _, r := range revocations {
+		revokedBefore[r.Name] = r.Latest()
+	}
+	for _, d := range enrolling {
+		g := d.grant
+		_, replacedBefore := config.Enrolment(register.Grants[g.Name])
+		bindings = append(bindings, config.Binding{Grant: g, Device: d.device, From: min(g.Issued, max(replacedBefore, g.Readmitted, revokedBefore[g.Name]))})
+	}
+	return enrolling, bindings, err
+}
+
+// A bindingLog is the first group's record of the bindings.
+type bindingLog struct {
+	ctx     context.Context
+	cluster func() config.Cluster // with the replicas' present addresses
+}
+
+// commit reports for each binding whether another device has its name.
+func (l bindingLog) commit(bindings []config.Binding) (taken []bool, _ error) {
+	cluster := l.cluster()
+	credential, err := credentialOf(cluster)
+	if err != nil {
+		return nil, err
+	}
+	client := admin.NewClient(cluster, credential)
+	defer client.Close()
+	list := make([]broker.Binding, len(bindings))
+	for i, b := range bindings {
+		list[i] = broker.Binding{Name: b.Grant.Name, Issued: b.Grant.Issued, From: b.From}
+		copy(list[i].Device[:], b.Device)
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, bindPatience)
+	defer cancel()
+	return client.Bind(ctx, list)
+}
+
+// logEarlierBindings gives the cluster all of the folder's. It lacks those from before format 6, and those that a restore has lost.
+func (s *signer) logEarlierBindings(ctx context.Context) {
+	err := s.cluster.EachBinding(admin.MaxBind, func(part []config.Binding) error {
+		for _, err := s.logBindings(part); err != nil && sleep(ctx, edgesPeriod); {
+			_, err = s.logBindings(part)
+		}
+		return ctx.Err()
+	})
+	if err != nil && ctx.Err() == nil {
+		s.log.Warn("cannot give the cluster the names that devices have enrolled under", "error", err)
+	}
+}

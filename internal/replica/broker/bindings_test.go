@@ -1,0 +1,39 @@
+package broker
+
+import (
+	"bytes"
+	"testing"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func TestTheFirstDeviceKeepsANameUntilItIsReadmitted(t *testing.T) {
+	b := New()
+	b.enterFormat(wire.Format6)
+	for _, step := range []struct {
+		Binding
+		granted bool
+	}{
+		{Binding{"m", [16]byte{1}, 10, 0}, true},
+		{Binding{"m", [16]byte{2}, 20, 0}, false},
+		{Binding{"n", [16]byte{2}, 20, 0}, true},
+		{Binding{"m", [16]byte{2}, 30, 25}, true},
+		{Binding{"m", [16]byte{1}, 10, 0}, false},
+	} {
+		if _, err := b.walk.command.Next(AppendBind(nil, step.Binding)); err != nil {
+			t.Fatal(err)
+		}
+		b.bind()
+		var saved bytes.Buffer
+		_, err := b.Snapshot().WriteTo(&saved)
+		if err == nil {
+			b, err = Load(&saved)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if own, taken := b.Bound(step.Binding); own != step.granted || taken == own {
+			t.Errorf("%+v: own %v, taken %v", step, own, taken)
+		}
+	}
+}
