@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -295,4 +296,10 @@ func TestACertificateThatLastsAsLongAsItsAuthorityDropsTheRetiredOne(t *testing.
 	if w.awaitRenewal("billing.pem"); len(w.credentialIn("billing.pem").Authorities()) != 1 {
 		t.Error("the client still trusts the retired authority")
 	}
+}
+
+func TestRetireWaitsForACopyThatHasNeverConnected(t *testing.T) {
+	w := startWithACopy(t)
+	w.awaitSighting("billing.pem")
+	knownbug.Expect(t, mentions(w.command(argv("authority status")), listOf("billing")))
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -100,4 +101,16 @@ func TestTheManualsScriptTakesNoAuthorityFromAStolenEdge(t *testing.T) {
 		w.command(step)
 		w.run(renewalScript(w.HTTP()[0])+"since gw.pem", "commit")
 	}
+}
+
+func TestAClientThatMeetsOnlyTheThiefRefusesARevokedEdge(t *testing.T) {
+	w := start(t, local.Options{Replicas: 3, Edges: 2}).workbench()
+	w.issueFile("gw", "gw.pem")
+	thief := w.pose(w.issue(pki.EdgeName(1), pki.RoleEdge)).Listener.Addr().String()
+	w.command(argv("remove-edge 1 --stolen"))
+	var shown error
+	if w.shakeHands("gw.pem", thief) == nil {
+		shown = errors.New("the client took the revoked certificate for an edge's")
+	}
+	knownbug.Expect(t, shown)
 }

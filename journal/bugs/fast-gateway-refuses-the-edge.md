@@ -1,11 +1,8 @@
-# A gateway whose clock is years ahead refuses a valid edge
+# A gateway whose clock was years ahead refused a valid edge
 
-**Found by** a review, and shown on real processes by an independent tester (a model). No program can avoid it, so it is a [stated condition](../../docs/reference/guarantees.md#what-the-promises-assume).
-
-**How it shows.** A gateway has no ticket, and its clock is past the end of the edge's certificate but not of its own. It takes the edge's for expired.
-
-**Why it stays.** A gateway with a right clock, which meets a thief with an expired edge's key, sees the same clock, the same two certificates and the same handshake. Whatever time the edge told, the thief could tell. Clients have no list of revoked edges, so expiry is all that ends a stolen key for them, and accepting one case accepts the other. Only a fresh statement by the authority could tell them apart, and its key is kept off the nodes.
-
-The refusal is the safe side: no write is lost, and the error names the dates. It ends when the clock is set, or `renew` gives the edges certificates that outlast the gateway's.
-
-**Test.** A case of `TestGatewayJudgesAnEdgesCertificateWhateverItsClockSays` in `client`, which requires the refusal.
+- **Found by:** a review, and shown on real processes by an independent test, by a model.
+- **How it showed:** A gateway had no ticket, and its clock was past the end of the edge's certificate but not of its own. It took the edge's for expired.
+- **Cause:** A gateway with a right clock, which meets a thief with an expired key, sees the same. Whatever date the edge tells, the thief could tell.
+- **Fix:** The Go and Python clients then send a nonce through that edge, and the signer answers with the date under the authority's signature. They use the earlier of that and their clock.
+- **Still open:** While no signer runs, nothing tells the two cases apart, and the gateway refuses the edge.
+- **Tests:** `TestOnlyTheAuthorityConvincesAGatewayThatItsClockIsAhead`, `test_a_clock_past_the_end_of_the_edges_certificate`.

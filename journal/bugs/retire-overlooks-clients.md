@@ -1,11 +1,10 @@
-# Open: `authority retire` overlooks some clients
+# `authority retire` overlooked some clients
 
-**Found by** an independent test, by a model.
-
-**How it showed.** `authority status` does not list a credential that another copy of the folder has issued. Nor does it list a host that has a copy of a renewed credential, and has kept its connection since before the rotation. A copy is also overlooked if the signer has not run since it connected, or if `seen.db` is lost and only the renewed host connects again. `retire` then shuts them out.
-
-**Cause.** It goes by this folder's register, and by the handshakes that the signer has recorded. Until then an edge keeps them in memory, for 8,192 certificates at most.
-
-**Fix.** None yet. Edges could close the connections from before a rotation, and `retire` could count a sighting that is not in the register, and fetch the sightings that the edges still hold.
-
-**Tests.** `TestRetireWaitsForACopyThatMakesNoHandshake`, `TestRetireWaitsForACopyThatNoSignerHasHeardOf`, `TestRetireWaitsForACopyWhoseSightingWasLost` and `TestRetireWaitsForACredentialFromAnotherCopyOfTheFolder`, which are expected to fail.
+- **Found by:** an independent test, by a model.
+- **How it showed:** `retire` shut out a credential that another copy of the folder had issued. It also shut out a copy of a renewed credential that had kept its connection, had connected while the signer was down, or whose sighting was lost. An earlier fix made it refuse for a day after all copies had renewed.
+- **Cause:** It went by its own register and the signer's cache, and guessed from the times of handshakes whether a credential had a second holder.
+- **Fix:** `retire` asks the edges for their open connections and recent handshakes, and the directory for the last grant of each copy of the register. The signer keeps a rotation's handshakes in `signed.db`. The Go and Python clients say in each hello which copy they hold, and confirm a renewal under that name.
+- **Rejected:** Closing the connections from before a rotation would publish MQTT wills. Telling copies apart by address fails behind a NAT or a load balancer.
+- **Still open:** A copy that makes no connection leaves the same traces as one that does not exist. A handshake is also forgotten if its edge restarts before any signer has run. Two stock clients of which one renews look like one that connects and then renews, so `retire` waits a day for those.
+- **Tests:** `test/retire_test.go`. There `TestRetireWaitsForACopyThatHasNeverConnected` is expected to fail.
+- **Cost:** 25 bytes in each hello, and about 100 for each connection at an edge.

@@ -5,7 +5,7 @@ If the other groups were down by then, that never happened, although every edge 
 
 **Cause.** An edge has a core for each group, and each core knew only its own group's revocations.
 
-**Fix.** An edge refuses a client that any group has revoked. One that has just started first asks every group: it waits for a majority of each,
+**Fix.** An edge refuses a client that any group has revoked, and keeps those revocations in its folder through restarts. One that has just started first asks every group: it waits for a majority of each,
 or until the rest have failed to connect, or have sent no revocation for 2 s.
 
 | rejected | why |
@@ -14,9 +14,9 @@ or until the rest have failed to connect, or have sent no revocation for 2 s.
 | It waits for a bounded time | Every failover would be longer, and the test below would still fail. |
 | Cores share all revocations, also those of replicas | A group that was put back may run on certificates that it had replaced. The edge would cut its links. |
 
-**What no program can do.** Take an edge that has reached no replica with the revocation, and a group that has heard from none either. Both see exactly what they would see
+**What no program can do.** Take an edge that has never reached a replica with the revocation, and a group that has heard from none either. Both see exactly what they would see
 if nothing had been revoked and the other groups were down. The group must serve in that run, so it serves in both. `credential revoke` fails in this case, and says which group lacks it.
 
-**Tests.** `TestAGroupThatComesBackServesNoNameThatWasRevokedMeanwhile` in `test`, and `TestANewEdgeServesAGroupOnlyOnceItHasAskedTheOthers` in `internal/edge/links`.
+**Tests.** `TestAGroupThatComesBackServesNoNameThatWasRevokedMeanwhile` and `TestAGroupThatComesBackAloneRefusesANameThatWasRevokedMeanwhile` in `test`, and `TestANewEdgeServesAGroupOnlyOnceItHasAskedTheOthers` in `internal/edge/links`.
 
 **Cost.** An edge that starts while another group's machines are silent serves up to 2 s later.

@@ -1,7 +1,8 @@
-# Open: some of an operator's changes leave no audit record
+# Some of an operator's changes left no audit record
 
 - **Found by:** reading the documents, by a model.
-- **How it shows:** The trail is the same after a credential that reads every topic has been issued. Nor does it have `renew`, `authority`, `add-operator`, `move` or `salvage`.
+- **How it showed:** The trail was the same after a credential that reads every topic had been issued. Nor did it have `renew`, `authority`, `add-operator`, `move` or `salvage`.
 - **Cause:** Replicas write the trail, and these commands do their work in a folder.
-- **Why it is open:** No fix has been tried. Each could commit its record first, or queue it while the cluster is down.
-- **Test:** `TestIssuingACredentialIsAudited` is expected to fail.
+- **Fix:** Each stores its record in the folder before it acts, and commits it afterwards. If the cluster is down, a later command or the signer does. Committing first was rejected, since these commands must work in an outage.
+- **Tests:** `TestCommandsThatWorkInTheFolderAreAudited`, and the last step of `TestASuccessorFromAnOldCopyOfTheFolderKeepsEnrolledNames`.
+- **Cost:** One commit for each command.

@@ -1,7 +1,9 @@
-# Open: clients accept a revoked edge's certificate
+# Clients accepted a revoked edge's certificate
 
 - **Found by:** reading the documents, by a model.
-- **How it shows:** After `remove-edge --stolen`, a Go client still completes a handshake with a server that has that edge's certificate. A device that uses EST would also believe its `cacerts`; that was not run.
-- **Cause:** Only nodes know the revocations, and an edge's certificate lasts five years.
-- **Why it is open:** No fix has been tried. Short certificates for edges would bound the theft, but edges must outlive a stopped signer. A client that reaches only the thief cannot learn sooner. For EST, the old authority could sign the new one.
-- **Test:** `TestAClientRefusesARevokedEdge` is expected to fail.
+- **How it showed:** After `remove-edge --stolen`, a Go client still completed a handshake with a server that had that edge's certificate. The manual's script for EST saved whatever authority such a server sent.
+- **Cause:** Only nodes knew the revocations, an edge's certificate lasts five years, and `cacerts` is the edge's own word.
+- **Fix:** The authority lists revoked edges in the certificates that it signs, and the other edges get such a certificate at once. The Go and Python clients store what they see there. The script takes its authorities from a message that the device's present authority has signed. [The decision](../telling-clients-of-a-stolen-edge.md) has the options.
+- **Still open:** A client that reaches only the thief sees exactly what it would see if the edge had not been stolen, and must then write without the signer. Stock clients read no such list.
+- **Tests:** `TestAClientRefusesARevokedEdge`, `test_a_revoked_edge_is_refused`, `TestTheManualsScriptTakesNoAuthorityFromAStolenEdge`. `TestAClientThatMeetsOnlyTheThiefRefusesARevokedEdge` is expected to fail.
+- **Cost:** About 30 bytes in each certificate for each revoked edge, and one full handshake for each client after a revocation.

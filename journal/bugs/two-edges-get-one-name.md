@@ -1,7 +1,8 @@
-# Open: two folders can give two edges one name
+# Two folders gave two edges one name
 
 - **Found by:** reading the documents, by a model.
-- **How it shows:** While no replica answers, `add-edge` from each of two copies of the folder makes `edge-1`, with a warning. Revoking one would shut out both.
-- **Cause:** Without the cluster, each folder takes the next number that it knows.
-- **Why it is open:** No fix has been tried. A random number would make it unlikely.
-- **Test:** `TestTwoFoldersGiveTheirNewEdgesDifferentNamesInAnOutage` is expected to fail.
+- **How it showed:** Two copies of the folder each added an edge while no replica answered, and both took the next number. Revoking one shut out both.
+- **Cause:** Neither could know of the other.
+- **Fix:** `add-edge` then skips a random count of numbers, so two agree once in a million times. The folder that `init` made still counts on by itself until it has changed the running cluster, since scripts that lay out a new cluster expect that.
+- **Test:** `TestTwoFoldersGiveTheirNewEdgesDifferentNamesInAnOutage`.
+- **Cost:** Later edges' numbers have up to seven digits.

@@ -25,11 +25,13 @@ func (d *Desk) Serve(ctx context.Context, conn *tls.Conn) {
 	var ask renewal.Ask
 	var answer renewal.Answer
 	err := json.NewDecoder(io.LimitReader(conn, renewal.MaxMessage)).Decode(&ask)
-	if err == nil && ask.Confirm {
+	switch {
+	case err != nil:
+	case ask.Confirm:
 		err = d.confirm(ctx, conn.ConnectionState(), ask.Holder)
-	} else if err == nil && ask.IsForAttestation() {
+	case ask.IsForAttestation():
 		answer.Certificates, err = d.Attest(ctx, conn.ConnectionState(), ask)
-	} else if err == nil && len(ask.Request) > 0 {
+	case len(ask.Request) > 0:
 		var credential *pki.Credential
 		if credential, err = d.Ask(ctx, conn.ConnectionState(), ask); err == nil {
 			answer.Certificates = string(credential.PEM())
