@@ -79,7 +79,10 @@ func TestRevokeFailsForANameThatNobodyHas(t *testing.T) {
 
 	tomorrow := uint64(time.Now().Add(24 * time.Hour).UnixNano())
 	c.must(c.Config.Record([]config.Grant{{Name: "early", Role: pki.RoleGateway, Issued: tomorrow}}))
-	c.commandFails(argv("credential revoke early"), "still works")
+	c.command(argv("credential revoke early"))
+	if seen, err := c.Admin.InspectPrimary(c.ctx(), "early"); err != nil || seen.RevokedBefore <= tomorrow {
+		t.Errorf("it is revoked only before %d: %v", seen.RevokedBefore, err)
+	}
 }
 
 func TestKeepEndsOnlyPredecessors(t *testing.T) {

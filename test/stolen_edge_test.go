@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -22,6 +24,7 @@ func (w workbench) pose(stolen *pki.Credential) *httptest.Server {
 		fmt.Fprint(out, fileText(w.path(r.URL.Path[strings.LastIndex(r.URL.Path, "/"):])))
 	}))
 	server.TLS = stolen.ServerTLS(pki.RoleGateway)
+	server.Config.ErrorLog = log.New(io.Discard, "", 0)
 	server.StartTLS()
 	w.t.Cleanup(server.Close)
 	return server

@@ -42,8 +42,7 @@ func TestASuccessorStopsItsGrandparent(t *testing.T) {
 func TestAnAddedEdgeIsToldOfTheParentsEdges(t *testing.T) {
 	parent := startParent(t)
 	next := parent.restoreWithEditedAddresses("authority/*")
-	next.command(argv("add-edge 127.0.0.1"))
-	added, err := config.LoadEdge(filepath.Join(next.Dir, "edge-1"))
+	added, err := config.LoadEdge(commandJSON[struct{ Dir string }](next, "add-edge", "127.0.0.1").Dir)
 	parent.must(err)
 	if addresses, err := added.ParentEdges(); !slices.Equal(addresses, parent.Config.BinaryAddresses()) || len(added.Credential.Replaces) == 0 {
 		t.Errorf("it shows %d clusters to %q: %v", len(added.Credential.Replaces), addresses, err)

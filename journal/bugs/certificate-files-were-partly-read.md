@@ -9,3 +9,4 @@
 **Fix.** One reader splits a file at each block's start, and refuses it with the line if a block cannot be read. An empty list of factories is none, and a damaged one stops only enrolments.
 
 **Tests.** `TestAJoinedTrustFileIsReadWholeOrRefused`, and `TestDeletingTheLastFactoryStopsOnlyItsEnrolments`.
+`TestAFileThatWasJoinedByHandIsNotPartlyRead` shows the same for `factories.pem` and credentials, which at first were not checked for other formats.

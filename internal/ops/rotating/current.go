@@ -78,9 +78,6 @@ func CatchUp(cluster config.Cluster) error {
 		return err
 	}
 	r, settled := Rotator{Cluster: cluster}, a.At(pki.Rotation{})
-	if err := r.renewFiles(a.At(pki.Rotation{Stage: pki.Retiring})); err != nil {
-		return err
-	}
 	if err := r.renewFiles(settled); err != nil {
 		return err
 	}

@@ -1,7 +1,7 @@
 package pki
 
 import (
-	"crypto/x509"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -29,6 +29,19 @@ func (a *Authority) Predates(trusted []Anchor) bool {
 		return len(own) > 1
 	}
 	return slices.ContainsFunc(trusted, func(t Anchor) bool {
-		return !newest.NotBefore.After(t.Since) && !slices.ContainsFunc(own, func(cert *x509.Certificate) bool { return PinOf(cert) == t.Pin })
+		if a.knowsItsPast() {
+			return !a.Has(t.Pin) && !slices.Contains(a.retired, t.Pin)
+		}
+		// Only the dates are left to go by. An authority that Harrowgate makes begins a day early, and a utility's may not.
+		if _, _, isOwn := describeAuthority(newest); !isOwn {
+			t.Since = t.Since.Add(backdate)
+		}
+		return !a.Has(t.Pin) && !newest.NotBefore.After(t.Since)
 	})
+}
+
+// knowsItsPast reports whether a has, or lists as retired, every authority that the cluster had before it.
+func (a *Authority) knowsItsPast() bool {
+	oldest := a.signers[0].cert
+	return len(a.retired) > 0 || isSelfSigned(oldest) && oldest.Subject.CommonName == fmt.Sprintf("Harrowgate %x", a.origin)
 }

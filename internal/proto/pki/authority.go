@@ -51,6 +51,8 @@ type Authority struct {
 	cluster  [16]byte
 
 	revokedEdges RevokedEdges
+	// retired has all of the cluster's earlier authorities. It is empty if version 0.5.0 has retired any.
+	retired []Pin
 }
 
 // NewAuthority makes the authority, and so the id, of a new cluster. The

@@ -20,6 +20,7 @@ type stateText struct {
 	Origin string `json:"origin"`
 	Rotation
 	RevokedEdges RevokedEdges `json:"revoked_edges,omitempty"`
+	Retired      []Pin        `json:"retired,omitempty"`
 }
 
 // LoadAuthority reads an authority from a PEM file.
@@ -50,7 +51,7 @@ func ParseAuthority(data []byte) (*Authority, error) {
 		if err != nil || len(id) != len(origin) || !slices.Contains([]Stage{Settled, Introducing, Renewing, Retiring}, state.Stage) {
 			return nil, fmt.Errorf("its block %q is damaged", stateBlock)
 		}
-		origin, a.rotation, a.revokedEdges = [16]byte(id), state.Rotation, state.RevokedEdges
+		origin, a.rotation, a.revokedEdges, a.retired = [16]byte(id), state.Rotation, state.RevokedEdges, state.Retired
 	} else if !isOwn {
 		return nil, fmt.Errorf(`%q is not a cluster's authority; to use your own, see "harrowgate authority request"`, signers[0].cert.Subject.CommonName)
 	}
@@ -99,10 +100,10 @@ func (a *Authority) PEM() (text []byte) {
 	for _, s := range a.signers {
 		text = slices.Concat(text, certificatePEM(s.cert.Raw), KeyPEM(s.key), CertificatesPEM(s.above...))
 	}
-	if _, _, isOwn := describeAuthority(a.signers[0].cert); isOwn && a.rotation.Stage == Settled && len(a.revokedEdges) == 0 {
+	if _, _, isOwn := describeAuthority(a.signers[0].cert); isOwn && a.rotation.Stage == Settled && len(a.revokedEdges)+len(a.retired) == 0 {
 		return text
 	}
-	state, _ := json.Marshal(stateText{hex.EncodeToString(a.origin[:]), a.rotation, a.revokedEdges})
+	state, _ := json.Marshal(stateText{hex.EncodeToString(a.origin[:]), a.rotation, a.revokedEdges, a.retired})
 	return append(text, pem.EncodeToMemory(&pem.Block{Type: stateBlock, Bytes: state})...)
 }
 

@@ -108,6 +108,8 @@ func (c *Credential) Successor(certificates []byte, key crypto.PrivateKey, vouch
 		return nil, errors.New("the new certificate is not from a trusted authority")
 	case len(c.Trust) > 1 && next.Issuer() != c.Trust[1] && !slices.Contains(next.Trust, c.Trust[1]):
 		return nil, errors.New("the new certificate drops the authority that a rotation has brought in; use a newer copy of authority/")
+	case len(c.Trust) == 0 && len(next.Trust) > 1 && next.Trust[1] == c.Issuer():
+		return nil, errors.New("the new certificate brings back an authority that has been retired; use a newer copy of authority/")
 	case !next.SameGrant(c.Identity):
 		return nil, errors.New("the new certificate has another name, other rights or another time of issue")
 	case next.Renewed <= c.Renewed:

@@ -37,6 +37,9 @@ func (a *Authority) At(r Rotation) *Authority {
 	next := *a
 	if next.rotation = r; r.Stage == Settled {
 		next.signers = a.signers[len(a.signers)-1:]
+		if len(a.signers) > 1 && a.knowsItsPast() {
+			next.retired = append(slices.Clip(a.retired), PinOf(a.signers[0].cert))
+		}
 	}
 	return &next
 }

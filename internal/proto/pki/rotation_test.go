@@ -157,3 +157,24 @@ func TestACopyOfAnAuthorityPredatesOnlyALaterSetOfTrustedOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAuthorityPredatesItsSuccessorThatBeginsEarlier(t *testing.T) {
+	stages := stagesOf(t)
+	first, last := stages[0], stages[len(stages)-1]
+	now := time.Now()
+	if !first.Predates([]Anchor{{last.Newest(), now.Add(-year)}}) || last.Predates([]Anchor{{first.Newest(), now}}) {
+		t.Error("the authorities are ordered by their dates")
+	}
+}
+
+func TestANodeDoesNotTrustARetiredAuthorityAgain(t *testing.T) {
+	stages := stagesOf(t)
+	node := issue(t, stages[4], Identity{Name: "replica-0", Role: RoleReplica})
+	stale, err := stages[3].Renew(node.Certificate().PublicKey, year, node.Identity)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := node.Successor(stale.PEM(), nil); err == nil {
+		t.Error("it has taken a certificate of the rotation that it has finished")
+	}
+}

@@ -20,10 +20,12 @@ func TestTheFirstDeviceKeepsANameUntilItIsReadmitted(t *testing.T) {
 		{Binding{"m", [16]byte{2}, 30, 25}, true},
 		{Binding{"m", [16]byte{1}, 10, 0}, false},
 	} {
+		b.walk = new(step)
 		if _, err := b.walk.command.Next(AppendBind(nil, step.Binding)); err != nil {
 			t.Fatal(err)
 		}
 		b.bind()
+		b.walk = nil
 		var saved bytes.Buffer
 		_, err := b.Snapshot().WriteTo(&saved)
 		if err == nil {
