@@ -10,7 +10,7 @@ import (
 func TestTheFirstDeviceKeepsANameUntilItIsReadmitted(t *testing.T) {
 	b := New()
 	b.enterFormat(wire.Format6)
-	for _, step := range []struct {
+	for _, c := range []struct {
 		Binding
 		granted bool
 	}{
@@ -21,7 +21,7 @@ func TestTheFirstDeviceKeepsANameUntilItIsReadmitted(t *testing.T) {
 		{Binding{"m", [16]byte{1}, 10, 0}, false},
 	} {
 		b.walk = new(step)
-		if _, err := b.walk.command.Next(AppendBind(nil, step.Binding)); err != nil {
+		if _, err := b.walk.command.Next(AppendBind(nil, c.Binding)); err != nil {
 			t.Fatal(err)
 		}
 		b.bind()
@@ -34,8 +34,8 @@ func TestTheFirstDeviceKeepsANameUntilItIsReadmitted(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if own, taken := b.Bound(step.Binding); own != step.granted || taken == own {
-			t.Errorf("%+v: own %v, taken %v", step, own, taken)
+		if own, taken := b.Bound(c.Binding); own != c.granted || taken == own {
+			t.Errorf("%+v: own %v, taken %v", c, own, taken)
 		}
 	}
 }
