@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,10 +18,12 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/s3test"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 func TestABackupOutlastsALateRequestAndAStoreThatIsDownAtItsStart(t *testing.T) {
@@ -143,4 +146,59 @@ func TestAReplayGoesOnFromADamagedCopyToTheNewOne(t *testing.T) {
 	if got := strings.Fields(c.command(argv("consume stray/ --from " + to))); !slices.Equal(got, load.unread["stray/1"]) {
 		t.Errorf("it replays %q, want %q", got, load.unread["stray/1"])
 	}
+}
+
+func TestANewPrimaryOfASplitsChildKnowsThatTheBackupRuns(t *testing.T) {
+	c, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
+	end := c.anotherOperator("backup-host").background("backup", "--follow", "--to", to)
+	c.awaitBackup(to)
+	c.resize("split 0")
+	c.agree()
+	for range 3 { // each takes a further round
+		c.awaitBackup(to)
+	}
+	c.must(end(syscall.SIGTERM)) // as between two rounds
+	old, err := c.Groups[1].Primary(c.ctx())
+	c.must(err, c.Group(1)[old.Index].Kill())
+	if primary, err := c.Groups[1].Primary(c.ctx()); err != nil || len(primary.Backups) != 1 || primary.Backups[0].CaughtUp.IsZero() {
+		t.Errorf("it has heard %+v: %v", primary.Backups, err)
+	}
+}
+
+// The others could have replaced it, and committed more than it would report.
+func TestAPrimaryThatNoQuorumHearsGivesABackupNoAnswer(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	credential, err := c.Config.Admin()
+	c.must(err)
+	asker := &http.Client{Transport: &http.Transport{TLSClientConfig: credential.ClientTLS(pki.RoleReplica)}}
+	defer asker.CloseIdleConnections()
+	pulse := func(r *local.Replica) error {
+		response, err := asker.Post("https://"+c.Config.Replicas[r.Index].Admin+"/v1/backup", "application/json", strings.NewReader("{}"))
+		c.must(err)
+		defer response.Body.Close()
+		if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+			return errors.New(string(body))
+		}
+		return nil
+	}
+	var primary *local.Replica
+	var others []*local.Replica
+	c.eventually("the primary answers", func() error { primary, others = c.roles(); return pulse(primary) })
+	c.must(local.Each(others, (*local.Replica).Pause))
+	if pulse(primary) == nil {
+		t.Error("it has said how far the log is committed")
+	}
+}
+
+func TestABackupFromAnotherFolderFollowsASalvagedGroup(t *testing.T) {
+	c, to := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2}), t.TempDir()
+	host := c.anotherOperator("backup-host")
+	c.agree()
+	c.must(local.Each(c.Group(1), (*local.Replica).Kill))
+	c.goBack(1)
+	c.ready()
+	_, shown := host.tryCommand("backup", "--to", to, "--timeout", "1s")
+	c.must(exec.Command("cp", filepath.Join(c.Dir, config.ClusterFile), host.Dir).Run())
+	host.command([]string{"backup", "--to", to, "--timeout", "50s"})
+	knownbug.Expect(t, shown)
 }

@@ -86,6 +86,7 @@ func TestAReleasesBackupAndStandbyStopLoudlyAtTheSwitchAndLoseNothing(t *testing
 		}
 		return nil
 	})
+	west.commandFails(argv("promote --rehearsal"), "nothing was promoted", "upgrade")
 	west.restartAsToday()
 	west.awaitStandby(copied)
 	west.command(argv("promote --rehearsal"))

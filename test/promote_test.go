@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -192,4 +193,24 @@ func TestAStandbyThatGrowsUnderANewerAuthorityIsPromoted(t *testing.T) {
 	added, err := west.Successors()
 	west.must(err, local.Each(added, (*local.Replica).Start))
 	west.eventually("the standby is promoted", func() error { _, err := west.tryCommand("promote", "--rehearsal"); return err })
+}
+
+func TestAPromotionHasWhatEitherCopyOfTheOldFolderRecorded(t *testing.T) {
+	east, to, out := startCalm(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir(), filepath.Join(t.TempDir(), "west")
+	east.command([]string{"backup", "--to", to, "--timeout", "50s"})
+	deleted, added := newFactoryCertificate(east), newFactoryCertificate(east)
+	east.must(east.Config.AddFactories(deleted))
+	origin := east.elsewhere()
+	origin.command([]string{"standby", "--out", out, "--from", to})
+	west, hourAgo := east.launchSuccessor(out), time.Now().Add(-time.Hour)
+	east.must(os.Chtimes(filepath.Join(origin.Dir, "authority", "factories.pem"), hourAgo, hourAgo))
+	east.must(os.Remove(filepath.Join(east.Dir, "authority", "factories.pem")), east.Config.AddFactories(added))
+	east.command(argv("credential revoke --allow-unknown stolen"))
+	west.must(exec.Command("cp", "-a", filepath.Join(east.Dir, "authority"), filepath.Join(west.Dir, "parent")).Run())
+	west.awaitStandby("2020-01-01T00:00:00Z")
+	west.command(argv("promote --rehearsal"))
+	west.expectFactories(west.Config, added)
+	if revoked := west.revokedInFolder(); !slices.Equal(revoked, []string{"stolen"}) {
+		t.Errorf("%q are revoked", revoked)
+	}
 }

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"crypto/x509"
+	"slices"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
@@ -42,4 +44,31 @@ func TestASecondSalvageKeepsWhatTheFirstSuccessorsSignerRecorded(t *testing.T) {
 	if w.must(err); bound[0] || !bound[1] {
 		t.Errorf("another device gets the name: %t; its own does: %t", bound[0], bound[1])
 	}
+}
+
+func newFactoryCertificate(c *cluster) []*x509.Certificate {
+	authority, err := pki.NewAuthority(false)
+	c.must(err)
+	return authority.Certificates()
+}
+
+func (c *cluster) expectFactories(folder config.Cluster, want ...[]*x509.Certificate) {
+	c.t.Helper()
+	if got, err := folder.Factories(); err != nil || !slices.EqualFunc(got, slices.Concat(want...), (*x509.Certificate).Equal) {
+		c.t.Errorf("it trusts %d factories, and not the expected %d: %v", len(got), len(want), err)
+	}
+}
+
+func TestASecondSalvageTrustsTheFactoriesOfTheParentAndTheFirstSuccessor(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
+	old, added := newFactoryCertificate(c), newFactoryCertificate(c)
+	c.agree()
+	c.must(c.Close(), c.Config.AddFactories(old))
+	dir, _ := c.salvageTo("--replace-parent")
+	first, err := config.LoadCluster(dir)
+	c.must(err, first.AddFactories(added))
+	dir, _ = c.salvageTo("--replace-parent")
+	second, err := config.LoadCluster(dir)
+	c.must(err)
+	c.expectFactories(second, old, added)
 }

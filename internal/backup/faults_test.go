@@ -31,6 +31,8 @@ const keep = 40 * time.Second
 
 // A world is a cluster, a store and a backup process. It checks the store after every change, which is where a crash could leave it.
 type world struct {
+	unscrubbed bool // so only "verify" can find changed bytes
+
 	t         *testing.T
 	rng       *rand.Rand
 	now       time.Time
@@ -218,6 +220,9 @@ func (w *world) round() (ok bool) {
 			}
 		}
 	}
+	if !w.unscrubbed {
+		ok = w.writer.Scrub(ctx) == nil && ok
+	}
 	return errors.Join(w.writer.ReadReport(ctx), w.writer.FindMissing(ctx), w.writer.Tidy(ctx, w.now)) == nil && ok
 }
 
@@ -342,7 +347,7 @@ func TestEveryTimeThatIsOfferedCanBeRestoredWhateverTheStoreDoes(t *testing.T) {
 }
 
 func TestABackupOffersLaterTimesAgainOnceItsDamageIsFound(t *testing.T) {
-	for victim, victims := 0, 1; victim < 2*victims; victim++ {
+	for victim, victims := 0, 1; victim < 3*victims; victim++ {
 		w := newWorld(t, 1)
 		for range 4 {
 			for _, g := range w.groups {
@@ -353,11 +358,21 @@ func TestABackupOffersLaterTimesAgainOnceItsDamageIsFound(t *testing.T) {
 			w.round()
 		}
 		names := slices.DeleteFunc(slices.Sorted(maps.Keys(w.store.objects)), func(name string) bool { return !strings.Contains(name, "/") })
-		name := names[victim/2]
-		if victims, w.damaged = len(names), true; victim%2 == 0 {
+		name := names[victim/3]
+		if victims, w.damaged = len(names), true; victim%3 == 0 {
 			delete(w.store.objects, name) // which the writer finds by itself
 		} else {
 			w.store.objects[name] = []byte("rot")
+			if w.unscrubbed = victim%3 == 2; !w.unscrubbed { // which finds it if later times need it
+				rotted := w.now
+				for range 5 {
+					w.now = w.now.Add(time.Second)
+					w.round()
+				}
+				if v, err := w.archive().Verify(t.Context()); err != nil || len(v.Times) == 0 || !v.Times[len(v.Times)-1].Through.After(rotted) {
+					t.Fatalf("after %s has changed at %v, it can restore %v: %v", name, rotted, v.Times, err)
+				}
+			}
 			a := &backup.Archive{Store: w.store}
 			if v, err := a.Verify(t.Context()); errors.Join(err, a.Report(t.Context(), v)) != nil {
 				t.Fatal(err)

@@ -12,7 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/backup/catalog"
 )
 
-// A writer learns of damage in two ways: it lists the store, and it reads what Archive.Report has left there.
+// A writer learns of damage in three ways: it scrubs the store, it lists it, and it reads what Archive.Report has left there.
 // It notes the damage in the catalog, which ceases to offer the times that need it. Its copiers then copy anew what later times need.
 
 // maxDamage bounds the stretches that one check notes for a chain. Further ones are joined to the last.
@@ -80,8 +80,9 @@ func (w *Writer) FindMissing(ctx context.Context) error {
 		return err
 	}
 	all, stored := w.Catalog(), map[string]bool{}
+	sound := withoutObjects{w.store, all.Unsound}
 	for _, prefix := range []string{catalog.FactsPrefix, catalog.StatePrefix} {
-		for name, err := range w.store.List(ctx, prefix, "") {
+		for name, err := range sound.List(ctx, prefix, "") {
 			if stored[name] = true; err != nil {
 				return err
 			}
@@ -94,7 +95,7 @@ func (w *Writer) FindMissing(ctx context.Context) error {
 		}
 	}
 	for i := range all.Chains {
-		missing, err := w.missingFrom(ctx, &all.Chains[i], stored)
+		missing, err := missingFrom(ctx, sound, &all.Chains[i], stored)
 		if err != nil {
 			return err
 		}
@@ -103,7 +104,7 @@ func (w *Writer) FindMissing(ctx context.Context) error {
 	return t.noteFindings(ctx, catalog.ByListing, found)
 }
 
-func (w *Writer) missingFrom(ctx context.Context, chain *catalog.Chain, parts map[string]bool) (missing []catalog.Damage, _ error) {
+func missingFrom(ctx context.Context, store bucket.Store, chain *catalog.Chain, parts map[string]bool) (missing []catalog.Damage, _ error) {
 	for _, b := range chain.Bases {
 		for part := range b.Parts {
 			if !parts[catalog.PartName(chain.Number, b, part)] {
@@ -113,7 +114,7 @@ func (w *Writer) missingFrom(ctx context.Context, chain *catalog.Chain, parts ma
 		}
 	}
 	var sound time.Time
-	for r, err := range runsOf(ctx, w.store, chain.Number, chain.First, chain.Head) {
+	for r, err := range runsOf(ctx, store, chain.Number, chain.First, chain.Head) {
 		switch {
 		case err != nil:
 			return nil, err

@@ -102,11 +102,6 @@ func (b Batch) completed(state *broker.Broker, commit wire.Commit) Batch {
 	return b
 }
 
-// BatchOfKept returns the batch of a record that has outlived its entry.
-func BatchOfKept(state *broker.Broker, r wire.Record) Batch {
-	return Batch{Records: []wire.Record{r}}.completed(state, r.Commit)
-}
-
 // Replay gives the records of a prefix that were logged at since or later and before until, group by group.
 // It fails before it gives any if the catalog lacks a part of that time. A zero time stands for the backup's beginning or end.
 func (a *Archive) Replay(ctx context.Context, prefix string, since, until time.Time, take func(Batch) error) error {
@@ -124,6 +119,11 @@ func (a *Archive) Replay(ctx context.Context, prefix string, since, until time.T
 			return err
 		}
 		stretches = append(stretches, s...)
+	}
+	if since.IsZero() {
+		if err := a.replayOlder(ctx, all, stretches, prefix, until, take); err != nil {
+			return err
+		}
 	}
 	for _, s := range stretches {
 		if err := a.replayStretch(ctx, s, prefix, since, until, take); err != nil {
@@ -147,13 +147,14 @@ func (a *Archive) findStretches(ctx context.Context, all *catalog.Catalog, group
 		if !last.Restorable() || until.After(last.Through) || until.IsZero() && i < len(logs)-1 || since.IsZero() && i > 0 {
 			continue
 		}
+		wanted := catalog.Span{From: since, Through: cmp.Or(until, last.Through)}
 		if i > 0 {
-			wanted := catalog.Span{From: since, Through: cmp.Or(until, last.Through)}
 			if err := a.redate(ctx, all, last, wanted.From, wanted.Through); err != nil {
 				return nil, err
-			} else if len(last.Undone.Within(catalog.Spans{wanted})) > 0 {
-				continue
 			}
+		}
+		if (i > 0 || !since.IsZero() && !until.IsZero()) && len(last.Undone.Within(catalog.Spans{wanted})) > 0 {
+			continue
 		}
 		if s, found, err := a.findStart(ctx, all, chains[0], since); err != nil || found {
 			return s.goingOnIn(chains[1:]), err
@@ -204,16 +205,15 @@ func (a *Archive) beginsBefore(ctx context.Context, s stretch, since time.Time) 
 }
 
 func (a *Archive) replayStretch(ctx context.Context, s stretch, prefix string, since, until time.Time, take func(Batch) error) error {
-	state, base := broker.New(), catalog.Base{}
+	var base catalog.Base
 	for _, b := range s.chain.Bases { // the newest spares the most applying
 		if !b.From.IsZero() {
 			base = b
 		}
 	}
-	if base.Op > 0 {
-		if _, err := a.Checkpoint(ctx, s.chain, base, func(r io.Reader) (err error) { state, _, err = replica.LoadSnapshot(r); return err }); err != nil {
-			return err
-		}
+	state, err := a.stateAt(ctx, s.chain, base)
+	if err != nil {
+		return err
 	}
 	begun := since.IsZero() // once it has, no record is too old, since the date can fall
 	var undated bool        // records of format 1 have come, and no time since
@@ -235,4 +235,12 @@ func (a *Archive) replayStretch(ctx context.Context, s stretch, prefix string, s
 		}
 	}
 	return nil
+}
+
+func (a *Archive) stateAt(ctx context.Context, chain *catalog.Chain, base catalog.Base) (state *broker.Broker, err error) {
+	if base.Op == 0 {
+		return broker.New(), nil
+	}
+	_, err = a.Checkpoint(ctx, chain, base, func(r io.Reader) (err error) { state, _, err = replica.LoadSnapshot(r); return err })
+	return state, err
 }

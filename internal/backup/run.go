@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	tidyPeriod  = time.Minute
 	// listPeriod is how often a following backup looks for missing objects.
 	listPeriod = time.Hour
+	// scrubPeriod is how often it reads some, to find changed bytes.
+	scrubPeriod = 5 * time.Minute
 	// troublePeriod is how often a lasting failure is reported.
 	troublePeriod = time.Minute
 	// copyRate is the bytes a second that a tap takes from a replica, unless the log was written faster than half of that.
@@ -62,7 +65,7 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 		return nil, err
 	}
 	if !j.Follow {
-		if err := j.insist(ctx, "checking the store", w.ReadReport, w.FindMissing); err != nil {
+		if err := j.insist(ctx, "checking the store", w.ReadReport, w.Scrub, w.FindMissing); err != nil {
 			return w, err
 		}
 	}
@@ -85,12 +88,29 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 			return j.repeat(running, "deleting old objects", min(tidyPeriod, max(cmp.Or(j.Keep, tidyPeriod), roundPeriod)), tidy)
 		})
 		tasks.Go(func() error { return j.repeat(running, "reading what verify has found", 2*roundPeriod, w.ReadReport) })
-		tasks.Go(func() error { return j.repeat(running, "looking for missing objects", listPeriod, w.FindMissing) })
+		tasks.Go(func() error { return j.repeat(running, "checking the store", scrubPeriod, checkerOf(w)) })
 	}
 	if err := tasks.Wait(); err != nil {
 		return w, err
 	}
 	return w, j.insist(ctx, "deleting old objects", tidy)
+}
+
+// checkerOf returns a task that scrubs. It also lists the store, if that is due or the scrub has news.
+func checkerOf(w *Writer) func(context.Context) error {
+	var listed time.Time
+	var known []string
+	return func(ctx context.Context) error {
+		err := w.Scrub(ctx)
+		unsound := w.Catalog().Unsound
+		if err != nil || slices.Equal(unsound, known) && time.Since(listed) < listPeriod {
+			return err
+		}
+		if err = w.FindMissing(ctx); err == nil {
+			listed, known = time.Now(), unsound
+		}
+		return err
+	}
 }
 
 // insist tries each step of a task until it succeeds, or the job is to end.

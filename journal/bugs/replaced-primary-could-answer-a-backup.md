@@ -4,5 +4,5 @@
 - **How it showed:** It was not seen.
 - **Cause:** A replica answered as the primary without confirming that it still was.
 - **Fix:** It first waits for a quorum to answer a heartbeat, as for a barrier.
-- **Test:** None shows it: the window is the moment after a paused primary resumes.
+- **Test:** `TestAPrimaryThatNoQuorumHearsGivesABackupNoAnswer`.
 - **Cost:** One more round trip between replicas in each round.

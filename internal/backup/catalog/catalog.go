@@ -38,6 +38,9 @@ type Catalog struct {
 	Groups    []Group   `json:"groups"`
 	Chains    []Chain   `json:"chains"` // oldest first
 	NextChain int       `json:"next_chain"`
+	// Scrubbed is the object after which the writer goes on reading its backup. Unsound are those that it has found damaged.
+	Scrubbed string   `json:"scrubbed,omitempty"`
+	Unsound  []string `json:"unsound,omitempty"`
 }
 
 // A Group is the newest that is known of one, whatever time is restored.

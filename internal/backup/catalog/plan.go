@@ -116,6 +116,13 @@ func (c *Catalog) HasTimeBefore(child int) bool {
 // Gap returns the newest stretch of time that a group's copy lacks, after one that it has. Through is zero if it has yet to end.
 func (c *Catalog) Gap(group int) Span {
 	times := c.GroupTimes(group)
+	if len(times) > 0 {
+		for _, undone := range c.Of(group)[0].Undone { // the group had lost these before its copy began
+			if before := undone.From.Add(-time.Millisecond); times.Has(before) {
+				times = times.With(Span{before, undone.Through.Add(time.Millisecond)})
+			}
+		}
+	}
 	switch n := len(times); {
 	case n > 0 && !c.Newest(group).Restorable():
 		return Span{From: times[n-1].Through}

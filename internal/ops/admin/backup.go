@@ -31,7 +31,7 @@ const (
 
 // A BackupBackend is a [Backend] that a backup can copy.
 type BackupBackend interface {
-	// Pulse returns ErrNotPrimary on any replica but the primary.
+	// Pulse returns ErrNotPrimary on any replica but the primary. Each keeps the Report.
 	Pulse(ctx context.Context, query PulseQuery) (Pulse, error)
 	// ServeTap is that of moving.Source.
 	ServeTap(ctx context.Context, conn io.ReadWriter, allowed func() bool)
@@ -138,7 +138,20 @@ func (c *Client) Pulse(ctx context.Context, query PulseQuery) (Pulse, error) {
 	if err != nil {
 		return Pulse{}, err
 	}
+	if query.Report != nil {
+		c.reportToOthers(ctx, primary.Index, query)
+	}
 	return ask[Pulse](ctx, c.replicas, primary.Index, workTimeout, pathBackup, query)
+}
+
+// reportToOthers gives a backup's report to the replicas that may lead next. It does not wait for them.
+func (c *Client) reportToOthers(ctx context.Context, primary int, query PulseQuery) {
+	query.Mark, query.Report = false, new(*query.Report)
+	for index := range c.replicas.homes {
+		if index != primary {
+			go func() { _, _ = ask[Pulse](ctx, c.replicas, index, c.Timeout, pathBackup, query) }()
+		}
+	}
 }
 
 // ShowStatement gives every replica the authority's statement that their cluster is replaced. They may stop before they answer.
@@ -186,7 +199,7 @@ func (b Backup) Describe() string {
 func (b Backup) Warnings() (warnings []string) {
 	switch {
 	case b.Silent:
-		warnings = append(warnings, fmt.Sprintf("the backup to %q %s; start it again, or give it up with \"harrowgate backup forget\"", b.To, b.Describe()))
+		warnings = append(warnings, fmt.Sprintf("the backup to %q %s; start it again, with a current cluster.toml, or give it up with \"harrowgate backup forget\"", b.To, b.Describe()))
 	case b.Trouble != "":
 		warnings = append(warnings, fmt.Sprintf("the backup to %q %s, and is failing: %q", b.To, b.Describe(), b.Trouble))
 	case b.BehindMS > BackupLate.Milliseconds():

@@ -1,7 +1,6 @@
 package salvage
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +12,6 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
-	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/store"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -68,7 +66,7 @@ func Export(data, scratch string, histories []*admin.History, prefix string, tak
 		return err
 	}
 	if hole > 0 && above.last > shared {
-		err = eachKept(source, found, shared, above.last, prefix, func(r wire.Record) error { return give(backup.BatchOfKept(state, r), r.Commit) })
+		err = eachKept(source, found, shared, above.last, prefix, func(b backup.Batch) error { return give(b, b.Records[0].Commit) })
 	}
 	if err != nil {
 		return err
@@ -107,8 +105,8 @@ func loadState(source *store.Store, checkpoint vsr.Header) (state *broker.Broker
 	return state, err
 }
 
-// eachKept gives the records of a prefix, after one commit number and through another, that were copied to later entries because they were unread.
-func eachKept(source *store.Store, found vsr.Recovered, after, through wire.Commit, prefix string, take func(wire.Record) error) error {
+// eachKept is backup.EachKept for a data folder. Export reports any hole.
+func eachKept(source *store.Store, found vsr.Recovered, after, through wire.Commit, prefix string, take func(backup.Batch) error) error {
 	state, err := loadState(source, found.Checkpoint)
 	if err == nil { // only the last state knows where they are now
 		err = scan(source, found.Checkpoint.Op+1, found.Head.Op, func(entries []vsr.Entry) error {
@@ -123,23 +121,7 @@ func eachKept(source *store.Store, found vsr.Recovered, after, through wire.Comm
 	}
 	reader := state.NewReader(source)
 	reader.IncludeOthers()
-	for _, parcel := range state.Keeping().Parcels {
-		if parcel.Last <= after || parcel.First > through {
-			continue
-		}
-		remains, err := reader.ParcelRemains([]logread.Parcel{parcel})
-		for records := remains.Records; err == nil && len(records) > 0; {
-			var r wire.Record
-			records, err = r.NextStamped(records)
-			if err == nil && after < r.Commit && r.Commit <= through && bytes.HasPrefix(r.Topic, []byte(prefix)) {
-				err = take(r)
-			}
-		}
-		if err != nil && !errors.Is(err, vsr.ErrMissing) { // Export reports the hole
-			return err
-		}
-	}
-	return nil
+	return backup.EachKept(state, reader, after, through, prefix, take)
 }
 
 // openParent opens a data folder of any replica of the parent of any of these histories.

@@ -182,6 +182,14 @@ func Promote(old, successor config.Cluster, facts []backup.Facts, seen Trace, re
 // Inherit adds to the successor's register what another copy of its folder has issued. Promote replaces that register.
 func (p Promotion) Inherit(from config.Cluster) error { return inheritGrants(p.successor, from) }
 
+// Join adds what other copies of the old folder have recorded, since any of them may be the newest in some file.
+func (p Promotion) Join(others []config.Cluster) (err error) {
+	for _, other := range others {
+		err = errors.Join(err, inheritRevocations(p.successor, other), inheritGrants(p.successor, other), p.successor.InheritSignerFiles(other))
+	}
+	return errors.Join(err, p.successor.TakeNewestFactories(append([]config.Cluster{p.from.old}, others...)))
+}
+
 // Seam returns that of a group, but for its Parent. The report has what could not be read.
 func (p Promotion) Seam(group int, told config.RegisterMark) (Seam, Report, error) {
 	return p.from.seam(p.successor, p.successor, group, told)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -163,6 +164,7 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 		var err error
 		if leaders[group], err = c.furthest(group); err == nil {
 			facts[group].Names, err = past.ParseNames(leaders[group].Names)
+			err = cmp.Or(leaders[group].checkVersion(), err)
 		}
 		if err != nil {
 			return fmt.Errorf("nothing was promoted: %w", err)
@@ -194,6 +196,14 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 	return c.mark.save(c.folder.Dir)
 }
 
+// checkVersion fails if a replica has stopped at entries of the backup that only a later release can read. One of 0.5.0 says that only in words.
+func (n *Node) checkVersion() error {
+	if strings.Contains(n.Trouble, "so upgrade it") {
+		return fmt.Errorf("the backup has later writes, which the release on %s cannot read; upgrade the standby's nodes, and run this again", n.Name)
+	}
+	return nil
+}
+
 // begin notes that a promotion has begun, and then brings the folder up to date with the old cluster's.
 func (c *Cluster) begin(parent config.Cluster, facts []backup.Facts, replace bool) (salvage.Promotion, error) {
 	own := filepath.Join(c.folder.Dir, ownFolder)
@@ -210,7 +220,19 @@ func (c *Cluster) begin(parent config.Cluster, facts []backup.Facts, replace boo
 	if before, absent := config.LoadCluster(own); err == nil && absent == nil {
 		err = promotion.Inherit(before)
 	}
-	return promotion, err
+	if err != nil {
+		return promotion, err
+	}
+	var others []config.Cluster
+	for _, dir := range []string{c.mark.Origin, c.ParentCopy()} {
+		if other, lost := c.loadParent(dir); lost == nil && other.Dir != parent.Dir {
+			others = append(others, other)
+		}
+	}
+	if err := promotion.Join(others); err != nil {
+		c.Troubles = append(c.Troubles, fmt.Errorf("another copy of the old folder may have credentials or revocations that the new cluster lacks: %w", err))
+	}
+	return promotion, nil
 }
 
 // furthest returns the replica of a group whose log the others are to have: one with a seam on which a node may have started, or else the longest.

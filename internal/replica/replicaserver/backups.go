@@ -1,6 +1,7 @@
 package replicaserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,11 +47,13 @@ func (b backend) HearStatement(statement []byte) error { return b.hearStatement(
 func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, err error) {
 	var known directory.Directory
 	var full bool
-	b.enter(func() { p.Date, err = b.node.Date(), b.check(admin.Change{}) })
-	if err == nil {
-		_, err = b.query(func(state *broker.Broker) { known, full = state.Shared().Directory, state.Admission().Full })
+	var notPrimary error
+	b.enter(func() { p.Date, notPrimary = b.node.Date(), b.check(admin.Change{}) })
+	_, err = b.query(func(state *broker.Broker) { known, full = state.Shared().Directory, state.Admission().Full })
+	if r := q.Report; notPrimary != nil && r != nil && known.Get(b.backupKey(r.To)).Value != "" {
+		b.keepReport(*r, p.Date)
 	}
-	if err != nil {
+	if err = cmp.Or(notPrimary, err); err != nil {
 		return p, operatorError(err)
 	}
 	if q.Forget != "" {
@@ -63,8 +66,7 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 	if r := q.Report; r != nil {
 		fact := known.Get(b.backupKey(r.To))
 		if fact.Key = b.backupKey(r.To); fact.Value == r.To || b.expectBackup(ctx, fact, r.To, p.Date) == nil {
-			r.Trouble = r.Trouble[:min(len(r.Trouble), maxTrouble)]
-			b.backups.Store(r.To, backupReport{*r, p.Date})
+			b.keepReport(*r, p.Date)
 			b.enter(func() { b.node.NoteBackedUp(r.To, r.Copied) })
 		}
 	}
@@ -103,6 +105,11 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 		p.Revoked = wire.AppendU64(append(p.Revoked, r.Key[:]...), r.IssuedBefore)
 	}
 	return p, err
+}
+
+func (b backend) keepReport(r admin.Backup, heard time.Time) {
+	r.Trouble = r.Trouble[:min(len(r.Trouble), maxTrouble)]
+	b.backups.Store(r.To, backupReport{r, heard})
 }
 
 // confirmLead fails unless the replica still leads. One that has been replaced would say that the group has committed nothing since.
@@ -147,7 +154,7 @@ func (b backend) commitSoon(ctx context.Context, command []byte) error {
 	return err
 }
 
-// describeBackups is for the primary, which alone hears them.
+// describeBackups is for the primary.
 func (b backend) describeBackups(s *admin.Status) {
 	if !s.IsPrimary {
 		return

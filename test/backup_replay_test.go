@@ -1,0 +1,84 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// outlastEntries writes and reads in a group until its replicas have deleted the entries of all earlier records.
+func (c *cluster) outlastEntries(group int) {
+	name := "bulk"
+	for wire.Owner(c.Config.Map(), name) != group {
+		name += "y"
+	}
+	bulk := c.client(name, 1)
+	first := c.publish(bulk, "bulk", "")
+	c.eventually("the group has deleted those entries", func() error {
+		for range 10 {
+			c.publish(bulk, "bulk", strings.Repeat("x", 200_000))
+		}
+		c.command(argv("consume bulk --name bulk --timeout 50s"))
+		for index, r := range c.Group(group) {
+			if s, err := c.Groups[group].ReplicaStatus(c.ctx(), index); s.Log.Floor <= first.Commit+100 {
+				return errors.Join(err, fmt.Errorf("%s has not", r.Name))
+			}
+		}
+		return nil
+	})
+}
+
+func TestAWholeReplayHasRecordsThatAreOlderThanTheBackupsLog(t *testing.T) {
+	c, early := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB}), t.TempDir()
+	var stored []string
+	expectAll := func(stores ...string) {
+		t.Helper()
+		for _, to := range stores {
+			c.command([]string{"backup", "--to", to, "--timeout", "50s"})
+			if got := slices.Sorted(strings.FieldsSeq(c.command(argv("consume t --from " + to)))); !slices.Equal(got, slices.Sorted(slices.Values(stored))) {
+				t.Errorf("it replays %q, want %q", got, stored)
+			}
+		}
+	}
+	stored = c.storeWidely("kept")
+	c.outlastEntries(0)
+	expectAll(early)
+
+	stored = append(stored, c.storeWidely("inherited")...)
+	c.resize("split 0")
+	stored = append(stored, c.storeWidely("own")...)
+	for group := range 2 {
+		expectAll(early, t.TempDir())
+		early = t.TempDir()
+		c.outlastEntries(group)
+	}
+	expectAll(early)
+}
+
+func TestTheFirstBackupOfARestoredClusterHasNoGap(t *testing.T) {
+	c, from, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir(), t.TempDir()
+	stored := c.store("kept", 1)
+	c.command([]string{"backup", "--to", from, "--timeout", "50s"})
+	since := instant()
+	c.store("lost", 1)
+	next := c.restoreFrom(from)
+	next.background("backup", "--follow", "--to", to)
+	until := next.awaitBackup(to)
+	next.eventually("the backup reports that it has caught up", func() error {
+		primary, err := next.Admin.Primary(c.ctx())
+		if err != nil || len(primary.Backups) == 0 || primary.Backups[0].CaughtUp.IsZero() {
+			return errors.Join(err, errors.New("it has not"))
+		} else if primary.Backups[0].RecentGap {
+			t.Errorf("it reports %+v", primary.Backups[0])
+		}
+		return nil
+	})
+	next.commandFails([]string{"consume", "t", "--from", to, "--since", since, "--until", until}, "lacks some of that time")
+	next.expectConsumed("t --from "+to, stored...)
+}
