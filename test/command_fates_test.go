@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 )
 
 // deviceArgs returns the arguments with which a gateway consumes its commands under a name.
@@ -165,7 +164,20 @@ func TestADeviceCannotTakeTheControlRoomsNextID(t *testing.T) {
 	_, err := meter.Send(c.ctx(), client.Command{ID: "peak", Topic: "commands/{name}/ack/", Recipients: []string{"meter"}})
 	c.must(err)
 	_, err = c.control.Send(c.ctx(), shed("peak", "valve"))
-	knownbug.Expect(t, err)
+	c.must(err)
+
+	// Another control room finds the first one's command under that id, and not the device's.
+	second := c.commander("second", "--role gateway --topics commands/")
+	if _, err := second.Send(c.ctx(), shed("peak", "pump")); err == nil {
+		t.Error("another control room has sent another command under the same id")
+	}
+	_, _, err = second.Cancel(c.ctx(), "peak")
+	c.must(err)
+	for sender, cancelled := range map[*client.Commander]int{c.control: 1, meter: 0} {
+		if status, err := sender.Status(c.ctx(), "peak"); err != nil || status.Cancelled != cancelled {
+			t.Errorf("want cancelled %v, and got %+v: %v", cancelled, status, err)
+		}
+	}
 }
 
 func TestACommandWhoseHTTPSResponseWasLostIsNotDeliveredByALaterReadFromATime(t *testing.T) {

@@ -1,8 +1,11 @@
 package test
 
 import (
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,5 +60,29 @@ func TestNothingIsIssuedOnAClockThatIsAheadOfTheClusters(t *testing.T) {
 	c.eventually("the clock is refused", func() error {
 		_, err := issuing.ClockLead(c.ctx(), c.Config, func() time.Time { return time.Now().Add(time.Hour) })
 		return mentions(fmt.Sprint(err), listOf("ahead of the cluster's date"))
+	})
+}
+
+// A certificate that has yet to begin stands for any, as an edge sees it whose clock is behind.
+func TestAnEdgeWithoutTheClustersDateRejectsNobodyForGood(t *testing.T) {
+	c := start(t, oneSmallGroup)
+	early, err := c.Authority.Issue(pki.Identity{Name: "gw", Role: pki.RoleGateway, Issued: uint64(time.Now().Add(72 * time.Hour).UnixNano())})
+	c.must(err, c.Edges[0].Kill(), c.EachReplica((*local.Replica).Kill), c.Edges[0].Start())
+	var answer error
+	connect := func() error {
+		conn, err := (&tls.Dialer{Config: early.ClientTLS(pki.RoleEdge)}).DialContext(c.ctx(), "tcp", c.Gateways()[0])
+		if err == nil {
+			_, answer = conn.Read(make([]byte, 1))
+			_ = conn.Close()
+		}
+		return err
+	}
+	if c.eventually("the edge listens", connect); strings.Contains(fmt.Sprint(answer), "certificate") {
+		t.Errorf("by its own clock the edge says: %v", answer)
+	}
+	c.must(c.EachReplica((*local.Replica).Start))
+	c.eventually("the edge rejects the certificate", func() error {
+		err := connect()
+		return errors.Join(err, mentions(fmt.Sprint(answer), listOf("expired certificate")))
 	})
 }

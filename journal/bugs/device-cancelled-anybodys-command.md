@@ -7,8 +7,8 @@
 **Cause.** An unknown id was remembered as a cancelled command, without its canceller's rights. It bound every sender, and took a command's room. Commands that a device sent itself had no limit either.
 
 **Fix.** From format 6 on, such cancellations have their own table, with the maker's rights and a limit for each maker. A sender with narrow rights gets only a share of the table of commands.
-A share that only halves what remains was rejected, since 16 credentials would use it up. Ids are still common to all senders, so a device that really sends a command under an id makes another's send fail with `conflict`.
+A share that only halves what remains was rejected, since 16 credentials would use it up. A device could also send a real command under the next id. So a command now takes its id only for the topics that its sender has the right to. An id for each sender was rejected, since two control rooms must still conflict.
 
-**Tests.** `TestADeviceCannotCancelTheControlRoomsCommandInAdvance`, and `internal/replica/fates/shares_test.go`.
+**Tests.** `TestADeviceCannotCancelTheControlRoomsCommandInAdvance`, `TestADeviceCannotTakeTheControlRoomsNextID`, and `internal/replica/fates/shares_test.go`.
 
 **Cost.** Once the table is half full, each part from a sender with narrow rights costs a pass over all commands.

@@ -1,7 +1,10 @@
-# Open: somebody on the path can redirect or suppress wake-ups
+# Somebody on the path could redirect or suppress wake-ups
 
 - **Found by:** reading the documents, by a model.
-- **How it shows:** It has not been run. A listener's commands would wait until its next read.
-- **Cause:** An edge takes a `Listen` from whichever address brings it first, and the answers to a TCP connection's checks are not sealed.
-- **Why it is open:** No fix has been tried. The checks could be sealed, and an address challenged before it is registered. Nothing can prevent dropped packets.
-- **Test:** none.
+- **How it showed:** In tests of the cores, a gateway was not told that a copy of its `Listen` had come first from another address. With forged answers to its checks, it never noticed that its registration was gone.
+- **Cause:** An edge dropped the second copy in silence, and the answers to a TCP connection's checks are not sealed.
+- **Fix:** The edge tells a copy from another address to register elsewhere. A gateway registers again after 2 hours without a sealed word.
+- **Rejected:** Whoever redirects a `Listen` could relay a challenge of its address too. Sealing every check would about double an idle listener's mobile data.
+- **Still open:** Nothing can prevent dropped packets, and a gateway cannot tell them from silence until it asks. Somebody who outruns a `Listen` over 1,024 times also gets past the first fix.
+- **Tests:** `TestAGatewayIsToldThatACopyOfItsListenCameFirst`, `TestForgedAnswersToChecksHideALostRegistrationOnlyForHours`.
+- **Cost:** About 0.2 MB a month for a listener that is woken by TCP.

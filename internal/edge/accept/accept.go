@@ -6,6 +6,7 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -52,6 +53,9 @@ type Acceptor struct {
 	// Line, if it is set before Serve, takes over a connection that carries sealed datagrams in place of TLS.
 	// It is given what has been read after seal.LineMark, which includes a whole datagram.
 	Line func(s *Socket, received []byte)
+	// Undated, if it is set before Serve, reports that the edge has only its own clock to go by. A client whose
+	// certificate is not valid by that is hung up on without an alert, which would make it give up.
+	Undated func() bool
 	// Shook, if it is set before Serve, is told of each handshake that succeeds, and of the protocols
 	// that its hello offered. Peers has its result for as long as that connection is open.
 	Shook func(state tls.ConnectionState, offered []string) (peer any)
@@ -239,7 +243,7 @@ func (a *Acceptor) shake(ctx context.Context, s *Socket, config *tls.Config) *tl
 	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
 
 	_ = s.SetDeadline(time.Now().Add(handshakeTimeout))
-	h := &handshake{acceptor: a, socket: s}
+	h := &handshake{acceptor: a, socket: s, undated: a.Undated != nil && a.Undated()}
 	s.transport = h
 	conn := tls.Server(s, config)
 	err := conn.Handshake()
@@ -255,6 +259,9 @@ func (a *Acceptor) shake(ctx context.Context, s *Socket, config *tls.Config) *tl
 	if err != nil {
 		if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
 			_, _ = s.Write([]byte(useTLS))
+		}
+		if invalid, is := errors.AsType[x509.CertificateInvalidError](err); h.alert != nil && (!is || invalid.Reason != x509.Expired) {
+			_, _ = s.Write(h.alert)
 		}
 		a.failed.Add(1)
 		a.log.Warn("TLS handshake failed", "from", s.RemoteAddr().String(), "error", err)

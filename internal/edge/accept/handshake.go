@@ -50,6 +50,8 @@ type handshake struct {
 	received     int
 	waited       time.Duration // for the peer, in all; trickling bytes does not reset it
 	waitingSince time.Time
+	undated      bool     // see Acceptor.Undated
+	alert        []byte   // that an undated handshake has yet to send
 	offered      []string // the protocols of its hello
 	line         []byte   // what has come, if the connection is a line: see Acceptor.Line
 }
@@ -105,7 +107,11 @@ func (h *handshake) Write(p []byte) (int, error) {
 	h.yield()
 	h.stage = awaitingFinished
 	// The only write that is encrypted from its start and is no alert is the session ticket.
-	const encrypted, alertSize = 23, 24
+	const alert, encrypted, alertSize = 21, 23, 24
+	if h.undated && (p[0] == alert || p[0] == encrypted && len(p) == alertSize) {
+		h.alert = slices.Clone(p)
+		return len(p), nil
+	}
 	if h.labelled && len(p) > alertSize && p[0] == encrypted {
 		return segment.WriteAhead(h.socket.TCPConn, p)
 	}

@@ -152,6 +152,9 @@ func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
 		d.stage(k, nil)
 	default:
 		d.Duplicates++
+		if a.unfit == nil && a.sealed.Frame.Type() == wire.TypeListen {
+			d.noteCopy(a, k)
+		}
 	}
 }
 

@@ -58,6 +58,7 @@ type Read struct {
 	way          way
 	collect      *reads.Request // nil for a Listen
 	registration reads.Registration
+	isCopy       bool // of a Listen that has been taken
 }
 
 func (d *Desk) permit(a *Arrival, k *asker, request *reads.Request) {
@@ -71,6 +72,14 @@ func (d *Desk) permit(a *Arrival, k *asker, request *reads.Request) {
 	} else {
 		r.collect, request.Once = request, true
 	}
+	d.reads = append(d.reads, r)
+}
+
+// noteCopy passes on a further copy of a Listen. It may be the gateway's own, which somebody on the path has outrun.
+func (d *Desk) noteCopy(a *Arrival, k *asker) {
+	r := &Read{way: way{route: k.route, back: k.back, credit: k.credit, mark: d.guard.Mark()}, isCopy: true}
+	r.registration = reads.Registration{Reader: wire.ReaderOf(a.key), ID: a.listen.ID}
+	r.way.back.SkipToLast()
 	d.reads = append(d.reads, r)
 }
 
@@ -96,10 +105,18 @@ func NewReaders(core *reads.Core, staged func()) *Readers {
 // Start begins a read.
 func (r *Readers) Start(now time.Duration, read *Read) {
 	c := &caller{readers: r, way: read.way}
-	if read.collect == nil {
+	switch {
+	case read.isCopy:
+		// The wake-ups go to whoever brought the first copy, so any other must not rely on them.
+		first, _ := r.core.WakerOf(read.registration.Reader, read.registration.ID).(*caller)
+		if first != nil && first.way.back.Echo == c.way.back.Echo && first.way.route != c.way.route && first.copies < maxCopies {
+			first.copies++
+			c.Tell(wire.News{Result: wire.RetryLater})
+		}
+	case read.collect == nil:
 		c.way.back.Shrink()
 		r.core.Listen(now, &read.registration, c)
-	} else {
+	default:
 		r.core.Ask(now, reads.NewClient(c), read.collect)
 	}
 }
@@ -118,7 +135,11 @@ func (r *Readers) Take(now time.Duration, p *Parcel) {
 type caller struct {
 	readers *Readers
 	way     way
+	copies  uint16 // of its Listen that have been answered
 }
+
+// maxCopies bounds those, so that whoever has recorded one cannot have the edge seal reply after reply.
+const maxCopies = 1024
 
 // A way is all that it takes to reply to a request.
 type way struct {

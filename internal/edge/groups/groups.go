@@ -42,6 +42,9 @@ func (s Set) CertificateTime() time.Time {
 	return s[max(0, slices.IndexFunc(s, Group.heard))].Hub.CertificateTime()
 }
 
+// Undated reports that the edge has yet to hear the cluster's date.
+func (s Set) Undated() bool { return !slices.ContainsFunc(s, Group.heard) }
+
 // Heard returns the highest commit number that the edge has heard of in each group. No hub may be locked.
 func (s Set) Heard() []wire.Commit {
 	heard := make([]wire.Commit, len(s))

@@ -92,6 +92,16 @@ func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
 	}
 }
 
+// WakerOf returns that of a credential's registration, or nil.
+func (c *Core) WakerOf(reader uint64, id uint32) Waker {
+	for l := c.listeners.byReader[reader]; l != nil; l = l.older {
+		if l.id == id {
+			return l.waker
+		}
+	}
+	return nil
+}
+
 // answerListener gives a listener its first news, once its stem is watched.
 func (c *Core) answerListener(l *registered) {
 	newest, bound := c.board.find(l.stem, []byte(l.prefix))

@@ -450,3 +450,14 @@ func TestAListenerWhoseQuietRegistrationsAreLostIsStillWokenByAnyOneEdge(t *test
 		}
 	}
 }
+
+// The edges forget their registrations, and the checks of the lines go on being answered, as by somebody on the path.
+func TestForgedAnswersToChecksHideALostRegistrationOnlyForHours(t *testing.T) {
+	f := newField(t, listen.ByTCP, 3, 1)
+	f.pass(3 * time.Hour)
+	clear(f.waiting)
+	f.last++
+	if f.pass(150 * time.Minute); f.heard < f.last {
+		t.Error("the command has not come")
+	}
+}

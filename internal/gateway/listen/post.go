@@ -13,6 +13,8 @@ const (
 	// again. That is how soon a link that has died without a word is noticed, and most of what the SIM pays for.
 	checkEveryByTCP = 7 * time.Minute
 	checkEveryByUDP = 10 * time.Minute
+	// Anybody on the path can forge the answer to a check of a line. So after sealEvery without a sealed word, a post registers again instead.
+	sealEvery = 2 * time.Hour
 	// A registration by UDP lasts a little longer than that takes. One on a line lasts wire.MaxListen.
 	udpLife = (posts + 1) * checkEveryByUDP
 	// An edge repeats a wake-up by UDP until the gateway registers again. So within quietWithin
@@ -34,6 +36,7 @@ type post struct {
 	sound        bool          // its edge has answered well since it came there
 	every        time.Duration // between its checks, or 0 if they must be spread among those of the other posts
 	repeats      int           // of the unanswered request
+	toldAt       time.Duration // of its last sealed news
 	failingSince time.Duration // 0 unless its last try failed
 
 	quietUntil time.Duration // its next registration is quiet if it is made before then
@@ -95,7 +98,7 @@ func (l *Listener) doubtQuiet(p *post) {
 func (l *Listener) tend(p *post) time.Duration {
 	switch {
 	case l.now < p.due:
-	case p.state == registered && l.config.Way == ByTCP:
+	case p.state == registered && l.config.Way == ByTCP && (l.now-p.toldAt < sealEvery || l.after == 0):
 		l.actions = append(l.actions, Action{Line: p.number, Edge: p.edge, Send: seal.AppendToLine(nil, nil)})
 		p.state, p.due = checking, l.now+l.linePatience()
 	case l.after == 0:
@@ -155,7 +158,7 @@ func (l *Listener) told(p *post, m *wire.News, sentAt time.Duration) {
 		l.sample(sentAt)
 	}
 	first, wakeUp := p.state != unregistered, p.state == registered
-	p.sound, p.repeats, p.failingSince = true, 0, 0
+	p.sound, p.repeats, p.failingSince, p.toldAt = true, 0, 0, l.now
 	switch {
 	case m.Registered && p.state == asking:
 		l.rest(p)
@@ -220,7 +223,7 @@ func (l *Listener) Hasten(now time.Duration) {
 
 // fail moves a post to the next edge that has none.
 func (l *Listener) fail(p *post) {
-	if p.state == checking {
+	if p.state == checking || p.state == asking && p.sound && p.dialled && l.now-p.toldAt >= sealEvery {
 		l.lostLine()
 	}
 	wasSound := p.sound

@@ -166,6 +166,9 @@ func (r *Return) Next() (Return, bool) {
 	return *r, true
 }
 
+// SkipToLast has Next give only the last of a request's replies. The gateway takes that whichever earlier ones it has had.
+func (r *Return) SkipToLast() { r.replies = MaxReplies - 1 }
+
 // AppendReply appends a reply, to a Return that Next gave. With no frame, it says
 // that the request was not taken, and should be sent again with this time and mark.
 func (r *Return) AppendReply(b []byte, now uint32, edge uint16, frame []byte, random Random) []byte {

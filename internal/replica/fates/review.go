@@ -33,8 +33,14 @@ func (t *Table) StartReview() {
 
 // ReviewCommand reviews a command at once if few of its recipients are unconfirmed, and otherwise starts a pass.
 func (t *Table) ReviewCommand(id []byte, expected Prospect) {
-	switch c := t.byID[string(id)]; {
-	case c == nil || c.unconfirmed(t.now) == 0:
+	list := t.byID[string(id)]
+	if len(list) == 0 {
+		return
+	}
+	switch c := list[0]; {
+	case len(list) > 1:
+		t.StartReview()
+	case c.unconfirmed(t.now) == 0:
 	case c.unconfirmed(t.now) > ReviewStep:
 		t.StartReview()
 	default:

@@ -44,7 +44,9 @@ func (t *Table) makeRoom(newCommand bool, size, keepBytes int64) (refusal string
 		for len(c.parts) > 0 {
 			t.dropPart(c)
 		}
-		delete(t.byID, c.id)
+		if t.byID[c.id] = without(t.byID[c.id], slices.Index(t.byID[c.id], c)); len(t.byID[c.id]) == 0 {
+			delete(t.byID, c.id)
+		}
 		t.commands = without(t.commands, at)
 	}
 	// Twice the size shrinks the table a little at a time.

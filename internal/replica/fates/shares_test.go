@@ -1,9 +1,12 @@
 package fates
 
 import (
+	"bufio"
+	"bytes"
 	"fmt"
 	"testing"
 
+	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -51,6 +54,32 @@ func TestDevicesThatSendCommandsLeaveRoomForOthers(t *testing.T) {
 	for n := range 1000 {
 		if _, result := h.send(fmt.Sprint("order-", n), 0, 1, 0, "a"); result != wire.OK {
 			t.Fatalf("the control room's command %d is %v", n, result)
+		}
+	}
+}
+
+func TestCommandsOfSeveralSendersKeepOneIdThroughACheckpoint(t *testing.T) {
+	h := new(history)
+	for _, device := range []string{"meter-1", "meter-2", ""} {
+		h.device = device
+		if _, result := h.send("peak", 0, 1, 0, "to-"+device); result != wire.OK {
+			t.Fatalf("the command of %q is %v", device, result)
+		}
+		h.commands[len(h.commands)-1].digest[0]++ // as another payload would
+	}
+	var saved bytes.Buffer
+	e := flat.NewEncoder(&saved)
+	h.Advance(h.now, h.last)
+	h.Snapshot(wire.Format6).Encode(e)
+	_, _ = e.Flush() // a buffer takes all
+	var loaded Table
+	d := flat.NewDecoder(bufio.NewReader(&saved))
+	if loaded.Decode(d, wire.Format6); d.Err() != nil || len(loaded.commands) != 3 {
+		t.Fatalf("%d commands are loaded: %v", len(loaded.commands), d.Err())
+	}
+	for i, c := range loaded.commands {
+		if c.summary != h.commands[i].summary || len(c.parts) != 1 {
+			t.Errorf("command %d is loaded as %+v", i, c)
 		}
 	}
 }

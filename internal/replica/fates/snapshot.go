@@ -37,8 +37,8 @@ func (t *Table) Snapshot(format wire.Format) *Snapshot {
 // Encode writes the snapshot for a checkpoint.
 //
 //	| now | its commit | the review's next commit | its repeat | commands | parts | early cancellations, from format 6 on |
-//	command: | id | sender | before | after | digest 16 | total | expiry | expired at | cancelled | changed | dropped | salvaged | a count for each stage |
-//	part:    | its command's id | commit | first | names | stages |
+//	command: | id | sender | before | after | digest 16 | total | expiry | expired at | cancelled | changed | dropped | salvaged | a count for each stage | reach, from format 6 on |
+//	part:    | its command's id | its sender, from format 6 on | commit | first | names | stages |
 func (s *Snapshot) Encode(e *flat.Encoder) {
 	e.Uints(s.now, uint64(s.nowAt), uint64(s.review.next))
 	e.Bool(s.review.again)
@@ -54,11 +54,17 @@ func (s *Snapshot) Encode(e *flat.Encoder) {
 		for _, count := range c.counts {
 			e.Uint(uint64(count))
 		}
+		if s.format >= wire.Format6 {
+			e.Uint(uint64(c.reach))
+		}
 	}
 	e.Uint(uint64(len(s.parts)))
 	for i := range s.parts {
 		p := &s.parts[i]
 		e.Bytes([]byte(p.command.id)) // which never changes
+		if s.format >= wire.Format6 {
+			e.Bytes([]byte(p.command.sender)) // nor does this
+		}
 		e.Uints(uint64(p.commit), uint64(p.first))
 		e.Bytes(p.names)
 		e.Bytes(p.stages)
@@ -74,6 +80,8 @@ func (t *Table) Decode(d *flat.Decoder, format wire.Format) {
 	count := func() uint32 { return uint32(d.AtMost("a number of recipients", wire.MaxRecipients)) }
 	t.now, t.nowAt = d.Uint(), wire.Commit(d.Uint())
 	t.review = review{wire.Commit(d.Uint()), d.Bool()}
+	// Before format 6 an id has one command, so the key has no sender.
+	known := map[[2]string]*command{}
 	for range d.List("fleet commands", MaxCommands) {
 		s := summary{
 			id: text(), sender: text(), before: text(), after: text(), digest: d.Key(),
@@ -83,14 +91,22 @@ func (t *Table) Decode(d *flat.Decoder, format wire.Format) {
 		for i := range s.counts {
 			s.counts[i] = count()
 		}
-		if t.byID[s.id] != nil || s.stored() > s.total {
+		key := [2]string{s.id}
+		if format >= wire.Format6 {
+			key[1], s.reach = s.sender, int(d.AtMost("a command's reach", wire.MaxTopic+1))
+		}
+		if known[key] != nil || s.stored() > s.total {
 			d.Fail("command %q appears twice, or has more recipients than its list", s.id)
 		}
-		t.add(s)
+		known[key] = t.add(s)
 	}
 	var next wire.Commit
 	for range d.List("parts of fleet commands", maxParts) {
-		p := &part{command: t.byID[text()], commit: wire.Commit(d.AtMost("a part's commit number", uint64(t.nowAt))), first: count()}
+		key := [2]string{text()}
+		if format >= wire.Format6 {
+			key[1] = text()
+		}
+		p := &part{command: known[key], commit: wire.Commit(d.AtMost("a part's commit number", uint64(t.nowAt))), first: count()}
 		p.names, p.stages = d.Bytes("a part's names", wire.MaxClientFrame), d.Bytes("a part's stages", wire.MaxPartRecipients)
 		if p.command == nil || p.commit < next || !t.restoreAwaited(p) {
 			d.Fail("the part at commit %d is malformed", p.commit)

@@ -21,7 +21,7 @@ type Table struct {
 	now      uint64
 	nowAt    wire.Commit // at which it was told that
 	soonest  uint64      // no further command expires before then
-	byID     map[string]*command
+	byID     map[string][]*command
 	commands []*command // oldest first
 	parts    []*part    // by commit number
 	bytes    int64      // the sum of the parts' sizes
@@ -48,15 +48,17 @@ const (
 type summary struct {
 	id, sender    string
 	before, after string // its wire.Template
-	digest        [16]byte
-	total         uint32 // 0 if it was cancelled before any part came, in format 5
-	expiry        uint64
-	cancelled     wire.Commit // at which it was, or 0
-	expiredAt     wire.Commit // at which the log passed its expiry, or 0
-	salvaged      bool        // a history that was lost may have sent and delivered any of it
-	changed       uint64      // when it was last sent, cancelled or confirmed
-	counts        [stageCount]uint32
-	dropped       uint32 // parts that have been forgotten
+	// reach is the length of the shortest start of before that its sender had the right to, or more than all if there is none.
+	reach     int
+	digest    [16]byte
+	total     uint32 // 0 if it was cancelled before any part came, in format 5
+	expiry    uint64
+	cancelled wire.Commit // at which it was, or 0
+	expiredAt wire.Commit // at which the log passed its expiry, or 0
+	salvaged  bool        // a history that was lost may have sent and delivered any of it
+	changed   uint64      // when it was last sent, cancelled or confirmed
+	counts    [stageCount]uint32
+	dropped   uint32 // parts that have been forgotten
 }
 
 type command struct {
@@ -174,7 +176,7 @@ type Call struct {
 // Send adds a part to its command, unless it is there already. It calls store to make the part's
 // records, which returns why it has made none, or "". Ended commands' names are kept up to keepBytes.
 func (t *Table) Send(call Call, keepBytes int64, store func() (refusal string)) (_ wire.Result, reason string) {
-	p, c := &call.Part, t.byID[string(call.ID)]
+	p, c := &call.Part, t.target(call)
 	switch {
 	case c == nil && t.early.stop(call):
 		return wire.Closed, wasCancelled
@@ -209,7 +211,7 @@ func (t *Table) Send(call Call, keepBytes int64, store func() (refusal string)) 
 	if c == nil {
 		c = t.add(summary{
 			id: string(call.ID), sender: string(call.Sender), before: string(p.Topic.Before), after: string(p.Topic.After),
-			digest: p.Digest, total: p.Total, expiry: p.Expiry,
+			reach: reachOf(call), digest: p.Digest, total: p.Total, expiry: p.Expiry,
 		})
 	}
 	t.addPart(&part{command: c, commit: call.At, first: p.First, names: slices.Clone(p.Names), stages: make([]stage, p.Count)})
@@ -229,13 +231,13 @@ func (c *command) has(first uint32) bool {
 
 func (t *Table) add(s summary) *command {
 	if t.byID == nil {
-		t.byID = map[string]*command{}
+		t.byID = map[string][]*command{}
 	}
 	if s.expiry != 0 {
 		t.soonest = min(t.soonest, s.expiry)
 	}
 	c := &command{summary: s}
-	t.byID[s.id], t.commands = c, append(t.commands, c)
+	t.byID[s.id], t.commands = append(t.byID[s.id], c), append(t.commands, c)
 	return c
 }
 
@@ -255,7 +257,10 @@ func (t *Table) addPart(p *part) {
 
 // Cancel ends a command, unless it has ended. An id that is unknown is remembered, since its first part may be on its way.
 func (t *Table) Cancel(call Call) (_ wire.Result, reason string) {
-	c := t.byID[string(call.ID)]
+	c, ambiguous := t.meant(call)
+	if ambiguous {
+		return wire.Conflict, severalHaveID
+	}
 	if c == nil && call.Format >= wire.Format6 {
 		return t.early.remember(call, t.now)
 	}
@@ -267,6 +272,9 @@ func (t *Table) Cancel(call Call) (_ wire.Result, reason string) {
 	}
 	if !c.allows(call.Sender, call.Rights) {
 		return wire.Forbidden, notAllowed
+	}
+	if c.sender != string(call.Sender) && c.isNarrow() {
+		_, _ = t.early.remember(call, t.now) // a command that is on its way may be meant; a full list must not keep this one from being cancelled
 	}
 	if c.live(t.now) {
 		c.cancelled, c.changed = call.At, t.now
@@ -283,12 +291,14 @@ const pageBytes, pageParts = 128 << 10, 128
 // Describe fills in the answer to a call that has had a result, with a page of recipients if it asks for one. It changes nothing.
 func (t *Table) Describe(call Call, result wire.Result, reason string) (a wire.FleetAnswer) {
 	a = wire.FleetAnswer{Token: call.Token, Result: result, Clock: t.now, Data: []byte(reason)}
-	c := t.byID[string(call.ID)]
-	if c != nil && c.allows(call.Sender, call.Rights) {
+	c, ambiguous := t.meant(call)
+	if c != nil && !ambiguous && c.allows(call.Sender, call.Rights) {
 		a.CommandState = c.state(t.now)
 	}
 	switch {
 	case result != wire.OK:
+	case ambiguous:
+		a.Result, a.Data = wire.Conflict, []byte(severalHaveID)
 	case c == nil && t.early.own(call) != nil:
 		a.Result, a.Cancelled, a.Data = wire.NotFound, true, []byte("no command has this id, and since it is cancelled none will that this credential may cancel")
 	case c == nil:

@@ -1,0 +1,53 @@
+package datagrams
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/reads"
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// silentHost is a reads.Host whose replicas never answer.
+type silentHost struct{}
+
+func (silentHost) Send(reads.Link, []byte) {}
+func (silentHost) Close(reads.Link)        {}
+func (silentHost) Barrier()                {}
+func (silentHost) HandOver(wire.HandOver)  {}
+
+func TestAGatewayIsToldThatACopyOfItsListenCameFirst(t *testing.T) {
+	b := newBench(t)
+	var keys seal.Keys
+	random(keys[:])
+	identity := edge.Identity{Name: "meter", Topics: []string{"meters/"}, Follow: []string{"commands/meter/"}, Speaks: wire.Format5}
+	pass, err := seal.NewPass(b.unix(), new(wire.Greeting), b.desk.Ticket(b.ring, b.unix(), &identity, firstSecond+seal.Period, &keys), &keys, random)
+	b.must(err)
+	g, readers := gateway{b, seal.NewSender(pass, 1, random)}, NewReaders(reads.New(reads.Config{Replicas: 1}, silentHost{}), func() {})
+	request := g.seal(&wire.Listen{ID: 1, After: 1, Seconds: 60, Prefix: []byte("commands/meter/")})
+
+	own, other := Route{Gateway: netip.MustParseAddrPort("192.0.2.1:1")}, Route{Gateway: netip.MustParseAddrPort("192.0.2.2:1")}
+	for i, from := range []Route{other, other, own} {
+		var a Arrival
+		a.Open(b.ring, b.unix(), from, slices.Clone(request))
+		b.desk.Receive(b.now, b.unix(), &a)
+		for _, read := range b.desk.TakeReads() {
+			readers.Start(b.now, read)
+		}
+		var p Parcel
+		readers.Take(b.now, &p)
+		told := false
+		for n := range p.Len() {
+			var news wire.News
+			datagram, to := p.Append(nil, n, b.unix(), random)
+			b.must(news.Decode(g.sender.Open(seal.Clock{Now: b.now, Unix: b.unix()}, datagram).Frame.Body()))
+			told = told || to == from && news.Result == wire.RetryLater
+		}
+		if told != (from == own) {
+			t.Errorf("copy %d is told to try elsewhere: %v", i, told)
+		}
+	}
+}

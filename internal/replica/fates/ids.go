@@ -1,0 +1,73 @@
+package fates
+
+import (
+	"slices"
+	"strings"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// From format 6 on, a command takes its id only for the topics that its sender has the right to. So a device
+// cannot use up the id that the control room is about to use, and several senders' commands may have one id.
+
+// reachOf returns summary.reach for a call's new command.
+func reachOf(call Call) (reach int) {
+	before := call.Part.Topic.Before
+	for call.Format >= wire.Format6 && reach <= len(before) && !call.Rights.Cover(before[:reach]) {
+		reach++
+	}
+	return reach
+}
+
+// claims reports whether the command takes its id from others whose topics begin so.
+func (c *summary) claims(before string) bool {
+	return c.reach <= len(c.before) && strings.HasPrefix(before, c.before[:c.reach])
+}
+
+// isNarrow reports whether its sender lacked the right to the whole first level of its topic.
+func (c *summary) isNarrow() bool {
+	level, _, _ := strings.Cut(c.before, "/")
+	return !c.claims(level + "/")
+}
+
+// own returns the caller's own command of the call's id, or nil.
+func (t *Table) own(call Call) *command {
+	return first(t.byID[string(call.ID)], func(c *command) bool { return c.sender == string(call.Sender) })
+}
+
+func first(list []*command, matches func(*command) bool) *command {
+	if at := slices.IndexFunc(list, matches); at >= 0 {
+		return list[at]
+	}
+	return nil
+}
+
+// target returns the command that a part belongs to or conflicts with, or nil if it begins a new one.
+func (t *Table) target(call Call) *command {
+	if c := t.own(call); c != nil {
+		return c
+	}
+	before := string(call.Part.Topic.Before)
+	return first(t.byID[string(call.ID)], func(c *command) bool {
+		return c.claims(before) || c.digest == call.Part.Digest && c.before == before && c.after == string(call.Part.Topic.After)
+	})
+}
+
+// meant returns the command that a call is about, or nil. That is the caller's own, or else the one that claims the
+// topics of all others which the caller may operate on. If there is no such one, it returns any, and reports that.
+func (t *Table) meant(call Call) (_ *command, ambiguous bool) {
+	list := t.byID[string(call.ID)]
+	if call.Op == wire.FleetSend {
+		return t.target(call), false
+	} else if c := t.own(call); c != nil || len(list) == 0 {
+		return c, false
+	}
+	allowed := slices.DeleteFunc(slices.Clone(list), func(c *command) bool { return !c.allows(call.Sender, call.Rights) })
+	if len(allowed) == 0 {
+		return list[0], false
+	}
+	widest := slices.MinFunc(allowed, func(a, b *command) int { return a.reach - b.reach })
+	return widest, slices.ContainsFunc(allowed, func(c *command) bool { return c != widest && !widest.claims(c.before) })
+}
+
+const severalHaveID = "commands of several senders have this id; use the credential that sent the one you mean"
