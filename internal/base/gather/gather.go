@@ -78,7 +78,7 @@ func (s *Socket) LimitSilence(limit time.Duration) { s.silence = limit }
 type network struct{ *Socket }
 
 func (s network) Read(b []byte) (int, error) {
-	if s.silence > 0 && time.Since(s.extended) > s.silence/8 {
+	if s.silence > 0 && time.Since(s.extended).Abs() > s.silence/8 {
 		s.extended = time.Now()
 		_ = s.SetReadDeadline(s.extended.Add(s.silence)) // if it fails, so does the read
 	}

@@ -3,13 +3,19 @@ package steady
 import "time"
 
 // This returns the machine that the program runs on.
-func This() Machine { return machine{time.Now()} }
+func This() Machine { return machine{NewStopwatch()} }
 
-type machine struct{ born time.Time }
+type machine struct{ Stopwatch }
 
+// Now reads again if the program was held up between the two clocks. Without an uptime, that would pass for a suspend.
 func (m machine) Now() (running, wall time.Duration) {
-	now := time.Now()
-	return now.Sub(m.born), time.Duration(now.UnixNano())
+	for range maxReadings {
+		running, wall = m.Elapsed(), time.Duration(time.Now().UnixNano())
+		if m.Elapsed()-running <= closeEnough {
+			break
+		}
+	}
+	return running, wall
 }
 
 func (m machine) Uptime() (time.Duration, Boot, bool) {
@@ -17,10 +23,4 @@ func (m machine) Uptime() (time.Duration, Boot, bool) {
 		return 0, Boot{}, false
 	}
 	return uptime()
-}
-
-// simulated reports that the program runs under testing/synctest. Times then have no
-// monotonic reading, and the kernel's clocks have nothing to do with them.
-func (m machine) simulated() bool {
-	return m.born == m.born.Round(0) //nolint:staticcheck // == also compares the monotonic readings
 }

@@ -111,3 +111,15 @@ func TestOnePauseLeavesNoDoubt(t *testing.T) {
 		t.Errorf("the uptime is %v, and the start is %+v", m.uptime, s)
 	}
 }
+
+// The program started while the wall clock showed 2165, when time.Now has no monotonic reading. That clock has since been corrected.
+func TestAWallClockPast2157MovesNoRunningTime(t *testing.T) {
+	before := time.Now()
+	m := machine{stopwatchAt(time.Date(2165, time.January, 1, 0, 0, 0, 0, time.UTC))}
+	if running, _ := m.Now(); running < 0 || running > time.Since(before) {
+		t.Errorf("it has run for %v", running)
+	}
+	if _, _, known := m.Uptime(); runtime.GOOS == "linux" && !known {
+		t.Error("it does not know the uptime")
+	}
+}

@@ -82,7 +82,7 @@ func (g *gate) pace() {
 	if runtime.GOMAXPROCS(0) == 1 {
 		runtime.Gosched()
 	}
-	for g.behind() && time.Since(g.passed) < g.interval {
+	for g.behind() && time.Since(g.passed).Abs() < g.interval {
 		time.Sleep(time.Millisecond)
 	}
 	g.passed = time.Now()

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/edge/hub"
@@ -102,12 +103,12 @@ func (d *Door) Run(ctx context.Context) {
 	ticks, erasures := time.NewTicker(edge.TickInterval), time.NewTicker(time.Minute)
 	defer ticks.Stop()
 	defer erasures.Stop()
-	began, short := time.Now(), shortage{machine: dropCount{read: unsentPackets}}
+	watch, short := steady.NewStopwatch(), shortage{machine: dropCount{read: unsentPackets}}
 	for {
 		select {
 		case <-ticks.C:
 			d.countDrops()
-			now := time.Since(began)
+			now := watch.Elapsed()
 			short.tick(now, d.sent.Load(), d.hub.Behind())
 			d.outflow.smooth.Store(now < short.smoothUntil)
 			for _, c := range d.counters() {

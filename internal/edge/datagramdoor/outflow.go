@@ -17,6 +17,8 @@ const (
 	leastRate  = 10_000
 	// It does not sleep for less than leastPause.
 	leastPause = 500 * time.Microsecond
+	// Only a wall clock that is corrected from beyond 2157 reaches longestPause: see steady.Stopwatch.
+	longestPause = time.Second
 )
 
 // An outflow sends batches of replies in order, on as few goroutines as keep up. Replies come by the
@@ -75,7 +77,7 @@ func (o *outflow) next() (send func(), pause time.Duration) {
 	first := o.waiting[0]
 	if o.smooth.Load() {
 		now, each := time.Now(), min(smoothTime/time.Duration(o.replies), time.Second/leastRate)
-		pause = max(o.freeAt.Sub(now), -timerStep) // it makes up for a sleep that was too long
+		pause = min(max(o.freeAt.Sub(now), -timerStep), longestPause) // it makes up for a sleep that was too long
 		o.freeAt = now.Add(pause + each*time.Duration(first.replies))
 	}
 	o.waiting[0], o.waiting, o.replies = outgoing{}, o.waiting[1:], o.replies-first.replies

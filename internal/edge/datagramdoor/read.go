@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge/hub"
 )
 
@@ -69,11 +70,11 @@ func (d *Door) newTeam() *team {
 func (t *team) work(ctx context.Context) time.Duration {
 	var running sync.WaitGroup
 	var worked atomic.Int64
-	end := time.Now().Add(shift)
+	watch := steady.NewStopwatch()
 	for _, r := range t.readers {
 		running.Go(func() {
-			for r.worked = 0; ctx.Err() == nil && time.Until(end) >= time.Millisecond; {
-				r.turn(max(0, int(time.Until(end).Milliseconds())))
+			for r.worked = 0; ctx.Err() == nil && shift-watch.Elapsed() >= time.Millisecond; {
+				r.turn(max(0, int((shift - watch.Elapsed()).Milliseconds())))
 			}
 			worked.Add(int64(r.worked))
 			t.opened <- nil

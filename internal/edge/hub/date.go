@@ -17,19 +17,19 @@ type realTime struct {
 
 // now returns the core's time, and keeps its count of the cluster's clock true. The core is locked.
 func (h *Hub) now() time.Duration {
-	now := time.Now()
-	if time.Duration(now.UnixNano()-h.real.compared).Abs() >= compareEvery {
+	now, wall := started.Elapsed(), time.Now().UnixNano()
+	if time.Duration(wall-h.real.compared).Abs() >= compareEvery {
 		// After a pause between the two readings this call still gets the real time, and the next one compares again.
-		h.real.compared = now.UnixNano()
-		h.Core.Uplink.Correct(h.real.clock.Now() - now.Sub(started))
+		h.real.compared = wall
+		h.Core.Uplink.Correct(h.real.clock.Now() - now)
 	}
-	return now.Sub(started)
+	return now
 }
 
 // Date returns the cluster's date, and whether the edge has heard it. It needs no lock.
 func (h *Hub) Date() (time.Time, bool) {
 	origin := h.dateOrigin.Load()
-	return time.UnixMilli(int64(origin)).Add(time.Since(started)), origin != 0
+	return time.UnixMilli(int64(origin)).Add(started.Elapsed()), origin != 0
 }
 
 // CertificateTime is for tls.Config.Time. It is this machine's own only until the edge has

@@ -29,7 +29,7 @@ type Outlet interface {
 }
 
 // started is the zero of the clock that cores are given.
-var started = time.Now()
+var started = steady.NewStopwatch()
 
 // A Hub is an edge's core with its lock.
 type Hub struct {

@@ -23,7 +23,7 @@ func (l *Lag) Turn(began time.Time, drained bool) {
 	case l.since.IsZero():
 		l.since = began
 	case began.Sub(l.since) >= behindAfter:
-		l.behindAt(began)
+		l.markBehind()
 	}
 }
 
@@ -31,11 +31,11 @@ func (l *Lag) Turn(began time.Time, drained bool) {
 // the reader is kept from a processor, though it may then be read in a single turn.
 func (l *Lag) Rested(due, now time.Time) {
 	if now.Sub(due) >= behindAfter {
-		l.behindAt(now)
+		l.markBehind()
 	}
 }
 
-func (l *Lag) behindAt(now time.Time) { l.Hub.behindUntil.Store(int64(now.Sub(started) + behindFor)) }
+func (l *Lag) markBehind() { l.Hub.behindUntil.Store(int64(started.Elapsed() + behindFor)) }
 
 // Behind reports that requests are waiting for the edge's processors. It needs no lock.
-func (h *Hub) Behind() bool { return int64(time.Since(started)) < h.behindUntil.Load() }
+func (h *Hub) Behind() bool { return int64(started.Elapsed()) < h.behindUntil.Load() }

@@ -122,7 +122,7 @@ func (p *Poller[C]) Run(ctx context.Context, lag *hub.Lag) error {
 			continue
 		}
 		gather := min(sinceLast*gatherClients/time.Duration(len(events)), time.Duration(p.sockets.Len())*gatherPerClient, maxGather)
-		if rest := gather - time.Since(began); rest >= minGather {
+		if rest := gather - time.Since(began).Abs(); rest >= minGather {
 			// time.Sleep would round up to a millisecond.
 			nap := unix.NsecToTimespec(rest.Nanoseconds())
 			_ = unix.Nanosleep(&nap, nil)

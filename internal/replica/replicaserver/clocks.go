@@ -40,7 +40,7 @@ func (s *server) watchClocks(ctx context.Context) {
 	every(ctx, watchClocksEvery, func() {
 		var status replica.DateStatus
 		s.enter(func() {
-			s.clocks.date.Store(s.node.Date().UnixNano() - int64(time.Since(s.began)))
+			s.clocks.date.Store(s.node.Date().UnixNano() - int64(s.age.Elapsed()))
 			var origin *clock.Count
 			if count := s.node.Clock().Told(); count.Clock != 0 {
 				count.Clock -= s.clocks.running() // read last, so that the count errs low, as it must
@@ -66,7 +66,7 @@ func (s *server) date() time.Time {
 	if origin == 0 {
 		return time.Now()
 	}
-	return time.Unix(0, origin).Add(time.Since(s.began))
+	return time.Unix(0, origin).Add(s.age.Elapsed())
 }
 
 // certificateTime is the date, so that this machine's own clock shuts nobody out and lets nobody in.

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -18,12 +19,12 @@ func TestAReplicaWithAWrongClockJudgesByTheDate(t *testing.T) {
 		"the date is behind":  {date: -year},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			s := &server{began: time.Now()}
-			issued := s.began.Add(c.issued)
+			s, began := &server{age: steady.NewStopwatch()}, time.Now()
+			issued := began.Add(c.issued)
 			s.config.Credential = &pki.Credential{Identity: pki.Identity{Issued: uint64(issued.UnixNano())}, Expires: issued.Add(day)}
-			s.clocks.date.Store(s.began.Add(c.date).UnixNano())
+			s.clocks.date.Store(began.Add(c.date).UnixNano())
 			s.endWith(t.Context(), issued.Add(time.Hour), func() {})
-			if lasted := time.Since(s.began); lasted != time.Hour {
+			if lasted := time.Since(began); lasted != time.Hour {
 				t.Errorf("%s: a connection whose peer's certificate had an hour left lasted %v", name, lasted)
 			}
 		})

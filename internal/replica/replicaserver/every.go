@@ -4,14 +4,15 @@ import (
 	"context"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/replica"
 )
 
 // Periodic work runs at multiples of its period since the process began. The periods are multiples
 // of the tick's, so one wake-up serves them all. Waking costs an idle replica more than the work does.
-var periodsFrom = time.Now()
+var periodsFrom = steady.NewStopwatch()
 
-func untilNext(period time.Duration) time.Duration { return period - time.Since(periodsFrom)%period }
+func untilNext(period time.Duration) time.Duration { return period - periodsFrom.Elapsed()%period }
 
 func every(ctx context.Context, period time.Duration, do func()) {
 	timer := time.NewTimer(untilNext(period))

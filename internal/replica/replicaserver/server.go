@@ -62,7 +62,7 @@ type server struct {
 	config    config.Replica
 	options   Options
 	log       *slog.Logger
-	began     time.Time
+	age       steady.Stopwatch
 	process   uint64                    // drawn at random: see copies.go
 	refused   atomic.Pointer[time.Time] // when a peer last took this process for a copy
 	successor *config.Lineup            // if the replica has retired
@@ -196,7 +196,7 @@ func nodeConfig(cfg config.Replica) replica.Config {
 
 func newServer(cfg config.Replica, options Options) *server {
 	s := &server{
-		config: cfg, options: options, log: options.Logger, began: time.Now(), pool: newPool(),
+		config: cfg, options: options, log: options.Logger, age: steady.NewStopwatch(), pool: newPool(),
 		peers: newPeers(len(cfg.Peers)), warnings: rate.NewLimiter(1, 20),
 	}
 	s.process, s.clocks.machine = s.Random(), steady.Unslewed()
@@ -376,7 +376,7 @@ func (s *server) await(timeout time.Duration) bool {
 }
 
 // Now implements [vsr.Host].
-func (s *server) Now() time.Duration { return time.Since(s.began) }
+func (s *server) Now() time.Duration { return s.age.Elapsed() }
 
 // Random implements [vsr.Host].
 func (s *server) Random() uint64 {
