@@ -29,6 +29,8 @@ These, and the subscriber that forgets, have had no independent check yet.
 | limit | one run | the other | what the edge does |
 |---|---|---|---|
 | [A client that leaves before its PUBACK](bugs/mqtt-goodbye-before-pubcomp.md) gets the command at every connection. | Paho's `subscribe.simple` hands the command to its program, which disconnects. Paho never sends the PUBACK. | The program disconnects while the command lies unread in a proxy or in its library. Or it acknowledges by hand, has failed, and leaves in order to get the command again. | Both send CONNECT, SUBSCRIBE and DISCONNECT, and TCP acknowledges the PUBLISH. It repeats the command, since a position passes only what is confirmed. |
+| At QoS 2, a clean session's goodbye can lose a command. | `subscribe.simple` reads the PUBREL, and leaves without a PUBCOMP. | The program leaves while a proxy has the PUBREL, and the proxy closes in good order. | It counts the goodbye, logs that, and calls a fleet command `may_have_had`. Otherwise the first program, which worked with 0.5.0, would run one command for ever. |
+| In MQTT 3.1.1 [a refused message](bugs/mqtt-311-bad-message-blocks-client.md) can be overlooked. | A device repeats it first on every connection. Closing there keeps all its later readings out. | `mosquitto_pub -l` does the same, and takes the last PUBACK for all. | It never acknowledges that message, stores the later ones, and then closes. |
 | [The packet ids run out.](mqtt-packet-ids.md) | Each id has been published twice, and libmosquitto has had both copies. Any PUBREL hands on an old message. | The first copies were lost, or the program has restarted, or it is on Paho. Any id is safe, and refusing them all stops it for good. | It gets the same packets. It uses the oldest id. |
 | A persistent session gives way to a ninth. | The eight clients return. | The device makes up an identifier at each start. Refusing the ninth shuts it out, and keeping all needs endless room. | Nothing differs until one returns. It forgets the one that has been away longest, unless that could double a message, and its CONNACK says so. |
 | A will follows a goodbye that died with its edge. | The DISCONNECT reached the edge, which died before it could log that. | The client died too. | The replicas see the same, and MQTT does not acknowledge a DISCONNECT. The will is stored. |

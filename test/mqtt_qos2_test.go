@@ -35,6 +35,15 @@ func (c mqttValve) tell(ids ...string) {
 	}
 }
 
+// greet finishes a delivery on the valve's connection, after which several go at once.
+func (c mqttValve) greet(program *stockProgram, number int) {
+	c.t.Helper()
+	id := fmt.Sprint("hello", number)
+	c.tell(id)
+	program.expect(id)
+	c.awaitFates(id, 0, 1, 0, 0, 0)
+}
+
 // bridge starts a Mosquitto broker that takes the valve's commands through a bridge, and returns its subscriber.
 func (c mqttValve) bridge(version string) (program *stockProgram) {
 	dir, err := os.MkdirTemp("", "bridge") // a socket's path must be short
@@ -129,6 +138,7 @@ func TestStockClientsGetEachCommandOnceThoughTheirLinkFailsWithAFullWindow(t *te
 			program := begin(c)
 			for i, lost := range []mqtt.Type{mqtt.PubRec, mqtt.PubRel, mqtt.PubComp, mqtt.PubRec} {
 				ids := numerals(50*i, 50)
+				c.greet(program, i)
 				c.link.hold(lost, 20, func() { c.tell(ids...) })
 				c.link.cut()
 				program.expect(ids...)
@@ -148,6 +158,7 @@ func TestStockClientsGoOnAfterTwoHundredWithheldPubRels(t *testing.T) {
 			program := begin(c)
 			for round := range 20 {
 				ids := numerals(10*round, 10)
+				c.greet(program, round)
 				pass := c.link.hold(mqtt.PubRec, len(ids), func() { c.tell(ids...) })
 				for _, id := range ids {
 					_, _, err := c.control.Cancel(c.ctx(), id)
@@ -176,7 +187,7 @@ func TestAStockClientAtQoS2GetsItsCommandsFromAFullDisk(t *testing.T) {
 	c.tell(backlog...)
 	c.fillDisk()
 	var program *stockProgram
-	c.link.hold(mqtt.PubRel, 20, func() { program = c.link.subscriber("-c -t commands/valve/#") })()
+	c.link.hold(mqtt.PubRel, 1, func() { program = c.link.subscriber("-c -t commands/valve/#") })()
 	program.expect(backlog...)
 }
 
@@ -230,8 +241,11 @@ print(subscribe.simple("commands/valve/#", qos=2, hostname=host, port=int(port),
 func TestAStockMQTT5ClientTakesABurstAfterManyRepeats(t *testing.T) {
 	c, few, burst := startMQTTValve(t, local.Options{}), numerals(0, 5), numerals(5, 40)
 	program := c.link.subscriber("-c -V 5 -t commands/valve/#")
+	c.greet(program, 0)
 	c.link.hold(mqtt.PubRec, len(few), func() { c.tell(few...) })
-	c.link.hold(mqtt.PubRec, len(few), c.link.cut)
+	for range few {
+		c.link.hold(mqtt.PubRec, 1, c.link.cut)
+	}
 	c.link.cut()
 	program.expect(few...)
 	c.awaitFates("4", 0, 1, 0, 0, 0)
@@ -251,4 +265,37 @@ func TestAStockClientWithoutASessionNeverRunsACancelledCommandThatItHolds(t *tes
 	later := numerals(1, 30)
 	c.tell(later...)
 	program.expect(later...)
+}
+
+func TestAStockClientThatExitsAtEachCommandGetsThemAll(t *testing.T) {
+	c, ids := startMQTTValve(t, local.Options{}), numerals(1, 4)
+	c.tell(ids...)
+	for _, id := range ids {
+		program := c.link.subscriber("-c -C 1 -t commands/valve/#")
+		program.expect(id)
+		<-program.lines // it has exited
+	}
+}
+
+func TestPahoGetsACommandWhosePubRelItLeftUnreadAtItsGoodbye(t *testing.T) {
+	c, pem := startMQTTValve(t, local.Options{}), filepath.Join(t.TempDir(), "valve.pem")
+	c.must(os.WriteFile(pem, c.credentials["valve"].PEM(), 0o600))
+	host, port, _ := net.SplitHostPort(c.Config.MQTTAddresses()[0])
+	const visit = `import select, sys, paho.mqtt.client as mqtt
+host, port, pem = sys.argv[1:]
+client, log = mqtt.Client(), []
+client.on_log = lambda _, __, level, text: log.append(text)
+client.tls_set(pem, pem)
+client.connect(host, int(port))
+client.subscribe("commands/valve/#", 2)
+while "Sending PUBREC" not in str(log):
+    client.loop()
+client.loop_write()
+select.select([client.socket()], [], [])
+client.disconnect()
+print("left")`
+	c.tell("open")
+	c.startStock(pahoInterpreter(), "-c", visit, host, port, pem).expect("left")
+	c.tell("close")
+	c.link.subscriber("-t commands/valve/#").expect("open", "close")
 }

@@ -3,6 +3,9 @@ package test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -24,14 +27,10 @@ func TestASalvageKeepsAnMQTTSessionWhole(t *testing.T) {
 	c.agree()
 	putBack := c.copyGroup(0)
 	putBack()
-	printed := c.goBack(0) + c.finishRestore() + c.command(argv("consume status/ --json"))
-	t.Run("its will is stored or listed", func(t *testing.T) {
-		var shown error
-		if !strings.Contains(printed, "status/pump") {
-			shown = errors.New("neither a record nor the output of the salvage or its finish names the will")
-		}
-		knownbug.Expect(t, shown)
-	})
+	name := regexp.MustCompile(`dropped-wills\S+`).FindString(c.goBack(0))
+	wills, err := os.ReadFile(filepath.Join(c.Config.Dir, name))
+	c.must(err, mentions(string(wills), listOf(`{"credential":"pump","topic":"status/pump","payload_base64":"b2ZmbGluZQ==","retain":false}`)))
+	c.finishRestore()
 
 	var connected mqttclient.Packet
 	c.eventually("the client is connected again", func() (err error) {

@@ -189,6 +189,9 @@ func (op *operator) noteSplits(failure error) error {
 }
 
 func writeDamage(w io.Writer, report salvage.Report, budget config.Size) {
+	if report.DroppedWills > 0 {
+		fmt.Fprintf(w, "%d MQTT wills are dropped, so a device that does not return is NOT reported as gone. %s in the cluster's folder lists them.\n", report.DroppedWills, report.WillsFile)
+	}
 	if report.BeforeSplit {
 		fmt.Fprintln(w, "This group has NO write from after the split that made it: it has only the log of the group that was split.")
 	}

@@ -5,4 +5,6 @@
 - **Cause:** Its program disconnects on getting the message, so the PUBCOMP is never sent. Positions had begun to wait for that.
 - **Fix:** A goodbye that is the next packet after TCP has delivered a PUBREL ends that delivery, as `may_have_had`. At QoS 1 the same program still gets the command at every poll: nothing there tells it from a client that leaves without reading.
 - **Test:** `TestPahoGetsEachCommandOnceIfItLeavesAtEveryMessage` in `test`; `TestAGoodbyeFinishesOnlyADeliveryWhosePubRelItAnswers` in `internal/edge/mqttconn`.
-- **Cost:** A clean session that says goodbye with a PUBREL unread in its socket, or in a proxy, is not sent that command again.
+- **Second fix:** A tester's Paho program said goodbye with the PUBREL unread in its socket, and lost the command. TCP resets such a connection, so the edge now waits for the socket's end, and goes by that: `TestPahoGetsACommandWhosePubRelItLeftUnreadAtItsGoodbye`.
+- **A test that failed now and then:** With a second command waiting, packets could still be on their way at the goodbye, which is the likely reason that one did not count. That command [now waits](mqtt-one-shot-subscriber-lost-commands.md).
+- **Cost:** A clean session that says goodbye while the PUBREL is in a proxy is not sent that command again. The edge logs each goodbye that it counts.

@@ -6,6 +6,3 @@ package acked
 type Socket interface {
 	Control(func(fd uintptr)) error
 }
-
-// All reports whether the peer is not known to lack any bytes that the kernel has been given.
-func All(s Socket) bool { return queued(s) == 0 }

@@ -35,3 +35,12 @@ func setStallLimit(s Socket, limit time.Duration) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
 	})
 }
+
+// AllRead reports whether the peer has had all the bytes, and has then closed in good order. One that closes with bytes unread resets the connection instead.
+func AllRead(s Socket) (closed bool) {
+	_ = s.Control(func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		closed = err == nil && info.State == unix.BPF_TCP_CLOSE_WAIT
+	})
+	return closed && queued(s) == 0
+}

@@ -12,3 +12,6 @@ func queued(Socket) uint64 { return 0 }
 func resetAtClose(Socket) {}
 
 func setStallLimit(Socket, time.Duration) {}
+
+// AllRead reports false: only Linux is asked.
+func AllRead(Socket) bool { return false }

@@ -81,8 +81,8 @@ type Config struct {
 	Room *Room
 	// Priority is the credential's.
 	Priority bool
-	// AllArrived, if set, reports whether the client's TCP has acknowledged every earlier Effects.Write.
-	AllArrived func() bool
+	// ReadAll, if set, reports after Closed whether the other end of the socket had read every Effects.Write before it closed.
+	ReadAll func() bool
 	// PushedOut tells the host to call GiveWay. It is called from any goroutine, and must not wait.
 	PushedOut func()
 }

@@ -365,6 +365,15 @@ func TestAMessageThatMQTT311CannotRefuseKeepsNoLaterOneOut(t *testing.T) {
 	}
 }
 
+func TestInMQTT311NoPubAckPassesANewMessageThatIsRefused(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r.send(r.message(1, 1), r.Publish(nil, 1, 2, "own/a\t", nil), r.message(1, 3))
+	r.commit()
+	if r.expect("puback 1"); !r.hungUp {
+		t.Error("the connection goes on")
+	}
+}
+
 func TestAClientMayHaveAKilobyteInFlightUnderEveryPacketID(t *testing.T) {
 	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
 	for id := uint16(1); id != 0; id++ {

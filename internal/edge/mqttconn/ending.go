@@ -22,7 +22,7 @@ const (
 // departure is how far the connection's end has got.
 type departure struct {
 	ending    bool          // it delivers no more, and takes only messages at QoS 0
-	justLeft  bool          // its client's goodbye has ended it since the last Poll
+	justLeft  bool          // its client's goodbye has ended it, and finishAtGoodbye has yet to decide
 	deaf      bool          // it takes no packets at all
 	farewell  *mqtt.Error   // why it ends, if the client is to be told
 	aborted   *mqtt.Error   // why it makes no more requests
@@ -98,6 +98,9 @@ func (c *Conn) beginToEnd(why *mqtt.Error) {
 
 // finish hangs up once all is stored, and is done once the cluster has had the last word.
 func (c *Conn) finish() {
+	if c.justLeft {
+		return
+	}
 	late := c.wakeAt(c.drainedBy)
 	stored := c.saidLast || c.command == nil && !c.storingPositions() && (len(c.changes) == 0 || c.session == 0)
 	if !c.hungUp && (late || stored && !c.midPacket() || !c.deaf && c.wakeAt(c.endedAt+farewellPatience)) {

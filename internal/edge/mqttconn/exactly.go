@@ -194,7 +194,7 @@ func (c *Conn) takeReceipt(p *mqtt.Packet) {
 		for _, other := range c.outgoing {
 			other.followed = other.stage == released
 		}
-		o.unproven = o.unproven || p.Reason.Failed()
+		o.unproven, c.completed = o.unproven || p.Reason.Failed(), c.completed || !o.unproven && o.sender != nil
 		c.finishDelivery(o, &mqtt.Packet{ID: p.ID})
 	case p.Type == mqtt.PubComp || o.stage != published || o.awaitsRecord():
 	case p.Reason == mqtt.OverQuota && !o.retried:
@@ -212,17 +212,20 @@ func (c *Conn) takeReceipt(p *mqtt.Packet) {
 	}
 }
 
-// finishAtGoodbye takes a goodbye in place of a PUBCOMP, if it is a clean session's next packet after a PUBREL has arrived. Paho for
+// finishAtGoodbye takes a goodbye in place of a PUBCOMP, if it is a clean session's next packet, and the socket's end shows that the PUBREL was read. Paho for
 // Python sends no PUBCOMP if its program disconnects on getting a message, and such a program would get the same command at every poll.
 func (c *Conn) finishAtGoodbye() {
 	if !c.justLeft {
 		return
 	}
-	c.justLeft = false
 	i := slices.IndexFunc(c.outgoing, func(o *outgoing) bool { return o.stage == released })
-	if i >= 0 && !c.persistent && !c.outgoing[i].followed && c.config.AllArrived != nil && c.config.AllArrived() {
-		c.outgoing[i].unproven = true
-		c.finishDelivery(c.outgoing[i], &mqtt.Packet{ID: c.outgoing[i].ID})
+	answers := i >= 0 && !c.persistent && c.config.Gateway && !c.outgoing[i].followed && c.config.ReadAll != nil
+	c.justLeft = answers && !c.hungUp && !c.wakeAt(c.endedAt+farewellPatience)
+	if answers && c.hungUp && c.config.ReadAll() {
+		o := c.outgoing[i]
+		o.unproven = true
+		c.finishDelivery(o, &mqtt.Packet{ID: o.ID})
+		c.noteLoss("took a goodbye for a PUBCOMP", mqtt.Errorf(mqtt.Success, "record %d is not sent again, though behind a proxy its PUBREL may not have been read", o.Commit))
 	}
 }
 

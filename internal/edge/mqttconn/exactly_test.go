@@ -270,6 +270,7 @@ func TestTheIDOfARepeatedPublishIsNotUsedAgain(t *testing.T) {
 
 func TestAClientThatGivesNoReceiveMaximumHasTwentyMessagesUnfinished(t *testing.T) {
 	r := listeningRig(t, 2, 10)
+	r.completed = true
 	if r.deliverTo(1, wire.Delivery{}, records(10, 50, "own/a")...); len(r.got) != 20 || len(r.run(true)) != 50 {
 		t.Errorf("it is sent %d at once, or not all in the end", len(r.got))
 	}
@@ -330,16 +331,18 @@ func TestQoS2GoesOnBehindAMessageThatAFullDiskPutsOff(t *testing.T) {
 
 func TestAGoodbyeFinishesOnlyADeliveryWhosePubRelItAnswers(t *testing.T) {
 	for name, c := range map[string]struct {
-		arrived, completes bool
-		want               wire.Commit
-	}{"it answers the first": {true, false, 11}, "it crosses them": {false, false, 0}, "it follows the first's PUBCOMP": {true, true, 11}} {
+		read, completes bool
+		want            wire.Commit
+	}{"it answers the first": {true, false, 11}, "it leaves them unread": {false, false, 0}, "it follows the first's PUBCOMP": {true, true, 11}} {
 		r := listeningRig(t, 2, 10)
-		r.config.AllArrived = func() bool { return c.arrived }
+		r.completed, r.config.ReadAll = true, func() bool { return c.read }
 		r.deliver(wire.Delivery{Result: wire.OK}, "own/a", "own/b")
 		if r.send(r.Ack(nil, mqtt.PubRec, 12), r.Ack(nil, mqtt.PubRec, 13)); c.completes {
 			r.send(r.Ack(nil, mqtt.PubComp, 12))
 		}
 		r.send(mqttclient.Goodbye)
+		r.Closed(r.now)
+		r.poll()
 		if to := r.advances()["mqtt own/#"]; to != c.want {
 			t.Errorf("if %s, the position goes to %d", name, to)
 		}
@@ -358,6 +361,8 @@ func TestInFormat5APositionPassesAFleetCommandOnlyOnceItIsJudged(t *testing.T) {
 	r.deliverTo(r.review.reader, wire.Delivery{}, fleetCommand(11))
 	r.positioned(wire.PositionAdvance, 11)
 	r.expect("publish own/valve, pubrel 12")
+	r.send(r.Ack(nil, mqtt.PubComp, 12))
+	r.commit()
 
 	r.deliverTo(1, wire.Delivery{}, fleetCommand(12))
 	r.commit()

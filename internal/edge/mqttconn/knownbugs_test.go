@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -34,4 +35,12 @@ func TestASessionThatHasGivenUpEveryPacketIDUsesNoneAgain(t *testing.T) {
 		again = again || r.drawID(0) == givenUp
 	}
 	expectBug(t, again, "a client that still holds a message under the first id would hand that on")
+}
+
+// mosquitto_pub -l reports success at its last PUBACK.
+func TestInMQTT311NoPubAckPassesARepeatThatIsRefused(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r.send(mqttclient.MarkRepeat(r.Publish(nil, 1, 1, "own/a\t", nil)), r.message(1, 2))
+	r.commit()
+	expectBug(t, len(r.got) > 0, "a later message is acknowledged")
 }

@@ -16,6 +16,7 @@ type outbox struct {
 	outgoing []*outgoing
 	former   []wire.MQTTFormer
 	packetIDs
+	completed bool // a delivery has gone from its PUBLISH to its PUBCOMP on this connection
 
 	// revision counts the changes, and the session has those through storedRevision.
 	revision, storedRevision uint64

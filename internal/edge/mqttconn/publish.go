@@ -13,7 +13,7 @@ const (
 	readAhead = 32 << 10
 	// readAheadForAcks is a whole receive maximum of the largest messages.
 	readAheadForAcks = receiveMaximum * wire.MaxPayload
-	// refusalDelay is how long a connection goes on after a message that only closing can refuse. Its client sends
+	// refusalDelay is how long a connection goes on after the repeat of a message that only closing can refuse. Its client sends
 	// that message first on every connection, and would otherwise never have a later one stored.
 	refusalDelay = 2 * time.Second
 	// messageOverhead is about the memory that a waiting message takes beside its topic and payload.
@@ -34,6 +34,7 @@ type inbox struct {
 	// refusedSome says that the session has had a message at QoS 2 refused.
 	refusedSome bool
 	aliases     map[uint16][]byte // see resolveAlias
+	published   bool              // a message at QoS 1 or 2 has come
 	refusesAt   time.Duration     // see refusalDelay; 0 unless a message has been refused so
 }
 
@@ -65,6 +66,8 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 		return err
 	}
 	m := message{id: p.ID, qos: p.QoS}
+	mayBeRepeat := p.Dup || !c.published || c.refusesAt != 0 // MQTT.js repeats a message without DUP
+	c.published = c.published || m.qos > 0
 	switch m.refusal = c.takeContent(&m, p); {
 	case m.refusal == nil:
 	case c.canRefuse(&m):
@@ -73,7 +76,7 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 		// The CONNACK allowed this packet, and closing would lose the client's next messages at QoS 0 too.
 		c.noteLoss("dropped a message at QoS 0", m.refusal)
 		return nil
-	case m.qos > 0:
+	case m.qos > 0 && mayBeRepeat:
 		if c.refusesAt == 0 {
 			c.refusesAt = c.now + refusalDelay
 			c.note("refused a message", m.refusal)

@@ -2,6 +2,7 @@ package mqttconn
 
 import (
 	"cmp"
+	"slices"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
 )
@@ -16,7 +17,12 @@ const assumedMaximum = 20
 func (c *Conn) sendRoom() int { return c.sendWindow - len(c.inFlight) }
 
 // hasRoomAtQoS2 reports whether a client that has sendRoom will take a message at QoS 2.
+//
+// A gateway's first goes alone. A program that takes one command and exits would lose any others for which its library had sent a PUBREC.
 func (c *Conn) hasRoomAtQoS2() bool {
+	if c.config.Gateway && !c.completed && slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return published <= o.stage && o.stage < finished }) {
+		return false
+	}
 	return c.receiveMaximum != 0 || len(c.inFlight)+min(len(c.withheld.ids), assumedMaximum/2) < assumedMaximum
 }
 

@@ -45,6 +45,7 @@ type client struct {
 	guard    *acked.Guard // nil until a command with an expiry is written
 	conn     *edge.Conn   // nil if the core refused it
 	ended    atomic.Bool  // its socket is closed
+	closure
 	// What its logic last said, for other connections of its credential.
 	storing atomic.Bool
 	watched atomic.Bool
@@ -129,11 +130,12 @@ func (c *client) readOn() {
 
 // End closes the socket. It may be called more than once.
 func (c *client) End() {
-	if c.ended.Swap(true) {
+	if c.closing.Swap(true) {
 		return
 	}
 	c.home.poller.Remove(c)
-	_ = c.accepted.Close()
+	c.closeSocket()
+	c.ended.Store(true)
 	c.poke()
 	c.door.workers.Done()
 }
@@ -233,12 +235,18 @@ func (c *client) writeSlowly(effects *mqttconn.Effects) error {
 }
 
 func (c *client) write(packets []byte) (err error) {
-	switch web := c.web.Load(); {
-	case len(packets) == 0:
-	case web != nil:
+	if len(packets) == 0 {
+		return nil
+	}
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if web := c.web.Load(); web != nil {
 		err = web.write(packets)
-	default:
+	} else {
 		_, err = c.tls.Write(packets)
+	}
+	if err != nil {
+		c.writeFailed.Store(true)
 	}
 	return err
 }

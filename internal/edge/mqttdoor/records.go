@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/acked"
 	"corvale.example/harrowgate/internal/edge/reading"
 	"corvale.example/harrowgate/internal/edge/reads"
 )
@@ -82,8 +81,4 @@ func (c *client) releaseSent() {
 		a.relay.Taken(a.Answer)
 	}
 	c.sent = nil
-}
-
-func (c *client) allArrived() bool {
-	return c.writeBegan.Load() == 0 && !c.socket.Backlogged() && acked.All(c.socket)
 }

@@ -140,7 +140,7 @@ func (s source) restore(ctx context.Context, from *backup.Archive, c config.Clus
 		return Restored{}, err
 	}
 	report.Unheld, report.Unread, report.Unreadable = found.Unheld, found.Unread, found.Unreadable
-	err = errors.Join(formatJustEnough(c, s.place, report.Head.View), s.writeBlocklists(c, &report), s.writeNames(c, group, &report))
+	err = errors.Join(formatJustEnough(c, s.place, report.Head.View), s.writeBlocklists(c, &report), s.writeNames(c, group, &report), report.writeWills(c, group))
 	return Restored{group, rebuild.Through, report}, err
 }
 

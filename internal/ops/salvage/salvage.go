@@ -67,6 +67,9 @@ type Report struct {
 	SplitCalledOff bool `json:"split_called_off,omitempty"`
 	// BeforeSplit says that the group came from a split, and that its data ends before that.
 	BeforeSplit bool `json:"before_split,omitempty"`
+	// DroppedWills counts the wills of MQTT clients that will never be stored. WillsFile, in the successor's folder, lists them.
+	DroppedWills int    `json:"wills_dropped,omitempty"`
+	WillsFile    string `json:"wills_file,omitempty"`
 	// Holes is set if entries were missing between Floor and Through.
 	Holes *Holes `json:"holes,omitempty"`
 
@@ -74,6 +77,7 @@ type Report struct {
 	Shared wire.Place `json:"-"` // Through, with its view
 	Head   vsr.Header `json:"-"` // the successor's last entry
 
+	wills      []droppedWill
 	inForce    []wire.Revocation // in the successor's log
 	rolledBack wire.Skips        // the numbers that the survivor's own history has skipped
 }
@@ -105,7 +109,7 @@ func Run(old config.Cluster, survivor Survivor, dir string, replace bool) (succe
 		if report, err = from.fill(c, c, nil); err != nil {
 			return err
 		}
-		return errors.Join(from.writeBlocklists(c, &report), from.writeNames(c, 0, &report))
+		return errors.Join(from.writeBlocklists(c, &report), from.writeNames(c, 0, &report), report.writeWills(c, 0))
 	}
 	last := func(c config.Cluster) error {
 		from.record(c, &report)
@@ -240,7 +244,8 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 		if err := c.RecordSalvage(config.Salvage{Group: group.Index, First: report.Began, Shared: report.Through}); err != nil {
 			return err
 		}
-		return from.writeBlocklists(*c, &report) // the replicas keep their folders
+		salvaged, _ := c.Seat(from.place)
+		return errors.Join(from.writeBlocklists(*c, &report), report.writeWills(*c, salvaged.Index)) // the replicas keep their folders
 	}
 	err = c.RemakeGroup(group.Index, fill)
 	if lineup, later := errors.AsType[laterLineupError](err); later {

@@ -108,6 +108,7 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		}
 		bridge = newBridge(log, state, head)
 	}
+	wills := willsOf(state)
 	err = checkRevoked(state, added, due)
 	if own := state.Splits(); own.Map != nil && own.Group != seam.Group { // its checkpoint is from after the fork
 		err = otherGroupError(own.Group, seam.Group)
@@ -133,7 +134,7 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 		Floor: uint64(stats.Floor), Through: uint64(shared), Last: uint64(found.Head.Last), Shared: state.Views().Place(shared),
 		Resumes: uint64(head.Last), Holes: holes, Damaged: found.Damaged || !found.Meta.Whole || holes != nil,
 		Retention: admin.Retention{MaxAgeMS: limits.MaxAge.Milliseconds(), MaxBytes: limits.MaxBytes, MinAgeMS: state.Shared().MinAge().Milliseconds()},
-		Topics:    stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions,
+		Topics:    stats.Topics, Consumers: stats.Consumers, Sessions: stats.Table.Sessions, wills: wills,
 		Revocations: len(seam.Revocations) - len(later), Postponed: later, inForce: state.Revocations().Settled(), Head: head, rolledBack: rolledBack,
 	}, target.SaveMeta(vsr.Meta{View: head.View, Keep: keep, Whole: true, Replicas: found.Meta.Replicas})
 }
