@@ -26,6 +26,10 @@ const (
 	recordSize  = 16 << 10
 	byteTime    = 400 * time.Microsecond
 
+	// A client leaves any edge that has answered no write for longestStay. Before harrowgate/5,
+	// each pong during a repeat of a large window starts that time anew, so the edge must end it.
+	longestStay = 30 * time.Second
+
 	maxScouts = 8 // in a round; each makes about two handshakes
 )
 
@@ -38,7 +42,7 @@ type scouts struct {
 
 // silent reports whether to keep from a client that this edge is there.
 func (c *Core) silent(now time.Duration, conn *Conn) bool {
-	outlook, _ := c.Uplink.Outlook(now)
+	outlook, doubted := c.Uplink.Outlook(now)
 	switch {
 	case conn.identity.Role != Gateway:
 		return false
@@ -48,6 +52,8 @@ func (c *Core) silent(now time.Duration, conn *Conn) bool {
 		c.scouts = scouts{}
 		return false
 	case outlook == uplink.Worse || c.scouts.proven && now < c.scouts.until:
+		return true
+	case doubted > longestStay && conn.identity.Speaks < wire.Format5 && conn.credential.pendingBytes > smallWindow:
 		return true
 	}
 	s := &c.scouts

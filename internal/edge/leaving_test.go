@@ -84,6 +84,21 @@ func TestScoutWithALargeWindowIsLeftInSilenceUntilItLooks(t *testing.T) {
 	}
 }
 
+func TestAnOldGatewayWithALargeWindowIsSentAwayThoughNoScoutLeaves(t *testing.T) {
+	o := newOutage(t, 0, true)
+	g := o.fleet[len(o.fleet)-1]
+	g.submitWrites(1, writeOf("t", string(make([]byte, 20_000))))
+	for began := o.now; !slices.Contains(o.ping(), g); {
+		if o.now-began > longestStay+time.Second {
+			t.Fatal("its pings are still answered")
+		}
+		g.submitWrites(1, writeOf("t", string(make([]byte, 20_000))))
+	}
+	if o.now < longestStay {
+		t.Errorf("it was sent away at %v", o.now)
+	}
+}
+
 func TestWithAMinorityInReachOnlyScoutsLookElsewhere(t *testing.T) {
 	for _, backups := range []int{0, 2} {
 		o := newOutage(t, backups, true)
