@@ -37,9 +37,9 @@ func (c *cluster) restartEachAs(binary string) {
 func (c *cluster) awaitFormat(want wire.Format) {
 	c.t.Helper()
 	c.eventually(fmt.Sprint("the cluster is in format ", want), func() error {
-		for _, r := range c.Replicas {
-			if format := c.status(r).Format; format != int(want) {
-				return fmt.Errorf("%s is in format %d", r.Name, format)
+		for group := range c.Groups {
+			if format := c.primaryOf(group).Format; format != int(want) {
+				return fmt.Errorf("group %d is in format %d", group, format)
 			}
 		}
 		return nil
@@ -107,4 +107,17 @@ func TestAnIdleGroupGivesFullCursorsAfterItsUpgrade(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAReadFromBeforeTheUpgradeHasTheFirstReleasesRecords(t *testing.T) {
+	release := buildRelease(t, releases.Format1)
+	c, lines := release.start(t), filepath.Join(t.TempDir(), "lines")
+	c.must(os.WriteFile(lines, []byte("untimed\n"), 0o600))
+	before := instant()
+	release.run(c, "publish", "t", lines)
+	c.upgradeWithAStop()
+	after := instant()
+	c.store("timed", 1)
+	c.expectConsumed("t --timeout 50s --since "+before, "untimed", "timed0")
+	c.expectConsumed("t --timeout 50s --since "+after, "timed0")
 }

@@ -138,9 +138,6 @@ func (f *follower) run(cmd *cobra.Command, args []string) error {
 	if err := f.awaitSpan(cmd.Context()); err != nil {
 		return err
 	}
-	if err := f.checkUntimed(cmd.Context()); err != nil {
-		return err
-	}
 	consumer, err := client.NewConsumer(f.cfg)
 	if err != nil {
 		return err

@@ -27,6 +27,9 @@ type span struct {
 	passed       [wire.MaxGroups]bool
 }
 
+var errSpanUntimed = errors.New("the records that release 0.1.0 stored have no times, and some may be of that time. " +
+	"Read them without --until, or give --skip-released for those that have times")
+
 // chooseTimes reads --since and --until, given the present date.
 func (f *follower) chooseTimes(now time.Time) (err error) {
 	if f.since != "" {
@@ -138,6 +141,8 @@ func (s *span) cut(batch *client.Batch, mayLack bool) (done bool, _ error) {
 		batch.Records, batch.Expired, batch.Released = nil, nil, false
 	case batch.Released && !mayLack:
 		return false, errSpanLacks
+	case !mayLack && len(batch.Records) > 0 && batch.Records[0].Time.IsZero():
+		return false, errSpanUntimed
 	}
 	outside := func(r client.Record) bool {
 		later := !r.Time.Before(s.until)

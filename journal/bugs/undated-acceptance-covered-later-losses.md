@@ -10,7 +10,10 @@
 
 The first fix withdrew every position's agreement. The simulator then found named readers that were `truncated` by releases from before they began. A position holds its records against all but a limit or a discard, so it now loses its agreement only if a deleted topic's records may lie ahead of it. A discard that deleted no topic, because each was written to meanwhile, leaves no such trace.
 
-While a cluster is still in format 4 this cannot be done, since its checkpoints and answers have no room for a date.
+Format 4 has no room for a date, so a cluster no longer serves in it, and the simulator's oracle has no excuse for it. The agreement is withdrawn on entering format 6, which also covers a position that 0.5.0 took to format 5.
+
+**Still open.** Take two runs of 0.4.0, in which a topic has a record below the position's waiver, and is written to again while its discard is on the way. In one the discard comes before the position is made, and in the other after. Once it is swept, both leave the same waiver and the same ledger.
+So either one reader is stopped needlessly, or the other is told only *released*. The second is chosen, since plain releases look the same and are common: `TestAWaiverDoesNotCoverALaterDiscardThatLeftItsTopic`.
 
 **Tests.** `TestAMarkedCursorPassesNoLossOnceLossesHaveDates`, `TestAWaiverDoesNotCoverALaterDiscardAfterTheUpgrade`, `TestAWaiverStillCoversEarlierReleasesAfterTheUpgrade`.
 

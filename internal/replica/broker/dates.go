@@ -75,6 +75,14 @@ func (d *dates) setEras(eras []era) {
 	}
 }
 
+// earliest returns the oldest date that is remembered, in Unix nanoseconds, or 0. Every entry without a clock is from before it.
+func (d *dates) earliest() int64 {
+	if len(d.eras) < 2 {
+		return 0
+	}
+	return int64(d.eras[1].clock - d.eras[1].lead)
+}
+
 // of returns an entry's date in Unix nanoseconds, or 0 if it has no clock.
 func (d *dates) of(e *vsr.Entry) int64 {
 	clock := time.Duration(e.Clock) * time.Millisecond

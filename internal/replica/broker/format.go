@@ -30,7 +30,7 @@ func (b *Broker) enterFormat(format wire.Format) {
 		b.enterFormat4()
 	}
 	if b.format < wire.Format5 && format >= wire.Format5 {
-		b.enterFormat5(format)
+		b.enterFormat5()
 	}
 	if b.format < wire.Format6 && format >= wire.Format6 {
 		b.enterFormat6()
@@ -68,14 +68,14 @@ func (b *Broker) enterFormat4() {
 }
 
 // enterFormat5 runs once, before the commands of the first entry in format 5.
-// It carries the state of format 4 over to the new rules. That entry is in format next, which may be a later one.
-func (b *Broker) enterFormat5(next wire.Format) {
+// It carries the state of format 4 over to the new rules.
+func (b *Broker) enterFormat5() {
 	b.format = wire.Format5
 	tablehook.Of(b.table).CompactSnapshots()
 	b.letBareTicketsRunOut()
 	b.doubtUncountedJumps()
 	b.adoptOldRestore()
-	b.replaceWaivers(next)
+	b.replaceWaivers()
 	b.adoptFilters()
 	b.beginDating()
 	b.anchors.since = b.commit
@@ -86,6 +86,7 @@ func (b *Broker) enterFormat5(next wire.Format) {
 // It carries the state of format 5 over to the new rules.
 func (b *Broker) enterFormat6() {
 	b.format = wire.Format6
+	b.withdrawUndatedAcceptances()
 	tablehook.Of(b.table).KeepStranded()
 	b.fold(uint64(b.format), uint64(b.commit))
 }

@@ -110,13 +110,16 @@ func (p *primary) forgetDiscards(t *testing.T) {
 }
 
 func TestAWaiverDoesNotCoverALaterDiscardAfterTheUpgrade(t *testing.T) {
-	p := withADiscard(t)
-	opened := p.positionAt(t, wire.PositionOpen, "all", wire.Place{})
-	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "b/", true)))
-	p.forgetDiscards(t)
-	p.upgradeTo(wire.Format6)
-	if _, last := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); last.Result != wire.Truncated {
-		t.Errorf("the reader that was to get b/1 gets %+v", last)
+	for _, first := range []wire.Format{wire.Format5, wire.Format6} {
+		p := withADiscard(t)
+		opened := p.positionAt(t, wire.PositionOpen, "all", wire.Place{})
+		p.commitEntry(p.operatorNow(AppendDropTopics(nil, "b/", true)))
+		p.forgetDiscards(t)
+		p.upgradeTo(first)
+		p.upgradeTo(wire.Format6)
+		if _, last := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); last.Result != wire.Truncated {
+			t.Errorf("by way of format %d, the reader that was to get b/1 gets %+v", first, last)
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // Before format 5, a position had a waiver in place of an acceptance. This file keeps the waivers up
-// to date while such a log is applied, since a checkpoint of format 4 must suit version 0.4.0.
+// to date while such a log is applied.
 
 // A waiver lets a position's reader pass over lost records, up to a commit number, without being truncated.
 type waiver struct {
@@ -42,25 +42,18 @@ func (b *Broker) waivedDiscards(c *consumer) wire.Commit {
 	return moment
 }
 
-// replaceWaivers runs on leaving format 4 for another. A position whose waiver covers all that it lacks accepts
-// every loss so far. Formats after 5 do not grant that if a discard may have come after the waiver.
-func (b *Broker) replaceWaivers(next wire.Format) {
+// replaceWaivers runs on leaving format 4. A position whose waiver covers all that it lacks accepts every loss so far.
+func (b *Broker) replaceWaivers() {
 	l := b.release.ledger
 	var undated wire.Commit
 	if l.prefix(nil).released != 0 || len(b.discards.List) > 0 {
 		undated = b.commit + 1
 	}
-	var refs []flat.Ref
-	for _, list := range l.positions {
-		for _, p := range list {
-			refs = append(refs, p.consumer)
-		}
-	}
-	for _, ref := range refs {
+	for _, ref := range l.allPositions() {
 		c := b.consumers.at(ref)
 		if old := c.waiverAsAcceptance(); l.cut <= c.position {
 			c.acceptance = acceptance{b.waivedDiscards(c), old.spared}
-			if (next == wire.Format5 || !l.hasDeletionAhead(c)) && c.waived != 0 && l.lacks(c.search(old)) == logread.LacksNone && b.discards.ReachBetween([]byte(c.prefix), c.accepted, none) <= c.position {
+			if c.waived != 0 && l.lacks(c.search(old)) == logread.LacksNone && b.discards.ReachBetween([]byte(c.prefix), c.accepted, none) <= c.position {
 				c.accepted = undated
 			}
 		}
@@ -71,6 +64,30 @@ func (b *Broker) replaceWaivers(next wire.Format) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.hasMoments, l.undated, l.lastLoss = true, undated, undated
+}
+
+// withdrawUndatedAcceptances runs on entering format 6. It takes back what replaceWaivers granted, if a discard may have come after the waiver.
+func (b *Broker) withdrawUndatedAcceptances() {
+	l := b.release.ledger
+	if l.undated == 0 {
+		return
+	}
+	for _, ref := range l.allPositions() {
+		if c := b.consumers.at(ref); c.accepted == l.undated && c.created < l.undated && l.hasDeletionAhead(c) {
+			c.accepted = c.created
+			b.consumers.edit(ref, c)
+			b.showPosition(ref)
+		}
+	}
+}
+
+func (l *ledger) allPositions() (refs []flat.Ref) {
+	for _, list := range l.positions {
+		for _, p := range list {
+			refs = append(refs, p.consumer)
+		}
+	}
+	return refs
 }
 
 // hasDeletionAhead reports whether deleted topics may have had records that a position has yet to pass. A position holds its

@@ -28,9 +28,10 @@ type Query struct {
 	Frame  []byte
 	Answer wire.Delivery
 
-	end         wire.Commit // the last commit number to look at
-	limit, room int         // on len(Frame)
-	done        bool
+	end          wire.Commit // the last commit number to look at
+	limit, room  int         // on len(Frame)
+	done         bool
+	takesUntimed bool // see Reader.judgeUntimed
 
 	views    views.Table
 	viewEnds wire.Commit // the last commit number of its first record's view
@@ -119,7 +120,9 @@ func (q *Query) refuse(result wire.Result) {
 }
 
 // tooOld reports whether Since passes over a time. It passes over nothing after the first record, since dates can fall.
-func (q *Query) tooOld(time int64) bool { return time < q.Since && q.Answer.Count == 0 }
+func (q *Query) tooOld(time int64) bool {
+	return time < q.Since && q.Answer.Count == 0 && (time != 0 || !q.takesUntimed)
+}
 
 // take adds a record of a matching topic, if it is one of those asked for.
 func (q *Query) take(r *wire.Record) {

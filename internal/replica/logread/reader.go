@@ -57,9 +57,13 @@ func (r *Reader) Serve(queries ...*Query) (err error) {
 			q.serveTrail(&r.view)
 		} else {
 			q.begin(&r.view)
+			if failed := r.judgeUntimed(q); failed != nil {
+				q.refuse(wire.RetryLater)
+				err = failed
+			}
 		}
 	}
-	err = r.serveKept(queries)
+	err = cmp.Or(r.serveKept(queries), err)
 	for _, q := range queries {
 		if !q.done && q.Since > 0 && q.Answer.Count == 0 {
 			if failed := r.seek(q); failed != nil {

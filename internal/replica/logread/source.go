@@ -37,6 +37,7 @@ type View struct {
 	Ledger  Ledger
 	Parcels []Parcel      // in order of their records
 	Falls   []wire.Commit // the last commit numbers before the date fell, oldest first
+	Dated   int64         // a date from after the last record that has no time, or 0 if none is known
 
 	Discards Discards
 	Trail    Trail
