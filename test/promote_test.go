@@ -214,3 +214,14 @@ func TestAPromotionHasWhatEitherCopyOfTheOldFolderRecorded(t *testing.T) {
 		t.Errorf("%q are revoked", revoked)
 	}
 }
+
+func TestAStandbysStatusFailsForCredentialsThatOnlyItsBackupShows(t *testing.T) {
+	east, west, _ := startWithStandby(t, local.Options{Replicas: 3, Edges: 1})
+	east.command(argv("credential issue meter --role gateway --all-topics --out " + filepath.Join(t.TempDir(), "meter.pem")))
+	west.eventually("the status fails", func() error {
+		_, err := west.tryCommand("standby", "status")
+		return mentions(fmt.Sprint(err), []string{`lacks credentials such as "meter"`})
+	})
+	west.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")))
+	west.eventually("the standby is ready", func() error { _, err := west.tryCommand("standby", "status"); return err })
+}

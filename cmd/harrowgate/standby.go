@@ -70,7 +70,8 @@ func newStandbyStatusCommand() *cobra.Command {
 		Short: "Show how far each node of a standby has come",
 		Long: `Show how far each node of a standby has come.
 
-It exits non-zero unless every node could be promoted, and has the last 30 s.`,
+It exits non-zero unless every node could be promoted, and has the last 30 s.
+It also fails if the copy of the old folder lacks credentials that were issued since.`,
 		Example: "  harrowgate standby status --dir west",
 		Args:    cobra.NoArgs,
 	}
@@ -82,12 +83,11 @@ It exits non-zero unless every node could be promoted, and has the last 30 s.`,
 		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 		defer cancel()
 		c.Survey(ctx)
+		var unlisted error
 		parent, err := c.Parent(c.ParentCopy())
 		if err == nil {
 			err = cmp.Or(c.Unfinished(), c.Lacking(), c.CheckAuthority(parent))
-			if lacking := c.CheckRegister(parent); lacking != nil {
-				op.warn(lacking)
-			}
+			unlisted = c.CheckRegister(parent)
 		}
 		for _, n := range c.Nodes {
 			if problem := n.Problem(); problem != "" {
@@ -103,7 +103,7 @@ It exits non-zero unless every node could be promoted, and has the last 30 s.`,
 				}
 				tableRow(w, n.Name, through, cmp.Or(n.Problem(), "ready"))
 			}
-		}), err)
+		}), err, unlisted)
 	})
 }
 

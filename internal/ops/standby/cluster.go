@@ -14,9 +14,11 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/auditing"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica/past"
 )
 
 const (
@@ -173,7 +175,7 @@ func predates(a, b config.Cluster) bool {
 }
 
 // CheckRegister fails if the old cluster is known to have issued credentials that a copy of its folder does not list.
-// The log shows that for gateways that follow commands. For others only the folder that the standby was made from can.
+// The cluster's directory shows that, and so does the folder that the standby was made from.
 func (c *Cluster) CheckRegister(parent config.Cluster) error {
 	var size int64
 	if origin, err := c.loadParent(c.mark.Origin); err == nil {
@@ -183,9 +185,30 @@ func (c *Cluster) CheckRegister(parent config.Cluster) error {
 		size = max(size, int64(n.Told.Size))
 	}
 	if size > parent.RegisterSize() {
-		return fmt.Errorf("%s lacks credentials that were issued since it was copied. They would work after a promotion, but not be listed or renewed; copy the newest authority/ there", parent.Dir)
+		return fmt.Errorf("%s lacks credentials that were issued since it was copied. %s", parent.Dir, unlistedRemedy)
 	}
-	return nil
+	end, err := c.lackingEnd(parent)
+	if end != nil {
+		return fmt.Errorf("%s lacks credentials such as %q, from %q. %s", parent.Dir, end.Name, end.Folder, unlistedRemedy)
+	}
+	return err
+}
+
+const unlistedRemedy = "They would work after a promotion, but not be listed or renewed; copy the newest authority/ there"
+
+// lackingEnd returns a grant that the replicas' last answers have, and a folder's register lacks, or nil.
+func (c *Cluster) lackingEnd(folder config.Cluster) (*admin.RegisterEnd, error) {
+	var lists []past.Names
+	for _, n := range c.replicasOf(0) {
+		if names, unanswered := past.ParseNames(n.Names); unanswered == nil {
+			lists = append(lists, names)
+		}
+	}
+	lacking, err := auditing.LackingEnds(folder, admin.Directory{Facts: past.Merge(lists...).Facts}.RegisterEnds())
+	if err != nil || len(lacking) == 0 {
+		return nil, err
+	}
+	return &lacking[0], nil
 }
 
 // ParentCopy returns where the standby keeps its copy of the old cluster's folder.
