@@ -202,3 +202,29 @@ func TestABackupFromAnotherFolderFollowsASalvagedGroup(t *testing.T) {
 	host.command([]string{"backup", "--to", to, "--timeout", "50s"})
 	knownbug.Expect(t, shown)
 }
+
+func TestAFollowingBackupGivesARolledBackClusterItsRevocations(t *testing.T) {
+	c, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
+	thief := c.issue("thief", pki.RoleGateway)
+	c.background("backup", "--follow", "--to", to)
+	c.awaitBackup(to)
+	putBack := c.backUpMachines()
+	c.anotherOperator("night").command(argv("credential revoke --allow-unknown thief --timeout 50s"))
+	for range 2 { // the second takes a round that began after the revocation
+		c.awaitBackup(to)
+	}
+	c.must(c.Edges[0].Kill())
+	putBack()
+	lists, err := filepath.Glob(filepath.Join(c.Dir, "*", "revoked.bin"))
+	for _, file := range lists {
+		c.must(os.Remove(file))
+	}
+	c.must(err, c.EachReplica((*local.Replica).Start))
+	c.expectStopped("a backup or an edge has seen commit")
+	c.command(argv("start --disks-are-current --timeout 50s"))
+	c.awaitBackup(to)
+	c.agree()
+	c.must(c.Edges[0].Start())
+	c.ready()
+	c.must(c.writesThoughRevoked(thief))
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -170,8 +171,17 @@ func (c *Copier) testify(ctx context.Context, t *term, pulse *admin.Pulse) error
 		return nil
 	}
 	summary := c.revoked.Summary()
-	if _, _, err := c.source.Pulse(ctx, admin.PulseQuery{Names: c.names.Changed(), Revoked: summary[:], Copied: copied}); err != nil {
+	query := admin.PulseQuery{Names: c.names.Changed(), Revoked: summary[:], Copied: copied}
+	answer, _, err := c.source.Pulse(ctx, query)
+	if err != nil {
 		return fmt.Errorf("the group has not confirmed that it has commit %d, which the backup has: %w", copied, err)
+	}
+	if len(answer.Has) == len(summary) { // an operator may have confirmed old disks, which lack revocations
+		for query.Lapsed = range slices.Chunk(c.revoked.Beyond((*blocklist.Summary)(answer.Has)), admin.MaxRevoke) {
+			if _, _, err := c.source.Pulse(ctx, query); err != nil {
+				return fmt.Errorf("the group has not taken back the revocations that it may have lost: %w", err)
+			}
+		}
 	}
 	c.testified = pulse.Skipped
 	return nil

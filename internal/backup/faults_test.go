@@ -19,6 +19,7 @@ import (
 
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -477,4 +478,20 @@ func FuzzParse(f *testing.F) {
 			all.Prune(time.Second, time.Now())
 		}
 	})
+}
+
+func TestABackupRestoresTheTimesAfterItsDateHasFallen(t *testing.T) {
+	w := newWorld(t, 1)
+	w.round()
+	w.now, w.damaged = w.now.Add(-time.Hour), true
+	fallen := w.now.Add(time.Minute)
+	for range 2 {
+		for _, g := range w.groups {
+			g.write(0)
+		}
+		w.round()
+		w.now = fallen.Add(time.Minute)
+	}
+	_, shown := w.writer.Catalog().Plans(fallen)
+	knownbug.Expect(t, shown)
 }

@@ -14,14 +14,19 @@ import (
 type Courier struct {
 	*directory.Carrier
 	node  *Node
+	log   *carriedLog
 	first bool // the node is of the first group
 }
 
 // NewCourier returns the node's courier. The group takes no revocation of the names in own from other groups.
 // Those are its own replicas: after a restore it may be running on certificates that it had replaced.
 func NewCourier(n *Node, config directory.Config, own []wire.Key) Courier {
-	return Courier{directory.NewCarrier(config, &carriedLog{node: n, own: own}), n, config.Group == 0}
+	log := &carriedLog{node: n, own: own}
+	return Courier{directory.NewCarrier(config, log), n, log, config.Group == 0}
 }
+
+// Wants reports whether the group lacks a revocation from elsewhere, and would take it.
+func (c Courier) Wants(r wire.Revocation) bool { return c.log.Wants(r) }
 
 // Tick is the Carrier's, with the groups that splits have added.
 func (c Courier) Tick(now time.Duration) []directory.Message {

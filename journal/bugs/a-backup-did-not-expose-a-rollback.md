@@ -12,4 +12,6 @@
 
 An independent test then showed that the lost numbers can lie beyond the skip, after a cold start with slow clocks. A confirmed primary now also stops for a number beyond its log.
 
-**Tests.** `TestABackupThatHasTheLostHistoryStopsARolledBackCluster` and `TestABackupThatIsAheadOfTheLogStopsTheCluster`.
+An operator may confirm such disks all the same. A following backup then gives the group the revocations that it has lost, from its own memory. One that has restarted does not: the store may be encrypted, and whoever can write there must not be able to revoke credentials in the running cluster.
+
+**Tests.** `TestAFollowingBackupGivesARolledBackClusterItsRevocations`, `TestABackupThatHasTheLostHistoryStopsARolledBackCluster` and `TestABackupThatIsAheadOfTheLogStopsTheCluster`.

@@ -3,5 +3,6 @@
 - **Found by:** reading the documents, by a model.
 - **How it shows:** A gateway's first write of the outage before a salvage, restore or promotion is reported as unknown, though the old cluster had already stopped.
 - **Cause:** A lost request and a lost answer look alike, and the lost log may have had the write.
-- **Why it is open:** No fix has been tried. The operator could say when the old cluster stopped, but a gateway that had been paused could then [run a write twice](../../docs/reference/vouchers.md#after-a-salvage). Nobody else has checked that argument.
-- **Test:** none is expected to fail. `TestWritesFromBeforeARestoreEndAsUnknown` requires the answer for writes of the lost history.
+- **Why it is open:** Take two runs with the same surviving disk. In one, the old cluster stops just before the write arrives. In the other it commits the write on replicas that are then lost, a consumer acts on it, and it stops before the answer leaves. The gateway and the successor see the same in both. Sending the write again runs it twice in the second, and "did not run" is false there.
+- **The fix that was rejected:** An operator could say by when the old cluster had stopped, and a gateway could send again what it first sent later than that. The gateway can only say how long ago it sent the write, by its own clock. In one run it sent it a minute ago, in the outage. In another it sent it an hour ago, before the stop, and its machine was then paused for 59 minutes with its clocks. Both say "a minute", and the second write has run. Its wall clock may be wrong by any amount, so that decides nothing either.
+- **Test:** `TestAWriteThatWasSentInTheOutageBeforeASalvageIsStored` is expected to fail. `TestWritesFromBeforeARestoreEndAsUnknown` requires the same answer for a write that did run.

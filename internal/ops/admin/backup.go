@@ -78,6 +78,8 @@ type PulseQuery struct {
 	// Copied is a commit number that the backup has. A group whose log has skipped it is on old disks, and stops.
 	// Release 0.5.0 refuses the field, so it is sent only after a Pulse with Skipped.
 	Copied wire.Commit `json:"copied,omitempty"`
+	// Lapsed has up to MaxRevoke revocations that the group once gave the backup. It commits any that it lacks. They follow a Pulse with Has.
+	Lapsed []wire.Revocation `json:"lapsed,omitempty"`
 }
 
 // A Pulse says how far a group's log is committed, and what the group keeps beside it.
@@ -94,6 +96,7 @@ type Pulse struct {
 	Authorities []pki.Anchor `json:"authorities"`
 	Names       []byte       `json:"names,omitempty"`   // as in names.bin, if the backup has others
 	Revoked     []byte       `json:"revoked,omitempty"` // some that it may lack: key 16, issued before 8, ...
+	Has         []byte       `json:"has,omitempty"`     // its own blocklist.Summary, if the query has Copied
 	MoreRevoked bool         `json:"more_revoked,omitempty"`
 }
 

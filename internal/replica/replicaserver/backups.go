@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -85,6 +86,12 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 	if err != nil {
 		return p, operatorError(err)
 	}
+	if err := b.revokeAgain(ctx, q.Lapsed); err != nil {
+		return p, err
+	}
+	if summary := b.revocations.list.Summary(); q.Copied != 0 {
+		p.Has = summary[:]
+	}
 	_, err = b.query(func(state *broker.Broker) {
 		if skips := state.Skips(); len(skips) > 0 {
 			p.Skipped = skips[len(skips)-1].To
@@ -105,6 +112,21 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 		p.Revoked = wire.AppendU64(append(p.Revoked, r.Key[:]...), r.IssuedBefore)
 	}
 	return p, err
+}
+
+// revokeAgain commits those revocations that the log has lost, as it does if every machine is put back to a snapshot.
+func (b backend) revokeAgain(ctx context.Context, revocations []wire.Revocation) error {
+	if len(revocations) > admin.MaxRevoke {
+		return fmt.Errorf("%w: over %d revocations", admin.ErrInvalid, admin.MaxRevoke)
+	}
+	b.enter(func() {
+		revocations = slices.DeleteFunc(revocations, func(r wire.Revocation) bool { return !b.carrier.courier.Wants(r) })
+	})
+	if len(revocations) == 0 {
+		return nil
+	}
+	_, err := b.commit(ctx, func() error { return b.check(admin.Change{}) }, broker.AppendAdopt(nil, nil, revocations), len(revocations))
+	return err
 }
 
 func (b backend) keepReport(r admin.Backup, heard time.Time) {
