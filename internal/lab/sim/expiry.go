@@ -302,7 +302,7 @@ func (o *oracle) mayHaveExpired(wr *write) bool {
 
 // trueTimeOf returns when the expiry clock shows a time, if no fault moves it.
 func (o *oracle) trueTimeOf(expiry uint64) time.Duration {
-	return wire.Milliseconds(expiry) - epoch - o.unloggedJumps
+	return wire.Milliseconds(expiry) - epoch
 }
 
 // finishListening requires that every listener gets past every record, expired or not, and then ends them.

@@ -162,7 +162,7 @@ func (o *oracle) checkCommitTime(made *origin, wr *write, slack time.Duration) {
 			o.w.count("write: inherited, and committed late", 1)
 		}
 	case made.committed > max(wr.due, made.at+made.allowed)+slack,
-		wire.Format(made.Format) >= wire.Format5 && made.committed > wr.due+wire.MaxGrace+slack:
+		made.committed > wr.due+wire.MaxGrace+slack:
 		o.w.failf("write %d was due at %v, and its entry of %v was committed at %v", wr.index, wr.due, made.at, made.committed)
 	}
 }

@@ -20,8 +20,7 @@ type lossHistory struct {
 }
 
 type loss struct {
-	format wire.Format
-	op     vsr.Op
+	op vsr.Op
 	// last is a later entry that discarded the record, which the log may still have served, or else op.
 	last vsr.Op
 }
@@ -42,7 +41,7 @@ func (o *oracle) learnLosses(e vsr.Entry, records int) {
 	for topic, list := range o.remaining {
 		at := slices.IndexFunc(left, func(r broker.Remaining) bool { return r.Topic == topic })
 		for ; len(list) > 0 && (at < 0 || list[0].commit < left[at].First || list[0].discarded != 0); list = list[1:] {
-			o.losses[list[0]] = loss{wire.Format(e.Format), e.Op, e.Op}
+			o.losses[list[0]] = loss{e.Op, e.Op}
 		}
 		o.remaining[topic] = list
 	}

@@ -23,7 +23,6 @@ type clockHistory struct {
 
 	lastClock, lastExpiry time.Duration // of the last committed entry
 	jumpedTo              time.Duration // the clock after its last jump in format 5
-	unloggedJumps         time.Duration // of format 4, which has no expiries; the expiry clock begins ahead by those
 	lostCounts            int           // committed entries in which the clock has jumped
 	// blindGain is what those may have added to the expiry clock, whose primaries had not read every wall clock.
 	blindGain time.Duration
@@ -68,13 +67,8 @@ func (o *oracle) checkClocks(e vsr.Entry) {
 	}
 	if o.lastClock != 0 && now-o.lastClock >= wire.ClockJump {
 		o.lostCounts++
-		if wire.Format(e.Format) >= wire.Format5 && e.Kind == vsr.KindBatch {
+		if e.Kind == vsr.KindBatch {
 			o.jumpedTo = now
-			if o.reference.Timing().Skipped == 0 {
-				// The primary jumped in format 4, and this entry raises the format. So the
-				// log does not say where the jump ended, only how far an earlier deadline can reach.
-				o.jumpedTo += wire.MaxDeadline + wire.MaxGrace - wire.ClockJump
-			}
 		}
 		w.count("the count of the clock was lost", 1)
 		if made := o.made[e.Sum]; made == nil || bits.OnesCount(o.heardWalls[made.by]) < w.plan.Replicas-1 {
@@ -86,17 +80,11 @@ func (o *oracle) checkClocks(e vsr.Entry) {
 		return
 	}
 	expiry := time.Duration(o.reference.ExpiryClock()) * ms
-	if wire.Format(e.Format) >= wire.Format5 {
-		if expiry < o.lastExpiry {
-			w.failf("op %d sets the expiry clock back by %v", e.Op, o.lastExpiry-expiry)
-		}
-		o.lastExpiry = expiry
+	if expiry < o.lastExpiry {
+		w.failf("op %d sets the expiry clock back by %v", e.Op, o.lastExpiry-expiry)
 	}
+	o.lastExpiry = expiry
 	gain := expiry - epoch - w.now
-	if w.plan.UpgradeBy != 0 {
-		o.unloggedJumps = gain.Round(wire.ClockJump)
-		gain -= o.unloggedJumps
-	}
 	// A jump of a node's monotonic clock adds to its count, and as much to its readings of the others' wall clocks.
 	if !o.stepped && gain > 2*o.monotonicJump()+broker.LeadTolerance+o.blindGain {
 		w.failf("op %d has a time that is %v ahead, and monotonic clocks have jumped by %v", e.Op, gain, o.longestJump)
