@@ -88,3 +88,16 @@ func TestEveryOperatorKnowsOfAMoveThatIsUnderWay(t *testing.T) {
 	day.must(day.Replicas[1].Kill(), day.Replicas[2].Kill())
 	watcher.command(argv("status --wait --timeout 50s --except 2"))
 }
+
+func TestAReplacementKnowsTheSiteThatAnotherOperatorGaveAHost(t *testing.T) {
+	day := startRemoval(t, smallCluster)
+	night := day.byAnotherOperator()
+	for operator, host := range map[*removal]string{day: "127.0.0.2", night: "127.0.0.3"} {
+		folder := operator.folder()
+		folder.Sites = config.Sites{"a": {host}}
+		day.must(folder.Save())
+	}
+	day.moveTo(day.Replicas[1], "--host 127.0.0.2 --timeout 50s")
+	day.must(day.Replicas[2].Kill())
+	night.operator.commandFails(argv("replace 2 --host 127.0.0.3 --timeout 50s"), "site a already has 1")
+}

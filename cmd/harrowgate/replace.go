@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -67,8 +68,14 @@ it votes or answers.`,
 		}
 		op.learnMovePlans(op.client.Group.Index, status)
 		op.forgetCalledOffMove(index, status)
-		if err := op.cluster.CheckReplacement(op.place(index), *host, op.unconfirmedIn(op.client.Group.Index, status)...); err != nil {
-			if !knowsOfMoves(status) && op.cluster.CheckReplacement(op.place(index), *host) == nil {
+		recorded := op.groups.PeekDirectory(ctx).Sites()
+		delete(recorded, strings.ToLower(*host)) // an operator who has lost a site may have taken it out of [sites]
+		sited, err := op.cluster.WithRecordedSites(recorded)
+		if err != nil && *host != "" {
+			return err
+		}
+		if err := sited.CheckReplacement(op.place(index), *host, op.unconfirmedIn(op.client.Group.Index, status)...); err != nil {
+			if !knowsOfMoves(status) && sited.CheckReplacement(op.place(index), *host) == nil {
 				return fmt.Errorf("no replica answers, so it is not known whether an earlier move has happened. If not, %w. Start a replica first, or give another host", err)
 			}
 			return err

@@ -1,0 +1,11 @@
+# `replace` could give one site a majority
+
+**Found by** reading the code, by a model.
+
+**How it showed.** `replace --host` put a replica at a site to which another operator had moved one of the same group. That site's loss would have stopped the group.
+
+**Cause.** It went by its own `cluster.toml`, which had no site for the other replica's new host.
+
+**Fix.** It also goes by the sites in the directory, for every host but the new one.
+
+**Test.** `TestAReplacementKnowsTheSiteThatAnotherOperatorGaveAHost`.
