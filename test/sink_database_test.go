@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"os/exec"
 	"regexp"
@@ -13,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/pgtest"
+	"corvale.example/harrowgate/internal/lab/releases"
 )
 
 // These tests change the database, or make it slow, under a sink.
@@ -188,17 +188,105 @@ func TestASinkFollowsThroughTheDeletionOfAllRows(t *testing.T) {
 	o.expectPayloads(later)
 }
 
-func TestTheSinkRefillsOrRefusesATableThatWasTruncatedBetweenItsRuns(t *testing.T) {
+// partitionReadings replaces the table with one whose rows go to the partition of their gateway: "old", or the rest.
+const partitionReadings = `ALTER TABLE readings RENAME TO plain; CREATE TABLE readings (LIKE plain) PARTITION BY LIST (credential);
+	CREATE TABLE old PARTITION OF readings FOR VALUES IN ('old'); CREATE TABLE rest PARTITION OF readings DEFAULT;
+	INSERT INTO readings TABLE plain; DROP TABLE plain`
+
+// remake replaces a table with a new one that has some of its rows, as a restore does.
+func remake(table, where string) string {
+	return fmt.Sprintf(`ALTER TABLE %[1]s RENAME TO dumped; CREATE TABLE %[1]s (LIKE dumped INCLUDING ALL);
+		INSERT INTO %[1]s SELECT * FROM dumped WHERE %[2]s; DROP TABLE dumped`, table, where)
+}
+
+func TestTheSinkRefusesATableThatWasTruncatedOrRestoredBetweenItsRuns(t *testing.T) {
+	o := calmBackOffice(t)
+	for i, step := range []struct {
+		sql     []string
+		refused bool
+	}{
+		{[]string{"TRUNCATE readings"}, true},
+		{[]string{"TRUNCATE readings", "ANALYZE readings", "VACUUM readings"}, true},
+		{[]string{remake("readings", "commit < (SELECT max(commit) FROM dumped)")}, true},
+		{[]string{remake("readings", "true")}, false},
+		{[]string{"DELETE FROM readings", "CREATE INDEX ON readings (time)", "VACUUM FULL readings", "ANALYZE readings"}, false},
+		{[]string{"DELETE FROM readings", remake("readings", "true"), remake("harrowgate_sinks", "true")}, false},
+		{[]string{"DELETE FROM readings", "ALTER TABLE readings ADD luck float DEFAULT random()"}, false},
+		{[]string{partitionReadings}, false},
+		{[]string{"TRUNCATE readings"}, true},
+		{[]string{"TRUNCATE old", "DELETE FROM readings"}, false},
+		{[]string{"DROP TABLE old"}, false},
+	} {
+		o.store(fmt.Sprint("gw", i), 3)
+		o.command(o.sink(), ": 3\n")
+		t.Log(step.sql)
+		for _, sql := range step.sql {
+			o.db.Exec(sql)
+		}
+		if step.refused {
+			o.commandFails(o.sink(), "truncated or restored")
+			o.commandFails(o.sink(), "truncated or restored")
+			o.db.Exec("UPDATE harrowgate_sinks SET witness = NULL")
+		}
+		o.command(o.sink(), ": 0\n")
+	}
+}
+
+func TestTheSinkRefusesATableThatWasTruncatedAndThenRewritten(t *testing.T) {
 	o := calmBackOffice(t)
 	o.store("a", 3)
 	o.command(o.sink())
 	o.db.Exec("TRUNCATE readings")
-	var shown error
-	line := o.folderArgs(o.sink()...)
-	if exec.CommandContext(o.ctx(), line[0], line[1:]...).Run() == nil && len(pgtest.Column[int](o.db, "SELECT 1 FROM readings")) == 0 {
-		shown = errors.New("the sink succeeds, and the table stays empty")
+	o.db.Exec("VACUUM FULL readings")
+	_, err := o.tryCommand(o.sink()...)
+	knownbug.Expect(t, mentions(fmt.Sprint(err), []string{"truncated"}))
+}
+
+func TestARunningSinkRefusesAPartitionedTableThatWasTruncatedAndAnalyzed(t *testing.T) {
+	o := calmBackOffice(t)
+	o.db.Exec(partitionReadings)
+	sink := o.follow()
+	o.store("a", 3)
+	o.awaitRows(3)
+	o.db.Exec("TRUNCATE readings; ANALYZE readings")
+	o.expectEnd(sink, 1, "truncated")
+}
+
+// The trigger stands for a COPY that waits for a frozen sink's input. It lets any other statement end once the sink is frozen.
+func TestAFrozenSinkOfAnotherUserDoesNotBlockItsSuccessor(t *testing.T) {
+	o := calmBackOffice(t)
+	o.db.Exec("CREATE UNIQUE INDEX ON readings (replica_group, commit, view); CREATE USER second; GRANT ALL ON readings, harrowgate_sinks TO second")
+	o.onEachRow("PERFORM pg_advisory_xact_lock_shared(1), pg_sleep(CASE WHEN current_user = 'postgres' AND current_query() LIKE 'COPY%' THEN 3600 END)")
+	release := o.hold("SELECT pg_advisory_xact_lock(1)")
+	stored, frozen := o.store("a", 3), o.follow()
+	o.awaitSQL("SELECT FROM pg_locks WHERE NOT granted")
+	o.must(frozen.Process.Signal(syscall.SIGSTOP))
+	release()
+	o.follow("--dsn", o.db.DSN+" user=second")
+	o.awaitRows(3)
+	o.expectPayloads(stored)
+}
+
+func TestASinkTakesOverFromAFrozenOneOfTheLastRelease(t *testing.T) {
+	released := buildRelease(t, releases.Format5)
+	o := startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
+	old := func(more ...string) *exec.Cmd {
+		return exec.CommandContext(t.Context(), released.binary, o.folderArgs(o.sink(more...)...)[1:]...)
 	}
-	knownbug.Expect(t, shown)
+	before := o.store("before", 3)
+	o.must(old().Run())
+	o.db.Exec("CREATE UNIQUE INDEX ON readings (replica_group, commit, view)")
+	o.onEachRow("PERFORM pg_sleep(3600) WHERE current_setting('application_name') = 'frozen'")
+	during, frozen := o.store("during", 3), old("--follow", "--dsn", o.db.DSN+" application_name=frozen")
+	o.must(frozen.Start())
+	t.Cleanup(func() { _ = frozen.Wait() })
+	o.awaitSQL("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+	o.must(frozen.Process.Signal(syscall.SIGSTOP))
+	o.command(o.sink())
+	after := o.store("after", 3)
+	o.must(old().Run()) // as after a rollback
+	o.command(o.sink())
+	o.expectPayloads(before, during, after)
 }
 
 func TestTheSinkStoresAnyHeaderInADatabaseWithoutAnEncoding(t *testing.T) {

@@ -302,6 +302,22 @@ func TestTheSinkStoresNoRecordAgainThatASalvageMakesItReread(t *testing.T) {
 	o.expectPayloads(kept, lost, alike)
 }
 
+func TestTheSinkGoesOnInASuccessorThatSharesNoRowWithItsTable(t *testing.T) {
+	o := start(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
+	o.agree()
+	survivor := o.Replicas[0]
+	disk := o.copyDisk(survivor)
+	o.must(o.EachReplica((*local.Replica).Kill), o.EachReplica((*local.Replica).Start))
+	lost := o.store("lost", 3)
+	o.command(o.sink())
+	o.must(survivor.Kill(), survivor.RestoreDisk(disk))
+	_, err := o.Salvage(o.ctx(), survivor, "--replace-parent")
+	o.must(err)
+	later := o.store("later", 3)
+	o.command(o.sink())
+	o.expectPayloads(lost, later)
+}
+
 // A deposed primary alone has a write, and the next view stores its repeat under another session.
 // All three writes here are alike, and only those two copies may become one row.
 func TestTheSinkStoresOneRowForAWriteThatTwoHistoriesHaveUnderTwoSessions(t *testing.T) {

@@ -1,7 +1,11 @@
-# The sink does not notice a table that was truncated between its runs
+# The sink did not notice a table that was truncated between its runs
 
 - **Found by:** reading the code, by a model.
-- **How it showed:** the next run goes on from its cursor, and says nothing. So does a running sink whose table is partitioned.
-- **Cause:** users may delete old rows, and the sink knows the table's storage only in its memory.
-- **Fix:** none yet. It needs a new column in `harrowgate_sinks`.
-- **Test:** `TestTheSinkRefillsOrRefusesATableThatWasTruncatedBetweenItsRuns`, which is expected to fail.
+- **How it showed:** the next run went on from its cursor, and said nothing. So did a running sink whose table was partitioned, or was analyzed at once.
+- **Cause:** users may delete old rows, and the sink knew the table's file only in its memory. A partitioned table has no file.
+- **Fix:** each cursor is stored with a witness: the files of the table or its partitions, and the last row's number. The sink refuses a table that has lost all those files and that row, unless `harrowgate_sinks` has a new file too, as after a restore of both.
+  `VACUUM FULL` also changes the file. It changes the catalog's rows of a table and of its TOAST table in one command, and `TRUNCATE` in two.
+- **Not chosen:** a trigger on `TRUNCATE` needs a function, which a dump of the two tables lacks, so restoring that elsewhere would fail. The server's count of deleted rows comes seconds late, and is lost in a crash.
+- **Still open:** `TRUNCATE` and then `VACUUM FULL` leave the same rows, and the same signs in the catalog, as `DELETE` and then `VACUUM FULL`.
+- **Test:** `TestTheSinkRefusesATableThatWasTruncatedOrRestoredBetweenItsRuns`, `TestARunningSinkRefusesAPartitionedTableThatWasTruncatedAndAnalyzed`. `TestTheSinkRefusesATableThatWasTruncatedAndThenRewritten` shows what is open.
+- **Cost:** a new column in `harrowgate_sinks`, and one more query in each transaction.

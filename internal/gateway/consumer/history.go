@@ -31,10 +31,11 @@ func (e *HistoryError) Unwrap() error { return ErrOtherCluster }
 // A resumeError is an ErrOtherCluster with a place from which reading skips nothing.
 type resumeError struct {
 	error
-	place   wire.Place  // in the group that refused
-	cluster *[16]byte   // set instead if the edges serve another cluster
-	groups  wire.Groups // of that cluster
-	cursor  cursor.Text // over all groups, once a Merge has given the error out
+	place    wire.Place  // in the group that refused
+	cluster  *[16]byte   // set instead if the edges serve another cluster
+	groups   wire.Groups // of that cluster
+	replaced bool        // the authority has said that the position's cluster is
+	cursor   cursor.Text // over all groups, once a Merge has given the error out
 }
 
 func (e *resumeError) Unwrap() error { return e.error }
@@ -60,6 +61,12 @@ func ResumeAt(err error) (cursor.Text, bool) {
 		return e.cursor, true
 	}
 	return "", false
+}
+
+// WasReplaced reports whether an error of Merge.Take refuses the position of a cluster that the authority has replaced.
+func WasReplaced(err error) bool {
+	e, ok := errors.AsType[*resumeError](err)
+	return ok && e.replaced
 }
 
 // clusters are the ids that a consumer has been served under: one, and another after each salvage.

@@ -216,8 +216,9 @@ func (l *track) greet(body []byte) error {
 // metStranger follows an edge of another cluster. One that is left over from before a salvage does not speak for the rest.
 // But the edges of a replaced cluster are not waited for, since they may never answer.
 func (l *track) metStranger(cluster [16]byte, groups wire.Groups) error {
-	if l.foreign++; l.foreign >= l.config.Edges || l.config.IsReplaced != nil && l.config.IsReplaced(*l.config.Cluster) {
-		l.fail(&resumeError{error: fmt.Errorf("%w: the edges serve cluster %x, not %x", ErrOtherCluster, cluster, *l.config.Cluster), cluster: &cluster, groups: groups})
+	replaced := l.config.IsReplaced != nil && l.config.IsReplaced(*l.config.Cluster)
+	if l.foreign++; l.foreign >= l.config.Edges || replaced {
+		l.fail(&resumeError{error: fmt.Errorf("%w: the edges serve cluster %x, not %x", ErrOtherCluster, cluster, *l.config.Cluster), cluster: &cluster, groups: groups, replaced: replaced})
 	}
 	return fmt.Errorf("it serves cluster %x, not %x", cluster, *l.config.Cluster)
 }

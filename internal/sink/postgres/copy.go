@@ -157,35 +157,40 @@ func (s *sink) rowsFrom(ctx context.Context, first client.Batch, feed *feed) *ro
 // transact stores the rows with the cursor that follows them. After an error, the progress must be taken again.
 func (s *sink) transact(ctx context.Context, conn *pgx.Conn, rows *rowSource) error {
 	var count int64
-	var storage string
+	var verified bool
 	p, began, divisible := &s.progress, time.Now(), len(s.progress.rereading) == 0
 	err := watch(ctx, s.pace.patience, func(ctx context.Context, w watchdog) error {
 		rows.watchdog = w
 		return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) (err error) {
-			if storage, err = p.verify(ctx, tx); err != nil {
+			proof, now, err := p.verify(ctx, tx, w)
+			if err != nil {
 				return err
 			}
+			verified = true
 			if divisible {
-				count, err = rows.copyInto(ctx, tx, p.target)
+				count, err = p.target.insert(ctx, tx, rows)
 			} else {
 				count, err = p.target.insertAbsent(ctx, tx, rows, p.rereading)
 			}
 			if err != nil {
 				return fmt.Errorf("copy into table %s: %w", p.target, err)
 			}
-			return p.save(ctx, tx, rows.batch.Cursor)
+			if count > 0 {
+				now.Commit = rows.last
+			}
+			if count > 0 || proof != nil {
+				proof = now
+			}
+			return p.save(ctx, tx, rows.batch.Cursor, proof)
 		})
 	})
 	if err != nil {
-		if verified := storage != ""; verified {
+		if verified {
 			s.pace.failed(err, time.Since(began), divisible)
 		}
 		return err
 	}
 	p.advance()
-	if divisible && count > 0 {
-		p.witness = witness{storage, rows.last}
-	}
 	s.pace.stored(rows.count, time.Since(began), s.Timeout)
 	s.committed(count)
 	return nil
@@ -193,10 +198,13 @@ func (s *sink) transact(ctx context.Context, conn *pgx.Conn, rows *rowSource) er
 
 // verifyTables is for a sink that has had nothing to store.
 func (s *sink) verifyTables(ctx context.Context, conn *pgx.Conn) error {
-	return watch(ctx, s.Timeout, func(ctx context.Context, _ watchdog) error {
+	return watch(ctx, s.Timeout, func(ctx context.Context, w watchdog) error {
 		return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
-			_, err := s.progress.verify(ctx, tx)
-			return err
+			stored, now, err := s.progress.verify(ctx, tx, w)
+			if err != nil || stored == nil || *stored.text() == *now.text() {
+				return err
+			}
+			return s.progress.save(ctx, tx, s.progress.saved, now)
 		})
 	})
 }

@@ -57,6 +57,7 @@ func isOutage(err error, disconnected bool) bool {
 const (
 	transactionTimeout    = "25P04"
 	insufficientPrivilege = "42501"
+	undefinedColumn       = "42703"
 	undefinedTable        = "42P01"
 	queryCanceled         = "57014" // as by statement_timeout
 )

@@ -20,7 +20,7 @@ const progressTable = "harrowgate_sinks"
 const progressDefinitions = `(
 	name text, share integer, shares integer NOT NULL, prefix text NOT NULL, target text NOT NULL,
 	cursor text NOT NULL DEFAULT '', run bigint NOT NULL DEFAULT 1,
-	saved timestamptz NOT NULL DEFAULT now(), PRIMARY KEY (name, share))`
+	saved timestamptz NOT NULL DEFAULT now(), witness jsonb, PRIMARY KEY (name, share))`
 
 // setUpLock is the key of the advisory lock under which sinks start, one at a time. Its bytes spell "harrowgt".
 const setUpLock = int64(0x686172726f776774)
@@ -42,7 +42,6 @@ type progress struct {
 	serverStart time.Time
 	// setBack says that such SQL has changed the cursor since the last transaction. It may have left later rows in the target.
 	setBack bool
-	witness witness
 
 	// cursor is where the reading goes on.
 	cursor client.Cursor
@@ -52,7 +51,7 @@ type progress struct {
 }
 
 // ownRowSQL selects the row by its name, share, run and saved cursor.
-const ownRowSQL = "name = $2 AND share = $3 AND run = $4 AND cursor = $5"
+const ownRowSQL = "name = $1 AND share = $2 AND run = $3 AND cursor = $4"
 
 // takeSQL gives the row a new run, unless a newer copy has it. A run is the server's time in milliseconds, followed by
 // runRandomBits. So it is higher than all before it, and unlike them, even if the row has been deleted or restored.
@@ -97,16 +96,18 @@ func (p *progress) take(ctx context.Context, conn *pgx.Conn) error {
 
 // endPredecessor ends the session that has the row, unless that is a newer copy's. A session whose sink is frozen or cut off
 // in the middle of a COPY would keep its locks for hours. Each session is known by the advisory lock on its run.
-// The runs of 0.5.0 are small numbers, which other programs may use for locks of their own.
+// A session of 0.5.0 has no such lock, and a small run, so it is known by its COPY. If that was another share's, it connects again.
 func (p *progress) endPredecessor(ctx context.Context, conn *pgx.Conn) error {
 	target, err := p.target.find(ctx, conn)
 	if err == nil {
-		_, err = conn.Exec(ctx, `SELECT pg_terminate_backend(pid) FROM pg_locks, `+Table{target.Schema, progressTable}.String()+`
-			WHERE name = $1 AND share = $2 AND (run <= $3 OR $3 = 0) AND run > 1::bigint << 60
-				AND locktype = 'advisory' AND objsubid = 1 AND (classid::bigint << 32) + objid::bigint = run AND pid <> pg_backend_pid()
-				AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`, p.name, p.share.Index, p.run)
+		_, err = conn.Exec(ctx, `
+			WITH runs AS (SELECT pid, (classid::bigint << 32) + objid::bigint AS held FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 1)
+			SELECT pg_terminate_backend(pid) FROM pg_stat_activity LEFT JOIN runs USING (pid), `+Table{target.Schema, progressTable}.String()+`
+			WHERE name = $1 AND share = $2 AND (run <= $3 OR $3 = 0) AND datname = current_database() AND pid <> pg_backend_pid()
+				AND CASE WHEN run > 1::bigint << 60 THEN held = run ELSE held IS NULL AND query = $4 AND state <> 'idle' END`,
+			p.name, p.share.Index, p.run, target.copySQL())
 	}
-	// There is no predecessor without the tables. One of another user ends by itself, unless it is frozen.
+	// There is no predecessor without the tables. One of another user ends by itself, or by its idle timeout.
 	if errors.Is(err, pgx.ErrNoRows) || hasCode(err, undefinedTable, insufficientPrivilege) {
 		return nil
 	}
@@ -123,6 +124,9 @@ func (p *progress) prepare(ctx context.Context, tx pgx.Tx) (err error) {
 		return err
 	}
 	p.in, _, err = Table{p.target.Schema, progressTable}.ensure(ctx, tx, progressDefinitions)
+	if err == nil {
+		err = p.addWitnessColumn(ctx, tx)
+	}
 	if err == nil && created { // a new table lacks all that a dropped one of its name had
 		_, err = tx.Exec(ctx, "DELETE FROM "+p.in.String()+" WHERE target = $1", p.target.Name)
 	}
@@ -149,11 +153,11 @@ func (p *progress) takeRow(ctx context.Context, tx pgx.Tx, sameServer bool) erro
 		return err
 	}
 	if stored != p.saved && stored != p.offered {
-		p.setBack, p.witness = sameServer, witness{}
+		p.setBack = sameServer
 	}
 	p.saved, p.offered = stored, stored
-	if _, err = tx.Exec(ctx, "SELECT pg_advisory_lock_shared($1)", p.run); err == nil && p.witness.storage == "" {
-		p.witness, err = newWitness(ctx, tx, p.target)
+	if _, err = tx.Exec(ctx, "SELECT pg_advisory_lock_shared($1)", p.run); err == nil {
+		err = p.ensureWitness(ctx, tx)
 	}
 	return err
 }
@@ -182,11 +186,11 @@ func (p *progress) checkOthers(ctx context.Context, tx pgx.Tx) error {
 	return err
 }
 
-// save stores a cursor, if the row is still as this connection left it.
-func (p *progress) save(ctx context.Context, tx pgx.Tx, next client.Cursor) error {
+// save stores a cursor and its witness, if the row is still as this connection left it.
+func (p *progress) save(ctx context.Context, tx pgx.Tx, next client.Cursor, w *witness) error {
 	p.offered = next
-	updated, err := tx.Exec(ctx, "UPDATE "+p.in.String()+" SET cursor = $1, saved = now() WHERE "+ownRowSQL,
-		string(next), p.name, p.share.Index, p.run, string(p.saved))
+	updated, err := tx.Exec(ctx, "UPDATE "+p.in.String()+" SET cursor = $5, witness = $6, saved = now() WHERE "+ownRowSQL,
+		p.name, p.share.Index, p.run, string(p.saved), string(next), w.text())
 	if err == nil && updated.RowsAffected() == 0 {
 		return errRowChanged
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/gateway/consumer"
 	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -18,13 +19,14 @@ var ErrUnrelated = errors.New("the table has another cluster's records, and this
 // copyThroughRestores copies records, and goes on wherever a restored cluster says that nothing is skipped.
 func (s *sink) copyThroughRestores(ctx context.Context, conn *pgx.Conn) error {
 	p := &s.progress
-	for stored := p.cursor; ; {
+	for stored, replaced := p.cursor, false; ; {
 		began := p.cursor
 		refusal := s.copyRecords(ctx, conn)
 		resume, ok := client.ResumeAt(refusal)
 		if !ok {
 			return refusal
 		}
+		replaced = replaced || consumer.WasReplaced(refusal)
 		if p.cursor != began {
 			stored = p.cursor
 		}
@@ -44,7 +46,7 @@ func (s *sink) copyThroughRestores(ctx context.Context, conn *pgx.Conn) error {
 				}
 				continue
 			}
-			if to.Groups[group].After == 0 && !sameCluster(origin, to) && !s.OtherCluster {
+			if to.Groups[group].After == 0 && !sameCluster(origin, to) && !replaced && !s.OtherCluster {
 				if err := s.checkRelated(ctx, conn); err != nil {
 					return err
 				}
@@ -87,12 +89,12 @@ func (s *sink) checkRelated(ctx context.Context, conn *pgx.Conn) error {
 func (s *sink) oldestView(ctx context.Context) (wire.ViewID, error) {
 	config := s.Consumer
 	config.Name, config.Cursor = "", new(client.Cursor)
-	consumer, err := client.NewConsumer(config)
+	reader, err := client.NewConsumer(config)
 	if err != nil {
 		return 0, err
 	}
-	defer func() { _ = consumer.Close() }()
-	for feed := (feed{consumer: consumer, tell: func(string) {}}); ; {
+	defer func() { _ = reader.Close() }()
+	for feed := (feed{consumer: reader, tell: func(string) {}}); ; {
 		switch batch, ok := feed.read(ctx, s.patience()); {
 		case feed.err != nil || batch.CaughtUp && len(batch.Records) == 0:
 			return 0, feed.err

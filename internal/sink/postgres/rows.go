@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
-	"fmt"
 	"io"
 	"strings"
 	"sync"
@@ -53,7 +52,7 @@ func (s *rowSource) copyInto(ctx context.Context, tx pgx.Tx, table Table) (int64
 		data.end = s.encode(chunks, unwanted)
 		close(chunks)
 	})
-	copied, err := tx.Conn().PgConn().CopyFrom(ctx, data, fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", table, columnNames()))
+	copied, err := tx.Conn().PgConn().CopyFrom(ctx, data, table.copySQL())
 	close(unwanted)
 	encoding.Wait()
 	return copied.RowsAffected(), err
