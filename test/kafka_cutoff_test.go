@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/kafka"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // servers returns the edges that lead a partition and coordinate the consumer group "billing", as one edge tells it.
@@ -84,4 +85,20 @@ func TestAnEdgeThatIsCutOffFromOneGroupHandsOverItsKafkaClients(t *testing.T) {
 		})
 		c.must(edge.CutOffFrom())
 	}
+}
+
+func TestStockKafkaGroupsThatJoinWhileOneGroupIsDownReadTheOthers(t *testing.T) {
+	slow.Skip(t)
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	c.kafkaPeer("witness").awaitTopic(0, 2)
+	a := &kafkaAudience{cluster: c, groups: stockConsumers(c)}
+	a.write(fmt.Sprint("meter", wire.GroupSuffix, 0), "meters/1", "reachable")
+	c.publish(c.client(fmt.Sprint("meter", wire.GroupSuffix, 1), 1), "meters/2", "withheld")
+	c.must(local.Each(c.Group(1), (*local.Replica).Kill))
+	a.join()
+	a.await()
+	c.must(local.Each(c.Group(1), (*local.Replica).Start))
+	a.want = append(a.want, "withheld")
+	a.await()
 }

@@ -118,9 +118,6 @@ func (s *stockConsumer) audit(acknowledged map[string]bool) error {
 
 // checkCommitted returns an error unless the group's positions have passed each partition's last record.
 func (s *stockConsumer) checkCommitted(last [][]uint64) error {
-	if s.name == "kafka-go" { // a member that rejoins sends a commit that was waiting, and so sets back a partition that another has finished
-		return nil
-	}
 	for group, commits := range last {
 		positions, err := s.Groups[group].ConsumersOf(s.ctx(), s.name+"@meters", "")
 		if err != nil || len(positions) != len(commits) {
@@ -200,6 +197,10 @@ func TestStockKafkaClientsGetEveryRecordThroughKills(t *testing.T) {
 		c.must(edge.Start())
 		c.kafkaPeer("witness").awaitTopic(0, groups*shares)
 	}
+	// A member of kafka-go that rejoins sends a commit from before, which may go back. Only a new member resumes there.
+	kafkaGo := consumers[slices.IndexFunc(consumers, func(s *stockConsumer) bool { return s.name == "kafka-go" })]
+	c.must(kafkaGo.stop())
+	kafkaGo.addMember()
 	await("the records are committed", func(s *stockConsumer) error { return errors.Join(audit(s), s.checkCommitted(last)) })
 }
 

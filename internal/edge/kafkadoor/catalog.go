@@ -30,6 +30,8 @@ const (
 	// A door gives up a group's work once other doors have reached that group for handOverAfter, while it has not.
 	// Doors notice a change of primary at slightly different times, and that must move no consumer group.
 	handOverAfter = 2 * time.Second
+	// A group that has sent no catalog for downAfter is left out of new assignments. A change of primary is shorter.
+	downAfter = 3 * time.Second
 	// A door that has been absent for longer than returnsWithin is taken to have been removed.
 	returnsWithin = time.Hour
 	// absentOffset is added to an absent door's id. Sarama keeps to its coordinator for as long as that id is listed.
@@ -197,6 +199,24 @@ func (cs *catalogs) refresh(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// outage returns the groups that have sent no catalog for downAfter.
+func (cs *catalogs) outage() (o kafkagroups.Outage) {
+	cs.taking.Lock()
+	defer cs.taking.Unlock()
+	for group, at := range &cs.heardAt {
+		if time.Since(at) > downAfter {
+			o.Down |= 1 << group
+		}
+	}
+	o.GroupOf = func(topic string, partition int32) uint64 {
+		if t, known := cs.latest.Load().topic(topic); known {
+			return 1 << (uint32(partition) / uint32(t.Shares))
+		}
+		return 0
+	}
+	return o
 }
 
 // hasHandedOver reports whether this door has given up a group's partitions.

@@ -72,7 +72,9 @@ func (c *conn) claim(ctx context.Context, group string, op wire.KafkaOp, offsets
 	return 0
 }
 
-var refusals = map[wire.Result]string{
+func admitAll(time.Duration, kafkagroups.Key) kafka.Code { return 0 }
+
+var finalResults = map[wire.Result]string{
 	wire.Forbidden: "that position is another credential's",
 	wire.Conflict:  "that position has another prefix or number of shares than the topic; delete it with: harrowgate consumers delete",
 	wire.Refused:   "the credential or the cluster has as many positions as it may",
@@ -80,7 +82,7 @@ var refusals = map[wire.Result]string{
 
 // answered tells the coordinator the result of a claim. If that is a refusal, it refuses the claim's offsets and reports false.
 func (c *conn) answered(cl *claim, result wire.Result) bool {
-	if reason, final := refusals[result]; final {
+	if reason, final := finalResults[result]; final {
 		c.warn("refused a Kafka consumer group", "position", cl.request.Name, "reason", reason)
 	}
 	c.door.mu.Lock()
@@ -109,10 +111,8 @@ func (c *conn) committed(ctx context.Context, m *kmsg.OffsetFetchRequest) *kmsg.
 			}
 		}
 	}
-	r.ErrorCode = cmp.Or(c.claim(ctx, m.Group, wire.KafkaOffsets, offsets, c.visit, func(cl *claim) {
-		cl.request.Client = c.client
+	r.ErrorCode = cmp.Or(c.claim(ctx, m.Group, wire.KafkaOffsets, offsets, admitAll, func(cl *claim) {
 		if a := c.call(ctx, cl.group, &cl.request); c.answered(cl, a.Result) {
-			c.door.noteEarlier(cl.key, groupPosition{cl.group, cl.request.Name}, uint64(a.Items[0].Bound))
 			for _, o := range cl.offsets {
 				*o.value = kafka.Offset(a.Items[o.share].After)
 			}
@@ -165,25 +165,25 @@ func (c *conn) commit(ctx context.Context, m *kmsg.OffsetCommitRequest) *kmsg.Of
 	c.claim(ctx, m.Group, wire.KafkaCommit, offsets, func(now time.Duration, key kafkagroups.Key) kafka.Code {
 		return c.door.coordinator.MayCommit(now, key, m.MemberID, m.Generation)
 	}, func(cl *claim) {
-		if m.Generation >= 0 { // a client that is no member may keep its own offsets, and commit only for others to see
-			cl.request.Client = c.client
-		}
+		cl.request.Member = m.Generation >= 0
 		c.store(ctx, cl)
 	})
 	return r
 }
 
+var endMarks = map[int64]wire.KafkaMarks{earliest: wire.KafkaEarliest, latest: wire.KafkaLatest}
+
 // store commits a claim's offsets. The log refuses one that passes numbers which nobody has fetched. If the
 // partition has no record among those, store has them noted as fetched, and commits again.
 func (c *conn) store(ctx context.Context, cl *claim) {
-	oldest := map[uint16]bool{}
+	marks := map[uint16]wire.KafkaMarks{}
 	for _, o := range cl.offsets {
-		oldest[o.share] = *o.value == earliest
+		marks[o.share] = endMarks[*o.value]
 	}
 	each(cl.offsets, func(o offset) {
 		if *o.value < 0 { // some clients reset an offset by committing the name of one end
-			after, _ := c.locate(ctx, o.partition, *o.value)
-			if *o.value = kafka.Offset(after); after == 0 {
+			var ok bool
+			if *o.value, _, ok = c.locate(ctx, o.partition, *o.value); !ok {
 				*o.code = kafka.CoordinatorLoadInProgress
 			}
 		}
@@ -194,7 +194,7 @@ func (c *conn) store(ctx context.Context, cl *claim) {
 		}
 		cl.request.Items = nil
 		for _, o := range cl.offsets {
-			cl.request.Items = append(cl.request.Items, wire.KafkaItem{Share: o.share, Through: kafka.After(*o.value), Lost: oldest[o.share]})
+			cl.request.Items = append(cl.request.Items, wire.KafkaItem{Share: o.share, Through: kafka.After(*o.value), Marks: marks[o.share]})
 		}
 		a := c.call(ctx, cl.group, &cl.request)
 		if !c.answered(cl, a.Result) {
@@ -236,9 +236,13 @@ func (c *conn) bridge(ctx context.Context, p partition, from wire.Place, through
 	return 0, ok && c.call(ctx, p.group, c.about(p.source, wire.KafkaFetched, f.empty(p.share, from.After, through))).Result == wire.OK
 }
 
+func lostMark(lost bool) wire.KafkaMarks {
+	return wire.KafkaMarks(wire.Flag(lost, byte(wire.KafkaLost)))
+}
+
 // empty returns the part of a stretch in which a search has found no record.
 func (f finding) empty(share uint16, after, through wire.Commit) wire.KafkaItem {
-	return wire.KafkaItem{Share: share, View: f.place.View, After: after, Through: max(after, min(f.place.After, through)), Lost: f.lost}
+	return wire.KafkaItem{Share: share, View: f.place.View, After: after, Through: max(after, min(f.place.After, through)), Marks: lostMark(f.lost)}
 }
 
 // moveStragglers takes the positions of partitions without records past the records that their group has committed in others.

@@ -22,6 +22,9 @@ type stream struct {
 	relay *reading.Relay
 	wake  chan struct{}
 
+	// origin is the number at which its group split from another, or 0. The records through there stay in the parent's partitions.
+	origin wire.Commit
+
 	place wire.Place  // every record through here has been taken
 	quiet wire.Commit // the partition has no record above this number and through the place
 	head  wire.Commit // of the log, as of the last answer
@@ -51,15 +54,27 @@ func (c *conn) newStream(p partition, from wire.Place, wake chan struct{}) *stre
 	}
 	c.door.streams.Add(1)
 	s := &stream{partition: p, conn: c, relay: g.Relay, wake: wake, quiet: from.After}
+	if split := c.door.groups.Now().Map.SplitOf(p.group); split != nil {
+		s.origin = split.At
+	}
 	s.moveTo(from)
 	return s
 }
 
-// moveTo sets the place. The records from before a split stay in the parent's partitions, so the child's begin after it.
+// moveTo sets the place, but not before the origin.
 func (s *stream) moveTo(place wire.Place) {
-	s.place = place
-	if split := s.conn.door.groups.Now().Map.SplitOf(s.group); split != nil && place.After < split.At {
-		s.place = wire.Place{After: split.At}
+	if s.place = place; place.After < s.origin {
+		s.place = wire.Place{After: s.origin}
+	}
+}
+
+// fallBack follows the refusal of the place as a lost history's, and goes to the last number that both have.
+// The origin itself is lost if the group was restored from before its split.
+func (s *stream) fallBack(refusal *wire.Delivery) {
+	if shared := refusal.Place().At(max(refusal.Floor, 1)); s.place.After <= s.origin {
+		s.place = shared
+	} else {
+		s.moveTo(shared)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"corvale.example/harrowgate/internal/proto/kafka"
-	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -38,9 +37,12 @@ type group struct {
 	admitted               int       // members so far
 	notBefore, deadline    time.Duration
 	used                   time.Duration
+	// These have a bit for each of the cluster's groups: those whose partitions the generation
+	// has been given, those that were taken out, and those whose offsets somebody has failed to read.
+	assigned, withheld, awaited uint64
 
 	holder, serial uint64 // as in wire.KafkaRequest
-	taken          map[part]wire.KafkaTopic
+	taken          map[part]bool
 	own, total     *usage
 }
 
@@ -219,7 +221,7 @@ func (g *group) beginGeneration(now time.Duration) {
 	}
 }
 
-func (g *group) sync(now time.Duration, m *member, r *kmsg.SyncGroupRequest, reply func(kmsg.Response)) kafka.Code {
+func (g *group) sync(now time.Duration, m *member, r *kmsg.SyncGroupRequest, outage Outage, reply func(kmsg.Response)) kafka.Code {
 	if g.state == preparing {
 		return kafka.RebalanceInProgress
 	}
@@ -233,6 +235,7 @@ func (g *group) sync(now time.Duration, m *member, r *kmsg.SyncGroupRequest, rep
 				to.assignment = bytes.Clone(given.MemberAssignment)
 			}
 		}
+		g.withhold(outage)
 		g.state = stable
 	}
 	m.refuse(kafka.RebalanceInProgress) // that connection has been given up

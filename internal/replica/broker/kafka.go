@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -79,13 +81,10 @@ func appraiseKafka(b *Broker, near, reach int64) Appraisal {
 			continue
 		}
 		before := k.group(g.Name)
-		if g.Readers&^before.Readers != 0 { // the client cannot begin without this
-			best.Use = max(best.Use, b.appraiseReader(near).Use)
-		}
 		for _, item := range k.Items {
 			was, is, c := before.Shares[item.Share], g.Shares[item.Share], *b.consumers.at(k.position(g.Name, item.Share))
 			to, isNear := wire.Position{Commit: is.Position}, b.bytesAt(c.position) <= near
-			if item.Last != 0 {
+			if item.Last != 0 || !slices.Equal(was.Refusals, is.Refusals) { // the client cannot read on without this
 				best.Use = max(best.Use, b.appraiseReader(near).Use)
 			}
 			if k.Op == wire.KafkaFetched && is.Position == was.Position {
@@ -172,8 +171,11 @@ func (k *kafkaCall) decide() {
 		k.fetched()
 	case wire.KafkaResume:
 		k.resume()
-	case wire.KafkaRecognize:
-		k.recognize()
+		k.noteJumps()
+	case wire.KafkaRefused:
+		k.refused()
+	case wire.KafkaReturned:
+		k.returned()
 	}
 }
 
@@ -204,20 +206,20 @@ func (k *kafkaCall) list() {
 	for _, s := range g.Shares {
 		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.OK, Place: wire.Place{After: s.Committed}})
 	}
-	k.answer.Items[0].Bound = wire.Commit(g.Readers)
-	readers := g.Readers
-	g.Readers |= k.Client
-	if k.Left && k.b.consumers.at(k.position(k.Name, 0)).holder == k.Holder {
-		g.Readers = readers & k.Client
-	}
-	if k.Take || g.Readers != readers {
+	if k.Take {
+		for index := range g.Shares { // all members of a new coordinator read their offsets
+			g.Shares[index].Refusals = nil
+		}
 		k.changed = append(k.changed, g)
 	}
 }
 
 func (k *kafkaCall) commit() {
 	g := k.group(k.Name)
-	g.Readers |= k.Client
+	if k.mayHaveJumped(g) {
+		k.answer.Result = wire.Fenced
+		return
+	}
 	if g.Holder != k.Holder {
 		g.Holder = k.Holder
 		for index := range g.Shares {
@@ -226,14 +228,15 @@ func (k *kafkaCall) commit() {
 	}
 	for _, item := range k.Items {
 		s, outcome := &g.Shares[item.Share], wire.KafkaPlace{Result: wire.OK}
-		through := item.Through
+		through := k.meant(s, item)
 		if through > s.Reach() || k.b.skips.Holds(through) {
 			// A client that read a history which has been lost has had the records through the last number that both share.
 			through = k.b.views.Shared(wire.Place{After: through}, k.b.skips)
 		}
 		through = max(through, 1) // a read after 0 would hide losses, and 1 is never a record
 		rewinds := k.b.format >= wire.Format6 && !k.made && s.Rewinds(max(through, k.origin()), k.Serial)
-		if gap, unfetched := s.Gap(through); through > k.b.commit || rewinds && !item.Lost && !k.canHold(max(through, k.origin())) {
+		anyOldest := k.Member && item.Marks&wire.KafkaEarliest != 0 // even if that cannot be held
+		if gap, unfetched := s.Gap(through); through > k.b.commit || rewinds && !anyOldest && !k.canHold(max(through, k.origin())) {
 			outcome.Result = wire.Invalid
 		} else if unfetched {
 			outcome = wire.KafkaPlace{Result: wire.Gap, Place: k.b.views.Place(gap.After), Bound: gap.Through}
@@ -262,7 +265,7 @@ func (k *kafkaCall) fetched() {
 				k.answer.Result, k.changed = wire.Invalid, nil
 				return
 			}
-			if item.Lost && g.Name != "" && item.Through > max(s.Position, s.Loss.Through) && k.mayHaveLost(g, item.Share) {
+			if item.Marks&wire.KafkaLost != 0 && g.Name != "" && item.Through > max(s.Position, s.Loss.Through) && k.mayHaveLost(g, item.Share) {
 				s.Loss, news = offsets.Loss{Through: item.Through, At: k.b.time}, true
 			}
 			if !s.Covers(span) {
@@ -321,8 +324,10 @@ func (k *kafkaCall) resume() {
 					found.Result, found.Place = wire.OK, place
 				}
 			}
-			if after, _ := s.Resume(s.Committed); g.ReadBy(k.Client) || !k.lacks(g, item.Share, after) {
+			if after, _ := s.Resume(s.Committed); !k.lacks(g, item.Share, after) {
 				found.Bound = min(found.Bound, s.Committed)
+			} else if k.b.format >= wire.Format6 {
+				found.Bound = 0
 			}
 		}
 	}

@@ -30,13 +30,8 @@ type Group struct {
 	Name   string      // of its position
 	Holder uint64      // whose serials its shares have
 	Used   wire.Commit // when it last changed
-	// Readers joins the wire.KafkaRequest.Client of the clients that go by the group's offsets. It is 0 before format 6.
-	Readers uint64
-	Shares  []Share
+	Shares []Share
 }
-
-// ReadBy reports whether a client is among the readers. Clients with other ids can have the same bits.
-func (g *Group) ReadBy(client uint64) bool { return client != 0 && g.Readers&client == client }
 
 // Clone returns a copy that may be changed.
 func (g *Group) Clone() *Group {
@@ -132,7 +127,7 @@ func (t *Table) tally(name string) *int {
 //
 //	| groups | (owner | prefix | name | holder | used | shares | (position | committed | quiet | newest | serial | spans | (after | through)...)...)... |
 //
-// From format 6 on each share ends with its loss, as | through | at |, and each group with its readers.
+// From format 6 on each share ends with its loss and its refusals, as | through | at | refusals | (connection | after | jump | reset)... |
 func (t *Table) Capture(format wire.Format) func(*flat.Encoder) {
 	if len(t.groups) == 0 {
 		return nil
@@ -152,10 +147,8 @@ func (t *Table) Capture(format wire.Format) func(*flat.Encoder) {
 				}
 				if format >= wire.Format6 {
 					e.Uints(uint64(s.Loss.Through), uint64(s.Loss.At))
+					s.Refusals.encode(e)
 				}
-			}
-			if format >= wire.Format6 {
-				e.Uint(g.Readers)
 			}
 		}
 	}
@@ -174,11 +167,9 @@ func Decode(d *flat.Decoder, format wire.Format, commit wire.Commit) (t Table) {
 			}
 			if format >= wire.Format6 {
 				s.Loss = Loss{number(), time.Duration(d.Uint())}
+				s.Refusals = decodeRefusals(d, number)
 			}
 			g.Shares = append(g.Shares, s)
-		}
-		if format >= wire.Format6 {
-			g.Readers = d.Uint()
 		}
 		if g.Count = uint16(len(g.Shares)); g.Count == 0 || i > 0 && compare(t.groups[i-1], g) >= 0 {
 			d.Fail("Kafka group %q has no shares, or is out of order", g.Name)
