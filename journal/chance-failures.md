@@ -12,6 +12,7 @@ in runs as loaded as CI's, none failed.
 | The same with 12 at once | The wrong test again. |
 | Stalls on purpose: about every 3 s, the primary, an edge or every node was stopped for 200-400 ms | Most of the findings below, in runs of ordinary length. |
 | Two cores | Nothing. |
+| One dial in four delayed by up to 120 ms, through an overlay of Go's `net/dial.go` in `GOFLAGS` | Two failures in its first run, where two plain runs at a load average of 50 to 80 had none. |
 
 The stalls were a goroutine that `local.Launch` started, added with `go test -overlay`, and calling `Node.stall`.
 

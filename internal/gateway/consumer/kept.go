@@ -28,7 +28,7 @@ type kept struct {
 
 // Commit has the named position raised in each group. Each has one operation
 // under way at most, so a group that has stopped gathers no queue.
-// A number that has yet to be stored gives way only to a higher one. A cursor from before
+// A number that has yet to be stored gives way only to a higher one, or to another cluster's. A cursor from before
 // a split counts for both sides. It returns an error, and does nothing, if the cursor does not fit the known groups.
 func (m *Merge) Commit(cluster *[16]byte, through []wire.Place) error {
 	if cluster != nil && m.left.has(cluster) {
@@ -39,11 +39,16 @@ func (m *Merge) Commit(cluster *[16]byte, through []wire.Place) error {
 		return fmt.Errorf("%w: %w", ErrOtherCluster, err)
 	}
 	for group, p := range m.parts {
-		if place := fitted.Groups[group]; place.After > p.wanted.After || p.wanted == p.stored || p.refusal != nil {
+		if place := fitted.Groups[group]; place.After > p.wanted.After || p.wanted == p.stored || p.refusal != nil || p.wantsOtherThan(cluster) {
 			p.wanted, p.cluster, p.refusal, p.declined = place, cluster, nil, false
 		}
 	}
 	return nil
+}
+
+// wantsOtherThan reports whether the wanted place is known to be of another cluster.
+func (k *kept) wantsOtherThan(cluster *[16]byte) bool {
+	return k.cluster != nil && cluster != nil && *k.cluster != *cluster
 }
 
 // Keep is Commit for the advance of a consumer of one group, after that has been Deferred.
@@ -77,6 +82,9 @@ func (p *part) store(now time.Duration) bool {
 		p.commit, p.refusal, p.declined = nil, op.Err, op.Deferred && !p.awaited && p.wanted == p.storing
 		if op.Err == nil && !op.Deferred {
 			p.stored = p.storing
+		}
+		if p.wantsOtherThan(op.Cluster) {
+			p.refusal = nil // it was of an earlier cursor
 		}
 	}
 	p.awaited = p.awaited && p.wanted != p.stored

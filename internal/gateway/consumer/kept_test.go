@@ -79,3 +79,18 @@ func TestNoCommitIsOptionalInFormat4(t *testing.T) {
 		t.Fatalf("it offered %v", d.offers)
 	}
 }
+
+// One group's refusal ends the call, so the next commit can begin while another group has yet to refuse.
+func TestALateRefusalIsNotBlamedOnTheNextCommit(t *testing.T) {
+	for _, number := range []wire.Commit{10, 20, 30} {
+		d := newFullDisk(7)
+		_ = d.Commit(&[16]byte{1}, []wire.Place{{After: 20}})
+		d.Step(d.now)
+		_ = d.Commit(&[16]byte{}, []wire.Place{{After: number}})
+		d.Flush()
+		d.pass(0)
+		if done, err := d.Committed(d.now, true); !done || err != nil || d.stored != number {
+			t.Errorf("after a commit of %d the position is %d; done %v, %v", number, d.stored, done, err)
+		}
+	}
+}
