@@ -132,6 +132,15 @@ func (m *Mem) LoseRandomSector() string {
 	return m.spoilAtRandom(func(f *inode, bit int64) { f.unreadable = append(f.unreadable, bit/8) })
 }
 
+// LoseRandomFile is LoseSector for every sector of one file, whose name it returns.
+func (m *Mem) LoseRandomFile() string {
+	return m.spoilAtRandom(func(f *inode, _ int64) {
+		for at := 0; at < len(f.durable); at += osBlockSize {
+			f.unreadable = append(f.unreadable, int64(at))
+		}
+	})
+}
+
 func (m *Mem) spoilAtRandom(spoil func(f *inode, bit int64)) string {
 	m.mu.Lock()
 	defer m.mu.Unlock()

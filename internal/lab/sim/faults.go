@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
@@ -225,17 +226,34 @@ func (w *World) keepCopies(machines ...*machine) {
 	}
 }
 
-// flipBits damages a disk. Every other machine's disk notices a little damage, and refuses to read that sector.
+// flipBits damages a disk. Every other machine's disk notices a little damage, and refuses to read that sector, or its whole file.
 func (w *World) flipBits(m *machine) {
 	count := pick(w.rand, 1, 3, 20)
-	for range count {
-		if count <= 3 && m.index%2 == 1 {
+	for i := range count {
+		switch {
+		case count > 3 || m.index%2 == 0 || m.readableFiles() < 2:
+			m.fs.FlipRandomBit()
+		case i == 2:
+			m.fs.LoseRandomFile()
+			w.count("unreadable file", 1)
+		default:
 			m.fs.LoseRandomSector()
 			w.count("unreadable sector", 1)
-		} else {
-			m.fs.FlipRandomBit()
 		}
 	}
+}
+
+// readableFiles counts the meta records and segments whose start can be read. A disk with none would count as a failed device.
+func (m *machine) readableFiles() (count int) {
+	folder := m.fs.Clone(0)
+	names, _ := folder.List()
+	for _, name := range names {
+		if f, err := folder.Open(name, 0); err == nil && (strings.HasPrefix(name, "meta-") || strings.HasPrefix(name, "log-")) {
+			n, _ := f.ReadAt(make([]byte, 1), 0)
+			count += n
+		}
+	}
+	return count
 }
 
 // rot damages a running replica's disk. Only a restart is sure to find all of it.

@@ -69,3 +69,45 @@ func TestTheScrubBeginsAgainThoughWritesGoOn(t *testing.T) {
 		w.expect(m.node.Status().DamageRepairs > 0, "the entry was mended")
 	})
 }
+
+func TestDamageToBothMetaRecordsIsMended(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		m := cast[4]
+		w.runFor(time.Second)
+		m.flip("meta-a")
+		m.flip("meta-b")
+		w.until("they were mended", func() bool { return m.node.Status().DamageRepairs > 0 })
+		m.crash(true)
+		m.start()
+		s := m.node.Status()
+		w.expect(s.Whole || s.Unchecked > 0, "the restarted replica found no damage")
+	})
+}
+
+// A replica that cannot read its newest checkpoint starts from the one before, and the log after that.
+func TestDamageToTheOlderCheckpointIsMended(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.VSR.CheckpointBytes, p.VSR.MostCheckpointBytes = 64<<10, 64<<10
+	script(t, p, func(w *World, cast []*machine) {
+		m := cast[4]
+		checkpoint := func() string { return fmt.Sprintf("checkpoint-%020d", m.node.Status().Checkpoint) }
+		var older string
+		for range 2 {
+			for older = checkpoint(); checkpoint() == older; {
+				w.put()
+			}
+		}
+		newer := checkpoint()
+		w.put()
+		m.flip(older)
+		w.until("another checkpoint was written", func() bool { return checkpoint() != newer })
+		written := m.node.Status().Checkpoint
+		w.condemn(m)
+		m.flip(checkpoint())
+		m.crash(true)
+		m.start()
+		w.expect(m.node.Status().Head >= written, "the restarted replica had its log")
+	})
+}

@@ -280,3 +280,5 @@ func (d *disk) Reread(from vsr.Op, maxBytes int) ([]vsr.Entry, error) { return d
 func (*disk) Unchecked() int64 { return 0 }
 
 func (*disk) CheckNext() (int64, error) { return 0, nil }
+
+func (*disk) MendMeta() (bool, error) { return false, nil }

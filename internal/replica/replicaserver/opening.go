@@ -23,10 +23,14 @@ type opening struct {
 	over           atomic.Bool
 	forking        atomic.Bool // its lineup may have yet to take over
 	checked, total atomic.Int64
+	spaceless      atomic.Int32           // how many writes wait for space
 	moving         atomic.Pointer[string] // what a replica that is moving here is doing
 }
 
 func (o *opening) describe() string {
+	if o.spaceless.Load() > 0 {
+		return "its file system is full, and it cannot start until some space is freed"
+	}
 	if doing := o.moving.Load(); doing != nil {
 		return *doing
 	}
@@ -40,13 +44,15 @@ func (s *server) openStore(ctx context.Context) (*store.Store, vsr.Recovered, er
 	defer done()
 	s.running.Go(func() {
 		every(telling, progressEvery, func() {
-			s.log.Info("still checking the log", "checked_bytes", s.opening.checked.Load(), "total_bytes", s.opening.total.Load())
+			if s.opening.spaceless.Load() == 0 {
+				s.log.Info("still checking the log", "checked_bytes", s.opening.checked.Load(), "total_bytes", s.opening.total.Load())
+			}
 		})
 	})
 	return store.Open(s.options.FS, store.Identity{Cluster: s.config.History(), Replica: s.config.Index}, store.Options{
 		SegmentSize: store.SegmentSizeFor(int64(s.config.DiskBudget)),
 		CheckLater:  true, Load: replica.Preload,
-		Patient:  func(fs vfs.FS) vfs.FS { return waitForSpace(ctx, fs, s.log) },
+		Patient:  func(fs vfs.FS) vfs.FS { return waitForSpace(ctx, fs, s.log, &s.opening.spaceless) },
 		NewPacer: func() store.Pacer { return s.newPacer(ctx) },
 		Checked: func(bytes, total int64) {
 			s.opening.checked.Add(bytes)

@@ -3,6 +3,7 @@ package replicaserver
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
@@ -15,8 +16,8 @@ const shortageRetry = 100 * time.Millisecond
 // disk, which the cluster already works around. A replica keeps within its own
 // limits of both, but another program can use them up, and on all replicas at
 // once. A write or an open is safe to repeat; a sync is not, so its failure
-// still stops the replica.
-func waitForSpace(ctx context.Context, fs vfs.FS, log *slog.Logger) vfs.FS {
+// still stops the replica. It counts in waiting the calls that wait for space.
+func waitForSpace(ctx context.Context, fs vfs.FS, log *slog.Logger, waiting *atomic.Int32) vfs.FS {
 	return patientFS{fs, func(short func(error) bool, try func() error) error {
 		for waited := false; ; waited = true {
 			err := try()
@@ -30,6 +31,8 @@ func waitForSpace(ctx context.Context, fs vfs.FS, log *slog.Logger) vfs.FS {
 				log.Error("no more files can be opened; this replica waits until some are closed", "error", err)
 			} else if !waited {
 				log.Error("the disk has no space left; this replica waits until some is freed", "error", err)
+				waiting.Add(1)
+				defer waiting.Add(-1)
 			}
 			select {
 			case <-ctx.Done():

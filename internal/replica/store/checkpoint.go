@@ -64,7 +64,7 @@ func (s *Store) checkpointBuffer() []byte {
 
 func (s *Store) loadCheckpoint(name string, op vsr.Op, load func(io.Reader) error) (at vsr.Header, err error) {
 	err = withFile(s.fs, name, func(f vfs.File) (err error) {
-		at, err = decodeCheckpoint(f, s.checkpointBuffer(), s.id.Cluster, op, load)
+		at, err = decodeCheckpoint(s.fs, f, s.checkpointBuffer(), s.id.Cluster, op, load)
 		return err
 	})
 	return at, err

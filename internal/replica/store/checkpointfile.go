@@ -147,6 +147,7 @@ func encodeCheckpoint(out *appender, cluster [16]byte, at vsr.Header, state io.W
 
 // A pageReader yields a checkpoint's contents, each page checked first.
 type pageReader struct {
+	folder   vfs.FS
 	file     vfs.File
 	op       vsr.Op
 	buf      []byte // whole pages
@@ -166,7 +167,7 @@ func (r *pageReader) Read(b []byte) (n int, _ error) {
 			r.contents, r.pages, r.err = checkPage(r.op, r.off, r.pages)
 			r.off += pageSize
 		default:
-			r.pages, r.err = readAt(r.file, r.buf, r.off, readPiece)
+			r.pages, r.err = readAt(r.folder, r.file, r.buf, r.off, readPiece)
 			if r.err == nil && len(r.pages) == 0 {
 				r.err = errBadCheckpoint
 			}
@@ -177,12 +178,12 @@ func (r *pageReader) Read(b []byte) (n int, _ error) {
 
 // decodeCheckpoint verifies a whole file, passing its state to load if that is
 // not nil. Damage gives vsr.ErrMissing, whatever load made of it.
-func decodeCheckpoint(f vfs.File, buf []byte, cluster [16]byte, op vsr.Op, load func(io.Reader) error) (vsr.Header, error) {
+func decodeCheckpoint(folder vfs.FS, f vfs.File, buf []byte, cluster [16]byte, op vsr.Op, load func(io.Reader) error) (vsr.Header, error) {
 	size, err := f.Size()
 	if err != nil {
 		return vsr.Header{}, err
 	}
-	pages := &pageReader{file: f, op: op, buf: buf}
+	pages := &pageReader{folder: folder, file: f, op: op, buf: buf}
 	sum := xxh3.New()
 	summed := io.TeeReader(pages, sum)
 	at, err := decodePrologue(summed, cluster)

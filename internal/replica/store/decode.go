@@ -10,7 +10,7 @@ import (
 
 // DecodeCheckpoint verifies a checkpoint's file, as CheckpointChunk gives it, and passes its state to load if that is not nil.
 func DecodeCheckpoint(file []byte, cluster [16]byte, op vsr.Op, load func(io.Reader) error) (vsr.Header, error) {
-	return decodeCheckpoint(fileInMemory{contents: bytes.NewReader(file)}, make([]byte, checkpointPiece), cluster, op, load)
+	return decodeCheckpoint(nil, fileInMemory{contents: bytes.NewReader(file)}, make([]byte, checkpointPiece), cluster, op, load)
 }
 
 type fileInMemory struct {

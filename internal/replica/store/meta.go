@@ -81,14 +81,10 @@ func decodeMeta(b []byte) (metaRecord, error) {
 // readMeta returns the newer good copy, or the zero record, and which copy can
 // be overwritten first without risk.
 func readMeta(fsys vfs.FS, id Identity) (newest metaRecord, expendable int, err error) {
-	buf := newBuffer(fsys, metaSize)
 	for i, name := range metaNames {
 		var m metaRecord
-		err := withSyncedFile(fsys, name, func(f vfs.File, _ int64) error {
-			b, err := readAt(f, buf, 0, len(buf))
-			if err == nil {
-				m, err = decodeMeta(b)
-			}
+		err := withSyncedFile(fsys, name, func(f vfs.File, _ int64) (err error) {
+			m, err = readMetaCopy(fsys, f)
 			return err
 		})
 		switch {
@@ -106,9 +102,25 @@ func readMeta(fsys vfs.FS, id Identity) (newest metaRecord, expendable int, err 
 	return newest, expendable, nil
 }
 
+func readMetaCopy(fsys vfs.FS, f vfs.File) (metaRecord, error) {
+	buf := newBuffer(fsys, metaSize)
+	b, err := readAt(fsys, f, buf, 0, len(buf))
+	if err != nil {
+		return metaRecord{}, err
+	}
+	return decodeMeta(b)
+}
+
 // writeMeta overwrites both copies in place, so it works on a full disk.
 func writeMeta(fsys vfs.FS, m *metaRecord, first int) error {
 	m.generation++
+	if err := writeMetaCopy(fsys, metaNames[first], m); err != nil {
+		return err
+	}
+	return writeMetaCopy(fsys, metaNames[1-first], m)
+}
+
+func writeMetaCopy(fsys vfs.FS, name string, m *metaRecord) error {
 	buf := newBuffer(fsys, metaSize)
 	m.encode(buf)
 	write := func(f vfs.File) error {
@@ -117,16 +129,11 @@ func writeMeta(fsys vfs.FS, m *metaRecord, first int) error {
 		}
 		return f.Sync()
 	}
-	for _, name := range [...]string{metaNames[first], metaNames[1-first]} {
-		err := withFile(fsys, name, write)
-		if errors.Is(err, fs.ErrNotExist) {
-			err = createFile(fsys, name, write)
-		}
-		if err != nil {
-			return err
-		}
+	err := withFile(fsys, name, write)
+	if errors.Is(err, fs.ErrNotExist) {
+		return createFile(fsys, name, write)
 	}
-	return nil
+	return err
 }
 
 func createFile(fsys vfs.FS, name string, write func(vfs.File) error) error {
@@ -144,7 +151,7 @@ func createFile(fsys vfs.FS, name string, write func(vfs.File) error) error {
 func (s *Store) SaveMeta(m vsr.Meta) error {
 	return s.change("saving the meta record", func() error {
 		s.meta.Meta, s.meta.sealed = m, s.headOp()
-		return writeMeta(s.fs, &s.meta, 0)
+		return s.storeMeta(0)
 	})
 }
 
@@ -154,5 +161,45 @@ func (s *Store) seal(op vsr.Op) error {
 		return nil
 	}
 	s.meta.sealed = op
-	return writeMeta(s.fs, &s.meta, 0)
+	return s.storeMeta(0)
+}
+
+// storeMeta writes both copies of Store.meta, beginning with the given one.
+func (s *Store) storeMeta(first int) error {
+	s.writingMeta.Lock()
+	defer s.writingMeta.Unlock()
+	err := writeMeta(s.fs, &s.meta, first)
+	s.storedMeta = s.meta
+	return err
+}
+
+// MendMeta implements vsr.Disk. A slow read holds up no write.
+func (s *Store) MendMeta() (mended bool, _ error) {
+	s.writingMeta.Lock()
+	stored := s.storedMeta
+	s.writingMeta.Unlock()
+	for _, name := range metaNames {
+		var found metaRecord
+		err := withFile(s.fs, name, func(f vfs.File) (err error) {
+			found, err = readMetaCopy(s.fs, f)
+			return err
+		})
+		// Somebody has removed or replaced such a file. This record could make an emptied folder pass for a whole one.
+		if errors.Is(err, fs.ErrNotExist) || found.generation > 0 {
+			continue
+		}
+		err = s.change("mending the meta record", func() error {
+			s.writingMeta.Lock()
+			defer s.writingMeta.Unlock()
+			if err != nil || s.storedMeta != stored { // then the read may have met a write
+				return err
+			}
+			mended = true
+			return writeMetaCopy(s.fs, name, &stored)
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	return mended, nil
 }

@@ -154,7 +154,7 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 	meta.Replicas = cmp.Or(meta.Replicas, scanned.replicas)
 	meta.sealed, meta.capped = found.Head.Op, len(s.cuts) > 0
 	s.meta, found.Meta = meta, meta.Meta
-	if err := writeMeta(s.fs, &s.meta, expendable); err != nil {
+	if err := s.storeMeta(expendable); err != nil {
 		return found, err
 	}
 	return found, s.removeLeftovers(names, badCheckpoints)

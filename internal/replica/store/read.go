@@ -143,7 +143,7 @@ func (s *Store) readBytes(buffer []byte, seg *segment, start, end int64) ([]byte
 	err := withFile(s.fs, seg.name, func(f vfs.File) error {
 		for off := start; off < end; {
 			base := roundDown(off, block)
-			got, err := readAt(f, buf[:min(roundUp(end, block)-base, int64(len(buf)))], base, readPiece)
+			got, err := readAt(s.fs, f, buf[:min(roundUp(end, block)-base, int64(len(buf)))], base, readPiece)
 			stop := min(base+int64(len(got)), end)
 			if err != nil || stop <= off {
 				return err

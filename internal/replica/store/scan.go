@@ -44,7 +44,7 @@ func (s *Store) scanSegments(segments []*segment, all *segmentScan) error {
 			if want := min(seg.size+1, scanWindow); int64(len(buf)) < want {
 				buf = newBuffer(s.fs, want)
 			}
-			err := withFile(s.fs, seg.name, func(f vfs.File) error { return scans[i].scan(seg, f, buf, s.fs.BlockSize(), len(buf)) })
+			err := withFile(s.fs, seg.name, func(f vfs.File) error { return scans[i].scan(s.fs, seg, f, buf, len(buf)) })
 			if err != nil {
 				return fmt.Errorf("%s: %w", seg.name, err)
 			}
@@ -79,11 +79,11 @@ type segmentScan struct {
 }
 
 // scan reads the file through buf, which is longer than it or than any frame, a piece at a time.
-func (sc *segmentScan) scan(seg *segment, f vfs.File, buf []byte, block, piece int) error {
+func (sc *segmentScan) scan(folder vfs.FS, seg *segment, f vfs.File, buf []byte, piece int) error {
 	frames := frameScanner{key: seg.key}
 	var base int64
 	for have := 0; ; {
-		data, unreadableEnd, err := readAround(f, buf[have:], base+int64(have), piece)
+		data, unreadableEnd, err := readAround(folder, f, buf[have:], base+int64(have), piece)
 		if err != nil {
 			return err
 		}
@@ -109,7 +109,7 @@ func (sc *segmentScan) scan(seg *segment, f vfs.File, buf []byte, block, piece i
 		if frames.err != nil || have < len(buf) {
 			return frames.err
 		}
-		next := roundDown(frames.off, block)
+		next := roundDown(frames.off, folder.BlockSize())
 		base, have = next, copy(buf, buf[next-base:])
 	}
 }

@@ -95,6 +95,10 @@ type Store struct {
 	publishing sync.Mutex
 	received   *checkpoint // verified and synced, but not yet installed
 
+	// writingMeta is held while a meta file is written.
+	writingMeta sync.Mutex
+	storedMeta  metaRecord
+
 	// checking is held while an unchecked segment is read. Take it before mu.
 	checking sync.Mutex
 

@@ -114,7 +114,7 @@ func (s *Store) readSummary() (found map[uint64]segmentSummary, err error) {
 		if err != nil || size > 1<<30 {
 			return err
 		}
-		file, err := readAt(f, newBuffer(s.fs, size+1), 0, maxRead)
+		file, err := readAt(s.fs, f, newBuffer(s.fs, size+1), 0, maxRead)
 		found = decodeSummary(s.id.Cluster, file)
 		return err
 	})

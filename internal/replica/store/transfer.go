@@ -26,7 +26,7 @@ func (s *Store) CheckpointChunk(op vsr.Op, offset int64, maxBytes int) (vsr.Chun
 	base, pagesEnd := roundDown(offset, pageSize), min(roundUp(end, pageSize), c.size)
 	var data []byte
 	err = withFile(s.fs, checkpointName(c.at.Op), func(f vfs.File) (err error) {
-		data, err = readAt(f, newBuffer(s.fs, pagesEnd-base), base, readPiece)
+		data, err = readAt(s.fs, f, newBuffer(s.fs, pagesEnd-base), base, readPiece)
 		return err
 	})
 	if errors.Is(err, fs.ErrNotExist) || err == nil && int64(len(data)) < pagesEnd-base {

@@ -103,7 +103,7 @@ func (s *Store) applyCuts() error {
 		return nil
 	}
 	s.meta.capped = false
-	return writeMeta(s.fs, &s.meta, 0)
+	return s.storeMeta(0)
 }
 
 func (c cut) apply(fsys vfs.FS) error {

@@ -140,7 +140,7 @@ func (s *Store) check(r *run) error {
 		if err != nil {
 			return err
 		}
-		return found.scan(r.seg, f, newBuffer(s.fs, min(size+1, scanWindow)), s.fs.BlockSize(), readPiece)
+		return found.scan(s.fs, r.seg, f, newBuffer(s.fs, min(size+1, scanWindow)), readPiece)
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("checking %s in %s: %w", r.seg.name, s.fs.Path(), err)

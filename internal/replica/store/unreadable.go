@@ -2,31 +2,38 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 )
 
-// probeEvery is after how many unreadable blocks a read looks whether any part of the file can be read. If none can, the device
-// has failed as a whole, perhaps only for a while. The read then fails, and so stops the replica before it replaces files that may be sound.
+// probeEvery is after how many unreadable blocks a read looks whether any part of the file can be read.
+// If none can, it tries no more of them, since a device can take seconds over each.
 const probeEvery = 16
 
 // readAt fills buf from off, at most piece bytes at a time, and returns the part of it that the file covers.
 // A block that the device cannot read is given as zeros, so that checksums find it like any other damage.
-func readAt(f vfs.File, buf []byte, off int64, piece int) ([]byte, error) {
-	data, _, err := readAround(f, buf, off, piece)
+//
+// But if no file of the folder can be read, the device has failed as a whole, perhaps only for a while.
+// The read then fails, and so stops the replica before it replaces files that may be sound.
+func readAt(folder vfs.FS, f vfs.File, buf []byte, off int64, piece int) ([]byte, error) {
+	data, _, err := readAround(folder, f, buf, off, piece)
 	return data, err
 }
 
 // readAround is readAt, and also returns the offset after the last unreadable block, or 0.
-func readAround(f vfs.File, buf []byte, off int64, piece int) (_ []byte, unreadableEnd int64, _ error) {
+func readAround(folder vfs.FS, f vfs.File, buf []byte, off int64, piece int) (_ []byte, unreadableEnd int64, _ error) {
 	size, err := f.Size()
 	if err != nil {
 		return nil, 0, err
 	}
 	want, n := int(min(max(size-off, 0), int64(len(buf)))), 0
-	for unreadable, byPages := 0, false; n < want; {
-		if byPages {
+	var refusal error // the first, after which it reads block by block
+	for unreadable := 0; n < want; {
+		if refusal != nil {
 			piece = pageSize - int((off+int64(n))%pageSize)
 		}
 		part := buf[n:min(n+piece, len(buf))]
@@ -35,28 +42,62 @@ func readAround(f vfs.File, buf []byte, off int64, piece int) (_ []byte, unreada
 		// After a short read at the end of the file, ReadAt asks again from
 		// an unaligned offset, which some file systems refuse.
 		case errors.Is(err, io.EOF) || n+got >= want:
-			return buf[:n+got], unreadableEnd, nil
+			n, want = n+got, n+got
 		case err == nil:
 			n += got
-		case !vfs.IsUnreadable(err) || (unreadable+1)%probeEvery == 0 && !readsAnywhere(f, size):
+		case !vfs.IsUnreadable(err):
 			return nil, 0, err
-		case !byPages:
-			byPages = true
+		case refusal == nil:
+			refusal = err
+			if err := checkDevice(folder, refusal); err != nil {
+				return nil, 0, err
+			}
 		default:
+			if unreadable++; unreadable%probeEvery == 0 && !readsAnywhere(f, size) {
+				part = buf[n:]
+			}
 			clear(part)
-			n, unreadable = min(n+len(part), want), unreadable+1
+			n = min(n+len(part), want)
 			unreadableEnd = off + int64(n)
+		}
+	}
+	if unreadableEnd > 0 { // the device must work both before and after the blocks that are given up
+		if err := checkDevice(folder, refusal); err != nil {
+			return nil, 0, err
 		}
 	}
 	return buf[:n], unreadableEnd, nil
 }
 
+// checkDevice follows a read that was refused. It returns nil if some of the store's data can be read, or there is none to lose.
+func checkDevice(folder vfs.FS, refusal error) error {
+	reads := func(name string) (ok bool) {
+		_ = withSizedFile(folder, name, func(f vfs.File, size int64) error { ok = readsAnywhere(f, size); return nil }) // one that does not open shows nothing
+		return ok
+	}
+	if slices.ContainsFunc(metaNames[:], reads) {
+		return nil
+	}
+	names, err := folder.List()
+	if err != nil {
+		return errors.Join(refusal, err)
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, segmentPrefix) && parseCheckpointName(name) == 0
+	})
+	if len(names) == 0 || slices.ContainsFunc(names, reads) {
+		return nil
+	}
+	return fmt.Errorf("%w, and no other file of the folder can be read", refusal)
+}
+
 // readsAnywhere tries a few blocks, from a file's first to its last.
 func readsAnywhere(f vfs.File, size int64) bool {
-	const steps = 8
-	block := vfs.Aligned(pageSize, pageSize)
-	for step := range int64(steps + 1) {
-		if n, _ := f.ReadAt(block, roundDown((size-1)*step/steps, pageSize)); n > 0 {
+	const mostTries = 9
+	block, blocks := vfs.Aligned(pageSize, pageSize), roundUp(size, pageSize)/pageSize
+	tries := min(blocks, mostTries)
+	for try := range tries {
+		if n, _ := f.ReadAt(block, (blocks-1)*try/max(1, tries-1)*pageSize); n > 0 {
 			return true
 		}
 	}

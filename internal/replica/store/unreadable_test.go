@@ -49,16 +49,36 @@ func TestALongUnreadableStretchIsDamageToo(t *testing.T) {
 	r.crash(1, true)
 }
 
-func TestADeviceThatReadsNothingKeepsItsFiles(t *testing.T) {
+func TestAWhollyUnreadableFileIsDamageToo(t *testing.T) {
 	r := newRig(t, vfs.NewMem(1), 1, Options{SegmentSize: 1 << 18, CacheSize: -1})
 	check(t, r.Append(r.extend(20*pageSize)))
-	r.checkpoint(1, "state")
-	r.mem.LoseSector(checkpointName(1), 0)
 	for page := range r.sizeOf(segmentPrefix)/pageSize + 1 {
 		r.mem.LoseSector(r.files(segmentPrefix)[0], page*pageSize)
 	}
-	r.mem.PowerCut()
-	if _, _, err := Open(r.fs, testID, r.opts); !errors.Is(err, syscall.EIO) || len(r.files(checkpointPrefix)) != 1 {
-		t.Fatalf("opening gave %v, and left the checkpoints %q", err, r.files(checkpointPrefix))
+	r.crash(0, true)
+}
+
+// An absentDevice takes writes, and refuses every read.
+type absentDevice struct{ vfs.FS }
+
+type absentFile struct{ vfs.File }
+
+func (d absentDevice) Open(name string, mode vfs.Mode) (vfs.File, error) {
+	f, err := d.FS.Open(name, mode)
+	return absentFile{f}, err
+}
+
+func (absentFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func TestADeviceThatReadsNothingKeepsItsFiles(t *testing.T) {
+	for _, size := range []int{100, 20 * pageSize} {
+		r := newRig(t, vfs.NewMem(1), 1, Options{SegmentSize: 1 << 18, CacheSize: -1})
+		check(t, r.Append(r.extend(size)))
+		r.checkpoint(1, "state")
+		r.mem.PowerCut()
+		if _, _, err := Open(absentDevice{r.fs}, testID, r.opts); !errors.Is(err, syscall.EIO) || len(r.files(checkpointPrefix)) != 1 {
+			t.Fatalf("opening gave %v, and left the checkpoints %q", err, r.files(checkpointPrefix))
+		}
+		r.crash(1, false)
 	}
 }

@@ -29,7 +29,7 @@ const costlyBytes, easeFactor = 16 << 20, 32
 // A saver takes checkpoints.
 type saver struct {
 	current, previous Op
-	damaged           Op            // a checkpoint that no longer reads well
+	damaged           Op            // the latest checkpoint that no longer reads well
 	owed              int64         // bytes applied since the last snapshot
 	size              int64         // of the last that it wrote
 	written, took     time.Duration // when that was on disk, and how long it took
@@ -114,16 +114,18 @@ func (r *Replica) lend(op Op) {
 
 // needsNewCheckpoint reports whether a restart would meet damage that peers cannot mend: in the
 // checkpoint, or in the released entries after it, which a restart applies again.
-func (r *Replica) needsNewCheckpoint() bool {
-	s := &r.saver
-	if s.damaged == s.current && s.current > 0 {
+func (r *Replica) needsNewCheckpoint() bool { return r.spoiltFrom(r.saver.current) }
+
+// spoiltFrom is needsNewCheckpoint for a restart that may have to fall back on the checkpoint at an op.
+func (r *Replica) spoiltFrom(checkpoint Op) bool {
+	if r.saver.damaged >= max(checkpoint, 1) {
 		return true
 	}
 	mendedFrom := min(r.keep(), r.unapplied(), r.writer.synced+1)
-	if mendedFrom <= s.current+1 {
+	if mendedFrom <= checkpoint+1 {
 		return false
 	}
-	_, _, found := r.disk.Hole(s.current+1, mendedFrom-1)
+	_, _, found := r.disk.Hole(checkpoint+1, mendedFrom-1)
 	return found
 }
 
@@ -166,7 +168,7 @@ func (r *Replica) saveCheckpoint() {
 		if s.urgent {
 			s.previous, s.urgent = s.current, false
 		}
-	case s.urgent || s.wanted || r.needsNewCheckpoint() || s.owed >= limit && r.now >= s.olderLent:
+	case s.urgent || s.wanted || r.spoiltFrom(s.previous) || s.owed >= limit && r.now >= s.olderLent:
 		s.busy, s.at, s.owed, s.floor = true, a.last, 0, a.floor
 		var state io.WriterTo
 		r.run(LaneApply, "take a snapshot", func() error {

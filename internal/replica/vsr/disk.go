@@ -55,6 +55,8 @@ type Recovered struct {
 // Locate never wait for the device.
 type Disk interface {
 	SaveMeta(Meta) error
+	// MendMeta rereads what was saved last, and writes it again where it is damaged.
+	MendMeta() (mended bool, err error)
 
 	// Append adds consecutive entries after the head.
 	Append(entries []Entry) error

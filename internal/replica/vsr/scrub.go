@@ -2,7 +2,7 @@ package vsr
 
 import "time"
 
-// A scrubber reads the checkpoint, and the log that is retained or follows it, round and round, slowly, so that
+// A scrubber reads the meta record, both checkpoints, and the log that is retained or follows them, round and round, slowly, so that
 // damage is found while peers can still mend it.
 type scrubber struct {
 	op     Op    // the next to read
@@ -14,8 +14,8 @@ type scrubber struct {
 	rounds uint64
 }
 
-// checkpointTurn is how seldom a read is of the checkpoint.
-const checkpointTurn = 8
+// One read in so many is of a checkpoint, and of the meta record.
+const checkpointTurn, metaTurn = 8, 16
 
 func (r *Replica) scrub() {
 	s := &r.scrubber
@@ -24,17 +24,34 @@ func (r *Replica) scrub() {
 	}
 	s.due = r.now + r.cfg.Scrub
 	s.rounds++
-	if s.rounds%checkpointTurn == 0 && r.saver.current > 0 {
+	switch {
+	case s.rounds%checkpointTurn == 0 && r.saver.current > 0:
 		r.scrubCheckpoint()
-	} else {
+	case s.rounds%metaTurn == metaTurn-1:
+		r.scrubMeta()
+	default:
 		r.scrubLog()
 	}
+}
+
+func (r *Replica) scrubMeta() {
+	r.scrubber.busy = true
+	var mended bool
+	r.run(LaneRead, "check the meta record", func() (err error) {
+		mended, err = r.disk.MendMeta()
+		return err
+	}, func() {
+		r.scrubber.busy = false
+		if mended {
+			r.counts.DamageRepairs++
+		}
+	}, nil)
 }
 
 // scrubLog leaves what it finds to mendHistory, since a bad entry becomes a hole.
 func (r *Replica) scrubLog() {
 	s := &r.scrubber
-	first, last := max(min(r.keep(), r.saver.current+1), 1), min(r.commit, r.writer.synced)
+	first, last := max(min(r.keep(), r.saver.previous+1), 1), min(r.commit, r.writer.synced)
 	from := max(s.op, first)
 	if from > min(s.end, last) {
 		from, s.end = first, last
@@ -54,8 +71,12 @@ func (r *Replica) scrubLog() {
 // scrubCheckpoint has a damaged checkpoint replaced as soon as there is a later entry.
 func (r *Replica) scrubCheckpoint() {
 	s := &r.scrubber
-	if s.of != r.saver.current {
-		s.of, s.offset = r.saver.current, 0
+	switch current, older := r.saver.current, r.saver.previous; {
+	case s.offset > 0 && (s.of == current || s.of == older):
+	case s.of == current && older > 0:
+		s.of = older
+	default:
+		s.of, s.offset = current, 0
 	}
 	op, offset := s.of, s.offset
 	s.busy, s.offset = true, 0
@@ -68,5 +89,5 @@ func (r *Replica) scrubCheckpoint() {
 		if end := offset + int64(len(chunk.Data)); end < chunk.Size {
 			s.offset = end
 		}
-	}, func() { s.busy, r.saver.damaged = false, op })
+	}, func() { s.busy, r.saver.damaged = false, max(r.saver.damaged, op) })
 }
