@@ -92,15 +92,27 @@ func (c *Conn) wakeUnmet() {
 			o.sources = c.formerSenders(o)
 		}
 		if !o.awaitsRecord() {
-			o.releaseUnread()
+			c.releaseUnread(o)
 		}
 	}
 }
 
 // releaseUnread lets a delivery go on without its record. Nothing then shows that a command is still live.
-func (o *outgoing) releaseUnread() {
+func (c *Conn) releaseUnread(o *outgoing) {
+	if !o.Received {
+		c.noteUnsent(o)
+	}
 	if o.stage = received; !o.MayEnd {
 		o.Received, o.endsAt = true, Never
+	}
+}
+
+// noteUnsent is for a delivery that ends though its record may never have been sent. Later ones then no longer show how far their subscriptions had come.
+func (c *Conn) noteUnsent(unsent *outgoing) {
+	for _, o := range c.outgoing {
+		if o.Commit >= unsent.Commit && c.isInQueueOf(int(o.Group), unsent) {
+			o.Sender = 0
+		}
 	}
 }
 
@@ -249,8 +261,14 @@ func (c *Conn) laggingHolder(o *outgoing) *subscription {
 
 // forgetDeliveries drops those that are over, and ids that were not needed. It reports whether there were any.
 func (c *Conn) forgetDeliveries() (some bool) {
+	for _, o := range c.outgoing {
+		if o.stage == reserved && (c.ending || c.isUnmet(o)) {
+			o.stage = finished
+			c.noteUnsent(o)
+		}
+	}
 	c.outgoing = slices.DeleteFunc(c.outgoing, func(o *outgoing) bool {
-		if o.stage != finished && (o.stage != reserved || !c.ending && !c.isUnmet(o)) {
+		if o.stage != finished {
 			return false
 		}
 		if s := c.laggingHolder(o); s != nil && (c.persistent || o.unproven) {

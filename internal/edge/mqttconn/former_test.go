@@ -63,3 +63,18 @@ func TestAChangeOfFiltersThatWasNeverStoredDoublesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndedFilterDoesNotReachOverRecordsThatItHadOnlyGivenIDs(t *testing.T) {
+	needFormat(t, wire.Format6)
+	found := atQoS2("own/#", "own/last")
+	found.Subscriptions[1].Options = 1
+	r, last := resumedRig(t, false, found, 10, 10), record(14, "own/last")
+	r.sendWindow = 1
+	r.deliverTo(2, wire.Delivery{}, last)
+	r.deliverTo(1, wire.Delivery{}, append(records(10, 3, "own/a"), last)...)
+	r.send(r.Unsubscribe(1, "own/#"))
+	r.commit()
+	if r = resumedRig(t, false, r.kept, 10); r.former[0].Through[0] != 11 {
+		t.Errorf("a later filter would pass the records through %d, and only record 11 was sent", r.former[0].Through[0])
+	}
+}

@@ -107,6 +107,6 @@ func (c *Conn) publishAgain(o *outgoing, found []wire.Record, age time.Duration,
 		o.unproven = true
 		c.finishDelivery(o, &mqtt.Packet{ID: o.ID, Reason: mqtt.OverQuota})
 	default:
-		o.releaseUnread()
+		c.releaseUnread(o)
 	}
 }
