@@ -10,6 +10,6 @@
 
 **Tests.** `TestAnOldOutboxWithFarDeadlinesDrainsAfterTheUpgrade`, `TestAFarDeadlineIsTakenUnlessTheLogMayHaveGoneBack`, `TestAFarDeadlineIsRefusedAfterAJump`.
 
-**Cost.** A salvaged or restored group still refuses these writes, and so does one that has lost count of the time since it left format 4.
+**Cost.** A salvaged or restored group still refuses these writes, and so does one that has lost count of the time since it left format 4. An upgrade from 0.4.0 with a stop does that: the first test then had all 100 readings refused. Only an upgrade by way of 0.5.0 keeps them.
 
 **Still open.** An old client's deadline that lies up to 7 days beyond a jump looks like one that was set after it, as in 0.5.0: `TestAJumpEndsAnOldClientsDeadlineThatLiesJustBeyondIt`. Format 4 counts no jumps, so a further one can outlast those. Either runs late only if the wall clocks understate the outage by over 10 days.
