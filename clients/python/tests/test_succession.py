@@ -28,6 +28,8 @@ class Standby(Cluster):
     def _salvage(self) -> None:
         backup = self.folder.with_name("backup")
         shutil.copytree(self._parent.folder / "authority", backup / "authority")
+        # Otherwise the new edges would stop the parent before any client could.
+        (backup / "authority" / "own-edges.txt").unlink()
         with Cluster(*self._parent._flags) as spare:  # whose ports stay set aside
             free, self._aside, spare._aside = iter(spare.addresses()), spare._aside, None
         settings = (self._parent.folder / "cluster.toml").read_text()
