@@ -1,11 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"sync/atomic"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -21,9 +22,17 @@ type outputFile struct {
 	name  string // as it was at first; empty where the system does not tell
 	// linked says that it had a name at first. One that had none may be a temporary file or a deleted one.
 	linked bool
-	end    atomic.Int64 // the least size that it has if nothing was cut off
-	synced int64        // end, at the last sync
+	synced int // writes, at the last sync
+
+	mu     sync.Mutex
+	writes int
+	end    int64  // the offset after the last write
+	tail   []byte // the last bytes of that write
+	cut    bool   // a write has been seen to be gone
 }
+
+// tailBytes is how much of its last write an outputFile looks for again.
+const tailBytes = 4 << 10
 
 // asOutput returns the writer that records go to. If an earlier run was killed
 // in the middle of a line of that file, it ends the line.
@@ -49,15 +58,13 @@ func asOutput(out, notes io.Writer) (io.Writer, error) {
 	if err = errors.Join(err, statErr); err != nil {
 		return nil, err
 	}
-	f.synced = info.Size()
-	f.end.Store(f.synced)
-	f.linked = isLinked(info)
+	f.end, f.linked = info.Size(), isLinked(info)
 	f.name, _ = os.Readlink(f.alias)
 	// Other shares may have inherited the same open file, and with it the offset that tells where a write went.
 	if own, err := os.OpenFile(f.alias, os.O_WRONLY|os.O_APPEND, 0); err == nil {
 		f.file = own
 	}
-	if f.tellOfTornLine(f.synced) {
+	if f.tellOfTornLine(f.end) {
 		_, err = f.appendWhole([]byte{'\n'})
 	}
 	return f, err
@@ -65,15 +72,21 @@ func asOutput(out, notes io.Writer) (io.Writer, error) {
 
 func isLinked(info os.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink > 0 }
 
-// tellOfTornLine reports whether an unfinished line ends at this offset. It reports false if the file may not be read.
-func (f *outputFile) tellOfTornLine(offset int64) bool {
+// readBefore returns the bytes that end at an offset.
+func (f *outputFile) readBefore(offset int64, size int) ([]byte, error) {
 	again, err := os.Open(f.alias)
 	if err != nil {
-		return false
+		return nil, err
 	}
 	defer func() { _ = again.Close() }()
-	var last [1]byte
-	if _, err = again.ReadAt(last[:], offset-1); err != nil || last[0] == '\n' {
+	found := make([]byte, size)
+	_, err = again.ReadAt(found, offset-int64(size))
+	return found, err
+}
+
+// tellOfTornLine reports whether an unfinished line ends at this offset. It reports false if the file may not be read.
+func (f *outputFile) tellOfTornLine(offset int64) bool {
+	if last, err := f.readBefore(offset, 1); err != nil || last[0] == '\n' {
 		return false
 	}
 	fmt.Fprintln(f.notes, "harrowgate: the output file ended in the middle of a line, so that line may be only part of a record; going on in a new line")
@@ -87,8 +100,8 @@ func (f *outputFile) Write(records []byte) (int, error) {
 		if err != nil || n == 0 {
 			return n, err
 		}
-		if end, err := f.file.Seek(0, io.SeekCurrent); err != nil || !f.tellOfTornLine(end-int64(n)) {
-			return n, err
+		if !f.tellOfTornLine(f.end - int64(n)) {
+			return n, nil
 		}
 	}
 }
@@ -96,9 +109,10 @@ func (f *outputFile) Write(records []byte) (int, error) {
 // appendWhole takes back a write that is cut short, as by a full disk, unless another program has written since.
 func (f *outputFile) appendWhole(records []byte) (int, error) {
 	n, failure := f.file.Write(records)
-	if failure == nil || n == 0 {
-		f.end.Add(int64(n))
-		return n, failure
+	if n == 0 {
+		return 0, failure
+	} else if failure == nil {
+		return n, f.noteWrite(records)
 	}
 	info, statErr := f.file.Stat()
 	end, seekErr := f.file.Seek(0, io.SeekCurrent)
@@ -109,11 +123,38 @@ func (f *outputFile) appendWhole(records []byte) (int, error) {
 	return 0, errors.Join(failure, seekErr, f.file.Truncate(end-int64(n)))
 }
 
+// noteWrite follows a write that has succeeded. A cut that takes any earlier record takes the end of the
+// write before it, so it is enough to look for each write once the next is made.
+func (f *outputFile) noteWrite(records []byte) error {
+	end, err := f.file.Seek(0, io.SeekCurrent)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.cut = f.cut || end-int64(len(records)) < f.end || f.lacksLastWrite()
+	f.writes, f.end, f.tail = f.writes+1, end, append(f.tail[:0], records[max(0, len(records)-tailBytes):]...)
+	return err
+}
+
+// lacksLastWrite compares the bytes if the file may be read, since other shares can have filled it again. The caller holds f.mu.
+func (f *outputFile) lacksLastWrite() bool {
+	if info, err := f.file.Stat(); err == nil && info.Size() < f.end {
+		return true
+	}
+	found, err := f.readBefore(f.end, len(f.tail))
+	return errors.Is(err, io.EOF) || err == nil && !bytes.Equal(found, f.tail)
+}
+
+// progress returns the number of writes so far, and whether any of them is gone.
+func (f *outputFile) progress() (writes int, cut bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.writes, f.cut || f.lacksLastWrite()
+}
+
 // secure makes what has been written durable, and fails if whoever reads the file may not find them.
 // A file that is rotated is renamed first, and may then be compressed and deleted at any moment.
 func (f *outputFile) secure() error {
-	end := f.end.Load()
-	if end == f.synced {
+	writes, _ := f.progress()
+	if writes == f.synced {
 		return nil
 	}
 	if err := f.file.Sync(); err != nil {
@@ -125,15 +166,15 @@ func (f *outputFile) secure() error {
 	}
 	var fate string
 	name, _ := os.Readlink(f.alias)
-	switch {
+	switch _, cut := f.progress(); {
 	case f.linked && !isLinked(info):
 		fate = "deleted"
 	case name != f.name:
 		fate = "renamed"
-	case info.Size() < end:
+	case cut:
 		fate = "cut short"
 	default:
-		f.synced = end
+		f.synced = writes
 		return nil
 	}
 	return fmt.Errorf("the output file has been %s, so the position stays before the last records; run this again with a new file", fate)

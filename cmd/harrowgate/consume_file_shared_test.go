@@ -30,3 +30,29 @@ func TestAShareThatIsKilledInMidLineSpoilsNoRecordOfAnother(t *testing.T) {
 		t.Errorf("the file has %q, and the notes say %q", text, notes)
 	}
 }
+
+func TestAShareNoticesACutThatOtherSharesHaveFilledAgain(t *testing.T) {
+	for _, later := range []string{"", "two\n"} {
+		for _, kept := range []int64{0, 4} {
+			file, err := os.Create(filepath.Join(t.TempDir(), "all"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			share, err := asOutput(file, io.Discard)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, first := io.WriteString(share, "one\n")
+			cut := file.Truncate(kept)
+			_, other := file.WriteString("another share's\n")
+			_, second := io.WriteString(share, later)
+			verdict := share.(*outputFile).secure()
+			if err := errors.Join(first, cut, other, second, file.Close()); err != nil {
+				t.Fatal(err)
+			}
+			if (verdict != nil) != (kept == 0) {
+				t.Errorf("after a cut to %d bytes and a write of %q, the verdict is %v", kept, later, verdict)
+			}
+		}
+	}
+}
