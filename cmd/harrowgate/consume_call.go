@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// callRetry is the pause before the next edge is asked, and callDial how long each has to shake hands.
+	// callRetry is the pause before the next edge is asked or dialled, and callDial how long each has to shake hands.
 	callRetry = 200 * time.Millisecond
 	callDial  = 3 * time.Second
 	// longestLine is more than a record takes as JSON.
@@ -47,10 +48,10 @@ func (e *callRefusalError) Error() string {
 // call makes an HTTP call at the edges' binary ports, until one gives a final answer or the timeout has passed.
 func (r *reading) call(ctx context.Context, path, query string, take answerTaker) error {
 	for turn, end := 0, time.Now().Add(r.timeout); ; turn++ {
-		again, err := r.callEdge(ctx, r.cfg.Edges[turn%len(r.cfg.Edges)], &url.URL{Path: path, RawQuery: query}, take)
+		again, err := r.callOnce(ctx, turn, &url.URL{Path: path, RawQuery: query}, take)
 		if !again || ctx.Err() != nil {
 			return err
-		} else if time.Now().After(end) && turn+1 >= len(r.cfg.Edges) {
+		} else if time.Now().After(end) && (turn+1 >= len(r.cfg.Edges) || errors.Is(err, errNoEdge)) {
 			return fmt.Errorf("no answer in %v: %w", r.timeout, err)
 		}
 		time.Sleep(callRetry)
@@ -68,17 +69,48 @@ func (c patientConn) Read(b []byte) (int, error) {
 	return c.Conn.Read(b)
 }
 
-// callEdge asks one edge, and reports whether it is worth asking again. take has not been called if so.
-func (r *reading) callEdge(ctx context.Context, edge string, target *url.URL, take answerTaker) (again bool, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+var errNoEdge = errors.New("no edge can be reached")
+
+// dial returns the first edge that shakes hands. It begins with the one whose turn it is, and adds another after each
+// callRetry, so that a frozen edge costs no more than that. Every connection is closed when ctx ends.
+func (r *reading) dial(ctx context.Context, turn int) (_ net.Conn, edge string, _ error) {
+	type attempt struct {
+		conn net.Conn
+		edge string
+		err  error
+	}
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: max(callDial, r.timeout/3)}, Config: r.cfg.Credential.TLSConfig()}
 	dialer.Config.NextProtos = []string{question.Protocol}
-	conn, err := dialer.DialContext(ctx, "tcp", edge)
-	if err != nil {
-		return true, fmt.Errorf("%s: %w", edge, err)
+	racing, stop := context.WithCancel(ctx)
+	defer stop()
+	ended := make(chan attempt, len(r.cfg.Edges))
+	for i := range r.cfg.Edges {
+		a := attempt{edge: r.cfg.Edges[(turn+i)%len(r.cfg.Edges)]}
+		start := time.AfterFunc(time.Duration(i)*callRetry, func() {
+			if a.conn, a.err = dialer.DialContext(racing, "tcp", a.edge); a.err == nil {
+				context.AfterFunc(ctx, func() { _ = a.conn.Close() })
+			}
+			ended <- a
+		})
+		context.AfterFunc(racing, func() { start.Stop() })
 	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	var a attempt
+	for range r.cfg.Edges {
+		if a = <-ended; a.err == nil {
+			return a.conn, a.edge, nil
+		}
+	}
+	return nil, "", fmt.Errorf("%w: %s: %w", errNoEdge, a.edge, a.err)
+}
+
+// callOnce asks one edge, and reports whether it is worth asking again. take has not been called if so.
+func (r *reading) callOnce(ctx context.Context, turn int, target *url.URL, take answerTaker) (again bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conn, edge, err := r.dial(ctx, turn)
+	if err != nil {
+		return true, err
+	}
 	asked, request := time.Now(), &http.Request{Host: "edge.harrowgate", URL: target}
 	if err := request.Write(conn); err != nil {
 		return true, fmt.Errorf("%s: %w", edge, err)
