@@ -46,7 +46,7 @@ func TestEachLineThatPublishTakesFromAPipeGetsAnOutcome(t *testing.T) {
 	for i := range lines {
 		lines[i] = fmt.Sprintln("reading", i)
 	}
-	for _, size := range []int{client.MaxPayload + 1, 1<<20 + 1000} {
+	for _, size := range []int{client.MaxPayload + 1, 1<<20 + 1000, 32 << 20} {
 		lines[9] = strings.Repeat("x", size) + "\n"
 		c.expectNoLineLost(lines, "")
 	}

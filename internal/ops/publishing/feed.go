@@ -60,7 +60,11 @@ func (f *feeder) unqueued(why error) []uint64 {
 		return nil
 	}
 	f.stopReading(why)
-	return f.lines.rest()
+	rest := f.lines.rest()
+	if s, _ := f.input.(*stream); s.pipe && s.torn {
+		fmt.Fprintln(f.stderr, "harrowgate: the last line that was taken from the pipe had not ended, so the pipe's next reader may get the rest of it as a line")
+	}
+	return rest
 }
 
 // isStream reports that a line which has been read cannot be read again, and so is owed an outcome.

@@ -1,6 +1,7 @@
 package publishing
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -22,8 +23,11 @@ const (
 	timedReadSize = 4 << 10
 	// signalPoll is how often the wait for a silent pipe looks whether it is to end.
 	signalPoll = 50 * time.Millisecond
-	// finishLine is how long a stream that is to end waits for the rest of a line.
-	finishLine = time.Second
+	// A stream that is to end first takes the rest of its line. It gives up after
+	// finishSilence without a byte, after finishTime in all, or after finishBytes.
+	finishSilence = time.Second
+	finishTime    = 10 * time.Second
+	finishBytes   = 256 << 20
 )
 
 // A source is publish's input.
@@ -62,6 +66,8 @@ type stream struct {
 	ahead  atomic.Int64  // the weight of those
 	taken  chan struct{} // signalled when that falls
 	last   chunk         // what is left of the one being taken
+	// torn says that it has ended within a line whose rest may still come. It is set before the last chunk is sent.
+	torn bool
 }
 
 type chunk struct {
@@ -87,7 +93,8 @@ func (s *stream) fill(input io.Reader, began time.Time) {
 	if !isDrained(input, 0) {
 		stalled = time.Since(began)
 	}
-	last, lastAt := byte('\n'), began
+	var line openLine
+	lastAt := began
 	for s.awaitInput(input) {
 		n, err := input.Read(buf)
 		// What came while nothing was read may have waited for all of that time.
@@ -98,7 +105,8 @@ func (s *stream) fill(input io.Reader, began time.Time) {
 		if err != nil {
 			return
 		} else if n > 0 {
-			last, lastAt = buf[n-1], c.at
+			line.add(c.data)
+			lastAt = c.at
 		}
 		if !s.awaitRoom() {
 			break
@@ -107,27 +115,56 @@ func (s *stream) fill(input io.Reader, began time.Time) {
 			stalled = 0
 		}
 	}
-	end := chunk{err: context.Cause(s.ctx), at: lastAt}
-	if s.pipe && last != '\n' {
-		end.data = restOfLine(input)
-	}
-	s.chunks <- end
+	s.torn = s.pipe && !s.finishLine(input, buf, line, lastAt)
+	s.chunks <- chunk{err: context.Cause(s.ctx), at: lastAt}
 }
 
-// restOfLine reads a pipe up to its next line end and no further, so that its next reader does not take half a line
-// for a record. It gives up after finishLine.
-func restOfLine(input io.Reader) (rest []byte) {
-	var next [1]byte
-	for end := time.Now().Add(finishLine); next[0] != '\n' && time.Now().Before(end); {
-		if isDrained(input, signalPoll) {
-			continue
-		}
-		if _, err := io.ReadFull(input, next[:]); err != nil {
-			break
-		}
-		rest = append(rest, next[0])
+// An openLine counts the bytes of an input since its last line end. As for a lineReader, a CR is one in a long input without an LF.
+type openLine struct {
+	size, total int
+	sawLF       bool
+}
+
+func (l *openLine) add(data []byte) {
+	end := bytes.LastIndexByte(data, '\n')
+	l.sawLF, l.total = l.sawLF || end >= 0, min(l.total+len(data), maxRawLine)
+	if !l.sawLF && l.total == maxRawLine {
+		end = bytes.LastIndexByte(data, '\r')
 	}
-	return rest
+	if l.size += len(data); end >= 0 {
+		l.size = len(data) - end - 1
+	}
+}
+
+// finishLine reads a pipe up to a line end, so that its next reader does not take half a line for a record. It reports whether it got there.
+// It takes single bytes, unless the line is too long for a record. Then it may take further lines too, which are owed an outcome like any other.
+func (s *stream) finishLine(input io.Reader, buf []byte, line openLine, at time.Time) bool {
+	var rest []byte
+	pass := func() {
+		s.chunks <- chunk{data: rest, at: at}
+		rest = nil
+	}
+	defer pass()
+	for began, heard, left := time.Now(), time.Now(), finishBytes; line.size > 0; {
+		silent, size := isDrained(input, signalPoll), 1
+		switch {
+		case left <= 0 || time.Since(began) > finishTime || silent && time.Since(heard) > finishSilence:
+			return false
+		case silent:
+			continue
+		case line.size > maxRawLine:
+			size = timedReadSize
+		}
+		n, err := input.Read(buf[:size])
+		if rest = append(rest, buf[:n]...); err != nil {
+			break
+		} else if len(rest) >= aheadBytes {
+			pass()
+		}
+		line.add(buf[:n])
+		heard, left = time.Now(), left-n
+	}
+	return true
 }
 
 // awaitInput reports whether to read. What is taken out of a pipe is owed an outcome,
