@@ -13,7 +13,6 @@ import (
 
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/gateway/consumer"
-	"corvale.example/harrowgate/internal/proto/cursor"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -148,7 +147,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 		return nil, err
 	}
 	config := consumer.Config{
-		Prefix: cfg.Prefix, Name: cfg.Name, Since: wire.Since(cfg.Since),
+		Prefix: cfg.Prefix, Name: cfg.Name,
 		KeepAlive: cmp.Or(cfg.KeepAlive, keepAlive), Edges: len(cfg.Edges), StretchBytes: stretch, Rejected: ErrRejected, Random: rand.Uint64,
 		SkipReleased: cfg.SkipReleased, Rewinds: cfg.Rewind, Gateway: role == pki.RoleGateway, IsReplaced: edges.succession.isReplaced,
 	}
@@ -163,6 +162,7 @@ func NewConsumer(cfg ConsumerConfig) (*Consumer, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Since = max(wire.Since(cfg.Since), start.Since)
 	config.Claim.Share = wire.Share{Index: uint16(cfg.Share.Index), Count: uint16(cfg.Share.Count)}
 	if cfg.Share.Count != 0 && cfg.Name != "" {
 		config.Claim.Holder = wire.NewHolder(time.Now().UnixMilli(), rand.Uint32())
@@ -203,7 +203,7 @@ func (c *Consumer) Next(ctx context.Context) (Batch, error) {
 			moment.wall, moment.steady = time.Now(), c.now()
 			moment.sinceFetch = taken.SinceFetch(moment.steady)
 			c.frame, batch.Group, batch.Groups = taken.Frame, c.merge.Writer(batch.ServedBy, &taken), c.merge.Groups()
-			batch.Cursor = Cursor(cursor.Cursor{Cluster: &taken.Cluster, Groups: c.merge.Place()}.String())
+			batch.Cursor = Cursor(c.merge.Cursor(&taken.Cluster).String())
 		}
 		if ok && !taken.CaughtUp && batch.Groups > 1 {
 			batch.Awaited = c.merge.Awaited()

@@ -1,14 +1,16 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // instant returns the present time as a flag takes it, well apart from any record's.
@@ -81,16 +83,33 @@ func TestACursorFromATimeIsAtThatTimeInAGroupThatWasStopped(t *testing.T) {
 	c.publish(c.client(inGroup("gw", 1), 1), "t", "old")
 	since := instant()
 	c.publish(c.client(inGroup("gw", 0), 1), "t", "new")
+	c.publish(c.client(inGroup("other", 1), 1), "t", "unread")
+	reader := c.issue("web", pki.RoleConsumer)
 	for _, r := range c.Replicas[3:] {
 		c.must(r.Pause())
 	}
 	line := commandJSON[struct{ Cursor string }](c, "consume", "--limit", "1", "--timeout", "50s", "--since", since)
+	var overHTTPS struct{ Cursor string }
+	c.must(json.Unmarshal([]byte(c.expectBody(reader, http.MethodGet, "records?cursor=0&since="+since, "", "cursor")), &overHTTPS))
 	for _, r := range c.Replicas[3:] {
 		c.must(r.Resume())
 	}
-	var shown error
-	if rest := c.command(argv("consume --timeout 50s --after " + line.Cursor)); rest != "" {
-		shown = fmt.Errorf("going on from the cursor gave %q", rest)
+	for _, cursor := range []string{line.Cursor, overHTTPS.Cursor} {
+		c.expectConsumed("--timeout 50s --after "+cursor, "unread")
+		c.eventually("the group that was stopped answers over HTTPS", func() error {
+			rest := c.expectBody(reader, http.MethodGet, "records?cursor="+cursor, "")
+			if strings.Count(rest, "\n") > 1 || strings.Contains(rest, ".t1") {
+				t.Fatalf("going on from %s gave %s", cursor, rest)
+			}
+			return mentions(rest, []string{"other"})
+		})
 	}
-	knownbug.Expect(t, shown)
+}
+
+func TestAFrozenEdgeDoesNotDelayAReadFromSoLongAgo(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 2})
+	c.publish(c.client("gw", 1), "t", "new")
+	c.must(c.Edges[0].Pause())
+	c.expectConsumed("--since 1h --timeout 1h", "new") // the frozen edge has 20 minutes for its handshake
+	c.must(c.Edges[0].Resume())
 }

@@ -1,9 +1,11 @@
 package test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/client"
@@ -79,4 +81,26 @@ func TestACommandThatAnHTTPSPositionPassesUnreadIsNotDelivered(t *testing.T) {
 		return nil
 	})
 	knownbug.Expect(t, shown)
+}
+
+func TestACommandThatTheNewestRecordsPassOverIsNotDelivered(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup, "web")
+	web, position := c.credentials["web"], "positions/commands?prefix=commands/web/"
+	c.expectBody(web, http.MethodPost, position, "", `"ok"`)
+	c.order(shed("older", "web"))
+	c.order(client.Command{ID: "aside", Topic: "commands/{name}/aside", Recipients: []string{"web"}})
+	c.expectBody(web, http.MethodGet, "records?prefix=commands/web/", "", "older", "aside") // this response is lost
+	c.order(shed("newer", "web"))
+	var highest uint64
+	for line := range strings.Lines(c.expectBody(web, http.MethodGet, "last?prefix=commands/web/", "", "aside", "newer")) {
+		var record struct{ Commit uint64 }
+		c.must(json.Unmarshal([]byte(line), &record))
+		highest = max(highest, record.Commit)
+	}
+	c.expectBody(web, http.MethodPut, fmt.Sprint(position, "&commit=", highest), "", `"ok"`)
+	c.awaitFates("newer", 0, 1, 0, 0, 0)
+	c.awaitFates("aside", 0, 1, 0, 0, 0)
+	if s, err := c.control.Status(c.ctx(), "older"); err != nil || s.MayHaveHad != 1 {
+		t.Errorf("the status is %+v: %v", s, err)
+	}
 }

@@ -8,4 +8,4 @@
 
 **Fix.** A place of another cluster always replaces one that has yet to be stored, and a refusal counts only for the cluster whose place is wanted.
 
-**Test.** `TestALateRefusalIsNotBlamedOnTheNextCommit`.
+**Test.** `TestALateRefusalIsNotBlamedOnTheNextCommit`. The Python client had the same bug: `test_a_late_refusal_is_not_blamed_on_the_next_commit`.

@@ -8,6 +8,7 @@ from typing import NamedTuple, Self
 
 from .clock import real_time
 
+_SINCE = re.compile("t[0-9]{1,19}")
 _PLACE = re.compile(r"([0-9]{1,20})(?:-([0-9a-f]{16})(?:-([0-9]{1,20}))?)?")
 _CLUSTER = re.compile(r"[0-9a-f]{32}")
 _MAX_GROUPS = 255
@@ -34,11 +35,13 @@ class Cursor(NamedTuple):
 
     cluster: str  # Empty if any is accepted.
     places: tuple[Place, ...]  # By group. Empty before the oldest record of any cluster.
+    since: int = 0  # The time of a read from one, in nanoseconds, until every group has said where it lies.
 
     @classmethod
     def parse(cls, cursor: str) -> Self:
         fields = cursor.split(".", _MAX_GROUPS + 1) if cursor else []
         cluster = fields.pop(0) if fields and _CLUSTER.fullmatch(fields[0]) else ""
+        since = int(fields.pop()[1:]) if len(fields) > 1 and _SINCE.fullmatch(fields[-1]) else 0
         places = [
             Place(int(found[1]), int(found[2] or "0", 16), int(found[3] or "0"))
             for field in fields
@@ -46,13 +49,14 @@ class Cursor(NamedTuple):
         ]
         if cursor and (not 0 < len(places) == len(fields) <= _MAX_GROUPS or max(map(max, places)) >= 2**64):
             raise ValueError(f"{cursor[:80]!r} is not a cursor: a cluster's id and a place in each group")
-        return cls(cluster, tuple(place.at(place.after) for place in places))
+        return cls(cluster, tuple(place.at(place.after) for place in places), since)
 
     def moved(self, group: int, place: Place) -> Self:
         return self._replace(places=(*self.places[:group], place, *self.places[group + 1 :]))
 
     def __str__(self) -> str:
-        return ".".join(filter(None, (self.cluster, *map(str, self.places))))
+        since = f"t{self.since}" if self.since else ""
+        return ".".join(filter(None, (self.cluster, *map(str, self.places), since)))
 
 
 class ReadError(Exception):

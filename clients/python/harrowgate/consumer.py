@@ -14,7 +14,7 @@ from .batches import Batch, Cursor, GroupsError, OtherClusterError, Place, aged
 from .connection import load_credential, parse_address
 from .groups import Told
 from .merge import Merge, OutrankedError
-from .reader import Reader, Terms
+from .reader import Reader, Terms, later_time
 from .readlink import MoreGroupsError
 
 _MAX_KEEP_ALIVE = 1500
@@ -87,7 +87,7 @@ class Consumer:
             cluster=cluster or start.cluster,
             share=share,
             holder=_new_holder() if name else 0,
-            since=since,
+            since=later_time(since, start.since),
             skip_unread=skip_unread,
             skip_released=skip_released,
             keep_alive=keep_alive,
@@ -144,7 +144,7 @@ class Consumer:
         until = _deadline(timeout)
         if not isinstance(through, str):
             through = _commit_number("a position that is no cursor", through)
-        cluster, places = Cursor.parse(through) if isinstance(through, str) else ("", (Place(through),))
+        cluster, places, _ = Cursor.parse(through) if isinstance(through, str) else ("", (Place(through),), 0)
         self._require_name()
 
         def attempt() -> None:

@@ -84,9 +84,8 @@ class Groups(NamedTuple):
             (group for group, (origin, place) in splits if place.after < origin.at), default=self.total
         )
         dropped = [place._replace(accepted=0) for place in places[kept:]]
-        return Cursor(
-            cluster, tuple(min([place, *dropped], key=lambda p: p.after) for place in places[:kept])
-        )
+        earliest = (min([place, *dropped], key=lambda p: p.after) for place in places[:kept])
+        return Cursor(cluster, tuple(earliest), cursor.since)
 
 
 class Told:

@@ -33,6 +33,7 @@ class _Part:
     def __init__(self, reader: Reader, place: Place | None) -> None:
         self.reader = reader
         self.place = place  # After the last batch that was taken. None stands for the named position.
+        self.placed = False  # That place is from an answer, and so takes account of since.
         self.batch: Batch | None = None  # Read, and not yet taken.
         self.arrived = 0.0  # When that was.
         self.error: Exception | None = None  # Ends the reading.
@@ -77,6 +78,7 @@ class Merge:
         part.wanted, reader.kept = reader.kept or Place(), None
         self._parts, self._begun = [part], reader.opened
         self._seeking = self._seeking and not reader.place.after
+        part.placed = reader.place.after > (start or reader.named).after
 
     def grow(self, groups: Groups) -> None:
         """Go on in the groups that splits have made, too."""
@@ -178,7 +180,7 @@ class Merge:
         return True
 
     def _is_placed(self) -> bool:
-        """Hold the first batch back until each group has said where since lies, as a cursor has no time."""
+        """Hold the first batch back until each group has said where since lies, or seems stopped."""
         if not self._seeking:
             return True
         first = [(part, part.batch) for part in self._parts if part.batch is not None]
@@ -190,6 +192,7 @@ class Merge:
         for part, batch in first:
             before = batch.records[0].commit - 1 if batch.records else batch.through
             part.place = Cursor.parse(batch.cursor).places[0]._replace(accepted=batch.accepted).at(before)
+            part.placed = True
             if losses:  # Whichever batch is taken first passes them all.
                 part.batch = batch._replace(released=True, may_have_missed=all(losses))
         self._seeking = False
@@ -211,7 +214,7 @@ class Merge:
             if batch.caught_up and not stale:
                 part.caught_up = part.ever_caught_up = True
             part.doubts, part.recheck_by = batch.caught_up and not part.caught_up, 0.0
-            part.batch, part.place = None, Cursor.parse(batch.cursor).places[0]
+            part.batch, part.place, part.placed = None, Cursor.parse(batch.cursor).places[0], True
             if not part.doubts:
                 self._read(part)
             caught_up = all(other.caught_up for other in self._parts)
@@ -226,7 +229,8 @@ class Merge:
 
     def _cursor(self, cluster: str) -> Cursor:
         """Return the place after the batches that have been taken."""
-        return Cursor(cluster, tuple(p.reader.named if p.place is None else p.place for p in self._parts))
+        places = tuple(p.reader.named if p.place is None else p.place for p in self._parts)
+        return Cursor(cluster, places, 0 if all(p.placed for p in self._parts) else self._terms.since or 0)
 
     def _awaited(self, since: float) -> list[_Part]:
         """Return the parts whose commits are under way and began after a time, or raise a refusal."""
@@ -273,8 +277,9 @@ class Merge:
                 part.stored = wanted
 
         def done(error: Exception | None) -> None:
-            part.storing, part.refusal = False, self._fenced or error
-            if part.stored == wanted != part.wanted:
+            outdated = (wanted, cluster) != (part.wanted, part.cluster)  # A later commit has its own outcome.
+            part.storing, part.refusal = False, self._fenced or (None if outdated else error)
+            if outdated and (error or part.stored == wanted):
                 self._store(part)
 
         if not part.storing and part.refusal is None and (settles or wanted != part.stored):

@@ -69,7 +69,7 @@ class Terms(NamedTuple):
     cluster: str
     share: tuple[int, int] | None
     holder: int  # Names this reader of a named share.
-    since: datetime | None
+    since: int | None  # In nanoseconds.
     skip_unread: bool
     skip_released: bool
     keep_alive: float
@@ -116,7 +116,7 @@ class Reader:
         # Above the named position it asks without since, until a record shows whether since passes over it.
         self._looking = bool(terms.name) and terms.since is not None and not terms.skip_unread
         self.named, self._passed_over = Place(), 0
-        self._since = 0 if terms.since is None else _nanoseconds(terms.since)
+        self._since = terms.since or 0
         # After a restore it asks by time again, unless the records above the restored position are owed.
         self._since_again = self._since if terms.skip_unread else 0
         self._by_time = terms.since is not None
@@ -470,6 +470,12 @@ class Reader:
             return None
         self._passed_over = first.commit
         return first.commit - 1
+
+
+def later_time(since: datetime | None, of_cursor: int) -> int | None:
+    """Return the Terms.since of a consumer that may have been given a time, and a cursor with another."""
+    of_cursor = min(of_cursor, 2**63 - 1)
+    return (of_cursor or None) if since is None else max(_nanoseconds(since), of_cursor)
 
 
 def _nanoseconds(when: datetime) -> int:

@@ -22,6 +22,9 @@ from harrowgate import (
     ReadError,
     TruncatedError,
 )
+from harrowgate.batches import Place
+from harrowgate.merge import Merge
+from harrowgate.reader import Reader
 
 from .cluster import Cluster
 
@@ -70,6 +73,50 @@ class GroupsTest(unittest.TestCase):
             batch = consumer.next(timeout=60)
         rest = self.cluster.run("consume", self.id(), "--after", batch.cursor).split()
         self.assertEqual([r.payload for r in batch.records] + rest, [b"new", b"new"])
+
+    def test_a_cursor_from_a_time_is_at_that_time_in_a_group_that_was_stopped(self) -> None:
+        edges, pem = self.cluster.edges, self.cluster.folder / "reader.pem"
+        self.report("old", [0])
+        time.sleep(0.3)
+        since = datetime.now(UTC)
+        time.sleep(0.3)
+        unread = self.report("new", [0])
+        for index in range(3):
+            self.cluster.signal("replicas", index, signal.SIGSTOP)
+        try:
+            with Consumer(edges, pem, self.id(), all_groups=True, since=since) as consumer:
+                batch = consumer.next(timeout=60)
+        finally:
+            for index in range(3):
+                self.cluster.signal("replicas", index, signal.SIGCONT)
+        with Consumer(edges, pem, self.id(), cursor=batch.cursor) as consumer:
+            self.assertEqual(read(consumer)[0], unread)
+
+    def test_a_late_refusal_is_not_blamed_on_the_next_commit(self) -> None:
+        self.report("a")
+        consumer = self.consumer("late")
+        good = read(consumer)[1].cursor
+        commit, released = Reader.commit, threading.Event()
+
+        def refuse(reader: Reader, place: Place, cluster: str, until: float) -> None:
+            if place.after == 2:
+                released.wait()
+            if place.after in {1, 2}:
+                raise ReadError("refused")
+            commit(reader, place, cluster, until)
+
+        wait = Merge._wait  # The second refusal must come once the next commit waits.
+
+        def release(merge: Merge, *times: float) -> None:
+            released.set()
+            wait(merge, *times)
+
+        self.addCleanup(released.set)
+        with mock.patch.object(Reader, "commit", refuse):
+            self.assertRaises(ReadError, consumer.commit, good.split(".")[0] + ".1.2")
+            with mock.patch.object(Merge, "_wait", release):
+                consumer.commit(good)
+                consumer.flush()
 
     def test_a_caller_that_takes_time_over_each_batch_catches_up_again(self) -> None:
         pem = self.cluster.folder / "reader.pem"

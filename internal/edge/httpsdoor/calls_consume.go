@@ -77,7 +77,7 @@ func (c *call) newListing() *listing {
 		c.complain("notices is %.40q, neither true nor false", c.query.Get("notices"))
 	}
 	l.waitUntil = time.Now().Add(time.Duration(c.queryNumber("wait", 0, uint64(reads.MaxWait/time.Second))) * time.Second)
-	fetch := wire.Fetch{Prefix: c.prefix(), Since: c.since(), Made: wire.MadeWhenever, Resumed: true, Claim: c.claim()}
+	fetch := wire.Fetch{Prefix: c.prefix(), Since: max(c.since(), l.place.Since), Made: wire.MadeWhenever, Resumed: true, Claim: c.claim()}
 	if l.left == 0 {
 		l.left, fetch.Ahead = math.MaxUint64, wire.Unasked
 	}
@@ -250,6 +250,7 @@ func (l *listing) proceed() (err error) {
 func (l *listing) begin() {
 	header, records := l.w.Header(), false
 	var missing []string
+	l.place.Since = 0
 	for _, s := range l.sources {
 		switch {
 		case s.held != nil:
@@ -257,6 +258,7 @@ func (l *listing) begin() {
 			s.placeBeforeHeld()
 		case s.head == 0 || s.failure != nil:
 			missing, s.failure = append(missing, strconv.Itoa(s.group)), nil
+			l.place.Since = s.fetch.Since
 			s.close()
 		case s.waiting:
 			s.close()
@@ -288,7 +290,7 @@ const skipHint = "; to go on with those that remain, use the cursor in this answ
 func (l *listing) refuse(m *refusalError) {
 	var r response
 	// The caller has had no line and no header, so it stays where it was in the other groups.
-	resume := cursor.Cursor{Cluster: l.place.Cluster}
+	resume := cursor.Cursor{Cluster: l.place.Cluster, Since: l.place.Since}
 	for _, s := range l.sources {
 		resume.Groups = append(resume.Groups, s.from)
 	}

@@ -2,6 +2,7 @@ package httpsdoor
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -92,6 +93,9 @@ func (l *lastValues) send() error {
 			wanted = append(wanted, newest)
 		}
 	}
+	if l.identity.Role == edge.Gateway && !l.logSkipped(l.prefix(), passedOver(wanted)) {
+		return errNotCurrent
+	}
 	if err := l.pick(wanted, l.sendRecord); err != nil {
 		return err
 	}
@@ -104,6 +108,16 @@ func (l *lastValues) send() error {
 		}
 	}
 	return l.out.Flush()
+}
+
+// passedOver returns the commit numbers before and between some records. A gateway may raise its position to one of the
+// records, and then never gets a command among those numbers whose earlier response was lost.
+func passedOver(records []*question.Candidate) (ranges wire.Unhanded) {
+	var after wire.Commit
+	for _, r := range slices.SortedFunc(slices.Values(records), func(a, b *question.Candidate) int { return cmp.Compare(a.Commit, b.Commit) }) {
+		ranges, after = ranges.With(after, max(r.Commit, 1)-1), r.Commit
+	}
+	return ranges
 }
 
 func (l *lastValues) sendRecord(r *wire.Record, askedAt time.Time) error {

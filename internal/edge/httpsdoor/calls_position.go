@@ -109,7 +109,7 @@ func (c *call) inEveryGroup(m wire.Position, place *cursor.Merge) (wire.Result, 
 		if err := c.widen(place); err != nil {
 			return 0, response{}, err
 		}
-		positions := cursor.Cursor{Cluster: place.Cluster, Groups: slices.Clone(place.Groups)}
+		positions := cursor.Cursor{Cluster: place.Cluster, Groups: slices.Clone(place.Groups), Since: place.Since}
 		if result, r, err := c.inKnownGroups(m, positions); !c.regroup() {
 			place.Cursor = positions
 			return result, r, err

@@ -181,7 +181,7 @@ func (s *source) take(a *reads.Answer) error {
 	return s.ask()
 }
 
-// skipPatience is how long an answer waits for reportSkipped.
+// skipPatience is how long an answer waits for logSkipped.
 const skipPatience = 2 * time.Second
 
 // reportSkipped tells the log which commit numbers a gateway's read passes over because of its since, and reports whether
@@ -194,22 +194,36 @@ func (s *source) reportSkipped(a *reads.Answer) bool {
 	if a.Count > 0 {
 		passed.Through = firstCommit(a) - 1
 	}
-	h, logged := l.layout.Set[s.group].Hub, make(chan bool, 1)
-	if now := h.Lock(); passed.Through > passed.After && h.Core.Uplink.Format() >= wire.Format6 {
-		h.Core.HandOver(now, wire.SkipOver(wire.ReaderOf(wire.KeyOf(l.identity.Name)), s.fetch.Prefix, passed), func(a *wire.FleetAnswer) { logged <- a.Result == wire.OK })
-	} else {
-		logged <- true
-	}
-	h.Unlock()
-	select {
-	case ok := <-logged:
-		if ok {
-			s.skipped = passed.Through
-		}
-		return ok
-	case <-time.After(skipPatience):
+	if !l.logSkipped(s.fetch.Prefix, wire.Unhanded{}.With(passed.After, passed.Through)) {
 		return false
 	}
+	s.skipped = passed.Through
+	return true
+}
+
+// logSkipped tells the log that a gateway's read passes over some ranges, and reports whether the log has taken that. Commands are all in the first group.
+func (c *call) logSkipped(prefix []byte, ranges wire.Unhanded) bool {
+	h, logged := c.layout.Set[0].Hub, make(chan bool, len(ranges))
+	now := h.Lock()
+	if h.Core.Uplink.Format() < wire.Format6 {
+		ranges = nil
+	}
+	for _, passed := range ranges {
+		h.Core.HandOver(now, wire.SkipOver(wire.ReaderOf(wire.KeyOf(c.identity.Name)), prefix, passed), func(a *wire.FleetAnswer) { logged <- a.Result == wire.OK })
+	}
+	h.Unlock()
+	late := time.After(skipPatience)
+	for range ranges {
+		select {
+		case ok := <-logged:
+			if !ok {
+				return false
+			}
+		case <-late:
+			return false
+		}
+	}
+	return true
 }
 
 // placeBeforeHeld moves the listing's place up to the first record.

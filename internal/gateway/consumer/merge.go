@@ -53,6 +53,7 @@ type Merge struct {
 type part struct {
 	*Core
 	settled bool // it has been told that every group has the position
+	placed  bool // its place in the cursor is from an answer, and so takes account of Config.Since
 
 	kept
 }
@@ -225,12 +226,13 @@ func (m *Merge) Take(now time.Duration) (batch Batch, group int, ok bool, err er
 			batch, ok, err = p.Take(now)
 		}
 		if err != nil {
-			addCursor(err, cursor.Cursor{Cluster: p.tracks[0].config.Cluster, Groups: m.Place()}, m.turn)
+			addCursor(err, m.Cursor(p.tracks[0].config.Cluster), m.turn)
 			m.ended = m.inGroup(m.turn, err)
 			return Batch{}, 0, false, m.ended
 		}
 		if ok {
 			m.placing.tell(&batch)
+			p.placed = true
 			m.progress.Widen(batch.groups)
 			m.progress.Cluster, m.progress.Groups[m.turn] = p.tracks[0].config.Cluster, batch.Place()
 			batch.CaughtUp = batch.CaughtUp && batch.groups == len(m.parts) && m.progress.End(m.turn)
@@ -264,6 +266,15 @@ func (m *Merge) inGroup(group int, err error) error {
 
 // Writer returns the group that stored the records of a batch that Take has given.
 func (m *Merge) Writer(group int, batch *Batch) int { return m.progress.Writer(group, &batch.Delivery) }
+
+// Cursor returns Place as a cursor of a cluster. That has the time at which the reading began, if a group has yet to say where that lies.
+func (m *Merge) Cursor(cluster *[16]byte) cursor.Cursor {
+	c := cursor.Cursor{Cluster: cluster, Groups: m.Place()}
+	if slices.ContainsFunc(m.parts, func(p *part) bool { return !p.placed }) {
+		c.Since = m.config.Since
+	}
+	return c
+}
 
 // Place returns the place after the batches that have been taken. Just after a split, it may lack the new group.
 func (m *Merge) Place() []wire.Place {

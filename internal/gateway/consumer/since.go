@@ -89,8 +89,8 @@ func (l *track) checkUnread(through wire.Commit) error {
 	return nil
 }
 
-// A cursor has no time in it. So a Merge that begins at one holds its first batch back until every
-// group has said where that time lies, or seems to have stopped. Its cursors then lead to no older record.
+// A Merge that begins at a time holds its first batch back until every group has said where that time lies, or seems
+// to have stopped. Only then do its cursors need the time, which a named position and readers of 0.5.0 cannot take.
 type sincePlacing struct {
 	by             time.Duration // when it goes on without a group; 0 until one has answered
 	done           bool
@@ -118,7 +118,8 @@ func (m *Merge) placeAtSince(now time.Duration) bool {
 		return false
 	}
 	for group, p := range m.parts[:min(len(m.parts), len(m.progress.Groups))] {
-		if batches := p.tracks[0].batches; len(batches) > 0 && batches[0].skipped > batches[0].After {
+		batches := p.tracks[0].batches
+		if p.placed = len(batches) > 0; p.placed && batches[0].skipped > batches[0].After {
 			first := &batches[0]
 			m.progress.Groups[group] = first.PlaceAt(first.skipped)
 			s.released, s.sure = s.released || first.Released, s.sure || first.Released && first.Sure

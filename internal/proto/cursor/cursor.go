@@ -5,6 +5,8 @@
 //
 //	5f0c3c1e9d7a4b0aa1c2d3e4f5061728.1200-9c1185a5c5e9fc54.988-0d4c2e7a61b3f580-1311
 //
+// A last field such as t1799245800000000000 is Cursor.Since.
+//
 // Over HTTPS, a zero before a bare number stands for wire.BeforeFormat5. An edge of 0.4.0 marks a place among lost records in that way.
 //
 // A group keeps its place in the list for good, so a cluster that gains a group can extend its readers' cursors.
@@ -32,6 +34,8 @@ type Text string
 type Cursor struct {
 	Cluster *[16]byte    // nil if the text left it out, and then any cluster is accepted
 	Groups  []wire.Place // the zero Place lies before a group's oldest record
+	// Since is the wire.Fetch.Since of a read from a time, until every group has said where that time lies. Whoever goes on must ask with it.
+	Since int64
 }
 
 // Parse reads a cursor. The empty text is the zero Cursor.
@@ -44,9 +48,14 @@ func parse(text string, marks bool) (c Cursor, err error) {
 	if text == "" {
 		return c, nil
 	}
-	fields := strings.SplitN(text, ".", maxGroups+2)
+	fields := strings.SplitN(text, ".", maxGroups+3)
 	if id, err := hex.DecodeString(fields[0]); err == nil && len(id) == 16 {
 		c.Cluster, fields = (*[16]byte)(id), fields[1:]
+	}
+	if last := len(fields) - 1; last > 0 && strings.HasPrefix(fields[last], "t") {
+		if since, err := strconv.ParseUint(fields[last][1:], 10, 63); err == nil {
+			c.Since, fields = int64(since), fields[:last]
+		}
 	}
 	ok := len(fields) > 0 && len(fields) <= maxGroups
 	for _, field := range fields {
@@ -97,6 +106,9 @@ func (c Cursor) Append(b []byte) []byte {
 			b = strconv.AppendUint(append(b, '-'), uint64(place.Accepted), 10)
 		}
 	}
+	if c.Since != 0 {
+		b = strconv.AppendInt(append(b, ".t"...), c.Since, 10)
+	}
 	return b
 }
 
@@ -122,7 +134,7 @@ func (c Cursor) With(group int, place wire.Place) Cursor {
 // The cluster may have gone back to before a split, and then split again in another way. So a place
 // stays that of its group only if it lies beyond the split that has made the group there.
 func (c Cursor) In(cluster [16]byte, groups wire.Groups) Cursor {
-	moved := Cursor{Cluster: &cluster, Groups: make([]wire.Place, len(c.Groups))}
+	moved := Cursor{Cluster: &cluster, Groups: make([]wire.Place, len(c.Groups)), Since: c.Since}
 	kept := min(len(c.Groups), max(1, int(groups.Count)))
 	for group, place := range c.Groups {
 		if place.View != 0 {
