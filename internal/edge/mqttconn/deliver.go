@@ -139,7 +139,14 @@ func (c *Conn) runSubscriptions() {
 		c.watchOverdue(s)
 		c.keepPositions(s)
 	}
-	c.list = slices.DeleteFunc(c.list, func(s *subscription) bool { return s.ended && len(s.unacknowledged) == 0 && !c.positionLags(s) })
+	for i := slices.IndexFunc(c.list, c.isOver); i >= 0; i = slices.IndexFunc(c.list, c.isOver) {
+		c.list = slices.Delete(c.list, i, i+1)
+	}
+}
+
+// isOver reports whether nothing needs a subscription any longer.
+func (c *Conn) isOver(s *subscription) bool {
+	return s.ended && len(s.unacknowledged) == 0 && !c.positionLags(s) && !c.hasSentAhead(s)
 }
 
 // fetch reads on. If another subscription's record waits for this one to pass its commit number, the read is answered at once.

@@ -127,6 +127,16 @@ func (c *Conn) followsInherited(s *subscription) bool {
 	})
 }
 
+// lastInherited returns how far a group's other subscriptions may go ahead of one that waits so.
+func (c *Conn) lastInherited(group int) (last wire.Commit) {
+	for _, o := range c.outgoing {
+		if o.stage == dormant && c.isInQueueOf(group, o) {
+			last = max(last, o.Commit)
+		}
+	}
+	return last
+}
+
 // mustPass returns the commit number up to which a subscription has to read at once, so that inherited deliveries can finish.
 func (c *Conn) mustPass(s *subscription) (through wire.Commit) {
 	for _, o := range c.outgoing {

@@ -1,6 +1,7 @@
 package mqttconn
 
 import (
+	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/mqttclient"
@@ -76,5 +77,43 @@ func TestAnEndedFilterDoesNotReachOverRecordsThatItHadOnlyGivenIDs(t *testing.T)
 	r.commit()
 	if r = resumedRig(t, false, r.kept, 10); r.former[0].Through[0] != 11 {
 		t.Errorf("a later filter would pass the records through %d, and only record 11 was sent", r.former[0].Through[0])
+	}
+}
+
+func TestRecordsKeepTheirOrderIfAFilterIsReplacedBehindUnfinishedDeliveries(t *testing.T) {
+	needFormat(t, wire.Format6)
+	found, list := atQoS2("own/open", "own/close"), []wire.Record{record(11, "own/close"), record(12, "own/open"), record(13, "own/close")}
+	found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 7, Commit: 11}}
+	r := resumedRig(t, false, found, 10, 10)
+	r.sendWindow = 0
+	r.deliverTo(1, wire.Delivery{Through: 13}, list[1])
+	r.deliverTo(2, wire.Delivery{}, list[0], list[2])
+	r.send(r.Subscribe(1, 2, "own/#"), r.Unsubscribe(2, "own/open"))
+	r.commit()
+	r.open(10)
+	r.commit()
+	r.sendWindow = defaultSendWindow
+	r.poll()
+	r.deliverTo(3, wire.Delivery{}, list...)
+	if got := strings.Join(r.run(true), " "); got != "own/close own/open own/close" {
+		t.Errorf("the program gets %s", got)
+	}
+}
+
+func TestAnOlderFilterThatWaitsDoesNotRepeatTheLastRecordOfOneThatEnds(t *testing.T) {
+	needFormat(t, wire.Format6)
+	found, last := atQoS2("own/a", "own/+"), record(12, "own/a")
+	found.Revision, found.Outgoing = 1, []wire.MQTTOutgoing{{ID: 7, Commit: 12}}
+	r := resumedRig(t, false, found, 10, 10)
+	r.send(r.Subscribe(1, 2, "own/new/1"), r.Unsubscribe(2, "own/+"))
+	r.commit()
+	r.open(0)
+	r.deliverTo(1, wire.Delivery{}, last)
+	r.deliverTo(2, wire.Delivery{}, record(11, "own/b"), last)
+	r.commit()
+	got := r.run(true)
+	r.deliverTo(3, wire.Delivery{Through: 12})
+	if got = append(got, r.run(true)...); len(got) != 2 {
+		t.Errorf("the program gets %q", got)
 	}
 }

@@ -98,6 +98,13 @@ func (c *Conn) hasSent(other, s *subscription, r *wire.Record) bool {
 	return other != s && s.sharesWith(other) && other.from < r.Commit && r.Commit <= other.lastSent && c.isFor(other, r)
 }
 
+// hasSentAhead reports whether a subscription has sent a record to which another has yet to come, and which only hasSent would make that pass.
+func (c *Conn) hasSentAhead(s *subscription) bool {
+	return slices.ContainsFunc(c.list, func(other *subscription) bool {
+		return other.Filter != s.Filter && s.sharesWith(other) && c.awaits(other) && other.next() <= s.lastSent && !c.defersTo(other, s)
+	})
+}
+
 // hasHad reports whether another subscription has brought the client a record, on this connection or before.
 func (c *Conn) hasHad(s *subscription, r *wire.Record) bool {
 	return c.hadBefore(s, r) || slices.ContainsFunc(c.list, func(other *subscription) bool { return c.hasSent(other, s, r) })

@@ -81,8 +81,12 @@ func (c *Conn) sendInOrder(group int) (left wire.Commit) {
 		}
 		through, before := wire.Commit(math.MaxUint64), len(first.records)
 		for _, s := range c.list {
-			if s != first && s.group == group && !s.isShare() && !first.isShare() && c.awaits(s) {
+			switch {
+			case s == first || s.group != group || s.isShare() || first.isShare():
+			case c.awaits(s):
 				through = min(through, s.next())
+			case s.deferred && !s.ended:
+				through = min(through, c.lastInherited(group))
 			}
 		}
 		if c.sendRecords(first, through); len(first.records) == before {
