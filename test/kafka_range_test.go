@@ -449,6 +449,7 @@ func TestAKafkaGroupThatLosesItsEdgeBeforeItsResetGoesBackToItsOffsets(t *testin
 	other := p.sibling("")
 	p.expect("the other client's records", other.read(0, other.offsetAt(0, kafkaEarliest)).values, "[a c]")
 	p.expect("the commit at the end", commit(0, p.read(0, p.offsetAt(0, kafkaLatest)).next), kafka.UnknownMemberID)
+	p.expect("the same without its member's id, as aiokafka sends it", p.commit("billing", 0, p.offsetAt(0, kafkaLatest)), kafka.IllegalGeneration)
 
 	commit = p.joinAlone()
 	p.expect("the group's offset", p.committed("billing", 0), stood)

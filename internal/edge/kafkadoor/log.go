@@ -56,7 +56,7 @@ func (c *conn) try(ctx context.Context, group int, m *wire.KafkaRequest) *wire.K
 		sent := *m
 		sent.Connection = c.id
 		if core.Uplink.Format() < wire.Format6 {
-			if sent.Connection, sent.Member = 0, false; sent.Format() == wire.Format6 {
+			if sent.Connection, sent.Member, sent.Asked = 0, false, false; sent.Format() == wire.Format6 {
 				done(&wire.KafkaAnswer{Result: wire.Invalid})
 				return
 			}

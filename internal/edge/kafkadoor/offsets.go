@@ -41,10 +41,12 @@ func (c *conn) claim(ctx context.Context, group string, op wire.KafkaOp, offsets
 	lists := bySource(offsets)
 	code := c.coordinate(group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
 		code, seen := admit(now, key), map[source]bool{}
+		member, asked := c.door.coordinator.HasMembers(key), op == wire.KafkaOffsets
 		add := func(s source, op wire.KafkaOp, offsets []offset) {
 			if code == 0 && !seen[s] {
 				next := &claim{source: s, key: key, offsets: offsets}
 				next.request, code = c.door.coordinator.Request(now, key, op, s.topic, s.group)
+				next.request.Member, next.request.Asked = member, asked
 				seen[s], claims = true, append(claims, next)
 			}
 		}
@@ -165,7 +167,6 @@ func (c *conn) commit(ctx context.Context, m *kmsg.OffsetCommitRequest) *kmsg.Of
 	c.claim(ctx, m.Group, wire.KafkaCommit, offsets, func(now time.Duration, key kafkagroups.Key) kafka.Code {
 		return c.door.coordinator.MayCommit(now, key, m.MemberID, m.Generation)
 	}, func(cl *claim) {
-		cl.request.Member = m.Generation >= 0
 		c.store(ctx, cl)
 	})
 	return r
@@ -203,9 +204,13 @@ func (c *conn) store(ctx context.Context, cl *claim) {
 		c.moveStragglers(ctx, cl.source, a.Items[len(cl.offsets):])
 		gaps := map[uint16]wire.KafkaPlace{}
 		for i, o := range cl.offsets {
-			if a.Items[i].Result == wire.Gap {
+			switch a.Items[i].Result {
+			case wire.OK:
+			case wire.Gap:
 				gaps[o.share] = a.Items[i]
-			} else if a.Items[i].Result != wire.OK {
+			case wire.Fenced:
+				*o.code = kafka.IllegalGeneration
+			default:
 				*o.code = kafka.OffsetOutOfRange
 			}
 		}

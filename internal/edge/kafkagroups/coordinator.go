@@ -198,6 +198,12 @@ func (c *Coordinator) MayCommit(now time.Duration, key Key, member string, gener
 	return code
 }
 
+// HasMembers reports whether a group has any.
+func (c *Coordinator) HasMembers(key Key) bool {
+	g := c.groups[key]
+	return g != nil && g.state != empty
+}
+
 // A part is a consumer group's position on one topic, in one of the cluster's groups.
 type part struct {
 	position string

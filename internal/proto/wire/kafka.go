@@ -37,6 +37,7 @@ const (
 	kafkaTake = 1 << iota
 	kafkaHasConnection
 	kafkaMember
+	kafkaAsked
 )
 
 // KafkaMarks say more about a KafkaItem. They are sent only with a Connection.
@@ -55,7 +56,7 @@ const (
 
 // A KafkaRequest is about some shares of one prefix.
 //
-//	| op 1 | flags 1: take 1, connection 2, member 4 | shares 2 | holder, serial: varints | name length 1 | name | prefix length 1 | prefix |
+//	| op 1 | flags 1: take 1, connection 2, member 4, asked 8 | shares 2 | holder, serial: varints | name length 1 | name | prefix length 1 | prefix |
 //	| connection 8, if flagged | (share 1 | view 8 | after, through, last: varints | marks 1, if the connection is flagged)... |
 type KafkaRequest struct {
 	Op KafkaOp
@@ -70,13 +71,15 @@ type KafkaRequest struct {
 
 	// Connection is a random number that names the Kafka client's connection.
 	Connection uint64 `format:"6"`
-	// Member says that a commit is a member's, and not that of a client which chooses its own partitions.
+	// Member says that the consumer group has members, so that a commit is one of theirs.
 	Member bool `format:"6"`
+	// Asked says that a client has asked for the group's offsets. Without it, KafkaOffsets only makes the position.
+	Asked bool `format:"6"`
 }
 
 // Format returns the lowest cluster format that understands the request.
 func (m *KafkaRequest) Format() Format {
-	if m.Connection != 0 || m.Member || m.Op > KafkaResume {
+	if m.Connection != 0 || m.Member || m.Asked || m.Op > KafkaResume {
 		return Format6
 	}
 	return Format5
@@ -93,7 +96,7 @@ type KafkaItem struct {
 
 // AppendBody appends the command's body.
 func (m *KafkaRequest) AppendBody(b []byte) []byte {
-	flags := Flag(m.Take, kafkaTake) | Flag(m.Connection != 0, kafkaHasConnection) | Flag(m.Member, kafkaMember)
+	flags := Flag(m.Take, kafkaTake) | Flag(m.Connection != 0, kafkaHasConnection) | Flag(m.Member, kafkaMember) | Flag(m.Asked, kafkaAsked)
 	b = appendVarints(le.AppendUint16(append(b, byte(m.Op), flags), m.Shares), m.Holder, m.Serial)
 	b = AppendText(AppendText(b, m.Name), m.Prefix)
 	if m.Connection != 0 {
@@ -113,7 +116,7 @@ func (m *KafkaRequest) Decode(body []byte) error {
 	c := NewCursor(body)
 	op, flags := KafkaOp(c.U8()), c.U8()
 	*m = KafkaRequest{Op: op, Shares: c.U16(), Holder: c.Varint(), Serial: c.Varint(), Name: string(c.Text()), Prefix: string(c.Text())}
-	m.Take, m.Member = flags&kafkaTake != 0, flags&kafkaMember != 0
+	m.Take, m.Member, m.Asked = flags&kafkaTake != 0, flags&kafkaMember != 0, flags&kafkaAsked != 0
 	if flags&kafkaHasConnection != 0 {
 		m.Connection = c.U64()
 	}

@@ -81,6 +81,9 @@ func appraiseKafka(b *Broker, near, reach int64) Appraisal {
 			continue
 		}
 		before := k.group(g.Name)
+		if k.Asked { // the client cannot begin without this
+			best.Use = max(best.Use, b.appraiseReader(near).Use)
+		}
 		for _, item := range k.Items {
 			was, is, c := before.Shares[item.Share], g.Shares[item.Share], *b.consumers.at(k.position(g.Name, item.Share))
 			to, isNear := wire.Position{Commit: is.Position}, b.bytesAt(c.position) <= near
@@ -206,10 +209,7 @@ func (k *kafkaCall) list() {
 	for _, s := range g.Shares {
 		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.OK, Place: wire.Place{After: s.Committed}})
 	}
-	if k.Take {
-		for index := range g.Shares { // all members of a new coordinator read their offsets
-			g.Shares[index].Refusals = nil
-		}
+	if k.noteAsked(g) || k.Take {
 		k.changed = append(k.changed, g)
 	}
 }
@@ -236,11 +236,14 @@ func (k *kafkaCall) commit() {
 		through = max(through, 1) // a read after 0 would hide losses, and 1 is never a record
 		rewinds := k.b.format >= wire.Format6 && !k.made && s.Rewinds(max(through, k.origin()), k.Serial)
 		anyOldest := k.Member && item.Marks&wire.KafkaEarliest != 0 // even if that cannot be held
-		if gap, unfetched := s.Gap(through); through > k.b.commit || rewinds && !anyOldest && !k.canHold(max(through, k.origin())) {
+		switch gap, unfetched := s.Gap(through); {
+		case through > k.b.commit || rewinds && !anyOldest && !k.canHold(max(through, k.origin())):
 			outcome.Result = wire.Invalid
-		} else if unfetched {
+		case k.formerMemberMayHaveJumped(g, s, through):
+			outcome.Result = wire.Fenced
+		case unfetched:
 			outcome = wire.KafkaPlace{Result: wire.Gap, Place: k.b.views.Place(gap.After), Bound: gap.Through}
-		} else {
+		default:
 			if rewinds {
 				*s = s.Rewind(max(through, k.origin()))
 			}

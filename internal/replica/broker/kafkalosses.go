@@ -81,6 +81,26 @@ func (k *kafkaCall) mayHaveJumped(g *offsets.Group) bool {
 	})
 }
 
+// formerMemberMayHaveJumped is the same for a commit that names no member, in a group that is read by members. aiokafka sends one before it rejoins.
+func (k *kafkaCall) formerMemberMayHaveJumped(g *offsets.Group, s *offsets.Share, through wire.Commit) bool {
+	return !k.Member && g.Joined && through > s.Position && s.Refusals.Passed(through)
+}
+
+// noteAsked follows a client's question for a group's offsets, and reports whether the group has changed.
+// All members of a new coordinator begin at those offsets, so no earlier refusal can mislead them.
+func (k *kafkaCall) noteAsked(g *offsets.Group) bool {
+	if !k.Asked || k.b.consumers.at(k.position(k.Name, 0)).holder != k.Holder || g.AskedUnder == k.Holder && g.Joined == k.Member {
+		return false
+	}
+	if g.AskedUnder != k.Holder {
+		for index := range g.Shares {
+			g.Shares[index].Refusals = nil
+		}
+	}
+	g.AskedUnder, g.Joined = k.Holder, k.Member
+	return true
+}
+
 // meant returns the number through which an item commits. KafkaJS answers a refusal by committing the name of one end.
 // That leaves the group where it is, and meant marks those refusals in the share.
 func (k *kafkaCall) meant(s *offsets.Share, item wire.KafkaItem) wire.Commit {

@@ -74,6 +74,11 @@ func (rs Refusals) Jumped(through wire.Commit) bool {
 	return slices.ContainsFunc(rs, func(r Refusal) bool { return r.Jump != 0 && r.Jump <= through })
 }
 
+// Passed reports whether a commit goes beyond where a refused client stood.
+func (rs Refusals) Passed(through wire.Commit) bool {
+	return slices.ContainsFunc(rs, func(r Refusal) bool { return r.After < through })
+}
+
 // Reset marks those that stood from one number through another, and reports whether there are any.
 func (rs Refusals) Reset(from, through wire.Commit) (_ Refusals, found bool) {
 	rs = slices.Clone(rs)

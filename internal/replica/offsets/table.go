@@ -31,6 +31,9 @@ type Group struct {
 	Holder uint64      // whose serials its shares have
 	Used   wire.Commit // when it last changed
 	Shares []Share
+	// From format 6 on, AskedUnder is the holder that a client last asked for the offsets, and Joined whether that had members.
+	AskedUnder uint64
+	Joined     bool
 }
 
 // Clone returns a copy that may be changed.
@@ -128,6 +131,7 @@ func (t *Table) tally(name string) *int {
 //	| groups | (owner | prefix | name | holder | used | shares | (position | committed | quiet | newest | serial | spans | (after | through)...)...)... |
 //
 // From format 6 on each share ends with its loss and its refusals, as | through | at | refusals | (connection | after | jump | reset)... |
+// Each group then has | asked under | joined | before its shares.
 func (t *Table) Capture(format wire.Format) func(*flat.Encoder) {
 	if len(t.groups) == 0 {
 		return nil
@@ -139,7 +143,11 @@ func (t *Table) Capture(format wire.Format) func(*flat.Encoder) {
 			for _, text := range []string{g.Owner, g.Prefix, g.Name} {
 				e.Bytes([]byte(text))
 			}
-			e.Uints(g.Holder, uint64(g.Used), uint64(g.Count))
+			e.Uints(g.Holder, uint64(g.Used))
+			if format >= wire.Format6 {
+				e.Uints(g.AskedUnder, uint64(wire.Flag(g.Joined, 1)))
+			}
+			e.Uint(uint64(g.Count))
 			for _, s := range g.Shares {
 				e.Uints(uint64(s.Position), uint64(s.Committed), uint64(s.Quiet), uint64(s.Newest), s.Serial, uint64(len(s.Fetched)))
 				for _, span := range s.Fetched {
@@ -160,6 +168,9 @@ func Decode(d *flat.Decoder, format wire.Format, commit wire.Commit) (t Table) {
 	number := func() wire.Commit { return wire.Commit(d.AtMost("a commit number of a Kafka group", uint64(commit))) }
 	for i := range d.List("Kafka groups", MaxNamed+MaxUnnamed) {
 		g := &Group{Source: Source{Owner: text(), Prefix: text()}, Name: text(), Holder: d.Uint(), Used: number()}
+		if format >= wire.Format6 {
+			g.AskedUnder, g.Joined = d.Uint(), d.AtMost("whether a Kafka group has members", 1) == 1
+		}
 		for range d.List("shares", wire.MaxShares) {
 			s := Share{Position: number(), Committed: number(), Quiet: number(), Newest: number(), Serial: d.Uint()}
 			for range d.List("fetched stretches", MaxSpans) {
