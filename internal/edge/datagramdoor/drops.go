@@ -3,8 +3,6 @@ package datagramdoor
 import (
 	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
 
 // dropMemory is how long the door counts as dropping after a drop. It is about
@@ -12,51 +10,40 @@ import (
 const dropMemory = 2 * time.Second
 
 // drops follows the kernel's count of the datagrams that the sockets have dropped. That includes
-// those with a wrong checksum, so it believes a rise only if some socket has also overflowed.
+// those with a wrong checksum, so it believes a rise only if one of the door's own buffers has been crowded too.
 type drops struct {
-	count     uint32
-	overflows uint64
-	at        time.Time // when both last rose
-	recent    atomic.Bool
+	count             uint32
+	roseAt, crowdedAt time.Time
+	crowded           atomic.Bool // a buffer has been, since the last count
+	recent            atomic.Bool
 }
 
-func (d *drops) take(now time.Time, count uint32, countOverflows func() uint64) {
+func (d *drops) take(now time.Time, count uint32) {
 	if count != d.count {
-		if overflows := countOverflows(); overflows != d.overflows {
-			d.overflows, d.at = overflows, now
-		}
-		d.count = count
+		d.count, d.roseAt = count, now
 	}
-	d.recent.Store(now.Sub(d.at) < dropMemory)
+	if d.crowded.Swap(false) {
+		d.crowdedAt = now
+	}
+	d.recent.Store(now.Sub(d.roseAt) < dropMemory && now.Sub(d.crowdedAt) < dropMemory)
 }
 
-// overflows returns how many incoming datagrams Linux has had no room for in this network namespace.
-func overflows() uint64 {
-	self, err := procfs.Self()
-	if err != nil {
-		return 0
+// inspect notes whether a socket's buffer is crowded, and returns its count of drops.
+// A reader calls it after each full batch, since it may empty a full buffer between two counts.
+func (d *drops) inspect(s *socket) uint32 {
+	dropped, crowded := s.pressure()
+	if crowded {
+		d.crowded.Store(true)
 	}
-	// A file that cannot be read adds nothing.
-	v4, _ := self.Snmp()
-	v6, _ := self.Snmp6()
-	return sum(v4.Udp.InErrors, v6.Udp6.InErrors) - sum(v4.Udp.InCsumErrors, v6.Udp6.InCsumErrors)
-}
-
-func sum(counters ...*float64) (total uint64) {
-	for _, counter := range counters {
-		if counter != nil {
-			total += uint64(*counter)
-		}
-	}
-	return total
+	return dropped
 }
 
 func (d *Door) countDrops() {
 	var count uint32
 	for _, s := range d.sockets {
-		count += s.dropped()
+		count += d.drops.inspect(s)
 	}
-	d.drops.take(time.Now(), count, overflows)
+	d.drops.take(time.Now(), count)
 }
 
 // Dropping reports that datagrams have lately come faster than the door could read them. It needs no lock.

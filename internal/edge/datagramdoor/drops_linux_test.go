@@ -10,7 +10,14 @@ import (
 	"corvale.example/harrowgate/internal/edge/hub"
 )
 
-func TestADoorIsDroppingOnlyJustAfterItsSocketHasOverflowed(t *testing.T) {
+// tooMany datagrams of floodBytes overflow a socket. Linux grants up to twice the buffer that is asked.
+const (
+	floodBytes = 1000
+	tooMany    = 4 * socketBuffer / floodBytes
+)
+
+// unreadDoor returns a door of one socket that nobody reads, and a way to send it datagrams.
+func unreadDoor(t *testing.T) (_ *Door, send func(count int)) {
 	must := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -20,43 +27,60 @@ func TestADoorIsDroppingOnlyJustAfterItsSocketHasOverflowed(t *testing.T) {
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(err)
 	must(d.adopt(conn))
-	defer d.Close()
+	t.Cleanup(d.Close)
 	gateway, err := net.DialUDP("udp", nil, conn.LocalAddr().(*net.UDPAddr))
 	must(err)
-	defer func() { must(gateway.Close()) }()
-	datagram := make([]byte, 1000)
-	send := func(count int) bool {
+	t.Cleanup(func() { must(gateway.Close()) })
+	return d, func(count int) {
 		for range count {
-			_, err := gateway.Write(datagram)
+			_, err := gateway.Write(make([]byte, floodBytes))
 			must(err)
 		}
-		d.countDrops()
-		return d.Dropping()
 	}
-	if send(10) {
+}
+
+func TestADoorIsDroppingOnlyJustAfterItsSocketHasOverflowed(t *testing.T) {
+	d, send := unreadDoor(t)
+	send(10)
+	if d.countDrops(); d.Dropping() {
 		t.Error("datagrams that only wait count as dropped")
 	}
-	if !send(4 * socketBuffer / len(datagram)) { // Linux grants up to twice what is asked
+	send(tooMany)
+	if d.countDrops(); !d.Dropping() {
 		t.Fatal("the overflow went unnoticed")
 	}
-	if d.drops.take(d.drops.at.Add(dropMemory-time.Millisecond), d.drops.count, overflows); !d.Dropping() {
+	if d.drops.take(d.drops.roseAt.Add(dropMemory-time.Millisecond), d.drops.count); !d.Dropping() {
 		t.Error("it was forgotten too soon")
 	}
-	if d.drops.take(d.drops.at.Add(dropMemory), d.drops.count, overflows); d.Dropping() {
+	d.drops.inspect(d.sockets[0]) // which is still full
+	if d.drops.take(d.drops.roseAt.Add(dropMemory), d.drops.count); d.Dropping() {
 		t.Error("it was not forgotten")
 	}
 }
 
-func TestADatagramWithAWrongChecksumIsNoSignOfOverload(t *testing.T) {
-	var d drops
-	now, overflowed := time.Now(), uint64(7)
-	counter := func() uint64 { return overflowed }
-	d.take(now, 7, counter)
-	if d.take(now.Add(dropMemory), 8, counter); d.recent.Load() {
-		t.Error("a drop without an overflow counts")
+func TestAnOverflowCountsThoughItsBufferWasEmptiedBeforeTheNextCount(t *testing.T) {
+	d, send := unreadDoor(t)
+	send(tooMany)
+	d.commands = new(Commands)
+	r := d.newReader(d.sockets, func(in *intake) *intake { in.count = 0; return in })
+	for behind := true; behind; {
+		behind = r.turn(0) > 0
 	}
-	overflowed++
-	if d.take(now.Add(dropMemory), 9, counter); !d.recent.Load() {
-		t.Error("a later overflow does not")
+	if d.countDrops(); !d.Dropping() {
+		t.Error("the overflow went unnoticed")
+	}
+}
+
+// Only root can send a wrong checksum, so the test raises the count as the kernel would.
+func TestADatagramWithAWrongChecksumIsNoSignOfOverload(t *testing.T) {
+	d, send := unreadDoor(t)
+	_, sendElsewhere := unreadDoor(t)
+	send(10)
+	for _, others := range []int{0, tooMany} {
+		sendElsewhere(others)
+		d.drops.inspect(d.sockets[0])
+		if d.drops.take(time.Now(), d.drops.count+1); d.Dropping() {
+			t.Errorf("it counts after %d datagrams to another socket", others)
+		}
 	}
 }

@@ -2,5 +2,5 @@
 
 package datagramdoor
 
-// dropped returns 0, since only Linux counts the datagrams that one socket drops.
-func (*socket) dropped() uint32 { return 0 }
+// pressure reports none, since only Linux counts the datagrams that one socket drops.
+func (*socket) pressure() (dropped uint32, crowded bool) { return 0, false }

@@ -138,6 +138,7 @@ func (r *reader) turn(timeout int) (behind time.Duration) {
 		}
 		if r.in.count == batchSize {
 			drained = false
+			r.door.drops.inspect(s)
 			r.passOn()
 		}
 	}

@@ -15,3 +15,12 @@ func unsentPackets() uint64 {
 	v6, _ := self.Snmp6()
 	return sum(v4.Udp.SndbufErrors, v6.Udp6.SndbufErrors) + interfaces.Total().TxDropped
 }
+
+func sum(counters ...*float64) (total uint64) {
+	for _, counter := range counters {
+		if counter != nil {
+			total += uint64(*counter)
+		}
+	}
+	return total
+}
