@@ -21,7 +21,7 @@ const (
 	// WakeByTCP keeps a silent TCP connection to each of three edges. It is right on any network.
 	WakeByTCP Wake = iota
 	// WakeByUDP has three edges remember the gateway's address, and takes none of their sockets. It is only for a network that
-	// never forgets a flow, which rules out a carrier's NAT. An edge that restarts forgets the gateway for up to half an hour.
+	// never forgets a flow, which rules out a carrier's NAT. An edge that crashes forgets the gateway for up to half an hour.
 	// It is off by default for those two reasons: see journal/waking-listeners.md.
 	WakeByUDP
 	// WakeByWrites is for a device that sleeps. It holds nothing open, and gets its records after

@@ -15,6 +15,14 @@ import (
 // Beyond maxUnstarted reads that wait for the relay, further ones are dropped, and their gateways repeat them.
 const maxUnstarted = 1 << 15
 
+// A dismissed listener at once registers again at its other edges. So an edge that stops dismisses
+// leastDismissed in each dismissPause, or as many more as lets it finish in dismissRounds.
+const (
+	leastDismissed = 250
+	dismissPause   = 10 * time.Millisecond
+	dismissRounds  = 300
+)
+
 // Commands is the part of a door at which gateways listen for their commands and collect them.
 type Commands struct {
 	// Lines are the TCP connections whose datagrams the door serves.
@@ -63,6 +71,22 @@ func (c *Commands) Run(ctx context.Context) {
 			c.readers.Take(now, p)
 		})
 		c.door.counters()[0].sendInBatches(p, c.door.outflow.add)
+	}
+}
+
+// dismiss tells the listeners that the edge is stopping. The door's sockets must still be open.
+func (c *Commands) dismiss() {
+	for each, left := leastDismissed, 0; ; time.Sleep(dismissPause) {
+		p := c.door.parcels.Get().(*datagrams.Parcel)
+		c.relay.With(func(now time.Duration, core *reads.Core) {
+			left = core.Dismiss(each)
+			c.readers.Take(now, p)
+		})
+		c.door.counters()[0].sendInBatches(p, func(_ int, send func()) { send() })
+		if left == 0 {
+			return
+		}
+		each = max(each, left/dismissRounds)
 	}
 }
 

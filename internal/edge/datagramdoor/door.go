@@ -119,7 +119,9 @@ func (d *Door) Run(ctx context.Context) {
 			d.merge(new(seal.Ring))
 			d.hub.Unlock()
 		case <-ctx.Done():
-			readers.Wait()
+			if readers.Wait(); d.commands != nil {
+				d.commands.dismiss()
+			}
 			d.Close()
 			return
 		}

@@ -68,6 +68,7 @@ type listeners struct {
 	byPrefix map[string]*registered
 	byReader map[uint64]*registered // the newest
 	timers   listenerTimers         // has them all
+	closed   bool                   // see Dismiss
 }
 
 // Listen registers a listener, or tells it why not.
@@ -75,7 +76,7 @@ func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
 	defer c.begin(now)()
 	ls := &c.listeners
 	ls.makeWay(r.Reader, r.ID)
-	if c.replicas.CutOff || r.OneGroup && isDivided(c.groups, []byte(r.Prefix)) {
+	if ls.closed || c.replicas.CutOff || r.OneGroup && isDivided(c.groups, []byte(r.Prefix)) {
 		waker.Tell(wire.News{Result: wire.RetryLater})
 		return
 	}
@@ -90,6 +91,21 @@ func (c *Core) Listen(now time.Duration, r *Registration, waker Waker) {
 	if s.from != 0 {
 		c.answerListener(l)
 	}
+}
+
+// Dismiss is for an edge that is stopping. It tells up to so many listeners to register elsewhere, since
+// nothing else would tell one by UDP, and returns how many are left. The core takes no new ones afterwards.
+func (c *Core) Dismiss(most int) (left int) {
+	ls := &c.listeners
+	ls.closed = true
+	for most > 0 && len(ls.timers) > 0 {
+		l := ls.timers[len(ls.timers)-1]
+		if ls.remove(l); !l.reliable { // the others see their connections close
+			l.waker.Tell(wire.News{Result: wire.RetryLater})
+			most--
+		}
+	}
+	return len(ls.timers)
 }
 
 // WakerOf returns that of a credential's registration, or nil.

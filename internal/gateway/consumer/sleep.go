@@ -141,7 +141,7 @@ func (s *sleeper) heardStream(now time.Duration, frame wire.Frame) {
 	case wire.TypeGreeting:
 		_ = s.greeting.Decode(frame.Body()) // the track meets any error
 		s.askAt = now
-		s.Hasten(now)
+		s.Greeted(now)
 	case wire.TypeDelivery, wire.TypePositioned:
 		s.needsStream = false
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/gateway/listen"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -395,6 +396,43 @@ func TestAWritesAnswerHasAListenerRegisterAgainWithEdgesThatHaveForgottenIt(t *t
 	f.pass(5 * time.Second)
 	if took := f.command(); took > time.Second {
 		t.Errorf("the next command took %v", took)
+	}
+}
+
+func TestAListenerThatMustDialAgainRegistersAgainWithEdgesThatHaveForgottenIt(t *testing.T) {
+	f := newField(t, listen.ByUDP, 3, 1)
+	f.pass(time.Minute)
+	clear(f.waiting)
+	f.core.tracks[0].sleeper.needsStream = true // as for a new ticket
+	f.pass(time.Minute)
+	if took := f.command(); took > time.Second {
+		t.Errorf("the next command took %v", took)
+	}
+}
+
+// The edges forget the listener and its connections, and send nothing. See journal/bugs/listener-misses-its-edges-power-cut.md.
+func TestAListenerSoonHearsACommandAfterAllItsEdgesLostPower(t *testing.T) {
+	for _, way := range []listen.Way{listen.ByTCP, listen.ByUDP} {
+		t.Run(fmt.Sprint("way ", way), func(t *testing.T) {
+			var shown error
+			for minutes := range 10 {
+				f := newField(t, way, 3, 1)
+				f.pass(3*time.Hour + time.Duration(minutes)*time.Minute)
+				clear(f.waiting)
+				for _, line := range f.lines {
+					if line != nil {
+						line.forgets = new(time.Duration)
+					}
+				}
+				if f.command() == Never {
+					shown = errors.New("a command took over a minute")
+				}
+				if f.pass(10 * time.Minute); f.heard < f.last {
+					t.Fatal("the command has not come after the listener's next check")
+				}
+			}
+			knownbug.Expect(t, shown)
+		})
 	}
 }
 

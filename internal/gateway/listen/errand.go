@@ -115,6 +115,9 @@ func (l *Listener) errandAnswered(r *seal.Reply) Reply {
 			e.due = l.now + 2*l.Patience()
 		}
 	}
+	if r.Kind == seal.Again {
+		l.Check(l.now) // the edge may have restarted, and the others too
+	}
 	if r.Kind != seal.Answered {
 		return Reply{}
 	}

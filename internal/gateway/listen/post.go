@@ -212,8 +212,15 @@ func (l *Listener) Check(now time.Duration) {
 	}
 }
 
-// Hasten ends the pauses of posts that have failed, since an edge has been reached.
-func (l *Listener) Hasten(now time.Duration) {
+// Greeted says that the reader has a new TLS connection.
+func (l *Listener) Greeted(now time.Duration) {
+	if l.hasten(now); l.config.Way == ByUDP {
+		l.Check(now) // it may have dialled because its edges restarted, and has no line whose end would show that
+	}
+}
+
+// hasten ends the pauses of posts that have failed, since an edge has been reached.
+func (l *Listener) hasten(now time.Duration) {
 	for i := range l.posts {
 		if p := &l.posts[i]; p.state == unregistered {
 			p.due = min(p.due, now+l.upTo(leastPause))
@@ -229,7 +236,7 @@ func (l *Listener) fail(p *post) {
 	wasSound := p.sound
 	if l.leave(p); wasSound {
 		l.Check(l.now)
-		l.Hasten(l.now)
+		l.hasten(l.now)
 	}
 	for range l.order {
 		if edge := l.nextEdge(); l.postAt(edge) == nil {
