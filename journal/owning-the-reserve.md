@@ -22,7 +22,7 @@ Three replicas with budgets of 256 MiB ran on loop devices of their own, under a
 | this | ext4, keeps writing until the log is trimmed | 2 of 2 |
 | this | XFS, fills once, and every replica is killed and restarted | 2 of 2 |
 
-Copy-on-write was tried only on a model in memory. In those runs the primary also copied about 8 MB of unread records that freed nothing, which took 6 or more of the 16 pieces. Release 0.4.0 copies just as much in a unit test of that case, because its survey passes the first stretch. Why it does was not traced.
+Copy-on-write was tried only on a model in memory. In those runs the primary also copied about 8 MB of unread records that freed nothing, which took 6 or more of the 16 pieces. Release 0.4.0 copies just as much in a unit test of that case, because its survey passes the first stretch. [The cause](bugs/full-file-system-copied-an-unread-log.md) was found later.
 
 Appends now allocate 4 MiB ahead. `BenchmarkAppend`, run twice for each version on a shared machine, showed no difference beyond its noise: with 128 KiB entries the median was 0.93 and 0.82 ms before, and 0.94 and 0.76 ms after.
 

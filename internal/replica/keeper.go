@@ -44,6 +44,8 @@ const (
 	minSample = 512
 	// They must seem to exceed the room by surveyDoubt: a wrong no stops every write, and a wrong yes only costs some copying.
 	surveyDoubt = 1.5
+	// Copies that would take more than futileShare of the log that they replace free nothing.
+	futileShare = 0.97
 
 	// Copies may use the end of a file system's reserve if they free the next stretch of log of the reserve over
 	// payingPart. That is long enough to hold a whole segment. They leave the reserve over untouchedPart.
@@ -112,6 +114,7 @@ type keepStep struct {
 	room          int // for more kept bytes
 	heldUp        wire.Commit
 	random        uint64
+	crowded       bool // see spaceToCopy
 	spent         bool // see spentForCopies
 	free, reserve int  // of the fullest file system, if spent
 
@@ -171,7 +174,7 @@ func (n *Node) runKeepStep(work func(*keepStep) error, limit int64) {
 	}
 	free, crowded := n.spaceToCopy()
 	if crowded {
-		s.size, s.spent = int(min(int64(s.size), free/4)), n.spentForCopies()
+		s.size, s.crowded, s.spent = int(min(int64(s.size), free/4)), true, n.spentForCopies()
 		s.free, s.reserve = int(free), int(budget.Reserve(n.keepingBudget()))
 	}
 	s.parcel = min(max(int(s.Bytes/wantedParcels), s.size/8, minParcel), s.size)
@@ -280,7 +283,9 @@ func (s *keepStep) survey() (fits bool, err error) {
 		// Each sample counts alike, though one that falls in a large record examines all of it.
 		unread += float64(len(r.Records)) / float64(max(1, r.Examined)) / surveySamples
 	}
-	fits = unread*float64(length) <= surveyDoubt*float64(s.room)
+	// Nor is anything gained by moving a whole log of unread records, and on a full file system that would use up the reserve.
+	futile := s.crowded && end == s.Swept && unread > futileShare
+	fits = !futile && unread*float64(length) <= surveyDoubt*float64(s.room)
 	if fits {
 		s.surveyed = end
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -25,4 +26,21 @@ func TestKeptRecordsThatFillHalfTheBudgetAreNotCopiedForEver(t *testing.T) {
 	before := l.node.counts.KeptCopied
 	l.pass(3 * time.Second)
 	expect(t, "the bytes that an idle cluster copies", l.node.counts.KeptCopied-before, 0)
+}
+
+// The log is short enough to be kept whole, so only the lack of any gain speaks against copying it.
+func TestAFullFileSystemCopiesNoLogThatIsAllUnread(t *testing.T) {
+	for _, size := range []int{200, 1000, 5000} {
+		l, _ := stoppedConsumer(t, 32<<20, 0)
+		for request := wire.RequestNum(1); l.node.Status().DiskUsed < 2<<20; request += 16 {
+			l.settle(submitOf("meter", request, size, slices.Repeat([]string{"t/reading"}, 16)...))
+			l.pass(TickInterval)
+		}
+		l.crowd(0, 0, 1, 2)
+		l.pass(settleTime)
+		expect(t, "the disk is full", l.state.Full, true)
+		if copied := l.node.counts.KeptCopied; copied > 0 {
+			t.Errorf("it copied %d bytes of records of %d", copied, size)
+		}
+	}
 }
