@@ -5,7 +5,7 @@ Unless a figure is given, a change has a unit test or a simulated story, and its
 
 | what was seen | cause | change |
 |---|---|---|
-| Checkpoints of 0.55 GB back to back for 40 s | On a tight disk each rise of the floor asked for one. The consumer was far behind, so the last checkpoint already allowed all the trimming. | A new one is written only if the floor has passed the last. A full disk keeps the old rule: without it a drain test had 136 of 4,000 commits refused, which was not traced. |
+| Checkpoints of 0.55 GB back to back for 40 s | On a tight disk each rise of the floor asked for one. The consumer was far behind, so the last checkpoint already allowed all the trimming. | A new one is written only if the floor has passed the last. A full disk keeps the old rule: without it a drain test had 136 of 4,000 commits refused. There a new checkpoint frees space by itself. In a trace, the first one shrank the checkpoints by 10 kB, and raised the free space by 40 kB, a fifth of the reserve. Without it the commits reached the share at which consumers stop. |
 | Restarted replicas fetched 2 MB/s for a minute, and edges' feeds got nothing | Background work was sure only of a sixteenth of the log's rate, which had collapsed. The exception for the nearest laggard left out those that had yet to rejoin. | It may run for a quarter of the time. Rejoining replicas count, and feeds are not paced. A fixed floor in bytes would flood a thin link, and was not built. |
 | 10-18 late entries a second | One lost packet holds an edge's copies for 200 ms. A backup fetched the whole entry, and so learned to wait up to 150 ms first. | It asks for just the late batch, after 4 ms. |
 | One replica finished no checkpoint for 100 s | Inferred from its busy log lane: it was writing one, with a slow sync after each 256 KiB. | See below. |

@@ -1,4 +1,4 @@
-# A small backup passes its budget while commits need it (open)
+# A small backup passes its budget while commits need it (partly open)
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,10 @@
 
 **Cause.** A backup without room stands aside only while the others can commit without it (`standsAside`). Once they cannot, it takes entries [as far as its file system has space](returning-backup-waits-for-space.md), beginning with all that it lacks.
 
-**Why it is open.** What frees space must be committed too, and a backup cannot acknowledge that without the entries before it. Holding it to its budget would stop every remedy. A checkpoint in place of the committed ones would lessen the excess. But the writes that are in flight when the others pause must still be stored here, or none after them can commit. No fix was attempted.
+**Fix.** A needed backup already skipped a long backlog by a checkpoint, but only if the primary happened to have a newer one, and once in a view. One without room now has a fresh one written, each time. In the test its log grew by 138 kB before, and now by under 8 kB.
 
-**Test.** `TestASmallBackupStaysWithinItsBudgetWhileTwoOthersPause` (`internal/lab/sim`), which is expected to fail.
+**Why it is still open.** What frees space must be committed too, and a backup cannot acknowledge that without the present state and the writes in flight. It passes its budget by those writes, and by what its checkpoints have grown since it stopped. Holding it to its budget would stop every remedy.
+
+**Cost.** Commits wait while that checkpoint is written and fetched.
+
+**Tests.** In `internal/lab/sim`: `TestANeededBackupWithoutRoomSkipsWhatWasCommittedWithoutIt`, and `TestASmallBackupStaysWithinItsBudgetWhileTwoOthersPause`, which is expected to fail.

@@ -142,6 +142,32 @@ func TestABackupWithoutRoomGoesOnWhenCommitsNeedIt(t *testing.T) {
 	}
 }
 
+// Its peers write checkpoints so seldom that none has one which the small backup lacks.
+func TestANeededBackupWithoutRoomSkipsWhatWasCommittedWithoutIt(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.VSR.CheckpointBytes = 0
+	script(t, p, func(w *World, cast []*machine) {
+		small := cast[4]
+		logBytes := func() int64 { s := small.node.Status(); return s.DiskUsed - s.Room.Checkpoints }
+		w.shrink(small)
+		w.holdLog(smallBudget)
+		for range 2 {
+			w.churn(1000)
+			before, head := logBytes(), w.primary().node.Status().Head
+			w.isolate(cast[2].index, cast[3].index)
+			w.churn(1)
+			w.until("it had helped to commit", func() bool { return small.node.Status().Commit > head })
+			w.runFor(time.Second)
+			if grown := logBytes() - before; grown > smallBudget/8 {
+				t.Errorf("its log grew by %d bytes, under a budget of %d", grown, smallBudget)
+			}
+			w.isolate()
+		}
+		w.releaseAll()
+	})
+}
+
 func TestASmallBackupStaysWithinItsBudgetWhileTwoOthersPause(t *testing.T) {
 	t.Parallel()
 	var shown error

@@ -156,6 +156,7 @@ func (g *Gauge) BackupRoom() vsr.Room {
 	reserve := Reserve(g.Budget)
 	growth := min(g.Checkpoints/8, g.Budget/50) // of the checkpoints that it writes after it has stopped
 	room := vsr.Room{Left: g.Budget - reserve/8 - growth - g.Used, Space: math.MaxInt64}
+	room.Spare = !g.full && !g.Space(reserve/4).IsTight() // which leaves time to trim
 	switch free := g.freeAt(g.Used); {
 	case !g.checked:
 		room.Space = reserve/16 - (g.Used - g.usedAsked) // a guess, until the file system answers

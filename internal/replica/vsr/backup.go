@@ -25,6 +25,7 @@ type backup struct {
 	window   window[Entry] // holds new entries that came early, too
 	overdue  Op            // no entry through here is still on its way
 	far      bool          // Beat.Far
+	lender   lender
 	skipped  bool          // it has tried a checkpoint as a short cut
 	wants    int64         // the space that it needs for an entry that it has refused, or 0
 	lateness time.Duration // added to its least patience with an entry that is late

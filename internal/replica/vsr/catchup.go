@@ -22,7 +22,7 @@ func (r *Replica) catchUp() {
 	}
 	r.learnCommit(0)
 	if b.match >= b.head {
-		b.far, b.window = false, window[Entry]{}
+		b.far, b.window, b.lender = false, window[Entry]{}, lender{}
 		return
 	}
 	lacks := int64(b.commit-min(b.commit, b.match)) * r.entryBytes
@@ -44,8 +44,11 @@ func (r *Replica) catchUp() {
 		// A replica that was cut off takes a beat or two to hear who else is in step.
 		r.transfer.abandon()
 		b.skipped = false
-	case r.transfer.active || r.backlogged():
+	case r.transfer.active:
+		r.fetchAhead()
+	case r.backlogged():
 	case waits && !r.holdsUnproved():
+		b.skipped = false
 		r.seekRoom()
 	case r.log.head().Op == 0 && r.peers[r.cfg.primaryOf(r.meta.View)].Checkpoint > 0:
 		r.startTransfer(2 * r.cfg.Heartbeat) // it has just started, and has yet to hear from every peer
@@ -69,7 +72,7 @@ func (r *Replica) holdsUnproved() bool { return r.log.head().Op > max(r.backup.m
 // It writes a new one for a replica that has no room.
 func (r *Replica) offersCheckpoint(i int) bool {
 	p := &r.peers[i]
-	return r.live(i) && r.peerIsMember(i) && (p.Checkpoint > r.commit || r.waitsForRoom() && r.hasMoreRoom(i) && p.Done > r.commit)
+	return r.live(i) && r.peerIsMember(i) && (p.Checkpoint > r.commit || r.roomless() && r.hasMoreRoom(i) && p.Done > r.commit)
 }
 
 // due returns how much of a gap is worth fetching. The rest is probably on its way,
@@ -123,7 +126,11 @@ func (r *Replica) onFetched(from int, m *Fetched) {
 		r.startTransfer(0) // this log parts from the primary's among the entries that are released
 	case len(m.Entries) > 0:
 		r.counts.CatchUps++
+		if from == b.lender.peer && r.now < b.lender.until {
+			r.countOn(from)
+		}
 	case m.From <= b.match:
+	case r.log.head().Op < p.Keep && r.mayBeLent(from):
 	case asked && m.From < p.Keep && m.From <= p.Checkpoint && r.log.head().Op < p.Keep:
 		r.startTransfer(0)
 	case asked && m.From < p.Keep && m.From <= p.Checkpoint:

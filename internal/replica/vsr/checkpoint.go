@@ -87,10 +87,10 @@ func (r *Replica) Reclaim(floor wire.Commit) {
 // refreshing reports whether a peer should wait for a new checkpoint, and asks
 // for that. The peer would have to fetch and apply all the log after an old one
 // before its state was current. It waits only once, however late it comes back.
-// One that has no room needs the newest floor, however little log has raised it.
+// One that has no room needs the newest floor, however little log has raised it, and can store little log after it.
 func (r *Replica) refreshing(peer int) bool {
 	s := &r.saver
-	s.wanted = s.wanted || !s.promised && r.peers[peer].Roomless && r.applier.floor > s.floor && r.applier.started > s.current
+	s.wanted = s.wanted || !s.promised && r.peers[peer].Roomless && (r.applier.floor > s.floor || s.owed > s.size) && r.applier.started > s.current
 	if s.promised {
 		s.promised, s.freshUntil = false, r.now+freshTimeouts*r.timeout()
 	}
@@ -99,17 +99,6 @@ func (r *Replica) refreshing(peer int) bool {
 	}
 	s.wanted = s.wanted || r.now >= s.freshUntil && (s.busy || s.owed >= r.cfg.CheckpointBytes/staleShare)
 	return s.wanted
-}
-
-// lend notes that a peer is fetching a checkpoint. The current one counts too, because under
-// load the one that would delete it can begin the moment that its successor is on disk.
-func (r *Replica) lend(op Op) {
-	until := r.now + freshTimeouts*r.timeout()
-	if op >= r.saver.current {
-		r.saver.currentLent = until
-	} else {
-		r.saver.olderLent = until
-	}
 }
 
 // needsNewCheckpoint reports whether a restart would meet damage that peers cannot mend: in the

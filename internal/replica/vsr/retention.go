@@ -21,6 +21,8 @@ type retention struct {
 	due      time.Duration
 	trimmed  Op
 	trimming bool
+	stub     stub
+	loans    [MaxReplicas]loan
 }
 
 // keep returns the oldest op that this replica must hold.
@@ -31,15 +33,44 @@ func (r *Replica) keep() Op { return max(r.meta.Keep, r.retention.released) }
 func (r *Replica) release() {
 	t := &r.retention
 	r.locateFloor()
+	r.followLoans()
 	if r.now >= t.due || r.roomless() {
 		t.due = r.now + 4*r.cfg.Suspect // each change costs a sync
 		r.meta.Keep = r.keep()
 	}
-	if before := min(t.released, r.writer.saved.Keep, r.saver.previous+1); before > t.trimmed && !t.trimming {
+	r.examineStub()
+	unneeded := max(min(t.released, r.writer.saved.Keep), t.stub.releasedBefore)
+	if before := min(unneeded, r.saver.previous+1, r.lentFrom()); before > t.trimmed && !t.trimming {
 		t.trimming = true
 		r.run(LaneBulk, "trim the log", func() error { return r.disk.Trim(before) },
 			func() { t.trimming, t.trimmed = false, before }, nil)
 	}
+}
+
+// A stub is the end of the log that a replica had before it received a checkpoint. If the floor lies in the hole after
+// it, no held entry shows which op that is, so keep stays within the stub. But its last entry shows that it is released.
+type stub struct {
+	end            Header // if it has been read
+	reading        bool
+	releasedBefore Op
+}
+
+// examineStub reads the last entry of a stub, which may take the very room that the entries after it need.
+func (r *Replica) examineStub() {
+	t := &r.retention
+	if !r.roomless() && !r.historyWaitsForRoom() || t.stub.reading || t.released == 0 || r.transfer.installing {
+		return
+	}
+	hole, _, found := r.disk.Hole(t.released, r.saver.current)
+	if !found || hole == t.released || hole == t.stub.end.Op+1 {
+		return
+	}
+	t.stub.reading = true
+	var entries []Entry
+	r.run(LaneRead, "read the end of the old log", func() (err error) {
+		entries, err = r.read(hole-1, hole-1, 1)
+		return err
+	}, func() { t.stub.end, t.stub.reading = entries[0].Header, false }, func() { t.stub.reading = false })
 }
 
 // locateFloor turns the floor into an op.
@@ -56,6 +87,9 @@ func (r *Replica) locateFloor() {
 	}
 	if t.floor > 0 {
 		t.released = max(t.released, min(r.disk.Locate(t.floor+1), t.at))
+		if s := &t.stub; s.end.Op > 0 && s.end.Last < t.floor {
+			s.releasedBefore = s.end.Op + 1
+		}
 	}
 	if !t.checked && r.Serving() && t.at >= r.since.Op {
 		t.checked, r.meta.Keep = true, t.released

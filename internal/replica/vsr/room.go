@@ -24,6 +24,8 @@ type Room struct {
 	Space int64 // what it has space for on its file system, and still for the checkpoint that trimming needs
 	// Margin is the part of Space that catching up leaves, for the entries that free space.
 	Margin int64
+	// Spare says that the disk can keep what a peer needs in order to catch up, and still refuse no write.
+	Spare bool
 }
 
 type room struct {

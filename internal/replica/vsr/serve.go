@@ -53,7 +53,7 @@ func (r *Replica) onFetchChunk(from int, m *FetchChunk) {
 		if chunk.Size == 0 || !r.member() {
 			chunk = Chunk{Op: m.Op, Offset: m.Offset}
 		} else {
-			r.lend(chunk.Op)
+			r.lend(from, chunk.Op)
 		}
 		r.host.Send(from, &FetchedChunk{View: r.meta.View, Roster: r.roster, Chunk: chunk})
 	})

@@ -227,6 +227,7 @@ func (r *Replica) moveTo(at Header, loaded Loaded) {
 // installed continues from a received checkpoint once it is on disk.
 func (r *Replica) installed() {
 	at, install := r.transfer.at, r.transfer.install
+	r.countOn(r.transfer.source)
 	r.saver.size, r.transfer = r.transfer.size, transfer{}
 	r.saver.current, r.saver.previous, r.saver.owed = at.Op, at.Op, 0
 	r.counts.Transfers++
