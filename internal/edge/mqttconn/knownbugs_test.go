@@ -44,3 +44,14 @@ func TestInMQTT311NoPubAckPassesARepeatThatIsRefused(t *testing.T) {
 	r.commit()
 	expectBug(t, len(r.got) > 0, "a later message is acknowledged")
 }
+
+func TestAGoodbyeThatCrossesAPubRelInAProxyLosesNothing(t *testing.T) {
+	r := listeningRig(t, 2, 10)
+	r.config.ReadAll = func() bool { return true } // the proxy has
+	r.deliverTo(1, wire.Delivery{}, record(11, "own/valve"))
+	r.send(r.Ack(nil, mqtt.PubRec, r.got[0].ID))
+	r.send(mqttclient.Goodbye)
+	r.Closed(r.now)
+	r.poll()
+	expectBug(t, len(r.positions) > 0, "the position passes the command")
+}
