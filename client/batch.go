@@ -99,7 +99,7 @@ type Batch struct {
 	CaughtUp bool
 	Awaited  []int
 	// Released says that the consumer has passed over records of the prefix that are gone: they went before it
-	// began at the oldest retained record, or [ConsumerConfig.SkipReleased] has skipped them.
+	// began at the oldest retained record, or [ConsumerConfig.SkipReleased] has skipped them. For a gateway, they may be commands that a restore has cancelled or withheld.
 	// With MayHaveMissed, the cluster cannot tell whether any of them was for this consumer.
 	Released, MayHaveMissed bool
 	// Rewound tells a consumer that goes by its name that the cluster was restored or

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -50,6 +53,16 @@ func (c waitingCommands) listen(name string) *client.Consumer {
 	c.must(err)
 	c.t.Cleanup(func() { _ = listener.Close() })
 	return listener
+}
+
+func TestConsumeNamesARestoreAmongTheReasonsForAMissingCommand(t *testing.T) {
+	c := startWithWaitingCommands(t)
+	c.command(argv("restore finish --cancel-commands"))
+	file := filepath.Join(t.TempDir(), "stream.pem")
+	c.must(os.WriteFile(file, c.credentials["stream"].PEM(), 0o600))
+	consume := c.folderArgs("consume", "commands/stream/", "--credential", file)
+	said, err := exec.CommandContext(c.ctx(), consume[0], consume[1:]...).CombinedOutput()
+	c.must(mentions(string(said), []string{"a restore has cancelled or withheld", "new"}), err)
 }
 
 func TestWaitingCommandsAreNeitherDeliveredNorOvertakenUntilTheOperatorDecides(t *testing.T) {

@@ -18,7 +18,7 @@ type Losses [wire.MaxGroups]time.Time
 // Notice takes a batch, and returns what the person must be told of a loss, if anything.
 func (l *Losses) Notice(batch *client.Batch, now time.Time) (notice string) {
 	if batch.Released && now.Sub(l[batch.ServedBy]) >= lossPeriod {
-		l[batch.ServedBy], notice = now, "retention or an operator has released earlier records of this prefix; reading those that remain"
+		l[batch.ServedBy], notice = now, "retention or an operator has released earlier records of this prefix, or a restore has cancelled or withheld its commands; reading those that remain"
 		if batch.MayHaveMissed {
 			notice = "this reader may have missed some: retention or an operator has released earlier records, perhaps of this prefix; reading those that remain"
 		}
