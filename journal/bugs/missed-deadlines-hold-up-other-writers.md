@@ -19,6 +19,24 @@ The simplest such rule was worked out on paper. The primary logs a second entry 
 But what an entry does then depends on a later one. A backup, a replay, a checkpoint, a follower, a backup copy and a salvage can each stop between the two today, and each would then run a write that was reported late.
 That risk of a wrong answer was judged worse than the delay.
 
+**Tried.** Two smaller changes were built, and run against the test below.
+
+| change | result |
+|---|---|
+| Every entry gets at least 1 s, in place of 150 ms | The first command ran 104 ms after its deadline, 301 ms after it was ordered. That breaks the bound for quick commits, and the oracle failed the run. |
+| The primary cuts the late entry and goes on in the same view | Two entries then have one view and op. A backup committed the first on the word of the second's commit, and stopped. |
+
+**How much it delays.** In the simulator the backups' disks stalled five times, each with one write of another gateway behind the command. This is that write's longest wait:
+
+| stall | a sync takes | with an election each time | with none, under a long deadline |
+|---|---|---|---|
+| 300 ms | the least | 321 ms | 310 ms |
+| 1.5 s | the least | 1,526 ms | 1,508 ms |
+| 300 ms | 20 ms | 646 ms | 394 ms |
+| 1.5 s | 20 ms | 1,736 ms | 1,592 ms |
+
+The other gateway was served every time.
+
 **Test.** `TestWritesThatMissTheirDeadlinesChangeNoView`, in `internal/lab/sim`, is expected to fail.
 
 **Cost.** Writers wait for an election each time. Nothing is lost or doubled. Deadlines that are longer than the slowest commits avoid it.
