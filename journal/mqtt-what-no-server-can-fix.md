@@ -24,7 +24,7 @@ On the next connection both answer the PUBREL with a plain PUBCOMP. The edge doe
 
 ## Further limits
 
-These, and the subscriber that forgets, have had no independent check yet.
+[An independent check](#the-check-of-the-further-limits) found a fix left to try for three of these.
 
 | limit | one run | the other | what the edge does |
 |---|---|---|---|
@@ -45,6 +45,29 @@ Three or four polls with `subscribe.simple` got one message so often. A Mosquitt
 |---|---|---|---|
 | Mosquitto 2.0.11 | once | once | every time |
 | Harrowgate 0.5.0 | every time | every time | not run |
+
+## The check of the further limits
+
+**Checked independently, by a model:** It reasoned from this journal, the documents and parts of the code, and tried none of these fixes. Three arguments do not hold. Their runs look alike, but one answer loses nothing in either.
+
+| limit | fix left to try | its cost |
+|---|---|---|
+| A clean session's goodbye at QoS 2 | Do not count the goodbye, as at QoS 1. A clean session is not promised exactly once, but a position is promised to pass only what was confirmed. | `subscribe.simple` gets its command at every poll. Counting only a second goodbye at the same command would bound that, and leave a rarer loss. |
+| A refused message in MQTT 3.1.1 | Behind a refused message, always hold back the newest one, and store and acknowledge it only when another follows. `mosquitto_pub -l` then never gets its last PUBACK. | Such a device's readings are stored one late. |
+| A ninth persistent session | Refuse it until one of the eight expires, as the edge already does when none can give way. | A device that makes up identifiers is shut out, with an error. |
+
+The others hold:
+
+| limit | what the check added |
+|---|---|
+| A subscriber that forgets | MQTT 5's reason for an unknown id is the same in both runs too. |
+| A client that leaves before its PUBACK | Repeating is the answer that loses nothing. |
+| The packet ids run out | Falling back to QoS 1 would hand on no old message, but would double some for correct clients. |
+| A will after a lost goodbye | |
+| An absent session after a salvage | Only for a message that is begun just before the last CONNACK. A client that first published in the lost time could be given the connection for finishing too, if its session survives. |
+| No notice in MQTT 3.1.1 | |
+| A record above the Maximum Packet Size | |
+| A former member's late record | The simulator's excuse was wider than the argument: the record had only to be gone when it arrived. Now it must have been gone when a member got a later one. |
 
 ## The independent check
 

@@ -15,3 +15,8 @@ An independent test then showed that the lost numbers can lie beyond the skip, a
 An operator may confirm such disks all the same. A following backup then gives the group the revocations that it has lost, from its own memory. One that has restarted does not: the store may be encrypted, and whoever can write there must not be able to revoke credentials in the running cluster.
 
 **Tests.** `TestAFollowingBackupGivesARolledBackClusterItsRevocations`, `TestABackupThatHasTheLostHistoryStopsARolledBackCluster` and `TestABackupThatIsAheadOfTheLogStopsTheCluster`.
+
+**Checked independently, by a model:** The argument holds where no witness can be reached. A group cannot wait for its backup without limit, since that may have died in the power cut. It does not cover two smaller parts, which have a fix left to try:
+
+- A group that has had a following backup could wait for it for a bounded time after a cold start.
+- A restarted backup could give back revocations that a replica has signed, as those between groups are. Then nobody could forge one in the store. With encryption, it could keep them in its own folder.

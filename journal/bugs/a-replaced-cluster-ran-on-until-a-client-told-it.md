@@ -17,3 +17,6 @@ Reading the code showed three more gaps: a grandparent, addresses that were edit
 Now `authority/` keeps those of the cluster's own edges and of its ancestors', and each successor inherits both. For a folder of 0.5.0, the edges' own folders show where they were.
 
 **Tests.** `TestASuccessorStopsAParentThatComesBack`, `TestAPromotedStandbyStopsItsParent`, `TestASuccessorStopsItsGrandparent`, `TestASuccessorStopsAParentWhoseAddressesWereEditedOut` and `TestAnAddedEdgeIsToldOfTheParentsEdges`.
+
+**Checked independently, by a model:** The argument holds for a parent that nothing can reach. It does not cover a parent of 0.5.0 that can be reached, since that stops when a gateway shows it the statement.
+Left to try: have the signer and the operator's commands make those visits as a gateway. They have the authority already, so no edge would get a second credential.

@@ -16,3 +16,5 @@
 
 **After a rollback.** An independent test showed that the files of a group which had been stopped as rolled back still counted as "most replicas", and that `--names` ignored a file of that lost time for its low numbers.
 Such a group now marks its files as doubted, and a file that the operator gives always adds the names that are missing. See `TestTheNamesOfARolledBackClusterDoNotPassForTheNewest`.
+
+**Checked independently, by a model:** The argument holds. Keeping every record for a consumer that may have existed would never end in the run in which none did.

@@ -44,3 +44,6 @@ To be right in B, a first salvage's numbers would have to rise by a month in eve
 `TestASalvageThatHasNothingInCommonWithTwoEarlierOnesLeadsThem` is expected to fail.
 
 Likewise a parent whose clock was wrong by more than the lead, after the last copy that survives, leaves the same copy as one whose clock was right. Any finite lead has such a run.
+
+**Checked independently, by a model:** The argument holds for the command, as long as numbers keep to 53 bits and a clock may be weeks wrong. A successor that never followed its clocks would not help, since the second salvage's clock may as well be slow.
+It does not hold for all of the successor's life. A client that has used the second successor brings a higher number, or its certificate. Left to try: put a salvage's first number in its signed statement, and have a successor skip ahead when a client shows it a higher one. Commands from before that visit stay too low.

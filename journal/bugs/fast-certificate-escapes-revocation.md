@@ -8,3 +8,6 @@
 - **Still open:** A machine that reaches no cluster issues at noon with a clock that says one, the name is revoked at half past twelve from another folder, and the certificate is first shown at two. The cluster sees the same if a right clock issued it at one, and must then serve it.
 - **Tests:** `TestARevocationCoversACertificateFromAFastClock`, `TestNothingIsIssuedOnAClockThatIsAheadOfTheClusters`. `TestARevocationCoversAFastCertificateThatNobodyKnowsOf` is expected to fail.
 - **Cost:** `credential revoke` ends up to 2 s later if an edge is silent. The plain revocation is in force before that.
+
+**Checked independently, by a model:** The argument does not hold. The certificates look alike only because a later date is all that a new one needs. A folder that knows nothing of a revocation cannot have meant to undo it, so both may be refused.
+Left to try: a certificate names the newest revocation of its name that its issuer knew, and a revoked name is served only with one that names the revocation in force. Issuing such a name again then needs the cluster or the revoking folder.

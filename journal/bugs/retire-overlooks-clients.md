@@ -8,3 +8,6 @@
 - **Still open:** A copy that makes no connection leaves the same traces as one that does not exist. A handshake is also forgotten if its edge restarts before any signer has run. Two stock clients of which one renews look like one that connects and then renews, so `retire` waits a day for those.
 - **Tests:** `test/retire_test.go`. There `TestRetireWaitsForACopyThatHasNeverConnected` is expected to fail.
 - **Cost:** 25 bytes in each hello, and about 100 for each connection at an edge.
+
+**Checked independently, by a model:** The argument holds for a copy that has never connected, and for stock clients' copies. It does not hold for a copy that has connected and was then forgotten, after a day or at an edge's restart.
+Left to try: edges keep handshakes on disk until a signer has them, and the signer keeps each Go or Python copy's name until that copy renews or its certificate ends. A copy that is gone for good then needs `--force`.

@@ -20,3 +20,5 @@ if nothing had been revoked and the other groups were down. The group must serve
 **Tests.** `TestAGroupThatComesBackServesNoNameThatWasRevokedMeanwhile` and `TestAGroupThatComesBackAloneRefusesANameThatWasRevokedMeanwhile` in `test`, and `TestANewEdgeServesAGroupOnlyOnceItHasAskedTheOthers` in `internal/edge/links`.
 
 **Cost.** An edge that starts while another group's machines are silent serves up to 2 s later.
+
+**Checked independently, by a model:** The argument holds, given the promise that a group serves while the others are down. Any wait or lease that refused the name would also stop that group in the other run. The command has not reported success.

@@ -18,3 +18,6 @@ So either one reader is stopped needlessly, or the other is told only *released*
 **Tests.** `TestAMarkedCursorPassesNoLossOnceLossesHaveDates`, `TestAWaiverDoesNotCoverALaterDiscardAfterTheUpgrade`, `TestAWaiverStillCoversEarlierReleasesAfterTheUpgrade`.
 
 **Cost.** A reader that is among lost records at the switch must agree to skip them again. That needless `truncated` is an open bug: `TestAPositionOfFormat4PassesADiscardFromBeforeItWasMade`. Once a discard is swept, format 4 no longer says whether it came before a position or after.
+
+**Checked independently, by a model:** The two runs look alike, but that does not force a reader past a loss. `truncated` with *may have missed* is true in both, and the guarantees allow it where the cluster is unsure. So this is a choice, and no limit.
+Left to try: withdraw every undated agreement that still has lost records ahead of it, as the first fix did. That costs some readers of 0.4.0 one needless stop.
