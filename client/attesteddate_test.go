@@ -3,9 +3,11 @@ package client
 import (
 	"crypto/tls"
 	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
@@ -31,6 +33,7 @@ func TestOnlyTheAuthorityConvincesAGatewayThatItsClockIsAhead(t *testing.T) {
 		"the clock is right":      {authority, time.Now(), false, false},
 		"an earlier answer":       {authority, date, true, false},
 		"another authority's one": {forger, date, false, false},
+		"no signer runs":          {nil, date, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := edge.ServerTLS(pki.RoleGateway)
@@ -45,7 +48,10 @@ func TestOnlyTheAuthorityConvincesAGatewayThatItsClockIsAhead(t *testing.T) {
 						if c.replayed {
 							clear(ask.DateNonce)
 						}
-						text, _ := c.by.AttestDate("", ask.DateNonce, c.date)
+						var text []byte
+						if c.by != nil {
+							text, _ = c.by.AttestDate("", ask.DateNonce, c.date)
+						}
 						_ = json.NewEncoder(conn).Encode(renewal.Answer{Date: date.UnixMilli(), Certificates: string(text)})
 					}
 					_ = conn.Close()
@@ -73,9 +79,14 @@ func TestOnlyTheAuthorityConvincesAGatewayThatItsClockIsAhead(t *testing.T) {
 					t.Fatal("the gateway has not asked for the date")
 				}
 			}
+			var wrong error
 			if got := connects(); got != c.connects {
-				t.Errorf("it connects: %v", got)
+				wrong = fmt.Errorf("it connects: %v", got)
 			}
+			if c.by == nil {
+				knownbug.Expect(t, wrong)
+			}
+			check(t, wrong)
 		})
 	}
 }

@@ -7,10 +7,14 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/signer"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -144,14 +148,47 @@ func TestASuccessorFromAnOldCopyOfTheFolderKeepsEnrolledNames(t *testing.T) {
 
 	next := workbench{w.launchSuccessor(out), w.dir}
 	next.ready()
-	var signing sync.WaitGroup
-	t.Cleanup(signing.Wait)
-	signing.Go(func() { _ = signer.Run(t.Context(), next.Config, slog.New(slog.DiscardHandler)) })
-	next.eventually("the signer answers", func() error {
-		_, err := next.try("curl -fsS --cert m1.pem --cacert m1-own.pem $EDGE/.well-known/est/signedcacerts")
-		return err
-	})
+	next.runSigner(next.Config)
 	next.expectTaken("twin", "m1")
 	next.run(enrolling("m1", "m1"))
 	next.eventually("the restore is audited", func() error { return mentions(next.command(listOf("consume", wire.AuditPrefix)), listOf(`["restore"`)) })
+}
+
+// runSigner runs one in this process, and waits until it answers the device of m1.pem.
+func (w workbench) runSigner(folder config.Cluster) {
+	w.t.Helper()
+	var signing sync.WaitGroup
+	w.t.Cleanup(signing.Wait)
+	signing.Go(func() { _ = signer.Run(w.t.Context(), folder, slog.New(slog.DiscardHandler)) })
+	w.eventually("the signer answers", func() error {
+		_, err := w.try("curl -fsS --cert m1.pem --cacert $GRID/authority/certificate.pem $EDGE/.well-known/est/signedcacerts")
+		return err
+	})
+}
+
+func TestASignerThatReachesOnlyTheEdgesEnrols(t *testing.T) {
+	w := startCalm(t, oneSmallGroup).workbench()
+	w.run(`root factory; device factory m1 /CN=m1; device factory twin /CN=m1`)
+	w.command(w.enrolArgs("m1", "factory.crt", "--all-topics"))
+
+	// An edge could send this too, so it must bind nothing.
+	forger, err := pki.NewAuthority(false)
+	w.must(err)
+	order, err := forger.SignOrder([]byte(`[{"name":"m1","issued":18000000000000000000}]`))
+	w.must(err)
+	edge := admin.NewNode(w.issue(renewal.SignerName, pki.RoleAdmin), pki.RoleEdge, w.Config.HTTPSAddresses()[0])
+	defer edge.Close()
+	_, err = admin.Post[renewal.Bound](w.ctx(), edge, time.Minute, renewal.BindPath, order)
+	w.must(mentions(fmt.Sprint(err), listOf("has not signed")))
+
+	walled := w.copyFolder("*.*", "authority/*").Dir
+	for i, replica := range w.Config.Replicas {
+		w.run(fmt.Sprintf(`sed -i 's/%s\b/127.0.0.1:%d/' %s/cluster.toml`, replica.Admin, i+1, walled))
+	}
+	folder, err := config.LoadCluster(walled)
+	w.must(err)
+	w.runSigner(folder)
+	w.run("request m1.key m1 | est m1.pem simpleenroll --retry 0 --data-binary @-", "BEGIN CERTIFICATE")
+	w.run("rm " + walled + "/authority/*.db") // so that only the cluster knows the device
+	w.expectTaken("twin", "m1")
 }

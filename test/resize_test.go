@@ -82,7 +82,7 @@ func TestAGroupGrowsAndShrinksUnderLoad(t *testing.T) {
 		c.ready()
 	}
 	c.command(argv("resize 3"), "keeps them")
-	c.command([]string{"consume", "$audit/"}, `"resize":{"to":{"lineup":1`, `"resize":{"to":{"lineup":2`)
+	c.command([]string{"consume", "$audit/", "--limit", "3"}, `["add-operator"`, `"resize":{"to":{"lineup":1`, `"resize":{"to":{"lineup":2`)
 	l.finish()
 }
 

@@ -3,6 +3,7 @@ package test
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/renewal"
 )
 
 func (w workbench) issueReader(name, flags string) {
@@ -137,10 +139,24 @@ func TestRetireWaitsForACopyWhoseSightingWasLost(t *testing.T) {
 	w := startWithACopy(t)
 	w.awaitSighting("billing.pem")
 	w.useTheCopy()
-	w.eventually("the copy is recorded", func() error { return mentions(w.command(argv("authority status")), listOf("billing")) })
+	authority, err := w.Config.Authority()
+	w.must(err)
+	w.eventually("the signer has recorded the copy", func() error {
+		var behind []renewal.Client
+		err := w.Config.RecordedBehind(authority.Newest(), func(part []renewal.Client) error { behind = append(behind, part...); return nil })
+		return errors.Join(err, mentions(fmt.Sprint(behind), listOf("billing")))
+	})
+	w.must(w.Edges[0].Kill(), w.Edges[0].Start()) // so that it forgets the copy
+	w.command(argv("status --wait --timeout 55s"))
 	w.must(os.Remove(filepath.Join(w.Dir, "authority", "seen.db")))
 	w.awaitSighting("billing.pem")
 	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
+
+	w.must(os.Remove(filepath.Join(w.Dir, "authority", "signed.db")))
+	w.commandFails(argv("authority retire"), "signed.db", "nothing was retired")
+	w.issueReader("billing", "")
+	w.awaitSighting("billing.pem")
+	w.commandFails(argv("authority retire"), "signed.db", "nothing was retired")
 }
 
 func TestConsumeLastRenewsItsCredential(t *testing.T) {
@@ -302,4 +318,55 @@ func TestRetireWaitsForACopyThatHasNeverConnected(t *testing.T) {
 	w := startWithACopy(t)
 	w.awaitSighting("billing.pem")
 	knownbug.Expect(t, mentions(w.command(argv("authority status")), listOf("billing")))
+}
+
+func (w workbench) readWith(file string) {
+	w.t.Helper()
+	w.command(listOf("consume", "t", "--credential", w.path(file)))
+}
+
+// Cloned hosts have one name, machine id and path. Here they take turns in one file.
+func TestRetireWaitsForACloneThatConnectsAfterTheOtherHasRenewed(t *testing.T) {
+	w := startSigning(t)
+	w.issueReader("billing", "")
+	w.run("cp billing.pem clone.pem")
+	w.command(argv("authority rotate --within 0s"))
+	w.awaitRenewal("billing.pem")
+	w.awaitSighting("billing.pem")
+	w.command(argv("authority rotate --within 36500d"))
+	time.Sleep(3 * time.Second) // see useTheCopy
+	w.run("mv billing.pem renewed.pem; cp clone.pem billing.pem")
+	w.readWith("billing.pem")
+	w.run("cmp clone.pem billing.pem; mv renewed.pem billing.pem")
+	w.readWith("billing.pem")
+	w.issueReader("later", "")
+	w.awaitSighting("later.pem") // and so all earlier handshakes
+	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
+}
+
+func TestRetireWaitsForACloneThatConnectedOnlyBeforeTheOtherRenewed(t *testing.T) {
+	w := startSigning(t)
+	w.issueReader("billing", "")
+	w.run("cp billing.pem clone.pem")
+	w.command(argv("authority rotate"))
+	w.awaitSighting("clone.pem")
+	w.issueReader("billing", "")
+	w.awaitSighting("billing.pem")
+	knownbug.Expect(t, mentions(w.command(argv("authority status")), listOf("billing")))
+}
+
+func TestRetireWaitsForAGoClientsCopyHoweverTheOtherMoves(t *testing.T) {
+	w := startSigning(t)
+	w.issueReader("gw-17", "")
+	w.run("cp gw-17.pem gw.pem; cp gw.pem copy.pem")
+	w.command(argv("authority rotate --within 36500d"))
+	w.readWith("copy.pem")
+	w.run(renewalScript(w.HTTP()[0]))
+	w.awaitSighting("gw.pem")
+	w.commandFails(argv("authority retire"), "gw-17", "nothing was retired")
+
+	w.issueReader("gw-17", "")
+	w.readWith("gw-17.pem")
+	w.awaitSighting("gw-17.pem")
+	w.commandFails(argv("authority retire"), "gw-17", "nothing was retired")
 }

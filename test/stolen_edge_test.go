@@ -68,9 +68,12 @@ func TestAClientRefusesARevokedEdge(t *testing.T) {
 	}
 }
 
-// renewalScript returns the manual's script for EST, for an edge's URL.
-func renewalScript(edge string) string {
-	script := regexp.MustCompile("(?s)\nest=.*?\n```").FindString(fileText("../docs/manual/certificates.md"))
+func renewalScript(edge string) string   { return manualsScript(0, edge) }
+func enrolmentScript(edge string) string { return manualsScript(1, edge) }
+
+// manualsScript returns one of the manual's scripts for EST, for an edge's URL.
+func manualsScript(index int, edge string) string {
+	script := regexp.MustCompile("(?s)\nest=.*?\n```").FindAllString(fileText("../docs/manual/certificates.md"), -1)[index]
 	return strings.NewReplacer("https://edge1:7501", edge, "```", "").Replace(script)
 }
 
@@ -78,9 +81,7 @@ func TestTheManualsScriptTakesNoAuthorityFromAStolenEdge(t *testing.T) {
 	w := startSigning(t)
 	w.issueFile("gw-17", "gw.pem")
 	first := fileText(w.path("gw.pem"))
-	stolen, err := pki.Load(w.Config.CredentialPath("edge-0"))
-	w.must(err)
-	thief := w.pose(stolen).URL
+	thief := w.pose(w.credentialOfEdge(0)).URL
 	w.run(`root false; openssl req -new -key gw.pem -subj /CN=gw-17 -out forged.csr; sign false forged extendedKeyUsage=clientAuth
 		pack() { openssl crl2pkcs7 -nocrl -certfile $1 -outform DER | openssl base64; }
 		pack forged.crt >simplereenroll; pack false.crt >cacerts`)
@@ -116,4 +117,64 @@ func TestAClientThatMeetsOnlyTheThiefRefusesARevokedEdge(t *testing.T) {
 		shown = errors.New("the client took the revoked certificate for an edge's")
 	}
 	knownbug.Expect(t, shown)
+}
+
+func TestAClientRefusesARevokedEdgeThatTheFolderDoesNotList(t *testing.T) {
+	w := startCalm(t, oneSmallGroup).workbench()
+	w.issueFile("gw", "gw.pem")
+	thief := w.pose(w.issue(pki.EdgeName(100), pki.RoleEdge)).Listener.Addr().String() // as a standby has
+	w.must(w.shakeHands("gw.pem", thief))
+	w.command(argv("credential revoke edge-100 --allow-unknown"))
+	w.must(w.shakeHands("gw.pem", w.Gateways()[0]))
+	if err := w.shakeHands("gw.pem", thief); !errors.Is(err, pki.ErrRevokedEdge) {
+		t.Errorf("the client meets the revoked edge with %v", err)
+	}
+}
+
+func TestTheManualsScriptEnrolsWithOnlyTheRoot(t *testing.T) {
+	w := startSigning(t)
+	w.run(`root corporate; root factory; device factory device /CN=gw-17; cp $GRID/authority/certificate.pem trust.crt`)
+	w.command(w.enrolArgs("gw-17", "factory.crt", "--all-topics"))
+	enrol := func() { w.run("rm -f gw.pem"+enrolmentScript(w.HTTP()[0])+"since gw.pem", "commit") }
+	enrol()
+	w.run("cp corporate.crt trust.crt")
+	for _, hasRoot := range []bool{false, true} {
+		w.command(listOf("authority", "request", "--out", w.path("grid.csr")))
+		w.run(fmt.Sprintf("sign corporate grid '%s'; rm grid.csr", intermediate))
+		if w.command(listOf("authority", "install", w.path("grid.crt"), w.path("corporate.crt"))); hasRoot {
+			enrol()
+		}
+		w.command(argv("authority retire --force"))
+		enrol()
+	}
+
+	thief := w.pose(w.credentialOfEdge(0)).URL
+	w.run(`mv gw.pem device.pem # which the thief admits
+		root false; openssl req -new -key device.pem -subj /CN=gw-17 -out forged.csr; sign false forged extendedKeyUsage=clientAuth
+		openssl crl2pkcs7 -nocrl -certfile forged.crt -outform DER | openssl base64 >simpleenroll; cat false.crt grid.crt >list`)
+	for signer, word := range map[string]string{"false.crt -inkey false.key": "verification failed", "$GRID/edge-0/node.pem": "signer.crt: OK"} {
+		w.run("openssl cms -sign -nodetach -outform PEM -in list -signer " + signer + " >signedcacerts")
+		w.refuse(enrolmentScript(thief), word)
+		w.run("test ! -e gw.pem")
+	}
+}
+
+func TestPlainESTTakesNoAuthorityFromAStolenEdge(t *testing.T) {
+	w := start(t, local.Options{Replicas: 3, Edges: 2}).workbench()
+	w.issueFile("gw", "gw.pem")
+	thief := w.pose(w.credentialOfEdge(1)).URL
+	w.command(argv("remove-edge 1 --stolen"))
+	w.run("root false; openssl crl2pkcs7 -nocrl -certfile false.crt -outform DER | openssl base64 >cacerts")
+	var shown error
+	if out, err := w.try("EDGE=" + thief + " est gw.pem cacerts"); err == nil && strings.Contains(out, fileText(w.path("false.crt"))) {
+		shown = errors.New("curl took a false authority from the revoked edge")
+	}
+	knownbug.Expect(t, shown)
+}
+
+func (w workbench) credentialOfEdge(id int) *pki.Credential {
+	w.t.Helper()
+	credential, err := pki.Load(w.Config.CredentialPath(pki.EdgeName(id)))
+	w.must(err)
+	return credential
 }

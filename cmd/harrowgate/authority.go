@@ -114,7 +114,7 @@ lists them and changes nothing. Otherwise the old key is deleted.`,
 		case state.InUse > 0:
 			return errors.Join(op.print(state, state.write),
 				errors.New("nothing was retired, since credentials of the old authority are in use. Let them renew, issue them again, or revoke them. One that has its new certificate must also connect anew. --force shuts them out"))
-		case len(state.Lacking) > 0:
+		case len(state.Lacking)+len(state.Doubts) > 0:
 			return errors.Join(op.print(state, state.write),
 				errors.New("nothing was retired, since credentials that this folder does not list may be using the old authority. If none is, give --force"))
 		case state.Unasked != "" && !r.Offline:

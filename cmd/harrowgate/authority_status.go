@@ -50,6 +50,7 @@ type authoritiesState struct {
 	Missed      []string            `json:"nodes_missed,omitempty"`
 	Lacking     []admin.RegisterEnd `json:"issued_elsewhere,omitempty"`
 	Unasked     string              `json:"edges_unasked,omitempty"`
+	Doubts      []string            `json:"doubts,omitempty"` // other reasons why clients may be missing
 }
 
 type authorityState struct {
@@ -80,6 +81,9 @@ func describeAuthorities(ctx context.Context, cluster config.Cluster, limit uint
 		}
 	})
 	state.Complete, state.Lacking = !doubts.Incomplete, doubts.Lacking
+	if doubts.Unrecorded {
+		state.Doubts = append(state.Doubts, "authority/signed.db is missing, or newer than the rotation, so copies of credentials may be unlisted. Put it back, or let this version's signer run for a day.")
+	}
 	if doubts.Unasked != nil {
 		state.Unasked = doubts.Unasked.Error()
 	}
@@ -108,6 +112,9 @@ func (s authoritiesState) write(w io.Writer) {
 	}
 	for _, end := range s.Lacking {
 		fmt.Fprintf(w, "This folder lacks credentials that were issued in %s, such as %s. Add the lines that only that folder's authority/issued.txt has to this one's.\n", end.Folder, quote(end.Name))
+	}
+	for _, doubt := range s.Doubts {
+		fmt.Fprintln(w, doubt)
 	}
 	if s.Unasked != "" {
 		fmt.Fprintln(w, s.Unasked)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -115,9 +114,6 @@ func (op *operator) announceRevokedEdges(ctx context.Context, revocations []admi
 		return
 	}
 	known := edges.Known(op.cluster, op.groups.PeekDirectory(ctx))
-	if revoked = slices.DeleteFunc(revoked, func(r pki.RevokedEdge) bool { return r.ID >= known.UnusedEdgeID() }); len(revoked) == 0 {
-		return
-	}
 	for _, id := range gone {
 		known = known.WithoutEdge(id)
 	}

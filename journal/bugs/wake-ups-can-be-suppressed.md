@@ -6,5 +6,5 @@
 - **Fix:** The edge tells a copy from another address to register elsewhere. A gateway registers again after 2 hours without a sealed word.
 - **Rejected:** Whoever redirects a `Listen` could relay a challenge of its address too. Sealing every check would about double an idle listener's mobile data.
 - **Still open:** Nothing can prevent dropped packets, and a gateway cannot tell them from silence until it asks. Somebody who outruns a `Listen` over 1,024 times also gets past the first fix.
-- **Tests:** `TestAGatewayIsToldThatACopyOfItsListenCameFirst`, `TestForgedAnswersToChecksHideALostRegistrationOnlyForHours`.
+- **Tests:** `TestAGatewayIsToldThatACopyOfItsListenCameFirst`, `TestForgedAnswersToChecksHideALostRegistrationOnlyForHours`. `TestForgedAnswersToChecksDelayNoCommand` is expected to fail.
 - **Cost:** About 0.2 MB a month for a listener that is woken by TCP.

@@ -1,6 +1,7 @@
 package httpsdoor
 
 import (
+	"context"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
@@ -15,6 +16,8 @@ import (
 
 	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/question"
 	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -140,6 +143,33 @@ func (c *call) exchangeWithSigner() error {
 	if err == nil {
 		work.Trusted = c.door.Own.Current().Anchors()
 		c.respond(http.StatusOK, work)
+	}
+	return err
+}
+
+// bind carries the signer's order to the first group, since the signer need reach only the edges.
+func (c *call) bind() error {
+	var order pki.Order
+	if err := c.decodeFromAdmin(wire.MaxBatch, &order); err != nil {
+		return err
+	}
+	taken, err := inquire(c, func(ctx context.Context, cluster *question.Cluster) ([]bool, error) {
+		first, err := cluster.Groups[0]()
+		if err != nil {
+			return nil, err
+		}
+		h := c.door.Groups.Now().Set[0].Hub
+		h.Lock()
+		format := h.Core.Uplink.Format()
+		h.Unlock()
+		if format < wire.Format6 {
+			return nil, nil
+		}
+		answer, err := first.Ask(ctx, first.Primary, &question.Question{Bind: &order})
+		return answer.Taken, err
+	})
+	if err == nil {
+		c.respond(http.StatusOK, renewal.Bound{Taken: taken})
 	}
 	return err
 }

@@ -64,6 +64,7 @@ var allRoutes = []route{
 	{http.MethodGet, renewal.PostdatedPath, nil, (*call).postdated},
 	{http.MethodPost, renewal.UsesPath, nil, (*call).uses},
 	{http.MethodPost, renewal.ExchangePath, nil, (*call).exchangeWithSigner},
+	{http.MethodPost, renewal.BindPath, nil, (*call).bind},
 	{http.MethodGet, estPath + "cacerts", nil, (*call).authorities},
 	{http.MethodGet, estPath + "signedcacerts", nil, (*call).signedAuthorities},
 	{http.MethodGet, estPath + "csrattrs", nil, (*call).noAttributes},

@@ -127,7 +127,10 @@ func (d *Desk) Saw(state tls.ConnectionState, offered []string, rotation []pki.P
 		d.seen[key] = sighting{cert.Raw, now, now}
 		nowait.Send(d.news)
 	}
-	return v
+	if v == nil {
+		return nil
+	}
+	return &connection{*v, sinceStart()}
 }
 
 // Ask returns a new certificate for the client of a connection, as a credential without its key.

@@ -18,11 +18,21 @@ const (
 	usesPage = 1 << 16
 )
 
-// A visitor is a client, and the authority of its certificate. Each open connection holds one.
+// A visitor is a client, and the authority of its certificate.
 type visitor struct {
 	renewal.Client
 	issuer unique.Handle[pki.Pin]
 }
+
+// A connection is what each open one holds.
+type connection struct {
+	visitor
+	opened time.Duration // see sinceStart
+}
+
+var start = time.Now()
+
+func sinceStart() time.Duration { return time.Since(start) }
 
 // visitorOf returns nil for a peer that no rotation has to wait for.
 func visitorOf(state tls.ConnectionState, id pki.Identity, mark renewal.Mark) *visitor {
@@ -48,10 +58,10 @@ func (r *recent) note(v visitor, now time.Time) {
 // Uses answers a query. open has what Saw returned for each connection that is still open.
 func (d *Desk) Uses(query renewal.UsesQuery, open []any) (page renewal.UsesPage) {
 	issuer := unique.Make(query.Authority)
-	isWanted := func(v *visitor) bool { return v != nil && v.issuer == issuer && v.Name > query.After }
+	isWanted := func(v *visitor) bool { return v.issuer == issuer && v.Name > query.After }
 	for _, peer := range open {
-		if v, _ := peer.(*visitor); isWanted(v) {
-			page.Uses = append(page.Uses, renewal.Use{Client: v.Client, Open: true})
+		if c, is := peer.(*connection); is && isWanted(&c.visitor) {
+			page.Uses = append(page.Uses, renewal.Use{Client: c.Client, Open: true, Age: sinceStart() - c.opened})
 		}
 	}
 	d.mu.Lock()

@@ -73,7 +73,6 @@ func Serve(ctx context.Context, listener net.Listener, own *pki.Credential, back
 	mux.Handle("POST "+PathCertificate, handle(s, s.takeCertificate))
 	s.routeBackups(mux)
 	s.routeQuestions(mux)
-	s.routeBindings(mux)
 	settings := own.ServerTLS(pki.RoleAdmin)
 	settings.Time = backend.Date
 	return telemetry.ServeHTTP(ctx, tls.NewListener(listener, settings), mux, s.welcome, log)

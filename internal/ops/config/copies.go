@@ -16,8 +16,6 @@ import (
 const (
 	// A handshake that ends within copySlack of its holder's move was under way before that.
 	copySlack = time.Second
-	// copyCounts is how long a handshake shows that a copy exists. A host that is taken away never renews.
-	copyCounts = 24 * time.Hour
 	// maxCopies bounds each list of a Copies. The oldest make room.
 	maxCopies = 1024
 )
@@ -30,10 +28,10 @@ func copiesKey(c renewal.Client) []byte { return []byte(c.Name + "\t" + string(c
 // A Handshake is one or more that a client has made in a rotation.
 type Handshake struct {
 	renewal.Client
-	First int64 `json:"-"`    // Unix milliseconds
-	Last  int64 `json:"last"` // the same
-	IsOld bool  `json:"-"`    // its certificate is of the old authority
-	Open  bool  `json:"-"`    // it stands for a connection that is open now, and has no times
+	First int64 `json:"first"` // Unix milliseconds
+	Last  int64 `json:"last"`  // the same
+	IsOld bool  `json:"-"`     // its certificate is of the old authority
+	Open  bool  `json:"-"`     // it stands for a connection that is open now, and was made at Last
 	// Holder is set if the client has confirmed a renewal.
 	Holder renewal.Holder `json:"holder,omitempty"`
 }
@@ -47,25 +45,27 @@ type Copies struct {
 }
 
 // stayedBehind reports whether a use of the old authority is that of a copy which is not known to have moved.
+//
+// Cloned hosts may have one holder. So a holder's first move explains only earlier handshakes, whatever that holder does later.
 func (c *Copies) stayedBehind(use Handshake, now time.Time) bool {
-	explains := func(m Handshake) bool {
-		if use.Open { // a client that renews keeps its connections, but one whose file was issued anew runs on with the old one
-			return m.Holder.Made(use.Mark) && m.Issued == use.Issued
-		}
-		return use.Mark != 0 && (m.Mark == use.Mark || m.Holder.Made(use.Mark)) && use.Last <= m.Last+copySlack.Milliseconds()
-	}
+	precedes := func(move int64) bool { return use.Last <= move+copySlack.Milliseconds() }
 	switch {
-	case now.Unix() > use.Expires, slices.ContainsFunc(c.Moved, explains):
+	case now.Unix() > use.Expires:
 		return false
-	case use.Open:
-		return true
-	case now.Sub(time.UnixMilli(use.Last)) > copyCounts:
+	case use.Open: // a client that renews keeps its connections, but one whose file was issued anew runs on with the old one
+		return !slices.ContainsFunc(c.Moved, func(m Handshake) bool { return m.Holder.Made(use.Mark) && m.Issued == use.Issued && precedes(m.Last) })
+	case now.Sub(time.UnixMilli(use.Last)) > renewal.UseCounts:
 		return false
-	case c.First == 0 || use.Last > c.First+copySlack.Milliseconds():
-		return true
+	case use.Mark == 0: // it may be the first mover's own
+		return !precedes(c.First)
 	}
-	// An earlier handshake may be the first mover's own, unless both have said which copies they are.
-	return use.Mark != 0 && slices.ContainsFunc(c.Moved, func(m Handshake) bool { return m.Holder != nil && m.Issued == use.Issued })
+	var moves []int64
+	for _, m := range c.Moved {
+		if m.Mark == use.Mark || m.Holder.Made(use.Mark) {
+			moves = append(moves, m.First)
+		}
+	}
+	return len(moves) == 0 || !precedes(slices.Min(moves))
 }
 
 func (c *Copies) add(h Handshake, now time.Time) {
@@ -76,13 +76,11 @@ func (c *Copies) add(h Handshake, now time.Time) {
 		}
 	}
 	*list = slices.DeleteFunc(*list, func(known Handshake) bool {
-		same := known.Client == h.Client || h.Holder != nil && bytes.Equal(known.Holder, h.Holder)
+		same := bytes.Equal(known.Holder, h.Holder) && (known.Client == h.Client || h.Holder != nil && known.Issued == h.Issued)
 		if same {
-			if h.Last = max(h.Last, known.Last); h.Holder == nil {
-				h.Holder = known.Holder
-			}
+			h.First, h.Last = min(h.First, known.First), max(h.Last, known.Last)
 		}
-		return same || known.Holder == nil && now.Sub(time.UnixMilli(known.Last)) > copyCounts+copySlack
+		return same || known.Holder == nil && now.Sub(time.UnixMilli(known.Last)) > renewal.UseCounts+copySlack
 	})
 	*list = append((*list)[max(len(*list)+1-maxCopies, 0):], h)
 }

@@ -23,6 +23,7 @@ const usesPatience = 5 * time.Second
 type Doubts struct {
 	Incomplete bool                // the register is newer than the authority
 	Lacking    []admin.RegisterEnd // the last grants of other copies of the register
+	Unrecorded bool                // some clients have moved, and the signer's record lacks a part of the rotation's last day
 	Unasked    error               // of the edges that may be running, and have not listed their clients
 }
 
@@ -54,7 +55,16 @@ func Stragglers(ctx context.Context, cluster config.Cluster, visit func(config.G
 	}
 	doubts.Incomplete = !complete
 	s := &search{cluster: cluster, old: pki.PinOf(a.Certificates()[0]), fresh: a.Newest(), visit: visit, found: map[credentialKey]bool{}}
-	if err := issuing.InUse(ctx, cluster, s.isOld, s.add); err != nil {
+	from := max(a.Rotation().RenewFrom, time.Now().Add(-renewal.UseCounts).Unix())
+	recorded, err := cluster.SignedCovers(time.Unix(from, 0))
+	if err != nil {
+		return doubts, err
+	}
+	isOld := func(g config.Grant) bool {
+		doubts.Unrecorded = doubts.Unrecorded || !recorded && g.Seen != nil && g.Seen.Authority == s.fresh
+		return s.isOld(g)
+	}
+	if err := issuing.InUse(ctx, cluster, isOld, s.add); err != nil {
 		return doubts, err
 	}
 	operator, err := a.Issue(pki.Identity{Name: pki.AdminName, Role: pki.RoleAdmin})

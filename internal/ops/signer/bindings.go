@@ -2,19 +2,25 @@ package signer
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
-// bindPatience is how long the first group has to commit some bindings. Renewals at the same edge wait meanwhile.
+// bindPatience is how long one edge has to get some bindings committed. Renewals at the same edge wait meanwhile.
 const bindPatience = 3 * time.Second
 
 var (
-	errTaken = errors.New("another device, with another factory key, has enrolled under this name")
+	errTaken      = errors.New("another device, with another factory key, has enrolled under this name")
+	errNoBindings = errors.New("the cluster keeps bindings only from format 6 on")
 	// errLater is no refusal: the device asks again.
 	errLater = errors.New("the cluster has not stored this enrolment")
 )
@@ -42,7 +48,7 @@ func (s *signer) bind(decisions []decision, register config.Register) error {
 		for i, d := range asking {
 			if err == nil && taken[i] {
 				d.refusal = errTaken
-			} else if err != nil && !errors.Is(err, admin.ErrNoBindings) {
+			} else if err != nil && !errors.Is(err, errNoBindings) {
 				d.refusal = errors.Join(errLater, err)
 			}
 		}
@@ -86,35 +92,77 @@ func (s *signer) bindingsOf(decisions []decision, register config.Register) (enr
 	return enrolling, bindings, err
 }
 
-// A bindingLog is the first group's record of the bindings.
+// A bindingLog is the first group's record of the bindings. The signer reaches it through the edges.
 type bindingLog struct {
 	ctx     context.Context
-	cluster func() config.Cluster // with the replicas' present addresses
+	cluster func() config.Cluster // with the present edges
+	turn    atomic.Uint32         // chooses the edge, and changes when that one fails
 }
 
 // commit reports for each binding whether another device has its name.
-func (l bindingLog) commit(bindings []config.Binding) (taken []bool, _ error) {
+func (l *bindingLog) commit(bindings []config.Binding) (taken []bool, _ error) {
+	for part := range slices.Chunk(bindings, renewal.MaxBind) {
+		verdicts, err := l.commitPart(part)
+		if err != nil {
+			return nil, err
+		}
+		taken = append(taken, verdicts...)
+	}
+	return taken, nil
+}
+
+func (l *bindingLog) commitPart(bindings []config.Binding) (taken []bool, _ error) {
 	cluster := l.cluster()
-	credential, err := credentialOf(cluster)
+	order, err := orderOf(cluster, bindings)
 	if err != nil {
 		return nil, err
 	}
-	client := admin.NewClient(cluster, credential)
-	defer client.Close()
+	ctx, cancel := context.WithTimeout(l.ctx, 2*bindPatience)
+	defer cancel()
+	addresses, failures := cluster.HTTPSAddresses(), errors.New("no edge has passed it on")
+	for i, turn := 0, l.turn.Load(); i < len(addresses) && ctx.Err() == nil; i, turn = i+1, turn+1 {
+		l.turn.Store(turn)
+		bound, err := postOrder(ctx, cluster, addresses[turn%uint32(len(addresses))], order)
+		switch {
+		case errors.Is(err, admin.ErrNotFound): // an edge of version 0.5.0, whose cluster is in format 5 unless another edge says otherwise
+			err = errNoBindings
+		case err == nil && bound.Taken == nil:
+			return nil, errNoBindings
+		case err == nil && len(bound.Taken) == len(bindings):
+			return bound.Taken, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
+}
+
+func postOrder(ctx context.Context, cluster config.Cluster, address string, order *pki.Order) (renewal.Bound, error) {
+	edge, err := connect(cluster, address)
+	if err != nil {
+		return renewal.Bound{}, err
+	}
+	defer edge.Close()
+	return admin.Post[renewal.Bound](ctx, edge, bindPatience, renewal.BindPath, order)
+}
+
+func orderOf(cluster config.Cluster, bindings []config.Binding) (*pki.Order, error) {
+	authority, err := cluster.Authority()
+	if err != nil {
+		return nil, err
+	}
 	list := make([]broker.Binding, len(bindings))
 	for i, b := range bindings {
 		list[i] = broker.Binding{Name: b.Grant.Name, Issued: b.Grant.Issued, From: b.From}
 		copy(list[i].Device[:], b.Device)
 	}
-	ctx, cancel := context.WithTimeout(l.ctx, bindPatience)
-	defer cancel()
-	return client.Bind(ctx, list)
+	text, _ := json.Marshal(list)
+	return authority.SignOrder(text)
 }
 
 // logEarlierBindings gives the cluster all of the folder's. It lacks those from before format 6, and those that a restore has lost.
 func (s *signer) logEarlierBindings(ctx context.Context) {
-	err := s.cluster.EachBinding(admin.MaxBind, func(part []config.Binding) error {
-		for _, err := s.logBindings(part); err != nil && sleep(ctx, edgesPeriod); {
+	err := s.cluster.EachBinding(renewal.MaxBind, func(part []config.Binding) error {
+		for _, err := s.logBindings(part); err != nil && sleep(ctx, maxRedial); {
 			_, err = s.logBindings(part)
 		}
 		return ctx.Err()

@@ -54,7 +54,7 @@ func Run(ctx context.Context, cluster config.Cluster, log *slog.Logger) error {
 	s := newSigner(cluster, log)
 	var latest atomic.Pointer[config.Cluster]
 	latest.Store(new(cluster))
-	s.logBindings = bindingLog{ctx, func() config.Cluster { return *latest.Load() }}.commit
+	s.logBindings = (&bindingLog{ctx: ctx, cluster: func() config.Cluster { return *latest.Load() }}).commit
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { s.recordSightings(ctx) })

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
@@ -25,7 +24,7 @@ func signerOfNewFolder(t testing.TB) *signer {
 	var spec config.Spec
 	must(0, spec.Place([]string{"localhost", "localhost", "localhost"}, []string{"localhost"}, 1, config.DefaultBasePort))
 	s := newSigner(must(config.Create(t.TempDir(), spec, func(config.Cluster) error { return nil })), slog.New(slog.DiscardHandler))
-	s.logBindings = func([]config.Binding) ([]bool, error) { return nil, admin.ErrNoBindings }
+	s.logBindings = func([]config.Binding) ([]bool, error) { return nil, errNoBindings }
 	return s
 }
 

@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/hex"
@@ -44,6 +45,30 @@ func (c *Credential) AttestedDate(text, nonce []byte) (time.Time, error) {
 }
 
 var errNotAttested = errors.New("the answer is not the authority's statement of the date")
+
+// An Order is a text under the authority's signature, so that an edge can carry it to a replica and cannot forge one.
+type Order struct {
+	Text      []byte `json:"text"`
+	Signature []byte `json:"signature"`
+}
+
+// signed returns bytes that no certificate or other message of the authority begins with.
+func (o *Order) signed() []byte { return append([]byte("harrowgate order\x00"), o.Text...) }
+
+// SignOrder uses the authority that signs for the nodes, which they all trust.
+func (a *Authority) SignOrder(text []byte) (o *Order, err error) {
+	o = &Order{Text: text}
+	digest := sha256.Sum256(o.signed())
+	o.Signature, err = a.signerFor(RoleEdge).key.Sign(rand.Reader, digest[:], crypto.SHA256)
+	return o, err
+}
+
+// Obeys reports whether one of c's authorities has signed an order.
+func (c *Credential) Obeys(o *Order) bool {
+	return slices.ContainsFunc(c.trust.authorities, func(authority *x509.Certificate) bool {
+		return authority.CheckSignature(x509.ECDSAWithSHA256, o.signed(), o.Signature) == nil
+	})
+}
 
 // SigningKey returns the certificate and key of the authority with a pin, or else of the one that signs for the edges.
 func (a *Authority) SigningKey(pin Pin) (*x509.Certificate, crypto.Signer) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -40,6 +41,8 @@ type Question struct {
 	Prefix []byte `json:"prefix,omitempty"`
 	// Before, without keys, asks whether every record that is dated before this time has been committed. It is in Unix nanoseconds.
 	Before int64 `json:"before,omitempty"`
+	// Bind, alone, has the first group's primary commit the signer's bindings, and asks which of their names are taken. It needs format 6.
+	Bind *pki.Order `json:"bind,omitempty"`
 }
 
 // Count returns the number of keys.
@@ -48,9 +51,9 @@ func (q *Question) Count() int { return len(q.Keys) / keySize }
 // Key returns one of them.
 func (q *Question) Key(i int) *wire.Key { return (*wire.Key)(q.Keys[i*keySize:]) }
 
-// Validate refuses a question that has none of the four forms.
+// Validate refuses a question that has none of the five forms.
 func (q *Question) Validate() error {
-	if len(q.Keys)%keySize != 0 || q.Count() > MaxKeys || (q.Newest || q.Before != 0) != (q.Count() == 0) || q.Tag != 0 && q.Count() != 1 || len(q.Prefix) > wire.MaxTopic {
+	if len(q.Keys)%keySize != 0 || q.Count() > MaxKeys || (q.Newest || q.Before != 0 || q.Bind != nil) != (q.Count() == 0) || q.Tag != 0 && q.Count() != 1 || len(q.Prefix) > wire.MaxTopic {
 		return fmt.Errorf("%w: a question has a prefix, or a time, or one key and a tag, or 1 to %d keys", wire.ErrMalformed, MaxKeys)
 	}
 	return nil
@@ -79,6 +82,8 @@ type Answer struct {
 	Unlisted uint32 `json:"unlisted,omitempty"`
 
 	Tag *TagAnswer `json:"tag,omitempty"`
+
+	Taken []bool `json:"taken,omitempty"`
 
 	// Settled is a time before which every record has been committed that ever will be.
 	Settled time.Time `json:"settled,omitzero"`

@@ -74,6 +74,9 @@ func ClientOf(id pki.Identity, expires time.Time, mark Mark) (Client, bool) {
 	return Client{id.Name, id.Role, id.Issued, expires.Unix(), mark}, !id.Transient && (isOperator || id.Role == pki.RoleGateway || id.Role == pki.RoleConsumer)
 }
 
+// UseCounts is how long a handshake shows that a copy exists. A host that is taken away never renews.
+const UseCounts = 24 * time.Hour
+
 // UsesPath is where an operator posts a UsesQuery to an edge, whose answer is a UsesPage.
 const UsesPath = "/v1/admin/uses"
 
@@ -89,7 +92,7 @@ type UsesPage struct {
 	More bool  `json:"more"`
 }
 
-// A Use is an open connection, or a handshake that was made so long ago.
+// A Use is a handshake that was made so long ago, and whose connection may still be open.
 type Use struct {
 	Client
 	Open bool          `json:"open,omitempty"`

@@ -9,6 +9,10 @@ import (
 const (
 	// ExchangePath is where the signer posts a Report to an edge, whose answer is the next Work.
 	ExchangePath = "/v1/admin/signer"
+	// BindPath is where the signer posts a pki.Order with a JSON list of at most MaxBind bindings. The
+	// edge gives that to the first group, and answers with a Bound.
+	BindPath = "/v1/admin/bind"
+	MaxBind  = MaxJobs
 	// PostdatedPath gives, by name, the date of issue of certificates that clients have shown an edge before that date.
 	PostdatedPath = "/v1/admin/postdated"
 	// SignerName is the name of the admin credential with which it does so.
@@ -20,6 +24,11 @@ const (
 	// MaxExchange bounds a Report and a Work, in bytes.
 	MaxExchange = 64 << 20
 )
+
+// Bound says for each binding whether another device has its name.
+type Bound struct {
+	Taken []bool `json:"taken"` // nil before format 6, in which the cluster keeps none
+}
 
 // A Job is a device's request, as an edge passes it on.
 type Job struct {

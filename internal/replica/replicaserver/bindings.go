@@ -2,13 +2,23 @@ package replicaserver
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
 
-func (b backend) Bind(ctx context.Context, list []broker.Binding) ([]bool, error) {
+// bind commits those of an order's bindings that are new, and reports for each whether another device has its name.
+func (b backend) bind(ctx context.Context, order *pki.Order) ([]bool, error) {
+	var list []broker.Binding
+	if !b.config.Credential.Current().Obeys(order) {
+		return nil, errors.New("the cluster's authority has not signed these bindings")
+	} else if err := json.Unmarshal(order.Text, &list); err != nil {
+		return nil, err
+	}
 	var commands []byte
 	var count int
 	judge := func(state *broker.Broker) []bool {
@@ -27,7 +37,7 @@ func (b backend) Bind(ctx context.Context, list []broker.Binding) ([]bool, error
 	}
 	check := func() error {
 		if b.node.Format() < wire.Format6 || b.config.Group().Index != 0 {
-			return admin.ErrNoBindings
+			return errors.New("only group 0 keeps bindings, from cluster format 6 on")
 		}
 		return b.check(admin.Change{})
 	}

@@ -23,6 +23,10 @@ var topicPass = make(chan struct{}, 1)
 
 // Answer implements admin.QuestionBackend.
 func (b backend) Answer(ctx context.Context, q *question.Question) (_ question.Answer, err error) {
+	if q.Bind != nil {
+		taken, err := b.bind(ctx, q.Bind)
+		return question.Answer{Taken: taken}, err
+	}
 	if q.Newest {
 		return b.newestRecords(ctx, q)
 	}
