@@ -71,14 +71,7 @@ func TestOnlyTheAuthorityConvincesAGatewayThatItsClockIsAhead(t *testing.T) {
 			if connects() {
 				t.Fatal("a certificate that has ended was accepted unasked")
 			}
-			for asks, end := 0, time.Now().Add(time.Minute); asks == 0; time.Sleep(time.Millisecond) {
-				gateway.date.mu.Lock()
-				asks = gateway.date.asks
-				gateway.date.mu.Unlock()
-				if time.Now().After(end) {
-					t.Fatal("the gateway has not asked for the date")
-				}
-			}
+			awaitDateRequest(t, gateway)
 			var wrong error
 			if got := connects(); got != c.connects {
 				wrong = fmt.Errorf("it connects: %v", got)
@@ -88,5 +81,17 @@ func TestOnlyTheAuthorityConvincesAGatewayThatItsClockIsAhead(t *testing.T) {
 			}
 			check(t, wrong)
 		})
+	}
+}
+
+func awaitDateRequest(t *testing.T, gateway *Credential) {
+	t.Helper()
+	for asks, end := 0, time.Now().Add(time.Minute); asks == 0; time.Sleep(time.Millisecond) {
+		gateway.date.mu.Lock()
+		asks = gateway.date.asks
+		gateway.date.mu.Unlock()
+		if time.Now().After(end) {
+			t.Fatal("the gateway has not asked for the date")
+		}
 	}
 }

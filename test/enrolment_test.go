@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -191,4 +192,15 @@ func TestASignerThatReachesOnlyTheEdgesEnrols(t *testing.T) {
 	w.run("request m1.key m1 | est m1.pem simpleenroll --retry 0 --data-binary @-", "BEGIN CERTIFICATE")
 	w.run("rm " + walled + "/authority/*.db") // so that only the cluster knows the device
 	w.expectTaken("twin", "m1")
+}
+
+func TestADeviceEnrolsWhileTheDiskIsFull(t *testing.T) {
+	w := startCalm(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget}).workbench()
+	w.run(`root factory; device factory m1 /CN=m1`)
+	w.command(w.enrolArgs("m1", "factory.crt", "--all-topics"))
+	_, err := w.consumer(client.ConsumerConfig{Name: "billing", Prefix: "meters/"}).Next(w.ctx())
+	w.must(err)
+	w.fillDisk()
+	w.runSigner(w.Config)
+	w.run(enrolling("m1", "m1"))
 }

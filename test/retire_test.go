@@ -370,3 +370,11 @@ func TestRetireWaitsForAGoClientsCopyHoweverTheOtherMoves(t *testing.T) {
 	w.awaitSighting("gw-17.pem")
 	w.commandFails(argv("authority retire"), "gw-17", "nothing was retired")
 }
+
+func TestARotationCanBeginAgainAfterItsNewKeyIsLost(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	backup := c.copyFolder("*.*", "authority/*")
+	c.command(argv("authority rotate"))
+	_, err := backup.tryCommand(argv("authority rotate")...)
+	knownbug.Expect(t, err)
+}
