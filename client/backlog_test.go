@@ -284,3 +284,25 @@ func TestAnOutboxOfTheFirstReleaseCarriesOn(t *testing.T) {
 		}
 	})
 }
+
+func TestALostPageOfTheOutboxLosesNoReply(t *testing.T) {
+	for page := range int64(2) {
+		for writes := 1; writes <= 3; writes++ {
+			synctest.Test(t, func(t *testing.T) {
+				f, disk := newFake(t, nil), vfs.NewMem(1)
+				first := f.client(Config{Outbox: outboxOn(t, disk)})
+				resume(t, first, padded(writes, 100))
+				check(t, first.Close(within(t, time.Minute)))
+				file, _ := disk.Open("outbox", 0)
+				_, err := file.WriteAt(make([]byte, 4096), page*4096)
+				check(t, err)
+				recovered := func(w Write, r Result, err error) {
+					if err != nil || r.ReplyLost {
+						t.Errorf("without page %d, write %d of %d ended with %+v, %v", page, w.Tag, writes, r, err)
+					}
+				}
+				check(t, f.client(Config{Outbox: outboxOn(t, disk), Recovered: recovered}).Close(within(t, time.Minute)))
+			})
+		}
+	}
+}

@@ -61,9 +61,6 @@ func (o *oracle) checkReplies(s *sessionHistory, a *wire.Answer) {
 // finished checks what the client logic tells its user (P7).
 func (o *oracle) finished(wr *write, out gateway.Outcome) {
 	o = o.ownerOf(wr.device.cred.name)
-	// Damage can undo the save that removed a write, after its client has had the
-	// reply and closed the session. Only the first telling is owed that reply.
-	toldBefore := wr.told
 	wr.told, wr.status = true, out.Status
 	o.checkVouched(wr, out)
 	if o.lost != nil {
@@ -79,7 +76,7 @@ func (o *oracle) finished(wr *write, out gateway.Outcome) {
 		if wr.commit == 0 {
 			o.w.failf("P7: write %d was reported as applied, and is not", wr.index)
 		}
-		if !toldBefore && !wr.device.cred.shared && o.w.plan.Limits.Receipts >= ampleReceipts && o.sessions[wr.session].keepsReplies {
+		if !wr.device.cred.shared && o.w.plan.Limits.Receipts >= ampleReceipts && o.sessions[wr.session].keepsReplies {
 			o.w.failf("P2: the reply to write %d is lost, though there was room to keep it", wr.index)
 		}
 		o.w.count("write: known by receipt", 1)

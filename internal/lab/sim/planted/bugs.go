@@ -498,7 +498,7 @@ var bugs = append(clockBugs, []bug{
 	},
 	{
 		"a save that numbers a write may be undone", "internal/gateway/stake.go",
-		"return s.active() && (", "return false && (",
+		"s.active() && (", "false && (",
 	},
 	{
 		"a request that an edge said it held is never repeated", "internal/gateway/route/router.go",
