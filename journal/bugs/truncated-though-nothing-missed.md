@@ -5,4 +5,12 @@
 - **Cause:** In the first two the cluster no longer has the number of the last released record, and errs towards an error. In the third, the reader sends what a reader of the deleted position would.
 - **Fix:** The third case went with [the cursor](../one-cursor.md). The first two cannot be exact: the cluster would keep a number for every topic that was ever deleted and for every gap within a topic, without bound, and to err the other way would skip records. So each number in the ledger now says whether it is a real record's, and a reader is told "may have missed" unless one that is real proves its loss.
 - **Test:** `TestAReaderOfADeletedTopicIsToldThatItMayHaveMissedRecords` and `TestAReaderPassesJustTheLossesThatItHasAccepted` in `internal/replica/broker`.
-- **Cost:** None.
+- **Fix for deletions:** From format 6 on, a deletion of up to 128 topics keeps each one's name and last number, for as long as it is among the last 64 deletions. `TestAReaderThatMissedNothingGoesOnAfterADeletion` shows that.
+- **Cost:** At most about 2 MiB in memory and in each checkpoint.
+
+## Still open
+
+Both errors stop a reader, and neither skips a record.
+
+- **Larger deletions.** Deleting topics is how an operator gets their memory back, so a cluster that has deleted enough must have the same state after two different pasts. In one, the deleted topic `m/a` had a record after the reader's number. In the other, that record was of `m/b`. The reader sends the same number in both, and must be refused in the first. `TestAReaderThatMissedNothingGoesOnAfterALargeDeletion` is expected to fail.
+- **An age limit on a busy cluster.** One number for each topic would do, but only the log has it: that of the last record before the cut. A fix is possible, and has not been built. The primary would have to read the log that a limit releases, and commit those numbers before the log goes. `TestAReaderThatMissedNothingGoesOnAfterAnAgeLimit` is expected to fail.

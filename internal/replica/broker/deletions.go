@@ -91,6 +91,7 @@ func (b *Broker) visitToDelete(d *deletion, ref flat.Ref) bool {
 		return false
 	}
 	if d.removing {
+		r.ledger.listDeleted(d, b.topics.name(ref), t.last)
 		r.ledger.remove(ref)
 		b.topics.remove(ref)
 		b.retention.sweep.forget(ref)
@@ -142,6 +143,7 @@ func (b *Broker) forgetPrefix(d *deletion, work int) int {
 		}
 	}
 	d.through, d.removing, d.visited, d.excused = d.released, true, 0, 0
+	vaguer[len(vaguer)-1].listed = b.format >= wire.Format6
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.forgotten = vaguer
@@ -150,7 +152,7 @@ func (b *Broker) forgetPrefix(d *deletion, work int) int {
 
 // vaguer returns what the ledger is to remember in the end, and those items of it that are new.
 func (d *deletion) vaguer(l *ledger) (all, changed forgottenList) {
-	all = l.forgotten.with(forgotten{d.prefix, d.released, d.loss})
+	all = l.forgotten.with(forgotten{prefix: d.prefix, released: d.released, loss: d.loss})
 	changed = forgottenList{all[len(all)-1]}
 	if merged := len(all) == len(l.forgotten); merged {
 		changed = append(changed, all[0])

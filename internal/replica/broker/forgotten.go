@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -13,6 +14,24 @@ type forgotten struct {
 	prefix   string
 	released wire.Commit
 	loss     lossMark
+
+	// From format 6 on, a deletion lists the topics that it removes, unless they are too many.
+	listed bool
+	topics []deletedTopic
+}
+
+type deletedTopic struct {
+	name string
+	last wire.Commit
+}
+
+// maxListed bounds the topics of one forgotten prefix.
+const maxListed = 128
+
+// mayConcern reports whether a search's reader may lack a record of the forgotten topics.
+func (f *forgotten) mayConcern(s *search) bool {
+	return f.released > s.after &&
+		(!f.listed || slices.ContainsFunc(f.topics, func(t deletedTopic) bool { return t.last > s.after && s.covers([]byte(t.name)) }))
 }
 
 func (f *forgotten) overlaps(prefix string) bool {
@@ -37,6 +56,7 @@ func (list forgottenList) with(f forgotten) forgottenList {
 	list = append(slices.Clone(list), f)
 	if len(list) > maxForgotten {
 		a, b := list[0], &list[1]
+		b.listed, b.topics = false, nil
 		if a.loss|b.loss != 0 {
 			b.loss = markLoss(max(a.loss.moment(a.released), b.loss.moment(b.released)), a.loss.exact() && b.loss.exact())
 		}
@@ -56,4 +76,45 @@ func (list forgottenList) widen(e extent, prefix []byte) extent {
 		}
 	}
 	return e
+}
+
+// listDeleted adds a topic that a deletion is about to remove to that deletion's item.
+func (l *ledger) listDeleted(d *deletion, name []byte, last wire.Commit) {
+	for i, f := range slices.Backward(l.forgotten) {
+		if !f.listed || f.prefix != d.prefix || f.released != d.released || f.loss != d.loss {
+			continue
+		}
+		if f.topics = append(slices.Clip(f.topics), deletedTopic{string(name), last}); len(f.topics) > maxListed {
+			f.listed, f.topics = false, nil
+		}
+		list := slices.Clone(l.forgotten)
+		list[i] = f
+		l.mu.Lock()
+		l.forgotten = list
+		l.mu.Unlock()
+		return
+	}
+}
+
+// encodeTopics writes, from format 6 on: | listed | (name | last record)... |
+func (f *forgotten) encodeTopics(e *flat.Encoder, format wire.Format) {
+	if format < wire.Format6 {
+		return
+	}
+	e.Bool(f.listed)
+	e.Uint(uint64(len(f.topics)))
+	for _, t := range f.topics {
+		e.Bytes([]byte(t.name))
+		e.Uint(uint64(t.last))
+	}
+}
+
+func (f *forgotten) decodeTopics(d *flat.Decoder, format wire.Format) {
+	if format < wire.Format6 {
+		return
+	}
+	f.listed = d.Bool()
+	for range d.List("deleted topics", maxListed) {
+		f.topics = append(f.topics, deletedTopic{string(text(d)), wire.Commit(d.Uint())})
+	}
 }

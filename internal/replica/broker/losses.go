@@ -106,7 +106,7 @@ func (l *ledger) lacks(s search) logread.Lack {
 	}
 	for _, f := range l.forgotten {
 		moment, within := f.loss.moment(f.released), s.coversAll(f.prefix)
-		if f.overlaps(s.prefix) && f.released > s.after && moment > s.accepted && (within || moment > s.spared) && !s.ownership.ServesNone([]byte(f.prefix)) {
+		if f.overlaps(s.prefix) && moment > s.accepted && f.mayConcern(&s) && (within || moment > s.spared) && !s.ownership.ServesNone([]byte(f.prefix)) {
 			// The moment may be of another record than the last. That one was lost after its own commit, though.
 			s.note(within && f.loss.exact() && s.accepted < f.released && f.released <= s.floor)
 		}

@@ -71,5 +71,5 @@ func (b *Broker) RemainingThrough(commit wire.Commit) (list []Remaining) {
 func (b *Broker) Lose(topic string, through wire.Commit) {
 	l := b.release.ledger
 	l.lastLoss = b.moment(b.commit) + 1
-	l.lastDiscard, l.forgotten = l.lastLoss, l.forgotten.with(forgotten{topic, through, markLoss(l.lastLoss, false)})
+	l.lastDiscard, l.forgotten = l.lastLoss, l.forgotten.with(forgotten{prefix: topic, released: through, loss: markLoss(l.lastLoss, false)})
 }

@@ -2,24 +2,67 @@ package broker
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestAReaderThatMissedNothingGoesOnAfterADeletion(t *testing.T) {
-	p := releasingPrimary()
-	p.head.Format = uint8(wire.Format6)
-	after := p.put(t, "m/a")
-	p.put(t, "m/b")
-	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "m/", true)))
-	p.dropLog(t)
+	if got := readAfterDeleting(t, maxListed); got != wire.OK {
+		t.Errorf("a reader that has had every record of its topic is told %v", got)
+	}
+}
+
+func TestAReaderThatMissedNothingGoesOnAfterALargeDeletion(t *testing.T) {
 	var shown error
-	if _, got := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte("m/a")}); got.Result == wire.Truncated {
+	if readAfterDeleting(t, maxListed+1) == wire.Truncated {
 		shown = errors.New("a reader that has had every record of its topic is truncated")
 	}
 	knownbug.Expect(t, shown)
+}
+
+func TestAReaderThatMissedNothingGoesOnAfterAnAgeLimit(t *testing.T) {
+	p := releasingPrimary()
+	p.head.Format = uint8(wire.Format6)
+	after := p.put(t, "mine")
+	p.put(t, "other")
+	p.pass(10 * time.Second)
+	p.release.silences.shift = 10 // as on a busy cluster, which forgets short gaps between a topic's records
+	next := p.put(t, "mine")
+	p.commitEntry(p.operatorNow(AppendConfigure(nil, Limits{MaxAge: 8 * time.Second}, FieldMaxAge)))
+	p.dropLog(t)
+	if gone := p.release.ledger.Released([]byte("mine")); gone < after || gone >= next {
+		t.Fatalf("it is released through %d, and its records are %d and %d", gone, after, next)
+	}
+	var shown error
+	if _, got := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte("mine")}); got.Result == wire.Truncated {
+		shown = errors.New("a reader that has had every released record of its topic is truncated")
+	}
+	knownbug.Expect(t, shown)
+}
+
+// readAfterDeleting deletes so many topics, and returns what a reader is told that had read the first. Any that had not must be refused.
+func readAfterDeleting(t *testing.T, topics int) wire.Result {
+	t.Helper()
+	p := releasingPrimary()
+	p.head.Format = uint8(wire.Format6)
+	after := p.put(t, "m/a")
+	for i := range topics - 1 {
+		p.put(t, fmt.Sprint("m/b", i, "/"))
+	}
+	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "m/", true)))
+	p.dropLog(t)
+	p.requireRestartChangesNothing(t)
+	for _, prefix := range []string{"", "m/", "m/b", "m/b0/", fmt.Sprint("m/b", topics-2, "/")} {
+		if _, got := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte(prefix)}); got.Result != wire.Truncated {
+			t.Errorf("a reader that has missed a record of %q is told %+v", prefix, got)
+		}
+	}
+	_, got := p.fetchAll(t, wire.Fetch{After: after, Prefix: []byte("m/a")})
+	return got.Result
 }
 
 func TestAPositionOfFormat4PassesADiscardFromBeforeItWasMade(t *testing.T) {

@@ -278,6 +278,7 @@ func captureRelease(b *Broker) image {
 			e.Bytes([]byte(f.prefix))
 			e.Uint(uint64(f.released))
 			f.loss.encode(e, format, f.released)
+			f.encodeTopics(e, format)
 		}
 		e.Uint(uint64(leaves.Last()))
 		for _, n := range leaves.Drain() {
@@ -303,6 +304,7 @@ func loadRelease(b *Broker, d *flat.Decoder) {
 	for range d.List("forgotten prefixes", maxForgotten) {
 		f := forgotten{prefix: string(text(d)), released: wire.Commit(d.Uint())}
 		f.loss = decodeLoss(d, b.format, f.released)
+		f.decodeTopics(d, b.format)
 		l.forgotten = l.forgotten.with(f)
 	}
 	numbers := series{steps: r.loadsSteps}
