@@ -69,6 +69,52 @@ func TestAWriteAfterAPauseDidNotRunIfTheClusterDroppedIt(t *testing.T) {
 	}
 }
 
+func TestAWriteInALiveSessionDidNotRunIfItsEdgeDroppedIt(t *testing.T) {
+	for _, way := range []string{"cut off, by datagrams", "cut off, by TLS", "revoked"} {
+		t.Run(way, func(t *testing.T) {
+			c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+			config := c.clientCredential("meter", pki.RoleGateway).TLSConfig()
+			cfg := client.Config{Edges: c.Gateways(), Transport: &client.UDPTransport{TLSTransport: client.TLSTransport{Config: config}}}
+			if way == "cut off, by TLS" {
+				cfg.Transport = &client.TLSTransport{Config: config}
+			}
+			meter, err := client.New(cfg)
+			c.must(err)
+			t.Cleanup(meter.Kill)
+			twin := c.sealer(c.issue("twin", pki.RoleGateway))
+			_, err = meter.Register(c.ctx())
+			c.must(err)
+			c.publish(meter, "meters/7", "by now it has a ticket")
+			meter.LinkUp() // which closes its connection
+			c.publish(meter, "meters/7", "the next goes at once")
+			if way == "revoked" {
+				c.command(argv("credential revoke meter --allow-unknown"))
+				c.command(argv("credential revoke twin --allow-unknown"))
+				twin.awaitReply(0, seal.Answered, wire.TypeError)
+			} else {
+				c.must(local.Each(c.Replicas, (*local.Replica).Kill))
+				c.eventually("the edge knows that it is cut off", func() error {
+					if twin.exchange(0, twin.registration(1)).Frame.Type() != wire.TypeCutOff {
+						return errors.New("it gives another reply")
+					}
+					return nil
+				})
+			}
+			ctx, cancel := context.WithTimeout(c.ctx(), 15*time.Second) // after a slow start it asks first, and takes nothing back
+			defer cancel()
+			go func() {
+				for ctx.Err() == nil && meter.Stats().TakenBack == 0 {
+					time.Sleep(10 * time.Millisecond)
+				}
+				cancel()
+			}()
+			if _, err = meter.Publish(ctx, "meters/7", nil); client.OutcomeOf(err) != client.DidNotRun {
+				t.Errorf("it ended with %v, after %+v", err, meter.Stats())
+			}
+		})
+	}
+}
+
 func TestAWriteThatNeverLeftTheGatewayDidNotRun(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	for _, size := range []int{10, 3000} { // the second goes in pieces

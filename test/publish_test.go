@@ -152,10 +152,10 @@ func TestPublishGivesUpAtItsTimeout(t *testing.T) {
 	boxed := []string{"publish", "boxed", "--credential", credential, "--outbox", filepath.Join(t.TempDir(), "outbox")}
 	connected := c.pipe("publish", "meter", "--timeout", "2s").send("one\n")
 	c.awaitPayloads("meter", "one\n")
-	c.must(c.Replicas[0].Pause(), c.Replicas[1].Pause())
-	stored := c.pipe(append(boxed, "--timeout", "2s")...).send("kept\n").end()
+	c.must(c.Replicas[0].Pause(), c.Replicas[1].Pause(), c.Edges[0].Pause()) // an edge that runs may say that it has dropped the write
 	connected.send("two\n").exits(1, "gave up", "may have run: 1")
-	stored.exits(1, "gave up", "left in the outbox")
+	c.must(c.Edges[0].Resume())
+	c.pipe(append(boxed, "--timeout", "2s")...).send("kept\n").end().exits(1, "gave up", "left in the outbox")
 	c.must(c.Replicas[0].Resume(), c.Replicas[1].Resume())
 	c.command(append(boxed, os.DevNull))
 	c.awaitPayloads("boxed", "kept\n")

@@ -57,8 +57,8 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 		if conn.terms.Pipelined && conn.identity.Speaks < wire.Format5 {
 			m.AnswerTail = wire.AnswerTail{}
 		}
-		if m.Result == wire.RetryLater && c.Uplink.Full() && conn.terms.Pipelined && !cmd.resent && !conn.closed {
-			cmd.TellDropped(&conn.identity, cmd.asker)
+		if c.Uplink.Full() && ranNothing(m) && conn.terms.Pipelined && !cmd.resent && !conn.closed {
+			cmd.tellFull(&conn.identity, cmd.asker)
 		}
 		c.stats.Logged += uint64(cmd.writes)
 		c.stats.Applied += cred.account.refund(m, conn.terms)

@@ -27,7 +27,7 @@ type command struct {
 	queued  bool          // it has waited in the queue
 	next    *command      // there
 	buffer  *[]byte       // holds the body there
-	resent  bool          // the uplink has sent a copy whose answer never came
+	resent  bool          // a copy of it may run whatever its answer says, as when the uplink has sent it twice
 	// earlier and later link its credential's commands that have writes.
 	earlier, later *command
 	// batchesSent is the uplink's count when it was given the command.

@@ -188,20 +188,20 @@ func (c *Core) command(now time.Duration, conn *Conn, r *Request, asker Asker) (
 		out.Repeat, out.Pause = true, cred.account.chargeChatter(now)
 		if out.Pause > 0 {
 			asker = nil // a door does not guard what it throttles against copies from elsewhere
-		} else if c.Uplink.Full() && conn.terms.Pipelined && r.canBeWithdrawn(&conn.identity) {
-			r.TellDropped(&conn.identity, asker) // the earlier copy is about to be refused, and the client needs word of both
+		} else if c.Uplink.Full() && conn.terms.Pipelined && r.canBeWithdrawn(conn) {
+			r.tellFull(&conn.identity, asker) // the earlier copy is about to be refused, and the client needs word of both
 		}
 		c.admission.heardFromApplicant(now, conn, r, asker)
 		cred.redirect(conn, r, asker)
 		return out
 	case c.commands.adopt(conn, r, asker), cred.straggles(conn, r):
 		c.stats.RetriesDropped++
-	case conn.terms == StreamTerms && r.canBeWithdrawn(&conn.identity) && !c.Uplink.InTouch(now):
+	case conn.terms == StreamTerms && r.canBeWithdrawn(conn) && !c.Uplink.InTouch(now):
 		r.TellDropped(&conn.identity, asker)
 	case c.Uplink.Full() && conn.refused.covers(now, &r.summary):
 		c.stats.Overloaded++
-		if out.Pause = cred.account.chargeChatter(now); out.Pause == 0 && conn.terms.Pipelined && r.canBeWithdrawn(&conn.identity) {
-			r.TellDropped(&conn.identity, asker)
+		if out.Pause = cred.account.chargeChatter(now); out.Pause == 0 && conn.terms.Pipelined && r.canBeWithdrawn(conn) {
+			r.tellFull(&conn.identity, asker)
 		}
 		c.commands.retryLater(now, conn, asker, &r.summary, c.jitter.around(overloadHint))
 		return out

@@ -178,6 +178,7 @@ func (c *Core) Add(w Write) {
 // Withdraw removes the write with this Ref if it is certain not to have run,
 // and reports whether it did. A host that saves writes must not use it.
 func (c *Core) Withdraw(ref any) bool {
+	c.takeBack()
 	for i := c.queue.len() - 1; i >= c.state.Numbered; i-- {
 		if c.queue.at(i).Ref == ref {
 			c.queue.delete(i)
@@ -208,6 +209,7 @@ func (c *Core) Finished(spare []Finished) []Finished {
 // Abandon ends the core's work and returns every pending write. One whose
 // outcome is open is Unfinished if it may have been sent, and otherwise Unsent.
 func (c *Core) Abandon() []Finished {
+	c.takeBack()
 	out := slices.Grow(c.finished, c.queue.len())
 	for i := range c.queue.len() {
 		e := c.queue.at(i)

@@ -9,6 +9,10 @@ import "corvale.example/harrowgate/internal/proto/wire"
 // names one of them only once, and a host whose stream may deliver a frame twice must not pass the word on.
 func (c *Core) dropped(m *wire.Dropped) {
 	v, a := &c.visit, &c.state.Attempt
+	if m.Session != 0 {
+		c.droppedInSession(m)
+		return
+	}
 	if !c.cfg.Transient || !v.alibi.fresh || m.Nonce != a.Nonce || a.Session != 0 || a.Numbered == 0 {
 		return
 	}
@@ -45,31 +49,38 @@ func (c *Core) Unsent(frames []byte) {
 			}
 		}
 		if frame.Type() == wire.TypeSubmit && m.Decode(frame.Body()) == nil && len(m.Writes) > 0 {
-			c.unsent(&m)
+			c.dropped(&wire.Dropped{Nonce: m.Nonce, Session: m.Session, First: m.First, Writes: uint8(len(m.Writes))})
 		}
 	}
 }
 
-// unsent takes one such request. Within a session the writes give their numbers back, and wait until the session has been confirmed.
-func (c *Core) unsent(m *wire.Submit) {
-	v, a := &c.visit, &c.state.Attempt
-	if m.Session == 0 {
-		c.dropped(&wire.Dropped{Nonce: m.Nonce, Writes: uint8(len(m.Writes))})
+// droppedInSession is dropped for a request that named its session. A full disk answers a keep-alive,
+// so it is of no use to ask it first. Its writes are repeated as usual, and taken back only when their caller stops waiting.
+func (c *Core) droppedInSession(m *wire.Dropped) {
+	a := &c.state.Attempt
+	if m.Session != a.Session {
 		return
 	}
-	if !c.cfg.Transient || m.Session != a.Session || a.Numbered == 0 {
-		return
-	}
-	all := true
 	for i := range a.Numbered {
-		e := c.queue.at(i)
-		if number := a.Done + 1 + wire.RequestNum(i); m.First <= number && number < m.First+wire.RequestNum(len(m.Writes)) {
-			e.unsent++
+		if number := a.Done + 1 + wire.RequestNum(i); number-m.First < wire.RequestNum(m.Writes) {
+			c.queue.at(i).dropped++
 		}
-		all = all && e.unsent == e.sends
 	}
-	if !all {
+	if !m.Full {
+		c.takeBack()
+	}
+}
+
+// takeBack has a session's writes give their numbers back, if every copy of them all has been dropped. They then wait until the session has been confirmed.
+func (c *Core) takeBack() {
+	v, a := &c.visit, &c.state.Attempt
+	if !c.cfg.Transient || a.Session == 0 || a.Numbered == 0 {
 		return
+	}
+	for i := range a.Numbered {
+		if e := c.queue.at(i); e.dropped != e.sends || e.outcome.Status != 0 {
+			return
+		}
 	}
 	for i := range a.Numbered {
 		c.queue.at(i).request = request{}

@@ -74,3 +74,40 @@ func TestAWriteInALiveSessionIsTakenBackIfNoCopyHasLeftTheHost(t *testing.T) {
 		w.wantStored("first", "second")
 	}
 }
+
+func TestAWriteInALiveSessionIsWithdrawnOnlyIfEveryCopyWasDropped(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		for dropped := range 3 {
+			w := newWorld(t, 1, nil)
+			w.transient = true
+			d := w.withTicket("gw")
+			d.timed("first")
+			d.out.loss = 1
+			for d.write("second"); d.core.queue.at(0).sends < 2; {
+				w.run(ms)
+			}
+			s := d.core.state
+			words := []wire.Dropped{{Session: s.Session + 1, First: s.Done + 1}, {Session: s.Session, First: s.Done}, {Session: s.Session, First: s.Done + 2}}
+			for range dropped {
+				words = append(words, wire.Dropped{Session: s.Session, First: s.Done + 1})
+			}
+			for _, m := range words {
+				m.Writes, m.Full = 1, full
+				if err := d.core.ReceiveDatagram(w.now, 0, w.now, m.Append(nil)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			withdrawn := d.core.Withdraw(d.core.queue.at(0).Ref)
+			if withdrawn != (dropped == 2) {
+				t.Errorf("with %d of two copies dropped, that it is withdrawn is %v", dropped, withdrawn)
+			}
+			d.out.loss = 0
+			d.write("third")
+			if w.run(time.Minute); withdrawn {
+				w.wantStored("first", "third")
+			} else {
+				w.wantStored("first", "second", "third")
+			}
+		}
+	}
+}

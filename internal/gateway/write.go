@@ -57,9 +57,9 @@ type Finished struct {
 
 // A request is the sending history of something that awaits an answer.
 type request struct {
-	sentAt time.Duration // of the last transmission
-	sends  uint32
-	unsent uint32 // of those, the ones that never left the host
+	sentAt  time.Duration // of the last transmission
+	sends   uint32
+	dropped uint32 // of those within a session, the ones that an edge dropped or that never left the host
 }
 
 func (r *request) sent(now time.Duration) { r.sentAt, r.sends = now, r.sends+1 }

@@ -8,6 +8,9 @@
 
 **Fix.** They are counted for each write. Once no copy of any write in flight has left, the writes give their numbers back, and the client confirms its session before it numbers them again.
 At first a late `retry_later` just after that left the client paused for good, which a model found by reading the change.
-An edge still reports dropped writes only for a registration, so within a session those may have run, which is true.
+Edges reported dropped writes only for a registration. They now do so within a session too, for a client that speaks `harrowgate/6`; older firmware does not expect the frame there.
+A full disk may answer a keep-alive, so taking its writes back at once would have the client repeat them without a pause. Those are taken back only when their caller stops waiting.
 
-**Tests.** `TestAWriteInALiveSessionIsTakenBackIfNoCopyHasLeftTheHost`.
+**Tests.** `TestAWriteInALiveSessionIsTakenBackIfNoCopyHasLeftTheHost`, `TestAWriteInALiveSessionDidNotRunIfItsEdgeDroppedIt`, `TestAWriteInALiveSessionIsWithdrawnOnlyIfEveryCopyWasDropped` and `TestOnlyAGatewayOfFormat6IsToldWhatAFullDiskDropsInItsSession`.
+
+**Cost.** One more reply for each dropped request, and one more round trip after an edge was cut off.

@@ -63,6 +63,7 @@ class Entry:
     outcome: Outcome | None = None
     sent_once_at: float | None = None
     offered: bool = False  # It has been sent, under whichever nonce.
+    copies: int = 0  # Those sent under its present number, less those that an edge has dropped.
     reported: bool = False
     retries: int = 0  # After a refusal as late that came while it still had time.
 
@@ -76,7 +77,7 @@ class _Session:
     began: float
     rides_until: float  # Until it has a number, writes join it only before this.
     sent_once: bool = True  # No write of it has been repeated, or sent under an earlier nonce.
-    copies: int = 0  # Of its writes: those sent, less those that an edge has dropped.
+    dropped: int = 0  # Copies of writes that went with its registration.
     number: int = 0
     done: int = 0
     digest: int = 0
@@ -213,6 +214,7 @@ class Publisher:
 
     def give_up(self, entry: Entry, cause: str) -> bool:
         """Withdraw a write, unless a copy of it may run."""
+        self._take_back()
         if entry not in self.waiting:
             return False
         self.waiting.remove(entry)
@@ -232,6 +234,7 @@ class Publisher:
 
     def stop(self, cause: str) -> None:
         """Finish every write, by what is known of it."""
+        self._take_back()
         self._abandon(cause)
         while self.waiting:
             self._finish(self.waiting.popleft(), DidNotRunError(cause))
@@ -322,6 +325,7 @@ class Publisher:
             if entry.deadline:
                 entry.early_by = self._clock.early_by(entry.due)
             session.sent_once, entry.offered = session.sent_once and not entry.offered, True
+            entry.copies = 0
             session.in_flight.append(self.waiting.popleft())
         unsent = [
             wire.marked(
@@ -332,7 +336,8 @@ class Publisher:
         if not unsent and ((session.number and not session.confirming) or self.awaits_answer()):
             return []
         first = session.done + session.sent + 1
-        session.copies += len(unsent)
+        for entry in list(session.in_flight)[session.sent :]:
+            entry.copies += 1
         session.sent, session.used_at = len(session.in_flight), now
         asked = session.registration._replace(asks_tag=self.asking_tag and session.asks_tag)
         return list(wire.submit(session.number or asked, first, unsent))
@@ -388,12 +393,28 @@ class Publisher:
 
     def dropped(self, word: wire.Dropped) -> None:
         """Writes of which every copy is dropped wait again, so that their callers can still withdraw them."""
-        if (session := self._session) and not session.number and word.nonce == session.registration.nonce:
-            session.copies -= word.writes
-            if session.copies == 0:
+        if not (session := self._session):
+            return
+        if not session.number and word.nonce == session.registration.nonce:
+            session.dropped += word.writes
+            if session.dropped == sum(entry.copies for entry in session.in_flight):
                 self.waiting.extendleft(reversed(session.in_flight))
                 self._standing_until = -math.inf
                 self._forget()
+        elif session.number and word.session == session.number:
+            for number, entry in enumerate(session.in_flight, session.done + 1):
+                entry.copies -= word.first <= number < word.first + word.writes
+            if not word.full:  # A full disk answers a keep-alive, so it is of no use to ask it first.
+                self._take_back()
+
+    def _take_back(self) -> None:
+        """Have a session's writes give their numbers back, if every copy of them all has been dropped."""
+        session = self._session
+        if session and session.in_flight and not any(entry.copies for entry in session.in_flight):
+            self.waiting.extendleft(reversed(session.in_flight))
+            session.in_flight.clear()
+            session.sent, session.confirming = 0, True
+            self._standing_until, self._holding, self._repeat_at = -math.inf, False, math.inf
 
     def _take_replies(self, session: _Session, answer: wire.Answer, now: float) -> None:
         if session.confirming and self._lost_requests(session, answer):

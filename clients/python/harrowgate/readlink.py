@@ -222,7 +222,7 @@ class ReadLink:
         self.cluster = cluster
         # On one group, the choice only tells an edge of format 5 that the reader could follow a split.
         assert isinstance(connection.socket, ssl.SSLSocket)
-        current = connection.socket.selected_alpn_protocol() == wire.PROTOCOLS[0]
+        current = connection.socket.selected_alpn_protocol() in wire.PROTOCOLS[:2]
         self._chosen = b""
         if self._choice is not None and (self._choice[1] > 1 or current):
             self._chosen = frame_of(_CHOOSE, bytes(self._choice))

@@ -8,7 +8,7 @@ from enum import IntEnum
 from typing import NamedTuple
 
 VERSION = 1
-PROTOCOLS = ["harrowgate/5", "harrowgate/3", "harrowgate/2"]
+PROTOCOLS = ["harrowgate/6", "harrowgate/5", "harrowgate/3", "harrowgate/2"]
 MAX_WINDOW = 16
 MAX_TOPIC = 255
 MAX_PAYLOAD = 262_144
@@ -142,6 +142,9 @@ class Dropped(NamedTuple):
 
     nonce: bytes
     writes: int
+    session: int = 0  # If the submit named one.
+    first: int = 0
+    full: bool = False  # The cause is a full disk.
 
 
 class Delivery(NamedTuple):
@@ -279,7 +282,7 @@ def _decode(kind: int, body: bytes) -> Frame:
     if kind == _WAIT:
         return Wait(body.decode(errors="replace"))
     if kind == _DROPPED:
-        return Dropped(*struct.unpack("<16sB", body))
+        return Dropped(*struct.unpack("<16sBQQ?" if body[17:] else "<16sB", body))
     if kind == _DELIVERY:
         return Delivery(int.from_bytes(body[_FIRST_COMMIT], "little") if any(body[_COUNT]) else 0)
     raise ProtocolError(f"a frame of unknown type {kind}")

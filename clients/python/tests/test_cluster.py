@@ -67,7 +67,8 @@ class FaultTest(ClusterCase):
                     self.cluster.signal("replicas", index, signal.SIGSTOP)
                 self.cluster.signal("replicas", primary, signal.SIGKILL)
                 pending += [client.submit("t", payload) for payload in payloads[100:]]
-                self.assertRaises(MayHaveRunError, pending[100].result, timeout=2)
+                time.sleep(2)  # A wait for its result could withdraw it, if the edge has dropped it.
+                self.assertFalse(pending[100].done())
             finally:
                 for index in paused:
                     self.cluster.signal("replicas", index, signal.SIGCONT)

@@ -96,6 +96,8 @@ class GroupsTest(unittest.TestCase):
         self.report("a")
         consumer = self.consumer("late")
         good = read(consumer)[1].cursor
+        consumer.commit(good)
+        consumer.flush()
         commit, released = Reader.commit, threading.Event()
 
         def refuse(reader: Reader, place: Place, cluster: str, until: float) -> None:

@@ -55,6 +55,20 @@ class PublisherTest(unittest.TestCase):
         self.answer(Result.OK, 3, Reply(Result.GAP, 0, 0), next=2, commit=9000)
         self.assertEqual(self.outcomes(), [Ack, Ack, MayHaveRunError])
 
+    def test_a_write_in_a_session_is_withdrawn_once_every_copy_is_dropped(self) -> None:
+        for full in (False, True):
+            self.setUp()
+            self.answer(Result.REGISTERED, 1, applied(1), applied(2))
+            self.assertEqual(self.publisher.poll(0), self.publisher.poll(1))
+            for session, first in ((SESSION, 2), (SESSION + 1, 3), (SESSION, 3), (SESSION, 3)):
+                self.assertFalse(self.publisher.give_up(self.entries[2], "timed out"))
+                self.publisher.dropped(wire.Dropped(wire.NO_NONCE, 1, session, first, full))
+            self.assertTrue(self.publisher.give_up(self.entries[2], "timed out"))
+            self.publisher.waiting.append(later := Entry(wire.write("t", b"later")))
+            self.assertEqual(self.publisher.poll(1), list(wire.submit(SESSION, 3, [])))
+            self.answer(Result.OK, 0, next=3)
+            self.assertEqual(self.publisher.poll(1), list(wire.submit(SESSION, 3, [later.write])))
+
     def test_a_grant_ends_the_wait(self) -> None:
         self.answer(Result.RETRY_LATER, session=0, retry_after=2000)
         self.answer(Result.REGISTERED, 1, applied(1), applied(2))

@@ -63,7 +63,9 @@ func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byt
 	a.identity = edge.Identity{
 		Name: h.Name, Role: edge.Gateway, Topics: h.Topics, Follow: h.Follow, Priority: h.Priority, Issued: h.Issued, Speaks: wire.Format2,
 	}
-	if h.Format5 {
+	if h.Format6 {
+		a.identity.Speaks = wire.Format6
+	} else if h.Format5 {
 		a.identity.Speaks = wire.Format5
 	}
 	a.key, a.asker = wire.KeyOf(h.Name), &asker{route: route, back: a.sealed.Return, credit: amplification * a.size}

@@ -85,15 +85,15 @@ type asker struct {
 
 // Answer implements edge.Asker.
 func (k *asker) Answer(m wire.Message) {
-	if _, dropped := m.(*wire.Dropped); dropped && !k.marked {
-		return
-	}
 	k.answered = true
 	if a, isAnswer := m.(*wire.Answer); isAnswer {
 		a.Newest = k.newest
 	}
 	k.desk.stage(k, m)
 }
+
+// MayBeCopied implements edge.Copyable.
+func (k *asker) MayBeCopied() bool { return !k.marked }
 
 // Prefetch implements edge.Prefetcher.
 func (k *asker) Prefetch() { flat.Fetch(k) }
@@ -263,7 +263,7 @@ func (d *Desk) Ticket(ring *seal.Ring, unix uint32, id *edge.Identity, expires u
 	m := &wire.Ticket{Time: unix, Edge: d.guard.Mark()}
 	holder := seal.Holder{Name: id.Name, Topics: id.Topics, Priority: id.Priority, Issued: id.Issued, Expires: expires, Format5: id.Speaks >= wire.Format5}
 	if holder.Format5 {
-		holder.Follow = id.Follow
+		holder.Follow, holder.Format6 = id.Follow, id.Speaks >= wire.Format6
 	}
 	if m.Sealed, m.End = ring.Issue(unix, &holder, keys, d.random); m.Sealed == nil {
 		holder.Follow = nil // a ticket that is only for writing may still fit

@@ -63,3 +63,55 @@ func TestAWriteIsCalledDroppedOnlyIfNoCopyOfItsDatagramCanRun(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatBringsNoWordOfADatagramThatAnotherEdgeCouldTake(t *testing.T) {
+	b, keys, submit := newBench(t), new(seal.Keys), write("meter", 1)
+	submit.Nonce = wire.VoucherNonce([4]byte{1}, 7, 1)
+	ticket := b.desk.Ticket(b.ring, b.unix(), &edge.Identity{Name: "meter", Speaks: wire.Format5}, firstSecond+seal.Period, keys)
+	pass, err := seal.NewPass(b.unix(), new(wire.Greeting), ticket, keys, random)
+	b.must(err)
+	g := gateway{b, seal.NewSender(pass, 1, random)}
+	g.arrive(g.seal(submit))
+	batch := b.sendToFullPrimary()
+	g.sender.Met(0, ticket.Edge)
+	g.arrive(g.seal(submit))
+	later := wire.Answer{Result: wire.RetryLater, RetryAfter: 100, Nonce: submit.Nonce, First: 1, Taken: true}
+	b.must(b.core.Uplink.Frame(b.now, 0, (&wire.Answers{ID: batch, Frames: later.Append(nil)}).Append(nil)))
+	dropped := 0
+	for _, datagram := range g.replies() {
+		if g.sender.Open(seal.Clock{Now: g.now, Unix: g.unix()}, datagram).Frame.Type() == wire.TypeDropped {
+			dropped++
+		}
+	}
+	if dropped != 1 {
+		t.Errorf("%d copies are called dropped, and only the second has this edge's mark", dropped)
+	}
+}
+
+func TestOnlyAGatewayOfFormat6IsToldWhatAFullDiskDropsInItsSession(t *testing.T) {
+	for _, speaks := range []wire.Format{wire.Format5, wire.Format6} {
+		for _, result := range []wire.Result{wire.RetryLater, wire.Applied} {
+			b, keys := newBench(t), new(seal.Keys)
+			ticket := b.desk.Ticket(b.ring, b.unix(), &edge.Identity{Name: "meter", Speaks: speaks}, firstSecond+seal.Period, keys)
+			pass, err := seal.NewPass(b.unix(), new(wire.Greeting), ticket, keys, random)
+			b.must(err)
+			g := gateway{b, seal.NewSender(pass, 1, random)}
+			g.sender.Met(0, ticket.Edge)
+			g.arrive(g.seal(&wire.Submit{Session: 7, First: 3, Writes: write("meter", 3).Writes}))
+			answer := wire.Answer{Result: wire.OK, Session: 7, First: 3, Next: 3, Replies: []wire.Reply{{Result: result}}}
+			b.must(b.core.Uplink.Frame(b.now, 0, (&wire.Answers{ID: b.sendToFullPrimary(), Frames: answer.Append(nil)}).Append(nil)))
+			var got, want wire.Dropped
+			for _, datagram := range g.replies() {
+				if f := g.sender.Open(seal.Clock{Now: g.now, Unix: g.unix()}, datagram).Frame; f.Type() == wire.TypeDropped {
+					b.must(got.Decode(f.Body()))
+				}
+			}
+			if speaks == wire.Format6 && result == wire.RetryLater {
+				want = wire.Dropped{Session: 7, First: 3, Writes: 1, Full: true}
+			}
+			if got != want {
+				t.Errorf("after %v, a gateway of format %d is told %+v", result, speaks, got)
+			}
+		}
+	}
+}

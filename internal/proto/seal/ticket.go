@@ -7,7 +7,7 @@ import (
 // A ticket is sealed with AES-256-GCM, under the ring's key of that id. The
 // cluster's id is authenticated with it.
 //
-//	| key id 4 | nonce 12 | keys 32 | issued 8 | expires 4 | flags 1: priority 1, format 5 2, follows 4 | name text |
+//	| key id 4 | nonce 12 | keys 32 | issued 8 | expires 4 | flags 1: priority 1, format 5 2, follows 4, format 6 8 | name text |
 //	| count 1 and followed prefix text..., if flagged | topic text... | tag 16 |
 const (
 	keyIDSize = 4
@@ -26,6 +26,7 @@ type Holder struct {
 	Expires  uint32
 	// Format5 says that the gateway's handshake chose wire.ALPN5 or a later protocol.
 	Format5 bool
+	Format6 bool // likewise
 }
 
 // Issue returns a ticket and its end, or nil if the ring has no key for now or
@@ -42,7 +43,7 @@ func (ring *Ring) Issue(now uint32, h *Holder, keys *Keys, random Random) (ticke
 	b, plain := appendNonce(le.AppendUint32(append(make([]byte, 0, 2*minTicket+len(h.Name)), ring.Cluster[:]...), under.id), random)
 	b[plain-1] = classByte(h.Priority, b[plain-1])
 	b = le.AppendUint32(le.AppendUint64(append(b, keys[:]...), h.Issued), h.Expires)
-	b = wire.AppendText(append(b, wire.Flag(h.Priority, 1)|wire.Flag(h.Format5, 2)|wire.Flag(len(h.Follow) > 0, 4)), h.Name)
+	b = wire.AppendText(append(b, wire.Flag(h.Priority, 1)|wire.Flag(h.Format5, 2)|wire.Flag(len(h.Follow) > 0, 4)|wire.Flag(h.Format6, 8)), h.Name)
 	if len(h.Follow) > 0 {
 		b = append(b, byte(len(h.Follow))) // more would not fit
 	}
@@ -78,7 +79,7 @@ func (ring *Ring) openTicket(now uint32, ticket []byte, r *Request) error {
 		size := len(c.Text())
 		return texts[len(texts)-c.Len()-size:][:size]
 	}
-	*h = Holder{Issued: issued, Expires: expires, Priority: flags&1 != 0, Format5: flags&2 != 0, Name: next(), Topics: h.Topics[:0], Follow: h.Follow[:0]}
+	*h = Holder{Issued: issued, Expires: expires, Priority: flags&1 != 0, Format5: flags&2 != 0, Format6: flags&8 != 0, Name: next(), Topics: h.Topics[:0], Follow: h.Follow[:0]}
 	if flags&4 != 0 {
 		for range c.U8() {
 			h.Follow = append(h.Follow, next())

@@ -6,6 +6,7 @@ import (
 )
 
 func FuzzDropped(f *testing.F) {
+	f.Add(Frame((&Dropped{Writes: 2, Session: 3, First: 4, Full: true}).Append(nil)).Body())
 	f.Add(Frame((&Dropped{Nonce: Nonce{1}, Writes: 2}).Append(nil)).Body())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var m Dropped
