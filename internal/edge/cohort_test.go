@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -16,9 +17,10 @@ import (
 type crew struct {
 	prefix   string // of their topics
 	count    int
-	rate     float64 // writes a second, for each
-	surge    float64 // replaces rate from surgeAt on, if it is set
-	late     bool    // they come to this edge only in the midst of the surge, as from one that has died
+	rate     float64       // writes a second, for each
+	surge    float64       // replaces rate from surgeAt on, if it is set
+	late     bool          // they come to this edge only in the midst of the surge, as from one that has died
+	from     time.Duration // when they begin to write
 	priority bool
 	visit    bool                    // they have no connections
 	topic    func(member int) string // what follows the prefix, if anything
@@ -83,7 +85,7 @@ func overload(t *testing.T, length time.Duration, crews ...*crew) {
 	for elapsed, room := time.Duration(0), 0; elapsed < surgeAt+length; elapsed += time.Millisecond {
 		w.now += time.Millisecond
 		for _, c := range crews {
-			for len(c.members) < c.count && (!c.late || elapsed > surgeAt+time.Second) {
+			for len(c.members) < c.count && elapsed >= c.from && (!c.late || elapsed > surgeAt+time.Second) {
 				named++
 				id := Identity{Name: fmt.Sprint("gw-", named), Role: Gateway, Topics: []string{c.prefix}, Priority: c.priority}
 				m := &member{crew: c, client: w.visitorAs(id)}
@@ -255,4 +257,17 @@ func TestCohortsAreBoundedAndForgotten(t *testing.T) {
 	if cs := &w.core.commands.queue.cohorts; len(cs.list)+len(cs.byKey) != 0 {
 		t.Errorf("%d cohorts are left", len(cs.list))
 	}
+}
+
+// The feeders reach their class of rate during the surge. See journal/bugs/steady-gateways-wait-beside-a-surge.md.
+func TestSteadyGatewaysThatBeganJustBeforeASurgeDoNotWaitForIt(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	feeders := &crew{prefix: "feeders/", count: 240, rate: 5, from: surgeAt - 6*time.Second}
+	overload(t, 12*time.Second, feeders, &crew{prefix: "video/", count: 10, rate: 200, surge: 600}, &crew{prefix: "meters/", count: 100, surge: 100})
+	var shown error
+	if p99 := feeders.p99(); p99 > 50*time.Millisecond {
+		shown = fmt.Errorf("the feeders' p99 was %v", p99)
+	}
+	knownbug.Expect(t, shown)
 }

@@ -1,0 +1,28 @@
+# Steady gateways wait for seconds beside a surge (open)
+
+**Found by** a drill.
+
+**How it shows.** `bench/target/slow-disks.toml` ran once on real processes, on a busy machine, at scale 0.02 with disks of 4 MB/s. The steady feeders' worst p99 was 10.2 s. The audit passed.
+The simulator of speed gives 7.8 s at scale 0.01, with the disks' `rate` at 200 MB/s, and without the listeners, the broadcast and the consumer's reboot.
+
+**Causes**, from that simulator's queues and disks:
+
+- After about 8 s at an edge, a feeder has sent enough for the next class of rate. Its new cohort begins with no share, and earns none while it is kept waiting. One stayed at a usual rate of 2.9 kB/s, where the same cohort at another edge reached 59.
+- The cluster carries 36% of what its disks could, which is little more than the steady load, and the surge is given a part of that. Checkpoints wrote three quarters as many bytes as the log. Real replicas make checkpoints yield, which that simulator does not, but the real run also carried only about half of its disks' rate.
+  So feeders with 40 s more of history still waited for 6.0 s.
+
+**Wrong guesses.** Without the consumer the feeders waited for 9.2 s, and with four times the grants' slack for 10.1 s.
+
+**Tried.** Four ways for a credential to bring a share into its new cohort. The figures are the worst p99 in seconds, for each seed, without the consumer.
+
+| rule | feeders, 260 MB/s | feeders, 330 MB/s | what went wrong |
+|---|---|---|---|
+| as it is | 5.3, 4.1, 6.7 | 1.7, 1.7, 0.7 | |
+| Its habit's rate moves from the old cohort to the new. | 2.3, 4.7, 2.9 | 0.6, 0.4, 0.5 | Still 8.1 s at 200 MB/s. By reading, gateways with a backlog would take the steady ones' share with them. |
+| Only what it has added to its cohort's rate moves, at every change of cohort. | 5.3, 3.4, 6.4 | 1.3, 0.7, 0.5 | `TestALongSurgeEarnsNoRight` fails, with 3.0 s. |
+| The new cohort gains that habit's rate, up to the old one's, which loses nothing. | 2.4, 4.0, 4.9 | 0.4, 0.4, 0.5 | Surges gain too. Of 18 mixes at one edge, 10 got worse, one from 0.1 to 3.0 s. |
+| The same, only on leaving the lowest class by small steps. | 2.1, 4.7, 5.6 | 0.4, 0.4, 0.5 | Still 7.2 s at 200 MB/s. In the case `bystanders`, telemetry went from 0.5 and 0.6 s to 0.6 and 1.6. |
+
+None ended the wait, and each moved some of it to other steady gateways, or could. So none was kept.
+
+**Test.** `TestSteadyGatewaysThatBeganJustBeforeASurgeDoNotWaitForIt`, in `internal/edge`, is expected to fail. Its feeders wait for 6.1 s, and for 37 ms if they have 20 s of history.
