@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"corvale.example/harrowgate/internal/base/spare"
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/kafkagroups"
@@ -35,7 +36,7 @@ type Door struct {
 	catalogs
 	groups  *groups.Live
 	cluster string
-	began   time.Time
+	age     steady.Stopwatch
 	workers sync.WaitGroup
 
 	room             *semaphore.Weighted // for responses: see maxResponses
@@ -61,7 +62,7 @@ type Stats struct {
 
 // New returns a door to an edge's groups. Their links must be given it before they run.
 func New(live *groups.Live, cluster string) *Door {
-	d := &Door{groups: live, cluster: cluster, began: time.Now(), room: semaphore.NewWeighted(maxResponses), coordinator: kafkagroups.New(rand.Uint64)}
+	d := &Door{groups: live, cluster: cluster, age: steady.NewStopwatch(), room: semaphore.NewWeighted(maxResponses), coordinator: kafkagroups.New(rand.Uint64)}
 	d.latest.Store(&catalog{replaced: make(chan struct{})})
 	return d
 }
@@ -74,7 +75,7 @@ func (d *Door) Stats() Stats {
 // lock gives the caller the coordinator, and the time to pass to it.
 func (d *Door) lock() time.Duration {
 	d.mu.Lock()
-	return time.Since(d.began)
+	return d.age.Elapsed()
 }
 
 // Serve takes clients from a listener until ctx ends, which must also close that. Clients are told to find the door at self.

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
@@ -36,7 +37,7 @@ type Door struct {
 	refusals refusals
 	misses   misses
 	lease    uint64 // see wire.MQTTRenewal.Lease
-	began    time.Time
+	age      steady.Stopwatch
 	workers  sync.WaitGroup
 
 	mu       sync.Mutex
@@ -138,7 +139,7 @@ func New(live *groups.Live) *Door {
 	set := live.First.Set
 	d := &Door{
 		groups: live, homes: make([]home, len(set)),
-		began: time.Now(), clients: map[*client]struct{}{}, byName: map[string][]*client{}, sessions: map[sessionKey]*client{},
+		age: steady.NewStopwatch(), clients: map[*client]struct{}{}, byName: map[string][]*client{}, sessions: map[sessionKey]*client{},
 	}
 	d.room.Uploads, d.lease = set[0].Hub.Uploads, newLease()
 	for i := range set {
@@ -149,7 +150,7 @@ func New(live *groups.Live) *Door {
 	return d
 }
 
-func (d *Door) now() time.Duration { return time.Since(d.began) }
+func (d *Door) now() time.Duration { return d.age.Elapsed() }
 
 // Connections returns how many clients the door has.
 func (d *Door) Connections() int {
