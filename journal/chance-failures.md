@@ -70,5 +70,5 @@ A stall of 2 s or more still fails some tests: an operator's question to a node 
 By their arithmetic, two tests need commits to take under about 240 ms. Both failed in the second run above, at its highest load; the commits were not timed. `TestThrottledListsTheBabblerAlone` cannot
 then repeat fast enough to be babbling. In `TestHandoverUnderLoad`, as in any test under load, a gateway with a window of one must store its queue of 256 writes in 60 s.
 
-`TestSlowPrimaryGivesWay/network` failed in one whole run of version 0.5.0 on a busy machine: the primary ran at its cap for 60 s and logged no shortage. It is not traced.
+`TestSlowPrimaryGivesWay/network` failed in one whole run of version 0.5.0 on a busy machine: the primary ran at its cap for 60 s and logged no shortage. [A later trace](measured-limits.md) found a cause that fits. With that fixed, 40 runs of 40 passed on a busy machine.
 Run 25 times each, side by side on four busy cores, it failed once at `c38d5cd4` and never at `0e60bc69`. `TestSlowPrimaryGivesWay/disk` did not finish its writes once, at a load average of 700.

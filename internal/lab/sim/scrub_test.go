@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/lab/slow"
 )
 
 // flip changes one byte near the start of a running replica's file.
@@ -110,4 +113,54 @@ func TestDamageToTheOlderCheckpointIsMended(t *testing.T) {
 		m.start()
 		w.expect(m.node.Status().Head >= written, "the restarted replica had its log")
 	})
+}
+
+// Whichever file is hit, and whether its records are released or not, a restart must find no damage once the scrubber has been round.
+func TestARestartFindsNoDamageThatTheScrubHasPassed(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	for _, maxAge := range []time.Duration{0, time.Second} {
+		for name, harm := range map[string]func(*vfs.Mem) string{"bit": (*vfs.Mem).FlipRandomBit, "sector": (*vfs.Mem).LoseRandomSector, "file": (*vfs.Mem).LoseRandomFile} {
+			t.Run(fmt.Sprint(name, " ", maxAge), func(t *testing.T) {
+				t.Parallel()
+				p := calmPlan()
+				p.VSR.Scrub, p.Limits.MaxAge = 5*ms, maxAge
+				script(t, p, func(w *World, cast []*machine) {
+					m := cast[4]
+					for round := range 30 {
+						w.churn(5 + round%7*10)
+						file := harm(m.fs)
+						w.runFor(20 * time.Second)
+						if s := m.node.Status(); !s.Whole {
+							t.Errorf("%d: after damage to %s the disk is not whole", round, file)
+						}
+						m.crash(true)
+						w.condemn(m)
+						m.start()
+						if s := m.node.Status(); !s.Whole && s.Unchecked == 0 {
+							t.Errorf("%d: after damage to %s a restart found damage", round, file)
+						}
+						w.settle()
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAnUnreadableEndOfTheNewestSegmentIsNoDamageOnceTheScrubHasSeenIt(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []int64{0, 8 << 10} { // among the entries, and among the zeros after them
+		p := calmPlan()
+		p.SegmentSize, p.VSR.Scrub = 512<<10, 20*ms // each read is of one small chunk
+		script(t, p, func(w *World, cast []*machine) {
+			m := cast[4]
+			w.runFor(5 * time.Second) // by when the primary logs nothing more
+			m.fs.LoseSector(m.segments()[0], offset)
+			w.runFor(20 * time.Second)
+			m.crash(true)
+			m.start()
+			w.expect(m.node.Status().Whole, "the restarted replica found no damage")
+		})
+	}
 }

@@ -282,3 +282,5 @@ func (*disk) Unchecked() int64 { return 0 }
 func (*disk) CheckNext() (int64, error) { return 0, nil }
 
 func (*disk) MendMeta() (bool, error) { return false, nil }
+
+func (*disk) CheckEnd(int) (bool, error) { return true, nil }

@@ -66,7 +66,7 @@ func (s *Store) appendPiece(entries []vsr.Entry) error {
 		defer s.mu.Unlock()
 		s.hold(&s.log, entries, start)
 		s.cache.add(entries, s.opts.CacheSize)
-		s.head = entries[len(entries)-1].Header
+		s.head, s.appending = entries[len(entries)-1].Header, s.log.seg
 		return nil
 	})
 }

@@ -25,7 +25,7 @@ const (
 // metaRecord is the contents of a meta file.
 //
 //	| sum 8 | "HGMETA" | version 2 | cluster 16 | replica 4 | whole 1 | capped 1 | replicas 1 | unused 1 |
-//	| generation 8 | view 8 | keep 8 | sealed 8 | folder 8 | zero 48 |
+//	| generation 8 | view 8 | keep 8 | sealed 8 | folder 8 | left 8 | zero 40 |
 //
 // Little-endian. The sum is XXH3-64 of the other 120 bytes, in every version.
 type metaRecord struct {
@@ -33,6 +33,7 @@ type metaRecord struct {
 	id         Identity
 	generation uint64 // counts saves, from 1
 	sealed     vsr.Op // the log was synced through here
+	left       uint64 // no segment through this sequence number was appended to after op sealed
 	capped     bool   // and it ends there, though the files have yet to be cut
 }
 
@@ -52,7 +53,7 @@ func (m *metaRecord) encode(b []byte) {
 	if m.Unused {
 		b[39] = 1
 	}
-	for i, v := range [...]uint64{m.generation, uint64(m.View), uint64(m.Keep), uint64(m.sealed), m.Folder} {
+	for i, v := range [...]uint64{m.generation, uint64(m.View), uint64(m.Keep), uint64(m.sealed), m.Folder, m.left} {
 		le.PutUint64(b[40+8*i:], v)
 	}
 	le.PutUint64(b, xxh3.Hash(b[8:metaSize]))
@@ -74,6 +75,7 @@ func decodeMeta(b []byte) (metaRecord, error) {
 		id:         Identity{Cluster: [16]byte(b[16:]), Replica: int(le.Uint32(b[32:]))},
 		generation: le.Uint64(b[40:]),
 		sealed:     vsr.Op(le.Uint64(b[64:])),
+		left:       le.Uint64(b[80:]),
 		capped:     b[37] == 1,
 	}, nil
 }
@@ -150,6 +152,9 @@ func createFile(fsys vfs.FS, name string, write func(vfs.File) error) error {
 // SaveMeta implements vsr.Disk.
 func (s *Store) SaveMeta(m vsr.Meta) error {
 	return s.change("saving the meta record", func() error {
+		if err := s.leaveSpoiltSegment(); err != nil {
+			return err
+		}
 		s.meta.Meta, s.meta.sealed = m, s.headOp()
 		return s.storeMeta(0)
 	})

@@ -145,7 +145,9 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 	// The first copy of the meta record is complete before any other file is made.
 	metaLost := meta.generation == 0 && (slices.Contains(names, metaNames[1]) || len(s.segments)+len(checkpoints) > 0)
 	// What could not be read after the head may be entries that were synced, and not a torn write.
-	endUnknown := slices.ContainsFunc(s.cuts, func(c cut) bool { return c.seg.unreadableEnd > c.end && c.seg.seq >= scanned.appendedTo })
+	appendedTo := max(scanned.appendedTo, meta.left+1)
+	s.nextSeq = max(s.nextSeq, appendedTo)
+	endUnknown := slices.ContainsFunc(s.cuts, func(c cut) bool { return c.seg.unreadableEnd > c.end && c.seg.seq >= appendedTo })
 	found.Damaged = metaLost || ambiguous || endUnknown || len(badCheckpoints) > 0 || max(scanned.synced, meta.sealed) > found.Head.Op
 	meta.id, meta.Whole = s.id, meta.Whole && !found.Damaged
 	if found.Damaged {

@@ -43,6 +43,7 @@ type segment struct {
 	unreadableEnd int64 // of the last block that Open could not read, or 0
 
 	allocated int64 // while the log is appended to it
+	checked   int64 // how far CheckEnd has read
 }
 
 // A spare is a trimmed segment whose blocks will be used again.
@@ -131,6 +132,9 @@ func (s *Store) closeSegment(w *segmentWriter) error {
 	}
 	s.mu.Lock()
 	w.seg.busy, w.seg.allocated = false, 0
+	if s.appending == w.seg {
+		s.appending = nil
+	}
 	s.mu.Unlock()
 	w.seg = nil
 	return errors.Join(err, w.file.Close())

@@ -113,6 +113,7 @@ type Store struct {
 	allChecked  bool // no run in it is unchecked
 	cache       cache
 	segments    []*segment // oldest first
+	appending   *segment   // the one that holds the head, while the log goes on in it
 	retiring    int64      // bytes of the segments that have been released, and are still in the folder
 	spares      []spare
 	nextSeq     uint64

@@ -71,6 +71,9 @@ type Disk interface {
 	Read(from Op, maxBytes int) ([]Entry, error)
 	// Reread is Read from the device itself, whatever memory holds.
 	Reread(from Op, maxBytes int) ([]Entry, error)
+	// CheckEnd reads up to maxBytes more of the space that the next entries will take, and reports
+	// whether the log should go on there. If not, the next SaveMeta moves it on.
+	CheckEnd(maxBytes int) (sound bool, err error)
 	// Hole returns the first range of ops within [from, through] that the disk
 	// does not hold.
 	Hole(from, through Op) (first, last Op, found bool)

@@ -14,7 +14,7 @@ type scrubber struct {
 	rounds uint64
 }
 
-// One read in so many is of a checkpoint, and of the meta record.
+// One read in so many is of a checkpoint, and of the meta record or the end of the log.
 const checkpointTurn, metaTurn = 8, 16
 
 func (r *Replica) scrub() {
@@ -29,6 +29,8 @@ func (r *Replica) scrub() {
 		r.scrubCheckpoint()
 	case s.rounds%metaTurn == metaTurn-1:
 		r.scrubMeta()
+	case s.rounds%metaTurn == metaTurn/2-1:
+		r.scrubEnd()
 	default:
 		r.scrubLog()
 	}
@@ -46,6 +48,15 @@ func (r *Replica) scrubMeta() {
 			r.counts.DamageRepairs++
 		}
 	}, nil)
+}
+
+func (r *Replica) scrubEnd() {
+	r.scrubber.busy = true
+	var sound bool
+	r.run(LaneRead, "check the end of the log", func() (err error) {
+		sound, err = r.disk.CheckEnd(r.cfg.ChunkBytes)
+		return err
+	}, func() { r.scrubber.busy, r.writer.resave = false, r.writer.resave || !sound }, nil)
 }
 
 // scrubLog leaves what it finds to mendHistory, since a bad entry becomes a hole.

@@ -12,6 +12,7 @@ type writer struct {
 	written Op // the disk will agree with memory through here, after cut and the running job
 	synced  Op // it agrees through here now
 
+	resave  bool    // save the meta record, though it has not changed
 	aside   []Entry // save these outside the log
 	cut     *Header // then truncate the disk to this entry
 	install bool    // then make the received checkpoint the head
@@ -26,12 +27,12 @@ type writer struct {
 // before anything is trimmed to it.
 func (r *Replica) flush() {
 	w, head := &r.writer, r.log.head().Op
-	if w.busy || w.saved == r.meta && w.written == head && w.cut == nil && !w.install {
+	if w.busy || w.saved == r.meta && !w.resave && w.written == head && w.cut == nil && !w.install {
 		return
 	}
-	meta, stale, aside, cut, install := r.meta, w.saved != r.meta, w.aside, w.cut, w.install
+	meta, stale, aside, cut, install := r.meta, w.saved != r.meta || w.resave, w.aside, w.cut, w.install
 	entries := r.log.entries(w.written+1, head, r.cfg.PipelineBytes)
-	w.written += Op(len(entries))
+	w.written, w.resave = w.written+Op(len(entries)), false
 	w.aside, w.cut, w.install, w.cutting, w.busy, w.started = nil, nil, false, cut != nil, true, r.now
 	r.run(LaneLog, "write the log", func() (err error) {
 		if stale {
