@@ -114,4 +114,6 @@ func TestNoStretchPassesOverTheFirstReleasesRecords(t *testing.T) {
 	}
 	c.expectConsumed("t --timeout 50s --skip-released --since "+first+" --until "+last, "early0", "late0")
 	c.expectConsumed("other --timeout 50s --since " + first + " --until " + last)
+	c.must(c.Close())
+	c.commandFails(listOf("restore", "--from", to, "--until", first, "--out", filepath.Join(t.TempDir(), "restored")), "the backup cannot restore")
 }

@@ -187,7 +187,8 @@ func TestAStockClientAtQoS2GetsItsCommandsFromAFullDisk(t *testing.T) {
 	c.tell(backlog...)
 	c.fillDisk()
 	var program *stockProgram
-	c.link.hold(mqtt.PubRel, 1, func() { program = c.link.subscriber("-c -t commands/valve/#") })()
+	first := c.link.hold(mqtt.PubRel, 1, func() { program = c.link.subscriber("-c -t commands/valve/#") }) // which goes alone
+	c.link.hold(mqtt.PubRel, 20, first)()
 	program.expect(backlog...)
 }
 

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
@@ -98,7 +99,18 @@ func TestAnOldOutboxWithFarDeadlinesDrainsAfterTheUpgrade(t *testing.T) {
 
 // A cursor without a view cannot say which losses its reader has accepted.
 func TestAnIdleGroupGivesFullCursorsAfterItsUpgrade(t *testing.T) {
-	c := buildRelease(t, releases.Format4).startAs(t, smallCluster)
+	release := buildRelease(t, releases.Format4)
+	c := release.startAs(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 << 20})
+	kept, bulk := c.store("kept", 3), filepath.Join(t.TempDir(), "bulk")
+	c.must(os.WriteFile(bulk, []byte(strings.Repeat(strings.Repeat("x", 50_000)+"\n", 80)), 0o600))
+	writeAndRead := func(topic, name string) {
+		release.run(c, "publish", topic, bulk)
+		release.run(c, "consume", topic, "--name", name, "--discard")
+	}
+	writeAndRead("t/bulk", "first")
+	for len(strings.Fields(c.command(argv("consume t --skip-released")))) > len(kept) { // until the later records are released
+		writeAndRead("filler", "second")
+	}
 	c.upgradeWithAStop()
 	c.eventually("a cursor names its view", func() error {
 		text := c.webOK("GET", "records?prefix=t/&cursor=0").header.Get("Harrowgate-Cursor")
@@ -107,6 +119,14 @@ func TestAnIdleGroupGivesFullCursorsAfterItsUpgrade(t *testing.T) {
 		}
 		return nil
 	})
+	web, at := c.webReader("web", "t"), "0"
+	for _, want := range kept {
+		got, next, code := web.page(at, 1)
+		if !slices.Equal(got, []string{want}) {
+			t.Fatalf("after %s a new reader gets %d and %q, want %q", at, code, got, want)
+		}
+		at = next
+	}
 }
 
 func TestAReadFromBeforeTheUpgradeHasTheFirstReleasesRecords(t *testing.T) {
