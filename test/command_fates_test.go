@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -237,4 +238,37 @@ func TestADeviceRunsItsCommandsThoughNobodyReadsItsLog(t *testing.T) {
 	c.must(err)
 	c.awaitFates("two", 0, 1, 0, 0, 0)
 	c.must(cmd.Process.Signal(os.Interrupt), cmd.Wait())
+}
+
+func TestFollowingACommandOutlastsAnOutage(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup, "valve")
+	c.order(shed("peak", "valve"))
+	line := c.folderArgs(argv("command status peak --follow --timeout 5s")...)
+	var follow *exec.Cmd
+	var notes *bufio.Scanner
+	says := func(words string) bool {
+		for notes.Scan() {
+			if strings.Contains(notes.Text(), words) {
+				return true
+			}
+		}
+		return false
+	}
+	c.eventually("it has a first answer within its timeout", func() error {
+		follow = exec.CommandContext(c.ctx(), line[0], line[1:]...)
+		stderr, err := follow.StderrPipe()
+		c.must(err, follow.Start())
+		if notes = bufio.NewScanner(stderr); says("1 pending") {
+			return nil
+		}
+		return errors.Join(errors.New("it has ended"), follow.Wait())
+	})
+	c.must(c.Edges[0].Pause())
+	goesOn := says("still trying")
+	c.must(c.Edges[0].Resume())
+	c.command(c.deviceArgs("valve", "--limit", "1", "--discard"))
+	delivered := says("1 of 1 delivered")
+	if err := follow.Wait(); err != nil || !goesOn || !delivered {
+		t.Errorf("it ended with %v; it went on: %v; it saw the delivery: %v", err, goesOn, delivered)
+	}
 }

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/steady"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/session"
@@ -208,4 +210,28 @@ func TestAWriteLeftOverBySessionsKnownOnlyFromReceiptsIsStored(t *testing.T) {
 	}
 	w.run(time.Minute)
 	d.wantOutcomes(times(6, Acknowledged)...)
+}
+
+// A credential's ninth outbox loses its link as it begins its second session, and returns after four other writers.
+func TestAnOutboxWithoutAVoucherIsResumedAfterManyOthers(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	for _, payload := range numbered("earlier", session.MaxVouchers) {
+		w.oneOff("gw", payload)
+	}
+	d := w.connected("gw")
+	d.timed("first")
+	d.core.endAttempt()
+	d.out.loss = 1
+	d.write("second")
+	w.run(time.Minute)
+	for _, payload := range numbered("later", 4) {
+		w.oneOff("gw", payload)
+	}
+	d.out.loss = 0
+	w.run(10 * time.Minute)
+	var shown error
+	if d.outcomes[1].Status == Unknown {
+		shown = errors.New("a write that never reached the cluster is unknown")
+	}
+	knownbug.Expect(t, shown)
 }

@@ -10,3 +10,11 @@
 Refusing every pipe would end that too. It was rejected because it stops each `--exec` that runs under Docker or systemd, or whose output a script collects.
 
 **Tests.** `TestExecMovesNoPositionOverOutputThatNobodyHasRead`. `TestExecMovesNoPositionIfTheProgramBehindItsPipeFails` is expected to fail.
+
+## Two runs that look alike
+
+1. In `consume --name n --exec cat | sort > out`, `sort` reads everything, waits for the end of its input, and writes the file.
+2. The same, but the disk is full, and `sort` fails.
+
+The input ends only once `consume` has closed it. Until then both runs are the same, and afterwards only the shell gets the exit status of `sort`. The reader may also be on another machine, behind `ssh`.
+So `consume` must move the position in both runs, or in neither. Neither is the refusal above, under which no command of `--exec` could log to a pipe.
