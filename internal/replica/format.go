@@ -77,12 +77,19 @@ func (n *Node) readyFor() wire.Format {
 }
 
 // termFormat returns the format in which a new primary proposes. A log from before wire.OldestFormat was
-// stopped for its upgrade, so it has no node to wait for. Nobody is served until it is in the newest format.
+// stopped for its upgrade, so it has no node to wait for. Nobody is served until it is in the newest
+// format that every connected replica understands.
 func (n *Node) termFormat() wire.Format {
-	if n.Format() < wire.OldestFormat {
-		return n.config.Format
+	if n.Format() >= wire.OldestFormat {
+		return n.Format()
 	}
-	return n.Format()
+	format := n.config.Format
+	for _, speaks := range n.formats.peers {
+		if speaks >= wire.OldestFormat {
+			format = min(format, speaks)
+		}
+	}
+	return format
 }
 
 // raiseFormat proposes the first entry of a newer format once nobody would be

@@ -35,3 +35,18 @@ func TestALogFromBeforeFormat5ServesNobodyUntilItIsInTheNewest(t *testing.T) {
 	}
 	expect(t, "the format in which it is first served", l.state.Format, wire.LatestFormat)
 }
+
+func TestALogFromBeforeFormat5LeavesNoConnectedReplicaBehind(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.Format = wire.Format4 })
+	primary := c.nodes[slices.IndexFunc(c.nodes, func(n *Node) bool { return n.term != nil })]
+	l := c.connect(primary)
+	for i, n := range c.nodes {
+		n.config.Format = wire.Format5
+		primary.PeerUp(i, wire.Format5)
+	}
+	primary.config.Format, primary.term = wire.LatestFormat, nil
+	for end := c.now + time.Second; !l.state.Primary && c.now < end; {
+		c.pass(TickInterval)
+	}
+	expect(t, "the format in which it is first served", l.state.Format, wire.Format5)
+}
