@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/standby"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 var fileWrite = regexp.MustCompile(`\b(fsync|rename\w*)\(`)
@@ -224,4 +225,14 @@ func TestAStandbysStatusFailsForCredentialsThatOnlyItsBackupShows(t *testing.T) 
 	})
 	west.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")))
 	west.eventually("the standby is ready", func() error { _, err := west.tryCommand("standby", "status"); return err })
+}
+
+func TestAPromotionTrustsNoFactoryThatACopyOfTheOldFolderHasDeleted(t *testing.T) {
+	east, west, _ := startWithStandby(t, local.Options{Replicas: 3, Edges: 1})
+	stolen := filepath.Join(t.TempDir(), "factory.crt")
+	east.must(os.WriteFile(stolen, pki.CertificatesPEM(newFactoryCertificate(east)...), 0o600))
+	east.command([]string{"enrol", "meter", "--trust", stolen, "--all-topics"})
+	east.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")), os.Remove(filepath.Join(east.Dir, "authority", "factories.pem")))
+	west.command(argv("promote --rehearsal"))
+	west.expectFactories(west.Config)
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -84,18 +83,6 @@ func (c Cluster) WithEdgesApart() Cluster {
 // Endow gives a successor that has issued nothing c's authority and register, as they are now.
 func (c Cluster) Endow(successor Cluster) error {
 	return errors.Join(c.copyAuthorityFiles(successor, authorityKeyFile, authorityCertFile, registerFile), c.copySignerFiles(successor), c.bequeathNotes(successor))
-}
-
-// TakeNewestFactories gives c the factories of whichever copy of a folder changed them last. Joining the lists would bring back one that was deleted.
-func (c Cluster) TakeNewestFactories(copies []Cluster) error {
-	var newest time.Time
-	from := copies[0]
-	for _, other := range copies {
-		if info, err := os.Stat(other.authorityFile(factoriesFile)); err == nil && info.ModTime().After(newest) {
-			newest, from = info.ModTime(), other
-		}
-	}
-	return from.copyAuthorityFiles(c, factoriesFile)
 }
 
 // CopyTo makes a folder with all of c's that a restore needs.

@@ -194,7 +194,8 @@ func (c *Cluster) CheckRegister(parent config.Cluster) error {
 	return err
 }
 
-const unlistedRemedy = "They would work after a promotion, but not be listed or renewed; copy the newest authority/ there"
+const unlistedRemedy = "They would work after a promotion, but not be listed or renewed; copy the newest authority/ there, " +
+	"and add the lines that only another folder's authority/issued.txt has"
 
 // lackingEnd returns a grant that the replicas' last answers have, and a folder's register lacks, or nil.
 func (c *Cluster) lackingEnd(folder config.Cluster) (*admin.RegisterEnd, error) {
