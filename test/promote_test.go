@@ -233,6 +233,6 @@ func TestAPromotionTrustsNoFactoryThatACopyOfTheOldFolderHasDeleted(t *testing.T
 	east.must(os.WriteFile(stolen, pki.CertificatesPEM(newFactoryCertificate(east)...), 0o600))
 	east.command([]string{"enrol", "meter", "--trust", stolen, "--all-topics"})
 	east.must(east.Config.CopyTo(filepath.Join(west.Dir, "parent")), os.Remove(filepath.Join(east.Dir, "authority", "factories.pem")))
-	west.command(argv("promote --rehearsal"))
+	west.command([]string{"promote", "--rehearsal", "--parent", east.Dir})
 	west.expectFactories(west.Config)
 }
