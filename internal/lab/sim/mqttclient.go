@@ -53,6 +53,7 @@ type mqttClient struct {
 	will      *willModel // nil in a client that sets none
 	clientID  string
 	latest    map[string]wire.Commit // by gateway, in a member of a shared subscription; otherwise nil
+	gone      map[wire.Commit]bool   // the records that had gone when a member first got a later one of their gateway
 	once      *exactlyOnce           // nil unless it subscribes at QoS 2
 	awayUntil time.Duration
 	retains   bool       // its messages have RETAIN

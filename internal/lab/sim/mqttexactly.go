@@ -82,13 +82,14 @@ func (c *mqttClient) checkRelease(p *mqttclient.Packet) {
 	}
 }
 
-// unreleased returns the oldest record whose PUBREL the client is owed, or 0. One that can expire may never have any.
+// unreleased returns the oldest record whose PUBREL the client is owed, or 0. One with an expiry is owed none once it may have expired, or has gone.
 func (c *mqttClient) unreleased() (oldest wire.Commit) {
 	if c.once == nil {
 		return 0
 	}
 	for _, wr := range c.once.held {
-		if c.w.expiries.lives[wr] == nil && (oldest == 0 || wr.commit < oldest) {
+		ended := c.w.oracle.mayHaveExpired(wr) || c.w.expiries.lives[wr] != nil && c.w.oracle.losses[wr].op != 0
+		if !ended && (oldest == 0 || wr.commit < oldest) {
 			oldest = wr.commit
 		}
 	}

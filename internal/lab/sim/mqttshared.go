@@ -18,10 +18,11 @@ var sharePositions = (&wire.MQTTSubscription{Filter: membersFilter}).Positions(n
 
 // addMembers adds the clients of a shared subscription. What one of them gets counts for all.
 func (w *World) addMembers(count int) {
-	got, latest := map[wire.Commit]bool{}, map[string]wire.Commit{}
+	got, latest, gone := map[wire.Commit]bool{}, map[string]wire.Commit{}, map[wire.Commit]bool{}
 	for i := range count {
 		c := w.addMQTTClient()
 		c.identity, c.clientID, c.keepAlive, c.got, c.latest = edge.Identity{Name: membersName, Role: edge.Consumer}, fmt.Sprint(i), 4, got, latest
+		c.gone = gone
 		w.self.every(100*ms, func() { c.stayConnected(0.02) })
 	}
 }
@@ -31,9 +32,14 @@ func (c *mqttClient) takeAsMember(p *mqttclient.Packet) {
 	wr := c.recordOf(p)
 	if gateway := wr.device.cred.name; !c.got[wr.commit] {
 		// An edge cannot recall a packet of a connection that it has ended, and the next member cannot be sent a record that has gone.
-		overtaken := c.link.done && c.w.oracle.losses[wr].op != 0
+		overtaken := c.link.done && c.gone[wr.commit]
 		if wr.commit < c.latest[gateway] && !overtaken {
 			c.w.failf("a member gets record %d of %s after record %d", wr.commit, gateway, c.latest[gateway])
+		}
+		for _, earlier := range c.w.oracle.between([]byte(mqttPrefix), min(c.latest[gateway], wr.commit), wr.commit) {
+			if earlier.device.cred.name == gateway && c.w.oracle.losses[earlier].op != 0 {
+				c.gone[earlier.commit] = true
+			}
 		}
 		c.got[wr.commit], c.latest[gateway] = true, max(c.latest[gateway], wr.commit)
 	}
