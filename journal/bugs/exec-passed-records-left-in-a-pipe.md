@@ -18,3 +18,5 @@ Refusing every pipe would end that too. It was rejected because it stops each `-
 
 The input ends only once `consume` has closed it. Until then both runs are the same, and afterwards only the shell gets the exit status of `sort`. The reader may also be on another machine, behind `ssh`.
 So `consume` must move the position in both runs, or in neither. Neither is the refusal above, under which no command of `--exec` could log to a pipe.
+
+**Checked independently, by a model:** The runs look alike, but the loss is a choice, since moving the position in neither loses nothing. Left to try: refuse a pipe by default, as `consume --name` does without `--exec`, with a flag for output that is only a log. Commands that log to a pipe would need that flag at the upgrade.

@@ -15,3 +15,5 @@ A raise is the gateway's statement that its program has had every command up to 
 2. The gateway's kernel acknowledges the same response, but its program has timed out. The program learns N from outside the cluster, and sends `commit=N`.
 
 Only a secret in each response, which the raise repeats, would tell them apart. No deployed gateway sends one, so none would ever be `delivered`.
+
+**Checked independently, by a model:** The argument holds where the number is one that the lost response gave too. It does not cover any other, such as a write's commit or another prefix's cursor. Left to try: remember where each response with a command ended, and call a command `may_have_had` if the raise that passes it is to a number that no read of those commands gave.
