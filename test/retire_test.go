@@ -14,7 +14,10 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func (w workbench) issueReader(name, flags string) {
@@ -377,4 +380,19 @@ func TestARotationCanBeginAgainAfterItsNewKeyIsLost(t *testing.T) {
 	c.command(argv("authority rotate"))
 	_, err := backup.tryCommand(argv("authority rotate")...)
 	knownbug.Expect(t, err)
+}
+
+func TestRetireWaitsForAGatewayThatSendsOnlyDatagrams(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	credential := c.issue("unlisted", pki.RoleGateway)
+	s := c.sealer(credential)
+	s.awaitReply(0, seal.Answered, wire.TypePong)
+	c.command(argv("authority rotate"))
+	if s.exchange(0, new(wire.Ping)).Kind == seal.Hint {
+		s = c.sealer(credential) // as the protocol tells a gateway to
+	}
+	c.commandFails(argv("authority retire"), "unlisted", "nothing was retired")
+	if s.exchange(0, new(wire.Ping)).Kind != seal.Answered { // a round of the roll call may just have ended
+		c.sealer(credential).awaitReply(0, seal.Answered, wire.TypePong)
+	}
 }

@@ -84,6 +84,9 @@ func describeAuthorities(ctx context.Context, cluster config.Cluster, limit uint
 	if doubts.Unrecorded {
 		state.Doubts = append(state.Doubts, "authority/signed.db is missing, or newer than the rotation, so copies of credentials may be unlisted. Put it back, or let this version's signer run for a day.")
 	}
+	if doubts.Unshown {
+		state.Doubts = append(state.Doubts, "In the last day some gateways have sent datagrams before an edge could ask for their certificates. Wait until more have renewed, and then for a day.")
+	}
 	if doubts.Unasked != nil {
 		state.Unasked = doubts.Unasked.Error()
 	}

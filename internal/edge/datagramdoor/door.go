@@ -31,6 +31,8 @@ const (
 type Door struct {
 	// OwnExpiry returns when the edge's certificate ends. It must be set before Ticket is called.
 	OwnExpiry func() time.Time
+	// Rotation returns the one that the edge's certificate names.
+	Rotation func() datagrams.Rotation
 
 	hub           *hub.Hub // of the first group, which has the ticket keys
 	layout        atomic.Pointer[layout]
@@ -38,6 +40,8 @@ type Door struct {
 	stop, stopped *os.File // the ends of a pipe: closing the first wakes the readers
 	drops         drops
 	commands      *Commands
+
+	rollCall datagrams.RollCall
 
 	locker *seal.Locker
 	ring   atomic.Pointer[seal.Ring] // changed only with the hub locked
@@ -72,6 +76,7 @@ func New(cluster [16]byte, secret [32]byte, hubs ...*hub.Hub) *Door {
 		first.counters = append(first.counters, c)
 	}
 	d.layout.Store(first)
+	d.Rotation = func() datagrams.Rotation { return nil }
 	d.outflow.spawn = d.hub.Workers.Go
 	d.ring.Store(seal.NewRing(cluster, secret))
 	d.parcels.New = func() any { return new(datagrams.Parcel) }

@@ -43,12 +43,13 @@ func (d *Door) fill(in *intake, s *socket) int {
 
 // open does all the work on an intake that needs no lock.
 func (d *Door) open(in *intake) {
-	ring, unix, l := d.ring.Load(), d.unix(), d.layout.Load()
+	ring, unix, l, rotation := d.ring.Load(), d.unix(), d.layout.Load(), d.Rotation()
 	in.groups = len(l.counters)
 	for i := range in.count {
 		datagram, route := in.sockets[i].arrival(in.batch, i)
 		a := &in.arrivals[i]
 		a.Open(ring, unix, route, datagram)
+		d.rollCall.Call(rotation, unix, a)
 		a.LookUp(d.commands.board)
 		group := a.Group(l.owners)
 		in.sorted[group] = append(in.sorted[group], a)

@@ -2,11 +2,13 @@ package datagramdoor
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"maps"
 	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -95,5 +97,17 @@ func (d *Door) Ticket(id *edge.Identity, conn *tls.Conn) *wire.Ticket {
 	if err != nil || len(d.sockets) == 0 || int64(c.unix()) > d.OwnExpiry().Unix() {
 		return new(wire.Ticket)
 	}
-	return c.desk.Ticket(d.ring.Load(), c.unix(), id, uint32(state.PeerCertificates[0].NotAfter.Unix()), (*seal.Keys)(keys))
+	return c.desk.StampedTicket(d.ring.Load(), c.unix(), id, uint32(state.PeerCertificates[0].NotAfter.Unix()), (*seal.Keys)(keys), d.stampFor(state))
+}
+
+func (d *Door) stampFor(state tls.ConnectionState) uint8 {
+	r := d.Rotation()
+	isNew := func(chain []*x509.Certificate) bool { return len(r) > 1 && pki.PinOf(chain[len(chain)-1]) == r[1] }
+	return r.Stamp(d.unix(), !slices.ContainsFunc(state.VerifiedChains, isNew))
+}
+
+// Unshown reports whether, within so long, a rotation's roll call has had no room for a gateway.
+func (d *Door) Unshown(within time.Duration) bool {
+	last := d.rollCall.Skipped()
+	return last != 0 && d.unix() < last+uint32(within.Seconds())
 }

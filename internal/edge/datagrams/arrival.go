@@ -36,6 +36,7 @@ type Arrival struct {
 	piece    wire.Piece  // in place of the request
 	listen   wire.Listen // beside the request
 	newest   wire.Commit // see LookUp
+	called   bool        // see RollCall
 	fresh    bool        // it has passed the guard against replays
 	unfit    error       // why its frame is refused
 }
@@ -51,7 +52,7 @@ func (a *Arrival) Group(m *wire.Map) int {
 // Open does most of a datagram's work, and may run at the same time as any other
 // call. It decrypts in place, and the datagram must not change before Receive.
 func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byte) {
-	a.route, a.size, a.newest, a.fresh = route, len(datagram), 0, false
+	a.route, a.size, a.newest, a.fresh, a.called = route, len(datagram), 0, false, false
 	a.unopened = ring.Open(unix, datagram, &a.sealed)
 	if a.unopened != nil {
 		if ring.Len() == 0 {

@@ -139,6 +139,11 @@ func (d *Desk) Receive(now time.Duration, unix uint32, a *Arrival) {
 	k.desk, k.arrived, k.newest, k.marked = d, now, a.newest, a.sealed.Edge != 0
 	switch d.guard.Check(unix, &a.sealed) {
 	case seal.Fresh:
+		if a.called { // The gateway takes a hint for a refusal, so no copy may be served.
+			d.guard.Remember(&a.sealed)
+			d.add(reply{route: a.route, back: a.sealed.Return, hint: true})
+			return
+		}
 		// What a throttled credential sends reaches no further, and must not fill the guard.
 		throttled := d.serve(now, a, k)
 		if a.fresh = !throttled; throttled {
@@ -260,8 +265,13 @@ func takeArrivedBy(list []*asker, by time.Duration, waits func(*asker)) []*asker
 // Ticket answers a request for which the core has set Outcome.Ticket. keys are
 // those that its TLS connection exports, and expires is its certificate's end.
 func (d *Desk) Ticket(ring *seal.Ring, unix uint32, id *edge.Identity, expires uint32, keys *seal.Keys) *wire.Ticket {
+	return d.StampedTicket(ring, unix, id, expires, keys, 0)
+}
+
+// StampedTicket is Ticket with a Rotation's stamp.
+func (d *Desk) StampedTicket(ring *seal.Ring, unix uint32, id *edge.Identity, expires uint32, keys *seal.Keys, stamp uint8) *wire.Ticket {
 	m := &wire.Ticket{Time: unix, Edge: d.guard.Mark()}
-	holder := seal.Holder{Name: id.Name, Topics: id.Topics, Priority: id.Priority, Issued: id.Issued, Expires: expires, Format5: id.Speaks >= wire.Format5}
+	holder := seal.Holder{Name: id.Name, Topics: id.Topics, Priority: id.Priority, Issued: id.Issued, Expires: expires, Stamp: stamp, Format5: id.Speaks >= wire.Format5}
 	if holder.Format5 {
 		holder.Follow, holder.Format6 = id.Follow, id.Speaks >= wire.Format6
 	}

@@ -21,6 +21,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/datagramdoor"
+	"corvale.example/harrowgate/internal/edge/datagrams"
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/httpsdoor"
 	"corvale.example/harrowgate/internal/edge/hub"
@@ -152,7 +153,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 		Groups: s.live, Acceptor: s.acceptor, Cluster: cfg.Cluster.String(), Replicas: s.mostReplicas,
 		Patience: cmp.Or(options.CallPatience, DefaultCallPatience),
 		Status:   func() any { return s.status() },
-		Own:      cfg.Credential, Desk: s.desk,
+		Own:      cfg.Credential, Desk: s.desk, Unshown: s.datagrams.Unshown,
 		ReplicasOf: func(group int) httpsdoor.Replicas { return s.links()[group] },
 	}
 	s.hub.Log.Info("edge is listening", "binary", binary.Addr().String(), "https", https.Addr().String(),
@@ -262,6 +263,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	s.hub, s.datagrams = hubs[0], datagramdoor.New(cfg.Cluster, cfg.TicketKey, hubs...)
 	s.links()[0].Keys, s.datagrams.OwnExpiry = s.datagrams, func() time.Time { return cfg.Credential.Current().Expires }
 	s.live = groups.NewLive(first, cfg.GroupMap().Wire())
+	s.datagrams.Rotation = func() datagrams.Rotation { return cfg.Credential.Current().Trust }
 	s.datagrams.SetMap(s.live.First.Map)
 	s.mqtt, s.kafka = mqttdoor.New(s.live), kafkadoor.New(s.live, cfg.Cluster.String())
 	for _, l := range s.links() {

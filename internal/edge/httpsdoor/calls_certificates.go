@@ -202,6 +202,8 @@ func (c *call) uses() error {
 	if err := c.decodeFromAdmin(renewal.MaxMessage, &query); err != nil {
 		return err
 	}
-	c.respond(http.StatusOK, c.door.Desk.Uses(query, c.door.Acceptor.Peers()))
+	page := c.door.Desk.Uses(query, c.door.Acceptor.Peers())
+	page.Unshown = c.door.Unshown(renewal.UseCounts)
+	c.respond(http.StatusOK, page)
 	return nil
 }

@@ -46,6 +46,8 @@ type Door struct {
 	Status func() any
 	Own    *pki.Credential // the edge's
 	Desk   *signing.Desk
+	// Unshown gives renewal.UsesPage.Unshown.
+	Unshown func(within time.Duration) bool
 	// ReplicasOf returns those of a group.
 	ReplicasOf func(group int) Replicas
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,6 +25,7 @@ type Doubts struct {
 	Incomplete bool                // the register is newer than the authority
 	Lacking    []admin.RegisterEnd // the last grants of other copies of the register
 	Unrecorded bool                // some clients have moved, and the signer's record lacks a part of the rotation's last day
+	Unshown    bool                // see renewal.UsesPage
 	Unasked    error               // of the edges that may be running, and have not listed their clients
 }
 
@@ -32,6 +34,8 @@ type search struct {
 	cluster    config.Cluster
 	old, fresh pki.Pin
 	visit      func(config.Grant)
+
+	unshown atomic.Bool
 
 	mu    sync.Mutex
 	found map[credentialKey]bool
@@ -73,6 +77,7 @@ func Stragglers(ctx context.Context, cluster config.Cluster, visit func(config.G
 	}
 	// The edges come first, since what one has forgotten by now it has given to the signer.
 	doubts.Unasked = s.askEdges(ctx, operator)
+	doubts.Unshown = s.unshown.Load()
 	if err := cluster.RecordedBehind(s.fresh, func(behind []renewal.Client) error { return s.addClients(ctx, behind) }); err != nil {
 		return doubts, err
 	}
@@ -132,6 +137,9 @@ func (s *search) askEdge(ctx context.Context, edge admin.Node) error {
 	for query := (renewal.UsesQuery{Authority: s.old}); ; {
 		asked := time.Now()
 		page, err := admin.Post[renewal.UsesPage](ctx, edge, usesPatience, renewal.UsesPath, query)
+		if page.Unshown {
+			s.unshown.Store(true)
+		}
 		if err != nil || len(page.Uses) == 0 {
 			return err
 		}

@@ -90,6 +90,8 @@ type UsesQuery struct {
 type UsesPage struct {
 	Uses []Use `json:"uses"`
 	More bool  `json:"more"`
+	// Unshown says that within UseCounts the edge has served a ticket whose gateway it could not yet ask for a handshake.
+	Unshown bool `json:"unshown,omitempty"`
 }
 
 // A Use is a handshake that was made so long ago, and whose connection may still be open.

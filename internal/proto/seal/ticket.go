@@ -27,7 +27,12 @@ type Holder struct {
 	// Format5 says that the gateway's handshake chose wire.ALPN5 or a later protocol.
 	Format5 bool
 	Format6 bool // likewise
+	// Stamp is 0 unless the ticket was issued in a rotation of the authority. It is the flags' upper half, which edges of version 0.5.0 ignore.
+	Stamp uint8
 }
+
+// MaxStamp is the highest Holder.Stamp.
+const MaxStamp = 15
 
 // Issue returns a ticket and its end, or nil if the ring has no key for now or
 // the ticket would be too large.
@@ -43,7 +48,7 @@ func (ring *Ring) Issue(now uint32, h *Holder, keys *Keys, random Random) (ticke
 	b, plain := appendNonce(le.AppendUint32(append(make([]byte, 0, 2*minTicket+len(h.Name)), ring.Cluster[:]...), under.id), random)
 	b[plain-1] = classByte(h.Priority, b[plain-1])
 	b = le.AppendUint32(le.AppendUint64(append(b, keys[:]...), h.Issued), h.Expires)
-	b = wire.AppendText(append(b, wire.Flag(h.Priority, 1)|wire.Flag(h.Format5, 2)|wire.Flag(len(h.Follow) > 0, 4)|wire.Flag(h.Format6, 8)), h.Name)
+	b = wire.AppendText(append(b, wire.Flag(h.Priority, 1)|wire.Flag(h.Format5, 2)|wire.Flag(len(h.Follow) > 0, 4)|wire.Flag(h.Format6, 8)|h.Stamp<<4), h.Name)
 	if len(h.Follow) > 0 {
 		b = append(b, byte(len(h.Follow))) // more would not fit
 	}
@@ -79,7 +84,7 @@ func (ring *Ring) openTicket(now uint32, ticket []byte, r *Request) error {
 		size := len(c.Text())
 		return texts[len(texts)-c.Len()-size:][:size]
 	}
-	*h = Holder{Issued: issued, Expires: expires, Priority: flags&1 != 0, Format5: flags&2 != 0, Format6: flags&8 != 0, Name: next(), Topics: h.Topics[:0], Follow: h.Follow[:0]}
+	*h = Holder{Issued: issued, Expires: expires, Priority: flags&1 != 0, Format5: flags&2 != 0, Format6: flags&8 != 0, Stamp: flags >> 4, Name: next(), Topics: h.Topics[:0], Follow: h.Follow[:0]}
 	if flags&4 != 0 {
 		for range c.U8() {
 			h.Follow = append(h.Follow, next())
