@@ -193,6 +193,10 @@ const partitionReadings = `ALTER TABLE readings RENAME TO plain; CREATE TABLE re
 	CREATE TABLE old PARTITION OF readings FOR VALUES IN ('old'); CREATE TABLE rest PARTITION OF readings DEFAULT;
 	INSERT INTO readings TABLE plain; DROP TABLE plain`
 
+// restoreBeside keeps the table under another name, and gives its name to one that lacks the last row.
+const restoreBeside = `ALTER TABLE readings RENAME TO damaged; CREATE TABLE readings (LIKE damaged);
+	INSERT INTO readings SELECT * FROM damaged WHERE commit < (SELECT max(commit) FROM damaged)`
+
 // remake replaces a table with a new one that has some of its rows, as a restore does.
 func remake(table, where string) string {
 	return fmt.Sprintf(`ALTER TABLE %[1]s RENAME TO dumped; CREATE TABLE %[1]s (LIKE dumped INCLUDING ALL);
@@ -209,6 +213,7 @@ func TestTheSinkRefusesATableThatWasTruncatedOrRestoredBetweenItsRuns(t *testing
 		{[]string{"TRUNCATE readings", "ANALYZE readings", "VACUUM readings"}, true},
 		{[]string{remake("readings", "commit < (SELECT max(commit) FROM dumped)")}, true},
 		{[]string{remake("readings", "true")}, false},
+		{[]string{restoreBeside}, true},
 		{[]string{"DELETE FROM readings", "CREATE INDEX ON readings (time)", "VACUUM FULL readings", "ANALYZE readings"}, false},
 		{[]string{"DELETE FROM readings", remake("readings", "true"), remake("harrowgate_sinks", "true")}, false},
 		{[]string{"DELETE FROM readings", "ALTER TABLE readings ADD luck float DEFAULT random()"}, false},
@@ -240,6 +245,39 @@ func TestTheSinkRefusesATableThatWasTruncatedAndThenRewritten(t *testing.T) {
 	o.db.Exec("VACUUM FULL readings")
 	_, err := o.tryCommand(o.sink()...)
 	knownbug.Expect(t, mentions(fmt.Sprint(err), []string{"truncated"}))
+}
+
+func TestTheSinkAcceptsATableThatWasEmptiedVacuumedAndAltered(t *testing.T) {
+	o := calmBackOffice(t)
+	o.store("a", 3)
+	o.command(o.sink())
+	for _, sql := range []string{"DELETE FROM readings", "VACUUM FULL readings", "GRANT SELECT ON readings TO public"} {
+		o.db.Exec(sql)
+	}
+	_, err := o.tryCommand(o.sink()...)
+	knownbug.Expect(t, err)
+}
+
+func TestARunningSinkRefusesATableThatWasRestoredBesideTheRenamedOne(t *testing.T) {
+	o := calmBackOffice(t)
+	sink := o.follow()
+	o.store("a", 3)
+	o.awaitRows(3)
+	o.db.Exec(restoreBeside)
+	o.expectEnd(sink, 1, "truncated or restored")
+}
+
+func TestTheSinkTakesNoOtherRowForItsLast(t *testing.T) {
+	o := calmBackOffice(t)
+	o.store("a", 3)
+	o.command(o.sink())
+	o.db.Exec(remake("readings", "true") + "; UPDATE readings SET replica_group = 1")
+	o.commandFails(o.sink(), "truncated or restored")
+
+	o.db.Exec("UPDATE harrowgate_sinks SET witness = NULL") // as 0.5.0 leaves it
+	o.command(o.sink(), ": 0\n")
+	o.db.Exec(remake("readings", "commit < (SELECT max(commit) FROM dumped)"))
+	o.commandFails(o.sink(), "truncated or restored")
 }
 
 func TestARunningSinkRefusesAPartitionedTableThatWasTruncatedAndAnalyzed(t *testing.T) {

@@ -36,7 +36,7 @@ func (p *progress) verify(ctx context.Context, tx pgx.Tx, w watchdog) (stored, n
 	}
 	observed, err := p.observe(ctx, tx)
 	if err == nil && stored != nil {
-		observed.Commit = stored.Commit
+		observed.Last = stored.Last
 		err = p.checkWitness(ctx, tx, w, *stored, observed)
 	}
 	return stored, &observed, err

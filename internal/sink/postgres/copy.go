@@ -176,7 +176,7 @@ func (s *sink) transact(ctx context.Context, conn *pgx.Conn, rows *rowSource) er
 				return fmt.Errorf("copy into table %s: %w", p.target, err)
 			}
 			if count > 0 {
-				now.Commit = rows.last
+				now.Last = rows.last
 			}
 			if count > 0 || proof != nil {
 				proof = now

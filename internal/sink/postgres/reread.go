@@ -44,7 +44,7 @@ const insertAbsentSQL = `
 				WHERE (t.session, t.request, t.credential, t.topic, t.payload) = (r.session, r.request, r.credential, r.topic, r.payload))
 	)
 	INSERT INTO %[1]s (%[2]s) SELECT %[2]s FROM absent
-	WHERE NOT EXISTS (SELECT FROM lost WHERE (lost.contents, lost.nth) = (absent.contents, absent.nth)) RETURNING commit`
+	WHERE NOT EXISTS (SELECT FROM lost WHERE (lost.contents, lost.nth) = (absent.contents, absent.nth)) RETURNING replica_group, commit`
 
 // pairingSQL is the columns by which a record and a row are paired: the nth of some contents with the nth.
 const (
@@ -57,7 +57,7 @@ const liftTimeoutsSQL = "SELECT set_config(name, '0', true) FROM pg_settings WHE
 
 // insertAbsent copies the rows whose writes the table lacks. They must be all that the cluster has
 // after the commit numbers at which these groups resumed, since a row counts as lost if it is not among them.
-// It leaves the highest commit number that it has stored in rows.last.
+// It leaves the stored row with the highest commit number in rows.last.
 func (t Table) insertAbsent(ctx context.Context, tx pgx.Tx, rows *rowSource, resumed map[int]uint64) (int64, error) {
 	if _, err := tx.Exec(ctx, liftTimeoutsSQL+"; CREATE TEMPORARY TABLE harrowgate_reread "+columnDefinitions()+" ON COMMIT DROP"); err != nil {
 		return 0, err
@@ -91,11 +91,13 @@ func (t Table) insertAbsent(ctx context.Context, tx pgx.Tx, rows *rowSource, res
 	if _, err := tx.Exec(ctx, "ANALYZE pg_temp.harrowgate_reread"); err != nil {
 		return 0, err
 	}
-	var commit uint64
-	rows.last = 0
+	var row rowID
+	rows.last = rowID{}
 	commits, _ := tx.Query(ctx, fmt.Sprintf(insertAbsentSQL, t, columnNames(), pairingSQL), groups, afters, histories, releases)
-	inserted, err := pgx.ForEachRow(commits, []any{&commit}, func() error {
-		rows.last = max(rows.last, commit)
+	inserted, err := pgx.ForEachRow(commits, []any{&row.Group, &row.Commit}, func() error {
+		if row.Commit > rows.last.Commit {
+			rows.last = row
+		}
 		return nil
 	})
 	return inserted.RowsAffected(), err

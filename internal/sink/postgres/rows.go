@@ -28,8 +28,8 @@ type rowSource struct {
 	watchdog watchdog
 
 	types *pgtype.Map
-	count int    // of the rows so far
-	last  uint64 // the commit number of the last row
+	count int // of the rows so far
+	last  rowID
 }
 
 // These are of COPY's binary format. The rows are encoded here, which spares an allocation and a lookup for each value.
@@ -111,7 +111,7 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 }
 
 func (s *rowSource) appendRow(b []byte, r *client.Record) (_ []byte, err error) {
-	s.count, s.last = s.count+1, r.Commit
+	s.count, s.last = s.count+1, rowID{s.batch.Group, r.Commit}
 	var view, tag, headers []byte
 	if r.View != 0 {
 		view = cursor.AppendView(make([]byte, 0, 16), wire.ViewID(r.View))

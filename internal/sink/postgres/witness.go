@@ -15,7 +15,13 @@ type witness struct {
 	Files map[uint32]storage `json:"files"`
 	// Cursors is the id and the file of the progress table.
 	Cursors string `json:"cursors"`
-	// Commit is that of the last row that the sink stored, or 0 if it knows only that the target had rows.
+	// Last is the last row that the sink stored. It is zero, which no row matches, if the sink knows only that the target had rows.
+	Last rowID `json:"last"`
+}
+
+// A rowID names a row. Each group has its own commit numbers.
+type rowID struct {
+	Group  int    `json:"group"`
 	Commit uint64 `json:"commit"`
 }
 
@@ -35,12 +41,14 @@ const observeSQL = `
 		) newest
 	), concat(to_regclass($2)::oid, '/', pg_relation_filenode(to_regclass($2)))`
 
-// keptSQL reports whether any table among some files still has that file, or a copy of it. ALTER TABLE gives a copy a new TOAST table.
+// keptSQL reports whether any table among some files is still the target or its partition, and has that file or a copy of it.
+// ALTER TABLE gives a copy a new TOAST table.
 // VACUUM FULL and CLUSTER give a table and its TOAST table new files in one command, whereas TRUNCATE takes one for each.
 const keptSQL = `
 	SELECT EXISTS (
 		SELECT FROM jsonb_each_text($1) JOIN pg_class c ON c.oid = key::oid LEFT JOIN pg_class toast ON toast.oid = c.reltoastrelid
-		WHERE c.relfilenode = (value::jsonb ->> 'file')::oid OR c.reltoastrelid <> (value::jsonb ->> 'toast')::oid OR c.xmin = toast.xmin AND c.cmin = toast.cmin)`
+		WHERE (c.oid = to_regclass($2) OR c.oid IN (SELECT relid FROM pg_partition_tree(to_regclass($2))))
+			AND (c.relfilenode = (value::jsonb ->> 'file')::oid OR c.reltoastrelid <> (value::jsonb ->> 'toast')::oid OR c.xmin = toast.xmin AND c.cmin = toast.cmin))`
 
 // observe returns a witness for the tables as they are now.
 func (p *progress) observe(ctx context.Context, tx pgx.Tx) (w witness, err error) {
@@ -91,7 +99,7 @@ func (p *progress) checkWitness(ctx context.Context, tx pgx.Tx, w watchdog, stor
 		return nil
 	}
 	files, _ := json.Marshal(stored.Files)
-	if err := tx.QueryRow(ctx, keptSQL, string(files)).Scan(&kept); kept || err != nil {
+	if err := tx.QueryRow(ctx, keptSQL, string(files), p.target.String()).Scan(&kept); kept || err != nil {
 		return err
 	}
 	w.pause() // the search may read the whole table
@@ -99,10 +107,10 @@ func (p *progress) checkWitness(ctx context.Context, tx pgx.Tx, w watchdog, stor
 	if _, err := tx.Exec(ctx, liftTimeoutsSQL); err != nil {
 		return err
 	}
-	err := tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+p.target.String()+" WHERE $1::bigint IN (0, commit))", stored.Commit).Scan(&kept)
+	err := tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+p.target.String()+" WHERE replica_group = $1 AND commit = $2)", stored.Last.Group, stored.Last.Commit).Scan(&kept)
 	if kept || err != nil {
 		return err
 	}
-	return fmt.Errorf("table %s was truncated or restored without its cursor in %s, and has lost rows; restore that too, "+
+	return fmt.Errorf("table %s was truncated or restored without its cursor in %s, and may lack rows; restore that too, "+
 		"or drop the table to have it filled again, or set the column witness of the sink's cursors to null to go on without those rows", p.target, p.in)
 }
