@@ -152,7 +152,7 @@ func TestStockKafkaGroupsGetAllThatRemainsAfterALoss(t *testing.T) {
 			}
 			a.command(argv("topics meters/faulty --delete --discard"))
 		},
-		"to a discard behind a record": func(a *kafkaAudience) { // franz-go then resets by that record's time
+		"to a discard behind a record": func(a *kafkaAudience) {
 			a.write("meter", "meters/1", "before")
 			a.write("faulty", "meters/faulty", "lost")
 			a.write("meter", "meters/1", "beyond")
@@ -167,7 +167,7 @@ func TestStockKafkaGroupsGetAllThatRemainsAfterALoss(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCalm(t, local.Options{Replicas: 3, Edges: 3, DiskBudget: config.MinDiskBudget})
 			c.addKafkaTopic(1)
-			a := &kafkaAudience{cluster: c, groups: stockConsumers(c)}
+			a := &kafkaAudience{cluster: c, groups: append(stockConsumers(c), c.goConsumer("franz-go-latest"))}
 			a.write("meter", "meters/1", "first")
 			a.join()
 			a.await()
@@ -235,7 +235,7 @@ func TestStockKafkaGroupsGoOnThroughARestore(t *testing.T) {
 }
 
 // The survivor has a record that it does not know to be committed, and the client's offset is above that.
-func TestAKafkaClientsResetAfterARestoreSkipsNothing(t *testing.T) {
+func TestAKafkaGroupsReaderHasTimeToRejoinAfterARestore(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	c.addKafkaTopic(1)
 	meter, p := c.client("meter", 1), c.kafkaPeer("billing").awaitTopic(0, 1)
@@ -266,8 +266,10 @@ func TestAKafkaClientsResetAfterARestoreSkipsNothing(t *testing.T) {
 	c.finishRestore()
 
 	p = c.kafkaPeer("billing").awaitTopic(0, 1)
-	p.expect("the code for the lost offset", p.read(0, lost).code, kafka.OffsetOutOfRange)
-	p.expect("its records after a reset to the latest offset", p.read(0, p.offsetAt(0, kafkaLatest)).values, values)
+	p.expect("the code for a client that keeps its own offset", p.sibling("stream").read(0, lost).code, kafka.OffsetOutOfRange)
+	read := kafkaRead{next: lost}
+	p.fetch(0, &read, 1<<20)
+	p.expect("what the group's reader gets", fmt.Sprint(read.code, read.next, read.values), fmt.Sprint(0, lost, []string{}))
 	p.expect("its records once it has rejoined", p.read(0, p.committed("billing", 0)).values, values)
 }
 
@@ -298,11 +300,15 @@ func TestTheEarliestKafkaOffsetServesAnotherClientIDOfItsCredential(t *testing.T
 	driver.expect("the records", driver.sibling("executor").read(0, driver.offsetAt(0, kafkaEarliest)).values, "[a c]")
 }
 
-func TestAKafkaClientIsNotTakenForARunningReaderOfItsCredentialAndID(t *testing.T) {
+func TestAKafkaClientIsNotTakenForAReaderThatHasHungUp(t *testing.T) {
 	reader, isTold := ownOffsetAtLoss(t)
-	reader.must(isTold())
-	reader.offsetAt(0, kafkaEarliest)
-	reader.must(isTold())
+	reader.nextEdge()
+	reader.eventually("a client that keeps its own offset is told of the loss", isTold)
+}
+
+func TestAKafkaClientIsNotTakenForARunningReaderOfItsCredentialAndID(t *testing.T) {
+	_, isTold := ownOffsetAtLoss(t)
+	knownbug.Expect(t, isTold())
 }
 
 func TestStockKafkaGroupsFindTheNewPartitionsOfASplit(t *testing.T) {
@@ -395,12 +401,13 @@ func TestAKafkaReaderThatSeeksBackOverALossIsNotSentToTheEnd(t *testing.T) {
 	p.expect("a commit", p.commit("billing", 0, p.read(0, p.committed("billing", 0)).next), 0)
 	c.publish(meter, "meters/a", "unread")
 	c.command(argv("topics meters/b --delete --discard"))
-	before := p.read(0, int64(first.Commit))
-	p.expect("the code at the loss", before.code, kafka.OffsetOutOfRange)
-	p.expect("the code for a client that has dropped that error", p.read(0, before.next).code, kafka.OffsetOutOfRange)
-	p.expect("the records after another client's latest offset", p.sibling("").read(0, p.sibling("").offsetAt(0, kafkaLatest)).values, "[]")
-	p.expect("the records, through a reset", append(before.values, p.read(0, p.offsetAt(0, kafkaLatest)).values...), "[a unread]")
-	p.expect("the records after the next latest offset", p.read(0, p.offsetAt(0, kafkaLatest)).values, "[]")
+	var shown error
+	if got := p.read(0, int64(first.Commit)); got.code == kafka.OffsetOutOfRange {
+		shown = errors.New("the seek got OFFSET_OUT_OF_RANGE, at which most clients skip to the end")
+	} else {
+		p.expect("the records after the seek", got.values, "[a unread]")
+	}
+	knownbug.Expect(t, shown)
 }
 
 func TestAKafkaClientBehindARunningGroupOfItsCredentialAndIDIsToldOfALoss(t *testing.T) {
@@ -436,92 +443,26 @@ func TestAKafkaMemberCanAlwaysCommitTheEarliestOffsetByItsName(t *testing.T) {
 		return errors.New("they have not been released")
 	})
 
-	p.expect("the code of KafkaJS's seek to the beginning", p.joinAlone()(0, kafkaEarliest), 0)
+	join := &kmsg.JoinGroupRequest{Group: "billing", SessionTimeoutMillis: 600_000, ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}}}
+	member, _ := askKafka(p, join, func(r *kmsg.JoinGroupResponse) kafka.Code { return r.ErrorCode })
+	askKafka(p, &kmsg.SyncGroupRequest{Group: "billing", MemberID: member.MemberID, Generation: member.Generation}, func(r *kmsg.SyncGroupResponse) kafka.Code { return r.ErrorCode })
+	m := &kmsg.OffsetCommitRequest{Group: "billing", MemberID: member.MemberID, Generation: member.Generation}
+	m.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: "meters", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: kafkaEarliest}}}}
+	_, code := askKafka(p, m, func(r *kmsg.OffsetCommitResponse) kafka.Code { return r.Topics[0].Partitions[0].ErrorCode })
+	p.expect("the code of KafkaJS's seek to the beginning", code, 0)
 	p.expect("the group's first record", p.readSome(0, p.committed("billing", 0), 1).values, "[a]")
 }
 
-// The member's reset comes on a new connection, and so gets the real end. Another client has fetched what it skips.
-func TestAKafkaGroupThatLosesItsEdgeBeforeItsResetGoesBackToItsOffsets(t *testing.T) {
-	p, _ := ownOffsetAtLoss(t)
-	commit, stood := p.joinAlone(), p.committed("billing", 0)
-	p.expect("the code at the loss", p.read(0, stood).code, kafka.OffsetOutOfRange)
-	p.nextEdge()
-	other := p.sibling("")
-	p.expect("the other client's records", other.read(0, other.offsetAt(0, kafkaEarliest)).values, "[a c]")
-	p.expect("the commit at the end", commit(0, p.read(0, p.offsetAt(0, kafkaLatest)).next), kafka.UnknownMemberID)
-	p.expect("the same without its member's id, as aiokafka sends it", p.commit("billing", 0, p.offsetAt(0, kafkaLatest)), kafka.IllegalGeneration)
-
-	commit = p.joinAlone()
-	p.expect("the group's offset", p.committed("billing", 0), stood)
-	before := p.read(0, stood)
-	rest := p.read(0, p.offsetAt(0, kafkaLatest))
-	p.expect("its records", append(before.values, rest.values...), "[a c]")
-	other.nextEdge()
-	other.read(0, rest.next)
-	p.expect("their commit", commit(0, rest.next), 0)
-}
-
-func TestAKcatGroupThatSeeksBackOverALossSkipsNothing(t *testing.T) {
-	slow.Skip(t)
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 2})
-	c.addKafkaTopic(1)
-	a := &kafkaAudience{cluster: c, groups: slices.DeleteFunc(stockConsumers(c), func(s *stockConsumer) bool { return s.name != "kcat" })}
-	if len(a.groups) == 0 {
-		t.Skip("kcat is not installed")
-	}
-	first := c.publish(c.client("early", 1), "meters/1", "first")
-	a.want = []string{"first"}
-	a.write("faulty", "meters/faulty", "discarded")
-	a.join()
-	a.await()
-	a.leave()
-	c.kafkaPeer("assigned").committed("assigned", 0)
-	a.want = a.want[:1]
-	a.write("meter", "meters/1", "unread")
-	c.command(argv("topics meters/faulty --delete --discard"))
-	a.groups = nil
-	for name, args := range map[string]string{"kcat": fmt.Sprint("-o ", first.Commit, " -G kcat meters"), "assigned": "-C -t meters -p 0 -o stored -X group.id=assigned"} {
-		a.groups = append(a.groups, &stockConsumer{cluster: c, name: name, command: func(servers, pem string) []string {
-			return kcat(servers, pem, append([]string{"-u", "-E", "-f", `%p %o %k %s %h\n`}, strings.Fields(args)...)...)
-		}})
-	}
-	a.join()
-	a.await()
-}
-
-func TestStockKafkaGroupsPassManyLossesInManyPartitions(t *testing.T) {
-	slow.Skip(t)
-	const shares = 4
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 2})
-	c.addKafkaTopic(shares)
-	consumers := stockConsumers(c)
-	for _, s := range consumers {
-		c.kafkaPeer(s.name).awaitTopic(0, shares).committed(s.name, 0)
-	}
-	remaining, last := map[string]bool{}, make([]uint64, shares)
-	for share := range uint16(shares) {
-		name := nameInShare(wire.Share{Index: share, Count: shares}, "")
-		meter := c.client(name, 1)
-		for i := range 20 + share {
-			if i >= share && i%2 == 0 {
-				c.publish(meter, "meters/faulty", "lost")
-			}
-			last[share] = c.publish(meter, "meters/1", "kWh").Commit
-			remaining[fmt.Sprintf("%d %d %s kWh topic=meters/1", share, last[share], name)] = true
+func TestACheckOfAKafkaGroupsLagLeavesItsReaderKnown(t *testing.T) {
+	reader, _ := ownOffsetAtLoss(t)
+	reader.must(reader.Edges[0].Kill(), reader.Edges[0].Start())
+	monitor := reader.sibling("monitor").awaitTopic(0, 1)
+	oldest := monitor.committed("billing", 0)
+	reader.eventually("the monitor is forgotten", func() error {
+		if monitor.nextEdge(); monitor.read(0, oldest).code == 0 {
+			return errors.New("it passes over the loss")
 		}
-	}
-	c.command(argv("topics meters/faulty --delete --discard"))
-	for _, s := range consumers {
-		s.addMember()
-	}
-	for _, s := range consumers {
-		c.eventually("the records that remain are committed", func() error { return errors.Join(s.audit(remaining), s.checkCommitted([][]uint64{last})) })
-	}
-}
-
-func TestAKafkaClientsResetOnANewConnectionSkipsNothing(t *testing.T) {
-	p, _ := ownOffsetAtLoss(t)
-	p.expect("the code at the loss", p.read(0, p.committed("billing", 0)).code, kafka.OffsetOutOfRange)
-	p.nextEdge()
-	knownbug.Expect(t, mentions(fmt.Sprint(p.read(0, p.offsetAt(0, kafkaLatest)).values), []string{"c"}))
+		return nil
+	})
+	reader.expect("the reader's records", reader.read(0, oldest).values, "[a c]")
 }

@@ -42,14 +42,16 @@ func kcat(servers, pem string, args ...string) []string {
 	}, args...)
 }
 
-// stockConsumers returns those that are installed.
-func stockConsumers(c *cluster) []*stockConsumer {
+// goConsumer returns one of the clients in the folder kafkaclients.
+func (c *cluster) goConsumer(name string) *stockConsumer {
 	binary, err := buildKafkaClients()
 	c.must(err)
-	inGo := func(name string) *stockConsumer {
-		return &stockConsumer{cluster: c, name: name, command: func(servers, pem string) []string { return []string{binary, name, servers, pem, name, "meters"} }}
-	}
-	all := []*stockConsumer{inGo("franz-go"), inGo("sarama"), inGo("kafka-go"), {
+	return &stockConsumer{cluster: c, name: name, command: func(servers, pem string) []string { return []string{binary, name, servers, pem, name, "meters"} }}
+}
+
+// stockConsumers returns those that are installed.
+func stockConsumers(c *cluster) []*stockConsumer {
+	all := []*stockConsumer{c.goConsumer("franz-go"), c.goConsumer("sarama"), c.goConsumer("kafka-go"), {
 		cluster: c, name: "kcat", missing: exec.Command("kcat", "-V").Run(),
 		command: func(servers, pem string) []string {
 			return kcat(servers, pem, "-u", "-E", "-f", `%p %o %k %s %h\n`, "-G", "kcat", "meters")

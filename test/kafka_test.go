@@ -153,22 +153,6 @@ func (p *kafkaPeer) commit(group string, partition int32, offset int64) kafka.Co
 	return code
 }
 
-// joinAlone makes the peer the only member of the group "billing". It returns what commits as that member.
-func (p *kafkaPeer) joinAlone() (commit func(partition int32, offset int64) kafka.Code) {
-	p.t.Helper()
-	join := &kmsg.JoinGroupRequest{Group: "billing", SessionTimeoutMillis: 600_000, ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}}}
-	member, _ := askKafka(p, join, func(r *kmsg.JoinGroupResponse) kafka.Code { return r.ErrorCode })
-	sync := &kmsg.SyncGroupRequest{Group: "billing", MemberID: member.MemberID, Generation: member.Generation}
-	_, code := askKafka(p, sync, func(r *kmsg.SyncGroupResponse) kafka.Code { return r.ErrorCode })
-	p.expect("the code of SyncGroup", code, 0)
-	return func(partition int32, offset int64) kafka.Code {
-		m := &kmsg.OffsetCommitRequest{Group: "billing", MemberID: member.MemberID, Generation: member.Generation}
-		m.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: "meters", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: partition, Offset: offset}}}}
-		_, code := askKafka(p, m, func(r *kmsg.OffsetCommitResponse) kafka.Code { return r.Topics[0].Partitions[0].ErrorCode })
-		return code
-	}
-}
-
 // A kafkaRead is what some fetches of one partition have given.
 type kafkaRead struct {
 	values    []string
@@ -357,9 +341,7 @@ func TestAKafkaClientThatKeepsItsOwnOffsetsIsToldOfRecordsThatAreGone(t *testing
 	stopped := p.read(0, oldest).next
 	p.offsetAt(0, kafkaEarliest)
 	p.expect("the records for a client that then finds its offset in range, as Sarama does", p.read(0, stopped).values, "[c]")
-	p.nextEdge() // a connection is told of a loss until it has passed that
 	p.expect("a group that has yet to commit past the loss", p.read(0, oldest).code, kafka.OffsetOutOfRange)
-	p.nextEdge() // on this connection, the question would be its reset
 	rest := p.read(0, p.offsetAt(0, kafkaEarliest))
 	p.expect("the records from the earliest offset", rest.values, "[a c]")
 	p.expect("the commit of those", p.commit("billing", 0, rest.next), 0)

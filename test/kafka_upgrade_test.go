@@ -1,7 +1,10 @@
 package test
 
 import (
+	"fmt"
 	"testing"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
@@ -9,8 +12,8 @@ import (
 	"corvale.example/harrowgate/internal/proto/kafka"
 )
 
-// Format 5 notes no refusal, so the edge alone leads the client back.
-func TestAKafkaClientsResetSkipsNothingBeforeAndAfterTheSwitchToFormat6(t *testing.T) {
+// Format 5 does not note a group's readers. A member that stayed would be refused at the next loss, and skip to the end.
+func TestKafkaMembersJoinAgainAtTheSwitchToFormat6(t *testing.T) {
 	c := buildRelease(t, releases.Format5).startAs(t, local.Options{Replicas: 3, Edges: 1})
 	restart := func(n *local.Node) {
 		c.must(n.Stop())
@@ -21,22 +24,18 @@ func TestAKafkaClientsResetSkipsNothingBeforeAndAfterTheSwitchToFormat6(t *testi
 	restart(c.Edges[0])
 	c.addKafkaTopic(1)
 	p := c.kafkaPeer("billing").awaitTopic(0, 1)
-	meter := c.client("meter", 1)
-	readOverLoss := func() {
-		stood := p.committed("billing", 0)
-		c.publish(meter, "meters/faulty", "lost")
-		c.publish(meter, "meters/1", "a")
-		c.command(argv("topics meters/faulty --delete --discard"))
-		p.nextEdge() // an open connection may have read ahead
-		p.expect("the code at the loss", p.read(0, stood).code, kafka.OffsetOutOfRange)
-		rest := p.read(0, p.offsetAt(0, kafkaLatest))
-		p.expect("the records after the reset", rest.values, "[a]")
-		p.expect("their commit", p.commit("billing", 0, rest.next), 0)
-	}
-	readOverLoss()
+	c.publish(c.client("meter", 1), "meters/1", "a")
+	p.expect("a commit in format 5", p.commit("billing", 0, p.read(0, p.committed("billing", 0)).next), 0)
+	join := &kmsg.JoinGroupRequest{Group: "billing", SessionTimeoutMillis: 600_000, ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}}}
+	member, _ := askKafka(p, join, func(r *kmsg.JoinGroupResponse) kafka.Code { return r.ErrorCode })
 	for _, r := range c.Replicas {
 		restart(r.Node)
 	}
-	c.awaitStatus("Format     6")
-	readOverLoss()
+	c.eventually("the member is told to join again", func() error {
+		heartbeat := &kmsg.HeartbeatRequest{Group: "billing", MemberID: member.MemberID, Generation: member.Generation}
+		if _, code := askKafka(p, heartbeat, func(r *kmsg.HeartbeatResponse) kafka.Code { return r.ErrorCode }); code != kafka.UnknownMemberID {
+			return fmt.Errorf("its heartbeat gets the code %d", code)
+		}
+		return nil
+	})
 }

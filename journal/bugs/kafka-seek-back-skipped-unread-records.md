@@ -1,7 +1,7 @@
-# A Kafka group that sought back over a loss skipped unread records
+# A Kafka group that seeks back over a loss skips unread records
 
 - **Found by:** an independent test, by a model. 0.5.0 has it too.
 - **How it showed:** kcat sought back over a record that had been discarded after it read it. It went to the end, and beside a second group of its credential committed past 100 unread records.
-- **Cause:** only a fetch at a group's own offsets passed over losses. Any other got `OFFSET_OUT_OF_RANGE` and then the real end, and the second group's fetches counted for the first. A client that assigned its own partitions skipped in the same way.
-- **Fix:** [a client's reset leads back to where it stood](../kafka-groups-and-losses.md). A member that loses its connection before the reset is made to rejoin.
-- **Test:** `TestAKcatGroupThatSeeksBackOverALossSkipsNothing`, `TestAKafkaReaderThatSeeksBackOverALossIsNotSentToTheEnd`, `TestAKafkaGroupThatLosesItsEdgeBeforeItsResetGoesBackToItsOffsets`.
+- **Cause:** only a reader at its group's offsets passes over losses. Any other gets `OFFSET_OUT_OF_RANGE`, and the second group's fetches count for the first. From reading: a member that starts at a given offset may never read its group's offsets, and is then no reader until it commits.
+- **Fix:** none; it is open. Serving a reader that has gone back [hid losses from other clients](kafka-client-behind-a-group-was-not-told-of-a-loss.md). Set `auto.offset.reset=earliest`, and give each group a credential of its own.
+- **Test:** `TestAKafkaReaderThatSeeksBackOverALossIsNotSentToTheEnd` is expected to fail.

@@ -3,5 +3,5 @@
 - **Found by:** an independent test, by a model.
 - **How it showed:** with three edges, three groups of four got their old records over 1,000 times, and never the new ones.
 - **Cause:** KafkaJS resets by committing -2. The coordinator noted in its own memory that the loss was accepted, and the edge that led the partition knew nothing of it.
-- **Fix:** [the log notes the refusal, and the commit that answers it](../kafka-groups-and-losses.md). That commit leaves the group's offset where it is.
+- **Fix:** [a group's readers are not refused](../kafka-groups-and-losses.md), and the log says who they are.
 - **Test:** `TestStockKafkaGroupsGetAllThatRemainsAfterALoss`, on three edges.

@@ -1,9 +1,10 @@
 // Command kafkaclients reads a topic in a consumer group with a stock Go client, for the tests in the folder above. It is a module
 // of its own so that the product does not depend on those clients. Every setting is the client's default, but for TLS.
 //
-//	kafkaclients franz-go|sarama|kafka-go SERVERS CREDENTIAL.pem GROUP TOPIC
+//	kafkaclients franz-go|franz-go-latest|sarama|kafka-go SERVERS CREDENTIAL.pem GROUP TOPIC
 //
 // prints a line for each record until it is interrupted: partition, offset, key, value and headers.
+// franz-go-latest resets to the end, as the other clients do by default.
 //
 //	kafkaclients sum SERVERS CREDENTIAL.pem GROUP TOPIC MEMBERS RECORDS
 //
@@ -53,11 +54,15 @@ func main() {
 	t.tls.RootCAs.AppendCertsFromPEM(pem)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
+	var options []kgo.Opt
 	switch os.Args[1] {
 	case "sarama":
 		t.sarama(ctx)
 	case "kafka-go":
 		t.kafkaGo(ctx)
+	case "franz-go-latest":
+		options = append(options, kgo.ConsumeResetOffset(kgo.NewOffset().AtEnd()))
+		fallthrough
 	case "franz-go":
 		t.franz(ctx, func(r *kgo.Record) {
 			var headers []string
@@ -65,7 +70,7 @@ func main() {
 				headers = append(headers, h.Key+"="+string(h.Value))
 			}
 			show(r.Partition, r.Offset, r.Key, r.Value, headers)
-		})
+		}, options...)
 	default:
 		t.sum(ctx, must(strconv.Atoi(os.Args[6])), must(strconv.ParseUint(os.Args[7], 10, 64)))
 	}

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/edge/accept"
 	"corvale.example/harrowgate/internal/edge/groups"
 	"corvale.example/harrowgate/internal/edge/hub"
+	"corvale.example/harrowgate/internal/edge/kafkagroups"
 	"corvale.example/harrowgate/internal/proto/kafka"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -24,14 +24,13 @@ import (
 const (
 	// idleLimit closes a connection without requests, as a Kafka broker does by default.
 	idleLimit = 10 * time.Minute
+	// A client may close a connection that has been idle for clientIdleLimit, and go on reading. The Java client does after 9 minutes.
+	clientIdleLimit = 8 * time.Minute
 	// transferLimit is how long a request may take to arrive, or a response to leave.
 	transferLimit = time.Minute
 	// gatewayBytes is all that a gateway may send on a connection. It is enough to learn that it has no right here.
 	gatewayBytes = 64 << 10
 )
-
-// The names that two clients give their software.
-const apacheJava, sarama = "apache-kafka-java", "sarama"
 
 var terms = &edge.Terms{GatewayConns: 4, OtherConns: 2048, RefusesExcess: true}
 
@@ -42,10 +41,12 @@ type conn struct {
 	door     *Door
 	identity edge.Identity
 	host     string
-	id       uint64 // see wire.KafkaRequest.Connection
-	software string // as the client has named it
+	java     bool // the client has said that it is Apache's
 	end      context.CancelCauseFunc
 	refresh  func() // waits for a new catalog, once in each request
+	client   uint64 // of the present request: see wire.KafkaRequest.Client
+	askedAt  time.Time
+	visited  []kafkagroups.Key
 
 	mu      sync.Mutex
 	entered map[*hub.Hub]*edge.Conn
@@ -54,9 +55,8 @@ type conn struct {
 	wake    chan struct{} // a stream has an answer
 	fetches int           // so far
 	nudges  uint64        // of the door's, those that the client has had
-	// refusals has the partitions in which the client has been told of a loss that it has yet to pass.
-	refusals map[partition]*refusal
-	passages map[partition]passage
+	// astray has the partitions in which a consumer group's reader asks for a lost history, and since when.
+	astray map[partition]time.Time
 }
 
 // Close implements edge.Closer.
@@ -69,7 +69,7 @@ func (d *Door) serve(ctx context.Context, secure *tls.Conn, socket *accept.Socke
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	identity, err := hub.Identify(secure)
 	c := &conn{door: d, identity: identity, end: end, entered: map[*hub.Hub]*edge.Conn{}, streams: map[partition]*stream{}, wake: make(chan struct{}, 1)}
-	c.id, c.nudges, c.refusals, c.passages = rand.Uint64()|1, d.nudges.Load(), map[partition]*refusal{}, map[partition]passage{}
+	c.nudges, c.astray = d.nudges.Load(), map[partition]time.Time{}
 	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	if err == nil {
 		_, err = c.enter(d.groups.Now().Home(&identity))
@@ -77,6 +77,7 @@ func (d *Door) serve(ctx context.Context, secure *tls.Conn, socket *accept.Socke
 	if err == nil {
 		socket.Charge(identity.Name, func() { end(net.ErrClosed); _ = socket.Close() })
 		err = c.run(ctx, secure)
+		c.endVisits(ctx, errors.Is(err, io.EOF) && time.Since(c.askedAt) < clientIdleLimit)
 	}
 	end(err)
 	var network net.Error
@@ -141,6 +142,7 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 		case c.door.latest.Load().cutOff():
 			err = errCutOff
 		default:
+			c.client, c.askedAt = kafka.ClientBits(r.ClientID), time.Now()
 			c.refresh = sync.OnceFunc(func() { c.door.refresh(ctx) })
 			if r.Key() == kmsg.JoinGroup.Int16() { // its wait must end if the client goes away
 				_ = secure.SetReadDeadline(time.Time{})
@@ -187,7 +189,7 @@ func (c *conn) answer(ctx context.Context, r kafka.Request, send func(kmsg.Respo
 		}
 		return send(refuseProduce(m))
 	case *kmsg.ApiVersionsRequest:
-		c.software = m.ClientSoftwareName
+		c.java = m.ClientSoftwareName == "apache-kafka-java"
 		versions := kmsg.NewPtrApiVersionsResponse()
 		versions.ApiKeys = kafka.Versions
 		return send(versions)

@@ -51,6 +51,7 @@ type Door struct {
 
 	mu          sync.Mutex
 	coordinator *kafkagroups.Coordinator
+	visitors    map[kafkagroups.Key]*visitors
 }
 
 // Stats describe a Door. The last two are totals since it opened.
@@ -63,6 +64,7 @@ type Stats struct {
 // New returns a door to an edge's groups. Their links must be given it before they run.
 func New(live *groups.Live, cluster string) *Door {
 	d := &Door{groups: live, cluster: cluster, age: steady.NewStopwatch(), room: semaphore.NewWeighted(maxResponses), coordinator: kafkagroups.New(rand.Uint64)}
+	d.visitors = map[kafkagroups.Key]*visitors{}
 	d.latest.Store(&catalog{replaced: make(chan struct{})})
 	return d
 }
@@ -91,7 +93,12 @@ func (d *Door) Serve(ctx context.Context, acceptor *accept.Acceptor, l *net.TCPL
 
 func (d *Door) tick(ctx context.Context) {
 	var nudgeAt []time.Duration
+	var early uint64
 	for layout := d.groups.Now(); pause(ctx, tickInterval); {
+		// A group's members must read its offsets in format 6 to be known as its readers, so they join again at the switch.
+		formerly := early
+		early = d.inFormat5()
+		switched := formerly&^early != 0
 		outage := d.outage()
 		now := d.lock()
 		d.coordinator.SetOutage(now, outage)
@@ -104,7 +111,7 @@ func (d *Door) tick(ctx context.Context) {
 			d.nudges.Add(1)
 		}
 		for _, key := range d.coordinator.Keys() {
-			if d.coordinates(key) != 0 {
+			if switched || d.coordinates(key) != 0 {
 				d.coordinator.Resign(key)
 			} else if nudge {
 				d.coordinator.Rebalance(now, key)
@@ -113,6 +120,18 @@ func (d *Door) tick(ctx context.Context) {
 		d.coordinator.Tick(now)
 		d.mu.Unlock()
 	}
+}
+
+// inFormat5 returns a bit for each group that is in format 5.
+func (d *Door) inFormat5() (bits uint64) {
+	for index, g := range d.groups.Now().Set {
+		g.Hub.Lock()
+		if g.Hub.Core.Uplink.Format() == wire.Format5 {
+			bits |= 1 << index
+		}
+		g.Hub.Unlock()
+	}
+	return bits
 }
 
 // pause waits, and reports false if ctx ends first.

@@ -32,9 +32,6 @@ const (
 	closeAfter   = 5 * time.Minute
 )
 
-// The versions of Fetch that kafka-python 2.0 and kafka-go use.
-const kafkaPythonFetch, kafkaGoFetch = 4, 10
-
 // A fetch answers one Fetch request.
 type fetch struct {
 	*conn
@@ -54,7 +51,6 @@ type fetch struct {
 type part struct {
 	partition
 	out      *kmsg.FetchResponseTopicPartition
-	offset   int64       // that the client has asked for
 	after    wire.Commit // where the client stands
 	maxBytes int
 
@@ -67,8 +63,6 @@ type part struct {
 
 	doubt    doubt
 	pastLoss wire.Place // with overLoss, the place from which a read passes over the loss
-	returned bool       // it has just ended its connection's refusal
-	repassed bool       // it has taken over what its connection had accepted
 
 	eager bool // its client is owed news of the end of the log, so it waits for no record
 	asked bool // the stream has asked during this fetch, so "caught up" is news
@@ -107,7 +101,7 @@ func (c *conn) newFetch(m *kmsg.FetchRequest) *fetch {
 				Partition: asked.Partition, ErrorCode: code, HighWatermark: -1, LastStableOffset: -1, LogStartOffset: -1, PreferredReadReplica: -1, RecordBatches: []byte{},
 			}
 			if f.urgent = f.urgent || code != 0; code == 0 {
-				seen[p], f.parts = true, append(f.parts, &part{partition: p, out: &out[i], offset: asked.FetchOffset, after: kafka.After(asked.FetchOffset), maxBytes: int(asked.PartitionMaxBytes)})
+				seen[p], f.parts = true, append(f.parts, &part{partition: p, out: &out[i], after: kafka.After(asked.FetchOffset), maxBytes: int(asked.PartitionMaxBytes)})
 			}
 		}
 	}
@@ -116,7 +110,6 @@ func (c *conn) newFetch(m *kmsg.FetchRequest) *fetch {
 
 // run returns the response, which is valid until free.
 func (f *fetch) run(ctx context.Context) *kmsg.FetchResponse {
-	f.inheritRefusal()
 	f.fetches++
 	f.findStreams(ctx)
 	for again := true; again; again = f.settleDoubts(ctx) {
@@ -164,7 +157,11 @@ func (f *fetch) findStreams(ctx context.Context) {
 		}
 		for i, known := range f.try(ctx, parts[0].group, m).Items {
 			p := parts[i]
-			if p.stream = f.newStream(p.partition, f.startOf(p, known), f.wake); p.stream != nil {
+			place, told := f.door.starts.resume(f.reader(p.partition), p.after, known)
+			if told != 0 && told < p.after { // most clients commit only after a record, and none may come
+				f.bridge(ctx, p.partition, wire.Place{After: told}, p.after)
+			}
+			if p.stream = f.newStream(p.partition, place, f.wake); p.stream != nil {
 				p.stream.quiet = p.after
 			}
 		}
@@ -172,7 +169,6 @@ func (f *fetch) findStreams(ctx context.Context) {
 	for _, p := range f.parts {
 		if s := p.stream; s != nil {
 			f.streams[p.partition], s.usedAt, p.from = s, now, s.place
-			f.endReset(p.partition)
 			p.eager = s.head == 0 || max(s.told, p.after) < wire.Commit(f.door.ends[p.group].Load())
 		} else {
 			f.shorten()
@@ -331,7 +327,7 @@ func (f *fetch) finish(ctx context.Context) {
 		defer cancel()
 		m := f.about(parts[0].source, wire.KafkaFetched)
 		for _, p := range parts {
-			item := wire.KafkaItem{Share: p.share, View: p.stream.place.View, After: p.stood(), Through: p.stream.place.After, Marks: lostMark(p.stream.lost)}
+			item := wire.KafkaItem{Share: p.share, View: p.stream.place.View, After: min(p.after, p.from.After), Through: p.stream.place.After, Lost: p.stream.lost}
 			if p.records > 0 {
 				item.Last = p.stream.quiet
 			}
@@ -364,8 +360,8 @@ func (f *fetch) finish(ctx context.Context) {
 func (f *fetch) include(p *part) {
 	s := p.stream
 	s.told, s.toldAt, s.toldShort, s.lost = s.place.After, time.Now(), s.place.After < s.head, false
-	// At a batch without records, kafka-python 2.0 fails and kafka-go goes back to the start.
-	switch needsRecords := f.request.Version == kafkaPythonFetch || f.request.Version == kafkaGoFetch; {
+	// At a batch without records, kafka-python 2.0 fails and kafka-go goes back to the start. These are their versions.
+	switch needsRecords := f.request.Version == 4 || f.request.Version == 10; {
 	case !needsRecords:
 		p.through = s.told
 	case p.records > 0:

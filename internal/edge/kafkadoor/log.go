@@ -49,14 +49,13 @@ func errand[T any](ctx context.Context, c *conn, group int, start func(now time.
 }
 
 // try sends a request once. Without an answer the result is wire.RetryLater, and the request may still run.
-// A group in format 5 is not told of the connection, and the result is wire.Invalid if that is not enough.
+// A group in format 5 is not told of the client, and the result is wire.Invalid if that is not enough.
 func (c *conn) try(ctx context.Context, group int, m *wire.KafkaRequest) *wire.KafkaAnswer {
 	cmd := wire.Command{Kind: wire.KindKafka, Key: wire.KeyOf(c.identity.Name), Name: []byte(c.identity.Name)}
 	a := errand(ctx, c, group, func(now time.Duration, core *edge.Core, done func(*wire.KafkaAnswer)) {
 		sent := *m
-		sent.Connection = c.id
 		if core.Uplink.Format() < wire.Format6 {
-			if sent.Connection, sent.Member, sent.Asked = 0, false, false; sent.Format() == wire.Format6 {
+			if sent.Client = 0; sent.Format() == wire.Format6 {
 				done(&wire.KafkaAnswer{Result: wire.Invalid})
 				return
 			}
@@ -91,7 +90,7 @@ func (c *conn) head(ctx context.Context, group int) wire.Commit {
 
 // about returns a request that concerns all of the credential's consumer groups.
 func (c *conn) about(s source, op wire.KafkaOp, items ...wire.KafkaItem) *wire.KafkaRequest {
-	return &wire.KafkaRequest{Op: op, Shares: s.topic.Shares, Prefix: s.topic.Prefix, Items: items}
+	return &wire.KafkaRequest{Op: op, Shares: s.topic.Shares, Prefix: s.topic.Prefix, Items: items, Client: c.client}
 }
 
 func (p partition) self() partition { return p }

@@ -66,9 +66,7 @@ func (c *conn) membership(ctx context.Context, r kafka.Request) kmsg.Response {
 			return groups.Heartbeat(now, key, m.MemberID, m.Generation)
 		})}
 	case *kmsg.LeaveGroupRequest:
-		return &kmsg.LeaveGroupResponse{ErrorCode: c.coordinate(m.Group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
-			return groups.Leave(now, key, m.MemberID)
-		})}
+		return c.leave(ctx, m)
 	case *kmsg.DescribeGroupsRequest:
 		return c.describeGroups(m)
 	}
@@ -94,6 +92,86 @@ func (c *conn) settleOutage(ctx context.Context) {
 	outage := c.door.outage()
 	defer c.door.mu.Unlock()
 	c.door.coordinator.SetOutage(c.door.lock(), outage)
+}
+
+func (c *conn) leave(ctx context.Context, m *kmsg.LeaveGroupRequest) *kmsg.LeaveGroupResponse {
+	var farewells []kafkagroups.Farewell
+	code := c.coordinate(m.Group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
+		code := c.door.coordinator.Leave(now, key, m.MemberID)
+		if code == 0 {
+			farewells = c.door.coordinator.Farewells(key)
+		}
+		return code
+	})
+	c.sendFarewells(ctx, farewells)
+	return &kmsg.LeaveGroupResponse{ErrorCode: code}
+}
+
+func (c *conn) sendFarewells(ctx context.Context, farewells []kafkagroups.Farewell) {
+	ctx, cancel := context.WithTimeout(ctx, fetchGrace)
+	defer cancel()
+	each(farewells, func(f kafkagroups.Farewell) { c.call(ctx, f.Group, &f.Request) })
+}
+
+// visitors are the open connections that have read one consumer group's offsets.
+type visitors struct {
+	count int
+	// earlier has each position's readers from before the first of them. Those may still be running.
+	earlier map[groupPosition]uint64
+}
+
+type groupPosition struct {
+	group int
+	name  string
+}
+
+// noteEarlier takes the readers that a position had before a visitor's request.
+func (d *Door) noteEarlier(key kafkagroups.Key, p groupPosition, readers uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if v := d.visitors[key]; v != nil {
+		if _, known := v.earlier[p]; !known {
+			v.earlier[p] = readers
+		}
+	}
+}
+
+// maxVisits bounds the groups that a connection is remembered to have visited. A further one keeps the client among its readers.
+const maxVisits = 64
+
+// visit notes that the client has read a group's offsets. The caller holds the door's lock.
+func (c *conn) visit(_ time.Duration, key kafkagroups.Key) kafka.Code {
+	if len(c.visited) < maxVisits && len(key.Group) <= kafkagroups.MaxGroupID && !slices.Contains(c.visited, key) {
+		c.visited = append(c.visited, key)
+		if c.door.visitors[key] == nil {
+			c.door.visitors[key] = &visitors{earlier: map[groupPosition]uint64{}}
+		}
+		c.door.visitors[key].count++
+	}
+	return 0
+}
+
+// endVisits follows the connection's end. A client that chooses its own partitions sends no LeaveGroup, so it has left if it has hung up.
+func (c *conn) endVisits(ctx context.Context, hungUp bool) {
+	var farewells []kafkagroups.Farewell
+	c.door.mu.Lock()
+	for _, key := range c.visited {
+		v := c.door.visitors[key]
+		if v.count--; v.count > 0 {
+			continue
+		}
+		if delete(c.door.visitors, key); !hungUp {
+			continue
+		}
+		for _, f := range c.door.coordinator.Farewells(key) {
+			if earlier, visited := v.earlier[groupPosition{f.Group, f.Request.Name}]; visited {
+				f.Request.Client = earlier
+				farewells = append(farewells, f)
+			}
+		}
+	}
+	c.door.mu.Unlock()
+	c.sendFarewells(ctx, farewells)
 }
 
 func (c *conn) findCoordinator(m *kmsg.FindCoordinatorRequest) *kmsg.FindCoordinatorResponse {

@@ -82,7 +82,7 @@ func (c *conn) metadata(m *kmsg.MetadataRequest) *kmsg.MetadataResponse {
 
 	catalog := c.door.latest.Load()
 	r := &kmsg.MetadataResponse{ClusterID: &c.door.cluster, ControllerID: catalog.doorOf(0).Edge}
-	for _, d := range catalog.brokers(c.software == apacheJava) {
+	for _, d := range catalog.brokers(c.java) {
 		r.Brokers = append(r.Brokers, kmsg.MetadataResponseBroker{NodeID: d.Edge, Host: d.Host, Port: int32(d.Port)})
 	}
 	for _, name := range slices.Compact(names) {

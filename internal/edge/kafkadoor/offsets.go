@@ -41,12 +41,10 @@ func (c *conn) claim(ctx context.Context, group string, op wire.KafkaOp, offsets
 	lists := bySource(offsets)
 	code := c.coordinate(group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
 		code, seen := admit(now, key), map[source]bool{}
-		member, asked := c.door.coordinator.HasMembers(key), op == wire.KafkaOffsets
 		add := func(s source, op wire.KafkaOp, offsets []offset) {
 			if code == 0 && !seen[s] {
 				next := &claim{source: s, key: key, offsets: offsets}
 				next.request, code = c.door.coordinator.Request(now, key, op, s.topic, s.group)
-				next.request.Member, next.request.Asked = member, asked
 				seen[s], claims = true, append(claims, next)
 			}
 		}
@@ -74,9 +72,7 @@ func (c *conn) claim(ctx context.Context, group string, op wire.KafkaOp, offsets
 	return 0
 }
 
-func admitAll(time.Duration, kafkagroups.Key) kafka.Code { return 0 }
-
-var finalResults = map[wire.Result]string{
+var refusals = map[wire.Result]string{
 	wire.Forbidden: "that position is another credential's",
 	wire.Conflict:  "that position has another prefix or number of shares than the topic; delete it with: harrowgate consumers delete",
 	wire.Refused:   "the credential or the cluster has as many positions as it may",
@@ -84,7 +80,7 @@ var finalResults = map[wire.Result]string{
 
 // answered tells the coordinator the result of a claim. If that is a refusal, it refuses the claim's offsets and reports false.
 func (c *conn) answered(cl *claim, result wire.Result) bool {
-	if reason, final := finalResults[result]; final {
+	if reason, final := refusals[result]; final {
 		c.warn("refused a Kafka consumer group", "position", cl.request.Name, "reason", reason)
 	}
 	c.door.mu.Lock()
@@ -113,8 +109,10 @@ func (c *conn) committed(ctx context.Context, m *kmsg.OffsetFetchRequest) *kmsg.
 			}
 		}
 	}
-	r.ErrorCode = cmp.Or(c.claim(ctx, m.Group, wire.KafkaOffsets, offsets, admitAll, func(cl *claim) {
+	r.ErrorCode = cmp.Or(c.claim(ctx, m.Group, wire.KafkaOffsets, offsets, c.visit, func(cl *claim) {
+		cl.request.Client = c.client
 		if a := c.call(ctx, cl.group, &cl.request); c.answered(cl, a.Result) {
+			c.door.noteEarlier(cl.key, groupPosition{cl.group, cl.request.Name}, uint64(a.Items[0].Bound))
 			for _, o := range cl.offsets {
 				*o.value = kafka.Offset(a.Items[o.share].After)
 			}
@@ -167,24 +165,25 @@ func (c *conn) commit(ctx context.Context, m *kmsg.OffsetCommitRequest) *kmsg.Of
 	c.claim(ctx, m.Group, wire.KafkaCommit, offsets, func(now time.Duration, key kafkagroups.Key) kafka.Code {
 		return c.door.coordinator.MayCommit(now, key, m.MemberID, m.Generation)
 	}, func(cl *claim) {
+		if m.Generation >= 0 { // a client that is no member may keep its own offsets, and commit only for others to see
+			cl.request.Client = c.client
+		}
 		c.store(ctx, cl)
 	})
 	return r
 }
 
-var endMarks = map[int64]wire.KafkaMarks{earliest: wire.KafkaEarliest, latest: wire.KafkaLatest}
-
 // store commits a claim's offsets. The log refuses one that passes numbers which nobody has fetched. If the
 // partition has no record among those, store has them noted as fetched, and commits again.
 func (c *conn) store(ctx context.Context, cl *claim) {
-	marks := map[uint16]wire.KafkaMarks{}
+	oldest := map[uint16]bool{}
 	for _, o := range cl.offsets {
-		marks[o.share] = endMarks[*o.value]
+		oldest[o.share] = *o.value == earliest
 	}
 	each(cl.offsets, func(o offset) {
 		if *o.value < 0 { // some clients reset an offset by committing the name of one end
-			var ok bool
-			if *o.value, _, ok = c.locate(ctx, o.partition, *o.value); !ok {
+			after, _ := c.locate(ctx, o.partition, *o.value)
+			if *o.value = kafka.Offset(after); after == 0 {
 				*o.code = kafka.CoordinatorLoadInProgress
 			}
 		}
@@ -195,7 +194,7 @@ func (c *conn) store(ctx context.Context, cl *claim) {
 		}
 		cl.request.Items = nil
 		for _, o := range cl.offsets {
-			cl.request.Items = append(cl.request.Items, wire.KafkaItem{Share: o.share, Through: kafka.After(*o.value), Marks: marks[o.share]})
+			cl.request.Items = append(cl.request.Items, wire.KafkaItem{Share: o.share, Through: kafka.After(*o.value), Lost: oldest[o.share]})
 		}
 		a := c.call(ctx, cl.group, &cl.request)
 		if !c.answered(cl, a.Result) {
@@ -204,13 +203,9 @@ func (c *conn) store(ctx context.Context, cl *claim) {
 		c.moveStragglers(ctx, cl.source, a.Items[len(cl.offsets):])
 		gaps := map[uint16]wire.KafkaPlace{}
 		for i, o := range cl.offsets {
-			switch a.Items[i].Result {
-			case wire.OK:
-			case wire.Gap:
+			if a.Items[i].Result == wire.Gap {
 				gaps[o.share] = a.Items[i]
-			case wire.Fenced:
-				*o.code = kafka.IllegalGeneration
-			default:
+			} else if a.Items[i].Result != wire.OK {
 				*o.code = kafka.OffsetOutOfRange
 			}
 		}
@@ -241,13 +236,9 @@ func (c *conn) bridge(ctx context.Context, p partition, from wire.Place, through
 	return 0, ok && c.call(ctx, p.group, c.about(p.source, wire.KafkaFetched, f.empty(p.share, from.After, through))).Result == wire.OK
 }
 
-func lostMark(lost bool) wire.KafkaMarks {
-	return wire.KafkaMarks(wire.Flag(lost, byte(wire.KafkaLost)))
-}
-
 // empty returns the part of a stretch in which a search has found no record.
 func (f finding) empty(share uint16, after, through wire.Commit) wire.KafkaItem {
-	return wire.KafkaItem{Share: share, View: f.place.View, After: after, Through: max(after, min(f.place.After, through)), Marks: lostMark(f.lost)}
+	return wire.KafkaItem{Share: share, View: f.place.View, After: after, Through: max(after, min(f.place.After, through)), Lost: f.lost}
 }
 
 // moveStragglers takes the positions of partitions without records past the records that their group has committed in others.

@@ -1,9 +1,9 @@
 package kafkadoor
 
 import (
-	"cmp"
 	"context"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -90,40 +90,39 @@ func (s *stream) readOne(ctx context.Context, m wire.Fetch) (d wire.Delivery, r 
 	}
 }
 
-// locate returns the offset from which a client reads in order to begin at one end of a partition, or at a time in Unix
-// milliseconds. For a time it also returns that of the first record, or -1 if there is none. It reports false if the cluster does not answer.
-func (c *conn) locate(ctx context.Context, p partition, when int64) (offset, millis int64, ok bool) {
+// locate returns the commit number after which a client reads in order to begin at one end of a partition, or at a time in
+// Unix milliseconds. For a time it also returns that of the first record, or -1 if there is none. It returns 0 if the cluster does not answer.
+func (c *conn) locate(ctx context.Context, p partition, when int64) (after wire.Commit, millis int64) {
 	if when == latest {
-		head := c.head(ctx, p.group)
-		if head != 0 {
-			c.door.ends[p.group].Store(uint64(head))
+		if after = c.head(ctx, p.group); after != 0 {
+			c.door.ends[p.group].Store(uint64(after))
 		}
-		return kafka.Offset(head), -1, head != 0
+		return after, -1
 	}
 	f, ok := c.search(ctx, p, wire.Place{}, wire.Fetch{Onward: true, Since: min(max(0, when), math.MaxInt64/1_000_000) * 1e6})
 	if !ok {
-		return 0, -1, false
+		return 0, -1
 	}
-	offset, millis = kafka.Offset(max(f.place.After, 1)), -1
+	after, millis = max(f.place.After, 1), -1
 	switch {
 	case when == earliest:
 		// Some clients take any offset below this one for lost, so it is not above one from which a reader can go on.
-		// Sarama would skip to the end without a fetch, so it always gets 0.
 		groups := c.call(ctx, p.group, c.about(p.source, wire.KafkaResume, wire.KafkaItem{Share: p.share}))
 		if groups.Result != wire.OK {
-			return 0, -1, false
+			return 0, -1
 		}
-		bound := groups.Items[0].Bound
-		if offset = min(offset, kafka.Offset(min(bound, cmp.Or(f.floor, bound)))); bound == 0 || c.software == sarama {
-			offset = 0 // a read from the group's own offset must still be told of its loss, and no group has this one
+		for _, bound := range []wire.Commit{f.floor, groups.Items[0].Bound} {
+			if bound != 0 {
+				after = min(after, bound)
+			}
 		}
 	case f.record:
 		millis = f.time / 1e6
 	case !f.atEnd:
 		millis = when
 	}
-	c.door.starts.list(c.reader(p), when, listing{offset, f.place.At(kafka.After(offset)), time.Now()})
-	return offset, millis, true
+	c.door.starts.list(c.reader(p), f.place.At(after))
+	return after, millis
 }
 
 func (c *conn) listOffsets(ctx context.Context, m *kmsg.ListOffsetsRequest) *kmsg.ListOffsetsResponse {
@@ -143,20 +142,71 @@ func (c *conn) listOffsets(ctx context.Context, m *kmsg.ListOffsetsRequest) *kms
 			if code != 0 {
 				continue
 			}
-			c.door.starts.noteAsked(c.reader(p))
-			if offset, resets := c.reset(p, asked.Timestamp); resets {
-				found.Offset = offset
-				continue
-			}
 			searches = append(searches, func() {
-				if offset, millis, ok := c.locate(ctx, p, asked.Timestamp); !ok {
+				if after, millis := c.locate(ctx, p, asked.Timestamp); after == 0 {
 					found.ErrorCode = kafka.LeaderNotAvailable
 				} else if asked.Timestamp < 0 || millis >= 0 {
-					found.Offset, found.Timestamp = offset, millis
+					found.Offset, found.Timestamp = kafka.Offset(after), millis
 				}
 			})
 		}
 	}
 	each(searches, func(search func()) { search() })
 	return r
+}
+
+// A reader is one credential in one partition. Its client id may vary: Spark asks for offsets under one, and fetches under others.
+type reader struct {
+	credential string
+	partition
+}
+
+func (c *conn) reader(p partition) reader { return reader{c.identity.Name, p} }
+
+// starts remembers the last place that each reader was given to start from. An offset does not say which losses its
+// reader has accepted. So without this, one that begins at the oldest record would be stopped by every gap among older records.
+// Only clients that keep their own offsets need it, and one that is forgotten is just told of its loss again.
+type starts struct {
+	mu       sync.Mutex
+	byReader map[reader]start
+}
+
+type start struct {
+	wire.Place
+	told wire.Commit // where it stood when it was told of a loss, until it reads on from elsewhere; or 0
+}
+
+func (ss *starts) change(r reader, change func(*start)) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if ss.byReader == nil || len(ss.byReader) > maxStreams { // a reader that is forgotten may be told of a loss again
+		ss.byReader = map[reader]start{}
+	}
+	s := ss.byReader[r]
+	change(&s)
+	ss.byReader[r] = s
+}
+
+func (ss *starts) list(r reader, place wire.Place) { ss.change(r, func(s *start) { s.Place = place }) }
+
+func (ss *starts) tellOfLoss(r reader, after wire.Commit) {
+	ss.change(r, func(s *start) { *s = start{told: after} })
+}
+
+// resume returns the place for a reader that asks for the records after a number, given what the log says of that.
+// A consumer group accepts a loss only once it has been told, since some clients ask for the oldest offset whenever they start.
+// If the reader is going on after being told, resume also returns where it stood then.
+func (ss *starts) resume(r reader, after wire.Commit, known wire.KafkaPlace) (place wire.Place, told wire.Commit) {
+	ss.change(r, func(s *start) {
+		listed := s.After == after && (known.Result != wire.OK || s.told != 0)
+		if place = known.Place; listed {
+			place = s.Place
+		} else if listed = s.After != 0 && after == s.told; listed { // it has found its offset within the partition, and tries that again
+			place.Accepted = s.Accepted
+		}
+		if listed || after > s.told {
+			told, s.told = s.told, 0
+		}
+	})
+	return place, told
 }

@@ -65,13 +65,19 @@ func (c *Coordinator) open(now time.Duration, key Key) (*group, kafka.Code) {
 	case c.total.groups == MaxGroups || own.groups == MaxGroups/4:
 		return nil, kafka.CoordinatorNotAvailable
 	default:
-		g = &group{holder: c.random() | 1<<63, taken: map[part]bool{}, own: own, total: &c.total}
+		g = &group{own: own, total: &c.total}
+		c.renew(g)
 		c.groups[key], c.usages[key.Credential] = g, own
 		c.total.groups++
 		own.groups++
 	}
 	g.used = now
 	return g, 0
+}
+
+// renew gives a group a new holder, which has yet to take any position.
+func (c *Coordinator) renew(g *group) {
+	g.holder, g.taken = c.random()|1<<63, map[part]wire.KafkaTopic{}
 }
 
 // Resign forgets a group, and sends its members to look for their coordinator.
@@ -198,12 +204,6 @@ func (c *Coordinator) MayCommit(now time.Duration, key Key, member string, gener
 	return code
 }
 
-// HasMembers reports whether a group has any.
-func (c *Coordinator) HasMembers(key Key) bool {
-	g := c.groups[key]
-	return g != nil && g.state != empty
-}
-
 // A part is a consumer group's position on one topic, in one of the cluster's groups.
 type part struct {
 	position string
@@ -219,8 +219,9 @@ func (c *Coordinator) Request(now time.Duration, key Key, op wire.KafkaOp, topic
 	}
 	g.serial++
 	name := kafka.PositionName(key.Group, topic.Name)
+	_, taken := g.taken[part{name, group}]
 	return wire.KafkaRequest{
-		Op: op, Take: !g.taken[part{name, group}], Shares: topic.Shares, Holder: g.holder, Serial: g.serial, Name: name, Prefix: topic.Prefix,
+		Op: op, Take: !taken, Shares: topic.Shares, Holder: g.holder, Serial: g.serial, Name: name, Prefix: topic.Prefix,
 	}, 0
 }
 
@@ -231,7 +232,7 @@ func (c *Coordinator) Answered(key Key, m *wire.KafkaRequest, group int, result 
 	switch result {
 	case wire.OK:
 		if current {
-			g.taken[part{m.Name, group}] = true
+			g.taken[part{m.Name, group}] = wire.KafkaTopic{Prefix: m.Prefix, Shares: m.Shares}
 		}
 		return 0
 	case wire.Fenced, wire.NotFound:
@@ -249,6 +250,28 @@ func (c *Coordinator) Answered(key Key, m *wire.KafkaRequest, group int, result 
 		g.awaited |= 1 << group
 	}
 	return kafka.CoordinatorLoadInProgress
+}
+
+// A Farewell tells one of the cluster's groups that a consumer group's last reader has left.
+type Farewell struct {
+	Group   int
+	Request wire.KafkaRequest
+}
+
+// Farewells follows a reader's departure. If the group has no member, it returns what to send, in no order.
+// The next member takes the positions under a new holder, so a farewell that arrives late does nothing.
+func (c *Coordinator) Farewells(key Key) (list []Farewell) {
+	g := c.groups[key]
+	if g == nil || len(g.members) > 0 {
+		return nil
+	}
+	for p, topic := range g.taken {
+		list = append(list, Farewell{p.group, wire.KafkaRequest{
+			Op: wire.KafkaOffsets, Left: true, Shares: topic.Shares, Holder: g.holder, Name: p.position, Prefix: topic.Prefix,
+		}})
+	}
+	c.renew(g)
+	return list
 }
 
 // Describe describes a group. One that is not known may still have offsets, and is called empty.

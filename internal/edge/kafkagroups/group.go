@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"corvale.example/harrowgate/internal/proto/kafka"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 const (
@@ -42,7 +43,7 @@ type group struct {
 	assigned, withheld, awaited uint64
 
 	holder, serial uint64 // as in wire.KafkaRequest
-	taken          map[part]bool
+	taken          map[part]wire.KafkaTopic
 	own, total     *usage
 }
 

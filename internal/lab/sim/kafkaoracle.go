@@ -97,7 +97,7 @@ func (g *kafkaGroup) learn(e vsr.Entry, cmd *wire.Command, frame wire.Frame) {
 			} else if s.holder == m.Holder && m.Serial <= s.serial {
 				g.w.count("kafka: late copy of a commit", 1)
 			} else {
-				s.rewound = item.Through < s.committed && m.Connection != 0
+				s.rewound = item.Through < s.committed && m.Client != 0
 				s.holder, s.serial, s.committed, s.highest = m.Holder, m.Serial, item.Through, max(s.highest, item.Through)
 			}
 		}

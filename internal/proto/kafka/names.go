@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -15,6 +17,12 @@ func PositionName(group, topic string) string {
 		group = strings.ToValidUTF8(group[:max(0, room-len(hash))], "") + hash
 	}
 	return group + "@" + topic
+}
+
+// ClientBits returns the wire.KafkaRequest.Client for a client's id: up to three bits, chosen by its hash.
+func ClientBits(id string) uint64 {
+	hash := xxh3.HashString(id)
+	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64)
 }
 
 // Offset returns the Kafka offset of a reader that has the records through a commit number. A record's offset is its commit number.

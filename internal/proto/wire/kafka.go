@@ -26,38 +26,21 @@ const (
 	KafkaFetched
 	// KafkaResume returns the place from which to serve a client that asks for the records above each item's After.
 	KafkaResume
-	// KafkaRefused notes that the Connection is about to be told of a loss above each item's After. It needs format 6.
-	KafkaRefused
-	// KafkaReturned says that the Connection has come back to that loss, and asks whether it may pass. It needs format 6.
-	KafkaReturned
+	// KafkaRecognize asks whether the Client reads for a consumer group, at each item's After. It needs format 6.
+	KafkaRecognize
 )
 
 // The flags of a KafkaRequest. All but the first need format 6.
 const (
 	kafkaTake = 1 << iota
-	kafkaHasConnection
-	kafkaMember
-	kafkaAsked
-)
-
-// KafkaMarks say more about a KafkaItem. They are sent only with a Connection.
-type KafkaMarks uint8
-
-const (
-	// KafkaLost marks a fetch that passes over records that are gone.
-	KafkaLost KafkaMarks = 1 << iota
-	// KafkaEarliest marks a commit that names the partition's beginning, and not an offset.
-	KafkaEarliest
-	// KafkaLatest marks one that names its end.
-	KafkaLatest
-	// KafkaReset comes with KafkaReturned if the edge has seen the client reset its offset.
-	KafkaReset
+	kafkaHasClient
+	kafkaLeft
 )
 
 // A KafkaRequest is about some shares of one prefix.
 //
-//	| op 1 | flags 1: take 1, connection 2, member 4, asked 8 | shares 2 | holder, serial: varints | name length 1 | name | prefix length 1 | prefix |
-//	| connection 8, if flagged | (share 1 | view 8 | after, through, last: varints | marks 1, if the connection is flagged)... |
+//	| op 1 | flags 1: take 1, client 2, left 4 | shares 2 | holder, serial: varints | name length 1 | name | prefix length 1 | prefix |
+//	| client 8, if flagged | (share 1 | view 8 | after, through, last: varints | lost 1, if the client is flagged)... |
 type KafkaRequest struct {
 	Op KafkaOp
 	// Take first makes the position if it is new, and gives all its shares to Holder.
@@ -69,17 +52,15 @@ type KafkaRequest struct {
 	Name, Prefix string
 	Items        []KafkaItem // by rising share
 
-	// Connection is a random number that names the Kafka client's connection.
-	Connection uint64 `format:"6"`
-	// Member says that the consumer group has members, so that a commit is one of theirs.
-	Member bool `format:"6"`
-	// Asked says that a client has asked for the group's offsets. Without it, KafkaOffsets only makes the position.
-	Asked bool `format:"6"`
+	// Client stands for the Kafka client's id, as a few bits. KafkaOffsets and KafkaCommit add them to those of the group's readers.
+	Client uint64 `format:"6"`
+	// Left comes with KafkaOffsets when the group's last reader has left. The group then forgets all readers but those in Client, if Holder still has it.
+	Left bool `format:"6"`
 }
 
 // Format returns the lowest cluster format that understands the request.
 func (m *KafkaRequest) Format() Format {
-	if m.Connection != 0 || m.Member || m.Asked || m.Op > KafkaResume {
+	if m.Client != 0 || m.Left || m.Op == KafkaRecognize {
 		return Format6
 	}
 	return Format5
@@ -90,22 +71,24 @@ type KafkaItem struct {
 	Share          uint16
 	View           ViewID // of Through, if it is known
 	After, Through Commit
-	Last           Commit     // the last record that is fetched, or 0 if there is none
-	Marks          KafkaMarks `format:"6"`
+	Last           Commit // the last record that is fetched, or 0 if there is none
+	// Lost says that the fetch passes over records that are gone. In a commit, it says that the
+	// client wants whatever is oldest, even if that cannot be held. It is sent only with a Client.
+	Lost bool `format:"6"`
 }
 
 // AppendBody appends the command's body.
 func (m *KafkaRequest) AppendBody(b []byte) []byte {
-	flags := Flag(m.Take, kafkaTake) | Flag(m.Connection != 0, kafkaHasConnection) | Flag(m.Member, kafkaMember) | Flag(m.Asked, kafkaAsked)
+	flags := Flag(m.Take, kafkaTake) | Flag(m.Client != 0, kafkaHasClient) | Flag(m.Left, kafkaLeft)
 	b = appendVarints(le.AppendUint16(append(b, byte(m.Op), flags), m.Shares), m.Holder, m.Serial)
 	b = AppendText(AppendText(b, m.Name), m.Prefix)
-	if m.Connection != 0 {
-		b = AppendU64(b, m.Connection)
+	if m.Client != 0 {
+		b = AppendU64(b, m.Client)
 	}
 	for _, item := range m.Items {
 		b = appendVarints(AppendU64(append(b, byte(item.Share)), item.View), item.After, item.Through, item.Last)
-		if m.Connection != 0 {
-			b = append(b, byte(item.Marks))
+		if m.Client != 0 {
+			b = append(b, Flag(item.Lost, 1))
 		}
 	}
 	return b
@@ -116,15 +99,13 @@ func (m *KafkaRequest) Decode(body []byte) error {
 	c := NewCursor(body)
 	op, flags := KafkaOp(c.U8()), c.U8()
 	*m = KafkaRequest{Op: op, Shares: c.U16(), Holder: c.Varint(), Serial: c.Varint(), Name: string(c.Text()), Prefix: string(c.Text())}
-	m.Take, m.Member, m.Asked = flags&kafkaTake != 0, flags&kafkaMember != 0, flags&kafkaAsked != 0
-	if flags&kafkaHasConnection != 0 {
-		m.Connection = c.U64()
+	m.Take, m.Left = flags&kafkaTake != 0, flags&kafkaLeft != 0
+	if flags&kafkaHasClient != 0 {
+		m.Client = c.U64()
 	}
 	for next := uint16(0); c.Len() > 0; {
 		item := KafkaItem{Share: uint16(c.U8()), View: ViewID(c.U64()), After: Commit(c.Varint()), Through: Commit(c.Varint()), Last: Commit(c.Varint())}
-		if m.Connection != 0 {
-			item.Marks = KafkaMarks(c.U8())
-		}
+		item.Lost = m.Client != 0 && c.U8() != 0
 		if item.Share < next || item.Share >= m.Shares || m.Op == KafkaFetched && max(item.After, item.Last) > item.Through {
 			return fmt.Errorf("%w: share %d of a Kafka request is out of order or range", ErrMalformed, item.Share)
 		}
@@ -133,7 +114,7 @@ func (m *KafkaRequest) Decode(body []byte) error {
 	switch err := c.Finish("Kafka request"); {
 	case err != nil:
 		return err
-	case m.Op < KafkaOffsets || m.Op > KafkaReturned || m.Shares == 0 || m.Shares > MaxShares:
+	case m.Op < KafkaOffsets || m.Op > KafkaRecognize || m.Shares == 0 || m.Shares > MaxShares:
 		return fmt.Errorf("%w: Kafka operation %d on %d shares", ErrMalformed, m.Op, m.Shares)
 	case (m.Name != "") != (m.Op < KafkaFetched) || len(m.Name) > MaxName || (m.Take || m.Op == KafkaCommit) && (m.Holder == 0 || m.Name == ""):
 		return fmt.Errorf("%w: Kafka operation %d has the wrong name or holder", ErrMalformed, m.Op)
@@ -147,7 +128,7 @@ func (m *KafkaRequest) Decode(body []byte) error {
 type KafkaAnswer struct {
 	// Result is OK, or a refusal as in Positioned.
 	Result Result
-	// Items has one element for each of the request's, or for KafkaOffsets one for each share. KafkaFetched and KafkaRefused have none.
+	// Items has one element for each of the request's, or for KafkaOffsets one for each share. KafkaFetched has none.
 	Items []KafkaPlace
 }
 
@@ -158,10 +139,13 @@ type KafkaAnswer struct {
 // From format 6 on, a commit that leaves no fetched record uncommitted may be followed by one more element for each share.
 // That is Gap if the share is still before a record that another share has committed, with the stretch up to that record.
 //
-// KafkaResume is OK if a consumer group vouches for the Place, and otherwise NotFound. Either way Bound is the
-// lowest number from which one of the credential's groups can go on. From format 6 on it is 0 if a group stands before a loss.
+// For KafkaOffsets, the first share's Bound has the bits of the group's readers before the request.
 //
-// KafkaReturned is OK if the client has reset its offset since it was refused, and otherwise NotFound.
+// KafkaResume is OK if a consumer group vouches for the Place, and otherwise NotFound. Either way
+// Bound is the lowest number from which the client or one of the credential's groups can go on, or 0 if none is known.
+//
+// KafkaRecognize is OK if the client is a reader of a group that can stand there, Gap if
+// it is a reader only of groups that stand elsewhere, and otherwise NotFound.
 type KafkaPlace struct {
 	Result Result
 	Place

@@ -9,7 +9,7 @@ func FuzzKafka(f *testing.F) {
 	door := KafkaDoor{Edge: 2, Port: 7504, Host: "e2"}
 	f.Add((&KafkaRequest{Op: KafkaCommit, Take: true, Shares: 8, Holder: 7, Serial: 1, Name: "a@b", Prefix: "m/", Items: []KafkaItem{{Share: 7, Through: 9}}}).AppendBody(nil))
 	f.Add((&KafkaRequest{Op: KafkaFetched, Shares: 256, Items: []KafkaItem{{Share: 255, View: 3, After: 1, Through: 9, Last: 4}}}).AppendBody(nil))
-	f.Add((&KafkaRequest{Op: KafkaFetched, Shares: 1, Connection: 6, Items: []KafkaItem{{After: 1, Through: 9, Marks: KafkaLost}}}).AppendBody(nil))
+	f.Add((&KafkaRequest{Op: KafkaFetched, Shares: 1, Client: 6, Items: []KafkaItem{{After: 1, Through: 9, Lost: true}}}).AppendBody(nil))
 	for _, m := range []Message{
 		&KafkaAnswer{Result: OK, Items: []KafkaPlace{{Gap, Place{1, 2, 3}, 4}}}, &KafkaHello{door, 5},
 		&KafkaCatalog{Sum: 1, Doors: []KafkaDoor{door}, Topics: []KafkaTopic{{"meters", "meters/", 8}}},

@@ -1,8 +1,6 @@
 package broker
 
 import (
-	"slices"
-
 	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -81,13 +79,13 @@ func appraiseKafka(b *Broker, near, reach int64) Appraisal {
 			continue
 		}
 		before := k.group(g.Name)
-		if k.Asked { // the client cannot begin without this
+		if g.Readers&^before.Readers != 0 { // the client cannot begin without this
 			best.Use = max(best.Use, b.appraiseReader(near).Use)
 		}
 		for _, item := range k.Items {
 			was, is, c := before.Shares[item.Share], g.Shares[item.Share], *b.consumers.at(k.position(g.Name, item.Share))
 			to, isNear := wire.Position{Commit: is.Position}, b.bytesAt(c.position) <= near
-			if item.Last != 0 || !slices.Equal(was.Refusals, is.Refusals) { // the client cannot read on without this
+			if item.Last != 0 {
 				best.Use = max(best.Use, b.appraiseReader(near).Use)
 			}
 			if k.Op == wire.KafkaFetched && is.Position == was.Position {
@@ -174,11 +172,8 @@ func (k *kafkaCall) decide() {
 		k.fetched()
 	case wire.KafkaResume:
 		k.resume()
-		k.noteJumps()
-	case wire.KafkaRefused:
-		k.refused()
-	case wire.KafkaReturned:
-		k.returned()
+	case wire.KafkaRecognize:
+		k.recognize()
 	}
 }
 
@@ -209,17 +204,20 @@ func (k *kafkaCall) list() {
 	for _, s := range g.Shares {
 		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.OK, Place: wire.Place{After: s.Committed}})
 	}
-	if k.noteAsked(g) || k.Take {
+	k.answer.Items[0].Bound = wire.Commit(g.Readers)
+	readers := g.Readers
+	g.Readers |= k.Client
+	if k.Left && k.b.consumers.at(k.position(k.Name, 0)).holder == k.Holder {
+		g.Readers = readers & k.Client
+	}
+	if k.Take || g.Readers != readers {
 		k.changed = append(k.changed, g)
 	}
 }
 
 func (k *kafkaCall) commit() {
 	g := k.group(k.Name)
-	if k.mayHaveJumped(g) {
-		k.answer.Result = wire.Fenced
-		return
-	}
+	g.Readers |= k.Client
 	if g.Holder != k.Holder {
 		g.Holder = k.Holder
 		for index := range g.Shares {
@@ -228,22 +226,18 @@ func (k *kafkaCall) commit() {
 	}
 	for _, item := range k.Items {
 		s, outcome := &g.Shares[item.Share], wire.KafkaPlace{Result: wire.OK}
-		through := k.meant(s, item)
+		through := item.Through
 		if through > s.Reach() || k.b.skips.Holds(through) {
 			// A client that read a history which has been lost has had the records through the last number that both share.
 			through = k.b.views.Shared(wire.Place{After: through}, k.b.skips)
 		}
 		through = max(through, 1) // a read after 0 would hide losses, and 1 is never a record
 		rewinds := k.b.format >= wire.Format6 && !k.made && s.Rewinds(max(through, k.origin()), k.Serial)
-		anyOldest := k.Member && item.Marks&wire.KafkaEarliest != 0 // even if that cannot be held
-		switch gap, unfetched := s.Gap(through); {
-		case through > k.b.commit || rewinds && !anyOldest && !k.canHold(max(through, k.origin())):
+		if gap, unfetched := s.Gap(through); through > k.b.commit || rewinds && !item.Lost && !k.canHold(max(through, k.origin())) {
 			outcome.Result = wire.Invalid
-		case k.formerMemberMayHaveJumped(g, s, through):
-			outcome.Result = wire.Fenced
-		case unfetched:
+		} else if unfetched {
 			outcome = wire.KafkaPlace{Result: wire.Gap, Place: k.b.views.Place(gap.After), Bound: gap.Through}
-		default:
+		} else {
 			if rewinds {
 				*s = s.Rewind(max(through, k.origin()))
 			}
@@ -268,7 +262,7 @@ func (k *kafkaCall) fetched() {
 				k.answer.Result, k.changed = wire.Invalid, nil
 				return
 			}
-			if item.Marks&wire.KafkaLost != 0 && g.Name != "" && item.Through > max(s.Position, s.Loss.Through) && k.mayHaveLost(g, item.Share) {
+			if item.Lost && g.Name != "" && item.Through > max(s.Position, s.Loss.Through) && k.mayHaveLost(g, item.Share) {
 				s.Loss, news = offsets.Loss{Through: item.Through, At: k.b.time}, true
 			}
 			if !s.Covers(span) {
@@ -327,10 +321,8 @@ func (k *kafkaCall) resume() {
 					found.Result, found.Place = wire.OK, place
 				}
 			}
-			if after, _ := s.Resume(s.Committed); !k.lacks(g, item.Share, after) {
+			if after, _ := s.Resume(s.Committed); g.ReadBy(k.Client) || !k.lacks(g, item.Share, after) {
 				found.Bound = min(found.Bound, s.Committed)
-			} else if k.b.format >= wire.Format6 {
-				found.Bound = 0
 			}
 		}
 	}

@@ -12,110 +12,23 @@ import (
 
 // This file has the rules of format 6 for Kafka consumer groups that meet records which are gone.
 //
-// Every client is told of a loss, and its edge then leads it back to the records that remain. A fetch names no group,
-// so each of the credential's groups remembers the refusal until the client is back, and records the loss when that is passed.
+// Kafka's protocol can report a loss only by refusing the offset, and most clients then skip to the end. So the
+// readers of a consumer group are not refused. They go on with the records that remain, and the group records the loss.
 
 // kafkaLossShown is how long a position counts as truncated after its group has passed over a loss.
 const kafkaLossShown = 24 * time.Hour
 
-// changeRefusals replaces the refusals of each item's share, in all of the credential's groups.
-func (k *kafkaCall) changeRefusals(change func(item int, s offsets.Share) offsets.Refusals) {
-	for _, g := range k.groups() {
-		news := false
-		for i, item := range k.Items {
-			s := &g.Shares[item.Share]
-			if next := change(i, *s); !slices.Equal(next, s.Refusals) {
-				s.Refusals, news = next, true
-			}
-		}
-		if news {
-			k.changed = append(k.changed, g)
-		}
-	}
-}
-
-func (k *kafkaCall) refused() {
-	k.changeRefusals(func(i int, s offsets.Share) offsets.Refusals {
-		return s.Refusals.Add(k.Connection, min(k.Items[i].After, k.b.commit))
-	})
-}
-
-// returned ends the refusals of a connection whose client has reset its offset, at its edge or by a commit.
-func (k *kafkaCall) returned() {
-	groups := k.groups()
+func (k *kafkaCall) recognize() {
+	groups := slices.DeleteFunc(k.groups(), func(g *offsets.Group) bool { return !g.ReadBy(k.Client) })
 	for _, item := range k.Items {
 		result := wire.NotFound
-		if item.Marks&wire.KafkaReset != 0 || slices.ContainsFunc(groups, func(g *offsets.Group) bool {
-			r, _ := g.Shares[item.Share].Refusals.Find(k.Connection)
-			return r.Reset
-		}) {
+		if slices.ContainsFunc(groups, func(g *offsets.Group) bool { return g.Shares[item.Share].Spans(item.After) }) {
 			result = wire.OK
+		} else if len(groups) > 0 {
+			result = wire.Gap
 		}
 		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: result})
 	}
-	k.changeRefusals(func(i int, s offsets.Share) offsets.Refusals {
-		if k.answer.Items[i].Result != wire.OK {
-			return s.Refusals
-		}
-		return s.Refusals.Without(k.Connection)
-	})
-}
-
-// noteJumps follows the beginning of a read.
-func (k *kafkaCall) noteJumps() {
-	k.changeRefusals(func(i int, s offsets.Share) offsets.Refusals {
-		if after := k.Items[i].After; s.Position < after && after <= k.b.commit {
-			return s.Refusals.Begin(after)
-		}
-		return s.Refusals
-	})
-}
-
-// mayHaveJumped reports whether a member's commit may pass records that it skipped after a refusal, and that only
-// another client has fetched. The members must then join again, which takes them back to the group's offsets.
-func (k *kafkaCall) mayHaveJumped(g *offsets.Group) bool {
-	return k.Member && slices.ContainsFunc(k.Items, func(item wire.KafkaItem) bool {
-		s := g.Shares[item.Share]
-		through := k.meant(&s, item)
-		return through > s.Position && s.Refusals.Jumped(through)
-	})
-}
-
-// formerMemberMayHaveJumped is the same for a commit that names no member, in a group that is read by members. aiokafka sends one before it rejoins.
-func (k *kafkaCall) formerMemberMayHaveJumped(g *offsets.Group, s *offsets.Share, through wire.Commit) bool {
-	return !k.Member && g.Joined && through > s.Position && s.Refusals.Passed(through)
-}
-
-// noteAsked follows a client's question for a group's offsets, and reports whether the group has changed.
-// All members of a new coordinator begin at those offsets, so no earlier refusal can mislead them.
-func (k *kafkaCall) noteAsked(g *offsets.Group) bool {
-	if !k.Asked || k.b.consumers.at(k.position(k.Name, 0)).holder != k.Holder || g.AskedUnder == k.Holder && g.Joined == k.Member {
-		return false
-	}
-	if g.AskedUnder != k.Holder {
-		for index := range g.Shares {
-			g.Shares[index].Refusals = nil
-		}
-	}
-	g.AskedUnder, g.Joined = k.Holder, k.Member
-	return true
-}
-
-// meant returns the number through which an item commits. KafkaJS answers a refusal by committing the name of one end.
-// That leaves the group where it is, and meant marks those refusals in the share.
-func (k *kafkaCall) meant(s *offsets.Share, item wire.KafkaItem) wire.Commit {
-	stays := false
-	switch {
-	case !k.Member:
-	case item.Marks&wire.KafkaLatest != 0:
-		s.Refusals, stays = s.Refusals.Reset(0, s.Reach())
-	case item.Marks&wire.KafkaEarliest != 0:
-		s.Refusals, stays = s.Refusals.Reset(s.Committed, s.Reach())
-	}
-	if stays {
-		return s.Committed
-	}
-	return item.Through
 }
 
 // mayHaveLost reports whether records of the prefix above a share's position have been released or discarded since it was made.

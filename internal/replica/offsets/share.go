@@ -33,9 +33,8 @@ type Share struct {
 	Newest wire.Commit // the highest record that has been fetched
 	Serial uint64      // of the last commit
 	// Fetched lies above Position, in order. Its elements never change.
-	Fetched  []Span
-	Loss     Loss
-	Refusals Refusals
+	Fetched []Span
+	Loss    Loss
 }
 
 // A Loss is the last time that a fetch passed over records which were gone before a share's group had them. It is zero before format 6.
@@ -148,6 +147,11 @@ func (s Share) Drift() Share {
 		s.Quiet = min(s.Loss.Through, s.Reach())
 	}
 	return s.raise(s.Reach())
+}
+
+// Spans reports whether a client that follows the group's offsets can stand after a number.
+func (s Share) Spans(after wire.Commit) bool {
+	return min(s.Committed, s.Quiet) <= after && after <= s.Reach()
 }
 
 // Resume returns the number after which to read for a client that asks for the records above another.

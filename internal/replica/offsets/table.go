@@ -30,11 +30,13 @@ type Group struct {
 	Name   string      // of its position
 	Holder uint64      // whose serials its shares have
 	Used   wire.Commit // when it last changed
-	Shares []Share
-	// From format 6 on, AskedUnder is the holder that a client last asked for the offsets, and Joined whether that had members.
-	AskedUnder uint64
-	Joined     bool
+	// Readers joins the wire.KafkaRequest.Client of the clients that go by the group's offsets. It is 0 before format 6.
+	Readers uint64
+	Shares  []Share
 }
+
+// ReadBy reports whether a client is among the readers. Clients with other ids can have the same bits.
+func (g *Group) ReadBy(client uint64) bool { return client != 0 && g.Readers&client == client }
 
 // Clone returns a copy that may be changed.
 func (g *Group) Clone() *Group {
@@ -130,8 +132,7 @@ func (t *Table) tally(name string) *int {
 //
 //	| groups | (owner | prefix | name | holder | used | shares | (position | committed | quiet | newest | serial | spans | (after | through)...)...)... |
 //
-// From format 6 on each share ends with its loss and its refusals, as | through | at | refusals | (connection | after | jump | reset)... |
-// Each group then has | asked under | joined | before its shares.
+// From format 6 on each share ends with its loss, as | through | at |, and each group with its readers.
 func (t *Table) Capture(format wire.Format) func(*flat.Encoder) {
 	if len(t.groups) == 0 {
 		return nil
@@ -143,11 +144,7 @@ func (t *Table) Capture(format wire.Format) func(*flat.Encoder) {
 			for _, text := range []string{g.Owner, g.Prefix, g.Name} {
 				e.Bytes([]byte(text))
 			}
-			e.Uints(g.Holder, uint64(g.Used))
-			if format >= wire.Format6 {
-				e.Uints(g.AskedUnder, uint64(wire.Flag(g.Joined, 1)))
-			}
-			e.Uint(uint64(g.Count))
+			e.Uints(g.Holder, uint64(g.Used), uint64(g.Count))
 			for _, s := range g.Shares {
 				e.Uints(uint64(s.Position), uint64(s.Committed), uint64(s.Quiet), uint64(s.Newest), s.Serial, uint64(len(s.Fetched)))
 				for _, span := range s.Fetched {
@@ -155,8 +152,10 @@ func (t *Table) Capture(format wire.Format) func(*flat.Encoder) {
 				}
 				if format >= wire.Format6 {
 					e.Uints(uint64(s.Loss.Through), uint64(s.Loss.At))
-					s.Refusals.encode(e)
 				}
+			}
+			if format >= wire.Format6 {
+				e.Uint(g.Readers)
 			}
 		}
 	}
@@ -168,9 +167,6 @@ func Decode(d *flat.Decoder, format wire.Format, commit wire.Commit) (t Table) {
 	number := func() wire.Commit { return wire.Commit(d.AtMost("a commit number of a Kafka group", uint64(commit))) }
 	for i := range d.List("Kafka groups", MaxNamed+MaxUnnamed) {
 		g := &Group{Source: Source{Owner: text(), Prefix: text()}, Name: text(), Holder: d.Uint(), Used: number()}
-		if format >= wire.Format6 {
-			g.AskedUnder, g.Joined = d.Uint(), d.AtMost("whether a Kafka group has members", 1) == 1
-		}
 		for range d.List("shares", wire.MaxShares) {
 			s := Share{Position: number(), Committed: number(), Quiet: number(), Newest: number(), Serial: d.Uint()}
 			for range d.List("fetched stretches", MaxSpans) {
@@ -178,9 +174,11 @@ func Decode(d *flat.Decoder, format wire.Format, commit wire.Commit) (t Table) {
 			}
 			if format >= wire.Format6 {
 				s.Loss = Loss{number(), time.Duration(d.Uint())}
-				s.Refusals = decodeRefusals(d, number)
 			}
 			g.Shares = append(g.Shares, s)
+		}
+		if format >= wire.Format6 {
+			g.Readers = d.Uint()
 		}
 		if g.Count = uint16(len(g.Shares)); g.Count == 0 || i > 0 && compare(t.groups[i-1], g) >= 0 {
 			d.Fail("Kafka group %q has no shares, or is out of order", g.Name)

@@ -1,0 +1,7 @@
+# A Kafka client that drops the error at a loss may not be told again
+
+- **Found by:** reading the code, by a model.
+- **How it shows:** a client with its own offsets drops a prefetched `OFFSET_OUT_OF_RANGE`, as Java does at a seek. A client of its credential asks for the earliest offset. The repeated fetch then passes the loss.
+- **Cause:** Sarama and kafka-go answer the error by asking for the earliest offset and repeating the fetch, and would loop if that failed again. kafka-go does so on a new connection, so the door goes by the credential.
+- **Fix:** none yet.
+- **Test:** `TestAKafkaClientIsToldOfALossAgainAfterAQuestionForTheEarliestOffset`, which is expected to fail.
