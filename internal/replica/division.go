@@ -26,7 +26,7 @@ func (n *Node) divide(from *Edge, b *wire.Batch, choose func(i int, cmd *wire.Co
 		if chosen {
 			part = &logged
 		}
-		barrier = barrier || !chosen && cmd.Kind == wire.KindBarrier
+		barrier = barrier || !chosen && needsLeader(&cmd)
 		part.Commands, d.logged = append(part.Commands, commands[:len(commands)-len(rest)]...), append(d.logged, chosen)
 		commands = rest
 	}
@@ -48,6 +48,12 @@ func (n *Node) divide(from *Edge, b *wire.Batch, choose func(i int, cmd *wire.Co
 		n.log(from, &logged, survey, d)
 	}
 	return nil
+}
+
+// needsLeader reports whether a deposed primary's answer to a command could be out of date.
+func needsLeader(cmd *wire.Command) bool {
+	var p wire.Position
+	return cmd.Kind == wire.KindBarrier || cmd.Kind == wire.KindPosition && cmd.DecodePosition(&p) == nil && p.Asks()
 }
 
 // join takes the Answers frame of one part. It returns that of the whole batch,

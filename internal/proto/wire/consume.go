@@ -259,3 +259,8 @@ func (m *Positioned) Decode(body []byte) error {
 	}
 	return c.Finish("positioned")
 }
+
+// Asks reports whether the operation is to find out where the position is.
+func (m *Position) Asks() bool {
+	return m.Op == PositionOpen || m.Op == PositionAdvance && m.Commit == 0
+}

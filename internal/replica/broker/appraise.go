@@ -302,15 +302,16 @@ func (b *Broker) isSettled(c *consumer, p *wire.Position) bool {
 	return b.lastRecord <= c.position || min(p.Commit, b.lastRecord) <= l.swept && max(known.newest, known.released) <= c.position
 }
 
-// peekPosition answers an operation on a position that is not being logged.
-func (b *Broker) peekPosition(dst []byte, p *wire.Position) []byte {
+// peekPosition answers an operation on a position that is not being logged. Only a primary that
+// still leads says where a position is, since its successor may have moved or deleted that.
+func (b *Broker) peekPosition(dst []byte, p *wire.Position, leads bool) []byte {
 	a := wire.Positioned{ID: p.ID, Result: wire.RetryLater}
 	if b.lacksSessionPosition(p) || b.advancesDeletedPosition(p) {
 		a.Result = wire.NotFound
 	} else if len(p.Name) == 0 {
 		a.Result = wire.Gap
 	}
-	if c := b.ownPosition(p); c != nil && b.isSettled(c, p) {
+	if c := b.ownPosition(p); c != nil && b.isSettled(c, p) && (leads || !p.Asks()) {
 		a.Result, a.Commit = wire.OK, c.position
 		b.describe(c, &a, p, b.commit)
 	} else if c != nil && p.Optional && b.table.Frozen() {

@@ -37,7 +37,7 @@ func (b *Broker) Probe(dst, commands []byte) []byte {
 // move their numbers; whatever needs the log is told to retry later. Its answers are right even on a deposed primary.
 func (b *Broker) Peek(dst, commands []byte) []byte { return b.peek(dst, commands, false, 0) }
 
-// PeekAsPrimary also lets barriers pass. It is for a primary that has led since the commands were sent,
+// PeekAsPrimary also lets barriers pass, and says where positions are. It is for a primary that has led since the commands were sent,
 // and has read the expiry clock since they came.
 func (b *Broker) PeekAsPrimary(dst, commands []byte, expiryClock uint64) []byte {
 	if b.format < wire.Format5 {
@@ -77,7 +77,7 @@ func (b *Broker) peek(dst, commands []byte, leads bool, expiryClock uint64) []by
 		case kind == wire.KindBarrier:
 			dst = answer.Later(dst, key, &wire.Submit{}, b.commit)
 		case kind == wire.KindPosition && b.decodePosition(&p) == nil:
-			dst = b.peekPosition(dst, &p)
+			dst = b.peekPosition(dst, &p, leads)
 		default:
 			dst = wire.AppendNoAnswer(dst)
 		}
