@@ -34,16 +34,22 @@ func (c *cluster) outlastEntries(group int) {
 	})
 }
 
+// expectReplayed runs a backup, and replays the whole of it.
+func (c *cluster) expectReplayed(to string, want []string) {
+	c.t.Helper()
+	c.command([]string{"backup", "--to", to, "--timeout", "50s"})
+	if got := slices.Sorted(strings.FieldsSeq(c.command(argv("consume t --from " + to)))); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		c.t.Errorf("it replays %q, want %q", got, want)
+	}
+}
+
 func TestAWholeReplayHasRecordsThatAreOlderThanTheBackupsLog(t *testing.T) {
 	c, early := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB}), t.TempDir()
 	var stored []string
 	expectAll := func(stores ...string) {
 		t.Helper()
 		for _, to := range stores {
-			c.command([]string{"backup", "--to", to, "--timeout", "50s"})
-			if got := slices.Sorted(strings.FieldsSeq(c.command(argv("consume t --from " + to)))); !slices.Equal(got, slices.Sorted(slices.Values(stored))) {
-				t.Errorf("it replays %q, want %q", got, stored)
-			}
+			c.expectReplayed(to, stored)
 		}
 	}
 	stored = c.storeWidely("kept")
@@ -59,6 +65,14 @@ func TestAWholeReplayHasRecordsThatAreOlderThanTheBackupsLog(t *testing.T) {
 		c.outlastEntries(group)
 	}
 	expectAll(early)
+}
+
+func TestAWholeReplayHasWhatOnlyASplitsChildStillHolds(t *testing.T) {
+	c, to := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB}), t.TempDir()
+	stored := c.storeWidely("inherited")
+	c.resize("split 0")
+	c.outlastEntries(0)
+	c.expectReplayed(to, stored)
 }
 
 func TestTheFirstBackupOfARestoredClusterHasNoGap(t *testing.T) {
@@ -80,5 +94,6 @@ func TestTheFirstBackupOfARestoredClusterHasNoGap(t *testing.T) {
 		return nil
 	})
 	next.commandFails([]string{"consume", "t", "--from", to, "--since", since, "--until", until}, "lacks some of that time")
+	next.commandFails([]string{"consume", "t", "--from", to, "--since", since}, "lacks some of that time")
 	next.expectConsumed("t --from "+to, stored...)
 }

@@ -46,7 +46,7 @@ func (a *Archive) replayOlder(ctx context.Context, all *catalog.Catalog, stretch
 			}
 			return take(b)
 		}
-		if known[group], err = a.replayHeld(ctx, s, begins[group]-1, prefix, give); err != nil {
+		if known[group], err = a.replayHeld(ctx, all.Map, s, begins[group]-1, prefix, give); err != nil {
 			return err
 		}
 	}
@@ -55,7 +55,7 @@ func (a *Archive) replayOlder(ctx context.Context, all *catalog.Catalog, stretch
 
 // replayHeld gives the records that a group had kept through a commit number when its copy began, and then
 // those that it serves from its parent's entries. It returns how many groups there were then, or 0 before any split.
-func (a *Archive) replayHeld(ctx context.Context, s stretch, keptThrough wire.Commit, prefix string, give func(Batch) error) (groups int, _ error) {
+func (a *Archive) replayHeld(ctx context.Context, m *wire.Map, s stretch, keptThrough wire.Commit, prefix string, give func(Batch) error) (groups int, _ error) {
 	base := s.chain.Bases[0]
 	state, err := a.stateAt(ctx, s.chain, base)
 	if err != nil {
@@ -67,6 +67,11 @@ func (a *Archive) replayHeld(ctx context.Context, s stretch, keptThrough wire.Co
 		}
 	}
 	own := state.Splits().Ownership
+	if m.SplitOf(s.chain.Group) != nil && own.Group != s.chain.Group { // the base is from before the split that made the group
+		atBirth := *m
+		atBirth.Splits = m.Splits[:s.chain.Group-m.Roots+1]
+		own = wire.Ownership{Map: &atBirth, Group: s.chain.Group}
+	}
 	if own.Map.Version() > 0 {
 		groups = own.Map.Count()
 	}
@@ -75,7 +80,7 @@ func (a *Archive) replayHeld(ctx context.Context, s stretch, keptThrough wire.Co
 		return give(b)
 	}
 	err = EachKept(state, state.NewReader(chainLog{ctx, a, s.chain}), 0, keptThrough, prefix, giveOwn)
-	if err != nil || keptThrough >= s.inherited || own.Group != s.chain.Group {
+	if err != nil || keptThrough >= s.inherited {
 		return groups, err
 	}
 	for batch, err := range Records(state, a.Entries(ctx, s.chain, s.from), prefix) {

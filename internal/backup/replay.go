@@ -153,7 +153,7 @@ func (a *Archive) findStretches(ctx context.Context, all *catalog.Catalog, group
 				return nil, err
 			}
 		}
-		if (i > 0 || !since.IsZero() && !until.IsZero()) && len(last.Undone.Within(catalog.Spans{wanted})) > 0 {
+		if (i > 0 || !since.IsZero()) && len(last.Undone.Within(catalog.Spans{wanted})) > 0 {
 			continue
 		}
 		if s, found, err := a.findStart(ctx, all, chains[0], since); err != nil || found {

@@ -3,5 +3,5 @@
 - **Found by:** an independent test, by a model.
 - **How it showed:** `status` warned of a gap for a day, which 0.5.0 did not. A replay over the lost time succeeded without its records.
 - **Cause:** An earlier fix stopped offering the times that a salvage cut out, and any break in the offered times counted as a gap. A replay looked for such times only in later chains.
-- **Fix:** Times that were lost before the copy began are no gap. A replay between two times refuses them in every chain.
+- **Fix:** Times that were lost before the copy began are no gap. A replay with `--since` refuses them in every chain. The first fix did so only if `--until` was given too.
 - **Test:** `TestTheFirstBackupOfARestoredClusterHasNoGap`.
