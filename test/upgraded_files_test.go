@@ -72,6 +72,17 @@ func TestFoldersFromAReleasesResizeAndSplitStillWork(t *testing.T) {
 }
 
 func TestAnOldOutboxWithFarDeadlinesDrainsAfterTheUpgrade(t *testing.T) {
+	t.Run("with a stop", func(t *testing.T) { drainFarDeadlinesAfter(t, (*cluster).upgradeWithAStop) })
+	t.Run("through the next release", func(t *testing.T) {
+		drainFarDeadlinesAfter(t, func(c *cluster) {
+			c.restartEachAs(buildRelease(t, releases.Format5).binary)
+			c.awaitFormat(wire.Format5)
+			c.restartEachAs(localtest.Binary(t))
+		})
+	})
+}
+
+func drainFarDeadlinesAfter(t *testing.T, upgrade func(*cluster)) {
 	release := buildRelease(t, releases.Format4)
 	c, folder := release.startAs(t, smallCluster), t.TempDir()
 	meter, lines, outbox := filepath.Join(folder, "meter.pem"), filepath.Join(folder, "lines"), filepath.Join(folder, "outbox")
@@ -88,10 +99,7 @@ func TestAnOldOutboxWithFarDeadlinesDrainsAfterTheUpgrade(t *testing.T) {
 	})
 	_, _ = offline.Process.Kill(), offline.Wait()
 
-	// A stop would end every deadline, so the way leads through the next release.
-	c.restartEachAs(buildRelease(t, releases.Format5).binary)
-	c.awaitFormat(wire.Format5)
-	c.restartEachAs(localtest.Binary(t))
+	upgrade(c)
 	c.awaitFormat(wire.LatestFormat)
 	release.run(c, publish...)
 	c.expectRecords("meters/", "queued")

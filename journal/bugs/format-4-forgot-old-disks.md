@@ -14,4 +14,4 @@ before the log. Both would have been new code for one old format, and would have
 **Tests.** `TestALogFromBeforeFormat5ServesNobodyUntilItIsInTheNewest` and `TestAnEdgeFromBeforeFormat5IsRefused`.
 `TestAReleasesFilesWorkAfterAStop` and `TestReleasedDataOpensWhole` open the data of all five releases.
 
-**Cost.** A cluster of 0.4.0 must stop for its upgrade, which ends its pending deadlines and cannot be rolled back. To avoid that, it goes to 0.5.0 first.
+**Cost.** A cluster of 0.4.0 must stop for its upgrade, which can end its pending deadlines and cannot be rolled back. To avoid that, it goes to 0.5.0 first.

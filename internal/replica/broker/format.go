@@ -20,6 +20,9 @@ func (b *Broker) enterFormat(format wire.Format) {
 	if (b.format == wire.Format2 || b.format == wire.Format3) && format >= wire.Format6 {
 		b.awaitRegister()
 	}
+	if b.format >= wire.Format2 && b.format < wire.Format5 && format >= wire.Format6 { // format 1 had no deadlines
+		b.allowForUpgradeStop()
+	}
 	if b.format < wire.Format2 && format >= wire.Format2 {
 		b.enterFormat2()
 	}

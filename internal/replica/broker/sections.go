@@ -50,6 +50,7 @@ var sections = []section{
 	unsureSection,
 	lineageSection,
 	timingSection,
+	upgradeJumpSection,
 	viewsSection,
 	directorySection,
 	auditSection,

@@ -25,6 +25,7 @@ type Timing struct {
 type timing struct {
 	skipped, margin uint64
 	countedFrom     uint64 // the clock at its last jump
+	byUpgrade       uint64 // the part of skipped that is due to the stop for an upgrade; from format 6 on
 }
 
 // AppendTiming appends the commands that change the log's timing, and returns how many those are.
@@ -66,6 +67,11 @@ func (b *Broker) doubtUncountedJumps() {
 	b.dates.timing.countedFrom = uint64(max(0, b.clock.Add(wire.MaxDeadline+wire.MaxGrace-wire.ClockJump).UnixMilli()))
 }
 
+// allowForUpgradeStop runs when a log goes to format 6 without serving in format 5. Every node has stopped for that, so the clock jumps once.
+func (b *Broker) allowForUpgradeStop() {
+	b.dates.timing.byUpgrade = uint64(wire.ClockJump.Milliseconds())
+}
+
 // judgeDeadline returns why a write is refused for its deadline, or 0.
 func (b *Broker) judgeDeadline(deadline uint64) (refusal uint64) {
 	if deadline == 0 {
@@ -88,14 +94,15 @@ func (b *Broker) judgeDeadline(deadline uint64) (refusal uint64) {
 
 // furthestDeadline returns the last that is taken. One beyond wire.MaxDeadline may have outlasted a jump, or been set in a lost history
 // whose clock had jumped more often. A log that has neither jumped nor gone back can judge it, as outboxes of version 0.4.0 or earlier need.
+// The jump that the upgrade from those versions brings does not count here, like the jumps before it.
 func (b *Broker) furthestDeadline(now uint64) uint64 {
-	if b.format >= wire.Format6 && b.dates.timing.skipped == 0 && b.lineage.History.Began == 0 && b.lineage.Confirmed == 0 {
+	if t := &b.dates.timing; b.format >= wire.Format6 && t.skipped <= t.byUpgrade && b.lineage.History.Began == 0 && b.lineage.Confirmed == 0 {
 		return wire.LastJump
 	}
 	return now + uint64((wire.MaxDeadline + wire.MaxGrace).Milliseconds())
 }
 
-// timingSection is the timing, unless all of it is 0.
+// timingSection is the timing of format 5, unless all of it is 0.
 //
 //	| skipped | counted from | margin |
 var timingSection = section{
@@ -110,4 +117,19 @@ var timingSection = section{
 	load: func(b *Broker, d *flat.Decoder) {
 		b.dates.timing = timing{skipped: d.Uint(), countedFrom: d.Uint(), margin: d.Uint()}
 	},
+}
+
+// upgradeJumpSection follows timingSection, unless its number is 0.
+//
+//	| skipped by the upgrade |
+var upgradeJumpSection = section{
+	name: "upgrade jump", since: wire.Format6,
+	capture: func(b *Broker) image {
+		skipped := b.dates.timing.byUpgrade
+		if skipped == 0 {
+			return image{}
+		}
+		return image{write: func(e *flat.Encoder) { e.Uint(skipped) }}
+	},
+	load: func(b *Broker, d *flat.Decoder) { b.dates.timing.byUpgrade = d.Uint() },
 }

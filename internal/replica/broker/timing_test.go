@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -87,6 +88,7 @@ func TestAFarDeadlineIsTakenUnlessTheLogMayHaveGoneBack(t *testing.T) {
 // refusalAfterAJump is refusalOf for a deadline that was so far ahead before the cluster lost count of the time.
 func refusalAfterAJump(t *testing.T, ahead time.Duration) uint64 {
 	p := newPrimary2(nil)
+	p.upgradeTo(wire.Format5)
 	p.upgradeTo(wire.Format6)
 	deadline := p.head.Clock + millis(ahead)
 	p.head.Clock += millis(wire.ClockJump)
@@ -97,6 +99,35 @@ func refusalAfterAJump(t *testing.T, ahead time.Duration) uint64 {
 func TestAFarDeadlineIsRefusedAfterAJump(t *testing.T) {
 	if got := refusalAfterAJump(t, 2*wire.ClockJump); got != wire.RefusedTimeUnknown {
 		t.Errorf("it got reason %d", got)
+	}
+}
+
+func TestAFarDeadlineIsTakenAfterTheUpgradesJumpAlone(t *testing.T) {
+	p := newPrimary2(nil)
+	jump := func() {
+		p.head.Clock += millis(wire.ClockJump)
+		p.retime(func(t *Timing) { t.Skipped += wire.ClockJump })
+	}
+	p.upgradeTo(wire.Format4)
+	earlier := p.head.Clock + millis(wire.MaxDeadline)
+	p.upgradeTo(wire.Format6)
+	jump()
+	if got := p.refusalOf(t, p.head.Clock+millis(wire.ClockJump)); got != 0 {
+		t.Errorf("it got reason %d", got)
+	}
+	if got := p.refusalOf(t, earlier); got != wire.RefusedTimeUnknown {
+		t.Errorf("a deadline from before the jump got reason %d", got)
+	}
+	var saved bytes.Buffer
+	if _, err := p.Snapshot().WriteTo(&saved); err != nil {
+		t.Fatal(err)
+	}
+	if loaded, err := Load(&saved); err != nil || loaded.dates.timing != p.dates.timing {
+		t.Errorf("a checkpoint does not keep the timing: %v", err)
+	}
+	jump()
+	if got := p.refusalOf(t, p.head.Clock+millis(wire.ClockJump)); got != wire.RefusedTimeUnknown {
+		t.Errorf("after another jump it got reason %d", got)
 	}
 }
 
