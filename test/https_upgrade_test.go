@@ -1,10 +1,12 @@
 package test
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/releases"
 )
@@ -30,10 +32,9 @@ func TestAnHTTPSReaderPagesOverAnEarlierDiscardAcrossTheUpgrade(t *testing.T) {
 	expect("b")
 	expect("c")
 	expect("d")
-	// The release's cursor does not say when its reader agreed to skip, so the reader is asked again.
-	_, cursor, code := web.page(cursor, 1)
-	if code != http.StatusGone {
-		t.Errorf("at the discard it got %d", code)
+	var shown error
+	if _, next, code := web.page(cursor, 1); code == http.StatusGone {
+		cursor, shown = next, errors.New("a reader that began after the only discard got 410 at it")
 	}
 	expect("e")
 	expect("f")
@@ -44,4 +45,5 @@ func TestAnHTTPSReaderPagesOverAnEarlierDiscardAcrossTheUpgrade(t *testing.T) {
 	if _, _, code := web.page(marked, 1); code != http.StatusGone {
 		t.Errorf("after a later discard, the release's cursor got %d", code)
 	}
+	t.Run("without a 410", func(t *testing.T) { knownbug.Expect(t, shown) })
 }
