@@ -1,10 +1,8 @@
 package broker
 
 import (
-	"fmt"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -24,9 +22,7 @@ func TestAWaiverDoesNotCoverALaterDiscardThatLeftItsTopic(t *testing.T) {
 	discard("b/1")
 	p.forgetDiscards(t)
 	p.upgradeTo(wire.Format6)
-	var shown error
 	if got, last := p.fetchAll(t, wire.Fetch{After: opened.Commit, Made: opened.Made, Reader: wire.ReaderOf(wire.KeyOf("r"))}); last.Result != wire.Truncated {
-		shown = fmt.Errorf("the reader that was to get both records of b/1 goes on, with %q", got)
+		t.Errorf("the reader that was to get both records of b/1 goes on, with %q", got)
 	}
-	knownbug.Expect(t, shown)
 }

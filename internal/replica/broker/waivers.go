@@ -66,14 +66,16 @@ func (b *Broker) replaceWaivers() {
 	l.hasMoments, l.undated, l.lastLoss = true, undated, undated
 }
 
-// withdrawUndatedAcceptances runs on entering format 6. It takes back what replaceWaivers granted, if a discard may have come after the waiver.
+// withdrawUndatedAcceptances runs on entering format 6. It takes back what replaceWaivers granted, if lost records may lie ahead of the position.
+// A discard may have taken those after the waiver was given, and a swept discard looks like any release.
 func (b *Broker) withdrawUndatedAcceptances() {
 	l := b.release.ledger
 	if l.undated == 0 {
 		return
 	}
 	for _, ref := range l.allPositions() {
-		if c := b.consumers.at(ref); c.accepted == l.undated && c.created < l.undated && l.hasDeletionAhead(c) {
+		c := b.consumers.at(ref)
+		if c.accepted == l.undated && c.created < l.undated && b.lacks(c.search(acceptance{spared: c.spared})) != logread.LacksNone {
 			c.accepted = c.created
 			b.consumers.edit(ref, c)
 			b.showPosition(ref)
@@ -88,12 +90,6 @@ func (l *ledger) allPositions() (refs []flat.Ref) {
 		}
 	}
 	return refs
-}
-
-// hasDeletionAhead reports whether deleted topics may have had records that a position has yet to pass. A position holds its
-// records against all but a limit or a discard, and those topics are the trace that an old discard leaves.
-func (l *ledger) hasDeletionAhead(c *consumer) bool {
-	return slices.ContainsFunc(l.forgotten, func(f forgotten) bool { return f.released > c.position && f.overlaps(c.prefix) })
 }
 
 // following returns a hash of a position's credential and prefix.
