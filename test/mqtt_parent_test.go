@@ -1,10 +1,13 @@
 package test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 func TestAGatewaysWildcardMatchesItsParentTopic(t *testing.T) {
@@ -20,7 +23,7 @@ func TestAGatewaysWildcardMatchesItsParentTopic(t *testing.T) {
 }
 
 // A narrower right stands for format 5 here, since both make a position without the parent topic.
-func TestAGatewaysPositionTakesInItsParentTopicUnlessItHasPassedARecordOfThat(t *testing.T) {
+func TestAGatewaysPositionTakesInItsParentTopicUnlessThatHasHadARecord(t *testing.T) {
 	c := startCalm(t, oneSmallGroup)
 	control := c.client("dispatcher", 1)
 	narrow, _ := c.issueByCommand("gw --role gateway --all-topics --follow orders/a/,orders/b/")
@@ -39,6 +42,7 @@ func TestAGatewaysPositionTakesInItsParentTopicUnlessItHasPassedARecordOfThat(t 
 	exchange(listOf("b", "a/1", "b/1"), "a/1", "b/1")
 
 	p = c.connectMQTT(wide, 0)
+	p.ask(p.Subscribe(1, 1, "orders/a/#"), mqtt.SubAck) // so its positions are open
 	exchange(listOf("a", "b/2"), "a", "b/2")
 
 	p = c.connectMQTT(narrow, 0)
@@ -47,4 +51,44 @@ func TestAGatewaysPositionTakesInItsParentTopicUnlessItHasPassedARecordOfThat(t 
 	p = c.connectMQTT(wide, 0)
 	p.ask(p.Subscribe(1, 1, "orders/b"), mqtt.SubAck)
 	p.expectMessage("b")
+}
+
+func TestAGatewayThatHasHadAParentTopicUnderItsOwnFilterDoesNotGetItAgain(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	control := c.client("dispatcher", 1)
+	narrow, _ := c.issueByCommand("gw --role gateway --all-topics --follow orders/a/")
+	wide, _ := c.issueByCommand("gw --role gateway --all-topics --follow orders/")
+	visit := func(credential *pki.Credential, topic, payload string, filters ...string) {
+		p := c.dialMQTT(credential, 0)
+		p.ask(p.Connect("device", false, 0), mqtt.ConnAck)
+		p.ask(p.Subscribe(1, 1, filters...), mqtt.SubAck)
+		c.publish(control, topic, payload)
+		p.send(p.Ack(nil, mqtt.PubAck, p.expectMessage(payload)))
+		p.leave()
+	}
+	visit(narrow, "orders/a/1", "child", "orders/a/#")
+	visit(wide, "orders/a", "parent", "orders/a")
+	visit(wide, "orders/a/1", "last", "orders/a/#", "orders/a")
+}
+
+func TestAGatewayIsToldOnlyOfLossesThatItsFilterMatches(t *testing.T) {
+	c := startMQTTValve(t, local.Options{})
+	control := c.client("dispatcher", 1)
+	c.publish(control, "commands/valve/10/set", "lost")
+	c.command(argv("retention --max-age 1s"))
+	c.eventually("the record is gone", func() error {
+		c.publish(control, "other", "time passes")
+		if strings.Contains(c.command(argv("consume commands/")), "lost") {
+			return errors.New("it can be read")
+		}
+		return nil
+	})
+	c.command(argv("retention --max-age 0"))
+	for valve, want := range map[string]bool{"1": false, "10": true} {
+		c.publish(control, "commands/valve/"+valve+"/set", "open")
+		got := c.startStock(argv("mosquitto_sub -h 127.0.0.1 -V 5 -q 1 -F %P -t commands/valve/" + valve + "/# -p " + c.link.port)...).next()
+		if strings.Contains(got, "harrowgate-released") != want {
+			t.Errorf("the first message of valve %s has the properties %s", valve, got)
+		}
+	}
 }

@@ -44,6 +44,12 @@ func (c mqttValve) greet(program *stockProgram, number int) {
 	c.awaitFates(id, 0, 1, 0, 0, 0)
 }
 
+// fillWindow lets the valve connect to a backlog. After the first message, which goes alone, its client must take 20 before any is released.
+func (c mqttValve) fillWindow(connect func()) {
+	c.t.Helper()
+	c.link.hold(mqtt.PubRec, 20, c.link.hold(mqtt.PubRec, 1, connect))()
+}
+
 // bridge starts a Mosquitto broker that takes the valve's commands through a bridge, and returns its subscriber.
 func (c mqttValve) bridge(version string) (program *stockProgram) {
 	dir, err := os.MkdirTemp("", "bridge") // a socket's path must be short
@@ -252,7 +258,18 @@ func TestAStockMQTT5ClientTakesABurstAfterManyRepeats(t *testing.T) {
 	c.awaitFates("4", 0, 1, 0, 0, 0)
 	pass := c.link.hold(mqtt.Connect, 1, c.link.cut)
 	c.tell(burst...)
-	pass()
+	c.fillWindow(pass)
+	program.expect(burst...)
+}
+
+func TestAStockMQTT5ClientWithoutASessionTakesABurstAfterItsLinkFails(t *testing.T) {
+	c, burst := startMQTTValve(t, local.Options{}), numerals(0, 40)
+	program := c.link.subscriber("-V 5 -t commands/valve/#")
+	c.greet(program, 0)
+	c.link.hold(mqtt.PubRec, 2, func() { c.tell(burst[:2]...) })
+	pass := c.link.hold(mqtt.Connect, 1, c.link.cut)
+	c.tell(burst[2:]...)
+	c.fillWindow(pass)
 	program.expect(burst...)
 }
 

@@ -8,12 +8,14 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica/presence"
 )
 
 // These tests show what still goes wrong when a cluster goes back in time.
@@ -63,6 +65,32 @@ func TestASalvageKeepsAnMQTTSessionWhole(t *testing.T) {
 		}
 		knownbug.Expect(t, shown)
 	})
+}
+
+func TestAClientThatIsSentAwayAfterASalvageHasTimeToComeBackBeforeItsWill(t *testing.T) {
+	c := start(t, oneSmallGroup)
+	credential, _ := c.issueByCommand("pump --role gateway --all-topics --follow commands/pump/")
+	will := mqttclient.Will{Topic: "status/pump", Payload: "offline"}
+	p := c.connectWithWill(credential, 0, "device", will)
+	p.ask(p.Publish(nil, 1, 1, "t", []byte("pulse")), mqtt.PubAck)
+	p.leave()
+	c.agree()
+	c.copyGroup(0)()
+	c.goBack(0)
+	c.finishRestore()
+	monitor := c.connectMQTT(c.issue("monitor", pki.RoleConsumer), 0)
+	monitor.ask(monitor.Subscribe(1, 1, "status/#"), mqtt.SubAck)
+
+	began := time.Now()
+	p = c.connectWithWill(credential, 0, "device", will)
+	if got, err := p.Receive(); err == nil {
+		t.Fatalf("the edge sends %+v, and does not close the connection", got)
+	}
+	_ = p.Close()
+	monitor.expectMessage("offline")
+	if took := time.Since(began); took < presence.MoveTime {
+		t.Errorf("the will is stored %v after the CONNECT", took)
+	}
 }
 
 func TestARollbackThatNothingOutlivedLosesNoWriteInSilence(t *testing.T) {

@@ -3,5 +3,5 @@
 - **Found by:** reading the documents, by a model.
 - **How it showed:** A gateway subscribed to `commands/gw/valve/#`. It got no record of `commands/gw/valve`, though the standard says that it should.
 - **Cause:** Only a consumer's subscription was widened to the parent topic, since a gateway's position outlasts its subscriptions and its prefix could not change.
-- **Fix:** In format 6 that prefix follows the reader's. A position that has passed stored records of the parent topic stays as it is, since widening it would release them unread.
+- **Fix:** In format 6 that prefix follows the reader's. A position stays narrow once the parent topic has had a record, since widening it would release that unread or [send it again](mqtt-upgrade-reran-parent-commands.md).
 - **Test:** `TestAGatewaysWildcardMatchesItsParentTopic` and the one after it in `test`.

@@ -31,6 +31,7 @@ type greeting struct {
 	responseInfo string         // for the CONNACK
 	pings        int            // how many PINGRESPs are owed
 	reopensAt    time.Duration  // see reopen; 0 if there is no need
+	mayHoldOld   bool           // see refundEarlierSessions
 	spoke        bool           // a packet has come since the CONNACK
 	session      wire.SessionID // 0 until the cluster has granted it
 }
@@ -132,6 +133,7 @@ func (c *Conn) connected(a *wire.Answer) {
 	c.inherit(found.Held)
 	c.inheritOutbox(&found.MQTTOutbox)
 	c.extendFormer(found.Outgoing, found.Subscriptions)
+	c.mayHoldOld = !found.Present && found.Drawn != 0
 	c.marks, c.writers = found.Marks, found.Writers
 	c.decidePresence(&found, c.resume(found.Subscriptions))
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{

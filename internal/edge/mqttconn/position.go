@@ -259,7 +259,7 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 		s.putOff, p.request = true, request{at: c.now + retryPause, ticket: c.askCheck()}
 	case m.Result == wire.RetryLater || m.Result == wire.Deferred:
 		p.request.at = c.now + retryPause
-	case m.Result == wire.Conflict && c.config.Gateway && s.WithParent && i == 0 && !p.opened: // it has passed records of the parent topic unread
+	case m.Result == wire.Conflict && c.config.Gateway && s.WithParent: // the position cannot take in the parent topic
 		s.WithParent = false
 		s.prefix = []byte(prefixOf(&s.MQTTSubscription))
 	case m.Result == wire.Invalid && i > 0 && s.mark != noMark:

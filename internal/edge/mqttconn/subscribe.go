@@ -247,6 +247,7 @@ func (c *Conn) addFilter(ch *change, i int) *mqtt.Error {
 	}
 	if s.isExact() {
 		c.drawAhead()
+		c.refundEarlierSessions()
 	}
 	ch.added[i], ch.reasons[i] = s, mqtt.Reason(s.Options&mqtt.OptionQoS)
 	if wanted.Options&mqtt.OptionNoRetained == 0 && (isNew || wanted.Options&mqtt.OptionRetainedIfNew == 0) {

@@ -57,3 +57,13 @@ func (c *Conn) refundInherited() {
 	}
 	c.refund(held)
 }
+
+// refundEarlierSessions follows a SUBSCRIBE at QoS 2. Mosquitto's library keeps its copies through a clean start, so a new session's client may
+// hold some if its credential has been sent any. This does not follow the CONNACK, since a client that only publishes might close
+// its socket with the PUBRELs unread, and the reset could lose its last messages.
+func (c *Conn) refundEarlierSessions() {
+	if c.mayHoldOld {
+		c.mayHoldOld, c.repeated = false, true
+		c.refundInherited()
+	}
+}

@@ -190,7 +190,10 @@ func (l *ledger) Account(read *wire.Fetch, v *logread.View) logread.Account {
 	switch {
 	case begins: // the position was put after the records that had gone, so that a bare number can stand for it
 		s.after, s.floor, s.spared = 0, none, 0
-		a.Passed = max(logread.MayLack, l.lacks(s))
+		a.Passed = l.lacks(s)
+		if s.filter == "" || v.Discards.Reach(read.Prefix) != 0 { // or else they may all be of topics that its filter leaves out
+			a.Passed = max(a.Passed, logread.MayLack)
+		}
 	case read.After < floor && a.Accepted != 0:
 		a.Passed = l.lacks(s)
 	}

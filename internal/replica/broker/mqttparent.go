@@ -11,7 +11,8 @@ import (
 // its rights, and format 5, in which that prefix was always a/. So from format 6 on the position takes whichever of the two its reader has.
 
 // changesParent reports whether an operation adds the parent topic to a gateway's MQTT position, or takes that out.
-// The shared position is not widened over a record that it has passed, since that would release the record unread.
+// It is not widened once that topic has had a record. One that it has passed would be released unread,
+// and one that lies ahead would be sent again to a gateway that has had it under another filter.
 func (b *Broker) changesParent(c *consumer, p *wire.Position) bool {
 	if b.format < wire.Format6 || c.prefix == string(p.Prefix) || !c.isSharedMQTT() && !c.ofSession() {
 		return false
@@ -19,12 +20,7 @@ func (b *Broker) changesParent(c *consumer, p *wire.Position) bool {
 	if c.prefix != string(p.Prefix)+"/" {
 		return c.prefix+"/" == string(p.Prefix) && c.filter == c.prefix+"/#"
 	}
-	return c.filter == "" && string(p.Filter) == c.prefix+"#" && (c.ofSession() || !b.mayHaveRecordThrough(p.Prefix, c.position))
-}
-
-func (b *Broker) mayHaveRecordThrough(topic []byte, commit wire.Commit) bool {
-	ref := b.topics.find(topic)
-	return ref != 0 && b.topics.pool.At(ref).first <= commit && min(commit, b.topics.pool.At(ref).last) > b.release.cut.commit
+	return c.filter == "" && string(p.Filter) == c.prefix+"#" && b.topics.find(p.Prefix) == 0
 }
 
 func (b *Broker) changePrefix(ref flat.Ref, p *wire.Position) {

@@ -197,8 +197,7 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 		r.watchExpiry(s)
 	}
 	if cmd.Ends || cmd.Expiry != 0 {
-		s.Finishing = false
-		r.Presence.End(r.clientOf(s.client), s.nonce, presence.Ending{Goodbye: cmd.Goodbye, Most: seconds(cmd.Expiry)})
+		r.endConnection(s)
 	}
 	a.MQTT = s.news()
 	ended := cmd.Ends && len(s.Leftovers) == 0
@@ -210,6 +209,15 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 		r.use(ref)
 	}
 	return wire.OK
+}
+
+// endConnection follows a connection's last command.
+func (r *run) endConnection(s *session) {
+	how := presence.Ending{Goodbye: r.command.Goodbye, Most: seconds(r.command.Expiry)}
+	if s.Finishing { // its edge may have sent a healthy client away
+		s.Finishing, how.Least = false, presence.MoveTime
+	}
+	r.Presence.End(r.clientOf(s.client), s.nonce, how)
 }
 
 // news returns the MQTT part of the answer to a command.
