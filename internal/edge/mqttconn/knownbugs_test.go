@@ -55,3 +55,16 @@ func TestAGoodbyeThatCrossesAPubRelInAProxyLosesNothing(t *testing.T) {
 	r.poll()
 	expectBug(t, len(r.positions) > 0, "the position passes the command")
 }
+
+func TestARetainedMessageComesThoughItsRecordGoesAfterAnEarlierOneWasSent(t *testing.T) {
+	r := newRig(t, mqtt.V5)
+	r.config.Gateway, r.holdsQueries = false, true
+	r.send(r.Connect("c", false, 0), r.Subscribe(1, 0, "own/#"))
+	r.grant(wire.MQTTSession{})
+	r.commit()
+	r.retained(20, "") // the log still has the retained record 15
+	r.deliverTo(1, wire.Delivery{}, record(12, "own/plain"))
+	r.expect("connack, suback 1, publish own/plain")
+	r.deliverTo(1, wire.Delivery{Released: true, Through: 20})
+	expectBug(t, len(r.queries) == 0, "the subscription does not ask for the retained message again")
+}
