@@ -102,3 +102,30 @@ func TestStockKafkaGroupsThatJoinWhileOneGroupIsDownReadTheOthers(t *testing.T) 
 	a.want = append(a.want, "withheld")
 	a.await()
 }
+
+// The Java client commits before it rejoins, and repeats that for five minutes if the error is one that may pass.
+func TestAKafkaMemberNeedNotCommitToAGroupThatIsDownBeforeItRejoins(t *testing.T) {
+	slow.Skip(t)
+	c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+	c.addKafkaTopic(1)
+	p := c.kafkaPeer(fmt.Sprint("billing", wire.GroupSuffix, 0)).awaitTopic(0, 2)
+	offset := p.committed("billing", 1)
+	c.must(local.Each(c.Group(1), (*local.Replica).Kill))
+	join := kmsg.JoinGroupRequest{
+		Group: "billing", SessionTimeoutMillis: 300_000, RebalanceTimeoutMillis: 300_000, ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}},
+	}
+	member, _ := askKafka(p, &join, func(r *kmsg.JoinGroupResponse) kafka.Code { return r.ErrorCode })
+	second := p.sibling("second")
+	second.offsetAt(0, kafkaLatest)
+	_, err := second.conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, &join, 1)) // its answer waits for the first member
+	c.must(err)
+	c.eventually("the second member has joined", func() error {
+		r, _ := askKafka(p, &kmsg.DescribeGroupsRequest{Groups: []string{"billing"}}, func(r *kmsg.DescribeGroupsResponse) kafka.Code { return r.Groups[0].ErrorCode })
+		return mentions(r.Groups[0].State, []string{"PreparingRebalance"})
+	})
+	commit := &kmsg.OffsetCommitRequest{Group: "billing", MemberID: member.MemberID, Generation: member.Generation}
+	commit.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: "meters", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: 1, Offset: offset}}}}
+	r, err := p.exchange(commit)
+	c.must(err)
+	p.expect("the commit's code", r.(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode, kafka.RebalanceInProgress)
+}

@@ -77,6 +77,12 @@ func TestAKafkaReaderThatHangsUpOnItsCoordinatorIsNotSentToTheEnd(t *testing.T) 
 	knownbug.Expect(t, mentions(fmt.Sprint(fetcher.read(0, oldest).values), []string{"c"}))
 }
 
+func TestAKafkaReaderThatSeeksAheadToALossIsNotSentToTheEnd(t *testing.T) {
+	reader, _ := ownOffsetAtLoss(t)
+	beyondFirst := reader.kafkaPeer("other").read(0, reader.committed("billing", 0)).next
+	knownbug.Expect(t, mentions(fmt.Sprint(reader.read(0, beyondFirst).values), []string{"c"}))
+}
+
 func TestKcatSkipsNothingAtALossInAPartitionThatItAssignsItself(t *testing.T) {
 	slow.Skip(t)
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 2})

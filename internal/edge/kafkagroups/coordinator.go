@@ -248,6 +248,8 @@ func (c *Coordinator) Answered(key Key, m *wire.KafkaRequest, group int, result 
 	}
 	if current && m.Op == wire.KafkaOffsets {
 		g.awaited |= 1 << group
+	} else if current && g.state == preparing && c.outage.Down>>group&1 == 1 {
+		return kafka.RebalanceInProgress // or the Java client would repeat its commit, and not rejoin
 	}
 	return kafka.CoordinatorLoadInProgress
 }
