@@ -1,9 +1,12 @@
 package test
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -27,6 +30,7 @@ func TestARepeatedSplitSplitsOnceAndALaterOneKeepsWhomTheFirstKept(t *testing.T)
 
 func TestNoWriterOfCommandsIsIssuedIntoTheWayOfASplit(t *testing.T) {
 	c := start(t, smallCluster)
+	other := c.copyWithAuthority()
 	c.command(argv("split 0"))
 	issue := func(name, rights string) []string {
 		return append(argv("credential issue --role gateway "+rights), name, "--out", filepath.Join(t.TempDir(), "gateway.pem"))
@@ -35,4 +39,25 @@ func TestNoWriterOfCommandsIsIssuedIntoTheWayOfASplit(t *testing.T) {
 	c.commandFails(issue(name, "--all-topics"), "split that is under way", name+"@group-0")
 	c.command(issue(name+"@group-0", "--all-topics"))
 	c.command(issue(name, "--topics meters/"))
+	other.commandFails(issue(name, "--all-topics"), "split that is under way")
+}
+
+func TestASplitThatAnotherOperatorHasCalledOffRefusesNoName(t *testing.T) {
+	c := start(t, smallCluster)
+	other := c.copyWithAuthority()
+	c.command(argv("split 0"))
+	other.command(argv("split 0 --call-off"))
+	c.command(append(argv("credential issue --role gateway --all-topics"), movedName("room"), "--out", filepath.Join(t.TempDir(), "gateway.pem")))
+}
+
+func TestAFolderThatReachesNoPrimaryIssuesNoWriterIntoTheWayOfASplit(t *testing.T) {
+	c := start(t, smallCluster)
+	other := c.copyWithAuthority()
+	c.command(argv("split 0"))
+	c.must(c.EachReplica((*local.Replica).Kill))
+	var shown error
+	if _, err := other.tryCommand(append(argv("credential issue --role gateway --all-topics"), movedName("room"), "--out", filepath.Join(t.TempDir(), "gateway.pem"))...); err == nil {
+		shown = errors.New("it issues a writer of commands that the split will move")
+	}
+	knownbug.Expect(t, shown)
 }

@@ -11,3 +11,8 @@
 **Test.** `TestARepeatedSplitSplitsOnceAndALaterOneKeepsWhomTheFirstKept`, `TestNoWriterOfCommandsIsIssuedIntoTheWayOfASplit`.
 
 **Cost.** Those names count towards the limit of 8,192.
+
+**Other folders.** That fix went by the folder's own plan. Another folder still issued such a gateway, and an independent test found that the first went on refusing names after another had called the split off.
+The issuer now asks the primary of group 0, which costs one more round of status requests. `TestNoWriterOfCommandsIsIssuedIntoTheWayOfASplit` and `TestASplitThatAnotherOperatorHasCalledOffRefusesNoName` show both.
+
+**What remains.** Issuing needs no cluster, so a folder that reaches no primary goes by its own file. `TestAFolderThatReachesNoPrimaryIssuesNoWriterIntoTheWayOfASplit` is expected to fail.

@@ -31,6 +31,7 @@ type Issuer struct {
 	keys      map[string]crypto.PublicKey // by name, from the requests
 	began     time.Time                   // not after any of its certificates
 	earliest  map[string]uint64           // see EarliestDates
+	logged    config.Cluster              // see withLoggedSplits
 
 	affectsFollowing bool                    // some grant has prefixes to follow, or its name may have a hold
 	before           map[string]config.Grant // the last grant of each name that is to follow something
@@ -44,6 +45,7 @@ func (is *Issuer) begin(ctx context.Context, names []string, inFolder bool) (err
 	if is.earliest, err = EarliestDates(ctx, is.Cluster, names, is.Offline); err != nil {
 		return err
 	}
+	is.logged = is.withLoggedSplits(ctx)
 	is.began, is.before = time.Now(), map[string]config.Grant{}
 	return is.loadRequests(names, inFolder)
 }

@@ -85,7 +85,7 @@ func (is *Issuer) grants(list namelist.List, replaced *pki.Credential) (grants [
 			unrecorded = append(unrecorded, name)
 		}
 		g := r.grant(name, last)
-		if err := cmp.Or(g.Identity().Validate(), is.Cluster.CheckGrant(g)); err != nil {
+		if err := cmp.Or(g.Identity().Validate(), is.logged.CheckGrant(g)); err != nil {
 			return nil, 0, err
 		}
 		is.affectsFollowing = is.affectsFollowing || held[name] != 0 || len(g.Follow) > 0 || last != nil && len(last.Follow) > 0
