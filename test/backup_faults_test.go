@@ -204,9 +204,20 @@ func TestABackupFromAnotherFolderFollowsASalvagedGroup(t *testing.T) {
 }
 
 func TestAFollowingBackupGivesARolledBackClusterItsRevocations(t *testing.T) {
+	if err := rollBackARevocation(t, false); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestARestartedBackupGivesARolledBackClusterItsRevocations(t *testing.T) {
+	knownbug.Expect(t, rollBackARevocation(t, true))
+}
+
+// rollBackARevocation returns an error if the revoked gateway can write afterwards.
+func rollBackARevocation(t *testing.T, backupRestarts bool) error {
 	c, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
 	thief := c.issue("thief", pki.RoleGateway)
-	c.background("backup", "--follow", "--to", to)
+	end := c.background("backup", "--follow", "--to", to)
 	c.awaitBackup(to)
 	putBack := c.backUpMachines()
 	c.anotherOperator("night").command(argv("credential revoke --allow-unknown thief --timeout 50s"))
@@ -214,17 +225,23 @@ func TestAFollowingBackupGivesARolledBackClusterItsRevocations(t *testing.T) {
 		c.awaitBackup(to)
 	}
 	c.must(c.Edges[0].Kill())
+	if backupRestarts {
+		c.must(end(syscall.SIGTERM))
+	}
 	putBack()
 	lists, err := filepath.Glob(filepath.Join(c.Dir, "*", "revoked.bin"))
 	for _, file := range lists {
 		c.must(os.Remove(file))
 	}
 	c.must(err, c.EachReplica((*local.Replica).Start))
+	if backupRestarts {
+		c.background("backup", "--follow", "--to", to)
+	}
 	c.expectStopped("a backup or an edge has seen commit")
 	c.command(argv("start --disks-are-current --timeout 50s"))
 	c.awaitBackup(to)
 	c.agree()
 	c.must(c.Edges[0].Start())
 	c.ready()
-	c.must(c.writesThoughRevoked(thief))
+	return c.writesThoughRevoked(thief)
 }

@@ -3,12 +3,14 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/lab/releases"
@@ -57,14 +59,35 @@ func (c *cluster) upgradeWithAStop() {
 }
 
 func TestAReleasesBackupAndStandbyStopLoudlyAtTheSwitchAndLoseNothing(t *testing.T) {
+	west, copied, stored := buildRelease(t, releases.Format5).leaveStandbyBehind(t)
+	west.commandFails(argv("promote --rehearsal"), "nothing was promoted", "upgrade")
+	west.restartAsToday()
+	west.awaitStandby(copied)
+	west.command(argv("promote --rehearsal"))
+	west.expectSorted("t", stored)
+}
+
+func TestAReleasesOwnPromoteRefusesAStandbyThatStoppedAtTheSwitch(t *testing.T) {
 	release := buildRelease(t, releases.Format5)
-	east, to, out := release.startAs(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir(), filepath.Join(t.TempDir(), "west")
-	before, end := east.store("before", 3), east.backgroundOf(release.binary, "backup", "--follow", "--to", to)
-	copied := east.awaitBackup(to)
-	release.run(east.elsewhere(), "standby", "--from", to, "--out", out)
-	west := &cluster{t: t}
+	west, _, _ := release.leaveStandbyBehind(t)
+	var shown error
+	if said, err := exec.CommandContext(west.ctx(), release.binary, "promote", "--rehearsal", "--dir", west.Dir).CombinedOutput(); err == nil {
+		shown = fmt.Errorf("it succeeds, and says %s", said)
+	} else {
+		t.Logf("it says %s", said)
+	}
+	knownbug.Expect(t, shown)
+}
+
+// leaveStandbyBehind upgrades a cluster and its backup, but not its standby. The backup has all that is stored, through the time copied.
+func (r release) leaveStandbyBehind(t *testing.T) (west *cluster, copied string, stored []string) {
+	east, to, out := r.startAs(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir(), filepath.Join(t.TempDir(), "west")
+	before, end := east.store("before", 3), east.backgroundOf(r.binary, "backup", "--follow", "--to", to)
+	copied = east.awaitBackup(to)
+	r.run(east.elsewhere(), "standby", "--from", to, "--out", out)
+	west = &cluster{t: t}
 	west.eventually("the standby is launched", func() (err error) {
-		west.Cluster, err = local.Launch(local.Options{Binary: release.binary, Dir: out, OnCrash: func(crash local.Crash) { t.Error(crash) }})
+		west.Cluster, err = local.Launch(local.Options{Binary: r.binary, Dir: out, OnCrash: func(crash local.Crash) { t.Error(crash) }})
 		return err
 	})
 	t.Cleanup(func() { west.must(west.Close()) })
@@ -86,11 +109,7 @@ func TestAReleasesBackupAndStandbyStopLoudlyAtTheSwitchAndLoseNothing(t *testing
 		}
 		return nil
 	})
-	west.commandFails(argv("promote --rehearsal"), "nothing was promoted", "upgrade")
-	west.restartAsToday()
-	west.awaitStandby(copied)
-	west.command(argv("promote --rehearsal"))
-	west.expectSorted("t", before, after)
+	return west, copied, slices.Concat(before, after)
 }
 
 func TestNoStretchPassesOverTheFirstReleasesRecords(t *testing.T) {

@@ -1,9 +1,11 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 )
 
@@ -118,6 +120,20 @@ func TestAWaitFailsThoughALaterResizeHasTakenOverSinceTheCallOff(t *testing.T) {
 	day.commandFails(argv(longWait), "called off", "resize 5 --group 0 --call-off")
 	day.command(argv("resize 5 --group 0 --call-off"))
 	day.command(argv(longWait))
+}
+
+func TestAWaitFailsThoughTwoResizesHaveTakenOverSinceTheCallOff(t *testing.T) {
+	c := start(t, smallCluster)
+	day := c.copyWithAuthority()
+	day.command(argv("resize 3 --replicas 127.0.0.2,127.0.0.3,127.0.0.4"))
+	c.command(argv("resize 3 --call-off"))
+	c.resize("resize 5")
+	c.resize("resize 3")
+	var shown error
+	if _, err := day.tryCommand(argv(longWait)...); err == nil {
+		shown = errors.New("the wait succeeds")
+	}
+	knownbug.Expect(t, shown)
 }
 
 func TestAProcessThatWasLeftOnAHostIsNotTakenForTheReplicaThatMovesBack(t *testing.T) {

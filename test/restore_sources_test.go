@@ -159,6 +159,20 @@ func TestASalvageThatHasNothingInCommonWithTwoEarlierOnesLeadsThem(t *testing.T)
 	knownbug.Expect(t, shown)
 }
 
+func TestAKilledSalvageLeavesNoClusterWithoutItsTraces(t *testing.T) {
+	needStrace(t)
+	c, dir := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()}), filepath.Join(t.TempDir(), "successor")
+	c.agree()
+	c.must(c.Close())
+	trace := filepath.Join(c.Replicas[0].Dir, "salvages-"+c.Config.AuthorityID().String()+".txt")
+	c.killAtWriteOf(trace, "salvage", "0", "--out", dir, "--replace-parent", "--timeout", "1s")
+	var shown error
+	if _, err := config.LoadCluster(dir); err == nil {
+		shown = fmt.Errorf("it has made a cluster before it wrote %s", trace)
+	}
+	knownbug.Expect(t, shown)
+}
+
 func TestAKilledSalvageLeavesNoClusterAndCanBeRunAgain(t *testing.T) {
 	if exec.Command("strace", "true").Run() != nil {
 		t.Skip("it needs strace")

@@ -5,3 +5,4 @@
 - **Cause:** It took a replica that cannot read the backup's format for one whose store is lost.
 - **Fix:** It refuses until the nodes are upgraded.
 - **Test:** `TestAReleasesBackupAndStandbyStopLoudlyAtTheSwitchAndLoseNothing`.
+- **What remains:** The `promote` of 0.5.0 still only warns. `TestAReleasesOwnPromoteRefusesAStandbyThatStoppedAtTheSwitch` is expected to fail.
