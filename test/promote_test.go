@@ -236,3 +236,14 @@ func TestAPromotionTrustsNoFactoryThatACopyOfTheOldFolderHasDeleted(t *testing.T
 	west.command([]string{"promote", "--rehearsal", "--parent", east.Dir})
 	west.expectFactories(west.Config)
 }
+
+func TestAPromotionTrustsAFactoryThatWasDeletedAndTrustedAgain(t *testing.T) {
+	east, west, _ := startWithStandby(t, local.Options{Replicas: 3, Edges: 1})
+	file, factory := filepath.Join(t.TempDir(), "factory.crt"), newFactoryCertificate(east)
+	east.must(os.WriteFile(file, pki.CertificatesPEM(factory...), 0o600))
+	east.command([]string{"enrol", "meter", "--trust", file, "--all-topics"})
+	east.must(os.Remove(filepath.Join(east.Dir, "authority", "factories.pem")), east.Config.CopyTo(filepath.Join(west.Dir, "parent")))
+	east.command([]string{"enrol", "valve", "--trust", file, "--all-topics"})
+	west.command([]string{"promote", "--rehearsal", "--parent", east.Dir})
+	west.expectFactories(west.Config, factory)
+}

@@ -232,6 +232,9 @@ func (c *Cluster) begin(parent config.Cluster, facts []backup.Facts, replace boo
 	if err := promotion.Join(others); err != nil {
 		c.Troubles = append(c.Troubles, fmt.Errorf("another copy of the old folder may have credentials or revocations that the new cluster lacks: %w", err))
 	}
+	for _, name := range c.folder.LacksFactoriesOf(append(others, parent)) {
+		c.Troubles = append(c.Troubles, fmt.Errorf(`the factory %q is not trusted, since a copy of the old folder lacks it; "enrol --trust" adds it`, name))
+	}
 	if end, _ := c.lackingEnd(c.folder); end != nil {
 		c.Troubles = append(c.Troubles, fmt.Errorf("the new folder lacks credentials such as %q, from %q; they work, but are not listed or renewed", end.Name, end.Folder))
 	}
