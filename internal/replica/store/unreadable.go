@@ -11,13 +11,12 @@ import (
 )
 
 // probeEvery is after how many unreadable blocks a read looks whether any part of the file can be read.
-// If none can, it tries no more of them, since a device can take seconds over each.
 const probeEvery = 16
 
 // readAt fills buf from off, at most piece bytes at a time, and returns the part of it that the file covers.
 // A block that the device cannot read is given as zeros, so that checksums find it like any other damage.
 //
-// But if no file of the folder can be read, the device has failed as a whole, perhaps only for a while.
+// But if nothing can be read of a file of probeEvery blocks, or of the whole folder, the device has failed, perhaps only for a while.
 // The read then fails, and so stops the replica before it replaces files that may be sound.
 func readAt(folder vfs.FS, f vfs.File, buf []byte, off int64, piece int) ([]byte, error) {
 	data, _, err := readAround(folder, f, buf, off, piece)
@@ -45,7 +44,7 @@ func readAround(folder vfs.FS, f vfs.File, buf []byte, off int64, piece int) (_ 
 			n, want = n+got, n+got
 		case err == nil:
 			n += got
-		case !vfs.IsUnreadable(err):
+		case !vfs.IsUnreadable(err) || (unreadable+1)%probeEvery == 0 && !readsAnywhere(f, size):
 			return nil, 0, err
 		case refusal == nil:
 			refusal = err
@@ -53,11 +52,8 @@ func readAround(folder vfs.FS, f vfs.File, buf []byte, off int64, piece int) (_ 
 				return nil, 0, err
 			}
 		default:
-			if unreadable++; unreadable%probeEvery == 0 && !readsAnywhere(f, size) {
-				part = buf[n:]
-			}
 			clear(part)
-			n = min(n+len(part), want)
+			n, unreadable = min(n+len(part), want), unreadable+1
 			unreadableEnd = off + int64(n)
 		}
 	}
