@@ -39,8 +39,12 @@ func (c *cluster) awaitFormat(want wire.Format) {
 	c.t.Helper()
 	c.eventually(fmt.Sprint("the cluster is in format ", want), func() error {
 		for group := range c.Groups {
-			if format := c.primaryOf(group).Format; format != int(want) {
-				return fmt.Errorf("group %d is in format %d", group, format)
+			for index, r := range c.Group(group) {
+				if s, err := c.Groups[group].ReplicaStatus(c.ctx(), index); err != nil {
+					return fmt.Errorf("%s: %w", r.Name, err)
+				} else if s.Format != int(want) {
+					return fmt.Errorf("%s is in format %d", r.Name, s.Format)
+				}
 			}
 		}
 		return nil
