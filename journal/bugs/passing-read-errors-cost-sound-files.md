@@ -13,3 +13,5 @@
 **Still open.** Read errors in a smaller file, or in part of a larger one, count as lasting damage. With only the small checkpoints unreadable, the same run still loses the log. `TestACheckpointThatIsOnlyUnreadableIsKept` is expected to fail.
 
 A full fix would keep unreadable checkpoints, and record no end of the log, until peers have replaced them. It must also decide when such a disk is whole again, and keep hidden entries from returning once the replica has acted without them. It has not been built.
+
+**A failed attempt.** Stopping also when both checkpoints are wholly unreadable saved all 2,000 records of that run. But two lost sectors do the same to small checkpoints, and must not stop a replica: `TestSeeds` and `TestResizesUnderRandomFaults` failed.

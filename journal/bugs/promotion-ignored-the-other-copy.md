@@ -4,5 +4,6 @@
 - **How it showed:** A stale copy won over a current `parent/`. Enrolled names lost their keys, and a revoked gateway was let in.
 - **Cause:** Only the authority and the size of the register decided which was newer.
 - **Fix:** It joins the revocations, grants and signer's records of both. It takes `factories.pem` from whichever changed it last, since joining those would bring back a deleted factory.
-- **A regression of that fix:** An independent test, by a model, found a deleted factory trusted again when its file had been removed, or an older copy was copied later. A factory is now also left out if a copy lacks it though that copy's register names it, and is no shorter. `TestAPromotionTrustsNoFactoryThatACopyOfTheOldFolderHasDeleted` shows it. Without the last condition, a further test found a factory dropped that had been trusted again. A register whose lines were merged by hand still looks like a deletion, so `promote` names each factory that it leaves out.
+- **A regression of that fix:** An independent test, by a model, found a deleted factory trusted again when its file had been removed, or an older copy was copied later. A factory is now also left out if a copy lacks it though that copy's register names it. `TestAPromotionTrustsNoFactoryThatACopyOfTheOldFolderHasDeleted` shows it.
+- **Still open:** That also leaves out a factory that was trusted again, or whose register lines were merged by hand, so `promote` names each that it leaves out. `TestAPromotionTrustsAFactoryThatWasDeletedAndTrustedAgain` is expected to fail. Ignoring copies with a shorter register was tried, and let a deleted factory back in. A full fix needs deletions to be recorded.
 - **Test:** `TestAPromotionHasWhatEitherCopyOfTheOldFolderRecorded`.

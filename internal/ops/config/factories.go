@@ -14,7 +14,7 @@ import (
 )
 
 // TakeNewestFactories gives c the factories of whichever copy of a folder changed them last,
-// but for those that another has since deleted. Copying or removing a file hides when it was changed.
+// but for those that any copy has deleted. Copying or removing a file hides when it was changed.
 func (c Cluster) TakeNewestFactories(copies []Cluster) error {
 	var newest time.Time
 	from := copies[0]
@@ -25,9 +25,6 @@ func (c Cluster) TakeNewestFactories(copies []Cluster) error {
 	}
 	factories, err := from.Factories()
 	for _, other := range copies {
-		if other.RegisterSize() < from.RegisterSize() {
-			continue // it is older, and "enrol" may since have trusted the factory again
-		}
 		factories = slices.DeleteFunc(factories, func(factory *x509.Certificate) bool {
 			deleted, unread := other.hasDeleted(factory)
 			err = errors.Join(err, unread)
