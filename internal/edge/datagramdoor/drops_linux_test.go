@@ -84,3 +84,18 @@ func TestADatagramWithAWrongChecksumIsNoSignOfOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierOverflowDoesNotMakeAWrongChecksumCount(t *testing.T) {
+	d, send := unreadDoor(t)
+	send(tooMany)
+	d.countDrops()
+	later := d.drops.roseAt.Add(dropMemory)
+	d.drops.take(later, d.drops.count) // no socket has been found crowded since
+	if d.drops.take(later, d.drops.count+1); d.Dropping() {
+		t.Error("the wrong checksum counts")
+	}
+	send(tooMany)
+	if d.countDrops(); !d.Dropping() {
+		t.Error("the next overflow went unnoticed")
+	}
+}
