@@ -15,3 +15,8 @@
 A full fix would keep unreadable checkpoints, and record no end of the log, until peers have replaced them. It must also decide when such a disk is whole again, and keep hidden entries from returning once the replica has acted without them. It has not been built.
 
 **A failed attempt.** Stopping also when both checkpoints are wholly unreadable saved all 2,000 records of that run. But two lost sectors do the same to small checkpoints, and must not stop a replica: `TestSeeds` and `TestResizesUnderRandomFaults` failed.
+
+**Two more runs,** by a further independent test, by a model:
+
+- Errors for 3 s at a start, past the first block of each replica's newest segment, left no primary even after a restart. `salvage` ended below the commit number, though every byte was on disk.
+- Errors for 12 s on all running replicas left `consume` with none of 2,000 records a minute later. A restart brought them back. That was not traced, and has no test.
