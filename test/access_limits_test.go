@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/lab/knownbug"
@@ -12,16 +11,6 @@ import (
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/blocklist"
 )
-
-func TestARevocationCoversAFastCertificateThatNobodyKnowsOf(t *testing.T) {
-	c := start(t, oneSmallGroup)
-	ahead, err := c.Authority.Issue(pki.Identity{Name: "meter", Role: pki.RoleGateway, Issued: uint64(time.Now().Add(time.Hour).UnixNano())})
-	c.must(err)
-	c.command(argv("credential revoke meter --allow-unknown"))
-	c.must(c.Edges[0].Kill(), c.Edges[0].Start()) // so that the edge surely has the revocation
-	c.ready()
-	knownbug.Expect(t, c.writesThoughRevoked(ahead))
-}
 
 func TestTwoFoldersGiveTheirNewEdgesDifferentNamesInAnOutage(t *testing.T) {
 	c := start(t, oneSmallGroup)

@@ -4,7 +4,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,8 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/issuing"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/seal"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // issueAhead writes NAME.pem as a machine does whose clock is an hour ahead, and which reaches no cluster.
@@ -55,10 +59,83 @@ func TestARevocationCoversACertificateFromAFastClock(t *testing.T) {
 	}
 }
 
+// cutOffFolder returns a copy of the cluster's folder that reaches no replica, and so cannot check its clock.
+func (w workbench) cutOffFolder() workbench {
+	w.t.Helper()
+	folder := w.copyWithAuthority()
+	file := filepath.Join(folder.Dir, "cluster.toml")
+	text := fileText(file)
+	for i, replica := range w.Config.Replicas {
+		text = strings.ReplaceAll(text, replica.Admin, net.JoinHostPort(config.Host(replica.Admin), fmt.Sprint(1+i)))
+	}
+	w.must(os.WriteFile(file, []byte(text), 0o600))
+	return workbench{folder, w.dir}
+}
+
+// What a folder issues after a revocation that it has not heard of is what a fast clock would have had it issue before.
+func TestARevocationCoversAFastCertificateThatNobodyKnowsOf(t *testing.T) {
+	w := startSigning(t)
+	cutOff := w.cutOffFolder()
+	w.command(argv("credential revoke meter --allow-unknown"))
+	w.command(argv("credential revoke night --allow-unknown"))
+	cutOff.issueFile("meter", "fast.pem")
+	cutOff.command(listOf("add-operator", "night", "--out", w.path("night")))
+	w.awaitRevoked("fast.pem")
+	w.run("request fast.pem meter | est fast.pem simplereenroll --data-binary @- || true", "revoked")
+	w.run("cp $GRID/cluster.toml night; ! "+w.folderArgs()[0]+" limits --timeout 10s --dir night", "revoked")
+
+	// A folder that knows of one revocation does not escape the next.
+	informed := w.cutOffFolder()
+	w.issueFile("meter", "next.pem")
+	informed.issueFile("meter", "faster.pem")
+	w.run("since faster.pem", "commit")
+	w.command(listOf("credential", "revoke", "meter", "--keep", w.path("next.pem")))
+	w.awaitRevoked("faster.pem")
+	w.awaitRevoked("fast.pem")
+	w.run("since next.pem", "commit")
+}
+
+func TestARevocationCoversTheTicketAndRenewalOfAFastCertificate(t *testing.T) {
+	w := startSigning(t)
+	cutOff := w.cutOffFolder()
+	w.issueFile("meter", "kept.pem")
+	cutOff.issueFile("meter", "gw.pem")
+	w.run(strings.ReplaceAll(renewalScript(w.HTTP()[0]), "gw-17", "meter"))
+	s := w.sealer(w.credentialIn("gw.pem"))
+	s.awaitReply(0, seal.Answered, wire.TypePong)
+	w.command(listOf("credential", "revoke", "meter", "--keep", w.path("kept.pem")))
+	s.awaitReply(0, seal.Answered, wire.TypeError)
+	w.awaitRevoked("gw.pem")
+}
+
+func TestAFolderThatNeverReachesTheClusterReplacesItsCredentials(t *testing.T) {
+	w := startCalm(t, oneSmallGroup).workbench()
+	cutOff := w.cutOffFolder()
+	keep := func(file string) { w.command(listOf("credential", "revoke", "meter", "--keep", w.path(file))) }
+	cutOff.issueFile("meter", "first.pem")
+	cutOff.issueFile("meter", "second.pem")
+	keep("second.pem")
+	w.awaitRevoked("first.pem")
+	cutOff.issueFile("meter", "third.pem")
+	w.run("since second.pem", "commit")
+	w.run("since third.pem", "commit")
+
+	w.command(argv("credential revoke meter --allow-unknown"))
+	w.awaitRevoked("third.pem")
+	w.run(strings.Join(cutOff.folderArgs("credential issue meter --role gateway --out fourth.pem"), " "), "credential revoke --keep")
+	w.awaitRevoked("fourth.pem")
+	keep("fourth.pem")
+	w.eventually("the replacement is served", func() error {
+		out, _ := w.try("since fourth.pem")
+		return mentions(out, listOf("commit"))
+	})
+	w.awaitRevoked("third.pem")
+}
+
 func TestNothingIsIssuedOnAClockThatIsAheadOfTheClusters(t *testing.T) {
 	c := startCalm(t, oneSmallGroup)
 	c.eventually("the clock is refused", func() error {
-		_, err := issuing.ClockLead(c.ctx(), c.Config, func() time.Time { return time.Now().Add(time.Hour) })
+		_, _, err := issuing.ClockLead(c.ctx(), c.Config, func() time.Time { return time.Now().Add(time.Hour) })
 		return mentions(fmt.Sprint(err), listOf("ahead of the cluster's date"))
 	})
 }

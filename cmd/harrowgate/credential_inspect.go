@@ -157,7 +157,7 @@ func expiryFindings(grants []config.Grant, seen *admin.Credential) []string {
 	var valid int
 	for _, g := range grants {
 		switch {
-		case g.Issued < seen.RevokedBefore:
+		case g.IsRevoked(seen.RevokedBefore):
 		case g.Expired():
 			expired = append(expired, g.End())
 		default:
@@ -184,6 +184,8 @@ func (op *operator) certificateFindings(name string, held *pki.Credential, seen 
 		return []string{"that certificate expired on " + held.Expires.Format(time.DateOnly)}
 	case held.Issued < seen.RevokedBefore:
 		return []string{"that certificate is revoked"}
+	case held.IsRevoked(seen.RevokedBefore):
+		return []string{"that certificate is revoked, since its issuer reached no cluster and did not know of the name's revocation. To admit it, give it to \"credential revoke --keep\""}
 	case len(held.Topics) > 0:
 		return []string{fmt.Sprintf("that certificate is a %s's, only for %s", held.Role, describeTopics(held.Topics))}
 	default:

@@ -50,7 +50,7 @@ For a device whose key never leaves it, give its certificate signing request wit
 	cmd.Flags().Bool("offline", false, "")
 	_ = cmd.Flags().MarkDeprecated("offline", "and does nothing: --follow needs the cluster, and nothing else does")
 	return onAuthority(cmd, func(ctx context.Context, op *operator, args []string) error {
-		is.Cluster, is.Warn, is.Offline = op.cluster, op.warn, op.unanswered
+		is.Cluster, is.Warn, is.Contact = op.cluster, op.warn, op.contact
 		if err := readRights(); err != nil {
 			return err
 		}

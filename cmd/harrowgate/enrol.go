@@ -35,7 +35,7 @@ The rights are those of "credential issue". It is safe to repeat a list that has
 	bySerial := cmd.Flags().Bool("by-serial", false, "the names are the serialNumber in each certificate's subject, and not its common name")
 	cmd.Flags().BoolVar(&is.Readmit, "readmit", false, "also enrol names that have been revoked; whoever has such a device's factory key gets back in")
 	return onAuthority(cmd, func(ctx context.Context, op *operator, args []string) error {
-		is.Cluster, is.Warn, is.Progress, is.Offline = op.cluster, op.warn, op.progress("enrolled"), op.unanswered
+		is.Cluster, is.Warn, is.Progress, is.Contact = op.cluster, op.warn, op.progress("enrolled"), op.contact
 		if err := readRights(); err != nil {
 			return err
 		} else if is.Rights.Role == pki.RoleAdmin {

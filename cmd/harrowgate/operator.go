@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/auditing"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/issuing"
 )
 
 const dirVariable = "HARROWGATE_DIR"
@@ -28,8 +29,8 @@ type operator struct {
 	filed  config.Cluster // as cluster.toml had it, without what the nodes have told since
 	locked bool           // this command has the folder's lock
 
-	unanswered bool           // no replica answered as the command began
-	record     auditing.Entry // of this command
+	contact issuing.Contact // with the cluster, as the command began
+	record  auditing.Entry  // of this command
 }
 
 type operation func(ctx context.Context, op *operator, args []string) error

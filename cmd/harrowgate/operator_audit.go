@@ -55,7 +55,7 @@ func audited(cmd *cobra.Command, run operation) operation {
 		if recorded {
 			undelivered = op.record.End(err)
 		}
-		if op.locked && !op.unanswered {
+		if op.locked && !op.contact.Offline {
 			undelivered = errors.Join(undelivered, auditing.Deliver(ctx, op.cluster))
 		}
 		if undelivered != nil {

@@ -18,7 +18,7 @@ var rotationCommands = []string{"authority rotate", "authority retire"}
 // checkAuthority refuses a folder that has missed a step of a rotation, as far as any replica answers.
 func (op *operator) checkAuthority(ctx context.Context) error {
 	answered, err := rotating.CheckCurrent(ctx, op.cluster)
-	op.unanswered = !answered
+	op.contact.Offline = !answered
 	if answered && op.locked {
 		op.cluster.MarkStarted()
 	}
@@ -35,11 +35,12 @@ func onAuthority(cmd *cobra.Command, run operation) *cobra.Command {
 	return onFolder(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
 		if err := op.checkAuthority(ctx); err != nil {
 			return err
-		} else if op.unanswered {
+		} else if op.contact.Offline {
 			return run(ctx, op, args)
 		}
-		lead, err := issuing.ClockLead(ctx, op.cluster, time.Now)
+		lead, checked, err := issuing.ClockLead(ctx, op.cluster, time.Now)
 		if err == nil {
+			op.contact.ClockChecked = checked
 			err = run(ctx, op, args)
 		}
 		if err == nil {

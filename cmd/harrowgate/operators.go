@@ -43,11 +43,11 @@ To renew the credential, run this again. To end it, run "credential revoke NAME"
 		if slices.ContainsFunc(register.Grants[name], otherRole) || slices.Contains(op.cluster.Members(), name) {
 			return fmt.Errorf("%s is in use, and a revocation goes by name; choose another", quote(name))
 		}
-		earliest, err := issuing.EarliestDates(ctx, op.cluster, args, op.unanswered)
+		dates, err := issuing.NewDates(ctx, op.cluster, args, op.contact, op.warn)
 		if err != nil {
 			return err
 		}
-		credential, err := op.cluster.AddOperator(name, *out, earliest[name])
+		credential, err := op.cluster.AddOperator(name, *out, dates.Now(name), dates.Precedents(name))
 		if err != nil {
 			return err
 		}

@@ -25,11 +25,17 @@ type Identity struct {
 	Follow   []string // the prefixes that a gateway may read
 	Priority bool
 	Issued   uint64 // Unix nanoseconds
+	// Precedents decides, with Issued, which revocations cover the certificate.
+	Precedents wire.Precedents
 	// Expires is the date on which the certificate ends, in Unix milliseconds. A door
 	// that checks that with each request leaves it 0.
 	Expires uint64
 	// Speaks is the newest format that the client understands, from its handshake.
 	Speaks wire.Format
+}
+
+func (id *Identity) isRevoked(before uint64) bool {
+	return wire.IsRevoked(id.Issued, id.Precedents, before)
 }
 
 // covers reports whether the identity has the right to every topic that begins

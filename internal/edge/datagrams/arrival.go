@@ -62,7 +62,7 @@ func (a *Arrival) Open(ring *seal.Ring, unix uint32, route Route, datagram []byt
 	}
 	h := &a.sealed.Holder
 	a.identity = edge.Identity{
-		Name: h.Name, Role: edge.Gateway, Topics: h.Topics, Follow: h.Follow, Priority: h.Priority, Issued: h.Issued, Speaks: wire.Format2,
+		Name: h.Name, Role: edge.Gateway, Topics: h.Topics, Follow: h.Follow, Priority: h.Priority, Issued: h.Issued, Precedents: h.Precedents, Speaks: wire.Format2,
 	}
 	if h.Format6 {
 		a.identity.Speaks = wire.Format6

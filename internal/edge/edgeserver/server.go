@@ -280,12 +280,12 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 
 // checkRevoked asks every group's core, since any may be the first to know.
 func (s *server) checkRevoked(id pki.Identity) (err error) {
-	if s.kept.list.Refuses(id.Name, id.Issued) {
+	if id.IsRevoked(s.kept.list.RevokedBefore(id.Name)) {
 		return fmt.Errorf("this certificate of %q is revoked", id.Name)
 	}
 	for _, g := range s.live.First.Set {
 		g.Hub.Lock()
-		err = cmp.Or(err, g.Hub.Core.CheckRevoked(edge.Identity{Name: id.Name, Issued: id.Issued}))
+		err = cmp.Or(err, g.Hub.Core.CheckRevoked(edge.Identity{Name: id.Name, Issued: id.Issued, Precedents: id.Precedents}))
 		g.Hub.Unlock()
 	}
 	return err

@@ -125,7 +125,7 @@ func Identify(conn *tls.Conn) (edge.Identity, error) {
 		return edge.Identity{}, err
 	}
 	return edge.Identity{
-		Name: id.Name, Role: edge.Role(id.Role), Topics: id.Topics, Follow: id.Follow, Priority: id.Priority, Issued: id.Issued,
+		Name: id.Name, Role: edge.Role(id.Role), Topics: id.Topics, Follow: id.Follow, Priority: id.Priority, Issued: id.Issued, Precedents: id.Precedents,
 		Speaks: wire.FormatSpoken(state.NegotiatedProtocol), Expires: uint64(state.PeerCertificates[0].NotAfter.UnixMilli()),
 	}, nil
 }

@@ -21,7 +21,7 @@ func (c Cluster) EachGateway(visit func(name string) error) (complete bool, _ er
 				return nil
 			}
 			if before := revoked[string(name)]; before != 0 {
-				if g, err := parseGrant(name, text); err != nil || g.Issued < before {
+				if g, err := parseGrant(name, text); err != nil || g.IsRevoked(before) {
 					return err
 				}
 			}

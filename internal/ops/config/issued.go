@@ -20,6 +20,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // The register lists the certificates that "credential issue" has written, oldest
@@ -41,6 +42,8 @@ type Grant struct {
 	Priority bool     `json:"priority"`
 	Issued   uint64   `json:"issued"` // Unix nanoseconds
 	Lifetime Duration `json:"lifetime"`
+	// Precedents is set if Issued could not be checked against the cluster's date.
+	Precedents wire.Precedents `json:"after,omitempty"`
 	// Wanted is the lifetime that was asked for, if the authority's end has cut Lifetime short.
 	Wanted Duration `json:"wanted_lifetime,omitzero"`
 	// Authority is its issuer, if it was issued during a rotation.
@@ -77,13 +80,16 @@ func GrantOf(c *pki.Credential) Grant {
 func GrantFor(id pki.Identity, expires time.Time) Grant {
 	// A certificate's end is cut to a whole second.
 	lifetime := Duration{max(expires.Sub(id.Began().Truncate(time.Second)), time.Second)}
-	return Grant{Name: id.Name, Role: id.Role, Topics: id.Topics, Follow: id.Follow, Priority: id.Priority, Issued: id.Issued, Lifetime: lifetime}
+	return Grant{Name: id.Name, Role: id.Role, Topics: id.Topics, Follow: id.Follow, Priority: id.Priority, Issued: id.Issued, Precedents: id.Precedents, Lifetime: lifetime}
 }
 
 // Identity returns the name and the rights.
 func (g Grant) Identity() pki.Identity {
 	return pki.Identity{Name: g.Name, Role: g.Role, Topics: g.Topics, Follow: g.Follow, Priority: g.Priority}
 }
+
+// IsRevoked reports whether its name's revocation of the certificates before a time covers this one.
+func (g Grant) IsRevoked(before uint64) bool { return wire.IsRevoked(g.Issued, g.Precedents, before) }
 
 // End returns when the certificate ends, or else the newest renewal of it that has been used.
 // Once that has ended, one that was only signed counts too.

@@ -7,16 +7,16 @@ import (
 	"path/filepath"
 
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // AddOperator makes a new folder with the cluster's addresses, and an admin credential of some name.
-// That is dated now, unless issued is above 0.
-func (c Cluster) AddOperator(name, dir string, issued uint64) (*pki.Credential, error) {
+func (c Cluster) AddOperator(name, dir string, issued uint64, precedents wire.Precedents) (*pki.Credential, error) {
 	authority, err := c.Authority()
 	if err != nil {
 		return nil, err
 	}
-	credential, err := authority.Issue(pki.Identity{Name: name, Role: pki.RoleAdmin, Issued: issued})
+	credential, err := authority.Issue(pki.Identity{Name: name, Role: pki.RoleAdmin, Issued: issued, Precedents: precedents})
 	if err != nil {
 		return nil, err
 	}

@@ -70,11 +70,12 @@ func (is *Issuer) newEnrolments(ctx context.Context, names []string, grants []co
 	}
 	var taken []string
 	for _, g := range grants {
-		g.Factories, g.Issued, g.Readmitted = factories, is.dateOf(g.Name), revokedBefore[g.Name]
+		g.Factories, g.Issued, g.Readmitted = factories, is.dates.Earliest(g.Name), revokedBefore[g.Name]
+		g.Precedents = is.dates.Precedents(g.Name)
 		last, replacedBefore := config.Enrolment(register.Grants[g.Name])
-		inForce := last.IsEnrolment() && last.Issued >= max(replacedBefore, g.Readmitted)
+		inForce := last.IsEnrolment() && last.Issued >= replacedBefore && !last.IsRevoked(g.Readmitted)
 		standing := slices.DeleteFunc(register.Grants[g.Name], func(old config.Grant) bool {
-			return old.IsEnrolment() || old.Expired() && is.began.After(old.Unrecorded) || old.Issued < g.Readmitted
+			return old.IsEnrolment() || old.Expired() && is.dates.began.After(old.Unrecorded) || old.IsRevoked(g.Readmitted)
 		})
 		if inForce {
 			standing = append(standing, last)
@@ -82,7 +83,7 @@ func (is *Issuer) newEnrolments(ctx context.Context, names []string, grants []co
 		isAnothers := func(old config.Grant) bool {
 			return old.BySerial != g.BySerial || !slices.ContainsFunc(old.Factories, func(pin pki.Pin) bool { return slices.Contains(factories, pin) })
 		}
-		revoked := last.IsEnrolment() && last.Issued < g.Readmitted // its factory key may have been stolen
+		revoked := last.IsEnrolment() && last.IsRevoked(g.Readmitted) // its factory key may have been stolen
 		if slices.ContainsFunc(standing, isAnothers) || revoked && !is.Readmit {
 			taken = append(taken, g.Name)
 		}

@@ -40,19 +40,19 @@ func UnfinishedHolds(cluster config.Cluster) ([]string, error) {
 func (is *Issuer) hold(ctx context.Context, grants []config.Grant) error {
 	var followers []admin.Follower
 	var names []string
-	now := uint64(is.began.UnixNano())
+	now := uint64(is.dates.began.UnixNano())
 	for _, g := range grants {
 		if len(g.Follow) == 0 {
 			continue
 		}
 		before := is.before[g.Name]
-		if before.Issued > is.dateOf(g.Name) { // the cluster goes by a name's newest certificate
+		if before.Issued > is.dates.Earliest(g.Name) { // the cluster goes by a name's newest certificate
 			return fmt.Errorf("nothing was issued: the last certificate of %s is dated %s, which this machine's clock has not reached",
 				namelist.Quote(g.Name), revoking.FormatTime(before.Issued))
 		}
 		prefixes := slices.Concat(g.Follow, before.Follow)
 		slices.Sort(prefixes)
-		follower := admin.Follower{Name: g.Name, Issued: is.dateOf(g.Name), Follow: slices.Compact(prefixes)}
+		follower := admin.Follower{Name: g.Name, Issued: is.dates.Earliest(g.Name), Follow: slices.Compact(prefixes)}
 		if follower.Validate() != nil { // too many together
 			follower.Follow = g.Follow
 		}

@@ -53,7 +53,7 @@ func EachUnrevoked(ctx context.Context, cluster config.Cluster, grants []config.
 		applied[r.Name] = max(applied[r.Name], r.Applied)
 	}
 	for _, g := range grants {
-		if g.Issued >= applied[g.Name] {
+		if !g.IsRevoked(applied[g.Name]) {
 			visit(g)
 		}
 	}

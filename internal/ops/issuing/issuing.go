@@ -21,17 +21,16 @@ type Issuer struct {
 	Out     string // a file for One, and a new folder for All
 	// Requests, if set, is a certificate signing request's file for One, and a folder with a NAME.csr for each name for All.
 	Requests string
-	Readmit  bool        // All also issues names that have been revoked
-	Offline  bool        // the cluster is known not to answer
+	Readmit  bool // All also issues names that have been revoked
+	Contact  Contact
 	Warn     func(error) // is told of what failed after the credentials were written
 	// Progress is told how many names of a list are issued, after each part of it but the last.
 	Progress func(done, of int)
 
 	authority *pki.Authority
 	keys      map[string]crypto.PublicKey // by name, from the requests
-	began     time.Time                   // not after any of its certificates
-	earliest  map[string]uint64           // see EarliestDates
-	logged    config.Cluster              // see withLoggedSplits
+	dates     Dates
+	logged    config.Cluster // see withLoggedSplits
 
 	affectsFollowing bool                    // some grant has prefixes to follow, or its name may have a hold
 	before           map[string]config.Grant // the last grant of each name that is to follow something
@@ -42,11 +41,11 @@ func (is *Issuer) begin(ctx context.Context, names []string, inFolder bool) (err
 		return err
 	}
 	is.index()
-	if is.earliest, err = EarliestDates(ctx, is.Cluster, names, is.Offline); err != nil {
+	if is.dates, err = NewDates(ctx, is.Cluster, names, is.Contact, is.Warn); err != nil {
 		return err
 	}
 	is.logged = is.withLoggedSplits(ctx)
-	is.began, is.before = time.Now(), map[string]config.Grant{}
+	is.before = map[string]config.Grant{}
 	return is.loadRequests(names, inFolder)
 }
 
@@ -101,7 +100,7 @@ func (is *Issuer) loadRequests(names []string, inFolder bool) (err error) {
 // issue makes the credential of a grant, and fills in the grant's time and the lifetime that it really has.
 func (is *Issuer) issue(g *config.Grant) (c *pki.Credential, err error) {
 	id := g.Identity()
-	id.Issued = max(uint64(time.Now().UnixNano()), is.dateOf(g.Name))
+	id.Issued, id.Precedents = is.dates.Now(g.Name), is.dates.Precedents(g.Name)
 	if key := is.keys[g.Name]; key != nil {
 		c, err = is.authority.Certify(key, g.Lifetime.Duration, id)
 	} else {
@@ -109,7 +108,7 @@ func (is *Issuer) issue(g *config.Grant) (c *pki.Credential, err error) {
 	}
 	if err == nil {
 		made := config.GrantOf(c)
-		g.Issued, g.Authority = made.Issued, made.Authority
+		g.Issued, g.Precedents, g.Authority = made.Issued, made.Precedents, made.Authority
 		if cut := made.Lifetime; cut.Duration < g.Lifetime.Duration-time.Second {
 			g.Wanted, g.Lifetime = g.Lifetime, cut // by the authority's own end
 		}

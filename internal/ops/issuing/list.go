@@ -63,9 +63,9 @@ func List(ctx context.Context, cluster config.Cluster, page config.Page, expirin
 		c := Certificate{g.Name, g.Role, append([]string{}, g.Topics...), g.Follow, g.Priority, issued, g.End(), "valid"}
 		newest := i == len(grants)-1 || grants[i+1].Name != g.Name || grants[i+1].Role != g.Role
 		switch {
-		case g.Issued < applied[g.Name]:
+		case g.IsRevoked(applied[g.Name]):
 			c.State = "revoked"
-		case g.Issued < asked[g.Name]:
+		case g.IsRevoked(max(asked[g.Name], applied[g.Name])):
 			c.State = "pending"
 		case g.Expired():
 			c.State = "expired"

@@ -83,7 +83,9 @@ func (is *Issuer) grantsInForce(names []string) ([]config.Grant, error) {
 		revokedBefore[r.Name] = r.Applied
 	}
 	grants, err := is.Cluster.RelatedGrants(names)
-	return slices.DeleteFunc(grants, func(g config.Grant) bool { return g.Expired() && !g.IsEnrolment() || g.Issued < revokedBefore[g.Name] }), err
+	return slices.DeleteFunc(grants, func(g config.Grant) bool {
+		return g.Expired() && !g.IsEnrolment() || g.IsRevoked(revokedBefore[g.Name])
+	}), err
 }
 
 func checkClaims(claims []claim) error {

@@ -22,7 +22,7 @@ func (is *Issuer) checkNoneShutOut(ctx context.Context, names []string) error {
 		return err
 	}
 	shutOut := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		spared := func(g config.Grant) bool { return g.Issued >= revokedBefore[name] }
+		spared := func(g config.Grant) bool { return !g.IsRevoked(revokedBefore[name]) }
 		return revokedBefore[name] == 0 || slices.ContainsFunc(register.Grants[name], spared)
 	})
 	if len(shutOut) == 0 {

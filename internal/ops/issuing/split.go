@@ -11,7 +11,7 @@ import (
 // withLoggedSplits returns the cluster with the splits that group 0 has logged, since another operator may
 // have planned one, or called this folder's off. If no primary answers, it goes by the folder.
 func (is *Issuer) withLoggedSplits(ctx context.Context) config.Cluster {
-	if is.Offline || is.Rights.Role != pki.RoleGateway {
+	if is.Contact.Offline || is.Rights.Role != pki.RoleGateway {
 		return is.Cluster
 	}
 	client, err := admin.Open(is.Cluster)

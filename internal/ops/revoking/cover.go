@@ -8,24 +8,36 @@ import (
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/renewal"
+	"corvale.example/harrowgate/internal/replica/broker"
 )
 
 // slowClock is how far this machine's clock may be behind the cluster's date before a revocation goes by the latter.
 const slowClock = time.Second
 
+// successorLead bounds how long after a revocation that lies in the future the name's next certificates are dated.
+const successorLead = time.Millisecond
+
 // cover extends revocations that are dated by this machine's clock to the certificates with later dates. Those come from a clock
-// that is ahead of this one, and are known from the register, from the edges that have met them, or from the cluster's date.
+// that is ahead of this one, and are known from the register, from the edges that have met them, or from the cluster's date and revocations.
 // It runs after the plain revocations, so that they wait for none of this.
 func (r Revoker) cover(ctx context.Context, revocations []admin.Revocation, register config.Register) (commit uint64, _ error) {
 	first := r.Groups[0]
 	met := admin.AskEdges[map[string]uint64](ctx, first, renewal.PostdatedPath)
 	var lag time.Duration
-	if answer, err := first.Revoked(ctx, first.Glance(ctx), []string{revocations[0].Name}); err == nil && time.Until(answer.Date) > slowClock {
-		lag = time.Until(answer.Date)
+	names := make([]string, len(revocations))
+	for i, each := range revocations {
+		names[i] = each.Name
+	}
+	applied, unasked := first.Revoked(ctx, first.Glance(ctx), names)
+	if unasked == nil && time.Until(applied.Date) > slowClock {
+		lag = time.Until(applied.Date)
 	}
 	var later []admin.Revocation
 	for i, each := range revocations {
 		before := each.IssuedBefore + uint64(lag)
+		if unasked == nil && applied.Before[i] > each.IssuedBefore && applied.Before[i] != broker.ForGood {
+			before = max(before, applied.Before[i]+uint64(successorLead))
+		}
 		for _, g := range register.Grants[each.Name] {
 			before = max(before, g.Issued+1)
 		}

@@ -37,7 +37,7 @@ func (r Revoker) spareKept(ctx context.Context, revocations []admin.Revocation, 
 			if askErr != nil {
 				return askErr
 			}
-			grants = slices.DeleteFunc(grants, func(g config.Grant) bool { return g.Issued < seen.RevokedBefore })
+			grants = slices.DeleteFunc(grants, func(g config.Grant) bool { return g.IsRevoked(seen.RevokedBefore) })
 			if each.IssuedBefore, err = cutBetween(kept[i], grants); err != nil {
 				return err
 			}
@@ -92,6 +92,12 @@ func cutBetween(kept, grants []config.Grant) (uint64, error) {
 	// With no predecessor on record, only the kept certificate's own time is sure to follow it.
 	if lastToEnd >= spared.Issued || lastToEnd == 0 && !isKept {
 		return 0, otherRoleError(spared.Name, spared.Role)
+	}
+	for i, g := range slices.Concat(kept, grants) {
+		mustStay := i < len(kept) || !slices.ContainsFunc(kept, func(k config.Grant) bool { return k.Role == g.Role })
+		if mustStay && g.IsRevoked(spared.Issued) { // its issuer did not know of the spared one
+			return 0, otherRoleError(g.Name, g.Role)
+		}
 	}
 	return spared.Issued, nil
 }

@@ -132,7 +132,7 @@ func enrolmentFor(c claim, register config.Register) (config.Grant, error) {
 // sign makes the certificate of a grant.
 func (j judge) sign(c claim, g config.Grant) (*pki.Credential, error) {
 	id := g.Identity()
-	id.Issued, id.Renewed, id.RevokedEdges = g.Issued, c.present.Renewed, c.present.RevokedEdges
+	id.Issued, id.Precedents, id.Renewed, id.RevokedEdges = g.Issued, g.Precedents, c.present.Renewed, c.present.RevokedEdges
 	credential, err := j.authority.Renew(c.key, g.Lifetime.Duration, id)
 	if err == nil && credential.Issuer() == c.issuer && len(credential.Trust) >= len(c.present.Trust) && !c.expires.Before(credential.Authorities()[0].NotAfter) {
 		return nil, errors.New(`the certificate lasts as long as its authority does; see "harrowgate authority rotate"`)

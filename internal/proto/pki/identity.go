@@ -65,9 +65,16 @@ type Identity struct {
 	Group    wire.Group // of a replica, in a cluster of several
 	Lineup   int        // of a replica: which set of its group's replicas it is one of
 	Replaces [][16]byte // the clusters that an edge's own has replaced: see statement.go
+	// Precedents is set if the issuer could not check Issued against the cluster's date.
+	Precedents wire.Precedents
 	// Transient marks one that a command has made for itself from the folder, and makes again after a rotation.
 	Transient bool
 	Edition
+}
+
+// IsRevoked reports whether its name's revocation of the certificates before a time covers this one.
+func (id Identity) IsRevoked(before uint64) bool {
+	return wire.IsRevoked(id.Issued, id.Precedents, before)
 }
 
 // ReplicaName is the credential and folder name of replica index.
@@ -149,7 +156,7 @@ func (id Identity) Validate() error {
 // The name is the certificate's common name. The rest is its one URI:
 //
 //	harrowgate://CLUSTER/v1/ROLE?issued=NANOSECONDS[&priority=1][&topic=PREFIX]...[&follow=PREFIX]...[&group=INDEX-COUNT-ID][&replaces=CLUSTER]...
-//		[&renewed=NANOSECONDS][&trust=PIN&trust=PIN][&renew=FROM-BY][&origin=CLUSTER][#[revoked=EDGE-NANOSECONDS]...[&transient=1]]
+//		[&renewed=NANOSECONDS][&trust=PIN&trust=PIN][&renew=FROM-BY][&origin=CLUSTER][#[after=NANOSECONDS[.NANOSECONDS]...][&revoked=EDGE-NANOSECONDS]...[&transient=1]]
 //
 // The fragment has what clients of version 0.5.0 must pass over. They would take a new part of the query for a change of rights.
 const (
@@ -175,6 +182,9 @@ func (id Identity) uri() *url.URL {
 	fragment := url.Values{}
 	for _, r := range id.RevokedEdges {
 		fragment.Add("revoked", fmt.Sprintf("%d-%d", r.ID, r.Before))
+	}
+	if id.Precedents != "" {
+		fragment.Set("after", id.Precedents.String())
 	}
 	if id.Transient {
 		fragment.Set("transient", "1")
@@ -253,6 +263,11 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	}
 	fragment, _ := url.ParseQuery(cert.URIs[0].Fragment) // a part that is not understood is for a later version
 	id.Transient = fragment.Has("transient")
+	if fragment.Has("after") {
+		if err := id.Precedents.UnmarshalText([]byte(fragment.Get("after"))); err != nil {
+			return Identity{}, fmt.Errorf("certificate names a malformed revocation: %w", err)
+		}
+	}
 	for _, text := range fragment["revoked"] {
 		var r RevokedEdge
 		if _, err := fmt.Sscanf(text, "%d-%d", &r.ID, &r.Before); err != nil {

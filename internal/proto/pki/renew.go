@@ -63,6 +63,8 @@ func (id Identity) Began() time.Time { return time.Unix(0, int64(max(id.Issued, 
 // SameGrant reports whether two certificates are the same one, or renewals of it.
 func (id Identity) SameGrant(other Identity) bool {
 	id.Edition, other.Edition = Edition{}, Edition{}
+	// A signer of version 0.5.0 leaves these out.
+	id.Precedents, other.Precedents = "", ""
 	if id.Role.inFleet() { // the fleet outlives a salvage
 		id.Cluster = other.Cluster
 	}

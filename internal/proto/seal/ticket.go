@@ -8,7 +8,7 @@ import (
 // cluster's id is authenticated with it.
 //
 //	| key id 4 | nonce 12 | keys 32 | issued 8 | expires 4 | flags 1: priority 1, format 5 2, follows 4, format 6 8 | name text |
-//	| count 1 and followed prefix text..., if flagged | topic text... | tag 16 |
+//	| count 1 and followed prefix text..., if flagged | topic text... | an empty text and the precedents, if there are any | tag 16 |
 const (
 	keyIDSize = 4
 	minTicket = keyIDSize + nonceSize + KeysSize + 8 + 4 + 1 + 2 + tagSize
@@ -24,6 +24,8 @@ type Holder struct {
 	Priority bool
 	Issued   uint64 // Unix nanoseconds
 	Expires  uint32
+	// Precedents is set only from format 6 on.
+	Precedents wire.Precedents
 	// Format5 says that the gateway's handshake chose wire.ALPN5 or a later protocol.
 	Format5 bool
 	Format6 bool // likewise
@@ -58,6 +60,9 @@ func (ring *Ring) Issue(now uint32, h *Holder, keys *Keys, random Random) (ticke
 	for _, topic := range h.Topics {
 		b = wire.AppendText(b, topic)
 	}
+	if h.Precedents != "" {
+		b = wire.AppendText(wire.AppendText(b, ""), string(h.Precedents))
+	}
 	ticket = encrypt(under.aead, b, 0, plain)[len(ring.Cluster):]
 	if len(ticket) > MaxTicket {
 		return nil, 0
@@ -91,7 +96,11 @@ func (ring *Ring) openTicket(now uint32, ticket []byte, r *Request) error {
 		}
 	}
 	for c.Len() > 0 {
-		h.Topics = append(h.Topics, next())
+		if topic := next(); topic != "" {
+			h.Topics = append(h.Topics, topic)
+		} else {
+			h.Precedents = wire.Precedents(next())
+		}
 	}
 	switch {
 	case c.Short():

@@ -31,12 +31,15 @@ type List struct {
 	file file
 }
 
-// Refuses reports whether a certificate is revoked.
-func (l *List) Refuses(name string, issued uint64) bool {
+// Refuses reports whether a node's certificate is revoked.
+func (l *List) Refuses(name string, issued uint64) bool { return issued < l.RevokedBefore(name) }
+
+// RevokedBefore returns the time of a name's revocation, or 0.
+func (l *List) RevokedBefore(name string) uint64 {
 	key := wire.KeyOf(name)
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return issued < l.parts[key[0]][key]
+	return l.parts[key[0]][key]
 }
 
 // Add takes revocations, and returns those that are news.

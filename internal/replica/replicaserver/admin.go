@@ -50,7 +50,7 @@ func served[T any](b backend, ask func(*broker.Broker) T) (none T, _ error) {
 
 func (b backend) Revoked(id pki.Identity) bool {
 	if b.Opening() {
-		return b.revocations.list.Refuses(id.Name, id.Issued)
+		return id.IsRevoked(b.revocations.list.RevokedBefore(id.Name))
 	}
 	return b.revocations.revoked(id)
 }

@@ -39,7 +39,11 @@ func (s *server) watchRevocations() {
 }
 
 func (r *revocations) revoked(id pki.Identity) bool {
-	return r.list.Refuses(id.Name, id.Issued) || r.node != nil && r.node.Revoked(id.Name, id.Issued)
+	before := r.list.RevokedBefore(id.Name)
+	if r.node != nil {
+		before = max(before, r.node.RevokedBefore(wire.KeyOf(id.Name)))
+	}
+	return id.IsRevoked(before)
 }
 
 // shutOutRevoked closes the connections of revoked certificates. The caller holds the node's
