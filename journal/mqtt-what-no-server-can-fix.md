@@ -24,7 +24,7 @@ On the next connection both answer the PUBREL with a plain PUBCOMP. The edge doe
 
 ## Further limits
 
-[An independent check](#the-check-of-the-further-limits) found a fix left to try for three of these.
+[An independent check](#the-check-of-the-further-limits) found a fix left to try for three of these. The table has the arguments as it found them.
 
 | limit | one run | the other | what the edge does |
 |---|---|---|---|
@@ -55,6 +55,8 @@ Three or four polls with `subscribe.simple` got one message so often. A Mosquitt
 | A clean session's goodbye at QoS 2 | Do not count the goodbye, as at QoS 1. A clean session is not promised exactly once, but a position is promised to pass only what was confirmed. | `subscribe.simple` gets its command at every poll. Counting only a second goodbye at the same command would bound that, and leave a rarer loss. |
 | A refused message in MQTT 3.1.1 | Behind a refused message, always hold back the newest one, and store and acknowledge it only when another follows. `mosquitto_pub -l` then never gets its last PUBACK. | Such a device's readings are stored one late. |
 | A ninth persistent session | Refuse it until one of the eight expires, as the edge already does when none can give way. | A device that makes up identifiers is shut out, with an error. |
+
+All three have since been changed, each in another way than was proposed: [the goodbye](mqtt-goodbyes.md), [the refused message](bugs/mqtt-311-bad-message-blocks-client.md) and [the ninth session](bugs/mqtt-session-and-goodbye-can-be-forgotten.md).
 
 The others hold:
 

@@ -11,9 +11,10 @@ import (
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// These tests show what the cluster forgets of an MQTT client, though the standard says that it must not.
+// These tests are of what the standard says that the cluster must not forget of an MQTT client.
 
 func TestAPersistentMQTTSessionOutlastsItsCredentialsOthers(t *testing.T) {
 	c := startCalm(t, oneSmallGroup)
@@ -33,14 +34,12 @@ func TestAPersistentMQTTSessionOutlastsItsCredentialsOthers(t *testing.T) {
 	if visit("first"); !visit("first") {
 		t.Fatal("a credential's only session is not present")
 	}
-	for i := range 16 {
+	for i := range 2 * wire.MaxMQTTSeats {
 		visit(fmt.Sprint("other", i))
 	}
-	var shown error
 	if !visit("first") {
-		shown = errors.New("the session has gone before its expiry")
+		t.Error("the session has gone before its expiry")
 	}
-	knownbug.Expect(t, shown)
 }
 
 func TestAGoodbyeThatDiesWithItsEdgeDropsTheWill(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"os"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -109,9 +110,10 @@ func (l *mqttLink) subscriber(flags string) *stockProgram {
 
 // A stockProgram is a running client that prints a line for each message.
 type stockProgram struct {
-	c     *cluster
-	lines chan string
-	kill  func()
+	c       *cluster
+	lines   chan string
+	process *os.Process
+	kill    func()
 }
 
 func (c *cluster) startStock(command ...string) *stockProgram {
@@ -121,7 +123,7 @@ func (c *cluster) startStock(command ...string) *stockProgram {
 	cmd := exec.Command("stdbuf", append([]string{"-oL"}, command...)...)
 	out, err := cmd.StdoutPipe()
 	c.must(err, cmd.Start())
-	p := &stockProgram{c, make(chan string, 4096), sync.OnceFunc(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })}
+	p := &stockProgram{c, make(chan string, 4096), cmd.Process, sync.OnceFunc(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })}
 	c.t.Cleanup(p.kill)
 	go func() {
 		defer close(p.lines)

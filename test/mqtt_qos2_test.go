@@ -231,18 +231,52 @@ func TestAStockMQTT5ClientComesBackAfterItsEdgeRestarts(t *testing.T) {
 	program.expect("after")
 }
 
-func TestPahoGetsEachCommandOnceIfItLeavesAtEveryMessage(t *testing.T) {
-	c, pem := startMQTTValve(t, local.Options{}), filepath.Join(t.TempDir(), "valve.pem")
+// poll runs Paho's subscribe.simple, which prints one command.
+func (c mqttValve) poll(client string) *stockProgram {
+	c.t.Helper()
+	pem := filepath.Join(c.t.TempDir(), "valve.pem")
 	c.must(os.WriteFile(pem, c.credentials["valve"].PEM(), 0o600))
 	host, port, _ := net.SplitHostPort(c.Config.MQTTAddresses()[0])
 	const poll = `import sys, paho.mqtt.subscribe as subscribe
-host, port, pem = sys.argv[1:]
-print(subscribe.simple("commands/valve/#", qos=2, hostname=host, port=int(port), tls=dict(ca_certs=pem, certfile=pem)).payload.decode())`
-	c.tell("open", "close")
+host, port, pem, client = sys.argv[1:]
+print(subscribe.simple("commands/valve/#", qos=2, hostname=host, port=int(port), client_id=client, tls=dict(ca_certs=pem, certfile=pem)).payload.decode())`
+	return c.startStock(pahoInterpreter(), "-c", poll, host, port, pem, client)
+}
+
+func TestPahoGetsEachCommandOnceIfItLeavesAtEveryMessage(t *testing.T) {
+	c := startMQTTValve(t, local.Options{})
+	c.tell("open", "close", "open2", "close2")
 	for _, id := range []string{"open", "close"} {
-		c.startStock(pahoInterpreter(), "-c", poll, host, port, pem).expect(id)
+		c.poll("").expect(id)
 		c.awaitFates(id, 0, 0, 0, 0, 1)
 	}
+	// The first goodbye of a client with an identifier only shows its habit. A later poll may also overtake the last one's end.
+	c.poll("named").expect("open2")
+	for polls := 1; c.poll("named").next() != "close2"; polls++ {
+		if polls == 5 {
+			t.Fatal("a client with an identifier never gets past its first command")
+		}
+	}
+}
+
+func TestAStockClientGetsACommandWhosePubRelWasInAProxyAtItsGoodbye(t *testing.T) {
+	c := startMQTTValve(t, local.Options{})
+	c.tell("open")
+	for _, flags := range []string{" -i device", ""} { // without an identifier it is sent a tracer too
+		link := c.newMQTTLink(c.credentials["valve"])
+		link.hold(mqtt.PubRel, 0, func() {
+			program := c.startStock(argv("mosquitto_sub -h 127.0.0.1 -q 2 -t commands/valve/# -p " + link.port + flags)...)
+			select {
+			case <-link.held:
+			case <-c.ctx().Done():
+				t.Fatal("the client is not sent the command")
+			}
+			c.must(program.process.Signal(os.Interrupt))
+			<-program.lines // it has exited
+		})
+	}
+	c.tell("close")
+	c.link.subscriber("-t commands/valve/#").expect("open", "close")
 }
 
 func TestAStockMQTT5ClientTakesABurstAfterManyRepeats(t *testing.T) {
@@ -306,7 +340,7 @@ client.on_log = lambda _, __, level, text: log.append(text)
 client.tls_set(pem, pem)
 client.connect(host, int(port))
 client.subscribe("commands/valve/#", 2)
-while "Sending PUBREC" not in str(log):
+while "Sending PUBCOMP" not in str(log):  # for the tracer
     client.loop()
 client.loop_write()
 select.select([client.socket()], [], [])

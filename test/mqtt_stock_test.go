@@ -1,6 +1,8 @@
 package test
 
 import (
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -114,4 +116,21 @@ func TestTheOperatorIsToldWhatASubscriberInMQTT311HasMissed(t *testing.T) {
 	c.command(argv("consumers"), "has missed records, and has not been told")
 	_, metrics := c.scrape(c.Config.Edges[0].Metrics, "/metrics")
 	c.must(mentions(metrics, []string{`edge_mqtt_missed_total{reason="gone"} 1`, `edge_mqtt_missed_total{reason="expiry_unmarked"} 1`}))
+}
+
+func TestInMQTT311MosquittoPubReportsNoSuccessWithoutARefusedLine(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	link := c.newMQTTLink(c.issue("gw", pki.RoleGateway))
+	for _, qos := range []string{"1", "2"} {
+		lines := filepath.Join(t.TempDir(), "lines")
+		c.must(os.WriteFile(lines, []byte("one\n"+strings.Repeat("x", wire.MaxPayload+1)+"\nthree\nfour\n"), 0o600))
+		program := c.startStock("sh", "-c", "exec mosquitto_pub -h 127.0.0.1 -d -k 5 -l -p $0 -q $1 -t lines$1 <$2", link.port, qos, lines)
+		for !strings.Contains(program.next(), "PINGRESP") { // it has waited for 5 s by then
+			continue
+		}
+		c.eventually("the other lines are stored", func() error {
+			return mentions(c.command(argv("consume lines"+qos)), listOf("one", "three", "four"))
+		})
+		program.kill()
+	}
 }

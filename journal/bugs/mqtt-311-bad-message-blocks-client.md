@@ -5,6 +5,7 @@
 - **Cause:** That version can refuse only by closing, and the client repeats the message first on every connection.
 - **Fix:** The edge leaves the message unacknowledged, serves the later ones, and closes after 2 s. Acknowledging it would lose it in silence.
 - **Second fix:** A tester's program waited only for its last PUBACK, and left before the close. So a message that cannot be a repeat closes the connection at once: `TestInMQTT311NoPubAckPassesANewMessageThatIsRefused`.
-- **Still open:** `mosquitto_pub -l` reconnects, and then reports success without the refused line, which 0.5.0 never did. [It sends the same packets](../mqtt-what-no-server-can-fix.md#further-limits) as a device that would otherwise store nothing more. `TestInMQTT311NoPubAckPassesARepeatThatIsRefused` is expected to fail.
+- **Third fix:** `mosquitto_pub -l` reconnected, and then reported success without the refused line, which 0.5.0 never did. Now the newest message's acknowledgement waits until another follows: `TestInMQTT311MosquittoPubReportsNoSuccessWithoutARefusedLine` in `test`. A refusal by the cluster, as at the limit on topics, had the same two faults, and follows the same rule.
+- **Not chosen:** Holding back the message itself would keep a device's latest reading out. Closing while an acknowledgement is held back would store that message again every few seconds.
 - **Test:** `TestAMessageThatMQTT311CannotRefuseKeepsNoLaterOneOut` in `internal/edge/mqttconn`.
-- **Cost:** The client learns of the refusal 2 s later, and goes on reconnecting until it drops the message.
+- **Cost:** Such a client's acknowledgements come one message late, until it drops the refused one. `mosquitto_pub -l` never ends, as with 0.5.0.

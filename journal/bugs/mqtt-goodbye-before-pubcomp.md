@@ -7,4 +7,6 @@
 - **Test:** `TestPahoGetsEachCommandOnceIfItLeavesAtEveryMessage` in `test`; `TestAGoodbyeFinishesOnlyADeliveryWhosePubRelItAnswers` in `internal/edge/mqttconn`.
 - **Second fix:** A tester's Paho program said goodbye with the PUBREL unread in its socket, and lost the command. TCP resets such a connection, so the edge now waits for the socket's end, and goes by that: `TestPahoGetsACommandWhosePubRelItLeftUnreadAtItsGoodbye`.
 - **A test that failed now and then:** With a second command waiting, packets could still be on their way at the goodbye, which is the likely reason that one did not count. That command [now waits](mqtt-one-shot-subscriber-lost-commands.md).
-- **Cost:** A clean session that says goodbye while the PUBREL is in a proxy is not sent that command again. The edge logs each goodbye that it counts.
+- **Third fix:** Behind a proxy, `mosquitto_sub -W` still lost a command whose PUBREL crossed its goodbye. A goodbye now counts only after the answer to a [tracer](../mqtt-goodbyes.md): `TestAStockClientGetsACommandWhosePubRelWasInAProxyAtItsGoodbye`.
+- **Still open:** Behind a proxy that hides the reset, a client that answers the tracer and leaves with the PUBREL unread in its own socket. It sends the same bytes as `subscribe.simple`.
+- **Cost:** Format 6. With a client identifier, `subscribe.simple` gets its first command twice.

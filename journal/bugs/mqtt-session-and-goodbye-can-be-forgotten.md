@@ -4,5 +4,8 @@
 - **How it shows:** A persistent session is not present after its credential has used many other client identifiers. A client sends DISCONNECT to an edge that then dies, and its will is stored.
 - **Cause:** A credential has eight sessions, and the one that has been unused longest gives way. A DISCONNECT counts only once it is in the log.
 - **Fix, in part:** In format 6 clean sessions no longer push out a persistent one that is away: `TestCleanMQTTClientsEndNoPersistentSession` in `internal/replica/broker`.
-- **Why the rest is open:** [No server can tell](../mqtt-what-no-server-can-fix.md#further-limits) whether a client will return, or whether a dead edge had read a goodbye. The first has [a fix left to try](../mqtt-what-no-server-can-fix.md#the-check-of-the-further-limits) all the same.
-- **Test:** `TestAPersistentMQTTSessionOutlastsItsCredentialsOthers` and `TestAGoodbyeThatDiesWithItsEdgeDropsTheWill` are expected to fail.
+- **Second fix:** A gateway's first eight persistent sessions give way to no other for 7 days, also if their edge is silent. Eight more are granted as extra ones, which give way to one another: `TestAPersistentMQTTSessionOutlastsItsCredentialsOthers` in `test`, and `TestMadeUpMQTTIdentifiersAreLetInAndEndNoneOfAGatewaysFirstSessions` in `internal/replica/broker`.
+- **Not chosen:** Refusing the ninth would keep a device that makes up its identifiers out for good in MQTT 3.1.1, where no session expires. With the limit of 7 days, eight restarts would still cost it a week. Sparing only sessions that have been resumed does not help, since such a device resumes its own after each failed link.
+- **Cost:** Format 6. A CONNECT looks up 32 seats in place of 16, and up to 16 sessions hold a gateway's commands.
+- **Why the rest is open:** [No server can tell](../mqtt-what-no-server-can-fix.md#further-limits) whether a client will return, or whether a dead edge had read a goodbye. With bounded room, some session must give way or some device stay out for good.
+- **Test:** `TestAGatewaysNinthPersistentMQTTSessionOutlastsASeventeenth` and `TestAGoodbyeThatDiesWithItsEdgeDropsTheWill` are expected to fail.

@@ -111,6 +111,8 @@ type Effects struct {
 	Watched int
 	// Write goes to the client.
 	Write []byte
+	// Break, unless it is 0, is where in Write a new TLS record must begin.
+	Break int
 	// Expires is when the first command that Write hands over does, or 0.
 	Expires time.Duration
 	// HangUp closes the socket. Requests may follow until Done.
@@ -243,6 +245,7 @@ func (c *Conn) takePacket(p *mqtt.Packet) *mqtt.Error {
 	case mqtt.Publish:
 		return c.publish(p)
 	case mqtt.PubRel:
+		c.noteRelease(p.ID)
 		c.named(p.ID)
 		c.releases = append(c.releases, p.ID)
 	case mqtt.PubAck:
@@ -331,7 +334,7 @@ func (c *Conn) watchClient() {
 	case c.ending:
 	case c.session == 0 && c.wakeAt(c.began+connectPatience):
 		c.abort(mqtt.Errorf(mqtt.Unavailable, "no session was made in %v", connectPatience))
-	case c.session != 0 && c.refusesAt != 0 && c.wakeAt(c.refusesAt):
+	case c.session != 0 && c.closesToRefuse():
 		c.dismiss(nil)
 	case c.session != 0 && c.keepAlive > 0 && c.wakeAt(c.heard+c.keepAlive*3/2):
 		c.dropUnacknowledged()

@@ -354,26 +354,6 @@ func TestWhatIsNotSupportedIsRefusedAndNoted(t *testing.T) {
 	}
 }
 
-func TestAMessageThatMQTT311CannotRefuseKeepsNoLaterOneOut(t *testing.T) {
-	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
-	r.send(r.Publish(nil, 1, 1, "own/a\t", nil), r.message(1, 2))
-	r.commit()
-	r.expect("puback 2")
-	r.now = r.last.Wake
-	if r.poll(); !r.hungUp || r.now != refusalDelay {
-		t.Errorf("at %v it has hung up: %t", r.now, r.hungUp)
-	}
-}
-
-func TestInMQTT311NoPubAckPassesANewMessageThatIsRefused(t *testing.T) {
-	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
-	r.send(r.message(1, 1), r.Publish(nil, 1, 2, "own/a\t", nil), r.message(1, 3))
-	r.commit()
-	if r.expect("puback 1"); !r.hungUp {
-		t.Error("the connection goes on")
-	}
-}
-
 func TestAClientMayHaveAKilobyteInFlightUnderEveryPacketID(t *testing.T) {
 	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
 	for id := uint16(1); id != 0; id++ {

@@ -190,6 +190,7 @@ func (c *Conn) sendReleases() (some bool) {
 		case o.unjudged:
 			c.askReview(o)
 		default:
+			c.trace(o)
 			o.stage, c.out.Write, some = released, c.writer.Ack(c.out.Write, mqtt.PubRel, o.ID, nil), true
 			c.noteExpiry(o.endsAt)
 		}
@@ -211,6 +212,8 @@ func (c *Conn) withhold(o *outgoing) {
 // takeReceipt takes a PUBREC or a PUBCOMP. Any that is out of turn is a repeat.
 func (c *Conn) takeReceipt(p *mqtt.Packet) {
 	switch o := c.outgoingWith(p.ID); {
+	case o == nil && p.Type == mqtt.PubComp && p.ID == emptyID:
+		c.emptyReceipts = min(c.emptyReceipts+1, c.emptyReleases)
 	case o == nil:
 	case p.Type == mqtt.PubComp && o.stage == released:
 		for _, other := range c.outgoing {
@@ -231,23 +234,6 @@ func (c *Conn) takeReceipt(p *mqtt.Packet) {
 		}
 	default:
 		o.stage, o.Received, o.revision = received, true, c.revise()
-	}
-}
-
-// finishAtGoodbye takes a goodbye in place of a PUBCOMP, if it is a clean session's next packet, and the socket's end shows that the PUBREL was read. Paho for
-// Python sends no PUBCOMP if its program disconnects on getting a message, and such a program would get the same command at every poll.
-func (c *Conn) finishAtGoodbye() {
-	if !c.justLeft {
-		return
-	}
-	i := slices.IndexFunc(c.outgoing, func(o *outgoing) bool { return o.stage == released })
-	answers := i >= 0 && !c.persistent && c.config.Gateway && !c.outgoing[i].followed && c.config.ReadAll != nil
-	c.justLeft = answers && !c.hungUp && !c.wakeAt(c.endedAt+farewellPatience)
-	if answers && c.hungUp && c.config.ReadAll() {
-		o := c.outgoing[i]
-		o.unproven = true
-		c.finishDelivery(o, &mqtt.Packet{ID: o.ID})
-		c.noteLoss("took a goodbye for a PUBCOMP", mqtt.Errorf(mqtt.Success, "record %d is not sent again, though behind a proxy its PUBREL may not have been read", o.Commit))
 	}
 }
 

@@ -329,26 +329,6 @@ func TestQoS2GoesOnBehindAMessageThatAFullDiskPutsOff(t *testing.T) {
 	}
 }
 
-func TestAGoodbyeFinishesOnlyADeliveryWhosePubRelItAnswers(t *testing.T) {
-	for name, c := range map[string]struct {
-		read, completes bool
-		want            wire.Commit
-	}{"it answers the first": {true, false, 11}, "it leaves them unread": {false, false, 0}, "it follows the first's PUBCOMP": {true, true, 11}} {
-		r := listeningRig(t, 2, 10)
-		r.completed, r.config.ReadAll = true, func() bool { return c.read }
-		r.deliver(wire.Delivery{Result: wire.OK}, "own/a", "own/b")
-		if r.send(r.Ack(nil, mqtt.PubRec, 12), r.Ack(nil, mqtt.PubRec, 13)); c.completes {
-			r.send(r.Ack(nil, mqtt.PubComp, 12))
-		}
-		r.send(mqttclient.Goodbye)
-		r.Closed(r.now)
-		r.poll()
-		if to := r.advances()["mqtt own/#"]; to != c.want {
-			t.Errorf("if %s, the position goes to %d", name, to)
-		}
-	}
-}
-
 func TestInFormat5APositionPassesAFleetCommandOnlyOnceItIsJudged(t *testing.T) {
 	if storyFormat != wire.Format5 {
 		t.Skip("only in format 5 does a position move before the PUBREL")

@@ -37,23 +37,9 @@ func TestASessionThatHasGivenUpEveryPacketIDUsesNoneAgain(t *testing.T) {
 	expectBug(t, again, "a client that still holds a message under the first id would hand that on")
 }
 
-// mosquitto_pub -l reports success at its last PUBACK.
-func TestInMQTT311NoPubAckPassesARepeatThatIsRefused(t *testing.T) {
-	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
-	r.send(mqttclient.MarkRepeat(r.Publish(nil, 1, 1, "own/a\t", nil)), r.message(1, 2))
-	r.commit()
-	expectBug(t, len(r.got) > 0, "a later message is acknowledged")
-}
-
-func TestAGoodbyeThatCrossesAPubRelInAProxyLosesNothing(t *testing.T) {
-	r := listeningRig(t, 2, 10)
-	r.config.ReadAll = func() bool { return true } // the proxy has
-	r.deliverTo(1, wire.Delivery{}, record(11, "own/valve"))
-	r.send(r.Ack(nil, mqtt.PubRec, r.got[0].ID))
-	r.send(mqttclient.Goodbye)
-	r.Closed(r.now)
-	r.poll()
-	expectBug(t, len(r.positions) > 0, "the position passes the command")
+// These are also the packets of Paho's subscribe.simple, which has read the PUBREL.
+func TestAClientBehindAProxyThatLeavesBetweenATracerAndItsPubRelLosesNothing(t *testing.T) {
+	expectBug(t, releasedRig(t, "", 0).leave(emptyID), "the position passes the command")
 }
 
 func TestARetainedMessageComesThoughItsRecordGoesAfterAnEarlierOneWasSent(t *testing.T) {

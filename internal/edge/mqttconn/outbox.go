@@ -16,6 +16,7 @@ type outbox struct {
 	outgoing []*outgoing
 	former   []wire.MQTTFormer
 	packetIDs
+	goodbyes
 	completed bool // a delivery has gone from its PUBLISH to its PUBCOMP on this connection
 
 	// revision counts the changes, and the session has those through storedRevision.
@@ -40,6 +41,8 @@ type outgoing struct {
 	unjudged bool            // it is a fleet command, and the log has yet to permit its PUBREL: see review.go
 	sources  []*subscription // unless empty, it waits to be published again, and one of these may read its record: see review.go
 	followed bool            // another delivery's PUBCOMP has come since its PUBREL was sent
+	traced   bool            // a goodbye may stand for its PUBCOMP: see goodbye.go
+	tracer   int             // how many PUBRELs for no message the client must have answered for that
 	retried  bool            // the client has had no room for it before
 	unproven bool            // its end does not show that the client's program has had it
 }
@@ -59,6 +62,7 @@ func (c *Conn) inheritOutbox(found *wire.MQTTOutbox) {
 	c.outbox = outbox{
 		packetIDs: packetIDs{found.Drawn, found.Spare, found.Repeated, withheldIDs{ids: found.Withheld}}, former: found.Former,
 		revision: found.Revision, storedRevision: found.Revision, revised: found.Revision != 0 || found.Drawn != 0,
+		goodbyes: goodbyes{habits: found.Habits},
 	}
 	for _, stored := range found.Outgoing {
 		stored.Repeated = stored.Repeated || !stored.Received
@@ -94,7 +98,7 @@ func (c *Conn) outboxToStore(part *wire.MQTTCommand) (revision uint64) {
 	}
 	part.Sends = true
 	if c.revisesOutbox() {
-		part.Revision, part.Drawn = c.revision, c.drawn
+		part.Revision, part.Drawn, part.Habits = c.revision, c.drawn, c.learnt
 	}
 	if !c.persistent {
 		return c.revision

@@ -2,7 +2,6 @@ package mqttconn
 
 import (
 	"slices"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -13,9 +12,6 @@ const (
 	readAhead = 32 << 10
 	// readAheadForAcks is a whole receive maximum of the largest messages.
 	readAheadForAcks = receiveMaximum * wire.MaxPayload
-	// refusalDelay is how long a connection goes on after the repeat of a message that only closing can refuse. Its client sends
-	// that message first on every connection, and would otherwise never have a later one stored.
-	refusalDelay = 2 * time.Second
 	// messageOverhead is about the memory that a waiting message takes beside its topic and payload.
 	messageOverhead = 128
 	// repeatSearch is how many waiting messages are searched for the first copy of a repeat at QoS 1.
@@ -34,14 +30,14 @@ type inbox struct {
 	// refusedSome says that the session has had a message at QoS 2 refused.
 	refusedSome bool
 	aliases     map[uint16][]byte // see resolveAlias
-	published   bool              // a message at QoS 1 or 2 has come
-	refusesAt   time.Duration     // see refusalDelay; 0 unless a message has been refused so
+	unanswered
 }
 
 type message struct {
 	wire.Write
 	id      uint16
 	qos     uint8
+	again   bool        // an earlier connection may have had it
 	tag     uint64      // see tagProperty; 0 if it has none
 	refusal *mqtt.Error // it is not written, and keeps its place only for its acknowledgement
 }
@@ -66,8 +62,15 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 		return err
 	}
 	m := message{id: p.ID, qos: p.QoS}
-	mayBeRepeat := p.Dup || !c.published || c.refusesAt != 0 // MQTT.js repeats a message without DUP
-	c.published = c.published || m.qos > 0
+	switch {
+	case m.qos == 0:
+	case p.Dup && m.id == c.newestID && c.heldBack != nil:
+		return nil // the client has tired of waiting for that
+	default:
+		m.again = p.Dup || !c.published || c.refusesAt != 0 // MQTT.js repeats a message without DUP
+		c.published = true
+		c.noteNewest(m.id)
+	}
 	switch m.refusal = c.takeContent(&m, p); {
 	case m.refusal == nil:
 	case c.canRefuse(&m):
@@ -76,11 +79,8 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 		// The CONNACK allowed this packet, and closing would lose the client's next messages at QoS 0 too.
 		c.noteLoss("dropped a message at QoS 0", m.refusal)
 		return nil
-	case m.qos > 0 && mayBeRepeat:
-		if c.refusesAt == 0 {
-			c.refusesAt = c.now + refusalDelay
-			c.note("refused a message", m.refusal)
-		}
+	case m.again:
+		c.leaveUnanswered(&m)
 		return nil
 	default:
 		return m.refusal
@@ -274,7 +274,7 @@ func (c *Conn) stored(cmd *command, replies []wire.Reply) {
 	for _, id := range cmd.released {
 		unknown := c.release(id)
 		if !c.wasReused(id) {
-			c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubComp, id, unknown)
+			c.complete(mqtt.PubComp, id, unknown)
 		}
 	}
 	for i := range cmd.messages {
@@ -310,8 +310,13 @@ func (c *Conn) refusalOf(m *message, reply *wire.Reply) *mqtt.Error {
 func (c *Conn) acknowledge(m *message) {
 	switch {
 	case m.refusal != nil && !c.canRefuse(m):
-		c.dropUnacknowledged()
-		c.end(m.refusal)
+		if m.qos > 0 {
+			c.leaveUnanswered(m) // its command may have stored later messages
+		}
+		if !m.again {
+			c.dropUnacknowledged()
+			c.end(m.refusal)
+		}
 		return
 	case m.refusal != nil:
 		c.refusedSome = c.refusedSome || m.qos == 2
@@ -319,8 +324,11 @@ func (c *Conn) acknowledge(m *message) {
 	case m.qos == 2:
 		c.held = append(c.held, m.held())
 	}
-	if m.qos > 0 {
-		c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubAck+mqtt.Type(m.qos-1), m.id, m.refusal)
+	switch m.qos {
+	case 1:
+		c.complete(mqtt.PubAck, m.id, m.refusal)
+	case 2:
+		c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRec, m.id, m.refusal)
 	}
 }
 

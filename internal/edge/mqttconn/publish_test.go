@@ -116,6 +116,8 @@ func TestAFullSessionRefusesAMessageAndForgetsNoID(t *testing.T) {
 		if part, writes := r.commit(); writes > 0 || len(part.Released) > 0 {
 			t.Errorf("the command is %+v, with %d writes", part, writes)
 		}
+		r.now += refusalDelay
+		r.poll()
 		if r.expect(want); r.hungUp != (version == mqtt.V311) || !strings.Contains(r.notes[0].Why.Text, `client "c"`) {
 			t.Fatalf("it has hung up: %t, and noted %v", r.hungUp, r.notes)
 		}

@@ -45,8 +45,14 @@ func (c *Conn) refund(held int) {
 		count = min(held, min(len(c.withheld.ids), assumedMaximum)-assumedMaximum/2)
 	}
 	for ; count > 0 && !c.isInUse(emptyID); count-- {
-		c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRel, emptyID, nil)
+		c.releaseNothing()
 	}
+}
+
+// releaseNothing sends a PUBREL for no message.
+func (c *Conn) releaseNothing() {
+	c.out.Write = c.writer.Ack(c.out.Write, mqtt.PubRel, emptyID, nil)
+	c.emptyReleases++
 }
 
 // refundInherited follows the CONNACK. Mosquitto's library keeps a copy for each repeat, and those are not counted.

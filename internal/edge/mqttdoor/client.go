@@ -199,7 +199,7 @@ func (c *client) perform(effects *mqttconn.Effects, pause time.Duration) bool {
 		go c.finishSlowly(*effects, min(pause, maxPause))
 		return false
 	}
-	return c.finish(effects, c.write(effects.Write))
+	return c.finish(effects, c.writePackets(effects))
 }
 
 // log names each credential that has lost something or been refused. A link's or the cluster's trouble may
@@ -231,7 +231,14 @@ func (c *client) writeSlowly(effects *mqttconn.Effects) error {
 		written := c.guard.Watch(time.Now().Add(effects.Expires - c.door.now()))
 		defer written()
 	}
-	return c.socket.WriteLarge(len(effects.Write), func() error { return c.write(effects.Write) })
+	return c.socket.WriteLarge(len(effects.Write), func() error { return c.writePackets(effects) })
+}
+
+func (c *client) writePackets(effects *mqttconn.Effects) error {
+	if err := c.write(effects.Write[:effects.Break]); err != nil {
+		return err
+	}
+	return c.write(effects.Write[effects.Break:])
 }
 
 func (c *client) write(packets []byte) (err error) {

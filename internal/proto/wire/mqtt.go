@@ -16,11 +16,11 @@ import (
 // MQTT part. A CONNECT is a registration, and its commit number is the Session of the
 // connection's later commands. They use the MQTT sessions, and never the client table.
 
-// MaxMQTTClients bounds the client identifiers that one credential has sessions for.
+// MaxMQTTClients is how many client identifiers of one credential can count on a session.
 const MaxMQTTClients = 8
 
-// MaxMQTTSeats bounds those together with a gateway's subscribers that are away: see MQTTCommand.Spares.
-const MaxMQTTSeats = 2 * MaxMQTTClients
+// MaxMQTTSeats bounds all of a credential's sessions, and is a power of 2. Before format 6 only half as many are used.
+const MaxMQTTSeats = 4 * MaxMQTTClients
 
 // The limits of one MQTT session.
 const (

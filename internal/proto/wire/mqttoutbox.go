@@ -12,12 +12,12 @@ const (
 	MaxMQTTFormer   = 16
 )
 
-// An MQTTOutbox is what a persistent session knows of its deliveries, beside its positions. Any other session has only Revision and Drawn.
+// An MQTTOutbox is what a persistent session knows of its deliveries, beside its positions. Any other session has only Revision, Drawn and Habits.
 // Numbers without a size are varints. Format 5 has only the plain layout, whose Revision is 0.
 //
 //	plain:   | count 1 | (id 2 | group 1 | commit less the one before)... |
 //	revised: | revision | count 1 | (the same | flags 1 | filter 8, unless it is 0 | sender 8, unless it is as before)... |
-//	         | count | withheld ids of 2 | count | spare ids of 2 | repeated 1 | drawn |
+//	         | count | withheld ids of 2 | count | spare ids of 2 | flags 1: repeated 1, habits 2 | drawn | habits 8, unless they are 0 |
 //	         | count 1 | former subscriptions | for each of those: renewed 1, count 1 and commit numbers, count 1 and filters of 8 |
 type MQTTOutbox struct {
 	// Revision rises with each change, so that a check which is logged late undoes none.
@@ -27,6 +27,9 @@ type MQTTOutbox struct {
 	// Drawn counts round the packet ids for such deliveries, from any start above 0. The client may still hold a message under an id that has been
 	// drawn, even after a clean start, and a PUBREL would hand that to its program. So the count outlasts the session, and new ids come from beyond it.
 	Drawn uint64
+	// Habits says which of a credential's clients last said goodbye in place of a PUBCOMP. Edges choose the bits. Unless they are 0,
+	// those of a command replace them in all the credential's sessions that have a Drawn.
+	Habits uint64
 	// Spare is the drawn ids under which the client is known to hold nothing.
 	Spare []uint16
 	// Repeated says that some finished delivery may have been published twice.
@@ -76,7 +79,7 @@ func (m *MQTTOutbox) Revise(by *MQTTOutbox) {
 }
 
 // End drops all that ends with the session.
-func (m *MQTTOutbox) End() { *m = MQTTOutbox{Drawn: m.Drawn} }
+func (m *MQTTOutbox) End() { *m = MQTTOutbox{Drawn: m.Drawn, Habits: m.Habits} }
 
 // lostDraws is how many packet ids a session is taken to have drawn in a history that is lost.
 const lostDraws = 1 << 14
@@ -127,7 +130,10 @@ func (m *MQTTOutbox) appendDeliveries(b []byte) []byte {
 			b = le.AppendUint16(b, id)
 		}
 	}
-	b = binary.AppendUvarint(append(b, Flag(m.Repeated, 1)), m.Drawn)
+	b = binary.AppendUvarint(append(b, Flag(m.Repeated, 1)|Flag(m.Habits != 0, 2)), m.Drawn)
+	if m.Habits != 0 {
+		b = le.AppendUint64(b, m.Habits)
+	}
 	var ended []MQTTSubscription
 	for _, f := range m.Former {
 		ended = append(ended, f.MQTTSubscription)
@@ -188,7 +194,11 @@ func (c *Cursor) outbox(revised bool) (m MQTTOutbox) {
 			*ids = append(*ids, c.U16())
 		}
 	}
-	m.Repeated, m.Drawn = c.U8() != 0, c.Varint()
+	flags := c.U8()
+	m.Repeated, m.Drawn = flags&1 != 0, c.Varint()
+	if flags&2 != 0 {
+		m.Habits = c.U64()
+	}
 	if m.Drawn == 0 {
 		m.Revision = max(1, m.Revision)
 	}

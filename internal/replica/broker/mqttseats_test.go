@@ -1,13 +1,16 @@
 package broker
 
 import (
+	"errors"
 	"math"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/mqttsessions"
 )
 
 func mqttPrimary4() *primary {
@@ -173,4 +176,62 @@ func TestCleanMQTTClientsEndNoPersistentSession(t *testing.T) {
 			t.Errorf("%s has %d sessions left", name, present)
 		}
 	}
+}
+
+// visit connects a gateway's persistent client, which subscribes and leaves. It reports whether its session was present.
+func (p *primary) visit(t *testing.T, client uint64) (present bool) {
+	p.now += time.Second
+	e := p.dial(t, "gateway", wire.MQTTCommand{Client: client, Persistent: true, Spares: true}).log(wire.Registered)
+	e.run(e.next(wire.MQTTCommand{Swept: true, Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}, Expiry: math.MaxUint32}), wire.OK, 0)
+	return e.Present
+}
+
+func TestMadeUpMQTTIdentifiersAreLetInAndEndNoneOfAGatewaysFirstSessions(t *testing.T) {
+	p := mqttPrimary(64)
+	p.head.Format = uint8(wire.Format6)
+	visitMany := func(first, count uint64) (present int) {
+		for client := range count {
+			present += int(wire.Flag(p.visit(t, first+client), 1))
+		}
+		return present
+	}
+	for _, first := range []uint64{0, 1000} { // the second time, the earlier ones are abandoned
+		visitMany(first, 2*wire.MaxMQTTSeats)
+		for client := range uint64(wire.MaxMQTTClients - 1) {
+			p.dial(t, "gateway", wire.MQTTCommand{Client: first + 500 + client, Clean: true, Spares: true}).log(wire.Registered)
+		}
+		oldest, newest := visitMany(first, wire.MaxMQTTClients), visitMany(first+2*wire.MaxMQTTSeats-wire.MaxMQTTClients, wire.MaxMQTTClients)
+		if sessions := p.Stats().MQTTSessions; oldest != wire.MaxMQTTClients || newest != wire.MaxMQTTClients || sessions > 3*wire.MaxMQTTClients {
+			t.Errorf("%d of the oldest sessions are left, %d of the newest, and %d in all", oldest, newest, sessions)
+		}
+		for range mqttsessions.Abandoned / time.Hour {
+			p.now += time.Hour
+			p.commitEntry((&wire.Command{Kind: wire.KindBarrier, Heard: p.commit}).Append(nil))
+		}
+	}
+}
+
+func TestAPersistentMQTTSessionWhoseEdgeIsSilentOutlastsANinthClient(t *testing.T) {
+	p := mqttPrimary(64)
+	p.head.Format = uint8(wire.Format6)
+	for client := range uint64(wire.MaxMQTTClients + 1) {
+		p.now += time.Second
+		p.dial(t, "gateway", wire.MQTTCommand{Client: client, Persistent: true, Spares: true}).log(wire.Registered)
+	}
+	if !p.visit(t, 0) {
+		t.Error("the first session has gone")
+	}
+}
+
+func TestAGatewaysNinthPersistentMQTTSessionOutlastsASeventeenth(t *testing.T) {
+	p := mqttPrimary(64)
+	p.head.Format = uint8(wire.Format6)
+	for client := range uint64(2*wire.MaxMQTTClients + 1) {
+		p.visit(t, client)
+	}
+	var shown error
+	if !p.visit(t, wire.MaxMQTTClients) {
+		shown = errors.New("the session has gone before its expiry")
+	}
+	knownbug.Expect(t, shown)
 }

@@ -15,7 +15,7 @@ import (
 //	session: | key 16 | client 8 | nonce 16 | connection | horizon | number | refused | used |
 //	         | persistent | fences | the wire.MQTTSession |
 //	         | from format 4 on: ended | ousted connection | its number | expiry | review |
-//	         | flags: left 1, lapses 2 | owner | gateway | clock, if it lapses |
+//	         | flags: left 1, lapses 2, extra 4 | owner | gateway | clock, if it lapses |
 //	         | from format 5 on: refused for their tags | tags | label: credential | client | cut |
 func (t *Table) Capture(format wire.Format) (write func(*flat.Encoder), release func()) {
 	horizon, records := t.horizon, t.records
@@ -38,7 +38,7 @@ func (t *Table) Capture(format wire.Format) (write func(*flat.Encoder), release 
 			if format >= wire.Format4 {
 				e.Bool(s.ended)
 				e.Uints(uint64(s.ousted.connection), s.ousted.number, uint64(s.term.expiry), uint64(s.term.review))
-				e.Uint(uint64(wire.Flag(s.term.left, 1) | wire.Flag(s.term.lapses, 2)))
+				e.Uint(uint64(wire.Flag(s.term.left, 1) | wire.Flag(s.term.lapses, 2) | wire.Flag(s.extra, 4)))
 				e.Bytes([]byte(s.term.owner))
 				e.Bool(s.term.gateway)
 				if s.term.lapses {
@@ -71,7 +71,7 @@ func (t *Table) Load(d *flat.Decoder, format wire.Format) {
 		}
 		if format >= wire.Format4 {
 			s.ended, s.ousted = d.Bool(), oustedConnection{wire.SessionID(d.Uint()), d.Uint()}
-			s.term = loadTerm(d)
+			s.term, s.extra = loadTerm(d)
 		}
 		if format >= wire.Format5 {
 			s.refusedTag = uint16(d.AtMost("refusals", math.MaxUint16))
@@ -82,14 +82,14 @@ func (t *Table) Load(d *flat.Decoder, format wire.Format) {
 	}
 }
 
-func loadTerm(d *flat.Decoder) term {
+func loadTerm(d *flat.Decoder) (_ term, extra bool) {
 	term := term{expiry: uint32(d.AtMost("an expiry", math.MaxUint32)), review: duration(d)}
-	flags := d.AtMost("the flags of an MQTT session", 3)
+	flags := d.AtMost("the flags of an MQTT session", 7)
 	term.left, term.lapses, term.owner, term.gateway = flags&1 != 0, flags&2 != 0, text(d), d.Bool()
 	if term.lapses {
 		term.clock = duration(d)
 	}
-	return term
+	return term, flags&4 != 0
 }
 
 func duration(d *flat.Decoder) time.Duration { return time.Duration(d.AtMost("a time", math.MaxInt64)) }

@@ -28,7 +28,7 @@ func (t *Table) Apply(host Host, request Request, a *wire.Answer) bool {
 		if ref != 0 {
 			r.raiseMarks(ref)
 			if t.command.Revision != 0 {
-				r.table.Edit(ref).Revise(&t.command.MQTTOutbox)
+				r.revise(r.table.Edit(ref))
 			}
 			r.use(ref)
 			if s := r.table.Edit(ref); s.shares() {
@@ -50,11 +50,17 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 	if contested {
 		victim = r.contest()
 	}
+	if contested && !cmd.Defers && r.takeForAway(victim) {
+		_, free, victim, _, contested = r.chooseSeat()
+		if contested {
+			victim = 0
+		}
+	}
 	var old session
 	if own != 0 {
 		old = *r.table.At(own)
 	}
-	drawn := r.mostDrawn(&r.Command.Key)
+	outbox := r.newOutbox(&r.Command.Key)
 	switch {
 	case old.cut && old.nonce == r.Submit.Nonce:
 		return wire.Stale
@@ -94,7 +100,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 	}
 	if clean || !old.persistent {
 		r.setSubscriptions(&old, nil)
-		old.Held, old.MQTTOutbox, old.Refused, old.tags = nil, wire.MQTTOutbox{Drawn: drawn}, false, tagWindow{}
+		old.Held, old.MQTTOutbox, old.Refused, old.tags = nil, outbox, false, tagWindow{}
 		old.Doubted, old.Publishes, old.Finishing = false, false, false
 	}
 	old.Present, old.Wanted = old.persistent && !clean, false
@@ -109,6 +115,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 		client: cmd.Client, nonce: r.Submit.Nonce, connection: wire.SessionID(r.At), horizon: old.horizon,
 		persistent: cmd.Persistent, fences: old.fences || cmd.Persistent, MQTTSession: old.MQTTSession, tags: old.tags,
 	}
+	s.extra = r.isExtra(s, &old)
 	if s.shares() {
 		s.Subscriptions = new(session).keeping(s.Subscriptions)
 		s.Subscriptions = r.dealt(s)
@@ -182,7 +189,7 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 		r.summonMembers(s)
 	}
 	if s.Subscriptions = r.dealt(s); cmd.Sends {
-		s.Revise(&cmd.MQTTOutbox)
+		r.revise(s)
 	}
 	if cmd.Ends {
 		r.setSubscriptions(s, nil)

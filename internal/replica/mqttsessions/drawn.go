@@ -1,6 +1,8 @@
 package mqttsessions
 
 import (
+	"cmp"
+
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -8,11 +10,25 @@ import (
 // A client may come back with a clean start, under another identifier or none, and still hold messages that it was sent
 // at QoS 2. So a new session takes its wire.MQTTOutbox.Drawn from whichever session of its credential has come furthest.
 
-func (t *Table) mostDrawn(credential *wire.Key) (drawn uint64) {
+// newOutbox returns the outbox with which a session of a credential begins.
+func (t *Table) newOutbox(credential *wire.Key) (outbox wire.MQTTOutbox) {
 	for _, s := range t.seatsOf(credential) {
-		drawn = max(drawn, s.Drawn)
+		outbox.Drawn, outbox.Habits = max(outbox.Drawn, s.Drawn), cmp.Or(outbox.Habits, s.Habits)
 	}
-	return drawn
+	return outbox
+}
+
+// revise applies the running command's outbox to its session.
+func (r *run) revise(s *session) {
+	outbox := &r.command.MQTTOutbox
+	if outbox.Habits != 0 && outbox.Revision > s.Revision {
+		for ref, other := range r.seatsOf(&r.Command.Key) {
+			if other.Drawn != 0 || other.connection == s.connection { // a checkpoint has no outbox for the others
+				r.table.Edit(ref).Habits = outbox.Habits
+			}
+		}
+	}
+	s.Revise(outbox)
 }
 
 // handOnDrawn gives a session's count to the other session of its credential that has come furthest. It reports false if the count would be lost with the session.

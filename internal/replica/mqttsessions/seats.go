@@ -46,8 +46,8 @@ func (r *run) chooseSeat() (own flat.Ref, free *wire.Key, victim flat.Ref, horiz
 	if r.command.Spares && r.Format >= wire.Format4 && endsConnection() {
 		free, victim = r.spareConnected(victim)
 	}
-	if r.Format >= wire.Format6 && own == 0 && free == nil && victim != 0 && r.isAwaited(r.table.At(victim)) {
-		free, victim = r.sparePersistent(victim)
+	if r.Format >= wire.Format6 && own == 0 && (free != nil || victim != 0) {
+		free, victim = r.sparePersistent(free, victim)
 	}
 	return own, free, victim, horizon, own == 0 && r.Format >= wire.Format5 && endsConnection()
 }
@@ -87,39 +87,6 @@ func (r *run) spareConnected(victim flat.Ref) (free *wire.Key, givesWay flat.Ref
 		return nil, cmp.Or(longestAway, victim)
 	}
 	return free, victim
-}
-
-// isAwaited reports whether a session is persistent, and its client is away.
-func (r *run) isAwaited(s *session) bool {
-	return s.persistent && !r.isConnected(s)
-}
-
-// sparePersistent is for a CONNECT that would end such a session. It finds a seat whose session is over, or else a further one.
-// So only more than MaxMQTTClients persistent sessions make one of them give way.
-func (r *run) sparePersistent(victim flat.Ref) (free *wire.Key, givesWay flat.Ref) {
-	var persistent, connected int
-	for seat := range wire.MaxMQTTSeats {
-		key := seatKey(&r.Command.Key, seat)
-		ref := r.table.Find(key)
-		if ref == 0 {
-			free = cmp.Or(free, key)
-			continue
-		}
-		s := r.table.At(ref)
-		connected += int(wire.Flag(r.isConnected(s), 1))
-		if s.persistent {
-			persistent++
-		} else if givesWay == 0 || r.givesWayBefore(s, r.table.At(givesWay)) {
-			givesWay = ref
-		}
-	}
-	switch {
-	case r.command.Persistent && persistent >= wire.MaxMQTTClients:
-		return nil, victim
-	case givesWay != 0 && !r.isConnected(r.table.At(givesWay)), free == nil, connected >= wire.MaxMQTTClients:
-		return nil, cmp.Or(givesWay, victim)
-	}
-	return free, 0
 }
 
 // isConnected reports whether a session's connection is not known to have ended.

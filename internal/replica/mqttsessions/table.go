@@ -120,6 +120,7 @@ type session struct {
 	ended      bool // from format 4 on: only its fence and its marks are left
 	cut        bool // from format 5 on: its connection is taken for gone, and may do no more
 	persistent bool
+	extra      bool // from format 6 on: see persistent.go
 	// fences is set once the client has had a persistent session. A late CONNECT could then
 	// bring a message that a later connection has delivered, so that must be remembered.
 	fences bool

@@ -1,0 +1,86 @@
+package mqttconn
+
+import (
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// releasedRig is a clean session behind a proxy, which has been sent the PUBREL of record 11.
+func releasedRig(t *testing.T, client string, habits uint64) *rig {
+	needFormat(t, wire.Format6)
+	r := newRig(t, mqtt.V311)
+	r.config.ReadAll = func() bool { return true } // the proxy has
+	r.send(r.Connect(client, false, 0), r.Subscribe(1, 2, "own/#"))
+	r.grant(wire.MQTTSession{MQTTOutbox: wire.MQTTOutbox{Habits: habits}})
+	r.positioned(wire.PositionOpen, 10)
+	r.commit()
+	r.deliverTo(1, wire.Delivery{}, record(11, "own/valve"))
+	r.got = nil
+	r.send(r.Ack(nil, mqtt.PubRec, 12))
+	return r
+}
+
+// leave answers the PUBRELs of some ids and says goodbye. It reports whether the position then moves.
+func (r *rig) leave(ids ...uint16) (passes bool) {
+	for _, id := range ids {
+		r.send(r.Ack(nil, mqtt.PubComp, id))
+	}
+	r.send(mqttclient.Goodbye)
+	r.Closed(r.now)
+	r.poll()
+	return len(r.positions) > 0
+}
+
+func TestAGoodbyeThatCrossesAPubRelInAProxyLosesNothing(t *testing.T) {
+	for _, client := range []string{"", "c"} {
+		var habits uint64
+		for visit := range 3 {
+			r := releasedRig(t, client, habits)
+			if r.leave() {
+				t.Errorf("at visit %d of client %q the position passes the command", visit, client)
+			}
+			habits = max(habits, r.learnt)
+		}
+	}
+}
+
+func TestOnlyAClientThatLeavesBeforeItsPubCompsGoesOnGettingTracers(t *testing.T) {
+	first := releasedRig(t, "c", 0)
+	first.expect("pubrel 12")
+	first.leave()
+	for client, habits := range map[string]uint64{"c": first.learnt, "": 0} {
+		r := releasedRig(t, client, habits)
+		if r.expect("pubrel 32768, pubrel 12"); r.last.Break != len(r.last.Write)/2 {
+			t.Errorf("a TLS record begins at %d", r.last.Break)
+		}
+		if !r.leave(emptyID) || r.learnt != 0 {
+			t.Errorf("the goodbye of client %q does not count, or changes its habits to %x", client, r.learnt)
+		}
+		r = releasedRig(t, client, habits)
+		r.Closed(r.now) // its library fails at the tracer
+		r.poll()
+		releasedRig(t, client, r.learnt).expect("pubrel 12")
+	}
+}
+
+func TestAGoodbyeFinishesOnlyADeliveryWhosePubRelItAnswers(t *testing.T) {
+	for name, c := range map[string]struct {
+		read, completes bool
+		want            wire.Commit
+	}{"it answers the first": {true, false, 11}, "it leaves them unread": {false, false, 0}, "it follows the first's PUBCOMP": {true, true, 11}} {
+		r := listeningRig(t, 2, 10)
+		r.completed, r.habits, r.config.ReadAll = true, r.habitBit(r.list[0]), func() bool { return c.read }
+		r.deliver(wire.Delivery{Result: wire.OK}, "own/a", "own/b")
+		r.send(r.Ack(nil, mqtt.PubRec, 12), r.Ack(nil, mqtt.PubRec, 13))
+		if r.send(r.Ack(nil, mqtt.PubComp, emptyID)); c.completes {
+			r.send(r.Ack(nil, mqtt.PubComp, 12), r.Ack(nil, mqtt.PubComp, emptyID))
+		}
+		r.leave()
+		if to := r.advances()["mqtt own/#"]; to != c.want {
+			t.Errorf("if %s, the position goes to %d", name, to)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package mqttconn
+
+import (
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+func (r *rig) badMessage(id uint16) []byte { return r.Publish(nil, 1, id, "own/a\t", nil) }
+
+func TestAMessageThatMQTT311CannotRefuseKeepsNoLaterOneOut(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r.send(r.badMessage(1), r.message(1, 2), r.badMessage(3))
+	r.commit()
+	r.expect("puback 2")
+	r.now = r.last.Wake
+	if r.poll(); !r.hungUp || r.now != refusalDelay {
+		t.Errorf("at %v it has hung up: %t", r.now, r.hungUp)
+	}
+}
+
+func TestInMQTT311NoPubAckPassesANewMessageThatIsRefused(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r.send(r.message(1, 1), r.badMessage(2), r.message(1, 3))
+	r.commit()
+	if r.expect("puback 1"); !r.hungUp {
+		t.Error("the connection goes on")
+	}
+}
+
+func TestInMQTT311TheLastAcknowledgementNeverPassesARepeatThatIsRefused(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r.send(mqttclient.MarkRepeat(r.badMessage(1)), r.Ack(nil, mqtt.PubRel, 2))
+	r.commit()
+	r.expect("")
+	r.send(r.message(1, 3))
+	r.commit()
+	r.expect("pubcomp 2")
+	r.now += refusalDelay
+	if r.send(mqttclient.MarkRepeat(r.message(1, 3))); r.submit != nil || r.hungUp {
+		t.Fatal("the newest message is stored again, or will be on the next connection")
+	}
+	r.expect("")
+	r.send(r.message(2, 4), r.message(1, 5))
+	r.commit()
+	r.send(r.Ack(nil, mqtt.PubRel, 4))
+	r.commit()
+	r.expect("puback 3, pubrec 4, pubcomp 4")
+}
+
+func TestInMQTT311TheLastAcknowledgementNeverPassesAMessageThatTheClusterRefuses(t *testing.T) {
+	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+	r.send(r.message(1, 1), r.message(1, 2), r.message(1, 3))
+	r.answer(&wire.Answer{Result: wire.OK, Replies: []wire.Reply{{Result: wire.Applied}, {Result: wire.Refused}, {Result: wire.Applied}}})
+	if r.expect("puback 1"); !r.hungUp {
+		t.Error("the connection goes on")
+	}
+}

@@ -1,0 +1,22 @@
+# When a goodbye stands for a PUBCOMP
+
+Paho's `subscribe.simple` at QoS 2 reads a PUBREL, hands on the command, and leaves without a PUBCOMP. Counting every such goodbye [lost commands](bugs/mqtt-goodbye-before-pubcomp.md) whose PUBREL was still in a proxy.
+
+| option | result |
+|---|---|
+| Never count a goodbye | Built, and run with 12 waiting commands. `subscribe.simple` got the first about 70 times in 2.5 s, and never another. With 0.5.0 it had got that once. Undone. |
+| Count a second goodbye at the same command | Not built. That program would run every command twice. |
+| Judge by how soon the goodbye follows | Not built. A crossing goodbye can come at any time within a round trip. |
+| Send the PUBREL with the PUBLISH, so that the PUBREC vouches for both | Not built. The PUBREL could no longer be withheld at a cancellation. |
+| Ask for a TLS key update before the PUBREL | Go's TLS has no call for that. |
+| Send every clean session a tracer: a PUBREL for no message, just before the real one | Paho answers it before it reads on, so the answer shows that both have passed any proxy. But by its source, rumqttc ends the connection at a PUBREL that it does not expect. |
+| **Send tracers only to clients that have left in this way** | Chosen. `subscribe.simple` got all 12 once. With a client identifier it got the first twice. |
+
+A client without an identifier is taken to have the habit until it shows otherwise, since that is how `subscribe.simple` connects by default. If its library fails at the tracer, it is sent no more.
+
+The habits are 62 bits for each credential, chosen by a hash of the client and its filter. Two programs that share a bit can make one of them get a command twice.
+
+## What is left
+
+Behind a proxy that turns a reset into an orderly close, a client that reads the tracer, answers it and leaves sends the same bytes as `subscribe.simple`. One needs the command again, and the other must not get it for ever.
+That client must also be one that gets tracers: its previous connection left while it owed a PUBCOMP, or it has no identifier and no earlier connection.
