@@ -1,12 +1,12 @@
 package client
 
 import (
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,12 +41,22 @@ func LoadCredential(path string) (*Credential, error) {
 	if err == nil {
 		c.folder, _ = filepath.Abs(filepath.Dir(path)) // without it, only the state folders are used
 		path = filepath.Join(c.folder, filepath.Base(path))
-		machine, _ := os.ReadFile("/etc/machine-id") // either of these two tells hosts apart
-		host, _ := os.Hostname()
-		c.holder = renewal.HolderOf(string(machine), host, path)
+		c.holder = holderOf(path)
 		c.renewWith(credentialFile(path))
 	}
 	return c, err
+}
+
+// thisHost returns two names, either of which tells hosts apart.
+var thisHost = sync.OnceValues(func() (machine, host string) {
+	id, _ := os.ReadFile("/etc/machine-id")
+	host, _ = os.Hostname()
+	return string(id), host
+})
+
+func holderOf(path string) renewal.Holder {
+	machine, host := thisHost()
+	return renewal.HolderOf(machine, host, path)
 }
 
 // ParseCredential reads a credential from PEM text. It is not renewed without [Credential.SaveRenewals].
@@ -56,11 +66,9 @@ func wrapCredential(inner *pki.Credential, err error) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	holder := make(renewal.Holder, renewal.HolderSize)
-	rand.Read(holder)
 	return &Credential{
 		inner: inner, known: new(atomic.Pointer[knownTime]), renewer: &renewer{own: inner, datedAt: time.Now()},
-		holder: holder, revoked: new(revokedEdges), date: new(attestedDate),
+		holder: holderOf(""), revoked: new(revokedEdges), date: new(attestedDate),
 	}, nil
 }
 

@@ -53,10 +53,7 @@ func newEdges(addrs []string, cred *Credential, role pki.Role, transport Transpo
 		}
 		transport = &UDPTransport{TLSTransport: TLSTransport{Config: cred.TLSConfig()}}
 	}
-	s := &succession{files: newStatementFiles(transport, cred)}
-	if cred != nil {
-		s.holder = cred.holder
-	}
+	s := &succession{files: newStatementFiles(transport, cred), credential: cred}
 	return edges{transport: transport, addrs: addrs, succession: s}, nil
 }
 

@@ -89,7 +89,7 @@ func (r *renewer) reread() bool {
 	r.mu.Lock()
 	file, isFile := r.store.(credentialFile)
 	r.mu.Unlock()
-	if !isFile {
+	if !isFile || !file.isRegular() {
 		return false
 	}
 	found, err := file.read(r.own.Current())
@@ -209,7 +209,7 @@ func (r *renewer) renew(ctx context.Context, route *renewalRoute, store credenti
 }
 
 func (r *renewer) confirm(ctx context.Context, v visit) error {
-	_, _, err := v.ask(ctx, renewal.Ask{Confirm: true, Holder: v.succession.holder})
+	_, _, err := v.ask(ctx, renewal.Ask{Confirm: true, Holder: v.succession.credential.holder})
 	r.update(func() { r.unconfirmed = err != nil })
 	return err
 }

@@ -26,6 +26,12 @@ func (f saveFunc) save(_, next *pki.Credential) error           { return f(next.
 // A credentialFile is the path of one.
 type credentialFile string
 
+// isRegular reports false for a pipe, which cannot be read twice.
+func (f credentialFile) isRegular() bool {
+	info, err := os.Stat(string(f))
+	return err == nil && info.Mode().IsRegular()
+}
+
 // read refuses a file that an operator has filled with another credential, which a renewal must not overwrite.
 func (f credentialFile) read(present *pki.Credential) (*pki.Credential, error) {
 	found, err := pki.Load(string(f))

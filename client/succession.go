@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -29,8 +28,8 @@ var errReplaced = errors.New("its cluster has been replaced by another")
 
 // A succession is what one client knows of which clusters have been replaced. It is safe for concurrent use.
 type succession struct {
-	files  statementFiles
-	holder renewal.Holder // by which each of the client's dials says which copy of the credential makes it; may be nil
+	files      statementFiles
+	credential *Credential // the client's, or nil
 
 	mu        sync.Mutex
 	replaced  [][16]byte // its elements never change

@@ -70,13 +70,16 @@ func (t *TLSTransport) shake(ctx context.Context, raw net.Conn) (*tlsConn, error
 	if t.renews {
 		config.NextProtos = []string{renewal.ALPN}
 	}
+	s, known := ctx.Value(successionKey{}).(*succession)
+	if known && s.credential != nil {
+		s.credential.renewer.reread() // or the old certificate would be taken for a copy on another host
+	}
 	certificate := ownCertificate(config)
 	if certificate != nil {
 		config.NextProtos = append(config.NextProtos, wire.Device(certificate, time.Now()))
 	}
-	s, known := ctx.Value(successionKey{}).(*succession)
-	if known && s.holder != nil {
-		config.NextProtos = append(config.NextProtos, s.holder.Protocol(time.Now()))
+	if known && s.credential != nil && certificate != nil {
+		config.NextProtos = append(config.NextProtos, s.credential.holder.Protocol(certificate, time.Now()))
 	}
 	if fallsBack, _ := ctx.Value(fallbackKey{}).(bool); fallsBack {
 		config.NextProtos = append(config.NextProtos, wire.Fallback)

@@ -29,10 +29,10 @@ func fillRandom(b []byte) { rand.Read(b) }
 func wallClock() seal.Clock { return seal.Clock{Unix: uint32(time.Now().Unix())} }
 
 // sealer gets a ticket at edge 0.
-func (c *cluster) sealer(credential *pki.Credential) *sealer {
+func (c *cluster) sealer(credential *pki.Credential, newerProtocols ...string) *sealer {
 	c.t.Helper()
 	config := credential.ClientTLS(pki.RoleEdge)
-	config.NextProtos = []string{wire.ALPN}
+	config.NextProtos = slices.Concat(newerProtocols, []string{wire.ALPN})
 	conn, err := tls.Dial("tcp", c.Gateways()[0], config)
 	c.must(err)
 	defer conn.Close()

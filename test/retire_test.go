@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -138,10 +140,26 @@ func TestRetireWaitsForACopyThatNoSignerHasHeardOf(t *testing.T) {
 	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
 }
 
-func TestRetireWaitsForACopyWhoseSightingWasLost(t *testing.T) {
+func TestRetireWaitsForACopyWhoseEdgeDiedWhileTheSignerWasDown(t *testing.T) {
 	w := startWithACopy(t)
 	w.awaitSighting("billing.pem")
+	w.must(w.Signer.Kill())
 	w.useTheCopy()
+	w.eventually("the edge has stored the handshake", func() error {
+		if !strings.Contains(fileText(filepath.Join(w.Config.EdgeDir(0), signing.SightingsFile)), string(w.credentialIn("copy.pem").Certificate().Raw)) {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	w.must(w.Edges[0].Kill(), w.Edges[0].Start())
+	w.command(argv("status --wait --timeout 55s"))
+	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
+	w.must(w.Signer.Start())
+	w.awaitRecordedCopy()
+}
+
+func (w workbench) awaitRecordedCopy() {
+	w.t.Helper()
 	authority, err := w.Config.Authority()
 	w.must(err)
 	w.eventually("the signer has recorded the copy", func() error {
@@ -149,6 +167,13 @@ func TestRetireWaitsForACopyWhoseSightingWasLost(t *testing.T) {
 		err := w.Config.RecordedBehind(authority.Newest(), func(part []renewal.Client) error { behind = append(behind, part...); return nil })
 		return errors.Join(err, mentions(fmt.Sprint(behind), listOf("billing")))
 	})
+}
+
+func TestRetireWaitsForACopyWhoseSightingWasLost(t *testing.T) {
+	w := startWithACopy(t)
+	w.awaitSighting("billing.pem")
+	w.useTheCopy()
+	w.awaitRecordedCopy()
 	w.must(w.Edges[0].Kill(), w.Edges[0].Start()) // so that it forgets the copy
 	w.command(argv("status --wait --timeout 55s"))
 	w.must(os.Remove(filepath.Join(w.Dir, "authority", "seen.db")))
@@ -292,6 +317,24 @@ func TestAProgramTakesUpTheRenewalOfAnotherWithTheSameFile(t *testing.T) {
 	_ = conn.Close()
 }
 
+func TestRetireDoesNotWaitForASecondProgramWithTheSameFile(t *testing.T) {
+	w := startSigning(t)
+	w.issueFile("gw", "gw.pem")
+	loaded, err := client.LoadCredential(w.path("gw.pem"))
+	w.must(err)
+	w.command(argv("authority rotate --within 0s"))
+	w.eventually("another program has renewed the file", func() error {
+		w.pipe("publish", "meters/gw/a", "--credential", w.path("gw.pem")).send("x\n").end().exits(0)
+		return mentions(w.command(argv("authority status")), listOf("in use: 0\n"))
+	})
+	time.Sleep(3 * time.Second) // see useTheCopy
+	second, err := client.New(client.Config{Edges: w.Gateways(), Credential: loaded})
+	w.must(err)
+	defer second.Kill()
+	w.publish(second, "meters/gw/b", "y")
+	w.command(argv("authority retire"))
+}
+
 func TestALifetimeThatTheAuthorityCutShortIsWholeUnderTheNext(t *testing.T) {
 	w := startSigning(t)
 	w.command(listOf("authority", "request", "--out", w.path("grid.csr")))
@@ -395,4 +438,17 @@ func TestRetireWaitsForAGatewayThatSendsOnlyDatagrams(t *testing.T) {
 	if s.exchange(0, new(wire.Ping)).Kind != seal.Answered { // a round of the roll call may just have ended
 		c.sealer(credential).awaitReply(0, seal.Answered, wire.TypePong)
 	}
+}
+
+func TestARotationDelaysNoCommandThatWaitsForAGatewayOnDatagrams(t *testing.T) {
+	w := startCalm(t, oneSmallGroup).workbench()
+	w.issueFile("gw", "gw.pem", "--follow", "commands/gw/")
+	s := w.sealer(w.credentialIn("gw.pem"), wire.Protocols()...)
+	w.command(argv("authority rotate"))
+	w.publish(w.client("control", 1), "commands/gw/valve", "open")
+	collect := &wire.Collect{Fetch: wire.Fetch{Prefix: []byte("commands/gw/"), After: s.since, Limit: 1}, Size: 400}
+	w.eventually("the old ticket collects the command", func() error {
+		return mentions(string(s.exchange(0, collect).Frame), listOf("open"))
+	})
+	s.awaitReply(0, seal.Hint, 0)
 }

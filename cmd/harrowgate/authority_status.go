@@ -82,7 +82,10 @@ func describeAuthorities(ctx context.Context, cluster config.Cluster, limit uint
 	})
 	state.Complete, state.Lacking = !doubts.Incomplete, doubts.Lacking
 	if doubts.Unrecorded {
-		state.Doubts = append(state.Doubts, "authority/signed.db is missing, or newer than the rotation, so copies of credentials may be unlisted. Put it back, or let this version's signer run for a day.")
+		state.Doubts = append(state.Doubts, "authority/signed.db is missing, or newer than the rotation, so copies of credentials may be unlisted. Put it back if you have it.")
+	}
+	if doubts.Lost {
+		state.Doubts = append(state.Doubts, "Some handshakes of this rotation were not recorded, as when the signer is down for long or runs version 0.5.0. So copies of credentials may be unlisted.")
 	}
 	if doubts.Unshown {
 		state.Doubts = append(state.Doubts, "In the last day some gateways have sent datagrams before an edge could ask for their certificates. Wait until more have renewed, and then for a day.")

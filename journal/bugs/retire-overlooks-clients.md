@@ -5,9 +5,7 @@
 - **Cause:** It went by its own register and the signer's cache, and guessed from the times of handshakes whether a credential had a second holder.
 - **Fix:** `retire` asks the edges for their open connections and recent handshakes, and the directory for the last grant of each copy of the register. The signer keeps a rotation's handshakes in `signed.db`. The Go and Python clients say in each hello which copy they hold, and confirm a renewal under that name.
 - **Rejected:** Closing the connections from before a rotation would publish MQTT wills. Telling copies apart by address fails behind a NAT or a load balancer.
-- **Still open:** A copy that makes no connection leaves the same traces as one that does not exist. A handshake is also forgotten if its edge restarts before any signer has run. Two stock clients of which one renews look like one that connects and then renews, so `retire` waits a day for those.
-- **Tests:** `test/retire_test.go`. There `TestRetireWaitsForACopyThatHasNeverConnected` is expected to fail.
-- **Cost:** 25 bytes in each hello, and about 100 for each connection at an edge.
-
-**Checked independently, by a model:** The argument holds for a copy that has never connected, and for stock clients' copies. It does not hold for a copy that has connected and was then forgotten, after a day or at an edge's restart.
-Left to try: edges keep handshakes on disk until a signer has them, and the signer keeps each Go or Python copy's name until that copy renews or its certificate ends. A copy that is gone for good then needs `--force`.
+- **Second fix:** An independent review, by a model, showed that a copy was forgotten without need: after a day, at an edge's restart, or when a queue overflowed. A copy now counts until it moves or its certificate ends. Edges keep handshakes on disk until the signer says that it has recorded them, and `retire` refuses if any was lost. A hello's mark used to be a daily hash, so a file that was issued anew on a later day could not have cleared it. It is now masked by the certificate, and the edge unmasks it.
+- **Still open:** A copy that makes no connection leaves the same traces as one that does not exist. Two stock clients of which one renews look like one that connects and then renews. The review confirmed both arguments. An edge that crashes while the signer is down loses its last second of handshakes, or up to 34 s if it holds very many. Saving each before it is served would make handshakes wait for the edge's disk.
+- **Tests:** `test/retire_test.go`, `TestACopyCountsUntilItHasMovedHoweverLongItIsSilent`, and those of `internal/edge/signing`. `TestRetireWaitsForACopyThatHasNeverConnected` is expected to fail.
+- **Cost:** 25 bytes in each hello, and about 100 for each connection at an edge. A host that connects in a rotation and is then renamed or removed, as a container may be, holds up `retire` until its certificate is revoked.

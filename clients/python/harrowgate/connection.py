@@ -81,7 +81,9 @@ class Connection:
         self.has_alternatives = False  # The name has other addresses.
         self.wait_reason: str | None = None  # The edge's, if it keeps the connection waiting.
         self._renewer = context.renewer if isinstance(context, Credential) else None
-        context = self._renewer.context if self._renewer else context
+        if self._renewer:
+            self._renewer.reread()  # Or the old certificate would be taken for a copy on another host.
+            context = self._renewer.context
         self._succession = context.succession if isinstance(context, Context) else Succession()
         self._cluster = ""  # The edge's, once its certificate has been seen.
         self._steps = self._dial(address, context)

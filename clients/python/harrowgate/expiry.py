@@ -64,7 +64,8 @@ class Context(ssl.SSLContext):
         day = int(time.time() // 86_400).to_bytes(8, "little", signed=True)
         label = "harrowgate-device/" + hashlib.sha256(self.own.der + day).hexdigest()[:16]
         number = day[1::-1]
-        mark = "hg-copy/" + (number + hashlib.sha256(self.holder + number).digest()[:6]).hex()
+        mask = hashlib.sha256(self.own.der + number).digest()
+        mark = f"hg-copy/{number.hex()}{int.from_bytes(self.holder[:6]) ^ int.from_bytes(mask[:6]):012x}"
         with self._labelling:  # OpenSSL does not guard the list while it copies it.
             self.set_alpn_protocols([*(protocols or wire.PROTOCOLS), label, mark])
             return super().wrap_socket(*args, **options)

@@ -75,7 +75,9 @@ class Renewer:
         """Take up a renewal that another program has saved, and tell whether there was one."""
         present = self.context
         with contextlib.suppress(OSError, ValueError):
-            self._reread()
+            path = present.path
+            if path.is_file() and present.own.der not in certificates_in(path.read_bytes()):
+                self._reread()
         return self.context is not present
 
     def tend(self) -> float:

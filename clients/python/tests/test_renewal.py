@@ -5,12 +5,13 @@ import socket
 import ssl
 import subprocess
 import sys
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harrowgate import Client, Consumer
-from harrowgate.connection import load_credential, parse_address
+from harrowgate.connection import Connection, load_credential, parse_address
 
 from .cluster import Cluster, wait_until
 
@@ -51,6 +52,23 @@ class RenewalTest(unittest.TestCase):
         self.assertNotIn(before, gateway.read_text())
         self.assertEqual(gateway.stat().st_mode & 0o777, 0o640)
         wait_until(lambda: gateway.read_text().count("BEGIN CERTIFICATE") == 2)  # It drops the old authority.
+
+    def test_retire_does_not_wait_for_a_second_program_with_the_same_file(self) -> None:
+        cluster, path = self.cluster, self.cluster.credential("gw")
+        loaded = load_credential(path)
+        cluster.run("authority", "rotate", "--within", "0s")
+        program = f"import harrowgate; harrowgate.Client({cluster.edges}, {str(path)!r}).publish('b', b'')"
+
+        def has_renewed() -> bool:
+            subprocess.run([sys.executable, "-c", program], cwd=Path(__file__).parents[1], check=True)
+            return not self.on_old_authority()
+
+        wait_until(has_renewed)
+        time.sleep(3)  # So that the next handshake cannot be one that the first program had under way.
+        second = Connection(parse_address(cluster.edges[0]), loaded)
+        wait_until(second.advance)
+        second.socket.close()
+        cluster.run("authority", "retire")
 
     def test_a_renewal_does_not_overwrite_a_newer_issue(self) -> None:
         path = self.cluster.credential("gw")

@@ -36,6 +36,7 @@ type Arrival struct {
 	piece    wire.Piece  // in place of the request
 	listen   wire.Listen // beside the request
 	newest   wire.Commit // see LookUp
+	after    wire.Commit // of a Collect
 	called   bool        // see RollCall
 	fresh    bool        // it has passed the guard against replays
 	unfit    error       // why its frame is refused

@@ -34,6 +34,7 @@ func (a *Arrival) parse() error {
 		if err := m.Decode(frame.Body()); err != nil {
 			return err
 		}
+		a.after = m.After
 		return a.request.SetFetch(&a.identity, &m.Fetch)
 	case wire.TypePosition:
 		var m wire.Position
@@ -47,9 +48,15 @@ func (a *Arrival) parse() error {
 }
 
 // LookUp prepares the answer to a write to say whether commands wait. It may follow Open, and needs no lock either.
+// It also excuses a Collect from the RollCall if commands may wait, so that those need not wait for a handshake.
 func (a *Arrival) LookUp(board *reads.Board) {
-	if a.unopened == nil && len(a.identity.Follow) > 0 && !a.reads() {
+	switch {
+	case a.unopened != nil || len(a.identity.Follow) == 0:
+	case !a.reads():
 		a.newest = board.Newest(a.identity.Follow, a.identity.Topics)
+	case a.called && a.sealed.Frame.Type() == wire.TypeCollect:
+		newest := board.Newest(a.identity.Follow, a.identity.Topics)
+		a.called = newest != 0 && newest <= a.after
 	}
 }
 

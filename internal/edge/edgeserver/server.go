@@ -177,6 +177,7 @@ func Run(ctx context.Context, cfg config.Edge, options Options) error {
 	start(s.datagrams.Run)
 	start(commands.Run)
 	start(func(ctx context.Context) { s.kept.run(ctx, s.hub.Sparse.Warn) })
+	start(func(ctx context.Context) { s.desk.KeepSaving(ctx, cfg.Dir) })
 	start(func(ctx context.Context) { visitParent(ctx, cfg, s.hub.Log.Warn) })
 	start(func(ctx context.Context) { s.acceptor.Serve(ctx, binary, streamTLS, admit) })
 	group.Go(func() error { return calls.Serve(ctx, https, s.clientTLS()) })
@@ -271,6 +272,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	}
 	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.live.First.Behind, s.hub.Sparse)
 	s.desk = signing.NewDesk(s.live.First.CertificateTime, s.checkRevoked, s.hub.Sparse)
+	s.desk.Load(cfg.Dir, cfg.Credential.Trust)
 	s.acceptor.Dropping, s.acceptor.Undated = s.datagrams.Dropping, s.live.First.Undated
 	s.acceptor.Shook = func(state tls.ConnectionState, offered []string) any {
 		return s.desk.Saw(state, offered, cfg.Credential.Current().Trust)

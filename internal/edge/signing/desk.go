@@ -20,8 +20,6 @@ import (
 
 const (
 	maxWaiting = 1024 // requests
-	// maxSeen bounds the certificates that wait to be shown to the signer. One that finds no room is shown after a later handshake.
-	maxSeen = 8192
 	// answerWait is how long a request waits for a signer that is linked.
 	answerWait = 10 * time.Second
 	// linkGrace is how long the signer counts as linked between two exchanges, and has to reach a new edge.
@@ -48,7 +46,7 @@ type Desk struct {
 	waiting   map[uint64]*waiter
 	askers    map[string]bool // by the subject of their certificates
 	queue     []uint64        // of those waiting that the signer has yet to fetch
-	seen      map[sightingKey]sighting
+	seen      sightings
 	postdated postdated
 	recent    recent
 	factories []*x509.Certificate
@@ -56,17 +54,6 @@ type Desk struct {
 	exchanges int // under way
 	lastHeard time.Time
 	started   time.Time
-}
-
-// A sighting is a certificate, in DER, and the times of its first and last handshake.
-type sighting struct {
-	certificate []byte
-	first, last time.Time
-}
-
-type sightingKey struct {
-	signature string
-	mark      renewal.Mark
 }
 
 type waiter struct {
@@ -87,7 +74,7 @@ type Status struct {
 func NewDesk(date func() time.Time, revoked func(pki.Identity) error, log *sparselog.Log) *Desk {
 	return &Desk{
 		date: date, revoked: revoked, log: log, news: make(chan struct{}, 1), started: time.Now(),
-		waiting: map[uint64]*waiter{}, askers: map[string]bool{}, seen: map[sightingKey]sighting{},
+		waiting: map[uint64]*waiter{}, askers: map[string]bool{}, seen: sightings{Held: map[sightingKey]sighting{}},
 	}
 }
 
@@ -111,20 +98,21 @@ func (d *Desk) Saw(state tls.ConnectionState, offered []string, rotation []pki.P
 		return nil
 	}
 	cert, now, date := state.PeerCertificates[0], time.Now(), d.date()
-	key := sightingKey{string(cert.Signature), renewal.MarkIn(offered)}
-	v := visitorOf(state, id, key.mark)
+	key := sightingKey{string(cert.Signature), renewal.MarkIn(offered, cert.Raw)}
+	v := visitorOf(state, id, key.Mark)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.postdated.note(id, date)
-	if v != nil && len(rotation) > 0 && v.issuer.Value() == rotation[0] {
-		d.recent.note(*v, now)
+	seen := sighting{Certificate: cert.Raw, First: now, Last: now}
+	if v != nil && len(rotation) > 0 {
+		seen.Rotation = rotation[0]
+		if v.issuer.Value() == rotation[0] {
+			seen.Behind = &v.Client
+			d.recent.note(*v, now)
+		}
 	}
-	switch earlier, known := d.seen[key]; {
-	case id.Renewed == 0 && len(id.Trust)+len(rotation) == 0:
-	case known:
-		d.seen[key] = sighting{cert.Raw, earlier.first, now}
-	case len(d.seen) < maxSeen:
-		d.seen[key] = sighting{cert.Raw, now, now}
+	if !id.Transient && (id.Renewed != 0 || len(id.Trust)+len(rotation) > 0) {
+		d.seen.note(key, seen)
 		nowait.Send(d.news)
 	}
 	if v == nil {
@@ -256,11 +244,12 @@ func (d *Desk) Exchange(ctx context.Context, report renewal.Report) (renewal.Wor
 		}
 	}
 	d.status.Census = *report.Census
+	d.seen.settle(&report, time.Now())
 	d.exchanges++
 	defer func() { d.exchanges-- }()
 	patience, cancel := context.WithTimeout(ctx, renewal.ExchangeWait)
 	defer cancel()
-	for len(d.queue)+len(d.seen) == 0 && patience.Err() == nil {
+	for len(d.queue) == 0 && !d.seen.unshown && patience.Err() == nil {
 		d.mu.Unlock()
 		select {
 		case <-d.news:
@@ -274,11 +263,7 @@ func (d *Desk) Exchange(ctx context.Context, report renewal.Report) (renewal.Wor
 	}
 	d.lastHeard = time.Now()
 	var work renewal.Work
-	for key, s := range d.seen {
-		work.Seen = append(work.Seen, s.certificate)
-		work.Ages = append(work.Ages, renewal.Age{First: d.lastHeard.Sub(s.first), Last: d.lastHeard.Sub(s.last), Mark: key.mark})
-	}
-	clear(d.seen)
+	d.seen.show(&work, &report, d.lastHeard)
 	for ; len(d.queue) > 0 && len(work.Jobs) < renewal.MaxJobs; d.queue = d.queue[1:] {
 		work.Jobs = append(work.Jobs, d.waiting[d.queue[0]].job)
 	}

@@ -72,11 +72,17 @@ func (d *Desk) Uses(query renewal.UsesQuery, open []any) (page renewal.UsesPage)
 			}
 		}
 	}
+	for _, seen := range d.seen.Held {
+		if seen.Behind != nil && isWanted(&visitor{*seen.Behind, unique.Make(seen.Rotation)}) {
+			page.Uses = append(page.Uses, renewal.Use{Client: *seen.Behind, Age: time.Since(seen.Last)})
+		}
+	}
+	page.Lost = d.seen.Lost == query.Authority
 	d.mu.Unlock()
 	slices.SortFunc(page.Uses, func(a, b renewal.Use) int { return strings.Compare(a.Name, b.Name) })
 	for end := usesPage; end < len(page.Uses); end++ {
 		if page.Uses[end].Name != page.Uses[end-1].Name {
-			return renewal.UsesPage{Uses: page.Uses[:end], More: true}
+			page.Uses, page.More = page.Uses[:end], true
 		}
 	}
 	return page

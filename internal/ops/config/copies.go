@@ -1,8 +1,7 @@
 package config
 
 import (
-	"bytes"
-	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"slices"
 	"time"
@@ -16,12 +15,17 @@ import (
 const (
 	// A handshake that ends within copySlack of its holder's move was under way before that.
 	copySlack = time.Second
-	// maxCopies bounds each list of a Copies. The oldest make room.
+	// One that ends within slowHandshake of it may have been, on a bad link.
+	slowHandshake = 5 * time.Minute
+	// maxCopies bounds each list of a Copies.
 	maxCopies = 1024
 )
 
 // copiesBucket, in signedFile, has the Copies of each name and role.
 var copiesBucket = []byte("copies")
+
+// begunBucket is empty: see BeginCopies.
+func begunBucket(authority pki.Pin) []byte { return []byte("begun " + authority) }
 
 func copiesKey(c renewal.Client) []byte { return []byte(c.Name + "\t" + string(c.Role)) }
 
@@ -32,57 +36,78 @@ type Handshake struct {
 	Last  int64 `json:"last"`  // the same
 	IsOld bool  `json:"-"`     // its certificate is of the old authority
 	Open  bool  `json:"-"`     // it stands for a connection that is open now, and was made at Last
-	// Holder is set if the client has confirmed a renewal.
-	Holder renewal.Holder `json:"holder,omitempty"`
+	// Confirms says that the client has confirmed a renewal.
+	Confirms bool `json:"confirms,omitempty"`
 }
 
 // Copies is what the signer has heard, in one rotation, of those who hold the credentials of one name and role.
 type Copies struct {
 	Authority pki.Pin     `json:"authority"`       // the new one
-	First     int64       `json:"first,omitempty"` // the first handshake with that
-	Moved     []Handshake `json:"moved,omitempty"` // those of them that say which copy made them
+	Moved     []Handshake `json:"moved,omitempty"` // with that
 	Old       []Handshake `json:"old,omitempty"`
+	Crowded   bool        `json:"crowded,omitempty"` // some handshake has found no room
 }
 
 // stayedBehind reports whether a use of the old authority is that of a copy which is not known to have moved.
 //
-// Cloned hosts may have one holder. So a holder's first move explains only earlier handshakes, whatever that holder does later.
+// Cloned hosts may have one mark, and other clients have none. So only a use before their first move is known to be the mover's.
+// One before a later move may be, and counts for a while. Any other counts until its certificate ends.
 func (c *Copies) stayedBehind(use Handshake, now time.Time) bool {
-	precedes := func(move int64) bool { return use.Last <= move+copySlack.Milliseconds() }
-	switch {
-	case now.Unix() > use.Expires:
-		return false
-	case use.Open: // a client that renews keeps its connections, but one whose file was issued anew runs on with the old one
-		return !slices.ContainsFunc(c.Moved, func(m Handshake) bool { return m.Holder.Made(use.Mark) && m.Issued == use.Issued && precedes(m.Last) })
-	case now.Sub(time.UnixMilli(use.Last)) > renewal.UseCounts:
-		return false
-	case use.Mark == 0: // it may be the first mover's own
-		return !precedes(c.First)
-	}
+	precedes := func(move int64, slack time.Duration) bool { return use.Last <= move+slack.Milliseconds() }
 	var moves []int64
 	for _, m := range c.Moved {
-		if m.Mark == use.Mark || m.Holder.Made(use.Mark) {
+		if use.Mark == 0 || m.Mark == use.Mark {
 			moves = append(moves, m.First)
 		}
 	}
-	return len(moves) == 0 || !precedes(slices.Min(moves))
+	switch {
+	case now.Unix() > use.Expires:
+		return false
+	case c.Crowded || len(moves) == 0:
+		return true
+	case use.Open: // a client that renews keeps its connections, but one whose file was issued anew runs on with the old one
+		return !slices.ContainsFunc(c.Moved, func(m Handshake) bool {
+			return m.Confirms && m.Mark == use.Mark && m.Issued == use.Issued && precedes(m.Last, copySlack)
+		})
+	case precedes(slices.Min(moves), copySlack):
+		return false
+	}
+	return !precedes(slices.Max(moves), slowHandshake) || now.Sub(time.UnixMilli(use.Last)) <= renewal.UseCounts
 }
 
-func (c *Copies) add(h Handshake, now time.Time) {
-	list := &c.Old
-	if !h.IsOld {
-		if c.First, list = min(cmp.Or(c.First, h.First), h.First), &c.Moved; h.Mark == 0 && h.Holder == nil {
-			return
-		}
+func (c *Copies) add(h Handshake) {
+	list := &c.Moved
+	if h.IsOld {
+		list = &c.Old
 	}
-	*list = slices.DeleteFunc(*list, func(known Handshake) bool {
-		same := bytes.Equal(known.Holder, h.Holder) && (known.Client == h.Client || h.Holder != nil && known.Issued == h.Issued)
-		if same {
-			h.First, h.Last = min(h.First, known.First), max(h.Last, known.Last)
-		}
-		return same || known.Holder == nil && now.Sub(time.UnixMilli(known.Last)) > renewal.UseCounts+copySlack
+	switch at := slices.IndexFunc(*list, func(known Handshake) bool { return known.Client == h.Client && known.Confirms == h.Confirms }); {
+	case at >= 0:
+		known := &(*list)[at]
+		known.First, known.Last = min(h.First, known.First), max(h.Last, known.Last)
+	case len(*list) < maxCopies:
+		*list = append(*list, h)
+	default:
+		c.Crowded = true
+	}
+}
+
+// BeginCopies notes that the record of copies is as old as the rotation to an authority.
+func (c Cluster) BeginCopies(authority pki.Pin) error {
+	return c.useSigned(true, func(tx *bbolt.Tx) error {
+		_, err := tx.CreateBucketIfNotExists(begunBucket(authority))
+		return err
 	})
-	*list = append((*list)[max(len(*list)+1-maxCopies, 0):], h)
+}
+
+// HasAllCopies reports whether the record is as old as an authority's rotation.
+func (c Cluster) HasAllCopies(a *pki.Authority) (has bool, _ error) {
+	err := c.useSigned(false, func(tx *bbolt.Tx) error {
+		signed := tx.Bucket(signedBucket)
+		has = tx.Bucket(begunBucket(a.Newest())) != nil ||
+			signed != nil && int64(binary.BigEndian.Uint64(signed.Get(sinceKey))) <= time.Unix(a.Rotation().RenewFrom, 0).UnixNano()
+		return nil
+	})
+	return has, err
 }
 
 // readCopies returns an empty one unless the file has one of the rotation to an authority.
@@ -98,14 +123,13 @@ func readCopies(text []byte, authority pki.Pin) (c Copies, err error) {
 
 // RecordHandshakes notes some of the rotation to an authority, durably.
 func (c Cluster) RecordHandshakes(authority pki.Pin, handshakes []Handshake) error {
-	now := time.Now()
-	return c.updateSigned(now.UnixNano(), func(tx *bbolt.Tx) error {
+	return c.updateSigned(time.Now().UnixNano(), func(tx *bbolt.Tx) error {
 		b, err := tx.CreateBucketIfNotExists(copiesBucket)
 		for i := 0; i < len(handshakes) && err == nil; i++ {
 			key := copiesKey(handshakes[i].Client)
 			var copies Copies
 			if copies, err = readCopies(b.Get(key), authority); err == nil {
-				copies.add(handshakes[i], now)
+				copies.add(handshakes[i])
 				text, _ := json.Marshal(copies)
 				err = b.Put(key, text)
 			}

@@ -49,16 +49,6 @@ func (c Cluster) BeginSigned(since time.Time) error {
 	return c.updateSigned(since.UnixNano(), func(*bbolt.Tx) error { return nil })
 }
 
-// SignedCovers reports whether that record exists, and lacks nothing from a time on.
-func (c Cluster) SignedCovers(from time.Time) (covers bool, _ error) {
-	err := c.useSigned(false, func(tx *bbolt.Tx) error {
-		b := tx.Bucket(signedBucket)
-		covers = b != nil && int64(binary.BigEndian.Uint64(b.Get(sinceKey))) <= from.UnixNano()
-		return nil
-	})
-	return covers, err
-}
-
 // RecordSigned notes certificates, durably.
 func (c Cluster) RecordSigned(credentials []*pki.Credential) error {
 	return c.updateSigned(time.Now().UnixNano(), func(tx *bbolt.Tx) error {

@@ -104,6 +104,9 @@ func (r *Rotator) begin(ctx context.Context, a *pki.Authority, rotate func() (*p
 	if err == nil {
 		err = r.spread(ctx, a)
 	}
+	if err == nil {
+		err = r.Cluster.BeginCopies(next.Newest())
+	}
 	if err != nil {
 		return nil, err
 	}

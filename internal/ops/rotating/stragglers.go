@@ -24,8 +24,9 @@ const usesPatience = 5 * time.Second
 type Doubts struct {
 	Incomplete bool                // the register is newer than the authority
 	Lacking    []admin.RegisterEnd // the last grants of other copies of the register
-	Unrecorded bool                // some clients have moved, and the signer's record lacks a part of the rotation's last day
+	Unrecorded bool                // some clients have moved, and the signer's record lacks a part of the rotation
 	Unshown    bool                // see renewal.UsesPage
+	Lost       bool                // the same
 	Unasked    error               // of the edges that may be running, and have not listed their clients
 }
 
@@ -35,7 +36,7 @@ type search struct {
 	old, fresh pki.Pin
 	visit      func(config.Grant)
 
-	unshown atomic.Bool
+	unshown, lost atomic.Bool
 
 	mu    sync.Mutex
 	found map[credentialKey]bool
@@ -59,8 +60,7 @@ func Stragglers(ctx context.Context, cluster config.Cluster, visit func(config.G
 	}
 	doubts.Incomplete = !complete
 	s := &search{cluster: cluster, old: pki.PinOf(a.Certificates()[0]), fresh: a.Newest(), visit: visit, found: map[credentialKey]bool{}}
-	from := max(a.Rotation().RenewFrom, time.Now().Add(-renewal.UseCounts).Unix())
-	recorded, err := cluster.SignedCovers(time.Unix(from, 0))
+	recorded, err := cluster.HasAllCopies(a)
 	if err != nil {
 		return doubts, err
 	}
@@ -77,7 +77,7 @@ func Stragglers(ctx context.Context, cluster config.Cluster, visit func(config.G
 	}
 	// The edges come first, since what one has forgotten by now it has given to the signer.
 	doubts.Unasked = s.askEdges(ctx, operator)
-	doubts.Unshown = s.unshown.Load()
+	doubts.Unshown, doubts.Lost = s.unshown.Load(), s.lost.Load()
 	if err := cluster.RecordedBehind(s.fresh, func(behind []renewal.Client) error { return s.addClients(ctx, behind) }); err != nil {
 		return doubts, err
 	}
@@ -137,6 +137,9 @@ func (s *search) askEdge(ctx context.Context, edge admin.Node) error {
 	for query := (renewal.UsesQuery{Authority: s.old}); ; {
 		asked := time.Now()
 		page, err := admin.Post[renewal.UsesPage](ctx, edge, usesPatience, renewal.UsesPath, query)
+		if page.Lost {
+			s.lost.Store(true)
+		}
 		if page.Unshown {
 			s.unshown.Store(true)
 		}

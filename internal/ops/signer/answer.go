@@ -55,7 +55,7 @@ func (s *signer) answer(jobs []renewal.Job, edgeTrusts ...pki.Anchor) ([]renewal
 		case job.Confirm && len(job.Chain) > 0:
 			seen := sighting{certificate: job.Chain[0], first: now, last: now}
 			if len(job.Holder) == renewal.HolderSize {
-				seen.holder = job.Holder
+				seen.mark, seen.confirms = job.Holder.Mark(), true
 			}
 			confirmed, inUse = append(confirmed, outcome), append(inUse, seen)
 		case job.IsForAttestation() && len(job.Chain) > 0:

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -15,7 +16,6 @@ import (
 
 const (
 	// maxUnrecorded bounds the edges' lists of certificates that wait to be recorded.
-	// One that is dropped is made up for by its clients' next handshakes.
 	maxUnrecorded = 1024
 	// maxRemembered bounds the hashes of certificates that are known to be recorded.
 	maxRemembered = 1 << 18
@@ -32,19 +32,43 @@ type sighting struct {
 	certificate []byte
 	first, last time.Time
 	mark        renewal.Mark
-	holder      renewal.Holder // if a client has confirmed its renewal
+	confirms    bool // the client has confirmed its renewal
 }
 
-func (s *signer) offerSightings(work renewal.Work) {
+// A run is a series of reports to one edge: see renewal.Report.
+type run struct {
+	name     string
+	recorded atomic.Uint64
+	failed   atomic.Bool
+}
+
+// A showing is the sightings with which an edge has answered one report.
+type showing struct {
+	seen   []sighting
+	run    *run
+	number uint64
+}
+
+// settle lets the edge drop the sightings if they are recorded, or else has it show them again.
+func (sh showing) settle(recorded bool) {
+	if !recorded {
+		sh.run.failed.Store(true)
+	} else if !sh.run.failed.Load() {
+		sh.run.recorded.Store(sh.number)
+	}
+}
+
+func (s *signer) offerSightings(work renewal.Work, of *run, number uint64) {
 	seen, ages, now := make([]sighting, len(work.Seen)), make([]renewal.Age, len(work.Seen)), time.Now()
 	copy(ages, work.Ages)
 	for i, der := range work.Seen {
-		seen[i] = sighting{der, now.Add(-max(ages[i].First, 0)), now.Add(-max(ages[i].Last, 0)), ages[i].Mark, nil}
+		seen[i] = sighting{der, now.Add(-max(ages[i].First, 0)), now.Add(-max(ages[i].Last, 0)), ages[i].Mark, false}
 	}
-	if len(seen) > 0 {
+	if shown := (showing{seen, of, number}); len(seen) > 0 {
 		select {
-		case s.seen <- seen:
+		case s.seen <- shown:
 		default:
+			shown.settle(false)
 		}
 	}
 }
@@ -64,16 +88,22 @@ func (s *signer) recordSightings(ctx context.Context) {
 			since = time.Now()
 		}
 		var fresh []sighting
-		for range len(s.seen) {
-			fresh = append(fresh, slices.DeleteFunc(<-s.seen, func(seen sighting) (known bool) {
+		showings := make([]showing, len(s.seen))
+		for i := range showings {
+			showings[i] = <-s.seen
+			fresh = append(fresh, slices.DeleteFunc(showings[i].seen, func(seen sighting) (known bool) {
 				hash := sha256.Sum256(seen.certificate)
 				known, recorded[hash] = recorded[hash], true
 				return known && !rotating
 			})...)
 		}
-		if err := s.record(fresh...); err != nil {
+		if err = s.record(fresh...); err != nil {
 			s.sparse.Warn("cannot record which certificates are in use", "error", err)
 			clear(recorded)
+			sleep(ctx, maxRedial)
+		}
+		for _, shown := range showings {
+			shown.settle(err == nil)
 		}
 	}
 }
@@ -100,7 +130,7 @@ func (s *signer) record(all ...sighting) error {
 		grants = append(grants, config.Grant{Name: id.Name, Issued: id.Issued, Seen: &config.Sighting{Renewed: id.Renewed, Expires: cert.NotAfter.Unix(), Authority: issuer}})
 		if client, counts := renewal.ClientOf(id, cert.NotAfter, seen.mark); counts && authority.Rotation().Stage != pki.Settled {
 			handshakes = append(handshakes, config.Handshake{
-				Client: client, First: seen.first.UnixMilli(), Last: seen.last.UnixMilli(), IsOld: issuer != authority.Newest(), Holder: seen.holder,
+				Client: client, First: seen.first.UnixMilli(), Last: seen.last.UnixMilli(), IsOld: issuer != authority.Newest(), Confirms: seen.confirms,
 			})
 		}
 	}

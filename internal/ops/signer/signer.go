@@ -4,6 +4,7 @@ package signer
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -31,14 +32,14 @@ type signer struct {
 	cluster config.Cluster
 	log     *slog.Logger
 	sparse  *sparselog.Log
-	seen    chan []sighting
+	seen    chan showing
 	census  atomic.Pointer[renewal.Census]
 	// logBindings is bindingLog.commit.
 	logBindings func([]config.Binding) (taken []bool, _ error)
 }
 
 func newSigner(cluster config.Cluster, log *slog.Logger) *signer {
-	s := &signer{cluster: cluster, log: log, sparse: sparselog.New(log), seen: make(chan []sighting, maxUnrecorded)}
+	s := &signer{cluster: cluster, log: log, sparse: sparselog.New(log), seen: make(chan showing, maxUnrecorded)}
 	s.census.Store(new(renewal.Census))
 	return s
 }
@@ -146,13 +147,17 @@ func (s *signer) exchange(ctx context.Context, address string, linked func()) er
 		return err
 	}
 	linked()
-	for report := (renewal.Report{}); ; {
-		report.Census = s.census.Load()
+	var current *run
+	for report := (renewal.Report{}); ; report.Number++ {
+		if current == nil || current.failed.Load() {
+			current, report.Number = &run{name: rand.Text()}, 1
+		}
+		report.Census, report.Run, report.Recorded = s.census.Load(), current.name, current.recorded.Load()
 		work, err := send(ctx, s.cluster, edge, report)
 		if err != nil {
 			return err
 		}
-		s.offerSightings(work)
+		s.offerSightings(work, current, report.Number)
 		if report.Outcomes, err = s.answer(work.Jobs, work.Trusted...); err != nil {
 			s.sparse.Warn("cannot decide requests", "error", err)
 		}

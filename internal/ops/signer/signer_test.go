@@ -86,7 +86,7 @@ func TestOnlyARenewalThatIsUsedCounts(t *testing.T) {
 		seen   *pki.Credential
 		ending int
 	}{{forged, 1}, {renewed, 0}, {old, 0}} {
-		must(0, s.record(sighting{step.seen.Certificate().Raw, time.Now(), time.Now(), 0, nil}))
+		must(0, s.record(sighting{step.seen.Certificate().Raw, time.Now(), time.Now(), 0, false}))
 		if got := must(count(t.Context(), s.cluster)).Ending; got != step.ending {
 			t.Errorf("%d end soon, want %d", got, step.ending)
 		}

@@ -27,32 +27,36 @@ func HolderOf(machine, host, path string) Holder {
 	return sum[:HolderSize]
 }
 
-// A Mark stands for a Holder in the hellos of one day, which are not encrypted. It is 0 if a hello has none.
-//
-//	| the day's number 2 | the start of the SHA-256 of the holder and those two bytes 6 |, big-endian
+// A Mark is the first six bytes of a Holder, or 0 for a client that has none.
 type Mark uint64
 
-const markPrefix = "hg-copy/"
+const (
+	markPrefix = "hg-copy/"
+	markBits   = 48
+)
 
-func (h Holder) mark(day uint16) Mark {
-	sum := sha256.Sum256(binary.BigEndian.AppendUint16(slices.Clip(h), day))
-	return Mark(day)<<48 | Mark(binary.BigEndian.Uint64(sum[:])>>16)
+// Mark returns the holder's.
+func (h Holder) Mark() Mark { return Mark(binary.BigEndian.Uint64(h) >> (64 - markBits)) }
+
+// Hellos are not encrypted. So a mark is hidden there by a mask, which takes the client's certificate and changes daily.
+//
+//	| the day's number 2 | the mark XOR the start of the SHA-256 of the certificate and those two bytes 6 |, big-endian
+func mask(certificate []byte, day uint16) Mark {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint16(slices.Clip(certificate), day))
+	return Mark(day)<<markBits | Holder(sum[:]).Mark()
 }
-
-// Made reports whether a mark of any day is this holder's.
-func (h Holder) Made(m Mark) bool { return len(h) > 0 && h.mark(uint16(m>>48)) == m }
 
 // Protocol returns the protocol name that gives a hello its mark. No edge chooses it.
-func (h Holder) Protocol(now time.Time) string {
-	return fmt.Sprintf("%s%016x", markPrefix, h.mark(uint16(now.Unix()/(24*60*60))))
+func (h Holder) Protocol(certificate []byte, now time.Time) string {
+	return fmt.Sprintf("%s%016x", markPrefix, h.Mark()^mask(certificate, uint16(now.Unix()/(24*60*60))))
 }
 
-// MarkIn finds the mark among the protocols that a client offers.
-func MarkIn(protocols []string) Mark {
+// MarkIn finds the mark among the protocols that a client with a certificate offers.
+func MarkIn(protocols []string, certificate []byte) Mark {
 	for _, protocol := range protocols {
 		if digits, found := strings.CutPrefix(protocol, markPrefix); found {
-			mark, _ := strconv.ParseUint(digits, 16, 64) // a malformed one matches no holder
-			return Mark(mark)
+			masked, _ := strconv.ParseUint(digits, 16, 64) // a malformed one matches no holder
+			return Mark(masked) ^ mask(certificate, uint16(masked>>markBits))
 		}
 	}
 	return 0
@@ -74,7 +78,7 @@ func ClientOf(id pki.Identity, expires time.Time, mark Mark) (Client, bool) {
 	return Client{id.Name, id.Role, id.Issued, expires.Unix(), mark}, !id.Transient && (isOperator || id.Role == pki.RoleGateway || id.Role == pki.RoleConsumer)
 }
 
-// UseCounts is how long a handshake shows that a copy exists. A host that is taken away never renews.
+// UseCounts is how long a trace counts that may be of a copy which has moved since. One that has not leaves a new trace when it next connects.
 const UseCounts = 24 * time.Hour
 
 // UsesPath is where an operator posts a UsesQuery to an edge, whose answer is a UsesPage.
@@ -90,6 +94,8 @@ type UsesQuery struct {
 type UsesPage struct {
 	Uses []Use `json:"uses"`
 	More bool  `json:"more"`
+	// Lost says that a handshake of the rotation has reached no signer that records copies.
+	Lost bool `json:"lost,omitempty"`
 	// Unshown says that within UseCounts the edge has served a ticket whose gateway it could not yet ask for a handshake.
 	Unshown bool `json:"unshown,omitempty"`
 }

@@ -56,7 +56,7 @@ type Work struct {
 	Trusted []pki.Anchor `json:"trusted,omitempty"`
 }
 
-// An Age says how long ago a certificate made its first and its last handshake since the edge last showed it.
+// An Age says how long ago a certificate made its first and its last handshake since the signer last recorded it.
 type Age struct {
 	First time.Duration `json:"first_ns"`
 	Last  time.Duration `json:"last_ns"`
@@ -69,6 +69,11 @@ type Report struct {
 	Factories [][]byte  `json:"factories"` // the authorities whose devices may ask to enrol, in DER
 	// Census is nil if the sender is not the signer, and so takes no work.
 	Census *Census `json:"census"`
+	// Number counts the reports of one Run, from 1. The signer has recorded what was Seen in the answers
+	// to all through Recorded. If that fails it begins another run. A signer of version 0.5.0 sends none of these.
+	Run      string `json:"run,omitempty"`
+	Number   uint64 `json:"number,omitempty"`
+	Recorded uint64 `json:"recorded,omitempty"`
 }
 
 // A Census is the signer's count of the fleet's certificates.

@@ -1,0 +1,165 @@
+package signing
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/renewal"
+)
+
+const (
+	// SightingsFile, in an edge's folder, has a rotation's sightings until the signer has recorded them.
+	SightingsFile = "handshakes.bin"
+	// maxSeen bounds the sightings outside a rotation. One that finds no room is made up for by a later handshake.
+	maxSeen = 8192
+	// maxSeenInRotation bounds them in one. Any more make "authority retire" refuse.
+	maxSeenInRotation = 1 << 15
+	// recordPatience is how long one signer has to record a sighting before another is shown it.
+	recordPatience = time.Second
+	// The file is written at most once in savePause, plus saveRest for each sighting in it.
+	savePause, saveRest = time.Second, time.Millisecond
+)
+
+type sightingKey struct {
+	Signature string
+	Mark      renewal.Mark
+}
+
+// A sighting is a certificate, in DER, and the times of its first and last handshake.
+type sighting struct {
+	Certificate []byte
+	First, Last time.Time
+	Rotation    pki.Pin         // the old authority, if it was made in a rotation
+	Behind      *renewal.Client // if the certificate is of that authority
+	shown       showing
+}
+
+// A showing says which renewal.Report a sighting has answered. It is zero if none.
+type showing struct {
+	run    string
+	number uint64
+	at     time.Time
+}
+
+// sightings are those that the signer has yet to record.
+type sightings struct {
+	Held map[sightingKey]sighting
+	Lost pki.Pin // the old authority of the last rotation in which one was lost
+
+	unshown bool // some may be
+	unsaved bool
+}
+
+func (s *sightings) note(key sightingKey, seen sighting) {
+	earlier, known := s.Held[key]
+	switch {
+	case known:
+		seen.First = earlier.First
+	case seen.Rotation == "" && len(s.Held) >= maxSeen:
+		return
+	case len(s.Held) >= maxSeenInRotation:
+		s.lose(seen.Rotation)
+		return
+	}
+	s.Held[key], s.unshown, s.unsaved = seen, true, s.unsaved || seen.Rotation != ""
+}
+
+func (s *sightings) lose(rotation pki.Pin) {
+	if rotation != "" && rotation != s.Lost {
+		s.Lost, s.unsaved = rotation, true
+	}
+}
+
+// settle drops those that the signer has recorded. Any that another run of it has left unrecorded are shown again.
+func (s *sightings) settle(report *renewal.Report, now time.Time) {
+	for key, seen := range s.Held {
+		switch {
+		case seen.shown.number == 0:
+		case seen.shown.run != report.Run && now.Sub(seen.shown.at) >= recordPatience:
+			seen.shown = showing{}
+			s.Held[key], s.unshown = seen, true
+		case seen.shown.run == report.Run && seen.shown.number <= report.Recorded:
+			delete(s.Held, key)
+			s.unsaved = s.unsaved || seen.Rotation != ""
+		}
+	}
+}
+
+// show adds some to the answer to a report.
+func (s *sightings) show(work *renewal.Work, report *renewal.Report, now time.Time) {
+	for key, seen := range s.Held {
+		if len(work.Seen) == maxSeen {
+			return
+		} else if seen.shown.number != 0 {
+			continue
+		}
+		work.Seen = append(work.Seen, seen.Certificate)
+		work.Ages = append(work.Ages, renewal.Age{First: now.Sub(seen.First), Last: now.Sub(seen.Last), Mark: key.Mark})
+		seen.shown = showing{report.Run, report.Number, now}
+		s.Held[key] = seen
+		if report.Number == 0 { // a signer of version 0.5.0 keeps no record of copies
+			delete(s.Held, key)
+			s.lose(seen.Rotation)
+		}
+	}
+	s.unshown = false
+}
+
+// Load reads the sightings in an edge's folder, before any other use of the desk. rotation is as for Saw.
+func (d *Desk) Load(dir string, rotation []pki.Pin) {
+	text, err := os.ReadFile(filepath.Join(dir, SightingsFile))
+	if err == nil {
+		err = gob.NewDecoder(bytes.NewReader(text)).Decode(&d.seen)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) && len(rotation) > 0 {
+		d.log.Warn(`cannot read the handshakes of this rotation, so "authority retire" will refuse`, "file", SightingsFile, "error", err)
+		d.seen.lose(rotation[0])
+	}
+	d.seen.unshown = len(d.seen.Held) > 0
+}
+
+// KeepSaving writes them there whenever they have changed, and once more when ctx ends.
+func (d *Desk) KeepSaving(ctx context.Context, dir string) {
+	for pause, ended := savePause, false; !ended; {
+		select {
+		case <-ctx.Done():
+			ended = true
+		case <-time.After(pause):
+		}
+		count, err := d.save(dir)
+		if err != nil {
+			d.log.Warn("cannot store the handshakes of this rotation, so keep the signer running", "error", err)
+		}
+		pause = savePause + saveRest*time.Duration(count)
+	}
+}
+
+func (d *Desk) save(dir string) (count int, _ error) {
+	d.mu.Lock()
+	if !d.seen.unsaved {
+		d.mu.Unlock()
+		return 0, nil
+	}
+	copied := sightings{Held: maps.Clone(d.seen.Held), Lost: d.seen.Lost}
+	d.seen.unsaved = false
+	d.mu.Unlock()
+	var text bytes.Buffer
+	err := gob.NewEncoder(&text).Encode(copied)
+	if err == nil {
+		err = errors.Join(renameio.WriteFile(filepath.Join(dir, SightingsFile), text.Bytes(), 0o600, renameio.WithTempDir(dir)), vfs.OS(dir).SyncDir())
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.seen.unsaved = d.seen.unsaved || err != nil
+	return len(copied.Held), err
+}
