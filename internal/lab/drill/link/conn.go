@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,16 +14,20 @@ import (
 // maxInline is how much is sure to fit in a socket's buffers, and so not to hold up the clock.
 const maxInline = 16 << 10
 
+// maxBacklog is how much may wait for one socket. The link drops further requests, and the client repeats them.
+const maxBacklog = 16 << 20
+
 // conn is one connection: a client.Conn to the client, and a client.Receiver to the socket.
 type conn struct {
 	link    *Link
-	writing sync.Mutex   // orders writes to the socket
 	unheard atomic.Int64 // bytes written since the edge last sent anything
 
 	// The rest is guarded by link.mu.
 	socket    client.Conn     // nil until the dial has returned
 	receiver  client.Receiver // nil once the client is cut off or has hung up
 	underWay  int             // requests
+	unwritten int             // bytes of those that have crossed the link
+	backlog   [][]byte        // the ones that wait behind the one that is being written
 	hungUp    bool            // close the socket once none is under way
 	closed    bool
 	lastReply time.Duration // when the latest reply under way arrives
@@ -73,27 +76,50 @@ type (
 
 func (out *connOut) arrived(m *message) {
 	c, frame := (*conn)(out), m.data
-	if c.unheard.Add(int64(len(frame))) <= maxInline && c.writing.TryLock() {
-		c.writeLocked(frame)
-		return
+	c.link.mu.Lock()
+	idle, full := c.unwritten == 0, c.unwritten+len(frame) > maxBacklog
+	inline := c.unheard.Add(int64(len(frame))) <= maxInline && idle
+	if full {
+		c.underWay--
+	} else {
+		c.unwritten += len(frame)
+		if !idle {
+			c.backlog = append(c.backlog, bytes.Clone(frame))
+		}
 	}
-	held := bytes.Clone(frame)
-	go func() {
-		c.writing.Lock()
-		c.writeLocked(held)
-	}()
+	c.link.mu.Unlock()
+	if inline {
+		if next := c.write(frame); next != nil {
+			go c.writeAll(next)
+		}
+	} else if idle {
+		go c.writeAll(bytes.Clone(frame))
+	}
 }
 
-func (c *conn) writeLocked(frame []byte) {
+// writeAll writes a request and then the backlog.
+func (c *conn) writeAll(frame []byte) {
+	for frame != nil {
+		frame = c.write(frame)
+	}
+}
+
+// write writes a request to the socket. It returns the next one, if any, which the caller must write too.
+func (c *conn) write(frame []byte) (next []byte) {
 	_ = c.socket.Send(frame)
-	c.writing.Unlock()
 	c.link.mu.Lock()
+	c.unwritten -= len(frame)
+	if len(c.backlog) > 0 {
+		next, c.backlog[0] = c.backlog[0], nil
+		c.backlog = c.backlog[1:]
+	}
 	c.underWay--
 	last := c.hungUp && c.underWay == 0
 	c.link.mu.Unlock()
 	if last {
 		c.closeSocket()
 	}
+	return next
 }
 
 // Frame implements client.Receiver.

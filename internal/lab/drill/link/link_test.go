@@ -1,9 +1,11 @@
 package link
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -145,5 +147,40 @@ func TestDialWaitsForTheLinkAndPaysForTheHandshake(t *testing.T) {
 		if _, err := l.Dial(t.Context(), "", new(end)); err != nil || time.Since(began) != 65*time.Second {
 			t.Errorf("dialled after %v: %v", time.Since(began), err)
 		}
+	})
+}
+
+// stalled is an edge that reads nothing until resume is closed.
+type stalled struct {
+	end
+	resume chan struct{}
+}
+
+func (s *stalled) Dial(context.Context, string, client.Receiver) (client.Conn, error) { return s, nil }
+
+func (s *stalled) Send(frame []byte) error {
+	<-s.resume
+	return s.end.Send(frame)
+}
+
+func TestAStalledSocketHoldsOneGoroutineAndBoundedRequests(t *testing.T) {
+	connected(t, "rtt = 2", func(t *testing.T, l *Link, _ client.Conn, gateway, _ *end) {
+		edge := &stalled{resume: make(chan struct{})}
+		l.Attach(edge)
+		c, err := l.Dial(t.Context(), "", gateway)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, first := range []byte("abcdef") {
+			_ = c.Send(bytes.Repeat([]byte{first}, maxBacklog/4))
+			time.Sleep(2 * time.Second)
+		}
+		stacks := make([]byte, 1<<20)
+		if n := bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("created by corvale.example/harrowgate/internal/lab/drill/link.(*connOut)")); n != 1 {
+			t.Errorf("%d goroutines wait for the socket", n)
+		}
+		_ = c.Close()
+		close(edge.resume)
+		edge.expect(t, "abcd", true)
 	})
 }
