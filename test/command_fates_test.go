@@ -203,6 +203,7 @@ func TestAnIdleDeviceConfirmsItsCommandOnceItsLogHasBeenRead(t *testing.T) {
 	c := startControlRoom(t, oneSmallGroup, "valve")
 	line := c.folderArgs(c.deviceArgs("valve", "--follow", "--exec", "cat")...)
 	cmd := exec.CommandContext(t.Context(), line[0], line[1:]...)
+	cmd.Stderr = io.Discard
 	out, err := cmd.StdoutPipe()
 	c.must(err, cmd.Start())
 	for _, id := range []string{"one", "two"} {
@@ -222,6 +223,7 @@ func TestADeviceRunsItsCommandsThoughNobodyReadsItsLog(t *testing.T) {
 	line := c.folderArgs(c.deviceArgs("valve", "--follow", "--timeout", "5s", "--exec", `tee -a "$RAN"`)...)
 	cmd := exec.CommandContext(t.Context(), line[0], line[1:]...)
 	cmd.Env = append(os.Environ(), "RAN="+ran)
+	cmd.Stderr = io.Discard
 	out, err := cmd.StdoutPipe()
 	c.must(err, cmd.Start())
 	runs := func(id string) {
@@ -271,4 +273,25 @@ func TestFollowingACommandOutlastsAnOutage(t *testing.T) {
 	if err := follow.Wait(); err != nil || !goesOn || !delivered {
 		t.Errorf("it ended with %v; it went on: %v; it saw the delivery: %v", err, goesOn, delivered)
 	}
+}
+
+func TestACommandOwesNothingToAnotherSendersOfTheSameID(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup)
+	send := func(sender *client.Commander, id, region string, life time.Duration) {
+		t.Helper()
+		command := client.Command{ID: id, Topic: "commands/" + region + "/{name}/", Recipients: []string{"valve"}}
+		if life != 0 {
+			command.Expires = time.Now().Add(life)
+		}
+		status, err := sender.Send(c.ctx(), command)
+		if left := time.Duration(status.ExpiresInMillis) * time.Millisecond; err != nil || left.Round(time.Hour) != life {
+			t.Errorf("%s for the %s should expire in %v, and does in %v: %v", id, region, life, left, err)
+		}
+	}
+	north := c.commander("north", "--role gateway --topics commands/north/")
+	send(north, "lasting", "north", 0)
+	send(c.control, "lasting", "south", time.Hour)
+	send(north, "brief", "north", time.Hour)
+	send(c.commander("south", "--role gateway --topics commands/south/"), "brief", "south", 2*time.Hour)
+	send(c.control, "brief", "east", 0)
 }

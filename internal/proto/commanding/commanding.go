@@ -106,24 +106,30 @@ func (ask Asker) Send(ctx context.Context, p *Plan, window int, expiry func(cloc
 	return status, err
 }
 
-func (ask Asker) sendParts(ctx context.Context, p *Plan, window int, expiry func(clock uint64) uint64) (Status, error) {
-	status := &wire.FleetRequest{Op: wire.FleetStatus, ID: p.ID}
-	began := time.Now()
-	a, err := ask.call(ctx, status)
-	if a != nil && a.Result == wire.NotFound && time.Since(began) > slowReading {
-		a, err = ask.call(ctx, status)
+// readClock reads the cluster's expiry clock, which comes with the status of any id.
+// The rest of that answer may be about another sender's command.
+func (ask Asker) readClock(ctx context.Context, id []byte) (uint64, error) {
+	a, err := ask.call(ctx, &wire.FleetRequest{Op: wire.FleetStatus, ID: id})
+	if err != nil && (a == nil || a.Clock == 0 && a.Result != wire.NotFound) {
+		return 0, err
 	}
-	switch {
-	case a != nil && a.Result == wire.NotFound:
-		a.Expiry = expiry(a.Clock)
-	case err != nil:
+	return a.Clock, nil
+}
+
+func (ask Asker) sendParts(ctx context.Context, p *Plan, window int, expiry func(clock uint64) uint64) (Status, error) {
+	began := time.Now()
+	clock, err := ask.readClock(ctx, p.ID)
+	if err == nil && time.Since(began) > slowReading {
+		clock, err = ask.readClock(ctx, p.ID)
+	}
+	if err != nil {
 		return Status{}, err
 	}
 	send := func(ctx context.Context, part wire.FleetPart, expiry uint64) (*wire.FleetAnswer, error) {
 		part.Expiry = expiry
 		return ask.call(ctx, &wire.FleetRequest{Op: wire.FleetSend, ID: p.ID, Part: part})
 	}
-	first, err := send(ctx, p.Parts[0], a.Expiry)
+	first, err := send(ctx, p.Parts[0], expiry(clock))
 	if err != nil {
 		return Status{}, err
 	}
