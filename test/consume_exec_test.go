@@ -76,7 +76,7 @@ func (c *cluster) startExec(command string, flags ...string) (*exec.Cmd, *bufio.
 	line := c.folderArgs(append([]string{"consume", "--name", "n", "--follow", "--exec", command}, flags...)...)
 	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
 	in, out, err := os.Pipe()
-	cmd.Stdout = out
+	cmd.Stdout, cmd.Stderr = out, io.Discard
 	c.must(err, cmd.Start(), out.Close())
 	c.t.Cleanup(func() { _ = in.Close() })
 	return cmd, bufio.NewReader(in)
@@ -162,10 +162,22 @@ func TestExecMovesNoPositionOverOutputThatNobodyHasRead(t *testing.T) {
 	c.expectConsumed("--name n", want...)
 }
 
+func TestExecRefusesToFeedAPipeline(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	want := c.store("r", 2)
+	line := append([]string{"-c", `"$@" 2>said | { cat; exit 1; }; cat said`, "sh"}, c.folderArgs("consume", "--name", "n", "--exec", "cat")...)
+	cmd := exec.CommandContext(c.ctx(), "sh", line...)
+	cmd.Dir = t.TempDir()
+	if said, _ := cmd.Output(); !strings.Contains(string(said), "whole pipeline inside --exec") {
+		t.Errorf("consume said %q", said)
+	}
+	c.expectConsumed("--name n", want...)
+}
+
 func TestExecMovesNoPositionIfTheProgramBehindItsPipeFails(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	c.store("r", 2)
-	line := append([]string{"-c", `"$@" | { cat; exit 1; }; exit 0`, "sh"}, c.folderArgs("consume", "--name", "n", "--exec", "cat")...)
+	line := append([]string{"-c", `"$@" 2>&1 | { cat; exit 1; }; exit 0`, "sh"}, c.folderArgs("consume", "--name", "n", "--exec", "cat")...)
 	c.must(exec.CommandContext(c.ctx(), "sh", line...).Run())
 	knownbug.Expect(t, mentions(c.command(argv("consume --name n")), []string{"r0"}))
 }

@@ -259,7 +259,7 @@ func TestExecMovesItsPositionThoughItsPipeIsNeverEmpty(t *testing.T) {
 	gateway, line := c.client("gw", 1), c.folderArgs(argv("consume --follow --name n --exec cat")...)
 	in, out, err := os.Pipe()
 	cmd := exec.CommandContext(t.Context(), line[0], line[1:]...)
-	cmd.Stdout = out
+	cmd.Stdout, cmd.Stderr = out, io.Discard
 	c.must(err, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() })
 	const record = "reading"

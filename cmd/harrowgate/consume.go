@@ -54,6 +54,7 @@ it gets on standard input. It confirms them by reading them all and exiting
 with 0. Otherwise consume fails, and its next run begins with that batch.
 A run may be killed halfway, so the command must leave nothing that spoils the
 next. At Ctrl-C it has --timeout to finish its batch; a second Ctrl-C ends it.
+Put the whole pipeline inside --exec.
 
 The cluster may drop what a position has passed. So, unless --discard is given,
 --name is refused if the records go to a pipe or a socket, which does not show
@@ -240,6 +241,10 @@ func (f *follower) printToCommand(cmd *cobra.Command, consumer *client.Consumer,
 	relayed := &relayedPosition{position: position, out: shell.stdout}
 	if f.discard {
 		relayed.out = nil
+	} else if f.cfg.Name != "" && stdio.IsPipe(shell.stdout) && stdio.FileType(shell.stdout) != stdio.FileType(shell.stderr) {
+		// Whatever collects a log, such as systemd or Docker, takes both outputs alike.
+		return errors.New("the output goes to another program, whose failure would lose records; put the whole pipeline inside --exec, " +
+			"or write 2>&1 if that output is only a log")
 	}
 	runner := &batchRunner{
 		run:    func(input []byte, through client.Cursor) error { return shell.run(ctx, input, through) },

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"time"
 
@@ -84,8 +83,8 @@ func (r *relayedPosition) flush(ctx context.Context) error {
 		}
 	}
 	if len(r.owed) > 0 {
-		return fmt.Errorf("nobody has read the last %d bytes that the command of --exec wrote to a pipe, so its records do not count as read; "+
-			"put the whole pipeline inside --exec", r.unread)
+		return errors.New("nobody has read the last of what the command of --exec wrote to a pipe, so its records do not count as read; " +
+			"put the whole pipeline inside --exec")
 	}
 	return r.position.flush(ctx)
 }
