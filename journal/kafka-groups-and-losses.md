@@ -2,12 +2,12 @@
 
 ## The problem
 
-Kafka's protocol has one way to report a loss: `OFFSET_OUT_OF_RANGE`. With default settings kcat, Sarama and KafkaJS then go to the end, past records that remain.
+Kafka reports a loss by `OFFSET_OUT_OF_RANGE`. With default settings kcat, Sarama and KafkaJS then go to the end, past records that remain.
 A client that keeps its own offsets needs that error, since nothing else would tell it. A fetch names no group, so the door must tell the two apart some other way.
 
 ## Options
 
-Only the last two were built.
+Only the last two were built. [A second error](#an-error-that-causes-no-jump) then made the last safe where it recognises nobody.
 
 | option | what is wrong with it |
 |---|---|
@@ -20,15 +20,56 @@ Only the last two were built.
 
 A client becomes a reader by reading the group's offsets, or by committing as a member. A client that only commits its own offsets for others to see does neither. The readers are forgotten when the last member leaves, or the last client of a group without members hangs up. They are kept when its session merely runs out, since a paused member may wake and fetch.
 
+## An error that causes no jump
+
+Knowing the readers left every other client with `OFFSET_OUT_OF_RANGE`: a member that seeks, and a reader that has hung up on its coordinator. A wrong guess about a client cost records.
+This is what clients do with each answer to a fetch, by their source. Versions: Sarama 1.63, kafka-go 0.4.51, franz-go 1.22, KafkaJS 2.2.4, kafka-python 2.3, and `FetchCollector.java` and `rdkafka_fetcher.c` from the other two projects' repositories.
+
+| client | `OFFSET_OUT_OF_RANGE`, by default | `NOT_LEADER_OR_FOLLOWER` | `POLICY_VIOLATION` | `CORRUPT_MESSAGE` |
+|---|---|---|---|---|
+| Java | Goes to the end. Drops the error after a seek. | Asks again, untold. | `IllegalStateException` | `KafkaException`, even after a seek. Keeps its offset. |
+| librdkafka | Goes to the end. | The same. | An error for the program. Asks again. | As to the left. |
+| kafka-python | As Java. | The same. | Raises it. Keeps its offset. | As to the left. |
+| KafkaJS | Commits the end. | Rejoins. | Ends for good. | Logs it, drops the whole response, and asks again. |
+| Sarama | Ends the partition's reader. A member that is then below the earliest offset goes to the end. | Asks again, untold. | Reports it, and asks again. | As to the left. |
+| kafka-go | Logs it, asks for both ends, and tries again without end. | The same. | An error for the program. Asks again. | As to the left. |
+| franz-go | Resets as it is configured. | The same. | An error for the program. Asks again. | As to the left. |
+
+Records with a gap in their offsets move every client on, untold. So only `CORRUPT_MESSAGE` is reported by all, moves none and ends none of the libraries.
+
+| option for a client that is not recognised | what is wrong with it |
+|---|---|
+| Pass the loss, and tell only the operator | A member that keeps its offsets in a database, with `auto.offset.reset=none`, would not be told. |
+| Leader epochs, by which a client finds that the log was truncated | That moves a client only back, and one that has sought to a bare offset has no epoch. |
+| The log start offset in a fetch's answer | Java uses it only for a metric, and a discard leaves older records. |
+| `CORRUPT_MESSAGE` until the program seeks | Sarama and KafkaJS would loop, and nobody knows the offset beyond a hole. It is used only for a lost history, where going on would skip a record. |
+| One pass for each error | KafkaJS drops one partition's pass with another's error. A program that restarts at each error would use up its passes before it met the next partition's loss. |
+| A pass only on the same connection | kafka-go reconnects after an error, and kcat ends. |
+| **The error, and then a pass for that credential and id, for 15 minutes** | Chosen. An edge that forgets only tells the client again. |
+
+`OFFSET_OUT_OF_RANGE` is left for a client of which the log shows that it is in no group: its credential has no position, and its id was never assigned a partition.
+A member that seeks may never read its group's offsets, so the log notes each assignment. It makes no position for that, which would hold the log for a member that never commits.
+
+Sarama compares its offset with the earliest before it fetches, so no answer to a fetch helps. It names itself when it connects, and as a member is given 0 for the earliest.
+
+The cost: a program that seeks over a loss gets an exception even with `auto.offset.reset=earliest`. One with `none` goes on after one failure, if its credential has a group. Each member's assignment takes a command in each group.
+
 ## What cannot be told apart
 
-Take a running group that stands at offset X, before a hole. In one run its member opens a connection and fetches X. In the other, a second program with the same credential and client id does, and the member is slow.
-The edge gets the same certificate and the same bytes in both. If it gives the member the records after the hole, it gives them to that program too. Only the third option avoids that, by never serving any fetch across a hole.
-The loss is still recorded in the group's position. The hash adds a second case: a group's ids share 64 bits, three for each, so another id can match by chance.
+In each pair the edge gets the same certificates and the same bytes, in the same order.
+
+1. **A reset policy.** A client seeks to X, before a hole, and commits to a group. In one run it has the default policy, and in the other `none` or `earliest`. No request carries the policy.
+   `OFFSET_OUT_OF_RANGE` makes the first skip records, so the second cannot get that code either.
+2. **A reader and its twin.** One connection reads a group's offset X, before a hole, and another fetches X. In one run both are a reader that assigns its own partitions. In the other, the first is a check of the lag and the second keeps its own offsets.
+   That reader never reads the offset again, so it can pass the hole only by this fetch. Any error that the twin's program would see also ends kcat, or a Java program that catches nothing.
+   So either every group's program fails once at each loss, or the twin is not told. The door chooses the second, and the group's position records the loss.
+   The hash adds a case: a group's ids share 64 bits, three for each, so another id can match by chance.
+3. **An error that was seen.** A client gets the error at X, hangs up, and fetches X again. In one run its program ended at the error, and in the other for a reason of its own, with the error still in the library's buffer.
+   If the second is told again, so is the first, which then never gets the records that remain. The edge logs and counts the error for the operator.
 
 ## A design that failed
 
-Knowing the readers leaves three faults: the one above, a group that seeks back over a loss, and a reader that hangs up on its coordinator. A second design was meant to end all three.
+Knowing the readers left three faults: the twin, a group that seeks back over a loss, and a reader that hangs up on its coordinator. A second design was meant to end all three.
 Every client got the error. The first end that its connection then asked for was answered with the offset at which it stood, and its next fetch passed the loss.
 Kafka's protocol marks no request as a reset, so each client needed a rule of its own.
 

@@ -3,12 +3,16 @@ package test
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"testing"
 
+	"corvale.example/harrowgate/internal/edge/edgeserver"
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/slow"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/kafka"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -18,7 +22,7 @@ import (
 // Libraries fetch ahead, so a program's question about its lag may follow an error that it has not seen.
 func TestAKafkaPartitionsEndsAreTrueAtALoss(t *testing.T) {
 	reader, _ := ownOffsetAtLoss(t)
-	oldest, job := reader.committed("billing", 0), reader.sibling("job")
+	oldest, job := reader.committed("billing", 0), reader.kafkaPeer("job").awaitTopic(0, 1)
 	last := int64(reader.publish(reader.client("late", 1), "meters/d", "d").Commit)
 	for _, ends := range [][]int64{{kafkaLatest, kafkaEarliest}, {kafkaEarliest, kafkaLatest}} {
 		job.nextEdge()
@@ -46,41 +50,143 @@ func TestAKafkaReaderThatAsksForItsLagAtALossSkipsNothing(t *testing.T) {
 	reader.expect("its records", read.values, "[a c]")
 }
 
-// toldAgain checks a client that drops the error unseen, as Java does at a seek, while another asks for one end.
-func toldAgain(t *testing.T, end int64) error {
+// readThroughLoss reads partition 0 as a client does that repeats a fetch which fails. Each notice is among the values as LOSS.
+func (p *kafkaPeer) readThroughLoss(offset int64) (values []string) {
+	p.t.Helper()
+	for range 5 {
+		read := p.read(0, offset)
+		if values, offset = append(values, read.values...), read.next; read.code == 0 {
+			break
+		}
+		p.expect("the code at a loss", read.code, kafka.LossNotice)
+		values = append(values, "LOSS")
+	}
+	return values
+}
+
+// The client drops the error unseen, as Java does at a seek.
+func TestAKafkaClientWithoutAGroupIsToldOfALossAgainAfterAQuestionForEitherEnd(t *testing.T) {
 	reader, _ := ownOffsetAtLoss(t)
-	job := reader.sibling("job")
+	job := reader.kafkaPeer("job").awaitTopic(0, 1)
 	stood := job.read(0, reader.committed("billing", 0))
 	job.expect("the code at the loss", stood.code, kafka.OffsetOutOfRange)
-	reader.sibling("monitor").offsetAt(0, end)
-	if again := job.read(0, stood.next); again.code != kafka.OffsetOutOfRange {
-		return fmt.Errorf("it gets %q, and the code %d", again.values, again.code)
-	}
-	return nil
-}
-
-func TestAKafkaClientIsToldOfALossAgainAfterAQuestionForTheLatestOffset(t *testing.T) {
-	if err := toldAgain(t, kafkaLatest); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAKafkaClientIsToldOfALossAgainAfterAQuestionForTheEarliestOffset(t *testing.T) {
-	knownbug.Expect(t, toldAgain(t, kafkaEarliest))
+	job.sibling("monitor").offsetAt(0, kafkaLatest)
+	job.expect("the code after a question for the latest offset", job.read(0, stood.next).code, kafka.OffsetOutOfRange)
+	job.sibling("monitor").offsetAt(0, kafkaEarliest) // as Sarama and kafka-go do before they ask again
+	job.expect("what follows one for the earliest", job.readThroughLoss(stood.next), "[LOSS c]")
+	job.nextEdge()
+	job.expect("the code for its next run", job.read(0, stood.next).code, kafka.OffsetOutOfRange)
 }
 
 func TestAKafkaReaderThatHangsUpOnItsCoordinatorIsNotSentToTheEnd(t *testing.T) {
-	coordinated, isTold := ownOffsetAtLoss(t)
+	coordinated, _ := ownOffsetAtLoss(t)
 	oldest, fetcher := coordinated.committed("billing", 0), coordinated.sibling(coordinated.id)
 	coordinated.nextEdge()
-	coordinated.eventually("the edge has seen the connection end", isTold)
-	knownbug.Expect(t, mentions(fmt.Sprint(fetcher.read(0, oldest).values), []string{"c"}))
+	coordinated.eventually("the edge has seen the connection end", func() error {
+		return mentions(fmt.Sprint(fetcher.readThroughLoss(oldest)), []string{"[a LOSS c]"})
+	})
 }
 
 func TestAKafkaReaderThatSeeksAheadToALossIsNotSentToTheEnd(t *testing.T) {
 	reader, _ := ownOffsetAtLoss(t)
 	beyondFirst := reader.kafkaPeer("other").read(0, reader.committed("billing", 0)).next
-	knownbug.Expect(t, mentions(fmt.Sprint(reader.read(0, beyondFirst).values), []string{"c"}))
+	reader.expect("what follows the seek", reader.readThroughLoss(beyondFirst), "[LOSS c]")
+}
+
+func TestAKafkaClientPassesOnlyTheLossesThatItWasToldOf(t *testing.T) {
+	reader, _ := ownOffsetAtLoss(t)
+	oldest, job := reader.committed("billing", 0), reader.sibling("job")
+	job.expect("the code at the loss", job.read(0, oldest).code, kafka.LossNotice)
+	job.expect("what follows a seek, at which its library drops that", job.readThroughLoss(oldest), "[a LOSS c]")
+	job.expect("what another client id gets", reader.sibling("other").readThroughLoss(oldest), "[a LOSS c]")
+	job.expect("the losses that the edge has counted", admin.AskEdges[edgeserver.Status](job.ctx(), job.Admin, "/v1/admin/status")[0].Value.Kafka.Losses, 3)
+
+	meter := job.client("late", 1)
+	job.publish(meter, "meters/d", "d")
+	job.publish(meter, "meters/e", "e")
+	job.command(argv("topics meters/d --delete --discard"))
+	job.nextEdge()
+	job.expect("what it gets after a restart, and another loss", job.readThroughLoss(oldest), "[a c LOSS e]")
+	job.command(argv("topics meters/a --delete --discard"))
+	job.expect("the records from offset 0", reader.sibling("replay").readThroughLoss(0), "[c e]")
+}
+
+func TestAKafkaGroupThatSeeksBackRecordsALossBeyondItsPosition(t *testing.T) {
+	reader, _ := ownOffsetAtLoss(t)
+	p, meter := reader.kafkaPeer("later").awaitTopic(0, 1), reader.client("late", 1)
+	p.expect("a commit", p.commit("later", 0, p.read(0, p.committed("later", 0)).next), 0)
+	p.publish(meter, "meters/d", "d")
+	p.publish(meter, "meters/e", "e")
+	p.command(argv("topics meters/d --delete --discard"))
+	p.expect("what follows the seek", p.readThroughLoss(reader.sibling("job").read(0, reader.committed("billing", 0)).next), "[LOSS c e]")
+	p.expect("a commit of all", p.commit("later", 0, kafkaLatest), 0)
+	p.expect("whether its position shows the loss", p.truncatedShares("later"), "[true]")
+}
+
+func TestAKafkaClientThatEndedBeforeItSawItsErrorIsToldAgain(t *testing.T) {
+	reader, _ := ownOffsetAtLoss(t)
+	job := reader.sibling("job")
+	stood := job.read(0, reader.committed("billing", 0))
+	job.expect("the code at the loss", stood.code, kafka.LossNotice)
+	job.nextEdge()
+	knownbug.Expect(t, mentions(fmt.Sprint(job.readThroughLoss(stood.next)), []string{"LOSS"}))
+}
+
+// seek starts a member of each group at an offset before a loss. Each must get all that the audience wants, and all but one be told.
+func (a *kafkaAudience) seek(offset uint64, untold string) {
+	for _, s := range a.groups {
+		command := s.command
+		s.outputs, s.command = nil, func(servers, pem string) []string {
+			if s.name == "kcat" {
+				return slices.Insert(command(servers, pem), 1, "-X", "session.timeout.ms=6000", "-o", fmt.Sprint(offset))
+			}
+			return append(command(servers, pem), fmt.Sprint(offset))
+		}
+		s.addMember()
+	}
+	told := regexp.MustCompile(`(?i)corrupt|CRC|Invalid message`)
+	for _, s := range a.groups {
+		a.eventually(s.name+" is told of the loss", func() error {
+			if s.name != untold && !told.MatchString(fileText(s.outputs[0]+".log")) {
+				return fmt.Errorf("it has got %q", s.values())
+			}
+			return nil
+		})
+		if s.name == "kcat" { // which ends at any error, without leaving its group
+			_ = s.members[0].Wait()
+			s.addMember()
+		}
+	}
+	a.await()
+}
+
+func TestStockKafkaGroupsThatSeekOverALossSkipNothing(t *testing.T) {
+	slow.Skip(t)
+	for _, name := range []string{"back over a discard", "back over an age limit", "ahead"} {
+		t.Run(name, func(t *testing.T) {
+			c := startCalm(t, local.Options{Replicas: 3, Edges: 2, DiskBudget: config.MinDiskBudget})
+			c.addKafkaTopic(1)
+			a := &kafkaAudience{cluster: c, groups: append(stockConsumers(c), c.goConsumer("franz-go-latest"))}
+			a.write("meter", "meters/1", "before")
+			offset := c.agree().Commit + 1
+			a.write("faulty", "meters/faulty", "gone")
+			if name != "ahead" {
+				a.join()
+				a.await()
+				a.leave()
+			}
+			var untold string
+			if name == "back over an age limit" {
+				untold = "kafka-go" // which moves up to the earliest offset by itself
+				c.dropAll(c.agree().Commit)
+			} else {
+				c.command(argv("topics meters/faulty --delete --discard"))
+			}
+			a.want = nil
+			a.write("meter", "meters/1", "unread", "last")
+			a.seek(offset, untold)
+		})
+	}
 }
 
 func TestKcatSkipsNothingAtALossInAPartitionThatItAssignsItself(t *testing.T) {

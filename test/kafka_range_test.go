@@ -175,7 +175,7 @@ func TestStockKafkaGroupsGetAllThatRemainsAfterALoss(t *testing.T) {
 			p := c.kafkaPeer("sarama").sibling("sarama") // with the credential and the client id of a group that has left
 			stored := int64(c.positionsIn(0, "sarama@meters")[0].Position) + 1
 			lose(a)
-			p.expect("the code for a client that keeps its own offset", p.read(0, stored).code, kafka.OffsetOutOfRange)
+			p.expect("the code for a client that keeps its own offset", p.read(0, stored).code, kafka.LossNotice)
 			a.join()
 			a.await()
 			for _, s := range a.groups {
@@ -266,7 +266,9 @@ func TestAKafkaGroupsReaderHasTimeToRejoinAfterARestore(t *testing.T) {
 	c.finishRestore()
 
 	p = c.kafkaPeer("billing").awaitTopic(0, 1)
-	p.expect("the code for a client that keeps its own offset", p.sibling("stream").read(0, lost).code, kafka.OffsetOutOfRange)
+	p.expect("the code for a client that keeps its own offset", c.kafkaPeer("stream").read(0, lost).code, kafka.OffsetOutOfRange)
+	other := p.sibling("stream")
+	p.expect("the codes for one that may read for the group", []kafka.Code{other.read(0, lost).code, other.read(0, lost).code}, []kafka.Code{kafka.LossNotice, kafka.LossNotice})
 	read := kafkaRead{next: lost}
 	p.fetch(0, &read, 1<<20)
 	p.expect("what the group's reader gets", fmt.Sprint(read.code, read.next, read.values), fmt.Sprint(0, lost, []string{}))
@@ -287,7 +289,7 @@ func ownOffsetAtLoss(t *testing.T) (reader *kafkaPeer, isTold func() error) {
 	other := reader.sibling(reader.id)
 	return reader, func() error {
 		defer other.nextEdge()
-		if read := other.read(0, oldest); read.code != kafka.OffsetOutOfRange {
+		if read := other.read(0, oldest); read.code != kafka.LossNotice {
 			return fmt.Errorf("it gets %q, and the code %d", read.values, read.code)
 		}
 		return nil
@@ -401,13 +403,8 @@ func TestAKafkaReaderThatSeeksBackOverALossIsNotSentToTheEnd(t *testing.T) {
 	p.expect("a commit", p.commit("billing", 0, p.read(0, p.committed("billing", 0)).next), 0)
 	c.publish(meter, "meters/a", "unread")
 	c.command(argv("topics meters/b --delete --discard"))
-	var shown error
-	if got := p.read(0, int64(first.Commit)); got.code == kafka.OffsetOutOfRange {
-		shown = errors.New("the seek got OFFSET_OUT_OF_RANGE, at which most clients skip to the end")
-	} else {
-		p.expect("the records after the seek", got.values, "[a unread]")
-	}
-	knownbug.Expect(t, shown)
+	p.expect("the records after the seek", p.readThroughLoss(int64(first.Commit)), "[a LOSS unread]")
+	p.expect("whether the group's position shows a loss", c.truncatedShares("billing"), "[false]")
 }
 
 func TestAKafkaClientBehindARunningGroupOfItsCredentialAndIDIsToldOfALoss(t *testing.T) {
@@ -420,7 +417,7 @@ func TestAKafkaClientBehindARunningGroupOfItsCredentialAndIDIsToldOfALoss(t *tes
 	c.publish(meter, "meters/a", "c")
 	p.expect("a commit", reader.commit("billing", 0, reader.read(0, reader.committed("billing", 0)).next), 0)
 	c.command(argv("topics meters/b --delete --discard"))
-	p.expect("the code of a read from before the loss", job.read(0, int64(first.Commit)).code, kafka.OffsetOutOfRange)
+	p.expect("the code of a read from before the loss", job.read(0, int64(first.Commit)).code, kafka.LossNotice)
 	p.expect("whether the group's position shows a loss", c.truncatedShares("billing"), "[false]")
 }
 

@@ -336,12 +336,11 @@ func TestAKafkaClientThatKeepsItsOwnOffsetsIsToldOfRecordsThatAreGone(t *testing
 	}
 	c.command(argv("topics meters/b --delete --discard"))
 	p.offsetAt(0, kafkaEarliest) // as Sarama does whenever it starts
-	p.expect("a group that has lost a record", p.read(0, oldest).code, kafka.OffsetOutOfRange)
+	stopped := p.read(0, oldest)
+	p.expect("a group that has lost a record", stopped.code, kafka.LossNotice)
 	p.expect("its commit at the end", p.commit("billing", 0, kafkaLatest), kafka.PolicyViolation)
-	stopped := p.read(0, oldest).next
-	p.offsetAt(0, kafkaEarliest)
-	p.expect("the records for a client that then finds its offset in range, as Sarama does", p.read(0, stopped).values, "[c]")
-	p.expect("a group that has yet to commit past the loss", p.read(0, oldest).code, kafka.OffsetOutOfRange)
+	p.expect("the records for a client that then asks again", p.read(0, stopped.next).values, "[c]")
+	p.expect("a group that has yet to commit past the loss", p.read(0, oldest).code, kafka.LossNotice)
 	rest := p.read(0, p.offsetAt(0, kafkaEarliest))
 	p.expect("the records from the earliest offset", rest.values, "[a c]")
 	p.expect("the commit of those", p.commit("billing", 0, rest.next), 0)
@@ -352,7 +351,7 @@ func TestAKafkaClientThatKeepsItsOwnOffsetsIsToldOfRecordsThatAreGone(t *testing
 	lost := c.publish(meter, "meters/d", "d")
 	c.command(argv("topics meters/d --delete --discard"))
 	p.nextEdge() // an open connection may have read ahead
-	p.expect("a group that has lost its last record", p.read(0, rest.next).code, kafka.OffsetOutOfRange)
+	p.expect("a group that has lost its last record", p.read(0, rest.next).code, kafka.LossNotice)
 	c.eventually("a group that has been told holds nothing, though it has no record to commit", func() error {
 		p.read(0, rest.next)
 		if p.read(0, p.offsetAt(0, kafkaLatest)); c.positionsIn(0, "billing@meters")[0].Position < lost.Commit {
@@ -382,7 +381,7 @@ func TestAKafkaClientResumesAtTheLastSharedNumberAfterARestore(t *testing.T) {
 	p.expect("a commit of the lost offset", p.commit("billing", 0, lost.next), 0)
 	// A copy may not know that its last entries were committed. Then those are not known to be shared.
 	if got := fmt.Sprint(p.read(0, p.committed("billing", 0)).values); got == "[shared new]" {
-		p.expect("a fetch that would pass such a record", p.read(0, lost.next).code, kafka.OffsetOutOfRange)
+		p.expect("a fetch that would pass such a record", p.read(0, lost.next).code, kafka.LossNotice)
 	} else {
 		p.expect("the group's records", got, "[new]")
 		p.expect("the records after the lost offset", p.read(0, lost.next).values, "[new]")
@@ -418,7 +417,7 @@ func TestAKafkaGroupFreesAFullDiskThoughAPartitionHasNoRecords(t *testing.T) {
 	first := p.committed("billing", 1)
 	p.expect("the idle partition's read from before the released log", p.read(1, first).code, 0)
 	p.expect("its earliest offset", p.offsetAt(1, kafkaEarliest), first)
-	p.expect("the same read in the other partition", p.read(0, first).code, kafka.OffsetOutOfRange)
+	p.expect("the same read in the other partition", p.read(0, first).code, kafka.LossNotice)
 }
 
 // One answer to a read has the records of only one view, so the response with the partition's last record stops short of the log's end.

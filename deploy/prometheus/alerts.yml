@@ -233,6 +233,12 @@ groups:
         annotations:
           summary: "A Kafka client has skipped records, which its consumer group still holds. The log of {{ $labels.instance }} names it. Restart it, and it goes on from its group's offsets."
           runbook: Full disk
+      - alert: HarrowgateKafkaClientMetLoss
+        expr: increase(harrowgate_edge_kafka_losses_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A Kafka client has asked for records that are gone, and was given an error. The log of {{ $labels.instance }} names it."
+          runbook: Consumer behind
       - alert: HarrowgateNoSigner
         expr: harrowgate_edge_signer_linked == 0
         for: 1h

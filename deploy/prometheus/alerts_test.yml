@@ -140,3 +140,9 @@ tests:
     promql_expr_test:
       - {expr: &skipped 'count(ALERTS{alertname="HarrowgateKafkaClientSkipped"})', eval_time: 8m, exp_samples: [{labels: '{}', value: 1}]}
       - {expr: *skipped, eval_time: 25m, exp_samples: []}
+  - name: a Kafka client meets a loss
+    interval: 1m
+    input_series: [{series: 'harrowgate_edge_kafka_losses_total{instance="e0"}', values: 0x5 1x30}]
+    promql_expr_test:
+      - {expr: &met 'count(ALERTS{alertname="HarrowgateKafkaClientMetLoss"})', eval_time: 8m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: *met, eval_time: 25m, exp_samples: []}

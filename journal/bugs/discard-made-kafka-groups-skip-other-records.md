@@ -5,5 +5,5 @@
 - **Cause:** the door answered a fetch over any hole with `OFFSET_OUT_OF_RANGE`, and the client went to the end. After an age limit, Sarama did the same on finding its offset below the earliest.
 - **Fix:** [a group's readers pass over losses](../kafka-groups-and-losses.md), and the group's position records that. Their earliest offset is never above the group's.
 - **Test:** `TestStockKafkaGroupsGetAllThatRemainsAfterALoss`, `TestStockKafkaGroupsPassManyLossesInManyPartitions`.
-- **Still open:** a client that assigns its own partitions sends no `LeaveGroup`, so it stops being a reader when it hangs up on its coordinator. `TestAKafkaReaderThatHangsUpOnItsCoordinatorIsNotSentToTheEnd` is expected to fail.
+- **Also:** a client that assigns its own partitions stops being a reader when it hangs up on its coordinator, and so still skipped. It now gets [an error that causes no jump](../kafka-groups-and-losses.md#an-error-that-causes-no-jump): `TestAKafkaReaderThatHangsUpOnItsCoordinatorIsNotSentToTheEnd`.
 - **Cost:** format 6.

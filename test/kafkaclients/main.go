@@ -1,10 +1,11 @@
 // Command kafkaclients reads a topic in a consumer group with a stock Go client, for the tests in the folder above. It is a module
 // of its own so that the product does not depend on those clients. Every setting is the client's default, but for TLS.
 //
-//	kafkaclients franz-go|franz-go-latest|sarama|kafka-go SERVERS CREDENTIAL.pem GROUP TOPIC
+//	kafkaclients franz-go|franz-go-latest|sarama|kafka-go SERVERS CREDENTIAL.pem GROUP TOPIC [OFFSET]
 //
 // prints a line for each record until it is interrupted: partition, offset, key, value and headers.
 // franz-go-latest resets to the end, as the other clients do by default.
+// With an offset it seeks there in partition 0. kafka-go can do that only outside a group.
 //
 //	kafkaclients sum SERVERS CREDENTIAL.pem GROUP TOPIC MEMBERS RECORDS
 //
@@ -36,6 +37,7 @@ type target struct {
 	servers      []string
 	tls          *tls.Config
 	group, topic string
+	seek         int64 // or 0
 }
 
 func must[T any](value T, err error) T {
@@ -46,11 +48,14 @@ func must[T any](value T, err error) T {
 }
 
 func main() {
-	if len(os.Args) != 6 && len(os.Args) != 8 {
+	if len(os.Args) < 6 || len(os.Args) > 8 {
 		log.Fatal("the package's comment gives the arguments")
 	}
 	pem := must(os.ReadFile(os.Args[3]))
-	t := target{strings.Split(os.Args[2], ","), &tls.Config{Certificates: []tls.Certificate{must(tls.X509KeyPair(pem, pem))}, RootCAs: x509.NewCertPool()}, os.Args[4], os.Args[5]}
+	t := target{strings.Split(os.Args[2], ","), &tls.Config{Certificates: []tls.Certificate{must(tls.X509KeyPair(pem, pem))}, RootCAs: x509.NewCertPool()}, os.Args[4], os.Args[5], 0}
+	if len(os.Args) == 7 {
+		t.seek = must(strconv.ParseInt(os.Args[6], 10, 64))
+	}
 	t.tls.RootCAs.AppendCertsFromPEM(pem)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
@@ -81,6 +86,11 @@ func show(partition int32, offset int64, key, value []byte, headers []string) {
 }
 
 func (t target) franz(ctx context.Context, take func(*kgo.Record), options ...kgo.Opt) {
+	if t.seek != 0 {
+		options = append(options, kgo.AdjustFetchOffsetsFn(func(context.Context, map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+			return map[string]map[int32]kgo.Offset{t.topic: {0: kgo.NewOffset().At(t.seek)}}, nil
+		}))
+	}
 	client := must(kgo.NewClient(append(options, kgo.SeedBrokers(t.servers...), kgo.DialTLSConfig(t.tls), kgo.ConsumerGroup(t.group), kgo.ConsumeTopics(t.topic))...))
 	defer client.Close()
 	for ctx.Err() == nil {
@@ -117,7 +127,7 @@ func (t target) sarama(ctx context.Context) {
 	config.Net.TLS.Enable, config.Net.TLS.Config, sarama.Logger = true, t.tls, log.Default()
 	group := must(sarama.NewConsumerGroup(t.servers, t.group, config))
 	for ctx.Err() == nil { // Consume returns at each rebalance
-		if err := group.Consume(ctx, []string{t.topic}, printer{}); err != nil && !errors.Is(err, context.Canceled) {
+		if err := group.Consume(ctx, []string{t.topic}, printer{t}); err != nil && !errors.Is(err, context.Canceled) {
 			log.Print(err)
 			time.Sleep(100 * time.Millisecond)
 		}
@@ -128,7 +138,13 @@ func (t target) sarama(ctx context.Context) {
 func (t target) kafkaGo(ctx context.Context) {
 	dialer := *kafka.DefaultDialer
 	dialer.TLS = t.tls
+	if t.seek != 0 {
+		t.group = ""
+	}
 	reader := kafka.NewReader(kafka.ReaderConfig{Brokers: t.servers, GroupID: t.group, Topic: t.topic, Dialer: &dialer, ErrorLogger: kafka.LoggerFunc(log.Printf)})
+	if t.seek != 0 {
+		must(0, reader.SetOffset(t.seek))
+	}
 	defer func() { _ = reader.Close() }()
 	for ctx.Err() == nil {
 		m, err := reader.FetchMessage(ctx)
@@ -138,7 +154,9 @@ func (t target) kafkaGo(ctx context.Context) {
 				headers = append(headers, h.Key+"="+string(h.Value))
 			}
 			show(int32(m.Partition), m.Offset, m.Key, m.Value, headers)
-			err = reader.CommitMessages(ctx, m)
+			if t.group != "" {
+				err = reader.CommitMessages(ctx, m)
+			}
 		}
 		if err != nil {
 			log.Print(err)
@@ -146,9 +164,16 @@ func (t target) kafkaGo(ctx context.Context) {
 	}
 }
 
-type printer struct{}
+type printer struct{ target }
 
-func (printer) Setup(sarama.ConsumerGroupSession) error   { return nil }
+func (p printer) Setup(session sarama.ConsumerGroupSession) error {
+	if p.seek != 0 { // the first goes only back, and the second only ahead
+		session.ResetOffset(p.topic, 0, p.seek, "")
+		session.MarkOffset(p.topic, 0, p.seek, "")
+	}
+	return nil
+}
+
 func (printer) Cleanup(sarama.ConsumerGroupSession) error { return nil }
 
 func (printer) ConsumeClaim(session sarama.ConsumerGroupSession, claim sarama.ConsumerGroupClaim) error {

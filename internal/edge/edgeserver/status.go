@@ -118,6 +118,7 @@ func metrics(s Status) []telemetry.Metric {
 		telemetry.Gauge("edge_kafka_connections", "Those of the connections that are Kafka clients'.", s.Kafka.Connections),
 		telemetry.Counter("edge_kafka_records_total", "Records given to Kafka clients.", s.Kafka.Records),
 		telemetry.Counter("edge_kafka_refused_commits_total", "Kafka offsets that were not committed, since they passed records that nobody had fetched.", s.Kafka.RefusedCommits),
+		telemetry.Counter("edge_kafka_losses_total", "Errors given to Kafka clients because records after their offsets were gone, or the offsets were of a lost history.", s.Kafka.Losses),
 		telemetry.Gauge("edge_connections_limit", "Most client sockets that the edge accepts.", s.MaxSockets),
 		telemetry.Gauge("edge_handshakes", "Unfinished TLS handshakes.", s.Handshakes),
 		telemetry.Gauge("edge_pending_bytes", "Requests that await the primary's answer.", s.PendingBytes),

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/zeebo/xxh3"
 
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/accept"
@@ -42,9 +43,11 @@ type conn struct {
 	identity edge.Identity
 	host     string
 	java     bool // the client has said that it is Apache's
+	sarama   bool // or that it is Sarama
 	end      context.CancelCauseFunc
 	refresh  func() // waits for a new catalog, once in each request
 	client   uint64 // of the present request: see wire.KafkaRequest.Client
+	id       uint64 // the whole hash of that request's client id
 	askedAt  time.Time
 	visited  []kafkagroups.Key
 
@@ -57,6 +60,8 @@ type conn struct {
 	nudges  uint64        // of the door's, those that the client has had
 	// astray has the partitions in which a consumer group's reader asks for a lost history, and since when.
 	astray map[partition]time.Time
+	// noticed has the partitions in which it has had kafka.LossNotice, and where it stood.
+	noticed map[partition]wire.Commit
 }
 
 // Close implements edge.Closer.
@@ -69,7 +74,7 @@ func (d *Door) serve(ctx context.Context, secure *tls.Conn, socket *accept.Socke
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	identity, err := hub.Identify(secure)
 	c := &conn{door: d, identity: identity, end: end, entered: map[*hub.Hub]*edge.Conn{}, streams: map[partition]*stream{}, wake: make(chan struct{}, 1)}
-	c.nudges, c.astray = d.nudges.Load(), map[partition]time.Time{}
+	c.nudges, c.astray, c.noticed = d.nudges.Load(), map[partition]time.Time{}, map[partition]wire.Commit{}
 	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	if err == nil {
 		_, err = c.enter(d.groups.Now().Home(&identity))
@@ -142,7 +147,7 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 		case c.door.latest.Load().cutOff():
 			err = errCutOff
 		default:
-			c.client, c.askedAt = kafka.ClientBits(r.ClientID), time.Now()
+			c.client, c.id, c.askedAt = kafka.ClientBits(r.ClientID), xxh3.HashString(r.ClientID), time.Now()
 			c.refresh = sync.OnceFunc(func() { c.door.refresh(ctx) })
 			if r.Key() == kmsg.JoinGroup.Int16() { // its wait must end if the client goes away
 				_ = secure.SetReadDeadline(time.Time{})
@@ -189,7 +194,7 @@ func (c *conn) answer(ctx context.Context, r kafka.Request, send func(kmsg.Respo
 		}
 		return send(refuseProduce(m))
 	case *kmsg.ApiVersionsRequest:
-		c.java = m.ClientSoftwareName == "apache-kafka-java"
+		c.java, c.sarama = m.ClientSoftwareName == "apache-kafka-java", m.ClientSoftwareName == "sarama"
 		versions := kmsg.NewPtrApiVersionsResponse()
 		versions.ApiKeys = kafka.Versions
 		return send(versions)

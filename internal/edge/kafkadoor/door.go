@@ -43,22 +43,24 @@ type Door struct {
 	batches, frames  spare.Buffers
 	streams, errands atomic.Int32
 	starts           starts
+	notices          notices
 	nudges           atomic.Uint64                 // how often clients have been made to look for new partitions
 	ends             [wire.MaxGroups]atomic.Uint64 // the last commit number that a client was told is the latest
 
-	connections             atomic.Int32
-	records, refusedCommits atomic.Uint64
+	connections                     atomic.Int32
+	records, refusedCommits, losses atomic.Uint64
 
 	mu          sync.Mutex
 	coordinator *kafkagroups.Coordinator
 	visitors    map[kafkagroups.Key]*visitors
 }
 
-// Stats describe a Door. The last two are totals since it opened.
+// Stats describe a Door. The last three are totals since it opened.
 type Stats struct {
 	Connections    int    `json:"connections"`
 	Records        uint64 `json:"records"`
 	RefusedCommits uint64 `json:"refused_commits"`
+	Losses         uint64 `json:"losses"`
 }
 
 // New returns a door to an edge's groups. Their links must be given it before they run.
@@ -71,7 +73,7 @@ func New(live *groups.Live, cluster string) *Door {
 
 // Stats describes the door.
 func (d *Door) Stats() Stats {
-	return Stats{int(d.connections.Load()), d.records.Load(), d.refusedCommits.Load()}
+	return Stats{int(d.connections.Load()), d.records.Load(), d.refusedCommits.Load(), d.losses.Load()}
 }
 
 // lock gives the caller the coordinator, and the time to pass to it.

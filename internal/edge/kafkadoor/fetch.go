@@ -53,6 +53,8 @@ type part struct {
 	out      *kmsg.FetchResponseTopicPartition
 	after    wire.Commit // where the client stands
 	maxBytes int
+	// fromStart says that its offset is lower than any that the door gives out, and so asks for whatever is oldest.
+	fromStart bool
 
 	stream  *stream // nil if it cannot be read now
 	from    wire.Place
@@ -101,7 +103,9 @@ func (c *conn) newFetch(m *kmsg.FetchRequest) *fetch {
 				Partition: asked.Partition, ErrorCode: code, HighWatermark: -1, LastStableOffset: -1, LogStartOffset: -1, PreferredReadReplica: -1, RecordBatches: []byte{},
 			}
 			if f.urgent = f.urgent || code != 0; code == 0 {
-				seen[p], f.parts = true, append(f.parts, &part{partition: p, out: &out[i], after: kafka.After(asked.FetchOffset), maxBytes: int(asked.PartitionMaxBytes)})
+				seen[p], f.parts = true, append(f.parts, &part{
+					partition: p, out: &out[i], after: kafka.After(asked.FetchOffset), maxBytes: int(asked.PartitionMaxBytes), fromStart: asked.FetchOffset < kafka.Offset(1),
+				})
 			}
 		}
 	}
@@ -146,6 +150,7 @@ func (f *fetch) findStreams(ctx context.Context) {
 		} else if s != nil {
 			f.closeStream(s)
 		}
+		f.noteSeek(p.partition, p.after)
 		lacking = append(lacking, p)
 	}
 	each(bySource(lacking), func(parts []*part) {
@@ -230,11 +235,11 @@ func (f *fetch) pull(p *part) {
 		if a == nil {
 			if !s.asking {
 				p.asked = true
-				s.ask(wire.Fetch{Ahead: wire.Unasked, Wait: f.wait(p), AtLeast: wire.Commit(f.door.ends[p.group].Load())})
+				s.ask(wire.Fetch{Ahead: wire.Unasked, Wait: f.wait(p), Until: s.replayUntil, AtLeast: wire.Commit(f.door.ends[p.group].Load())})
 			}
 			return
 		}
-		s.lost = s.lost || a.Released
+		s.lost = s.lost || a.Released && s.replayUntil == 0
 		if a.Result == wire.OK && !f.takeRecords(p, a) {
 			p.done, p.atEnd, f.urgent = true, false, true
 			return
@@ -254,6 +259,13 @@ func (f *fetch) pull(p *part) {
 		default:
 			p.done = true
 			f.shorten()
+		}
+		// The log refuses a bound that a restore has skipped.
+		if s.replayUntil != 0 && (s.place.After >= s.replayUntil || a.Result == wire.Invalid) {
+			s.replayUntil, s.asking = 0, false
+			if a.Result == wire.OK {
+				s.place.Accepted = 0 // so that a later loss is judged anew
+			}
 		}
 		s.taken()
 	}

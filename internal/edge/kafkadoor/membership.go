@@ -3,6 +3,7 @@ package kafkadoor
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -10,6 +11,7 @@ import (
 	"corvale.example/harrowgate/internal/edge"
 	"corvale.example/harrowgate/internal/edge/kafkagroups"
 	"corvale.example/harrowgate/internal/proto/kafka"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // coordinate calls f with the coordinator locked, unless it must refuse the client's request about a consumer group.
@@ -57,10 +59,14 @@ func (c *conn) membership(ctx context.Context, r kafka.Request) kmsg.Response {
 		if len(m.GroupAssignment) > 0 {
 			c.settleOutage(ctx)
 		}
-		return await(c.coordinate(m.Group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
+		synced := await(c.coordinate(m.Group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
 			groups.Sync(now, key.Credential, m, reply)
 			return 0
 		}), func(code kafka.Code) kmsg.Response { return &kmsg.SyncGroupResponse{ErrorCode: code} })
+		if !c.noteAssignment(ctx, synced.(*kmsg.SyncGroupResponse).MemberAssignment) {
+			return &kmsg.SyncGroupResponse{ErrorCode: kafka.RebalanceInProgress}
+		}
+		return synced
 	case *kmsg.HeartbeatRequest:
 		return &kmsg.HeartbeatResponse{ErrorCode: c.coordinate(m.Group, func(now time.Duration, key kafkagroups.Key) kafka.Code {
 			return groups.Heartbeat(now, key, m.MemberID, m.Generation)
@@ -71,6 +77,32 @@ func (c *conn) membership(ctx context.Context, r kafka.Request) kmsg.Response {
 		return c.describeGroups(m)
 	}
 	return c.listGroups()
+}
+
+// noteAssignment has the log note that the client is a member, since one that seeks may never read its group's offsets.
+// It reports false if the cluster does not answer.
+func (c *conn) noteAssignment(ctx context.Context, assignment []byte) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var a kmsg.ConsumerMemberAssignment
+	if a.ReadFrom(assignment) != nil { // it is no consumer, or was refused
+		return true
+	}
+	var assigned []partition
+	for _, t := range a.Topics {
+		for _, number := range t.Partitions {
+			if p, code := c.partition(t.Topic, number); code == 0 {
+				assigned = append(assigned, p)
+			}
+		}
+	}
+	var unanswered atomic.Bool
+	each(bySource(assigned), func(list []partition) {
+		if c.call(ctx, list[0].group, c.about(list[0].source, wire.KafkaAssigned)).Result == wire.RetryLater {
+			unanswered.Store(true)
+		}
+	})
+	return !unanswered.Load()
 }
 
 // settleOutage waits until each group has answered or counts as down, so that no member is assigned one that has just stopped.

@@ -10,8 +10,8 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// This file decides when a fetch's offset is out of range. Most clients answer that error by skipping to the end
-// of the partition, so it is never given on a guess, and never to a reader that follows its consumer group's offsets.
+// This file decides when a fetch's offset is out of range. Most clients answer that error by skipping to the end of the
+// partition. So it is never given on a guess, and at a loss never to a client that may read for a consumer group.
 
 // A doubt is why an offset may be out of range.
 type doubt uint8
@@ -49,41 +49,88 @@ func (f *fetch) settleDoubts(ctx context.Context) (readOn bool) {
 		head := sync.OnceValue(func() wire.Commit { return f.head(ctx, parts[0].group) })
 		recognized := sync.OnceValue(func() *wire.KafkaAnswer { return f.call(ctx, parts[0].group, m) })
 		for i, p := range parts {
-			standing := func() wire.Result {
+			standing := func() wire.KafkaPlace {
 				if a := recognized(); a.Result != wire.OK {
-					return a.Result
+					return wire.KafkaPlace{Result: a.Result}
 				}
-				return recognized().Items[i].Result
+				return recognized().Items[i]
 			}
-			if f.outOfRange(p, head, standing) {
-				p.out.ErrorCode = kafka.OffsetOutOfRange
-			}
+			p.out.ErrorCode = f.settle(p, head, standing)
 		}
 	})
-	if slices.ContainsFunc(doubted, func(p *part) bool { return p.doubt == otherHistory && p.out.ErrorCode == 0 }) {
+	if slices.ContainsFunc(doubted, func(p *part) bool { return p.doubt == otherHistory && p.out.ErrorCode != kafka.OffsetOutOfRange }) {
 		pause(ctx, troubleWait) // or the client would ask again at once
 	}
 	for _, p := range doubted {
 		readOn, f.urgent = readOn || !p.done, f.urgent || p.done
+		if p.out.ErrorCode != 0 && p.doubt != beyondLog {
+			f.report(p)
+		}
 	}
 	return readOn
 }
 
-// outOfRange settles one doubt. head gives the number of a barrier that is sent now, or 0 if none passes.
-// standing gives the part's result of wire.KafkaRecognize.
-func (f *fetch) outOfRange(p *part, head func() wire.Commit, standing func() wire.Result) bool {
-	switch {
-	case p.doubt == beyondLog:
+// settle returns the code for one doubt. head gives the number of a barrier that is sent now, or 0 if none passes.
+// standing gives the part's answer to wire.KafkaRecognize, whose result is wire.Invalid in format 5.
+func (f *fetch) settle(p *part, head func() wire.Commit, standing func() wire.KafkaPlace) kafka.Code {
+	if p.doubt == beyondLog {
 		// The answer's replica and its barrier may both have been behind a record that the client has had.
-		return head() != 0 && head() < p.after
-	case standing() == wire.RetryLater:
-		return false
-	case p.doubt == otherHistory:
-		return standing() != wire.OK && standing() != wire.Gap || time.Since(f.astray[p.partition]) > rejoinTime
-	case standing() == wire.OK:
-		p.stream.place, p.done = p.pastLoss, false
-		return false
+		if head() != 0 && head() < p.after {
+			return kafka.OffsetOutOfRange
+		}
+		return 0
 	}
-	f.door.starts.tellOfLoss(f.reader(p.partition), p.after)
-	return true
+	switch standing := standing(); {
+	case standing.Result == wire.RetryLater:
+		return 0
+	case p.doubt == overLoss:
+		return f.settleLoss(p, standing)
+	case standing.Result == wire.NotFound:
+		return kafka.OffsetOutOfRange
+	case isReader(standing.Result) && time.Since(f.astray[p.partition]) <= rejoinTime:
+		return 0
+	}
+	return kafka.LossNotice // for as long as it asks, since it would pass a record that the cluster has
+}
+
+// isReader reports whether a result of wire.KafkaRecognize says that the client's id is known to read for a group.
+func isReader(standing wire.Result) bool { return standing == wire.OK || standing == wire.Gap }
+
+// settleLoss tells a client of a loss, or has its part read on beyond it.
+func (f *fetch) settleLoss(p *part, standing wire.KafkaPlace) kafka.Code {
+	s, to, now := p.stream, f.addressee(p.partition), f.door.age.Elapsed()
+	if standing.Result == wire.OK || standing.Result != wire.NotFound && p.fromStart {
+		s.place, p.done = p.pastLoss, false
+		return 0
+	}
+	insists := f.door.starts.insists(to.reader, p.after)
+	if standing.Result == wire.NotFound && !insists {
+		f.door.starts.tellOfLoss(to.reader, p.after)
+		return kafka.OffsetOutOfRange
+	}
+	// The read stops again if there has been a loss since the notice.
+	if accepted := f.door.notices.accepted(now, to, p.after); accepted > max(s.place.Accepted, s.place.After) {
+		f.door.starts.passLoss(to.reader)
+		if s.place.Accepted, p.done = accepted, false; standing.Bound > s.place.After {
+			s.replayUntil = standing.Bound
+		}
+		return 0
+	}
+	if !insists {
+		f.door.starts.tellOfLoss(to.reader, p.after)
+	}
+	f.door.notices.give(to, notice{after: p.after, accepted: max(p.pastLoss.Accepted, p.pastLoss.After), used: now})
+	return kafka.LossNotice
+}
+
+// report tells the operator of a part's error, which the client's program may never see.
+func (f *fetch) report(p *part) {
+	reason := "records after its offset are gone"
+	if p.doubt == otherHistory {
+		reason = "its offset is of a lost history"
+	} else if p.out.ErrorCode == kafka.LossNotice {
+		f.noticed[p.partition] = p.after
+	}
+	f.door.losses.Add(1)
+	f.warn("told a Kafka client of a loss", "reason", reason, "topic", p.topic.Name, "partition", p.out.Partition, "offset", kafka.Offset(p.after))
 }

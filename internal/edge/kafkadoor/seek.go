@@ -125,6 +125,16 @@ func (c *conn) locate(ctx context.Context, p partition, when int64) (after wire.
 	return after, millis
 }
 
+// lowerForSarama makes the earliest offset 0 for a member. One that has sought below that offset goes to the end, without a fetch.
+func (c *conn) lowerForSarama(ctx context.Context, p partition, found *kmsg.ListOffsetsResponseTopicPartition) {
+	switch a := c.call(ctx, p.group, c.about(p.source, wire.KafkaRecognize, wire.KafkaItem{Share: p.share})); {
+	case a.Result == wire.RetryLater:
+		found.Offset, found.ErrorCode = -1, kafka.LeaderNotAvailable
+	case a.Result == wire.OK && isReader(a.Items[0].Result):
+		found.Offset = 0
+	}
+}
+
 func (c *conn) listOffsets(ctx context.Context, m *kmsg.ListOffsetsRequest) *kmsg.ListOffsetsResponse {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
@@ -147,6 +157,9 @@ func (c *conn) listOffsets(ctx context.Context, m *kmsg.ListOffsetsRequest) *kms
 					found.ErrorCode = kafka.LeaderNotAvailable
 				} else if asked.Timestamp < 0 || millis >= 0 {
 					found.Offset, found.Timestamp = kafka.Offset(after), millis
+				}
+				if found.ErrorCode == 0 && asked.Timestamp == earliest && c.sarama {
+					c.lowerForSarama(ctx, p, found)
 				}
 			})
 		}
@@ -193,6 +206,14 @@ func (ss *starts) tellOfLoss(r reader, after wire.Commit) {
 	ss.change(r, func(s *start) { *s = start{told: after} })
 }
 
+func (ss *starts) passLoss(r reader) { ss.change(r, func(s *start) { s.told = 0 }) }
+
+// insists reports whether a reader that was told of a loss may have found its offset within the partition, and so tries it again.
+func (ss *starts) insists(r reader, after wire.Commit) (insists bool) {
+	ss.change(r, func(s *start) { insists = s.After != 0 && s.told == after })
+	return insists
+}
+
 // resume returns the place for a reader that asks for the records after a number, given what the log says of that.
 // A consumer group accepts a loss only once it has been told, since some clients ask for the oldest offset whenever they start.
 // If the reader is going on after being told, resume also returns where it stood then.
@@ -201,8 +222,6 @@ func (ss *starts) resume(r reader, after wire.Commit, known wire.KafkaPlace) (pl
 		listed := s.After == after && (known.Result != wire.OK || s.told != 0)
 		if place = known.Place; listed {
 			place = s.Place
-		} else if listed = s.After != 0 && after == s.told; listed { // it has found its offset within the partition, and tries that again
-			place.Accepted = s.Accepted
 		}
 		if listed || after > s.told {
 			told, s.told = s.told, 0

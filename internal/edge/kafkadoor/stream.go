@@ -35,6 +35,8 @@ type stream struct {
 	toldShort bool
 	// lost says that it has passed over records that are gone, and the log has yet to note that.
 	lost bool
+	// replayUntil is the lowest position of its credential's groups, while it passes losses below that. No group has missed those.
+	replayUntil wire.Commit
 
 	arrived atomic.Pointer[reads.Answer]
 

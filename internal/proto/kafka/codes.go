@@ -27,3 +27,7 @@ const (
 	FetchSessionIDNotFound             Code = 70
 	GroupMaxSizeReached                Code = 81
 )
+
+// LossNotice is the protocol's CORRUPT_MESSAGE. It says that some records after a fetch's offset cannot be given.
+// A client reports it, keeps its offset and asks again, whereas OffsetOutOfRange sends most clients to the end.
+const LossNotice Code = 2

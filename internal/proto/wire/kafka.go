@@ -28,6 +28,8 @@ const (
 	KafkaResume
 	// KafkaRecognize asks whether the Client reads for a consumer group, at each item's After. It needs format 6.
 	KafkaRecognize
+	// KafkaAssigned notes that the Client was assigned partitions as a member. Its group need have no position. It needs format 6.
+	KafkaAssigned
 )
 
 // The flags of a KafkaRequest. All but the first need format 6.
@@ -60,7 +62,7 @@ type KafkaRequest struct {
 
 // Format returns the lowest cluster format that understands the request.
 func (m *KafkaRequest) Format() Format {
-	if m.Client != 0 || m.Left || m.Op == KafkaRecognize {
+	if m.Client != 0 || m.Left || m.Op >= KafkaRecognize {
 		return Format6
 	}
 	return Format5
@@ -114,7 +116,7 @@ func (m *KafkaRequest) Decode(body []byte) error {
 	switch err := c.Finish("Kafka request"); {
 	case err != nil:
 		return err
-	case m.Op < KafkaOffsets || m.Op > KafkaRecognize || m.Shares == 0 || m.Shares > MaxShares:
+	case m.Op < KafkaOffsets || m.Op > KafkaAssigned || m.Shares == 0 || m.Shares > MaxShares:
 		return fmt.Errorf("%w: Kafka operation %d on %d shares", ErrMalformed, m.Op, m.Shares)
 	case (m.Name != "") != (m.Op < KafkaFetched) || len(m.Name) > MaxName || (m.Take || m.Op == KafkaCommit) && (m.Holder == 0 || m.Name == ""):
 		return fmt.Errorf("%w: Kafka operation %d has the wrong name or holder", ErrMalformed, m.Op)
@@ -128,7 +130,7 @@ func (m *KafkaRequest) Decode(body []byte) error {
 type KafkaAnswer struct {
 	// Result is OK, or a refusal as in Positioned.
 	Result Result
-	// Items has one element for each of the request's, or for KafkaOffsets one for each share. KafkaFetched has none.
+	// Items has one element for each of the request's, or for KafkaOffsets one for each share. KafkaFetched and KafkaAssigned have none.
 	Items []KafkaPlace
 }
 
@@ -144,8 +146,9 @@ type KafkaAnswer struct {
 // KafkaResume is OK if a consumer group vouches for the Place, and otherwise NotFound. Either way
 // Bound is the lowest number from which the client or one of the credential's groups can go on, or 0 if none is known.
 //
-// KafkaRecognize is OK if the client is a reader of a group that can stand there, Gap if
-// it is a reader only of groups that stand elsewhere, and otherwise NotFound.
+// KafkaRecognize is OK if the client is a reader of a group that can stand there, and Gap if it is any other reader or has been
+// a member. Otherwise it is Conflict if the credential has a group, for which the client may still read, and else NotFound.
+// Bound is the lowest position of the credential's groups, or 0.
 type KafkaPlace struct {
 	Result Result
 	Place

@@ -75,6 +75,9 @@ func appraiseKafka(b *Broker, near, reach int64) Appraisal {
 	k.decide()
 	for _, g := range k.changed {
 		best.Use = max(best.Use, SomeUse)
+		if k.Op == wire.KafkaAssigned {
+			best.Use = max(best.Use, b.appraiseReader(near).Use)
+		}
 		if g.Name == "" {
 			continue
 		}
@@ -137,8 +140,9 @@ func (k *kafkaCall) group(name string) *offsets.Group {
 	if k.made && k.Op == wire.KafkaCommit {
 		g, _ = k.b.kafka.Find(k.source, "")
 	}
-	g = g.Clone()
-	g.Name = name
+	if g = g.Clone(); g.Name != name {
+		g.Name, g.Readers = name, 0
+	}
 	for index, s := range g.Shares {
 		g.Shares[index] = s.At(k.b.consumers.pool.At(k.position(name, uint16(index))).position)
 	}
@@ -174,6 +178,8 @@ func (k *kafkaCall) decide() {
 		k.resume()
 	case wire.KafkaRecognize:
 		k.recognize()
+	case wire.KafkaAssigned:
+		k.assigned()
 	}
 }
 

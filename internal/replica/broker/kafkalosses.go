@@ -12,22 +12,42 @@ import (
 
 // This file has the rules of format 6 for Kafka consumer groups that meet records which are gone.
 //
-// Kafka's protocol can report a loss only by refusing the offset, and most clients then skip to the end. So the
-// readers of a consumer group are not refused. They go on with the records that remain, and the group records the loss.
+// An error at a loss makes most clients skip to the end, or ends their program. So the
+// readers of a consumer group get none. They go on with the records that remain, and the group records the loss.
 
 // kafkaLossShown is how long a position counts as truncated after its group has passed over a loss.
 const kafkaLossShown = 24 * time.Hour
 
 func (k *kafkaCall) recognize() {
-	groups := slices.DeleteFunc(k.groups(), func(g *offsets.Group) bool { return !g.ReadBy(k.Client) })
+	all := k.groups()
+	read := slices.DeleteFunc(slices.Clone(all), func(g *offsets.Group) bool { return !g.ReadBy(k.Client) })
+	unnamed, _ := k.b.kafka.Find(k.source, "")
 	for _, item := range k.Items {
 		result := wire.NotFound
-		if slices.ContainsFunc(groups, func(g *offsets.Group) bool { return g.Shares[item.Share].Spans(item.After) }) {
+		switch {
+		case slices.ContainsFunc(read, func(g *offsets.Group) bool { return g.Shares[item.Share].Spans(item.After) }):
 			result = wire.OK
-		} else if len(groups) > 0 {
+		case len(read) > 0 || unnamed.ReadBy(k.Client):
 			result = wire.Gap
+		case len(all) > 0:
+			result = wire.Conflict
 		}
-		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: result})
+		var lowest wire.Commit
+		for i, g := range all {
+			if position := g.Shares[item.Share].Position; i == 0 || position < lowest {
+				lowest = position
+			}
+		}
+		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: result, Bound: lowest})
+	}
+}
+
+// assigned keeps a member's id in the group without a name. A position would hold the log for a member that never commits.
+func (k *kafkaCall) assigned() {
+	if g, _ := k.b.kafka.Find(k.source, ""); !g.ReadBy(k.Client) {
+		g = g.Clone()
+		g.Readers |= k.Client
+		k.changed = append(k.changed, g)
 	}
 }
 

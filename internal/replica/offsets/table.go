@@ -31,6 +31,7 @@ type Group struct {
 	Holder uint64      // whose serials its shares have
 	Used   wire.Commit // when it last changed
 	// Readers joins the wire.KafkaRequest.Client of the clients that go by the group's offsets. It is 0 before format 6.
+	// In the group without a name, it joins those of all that have been members of any group.
 	Readers uint64
 	Shares  []Share
 }
