@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/client"
 	"corvale.example/harrowgate/internal/edge/signing"
 	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
@@ -418,11 +419,47 @@ func TestRetireWaitsForAGoClientsCopyHoweverTheOtherMoves(t *testing.T) {
 }
 
 func TestARotationCanBeginAgainAfterItsNewKeyIsLost(t *testing.T) {
-	c := startCalm(t, oneSmallGroup)
-	backup := c.copyFolder("*.*", "authority/*")
-	c.command(argv("authority rotate"))
-	_, err := backup.tryCommand(argv("authority rotate")...)
-	knownbug.Expect(t, err)
+	w := startSigning(t)
+	files := listOf("moved.pem", "stayed.pem", "unlisted.pem")
+	w.issueReader("moved", "")
+	w.issueReader("stayed", "")
+	w.commandFails(argv("authority rotate --key-lost"), "no edge has shown")
+	w.must(w.Signer.Kill())
+	w.run("cp -a $GRID/authority backup")
+	w.must(w.Signer.Start())
+	w.command(argv("authority rotate --within 0s"))
+	w.awaitRenewal("moved.pem")
+	w.issueReader("unlisted", "")
+	w.must(w.Signer.Kill())
+	lost := w.copyWithAuthority()
+	w.run("rm -r $GRID/authority; cp -a backup $GRID/authority")
+	w.must(w.Signer.Start())
+
+	w.commandFails(argv("authority rotate"), "--key-lost")
+	w.command(argv("authority rotate --key-lost --within 0s"))
+	lost.commandFails(argv("authority retire --force"), "newer copy of authority/")
+	w.commandFails(argv("authority retire"), "moved", "stayed", "unlisted", "nothing was retired")
+	for _, file := range files {
+		w.handshake(file)
+	}
+	w.command(argv("authority status"), "in use: 3\n")
+	w.eventually("all have moved", func() error {
+		for _, file := range files {
+			w.readWith(file)
+		}
+		return mentions(w.command(argv("authority status")), listOf("in use: 0\n"))
+	})
+	// The lost register may have had more than the one credential that has shown itself.
+	w.commandFails(argv("authority retire"), "does not list")
+	w.command(argv("authority retire --force"))
+	w.must(w.Edges[0].Kill(), w.EachReplica((*local.Replica).Kill), w.EachReplica((*local.Replica).Start), w.Edges[0].Start())
+	w.command(argv("status --wait --timeout 55s"))
+	for _, file := range files {
+		w.handshake(file)
+	}
+	if trusted := w.credentialOfEdge(0).Authorities(); len(trusted) != 1 {
+		t.Errorf("the edge trusts %d authorities", len(trusted))
+	}
 }
 
 func TestRetireWaitsForAGatewayThatSendsOnlyDatagrams(t *testing.T) {

@@ -132,6 +132,7 @@ func onRotation(cmd *cobra.Command, begins bool, run func(context.Context, *oper
 	within := config.Duration{Duration: rotating.DefaultWithin}
 	cmd.Flags().BoolVar(&r.Offline, "offline", false, "go on without the nodes that do not answer; each then needs its node.pem from this folder")
 	if begins {
+		cmd.Flags().BoolVar(&r.KeyLost, keyLostFlag, false, "replace a rotation that is under way, and whose new key no copy of authority/ has; its clients renew once more")
 		cmd.Flags().Var(&within, "within", "the time over which Go and Python clients spread their renewals")
 	}
 	return onClusterInSteps(alone(cmd), func(ctx context.Context, op *operator, args []string) error {

@@ -15,12 +15,18 @@ import (
 // rotationCommands can bring a folder that has the new authority to the end of its rotation.
 var rotationCommands = []string{"authority rotate", "authority retire"}
 
+// keyLostFlag lets a folder that has missed the start of a rotation begin another.
+const keyLostFlag = "key-lost"
+
 // checkAuthority refuses a folder that has missed a step of a rotation, as far as any replica answers.
 func (op *operator) checkAuthority(ctx context.Context) error {
 	answered, err := rotating.CheckCurrent(ctx, op.cluster)
 	op.contact.Offline = !answered
 	if answered && op.locked {
 		op.cluster.MarkStarted()
+	}
+	if keyLost, _ := op.cmd.Flags().GetBool(keyLostFlag); keyLost && errors.Is(err, rotating.ErrOutdated) {
+		return nil
 	}
 	if errors.Is(err, rotating.ErrRetired) && slices.Contains(rotationCommands, nameOf(op.cmd)) {
 		op.warn(errors.New("the cluster had retired this folder's old authority, so that is now dropped here too"))

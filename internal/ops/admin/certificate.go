@@ -4,8 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"time"
+
+	"github.com/smallstep/pkcs7"
 
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -46,6 +52,33 @@ func (n Node) Certificate(ctx context.Context) (*x509.Certificate, error) {
 	}
 	defer conn.Close()
 	return conn.(*tls.Conn).ConnectionState().PeerCertificates[0], nil
+}
+
+// Authorities returns the certificates that an edge gives EST clients, and that edge's identity.
+func (n Node) Authorities(ctx context.Context) (edge pki.Identity, _ []*x509.Certificate, _ error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+n.homes[0].current()+"/.well-known/est/cacerts", nil)
+	if err != nil {
+		return edge, nil, err
+	}
+	response, err := n.http.Do(request)
+	if err != nil {
+		return edge, nil, err
+	}
+	defer response.Body.Close()
+	body := io.LimitReader(response.Body, maxAnswerBytes)
+	if response.StatusCode != http.StatusOK {
+		return edge, nil, decodeError(response, json.NewDecoder(body))
+	}
+	der, err := io.ReadAll(base64.NewDecoder(base64.StdEncoding, body))
+	if err != nil {
+		return edge, nil, err
+	}
+	message, err := pkcs7.Parse(der)
+	if err != nil {
+		return edge, nil, err
+	}
+	edge, err = pki.PeerIdentity(*response.TLS)
+	return edge, message.Certificates, err
 }
 
 // Post sends a node a request in JSON, and returns its answer.

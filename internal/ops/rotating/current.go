@@ -16,7 +16,9 @@ import (
 const glancePatience = 2 * time.Second
 
 var (
-	errOutdated = errors.New("the cluster has begun to replace its authority, and this folder lacks the new one, so what it issues would be shut out; use a newer copy of authority/")
+	// ErrOutdated refuses a folder that has missed the start of a rotation.
+	ErrOutdated = errors.New("the cluster has begun to replace its authority, and this folder lacks the new one, so what it issues would be shut out; use a newer copy of authority/. " +
+		`If there is none, run "harrowgate authority rotate --key-lost"`)
 	errReplaced = errors.New("the cluster's replicas have an authority that this folder lacks, so what it issues would be shut out; use a newer copy of authority/")
 	// ErrRetired refuses a folder that has the new authority, and has missed the end of its rotation.
 	ErrRetired = errors.New(`the cluster has retired this folder's old authority; use a newer copy of authority/, or run "harrowgate authority retire" here too`)
@@ -64,7 +66,7 @@ func compare(ctx context.Context, a *pki.Authority, n admin.Node) error {
 	}
 	switch id, _ := pki.IdentityOf(cert); { // the handshake has read it
 	case len(id.Trust) > 1 && !a.Has(id.Trust[1]):
-		return errOutdated
+		return ErrOutdated
 	case len(id.Trust) == 0 && a.Rotation().Stage != pki.Settled && a.IssuerOf(cert) == a.Newest():
 		return ErrRetired
 	}

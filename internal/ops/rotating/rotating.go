@@ -27,6 +27,7 @@ const DefaultWithin = 7 * 24 * time.Hour
 type Rotator struct {
 	Cluster config.Cluster
 	Offline bool // go on without the nodes that do not answer
+	KeyLost bool // the cluster is in a rotation whose new key no folder has, and this one is to replace that
 	// Within, if it is set, is how long from now clients have to renew.
 	Within *time.Duration
 	// Missed names the nodes that did not answer, and so need the credential from the cluster's folder.
@@ -90,7 +91,7 @@ func parseCertificates(data []byte) []*x509.Certificate {
 func (r *Rotator) Rotate(ctx context.Context) error {
 	a, err := r.Cluster.Authority()
 	if err == nil && a.Rotation().Stage == pki.Settled {
-		a, err = r.begin(ctx, a, a.Rotate)
+		a, err = r.begin(ctx, a, (*pki.Authority).Rotate)
 	}
 	if err != nil {
 		return err
@@ -98,10 +99,15 @@ func (r *Rotator) Rotate(ctx context.Context) error {
 	return r.introduce(ctx, a)
 }
 
-// begin first finishes any earlier rotation, so that no node trusts a third authority.
-func (r *Rotator) begin(ctx context.Context, a *pki.Authority, rotate func() (*pki.Authority, error)) (*pki.Authority, error) {
-	next, err := rotate()
-	if err == nil {
+// begin first finishes any earlier rotation, so that no node trusts a third authority, unless that one's key is lost.
+func (r *Rotator) begin(ctx context.Context, a *pki.Authority, rotate func(*pki.Authority) (*pki.Authority, error)) (_ *pki.Authority, err error) {
+	if r.KeyLost {
+		if a, err = r.withLost(ctx, a); err != nil {
+			return nil, err
+		}
+	}
+	next, err := rotate(a)
+	if err == nil && !r.KeyLost {
 		err = r.spread(ctx, a)
 	}
 	if err == nil {
@@ -124,7 +130,7 @@ func (r *Rotator) Install(ctx context.Context, certs []*x509.Certificate) error 
 	if err != nil {
 		return err
 	}
-	r.unused = complete && len(first) == 0
+	r.unused = complete && len(first) == 0 && !r.KeyLost && len(a.Outgoing()) == 1
 	own := a.Certificates()
 	key, keyErr := r.Cluster.RequestKey()
 	if !slices.ContainsFunc(certs, own[len(own)-1].Equal) {
@@ -133,7 +139,9 @@ func (r *Rotator) Install(ctx context.Context, certs []*x509.Certificate) error 
 		} else if keyErr != nil {
 			return keyErr
 		}
-		if a, err = r.begin(ctx, a, func() (*pki.Authority, error) { return a.Install(key, certs, r.Cluster.CertifiedHosts()) }); err != nil {
+		if a, err = r.begin(ctx, a, func(a *pki.Authority) (*pki.Authority, error) {
+			return a.Install(key, certs, r.Cluster.CertifiedHosts())
+		}); err != nil {
 			return err
 		}
 		own = a.Certificates()

@@ -32,9 +32,10 @@ type Doubts struct {
 
 // A search finds each straggler once.
 type search struct {
-	cluster    config.Cluster
-	old, fresh pki.Pin
-	visit      func(config.Grant)
+	cluster  config.Cluster
+	outgoing []pki.Pin
+	fresh    pki.Pin
+	visit    func(config.Grant)
 
 	unshown, lost atomic.Bool
 
@@ -59,7 +60,7 @@ func Stragglers(ctx context.Context, cluster config.Cluster, visit func(config.G
 		return doubts, err
 	}
 	doubts.Incomplete = !complete
-	s := &search{cluster: cluster, old: pki.PinOf(a.Certificates()[0]), fresh: a.Newest(), visit: visit, found: map[credentialKey]bool{}}
+	s := &search{cluster: cluster, outgoing: a.Outgoing(), fresh: a.Newest(), visit: visit, found: map[credentialKey]bool{}}
 	recorded, err := cluster.HasAllCopies(a)
 	if err != nil {
 		return doubts, err
@@ -112,7 +113,7 @@ func (s *search) add(g config.Grant) {
 func (s *search) addClients(ctx context.Context, behind []renewal.Client) error {
 	grants := make([]config.Grant, len(behind))
 	for i, c := range behind {
-		grants[i] = config.Grant{Name: c.Name, Role: c.Role, Issued: c.Issued, Seen: &config.Sighting{Expires: c.Expires, Authority: s.old}}
+		grants[i] = config.Grant{Name: c.Name, Role: c.Role, Issued: c.Issued, Seen: &config.Sighting{Expires: c.Expires, Authority: s.outgoing[0]}}
 	}
 	return issuing.EachUnrevoked(ctx, s.cluster, grants, s.add)
 }
@@ -134,7 +135,16 @@ func (s *search) askEdges(ctx context.Context, operator *pki.Credential) error {
 
 func (s *search) askEdge(ctx context.Context, edge admin.Node) error {
 	defer edge.Close()
-	for query := (renewal.UsesQuery{Authority: s.old}); ; {
+	for _, authority := range s.outgoing {
+		if err := s.askAbout(ctx, edge, authority); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *search) askAbout(ctx context.Context, edge admin.Node, authority pki.Pin) error {
+	for query := (renewal.UsesQuery{Authority: authority}); ; {
 		asked := time.Now()
 		page, err := admin.Post[renewal.UsesPage](ctx, edge, usesPatience, renewal.UsesPath, query)
 		if page.Lost {

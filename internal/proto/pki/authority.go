@@ -45,7 +45,8 @@ func describeAuthority(cert *x509.Certificate) (origin [16]byte, drillOnly, isOw
 // An Authority issues one cluster's credentials. During a rotation it has two keys,
 // and chooses between them. It is immutable, and safe for concurrent use.
 type Authority struct {
-	signers  []keyPair // the old one first
+	signers  []keyPair           // the old one first
+	lost     []*x509.Certificate // see WithLost
 	rotation Rotation
 	origin   [16]byte // the cluster that it was made for
 	cluster  [16]byte
@@ -127,7 +128,7 @@ func (a *Authority) trustFor(issuer keyPair) *trust {
 			}
 		}
 	}
-	return newTrust(authorities, above)
+	return newTrust(append(authorities, a.lost...), above)
 }
 
 // Issue makes a key and a certificate for id, in memory, valid for

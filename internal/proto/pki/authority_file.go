@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto"
+	"crypto/x509"
 	"encoding/hex"
 	"encoding/json"
 	"encoding/pem"
@@ -21,6 +22,7 @@ type stateText struct {
 	Rotation
 	RevokedEdges RevokedEdges `json:"revoked_edges,omitempty"`
 	Retired      []Pin        `json:"retired,omitempty"`
+	Lost         []byte       `json:"lost,omitempty"` // certificates, in DER
 }
 
 // LoadAuthority reads an authority from a PEM file.
@@ -48,6 +50,9 @@ func ParseAuthority(data []byte) (*Authority, error) {
 		var state stateText
 		err := json.Unmarshal(blocks[0], &state)
 		id, _ := hex.DecodeString(state.Origin)
+		if err == nil {
+			a.lost, err = x509.ParseCertificates(state.Lost)
+		}
 		if err != nil || len(id) != len(origin) || !slices.Contains([]Stage{Settled, Introducing, Renewing, Retiring}, state.Stage) {
 			return nil, fmt.Errorf("its block %q is damaged", stateBlock)
 		}
@@ -103,7 +108,11 @@ func (a *Authority) PEM() (text []byte) {
 	if _, _, isOwn := describeAuthority(a.signers[0].cert); isOwn && a.rotation.Stage == Settled && len(a.revokedEdges)+len(a.retired) == 0 {
 		return text
 	}
-	state, _ := json.Marshal(stateText{hex.EncodeToString(a.origin[:]), a.rotation, a.revokedEdges, a.retired})
+	var lost []byte
+	for _, cert := range a.lost {
+		lost = append(lost, cert.Raw...)
+	}
+	state, _ := json.Marshal(stateText{hex.EncodeToString(a.origin[:]), a.rotation, a.revokedEdges, a.retired, lost})
 	return append(text, pem.EncodeToMemory(&pem.Block{Type: stateBlock, Bytes: state})...)
 }
 

@@ -17,7 +17,7 @@ import (
 // An Edition is what differs between a certificate and its renewals. The authority fills it in.
 type Edition struct {
 	Renewed uint64 // Unix nanoseconds, or 0 in the first
-	Trust   []Pin  // during a rotation, the old authority and then the new
+	Trust   []Pin  // during a rotation, the old authority, then the new, and then any lost ones
 	// RenewFrom and RenewBy are in an edge's certificate during a rotation, as Unix
 	// seconds. Clients whose certificates are older than both renew at a random time between them.
 	RenewFrom, RenewBy int64

@@ -36,12 +36,30 @@ func (a *Authority) Rotation() Rotation { return a.rotation }
 func (a *Authority) At(r Rotation) *Authority {
 	next := *a
 	if next.rotation = r; r.Stage == Settled {
-		next.signers = a.signers[len(a.signers)-1:]
+		next.signers, next.lost = a.signers[len(a.signers)-1:], nil
 		if len(a.signers) > 1 && a.knowsItsPast() {
-			next.retired = append(slices.Clip(a.retired), PinOf(a.signers[0].cert))
+			next.retired = slices.Concat(a.retired, a.Outgoing())
 		}
 	}
 	return &next
+}
+
+// WithLost returns a with the new authorities of earlier rotations, whose keys are lost. The latest comes first.
+// The next rotation trusts them to its end, so that their clients can renew.
+func (a *Authority) WithLost(lost []*x509.Certificate) *Authority {
+	next := *a
+	next.lost = lost
+	return &next
+}
+
+// Outgoing returns the pins of the authorities that the end of a's rotation retires: the old one, and any lost ones.
+func (a *Authority) Outgoing() []Pin { return append([]Pin{PinOf(a.signers[0].cert)}, a.lostPins()...) }
+
+func (a *Authority) lostPins() (pins []Pin) {
+	for _, cert := range a.lost {
+		pins = append(pins, PinOf(cert))
+	}
+	return pins
 }
 
 // Certificates returns those of the authorities, the old one first.
@@ -57,7 +75,7 @@ func (a *Authority) Newest() Pin { return PinOf(a.signers[len(a.signers)-1].cert
 
 // Has reports whether a pin is that of one of a's authorities.
 func (a *Authority) Has(pin Pin) bool {
-	return slices.ContainsFunc(a.signers, func(s keyPair) bool { return PinOf(s.cert) == pin })
+	return slices.ContainsFunc(a.signers, func(s keyPair) bool { return PinOf(s.cert) == pin }) || slices.Contains(a.lostPins(), pin)
 }
 
 // IssuerOf returns which of a's authorities has signed a certificate, if any has. It checks no date.
@@ -79,7 +97,7 @@ func (a *Authority) signerFor(role Role) keyPair {
 
 func (a *Authority) editionFor(role Role) (e Edition) {
 	if len(a.signers) > 1 {
-		e.Trust = []Pin{PinOf(a.signers[0].cert), PinOf(a.signers[1].cert)}
+		e.Trust = append([]Pin{PinOf(a.signers[0].cert), PinOf(a.signers[1].cert)}, a.lostPins()...)
 	}
 	if role == RoleEdge && a.rotation.Stage == Renewing {
 		e.RenewFrom, e.RenewBy = a.rotation.RenewFrom, a.rotation.RenewBy

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// maxAuthorities is how many a cluster trusts at once: the old and the new one of a rotation.
+// maxAuthorities is how many a cluster has keys of at once: the old and the new one of a rotation.
 const maxAuthorities = 2
 
 // A Pin names an authority's certificate: the first 16 bytes of its SHA-256, in hexadecimal.
