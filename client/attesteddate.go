@@ -11,7 +11,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
 
-// An attestedDate is the authority's word on the date. A client asks for it when an edge's certificate has ended by its
+// An attestedDate is the word of the authority, or of most of a group's replicas, on the date. A client asks for it when an edge's certificate has ended by its
 // own clock. Either that clock is ahead, or a thief has an old key, and nothing that the edge says can tell which.
 type attestedDate struct {
 	mu      sync.Mutex
@@ -64,9 +64,12 @@ func fetchDate(own *pki.Credential, usual *renewalRoute) (date time.Time, err er
 	for _, addr := range route.addrs {
 		ctx, cancel := context.WithTimeout(context.Background(), renewalTimeout/3)
 		var answer renewal.Answer
-		answer, _, err = visit{route, addr}.ask(ctx, renewal.Ask{DateNonce: nonce})
+		var edge pki.Identity
+		answer, edge, err = visit{route, addr}.ask(ctx, renewal.Ask{DateNonce: nonce})
 		cancel()
-		if err == nil {
+		if err == nil && len(answer.Witnesses) > 0 {
+			date, err = own.WitnessedDate(edge.Cluster, answer.Witnesses, nonce)
+		} else if err == nil {
 			date, err = own.Current().AttestedDate([]byte(answer.Certificates), nonce)
 		}
 		if err == nil {

@@ -3,17 +3,15 @@ package client
 import (
 	"crypto/tls"
 	"encoding/json"
-	"fmt"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
 
 // The cluster's date is two hours ago, so this machine's clock is past the end of the edge's certificate.
-func TestOnlyTheAuthorityConvincesAGatewayThatItsClockIsAhead(t *testing.T) {
+func TestOnlyTheAuthorityOrThreeReplicasConvinceAGatewayThatItsClockIsAhead(t *testing.T) {
 	authority, err := pki.NewAuthority(false)
 	check(t, err)
 	forger, err := pki.NewAuthority(false)
@@ -23,17 +21,35 @@ func TestOnlyTheAuthorityConvincesAGatewayThatItsClockIsAhead(t *testing.T) {
 	check(t, err)
 	own, err := authority.Issue(pki.Identity{Name: "gw", Role: pki.RoleGateway, Issued: uint64(date.UnixNano())})
 	check(t, err)
+	issue := func(by *pki.Authority, lifetime time.Duration, id pki.Identity) *pki.Credential {
+		id.Role, id.Issued = pki.RoleReplica, uint64(date.Add(-time.Hour).UnixNano())
+		c, err := by.IssueFor(lifetime, id)
+		check(t, err)
+		return c
+	}
+	const day = 24 * time.Hour
+	two := []*pki.Credential{issue(authority, day, pki.Identity{Name: "replica-0"}), issue(authority, day, pki.Identity{Name: "replica-1"})}
+	three := []*pki.Credential{two[0], two[1], issue(authority, day, pki.Identity{Name: "replica-2"})}
 	for name, c := range map[string]struct {
-		by       *pki.Authority
-		date     time.Time
-		replayed bool
-		connects bool
+		by        *pki.Authority
+		date      time.Time
+		replayed  bool
+		connects  bool
+		witnesses []*pki.Credential
 	}{
-		"the clock is ahead":      {authority, date, false, true},
-		"the clock is right":      {authority, time.Now(), false, false},
-		"an earlier answer":       {authority, date, true, false},
-		"another authority's one": {forger, date, false, false},
-		"no signer runs":          {nil, date, false, true},
+		"the clock is ahead":       {authority, date, false, true, nil},
+		"the clock is right":       {authority, time.Now(), false, false, nil},
+		"an earlier answer":        {authority, date, true, false, nil},
+		"another authority's one":  {forger, date, false, false, nil},
+		"no signer runs":           {nil, date, false, true, three},
+		"replicas agree with it":   {nil, time.Now(), false, false, three},
+		"their earlier answer":     {nil, date, true, false, three},
+		"two replicas":             {nil, date, false, false, two},
+		"one of them twice":        {nil, date, false, false, append(two, two[0])},
+		"two and the edge":         {nil, date, false, false, append(two, edge)},
+		"two and a forged one":     {nil, date, false, false, append(two, issue(forger, day, pki.Identity{Name: "replica-2"}))},
+		"two and another lineup's": {nil, date, false, false, append(two, issue(authority, day, pki.Identity{Name: "replica-2", Lineup: 1}))},
+		"two and one long ended":   {nil, date.Add(-time.Hour), false, false, append(two, issue(authority, time.Minute, pki.Identity{Name: "replica-2"}))},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := edge.ServerTLS(pki.RoleGateway)
@@ -52,7 +68,12 @@ func TestOnlyTheAuthorityConvincesAGatewayThatItsClockIsAhead(t *testing.T) {
 						if c.by != nil {
 							text, _ = c.by.AttestDate("", ask.DateNonce, c.date)
 						}
-						_ = json.NewEncoder(conn).Encode(renewal.Answer{Date: date.UnixMilli(), Certificates: string(text)})
+						answer := renewal.Answer{Date: date.UnixMilli(), Certificates: string(text)}
+						for _, witness := range c.witnesses {
+							statement, _ := witness.WitnessDate(ask.DateNonce, c.date)
+							answer.Witnesses = append(answer.Witnesses, statement)
+						}
+						_ = json.NewEncoder(conn).Encode(answer)
 					}
 					_ = conn.Close()
 				}
@@ -72,14 +93,9 @@ func TestOnlyTheAuthorityConvincesAGatewayThatItsClockIsAhead(t *testing.T) {
 				t.Fatal("a certificate that has ended was accepted unasked")
 			}
 			awaitDateRequest(t, gateway)
-			var wrong error
 			if got := connects(); got != c.connects {
-				wrong = fmt.Errorf("it connects: %v", got)
+				t.Errorf("it connects: %v", got)
 			}
-			if c.by == nil {
-				knownbug.Expect(t, wrong)
-			}
-			check(t, wrong)
 		})
 	}
 }

@@ -2,6 +2,7 @@ package test
 
 import (
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/issuing"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -130,6 +132,29 @@ func TestAFolderThatNeverReachesTheClusterReplacesItsCredentials(t *testing.T) {
 		return mentions(out, listOf("commit"))
 	})
 	w.awaitRevoked("third.pem")
+}
+
+func TestReplicasStateTheDateWhileNoSignerRuns(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	gateway, nonce := c.issue("gw", pki.RoleGateway), make([]byte, renewal.NonceSize)
+	settings := gateway.ClientTLS(pki.RoleEdge)
+	settings.NextProtos = []string{renewal.ALPN}
+	c.eventually("three replicas state the date", func() error {
+		conn, err := (&tls.Dialer{Config: settings}).DialContext(c.ctx(), "tcp", c.Gateways()[0])
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		var answer renewal.Answer
+		if err := errors.Join(json.NewEncoder(conn).Encode(renewal.Ask{DateNonce: nonce}), json.NewDecoder(conn).Decode(&answer)); err != nil {
+			return err
+		}
+		date, err := gateway.WitnessedDate(gateway.Cluster, answer.Witnesses, nonce)
+		if err == nil && time.Since(date).Abs() > 10*time.Minute {
+			t.Errorf("they say %v", date)
+		}
+		return err
+	})
 }
 
 func TestNothingIsIssuedOnAClockThatIsAheadOfTheClusters(t *testing.T) {

@@ -4,8 +4,8 @@
 - **How it showed:** A gateway had no ticket, and its clock was past the end of the edge's certificate but not of its own. It took the edge's for expired.
 - **Cause:** A gateway with a right clock, which meets a thief with an expired key, sees the same. Whatever date the edge tells, the thief could tell.
 - **Fix:** The Go and Python clients then send a nonce through that edge, and the signer answers with the date under the authority's signature. They use the earlier of that and their clock.
-- **Still open:** While no signer runs, nothing tells the two cases apart, and the gateway refuses the edge.
-- **Tests:** `TestOnlyTheAuthorityConvincesAGatewayThatItsClockIsAhead`, `test_a_clock_past_the_end_of_the_edges_certificate`.
-
-**Checked independently, by a model:** The argument does not hold. A thief with an expired edge's key has no replica's key, and a true edge can reach the replicas while no signer runs.
-Left to try: most replicas of a group sign the nonce and the date, which only a thief with that many replicas' old keys could forge. Or no gateway's certificate is issued to outlast the edges', so that the case cannot arise.
+- **Second fix:** That made such a gateway's writes wait for the signer. An independent review, by a model, pointed out that a true edge can also reach the replicas. Three of one group now sign the nonce and the date if no signer answers.
+- **Rejected:** Two replicas, since a client does not know its group's size, and two discarded machines of five would then do. Ending gateways' certificates with the edges' would make the whole fleet expire on one day.
+- **Limit:** With neither the signer nor three replicas, the gateway still waits.
+- **Tests:** `TestOnlyTheAuthorityOrThreeReplicasConvinceAGatewayThatItsClockIsAhead`, `TestReplicasStateTheDateWhileNoSignerRuns`, `test_replicas_state_the_date_while_no_signer_runs`.
+- **Cost:** Somebody with the expired keys of an edge and of three replicas can pose as an edge to a client, until that client next renews.

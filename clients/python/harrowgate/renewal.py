@@ -13,7 +13,6 @@ import os
 import random
 import shutil
 import socket
-import ssl
 import subprocess
 import tempfile
 import threading
@@ -23,7 +22,9 @@ from typing import Any
 
 from .certificate import Certificate, certificates_in, pin, trusted_by
 from .clock import real_time
+from .dates import attested_date, witnessed_date
 from .expiry import Context
+from .openssl import openssl, pem
 from .succession import ReplacedError, sync_folder
 
 _PROTOCOL = "harrowgate-renewal"
@@ -134,18 +135,14 @@ class Renewer:
             self._unconfirmed = False
 
     def _fetch_date(self, address: _Address) -> None:
-        """Get a certificate that the authority has made for a nonce, and that begins at the present date."""
+        """Get the date by the authority's word, or by that of three replicas."""
         nonce, asked_at = os.urandom(16), real_time()
         answer, _ = self._ask(address, date_nonce=nonce)
-        attested = Certificate(certificates_in(answer["certificates"].encode())[0])
-        with tempfile.TemporaryDirectory() as folder:
-            draft, trusted = Path(folder, "date"), Path(folder, "trusted")
-            draft.write_bytes(_pem([attested.der]))
-            trusted.write_bytes(_pem(self.context.authorities))
-            _openssl("verify", "-partial_chain", "-no_check_time", "-trusted", trusted, draft)
-        if attested.rights != ("/v1/date", {"nonce": [nonce.hex()]}):
-            raise ValueError("the answer is not the authority's statement of the date")
-        self.context.attested = attested.start - asked_at
+        if "witnesses" in answer:
+            date = witnessed_date(self.context, [*map(base64.b64decode, answer["witnesses"])], nonce)
+        else:
+            date = attested_date(self.context, certificates_in(answer["certificates"].encode())[0], nonce)
+        self.context.attested = date - asked_at
 
     def _rekey(self, address: _Address) -> None:
         """The file is replaced whole and the old certificate stays valid, so a failure loses nothing."""
@@ -155,18 +152,18 @@ class Renewer:
             folder = tempfile.mkdtemp(dir=path.parent, prefix=".renewal-")
             tidying.callback(shutil.rmtree, folder)
             draft, trusted = Path(folder, "credential"), Path(folder, "trusted")
-            key = _openssl("genpkey", "-algorithm", "EC", "-pkeyopt", "ec_paramgen_curve:P-256")
+            key = openssl("genpkey", "-algorithm", "EC", "-pkeyopt", "ec_paramgen_curve:P-256")
             draft.write_bytes(key)
             request = _request(draft, "/O=Harrowgate")
             proof = _request(path, "/CN=" + hashlib.sha256(request).hexdigest())
             answer, edge = self._ask(address, request=request, proof=proof)
             leaf, *others = certificates_in(answer["certificates"].encode())
-            draft.write_bytes(_pem([leaf]) + key + _pem(others))
+            draft.write_bytes(pem([leaf]) + key + pem(others))
 
             own = Context.load(draft).own
             authorities = trusted_by(own, others)
-            trusted.write_bytes(_pem(authorities))
-            _openssl("verify", "-partial_chain", "-no_check_time", "-trusted", trusted, draft)
+            trusted.write_bytes(pem(authorities))
+            openssl("verify", "-partial_chain", "-no_check_time", "-trusted", trusted, draft)
             if not {*map(pin, authorities)} <= {*map(pin, present.authorities), *edge.trust}:
                 raise ValueError("the new certificate is not from a trusted authority")
             if own.rights != present.own.rights:
@@ -218,19 +215,8 @@ class Renewer:
         return answer, edge
 
 
-def _openssl(*arguments: str | Path) -> bytes:
-    command: list[str | Path] = ["openssl", *arguments]
-    return subprocess.run(
-        command, stdin=subprocess.DEVNULL, capture_output=True, check=True, timeout=_TIMEOUT_SECONDS
-    ).stdout
-
-
 def _request(key: Path, subject: str) -> bytes:
-    return _openssl("req", "-new", "-key", key, "-subj", subject, "-outform", "DER")
-
-
-def _pem(certificates: list[bytes]) -> bytes:
-    return "".join(map(ssl.DER_cert_to_PEM_cert, certificates)).encode()
+    return openssl("req", "-new", "-key", key, "-subj", subject, "-outform", "DER")
 
 
 def _replace(path: Path, draft: Path) -> None:

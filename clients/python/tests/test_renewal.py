@@ -1,5 +1,7 @@
 """Certificates that renew themselves, on a real cluster."""
 
+import base64
+import contextlib
 import json
 import socket
 import ssl
@@ -12,6 +14,7 @@ from pathlib import Path
 
 from harrowgate import Client, Consumer
 from harrowgate.connection import Connection, load_credential, parse_address
+from harrowgate.dates import witnessed_date
 
 from .cluster import Cluster, wait_until
 
@@ -99,6 +102,30 @@ class RenewalTest(unittest.TestCase):
         with Client(cluster.edges, older) as client:
             client.publish("a", b"")
         self.assertRaisesRegex(OSError, "revoked", meet_thief, older)
+
+    def test_replicas_state_the_date_while_no_signer_runs(self) -> None:
+        self.cluster.kill_signer()
+        self.test_a_clock_past_the_end_of_the_edges_certificate()
+        context, nonce = load_credential(self.cluster.credential("other")), bytes(16)
+        three: list[bytes] = []
+
+        def answered() -> bool:
+            with contextlib.suppress(ValueError):
+                answer, _ = context.renewer._ask(parse_address(self.cluster.edges[0]), date_nonce=nonce)
+                three.extend(map(base64.b64decode, answer["witnesses"]))
+            return bool(three)
+
+        wait_until(answered)
+        self.assertAlmostEqual(witnessed_date(context, three, nonce), time.time(), delta=600)
+        changed = three[2][:-8] + bytes([three[2][-8] ^ 1]) + three[2][-7:]
+        for statements, asked in (
+            (three[:2], nonce),
+            (three[:2] * 2, nonce),
+            (three, b"1" * 16),
+            ([*three[:2], changed], nonce),
+        ):
+            with self.assertRaises((ValueError, subprocess.CalledProcessError)):
+                witnessed_date(context, statements, asked)
 
     def test_a_clock_past_the_end_of_the_edges_certificate(self) -> None:
         credential = self.cluster.credential("gw", "--all-topics", "--lifetime", "3650d")

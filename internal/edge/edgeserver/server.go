@@ -272,6 +272,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 	}
 	s.acceptor = accept.New(maxSockets, options.MaxHandshakes, s.live.First.Behind, s.hub.Sparse)
 	s.desk = signing.NewDesk(s.live.First.CertificateTime, s.checkRevoked, s.hub.Sparse)
+	s.desk.WitnessDate = s.witnessDate
 	s.desk.Load(cfg.Dir, cfg.Credential.Trust)
 	s.acceptor.Dropping, s.acceptor.Undated = s.datagrams.Dropping, s.live.First.Undated
 	s.acceptor.Shook = func(state tls.ConnectionState, offered []string) any {

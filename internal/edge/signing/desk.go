@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/nowait"
@@ -37,10 +38,14 @@ var (
 
 // A Desk is where devices and the signer meet. It is safe for concurrent use.
 type Desk struct {
-	date    func() time.Time
-	revoked func(pki.Identity) error
-	log     *sparselog.Log
-	news    chan struct{}
+	// WitnessDate returns enough replicas' statements of the date, or nil. Set it before Serve.
+	WitnessDate func(ctx context.Context, nonce []byte) [][]byte
+
+	witnessing atomic.Int32
+	date       func() time.Time
+	revoked    func(pki.Identity) error
+	log        *sparselog.Log
+	news       chan struct{}
 
 	mu        sync.Mutex
 	waiting   map[uint64]*waiter
@@ -104,9 +109,9 @@ func (d *Desk) Saw(state tls.ConnectionState, offered []string, rotation []pki.P
 	defer d.mu.Unlock()
 	d.postdated.note(id, date)
 	seen := sighting{Certificate: cert.Raw, First: now, Last: now}
-	if v != nil && len(rotation) > 0 {
+	if v != nil && len(rotation) > 1 {
 		seen.Rotation = rotation[0]
-		if v.issuer.Value() == rotation[0] {
+		if v.issuer.Value() != rotation[1] {
 			seen.Behind = &v.Client
 			d.recent.note(*v, now)
 		}
@@ -140,12 +145,10 @@ func (d *Desk) Ask(ctx context.Context, state tls.ConnectionState, ask renewal.A
 }
 
 func (d *Desk) ask(ctx context.Context, asker string, state tls.ConnectionState, ask renewal.Ask) (*pki.Credential, error) {
-	id, foreign := pki.PeerIdentity(state)
-	if foreign == nil {
-		if err := d.revoked(id); err != nil {
-			return nil, RefusalError{err}
-		}
+	if err := d.checkRevoked(state); err != nil {
+		return nil, RefusalError{err}
 	}
+	_, foreign := pki.PeerIdentity(state)
 	outcome, err := d.await(ctx, asker, state, renewal.Job{Enrol: foreign != nil, Ask: ask})
 	if err != nil {
 		return nil, err
@@ -160,6 +163,14 @@ func (d *Desk) ask(ctx context.Context, asker string, state tls.ConnectionState,
 	return credential, nil
 }
 
+// checkRevoked passes a factory's certificate, which has no name to revoke.
+func (d *Desk) checkRevoked(state tls.ConnectionState) error {
+	if id, foreign := pki.PeerIdentity(state); foreign == nil {
+		return d.revoked(id)
+	}
+	return nil
+}
+
 // confirm returns once the signer has recorded that a connection's certificate is in use.
 func (d *Desk) confirm(ctx context.Context, state tls.ConnectionState, holder renewal.Holder) error {
 	outcome, err := d.await(ctx, state.PeerCertificates[0].Subject.String(), state, renewal.Job{Ask: renewal.Ask{Confirm: true, Holder: holder}})
@@ -171,10 +182,8 @@ func (d *Desk) confirm(ctx context.Context, state tls.ConnectionState, holder re
 
 // Attest returns the signer's answer, in PEM, to a request that IsForAttestation.
 func (d *Desk) Attest(ctx context.Context, state tls.ConnectionState, ask renewal.Ask) (string, error) {
-	if id, foreign := pki.PeerIdentity(state); foreign == nil {
-		if err := d.revoked(id); err != nil {
-			return "", RefusalError{err}
-		}
+	if err := d.checkRevoked(state); err != nil {
+		return "", RefusalError{err}
 	}
 	outcome, err := d.await(ctx, state.PeerCertificates[0].Subject.String(), state, renewal.Job{Ask: ask})
 	if err == nil && outcome.Certificates == "" {

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -29,6 +30,8 @@ func (d *Desk) Serve(ctx context.Context, conn *tls.Conn) {
 	case err != nil:
 	case ask.Confirm:
 		err = d.confirm(ctx, conn.ConnectionState(), ask.Holder)
+	case len(ask.DateNonce) == renewal.NonceSize:
+		answer, err = d.stateDate(ctx, conn.ConnectionState(), ask)
 	case ask.IsForAttestation():
 		answer.Certificates, err = d.Attest(ctx, conn.ConnectionState(), ask)
 	case len(ask.Request) > 0:
@@ -42,6 +45,32 @@ func (d *Desk) Serve(ctx context.Context, conn *tls.Conn) {
 	}
 	answer.Date = d.date().UnixMilli()
 	_ = json.NewEncoder(conn).Encode(answer) // a client that gets none asks again
+}
+
+const (
+	// dateWait is how long the signer has to state the date, before the replicas are asked.
+	dateWait = 2 * time.Second
+	// maxWitnessing bounds the calls of WitnessDate that are under way. Each costs the replicas a handshake.
+	maxWitnessing = 4
+)
+
+func (d *Desk) stateDate(ctx context.Context, state tls.ConnectionState, ask renewal.Ask) (answer renewal.Answer, err error) {
+	if err := d.checkRevoked(state); err != nil {
+		return answer, err
+	}
+	patience, cancel := context.WithTimeout(ctx, dateWait)
+	defer cancel()
+	if answer.Certificates, err = d.Attest(patience, state, ask); err == nil {
+		return answer, nil
+	}
+	defer d.witnessing.Add(-1)
+	if d.witnessing.Add(1) <= maxWitnessing {
+		answer.Witnesses = d.WitnessDate(ctx, ask.DateNonce)
+	}
+	if answer.Witnesses == nil {
+		return answer, fmt.Errorf("%w, and no three replicas have stated the date", err)
+	}
+	return answer, nil
 }
 
 var errPosing = errors.New("a factory's certificate poses as one of the cluster's")

@@ -43,6 +43,8 @@ type Question struct {
 	Before int64 `json:"before,omitempty"`
 	// Bind, alone, has the first group's primary commit the signer's bindings, and asks which of their names are taken. It needs format 6.
 	Bind *pki.Order `json:"bind,omitempty"`
+	// DateNonce, alone, asks for the replica's statement of the date: see pki.Credential.WitnessDate.
+	DateNonce []byte `json:"date_nonce,omitempty"`
 }
 
 // Count returns the number of keys.
@@ -51,9 +53,9 @@ func (q *Question) Count() int { return len(q.Keys) / keySize }
 // Key returns one of them.
 func (q *Question) Key(i int) *wire.Key { return (*wire.Key)(q.Keys[i*keySize:]) }
 
-// Validate refuses a question that has none of the five forms.
+// Validate refuses a question that has none of those forms.
 func (q *Question) Validate() error {
-	if len(q.Keys)%keySize != 0 || q.Count() > MaxKeys || (q.Newest || q.Before != 0 || q.Bind != nil) != (q.Count() == 0) || q.Tag != 0 && q.Count() != 1 || len(q.Prefix) > wire.MaxTopic {
+	if len(q.Keys)%keySize != 0 || q.Count() > MaxKeys || (q.Newest || q.Before != 0 || q.Bind != nil || q.DateNonce != nil) != (q.Count() == 0) || q.Tag != 0 && q.Count() != 1 || len(q.Prefix) > wire.MaxTopic {
 		return fmt.Errorf("%w: a question has a prefix, or a time, or one key and a tag, or 1 to %d keys", wire.ErrMalformed, MaxKeys)
 	}
 	return nil
@@ -83,7 +85,8 @@ type Answer struct {
 
 	Tag *TagAnswer `json:"tag,omitempty"`
 
-	Taken []bool `json:"taken,omitempty"`
+	Taken   []bool `json:"taken,omitempty"`
+	Witness []byte `json:"witness,omitempty"`
 
 	// Settled is a time before which every record has been committed that ever will be.
 	Settled time.Time `json:"settled,omitzero"`

@@ -46,6 +46,8 @@ type Answer struct {
 	Date         int64  `json:"date_ms"` // the cluster's, in Unix milliseconds
 	Certificates string `json:"certificates,omitempty"`
 	Error        string `json:"error,omitempty"`
+	// Witnesses answer a DateNonce if the signer does not: see pki.Credential.WitnessDate.
+	Witnesses [][]byte `json:"witnesses,omitempty"`
 }
 
 // ProofName returns the common name of a proof. That is a second signing request, by which

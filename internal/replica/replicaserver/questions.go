@@ -27,6 +27,10 @@ func (b backend) Answer(ctx context.Context, q *question.Question) (_ question.A
 		taken, err := b.bind(ctx, q.Bind)
 		return question.Answer{Taken: taken}, err
 	}
+	if q.DateNonce != nil {
+		statement, err := b.config.Credential.WitnessDate(q.DateNonce, b.Date())
+		return question.Answer{Witness: statement}, err
+	}
 	if q.Newest {
 		return b.newestRecords(ctx, q)
 	}
