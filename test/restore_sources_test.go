@@ -166,11 +166,38 @@ func TestAKilledSalvageLeavesNoClusterWithoutItsTraces(t *testing.T) {
 	c.must(c.Close())
 	trace := filepath.Join(c.Replicas[0].Dir, "salvages-"+c.Config.AuthorityID().String()+".txt")
 	c.killAtWriteOf(trace, "salvage", "0", "--out", dir, "--replace-parent", "--timeout", "1s")
-	var shown error
 	if _, err := config.LoadCluster(dir); err == nil {
-		shown = fmt.Errorf("it has made a cluster before it wrote %s", trace)
+		t.Errorf("it has made a cluster before it wrote %s", trace)
 	}
-	knownbug.Expect(t, shown)
+}
+
+// The second successor has lost its replicas, and its edge runs on.
+func TestASalvageFromAnOldCopyOfTheFolderLeadsASuccessorWhoseEdgeRuns(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
+	old := c.copyWithAuthority()
+	c.agree()
+	c.must(c.Close())
+	c.salvageTo("--replace-parent")
+	dir, second := c.salvageTo("--replace-parent")
+	next := c.launchSuccessor(dir)
+	next.ready()
+	next.store("seen", 1)
+	next.must(next.EachReplica((*local.Replica).Kill))
+	args := []string{"salvage", "1", "--data", c.Replicas[1].Data, "--out", t.TempDir() + "/third", "--replace-parent", "--timeout", "1s"}
+	if third := commandJSON[salvage.Report](old, args...); third.Resumes <= second.Resumes {
+		t.Errorf("it goes on from %d, and the one before it from %d", third.Resumes, second.Resumes)
+	}
+}
+
+func TestASalvageThatOutlastsItsTimeoutLeavesATraceInTheBackup(t *testing.T) {
+	c, store := start(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()}), t.TempDir()
+	c.command([]string{"backup", "--to", store, "--timeout", "50s"})
+	c.agree()
+	c.must(c.Close())
+	c.salvageTo("--replace-parent", "--timeout", "1ms")
+	if traces, err := filepath.Glob(store + "/salvages/*/0-*"); len(traces) != 1 {
+		t.Errorf("the store has the traces %q: %v", traces, err)
+	}
 }
 
 func TestAKilledSalvageLeavesNoClusterAndCanBeRunAgain(t *testing.T) {

@@ -61,7 +61,7 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 			}
 		}
 		witnesses := op.witnesses(op.cluster, salvage.Survivor{}, restore.From.Store.String())
-		restore.Seen = witnesses.read(ctx)
+		restore.Seen, restore.Leave = witnesses.read(ctx), witnesses.leaver(ctx)
 		defer showReading(op.output, restore.From)()
 		_, absent := os.Lstat(restore.Dir)
 		successor, groups, err := restore.Run(ctx, until, *replace)
@@ -74,7 +74,6 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 			return err
 		}
 		if *replace {
-			witnesses.leave(ctx, salvage.TraceOf(groups))
 			postStatement(ctx, op.output, restore.From.Store.String(), successor, putStatement)
 		}
 		return op.print(restoredCluster{successor.ID, groups[0].Cursor, groups}, func(w io.Writer) {

@@ -80,17 +80,14 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 		if !op.cluster.Readdressed() {
 			survivor.Listeners = op.cluster.Listeners(running)
 		}
-		witnesses := op.witnesses(op.cluster, survivor)
-		survivor.Seen = max(survivor.Seen, witnesses.read(ctx)[op.client.Group.Index])
+		witnesses := op.witnesses(op.cluster, survivor) // they have time limits of their own, and a salvage often outlasts --timeout
+		survivor.Seen, survivor.Leave = max(survivor.Seen, witnesses.read(cmd.Context())[op.client.Group.Index]), witnesses.leaver(cmd.Context())
 		if op.severalGroups() {
-			return op.salvageGroup(ctx, survivor, witnesses)
+			return op.salvageGroup(ctx, survivor)
 		}
 		successor, report, err := salvage.Run(op.cluster, survivor, *out, *replace)
 		if err != nil {
 			return op.noteSplits(err)
-		}
-		if *replace {
-			witnesses.leave(ctx, salvage.Trace{0: wire.Commit(report.Began)})
 		}
 		return op.print(struct {
 			Cluster config.ID `json:"cluster"`
@@ -138,14 +135,13 @@ func (s clusterStatus) highestNumber() wire.Commit {
 	return wire.Commit(seen)
 }
 
-func (op *operator) salvageGroup(ctx context.Context, survivor salvage.Survivor, witnesses witnesses) error {
+func (op *operator) salvageGroup(ctx context.Context, survivor salvage.Survivor) error {
 	group := op.client.Group.Index
 	names, current, _ := op.groups.Names(ctx) // "restore finish" asks again
 	report, err := salvage.RunGroup(&op.cluster, survivor, names, current)
 	if err != nil {
 		return op.noteSplits(err)
 	}
-	witnesses.leave(ctx, salvage.Trace{group: wire.Commit(report.Began)})
 	err = op.print(struct {
 		inGroup
 		salvage.Report

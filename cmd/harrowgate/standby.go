@@ -147,6 +147,7 @@ Then run "harrowgate restore finish".`,
 		witnesses, found := op.witnesses(parent, salvage.Survivor{}, c.From()), make(chan salvage.Trace, 1)
 		go func() { found <- witnesses.read(ctx) }() // while the replicas wait for the same store
 		c.OlderAuthority, c.Seen = *olderAuthority, sync.OnceValue(func() salvage.Trace { return <-found })
+		c.Leave = witnesses.leaver(ctx)
 		groups, err := c.Promote(ctx, parent, *replace)
 		if c.Seen(); err != nil {
 			return err
@@ -155,7 +156,6 @@ Then run "harrowgate restore finish".`,
 		go func() { started <- op.awaitPromoted(ctx, c.Nodes, timeout.Duration) }()
 		if *replace {
 			postStatement(ctx, op.output, c.From(), op.cluster, putStatementApart)
-			witnesses.leave(ctx, salvage.TraceOf(groups))
 		}
 		for _, trouble := range c.Troubles {
 			op.warn(trouble)

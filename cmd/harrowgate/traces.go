@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/edge/edgeserver"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
 )
@@ -18,11 +20,12 @@ const traceTimeout = 5 * time.Second
 // witnesses are salvage.Witnesses whose failures are warnings.
 type witnesses struct {
 	salvage.Witnesses
+	old config.Cluster
 	out *output
 }
 
 func (op *operator) witnesses(old config.Cluster, survivor salvage.Survivor, stores ...string) witnesses {
-	w := witnesses{salvage.WitnessesOf(old, survivor, stores...), op.output}
+	w := witnesses{salvage.WitnessesOf(old, survivor, stores...), old, op.output}
 	w.Reach = func(ctx context.Context, url, authority string, leave salvage.Trace) (salvage.Trace, error) {
 		ctx, cancel := context.WithTimeoutCause(ctx, traceTimeout, errSilentStore)
 		defer cancel()
@@ -32,17 +35,27 @@ func (op *operator) witnesses(old config.Cluster, survivor salvage.Survivor, sto
 	return w
 }
 
+// read also asks any edges of earlier successors that still run at the old cluster's addresses.
 func (w witnesses) read(ctx context.Context) salvage.Trace {
+	edges := make(chan []edgeserver.Status)
+	go func() { edges <- admin.AskSuccessors[edgeserver.Status](ctx, w.old) }()
 	found, err := w.Exchange(ctx, nil)
 	if err != nil {
 		w.out.warn(fmt.Errorf("a backup cannot be asked about earlier salvages, so be sure that this is the newest copy of the old folder: %w", err))
 	}
+	for _, status := range <-edges {
+		for group := range w.old.GroupCount() {
+			found.Join(salvage.Trace{group: status.Of(group).Commit})
+		}
+	}
 	return found
 }
 
-func (w witnesses) leave(ctx context.Context, trace salvage.Trace) {
-	if _, err := w.Exchange(ctx, trace); err != nil {
-		w.out.warn(fmt.Errorf("a backup cannot be told of the new commit numbers, so bring every copy of the old folder's authority/ up to date: %w", err))
+func (w witnesses) leaver(ctx context.Context) func(salvage.Trace) {
+	return func(trace salvage.Trace) {
+		if _, err := w.Exchange(ctx, trace); err != nil {
+			w.out.warn(fmt.Errorf("a backup cannot be told of the new commit numbers, so bring every copy of the old folder's authority/ up to date: %w", err))
+		}
 	}
 }
 

@@ -26,6 +26,8 @@ type Restore struct {
 	OlderAuthority bool
 	// Seen is what was found of earlier salvages outside the old folder.
 	Seen Trace
+	// Leave, if set, tells the Witnesses where the new history begins. A rehearsal does not call it.
+	Leave func(Trace)
 }
 
 // CheckAuthority refuses a copy of a cluster's folder that is from before the cluster's last change of authority.
@@ -98,6 +100,7 @@ func (r Restore) survey(ctx context.Context, until time.Time, room int, replace 
 	}
 	if err == nil {
 		from.seen.Join(r.Seen)
+		from.leave = r.Leave
 		for _, chain := range all.Chains {
 			from.seen[chain.Group] = max(from.seen[chain.Group], chain.Commit)
 		}
@@ -195,7 +198,8 @@ func (p Promotion) Seam(group int, told config.RegisterMark) (Seam, Report, erro
 	return p.from.seam(p.successor, p.successor, group, told)
 }
 
-// Record notes the successor in the old folder, and completes the reports.
-func (p Promotion) Record(groups []Restored) {
+// Record notes the successor in the old folder, and completes the reports. leave is as Restore.Leave.
+func (p Promotion) Record(groups []Restored, leave func(Trace)) {
+	p.from.leave = leave
 	p.from.record(p.successor, reportsOf(groups)...)
 }

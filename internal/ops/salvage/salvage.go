@@ -88,6 +88,7 @@ type Survivor struct {
 	Data      string
 	Seen      wire.Commit    // the highest number of its group that any of them knows
 	Listeners config.Running // where they listen
+	Leave     func(Trace)    // as in Restore
 }
 
 // Run makes a successor of old in dir, from a survivor, which it only reads. The same replica of the successor gets the log.
@@ -101,7 +102,7 @@ func Run(old config.Cluster, survivor Survivor, dir string, replace bool) (succe
 	if err != nil {
 		return successor, report, err
 	}
-	from.place, from.data, from.seen[0] = survivor.Place, survivor.Data, survivor.Seen
+	from.place, from.data, from.seen[0], from.leave = survivor.Place, survivor.Data, survivor.Seen, survivor.Leave
 	fill := func(c config.Cluster) (err error) {
 		if err := from.furnish(c); err != nil {
 			return err
@@ -166,7 +167,7 @@ func (s source) bequeath(successor config.Cluster) error {
 	return err
 }
 
-// record notes a successor in the old folder, and completes the report of each of its groups. The first says what failed.
+// record notes a successor in the old folder and with the Witnesses, and completes the report of each of its groups. The first says what failed.
 func (s source) record(successor config.Cluster, reports ...*Report) {
 	first, place := reports[0], cursor.Cursor{Cluster: new([16]byte(successor.ID))}
 	for _, e := range s.earlier() {
@@ -177,7 +178,9 @@ func (s source) record(successor config.Cluster, reports ...*Report) {
 	first.Unread = slices.Compact(slices.Sorted(slices.Values(append(first.Unread, s.kin.unread...))))
 	first.Rehearsed = s.kin.revokedInRehearsals(successor)
 	folder, err := filepath.Abs(successor.Dir)
+	trace := Trace{}
 	for group, report := range reports {
+		trace[group] = wire.Commit(report.Began)
 		record := config.Salvage{Group: group, First: report.Began, Shared: report.Through, Cluster: &successor.ID}
 		if group == 0 {
 			if record.Folder = folder; s.replace {
@@ -190,6 +193,14 @@ func (s source) record(successor config.Cluster, reports ...*Report) {
 	}
 	if first.Cursor = place.String(); err != nil {
 		first.Unrecorded = err.Error() // the old folder may be a backup that cannot be written
+	}
+	s.leaveTrace(trace)
+}
+
+// leaveTrace comes before the step that makes the new history usable, so that a killed command leaves no history without a trace.
+func (s source) leaveTrace(t Trace) {
+	if s.replace && s.leave != nil {
+		s.leave(t)
 	}
 }
 
@@ -231,7 +242,7 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 	if err != nil {
 		return report, err
 	}
-	from.place, from.data, from.seen[group.Index] = survivor.Place, survivor.Data, survivor.Seen
+	from.place, from.data, from.seen[group.Index], from.leave = survivor.Place, survivor.Data, survivor.Seen, survivor.Leave
 	withNames := func(seam *Seam) {
 		if seam.Names = names; current {
 			seam.Remembered = past.Names{} // its other names have been deleted since
@@ -244,6 +255,7 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 		if err := c.RecordSalvage(config.Salvage{Group: group.Index, First: report.Began, Shared: report.Through}); err != nil {
 			return err
 		}
+		from.leaveTrace(Trace{group.Index: wire.Commit(report.Began)})
 		salvaged, _ := c.Seat(from.place)
 		return errors.Join(from.writeBlocklists(*c, &report), report.writeWills(*c, salvaged.Index)) // the replicas keep their folders
 	}
@@ -266,6 +278,7 @@ type source struct {
 	data     string         // the survivor's data folder, unless the log comes from a backup
 	backedUp []backup.Facts // of each group, if it does
 	seen     Trace          // what the backup, a running node or the Witnesses know
+	leave    func(Trace)    // tells the Witnesses
 	replace  bool           // it is no rehearsal
 	trial    bool           // no client will use the successor, so later ones need not know of it
 }

@@ -28,15 +28,6 @@ const tracePrefix = "salvages/"
 // A Trace has, by group, the highest commit number at which a history is known to have begun or run.
 type Trace map[int]wire.Commit
 
-// TraceOf returns that of a restore or a promotion.
-func TraceOf(groups []Restored) Trace {
-	t := Trace{}
-	for _, g := range groups {
-		t[g.Group] = wire.Commit(g.Began)
-	}
-	return t
-}
-
 // Join raises the trace to another.
 func (t Trace) Join(other Trace) {
 	for group, number := range other {
@@ -73,6 +64,7 @@ type Witnesses struct {
 	authority string
 	folders   []string
 	stores    []string
+	failures  []error // of each store. One that has failed is not waited for again.
 }
 
 // WitnessesOf returns the user's state folder, the folder of the survivor's replica if there is a survivor, some
@@ -92,6 +84,7 @@ func WitnessesOf(old config.Cluster, survivor Survivor, stores ...string) Witnes
 		}
 	}
 	w.stores = slices.Compact(slices.Sorted(slices.Values(append(noted, stores...))))
+	w.failures = make([]error, len(w.stores))
 	return w
 }
 
@@ -112,13 +105,16 @@ func (w Witnesses) Exchange(ctx context.Context, leave Trace) (Trace, error) {
 		found.Join(ParseTrace(words))
 		_ = notes.Add(leave.Words()...)
 	}
-	traces, failures := make([]Trace, len(w.stores)), make([]error, len(w.stores))
+	traces := make([]Trace, len(w.stores))
 	var asking sync.WaitGroup
 	for i, url := range w.stores {
+		if w.failures[i] != nil {
+			continue
+		}
 		asking.Go(func() {
 			var err error
 			if traces[i], err = w.Reach(ctx, url, w.authority, leave); err != nil {
-				failures[i] = fmt.Errorf("%s: %w", url, err)
+				w.failures[i] = fmt.Errorf("%s: %w", url, err)
 			}
 		})
 	}
@@ -126,7 +122,7 @@ func (w Witnesses) Exchange(ctx context.Context, leave Trace) (Trace, error) {
 	for _, t := range traces {
 		found.Join(t)
 	}
-	return found, errors.Join(failures...)
+	return found, errors.Join(w.failures...)
 }
 
 // ExchangeTraces is Witnesses.Exchange for one store. It leaves nothing where there is no backup.

@@ -41,6 +41,8 @@ type Cluster struct {
 	OlderAuthority bool
 	// Seen gives Promote what was found of earlier salvages outside the old folder.
 	Seen func() salvage.Trace
+	// Leave is as in salvage.Restore.
+	Leave func(salvage.Trace)
 
 	afresh bool // as noneStarted found at the start of Promote
 }

@@ -185,7 +185,7 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 		}
 		d.Groups, d.Needed, groups = append(d.Groups, graft), append(d.Needed, needed...), append(groups, graft.restored())
 	}
-	promotion.Record(groups)
+	promotion.Record(groups, c.Leave)
 	for group := range groups {
 		d.Groups[group].Restored = groups[group]
 	}
