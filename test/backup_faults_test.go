@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,7 +17,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/s3test"
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -191,38 +189,59 @@ func TestAPrimaryThatNoQuorumHearsGivesABackupNoAnswer(t *testing.T) {
 }
 
 func TestABackupFromAnotherFolderFollowsASalvagedGroup(t *testing.T) {
-	c, to := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2}), t.TempDir()
-	host := c.anotherOperator("backup-host")
-	c.agree()
-	c.must(local.Each(c.Group(1), (*local.Replica).Kill))
-	c.goBack(1)
-	c.ready()
-	_, shown := host.tryCommand("backup", "--to", to, "--timeout", "1s")
-	c.must(exec.Command("cp", filepath.Join(c.Dir, config.ClusterFile), host.Dir).Run())
-	host.command([]string{"backup", "--to", to, "--timeout", "50s"})
-	knownbug.Expect(t, shown)
-}
-
-func TestAFollowingBackupGivesARolledBackClusterItsRevocations(t *testing.T) {
-	if err := rollBackARevocation(t, false); err != nil {
-		t.Fatal(err)
+	for name, way := range map[string]struct{ groups, salvaged int }{"root": {2, 1}, "parent of a split": {1, 0}, "child of a split": {1, 1}} {
+		t.Run(name, func(t *testing.T) {
+			c, to := start(t, local.Options{Replicas: 3, Edges: 1, Groups: way.groups}), t.TempDir()
+			host := c.anotherOperator("backup-host")
+			end := host.background("backup", "--follow", "--to", to)
+			if c.awaitBackup(to); way.groups == 1 {
+				child := c.planResize("split 0")
+				c.must(local.Each(child, (*local.Replica).Start))
+				c.finishResize()
+				c.Replicas = append(c.Replicas, child...)
+				planned, err := config.LoadCluster(c.Dir)
+				c.must(err)
+				c.Config = planned.AfterSplitting()
+			}
+			for range 2 {
+				c.command(argv("status --wait --timeout 50s"))
+				c.goBack(way.salvaged)
+				c.command(argv("status --wait --timeout 50s"))
+				host.finishRestore()
+			}
+			c.awaitBackup(to)
+			c.must(end(syscall.SIGTERM))
+			host.command([]string{"backup", "--to", to, "--timeout", "50s"})
+		})
 	}
 }
 
-func TestARestartedBackupGivesARolledBackClusterItsRevocations(t *testing.T) {
-	knownbug.Expect(t, rollBackARevocation(t, true))
+func TestAFollowingBackupGivesARolledBackClusterItsRevocations(t *testing.T) {
+	rollBackARevocation(t, false, false)
 }
 
-// rollBackARevocation returns an error if the revoked gateway can write afterwards.
-func rollBackARevocation(t *testing.T, backupRestarts bool) error {
+func TestARestartedBackupGivesARolledBackClusterItsRevocations(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { rollBackARevocation(t, true, false) })
+	t.Run("encrypted", func(t *testing.T) { rollBackARevocation(t, true, true) })
+}
+
+// rollBackARevocation fails if the revoked gateway can write afterwards.
+func rollBackARevocation(t *testing.T, backupRestarts, encrypted bool) {
 	c, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
 	thief := c.issue("thief", pki.RoleGateway)
-	end := c.background("backup", "--follow", "--to", to)
-	c.awaitBackup(to)
+	follow, from := []string{"backup", "--follow", "--to", to}, []string{to}
+	if encrypted {
+		key := filepath.Join(t.TempDir(), "key")
+		public, err := c.withoutFolder("backup", "keygen", key)
+		c.must(err)
+		follow, from = append(follow, "--encrypt-to", strings.TrimSpace(public)), []string{to, "--key", key}
+	}
+	end := c.background(follow...)
+	c.awaitBackup(from...)
 	putBack := c.backUpMachines()
 	c.anotherOperator("night").command(argv("credential revoke --allow-unknown thief --timeout 50s"))
 	for range 2 { // the second takes a round that began after the revocation
-		c.awaitBackup(to)
+		c.awaitBackup(from...)
 	}
 	c.must(c.Edges[0].Kill())
 	if backupRestarts {
@@ -235,13 +254,13 @@ func rollBackARevocation(t *testing.T, backupRestarts bool) error {
 	}
 	c.must(err, c.EachReplica((*local.Replica).Start))
 	if backupRestarts {
-		c.background("backup", "--follow", "--to", to)
+		c.background(follow...)
 	}
 	c.expectStopped("a backup or an edge has seen commit")
 	c.command(argv("start --disks-are-current --timeout 50s"))
-	c.awaitBackup(to)
+	c.awaitBackup(from...)
 	c.agree()
 	c.must(c.Edges[0].Start())
 	c.ready()
-	return c.writesThoughRevoked(thief)
+	c.must(c.writesThoughRevoked(thief))
 }

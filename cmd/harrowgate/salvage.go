@@ -159,7 +159,6 @@ func (op *operator) salvageGroup(ctx context.Context, survivor salvage.Survivor)
 		fmt.Fprintf(w, "Stop the group's old replicas, copy its %d new folders to their hosts, and start them all. %s holds the data.\n",
 			op.cluster.SizeOf(group), op.cluster.ReplicaDir(survivor.Place))
 		fmt.Fprintln(w, "Then copy each edge's new node.toml to its host, and restart the edges one at a time.")
-		fmt.Fprintln(w, "Give this folder's new cluster.toml to every other operator, whose own no longer reaches this group.")
 		fmt.Fprintln(w, "Last, run: harrowgate restore finish")
 	})
 	if err != nil {

@@ -64,6 +64,10 @@ type Copier struct {
 	revoked *blocklist.List
 	facts   int // the number of the object that has those two, or 0
 
+	recalled bool   // revoked has what earlier runs stored
+	signed   int    // the number of the object that has revoked under a signature, or 0
+	signer   string // the certificate of that signature
+
 	testified wire.Commit // the Pulse.Skipped that the copy has been compared with
 	baseWaits bool        // as of the last round: see catalog.Chain.BaseWaits
 }
@@ -94,11 +98,18 @@ func (c *Copier) Round(ctx context.Context) (caughtUp bool, err error) {
 	if err == nil {
 		t, err = c.w.open(ctx)
 	}
+	operator := c.w.settings.Operator()
+	if err == nil {
+		err = c.recallRevoked(ctx, t, operator, pulse.Date)
+	}
 	if err == nil {
 		err = c.testify(ctx, t, &pulse)
 	}
 	if err == nil {
 		err = c.copyFacts(ctx, t, &pulse)
+	}
+	if err == nil {
+		err = c.storeRevoked(ctx, t, operator)
 	}
 	if err == nil {
 		err = c.copyLog(ctx, t, &pulse)
@@ -148,7 +159,7 @@ func (c *Copier) askPrimary(ctx context.Context) (admin.Pulse, error) {
 		}
 		news := len(c.revoked.Add(parseRevocations(pulse.Revoked))) > 0
 		if news {
-			c.facts = 0
+			c.facts, c.signed = 0, 0
 		}
 		if !news || !pulse.MoreRevoked {
 			return pulse, nil

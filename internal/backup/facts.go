@@ -22,10 +22,14 @@ var le = binary.LittleEndian
 // | revocations 4 | (key 16 | issued before 8)... | the names, as in names.bin |
 func (f Facts) bytes() []byte {
 	b := le.AppendUint32(nil, uint32(len(f.Revoked)))
-	for _, r := range f.Revoked {
+	return append(appendRevocations(b, f.Revoked), f.Names.Bytes()...)
+}
+
+func appendRevocations(b []byte, list []wire.Revocation) []byte {
+	for _, r := range list {
 		b = le.AppendUint64(append(b, r.Key[:]...), r.IssuedBefore)
 	}
-	return append(b, f.Names.Bytes()...)
+	return b
 }
 
 func parseFacts(b []byte) (f Facts, err error) {

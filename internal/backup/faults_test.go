@@ -188,7 +188,7 @@ func (w *world) split(index int) {
 func (w *world) round() (ok bool) {
 	ctx := context.Background()
 	if w.writer == nil {
-		w.writer, _ = backup.NewWriter(w.store, backup.Settings{Cluster: "c", Roots: 2, Keep: keep})
+		w.writer, _ = backup.NewWriter(w.store, backup.Settings{Cluster: "c", Roots: 2, Keep: keep, Operator: operator})
 		w.writer.SetPieceBytes(250)
 		w.copiers = nil
 	}
@@ -418,6 +418,9 @@ func TestVerifyNamesEachLostObjectAndOffersOnlyWhatRemains(t *testing.T) {
 		t.Fatalf("a whole backup gives %+v, %v", v, err)
 	}
 	for name, data := range w.store.objects {
+		if strings.HasPrefix(name, catalog.RevokedPrefix) {
+			continue // no restore reads it
+		}
 		for _, spoilt := range [][]byte{nil, data[:len(data)-1]} {
 			a := &backup.Archive{Store: &memory{objects: maps.Clone(w.store.objects)}}
 			if a.Store.(*memory).objects[name] = spoilt; spoilt == nil {

@@ -145,7 +145,7 @@ func (t *term) noteFindings(ctx context.Context, by catalog.Check, found finding
 // passUsedNumbers raises a catalog's counters above the objects that a store has. It has later ones if its catalog was put back to an older one.
 func passUsedNumbers(ctx context.Context, store bucket.Store, c *catalog.Catalog) error {
 	firstUnused, _ := catalog.PiecesFrom(c.NextChain, 0)
-	for _, list := range [][2]string{{catalog.FactsPrefix, ""}, {catalog.LogPrefix, firstUnused}} {
+	for _, list := range [][2]string{{catalog.FactsPrefix, ""}, {catalog.RevokedPrefix, ""}, {catalog.LogPrefix, firstUnused}} {
 		for name, err := range store.List(ctx, list[0], list[1]) {
 			if err != nil {
 				return fmt.Errorf("opening %v: %w", store, err)

@@ -34,7 +34,7 @@ func TestABackupOnASlowLinkSavesItsProgressOften(t *testing.T) {
 		w.groups[0].write(0)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		writer, _ := backup.NewWriter(&slowStore{Store: w.store}, backup.Settings{Cluster: "c", Roots: 2})
+		writer, _ := backup.NewWriter(&slowStore{Store: w.store}, backup.Settings{Cluster: "c", Roots: 2, Operator: operator})
 		writer.SetPieceBytes(2000)
 		copier := writer.Copier(0, w.groups[0], true)
 		var took time.Duration

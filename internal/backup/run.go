@@ -15,6 +15,7 @@ import (
 	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/moving"
 )
 
@@ -57,7 +58,15 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 	if err := j.heedStatement(ctx); err != nil {
 		return nil, err
 	}
-	w, err := NewWriter(j.Store, Settings{j.Cluster.ID.String(), j.Cluster.GroupMap().Roots, j.Recipients, j.Keep})
+	first, err := j.Cluster.Admin()
+	if err != nil {
+		return nil, err
+	}
+	operator := func() *pki.Credential {
+		renewed, _ := pki.Load(first.File) // a folder with the authority's key needs no such file
+		return cmp.Or(renewed, first)
+	}
+	w, err := NewWriter(j.Store, Settings{j.Cluster.ID.String(), j.Cluster.GroupMap().Roots, j.Recipients, j.Keep, operator})
 	if err != nil {
 		return nil, err
 	}

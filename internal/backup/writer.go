@@ -21,6 +21,7 @@ import (
 
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // ErrTakenOver ends a backup when another process has begun to write to its store.
@@ -32,6 +33,8 @@ type Settings struct {
 	Roots      int           // the groups that it was made with
 	Recipients []string      // age's public keys
 	Keep       time.Duration // 0 keeps everything
+	// Operator returns the present credential of the folder that the backup runs from.
+	Operator func() *pki.Credential
 }
 
 // A misfitError says that a store holds a backup which a writer's Settings do not fit.
@@ -134,7 +137,7 @@ func (w *Writer) Tidy(ctx context.Context, now time.Time) error {
 	}
 	deleting, ctx := errgroup.WithContext(ctx)
 	deleting.SetLimit(inFlight)
-	for _, prefix := range []string{catalog.FactsPrefix, catalog.StatePrefix, catalog.LogPrefix} {
+	for _, prefix := range []string{catalog.FactsPrefix, catalog.RevokedPrefix, catalog.StatePrefix, catalog.LogPrefix} {
 		for after, more := "", true; more && err == nil; {
 			after, more, err = w.findGarbage(ctx, saved, prefix, after, func(name string) {
 				deleting.Go(func() error { return w.store.Delete(ctx, name) })

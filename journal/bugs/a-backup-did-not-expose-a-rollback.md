@@ -12,11 +12,12 @@
 
 An independent test then showed that the lost numbers can lie beyond the skip, after a cold start with slow clocks. A confirmed primary now also stops for a number beyond its log.
 
-An operator may confirm such disks all the same. A following backup then gives the group the revocations that it has lost, from its own memory. One that has restarted does not: the store may be encrypted, and whoever can write there must not be able to revoke credentials in the running cluster.
+An operator may confirm such disks all the same. A following backup then gives the group the revocations that it has lost, from its own memory.
+One that has restarted takes them from the store. Whoever can write there must not be able to revoke credentials, so it believes only a list that an operator of this cluster has signed, who is not revoked. A file in the backup's own folder would have been put back with the other machines.
+The backup has no key for an encrypted store, so there the list is encrypted with a key from its own credential. If that is replaced while the backup is stopped, or the folder has no `admin.pem`, the list cannot be opened.
 
-**Tests.** `TestAFollowingBackupGivesARolledBackClusterItsRevocations`, `TestABackupThatHasTheLostHistoryStopsARolledBackCluster` and `TestABackupThatIsAheadOfTheLogStopsTheCluster`.
+**Tests.** `TestARestartedBackupGivesARolledBackClusterItsRevocations`, `TestARestartedBackupGivesBackOnlyRevocationsThatAnOperatorHasSigned`, `TestAFollowingBackupGivesARolledBackClusterItsRevocations`, `TestABackupThatHasTheLostHistoryStopsARolledBackCluster` and `TestABackupThatIsAheadOfTheLogStopsTheCluster`.
 
-**Checked independently, by a model:** The argument holds where no witness can be reached. A group cannot wait for its backup without limit, since that may have died in the power cut. It does not cover two smaller parts, which have a fix left to try:
+**Checked independently, by a model:** The argument holds where no witness can be reached. A group cannot wait for its backup without limit, since that may have died in the power cut. It does not cover one smaller part, which has a fix left to try:
 
 - A group that has had a following backup could wait for it for a bounded time after a cold start.
-- A restarted backup could give back revocations that a replica has signed, as those between groups are. Then nobody could forge one in the store. With encryption, it could keep them in its own folder.

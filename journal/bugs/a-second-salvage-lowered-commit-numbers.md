@@ -22,7 +22,7 @@ The date alone no longer orders successors.
 
 **Test.** `TestASalvageFromAnOldCopyOfTheFolderLeadsTwoThatItDoesNotKnow` has one case for each place, and one for a promotion.
 
-**Cost.** A store that hangs delays the command by 5 s before its work, and 5 s after it. A promotion spends the first of those waiting for its replicas anyway.
+**Cost.** A store that hangs delays the command by 5 s before its work. A promotion spends those waiting for its replicas anyway.
 
 | option | why not |
 |---|---|
@@ -31,9 +31,17 @@ The date alone no longer orders successors.
 | A larger lead from any copy of the folder | A salvage from the original then lies below a single one from a copy. |
 | Let salvages' numbers rise much faster than the date's | Numbers that stay exact in JSON for 30 years leave a factor of 4. Sixty days in a second needs millions. |
 
+## Traces that were missing
+
+**Found by** reading the code, by a model.
+
+- The traces were written after the new `cluster.toml`, so a killed command left a cluster without them. They now come before the step that makes a history usable. See `TestAKilledSalvageLeavesNoClusterWithoutItsTraces`.
+- `salvage` reached the stores within its `--timeout`, which had run out after any salvage of over 10 s. See `TestASalvageThatOutlastsItsTimeoutLeavesATraceInTheBackup`.
+- A successor keeps its parent's addresses, and its edges often outlive its replicas. They refused the old folder's credential, so they were not asked. The command now makes a credential for their cluster, and takes their highest number. That waits up to 2 s for silent hosts, beside the wait for the stores. See `TestASalvageFromAnOldCopyOfTheFolderLeadsASuccessorWhoseEdgeRuns`.
+
 ## What remains, and why
 
-A salvage may have nothing in common with the earlier ones: another copy of the folder, another disk, another machine, and no store that both could reach. Call it *blind*. Everything that it reads is the same as if it were the first.
+A salvage may have nothing in common with the earlier ones: another copy of the folder, another disk, another machine, no running edge, and no store that both could reach. Call it *blind*. Everything that it reads is the same as if it were the first.
 
 Take a first salvage, whose numbers begin at N. A moment later there is a second, which knows of the first and has none of its disks. A moment after that there is a blind one.
 
@@ -41,6 +49,7 @@ Take a first salvage, whose numbers begin at N. A moment later there is a second
 - In run C there were no earlier salvages. The blind one reads the same in B and in C, so it begins where a first one would at that moment.
 
 To be right in B, a first salvage's numbers would have to rise by a month in every moment, and 53 bits allow only some hundreds of such steps. So no rule is right in both A and B. The rule that is right in A was kept: a wrong clock is ordinary, and a blind salvage also loses its predecessors' revocations.
+0.5.0 is right in B and wrong in A. A needs no clock that is a month wrong: one that is 30 s behind the log makes a start skip up to six days.
 `TestASalvageThatHasNothingInCommonWithTwoEarlierOnesLeadsThem` is expected to fail.
 
 Likewise a parent whose clock was wrong by more than the lead, after the last copy that survives, leaves the same copy as one whose clock was right. Any finite lead has such a run.

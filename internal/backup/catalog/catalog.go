@@ -53,6 +53,15 @@ type Group struct {
 	Reserved int `json:"reserved,omitempty"`
 	// Spoilt is the last such number whose object was found damaged.
 	Spoilt int `json:"spoilt,omitempty"`
+	// Revoked and ReservedRevoked are as Facts and Reserved, for the signed list of its revocations. No restore needs that.
+	Revoked         int `json:"revoked,omitempty"`
+	ReservedRevoked int `json:"reserved_revoked,omitempty"`
+}
+
+// ReserveRevoked is ReserveFacts for a signed list of revocations.
+func (g *Group) ReserveRevoked() int {
+	g.ReservedRevoked++
+	return g.ReservedRevoked
 }
 
 // ReserveFacts returns a number for new facts. It may be used once, after the catalog has been stored.
@@ -159,9 +168,12 @@ func (c *Catalog) Supersedes(stored *Catalog) bool {
 
 // Pass sees to it that the number in an object's name is not given out again.
 func (c *Catalog) Pass(name string) {
+	if group, number, ok := parseNumbered(revokedFormat, name); ok && group < len(c.Groups) {
+		c.Groups[group].ReservedRevoked = max(c.Groups[group].ReservedRevoked, number)
+	}
 	if p, ok := ParsePiece(name); ok {
 		c.NextChain = max(c.NextChain, p.Chain+1)
-	} else if group, number, ok := parseFacts(name); ok && group < len(c.Groups) {
+	} else if group, number, ok := parseNumbered(factsFormat, name); ok && group < len(c.Groups) {
 		c.Groups[group].Reserved = max(c.Groups[group].Reserved, number)
 	}
 }

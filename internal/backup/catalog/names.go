@@ -17,13 +17,15 @@ const (
 	// StatementName has the authority's statement that the cluster is replaced.
 	StatementName = "replaced.pem"
 
-	LogPrefix   = "log/"
-	StatePrefix = "state/"
-	FactsPrefix = "facts/"
+	LogPrefix     = "log/"
+	StatePrefix   = "state/"
+	FactsPrefix   = "facts/"
+	RevokedPrefix = "revoked/"
 
-	pieceFormat = LogPrefix + "%06d/%011d/%016d-%016d-%015d" // chain, folder, last op, first op, time
-	partFormat  = StatePrefix + "%06d/%016d-%08x-%05d"       // chain, op, id, part
-	factsFormat = FactsPrefix + "%03d-%010d"                 // group, number
+	pieceFormat   = LogPrefix + "%06d/%011d/%016d-%016d-%015d" // chain, folder, last op, first op, time
+	partFormat    = StatePrefix + "%06d/%016d-%08x-%05d"       // chain, op, id, part
+	factsFormat   = FactsPrefix + "%03d-%010d"                 // group, number
+	revokedFormat = RevokedPrefix + "%03d-%010d"               // group, number
 
 	opsPerFolder = 100_000
 )
@@ -68,7 +70,11 @@ func parsePart(name string) (chain int, b Base, ok bool) {
 // FactsName returns that of the object which Group.Facts numbers.
 func FactsName(group, number int) string { return fmt.Sprintf(factsFormat, group, number) }
 
-func parseFacts(name string) (group, number int, ok bool) {
-	_, err := fmt.Sscanf(name, factsFormat, &group, &number)
-	return group, number, err == nil && group >= 0 && FactsName(group, number) == name
+// RevokedName returns that of the object which Group.Revoked numbers.
+func RevokedName(group, number int) string { return fmt.Sprintf(revokedFormat, group, number) }
+
+// parseNumbered reads a name in factsFormat or revokedFormat.
+func parseNumbered(format, name string) (group, number int, ok bool) {
+	_, err := fmt.Sscanf(name, format, &group, &number)
+	return group, number, err == nil && group >= 0 && fmt.Sprintf(format, group, number) == name
 }

@@ -72,6 +72,9 @@ func (c *Catalog) IsGarbage(name string) bool {
 		listed := slices.ContainsFunc(ch.Bases, func(other Base) bool { return other.Op == b.Op && other.ID == b.ID })
 		return !listed && (ch != c.Newest(ch.Group) || len(ch.Bases) > 0 && b.Op <= ch.Bases[len(ch.Bases)-1].Op)
 	}
-	group, number, ok := parseFacts(name)
+	if group, number, ok := parseNumbered(revokedFormat, name); ok {
+		return group < len(c.Groups) && number < c.Groups[group].Revoked
+	}
+	group, number, ok := parseNumbered(factsFormat, name)
 	return ok && group < len(c.Groups) && number < c.Groups[group].Facts-1 // a reader may still want the one before
 }

@@ -202,7 +202,7 @@ func (b Backup) Describe() string {
 func (b Backup) Warnings() (warnings []string) {
 	switch {
 	case b.Silent:
-		warnings = append(warnings, fmt.Sprintf("the backup to %q %s; start it again, with a current cluster.toml, or give it up with \"harrowgate backup forget\"", b.To, b.Describe()))
+		warnings = append(warnings, fmt.Sprintf("the backup to %q %s; start it again, or give it up with \"harrowgate backup forget\"", b.To, b.Describe()))
 	case b.Trouble != "":
 		warnings = append(warnings, fmt.Sprintf("the backup to %q %s, and is failing: %q", b.To, b.Describe(), b.Trouble))
 	case b.BehindMS > BackupLate.Milliseconds():

@@ -2,10 +2,12 @@ package admin
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"corvale.example/harrowgate/internal/ops/config"
@@ -50,8 +52,8 @@ type Lineups struct {
 	Successor *config.Lineup `json:"successor,omitempty"`
 }
 
-// Serving returns a cluster's file with the groups that splits have added, the lineup that serves each group now, and the moves of
-// its replicas, which the file cannot know. Where no replica answers, it takes the later of the two that the file has. It changes nothing on disk.
+// Serving returns a cluster's file with the groups that splits have added, the history and the lineup that serve each group now, and
+// the moves of its replicas, which the file cannot know. Where no replica answers, it takes the later of the two that the file has. It changes nothing on disk.
 func Serving(ctx context.Context, c config.Cluster) config.Cluster {
 	return ServingWithin(ctx, c, peekTimeout)
 }
@@ -64,17 +66,19 @@ func ServingWithin(ctx context.Context, c config.Cluster, patience time.Duration
 	}
 	// Each round asks the groups that the last one has found.
 	for asked := 0; asked < c.GroupCount(); {
-		found := make([]finding, c.GroupCount()-asked)
+		found := make([]*finding, c.GroupCount()-asked)
 		var asking sync.WaitGroup
 		for i := range found {
-			found[i].patience = patience
-			asking.Go(func() { found[i].lineup = found[i].seek(ctx, c, asked+i, credential) })
+			asking.Go(func() { found[i] = find(ctx, c, asked+i, credential, patience) })
 		}
 		asking.Wait()
 		for _, f := range found {
+			if f.history != c.History(asked) {
+				c = c.WithSplits(f.splits).WithHistory(asked, f.history)
+			}
 			c, asked = c.WithLineup(asked, f.lineup).WithMoves(asked, f.moves[f.lineup.Number]).WithSplits(f.splits), asked+1
 		}
-		if slices.ContainsFunc(found, func(f finding) bool { return !f.serves }) {
+		if slices.ContainsFunc(found, func(f *finding) bool { return !f.serves }) {
 			c = withPlannedChild(ctx, c, credential, patience)
 		}
 	}
@@ -92,10 +96,44 @@ type edgeNews struct {
 type finding struct {
 	patience time.Duration // for each answer
 
-	lineup config.Lineup
-	serves bool
-	splits config.GroupMap            // the longest that any has told of
-	moves  map[int][]config.Residence // by lineup; the latest that any of its replicas has told of
+	history config.ID
+	later   atomic.Pointer[config.ID] // a history after that, for which a replica has a certificate
+	lineup  config.Lineup
+	serves  bool
+	splits  config.GroupMap            // the longest that any has told of
+	moves   map[int][]config.Residence // by lineup; the latest that any of its replicas has told of
+}
+
+// find asks about one group. If another folder has salvaged that, and the new history serves, the finding is of that one.
+func find(ctx context.Context, c config.Cluster, group int, credential *pki.Credential, patience time.Duration) *finding {
+	f := &finding{patience: patience, history: c.History(group)}
+	f.lineup = f.seek(ctx, c, group, credential)
+	if later := f.later.Load(); later != nil && !f.serves {
+		if c = c.WithSplits(f.splits); c.GroupCount() > 1 {
+			if salvaged := find(ctx, c.WithHistory(group, *later), group, credential, patience); salvaged.serves {
+				salvaged.hear(f.splits)
+				return salvaged
+			}
+		}
+	}
+	return f
+}
+
+// groupTLS is pki.Credential.GroupTLS, but notes a replica that it refuses only for having a later history.
+func (f *finding) groupTLS(c config.Cluster, group int, credential *pki.Credential) *tls.Config {
+	settings := credential.GroupTLS(c.Group(group))
+	ofGroup, ofCluster := settings.VerifyConnection, credential.ClientTLS(pki.RoleReplica).VerifyConnection
+	settings.VerifyConnection = func(state tls.ConnectionState) error {
+		err := ofGroup(state)
+		if err != nil && ofCluster(state) == nil {
+			peer, _ := pki.PeerIdentity(state) // ofCluster has read it
+			if history := config.ID(peer.Group.ID); peer.Group.Index == group && history.Follows(c.History(group)) {
+				f.later.Store(&history)
+			}
+		}
+		return err
+	}
+	return settings
 }
 
 func (f *finding) hear(g config.GroupMap) {
@@ -123,7 +161,7 @@ func ServingLineup(ctx context.Context, c config.Cluster, group int, credential 
 }
 
 func (f *finding) seek(ctx context.Context, c config.Cluster, group int, credential *pki.Credential) config.Lineup {
-	n := newNodes(credential.GroupTLS(c.Group(group)), nil)
+	n := newNodes(f.groupTLS(c, group, credential), nil)
 	defer n.http.CloseIdleConnections()
 	known := []config.Lineup{c.Lineup(group)} // the earlier first
 	if other := c.Resized.Of(group).Other; other != nil && other.Number > known[0].Number {

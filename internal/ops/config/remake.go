@@ -2,21 +2,51 @@ package config
 
 import (
 	"bytes"
-	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 )
 
-// lineageBytes is how much of a group's id all of its histories share. A salvage draws the rest anew.
+// lineageBytes is how much of a group's id all of its histories share. Each salvage adds to the rest, as a number.
 const lineageBytes = 8
 
 // SameGroup reports whether two ids are of histories of one group.
 func SameGroup(a, b ID) bool { return bytes.Equal(a[:lineageBytes], b[:lineageBytes]) }
+
+// A salvage adds the date in milliseconds to a group's id, and a little at random. So any folder can tell
+// whether another history is later than its own. maxHistoryLead leaves room for hundreds of salvages between the two.
+const maxHistoryLead = 1 << 50
+
+func nextHistory(id ID) ID {
+	step := 1 + uint64(max(0, time.Now().UnixMilli())) + rand.Uint64N(1000)
+	binary.BigEndian.PutUint64(id[lineageBytes:], binary.BigEndian.Uint64(id[lineageBytes:])+step)
+	return id
+}
+
+// Follows reports whether an id is of a later history of the same group than another.
+// It does not recognise those of version 0.5.0 and earlier, which were drawn at random.
+func (id ID) Follows(other ID) bool {
+	lead := binary.BigEndian.Uint64(id[lineageBytes:]) - binary.BigEndian.Uint64(other[lineageBytes:])
+	return SameGroup(id, other) && lead > 0 && lead < maxHistoryLead
+}
+
+// WithHistory returns c as it is once one of its several groups has been salvaged.
+func (c Cluster) WithHistory(group int, history ID) Cluster {
+	c.Groups, c.Resized = slices.Clone(c.Groups), c.Resized.withoutOther(group)
+	c.Groups[group], c.Former, c.MovedAt = history, maps.Clone(c.Former), maps.Clone(c.MovedAt)
+	for place := c.Place(group, 0); place < c.Place(group+1, 0); place++ { // the new history knows of no move
+		delete(c.Former, c.ReplicaName(place))
+		delete(c.MovedAt, c.ReplicaName(place))
+	}
+	return c
+}
 
 // RemakeGroup gives one of several groups a new history, and its replicas new certificates
 // and data, so that nothing of the old one can join it. fill makes the data folders in a
@@ -31,15 +61,8 @@ func (c *Cluster) RemakeGroup(group int, fill func(next Cluster) error) (err err
 	if err != nil {
 		return err
 	}
-	next := *c
-	next.Groups, next.Resized = slices.Clone(c.Groups), c.Resized.withoutOther(group)
-	rand.Read(next.Groups[group][lineageBytes:])
+	next := c.WithHistory(group, nextHistory(c.Groups[group]))
 	first, end := c.Place(group, 0), c.Place(group+1, 0)
-	next.Former, next.MovedAt = maps.Clone(c.Former), maps.Clone(c.MovedAt)
-	for place := first; place < end; place++ { // the new history knows of no move
-		delete(next.Former, c.ReplicaName(place))
-		delete(next.MovedAt, c.ReplicaName(place))
-	}
 	scratch := next
 	scratch.Dir = filepath.Join(c.Dir, "salvaging")
 	if err := os.RemoveAll(scratch.Dir); err != nil { // of a run that was killed

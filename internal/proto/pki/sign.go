@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto"
+	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
@@ -32,6 +33,15 @@ func (c *Credential) Sign(purpose string, message []byte) ([]byte, error) {
 		signed = append(binary.LittleEndian.AppendUint16(signed, uint16(len(part))), part...)
 	}
 	return append(signed, message...), err
+}
+
+// Secret derives 32 bytes for one purpose from c's private key.
+func (c *Credential) Secret(purpose string) ([]byte, error) {
+	key, err := x509.MarshalPKCS8PrivateKey(c.Current().cert.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	return hkdf.Key(sha256.New, key, nil, purpose, sha256.Size)
 }
 
 func signedText(purpose string, message []byte) []byte {

@@ -1,0 +1,91 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+
+	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/bucket"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/blocklist"
+)
+
+var (
+	authority, _ = pki.NewAuthority(false)
+	ownOperator  = issue(authority, "backup-host", pki.RoleAdmin)
+)
+
+func operator() *pki.Credential { return ownOperator }
+
+func issue(a *pki.Authority, name string, role pki.Role) *pki.Credential {
+	credential, err := a.Issue(pki.Identity{Name: name, Role: role})
+	if err != nil {
+		panic(err)
+	}
+	return credential
+}
+
+// A restartedGroup has had a cold start, and has revoked one name.
+type restartedGroup struct {
+	*group
+	name  string
+	given map[wire.Key]bool
+}
+
+func (g restartedGroup) Pulse(ctx context.Context, q admin.PulseQuery) (admin.Pulse, [16]byte, error) {
+	for _, r := range q.Lapsed {
+		g.given[r.Key] = true
+	}
+	q.Report = new(admin.Backup)
+	p, history, err := g.group.Pulse(ctx, q)
+	key := wire.KeyOf(g.name)
+	p.Skipped, p.Has, p.Revoked = 1, new(blocklist.Summary)[:], wire.AppendU64(key[:], uint64(time.Now().Add(time.Hour).UnixNano()))
+	return p, history, err
+}
+
+func TestARestartedBackupGivesBackOnlyRevocationsThatAnOperatorHasSigned(t *testing.T) {
+	stranger, _ := pki.NewAuthority(false)
+	key, _ := age.GenerateX25519Identity()
+	for name, c := range map[string]struct {
+		signer     *pki.Credential
+		recipients []string
+		believed   bool
+	}{
+		"its own":            {ownOperator, nil, true},
+		"its own, encrypted": {ownOperator, []string{key.Recipient().String()}, true},
+		"another operator":   {issue(authority, "night", pki.RoleAdmin), nil, true},
+		"a revoked operator": {issue(authority, "dismissed", pki.RoleAdmin), nil, false},
+		"an edge":            {issue(authority, "edge-0", pki.RoleEdge), nil, false},
+		"another authority":  {issue(stranger, "backup-host", pki.RoleAdmin), nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, given, victim := newWorld(t, 1), map[wire.Key]bool{}, wire.KeyOf("victim")
+			w.now, w.store.changed = time.Now(), func() {}
+			run := func(signer *pki.Credential, revoked string) {
+				settings := backup.Settings{Cluster: "c", Roots: 1, Recipients: c.recipients, Operator: func() *pki.Credential { return signer }}
+				writer, err := backup.NewWriter(w.store, settings)
+				if err == nil {
+					_, err = writer.Copier(0, restartedGroup{w.groups[0], revoked, given}, true).Round(t.Context())
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			run(c.signer, "victim")
+			if run(ownOperator, "dismissed"); given[victim] != c.believed {
+				t.Errorf("given back: %v", given[victim])
+			}
+			for name, stored := range w.store.objects {
+				if open, _ := bucket.Unseal(name, stored); c.recipients != nil && bytes.Contains(open, victim[:]) {
+					t.Errorf("%s shows who is revoked", name)
+				}
+			}
+		})
+	}
+}
