@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/standby"
@@ -245,14 +244,6 @@ func TestAPromotionTrustsAFactoryThatWasDeletedAndTrustedAgain(t *testing.T) {
 	east.command([]string{"enrol", "meter", "--trust", file, "--all-topics"})
 	east.must(os.Remove(filepath.Join(east.Dir, "authority", "factories.pem")), east.Config.CopyTo(filepath.Join(west.Dir, "parent")))
 	east.command([]string{"enrol", "valve", "--trust", file, "--all-topics"})
-	line := west.folderArgs("promote", "--rehearsal", "--parent", east.Dir)
-	said, err := exec.CommandContext(west.ctx(), line[0], line[1:]...).CombinedOutput()
-	trusted, unread := west.Config.Factories()
-	west.must(err, unread)
-	var shown error
-	if len(trusted) == 0 {
-		west.must(mentions(string(said), []string{"is not trusted"}))
-		shown = errors.New("promote has left the factory out")
-	}
-	knownbug.Expect(t, shown)
+	west.command([]string{"promote", "--rehearsal", "--parent", east.Dir})
+	west.expectFactories(west.Config, factory)
 }

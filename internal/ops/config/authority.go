@@ -1,13 +1,10 @@
 package config
 
 import (
-	"bytes"
 	"crypto"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -15,9 +12,6 @@ import (
 const (
 	// requestKeyFile has the key for which "authority request" has asked, until its certificate is installed.
 	requestKeyFile = "request.key"
-	factoriesFile  = "factories.pem"
-	// MaxFactories bounds the authorities whose devices may enrol. An edge names them all in each HTTPS handshake.
-	MaxFactories = 64
 )
 
 // SaveAuthority replaces the cluster's authority.
@@ -49,43 +43,7 @@ func (c Cluster) SaveRequestKey(key crypto.Signer) error {
 // DropRequestKey undoes SaveRequestKey.
 func (c Cluster) DropRequestKey() error { return os.Remove(c.authorityFile(requestKeyFile)) }
 
-// Factories returns the authorities that "enrol" has been given.
-func (c Cluster) Factories() ([]*x509.Certificate, error) {
-	text, err := os.ReadFile(c.authorityFile(factoriesFile))
-	if errors.Is(err, os.ErrNotExist) || err == nil && len(bytes.Trim(text, "\ufeff \t\r\n")) == 0 {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	certs, err := pki.ParseCertificates(text)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", c.authorityFile(factoriesFile), err)
-	}
-	return certs, nil
-}
-
-// AddFactories adds to those.
-func (c Cluster) AddFactories(added []*x509.Certificate) error {
-	certs, err := c.Factories()
-	if err != nil {
-		return err
-	}
-	for _, cert := range added {
-		if !slices.ContainsFunc(certs, cert.Equal) {
-			certs = append(certs, cert)
-		}
-	}
-	if len(certs) > MaxFactories {
-		return fmt.Errorf("that would make %d factory authorities, and the most is %d; delete unused ones from %s", len(certs), MaxFactories, c.authorityFile(factoriesFile))
-	}
-	return WritePrivate(c.authorityFile(factoriesFile), pki.CertificatesPEM(certs...))
-}
-
 // copySignerFiles gives a successor's folder what the signer needs beside the register.
 func (c Cluster) copySignerFiles(successor Cluster) error {
-	factories, err := c.Factories()
-	if len(factories) > 0 {
-		err = successor.AddFactories(factories)
-	}
-	return errors.Join(err, c.copySightings(successor), c.copySigned(successor))
+	return errors.Join(c.copyFactories(successor), c.copySightings(successor), c.copySigned(successor))
 }

@@ -2,36 +2,175 @@ package config
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
-// TakeNewestFactories gives c the factories of whichever copy of a folder changed them last,
-// but for those that any copy has deleted. Copying or removing a file hides when it was changed.
-func (c Cluster) TakeNewestFactories(copies []Cluster) error {
-	var newest time.Time
-	from := copies[0]
-	for _, other := range copies {
-		if info, err := os.Stat(other.authorityFile(factoriesFile)); err == nil && info.ModTime().After(newest) {
-			newest, from = info.ModTime(), other
+// An operator deletes a factory by editing factoriesFile, which no program sees. So factoryNotesFile records each time that
+// one was trusted, as its pin and a token. A folder that has such a line, and lacks the factory, has deleted it since.
+// When copies of a folder are joined, a factory is trusted if one of its lines has been deleted in none of them.
+const (
+	factoriesFile    = "factories.pem"
+	factoryNotesFile = "factories.txt"
+	// deletedMark begins a copy of a line whose factory has been deleted.
+	deletedMark = "deleted "
+	// unnotedToken is that of a factory which has no line, as in version 0.5.0.
+	unnotedToken = "unnoted"
+
+	// MaxFactories bounds the authorities whose devices may enrol. An edge names them all in each HTTPS handshake.
+	MaxFactories = 64
+)
+
+// Factories returns the authorities that "enrol" has been given.
+func (c Cluster) Factories() ([]*x509.Certificate, error) {
+	text, err := os.ReadFile(c.authorityFile(factoriesFile))
+	if errors.Is(err, os.ErrNotExist) || err == nil && len(bytes.Trim(text, "\ufeff \t\r\n")) == 0 {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	certs, err := pki.ParseCertificates(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", c.authorityFile(factoriesFile), err)
+	}
+	return certs, nil
+}
+
+// AddFactories adds to those.
+func (c Cluster) AddFactories(added []*x509.Certificate) error {
+	f, err := c.readFactories()
+	if err != nil {
+		return err
+	}
+	for _, cert := range added {
+		if !slices.ContainsFunc(f.certs, cert.Equal) || !f.trusts(cert) {
+			f.join(factorySet{[]*x509.Certificate{cert}, []string{factoryLine(cert, rand.Text())}})
 		}
 	}
-	factories, err := from.Factories()
-	for _, other := range copies {
-		factories = slices.DeleteFunc(factories, func(factory *x509.Certificate) bool {
-			deleted, unread := other.hasDeleted(factory)
-			err = errors.Join(err, unread)
-			return deleted
-		})
+	return c.saveFactories(f)
+}
+
+// A factorySet has the contents of both files.
+type factorySet struct {
+	certs []*x509.Certificate
+	notes []string
+}
+
+func factoryLine(cert *x509.Certificate, token string) string {
+	return string(pki.PinOf(cert)) + " " + token
+}
+
+// readFactories adds the lines that edits of factoriesFile imply.
+func (c Cluster) readFactories() (f factorySet, err error) {
+	if f.certs, err = c.Factories(); err != nil {
+		return f, err
 	}
-	return errors.Join(err, WritePrivate(c.authorityFile(factoriesFile), pki.CertificatesPEM(factories...)))
+	if f.notes, err = Notes(c.authorityFile(factoryNotesFile)).Read(); err != nil {
+		return factorySet{}, err
+	}
+	unclaimed := slices.Clone(f.notes)
+	for _, cert := range f.certs {
+		isOwn := func(line string) bool { return strings.HasPrefix(line, factoryLine(cert, "")) }
+		if unclaimed = slices.DeleteFunc(unclaimed, isOwn); !slices.ContainsFunc(f.notes, isOwn) {
+			f.notes = append(f.notes, factoryLine(cert, unnotedToken))
+		}
+	}
+	for _, line := range unclaimed {
+		if !strings.HasPrefix(line, deletedMark) {
+			f.notes = append(f.notes, deletedMark+line)
+		}
+	}
+	return f, nil
+}
+
+func (f *factorySet) join(other factorySet) {
+	for _, cert := range other.certs {
+		if !slices.ContainsFunc(f.certs, cert.Equal) {
+			f.certs = append(f.certs, cert)
+		}
+	}
+	f.notes = append(f.notes, other.notes...)
+}
+
+func (f *factorySet) trusts(cert *x509.Certificate) bool {
+	prefix := factoryLine(cert, "")
+	return slices.ContainsFunc(f.notes, func(line string) bool {
+		return strings.HasPrefix(line, prefix) && !slices.Contains(f.notes, deletedMark+line)
+	})
+}
+
+func (f *factorySet) dropDeleted() {
+	f.certs = slices.DeleteFunc(f.certs, func(cert *x509.Certificate) bool { return !f.trusts(cert) })
+}
+
+// saveFactories writes the notes last, since a line without its factory says that the factory was deleted.
+func (c Cluster) saveFactories(f factorySet) error {
+	if len(f.certs) > MaxFactories {
+		return fmt.Errorf("that would make %d factory authorities, and the most is %d; delete unused ones from %s", len(f.certs), MaxFactories, c.authorityFile(factoriesFile))
+	} else if len(f.notes) == 0 {
+		return nil
+	}
+	if err := WritePrivate(c.authorityFile(factoriesFile), pki.CertificatesPEM(f.certs...)); err != nil {
+		return err
+	}
+	return Notes(c.authorityFile(factoryNotesFile)).Add(f.notes...)
+}
+
+// copyFactories adds c's factories and notes to another folder's.
+func (c Cluster) copyFactories(to Cluster) error {
+	f, err := to.readFactories()
+	own, unread := c.readFactories()
+	if f.join(own); err != nil || unread != nil {
+		return errors.Join(err, unread)
+	}
+	return to.saveFactories(f)
+}
+
+// inheritFactories adds another folder's factories to c's, and drops those that either has deleted.
+func (c Cluster) inheritFactories(from Cluster) error {
+	return errors.Join(from.copyFactories(c), c.DropDeletedFactories(nil))
+}
+
+// DropDeletedFactories drops those that c's notes show to be deleted. A folder of version 0.5.0 has no notes. So a factory without
+// any is also dropped if one of some copies of the old folder lacks it, and either names it in its register or changed its factories last.
+func (c Cluster) DropDeletedFactories(copies []Cluster) error {
+	f, err := c.readFactories()
+	if err != nil {
+		return err
+	}
+	var changed time.Time
+	newest := -1
+	for i, other := range copies {
+		if info, err := os.Stat(other.authorityFile(factoriesFile)); err == nil && info.ModTime().After(changed) {
+			changed, newest = info.ModTime(), i
+		}
+	}
+	for i, other := range copies {
+		theirs, unread := other.Factories()
+		if err = errors.Join(err, unread); unread != nil {
+			continue
+		}
+		for _, cert := range f.certs {
+			if line := factoryLine(cert, unnotedToken); slices.Contains(f.notes, line) && !slices.ContainsFunc(theirs, cert.Equal) {
+				named, unread := other.namesFactory(cert)
+				if err = errors.Join(err, unread); named || i == newest {
+					f.notes = append(f.notes, deletedMark+line)
+				}
+			}
+		}
+	}
+	f.dropDeleted()
+	return errors.Join(err, c.saveFactories(f))
 }
 
 // LacksFactoriesOf names the factories that c does not trust, and any of some readable folders does.
@@ -48,12 +187,8 @@ func (c Cluster) LacksFactoriesOf(others []Cluster) (names []string) {
 	return names
 }
 
-// hasDeleted reports whether c lacks a factory that its register names.
-func (c Cluster) hasDeleted(factory *x509.Certificate) (named bool, _ error) {
-	trusted, err := c.Factories()
-	if err != nil || slices.ContainsFunc(trusted, factory.Equal) {
-		return false, err
-	}
+// namesFactory reports whether c's register has an enrolment by a factory.
+func (c Cluster) namesFactory(factory *x509.Certificate) (named bool, _ error) {
 	pin, err := json.Marshal(pki.PinOf(factory))
 	if err != nil {
 		return false, err

@@ -14,10 +14,7 @@ import (
 
 // InheritSignerFiles adds an earlier successor's factories, bindings, renewals and sightings to those of a new cluster's folder.
 func (c Cluster) InheritSignerFiles(from Cluster) error {
-	factories, err := from.Factories()
-	if len(factories) > 0 {
-		err = c.AddFactories(factories)
-	}
+	err := c.inheritFactories(from)
 	signed := from.useSigned(false, func(theirs *bbolt.Tx) error {
 		return c.updateSigned(time.Now().UnixNano(), func(own *bbolt.Tx) error {
 			return cmp.Or(mergeBucket(own, theirs, signedBucket, mergeSigned), mergeBucket(own, theirs, devicesBucket, keepBinding),

@@ -190,7 +190,7 @@ func (p Promotion) Join(others []config.Cluster) (err error) {
 	for _, other := range others {
 		err = errors.Join(err, inheritRevocations(p.successor, other), inheritGrants(p.successor, other), p.successor.InheritSignerFiles(other))
 	}
-	return errors.Join(err, p.successor.TakeNewestFactories(append([]config.Cluster{p.from.old}, others...)))
+	return errors.Join(err, p.successor.DropDeletedFactories(append([]config.Cluster{p.from.old}, others...)))
 }
 
 // Seam returns that of a group, but for its Parent. The report has what could not be read.
