@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -52,4 +53,20 @@ func TestAnAddedEdgeIsToldOfTheParentsEdges(t *testing.T) {
 // forgetEdges leaves cluster.toml as the only record of where the edges are.
 func (c *cluster) forgetEdges() error {
 	return os.RemoveAll(filepath.Join(c.Dir, "authority", "own-edges.txt"))
+}
+
+func TestASuccessorStopsAParentOfTheLastRelease(t *testing.T) {
+	release := buildRelease(t, releases.Format5)
+	for _, by := range []string{"signer", "restore finish --timeout 50s"} {
+		t.Run(by, func(t *testing.T) {
+			parent := release.startAs(t, local.Options{Replicas: 3, Edges: 1})
+			next := parent.launchSuccessor(parent.restoreWithEditedAddresses("authority/*", "edge-0/*.pem", "edge-0/*.toml").Dir)
+			if next.ready(); by == "signer" {
+				next.background(by)
+			} else {
+				next.command(argv(by))
+			}
+			parent.awaitReplaced(1)
+		})
+	}
 }

@@ -113,6 +113,7 @@ that was upgraded from 0.3.0 or earlier waits for before it deletes read records
 		if len(*files) > 0 && op.severalGroups() {
 			return errors.New("the replicas of several groups keep their folders through a salvage, and their names.bin is read there; leave --names out")
 		}
+		admin.VisitParent(ctx, op.cluster)
 		groups, err := op.reviewRestores(ctx, given, kinds)
 		if err != nil {
 			return fmt.Errorf("the restore is NOT finished: %w", err)

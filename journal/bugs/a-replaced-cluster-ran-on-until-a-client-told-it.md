@@ -19,4 +19,4 @@ Now `authority/` keeps those of the cluster's own edges and of its ancestors', a
 **Tests.** `TestASuccessorStopsAParentThatComesBack`, `TestAPromotedStandbyStopsItsParent`, `TestASuccessorStopsItsGrandparent`, `TestASuccessorStopsAParentWhoseAddressesWereEditedOut` and `TestAnAddedEdgeIsToldOfTheParentsEdges`.
 
 **Checked independently, by a model:** The argument holds for a parent that nothing can reach. It does not cover a parent of 0.5.0 that can be reached, since that stops when a gateway shows it the statement.
-Left to try: have the signer and the operator's commands make those visits as a gateway. They have the authority already, so no edge would get a second credential.
+So the signer, every two seconds, and `restore finish` now make those visits as a gateway. They have the authority already, so no edge gets a second credential. A silent old site delays the finish by 2 s. See `TestASuccessorStopsAParentOfTheLastRelease`.

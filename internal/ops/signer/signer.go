@@ -24,6 +24,8 @@ import (
 const (
 	// edgesPeriod is how often the signer looks for edges that have been added or removed.
 	edgesPeriod = 10 * time.Second
+	// visitPeriod is the pause between two visits to the edges of a cluster that this one replaces.
+	visitPeriod = 2 * time.Second
 	// An edge is dialled again after minRedial, doubling up to maxRedial.
 	minRedial, maxRedial = 20 * time.Millisecond, time.Second
 )
@@ -61,6 +63,11 @@ func Run(ctx context.Context, cluster config.Cluster, log *slog.Logger) error {
 	running.Go(func() { s.recordSightings(ctx) })
 	running.Go(func() { s.keepCounting(ctx) })
 	running.Go(func() { s.logEarlierBindings(ctx) })
+	running.Go(func() {
+		for first := *latest.Load(); ctx.Err() == nil; sleep(ctx, visitPeriod) {
+			admin.VisitParent(ctx, first)
+		}
+	})
 	serving := map[string]context.CancelFunc{}
 	for pause := maxRedial; ; pause = edgesPeriod {
 		if _, err := cluster.Factories(); err != nil {
