@@ -195,13 +195,7 @@ func TestABackupFromAnotherFolderFollowsASalvagedGroup(t *testing.T) {
 			host := c.anotherOperator("backup-host")
 			end := host.background("backup", "--follow", "--to", to)
 			if c.awaitBackup(to); way.groups == 1 {
-				child := c.planResize("split 0")
-				c.must(local.Each(child, (*local.Replica).Start))
-				c.finishResize()
-				c.Replicas = append(c.Replicas, child...)
-				planned, err := config.LoadCluster(c.Dir)
-				c.must(err)
-				c.Config = planned.AfterSplitting()
+				c.splitFirstGroup()
 			}
 			for range 2 {
 				c.command(argv("status --wait --timeout 50s"))
@@ -263,4 +257,15 @@ func rollBackARevocation(t *testing.T, backupRestarts, encrypted bool) {
 	c.must(c.Edges[0].Start())
 	c.ready()
 	c.must(c.writesThoughRevoked(thief))
+}
+
+// splitFirstGroup also tells c of the new group, so that either can be salvaged.
+func (c *cluster) splitFirstGroup() {
+	child := c.planResize("split 0")
+	c.must(local.Each(child, (*local.Replica).Start))
+	c.finishResize()
+	c.Replicas = append(c.Replicas, child...)
+	planned, err := config.LoadCluster(c.Dir)
+	c.must(err)
+	c.Config = planned.AfterSplitting()
 }

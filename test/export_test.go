@@ -2,12 +2,15 @@ package test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 func TestExportHasUnreadRecordsWhoseEntriesWereDeleted(t *testing.T) {
@@ -24,4 +27,40 @@ func TestExportHasUnreadRecordsWhoseEntriesWereDeleted(t *testing.T) {
 		t.Errorf("export printed %d records, want %d", len(strings.Fields(printed)), len(want))
 	}
 	east.must(mentions(fmt.Sprint(err), []string{"NOT all"}))
+}
+
+// A survivor does not know its last entry to be committed.
+func TestExportLeavesOutTheLastRecordsThatASalvageKept(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Dir: t.TempDir()})
+	c.gateway("meter").register(1).retry(1, "last")
+	c.agree()
+	c.must(c.EachReplica((*local.Replica).Kill), c.Close())
+	dir, report := c.salvageTo()
+	next := c.launchSuccessor(dir)
+	next.ready()
+	next.expectConsumed("meter", "last")
+	if printed := next.command([]string{"export", "meter", "--data", c.Replicas[1].Data, "--timeout", "50s"}); printed != "" {
+		t.Errorf("the salvage has the log through %d, and shares it through %d, but export printed %q", report.Last, report.Through, printed)
+	}
+}
+
+func TestExportLeavesOutWhatTheOtherSideOfASplitServes(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1})
+	c.agree()
+	copyData := func() string {
+		to := filepath.Join(t.TempDir(), "data")
+		c.must(c.Replicas[0].Stop(), os.CopyFS(to, os.DirFS(c.Replicas[0].Data)), c.Replicas[0].Start())
+		c.command(argv("status --wait --timeout 50s"))
+		return to
+	}
+	early, written := copyData(), c.storeWidely("before")
+	c.splitFirstGroup()
+	late := copyData()
+	c.goBack(0, "--data", early)
+	c.command(argv("status --wait --timeout 50s"))
+	lost := slices.DeleteFunc(written, func(payload string) bool { return wire.Owner(c.Config.Map(), payload[:len(payload)-1]) == 1 })
+	printed := strings.Fields(c.command([]string{"export", "t", "--data", late, "--timeout", "50s"}))
+	if slices.Sort(printed); len(lost) == 0 || !slices.Equal(printed, slices.Sorted(slices.Values(lost))) {
+		t.Errorf("export printed %q, want %q", printed, lost)
+	}
 }

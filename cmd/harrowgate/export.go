@@ -45,6 +45,6 @@ acknowledged write, export from most of each group's replicas, and drop equal li
 			return err
 		}
 		out := newLogPrinter(cmd, op.json, 0)
-		return errors.Join(salvage.Export(*data, scratch, histories, append(args, "")[0], out.print), out.Flush(), os.RemoveAll(scratch))
+		return errors.Join(salvage.Export(*data, scratch, op.cluster.Map(), histories, append(args, "")[0], out.print), out.Flush(), os.RemoveAll(scratch))
 	})
 }

@@ -23,6 +23,24 @@ type History struct {
 	Shared uint64 `json:"shared_through"`
 	End    uint64 `json:"restored_through"`
 	Began  uint64 `json:"began"` // the new history's commit numbers are above this one
+	// Tail has the views that gave out the numbers above Shared and through End, oldest first.
+	Tail []ViewEnd `json:"last_views,omitempty"`
+}
+
+// A ViewEnd is a view's id, and the last commit number that a log has of it.
+type ViewEnd struct {
+	View    uint64 `json:"view,string"`
+	Through uint64 `json:"through"`
+}
+
+// Keeps reports whether the history has an entry of its parent's log. Above Shared, another disk may have another entry under the same number.
+func (h *History) Keeps(view, commit uint64) bool {
+	for _, end := range h.Tail {
+		if commit > h.Shared && commit <= end.Through {
+			return view != 0 && view == end.View
+		}
+	}
+	return commit <= h.Shared
 }
 
 // FinishRestore lets a group that has gone back in time release records again.

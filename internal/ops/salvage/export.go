@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/base/vfs"
@@ -17,8 +18,8 @@ import (
 )
 
 // Export gives the records that an old replica's data folder has beyond what a successor shares with it.
-// The successor's groups have these histories. It only reads the folder, and makes a copy of it in scratch.
-func Export(data, scratch string, histories []*admin.History, prefix string, take func(backup.Batch) error) (err error) {
+// The successor has a map of groups, with these histories. It only reads the folder, and makes a copy of it in scratch.
+func Export(data, scratch string, groups *wire.Map, histories []*admin.History, prefix string, take func(backup.Batch) error) (err error) {
 	if _, err := os.Stat(data); err != nil {
 		return err
 	}
@@ -52,18 +53,22 @@ func Export(data, scratch string, histories []*admin.History, prefix string, tak
 	if err != nil {
 		return err
 	}
-	lacks := func(commit wire.Commit) (writer int, lacking bool) {
+	// A record from before a split is served by the group that has its gateway now, whichever group wrote it.
+	has := func(group int, view wire.ViewID, commit wire.Commit) bool {
+		h := histories[group]
+		return h == nil || h.ID == id || h.Keeps(uint64(view), uint64(commit))
+	}
+	give := func(batch backup.Batch, commit wire.Commit) error {
 		if own := state.Splits(); own.Map != nil {
 			root = own.Map.Writer(own.Group, commit)
 		}
-		return root, root >= len(histories) || histories[root] == nil || uint64(commit) > histories[root].Shared
-	}
-	give := func(batch backup.Batch, commit wire.Commit) (err error) {
-		var lacking bool
-		if batch.Group, lacking = lacks(commit); lacking && len(batch.Records) > 0 {
-			err = take(batch)
+		batch.Group, batch.Records = root, slices.DeleteFunc(batch.Records, func(r wire.Record) bool {
+			return has(servingGroup(groups, root, &r), batch.View, r.Commit)
+		})
+		if len(batch.Records) == 0 {
+			return nil
 		}
-		return err
+		return take(batch)
 	}
 	if hole > 0 && above.last > shared {
 		err = eachKept(source, found, shared, above.last, prefix, func(b backup.Batch) error { return give(b, b.Records[0].Commit) })
@@ -89,12 +94,23 @@ func Export(data, scratch string, histories []*admin.History, prefix string, tak
 			return err
 		}
 	}
-	if _, lacking := lacks(above.last); hole > 0 && lacking {
+	if own := state.Splits(); own.Map != nil {
+		root = own.Group
+	}
+	if hole > 0 && (root >= len(histories) || !has(root, state.Views().At(above.last).ID, above.last)) {
 		return fmt.Errorf("this is NOT all: the folder's log lacks entries through commit %d, and has only unread records of those. Try another replica's", above.last)
 	} else if found.Damaged || !found.Meta.Whole {
 		return errors.New("this may not be all: the folder is damaged or was being rebuilt, so try another replica's")
 	}
 	return nil
+}
+
+// servingGroup returns the group of a map that would serve a record. The writer may have come from a split that the map lacks.
+func servingGroup(m *wire.Map, writer int, r *wire.Record) int {
+	if owner := wire.Owner(m, r.Credential); writer >= m.Count() || m.Writer(owner, r.Commit) == writer {
+		return owner
+	}
+	return writer
 }
 
 func loadState(source *store.Store, checkpoint vsr.Header) (state *broker.Broker, err error) {

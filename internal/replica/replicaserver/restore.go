@@ -12,12 +12,13 @@ import (
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/past"
+	"corvale.example/harrowgate/internal/replica/views"
 )
 
 // describeHistory adds to a status what the replica knows of going back in time.
-func describeHistory(s *admin.Status, node *replica.Status) {
+func describeHistory(s *admin.Status, node *replica.Status, table views.Table) {
 	s.OnCopy, s.RestoreUnfinished = node.OnCopy, node.Lineage.Unfinished || s.Register == admin.UnsureRegister
-	s.History = historyOf(node.Lineage.History)
+	s.History = historyOf(node.Lineage.History, table)
 	if lost := node.Lost; lost.Seen != 0 {
 		s.LostHistory = &admin.LostHistory{SharedThrough: uint64(lost.Shared), Seen: uint64(lost.Seen)}
 	}
@@ -27,11 +28,17 @@ func describeHistory(s *admin.Status, node *replica.Status) {
 	}
 }
 
-func historyOf(h broker.History) *admin.History {
+func historyOf(h broker.History, table views.Table) *admin.History {
 	if h.Began == 0 {
 		return nil
 	}
-	return &admin.History{ID: h.ID, Parent: h.Parent, Shared: uint64(h.Shared), End: uint64(h.End), Began: uint64(h.Began)}
+	var tail []admin.ViewEnd
+	for through := h.Shared; through < h.End; {
+		span := table.At(through + 1)
+		through = min(span.Last, h.End)
+		tail = append(tail, admin.ViewEnd{View: uint64(span.ID), Through: uint64(through)})
+	}
+	return &admin.History{ID: h.ID, Parent: h.Parent, Shared: uint64(h.Shared), End: uint64(h.End), Began: uint64(h.Began), Tail: tail}
 }
 
 func (b backend) ReviewRestore(ctx context.Context, kinds admin.TopicKinds) (admin.RestoreReview, error) {

@@ -10,6 +10,7 @@ import (
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/budget"
+	"corvale.example/harrowgate/internal/replica/views"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -20,7 +21,9 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	var stats broker.Stats
 	var shared broker.Shared
 	var forgetful *admin.ForgetfulMQTT
+	var viewTable views.Table
 	node, err := b.query(func(state *broker.Broker) {
+		viewTable = state.Views()
 		stats, shared, forgetful = state.Stats(), state.Shared(), forgetfulMQTT(state)
 	})
 	if err != nil {
@@ -69,7 +72,7 @@ func (b backend) Status(context.Context) (admin.Status, error) {
 	s.MovePlans = host(b).movePlans(shared.Directory)
 	s.Moves = b.book.Moves() // after the plans, so that a move which ends meanwhile is in one of the two
 	s.Register = config.RegisterMark(stats.Register)
-	describeHistory(&s, &node)
+	describeHistory(&s, &node, viewTable)
 	b.describeLineups(&s)
 	b.describeBackups(&s)
 	s.Margin = &node.Health.Margin
