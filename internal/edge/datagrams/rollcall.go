@@ -2,6 +2,7 @@ package datagrams
 
 import (
 	"hash/crc32"
+	"slices"
 	"sync"
 
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -19,7 +20,7 @@ const (
 	callSpan, maxCalls = 5, 1000
 )
 
-// A Rotation has the pins of the old authority and the new. It is empty if there is none.
+// A Rotation has the pins of the old authority, the new, and any lost ones. It is empty if there is none.
 type Rotation []pki.Pin
 
 // Stamp returns the seal.Holder.Stamp of a ticket that is issued now, for a certificate of the old authority or of the new.
@@ -31,6 +32,8 @@ func (r Rotation) Stamp(unix uint32, isOld bool) uint8 {
 	switch {
 	case isOld:
 		return uint8(1 + (fresh%roundStamps+unix/roundLength)%roundStamps)
+	case len(r) > 2: // the stamp after that of the rotation whose key was lost
+		return 1 + roundStamps + (slices.Concat(r[:1], r[2:]).Stamp(unix, false)-roundStamps)%authorityStamps
 	case fresh%authorityStamps == old%authorityStamps: // tickets from the rotation before may have that one
 		return spareStamp
 	}

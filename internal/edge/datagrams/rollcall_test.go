@@ -27,3 +27,12 @@ func TestARollCallAsksOldTicketsEachRoundAtABoundedRate(t *testing.T) {
 		t.Errorf("a call over the limit was not put off and noted: %d", roll.Skipped())
 	}
 }
+
+func TestALostAuthoritysTicketsAreNotTakenForItsSuccessors(t *testing.T) {
+	for _, pin := range (Rotation{"a", "b", "c", "d", "e", "f", "g", "h"}) {
+		lost, next := Rotation{"old", pin}.Stamp(1, false), Rotation{"old", "new", pin}.Stamp(1, false)
+		if next == lost || next <= roundStamps || next > spareStamp {
+			t.Errorf("stamp %d follows %d", next, lost)
+		}
+	}
+}
