@@ -92,3 +92,34 @@ func TestAGatewayIsToldOnlyOfLossesThatItsFilterMatches(t *testing.T) {
 		}
 	}
 }
+
+func TestASessionFromBeforeAParentTopicWasAddedDoesNotTakeItFromAnother(t *testing.T) {
+	for name, stays := range map[string]bool{"it was away": false, "it stayed connected": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCalm(t, oneSmallGroup)
+			control := c.client("dispatcher", 1)
+			narrow, _ := c.issueByCommand("gw --role gateway --all-topics --follow orders/a/")
+			wide, _ := c.issueByCommand("gw --role gateway --all-topics --follow orders/")
+			sibling := c.connectMQTTAs(narrow, 0, "sibling", true)
+			if sibling.ask(sibling.Subscribe(1, 1, "orders/a/#"), mqtt.SubAck); !stays {
+				sibling.leave()
+			}
+			p := c.connectMQTTAs(wide, 0, "device", true)
+			p.ask(p.Subscribe(1, 1, "orders/a/#"), mqtt.SubAck)
+			c.publish(control, "orders/a", "first")
+			first := p.expectMessage("first")
+			if stays {
+				c.publish(control, "orders/a/1", "child")
+				sibling.take("child")
+				sibling.leave()
+				p.take("child")
+			}
+			sibling = c.connectMQTTAs(wide, 0, "sibling", true)
+			sibling.take("first")
+			p.send(p.Ack(nil, mqtt.PubAck, first))
+			p.leave()
+			c.publish(control, "orders/a", "second")
+			c.connectMQTTAs(wide, 0, "device", true).take("second")
+		})
+	}
+}

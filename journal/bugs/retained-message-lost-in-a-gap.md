@@ -1,7 +1,13 @@
-# Open: a clean MQTT subscriber can miss a retained message in a gap
+# A clean MQTT subscriber missed a retained message in a gap
 
-- **Found by:** the simulator, at seed 238 with `-focus mqtt`. It has not been seen on real processes.
-- **How it shows:** A consumer's clean session subscribes, gets some records, and is told that later ones were gone. It never gets the topic's retained message.
-- **Cause:** The answer to a subscription's query leaves out a retained message that it will meet in the log. A clean session holds no records, so that one can go first. `recallMissed` asks again only if no record has been sent yet.
-- **Why it is open:** Asking after every gap would send retained messages before older records, and repeat some. They need merging with the records by commit number, which has not been tried.
-- **Test:** `TestARetainedMessageComesThoughItsRecordGoesAfterAnEarlierOneWasSent`, which is expected to fail.
+- **Found by:** reading the code, by a model, after the simulator's seed 238 with `-focus mqtt` had failed.
+- **How it showed:** A consumer's clean session subscribed, got some records, and was told that later ones were gone. It never got the topic's retained message.
+- **Cause:** The answer to a subscription's query left out a retained message that it would meet in the log. A clean session holds no records, so that one could go first. The edge asked again only if no record had been sent yet.
+- **Fix:** Such a subscription is given those messages too. It keeps up to 256 KiB of them, and each takes its record's place if a read passes without that. For any more it asks again after a gap.
+- **Not chosen:** Asking after every gap would have a slow subscriber go through all retained messages again and again, and fall further behind.
+- **Test:** `TestARetainedMessageComesThoughItsRecordGoesAfterAnEarlierOneWasSent` in `internal/edge/mqttconn`.
+- **Cost:** That memory. Those beyond it come before older records of other topics, and one that has been replaced again is left to the log.
+- **Still open:** A subscription with a position holds its records, but an age or size limit can delete one before it is read. Asking again would repeat the messages whose records had gone before the first query. `TestARetainedMessageComesThoughALimitDeletesItsRecordFromABacklog` is expected to fail.
+
+**Seed 238 was the oracle's fault.** It still failed after this fix. An operator had discarded the retained message a second before the SUBSCRIBE, so the topic had none.
+A new one was published after the query, and fell into a gap like any other record. The oracle demanded it in place of the discarded one. It now owes nothing for that one, and fails if that one is sent.

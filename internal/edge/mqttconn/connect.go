@@ -135,7 +135,7 @@ func (c *Conn) connected(a *wire.Answer) {
 	c.extendFormer(found.Outgoing, found.Subscriptions)
 	c.mayHoldOld = !found.Present && found.Drawn != 0
 	c.marks, c.writers = found.Marks, found.Writers
-	c.decidePresence(&found, c.resume(found.Subscriptions))
+	c.decidePresence(&found, c.resume(inOrder(found.Subscriptions, found.Order)))
 	c.out.Write = c.writer.Welcome(c.out.Write, &mqtt.Welcome{
 		Present: found.Present && !c.relist, Persistent: c.persistent && (c.expiry == 0 || c.expiry == math.MaxUint32), Assigned: c.assigned,
 		ReceiveMaximum: receiveMaximum, MaxPacketSize: MaxPacket, AliasMaximum: maxAliases, ResponseInfo: c.responseInfo,

@@ -80,8 +80,8 @@ type subscription struct {
 	awaited        uint32        // how many messages have joined unacknowledged
 	overdueAt      time.Duration // when the connection is closed for the oldest of those, or 0
 
-	recall   *recall // nil unless retained messages are still to be sent
-	recalled bool    // it has asked for them
+	recall *recall // nil unless retained messages are still to be sent
+	standIns
 	// retainedThrough is the last record from before the SUBSCRIBE, if that asked for retained messages, or noMark while it is not known.
 	retainedThrough wire.Commit
 }
@@ -154,7 +154,8 @@ func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
 	if s.isShare() {
 		awaited = 0
 	}
-	prompt := awaited > s.at.After+1 || c.mustPass(s) > s.at.After || s.repeatsThrough == noMark || s.holdsMovedRecords()
+	due := max(c.mustPass(s), s.lastStandIn())
+	prompt := awaited > s.at.After+1 || due > s.at.After || s.repeatsThrough == noMark || s.holdsMovedRecords()
 	if len(s.records) > 0 || s.fetching.id != 0 && (s.prompt || !prompt) || !c.wakeAt(s.fetching.at) {
 		return
 	}
@@ -175,7 +176,7 @@ func (c *Conn) fetch(s *subscription, awaited wire.Commit) {
 	}
 	s.at.Ask(&m)
 	if s.prompt = prompt; prompt {
-		m.Wait, m.AtLeast = 0, max(awaited, c.mustPass(s))
+		m.Wait, m.AtLeast = 0, max(awaited, due)
 	}
 	c.out.Fetches = append(c.out.Fetches, Fetch{s.reader, s.group, m, int(c.writer.MaxSize)})
 }
@@ -213,9 +214,10 @@ func (c *Conn) Delivered(now time.Duration, m *wire.Delivery, records ...[]byte)
 		}
 		if m.Released {
 			c.out.Missed[missedGone]++
-			c.recallMissed(s)
+			s.noteLost()
 			c.miss(s, "some of its records were gone before it had them")
 		}
+		c.makeUpForGaps(s)
 		if (m.Released || s.holdsMovedRecords()) && len(s.records) == 0 {
 			s.taken = s.at.After
 		}
@@ -285,5 +287,5 @@ func (c *Conn) miss(s *subscription, why string) {
 		return
 	}
 	c.noteLoss("a subscription has missed records", mqtt.Errorf(mqtt.Success, "%q goes on, though %s", s.Filter, why))
-	s.gap = gap{open: true, after: max(s.taken, s.from)}
+	s.gap = gap{open: true, after: s.sentThrough()}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -115,5 +116,31 @@ func TestAnOlderFilterThatWaitsDoesNotRepeatTheLastRecordOfOneThatEnds(t *testin
 	r.deliverTo(3, wire.Delivery{Through: 12})
 	if got = append(got, r.run(true)...); len(got) != 2 {
 		t.Errorf("the program gets %q", got)
+	}
+}
+
+func TestAFilterWhoseRenewalWasNeverStoredRepeatsNothingThatALaterOneHasBrought(t *testing.T) {
+	needFormat(t, wire.Format6)
+	r, backlog := resumedRig(t, true, atQoS2("own/a", "own/+"), 10, 10), records(10, 2, "own/a")
+	r.send(r.message(1, 1))
+	r.answer(&wire.Answer{Result: wire.RetryLater, RetryAfter: 60_000})
+	r.send(r.Unsubscribe(2, "own/a"))
+	if got := r.readAll(backlog[0]); len(got) != 1 {
+		t.Fatalf("the later filter delivers %q", got)
+	}
+	r.send(r.Subscribe(3, 2, "own/a"))
+	found := r.kept
+	r = newRig(t, mqtt.V5)
+	r.send(r.Connect("c", true, 0))
+	r.grant(found)
+	for opens := r.positions; len(opens) > 0; opens = opens[1:] {
+		r.positions = opens[:1:1]
+		r.positioned(wire.PositionOpen, map[string]wire.Commit{"mqtt own/a": 10, "mqtt own/+": 11}[string(opens[0].Name)])
+	}
+	for _, s := range r.list {
+		r.deliverTo(s.reader, wire.Delivery{}, backlog[s.from-10:]...)
+	}
+	if got := r.run(true); len(got) != 1 {
+		t.Errorf("the next connection delivers %q", got)
 	}
 }

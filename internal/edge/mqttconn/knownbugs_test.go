@@ -6,7 +6,6 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
-	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -42,15 +41,8 @@ func TestAClientBehindAProxyThatLeavesBetweenATracerAndItsPubRelLosesNothing(t *
 	expectBug(t, releasedRig(t, "", 0).leave(emptyID), "the position passes the command")
 }
 
-func TestARetainedMessageComesThoughItsRecordGoesAfterAnEarlierOneWasSent(t *testing.T) {
-	r := newRig(t, mqtt.V5)
-	r.config.Gateway, r.holdsQueries = false, true
-	r.send(r.Connect("c", false, 0), r.Subscribe(1, 0, "own/#"))
-	r.grant(wire.MQTTSession{})
-	r.commit()
-	r.retained(20, "") // the log still has the retained record 15
-	r.deliverTo(1, wire.Delivery{}, record(12, "own/plain"))
-	r.expect("connack, suback 1, publish own/plain")
+func TestARetainedMessageComesThoughALimitDeletesItsRecordFromABacklog(t *testing.T) {
+	r := recallingRig(t) // its query has left out the messages whose records are in the log
 	r.deliverTo(1, wire.Delivery{Released: true, Through: 20})
-	expectBug(t, len(r.queries) == 0, "the subscription does not ask for the retained message again")
+	expectBug(t, len(r.queries) == 0, "the subscription does not ask for the retained messages again")
 }

@@ -109,6 +109,9 @@ func (c *Conn) outboxToStore(part *wire.MQTTCommand) (revision uint64) {
 	part.Withheld, part.Spare, part.Repeated = c.newlyWithheld(), c.spareIDs, c.repeated
 	if !c.isStored(c.formerRevision) {
 		part.Former = c.former
+		for _, s := range c.current() {
+			part.Order = append(part.Order, wire.MQTTFilterHash(s.Filter))
+		}
 	}
 	return c.revision
 }

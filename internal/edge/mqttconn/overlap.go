@@ -240,9 +240,24 @@ func (c *Conn) noteNewFilter(filter string) {
 			if f.Renewed = true; !c.config.Gateway {
 				f.Through = nil
 			}
-			c.reviseFormer()
 		}
 	}
+	if len(c.former) > 0 {
+		c.reviseFormer() // which also stores the order
+	}
+}
+
+// inOrder sorts those of a session's subscriptions that a wire.MQTTOutbox.Order has. The others keep their places.
+func inOrder(stored []wire.MQTTSubscription, order []uint64) []wire.MQTTSubscription {
+	rank := func(s wire.MQTTSubscription) int { return slices.Index(order, wire.MQTTFilterHash(s.Filter)) }
+	ranked := slices.DeleteFunc(slices.Clone(stored), func(s wire.MQTTSubscription) bool { return rank(s) < 0 })
+	slices.SortFunc(ranked, func(a, b wire.MQTTSubscription) int { return rank(a) - rank(b) })
+	for i, s := range stored {
+		if rank(s) >= 0 {
+			stored[i], ranked = ranked[0], ranked[1:]
+		}
+	}
+	return stored
 }
 
 // wasEnding reports whether an earlier connection had ended a subscription that the session still lists. The others have gone on without it.

@@ -262,6 +262,9 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 	case m.Result == wire.Conflict && c.config.Gateway && s.WithParent: // the position cannot take in the parent topic
 		s.WithParent = false
 		s.prefix = []byte(prefixOf(&s.MQTTSubscription))
+	case m.Result == wire.Conflict && c.config.Gateway && p.opened:
+		// Ending at once leaves the session its deliveries, which this position has not passed.
+		c.abort(mqtt.Errorf(mqtt.Unavailable, "another session has added the parent topic to position %q, so the client must connect again", p.name))
 	case m.Result == wire.Invalid && i > 0 && s.mark != noMark:
 		s.mark = noMark // a restore or a salvage has lost that part of the log
 	case m.Result == wire.Truncated && s.fromEnd && !p.opened:

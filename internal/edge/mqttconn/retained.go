@@ -31,8 +31,8 @@ type recall struct {
 	whole bool                  // no page follows that
 	// shared says that this is the second way through them. It is for those in the log that the subscription will pass because the client has had them.
 	shared bool
-	// after leaves out the messages up to a commit number: see recallMissed.
-	after wire.Commit
+	// lost, if it is set, says that only the messages in a gap are wanted: see makeUpForGaps.
+	lost *lostStretch
 	// usedAt is when the recall began, or last got a page or used a message.
 	usedAt time.Duration
 	// clockOffset is the group's expiry clock less the host's, in milliseconds.
@@ -56,7 +56,7 @@ func (c *Conn) beginRecall(trunk *subscription, commit wire.Commit) {
 		return
 	}
 	for _, s := range c.family(trunk) {
-		s.recall, s.recalled = &recall{usedAt: c.now}, true
+		s.recall = &recall{usedAt: c.now}
 		switch {
 		case len(s.positions) == 0:
 		case c.elsewhere(s):
@@ -64,13 +64,6 @@ func (c *Conn) beginRecall(trunk *subscription, commit wire.Commit) {
 		default:
 			s.retainedThrough = commit
 		}
-	}
-}
-
-// recallMissed follows a loss. A new subscription without a position holds no records, so it may have lost a retained message that it was to meet in the log.
-func (c *Conn) recallMissed(s *subscription) {
-	if s.recalled && s.recall == nil && len(s.positions) == 0 && s.lastSent == 0 {
-		s.recall = &recall{after: s.from, usedAt: c.now}
 	}
 }
 
@@ -99,9 +92,11 @@ func (c *Conn) sendRetained(group int) (finished bool) {
 		}))
 		if r := s.recall; r != nil && s.lacksPage() && c.mayAsk(&r.query, true, true) {
 			r.page.Dated = c.groups.Count > 1 && c.config.ReadFormat() >= wire.Format6
-			q := wire.MQTTRetainedQuery{ReadsAfter: max(s.from, s.taken), MaxBytes: wire.MaxMQTTRetained, Merges: r.page.Dated, Filter: s.Filter, After: r.page.Next}
+			q := wire.MQTTRetainedQuery{ReadsAfter: s.sentThrough(), MaxBytes: wire.MaxMQTTRetained, Merges: r.page.Dated, Filter: s.Filter, After: r.page.Next}
 			if r.shared {
 				q.ReadsAfter = c.othersThrough(s)
+			} else if len(s.positions) == 0 {
+				q.ReadsAfter = noMark // see standins.go
 			}
 			if c.config.Gateway {
 				q.MaxBytes = gatewayBytes
@@ -140,19 +135,20 @@ func (c *Conn) mergePages(branches []*subscription) {
 }
 
 func (c *Conn) endRecalls(branches []*subscription) {
-	again := slices.ContainsFunc(branches, func(s *subscription) bool { return s.isNew && c.othersThrough(s) > max(s.from, s.taken) })
+	again := slices.ContainsFunc(branches, func(s *subscription) bool { return s.isNew && c.othersThrough(s) > s.sentThrough() })
 	for _, s := range branches {
 		if again && !s.recall.shared {
 			s.recall = &recall{shared: true, usedAt: c.now}
 		} else {
 			s.recall = nil
+			c.makeUpForGaps(s)
 		}
 	}
 }
 
 // willShare reports whether a subscription has yet to come to a record, and will then not send it.
 func (c *Conn) willShare(s *subscription, r *wire.Record) bool {
-	return r.Commit > max(s.from, s.taken) && (c.hadBefore(s, r) || slices.ContainsFunc(c.list, func(other *subscription) bool { return c.hasSent(other, s, r) }))
+	return r.Commit > s.sentThrough() && (c.hadBefore(s, r) || slices.ContainsFunc(c.list, func(other *subscription) bool { return c.hasSent(other, s, r) }))
 }
 
 // nextRetained returns the newest message on the first topic that is left in any page, and whose page that is; or nil.
@@ -171,15 +167,19 @@ func (c *Conn) sendRecalled(s *subscription, r *wire.Record) bool {
 	if len(r.Payload) == 0 || r.Expiry != 0 && left <= 0 || !c.isFor(s, r) {
 		return true
 	}
-	if r.Commit <= s.recall.after || s.recall.shared && !c.willShare(s, r) {
+	if s.recall.lost != nil && !s.recall.lost.has(r.Commit) || s.recall.shared && !c.willShare(s, r) {
+		return true
+	}
+	r.Expires = int64(r.Expiry) // only whether it is 0 matters
+	if len(s.positions) == 0 && r.Commit > s.sentThrough() && s.recall.lost == nil && !s.recall.shared {
+		s.keepStandIn(r, c.now+left)
 		return true
 	}
 	needsAck := s.Options&mqtt.OptionQoS > 0
 	if needsAck && c.sendRoom() <= 0 || c.owesRelease(s.group) {
 		return false
 	}
-	r.Expires = int64(r.Expiry)                                         // only whether it is 0 matters
-	m := mqtt.Message{Retain: s.recall.after == 0 || c.hasRetain(s, r)} // after a loss it stands in for a record
+	m := mqtt.Message{Retain: s.recall.lost == nil || c.hasRetain(s, r)} // after a loss it stands in for a record
 	if needsAck {
 		m.ID = c.newID(s, r.Commit)
 	}
@@ -204,7 +204,7 @@ func (c *Conn) Queried(now time.Duration, id uint64, a *wire.Answer, expiryClock
 		s.recall.query = request{at: now + retryPause}
 		return
 	}
-	*s.recall = recall{page: page, whole: page.Next == "", shared: s.recall.shared, after: s.recall.after, usedAt: now, clockOffset: int64(expiryClock) - now.Milliseconds()}
+	*s.recall = recall{page: page, whole: page.Next == "", shared: s.recall.shared, lost: s.recall.lost, usedAt: now, clockOffset: int64(expiryClock) - now.Milliseconds()}
 	if s.retainedThrough == noMark {
 		s.retainedThrough = a.Commit
 	}

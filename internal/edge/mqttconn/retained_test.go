@@ -142,19 +142,48 @@ func TestANewFilterGetsARetainedMessageThatItPassesInTheLog(t *testing.T) {
 	r.expect("suback 2 (01), publish own/a")
 }
 
-func TestARetainedMessageComesThoughItsRecordGoesBeforeItIsRead(t *testing.T) {
+// dashboardRig is a consumer's clean session, whose SUBSCRIBE is number 9 and finds some retained messages.
+func dashboardRig(t *testing.T, retained ...wire.Record) *rig {
 	r := newRig(t, mqtt.V5)
 	r.config.Gateway, r.holdsQueries = false, true
 	r.send(r.Connect("c", false, 0), r.Subscribe(1, 0, "own/#"))
 	r.grant(wire.MQTTSession{})
 	r.commit()
-	r.retained(20, "", retainedRecord(3, "own/old")) // the log still has own/new
-	if r.deliverTo(1, wire.Delivery{Released: true, Through: 20}); len(r.queries) == 0 {
-		t.Fatal("it does not ask again")
-	}
-	r.retained(20, "", retainedRecord(15, "own/new"), retainedRecord(3, "own/old"))
+	r.expect("connack, suback 1")
+	readsAfter := r.queries[0].ReadsAfter // the log still has the later records
+	r.retained(20, "", slices.DeleteFunc(slices.Clone(retained), func(m wire.Record) bool { return m.Commit > readsAfter })...)
+	return r
+}
+
+func TestARetainedMessageComesThoughItsRecordGoesBeforeItIsRead(t *testing.T) {
+	r := dashboardRig(t, retainedRecord(15, "own/new"), retainedRecord(3, "own/old"))
+	r.deliverTo(1, wire.Delivery{Released: true, Through: 20})
 	got := r.got
-	if r.expect("connack, suback 1, publish own/old, publish own/new"); !got[2].Retain || got[3].Retain {
-		t.Errorf("only the message from before the SUBSCRIBE should have RETAIN: %+v", got[2:])
+	if r.expect("publish own/old, publish own/new"); !got[0].Retain || got[1].Retain {
+		t.Errorf("only the message from before the SUBSCRIBE should have RETAIN: %+v", got)
+	}
+}
+
+func TestARetainedMessageComesThoughItsRecordGoesAfterAnEarlierOneWasSent(t *testing.T) {
+	r := dashboardRig(t, retainedRecord(18, "own/18"), retainedRecord(15, "own/15"), retainedRecord(16, "own/16"))
+	r.deliverTo(1, wire.Delivery{}, record(12, "own/12"))
+	r.expect("publish own/12")
+	r.deliverTo(1, wire.Delivery{Released: true, Through: 20}, record(14, "own/14"), retainedRecord(16, "own/16"), record(17, "own/17"))
+	r.expect("publish own/14, publish own/15, publish own/16, publish own/17, publish own/18")
+}
+
+func TestRetainedMessagesThatWereTooManyToKeepAreAskedForAfterAGap(t *testing.T) {
+	var large []wire.Record
+	for i, topic := range []string{"own/a", "own/b", "own/c", "own/d", "own/e", "own/f"} {
+		large = append(large, retainedRecord(wire.Commit(13+i), topic))
+		large[i].Payload = make([]byte, maxStandInBytes/5)
+	}
+	r := dashboardRig(t, large...)
+	r.deliverTo(1, wire.Delivery{}, large[0])
+	r.deliverTo(1, wire.Delivery{Released: true, Through: 20}, large[5])
+	r.retained(20, "", large...)
+	r.expect("publish own/a, publish own/e, publish own/b, publish own/c, publish own/d, publish own/f")
+	if r.deliverTo(1, wire.Delivery{Released: true, Through: 30}); len(r.queries) > 0 {
+		t.Error("it asks again after a later gap")
 	}
 }

@@ -14,6 +14,8 @@ import (
 type dashboard struct {
 	floor wire.Commit // the retained message when it subscribed, or 0
 	got   wire.Commit // the last record on its connection
+	// discarded is that message if an operator had discarded it by then. The topic then had none, so none is owed.
+	discarded wire.Commit
 }
 
 func (w *World) addDashboard() *mqttClient {
@@ -48,16 +50,18 @@ func (o *oracle) lastRetained() *write {
 
 func (c *mqttClient) askForRetained() {
 	*c.dashboard = dashboard{}
-	if wr := c.w.oracle.lastRetained(); wr != nil {
+	if wr := c.w.oracle.lastRetained(); wr != nil && wr.discarded != 0 {
+		c.dashboard.discarded = wr.commit
+	} else if wr != nil {
 		c.dashboard.floor = wr.commit
 	}
 	c.link.send(c.Subscribe(1, 0, "a/#"))
 }
 
-// checkRetained requires that a retained message comes first, and is not one that had been replaced before the SUBSCRIBE.
+// checkRetained requires that a retained message comes first, and is not one that had been replaced or discarded before the SUBSCRIBE.
 func (c *mqttClient) checkRetained(p *mqttclient.Packet) {
 	wr, d := c.recordOf(p), c.dashboard
-	if p.Retain && (!wr.Headers.IsMQTTRetained() || wr.commit < d.floor || d.got != 0) {
+	if p.Retain && (!wr.Headers.IsMQTTRetained() || wr.commit < d.floor || wr.commit <= d.discarded || d.got != 0) {
 		c.w.failf("%s is sent record %d as the retained message, and has %+v", c.identity.Name, wr.commit, d)
 	}
 	if p.Retain {

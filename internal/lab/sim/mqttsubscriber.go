@@ -175,7 +175,7 @@ func (w *World) finishMQTT() {
 	w.finishWills()
 	w.finishRetained()
 	var awaited *write
-	since, had := w.now, 0
+	since := w.now
 	w.await(2*w.readLimit()-comebackLimit, func() string {
 		for _, c := range w.mqtt {
 			wr := c.firstMissed()
@@ -184,8 +184,8 @@ func (w *World) finishMQTT() {
 				return fmt.Sprintf("%s has had no PUBREL for record %d", c.identity.Name, c.unreleased())
 			case wr == nil:
 				continue
-			case wr != awaited || len(c.got) != had: // records that it is not owed may come first
-				awaited, since, had = wr, w.now, len(c.got)
+			case wr != awaited:
+				awaited, since = wr, w.now
 			case w.now-since > comebackLimit:
 				w.failf("%s has waited %v for record %d", c.identity.Name, w.now-since, wr.commit)
 			}

@@ -17,7 +17,8 @@ const (
 //
 //	plain:   | count 1 | (id 2 | group 1 | commit less the one before)... |
 //	revised: | revision | count 1 | (the same | flags 1 | filter 8, unless it is 0 | sender 8, unless it is as before)... |
-//	         | count | withheld ids of 2 | count | spare ids of 2 | flags 1: repeated 1, habits 2 | drawn | habits 8, unless they are 0 |
+//	         | count | withheld ids of 2 | count | spare ids of 2 | flags 1: repeated 1, habits 2, order 4 | drawn |
+//	         | habits 8, unless they are 0 | count 1 and filters of 8, if there is an order |
 //	         | count 1 | former subscriptions | for each of those: renewed 1, count 1 and commit numbers, count 1 and filters of 8 |
 type MQTTOutbox struct {
 	// Revision rises with each change, so that a check which is logged late undoes none.
@@ -38,6 +39,9 @@ type MQTTOutbox struct {
 	Withheld []uint16
 	// Former is the subscriptions that have ended, oldest first. Those of a command replace the session's, unless it has none.
 	Former []MQTTFormer
+	// Order comes with Former. It is the MQTTFilterHash of each of the connection's subscriptions, oldest
+	// first. A filter that is renewed moves to the end, and a full disk may not store the session's new list.
+	Order []uint64
 }
 
 // An MQTTOutgoing is the packet id under which a record is delivered at QoS 2.
@@ -74,7 +78,7 @@ func (m *MQTTOutbox) Revise(by *MQTTOutbox) {
 	m.Revision, m.Outgoing, m.Spare, m.Drawn = by.Revision, by.Outgoing, by.Spare, max(m.Drawn, by.Drawn)
 	m.Withheld, m.Repeated = AddMQTTWithheld(m.Withheld, by.Withheld...), by.Repeated
 	if len(by.Former) > 0 {
-		m.Former = by.Former
+		m.Former, m.Order = by.Former, by.Order
 	}
 }
 
@@ -130,9 +134,12 @@ func (m *MQTTOutbox) appendDeliveries(b []byte) []byte {
 			b = le.AppendUint16(b, id)
 		}
 	}
-	b = binary.AppendUvarint(append(b, Flag(m.Repeated, 1)|Flag(m.Habits != 0, 2)), m.Drawn)
+	b = binary.AppendUvarint(append(b, Flag(m.Repeated, 1)|Flag(m.Habits != 0, 2)|Flag(len(m.Order) > 0, 4)), m.Drawn)
 	if m.Habits != 0 {
 		b = le.AppendUint64(b, m.Habits)
+	}
+	if len(m.Order) > 0 {
+		b = appendFilterHashes(b, m.Order)
 	}
 	var ended []MQTTSubscription
 	for _, f := range m.Former {
@@ -144,12 +151,24 @@ func (m *MQTTOutbox) appendDeliveries(b []byte) []byte {
 		for _, commit := range f.Through {
 			b = binary.AppendUvarint(b, uint64(commit))
 		}
-		b = append(b, byte(len(f.Spares)))
-		for _, filter := range f.Spares {
-			b = le.AppendUint64(b, filter)
-		}
+		b = appendFilterHashes(b, f.Spares)
 	}
 	return b
+}
+
+func appendFilterHashes(b []byte, filters []uint64) []byte {
+	b = append(b, byte(len(filters)))
+	for _, filter := range filters {
+		b = le.AppendUint64(b, filter)
+	}
+	return b
+}
+
+func (c *Cursor) filterHashes() (filters []uint64) {
+	for range c.U8() {
+		filters = append(filters, c.U64())
+	}
+	return filters
 }
 
 func (o *MQTTOutgoing) appendState(b []byte, newSender bool) []byte {
@@ -199,6 +218,9 @@ func (c *Cursor) outbox(revised bool) (m MQTTOutbox) {
 	if flags&2 != 0 {
 		m.Habits = c.U64()
 	}
+	if flags&4 != 0 {
+		m.Order = c.filterHashes()
+	}
 	if m.Drawn == 0 {
 		m.Revision = max(1, m.Revision)
 	}
@@ -207,16 +229,14 @@ func (c *Cursor) outbox(revised bool) (m MQTTOutbox) {
 		for range c.U8() {
 			f.Through = append(f.Through, Commit(c.Varint()))
 		}
-		for range c.U8() {
-			f.Spares = append(f.Spares, c.U64())
-		}
+		f.Spares = c.filterHashes()
 		m.Former = append(m.Former, f)
 	}
 	return m
 }
 
 func (m *MQTTOutbox) fits() bool {
-	return len(m.Withheld) <= MaxMQTTWithheld && len(m.Spare) <= MaxMQTTOutgoing && len(m.Former) <= MaxMQTTFormer &&
+	return len(m.Withheld) <= MaxMQTTWithheld && len(m.Spare) <= MaxMQTTOutgoing && len(m.Former) <= MaxMQTTFormer && len(m.Order) <= MaxMQTTSubscriptions &&
 		!slices.ContainsFunc(m.Former, func(f MQTTFormer) bool { return len(f.Through) > MaxGroups || len(f.Spares) > MaxMQTTSubscriptions })
 }
 

@@ -13,14 +13,23 @@ import (
 // changesParent reports whether an operation adds the parent topic to a gateway's MQTT position, or takes that out.
 // It is not widened once that topic has had a record. One that it has passed would be released unread,
 // and one that lies ahead would be sent again to a gateway that has had it under another filter.
+// But a session's own position follows the shared one. The session has been away since that was widened, or it would have narrowed it again.
+// Only an open narrows a position, since an advance may be from a connection that began in format 5.
 func (b *Broker) changesParent(c *consumer, p *wire.Position) bool {
 	if b.format < wire.Format6 || c.prefix == string(p.Prefix) || !c.isSharedMQTT() && !c.ofSession() {
 		return false
 	}
 	if c.prefix != string(p.Prefix)+"/" {
-		return c.prefix+"/" == string(p.Prefix) && c.filter == c.prefix+"/#"
+		return p.Op == wire.PositionOpen && c.prefix+"/" == string(p.Prefix) && c.filter == c.prefix+"/#"
 	}
-	return c.filter == "" && string(p.Filter) == c.prefix+"#" && b.topics.find(p.Prefix) == 0
+	return c.filter == "" && string(p.Filter) == c.prefix+"#" && (b.topics.find(p.Prefix) == 0 || b.sharedHasParent(c, p))
+}
+
+func (b *Broker) sharedHasParent(c *consumer, p *wire.Position) bool {
+	name := c.consumerName
+	name.name = wire.MQTTSharedPosition(string(p.Filter))
+	ref := b.consumers.find(name)
+	return ref != 0 && b.consumers.at(ref).prefix == string(p.Prefix)
 }
 
 func (b *Broker) changePrefix(ref flat.Ref, p *wire.Position) {
