@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/issuing"
+	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/renewal"
 	"corvale.example/harrowgate/internal/proto/seal"
@@ -108,6 +110,23 @@ func TestARevocationCoversTheTicketAndRenewalOfAFastCertificate(t *testing.T) {
 	w.command(listOf("credential", "revoke", "meter", "--keep", w.path("kept.pem")))
 	s.awaitReply(0, seal.Answered, wire.TypeError)
 	w.awaitRevoked("gw.pem")
+}
+
+func TestARevocationDropsTheWillOfAFastCertificate(t *testing.T) {
+	w := startCalm(t, local.Options{Replicas: 3, Edges: 2}).workbench()
+	cutOff, reader := w.cutOffFolder(), w.connectMQTT(w.issue("monitor", pki.RoleConsumer), 1)
+	reader.ask(reader.Subscribe(1, 1, "meters/#"), mqtt.SubAck)
+	w.issueFile("meter", "kept.pem")
+	cutOff.issueFile("meter", "fast.pem")
+	cutOff.issueFile("other", "other.pem")
+	w.connectWithWill(w.credentialIn("fast.pem"), 0, "thief", mqttclient.Will{Topic: "meters/meter/status", Payload: "forged"})
+	w.command(listOf("credential", "revoke", "meter", "--keep", w.path("kept.pem")))
+	w.awaitRevoked("fast.pem")
+	w.connectWithWill(w.credentialIn("other.pem"), 0, "other", mqttclient.Will{Topic: "meters/other/status", Payload: "stranded"})
+	w.must(w.Edges[0].Stop())
+	reader.take("stranded")
+	w.must(w.connectWithWill(w.credentialIn("other.pem"), 1, "other", mqttclient.Will{Topic: "meters/other/status", Payload: "gone"}).Close())
+	reader.take("gone")
 }
 
 func TestAFolderThatNeverReachesTheClusterReplacesItsCredentials(t *testing.T) {

@@ -62,6 +62,7 @@ type Config struct {
 	Nonce wire.Nonce
 	// Lease names this run of the edge: see wire.MQTTRenewal. Issued is when the certificate was.
 	Lease, Issued uint64
+	Precedents    wire.Precedents // of that certificate
 	// Format returns a format that the group which it writes to has reached.
 	Format func() wire.Format
 	// ReadFormat does the same for the group that it reads.

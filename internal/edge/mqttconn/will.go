@@ -31,7 +31,9 @@ func (c *Conn) takeWill(will *mqtt.Packet) *mqtt.Error {
 		if c.expiry == 0 || c.config.Format() < wire.Format6 {
 			stored.Delay = min(stored.Delay, c.expiry)
 		}
-		stored.Anonymous = c.assigned != "" && c.config.Format() >= wire.Format6
+		if c.config.Format() >= wire.Format6 {
+			stored.Anonymous, stored.Precedents = c.assigned != "", c.config.Precedents
+		}
 		for f := range will.List.All() {
 			if f.ID == mqtt.MessageExpiry {
 				stored.Lasts = max(1, uint64(f.Number)*1000)

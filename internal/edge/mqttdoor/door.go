@@ -224,7 +224,7 @@ func (d *Door) admit(conn *tls.Conn, socket *accept.Socket, since []wire.Commit)
 		c.guest = d.groups.First.Set[0].Guest(identity, c)
 	}
 	config := mqttconn.Config{
-		Name: identity.Name, Gateway: identity.Role == edge.Gateway, Room: &d.room, Lease: d.lease, Issued: identity.Issued,
+		Name: identity.Name, Gateway: identity.Role == edge.Gateway, Room: &d.room, Lease: d.lease, Issued: identity.Issued, Precedents: identity.Precedents,
 		Priority: identity.Priority, ReadAll: c.hasReadAll, PushedOut: func() { go c.post(func(now time.Duration) { c.logic.GiveWay(now) }) },
 		Reads:    identity.Reads(),
 		MayWrite: func(topic []byte) bool { return c.core().MayWrite(&c.identity, topic) },

@@ -30,20 +30,25 @@ const (
 
 // An MQTTWill is the message to store if a connection ends without a goodbye. Numbers without a size are varints.
 //
-//	| issued 8 | delay, plus 2^32 if anonymous | lasts | topic length 1 | topic | headers length | headers | payload |
+//	| issued 8 | delay, plus 2^32 if anonymous, and 2^33 if precedents follow | [precedents text] | lasts | topic length 1 | topic | headers length | headers | payload |
 type MQTTWill struct {
-	Issued         uint64 // when the client's certificate was, in Unix nanoseconds
-	Anonymous      bool   // from format 6 on: the client gave no identifier, so it is assigned another at each CONNECT
-	Delay          uint32 // seconds
-	Lasts          uint64 // the milliseconds from its storing to its expiry, or 0 if it has none
+	Issued         uint64     // when the client's certificate was, in Unix nanoseconds
+	Precedents     Precedents // of that certificate, from format 6 on
+	Anonymous      bool       // from format 6 on: the client gave no identifier, so it is assigned another at each CONNECT
+	Delay          uint32     // seconds
+	Lasts          uint64     // the milliseconds from its storing to its expiry, or 0 if it has none
 	Topic, Payload []byte
 	Headers        Headers
 }
 
 // Append appends it.
 func (m *MQTTWill) Append(b []byte) []byte {
-	delay := uint64(Flag(m.Anonymous, 1))<<32 | uint64(m.Delay)
-	b = binary.AppendUvarint(binary.AppendUvarint(le.AppendUint64(b, m.Issued), delay), m.Lasts)
+	delay := uint64(Flag(m.Anonymous, 1)|Flag(m.Precedents != "", 2))<<32 | uint64(m.Delay)
+	b = binary.AppendUvarint(le.AppendUint64(b, m.Issued), delay)
+	if m.Precedents != "" {
+		b = AppendText(b, string(m.Precedents))
+	}
+	b = binary.AppendUvarint(b, m.Lasts)
 	return append(appendCounted(AppendText(b, m.Topic), m.Headers), m.Payload...)
 }
 
@@ -51,7 +56,11 @@ func (m *MQTTWill) Append(b []byte) []byte {
 func (m *MQTTWill) Decode(b []byte) error {
 	c := NewCursor(b)
 	issued, delay := c.U64(), c.Varint()
-	*m = MQTTWill{Issued: issued, Anonymous: delay>>32 != 0, Delay: uint32(delay), Lasts: c.Varint(), Topic: c.Text(), Headers: c.counted(), Payload: c.Rest()}
+	var precedents Precedents
+	if delay>>32&2 != 0 {
+		precedents = Precedents(c.Text())
+	}
+	*m = MQTTWill{Issued: issued, Precedents: precedents, Anonymous: delay>>32&1 != 0, Delay: uint32(delay), Lasts: c.Varint(), Topic: c.Text(), Headers: c.counted(), Payload: c.Rest()}
 	if size := len(m.Topic) + len(m.Headers) + len(m.Payload); size > MaxMQTTWill {
 		return fmt.Errorf("%w: a will of %d bytes, and the limit is %d", ErrTooLarge, size, MaxMQTTWill)
 	}

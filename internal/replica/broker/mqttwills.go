@@ -11,8 +11,8 @@ import (
 
 // This file joins package presence to the rest of the state.
 
-func (b mqttHost) IsRevoked(key *wire.Key, issued uint64) bool {
-	return issued < b.revocations.latest[*key].before
+func (b mqttHost) IsRevoked(key *wire.Key, will *wire.MQTTWill) bool {
+	return wire.IsRevoked(will.Issued, will.Precedents, b.revocations.latest[*key].before)
 }
 
 // renewMQTTLease runs a wire.KindMQTTLease.

@@ -32,8 +32,8 @@ type Host interface {
 	HasUnread(name string) bool
 	// Disowns reports whether a split has left a credential's sessions to another group.
 	Disowns(owner string, gateway bool) bool
-	// IsRevoked reports whether a credential's certificate that was issued at a time is revoked.
-	IsRevoked(credential *wire.Key, issued uint64) bool
+	// IsRevoked reports whether the certificate with which a credential left a will is revoked.
+	IsRevoked(credential *wire.Key, will *wire.MQTTWill) bool
 	// Fold adds to the digest of the state.
 	Fold(a, b uint64)
 }

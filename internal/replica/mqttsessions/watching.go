@@ -103,7 +103,7 @@ func (r *run) storeWill(a *wire.Answer) wire.Result {
 		return wire.Invalid
 	}
 	will, found := r.Presence.TakeWill(r.clientOf(r.command.Client), r.Submit.Session)
-	if !found || r.host.IsRevoked(&r.Command.Key, will.Issued) {
+	if !found || r.host.IsRevoked(&r.Command.Key, &will) {
 		return wire.SessionEnded
 	}
 	if r.Format >= wire.Format6 {

@@ -68,7 +68,7 @@ var mqttBugs = []bug{
 	{"mqtt will: a goodbye leaves it", mqttWills, "if !how.Goodbye && len(w.will) > 0", "if len(w.will) > 0"},
 	{"mqtt will: a later CONNECT leaves it", mqttWills, "\t\tt.remove(old)\n", "\t\treturn\n"},
 	{"mqtt will: its delay is ignored", mqttWills, "time.Duration(will.Delay)*time.Second", "0"},
-	{"mqtt will: a revocation leaves it", mqttWatching, "r.host.IsRevoked(&r.Command.Key, will.Issued)", "will.Issued == 1"},
+	{"mqtt will: a revocation leaves it", mqttWatching, "r.host.IsRevoked(&r.Command.Key, &will)", "will.Issued == 1"},
 	{"mqtt will: a dead edge keeps its lease", mqttLeases, "t.clock-l.renewed >= wire.MQTTLeaseTime", "false"},
 	{"mqtt will: a lease runs out on a full disk", mqttWatching, "\t\telapsed = 0\n", ""},
 	{"mqtt will: a message follows it", mqttState, "\tif s.cut {\n", "\tif false {\n"},
