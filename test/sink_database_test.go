@@ -1,8 +1,10 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -219,6 +221,9 @@ func TestTheSinkRefusesATableThatWasTruncatedOrRestoredBetweenItsRuns(t *testing
 		{[]string{"DELETE FROM readings", "ALTER TABLE readings ADD luck float DEFAULT random()"}, false},
 		{[]string{partitionReadings}, false},
 		{[]string{"TRUNCATE readings"}, true},
+		{[]string{"TRUNCATE old, rest", "VACUUM FULL readings"}, true},
+		{[]string{"DELETE FROM readings", "VACUUM FULL readings"}, false},
+		{[]string{"ALTER TABLE rest DISABLE TRIGGER USER; ALTER TABLE old DISABLE TRIGGER USER", "TRUNCATE readings"}, true},
 		{[]string{"TRUNCATE old", "DELETE FROM readings"}, false},
 		{[]string{"DROP TABLE old"}, false},
 	} {
@@ -237,25 +242,111 @@ func TestTheSinkRefusesATableThatWasTruncatedOrRestoredBetweenItsRuns(t *testing
 	}
 }
 
-func TestTheSinkRefusesATableThatWasTruncatedAndThenRewritten(t *testing.T) {
-	o := calmBackOffice(t)
-	o.store("a", 3)
-	o.command(o.sink())
-	o.db.Exec("TRUNCATE readings")
-	o.db.Exec("VACUUM FULL readings")
-	_, err := o.tryCommand(o.sink()...)
-	knownbug.Expect(t, mentions(fmt.Sprint(err), []string{"truncated"}))
+// The sink's user may only create tables, and another user truncates them.
+func TestTheSinkTellsATruncationFromDeletedRowsWhateverFollows(t *testing.T) {
+	o := startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
+	o.db.Exec("CREATE USER sink; CREATE USER other; GRANT CREATE ON SCHEMA public TO sink")
+	sink := o.sink("--dsn", o.db.DSN+" user=sink")
+	o.command(sink)
+	o.db.Exec("GRANT TRUNCATE ON readings TO other")
+	for i, following := range [][]string{
+		{"VACUUM FULL readings"},
+		{"VACUUM FULL readings, harrowgate_sinks"},
+		{"ALTER TABLE readings SET (fillfactor = 90)"},
+		{"ALTER TABLE readings ADD luck float DEFAULT random()", "ALTER TABLE readings DROP luck"},
+		{"VACUUM FULL readings", "GRANT SELECT ON readings TO public"},
+	} {
+		change := func(gateway, first string) {
+			o.store(fmt.Sprint(gateway, i), 3)
+			o.command(sink, ": 3\n")
+			t.Log(first, following)
+			for _, sql := range append([]string{first}, following...) {
+				o.db.Exec(sql)
+			}
+		}
+		change("deleted", "DELETE FROM readings")
+		change("truncated", "BEGIN; SET LOCAL session_replication_role = replica; SET LOCAL ROLE other; TRUNCATE readings; COMMIT")
+		o.commandFails(sink, "truncated or restored")
+		o.db.Exec("UPDATE harrowgate_sinks SET witness = NULL")
+	}
 }
 
-func TestTheSinkAcceptsATableThatWasEmptiedVacuumedAndAltered(t *testing.T) {
+func TestASinkThatDoesNotOwnItsTableAcceptsItEmptiedAndVacuumed(t *testing.T) {
+	o := calmBackOffice(t)
+	o.db.Exec("CREATE USER second; GRANT SELECT, INSERT, UPDATE ON readings, harrowgate_sinks TO second")
+	sink := o.sink("--dsn", o.db.DSN+" user=second")
+	try := func(gateway string) error {
+		o.store(gateway, 3)
+		o.command(sink)
+		o.db.Exec("DELETE FROM readings")
+		o.db.Exec("VACUUM FULL readings")
+		_, err := o.tryCommand(sink...)
+		return err
+	}
+	o.must(try("with-the-owners-trigger"))
+	o.db.Exec("DROP TRIGGER harrowgate_truncated ON readings")
+	knownbug.Expect(t, try("without"))
+}
+
+// The trigger runs as the transaction commits. work_mem shows that the sink's session has read the new settings.
+func TestTheSinksCommitsStayDurableWhenTheServersSettingChanges(t *testing.T) {
+	o := calmBackOffice(t)
+	o.db.Exec(`CREATE TABLE commits (work_mem text, synchronous text);
+		CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$
+			BEGIN INSERT INTO commits VALUES (current_setting('work_mem'), current_setting('synchronous_commit')); RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER note AFTER INSERT ON readings INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()`)
+	o.follow()
+	o.store("before", 1)
+	o.awaitRows(1)
+	for _, sql := range []string{"ALTER SYSTEM SET synchronous_commit = off", "ALTER SYSTEM SET work_mem = '7MB'", "SELECT pg_reload_conf()"} {
+		o.db.Exec(sql)
+	}
+	const since = "SELECT DISTINCT synchronous FROM commits WHERE work_mem = '7MB'"
+	gateway := o.client("after", 1)
+	o.eventually("the sink has committed since", func() error {
+		if o.publish(gateway, "t", ""); len(pgtest.Column[string](o.db, since)) == 0 {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	o.expectRows(since, "on")
+}
+
+// restoreDump fails at any error in the dump.
+func (o *backOffice) restoreDump(dump, database string) {
+	o.t.Helper()
+	o.db.Run("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", dump, "-d", o.db.DSN+" dbname="+database)
+}
+
+func TestDumpsOfTheSinksTablesRestoreInAnotherDatabase(t *testing.T) {
 	o := calmBackOffice(t)
 	o.store("a", 3)
 	o.command(o.sink())
-	for _, sql := range []string{"DELETE FROM readings", "VACUUM FULL readings", "GRANT SELECT ON readings TO public"} {
-		o.db.Exec(sql)
+	dump := filepath.Join(t.TempDir(), "dump")
+	for database, tables := range map[string]string{"one": "readings", "two": "readings|harrowgate_sinks"} {
+		o.db.Exec("CREATE DATABASE " + database)
+		o.db.Run("pg_dump", "-t", tables, "-f", dump, o.db.DSN)
+		o.restoreDump(dump, database)
 	}
-	_, err := o.tryCommand(o.sink()...)
-	knownbug.Expect(t, err)
+	o.command(o.sink("--dsn", o.db.DSN+" dbname=two"), ": 0\n")
+}
+
+func TestAFollowingSinkWaitsForTheRestoreOfAnEmptyServer(t *testing.T) {
+	o := calmBackOffice(t)
+	sink, dumped, dump := o.follow(), o.store("dumped", 3), filepath.Join(t.TempDir(), "dump")
+	o.awaitRows(3)
+	o.db.Run("pg_dump", "-f", dump, o.db.DSN)
+	later := o.store("later", 3)
+	o.awaitRows(6)
+	o.must(sink.Process.Signal(syscall.SIGSTOP))
+	o.db.Crash()
+	o.db.Start()
+	o.db.Exec("DROP TABLE readings, harrowgate_sinks")
+	o.must(sink.Process.Signal(syscall.SIGCONT))
+	o.awaitSQL("SELECT FROM pg_stat_database WHERE datname = current_database() AND xact_rollback > 1 OR to_regclass('readings') IS NOT NULL")
+	o.restoreDump(dump, "postgres")
+	o.awaitRows(6)
+	o.expectPayloads(dumped, later)
 }
 
 func TestARunningSinkRefusesATableThatWasRestoredBesideTheRenamedOne(t *testing.T) {
@@ -305,7 +396,8 @@ func TestAFrozenSinkOfAnotherUserDoesNotBlockItsSuccessor(t *testing.T) {
 	o.expectPayloads(stored)
 }
 
-func TestASinkTakesOverFromAFrozenOneOfTheLastRelease(t *testing.T) {
+// freezeOldSink leaves a sink of 0.5.0 in a COPY, with keys in a unique index. It returns the payloads so far, and the command of such a sink.
+func freezeOldSink(t *testing.T) (*backOffice, []string, func(...string) *exec.Cmd) {
 	released := buildRelease(t, releases.Format5)
 	o := startCalm(t, local.Options{Replicas: 3, Edges: 1}).backOffice()
 	old := func(more ...string) *exec.Cmd {
@@ -320,11 +412,26 @@ func TestASinkTakesOverFromAFrozenOneOfTheLastRelease(t *testing.T) {
 	t.Cleanup(func() { _ = frozen.Wait() })
 	o.awaitSQL("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
 	o.must(frozen.Process.Signal(syscall.SIGSTOP))
+	return o, append(before, during...), old
+}
+
+func TestASinkTakesOverFromAFrozenOneOfTheLastRelease(t *testing.T) {
+	o, before, old := freezeOldSink(t)
 	o.command(o.sink())
 	after := o.store("after", 3)
 	o.must(old().Run()) // as after a rollback
 	o.command(o.sink())
-	o.expectPayloads(before, during, after)
+	o.expectPayloads(before, after)
+}
+
+func TestASinkTakesOverFromAnotherUsersFrozenOneOfTheLastRelease(t *testing.T) {
+	o, _, _ := freezeOldSink(t)
+	o.db.Exec("CREATE USER second; GRANT ALL ON readings, harrowgate_sinks TO second; ALTER TABLE harrowgate_sinks ADD witness jsonb")
+	_, err := o.tryCommand(o.sink("--timeout", "5s", "--dsn", o.db.DSN+" user=second")...)
+	if err != nil {
+		o.must(mentions(err.Error(), []string{"has failed for 5s"}))
+	}
+	knownbug.Expect(t, err)
 }
 
 func TestTheSinkStoresAnyHeaderInADatabaseWithoutAnEncoding(t *testing.T) {

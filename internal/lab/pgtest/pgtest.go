@@ -81,6 +81,14 @@ func (s *Server) Exec(sql string) {
 	s.check(conn.Close(s.t.Context()))
 }
 
+// Run runs one of PostgreSQL's client programs.
+func (s *Server) Run(program string, args ...string) {
+	s.t.Helper()
+	if out, err := exec.Command(filepath.Join(s.programs, program), args...).CombinedOutput(); err != nil {
+		s.t.Fatalf("%s %q: %v\n%s", program, args, err, out)
+	}
+}
+
 // Column returns the result of a query that has one column.
 func Column[T any](s *Server, sql string) []T {
 	s.t.Helper()

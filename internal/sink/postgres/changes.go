@@ -16,6 +16,29 @@ var errRowChanged = errors.New("the sink's cursor has been changed")
 var errRemoved = errors.New("the table or its cursor in " + progressTable + " was dropped, renamed or deleted while the sink ran; " +
 	"let any restore finish, and start the sink again")
 
+// errAbsent is an outage. A sink that ended might be restarted by its supervisor, and fill tables to which a restore then adds the same rows.
+var errAbsent = errors.New("the database has lost the table or its cursor in " + progressTable + "; " +
+	"restore both, or restart the sink to have the table filled again")
+
+// checkStillThere keeps a sink that has had its row from making that or the tables again.
+func (p *progress) checkStillThere(ctx context.Context, tx pgx.Tx, sameServer bool) error {
+	if p.serverStart.IsZero() {
+		return nil
+	}
+	var exists bool
+	_, err := tx.Exec(ctx, "LOCK ONLY "+p.target.String()+" IN ACCESS SHARE MODE")
+	if err == nil {
+		err = tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+p.in.String()+" WHERE name = $1 AND share = $2)", p.name, p.share.Index).Scan(&exists)
+	}
+	switch {
+	case exists || err != nil && !hasCode(err, undefinedTable, undefinedSchema):
+		return err
+	case sameServer:
+		return errRemoved
+	}
+	return errAbsent
+}
+
 // verify begins each transaction. It keeps the target from being altered until the transaction ends, and checks that both
 // tables are still as the sink knows them. It returns the stored witness, or nil, and one for the same row as things are now.
 func (p *progress) verify(ctx context.Context, tx pgx.Tx, w watchdog) (stored, now *witness, err error) {

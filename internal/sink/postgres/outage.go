@@ -50,15 +50,17 @@ func isOutage(err error, disconnected bool) bool {
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
 		return !slices.Contains(finalClasses, fmt.Sprintf("%.2s", refusal.Code))
 	}
-	return disconnected || errors.Is(err, errSilent)
+	return disconnected || errors.Is(err, errSilent) || errors.Is(err, errAbsent)
 }
 
 // The values of SQLSTATE that the sink acts on.
 const (
 	transactionTimeout    = "25P04"
+	undefinedSchema       = "3F000"
 	insufficientPrivilege = "42501"
 	undefinedColumn       = "42703"
 	undefinedTable        = "42P01"
+	noSuchConstraint      = "42P10" // for ON CONFLICT
 	queryCanceled         = "57014" // as by statement_timeout
 )
 

@@ -74,10 +74,14 @@ func (p *progress) take(ctx context.Context, conn *pgx.Conn) error {
 		if err := tx.QueryRow(ctx, "SELECT pg_postmaster_start_time() FROM pg_advisory_xact_lock($1)", setUpLock).Scan(&serverStart); err != nil {
 			return err
 		}
+		sameServer := serverStart.Equal(p.serverStart)
+		if err := p.checkStillThere(ctx, tx, sameServer); err != nil {
+			return err
+		}
 		if err := p.prepare(ctx, tx); err != nil {
 			return err
 		}
-		return p.takeRow(ctx, tx, serverStart.Equal(p.serverStart))
+		return p.takeRow(ctx, tx, sameServer)
 	})
 	if err != nil {
 		return err
@@ -135,21 +139,18 @@ func (p *progress) prepare(ctx context.Context, tx pgx.Tx) (err error) {
 
 // takeRow gives the row a new run, and reads its cursor. sameServer says that this sink has taken it before, and the server has not stopped since.
 func (p *progress) takeRow(ctx context.Context, tx pgx.Tx, sameServer bool) error {
-	var exists bool
-	if err := tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+p.in.String()+" WHERE name = $1 AND share = $2)", p.name, p.share.Index).Scan(&exists); err != nil {
-		return err
-	} else if sameServer && !exists {
-		return errRemoved
-	}
 	if err := p.checkOthers(ctx, tx); err != nil {
 		return err
 	}
 	var stored client.Cursor
 	err := tx.QueryRow(ctx, fmt.Sprintf(takeSQL, p.in, runRandomBits),
 		p.name, p.share.Index, p.share.Count, p.prefix, p.target.Name, p.run, rand.Int64N(1<<runRandomBits)).Scan(&p.run, &stored)
-	if errors.Is(err, pgx.ErrNoRows) {
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
 		return ErrTakenOver
-	} else if err != nil {
+	case hasCode(err, noSuchConstraint) && !p.serverStart.IsZero(): // a restore adds the primary key after the rows
+		return errAbsent
+	case err != nil:
 		return err
 	}
 	if stored != p.saved && stored != p.offered {
@@ -186,8 +187,15 @@ func (p *progress) checkOthers(ctx context.Context, tx pgx.Tx) error {
 	return err
 }
 
+// durableSQL makes a transaction durable, since the cluster may delete the records once it has committed.
+// The server's setting can change at any time, so it is fixed for each transaction, and a stricter one is kept.
+const durableSQL = "SELECT set_config('synchronous_commit', coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), true)"
+
 // save stores a cursor and its witness, if the row is still as this connection left it.
 func (p *progress) save(ctx context.Context, tx pgx.Tx, next client.Cursor, w *witness) error {
+	if _, err := tx.Exec(ctx, durableSQL); err != nil {
+		return err
+	}
 	p.offered = next
 	updated, err := tx.Exec(ctx, "UPDATE "+p.in.String()+" SET cursor = $5, witness = $6, saved = now() WHERE "+ownRowSQL,
 		p.name, p.share.Index, p.run, string(p.saved), string(next), w.text())

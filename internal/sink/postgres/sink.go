@@ -22,13 +22,11 @@ const (
 	troublePeriod = time.Minute
 )
 
-// sessionSettings make a commit durable, since the cluster may delete the records once it returns,
-// and keep a frozen copy of the sink from holding its row for good.
+// sessionSettings keep a frozen copy of the sink from holding its row for good.
 const sessionSettings = `
 	SET client_encoding = 'UTF8';
 	SET default_transaction_isolation = 'read committed';
-	SET idle_in_transaction_session_timeout = '20s';
-	SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'`
+	SET idle_in_transaction_session_timeout = '20s'`
 
 // Config describes a sink.
 type Config struct {
@@ -89,11 +87,15 @@ func (s *sink) connectAndCopy(ctx context.Context) (outage bool, err error) {
 		return isOutage(err, true), err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	err = watch(ctx, s.Timeout, func(ctx context.Context, _ watchdog) error {
+	err = watch(ctx, s.Timeout, func(ctx context.Context, w watchdog) error {
 		if _, err := conn.Exec(ctx, sessionSettings); err != nil {
 			return err
 		}
-		return s.progress.take(ctx, conn)
+		if err := s.progress.take(ctx, conn); err != nil {
+			return err
+		}
+		w.restart()
+		return s.progress.countTruncations(ctx, conn, s.Timeout/4)
 	})
 	if err == nil && s.progress.setBack {
 		s.Tell(fmt.Sprintf("the cursor in %s has been set back; copying the records that table %s lacks", progressTable, s.progress.target))

@@ -9,12 +9,10 @@ import (
 )
 
 // A witness is stored with the cursor, and tells whether the target has since been truncated or restored without it.
-// Users may delete any rows, so a missing row shows nothing by itself. But deleting leaves a table its files.
+// Users may delete any rows, so a missing row shows nothing by itself.
 type witness struct {
-	// Files maps the ids of the target, or of its newest partitions, to their files.
-	Files map[uint32]storage `json:"files"`
-	// Cursors is the id and the file of the progress table.
-	Cursors string `json:"cursors"`
+	Files    files `json:"files"`    // of the target
+	Progress files `json:"progress"` // of the progress table
 	// Last is the last row that the sink stored. It is zero, which no row matches, if the sink knows only that the target had rows.
 	Last rowID `json:"last"`
 }
@@ -25,34 +23,47 @@ type rowID struct {
 	Commit uint64 `json:"commit"`
 }
 
-// A storage is one table's file, and the id of its TOAST table.
+// files maps the id of a table, or those of its newest partitions, to their storage.
+type files map[uint32]storage
+
 type storage struct {
-	File  uint32 `json:"file"`
-	Toast uint32 `json:"toast"`
+	File uint32 `json:"file"`
+	// Truncations changes whenever the table is truncated, or its trigger is changed. It is empty if no trigger counts those.
+	Truncations string `json:"truncations,omitempty"`
 }
 
-// observeSQL takes the target and the progress table.
-const observeSQL = `
-	SELECT (
-		SELECT jsonb_object_agg(oid::text, jsonb_build_object('file', relfilenode::bigint, 'toast', reltoastrelid::bigint)) FROM (
-			SELECT oid, relfilenode, reltoastrelid FROM pg_class
-			WHERE relkind = 'r' AND oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(to_regclass($1))) || to_regclass($1)::oid)
-			ORDER BY oid DESC LIMIT 64
-		) newest
-	), concat(to_regclass($2)::oid, '/', pg_relation_filenode(to_regclass($2)))`
+// keeps reports whether a table certainly has not been truncated since it had an earlier storage.
+func (s storage) keeps(earlier storage) bool {
+	return s.File == earlier.File || s.Truncations != "" && s.Truncations == earlier.Truncations
+}
 
-// keptSQL reports whether any table among some files is still the target or its partition, and has that file or a copy of it.
-// ALTER TABLE gives a copy a new TOAST table.
-// VACUUM FULL and CLUSTER give a table and its TOAST table new files in one command, whereas TRUNCATE takes one for each.
-const keptSQL = `
-	SELECT EXISTS (
-		SELECT FROM jsonb_each_text($1) JOIN pg_class c ON c.oid = key::oid LEFT JOIN pg_class toast ON toast.oid = c.reltoastrelid
-		WHERE (c.oid = to_regclass($2) OR c.oid IN (SELECT relid FROM pg_partition_tree(to_regclass($2))))
-			AND (c.relfilenode = (value::jsonb ->> 'file')::oid OR c.reltoastrelid <> (value::jsonb ->> 'toast')::oid OR c.xmin = toast.xmin AND c.cmin = toast.cmin))`
+// replaces reports whether a table is known to have been dropped or truncated since then. A dropped table's storage is zero.
+func (s storage) replaces(earlier storage) bool {
+	return s.File == 0 || !s.keeps(earlier) && s.Truncations != "" && earlier.Truncations != ""
+}
+
+// filesSQL takes a table and its counter.
+const filesSQL = `
+	SELECT jsonb_object_agg(oid::text, jsonb_build_object('file', relfilenode::bigint, 'truncations', (
+		SELECT concat_ws('/', t.xmin, to_regclass($2)::oid, last_value) FROM pg_sequences, ` + triggerSQL + `
+			AND schemaname = $3 AND sequencename = $4 AND has_sequence_privilege(to_regclass($2), 'USAGE')
+	))) FROM (
+		SELECT oid, relfilenode FROM pg_class
+		WHERE relkind = 'r' AND oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(to_regclass($1))) || to_regclass($1)::oid)
+		ORDER BY oid DESC LIMIT 64
+	) c`
+
+func (t Table) files(ctx context.Context, tx pgx.Tx) (f files, err error) {
+	counter := t.counter()
+	err = tx.QueryRow(ctx, filesSQL, t.String(), counter.String(), counter.Schema, counter.Name).Scan(&f)
+	return f, err
+}
 
 // observe returns a witness for the tables as they are now.
 func (p *progress) observe(ctx context.Context, tx pgx.Tx) (w witness, err error) {
-	err = tx.QueryRow(ctx, observeSQL, p.target.String(), p.in.String()).Scan(&w.Files, &w.Cursors)
+	if w.Files, err = p.target.files(ctx, tx); err == nil {
+		w.Progress, err = p.in.files(ctx, tx)
+	}
 	return w, err
 }
 
@@ -89,18 +100,17 @@ func (w *witness) text() *string {
 	return new(string(encoded))
 }
 
-// checkWitness refuses a target that has lost both its files and the last row, unless the cursor was restored with it.
+// checkWitness refuses a target that may have been truncated or replaced and lacks the last row, unless the cursor was restored with it.
 func (p *progress) checkWitness(ctx context.Context, tx pgx.Tx, w watchdog, stored, now witness) error {
-	kept := stored.Cursors != now.Cursors || len(stored.Files) == 0
-	for id, file := range stored.Files {
-		kept = kept || now.Files[id] == file
+	kept := len(stored.Files) == 0
+	for id, earlier := range stored.Files {
+		kept = kept || now.Files[id].keeps(earlier)
+	}
+	for id, earlier := range stored.Progress {
+		kept = kept || now.Progress[id].replaces(earlier)
 	}
 	if kept {
 		return nil
-	}
-	files, _ := json.Marshal(stored.Files)
-	if err := tx.QueryRow(ctx, keptSQL, string(files), p.target.String()).Scan(&kept); kept || err != nil {
-		return err
 	}
 	w.pause() // the search may read the whole table
 	defer w.restart()
