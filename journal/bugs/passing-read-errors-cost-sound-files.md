@@ -1,22 +1,27 @@
-# Passing read errors at a start cost sound files
+# Passing read errors cost sound files
 
 **Found by** an independent test, by a model, in the fix for [a wholly unreadable file](unreadable-sector-stopped-a-replica.md). 0.5.0 stops at any read error, and does not have this bug.
 
 **How it showed.** Three replicas started while their segments and checkpoints gave `EIO` for 3 s. Their meta records read well. Afterwards the checkpoints were gone, there was no primary, and `salvage` found no usable log.
+Errors past the first block of each newest segment left no primary even after a restart. Errors on running replicas left records unreadable until a restart.
 
-**Cause.** One readable file was taken as proof that the device worked, so all the others counted as damaged. Opening deletes damaged checkpoints, and records that the log ends at the head that it found. The test for this case had been narrowed to a device that refuses every read.
+**Cause.** The store took an unreadable block for wrong bytes, which never heal. Opening deleted such checkpoints, recorded the damage, and capped the log. A running replica dropped the entries from its index and asked only its peers for them. Short of room, it deleted their segments.
 
-**Partial fix.** A wholly unreadable file of 64 KiB or more stops the replica again, before opening changes anything. `TestADeviceThatReadsNothingKeepsItsFiles` in `internal/replica/store` has its readable meta records back.
+**Fix.** The store remembers which files gave read errors, and tries them again.
 
-**Cost.** One such file keeps a cold start waiting for an operator. The simulator's random faults lose sectors, but no whole files.
+- Damage that opening finds beside a read error is provisional: nothing is written. The replica changes its log only once a quorum of others say that they are whole. If the blocks read first, it opens its folder anew.
+- A segment that may hide a missing entry is not cut, trimmed, deleted or summarised. Its entries return to the index once they link to the entry after them.
+- A truncation that cannot read where to cut ends the run, and opening decides.
 
-**Still open.** Read errors in a smaller file, or in part of a larger one, count as lasting damage. With only the small checkpoints unreadable, the same run still loses the log. `TestACheckpointThatIsOnlyUnreadableIsKept` is expected to fail.
+**What failed.**
 
-A full fix would keep unreadable checkpoints, and record no end of the log, until peers have replaced them. It must also decide when such a disk is whole again, and keep hidden entries from returning once the replica has acted without them. It has not been built.
+- Stopping at any wholly unreadable file of 64 KiB left smaller files and partial errors, and let one file hold up a cold start. Stopping at two unreadable checkpoints too let two lost sectors stop a replica.
+- At first any beat counted towards that quorum. In 4 of about 2,300 simulated runs, a majority then gave up their files. Requiring a beat that echoes this run's clock, and so is no late one, ended that.
+- Keeping the hidden entries beside new ones until the replica has rejoined was not built. A later segment would then no longer prove that the log had left an earlier one.
 
-**A failed attempt.** Stopping also when both checkpoints are wholly unreadable saved all 2,000 records of that run. But two lost sectors do the same to small checkpoints, and must not stop a replica: `TestSeeds` and `TestResizesUnderRandomFaults` failed.
+**A second bug,** found by the new simulated fault. Entries that had been fetched again led up to the head, so opening did not look at their old segment's unreadable end. That hid later entries, and the disk passed for whole without committed ones. Every unreadable end now counts.
 
-**Two more runs,** by a further independent test, by a model:
+**Cost.** An unreadable segment is no longer deleted to make room for its replacement. The budget excuses one such segment, but a full file system does not.
 
-- Errors for 3 s at a start, past the first block of each replica's newest segment, left no primary even after a restart. `salvage` ended below the commit number, though every byte was on disk.
-- Errors for 12 s on all running replicas left `consume` with none of 2,000 records a minute later. A restart brought them back. That was not traced, and has no test.
+**Tests.** `retry_test.go` and `TestAMendedStretchDoesNotPassForTheEndOfTheLog` in `internal/replica/store`, `TestAClusterComesBackOnceItsStorageCanBeReadAgain`, the simulator's theme `read-errors`, and `UNREADABLE` in the Spin model.
+`TestReadErrorsAtAStartChangeNoFile` replaces a test that required the stop.

@@ -8,11 +8,11 @@
 
 **Fix.** `readAt` gives zeros for such a block, and checksums do the rest. One after the head of the newest segment marks the disk as damaged, since it may hide synced entries. The two small files count as missing, and peers supply what they held.
 
-**Still open.** A folder, or a file of 64 KiB or more, in which nothing can be read is fatal, so one such disk can keep a cold start waiting for an operator. `TestAWhollyUnreadableFileIsDamageToo` is expected to fail. Without that stop, a device that was away for a moment would have its checkpoints deleted, perhaps on every replica that shares it.
+**Limit.** A folder in which nothing at all can be read is a dead disk, and stops its replica.
 
 **What failed.** At first any segment with an unreadable end marked the disk as damaged. The simulator showed that a released segment then made a whole disk count as damaged.
 The first rule for a failed device was 16 bad blocks in one read. An independent test kept a cluster down with a bad stretch of 68 KiB.
 The second rule was a file of 64 KiB with no readable block. One such file still kept a cluster down, and a device that was away lost its smaller checkpoints.
-The third rule went on without any file, provided that another could be read. It [destroyed sound logs](passing-read-errors-cost-sound-files.md), so the replica now stops by either the second rule or the third.
+The third rule went on without any file, provided that another could be read. It [destroyed sound logs](passing-read-errors-cost-sound-files.md). It is safe now that the store keeps what it cannot read.
 
 **Tests.** `unreadable_test.go` in `internal/replica/store`, and `TestAnUnreadableFileCountsAsDamaged`, which replaces a test that required the stop. The simulator's disks now lose sectors. It forgets one whose file is recycled, since that would be a new fault when the log reached it.

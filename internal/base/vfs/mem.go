@@ -32,6 +32,7 @@ type Mem struct {
 	changes  int // calls so far that changed or synced something
 	haltAt   int // the value of changes at which calls start to fail, or -1
 	failSync bool
+	refuses  func(name string, from, until int64) bool
 }
 
 // dirOp moves a file between names. A creation has no from; a removal no to.
@@ -122,7 +123,7 @@ func (m *Mem) Open(name string, mode Mode) (File, error) {
 	if mode&Direct != 0 {
 		file.dropStaleCache()
 	}
-	return &memFile{m: m, inode: file, boot: m.boot, direct: mode&Direct != 0}, nil
+	return &memFile{m: m, name: name, inode: file, boot: m.boot, direct: mode&Direct != 0}, nil
 }
 
 // Rename implements FS.

@@ -127,6 +127,13 @@ func (m *Mem) LoseSector(name string, offset int64) {
 	m.names[name].unreadable = append(m.names[name].unreadable, offset)
 }
 
+// RefuseReads makes the chosen reads fail with EIO, until it is called with nil. It harms no byte, so a Clone reads well.
+func (m *Mem) RefuseReads(chosen func(name string, from, until int64) bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.refuses = chosen
+}
+
 // LoseRandomSector is to LoseSector what FlipRandomBit is to FlipBit.
 func (m *Mem) LoseRandomSector() string {
 	return m.spoilAtRandom(func(f *inode, bit int64) { f.unreadable = append(f.unreadable, bit/8) })

@@ -105,6 +105,7 @@ func (f *inode) dropStaleCache() {
 
 type memFile struct {
 	m      *Mem
+	name   string // when it was opened
 	inode  *inode
 	boot   int // -1 once closed
 	direct bool
@@ -138,6 +139,9 @@ func (f *memFile) ReadAt(b []byte, off int64) (int, error) {
 		return 0, syscall.EIO
 	}
 	cache := f.inode.cache
+	if until := min(off+int64(len(b)), int64(len(cache))); f.m.refuses != nil && off < until && f.m.refuses(f.name, off, until) {
+		return 0, syscall.EIO
+	}
 	n := copy(b, cache[min(off, int64(len(cache))):])
 	if n < len(b) {
 		return n, io.EOF

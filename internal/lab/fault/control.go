@@ -19,12 +19,13 @@ const (
 
 // Settings is every fault that is in force at one node.
 type Settings struct {
-	CutTo       []string // peer addresses that cannot hear this replica
-	CutFrom     []string // peer addresses that this replica cannot hear
-	MuteEdges   bool     // edges cannot hear this replica
-	DeafToEdges bool     // this replica cannot hear edges
-	StallDisk   bool     // writes and syncs hang
-	FullDisk    bool     // whatever needs new space fails with ENOSPC
+	CutTo         []string // peer addresses that cannot hear this replica
+	CutFrom       []string // peer addresses that this replica cannot hear
+	MuteEdges     bool     // edges cannot hear this replica
+	DeafToEdges   bool     // this replica cannot hear edges
+	StallDisk     bool     // writes and syncs hang
+	FullDisk      bool     // whatever needs new space fails with ENOSPC
+	UnreadableLog bool     // reads of the log's segments fail with EIO
 
 	// Limits in bytes a second, or 0 for none. The first two hold each way.
 	Rate       int64 // of all connections with other nodes together

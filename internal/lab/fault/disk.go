@@ -29,7 +29,9 @@ type Disk struct {
 	rate     atomic.Int64 // bytes a second
 	writes   pace
 	readRate atomic.Int64
-	reads    pace
+
+	unreadableLog atomic.Bool
+	reads         pace
 
 	// power is read-locked for every change. A power loss locks it for good.
 	power sync.RWMutex
@@ -61,6 +63,7 @@ func (d *Disk) apply(o Order) {
 	d.full.Store(o.Settings.FullDisk)
 	d.rate.Store(o.Settings.DiskRate)
 	d.readRate.Store(o.Settings.ReadRate)
+	d.unreadableLog.Store(o.Settings.UnreadableLog)
 	if o.FailSync {
 		d.failSync.Store(true)
 	}
@@ -107,7 +110,7 @@ func (d *Disk) Free() (int64, error) {
 
 // Open implements vfs.FS.
 func (d *Disk) Open(name string, mode vfs.Mode) (vfs.File, error) {
-	f := &file{disk: d}
+	f := &file{disk: d, name: name}
 	open := func() (err error) {
 		f.File, err = d.FS.Open(name, mode&^vfs.Create)
 		if errors.Is(err, fs.ErrNotExist) && mode&vfs.Create != 0 {

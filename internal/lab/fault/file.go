@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -82,6 +83,7 @@ type file struct {
 	vfs.File
 	disk  *Disk
 	inode *inode
+	name  string // when it was opened
 }
 
 // edit remembers what do is about to change, and runs it.
@@ -116,13 +118,20 @@ func (f *file) contents(from, to int64) ([]byte, error) {
 	block := int64(f.disk.BlockSize())
 	start := from - from%block
 	buf := vfs.Aligned(int((to-start+block-1)/block*block), int(block))
-	if n, err := f.ReadAt(buf, start); int64(n) < to-start {
+	if n, err := f.readPaced(buf, start); int64(n) < to-start {
 		return nil, errors.Join(io.ErrUnexpectedEOF, err)
 	}
 	return buf[from-start : to-start], nil
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	if f.disk.unreadableLog.Load() && strings.HasPrefix(f.name, "log-") {
+		return 0, &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
+	}
+	return f.readPaced(p, offset)
+}
+
+func (f *file) readPaced(p []byte, offset int64) (int, error) {
 	done := time.Now().Add(f.disk.reads.take(len(p), f.disk.readRate.Load()))
 	defer func() { time.Sleep(time.Until(done)) }()
 	return f.File.ReadAt(p, offset)

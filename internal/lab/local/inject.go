@@ -66,6 +66,11 @@ func (r *Replica) FillDisk(on bool) error {
 	return r.order(func(o *fault.Order) { o.Settings.FullDisk = on })
 }
 
+// FailLogReads makes every read of the replica's log fail with EIO, or lets it succeed again.
+func (r *Replica) FailLogReads(on bool) error {
+	return r.order(func(o *fault.Order) { o.Settings.UnreadableLog = on })
+}
+
 // MuteEdges keeps what the replica sends from reaching edges, or lets it through.
 func (r *Replica) MuteEdges(on bool) error {
 	return r.order(func(o *fault.Order) { o.Settings.MuteEdges = on })

@@ -226,13 +226,17 @@ func (w *World) keepCopies(machines ...*machine) {
 	}
 }
 
-// flipBits damages a disk. Every other machine's disk notices a little damage, and refuses to read that sector.
+// flipBits damages a disk. Every other machine's disk notices a little damage, and refuses to read that sector, or its whole file.
 func (w *World) flipBits(m *machine) {
 	count := pick(w.rand, 1, 3, 20)
-	for range count {
-		if count > 3 || m.index%2 == 0 || m.readableFiles() < 2 {
+	for i := range count {
+		switch {
+		case count > 3 || m.index%2 == 0 || m.readableFiles() < 2:
 			m.fs.FlipRandomBit()
-		} else {
+		case i == 2:
+			m.fs.LoseRandomFile()
+			w.count("unreadable file", 1)
+		default:
 			m.fs.LoseRandomSector()
 			w.count("unreadable sector", 1)
 		}

@@ -49,6 +49,7 @@ type machine struct {
 	// rejoined. P9 allows a minority of such disks.
 	bad       bool
 	rotten    bool // it went bad during this run
+	failing   bool // its disk gives read errors that will pass
 	sabotaged bool // a disk error is planted
 	abandoned bool // its log is of a history that a restore has left, of which the oracle knows nothing
 	onCopy    bool // its disk is a copy of files, which nobody has confirmed
@@ -164,7 +165,7 @@ func (m *machine) watchRecovery() {
 	if s.Member && m.borrowed {
 		w.failf("P9: replica %d was admitted while a quorum of disks was empty", m.index)
 	}
-	if m.rotten || m.leaving || !s.Member || !s.Whole {
+	if m.rotten || m.failing || m.leaving || !s.Member || !s.Whole {
 		return
 	}
 	fs := m.fs.Clone(1)
@@ -196,7 +197,8 @@ func (m *machine) stopped(err error) {
 		return
 	}
 	injected := errors.Is(err, vfs.ErrHalted) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC)
-	if expected := m.sabotaged && injected || m.bad && errors.Is(err, vsr.ErrMissing); !expected {
+	unreadable := errors.Is(err, vsr.ErrMissing) || errors.Is(err, vsr.ErrReopen) || errors.Is(err, store.ErrDeviceFailed)
+	if expected := m.sabotaged && injected || m.bad && unreadable; !expected {
 		m.w.failf("replica %d stopped: %v", m.index, err)
 	}
 	m.w.logf("replica %d stopped: %v", m.index, err)

@@ -15,12 +15,16 @@ import (
 type features struct {
 	kafka                                                   bool // a consumer group; only in focused runs
 	orders                                                  bool // fleet commands
+	readErrors                                              bool // on all replicas at once
 	split                                                   bool // which rules out all the others
 	mqtt, growth, expiries, shared, grouped, moved, resized bool
 }
 
 func featuresOf(seed uint64) features {
-	return features{mqtt: seed%5 == 0, growth: seed%13 == 6, expiries: seed%3 == 1, orders: seed%8 == 2, shared: seed%7 == 3, grouped: seed%7 == 5, resized: seed%13 == 9}
+	return features{
+		mqtt: seed%5 == 0, growth: seed%13 == 6, expiries: seed%3 == 1, orders: seed%8 == 2, shared: seed%7 == 3, grouped: seed%7 == 5, resized: seed%13 == 9,
+		readErrors: seed%17 == 8,
+	}
 }
 
 // A theme is a feature, and the faults that bear on it.
@@ -53,6 +57,8 @@ var themes = []theme{
 		[]string{"retention limit", "topics deleted", "consumer restart", "position deleted", "position made anew by a twin", "revocation"}},
 	{"disks", nil,
 		[]string{"crash in a write", "failed sync", "wiped disk", "old disk", "bit flip at rest", "bit flip in use", "lagging minority", "crash of all"}},
+	{"read-errors", func(f *features, _ *plan, _ *rand.Rand) { f.readErrors = true },
+		[]string{"crash", "crash of all", "partition", "handover", "consumer restart"}},
 	{"upgrade", func(_ *features, p *plan, _ *rand.Rand) { p.UpgradeBy = p.Length / 2 },
 		[]string{"crash", "handover", "edge crash", "gateway reboot"}},
 	{"moves", func(f *features, _ *plan, _ *rand.Rand) { f.moved = true },

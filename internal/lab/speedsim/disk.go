@@ -284,3 +284,7 @@ func (*disk) CheckNext() (int64, error) { return 0, nil }
 func (*disk) MendMeta() (bool, error) { return false, nil }
 
 func (*disk) CheckEnd(int) (bool, error) { return true, nil }
+
+func (*disk) Provisional() bool { return false }
+func (*disk) Unreadable() bool  { return false }
+func (*disk) Retry() error      { return nil }

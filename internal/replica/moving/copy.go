@@ -48,7 +48,7 @@ func (f *Follower) catchUp(ctx context.Context, state State) (err error) {
 		return setback{errors.New("it has yet to catch up")}
 	}
 	meta := vsr.Meta{View: max(f.held.Meta.View, f.held.Head.View, f.Lineup.FirstView()), Keep: keep, Folder: f.held.Meta.Folder}
-	if meta == f.held.Meta {
+	if meta == f.held.Meta && !f.Disk.Provisional() {
 		return nil
 	}
 	f.held.Meta = meta

@@ -139,6 +139,7 @@ func (*newDisk) Read(vsr.Op, int) ([]vsr.Entry, error)             { return nil,
 func (*newDisk) WriteCheckpoint(vsr.Header, io.WriterTo) error     { return nil }
 func (*newDisk) InstallCheckpoint() error                          { return nil }
 func (*newDisk) SaveMeta(vsr.Meta) error                           { return nil }
+func (*newDisk) Provisional() bool                                 { return false }
 func (*newDisk) Trim(vsr.Op) error                                 { return nil }
 
 // A node applies at once what it is given.

@@ -105,7 +105,7 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 	}
 	for {
 		err := runOnce(ctx, cfg, options)
-		if !errors.Is(err, moving.ErrLeftBehind) && !errors.Is(err, errRetired) {
+		if !errors.Is(err, moving.ErrLeftBehind) && !errors.Is(err, errRetired) && !errors.Is(err, vsr.ErrReopen) {
 			return err
 		}
 		options.Logger.Info("ended the replica's run", "because", err)

@@ -38,7 +38,7 @@ func (s *Store) inSegments(entries []vsr.Entry, store func([]vsr.Entry) error) e
 func (s *Store) Append(entries []vsr.Entry) error { return s.inSegments(entries, s.appendPiece) }
 
 func (s *Store) appendPiece(entries []vsr.Entry) error {
-	return s.change("appending to the log", func() error {
+	return s.changeLog("appending to the log", func() error {
 		if len(entries) == 0 {
 			return nil
 		}

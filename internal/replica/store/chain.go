@@ -47,7 +47,7 @@ func (s *Store) split(r *run, op vsr.Op) (early, late index, err error) {
 		return nil, nil, err
 	}
 	at := pieces.search(op + 1)
-	if at == 0 || pieces[at-1].last != op {
+	if _, _, lacking := pieces.hole(r.first(), r.last); lacking || pieces[at-1].last != op {
 		return nil, nil, fmt.Errorf("%s changed while it was being read, at op %d", r.seg.name, op)
 	}
 	// The run was a chain, so the pieces on each side still are.

@@ -106,7 +106,7 @@ func (s *Store) WriteCheckpoint(at vsr.Header, state io.WriterTo) error {
 // the head. Fill then stores entries up to that one, and Append those after it.
 // It is for building a folder that no replica is using yet.
 func (s *Store) StartAt(at vsr.Header, state io.WriterTo) error {
-	return s.change("starting at a checkpoint", func() error {
+	return s.changeLog("starting at a checkpoint", func() error {
 		if head := s.headOp(); head != 0 || at.Op == 0 {
 			return fmt.Errorf("cannot start at op %d with the head at op %d", at.Op, head)
 		}

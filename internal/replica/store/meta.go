@@ -151,7 +151,7 @@ func createFile(fsys vfs.FS, name string, write func(vfs.File) error) error {
 
 // SaveMeta implements vsr.Disk.
 func (s *Store) SaveMeta(m vsr.Meta) error {
-	return s.change("saving the meta record", func() error {
+	return s.changeLog("saving the meta record", func() error {
 		if err := s.leaveSpoiltSegment(); err != nil {
 			return err
 		}
@@ -180,6 +180,9 @@ func (s *Store) storeMeta(first int) error {
 
 // MendMeta implements vsr.Disk. A slow read holds up no write.
 func (s *Store) MendMeta() (mended bool, _ error) {
+	if s.Provisional() {
+		return false, nil
+	}
 	s.writingMeta.Lock()
 	stored := s.storedMeta
 	s.writingMeta.Unlock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"slices"
 	"strings"
@@ -54,11 +55,12 @@ func claim(fsys vfs.FS) (io.Closer, []string, error) {
 //
 // What lies after the head is hidden at once, but stays in the files until the
 // log next changes. So a cluster with too many damaged disks to go on destroys
-// no entry by trying.
+// no entry by trying. Damage that read errors may have caused is not even recorded until then: see provisional.go.
 func Open(fsys vfs.FS, id Identity, opts Options) (*Store, vsr.Recovered, error) {
 	var found vsr.Recovered
 	s := &Store{id: id, opts: opts.withDefaults(), nextSeq: 1, readBuffers: make(chan []byte, maxReaders)}
-	s.reserve.fs, s.fs = fsys, spendingFS{fsys, &s.reserve}
+	s.reserve.fs, s.fs = fsys, spendingFS{notingFS{fsys, &s.refusals}, &s.reserve}
+	s.refusals.blocks = map[string][]int64{}
 	if opts.Patient != nil {
 		s.fs = opts.Patient(s.fs)
 	}
@@ -136,7 +138,7 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 	}
 	// Cut every segment whose unreadable end may hold ops after the head.
 	err = s.forgetAfter(found.Head, func(seg *segment) bool {
-		return seg.last == 0 || seg.last >= found.Checkpoint.Op || s.index.find(seg.last+1) == nil
+		return seg.last == 0 || seg.last >= found.Checkpoint.Op || s.index.find(seg.last+1) == nil || seg.unreadableEnd > seg.end
 	})
 	if err != nil {
 		return found, err
@@ -152,14 +154,37 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 	meta.id, meta.Whole = s.id, meta.Whole && !found.Damaged
 	if found.Damaged {
 		meta.Folder = 0
+	} else {
+		meta.left = max(meta.left, s.spareUnreadableEnds())
 	}
 	meta.Replicas = cmp.Or(meta.Replicas, scanned.replicas)
 	meta.sealed, meta.capped = found.Head.Op, len(s.cuts) > 0
 	s.meta, found.Meta = meta, meta.Meta
-	if err := s.storeMeta(expendable); err != nil {
-		return found, err
+	s.pending.Store(&verdict{expendable, badCheckpoints})
+	if !found.Damaged || len(s.refusals.names()) == 0 {
+		if err := s.settle(); err != nil {
+			return found, err
+		}
 	}
-	return found, s.removeLeftovers(names, badCheckpoints)
+	return found, s.removeLeftovers(names, nil)
+}
+
+// spareUnreadableEnds calls off the cuts of the segments whose ends could not be read, and returns the last one's sequence number.
+// On a disk that is not damaged, the log had left these segments. So they hide only entries at or before the head.
+func (s *Store) spareUnreadableEnds() (last uint64) {
+	s.cuts = slices.DeleteFunc(s.cuts, func(c cut) bool {
+		spared := c.seg.unreadableEnd > c.end && c.seg.last <= s.head.Op
+		if spared {
+			c.seg.busy, c.seg.cut, last = false, false, max(last, c.seg.seq)
+		}
+		return spared
+	})
+	for _, seg := range s.segments {
+		if seg.unreadableEnd > seg.end {
+			seg.mayReach = s.current().at.Op
+		}
+	}
+	return last
 }
 
 // survey syncs and lists the segments and spares, and returns the checkpoints,
@@ -224,14 +249,16 @@ func (s *Store) followChain(head vsr.Header, limit vsr.Op) (vsr.Header, error) {
 // being received.
 func (s *Store) removeLeftovers(names []string, bad []checkpoint) error {
 	var doomed []string
+	s.mu.Lock()
 	for _, c := range append(bad, s.dropOldCheckpoints()...) {
 		doomed = append(doomed, checkpointName(c.at.Op))
 	}
+	s.mu.Unlock()
 	if slices.Contains(names, incomingName) {
 		doomed = append(doomed, incomingName)
 	}
 	for _, name := range doomed {
-		if err := s.fs.Remove(name); err != nil {
+		if err := s.fs.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

@@ -186,7 +186,7 @@ func (s *Store) reindex(op, split vsr.Op) error {
 func (s *Store) replaceRun(i int, pieces index) {
 	r := s.index[i]
 	if _, _, lacking := pieces.hole(r.first(), r.last); lacking {
-		r.seg.spoilt = true
+		r.seg.spoilt, r.seg.looked = true, false
 	}
 	s.index = slices.Replace(s.index, i, i+1, pieces...)
 }

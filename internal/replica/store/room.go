@@ -15,7 +15,10 @@ const leanShare = 3
 // It may be called from any one goroutine.
 func (s *Store) MakeRoom(budget, wantFree int64) error {
 	s.mu.Lock()
-	s.budget = budget
+	s.budget, s.replacing = budget, nil
+	if i := slices.IndexFunc(s.segments, func(seg *segment) bool { return s.isDead(seg) && s.mayHide(seg) }); i >= 0 {
+		s.replacing = s.segments[i]
+	}
 	s.mu.Unlock()
 	if err := errors.Join(s.dropDead(budget, wantFree), s.makeWay(0)); err != nil {
 		return err
@@ -42,6 +45,7 @@ func (s *Store) MakeRoom(budget, wantFree int64) error {
 
 // dropDead deletes the segments that damage has left no entry. A salvage could still
 // use parts of one, so while there is room it stays until its entries have been fetched again.
+// One that gave read errors always stays until then: see mayHide.
 func (s *Store) dropDead(budget, wantFree int64) error {
 	free, err := s.Free()
 	if err != nil {
@@ -49,8 +53,13 @@ func (s *Store) dropDead(budget, wantFree int64) error {
 	}
 	short := free < wantFree || s.Used() >= budget-budget/4
 	return s.dropSegments(func(seg *segment) bool {
-		return seg.spoilt && (short || s.index.find(seg.last) != nil) && !slices.ContainsFunc(s.index, func(r *run) bool { return r.seg == seg })
+		return s.isDead(seg) && (short || s.index.find(seg.last) != nil || s.refusals.has(seg.name))
 	})
+}
+
+// isDead reports whether damage has left a segment no entry. It needs Store.mu.
+func (s *Store) isDead(seg *segment) bool {
+	return seg.spoilt && !slices.ContainsFunc(s.index, func(r *run) bool { return r.seg == seg })
 }
 
 // makeWay deletes spares until the folder can grow by so many bytes and stay out of the last tenth of its budget.

@@ -31,16 +31,23 @@ type segment struct {
 	seq  uint64
 	key  frameKey
 
-	summarised bool // the summary lists it; guarded by Store.publishing
+	summarised bool  // the summary lists it; guarded by Store.publishing
+	found      index // entries that can be read again, and wait to be proved; owned by vsr.LaneBulk
 
-	last   vsr.Op // the highest op written to it, readable or not
-	end    int64  // of its last frame
-	size   int64  // of the file
-	stride int64  // between its index marks
-	busy   bool   // being written or cut, so Trim leaves it alone
-	spoilt bool   // damage has been found in it
+	last     vsr.Op // the highest op written to it, readable or not
+	end      int64  // of its last frame
+	size     int64  // of the file
+	stride   int64  // between its index marks
+	busy     bool   // being written or cut, so Trim leaves it alone
+	spoilt   bool   // damage has been found in it
+	released bool   // the store has forgotten it
 
-	unreadableEnd int64 // of the last block that Open could not read, or 0
+	unreadableEnd int64  // of the last block that Open could not read, or 0
+	mayReach      vsr.Op // if that hid the segment's end: the last op that it may have for a hole
+	looked        bool   // found is up to date, but for the blocks that Store.refusals has
+
+	cut   bool // its file ends at cutAt, or soon will
+	cutAt int64
 
 	allocated int64 // while the log is appended to it
 	checked   int64 // how far CheckEnd has read
@@ -149,6 +156,9 @@ func (s *Store) Trim(before vsr.Op) error {
 				return err
 			}
 		}
+		s.mu.Lock()
+		s.trimmed = max(s.trimmed, min(before, s.current().at.Op+1))
+		s.mu.Unlock()
 		return s.dropSegments(func(seg *segment) bool { return seg.last < before })
 	})
 }
@@ -172,13 +182,13 @@ func (s *Store) release(chosen func(*segment) bool) (released []*segment) {
 	defer s.mu.Unlock()
 	unwanted := func(seg *segment) bool { return !seg.busy && seg.last <= s.current().at.Op && chosen(seg) }
 	for _, seg := range s.segments {
-		if unwanted(seg) {
-			released, s.retiring = append(released, seg), s.retiring+seg.end
+		if unwanted(seg) && !s.mayHide(seg) && !s.Provisional() {
+			released, s.retiring, seg.released = append(released, seg), s.retiring+seg.end, true
 		}
 	}
 	if released != nil {
-		s.segments = slices.DeleteFunc(s.segments, unwanted)
-		s.index = slices.DeleteFunc(s.index, func(r *run) bool { return unwanted(r.seg) })
+		s.segments = slices.DeleteFunc(s.segments, func(seg *segment) bool { return seg.released })
+		s.index = slices.DeleteFunc(s.index, func(r *run) bool { return r.seg.released })
 	}
 	return released
 }

@@ -13,6 +13,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -80,7 +81,9 @@ type Store struct {
 	opts Options
 	lock io.Closer
 
-	reserve reserve
+	reserve  reserve
+	refusals refusals
+	pending  atomic.Pointer[verdict] // see provisional.go
 
 	// Owned by vsr.LaneLog.
 	meta metaRecord
@@ -109,11 +112,13 @@ type Store struct {
 	err         error
 	budget      int64 // of the last MakeRoom, or 0
 	head        vsr.Header
+	trimmed     vsr.Op // no entry before this one is wanted
 	index       index
 	allChecked  bool // no run in it is unchecked
 	cache       cache
 	segments    []*segment // oldest first
 	appending   *segment   // the one that holds the head, while the log goes on in it
+	replacing   *segment   // an unreadable one that will go once it has been fetched again, so that its room counts as free
 	retiring    int64      // bytes of the segments that have been released, and are still in the folder
 	spares      []spare
 	nextSeq     uint64
@@ -169,7 +174,7 @@ func (s *Store) Close() error {
 	switch failure := s.failure(); {
 	case errors.Is(failure, ErrClosed):
 		return nil
-	case failure == nil:
+	case failure == nil && !s.Provisional():
 		err = s.change("closing the log", func() error { return s.seal(s.headOp()) })
 	}
 	s.mu.Lock()

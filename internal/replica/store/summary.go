@@ -131,7 +131,7 @@ func (s *Store) summarise() error {
 	s.mu.Lock()
 	span := max(s.opts.SegmentSize/marksPerSegment, s.opts.SegmentSize*int64(len(s.index))/mostSummaryMarks)
 	for _, r := range s.index {
-		if seg, first := r.seg, r.marks[0]; r.last <= s.current().at.Op && !seg.busy && first.off == 0 && r.end == seg.end && r.lastSum != 0 {
+		if seg, first := r.seg, r.marks[0]; r.last <= s.current().at.Op && !seg.busy && first.off == 0 && r.end == seg.end && r.lastSum != 0 && !s.refusals.has(seg.name) {
 			list = append(list, segmentSummary{seg.seq, seg.key.seed, seg.size, r.end, r.fewerMarks(span), r.last, r.parent, r.lastSum})
 			if !seg.summarised {
 				unlisted = append(unlisted, seg)

@@ -123,7 +123,7 @@ func (s *Store) ReadReceived(load func(io.Reader) error) (vsr.Header, error) {
 
 // InstallCheckpoint implements vsr.Disk.
 func (s *Store) InstallCheckpoint() error {
-	return s.change("installing a checkpoint", func() error {
+	return s.changeLog("installing a checkpoint", func() error {
 		s.publishing.Lock()
 		defer s.publishing.Unlock()
 		c := s.received

@@ -22,7 +22,7 @@ type cut struct {
 // Truncate implements vsr.Disk. A crash in the middle leaves a prefix of the
 // old log that reaches at least to head.
 func (s *Store) Truncate(head vsr.Header) error {
-	return s.change("truncating the log", func() error {
+	return s.changeLog("truncating the log", func() error {
 		s.mu.Lock()
 		old, floor := s.head.Op, s.current().at.Op
 		s.mu.Unlock()
@@ -58,6 +58,14 @@ func (s *Store) forgetAfter(head vsr.Header, chosen func(*segment) bool) error {
 			return err
 		}
 	}
+	next := s.index.find(head.Op + 1)
+	// Read errors may hide the head's own frame. Cutting after the last readable one would then destroy entries that stay in the log.
+	blind := func(seg *segment) bool {
+		return seg.last > head.Op && s.index.find(head.Op) == nil && s.refusals.has(seg.name)
+	}
+	if s.head.Op > head.Op && next == nil && slices.ContainsFunc(s.segments, blind) {
+		return fmt.Errorf("the log cannot be read where it must be cut, after op %d: %w", head.Op, vsr.ErrReopen)
+	}
 	s.head = head
 	s.index = slices.Delete(s.index, s.index.search(head.Op+1), len(s.index))
 	s.cache.truncate(head.Op)
@@ -78,7 +86,10 @@ func (s *Store) forgetAfter(head vsr.Header, chosen func(*segment) bool) error {
 		if r := kept[seg]; r != nil {
 			c.end, c.last = r.end, r.last
 		}
-		s.cuts = append(s.cuts, c)
+		if next != nil && next.seg == seg && blind(seg) {
+			c.end, c.last = next.marks[0].off, head.Op
+		}
+		s.cuts, seg.cut, seg.cutAt = append(s.cuts, c), true, c.end
 	}
 	// Cutting from the back never opens a gap that would look like damage.
 	slices.SortStableFunc(s.cuts, func(a, b cut) int { return cmp.Compare(b.seg.last, a.seg.last) })

@@ -10,14 +10,16 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 )
 
+// ErrDeviceFailed follows a read error that the store cannot work around.
+var ErrDeviceFailed = errors.New("no other file of the folder can be read")
+
 // probeEvery is after how many unreadable blocks a read looks whether any part of the file can be read.
 const probeEvery = 16
 
 // readAt fills buf from off, at most piece bytes at a time, and returns the part of it that the file covers.
 // A block that the device cannot read is given as zeros, so that checksums find it like any other damage.
 //
-// But if nothing can be read of a file of probeEvery blocks, or of the whole folder, the device has failed, perhaps only for a while.
-// The read then fails, and so stops the replica before it replaces files that may be sound.
+// But if nothing can be read of the whole folder, the device has failed. The read then fails, and so stops the replica.
 func readAt(folder vfs.FS, f vfs.File, buf []byte, off int64, piece int) ([]byte, error) {
 	data, _, err := readAround(folder, f, buf, off, piece)
 	return data, err
@@ -44,7 +46,7 @@ func readAround(folder vfs.FS, f vfs.File, buf []byte, off int64, piece int) (_ 
 			n, want = n+got, n+got
 		case err == nil:
 			n += got
-		case !vfs.IsUnreadable(err) || (unreadable+1)%probeEvery == 0 && !readsAnywhere(f, size):
+		case !vfs.IsUnreadable(err):
 			return nil, 0, err
 		case refusal == nil:
 			refusal = err
@@ -52,6 +54,9 @@ func readAround(folder vfs.FS, f vfs.File, buf []byte, off int64, piece int) (_ 
 				return nil, 0, err
 			}
 		default:
+			if (unreadable+1)%probeEvery == 0 && !readsAnywhere(f, size) {
+				part = buf[n:] // a device can take seconds over each block that it refuses
+			}
 			clear(part)
 			n, unreadable = min(n+len(part), want), unreadable+1
 			unreadableEnd = off + int64(n)
@@ -84,18 +89,23 @@ func checkDevice(folder vfs.FS, refusal error) error {
 	if len(names) == 0 || slices.ContainsFunc(names, reads) {
 		return nil
 	}
-	return fmt.Errorf("%w, and no other file of the folder can be read", refusal)
+	return fmt.Errorf("%w, and %w", refusal, ErrDeviceFailed)
 }
 
 // readsAnywhere tries a few blocks, from a file's first to its last.
 func readsAnywhere(f vfs.File, size int64) bool {
 	const mostTries = 9
-	block, blocks := vfs.Aligned(pageSize, pageSize), roundUp(size, pageSize)/pageSize
+	blocks := roundUp(size, pageSize) / pageSize
 	tries := min(blocks, mostTries)
 	for try := range tries {
-		if n, _ := f.ReadAt(block, (blocks-1)*try/max(1, tries-1)*pageSize); n > 0 {
+		if readsBlock(f, (blocks-1)*try/max(1, tries-1)*pageSize) {
 			return true
 		}
 	}
 	return false
+}
+
+func readsBlock(f vfs.File, offset int64) bool {
+	n, _ := f.ReadAt(vfs.Aligned(pageSize, pageSize), offset)
+	return n > 0
 }

@@ -2,12 +2,10 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"syscall"
 	"testing"
 
 	"corvale.example/harrowgate/internal/base/vfs"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 )
 
 func TestAnUnreadableSectorIsDamageLikeAnyOther(t *testing.T) {
@@ -57,43 +55,20 @@ func TestAWhollyUnreadableFileIsDamageToo(t *testing.T) {
 	for page := range r.sizeOf(segmentPrefix)/pageSize + 1 {
 		r.mem.LoseSector(r.files(segmentPrefix)[0], page*pageSize)
 	}
-	r.mem.PowerCut()
-	_, _, err := Open(r.fs, testID, r.opts)
-	if !errors.Is(err, syscall.EIO) {
-		check(t, err)
-	}
-	knownbug.Expect(t, err)
-}
-
-func TestADeviceThatReadsNothingKeepsItsFiles(t *testing.T) {
-	r := newRig(t, vfs.NewMem(1), 1, Options{SegmentSize: 1 << 18, CacheSize: -1})
-	check(t, r.Append(r.extend(20*pageSize)))
-	r.checkpoint(1, "state")
-	r.mem.LoseSector(checkpointName(1), 0)
-	for page := range r.sizeOf(segmentPrefix)/pageSize + 1 {
-		r.mem.LoseSector(r.files(segmentPrefix)[0], page*pageSize)
-	}
-	r.mem.PowerCut()
-	if _, _, err := Open(r.fs, testID, r.opts); !errors.Is(err, syscall.EIO) || len(r.files(checkpointPrefix)) != 1 {
-		t.Fatalf("opening gave %v, and left the checkpoints %q", err, r.files(checkpointPrefix))
-	}
-}
-
-func TestACheckpointThatIsOnlyUnreadableIsKept(t *testing.T) {
-	r := newRig(t, vfs.NewMem(1), 1, Options{SegmentSize: 1 << 18, CacheSize: -1})
+	r.crash(0, true)
 	r.add(1)
-	r.checkpoint(1, "state")
-	r.mem.LoseSector(checkpointName(1), 0)
-	r.mem.PowerCut()
-	_, _, err := Open(r.fs, testID, r.opts)
-	if !errors.Is(err, syscall.EIO) {
-		check(t, err)
-	}
-	var shown error
-	if len(r.files(checkpointPrefix)) == 0 {
-		shown = fmt.Errorf("opening deleted %s, which nothing has replaced", checkpointName(1))
-	}
-	knownbug.Expect(t, shown)
+	r.crash(1, false)
+}
+
+// Entries that were fetched again can lead up to the head, though the unreadable end of their old segment has later ones.
+func TestAMendedStretchDoesNotPassForTheEndOfTheLog(t *testing.T) {
+	r := newRig(t, vfs.NewMem(1), 1, Options{SegmentSize: 1 << 16, CacheSize: -1})
+	r.add(36)
+	r.checkpoint(30, "state")
+	r.mem.LoseSector(r.files(segmentPrefix)[0], pageSize)
+	r.lacks(21, 36)
+	check(t, r.Fill(r.want[21:33]))
+	r.crash(32, true)
 }
 
 // An absentDevice takes writes, and refuses every read.

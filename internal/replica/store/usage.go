@@ -22,6 +22,9 @@ func (s *Store) Usage() Usage {
 	for _, seg := range s.segments {
 		u.Spare += seg.size - seg.end
 	}
+	if seg := s.replacing; seg != nil && !seg.released {
+		u.Log, u.Spare = u.Log-seg.end, u.Spare+seg.end
+	}
 	for _, c := range s.checkpoints {
 		u.Checkpoints += c.size
 	}

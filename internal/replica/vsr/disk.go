@@ -11,6 +11,9 @@ import (
 // is the only error of a Disk that does not stop the replica.
 var ErrMissing = errors.New("not on this disk")
 
+// ErrReopen ends a run of a replica that can go on once its disk has been opened anew.
+var ErrReopen = errors.New("the data folder must be opened anew")
+
 // Meta is what a replica remembers beside its log and checkpoint.
 type Meta struct {
 	View View // it speaks in no earlier view
@@ -34,8 +37,8 @@ type Recovered struct {
 	// is no checkpoint or it does not verify.
 	Checkpoint Header
 	// Head is the last entry of the unbroken hash chain that continues from
-	// Checkpoint, or Checkpoint itself. Nothing after it can be read or comes
-	// back later.
+	// Checkpoint, or Checkpoint itself. Nothing after it can be read, or comes
+	// back later unless the disk is still Provisional.
 	Head Header
 	// Damaged says that something synced is gone from Meta, Checkpoint or the
 	// log after it. A torn tail is not damage, nor is a hole below Checkpoint.
@@ -50,13 +53,21 @@ type Recovered struct {
 // method returns.
 //
 // SaveMeta, Append, SetAside, Truncate and InstallCheckpoint are called from LaneLog.
-// Fill, Trim, WriteCheckpoint, ReceiveCheckpoint and ReadReceived are called
-// from LaneBulk. The other methods are called from any goroutine, and Hole and
-// Locate never wait for the device.
+// Fill, Retry, Trim, WriteCheckpoint, ReceiveCheckpoint and ReadReceived are called
+// from LaneBulk. The other methods are called from any goroutine, and Hole,
+// Locate, Provisional and Unreadable never wait for the device.
 type Disk interface {
 	SaveMeta(Meta) error
 	// MendMeta rereads what was saved last, and writes it again where it is damaged.
 	MendMeta() (mended bool, err error)
+
+	// Provisional reports whether Recovered.Damaged may be due to read errors, and is not yet recorded. Opening the
+	// disk again may then find it whole. SaveMeta, Append, Truncate and InstallCheckpoint make the damage final.
+	Provisional() bool
+	// Unreadable reports whether read errors may hide something that is wanted.
+	Unreadable() bool
+	// Retry tries those reads again, and fills holes with what it finds. A Provisional disk gives ErrReopen if any succeeds.
+	Retry() error
 
 	// Append adds consecutive entries after the head.
 	Append(entries []Entry) error

@@ -36,6 +36,7 @@ type Replica struct {
 	health  Health
 	err     error
 	now     time.Duration
+	began   time.Duration
 
 	meta  Meta // the disk may be behind: see writer.saved
 	mode  mode
@@ -77,6 +78,7 @@ type Replica struct {
 	transfer  transfer
 	scrubber  scrubber
 	repair    repair
+	retrier   retrier
 	digests   digests
 	checked   checked
 	counts    Counts
@@ -93,6 +95,8 @@ func New(cfg Config, host Host, disk Disk, machine Machine, health Health, found
 	r.writer = writer{saved: found.Meta, written: found.Head.Op, synced: found.Head.Op}
 	r.saver.current, r.saver.previous = found.Checkpoint.Op, found.Checkpoint.Op
 	r.pulse.ticked, r.election.governed = r.now, r.now
+	r.began = r.now
+	r.postponeRetry()
 	if !r.enterLineup() {
 		return r
 	}
@@ -124,6 +128,7 @@ func (r *Replica) Tick() {
 		r.watchCandidacy()
 		r.mendHistory()
 		r.scrub()
+		r.retryUnreadable()
 		r.release()
 		r.applier.rested = true
 		r.proceed()

@@ -38,6 +38,9 @@ func (r *Replica) release() {
 		t.due = r.now + 4*r.cfg.Suspect // each change costs a sync
 		r.meta.Keep = r.keep()
 	}
+	if r.disk.Provisional() {
+		return // it would trim nothing
+	}
 	r.examineStub()
 	unneeded := max(min(t.released, r.writer.saved.Keep), t.stub.releasedBefore)
 	if before := min(unneeded, r.saver.previous+1, r.lentFrom()); before > t.trimmed && !t.trimming {

@@ -116,6 +116,10 @@ func (r *Replica) Status() Status {
 	default:
 		s.Reason = "catching up and waiting for a quorum of others to admit it"
 	}
+	if r.err == nil && r.keepsUnreadable() {
+		s.Reason = fmt.Sprintf("its disk gives read errors, so it keeps its files as they are and tries them again, "+
+			"until they can be read or %d other replicas with whole disks are in reach", r.cfg.quorum())
+	}
 	return s
 }
 

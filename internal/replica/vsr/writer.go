@@ -30,6 +30,9 @@ func (r *Replica) flush() {
 	if w.busy || w.saved == r.meta && !w.resave && w.written == head && w.cut == nil && !w.install {
 		return
 	}
+	if r.keepsUnreadable() {
+		return
+	}
 	meta, stale, aside, cut, install := r.meta, w.saved != r.meta || w.resave, w.aside, w.cut, w.install
 	entries := r.log.entries(w.written+1, head, r.cfg.PipelineBytes)
 	w.written, w.resave = w.written+Op(len(entries)), false

@@ -47,6 +47,9 @@
 #ifndef UNCHECKED
 #define UNCHECKED 0   /* whether a replica may start, rejoin and vote with a damaged committed entry that it has yet to check */
 #endif
+#ifndef UNREADABLE
+#define UNREADABLE 0  /* whether any number of replicas may start with passing read errors, in place of all other faults of disks: see vsr/unreadable.go */
+#endif
 #ifndef MISTAKE
 #define MISTAKE 0
 #endif
@@ -65,6 +68,8 @@
 #define SKIP_WHAT_IS_RETAINED   11
 #define TRANSFER_ACROSS_VIEWS   12
 #define WHOLE_BEFORE_THE_CHECK  30
+#define GIVE_UP_AT_ONCE         31
+#define UNREADABLE_BUT_WHOLE    32
 #define ANY_RUN_IS_A_MEMBER     20
 #define ANY_FOLDER_IS_WHOLE     21
 #define BEGIN_AGAIN             22
@@ -103,6 +108,13 @@ byte emptied, aged;
 byte unchecked;               /* bit r */
 byte damaged[N];              /* the entry, or 0 */
 byte restarts;
+
+/* A replica with provisional damage changes nothing on its disk, which still holds these. */
+byte provisional;             /* bit r */
+#if UNREADABLE
+byte hiddenView[N], hiddenHead[N];
+bool hiddenWhole[N];
+#endif
 
 /* An operator's permit names the run of each replica that is up, and 0 for each that is absent. */
 bool permitted;
@@ -339,6 +351,36 @@ inline openView() {
 	fi
 }
 
+#if UNREADABLE
+inline endProvisional() { provisional = provisional & ~bitOf(i); hiddenView[i] = 0; hiddenHead[i] = 0; hiddenWhole[i] = false }
+
+/* Replica i finds all that it had not given up. Or read errors hide its meta record, and the end of its log. */
+inline startUnderReadErrors() {
+	if
+	:: provisional & bitOf(i) -> view[i] = hiddenView[i]; head[i] = hiddenHead[i]; whole[i] = hiddenWhole[i]; endProvisional()
+	:: else
+	fi;
+	select (e : 0 .. made);
+	if
+	:: skip
+	:: e == 0 || holds(head[i], e) ->
+		provisional = provisional | bitOf(i); hiddenView[i] = view[i]; hiddenHead[i] = head[i]; hiddenWhole[i] = whole[i];
+		head[i] = e; view[i] = viewOf[e]; whole[i] = whole[i] && MISTAKE == UNREADABLE_BUT_WHOLE
+	fi
+}
+
+/* Replica i gives up what it cannot read, if a quorum of others is whole. A cold start must still be possible afterwards. */
+inline giveUp() {
+	for (k : 0 .. N - 1) { count = count + whole[k] };
+	if
+	:: count >= QUORUM || MISTAKE == GIVE_UP_AT_ONCE ->
+		emptied = emptied | bitOf(i); endProvisional();
+		members(emptied); assert(count < QUORUM)
+	:: else
+	fi
+}
+#endif
+
 /* Replica i starts again: on its own disk, an empty one, or an old copy. A minority of
    disks may be bad in any way. More may be, if all of those are empty. */
 inline restart() {
@@ -349,6 +391,9 @@ inline restart() {
 	:: MISTAKE != TRUST_THE_DISK -> boot[i]++; member[i] = false
 	:: else
 	fi;
+#if UNREADABLE
+	startUnderReadErrors();
+#else
 	members(emptied | aged | unchecked | bitOf(i));
 	if
 	:: skip
@@ -364,6 +409,7 @@ inline restart() {
 		select (e : 1 .. made); /* any log at all, which is more than an old copy could hold */
 		aged = aged | bitOf(i); head[i] = e; view[i] = viewOf[e]; whole[i] = true
 	fi;
+#endif
 	if
 	:: TRANSFERS && ((emptied | aged) & bitOf(i)) -> lost = lost | bitOf(i); skipped[i] = 0; known[i] = 0
 	:: else
@@ -432,6 +478,13 @@ active proctype cluster() {
 	do
 	:: atomic {
 		select (i : 0 .. N - 1);
+#if UNREADABLE
+		if
+		:: provisional & bitOf(i) -> giveUp(); goto done
+		:: (provisional & bitOf(i)) && restarts < RESTARTS -> restart(); goto done
+		:: else
+		fi;
+#endif
 		/* Once the last entry is made, only following can still break the property. */
 		if
 		/* The primary takes a write, */
@@ -537,7 +590,7 @@ active proctype cluster() {
 #if UNCHECKED
 		skip; d_step { findGoodCopies(); skip };
 #endif
-		i = 0; j = 0; k = 0; e = 0; t = 0; c = 0; count = 0; voters = 0
+done:		i = 0; j = 0; k = 0; e = 0; t = 0; c = 0; count = 0; voters = 0
 	};
 	od
 }

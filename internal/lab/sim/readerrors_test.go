@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/lab/slow"
+)
+
+func TestAClusterComesBackByItselfAfterReadErrorsOnEveryReplica(t *testing.T) {
+	t.Parallel()
+	restarts := map[string]func(w *World){
+		"running": func(*World) {},
+		"at once": (*World).crashAll,
+		"in turn": func(w *World) {
+			for _, m := range w.machines {
+				m.restartOn(func(*machine) {})
+				w.runFor(time.Second)
+			}
+		},
+	}
+	for name, restart := range restarts {
+		for _, r := range []refusal{{"l", 0, roomyDisk}, {"l", 4096, roomyDisk}, {"c", 0, roomyDisk}, {"m", 0, roomyDisk}, {"lc", 0, roomyDisk}} {
+			t.Run(fmt.Sprint(name, r), func(t *testing.T) {
+				t.Parallel()
+				p := calmPlan()
+				p.SegmentSize, p.VSR.Scrub = 16<<10, 20*ms
+				script(t, p, func(w *World, _ []*machine) {
+					w.churn(150)
+					for _, m := range w.machines {
+						w.self.after(8*time.Second, m.failReads(r))
+					}
+					restart(w)
+					w.runFor(8 * time.Second)
+					w.put()
+					w.settle()
+				})
+			})
+		}
+	}
+}
+
+func TestReadErrorsUnderRandomFaults(t *testing.T) {
+	slow.Skip(t)
+	t.Parallel()
+	run, _ := Focused("read-errors")
+	for _, f := range Sweep(run, 1, 300, 1).Failures {
+		t.Fatalf("%v\nreplay it with: go run ./cmd/harrowgate-sim -focus read-errors -replay %d", f.Err, f.Seed)
+	}
+}

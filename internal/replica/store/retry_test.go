@@ -1,0 +1,164 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// trimmedRig has ops 42 to 200 in segments of 41 entries and three blocks, and checkpoints at ops 130 and 170.
+func trimmedRig(t *testing.T) *rig {
+	r := newRig(t, vfs.NewMem(1), 1, Options{SegmentSize: 2 * pageSize, CacheSize: -1})
+	r.add(200)
+	r.checkpoint(130, "older")
+	r.checkpoint(170, "newer")
+	check(t, r.Trim(42))
+	return r
+}
+
+// refuse gives read errors from an offset on, in the files whose names begin with any of some prefixes. It ends earlier ones.
+func (r *rig) refuse(offset int64, prefixes ...string) {
+	r.mem.RefuseReads(func(name string, _, until int64) bool {
+		return until > offset && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	})
+}
+
+func (r *rig) contents() map[string][]byte {
+	all := map[string][]byte{}
+	for _, name := range r.files("") {
+		all[name] = readFile(r.fs, name)
+	}
+	return all
+}
+
+// tryAll reads every entry, so that those which cannot be read become holes.
+func (r *rig) tryAll() {
+	for op := range r.top() {
+		if _, err := r.Read(op+1, 1); !errors.Is(err, vsr.ErrMissing) {
+			check(r.t, err)
+		}
+	}
+}
+
+func TestReadErrorsAtAStartChangeNoFile(t *testing.T) {
+	for name, refuse := range map[string]func(*rig){
+		"checkpoints":           func(r *rig) { r.refuse(0, checkpointPrefix) },
+		"newer checkpoint":      func(r *rig) { r.refuse(0, checkpointName(170)) },
+		"meta records":          func(r *rig) { r.refuse(0, metaNames[:]...) },
+		"all but meta records":  func(r *rig) { r.refuse(0, checkpointPrefix, segmentPrefix) },
+		"ends of segments":      func(r *rig) { r.refuse(pageSize, segmentPrefix) },
+		"end of newest segment": func(r *rig) { r.refuse(pageSize, slices.Max(r.files(segmentPrefix))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := trimmedRig(t)
+			r.crash(200, false)
+			before := r.contents()
+			refuse(r)
+			r.mem.PowerCut()
+			if found := r.open(); !found.Damaged || found.Meta.Whole {
+				t.Fatalf("opening found no damage: %+v", found)
+			}
+			must(r.MendMeta())
+			check(t, errors.Join(r.MakeRoom(1, 0), r.Trim(100), r.Retry()))
+			r.refuse(0)
+			if err := r.Retry(); !errors.Is(err, vsr.ErrReopen) {
+				t.Errorf("once the errors had passed, trying again gave %v", err)
+			}
+			check(t, r.Close())
+			maps.DeleteFunc(before, func(name string, _ []byte) bool { return strings.HasPrefix(name, sparePrefix) })
+			if !maps.EqualFunc(before, r.contents(), bytes.Equal) {
+				t.Errorf("files were changed, and these are left: %q", r.files(""))
+			}
+			if found := r.crash(200, false); !found.Meta.Whole || found.Checkpoint.Op != 170 {
+				t.Errorf("the next opening found %+v", found)
+			}
+			r.holds(42, 200)
+		})
+	}
+}
+
+func TestUnreadableEntriesDoNotReturnOnceTheLogHasGoneOnWithoutThem(t *testing.T) {
+	r := trimmedRig(t)
+	r.refuse(pageSize, slices.Max(r.files(segmentPrefix)))
+	r.crash(184, true)
+	r.add(1)
+	r.refuse(0)
+	check(t, r.Retry())
+	if r.crash(185, false).Meta.Whole {
+		t.Error("the damage was forgotten")
+	}
+}
+
+func TestAnOldLogThatCanBeReadAgainReturns(t *testing.T) {
+	for _, offset := range []int64{0, pageSize} {
+		for _, restarts := range []bool{false, true} {
+			r := trimmedRig(t)
+			names := r.files(segmentPrefix)
+			r.refuse(offset, names[:len(names)-1]...)
+			if restarts {
+				r.crash(200, false)
+			}
+			r.tryAll()
+			r.add(1)
+			r.checkpoint(201, "state")
+			check(t, errors.Join(r.Trim(80), r.MakeRoom(1, 0), r.Retry()))
+			if !r.Unreadable() {
+				t.Error("the errors hid nothing")
+			}
+			r.refuse(0)
+			check(t, r.Retry())
+			r.holds(80, 201)
+			r.crash(201, false)
+			r.holds(80, 201)
+		}
+	}
+}
+
+func TestASummarisedLogThatCanBeReadAgainReturns(t *testing.T) {
+	r := summarisedRig(t)
+	r.crash(42, false)
+	r.refuse(0, segmentPrefix)
+	r.lacks(1, 42)
+	r.refuse(0)
+	check(t, r.Retry())
+	r.holds(1, 42)
+}
+
+func TestAnUnreadableSegmentGoesOnceItHasBeenReplaced(t *testing.T) {
+	r := trimmedRig(t)
+	name := r.files(segmentPrefix)[1]
+	r.refuse(0, name)
+	r.crash(200, false)
+	check(t, r.Trim(42))
+	for _, through := range []int{122, 123} {
+		check(t, errors.Join(r.Fill(r.want[83:through+1]), r.MakeRoom(1, 0)))
+		if kept := len(r.files(name)) > 0; kept != (through < 123) {
+			t.Errorf("with its entries replaced through op %d, the segment is kept: %v", through, kept)
+		}
+	}
+	r.holds(42, 200)
+}
+
+func TestATruncationCutsNoEntryThatIsOnlyUnreadable(t *testing.T) {
+	r := trimmedRig(t)
+	r.refuse(pageSize, segmentPrefix)
+	if err := r.Truncate(r.want[195].Header); !errors.Is(err, vsr.ErrReopen) {
+		t.Errorf("truncating among unreadable entries gave %v", err)
+	}
+	r.refuse(0)
+	r.crash(200, false)
+
+	r.mem.RefuseReads(func(name string, from, _ int64) bool {
+		return from < pageSize && strings.HasPrefix(name, segmentPrefix)
+	})
+	check(t, r.Truncate(r.want[185].Header)) // the next entry can be read
+	r.refuse(0)
+	r.crash(185, false)
+	r.holds(42, 185)
+}

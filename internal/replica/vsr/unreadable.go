@@ -1,0 +1,40 @@
+package vsr
+
+import "time"
+
+// Read errors can pass, and storage that replicas share gives them to all at once. So a replica keeps trying what it could not
+// read, and gives none of it up unless a quorum of other disks is whole. Those then have every committed entry, and keep it.
+
+// retryEvery is the pause between tries, in units of Config.Suspect.
+const retryEvery = 4
+
+type retrier struct {
+	due  time.Duration
+	busy bool
+}
+
+// keepsUnreadable reports whether the disk must stay as it is, since a change would make its provisional damage final.
+func (r *Replica) keepsUnreadable() bool {
+	return r.disk.Provisional() && r.count(r.isStillWhole) < r.cfg.quorum()
+}
+
+// isStillWhole reports whether a peer has said that its disk is whole since it heard this run. An earlier
+// beat may be a late one, from before that peer counted on this disk and gave up part of its own.
+func (r *Replica) isStillWhole(i int) bool {
+	echo := r.peers[i].Echoes[r.cfg.Index]
+	return r.live(i) && r.peers[i].Whole && echo > r.began && echo < r.now+r.timeout()
+}
+
+func (r *Replica) postponeRetry() { r.retrier = retrier{due: r.now + retryEvery*r.cfg.Suspect} }
+
+func (r *Replica) retryUnreadable() {
+	if r.retrier.busy || r.now < r.retrier.due {
+		return
+	}
+	r.postponeRetry()
+	// If the others can do without this disk, a sector that reads only now and then must not end one run after another.
+	if r.disk.Unreadable() && (!r.disk.Provisional() || r.keepsUnreadable()) {
+		r.retrier.busy = true
+		r.run(LaneBulk, "try the unreadable files again", r.disk.Retry, r.postponeRetry, nil)
+	}
+}
