@@ -126,9 +126,18 @@ func (f *follower) spanEndsBy(ctx context.Context, group int, commit uint64) boo
 		case err != nil:
 			return false
 		case batch.ServedBy == group:
-			return !batch.Released && batch.Through <= commit
+			return f.span.endsBy(batch, commit)
 		}
 	}
+}
+
+// endsBy judges that first answer. Before the date's last fall, it may have begun at a record that was dated ahead.
+func (s *span) endsBy(first client.Batch, commit uint64) bool {
+	passed := first.Through
+	if len(first.Records) > 0 {
+		passed = first.Records[0].Commit - 1
+	}
+	return !first.Released && s.lastFall(first.ServedBy) <= passed && first.Through <= commit
 }
 
 // cut takes the records that are not in the span out of a batch, and reports whether every group has now passed its end.

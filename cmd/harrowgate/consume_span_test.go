@@ -25,3 +25,15 @@ func TestASpanGoesOnPastRecordsThatWereDatedAhead(t *testing.T) {
 		t.Errorf("it has the records of seconds %v", got)
 	}
 }
+
+func TestARecordThatWasDatedAheadExcusesNoLossInASpan(t *testing.T) {
+	s := span{since: time.Unix(10, 0), until: time.Unix(20, 0), fell: []wire.Commit{3}}
+	for stop, want := range map[uint64]bool{2: false, 5: true, 6: false} {
+		if s.endsBy(client.Batch{Through: stop}, 5) != want {
+			t.Errorf("a read from its end stops at %d, so that it has ended by 5 is %v", stop, want)
+		}
+	}
+	if s.endsBy(client.Batch{Through: 5, Records: []client.Record{{Commit: 3, Time: time.Unix(90, 0)}}}, 5) {
+		t.Error("it has ended at a record that was dated ahead")
+	}
+}

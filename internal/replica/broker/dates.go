@@ -83,6 +83,17 @@ func (d *dates) earliest() int64 {
 	return int64(d.eras[1].clock - d.eras[1].lead)
 }
 
+// peak returns the latest date from which the date fell at or below a commit number, in Unix nanoseconds, or 0.
+// A date that was ahead counts as what it should have been.
+func (d *dates) peak(through wire.Commit) (peak int64) {
+	for i := 1; i < len(d.eras) && d.eras[i].after <= through; i++ {
+		if e, before := d.eras[i], d.eras[i-1].lead; e.lead > before {
+			peak = max(peak, int64(e.clock-max(before, d.eras[len(d.eras)-1].lead)))
+		}
+	}
+	return peak
+}
+
 // of returns an entry's date in Unix nanoseconds, or 0 if it has no clock.
 func (d *dates) of(e *vsr.Entry) int64 {
 	clock := time.Duration(e.Clock) * time.Millisecond

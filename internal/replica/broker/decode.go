@@ -35,7 +35,7 @@ func (d *Decoder) View() logread.View {
 	view := logread.View{Op: v.op, Commit: v.commit, Floor: v.floor.commit, Released: v.floor.lastRecord, Gone: v.gone, Parcels: v.parcels, Discards: v.discards, Trail: v.trail}
 	view.Skips, view.Views, view.Holds = v.skips, v.views, d.broker.holds
 	view.Falls, view.Ownership = v.dates.falls, v.ownership
-	view.Dated = v.dates.earliest()
+	view.Dated, view.Peak = v.dates.earliest(), v.dates.peak(v.gone)
 	if v.ledger != nil {
 		view.Ledger = v.ledger
 	}

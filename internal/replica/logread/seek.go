@@ -24,7 +24,7 @@ func (r *Reader) judgeUntimed(q *Query) error {
 }
 
 // seek raises a query's position over the entries from before its Since. Once it has passed one, the
-// query lacks nothing from below the floor. If it lacks a later record, take says so on meeting that.
+// query lacks nothing from below the floor, unless the date fell there. If it lacks a later record, take says so on meeting that.
 func (r *Reader) seek(q *Query) error {
 	a := &q.Answer
 	for _, fall := range r.view.Falls {
@@ -48,7 +48,7 @@ func (r *Reader) bisect(q *Query, end wire.Commit) error {
 			return err
 		}
 		if old {
-			a.Through, a.Released, a.Sure = min(last, end), false, false
+			a.Through, a.Released, a.Sure = min(last, end), a.Released && q.Since <= r.view.Peak, false
 		} else {
 			high = max(first, 1) - 1
 		}

@@ -38,6 +38,7 @@ type View struct {
 	Parcels []Parcel      // in order of their records
 	Falls   []wire.Commit // the last commit numbers before the date fell, oldest first
 	Dated   int64         // a date from after the last record that has no time, or 0 if none is known
+	Peak    int64         // released records may be this new, though older ones follow them
 
 	Discards Discards
 	Trail    Trail
