@@ -65,7 +65,19 @@ func runDetached(ctx context.Context, do func(moved func()) error) error {
 func watch(ctx context.Context, first time.Duration) (_ context.Context, allow func(time.Duration), end func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(first, func() { cancel(errStalled) })
-	return ctx, func(d time.Duration) { timer.Reset(d) }, func() { timer.Stop(); cancel(nil) }
+	moved, _ := ctx.Value(progressKey{}).(func())
+	return ctx, func(d time.Duration) {
+		if timer.Reset(d); moved != nil {
+			moved()
+		}
+	}, func() { timer.Stop(); cancel(nil) }
+}
+
+type progressKey struct{}
+
+// WithProgress returns a context under which a store calls moved whenever data moves, from any goroutine.
+func WithProgress(ctx context.Context, moved func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, moved)
 }
 
 // A watchedReader reports each Read, and keeps those small.

@@ -29,7 +29,7 @@ import (
 
 const (
 	pollPeriod = time.Second
-	// lastLook bounds the time for which a promotion waits for the store, which may be lost too.
+	// lastLook bounds the time for which a promotion waits for a silent store, which may be lost too.
 	lastLook = 5 * time.Second
 	// holdFor is how long a replica stays at one entry for a promotion that may have been given up.
 	holdFor = time.Minute
@@ -48,6 +48,7 @@ type mirror struct {
 	settled    bool
 	served     bool         // see salvage.ErrServed
 	toldGroups atomic.Int64 // see inquiry
+	last       lastRound
 
 	archive *backup.Archive
 	rebuild *salvage.Rebuild // nil while the data folder is closed
@@ -61,6 +62,7 @@ type mirror struct {
 
 func newMirror(replica config.Replica, log *slog.Logger, standing *atomic.Pointer[Standing]) (m *mirror, err error) {
 	m = &mirror{config: replica, log: log, standing: standing, orders: make(chan func())}
+	m.last.ctx, m.last.abandon = context.WithCancel(context.Background())
 	standing.Store(&Standing{})
 	m.names, _ = past.ReadNames(replica.Dir) // the backup has them too
 	if m.mark, err = readMark(replica.Dir); err == nil {
@@ -70,6 +72,7 @@ func newMirror(replica config.Replica, log *slog.Logger, standing *atomic.Pointe
 }
 
 func (m *mirror) follow(ctx context.Context) error {
+	context.AfterFunc(ctx, m.last.abandon)
 	for tick := time.Tick(pollPeriod); ; {
 		if time.Now().After(m.heldUntil) {
 			round, cancel := context.WithCancel(ctx)
@@ -91,6 +94,11 @@ func (m *mirror) follow(ctx context.Context) error {
 func (m *mirror) obey(ctx context.Context, order func(soon context.Context) error) error {
 	soon, cancel := context.WithTimeout(ctx, lastLook)
 	defer cancel()
+	return m.obeyBy(ctx, soon, order)
+}
+
+// obeyBy is obey, with a round that may go on until soon ends.
+func (m *mirror) obeyBy(ctx, soon context.Context, order func(soon context.Context) error) error {
 	done := make(chan error, 1)
 	for {
 		select {
@@ -110,7 +118,7 @@ func (m *mirror) obey(ctx context.Context, order func(soon context.Context) erro
 func (m *mirror) round(ctx context.Context, last vsr.Op) {
 	var trouble string
 	if m.mark.Grafted == nil && !m.settled {
-		err := m.advance(ctx, last)
+		err := m.advance(bucket.WithProgress(ctx, m.last.prolong), last)
 		if errors.Is(err, salvage.ErrStartOver) {
 			err = errors.Join(fmt.Errorf("%w, so it is made again", err), m.empty())
 		} else if m.rebuild != nil && m.rebuild.Broken() {
@@ -123,11 +131,11 @@ func (m *mirror) round(ctx context.Context, last vsr.Op) {
 	if trouble != "" && trouble != m.standing.Load().Trouble {
 		m.log.Warn("the standby cannot follow the backup", "error", trouble)
 	}
-	m.publish(trouble, trouble != "" && ctx.Err() != nil)
+	m.publish(trouble)
 }
 
-func (m *mirror) publish(trouble string, interrupted bool) {
-	s := Standing{Trouble: trouble, Interrupted: interrupted, Grafted: m.mark.Grafted, Names: m.names.Bytes(), Authorities: m.mark.Authorities}
+func (m *mirror) publish(trouble string) {
+	s := Standing{Trouble: trouble, Grafted: m.mark.Grafted, Names: m.names.Bytes(), Authorities: m.mark.Authorities}
 	s.Map, s.Lineup, s.Outgrown, s.Incomplete = m.groups, m.lineup, m.outgrown(), m.groups.Count() > m.mark.Groups
 	if s.Grafted != nil {
 		s.Through = s.Grafted.Time
@@ -151,7 +159,7 @@ func (m *mirror) open() (err error) {
 		if m.served = errors.Is(err, salvage.ErrServed); err == nil {
 			err = m.recallGroups()
 		}
-		m.publish(m.standing.Load().Trouble, false)
+		m.publish(m.standing.Load().Trouble)
 	}
 	if err != nil {
 		return err
@@ -289,15 +297,12 @@ func (m *mirror) inquire(ctx context.Context, order inquiry) error {
 		m.toldGroups.Store(int64(order.Groups))
 		return nil
 	}
-	return m.obey(ctx, func(soon context.Context) error {
-		if order.Withdraw {
-			if err := m.withdraw(soon); err != nil {
-				return err
-			}
+	if order.Withdraw {
+		if err := m.obey(ctx, m.withdraw); err != nil {
+			return err
 		}
-		m.round(soon, math.MaxUint64)
-		return nil
-	})
+	}
+	return m.readTheRest(ctx)
 }
 
 // withdraw has the replica follow the backup again. Opening its folder then takes the seam off.
@@ -315,7 +320,7 @@ func (m *mirror) withdraw(ctx context.Context) error {
 		return err
 	}
 	m.mark = following
-	m.publish("", false)
+	m.publish("")
 	return nil
 }
 
@@ -348,7 +353,7 @@ func (m *mirror) graft(ctx context.Context, order graftOrder) error {
 		}
 		if m.standing.Store(&Standing{}); err == nil {
 			m.mark = grafted
-			m.publish("", false)
+			m.publish("")
 		}
 		return err
 	})

@@ -40,7 +40,9 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 		}
 	}
 	if c.mark.Decided == nil {
-		c.hold(ctx)
+		if c.hold(ctx); ctx.Err() != nil {
+			return nil, errors.New("nothing was promoted: the replicas have not finished reading the backup; they go on with that, so run this again")
+		}
 	}
 	present := those(c.Nodes, waiting)
 	switch {
@@ -128,11 +130,13 @@ func (c *Cluster) Finish() error {
 	return c.mark.save(c.folder.Dir)
 }
 
-// hold has the replicas read the rest of the backup, and stay there. It waits for as long as a group's furthest is gaining.
+// hold has the replicas read the rest of the backup, and stay there. It waits until each group's
+// furthest has read it all, or else for as long as that one gains, or any reads without having failed.
 func (c *Cluster) hold(ctx context.Context) {
 	if c.afresh && c.Unfinished() != nil { // a replica then loads its state again, which takes time
 		askAll(ctx, orderTimeout, those(c.Nodes, waiting), pathStanding, func(*Node) any { return inquiry{Hold: true, Withdraw: true} })
 	}
+	failed := map[*Node]bool{}
 	for gaining := true; gaining; {
 		before := map[*Node]vsr.Op{}
 		for _, n := range c.Nodes {
@@ -141,10 +145,17 @@ func (c *Cluster) hold(ctx context.Context) {
 		askAll(ctx, holdTimeout, those(c.Nodes, waiting), pathStanding, func(*Node) any { return inquiry{Hold: true} })
 		gaining, c.Troubles = false, nil
 		for group := range c.folder.GroupCount() {
-			if n, err := c.furthest(group); err == nil && n.Trouble != "" {
-				gaining = gaining || n.Interrupted && n.Head.Op > before[n]
+			var reading bool
+			for _, n := range those(c.replicasOf(group), waiting) {
+				failed[n] = n.Head.Op <= before[n] && (failed[n] || !n.Reading && n.Trouble != "")
+				reading = reading || n.Reading && !failed[n]
+			}
+			if n, err := c.furthest(group); err != nil {
+				gaining = gaining || reading
+			} else if n.Trouble != "" || n.Reading {
+				gaining = gaining || reading || n.Head.Op > before[n]
 				c.Troubles = append(c.Troubles, fmt.Errorf("the backup may have more of group %d, whose replicas could read no further: %q", group, n.Trouble))
-			} else if err == nil && n.Grafted != nil {
+			} else if n.Grafted != nil {
 				c.Troubles = append(c.Troubles, fmt.Errorf("the backup may have more of group %d, whose replicas stopped following at an earlier promotion", group))
 			}
 		}

@@ -71,7 +71,10 @@ func handle[T any](n *node, do func(context.Context, T) error) http.HandlerFunc 
 			refuse(w, http.StatusConflict, err.Error())
 			return
 		}
-		_ = gob.NewEncoder(w).Encode(n.standing.Load())
+		reading := n.mirror != nil && n.mirror.last.underWay() // first, so that a round which has ended has left its outcome
+		standing := *n.standing.Load()
+		standing.Reading = reading
+		_ = gob.NewEncoder(w).Encode(standing)
 	}
 }
 

@@ -89,8 +89,8 @@ type Standing struct {
 	// Incomplete says that the standby has fewer groups than that, as far as this replica has been told.
 	Incomplete bool `json:"-"`
 
-	// Interrupted says that it was still reading the backup when it was told to hold still.
-	Interrupted bool `json:"-"`
+	// Reading says that it has yet to hold still, since the store is giving it the rest of the backup.
+	Reading bool `json:"-"`
 
 	Head  vsr.Header          `json:"-"`
 	Told  config.RegisterMark `json:"-"`
