@@ -73,6 +73,9 @@ func TestAWholeReplayHasWhatOnlyASplitsChildStillHolds(t *testing.T) {
 	c.resize("split 0")
 	c.outlastEntries(0)
 	c.expectReplayed(to, stored)
+	if printed := c.command([]string{"consume", "t", "--from", to, "--json"}); strings.Count(printed, `"group":0`) != len(stored) {
+		t.Errorf("group 0 stored all of these:\n%s", printed)
+	}
 }
 
 func TestTheFirstBackupOfARestoredClusterHasNoGap(t *testing.T) {

@@ -62,13 +62,13 @@ none of the cluster's keys, so keep a copy of cluster.toml and authority/ elsewh
 		}
 		job.Cluster, job.Keep, job.Timeout = op.cluster, keep.Duration, op.timeout
 		job.Tell = func(notice string) { op.warn(errors.New(notice)) }
+		job.Opened = func() { _ = op.cluster.NoteBackup(job.Store.String()) } // the folder may be read-only
 		writer, err := job.Run(ctx)
 		if job.Follow && ctx.Err() != nil {
 			return nil // the only way to end --follow
 		} else if err != nil {
 			return err
 		}
-		_ = op.cluster.NoteBackup(job.Store.String()) // the folder may be read-only. The cluster itself knows of a backup that follows.
 		times := orEmpty(writer.Catalog().Times())
 		return op.print(map[string]any{"bytes": writer.Written(), "times": times}, func(w io.Writer) {
 			fmt.Fprintf(w, "Stored %v in %v, which now has all that the cluster had when this began.\n", config.Size(writer.Written()).Rounded(), job.Store)

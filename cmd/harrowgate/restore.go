@@ -204,7 +204,7 @@ func (op *operator) noNewerNames() error {
 		supply = "copy it into the folder of one of that group's replicas"
 	}
 	return fmt.Errorf("no names.bin shows all the consumers and limits that are newer than the restored data, so the cluster could delete records that they need. "+
-		"If an old replica's folder has a newer one, %s. Otherwise start every named consumer, check \"harrowgate retention\", and run this again with --without-names", supply)
+		"If a replica of the old cluster, or of an earlier successor, has a newer one, %s. Otherwise start every named consumer, check \"harrowgate retention\", and run this again with --without-names", supply)
 }
 
 func (g *groupRestore) review(ctx context.Context, names []broker.Name, files []past.Names, kinds admin.TopicKinds) error {

@@ -46,6 +46,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 	out := cmd.Flags().String("out", "", "the new cluster's `folder`")
 	replace := cmd.Flags().Bool("replace-parent", false, "state that the new cluster replaces the old, which then stops if it comes back")
 	budget := addBudgetFlag(cmd, "the new replicas' disk budget (default the largest that the old ones are known to have had)")
+	olderAuthority := addOlderAuthorityFlag(cmd)
 	return onCluster(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
 		index, err := op.replicaIndex(args[0])
 		if err != nil {
@@ -75,6 +76,9 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 				shellWords(original), shellWords(op.cluster.DataDir(op.place(index))))
 		}
 		survivor := salvage.Survivor{Place: op.place(index), Data: cmp.Or(*data, op.cluster.DataDir(op.place(index))), Seen: status.highestNumber()}
+		if err := survivor.CheckAuthority(op.cluster); err != nil && !*olderAuthority {
+			return err
+		}
 		running, _ := op.runningSettings(status, index)
 		op.cluster.DiskBudget = cmp.Or(*budget, max(running.Budget(), config.BudgetBeside(survivor.Data)), op.cluster.DiskBudget)
 		if !op.cluster.Readdressed() {
@@ -99,7 +103,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			fmt.Fprintf(w, "It has the %d revocations that this folder recorded. Repeat any later ones that were made from another.\n", report.Revocations)
 			fmt.Fprintf(w, "It keeps records %s. If that was changed after the newest names.bin, set it again before you finish.\n", describeRetention(report.Retention))
 			if report.NamesUnknown {
-				fmt.Fprintln(w, `No names.bin is newer than this data. Look for one in the other replicas' folders, since "restore finish" will ask for it.`)
+				fmt.Fprintln(w, `No names.bin is newer than this data, or none is of an earlier successor. Look for one in the other replicas' folders, since "restore finish" will ask for it.`)
 			}
 			writePostponed(w, report)
 			writeUnheld(w, report)

@@ -38,12 +38,13 @@ func (a *Archive) replayOlder(ctx context.Context, all *catalog.Catalog, stretch
 			continue
 		}
 		give := func(b Batch) error {
-			b.Group, b.Records = group, slices.DeleteFunc(b.Records, func(r wire.Record) bool {
+			b.Records = slices.DeleteFunc(b.Records, func(r wire.Record) bool {
 				return r.Commit >= begins[all.Map.Writer(group, r.Commit)] || fromParent && r.Commit <= s.inherited || !until.IsZero() && r.Time >= until.UnixNano()
 			})
 			if len(b.Records) == 0 {
 				return nil
 			}
+			b.Group = all.Map.Writer(group, b.Records[0].Commit) // a record keeps the group that stored it
 			return take(b)
 		}
 		if known[group], err = a.replayHeld(ctx, all.Map, s, begins[group]-1, prefix, give); err != nil {

@@ -46,6 +46,8 @@ type Job struct {
 	Follow  bool
 	Timeout time.Duration
 	Tell    func(notice string)
+	// Opened, if set, is called once the store has a catalog of this cluster.
+	Opened func()
 
 	finder *finder
 	finish *finish
@@ -81,10 +83,15 @@ func (j Job) Run(ctx context.Context) (*Writer, error) {
 	tasks, running := errgroup.WithContext(ctx)
 	var mu sync.Mutex
 	var started int
+	var opened bool
 	var startGroups func()
 	startGroups = func() {
 		mu.Lock()
 		defer mu.Unlock()
+		if !opened && j.Opened != nil && w.Catalog().Serial > 0 {
+			opened = true
+			j.Opened()
+		}
 		for ; started < len(w.Catalog().Groups); started++ {
 			copier := w.Copier(started, &liveGroup{finder: j.finder, index: started}, j.Follow)
 			tasks.Go(func() error { return j.copyGroup(running, copier, startGroups) })

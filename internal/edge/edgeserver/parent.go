@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -17,6 +18,9 @@ import (
 // visitPeriod is the pause between two visits, and bounds each of them.
 const visitPeriod = 2 * time.Second
 
+// firstCredentialFile, in an edge's folder, has the credential for those visits.
+const firstCredentialFile = "parent-visitor.pem"
+
 // visitParent does that until ctx ends, if the edge's cluster replaces another.
 func visitParent(ctx context.Context, cfg config.Edge, warn func(string, ...any)) {
 	if len(cfg.Credential.Replaces) == 0 {
@@ -26,7 +30,14 @@ func visitParent(ctx context.Context, cfg config.Edge, warn func(string, ...any)
 	if err != nil {
 		warn("this edge cannot tell the cluster that its own has replaced to stop", "error", err)
 	}
-	dialer := tls.Dialer{Config: cfg.Credential.ClientTLS(pki.RoleEdge)}
+	if len(addresses) == 0 {
+		return
+	}
+	first, err := firstCredential(cfg)
+	if err != nil {
+		warn("after a change of authority, this edge will not be able to stop the cluster that its own has replaced", "error", err)
+	}
+	dialer := tls.Dialer{Config: first.ClientTLS(pki.RoleEdge)}
 	dialer.Config.VerifyConnection = nil // the statement is public, and nothing else is sent
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -41,6 +52,21 @@ func visitParent(ctx context.Context, cfg config.Edge, warn func(string, ...any)
 			}
 		})
 	}
+}
+
+// firstCredential returns a copy of the one that the edge had at its first visit. The old cluster knows no later authority.
+func firstCredential(cfg config.Edge) (*pki.Credential, error) {
+	file := filepath.Join(cfg.Dir, firstCredentialFile)
+	first, err := pki.Load(file)
+	if err != nil || first.Cluster != cfg.Credential.Cluster {
+		if err = config.WritePrivate(file, cfg.Credential.PEM()); err == nil {
+			first, err = pki.Load(file)
+		}
+	}
+	if err != nil {
+		return cfg.Credential, err
+	}
+	return first, nil
 }
 
 // visit drops every error, since an old edge is usually gone.

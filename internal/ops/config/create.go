@@ -69,11 +69,11 @@ func Create(dir string, spec Spec, fill func(Cluster) error) (Cluster, error) {
 	}, nil)
 }
 
-// CreateSuccessor makes, in dir, a cluster with a new id and c's authority,
+// CreateSuccessor makes, in dir, a cluster with a new id, the authority of the folder issuer, and c's
 // addresses and settings. fill makes its data folders. last, if it is not nil, runs when
 // only cluster.toml is missing, so no command can use a folder for which it has not.
-func (c Cluster) CreateSuccessor(dir string, fill, last func(successor Cluster) error) (Cluster, error) {
-	authority, err := c.Authority()
+func (c Cluster) CreateSuccessor(dir string, issuer Cluster, fill, last func(successor Cluster) error) (Cluster, error) {
+	authority, err := issuer.Authority()
 	if err != nil {
 		return Cluster{}, err
 	}

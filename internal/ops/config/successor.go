@@ -85,6 +85,11 @@ func (c Cluster) Endow(successor Cluster) error {
 	return errors.Join(c.copyAuthorityFiles(successor, authorityKeyFile, authorityCertFile, registerFile), c.copySignerFiles(successor), c.bequeathNotes(successor))
 }
 
+// CopyAuthority replaces another folder's authority with c's.
+func (c Cluster) CopyAuthority(to Cluster) error {
+	return c.copyAuthorityFiles(to, authorityKeyFile, authorityCertFile)
+}
+
 // CopyTo makes a folder with all of c's that a restore needs.
 func (c Cluster) CopyTo(dir string) error {
 	to := c

@@ -2,11 +2,17 @@ package salvage
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math"
 	"path/filepath"
 	"slices"
+	"time"
 
+	"filippo.io/age"
+
+	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -24,6 +30,7 @@ type kin struct {
 	// undeclared are those of real that version 0.5.0 or earlier made on their parents' addresses, without replacing them.
 	// Those versions promised that the next salvage takes over from any such cluster, so it may have served in earnest.
 	undeclared map[config.ID]bool
+	backedUp   map[config.ID][]backup.Facts // of each group, for those of real that readBackups has read
 }
 
 // findKin leaves out the cluster that is being made, in a folder and perhaps with an id: an earlier try may have recorded it.
@@ -62,6 +69,41 @@ func findKin(old config.Cluster, dir string, id config.ID, replace bool) (k kin,
 		}
 	}
 	return k, nil
+}
+
+// backupPatience bounds the reading of one earlier successor's backup.
+const backupPatience = 10 * time.Second
+
+// readBackups reads the newest facts of the earlier successors, from the stores that their folders have noted.
+// It passes over a store that fails, and "restore finish" then asks for those names.
+func (k *kin) readBackups(ctx context.Context, old config.Cluster, keys []age.Identity) {
+	k.backedUp = map[config.ID][]backup.Facts{}
+	for _, c := range k.real {
+		for _, url := range c.Backups() { // oldest first, so the newest counts
+			if slices.Contains(old.Backups(), url) {
+				continue
+			}
+			if facts, err := factsIn(ctx, url, c.ID, keys); err == nil && facts != nil {
+				k.backedUp[c.ID] = facts
+			}
+		}
+	}
+}
+
+// factsIn returns those of each group, or nil if the store has another cluster's backup.
+func factsIn(ctx context.Context, url string, cluster config.ID, keys []age.Identity) ([]backup.Facts, error) {
+	ctx, cancel := context.WithTimeout(ctx, backupPatience)
+	defer cancel()
+	store, err := bucket.Open(url)
+	if err != nil {
+		return nil, err
+	}
+	archive := &backup.Archive{Store: store, Keys: keys}
+	all, err := archive.Catalog(ctx)
+	if err != nil || all.Cluster != cluster.String() {
+		return nil, err
+	}
+	return allFacts(ctx, archive, all)
 }
 
 // add takes a record, and reports whether it is new. One from another folder than the old

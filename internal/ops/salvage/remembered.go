@@ -21,6 +21,8 @@ type memory struct {
 	unreadable []Unreadable
 	// complete says that the sources include a backup, or most of the group's replicas. No newer one is then to be had.
 	complete bool
+	// lacksSuccessor says that no source shows the names of an earlier successor, which may have run on other hosts.
+	lacksSuccessor bool
 	// reaches has that of each source but for those of logs that were proved old.
 	reaches []wire.Commit
 }
@@ -45,7 +47,8 @@ func (s source) remembered(group int) (m memory) {
 			file := filepath.Join(dir, past.NamesFile)
 			if names, err := past.ReadNamesFile(file); err == nil {
 				add(names, of)
-				if names.IsReplicas() && !names.Doubted {
+				ofUnfinished := slices.ContainsFunc(names.Unfinished, func(n past.Names) bool { return of.ID != s.old.ID && n.History == of.History(group) })
+				if names.IsReplicas() && !names.Doubted || ofUnfinished {
 					found++
 				}
 			} else if !errors.Is(err, fs.ErrNotExist) {
@@ -64,7 +67,12 @@ func (s source) remembered(group int) (m memory) {
 		m.complete = true
 	}
 	for _, c := range s.kin.real {
-		read(c, foldersOf(c, group))
+		found := read(c, foldersOf(c, group))
+		if facts := s.kin.backedUp[c.ID]; group < len(facts) {
+			add(facts[group].Names, c)
+		} else if found == 0 && group < c.GroupCount() && !s.kin.undeclared[c.ID] {
+			m.lacksSuccessor = true
+		}
 	}
 	m.Names = past.Merge(sources...)
 	return m
@@ -94,7 +102,7 @@ func (s source) rememberedFacts() []directory.Fact {
 func (s source) writeNames(successor config.Cluster, group int, report *Report) (err error) {
 	m := s.remembered(group)
 	lostTime := func(reach wire.Commit) bool { return uint64(reach) > report.Last || report.rolledBack.Holds(reach) }
-	if report.NamesUnknown = !m.complete && !slices.ContainsFunc(m.reaches, lostTime); report.NamesUnknown {
+	if report.NamesUnknown = m.lacksSuccessor || !m.complete && !slices.ContainsFunc(m.reaches, lostTime); report.NamesUnknown {
 		return nil
 	}
 	m.List = slices.DeleteFunc(m.List, func(n broker.MadeName) bool { return uint64(n.Made) <= report.Through })

@@ -12,7 +12,6 @@ import (
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/datadir"
-	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 // A Restore makes a successor of a cluster from its backup.
@@ -30,16 +29,6 @@ type Restore struct {
 	Leave func(Trace)
 }
 
-// CheckAuthority refuses a copy of a cluster's folder that is from before the cluster's last change of authority.
-// A successor that was made from it would shut out renewed gateways, or admit those of a retired authority.
-func CheckAuthority(folder config.Cluster, trusted []pki.Anchor) error {
-	authority, err := folder.Authority()
-	if err == nil && authority.Predates(trusted) {
-		return fmt.Errorf(`the backed-up cluster has a newer authority than %s; copy the newest authority/ there, or if that is lost, give "restore" or "promote" --older-authority`, folder.Dir)
-	}
-	return err
-}
-
 // Restored is what became of one group.
 type Restored struct {
 	Group int       `json:"group"`
@@ -55,7 +44,7 @@ func (r Restore) Run(ctx context.Context, until time.Time, replace bool) (config
 		return shape, nil, err
 	}
 	groups := make([]Restored, len(plans))
-	successor, err := shape.CreateSuccessor(r.Dir, func(c config.Cluster) error {
+	successor, err := shape.CreateSuccessor(r.Dir, from.newestAuthority(), func(c config.Cluster) error {
 		err := from.furnish(c)
 		for group := 0; group < len(plans) && err == nil; group++ {
 			groups[group], err = from.restore(ctx, r.From, c, group, plans[group])
@@ -88,9 +77,9 @@ func (r Restore) survey(ctx context.Context, until time.Time, room int, replace 
 	if !r.OlderAuthority {
 		err = CheckAuthority(r.Old, all.Authorities)
 	}
-	facts := make([]backup.Facts, len(all.Groups))
-	for group := 0; group < len(facts) && err == nil; group++ {
-		facts[group], err = r.From.Facts(ctx, all, group)
+	var facts []backup.Facts
+	if err == nil {
+		facts, err = allFacts(ctx, r.From, all)
 	}
 	if err == nil {
 		plans, err = r.From.Plans(ctx, all, until)
@@ -100,6 +89,7 @@ func (r Restore) survey(ctx context.Context, until time.Time, room int, replace 
 	}
 	if err == nil {
 		from.seen.Join(r.Seen)
+		from.kin.readBackups(ctx, r.Old, r.From.Keys)
 		from.leave = r.Leave
 		for _, chain := range all.Chains {
 			from.seen[chain.Group] = max(from.seen[chain.Group], chain.Commit)
@@ -116,6 +106,14 @@ func (r Restore) survey(ctx context.Context, until time.Time, room int, replace 
 		}
 	}
 	return from, shape, plans, err
+}
+
+func allFacts(ctx context.Context, from *backup.Archive, all *catalog.Catalog) (facts []backup.Facts, err error) {
+	facts = make([]backup.Facts, len(all.Groups))
+	for group := 0; group < len(facts) && err == nil; group++ {
+		facts[group], err = from.Facts(ctx, all, group)
+	}
+	return facts, err
 }
 
 // restore makes the data folders of one group.
@@ -157,7 +155,7 @@ func (r Restore) Standby(ctx context.Context, fill func(config.Cluster) error) (
 		return shape, err
 	}
 	from.kin.rehearsals = nil // it may be promoted in earnest
-	return shape.WithEdgesApart().CreateSuccessor(r.Dir, func(c config.Cluster) error { return errors.Join(from.furnish(c), fill(c)) }, func(c config.Cluster) error {
+	return shape.WithEdgesApart().CreateSuccessor(r.Dir, from.newestAuthority(), func(c config.Cluster) error { return errors.Join(from.furnish(c), fill(c)) }, func(c config.Cluster) error {
 		return c.NoteBackup(r.From.Store.String())
 	})
 }
@@ -174,6 +172,9 @@ func Promote(old, successor config.Cluster, facts []backup.Facts, seen Trace, re
 	from.seen.Join(seen)
 	if err == nil {
 		err = errors.Join(old.Endow(successor), os.RemoveAll(successor.StatementPath())) // of a try that was given up
+	}
+	if err == nil {
+		err = from.newestAuthority().CopyAuthority(successor)
 	}
 	if err == nil {
 		err = from.bequeath(successor)

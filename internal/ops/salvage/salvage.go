@@ -8,6 +8,7 @@
 package salvage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -103,6 +104,7 @@ func Run(old config.Cluster, survivor Survivor, dir string, replace bool) (succe
 		return successor, report, err
 	}
 	from.place, from.data, from.seen[0], from.leave = survivor.Place, survivor.Data, survivor.Seen, survivor.Leave
+	from.kin.readBackups(context.Background(), old, nil)
 	fill := func(c config.Cluster) (err error) {
 		if err := from.furnish(c); err != nil {
 			return err
@@ -116,9 +118,9 @@ func Run(old config.Cluster, survivor Survivor, dir string, replace bool) (succe
 		from.record(c, &report)
 		return c.Adopt(survivor.Listeners)
 	}
-	successor, err = from.known().CreateSuccessor(dir, fill, last)
+	successor, err = from.known().CreateSuccessor(dir, from.newestAuthority(), fill, last)
 	if lineup, later := errors.AsType[laterLineupError](err); later {
-		successor, err = from.known().Renumbered(0, int(lineup)+1).CreateSuccessor(dir, fill, last)
+		successor, err = from.known().Renumbered(0, int(lineup)+1).CreateSuccessor(dir, from.newestAuthority(), fill, last)
 	}
 	return successor, report, err
 }

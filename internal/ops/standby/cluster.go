@@ -164,16 +164,7 @@ func (c *Cluster) loadParent(dir string) (config.Cluster, error) {
 
 // predates reports whether one copy of a cluster's folder has an older authority than another, or the same and a shorter register.
 func predates(a, b config.Cluster) bool {
-	hasOlderAuthority := func(a, b config.Cluster) bool {
-		var anchors []pki.Anchor
-		if authority, err := b.Authority(); err == nil {
-			for _, cert := range authority.Certificates() {
-				anchors = append(anchors, pki.Anchor{Pin: pki.PinOf(cert), Since: cert.NotBefore})
-			}
-		}
-		return salvage.CheckAuthority(a, anchors) != nil
-	}
-	return hasOlderAuthority(a, b) || !hasOlderAuthority(b, a) && a.RegisterSize() < b.RegisterSize()
+	return salvage.HasOlderAuthority(a, b) || !salvage.HasOlderAuthority(b, a) && a.RegisterSize() < b.RegisterSize()
 }
 
 // CheckRegister fails if the old cluster is known to have issued credentials that a copy of its folder does not list.
