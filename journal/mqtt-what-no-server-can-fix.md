@@ -66,7 +66,7 @@ The others hold:
 | A client that leaves before its PUBACK | Repeating is the answer that loses nothing. |
 | The packet ids run out | Falling back to QoS 1 would hand on no old message, but would double some for correct clients. |
 | A will after a lost goodbye | |
-| An absent session after a salvage | Only for a message that is begun just before the last CONNACK. A client that first published in the lost time could be given the connection for finishing too, if its session survives. |
+| An absent session after a salvage | Only for a message that is begun just before the last CONNACK. A client that first published in the lost time could be given the connection for finishing too, if its session survives. Now it is: `TestAGatewayThatFirstPublishedInALostHistoryMayFinishItsMQTTMessages`. |
 | No notice in MQTT 3.1.1 | |
 | A record above the Maximum Packet Size | |
 | A former member's late record | The simulator's excuse was wider than the argument: the record had only to be gone when it arrived. Now it must have been gone when a member got a later one. |

@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -45,4 +46,31 @@ func TestARetainedMessageComesThoughALimitDeletesItsRecordFromABacklog(t *testin
 	r := recallingRig(t) // its query has left out the messages whose records are in the log
 	r.deliverTo(1, wire.Delivery{Released: true, Through: 20})
 	expectBug(t, len(r.queries) == 0, "the subscription does not ask for the retained messages again")
+}
+
+func TestABurstOfLargeMessagesAtQoS2IsNotCutOff(t *testing.T) {
+	r, payload := connectedRig(t, mqtt.V311, wire.MQTTSession{}), make([]byte, 100<<10)
+	for id := range uint16(1000) {
+		if r.send(r.Publish(nil, 2, id+1, "own/t", payload)); r.submit != nil {
+			r.commit()
+		}
+	}
+	expectBug(t, r.ending, "the connection is closed")
+}
+
+func TestAProgramThatExitsAtItsSecondCommandGetsTheOthersLater(t *testing.T) {
+	needFormat(t, wire.Format6)
+	r, backlog := resumedRig(t, true, atQoS2("own/#"), 10), records(10, 4, "own/a")
+	r.deliverTo(1, wire.Delivery{}, backlog...)
+	for taken := 0; taken < 2; r.got = r.got[1:] {
+		if p := r.got[0]; p.Type == mqtt.Publish {
+			r.send(r.Ack(nil, mqtt.PubRec, p.ID))
+		} else {
+			r.send(r.Ack(nil, mqtt.PubComp, p.ID))
+			taken++
+		}
+	}
+	r.send(mqttclient.Goodbye)
+	later := resumedRig(t, true, r.kept, 12).readAll(backlog[2:]...)
+	expectBug(t, len(later) == 0, "its next run gets neither of the other commands")
 }

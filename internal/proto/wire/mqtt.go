@@ -319,7 +319,7 @@ type MQTTSession struct {
 
 	// Crowded, from format 5 on, says that all the sessions of the client's credential may be in use. They have been summoned.
 	Crowded bool
-	// From format 6 on, Publishes says that the client of a persistent session has published at QoS 1 or 2. Finishing says that it may have been
+	// From format 6 on, Publishes says that the session is persistent, and that its client is a gateway, which can publish. Finishing says that it may have been
 	// doing so when the log went back in time, and that none of its connections has ended since. It stays Doubted meanwhile.
 	Publishes, Finishing bool
 	// The outbox is from format 5 on.

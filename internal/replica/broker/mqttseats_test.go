@@ -235,3 +235,13 @@ func TestAGatewaysNinthPersistentMQTTSessionOutlastsASeventeenth(t *testing.T) {
 	}
 	knownbug.Expect(t, shown)
 }
+
+func TestAGatewayThatFirstPublishedInALostHistoryMayFinishItsMQTTMessages(t *testing.T) {
+	p := mqttPrimary(64)
+	p.head.Format = uint8(wire.Format6)
+	p.visit(t, persistent.Client)
+	p.commitEntry(AppendDisown(nil))
+	if !p.dial(t, "gateway", persistent).log(wire.Registered).Finishing {
+		t.Error("its session would be called absent at once")
+	}
+}

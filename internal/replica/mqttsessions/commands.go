@@ -116,6 +116,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 		persistent: cmd.Persistent, fences: old.fences || cmd.Persistent, MQTTSession: old.MQTTSession, tags: old.tags,
 	}
 	s.extra = r.isExtra(s, &old)
+	s.Publishes = s.Publishes || r.Format >= wire.Format6 && s.persistent && r.Command.Gateway
 	if s.shares() {
 		s.Subscriptions = new(session).keeping(s.Subscriptions)
 		s.Subscriptions = r.dealt(s)
@@ -283,7 +284,6 @@ func (r *run) publish(s *session, i int) wire.Reply {
 	if len(cmd.Tags) > 0 {
 		message.tag = cmd.Tags[i]
 	}
-	s.Publishes = s.Publishes || r.Format >= wire.Format6 && s.persistent && (id != 0 || !cmd.Unconfirmed)
 	reply, refused := wire.Reply{Result: wire.Applied, Commit: r.FirstWrite + wire.Commit(i)}, false
 	switch s.tags.classify(message) {
 	case tagNew:
