@@ -4,7 +4,7 @@ import calendar
 import hashlib
 import re
 import ssl
-from urllib.parse import parse_qs, urlsplit
+from urllib.parse import SplitResult, parse_qs, urlsplit
 
 _PEM = re.compile(rb"-----BEGIN CERTIFICATE-----.+?-----END CERTIFICATE-----", re.DOTALL)
 _TIME = rb"(\x17\x0d\d{12}|\x18\x0f\d{14})Z"
@@ -24,7 +24,7 @@ class Certificate:
             raise ssl.SSLError("not a Harrowgate certificate")
         size = int.from_bytes(b"".join(uris[-1].groups(b"")))
         uri = urlsplit(der[uris[-1].end() :][:size].decode("ascii", "replace"))
-        query = parse_qs(uri.query)
+        query, fragment = parse_qs(uri.query), parse_qs(uri.fragment)
         self.der = der
         self.start, self.end = _seconds(dates[1]), _seconds(dates[2])
         self.signed_ns = int((query.get("renewed") or query.get("issued", ["0"]))[0])
@@ -32,11 +32,18 @@ class Certificate:
         self.trust = query.get("trust", [])  # The pins of a rotation's two authorities.
         # An edge asks clients whose certificates are older than these times to renew between them.
         self.renew_from, self.renew_by = map(int, query.get("renew", ["0-0"])[0].split("-"))
-        self.cluster, self.issued_ns = uri.netloc, int(query.get("issued", ["0"])[0])
+        self.cluster, self.replaces = clusters_in(uri)
+        self.issued_ns = int(query.get("issued", ["0"])[0])
         # By an edge's name, the time before which its certificates are revoked.
-        listed = (text.partition("-") for text in parse_qs(uri.fragment).get("revoked", []))
+        listed = (text.partition("-") for text in fragment.get("revoked", []))
         self.revoked_edges = {f"edge-{int(number)}": int(before) for number, _, before in listed}
         self.rights = uri.path, {key: value for key, value in query.items() if key not in _EDITION}
+
+
+def clusters_in(uri: SplitResult) -> tuple[str, list[str]]:
+    """Return a certificate's cluster, and those that it replaces. Its authority may dictate the host."""
+    fields = parse_qs(f"{uri.query}&{uri.fragment}")
+    return fields.get("cluster", [uri.netloc])[0], fields.get("replaces", [])
 
 
 def certificates_in(text: bytes) -> list[bytes]:

@@ -16,9 +16,9 @@ import os
 import re
 import ssl
 from pathlib import Path
-from urllib.parse import parse_qs, urlsplit
+from urllib.parse import urlsplit
 
-from .certificate import Certificate
+from .certificate import Certificate, clusters_in
 
 _MAX_STATEMENT = 8 << 10
 _CLUSTER = re.compile("[0-9a-f]{32}")
@@ -63,16 +63,17 @@ class Succession:
         """Take what a verified edge's certificate states, and return the id of its cluster."""
         names = (secure.getpeercert() or {}).get("subjectAltName", ())
         uri = urlsplit(next((str(name[1]) for name in names if name[0] == "URI"), ""))
-        for replaced in parse_qs(uri.query).get("replaces", ()):
+        cluster, replaces = clusters_in(uri)
+        for replaced in replaces:
             if not self.statements.get(replaced):
                 self.statements[replaced] = secure.getpeercert(binary_form=True) or b""
                 for path in self._paths(replaced):
                     with contextlib.suppress(OSError):  # A device that can store nothing must still work.
                         _create(path, self.statements[replaced])
-        copies = [_read(path) for path in self._paths(uri.netloc) if os.path.isfile(path)]
+        copies = [_read(path) for path in self._paths(cluster) if os.path.isfile(path)]
         if copies:
-            self.statements.setdefault(uri.netloc, max(copies, key=len))
-        return uri.netloc
+            self.statements.setdefault(cluster, max(copies, key=len))
+        return cluster
 
     def check_edge(self, name: str, edge: Certificate) -> None:
         """Take the revocations in a verified edge's certificate, and refuse it if it is revoked itself."""

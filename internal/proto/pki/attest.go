@@ -23,10 +23,11 @@ func (a *Authority) AttestDate(issuer Pin, nonce []byte, date time.Time) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	uri := &url.URL{Scheme: uriScheme, Host: hex.EncodeToString(a.cluster[:]), Path: "/" + uriVersion + "/" + dateRole, RawQuery: "nonce=" + hex.EncodeToString(nonce)}
+	signer := a.signerWith(issuer)
+	host := signer.uriHost(a.cluster)
+	uri := &url.URL{Scheme: uriScheme, Host: hex.EncodeToString(host[:]), Path: "/" + uriVersion + "/" + dateRole, RawQuery: "nonce=" + hex.EncodeToString(nonce)}
 	template := &x509.Certificate{Subject: pkix.Name{CommonName: dateRole}, URIs: []*url.URL{uri}, NotBefore: date, NotAfter: date}
-	cert, signer := a.SigningKey(issuer)
-	der, err := x509.CreateCertificate(rand.Reader, template, cert, key.Public(), signer)
+	der, err := x509.CreateCertificate(rand.Reader, template, signer.cert, key.Public(), signer.key)
 	return certificatePEM(der), err
 }
 
@@ -72,9 +73,14 @@ func (c *Credential) Obeys(o *Order) bool {
 
 // SigningKey returns the certificate and key of the authority with a pin, or else of the one that signs for the edges.
 func (a *Authority) SigningKey(pin Pin) (*x509.Certificate, crypto.Signer) {
+	s := a.signerWith(pin)
+	return s.cert, s.key
+}
+
+func (a *Authority) signerWith(pin Pin) keyPair {
 	s := a.signerFor(RoleEdge)
 	if at := slices.IndexFunc(a.signers, func(s keyPair) bool { return PinOf(s.cert) == pin }); at >= 0 {
 		s = a.signers[at]
 	}
-	return s.cert, s.key
+	return s
 }

@@ -36,6 +36,22 @@ type keyPair struct {
 	above []*x509.Certificate // see trust
 }
 
+// uriHost returns a cluster's id, unless the authority's constraints allow only other clusters' ids in URIs. It then returns one of those.
+func (s keyPair) uriHost(cluster [16]byte) [16]byte {
+	for _, cert := range append([]*x509.Certificate{s.cert}, s.above...) {
+		var allowed [][16]byte
+		for _, domain := range cert.PermittedURIDomains {
+			if id, isID := parseClusterID(domain); isID {
+				allowed = append(allowed, id)
+			}
+		}
+		if len(allowed) > 0 && !slices.Contains(allowed, cluster) {
+			return allowed[0]
+		}
+	}
+	return cluster
+}
+
 // describeAuthority reads an authority's certificate. isOwn is false if Harrowgate has not made it.
 func describeAuthority(cert *x509.Certificate) (origin [16]byte, drillOnly, isOwn bool) {
 	origin, role, query, err := parseURI(cert)
@@ -179,7 +195,7 @@ func (a *Authority) certify(key crypto.PublicKey, lifetime time.Duration, id Ide
 	began, issuer := id.Began(), a.signerFor(id.Role)
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: id.Name},
-		URIs:        []*url.URL{id.uri()},
+		URIs:        []*url.URL{id.uri(issuer.uriHost(a.cluster))},
 		NotBefore:   began.Add(-backdate),
 		NotAfter:    began.Add(min(lifetime, issuer.cert.NotAfter.Sub(began))).Truncate(time.Second).UTC(),
 		KeyUsage:    x509.KeyUsageDigitalSignature,

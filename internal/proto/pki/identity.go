@@ -159,12 +159,15 @@ func (id Identity) Validate() error {
 //		[&renewed=NANOSECONDS][&trust=PIN&trust=PIN][&renew=FROM-BY][&origin=CLUSTER][#[after=NANOSECONDS[.NANOSECONDS]...][&revoked=EDGE-NANOSECONDS]...[&transient=1]]
 //
 // The fragment has what clients of version 0.5.0 must pass over. They would take a new part of the query for a change of rights.
+//
+// A utility's authority may allow only an earlier cluster's id as the host. The fragment then has
+// cluster=CLUSTER, and the replaced clusters too, since those clients would refuse a host that replaces itself.
 const (
 	uriScheme  = "harrowgate"
 	uriVersion = "v1"
 )
 
-func (id Identity) uri() *url.URL {
+func (id Identity) uri(host [16]byte) *url.URL {
 	query := url.Values{"issued": {strconv.FormatUint(id.Issued, 10)}, "topic": id.Topics, "follow": id.Follow}
 	if id.Priority {
 		query.Set("priority", "1")
@@ -175,11 +178,15 @@ func (id Identity) uri() *url.URL {
 	if id.Lineup > 0 {
 		query.Set("lineup", strconv.Itoa(id.Lineup))
 	}
+	fragment, succession := url.Values{}, query
+	if host != id.Cluster {
+		succession = fragment
+		fragment.Set("cluster", hex.EncodeToString(id.Cluster[:]))
+	}
 	for _, replaced := range id.Replaces {
-		query.Add("replaces", hex.EncodeToString(replaced[:]))
+		succession.Add("replaces", hex.EncodeToString(replaced[:]))
 	}
 	id.addTo(query)
-	fragment := url.Values{}
 	for _, r := range id.RevokedEdges {
 		fragment.Add("revoked", fmt.Sprintf("%d-%d", r.ID, r.Before))
 	}
@@ -191,7 +198,7 @@ func (id Identity) uri() *url.URL {
 	}
 	return &url.URL{
 		Scheme:   uriScheme,
-		Host:     hex.EncodeToString(id.Cluster[:]),
+		Host:     hex.EncodeToString(host[:]),
 		Path:     "/" + uriVersion + "/" + string(id.Role),
 		RawQuery: query.Encode(),
 		Fragment: fragment.Encode(),
@@ -208,15 +215,21 @@ func parseURI(cert *x509.Certificate) (cluster [16]byte, role Role, query url.Va
 	if version != uriVersion {
 		return cluster, "", nil, fmt.Errorf("certificate format %q is unknown; this build reads %s", version, uriVersion)
 	}
-	raw, err := hex.DecodeString(uri.Host)
-	if err != nil || len(raw) != len(cluster) {
+	cluster, isID := parseClusterID(uri.Host)
+	if !isID {
 		return cluster, "", nil, fmt.Errorf("certificate has a malformed cluster id %q", uri.Host)
 	}
 	query, err = url.ParseQuery(uri.RawQuery)
 	if err != nil {
 		return cluster, "", nil, fmt.Errorf("certificate has a malformed identity: %w", err)
 	}
-	return [16]byte(raw), Role(roleName), query, nil
+	return cluster, Role(roleName), query, nil
+}
+
+func parseClusterID(text string) (id [16]byte, isID bool) {
+	raw, err := hex.DecodeString(text)
+	copy(id[:], raw)
+	return id, err == nil && len(raw) == len(id)
 }
 
 // IdentityOf reads the identity in cert. It does not verify the certificate.
@@ -251,17 +264,20 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 			return Identity{}, fmt.Errorf("certificate has a malformed lineup: %w", err)
 		}
 	}
-	for _, text := range query["replaces"] {
-		raw, err := hex.DecodeString(text)
-		if err != nil || len(raw) != len(cluster) {
+	fragment, _ := url.ParseQuery(cert.URIs[0].Fragment) // a part that is not understood is for a later version
+	if own, isID := parseClusterID(fragment.Get("cluster")); isID {
+		id.Cluster = own
+	}
+	for _, text := range slices.Concat(query["replaces"], fragment["replaces"]) {
+		replaced, isID := parseClusterID(text)
+		if !isID {
 			return Identity{}, fmt.Errorf("certificate names a malformed cluster %q as replaced", text)
 		}
-		id.Replaces = append(id.Replaces, [16]byte(raw))
+		id.Replaces = append(id.Replaces, replaced)
 	}
 	if id.Edition, err = editionIn(query); err != nil {
 		return Identity{}, fmt.Errorf("certificate has a malformed renewal: %w", err)
 	}
-	fragment, _ := url.ParseQuery(cert.URIs[0].Fragment) // a part that is not understood is for a later version
 	id.Transient = fragment.Has("transient")
 	if fragment.Has("after") {
 		if err := id.Precedents.UnmarshalText([]byte(fragment.Get("after"))); err != nil {

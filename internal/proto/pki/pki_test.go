@@ -218,7 +218,7 @@ func TestFormatVersion1(t *testing.T) {
 		Cluster: [16]byte{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15},
 		Name:    "gw", Role: RoleGateway, Topics: []string{"meters/", "alarms"}, Priority: true, Issued: 1700000000000000000,
 	}
-	if got := want.uri().String(); got != golden {
+	if got := want.uri(want.Cluster).String(); got != golden {
 		t.Errorf("encoded as %s", got)
 	}
 	if got, err := identityIn(golden); err != nil || !reflect.DeepEqual(got, want) {
@@ -240,10 +240,10 @@ func identityIn(uri string) (Identity, error) {
 }
 
 func FuzzIdentity(f *testing.F) {
-	f.Add(Identity{Role: RoleGateway, Topics: []string{"a/"}}.uri().String())
+	f.Add(Identity{Role: RoleGateway, Topics: []string{"a/"}}.uri([16]byte{}).String())
 	f.Fuzz(func(t *testing.T, uri string) {
 		if id, err := identityIn(uri); err == nil {
-			if again, err := identityIn(id.uri().String()); err != nil || !reflect.DeepEqual(again, id) {
+			if again, err := identityIn(id.uri([16]byte{}).String()); err != nil || !reflect.DeepEqual(again, id) {
 				t.Fatalf("%+v came back as %+v, %v", id, again, err)
 			}
 		}

@@ -68,7 +68,7 @@ func (id Identity) SameGrant(other Identity) bool {
 	if id.Role.inFleet() { // the fleet outlives a salvage
 		id.Cluster = other.Cluster
 	}
-	return id.Name == other.Name && *id.uri() == *other.uri()
+	return id.Name == other.Name && *id.uri(id.Cluster) == *other.uri(other.Cluster)
 }
 
 // Renew certifies a key with the name, rights and time of issue of an earlier certificate, for a lifetime from now.
