@@ -78,6 +78,19 @@ func TestRetireWaitsForARenewalThatWasNeverSeen(t *testing.T) {
 	w.commandFails(argv("authority retire"), "meter", "nothing was retired")
 }
 
+func TestRetireWaitsForARenewalThatARestoredFolderLacks(t *testing.T) {
+	w := startSigning(t)
+	w.run("root factory; device factory device /CN=gw-17; cp $GRID/authority/certificate.pem trust.crt")
+	w.command(w.enrolArgs("gw-17", "factory.crt", "--all-topics"))
+	w.must(w.Signer.Kill())
+	backup := w.copyWithAuthority()
+	w.must(w.Signer.Start())
+	w.eventually("the device has enrolled", func() error { _, err := w.try(enrolmentScript(w.HTTP()[0])); return err })
+	w.must(w.Signer.Kill())
+	backup.command(argv("authority rotate"))
+	knownbug.Expect(t, mentions(backup.command(argv("authority status")), listOf("gw-17")))
+}
+
 func TestRetireWaitsForEveryCopyOfACredentialAndClientsThenDropTheOldAuthority(t *testing.T) {
 	w := startSigning(t)
 	w.issueReader("billing", "")

@@ -24,8 +24,8 @@ const (
 // copiesBucket, in signedFile, has the Copies of each name and role.
 var copiesBucket = []byte("copies")
 
-// begunBucket is empty: see BeginCopies.
-func begunBucket(authority pki.Pin) []byte { return []byte("begun " + authority) }
+// begunBucket has a key for each authority that BeginCopies was given.
+var begunBucket = []byte("begun")
 
 func copiesKey(c renewal.Client) []byte { return []byte(c.Name + "\t" + string(c.Role)) }
 
@@ -94,16 +94,19 @@ func (c *Copies) add(h Handshake) {
 // BeginCopies notes that the record of copies is as old as the rotation to an authority.
 func (c Cluster) BeginCopies(authority pki.Pin) error {
 	return c.useSigned(true, func(tx *bbolt.Tx) error {
-		_, err := tx.CreateBucketIfNotExists(begunBucket(authority))
-		return err
+		b, err := tx.CreateBucketIfNotExists(begunBucket)
+		if err != nil {
+			return err
+		}
+		return b.Put([]byte(authority), []byte{1})
 	})
 }
 
 // HasAllCopies reports whether the record is as old as an authority's rotation.
 func (c Cluster) HasAllCopies(a *pki.Authority) (has bool, _ error) {
 	err := c.useSigned(false, func(tx *bbolt.Tx) error {
-		signed := tx.Bucket(signedBucket)
-		has = tx.Bucket(begunBucket(a.Newest())) != nil ||
+		begun, signed := tx.Bucket(begunBucket), tx.Bucket(signedBucket)
+		has = begun != nil && begun.Get([]byte(a.Newest())) != nil ||
 			signed != nil && int64(binary.BigEndian.Uint64(signed.Get(sinceKey))) <= time.Unix(a.Rotation().RenewFrom, 0).UnixNano()
 		return nil
 	})

@@ -21,6 +21,8 @@ var (
 	signedBucket = []byte("signed")
 	// sinceKey, in that bucket, has the time from which the file lacks nothing, in Unix nanoseconds.
 	sinceKey = []byte("\tsince")
+	// inheritedBucket is empty. It says that the file may also lack enrolments from before that time.
+	inheritedBucket = []byte("inherited")
 )
 
 func (c Cluster) useSigned(writes bool, use func(*bbolt.Tx) error) error {
@@ -78,12 +80,13 @@ func (g *Grant) readSigned(b *bbolt.Bucket) error {
 // addSigned fills in each grant's Signed and Unrecorded.
 func (c Cluster) addSigned(lists [][]Grant) error {
 	since := uint64(math.MaxInt64) // without the file, nothing is being recorded
+	inherited := false
 	err := c.useSigned(false, func(tx *bbolt.Tx) (err error) {
 		b := tx.Bucket(signedBucket)
 		if b == nil {
 			return nil
 		}
-		since = binary.BigEndian.Uint64(b.Get(sinceKey))
+		since, inherited = binary.BigEndian.Uint64(b.Get(sinceKey)), tx.Bucket(inheritedBucket) != nil
 		for _, grants := range lists {
 			for i := range grants {
 				err = cmp.Or(err, grants[i].readSigned(b))
@@ -94,7 +97,7 @@ func (c Cluster) addSigned(lists [][]Grant) error {
 	})
 	for _, grants := range lists {
 		for i := range grants {
-			if g := &grants[i]; g.Issued < since && !g.Unclaimed() && (g.Role == pki.RoleGateway || g.Role == pki.RoleConsumer) {
+			if g := &grants[i]; g.Issued < since && (inherited || !g.Unclaimed()) && (g.Role == pki.RoleGateway || g.Role == pki.RoleConsumer) {
 				g.Unrecorded = time.Unix(0, int64(since)).Add(g.Lifetime.Duration)
 			}
 		}
@@ -181,6 +184,19 @@ func (c Cluster) EachBinding(most int, visit func([]Binding) error) error {
 	return nil
 }
 
+// copySigned gives a successor a record that is complete only from now on. The folder
+// may be a backup, and the parent's signer may have gone on from another copy of it.
 func (c Cluster) copySigned(successor Cluster) error {
-	return c.useSigned(false, func(tx *bbolt.Tx) error { return tx.CopyFile(successor.authorityFile(signedFile), fileMode) })
+	err := c.useSigned(false, func(tx *bbolt.Tx) error { return tx.CopyFile(successor.authorityFile(signedFile), fileMode) })
+	if err != nil {
+		return err
+	}
+	now := time.Now().UnixNano()
+	return successor.updateSigned(now, func(tx *bbolt.Tx) error {
+		_, err := tx.CreateBucketIfNotExists(inheritedBucket)
+		if tx.Bucket(begunBucket) != nil {
+			err = cmp.Or(err, tx.DeleteBucket(begunBucket))
+		}
+		return cmp.Or(err, tx.Bucket(signedBucket).Put(sinceKey, binary.BigEndian.AppendUint64(nil, uint64(now))))
+	})
 }

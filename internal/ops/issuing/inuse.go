@@ -28,8 +28,8 @@ func InUse(ctx context.Context, cluster config.Cluster, wanted func(config.Grant
 			}
 		}
 		grants = slices.DeleteFunc(grants, func(g config.Grant) bool {
-			ended := g.Expired() && time.Now().After(g.Unrecorded)
-			return g.Unclaimed() || ended || g.Issued < newestSeen[holder(g)] || !wanted(g)
+			unused := (g.Unclaimed() || g.Expired()) && time.Now().After(g.Unrecorded)
+			return unused || g.Issued < newestSeen[holder(g)] || !wanted(g)
 		})
 		if err := EachUnrevoked(ctx, cluster, grants, visit); err != nil {
 			return err

@@ -165,7 +165,7 @@ func count(ctx context.Context, cluster config.Cluster) (census renewal.Census, 
 	}
 	census.AuthorityEnds = authority.Certificates()[0].NotAfter.Unix()
 	endsSoon := func(g config.Grant) bool {
-		return g.Role != pki.RoleAdmin && !g.Expired() && time.Until(g.End()) < g.Lifetime.Duration/10
+		return g.Role != pki.RoleAdmin && !g.Unclaimed() && !g.Expired() && time.Until(g.End()) < g.Lifetime.Duration/10
 	}
 	var last string
 	err = issuing.InUse(ctx, cluster, endsSoon, func(g config.Grant) {
