@@ -60,6 +60,7 @@ type role struct {
 	view                   uint64
 	format                 wire.Format
 	serving, primary, full bool
+	awaitsBackup           bool
 	news                   wire.Commit
 	splits                 int
 }
@@ -69,7 +70,7 @@ func (n *Node) role() role {
 	begun := n.Format() >= wire.OldestFormat && n.clock.IsTold() // so the limits are set, and edges can be given the time
 	return role{
 		view: uint64(view), format: n.Format(), serving: begun && n.serving(), primary: begun && n.term != nil && n.applied.Configured && n.putBack().Seen == 0 && !n.ended(),
-		full: n.term != nil && n.term.refusing, news: n.applied.news, splits: n.applied.splits.Map.Version(),
+		full: n.term != nil && n.term.refusing, news: n.applied.news, splits: n.applied.splits.Map.Version(), awaitsBackup: n.awaitsBackup(),
 	}
 }
 
@@ -152,6 +153,7 @@ func (n *Node) tell(e *Edge) {
 		return
 	}
 	r := n.role()
+	r.primary = r.primary && !r.awaitsBackup
 	m := wire.State{
 		Format: r.format, View: r.view, Commit: a.commit, Lease: uint32(a.Limits.Lease.Milliseconds()),
 		Serving: r.serving, Primary: r.primary, Pressure: a.Pressure, Full: r.full,

@@ -36,6 +36,7 @@ func (n *Node) coldSkip(head vsr.Header) (numbers wire.Commit, clock uint64) {
 	if wire.Format(head.Format) < wire.Format3 {
 		return 0, 0
 	}
+	n.doubt.backupDue = n.host.Now() + backupPatience
 	timing := n.applied.timing
 	clock = n.clock.Now().Millis()
 	likely := cmp.Or(clock, uint64(max(0, n.Date().Add(timing.Lead).UnixMilli())))

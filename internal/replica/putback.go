@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 )
@@ -19,6 +21,16 @@ type diskDoubt struct {
 	copied    bool           // until the operator has confirmed the disk, or the replica has rejoined
 	proof     broker.PutBack // the highest that an edge or a backup has brought
 	confirmed wire.Commit    // the operator has told this node to overlook numbers through here
+	// backupDue, after a cold start that this node has led, is when it stops waiting for a following backup. It is 0 once one has been heard.
+	backupDue time.Duration
+}
+
+// backupPatience is how long a cold start waits for a following backup, which may have died in the same power cut.
+const backupPatience = 3 * time.Second
+
+// awaitsBackup reports whether edges are to send this primary nothing yet, since a backup may still show that the disks are old.
+func (n *Node) awaitsBackup() bool {
+	return n.term != nil && n.doubt.backupDue != 0 && n.host.Now() < n.doubt.backupDue && len(n.backupsCopied()) > 0
 }
 
 // hear takes a number that an edge had heard of before it connected.
@@ -62,6 +74,9 @@ func (n *Node) HearFromBackup(number wire.Commit) {
 		n.doubt.proof = broker.PutBack{Shared: last.Sure(), Seen: last.To}
 	}
 	n.doubt.hear(n.applied.skips, number)
+	if number != 0 {
+		n.doubt.backupDue = 0
+	}
 	n.proceed()
 }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/store"
 )
 
@@ -92,4 +94,30 @@ func TestAnEdgeStopsAGroupOnlyUntilItsDisksAreConfirmed(t *testing.T) {
 	c.servers()
 	ping(last + 2000)
 	expect(t, "the servers, when the edge insists", c.servers(), all)
+}
+
+func TestAColdStartWaitsBrieflyForAFollowingBackup(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.BackupKeys = BackupFacts.Key("own/") })
+	takesWrites := func() bool { return c.connect(c.primary()).state.Primary }
+	restart := func() {
+		for c.restartAll(); !slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.Status().IsPrimary }); {
+			c.pass(TickInterval)
+		}
+	}
+	restart()
+	expect(t, "it takes writes without a backup", takesWrites(), true)
+	backup := directory.Fact{Key: BackupFacts.Key("own/1"), Value: "/mnt/backups", Stamp: 1}
+	c.primary().Commit(broker.AppendAdopt(nil, []directory.Fact{backup}, nil), 1, func(_ wire.Commit, err error) { expect(t, "the commit's error", err, nil) })
+	c.pass(time.Second)
+	copied := c.primary().Status().Number
+
+	restart()
+	expect(t, "it takes writes before the backup has spoken", takesWrites(), false)
+	c.primary().HearFromBackup(copied)
+	expect(t, "it takes writes once the backup agrees", takesWrites(), true)
+
+	restart()
+	edge := c.connect(c.primary())
+	c.pass(backupPatience)
+	expect(t, "it takes writes if the backup is dead", edge.state.Primary, true)
 }

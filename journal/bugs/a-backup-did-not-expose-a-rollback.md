@@ -8,7 +8,7 @@
 
 **Fix.** After the log has skipped numbers, the backup tells the primary the last number that it has copied, before it stores anything. If the log has skipped that number, the group stops and offers its two remedies.
 
-**What remains.** With no edge, backup or reader that outlived the snapshot, the restarted machines are in the very state that a power cut at that moment would have left. No program can tell the two apart. The group also serves until the backup first reaches it.
+**What remains.** With no edge, backup or reader that outlived the snapshot, the restarted machines are in the very state that a power cut at that moment would have left. No program can tell the two apart.
 
 An independent test then showed that the lost numbers can lie beyond the skip, after a cold start with slow clocks. A confirmed primary now also stops for a number beyond its log.
 
@@ -18,6 +18,8 @@ The backup has no key for an encrypted store, so there the list is encrypted wit
 
 **Tests.** `TestARestartedBackupGivesARolledBackClusterItsRevocations`, `TestARestartedBackupGivesBackOnlyRevocationsThatAnOperatorHasSigned`, `TestAFollowingBackupGivesARolledBackClusterItsRevocations`, `TestABackupThatHasTheLostHistoryStopsARolledBackCluster` and `TestABackupThatIsAheadOfTheLogStopsTheCluster`.
 
-**Checked independently, by a model:** The argument holds where no witness can be reached. A group cannot wait for its backup without limit, since that may have died in the power cut. It does not cover one smaller part, which has a fix left to try:
+**Checked independently, by a model:** The argument holds where no witness can be reached. A group cannot wait for its backup without limit, since that may have died in the power cut.
 
-- A group that has had a following backup could wait for it for a bounded time after a cold start.
+So the wait is bounded. After a cold start, a primary that expects a following backup takes no writes until that has given its number, or 3 s have passed. See `TestAColdStartWaitsBrieflyForAFollowingBackup`.
+
+**Cost.** Such a cluster's writes resume up to 3 s later after an outage of all replicas.
