@@ -8,4 +8,6 @@
 - **Third fix:** `mosquitto_pub -l` reconnected, and then reported success without the refused line, which 0.5.0 never did. Now the newest message's acknowledgement waits until another follows: `TestInMQTT311MosquittoPubReportsNoSuccessWithoutARefusedLine` in `test`. A refusal by the cluster, as at the limit on topics, had the same two faults, and follows the same rule.
 - **Not chosen:** Holding back the message itself would keep a device's latest reading out. Closing while an acknowledgement is held back would store that message again every few seconds.
 - **Test:** `TestAMessageThatMQTT311CannotRefuseKeepsNoLaterOneOut` in `internal/edge/mqttconn`.
-- **Cost:** Such a client's acknowledgements come one message late, until it drops the refused one. `mosquitto_pub -l` never ends, as with 0.5.0.
+- **Fourth fix:** The third stopped a tester's Paho meter for good, as 0.5.0 did. It sent one refused status, and then waited for each reading's PUBACK. Now only a message on the refused one's topic is held back, which covers `mosquitto_pub`: `TestInMQTT311APahoMeterThatWaitsForEachReadingGoesOnAfterARefusedStatus`.
+- **Still open:** That meter sends the same packets as a program that takes its last PUBACK for all. Acknowledging misleads the second, and not doing so stops the first. The edge goes by the topic. `TestInMQTT311ARefusalNeitherStopsAProgramNorMisleadsIt` is expected to fail.
+- **Cost:** On that topic, acknowledgements come one message late until the client drops the refused one. `mosquitto_pub -l` never ends, as with 0.5.0.

@@ -3,6 +3,8 @@ package mqttconn
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -38,6 +40,7 @@ type message struct {
 	id      uint16
 	qos     uint8
 	again   bool        // an earlier connection may have had it
+	topic   uint64      // a hash of that, at QoS 1 or 2
 	tag     uint64      // see tagProperty; 0 if it has none
 	refusal *mqtt.Error // it is not written, and keeps its place only for its acknowledgement
 }
@@ -68,8 +71,8 @@ func (c *Conn) publish(p *mqtt.Packet) *mqtt.Error {
 		return nil // the client has tired of waiting for that
 	default:
 		m.again = p.Dup || !c.published || c.refusesAt != 0 // MQTT.js repeats a message without DUP
-		c.published = true
-		c.noteNewest(m.id)
+		c.published, m.topic = true, xxh3.Hash(p.Topic)
+		c.noteNewest(m.id, m.topic)
 	}
 	switch m.refusal = c.takeContent(&m, p); {
 	case m.refusal == nil:

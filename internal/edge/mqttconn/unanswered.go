@@ -10,35 +10,46 @@ import (
 // MQTT 3.1.1 can refuse a message only by closing the connection. Its client then sends that message first on every
 // connection, and would never have a later one stored. So a refused message that may be a repeat is only left unanswered.
 //
-// Later messages are stored. But acknowledgements come in order, so a program may take the last for all, as mosquitto_pub does.
-// The newest message's PUBACK or PUBCOMP is therefore held back until another message follows it. The connection
+// Later messages are stored. But acknowledgements come in order, and mosquitto_pub takes the last for all the lines of its topic.
+// So if the newest message has a refused one's topic, its PUBACK or PUBCOMP is held back until another message follows it. The connection
 // stays open meanwhile, since the client would send that message again on its next.
+// Other topics are acknowledged at once, or a device that waits for each reading's acknowledgement would never send another.
 
 // refusalDelay is how long a connection waits for another message after one that it has left unanswered.
 const refusalDelay = 2 * time.Second
 
+// maxRefusedTopics is more than a stock client's window, which its refused messages fill.
+const maxRefusedTopics = 64
+
 type unanswered struct {
-	published bool          // a message at QoS 1 or 2 has come
-	refusesAt time.Duration // 0 unless a message has been left unanswered
-	newestID  uint16        // of the client's last message at QoS 1 or 2, or 0 if that is complete or left unanswered
-	heldBack  []byte        // its last acknowledgement, once that is due
+	published   bool          // a message at QoS 1 or 2 has come
+	refusesAt   time.Duration // 0 unless a message has been left unanswered
+	newestID    uint16        // of the client's last message at QoS 1 or 2, or 0 if that is complete or left unanswered
+	newestTopic uint64        // a hash of its topic, or 0 if only its PUBREL has come
+	heldBack    []byte        // its last acknowledgement, once that is due
+	// refusedTopics has such a hash for each of the latest refusals that a message on the same topic could escape.
+	refusedTopics []uint64
 }
 
 // noteNewest follows a packet for a message that is newer than all before it.
-func (c *Conn) noteNewest(id uint16) {
-	c.out.Write, c.heldBack, c.newestID = append(c.out.Write, c.heldBack...), nil, id
+func (c *Conn) noteNewest(id uint16, topic uint64) {
+	c.out.Write, c.heldBack = append(c.out.Write, c.heldBack...), nil
+	c.newestID, c.newestTopic = id, topic
 }
 
 // noteRelease follows a PUBREL. One for an earlier connection's message has that message's place in the order.
 func (c *Conn) noteRelease(id uint16) {
 	if id != c.newestID && (slices.Contains(c.unnamed, id) || !c.holds(id)) {
-		c.noteNewest(id)
+		c.noteNewest(id, 0)
 	}
 }
 
 func (c *Conn) leaveUnanswered(m *message) {
 	if m.id == c.newestID {
 		c.newestID = 0
+	}
+	if m.refusal.Reason == mqtt.OverQuota && !slices.Contains(c.refusedTopics, m.topic) {
+		c.refusedTopics = append(c.refusedTopics[max(0, len(c.refusedTopics)+1-maxRefusedTopics):], m.topic)
 	}
 	if c.refusesAt == 0 {
 		c.refusesAt = c.now + refusalDelay
@@ -48,7 +59,7 @@ func (c *Conn) leaveUnanswered(m *message) {
 
 // complete sends a PUBACK or a PUBCOMP, or holds it back.
 func (c *Conn) complete(ack mqtt.Type, id uint16, refusal *mqtt.Error) {
-	if id == c.newestID && c.refusesAt != 0 {
+	if id == c.newestID && len(c.refusedTopics) > 0 && (c.newestTopic == 0 || slices.Contains(c.refusedTopics, c.newestTopic)) {
 		c.heldBack = c.writer.Ack(nil, ack, id, refusal)
 		return
 	}

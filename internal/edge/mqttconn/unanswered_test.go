@@ -8,11 +8,14 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-func (r *rig) badMessage(id uint16) []byte { return r.Publish(nil, 1, id, "own/a\t", nil) }
+// badMessage has the topic of rig.message, and is too large.
+func (r *rig) badMessage(id uint16) []byte {
+	return r.Publish(nil, 1, id, "own/t", make([]byte, wire.MaxPayload+1))
+}
 
 func TestAMessageThatMQTT311CannotRefuseKeepsNoLaterOneOut(t *testing.T) {
 	r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
-	r.send(r.badMessage(1), r.message(1, 2), r.badMessage(3))
+	r.send(r.Publish(nil, 1, 1, "own/a\t", nil), r.message(1, 2))
 	r.commit()
 	r.expect("puback 2")
 	r.now = r.last.Wake
