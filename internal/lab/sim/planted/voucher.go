@@ -16,8 +16,6 @@ var voucherBugs = []bug{
 	{"voucher: it is taken within its term", tableVoucher, "return t.termLeft(v) == 0", "return v != nil"},
 	{"voucher: a client writes at once without one", clientVoucher, "return now < v.until", "return now >= 0 && v.since != 0"},
 	{"voucher: it is not saved", clientVoucher, "	if !c.voucher.holds(now) {\n		return b", "	if now >= 0 {\n		return b"},
-	{"voucher: the old session takes the write", turn, "	replaced := stay && c.outlivedStanding(now)",
-		"	if stay && c.outlivedStanding(now) {\n		c.standing.until = now + 1\n	}\n	replaced := false"},
 	{"voucher: the write is sent before it is saved", "internal/gateway/core.go", "Effects{Save: c.dirty, ", "Effects{Save: c.dirty && (c.state.Session != 0 || !c.voucher.holds(now) || c.state.Numbered == 0), "},
 	{"voucher: the since is a greeting's", turn, "= c.voucher.since, ", "= c.state.Commit, "},
 	{"voucher: every write is given up after a salvage", alibi, "cleared && a.Session == 0", "cleared && false"},
@@ -28,6 +26,8 @@ var voucherBugs = []bug{
 
 // These need terms to end, or a request to outlive a restore. A test of one package finds each.
 var voucherUnitBugs = map[bug][]string{
+	{"voucher: the old session takes the write", turn, "	replaced := stay && c.outlivedStanding(now)",
+		"	if stay && c.outlivedStanding(now) {\n		c.standing.until = now + 1\n	}\n	replaced := false"}: coreTest("TestAWriteMadeAfterARestoreOrASalvageIsStored"),
 	{"voucher: it covers sessions from before it", tableVoucher, "last: ID(r.Since)}", "last: 0}"}:                                     {"./session", "-run", "TestAVoucherSaysNothingOfEarlierSessions"},
 	{"voucher: another writer's serves", tableVoucher, "	if m.voucher.isOf(writer) {\n		return", "	if m.voucher.end != 0 {\n		return"}: {"./session", "-run", "TestVouchersKeepTheirPromises"},
 	{"voucher: a late copy of a barred registration runs", "session/register.go", " || t.isBarred(r)", ""}:                             coreTest("TestAWriteMadeAfterCommitNumbersWentBackIsStoredOnce"),
