@@ -404,6 +404,12 @@ func TestAKafkaReaderThatSeeksBackOverALossIsNotSentToTheEnd(t *testing.T) {
 	c.publish(meter, "meters/a", "unread")
 	c.command(argv("topics meters/b --delete --discard"))
 	p.expect("the records after the seek", p.readThroughLoss(int64(first.Commit)), "[a LOSS unread]")
+	c.eventually("one fetch passes both the loss and the group's position", func() error { // it gives up if the cluster is slow
+		read := kafkaRead{next: int64(first.Commit) + 1}
+		p.nextEdge()
+		p.fetch(0, &read, 1<<20)
+		return mentions(fmt.Sprint(read.values), []string{"unread"})
+	})
 	p.expect("whether the group's position shows a loss", c.truncatedShares("billing"), "[false]")
 }
 

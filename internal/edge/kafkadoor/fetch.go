@@ -264,7 +264,7 @@ func (f *fetch) pull(p *part) {
 		if s.replayUntil != 0 && (s.place.After >= s.replayUntil || a.Result == wire.Invalid) {
 			s.replayUntil, s.asking = 0, false
 			if a.Result == wire.OK {
-				s.place.Accepted = 0 // so that a later loss is judged anew
+				s.place.Accepted, p.done = 0, false // the same fetch reads on, and judges a later loss anew
 			}
 		}
 		s.taken()
