@@ -331,6 +331,23 @@ func TestDumpsOfTheSinksTablesRestoreInAnotherDatabase(t *testing.T) {
 	o.command(o.sink("--dsn", o.db.DSN+" dbname=two"), ": 0\n")
 }
 
+func TestTheSinkRefusesOlderRowsThatAreRestoredWithTheirCountOfTruncations(t *testing.T) {
+	o := calmBackOffice(t)
+	o.store("dumped", 3)
+	o.command(o.sink())
+	dump := filepath.Join(t.TempDir(), "dump")
+	o.db.Run("pg_dump", "--data-only", "--exclude-table-data", "harrowgate_sinks", "-f", dump, o.db.DSN)
+	o.must(mentions(fileText(dump), []string{"setval"}))
+	for _, gateway := range []string{"once", "again"} {
+		o.store(gateway, 3)
+		o.command(o.sink(), ": 3\n")
+		o.db.Exec("TRUNCATE readings")
+		o.restoreDump(dump, "postgres")
+		o.commandFails(o.sink(), "truncated or restored")
+		o.db.Exec("UPDATE harrowgate_sinks SET witness = NULL")
+	}
+}
+
 func TestAFollowingSinkWaitsForTheRestoreOfAnEmptyServer(t *testing.T) {
 	o := calmBackOffice(t)
 	sink, dumped, dump := o.follow(), o.store("dumped", 3), filepath.Join(t.TempDir(), "dump")

@@ -6,7 +6,8 @@
 - **Fix:** each cursor is stored with a witness: the files of the table or its partitions, a count of their truncations, and the last row's number. The sink refuses a table that lacks that row, unless it has kept a file or its count, or `harrowgate_sinks` was replaced too.
   A trigger does the counting. It has no function of its own, since a dump of single tables would lack that, and fail to restore. Its condition advances a sequence, which it looks up by name.
 - **What failed:** telling `VACUUM FULL` from `TRUNCATE` by whether one command had changed the catalog's rows of both the table and its TOAST table. An independent test, by a model, showed that later changes misled it both ways: `ALTER TABLE SET` or a rewrite hid a truncation, and `GRANT` feigned one.
+  A plain count failed in another such test: a restore of data alone set the sequence back, and hid the truncation. The sequence's `log_cnt` shows that it has been set, and the sink then starts it from a new number (`TestTheSinkRefusesOlderRowsThatAreRestoredWithTheirCountOfTruncations`).
 - **Not chosen:** the server's count of deleted rows comes seconds late, and is lost in a crash. Event triggers need a superuser, and do not fire for `TRUNCATE`.
 - **Still open:** only a table's owner can give it a trigger that always fires. Without one, `TRUNCATE` and then `VACUUM FULL` leave the same rows and the same catalog as `DELETE` and then `VACUUM FULL`. The sink refuses both: `TestASinkThatDoesNotOwnItsTableAcceptsItEmptiedAndVacuumed`.
 - **Test:** `TestTheSinkTellsATruncationFromDeletedRowsWhateverFollows`, `TestTheSinkRefusesATableThatWasTruncatedOrRestoredBetweenItsRuns`, `TestARunningSinkRefusesAPartitionedTableThatWasTruncatedAndAnalyzed`, `TestDumpsOfTheSinksTablesRestoreInAnotherDatabase`.
-- **Cost:** a new column in `harrowgate_sinks`, a trigger and a sequence for each table, and two more queries in each transaction.
+- **Cost:** a new column in `harrowgate_sinks`, a trigger and a sequence for each table, and four more queries in each transaction.

@@ -22,6 +22,12 @@ func (t Table) counter() Table {
 	return Table{t.Schema, fmt.Sprintf("harrowgate_truncations_%x", xxh3.HashString(t.Name))}
 }
 
+// countSQL is followed by the counter, which is also $1. It returns the count, or 0 if that means nothing.
+// A restore sets the counter back by setval, which leaves log_cnt 0, as in a new sequence. It then starts from a number that it never had.
+const countSQL = `
+	SELECT CASE WHEN log_cnt > 0 THEN last_value WHEN NOT has_sequence_privilege(to_regclass($1), 'UPDATE') THEN 0
+		WHEN setval(to_regclass($1), (extract(epoch FROM clock_timestamp()) * 1e6)::bigint) > 0 THEN nextval(to_regclass($1)) END FROM `
+
 // triggerSQL selects the working trigger of the table c, if it counts in the sequence $2.
 const triggerSQL = `pg_trigger t WHERE tgrelid = c.oid AND tgname = 'harrowgate_truncated' AND tgenabled = 'A' AND strpos(pg_get_triggerdef(t.oid), quote_literal($2::text)) > 0`
 

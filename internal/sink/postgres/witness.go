@@ -42,20 +42,29 @@ func (s storage) replaces(earlier storage) bool {
 	return s.File == 0 || !s.keeps(earlier) && s.Truncations != "" && earlier.Truncations != ""
 }
 
-// filesSQL takes a table and its counter.
+// filesSQL takes a table and its counter. Each storage's Truncations has only the version of its trigger.
 const filesSQL = `
-	SELECT jsonb_object_agg(oid::text, jsonb_build_object('file', relfilenode::bigint, 'truncations', (
-		SELECT concat_ws('/', t.xmin, to_regclass($2)::oid, last_value) FROM pg_sequences, ` + triggerSQL + `
-			AND schemaname = $3 AND sequencename = $4 AND has_sequence_privilege(to_regclass($2), 'USAGE')
-	))) FROM (
+	SELECT has_sequence_privilege(to_regclass($2), 'SELECT') IS TRUE, jsonb_object_agg(oid::text,
+		jsonb_build_object('file', relfilenode::bigint, 'truncations', (SELECT t.xmin::text FROM ` + triggerSQL + `))
+	) FROM (
 		SELECT oid, relfilenode FROM pg_class
 		WHERE relkind = 'r' AND oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(to_regclass($1))) || to_regclass($1)::oid)
 		ORDER BY oid DESC LIMIT 64
 	) c`
 
 func (t Table) files(ctx context.Context, tx pgx.Tx) (f files, err error) {
-	counter := t.counter()
-	err = tx.QueryRow(ctx, filesSQL, t.String(), counter.String(), counter.Schema, counter.Name).Scan(&f)
+	var readable bool
+	var count int64
+	if err = tx.QueryRow(ctx, filesSQL, t.String(), t.counter().String()).Scan(&readable, &f); err == nil && readable {
+		err = tx.QueryRow(ctx, countSQL+t.counter().String(), t.counter().String()).Scan(&count)
+	}
+	for id, s := range f {
+		if count == 0 || s.Truncations == "" {
+			f[id] = storage{File: s.File}
+		} else {
+			f[id] = storage{s.File, fmt.Sprint(s.Truncations, "/", count)}
+		}
+	}
 	return f, err
 }
 
