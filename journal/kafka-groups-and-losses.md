@@ -52,6 +52,8 @@ A member that seeks may never read its group's offsets, so the log notes each as
 
 Sarama compares its offset with the earliest before it fetches, so no answer to a fetch helps. It names itself when it connects, and as a member is given 0 for the earliest.
 
+kafka-python 2.0 [drops other partitions' records](bugs/kafka-python-dropped-records-beside-an-error.md) at any error that it raises, so it gets none.
+
 The cost: a program that seeks over a loss gets an exception even with `auto.offset.reset=earliest`. One with `none` goes on after one failure, if its credential has a group. Each member's assignment takes a command in each group.
 
 ## What cannot be told apart

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"corvale.example/harrowgate/internal/edge/edgeserver"
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
@@ -99,7 +101,7 @@ func TestAKafkaClientPassesOnlyTheLossesThatItWasToldOf(t *testing.T) {
 	job.expect("the code at the loss", job.read(0, oldest).code, kafka.LossNotice)
 	job.expect("what follows a seek, at which its library drops that", job.readThroughLoss(oldest), "[a LOSS c]")
 	job.expect("what another client id gets", reader.sibling("other").readThroughLoss(oldest), "[a LOSS c]")
-	job.expect("the losses that the edge has counted", admin.AskEdges[edgeserver.Status](job.ctx(), job.Admin, "/v1/admin/status")[0].Value.Kafka.Losses, 3)
+	job.expect("the losses that the edge has counted", job.countedLosses(), 3)
 
 	meter := job.client("late", 1)
 	job.publish(meter, "meters/d", "d")
@@ -121,6 +123,42 @@ func TestAKafkaGroupThatSeeksBackRecordsALossBeyondItsPosition(t *testing.T) {
 	p.expect("what follows the seek", p.readThroughLoss(reader.sibling("job").read(0, reader.committed("billing", 0)).next), "[LOSS c e]")
 	p.expect("a commit of all", p.commit("later", 0, kafkaLatest), 0)
 	p.expect("whether its position shows the loss", p.truncatedShares("later"), "[true]")
+}
+
+// oldFetch is a fetch in version 4, as kafka-python 2.0 sends.
+type oldFetch struct{ *kmsg.FetchRequest }
+
+func (oldFetch) SetVersion(int16) {}
+
+// oldFetchesAtALoss returns the codes of such fetches, up to the one that has the record beyond the loss.
+func oldFetchesAtALoss(t *testing.T) (codes []kafka.Code) {
+	reader, _ := ownOffsetAtLoss(t)
+	job, offset := reader.sibling("job"), reader.kafkaPeer("other").read(0, reader.committed("billing", 0)).next
+	m := oldFetch{&kmsg.FetchRequest{Version: 4, ReplicaID: -1, MaxBytes: 1 << 20, MinBytes: 1, MaxWaitMillis: 10}}
+	m.Topics = []kmsg.FetchRequestTopic{{Topic: "meters", Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: offset, PartitionMaxBytes: 1 << 20}}}}
+	job.eventually("it has a record", func() error {
+		r, code := askKafka(job, m, func(r *kmsg.FetchResponse) kafka.Code { return r.Topics[0].Partitions[0].ErrorCode })
+		if codes = append(codes, code); len(r.Topics[0].Partitions[0].RecordBatches) == 0 {
+			return errors.New("it has none")
+		}
+		return nil
+	})
+	job.expect("the losses that the edge has counted for both clients", job.countedLosses(), 2)
+	return codes
+}
+
+func (c *cluster) countedLosses() uint64 {
+	return admin.AskEdges[edgeserver.Status](c.ctx(), c.Admin, "/v1/admin/status")[0].Value.Kafka.Losses
+}
+
+func TestAnOldKafkaPythonGetsNoErrorAtWhichItDropsRecords(t *testing.T) {
+	if codes := oldFetchesAtALoss(t); slices.Max(codes) != 0 {
+		t.Errorf("it got the codes %v", codes)
+	}
+}
+
+func TestAnOldKafkaPythonThatSeeksOverALossIsTold(t *testing.T) {
+	knownbug.Expect(t, mentions(fmt.Sprint(oldFetchesAtALoss(t)), []string{fmt.Sprint(kafka.LossNotice)}))
 }
 
 func TestAKafkaClientThatEndedBeforeItSawItsErrorIsToldAgain(t *testing.T) {

@@ -66,6 +66,11 @@ func (f *fetch) settleDoubts(ctx context.Context) (readOn bool) {
 		if p.out.ErrorCode != 0 && p.doubt != beyondLog {
 			f.report(p)
 		}
+		// When kafka-python 2.0 raises an error, it drops the records that it has just taken from other partitions, even another edge's.
+		// So its version of Fetch gets only an empty answer, and asks again.
+		if p.out.ErrorCode == kafka.LossNotice && f.request.Version == 4 {
+			p.out.ErrorCode = 0
+		}
 	}
 	return readOn
 }
