@@ -199,7 +199,7 @@ func (b *Broker) appraisePosition(p *wire.Position, near, reach int64) Appraisal
 	case p.Op == wire.PositionAdvance && p.Commit != 0 && b.isSettled(c, p):
 		return Appraisal{Use: NoUse}
 	}
-	a, isNear := Appraisal{Use: SomeUse}, b.bytesAt(c.position) <= near
+	a, isNear := Appraisal{Use: SomeUse}, b.bytesAt(c.position) <= near || b.wouldTakeOverPin(c)
 	// Only the log can say for certain where a position is.
 	asks := p.Op == wire.PositionOpen || p.Op == wire.PositionAdvance && p.Commit <= c.position
 	switch {
@@ -220,6 +220,13 @@ func (b *Broker) appraisePosition(p *wire.Position, near, reach int64) Appraisal
 		a.Behind = c.position
 	}
 	return a
+}
+
+// wouldTakeOverPin reports whether using a retired position could free the log from its gateway's hold, or from
+// another of that gateway's positions. The sweep may have retired it for another topic, though it is in use.
+func (b *Broker) wouldTakeOverPin(c *consumer) bool {
+	topic := b.retention.sweep.done.topic
+	return c.standing == retired && topic != 0 && c.scope().covers(b.topics.name(topic)) && (b.holdsLog(c.owner) || b.pin().Followed != "")
 }
 
 // passes returns about how many bytes of log a position would cease to hold.

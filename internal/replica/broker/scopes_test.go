@@ -237,3 +237,23 @@ func TestAPositionKeepsAnOwedNoticeUntilAnAdvanceSaysThatItWasGiven(t *testing.T
 	advance(telling, false, false)
 	advance(skipped, true, false)
 }
+
+func TestAFullDiskLetsARetiredPositionAdvanceIfAFilterThatWasGivenUpHoldsTheLog(t *testing.T) {
+	p := filteringPrimary()
+	p.issue("gw", 1, "a/")
+	p.readUp(t, "audit", false, "a/0")
+	p.readFilter(t, "gw", "a/0", false) // and it is given up
+	for range 20 {
+		p.put(t, "a/0")
+	}
+	p.readFilter(t, "gw", "a/#", false)
+	p.put(t, "a/1")
+	p.readFilter(t, "gw", "a/1", false) // that retires a/#
+	p.onFilter(t, "gw", "a/0", wire.Position{Op: wire.PositionOpen})
+	p.readUp(t, "audit", false, "a/0")
+	cmd := command("gw", wire.KindPosition, (&wire.Position{Op: wire.PositionAdvance, Commit: p.commit, Name: []byte("mqtt a/#"), Prefix: []byte("a/")}).Append(nil))
+	cmd.Heard, cmd.Gateway = p.commit, true
+	if use, pin := p.Appraise(cmd.Append(nil), 0)[0].Use, p.Stats().Pin; use != Frees || pin.Consumer != "mqtt a/0" {
+		t.Errorf("the advance has use %d, while the log is held by %+v", use, pin)
+	}
+}
