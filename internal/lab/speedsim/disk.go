@@ -285,6 +285,8 @@ func (*disk) MendMeta() (bool, error) { return false, nil }
 
 func (*disk) CheckEnd(int) (bool, error) { return true, nil }
 
-func (*disk) Provisional() bool { return false }
-func (*disk) Unreadable() bool  { return false }
-func (*disk) Retry() error      { return nil }
+func (*disk) Provisional() bool                     { return false }
+func (*disk) Unreadable() bool                      { return false }
+func (*disk) Overflowed() bool                      { return false }
+func (d *disk) TrimForReceived(before vsr.Op) error { return d.Trim(before) }
+func (*disk) Retry() error                          { return nil }

@@ -83,11 +83,11 @@ func (s *Store) startIncoming(c vsr.Chunk) error {
 	}
 	s.publishing.Lock()
 	defer s.publishing.Unlock()
-	s.received = nil
+	s.received, s.overflow = nil, nil
 	if err := s.yieldSummary(c.Size); err != nil {
 		return err
 	}
-	f, err := s.fs.Open(incomingName, vfs.Direct|vfs.Create)
+	f, err := s.openIncoming(c.Size)
 	if err != nil {
 		return err
 	}
@@ -105,19 +105,26 @@ func (s *Store) ReadReceived(load func(io.Reader) error) (vsr.Header, error) {
 	if err != nil {
 		return vsr.Header{}, err
 	}
-	at, err := s.loadCheckpoint(incomingName, in.op, nil)
+	overflow, _ := in.file.(*memoryFile)
+	read := func(load func(io.Reader) error) (vsr.Header, error) {
+		if overflow != nil {
+			return decodeCheckpoint(s.fs, overflow, s.checkpointBuffer(), s.id.Cluster, in.op, load)
+		}
+		return s.loadCheckpoint(incomingName, in.op, load)
+	}
+	at, err := read(nil)
 	if errors.As(err, new(*versionError)) || errors.As(err, new(*clusterError)) {
 		err = fmt.Errorf("%w, so a usable one is %w", err, vsr.ErrMissing)
 	}
 	if err == nil {
-		_, err = s.loadCheckpoint(incomingName, in.op, load)
+		_, err = read(load)
 	}
 	if err != nil {
 		return vsr.Header{}, fmt.Errorf("the received checkpoint: %w", err)
 	}
 	s.publishing.Lock()
 	defer s.publishing.Unlock()
-	s.received = &checkpoint{at: at, size: in.total}
+	s.received, s.overflow = &checkpoint{at: at, size: in.total}, overflow
 	return at, nil
 }
 
@@ -136,7 +143,7 @@ func (s *Store) InstallCheckpoint() error {
 		}
 		// Whatever lies before a checkpoint will be taken for committed. And
 		// Open counts on the ops that Append puts in one segment being consecutive.
-		if err := errors.Join(s.applyCuts(), s.closeSegment(&s.log)); err != nil {
+		if err := errors.Join(s.applyCuts(), s.closeSegment(&s.log), s.storeOverflow()); err != nil {
 			return err
 		}
 		if err := s.publish(incomingName, *c); err != nil {

@@ -53,7 +53,7 @@ type Recovered struct {
 // method returns.
 //
 // SaveMeta, Append, SetAside, Truncate and InstallCheckpoint are called from LaneLog.
-// Fill, Retry, Trim, WriteCheckpoint, ReceiveCheckpoint and ReadReceived are called
+// Fill, Retry, Trim, WriteCheckpoint, ReceiveCheckpoint, ReadReceived, Overflowed and TrimForReceived are called
 // from LaneBulk. The other methods are called from any goroutine, and Hole,
 // Locate, Provisional and Unreadable never wait for the device.
 type Disk interface {
@@ -114,6 +114,10 @@ type Disk interface {
 	// ReadReceived verifies and syncs the received file, passes its state to
 	// load and returns the entry that it covers. A bad file gives ErrMissing.
 	ReadReceived(load func(io.Reader) error) (Header, error)
+	// Overflowed reports whether that file is only in memory, because it needs space that the log takes.
+	Overflowed() bool
+	// TrimForReceived is Trim, and then stores such a file. If there is still no space, it drops the file and gives ErrMissing.
+	TrimForReceived(before Op) error
 	// InstallCheckpoint makes the received file the checkpoint, and its entry
 	// the head. Every entry held at this time is committed and before that
 	// one, and stays; the ops between them are a hole.

@@ -10,7 +10,7 @@ import (
 //
 // Only this replica's own state decides what it deletes. An op names no entry: a peer may be
 // of a history that a restore has abandoned, and one that is merely ahead has released
-// entries which the state on this disk still needs.
+// entries which the state on this disk still needs. The one exception is trimForReceived.
 type retention struct {
 	// floor is the state's after op at. It counts once that entry is synced.
 	floor wire.Commit

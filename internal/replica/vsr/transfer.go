@@ -26,7 +26,8 @@ type transfer struct {
 	installing bool // the log has moved to the checkpoint, and the disk is following
 	busy       bool // a lane is working for it
 
-	source   int // -1 until one is chosen
+	source   int    // -1 until one is chosen
+	run      uint64 // of the source
 	tried    [MaxReplicas]bool
 	askAt    time.Duration // for the first chunk
 	patience time.Duration // when the source is given up
@@ -120,7 +121,7 @@ func (r *Replica) askForCheckpoint() {
 			t.abandon() // nobody has a checkpoint that would help
 			return
 		}
-		t.tried[t.source], t.patience = true, r.now+patientTimeouts*r.timeout()
+		t.tried[t.source], t.run, t.patience = true, r.peers[t.source].Boot, r.now+patientTimeouts*r.timeout()
 	}
 	t.askAt = r.now + r.timeout()/2
 	r.host.Send(t.source, &FetchChunk{Bytes: int64(max(1, min(r.cfg.ChunkBytes/16, firstPiece)))})
@@ -171,18 +172,44 @@ func (r *Replica) loadReceived() {
 	t.busy = true
 	var at Header
 	var loaded Loaded
+	var overflowed bool
 	r.run(LaneBulk, "load a peer's checkpoint", func() (err error) {
 		at, err = r.disk.ReadReceived(func(state io.Reader) (err error) {
 			loaded, err = r.machine.Load(state)
 			return err
 		})
+		overflowed = r.disk.Overflowed()
 		return err
 	}, func() {
-		t.busy = false
-		if t.active {
-			r.moveTo(at, loaded)
+		proceed := func() {
+			if t.busy = false; t.active {
+				r.moveTo(at, loaded)
+			}
+		}
+		if overflowed && t.active && at.Op > r.commit && !r.isOtherHistory(at, loaded) {
+			r.trimForReceived(proceed)
+		} else {
+			proceed()
 		}
 	}, r.rejectReceived)
+}
+
+// trimForReceived makes space for a checkpoint. That has shown its source to be of this history, so what the source has released may go.
+func (r *Replica) trimForReceived(done func()) {
+	var released Op
+	if source := r.transfer.source; r.peerIsMember(source) && r.peers[source].Boot == r.transfer.run {
+		released = r.peers[source].Keep
+	}
+	r.run(LaneBulk, "make space for a peer's checkpoint", func() error { return r.disk.TrimForReceived(released) }, done, r.rejectReceived)
+}
+
+// isOtherHistory reports whether a checkpoint beyond the commit point does not follow from the committed entries.
+//
+// No hash links the two. But each cold start skips the commit numbers that a lost history may have used,
+// so the entries' last number shows whose they are.
+func (r *Replica) isOtherHistory(at Header, loaded Loaded) bool {
+	own := r.log.header(r.commit)
+	return at.View < own.View || at.Last < own.Last || !loaded.MayFollow(own.Last)
 }
 
 // rejectReceived follows a lane's finding that the chunks make no checkpoint.
@@ -194,9 +221,6 @@ func (r *Replica) rejectReceived() {
 // moveTo makes a received checkpoint the head of the log. Entries not known to
 // be committed go, acknowledged or not. So a transfer runs only while none of them
 // can be needed: see holdsUnproved and reconsiderTransfer.
-//
-// No hash links the checkpoint to the committed entries. But each cold start skips the commit
-// numbers that a lost history may have used, so their last number shows whose they are.
 func (r *Replica) moveTo(at Header, loaded Loaded) {
 	t, w := &r.transfer, &r.writer
 	if at.Op <= r.commit || r.log.holds(at.Op) && r.log.at(at.Op).Sum == at.Sum {
@@ -205,8 +229,8 @@ func (r *Replica) moveTo(at Header, loaded Loaded) {
 		t.abandon()
 		return
 	}
-	if own := r.log.header(r.commit); at.View < own.View || at.Last < own.Last || !loaded.MayFollow(own.Last) {
-		r.stop(&ForkError{own.Op})
+	if r.isOtherHistory(at, loaded) {
+		r.stop(&ForkError{r.commit})
 		return
 	}
 	r.commitThrough(r.backup.match)

@@ -28,7 +28,7 @@ var historyBugs = []bug{
 	{"history: a backup fills its file system", vsrDir + "room.go", "bytes <= m.Space", "bytes >= 0"},
 	{"history: a replica trims by a peer's floor", vsrDir + "beat.go", "	r.compareDigest(from, m)\n", "	r.retention.released = max(r.retention.released, m.Keep)\n	r.compareDigest(from, m)\n"},
 	{"history: a stored floor is trusted", vsrDir + "retention.go", "t.checked, r.meta.Keep = true, t.released", "t.checked = true"},
-	{"history: any checkpoint is installed", vsrDir + "transfer.go", "at.View < own.View || at.Last < own.Last || !loaded.MayFollow(own.Last)", "false"},
+	{"history: any checkpoint is installed", vsrDir + "transfer.go", "at.View < own.View || at.Last < own.Last || !loaded.MayFollow(own.Last)", "own == nil"},
 	{"history: a cold start uses a lost history's views", vsrDir + "election.go", "cold && r.cfg.ColdView != nil", "false"},
 	{"history: a first folder is always whole", vsrDir + "without.go", "r.unused() && opened > r.meta.View", "false"},
 	{"history: a stale segment is indexed", storeChain, "err := s.mergeBackwards(before, checkpoint)", "_, err := s.mergeForwards(before, 0)"},
