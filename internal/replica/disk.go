@@ -192,6 +192,7 @@ func (n *Node) logAdmitted(from *Edge, b *wire.Batch, worth []broker.Appraisal) 
 	})
 	if shed {
 		n.counts.Shed++
+		from.shed = append(from.shed, b.ID)
 	}
 	n.propose()
 }

@@ -37,6 +37,7 @@ type Edge struct {
 	queuedBytes int
 	peekBytes   int
 	appraising  int          // batches of writes that wait for their appraisal
+	shed        []uint64     // the batches with writes that the disk had no room for, until they are answered
 	share       *grant.Share // nil until its first batch of a term
 	granted     wire.Grant   // as it was last told
 	demand      demand
@@ -156,7 +157,7 @@ func (n *Node) tell(e *Edge) {
 	r.primary = r.primary && !r.awaitsBackup
 	m := wire.State{
 		Format: r.format, View: r.view, Commit: a.commit, Lease: uint32(a.Limits.Lease.Milliseconds()),
-		Serving: r.serving, Primary: r.primary, Pressure: a.Pressure, Full: r.full,
+		Serving: r.serving, Primary: r.primary, Pressure: a.Pressure, Full: r.full || r.primary && len(e.shed) > 0,
 	}
 	if r.serving {
 		m.Replicas, m.Load = uint8(n.config.Replicas), uint8(n.health.Load(n.config.Index))
@@ -182,13 +183,27 @@ func (n *Node) tell(e *Edge) {
 
 // answer sends an Answers frame. When slots are scarce fresh credits go first,
 // since the edge spends those that the answers give back. A nil frame is not sent.
+// Word of a full disk goes first too, since only then does the edge tell a gateway that its refused writes were dropped.
 func (n *Node) answer(e *Edge, frame []byte) {
 	if e.send == nil || frame == nil {
 		return
 	}
-	if n.applied.Pressure && e.place >= 0 {
+	shed := e.findShed(frame)
+	if (n.applied.Pressure || shed >= 0 && !n.edges.told.full) && e.place >= 0 {
 		n.tell(e)
+	}
+	if shed >= 0 {
+		e.shed = slices.Delete(e.shed, shed, shed+1)
 	}
 	n.sendGrant(e)
 	e.send(frame)
+}
+
+// findShed returns the place in shed of the batch that an Answers frame is for, or -1.
+func (e *Edge) findShed(frame wire.Frame) int {
+	var m wire.Answers
+	if len(e.shed) == 0 || m.Decode(frame.Body()) != nil {
+		return -1
+	}
+	return slices.Index(e.shed, m.ID)
 }

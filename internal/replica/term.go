@@ -85,7 +85,7 @@ func (n *Node) followView() {
 		n.term = &term{view: view, began: now, full: n.applied.Full, keepBytes: n.applied.Limits.KeepBytes, proposed: now, commanded: now, format: n.termFormat(), timing: n.applied.timing, heldBack: now}
 		n.term.grants.Most, n.term.grants.Pipeline = n.config.EdgeQueueBytes/2, int(n.config.PipelineBytes)
 		for _, e := range n.edges.list {
-			e.share, e.granted = nil, wire.Grant{}
+			e.share, e.granted, e.shed = nil, wire.Grant{}, nil
 		}
 		if !n.applied.Configured {
 			n.term.format = n.config.Format // a new cluster has nothing to roll back to

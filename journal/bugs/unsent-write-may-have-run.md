@@ -23,5 +23,7 @@ A credential's ninth outbox gets no voucher. If its link fails as it sends write
 Having such an outbox open each session without writes was tried, and dropped. It broke 13 of the gateway's tests, among them those of a visit in one round trip. Nor can it help in a crowded table, where a session ends before it can write.
 The cluster could instead record which of a credential's cut-off sessions it has forgotten, so that finding none proves that nothing ran. That has not been tried.
 
-**Still open.** An independent test, by a model, filled a disk under `publish --timeout`. The first refusal reaches the edge before the primary's word that it is full, so that copy is never called dropped.
-Left to try: have the primary send its state before that answer. `TestAGatewayIsToldOfADropThatComesBeforeTheNewsOfAFullDisk` is expected to fail.
+## The moment when a disk fills
+
+An independent test, by a model, filled a disk under `publish --timeout`. The first refusal reached the edge before the primary's word that it was full, so that copy was never called dropped.
+The primary now says that it is full before any answer that refuses writes for lack of room. `TestAnEdgeHearsOfAFullDiskBeforeTheFirstRefusal` shows that, and replaces an edge's test that scripted the old order.

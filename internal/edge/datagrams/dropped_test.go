@@ -1,12 +1,10 @@
 package datagrams
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/seal"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -120,23 +118,4 @@ func TestOnlyAGatewayOfFormat6IsToldWhatAFullDiskDropsInItsSession(t *testing.T)
 			}
 		}
 	}
-}
-
-func TestAGatewayIsToldOfADropThatComesBeforeTheNewsOfAFullDisk(t *testing.T) {
-	b, keys := newBench(t), new(seal.Keys)
-	ticket := b.desk.Ticket(b.ring, b.unix(), &edge.Identity{Name: "meter", Speaks: wire.Format6}, firstSecond+seal.Period, keys)
-	pass, err := seal.NewPass(b.unix(), new(wire.Greeting), ticket, keys, random)
-	b.must(err)
-	g := gateway{b, seal.NewSender(pass, 1, random)}
-	g.sender.Met(0, ticket.Edge)
-	g.arrive(g.seal(&wire.Submit{Session: 7, First: 3, Writes: write("meter", 3).Writes}))
-	answer := wire.Answer{Result: wire.OK, Session: 7, First: 3, Next: 3, Replies: []wire.Reply{{Result: wire.RetryLater}}}
-	b.must(b.core.Uplink.Frame(b.now, 0, (&wire.Answers{ID: b.sentBatch(), Frames: answer.Append(nil)}).Append(nil)))
-	untold := errors.New("the refusal does not say that the write was dropped")
-	for _, datagram := range g.replies() {
-		if g.sender.Open(seal.Clock{Now: g.now, Unix: g.unix()}, datagram).Frame.Type() == wire.TypeDropped {
-			untold = nil
-		}
-	}
-	knownbug.Expect(t, untold)
 }
