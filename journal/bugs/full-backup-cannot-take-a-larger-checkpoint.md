@@ -1,4 +1,4 @@
-# A backup on a full file system cannot take a larger checkpoint (open)
+# A backup on a full file system cannot take a larger checkpoint
 
 **Found by** reading the code, by a model.
 
@@ -6,7 +6,9 @@
 
 **Cause.** Only a replica's own stored state may release its log, and the state that would is the one that does not fit.
 
-**Why it is open.** Trimming by a peer's word can delete records that only another history has released. The backup could instead receive the checkpoint into memory, check its history, trim by its floor, and only then store it.
-That deletes entries which the state on disk still needs, so it belongs in the model check first. It was not built.
+**Fix.** A checkpoint that fits only in place of log is received into memory. Once it has passed the usual check of its history, the backup trims what that same run of the source has released, and stores it. If it still does not fit, the backup drops it and asks again later.
+The Spin model already counts no copies of released entries, so it is unchanged.
 
-**Test.** `TestABackupOnAFullFileSystemTakesALargerCheckpointInPlaceOfReleasedLog` in `internal/replica`, which is expected to fail.
+**Cost.** Memory for the checkpoint's file, in that case only.
+
+**Test.** `TestABackupOnAFullFileSystemTakesALargerCheckpointInPlaceOfReleasedLog` in `internal/replica`. Real replicas, one of them on a full tmpfs, showed the bug and the fix with a checkpoint of 7 MB.

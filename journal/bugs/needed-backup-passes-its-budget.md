@@ -8,7 +8,9 @@
 
 **Fix.** A needed backup already skipped a long backlog by a checkpoint, but only if the primary happened to have a newer one, and once in a view. One without room now has a fresh one written, each time. In the test its log grew by 138 kB before, and now by under 8 kB.
 
-**Why it is still open.** What frees space must be committed too, and a backup cannot acknowledge that without the present state and the writes in flight. It passes its budget by those writes, and by what its checkpoints have grown since it stopped. Holding it to its budget would stop every remedy.
+**Why it is still open.** What frees space must be committed too, and a backup cannot acknowledge that without the present state and the writes in flight. It passes its budget by those writes, and by what its checkpoints have grown since it stopped.
+
+**A failed attempt.** A backup without room was made to take no entries, needed or not. It kept its budget, but with two others down the release that would free space was never committed: `TestABackupWithoutRoomGoesOnWhenCommitsNeedIt` and two more tests failed.
 
 **Cost.** Commits wait while that checkpoint is written and fetched.
 

@@ -58,10 +58,19 @@ func TestAPeerKeepsTheLogWhileABackupLoadsItsCheckpoint(t *testing.T) {
 	}
 }
 
-// See journal/bugs/backup-chases-checkpoints.md.
 func TestABackupCatchesUpThoughItsPeersHaveNoRoomToKeepItsCheckpoint(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, chase(t, 0, func(p *plan) { p.VSR.ChunkBytes = 64 }))
+	for _, piece := range []int{48, 64, 96, 128} {
+		if err := chase(t, 0, func(p *plan) { p.VSR.ChunkBytes = piece }); err != nil {
+			t.Errorf("in pieces of %d bytes: %v", piece, err)
+		}
+	}
+}
+
+// See journal/bugs/backup-chases-checkpoints.md.
+func TestABackupCatchesUpThoughNobodyHasRoomForTheWritesDuringATransfer(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, chase(t, 0, func(p *plan) { p.VSR.ChunkBytes, p.VSR.PipelineBytes = 64, 8<<10 }))
 }
 
 func TestABackupWithoutRoomDeletesTheLastSegmentOfItsOldLog(t *testing.T) {

@@ -19,6 +19,7 @@ func (r *Replica) catchUp() {
 	}
 	for it := b.window.first(); it != nil && r.accept(it.value); it = b.window.first() {
 		b.window.dropFirst()
+		b.lender.stored = r.now
 	}
 	r.learnCommit(0)
 	if b.match >= b.head {
@@ -47,6 +48,8 @@ func (r *Replica) catchUp() {
 	case r.transfer.active:
 		r.fetchAhead()
 	case r.backlogged():
+	case waits && r.worksOffStash():
+		r.stashAfter(b.match)
 	case waits && !r.holdsUnproved():
 		b.skipped = false
 		r.seekRoom()

@@ -140,6 +140,7 @@ func (r *Replica) saveCheckpoint() {
 	case s.state != nil && s.at.Op <= r.writer.synced:
 		at, state, began := s.at, &measured{state: s.state}, r.now
 		s.state = nil
+		r.copyLent()
 		r.run(LaneBulk, "write a checkpoint", func() error { return r.disk.WriteCheckpoint(at, state) }, func() {
 			s.previous, s.current, s.size, s.busy = s.current, at.Op, state.size, false
 			s.olderLent, s.currentLent = s.currentLent, 0

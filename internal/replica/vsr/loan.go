@@ -21,6 +21,7 @@ type loan struct {
 func (r *Replica) lend(peer int, op Op) {
 	r.retention.loans[peer] = loan{op, r.now + loanTimeouts*r.timeout()}
 	until := r.now + freshTimeouts*r.timeout()
+	r.retention.lentCopies[peer].renew(op, r.now+patientTimeouts*r.timeout())
 	if op >= r.saver.current {
 		r.saver.currentLent = until
 	} else {
@@ -34,6 +35,9 @@ func (r *Replica) Lends() bool { return r.now < r.saver.olderLent }
 // followLoans moves each loan on with its peer, until that has reached the current checkpoint.
 func (r *Replica) followLoans() {
 	for i := range r.cfg.Replicas {
+		if c := &r.retention.lentCopies[i]; r.now >= c.until {
+			*c = lentCopy{}
+		}
 		switch l, commit := &r.retention.loans[i], r.peers[i].Commit; {
 		case r.now >= l.until || commit > r.saver.current && !r.peers[i].Far:
 			*l = loan{}
@@ -58,10 +62,13 @@ func (r *Replica) lentFrom() Op {
 type lender struct {
 	peer  int
 	until time.Duration
+
+	chased bool          // the backup has had to fetch ahead
+	stored time.Duration // when it last took an entry from its stash
 }
 
 func (r *Replica) countOn(peer int) {
-	r.backup.lender = lender{peer, r.now + patientTimeouts*r.timeout()}
+	r.backup.lender.peer, r.backup.lender.until = peer, r.now+patientTimeouts*r.timeout()
 }
 
 // mayBeLent reports whether entries that a peer has released may still come from the lender.
@@ -74,8 +81,25 @@ func (r *Replica) mayBeLent(refuser int) bool {
 // memory. It is for a backup that one checkpoint has not brought level: its peers may have no room to keep them.
 func (r *Replica) fetchAhead() {
 	if b, t := &r.backup, &r.transfer; b.lender.until != 0 && t.op != 0 && t.op < b.commit && !t.optional {
-		b.window.pull(r, &want{
-			span: opSpan(max(t.op, b.match)+1, b.commit), unit: r.entryBytes, room: r.cfg.PipelineBytes, background: true,
+		b.lender.chased = true
+		r.stashAfter(max(t.op, b.match))
+	}
+}
+
+// worksOffStash reports whether such a backup is still storing those entries, and trimming by what they release.
+// If it asked for a checkpoint whenever it lacked room meanwhile, it would fall behind again.
+func (r *Replica) worksOffStash() bool {
+	l := &r.backup.lender
+	return l.chased && r.now < l.stored+freshTimeouts*r.timeout()
+}
+
+// stashAfter fetches the committed entries after an op into memory, as far as there is room.
+func (r *Replica) stashAfter(op Op) {
+	w, wanted := &r.backup.window, opSpan(op+1, r.backup.commit)
+	// A window asks for a large entry only if it is the first that is wanted.
+	if gap, _ := w.gap(wanted, r.now); gap.from < gap.end && !w.overflowed {
+		w.pull(r, &want{
+			span: span{gap.from, wanted.end}, unit: r.entryBytes, room: r.cfg.PipelineBytes, background: true,
 			reach: r.reach, request: r.requestEntries,
 		})
 	}

@@ -23,6 +23,8 @@ type retention struct {
 	trimming bool
 	stub     stub
 	loans    [MaxReplicas]loan
+
+	lentCopies [MaxReplicas]lentCopy
 }
 
 // keep returns the oldest op that this replica must hold.

@@ -45,9 +45,11 @@ func (r *Replica) onFetchChunk(from int, m *FetchChunk) {
 	if m.Op == 0 && r.member() && r.refreshing(from) {
 		return // the peer asks again
 	}
-	var chunk Chunk
+	chunk, copied := r.retention.lentCopies[from].chunk(m.Op, m.Offset, r.chunk(m.Bytes))
 	r.serve(from, func() (err error) {
-		chunk, err = r.disk.CheckpointChunk(m.Op, m.Offset, r.chunk(m.Bytes))
+		if !copied {
+			chunk, err = r.disk.CheckpointChunk(m.Op, m.Offset, r.chunk(m.Bytes))
+		}
 		return err
 	}, func() {
 		if chunk.Size == 0 || !r.member() {
