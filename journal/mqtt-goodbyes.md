@@ -14,9 +14,11 @@ Paho's `subscribe.simple` at QoS 2 reads a PUBREL, hands on the command, and lea
 
 A client without an identifier is taken to have the habit until it shows otherwise, since that is how `subscribe.simple` connects by default. If its library fails at the tracer, it is sent no more.
 
+At first any ordinary visit ended the habit. A tester's Paho device, which left only on getting `reboot`, then ran every reboot twice. Now only a connection that fails before it has answered a tracer ends it.
+
 The habits are 62 bits for each credential, chosen by a hash of the client and its filter. Two programs that share a bit can make one of them get a command twice.
 
 ## What is left
 
 Behind a proxy that turns a reset into an orderly close, a client that reads the tracer, answers it and leaves sends the same bytes as `subscribe.simple`. One needs the command again, and the other must not get it for ever.
-That client must also be one that gets tracers: its previous connection left while it owed a PUBCOMP, or it has no identifier and no earlier connection.
+That client must also be one that gets tracers: it has left before while it owed a PUBCOMP, or it has no identifier.

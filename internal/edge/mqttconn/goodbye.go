@@ -78,12 +78,15 @@ func (c *Conn) finishAtGoodbye() {
 	}
 }
 
-// learnHabit notes, once, whether the client has said goodbye while it owed a PUBCOMP.
+// learnHabit notes, once, that the client has said goodbye while it owed a PUBCOMP, or that its library may have failed at a tracer.
 func (c *Conn) learnHabit(owed bool) {
 	before := cmp.Or(c.habits, firstHabits)
-	after := before &^ c.shown
-	if owed {
+	after := before
+	switch {
+	case owed:
 		after |= c.shown
+	case !c.goodbye && c.emptyReceipts == 0:
+		after &^= c.shown
 	}
 	c.shown = 0
 	if after != before && !c.saidLast {

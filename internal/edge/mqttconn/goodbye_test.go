@@ -84,3 +84,11 @@ func TestAGoodbyeFinishesOnlyADeliveryWhosePubRelItAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrdinaryVisitDoesNotEndAClientsTracers(t *testing.T) {
+	r := releasedRig(t, "", 0)
+	r.leave(emptyID, 12)
+	if !releasedRig(t, "", r.learnt).leave(emptyID) {
+		t.Error("a program that leaves only at some commands runs each of those twice")
+	}
+}

@@ -28,7 +28,7 @@ type MQTTOutbox struct {
 	// Drawn counts round the packet ids for such deliveries, from any start above 0. The client may still hold a message under an id that has been
 	// drawn, even after a clean start, and a PUBREL would hand that to its program. So the count outlasts the session, and new ids come from beyond it.
 	Drawn uint64
-	// Habits says which of a credential's clients last said goodbye in place of a PUBCOMP. Edges choose the bits. Unless they are 0,
+	// Habits says which of a credential's clients have said goodbye in place of a PUBCOMP. Edges choose the bits. Unless they are 0,
 	// those of a command replace them in all the credential's sessions that have a Drawn.
 	Habits uint64
 	// Spare is the drawn ids under which the client is known to hold nothing.
