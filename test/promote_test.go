@@ -26,8 +26,14 @@ var fileWrite = regexp.MustCompile(`\b(fsync|rename\w*)\(`)
 // promoteUntil runs promote, and kills it at the first sync or rename that is chosen. It reports whether the command ended before that.
 func (c *cluster) promoteUntil(chosen func(call string) bool) (ended bool) {
 	c.t.Helper()
+	return c.runUntil(chosen, "promote", "--replace-parent")
+}
+
+// runUntil is promoteUntil for any command.
+func (c *cluster) runUntil(chosen func(call string) bool, args ...string) (ended bool) {
+	c.t.Helper()
 	const calls = "fsync,/^rename"
-	cmd := exec.CommandContext(c.ctx(), "strace", slices.Concat(argv("-f -qq -y -e signal=none -e trace="+calls+" -e inject="+calls+":delay_enter=10ms"), c.folderArgs("promote", "--replace-parent"))...)
+	cmd := exec.CommandContext(c.ctx(), "strace", slices.Concat(argv("-f -qq -y -e signal=none -e trace="+calls+" -e inject="+calls+":delay_enter=10ms"), c.folderArgs(args...))...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	trace, err := cmd.StderrPipe()
 	c.must(err, cmd.Start())
@@ -41,7 +47,7 @@ func (c *cluster) promoteUntil(chosen func(call string) bool) (ended bool) {
 		}
 	}
 	if err := cmd.Wait(); err != nil {
-		c.t.Fatalf("promote: %v: %q", err, said)
+		c.t.Fatalf("%s: %v: %q", args[0], err, said)
 	}
 	return true
 }

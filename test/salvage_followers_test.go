@@ -1,11 +1,14 @@
 package test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,6 +16,7 @@ import (
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/pki"
+	"corvale.example/harrowgate/internal/replica/past"
 )
 
 func TestASalvageGoesOnPastADamagedLineOfTheRegister(t *testing.T) {
@@ -88,4 +92,25 @@ func TestASecondSalvageKnowsWhatWasIssuedAndRevokedInTheFirst(t *testing.T) {
 	next.ready()
 	next.expectRevoked("thief", thief, true)
 	next.command(argv("credential list"), "newcomer")
+}
+
+func TestARestoreOfAnEarlierTimeHoldsCommandsForAGatewayThatOnlyTheBackupKnows(t *testing.T) {
+	c, store := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget, Dir: t.TempDir()}), t.TempDir()
+	stale, dir := c.copyWithAuthority(), filepath.Join(t.TempDir(), "successor")
+	end := c.background("backup", "--follow", "--to", store)
+	c.awaitBackup(store)
+	until := c.awaitBackup(store)
+	c.issueValve()
+	c.eventually("the primary has saved the register's end", func() error {
+		saved, err := past.ReadNames(c.Replicas[c.primaryOf(0).Index].Dir)
+		return errors.Join(err, mentions(fmt.Sprint(saved.Facts), []string{"valve"}))
+	})
+	for range 2 { // the second takes a round that began after that
+		c.awaitBackup(store)
+	}
+	c.must(end(syscall.SIGTERM), c.Close())
+	stale.command([]string{"restore", "--from", store, "--until", until, "--out", dir})
+	next := c.launchSuccessor(dir)
+	next.finishRestore()
+	next.must(next.valveLosesCommand())
 }

@@ -45,6 +45,7 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 	}
 	flags := addSuccessorFlags(cmd)
 	untilText := cmd.Flags().String("until", "", "leave out what was logged after this `time` (2027-01-06T14:30:00Z), date in UTC, or so long ago (90m)")
+	afterFall := cmd.Flags().Bool("after-clocks-fell", false, "--until is a time that came again after the replicas' clocks were set back to before the backup began")
 	replace := cmd.Flags().Bool("replace-parent", false, "state that the new cluster replaces the old, which then stops if it comes back")
 	olderAuthority := addOlderAuthorityFlag(cmd)
 	cmd.AddCommand(newRestoreFinishCommand())
@@ -53,7 +54,9 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 		if err != nil {
 			return err
 		}
-		restore.OlderAuthority = *olderAuthority
+		if restore.OlderAuthority, restore.AfterFall = *olderAuthority, *afterFall; *afterFall && *untilText == "" {
+			return errors.New("--after-clocks-fell needs --until")
+		}
 		var until time.Time
 		if *untilText != "" {
 			if until, err = recordline.ParseSince(*untilText, time.Now()); err != nil || until.IsZero() {

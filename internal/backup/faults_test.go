@@ -19,7 +19,6 @@ import (
 
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/catalog"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -495,6 +494,25 @@ func TestABackupRestoresTheTimesAfterItsDateHasFallen(t *testing.T) {
 		w.round()
 		w.now = fallen.Add(time.Minute)
 	}
-	_, shown := w.writer.Catalog().Plans(fallen)
-	knownbug.Expect(t, shown)
+	if _, err := w.writer.Catalog().Plans(fallen); err == nil {
+		t.Error("a time that has come twice is taken for the second")
+	}
+	for until, reached := range map[time.Time]bool{fallen: true, fallen.Add(-time.Hour): false} {
+		plans, err := w.writer.Catalog().PlansAfterFall(until)
+		if err != nil || len(plans) != len(w.groups) {
+			t.Fatal(plans, err)
+		}
+		for group, plan := range plans {
+			var want vsr.Header
+			for _, e := range w.groups[group].log {
+				if int64(e.Clock) <= until.UnixMilli() {
+					want = e.Header
+				}
+			}
+			r := w.newRebuild()
+			if err := errors.Join(r.Advance(t.Context(), w.archive(), plan, plan.Chain.Head), r.Close()); (err == nil) != reached || reached && r.Head() != want {
+				t.Errorf("for %v group %d has entry %d, want %d: %v", until, group, r.Head().Op, want.Op, err)
+			}
+		}
+	}
 }

@@ -7,4 +7,4 @@
 - **Test:** `TestABackupWithNoTimeAfterTheDateHasFallenIsFailing`.
 - **What remains:** Each time between the fallen date and the copy's start has happened twice, and the backup has only the second. One operator gives such a time to `--until` and means the first, to undo a mistake that followed it. Another means the second. The command and the store are the same for both, and restoring the second would hand the first operator the mistake in silence. So it refuses. Only a new way to name a moment, such as a commit number, would serve both.
 
-**Checked independently, by a model:** A bare time is ambiguous there, so the refusal is right. That does not make the restore impossible, since the store has the data. Left to try: let the operator say which moment is meant, by a commit number or by choosing the later one.
+**Checked independently, by a model:** A bare time is ambiguous there, so the refusal is right. That does not make the restore impossible, since the store has the data. So `restore --after-clocks-fell` lets the operator choose the later one. A commit number would name a moment in only one group. See `TestABackupRestoresTheTimesAfterItsDateHasFallen`.

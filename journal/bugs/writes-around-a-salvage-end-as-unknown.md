@@ -9,3 +9,5 @@
 
 **Checked independently, by a model:** The argument holds for a write that has left the gateway, and so does the reason against going by clocks. But sending it was a choice.
 Left to try: after a pause, a client asks first, and sends the write only once the primary has answered. A sleeping gateway's first write of the outage would then never leave it. That costs the round trip that vouchers save, and does not help a gateway that was writing as the cluster stopped.
+
+It has not been built. Every sleeping gateway would pay that round trip on every write, to spare one true "unknown" at each disaster. It would also do nothing for an HTTPS device, which is what the test uses.

@@ -87,7 +87,7 @@ func (c *Catalog) SetBack(group int) (time.Duration, error) {
 	if !ch.End().Before(began) {
 		return 0, nil
 	}
-	return began.Sub(ch.End()), fmt.Errorf("the date of group %d has fallen to before %s, when its copy began, so until then only a restore without --until can use that; check the replicas' clocks",
+	return began.Sub(ch.End()), fmt.Errorf("the date of group %d has fallen to before %s, when its copy began, so until then a restore with --until needs --after-clocks-fell; check the replicas' clocks",
 		group, began.Format(TimeLayout))
 }
 
@@ -142,6 +142,21 @@ type Plan struct {
 	Until time.Time // later entries are left out, unless this is zero
 	// Split is set if the chain is that of the group's parent. The entries from this commit number on are then left out.
 	Split wire.Commit
+	// AfterFall says that the log begins with dates after Until, and is wanted until its date has fallen and passes Until again.
+	AfterFall bool
+}
+
+// PlansAfterFall is Plans for a time that came again after the cluster's date had fallen to before its copy began.
+// The backup lacks the first such time, so only the operator can say that the second is meant.
+func (c *Catalog) PlansAfterFall(until time.Time) (plans []Plan, _ error) {
+	for group := range c.Groups {
+		ch := c.Newest(group)
+		if ch == nil || !ch.Restorable() || ch.End().Before(until) || ch.Undone.Has(until) || c.Map.SplitOf(group) != nil && c.HasTimeBefore(group) && !ch.End().Before(c.Birth(group)) {
+			return nil, fmt.Errorf("the backup does not show that group %d passed %s after its date fell", group, until.UTC().Format(TimeLayout))
+		}
+		plans = append(plans, Plan{Chain: ch, Bases: ch.Bases[:1], Until: until, AfterFall: true})
+	}
+	return plans, nil
 }
 
 // Plans returns one for each group that there was at a time.

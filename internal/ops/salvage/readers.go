@@ -1,10 +1,16 @@
 package salvage
 
 import (
+	"context"
 	"errors"
 
+	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/auditing"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/replica/broker"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // This file has a successor hold records for readers that are newer than its survivor.
@@ -43,4 +49,36 @@ func (s *Seam) follow(from uint64, to config.RegisterMark, grants []config.Grant
 	}
 	s.Follow = append(s.Follow, broker.AppendFollow(nil, from, broker.RegisterMark(to), followers))
 	return nil
+}
+
+// laterFollowers returns the commands that tell of followers in the part of a backup which a restore leaves out, after an entry of a chain.
+// It reads that part only if the old folder's register lacks credentials, and passes over what is damaged.
+func (s source) laterFollowers(ctx context.Context, from *backup.Archive, chain *catalog.Chain, after vsr.Op) (commands [][]byte, _ error) {
+	if lacking, err := auditing.LackingEnds(s.old, admin.Directory{Facts: s.rememberedFacts()}.RegisterEnds()); err == nil && len(lacking) == 0 {
+		return nil, nil
+	}
+	all, err := from.Catalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, later := range all.Of(chain.Group) {
+		first := later.First
+		if later.Number == chain.Number {
+			first = max(first, after+1)
+		}
+		if later.Number < chain.Number || first > later.Head {
+			continue
+		}
+		for entries, err := range from.Entries(ctx, later, first) {
+			if err != nil && !backup.IsDamage(err) {
+				return nil, err
+			}
+			for _, e := range entries {
+				if e.Kind == vsr.KindBatch {
+					commands = append(commands, broker.FollowsIn(e.Body())...)
+				}
+			}
+		}
+	}
+	return commands, nil
 }

@@ -58,6 +58,9 @@ func rescueBlocklist(folder fs.FS, dir string) (_ *blocklist.List, unreadable []
 		unreadable[i].File = filepath.Join(dir, blocklist.FileName)
 	}
 	list, err := blocklist.Decode(dir, data)
+	if err == nil && len(unreadable) == 0 && list.DamagedBytes(len(data)) > 0 {
+		unreadable = []Unreadable{{File: filepath.Join(dir, blocklist.FileName), Bytes: int64(list.DamagedBytes(len(data)))}}
+	}
 	return list, unreadable, err
 }
 

@@ -81,4 +81,8 @@ func TestRevocationsAroundABadSectorAreRescued(t *testing.T) {
 	if got := len(list.All()); got != 358 {
 		t.Errorf("%d revocations were rescued, and 358 lie outside the sector", got)
 	}
+	data[5] ^= 1
+	if _, unreadable, err = rescueBlocklist(fstest.MapFS{blocklist.FileName: {Data: data}}, dir); len(unreadable) != 1 {
+		t.Errorf("a changed bit is reported as %v: %v", unreadable, err)
+	}
 }

@@ -23,6 +23,8 @@ type Restore struct {
 	Place func(config.Cluster) (config.Cluster, error)
 	// OlderAuthority goes on in spite of CheckAuthority.
 	OlderAuthority bool
+	// AfterFall says that the time to restore is one of after the cluster's date fell: see Catalog.PlansAfterFall.
+	AfterFall bool
 	// Seen is what was found of earlier salvages outside the old folder.
 	Seen Trace
 	// Leave, if set, tells the Witnesses where the new history begins. A rehearsal does not call it.
@@ -81,7 +83,9 @@ func (r Restore) survey(ctx context.Context, until time.Time, room int, replace 
 	if err == nil {
 		facts, err = allFacts(ctx, r.From, all)
 	}
-	if err == nil {
+	if err == nil && r.AfterFall {
+		plans, err = all.PlansAfterFall(until)
+	} else if err == nil {
 		plans, err = r.From.Plans(ctx, all, until)
 	}
 	if err == nil {
@@ -134,6 +138,13 @@ func (s source) restore(ctx context.Context, from *backup.Archive, c config.Clus
 	seam, found, err := s.seam(c, c, group, rebuild.Told())
 	if err != nil {
 		return Restored{}, err
+	}
+	if group == 0 && !plan.Until.IsZero() {
+		later, err := s.laterFollowers(ctx, from, plan.Chain, rebuild.Head().Op)
+		if err != nil {
+			return Restored{}, err
+		}
+		seam.Follow = append(seam.Follow, later...)
 	}
 	seam.Parent = plan.Chain.History
 	report, _, err := rebuild.Graft(seam)

@@ -68,6 +68,9 @@ func Decode(dir string, data []byte) (*List, error) {
 	return l, nil
 }
 
+// DamagedBytes returns how much Decode has just passed over, of a file of some size. A last record that a crash has cut short does not count.
+func (l *List) DamagedBytes(size int) int { return (size/recordSize - l.file.records) * recordSize }
+
 // Save makes durable all that was added before the call. Only one goroutine may call it.
 func (l *List) Save() (err error) {
 	l.mu.Lock()

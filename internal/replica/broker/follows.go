@@ -91,6 +91,22 @@ func AppendFollow(dst []byte, from uint64, to RegisterMark, followers []Follower
 	return (&wire.Command{Kind: kindFollow, Body: body}).Append(dst)
 }
 
+// FollowsIn returns a copy of each follow command in an entry's body. The copies leave the log's RegisterMark as it is.
+func FollowsIn(body []byte) (commands [][]byte) {
+	for len(body) > 0 {
+		var cmd wire.Command
+		var err error
+		if body, err = cmd.Next(body); err != nil {
+			break
+		}
+		if cmd.Kind == kindFollow && len(cmd.Body) >= followHeadSize {
+			cmd.Body = append(le.AppendUint64(nil, ^uint64(0)), cmd.Body[8:]...)
+			commands = append(commands, cmd.Append(nil))
+		}
+	}
+	return commands
+}
+
 // follow runs a follow command.
 func (b *Broker) follow(body []byte) error {
 	c := wire.NewCursor(body)
