@@ -61,6 +61,7 @@ func TestASubscriberInMQTT311PassesNoLossUntold(t *testing.T) {
 	knownbug.Expect(t, shown)
 }
 
+// The gateway has learnt, from outside the cluster, a number that the lost response gave too.
 func TestACommandThatAnHTTPSPositionPassesUnreadIsNotDelivered(t *testing.T) {
 	c := startControlRoom(t, oneSmallGroup, "web")
 	c.order(shed("open", "web"))

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"corvale.example/harrowgate/internal/edge/uplink"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -107,4 +108,13 @@ func (c *Core) HandOver(now time.Duration, list wire.HandOver, done func(*wire.F
 		}
 		done(&kept)
 	})
+}
+
+// ProbeHandOver asks the primary, outside the log, whether the report of a read would change nothing.
+// done must neither block nor call the Core.
+func (c *Core) ProbeHandOver(now time.Duration, report wire.HandOver, done func(needless bool)) {
+	c.Uplink.Add(now, uplink.ProbeClass, &wire.Command{Kind: wire.KindHandOver, Body: report}, errand(func(m wire.Message) {
+		a, ok := m.(*wire.FleetAnswer)
+		done(ok && a.Result == wire.OK)
+	}))
 }

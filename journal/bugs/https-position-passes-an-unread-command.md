@@ -1,11 +1,13 @@
-# Partly open: an HTTPS gateway's unread command was called delivered
+# An HTTPS gateway's unread command was called delivered
 
 - **Found by:** reading the code, by a model.
-- **How it showed:** A response with a fleet command was lost. The gateway then raised its position past that command, by a number from `/v1/last` or one of its own, without `skipped=`.
-- **Cause:** The cluster knows that an edge was permitted to send the payload and that the position has passed it. A bare number does not say which response it came from.
-- **Fix:** In format 6, `/v1/last` tells the log which numbers it passes over before it answers a gateway, as a read with `since` does. That covers `consume --last` too.
-- **Cost:** Such a call makes up to 16 more requests to the primary. A command that the gateway did read, and had yet to confirm, is `may_have_had` if the call passes over it.
-- **Tests:** `TestACommandThatTheNewestRecordsPassOverIsNotDelivered`. `TestACommandThatAnHTTPSPositionPassesUnreadIsNotDelivered` is expected to fail.
+- **How it showed:** A response with a fleet command was lost. The gateway then raised its position past that command, by a number from `/v1/last`, a write or another prefix's cursor, without `skipped=`.
+- **Cause:** The cluster knew only that an edge was permitted to send the payload, and that the position had passed it.
+- **Fix for `/v1/last`:** In format 6 it tells the log which numbers it passes over before it answers a gateway, as a read with `since` does. That covers `consume --last` too.
+- **Fix for other numbers:** In format 6 the log knows which commands went only into HTTPS responses, and the numbers of the lines that followed them. Such a command is `delivered` only if the gateway raises its position to one of those numbers or the command's own, or has first read on from one. After that any number counts, since the header of an empty response can give any.
+- **Rejected:** Remembering only where a response ended would make every gateway that confirms by `Harrowgate-Through` `may_have_had`. Logging where each read begins would make idle polls write to the disks, so the edge first asks the primary outside the log.
+- **Cost:** A gateway's HTTPS read makes one more round trip to the primary. A response with lines after a command waits for one more commit, and so does the first read after a command that is unconfirmed. Each such command takes about 50 bytes of a replica's memory, and up to 256 more for its later lines, which a checkpoint has too. `/v1/last` makes up to 16 more requests, and one for each command. A command that the gateway did read, and had yet to confirm, is `may_have_had` if that call passes over it.
+- **Tests:** `TestACommandThatTheNewestRecordsPassOverIsNotDelivered`, `TestAnHTTPSPositionProvesNoDeliveryByANumberThatNoReadOfTheCommandGave` and `TestEveryDocumentedConfirmationOverHTTPSProvesDelivery`.
 
 ## What no server can fix
 
@@ -14,6 +16,8 @@ A raise is the gateway's statement that its program has had every command up to 
 1. The gateway reads its commands, gets the one at commit N, and sends `commit=N`. It must be `delivered`: gateways in the field confirm in just this way.
 2. The gateway's kernel acknowledges the same response, but its program has timed out. The program learns N from outside the cluster, and sends `commit=N`.
 
-Only a secret in each response, which the raise repeats, would tell them apart. No deployed gateway sends one, so none would ever be `delivered`.
+Only a secret in each response, which the raise repeats, would tell them apart. No deployed gateway sends one, so none would ever be `delivered`. `TestACommandThatAnHTTPSPositionPassesUnreadIsNotDelivered` is expected to fail.
 
-**Checked independently, by a model:** The argument holds where the number is one that the lost response gave too. It does not cover any other, such as a write's commit or another prefix's cursor. Left to try: remember where each response with a command ended, and call a command `may_have_had` if the raise that passes it is to a number that no read of those commands gave.
+**Checked independently, by a model:** The argument holds where the number is one that the lost response gave too.
+
+The table keeps 16 ranges of numbers for a command, so that it stays bounded. In a longer response the last range also covers the numbers between its lines.

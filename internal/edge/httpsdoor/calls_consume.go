@@ -41,7 +41,8 @@ type listing struct {
 	notices        bool // a gateway wants a line for each command that has expired
 	released, sure bool // as in wire.Delivery
 	begun          bool
-	served         int // answers with records
+	served         int           // answers with records
+	fromCommand    wire.Unhanded // see wire.ListingNote.Lines
 
 	writer  recordline.Writer[[]byte]
 	lines   []byte    // a buffer
@@ -172,7 +173,7 @@ func (l *listing) run() (err error) {
 			return l.r.Context().Err()
 		case next := <-l.arrivals:
 			l.extendWriteDeadline()
-			err = next.source.take(next.answer)
+			err = next.source.arrive(next.answer)
 		case <-l.alarm():
 		case <-l.grown():
 		}

@@ -24,6 +24,7 @@ const longTopicList, maxLongLists = 1 << 12, 2
 type lastValues struct {
 	*call
 	topics [][]question.Candidate
+	wanted []*question.Candidate // the response's lines, in commit order while a gateway's are sent
 	out    *bufio.Writer
 	begun  bool
 	writer recordline.Writer[[]byte]
@@ -96,6 +97,7 @@ func (l *lastValues) send() error {
 	if l.identity.Role == edge.Gateway && !l.logSkipped(l.prefix(), passedOver(wanted)) {
 		return errNotCurrent
 	}
+	l.wanted = wanted
 	if err := l.pick(wanted, l.sendRecord); err != nil {
 		return err
 	}
@@ -120,6 +122,16 @@ func passedOver(records []*question.Candidate) (ranges wire.Unhanded) {
 	return ranges
 }
 
+// linesFrom returns the commit numbers of a gateway's lines, from one of them on.
+func (l *lastValues) linesFrom(first wire.Commit) (lines wire.Unhanded) {
+	for _, r := range l.wanted {
+		if r.Commit >= first {
+			lines = lines.With(r.Commit-1, r.Commit)
+		}
+	}
+	return lines
+}
+
 func (l *lastValues) sendRecord(r *wire.Record, askedAt time.Time) error {
 	if r.Binding { // a gateway's command must not expire while it waits behind other lines
 		if err := l.out.Flush(); err != nil {
@@ -132,6 +144,9 @@ func (l *lastValues) sendRecord(r *wire.Record, askedAt time.Time) error {
 	}
 	if r.Time != 0 {
 		line.Time = time.Unix(0, r.Time)
+	}
+	if l.identity.Role == edge.Gateway && r.IsFleetCommand() && !r.Withheld() && !l.logLines(l.linesFrom(r.Commit)) {
+		return errNotCurrent
 	}
 	permitted := r.IsPermittedCommand()
 	left := r.Age(time.Since(askedAt))

@@ -85,6 +85,7 @@ func (p *picker) read() error {
 		return pickRefused(refusal.Result)
 	}
 	askedAt := time.Now()
+	read.Listed = p.readsAreReported()
 	p.relay.Ask(p.reads, read)
 	select {
 	case <-p.r.Context().Done():

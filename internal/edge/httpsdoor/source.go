@@ -95,7 +95,7 @@ func (s *source) ask() error {
 	default:
 		read.Fresh = s.head == 0
 		read.Placed = read.Placed || read.Fresh && l.placed
-		read.NoNotices, s.askedAt = !l.notices, time.Now()
+		read.NoNotices, read.Listed, s.askedAt = !l.notices, l.readsAreReported(), time.Now()
 		s.relay.Ask(s.reads, read)
 	}
 	return nil
@@ -131,15 +131,20 @@ func (s *source) refused(m *wire.Delivery) error {
 	return nil
 }
 
+// arrive takes a new answer, once the log knows what it needs to of that.
+func (s *source) arrive(a *reads.Answer) error {
+	if s.done || s.report(a) {
+		return s.take(a)
+	}
+	s.relay.Taken(a)
+	s.fail(errNotCurrent)
+	return nil
+}
+
 // take acts on an answer, and gives it back unless it holds it.
 func (s *source) take(a *reads.Answer) error {
 	l := s.listing
 	if a.Result == wire.OK && s.from.After <= a.Head && !s.done {
-		if !s.reportSkipped(a) {
-			s.relay.Taken(a)
-			s.fail(errNotCurrent)
-			return nil
-		}
 		if s.head == 0 {
 			s.head = a.Head
 		}
@@ -179,51 +184,6 @@ func (s *source) take(a *reads.Answer) error {
 		return nil // the next answer comes unasked
 	}
 	return s.ask()
-}
-
-// skipPatience is how long an answer waits for logSkipped.
-const skipPatience = 2 * time.Second
-
-// reportSkipped tells the log which commit numbers a gateway's read passes over because of its since, and reports whether
-// the answer may be given. The gateway's next raise of its position does not say that, as a client's would.
-func (s *source) reportSkipped(a *reads.Answer) bool {
-	l, passed := s.listing, wire.CommitRange{After: max(s.reader.After, s.skipped), Through: a.Through}
-	if s.fetch.Since == 0 || l.identity.Role != edge.Gateway {
-		return true
-	}
-	if a.Count > 0 {
-		passed.Through = firstCommit(a) - 1
-	}
-	if !l.logSkipped(s.fetch.Prefix, wire.Unhanded{}.With(passed.After, passed.Through)) {
-		return false
-	}
-	s.skipped = passed.Through
-	return true
-}
-
-// logSkipped tells the log that a gateway's read passes over some ranges, and reports whether the log has taken that. Commands are all in the first group.
-func (c *call) logSkipped(prefix []byte, ranges wire.Unhanded) bool {
-	h, logged := c.layout.Set[0].Hub, make(chan bool, len(ranges))
-	now := h.Lock()
-	if h.Core.Uplink.Format() < wire.Format6 {
-		ranges = nil
-	}
-	for _, passed := range ranges {
-		h.Core.HandOver(now, wire.SkipOver(wire.ReaderOf(wire.KeyOf(c.identity.Name)), prefix, passed), func(a *wire.FleetAnswer) { logged <- a.Result == wire.OK })
-	}
-	h.Unlock()
-	late := time.After(skipPatience)
-	for range ranges {
-		select {
-		case ok := <-logged:
-			if !ok {
-				return false
-			}
-		case <-late:
-			return false
-		}
-	}
-	return true
 }
 
 // placeBeforeHeld moves the listing's place up to the first record.

@@ -161,6 +161,8 @@ type Request struct {
 	// Plain says that its client knows neither headers, expiries nor places. NoNotices says that it could take
 	// a notice for a command. Either way, a gateway gets nothing for a record that has expired.
 	Plain, NoNotices bool
+	// Listed is as in wire.Handing.
+	Listed bool
 	// MaxPacket, unless 0, is the size above which its door leaves a record out.
 	MaxPacket int
 	// Fresh holds back all records until a barrier sent after this request has returned,

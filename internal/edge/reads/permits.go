@@ -54,7 +54,7 @@ func (p *permits) apply(own *applicant) {
 		if record.IsFleetCommand() {
 			unsure := r.MaxPacket != 0 && packetOverhead+3*len(record.Topic)+len(record.Headers)+len(record.Payload) > r.MaxPacket ||
 				record.Expiry != 0 && record.Expiry <= own.doubted
-			p.wanted = append(p.wanted, application{own, wire.Handing{Commit: record.Commit, Reader: r.Reader, Unsure: unsure}})
+			p.wanted = append(p.wanted, application{own, wire.Handing{Commit: record.Commit, Reader: r.Reader, Unsure: unsure, Listed: r.Listed}})
 		}
 	})
 }

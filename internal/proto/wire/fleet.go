@@ -323,7 +323,7 @@ func (m *FleetAnswer) Recipients() iter.Seq2[[]byte, Fate] {
 // A HandOver lists records of fleet commands that an edge is about to give to gateways. The edge does so only
 // once the log has permitted it, so the log always knows which gateways may have had a command.
 //
-//	| commit + 2^63 * unsure 8 | reader 8 | and so on
+//	| commit + 2^61 * listed + 2^63 * unsure 8 | reader 8 | and so on
 type HandOver []byte
 
 // MaxHandOvers bounds the records in one HandOver.
@@ -337,11 +337,15 @@ type Handing struct {
 	Reader uint64 // ReaderOf the gateway
 	// Unsure says that the gateway's position may pass the record unread: it may be too large, or the edge takes it for expired.
 	Unsure bool
+	// Listed says that the record goes into an HTTPS response, which may be lost unnoticed. It needs format 6. See ListingNote.
+	Listed bool
 }
+
+const listedBit, unsureBit = 61, 63
 
 // Add appends a record.
 func (h HandOver) Add(r Handing) HandOver {
-	return le.AppendUint64(AppendU64(h, r.Commit|Commit(Flag(r.Unsure, 1))<<63), r.Reader)
+	return le.AppendUint64(AppendU64(h, r.Commit|Commit(Flag(r.Listed, 1))<<listedBit|Commit(Flag(r.Unsure, 1))<<unsureBit), r.Reader)
 }
 
 // Len returns the number of records.
@@ -350,7 +354,7 @@ func (h HandOver) Len() int { return len(h) / handOverSize }
 // At returns record i.
 func (h HandOver) At(i int) Handing {
 	first := le.Uint64(h[i*handOverSize:])
-	return Handing{Commit(first &^ (1 << 63)), le.Uint64(h[i*handOverSize+8:]), first>>63 != 0}
+	return Handing{Commit(first &^ (1<<listedBit | 1<<unsureBit)), le.Uint64(h[i*handOverSize+8:]), first>>unsureBit != 0, first>>listedBit&1 != 0}
 }
 
 // skippedMark is in both commit numbers of a HandOver that SkipOver has made.
@@ -381,7 +385,7 @@ func SkipOver(reader uint64, prefix []byte, r CommitRange) HandOver {
 
 // Skipped returns what h reports, if SkipOver has made it.
 func (h HandOver) Skipped(format Format) (_ SkippedRead, ok bool) {
-	if format < Format6 || h.Len() != 2 || h.At(0).Commit&skippedMark == 0 {
+	if format < Format6 || h.Len() != 2 || h.At(0).Commit&skippedMark == 0 || h.At(0).Listed {
 		return SkippedRead{}, false
 	}
 	return SkippedRead{h.At(0).Reader, CommitRange{h.At(0).Commit &^ skippedMark, h.At(1).Commit &^ skippedMark}, h.At(1).Reader}, true

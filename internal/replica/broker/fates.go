@@ -156,6 +156,9 @@ func (b *Broker) handOver(out *[]byte) {
 	if skipped, ok := list.Skipped(b.format); ok {
 		a.Data = nil
 		b.fold(uint64(b.fates.Skip(skipped)), skipped.Reader)
+	} else if note, ok := list.ListingNote(b.format); ok {
+		a.Data = nil
+		b.fold(uint64(b.fates.Note(note)), note.Reader)
 	}
 	b.fleetSteps += len(a.Data)
 	for i := range a.Data {
@@ -180,9 +183,9 @@ func (b *Broker) appraiseFleet() Use {
 		return SomeUse
 	}
 	list := wire.HandOver(b.walk.command.Body)
-	if skipped, ok := list.Skipped(b.format); ok && b.fates.WouldSkip(skipped) {
+	if reports, changes := b.reportsRead(); changes {
 		return Frees
-	} else if ok {
+	} else if reports {
 		return NoUse
 	}
 	for i := range list.Len() {
@@ -193,11 +196,23 @@ func (b *Broker) appraiseFleet() Use {
 	return Unblocks
 }
 
+// reportsRead says whether the running command only reports a gateway's HTTPS read, and whether that would change anything.
+func (b *Broker) reportsRead() (reports, changes bool) {
+	if b.walk.command.Kind != wire.KindHandOver {
+		return false, false
+	}
+	list := wire.HandOver(b.walk.command.Body)
+	if skipped, ok := list.Skipped(b.format); ok {
+		return true, b.fates.WouldSkip(skipped)
+	}
+	note, ok := list.ListingNote(b.format)
+	return ok, ok && b.fates.WouldNote(note)
+}
+
 // peekFleet answers a command of either kind that is not being logged. Only a full disk has a status answered so,
 // since that is as of the table's last change. A sender must not take that time for the present, so it waits.
 func (b *Broker) peekFleet(dst []byte) []byte {
-	skipped, skips := wire.HandOver(b.walk.command.Body).Skipped(b.format)
-	if b.walk.command.Kind == wire.KindHandOver && skips && !b.fates.WouldSkip(skipped) {
+	if reports, changes := b.reportsRead(); reports && !changes {
 		return (&wire.FleetAnswer{Result: wire.OK}).Append(dst)
 	}
 	call, wellFormed := b.fleetCall()

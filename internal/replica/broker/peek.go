@@ -9,10 +9,14 @@ import (
 // Probe answers a batch of registrations from applied state, and changes
 // nothing. One that needs no free slot (a retry, a takeover, an outdated nonce,
 // one that may yield) gets the mark of no answer, and should be submitted at once. Any other is
-// told to retry later.
+// told to retry later. So is the report of an HTTPS read, if it needs to be logged.
 func (b *Broker) Probe(dst, commands []byte) []byte {
 	for b.ahead.over(commands); b.next(); {
 		w := b.walk
+		if w.command.Kind == wire.KindHandOver {
+			dst = b.peekFleet(dst)
+			continue
+		}
 		o := answer.Outcome{Commit: b.commit}
 		if w.wellFormed && w.submit.Session == 0 && w.submit.MQTT == nil && !b.disowned() {
 			o.Admission = b.table.PeekRegister(b.commit, *w.registration(new(session.Registration)))

@@ -2,6 +2,7 @@ package fates
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -20,6 +21,9 @@ func (t *Table) WouldChange(r wire.Handing) bool {
 func (t *Table) HandOver(r wire.Handing) wire.Permit {
 	p, i := t.find(r.Commit)
 	permit, next := t.decide(p, i, r)
+	if next == handed && permit == wire.PermitGranted {
+		t.noteGrant(r, p.stages[i])
+	}
 	if p == nil || next == p.stages[i] {
 		return permit
 	}
@@ -53,14 +57,13 @@ func (t *Table) decide(p *part, i int, r wire.Handing) (_ wire.Permit, next stag
 }
 
 // WouldSkip reports whether Skip would change the table.
-func (t *Table) WouldSkip(r wire.SkippedRead) (found bool) {
-	key := keyOf(r.Reader)
-	if gateway := t.awaited.gateways.Find(&key); gateway != 0 {
-		for ref := t.awaited.gateways.At(gateway).first; ref != 0 && !found; ref = t.awaited.links.At(ref).next {
-			found = t.isSkipped(r, t.awaited.links.At(ref).commit)
+func (t *Table) WouldSkip(r wire.SkippedRead) bool {
+	for commit := range t.awaited.of(r.Reader) {
+		if t.isSkipped(r, commit) {
+			return true
 		}
 	}
-	return found
+	return false
 }
 
 func (t *Table) isSkipped(r wire.SkippedRead, commit wire.Commit) bool {
@@ -109,7 +112,7 @@ func (t *Table) Confirm(format wire.Format, gateway []byte, from, to wire.Commit
 		switch passage := judge(topic, commit); {
 		case passage == NotCovered:
 			return false, true
-		case passage == MayBeLost || (format >= wire.Format6 || c.expiry != 0) && unhanded.Has(commit):
+		case passage == MayBeLost || !t.awaited.listed.provesArrival(commit, to) || (format >= wire.Format6 || c.expiry != 0) && unhanded.Has(commit):
 			t.setStage(p, i, unknowable)
 		default:
 			t.setStage(p, i, delivered)
@@ -129,6 +132,7 @@ func (t *Table) Awaits() bool { return t.awaited.gateways.Len() > 0 }
 type awaited struct {
 	gateways flat.LRU[chain]
 	links    flat.Pool[link]
+	listed   listed
 	prefetching
 }
 
@@ -143,6 +147,18 @@ func keyOf(reader uint64) (key flat.Key) {
 	binary.LittleEndian.PutUint64(key[:], reader)
 	binary.LittleEndian.PutUint64(key[8:], flat.Mix(reader, 1))
 	return key
+}
+
+// of yields one gateway's list.
+func (a *awaited) of(reader uint64) iter.Seq[wire.Commit] {
+	return func(yield func(wire.Commit) bool) {
+		key := keyOf(reader)
+		if gateway := a.gateways.Find(&key); gateway != 0 {
+			for ref := a.gateways.At(gateway).first; ref != 0 && yield(a.links.At(ref).commit); {
+				ref = a.links.At(ref).next
+			}
+		}
+	}
 }
 
 func (a *awaited) add(reader uint64, commit wire.Commit) {
@@ -193,5 +209,6 @@ func (a *awaited) unlink(c *chain, previous, ref flat.Ref) {
 	if c.last == ref {
 		c.last = previous
 	}
+	delete(a.listed, a.links.At(ref).commit)
 	a.links.Free(ref)
 }

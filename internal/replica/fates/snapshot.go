@@ -1,6 +1,7 @@
 package fates
 
 import (
+	"maps"
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -15,16 +16,17 @@ type Snapshot struct {
 	commands []summary
 	parts    []part
 	early    []*early
+	listed   listed
 	format   wire.Format
 }
 
-// Snapshot copies no recipient. It returns nil if the table has never been used.
+// Snapshot copies no recipient but those in listed. It returns nil if the table has never been used.
 func (t *Table) Snapshot(format wire.Format) *Snapshot {
 	if t.nowAt == 0 {
 		return nil
 	}
 	t.epoch++
-	s := &Snapshot{t.now, t.nowAt, t.review, make([]summary, len(t.commands)), make([]part, len(t.parts)), slices.Clone(t.early.all), format}
+	s := &Snapshot{t.now, t.nowAt, t.review, make([]summary, len(t.commands)), make([]part, len(t.parts)), slices.Clone(t.early.all), maps.Clone(t.awaited.listed), format}
 	for i, c := range t.commands {
 		s.commands[i] = c.summary
 	}
@@ -36,7 +38,7 @@ func (t *Table) Snapshot(format wire.Format) *Snapshot {
 
 // Encode writes the snapshot for a checkpoint.
 //
-//	| now | its commit | the review's next commit | its repeat | commands | parts | early cancellations, from format 6 on |
+//	| now | its commit | the review's next commit | its repeat | commands | parts | early cancellations and listed records, from format 6 on |
 //	command: | id | sender | before | after | digest 16 | total | expiry | expired at | cancelled | changed | dropped | salvaged | a count for each stage | reach, from format 6 on |
 //	part:    | its command's id | its sender, from format 6 on | commit | first | names | stages |
 func (s *Snapshot) Encode(e *flat.Encoder) {
@@ -71,6 +73,7 @@ func (s *Snapshot) Encode(e *flat.Encoder) {
 	}
 	if s.format >= wire.Format6 {
 		encodeEarly(e, s.early)
+		s.listed.encode(e)
 	}
 }
 
@@ -117,6 +120,7 @@ func (t *Table) Decode(d *flat.Decoder, format wire.Format) {
 	}
 	if format >= wire.Format6 {
 		t.early.decode(d)
+		t.decodeListed(d)
 	}
 }
 
