@@ -129,7 +129,7 @@ func (m *Merge) grow(now time.Duration, groups wire.Groups) {
 		p.suspend(now)
 	}
 	m.parts = cursor.Grow(m.parts, groups, func(parent *part, origin wire.Origin, _ int) *part {
-		return &part{Core: parent.Core.heir(origin), kept: parent.kept.heir(origin)}
+		return &part{Core: parent.Core.heir(origin), placed: parent.placed, kept: parent.kept.heir(origin)}
 	})
 	for group, p := range m.parts {
 		for _, l := range p.tracks {

@@ -55,3 +55,18 @@ func TestAnEdgeThatLacksAGroupIsGivenTimeToHearOfIt(t *testing.T) {
 		}
 	}
 }
+
+// Earlier versions refuse a cursor with a time, and a child's place takes account of it if its parent's did.
+func TestASplitDoesNotPutTheTimeBackIntoACursor(t *testing.T) {
+	for _, placed := range []bool{false, true} {
+		m := NewMerge(Config{Since: 1, KeepAlive: time.Minute, Edges: 1, Random: func() uint64 { return 0 }}, nil, true)
+		m.Start()
+		positionsSent(m.Core(0), 0)
+		m.parts[0].placed = placed
+		m.Core(0).Receive(0, 0, (&wire.Groups{Count: 2, Origins: []wire.Origin{{At: 100}}}).Append(nil))
+		m.Step(0)
+		if c := m.Cursor(nil); len(m.parts) != 2 || (c.Since == 0) != placed {
+			t.Errorf("with a parent that is placed: %v, the cursor for %d groups is %v", placed, len(m.parts), c)
+		}
+	}
+}
