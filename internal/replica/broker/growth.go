@@ -154,7 +154,7 @@ const furtherTopicsEach = 8
 
 // excessTopics returns how far the topics exceed what the size of the fleet explains. It is negative while they do not.
 func (b *Broker) excessTopics() int {
-	return b.topics.further - furtherTopicsEach*max(b.table.Remembered(), b.table.Len(), b.follows.len())
+	return b.topics.further - b.pruning.explained - furtherTopicsEach*max(b.table.Remembered(), b.table.Len(), b.follows.len())
 }
 
 // fleetExplainsTopic reports whether a credential may make a topic beyond its share.

@@ -77,3 +77,26 @@ func TestOneCredentialMayMakeTopicsInProportionToTheFleet(t *testing.T) {
 		t.Errorf("a gateway then made %d", made)
 	}
 }
+
+func TestTopicsThatASplitLeavesToAGroupDoNotCountAgainstItsSmallerFleet(t *testing.T) {
+	const gateways = 60
+	limits := DefaultLimits()
+	limits.Topics = 1000
+	parent := newSizedPrimary(wire.Format6, limits, Growth{Automatic: FieldTopics})
+	for i := range gateways {
+		name := fmt.Sprint("gw", i)
+		opened := parent.answered(t, parent.visitNow(name, newWrite("t", "")))
+		parent.commitEntry(command(name, wire.KindClose, (&wire.Close{Session: opened.Session}).Append(nil)).Append(nil))
+	}
+	parent.makeTopics(t, "head-end", 6*gateways)
+	sides := []*primary{parent, parent.split(t, unsplit)}
+	p := sides[wire.Owner(plannedSplit(unsplit, 0, 1), "head-end")]
+	p.commitEntry(nil)
+	for p.now += 2 * p.limits.Lease; p.pruning.stage != pruned; {
+		p.commitEntry(nil)
+	}
+	p.requireRestartChangesNothing(t)
+	if made := p.makeTopics(t, "head-end", 1000); made < furtherTopicsEach*gateways || made > 12*gateways {
+		t.Errorf("it has made %d topics for %d gateways", made, gateways)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/internal/replica/fates"
 )
 
@@ -18,6 +19,8 @@ type pruning struct {
 	sieve flat.Sieve
 	// due is the log time by which the other side's sessions here have ended, and their receipts are no longer protected.
 	due time.Duration
+	// explained is how many topics the fleet's size explained at the split, from format 6 on. Each side keeps them all, with fewer gateways.
+	explained int
 }
 
 type pruneStage uint8
@@ -35,7 +38,11 @@ const pruneStep = 1024
 
 // beginPruning follows each change to what the group owns.
 func (b *Broker) beginPruning() {
-	b.pruning = pruning{stage: pruneTags, due: b.time + 2*b.limits.Lease}
+	next := pruning{stage: pruneTags, due: b.time + 2*b.limits.Lease}
+	if b.format >= wire.Format6 {
+		next.explained = b.topics.further - max(0, b.excessTopics())
+	}
+	b.pruning = next
 	if b.splits.Group != 0 { // all that concerns commands stays in the first group
 		b.follows, b.fates = follows{}, fates.Table{}
 		b.dropGatewaysPositions()
@@ -117,14 +124,20 @@ func (b *Broker) hasLeft(key *wire.Key, used uint64) bool {
 	return !s.KeepsKey(key) && !b.anchors.mayHave(key, wire.Commit(used))
 }
 
-func (p pruning) encode(e *flat.Encoder) {
+func (p pruning) encode(e *flat.Encoder, format wire.Format) {
 	e.Uints(uint64(p.stage), uint64(p.due))
 	p.sieve.Encode(e)
+	if format >= wire.Format6 {
+		e.Uint(uint64(p.explained))
+	}
 }
 
-func decodePruning(d *flat.Decoder) (p pruning) {
+func decodePruning(d *flat.Decoder, format wire.Format) (p pruning) {
 	p.stage = pruneStage(d.AtMost("a stage of pruning", uint64(pruneVouchers)))
 	p.due, p.sieve = time.Duration(d.Uint()), flat.DecodeSieve(d)
+	if format >= wire.Format6 {
+		p.explained = int(d.AtMost("a number of topics", uint64(capacity.Largest()[capacity.Topics])))
+	}
 	return p
 }
 

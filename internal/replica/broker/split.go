@@ -147,7 +147,7 @@ func (b *Broker) disowned() bool {
 var splitsSection = section{
 	name: "splits", since: wire.Format5,
 	capture: func(b *Broker) image {
-		s, p := b.splits, b.pruning
+		s, p, format := b.splits, b.pruning, b.format
 		if s.Map == nil {
 			return image{}
 		}
@@ -159,7 +159,7 @@ var splitsSection = section{
 			e.Uint(uint64(s.Group))
 			e.Bytes(s.Map.Append(nil))
 			e.Bytes(turn)
-			p.encode(e)
+			p.encode(e, format)
 		}}
 	},
 	load: func(b *Broker, d *flat.Decoder) {
@@ -176,7 +176,7 @@ var splitsSection = section{
 		}
 		s := &b.splits
 		s.Group, s.Map, s.Turn = int(d.AtMost("a group", wire.MaxGroups-1)), read(), read()
-		if b.pruning = decodePruning(d); s.Map == nil || s.Turn != nil && s.Turn.Version() != s.Map.Version()+1 {
+		if b.pruning = decodePruning(d, b.format); s.Map == nil || s.Turn != nil && s.Turn.Version() != s.Map.Version()+1 {
 			d.Fail("the maps of groups do not fit each other")
 		}
 	},
