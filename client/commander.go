@@ -93,7 +93,7 @@ func (c *Commander) Close() {
 
 // Send returns once the command is stored for every recipient. With [ErrInvalid] it has sent nothing. After any other
 // error some recipients may have it: cancel it, or call Send again with the same command, which sends nothing twice
-// and keeps the first expiry.
+// and keeps the first expiry. If none of it was stored, its id can mean another sender's command, so use ids that no other does.
 func (c *Commander) Send(ctx context.Context, command Command) (CommandStatus, error) {
 	plan, err := commanding.NewPlan(command.ID, command.Topic, command.Recipients, command.Payload, c.rights)
 	if err != nil {

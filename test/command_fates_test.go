@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"corvale.example/harrowgate/client"
 )
 
@@ -294,4 +296,35 @@ func TestACommandOwesNothingToAnotherSendersOfTheSameID(t *testing.T) {
 	send(north, "brief", "north", time.Hour)
 	send(c.commander("south", "--role gateway --topics commands/south/"), "brief", "south", 2*time.Hour)
 	send(c.control, "brief", "east", 0)
+}
+
+// Each command takes two requests, and an edge allows a burst of 1,000 useless ones.
+func TestASenderOfManySmallCommandsIsNotThrottled(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup, "valve")
+	var senders errgroup.Group
+	senders.SetLimit(64)
+	for n := range 2000 {
+		senders.Go(func() error {
+			_, err := c.control.Send(c.ctx(), shed(fmt.Sprint("shed-", n), "valve"))
+			return err
+		})
+	}
+	c.must(senders.Wait())
+	if listed := c.command(argv("credential throttled")); strings.Contains(listed, "babbling") {
+		t.Error(listed)
+	}
+}
+
+// The cluster cannot tell this sender from a supervisor, since none of its parts has arrived.
+func TestACancellationWithoutACommandOfItsOwnStopsAnothersAndALatePart(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup)
+	north := c.commander("north", "--role gateway --topics commands/north/")
+	_, err := north.Send(c.ctx(), client.Command{ID: "peak", Topic: "commands/north/{name}/", Recipients: []string{"valve"}})
+	c.must(err)
+	if status, _, err := c.control.Cancel(c.ctx(), "peak"); err != nil || status.Cancelled != 1 {
+		t.Errorf("the cancellation gave %+v: %v", status, err)
+	}
+	if _, err := c.control.Send(c.ctx(), shed("peak", "pump")); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("the late part gave %v", err)
+	}
 }

@@ -72,9 +72,12 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 			c.commands.dropEnded(cmd, m)
 		}
 	case *wire.FleetAnswer:
-		if m.Result == wire.OK && (cmd.bulk || m.NextPage != 0) {
+		if m.Useful {
+			cred.account.requests.refund(writeReward) // that also pays for reading the clock before, and the status afterwards
+		} else if m.Result == wire.OK && (cmd.bulk || m.NextPage != 0) {
 			cred.account.requests.refund(commandCost)
 		}
+		m.Useful = false // only edges are told
 	case *wire.Positioned:
 		conn.knew = c.Uplink.Heard()
 		if cmd.groups != 0 && cmd.groups < c.generation() {

@@ -226,7 +226,11 @@ func (c *Core) accept(now time.Duration, conn *Conn, r *Request, asker Asker) Ou
 	if wait := cred.account.chargeCommand(now, &r.summary, cred.applicant.admitted); wait > 0 {
 		c.stats.Throttled++
 		r.taken = r.registers() && cred.account.contested(now)
-		c.commands.retryLater(now, conn, asker, &r.summary, wait+c.jitter.around(throttledHint))
+		if r.kind == wire.KindFleet {
+			asker.Answer(&wire.FleetAnswer{Token: r.id, Result: wire.RetryLater, Data: []byte("this credential has made too many requests that changed nothing")})
+		} else {
+			c.commands.retryLater(now, conn, asker, &r.summary, wait+c.jitter.around(throttledHint))
+		}
 		return Outcome{Pause: commandCost, Backlog: true}
 	}
 	c.sequencer.take(now, c.commands.accept(conn, r, asker))

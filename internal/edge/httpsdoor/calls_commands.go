@@ -2,6 +2,7 @@ package httpsdoor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,7 +38,8 @@ type commandResponse struct {
 func (c *call) askFleet(_ context.Context, m *wire.FleetRequest) (*wire.FleetAnswer, error) {
 	a, _, err := ask[wire.FleetAnswer](c, (*edge.Request).SetFleet, m)
 	if err == nil && a.Result == wire.RetryLater {
-		return nil, &wire.Error{Code: wire.CodeBusy, Text: "the cluster has no room for this now; repeat the call, which sends nothing twice"}
+		reason := cmp.Or(string(a.Data), "the cluster has no room for this now")
+		return nil, &wire.Error{Code: wire.CodeBusy, Text: reason + "; repeat the call, which sends nothing twice"}
 	}
 	return a, err
 }

@@ -253,7 +253,7 @@ func (m *FleetRequest) Numbers() int { return max(1, int(m.Part.Count)) }
 
 // A FleetAnswer answers a FleetRequest or a HandOver.
 //
-//	| token 8 | result 1 | flags 1: cancelled 1, expired 2, salvaged 4 | clock 8 | expiry 8 | digest 16 | total 4 | stored 4 |
+//	| token 8 | result 1 | flags 1: cancelled 1, expired 2, salvaged 4, useful 8 | clock 8 | expiry 8 | digest 16 | total 4 | stored 4 |
 //	| count 4, for each fate | next page 4 | data |
 type FleetAnswer struct {
 	Token uint64
@@ -261,6 +261,8 @@ type FleetAnswer struct {
 	// no more parts), Refused (a limit), Truncated (its recipients have been forgotten), Invalid or RetryLater.
 	Result Result
 	Clock  uint64 // the expiry clock when the request was logged
+	// Useful says, from format 6 on, that the request has stored a new part or ended a command.
+	Useful bool
 	CommandState
 	NextPage uint32 // 0 after the last
 	// Data is the reason for a failure, as text. Otherwise it is a page of recipients,
@@ -280,7 +282,7 @@ type CommandState struct {
 
 // Append appends the frame.
 func (m *FleetAnswer) Append(b []byte) []byte {
-	out := append(le.AppendUint64(Begin(b, TypeFleetAnswer), m.Token), byte(m.Result), Flag(m.Cancelled, 1)|Flag(m.Expired, 2)|Flag(m.Salvaged, 4))
+	out := append(le.AppendUint64(Begin(b, TypeFleetAnswer), m.Token), byte(m.Result), Flag(m.Cancelled, 1)|Flag(m.Expired, 2)|Flag(m.Salvaged, 4)|Flag(m.Useful, 8))
 	out = append(le.AppendUint64(le.AppendUint64(out, m.Clock), m.Expiry), m.Digest[:]...)
 	out = le.AppendUint32(le.AppendUint32(out, m.Total), m.Stored)
 	for _, count := range m.Counts {
@@ -294,7 +296,7 @@ func (m *FleetAnswer) Decode(body []byte) error {
 	c := NewCursor(body)
 	*m = FleetAnswer{Token: c.U64(), Result: Result(c.U8())}
 	flags := c.U8()
-	m.Cancelled, m.Expired, m.Salvaged = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	m.Cancelled, m.Expired, m.Salvaged, m.Useful = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
 	m.Clock, m.Expiry, m.Digest, m.Total, m.Stored = c.U64(), c.U64(), c.ID(), c.U32(), c.U32()
 	for i := range m.Counts {
 		m.Counts[i] = c.U32()

@@ -294,6 +294,7 @@ func (t *Table) Describe(call Call, result wire.Result, reason string) (a wire.F
 	c, ambiguous := t.meant(call)
 	if c != nil && !ambiguous && c.allows(call.Sender, call.Rights) {
 		a.CommandState = c.state(t.now)
+		a.Useful = call.Format >= wire.Format6 && call.Op != wire.FleetStatus && c.wasChangedAt(call.At)
 	}
 	switch {
 	case result != wire.OK:
@@ -314,6 +315,11 @@ func (t *Table) Describe(call Call, result wire.Result, reason string) (a wire.F
 		a.Data, a.NextPage = c.page(call.List, int(call.Page), t.now)
 	}
 	return a
+}
+
+// wasChangedAt reports whether the newest request, at a commit number, has cancelled the command or added a part.
+func (c *command) wasChangedAt(at wire.Commit) bool {
+	return c.cancelled == at || len(c.parts) > 0 && c.parts[len(c.parts)-1].commit == at
 }
 
 func anyOf(fates wire.Fates, counts *[wire.FateCount]uint32) bool {
