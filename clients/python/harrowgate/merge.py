@@ -98,7 +98,7 @@ class Merge:
             reader = parent.reader.heir(self._terms, (len(self), groups.total), origin)
             part = _Part(reader, parent.place and origin.inherit(parent.place))
             part.wanted, part.stored = origin.inherit(parent.wanted), origin.inherit(parent.stored)
-            part.cluster = parent.cluster
+            part.cluster, part.placed = parent.cluster, parent.placed
             self._parts.append(part)
 
     def groups(self, least: int, until: float) -> Groups:

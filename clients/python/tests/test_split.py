@@ -2,6 +2,7 @@
 
 import signal
 import unittest
+from datetime import UTC, datetime
 
 from harrowgate import Client, Consumer, GroupsError
 from harrowgate.batches import Cursor, Place
@@ -48,6 +49,19 @@ class SplitTest(unittest.TestCase):
     def split(self, group: int) -> None:
         self.cluster.run("split", str(group), "--force")
         self.cluster.run("status", "--wait", "--timeout", "120s")
+
+    def test_a_split_does_not_put_the_time_back_into_a_cursor(self) -> None:
+        since = datetime(2001, 1, 1, tzinfo=UTC)
+        reader = self.enterContext(Consumer(self.cluster.edges, self.reader, since=since, all_groups=True))
+        self.write("a")
+        read(reader, 24)
+        self.split(0)
+        self.write("b")
+        count = 0
+        while count < 24:
+            batch = reader.next(timeout=60)
+            count += len(batch.records)
+            self.assertNotIn(".t", batch.cursor)
 
     def test_consumers_go_on_through_two_splits(self) -> None:
         edges, pem = self.cluster.edges, self.reader
