@@ -78,7 +78,7 @@ func (n *Node) readyFor() wire.Format {
 
 // termFormat returns the format in which a new primary proposes. A log from before wire.OldestFormat was
 // stopped for its upgrade, so it has no node to wait for. Nobody is served until it is in the newest
-// format that every connected replica understands.
+// format that every connected replica and edge understands.
 func (n *Node) termFormat() wire.Format {
 	if n.Format() >= wire.OldestFormat {
 		return n.Format()
@@ -87,6 +87,11 @@ func (n *Node) termFormat() wire.Format {
 	for _, speaks := range n.formats.peers {
 		if speaks >= wire.OldestFormat {
 			format = min(format, speaks)
+		}
+	}
+	for speaks := wire.OldestFormat; speaks < format; speaks++ {
+		if n.formats.edges[speaks] > 0 {
+			return speaks
 		}
 	}
 	return format

@@ -50,3 +50,21 @@ func TestALogFromBeforeFormat5LeavesNoConnectedReplicaBehind(t *testing.T) {
 	}
 	expect(t, "the format in which it is first served", l.state.Format, wire.Format5)
 }
+
+func TestALogFromBeforeFormat5LeavesNoConnectedEdgeBehind(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.Format = wire.Format4 })
+	primary := c.nodes[slices.IndexFunc(c.nodes, func(n *Node) bool { return n.term != nil })]
+	l := c.connect(primary)
+	if _, err := primary.Connect(wire.Format5, func([]byte) {}); err != nil {
+		t.Fatal(err)
+	}
+	for i, n := range c.nodes {
+		n.config.Format = wire.LatestFormat
+		primary.PeerUp(i, wire.LatestFormat)
+	}
+	primary.term = nil
+	for end := c.now + time.Second; !l.state.Primary && c.now < end; {
+		c.pass(TickInterval)
+	}
+	expect(t, "the format in which it is first served", l.state.Format, wire.Format5)
+}
