@@ -1,11 +1,9 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 )
 
@@ -129,11 +127,10 @@ func TestAWaitFailsThoughTwoResizesHaveTakenOverSinceTheCallOff(t *testing.T) {
 	c.command(argv("resize 3 --call-off"))
 	c.resize("resize 5")
 	c.resize("resize 3")
-	var shown error
-	if _, err := day.tryCommand(argv(longWait)...); err == nil {
-		shown = errors.New("the wait succeeds")
-	}
-	knownbug.Expect(t, shown)
+	day.commandFails(argv(longWait), "called off", "resize 3 --group 0 --call-off")
+	day.command(argv("resize 3 --group 0 --call-off"))
+	day.command(argv(longWait))
+	c.command(argv(longWait))
 }
 
 func TestAProcessThatWasLeftOnAHostIsNotTakenForTheReplicaThatMovesBack(t *testing.T) {

@@ -66,13 +66,15 @@ func (op *operator) overtakenResize(group int, o admin.Overview) string {
 		return ""
 	}
 	wanted, now := op.filed.Lineup(group), op.cluster.Lineup(group)
-	skipped := now.Number > wanted.Number && slices.ContainsFunc(o.Replicas, func(r admin.Replica) bool {
-		return r.Lineups.From != nil && *r.Lineups.From < wanted.Number
-	})
-	if !skipped || config.SameHosts(wanted.Hosts(), now.Hosts()) {
+	at := slices.IndexFunc(o.Replicas, func(r admin.Replica) bool { return r.Lineups.From != nil && *r.Lineups.From != wanted.Number })
+	if now.Number <= wanted.Number || at < 0 || config.SameHosts(wanted.Hosts(), now.Hosts()) {
 		return ""
 	}
-	return fmt.Sprintf("the resize onto %s was called off, and another operator has put the group on %s", strings.Join(wanted.Hosts(), ","), strings.Join(now.Hosts(), ","))
+	was := "was"
+	if *o.Replicas[at].Lineups.From > wanted.Number { // replicas know only the lineup just before their own
+		was = "may have been"
+	}
+	return fmt.Sprintf("the resize onto %s %s called off, and another operator has put the group on %s", strings.Join(wanted.Hosts(), ","), was, strings.Join(now.Hosts(), ","))
 }
 
 // accept saves the cluster as it is now, so that waits from this folder succeed again.

@@ -18,4 +18,4 @@ Logging every call-off was rejected: the list would have no bound, and would not
 **Cost.** `status` writes nothing, so a folder does not know that its operator saw a move finish. If another operator moves that replica back, its waits fail until `move --call-off` accepts that.
 Any command that saves `cluster.toml` accepts the other two cases, in which no folder that the operator would delete is in use.
 
-**What remains.** After two later resizes, nothing shows that the folder's was called off, and its wait succeeds. `TestAWaitFailsThoughTwoResizesHaveTakenOverSinceTheCallOff` is expected to fail.
+**After two later resizes,** nothing shows whether the folder's was called off. The group is not where that operator asked for it in either case, so the wait fails until `resize --call-off` accepts that. This also stops a folder whose resize had succeeded. `TestAWaitFailsThoughTwoResizesHaveTakenOverSinceTheCallOff` shows it.
