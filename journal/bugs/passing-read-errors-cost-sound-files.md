@@ -21,6 +21,9 @@ Errors past the first block of each newest segment left no primary even after a 
 
 **A second bug,** found by the new simulated fault. Entries that had been fetched again led up to the head, so opening did not look at their old segment's unreadable end. That hid later entries, and the disk passed for whole without committed ones. Every unreadable end now counts.
 
+**A bug in the fix,** found by an independent test, by a model. With the summary unreadable too, all unreadable segments stayed until the last hole was filled, so one replica held 82 MiB of a budget of 64. Segments with an unreadable middle stayed beside their copies too.
+Each now goes as its part is fetched. Where its ops are unknown, a disk that is short of room goes by bytes and by the segments' order. After a rebuild that order can differ from the log's, so a segment may then go before its turn, while peers are sending the old log.
+
 **Cost.** An unreadable segment is no longer deleted to make room for its replacement. The budget excuses one such segment, but a full file system does not.
 
 **Tests.** `retry_test.go` and `TestAMendedStretchDoesNotPassForTheEndOfTheLog` in `internal/replica/store`, `TestAClusterComesBackOnceItsStorageCanBeReadAgain`, the simulator's theme `read-errors`, and `UNREADABLE` in the Spin model.

@@ -87,7 +87,15 @@ func checkChain(parent vsr.Header, entries []vsr.Entry) error {
 
 // Fill implements vsr.Disk. It writes to a segment of its own, so it neither
 // waits for Append nor overwrites anything.
-func (s *Store) Fill(entries []vsr.Entry) error { return s.inSegments(entries, s.fillPiece) }
+func (s *Store) Fill(entries []vsr.Entry) error {
+	if err := s.inSegments(entries, s.fillPiece); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.refill.add(entries)
+	s.mu.Unlock()
+	return s.evacuate()
+}
 
 func (s *Store) fillPiece(entries []vsr.Entry) error {
 	return s.change("mending the log", func() error {

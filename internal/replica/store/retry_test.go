@@ -162,3 +162,29 @@ func TestATruncationCutsNoEntryThatIsOnlyUnreadable(t *testing.T) {
 	r.crash(185, false)
 	r.holds(42, 185)
 }
+
+func TestADiskWithoutRoomReplacesUnreadableSegmentsOneByOne(t *testing.T) {
+	for _, offset := range []int64{0, pageSize} {
+		for _, restarts := range []bool{false, true} {
+			r := trimmedRig(t)
+			old := r.files(segmentPrefix)[:3]
+			r.refuse(offset, old...)
+			if restarts {
+				r.crash(200, false)
+			}
+			r.tryAll()
+			check(t, r.Trim(42))
+			for op, _, lacking := r.Hole(42, 200); lacking; op, _, lacking = r.Hole(42, 200) {
+				if len(r.files(old[(op-42)/41])) == 0 {
+					t.Fatalf("unreadable from %d, restarted %v: op %d was deleted before it had been replaced", offset, restarts, op)
+				}
+				if op == 164 && len(r.files(old[0])) > 0 {
+					t.Errorf("unreadable from %d, restarted %v: the first segment waits for the last", offset, restarts)
+				}
+				check(t, errors.Join(r.Fill(r.want[op:op+1]), r.MakeRoom(1, 0)))
+			}
+			r.crash(200, false)
+			r.holds(42, 200)
+		}
+	}
+}

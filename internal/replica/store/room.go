@@ -52,6 +52,9 @@ func (s *Store) dropDead(budget, wantFree int64) error {
 		return err
 	}
 	short := free < wantFree || s.Used() >= budget-budget/4
+	if short {
+		s.presumeReplaced()
+	}
 	return s.dropSegments(func(seg *segment) bool {
 		return s.isDead(seg) && (short || s.index.find(seg.last) != nil || s.refusals.has(seg.name))
 	})

@@ -121,6 +121,7 @@ type Store struct {
 	appending   *segment   // the one that holds the head, while the log goes on in it
 	replacing   *segment   // an unreadable one that will go once it has been fetched again, so that its room counts as free
 	retiring    int64      // bytes of the segments that have been released, and are still in the folder
+	refill      refill
 	spares      []spare
 	nextSeq     uint64
 	checkpoints []checkpoint // the current one, then the one before it

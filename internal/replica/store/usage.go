@@ -20,10 +20,10 @@ func (s *Store) Usage() Usage {
 	defer s.mu.Unlock()
 	u := Usage{Log: s.logBytes() + s.retiring, Checkpoints: s.scratchSize + s.checkpointDebt(), Spare: s.spareBytes()}
 	for _, seg := range s.segments {
-		u.Spare += seg.size - seg.end
+		u.Spare += seg.size - seg.used()
 	}
 	if seg := s.replacing; seg != nil && !seg.released {
-		u.Log, u.Spare = u.Log-seg.end, u.Spare+seg.end
+		u.Log, u.Spare = u.Log-seg.used(), u.Spare+seg.used()
 	}
 	for _, c := range s.checkpoints {
 		u.Checkpoints += c.size
@@ -61,7 +61,7 @@ func (s *Store) checkpointDebt() int64 {
 // logBytes and spareBytes need Store.mu.
 func (s *Store) logBytes() (n int64) {
 	for _, seg := range s.segments {
-		n += seg.end
+		n += seg.used()
 	}
 	return n
 }
