@@ -14,3 +14,17 @@ Both errors stop a reader, and neither skips a record.
 
 - **Larger deletions.** Deleting topics is how an operator gets their memory back, so a cluster that has deleted enough must have the same state after two different pasts. In one, the deleted topic `m/a` had a record after the reader's number. In the other, that record was of `m/b`. The reader sends the same number in both, and must be refused in the first. `TestAReaderThatMissedNothingGoesOnAfterALargeDeletion` is expected to fail.
 - **An age limit on a busy cluster.** One number for each topic would do, but only the log has it: that of the last record before the cut. A fix is possible, and has not been built. The primary would have to read the log that a limit releases, and commit those numbers before the log goes. `TestAReaderThatMissedNothingGoesOnAfterAnAgeLimit` is expected to fail.
+
+### What was tried for the age limit
+
+A limit cuts only at one of the log's marks, so a trial kept every gap between a topic's records that spans a mark, however short. Each topic got one record a second for 150 s, the limit cut in the middle, and each reader had its topic's last released record.
+
+| topics | readers refused without the trial | with it |
+|---|---|---|
+| 20 | 0 | 0 |
+| 200 | 199 | 199 |
+| 1,000 | 999 | 999 |
+
+The script on real processes failed too, and the trial was undone. Nearly every topic has a gap across each mark, and the table holds 16,384.
+
+Another design has not been tried. Each record's verdict could name its topic's previous record. A read that may have missed something would then look up each doubtful topic's first retained record. That changes the log's index and the backups, and would not help a named position, which is judged without reading the log.
