@@ -24,6 +24,10 @@ Errors past the first block of each newest segment left no primary even after a 
 **A bug in the fix,** found by an independent test, by a model. With the summary unreadable too, all unreadable segments stayed until the last hole was filled, so one replica held 82 MiB of a budget of 64. Segments with an unreadable middle stayed beside their copies too.
 Each now goes as its part is fetched. Where its ops are unknown, a disk that is short of room goes by bytes and by the segments' order. After a rebuild that order can differ from the log's, so a segment may then go before its turn, while peers are sending the old log.
 
+The same test found that errors which began between two reads of one start still ended the process. It now opens its folder anew: `TestReadErrorsThatBeginDuringAStartAskForAnother`.
+
+**Still open.** A replica with provisional damage on a full file system does not take a larger checkpoint. The likely cause is that such a store trims nothing. Left to try: save the meta record as soon as a quorum of peers is whole. It has no test yet.
+
 **Cost.** An unreadable segment is no longer deleted to make room for its replacement. The budget excuses one such segment, but a full file system does not.
 
 **Tests.** `retry_test.go` and `TestAMendedStretchDoesNotPassForTheEndOfTheLog` in `internal/replica/store`, `TestAClusterComesBackOnceItsStorageCanBeReadAgain`, the simulator's theme `read-errors`, and `UNREADABLE` in the Spin model.

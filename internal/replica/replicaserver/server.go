@@ -41,6 +41,8 @@ const (
 	handoverTimeout = 500 * time.Millisecond
 	// stopTimeout bounds the wait for work in progress, which a stalled disk never ends.
 	stopTimeout = 5 * time.Second
+	// reopenPause keeps read errors that come and go from making the replica spin.
+	reopenPause = 250 * time.Millisecond
 )
 
 // Options are what a replica's folder does not say. All may be left zero.
@@ -109,6 +111,13 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 			return err
 		}
 		options.Logger.Info("ended the replica's run", "because", err)
+		if errors.Is(err, vsr.ErrReopen) {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(reopenPause):
+			}
+		}
 	}
 }
 

@@ -48,7 +48,7 @@ func (s *Store) split(r *run, op vsr.Op) (early, late index, err error) {
 	}
 	at := pieces.search(op + 1)
 	if _, _, lacking := pieces.hole(r.first(), r.last); lacking || pieces[at-1].last != op {
-		return nil, nil, fmt.Errorf("%s changed while it was being read, at op %d", r.seg.name, op)
+		return nil, nil, fmt.Errorf("%s changed while it was being read, so op %d is %w", r.seg.name, op, vsr.ErrMissing)
 	}
 	// The run was a chain, so the pieces on each side still are.
 	return index{joined(pieces[:at])}, index{joined(pieces[at:])}, nil

@@ -71,6 +71,9 @@ func Open(fsys vfs.FS, id Identity, opts Options) (*Store, vsr.Recovered, error)
 	if err == nil {
 		s.lock = lock
 		if found, err = s.recover(names); err != nil {
+			if errors.Is(err, vsr.ErrMissing) && len(s.refusals.names()) > 0 {
+				err = fmt.Errorf("after a read error, %w: %w", err, vsr.ErrReopen)
+			}
 			err = errors.Join(err, lock.Close())
 		}
 	}

@@ -188,3 +188,24 @@ func TestADiskWithoutRoomReplacesUnreadableSegmentsOneByOne(t *testing.T) {
 		}
 	}
 }
+
+func TestReadErrorsThatBeginDuringAStartAskForAnother(t *testing.T) {
+	r, asked := trimmedRig(t), false
+	for sound := range 15 {
+		r.mem.RefuseReads(func(name string, _, _ int64) bool {
+			sound--
+			return sound < 0 && strings.HasPrefix(name, segmentPrefix)
+		})
+		r.mem.PowerCut()
+		if _, _, err := Open(r.fs, testID, r.opts); errors.Is(err, vsr.ErrReopen) {
+			asked = true
+		} else {
+			check(t, err)
+		}
+		r.refuse(0)
+		r.crash(200, false)
+	}
+	if !asked {
+		t.Error("no error came between two reads of an entry")
+	}
+}

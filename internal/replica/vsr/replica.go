@@ -101,6 +101,9 @@ func New(cfg Config, host Host, disk Disk, machine Machine, health Health, found
 		return r
 	}
 	if err := r.loadTail(found); err != nil {
+		if errors.Is(err, ErrMissing) && disk.Unreadable() {
+			err = fmt.Errorf("after a read error, %w: %w", err, ErrReopen)
+		}
 		r.stop(fmt.Errorf("read the end of the log: %w", err))
 		return r
 	}
