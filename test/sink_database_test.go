@@ -271,6 +271,59 @@ func TestTheSinkTellsATruncationFromDeletedRowsWhateverFollows(t *testing.T) {
 	}
 }
 
+// runEmptiedAndVacuumed runs a sink after the table has lost its rows and its file, without a truncation.
+func (o *backOffice) runEmptiedAndVacuumed(sink []string) error {
+	o.db.Exec("DELETE FROM readings")
+	o.db.Exec("VACUUM FULL readings")
+	_, err := o.tryCommand(sink...)
+	return err
+}
+
+func TestASuperusersSinkCountsTheTruncationsOfAnotherRolesTables(t *testing.T) {
+	o := calmBackOffice(t)
+	o.db.Exec(`CREATE ROLE "the App"`)
+	for _, table := range []string{"readings", "harrowgate_sinks"} {
+		o.db.Exec(remake(table, "true") + "; ALTER TABLE " + table + ` OWNER TO "the App"`)
+	}
+	o.store("a", 3)
+	o.command(o.sink(), ": 3\n")
+	o.must(o.runEmptiedAndVacuumed(o.sink()))
+}
+
+// The crash changes both tables' counts, and the vacuum both their files.
+func TestTheSinkRefusesATableThatWasTruncatedAndVacuumedAfterACrash(t *testing.T) {
+	o := calmBackOffice(t)
+	o.store("a", 3)
+	o.command(o.sink())
+	o.db.Crash()
+	o.db.Start()
+	o.db.Exec("TRUNCATE readings")
+	o.db.Exec("VACUUM FULL readings, harrowgate_sinks")
+	o.commandFails(o.sink(), "truncated or restored")
+}
+
+func TestTheSinkAcceptsATableThatWasEmptiedAndVacuumedAfterACrash(t *testing.T) {
+	o := calmBackOffice(t)
+	try := func(gateway, sql string) error {
+		o.db.Exec(sql)
+		o.store(gateway, 3)
+		o.command(o.sink())
+		o.db.Crash()
+		o.db.Start()
+		return o.runEmptiedAndVacuumed(o.sink())
+	}
+	o.must(try("settled", "CHECKPOINT"))
+	knownbug.Expect(t, try("counted", "TRUNCATE readings; UPDATE harrowgate_sinks SET witness = NULL"))
+}
+
+func TestTheSinkAcceptsATableThatWasEmptiedWithoutTriggersAndVacuumed(t *testing.T) {
+	o := calmBackOffice(t)
+	o.store("a", 3)
+	o.command(o.sink())
+	o.db.Exec("ALTER TABLE readings DISABLE TRIGGER ALL; DELETE FROM readings; ALTER TABLE readings ENABLE TRIGGER ALL")
+	knownbug.Expect(t, o.runEmptiedAndVacuumed(o.sink()))
+}
+
 func TestASinkThatDoesNotOwnItsTableAcceptsItEmptiedAndVacuumed(t *testing.T) {
 	o := calmBackOffice(t)
 	o.db.Exec("CREATE USER second; GRANT SELECT, INSERT, UPDATE ON readings, harrowgate_sinks TO second")
@@ -278,10 +331,7 @@ func TestASinkThatDoesNotOwnItsTableAcceptsItEmptiedAndVacuumed(t *testing.T) {
 	try := func(gateway string) error {
 		o.store(gateway, 3)
 		o.command(sink)
-		o.db.Exec("DELETE FROM readings")
-		o.db.Exec("VACUUM FULL readings")
-		_, err := o.tryCommand(sink...)
-		return err
+		return o.runEmptiedAndVacuumed(sink)
 	}
 	o.must(try("with-the-owners-trigger"))
 	o.db.Exec("DROP TRIGGER harrowgate_truncated ON readings")
@@ -364,6 +414,21 @@ func TestAFollowingSinkWaitsForTheRestoreOfAnEmptyServer(t *testing.T) {
 	o.restoreDump(dump, "postgres")
 	o.awaitRows(6)
 	o.expectPayloads(dumped, later)
+}
+
+// A restore makes triggers long after it has given the tables their rows and keys, and fails at one that exists.
+func TestASinkThatConnectsDuringARestoreLeavesTheTriggersToIt(t *testing.T) {
+	o := calmBackOffice(t)
+	o.follow()
+	o.store("dumped", 3)
+	o.awaitRows(3)
+	triggers := pgtest.Column[string](o.db, "SELECT string_agg(pg_get_triggerdef(oid), ';') FROM pg_trigger")[0]
+	o.db.Exec("DROP TRIGGER harrowgate_truncated ON readings; DROP TRIGGER harrowgate_truncated ON harrowgate_sinks")
+	o.db.Crash()
+	o.db.Start()
+	o.store("later", 3)
+	o.awaitRows(6)
+	o.db.Exec(triggers)
 }
 
 func TestARunningSinkRefusesATableThatWasRestoredBesideTheRenamedOne(t *testing.T) {

@@ -7,7 +7,14 @@
   A trigger does the counting. It has no function of its own, since a dump of single tables would lack that, and fail to restore. Its condition advances a sequence, which it looks up by name.
 - **What failed:** telling `VACUUM FULL` from `TRUNCATE` by whether one command had changed the catalog's rows of both the table and its TOAST table. An independent test, by a model, showed that later changes misled it both ways: `ALTER TABLE SET` or a rewrite hid a truncation, and `GRANT` feigned one.
   A plain count failed in another such test: a restore of data alone set the sequence back, and hid the truncation. The sequence's `log_cnt` shows that it has been set, and the sink then starts it from a new number (`TestTheSinkRefusesOlderRowsThatAreRestoredWithTheirCountOfTruncations`).
+  A crash can start the count again too. After a `VACUUM FULL`, that made `harrowgate_sinks` seem replaced, which hid a truncation. Now only a count that has risen by single steps shows that it was truncated (`TestTheSinkRefusesATableThatWasTruncatedAndVacuumedAfterACrash`).
+  A superuser's sink made no sequence for another role's tables, since the two need one owner. It now gives the sequence to that role (`TestASuperusersSinkCountsTheTruncationsOfAnotherRolesTables`).
 - **Not chosen:** the server's count of deleted rows comes seconds late, and is lost in a crash. Event triggers need a superuser, and do not fire for `TRUNCATE`.
 - **Still open:** only a table's owner can give it a trigger that always fires. Without one, `TRUNCATE` and then `VACUUM FULL` leave the same rows and the same catalog as `DELETE` and then `VACUUM FULL`. The sink refuses both: `TestASinkThatDoesNotOwnItsTableAcceptsItEmptiedAndVacuumed`.
+  It also refuses a table that has lost its last row and its file, if one of these has happened since the sink last looked:
+  - The trigger was disabled. A `TRUNCATE` in that time would have left no trace: `TestTheSinkAcceptsATableThatWasEmptiedWithoutTriggersAndVacuumed`.
+  - The server crashed with no checkpoint since the count last changed. PostgreSQL logs a sequence 32 steps ahead, so it recovers the same count with or without a truncation: `TestTheSinkAcceptsATableThatWasEmptiedAndVacuumedAfterACrash`. A trigger that calls `setval` would be logged exactly. That has not been tried, and needs another way to notice a restore.
+  - A `TRUNCATE` was rolled back, which a sequence is not.
+  - Both tables were truncated, and filled from a dump that has the count but lacks that row.
 - **Test:** `TestTheSinkTellsATruncationFromDeletedRowsWhateverFollows`, `TestTheSinkRefusesATableThatWasTruncatedOrRestoredBetweenItsRuns`, `TestARunningSinkRefusesAPartitionedTableThatWasTruncatedAndAnalyzed`, `TestDumpsOfTheSinksTablesRestoreInAnotherDatabase`.
 - **Cost:** a new column in `harrowgate_sinks`, a trigger and a sequence for each table, and four more queries in each transaction.

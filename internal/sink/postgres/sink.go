@@ -52,6 +52,8 @@ type sink struct {
 	rows     int64
 	toldAt   time.Time // of the present outage
 	failing  time.Time // since when nothing could be stored
+	// started says that a connection has set the tables up. A later one makes no trigger, since a restore may be about to, and would then fail.
+	started bool
 }
 
 // Run copies until it has caught up or, with Follow, until ctx ends. It returns the number of rows that it saw committed.
@@ -91,12 +93,13 @@ func (s *sink) connectAndCopy(ctx context.Context) (outage bool, err error) {
 		if _, err := conn.Exec(ctx, sessionSettings); err != nil {
 			return err
 		}
-		if err := s.progress.take(ctx, conn); err != nil {
+		if err := s.progress.take(ctx, conn); err != nil || s.started {
 			return err
 		}
 		w.restart()
 		return s.progress.countTruncations(ctx, conn, s.Timeout/4)
 	})
+	s.started = s.started || err == nil
 	if err == nil && s.progress.setBack {
 		s.Tell(fmt.Sprintf("the cursor in %s has been set back; copying the records that table %s lacks", progressTable, s.progress.target))
 	}

@@ -28,6 +28,10 @@ const countSQL = `
 	SELECT CASE WHEN log_cnt > 0 THEN last_value WHEN NOT has_sequence_privilege(to_regclass($1), 'UPDATE') THEN 0
 		WHEN setval(to_regclass($1), (extract(epoch FROM clock_timestamp()) * 1e6)::bigint) > 0 THEN nextval(to_regclass($1)) END FROM `
 
+// leastRestart tells truncations, which each add 1, from a counter that has started again from the time in microseconds.
+// A crash can cause that too, so it is no evidence of a truncation.
+const leastRestart = 1000
+
 // triggerSQL selects the working trigger of the table c, if it counts in the sequence $2.
 const triggerSQL = `pg_trigger t WHERE tgrelid = c.oid AND tgname = 'harrowgate_truncated' AND tgenabled = 'A' AND strpos(pg_get_triggerdef(t.oid), quote_literal($2::text)) > 0`
 
@@ -41,7 +45,7 @@ const createTriggersSQL = `
 const maxTriggerWait = 2 * time.Second
 
 // countTruncations gives both tables their triggers. The server may refuse that, as it does if another user owns
-// a table or is writing to it. The sink then takes any new file for a truncation, and tries again on its next connection.
+// a table or is writing to it. The sink then takes any new file for a truncation, and tries again at its next start.
 func (p *progress) countTruncations(ctx context.Context, conn *pgx.Conn, wait time.Duration) error {
 	for _, t := range []Table{p.target, p.in} {
 		err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error { return p.createTriggers(ctx, tx, t, min(wait, maxTriggerWait)) })
@@ -61,11 +65,27 @@ func (p *progress) createTriggers(ctx context.Context, tx pgx.Tx, t Table, wait 
 	if err = tx.QueryRow(ctx, createTriggersSQL, slices.Collect(maps.Keys(files)), t.counter().String()).Scan(&triggers); err != nil {
 		return err
 	}
-	// The sequence is dumped and dropped with the cursors. Whoever may truncate or dump the tables must be able to use it.
-	_, err = tx.Exec(ctx, fmt.Sprintf("SET LOCAL lock_timeout = %d; CREATE SEQUENCE IF NOT EXISTS %[2]s OWNED BY %[3]s.name; GRANT USAGE, SELECT ON %[2]s TO PUBLIC",
-		wait.Milliseconds()+1, t.counter(), p.in))
+	if _, err = tx.Exec(ctx, fmt.Sprint("SET LOCAL lock_timeout = ", wait.Milliseconds()+1)); err == nil {
+		err = p.ensureCounter(ctx, tx, t.counter())
+	}
 	if err == nil && triggers != nil {
 		_, err = tx.Exec(ctx, *triggers)
+	}
+	return err
+}
+
+// ensureCounter makes a sequence that is dumped and dropped with the cursors, for which it must have their owner.
+// Whoever may truncate or dump the tables must be able to use it.
+func (p *progress) ensureCounter(ctx context.Context, tx pgx.Tx, counter Table) error {
+	var quotedOwner string
+	var missing bool
+	err := tx.QueryRow(ctx, "SELECT relowner::regrole::text, to_regclass($2) IS NULL FROM pg_class WHERE oid = $1::text::regclass",
+		p.in.String(), counter.String()).Scan(&quotedOwner, &missing)
+	if err == nil && missing {
+		_, err = tx.Exec(ctx, fmt.Sprintf("CREATE SEQUENCE %[1]s; ALTER SEQUENCE %[1]s OWNER TO %[2]s; ALTER SEQUENCE %[1]s OWNED BY %[3]s.name", counter, quotedOwner, p.in))
+	}
+	if err == nil {
+		_, err = tx.Exec(ctx, "GRANT USAGE, SELECT ON "+counter.String()+" TO PUBLIC")
 	}
 	return err
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -39,7 +41,15 @@ func (s storage) keeps(earlier storage) bool {
 
 // replaces reports whether a table is known to have been dropped or truncated since then. A dropped table's storage is zero.
 func (s storage) replaces(earlier storage) bool {
-	return s.File == 0 || !s.keeps(earlier) && s.Truncations != "" && earlier.Truncations != ""
+	rise := s.count() - earlier.count()
+	return s.File == 0 || s.File != earlier.File && earlier.count() != 0 && 0 < rise && rise < leastRestart
+}
+
+// count returns the counter's value, or 0 if there is none.
+func (s storage) count() int64 {
+	_, digits, _ := strings.Cut(s.Truncations, "/")
+	count, _ := strconv.ParseInt(digits, 10, 64)
+	return count
 }
 
 // filesSQL takes a table and its counter. Each storage's Truncations has only the version of its trigger.
