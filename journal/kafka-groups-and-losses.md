@@ -45,14 +45,15 @@ Records with a gap in their offsets move every client on, untold. So only `CORRU
 | `CORRUPT_MESSAGE` until the program seeks | Sarama and KafkaJS would loop, and nobody knows the offset beyond a hole. It is used only for a lost history, where going on would skip a record. |
 | One pass for each error | KafkaJS drops one partition's pass with another's error. A program that restarts at each error would use up its passes before it met the next partition's loss. |
 | A pass only on the same connection | kafka-go reconnects after an error, and kcat ends. |
-| **The error, and then a pass for that credential and id, for 15 minutes** | Chosen. An edge that forgets only tells the client again. |
+| A pass that lapses after 15 minutes | [An hourly job never got past the loss](bugs/periodic-kafka-job-never-passed-a-loss.md). |
+| **The error, and then a pass for that credential and id** | Chosen. An edge that forgets only tells the client again. |
 
 `OFFSET_OUT_OF_RANGE` is left for a client of which the log shows that it is in no group: its credential has no position, and its id was never assigned a partition.
 A member that seeks may never read its group's offsets, so the log notes each assignment. It makes no position for that, which would hold the log for a member that never commits.
 
 Sarama compares its offset with the earliest before it fetches, so no answer to a fetch helps. It names itself when it connects, and as a member is given 0 for the earliest.
 
-kafka-python 2.0 [drops other partitions' records](bugs/kafka-python-dropped-records-beside-an-error.md) at any error that it raises, so it gets none.
+kafka-python before 2.2 [drops other partitions' records](bugs/kafka-python-dropped-records-beside-an-error.md) at any error that it raises, so it gets none if it can be recognised.
 
 The cost: a program that seeks over a loss gets an exception even with `auto.offset.reset=earliest`. One with `none` goes on after one failure, if its credential has a group. Each member's assignment takes a command in each group.
 

@@ -125,16 +125,16 @@ func TestAKafkaGroupThatSeeksBackRecordsALossBeyondItsPosition(t *testing.T) {
 	p.expect("whether its position shows the loss", p.truncatedShares("later"), "[true]")
 }
 
-// oldFetch is a fetch in version 4, as kafka-python 2.0 sends.
+// oldFetch is a fetch that keeps its version.
 type oldFetch struct{ *kmsg.FetchRequest }
 
 func (oldFetch) SetVersion(int16) {}
 
 // oldFetchesAtALoss returns the codes of such fetches, up to the one that has the record beyond the loss.
-func oldFetchesAtALoss(t *testing.T) (codes []kafka.Code) {
+func oldFetchesAtALoss(t *testing.T, version int16, id string) (codes []kafka.Code) {
 	reader, _ := ownOffsetAtLoss(t)
-	job, offset := reader.sibling("job"), reader.kafkaPeer("other").read(0, reader.committed("billing", 0)).next
-	m := oldFetch{&kmsg.FetchRequest{Version: 4, ReplicaID: -1, MaxBytes: 1 << 20, MinBytes: 1, MaxWaitMillis: 10}}
+	job, offset := reader.sibling(id), reader.kafkaPeer("other").read(0, reader.committed("billing", 0)).next
+	m := oldFetch{&kmsg.FetchRequest{Version: version, ReplicaID: -1, MaxBytes: 1 << 20, MinBytes: 1, MaxWaitMillis: 10}}
 	m.Topics = []kmsg.FetchRequestTopic{{Topic: "meters", Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: offset, PartitionMaxBytes: 1 << 20}}}}
 	job.eventually("it has a record", func() error {
 		r, code := askKafka(job, m, func(r *kmsg.FetchResponse) kafka.Code { return r.Topics[0].Partitions[0].ErrorCode })
@@ -151,14 +151,54 @@ func (c *cluster) countedLosses() uint64 {
 	return admin.AskEdges[edgeserver.Status](c.ctx(), c.Admin, "/v1/admin/status")[0].Value.Kafka.Losses
 }
 
+func noErrorAmong(codes []kafka.Code) error {
+	if slices.Max(codes) != 0 {
+		return fmt.Errorf("it got the codes %v", codes)
+	}
+	return nil
+}
+
+// kafka-python 2.0 sends version 4 of Fetch, and later ones send 10.
 func TestAnOldKafkaPythonGetsNoErrorAtWhichItDropsRecords(t *testing.T) {
-	if codes := oldFetchesAtALoss(t); slices.Max(codes) != 0 {
-		t.Errorf("it got the codes %v", codes)
+	for version, id := range map[int16]string{4: "job", 10: "kafka-python-2.1.5"} {
+		t.Run(id, func(t *testing.T) {
+			if err := noErrorAmong(oldFetchesAtALoss(t, version, id)); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
 
+// The two partitions are read side by side, so several clients try.
+func TestAKafkaPythonWithItsOwnIDGetsNoRecordsBesideTheErrorAtALoss(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(2)
+	reader := c.kafkaPeer("billing").awaitTopic(0, 2)
+	topic := kmsg.FetchRequestTopic{Topic: "meters"}
+	for i := range int32(2) {
+		topic.Partitions = append(topic.Partitions, kmsg.FetchRequestTopicPartition{Partition: i, FetchOffset: reader.committed("billing", i), PartitionMaxBytes: 1 << 20})
+	}
+	c.publish(c.client(nameInShare(wire.Share{Count: 2}, ""), 1), "meters/kept", "a")
+	c.publish(c.client(nameInShare(wire.Share{Index: 1, Count: 2}, ""), 1), "meters/lost", "b")
+	c.command(argv("topics meters/lost --delete --discard"))
+	m := oldFetch{&kmsg.FetchRequest{Version: 10, ReplicaID: -1, MaxBytes: 1 << 20, MinBytes: 1 << 20, MaxWaitMillis: 10, Topics: []kmsg.FetchRequestTopic{topic}}}
+	for i := range 8 {
+		job, told, served := reader.sibling(fmt.Sprint("job", i)), false, false
+		for ctx := job.ctx(); !told || !served; job.must(ctx.Err()) {
+			r, code := askKafka(job, m, func(r *kmsg.FetchResponse) kafka.Code { return r.Topics[0].Partitions[1].ErrorCode })
+			hasError, hasRecords := code == kafka.LossNotice, len(r.Topics[0].Partitions[0].RecordBatches) > 0
+			job.expect("whether one response has both the error and records", hasError && hasRecords, false)
+			told, served = told || hasError, served || hasRecords
+		}
+	}
+}
+
+func TestAnOldKafkaPythonWithItsOwnIDGetsNoErrorAtWhichItDropsRecords(t *testing.T) {
+	knownbug.Expect(t, noErrorAmong(oldFetchesAtALoss(t, 10, "job")))
+}
+
 func TestAnOldKafkaPythonThatSeeksOverALossIsTold(t *testing.T) {
-	knownbug.Expect(t, mentions(fmt.Sprint(oldFetchesAtALoss(t)), []string{fmt.Sprint(kafka.LossNotice)}))
+	knownbug.Expect(t, mentions(fmt.Sprint(oldFetchesAtALoss(t, 4, "job")), []string{fmt.Sprint(kafka.LossNotice)}))
 }
 
 func TestAKafkaClientThatEndedBeforeItSawItsErrorIsToldAgain(t *testing.T) {

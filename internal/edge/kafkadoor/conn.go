@@ -47,7 +47,8 @@ type conn struct {
 	end      context.CancelCauseFunc
 	refresh  func() // waits for a new catalog, once in each request
 	client   uint64 // of the present request: see wire.KafkaRequest.Client
-	id       uint64 // the whole hash of that request's client id
+	clientID string // that request's
+	id       uint64 // its whole hash
 	askedAt  time.Time
 	visited  []kafkagroups.Key
 
@@ -147,7 +148,7 @@ func (c *conn) run(ctx context.Context, secure *tls.Conn) error {
 		case c.door.latest.Load().cutOff():
 			err = errCutOff
 		default:
-			c.client, c.id, c.askedAt = kafka.ClientBits(r.ClientID), xxh3.HashString(r.ClientID), time.Now()
+			c.client, c.clientID, c.id, c.askedAt = kafka.ClientBits(r.ClientID), r.ClientID, xxh3.HashString(r.ClientID), time.Now()
 			c.refresh = sync.OnceFunc(func() { c.door.refresh(ctx) })
 			if r.Key() == kmsg.JoinGroup.Int16() { // its wait must end if the client goes away
 				_ = secure.SetReadDeadline(time.Time{})

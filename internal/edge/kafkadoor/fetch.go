@@ -334,6 +334,7 @@ func (f *fetch) finish(ctx context.Context) {
 			moved = append(moved, p)
 		}
 	}
+	withheld := f.sendsNoticeAlone()
 	each(bySource(moved), func(parts []*part) {
 		ctx, cancel := context.WithTimeout(ctx, fetchGrace)
 		defer cancel()
@@ -345,7 +346,7 @@ func (f *fetch) finish(ctx context.Context) {
 			}
 			m.Items = append(m.Items, item)
 		}
-		noted := f.try(ctx, parts[0].group, m).Result == wire.OK
+		noted := !withheld && f.try(ctx, parts[0].group, m).Result == wire.OK
 		for _, p := range parts {
 			if p.noted = noted; noted {
 				f.include(p)

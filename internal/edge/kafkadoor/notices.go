@@ -2,15 +2,12 @@ package kafkadoor
 
 import (
 	"sync"
-	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// noticeLasts is how long a notice is kept after it was given or used. A program that ended at the error must be back by then.
-const noticeLasts = 15 * time.Minute
-
 // notices remembers who has had kafka.LossNotice, so that they can go on, even after a restart.
+// No notice lapses with time, since a periodic job that ends at the error would then never get past it.
 // A client that is forgotten, or comes to another edge, is told again.
 type notices struct {
 	mu    sync.Mutex
@@ -26,7 +23,6 @@ type addressee struct {
 type notice struct {
 	after    wire.Commit // where the client stood
 	accepted wire.Commit // it concerns the losses that had happened by this number
-	used     time.Duration
 }
 
 func (ns *notices) give(to addressee, n notice) {
@@ -39,15 +35,13 @@ func (ns *notices) give(to addressee, n notice) {
 }
 
 // accepted returns the wire.Place.Accepted of a client that stands after a number, or 0 if it has not been told of what lies ahead.
-func (ns *notices) accepted(now time.Duration, by addressee, after wire.Commit) wire.Commit {
+func (ns *notices) accepted(by addressee, after wire.Commit) wire.Commit {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
 	n, given := ns.given[by]
-	if !given || after < n.after || now-n.used > noticeLasts {
+	if !given || after < n.after {
 		return 0
 	}
-	n.used = now
-	ns.given[by] = n
 	return n.accepted
 }
 

@@ -3,6 +3,7 @@ package kafkadoor
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -66,13 +67,23 @@ func (f *fetch) settleDoubts(ctx context.Context) (readOn bool) {
 		if p.out.ErrorCode != 0 && p.doubt != beyondLog {
 			f.report(p)
 		}
-		// When kafka-python 2.0 raises an error, it drops the records that it has just taken from other partitions, even another edge's.
-		// So its version of Fetch gets only an empty answer, and asks again.
-		if p.out.ErrorCode == kafka.LossNotice && f.request.Version == 4 {
-			p.out.ErrorCode = 0
+		if p.out.ErrorCode == kafka.LossNotice && f.dropsRecordsAtErrors() {
+			p.out.ErrorCode = 0 // it asks again after the empty answer
 		}
 	}
 	return readOn
+}
+
+// dropsRecordsAtErrors recognizes kafka-python before 2.2. When that raises an error, it drops the records that it has just taken
+// from other partitions, even another edge's. Version 2.1 sends the same Fetch as later ones, but its default id names it.
+func (f *fetch) dropsRecordsAtErrors() bool {
+	return f.request.Version == 4 || strings.HasPrefix(f.clientID, "kafka-python-2.1.")
+}
+
+// sendsNoticeAlone reports whether the response must leave its records for the next fetch, since it tells of a loss,
+// and its client may be kafka-python 2.1 under another id. The error at a lost history lasts, so it holds nothing back.
+func (f *fetch) sendsNoticeAlone() bool {
+	return f.request.Version == 10 && slices.ContainsFunc(f.parts, func(p *part) bool { return p.doubt == overLoss && p.out.ErrorCode == kafka.LossNotice })
 }
 
 // settle returns the code for one doubt. head gives the number of a barrier that is sent now, or 0 if none passes.
@@ -103,7 +114,7 @@ func isReader(standing wire.Result) bool { return standing == wire.OK || standin
 
 // settleLoss tells a client of a loss, or has its part read on beyond it.
 func (f *fetch) settleLoss(p *part, standing wire.KafkaPlace) kafka.Code {
-	s, to, now := p.stream, f.addressee(p.partition), f.door.age.Elapsed()
+	s, to := p.stream, f.addressee(p.partition)
 	if standing.Result == wire.OK || standing.Result != wire.NotFound && p.fromStart {
 		s.place, p.done = p.pastLoss, false
 		return 0
@@ -114,7 +125,7 @@ func (f *fetch) settleLoss(p *part, standing wire.KafkaPlace) kafka.Code {
 		return kafka.OffsetOutOfRange
 	}
 	// The read stops again if there has been a loss since the notice.
-	if accepted := f.door.notices.accepted(now, to, p.after); accepted > max(s.place.Accepted, s.place.After) {
+	if accepted := f.door.notices.accepted(to, p.after); accepted > max(s.place.Accepted, s.place.After) {
 		f.door.starts.passLoss(to.reader)
 		if s.place.Accepted, p.done = accepted, false; standing.Bound > s.place.After {
 			s.replayUntil = standing.Bound
@@ -124,7 +135,7 @@ func (f *fetch) settleLoss(p *part, standing wire.KafkaPlace) kafka.Code {
 	if !insists {
 		f.door.starts.tellOfLoss(to.reader, p.after)
 	}
-	f.door.notices.give(to, notice{after: p.after, accepted: max(p.pastLoss.Accepted, p.pastLoss.After), used: now})
+	f.door.notices.give(to, notice{after: p.after, accepted: max(p.pastLoss.Accepted, p.pastLoss.After)})
 	return kafka.LossNotice
 }
 
