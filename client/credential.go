@@ -68,7 +68,7 @@ func wrapCredential(inner *pki.Credential, err error) (*Credential, error) {
 	}
 	return &Credential{
 		inner: inner, known: new(atomic.Pointer[knownTime]), renewer: &renewer{own: inner, datedAt: time.Now()},
-		holder: holderOf(""), revoked: new(revokedEdges), date: new(attestedDate),
+		holder: holderOf("").OfOneRun(), revoked: new(revokedEdges), date: new(attestedDate),
 	}, nil
 }
 

@@ -153,6 +153,13 @@ func TestAFolderThatNeverReachesTheClusterReplacesItsCredentials(t *testing.T) {
 	w.awaitRevoked("third.pem")
 }
 
+func TestAnOfflineIssueWarnsOfANameThatItsOwnFolderHasRevokedToo(t *testing.T) {
+	w := startCalm(t, oneSmallGroup).workbench()
+	w.issueFile("meter", "first.pem")
+	w.command(argv("credential revoke meter"))
+	w.run(strings.Join(w.cutOffFolder().folderArgs("credential issue meter --role gateway --all-topics --out second.pem"), " "), "credential revoke --keep")
+}
+
 func TestReplicasStateTheDateWhileNoSignerRuns(t *testing.T) {
 	c := startCalm(t, oneSmallGroup)
 	gateway, nonce := c.issue("gw", pki.RoleGateway), make([]byte, renewal.NonceSize)

@@ -9,3 +9,4 @@
 - **Limit:** Certificates that 0.5.0 has signed name nothing, and must keep working after a name is issued again. Nodes' certificates name nothing either, since a replica that is renewed in an outage must be able to start.
 - **Tests:** `test/fast_clock_test.go`.
 - **Cost:** `credential revoke` ends up to 2 s later if an edge is silent. The plain revocation is in force before that. The ticket of a certificate that was issued offline has 3 more bytes, and 9 for each time that it names. A name that one folder revokes and another issues offline needs `credential revoke --keep`.
+- **A missing warning:** An independent test, by a model, found that an offline issue did not warn if its own folder had revoked the name too. It now warns of every name with a past: `TestAnOfflineIssueWarnsOfANameThatItsOwnFolderHasRevokedToo`.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
 
@@ -50,4 +51,17 @@ func TestAnEdgeRemembersThatItHasLostASighting(t *testing.T) {
 			t.Errorf("a loss %s is not reported for its rotation alone", name)
 		}
 	}
+}
+
+func TestAnEdgeKeepsALargeFleetsHandshakesWhileTheSignerIsDown(t *testing.T) {
+	const fleet = 100_000
+	s := sightings{Held: map[sightingKey]sighting{}}
+	for i := range fleet {
+		s.note(sightingKey{Signature: fmt.Sprint(i)}, sighting{Rotation: "old"})
+	}
+	var err error
+	if s.Lost != "" {
+		err = fmt.Errorf("it has kept %d of %d", len(s.Held), fleet)
+	}
+	knownbug.Expect(t, err)
 }

@@ -19,6 +19,8 @@ const (
 	slowHandshake = 5 * time.Minute
 	// maxCopies bounds each list of a Copies.
 	maxCopies = 1024
+	// maxRuns bounds the entries there of one certificate on one host. Each start of a program without a credential file makes one.
+	maxRuns = 16
 )
 
 // copiesBucket, in signedFile, has the Copies of each name and role.
@@ -54,6 +56,7 @@ type Copies struct {
 // One before a later move may be, and counts for a while. Any other counts until its certificate ends.
 func (c *Copies) stayedBehind(use Handshake, now time.Time) bool {
 	precedes := func(move int64, slack time.Duration) bool { return use.Last <= move+slack.Milliseconds() }
+	isRecent := now.Sub(time.UnixMilli(use.Last)) <= renewal.UseCounts
 	var moves []int64
 	for _, m := range c.Moved {
 		if use.Mark == 0 || m.Mark == use.Mark {
@@ -63,8 +66,12 @@ func (c *Copies) stayedBehind(use Handshake, now time.Time) bool {
 	switch {
 	case now.Unix() > use.Expires:
 		return false
-	case c.Crowded || len(moves) == 0:
+	case c.Crowded:
 		return true
+	case len(moves) == 0: // a run that stays silent is taken for an earlier one of a program that has moved on its host
+		return use.Open || isRecent || !slices.ContainsFunc(c.Moved, func(m Handshake) bool {
+			return m.Mark.SharesHost(use.Mark) && precedes(m.Last, slowHandshake)
+		})
 	case use.Open: // a client that renews keeps its connections, but one whose file was issued anew runs on with the old one
 		return !slices.ContainsFunc(c.Moved, func(m Handshake) bool {
 			return m.Confirms && m.Mark == use.Mark && m.Issued == use.Issued && precedes(m.Last, copySlack)
@@ -72,7 +79,7 @@ func (c *Copies) stayedBehind(use Handshake, now time.Time) bool {
 	case precedes(slices.Min(moves), copySlack):
 		return false
 	}
-	return !precedes(slices.Max(moves), slowHandshake) || now.Sub(time.UnixMilli(use.Last)) <= renewal.UseCounts
+	return !precedes(slices.Max(moves), slowHandshake) || isRecent
 }
 
 func (c *Copies) add(h Handshake) {
@@ -80,15 +87,34 @@ func (c *Copies) add(h Handshake) {
 	if h.IsOld {
 		list = &c.Old
 	}
-	switch at := slices.IndexFunc(*list, func(known Handshake) bool { return known.Client == h.Client && known.Confirms == h.Confirms }); {
+	switch at := entryFor(*list, h); {
 	case at >= 0:
 		known := &(*list)[at]
-		known.First, known.Last = min(h.First, known.First), max(h.Last, known.Last)
+		known.Mark, known.First, known.Last = h.Mark, min(h.First, known.First), max(h.Last, known.Last)
 	case len(*list) < maxCopies:
 		*list = append(*list, h)
 	default:
 		c.Crowded = true
 	}
+}
+
+// entryFor returns the index of a handshake's own entry, or that of its host's stalest run if there are maxRuns, or -1.
+func entryFor(list []Handshake, h Handshake) int {
+	runs, stalest := 0, -1
+	for i, known := range list {
+		if known.Issued != h.Issued || known.Expires != h.Expires || known.Confirms != h.Confirms || !known.Mark.SharesHost(h.Mark) {
+			continue
+		} else if known.Mark == h.Mark {
+			return i
+		}
+		if runs++; stalest < 0 || known.Last < list[stalest].Last {
+			stalest = i
+		}
+	}
+	if runs < maxRuns {
+		return -1
+	}
+	return stalest
 }
 
 // BeginCopies notes that the record of copies is as old as the rotation to an authority.

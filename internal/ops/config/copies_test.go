@@ -16,7 +16,7 @@ func TestACopyCountsUntilItHasMovedHoweverLongItIsSilent(t *testing.T) {
 	// Certificate 0 is the old authority's.
 	shake := func(certificate int64, mark renewal.Mark, after time.Duration) Handshake {
 		at := began.Add(after).UnixMilli()
-		return Handshake{Client: renewal.Client{Name: "gw", Expires: end + certificate, Mark: mark}, First: at, Last: at, IsOld: certificate == 0}
+		return Handshake{Client: renewal.Client{Name: "gw", Expires: end + certificate, Mark: mark << 24}, First: at, Last: at, IsOld: certificate == 0}
 	}
 	const h = time.Hour
 	for name, c := range map[string]struct {
@@ -36,5 +36,24 @@ func TestACopyCountsUntilItHasMovedHoweverLongItIsSilent(t *testing.T) {
 		if err != nil || behind != c.behind {
 			t.Errorf("%s: a copy counts as in use: %v (%v)", name, behind, err)
 		}
+	}
+}
+
+func TestRunsOnOneHostCountForADayAndCrowdNothingOut(t *testing.T) {
+	var copies Copies
+	now := time.Now()
+	run := func(mark renewal.Mark, isOld bool) Handshake {
+		return Handshake{Client: renewal.Client{Expires: now.AddDate(1, 0, 0).Unix(), Mark: mark}, First: now.UnixMilli(), Last: now.UnixMilli(), IsOld: isOld}
+	}
+	for mark := range renewal.Mark(4 * maxCopies) {
+		copies.add(run(1+mark, mark < 2*maxCopies))
+	}
+	earlier, connected, elsewhere, later := run(1, true), run(1, true), run(1<<24, true), now.Add(2*renewal.UseCounts)
+	connected.Open = true
+	if !copies.stayedBehind(earlier, now) || copies.stayedBehind(earlier, later) {
+		t.Error("an earlier run does not count for just a day")
+	}
+	if !copies.stayedBehind(connected, later) || !copies.stayedBehind(elsewhere, later) {
+		t.Error("a run that is connected, or on another host, is forgotten")
 	}
 }

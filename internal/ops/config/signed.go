@@ -191,8 +191,13 @@ func (c Cluster) copySigned(successor Cluster) error {
 	if err != nil {
 		return err
 	}
+	return successor.RestartSigned()
+}
+
+// RestartSigned notes that the record may lack any renewal, enrolment or handshake up to now, as a backup does.
+func (c Cluster) RestartSigned() error {
 	now := time.Now().UnixNano()
-	return successor.updateSigned(now, func(tx *bbolt.Tx) error {
+	return c.updateSigned(now, func(tx *bbolt.Tx) error {
 		_, err := tx.CreateBucketIfNotExists(inheritedBucket)
 		if tx.Bucket(begunBucket) != nil {
 			err = cmp.Or(err, tx.DeleteBucket(begunBucket))

@@ -120,8 +120,6 @@ func precedentsOf(register config.Register, revocations map[string]config.Revoke
 		}
 		if r.Applied > 0 || len(dates) > 0 {
 			precedents[name] = wire.NewPrecedents(r.Applied, dates...)
-		}
-		if slices.ContainsFunc(grants, func(g config.Grant) bool { return !g.IsRevoked(r.Latest()) }) {
 			unsure = append(unsure, name)
 		}
 	}

@@ -107,7 +107,9 @@ func (r *Rotator) begin(ctx context.Context, a *pki.Authority, rotate func(*pki.
 		}
 	}
 	next, err := rotate(a)
-	if err == nil && !r.KeyLost {
+	if err == nil && r.KeyLost {
+		err = r.Cluster.RestartSigned()
+	} else if err == nil {
 		err = r.spread(ctx, a)
 	}
 	if err == nil {

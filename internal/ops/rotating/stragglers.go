@@ -27,7 +27,7 @@ type Doubts struct {
 	Unrecorded bool                // some clients have moved, and the signer's record lacks a part of the rotation
 	Unshown    bool                // see renewal.UsesPage
 	Lost       bool                // the same
-	Unasked    error               // of the edges that may be running, and have not listed their clients
+	Unasked    error               // of the edges that have not listed their clients
 }
 
 // A search finds each straggler once.
@@ -36,6 +36,7 @@ type search struct {
 	outgoing []pki.Pin
 	fresh    pki.Pin
 	visit    func(config.Grant)
+	unused   bool // the register is empty
 
 	unshown, lost atomic.Bool
 
@@ -55,12 +56,12 @@ func Stragglers(ctx context.Context, cluster config.Cluster, visit func(config.G
 	if err != nil || len(a.Certificates()) == 1 {
 		return doubts, err
 	}
-	_, complete, err := cluster.Grants(config.Page{Limit: 1})
+	some, complete, err := cluster.Grants(config.Page{Limit: 1})
 	if err != nil {
 		return doubts, err
 	}
 	doubts.Incomplete = !complete
-	s := &search{cluster: cluster, outgoing: a.Outgoing(), fresh: a.Newest(), visit: visit, found: map[credentialKey]bool{}}
+	s := &search{cluster: cluster, outgoing: a.Outgoing(), fresh: a.Newest(), visit: visit, unused: len(some) == 0, found: map[credentialKey]bool{}}
 	recorded, err := cluster.HasAllCopies(a)
 	if err != nil {
 		return doubts, err
@@ -123,8 +124,8 @@ func (s *search) askEdges(ctx context.Context, operator *pki.Credential) error {
 	var asking sync.WaitGroup
 	for i, address := range s.cluster.HTTPSAddresses() {
 		asking.Go(func() {
-			// An edge that is stopped has no clients.
-			if err := s.askEdge(ctx, admin.NewNode(operator, pki.RoleEdge, address)); err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
+			// An edge that is stopped may hold handshakes that no signer has recorded, if there are any clients.
+			if err := s.askEdge(ctx, admin.NewNode(operator, pki.RoleEdge, address)); err != nil && (!s.unused || !errors.Is(err, syscall.ECONNREFUSED)) {
 				errs[i] = fmt.Errorf("%s has not listed its clients: %w", s.cluster.EdgeName(i), err)
 			}
 		})

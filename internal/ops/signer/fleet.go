@@ -44,9 +44,10 @@ type run struct {
 
 // A showing is the sightings with which an edge has answered one report.
 type showing struct {
-	seen   []sighting
-	run    *run
-	number uint64
+	seen    []sighting
+	run     *run
+	number  uint64
+	trusted []pki.Anchor // by the edge
 }
 
 // settle lets the edge drop the sightings if they are recorded, or else has it show them again.
@@ -64,7 +65,7 @@ func (s *signer) offerSightings(work renewal.Work, of *run, number uint64) {
 	for i, der := range work.Seen {
 		seen[i] = sighting{der, now.Add(-max(ages[i].First, 0)), now.Add(-max(ages[i].Last, 0)), ages[i].Mark, false}
 	}
-	if shown := (showing{seen, of, number}); len(seen) > 0 {
+	if shown := (showing{seen, of, number, work.Trusted}); len(seen) > 0 {
 		select {
 		case s.seen <- shown:
 		default:
@@ -82,7 +83,8 @@ func (s *signer) recordSightings(ctx context.Context) {
 		}
 		// In a rotation every handshake counts. Otherwise one counts again only in case the record has been deleted.
 		a, err := s.cluster.Authority()
-		rotating := err != nil || a.Rotation().Stage != pki.Settled
+		readable := err == nil
+		rotating := !readable || a.Rotation().Stage != pki.Settled
 		if rotating || time.Since(since) > remembered || len(recorded) > maxRemembered {
 			clear(recorded)
 			since = time.Now()
@@ -103,7 +105,8 @@ func (s *signer) recordSightings(ctx context.Context) {
 			sleep(ctx, maxRedial)
 		}
 		for _, shown := range showings {
-			shown.settle(err == nil)
+			// A folder that has missed the start of a rotation records none of its handshakes.
+			shown.settle(err == nil && readable && !a.Predates(shown.trusted))
 		}
 	}
 }

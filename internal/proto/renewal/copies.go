@@ -1,6 +1,7 @@
 package renewal
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -26,6 +27,19 @@ func HolderOf(machine, host, path string) Holder {
 	sum := sha256.Sum256([]byte(machine + "\x00" + host + "\x00" + path))
 	return sum[:HolderSize]
 }
+
+// hostBytes is how much of a Holder all runs on one host have in common.
+const hostBytes = 3
+
+// OfOneRun returns a new holder for a credential that has no file, given that of its host.
+func (h Holder) OfOneRun() Holder {
+	run := slices.Clone(h)
+	rand.Read(run[hostBytes:])
+	return run
+}
+
+// SharesHost reports whether two marks are the same, or those of two runs on one host.
+func (m Mark) SharesHost(other Mark) bool { return (m^other)>>(markBits-8*hostBytes) == 0 }
 
 // A Mark is the first six bytes of a Holder, or 0 for a client that has none.
 type Mark uint64

@@ -1,0 +1,52 @@
+package test
+
+import (
+	"testing"
+
+	"corvale.example/harrowgate/client"
+)
+
+func TestRetireWaitsForAStoppedEdge(t *testing.T) {
+	w := startWithACopy(t)
+	w.awaitSighting("billing.pem")
+	w.must(w.Edges[0].Stop())
+	w.commandFails(argv("authority retire --offline"), "has not listed its clients", "nothing was retired")
+	w.commandFails(argv("authority retire"), "has not listed its clients", "nothing was retired")
+	w.must(w.Edges[0].Start())
+	w.command(argv("status --wait --timeout 55s"))
+	w.command(argv("authority retire"))
+}
+
+func TestRetireWaitsForAnEnrolmentThatWasLostWithTheNewKey(t *testing.T) {
+	w := startSigning(t)
+	w.run("root factory; device factory device /CN=gw-17; cp $GRID/authority/certificate.pem trust.crt")
+	w.command(w.enrolArgs("gw-17", "factory.crt", "--all-topics"))
+	w.must(w.Signer.Kill())
+	w.run("cp -a $GRID/authority backup")
+	w.must(w.Signer.Start())
+	w.eventually("the device has enrolled", func() error { _, err := w.try(enrolmentScript(w.HTTP()[0])); return err })
+	w.must(w.Signer.Kill())
+	w.command(argv("authority rotate"))
+	w.run("rm -r $GRID/authority; cp -a backup $GRID/authority")
+	w.command(argv("authority rotate --key-lost"))
+	w.commandFails(argv("authority retire"), "gw-17", "nothing was retired")
+}
+
+func TestRetireTellsApartTwoProgramsOnOneHostThatHaveNoCredentialFile(t *testing.T) {
+	w := startSigning(t)
+	w.issueFile("gw", "gw.pem")
+	w.command(argv("authority rotate"))
+	write := func() {
+		parsed, err := client.ParseCredential([]byte(fileText(w.path("gw.pem"))))
+		w.must(err)
+		program, err := client.New(client.Config{Edges: w.Gateways(), Credential: parsed})
+		w.must(err)
+		defer program.Kill()
+		w.publish(program, "meters/gw/a", "x")
+	}
+	write()
+	w.issueFile("gw", "gw.pem")
+	write()
+	w.awaitSighting("gw.pem")
+	w.commandFails(argv("authority retire"), "in use: 1\n", "nothing was retired")
+}
