@@ -93,3 +93,25 @@ func TestMQTTWillsRetainedMessagesSharesAndQoS2CrossASplit(t *testing.T) {
 	exact.expectMessage("gone")
 	successor.expectMessage("gone")
 }
+
+// The cluster does not know at once that a killed edge's members are gone, so they still have sessions when they return under new identifiers.
+func TestMembersThatReturnAfterAKillEndNoOtherMembersSession(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3})
+	workers, joined := c.issue("workers", pki.RoleConsumer), 0
+	join := func(edge int) (members []mqttPeer) {
+		for range wire.MQTTShares / 2 {
+			joined++
+			members = append(members, c.connectMQTTAs(workers, edge, fmt.Sprint(joined), false))
+		}
+		for _, p := range members {
+			p.ask(p.Subscribe(1, 1, "$share/billing/meters/#"), mqtt.SubAck)
+		}
+		return members
+	}
+	members := join(0)
+	join(1)
+	c.must(c.Edges[1].Kill())
+	for _, p := range append(members, join(0)...) {
+		p.ask(p.Subscribe(2, 1, "$share/billing/alarms/#"), mqtt.SubAck) // this needs its session
+	}
+}

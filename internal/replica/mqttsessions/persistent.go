@@ -19,7 +19,7 @@ type census struct {
 	free                  *wire.Key
 	persistent, connected int
 	// Each of these is the session of its kind that can best give way, or 0.
-	clean, present, yielding, abandoned flat.Ref
+	clean, departed, present, yielding, abandoned flat.Ref
 }
 
 func (r *run) takeCensus() (c census) {
@@ -39,6 +39,7 @@ func (r *run) takeCensus() (c census) {
 		c.persistent += int(wire.Flag(s.persistent, 1))
 		c.connected += int(wire.Flag(r.isConnected(s), 1))
 		consider(&c.clean, !s.persistent)
+		consider(&c.departed, !s.persistent && !r.isConnected(s))
 		consider(&c.present, r.isConnected(s))
 		consider(&c.yielding, r.isAwaited(s) && !r.isNeeded(s) && (s.extra || !r.Command.Gateway))
 		consider(&c.abandoned, r.isAwaited(s) && r.isAbandoned(s))
@@ -58,13 +59,18 @@ func (r *run) sparePersistent(free *wire.Key, victim flat.Ref) (*wire.Key, flat.
 		most = maxPersistent
 	}
 	endsAwaited := free == nil && r.isAwaited(r.table.At(victim))
+	endsConsumer := free == nil && !r.Command.Gateway && r.isConnected(r.table.At(victim))
 	switch {
 	case r.Command.Gateway && c.connected >= wire.MaxMQTTClients:
 		return nil, c.present // the seats are contested
 	case c.abandoned != 0 && c.persistent >= wire.MaxMQTTClients && r.command.Persistent:
 		return nil, c.abandoned
-	case c.persistent >= most && r.command.Persistent && (endsAwaited || r.Command.Gateway):
+	case c.persistent >= most && r.command.Persistent && (free == nil || r.Command.Gateway):
 		return nil, c.yielding
+	case endsConsumer && c.departed != 0:
+		return nil, c.departed
+	case endsConsumer && c.free != nil: // a dead edge's connections look like live ones for a while
+		return c.free, 0
 	case !endsAwaited && (free != nil || !r.Command.Gateway || !r.isConnected(r.table.At(victim))):
 		return free, victim
 	case c.clean != 0 && !r.isConnected(r.table.At(c.clean)), c.free == nil, c.connected >= wire.MaxMQTTClients:
