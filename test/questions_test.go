@@ -151,3 +151,35 @@ func TestBothSidesOfASplitReportAConsumersLag(t *testing.T) {
 	c.command(argv("retention --max-age 1s"))
 	awaitReadings(`_consumer_truncated\{consumer="billing".*\} 1\n`)
 }
+
+func TestADiscardMarksOnlyTheConsumersThatItStops(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	meter := c.client("meter", 1)
+	read := func(prefix, name string) {
+		c.command(argv("consume " + prefix + " --discard --timeout 1m --name " + name))
+	}
+	expectMarked := func(want string) {
+		t.Helper()
+		c.eventually("the marked consumers are: "+want, func() error {
+			list, err := c.Admin.Consumers(c.ctx())
+			for _, consumer := range list {
+				if consumer.Truncated != (consumer.Name == want) {
+					return fmt.Errorf("they are %+v", list)
+				}
+			}
+			return err
+		})
+	}
+	read("meters/", "behind")
+	read("alarms/", "elsewhere")
+	c.publish(meter, "alarms/1", "kept")
+	c.publish(meter, "meters/1", "discarded")
+	read("meters/", "current")
+	c.command(argv("topics meters/ --delete --discard --timeout 1m"))
+	read("meters/", "later")
+	expectMarked("behind")
+	c.command(argv("consumers"), "dropped records that it had not read")
+	c.publish(meter, "meters/1", "new")
+	read("meters/", "behind --skip-released")
+	expectMarked("")
+}

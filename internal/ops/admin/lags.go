@@ -56,7 +56,7 @@ func lagMetrics(lags []broker.Lag) (metrics []telemetry.Metric) {
 		for _, m := range []telemetry.Metric{
 			telemetry.Gauge("consumer_lag_seconds", "How old a named consumer's position is, or 0 if it has no unread record.", lag.Time.Seconds()),
 			telemetry.Gauge("consumer_lag_bytes", "About how much log follows that position, or 0 if it has no unread record.", lag.Bytes),
-			telemetry.Flag("consumer_truncated", "Whether a retention limit has dropped records that a named consumer has yet to read, or its Kafka group has passed over a loss in the last day.", lag.Truncated),
+			telemetry.Flag("consumer_truncated", "Whether a retention limit or a discard has dropped records that a named consumer has yet to read, or its Kafka group has passed over a loss in the last day.", lag.Truncated),
 		} {
 			m.Labels = map[string]string{"consumer": quoted[1 : len(quoted)-1]}
 			metrics = append(metrics, m)

@@ -102,21 +102,21 @@ func (b *Broker) spare(ref flat.Ref, moment wire.Commit) {
 	b.showPosition(ref)
 }
 
-// truncation returns a test of whether a limit has released records that a
+// truncation returns a test of whether a limit or a discard has released records that a
 // position had yet to read, or its Kafka consumer group has lately passed over a loss. Any goroutine may use it.
 func (b *Broker) truncation() func(*consumer) bool {
 	floor, l := b.retention.floor, b.release.ledger
 	if l == nil {
 		return func(c *consumer) bool { return floor.truncates(c.position) }
 	}
-	cut, passedLoss, ownership := l.cut, b.kafkaLosses(), b.splits.Ownership
+	forced, passedLoss, ownership := max(l.cut, l.lastDiscard), b.kafkaLosses(), b.splits.Ownership
 	return func(c *consumer) bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		s := c.search(c.acceptance)
 		s.ownership = ownership
-		// The ledger may be newer than the position, which only the limits can have passed.
-		return passedLoss(c) || cut > c.position && l.lacks(s) != logread.LacksNone
+		// The ledger may be newer than the position, which only limits and discards can have passed.
+		return passedLoss(c) || forced > c.position && l.lacks(s) != logread.LacksNone
 	}
 }
 

@@ -457,7 +457,7 @@ type Consumer struct {
 	// Of the log from before a split they count only this group's part: see unreadLog.
 	Lag       uint64
 	LagBytes  int64
-	Truncated bool // an age or size limit released records beyond Position
+	Truncated bool // a limit or a discard released records beyond Position
 }
 
 // A ConsumerPage is the first Limit positions that follow After, of those that are wanted.
