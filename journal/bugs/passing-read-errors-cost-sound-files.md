@@ -26,7 +26,9 @@ Each now goes as its part is fetched. Where its ops are unknown, a disk that is 
 
 The same test found that errors which began between two reads of one start still ended the process. It now opens its folder anew: `TestReadErrorsThatBeginDuringAStartAskForAnother`.
 
-**Still open.** A replica with provisional damage on a full file system does not take a larger checkpoint. The likely cause is that such a store trims nothing. Left to try: save the meta record as soon as a quorum of peers is whole. It has no test yet.
+It also found that a replica with provisional damage on a full file system never took a larger checkpoint, since such a store trims nothing. A transfer now makes the damage final, on the usual condition, and counts the space after the head. If that is too little, the replica writes a checkpoint of its own first: `TestABackupTakesALargerCheckpointThoughItStartsWithUnreadableFiles`.
+
+An idle replica whose checkpoint had been unreadable was not whole until the next write, which a model found by reading the code. A clean pass now ends that: `TestAnIdleReplicaIsWholeOnceItsCheckpointCanBeReadAgain`. It may explain one run with intermittent errors in which `status --wait` failed, and which did not recur in 32 more.
 
 **Cost.** An unreadable segment is no longer deleted to make room for its replacement. The budget excuses one such segment, but a full file system does not.
 

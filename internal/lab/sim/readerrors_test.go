@@ -41,6 +41,22 @@ func TestAClusterComesBackByItselfAfterReadErrorsOnEveryReplica(t *testing.T) {
 	}
 }
 
+// No new checkpoint can be written while the last one is of the last entry.
+func TestAnIdleReplicaIsWholeOnceItsCheckpointCanBeReadAgain(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.VSR.Scrub = 20 * ms
+	script(t, p, func(w *World, cast []*machine) {
+		w.churn(50)
+		w.runFor(2 * p.Limits.Lease) // by when the primary logs nothing more
+		end := cast[4].failReads(refusal{"c", 0, roomyDisk})
+		w.runFor(3 * time.Second)
+		w.expect(!cast[4].node.Status().Whole, "the errors were noticed")
+		end()
+		w.settle()
+	})
+}
+
 func TestReadErrorsUnderRandomFaults(t *testing.T) {
 	slow.Skip(t)
 	t.Parallel()

@@ -13,7 +13,10 @@ import (
 // has shown that it is of the same history. So such a checkpoint overflows: it waits in memory.
 
 // A memoryFile is written from its start, within its capacity.
-type memoryFile struct{ data []byte }
+type memoryFile struct {
+	data     []byte
+	replaces vsr.Op // TrimForReceived has let the log before this op go for it
+}
 
 func (f *memoryFile) ReadAt(b []byte, offset int64) (int, error) {
 	return bytes.NewReader(f.data).ReadAt(b, offset)
@@ -30,7 +33,7 @@ func (*memoryFile) Allocate(int64) error        { return nil }
 func (*memoryFile) Sync() error                 { return nil }
 func (*memoryFile) Close() error                { return nil }
 
-// shortfall returns how many bytes the file system lacks for a new file, even with the reserve.
+// shortfall returns how many bytes the file system lacks for a new file, even with the reserve. It first deletes the spares that are in the way.
 func (s *Store) shortfall(size int64) (int64, error) {
 	for {
 		free, err := s.fs.Free()
@@ -69,6 +72,10 @@ func (s *Store) TrimForReceived(before vsr.Op) error {
 		defer s.publishing.Unlock()
 		lack, err := s.shortfall(s.received.size)
 		if err == nil && lack > 0 {
+			if lack <= s.dueToBeCut() {
+				s.overflow.replaces = before
+				return nil // InstallCheckpoint stores it after those cuts
+			}
 			s.received, s.overflow = nil, nil
 			err = fmt.Errorf("space for %d more bytes is %w", lack, vsr.ErrMissing)
 		}
@@ -79,13 +86,33 @@ func (s *Store) TrimForReceived(before vsr.Op) error {
 	})
 }
 
+// dueToBeCut returns the bytes that wait only for the planned cuts: those after the head, and trimmed segments.
+func (s *Store) dueToBeCut() (n int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seg := range s.segments {
+		if seg.cut && seg.busy && seg.last < s.trimmed && !s.mayHide(seg) {
+			n += seg.size
+		} else if seg.cut {
+			n += roundDown(seg.size-seg.cutAt, s.fs.BlockSize())
+		}
+	}
+	return n
+}
+
 // storeOverflow writes the received checkpoint, if that is in memory. It needs Store.publishing.
 func (s *Store) storeOverflow() error {
 	if s.overflow == nil {
 		return nil
 	}
-	data := s.overflow.data
+	data, before := s.overflow.data, s.overflow.replaces
 	s.overflow = nil
+	if err := s.dropSegments(func(seg *segment) bool { return seg.last < before }); err != nil {
+		return err
+	}
+	if _, err := s.shortfall(int64(len(data))); err != nil {
+		return err
+	}
 	return withFile(s.fs, incomingName, func(f vfs.File) error {
 		out := s.checkpointAppender(f)
 		if err := appendPaced(&out, data); err != nil {
@@ -108,5 +135,5 @@ func (s *Store) openIncoming(size int64) (vfs.File, error) {
 	if err := errors.Join(err, f.Close()); err != nil {
 		return nil, err
 	}
-	return &memoryFile{make([]byte, 0, roundUp(size, pageSize))}, nil
+	return &memoryFile{data: make([]byte, 0, roundUp(size, pageSize))}, nil
 }

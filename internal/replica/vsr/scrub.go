@@ -99,6 +99,8 @@ func (r *Replica) scrubCheckpoint() {
 		s.busy = false
 		if end := offset + int64(len(chunk.Data)); end < chunk.Size {
 			s.offset = end
+		} else if op == r.saver.damaged {
+			r.saver.damaged = 0 // the read error has passed
 		}
 	}, func() { s.busy, r.saver.damaged = false, max(r.saver.damaged, op) })
 }

@@ -45,6 +45,7 @@ type transfer struct {
 func (r *Replica) startTransfer(pause time.Duration) {
 	if t := &r.transfer; !t.active && !t.busy {
 		*t = transfer{active: true, source: -1, askAt: r.now + pause}
+		r.writer.resave = r.writer.resave || r.disk.Provisional() // until then the disk trims nothing to make space
 	}
 }
 
@@ -200,7 +201,15 @@ func (r *Replica) trimForReceived(done func()) {
 	if source := r.transfer.source; r.peerIsMember(source) && r.peers[source].Boot == r.transfer.run {
 		released = r.peers[source].Keep
 	}
-	r.run(LaneBulk, "make space for a peer's checkpoint", func() error { return r.disk.TrimForReceived(released) }, done, r.rejectReceived)
+	r.run(LaneBulk, "make space for a peer's checkpoint", func() error { return r.disk.TrimForReceived(released) }, done, func() {
+		r.rejectReceived()
+		if min(released, r.applier.started+1) > r.saver.current+1 {
+			// Only the log that its own checkpoint covers can go, and it begins none during a transfer.
+			r.transfer.abandon()
+			r.Checkpoint()
+			r.saveCheckpoint()
+		}
+	})
 }
 
 // isOtherHistory reports whether a checkpoint beyond the commit point does not follow from the committed entries.
