@@ -156,7 +156,8 @@ func (k *Keeper) Tick() {
 }
 
 // Lead reports whether a node may begin to lead, and if so makes the clock known to it. The node must be
-// elected, and have applied its whole log. It then waits for a count, unless its cluster has never served.
+// elected, and have applied its whole log. It then waits for a count.
+// If its cluster has never served, it waits only for wall clocks that could change the median.
 func (k *Keeper) Lead(elected, hasServed bool) bool {
 	if !elected {
 		k.waited = 0
@@ -169,6 +170,9 @@ func (k *Keeper) Lead(elected, hasServed bool) bool {
 	now, log := k.config.Elapsed(), k.config.Log()
 	k.tickDate(now) // a primary keeps its date, so that must come from the log's last lead
 	walls := k.median(now, true)
+	if !k.known && k.waited < Patience && walls.high-walls.low > broker.LeadTolerance {
+		return false
+	}
 	// A count has lost time if its machine was frozen, and the wall clocks may have been set. Nobody can tell which is wrong.
 	disputed := k.known && log.Cold && walls.low+log.Lead-k.origin > disputeBeyond
 	if !k.known || disputed {

@@ -133,3 +133,16 @@ func TestTwoLostCountsAddAStepOfTheWallClocksOnce(t *testing.T) {
 		r.Keeper = New(r.config)
 	}
 }
+
+func TestANewClustersPrimaryWaitsForTheWallClocksThatDecideTheMedian(t *testing.T) {
+	r := newRig()
+	r.log, r.config.Replicas = Log{}, 5
+	r.HearWall(1, r.config.Wall())
+	r.HearWall(2, r.config.Wall().Add(time.Hour))
+	if r.Lead(true, false) {
+		t.Fatalf("it leads with a clock that is %v ahead", r.Now().Clock-began)
+	}
+	if r.HearWall(3, r.config.Wall()); !r.Lead(true, false) || r.Now() != (Count{Clock: began}) {
+		t.Errorf("once most wall clocks agree, the clock is %+v", r.Now())
+	}
+}

@@ -8,7 +8,7 @@ var clockBugs = []bug{
 	{"clock: a count from a frozen machine is believed", keeperFile, "disputed := k.known &&", "disputed := false &&"},
 	{"clock: a backup ignores a step that the primary has logged", dateFile, "if !changed ||", "if true || !changed ||"},
 	{"clock: expiries take the jump", keeperFile, "k.skipped += wire.ClockJump", "k.skipped += 0"},
-	{"clock: a new primary waits for no count", keeperFile, "k.waited < Patience", "false"},
+	{"clock: a new primary waits for no count", keeperFile, "hasServed && k.waited < Patience", "false"},
 	{"clock: a count that has missed a jump is believed", keeperFile, "return c.Clock < log.Clock-broker.LeadTolerance || c.Skipped < log.Skipped", "return log.Clock < 0"},
 	{"clock: one count that has waited is believed", "internal/replica/clock/rumour.go", "	age := ", "	if r.first == 0 {\n		return true\n	}\n	age := "},
 	{"clock: slow wall clocks stretch expiries in an outage", keeperFile, "max(k.dateOrigin(now), walls.high)", "k.dateOrigin(now)"},
