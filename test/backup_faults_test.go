@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/s3test"
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -211,16 +212,20 @@ func TestABackupFromAnotherFolderFollowsASalvagedGroup(t *testing.T) {
 }
 
 func TestAFollowingBackupGivesARolledBackClusterItsRevocations(t *testing.T) {
-	rollBackARevocation(t, false, false)
+	rollBackARevocation(t, false, false, false)
 }
 
 func TestARestartedBackupGivesARolledBackClusterItsRevocations(t *testing.T) {
-	t.Run("plain", func(t *testing.T) { rollBackARevocation(t, true, false) })
-	t.Run("encrypted", func(t *testing.T) { rollBackARevocation(t, true, true) })
+	t.Run("plain", func(t *testing.T) { rollBackARevocation(t, true, false, false) })
+	t.Run("encrypted", func(t *testing.T) { rollBackARevocation(t, true, true, false) })
+}
+
+func TestAnEncryptedBackupThatRestartsAsAnotherOperatorGivesRevocationsBack(t *testing.T) {
+	rollBackARevocation(t, true, true, true)
 }
 
 // rollBackARevocation fails if the revoked gateway can write afterwards.
-func rollBackARevocation(t *testing.T, backupRestarts, encrypted bool) {
+func rollBackARevocation(t *testing.T, backupRestarts, encrypted, asAnother bool) {
 	c, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
 	thief := c.issue("thief", pki.RoleGateway)
 	follow, from := []string{"backup", "--follow", "--to", to}, []string{to}
@@ -229,6 +234,10 @@ func rollBackARevocation(t *testing.T, backupRestarts, encrypted bool) {
 		public, err := c.withoutFolder("backup", "keygen", key)
 		c.must(err)
 		follow, from = append(follow, "--encrypt-to", strings.TrimSpace(public)), []string{to, "--key", key}
+	}
+	restarter := c
+	if asAnother {
+		restarter = c.anotherOperator("day")
 	}
 	end := c.background(follow...)
 	c.awaitBackup(from...)
@@ -248,7 +257,7 @@ func rollBackARevocation(t *testing.T, backupRestarts, encrypted bool) {
 	}
 	c.must(err, c.EachReplica((*local.Replica).Start))
 	if backupRestarts {
-		c.background(follow...)
+		restarter.background(follow...)
 	}
 	c.expectStopped("a backup or an edge has seen commit")
 	c.command(argv("start --disks-are-current --timeout 50s"))
@@ -256,7 +265,10 @@ func rollBackARevocation(t *testing.T, backupRestarts, encrypted bool) {
 	c.agree()
 	c.must(c.Edges[0].Start())
 	c.ready()
-	c.must(c.writesThoughRevoked(thief))
+	if err = c.writesThoughRevoked(thief); asAnother {
+		knownbug.Expect(t, err)
+	}
+	c.must(err)
 }
 
 // splitFirstGroup also tells c of the new group, so that either can be salvaged.

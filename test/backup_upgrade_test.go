@@ -85,12 +85,7 @@ func (r release) leaveStandbyBehind(t *testing.T) (west *cluster, copied string,
 	before, end := east.store("before", 3), east.backgroundOf(r.binary, "backup", "--follow", "--to", to)
 	copied = east.awaitBackup(to)
 	r.run(east.elsewhere(), "standby", "--from", to, "--out", out)
-	west = &cluster{t: t}
-	west.eventually("the standby is launched", func() (err error) {
-		west.Cluster, err = local.Launch(local.Options{Binary: r.binary, Dir: out, OnCrash: func(crash local.Crash) { t.Error(crash) }})
-		return err
-	})
-	t.Cleanup(func() { west.must(west.Close()) })
+	west = r.launchStandby(t, out)
 	west.awaitStandby(copied)
 
 	east.upgradeWithAStop()
@@ -135,4 +130,14 @@ func TestNoStretchPassesOverTheFirstReleasesRecords(t *testing.T) {
 	c.expectConsumed("other --timeout 50s --since " + first + " --until " + last)
 	c.must(c.Close())
 	c.commandFails(listOf("restore", "--from", to, "--until", first, "--out", filepath.Join(t.TempDir(), "restored")), "the backup cannot restore")
+}
+
+func (r release) launchStandby(t *testing.T, out string) (west *cluster) {
+	west = &cluster{t: t}
+	west.eventually("the standby is launched", func() (err error) {
+		west.Cluster, err = local.Launch(local.Options{Binary: r.binary, Dir: out, OnCrash: func(crash local.Crash) { t.Error(crash) }})
+		return err
+	})
+	t.Cleanup(func() { west.must(west.Close()) })
+	return west
 }

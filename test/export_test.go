@@ -64,3 +64,20 @@ func TestExportLeavesOutWhatTheOtherSideOfASplitServes(t *testing.T) {
 		t.Errorf("export printed %q, want %q", printed, lost)
 	}
 }
+
+func TestExportHasTheLostWritesAfterTheSuccessorIsSplitAndSalvaged(t *testing.T) {
+	c, store := start(t, oneSmallGroup), t.TempDir()
+	c.command([]string{"backup", "--to", store, "--timeout", "50s"})
+	lost := c.storeWidely("lost")
+	c.agree()
+	c.must(c.Edges[0].Kill(), c.EachReplica((*local.Replica).Kill))
+	next := c.restoreFrom(store)
+	next.finishRestore()
+	next.splitFirstGroup()
+	next.goBack(1)
+	next.command(argv("status --wait --timeout 50s"))
+	printed := strings.Fields(next.command([]string{"export", "t", "--data", c.Replicas[0].Data, "--timeout", "50s"}))
+	if slices.Sort(printed); !slices.Equal(printed, slices.Sorted(slices.Values(lost))) {
+		t.Errorf("export printed %q, want %q", printed, lost)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/replica/presence"
@@ -141,5 +142,62 @@ func TestAStandbyCanBePromotedAfterASplit(t *testing.T) {
 	if err != nil {
 		west.must(mentions(err.Error(), listOf("standby grow")))
 	}
+	knownbug.Expect(t, err)
+}
+
+func TestAStandbyCanBePromotedAfterAChangeOfAuthority(t *testing.T) {
+	east, west, to := startWithStandby(t, oneSmallGroup)
+	east.command(argv("authority rotate --timeout 50s"))
+	west.eventually("the standby has learnt of that", func() error {
+		_, err := west.tryCommand("standby", "status")
+		return mentions(fmt.Sprint(err), listOf("newer authority"))
+	})
+	west.awaitStandby(east.awaitBackup(to))
+	_, err := west.tryCommand(argv("promote --rehearsal")...)
+	if err != nil {
+		west.must(mentions(err.Error(), listOf("newer authority")))
+	}
+	knownbug.Expect(t, err)
+}
+
+// The signer and "restore finish" also visit with a certificate from the newest authority.
+func TestAnEdgeThatIsAddedAfterARetirementCanStopTheParent(t *testing.T) {
+	parent := startParent(t)
+	dir := parent.restoreWithEditedAddresses("authority/*").Dir
+	parent.must(parent.Edges[0].Kill())
+	next := parent.launchSuccessor(dir)
+	next.ready()
+	next.replaceAuthorityByForce()
+	old, err := pki.Load(filepath.Join(parent.Config.EdgeDir(0), config.CredentialFile))
+	next.must(err)
+	proves := func(edge string) (err error) {
+		files, _ := filepath.Glob(filepath.Join(dir, edge, "*.pem"))
+		for _, file := range files {
+			credential, unread := pki.Load(file)
+			next.must(unread)
+			if _, err = old.ReplacedBy(credential.Statement()); err == nil {
+				break
+			}
+		}
+		return err
+	}
+	next.must(proves("edge-0"))
+	knownbug.Expect(t, proves(commandJSON[struct{ Name string }](next, "add-edge", "127.0.1.1").Name))
+}
+
+func TestExportHasTheLostWritesOfAGroupThatHasGoneBackAgain(t *testing.T) {
+	c, store := start(t, oneSmallGroup), t.TempDir()
+	c.splitFirstGroup()
+	c.command([]string{"backup", "--to", store, "--timeout", "50s"})
+	c.storeWidely("lost")
+	c.must(c.Edges[0].Kill(), c.EachReplica((*local.Replica).Kill))
+	next := c.restoreFrom(store)
+	next.finishRestore()
+	export := []string{"export", "t", "--data", c.Group(1)[0].Data, "--timeout", "50s"}
+	next.command(argv("status --wait --timeout 50s"))
+	next.goBack(1)
+	next.command(argv("status --wait --timeout 50s"))
+	_, err := next.tryCommand(export...)
+	next.must(mentions(fmt.Sprint(err), listOf("NOT all", "gone back in time again")))
 	knownbug.Expect(t, err)
 }

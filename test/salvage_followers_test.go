@@ -95,6 +95,18 @@ func TestASecondSalvageKnowsWhatWasIssuedAndRevokedInTheFirst(t *testing.T) {
 }
 
 func TestARestoreOfAnEarlierTimeHoldsCommandsForAGatewayThatOnlyTheBackupKnows(t *testing.T) {
+	next := restoreFromBeforeTheValve(t, false)
+	next.finishRestore()
+	next.must(next.valveLosesCommand())
+}
+
+func TestARestoreOfAnEarlierTimeHoldsNothingForAGatewayThatWasRevokedLater(t *testing.T) {
+	next := restoreFromBeforeTheValve(t, true)
+	next.ready()
+	next.command(argv("restore finish --timeout 50s"), "Gateways whose holds it lacked: 0.")
+}
+
+func restoreFromBeforeTheValve(t *testing.T, revoked bool) *cluster {
 	c, store := start(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget, Dir: t.TempDir()}), t.TempDir()
 	stale, dir := c.copyWithAuthority(), filepath.Join(t.TempDir(), "successor")
 	end := c.background("backup", "--follow", "--to", store)
@@ -105,12 +117,13 @@ func TestARestoreOfAnEarlierTimeHoldsCommandsForAGatewayThatOnlyTheBackupKnows(t
 		saved, err := past.ReadNames(c.Replicas[c.primaryOf(0).Index].Dir)
 		return errors.Join(err, mentions(fmt.Sprint(saved.Facts), []string{"valve"}))
 	})
+	if revoked {
+		c.command(argv("credential revoke valve --timeout 50s"))
+	}
 	for range 2 { // the second takes a round that began after that
 		c.awaitBackup(store)
 	}
 	c.must(end(syscall.SIGTERM), c.Close())
 	stale.command([]string{"restore", "--from", store, "--until", until, "--out", dir})
-	next := c.launchSuccessor(dir)
-	next.finishRestore()
-	next.must(next.valveLosesCommand())
+	return c.launchSuccessor(dir)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/ops/admin"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/directory"
@@ -110,9 +111,14 @@ that was upgraded from 0.3.0 or earlier waits for before it deletes read records
 			}
 			given.files = append(given.files, names.Lists()...)
 		}
-		if len(*files) > 0 && op.severalGroups() {
+		earlier, err := op.cluster.EarlierSuccessors(0)
+		if err != nil {
+			return err
+		}
+		if op.severalGroups() && slices.ContainsFunc(given.files, func(file past.Names) bool { return !isOf(file, earlier...) }) {
 			return errors.New("the replicas of several groups keep their folders through a salvage, and their names.bin is read there; leave --names out")
 		}
+		given.earlier = earlier
 		admin.VisitParent(ctx, op.cluster)
 		groups, err := op.reviewRestores(ctx, given, kinds)
 		if err != nil {
@@ -162,6 +168,9 @@ func (op *operator) reviewRestores(ctx context.Context, given givenNames, kinds 
 	if _, err := op.revoker().Again(ctx, op.tellFollowers); err != nil || len(groups) == 0 {
 		return nil, err
 	}
+	if groups[0].Group != 0 { // the first is finished first, so those successors have been dealt with
+		given.earlier = nil
+	}
 	if err := op.groups.PoolFacts(ctx, given.factsOf(groups[0].History)); err != nil {
 		return nil, err
 	}
@@ -179,19 +188,38 @@ func (op *operator) reviewRestores(ctx context.Context, given givenNames, kinds 
 			return nil, err
 		}
 	}
-	return groups, nil
+	return groups, given.checkEarlier()
 }
 
 // givenNames is what the operator has said of the names of the lost time.
 type givenNames struct {
-	files  []past.Names
-	waived bool
+	files   []past.Names
+	waived  bool
+	earlier []config.EarlierSuccessor
 }
 
-// factsOf returns the facts of the files that may be of a history's parent. Another cluster's limits could delete records.
+func isOf(file past.Names, clusters ...config.EarlierSuccessor) bool {
+	return slices.ContainsFunc(clusters, func(c config.EarlierSuccessor) bool { return slices.Contains(c.Histories, config.ID(file.History)) })
+}
+
+// checkEarlier fails if the names of an earlier successor are still unknown. A file of 0.5.0 does not say whose it is.
+func (n givenNames) checkEarlier() error {
+	for _, e := range n.earlier {
+		shows := func(file past.Names) bool {
+			return (isOf(file, e) || file.History == [16]byte{}) && file.IsReplicas() && !file.Doubted
+		}
+		if e.NamesUnknown && !n.waived && !slices.ContainsFunc(n.files, shows) {
+			return fmt.Errorf("the cluster of %s replaced the old one earlier, and nothing shows its consumers and limits, so this one could delete records that they need. "+
+				`Give a names.bin from one of its replicas with --names. If it never ran, or none is left, start every named consumer, check "harrowgate retention", and run this again with --without-names`, e.Folder)
+		}
+	}
+	return nil
+}
+
+// factsOf returns the facts of the files that may be of a history's parent, or of an earlier successor. Another cluster's limits could delete records.
 func (n givenNames) factsOf(history *admin.History) (facts []directory.Fact) {
 	for _, file := range n.files {
-		if history != nil && (file.History == history.Parent || file.History == [16]byte{}) {
+		if history != nil && (file.History == history.Parent || file.History == [16]byte{} || isOf(file, n.earlier...)) {
 			facts = append(facts, file.Facts...)
 		}
 	}

@@ -20,8 +20,9 @@ type cluster struct {
 	nodes   []*Node
 	disks   []*testDisk
 	queue   []func()
-	cut     bool // replicas cannot hear each other
-	stalled bool // no write to a log ever ends
+	cut     bool  // replicas cannot hear each other
+	dead    *Node // no replica hears this one
+	stalled bool  // no write to a log ever ends
 }
 
 type testDisk struct {
@@ -66,7 +67,7 @@ func (c *cluster) resume(d *testDisk) {
 }
 
 func (h testHost) Send(to int, m vsr.Message) {
-	if !h.cut {
+	if !h.cut && (h.dead == nil || h.dead != h.nodes[h.index]) {
 		h.queue = append(h.queue, func() {
 			h.nodes[to].Clock().Hear(h.nodes[h.index].Clock().Told())
 			h.nodes[to].Step(h.index, m)

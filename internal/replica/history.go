@@ -121,6 +121,9 @@ func (n *Node) watchHistory() {
 	}
 	if skips := n.applied.skips; len(skips) > 0 && skips[len(skips)-1].To != h.skipped {
 		h.skipped = skips[len(skips)-1].To
+		if now := n.host.Now(); h.skipped > n.doubt.found && n.doubt.backupDue < now { // another node led this cold start, and may fail
+			n.doubt.backupDue = now + backupPatience
+		}
 		for _, e := range n.edges.list {
 			n.doubt.hear(skips, e.firstHeard)
 		}

@@ -164,6 +164,7 @@ func New(config Config, host Host, disk Disk, found vsr.Recovered) *Node {
 	n.clock = clock.New(clock.Config{Replicas: config.Replicas, Wall: n.config.Wall, Elapsed: n.config.Elapsed, Log: n.loggedTime})
 	n.budget.Read(budget.Reading{Budget: config.DiskBudget})
 	n.doubt.copied, n.config.Copied = config.OnCopy, n.OnCopy
+	n.doubt.found = found.Head.Last
 	n.config.Preloaded, n.config.PreloadedBytes = n.machine.adopt(found)
 	n.config.Unchecked, n.checker.began = disk.Unchecked, host.Now()
 	n.config.ColdSkip, n.config.ColdView = n.coldSkip, n.coldView

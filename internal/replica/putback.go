@@ -21,7 +21,8 @@ type diskDoubt struct {
 	copied    bool           // until the operator has confirmed the disk, or the replica has rejoined
 	proof     broker.PutBack // the highest that an edge or a backup has brought
 	confirmed wire.Commit    // the operator has told this node to overlook numbers through here
-	// backupDue, after a cold start that this node has led, is when it stops waiting for a following backup. It is 0 once one has been heard.
+	found     wire.Commit    // the last number that the disk had when the node started
+	// backupDue, after a cold start, is when this node stops waiting for a following backup. It is 0 once one has been heard.
 	backupDue time.Duration
 }
 

@@ -120,4 +120,18 @@ func TestAColdStartWaitsBrieflyForAFollowingBackup(t *testing.T) {
 	edge := c.connect(c.primary())
 	c.pass(backupPatience)
 	expect(t, "it takes writes if the backup is dead", edge.state.Primary, true)
+
+	restart()
+	c.pass(100 * time.Millisecond)
+	first := c.primary()
+	c.dead = first
+	for !slices.ContainsFunc(c.nodes, func(n *Node) bool { return n != first && n.Status().IsPrimary }) {
+		c.pass(TickInterval)
+	}
+	c.dead = nil
+	c.pass(300 * time.Millisecond)
+	expect(t, "the first primary still leads", c.primary() == first, false)
+	expect(t, "its successor takes writes before the backup has spoken", takesWrites(), false)
+	c.pass(backupPatience)
+	expect(t, "its successor takes writes if the backup is dead", takesWrites(), true)
 }

@@ -20,6 +20,6 @@ The backup has no key for an encrypted store, so there the list is encrypted wit
 
 **Checked independently, by a model:** The argument holds where no witness can be reached. A group cannot wait for its backup without limit, since that may have died in the power cut.
 
-So the wait is bounded. After a cold start, a primary that expects a following backup takes no writes until that has given its number, or 3 s have passed. See `TestAColdStartWaitsBrieflyForAFollowingBackup`.
+So the wait is bounded. After a cold start, a primary that expects a following backup takes no writes until that has given its number, or 3 s have passed. Every replica keeps that time, since an independent test showed that a successor of the first primary did not wait. See `TestAColdStartWaitsBrieflyForAFollowingBackup`.
 
 **Cost.** Such a cluster's writes resume up to 3 s later after an outage of all replicas.

@@ -6,3 +6,4 @@
 - **Fix:** If the backup's directory shows that the register lacks credentials, the restore reads the rest of the first group's log, and takes the holds from there.
 - **Test:** `TestARestoreOfAnEarlierTimeHoldsCommandsForAGatewayThatOnlyTheBackupKnows`.
 - **Cost:** Such a restore reads that group's backup to its end.
+- **A bug of that fix:** An independent test found that the hold of a gateway that was revoked later came back too, and pinned its prefix. The later log's revocations are now copied with its holds, in their order. See `TestARestoreOfAnEarlierTimeHoldsNothingForAGatewayThatWasRevokedLater`.

@@ -6,3 +6,4 @@
 - **Fix:** A salvage or restore also reads the backups that were made from that folder. If neither shows that successor's names, the finish fails until the operator gives or waives them.
 - **Test:** `TestASecondRestoreForgetsNoConsumerOfTheFirstSuccessor`.
 - **Cost:** A successor that never started looks the same, so the next one's finish needs `--without-names`.
+- **Elsewhere:** A second independent test found that a promotion did neither, that the finish ignored the limits in the file that it had asked for, and that the parent's file ended the demand. The new folder now lists the earlier successors' histories, and which of them lack names. The finish takes their limits, and asks for each one's file. See `TestAPromotionForgetsNoConsumerOfAnEarlierSuccessor`.

@@ -5,3 +5,4 @@
 - **Cause:** A successor always got the old folder's authority, and only `restore` and `promote` checked its age.
 - **Fix:** It gets the newest authority among the old folder and the earlier successors' folders. `salvage` also refuses a folder that is older than the `node.pem` beside the survivor's data.
 - **Test:** `TestASecondSalvageKeepsTheFirstSuccessorsAuthority` and `TestASalvageRefusesAFolderFromBeforeARotation`.
+- **A bug of that fix:** An independent test found that the new edges could no longer stop the parent, which does not know the newer authority. They now also get a credential from the parent's. See `TestASecondSuccessorStopsItsParentThoughTheFirstRetiredTheAuthority`.

@@ -37,14 +37,18 @@ func visitParent(ctx context.Context, cfg config.Edge, warn func(string, ...any)
 	if err != nil {
 		warn("after a change of authority, this edge will not be able to stop the cluster that its own has replaced", "error", err)
 	}
-	dialer := tls.Dialer{Config: first.ClientTLS(pki.RoleEdge)}
-	dialer.Config.VerifyConnection = nil // the statement is public, and nothing else is sent
+	visitors := []*pki.Credential{first}
+	if older, err := pki.Load(filepath.Join(cfg.Dir, config.OlderVisitorFile)); err == nil && older.Cluster == first.Cluster {
+		visitors = append(visitors, older)
+	}
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	for _, address := range addresses {
 		wg.Go(func() {
 			for ctx.Err() == nil {
-				visit(ctx, dialer, address)
+				for _, visitor := range visitors {
+					visit(ctx, visitor, address)
+				}
 				select {
 				case <-ctx.Done():
 				case <-time.After(visitPeriod):
@@ -70,7 +74,9 @@ func firstCredential(cfg config.Edge) (*pki.Credential, error) {
 }
 
 // visit drops every error, since an old edge is usually gone.
-func visit(ctx context.Context, dialer tls.Dialer, address string) {
+func visit(ctx context.Context, visitor *pki.Credential, address string) {
+	dialer := tls.Dialer{Config: visitor.ClientTLS(pki.RoleEdge)}
+	dialer.Config.VerifyConnection = nil // the statement is public, and nothing else is sent
 	ctx, cancel := context.WithTimeout(ctx, visitPeriod)
 	defer cancel()
 	if conn, err := dialer.DialContext(ctx, "tcp", address); err == nil {

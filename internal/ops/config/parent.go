@@ -10,12 +10,16 @@ import (
 	"strings"
 
 	"corvale.example/harrowgate/internal/base/textfile"
+	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 const (
 	// ParentEdgesFile lies in the folders of a successor's edges, and beside its authority's key.
 	// Each line is the address of an edge of a cluster that it replaces.
 	ParentEdgesFile = "parent-edges.txt"
+	// OlderVisitorFile, in the folder of a successor's edge, has a credential from the parent's authority, if the successor began with a newer one.
+	OlderVisitorFile = "older-visitor.pem"
 	// ownEdgesFile, beside the authority's key, has the binary addresses for which edges' folders were made. An edit of cluster.toml leaves it alone.
 	ownEdgesFile = "own-edges.txt"
 )
@@ -67,6 +71,18 @@ func (c Cluster) ParentEdges() ([]string, error) {
 func (c Cluster) TellOfParent(place int) error {
 	addresses, err := c.ParentEdges()
 	return errors.Join(err, WriteParentEdges(c.EdgeDir(place), addresses))
+}
+
+// IssueOlderVisitors writes each edge's OlderVisitorFile. It must follow State.
+func (c Cluster) IssueOlderVisitors(older *pki.Authority) error {
+	replaced, err := c.Replaces()
+	for place := 0; place < len(c.Edges) && err == nil; place++ {
+		var visitor *pki.Credential
+		if visitor, err = older.For(c.ID).Issue(pki.Identity{Name: c.EdgeName(place), Role: pki.RoleEdge, Replaces: replaced}); err == nil {
+			err = errors.Join(vfs.MakeDir(c.EdgeDir(place)), WritePrivate(filepath.Join(c.EdgeDir(place), OlderVisitorFile), visitor.PEM()))
+		}
+	}
+	return err
 }
 
 // WriteParentEdges writes that file in an edge's folder, if there are any addresses.

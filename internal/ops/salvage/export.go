@@ -55,8 +55,7 @@ func Export(data, scratch string, groups *wire.Map, histories []*admin.History, 
 	}
 	// A record from before a split is served by the group that has its gateway now, whichever group wrote it.
 	has := func(group int, view wire.ViewID, commit wire.Commit) bool {
-		h := histories[group]
-		return h == nil || h.ID == id || h.Keeps(uint64(view), uint64(commit))
+		return keeps(histories, group, root, id, view, commit)
 	}
 	give := func(batch backup.Batch, commit wire.Commit) error {
 		if own := state.Splits(); own.Map != nil {
@@ -97,12 +96,29 @@ func Export(data, scratch string, groups *wire.Map, histories []*admin.History, 
 	if own := state.Splits(); own.Map != nil {
 		root = own.Group
 	}
+	if wentBackAgain(histories, root, id) {
+		return fmt.Errorf("this is NOT all: group %d has gone back in time again since it left this folder's log, and no longer says which of those records it lacks", root)
+	}
 	if hole > 0 && (root >= len(histories) || !has(root, state.Views().At(above.last).ID, above.last)) {
 		return fmt.Errorf("this is NOT all: the folder's log lacks entries through commit %d, and has only unread records of those. Try another replica's", above.last)
 	} else if found.Damaged || !found.Meta.Whole {
 		return errors.New("this may not be all: the folder is damaged or was being rebuilt, so try another replica's")
 	}
 	return nil
+}
+
+// keeps reports whether a group has a record that a writer logged in the history id.
+func keeps(histories []*admin.History, group, writer int, id [16]byte, view wire.ViewID, commit wire.Commit) bool {
+	h := histories[group]
+	if wentBackAgain(histories, group, id) && writer < len(histories) && h.Keeps(uint64(view), uint64(commit)) {
+		h = histories[writer] // the group was split from that one
+	}
+	return h == nil || h.ID == id || h.Keeps(uint64(view), uint64(commit))
+}
+
+// wentBackAgain reports whether a group is neither a history nor its child. It then no longer says what it kept of that log.
+func wentBackAgain(histories []*admin.History, group int, id [16]byte) bool {
+	return group < len(histories) && histories[group] != nil && histories[group].ID != id && histories[group].Parent != id
 }
 
 // servingGroup returns the group of a map that would serve a record. The writer may have come from a split that the map lacks.

@@ -21,8 +21,8 @@ type memory struct {
 	unreadable []Unreadable
 	// complete says that the sources include a backup, or most of the group's replicas. No newer one is then to be had.
 	complete bool
-	// lacksSuccessor says that no source shows the names of an earlier successor, which may have run on other hosts.
-	lacksSuccessor bool
+	// lacking are the earlier successors whose names no source shows. They may have run on other hosts.
+	lacking []config.ID
 	// reaches has that of each source but for those of logs that were proved old.
 	reaches []wire.Commit
 }
@@ -71,11 +71,22 @@ func (s source) remembered(group int) (m memory) {
 		if facts := s.kin.backedUp[c.ID]; group < len(facts) {
 			add(facts[group].Names, c)
 		} else if found == 0 && group < c.GroupCount() && !s.kin.undeclared[c.ID] {
-			m.lacksSuccessor = true
+			m.lacking = append(m.lacking, c.ID)
 		}
 	}
 	m.Names = past.Merge(sources...)
 	return m
+}
+
+// earlierSuccessors returns those whose names and limits count. Every group has all of those, so the first is asked.
+func (s source) earlierSuccessors() (earlier []config.EarlierSuccessor) {
+	lacking := s.remembered(0).lacking
+	for _, c := range s.kin.real {
+		if !s.kin.undeclared[c.ID] {
+			earlier = append(earlier, config.EarlierSuccessor{Folder: c.Dir, Histories: c.Histories(), NamesUnknown: slices.Contains(lacking, c.ID)})
+		}
+	}
+	return earlier
 }
 
 // foldersOf returns those of a group's replicas, within the cluster's own.
@@ -102,7 +113,7 @@ func (s source) rememberedFacts() []directory.Fact {
 func (s source) writeNames(successor config.Cluster, group int, report *Report) (err error) {
 	m := s.remembered(group)
 	lostTime := func(reach wire.Commit) bool { return uint64(reach) > report.Last || report.rolledBack.Holds(reach) }
-	if report.NamesUnknown = m.lacksSuccessor || !m.complete && !slices.ContainsFunc(m.reaches, lostTime); report.NamesUnknown {
+	if report.NamesUnknown = len(m.lacking) > 0 || !m.complete && !slices.ContainsFunc(m.reaches, lostTime); report.NamesUnknown {
 		return nil
 	}
 	m.List = slices.DeleteFunc(m.List, func(n broker.MadeName) bool { return uint64(n.Made) <= report.Through })

@@ -178,9 +178,10 @@ type Promotion struct {
 }
 
 // Promote brings a standby's folder up to date with the old cluster's.
-func Promote(old, successor config.Cluster, facts []backup.Facts, seen Trace, replace bool) (Promotion, error) {
+func Promote(ctx context.Context, old, successor config.Cluster, facts []backup.Facts, seen Trace, replace bool) (Promotion, error) {
 	from, err := newSource(old, successor, facts, replace)
 	from.seen.Join(seen)
+	from.kin.readBackups(ctx, old, nil)
 	if err == nil {
 		err = errors.Join(old.Endow(successor), os.RemoveAll(successor.StatementPath())) // of a try that was given up
 	}

@@ -156,7 +156,7 @@ func (s source) furnish(successor config.Cluster) error {
 
 // bequeath gives a successor's folder the revocations and the edges' addresses of the old folders, and the statement if it is to replace their clusters.
 func (s source) bequeath(successor config.Cluster) error {
-	err := s.old.CopyRevocations(successor)
+	err := errors.Join(s.old.CopyRevocations(successor), successor.NoteEarlierSuccessors(s.earlierSuccessors()))
 	for _, c := range append([]config.Cluster{s.known()}, s.kin.real...) {
 		err = errors.Join(err, successor.NoteParentEdges(c.EdgesEver()))
 	}
@@ -230,7 +230,10 @@ func (s source) stateReplacement(successor config.Cluster) error {
 			replaced = append(replaced, *id)
 		}
 	}
-	return successor.State(authority, append(replaced, s.old.ID))
+	if err := successor.State(authority, append(replaced, s.old.ID)); err != nil || s.newestAuthority().ID == s.old.ID {
+		return err
+	}
+	return successor.IssueOlderVisitors(authority)
 }
 
 // RunGroup is Run for one of several groups, which gets a new history and new folders within the cluster's own.

@@ -333,6 +333,9 @@ func (m *mirror) storeAnswers(ctx context.Context) bool {
 }
 
 func (m *mirror) graft(ctx context.Context, order graftOrder) error {
+	if order.Attempt == "" && m.last.underWay() { // the promote of 0.5.0 does not wait for that
+		return errReading
+	}
 	return m.obey(ctx, func(soon context.Context) error {
 		if s := m.standing.Load(); s.Ready && s.Head.Op < order.After.Op {
 			m.round(soon, order.After.Op)

@@ -126,6 +126,9 @@ func (n *node) start(ctx context.Context, order startOrder) error {
 	} else if err == nil {
 		err = errors.Join(order.Roster.Extend(n.dir), config.WriteParentEdges(n.dir, order.ParentEdges))
 	}
+	if err == nil && len(order.OlderVisitor) > 0 {
+		err = config.WritePrivate(filepath.Join(n.dir, config.OlderVisitorFile), order.OlderVisitor)
+	}
 	if err == nil {
 		err = config.WritePrivate(filepath.Join(n.dir, config.CredentialFile), order.Credential)
 	}

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -67,7 +69,11 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 		if err != nil {
 			return nil, err
 		}
-		orders[n] = startOrder{credential.PEM(), c.mark.Decided.Groups[credential.Group.Index].SeamHead, slices.Contains(c.mark.Decided.Needed, n.Name), c.folder.Roster(), c.mark.Decided.ParentEdges}
+		visitor, _ := os.ReadFile(filepath.Join(n.dir, config.OlderVisitorFile)) // few have one
+		if !replace {
+			visitor = nil // it is of a try that was given up
+		}
+		orders[n] = startOrder{credential.PEM(), c.mark.Decided.Groups[credential.Group.Index].SeamHead, slices.Contains(c.mark.Decided.Needed, n.Name), c.folder.Roster(), c.mark.Decided.ParentEdges, visitor}
 	}
 	if _, err := c.folder.Renew(authority, pki.AdminName); err != nil {
 		return nil, err
@@ -181,7 +187,11 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 			return fmt.Errorf("nothing was promoted: %w", err)
 		}
 	}
-	promotion, err := c.begin(parent, facts, replace)
+	if n := c.cutShort(); n != nil && c.storeAnswers(ctx) {
+		return fmt.Errorf("nothing was promoted: the store answers, but the release on %s gives up reading the rest of the backup after %v; "+
+			`upgrade the standby's nodes, or wait until "harrowgate standby status" shows that they have caught up, and run this again`, n.Name, lastLook)
+	}
+	promotion, err := c.begin(ctx, parent, facts, replace)
 	if err != nil {
 		return err
 	}
@@ -215,8 +225,31 @@ func (n *Node) checkVersion() error {
 	return nil
 }
 
+// cutShort returns a replica that was Interrupted, in a group of which none has read all of the backup.
+func (c *Cluster) cutShort() *Node {
+	for group := range c.folder.GroupCount() {
+		replicas := those(c.replicasOf(group), waiting)
+		interrupted := those(replicas, func(n *Node) bool { return n.Interrupted })
+		if len(interrupted) > 0 && !slices.ContainsFunc(replicas, func(n *Node) bool { return n.Ready && n.Trouble == "" && n.Grafted == nil }) {
+			return interrupted[0]
+		}
+	}
+	return nil
+}
+
+// storeAnswers reports whether this machine can read the backup's catalog.
+func (c *Cluster) storeAnswers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, holdTimeout)
+	defer cancel()
+	store, err := bucket.Open(c.From())
+	if err == nil {
+		_, err = (&backup.Archive{Store: store}).Catalog(ctx)
+	}
+	return err == nil
+}
+
 // begin notes that a promotion has begun, and then brings the folder up to date with the old cluster's.
-func (c *Cluster) begin(parent config.Cluster, facts []backup.Facts, replace bool) (salvage.Promotion, error) {
+func (c *Cluster) begin(ctx context.Context, parent config.Cluster, facts []backup.Facts, replace bool) (salvage.Promotion, error) {
 	own := filepath.Join(c.folder.Dir, ownFolder)
 	if c.mark.Attempt == "" && c.mark.Register != nil && *c.mark.Register != c.folder.RegisterSize() {
 		if err := c.folder.CopyTo(own); err != nil {
@@ -227,7 +260,7 @@ func (c *Cluster) begin(parent config.Cluster, facts []backup.Facts, replace boo
 	if err := c.mark.save(c.folder.Dir); err != nil {
 		return salvage.Promotion{}, err
 	}
-	promotion, err := salvage.Promote(parent, c.folder, facts, c.Seen(), replace)
+	promotion, err := salvage.Promote(ctx, parent, c.folder, facts, c.Seen(), replace)
 	if before, absent := config.LoadCluster(own); err == nil && absent == nil {
 		err = promotion.Inherit(before)
 	}

@@ -52,10 +52,14 @@ type startOrder struct {
 	Roster config.Roster
 	// ParentEdges is for an edge's config.ParentEdgesFile.
 	ParentEdges []string
+	// OlderVisitor, if set, is for an edge's config.OlderVisitorFile.
+	OlderVisitor []byte
 }
 
 // errStarted is the answer of a node that no longer waits.
 var errStarted = errors.New("it has been promoted")
+
+var errReading = errors.New("it is still reading the rest of the backup")
 
 func handle[T any](n *node, do func(context.Context, T) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -73,7 +77,9 @@ func handle[T any](n *node, do func(context.Context, T) error) http.HandlerFunc 
 		}
 		reading := n.mirror != nil && n.mirror.last.underWay() // first, so that a round which has ended has left its outcome
 		standing := *n.standing.Load()
-		standing.Reading = reading
+		if standing.Reading = reading; reading && standing.Trouble == "" {
+			standing.Trouble = errReading.Error()
+		}
 		_ = gob.NewEncoder(w).Encode(standing)
 	}
 }

@@ -91,7 +91,8 @@ func AppendFollow(dst []byte, from uint64, to RegisterMark, followers []Follower
 	return (&wire.Command{Kind: kindFollow, Body: body}).Append(dst)
 }
 
-// FollowsIn returns a copy of each follow command in an entry's body. The copies leave the log's RegisterMark as it is.
+// FollowsIn returns a copy of each follow command in an entry's body, and of each revocation, which may end a hold.
+// The copies leave the log's RegisterMark as it is.
 func FollowsIn(body []byte) (commands [][]byte) {
 	for len(body) > 0 {
 		var cmd wire.Command
@@ -101,6 +102,8 @@ func FollowsIn(body []byte) (commands [][]byte) {
 		}
 		if cmd.Kind == kindFollow && len(cmd.Body) >= followHeadSize {
 			cmd.Body = append(le.AppendUint64(nil, ^uint64(0)), cmd.Body[8:]...)
+			commands = append(commands, cmd.Append(nil))
+		} else if cmd.Kind == kindRevoke {
 			commands = append(commands, cmd.Append(nil))
 		}
 	}

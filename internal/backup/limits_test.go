@@ -1,0 +1,69 @@
+package backup_test
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"corvale.example/harrowgate/internal/backup"
+	"corvale.example/harrowgate/internal/backup/bucket"
+	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/lab/knownbug"
+)
+
+func TestABackupOffersNoTimeThatNeedsChangedBytesAheadOfItsScrub(t *testing.T) {
+	w := newWorld(t, 1)
+	for range 4 {
+		for _, g := range w.groups {
+			g.write(2)
+		}
+		w.round()
+	}
+	w.damaged, w.unscrubbed = true, true // as while the scrub is in another part of a large backup
+	for name := range w.store.objects {
+		if _, isPiece := catalog.ParsePiece(name); isPiece {
+			w.store.objects[name] = []byte("rot")
+		}
+	}
+	w.round()
+	v, err := w.archive().Verify(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var shown error
+	if spoilt := w.writer.Catalog().Times().Without(v.Times); len(spoilt) > 0 {
+		shown = fmt.Errorf("it offers %v, which cannot be restored", spoilt)
+	}
+	knownbug.Expect(t, shown)
+}
+
+// A fullStore still deletes.
+type fullStore struct{ bucket.Store }
+
+func (fullStore) Put(context.Context, string, []byte) error          { return syscall.ENOSPC }
+func (fullStore) Swap(context.Context, string, []byte, []byte) error { return syscall.ENOSPC }
+
+func TestAShorterKeepMakesRoomInAFullStore(t *testing.T) {
+	w := newWorld(t, 1)
+	for range 20 {
+		w.work(0, false)
+		w.work(1, false)
+		w.round()
+	}
+	w.store.changed = nil // its check goes by the longer time
+	deletes := func(store bucket.Store) error {
+		before := len(w.store.objects)
+		writer, _ := backup.NewWriter(store, backup.Settings{Cluster: "c", Roots: 2, Keep: time.Second, Operator: operator})
+		if err := writer.Tidy(t.Context(), w.now); len(w.store.objects) >= before {
+			return fmt.Errorf("nothing is deleted: %w", err)
+		}
+		return nil
+	}
+	shown := deletes(fullStore{w.store})
+	if err := deletes(w.store); shown != nil && err != nil {
+		t.Fatal("with room:", err)
+	}
+	knownbug.Expect(t, shown)
+}
