@@ -9,3 +9,5 @@ A model found this by reading the code. A regional sender has a live command `pe
 Having a send first log its intent was considered. From then on, that credential's cancellations would pass over the other command. That would trade a command that is stopped by mistake, and can be sent again, for one that its supervisor cannot stop.
 
 The default ids are random, and never meet. `TestACancellationWithoutACommandOfItsOwnStopsAnothersAndALatePart` shows the behaviour.
+
+**Checked independently, by a model:** By reading only. The argument holds for the cluster, and for a cancellation from another process. It does not hold for a `Commander` whose own `Send` of that id has failed, since it knows which run it is in. Left to try: its cancellation says that it means only the caller's own command. A supervisor who has sent nothing would keep the present behaviour.

@@ -70,6 +70,12 @@ In each pair the edge gets the same certificates and the same bytes, in the same
 3. **An error that was seen.** A client gets the error at X, hangs up, and fetches X again. In one run its program ended at the error, and in the other for a reason of its own, with the error still in the library's buffer.
    If the second is told again, so is the first, which then never gets the records that remain. The edge logs and counts the error for the operator.
 
+**Checked independently, by a model:** By reading only.
+
+1. The first pair holds, for a client that commits to a group. The door also withholds `OFFSET_OUT_OF_RANGE` from other ids of that credential, which the pair does not cover.
+2. The second pair looks alike, but the silence is a choice. `CORRUPT_MESSAGE` and then a pass tells the twin, and costs the reader no record. Left to try: send it when the fetch's connection has neither joined the group nor read its offsets, in a group without members. Such a reader would fail once at each loss. A match by chance is no limit at all, since the ids differ: keep whole ids, or a longer hash.
+3. The third pair holds for any fixed number of errors. Telling once more on a new connection would narrow it, but would make kcat and kafka-go fail twice.
+
 ## A design that failed
 
 Knowing the readers left three faults: the twin, a group that seeks back over a loss, and a reader that hangs up on its coordinator. A second design was meant to end all three.

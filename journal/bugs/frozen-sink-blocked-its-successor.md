@@ -9,3 +9,5 @@
   Only the end of that session frees them. PostgreSQL lets no other ordinary user end it, or change its timeouts. `TestASinkTakesOverFromAnotherUsersFrozenOneOfTheLastRelease` is expected to fail.
 - **Test:** `TestASinkThatIsFrozenInACopyDoesNotBlockItsSuccessor`, `TestASinkTakesOverFromAFrozenOneOfTheLastRelease`, `TestAFrozenSinkOfAnotherUserDoesNotBlockItsSuccessor`.
 - **Cost:** with a unique index, each row is written twice. That has not been measured.
+
+**Checked independently, by a model:** By reading only. It holds. A session that is frozen for good and one that commits a moment later look alike, so the successor can neither skip the keys nor insert them. Waiting loses nothing. Left to try, for a new sink without temporary tables: insert each batch by one statement with arrays, in place of `COPY`. A frozen sink would then be idle, and its timeout would end it.

@@ -8,3 +8,5 @@
 - **Not run:** 2.1, 2.2 and aiokafka. By the source of one of its earlier versions, aiokafka only logs the error and asks again.
 - **Still open:** that program is not told, even with `auto.offset.reset=none`, as it was by 0.5.0. Every error that it raises can drop records, and `OFFSET_OUT_OF_RANGE` sends it to the end by default. The edge logs and counts the loss. Version 2.1 with its own id must be expected to drop records at times.
 - **Test:** `TestAnOldKafkaPythonGetsNoErrorAtWhichItDropsRecords`, with the project's own peer. `TestAKafkaPythonWithItsOwnIDGetsNoRecordsBesideTheErrorAtALoss` covers version 10. `TestAnOldKafkaPythonThatSeeksOverALossIsTold` and `TestAnOldKafkaPythonWithItsOwnIDGetsNoErrorAtWhichItDropsRecords` show what is open.
+
+**Checked independently, by a model:** By reading only. It holds for a fetch from several partitions: no request shows the reset policy, or what a `poll` has gathered. It is not shown for a topic with one partition, where the error has no other partition's records to drop. Left to try: send the error there. The rule also goes by the version of Fetch, so any other client that uses version 4 is left untold too.

@@ -9,3 +9,5 @@
 - **Cost:** Format 6. A CONNECT looks up 32 seats in place of 16, and up to 16 sessions hold a gateway's commands.
 - **Why the rest is open:** [No server can tell](../mqtt-what-no-server-can-fix.md#further-limits) whether a client will return, or whether a dead edge had read a goodbye. With bounded room, some session must give way or some device stay out for good.
 - **Test:** `TestAGatewaysNinthPersistentMQTTSessionOutlastsASeventeenth` and `TestAGoodbyeThatDiesWithItsEdgeDropsTheWill` are expected to fail.
+
+**Checked independently, by a model:** By reading only. It holds that with bounded room a session must give way or a device stay out: 17 clients that return and one that has made up 17 identifiers look alike. Forgetting is still a choice, since refusing the CONNECT loses nothing. Left to try: refuse in MQTT 5, which has a reason code for that, or state a shorter Session Expiry Interval in the CONNACK of an extra session.

@@ -18,3 +18,5 @@
   - Both tables were truncated, and filled from a dump that has the count but lacks that row.
 - **Test:** `TestTheSinkTellsATruncationFromDeletedRowsWhateverFollows`, `TestTheSinkRefusesATableThatWasTruncatedOrRestoredBetweenItsRuns`, `TestARunningSinkRefusesAPartitionedTableThatWasTruncatedAndAnalyzed`, `TestDumpsOfTheSinksTablesRestoreInAnotherDatabase`.
 - **Cost:** a new column in `harrowgate_sinks`, a trigger and a sequence for each table, and four more queries in each transaction.
+
+**Checked independently, by a model:** By reading only. It holds for a sink that sees only rows and the catalog, and refusing is the answer that loses nothing. The runs are not wholly alike: `pg_stat_user_tables.n_tup_del` rises only in one, and any user can read it. Left to try: accept the rewrite if that count has risen by all the rows that the table had. A late or lost count would then only refuse, as now. The case of a crash is no limit either, while `setval` is untried.
