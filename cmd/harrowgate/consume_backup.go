@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,10 +16,14 @@ import (
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/base/stdio"
 	"corvale.example/harrowgate/internal/proto/recordline"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
 // printBackup is consume with --from.
 func (f *follower) printBackup(cmd *cobra.Command, prefix string) (err error) {
+	if strings.HasPrefix(prefix, wire.AuditPrefix) {
+		return errors.New("--from does not give the audit trail; read it from the cluster, or from a restored one")
+	}
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		if !slices.Contains([]string{"from", "key", "since", "until", "limit", "json", "dir"}, flag.Name) {
 			err = fmt.Errorf("--from reads a backup, and does not go with --%s", flag.Name)
