@@ -58,11 +58,7 @@ func TestExportLeavesOutWhatTheOtherSideOfASplitServes(t *testing.T) {
 	late := copyData()
 	c.goBack(0, "--data", early)
 	c.command(argv("status --wait --timeout 50s"))
-	lost := slices.DeleteFunc(written, func(payload string) bool { return wire.Owner(c.Config.Map(), payload[:len(payload)-1]) == 1 })
-	printed := strings.Fields(c.command([]string{"export", "t", "--data", late, "--timeout", "50s"}))
-	if slices.Sort(printed); len(lost) == 0 || !slices.Equal(printed, slices.Sorted(slices.Values(lost))) {
-		t.Errorf("export printed %q, want %q", printed, lost)
-	}
+	c.expectExported(c.writtenIn(0, written), late)
 }
 
 func TestExportHasTheLostWritesAfterTheSuccessorIsSplitAndSalvaged(t *testing.T) {
@@ -75,9 +71,46 @@ func TestExportHasTheLostWritesAfterTheSuccessorIsSplitAndSalvaged(t *testing.T)
 	next.finishRestore()
 	next.splitFirstGroup()
 	next.goBack(1)
+	next.finishRestore()
 	next.command(argv("status --wait --timeout 50s"))
-	printed := strings.Fields(next.command([]string{"export", "t", "--data", c.Replicas[0].Data, "--timeout", "50s"}))
-	if slices.Sort(printed); !slices.Equal(printed, slices.Sorted(slices.Values(lost))) {
-		t.Errorf("export printed %q, want %q", printed, lost)
+	next.expectExported(lost, c.Replicas[0].Data)
+}
+
+func TestExportHasTheLostWritesOfAGroupThatHasGoneBackAgain(t *testing.T) {
+	for name, groups := range map[string]int{"from a split": 1, "from the start": 2} {
+		t.Run(name, func(t *testing.T) {
+			c, store := start(t, local.Options{Replicas: 3, Edges: 1, Groups: groups}), t.TempDir()
+			if groups == 1 {
+				c.splitFirstGroup()
+			}
+			c.storeWidely("kept")
+			c.command([]string{"backup", "--to", store, "--timeout", "50s"})
+			lost := c.writtenIn(1, c.storeWidely("lost"))
+			c.must(c.Edges[0].Kill(), c.EachReplica((*local.Replica).Kill))
+			next := c.restoreFrom(store)
+			next.finishRestore()
+			next.command(argv("status --wait --timeout 50s"))
+			next.goBack(1)
+			next.finishRestore()
+			next.expectExported(lost, c.Group(1)[0].Data, c.Group(1)[1].Data)
+		})
+	}
+}
+
+// writtenIn returns those of storeWidely's payloads whose gateways a group has.
+func (c *cluster) writtenIn(group int, payloads []string) []string {
+	return slices.DeleteFunc(payloads, func(payload string) bool { return wire.Owner(c.Config.Map(), payload[:len(payload)-1]) != group })
+}
+
+// expectExported drops equal lines from different folders, as the manual says.
+func (c *cluster) expectExported(lost []string, folders ...string) {
+	c.t.Helper()
+	var printed []string
+	for _, data := range folders {
+		lines := strings.Fields(c.command([]string{"export", "t", "--data", data, "--timeout", "50s"}))
+		printed = append(printed, slices.DeleteFunc(lines, func(line string) bool { return slices.Contains(printed, line) })...)
+	}
+	if slices.Sort(printed); len(lost) == 0 || !slices.Equal(printed, slices.Sorted(slices.Values(lost))) {
+		c.t.Errorf("export printed %q, want %q", printed, lost)
 	}
 }

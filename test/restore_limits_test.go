@@ -184,20 +184,3 @@ func TestAnEdgeThatIsAddedAfterARetirementCanStopTheParent(t *testing.T) {
 	next.must(proves("edge-0"))
 	knownbug.Expect(t, proves(commandJSON[struct{ Name string }](next, "add-edge", "127.0.1.1").Name))
 }
-
-func TestExportHasTheLostWritesOfAGroupThatHasGoneBackAgain(t *testing.T) {
-	c, store := start(t, oneSmallGroup), t.TempDir()
-	c.splitFirstGroup()
-	c.command([]string{"backup", "--to", store, "--timeout", "50s"})
-	c.storeWidely("lost")
-	c.must(c.Edges[0].Kill(), c.EachReplica((*local.Replica).Kill))
-	next := c.restoreFrom(store)
-	next.finishRestore()
-	export := []string{"export", "t", "--data", c.Group(1)[0].Data, "--timeout", "50s"}
-	next.command(argv("status --wait --timeout 50s"))
-	next.goBack(1)
-	next.command(argv("status --wait --timeout 50s"))
-	_, err := next.tryCommand(export...)
-	next.must(mentions(fmt.Sprint(err), listOf("NOT all", "gone back in time again")))
-	knownbug.Expect(t, err)
-}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/salvage"
 )
 
@@ -33,9 +32,12 @@ acknowledged write, export from most of each group's replicas, and drop equal li
 		if *data == "" {
 			return errors.New("give the old replica's data folder with --data")
 		}
-		histories, err := eachGroup(op, func(op *operator) (*admin.History, error) {
+		pasts, err := eachGroup(op, func(op *operator) (salvage.Past, error) {
 			primary, err := op.client.Primary(ctx)
-			return primary.History, err
+			if err != nil || primary.History == nil {
+				return salvage.Past{}, err
+			}
+			return salvage.Past{Latest: primary.History, Views: op.client.ViewsThrough(ctx, primary.History.End)}, nil
 		})
 		if err != nil {
 			return err
@@ -45,6 +47,6 @@ acknowledged write, export from most of each group's replicas, and drop equal li
 			return err
 		}
 		out := newLogPrinter(cmd, op.json, 0)
-		return errors.Join(salvage.Export(*data, scratch, op.cluster.Map(), histories, append(args, "")[0], out.print), out.Flush(), os.RemoveAll(scratch))
+		return errors.Join(salvage.Export(*data, scratch, op.cluster.Map(), pasts, append(args, "")[0], out.print), out.Flush(), os.RemoveAll(scratch))
 	})
 }

@@ -56,3 +56,9 @@ Likewise a parent whose clock was wrong by more than the lead, after the last co
 
 **Checked independently, by a model:** The argument holds for the command, as long as numbers keep to 53 bits and a clock may be weeks wrong. A successor that never followed its clocks would not help, since the second salvage's clock may as well be slow.
 It does not hold for all of the successor's life. A client that has used the second successor brings a higher number, or its certificate. Left to try: put a salvage's first number in its signed statement, and have a successor skip ahead when a client shows it a higher one. Commands from before that visit stay too low.
+
+## A rule that is never worse than 0.5.0's
+
+**Tried and undone.** Begin 60 days after the date, as 0.5.0 does, unless a known number lies above that. Only then add the lead to it.
+The blind salvage's test passed. But `TestNumbersRiseThroughASeriesOfSalvages` failed at its second salvage, which began 28 days of numbers below those that the first successor had used.
+On real processes, four salvages in a row lay under 0.2 s of numbers apart. That is run A again, which takes only two salvages and one wrong clock, so the present rule stays.

@@ -31,6 +31,8 @@ type Backend interface {
 	LostNames(ctx context.Context) (LostNames, error)
 	// Skips returns the commit numbers that the log has passed over.
 	Skips(ctx context.Context) (wire.Skips, error)
+	// Views lists those that the log remembers, oldest first. The first has no id, and stands for all earlier ones.
+	Views(ctx context.Context) ([]ViewEnd, error)
 	ReviewRestore(ctx context.Context, kinds TopicKinds) (RestoreReview, error)
 	Directory(ctx context.Context) (Directory, error)
 	Holders(ctx context.Context, query HolderQuery) (Holders, error)

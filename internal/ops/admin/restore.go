@@ -13,6 +13,7 @@ import (
 const (
 	pathRestoreReview = "/v1/restore-review"
 	pathConfirmDisks  = "/v1/confirm-disks"
+	pathViews         = "/v1/views"
 )
 
 // A History says where a group last went back in time.
@@ -41,6 +42,20 @@ func (h *History) Keeps(view, commit uint64) bool {
 		}
 	}
 	return commit <= h.Shared
+}
+
+func (s *server) views(ctx context.Context, _ call[struct{}]) ([]ViewEnd, error) {
+	return s.backend.Views(ctx)
+}
+
+// ViewsThrough returns Backend.Views of a replica that has applied a view which begins at or after a commit number. It is nil if none says.
+func (c *Client) ViewsThrough(ctx context.Context, number uint64) []ViewEnd {
+	for _, a := range askAll[[]ViewEnd](ctx, c.replicas, workTimeout, pathViews, nil) {
+		if n := len(a.Value); a.Err == nil && n > 1 && a.Value[n-2].Through >= number {
+			return a.Value
+		}
+	}
+	return nil
 }
 
 // FinishRestore lets a group that has gone back in time release records again.

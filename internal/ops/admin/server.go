@@ -60,6 +60,7 @@ func Serve(ctx context.Context, listener net.Listener, own *pki.Credential, back
 	mux.Handle("GET "+pathConsumers, handle(s, inTurn(s, s.consumers)))
 	mux.Handle("GET "+pathLostNames, handle(s, s.lostNames))
 	mux.Handle("GET "+pathSkips, handle(s, s.skips))
+	mux.Handle("GET "+pathViews, handle(s, s.views))
 	mux.Handle("GET "+pathDirectory, handle(s, s.directory))
 	mux.Handle("POST "+pathInspect, handle(s, s.inspect))
 	mux.Handle("POST "+pathTopics, handle(s, inTurn(s, s.topics)))

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/base/vfs"
@@ -14,12 +15,13 @@ import (
 	"corvale.example/harrowgate/internal/replica"
 	"corvale.example/harrowgate/internal/replica/broker"
 	"corvale.example/harrowgate/internal/replica/store"
+	"corvale.example/harrowgate/internal/replica/views"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // Export gives the records that an old replica's data folder has beyond what a successor shares with it.
-// The successor has a map of groups, with these histories. It only reads the folder, and makes a copy of it in scratch.
-func Export(data, scratch string, groups *wire.Map, histories []*admin.History, prefix string, take func(backup.Batch) error) (err error) {
+// The successor has a map of groups, with these pasts. It only reads the folder, and makes a copy of it in scratch.
+func Export(data, scratch string, groups *wire.Map, pasts []Past, prefix string, take func(backup.Batch) error) (err error) {
 	if _, err := os.Stat(data); err != nil {
 		return err
 	}
@@ -31,11 +33,15 @@ func Export(data, scratch string, groups *wire.Map, histories []*admin.History, 
 	if _, err := rescueFolder(os.DirFS(data), scratch); err != nil {
 		return fmt.Errorf("copying %s: %w", data, err)
 	}
-	source, found, id, err := openParent(scratch, histories)
+	source, found, id, err := openAny(scratch)
 	if err != nil {
 		return fmt.Errorf("%s: %w", data, err)
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
+	histories, related := historiesFrom(pasts, id, found.Head.Last, sync.OnceValue(func() views.Table { return viewsOf(source, found) }))
+	if !related {
+		return fmt.Errorf("%s: it is not the data of a cluster that this one was made from", data)
+	}
 	state, err := loadState(source, found.Checkpoint)
 	if err != nil {
 		return err
@@ -97,7 +103,7 @@ func Export(data, scratch string, groups *wire.Map, histories []*admin.History, 
 		root = own.Group
 	}
 	if wentBackAgain(histories, root, id) {
-		return fmt.Errorf("this is NOT all: group %d has gone back in time again since it left this folder's log, and no longer says which of those records it lacks", root)
+		return fmt.Errorf("this is NOT all: group %d has gone back in time again since it left this folder's log, and does not say which of those records it lacks. Upgrade any replica of version 0.5.0, and try again", root)
 	}
 	if hole > 0 && (root >= len(histories) || !has(root, state.Views().At(above.last).ID, above.last)) {
 		return fmt.Errorf("this is NOT all: the folder's log lacks entries through commit %d, and has only unread records of those. Try another replica's", above.last)
@@ -137,17 +143,32 @@ func loadState(source *store.Store, checkpoint vsr.Header) (state *broker.Broker
 	return state, err
 }
 
+// lastState returns the state after a folder's whole log.
+func lastState(source *store.Store, found vsr.Recovered) (*broker.Broker, error) {
+	state, err := loadState(source, found.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	return state, scan(source, found.Checkpoint.Op+1, found.Head.Op, func(entries []vsr.Entry) error {
+		for _, e := range entries {
+			state.Apply(e, nil)
+		}
+		return state.Err()
+	})
+}
+
+// viewsOf returns those of a folder's whole log, or none if that cannot be applied. Export then fails.
+func viewsOf(source *store.Store, found vsr.Recovered) views.Table {
+	last, err := lastState(source, found)
+	if err != nil {
+		return views.Table{}
+	}
+	return last.Views()
+}
+
 // eachKept is backup.EachKept for a data folder. Export reports any hole.
 func eachKept(source *store.Store, found vsr.Recovered, after, through wire.Commit, prefix string, take func(backup.Batch) error) error {
-	state, err := loadState(source, found.Checkpoint)
-	if err == nil { // only the last state knows where they are now
-		err = scan(source, found.Checkpoint.Op+1, found.Head.Op, func(entries []vsr.Entry) error {
-			for _, e := range entries {
-				state.Apply(e, nil)
-			}
-			return state.Err()
-		})
-	}
+	state, err := lastState(source, found) // only that knows where they are now
 	if err != nil {
 		return err
 	}
@@ -156,17 +177,20 @@ func eachKept(source *store.Store, found vsr.Recovered, after, through wire.Comm
 	return backup.EachKept(state, reader, after, through, prefix, take)
 }
 
-// openParent opens a data folder of any replica of the parent of any of these histories.
-func openParent(dir string, histories []*admin.History) (source *store.Store, found vsr.Recovered, id [16]byte, err error) {
-	for _, h := range histories {
-		for index := 0; h != nil && index < wire.MaxReplicas; index++ {
-			source, found, err = store.Open(vfs.OS(dir), store.Identity{Cluster: h.Parent, Replica: index}, store.Options{})
-			if err == nil && found.Head.Op == 0 {
-				return nil, found, id, errors.Join(errors.New("it holds no log"), source.Close())
-			} else if err == nil {
-				return source, found, h.Parent, nil
-			}
+// openAny opens a data folder of any replica, and returns the id of its history.
+func openAny(dir string) (source *store.Store, found vsr.Recovered, id [16]byte, err error) {
+	for index := 0; index < wire.MaxReplicas; {
+		source, found, err = store.Open(vfs.OS(dir), store.Identity{Cluster: id, Replica: index}, store.Options{})
+		switch own, other := store.OtherCluster(err); {
+		case other && own != id && id == [16]byte{}:
+			id = own
+		case err != nil:
+			index++
+		case found.Head.Op == 0:
+			return nil, found, id, errors.Join(errors.New("it holds no log"), source.Close())
+		default:
+			return source, found, id, nil
 		}
 	}
-	return nil, found, id, errors.Join(errors.New("it is not the data of a cluster that this one was made from"), err)
+	return nil, found, id, err
 }

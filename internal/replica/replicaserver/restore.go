@@ -32,13 +32,22 @@ func historyOf(h broker.History, table views.Table) *admin.History {
 	if h.Began == 0 {
 		return nil
 	}
-	var tail []admin.ViewEnd
-	for through := h.Shared; through < h.End; {
-		span := table.At(through + 1)
-		through = min(span.Last, h.End)
-		tail = append(tail, admin.ViewEnd{View: uint64(span.ID), Through: uint64(through)})
+	return &admin.History{ID: h.ID, Parent: h.Parent, Shared: uint64(h.Shared), End: uint64(h.End), Began: uint64(h.Began), Tail: viewsBetween(table, h.Shared, h.End)}
+}
+
+func viewsBetween(table views.Table, after, end wire.Commit) (list []admin.ViewEnd) {
+	for after < end {
+		span := table.At(after + 1)
+		after = min(span.Last, end)
+		list = append(list, admin.ViewEnd{View: uint64(span.ID), Through: uint64(after)})
 	}
-	return &admin.History{ID: h.ID, Parent: h.Parent, Shared: uint64(h.Shared), End: uint64(h.End), Began: uint64(h.Began), Tail: tail}
+	return list
+}
+
+func (b backend) Views(context.Context) ([]admin.ViewEnd, error) {
+	table, err := served(b, (*broker.Broker).Views)
+	earlier := table.At(0).Last
+	return append([]admin.ViewEnd{{Through: uint64(earlier)}}, viewsBetween(table, earlier, ^wire.Commit(0))...), err
 }
 
 func (b backend) ReviewRestore(ctx context.Context, kinds admin.TopicKinds) (admin.RestoreReview, error) {
