@@ -39,7 +39,7 @@ The testers' lists of whole areas that they had no time for are left out.
 | `command cancel` fails in another operator's folder | No bug. Run: it says that no `--credential` was given and none can be issued. The reference does not list it for such a folder. |
 | "Only that gateway is given the payload", yet consumers get it | No bug. Read: the sentence is about gateways, and its paragraph says what consumers get. |
 | A confirmation counts "however late", yet only if the command ended first | Not tried. |
-| The valve example's control keeps no position, and calls a discard an expiry | Not tried. |
+| The valve example's control keeps no position, and calls a discard an expiry | Read: the second is a limit, and the valve has not moved in either case. The first was not tried. |
 | **Readers** | |
 | A discard stops a consumer, while its metrics and `consumers` show nothing | Run. [Fixed](bugs/discard-raised-no-alert.md). |
 | Shares that append to one file overlook a cut | [Fixed](bugs/shares-overlooked-a-cut-of-their-file.md). |
@@ -56,7 +56,7 @@ The testers' lists of whole areas that they had no time for are left out.
 | **Writers** | |
 | Python stores a write whose call raised `TypeError` | [Fixed](bugs/python-stored-a-write-with-a-bad-timeout.md). |
 | Python calls a late write a refused topic | Read: the error now names both causes. Not run. |
-| Python says that a sent write did not run when its credential is rejected | Not tried. |
+| Python says that a sent write did not run when its credential is rejected | No bug. Read: a sent write ends as "may have run". The README's sentence was wrong, and is corrected. |
 | A repeat with another tag is `replayed` | Limit. A tester ran it: the first tag stays. |
 | A doubled `Dropped` takes back a live write | Doubled datagrams were not tried. A [related bug](bugs/repeat-brought-word-of-an-unmarked-datagram.md) is fixed. |
 | Eight killed runs hold all vouchers | No bug. A tester killed nine, and the tenth stored its line. |
