@@ -96,7 +96,7 @@ The testers' lists of whole areas that they had no time for are left out.
 | The default `latest` skips records | [Fixed](bugs/discard-made-kafka-groups-skip-other-records.md). |
 | One group's fetch lets another of the credential commit past unread records | Not tried. |
 | A franz-go group did not commit in a new group for 40 s | Not tried. `TestStockKafkaGroupsFindTheNewPartitionsOfASplit` covers a [related bug](bugs/split-ended-kafka-clients.md). |
-| aiokafka 0.10 cannot join a group | Open, and not tried again. |
+| aiokafka 0.10 cannot join a group | [Fixed](bugs/aiokafka-could-not-join-a-group.md). |
 | `statement_timeout` stops the sink for good | [Fixed](bugs/server-timeouts-stopped-the-sink.md). |
 | A renamed table starts again with no notice of a gap | Not tried. [Doubles after a rename](bugs/two-sinks-doubled-rows-after-a-rename.md) are fixed. |
 | **Backups and restores** | |

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kmsg"
-
 	"corvale.example/harrowgate/internal/edge/edgeserver"
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
@@ -125,80 +123,8 @@ func TestAKafkaGroupThatSeeksBackRecordsALossBeyondItsPosition(t *testing.T) {
 	p.expect("whether its position shows the loss", p.truncatedShares("later"), "[true]")
 }
 
-// oldFetch is a fetch that keeps its version.
-type oldFetch struct{ *kmsg.FetchRequest }
-
-func (oldFetch) SetVersion(int16) {}
-
-// oldFetchesAtALoss returns the codes of such fetches, up to the one that has the record beyond the loss.
-func oldFetchesAtALoss(t *testing.T, version int16, id string) (codes []kafka.Code) {
-	reader, _ := ownOffsetAtLoss(t)
-	job, offset := reader.sibling(id), reader.kafkaPeer("other").read(0, reader.committed("billing", 0)).next
-	m := oldFetch{&kmsg.FetchRequest{Version: version, ReplicaID: -1, MaxBytes: 1 << 20, MinBytes: 1, MaxWaitMillis: 10}}
-	m.Topics = []kmsg.FetchRequestTopic{{Topic: "meters", Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: offset, PartitionMaxBytes: 1 << 20}}}}
-	job.eventually("it has a record", func() error {
-		r, code := askKafka(job, m, func(r *kmsg.FetchResponse) kafka.Code { return r.Topics[0].Partitions[0].ErrorCode })
-		if codes = append(codes, code); len(r.Topics[0].Partitions[0].RecordBatches) == 0 {
-			return errors.New("it has none")
-		}
-		return nil
-	})
-	job.expect("the losses that the edge has counted for both clients", job.countedLosses(), 2)
-	return codes
-}
-
 func (c *cluster) countedLosses() uint64 {
 	return admin.AskEdges[edgeserver.Status](c.ctx(), c.Admin, "/v1/admin/status")[0].Value.Kafka.Losses
-}
-
-func noErrorAmong(codes []kafka.Code) error {
-	if slices.Max(codes) != 0 {
-		return fmt.Errorf("it got the codes %v", codes)
-	}
-	return nil
-}
-
-// kafka-python 2.0 sends version 4 of Fetch, and later ones send 10.
-func TestAnOldKafkaPythonGetsNoErrorAtWhichItDropsRecords(t *testing.T) {
-	for version, id := range map[int16]string{4: "job", 10: "kafka-python-2.1.5"} {
-		t.Run(id, func(t *testing.T) {
-			if err := noErrorAmong(oldFetchesAtALoss(t, version, id)); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-}
-
-// The two partitions are read side by side, so several clients try.
-func TestAKafkaPythonWithItsOwnIDGetsNoRecordsBesideTheErrorAtALoss(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
-	c.addKafkaTopic(2)
-	reader := c.kafkaPeer("billing").awaitTopic(0, 2)
-	topic := kmsg.FetchRequestTopic{Topic: "meters"}
-	for i := range int32(2) {
-		topic.Partitions = append(topic.Partitions, kmsg.FetchRequestTopicPartition{Partition: i, FetchOffset: reader.committed("billing", i), PartitionMaxBytes: 1 << 20})
-	}
-	c.publish(c.client(nameInShare(wire.Share{Count: 2}, ""), 1), "meters/kept", "a")
-	c.publish(c.client(nameInShare(wire.Share{Index: 1, Count: 2}, ""), 1), "meters/lost", "b")
-	c.command(argv("topics meters/lost --delete --discard"))
-	m := oldFetch{&kmsg.FetchRequest{Version: 10, ReplicaID: -1, MaxBytes: 1 << 20, MinBytes: 1 << 20, MaxWaitMillis: 10, Topics: []kmsg.FetchRequestTopic{topic}}}
-	for i := range 8 {
-		job, told, served := reader.sibling(fmt.Sprint("job", i)), false, false
-		for ctx := job.ctx(); !told || !served; job.must(ctx.Err()) {
-			r, code := askKafka(job, m, func(r *kmsg.FetchResponse) kafka.Code { return r.Topics[0].Partitions[1].ErrorCode })
-			hasError, hasRecords := code == kafka.LossNotice, len(r.Topics[0].Partitions[0].RecordBatches) > 0
-			job.expect("whether one response has both the error and records", hasError && hasRecords, false)
-			told, served = told || hasError, served || hasRecords
-		}
-	}
-}
-
-func TestAnOldKafkaPythonWithItsOwnIDGetsNoErrorAtWhichItDropsRecords(t *testing.T) {
-	knownbug.Expect(t, noErrorAmong(oldFetchesAtALoss(t, 10, "job")))
-}
-
-func TestAnOldKafkaPythonThatSeeksOverALossIsTold(t *testing.T) {
-	knownbug.Expect(t, mentions(fmt.Sprint(oldFetchesAtALoss(t, 4, "job")), []string{fmt.Sprint(kafka.LossNotice)}))
 }
 
 func TestAKafkaClientThatEndedBeforeItSawItsErrorIsToldAgain(t *testing.T) {
@@ -210,8 +136,8 @@ func TestAKafkaClientThatEndedBeforeItSawItsErrorIsToldAgain(t *testing.T) {
 	knownbug.Expect(t, mentions(fmt.Sprint(job.readThroughLoss(stood.next)), []string{"LOSS"}))
 }
 
-// seek starts a member of each group at an offset before a loss. Each must get all that the audience wants, and all but one be told.
-func (a *kafkaAudience) seek(offset uint64, untold string) {
+// seek starts a member of each group at an offset before a loss. Each must get all that the audience wants, and be told.
+func (a *kafkaAudience) seek(offset uint64) {
 	for _, s := range a.groups {
 		command := s.command
 		s.outputs, s.command = nil, func(servers, pem string) []string {
@@ -225,7 +151,7 @@ func (a *kafkaAudience) seek(offset uint64, untold string) {
 	told := regexp.MustCompile(`(?i)corrupt|CRC|Invalid message`)
 	for _, s := range a.groups {
 		a.eventually(s.name+" is told of the loss", func() error {
-			if s.name != untold && !told.MatchString(fileText(s.outputs[0]+".log")) {
+			if !told.MatchString(fileText(s.outputs[0] + ".log")) {
 				return fmt.Errorf("it has got %q", s.values())
 			}
 			return nil
@@ -253,18 +179,46 @@ func TestStockKafkaGroupsThatSeekOverALossSkipNothing(t *testing.T) {
 				a.await()
 				a.leave()
 			}
-			var untold string
 			if name == "back over an age limit" {
-				untold = "kafka-go" // which moves up to the earliest offset by itself
 				c.dropAll(c.agree().Commit)
 			} else {
 				c.command(argv("topics meters/faulty --delete --discard"))
 			}
 			a.want = nil
 			a.write("meter", "meters/1", "unread", "last")
-			a.seek(offset, untold)
+			a.seek(offset)
 		})
 	}
+}
+
+// kafkaGoAt starts kafka-go outside a group, at an offset.
+func (a *kafkaAudience) kafkaGoAt(name string, offset int64) *stockConsumer {
+	s := a.goConsumer(name)
+	command := s.command
+	s.command = func(servers, pem string) []string { return append(command(servers, pem), fmt.Sprint(offset)) }
+	a.groups = []*stockConsumer{s}
+	s.addMember()
+	a.await()
+	return s
+}
+
+func TestKafkaGoBelowTheEarliestOffset(t *testing.T) {
+	slow.Skip(t)
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: config.MinDiskBudget})
+	c.addKafkaTopic(1)
+	a := &kafkaAudience{cluster: c}
+	gone := c.publish(c.client("early", 1), "meters/1", "gone").Commit
+	c.dropAll(gone)
+	a.write("meter", "meters/1", "first")
+	a.write("faulty", "meters/faulty", "lost")
+	a.write("meter", "meters/1", "last")
+	c.command(argv("topics meters/faulty --delete --discard"))
+	if a.kafkaGoAt("kafka-go", kafkaEarliest); c.countedLosses() != 0 {
+		t.Error("a reader that began at the first offset was told of a loss")
+	}
+	c.must(mentions(fileText(a.kafkaGoAt("kafka-go", int64(gone)).outputs[0]+".log"), listOf("CRC")))
+	shown := mentions(fileText(a.kafkaGoAt("kafka-go-named", int64(gone)).outputs[0]+".log"), listOf("CRC"))
+	t.Run("is told with its own client id", func(t *testing.T) { knownbug.Expect(t, shown) })
 }
 
 func TestKcatSkipsNothingAtALossInAPartitionThatItAssignsItself(t *testing.T) {

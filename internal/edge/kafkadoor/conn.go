@@ -51,6 +51,8 @@ type conn struct {
 	id       uint64 // its whole hash
 	askedAt  time.Time
 	visited  []kafkagroups.Key
+	// negotiated says that it has asked for the versions here, and has not said that it is kafka-python.
+	negotiated bool
 
 	mu      sync.Mutex
 	entered map[*hub.Hub]*edge.Conn
@@ -63,6 +65,8 @@ type conn struct {
 	astray map[partition]time.Time
 	// noticed has the partitions in which it has had kafka.LossNotice, and where it stood.
 	noticed map[partition]wire.Commit
+	// earliest has the offsets that lowerForKafkaGo has replaced.
+	earliest map[partition]int64
 }
 
 // Close implements edge.Closer.
@@ -76,6 +80,7 @@ func (d *Door) serve(ctx context.Context, secure *tls.Conn, socket *accept.Socke
 	identity, err := hub.Identify(secure)
 	c := &conn{door: d, identity: identity, end: end, entered: map[*hub.Hub]*edge.Conn{}, streams: map[partition]*stream{}, wake: make(chan struct{}, 1)}
 	c.nudges, c.astray, c.noticed = d.nudges.Load(), map[partition]time.Time{}, map[partition]wire.Commit{}
+	c.earliest = map[partition]int64{}
 	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	if err == nil {
 		_, err = c.enter(d.groups.Now().Home(&identity))
@@ -195,10 +200,7 @@ func (c *conn) answer(ctx context.Context, r kafka.Request, send func(kmsg.Respo
 		}
 		return send(refuseProduce(m))
 	case *kmsg.ApiVersionsRequest:
-		c.java, c.sarama = m.ClientSoftwareName == "apache-kafka-java", m.ClientSoftwareName == "sarama"
-		versions := kmsg.NewPtrApiVersionsResponse()
-		versions.ApiKeys = kafka.Versions
-		return send(versions)
+		return send(c.apiVersions(m))
 	}
 	return send(c.membership(ctx, r))
 }

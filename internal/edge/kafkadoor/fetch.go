@@ -1,6 +1,7 @@
 package kafkadoor
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -90,6 +91,7 @@ func (c *conn) newFetch(m *kmsg.FetchRequest) *fetch {
 		f.response.Topics = append(f.response.Topics, kmsg.FetchResponseTopic{Topic: t.Topic, Partitions: out})
 		for i, asked := range t.Partitions {
 			p, code := c.partitionToRead(t.Topic, asked.Partition)
+			asked.FetchOffset = cmp.Or(asked.FetchOffset, c.earliest[p])
 			switch {
 			case code != 0:
 			case nudges != c.nudges:
@@ -334,7 +336,6 @@ func (f *fetch) finish(ctx context.Context) {
 			moved = append(moved, p)
 		}
 	}
-	withheld := f.sendsNoticeAlone()
 	each(bySource(moved), func(parts []*part) {
 		ctx, cancel := context.WithTimeout(ctx, fetchGrace)
 		defer cancel()
@@ -346,7 +347,7 @@ func (f *fetch) finish(ctx context.Context) {
 			}
 			m.Items = append(m.Items, item)
 		}
-		noted := !withheld && f.try(ctx, parts[0].group, m).Result == wire.OK
+		noted := f.try(ctx, parts[0].group, m).Result == wire.OK
 		for _, p := range parts {
 			if p.noted = noted; noted {
 				f.include(p)
@@ -373,8 +374,8 @@ func (f *fetch) finish(ctx context.Context) {
 func (f *fetch) include(p *part) {
 	s := p.stream
 	s.told, s.toldAt, s.toldShort, s.lost = s.place.After, time.Now(), s.place.After < s.head, false
-	// At a batch without records, kafka-python 2.0 fails and kafka-go goes back to the start. These are their versions.
-	switch needsRecords := f.request.Version == 4 || f.request.Version == 10; {
+	// At a batch without records, kafka-python can fail and kafka-go goes back to the start. These are their versions.
+	switch needsRecords := f.request.Version == 4 || f.request.Version == markedFetch || f.request.Version == 10; {
 	case !needsRecords:
 		p.through = s.told
 	case p.records > 0:

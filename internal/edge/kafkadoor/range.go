@@ -3,7 +3,6 @@ package kafkadoor
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -67,23 +66,11 @@ func (f *fetch) settleDoubts(ctx context.Context) (readOn bool) {
 		if p.out.ErrorCode != 0 && p.doubt != beyondLog {
 			f.report(p)
 		}
-		if p.out.ErrorCode == kafka.LossNotice && f.dropsRecordsAtErrors() {
+		if p.out.ErrorCode == kafka.LossNotice && f.mayDropRecordsAtErrors() {
 			p.out.ErrorCode = 0 // it asks again after the empty answer
 		}
 	}
 	return readOn
-}
-
-// dropsRecordsAtErrors recognizes kafka-python before 2.2. When that raises an error, it drops the records that it has just taken
-// from other partitions, even another edge's. Version 2.1 sends the same Fetch as later ones, but its default id names it.
-func (f *fetch) dropsRecordsAtErrors() bool {
-	return f.request.Version == 4 || strings.HasPrefix(f.clientID, "kafka-python-2.1.")
-}
-
-// sendsNoticeAlone reports whether the response must leave its records for the next fetch, since it tells of a loss,
-// and its client may be kafka-python 2.1 under another id. The error at a lost history lasts, so it holds nothing back.
-func (f *fetch) sendsNoticeAlone() bool {
-	return f.request.Version == 10 && slices.ContainsFunc(f.parts, func(p *part) bool { return p.doubt == overLoss && p.out.ErrorCode == kafka.LossNotice })
 }
 
 // settle returns the code for one doubt. head gives the number of a barrier that is sent now, or 0 if none passes.

@@ -165,6 +165,9 @@ func (c *conn) listOffsets(ctx context.Context, m *kmsg.ListOffsetsRequest) *kms
 		}
 	}
 	each(searches, func(search func()) { search() })
+	if c.isKafkaGo() {
+		c.lowerForKafkaGo(m, r)
+	}
 	return r
 }
 

@@ -41,7 +41,10 @@ var Versions = []kmsg.ApiVersionsResponseApiKey{
 	versions(kmsg.ApiVersions, 0, 3),
 }
 
-// ErrVersion is the cause of the error for a request that Versions lacks.
+// served adds the versions that aiokafka sends whatever a broker lists. They are not listed, since they could name a static member.
+var served = append(slices.Clip(Versions), versions(kmsg.JoinGroup, 5, 5), versions(kmsg.SyncGroup, 3, 3))
+
+// ErrVersion is the cause of the error for a request that an edge does not serve.
 var ErrVersion = errors.New("this edge does not serve that Kafka request")
 
 // A Request is one from a client.
@@ -70,7 +73,7 @@ func ReadRequest(from io.Reader) (r Request, err error) {
 	}
 	key, version, idLength := int16(be.Uint16(frame)), int16(be.Uint16(frame[2:])), max(0, int(int16(be.Uint16(frame[8:]))))
 	r.Correlation, frame = be.Uint32(frame[4:]), frame[10:]
-	if !slices.ContainsFunc(Versions, func(v kmsg.ApiVersionsResponseApiKey) bool {
+	if !slices.ContainsFunc(served, func(v kmsg.ApiVersionsResponseApiKey) bool {
 		return v.ApiKey == key && v.MinVersion <= version && version <= v.MaxVersion
 	}) {
 		if key == kmsg.ApiVersions.Int16() {
@@ -88,6 +91,9 @@ func ReadRequest(from io.Reader) (r Request, err error) {
 	}
 	if err = errors.Join(err, body.ReadFrom(frame)); err != nil {
 		return r, fmt.Errorf("a Kafka %s request is malformed: %w", kmsg.NameForKey(key), err)
+	}
+	if join, ok := body.(*kmsg.JoinGroupRequest); ok && join.InstanceID != nil {
+		return r, fmt.Errorf("%w: JoinGroup with a group.instance.id", ErrVersion)
 	}
 	r.Request = body
 	return r, checkSize(body)

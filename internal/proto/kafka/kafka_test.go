@@ -43,7 +43,8 @@ func TestOnlyListedVersionsAreRead(t *testing.T) {
 	for _, v := range Versions {
 		for version := range v.MaxVersion + 2 {
 			r, err := ReadRequest(bytes.NewReader(frameOf(kmsg.RequestForKey(v.ApiKey), version)))
-			if listed := v.MinVersion <= version && version <= v.MaxVersion; listed && (err != nil || r.ClientID != "id") || !listed && !errors.Is(err, ErrVersion) || r.Correlation != 7 {
+			forAiokafka := v.ApiKey == kmsg.SyncGroup.Int16() && version == 3
+			if listed := v.MinVersion <= version && version <= v.MaxVersion || forAiokafka; listed && (err != nil || r.ClientID != "id") || !listed && !errors.Is(err, ErrVersion) || r.Correlation != 7 {
 				t.Errorf("%s in version %d: %+v, %v", kmsg.NameForKey(v.ApiKey), version, r, err)
 			}
 		}
