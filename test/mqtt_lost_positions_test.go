@@ -9,28 +9,40 @@ import (
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/mqtt"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 func TestAFilterThatReturnsAfterManyOthersRepeatsNoCommand(t *testing.T) {
+	if err := returnToAFilter(t, 14); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFilterThatReturnsAfterSixteenOthersWithCommandsRepeatsNone(t *testing.T) {
+	knownbug.Expect(t, returnToAFilter(t, 16))
+}
+
+// returnToAFilter has a gateway use 18 other filters in between, so many of which bring it a command.
+func returnToAFilter(t *testing.T, withCommands int) error {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
-	valve, send := c.valveAndControl(1)
-	p := c.connectMQTT(valve, 0)
-	p.ask(p.Subscribe(1, 1, valveFilter), mqtt.SubAck)
-	send("open")
-	p.take("open")
-	p.ask(p.Unsubscribe(2, valveFilter), mqtt.UnsubAck)
-	for i := range 18 {
+	valve, _ := c.valveAndControl(1)
+	p, room := c.connectMQTT(valve, 0), c.connectMQTT(c.issue("other-room", pki.RoleGateway), 0)
+	audit := c.connectMQTT(c.issue("audit", pki.RoleConsumer), 0) // it keeps the commands in the log
+	audit.ask(audit.Subscribe(1, 1, "commands/#"), mqtt.SubAck)
+	for i := range 19 {
 		filter := fmt.Sprint("commands/gw/", i)
-		p.ask(p.Subscribe(1, 1, filter), mqtt.SubAck)
+		if p.ask(p.Subscribe(1, 1, filter), mqtt.SubAck); i <= withCommands {
+			room.ask(room.Publish(nil, 1, 1, filter, []byte("open")), mqtt.PubAck)
+			p.take("open")
+		}
 		p.ask(p.Unsubscribe(2, filter), mqtt.UnsubAck)
 	}
-	send("close")
-	p.ask(p.Subscribe(1, 1, valveFilter), mqtt.SubAck)
-	var shown error
+	room.ask(room.Publish(nil, 1, 1, "commands/gw/0", []byte("close")), mqtt.PubAck)
+	p.ask(p.Subscribe(1, 1, "commands/gw/0"), mqtt.SubAck)
 	if got := p.ask(nil, mqtt.Publish).Payload; string(got) != "close" {
-		shown = fmt.Errorf("%q came again", got)
+		return fmt.Errorf("%q came again", got)
 	}
-	knownbug.Expect(t, shown)
+	return nil
 }
 
 func TestACleanStartEndsThePositionOfASessionThatItsGroupsSalvageLost(t *testing.T) {

@@ -85,13 +85,3 @@ func TestInMQTT311ARefusalNeitherStopsAProgramNorMisleadsIt(t *testing.T) {
 	}
 	expectBug(t, !acknowledges("own/t") && acknowledges("own/other"), "on the refused message's topic the first program stops, and on another the second is misled")
 }
-
-// While the edge is cut off, a later connection may unsubscribe, and delete the session's position for good.
-func TestAConnectionThatWasCutOffDoesNotMakeADeletedPositionAgain(t *testing.T) {
-	r := connectedRig(t, mqtt.V5, wire.MQTTSession{Present: true, Subscriptions: []wire.MQTTSubscription{{Filter: "own/old", Options: 1}}})
-	r.format = storyFormat // so the rig answers no check
-	r.now += answerPatience / 2
-	r.positioned(wire.PositionOpen, 10)
-	opens := len(r.positions) > 0 && r.positions[0].Op == wire.PositionOpen && r.positions[0].Made == wire.MadeWhenever
-	expectBug(t, opens, "it opens the session's position, though it may have lost the session")
-}

@@ -26,7 +26,8 @@ type position struct {
 	// unsubscribed says that the cluster has been told that the subscription has ended. asksThat is for the last advance.
 	unsubscribed, asksThat bool
 	request                request
-	notInherited           bool // a salvage has lost the copy that its group had from a split
+	deleted                wire.Commit // its last deletion that the cluster has told of: see undoes
+	notInherited           bool        // a salvage has lost the copy that its group had from a split
 }
 
 // namePositions gives none to a subscription that begins at the present. A shared one comes first.
@@ -151,7 +152,7 @@ func (c *Conn) keepPositions(s *subscription) {
 		p := &s.positions[i]
 		m := wire.Position{Op: wire.PositionAdvance, Commit: s.settled, Made: p.made}
 		if !p.opened {
-			m = wire.Position{Op: wire.PositionOpen, Commit: s.end, Made: wire.MadeWhenever}
+			m = wire.Position{Op: wire.PositionOpen, Commit: s.end, Made: c.undoes(p)}
 		}
 		if !p.opened && i > 0 && !p.fromOld {
 			m.Commit = max(min(s.positions[0].commit, s.mark), s.settled)
@@ -179,6 +180,18 @@ func (c *Conn) keepPositions(s *subscription) {
 			c.ask(s.group, &m)
 		}
 	}
+}
+
+// undoes returns the commit number through which an open may undo a position's deletions. A later connection may have deleted a gateway's
+// own position for good, so that is a number after which this connection is known to have had the session.
+func (c *Conn) undoes(p *position) wire.Commit {
+	switch {
+	case !c.config.Gateway || !p.own:
+		return wire.MadeWhenever
+	case c.config.ReadsElsewhere:
+		return max(p.deleted, 1)
+	}
+	return max(p.deleted, wire.Commit(c.session))
 }
 
 func (c *Conn) mayOpen(s *subscription, i int) bool {
@@ -248,6 +261,8 @@ func (c *Conn) positioned(s *subscription, i int, m *wire.Positioned) {
 		s.start()
 	case m.Result == wire.OK:
 		p.commit, p.unsubscribed = max(p.commit, p.asked), p.asksThat
+	case i > 0 && !p.opened && m.Result == wire.RetryLater && m.Commit > p.deleted:
+		p.deleted, p.request = m.Commit, request{ticket: c.askCheck()}
 	case i > 0 && !p.opened && (m.Result == wire.RetryLater || m.Result == wire.NotFound):
 		// The check is for a later connection, which may have deleted it for good.
 		s.putOff, p.request = true, request{at: c.now + retryPause, ticket: c.askCheck()}

@@ -42,6 +42,7 @@ type Position struct {
 	Name, Prefix []byte
 	// Made asks for Positioned.Made. An advance takes a position that was made after it for deleted.
 	// An open that follows a restore has a number that its reader met in the history that was lost.
+	// From format 6 on, an open does not make an MQTTSessionPosition that may have been deleted after it. RetryLater then has the deletion's number.
 	Made  Commit `format:"2"`
 	Claim `format:"3"`
 	// Late marks the open of a share by a reader of several groups, which may hear its rivals first. It

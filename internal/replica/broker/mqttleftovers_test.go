@@ -45,3 +45,24 @@ func TestAnExpiredMQTTSessionIsGivenToEdgesUntilItsPositionsAreDeleted(t *testin
 	ask("after late word of the first session", first, second)
 	ask("once the positions are deleted", second, nil)
 }
+
+func TestAnOpenUndoesOnlyThoseDeletionsOfASessionsPositionThatItsConnectionKnows(t *testing.T) {
+	p := releasingPrimary()
+	p.upgradeTo(wire.Format6)
+	run := func(op wire.PositionOp, known wire.Commit) wire.Result {
+		m := wire.Position{Op: op, Name: []byte(wire.MQTTSessionPositionOf(1, "a/#").Name()), Prefix: []byte("a/"), Made: known}
+		cmd := command("gateway", wire.KindPosition, m.Append(nil))
+		cmd.Heard, cmd.Gateway = p.commit, true
+		return p.positioned(t, cmd)
+	}
+	connection := p.commit
+	run(wire.PositionOpen, connection)
+	run(wire.PositionDelete, 0)
+	deletion := p.commit
+	if result := run(wire.PositionOpen, connection); result != wire.RetryLater || p.consumers.len() > 0 {
+		t.Errorf("the open of a connection from before the deletion gave %v", result)
+	}
+	if result := run(wire.PositionOpen, deletion); result != wire.OK {
+		t.Errorf("one that knows of the deletion gave %v", result)
+	}
+}

@@ -156,6 +156,8 @@ func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 	switch {
 	case *b.changes.deletion(name) > cmd.Heard:
 		return wire.RetryLater, 0 // it might bring back a position that nobody will ever advance
+	case *b.changes.deletion(name) > p.Made && p.Made != 0 && name.ofSession() && b.format >= wire.Format6:
+		return wire.RetryLater, *b.changes.deletion(name) // so might a connection that has lost its session, and this has it check
 	case b.lacksSubscription(name.name):
 		return wire.Forbidden, 0
 	case lack != logread.LacksNone:

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"bytes"
+	"cmp"
 	"container/heap"
 	"iter"
 	"slices"
@@ -302,18 +303,28 @@ func (b *Broker) isStale(c *consumer, topic []byte) bool {
 	})
 }
 
-// makeRoom deletes the position that a gateway has left unused for longest, of those
-// whose subscriptions have ended. It reports whether there was one.
+// makeRoom deletes the position that a gateway has left unused for longest, of those whose subscriptions have ended.
+// From format 6 on, one that prevents a repeat goes only if all do. It reports whether there was one.
 func (b *Broker) makeRoom(gateway string) bool {
-	var oldest *consumer
+	var ended []*consumer
 	for ref := range b.consumers.ofGateway(gateway) {
-		c := b.consumers.at(ref)
-		if c.standing != active && (oldest == nil || c.updated < oldest.updated || c.updated == oldest.updated && c.name < oldest.name) {
-			oldest = c
+		if c := b.consumers.at(ref); c.standing != active {
+			ended = append(ended, c)
 		}
 	}
-	if oldest != nil {
-		b.dropConsumer(b.consumers.find(oldest.consumerName))
+	if len(ended) == 0 {
+		return false
 	}
-	return oldest != nil
+	worth := func(c *consumer) uint8 { return wire.Flag(b.format >= wire.Format6 && b.preventsRepeat(c), 1) }
+	least := slices.MinFunc(ended, func(x, y *consumer) int {
+		return cmp.Or(cmp.Compare(worth(x), worth(y)), cmp.Compare(x.updated, y.updated), strings.Compare(x.name, y.name))
+	})
+	b.dropConsumer(b.consumers.find(least.consumerName))
+	return true
+}
+
+// preventsRepeat reports whether a position may have passed a record that the log still has.
+func (b *Broker) preventsRepeat(c *consumer) bool {
+	l := b.release.ledger
+	return c.position > max(min(l.prefix([]byte(c.prefix)).oldest-1, l.swept), 1)
 }
