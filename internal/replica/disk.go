@@ -58,8 +58,12 @@ func (n *Node) checkDisk(c budget.Check) {
 	var free int64
 	var err error
 	c.Budget -= min(n.reads.Stats().IndexBytes, c.Budget/2) // the store does not count the index's files
+	dispensable := n.vsr.OthersHoldTheLog()
 	n.host.Spawn(func() {
 		// A disk that fails here fails the next append.
+		if dispensable {
+			_ = n.disk.PresumeReplaced(c.Budget, c.WantFree)
+		}
 		_ = n.disk.MakeRoom(c.Budget, c.WantFree)
 		_ = n.disk.HoldReserve(c.Pieces, c.PieceSize)
 		free, err = n.disk.Free()

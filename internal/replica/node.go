@@ -42,6 +42,8 @@ type Disk interface {
 	// MakeRoom gives up files that only save time, so far as they would exceed
 	// the budget or leave the file system less than wantFree bytes.
 	MakeRoom(budget, wantFree int64) error
+	// PresumeReplaced lets MakeRoom delete unreadable segments that have only probably been fetched again.
+	PresumeReplaced(budget, wantFree int64) error
 	// HoldReserve allocates so many pieces of a size, or as many as there is space for.
 	HoldReserve(pieces int, size int64) error
 	// Reserve returns, without waiting, how much of that is left.

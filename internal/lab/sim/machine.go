@@ -23,6 +23,7 @@ type machine struct {
 	w     *World
 	index int
 	fs    *vfs.Mem
+	reads *readWatch // fs, as this run uses it
 
 	residence
 	cast      *cast      // nil until the group is first resized
@@ -108,7 +109,8 @@ func (m *machine) openDisk() (*store.Store, vsr.Recovered, error) {
 	if p.Preloads {
 		options.Load = replica.Preload
 	}
-	return store.Open(m.fs, m.identity(), options)
+	m.reads = &readWatch{FS: m.fs}
+	return store.Open(m.reads, m.identity(), options)
 }
 
 func (m *machine) runNode(disk *store.Store, found vsr.Recovered) {
@@ -197,8 +199,14 @@ func (m *machine) stopped(err error) {
 		return
 	}
 	injected := errors.Is(err, vfs.ErrHalted) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC)
-	unreadable := errors.Is(err, vsr.ErrMissing) || errors.Is(err, vsr.ErrReopen) || errors.Is(err, store.ErrDeviceFailed)
-	if expected := m.sabotaged && injected || m.bad && unreadable; !expected {
+	expected := m.sabotaged && injected || m.bad && errors.Is(err, vsr.ErrMissing)
+	switch {
+	case errors.Is(err, store.ErrDeviceFailed):
+		expected = m.bad && m.reads.blind
+	case errors.Is(err, vsr.ErrReopen):
+		expected = m.bad && m.reads.refused
+	}
+	if !expected {
 		m.w.failf("replica %d stopped: %v", m.index, err)
 	}
 	m.w.logf("replica %d stopped: %v", m.index, err)

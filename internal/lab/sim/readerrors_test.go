@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,6 +56,38 @@ func TestAnIdleReplicaIsWholeOnceItsCheckpointCanBeReadAgain(t *testing.T) {
 		w.expect(!cast[4].node.Status().Whole, "the errors were noticed")
 		end()
 		w.settle()
+	})
+}
+
+// Each replica lacks another early stretch of the log, so it is sent more bytes than the unreadable segments hide.
+func TestReplicasThatAreShortOfRoomKeepSegmentsThatNoneOfThemCanRead(t *testing.T) {
+	t.Parallel()
+	p := calmPlan()
+	p.DiskBudget = 1 << 20
+	script(t, p, func(w *World, cast []*machine) {
+		w.holdLog(p.DiskBudget)
+		w.churn(700)
+		for i, m := range cast {
+			m.budget = m.node.Status().DiskUsed * 9 / 8
+			m.crash(true)
+			names, _ := m.fs.List()
+			names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "log-") })
+			names = names[len(names)-55:]
+			for _, name := range slices.Concat(names[8*i:8*i+8], []string{"summary"}) {
+				w.expect(m.fs.Remove(name) == nil, "a file was removed")
+			}
+			end := m.failReads(refusal{})
+			w.self.after(5*time.Second, func() {
+				left, _ := m.fs.List()
+				w.expect(slices.Contains(left, names[44]), "the oldest unreadable segment was kept")
+				end()
+			})
+			m.fs.RefuseReads(func(name string, _, _ int64) bool { return slices.Contains(names[44:47], name) })
+		}
+		each(cast, (*machine).start)()
+		w.runFor(5 * time.Second)
+		w.settle()
+		w.releaseAll()
 	})
 }
 

@@ -270,6 +270,8 @@ func (d *disk) Free() (int64, error) { return 1 << 50, nil }
 
 func (d *disk) MakeRoom(int64, int64) error { return nil }
 
+func (d *disk) PresumeReplaced(int64, int64) error { return nil }
+
 func (d *disk) HoldReserve(int, int64) error { return nil }
 
 func (d *disk) Reserve() int64 { return 0 }

@@ -149,17 +149,19 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 
 	// The first copy of the meta record is complete before any other file is made.
 	metaLost := meta.generation == 0 && (slices.Contains(names, metaNames[1]) || len(s.segments)+len(checkpoints) > 0)
+	s.nextSeq = max(s.nextSeq, meta.left+1)
+	if meta.sealed > found.Head.Op {
+		meta.left = 0 // it says nothing of the lower seal
+	}
+	left := max(scanned.leftBy(found.Head.Op), meta.left)
 	// What could not be read after the head may be entries that were synced, and not a torn write.
-	appendedTo := max(scanned.appendedTo, meta.left+1)
-	s.nextSeq = max(s.nextSeq, appendedTo)
-	endUnknown := slices.ContainsFunc(s.cuts, func(c cut) bool { return c.seg.unreadableEnd > c.end && c.seg.seq >= appendedTo })
+	endUnknown := slices.ContainsFunc(s.cuts, func(c cut) bool { return c.seg.unreadableEnd > c.end && c.seg.seq > left })
 	found.Damaged = metaLost || ambiguous || endUnknown || len(badCheckpoints) > 0 || max(scanned.synced, meta.sealed) > found.Head.Op
 	meta.id, meta.Whole = s.id, meta.Whole && !found.Damaged
 	if found.Damaged {
 		meta.Folder = 0
-	} else {
-		meta.left = max(meta.left, s.spareUnreadableEnds())
 	}
+	meta.left = max(meta.left, s.spareUnreadableEnds(left))
 	meta.Replicas = cmp.Or(meta.Replicas, scanned.replicas)
 	meta.sealed, meta.capped = found.Head.Op, len(s.cuts) > 0
 	s.meta, found.Meta = meta, meta.Meta
@@ -173,17 +175,17 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 }
 
 // spareUnreadableEnds calls off the cuts of the segments whose ends could not be read, and returns the last one's sequence number.
-// On a disk that is not damaged, the log had left these segments. So they hide only entries at or before the head.
-func (s *Store) spareUnreadableEnds() (last uint64) {
+// The log had left those through a sequence number by the time of its head, so they hide no later entry.
+func (s *Store) spareUnreadableEnds(left uint64) (last uint64) {
 	s.cuts = slices.DeleteFunc(s.cuts, func(c cut) bool {
-		spared := c.seg.unreadableEnd > c.end && c.seg.last <= s.head.Op
+		spared := c.seg.unreadableEnd > c.end && c.seg.last <= s.head.Op && c.seg.seq <= left
 		if spared {
 			c.seg.busy, c.seg.cut, last = false, false, max(last, c.seg.seq)
 		}
 		return spared
 	})
 	for _, seg := range s.segments {
-		if seg.unreadableEnd > seg.end {
+		if seg.unreadableEnd > seg.end && seg.seq <= left {
 			seg.mayReach = s.current().at.Op
 		}
 	}

@@ -31,18 +31,23 @@ func (r *refill) add(entries []vsr.Entry) {
 	}
 }
 
-// presumeReplaced is for a disk that is short of room. Nothing shows which ops a segment holds if Open could not read its end. But repair
+// PresumeReplaced is for a disk that is short of room. Nothing shows which ops a segment holds if Open could not read its end. But repair
 // goes upwards, so the oldest such segment has been replaced once peers have sent as many bytes as it hides.
-func (s *Store) presumeReplaced() {
+// That is a guess, which lets MakeRoom delete the segment. So it may be made only while a quorum of other replicas hold the log.
+func (s *Store) PresumeReplaced(budget, wantFree int64) error {
+	if short, err := s.isShort(budget, wantFree); err != nil || !short {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, seg := range s.segments {
 		hidden := seg.used() - seg.end
 		if hidden > s.refill.bytes {
-			return
+			break
 		}
 		s.refill.bytes, seg.mayReach = s.refill.bytes-hidden, 0
 	}
+	return nil
 }
 
 // evacuate copies the remaining entries out of the segments that read errors have mostly emptied, so that dropDead can delete those.

@@ -163,6 +163,20 @@ func TestATruncationCutsNoEntryThatIsOnlyUnreadable(t *testing.T) {
 	r.holds(42, 185)
 }
 
+func TestATruncationFindsItsPlaceOnceReadErrorsHavePassed(t *testing.T) {
+	for _, head := range []vsr.Op{195, 205, 206} { // op 205 ends a segment
+		r := trimmedRig(t)
+		r.add(60)
+		r.refuse(0, segmentPrefix)
+		r.tryAll()
+		r.refuse(0)
+		check(t, errors.Join(r.Truncate(r.want[head].Header), r.Retry()))
+		r.holds(42, head)
+		r.crash(head, false)
+		r.holds(42, head)
+	}
+}
+
 func TestADiskWithoutRoomReplacesUnreadableSegmentsOneByOne(t *testing.T) {
 	for _, offset := range []int64{0, pageSize} {
 		for _, restarts := range []bool{false, true} {
@@ -181,7 +195,7 @@ func TestADiskWithoutRoomReplacesUnreadableSegmentsOneByOne(t *testing.T) {
 				if op == 164 && len(r.files(old[0])) > 0 {
 					t.Errorf("unreadable from %d, restarted %v: the first segment waits for the last", offset, restarts)
 				}
-				check(t, errors.Join(r.Fill(r.want[op:op+1]), r.MakeRoom(1, 0)))
+				check(t, errors.Join(r.Fill(r.want[op:op+1]), r.PresumeReplaced(1, 0), r.MakeRoom(1, 0)))
 			}
 			r.crash(200, false)
 			r.holds(42, 200)
@@ -207,5 +221,85 @@ func TestReadErrorsThatBeginDuringAStartAskForAnother(t *testing.T) {
 	}
 	if !asked {
 		t.Error("no error came between two reads of an entry")
+	}
+}
+
+// leftRig has ops 1 to 13 in a segment that gave read errors, and that the log has therefore left.
+func leftRig(t *testing.T, checkpoint vsr.Op) *rig {
+	r := newRig(t, vfs.NewMem(1), 1, Options{SegmentSize: 1 << 16, CacheSize: -1})
+	r.add(13)
+	r.checkpoint(checkpoint, "state")
+	r.refuse(0, r.files(segmentPrefix)...)
+	r.tryAll()
+	check(t, r.SaveMeta(vsr.Meta{Whole: true}))
+	return r
+}
+
+// expectEndReplaced restarts, appends another entry after the head, ends the read errors, and requires that no old one returns.
+func (r *rig) expectEndReplaced(head vsr.Op) {
+	r.t.Helper()
+	r.mem.PowerCut()
+	r.open()
+	r.want, r.view = r.want[:head+1], r.view+1
+	r.add(1)
+	r.refuse(0)
+	r.crash(head+1, false)
+}
+
+func TestAnUnreadableEntryDoesNotReturnAfterATruncationThatFailed(t *testing.T) {
+	r := leftRig(t, 12)
+	if err := r.Truncate(r.want[12].Header); !errors.Is(err, vsr.ErrReopen) {
+		t.Fatalf("truncating among unreadable entries gave %v", err)
+	}
+	r.expectEndReplaced(12)
+}
+
+func TestAnUnreadableEntryDoesNotReturnAfterACrashBeforeItsCut(t *testing.T) {
+	r := leftRig(t, 10)
+	r.crash(10, true)
+	check(t, r.SaveMeta(vsr.Meta{}))
+	r.expectEndReplaced(10)
+}
+
+func TestDamageAtTheEndOfTheLogCostsNoOldSegmentThatIsOnlyUnreadable(t *testing.T) {
+	r := trimmedRig(t)
+	r.flip(190, 150)
+	r.refuse(0, r.files(segmentPrefix)[1])
+	r.crash(189, true)
+	r.add(1)
+	check(t, errors.Join(r.Trim(42), r.MakeRoom(1, 0)))
+	r.refuse(0)
+	check(t, r.Retry())
+	r.holds(42, 190)
+	r.crash(190, false)
+}
+
+// A rebuilt disk has its newer entries in its older segments, so the bytes that repair has fetched stand for the wrong ones.
+func TestARebuiltDiskWithoutRoomKeepsUnreadableEntriesUnlessPeersHoldThem(t *testing.T) {
+	for _, peersHoldThem := range []bool{false, true} {
+		r := trimmedRig(t)
+		check(t, errors.Join(r.fs.Remove(r.files(segmentPrefix)[0]), r.fs.SyncDir()))
+		r.crash(200, false)
+		check(t, r.Fill(r.want[42:83]))
+		names := r.files(segmentPrefix)
+		r.add(1)
+		r.refuse(0, names[0], names[len(names)-1]) // ops 83 to 123, and 42 to 82
+		r.crash(201, false)
+		check(t, r.Fill(r.want[1:83]))
+		if peersHoldThem {
+			check(t, r.PresumeReplaced(1, 0))
+		}
+		check(t, r.MakeRoom(1, 0))
+		if kept := len(r.files(names[0])) > 0; kept == peersHoldThem {
+			t.Fatalf("peers hold the log: %v, and the segment is kept: %v", peersHoldThem, kept)
+		}
+		if peersHoldThem {
+			check(t, r.Fill(r.want[83:124]))
+		}
+		r.refuse(0)
+		check(t, r.Retry())
+		r.holds(1, 201)
+		r.crash(201, false)
+		r.holds(1, 201)
 	}
 }

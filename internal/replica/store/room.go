@@ -47,17 +47,18 @@ func (s *Store) MakeRoom(budget, wantFree int64) error {
 // use parts of one, so while there is room it stays until its entries have been fetched again.
 // One that gave read errors always stays until then: see mayHide.
 func (s *Store) dropDead(budget, wantFree int64) error {
-	free, err := s.Free()
+	short, err := s.isShort(budget, wantFree)
 	if err != nil {
 		return err
-	}
-	short := free < wantFree || s.Used() >= budget-budget/4
-	if short {
-		s.presumeReplaced()
 	}
 	return s.dropSegments(func(seg *segment) bool {
 		return s.isDead(seg) && (short || s.index.find(seg.last) != nil || s.refusals.has(seg.name))
 	})
+}
+
+func (s *Store) isShort(budget, wantFree int64) (bool, error) {
+	free, err := s.Free()
+	return free < wantFree || s.Used() >= budget-budget/4, err
 }
 
 // isDead reports whether damage has left a segment no entry. It needs Store.mu.

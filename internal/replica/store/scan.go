@@ -58,7 +58,7 @@ func (s *Store) scanSegments(segments []*segment, all *segmentScan) error {
 	})
 	for i, scan := range scans {
 		if scan.synced < scan.last { // the frames that Fill writes call their own entries synced
-			all.appendedTo = max(all.appendedTo, segments[i].seq)
+			all.begun = append(all.begun, beginning{segments[i].seq, scan.firstSynced})
 		}
 		all.runs = append(all.runs, scan.runs...)
 		all.synced, all.replicas = max(all.synced, scan.synced), max(all.replicas, scan.replicas)
@@ -74,8 +74,25 @@ type segmentScan struct {
 	synced   vsr.Op // the highest op that any frame says was synced
 	replicas int    // the cluster's size, if any entry shows it
 
-	unreadableEnd int64  // see readAround
-	appendedTo    uint64 // of several segments: the log had left all whose seq is lower
+	unreadableEnd int64       // see readAround
+	firstSynced   vsr.Op      // what its first frame says was synced
+	begun         []beginning // of several segments: those that the log was appended to
+}
+
+// A beginning says that the log went on in a segment when its head was no later than an op.
+type beginning struct {
+	seq  uint64
+	head vsr.Op
+}
+
+// leftBy returns a sequence number through which no segment was appended to after an op.
+func (sc *segmentScan) leftBy(op vsr.Op) (seq uint64) {
+	for _, b := range sc.begun {
+		if b.head <= op {
+			seq = max(seq, b.seq-1)
+		}
+	}
+	return seq
 }
 
 // scan reads the file through buf, which is longer than it or than any frame, a piece at a time.
@@ -98,6 +115,9 @@ func (sc *segmentScan) scan(folder vfs.FS, seg *segment, f vfs.File, buf []byte,
 			e, off, ok := frames.next(stop)
 			if !ok {
 				break
+			}
+			if sc.last == 0 {
+				sc.firstSynced = frames.synced
 			}
 			if e.Op > sc.last {
 				sc.runs.add(seg, &e.Header, off, frames.off)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/vfs"
@@ -35,10 +36,13 @@ func (s *Store) Truncate(head vsr.Header) error {
 		if err := errors.Join(s.applyCuts(), s.closeSegment(&s.log)); err != nil {
 			return err
 		}
-		if err := s.seal(min(s.meta.sealed, head.Op)); err != nil {
+		if err := s.forgetAfter(head, func(seg *segment) bool { return seg.last > head.Op }); err != nil {
 			return err
 		}
-		if err := s.forgetAfter(head, func(seg *segment) bool { return seg.last > head.Op }); err != nil {
+		for _, c := range s.cuts { // until it is cut, its segment holds entries after the new seal
+			s.meta.left = min(s.meta.left, c.seg.seq-1)
+		}
+		if err := s.seal(min(s.meta.sealed, head.Op)); err != nil {
 			return err
 		}
 		return s.applyCuts()
@@ -50,21 +54,33 @@ func (s *Store) Truncate(head vsr.Header) error {
 func (s *Store) forgetAfter(head vsr.Header, chosen func(*segment) bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for r := s.index.find(head.Op); r != nil && r.last > head.Op; r = s.index.find(head.Op) {
-		s.mu.Unlock()
-		err := s.reindex(head.Op, head.Op)
-		s.mu.Lock()
-		if err != nil {
-			return err
-		}
-	}
-	next := s.index.find(head.Op + 1)
 	// Read errors may hide the head's own frame. Cutting after the last readable one would then destroy entries that stay in the log.
 	blind := func(seg *segment) bool {
 		return seg.last > head.Op && s.index.find(head.Op) == nil && s.refusals.has(seg.name)
 	}
-	if s.head.Op > head.Op && next == nil && slices.ContainsFunc(s.segments, blind) {
-		return fmt.Errorf("the log cannot be read where it must be cut, after op %d: %w", head.Op, vsr.ErrReopen)
+	ends := map[*segment]int64{} // of the entries that stay in such segments
+	unknown := func(seg *segment) bool {
+		_, known := ends[seg]
+		return !known && s.head.Op > head.Op && s.index.find(head.Op+1) == nil && blind(seg)
+	}
+	for { // the index may change during each read
+		var err error
+		if r := s.index.find(head.Op); r != nil && r.last > head.Op {
+			s.mu.Unlock()
+			err = s.reindex(head.Op, head.Op)
+		} else if i := slices.IndexFunc(s.segments, unknown); i >= 0 {
+			seg, size := s.segments[i], s.segments[i].size
+			s.mu.Unlock()
+			ends[seg], err = s.findEnd(seg, size, head.Op)
+		} else {
+			break
+		}
+		if s.mu.Lock(); err != nil {
+			return err
+		}
+	}
+	if next := s.index.find(head.Op + 1); next != nil && blind(next.seg) {
+		ends[next.seg] = next.marks[0].off
 	}
 	s.head = head
 	s.index = slices.Delete(s.index, s.index.search(head.Op+1), len(s.index))
@@ -86,14 +102,32 @@ func (s *Store) forgetAfter(head vsr.Header, chosen func(*segment) bool) error {
 		if r := kept[seg]; r != nil {
 			c.end, c.last = r.end, r.last
 		}
-		if next != nil && next.seg == seg && blind(seg) {
-			c.end, c.last = next.marks[0].off, head.Op
+		if end, found := ends[seg]; found {
+			c.end, c.last = end, head.Op
 		}
 		s.cuts, seg.cut, seg.cutAt = append(s.cuts, c), true, c.end
 	}
 	// Cutting from the back never opens a gap that would look like damage.
 	slices.SortStableFunc(s.cuts, func(a, b cut) int { return cmp.Compare(b.seg.last, a.seg.last) })
 	return nil
+}
+
+// findEnd reads a segment again, since its errors may have passed, and returns where its entries through an op end.
+func (s *Store) findEnd(seg *segment, size int64, op vsr.Op) (int64, error) {
+	frames, err := s.readFrames(nil, seg, 0, size)
+	if err != nil {
+		return 0, err
+	}
+	for {
+		switch e, off, ok := frames.next(math.MaxInt64); {
+		case !ok:
+			return 0, cmp.Or(frames.err, fmt.Errorf("the log cannot be read where it must be cut, after op %d: %w", op, vsr.ErrReopen))
+		case e.Op == op:
+			return frames.off, nil
+		case e.Op == op+1 || e.Op > op && off == 0:
+			return off, nil
+		}
+	}
 }
 
 // applyCuts makes the planned cuts durable, one after the other.
@@ -103,8 +137,9 @@ func (s *Store) applyCuts() error {
 		if err := c.apply(s.fs); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+		s.refusals.reset(c.seg.name) // a block that has been cut off would never read again
 		s.mu.Lock()
-		c.seg.last, c.seg.end, c.seg.size, c.seg.busy = c.last, c.end, c.end, false
+		c.seg.last, c.seg.end, c.seg.size, c.seg.busy, c.seg.looked = c.last, c.end, c.end, false, false
 		if c.end == 0 {
 			s.segments = slices.DeleteFunc(s.segments, func(seg *segment) bool { return seg == c.seg })
 		}

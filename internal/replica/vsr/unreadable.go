@@ -25,6 +25,12 @@ func (r *Replica) isStillWhole(i int) bool {
 	return r.live(i) && r.peers[i].Whole && echo > r.began && echo < r.now+r.timeout()
 }
 
+// OthersHoldTheLog reports whether a quorum of other replicas have rejoined, and so have had no hole since they started.
+// They know which entries each of their segments has, and keep it until those very entries have been replaced.
+func (r *Replica) OthersHoldTheLog() bool {
+	return r.count(func(i int) bool { return r.isStillWhole(i) && r.peers[i].Member }) >= r.cfg.quorum()
+}
+
 func (r *Replica) postponeRetry() { r.retrier = retrier{due: r.now + retryEvery*r.cfg.Suspect} }
 
 func (r *Replica) retryUnreadable() {
