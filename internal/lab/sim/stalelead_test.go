@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,5 +61,31 @@ func TestANewPrimaryDoesNotGoBackToTheDateBeforeTheLastLead(t *testing.T) {
 		w.leaveOut(cast[0], cast[1])
 		w.put()
 		w.expect((w.oracle.reference.Lead()+time.Minute).Abs() < time.Second, "the date did not fall")
+	})
+}
+
+// The step enters the clock, and so changes no lead. The next primary's own wall clock has been set again, to a third time.
+func TestABackupTakesAStepByWhichAColdStartSetTheClock(t *testing.T) {
+	t.Parallel()
+	script(t, calmPlan(), func(w *World, cast []*machine) {
+		each(cast, func(m *machine) { m.crash(true) })()
+		w.edges[0].crash()
+		w.runFor(100 * ms)
+		each(cast, (*machine).start)()
+		w.edges[0].start()
+		first := w.awaitOpening()
+		backups := slices.DeleteFunc(slices.Clone(cast), func(m *machine) bool { return m == first })
+		w.runFor(200 * ms)
+		w.setClocks(year, backups[:3]...)
+		w.until("the primary set the clock", func() bool { return first.node.Clock().Now().Clock != 0 })
+		w.setClocks(time.Hour, backups[0])
+		w.settle()
+		w.runFor(100 * ms) // for each backup's next tick
+		for _, m := range backups {
+			w.expect(m.node.Date().Sub(first.node.Date()).Abs() < time.Second, "every backup had the primary's date")
+		}
+		w.until("the handover began", func() bool { return first.node.Handover(backups[0].index) == nil })
+		w.until("the next primary led", backups[0].leads)
+		w.put()
 	})
 }

@@ -32,7 +32,8 @@ type calendar struct {
 	origin   time.Duration
 	agreed   time.Duration // when the median was last near it
 
-	lead time.Duration // the log's, at the last tick
+	lead, skipped time.Duration // the log's, at the last tick
+	redated       bool          // the primary has changed one of those, and the date has yet to follow
 
 	step      time.Duration // the last one that was believed
 	steppedAt time.Duration
@@ -127,13 +128,15 @@ func (k *Keeper) dateOrigin(now time.Duration) time.Duration {
 
 // followLead has a backup take a step that the primary has just logged. Its own readings of the wall clocks may
 // deny that step only because they are old. If they still do after believeAfter, they count as another step.
+// A step may also be part of a jump of the clock. The backup then learns its size only with the new count.
 func (k *Keeper) followLead(now time.Duration) {
 	c, log := &k.calendar, k.config.Log()
-	changed := log.Lead != c.lead
-	c.lead = log.Lead
-	if !changed || !log.Following || !k.known || k.skipped != log.Skipped {
+	changed := log.Following && (c.redated || log.Lead != c.lead || log.Skipped != c.skipped)
+	c.lead, c.skipped, c.redated = log.Lead, log.Skipped, changed
+	if !changed || !k.known || k.skipped != log.Skipped {
 		return
 	}
+	c.redated = false
 	if step := k.origin - log.Lead - c.origin; step.Abs() > broker.LeadTolerance {
 		c.origin, c.agreed, c.step, c.steppedAt, c.undone = c.origin+step, now, step, now, true
 	}
