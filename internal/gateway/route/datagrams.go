@@ -283,6 +283,12 @@ func (d *datagrams) expectedUntil() time.Duration {
 	return d.heldSince + min(d.lastHeld*3/2, mostHeldWait)
 }
 
+// spansHandshake reports whether a round trip began before the handshake that gave the guess had ended, and is longer than that guess.
+// The guess is then the newer and the lower, so the reply has more likely waited out a suspension of the device.
+func (r *Router) spansHandshake(sentAt, trip time.Duration) bool {
+	return !r.pace.measured && r.pace.mean != 0 && sentAt < r.stream.since && trip > r.pace.mean
+}
+
 func (r *Router) heardDatagram(now time.Duration, edge int, reply Reply, sentAt time.Duration) {
 	d, trip := &r.datagrams, now-sentAt
 	r.edges.answered(edge)
@@ -299,7 +305,9 @@ func (r *Router) heardDatagram(now time.Duration, edge int, reply Reply, sentAt 
 	// After Held, an answer's time is the cluster's and says nothing of the link.
 	if reply == Answer && sentAt >= d.heldAt || reply == Held || !r.pace.measured {
 		backoff := r.pace.backoff
-		r.pace.sample(trip)
+		if !r.spansHandshake(sentAt, trip) {
+			r.pace.sample(trip)
+		}
 		if reply == Held {
 			r.pace.backoff, d.heldAt, d.queued = backoff, now, true
 		}
