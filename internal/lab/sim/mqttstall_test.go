@@ -1,18 +1,20 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/proto/wire"
 )
 
-// Any change of timing gives the seed another run, so the bug need not show. See journal/bugs/simulator-takes-a-backlog-for-a-stall.md.
-func TestAnMQTTSubscriberThatReadsABacklogIsNotTakenForStalled(t *testing.T) {
+func TestOnlyANewAndOlderRecordCountsAsProgressTowardsAnAwaitedOne(t *testing.T) {
 	t.Parallel()
-	err := Run(740050430, nil).Err
-	if err != nil && !strings.Contains(err.Error(), "mqtt1 has waited") {
-		t.Fatal(err)
+	awaited := &write{commit: 10}
+	for commit, counts := range map[wire.Commit]bool{5: false, 6: true, 11: false} {
+		c := new(mqttClient)
+		c.gotLast = map[wire.Commit]bool{5: true}
+		before := c.waitFor(awaited)
+		if c.gotLast[commit] = true; (c.waitFor(awaited) != before) != counts {
+			t.Errorf("record %d counts as progress: %v", commit, !counts)
+		}
 	}
-	knownbug.Allow(t, err)
 }

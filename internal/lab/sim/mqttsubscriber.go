@@ -33,6 +33,7 @@ type mqttSubscriber struct {
 	got     map[wire.Commit]bool // nil in a client that does not subscribe
 	// gotHere is what its connection has brought, or nil once that has ended a subscription.
 	gotHere map[wire.Commit]bool
+	gotLast map[wire.Commit]bool // what has come since finishMQTT began to wait
 }
 
 func (c *mqttClient) becomeSubscriber() {
@@ -161,6 +162,9 @@ func (c *mqttClient) take(p *mqttclient.Packet) {
 	if c.gotHere != nil {
 		c.gotHere[commit] = true
 	}
+	if c.gotLast != nil {
+		c.gotLast[commit] = true
+	}
 	if c.once != nil {
 		c.takeOnce(p, wr)
 		return
@@ -174,7 +178,10 @@ func (c *mqttClient) take(p *mqttclient.Packet) {
 func (w *World) finishMQTT() {
 	w.finishWills()
 	w.finishRetained()
-	var awaited *write
+	for _, c := range w.mqtt {
+		c.gotLast = map[wire.Commit]bool{}
+	}
+	var awaited mqttWait
 	since := w.now
 	w.await(2*w.readLimit()-comebackLimit, func() string {
 		for _, c := range w.mqtt {
@@ -184,8 +191,8 @@ func (w *World) finishMQTT() {
 				return fmt.Sprintf("%s has had no PUBREL for record %d", c.identity.Name, c.unreleased())
 			case wr == nil:
 				continue
-			case wr != awaited:
-				awaited, since = wr, w.now
+			case c.waitFor(wr) != awaited:
+				awaited, since = c.waitFor(wr), w.now
 			case w.now-since > comebackLimit:
 				w.failf("%s has waited %v for record %d", c.identity.Name, w.now-since, wr.commit)
 			}
@@ -197,6 +204,23 @@ func (w *World) finishMQTT() {
 	for _, c := range w.mqtt {
 		c.closed()
 	}
+}
+
+// An mqttWait is how far a subscriber has come towards a record. Older ones rightly come first, even if it is not owed them
+// or had them on an earlier connection. Each counts once, so neither repeats nor later records can hide a stall.
+type mqttWait struct {
+	record *write
+	older  int // records in gotLast
+}
+
+func (c *mqttClient) waitFor(wr *write) mqttWait {
+	wait := mqttWait{record: wr}
+	for commit := range c.gotLast {
+		if commit < wr.commit {
+			wait.older++
+		}
+	}
+	return wait
 }
 
 // firstMissed returns the oldest record that a subscriber lacks, if there is one.
