@@ -59,6 +59,50 @@ func TestAnIdleReplicaIsWholeOnceItsCheckpointCanBeReadAgain(t *testing.T) {
 	})
 }
 
+func (m *machine) lastSegments(count int) []string {
+	names, _ := m.fs.List()
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "log-") })
+	return names[len(names)-count:]
+}
+
+// hideAWhile makes files unreadable for 5 s, and then tells if the first has been deleted.
+func (m *machine) hideAWhile(names []string, deleted func()) {
+	end := m.failReads(refusal{})
+	m.fs.RefuseReads(func(name string, _, _ int64) bool { return slices.Contains(names, name) })
+	m.w.self.after(5*time.Second, func() {
+		if left, _ := m.fs.List(); !slices.Contains(left, names[0]) {
+			deleted()
+		}
+		end()
+	})
+}
+
+// Replicas write their checkpoints at different ops. So one segment can be a hole on some disks, and cut the log short on others.
+func TestOnlyAMinorityGivesUpASegmentThatNoReplicaCanRead(t *testing.T) {
+	t.Parallel()
+	p, deleted := calmPlan(), make([]int, 8)
+	p.VSR.CheckpointBytes = 16 << 10
+	for age := range deleted {
+		script(t, p, func(w *World, cast []*machine) {
+			w.churn(170)
+			for _, m := range cast {
+				m.crash(true)
+				names := m.lastSegments(2 + age)
+				hidden := []string{names[1]}
+				if m.index == 0 { // a log is cut only once a peer can send its next entry
+					hidden = append(hidden, names[0])
+				}
+				m.hideAWhile(hidden, func() { deleted[age]++ })
+			}
+			each(cast, (*machine).start)()
+			w.runFor(6 * time.Second)
+		})
+	}
+	if most := slices.Max(deleted); most == 0 || most > p.Replicas/2 {
+		t.Errorf("from the newest segment to older ones, so many replicas deleted it: %v", deleted)
+	}
+}
+
 // Each replica lacks another early stretch of the log, so it is sent more bytes than the unreadable segments hide.
 func TestReplicasThatAreShortOfRoomKeepSegmentsThatNoneOfThemCanRead(t *testing.T) {
 	t.Parallel()
@@ -70,19 +114,11 @@ func TestReplicasThatAreShortOfRoomKeepSegmentsThatNoneOfThemCanRead(t *testing.
 		for i, m := range cast {
 			m.budget = m.node.Status().DiskUsed * 9 / 8
 			m.crash(true)
-			names, _ := m.fs.List()
-			names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "log-") })
-			names = names[len(names)-55:]
+			names := m.lastSegments(55)
 			for _, name := range slices.Concat(names[8*i:8*i+8], []string{"summary"}) {
 				w.expect(m.fs.Remove(name) == nil, "a file was removed")
 			}
-			end := m.failReads(refusal{})
-			w.self.after(5*time.Second, func() {
-				left, _ := m.fs.List()
-				w.expect(slices.Contains(left, names[44]), "the oldest unreadable segment was kept")
-				end()
-			})
-			m.fs.RefuseReads(func(name string, _, _ int64) bool { return slices.Contains(names[44:47], name) })
+			m.hideAWhile(names[44:47], func() { w.failf("replica %d deleted an unreadable segment", m.index) })
 		}
 		each(cast, (*machine).start)()
 		w.runFor(5 * time.Second)
