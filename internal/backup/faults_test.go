@@ -417,9 +417,6 @@ func TestVerifyNamesEachLostObjectAndOffersOnlyWhatRemains(t *testing.T) {
 		t.Fatalf("a whole backup gives %+v, %v", v, err)
 	}
 	for name, data := range w.store.objects {
-		if strings.HasPrefix(name, catalog.RevokedPrefix) {
-			continue // no restore reads it
-		}
 		for _, spoilt := range [][]byte{nil, data[:len(data)-1]} {
 			a := &backup.Archive{Store: &memory{objects: maps.Clone(w.store.objects)}}
 			if a.Store.(*memory).objects[name] = spoilt; spoilt == nil {

@@ -20,19 +20,20 @@ const maxDamage = 100
 
 // findings are the contents of catalog.DamageName.
 type findings struct {
-	Damage []catalog.Damage `json:"damage,omitempty"`
-	Facts  []string         `json:"facts,omitempty"` // the names of those objects
+	Damage  []catalog.Damage `json:"damage,omitempty"`
+	Facts   []string         `json:"facts,omitempty"`   // the names of those objects
+	Revoked []string         `json:"revoked,omitempty"` // likewise
 }
 
 // Report leaves in the store what Verify has found, for the backup's writer. If that is nothing, it deletes any earlier report.
 func (a *Archive) Report(ctx context.Context, v Verdict) error {
-	if len(v.found.Damage)+len(v.found.Facts) == 0 {
+	if len(v.found.Damage)+len(v.found.Facts)+len(v.found.Revoked) == 0 {
 		if _, err := a.Store.Get(ctx, catalog.DamageName); errors.Is(err, bucket.ErrMissing) {
 			return nil
 		}
 		return a.Store.Delete(ctx, catalog.DamageName)
 	}
-	text, _ := json.Marshal(findings{bounded(v.found.Damage), v.found.Facts})
+	text, _ := json.Marshal(findings{bounded(v.found.Damage), v.found.Facts, v.found.Revoked})
 	sealed, err := bucket.Seal(catalog.DamageName, text)
 	if err != nil {
 		return err
@@ -81,14 +82,14 @@ func (w *Writer) FindMissing(ctx context.Context) error {
 	}
 	all, stored := w.Catalog(), map[string]bool{}
 	sound := withoutObjects{w.store, all.Unsound}
-	for _, prefix := range []string{catalog.FactsPrefix, catalog.StatePrefix} {
+	for _, prefix := range []string{catalog.FactsPrefix, catalog.RevokedPrefix, catalog.StatePrefix} {
 		for name, err := range sound.List(ctx, prefix, "") {
 			if stored[name] = true; err != nil {
 				return err
 			}
 		}
 	}
-	var found findings
+	found := findings{Revoked: slices.DeleteFunc(revokedNames(all), func(name string) bool { return stored[name] })}
 	for group, g := range all.Groups {
 		if name := catalog.FactsName(group, g.Facts); !stored[name] {
 			found.Facts = append(found.Facts, name)
@@ -135,6 +136,10 @@ func (t *term) noteFindings(ctx context.Context, by catalog.Check, found finding
 		for group := range all.Groups {
 			if g := &all.Groups[group]; slices.Contains(found.Facts, catalog.FactsName(group, g.Facts)) && g.Spoilt != g.Facts {
 				g.Spoilt = g.Facts
+				t.changes++
+			}
+			if g := &all.Groups[group]; slices.Contains(found.Revoked, catalog.RevokedName(group, g.Revoked)) && g.SpoiltRevoked != g.Revoked {
+				g.SpoiltRevoked = g.Revoked
 				t.changes++
 			}
 		}

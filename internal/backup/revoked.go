@@ -19,6 +19,16 @@ import (
 
 const revokedPurpose = "harrowgate: a backup's revocations, version 1"
 
+// revokedNames returns those of the lists that a catalog has.
+func revokedNames(all *catalog.Catalog) (names []string) {
+	for group, g := range all.Groups {
+		if g.Revoked != 0 {
+			names = append(names, catalog.RevokedName(group, g.Revoked))
+		}
+	}
+	return names
+}
+
 // recallRevoked adds the revocations that an earlier run has stored, until this one has stored its own. It passes over a list that proves nothing.
 func (c *Copier) recallRevoked(ctx context.Context, t *term, operator *pki.Credential, now time.Time) error {
 	var number int
@@ -46,7 +56,9 @@ func (c *Copier) recallRevoked(ctx context.Context, t *term, operator *pki.Crede
 // storeRevoked stores the group's list if that has changed, or the operator's credential has.
 func (c *Copier) storeRevoked(ctx context.Context, t *term, operator *pki.Credential) error {
 	var listed bool
-	t.look(func(all *catalog.Catalog) { listed = c.signed != 0 && all.Groups[c.group].Revoked == c.signed })
+	t.look(func(all *catalog.Catalog) {
+		listed = c.signed != 0 && all.Groups[c.group].Revoked == c.signed && all.Groups[c.group].SpoiltRevoked != c.signed
+	})
 	if listed && c.signer == string(operator.Statement()) {
 		return nil
 	}

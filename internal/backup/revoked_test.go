@@ -3,6 +3,7 @@ package backup_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/backup"
 	"corvale.example/harrowgate/internal/backup/bucket"
+	"corvale.example/harrowgate/internal/backup/catalog"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -87,5 +89,22 @@ func TestARestartedBackupGivesBackOnlyRevocationsThatAnOperatorHasSigned(t *test
 				}
 			}
 		})
+	}
+}
+
+func TestADamagedListOfRevocationsIsStoredAnew(t *testing.T) {
+	w := newWorld(t, 1)
+	w.round()
+	name := catalog.RevokedName(0, w.writer.Catalog().Groups[0].Revoked)
+	w.store.objects[name] = []byte("rot")
+	for _, faults := range []int{1, 0} {
+		v, err := w.archive().Verify(t.Context())
+		if err := errors.Join(err, (&backup.Archive{Store: w.store}).Report(t.Context(), v), w.writer.ReadReport(t.Context())); err != nil || len(v.Faults) != faults {
+			t.Fatalf("verify finds %q, and should find %d: %v", v.Faults, faults, err)
+		}
+		if offered := w.writer.Catalog().Times(); v.Times.String() != offered.String() {
+			t.Errorf("it can restore %v, and not %v", v.Times, offered)
+		}
+		w.round()
 	}
 }

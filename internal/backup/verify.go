@@ -45,6 +45,10 @@ func (a *Archive) Verify(ctx context.Context) (Verdict, error) {
 			return v, err
 		}
 	}
+	lists, err := a.verifyRevoked(ctx, all)
+	if err != nil {
+		return v, err
+	}
 	var faults []fault
 	for i := range all.Chains {
 		found, err := a.verifyChain(ctx, all, &all.Chains[i])
@@ -64,6 +68,12 @@ func (a *Archive) Verify(ctx context.Context) (Verdict, error) {
 	if err != nil {
 		return v, err
 	}
+	for _, name := range revokedNames(now) { // a writer deletes a list as soon as there is a newer one
+		if lists[name] != nil {
+			v.Faults = append(v.Faults, lists[name].Error()+"; no restore needs it, but a restarted backup could not give those revocations back")
+			v.found.Revoked = append(v.found.Revoked, name)
+		}
+	}
 	for _, f := range faults {
 		if now.Concerns(f.Damage) {
 			v.Faults = append(v.Faults, f.err.Error())
@@ -76,6 +86,19 @@ func (a *Archive) Verify(ctx context.Context) (Verdict, error) {
 	v.conclude(all)
 	v.Bytes = a.BytesRead() - before
 	return v, nil
+}
+
+// verifyRevoked returns the damage to the signed lists of revocations, by their names. It checks no signature, which takes an operator's credential.
+func (a *Archive) verifyRevoked(ctx context.Context, all *catalog.Catalog) (map[string]error, error) {
+	damage := map[string]error{}
+	for _, name := range revokedNames(all) {
+		if _, err := a.get(ctx, name); IsDamage(err) {
+			damage[name] = err
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return damage, nil
 }
 
 // conclude takes the times from a catalog that has the damage which was found.

@@ -53,9 +53,10 @@ type Group struct {
 	Reserved int `json:"reserved,omitempty"`
 	// Spoilt is the last such number whose object was found damaged.
 	Spoilt int `json:"spoilt,omitempty"`
-	// Revoked and ReservedRevoked are as Facts and Reserved, for the signed list of its revocations. No restore needs that.
+	// These are as Facts, Reserved and Spoilt, for the signed list of its revocations. No restore needs that.
 	Revoked         int `json:"revoked,omitempty"`
 	ReservedRevoked int `json:"reserved_revoked,omitempty"`
+	SpoiltRevoked   int `json:"spoilt_revoked,omitempty"`
 }
 
 // ReserveRevoked is ReserveFacts for a signed list of revocations.
