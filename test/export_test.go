@@ -57,6 +57,7 @@ func TestExportLeavesOutWhatTheOtherSideOfASplitServes(t *testing.T) {
 	c.splitFirstGroup()
 	late := copyData()
 	c.goBack(0, "--data", early)
+	c.finishRestore()
 	c.command(argv("status --wait --timeout 50s"))
 	c.expectExported(c.writtenIn(0, written), late)
 }

@@ -184,3 +184,23 @@ func TestAnEdgeThatIsAddedAfterARetirementCanStopTheParent(t *testing.T) {
 	next.must(proves("edge-0"))
 	knownbug.Expect(t, proves(commandJSON[struct{ Name string }](next, "add-edge", "127.0.1.1").Name))
 }
+
+// The command finds group 0's primary, and that is gone by the time that group 1 has one.
+func TestRestoreFinishOutlastsAnElection(t *testing.T) {
+	c := start(t, local.Options{Replicas: 3, Edges: 1, Groups: 2})
+	c.issueByCommand("pump --role gateway --all-topics --follow commands/pump/")
+	c.storeWidely("kept")
+	c.command(argv("status --wait --timeout 50s"))
+	c.goBack(1)
+	c.must(local.Each(c.Group(1), (*local.Replica).Kill))
+	finished := make(chan error, 1)
+	go func() {
+		_, err := c.tryCommand(argv("restore finish --without-names --timeout 50s")...)
+		finished <- err
+	}()
+	time.Sleep(time.Second) // if either pause is too short, the command merely meets no election
+	c.must(local.Each(c.Group(0)[:2], (*local.Replica).Kill), local.Each(c.Group(1), (*local.Replica).Start))
+	_, err := c.Groups[1].Primary(c.ctx())
+	time.Sleep(time.Second)
+	c.must(err, local.Each(c.Group(0)[:2], (*local.Replica).Start), <-finished)
+}

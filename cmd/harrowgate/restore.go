@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -120,7 +121,7 @@ that was upgraded from 0.3.0 or earlier waits for before it deletes read records
 		}
 		given.earlier = earlier
 		admin.VisitParent(ctx, op.cluster)
-		groups, err := op.reviewRestores(ctx, given, kinds)
+		groups, err := op.reviewAcrossElections(ctx, given, kinds)
 		if err != nil {
 			return fmt.Errorf("the restore is NOT finished: %w", err)
 		}
@@ -139,6 +140,16 @@ that was upgraded from 0.3.0 or earlier waits for before it deletes read records
 			Groups []*groupRestore `json:"groups"`
 		}{orEmpty(groups)}, func(w io.Writer) { op.writeRestores(w, groups) }), err)
 	})
+}
+
+// reviewAcrossElections begins reviewRestores again if a group loses its primary meanwhile, since some of the steps wait for none.
+func (op *operator) reviewAcrossElections(ctx context.Context, given givenNames, kinds admin.TopicKinds) ([]*groupRestore, error) {
+	for end := time.Now().Add(op.timeout); ; time.Sleep(statusInterval) {
+		groups, err := op.reviewRestores(ctx, given, kinds)
+		if !errors.Is(err, admin.ErrNoPrimary) && !errors.Is(err, admin.ErrNotServing) || time.Now().After(end) || ctx.Err() != nil {
+			return groups, err
+		}
+	}
 }
 
 // reviewRestores gives the groups whose restores are unfinished what they lack, and returns what they then have.
