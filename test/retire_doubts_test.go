@@ -1,9 +1,14 @@
 package test
 
 import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/proto/pki"
 )
 
 func TestRetireWaitsForAStoppedEdge(t *testing.T) {
@@ -49,4 +54,34 @@ func TestRetireTellsApartTwoProgramsOnOneHostThatHaveNoCredentialFile(t *testing
 	write()
 	w.awaitSighting("gw.pem")
 	w.commandFails(argv("authority retire"), "in use: 1\n", "nothing was retired")
+}
+
+func TestRetireWaitsForACopyThatConnectedInACrowdWhileTheSignerWasDown(t *testing.T) {
+	w := startWithACopy(t)
+	w.awaitSighting("billing.pem")
+	w.must(w.Signer.Kill())
+	w.useTheCopy()
+	authority, err := w.Config.Authority()
+	w.must(err)
+	for i := range 1100 {
+		moved, err := authority.Issue(pki.Identity{Name: fmt.Sprint("gw-", i), Role: pki.RoleGateway})
+		w.must(err)
+		once := http.Client{Transport: &http.Transport{TLSClientConfig: moved.ClientTLS(pki.RoleEdge), DisableKeepAlives: true}}
+		w.eventually("a gateway has connected", func() error {
+			response, err := once.Get(w.HTTP()[0] + "/v1/time")
+			if err != nil {
+				return err
+			}
+			return response.Body.Close()
+		})
+	}
+	w.eventually("they have left the edge's memory", func() error {
+		_, err := os.Stat(filepath.Join(w.Config.EdgeDir(0), "handshakes.db"))
+		return err
+	})
+	w.must(w.Edges[0].Stop(), w.Edges[0].Start())
+	w.command(argv("status --wait --timeout 55s"))
+	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
+	w.must(w.Signer.Start())
+	w.awaitRecordedCopy()
 }

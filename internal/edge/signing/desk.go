@@ -47,6 +47,8 @@ type Desk struct {
 	log        *sparselog.Log
 	news       chan struct{}
 
+	overflow overflow
+
 	mu        sync.Mutex
 	waiting   map[uint64]*waiter
 	askers    map[string]bool // by the subject of their certificates

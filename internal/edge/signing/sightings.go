@@ -2,6 +2,7 @@ package signing
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -22,8 +23,8 @@ const (
 	SightingsFile = "handshakes.bin"
 	// maxSeen bounds the sightings outside a rotation. One that finds no room is made up for by a later handshake.
 	maxSeen = 8192
-	// maxSeenInRotation bounds them in one. Any more make "authority retire" refuse.
-	maxSeenInRotation = 1 << 15
+	// maxSeenInRotation bounds those in memory in one, if the overflow cannot take them. Any more make "authority retire" refuse.
+	maxSeenInRotation = 1 << 17
 	// recordPatience is how long one signer has to record a sighting before another is shown it.
 	recordPatience = time.Second
 	// The file is written at most once in savePause, plus saveRest for each sighting in it.
@@ -53,8 +54,9 @@ type showing struct {
 
 // sightings are those that the signer has yet to record.
 type sightings struct {
-	Held map[sightingKey]sighting
-	Lost pki.Pin // the old authority of the last rotation in which one was lost
+	Held   map[sightingKey]sighting
+	Lost   pki.Pin // the old authority of the last rotation in which one was lost
+	Latest pki.Pin // and of the last in which one was made
 
 	unshown bool // some may be
 	unsaved bool
@@ -62,6 +64,7 @@ type sightings struct {
 
 func (s *sightings) note(key sightingKey, seen sighting) {
 	earlier, known := s.Held[key]
+	s.Latest = cmp.Or(seen.Rotation, s.Latest)
 	switch {
 	case known:
 		seen.First = earlier.First
@@ -72,6 +75,15 @@ func (s *sightings) note(key sightingKey, seen sighting) {
 		return
 	}
 	s.Held[key], s.unshown, s.unsaved = seen, true, s.unsaved || seen.Rotation != ""
+}
+
+// takeBack adds one that is older than any that is held under its key.
+func (s *sightings) takeBack(key sightingKey, seen sighting) {
+	if later, known := s.Held[key]; known {
+		later.First, later.shown = seen.First, showing{}
+		seen = later
+	}
+	s.Held[key], s.unshown, s.unsaved = seen, true, true
 }
 
 func (s *sightings) lose(rotation pki.Pin) {
@@ -117,6 +129,7 @@ func (s *sightings) show(work *renewal.Work, report *renewal.Report, now time.Ti
 
 // Load reads the sightings in an edge's folder, before any other use of the desk. rotation is as for Saw.
 func (d *Desk) Load(dir string, rotation []pki.Pin) {
+	d.overflow.path = filepath.Join(dir, overflowFile)
 	text, err := os.ReadFile(filepath.Join(dir, SightingsFile))
 	if err == nil {
 		err = gob.NewDecoder(bytes.NewReader(text)).Decode(&d.seen)
@@ -130,17 +143,22 @@ func (d *Desk) Load(dir string, rotation []pki.Pin) {
 
 // KeepSaving writes them there whenever they have changed, and once more when ctx ends.
 func (d *Desk) KeepSaving(ctx context.Context, dir string) {
-	for pause, ended := savePause, false; !ended; {
+	var due time.Time
+	for ended := false; !ended; {
+		var err error
 		select {
 		case <-ctx.Done():
 			ended = true
-		case <-time.After(pause):
+		case <-time.After(savePause):
+			err = d.balance(dir)
 		}
-		count, err := d.save(dir)
+		if ended || time.Now().After(due) {
+			count, unsaved := d.save(dir)
+			err, due = errors.Join(err, unsaved), time.Now().Add(saveRest*time.Duration(count))
+		}
 		if err != nil {
 			d.log.Warn("cannot store the handshakes of this rotation, so keep the signer running", "error", err)
 		}
-		pause = savePause + saveRest*time.Duration(count)
 	}
 }
 
@@ -150,7 +168,7 @@ func (d *Desk) save(dir string) (count int, _ error) {
 		d.mu.Unlock()
 		return 0, nil
 	}
-	copied := sightings{Held: maps.Clone(d.seen.Held), Lost: d.seen.Lost}
+	copied := sightings{Held: maps.Clone(d.seen.Held), Lost: d.seen.Lost, Latest: d.seen.Latest}
 	d.seen.unsaved = false
 	d.mu.Unlock()
 	var text bytes.Buffer

@@ -1,11 +1,13 @@
 package signing
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/renewal"
 )
 
@@ -53,15 +55,82 @@ func TestAnEdgeRemembersThatItHasLostASighting(t *testing.T) {
 	}
 }
 
+// meetFleet has the desk of a folder see so many clients of the old authority, and save them.
+func meetFleet(t *testing.T, dir string, clients int, at time.Time) {
+	t.Helper()
+	d := NewDesk(nil, nil, nil)
+	d.Load(dir, nil)
+	for i := range clients {
+		name := fmt.Sprint("gw-", i)
+		d.seen.note(sightingKey{Signature: name}, sighting{Certificate: []byte(name), First: at, Last: at, Rotation: "old", Behind: &renewal.Client{Name: name}})
+		if i%20_000 == 0 || i == clients-1 {
+			err := d.balance(dir)
+			if _, unsaved := d.save(dir); errors.Join(err, unsaved) != nil {
+				t.Fatal(err, unsaved)
+			}
+			if len(d.seen.Held) > spillAlone {
+				t.Fatalf("%d stay in memory", len(d.seen.Held))
+			}
+		}
+	}
+}
+
 func TestAnEdgeKeepsALargeFleetsHandshakesWhileTheSignerIsDown(t *testing.T) {
-	const fleet = 100_000
-	s := sightings{Held: map[sightingKey]sighting{}}
-	for i := range fleet {
-		s.note(sightingKey{Signature: fmt.Sprint(i)}, sighting{Rotation: "old"})
+	const fleet, twice = 100_000, 2000
+	dir, d := t.TempDir(), NewDesk(nil, nil, nil)
+	meetFleet(t, dir, fleet, time.Now().Add(-2*time.Hour))
+	meetFleet(t, dir, twice, time.Now())
+	meetFleet(t, dir, 10, time.Now()) // which stay in memory
+	d.Load(dir, nil)
+	listed := map[string]bool{}
+	for query, more := (renewal.UsesQuery{Authority: "old"}), true; more; {
+		page := d.Uses(query, nil)
+		if more = page.More; page.Lost {
+			t.Fatal("some are lost")
+		}
+		for _, use := range page.Uses {
+			listed[use.Name], query.After = true, use.Name
+		}
 	}
-	var err error
-	if s.Lost != "" {
-		err = fmt.Errorf("it has kept %d of %d", len(s.Held), fleet)
+	early, late := map[string]bool{}, map[string]bool{}
+	d.exchanges++
+	for report := (renewal.Report{Run: "signer", Number: 1}); len(d.seen.Held) > 0; report.Number++ {
+		var work renewal.Work
+		d.seen.show(&work, &report, time.Now())
+		for i, name := range work.Seen {
+			if work.Ages[i].First > time.Hour {
+				early[string(name)] = true
+			}
+			if work.Ages[i].Last < time.Hour {
+				late[string(name)] = true
+			}
+		}
+		report.Recorded = report.Number
+		d.seen.settle(&report, time.Now())
+		if err := d.balance(dir); err != nil {
+			t.Fatal(err)
+		}
 	}
-	knownbug.Expect(t, err)
+	if _, err := os.Stat(d.overflow.path); len(listed) != fleet || len(early) != fleet || len(late) != twice || err == nil {
+		t.Errorf("it lists %d, and shows the signer %d first handshakes and %d later ones; its file: %v", len(listed), len(early), len(late), err)
+	}
+}
+
+func TestADamagedOverflowCountsAsALossInItsRotationAlone(t *testing.T) {
+	for _, from := range []int{0, 2 * os.Getpagesize()} {
+		dir, d := t.TempDir(), NewDesk(nil, nil, nil)
+		meetFleet(t, dir, 2*spillAlone, time.Now())
+		d.Load(dir, nil)
+		text, err := os.ReadFile(d.overflow.path)
+		copy(text[from:], bytes.Repeat([]byte{0xa5}, len(text)))
+		if err := errors.Join(err, os.WriteFile(d.overflow.path, text, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		before := d.Uses(renewal.UsesQuery{Authority: "old"}, nil).Lost
+		d.exchanges++
+		err = d.balance(dir)
+		if !before || err == nil || !d.Uses(renewal.UsesQuery{Authority: "old"}, nil).Lost || d.Uses(renewal.UsesQuery{Authority: "later"}, nil).Lost {
+			t.Errorf("damage from byte %d is not reported for its rotation alone: %v", from, err)
+		}
+	}
 }

@@ -64,6 +64,19 @@ func (d *Desk) Uses(query renewal.UsesQuery, open []any) (page renewal.UsesPage)
 			page.Uses = append(page.Uses, renewal.Use{Client: c.Client, Open: true, Age: sinceStart() - c.opened})
 		}
 	}
+	add := func(seen sighting) {
+		if seen.Behind != nil && isWanted(&visitor{*seen.Behind, unique.Make(seen.Rotation)}) {
+			page.Uses = append(page.Uses, renewal.Use{Client: *seen.Behind, Age: time.Since(seen.Last)})
+		}
+	}
+	d.overflow.Lock()
+	defer d.overflow.Unlock()
+	others := len(page.Uses)
+	unread := d.overflow.each(query.After+"\x01", func(s spilled) bool {
+		add(s.Seen)
+		n := len(page.Uses) // one use of a further name ends the page below, before that name
+		return n-others <= usesPage || page.Uses[n-1].Name == page.Uses[n-2].Name
+	})
 	d.mu.Lock()
 	for _, generation := range d.recent {
 		for v, last := range generation {
@@ -73,11 +86,9 @@ func (d *Desk) Uses(query renewal.UsesQuery, open []any) (page renewal.UsesPage)
 		}
 	}
 	for _, seen := range d.seen.Held {
-		if seen.Behind != nil && isWanted(&visitor{*seen.Behind, unique.Make(seen.Rotation)}) {
-			page.Uses = append(page.Uses, renewal.Use{Client: *seen.Behind, Age: time.Since(seen.Last)})
-		}
+		add(seen)
 	}
-	page.Lost = d.seen.Lost == query.Authority
+	page.Lost = d.seen.Lost == query.Authority || unread != nil
 	d.mu.Unlock()
 	slices.SortFunc(page.Uses, func(a, b renewal.Use) int { return strings.Compare(a.Name, b.Name) })
 	for end := usesPage; end < len(page.Uses); end++ {
