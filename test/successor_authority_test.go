@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/releases"
 	"corvale.example/harrowgate/internal/ops/config"
 )
 
@@ -28,6 +30,19 @@ func TestASuccessorsRetireWaitsForWhatItsParentMayHaveSigned(t *testing.T) {
 }
 
 func TestASuccessorWorksUnderAnAuthorityThatAllowsOnlyItsParentsID(t *testing.T) {
+	meetConstrainedSuccessor(t)
+}
+
+func TestAReleasesClientAcceptsAConstrainedSuccessorThatANewerOneHasMet(t *testing.T) {
+	release, w := buildRelease(t, releases.Format5), meetConstrainedSuccessor(t)
+	publish := fmt.Sprintf("echo x | %s publish meters/gw/a --edges %s ", release.binary, w.Gateways()[0])
+	w.run("mkdir apart; cp gw.pem apart; export XDG_STATE_HOME=$PWD/apart; " + publish + "--credential apart/gw.pem --timeout 50s")
+	_, err := w.try(publish + "--credential gw.pem --timeout 3s")
+	knownbug.Expect(t, err)
+}
+
+// meetConstrainedSuccessor returns one whose authority allows only its parent's id. A client has written to it with gw.pem.
+func meetConstrainedSuccessor(t *testing.T) workbench {
 	w := startParent(t).workbench()
 	w.command(listOf("authority", "request", "--out", w.path("grid.csr")))
 	w.run(fmt.Sprintf(`root corporate; sign corporate grid '%s\nnameConstraints=critical,permitted;URI:%v'`, intermediate, w.Config.ID))
@@ -45,4 +60,5 @@ func TestASuccessorWorksUnderAnAuthorityThatAllowsOnlyItsParentsID(t *testing.T)
 	defer gateway.Kill()
 	next.publish(gateway, "meters/gw/a", "x")
 	workbench{next, w.dir}.run(fmt.Sprintf("ls harrowgate-*-%v.replaced; since gw.pem", w.Config.ID), "commit")
+	return workbench{next, w.dir}
 }

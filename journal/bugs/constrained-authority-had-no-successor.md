@@ -6,4 +6,4 @@
 - **Fix:** Under such an authority the host stays the allowed id. The fragment has the real one, and the clusters that it replaces.
 - **Rejected:** Refusing such an intermediate would not help a cluster that has one. Its devices trust no other.
 - **Test:** `TestASuccessorWorksUnderAnAuthorityThatAllowsOnlyItsParentsID`.
-- **Cost:** Clients of 0.5.0 do not learn from such a successor that its parent is replaced. One that finds a newer client's `.replaced` file takes the successor for the parent, and refuses it.
+- **Cost:** Clients of 0.5.0 do not learn from such a successor that its parent is replaced. One that finds a newer client's `.replaced` file takes the successor for the parent, and refuses it. `TestAReleasesClientAcceptsAConstrainedSuccessorThatANewerOneHasMet` is expected to fail.

@@ -5,3 +5,4 @@
 - **Cause:** It reported read errors, but not wrong checksums.
 - **Fix:** It reports both.
 - **Test:** `TestRevocationsAroundABadSectorAreRescued`.
+- **Still open:** A revocation whose only copy is destroyed is lost. `TestASalvageKeepsARevocationWhoseOnlyCopyIsDamaged` is expected to fail. Left to try: also read the copies that the old edges keep.

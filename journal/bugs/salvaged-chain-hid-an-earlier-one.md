@@ -6,3 +6,4 @@
 - **Fix:** The oldest chain with a time is taken, and no chain offers the time before a seam. A catalog of 0.5.0 does not list seams, so a restore or a replay first reads the entries around its time.
 - **Test:** `TestEveryTimeThatIsOfferedCanBeRestoredWhateverTheStoreDoes`, `TestAnOlderCatalogGivesNoTimeThatASalvageLost`.
 - **Cost:** A replay from any but a group's first log reads its stretch twice.
+- **Still open:** With a catalog of 0.5.0, `backup` prints times that a restore refuses. Its writer would have to read the whole log again, and has no key to an encrypted one. `TestABackupWithAnOlderCatalogOffersNoTimeThatASalvageLost` is expected to fail. Left to try: have `verify` leave the seams in its report.
