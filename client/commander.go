@@ -66,6 +66,7 @@ type Commander struct {
 	caller *commandCaller
 	ask    commanding.Asker
 	rights []string
+	failed failedSends
 
 	stopRenewing func(patience time.Duration)
 }
@@ -82,7 +83,7 @@ func NewCommander(cfg CommanderConfig) (*Commander, error) {
 	}
 	edges.transport = &TLSTransport{Config: cfg.Credential.TLSConfig()}
 	caller := &commandCaller{edges: edges}
-	return &Commander{caller, caller.ask, id.Topics, edges.keepRenewing(cfg.Credential)}, nil
+	return &Commander{caller: caller, ask: caller.ask, rights: id.Topics, stopRenewing: edges.keepRenewing(cfg.Credential)}, nil
 }
 
 // Close ends the connection, and makes every call fail.
@@ -107,6 +108,7 @@ func (c *Commander) Send(ctx context.Context, command Command) (CommandStatus, e
 		left := min(time.Until(command.Expires), time.Until(command.Expires.Round(0)))
 		return clock + uint64(max(0, left.Milliseconds()))
 	})
+	c.failed.note(command.ID, plan.Parts[0].Digest, err != nil)
 	return status, withCause(err)
 }
 
@@ -128,8 +130,14 @@ func (c *Commander) Recipients(ctx context.Context, id string, fates ...Fate) (m
 
 // Cancel calls a command off, and names the recipients for which that came too late, under [FateDelivered] and
 // [FateMayHaveHad]. No other ever gets the payload, and the id sends nothing more. That holds for an id that gives [ErrNoCommand] too.
+// If this Commander's last Send of the id failed, it means that command, and gives [ErrRefused] if the id is another sender's for another.
 func (c *Commander) Cancel(ctx context.Context, id string) (status CommandStatus, reached map[Fate][]string, err error) {
-	if status, err = c.ask.Cancel(ctx, id); err == nil {
+	if digest, failed := c.failed.find(id); failed {
+		status, err = c.ask.CancelFailed(ctx, id, digest)
+	} else {
+		status, err = c.ask.Cancel(ctx, id)
+	}
+	if err == nil {
 		reached, err = c.ask.List(ctx, id, commanding.Reached)
 	}
 	return status, reached, withCause(err)

@@ -2,6 +2,7 @@ package test
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/knownbug"
 )
 
 // deviceArgs returns the arguments with which a gateway consumes its commands under a name.
@@ -316,6 +318,48 @@ func TestASenderOfManySmallCommandsIsNotThrottled(t *testing.T) {
 }
 
 // The cluster cannot tell this sender from a supervisor, since none of its parts has arrived.
+func TestACancellationAfterAFailedSendSparesAnotherSendersCommand(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup)
+	north, twin := c.commander("north", "--role gateway --topics commands/north/"), c.commander("twin", "--role gateway --topics commands/")
+	_, err := north.Send(c.ctx(), client.Command{ID: "peak", Topic: "commands/north/{name}/", Recipients: []string{"valve"}})
+	c.must(err)
+	_, err = twin.Send(c.ctx(), shed("same", "pump"))
+	c.must(err)
+	ended, end := context.WithCancel(c.ctx())
+	end()
+	c.must(c.Edges[0].Pause())
+	for _, id := range []string{"peak", "same"} {
+		if _, err := c.control.Send(ended, shed(id, "pump")); err == nil {
+			t.Fatal("a send succeeded without an edge")
+		}
+	}
+	c.must(c.Edges[0].Resume())
+	if status, _, err := c.control.Cancel(c.ctx(), "same"); err != nil || status.Cancelled != 1 {
+		t.Errorf("cancelling the same command from another sender gave %+v: %v", status, err)
+	}
+	if _, _, err := c.control.Cancel(c.ctx(), "peak"); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("the cancellation gave %v", err)
+	}
+	if _, err := c.control.Send(c.ctx(), shed("peak", "pump")); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("the late part gave %v", err)
+	}
+	isLive := func() error {
+		status, err := north.Status(c.ctx(), "peak")
+		c.must(err)
+		return mentions(status.State, listOf("live"))
+	}
+	c.must(isLive())
+
+	credential, err := client.ParseCredential(c.credentials["control@group-0"].PEM())
+	c.must(err)
+	restarted, err := client.NewCommander(client.CommanderConfig{Edges: c.Gateways(), Credential: credential})
+	c.must(err)
+	defer restarted.Close()
+	_, _, _ = restarted.Cancel(c.ctx(), "peak")
+	shown := isLive()
+	t.Run("from another process", func(t *testing.T) { knownbug.Expect(t, shown) })
+}
+
 func TestACancellationWithoutACommandOfItsOwnStopsAnothersAndALatePart(t *testing.T) {
 	c := startControlRoom(t, oneSmallGroup)
 	north := c.commander("north", "--role gateway --topics commands/north/")

@@ -164,23 +164,28 @@ func (ask Asker) sendParts(ctx context.Context, p *Plan, window int, expiry func
 
 // Status describes a command.
 func (ask Asker) Status(ctx context.Context, id string) (Status, error) {
-	return ask.operate(ctx, wire.FleetStatus, id)
+	return ask.operate(ctx, &wire.FleetRequest{Op: wire.FleetStatus, ID: []byte(id)})
 }
 
 // Cancel ends a command. From then on only the recipients that are in Reached can have had it.
 func (ask Asker) Cancel(ctx context.Context, id string) (Status, error) {
-	return ask.operate(ctx, wire.FleetCancel, id)
+	return ask.operate(ctx, &wire.FleetRequest{Op: wire.FleetCancel, ID: []byte(id)})
+}
+
+// CancelFailed is Cancel after a Send that has failed. It spares another sender's command that only has the same id.
+func (ask Asker) CancelFailed(ctx context.Context, id string, digest [16]byte) (Status, error) {
+	return ask.operate(ctx, &wire.FleetRequest{Op: wire.FleetCancel, ID: []byte(id), Page: wire.MarkOf(digest)})
 }
 
 // Reached is the fates of the recipients that had a command, or may have. Once it has ended, no recipient enters or leaves them.
 const Reached wire.Fates = 1<<wire.FateDelivered | 1<<wire.FateMayHaveHad
 
-func (ask Asker) operate(ctx context.Context, op wire.FleetOp, id string) (Status, error) {
-	a, err := ask.call(ctx, &wire.FleetRequest{Op: op, ID: []byte(id)})
+func (ask Asker) operate(ctx context.Context, m *wire.FleetRequest) (Status, error) {
+	a, err := ask.call(ctx, m)
 	if err != nil {
 		return Status{}, err
 	}
-	return statusOf(id, a), nil
+	return statusOf(string(m.ID), a), nil
 }
 
 // List returns the names of the stored recipients that have some fates, under the name of each of those fates.

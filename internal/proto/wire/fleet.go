@@ -165,9 +165,14 @@ type FleetRequest struct {
 	Part FleetPart // of a FleetSend
 
 	// List asks for a page of the recipients that have these fates. Page is 0, or a FleetAnswer's NextPage.
+	// In a FleetCancel without a List, Page may be the MarkOf a command that its sender has failed to send.
+	// From format 6 on, it then cancels another sender's command only if that has the same mark.
 	List Fates
 	Page uint32
 }
+
+// MarkOf shortens a FleetPart.Digest to a number other than 0.
+func MarkOf(digest [16]byte) uint32 { return le.Uint32(digest[:]) | 1 }
 
 // A FleetPart is a command for some consecutive recipients of its list. It uses a commit number for each.
 //

@@ -30,6 +30,11 @@ func (c *summary) isNarrow() bool {
 	return !c.claims(level + "/")
 }
 
+// isSparedBy reports whether a cancellation says that it means another command: see wire.FleetRequest.Page.
+func (c *summary) isSparedBy(call Call) bool {
+	return call.Format >= wire.Format6 && call.List == 0 && call.Page != 0 && call.Page != wire.MarkOf(c.digest) && c.sender != string(call.Sender)
+}
+
 // own returns the caller's own command of the call's id, or nil.
 func (t *Table) own(call Call) *command {
 	return first(t.byID[string(call.ID)], func(c *command) bool { return c.sender == string(call.Sender) })

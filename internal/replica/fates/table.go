@@ -273,8 +273,12 @@ func (t *Table) Cancel(call Call) (_ wire.Result, reason string) {
 	if !c.allows(call.Sender, call.Rights) {
 		return wire.Forbidden, notAllowed
 	}
-	if c.sender != string(call.Sender) && c.isNarrow() {
+	spared := c.isSparedBy(call)
+	if spared || c.sender != string(call.Sender) && c.isNarrow() {
 		_, _ = t.early.remember(call, t.now) // a command that is on its way may be meant; a full list must not keep this one from being cancelled
+	}
+	if spared {
+		return wire.Conflict, "the command that failed to be sent is not stored; another sender's has this id, and has not been cancelled"
 	}
 	if c.live(t.now) {
 		c.cancelled, c.changed = call.At, t.now
