@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/lab/slow"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -29,4 +30,22 @@ func TestAnHTTPSRepeatGetsItsReplyThoughEveryCommitIsSlow(t *testing.T) {
 		t.Errorf("the repeat was answered %+v", answer)
 	}
 	c.expectRecords("meter", "reading")
+}
+
+func TestFleetCommandsArriveThoughEveryCommitIsSlow(t *testing.T) {
+	slow.Skip(t)
+	c := startControlRoom(t, local.Options{Replicas: 3, Edges: 1, Faults: true}, "web", "stream")
+	delay := func(d time.Duration) { c.must(c.EachReplica(func(r *local.Replica) error { return r.SlowSyncs(d) })) }
+	web := c.webDevice("web")
+	c.order(shed("first", "web", "stream"))
+	c.order(shed("second", "web", "stream")) // a second line needs a report to the log
+	delay(2200 * time.Millisecond)
+	lines := web.call(http.MethodGet, "records?", "first", "second")
+	stream := c.listen("stream")
+	_, batch := c.readUntil(stream, "second")
+	delay(0)
+	web.raise("commit", lines[1].Commit)
+	c.must(stream.Commit(c.ctx(), batch.Through))
+	c.awaitFates("first", 0, 2, 0, 0, 0)
+	c.awaitFates("second", 0, 2, 0, 0, 0)
 }

@@ -45,6 +45,7 @@ func (c *Core) Cluster(now time.Duration) reads.Cluster {
 	cluster := reads.Cluster{Replicas: make([]reads.Replica, c.Uplink.Size()), Commit: c.Uplink.Commit(), CutOff: !c.Uplink.InTouch(now)}
 	cluster.ExpiryClock, cluster.Date = c.Uplink.ExpiryClock(now), c.Uplink.Date(now)
 	cluster.Lineup, cluster.Generation, cluster.Map = c.Uplink.Lineups().Current.Number, c.generation(), c.config.Map
+	cluster.AnswerWait = c.Uplink.AnswerWait(now)
 	cluster.Revoked, c.newlyRevoked = c.newlyRevoked, nil
 	for i := range cluster.Replicas {
 		if s, serves := c.Uplink.Serving(now, i); serves {

@@ -1,7 +1,10 @@
-# Open: slow commits stop fleet commands
+# Slow commits stopped fleet commands
 
 - **Found by:** an independent test, by a model, which delayed each sync with `strace`.
-- **How it shows:** With syncs of 1.5 or 2.2 s, each poll of an HTTPS gateway got 503 after 2 s. At 2.2 s `consume` got nothing either. Writes and ordinary commands worked. 0.5.0 does the same. At 1.1 s, a response with two commands now fails once, since it needs a second commit.
-- **Cause, by reading:** The fixed `patience` in `internal/edge/reads` covers the commit of the permit, and each retry asks for a new one. `reportPatience` in `internal/edge/httpsdoor` is as long.
-- **Left to try:** Wait for a permit while the primary answers, or let a retry use the one that has been granted since.
-- **Test:** None yet.
+- **How it showed:** With syncs of 1.5 or 2.2 s, each poll of an HTTPS gateway got 503 after 2 s. At 2.2 s `consume` got nothing either. Writes and ordinary commands worked. 0.5.0 does the same.
+- **Cause:** An answer waited a fixed 2 s for its permit to be committed, and each retry asked for a new one. The reports of an HTTPS read had the same limit.
+- **Fix:** Both now go by the slowest answer of the last minute, [as HTTPS writes do](https-writes-never-answered-on-slow-disks.md). So the first poll may still fail. While other readers wait for memory, the 2 s still hold.
+- **A trap:** Expiry is judged by the permit's clock plus its whole round trip. After a long wait that would call a command expired many seconds early, so its reader is told to retry instead.
+- **Rejected:** Keeping a late permit for the retry, which may come to another edge.
+- **Cost:** Within a minute of a stall, a second stall is reported later than after 2 s.
+- **Tests:** `TestFleetCommandsArriveThoughEveryCommitIsSlow` and `TestASlowPermitIsUsedUnlessItWouldEndACommandMuchTooEarly`.

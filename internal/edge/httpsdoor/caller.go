@@ -193,6 +193,11 @@ func ask[A, M any](c *call, set func(*edge.Request, *edge.Identity, M) error, m 
 	return answer, nil, nil
 }
 
+func answerWait(group *hub.Hub) time.Duration {
+	defer group.Unlock()
+	return group.Core.Uplink.AnswerWait(group.Lock())
+}
+
 // await returns nil if no answer comes from a group in time.
 func (c *caller) await(ctx context.Context, group *hub.Hub) wire.Message {
 	for began, waits := time.Now(), true; waits; {
@@ -202,9 +207,7 @@ func (c *caller) await(ctx context.Context, group *hub.Hub) wire.Message {
 		case <-ctx.Done():
 			waits = false
 		case <-time.After(callTimeout):
-			now := group.Lock()
-			waits = time.Since(began) < min(2*group.Core.Uplink.SlowestAnswer(now), slowCallTimeout)
-			group.Unlock()
+			waits = time.Since(began) < answerWait(group)
 		}
 	}
 	// The next call starts afresh, so this one's late answer cannot reach it.

@@ -25,11 +25,8 @@ const (
 	httpIdleTimeout   = 2 * time.Minute
 	maxHeaderBytes    = 8 << 10
 	// callTimeout is how long a call waits for the cluster before it is told
-	// retry_later. It outlasts a failover many times over.
+	// retry_later. It outlasts a failover many times over. While answers are slower, see answerWait.
 	callTimeout = 3 * time.Second
-	// While answers are slower than that, a call waits twice as long as they take, up to slowCallTimeout.
-	// Otherwise each repeat would be logged, and none would get its answer.
-	slowCallTimeout = 30 * time.Second
 	// callRetry is the retry time given when the cluster does not answer.
 	callRetry = 200 * time.Millisecond
 )

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/edge"
+	"corvale.example/harrowgate/internal/edge/hub"
 	"corvale.example/harrowgate/internal/edge/reads"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
@@ -11,7 +12,7 @@ import (
 // A gateway raises its position by a bare number, which does not say which fleet commands its program has had.
 // So from format 6 on, the edge reports to the log what the gateway's reads show of that. Commands are all in the first group.
 
-// reportPatience is how long an answer waits for one round of reports.
+// reportPatience is how long an answer waits for one round of reports, unless answerWait is longer.
 const reportPatience = 2 * time.Second
 
 // readsAreReported says whether that applies to the caller.
@@ -46,7 +47,7 @@ func (s *source) reportStart() bool {
 	report := wire.ListingNote{Reader: l.reader(), From: s.from.After}.HandOver()
 	h.Core.ProbeHandOver(h.Lock(), report, func(is bool) { needless <- is })
 	h.Unlock()
-	return allTrue(needless) || l.logReports(report)
+	return allTrue(h, needless) || l.logReports(report)
 }
 
 // reportLines tells the log which lines follow a fleet command in the response, and reports whether the answer may be given.
@@ -107,20 +108,22 @@ func (c *call) logReports(reports ...wire.HandOver) bool {
 		h.Core.HandOver(now, report, func(a *wire.FleetAnswer) { logged <- a.Result == wire.OK })
 	}
 	h.Unlock()
-	return allTrue(logged)
+	return allTrue(h, logged)
 }
 
-// allTrue waits for as many answers as the channel has room for, but no longer than reportPatience.
-func allTrue(answers <-chan bool) bool {
-	late := time.After(reportPatience)
-	for range cap(answers) {
+// allTrue waits for as many of a group's answers as the channel has room for. It returns false if they are late.
+func allTrue(group *hub.Hub, answers <-chan bool) bool {
+	began, late := time.Now(), time.Tick(reportPatience)
+	for left := cap(answers); left > 0; {
 		select {
 		case ok := <-answers:
-			if !ok {
+			if left--; !ok {
 				return false
 			}
 		case <-late:
-			return false
+			if time.Since(began) >= answerWait(group) {
+				return false
+			}
 		}
 	}
 	return true

@@ -106,10 +106,12 @@ func (c *Core) Permitted(now time.Duration, m *wire.FleetAnswer) {
 	c.giveUpOnPermits()
 	p := &c.permits
 	latest := (&expiry{sentAt: p.askedAt, clock: m.Clock}).latest(now)
+	// A slow request must not end a command's life much too early, so the reader of such a command asks again.
+	sure := max(m.Clock, c.expiry.earliest(now)) + uint64(longestJudging.Milliseconds())
 	for i, asked := range p.asked {
 		switch a := asked.answer; {
 		case !a.unjudged:
-		case m.Result != wire.OK || len(m.Data) != len(p.asked):
+		case m.Result != wire.OK || len(m.Data) != len(p.asked), latest > sure && expiresWithin(a, sure, latest):
 			c.giveUpJudging(asked.reader, a)
 			a.release()
 		default:
@@ -122,13 +124,22 @@ func (c *Core) Permitted(now time.Duration, m *wire.FleetAnswer) {
 	p.asked = p.asked[:0]
 }
 
+// permitPatience allows for the request that is under way, and then the answer's own, however slow commits are.
+// But dropStalled must never meet an answer that its door has yet to get.
+func (c *Core) permitPatience() time.Duration {
+	if c.lacksRoom() {
+		return longestJudging
+	}
+	return max(longestJudging, c.replicas.AnswerWait*3/2)
+}
+
 // giveUpOnPermits refuses the answers that have waited too long.
 func (c *Core) giveUpOnPermits() {
 	p := &c.permits
 	for ; len(p.waiting) > 0; p.waiting[0], p.waiting = nil, p.waiting[1:] {
 		oldest := p.waiting[0]
 		if a := oldest.answer; a.unjudged {
-			if !c.replicas.CutOff && c.now-a.since < longestJudging {
+			if !c.replicas.CutOff && c.now-a.since < c.permitPatience() {
 				break
 			}
 			c.giveUpJudging(oldest.reader, a)

@@ -7,14 +7,18 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
+func (w *world) fleetCommand(id string, life time.Duration) {
+	w.command(id, life)
+	w.log[len(w.log)-1].Headers = wire.Headers(nil).Add([]byte(wire.CommandHeader), []byte(id))
+	w.log[len(w.log)-1].Session = wire.SessionID(w.head())
+}
+
 // awaitPermits writes three fleet commands, of which the second expires in a second, and has a gateway ask for them.
 func awaitPermits(t *testing.T, request Request) (*world, *listener) {
 	w := newWorld(t)
 	request.After, request.Gateway = w.head(), true
 	for i, id := range []string{"a", "b", "c"} {
-		w.command(id, time.Duration(i%2)*time.Second)
-		w.log[len(w.log)-1].Headers = wire.Headers(nil).Add([]byte(wire.CommandHeader), []byte(id))
-		w.log[len(w.log)-1].Session = wire.SessionID(w.head())
+		w.fleetCommand(id, time.Duration(i%2)*time.Second)
 	}
 	l := w.listen(request)
 	if w.pass(5 * tick); len(l.answers) > 0 || w.handOver.Len() != 3 {
@@ -62,6 +66,22 @@ func TestTheLogIsToldOfACommandThatMayNotFitItsClient(t *testing.T) {
 	for limit, want := range map[int]bool{0: false, 30: true, 300: false} {
 		if w, _ := awaitPermits(t, Request{MaxPacket: limit}); w.handOver.At(0).Unsure != want {
 			t.Errorf("with packets of up to %d bytes the edge asks for %+v", limit, w.handOver.At(0))
+		}
+	}
+}
+
+func TestASlowPermitIsUsedUnlessItWouldEndACommandMuchTooEarly(t *testing.T) {
+	for life, want := range map[time.Duration]string{time.Minute: "a=a", 9 * time.Second: ""} {
+		w := newWorld(t)
+		w.cluster.AnswerWait = 10 * time.Second
+		request := Request{Gateway: true}
+		request.After = w.head()
+		w.fleetCommand("a", life)
+		l := w.listen(request)
+		w.pass(6 * time.Second)
+		w.core.Permitted(w.now, &wire.FleetAnswer{Result: wire.OK, Clock: w.clock(), Data: []byte{byte(wire.PermitGranted)}})
+		if len(l.answers) != 1 || l.String() != want || (l.answers[0].Result == wire.RetryLater) != (want == "") {
+			t.Errorf("with a life of %v the gateway got %d answers with %q", life, len(l.answers), l)
 		}
 	}
 }

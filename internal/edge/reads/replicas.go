@@ -31,6 +31,8 @@ type Cluster struct {
 	Map        *wire.Map // of the cluster's groups, or nil if none has been split
 	// CutOff says that another edge may do better.
 	CutOff bool
+	// AnswerWait is how long the answer to a logged command is worth waiting for.
+	AnswerWait time.Duration
 	// ExpiryClock and Date are the edge's own count of the cluster's times at one instant, in milliseconds. It may be behind.
 	ExpiryClock, Date uint64
 	// Revoked has the wire.ReaderOf each credential of which a certificate has been revoked since the last Tick.

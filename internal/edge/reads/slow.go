@@ -21,9 +21,11 @@ type slowRoom struct {
 	bytes   int
 }
 
+func (c *Core) lacksRoom() bool { return len(c.queued) > 0 && c.held-c.leaving > wire.MaxFetchRoom*3/4 }
+
 // dropStalled makes room for those who wait.
 func (c *Core) dropStalled() {
-	for len(c.queued) > 0 && c.held-c.leaving > wire.MaxFetchRoom*3/4 && c.untaken.Len() > 0 {
+	for c.lacksRoom() && c.untaken.Len() > 0 {
 		a := c.untaken.Front().Value.(*Answer)
 		if c.now-a.since < dropAfter {
 			return

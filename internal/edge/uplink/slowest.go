@@ -2,8 +2,8 @@ package uplink
 
 import "time"
 
-// slowestMemory is how long a slow answer counts.
-const slowestMemory = time.Minute
+// slowestMemory is how long a slow answer counts, and maxAnswerWait the most that it makes anybody wait.
+const slowestMemory, maxAnswerWait = time.Minute, 30 * time.Second
 
 // slowest is the longest that a batch has lately waited for its answer.
 type slowest struct{ took, at time.Duration }
@@ -21,10 +21,11 @@ func (s *slowest) recent(now time.Duration) time.Duration {
 	return s.took
 }
 
-// SlowestAnswer returns the longest that a command has lately waited for its answer, or 0 while the edge is cut off.
-func (u *Uplink) SlowestAnswer(now time.Duration) time.Duration {
+// AnswerWait returns how long a command's answer is worth waiting for: twice the longest that one has lately taken,
+// or 0 while the edge is cut off. If its sender gave up sooner, each repeat would be logged, and none would get its answer.
+func (u *Uplink) AnswerWait(now time.Duration) time.Duration {
 	if !u.InTouch(now) {
 		return 0
 	}
-	return u.slowest.recent(now)
+	return min(2*u.slowest.recent(now), maxAnswerWait)
 }

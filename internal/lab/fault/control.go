@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 )
 
 // The file descriptors on which a replica inherits its control pipes.
@@ -26,6 +27,8 @@ type Settings struct {
 	StallDisk     bool     // writes and syncs hang
 	FullDisk      bool     // whatever needs new space fails with ENOSPC
 	UnreadableLog bool     // reads of the log's segments fail with EIO
+
+	SyncDelay time.Duration // is added to each sync of a file
 
 	// Limits in bytes a second, or 0 for none. The first two hold each way.
 	Rate       int64 // of all connections with other nodes together

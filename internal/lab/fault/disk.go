@@ -30,6 +30,7 @@ type Disk struct {
 	writes   pace
 	readRate atomic.Int64
 
+	syncDelay     atomic.Int64
 	unreadableLog atomic.Bool
 	reads         pace
 
@@ -61,6 +62,7 @@ func NewDisk(path string) (*Disk, error) {
 func (d *Disk) apply(o Order) {
 	d.stall.set(o.Settings.StallDisk)
 	d.full.Store(o.Settings.FullDisk)
+	d.syncDelay.Store(int64(o.Settings.SyncDelay))
 	d.rate.Store(o.Settings.DiskRate)
 	d.readRate.Store(o.Settings.ReadRate)
 	d.unreadableLog.Store(o.Settings.UnreadableLog)

@@ -164,6 +164,7 @@ func (f *file) Sync() error {
 	f.inode.mu.Lock()
 	through := f.inode.edits
 	f.inode.mu.Unlock()
+	time.Sleep(time.Duration(f.disk.syncDelay.Load()))
 	if err := f.File.Sync(); err != nil {
 		return err
 	}

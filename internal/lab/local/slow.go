@@ -55,3 +55,8 @@ func (r *Replica) SlowDisk(rate int64) error {
 func (r *Replica) SlowReads(rate int64) error {
 	return r.order(func(o *fault.Order) { o.Settings.ReadRate = rate })
 }
+
+// SlowSyncs adds a delay to each sync of a file.
+func (r *Replica) SlowSyncs(delay time.Duration) error {
+	return r.order(func(o *fault.Order) { o.Settings.SyncDelay = delay })
+}
