@@ -14,6 +14,20 @@ import (
 // These tests show what still goes wrong with revocations and changes of authority.
 
 func TestRetireWaitsForACopyThatOnlyARemovedEdgeHasMet(t *testing.T) {
+	w := meetACopyAtOneEdge(t)
+	w.command(argv("remove-edge 0 --timeout 50s"))
+	w.commandFails(argv("authority retire"), "billing", "nothing was retired")
+}
+
+func TestRetireWaitsForACopyThatOnlyALostEdgeHasMet(t *testing.T) {
+	w := meetACopyAtOneEdge(t)
+	w.must(w.Edges[0].Kill())
+	w.command(argv("remove-edge 0 --timeout 50s"))
+	knownbug.Expect(t, mentions(w.command(argv("authority status")), listOf("billing")))
+}
+
+// meetACopyAtOneEdge has a copy of a renewed credential connect to edge 0, while no signer runs.
+func meetACopyAtOneEdge(t *testing.T) workbench {
 	w := startCalm(t, local.Options{Replicas: 3, Edges: 2, Signer: true}).workbench()
 	w.issueReader("billing", "")
 	w.run("cp billing.pem copy.pem")
@@ -23,8 +37,7 @@ func TestRetireWaitsForACopyThatOnlyARemovedEdgeHasMet(t *testing.T) {
 	w.must(w.Signer.Kill())
 	w.useTheCopy()
 	w.command(argv("authority status"), "billing")
-	w.command(argv("remove-edge 0 --timeout 50s"))
-	knownbug.Expect(t, mentions(w.command(argv("authority status")), listOf("billing")))
+	return w
 }
 
 func TestAnAuthorityThatIsLostAfterARetirementCanBeReplaced(t *testing.T) {

@@ -84,6 +84,8 @@ has the Go and Python clients refuse that edge.`,
 			if _, unrevoked = op.revoker().Revoke(ctx, theft); !errors.Is(unrevoked, admin.ErrInvalid) {
 				op.announceRevokedEdges(ctx, theft, id)
 			}
+		} else if err := rotating.KeepHandshakes(ctx, op.cluster, id); err != nil {
+			op.warn(fmt.Errorf(`%s has not handed over its last handshakes, so have every copy of a credential connect before "authority retire": %w`, name, err))
 		}
 		ctx, cancel := context.WithTimeout(ctx, op.timeout)
 		defer cancel()

@@ -36,7 +36,8 @@ type search struct {
 	outgoing []pki.Pin
 	fresh    pki.Pin
 	visit    func(config.Grant)
-	unused   bool // the register is empty
+	unused   bool                                            // the register is empty
+	take     func(context.Context, []config.Handshake) error // gets each page of an edge's uses
 
 	unshown, lost atomic.Bool
 
@@ -62,6 +63,7 @@ func Stragglers(ctx context.Context, cluster config.Cluster, visit func(config.G
 	}
 	doubts.Incomplete = !complete
 	s := &search{cluster: cluster, outgoing: a.Outgoing(), fresh: a.Newest(), visit: visit, unused: len(some) == 0, found: map[credentialKey]bool{}}
+	s.take = s.addUses
 	recorded, err := cluster.HasAllCopies(a)
 	if err != nil {
 		return doubts, err
@@ -119,6 +121,38 @@ func (s *search) addClients(ctx context.Context, behind []renewal.Client) error 
 	return issuing.EachUnrevoked(ctx, s.cluster, grants, s.add)
 }
 
+func (s *search) addUses(ctx context.Context, uses []config.Handshake) error {
+	behind, err := s.cluster.StayedBehind(s.fresh, uses)
+	if err != nil {
+		return err
+	}
+	return s.addClients(ctx, behind)
+}
+
+// KeepHandshakes records those that an edge has had with the old authority in a rotation, as the signer would.
+// It does nothing outside a rotation, or in a folder that lacks the authority or that edge.
+func KeepHandshakes(ctx context.Context, cluster config.Cluster, edge int) error {
+	a, lacking := cluster.Authority()
+	place := cluster.EdgePlace(edge)
+	if lacking != nil || len(a.Certificates()) == 1 || place < 0 {
+		return nil //nolint:nilerr // another operator's folder has no record to add to
+	}
+	operator, err := a.Issue(pki.Identity{Name: pki.AdminName, Role: pki.RoleAdmin})
+	if err != nil {
+		return err
+	}
+	s := &search{outgoing: a.Outgoing(), take: func(_ context.Context, uses []config.Handshake) error {
+		var made []config.Handshake
+		for _, use := range uses {
+			if !use.Open { // which may be from before the rotation
+				made = append(made, config.Handshake{Client: use.Client, First: use.Last, Last: use.Last, IsOld: true})
+			}
+		}
+		return cluster.RecordHandshakes(a.Newest(), made)
+	}}
+	return s.askEdge(ctx, admin.NewNode(operator, pki.RoleEdge, cluster.HTTPSAddresses()[place]))
+}
+
 func (s *search) askEdges(ctx context.Context, operator *pki.Credential) error {
 	errs := make([]error, len(s.cluster.Edges))
 	var asking sync.WaitGroup
@@ -161,10 +195,7 @@ func (s *search) askAbout(ctx context.Context, edge admin.Node, authority pki.Pi
 		for i, use := range page.Uses {
 			uses[i] = config.Handshake{Client: use.Client, Open: use.Open, Last: asked.Add(-use.Age).UnixMilli()}
 		}
-		behind, err := s.cluster.StayedBehind(s.fresh, uses)
-		if err == nil {
-			err = s.addClients(ctx, behind)
-		}
+		err = s.take(ctx, uses)
 		last := page.Uses[len(page.Uses)-1].Name
 		if err != nil || !page.More || last <= query.After {
 			return err
