@@ -13,3 +13,10 @@ The third needs neither a shortage nor other damage, so it is probably what the 
 **Not tried.** Recording each segment's ops where read errors cannot hide them, as in a file's name, would end the guess. It changes the folder's format.
 
 **Cost.** A replica without room keeps segments whose ops it does not know until a quorum of the others has rejoined.
+
+## Open: a full file system
+
+A replica whose file system has no room for a segment's replacement stays out until it is given space. `TestAReplicaOnAFullFileSystemReplacesUnreadableSegments` in `internal/replica` is expected to fail.
+
+**What failed.** Deleting the oldest unreadable segment first, under the same quorum rule. With 200 to 600 KiB free of a budget of 16 MiB, the replica still did not rejoin: it stops fetching with half its reserve left.
+So it would have given up entries that return by themselves if the errors pass. Nor may a member do it, since all members could at once.
