@@ -47,7 +47,7 @@ func (f *following) start() {
 		Book: fixedBook(len(f.sources())), Disk: disk, Clock: taskClock{w, t, f.speed}, Tell: f.tell,
 		Dial: func(_ context.Context, i int, _ string) (net.Conn, error) { return f.dial(t, f.sources()[i]) },
 	}
-	if found.Meta.Whole || m.former == nil && found.Head.View > m.lineupNumber().FirstView() {
+	if found.Meta.Whole || m.former == nil && !moving.IsOnlyACopy(disk, found, m.lineupNumber()) {
 		m.begin()
 		m.runNode(disk, found)
 		return

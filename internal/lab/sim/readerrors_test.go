@@ -78,7 +78,7 @@ func (m *machine) hideAWhile(names []string, deleted func()) {
 }
 
 // Replicas write their checkpoints at different ops. So one segment can be a hole on some disks, and cut the log short on others.
-func TestOnlyAMinorityGivesUpASegmentThatNoReplicaCanRead(t *testing.T) {
+func TestNoReplicaGivesUpASegmentThatNoneCanRead(t *testing.T) {
 	t.Parallel()
 	p, deleted := calmPlan(), make([]int, 8)
 	p.VSR.CheckpointBytes = 16 << 10
@@ -98,8 +98,52 @@ func TestOnlyAMinorityGivesUpASegmentThatNoReplicaCanRead(t *testing.T) {
 			w.runFor(6 * time.Second)
 		})
 	}
-	if most := slices.Max(deleted); most == 0 || most > p.Replicas/2 {
+	if slices.Max(deleted) > 0 {
 		t.Errorf("from the newest segment to older ones, so many replicas deleted it: %v", deleted)
+	}
+}
+
+// One peer is far behind, and the other has lost a segment. Both count as whole in a cold start.
+func TestPassingReadErrorsDoNotCostTheOnlyGoodCopy(t *testing.T) {
+	t.Parallel()
+	for _, noticedAtOnce := range []bool{true, false} {
+		script(t, planOf(3), func(w *World, cast []*machine) {
+			cast[2].crash(true)
+			w.holdLog(1 << 20)
+			w.churn(300)
+			each(cast, func(m *machine) { m.crash(true) })()
+			name := cast[1].lastSegments(20)[0]
+			if cast[1].bad = true; noticedAtOnce {
+				w.expect(cast[1].fs.Remove(name) == nil, "a segment was removed")
+			} else {
+				cast[1].fs.FlipBit(name, 8*200)
+			}
+			w.self.after(3*time.Second, cast[0].failReads(refusal{"lc", 0, roomyDisk}))
+			each(cast, (*machine).start)()
+			w.runFor(3 * time.Second)
+			w.settle()
+		})
+	}
+}
+
+// Without their logs and checkpoints, the new replicas look as if they had yet to reach the fork.
+func TestANewLineupComesBackAfterReadErrorsAtItsStart(t *testing.T) {
+	t.Parallel()
+	for _, letters := range []string{"lc", "lm"} {
+		script(t, planOf(3), func(w *World, _ []*machine) {
+			w.churn(50)
+			c := w.startResize(5)
+			w.awaitResize(c)
+			w.put()
+			for _, m := range c.machines {
+				m.crash(true)
+				w.self.after(3*time.Second, m.failReads(refusal{letters, 0, roomyDisk}))
+			}
+			each(c.machines, (*machine).start)()
+			w.runFor(3 * time.Second)
+			w.put()
+			w.settle()
+		})
 	}
 }
 

@@ -32,7 +32,7 @@ func (s *server) lineup() vsr.Lineup { return vsr.Lineup(s.config.Credential.Lin
 // It is late if a peer shows that the lineup has had a primary, from which it can get the log.
 func (s *server) heir(ctx context.Context, disk vsr.Disk, found vsr.Recovered) (f *moving.Follower, late bool, _ error) {
 	forked := s.config.Forked
-	if forked == nil || found.Meta.Whole || found.Head.View.Lineup() == s.lineup() {
+	if forked == nil || !moving.IsOnlyACopy(disk, found, s.lineup()) {
 		return nil, false, nil
 	}
 	parents, err := s.config.OpenParentsBook()

@@ -157,6 +157,8 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 	// What could not be read after the head may be entries that were synced, and not a torn write.
 	endUnknown := slices.ContainsFunc(s.cuts, func(c cut) bool { return c.seg.unreadableEnd > c.end && c.seg.seq > left })
 	found.Damaged = metaLost || ambiguous || endUnknown || len(badCheckpoints) > 0 || max(scanned.synced, meta.sealed) > found.Head.Op
+	provisional := found.Damaged && len(s.refusals.names()) > 0
+	found.MayBeWhole = provisional && (meta.Whole || metaLost)
 	meta.id, meta.Whole = s.id, meta.Whole && !found.Damaged
 	if found.Damaged {
 		meta.Folder = 0
@@ -166,7 +168,7 @@ func (s *Store) recover(names []string) (found vsr.Recovered, err error) {
 	meta.sealed, meta.capped = found.Head.Op, len(s.cuts) > 0
 	s.meta, found.Meta = meta, meta.Meta
 	s.pending.Store(&verdict{expendable, badCheckpoints})
-	if !found.Damaged || len(s.refusals.names()) == 0 {
+	if !provisional {
 		if err := s.settle(); err != nil {
 			return found, err
 		}

@@ -108,6 +108,10 @@ func (r *Replica) beat() {
 		Far: r.backup.far, Stalled: r.diskStalled(), Roomless: r.roomless(), Done: r.done(), Asks: p.asks, Saving: !r.viewSaved(),
 		Proved: !r.member() && r.proved(),
 	}
+	if first, _, lacks := r.holeFrom(r.keep()); lacks {
+		m.LacksOld = first <= m.Checkpoint
+		_, _, m.LacksNew = r.disk.Hole(max(first, m.Checkpoint+1), min(r.commit, r.writer.synced))
+	}
 	if m.Leading {
 		m.Transit = min(r.primary.transit, 4*r.timeout())
 	}

@@ -176,7 +176,7 @@ func (m *Beat) fields(c *codec) {
 		number(c, &m.Echoes[i])
 	}
 	number(c, &m.Note.TableMemory)
-	c.flags(&m.Note.Unchecked)
+	c.flags(&m.Note.Unchecked, &m.LacksOld, &m.LacksNew)
 	number(c, &m.Note.LinkQueue)
 	number(c, &m.Note.Applying)
 }

@@ -45,6 +45,8 @@ type Recovered struct {
 	// The store must not forget damage across a second crash: it clears
 	// Meta.Whole on disk before it removes the evidence.
 	Damaged bool
+	// MayBeWhole says that the damage is provisional, and that the meta record says Whole or cannot be read.
+	MayBeWhole bool
 	// State is what the opener made of the checkpoint while that was verified, or nil. It means nothing here.
 	State any
 }

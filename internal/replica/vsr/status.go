@@ -118,7 +118,7 @@ func (r *Replica) Status() Status {
 	}
 	if r.err == nil && r.keepsUnreadable() {
 		s.Reason = fmt.Sprintf("its disk gives read errors, so it keeps its files as they are and tries them again, "+
-			"until they can be read or %d other replicas with whole disks are in reach", r.cfg.quorum())
+			"until they can be read or %d other replicas with whole disks are in reach, and have the whole log among them", r.cfg.quorum())
 	}
 	return s
 }

@@ -15,7 +15,23 @@ type retrier struct {
 
 // keepsUnreadable reports whether the disk must stay as it is, since a change would make its provisional damage final.
 func (r *Replica) keepsUnreadable() bool {
-	return r.disk.Provisional() && r.count(r.isStillWhole) < r.cfg.quorum()
+	return r.disk.Provisional() && r.count(r.canBeReliedOn) < r.cfg.quorum()
+}
+
+// canBeReliedOn reports whether all that a peer has acknowledged can be had without this disk. A whole
+// disk may have holes, or log that it has yet to check. Another that has neither must then reach as far.
+func (r *Replica) canBeReliedOn(i int) bool {
+	p := &r.peers[i]
+	doubted := p.Checkpoint
+	if p.LacksNew {
+		doubted = p.Commit
+	}
+	covers := func(other int) bool {
+		o := &r.peers[other]
+		return r.isStillWhole(other) && !o.LacksOld && !o.LacksNew && !o.Note.Unchecked &&
+			(other == i || o.Commit >= doubted || o.Head.Op >= doubted && o.Head.View >= p.Head.View)
+	}
+	return r.isStillWhole(i) && r.count(covers) > 0
 }
 
 // isStillWhole reports whether a peer has said that its disk is whole since it heard this run. An earlier
@@ -28,7 +44,7 @@ func (r *Replica) isStillWhole(i int) bool {
 // OthersHoldTheLog reports whether a quorum of other replicas have rejoined, and so have had no hole since they started.
 // They know which entries each of their segments has, and keep it until those very entries have been replaced.
 func (r *Replica) OthersHoldTheLog() bool {
-	return r.count(func(i int) bool { return r.isStillWhole(i) && r.peers[i].Member }) >= r.cfg.quorum()
+	return r.count(func(i int) bool { return r.canBeReliedOn(i) && r.peers[i].Member }) >= r.cfg.quorum()
 }
 
 func (r *Replica) postponeRetry() { r.retrier = retrier{due: r.now + retryEvery*r.cfg.Suspect} }
