@@ -6,7 +6,7 @@
 |---|---|---|
 | Short of room, a replica took any fetched bytes for the replacement of its oldest unreadable segment. Every replica could do so at once, which would lose the entries. | It makes that guess only while a quorum of other replicas have rejoined. Those guess nothing, so at most a minority can be wrong. | `TestReplicasThatAreShortOfRoomKeepSegmentsThatNoneOfThemCanRead`, `TestARebuiltDiskWithoutRoomKeepsUnreadableEntriesUnlessPeersHoldThem` |
 | Damage anywhere made opening cut every segment with an unreadable end, however old. | It spares those that a later segment proves to end at or before the head. | `TestDamageAtTheEndOfTheLogCostsNoOldSegmentThatIsOnlyUnreadable` |
-| Replicas write checkpoints at different ops. A segment that is only a hole on most disks cuts the log short on one whose checkpoint is older. That replica gives up the rest of its log once a peer sends the next entry. | Nothing: this is [the rule for provisional damage](passing-read-errors-cost-sound-files.md). A quorum of others keep their copies. | `TestOnlyAMinorityGivesUpASegmentThatNoReplicaCanRead` |
+| Replicas write checkpoints at different ops. A segment that is only a hole on most disks cuts the log short on one whose checkpoint is older. That replica gives up the rest of its log once a peer sends the next entry. | It [waits for peers that have the whole log](only-good-copy-was-given-up.md). | `TestNoReplicaGivesUpASegmentThatNoneCanRead` |
 
 The third needs neither a shortage nor other damage, so it is probably what the test saw. Its two runs were not repeated on real processes.
 
