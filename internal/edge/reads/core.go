@@ -241,7 +241,7 @@ func (c *Core) Frame(now time.Duration, link Link, frame wire.Frame) error {
 		return err
 	}
 	defer c.begin(now)()
-	c.outage = linkOutage{}
+	c.outage.answered(link)
 	switch link {
 	case c.feed.link:
 		return c.fed(&m, cap(frame))
@@ -258,7 +258,7 @@ func (c *Core) Frame(now time.Duration, link Link, frame wire.Frame) error {
 // Down reports that a link has ended, or could not be made.
 func (c *Core) Down(now time.Duration, link Link) {
 	defer c.begin(now)()
-	c.outage.failed(now)
+	c.outage.failed(now, link)
 	c.fail(link)
 }
 

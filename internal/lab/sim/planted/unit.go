@@ -2,7 +2,7 @@ package main
 
 // unitBugs gives the test for each bug that the simulator is not relied on to catch.
 var unitBugs = map[bug][]string{
-	{"an edge that can open no link for reading keeps its readers", "internal/edge/reads/core.go", "c.outage.failed(now)", ""}: unitTest(
+	{"an edge that can open no link for reading keeps its readers", "internal/edge/reads/core.go", "c.outage.failed(now, link)", ""}: unitTest(
 		"edge/reads", "TestAnEdgeThatCanOpenNoLinkForReading"),
 	{"mqtt: a low tag is taken for a repeat", "internal/replica/mqttsessions/tags.go", "case found && t.recent[i] == m:", "case m.tag != 0 && i < len(t.recent):"}: unitTest(
 		"replica/broker", "TestATaggedMQTTMessageIsStoredOnceAndNeverLostInSilence"),
