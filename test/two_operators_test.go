@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 )
@@ -89,15 +90,44 @@ func TestEveryOperatorKnowsOfAMoveThatIsUnderWay(t *testing.T) {
 	watcher.command(argv("status --wait --timeout 50s --except 2"))
 }
 
-func TestAReplacementKnowsTheSiteThatAnotherOperatorGaveAHost(t *testing.T) {
-	day := startRemoval(t, smallCluster)
-	night := day.byAnotherOperator()
+// startWithHostsAtOneSite returns two operators, who each know of another spare host at site a.
+func startWithHostsAtOneSite(t *testing.T) (day, night *removal) {
+	day = startRemoval(t, smallCluster)
+	night = day.byAnotherOperator()
 	for operator, host := range map[*removal]string{day: "127.0.0.2", night: "127.0.0.3"} {
 		folder := operator.folder()
 		folder.Sites = config.Sites{"a": {host}}
 		day.must(folder.Save())
 	}
+	return day, night
+}
+
+func TestAReplacementKnowsTheSiteThatAnotherOperatorGaveAHost(t *testing.T) {
+	day, night := startWithHostsAtOneSite(t)
 	day.moveTo(day.Replicas[1], "--host 127.0.0.2 --timeout 50s")
 	day.must(day.Replicas[2].Kill())
 	night.operator.commandFails(argv("replace 2 --host 127.0.0.3 --timeout 50s"), "site a already has 1")
+}
+
+func TestAReplacementKnowsTheSiteOfAnotherOperatorsReplacement(t *testing.T) {
+	day, night := startWithHostsAtOneSite(t)
+	day.must(day.Replicas[1].Kill())
+	day.roles()
+	day.operator.command(argv("replace 1 --host 127.0.0.2 --timeout 50s"))
+	day.arrive(day.Replicas[1])
+	day.operator.command(argv(longWait))
+	day.must(day.Replicas[2].Kill())
+	night.operator.commandFails(argv("replace 2 --host 127.0.0.3 --timeout 50s"), "site a already has 1")
+}
+
+func TestTheSiteOfAReplacementInAnOutageIsKnownToOtherOperators(t *testing.T) {
+	day, _ := startWithHostsAtOneSite(t)
+	day.agree()
+	day.must(day.EachReplica((*local.Replica).Kill))
+	day.operator.command(argv("replace 1 --host 127.0.0.2 --timeout 50s"))
+	day.must(day.Replicas[0].Start(), day.Replicas[2].Start())
+	day.arrive(day.Replicas[1])
+	directory, err := day.Admin.Directory(day.ctx())
+	day.must(err)
+	knownbug.Expect(t, mentions(fmt.Sprint(directory.Sites()), listOf("127.0.0.2:a")))
 }

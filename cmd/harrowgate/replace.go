@@ -100,6 +100,7 @@ it votes or answers.`,
 		if status.Primary != nil { // otherwise the cluster may be waiting for this very replacement
 			err = op.client.Supersede(ctx, credential)
 			done.Revoked = err == nil
+			op.recordSiteOf(ctx, *host)
 		}
 		return errors.Join(err, op.print(done, func(w io.Writer) { done.write(w, op.cluster) }))
 	})

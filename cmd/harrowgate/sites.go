@@ -32,3 +32,11 @@ func (op *operator) recordSites(ctx context.Context, c config.Cluster) {
 		_ = op.groups[0].RecordSites(ctx, c.SitesInUse())
 	}
 }
+
+// recordSiteOf is recordSites for one host, if the folder gives it a site.
+func (op *operator) recordSiteOf(ctx context.Context, host string) {
+	if c, site := op.cluster, op.cluster.Sites.Of(host); site != "" {
+		c.Sites = config.Sites{site: {host}}
+		op.recordSites(ctx, c)
+	}
+}

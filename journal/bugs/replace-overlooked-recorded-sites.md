@@ -9,3 +9,7 @@
 **Fix.** It also goes by the sites in the directory, for every host but the new one.
 
 **Test.** `TestAReplacementKnowsTheSiteThatAnotherOperatorGaveAHost`.
+
+**Second fix.** `replace --host` did not record its own host's site, so two operators' replacements could still give one site a majority. It now does, if its group has a primary: `TestAReplacementKnowsTheSiteOfAnotherOperatorsReplacement`.
+
+**Still open.** Without a primary nothing can be logged, and no later command makes up for that until it changes the hosts: `TestTheSiteOfAReplacementInAnOutageIsKnownToOtherOperators`.
