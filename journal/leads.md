@@ -51,7 +51,7 @@ The testers' lists of whole areas that they had no time for are left out.
 | Deleting a topic's only consumer keeps its records | Limit. Read: a record that nobody follows stays, so none is lost. |
 | A question "adds nothing to the log", yet `--last` logs a hand-over | Limit. Read: without that entry, `cancel` could not name a gateway that has the command. |
 | A tag is never `no` after a restore, and can be falsely so after a salvage by 0.4.0 | Limit. Read: the lost log may have had any tag, and 0.4.0 left no mark. |
-| `consume --replica 4` blames the group of five, beside one of three | Run: it did so in one of four runs after a split. The refusal is right, since the other group has no such replica. Not traced. |
+| `consume --replica 4` blames the group of five, beside one of three | Run. [Fixed](bugs/read-from-a-replica-went-by-the-first-group.md). |
 | A cursor of 0.4.0 with a leading zero is `truncated` in `consume` | Not tried. |
 | **Writers** | |
 | Python stores a write whose call raised `TypeError` | [Fixed](bugs/python-stored-a-write-with-a-bad-timeout.md). |

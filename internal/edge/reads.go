@@ -15,23 +15,19 @@ var ErrNoCursors = &wire.Error{Code: wire.CodeBusy, Text: "this edge has not hea
 
 // read returns a read that is permitted, or else answers it.
 func (c *Core) read(conn *Conn, r *Request, asker Asker) *reads.Request {
-	switch {
-	case r.forbidden:
+	if r.forbidden {
 		asker.Answer(r.read.Refusal(wire.Forbidden))
-	case int(r.read.Replica) > c.Uplink.Size():
-		asker.Answer(r.read.Refusal(wire.Invalid))
-	default:
-		c.stats.Reads++
-		permitted := r.read
-		permitted.Placed, conn.listens = conn.positioned && !conn.listens, true
-		c.unsplittable.noteRead(conn)
-		conn.merges.describe(&permitted, conn.readsGroup)
-		permitted.OneGroup = permitted.Gateway && c.groupCount() == 1
-		permitted.Filter = slices.Clone(permitted.Filter)
-		permitted.Prefix, permitted.Reader = slices.Clone(permitted.Prefix), wire.ReaderOf(conn.credential.key)
-		return &permitted
+		return nil
 	}
-	return nil
+	c.stats.Reads++
+	permitted := r.read
+	permitted.Placed, conn.listens = conn.positioned && !conn.listens, true
+	c.unsplittable.noteRead(conn)
+	conn.merges.describe(&permitted, conn.readsGroup)
+	permitted.OneGroup = permitted.Gateway && c.groupCount() == 1
+	permitted.Filter = slices.Clone(permitted.Filter)
+	permitted.Prefix, permitted.Reader = slices.Clone(permitted.Prefix), wire.ReaderOf(conn.credential.key)
+	return &permitted
 }
 
 // ReadsServed gives a credential back what it paid to ask for so many answers

@@ -34,6 +34,7 @@ type world struct {
 	noQuorum      bool
 	stalled       bool // the primary leads, but commits nothing
 	refusesLinks  bool
+	spared        Link // it outlasts refusesLinks, and answers once a second, as a quiet feed does
 	holdScans     bool
 	lagging       int    // a backup that says it has applied nothing, unless 0
 	mute          int    // a backup that announces itself and answers no read, unless 0
@@ -150,7 +151,10 @@ func (w *world) pass(d time.Duration) {
 			w.core.Confirmed(w.now, Confirmation{Commit: w.head(), ExpiryClock: w.clock()})
 		}
 		for _, l := range slices.Clone(w.links) {
-			if w.refusesLinks {
+			if l.Link == w.spared && w.now%time.Second != 0 {
+				continue
+			}
+			if w.refusesLinks && l.Link != w.spared {
 				w.core.Down(w.now, l.Link)
 			} else if asked := l.asked; (l.Feed || !w.holdScans) && w.cluster.Replicas[l.Replica].Serves && (w.mute == 0 || l.Replica != w.mute) {
 				l.asked = nil
@@ -542,5 +546,38 @@ func TestAnEdgeThatCanOpenNoLinkForReadingSendsItsReadersElsewhere(t *testing.T)
 	w.pass(time.Second)
 	if a := w.askOnce(read).waiting; a == nil || a.Count != 1 {
 		t.Errorf("once links can be opened, a reader gets %+v", a)
+	}
+}
+
+func TestAnEdgeThatKeepsOnlyItsFeedSendsReadersOfOlderRecordsElsewhere(t *testing.T) {
+	w := newWorld(t)
+	w.write("old", 1)
+	follower := w.follow("new", w.head())
+	w.pass(time.Second)
+	w.refusesLinks, w.spared = true, w.core.feed.link
+	c := w.askOnce(Request{Fetch: wire.Fetch{After: 1, Prefix: []byte("old"), Wait: 600_000}})
+	for range 12 {
+		w.write("new", 1)
+		w.pass(time.Second)
+	}
+	if c.waiting == nil || !c.waiting.Elsewhere {
+		t.Errorf("after 12 s the reader of older records gets %+v", c.waiting)
+	}
+	if follower.records != 12 || follower.last.Result != wire.OK {
+		t.Errorf("the feed's reader has %d records, and then %+v", follower.records, follower.last)
+	}
+}
+
+func TestAReplicaThatAResizeHasJustAddedCanBeRead(t *testing.T) {
+	w := newWorld(t)
+	w.write("t", 1)
+	all, read := w.cluster.Replicas, Request{Fetch: wire.Fetch{Replica: 3}}
+	w.cluster.Replicas = all[:2]
+	if c := w.askOnce(read); c.waiting == nil || c.waiting.Result != wire.Invalid {
+		t.Errorf("before the resize, its reader gets %+v", c.waiting)
+	}
+	w.cluster.Replicas = all
+	if c := w.askOnce(read); c.waiting == nil || c.waiting.Count != 1 {
+		t.Errorf("one that asks before the next tick gets %+v", c.waiting)
 	}
 }

@@ -101,6 +101,10 @@ func (c *Core) advance(r *reader) (due time.Duration, again bool) {
 		c.refuse(r, wire.RetryLater)
 		return 0, true
 	}
+	if int(r.Replica) > len(c.replicas.Replicas) && c.replicas.observed > r.askedAt { // an older picture may be from before a resize
+		c.refuse(r, wire.Invalid)
+		return 0, true
+	}
 	if r.stalled != never {
 		r.stalled, r.deadline = never, max(r.deadline, c.now)
 	}

@@ -50,6 +50,7 @@ type Replica struct {
 // replicas decides where reads go.
 type replicas struct {
 	Cluster
+	observed time.Duration   // when Cluster came
 	shunned  []time.Duration // until when
 	mutes    []mute
 	turn     int
@@ -70,7 +71,7 @@ func (s *replicas) observe(now time.Duration, cluster Cluster) {
 		s.cutOffAt = now
 	}
 	cluster.CutOff = cluster.CutOff && now-s.cutOffAt >= cutOffTime
-	s.Cluster = cluster
+	s.Cluster, s.observed = cluster, now
 	if now >= s.nextMark {
 		s.older, s.recent, s.nextMark = s.recent, cluster.Commit, now+maxLag
 	}
