@@ -212,20 +212,27 @@ func TestABackupFromAnotherFolderFollowsASalvagedGroup(t *testing.T) {
 }
 
 func TestAFollowingBackupGivesARolledBackClusterItsRevocations(t *testing.T) {
-	rollBackARevocation(t, false, false, false)
+	if err := rollBackARevocation(t, false, false, false); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestARestartedBackupGivesARolledBackClusterItsRevocations(t *testing.T) {
-	t.Run("plain", func(t *testing.T) { rollBackARevocation(t, true, false, false) })
-	t.Run("encrypted", func(t *testing.T) { rollBackARevocation(t, true, true, false) })
+	for name, encrypted := range map[string]bool{"plain": false, "encrypted": true} {
+		t.Run(name, func(t *testing.T) {
+			if err := rollBackARevocation(t, true, encrypted, false); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
 }
 
 func TestAnEncryptedBackupThatRestartsAsAnotherOperatorGivesRevocationsBack(t *testing.T) {
-	rollBackARevocation(t, true, true, true)
+	knownbug.Expect(t, rollBackARevocation(t, true, true, true))
 }
 
-// rollBackARevocation fails if the revoked gateway can write afterwards.
-func rollBackARevocation(t *testing.T, backupRestarts, encrypted, asAnother bool) {
+// rollBackARevocation returns an error if the revoked gateway can write afterwards.
+func rollBackARevocation(t *testing.T, backupRestarts, encrypted, asAnother bool) error {
 	c, to := start(t, local.Options{Replicas: 3, Edges: 1}), t.TempDir()
 	thief := c.issue("thief", pki.RoleGateway)
 	follow, from := []string{"backup", "--follow", "--to", to}, []string{to}
@@ -265,10 +272,7 @@ func rollBackARevocation(t *testing.T, backupRestarts, encrypted, asAnother bool
 	c.agree()
 	c.must(c.Edges[0].Start())
 	c.ready()
-	if err = c.writesThoughRevoked(thief); asAnother {
-		knownbug.Expect(t, err)
-	}
-	c.must(err)
+	return c.writesThoughRevoked(thief)
 }
 
 // splitFirstGroup also tells c of the new group, so that either can be salvaged.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/mqttclient"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -162,25 +163,38 @@ func TestAnOfflineIssueWarnsOfANameThatItsOwnFolderHasRevokedToo(t *testing.T) {
 
 func TestReplicasStateTheDateWhileNoSignerRuns(t *testing.T) {
 	c := startCalm(t, oneSmallGroup)
+	c.eventually("three replicas state the date", c.askWitnessedDate)
+}
+
+// See journal/bugs/fast-gateway-refuses-the-edge.md.
+func TestAFastGatewayLearnsTheDateWhileNoSignerAndOnlyTwoReplicasRun(t *testing.T) {
+	c := start(t, oneSmallGroup)
+	c.eventually("three replicas state the date", c.askWitnessedDate)
+	_, backups := c.roles()
+	c.must(backups[0].Kill())
+	c.publish(c.client("punctual", 1), "t", "served")
+	knownbug.Expect(t, c.askWitnessedDate())
+}
+
+// askWitnessedDate asks an edge for the replicas' date, as a gateway does whose clock is ahead.
+func (c *cluster) askWitnessedDate() error {
 	gateway, nonce := c.issue("gw", pki.RoleGateway), make([]byte, renewal.NonceSize)
 	settings := gateway.ClientTLS(pki.RoleEdge)
 	settings.NextProtos = []string{renewal.ALPN}
-	c.eventually("three replicas state the date", func() error {
-		conn, err := (&tls.Dialer{Config: settings}).DialContext(c.ctx(), "tcp", c.Gateways()[0])
-		if err != nil {
-			return err
-		}
-		defer conn.Close()
-		var answer renewal.Answer
-		if err := errors.Join(json.NewEncoder(conn).Encode(renewal.Ask{DateNonce: nonce}), json.NewDecoder(conn).Decode(&answer)); err != nil {
-			return err
-		}
-		date, err := gateway.WitnessedDate(gateway.Cluster, answer.Witnesses, nonce)
-		if err == nil && time.Since(date).Abs() > 10*time.Minute {
-			t.Errorf("they say %v", date)
-		}
+	conn, err := (&tls.Dialer{Config: settings}).DialContext(c.ctx(), "tcp", c.Gateways()[0])
+	if err != nil {
 		return err
-	})
+	}
+	defer conn.Close()
+	var answer renewal.Answer
+	if err := errors.Join(json.NewEncoder(conn).Encode(renewal.Ask{DateNonce: nonce}), json.NewDecoder(conn).Decode(&answer)); err != nil {
+		return err
+	}
+	date, err := gateway.WitnessedDate(gateway.Cluster, answer.Witnesses, nonce)
+	if err == nil && time.Since(date).Abs() > 10*time.Minute {
+		c.t.Errorf("they say %v", date)
+	}
+	return err
 }
 
 func TestNothingIsIssuedOnAClockThatIsAheadOfTheClusters(t *testing.T) {

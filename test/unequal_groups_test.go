@@ -2,7 +2,6 @@ package test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/local"
@@ -10,10 +9,10 @@ import (
 
 func TestAReadFromAReplicaThatOneGroupLacksNamesThatGroup(t *testing.T) {
 	t.Parallel()
-	for small, sizes := range [][2]int{{3, 5}, {5, 3}} {
-		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
-			c := start(t, local.Options{Replicas: sizes[0], Edges: 1})
-			c.resize("split 0 --timeout 50s --replicas " + strings.Repeat(",127.0.0.1", sizes[1])[1:])
+	for small := range 2 {
+		t.Run(fmt.Sprint("group ", small), func(t *testing.T) {
+			c := start(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
+			c.resize(fmt.Sprint("resize 5 --timeout 50s --group ", 1-small))
 			for range 8 { // either group may answer first
 				c.commandFails(argv("consume --replica 4 --timeout 30s"), fmt.Sprintf("group %d: ", small), "no replica 4")
 			}

@@ -271,3 +271,14 @@ func TestSteadyGatewaysThatBeganJustBeforeASurgeDoNotWaitForIt(t *testing.T) {
 	}
 	knownbug.Expect(t, shown)
 }
+
+func TestGatewaysThatResembleASurgingFleetDoNotWaitWithIt(t *testing.T) {
+	t.Parallel()
+	alarms := &crew{prefix: "acme/", count: 5000, rate: 0.005}
+	overload(t, 8*time.Second, alarms, report("acme/", nil))
+	var shown error
+	if p99 := alarms.p99(); p99 > 50*time.Millisecond {
+		shown = fmt.Errorf("their p99 was %v", p99)
+	}
+	knownbug.Expect(t, shown)
+}

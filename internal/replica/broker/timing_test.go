@@ -138,3 +138,19 @@ func TestAJumpEndsAnOldClientsDeadlineThatLiesJustBeyondIt(t *testing.T) {
 	}
 	knownbug.Expect(t, shown)
 }
+
+// See journal/bugs/old-outbox-with-far-deadlines-was-emptied.md.
+func TestAGroupThatHasGoneBackTakesAnOldOutboxsFarDeadline(t *testing.T) {
+	p := newPrimary2(nil)
+	p.upgradeTo(wire.Format6)
+	p.commitEntry(AppendPutBack(nil, PutBack{Shared: 1, Seen: 2}))
+	p.commitEntry(AppendConfirmDisks(nil))
+	if got := p.refusalOf(t, p.head.Clock+millis(6*24*time.Hour)); got != 0 {
+		t.Fatalf("a deadline in 6 days got reason %d", got)
+	}
+	var shown error
+	if p.refusalOf(t, p.head.Clock+millis(10*24*time.Hour)) == wire.RefusedTimeUnknown {
+		shown = errors.New("the write is refused, though its deadline is 10 days ahead")
+	}
+	knownbug.Expect(t, shown)
+}
