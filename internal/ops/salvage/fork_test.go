@@ -55,6 +55,7 @@ func TestALogThatEndsAtAForkCanBeSalvagedAsEitherSide(t *testing.T) {
 	}{
 		"the child, from the parent's disk": {logWithFork(planned, 1), child},
 		"the parent, from the child's disk": {logWithFork(planned, vsr.Lineup(1).FirstView()+1), parent},
+		"a child that was resized since":    {logWithFork(planned), Seam{Map: child.Map, Group: 1, Lineup: 3}},
 		"a split that nobody confirms":      {logWithFork(planned), Seam{}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -71,6 +72,9 @@ func TestALogThatEndsAtAForkCanBeSalvagedAsEitherSide(t *testing.T) {
 			}
 			if got := state.Splits(); err != nil || got.Group != c.seam.Group || got.Map.Version() != c.seam.Map.Version() || !state.Lineage().Unfinished {
 				t.Errorf("the new log is of group %d, after %d splits: %v", got.Group, got.Map.Version(), err)
+			}
+			if got := state.Lineups().Current.Number; got != c.seam.Lineup {
+				t.Errorf("the new log is of lineup %d", got)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,6 +41,8 @@ type Seam struct {
 	settles vsr.Lineup
 	// callsOff, if not 0, is the lineup of a split that the survivor planned and did not make. Its replicas are of the old history.
 	callsOff vsr.Lineup
+	// enters, if not 0, is the first lineup of a split's child whose log ends at the fork. Only an entry of that one makes the log the child's.
+	enters vsr.Lineup
 }
 
 // confirms reports whether the new cluster's map has the split that a state plans, at a commit number.
@@ -114,7 +117,7 @@ func following(head vsr.Header, skipped wire.Commit, numbers int, buf []byte) vs
 // and begins the history. A successor is at least in format 5, and in the one that its names need.
 func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, revocations []config.Revocation) []vsr.Entry {
 	var entries []vsr.Entry
-	head.View = max(head.View, s.Lineup.FirstView())
+	head.View = max(head.View, cmp.Or(s.enters, s.Lineup).FirstView())
 	for _, name := range s.lacking {
 		head.Format = max(head.Format, uint8(name.Format()))
 	}
@@ -124,6 +127,7 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, rev
 		entries, head = append(entries, e), e.Header
 	}
 	add(skip, 1, broker.AppendBeginHistory(make([]byte, vsr.HeaderSize), s.ID, s.Parent, s.shared))
+	head.View = max(head.View, s.Lineup.FirstView())
 	for _, earlier := range s.Earlier {
 		add(0, 1, broker.AppendBranch(make([]byte, vsr.HeaderSize), wire.Commit(earlier.First), wire.Commit(earlier.Shared)))
 	}

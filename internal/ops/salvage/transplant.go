@@ -97,6 +97,9 @@ func graft(source *store.Store, found vsr.Recovered, target *store.Store, state 
 	} else if lineups.Next.Splits && !lineups.Branched() && state.Splits().Map.Version() == seam.Map.Version() {
 		seam.callsOff = lineups.Next.Number
 	}
+	if lineups, splits := state.Lineups(), state.Splits(); seam.Group != 0 && splits.Newborn(&lineups) == seam.Group && lineups.Branch.Op == found.Head.Op {
+		seam.enters = lineups.Next.Number
+	}
 	due, later := seam.due(found.Head, state.Lead())
 	added := seam.entries(found.Head, replica.SkipInSalvage(found.Head, seam.Seen, seam.clock(found.Head, state.Lead()), state.Timing().Skipped, seam.Random), state.Lead(), due)
 	head := added[len(added)-1].Header
