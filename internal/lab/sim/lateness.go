@@ -69,7 +69,12 @@ func (m *machine) noteProposed(entries []vsr.Entry) {
 	}
 }
 
-func (o *oracle) noteStored(e *vsr.Entry) {
+// noteStored also remembers an entry that its primary has sent to nobody. Backups may fetch it later.
+func (m *machine) noteStored(e *vsr.Entry) {
+	o := m.w.oracle
+	if last := o.made[e.Parent]; last != nil && last.View == e.View && last.by == m.process {
+		m.noteProposed([]vsr.Entry{*e})
+	}
 	if made := o.made[e.Sum]; made != nil {
 		made.timed = broker.Deadline(e) != 0
 	}

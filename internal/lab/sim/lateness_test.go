@@ -23,3 +23,11 @@ func TestWitnessesAreCountedAgainstTheirOwnLineup(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/simulator-overlooked-a-slow-commit.md.
+func TestASlowCommitCountsThoughItsEntryWasOnlyFetched(t *testing.T) {
+	t.Parallel()
+	if err := Run(760059732, nil).Err; err != nil {
+		t.Error(err)
+	}
+}

@@ -87,7 +87,7 @@ func (d *watchedDisk) Append(entries []vsr.Entry) error {
 		d.m.requireSaved(e.View, "stored an entry")
 		// After an error the next run may still find the entry, and sync it.
 		d.m.synced[e.Sum] = true
-		d.m.w.oracle.noteStored(&e)
+		d.m.noteStored(&e)
 		d.appended = append(d.appended, e.Header)
 	}
 	return err

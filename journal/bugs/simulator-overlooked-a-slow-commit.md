@@ -1,0 +1,7 @@
+# The simulator overlooked a slow commit
+
+- **Found by:** the simulator, with `-replay 760059732`.
+- **How it showed:** A write was committed 0.54 s after its deadline, and the oracle called that too late.
+- **Cause:** The oracle was wrong. A primary may take twice as long as its view's slowest commit, which here was 1.5 s. The oracle learnt of entries only as the primary sent them out. The slow one had been sent to nobody, and a backup fetched it later.
+- **Fix:** The oracle also notes an entry when the primary that made its predecessor stores it. So the deadlines in such an entry are checked too. No limit has changed.
+- **Test:** `TestASlowCommitCountsThoughItsEntryWasOnlyFetched` in `internal/lab/sim`.
