@@ -91,10 +91,16 @@ func (c downlink) complete(now time.Duration, cmd *command, m wire.Message) {
 			conn.positioned = true
 		}
 	}
-	if m != nil && !conn.closed {
+	if m != nil && (!conn.closed || leavesMQTTOrphan(conn, m)) {
 		cmd.asker.Answer(m)
 	}
 	c.commands.finish(cmd)
+}
+
+// leavesMQTTOrphan reports whether an answer grants the CONNECT of a closed connection. Its door must then report the end again.
+func leavesMQTTOrphan(closed *Conn, m wire.Message) bool {
+	a, _ := m.(*wire.Answer)
+	return closed.terms == MQTTTerms && a != nil && a.Result == wire.Registered
 }
 
 // positionedAsInFormat4 takes out of an answer what format 5 adds.
