@@ -108,7 +108,9 @@ func (c *Commander) Send(ctx context.Context, command Command) (CommandStatus, e
 		left := min(time.Until(command.Expires), time.Until(command.Expires.Round(0)))
 		return clock + uint64(max(0, left.Milliseconds()))
 	})
-	c.failed.note(command.ID, plan.Parts[0].Digest, err != nil)
+	// A conflict tells the caller that the id is another command's, so a cancellation then means that one.
+	refusal, refused := errors.AsType[*commanding.RefusalError](err)
+	c.failed.note(command.ID, plan.Parts[0].Digest, err != nil && (!refused || refusal.Result != wire.Conflict))
 	return status, withCause(err)
 }
 
@@ -130,7 +132,8 @@ func (c *Commander) Recipients(ctx context.Context, id string, fates ...Fate) (m
 
 // Cancel calls a command off, and names the recipients for which that came too late, under [FateDelivered] and
 // [FateMayHaveHad]. No other ever gets the payload, and the id sends nothing more. That holds for an id that gives [ErrNoCommand] too.
-// If this Commander's last Send of the id failed, it means that command, and gives [ErrRefused] if the id is another sender's for another.
+// If this Commander's last Send of the id failed, other than because the id was taken, it means that command,
+// and gives [ErrRefused] if the id is another sender's for another.
 func (c *Commander) Cancel(ctx context.Context, id string) (status CommandStatus, reached map[Fate][]string, err error) {
 	if digest, failed := c.failed.find(id); failed {
 		status, err = c.ask.CancelFailed(ctx, id, digest)
