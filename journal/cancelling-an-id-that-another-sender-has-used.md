@@ -18,4 +18,6 @@ Its cancellation now carries 31 bits of the failed command's digest. In format 6
 
 "Only my own command" would have been wrong. Two control rooms may send the same command, which the cluster keeps once, under the first. If the second one's send fails, its cancellation must still stop that command.
 
+A send that is refused because its id is taken does not count, since its caller has been told so. At first it did, and an independent test, by a model, found that a sender then could not cancel a command that it had sent itself. `TestADeviceCannotTakeTheControlRoomsNextID` failed too.
+
 `TestACancellationAfterAFailedSendSparesAnotherSendersCommand` shows both. Its last part, with a second process, is expected to fail.

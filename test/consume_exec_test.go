@@ -153,7 +153,7 @@ func TestExecMovesNoPositionOverOutputThatNobodyHasRead(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	want := c.store("r", 2)
 	// The program fails once the command has ended, without having read anything.
-	script := `{ { until [ -e began ]; do sleep 0.01; done; "$@"; } | { until [ -e written ]; do sleep 0.01; done; exit 1; }; } 2>&1 | { touch began; cat; }`
+	script := `"$@" | { until [ -e written ]; do sleep 0.01; done; exit 1; }`
 	cmd := exec.CommandContext(c.ctx(), "sh", append([]string{"-c", script, "sh"}, c.folderArgs("consume", "--name", "n", "--exec", "cat; touch written")...)...)
 	cmd.Dir = t.TempDir()
 	if said, _ := cmd.CombinedOutput(); !strings.Contains(string(said), "do not count as read") {
@@ -172,20 +172,6 @@ func TestExecRefusesToFeedAPipeline(t *testing.T) {
 		t.Errorf("consume said %q", said)
 	}
 	c.expectConsumed("--name n", want...)
-}
-
-// Standard error is a pipe of its own under Docker, cron and ssh.
-func TestExecRefusesToFeedAPipelineWhoseErrorsGoToAnotherPipe(t *testing.T) {
-	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
-	want, consume := c.store("r", 2), c.folderArgs("consume", "--name", "n", "--exec", "cat")
-	script := `{ until [ -e began ]; do sleep 0.01; done; "$@"; } | { touch began; cat; exit 1; }`
-	cmd := exec.CommandContext(c.ctx(), "sh", append([]string{"-c", script, "sh"}, consume...)...)
-	cmd.Dir = t.TempDir()
-	if said, _ := cmd.CombinedOutput(); !strings.Contains(string(said), "goes to another program") {
-		t.Errorf("consume said %q", said)
-	}
-	log, err := exec.CommandContext(c.ctx(), consume[0], consume[1:]...).Output() // with a pipe for each output
-	c.must(err, mentions(string(log), want))
 }
 
 func TestExecMovesNoPositionIfTheProgramBehindItsPipeFails(t *testing.T) {

@@ -241,7 +241,8 @@ func (f *follower) printToCommand(cmd *cobra.Command, consumer *client.Consumer,
 	relayed := &relayedPosition{position: position, out: shell.stdout}
 	if f.discard {
 		relayed.out = nil
-	} else if f.cfg.Name != "" && isInPipeline(shell.stdout, shell.stderr) {
+	} else if f.cfg.Name != "" && stdio.IsPipe(shell.stdout) && stdio.FileType(shell.stdout) != stdio.FileType(shell.stderr) {
+		// Whatever collects a log, such as systemd or Docker, takes both outputs alike.
 		return errors.New("the output goes to another program, whose failure would lose records; put the whole pipeline inside --exec, " +
 			"or write 2>&1 if that output is only a log")
 	}

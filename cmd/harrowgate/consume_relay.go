@@ -88,8 +88,3 @@ func (r *relayedPosition) flush(ctx context.Context) error {
 	}
 	return r.position.flush(ctx)
 }
-
-// isInPipeline tells a pipeline from a log. Whatever collects one, such as systemd or Docker, takes both outputs alike.
-func isInPipeline(stdout, stderr io.Writer) bool {
-	return stdio.IsPipe(stdout) && (stdio.FileType(stdout) != stdio.FileType(stderr) || stdio.FeedsProgram(stdout) && !stdio.FeedsProgram(stderr))
-}

@@ -8,14 +8,15 @@
 
 **Fix.** The position now passes only what has left that pipe, and a run that leaves output in it fails.
 A named `--exec` is also refused at its start if standard output is a pipe or a socket, and standard error is not of the same kind. That is a pipeline typed at a terminal, or run with its errors in a file or in systemd's journal.
-If both are pipes, it is refused when `/proc` shows that only standard output is some process's standard input. That is a pipeline under Docker, cron or ssh. A collector of logs reads by other descriptors, or takes both outputs alike.
 
-**What remains.** After `2>&1`, or where `/proc` does not show it, a program that reads everything and then fails still loses the records. Two ways to end that were rejected:
+**What remains.** Where both are pipes, a program that reads everything and then fails still loses the records. Two ways to end that were rejected:
 
 - Refuse every pipe unless a flag is given. At the upgrade that stops each `--exec` under Docker or systemd, or whose output a script collects, and so devices that follow their commands as the manual says. The manual of 0.5.0 already warned against the pipeline.
 - Fail once the command writes to the pipe. A loader that prints a line, as `psql` does, would then store its batch again at every restart.
 
-**Tests.** `TestExecRefusesToFeedAPipeline`, `TestExecRefusesToFeedAPipelineWhoseErrorsGoToAnotherPipe` and `TestExecMovesNoPositionOverOutputThatNobodyHasRead`. `TestExecMovesNoPositionIfTheProgramBehindItsPipeFails` is expected to fail.
+A third was built and undone. It refused if `/proc` showed that only standard output is some process's standard input. An independent test, by a model, found that this stops services under runit, whose logger looks the same.
+
+**Tests.** `TestExecRefusesToFeedAPipeline` and `TestExecMovesNoPositionOverOutputThatNobodyHasRead`. `TestExecMovesNoPositionIfTheProgramBehindItsPipeFails` is expected to fail.
 
 ## Two runs that look alike
 

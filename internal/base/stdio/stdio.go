@@ -3,12 +3,9 @@ package stdio
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -49,19 +46,3 @@ func IsDevice(out io.Writer) bool { return FileType(out)&fs.ModeCharDevice != 0 
 
 // IsPipe reports whether out leads to another program, through a pipe or a socket.
 func IsPipe(out any) bool { return FileType(out)&(fs.ModeNamedPipe|fs.ModeSocket) != 0 }
-
-// FeedsProgram reports whether out is a pipe that /proc shows to be some process's standard input.
-func FeedsProgram(out io.Writer) bool {
-	var pipe string
-	if FileType(out) != fs.ModeNamedPipe || Control(out, func(fd int) (err error) {
-		pipe, err = os.Readlink(fmt.Sprint("/proc/self/fd/", fd))
-		return err
-	}) != nil {
-		return false
-	}
-	processes, _ := filepath.Glob("/proc/[0-9]*")
-	return slices.ContainsFunc(processes, func(process string) bool {
-		input, _ := os.Readlink(process + "/fd/0")
-		return input == pipe
-	})
-}
