@@ -87,6 +87,25 @@ func TestAnOldKafkaPythonThatSeeksOverALossIsTold(t *testing.T) {
 	knownbug.Expect(t, shown)
 }
 
+func TestANewKafkaPythonIsMovedOnInAPartitionWithoutRecords(t *testing.T) {
+	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
+	c.addKafkaTopic(2)
+	reader := c.kafkaPeer("billing").awaitTopic(0, 2)
+	offset := reader.committed("billing", 0)
+	c.publish(c.client(nameInShare(wire.Share{Index: 1, Count: 2}, ""), 1), "meters/other", "a")
+	for id, version := range map[string]int16{"job": reader.pythonsFetchVersion("2.3.0"), "kafka-python-2.3.0": 10} {
+		job, m := reader.sibling(id), &kmsg.FetchRequest{Version: version, ReplicaID: -1, MaxBytes: 1 << 20, MinBytes: 1, MaxWaitMillis: 10}
+		m.Topics = []kmsg.FetchRequestTopic{{Topic: "meters", Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: offset, LogStartOffset: -1, PartitionMaxBytes: 1 << 20}}}}
+		c.eventually(id+" has an empty batch", func() error {
+			r, _ := askKafka(job, pinned{m}, func(r *kmsg.FetchResponse) kafka.Code { return r.Topics[0].Partitions[0].ErrorCode })
+			if len(r.Topics[0].Partitions[0].RecordBatches) == 0 {
+				return errors.New("it has none")
+			}
+			return nil
+		})
+	}
+}
+
 func TestAKafkaMemberCanJoinInTheVersionsThatAiokafkaSends(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	c.addKafkaTopic(1)

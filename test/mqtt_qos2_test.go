@@ -51,14 +51,14 @@ func (c mqttValve) fillWindow(connect func()) {
 }
 
 // bridge starts a Mosquitto broker that takes the valve's commands through a bridge, and returns its subscriber.
-func (c mqttValve) bridge(version string) (program *stockProgram) {
+func (c mqttValve) bridge(version string, overrides ...string) (program *stockProgram) {
 	dir, err := os.MkdirTemp("", "bridge") // a socket's path must be short
 	c.must(err)
 	c.t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	settings, socket := filepath.Join(dir, "conf"), filepath.Join(dir, "socket")
 	c.must(os.WriteFile(settings, fmt.Appendf(nil, "user root\nlog_dest stdout\nlog_type subscribe\nlog_type information\nlistener 0 %s\nallow_anonymous true\n"+
-		"connection up\naddress 127.0.0.1:%s\nnotifications false\ncleansession false\nrestart_timeout 1\ntopic commands/valve/# in 2\nbridge_protocol_version %s\n",
-		socket, c.link.port, version), 0o600))
+		"connection up\naddress 127.0.0.1:%s\nnotifications false\ncleansession false\nrestart_timeout 1\ntopic commands/valve/# in 2\nbridge_protocol_version %s\n%s\n",
+		socket, c.link.port, version, strings.Join(overrides, "\n")), 0o600))
 	broker := c.startStock("/usr/sbin/mosquitto", "-c", settings)
 	for !strings.HasSuffix(broker.next(), "running") {
 		continue

@@ -374,8 +374,8 @@ func (f *fetch) finish(ctx context.Context) {
 func (f *fetch) include(p *part) {
 	s := p.stream
 	s.told, s.toldAt, s.toldShort, s.lost = s.place.After, time.Now(), s.place.After < s.head, false
-	// At a batch without records, kafka-python can fail and kafka-go goes back to the start. These are their versions.
-	switch needsRecords := f.request.Version == 4 || f.request.Version == markedFetch || f.request.Version == 10; {
+	// At a batch without records, kafka-python before 2.2 can fail and kafka-go goes back to the start. These are their versions.
+	switch needsRecords := f.request.Version == 4 || f.request.Version == 10 && !isNewPython(f.clientID); {
 	case !needsRecords:
 		p.through = s.told
 	case p.records > 0:

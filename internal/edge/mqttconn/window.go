@@ -68,8 +68,13 @@ func (c *Conn) refundInherited() {
 // hold some if its credential has been sent any. This does not follow the CONNACK, since a client that only publishes might close
 // its socket with the PUBRELs unread, and the reset could lose its last messages.
 func (c *Conn) refundEarlierSessions() {
-	if c.mayHoldOld {
-		c.mayHoldOld, c.repeated = false, true
-		c.refundInherited()
+	if !c.mayHoldOld {
+		return
+	}
+	c.mayHoldOld, c.repeated = false, true
+	c.refundInherited()
+	// A bridge in MQTT 3.1.1 counts them too. Other clients in that version are spared, since some libraries fail at such a PUBREL.
+	for c.bridge && c.receiveMaximum == 0 && c.emptyReleases < assumedMaximum {
+		c.releaseNothing()
 	}
 }

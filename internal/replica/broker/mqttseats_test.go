@@ -211,6 +211,22 @@ func TestMadeUpMQTTIdentifiersAreLetInAndEndNoneOfAGatewaysFirstSessions(t *test
 	}
 }
 
+func TestMQTTSessionsThatMayNotGiveWayLeaveFurtherSeats(t *testing.T) {
+	for _, name := range []string{"gateway", "billing"} {
+		p := mqttPrimary(64)
+		p.head.Format = uint8(wire.Format6)
+		for client := range uint64(2 * wire.MaxMQTTClients) {
+			e := p.dial(t, name, wire.MQTTCommand{Client: client, Persistent: true, Spares: true}).log(wire.Registered)
+			e.run(e.next(wire.MQTTCommand{IDs: []uint16{1}, Expiry: math.MaxUint32}), wire.OK, client+1)
+		}
+		p.dial(t, name, wire.MQTTCommand{Client: 100, Persistent: true, Spares: true}).log(wire.Refused)
+		p.dial(t, name, wire.MQTTCommand{Client: 101, Clean: true, Spares: true}).log(wire.Registered)
+		if first := p.dial(t, name, wire.MQTTCommand{Persistent: true, Spares: true}).log(wire.Registered); len(first.Held) != 1 {
+			t.Errorf("the first session of %s holds %v", name, first.Held)
+		}
+	}
+}
+
 func TestAPersistentMQTTSessionWhoseEdgeIsSilentOutlastsANinthClient(t *testing.T) {
 	p := mqttPrimary(64)
 	p.head.Format = uint8(wire.Format6)

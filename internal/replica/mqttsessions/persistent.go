@@ -11,7 +11,7 @@ import (
 // Refusing further ones would shut out a device that makes up an identifier at each start. So those are
 // granted as extra sessions, which give way to one another. One stops being extra if there is room when its client returns.
 
-// maxPersistent bounds a gateway's persistent sessions, with the extra ones.
+// maxPersistent bounds a credential's persistent sessions, with a gateway's extra ones.
 const maxPersistent = 2 * wire.MaxMQTTClients
 
 // A census describes the seats of the running command's credential.
@@ -77,6 +77,15 @@ func (r *run) sparePersistent(free *wire.Key, victim flat.Ref) (*wire.Key, flat.
 		return nil, cmp.Or(c.clean, c.abandoned, c.yielding)
 	}
 	return c.free, 0
+}
+
+// furtherSeat returns a free seat for a new client to which no session can give way, or nil if it is beyond a limit.
+func (r *run) furtherSeat() *wire.Key {
+	c := r.takeCensus()
+	if r.Command.Gateway && c.connected >= wire.MaxMQTTClients || r.command.Persistent && c.persistent >= maxPersistent {
+		return nil
+	}
+	return c.free
 }
 
 // takeForAway ends the connection of a persistent session that has been silent in a contest, so that the session can stay. It reports whether it has.

@@ -49,6 +49,9 @@ func (r *run) chooseSeat() (own flat.Ref, free *wire.Key, victim flat.Ref, horiz
 	if r.Format >= wire.Format6 && own == 0 && (free != nil || victim != 0) {
 		free, victim = r.sparePersistent(free, victim)
 	}
+	if r.Format >= wire.Format6 && own == 0 && free == nil && victim == 0 {
+		free = r.furtherSeat()
+	}
 	return own, free, victim, horizon, own == 0 && r.Format >= wire.Format5 && endsConnection()
 }
 

@@ -1,0 +1,28 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+
+	"corvale.example/harrowgate/internal/lab/knownbug"
+	"corvale.example/harrowgate/internal/lab/local"
+)
+
+func TestACommandThatMatchedNoMQTTFilterCanBeCancelled(t *testing.T) {
+	c := startMQTTValve(t, local.Options{})
+	program := c.link.subscriber("-q 1 -t commands/valve/+/config")
+	for _, id := range []string{"open", "config"} {
+		command := shed(id, "valve")
+		command.Topic = "commands/{name}/v/" + id
+		c.order(command)
+	}
+	program.expect("config")
+	c.awaitFates("config", 0, 1, 0, 0, 0)
+	_, _, err := c.control.Cancel(c.ctx(), "open")
+	c.must(err)
+	s, err := c.control.Status(c.ctx(), "open")
+	if c.must(err); s.Cancelled != 1 {
+		err = fmt.Errorf("the fates are %+v", s)
+	}
+	knownbug.Expect(t, err)
+}
