@@ -1,0 +1,49 @@
+# Promises and checks that are weaker than in 0.5.0
+
+A model that wrote none of the changes reviewed them, from `d6833629` (0.5.0) to `7ddfc218`. It ran only the test of returning MQTT filters.
+
+**Read:** every change to `docs/reference/guarantees.md`. Since `44b6f031`, the changes to existing tests, to `internal/lab` and to the journal. Before that, each hunk that removes or changes a line of a test, and the changes to each file of `internal/lab` that lost a line. `promisecheck` and the drill's audit have not changed.
+
+**Not read:** most new test files and product code, golden data, and most earlier arguments in the journal. No seed was replayed, and no planted bug was run.
+
+## Promises
+
+| weaker than in 0.5.0 | verdict |
+|---|---|
+| A salvage's numbers lead an earlier successor's only if a folder or trace shows that salvage. | A regression, and a known issue. 0.5.0 failed with a wrong clock instead. |
+| Unknown writes around a salvage now include those within a round trip of the new start, and a sleeping gateway's first after a promotion. | A wider condition. Two cases of an expected failure became a test that requires *unknown*. It shows two runs that look alike. |
+| An edge may serve a name after a `credential revoke` that failed. | A new condition. The command has reported its failure. |
+| kafka-python before 2.2 is not told of a loss if it can read several partitions. Nor is a later one with both `api_version` and `client_id`. | A regression, and a known issue. The error made it drop records. |
+| A reader that began in format 4 can be stopped at a loss that it had accepted. | Passing checks became expected failures. In return it passes no later loss untold. |
+
+## Checks
+
+| weaker than in 0.5.0 | verdict |
+|---|---|
+| The simulator's 10 s for an MQTT subscriber's next owed record restart at each older record. | The old check was wrong. Each record counts once, and the whole wait has the same limit. |
+| An entry that was only fetched counts towards a view's slowest commit. | Sound. It can raise the allowance, but such an entry's deadlines are now checked. |
+| A simulated replica may stop with `ErrReopen` or `ErrDeviceFailed`. | Sound, now that each needs a read error in that run. |
+| A shared subscription's record may come late on an ended connection. A discarded retained message is not owed. | Narrow. Both need a record that had gone. |
+| Eighteen planted bugs moved from the simulator to unit tests. | Nothing shows any longer that its oracles catch them. |
+| CI no longer runs `TestLoopingDevicesDoNotDelayNewcomers`. | It could not fail on its limit then. Only a unit test guards the fix. |
+| The test of reconnect storms also gives no verdict if a node waited for a processor. | On a busy machine it can miss a storm. |
+| `finishRestore` passes `--without-names`. | Its callers cannot notice a needless refusal. |
+| Tests of serving in format 4 are gone. | That format is no longer served. |
+
+## Tests replaced since `44b6f031`
+
+- **As strict or stricter:** suspensions, handshakes of a large fleet, `export`, `backup verify`, and kafka-go at a loss.
+- **Ousted MQTT connections:** the old test forbade an open, which the cluster now refuses in format 6. Two tests cover the two halves.
+- **Returning MQTT filters:** the passing test is at the exact bound, of 14 others with commands. With 15 it failed in five runs of five, as the known issues say.
+- **kafka-python:** the test that no records come beside the error went with that rule, which had failed. The test with real interpreters skips unless `HARROWGATE_KAFKA_PYTHONS` is set. CI should set it, since the project's own peer missed that failure.
+- **`--exec`:** one test went with the fix that was undone. The bug keeps an expected failure.
+
+## Arguments since `44b6f031` that nothing more can be done
+
+- **[Blind salvages](bugs/a-second-salvage-lowered-commit-numbers.md):** it holds for the command, with numbers of 53 bits. A later repair is left to try.
+- **[kafka-python](bugs/kafka-python-dropped-records-beside-an-error.md):** it holds for a fetch from several partitions, if the account of that client is right. Its source was not read.
+- **[kafka-go with its own id](bugs/kafka-go-passed-a-loss-below-the-earliest-offset.md):** no proof. It shows that one request looks alike, and not two whole runs.
+- **[Forgotten filters](bugs/mqtt-forgotten-filter-repeats-commands.md):** no proof. The cluster sees the difference, and chooses a repeat over a refusal.
+- **[Pipelines](bugs/exec-passed-records-left-in-a-pipe.md)** and **[clean bridges](bugs/mqtt-clean-bridge-dropped-commands.md):** failed attempts, and no proofs.
+
+All of these are recorded as open.
