@@ -84,10 +84,15 @@ func (c *Cluster) RemakeGroup(group int, fill func(next Cluster) error) (err err
 		if err := errors.Join(os.RemoveAll(c.DataDir(place)), os.Rename(scratch.DataDir(place), c.DataDir(place))); err != nil {
 			return err
 		}
-		if _, err := next.Renew(authority, c.ReplicaName(place)); err != nil {
+		credential, err := next.Renew(authority, c.ReplicaName(place))
+		if err != nil {
 			return err
 		}
-		if err := next.replica(place).Save(); err != nil {
+		folder := next.replica(place)
+		if c.MovedAt[c.ReplicaName(place)] != 0 { // other copies of this folder learn its host only from the nodes
+			folder.Moved = next.noteMove(place, credential, 0)
+		}
+		if err := folder.Save(); err != nil {
 			return err
 		}
 	}

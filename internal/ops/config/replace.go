@@ -70,17 +70,19 @@ func (c *Cluster) remakeReplica(index int, host string, copyRate Size) (*pki.Cre
 		if err := c.listEdgesIn(folder.Dir); err != nil {
 			return nil, err
 		}
-		at := next.Replicas[index]
-		folder.Moved = &Moved{Since: credential.Issued, Link: at.Link, Admin: at.Admin, CopyRate: copyRate}
-		next.MovedAt = map[string]uint64{}
-		maps.Copy(next.MovedAt, c.MovedAt)
-		next.MovedAt[c.ReplicaName(index)] = credential.Issued
+		folder.Moved = next.noteMove(index, credential, copyRate)
 	}
 	if err := errors.Join(folder.Save(), next.spreadAddresses(), next.Save()); err != nil {
 		return nil, err
 	}
 	*c = next
 	return credential, nil
+}
+
+// noteMove records that a replica has been at its addresses since a certificate was issued, and returns that for its node.toml.
+func (c *Cluster) noteMove(place int, with *pki.Credential, copyRate Size) *Moved {
+	c.MovedAt = merged(maps.Clone(c.MovedAt), map[string]uint64{c.ReplicaName(place): with.Issued})
+	return &Moved{Since: with.Issued, Link: c.Replicas[place].Link, Admin: c.Replicas[place].Admin, CopyRate: copyRate}
 }
 
 // CheckReplica reports an index that is not a replica's.
