@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"corvale.example/harrowgate/internal/backup/catalog"
+	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
 	"corvale.example/harrowgate/internal/ops/standby"
@@ -161,12 +162,17 @@ Then run "harrowgate restore finish".`,
 			op.warn(trouble)
 		}
 		for _, n := range c.Nodes {
-			if !n.Promoted {
+			if n.Reserve {
+				op.warn(fmt.Errorf("%s keeps its older copy, and starts once most of its group have all of the promoted log", n.Name))
+			} else if !n.Promoted {
 				op.warn(fmt.Errorf("%s is still a standby (%s); run this again when it is back", n.Name, n.Error))
 			}
 		}
 		if err = <-started; err == nil {
 			err = c.Finish()
+		}
+		if err == nil {
+			err = c.StartReserves(ctx, func(group int) error { return op.awaitCopies(ctx, group, timeout.Duration) })
 		}
 		return errors.Join(err, op.print(restoredCluster{op.cluster.ID, groups[0].Cursor, groups}, func(w io.Writer) {
 			fmt.Fprintf(w, "Promoted cluster %v, with the authority and the register of %s.\n", op.cluster.ID, parent.Dir)
@@ -202,4 +208,28 @@ func (op *operator) awaitPromoted(ctx context.Context, nodes []*standby.Node, ti
 		}
 	})
 	return err
+}
+
+// awaitCopies waits until most of a group's replicas have all of the log that its primary had at first.
+func (op *operator) awaitCopies(ctx context.Context, group int, timeout time.Duration) error {
+	if err := op.connect(timeout); err != nil {
+		return err
+	}
+	defer op.groups.Close()
+	primary, err := op.groups[group].Primary(ctx)
+	if err != nil {
+		return err
+	}
+	for ; ctx.Err() == nil; time.Sleep(statusInterval) {
+		copies := 0
+		for _, r := range op.groups[group].Status(ctx).Replicas {
+			if r.Status.Status == admin.Normal && r.Whole && r.Commit >= primary.Commit && (r.Synced == nil || *r.Synced >= primary.Op) {
+				copies++
+			}
+		}
+		if copies > op.cluster.SizeOf(group)/2 {
+			return nil
+		}
+	}
+	return errors.New("the group serves, but most of its replicas are still copying the log")
 }

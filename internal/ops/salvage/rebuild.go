@@ -216,6 +216,25 @@ func (r *Rebuild) Advance(ctx context.Context, from *backup.Archive, plan catalo
 	return r.disk.SaveMeta(r.found.Meta)
 }
 
+// Read returns some entries from an op on, for another replica's Extend.
+func (r *Rebuild) Read(first vsr.Op) ([]vsr.Entry, error) { return r.disk.Read(first, chunkBytes) }
+
+// Extend adds those of another replica's entries that a Ready folder lacks.
+func (r *Rebuild) Extend(entries []vsr.Entry) error {
+	for len(entries) > 0 && entries[0].Op <= r.found.Head.Op {
+		entries = entries[1:]
+	}
+	if err := r.add(entries); errors.Is(err, ErrStartOver) {
+		return errors.New("the entries do not follow its log")
+	} else if err != nil {
+		return r.fail(err)
+	}
+	for i := range entries {
+		r.noteDate(&entries[i].Header)
+	}
+	return nil
+}
+
 // lacks returns the oldest entry that it has yet to add.
 func (r *Rebuild) lacks() vsr.Op {
 	if r.base.Needs <= r.base.Op {

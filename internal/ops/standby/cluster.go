@@ -55,10 +55,14 @@ type Node struct {
 	Error    string `json:"error,omitempty"`
 	// Untold says, after Promote, that no order to start can have reached it.
 	Untold bool `json:"-"`
+	// Reserve says, after Promote, that it lacks the seam, and keeps its own copy until StartReserves.
+	Reserve bool `json:"-"`
 
 	dir       string // the operator's copy of its folder
 	isReplica bool
 	remotes   []remote // one for each credential that it may accept
+	order     startOrder
+	unreached bool // the last order found no connection
 }
 
 // Open returns the standby whose folder this is.
@@ -103,8 +107,10 @@ func Open(folder config.Cluster) (c *Cluster, err error) {
 func (c *Cluster) From() string { return c.mark.From }
 
 // Survey asks every node how it stands.
-func (c *Cluster) Survey(ctx context.Context) {
-	askAll(ctx, holdTimeout, c.Nodes, pathStanding, func(*Node) any { return inquiry{Groups: c.folder.GroupCount()} })
+func (c *Cluster) Survey(ctx context.Context) { c.survey(ctx, c.Nodes) }
+
+func (c *Cluster) survey(ctx context.Context, nodes []*Node) {
+	askAll(ctx, holdTimeout, nodes, pathStanding, func(*Node) any { return inquiry{Groups: c.folder.GroupCount()} })
 }
 
 func askAll(ctx context.Context, timeout time.Duration, nodes []*Node, path string, order func(*Node) any) {
@@ -113,13 +119,10 @@ func askAll(ctx context.Context, timeout time.Duration, nodes []*Node, path stri
 	var asking sync.WaitGroup
 	for _, n := range nodes {
 		asking.Go(func() {
-			var err error
-			for _, r := range n.remotes {
-				n.Standing, err = r.ask(ctx, path, order(n))
-				if _, untrusted := errors.AsType[x509.UnknownAuthorityError](err); !untrusted {
-					break
-				}
-			}
+			n.Standing = Standing{}
+			err := n.ask(ctx, path, order(n), &n.Standing)
+			cause, _ := errors.AsType[*net.OpError](err)
+			n.unreached = cause != nil && cause.Op == "dial"
 			n.Promoted, n.Error = errors.Is(err, errStarted) || err == nil && path == pathStart, ""
 			if err != nil && !n.Promoted {
 				n.Error = err.Error()
@@ -128,6 +131,18 @@ func askAll(ctx context.Context, timeout time.Duration, nodes []*Node, path stri
 	}
 	asking.Wait()
 }
+
+func (n *Node) ask(ctx context.Context, path string, order, answer any) (err error) {
+	for _, r := range n.remotes {
+		err = r.ask(ctx, path, order, answer)
+		if _, untrusted := errors.AsType[x509.UnknownAuthorityError](err); !untrusted {
+			break
+		}
+	}
+	return err
+}
+
+func (c *Cluster) majority(group int) int { return c.folder.SizeOf(group)/2 + 1 }
 
 func (c *Cluster) replicasOf(group int) []*Node {
 	return c.Nodes[c.folder.Place(group, 0):c.folder.Place(group+1, 0)]
@@ -138,6 +153,8 @@ func those(nodes []*Node, keep func(*Node) bool) []*Node {
 }
 
 func waiting(n *Node) bool { return n.Error == "" && !n.Promoted }
+
+func failed(n *Node) bool { return n.Error != "" }
 
 // Parent returns the old cluster's folder: the given one, or else the newer of the one that the standby was made from and its copy of that.
 func (c *Cluster) Parent(dir string) (config.Cluster, error) {

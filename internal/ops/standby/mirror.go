@@ -220,13 +220,18 @@ func (m *mirror) advance(ctx context.Context, last vsr.Op) error {
 	if m.rebuild.Head().Sum == plan.Chain.HeadSum {
 		m.quiet = plan.Chain.Quiet
 	}
-	if m.mark.History != plan.Chain.History {
-		m.mark.History = plan.Chain.History
-		if err := m.mark.save(m.config.Dir); err != nil {
-			return err
-		}
+	if err := m.learnHistory(plan.Chain.History); err != nil {
+		return err
 	}
 	return m.rebuild.Mend(ctx, m.archive, plan.Chain)
+}
+
+func (m *mirror) learnHistory(history config.ID) error {
+	if m.mark.History == history {
+		return nil
+	}
+	m.mark.History = history
+	return m.mark.save(m.config.Dir)
 }
 
 func (m *mirror) outgrown() bool { return m.lineup >= m.config.Credential.Lineup }
@@ -297,11 +302,6 @@ func (m *mirror) inquire(ctx context.Context, order inquiry) error {
 		m.toldGroups.Store(int64(order.Groups))
 		return nil
 	}
-	if order.Withdraw {
-		if err := m.obey(ctx, m.withdraw); err != nil {
-			return err
-		}
-	}
 	return m.readTheRest(ctx)
 }
 
@@ -365,7 +365,11 @@ func (m *mirror) graft(ctx context.Context, order graftOrder) error {
 // settle leaves a data folder on which the replica can start.
 func (m *mirror) settle(ctx context.Context, order startOrder) error {
 	return m.obey(ctx, func(context.Context) error {
-		if m.settled = true; m.served || m.mark.Grafted != nil && m.mark.Grafted.SeamHead == order.Head {
+		holds := m.served || m.mark.Grafted != nil && m.mark.Grafted.SeamHead == order.Head
+		if order.Holds && !holds {
+			return errWithdrawn
+		}
+		if m.settled = true; holds {
 			return nil
 		}
 		if err := m.empty(); err != nil || !order.Needed {

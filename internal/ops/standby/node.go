@@ -62,10 +62,8 @@ func (n *node) wait(ctx context.Context, address, metrics string) error {
 		refuse(w, http.StatusServiceUnavailable, errWaiting.Error())
 	})
 	mux.Handle("POST "+pathStanding, handle(n, func(ctx context.Context, order inquiry) error {
-		if n.started() {
-			return errStarted
-		} else if n.mirror == nil {
-			return nil
+		if err := n.stayWaiting(ctx, order.Hold && order.Withdraw); err != nil || n.mirror == nil {
+			return err
 		}
 		return n.mirror.inquire(ctx, order)
 	}))
@@ -78,6 +76,8 @@ func (n *node) wait(ctx context.Context, address, metrics string) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	if n.mirror != nil {
 		mux.Handle("POST "+pathGraft, handle(n, n.mirror.graft))
+		mux.Handle("POST "+pathRead, respond(n.mirror.read))
+		mux.Handle("POST "+pathExtend, handle(n, n.mirror.extend))
 		tasks.Go(func() error { return n.mirror.follow(ctx) })
 	}
 	tasks.Go(func() error {
@@ -93,11 +93,16 @@ func (n *node) wait(ctx context.Context, address, metrics string) error {
 	return tasks.Wait()
 }
 
-// started waits for any order to start that is being carried out.
-func (n *node) started() bool {
+// stayWaiting fails if the node has started, and otherwise withdraws its seam if asked. No order to start is carried out meanwhile.
+func (n *node) stayWaiting(ctx context.Context, withdraw bool) error {
 	n.ordered.Lock()
 	defer n.ordered.Unlock()
-	return !Waits(n.dir)
+	if !Waits(n.dir) {
+		return errStarted
+	} else if withdraw && n.mirror != nil {
+		return n.mirror.obey(ctx, n.mirror.withdraw)
+	}
+	return nil
 }
 
 func (n *node) metrics(s Standing) []telemetry.Metric {
@@ -117,6 +122,9 @@ func (n *node) metrics(s Standing) []telemetry.Metric {
 func (n *node) start(ctx context.Context, order startOrder) error {
 	n.ordered.Lock()
 	defer n.ordered.Unlock()
+	if !Waits(n.dir) {
+		return errStarted
+	}
 	next, err := pki.Parse(order.Credential)
 	if err == nil && (next.Name != n.own.Name || next.Cluster != n.own.Cluster) {
 		err = errors.New("the certificate is not for " + n.own.Name)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"corvale.example/harrowgate/internal/backup/bucket"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/salvage"
-	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/past"
 	"corvale.example/harrowgate/internal/replica/vsr"
@@ -29,6 +27,10 @@ type decision struct {
 	ParentEdges []string `json:"parent_edges,omitempty"`
 	// Untold has the nodes to which no order to start has been sent.
 	Untold []string `json:"untold,omitempty"`
+	// Lacking has the replicas of which a start does not show that they have the seam.
+	Lacking []string `json:"lacking,omitempty"`
+	// Starting is set until every group has had a primary.
+	Starting bool `json:"starting,omitempty"`
 }
 
 // Promote has every node that answers start as an ordinary one. It may be repeated, for
@@ -46,46 +48,19 @@ func (c *Cluster) Promote(ctx context.Context, parent config.Cluster, replace bo
 			return nil, errors.New("nothing was promoted: the replicas have not finished reading the backup; they go on with that, so run this again")
 		}
 	}
-	present := those(c.Nodes, waiting)
 	switch {
 	case c.mark.Decided == nil:
 		err = c.decide(ctx, parent, replace)
 	case c.mark.Decided.Replaces != replace:
 		err = errors.New("this standby has already been promoted the other way, and that cannot change")
 	default:
-		err = c.checkSeams()
+		err = errors.Join(c.noteLacking(c.mark.Decided.Untold), c.checkSeams())
 	}
 	if err != nil {
 		return nil, err
 	}
-	authority, err := c.folder.Authority()
-	if err != nil {
+	if err := c.start(ctx); err != nil {
 		return nil, err
-	}
-	// The old cluster may have revoked these names since the standby was made, and the edges must carry the statement.
-	orders := map[*Node]startOrder{}
-	for _, n := range present {
-		credential, err := c.folder.Renew(authority, n.Name)
-		if err != nil {
-			return nil, err
-		}
-		visitor, _ := os.ReadFile(filepath.Join(n.dir, config.OlderVisitorFile)) // few have one
-		if !replace {
-			visitor = nil // it is of a try that was given up
-		}
-		orders[n] = startOrder{credential.PEM(), c.mark.Decided.Groups[credential.Group.Index].SeamHead, slices.Contains(c.mark.Decided.Needed, n.Name), c.folder.Roster(), c.mark.Decided.ParentEdges, visitor}
-	}
-	if _, err := c.folder.Renew(authority, pki.AdminName); err != nil {
-		return nil, err
-	}
-	if err := c.noteTold(present); err != nil {
-		return nil, err
-	}
-	askAll(ctx, orderTimeout, present, pathStart, func(n *Node) any { return orders[n] })
-	for _, n := range those(c.Nodes, func(n *Node) bool { return n.Promoted }) { // or the operator's copy of its folder would start as a standby
-		if err := config.EndStandby(n.dir); err != nil {
-			return nil, err
-		}
 	}
 	for _, g := range c.mark.Decided.Groups {
 		groups = append(groups, g.restored())
@@ -108,31 +83,9 @@ func (c *Cluster) noneStarted() bool {
 	return !absent || !foreign // another copy of the folder may have started an absent node
 }
 
-// checkSeams fails unless each group has a replica that is started, or can be, with the seam that was decided on.
-func (c *Cluster) checkSeams() error {
-	for group, g := range c.mark.Decided.Groups {
-		if !slices.ContainsFunc(c.replicasOf(group), func(n *Node) bool { return n.Promoted || n.Grafted != nil && n.Grafted.SeamHead == g.SeamHead }) {
-			return fmt.Errorf("no replica that has the promoted log of group %d answers; run this again when one is back", group)
-		}
-	}
-	return nil
-}
-
-// noteTold saves that some nodes are about to be told to start.
-func (c *Cluster) noteTold(told []*Node) error {
-	var untold []string
-	for _, n := range c.Nodes {
-		if n.Untold = slices.Contains(c.mark.Decided.Untold, n.Name) && !slices.Contains(told, n); n.Untold {
-			untold = append(untold, n.Name)
-		}
-	}
-	c.mark.Decided.Untold = untold
-	return c.mark.save(c.folder.Dir)
-}
-
 // Finish notes that every group has had a primary. No later run may start one without an absent replica, which may by then have been replaced and have voted.
 func (c *Cluster) Finish() error {
-	c.mark.Decided.Untold = nil
+	c.mark.Decided.Untold, c.mark.Decided.Starting = nil, false
 	return c.mark.save(c.folder.Dir)
 }
 
@@ -142,7 +95,7 @@ func (c *Cluster) hold(ctx context.Context) {
 	if c.afresh && c.Unfinished() != nil { // a replica then loads its state again, which takes time
 		askAll(ctx, orderTimeout, those(c.Nodes, waiting), pathStanding, func(*Node) any { return inquiry{Hold: true, Withdraw: true} })
 	}
-	failed := map[*Node]bool{}
+	stuck := map[*Node]bool{}
 	for gaining := true; gaining; {
 		before := map[*Node]vsr.Op{}
 		for _, n := range c.Nodes {
@@ -153,8 +106,8 @@ func (c *Cluster) hold(ctx context.Context) {
 		for group := range c.folder.GroupCount() {
 			var reading bool
 			for _, n := range those(c.replicasOf(group), waiting) {
-				failed[n] = n.Head.Op <= before[n] && (failed[n] || !n.Reading && n.Trouble != "")
-				reading = reading || n.Reading && !failed[n]
+				stuck[n] = n.Head.Op <= before[n] && (stuck[n] || !n.Reading && n.Trouble != "")
+				reading = reading || n.Reading && !stuck[n]
 			}
 			if n, err := c.furthest(group); err != nil {
 				gaining = gaining || reading
@@ -195,16 +148,16 @@ func (c *Cluster) decide(ctx context.Context, parent config.Cluster, replace boo
 	if err != nil {
 		return err
 	}
-	d, groups := decision{Replaces: replace}, []salvage.Restored{}
+	d, groups := decision{Replaces: replace, Starting: true}, []salvage.Restored{}
 	if d.ParentEdges, err = c.folder.ParentEdges(); err != nil {
 		return err
 	}
 	for group, leader := range leaders {
-		graft, needed, err := c.graft(ctx, promotion, group, leader.Standing)
+		graft, err := c.graft(ctx, promotion, group, leader)
 		if err != nil {
 			return err
 		}
-		d.Groups, d.Needed, groups = append(d.Groups, graft), append(d.Needed, needed...), append(groups, graft.restored())
+		d.Groups, groups = append(d.Groups, graft), append(groups, graft.restored())
 	}
 	promotion.Record(groups, c.Leave)
 	for group := range groups {
@@ -321,14 +274,15 @@ func (n *Node) copied() wire.Commit {
 	return n.Head.Last
 }
 
-// graft returns a group's seam, and the replicas without it that its majority needs.
-func (c *Cluster) graft(ctx context.Context, promotion salvage.Promotion, group int, leader Standing) (_ Graft, needed []string, _ error) {
+// graft has a group's replicas add a seam after the leader's log, and returns it.
+func (c *Cluster) graft(ctx context.Context, promotion salvage.Promotion, group int, leader *Node) (Graft, error) {
 	replicas := those(c.replicasOf(group), waiting)
 	seam, found, err := promotion.Seam(group, leader.Told)
 	if err != nil {
-		return Graft{}, nil, err
+		return Graft{}, err
 	}
 	if leader.Grafted == nil {
+		level(ctx, leader, replicas, c.majority(group))
 		order := graftOrder{leader.Head, seam, rand.Uint64(), c.mark.Attempt}
 		askAll(ctx, orderTimeout, replicas, pathGraft, func(*Node) any { return order })
 	}
@@ -337,15 +291,12 @@ func (c *Cluster) graft(ctx context.Context, promotion salvage.Promotion, group 
 		for _, n := range replicas {
 			err = errors.Join(err, fmt.Errorf("%s: %s", n.Name, n.Error))
 		}
-		return Graft{}, nil, fmt.Errorf("no node was started, so this may be run again:\n%w", err)
+		return Graft{}, fmt.Errorf("no node was started, so this may be run again:\n%w", err)
 	}
 	graft := *slices.MinFunc(done, func(a, b *Node) int { return a.Grafted.damage() - b.Grafted.damage() }).Grafted
 	graft.Unheld, graft.Unread = found.Unheld, found.Unread
-	lacking := those(replicas, func(n *Node) bool { return n.Grafted == nil || n.Grafted.SeamHead != graft.SeamHead })
-	for _, n := range lacking[:max(0, c.folder.SizeOf(group)/2+1-len(replicas)+len(lacking))] {
-		needed = append(needed, n.Name)
-	}
-	return graft, needed, nil
+	c.survey(ctx, those(replicas, failed)) // one that refused the seam still waits
+	return graft, nil
 }
 
 // damage ranks the logs that have a seam, of which only one is kept.

@@ -18,9 +18,11 @@ import (
 // A waiting node takes these from operators, on the port that they use later. Each answer is its Standing.
 // Both are in gob, since a seam has names that need not be UTF-8.
 const (
-	pathStanding = "/v1/standby"       // of inquiry
-	pathGraft    = "/v1/standby/graft" // of graftOrder
-	pathStart    = "/v1/standby/start" // of startOrder
+	pathStanding = "/v1/standby"        // of inquiry
+	pathGraft    = "/v1/standby/graft"  // of graftOrder
+	pathStart    = "/v1/standby/start"  // of startOrder
+	pathRead     = "/v1/standby/read"   // of vsr.Op; the answer is an excerpt that begins there
+	pathExtend   = "/v1/standby/extend" // of excerpt
 
 	maxMessage = 1 << 30
 )
@@ -46,6 +48,8 @@ type startOrder struct {
 	Credential []byte
 	// Head ends the seam that was chosen. A replica that lacks it gives up its data, and copies that of the others.
 	Head vsr.Header
+	// Holds says that the replica is counted on to have that seam. If it has not, it refuses, and keeps its data.
+	Holds bool
 	// Needed says that the group cannot start without this replica, so its empty folder must count as whole.
 	Needed bool
 	// Roster is for an edge, which lacks any group that Grow has added.
@@ -59,14 +63,30 @@ type startOrder struct {
 // errStarted is the answer of a node that no longer waits.
 var errStarted = errors.New("it has been promoted")
 
+// errWithdrawn is the answer of a replica that still waits, to a startOrder whose Holds is no longer true.
+var errWithdrawn = errors.New("another promotion has taken its seam off")
+
 var errReading = errors.New("it is still reading the rest of the backup")
 
 func handle[T any](n *node, do func(context.Context, T) error) http.HandlerFunc {
+	return respond(func(ctx context.Context, order T) (Standing, error) {
+		err := do(ctx, order)
+		reading := n.mirror != nil && n.mirror.last.underWay() // first, so that a round which has ended has left its outcome
+		standing := *n.standing.Load()
+		if standing.Reading = reading; reading && standing.Trouble == "" {
+			standing.Trouble = errReading.Error()
+		}
+		return standing, err
+	})
+}
+
+func respond[T, R any](do func(context.Context, T) (R, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var order T
+		var result R
 		err := gob.NewDecoder(http.MaxBytesReader(w, r.Body, maxMessage)).Decode(&order)
 		if err == nil {
-			err = do(r.Context(), order)
+			result, err = do(r.Context(), order)
 		}
 		if errors.Is(err, errStarted) {
 			refuse(w, http.StatusNotFound, err.Error())
@@ -75,12 +95,7 @@ func handle[T any](n *node, do func(context.Context, T) error) http.HandlerFunc 
 			refuse(w, http.StatusConflict, err.Error())
 			return
 		}
-		reading := n.mirror != nil && n.mirror.last.underWay() // first, so that a round which has ended has left its outcome
-		standing := *n.standing.Load()
-		if standing.Reading = reading; reading && standing.Trouble == "" {
-			standing.Trouble = errReading.Error()
-		}
-		_ = gob.NewEncoder(w).Encode(standing)
+		_ = gob.NewEncoder(w).Encode(result)
 	}
 }
 
@@ -95,31 +110,30 @@ type remote struct {
 	client  *http.Client
 }
 
-func (r remote) ask(ctx context.Context, path string, order any) (s Standing, _ error) {
+func (r remote) ask(ctx context.Context, path string, order, result any) error {
 	var body bytes.Buffer
 	if err := gob.NewEncoder(&body).Encode(order); err != nil {
-		return s, err
+		return err
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+r.address+path, &body)
 	if err != nil {
-		return s, err
+		return err
 	}
 	response, err := r.client.Do(request)
 	if err != nil {
-		return s, errors.Unwrap(err)
+		return errors.Unwrap(err)
 	}
 	defer response.Body.Close()
 	answer := io.LimitReader(response.Body, maxMessage)
 	switch response.StatusCode {
 	case http.StatusOK:
-		err = gob.NewDecoder(answer).Decode(&s)
-		return s, err
+		return gob.NewDecoder(answer).Decode(result)
 	case http.StatusConflict:
 		var refusal struct{ Error string }
 		err = json.NewDecoder(answer).Decode(&refusal)
-		return s, errors.Join(errors.New(refusal.Error), err)
+		return errors.Join(errors.New(refusal.Error), err)
 	case http.StatusNotFound, http.StatusForbidden: // an ordinary node has no such path, and may know this credential to be revoked
-		return s, errStarted
+		return errStarted
 	}
-	return s, fmt.Errorf("it answered %s", response.Status)
+	return fmt.Errorf("it answered %s", response.Status)
 }

@@ -1,0 +1,144 @@
+package test
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/lab/local"
+	"corvale.example/harrowgate/internal/ops/config"
+	"corvale.example/harrowgate/internal/ops/standby"
+)
+
+// pausedPromotion runs promote until it has decided, and is about to start the nodes. The result lets it go on to its end.
+func (c *cluster) pausedPromotion() (resume func() error) {
+	c.t.Helper()
+	stop := append(argv("-f -qq -e trace=/^rename -e inject=/^rename:signal=STOP -P"), filepath.Join(c.Dir, config.AdminFile))
+	cmd := exec.CommandContext(c.t.Context(), "strace", slices.Concat(stop, c.folderArgs(argv("promote --rehearsal --timeout 50s")...))...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	trace, err := cmd.StderrPipe()
+	c.must(err, cmd.Start())
+	var said []string
+	lines := bufio.NewScanner(trace)
+	stops := func() bool {
+		for lines.Scan() {
+			if strings.Contains(lines.Text(), "stopped by SIGSTOP") {
+				return true
+			} else if !strings.Contains(lines.Text(), "--- SIG") {
+				said = append(said, lines.Text())
+			}
+		}
+		return false
+	}
+	if !stops() {
+		c.t.Fatalf("promote ended early: %v: %q", cmd.Wait(), said)
+	}
+	return func() error {
+		for stopped := true; stopped; stopped = stops() {
+			_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGCONT)
+		}
+		if err := cmd.Wait(); err != nil {
+			return fmt.Errorf("promote: %w: %q", err, said)
+		}
+		return nil
+	}
+}
+
+// standbyWithOneAhead returns one whose store is lost, the records that all its replicas have, and those that only the first has.
+// Between the two are some bulky records that have been read.
+func standbyWithOneAhead(t *testing.T, bulky int) (west *cluster, shared, ahead []string) {
+	needStrace(t)
+	east, to := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 << 20}), filepath.Join(t.TempDir(), "backup")
+	backUp := func() string {
+		times := commandJSON[struct{ Times []struct{ Through string } }](east, "backup", "--to", to, "--timeout", "50s").Times
+		return times[len(times)-1].Through
+	}
+	shared = east.store("shared", 3)
+	began := backUp()
+	west = east.warmStandby(to)
+	west.awaitStandby(began)
+	west.must(west.Replicas[1].Kill(), west.Replicas[2].Kill())
+	reader, bulk := east.consumer(client.ConsumerConfig{Name: "bulk", Prefix: "bulk"}), east.client("bulk", 1)
+	for i := range bulky {
+		result, err := bulk.Publish(east.ctx(), "bulk", make([]byte, 256<<10))
+		if east.must(err, reader.Commit(east.ctx(), result.Commit)); i%20 == 19 {
+			backUp()
+		}
+	}
+	ahead = east.store("ahead", 3)
+	west.awaitStandby(backUp())
+	west.eventually("the first replica deletes what has been read", func() error {
+		if logs, _ := filepath.Glob(filepath.Join(west.Replicas[0].Data, "log-*")); len(logs) > 32 {
+			return fmt.Errorf("it has %d segments of 1 MiB", len(logs))
+		}
+		return nil
+	})
+	west.must(os.Rename(to, to+".away"), west.Replicas[1].Start(), west.Replicas[2].Start())
+	west.awaitCopies()
+	return west, shared, ahead
+}
+
+// awaitCopies waits until each node of a standby has opened its folder.
+func (c *cluster) awaitCopies() {
+	c.eventually("every node answers", func() error {
+		s, err := standby.Open(c.Config)
+		c.must(err)
+		s.Survey(c.ctx())
+		for _, n := range s.Nodes {
+			if !n.Ready && n.Grafted == nil {
+				return fmt.Errorf("%s: %s", n.Name, n.Problem())
+			}
+		}
+		return nil
+	})
+}
+
+func TestAPromotionLosesNothingWithTheOneReplicaThatWasAhead(t *testing.T) {
+	west, shared, ahead := standbyWithOneAhead(t, 0)
+	resume := west.pausedPromotion()
+	west.must(west.Replicas[0].Kill())
+	west.must(resume())
+	west.expectSorted("t", shared, ahead, west.store("west", 3))
+}
+
+func TestAPromotionLeavesReplicasThatAreFarBehindTheirCopiesUntilOthersAreSafe(t *testing.T) {
+	for _, way := range []string{"lost", "restarted"} {
+		t.Run(way, func(t *testing.T) {
+			west, stored, ahead := standbyWithOneAhead(t, 160) // more than a replica may hold
+			resume := west.pausedPromotion()
+			west.must(west.Replicas[0].Kill())
+			west.must(mentions(fmt.Sprint(resume()), []string{"no replica that has the promoted log"}))
+			if way == "restarted" {
+				west.must(west.Replicas[0].Start())
+				west.awaitCopies()
+				args := west.folderArgs(argv("promote --rehearsal --timeout 50s")...)
+				said, err := exec.CommandContext(west.ctx(), args[0], args[1:]...).CombinedOutput()
+				west.must(err, mentions(string(said), []string{"keeps its older copy"}))
+				west.command(argv("status --wait --timeout 50s"))
+				stored = append(stored, ahead...)
+			} else {
+				west.command(argv("promote --rehearsal"))
+			}
+			west.expectSorted("t", stored, west.store("west", 3))
+		})
+	}
+}
+
+func TestAPromotionThatAnotherOperatorHasOvertakenStartsNothing(t *testing.T) {
+	west, shared, ahead := standbyWithOneAhead(t, 0)
+	other := west.copyFolder()
+	west.must(os.CopyFS(other.Dir, os.DirFS(west.Dir)))
+	first := other.pausedPromotion()
+	second := west.pausedPromotion()
+	west.must(mentions(fmt.Sprint(first()), []string{"another copy of this folder"}))
+	west.must(second())
+	west.expectSorted("t", shared, ahead, west.store("west", 3))
+}
