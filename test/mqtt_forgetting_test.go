@@ -3,6 +3,8 @@ package test
 import (
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"strings"
 	"testing"
 
@@ -60,4 +62,30 @@ func TestAGoodbyeThatDiesWithItsEdgeDropsTheWill(t *testing.T) {
 		shown = errors.New("the will of a client that said goodbye is stored")
 	}
 	knownbug.Expect(t, shown)
+}
+
+func TestAnMQTTConsumerThatLosesARightDuringADeliveryIsToldToSubscribeAgain(t *testing.T) {
+	c := startCalm(t, oneSmallGroup)
+	wide, _ := c.issueByCommand("office --role consumer --topics m/")
+	office, meter := c.connectMQTTAs(wide, 0, "office", true), c.connectMQTT(c.issue("gw", pki.RoleGateway), 0)
+	office.ask(office.Subscribe(1, 2, "m/#"), mqtt.SubAck)
+	meter.ask(meter.Publish(nil, 1, 1, "m/1", []byte("reading")), mqtt.PubAck)
+	office.ask(office.Ack(nil, mqtt.PubRec, office.ask(nil, mqtt.Publish).ID), mqtt.PubRel)
+	office.leave()
+
+	narrow, err := c.Authority.Issue(pki.Identity{Name: "office", Role: pki.RoleConsumer, Topics: []string{"m/2"}})
+	c.must(err)
+	office = c.connectMQTTAs(narrow, 0, "office", true)
+	office.send(office.Ack(nil, mqtt.PubComp, office.ask(nil, mqtt.PubRel).ID))
+	if _, err := io.Copy(io.Discard, office); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the session goes on without its subscription")
+	}
+	c.eventually("an MQTT client is connected", func() error {
+		office = c.dialMQTT(narrow, 0)
+		connected, err := office.Ask(office.Connect("office", true, 0), mqtt.ConnAck)
+		if connected.Present {
+			t.Error("the session is present without its subscription")
+		}
+		return err
+	})
 }

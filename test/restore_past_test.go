@@ -97,17 +97,15 @@ func TestAnMQTTClientThatMayHaveLostASubscriptionIsToldToSubscribeAgain(t *testi
 	if _, present := connect(meter); !present {
 		t.Error("a gateway that cannot subscribe has lost its session")
 	}
-	// It first gets a connection on which to finish its messages, and another if it returns before the end of that is logged.
-	p, present := connect(valve)
-	for tries := 1; present; tries++ {
-		if _, err := io.Copy(io.Discard, p); errors.Is(err, os.ErrDeadlineExceeded) || tries > 5 {
-			t.Fatal("the session goes on without its subscription")
-		}
-		_ = p.Close()
-		p, present = connect(valve)
+	p, _ = connect(valve) // it first gets one connection on which to finish its messages
+	if _, err := io.Copy(io.Discard, p); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the session goes on without its subscription")
 	}
-	if p, present = connect(valve); present { // the first CONNACK may not have arrived
-		t.Fatal("the session is present without its subscription")
+	for range 2 { // the first CONNACK may not have arrived
+		var present bool
+		if p, present = connect(valve); present {
+			t.Fatal("the session is present without its subscription")
+		}
 	}
 	p.ask(p.Subscribe(1, 1, "commands/valve/#"), mqtt.SubAck)
 	if _, present := connect(valve); !present {

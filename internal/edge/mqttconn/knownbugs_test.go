@@ -42,12 +42,6 @@ func TestAClientBehindAProxyThatLeavesBetweenATracerAndItsPubRelLosesNothing(t *
 	expectBug(t, releasedRig(t, "", 0).leave(emptyID), "the position passes the command")
 }
 
-func TestARetainedMessageComesThoughALimitDeletesItsRecordFromABacklog(t *testing.T) {
-	r := recallingRig(t) // its query has left out the messages whose records are in the log
-	r.deliverTo(1, wire.Delivery{Released: true, Through: 20})
-	expectBug(t, len(r.queries) == 0, "the subscription does not ask for the retained messages again")
-}
-
 func TestABurstOfLargeMessagesAtQoS2IsNotCutOff(t *testing.T) {
 	r, payload := connectedRig(t, mqtt.V311, wire.MQTTSession{}), make([]byte, 100<<10)
 	for id := range uint16(1000) {

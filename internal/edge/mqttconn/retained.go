@@ -137,7 +137,7 @@ func (c *Conn) mergePages(branches []*subscription) {
 func (c *Conn) endRecalls(branches []*subscription) {
 	again := slices.ContainsFunc(branches, func(s *subscription) bool { return s.isNew && c.othersThrough(s) > s.sentThrough() })
 	for _, s := range branches {
-		if again && !s.recall.shared {
+		if again && !s.recall.shared && s.recall.lost == nil {
 			s.recall = &recall{shared: true, usedAt: c.now}
 		} else {
 			s.recall = nil
@@ -187,6 +187,9 @@ func (c *Conn) sendRecalled(s *subscription, r *wire.Record) bool {
 		c.out.Missed[missedTooLarge]++
 		c.miss(s, fmt.Sprintf("the retained message on %q is larger than the client's maximum packet size", r.Topic))
 	}
+	if r.Commit > s.sentThrough() && len(s.recalled) < maxRecalled {
+		s.recalled = append(s.recalled, r.Commit)
+	}
 	return true
 }
 
@@ -205,6 +208,9 @@ func (c *Conn) Queried(now time.Duration, id uint64, a *wire.Answer, expiryClock
 		return
 	}
 	*s.recall = recall{page: page, whole: page.Next == "", shared: s.recall.shared, lost: s.recall.lost, usedAt: now, clockOffset: int64(expiryClock) - now.Milliseconds()}
+	if len(s.positions) > 0 && s.recall.lost == nil {
+		s.unkeptThrough = a.Commit
+	}
 	if s.retainedThrough == noMark {
 		s.retainedThrough = a.Commit
 	}

@@ -187,3 +187,21 @@ func TestRetainedMessagesThatWereTooManyToKeepAreAskedForAfterAGap(t *testing.T)
 		t.Error("it asks again after a later gap")
 	}
 }
+
+func TestARetainedMessageComesThoughALimitDeletesItsRecordFromABacklog(t *testing.T) {
+	r := recallingRig(t)
+	r.send(r.Subscribe(2, 1, "own/#"))
+	r.commit()
+	gone, read, lost, next := retainedRecord(13, "own/gone"), retainedRecord(11, "own/read"), retainedRecord(15, "own/lost"), retainedRecord(18, "own/next")
+	r.retained(20, "", gone) // it leaves out those whose records are in the log
+	r.deliverTo(1, wire.Delivery{}, read)
+	r.expect("suback 2 (01), publish own/gone, publish own/read")
+	if r.deliverTo(1, wire.Delivery{Released: true, Through: 20}, next); len(r.queries) == 0 {
+		t.Fatal("the subscription does not ask for the retained messages again")
+	}
+	r.retained(20, "", gone, lost, next, read)
+	r.expect("publish own/lost, publish own/next")
+	if r.deliverTo(1, wire.Delivery{Released: true, Through: 30}); len(r.queries) > 0 {
+		t.Error("it asks again after a later gap")
+	}
+}

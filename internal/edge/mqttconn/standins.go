@@ -11,14 +11,20 @@ import (
 // A retained message that is written as a subscription begins replaces the one that its client was owed, and lies ahead of it in the log.
 // A subscription without a position holds no records, so that one may go before it is read. The subscription therefore keeps
 // such a message as a stand-in, which takes its record's place among the others if a read passes without it.
+//
+// A subscription with a position holds its records, and only a limit can delete one. It keeps no stand-ins, and asks again after such a gap.
 
 // maxStandInBytes bounds a subscription's stand-ins. If some did not fit, a gap among those has it ask for the retained messages again.
 const maxStandInBytes = 256 << 10
 
+// maxRecalled bounds standIns.recalled. After a gap, any further messages may come twice.
+const maxRecalled = 4096
+
 type standIns struct {
-	ahead         []standIn // in order
+	recalled      []wire.Commit // retained messages that have been sent, though the reads had yet to pass their numbers
+	ahead         []standIn     // in order
 	aheadBytes    int
-	unkeptThrough wire.Commit // the last that did not fit
+	unkeptThrough wire.Commit // any through this may have no stand-in
 	// Reads have reported gaps in this stretch, and none of its records has been sent.
 	lostAfter, lostThrough wire.Commit
 }
@@ -89,15 +95,19 @@ func (s *subscription) noteLost() {
 // makeUpForGaps follows a read or a recall.
 func (c *Conn) makeUpForGaps(s *subscription) {
 	s.placeStandIns()
+	if s.recall == nil && s.lostThrough == 0 && s.sentThrough() >= s.unkeptThrough {
+		s.recalled = nil
+	}
 	if s.recall != nil || s.lostThrough == 0 {
 		return
 	}
 	if s.lostAfter < s.unkeptThrough {
-		s.recall = &recall{usedAt: c.now, lost: &lostStretch{after: s.lostAfter, through: s.lostThrough}}
+		s.recall = &recall{usedAt: c.now, lost: &lostStretch{after: s.lostAfter, through: s.lostThrough, except: slices.Clone(s.recalled)}}
 		var r wire.Record
 		for rest, err := r.NextStamped(s.records); err == nil; rest, err = r.NextStamped(rest) {
 			s.recall.lost.except = append(s.recall.lost.except, r.Commit)
 		}
+		slices.Sort(s.recall.lost.except)
 	}
 	s.lostThrough = 0
 }

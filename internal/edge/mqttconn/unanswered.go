@@ -13,7 +13,8 @@ import (
 // Later messages are stored. But acknowledgements come in order, and mosquitto_pub takes the last for all the lines of its topic.
 // So if the newest message has a refused one's topic, its PUBACK or PUBCOMP is held back until another message follows it. The connection
 // stays open meanwhile, since the client would send that message again on its next.
-// Other topics are acknowledged at once, or a device that waits for each reading's acknowledgement would never send another.
+// The same goes for every topic once the client has had two messages in flight beside the refused ones. Until then other
+// topics are acknowledged at once, or a device that waits for each reading's acknowledgement would never send another.
 
 // refusalDelay is how long a connection waits for another message after one that it has left unanswered.
 const refusalDelay = 2 * time.Second
@@ -23,6 +24,7 @@ const maxRefusedTopics = 64
 
 type unanswered struct {
 	published   bool          // a message at QoS 1 or 2 has come
+	overlaps    bool          // a newer message has come before one that was stored was complete
 	refusesAt   time.Duration // 0 unless a message has been left unanswered
 	newestID    uint16        // of the client's last message at QoS 1 or 2, or 0 if that is complete or left unanswered
 	newestTopic uint64        // a hash of its topic, or 0 if only its PUBREL has come
@@ -59,7 +61,9 @@ func (c *Conn) leaveUnanswered(m *message) {
 
 // complete sends a PUBACK or a PUBCOMP, or holds it back.
 func (c *Conn) complete(ack mqtt.Type, id uint16, refusal *mqtt.Error) {
-	if id == c.newestID && len(c.refusedTopics) > 0 && (c.newestTopic == 0 || slices.Contains(c.refusedTopics, c.newestTopic)) {
+	c.overlaps = c.overlaps || id != c.newestID && c.newestID != 0
+	sameTopic := len(c.refusedTopics) > 0 && (c.newestTopic == 0 || slices.Contains(c.refusedTopics, c.newestTopic))
+	if id == c.newestID && (sameTopic || c.overlaps && c.refusesAt != 0) {
 		c.heldBack = c.writer.Ack(nil, ack, id, refusal)
 		return
 	}

@@ -61,3 +61,19 @@ func TestInMQTT311TheLastAcknowledgementNeverPassesAMessageThatTheClusterRefuses
 		t.Error("the connection goes on")
 	}
 }
+
+func TestInMQTT311TheLastAcknowledgementOfABurstPassesNoRefusalOnAnotherTopic(t *testing.T) {
+	for _, forbidden := range []bool{false, true} {
+		r := connectedRig(t, mqtt.V311, wire.MQTTSession{})
+		refused := r.badMessage(1)
+		if forbidden {
+			refused = r.Publish(nil, 1, 1, "forbidden", nil)
+		}
+		r.send(mqttclient.MarkRepeat(refused), r.Publish(nil, 1, 2, "own/a", nil), r.Publish(nil, 1, 3, "own/b", nil))
+		r.commit()
+		r.expect("puback 2")
+		r.send(r.Publish(nil, 1, 4, "own/c", nil))
+		r.commit()
+		r.expect("puback 3")
+	}
+}

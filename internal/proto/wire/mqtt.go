@@ -102,6 +102,7 @@ type MQTTCommand struct {
 	Subscriptions []MQTTSubscription
 	Ends          bool // the session is dropped, and only the Marks of this command are kept
 	Goodbye       bool // from format 5 on, with Ends or Expiry: the will is dropped
+	Reopens       bool // from format 6 on: the session becomes Reopening
 
 	// StoresWill, from format 5 on, says that the submit's only write is the will of its Session, whose Client this gives. Its Number is 1, and is not counted.
 	StoresWill bool
@@ -238,6 +239,7 @@ func (m *MQTTCommand) DecodeIn(format Format, s *Submit) error {
 	}
 	if format >= Format5 {
 		m.decodeWatched(&c)
+		m.Reopens = m.Reopens && format >= Format6
 		m.decodeOutbox(format, &c)
 	}
 	for _, ids := range [...]*[]uint16{&m.Released, &m.IDs} {
@@ -298,7 +300,7 @@ func MQTTChecksum(write, tag uint64) uint64 { return write + tag*0x9e3779b97f4a7
 // a later command has one only to tell of Leftovers, Wanted or shared Subscriptions, and a Conflict to tell of Unconfirmed or Crowded.
 //
 //	| flags 1: present 1, refused 2, wanted 4, unconfirmed 8, marked 16, written 32, doubted 64, more 128 |
-//	| if more: flags 1: crowded 1, plain outbox 2, revised outbox 4, publishes 8, finishing 16; the count's high byte; outbox | count 1 | (id 2 | checksum 8)... |
+//	| if more: flags 1: crowded 1, plain outbox 2, revised outbox 4, publishes 8, finishing 16, reopening 32; the count's high byte; outbox | count 1 | (id 2 | checksum 8)... |
 //	| count 1 | subscriptions | count 1 and marks, if marked | count 1 and writers of 8, if written | leftovers of 8 |
 type MQTTSession struct {
 	Present       bool // an earlier connection left it
@@ -322,6 +324,8 @@ type MQTTSession struct {
 	// From format 6 on, Publishes says that the session is persistent, and that its client is a gateway, which can publish. Finishing says that it may have been
 	// doing so when the log went back in time, and that none of its connections has ended since. It stays Doubted meanwhile.
 	Publishes, Finishing bool
+	// Reopening, from format 6 on, says that the client has nothing unfinished, and is being sent away so that its next CONNACK can call the session absent.
+	Reopening bool
 	// The outbox is from format 5 on.
 	MQTTOutbox
 }
@@ -329,11 +333,11 @@ type MQTTSession struct {
 // Append appends the part.
 func (m *MQTTSession) Append(b []byte) []byte {
 	sends := m.isRevised() || len(m.Outgoing) > 0
-	more := m.Crowded || m.Publishes || sends || len(m.Held) > 0xff
+	more := m.Crowded || m.Publishes || m.Reopening || sends || len(m.Held) > 0xff
 	b = append(b, Flag(m.Present, 1)|Flag(m.Refused, 2)|Flag(m.Wanted, 4)|Flag(m.Unconfirmed, 8)|
 		Flag(len(m.Marks) > 0, 16)|Flag(len(m.Writers) > 0, 32)|Flag(m.Doubted, 64)|Flag(more, 128))
 	if more {
-		b = append(b, Flag(m.Crowded, 1)|Flag(sends && !m.isRevised(), 2)|Flag(m.isRevised(), 4)|Flag(m.Publishes, 8)|Flag(m.Finishing, 16), byte(len(m.Held)>>8))
+		b = append(b, Flag(m.Crowded, 1)|Flag(sends && !m.isRevised(), 2)|Flag(m.isRevised(), 4)|Flag(m.Publishes, 8)|Flag(m.Finishing, 16)|Flag(m.Reopening, 32), byte(len(m.Held)>>8))
 	}
 	if sends {
 		b = m.appendDeliveries(b)
@@ -378,7 +382,7 @@ func (m *MQTTSession) Decode(part []byte) error {
 	if flags&128 != 0 {
 		more := c.U8()
 		m.Crowded, held = more&1 != 0, int(c.U8())<<8
-		m.Publishes, m.Finishing = more&(8|16) != 0, more&16 != 0
+		m.Publishes, m.Finishing, m.Reopening = more&(8|16) != 0, more&16 != 0, more&32 != 0
 		if more&(2|4) != 0 {
 			m.MQTTOutbox = c.outbox(more&4 != 0)
 		}

@@ -261,3 +261,16 @@ func TestAGatewayThatFirstPublishedInALostHistoryMayFinishItsMQTTMessages(t *tes
 		t.Error("its session would be called absent at once")
 	}
 }
+
+func TestAnMQTTClientThatOvertakesTheEndOfItsConnectionForFinishingGetsNoOther(t *testing.T) {
+	p := mqttPrimary(64)
+	p.head.Format = uint8(wire.Format6)
+	p.visit(t, persistent.Client)
+	p.commitEntry(AppendDisown(nil))
+	e := p.dial(t, "gateway", persistent).log(wire.Registered)
+	e.run(e.next(wire.MQTTCommand{Reopens: true}), wire.OK, 0)
+	p.requireRestartChangesNothing(t)
+	if next := p.dial(t, "gateway", persistent).log(wire.Registered); next.Finishing || !next.Doubted {
+		t.Error("its session would be called present again")
+	}
+}

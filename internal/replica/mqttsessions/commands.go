@@ -104,6 +104,7 @@ func (r *run) connect(a *wire.Answer) wire.Result {
 		old.Doubted, old.Publishes, old.Finishing = false, false, false
 	}
 	old.Present, old.Wanted = old.persistent && !clean, false
+	old.Finishing, old.Reopening = old.Finishing && !old.Reopening, false
 	s := r.table.Edit(own)
 	var ousted oustedConnection
 	if r.Format >= wire.Format4 && s.connection != 0 && !s.ended {
@@ -173,6 +174,7 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 	s.number, s.refused, s.refusedTag, s.Held = cmd.Number, 0, 0, held
 	if r.Format >= wire.Format4 {
 		s.Refused, s.Unconfirmed = s.Refused || cmd.Refuses, s.Unconfirmed || cmd.Unconfirmed
+		s.Reopening = s.Reopening || cmd.Reopens
 		if cmd.Swept {
 			s.Leftovers = nil
 		}
@@ -222,7 +224,7 @@ func (r *run) runCommand(a *wire.Answer) wire.Result {
 // endConnection follows a connection's last command.
 func (r *run) endConnection(s *session) {
 	how := presence.Ending{Goodbye: r.command.Goodbye, Most: seconds(r.command.Expiry)}
-	if s.Finishing { // its edge may have sent a healthy client away
+	if s.Finishing || s.Reopening { // its edge may have sent a healthy client away
 		s.Finishing, how.Least = false, presence.MoveTime
 	}
 	r.Presence.End(r.clientOf(s.client), s.nonce, how)

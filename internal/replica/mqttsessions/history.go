@@ -28,7 +28,7 @@ func (t *Table) Disown(format wire.Format, at wire.Commit) {
 	for i, s := range kept {
 		s.nonce, s.connection, s.ousted, s.Held, s.Doubted = wire.Nonce{}, t.horizon, oustedConnection{}, nil, true
 		s.term.left = s.term.left || s.shares() // nothing watches its connection any more, and the other members need its shares
-		s.Finishing = s.Publishes
+		s.Finishing, s.Reopening = s.Publishes, false
 		s.Doubt()
 		s.ended = s.ended || s.Drawn != 0 && !s.persistent && !s.pinned() // it stays only for that count
 		t.restore(&keys[i], &s)
