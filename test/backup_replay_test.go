@@ -3,10 +3,12 @@ package test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 
+	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -76,6 +78,42 @@ func TestAWholeReplayHasWhatOnlyASplitsChildStillHolds(t *testing.T) {
 	if printed := c.command([]string{"consume", "t", "--from", to, "--json"}); strings.Count(printed, `"group":0`) != len(stored) {
 		t.Errorf("group 0 stored all of these:\n%s", printed)
 	}
+}
+
+// The new group has deleted its first entries. Its parent has all of its own, and a checkpoint.
+func TestAWholeReplayOfABackupThatBeganAfterASplitIsInOrder(t *testing.T) {
+	c, to := startCalm(t, local.Options{Replicas: 3, Edges: 1, DiskBudget: 32 * config.MiB}), t.TempDir()
+	var writes []func(string)
+	want, got := map[string]string{}, map[string]string{}
+	for g := range 8 {
+		name := fmt.Sprint("meter", g)
+		meter := c.client(name, 1)
+		writes = append(writes, func(step string) { c.publish(meter, "t", name+":"+step); want[name] += step })
+	}
+	write := func(step string) {
+		for _, w := range writes {
+			w(step)
+		}
+	}
+	write("1")
+	c.resize("split 0")
+	write("2")
+	c.outlastEntries(1)
+	other := c.client("other@group-0", 1)
+	for range 15 {
+		c.publish(other, "other", strings.Repeat("x", 200_000))
+	}
+	write("3")
+	c.command([]string{"backup", "--to", to, "--timeout", "50s"})
+	printed, err := c.withoutFolder("consume", "t", "--from", to)
+	for record := range strings.FieldsSeq(printed) {
+		name, step, _ := strings.Cut(record, ":")
+		got[name] += step
+	}
+	if err == nil && !maps.Equal(got, want) {
+		err = fmt.Errorf("it replays %v, want %v", got, want)
+	}
+	knownbug.Allow(t, err)
 }
 
 func TestTheFirstBackupOfARestoredClusterHasNoGap(t *testing.T) {
