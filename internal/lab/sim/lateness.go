@@ -35,6 +35,7 @@ type overrun struct {
 type origin struct {
 	vsr.Header
 	at        time.Duration
+	earliest  time.Duration // at, or its predecessor's if it was first seen on a disk, which may have been slow
 	by        *process
 	timed     bool          // it has a write with a deadline that it would not refuse
 	committed time.Duration // by the primary that made it, or 0
@@ -56,7 +57,7 @@ func (m *machine) noteProposed(entries []vsr.Entry) {
 		if o.made[e.Sum] != nil {
 			continue
 		}
-		made := &origin{Header: e.Header, at: m.w.now, by: m.process}
+		made := &origin{Header: e.Header, at: m.w.now, earliest: m.w.now, by: m.process}
 		usual := min(2*o.slowest[e.View], 4*time.Second)
 		if last := o.overran[m.process]; m.w.now-last.at < time.Minute {
 			usual = max(usual, last.allowed)
@@ -72,8 +73,9 @@ func (m *machine) noteProposed(entries []vsr.Entry) {
 // noteStored also remembers an entry that its primary has sent to nobody. Backups may fetch it later.
 func (m *machine) noteStored(e *vsr.Entry) {
 	o := m.w.oracle
-	if last := o.made[e.Parent]; last != nil && last.View == e.View && last.by == m.process {
+	if last := o.made[e.Parent]; o.made[e.Sum] == nil && last != nil && last.View == e.View && last.by == m.process {
 		m.noteProposed([]vsr.Entry{*e})
+		o.made[e.Sum].earliest = last.earliest
 	}
 	if made := o.made[e.Sum]; made != nil {
 		made.timed = broker.Deadline(e) != 0
