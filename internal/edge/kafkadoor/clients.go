@@ -3,7 +3,6 @@ package kafkadoor
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -52,22 +51,4 @@ func (f *fetch) mayDropRecordsAtErrors() bool {
 	}
 	topics := f.topics()
 	return len(topics) != 1 || int(topics[0].Shares)*len(f.door.groups.Now().Set) > 1
-}
-
-// isKafkaGo goes by that client's default id.
-func (c *conn) isKafkaGo() bool {
-	return strings.HasSuffix(c.clientID, "(github.com/segmentio/kafka-go)")
-}
-
-// lowerForKafkaGo makes each earliest offset 0. That client moves a lower offset up to it without a fetch, so nobody
-// would learn of the loss. It fetches on the connection that asked, where 0 then stands for the true answer.
-func (c *conn) lowerForKafkaGo(m *kmsg.ListOffsetsRequest, r *kmsg.ListOffsetsResponse) {
-	for i, t := range m.Topics {
-		for j, asked := range t.Partitions {
-			found := &r.Topics[i].Partitions[j]
-			if p, code := c.partition(t.Topic, asked.Partition); code == 0 && found.ErrorCode == 0 && asked.Timestamp == earliest {
-				c.earliest[p], found.Offset = found.Offset, 0
-			}
-		}
-	}
 }

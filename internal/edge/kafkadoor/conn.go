@@ -65,8 +65,6 @@ type conn struct {
 	astray map[partition]time.Time
 	// noticed has the partitions in which it has had kafka.LossNotice, and where it stood.
 	noticed map[partition]wire.Commit
-	// earliest has the offsets that lowerForKafkaGo has replaced.
-	earliest map[partition]int64
 }
 
 // Close implements edge.Closer.
@@ -80,7 +78,6 @@ func (d *Door) serve(ctx context.Context, secure *tls.Conn, socket *accept.Socke
 	identity, err := hub.Identify(secure)
 	c := &conn{door: d, identity: identity, end: end, entered: map[*hub.Hub]*edge.Conn{}, streams: map[partition]*stream{}, wake: make(chan struct{}, 1)}
 	c.nudges, c.astray, c.noticed = d.nudges.Load(), map[partition]time.Time{}, map[partition]wire.Commit{}
-	c.earliest = map[partition]int64{}
 	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	if err == nil {
 		_, err = c.enter(d.groups.Now().Home(&identity))

@@ -1,7 +1,6 @@
 package kafkadoor
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -91,7 +90,6 @@ func (c *conn) newFetch(m *kmsg.FetchRequest) *fetch {
 		f.response.Topics = append(f.response.Topics, kmsg.FetchResponseTopic{Topic: t.Topic, Partitions: out})
 		for i, asked := range t.Partitions {
 			p, code := c.partitionToRead(t.Topic, asked.Partition)
-			asked.FetchOffset = cmp.Or(asked.FetchOffset, c.earliest[p])
 			switch {
 			case code != 0:
 			case nudges != c.nudges:

@@ -165,9 +165,6 @@ func (c *conn) listOffsets(ctx context.Context, m *kmsg.ListOffsetsRequest) *kms
 		}
 	}
 	each(searches, func(search func()) { search() })
-	if c.isKafkaGo() {
-		c.lowerForKafkaGo(m, r)
-	}
 	return r
 }
 
