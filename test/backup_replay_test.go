@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -110,10 +109,9 @@ func TestAWholeReplayOfABackupThatBeganAfterASplitIsInOrder(t *testing.T) {
 		name, step, _ := strings.Cut(record, ":")
 		got[name] += step
 	}
-	if err == nil && !maps.Equal(got, want) {
-		err = fmt.Errorf("it replays %v, want %v", got, want)
+	if err != nil || !maps.Equal(got, want) {
+		t.Errorf("it replays %v, %v; want %v", got, err, want)
 	}
-	knownbug.Allow(t, err)
 }
 
 func TestTheFirstBackupOfARestoredClusterHasNoGap(t *testing.T) {

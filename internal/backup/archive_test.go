@@ -128,6 +128,26 @@ func TestAWholeReplayNeedsASplitsChildFromItsBirthOnlyIfItHasThatTime(t *testing
 	}
 }
 
+func TestAWholeReplayDoesNotNeedWhatKeepHasDeletedOfASplitsChild(t *testing.T) {
+	w := newWorld(t, 1)
+	w.round()
+	w.split(0)
+	for range 6 {
+		w.round()
+		w.now = w.now.Add(keep)
+		child := w.groups[2]
+		child.write(child.head())
+		child.checkpoint = child.head()
+	}
+	w.round()
+	if all, _ := w.archive().Catalog(t.Context()); !all.HasTimeBefore(2) || !all.GroupTimes(2)[0].From.After(w.born[2].Add(keep)) {
+		t.Fatalf("the child's beginning alone should be gone: %s", all.Bytes())
+	}
+	if err := w.archive().Replay(t.Context(), "", time.Time{}, time.Time{}, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestKeysAreReadAsEditorsSaveThem(t *testing.T) {
 	identity, _ := age.GenerateX25519Identity()
 	key, file := identity.String(), filepath.Join(t.TempDir(), "key")

@@ -17,38 +17,47 @@ import (
 // A backup can have records that are older than its copy of the log which stored them. They were unread, so
 // the group has kept them in later entries, or a split's child has not deleted its parent's entries.
 
-// replayOlder gives those that come before each group's first stretch.
-func (a *Archive) replayOlder(ctx context.Context, all *catalog.Catalog, stretches []stretch, prefix string, until time.Time, take func(Batch) error) error {
-	firsts := slices.CompactFunc(slices.Clone(stretches), func(a, b stretch) bool { return a.chain.Group == b.chain.Group })
-	begins := map[int]wire.Commit{} // by group, the number from which its stretches give every record
-	known := map[int]int{}          // by group, how many groups there were when its copy began
-	for _, s := range firsts {
-		group := s.chain.Group
-		if s.from <= 1 && s.inherited == 0 {
-			continue
-		}
+// replayOlder gives those that one group stored before its first stretch. Each is in the copy of that group, or of one that has split from it.
+func (a *Archive) replayOlder(ctx context.Context, m *wire.Map, firsts map[int]stretch, writer int, prefix string, until time.Time, take func(Batch) error) error {
+	s := firsts[writer]
+	if s.from <= 1 {
+		return nil
+	}
+	begin := func(s stretch) (wire.Commit, error) {
 		first, err := chainLog{ctx, a, s.chain}.Read(s.from, 1)
+		if err != nil {
+			return 0, err
+		}
+		return first[0].First(), nil
+	}
+	logged, err := begin(s) // from this number on, its stretches give every record
+	if err != nil || logged <= s.inherited+1 {
+		return err
+	}
+	give := func(b Batch) error {
+		b.Records = slices.DeleteFunc(b.Records, func(r wire.Record) bool {
+			return r.Commit <= s.inherited || r.Commit >= logged || m.Writer(b.Group, r.Commit) != writer || !until.IsZero() && r.Time >= until.UnixNano()
+		})
+		if len(b.Records) == 0 {
+			return nil
+		}
+		b.Group = writer // a record keeps the group that stored it
+		return take(b)
+	}
+	for holders := []stretch{s}; len(holders) > 0; holders = holders[1:] {
+		holder := holders[0].chain.Group
+		first, err := begin(holders[0])
 		if err != nil {
 			return err
 		}
-		begins[group] = first[0].First()
-		split := all.Map.SplitOf(group)
-		fromParent := split != nil && known[split.Parent] <= group // the parent's copy is from before the split, and gives all that it inherited
-		if fromParent && begins[group] <= s.inherited+1 {
-			continue
-		}
-		give := func(b Batch) error {
-			b.Records = slices.DeleteFunc(b.Records, func(r wire.Record) bool {
-				return r.Commit >= begins[all.Map.Writer(group, r.Commit)] || fromParent && r.Commit <= s.inherited || !until.IsZero() && r.Time >= until.UnixNano()
-			})
-			if len(b.Records) == 0 {
-				return nil
-			}
-			b.Group = all.Map.Writer(group, b.Records[0].Commit) // a record keeps the group that stored it
-			return take(b)
-		}
-		if known[group], err = a.replayHeld(ctx, all.Map, s, begins[group]-1, prefix, give); err != nil {
+		known, err := a.replayHeld(ctx, m, holders[0], first-1, prefix, func(b Batch) error { b.Group = holder; return give(b) })
+		if err != nil {
 			return err
+		}
+		for child := range known { // a copy from before a split has itself given all that the child inherited
+			if next, copied := firsts[child]; copied && m.SplitOf(child) != nil && m.SplitOf(child).Parent == holder {
+				holders = append(holders, next)
+			}
 		}
 	}
 	return nil

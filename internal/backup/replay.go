@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/backup/catalog"
@@ -120,12 +121,16 @@ func (a *Archive) Replay(ctx context.Context, prefix string, since, until time.T
 		}
 		stretches = append(stretches, s...)
 	}
-	if since.IsZero() {
-		if err := a.replayOlder(ctx, all, stretches, prefix, until, take); err != nil {
-			return err
-		}
+	firsts := map[int]stretch{}
+	for _, s := range slices.Backward(stretches) {
+		firsts[s.chain.Group] = s
 	}
-	for _, s := range stretches {
+	for _, s := range stretches { // a parent's come before its child's
+		if since.IsZero() && s == firsts[s.chain.Group] {
+			if err := a.replayOlder(ctx, all.Map, firsts, s.chain.Group, prefix, until, take); err != nil {
+				return err
+			}
+		}
 		if err := a.replayStretch(ctx, s, prefix, since, until, take); err != nil {
 			return err
 		}
@@ -169,8 +174,8 @@ func (a *Archive) findStart(ctx context.Context, all *catalog.Catalog, chain *ca
 	if split := all.Map.SplitOf(chain.Group); split != nil {
 		s.inherited = split.At
 	}
-	// The backup's beginning is that of each chain. But where it has a split, it must have all that the child then wrote.
-	hasSplit := s.inherited != 0 && all.HasTimeBefore(chain.Group)
+	// The backup's beginning is that of each chain. But if it began before a split, it must have all that the child then wrote.
+	hasSplit := s.inherited != 0 && !all.Groups[chain.Group].Predates && all.HasTimeBefore(chain.Group)
 	if s.from, err = a.Seek(ctx, chain, since); err != nil || s.from > chain.First || chain.First == 1 || since.IsZero() && !hasSplit {
 		return s, true, err
 	}

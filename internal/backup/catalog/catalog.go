@@ -47,6 +47,8 @@ type Catalog struct {
 type Group struct {
 	// Born is the time of the split that made it, if the copy of its parent has that entry.
 	Born time.Time `json:"born,omitzero"`
+	// Predates says that this split is older than the backup, or than the times that it keeps. Its copy may then lack its first entries.
+	Predates bool `json:"predates,omitempty"`
 	// Facts numbers the object that has its revocations, consumers' names and directory. It is 0 until there is one.
 	Facts int `json:"facts"`
 	// Reserved is the highest such number under which an object may have been sent.
@@ -208,7 +210,10 @@ func (c *Catalog) Chain(number int) *Chain {
 // Learn takes what a group says of lineups and splits. That must come before the entries that have them.
 func (c *Catalog) Learn(lineup int, m *wire.Map) {
 	if c.Lineup = max(c.Lineup, lineup); m.Version() > c.Map.Version() {
-		c.Map, c.Groups = m, append(c.Groups, make([]Group, m.Count()-len(c.Groups))...)
+		for c.Map = m; len(c.Groups) < m.Count(); {
+			parent := m.SplitOf(len(c.Groups)).Parent
+			c.Groups = append(c.Groups, Group{Predates: c.Newest(parent) == nil && (parent < m.Roots || c.Groups[parent].Predates)})
+		}
 	}
 }
 

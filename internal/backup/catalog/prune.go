@@ -39,6 +39,9 @@ func (c *Catalog) dropBefore(group int, oldest time.Time) {
 	for _, ch := range c.Of(group) {
 		for i, b := range slices.Backward(ch.Bases) {
 			if !b.From.IsZero() && !b.From.After(oldest) && !ch.lacksCheckpoint(b) {
+				if c.Map.SplitOf(group) != nil {
+					c.Groups[group].Predates = true
+				}
 				ch.Bases, ch.First, covered = ch.Bases[i:], b.Needs, ch.Number
 				break
 			}
