@@ -6,10 +6,9 @@
 - **Fix:** That is required only if the backup has the parent from before the split.
 - **Test:** `TestAWholeReplayNeedsASplitsChildFromItsBirthOnlyIfItHasThatTime`.
 
-## Still open
+Another independent test, by a model, showed the same refusal if the child had deleted its first entries and the parent had not. `TestAWholeReplayHasRecordsThatAreOlderThanTheBackupsLog` also met that refusal once, on a busy machine.
 
-Another independent test, by a model, showed the same refusal if the child has deleted its first entries and the parent has not.
-
-- **Likely cause:** `HasTimeBefore` cannot tell a backup that began before the split from one whose first copy of the parent reaches back that far.
-- **Test:** `TestAWholeReplayOfABackupThatBeganAfterASplitIsInOrder` showed it in four runs of five.
-- **Fix to try:** None has been tried. Have the catalog note that a child is not needed from its birth: in `Learn`, if its parent has no chain yet and is a root or has that note itself, and in `dropBefore`, once `--keep` has deleted its beginning. Fix [the order](whole-replay-out-of-order-after-a-split.md) first, or the refusal may become a wrong answer.
+- **Cause:** The catalog could not tell a backup that began before the split from one whose first copy of the parent reaches back that far.
+- **Fix:** Its field `predates` marks a split that is older than the backup, or than its `--keep`.
+- **Test:** `TestAWholeReplayOfABackupThatBeganAfterASplitIsInOrder`, which failed in four runs of five without it.
+- **What remains:** An older catalog lacks the field until `--keep` prunes it.
