@@ -12,7 +12,7 @@ import (
 )
 
 func TestAnOldReplicaHoldsTheFormatOfEveryGroup(t *testing.T) {
-	today, release := localtest.Binary(t), buildRelease(t, releases.Format5)
+	today, release := localtest.Binary(t), buildRelease(t, releases.Format6)
 	c := release.startAs(t, local.Options{Groups: 2, Replicas: 3, Edges: 1})
 	old := c.Group(1)[2]
 	restart := func(n *local.Node) {

@@ -65,7 +65,7 @@ func (u *upgrade) checkpoint() {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	today, release := localtest.Binary(t), buildRelease(t, releases.Format5)
+	today, release := localtest.Binary(t), buildRelease(t, releases.Format6)
 	c := release.start(t)
 	release.run(c, "credential", "revoke", "stolen", "--allow-unknown")
 	u := &upgrade{c, release.startClients(c), c.startWriting(lightTraffic)}

@@ -172,7 +172,7 @@ func (r release) install(t *testing.T, groups int) *installation {
 func TestAWholeInstallationIsUpgradedAndRolledBackThroughKills(t *testing.T) {
 	for _, groups := range []int{1, 2} {
 		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
-			today, release := localtest.Binary(t), buildRelease(t, releases.Format5)
+			today, release := localtest.Binary(t), buildRelease(t, releases.Format6)
 			in := release.install(t, groups)
 			copyAs := func(binary string) {
 				for _, n := range in.standby.allNodes() {

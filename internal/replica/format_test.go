@@ -10,20 +10,20 @@ import (
 )
 
 // A command that an older edge has held back, such as a delete of a position, must never reach the log.
-func TestAnEdgeFromBeforeFormat5IsRefused(t *testing.T) {
+func TestAnEdgeFromBeforeTheLastReleaseIsRefused(t *testing.T) {
 	c := newCluster(t, func(c *Config) { c.Format = wire.OldestFormat })
 	for speaks := wire.Format1; speaks <= wire.LatestFormat; speaks++ {
-		if _, err := c.primary().Connect(speaks, func([]byte) {}); errors.Is(err, ErrOldFormat) != (speaks < wire.Format5) {
+		if _, err := c.primary().Connect(speaks, func([]byte) {}); errors.Is(err, ErrOldFormat) != (speaks < wire.Format6) {
 			t.Errorf("an edge that speaks format %d got %v", speaks, err)
 		}
 	}
 }
 
-func TestALogFromBeforeFormat5ServesNobodyUntilItIsInTheNewest(t *testing.T) {
-	c := newCluster(t, func(c *Config) { c.Format = wire.Format4 })
+func TestAnOlderLogServesNobodyUntilItIsInTheNewest(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.Format = wire.Format5 })
 	primary := c.nodes[slices.IndexFunc(c.nodes, func(n *Node) bool { return n.term != nil })]
 	l := c.connect(primary)
-	expect(t, "the old log's format", primary.Format(), wire.Format4)
+	expect(t, "the old log's format", primary.Format(), wire.Format5)
 	expect(t, "whether it is served", l.state.Serving || l.state.Primary, false)
 
 	for _, n := range c.nodes {
@@ -36,26 +36,26 @@ func TestALogFromBeforeFormat5ServesNobodyUntilItIsInTheNewest(t *testing.T) {
 	expect(t, "the format in which it is first served", l.state.Format, wire.LatestFormat)
 }
 
-func TestALogFromBeforeFormat5LeavesNoConnectedReplicaBehind(t *testing.T) {
-	c := newCluster(t, func(c *Config) { c.Format = wire.Format4 })
+func TestAnOlderLogLeavesNoConnectedReplicaBehind(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.Format = wire.Format5 })
 	primary := c.nodes[slices.IndexFunc(c.nodes, func(n *Node) bool { return n.term != nil })]
 	l := c.connect(primary)
 	for i, n := range c.nodes {
-		n.config.Format = wire.Format5
-		primary.PeerUp(i, wire.Format5)
+		n.config.Format = wire.OldestFormat
+		primary.PeerUp(i, wire.OldestFormat)
 	}
 	primary.config.Format, primary.term = wire.LatestFormat, nil
 	for end := c.now + time.Second; !l.state.Primary && c.now < end; {
 		c.pass(TickInterval)
 	}
-	expect(t, "the format in which it is first served", l.state.Format, wire.Format5)
+	expect(t, "the format in which it is first served", l.state.Format, wire.OldestFormat)
 }
 
-func TestALogFromBeforeFormat5LeavesNoConnectedEdgeBehind(t *testing.T) {
-	c := newCluster(t, func(c *Config) { c.Format = wire.Format4 })
+func TestAnOlderLogLeavesNoConnectedEdgeBehind(t *testing.T) {
+	c := newCluster(t, func(c *Config) { c.Format = wire.Format5 })
 	primary := c.nodes[slices.IndexFunc(c.nodes, func(n *Node) bool { return n.term != nil })]
 	l := c.connect(primary)
-	if _, err := primary.Connect(wire.Format5, func([]byte) {}); err != nil {
+	if _, err := primary.Connect(wire.OldestFormat, func([]byte) {}); err != nil {
 		t.Fatal(err)
 	}
 	for i, n := range c.nodes {
@@ -66,5 +66,5 @@ func TestALogFromBeforeFormat5LeavesNoConnectedEdgeBehind(t *testing.T) {
 	for end := c.now + time.Second; !l.state.Primary && c.now < end; {
 		c.pass(TickInterval)
 	}
-	expect(t, "the format in which it is first served", l.state.Format, wire.Format5)
+	expect(t, "the format in which it is first served", l.state.Format, wire.OldestFormat)
 }

@@ -163,7 +163,7 @@ func (s *Links) checkReplica(conn *tls.Conn, to *lineup, index int) error {
 		return fmt.Errorf("%s answered where the configuration has %s", id.Name, want)
 	}
 	if id.Speaks < wire.OldestFormat {
-		return fmt.Errorf("%s runs a version before 0.5.0, which this version does not work beside: stop every node, and upgrade them all", id.Name)
+		return fmt.Errorf("%s runs a version before 0.6.0, which this version does not work beside: stop every node, and upgrade them all", id.Name)
 	}
 	peer, _ := pki.PeerIdentity(conn.ConnectionState()) // Identify has read it
 	return cmp.Or(peer.CheckLineup(int(to.number)), s.checkIn(to, index, id))

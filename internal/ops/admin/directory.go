@@ -118,7 +118,7 @@ func (c *Client) Directory(ctx context.Context) (Directory, error) {
 func (c *Client) primaryWithDirectory(ctx context.Context) (Status, error) {
 	primary, err := c.Primary(ctx)
 	if err == nil && primary.LatestFormat < int(wire.OldestFormat) {
-		err = fmt.Errorf("%w: the cluster runs a version before 0.5.0; use that version's program, or stop every node and upgrade them all", ErrInvalid)
+		err = fmt.Errorf("%w: the cluster runs a version before 0.6.0; use that version's program, or stop every node and upgrade them all", ErrInvalid)
 	}
 	return primary, err
 }

@@ -15,12 +15,13 @@ const (
 	Format4
 	Format5
 	Format6
+	Format7
 
 	// OldestFormat is the lowest in which this build works with other nodes and serves clients.
 	// It applies a stored log of an earlier one, and then turns to LatestFormat at once.
-	OldestFormat = Format5
+	OldestFormat = Format6
 	// LatestFormat is the highest that this build understands.
-	LatestFormat = Format6
+	LatestFormat = Format7
 )
 
 // The TLS application protocols. By each, a peer shows that it understands a
@@ -31,15 +32,18 @@ const (
 	ALPN4 = "harrowgate/4"
 	ALPN5 = "harrowgate/5"
 	ALPN6 = "harrowgate/6"
+	ALPN7 = "harrowgate/7"
 )
 
 // Protocols returns the application protocols that a node speaks, newest first.
-func Protocols() []string { return []string{ALPN6, ALPN5, ALPN4, ALPN3, ALPN} }
+func Protocols() []string { return []string{ALPN7, ALPN6, ALPN5, ALPN4, ALPN3, ALPN} }
 
 // FormatSpoken returns the highest format that a peer understands, given the
 // protocol that its TLS handshake chose.
 func FormatSpoken(negotiated string) Format {
 	switch negotiated {
+	case ALPN7:
+		return Format7
 	case ALPN6:
 		return Format6
 	case ALPN5:

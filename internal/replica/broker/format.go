@@ -38,6 +38,9 @@ func (b *Broker) enterFormat(format wire.Format) {
 	if b.format < wire.Format6 && format >= wire.Format6 {
 		b.enterFormat6()
 	}
+	if b.format < wire.Format7 && format >= wire.Format7 {
+		b.enterFormat7()
+	}
 }
 
 // enterFormat2 runs once, before the commands of the first entry in format 2.
@@ -91,6 +94,13 @@ func (b *Broker) enterFormat6() {
 	b.format = wire.Format6
 	b.withdrawUndatedAcceptances()
 	tablehook.Of(b.table).KeepStranded()
+	b.fold(uint64(b.format), uint64(b.commit))
+}
+
+// enterFormat7 runs once, before the commands of the first entry in format 7.
+// It carries the state of format 6 over to the new rules.
+func (b *Broker) enterFormat7() {
+	b.format = wire.Format7
 	b.fold(uint64(b.format), uint64(b.commit))
 }
 

@@ -50,9 +50,9 @@ func newerSamples() []Message {
 
 func flat(m Message) []byte { return bytes.Join(Encode(m, MessageVersion), nil) }
 
-// Version 5 is what release 0.5.0 speaks.
+// Version 6 is what release 0.6.0 speaks.
 func TestMessagesKeepTheirBytes(t *testing.T) {
-	for version, messages := range map[uint8][]Message{5: append(samples(), newerSamples()...)} {
+	for version, messages := range map[uint8][]Message{6: append(samples(), newerSamples()...)} {
 		var got strings.Builder
 		for _, m := range messages {
 			b := bytes.Join(Encode(m, version), nil)
