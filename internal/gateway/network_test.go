@@ -177,7 +177,7 @@ func (d *device) serve(edge, conn int, sentAt time.Duration, frame wire.Frame) {
 		return
 	default:
 	}
-	dropped := d.dropSubmits && frame.Type() == wire.TypeSubmit
+	dropped := (d.dropSubmits || d.edges[edge].stalls) && frame.Type() == wire.TypeSubmit
 	if conn == datagramConn && (dropped || d.commitTime > heldAfter) {
 		d.after(heldAfter, func() { d.answer(edge, conn, sentAt, wire.AppendEmpty(nil, wire.TypeHeld)) })
 	}

@@ -405,6 +405,19 @@ func TestALargeWindowLeavesAnEdgeThatAnswersOnlyPings(t *testing.T) {
 	}
 }
 
+// Each handshake outlasts the pause between two uploads of the window, so every greeting comes during one.
+func TestARepeatedUploadDoesNotKeepAGatewayAtAnEdgeThatAnswersOnlyPings(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	w.edges = make([]fakeEdge, 2)
+	d := w.connected("gw")
+	d.byteTime, d.reports, d.edgeDelay = time.Second/3000, true, 5*time.Second
+	w.edges[d.core.Memory().Edge-1].stalls = true
+	d.write(strings.Repeat("x", 20_000))
+	if w.run(90 * time.Second); len(d.outcomes) != 1 || d.dials != 2 {
+		t.Errorf("%d writes finished, after %d dials", len(d.outcomes), d.dials)
+	}
+}
+
 // As in the scenario worst-links, the gateways are new, so their first handshakes count.
 func TestNewGatewaysOnAwfulLinks(t *testing.T) {
 	const trip = 6 * time.Second

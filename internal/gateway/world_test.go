@@ -40,6 +40,7 @@ type world struct {
 type fakeEdge struct {
 	dead      bool          // it says nothing
 	mute      bool          // it greets, and says nothing more
+	stalls    bool          // it answers pings, and no write
 	refuses   bool          // it is cut off, and hangs up after each handshake
 	waits     bool          // it is cut off, and greets once that is over
 	dropping  bool          // it turns away a gateway that falls back

@@ -85,8 +85,7 @@ func (r *Router) heardStream(now time.Duration, reply Reply, sentAt time.Duratio
 	if reply != Pong {
 		return
 	}
-	// No answer is due before the edge has the whole window. Uploading a repeat of it is no progress.
-	if s.uploading() && s.uploadedAt <= r.awaitedFrom {
+	if r.inFirstUpload() {
 		r.stallAt = max(r.stallAt, now+leastStall)
 	}
 	d.silences = min(d.silences, 1)
@@ -109,6 +108,11 @@ func (r *Router) heardStream(now time.Duration, reply Reply, sentAt time.Duratio
 	if s.pingTrip > r.pace.mean && sentAt > s.uploadedAt {
 		r.pace.sample(s.pingTrip)
 	}
+}
+
+// inFirstUpload reports that the edge has yet to get the whole window, so that no answer is due. Uploading a repeat is no progress.
+func (r *Router) inFirstUpload() bool {
+	return r.stream.uploading() && r.stream.uploadedAt <= r.awaitedFrom
 }
 
 // uploadTime is how long the window may keep an edge silent on a slow link. The
@@ -148,7 +152,7 @@ func (r *Router) doubtAt() time.Duration {
 		return Never
 	}
 	stallAt := Never
-	if !r.path.Datagram {
+	if !r.path.Datagram && !r.inFirstUpload() {
 		stallAt = r.stallAt
 	}
 	wait := r.pace.base()
@@ -161,7 +165,7 @@ func (r *Router) doubtAt() time.Duration {
 	wait += wait / 512 * time.Duration(r.pace.noise)
 	switch {
 	case s.uploading(): // the host may be unable to send a ping
-		return s.quietSince + r.pace.base() + wait + r.uploadTime()
+		return min(stallAt, s.quietSince+r.pace.base()+wait+r.uploadTime())
 	case s.waiting && s.pings > 0:
 		return min(stallAt, s.firstPing+wait)
 	}

@@ -10,7 +10,7 @@ import (
 // See journal/bugs/open-seeds.md.
 func TestSeedsThatShowOpenBugs(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{770018758, 770024267, 770066964, 780011957, 780023453} {
+	for _, seed := range []uint64{770018758, 770024267, 770066964, 780023453} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			knownbug.Expect(t, Run(seed, nil).Err)
