@@ -15,6 +15,7 @@ linters:
     - durationcheck
     - errname
     - errorlint
+    - forbidigo
     - gocheckcompilerdirectives
     - gocognit
     - gocritic
@@ -121,6 +122,13 @@ linters:
         - (net.Conn).Close
         - (net.Listener).Close
         - (*crypto/tls.Conn).Close
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^(net\.(Dial|DialTimeout|Dialer\.Dial|Dialer\.DialContext|Lookup\w+|Resolve\w+|DefaultResolver)|tls\.(Dial|DialWithDialer|Dialer))$
+          msg: use internal/base/dial, which keeps a name's addresses while name servers fail
+        - pattern: ^(http\.(Transport|DefaultTransport|DefaultClient|Get|Head|Post|PostForm)|minio\.DefaultTransport|(pgx|pgconn)\.Connect(Config|WithOptions)?)$
+          msg: this dials by itself, so give it the dialler of internal/base/dial
     gocognit:
       min-complexity: 40
     nolintlint:
@@ -146,6 +154,10 @@ linters:
         - name: unused-parameter
         - name: var-declaration
         - name: var-naming
+  exclusions:
+    rules:
+      - linters: [forbidigo] # which binds the product alone
+        path: (_test\.go$|^(bench|examples|test|promisecheck|internal/lab|internal/base/dial)/)
 
 issues:
   max-issues-per-linter: 0

@@ -1,114 +1,53 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"corvale.example/harrowgate/internal/base/dial"
 )
 
-const (
-	// addressLife is how long datagrams go to a name's addresses before it is looked up
-	// again, while they are answered. A lookup costs about as many bytes as a reading.
-	addressLife = time.Hour
-	// doubtedLife takes its place once an address has failed.
-	doubtedLife = 2 * time.Second
-	// lookupTimeout bounds a lookup that no dial waits for.
-	lookupTimeout = 30 * time.Second
-)
+// addressLife is how long datagrams go to a name's addresses before it is looked up
+// again, while they are answered. A lookup costs about as many bytes as a reading.
+const addressLife = time.Hour
 
-// hostNames is shared by a process's clients. It has a *hostName for each
-// host:port with a name that any of them was given.
-var hostNames sync.Map
+// hostNames is replaced in tests.
+var hostNames = dial.System
 
-// lookUpHost is replaced in tests.
-var lookUpHost = func(ctx context.Context, host string) ([]netip.Addr, error) {
-	return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-}
-
-// A hostName is what is known of the addresses behind one host:port.
-type hostName struct {
-	addr       string
-	latest     atomic.Pointer[lookup] // nil until one has succeeded
-	refreshing atomic.Bool
-}
-
-type lookup struct {
-	addresses []netip.AddrPort // sorted, so those of IPv4 come first
-	at        time.Time
-}
-
-func hostNameOf(addr string) *hostName {
-	name, found := hostNames.Load(addr)
-	if !found {
-		name, _ = hostNames.LoadOrStore(addr, &hostName{addr: addr})
-	}
-	return name.(*hostName)
-}
-
-// resolve returns the addresses of a host:port as they are now. If the name cannot be
-// looked up, it returns those that the name last had.
+// resolve returns the addresses at which to dial a host:port.
 func resolve(ctx context.Context, addr string) ([]netip.AddrPort, error) {
-	if to, err := netip.ParseAddrPort(addr); err == nil {
-		return []netip.AddrPort{unmapped(to.Addr(), to.Port())}, nil
+	host, port, err := dial.Split(addr)
+	if err != nil {
+		return nil, err
 	}
-	name := hostNameOf(addr)
-	err := name.lookUp(ctx)
-	if known := name.latest.Load(); known != nil {
-		return known.addresses, nil
+	ips, err := hostNames.Lookup(ctx, host)
+	return withPort(ips, port), err
+}
+
+// lastAddresses returns those that a host:port last had, or nil. If they are older
+// than life, it also has the name looked up in the background.
+func lastAddresses(addr string, life time.Duration) []netip.AddrPort {
+	host, port, err := dial.Split(addr)
+	if err != nil {
+		return nil
 	}
-	return nil, err
+	return withPort(hostNames.Known(host, life), port)
+}
+
+// withPort sorts the addresses, so that those of IPv4 come first.
+func withPort(ips []netip.Addr, port uint16) (addresses []netip.AddrPort) {
+	for _, ip := range ips {
+		addresses = append(addresses, netip.AddrPortFrom(ip, port))
+	}
+	slices.SortFunc(addresses, netip.AddrPort.Compare)
+	return addresses
 }
 
 func unmapped(ip netip.Addr, port uint16) netip.AddrPort { return netip.AddrPortFrom(ip.Unmap(), port) }
-
-func (n *hostName) lookUp(ctx context.Context) error {
-	host, service, err := net.SplitHostPort(n.addr)
-	if err != nil {
-		return err
-	}
-	port, err := net.DefaultResolver.LookupPort(ctx, "tcp", service)
-	if err != nil {
-		return err
-	}
-	ips, err := lookUpHost(ctx, cmp.Or(host, "localhost"))
-	if err != nil {
-		return err
-	}
-	found := &lookup{at: time.Now()}
-	for _, ip := range ips {
-		found.addresses = append(found.addresses, unmapped(ip, uint16(port)))
-	}
-	slices.SortFunc(found.addresses, netip.AddrPort.Compare)
-	found.addresses = slices.Compact(found.addresses)
-	n.latest.Store(found)
-	return nil
-}
-
-// known returns the latest addresses, or nil. If they are older than life, it
-// also has the name looked up in the background.
-func (n *hostName) known(life time.Duration) []netip.AddrPort {
-	latest := n.latest.Load()
-	if latest == nil {
-		return nil
-	}
-	if time.Since(latest.at) > life && n.refreshing.CompareAndSwap(false, true) {
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
-			defer cancel()
-			if n.lookUp(ctx) != nil {
-				time.Sleep(doubtedLife) // the old addresses serve meanwhile
-			}
-			n.refreshing.Store(false)
-		}()
-	}
-	return latest.addresses
-}
 
 // anyOf returns the index of a random address of the first one's family, so that a
 // fleet spreads over them.
@@ -131,7 +70,7 @@ func (c *choices) of(addr string) (to netip.AddrPort, ok bool) {
 	if to, err := netip.ParseAddrPort(addr); err == nil {
 		return unmapped(to.Addr(), to.Port()), true
 	}
-	addresses := hostNameOf(addr).known(addressLife)
+	addresses := lastAddresses(addr, addressLife)
 	if addresses == nil {
 		return to, false
 	}
@@ -163,7 +102,10 @@ func (c *choices) moveOn(addr string) bool {
 	if _, err := netip.ParseAddrPort(addr); err == nil || !ok {
 		return false
 	}
-	addresses := hostNameOf(addr).known(doubtedLife)
+	addresses := lastAddresses(addr, dial.Rest)
+	if addresses == nil { // the name has just made room for another
+		return false
+	}
 	to := addresses[(slices.Index(addresses, from)+1)%len(addresses)]
 	c.set(addr, to)
 	return to != from

@@ -4,11 +4,14 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/local/localtest"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -38,8 +41,8 @@ func TestANameWithASilentAddress(t *testing.T) {
 	defer func() { _ = frozen.Close() }()
 
 	var answer atomic.Pointer[[]netip.Addr]
-	defer func(real func(context.Context, string) ([]netip.Addr, error)) { lookUpHost = real }(lookUpHost)
-	lookUpHost = func(context.Context, string) ([]netip.Addr, error) { return *answer.Load(), nil }
+	defer func(real *dial.Names) { hostNames = real }(hostNames)
+	hostNames = dial.NewNames(func(context.Context, string) ([]netip.Addr, error) { return *answer.Load(), nil })
 	answer.Store(&[]netip.Addr{silent.Addr(), edge.Addr()})
 	name := "edges.test:" + strconv.Itoa(int(edge.Port()))
 
@@ -85,7 +88,10 @@ func TestANameWithASilentAddress(t *testing.T) {
 	t.Run("silence has the name looked up again", func(t *testing.T) {
 		c, _ := onlyDatagrams(t, "looks")
 		answer.Store(&[]netip.Addr{silent.Addr()})
-		check(t, hostNameOf(name).lookUp(t.Context()))
+		for !slices.Equal(lastAddresses(name, 0), []netip.AddrPort{silent}) {
+			check(t, t.Context().Err())
+			time.Sleep(10 * time.Millisecond)
+		}
 		answer.Store(&[]netip.Addr{edge.Addr()})
 		_, err := c.Publish(localtest.Context(t), "t", nil)
 		check(t, err)

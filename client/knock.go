@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"net"
 	"time"
 )
 
@@ -17,7 +16,7 @@ type knocker interface {
 func (t *TLSTransport) knock(ctx context.Context, addr string) error {
 	dial := t.DialContext
 	if dial == nil {
-		dial = new(net.Dialer).DialContext
+		dial = hostNames.Dial
 	}
 	raw, err := dial(ctx, "tcp", addr)
 	if err != nil {

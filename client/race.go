@@ -41,6 +41,10 @@ func limitSegments(_, _ string, raw syscall.RawConn) error {
 	return errors.Join(segment.Limit(raw), segment.DelayAcks(raw))
 }
 
+func connectTo(ctx context.Context, dialer *net.Dialer, to netip.AddrPort) (net.Conn, error) {
+	return dialer.DialContext(ctx, "tcp", to.String()) //nolint:forbidigo // an address, not a name
+}
+
 // A lap is a try's news: it has connected, finished its handshake, or failed.
 type lap struct {
 	to     netip.AddrPort
@@ -77,6 +81,9 @@ func (t *TLSTransport) race(ctx context.Context, addr string) (*tlsConn, error) 
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-r.nextTry():
+			if latest := lastAddresses(addr, addressLife); latest != nil { // a slow look-up may have ended meanwhile
+				r.addresses = latest
+			}
 			r.connect(ctx)
 		case l := <-r.laps:
 			switch {
@@ -92,7 +99,7 @@ func (t *TLSTransport) race(ctx context.Context, addr string) (*tlsConn, error) 
 				connectErr = cmp.Or(connectErr, l.err)
 			}
 			r.running--
-			if r.tries < len(addresses) {
+			if r.tries < len(r.addresses) {
 				r.connect(ctx)
 			} else if r.running == 0 || handshakeErr != nil && len(r.shaking) == 0 {
 				return nil, cmp.Or(handshakeErr, connectErr)
@@ -123,7 +130,7 @@ func (r *race) connect(ctx context.Context) {
 	r.tries++
 	r.running++
 	go func() {
-		raw, err := dialer.DialContext(ctx, "tcp", to.String())
+		raw, err := connectTo(ctx, dialer, to)
 		r.report(ctx, lap{to: to, raw: raw, err: err})
 	}()
 }

@@ -76,10 +76,8 @@ func (c udpConn) SendTo(addr string, datagram []byte) error {
 	}
 	datagram = slices.Clone(datagram)
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
-		defer cancel()
 		// If this fails, the edge is silent, and a dial will give the cause.
-		if _, err := resolve(ctx, addr); err == nil {
+		if _, err := resolve(context.Background(), addr); err == nil {
 			to, _ := c.choices.of(addr)
 			_, _ = c.WriteToUDPAddrPort(datagram, to)
 		}

@@ -46,7 +46,7 @@ func (t *TLSTransport) DialLine(ctx context.Context, addr string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	return narrowDialer.DialContext(ctx, "tcp", addresses[anyOf(addresses)].String())
+	return connectTo(ctx, &narrowDialer, addresses[anyOf(addresses)])
 }
 
 // wakeConfig returns how a consumer is to be woken. The Way is 0 if it stays on TLS.

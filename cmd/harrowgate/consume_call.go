@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/proto/question"
 )
 
@@ -75,19 +76,21 @@ var errNoEdge = errors.New("no edge can be reached")
 // callRetry, so that a frozen edge costs no more than that. Every connection is closed when ctx ends.
 func (r *reading) dial(ctx context.Context, turn int) (_ net.Conn, edge string, _ error) {
 	type attempt struct {
-		conn net.Conn
+		conn *tls.Conn
 		edge string
 		err  error
 	}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: max(callDial, r.timeout/3)}, Config: r.cfg.Credential.TLSConfig()}
-	dialer.Config.NextProtos = []string{question.Protocol}
+	settings := r.cfg.Credential.TLSConfig()
+	settings.NextProtos = []string{question.Protocol}
 	racing, stop := context.WithCancel(ctx)
 	defer stop()
 	ended := make(chan attempt, len(r.cfg.Edges))
 	for i := range r.cfg.Edges {
 		a := attempt{edge: r.cfg.Edges[(turn+i)%len(r.cfg.Edges)]}
 		start := time.AfterFunc(time.Duration(i)*callRetry, func() {
-			if a.conn, a.err = dialer.DialContext(racing, "tcp", a.edge); a.err == nil {
+			limited, cancel := dial.WithTimeout(racing, a.edge, max(callDial, r.timeout/3))
+			defer cancel()
+			if a.conn, a.err = dial.TLS(limited, a.edge, settings); a.err == nil {
 				context.AfterFunc(ctx, func() { _ = a.conn.Close() })
 			}
 			ended <- a

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/base/heap"
 	"corvale.example/harrowgate/internal/ops/telemetry"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -30,6 +31,7 @@ func asNode(cmd *cobra.Command, run func(dir string, log *slog.Logger) error) *c
 		}
 		heap.PreferHugePages()
 		heap.LimitGarbage()
+		dial.System.KeepIn(*dir)
 		return run(*dir, log)
 	}
 	return cmd

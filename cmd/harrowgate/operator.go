@@ -82,6 +82,7 @@ func onFolder(cmd *cobra.Command, run operation) *cobra.Command {
 // findReplicas learns what other operators have moved, resized or split. A command that
 // changes the folder waits longer for that, since it would otherwise write old addresses there.
 func (op *operator) findReplicas(ctx context.Context) {
+	admin.AwaitNames(ctx, op.cluster)
 	if op.locked {
 		op.cluster = admin.ServingWithin(ctx, op.cluster, admin.DefaultTimeout)
 	} else {

@@ -2,19 +2,17 @@
 
 import contextlib
 import errno
-import ipaddress
 import os
 import random
 import selectors
 import socket
 import ssl
-import threading
 from collections import deque
 from collections.abc import Generator, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from . import wire
+from . import names, wire
 from .expiry import Context, ExpiredError
 from .renewal import Renewer
 from .succession import ReplacedError, Succession
@@ -136,33 +134,28 @@ class Connection:
         self.greeting, self.wait_reason = frame, None
 
     def _look_up(self, address: tuple[str, int]) -> Generator[int, None, list[Any]]:
-        """Look a name up on a thread of its own, since a name server may be silent for long."""
-        with contextlib.suppress(ValueError):
-            ipaddress.ip_address(address[0])
-            return socket.getaddrinfo(*address, type=socket.SOCK_STREAM)
+        """Wait for a look-up through the selector, since a name server may be silent for long."""
+        if (places := names.at_hand(address)) is not None:
+            return places
         self.socket, bell = socket.socketpair()
-        places: list[Any] = []
-        failures: list[Exception] = []
+        outcome: list[list[Any] | Exception] = []
 
         def work() -> None:
             try:
-                places.extend(socket.getaddrinfo(*address, type=socket.SOCK_STREAM))
+                outcome.append(names.look_up(address))
             except (OSError, UnicodeError) as error:
-                failures.append(error)
+                outcome.append(error)
             with bell, contextlib.suppress(OSError):  # The dial may have been given up.
                 bell.shutdown(socket.SHUT_WR)
 
-        try:
-            threading.Thread(target=work, name="harrowgate lookup", daemon=True).start()
-        except RuntimeError:  # Python 3.12 starts no thread once the program is ending.
-            work()
+        names.in_background(work)
         self.looking_up = True
         yield selectors.EVENT_READ
         self.looking_up = False
         self.socket.close()
-        if failures:
-            raise failures[0]
-        return places
+        if isinstance(outcome[0], Exception):
+            raise outcome[0]
+        return outcome[0]
 
     def _shake(self, context: ssl.SSLContext) -> Generator[int, None, ssl.SSLSocket]:
         self.socket = secure = context.wrap_socket(

@@ -12,7 +12,6 @@ import logging
 import os
 import random
 import shutil
-import socket
 import subprocess
 import tempfile
 import threading
@@ -20,6 +19,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from . import names
 from .certificate import Certificate, certificates_in, pin, trusted_by
 from .clock import real_time
 from .dates import attested_date, witnessed_date
@@ -196,7 +196,7 @@ class Renewer:
     def _ask(self, address: _Address, **fields: bytes | bool) -> tuple[dict[str, Any], Certificate]:
         context = self.context
         with (
-            socket.create_connection(address, _TIMEOUT_SECONDS) as raw,
+            names.connect(address, _TIMEOUT_SECONDS) as raw,
             context.wrap_socket(
                 raw, server_hostname="edge.harrowgate", protocols=[_PROTOCOL], do_handshake_on_connect=False
             ) as secure,

@@ -17,6 +17,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"corvale.example/harrowgate/internal/base/dial"
 )
 
 const (
@@ -53,10 +55,11 @@ func openS3(u *url.URL) (Store, error) {
 		return nil, errors.New("give the S3 store's keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
 	secure, region := endpoint.Scheme == "https", cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), s3utils.GetRegionFromURL(*endpoint), "us-east-1")
-	transport, err := minio.DefaultTransport(secure)
+	transport, err := minio.DefaultTransport(secure) //nolint:forbidigo // its dialler is replaced below
 	if err != nil {
 		return nil, err
 	}
+	transport.DialContext = dial.Context
 	transport.ResponseHeaderTimeout = 0 // a watchedTransport allows for the size of the request
 	s := &s3{bucket: u.Host, prefix: strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}
 	s.url = (&url.URL{Scheme: "s3", Host: s.bucket, Path: strings.TrimSuffix("/"+s.prefix, "/"), RawQuery: "endpoint=" + endpoint.Scheme + "://" + endpoint.Host + "&region=" + url.QueryEscape(region)}).String()

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -75,11 +76,11 @@ func firstCredential(cfg config.Edge) (*pki.Credential, error) {
 
 // visit drops every error, since an old edge is usually gone.
 func visit(ctx context.Context, visitor *pki.Credential, address string) {
-	dialer := tls.Dialer{Config: visitor.ClientTLS(pki.RoleEdge)}
-	dialer.Config.VerifyConnection = nil // the statement is public, and nothing else is sent
+	settings := visitor.ClientTLS(pki.RoleEdge)
+	settings.VerifyConnection = nil // the statement is public, and nothing else is sent
 	ctx, cancel := context.WithTimeout(ctx, visitPeriod)
 	defer cancel()
-	if conn, err := dialer.DialContext(ctx, "tcp", address); err == nil {
+	if conn, err := dial.TLS(ctx, address, settings); err == nil {
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 		_, _ = io.Copy(io.Discard, conn) // closing first could reset the connection before the certificate is read
 	}

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/proto/renewal"
 
 	"golang.org/x/sync/errgroup"
@@ -55,7 +56,7 @@ type Options struct {
 	Logger *slog.Logger
 	// Listening is called with the listeners' addresses once they are bound.
 	Listening func(binary, https net.Addr)
-	// Dial connects to the replicas, in place of a net.Dialer.
+	// Dial connects to the replicas, in place of dial.Context.
 	Dial links.Dialer
 
 	// MaxConnections lowers the limit that follows from the open-file limit.
@@ -241,7 +242,7 @@ func newServer(ctx context.Context, cfg config.Edge, options Options) (*server, 
 		options.MaxHandshakes = DefaultMaxHandshakes
 	}
 	if options.Dial == nil {
-		options.Dial = new(net.Dialer).DialContext
+		options.Dial = dial.Context
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)

@@ -5,6 +5,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+
+	"corvale.example/harrowgate/internal/base/dial"
 )
 
 // Network wraps one replica's connections. Only the dialling end of a peer
@@ -63,7 +65,7 @@ func (n *Network) Dial(ctx context.Context, network, addr string) (net.Conn, err
 			}
 		}
 	}
-	c, err := new(net.Dialer).DialContext(ctx, network, addr)
+	c, err := dial.Context(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package admin
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/ops/telemetry"
 	"corvale.example/harrowgate/internal/proto/pki"
@@ -164,8 +164,7 @@ func (c *Client) ShowStatement(ctx context.Context, statement []byte) {
 
 // DialTap connects to a replica's moving.Source, wherever that replica was last known to be.
 func (c *Client) DialTap(ctx context.Context, index int) (net.Conn, error) {
-	dialer := tls.Dialer{Config: c.replicas.http.Transport.(*http.Transport).TLSClientConfig}
-	conn, err := dialer.DialContext(ctx, "tcp", c.replicas.homes[index].current())
+	conn, err := dial.TLS(ctx, c.replicas.homes[index].current(), c.replicas.tls)
 	if err != nil {
 		return nil, err
 	}

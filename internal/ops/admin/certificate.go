@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/smallstep/pkcs7"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -30,15 +30,11 @@ func (s *server) takeCertificate(_ context.Context, c call[config.Renewal]) (str
 }
 
 // A Node is a client of one replica or edge.
-type Node struct {
-	nodes
-	tls *tls.Config
-}
+type Node struct{ nodes }
 
 // NewNode returns a client of a replica's admin port or an edge's HTTPS port. Nothing is dialled yet.
 func NewNode(credential *pki.Credential, role pki.Role, address string) Node {
-	settings := credential.ClientTLS(role)
-	return Node{newNodes(settings, []string{address}), settings}
+	return Node{newNodes(credential.ClientTLS(role), []string{address})}
 }
 
 // Close releases its connections.
@@ -46,12 +42,12 @@ func (n Node) Close() { n.http.CloseIdleConnections() }
 
 // Certificate returns the one that the node presents.
 func (n Node) Certificate(ctx context.Context) (*x509.Certificate, error) {
-	conn, err := (&tls.Dialer{Config: n.tls}).DialContext(ctx, "tcp", n.homes[0].current())
+	conn, err := dial.TLS(ctx, n.homes[0].current(), n.tls)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	return conn.(*tls.Conn).ConnectionState().PeerCertificates[0], nil
+	return conn.ConnectionState().PeerCertificates[0], nil
 }
 
 // Authorities returns the certificates that an edge gives EST clients, and that edge's identity.

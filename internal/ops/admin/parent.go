@@ -2,11 +2,11 @@ package admin
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"os"
 	"sync"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -29,14 +29,14 @@ func VisitParent(ctx context.Context, c config.Cluster) {
 	if err != nil {
 		return
 	}
-	dialer := tls.Dialer{Config: visitor.ClientTLS(pki.RoleEdge)}
-	dialer.Config.VerifyConnection, dialer.Config.NextProtos = nil, wire.Protocols() // the statement is public, and nothing else is sent
-	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
-	defer cancel()
+	settings := visitor.ClientTLS(pki.RoleEdge)
+	settings.VerifyConnection, settings.NextProtos = nil, wire.Protocols() // the statement is public, and nothing else is sent
 	var visits sync.WaitGroup
 	for _, address := range addresses {
 		visits.Go(func() {
-			if conn, err := dialer.DialContext(ctx, "tcp", address); err == nil {
+			ctx, cancel := dial.WithTimeout(ctx, address, DefaultTimeout)
+			defer cancel()
+			if conn, err := dial.TLS(ctx, address, settings); err == nil {
 				context.AfterFunc(ctx, func() { _ = conn.Close() })
 				_, _ = conn.Write(wire.AppendReplaced(nil, statement))
 				_, _ = io.Copy(io.Discard, conn) // closing first could reset the connection before the frame is read

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"sync"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
@@ -43,19 +44,19 @@ func AskSuccessors[T any](ctx context.Context, c config.Cluster) (statuses []T) 
 
 // edgeAt returns who the server at an address claims to be. It does not verify that.
 func edgeAt(ctx context.Context, authority *pki.Authority, address string) (pki.Identity, error) {
-	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
+	ctx, cancel := dial.WithTimeout(ctx, address, DefaultTimeout)
 	defer cancel()
 	settings, err := operatorTLS(authority)
 	if err != nil {
 		return pki.Identity{}, err
 	}
 	settings.VerifyConnection = nil
-	conn, err := (&tls.Dialer{Config: settings}).DialContext(ctx, "tcp", address)
+	conn, err := dial.TLS(ctx, address, settings)
 	if err != nil {
 		return pki.Identity{}, err
 	}
 	defer conn.Close()
-	return pki.PeerIdentity(conn.(*tls.Conn).ConnectionState())
+	return pki.PeerIdentity(conn.ConnectionState())
 }
 
 // operatorTLS connects to edges with a new admin's credential, whose key is never stored.

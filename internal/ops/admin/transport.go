@@ -11,10 +11,13 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/dial"
+	"corvale.example/harrowgate/internal/ops/config"
 	"corvale.example/harrowgate/internal/proto/pki"
 )
 
@@ -46,15 +49,24 @@ func (e *remoteError) Unwrap() error { return e.is }
 type nodes struct {
 	homes []*home
 	http  *http.Client
+	tls   *tls.Config
 }
 
 func newNodes(config *tls.Config, addresses []string) nodes {
-	transport := &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: handlerTimeout, MaxIdleConnsPerHost: idleConnections}
-	n := nodes{http: &http.Client{Transport: transport}}
+	n := nodes{http: dial.HTTPClient(config, handlerTimeout, idleConnections), tls: config}
 	for _, address := range addresses {
 		n.homes = append(n.homes, &home{address: address})
 	}
 	return n
+}
+
+// AwaitNames has the hosts of a cluster's nodes looked up, so that a slow name server uses up none of a command's time limits.
+func AwaitNames(ctx context.Context, cluster config.Cluster) {
+	addresses := slices.Clone(cluster.HTTPSAddresses())
+	for group := range cluster.GroupCount() {
+		addresses = append(addresses, cluster.AdminAddresses(group)...)
+	}
+	dial.Await(ctx, addresses...)
 }
 
 // ask sends one request to one node: a POST if it has a body, and a GET otherwise.
@@ -64,6 +76,7 @@ func ask[T any](ctx context.Context, n nodes, index int, timeout time.Duration, 
 
 func askAt[T any](ctx context.Context, n nodes, address string, timeout time.Duration, path string, body any) (T, error) {
 	var value T
+	dial.Await(ctx, address)
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer from %s in %v", address, timeout))
 	defer cancel()
 	method, encoded := http.MethodGet, new(bytes.Buffer)

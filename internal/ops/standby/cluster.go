@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/ops/auditing"
 	"corvale.example/harrowgate/internal/ops/config"
@@ -87,10 +87,7 @@ func Open(folder config.Cluster) (c *Cluster, err error) {
 	add := func(name, dir, address string, role pki.Role) {
 		n := &Node{Name: name, dir: dir, isReplica: role == pki.RoleReplica}
 		for _, credential := range credentials {
-			transport := &http.Transport{
-				TLSClientConfig: credential.ClientTLS(role), DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout, DisableKeepAlives: true,
-			}
-			n.remotes = append(n.remotes, remote{address, &http.Client{Transport: transport}})
+			n.remotes = append(n.remotes, remote{address, dial.HTTPClient(credential.ClientTLS(role), connectTimeout, 0)})
 		}
 		c.Nodes = append(c.Nodes, n)
 	}
@@ -114,11 +111,11 @@ func (c *Cluster) survey(ctx context.Context, nodes []*Node) {
 }
 
 func askAll(ctx context.Context, timeout time.Duration, nodes []*Node, path string, order func(*Node) any) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	var asking sync.WaitGroup
 	for _, n := range nodes {
 		asking.Go(func() {
+			ctx, cancel := dial.WithTimeout(ctx, n.remotes[0].address, timeout)
+			defer cancel()
 			n.Standing = Standing{}
 			err := n.ask(ctx, path, order(n), &n.Standing)
 			cause, _ := errors.AsType[*net.OpError](err)

@@ -2,12 +2,12 @@ package replicaserver
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/ops/admin"
 	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -79,7 +79,7 @@ func (s *server) tellEdge(ctx context.Context, address string, own wire.Lineup) 
 	defer cancel()
 	settings := s.config.Credential.ClientTLS(pki.RoleEdge)
 	settings.NextProtos = []string{wire.AnnouncementProtocol}
-	conn, err := (&tls.Dialer{Config: settings}).DialContext(ctx, "tcp", address)
+	conn, err := dial.TLS(ctx, address, settings)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"corvale.example/harrowgate/internal/base/dial"
 	"corvale.example/harrowgate/internal/base/steady"
 	"corvale.example/harrowgate/internal/base/vfs"
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -103,7 +104,7 @@ func Run(ctx context.Context, cfg config.Replica, options Options) error {
 		options.FS = vfs.OS(cfg.DataDir())
 	}
 	if options.Dial == nil {
-		options.Dial = new(net.Dialer).DialContext
+		options.Dial = dial.Context
 	}
 	for {
 		err := runOnce(ctx, cfg, options)

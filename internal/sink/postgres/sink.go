@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"corvale.example/harrowgate/client"
+	"corvale.example/harrowgate/internal/base/dial"
 )
 
 const (
@@ -59,6 +60,7 @@ type sink struct {
 // Run copies until it has caught up or, with Follow, until ctx ends. It returns the number of rows that it saw committed.
 func Run(ctx context.Context, cfg Config) (rows int64, err error) {
 	cfg.Database = cfg.Database.Copy()
+	cfg.Database.LookupFunc = lookUp
 	cfg.Database.ConnectTimeout = cmp.Or(cfg.Database.ConnectTimeout, cfg.Timeout) // for each host, so that a silent one leaves time for the next
 	s := &sink{Config: cfg, pace: newPace(cfg.Timeout), progress: progress{name: cfg.Consumer.Name, prefix: cfg.Consumer.Prefix, share: cfg.Consumer.Share, target: cfg.Table}}
 	for fenced := false; ; {
@@ -80,10 +82,19 @@ func Run(ctx context.Context, cfg Config) (rows int64, err error) {
 	}
 }
 
+// lookUp gives pgx the addresses of the database's host.
+func lookUp(ctx context.Context, host string) (addresses []string, err error) {
+	found, err := dial.System.Lookup(ctx, host)
+	for _, ip := range found {
+		addresses = append(addresses, ip.String())
+	}
+	return addresses, err
+}
+
 // connectAndCopy works on one connection, and reports whether its error is an outage of the database.
 func (s *sink) connectAndCopy(ctx context.Context) (outage bool, err error) {
 	began, patience := time.Now(), s.pace.patience
-	conn, err := pgx.ConnectConfig(ctx, s.Database)
+	conn, err := pgx.ConnectConfig(ctx, s.Database) //nolint:forbidigo // Run has set its LookupFunc
 	if err != nil {
 		s.failing = cmp.Or(s.failing, began)
 		return isOutage(err, true), err
