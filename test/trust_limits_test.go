@@ -1,14 +1,10 @@
 package test
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
-	"corvale.example/harrowgate/internal/proto/pki"
-	"corvale.example/harrowgate/internal/replica/blocklist"
 )
 
 // These tests show what still goes wrong with revocations and changes of authority.
@@ -55,25 +51,4 @@ func TestARevocationCoversAnOldFastCertificateThatNobodyKnowsOf(t *testing.T) {
 	w.issueAhead("meter")
 	w.command(argv("credential revoke meter --allow-unknown"))
 	knownbug.Expect(t, w.writesThoughRevoked(w.credentialIn("meter.pem")))
-}
-
-func TestASalvageKeepsARevocationWhoseOnlyCopyIsDamaged(t *testing.T) {
-	c := startCalm(t, oneSmallGroup)
-	thief := c.issue("thief", pki.RoleGateway)
-	c.agree()
-	putBack := c.copyGroup(0)
-	c.revokeUnrecorded(thief)
-	file := filepath.Join(c.Config.ReplicaDir(0), blocklist.FileName)
-	c.eventually("the survivor has stored the revocation", func() error {
-		if fileText(file) == "" {
-			return os.ErrNotExist
-		}
-		return nil
-	})
-	putBack()
-	c.dropBlocklists(c.Replicas[1:]...)
-	c.must(os.WriteFile(file, make([]byte, len(fileText(file))), 0o600))
-	c.must(mentions(c.goBack(0), listOf(blocklist.FileName)))
-	c.ready()
-	knownbug.Expect(t, c.writesThoughRevoked(thief))
 }

@@ -47,14 +47,14 @@ Start the new cluster, and then run "harrowgate restore finish".`,
 	untilText := cmd.Flags().String("until", "", "leave out what was logged after this `time` (2027-01-06T14:30:00Z), date in UTC, or so long ago (90m)")
 	afterFall := cmd.Flags().Bool("after-clocks-fell", false, "--until is a time that came again after the replicas' clocks were set back to before the backup began")
 	replace := cmd.Flags().Bool("replace-parent", false, "state that the new cluster replaces the old, which then stops if it comes back")
-	olderAuthority := addOlderAuthorityFlag(cmd)
+	olderAuthority, revoked := addOlderAuthorityFlag(cmd), addRevocationsFlags(cmd)
 	cmd.AddCommand(newRestoreFinishCommand())
 	return onFolder(cmd, func(ctx context.Context, op *operator, _ []string) error {
 		restore, err := flags.restore(op.cluster)
 		if err != nil {
 			return err
 		}
-		if restore.OlderAuthority, restore.AfterFall = *olderAuthority, *afterFall; *afterFall && *untilText == "" {
+		if restore.OlderAuthority, restore.AfterFall, restore.Revoked = *olderAuthority, *afterFall, *revoked; *afterFall && *untilText == "" {
 			return errors.New("--after-clocks-fell needs --until")
 		}
 		var until time.Time

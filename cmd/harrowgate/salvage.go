@@ -46,7 +46,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 	out := cmd.Flags().String("out", "", "the new cluster's `folder`")
 	replace := cmd.Flags().Bool("replace-parent", false, "state that the new cluster replaces the old, which then stops if it comes back")
 	budget := addBudgetFlag(cmd, "the new replicas' disk budget (default the largest that the old ones are known to have had)")
-	olderAuthority := addOlderAuthorityFlag(cmd)
+	olderAuthority, revoked := addOlderAuthorityFlag(cmd), addRevocationsFlags(cmd)
 	return onCluster(alone(cmd), func(ctx context.Context, op *operator, args []string) error {
 		index, err := op.replicaIndex(args[0])
 		if err != nil {
@@ -75,7 +75,7 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			return fmt.Errorf("an earlier salvage was interrupted after it had set this replica's data aside; to do it again give --data %s, or if the group has run since, --data %s",
 				shellWords(original), shellWords(op.cluster.DataDir(op.place(index))))
 		}
-		survivor := salvage.Survivor{Place: op.place(index), Data: cmp.Or(*data, op.cluster.DataDir(op.place(index))), Seen: status.highestNumber()}
+		survivor := salvage.Survivor{Place: op.place(index), Data: cmp.Or(*data, op.cluster.DataDir(op.place(index))), Seen: status.highestNumber(), Revoked: *revoked}
 		if err := survivor.CheckAuthority(op.cluster); err != nil && !*olderAuthority {
 			return err
 		}
@@ -128,6 +128,13 @@ folders take the place of the old, whose data goes to replaced/. It needs no --o
 			fmt.Fprintf(w, "Then run: harrowgate restore finish --dir %s\n", shellWords(*out))
 		})
 	})
+}
+
+func addRevocationsFlags(cmd *cobra.Command) *salvage.Replacement {
+	r := new(salvage.Replacement)
+	cmd.Flags().StringVar(&r.File, "revoked", "", "the newest sound revoked.bin of any replica or edge, as a `file`, if another is damaged")
+	cmd.Flags().BoolVar(&r.None, "without-damaged-revocations", false, "go on although a revoked.bin is damaged and no sound one is left; a revoked credential may then work again")
+	return r
 }
 
 // highestNumber returns the highest commit number of the group that any node has reported.
@@ -205,7 +212,7 @@ func writeDamage(w io.Writer, report salvage.Report, budget config.Size) {
 			fmt.Fprintf(w, "%s could not be opened.\n", u.File)
 		}
 		if filepath.Base(u.File) == blocklist.FileName {
-			fmt.Fprintln(w, "Revocations that only that file had are NOT in force.")
+			fmt.Fprintln(w, "A revocation that only that file had is NOT in force.")
 		}
 	}
 	holes := report.Holes

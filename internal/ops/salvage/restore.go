@@ -29,6 +29,8 @@ type Restore struct {
 	Seen Trace
 	// Leave, if set, tells the Witnesses where the new history begins. A rehearsal does not call it.
 	Leave func(Trace)
+	// Revoked makes up for damage to the old replicas' revocations.
+	Revoked Replacement
 }
 
 // Restored is what became of one group.
@@ -43,6 +45,9 @@ type Restored struct {
 func (r Restore) Run(ctx context.Context, until time.Time, replace bool) (config.Cluster, []Restored, error) {
 	from, shape, plans, err := r.survey(ctx, until, 0, replace)
 	if err != nil {
+		return shape, nil, err
+	}
+	if from.blocked, err = readBlocklists(from.replicaFolders(), r.Revoked); err != nil {
 		return shape, nil, err
 	}
 	groups := make([]Restored, len(plans))

@@ -90,6 +90,7 @@ type Survivor struct {
 	Seen      wire.Commit    // the highest number of its group that any of them knows
 	Listeners config.Running // where they listen
 	Leave     func(Trace)    // as in Restore
+	Revoked   Replacement    // likewise
 }
 
 // Run makes a successor of old in dir, from a survivor, which it only reads. The same replica of the successor gets the log.
@@ -104,6 +105,9 @@ func Run(old config.Cluster, survivor Survivor, dir string, replace bool) (succe
 		return successor, report, err
 	}
 	from.place, from.data, from.seen[0], from.leave = survivor.Place, survivor.Data, survivor.Seen, survivor.Leave
+	if from.blocked, err = readBlocklists(from.replicaFolders(), survivor.Revoked); err != nil {
+		return successor, report, err
+	}
 	from.kin.readBackups(context.Background(), old, nil)
 	fill := func(c config.Cluster) (err error) {
 		if err := from.furnish(c); err != nil {
@@ -248,6 +252,9 @@ func RunGroup(c *config.Cluster, survivor Survivor, names []broker.Name, current
 		return report, err
 	}
 	from.place, from.data, from.seen[group.Index], from.leave = survivor.Place, survivor.Data, survivor.Seen, survivor.Leave
+	if from.blocked, err = readBlocklists(from.replicaFolders(), survivor.Revoked); err != nil {
+		return report, err
+	}
 	withNames := func(seam *Seam) {
 		if seam.Names = names; current {
 			seam.Remembered = past.Names{} // its other names have been deleted since
@@ -282,6 +289,7 @@ type source struct {
 	place    int            // of the survivor
 	data     string         // the survivor's data folder, unless the log comes from a backup
 	backedUp []backup.Facts // of each group, if it does
+	blocked  blocklists     // of the old replicas' folders
 	seen     Trace          // what the backup, a running node or the Witnesses know
 	leave    func(Trace)    // tells the Witnesses
 	replace  bool           // it is no rehearsal
@@ -340,61 +348,6 @@ func (s source) seam(successor, recorder config.Cluster, group int, told config.
 		found.Unheld, found.Unread, err = followers(s.old, s.earlier(), told, &seam)
 	}
 	return seam, found, err
-}
-
-// writeBlocklists gives each replica of the survivor's group in a successor every revocation that is known to be
-// in force: by the new log, by the successor's folder, and by the blocklists in the source's replicas' folders.
-func (s source) writeBlocklists(successor config.Cluster, report *Report) error {
-	known := report.inForce
-	for _, facts := range s.backedUp {
-		known = append(known, facts.Revoked...)
-	}
-	recorded, err := successor.Revocations()
-	if err != nil {
-		return err
-	}
-	for _, r := range recorded {
-		known = append(known, wire.Revocation{Key: wire.KeyOf(r.Name), IssuedBefore: r.Applied})
-	}
-	for _, dir := range s.replicaFolders() {
-		list, unreadable, err := rescueBlocklist(os.DirFS(dir), dir)
-		if err != nil {
-			return err
-		}
-		report.Unreadable = append(report.Unreadable, unreadable...)
-		known = append(known, list.All()...)
-	}
-	group, _ := successor.Seat(s.place)
-	for index := range successor.SizeOf(group.Index) {
-		dir := successor.ReplicaDir(successor.Place(group.Index, index))
-		if err := vfs.MakeDir(dir); err != nil { // a folder from a backup has none
-			return err
-		}
-		list, _, err := rescueBlocklist(os.DirFS(dir), dir)
-		if err != nil {
-			return err
-		}
-		list.Add(known)
-		if err := list.Save(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// replicaFolders lists the folder that the survivor's data lies in, and the replicas' folders within the clusters'.
-func (s source) replicaFolders() (dirs []string) {
-	if s.data != "" {
-		dirs = []string{filepath.Join(s.data, "..")}
-	}
-	for _, c := range append([]config.Cluster{s.old}, s.earlier()...) {
-		for other := range c.Replicas {
-			if dir := c.ReplicaDir(other); !slices.Contains(dirs, dir) {
-				dirs = append(dirs, dir)
-			}
-		}
-	}
-	return dirs
 }
 
 // formatJustEnough formats the fewest other folders with which the cluster
