@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/lab/s3test"
 	"corvale.example/harrowgate/internal/ops/admin"
@@ -228,7 +227,9 @@ func TestARestartedBackupGivesARolledBackClusterItsRevocations(t *testing.T) {
 }
 
 func TestAnEncryptedBackupThatRestartsAsAnotherOperatorGivesRevocationsBack(t *testing.T) {
-	knownbug.Expect(t, rollBackARevocation(t, true, true, true))
+	if err := rollBackARevocation(t, true, true, true); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // rollBackARevocation returns an error if the revoked gateway can write afterwards.

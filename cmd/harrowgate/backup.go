@@ -69,10 +69,10 @@ none of the cluster's keys, so keep a copy of cluster.toml and authority/ elsewh
 		} else if err != nil {
 			return err
 		}
-		times := orEmpty(writer.Catalog().Times())
-		return op.print(map[string]any{"bytes": writer.Written(), "times": times}, func(w io.Writer) {
+		offer := writer.Catalog().Offer((*catalog.Catalog).Times)
+		return op.print(map[string]any{"bytes": writer.Written(), "times": orEmpty(offer.Times)}, func(w io.Writer) {
 			fmt.Fprintf(w, "Stored %v in %v, which now has all that the cluster had when this began.\n", config.Size(writer.Written()).Rounded(), job.Store)
-			fmt.Fprintf(w, "With --until it can restore %v.\n", catalog.Spans(times))
+			fmt.Fprintf(w, "With --until it can restore %v.\n", offer)
 		})
 	})
 }

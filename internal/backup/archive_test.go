@@ -85,6 +85,43 @@ func TestAnOlderCatalogGivesNoTimeThatASalvageLost(t *testing.T) {
 	}
 }
 
+func (w *world) offer() catalog.Offer { return w.writer.Catalog().Offer((*catalog.Catalog).Times) }
+
+func TestABackupWithAnOlderCatalogOffersNoTimeThatASalvageLost(t *testing.T) {
+	w := newWorld(t, 1)
+	for step := range 6 {
+		if w.now = w.now.Add(3 * time.Second); step == 3 {
+			w.groups[1].write(0)
+			w.groups[1].salvage(2)
+		}
+		w.round()
+	}
+	if offer := w.offer(); offer.Unconfirmed || len(offer.Times) != 2 {
+		t.Fatalf("a new backup offers %v", offer)
+	}
+	w.rewrite(func(ch *catalog.Chain) { // as release 0.5.0 did
+		if ch.Undone, ch.Confirmed = nil, (time.Time{}); ch.Group == 0 {
+			ch.Bases[0].From = time.UnixMilli(0)
+		}
+	})
+	w.writer, w.damaged = nil, true
+	for range 3 {
+		w.round()
+		if err := w.offersTooMuch(); err != nil || !w.offer().Unconfirmed {
+			t.Fatalf("it offers %v: %v", w.offer(), err)
+		}
+		w.now = w.now.Add(3 * time.Second)
+	}
+	if len(w.offer().Times) != 1 {
+		t.Errorf("of the times since the upgrade it offers %v", w.offer())
+	}
+	a := &backup.Archive{Store: w.store}
+	v, err := a.Verify(t.Context())
+	if err := errors.Join(err, a.Report(t.Context(), v), w.writer.ReadReport(t.Context())); err != nil || w.offer().String() != v.Times.String() || len(v.Times) != 2 {
+		t.Errorf("verify has found %v, and it offers %v: %v", v.Times, w.offer(), err)
+	}
+}
+
 func TestABackupWithNoTimeAfterTheDateHasFallenIsFailing(t *testing.T) {
 	w := newWorld(t, 1)
 	w.round()

@@ -64,9 +64,11 @@ type Copier struct {
 	revoked *blocklist.List
 	facts   int // the number of the object that has those two, or 0
 
-	recalled bool   // revoked has what earlier runs stored
-	signed   int    // the number of the object that has revoked under a signature, or 0
-	signer   string // the certificate of that signature
+	recalled    bool     // revoked has what earlier runs stored
+	signed      int      // the number of the object that has revoked under a signature, or 0
+	signer      string   // the certificate of that signature
+	key         groupKey // under which an encrypted backup stores that object
+	disbelieved bool     // what earlier runs stored was damaged or locked, or proved nothing
 
 	testified wire.Commit // the Pulse.Skipped that the copy has been compared with
 	baseWaits bool        // as of the last round: see catalog.Chain.BaseWaits
@@ -156,6 +158,9 @@ func (c *Copier) askPrimary(ctx context.Context) (admin.Pulse, error) {
 		if set := (replicaSet{history, pulse.Lineup}); c.tap == nil || set != c.tapped {
 			c.Close()
 			c.tap, c.tapped = c.source.Tap(), set
+		}
+		if key := keyOf(pulse.Secret); key != c.key {
+			c.key, c.signed = key, 0
 		}
 		news := len(c.revoked.Add(parseRevocations(pulse.Revoked))) > 0
 		if news {

@@ -23,17 +23,18 @@ type findings struct {
 	Damage  []catalog.Damage `json:"damage,omitempty"`
 	Facts   []string         `json:"facts,omitempty"`   // the names of those objects
 	Revoked []string         `json:"revoked,omitempty"` // likewise
+	Dates   []catalog.Dates  `json:"dates,omitempty"`   // of the chains whose times were not confirmed
 }
 
 // Report leaves in the store what Verify has found, for the backup's writer. If that is nothing, it deletes any earlier report.
 func (a *Archive) Report(ctx context.Context, v Verdict) error {
-	if len(v.found.Damage)+len(v.found.Facts)+len(v.found.Revoked) == 0 {
+	if len(v.found.Damage)+len(v.found.Facts)+len(v.found.Revoked)+len(v.found.Dates) == 0 {
 		if _, err := a.Store.Get(ctx, catalog.DamageName); errors.Is(err, bucket.ErrMissing) {
 			return nil
 		}
 		return a.Store.Delete(ctx, catalog.DamageName)
 	}
-	text, _ := json.Marshal(findings{bounded(v.found.Damage), v.found.Facts, v.found.Revoked})
+	text, _ := json.Marshal(findings{bounded(v.found.Damage), v.found.Facts, v.found.Revoked, v.found.Dates})
 	sealed, err := bucket.Seal(catalog.DamageName, text)
 	if err != nil {
 		return err
@@ -132,6 +133,11 @@ func (t *term) noteFindings(ctx context.Context, by catalog.Check, found finding
 	t.look(func(all *catalog.Catalog) {
 		if all.SetDamage(by, found.Damage) {
 			t.changes++
+		}
+		for _, dates := range found.Dates {
+			if all.Confirm(dates) {
+				t.changes++
+			}
 		}
 		for group := range all.Groups {
 			if g := &all.Groups[group]; slices.Contains(found.Facts, catalog.FactsName(group, g.Facts)) && g.Spoilt != g.Facts {

@@ -45,6 +45,7 @@ type group struct {
 	down         bool
 	firstRelease bool // its entries have no times
 	report       admin.Backup
+	secret       string
 
 	revoked, revokedCopied int // how many revocations it has, and had when the backup last said that it had caught up
 }
@@ -92,7 +93,7 @@ func (g *group) Pulse(_ context.Context, q admin.PulseQuery) (admin.Pulse, [16]b
 	if g.report = *q.Report; q.Mark {
 		g.write(0)
 	}
-	p := admin.Pulse{Date: g.w.now.Add(-time.Millisecond), Op: uint64(g.head()), Commit: g.log[g.head()].Last, Lineup: g.lineup, Given: g.lineup, Map: g.w.splits}
+	p := admin.Pulse{Date: g.w.now.Add(-time.Millisecond), Op: uint64(g.head()), Commit: g.log[g.head()].Last, Lineup: g.lineup, Given: g.lineup, Map: g.w.splits, Secret: g.secret}
 	for i := range g.revoked {
 		key := wire.Key{byte(i)}
 		p.Revoked = wire.AppendU64(append(p.Revoked, key[:]...), uint64(1))

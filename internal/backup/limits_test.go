@@ -60,28 +60,13 @@ func TestAShorterKeepMakesRoomInAFullStore(t *testing.T) {
 	knownbug.Expect(t, shown)
 }
 
-func TestABackupWithAnOlderCatalogOffersNoTimeThatASalvageLost(t *testing.T) {
-	w := newWorld(t, 1)
-	for step := range 6 {
-		if w.now = w.now.Add(3 * time.Second); step == 3 {
-			w.groups[1].write(0)
-			w.groups[1].salvage(2)
-		}
-		w.round()
-	}
-	w.rewrite(func(ch *catalog.Chain) { ch.Undone = nil })
-	w.writer, w.damaged = nil, true
-	w.round()
-	knownbug.Expect(t, w.offersTooMuch())
-}
-
 // offersTooMuch reports the writer's times that Verify does not confirm.
 func (w *world) offersTooMuch() error {
 	v, err := w.archive().Verify(w.t.Context())
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	if spoilt := w.writer.Catalog().Times().Without(v.Times); len(spoilt) > 0 {
+	if spoilt := w.offer().Times.Without(v.Times); len(spoilt) > 0 {
 		return fmt.Errorf("it offers %v, which cannot be restored", spoilt)
 	}
 	return nil

@@ -165,7 +165,8 @@ func (a *Archive) findStretches(ctx context.Context, all *catalog.Catalog, group
 			return s.goingOnIn(chains[1:]), err
 		}
 	}
-	return nil, fmt.Errorf("the backup lacks some of that time; of group %d it has %v", group, all.GroupTimes(group))
+	has := all.Offer(func(c *catalog.Catalog) catalog.Spans { return c.GroupTimes(group) })
+	return nil, fmt.Errorf("the backup lacks some of that time; of group %d it has %v", group, has)
 }
 
 // findStart returns the rest of a chain from a time on, and reports whether the chain begins early enough for that.

@@ -54,17 +54,25 @@ func (g restartedGroup) Pulse(ctx context.Context, q admin.PulseQuery) (admin.Pu
 func TestARestartedBackupGivesBackOnlyRevocationsThatAnOperatorHasSigned(t *testing.T) {
 	stranger, _ := pki.NewAuthority(false)
 	key, _ := age.GenerateX25519Identity()
+	encrypted, night := []string{key.Recipient().String()}, issue(authority, "night", pki.RoleAdmin)
+	var none [2]string
 	for name, c := range map[string]struct {
 		signer     *pki.Credential
 		recipients []string
+		secrets    [2]string // the group's, before and after it is put back
 		believed   bool
 	}{
-		"its own":            {ownOperator, nil, true},
-		"its own, encrypted": {ownOperator, []string{key.Recipient().String()}, true},
-		"another operator":   {issue(authority, "night", pki.RoleAdmin), nil, true},
-		"a revoked operator": {issue(authority, "dismissed", pki.RoleAdmin), nil, false},
-		"an edge":            {issue(authority, "edge-0", pki.RoleEdge), nil, false},
-		"another authority":  {issue(stranger, "backup-host", pki.RoleAdmin), nil, false},
+		"its own":                         {ownOperator, nil, none, true},
+		"its own, encrypted":              {ownOperator, encrypted, none, true},
+		"another operator":                {night, nil, none, true},
+		"another operator, encrypted":     {night, encrypted, [2]string{"s", "s"}, true},
+		"its own, from before the secret": {ownOperator, encrypted, [2]string{"", "s"}, true},
+		"its own, with a lost secret":     {ownOperator, encrypted, [2]string{"s", ""}, true},
+		"another's, with a lost secret":   {night, encrypted, [2]string{"s", ""}, false},
+		"an edge, encrypted":              {issue(authority, "edge-0", pki.RoleEdge), encrypted, [2]string{"s", "s"}, false},
+		"a revoked operator":              {issue(authority, "dismissed", pki.RoleAdmin), nil, none, false},
+		"an edge":                         {issue(authority, "edge-0", pki.RoleEdge), nil, none, false},
+		"another authority":               {issue(stranger, "backup-host", pki.RoleAdmin), nil, none, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, given, victim := newWorld(t, 1), map[wire.Key]bool{}, wire.KeyOf("victim")
@@ -79,7 +87,9 @@ func TestARestartedBackupGivesBackOnlyRevocationsThatAnOperatorHasSigned(t *test
 					t.Fatal(err)
 				}
 			}
+			w.groups[0].secret = c.secrets[0]
 			run(c.signer, "victim")
+			w.groups[0].secret = c.secrets[1]
 			if run(ownOperator, "dismissed"); given[victim] != c.believed {
 				t.Errorf("given back: %v", given[victim])
 			}

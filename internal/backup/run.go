@@ -172,6 +172,9 @@ func (j Job) copyGroup(ctx context.Context, c *Copier, afterRound func()) error 
 		if afterRound(); !gap.Equal(c.report.GapFrom) {
 			gap = c.report.GapFrom
 			j.Tell(fmt.Sprintf("the copy of group %d has a GAP after %s, since the group deleted entries before they were copied, it went back in time, or the copy is damaged", c.group, gap.Format(catalog.TimeLayout)))
+			if c.disbelieved {
+				j.Tell(fmt.Sprintf("the backup's signed list of group %d's revocations could not be used; if the group was put back to old disks, revoke again what was revoked since", c.group))
+			}
 		}
 		if basing == nil && err == nil && (!ending || !caughtUp) {
 			if task := c.DueBase(ctx); task != nil {

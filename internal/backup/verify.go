@@ -51,9 +51,13 @@ func (a *Archive) Verify(ctx context.Context) (Verdict, error) {
 	}
 	var faults []fault
 	for i := range all.Chains {
-		found, err := a.verifyChain(ctx, all, &all.Chains[i])
+		reading := all.Reread(&all.Chains[i])
+		found, err := a.verifyChain(ctx, &all.Chains[i], reading)
 		if err != nil {
 			return v, err
+		}
+		if dates, news := reading.Dates(); news && len(found) == 0 {
+			v.found.Dates = append(v.found.Dates, dates)
 		}
 		faults = append(faults, found...)
 	}
@@ -124,7 +128,7 @@ func (v *Verdict) conclude(all *catalog.Catalog) {
 }
 
 // verifyChain also dates the chain anew, by its entries.
-func (a *Archive) verifyChain(ctx context.Context, all *catalog.Catalog, chain *catalog.Chain) (faults []fault, _ error) {
+func (a *Archive) verifyChain(ctx context.Context, chain *catalog.Chain, reading *catalog.Rereading) (faults []fault, _ error) {
 	for _, b := range chain.Bases {
 		if b.Op == 0 {
 			continue
@@ -136,7 +140,7 @@ func (a *Archive) verifyChain(ctx context.Context, all *catalog.Catalog, chain *
 		}
 	}
 	next := catalog.Damage{Chain: chain.Number, First: chain.First, Last: chain.Head, By: catalog.ByReading}
-	open, reading := len(faults), all.Reread(chain) // the faults from open on reach to the next entry that is read
+	open := len(faults) // the faults from open on reach to the next entry that is read
 	for entries, err := range a.Entries(ctx, chain, chain.First) {
 		if IsDamage(err) {
 			faults = append(faults, fault{next, err})

@@ -11,6 +11,10 @@ import (
 // its destination, which is its value until it is forgotten. Any group may log one, stamped with the date.
 const BackupFacts directory.Kind = "backup"
 
+// BackupSecrets are named by a group, which logs its own. An encrypted backup uses it to keep a list of revocations
+// that any operator can give back to that group, and that nobody can read who has only the store.
+const BackupSecrets directory.Kind = "backup-secret"
+
 // backupProgress is what a primary knows of the following backups that its cluster expects.
 type backupProgress struct {
 	copied    map[string]wire.Commit // by destination; 0 until that backup reports

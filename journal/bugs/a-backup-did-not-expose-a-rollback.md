@@ -14,9 +14,17 @@ An independent test then showed that the lost numbers can lie beyond the skip, a
 
 An operator may confirm such disks all the same. A following backup then gives the group the revocations that it has lost, from its own memory.
 One that has restarted takes them from the store. Whoever can write there must not be able to revoke credentials, so it believes only a list that an operator of this cluster has signed, who is not revoked. A file in the backup's own folder would have been put back with the other machines.
-The backup has no key for an encrypted store, so there the list is encrypted with a key from its own credential. If that is replaced while the backup is stopped, or the folder has no `admin.pem`, the list cannot be opened.
+The backup has no key for an encrypted store, so there the list needs a key of its own. One from the operator's credential alone was lost whenever the backup restarted from another folder.
 
-**Tests.** `TestARestartedBackupGivesARolledBackClusterItsRevocations`, `TestARestartedBackupGivesBackOnlyRevocationsThatAnOperatorHasSigned`, `TestAFollowingBackupGivesARolledBackClusterItsRevocations`, `TestABackupThatHasTheLostHistoryStopsARolledBackCluster` and `TestABackupThatIsAheadOfTheLogStopsTheCluster`.
+| option | |
+|---|---|
+| Refuse `start --disks-are-current` once a backup has proved the loss | That takes one of the two remedies away, and a salvage from the same disks would lack the revocations too. |
+| Sign the list, and do not encrypt it | Whoever reads the store could test which names are revoked. |
+| **A secret in the group's log, which any operator may ask for** | Chosen. The backup's copy of that log is encrypted, so the store does not show it. The signer's own key also opens the list, for disks that are older than the secret. |
+
+If the disks are older than the group's first backup and the operator is another too, nobody who is present has a key. The backup then says to revoke again.
+
+**Tests.** `TestAnEncryptedBackupThatRestartsAsAnotherOperatorGivesRevocationsBack`, `TestARestartedBackupGivesARolledBackClusterItsRevocations`, `TestARestartedBackupGivesBackOnlyRevocationsThatAnOperatorHasSigned`, `TestAFollowingBackupGivesARolledBackClusterItsRevocations`, `TestABackupThatHasTheLostHistoryStopsARolledBackCluster` and `TestABackupThatIsAheadOfTheLogStopsTheCluster`.
 
 **Checked independently, by a model:** The argument holds where no witness can be reached. A group cannot wait for its backup without limit, since that may have died in the power cut.
 

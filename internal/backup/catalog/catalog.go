@@ -90,8 +90,10 @@ type Chain struct {
 	// Quiet is a time by which the group had committed nothing after Head. It dates a log that is too full for a further entry.
 	Quiet time.Time `json:"quiet,omitzero"`
 	// Undone has the times that this log passes over because the group went back in time. Only an earlier chain can restore them.
-	Undone Spans    `json:"undone,omitempty"`
-	Damage []Damage `json:"damage,omitempty"`
+	Undone Spans `json:"undone,omitempty"`
+	// Confirmed is the time from which Undone and the bases' times are known to be right: see Rereading. If it is zero, none is.
+	Confirmed time.Time `json:"confirmed,omitzero"`
+	Damage    []Damage  `json:"damage,omitempty"`
 
 	Bases     []Base   `json:"bases"` // oldest first
 	SinceBase int64    `json:"bytes_since_base"`
@@ -234,7 +236,7 @@ func (c *Catalog) Extend(group int, leads broker.Leads, steps []Step) {
 // Begin adds a chain that starts with all that a replica holds. The replica's newest checkpoint is at an op.
 func (c *Catalog) Begin(group int, history [16]byte, seen Sighting, checkpoint vsr.Op) {
 	first := min(max(seen.Keep, 1), checkpoint+1)
-	ch := Chain{Number: c.NextChain, Group: group, History: history, First: first, Head: first - 1, Released: seen}
+	ch := Chain{Number: c.NextChain, Group: group, History: history, First: first, Head: first - 1, Released: seen, Confirmed: always}
 	if last := c.Newest(group); last != nil {
 		ch.Undone = last.Undone
 	}

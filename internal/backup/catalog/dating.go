@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,12 +34,14 @@ func (c *Catalog) date(ch *Chain, h *Step) bool {
 	if !ch.Through.IsZero() && (h.Seam || slices.ContainsFunc(c.Chains, endsBetween)) {
 		ch.Undone = ch.Undone.With(Span{ch.Through.Add(time.Millisecond), date.Add(-time.Millisecond)})
 	}
-	ch.Through = date
+	if ch.Through = date; ch.Confirmed.IsZero() {
+		ch.Confirmed = date
+	}
 	return true
 }
 
 // A Rereading works out a chain's times again, from its entries. The catalogs of release 0.5.0 offer too many:
-// they have no Undone, and take the entries of format 1 to be of 1970.
+// they have no Undone, and take the entries of format 1 to be of 1970. A catalog of 0.6.0 does not say whether 0.5.0 began it.
 type Rereading struct {
 	catalog *Catalog
 	chain   *Chain
@@ -71,3 +74,65 @@ func (r *Rereading) Add(h Step) {
 
 // Through returns the time of the last entry that has one, or zero if none has since an entry was left out.
 func (r *Rereading) Through() time.Time { return r.read.Through }
+
+// always is the Confirmed of a chain whose times are all right.
+var always = time.UnixMilli(0).UTC()
+
+// Dates are what a Rereading of a whole chain has found.
+type Dates struct {
+	Chain   int       `json:"chain"`
+	First   vsr.Op    `json:"first"`   // it has read from this entry
+	Head    vsr.Op    `json:"head"`    // through this one
+	Through time.Time `json:"through"` // which is of this time
+	Undone  Spans     `json:"undone,omitempty"`
+	Bases   []Base    `json:"bases"`
+}
+
+// Dates returns what a writer needs to confirm the chain's times, after every entry has been added. It is false if they were confirmed before.
+func (r *Rereading) Dates() (Dates, bool) {
+	ch := r.chain
+	return Dates{ch.Number, ch.First, ch.Head, ch.Through, ch.Undone, ch.Bases}, !ch.Confirmed.Equal(always)
+}
+
+// Confirm corrects a chain's times, and reports whether that is news.
+func (c *Catalog) Confirm(d Dates) bool {
+	ch := c.Chain(d.Chain)
+	if ch == nil || ch.Confirmed.Equal(always) || ch.First < d.First || ch.Confirmed.IsZero() && ch.Head > d.Head || d.Through.Before(ch.Confirmed) {
+		return false
+	}
+	for _, span := range d.Undone {
+		ch.Undone = ch.Undone.With(span)
+	}
+	for _, b := range d.Bases {
+		if i := slices.IndexFunc(ch.Bases, func(own Base) bool { return own.Op == b.Op }); i >= 0 && !b.From.IsZero() {
+			ch.Bases[i].From = b.From
+		}
+	}
+	ch.Confirmed = always
+	return true
+}
+
+// An Offer is the times that a backup is known to restore.
+type Offer struct {
+	Times Spans
+	// Unconfirmed says that it may have others, which only reading its log can show.
+	Unconfirmed bool
+}
+
+// Offer returns the times that one of the catalog's methods, such as Times, gives without those that are not confirmed.
+func (c *Catalog) Offer(of func(*Catalog) Spans) Offer {
+	sure := c.Clone()
+	for i := range sure.Chains {
+		ch := &sure.Chains[i]
+		ch.Undone = ch.Undone.With(Span{always, cmp.Or(ch.Confirmed, never).Add(-time.Millisecond)})
+	}
+	times := of(sure)
+	return Offer{times, len(of(c).Without(times)) > 0}
+}
+
+func (o Offer) String() string {
+	if o.Unconfirmed {
+		return o.Times.String() + `, and perhaps times from before its upgrade, which "harrowgate backup verify" lists`
+	}
+	return o.Times.String()
+}

@@ -175,7 +175,7 @@ func (c *Catalog) Plans(until time.Time) (plans []Plan, _ error) {
 		case until.IsZero():
 			return nil, fmt.Errorf("the backup has yet to finish its first copy of group %d", group)
 		default:
-			return nil, fmt.Errorf("the backup cannot restore %s; it has %v", until.UTC().Format(TimeLayout), c.Times())
+			return nil, fmt.Errorf("the backup cannot restore %s; it has %v", until.UTC().Format(TimeLayout), c.Offer((*Catalog).Times))
 		}
 		plans = append(plans, plan)
 	}

@@ -98,6 +98,9 @@ type Pulse struct {
 	Revoked     []byte       `json:"revoked,omitempty"` // some that it may lack: key 16, issued before 8, ...
 	Has         []byte       `json:"has,omitempty"`     // its own blocklist.Summary, if the query has Copied
 	MoreRevoked bool         `json:"more_revoked,omitempty"`
+	// Secret is drawn for a group's first backup in format 7, and kept in its log. Release 0.6.0 gives neither it nor the Format.
+	Secret string      `json:"secret,omitempty"`
+	Format wire.Format `json:"format,omitempty"`
 }
 
 func (s *server) routeBackups(mux *http.ServeMux) {

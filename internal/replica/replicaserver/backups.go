@@ -3,10 +3,12 @@ package replicaserver
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -50,7 +52,9 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 	var full bool
 	var notPrimary error
 	b.enter(func() { p.Date, notPrimary = b.node.Date(), b.check(admin.Change{}) })
-	_, err = b.query(func(state *broker.Broker) { known, full = state.Shared().Directory, state.Admission().Full })
+	_, err = b.query(func(state *broker.Broker) {
+		known, full, p.Format = state.Shared().Directory, state.Admission().Full, state.Format()
+	})
 	if r := q.Report; notPrimary != nil && r != nil && known.Get(b.backupKey(r.To)).Value != "" {
 		b.keepReport(*r, p.Date)
 	}
@@ -70,6 +74,10 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 			b.keepReport(*r, p.Date)
 			b.enter(func() { b.node.NoteBackedUp(r.To, r.Copied) })
 		}
+	}
+	secretKey := replica.BackupSecrets.Key(strconv.Itoa(b.config.Group().Index))
+	if known.Get(secretKey).Value == "" && p.Format >= wire.Format7 && !full { // the next query tries again
+		_ = b.commitSoon(ctx, broker.AppendAdopt(nil, []directory.Fact{{Key: secretKey, Value: rand.Text(), Stamp: 1}}, nil))
 	}
 	if q.Mark && !full {
 		if err := b.commitSoon(ctx, broker.AppendConfigure(nil, broker.Limits{}, 0)); errors.Is(err, admin.ErrNotPrimary) {
@@ -99,6 +107,7 @@ func (b backend) Pulse(ctx context.Context, q admin.PulseQuery) (p admin.Pulse, 
 		op, commit := state.Applied()
 		p.Op, p.Commit, p.Leads, p.Lineup = uint64(op), commit, state.Leads(), int(state.Lineups().Current.Number)
 		p.Given, p.Map = max(p.Lineup, int(state.Lineups().Given)), state.Splits().Map
+		p.Format, p.Secret = state.Format(), state.Shared().Directory.Get(secretKey).Value
 	})
 	p.History, p.Authorities = b.config.History(), b.config.Credential.Current().Anchors()
 	if names := b.names.saved.Load(); names.Changed() != q.Names {
