@@ -90,7 +90,7 @@ func (b *bench) outlive(commit uint64) {
 func TestACommandWaitsForItsGatewayWhoeverElseReadsIt(t *testing.T) {
 	b := startValves(t, local.Options{Replicas: 3, DiskBudget: config.MinDiskBudget})
 	commit, wait := b.send("open valve 7")
-	if out, err := b.harrowgate("consume", "commands/", "--name", "audit", "--exec", "cat").Output(); err != nil || string(out) != "open valve 7\n" {
+	if out, err := b.harrowgate("consume", "commands/", "--name", "audit", "--exec", "cat >&2").CombinedOutput(); err != nil || string(out) != "open valve 7\n" {
 		t.Fatalf("the auditor read %q: %v", out, err)
 	}
 	b.outlive(commit)

@@ -34,7 +34,7 @@ func TestEveryOperatorsChangeIsInTheAuditTrailAndStaysThere(t *testing.T) {
 	_, auditor := c.issueByCommand("auditor --role consumer --topics " + wire.AuditPrefix)
 	night := c.anotherOperator("night")
 	night.command(argv("limits --sessions 77"))
-	c.command([]string{"consume", wire.AuditPrefix, "--credential", auditor, "--name", "idle", "--exec", "cat"}, `"sessions":77`)
+	c.service([]string{"consume", wire.AuditPrefix, "--credential", auditor, "--name", "idle", "--exec", "cat"}, `"sessions":77`)
 	c.command(argv("credential revoke thief --allow-unknown"))
 	night.command(argv("handover"))
 	c.publish(c.client("other", 1), "$other", "x")
@@ -54,7 +54,7 @@ func TestEveryOperatorsChangeIsInTheAuditTrailAndStaysThere(t *testing.T) {
 		}
 		return nil
 	})
-	if rest := c.command([]string{"consume", wire.AuditPrefix, "--credential", auditor, "--name", "idle", "--exec", "cat"}, "thief"); strings.Contains(rest, "sessions") {
+	if rest := c.service([]string{"consume", wire.AuditPrefix, "--credential", auditor, "--name", "idle", "--exec", "cat"}, "thief"); strings.Contains(rest, "sessions") {
 		t.Errorf("the named reader began again:\n%s", rest)
 	}
 }

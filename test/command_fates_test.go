@@ -46,7 +46,7 @@ func TestACommandThatExpiresInsideConsumeIsNotDelivered(t *testing.T) {
 	c := startControlRoom(t, oneSmallGroup, "valve")
 	c.order(lasting(time.Hour, shed("open", "valve")))
 	c.order(lasting(2*time.Second, shed("close", "valve")))
-	if got := c.command(c.deviceArgs("valve", "--exec", "cat; sleep 2.1")); got != "open\n" {
+	if got := c.service(c.deviceArgs("valve", "--exec", "cat; sleep 2.1")); got != "open\n" {
 		t.Fatalf("the program got %q", got)
 	}
 	c.awaitFates("open", 0, 1, 0, 0, 0)
@@ -207,14 +207,12 @@ func TestAnIdleDeviceConfirmsItsCommandOnceItsLogHasBeenRead(t *testing.T) {
 	c := startControlRoom(t, oneSmallGroup, "valve")
 	line := c.folderArgs(c.deviceArgs("valve", "--follow", "--exec", "cat")...)
 	cmd := exec.CommandContext(t.Context(), line[0], line[1:]...)
-	cmd.Stderr = io.Discard
-	out, err := cmd.StdoutPipe()
-	c.must(err, cmd.Start())
+	out := c.startAsService(cmd)
 	for _, id := range []string{"one", "two"} {
 		c.order(shed(id, "valve"))
-		_, err = out.Read(make([]byte, 1))
+		_, err := out.Read(make([]byte, 1))
 		c.must(err)
-		time.Sleep(time.Second) // longer than consume waits for the pipe before it goes on
+		time.Sleep(time.Second) // longer than consume waits for the socket before it goes on
 		_, err = io.ReadFull(out, make([]byte, len(id)))
 		c.must(err)
 		c.awaitFates(id, 0, 1, 0, 0, 0)
@@ -227,9 +225,7 @@ func TestADeviceRunsItsCommandsThoughNobodyReadsItsLog(t *testing.T) {
 	line := c.folderArgs(c.deviceArgs("valve", "--follow", "--timeout", "5s", "--exec", `tee -a "$RAN"`)...)
 	cmd := exec.CommandContext(t.Context(), line[0], line[1:]...)
 	cmd.Env = append(os.Environ(), "RAN="+ran)
-	cmd.Stderr = io.Discard
-	out, err := cmd.StdoutPipe()
-	c.must(err, cmd.Start())
+	out := c.startAsService(cmd)
 	runs := func(id string) {
 		c.order(shed(id, "valve"))
 		c.eventually("the device has run command "+id, func() error {
@@ -240,7 +236,7 @@ func TestADeviceRunsItsCommandsThoughNobodyReadsItsLog(t *testing.T) {
 	runs("one")
 	time.Sleep(6 * time.Second) // longer than its timeout
 	runs("two")
-	_, err = io.ReadFull(out, make([]byte, len("one\ntwo\n")))
+	_, err := io.ReadFull(out, make([]byte, len("one\ntwo\n")))
 	c.must(err)
 	c.awaitFates("two", 0, 1, 0, 0, 0)
 	c.must(cmd.Process.Signal(os.Interrupt), cmd.Wait())

@@ -6,12 +6,13 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 )
 
@@ -58,7 +59,7 @@ func TestExecMovesThePositionOnlyIfItsCommandReadsAllAndSucceeds(t *testing.T) {
 	} {
 		for _, flags := range []string{"", " --follow --limit 2 --discard"} {
 			name := fmt.Sprint("--name n", i, "-", len(flags))
-			out, err := c.tryCommand(append(argv("consume "+name+flags+" --exec"), run.command)...)
+			out, err := c.tryService(append(argv("consume "+name+flags+" --exec"), run.command)...)
 			if run.failure == "" && (err != nil || out != "r0\nr1\n") || run.failure != "" && (err == nil || !strings.Contains(err.Error(), run.failure)) {
 				t.Errorf("%s%s printed %.40q, and ended with %.300v", run.command, flags, out, err)
 			}
@@ -75,11 +76,54 @@ func TestExecMovesThePositionOnlyIfItsCommandReadsAllAndSucceeds(t *testing.T) {
 func (c *cluster) startExec(command string, flags ...string) (*exec.Cmd, *bufio.Reader) {
 	line := c.folderArgs(append([]string{"consume", "--name", "n", "--follow", "--exec", command}, flags...)...)
 	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
-	in, out, err := os.Pipe()
-	cmd.Stdout, cmd.Stderr = out, io.Discard
-	c.must(err, cmd.Start(), out.Close())
-	c.t.Cleanup(func() { _ = in.Close() })
-	return cmd, bufio.NewReader(in)
+	return cmd, bufio.NewReader(c.startAsService(cmd))
+}
+
+// socketPair returns the ends of a socket, such as the one through which systemd collects a service's output.
+func (c *cluster) socketPair() (in, out *os.File) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	c.must(err, syscall.SetNonblock(ends[0], true))
+	syscall.CloseOnExec(ends[0])
+	syscall.CloseOnExec(ends[1])
+	in, out = os.NewFile(uintptr(ends[0]), "in"), os.NewFile(uintptr(ends[1]), "out")
+	c.t.Cleanup(func() { _, _ = in.Close(), out.Close() })
+	return in, out
+}
+
+// startAsService starts a command whose two outputs are sockets, and returns its standard output.
+func (c *cluster) startAsService(cmd *exec.Cmd) *os.File {
+	in, out := c.socketPair()
+	_, notes := c.socketPair()
+	cmd.Stdout, cmd.Stderr = out, notes
+	c.must(cmd.Start(), out.Close())
+	return in
+}
+
+// tryService is tryCommand with sockets for both outputs.
+func (c *cluster) tryService(args ...string) (string, error) {
+	line := c.folderArgs(args...)
+	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+	in, out := c.socketPair()
+	notesIn, notesOut := c.socketPair()
+	cmd.Stdout, cmd.Stderr = out, notesOut
+	c.must(cmd.Start(), out.Close(), notesOut.Close())
+	printed, err := io.ReadAll(in)
+	notes, errNotes := io.ReadAll(notesIn)
+	c.must(err, errNotes)
+	if err = cmd.Wait(); err != nil {
+		err = fmt.Errorf("%q: %w: %s", args, err, notes)
+	}
+	return string(printed), err
+}
+
+// service is command with sockets for both outputs.
+func (c *cluster) service(args []string, words ...string) string {
+	c.t.Helper()
+	out, err := c.tryService(args...)
+	c.must(err, mentions(out, words))
+	return out
 }
 
 func TestExecKeepsTheBatchesThatSucceededBeforeAFailure(t *testing.T) {
@@ -151,33 +195,46 @@ func TestTheArchiveRecipeOutlastsAnInterruptAKillAndAFullDisk(t *testing.T) {
 
 func TestExecMovesNoPositionOverOutputThatNobodyHasRead(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
-	want := c.store("r", 2)
-	// The program fails once the command has ended, without having read anything.
-	script := `"$@" | { until [ -e written ]; do sleep 0.01; done; exit 1; }`
-	cmd := exec.CommandContext(c.ctx(), "sh", append([]string{"-c", script, "sh"}, c.folderArgs("consume", "--name", "n", "--exec", "cat; touch written")...)...)
-	cmd.Dir = t.TempDir()
-	if said, _ := cmd.CombinedOutput(); !strings.Contains(string(said), "do not count as read") {
-		t.Errorf("consume said %q", said)
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells what a socket holds")
+	}
+	want, line := c.store("r", 2), c.folderArgs(argv("consume --name n --timeout 3s --exec cat")...)
+	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+	out := c.startAsService(cmd)
+	failure := cmd.Wait()
+	if printed, err := io.ReadAll(out); failure == nil || string(printed) != "r0\nr1\n" {
+		t.Errorf("consume ended with %v, and had printed %q: %v", failure, printed, err)
 	}
 	c.expectConsumed("--name n", want...)
 }
 
-func TestExecRefusesToFeedAPipeline(t *testing.T) {
+func TestExecMovesNoPositionIfItsCommandPrintsToAPipe(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	want := c.store("r", 2)
-	line := append([]string{"-c", `"$@" 2>said | { cat; exit 1; }; cat said`, "sh"}, c.folderArgs("consume", "--name", "n", "--exec", "cat")...)
-	cmd := exec.CommandContext(c.ctx(), "sh", line...)
-	cmd.Dir = t.TempDir()
-	if said, _ := cmd.Output(); !strings.Contains(string(said), "whole pipeline inside --exec") {
-		t.Errorf("consume said %q", said)
+	for _, script := range []string{`"$@" 2>said | { cat; exit 1; }; cat said`, `"$@" 2>&1 | { cat; exit 1; }; exit 0`, `"$@" | { cat; exit 1; }; exit 0`} {
+		for _, command := range []string{"cat", "cat > /dev/stdout; : > /dev/stdout", "cat; seq 500000"} {
+			cmd := exec.CommandContext(c.ctx(), "sh", append([]string{"-c", script, "sh"}, c.folderArgs("consume", "--name", "n", "--exec", command)...)...)
+			cmd.Dir = t.TempDir()
+			said, err := cmd.CombinedOutput()
+			if err != nil || mentions(string(said), []string{"whole pipeline inside --exec", "exec >&2"}) != nil {
+				t.Errorf("%s with %s ended with %v, and said %.300q", script, command, err, said)
+			}
+		}
 	}
 	c.expectConsumed("--name n", want...)
 }
 
-func TestExecMovesNoPositionIfTheProgramBehindItsPipeFails(t *testing.T) {
+// Docker collects both outputs through pipes.
+func TestExecGoesOnUnderAPipeIfItsCommandPrintsNothingThere(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	c.store("r", 2)
-	line := append([]string{"-c", `"$@" 2>&1 | { cat; exit 1; }; exit 0`, "sh"}, c.folderArgs("consume", "--name", "n", "--exec", "cat")...)
-	c.must(exec.CommandContext(c.ctx(), "sh", line...).Run())
-	knownbug.Expect(t, mentions(c.command(argv("consume --name n")), []string{"r0"}))
+	gate := filepath.Join(t.TempDir(), "gate")
+	c.must(os.WriteFile(gate, nil, 0o600))
+	for i, command := range []string{"cat > /dev/null", "exec >&2; cat", "cat > /dev/null; while [ -e " + gate + " ]; do sleep 0.1; done 2> /dev/null &"} {
+		name := fmt.Sprint("--name n", i)
+		c.command(append(argv("consume "+name+" --exec"), command))
+		c.expectConsumed(name)
+	}
+	c.command(argv("consume --name moved --discard --exec cat"), "r1")
+	c.command(argv("consume --exec cat"), "r1")
 }

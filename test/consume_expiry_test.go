@@ -14,8 +14,8 @@ import (
 )
 
 // consumeCommands starts the valve's consume with a pipe at each end, and waits until its output has begun.
-func (d *valve) consumeCommands(flags ...string) (cmd *exec.Cmd, out *os.File, notes *bufio.Reader) {
-	line := d.folderArgs(append([]string{"consume", commandPrefix, "--credential", d.file}, flags...)...)
+func (d *valve) consumeCommands() (cmd *exec.Cmd, out *os.File, notes *bufio.Reader) {
+	line := d.folderArgs("consume", commandPrefix, "--credential", d.file)
 	cmd = exec.CommandContext(d.ctx(), line[0], line[1:]...)
 	out, end, err := os.Pipe()
 	d.must(err)
@@ -58,13 +58,17 @@ func TestNoCommandExpiresBehindAnotherInTheInputOfExec(t *testing.T) {
 	plain := client.Write{Topic: short.Topic, Payload: []byte("plain")}
 	c.send(c.client("control", 4), plain, short, commandFor("long", time.Hour), commandFor("bad", time.Hour), plain)
 	device := `while read -r line; do echo "$line"; [ "$line" != bad ] || exit 1; until [ -e ` + gate + ` ]; do sleep 0.01; done; done`
-	cmd, out, _ := valve.consumeCommands("--name", "commands", "--exec", device)
+	line := c.folderArgs("consume", commandPrefix, "--credential", valve.file, "--name", "commands", "--exec", device)
+	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
+	out := c.startAsService(cmd)
+	_, err := out.Read(make([]byte, 1))
+	c.must(err)
 	time.Sleep(time.Until(short.Expires) + 5*time.Millisecond)
 	c.must(os.WriteFile(gate, nil, 0o600))
 	if got, err := io.ReadAll(out); err != nil || cmd.Wait() == nil || string(got) != "lain\nlong\nbad\n" {
 		t.Errorf("after its first byte the device printed %q: %v", got, err)
 	}
-	if got := c.command([]string{"consume", commandPrefix, "--credential", valve.file, "--name", "commands", "--exec", "cat"}); got != "bad\nplain\n" {
+	if got := c.service([]string{"consume", commandPrefix, "--credential", valve.file, "--name", "commands", "--exec", "cat"}); got != "bad\nplain\n" {
 		t.Errorf("the next run gave %q", got)
 	}
 }

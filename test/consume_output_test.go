@@ -152,11 +152,11 @@ func TestAFollowerThatSkipsIsToldOfEachLoss(t *testing.T) {
 func TestAFollowerOutlastsAnOutageWhileItsPositionWaits(t *testing.T) {
 	c := start(t, local.Options{Replicas: 3, Edges: 1})
 	last := c.publish(c.client("gw", 1), "t", strings.Repeat("x", 100))
-	line, notes := c.folderArgs(append(argv("consume --follow --name n --timeout 3s --exec"), `cat; read -r <&3`)...), &strings.Builder{}
+	line, notes := c.folderArgs(append(argv("consume --follow --name n --timeout 3s --exec"), `cat >&4; read -r <&3`)...), &strings.Builder{}
 	in, out, err := os.Pipe()
 	hold, release, piped := os.Pipe()
 	cmd := exec.CommandContext(c.ctx(), line[0], line[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = out, notes, []*os.File{hold}
+	cmd.Stderr, cmd.ExtraFiles = notes, []*os.File{hold, out}
 	c.must(err, piped, cmd.Start(), out.Close(), hold.Close())
 
 	// The position is due only once the command has ended, and by then the edge is gone.
@@ -254,22 +254,23 @@ func TestAFollowerThatBeganAtATimeGoesOnAfterARestore(t *testing.T) {
 	c.must(r.Process.Signal(os.Interrupt), r.Wait(), mentions(fileText(r.out), []string{"new"}))
 }
 
-func TestExecMovesItsPositionThoughItsPipeIsNeverEmpty(t *testing.T) {
+func TestExecMovesItsPositionThoughItsSocketIsNeverEmpty(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1})
 	gateway, line := c.client("gw", 1), c.folderArgs(argv("consume --follow --name n --exec cat")...)
-	in, out, err := os.Pipe()
 	cmd := exec.CommandContext(t.Context(), line[0], line[1:]...)
-	cmd.Stdout, cmd.Stderr = out, io.Discard
-	c.must(err, cmd.Start())
+	in := c.startAsService(cmd)
 	t.Cleanup(func() { _ = cmd.Wait() })
 	const record = "reading"
 	lineSize := len(record) + 1
 	awaitUnread := func(lines int) {
 		c.eventually("the command has passed its record on", func() error {
-			if unread := stdio.Unread(out); unread != int64(lines*lineSize) {
-				return fmt.Errorf("the pipe holds %d bytes", unread)
-			}
-			return nil
+			return stdio.Control(in, func(fd int) error {
+				unread, _, err := syscall.Recvfrom(fd, make([]byte, 1024), syscall.MSG_PEEK)
+				if err == nil && unread != lines*lineSize {
+					err = fmt.Errorf("the socket holds %d bytes", unread)
+				}
+				return err
+			})
 		})
 	}
 	first := c.publish(gateway, "t", record)
@@ -279,7 +280,7 @@ func TestExecMovesItsPositionThoughItsPipeIsNeverEmpty(t *testing.T) {
 		awaitUnread(2)
 		position := append(c.positionsIn(0, "n"), admin.Consumer{})[0].Position
 		if position >= newest.Commit {
-			t.Fatal("the position has passed a record that lies in the pipe")
+			t.Fatal("the position has passed a record that lies in the socket")
 		}
 		if _, err := io.ReadFull(in, make([]byte, lineSize)); err != nil || position >= first.Commit {
 			return err

@@ -397,7 +397,7 @@ func TestASecondReaderOfAShareFencesTheFirst(t *testing.T) {
 			c.webOK(method, path+"&holder="+current.Holder)
 		}
 
-		line := c.folderArgs("consume", "--name", "cli", "--share", "0/1", "--follow", "--exec", "cat")
+		line := c.folderArgs("consume", "--name", "cli", "--share", "0/1", "--follow", "--discard", "--exec", "cat")
 		worker, complaint := exec.CommandContext(c.ctx(), line[0], line[1:]...), &strings.Builder{}
 		worker.Stderr = complaint
 		out, err := worker.StdoutPipe()

@@ -243,9 +243,9 @@ func TestALineExpiresInTheOutboxOfPublish(t *testing.T) {
 	publish("").exits(0)
 	c.expectRead(valve.listen(), `n="1" [] expired`, `n="2" [valid]`)
 
-	listen := []string{"consume", commandPrefix, "--credential", valve.file, "--name", "commands", "--exec", "sed 's/^/ran /'"}
+	listen := []string{"consume", commandPrefix, "--credential", valve.file, "--name", "commands", "--exec", "sed 's/^/ran /' >&2"}
 	c.pipe(listen...).end().exits(0, "ran valid\n", "and is left out")
-	if out := c.command(listen); out != "" {
+	if out := c.service(append(listen[:len(listen)-1], "cat")); out != "" {
 		t.Errorf("its position has passed both, and it was then given %q", out)
 	}
 }

@@ -107,7 +107,7 @@ func TestLastGivesAGatewayNoCommandThatHasEnded(t *testing.T) {
 
 func TestDeletingTopicsDoesNotMakeAnOlderRecordTheNewest(t *testing.T) {
 	c := startCalm(t, local.Options{Replicas: 3, Edges: 1, Groups: 2, DiskBudget: config.MinDiskBudget})
-	read := func() { c.command(argv("consume site/ --name billing --timeout 1m --exec wc")) }
+	read := func() { c.service(argv("consume site/ --name billing --timeout 1m --exec wc")) }
 	read()
 	busy := c.client(inGroup("busy", 1), 1)
 	c.publish(c.client(inGroup("idle", 0), 1), "site/valve", "open")

@@ -54,7 +54,8 @@ it gets on standard input. It confirms them by reading them all and exiting
 with 0. Otherwise consume fails, and its next run begins with that batch.
 A run may be killed halfway, so the command must leave nothing that spoils the
 next. At Ctrl-C it has --timeout to finish its batch; a second Ctrl-C ends it.
-Put the whole pipeline inside --exec.
+Put the whole pipeline inside --exec: with --name, a command that prints to a
+pipe fails. Have it print its log to standard error.
 
 The cluster may drop what a position has passed. So, unless --discard is given,
 --name is refused if the records go to a pipe or a socket, which does not show
@@ -239,15 +240,14 @@ func (f *follower) printAndMove(cmd *cobra.Command, consumer *client.Consumer, k
 func (f *follower) printToCommand(cmd *cobra.Command, consumer *client.Consumer, position *namedPosition) error {
 	ctx, shell := cmd.Context(), shellCommand{text: f.exec, stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(), grace: f.timeout}
 	relayed := &relayedPosition{position: position, out: shell.stdout}
+	run := shell.run
 	if f.discard {
 		relayed.out = nil
-	} else if f.cfg.Name != "" && stdio.IsPipe(shell.stdout) && stdio.FileType(shell.stdout) != stdio.FileType(shell.stderr) {
-		// Whatever collects a log, such as systemd or Docker, takes both outputs alike.
-		return errors.New("the output goes to another program, whose failure would lose records; put the whole pipeline inside --exec, " +
-			"or write 2>&1 if that output is only a log")
+	} else if f.cfg.Name != "" && feedsAProgram(shell.stdout, shell.stderr) {
+		relayed.out, run = nil, shell.runWithoutOutput
 	}
 	runner := &batchRunner{
-		run:    func(input []byte, through client.Cursor) error { return shell.run(ctx, input, through) },
+		run:    func(input []byte, through client.Cursor) error { return run(ctx, input, through) },
 		commit: func(through client.Cursor) error { return relayed.store(ctx, through) },
 	}
 	return errors.Join(f.print(ctx, cmd, consumer, runner), runner.flush(), relayed.flush(ctx))

@@ -109,6 +109,14 @@ func (c shellCommand) run(ctx context.Context, input []byte, through client.Curs
 	return nil
 }
 
+// runWithoutOutput is run for a command that must print nothing to standard output.
+func (c shellCommand) runWithoutOutput(ctx context.Context, input []byte, through client.Cursor) error {
+	return forbidOutput(func(stdout io.Writer) error {
+		c.stdout = stdout
+		return c.run(ctx, input, through)
+	})
+}
+
 // withGrace returns a context that ends so long after ctx, or at the next signal after that.
 func withGrace(ctx context.Context, grace time.Duration) (context.Context, context.CancelFunc) {
 	longer, end := context.WithCancel(context.WithoutCancel(ctx))

@@ -17,13 +17,13 @@ const (
 	maxOwed = 1024
 )
 
-// A relayedPosition is the position of --exec. Its command may only pass the records on into a pipe,
-// so the position passes a batch once the pipe has lost as many bytes as it held when the command ended.
+// A relayedPosition is the position of --exec. Its command may only pass the records on into a socket,
+// so the position passes a batch once the socket has lost as many bytes as it held when the command ended.
 type relayedPosition struct {
 	position *namedPosition
 	out      io.Writer
 	owed     []owedPlace // oldest first
-	unread   int64       // what the pipe held at the last look
+	unread   int64       // what the socket held at the last look
 	taken    int64       // what it has been seen to lose, which is at most what its reader has taken
 }
 
@@ -60,7 +60,7 @@ func (r *relayedPosition) look() {
 	r.unread = unread
 }
 
-// settle waits until the pipe is empty or it gives up, and stores the newest place that is due.
+// settle waits until the socket is empty or it gives up, and stores the newest place that is due.
 func (r *relayedPosition) settle(ctx context.Context, givesUp func() bool) error {
 	if r.unread > 0 {
 		if err := awaitReader(context.WithoutCancel(ctx), r.out, 0, func() bool { r.look(); return givesUp() }); err != nil {
@@ -83,7 +83,7 @@ func (r *relayedPosition) flush(ctx context.Context) error {
 		}
 	}
 	if len(r.owed) > 0 {
-		return errors.New("nobody has read the last of what the command of --exec wrote to a pipe, so its records do not count as read; " +
+		return errors.New("nobody has read the last of what the command of --exec wrote to a socket, so its records do not count as read; " +
 			"put the whole pipeline inside --exec")
 	}
 	return r.position.flush(ctx)

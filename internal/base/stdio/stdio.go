@@ -31,6 +31,18 @@ func IsTerminal(out io.Writer) bool {
 	}) == nil
 }
 
+// HasInput reports whether a read of a pipe would return at once, or that cannot be told.
+func HasInput(pipe *os.File) bool {
+	ready := 0
+	err := Control(pipe, func(fd int) (err error) {
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			ready, err = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		}
+		return err
+	})
+	return err != nil || ready > 0
+}
+
 // FileType returns the type of an input or an output, which is 0 for a regular file.
 func FileType(out any) fs.FileMode {
 	if file, ok := out.(fs.File); ok {
