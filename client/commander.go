@@ -94,7 +94,7 @@ func (c *Commander) Close() {
 
 // Send returns once the command is stored for every recipient. With [ErrInvalid] it has sent nothing. After any other
 // error some recipients may have it: cancel it, or call Send again with the same command, which sends nothing twice
-// and keeps the first expiry. If none of it was stored, its id can mean another sender's command, so use ids that no other does.
+// and keeps the first expiry. If none of it was stored, its id can mean another sender's command, so cancel it through [Commander.SentBy].
 func (c *Commander) Send(ctx context.Context, command Command) (CommandStatus, error) {
 	plan, err := commanding.NewPlan(command.ID, command.Topic, command.Recipients, command.Payload, c.rights)
 	if err != nil {
@@ -115,19 +115,14 @@ func (c *Commander) Send(ctx context.Context, command Command) (CommandStatus, e
 }
 
 // Status counts a command's fates, in a time that does not depend on the number of recipients.
+// The id means the caller's own command, or else another sender's that the caller has the right to. The result names the sender.
 func (c *Commander) Status(ctx context.Context, id string) (CommandStatus, error) {
-	status, err := c.ask.Status(ctx, id)
-	return status, withCause(err)
+	return SentCommands{c.ask}.Status(ctx, id)
 }
 
 // Recipients returns the names of the recipients that have each of some fates.
 func (c *Commander) Recipients(ctx context.Context, id string, fates ...Fate) (map[Fate][]string, error) {
-	set, err := commanding.ParseFates(fates)
-	if err != nil {
-		return nil, err
-	}
-	names, err := c.ask.List(ctx, id, set)
-	return names, withCause(err)
+	return SentCommands{c.ask}.Recipients(ctx, id, fates...)
 }
 
 // Cancel calls a command off, and names the recipients for which that came too late, under [FateDelivered] and
@@ -137,11 +132,43 @@ func (c *Commander) Recipients(ctx context.Context, id string, fates ...Fate) (m
 func (c *Commander) Cancel(ctx context.Context, id string) (status CommandStatus, reached map[Fate][]string, err error) {
 	if digest, failed := c.failed.find(id); failed {
 		status, err = c.ask.CancelFailed(ctx, id, digest)
-	} else {
-		status, err = c.ask.Cancel(ctx, id)
+		return SentCommands{c.ask}.withReached(ctx, status, err)
 	}
+	return SentCommands{c.ask}.Cancel(ctx, id)
+}
+
+// SentBy returns the commands of the credential with a name, which may be the caller's own.
+func (c *Commander) SentBy(sender string) SentCommands { return SentCommands{c.ask.SentBy(sender)} }
+
+// SentCommands are one sender's commands. An id that only other senders have used gives [ErrNoCommand].
+type SentCommands struct{ ask commanding.Asker }
+
+// Status is as [Commander.Status].
+func (s SentCommands) Status(ctx context.Context, id string) (CommandStatus, error) {
+	status, err := s.ask.Status(ctx, id)
+	return status, withCause(err)
+}
+
+// Recipients is as [Commander.Recipients].
+func (s SentCommands) Recipients(ctx context.Context, id string, fates ...Fate) (map[Fate][]string, error) {
+	set, err := commanding.ParseFates(fates)
+	if err != nil {
+		return nil, err
+	}
+	names, err := s.ask.List(ctx, id, set)
+	return names, withCause(err)
+}
+
+// Cancel is as [Commander.Cancel], and stops no other sender's command.
+func (s SentCommands) Cancel(ctx context.Context, id string) (status CommandStatus, reached map[Fate][]string, err error) {
+	status, err = s.ask.Cancel(ctx, id)
+	return s.withReached(ctx, status, err)
+}
+
+// withReached completes the outcome of a cancellation.
+func (s SentCommands) withReached(ctx context.Context, status CommandStatus, err error) (_ CommandStatus, reached map[Fate][]string, _ error) {
 	if err == nil {
-		reached, err = c.ask.List(ctx, id, commanding.Reached)
+		reached, err = s.ask.List(ctx, status.ID, commanding.Reached)
 	}
 	return status, reached, withCause(err)
 }

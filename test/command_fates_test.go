@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"corvale.example/harrowgate/client"
-	"corvale.example/harrowgate/internal/lab/knownbug"
 )
 
 // deviceArgs returns the arguments with which a gateway consumes its commands under a name.
@@ -351,9 +350,48 @@ func TestACancellationAfterAFailedSendSparesAnotherSendersCommand(t *testing.T) 
 	restarted, err := client.NewCommander(client.CommanderConfig{Edges: c.Gateways(), Credential: credential})
 	c.must(err)
 	defer restarted.Close()
-	_, _, _ = restarted.Cancel(c.ctx(), "peak")
-	shown := isLive()
-	t.Run("from another process", func(t *testing.T) { knownbug.Expect(t, shown) })
+	if _, _, err = restarted.SentBy("control@group-0").Cancel(c.ctx(), "peak"); !errors.Is(err, client.ErrNoCommand) || !strings.Contains(err.Error(), "north") {
+		t.Errorf("from another process, the cancellation of its own command gave %v", err)
+	}
+	c.must(isLive())
+}
+
+func TestASupervisorNamesTheSenderWhoseCommandItStops(t *testing.T) {
+	c := startControlRoom(t, oneSmallGroup)
+	senders := map[string]*client.Commander{}
+	send := func(region string) error {
+		_, err := senders[region].Send(c.ctx(), client.Command{ID: "peak", Topic: "commands/" + region + "/{name}/", Recipients: []string{"valve"}})
+		return err
+	}
+	for _, region := range []string{"north", "south", "east", "west"} {
+		senders[region] = c.commander(region, "--role gateway --topics commands/"+region+"/")
+	}
+	expectState := func(region, want string) {
+		t.Helper()
+		if s, err := senders[region].Status(c.ctx(), "peak"); err != nil || s.State != want || s.Sender != region {
+			t.Errorf("the command of the %s should be %s, and is %+v: %v", region, want, s, err)
+		}
+	}
+	c.must(send("north"), send("south"))
+	c.commandFails(argv("command cancel peak"), "name the sender", "north", "south")
+	c.command(argv("command cancel peak --sender south"), "is cancelled", "sent by south")
+	expectState("north", "live")
+	expectState("south", "cancelled")
+	c.command(argv("command status peak --sender north --list pending"), "is live", "valve")
+	if _, _, err := senders["south"].SentBy("north").Cancel(c.ctx(), "peak"); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("a sender without the right cancelled another's command with %v", err)
+	}
+
+	// A part that is on its way is stopped only if it is that sender's.
+	c.commandFails(argv("command cancel peak --sender east"), "has sent no command")
+	if err := send("east"); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("the late part gave %v", err)
+	}
+	c.must(send("west"))
+	c.expectBody(c.credentials["control@group-0"], http.MethodDelete, "commands/peak?sender=west", "", `"sender":"west"`)
+	expectState("west", "cancelled")
+	expectState("north", "live")
+	c.expectBody(c.credentials["control@group-0"], http.MethodDelete, "commands/peak?sender=", "", "name is empty")
 }
 
 func TestACancellationWithoutACommandOfItsOwnStopsAnothersAndALatePart(t *testing.T) {
@@ -361,7 +399,7 @@ func TestACancellationWithoutACommandOfItsOwnStopsAnothersAndALatePart(t *testin
 	north := c.commander("north", "--role gateway --topics commands/north/")
 	_, err := north.Send(c.ctx(), client.Command{ID: "peak", Topic: "commands/north/{name}/", Recipients: []string{"valve"}})
 	c.must(err)
-	if status, _, err := c.control.Cancel(c.ctx(), "peak"); err != nil || status.Cancelled != 1 {
+	if status, _, err := c.control.Cancel(c.ctx(), "peak"); err != nil || status.Cancelled != 1 || status.Sender != "north" {
 		t.Errorf("the cancellation gave %+v: %v", status, err)
 	}
 	if _, err := c.control.Send(c.ctx(), shed("peak", "pump")); !errors.Is(err, client.ErrRefused) {

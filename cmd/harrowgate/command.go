@@ -44,6 +44,27 @@ type controlRoom struct {
 	access
 	credentialFile string
 	json           bool
+	sender         string // of --sender
+	own            string // the name of the credential, once it has connected
+}
+
+// sentCommands is what a client.Commander and a client.SentCommands share.
+type sentCommands interface {
+	Status(ctx context.Context, id string) (client.CommandStatus, error)
+	Recipients(ctx context.Context, id string, fates ...client.Fate) (map[client.Fate][]string, error)
+	Cancel(ctx context.Context, id string) (client.CommandStatus, map[client.Fate][]string, error)
+}
+
+func (r *controlRoom) addSenderFlag(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&r.sender, "sender", "", "mean only the command that the credential with this `name` has sent (default: your own, or else another's)")
+}
+
+// meant returns the commands among which an id is looked up.
+func (r *controlRoom) meant(cmd *cobra.Command, commander *client.Commander) sentCommands {
+	if cmd.Flags().Changed("sender") {
+		return commander.SentBy(r.sender)
+	}
+	return commander
 }
 
 func (r *controlRoom) addFlags(cmd *cobra.Command) {
@@ -61,6 +82,7 @@ func (r *controlRoom) connect() (*client.Commander, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.own = credential.Name()
 	return client.NewCommander(client.CommanderConfig{Edges: edges, Credential: credential})
 }
 
@@ -83,6 +105,9 @@ func (r *controlRoom) print(out io.Writer, report commandReport) error {
 	}
 	s := report.CommandStatus
 	fmt.Fprintf(w, "Command %s is %s, and has %s.", s.ID, s.State, numberOf(s.Recipients, "recipient"))
+	if s.Sender != "" {
+		fmt.Fprintf(w, " It was sent by %s.", namelist.Quote(s.Sender))
+	}
 	if s.ExpiresInMillis != 0 {
 		fmt.Fprintf(w, " It expires in %v.", wire.Milliseconds(s.ExpiresInMillis).Round(time.Second))
 	}
@@ -188,7 +213,7 @@ func (r *controlRoom) send(cmd *cobra.Command, command client.Command) error {
 	case errors.Is(err, client.ErrRefused):
 		return fmt.Errorf(`%w; "harrowgate command status %s" shows whether any of it was sent`, err, command.ID)
 	case err != nil:
-		return fmt.Errorf("some gateways may have the command, so run this again with --id %s, or cancel it: %w", command.ID, err)
+		return fmt.Errorf("some gateways may have the command, so run this again with --id %s, or cancel it with --sender %s: %w", command.ID, namelist.Quote(r.own), err)
 	case status.State == "cancelled":
 		return fmt.Errorf("command %s had been stored for all its recipients, and has been cancelled", command.ID)
 	}
@@ -218,6 +243,7 @@ func newCommandStatusCommand() *cobra.Command {
 		Args:    arguments(1, 1, "a command's id"),
 	}
 	r.addFlags(cmd)
+	r.addSenderFlag(cmd)
 	fates := cmd.Flags().StringSlice("list", nil, "also name the gateways that have these `fates`, or all")
 	follow := cmd.Flags().Bool("follow", false, "show progress on standard error, and print the result once none is pending")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -230,10 +256,10 @@ func newCommandStatusCommand() *cobra.Command {
 		}
 		defer commander.Close()
 		var report commandReport
-		if report.CommandStatus, err = r.watch(cmd, commander, args[0], *follow); err == nil && len(*fates) > 0 {
+		if report.CommandStatus, err = r.watch(cmd, r.meant(cmd, commander), args[0], *follow); err == nil && len(*fates) > 0 {
 			ctx, cancel := r.within(cmd.Context(), report.Recipients)
 			defer cancel()
-			report.Gateways, err = commander.Recipients(ctx, args[0], *fates...)
+			report.Gateways, err = r.meant(cmd, commander).Recipients(ctx, args[0], *fates...)
 		}
 		if err != nil {
 			return err
@@ -244,7 +270,7 @@ func newCommandStatusCommand() *cobra.Command {
 }
 
 // watch returns a command's status. To follow, it first shows a bar until no recipient is pending.
-func (r *controlRoom) watch(cmd *cobra.Command, commander *client.Commander, id string, follow bool) (client.CommandStatus, error) {
+func (r *controlRoom) watch(cmd *cobra.Command, commands sentCommands, id string, follow bool) (client.CommandStatus, error) {
 	format, shown := "%s\n", ""
 	if follow && stdio.IsTerminal(cmd.ErrOrStderr()) {
 		format = "\r%s\x1b[K"
@@ -252,7 +278,7 @@ func (r *controlRoom) watch(cmd *cobra.Command, commander *client.Commander, id 
 	}
 	for {
 		ctx, cancel := r.within(cmd.Context(), 0)
-		s, err := commander.Status(ctx, id)
+		s, err := commands.Status(ctx, id)
 		cancel()
 		if shown != "" && err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			fmt.Fprintf(cmd.ErrOrStderr(), format, "harrowgate: still trying: "+err.Error())
@@ -286,11 +312,15 @@ func newCommandCancelCommand() *cobra.Command {
 		Long: `Call a command off, and name the gateways that had it or may have.
 
 Once this has succeeded no other gateway gets the command, and its id sends nothing more.
-It is safe to repeat.`,
+It is safe to repeat.
+
+ID means your own command, or else another sender's that you have the right to. The
+result says whose it was. After a send that failed, give your own name as --sender.`,
 		Example: "  harrowgate command cancel 7k2mq4xw5hc3tzra --dir grid",
 		Args:    arguments(1, 1, "a command's id"),
 	}
 	r.addFlags(cmd)
+	r.addSenderFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		commander, err := r.connect()
 		if err = cmp.Or(err, wire.CheckCommandID([]byte(args[0]))); err != nil {
@@ -299,11 +329,11 @@ It is safe to repeat.`,
 		defer commander.Close()
 		ctx, cancel := r.within(cmd.Context(), 0)
 		defer cancel()
-		status, reached, err := commander.Cancel(ctx, args[0])
+		status, reached, err := r.meant(cmd, commander).Cancel(ctx, args[0])
 		if err != nil && ctx.Err() != nil && status.Recipients >= recipientsPerTimeout { // it is cancelled, and its list takes longer
 			ctx, cancel := r.within(cmd.Context(), status.Recipients)
 			defer cancel()
-			reached, err = commander.Recipients(ctx, args[0], client.FateDelivered, client.FateMayHaveHad)
+			reached, err = r.meant(cmd, commander).Recipients(ctx, args[0], client.FateDelivered, client.FateMayHaveHad)
 		}
 		switch {
 		case errors.Is(err, client.ErrNoCommand):

@@ -15,8 +15,9 @@ var defaultCommands = []string{"commands/"}
 
 // A fleetRequest is the part of a Request that only one about a fleet command has.
 type fleetRequest struct {
-	topics string // of a part, a prefix of them all
-	denial string // why its sender may not make it, or ""
+	topics string      // of a part, a prefix of them all
+	denial string      // why its sender may not make it, or ""
+	format wire.Format // that it needs
 }
 
 // SetFleet makes r a request about a fleet command.
@@ -32,7 +33,7 @@ func (r *Request) parseFleet(id *Identity) error {
 		return err
 	}
 	r.summary = summary{kind: wire.KindFleet, id: m.Token, bulk: m.Op == wire.FleetSend}
-	r.fleet = &fleetRequest{topics: string(m.Part.Topic.Before)}
+	r.fleet = &fleetRequest{topics: string(m.Part.Topic.Before), format: m.Format()}
 	switch {
 	case m.Op == wire.FleetSend && id.Role != Gateway:
 		r.fleet.denial = fmt.Sprintf("only a gateway may send a command, and %q has the role %s", id.Name, id.Role)
@@ -86,6 +87,8 @@ func (c *Core) refusesFleet(now time.Duration, conn *Conn, r *Request, asker Ask
 	case c.config.Group.Index != 0:
 		c.Fail(now, conn, &wire.Error{Code: wire.CodeBusy, Text: "this edge had not heard of the first group, which has the commands"})
 		return true
+	case r.fleet.format >= wire.Format7 && c.Uplink.Format() == wire.Format6:
+		reason = "naming a command's sender needs cluster format 7; finish the upgrade"
 	default:
 		return false
 	}

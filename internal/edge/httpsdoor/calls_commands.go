@@ -44,6 +44,14 @@ func (c *call) askFleet(_ context.Context, m *wire.FleetRequest) (*wire.FleetAns
 	return a, err
 }
 
+// askAboutCommand is askFleet for a call that may name the command's sender.
+func (c *call) askAboutCommand() commanding.Asker {
+	if c.query.Has("sender") {
+		return commanding.Asker(c.askFleet).SentBy(c.query.Get("sender"))
+	}
+	return c.askFleet
+}
+
 // holdList counts a call against maxListCalls, until it calls the result.
 func (c *call) holdList() (release func()) {
 	if c.door.listCalls.Add(1) > maxListCalls && c.err == nil {
@@ -86,12 +94,12 @@ func (c *call) commandStatus() (err error) {
 			return err
 		}
 	}
-	status, err := commanding.Asker(c.askFleet).Status(c.r.Context(), c.r.PathValue("id"))
+	status, err := c.askAboutCommand().Status(c.r.Context(), c.r.PathValue("id"))
 	return c.describeCommand(status, fates, err)
 }
 
 func (c *call) cancelCommand() error {
-	status, err := commanding.Asker(c.askFleet).Cancel(c.r.Context(), c.r.PathValue("id"))
+	status, err := c.askAboutCommand().Cancel(c.r.Context(), c.r.PathValue("id"))
 	return c.describeCommand(status, commanding.Reached, err)
 }
 
@@ -100,7 +108,7 @@ func (c *call) describeCommand(status commanding.Status, fates wire.Fates, err e
 	r := commandResponse{Result: wire.OK.String(), Status: status}
 	if err == nil && fates != 0 {
 		defer c.holdList()()
-		r.Gateways, err = commanding.Asker(c.askFleet).List(c.r.Context(), status.ID, fates)
+		r.Gateways, err = c.askAboutCommand().List(c.r.Context(), status.ID, fates)
 	}
 	refusal, refused := errors.AsType[*commanding.RefusalError](err)
 	switch {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"corvale.example/harrowgate/internal/proto/pki"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -36,6 +37,17 @@ func (ask Asker) call(ctx context.Context, m *wire.FleetRequest) (*wire.FleetAns
 	return a, err
 }
 
+// SentBy returns an Asker whose ids mean only one credential's commands. It is not for Send.
+func (ask Asker) SentBy(sender string) Asker {
+	return func(ctx context.Context, m *wire.FleetRequest) (*wire.FleetAnswer, error) {
+		if err := pki.CheckName(sender); err != nil {
+			return nil, fmt.Errorf("the sender: %w", err)
+		}
+		m.SentBy = []byte(sender)
+		return ask(ctx, m)
+	}
+}
+
 // A Status counts a command's recipients by their fates.
 type Status struct {
 	ID         string `json:"id"`
@@ -57,6 +69,8 @@ type Status struct {
 	State string `json:"state"`
 	// ExpiresInMillis is the life that a live command has left, or 0 if it has no expiry.
 	ExpiresInMillis uint64 `json:"expires_in_ms,omitempty"`
+	// Sender is the name of the credential that has sent the command. A send leaves it empty.
+	Sender string `json:"sender,omitempty"`
 	// Unknown is set only by a send, if it has met recipients for which the cluster knows no gateway that may read the command.
 	Unknown *wire.UnknownRecipients `json:"unknown,omitempty"`
 }
@@ -100,7 +114,7 @@ func (ask Asker) Send(ctx context.Context, p *Plan, window int, expiry func(cloc
 		return a, err
 	})
 	status, err := noting.sendParts(ctx, p, window, expiry)
-	if err == nil && unknown.Count > 0 {
+	if status.Sender = ""; err == nil && unknown.Count > 0 {
 		status.Unknown = &unknown
 	}
 	return status, err
@@ -185,7 +199,9 @@ func (ask Asker) operate(ctx context.Context, m *wire.FleetRequest) (Status, err
 	if err != nil {
 		return Status{}, err
 	}
-	return statusOf(string(m.ID), a), nil
+	status := statusOf(string(m.ID), a)
+	status.Sender = string(a.Data)
+	return status, nil
 }
 
 // List returns the names of the stored recipients that have some fates, under the name of each of those fates.

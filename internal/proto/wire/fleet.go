@@ -153,6 +153,7 @@ const (
 // A FleetRequest operates on a fleet command. The id is encoded as its records' headers, which can then alias the log.
 //
 //	| token 8 | op 1 | length of the rights 2 | rights | length of the headers 1 | headers | part, or else: fates 1 | page 4 |
+//	| length 1 | sender, unless it is empty |
 type FleetRequest struct {
 	Token uint64 // echoed in the answer
 	Op    FleetOp
@@ -169,6 +170,16 @@ type FleetRequest struct {
 	// From format 6 on, it then cancels another sender's command only if that has the same mark.
 	List Fates
 	Page uint32
+	// SentBy is the name of the only credential whose command is meant, or empty. A FleetSend has none.
+	SentBy []byte `format:"7"`
+}
+
+// Format returns the lowest cluster format that understands the request.
+func (m *FleetRequest) Format() Format {
+	if len(m.SentBy) > 0 {
+		return Format7
+	}
+	return Format5
 }
 
 // MarkOf shortens a FleetPart.Digest to a number other than 0.
@@ -198,7 +209,10 @@ func (m *FleetRequest) Append(b []byte) []byte {
 	out = append(le.AppendUint16(out, uint16(len(m.Rights))), m.Rights...)
 	out = AppendText(out, []byte(Headers(nil).Add([]byte(CommandHeader), m.ID)))
 	if m.Op != FleetSend {
-		return End(le.AppendUint32(append(out, byte(m.List)), m.Page), len(b))
+		if out = le.AppendUint32(append(out, byte(m.List)), m.Page); len(m.SentBy) > 0 {
+			out = AppendText(out, m.SentBy)
+		}
+		return End(out, len(b))
 	}
 	p := &m.Part
 	out = le.AppendUint32(le.AppendUint32(append(out, p.Digest[:]...), p.Total), p.First)
@@ -217,8 +231,10 @@ func (m *FleetRequest) Decode(body []byte) error {
 		*p = FleetPart{Digest: c.ID(), Total: c.U32(), First: c.U32(), Count: c.U16(), Expiry: c.U64(), Topic: Template{c.Text(), c.Text()}}
 		p.Names = c.Bytes(int(min(c.U32(), MaxFrame)))
 		p.Payload = c.Bytes(c.Len())
-	} else {
-		m.List, m.Page = Fates(c.U8()), c.U32()
+	} else if m.List, m.Page = Fates(c.U8()), c.U32(); c.Len() > 0 {
+		if m.SentBy = c.Text(); len(m.SentBy) == 0 {
+			return fmt.Errorf("%w: a fleet request names a sender without a name", ErrMalformed)
+		}
 	}
 	switch err := errors.Join(c.Finish("fleet request"), header.Finish("a command's header")); {
 	case err != nil:
@@ -272,6 +288,7 @@ type FleetAnswer struct {
 	NextPage uint32 // 0 after the last
 	// Data is the reason for a failure, as text. Otherwise it is a page of recipients,
 	// each | fate 1 | length 1 | name |, or for a HandOver a Permit for each record.
+	// For a status or a cancellation without a List, it is the name of the command's sender.
 	Data []byte
 }
 

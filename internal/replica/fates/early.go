@@ -17,6 +17,7 @@ type early struct {
 	id, maker string
 	rights    wire.Prefixes
 	at        uint64
+	sentBy    string // the only sender whose command it stops, or empty
 }
 
 // earlyCancellations are kept apart from the commands from format 6 on, so they take no command's room.
@@ -29,14 +30,14 @@ type earlyCancellations struct {
 // stop reports whether one of them is of the command that a call sends.
 func (s *earlyCancellations) stop(call Call) bool {
 	return slices.ContainsFunc(s.byID[string(call.ID)], func(e *early) bool {
-		return e.maker == string(call.Sender) || e.rights.Cover(call.Part.Topic.Before)
+		return (e.sentBy == "" || e.sentBy == string(call.Sender)) && (e.maker == string(call.Sender) || e.rights.Cover(call.Part.Topic.Before))
 	})
 }
 
-// own returns the caller's own cancellation of the call's id, or nil.
+// own returns the caller's own cancellation of the call's id and sender, or nil.
 func (s *earlyCancellations) own(call Call) *early {
 	for _, e := range s.byMaker[string(call.Sender)] {
-		if e.id == string(call.ID) {
+		if e.id == string(call.ID) && e.sentBy == string(call.SentBy) {
 			return e
 		}
 	}
@@ -61,7 +62,7 @@ func (s *earlyCancellations) remember(call Call, now uint64) (_ wire.Result, rea
 		return wire.Refused, fmt.Sprintf("no command has this id, and there is no room to remember its cancellation: "+
 			"in the last 10 minutes this credential has cancelled %d such ids", len(own))
 	}
-	s.add(&early{string(call.ID), string(call.Sender), call.Rights, now})
+	s.add(&early{string(call.ID), string(call.Sender), call.Rights, now, string(call.SentBy)})
 	return wire.OK, ""
 }
 
@@ -83,22 +84,29 @@ func (s *earlyCancellations) forget(e *early) {
 	s.all = without(s.all, slices.Index(s.all, e))
 }
 
-// | (id | maker | rights | time)... |
-func encodeEarly(e *flat.Encoder, list []*early) {
+// | (id | maker | rights | time | sender, from format 7 on)... |
+func encodeEarly(e *flat.Encoder, format wire.Format, list []*early) {
 	e.Uint(uint64(len(list)))
 	for _, each := range list {
 		e.Bytes([]byte(each.id))
 		e.Bytes([]byte(each.maker))
 		e.Bytes([]byte(each.rights))
 		e.Uint(each.at)
+		if format >= wire.Format7 {
+			e.Bytes([]byte(each.sentBy))
+		}
 	}
 }
 
-func (s *earlyCancellations) decode(d *flat.Decoder) {
+func (s *earlyCancellations) decode(d *flat.Decoder, format wire.Format) {
 	for range d.List("early cancellations", maxEarly) {
-		s.add(&early{
-			string(d.Bytes("a command's id", wire.MaxTopic)), string(d.Bytes("a credential's name", wire.MaxTopic)),
-			wire.Prefixes(d.Bytes("a credential's rights", wire.MaxClientFrame)), d.Uint(),
-		})
+		e := &early{
+			id: string(d.Bytes("a command's id", wire.MaxTopic)), maker: string(d.Bytes("a credential's name", wire.MaxTopic)),
+			rights: wire.Prefixes(d.Bytes("a credential's rights", wire.MaxClientFrame)), at: d.Uint(),
+		}
+		if format >= wire.Format7 {
+			e.sentBy = string(d.Bytes("a sender's name", wire.MaxTopic))
+		}
+		s.add(e)
 	}
 }

@@ -1,7 +1,9 @@
 package fates
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -58,12 +60,14 @@ func (t *Table) target(call Call) *command {
 	})
 }
 
-// meant returns the command that a call is about, or nil. That is the caller's own, or else the one that claims the
-// topics of all others which the caller may operate on. If there is no such one, it returns any, and reports that.
+// meant returns the command that a call is about, or nil. Unless the call names the sender, that is the caller's own, or else the one that
+// claims the topics of all others which the caller may operate on. If there is no such one, it returns any, and reports that.
 func (t *Table) meant(call Call) (_ *command, ambiguous bool) {
 	list := t.byID[string(call.ID)]
 	if call.Op == wire.FleetSend {
 		return t.target(call), false
+	} else if len(call.SentBy) > 0 {
+		return first(list, func(c *command) bool { return c.sender == string(call.SentBy) }), false
 	} else if c := t.own(call); c != nil || len(list) == 0 {
 		return c, false
 	}
@@ -75,4 +79,30 @@ func (t *Table) meant(call Call) (_ *command, ambiguous bool) {
 	return widest, slices.ContainsFunc(allowed, func(c *command) bool { return c != widest && !widest.claims(c.before) })
 }
 
-const severalHaveID = "commands of several senders have this id; use the credential that sent the one you mean"
+// senders lists, for an error's text, the first few senders of the commands with a call's id that the caller may operate on.
+func (t *Table) senders(call Call) string {
+	const most = 10
+	var names []string
+	for _, c := range t.byID[string(call.ID)] {
+		if len(names) < most && c.total != 0 && c.allows(call.Sender, call.Rights) {
+			names = append(names, strconv.Quote(c.sender))
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func (t *Table) severalHaveID(call Call) string {
+	return "commands of several senders have this id, so name the sender that you mean: " + t.senders(call)
+}
+
+// noneOfSender explains a call that names a sender which has no command with the id.
+func (t *Table) noneOfSender(call Call) string {
+	reason := fmt.Sprintf("%q has sent no command with this id", call.SentBy)
+	if t.early.own(call) != nil {
+		reason += ", and since it is cancelled will send none that this credential may cancel"
+	}
+	if others := t.senders(call); others != "" {
+		reason += "; this has not touched the command of " + others
+	}
+	return reason
+}

@@ -72,7 +72,7 @@ func (s *Snapshot) Encode(e *flat.Encoder) {
 		e.Bytes(p.stages)
 	}
 	if s.format >= wire.Format6 {
-		encodeEarly(e, s.early)
+		encodeEarly(e, s.format, s.early)
 		s.listed.encode(e)
 	}
 }
@@ -119,7 +119,7 @@ func (t *Table) Decode(d *flat.Decoder, format wire.Format) {
 		next = p.commit + wire.Commit(len(p.stages))
 	}
 	if format >= wire.Format6 {
-		t.early.decode(d)
+		t.early.decode(d, format)
 		t.decodeListed(d)
 	}
 }

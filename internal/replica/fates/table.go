@@ -259,7 +259,7 @@ func (t *Table) addPart(p *part) {
 func (t *Table) Cancel(call Call) (_ wire.Result, reason string) {
 	c, ambiguous := t.meant(call)
 	if ambiguous {
-		return wire.Conflict, severalHaveID
+		return wire.Conflict, t.severalHaveID(call)
 	}
 	if c == nil && call.Format >= wire.Format6 {
 		return t.early.remember(call, t.now)
@@ -274,7 +274,7 @@ func (t *Table) Cancel(call Call) (_ wire.Result, reason string) {
 		return wire.Forbidden, notAllowed
 	}
 	spared := c.isSparedBy(call)
-	if spared || c.sender != string(call.Sender) && c.isNarrow() {
+	if spared || len(call.SentBy) == 0 && c.sender != string(call.Sender) && c.isNarrow() {
 		_, _ = t.early.remember(call, t.now) // a command that is on its way may be meant; a full list must not keep this one from being cancelled
 	}
 	if spared {
@@ -303,7 +303,9 @@ func (t *Table) Describe(call Call, result wire.Result, reason string) (a wire.F
 	switch {
 	case result != wire.OK:
 	case ambiguous:
-		a.Result, a.Data = wire.Conflict, []byte(severalHaveID)
+		a.Result, a.Data = wire.Conflict, []byte(t.severalHaveID(call))
+	case c == nil && len(call.SentBy) > 0:
+		a.Result, a.Cancelled, a.Data = wire.NotFound, t.early.own(call) != nil, []byte(t.noneOfSender(call))
 	case c == nil && t.early.own(call) != nil:
 		a.Result, a.Cancelled, a.Data = wire.NotFound, true, []byte("no command has this id, and since it is cancelled none will that this credential may cancel")
 	case c == nil:
@@ -312,6 +314,8 @@ func (t *Table) Describe(call Call, result wire.Result, reason string) (a wire.F
 		a.Result, a.Data = wire.Forbidden, []byte(notAllowed)
 	case c.total == 0:
 		a.Result, a.Data = wire.NotFound, []byte("no command has this id, and since it is cancelled none will")
+	case call.List == 0 && call.Op != wire.FleetSend:
+		a.Data = []byte(c.sender)
 	case !anyOf(call.List, &a.Counts):
 	case c.dropped > 0:
 		a.Result, a.Data = wire.Truncated, []byte("it has ended, and the cluster has forgotten its recipients' names to make room")
