@@ -3,6 +3,7 @@
 //
 //	go run ./cmd/harrowgate-sim -seeds 100000
 //	go run ./cmd/harrowgate-sim -replay 4711
+//	go run ./cmd/harrowgate-sim -fingerprint -seeds 300
 package main
 
 import (
@@ -37,6 +38,7 @@ func main() {
 	moves := flag.Bool("moves", false, "also move replicas to new machines; a seed then runs differently")
 	focus := flag.String("focus", "", "make these themes dominate each run, such as mqtt,full-disk or any,any; a seed then runs differently.\n"+
 		"The themes are "+strings.Join(sim.Themes(), ", ")+", and any, for which each seed draws one")
+	fingerprint := flag.Bool("fingerprint", false, "print only a hash of each seed's whole run, to compare with that of another commit")
 	profile := flag.String("cpuprofile", "", "write a profile of the sweep to this file")
 	flag.Parse()
 	ballast = make([]byte, runtime.GOMAXPROCS(0)*100<<20)
@@ -74,6 +76,11 @@ func main() {
 	if *limit > 0 {
 		time.AfterFunc(*limit, stop)
 	}
+	if *fingerprint {
+		printFingerprints(ctx, run, *first, *seeds)
+		pprof.StopCPUProfile()
+		return
+	}
 	start := time.Now()
 	sum := sim.SweepUntil(ctx, func(seed uint64, trace io.Writer) sim.Result {
 		result := run(seed, trace)
@@ -92,6 +99,17 @@ func main() {
 	if len(sum.Failures) > 0 {
 		os.Exit(1)
 	}
+}
+
+// printFingerprints prints a line for each seed, in order. A seed that fails has a fingerprint like any other.
+func printFingerprints(ctx context.Context, run func(uint64, io.Writer) sim.Result, first uint64, seeds int) {
+	lines := make([]string, seeds)
+	sum := sim.SweepUntil(ctx, func(seed uint64, _ io.Writer) sim.Result {
+		result, hash := sim.Fingerprint(run, seed)
+		lines[seed-first] = fmt.Sprintf("seed %d %016x passed=%t\n", seed, hash, result.Err == nil)
+		return result
+	}, first, seeds, seeds)
+	fmt.Print(strings.Join(lines[:sum.Seeds], ""))
 }
 
 // startProfile starts a processor profile, unless path is empty.

@@ -207,6 +207,7 @@ func (o *oracle) extend(e vsr.Entry) {
 	o.bytes += int64(e.Size())
 	lead := o.reference.Lead()
 	o.reference.Apply(e, parts)
+	traceState(o.w.trace, &e, o.reference)
 	o.checkClocks(e)
 	o.log = append(o.log, committed{sum: e.Sum, digest: o.reference.Digest(), first: e.First(), last: e.Last})
 	o.followFork(e)
