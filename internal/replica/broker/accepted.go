@@ -39,10 +39,10 @@ func (b *Broker) startFor(prefix []byte, from wire.Place) (start wire.Place, lac
 			start.Accepted = b.accepted(from.Accepted)
 		}
 		return start, b.lacks(search{scope: scope{prefix: string(prefix)}, after: from.After, floor: none, accepted: start.Accepted})
-	case b.format < wire.Format5:
+	case b.entry.Format < wire.Format5:
 		start.Accepted = lastLost // a waiver
 	case lastLost != 0:
-		start.Accepted = b.moment(b.walk.at)
+		start.Accepted = b.moment(b.entry.At)
 	}
 	return start, logread.LacksNone
 }
@@ -63,7 +63,7 @@ func (b *Broker) lostSince(prefix []byte, since wire.Commit) bool {
 // advanceConsumer raises a position to a reader's place.
 func (b *Broker) advanceConsumer(ref flat.Ref, to wire.Place) {
 	was := b.consumers.at(ref).position
-	b.consumers.advance(ref, to.After, b.time)
+	b.consumers.advance(ref, to.After, b.entry.Time)
 	c := b.consumers.at(ref)
 	defer b.consumers.edit(ref, c)
 	if c.position >= c.waived {
@@ -144,7 +144,7 @@ func (c *consumer) reader() uint64 { return wire.ReaderOf(wire.KeyOf(c.owner)) }
 func (b *Broker) showPosition(ref flat.Ref) {
 	c := b.consumers.at(ref)
 	shown := shownPosition{ref, c.acceptance, c.position, max(c.created, wire.MadeInFormat1), c.filter, c.share(), c.gateway == "", c.accepted}
-	if b.format < wire.Format5 {
+	if b.entry.Format < wire.Format5 {
 		shown.acceptance, shown.discards = c.waiverAsAcceptance(), b.waivedDiscards(c)
 	}
 	// The topics that a filter leaves out can be too many to search.

@@ -78,7 +78,7 @@ func testEarlierReleases(t *testing.T, format wire.Format) {
 	if _, last := p.fetchAll(t, read); !last.Released {
 		t.Errorf("its first read gets %+v", last)
 	}
-	read.After = p.commit
+	read.After = p.entry.Commit
 	p.put(t, "b/2")
 	p.readUp(t, "other", false, "b/")
 	if _, last := p.fetchAll(t, read); last.Result != wire.OK || last.Released {

@@ -7,15 +7,16 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 // An agenda is a run of commands, decoded and with their keys filled in.
 // Making one needs no state.
 type agenda struct {
-	op     vsr.Op // of their entry, if it was decoded ahead
-	walk   walker // goes on after the run
-	steps  []step
+	op     vsr.Op       // of their entry, if it was decoded ahead
+	walk   apply.Walker // goes on after the run
+	steps  []apply.Step
 	writes []wire.Write // of all the steps
 	topics []uint64     // the topicHash of each write
 
@@ -32,15 +33,15 @@ func (a *agenda) fill(most int) {
 	for len(steps) < most && len(writes) < most {
 		steps, writes = slices.Grow(steps, 1), slices.Grow(writes, wire.MaxWindow)
 		s := &steps[:len(steps)+1][len(steps)]
-		s.submit.Writes, s.firstTopic = writes[len(writes):], len(writes)
-		if !a.walk.read(s) {
+		s.Submit.Writes, s.FirstTopic = writes[len(writes):], len(writes)
+		if !a.walk.Read(s) {
 			break
 		}
-		s.receipt, s.tag = 0, 0
-		flat.FetchBytes(a.walk.rest)
-		s.command.FillKey()
-		for i := range s.submit.Writes {
-			topics = append(topics, topicHash(s.submit.Writes[i].Topic))
+		s.ReceiptHint, s.TagHint = 0, 0
+		flat.FetchBytes(a.walk.Rest())
+		s.Command.FillKey()
+		for i := range s.Submit.Writes {
+			topics = append(topics, topicHash(s.Submit.Writes[i].Topic))
 		}
 		steps, writes = steps[:len(steps)+1], writes[:len(topics)]
 	}
@@ -91,7 +92,7 @@ func (b *Broker) DecodeAhead(e *vsr.Entry) {
 	}
 	a := spareAgendas.Get().(*agenda)
 	a.op = e.Op
-	a.walk.start(e)
+	a.walk.Start(e)
 	a.fill(maxDecoded)
 	b.scout(a)
 	d.mu.Lock()

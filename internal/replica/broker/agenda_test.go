@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -23,9 +24,9 @@ func unevenLog() (p *primary, answers [][]byte) {
 			f.writes = 1
 		}
 		e := f.entry(nil, p.Broker, visits)
-		if w := new(walker); i%10 == 5 {
-			if w.start(&e); w.next() && w.wellFormed {
-				w.command.Body[0] += 1 << 3 // it claims one more write than it has
+		if w := new(apply.Walker); i%10 == 5 {
+			if w.Start(&e); w.Next() && w.WellFormed {
+				w.Command.Body[0] += 1 << 3 // it claims one more write than it has
 			}
 		}
 		parts := []Part{{Size: int(e.Length)}}
@@ -37,7 +38,7 @@ func unevenLog() (p *primary, answers [][]byte) {
 
 func TestDecodingAheadChangesNothing(t *testing.T) {
 	p, answers := unevenLog()
-	if c := p.table.Stats().Counts; p.Err() != nil || c.Applied < 10_000 || c.Forgotten == 0 || p.malformed == 0 {
+	if c := p.table.Stats().Counts; p.Err() != nil || c.Applied < 10_000 || c.Forgotten == 0 || p.entry.Malformed == 0 {
 		t.Fatalf("the log does too little: %+v, %v", c, p.Err())
 	}
 	entries := p.log.entries

@@ -58,11 +58,11 @@ type Appraisal struct {
 func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
 	near := b.bytesAt(b.heldFrom()) + reach
 	for b.ahead.over(commands); b.next(); {
-		cmd, a := &b.walk.command, Appraisal{Use: SomeUse}
+		cmd, a := &b.entry.Command, Appraisal{Use: SomeUse}
 		var p wire.Position
 		var c wire.Close
 		switch {
-		case b.walk.wellFormed:
+		case b.entry.WellFormed:
 			a = b.appraiseSubmit(near)
 		case cmd.Kind == wire.KindFleet || cmd.Kind == wire.KindHandOver:
 			a.Use = b.appraiseFleet()
@@ -75,7 +75,7 @@ func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
 		case cmd.Kind == wire.KindPosition && b.decodePosition(&p) == nil:
 			a = b.appraisePosition(&p, near, reach)
 			a.Optional = p.Optional && b.ownPosition(&p) != nil // any other's sender must learn why it fails
-		case cmd.Kind == wire.KindClose && c.Decode(cmd.Body) == nil && c.Session <= wire.SessionID(b.commit) && !b.isLive(c.Session):
+		case cmd.Kind == wire.KindClose && c.Decode(cmd.Body) == nil && c.Session <= wire.SessionID(b.entry.Commit) && !b.isLive(c.Session):
 			a.Use = NoUse
 		}
 		list = append(list, a)
@@ -84,21 +84,21 @@ func (b *Broker) Appraise(commands []byte, reach int64) (list []Appraisal) {
 }
 
 func (b *Broker) appraiseSubmit(near int64) Appraisal {
-	w, a := b.walk, Appraisal{Use: NoUse}
-	switch s := &w.submit; {
+	w, a := b.entry.Step, Appraisal{Use: NoUse}
+	switch s := &w.Submit; {
 	case s.MQTT == nil && b.needsRenewal():
 		a.Use = SomeUse
 	case s.MQTT == nil:
 		id := s.Session
 		if id == 0 {
-			id = b.table.PeekRegister(b.commit, *w.registration(new(session.Registration))).Session
+			id = b.table.PeekRegister(b.entry.Commit, *w.Registration(new(session.Registration))).Session
 		}
-		if used, leased := b.table.LeaseUsed(w.command.Key, id); leased && used >= b.limits.Lease/3 {
+		if used, leased := b.table.LeaseUsed(w.Command.Key, id); leased && used >= b.limits.Lease/3 {
 			a.Waning = id
 		}
-	case !b.table.Frozen() && b.mqtt.StoresWill(b.format, s):
+	case !b.table.Frozen() && b.mqtt.StoresWill(b.entry.Format, s):
 		a.Use = SomeUse
-	case b.mqtt.RevisesOutbox(b.format, s):
+	case b.mqtt.RevisesOutbox(b.entry.Format, s):
 		return b.appraiseOutbox(near)
 	case len(s.Writes) == 0:
 		if _, _, known := b.settleMQTT(); !known {
@@ -115,7 +115,7 @@ func (b *Broker) appraiseOutbox(near int64) Appraisal {
 	switch {
 	case a.Use == Unblocks:
 		a.Use = Frees
-	case b.walk.command.Gateway:
+	case b.entry.Command.Gateway:
 		a.Use = Acknowledges
 	}
 	return a
@@ -123,8 +123,8 @@ func (b *Broker) appraiseOutbox(near int64) Appraisal {
 
 // appraiseReader rates a step that the running command's credential must take before it can read.
 func (b *Broker) appraiseReader(near int64) Appraisal {
-	name := string(b.walk.command.Name)
-	if !b.walk.command.Gateway {
+	name := string(b.entry.Command.Name)
+	if !b.entry.Command.Gateway {
 		if b.holdsLog(name) {
 			return Appraisal{Use: Unblocks}
 		}
@@ -181,7 +181,7 @@ func (b *Broker) holdsRecord(c *consumer) bool {
 func (b *Broker) hasRecord(prefix []byte) bool { return b.release.ledger.prefix(prefix).oldest != none }
 
 func (b *Broker) appraisePosition(p *wire.Position, near, reach int64) Appraisal {
-	if b.format < wire.Format2 {
+	if b.entry.Format < wire.Format2 {
 		return Appraisal{Use: Frees, Passes: int64(b.retained())} // any position holds the whole log
 	}
 	c := b.ownPosition(p)
@@ -192,7 +192,7 @@ func (b *Broker) appraisePosition(p *wire.Position, near, reach int64) Appraisal
 		return Appraisal{Use: Unblocks}
 	case c == nil:
 		a := b.appraiseReader(near)
-		if cmd := &b.walk.command; cmd.Gateway && cmd.Denied == 0 && p.Op == wire.PositionOpen && b.hasRecord(p.Prefix) {
+		if cmd := &b.entry.Command; cmd.Gateway && cmd.Denied == 0 && p.Op == wire.PositionOpen && b.hasRecord(p.Prefix) {
 			a.Use = max(a.Use, Delivers)
 		}
 		return a
@@ -233,7 +233,7 @@ func (b *Broker) wouldTakeOverPin(c *consumer) bool {
 func (b *Broker) passes(c *consumer, p *wire.Position) int64 {
 	to := p.Commit
 	if p.Op == wire.PositionDelete || b.catchesUp(c, p) {
-		to = b.commit
+		to = b.entry.Commit
 	}
 	return max(0, b.bytesAt(to)-b.bytesAt(max(c.position, b.heldFrom())))
 }
@@ -245,7 +245,7 @@ func (b *Broker) catchesUp(c *consumer, p *wire.Position) bool {
 
 // bytesAt estimates the bytes of log up to a commit number, from the marks on either side of it.
 func (b *Broker) bytesAt(commit wire.Commit) int64 {
-	marks, next := b.retention.marks, mark{commit: b.commit, bytes: b.bytes}
+	marks, next := b.retention.marks, mark{commit: b.entry.Commit, bytes: b.entry.Bytes}
 	if i := sort.Search(len(marks), func(i int) bool { return marks[i].commit > commit }); i < len(marks) {
 		next = marks[i]
 	}
@@ -262,7 +262,7 @@ func (b *Broker) PassBytes() int64 { return int64(b.topics.slots/sweepStep+1) * 
 func (b *Broker) namesPin(p *wire.Position) bool {
 	pin := b.pin()
 	if pin.Followed != "" {
-		return p.Op == wire.PositionOpen && b.walk.command.Gateway && hasPrefix(p.Prefix, pin.Followed)
+		return p.Op == wire.PositionOpen && b.entry.Command.Gateway && hasPrefix(p.Prefix, pin.Followed)
 	}
 	return pin.Consumer == string(p.Name) || p.Op == wire.PositionOpen && pin.Topic != "" && hasPrefix([]byte(pin.Topic), string(p.Prefix))
 }
@@ -270,7 +270,7 @@ func (b *Broker) namesPin(p *wire.Position) bool {
 // ownPosition returns the position that the running command names, or nil unless
 // that exists and the command would be allowed to use it.
 func (b *Broker) ownPosition(p *wire.Position) *consumer {
-	cmd := &b.walk.command
+	cmd := &b.entry.Command
 	ref := b.consumers.find(positionName(cmd, p))
 	if ref == 0 || cmd.Denied != 0 || b.uncheckedRevocation() {
 		return nil
@@ -279,7 +279,7 @@ func (b *Broker) ownPosition(p *wire.Position) *consumer {
 	switch {
 	case c.owner != string(cmd.Name) || c.created > cmd.Heard:
 		return nil
-	case p.Op != wire.PositionDelete && (c.prefix != string(p.Prefix) || p.Commit > b.commit || b.isLost(p.Place())):
+	case p.Op != wire.PositionDelete && (c.prefix != string(p.Prefix) || p.Commit > b.entry.Commit || b.isLost(p.Place())):
 		return nil
 	case p.Op == wire.PositionAdvance && p.Made != 0 && c.created > p.Made:
 		return nil
@@ -295,7 +295,7 @@ func (b *Broker) ownPosition(p *wire.Position) *consumer {
 // that stays stored gives its reader the same records.
 func (b *Broker) isSettled(c *consumer, p *wire.Position) bool {
 	switch {
-	case b.format < wire.Format2 || p.Op == wire.PositionDelete || p.Unsubscribed && (!b.table.Frozen() || c.standing == active && b.holdsRecord(c)):
+	case b.entry.Format < wire.Format2 || p.Op == wire.PositionDelete || p.Unsubscribed && (!b.table.Frozen() || c.standing == active && b.holdsRecord(c)):
 		return false
 	case p.Op == wire.PositionOpen:
 		return b.table.Frozen() && c.opened == 0 && (!c.unscoped || len(p.Filter) == 0)
@@ -306,7 +306,7 @@ func (b *Broker) isSettled(c *consumer, p *wire.Position) bool {
 	}
 	l := b.release.ledger
 	known := l.prefix([]byte(c.prefix))
-	return b.lastRecord <= c.position || min(p.Commit, b.lastRecord) <= l.swept && max(known.newest, known.released) <= c.position
+	return b.entry.LastRecord <= c.position || min(p.Commit, b.entry.LastRecord) <= l.swept && max(known.newest, known.released) <= c.position
 }
 
 // peekPosition answers an operation on a position that is not being logged. Only a primary that
@@ -320,7 +320,7 @@ func (b *Broker) peekPosition(dst []byte, p *wire.Position, leads bool) []byte {
 	}
 	if c := b.ownPosition(p); c != nil && b.isSettled(c, p) && (leads || !p.Asks()) {
 		a.Result, a.Commit = wire.OK, c.position
-		b.describe(c, &a, p, b.commit)
+		b.describe(c, &a, p, b.entry.Commit)
 	} else if c != nil && p.Optional && b.table.Frozen() {
 		a.Result = wire.Deferred
 	}
@@ -330,8 +330,8 @@ func (b *Broker) peekPosition(dst []byte, p *wire.Position, leads bool) []byte {
 // advancesDeletedPosition reports whether an advance names a position that this log has made and then deleted.
 // Nothing undoes that, and its reader must hear of it before it can open a new one and free space.
 func (b *Broker) advancesDeletedPosition(p *wire.Position) bool {
-	cmd := &b.walk.command
-	isPast := func(number wire.Commit) bool { return number <= b.commit && !b.skips.Holds(number) }
+	cmd := &b.entry.Command
+	isPast := func(number wire.Commit) bool { return number <= b.entry.Commit && !b.skips.Holds(number) }
 	if p.Op != wire.PositionAdvance || p.Made <= wire.MadeInFormat1 || !isPast(p.Made) || !isPast(p.Commit) || cmd.Denied != 0 || b.uncheckedRevocation() {
 		return false
 	}
@@ -361,5 +361,5 @@ func (b *Broker) Expired() bool {
 	}
 	marks := b.retention.marks
 	next := sort.Search(len(marks), func(i int) bool { return marks[i].commit > b.release.cut.commit })
-	return b.limits.MaxAge > 0 && next < len(marks) && b.time-marks[next].time >= b.limits.MaxAge
+	return b.limits.MaxAge > 0 && next < len(marks) && b.entry.Time-marks[next].time >= b.limits.MaxAge
 }

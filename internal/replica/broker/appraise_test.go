@@ -17,7 +17,7 @@ func TestSkippedNumbersBringNoPositionNearToTheOldestRecord(t *testing.T) {
 		s := wire.Submit{Nonce: wire.Nonce{1}, Since: 1, Window: 1, First: request + 1, Writes: []wire.Write{newWrite("t", "a reading")}}
 		p.commitEntry(command("meter", wire.KindSubmit, s.Append(nil)).Append(nil))
 	}
-	half := p.commit / 2
+	half := p.entry.Commit / 2
 	p.commitEntry(on("busy", wire.PositionOpen, half))
 	p.commitEntry(AppendFull(nil, true))
 	p.head.Last += 6_000_000 // as after a cold start
@@ -26,7 +26,7 @@ func TestSkippedNumbersBringNoPositionNearToTheOldestRecord(t *testing.T) {
 
 	for name, want := range map[string]Use{"stopped": Frees, "busy": Advances} {
 		cmd := command(name, wire.KindPosition, (&wire.Position{Op: wire.PositionAdvance, Commit: half + 2, Name: []byte(name)}).Append(nil))
-		cmd.Heard = p.commit
+		cmd.Heard = p.entry.Commit
 		if got := p.Appraise(cmd.Append(nil), int64(p.retained()/100))[0].Use; got != want {
 			t.Errorf("a commit of %s has use %d, not %d", name, got, want)
 		}

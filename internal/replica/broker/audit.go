@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
 
@@ -43,18 +44,18 @@ type auditTrail struct {
 
 // audit runs a command of kindAudit.
 func (b *Broker) audit() error {
-	cmd, at, t := &b.walk.command, b.walk.at, &b.trail
+	cmd, at, t := &b.entry.Command, b.entry.At, &b.trail
 	c := wire.NewCursor(cmd.Body)
 	count, description := wire.Commit(c.U16()), c.Rest()
 	members, isObject := bytes.CutPrefix(description, []byte("{"))
-	if !isObject || len(description) > MaxAuditText || count > at-b.commit-1 {
-		b.malformed++
+	if !isObject || len(description) > MaxAuditText || count > at-b.entry.Commit-1 {
+		b.entry.Malformed++
 		return fmt.Errorf("%w: an audit record of %d bytes, after %d commands", wire.ErrMalformed, len(description), count)
 	}
 	date := b.date().UTC()
 	payload := fmt.Appendf(nil, `{"time":"%s","refused":%t,%s`, date.Format("2006-01-02T15:04:05.000Z"), t.refusedAt >= at-count, members)
 	t.add(auditRecord(at, t.next, date, bytes.Clone(cmd.Name), payload))
-	b.fold(xxh3.Hash(payload), uint64(at))
+	b.entry.Fold(xxh3.Hash(payload), uint64(at))
 	return nil
 }
 
@@ -74,13 +75,13 @@ func (t *auditTrail) add(r wire.Record) {
 
 // | dropped | first offset | count | commit | time 8 | operator | payload |...
 var auditSection = section{
-	name: "audit", since: wire.Format5,
-	capture: func(b *Broker) image {
+	Name: "audit", Since: wire.Format5,
+	Capture: func(b *Broker) checkpoint.Image {
 		records, dropped := slices.Clip(b.trail.Records), b.trail.Dropped
 		if len(records) == 0 {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			e.Uints(uint64(dropped), records[0].Offset, uint64(len(records)))
 			for i := range records {
 				r := &records[i]
@@ -91,12 +92,12 @@ var auditSection = section{
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		t := &b.trail
-		t.Dropped, t.next = wire.Commit(d.AtMost("the last audit record to be dropped", uint64(b.commit))), d.Uint()
+		t.Dropped, t.next = wire.Commit(d.AtMost("the last audit record to be dropped", uint64(b.entry.Commit))), d.Uint()
 		last := t.Dropped
 		for range d.List("audit records", MaxAuditBytes/auditOverhead) {
-			commit, date := wire.Commit(d.AtMost("the commit number of an audit record", uint64(b.commit))), time.Unix(0, int64(d.Word()))
+			commit, date := wire.Commit(d.AtMost("the commit number of an audit record", uint64(b.entry.Commit))), time.Unix(0, int64(d.Word()))
 			operator := bytes.Clone(d.Bytes("an operator's name", wire.MaxName+1))
 			t.add(auditRecord(commit, t.next, date, operator, bytes.Clone(d.Bytes("an audit record", 2*MaxAuditText))))
 			if commit <= last {

@@ -53,7 +53,7 @@ func TestAFullAuditTrailDropsItsOldestAndTellsWhoMissedThem(t *testing.T) {
 	p := newPrimaryIn(wire.Format5)
 	p.audited(AppendRevoke(nil, "thief", 1), padding)
 	behind := wholeTrail
-	behind.After = p.commit
+	behind.After = p.entry.Commit
 	for range count {
 		p.audited(AppendRevoke(nil, "thief", 1), padding)
 	}

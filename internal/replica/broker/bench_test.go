@@ -79,14 +79,14 @@ func BenchmarkApply(b *testing.B) {
 			f.writes = c.writes
 			x := newBench(f, DefaultLimits())
 			x.run(600_000)
-			spent, from := time.Duration(0), x.commit
+			spent, from := time.Duration(0), x.Broker.entry.Commit
 			b.ReportAllocs()
 			for b.Loop() {
 				spent += x.applyNext()
 			}
 			x.requireAllApplied(b)
 			b.ReportMetric(float64(spent)/float64(b.N), "ns/op")
-			b.ReportMetric(float64(x.commit-from)/spent.Seconds(), "numbers/s")
+			b.ReportMetric(float64(x.Broker.entry.Commit-from)/spent.Seconds(), "numbers/s")
 			b.ReportMetric(float64(b.N*entryVisits*c.writes)/spent.Seconds(), "writes/s")
 		})
 	}
@@ -99,14 +99,14 @@ func BenchmarkApplyYielding(b *testing.B) {
 		b.Run(fmt.Sprint("packed=", packed), func(b *testing.B) {
 			x := newBench(newFleet(300_000, 1000).yield(packed), DefaultLimits())
 			x.run(600_000)
-			spent, from := time.Duration(0), x.bytes
+			spent, from := time.Duration(0), x.Broker.entry.Bytes
 			for b.Loop() {
 				spent += x.applyNext()
 			}
 			x.requireAllApplied(b)
 			b.ReportMetric(float64(spent)/float64(b.N), "ns/op")
 			b.ReportMetric(float64(b.N*entryVisits)/spent.Seconds(), "writes/s")
-			b.ReportMetric(float64(x.bytes-from)/float64(b.N*entryVisits), "log-bytes/write")
+			b.ReportMetric(float64(x.Broker.entry.Bytes-from)/float64(b.N*entryVisits), "log-bytes/write")
 		})
 	}
 }
@@ -121,7 +121,7 @@ func BenchmarkRead(b *testing.B) {
 			r, q, records := p.NewReader(&p.log), logread.Query{}, 0
 			p.log.read = 0
 			for b.Loop() {
-				for request := (wire.Fetch{Prefix: []byte(prefix)}); request.After < p.commit; {
+				for request := (wire.Fetch{Prefix: []byte(prefix)}); request.After < p.entry.Commit; {
 					q = logread.Query{Fetch: request, Frame: q.Frame[:0]}
 					if err := r.Serve(&q); err != nil {
 						b.Fatal(err)
@@ -131,7 +131,7 @@ func BenchmarkRead(b *testing.B) {
 			}
 			b.ReportMetric(float64(records)/b.Elapsed().Seconds(), "delivered/s")
 			b.ReportMetric(float64(b.N*f.turn)/b.Elapsed().Seconds(), "passed/s")
-			b.ReportMetric(100*float64(p.log.read)/float64(b.N)/float64(p.bytes), "%log-read")
+			b.ReportMetric(100*float64(p.log.read)/float64(b.N)/float64(p.entry.Bytes), "%log-read")
 		}
 	}
 	b.Run("all", read(""))

@@ -3,6 +3,7 @@ package broker
 import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // The signer logs in the first group which device has enrolled under each name, from format 6 on. Its folder
@@ -55,7 +56,7 @@ func (b *Broker) Bound(n Binding) (own, taken bool) {
 
 // bind runs a command of kindBind, whose body has bindSize bytes.
 func (b *Broker) bind() {
-	cmd, table := &b.walk.command, &b.bindings.byName
+	cmd, table := &b.entry.Command, &b.bindings.byName
 	n := Binding{From: le.Uint64(cmd.Body), Issued: le.Uint64(cmd.Body[8:]), Device: [16]byte(cmd.Body[16:])}
 	if own, taken := b.bindings.judge(&cmd.Key, n); own || taken {
 		return
@@ -66,19 +67,19 @@ func (b *Broker) bind() {
 	}
 	if ref != 0 {
 		*table.Edit(ref) = bound{n.Device, n.Issued}
-		b.fold(flat.Hash(&cmd.Key), flat.Mix(flat.Hash(&n.Device), n.Issued))
+		b.entry.Fold(flat.Hash(&cmd.Key), flat.Mix(flat.Hash(&n.Device), n.Issued))
 	}
 }
 
 // | count | key 16 | device 16 | issued 8 |..., in the order in which the names were first bound
 var bindingsSection = section{
-	name: "bindings", since: wire.Format6,
-	capture: func(b *Broker) image {
+	Name: "bindings", Since: wire.Format6,
+	Capture: func(b *Broker) checkpoint.Image {
 		if b.bindings.byName.Len() == 0 {
-			return image{}
+			return checkpoint.Image{}
 		}
 		view := b.bindings.byName.Freeze()
-		return image{release: view.Release, write: func(e *flat.Encoder) {
+		return checkpoint.Image{Release: view.Release, Write: func(e *flat.Encoder) {
 			e.Uint(uint64(view.Len()))
 			for key, v := range view.All() {
 				e.Raw(key[:])
@@ -87,7 +88,7 @@ var bindingsSection = section{
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		table := &b.bindings.byName
 		for range d.List("bindings", MaxBindings) {
 			_, v := table.Load(new(d.Key()))

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/apply"
 )
 
 func TestTheFirstDeviceKeepsANameUntilItIsReadmitted(t *testing.T) {
@@ -20,12 +21,12 @@ func TestTheFirstDeviceKeepsANameUntilItIsReadmitted(t *testing.T) {
 		{Binding{"m", [16]byte{2}, 30, 25}, true},
 		{Binding{"m", [16]byte{1}, 10, 0}, false},
 	} {
-		b.walk = new(step)
-		if _, err := b.walk.command.Next(AppendBind(nil, c.Binding)); err != nil {
+		b.entry.Step = new(apply.Step)
+		if _, err := b.entry.Command.Next(AppendBind(nil, c.Binding)); err != nil {
 			t.Fatal(err)
 		}
 		b.bind()
-		b.walk = nil
+		b.entry.Step = nil
 		var saved bytes.Buffer
 		_, err := b.Snapshot().WriteTo(&saved)
 		if err == nil {

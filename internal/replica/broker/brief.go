@@ -5,8 +5,8 @@ import "corvale.example/harrowgate/internal/proto/wire"
 // decodePosition reads the running command. It completes a brief advance from the one position of
 // its gateway that has its check, or else leaves it without a name: see wire.Command.PackAdvance.
 func (b *Broker) decodePosition(p *wire.Position) error {
-	cmd := &b.walk.command
-	if b.format < wire.Format5 {
+	cmd := &b.entry.Command
+	if b.entry.Format < wire.Format5 {
 		return p.Decode(cmd.Body)
 	}
 	if err := cmd.DecodePosition(p); err != nil || !cmd.Packed || !cmd.Gateway {

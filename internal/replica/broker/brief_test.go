@@ -21,7 +21,7 @@ func TestABriefAdvanceMovesOnlyThePositionThatItsWholeFormNames(t *testing.T) {
 			Op: wire.PositionAdvance, Commit: record, Name: []byte(position("own/+").name), Prefix: []byte("own/"), Filter: []byte("own/+"), Made: position("own/+").created,
 		}
 		change(&m)
-		cmd := wire.Command{Kind: wire.KindPosition, Gateway: true, Heard: p.commit, Name: []byte(owner)}
+		cmd := wire.Command{Kind: wire.KindPosition, Gateway: true, Heard: p.entry.Commit, Name: []byte(owner)}
 		if cmd.PackAdvance(&m, nil); cmd.Size() > 40 {
 			t.Errorf("it takes %d bytes", cmd.Size())
 		}

@@ -18,6 +18,7 @@ import (
 	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
+	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/fates"
 	"corvale.example/harrowgate/internal/replica/lineup"
@@ -39,11 +40,6 @@ type Broker struct {
 
 	leaseWaits leaseWaits
 
-	clock time.Time // of the entry being applied; see vsr.Header.Clock
-
-	// Scratch for Apply and Peek.
-	walk    *step         // the command that is running
-	elapsed time.Duration // by how much the entry that is being applied has moved log time
 	decided [wire.MaxWindow]session.Answer
 	answers answer.Writer
 	verdict verdictWriter
@@ -94,17 +90,10 @@ type state struct {
 
 // header is the replicated state of fixed size.
 type header struct {
-	format     wire.Format
-	op         vsr.Op
-	commit     wire.Commit
-	time       time.Duration
-	digest     uint64
+	entry      *apply.Entry
 	limits     Limits
 	configured bool
-	bytes      uint64      // of every entry so far
-	lastRecord wire.Commit // the commit number of the latest record
-	malformed  uint64      // commands skipped
-	mismatches uint64      // verdict commands voided
+	mismatches uint64 // verdict commands voided
 }
 
 // visible is the state after the last whole entry, as other goroutines see it.
@@ -126,10 +115,17 @@ type visible struct {
 	trail     logread.Trail    // from format 5 on
 }
 
+// empty returns a broker whose tables are joined to each other, and have nothing in them.
+func empty() *Broker {
+	b := new(Broker)
+	b.entry = new(apply.Entry)
+	return b
+}
+
 // New returns the state before the first entry.
 func New() *Broker {
-	b := new(Broker)
-	b.format, b.limits = wire.Format1, DefaultLimits()
+	b := empty()
+	b.entry.Format, b.limits = wire.Format1, DefaultLimits()
 	table, err := session.New(b.limits.table())
 	if err != nil {
 		panic(err)
@@ -163,19 +159,19 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	defer b.scouting.latch.Open()
 	b.followView(&e)
 	b.skipTo(&e)
-	if e.Op != b.op+1 || e.First() != b.commit+1 {
-		panic(fmt.Sprintf("broker: apply op %d from number %d, after op %d and number %d", e.Op, e.First(), b.op, b.commit))
+	if e.Op != b.entry.Op+1 || e.First() != b.entry.Commit+1 {
+		panic(fmt.Sprintf("broker: apply op %d from number %d, after op %d and number %d", e.Op, e.First(), b.entry.Op, b.entry.Commit))
 	}
-	elapsed := max(0, e.Time-b.time)
-	b.op, b.time, b.elapsed = e.Op, b.time+elapsed, elapsed
-	b.table.Advance(b.time)
-	b.clock = time.UnixMilli(int64(e.Clock))
+	elapsed := max(0, e.Time-b.entry.Time)
+	b.entry.Op, b.entry.Time, b.entry.Elapsed = e.Op, b.entry.Time+elapsed, elapsed
+	b.table.Advance(b.entry.Time)
+	b.entry.Clock = time.UnixMilli(int64(e.Clock))
 	b.enterFormat(wire.Format(e.Format))
-	b.verdict.reset(b.commit)
+	b.verdict.reset(b.entry.Commit)
 
 	all, partStart := parts, 0
 	for b.ahead.start(&e, b.decoded.take(e.Op)); b.next(); {
-		for len(parts) > 0 && b.walk.offset >= partStart+parts[0].Size {
+		for len(parts) > 0 && b.entry.Offset >= partStart+parts[0].Size {
 			partStart, parts = partStart+parts[0].Size, parts[1:]
 		}
 		var part *Part
@@ -188,8 +184,8 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 		}
 	}
 
-	b.commit = e.Last
-	b.bytes += uint64(e.Size())
+	b.entry.Commit = e.Last
+	b.entry.Bytes += uint64(e.Size())
 	empty := len(e.Body()) == 0
 	if empty {
 		b.continueDeletions(deletionStep)
@@ -199,7 +195,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.finishMQTT(all, elapsed)
 	b.finishSplit()
 	b.retain(elapsed, e.Size(), empty)
-	b.fold(uint64(b.commit+wire.Commit(b.time)), uint64(b.retention.floor.commit))
+	b.entry.Fold(uint64(b.entry.Commit+wire.Commit(b.entry.Time)), uint64(b.retention.floor.commit))
 
 	b.mu.Lock()
 	if b.verdict.needed {
@@ -209,76 +205,62 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.mu.Unlock()
 }
 
-// command runs the command that b.walk is at.
+// command runs the command that b.entry.Step is at.
 func (b *Broker) command(part *Part) {
-	w := b.walk
+	w := b.entry.Step
 	var out *[]byte
 	if part != nil {
 		out = &part.Answers
 	}
-	switch kind := w.command.Kind; {
+	switch kind := w.Command.Kind; {
 	case b.disowned():
 		b.verdict.needed = true
-		noAnswer(out)
+		apply.NoAnswer(out)
 	case kind >= wire.KindSubmit && kind <= wire.KindPosition && b.uncheckedRevocation():
 		b.putOff(out)
-	case kind == wire.KindSubmit && w.wellFormed:
+	case kind == wire.KindSubmit && w.WellFormed:
 		b.sampleWriter()
 		b.noteAnchor()
 		b.submit(out)
 	case kind == wire.KindClose:
 		b.close(out)
-	case kind == wire.KindBarrier && b.format >= wire.Format2:
+	case kind == wire.KindBarrier && b.entry.Format >= wire.Format2:
 		b.barrier(out)
-	case kind == wire.KindMQTTExpired && b.format >= wire.Format4:
+	case kind == wire.KindMQTTExpired && b.entry.Format >= wire.Format4:
 		b.mqttExpired(out)
-	case kind == wire.KindMQTTPositions && b.format >= wire.Format5:
+	case kind == wire.KindMQTTPositions && b.entry.Format >= wire.Format5:
 		b.listMQTTPositions(out)
-	case kind == wire.KindMQTTLease && b.format >= wire.Format5:
+	case kind == wire.KindMQTTLease && b.entry.Format >= wire.Format5:
 		b.renewMQTTLease(out)
-	case kind == wire.KindMQTTRetained && b.format >= wire.Format5:
+	case kind == wire.KindMQTTRetained && b.entry.Format >= wire.Format5:
 		b.listRetained(out)
 	case kind == wire.KindPosition:
 		b.position(out)
-	case kind == wire.KindFleet && b.format >= wire.Format5:
+	case kind == wire.KindFleet && b.entry.Format >= wire.Format5:
 		b.fleetRequest(out)
-	case kind == wire.KindHandOver && b.format >= wire.Format5:
+	case kind == wire.KindHandOver && b.entry.Format >= wire.Format5:
 		b.handOver(out)
-	case kind == wire.KindKafka && b.format >= wire.Format5:
+	case kind == wire.KindKafka && b.entry.Format >= wire.Format5:
 		applyKafka(b, out)
 	case kind >= wire.KindBroker:
 		if err := b.control(); err != nil {
-			b.trail.refusedAt = w.at
+			b.trail.refusedAt = w.At
 			if part != nil {
 				part.Err = err
 			}
 		}
 	case kind == wire.KindSubmit:
-		b.skip(out)
+		b.entry.SkipMalformed(out)
 	default:
 		b.stopAtUnknown()
 	}
 }
 
-// skip passes over a command that the primary should never have logged.
-func (b *Broker) skip(out *[]byte) {
-	b.malformed++
-	noAnswer(out)
-}
-
-func noAnswer(out *[]byte) {
-	if out != nil {
-		*out = wire.AppendNoAnswer(*out)
-	}
-}
-
-func (b *Broker) fold(x, y uint64) { b.digest = flat.Mix(b.digest^x, y) }
-
 // publish shows the present state to other goroutines. The caller holds b.mu.
 func (b *Broker) publish() {
 	b.visible = visible{
 		dates: b.dates, ownership: b.splits.Ownership,
-		op: b.op, commit: b.commit, floor: b.retention.floor, skips: b.skips, views: b.views,
+		op: b.entry.Op, commit: b.entry.Commit, floor: b.retention.floor, skips: b.skips, views: b.views,
 		gone: b.gone(), ledger: b.release.ledger, parcels: b.release.kept.parcels, discards: b.discards, trail: b.trail.Trail,
 	}
 }
@@ -293,4 +275,4 @@ func (b *Broker) Applied() (op vsr.Op, commit wire.Commit) {
 
 // Digest returns, in constant time, a running hash of every decision so far.
 // Replicas that agree have the same digest after the same entry.
-func (b *Broker) Digest() uint64 { return flat.Mix(b.digest, b.table.Digest()) }
+func (b *Broker) Digest() uint64 { return flat.Mix(b.entry.Digest, b.table.Digest()) }

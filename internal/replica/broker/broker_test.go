@@ -70,13 +70,13 @@ func TestGoldenLogAndCheckpoint(t *testing.T) {
 		log = log[e.Size():]
 	}
 	requireSameState(t, b, p.Broker)
-	if got := checkpoint(t, b); !bytes.Equal(got, golden(t, "testdata/checkpoint-v1.bin", got)) {
+	if got := checkpointOf(t, b); !bytes.Equal(got, golden(t, "testdata/checkpoint-v1.bin", got)) {
 		t.Fatal("the checkpoint has changed, so it needs a new version")
 	}
 }
 
 func TestLoadRefusesWhatIsNotACheckpoint(t *testing.T) {
-	good := checkpoint(t, goldenPrimary().Broker)
+	good := checkpointOf(t, goldenPrimary().Broker)
 	for size := range good {
 		if _, err := Load(bytes.NewReader(good[:size])); err == nil {
 			t.Fatalf("loaded the first %d bytes of %d", size, len(good))
@@ -99,7 +99,7 @@ func TestSnapshotIgnoresLaterEntries(t *testing.T) {
 	limits.MaxBytes = 100_000
 	p := f.start(limits)
 	f.fill(p, 50, 20)
-	want, snapshot, topics := checkpoint(t, p.Broker), p.Snapshot(), p.Topics("meters/")
+	want, snapshot, topics := checkpointOf(t, p.Broker), p.Snapshot(), p.Topics("meters/")
 	f.fill(p, 200, 20)
 
 	var got bytes.Buffer
@@ -213,7 +213,7 @@ func TestOperatorsSeeCredentialsAndConsumers(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 	got := p.Consumers()()
-	if len(got) != 1 || got[0].Name != "billing" || got[0].Owner != "reader" || got[0].Position+wire.Commit(got[0].Lag) != p.lastRecord || got[0].LagBytes == 0 {
+	if len(got) != 1 || got[0].Name != "billing" || got[0].Owner != "reader" || got[0].Position+wire.Commit(got[0].Lag) != p.entry.LastRecord || got[0].LagBytes == 0 {
 		t.Errorf("%+v", got)
 	}
 }
@@ -252,15 +252,15 @@ func FuzzApply(f *testing.F) {
 
 // FuzzLoad requires that whatever loads can carry on.
 func FuzzLoad(f *testing.F) {
-	f.Add(checkpoint(f, goldenPrimary().Broker))
-	f.Add(checkpoint(f, New()))
+	f.Add(checkpointOf(f, goldenPrimary().Broker))
+	f.Add(checkpointOf(f, New()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b, err := Load(bytes.NewReader(data))
-		if err != nil || max(wire.Commit(b.op), b.commit, wire.Commit(b.time)) > 1<<62 {
+		if err != nil || max(wire.Commit(b.entry.Op), b.entry.Commit, wire.Commit(b.entry.Time)) > 1<<62 {
 			return
 		}
 		traffic := newFleet(48, 4)
-		traffic.head = vsr.Header{Op: b.op, Last: b.commit, Time: b.time}
+		traffic.head = vsr.Header{Op: b.entry.Op, Last: b.entry.Commit, Time: b.entry.Time}
 		traffic.fill(&primary{Broker: b}, 4, 2)
 		b.Stats()
 		b.Consumers()()

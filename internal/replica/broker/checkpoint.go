@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
 )
@@ -39,23 +40,24 @@ const checkpointMagic = "HGBROKER"
 // A Snapshot is an unchanging image of the state. Any one goroutine may use it.
 type Snapshot struct {
 	header
-	fixed, sections []image // those that follow one another
-	strands         []image // one for each of strandSections, from format 5 on
+	fixed, sections []checkpoint.Image // those that follow one another
+	strands         []checkpoint.Image // one for each of strandSections, from format 5 on
 	released        bool
 }
 
 // Snapshot captures the state without copying any large table.
 func (b *Broker) Snapshot() *Snapshot {
 	s := &Snapshot{header: b.header}
+	s.entry = new(*b.entry)
 	for _, part := range fixedParts {
-		if !part.isStrand(b.format) {
-			s.fixed = append(s.fixed, part.capture(b))
+		if !isStrand(&part, b.entry.Format) {
+			s.fixed = append(s.fixed, part.Capture(b))
 		}
 	}
-	for _, part := range strandSections(b.format) {
-		s.strands = append(s.strands, part.capture(b))
+	for _, part := range strandSections(b.entry.Format) {
+		s.strands = append(s.strands, part.Capture(b))
 	}
-	if b.format >= wire.Format2 {
+	if b.entry.Format >= wire.Format2 {
 		s.sections = b.captureSections()
 	}
 	return s
@@ -63,43 +65,45 @@ func (b *Broker) Snapshot() *Snapshot {
 
 // fixedParts are those of format 1. Unlike sections they have no names in a checkpoint, and are never left out.
 var fixedParts = []section{{
-	name: "topics", share: 3,
-	capture: func(b *Broker) image { return b.topics.capture(b.format) },
-	load:    func(b *Broker, d *flat.Decoder) { b.topics.decode(d, b.format, series{steps: b.release.loadsSteps}) },
-}, {
-	name: "consumers", share: 2,
-	capture: func(b *Broker) image {
-		view, format := b.consumers.freeze(), b.format
-		return image{release: view.Release, write: func(e *flat.Encoder) { view.encode(e, format) }}
+	Name: "topics", Share: 3,
+	Capture: func(b *Broker) checkpoint.Image { return b.topics.capture(b.entry.Format) },
+	Load: func(b *Broker, d *flat.Decoder) {
+		b.topics.decode(d, b.entry.Format, checkpoint.Series{Steps: b.release.loadsSteps})
 	},
-	load: func(b *Broker, d *flat.Decoder) { b.consumers.decode(d, b.format) },
 }, {
-	name: "revocations, retention and verdicts",
-	capture: func(b *Broker) image {
-		revocations, retention, format := b.revocations, b.retention, b.format
+	Name: "consumers", Share: 2,
+	Capture: func(b *Broker) checkpoint.Image {
+		view, format := b.consumers.freeze(), b.entry.Format
+		return checkpoint.Image{Release: view.Release, Write: func(e *flat.Encoder) { view.encode(e, format) }}
+	},
+	Load: func(b *Broker, d *flat.Decoder) { b.consumers.decode(d, b.entry.Format) },
+}, {
+	Name: "revocations, retention and verdicts",
+	Capture: func(b *Broker) checkpoint.Image {
+		revocations, retention, format := b.revocations, b.retention, b.entry.Format
 		verdicts := pending{items: slices.Clone(b.pending.items), logged: b.pending.logged, voided: b.pending.voided}
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			revocations.encode(e, format)
 			retention.encode(e)
 			verdicts.encode(e)
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
-		b.revocations.decode(d, b.format)
+	Load: func(b *Broker, d *flat.Decoder) {
+		b.revocations.decode(d, b.entry.Format)
 		b.retention.decode(d, uint64(b.topics.slots))
-		b.pending.decode(d, b.op)
+		b.pending.decode(d, b.entry.Op)
 	},
 }, {
-	name: "client table", share: 6,
-	capture: func(b *Broker) image {
+	Name: "client table", Share: 6,
+	Capture: func(b *Broker) checkpoint.Image {
 		table := b.table.Snapshot()
-		return image{release: table.Release, write: func(e *flat.Encoder) { e.Embed(table) }}
+		return checkpoint.Image{Release: table.Release, Write: func(e *flat.Encoder) { e.Embed(table) }}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		var err error
 		if b.table, err = session.Load(d.Rest()); err != nil {
 			d.Fail("%w", err)
-		} else if b.table.Limits() != b.limits.table() || b.table.Commit() > b.commit {
+		} else if b.table.Limits() != b.limits.table() || b.table.Commit() > b.entry.Commit {
 			d.Fail("the client table belongs to another state")
 		}
 	},
@@ -108,8 +112,8 @@ var fixedParts = []section{{
 // Release ends a snapshot that will not be written. Repeats do nothing.
 func (s *Snapshot) Release() {
 	for _, im := range slices.Concat(s.fixed, s.sections, s.strands) {
-		if im.release != nil {
-			im.release()
+		if im.Release != nil {
+			im.Release()
 		}
 	}
 	*s = Snapshot{released: true}
@@ -123,13 +127,13 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	defer s.Release()
 	e := flat.NewEncoder(w)
 	e.Raw([]byte(checkpointMagic))
-	e.Uint(uint64(s.format) | uint64(wire.Flag(seriesOf(s.format).steps, stepsFlag)))
+	e.Uint(uint64(s.entry.Format) | uint64(wire.Flag(checkpoint.SeriesOf(s.entry.Format).Steps, stepsFlag)))
 	s.encode(e)
-	e.Embed(strands{strandSections(s.format), s.strands})
+	e.Embed(strands{strandSections(s.entry.Format), s.strands})
 	for _, im := range s.fixed {
-		im.write(e)
+		im.Write(e)
 	}
-	if s.format >= wire.Format2 {
+	if s.entry.Format >= wire.Format2 {
 		writeSections(e, s.sections)
 	}
 	return e.Flush()
@@ -137,7 +141,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 
 // Load reads a checkpoint, which must be all that r holds, into a new Broker.
 func Load(r io.Reader) (*Broker, error) {
-	b := new(Broker)
+	b := empty()
 	if err := b.load(bufio.NewReaderSize(r, 16<<10)); err != nil {
 		return nil, fmt.Errorf("load checkpoint: %w", err)
 	}
@@ -152,6 +156,7 @@ func (b *Broker) Replace(loaded *Broker) {
 	defer b.scouting.latch.Open()
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	loaded.entry.Clock = b.entry.Clock // a checkpoint has none
 	b.state, b.pending = loaded.state, loaded.pending
 	b.publish()
 }
@@ -172,18 +177,18 @@ func (b *Broker) load(r *bufio.Reader) error {
 	if format == 0 || format > uint64(wire.LatestFormat) {
 		d.Fail("format version %d is not supported; this build reads up to version %d", format, wire.LatestFormat)
 	}
-	b.format = wire.Format(format)
+	b.entry.Format = wire.Format(format)
 	b.decode(d)
 	b.loadStrands(d)
 	for _, part := range fixedParts {
-		if d.Err() == nil && !part.isStrand(b.format) {
-			part.load(b, d)
+		if d.Err() == nil && !isStrand(&part, b.entry.Format) {
+			part.Load(b, d)
 		}
 	}
-	if d.Err() == nil && b.format >= wire.Format2 {
+	if d.Err() == nil && b.entry.Format >= wire.Format2 {
 		b.loadSections(d)
 	}
-	if d.Err() == nil && b.format >= wire.Format2 {
+	if d.Err() == nil && b.entry.Format >= wire.Format2 {
 		together(b.follows.len(), b.countAllWaiting, func() { b.linkRelease(d) })
 	}
 	if d.Err() != nil {
@@ -198,22 +203,18 @@ func (b *Broker) load(r *bufio.Reader) error {
 	return nil
 }
 
-func text(d *flat.Decoder) []byte { return d.Bytes("a name's length", math.MaxUint8) }
-
-func bounded(d *flat.Decoder) uint64 { return d.AtMost("a number", math.MaxInt64) }
-
 func (h *header) encode(e *flat.Encoder) {
-	e.Uints(uint64(h.op), uint64(h.commit), uint64(h.time))
-	e.Word(h.digest)
+	e.Uints(uint64(h.entry.Op), uint64(h.entry.Commit), uint64(h.entry.Time))
+	e.Word(h.entry.Digest)
 	for _, v := range h.limits.values() {
 		e.Uint(uint64(v))
 	}
 	e.Bool(h.configured)
-	e.Uints(h.bytes, uint64(h.lastRecord), h.malformed, h.mismatches)
+	e.Uints(h.entry.Bytes, uint64(h.entry.LastRecord), h.entry.Malformed, h.mismatches)
 }
 
 func (h *header) decode(d *flat.Decoder) {
-	h.op, h.commit, h.time, h.digest = vsr.Op(bounded(d)), wire.Commit(bounded(d)), time.Duration(bounded(d)), d.Word()
+	h.entry.Op, h.entry.Commit, h.entry.Time, h.entry.Digest = vsr.Op(checkpoint.Bounded(d)), wire.Commit(checkpoint.Bounded(d)), time.Duration(checkpoint.Bounded(d)), d.Word()
 	var v limitValues
 	for i := range v {
 		v[i] = int64(d.Uint())
@@ -222,7 +223,7 @@ func (h *header) decode(d *flat.Decoder) {
 	if err := h.limits.Validate(); err != nil {
 		d.Fail("%w", err)
 	}
-	h.bytes, h.lastRecord, h.malformed, h.mismatches = d.Uint(), wire.Commit(d.Uint()), d.Uint(), d.Uint()
+	h.entry.Bytes, h.entry.LastRecord, h.entry.Malformed, h.mismatches = d.Uint(), wire.Commit(d.Uint()), d.Uint(), d.Uint()
 }
 
 func (m *mark) encode(e *flat.Encoder) {
@@ -230,7 +231,7 @@ func (m *mark) encode(e *flat.Encoder) {
 }
 
 func decodeMark(d *flat.Decoder) mark {
-	return mark{wire.Commit(d.Uint()), wire.Commit(d.Uint()), d.Uint(), time.Duration(bounded(d))}
+	return mark{wire.Commit(d.Uint()), wire.Commit(d.Uint()), d.Uint(), time.Duration(checkpoint.Bounded(d))}
 }
 
 func encodeMarks(e *flat.Encoder, marks []mark) {
@@ -293,3 +294,6 @@ func (p *pending) decode(d *flat.Decoder, applied vsr.Op) {
 		p.voided = append(p.voided, span{wire.Commit(d.Uint()), wire.Commit(d.Uint()), vsr.Op(d.Uint())})
 	}
 }
+
+// stepsFlag in a checkpoint's format says that its series are written as steps. Early format 4 lacks it.
+const stepsFlag = 1 << 6

@@ -14,6 +14,7 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/least"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // A consumerName names a position. A gateway's names are its own, so that no
@@ -424,8 +425,8 @@ func (c *consumers) decode(d *flat.Decoder, format wire.Format) {
 	}
 	for range d.List("consumers", MaxConsumers) {
 		v := consumer{
-			consumerName: consumerName{name: string(text(d))}, prefix: string(text(d)), owner: string(text(d)),
-			position: wire.Commit(d.Uint()), updated: time.Duration(bounded(d)),
+			consumerName: consumerName{name: string(checkpoint.Text(d))}, prefix: string(checkpoint.Text(d)), owner: string(checkpoint.Text(d)),
+			position: wire.Commit(d.Uint()), updated: time.Duration(checkpoint.Bounded(d)),
 		}
 		if format >= wire.Format2 {
 			v.created, v.waived, v.opened = wire.Commit(d.Uint()), wire.Commit(d.Uint()), wire.Commit(d.Uint())
@@ -476,7 +477,7 @@ func (b *Broker) Consumers() func() []Consumer {
 // ConsumersIn captures the named positions. The capture is cheap, and any goroutine
 // may call its result, once, to list a page: shared names in order, then gateways'.
 func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
-	view, h, r, truncated := b.consumers.freeze(), b.header, b.retention, b.truncation()
+	view, h, r, truncated := b.consumers.freeze(), *b.entry, b.retention, b.truncation()
 	skips, topics, own := b.skips, b.Topics(""), b.splits.Ownership
 	return func() []Consumer {
 		defer view.Release()
@@ -485,11 +486,11 @@ func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 		list, newest := make([]Consumer, 0, len(found)), newestRecords(found, topics)
 		for _, c := range found {
 			v := Consumer{
-				Name: c.name, Share: c.share(), Prefix: c.prefix, Owner: c.owner, Gateway: c.gateway != "", Position: c.position, Idle: h.time - c.updated,
+				Name: c.name, Share: c.share(), Prefix: c.prefix, Owner: c.owner, Gateway: c.gateway != "", Position: c.position, Idle: h.Time - c.updated,
 				Truncated: truncated(c), Filter: c.filter, Retired: c.standing == retired, Untold: c.untold, Made: c.created,
 			}
 			if c.position < *newest.Get([]byte(c.prefix)) && (c.filter == "" || c.position < matching[c.filter]) {
-				v.Lag, v.LagBytes = unreadLog(own, c, h.lastRecord, skips.Between), r.unreadBytes(own, c, h.bytes)
+				v.Lag, v.LagBytes = unreadLog(own, c, h.LastRecord, skips.Between), r.unreadBytes(own, c, h.Bytes)
 			}
 			list = append(list, v)
 		}

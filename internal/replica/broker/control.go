@@ -108,7 +108,7 @@ func named(kind wire.Kind, name string, body []byte) *wire.Command {
 
 // control runs one of the primary's own commands.
 func (b *Broker) control() error {
-	cmd, at := &b.walk.command, b.walk.at
+	cmd, at := &b.entry.Command, b.entry.At
 	c := wire.NewCursor(cmd.Body)
 	switch {
 	case cmd.Kind == kindVerdicts:
@@ -130,7 +130,7 @@ func (b *Broker) control() error {
 	case cmd.Kind == kindFull && c.Len() == 1:
 		b.table.SetFrozen(c.U8() != 0)
 		return nil
-	case cmd.Kind == kindShutOut && b.format >= wire.Format6 && c.Len() == 0:
+	case cmd.Kind == kindShutOut && b.entry.Format >= wire.Format6 && c.Len() == 0:
 		b.shutOut()
 		return nil
 	case cmd.Kind == kindRevoke && c.Len() == 8:
@@ -140,7 +140,7 @@ func (b *Broker) control() error {
 		if id == 0 {
 			id = b.table.Live(cmd.Key)
 		}
-		if b.unseen(wire.Commit(id)) || !b.table.End(at, cmd.Key, id) {
+		if b.entry.Unseen(wire.Commit(id)) || !b.table.End(at, cmd.Key, id) {
 			return ErrNoSession
 		}
 		return nil
@@ -150,48 +150,48 @@ func (b *Broker) control() error {
 		return nil
 	case cmd.Kind == kindDropConsumer:
 		return b.dropNamed(string(cmd.Name), string(cmd.Body))
-	case cmd.Kind == kindDropTopics && b.format >= wire.Format2 && c.Len() > 0:
+	case cmd.Kind == kindDropTopics && b.entry.Format >= wire.Format2 && c.Len() > 0:
 		prefix, discard := string(cmd.Body[1:]), cmd.Body[0] != 0
-		if b.format >= wire.Format3 {
+		if b.entry.Format >= wire.Format3 {
 			return b.beginDeletion(prefix, discard)
 		}
 		b.dropTopics(prefix, discard)
 		return nil
-	case cmd.Kind == kindFollow && b.format >= wire.Format3 && c.Len() >= followHeadSize:
+	case cmd.Kind == kindFollow && b.entry.Format >= wire.Format3 && c.Len() >= followHeadSize:
 		return b.follow(cmd.Body)
-	case cmd.Kind == kindKeep && b.format >= wire.Format2 && c.Len() >= keepHeadSize:
+	case cmd.Kind == kindKeep && b.entry.Format >= wire.Format2 && c.Len() >= keepHeadSize:
 		return b.keep(cmd.Body)
-	case (cmd.Kind == kindSkipped || cmd.Kind == kindMargin) && b.format >= wire.Format5 && c.Len() == 8:
+	case (cmd.Kind == kindSkipped || cmd.Kind == kindMargin) && b.entry.Format >= wire.Format5 && c.Len() == 8:
 		b.setTiming(cmd.Kind, c.U64())
 		return nil
-	case cmd.Kind == kindLead && b.format >= wire.Format3 && c.Len() == 8:
+	case cmd.Kind == kindLead && b.entry.Format >= wire.Format3 && c.Len() == 8:
 		b.setLead(int64(c.U64()))
 		return nil
-	case cmd.Kind == kindBranch && b.format >= wire.Format4 && c.Len() == 16:
+	case cmd.Kind == kindBranch && b.entry.Format >= wire.Format4 && c.Len() == 16:
 		b.branch(wire.Commit(c.U64()), wire.Commit(c.U64()))
 		return nil
-	case cmd.Kind == kindRestored && b.format >= wire.Format4 && c.Len() == 8:
+	case cmd.Kind == kindRestored && b.entry.Format >= wire.Format4 && c.Len() == 8:
 		b.restored(wire.Commit(c.U64()))
 		return nil
-	case cmd.Kind >= kindBeginHistory && cmd.Kind <= kindConfirmDisks && b.format >= wire.Format5, cmd.Kind == kindRemakeMQTT && b.format >= wire.Format6:
+	case cmd.Kind >= kindBeginHistory && cmd.Kind <= kindConfirmDisks && b.entry.Format >= wire.Format5, cmd.Kind == kindRemakeMQTT && b.entry.Format >= wire.Format6:
 		return b.historyCommand()
-	case cmd.Kind >= kindDecide && cmd.Kind <= kindAdoptRevocation && b.format >= wire.Format5:
+	case cmd.Kind >= kindDecide && cmd.Kind <= kindAdoptRevocation && b.entry.Format >= wire.Format5:
 		return b.directoryCommand()
-	case (cmd.Kind == kindGrow || cmd.Kind == kindFirstLimits) && b.format >= wire.Format5:
+	case (cmd.Kind == kindGrow || cmd.Kind == kindFirstLimits) && b.entry.Format >= wire.Format5:
 		return b.growthCommand()
-	case cmd.Kind >= kindPlan && cmd.Kind <= kindFork && b.format >= wire.Format5:
+	case cmd.Kind >= kindPlan && cmd.Kind <= kindFork && b.entry.Format >= wire.Format5:
 		return b.lineupCommand()
-	case cmd.Kind >= kindPlanSplit && cmd.Kind <= kindAdoptMap && b.format >= wire.Format5:
+	case cmd.Kind >= kindPlanSplit && cmd.Kind <= kindAdoptMap && b.entry.Format >= wire.Format5:
 		return b.splitCommand()
-	case cmd.Kind == kindBind && b.format >= wire.Format6 && c.Len() == bindSize:
+	case cmd.Kind == kindBind && b.entry.Format >= wire.Format6 && c.Len() == bindSize:
 		b.bind()
 		return nil
-	case cmd.Kind == kindAudit && b.format >= wire.Format5:
+	case cmd.Kind == kindAudit && b.entry.Format >= wire.Format5:
 		return b.audit()
 	case cmd.Kind > kindDisown:
 		b.stopAtUnknown()
 		return b.err
 	}
-	b.malformed++
+	b.entry.Malformed++
 	return fmt.Errorf("%w: a command of kind %d with a body of %d bytes", wire.ErrMalformed, cmd.Kind, len(cmd.Body))
 }

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -50,7 +51,7 @@ func (b *Broker) Lead() time.Duration {
 }
 
 // date returns that of the entry being applied.
-func (b *Broker) date() time.Time { return b.clock.Add(-b.Lead()) }
+func (b *Broker) date() time.Time { return b.entry.Clock.Add(-b.Lead()) }
 
 func (b *Broker) setLead(millis int64) {
 	lead := time.Duration(millis) * time.Millisecond
@@ -61,9 +62,9 @@ func (b *Broker) setLead(millis int64) {
 	if len(eras) == 0 {
 		eras = []era{{}}
 	}
-	eras = append(slices.Clip(eras[max(0, len(eras)+1-maxEras):]), era{b.commit, time.Duration(b.clock.UnixNano()), lead})
+	eras = append(slices.Clip(eras[max(0, len(eras)+1-maxEras):]), era{b.entry.Commit, time.Duration(b.entry.Clock.UnixNano()), lead})
 	b.dates.setEras(eras)
-	b.fold(uint64(millis), uint64(b.commit))
+	b.entry.Fold(uint64(millis), uint64(b.entry.Commit))
 }
 
 func (d *dates) setEras(eras []era) {
@@ -108,13 +109,13 @@ func (d *dates) of(e *vsr.Entry) int64 {
 //
 //	| (after | clock | lead 8)... |
 var datesSection = section{
-	name: "dates", since: wire.Format3,
-	capture: func(b *Broker) image {
+	Name: "dates", Since: wire.Format3,
+	Capture: func(b *Broker) checkpoint.Image {
 		eras := b.dates.eras
 		if len(eras) == 0 {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			e.Uint(uint64(len(eras)))
 			for _, era := range eras {
 				e.Uints(uint64(era.after), uint64(era.clock))
@@ -122,10 +123,10 @@ var datesSection = section{
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		var eras []era
 		for range d.List("eras", maxEras) {
-			eras = append(eras, era{wire.Commit(d.Uint()), time.Duration(bounded(d)), time.Duration(d.Word())})
+			eras = append(eras, era{wire.Commit(d.Uint()), time.Duration(checkpoint.Bounded(d)), time.Duration(d.Word())})
 		}
 		b.dates.setEras(eras)
 	},

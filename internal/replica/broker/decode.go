@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -14,7 +15,7 @@ import (
 // implements logread.Decoder, and may run beside Apply.
 type Decoder struct {
 	broker *Broker
-	walk   walker
+	walk   apply.Walker
 	warmer flat.Prefetcher
 	copied []byte // one entry's pending verdicts
 }
@@ -53,22 +54,22 @@ func (d *Decoder) Time(e *vsr.Entry) (int64, bool) {
 func (d *Decoder) Decode(writes []wire.Record, e *vsr.Entry, want func([]byte) bool, carried func(vsr.Op, []byte)) []wire.Record {
 	d.warmer.Bytes(e.Bytes) // another core read them, and the walk would wait for one cache line after another
 	at, _ := d.Time(e)
-	walk, submit := &d.walk, &d.walk.submit
-	for walk.start(e); walk.next(); {
-		if walk.command.Kind == kindVerdicts && !d.voided(walk.at) {
-			for op, verdicts, rest := nextItem(walk.command.Body); op != 0; op, verdicts, rest = nextItem(rest) {
+	walk, submit := &d.walk, &d.walk.Submit
+	for walk.Start(e); walk.Next(); {
+		if walk.Command.Kind == kindVerdicts && !d.voided(walk.At) {
+			for op, verdicts, rest := nextItem(walk.Command.Body); op != 0; op, verdicts, rest = nextItem(rest) {
 				carried(op, verdicts)
 			}
 		}
-		if walk.command.Kind == wire.KindFleet {
+		if walk.Command.Kind == wire.KindFleet {
 			writes = d.decodePart(writes, at, want)
 		}
-		for i := 0; walk.wellFormed && i < len(submit.Writes); i++ {
+		for i := 0; walk.WellFormed && i < len(submit.Writes); i++ {
 			if write := &submit.Writes[i]; want(write.Topic) {
 				writes = append(writes, wire.Record{})
 				r := &writes[len(writes)-1]
-				r.Commit, r.Session, r.Request = walk.firstWrite()+wire.Commit(i), submit.Session, submit.First+wire.RequestNum(i)
-				r.Topic, r.Credential, r.Payload, r.Time, r.Tag = write.Topic, walk.command.Name, write.Payload, at, write.Tag
+				r.Commit, r.Session, r.Request = walk.FirstWrite()+wire.Commit(i), submit.Session, submit.First+wire.RequestNum(i)
+				r.Topic, r.Credential, r.Payload, r.Time, r.Tag = write.Topic, walk.Command.Name, write.Payload, at, write.Tag
 				r.Extras = write.Extras
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // From format 3 on, the topics of a prefix are deleted a few with each entry, so that no
@@ -50,10 +51,10 @@ func (b *Broker) beginDeletion(prefix string, discard bool) error {
 		if err := b.discard(prefix); err != nil {
 			return err
 		}
-		d.through = b.walk.at
+		d.through = b.entry.At
 	}
-	if b.unseen(d.through) {
-		d.through = b.walk.command.Heard
+	if b.entry.Unseen(d.through) {
+		d.through = b.entry.Command.Heard
 	}
 	b.deletions = append(b.deletions, d)
 	b.continueDeletions(deletionStep)
@@ -73,7 +74,7 @@ func (b *Broker) continueDeletions(work int) {
 		case !d.removing && d.released != 0:
 			work = b.forgetPrefix(d, work)
 		default:
-			b.fold(uint64(b.topics.len()), uint64(d.released))
+			b.entry.Fold(uint64(b.topics.len()), uint64(d.released))
 			b.deletions = slices.Delete(b.deletions, 0, 1)
 		}
 	}
@@ -82,7 +83,7 @@ func (b *Broker) continueDeletions(work int) {
 // visitToDelete reports whether the topic is one of those that go.
 func (b *Broker) visitToDelete(d *deletion, ref flat.Ref) bool {
 	r, t := &b.release, *b.topics.pool.At(ref)
-	if t.name != 0 && t.last > d.through && !d.removing && b.format == wire.Format4 && t.first <= b.discards.Of(b.topics.name(ref)) {
+	if t.name != 0 && t.last > d.through && !d.removing && b.entry.Format == wire.Format4 && t.first <= b.discards.Of(b.topics.name(ref)) {
 		e, _ := r.ledger.topic(ref) // it stays, and missesDiscarded must find it
 		e.oldest, e.newest = t.first, t.last
 		r.ledger.set(&b.topics, ref, e)
@@ -103,8 +104,8 @@ func (b *Broker) visitToDelete(d *deletion, ref flat.Ref) bool {
 	r.silences.forget(ref, t.last)
 	e, _ := r.ledger.topic(ref)
 	if !t.empty() {
-		e.loss = b.markRelease(b.topics.name(ref), e, t.last, true, b.moment(b.commit)+1)
-	} else if b.format >= wire.Format5 {
+		e.loss = b.markRelease(b.topics.name(ref), e, t.last, true, b.moment(b.entry.Commit)+1)
+	} else if b.entry.Format >= wire.Format5 {
 		e.loss = markLoss(e.loss.moment(t.last), true)
 	}
 	b.topics.pool.Edit(ref).first, d.released, d.loss = t.last+1, max(d.released, t.last), max(d.loss, e.loss)
@@ -143,7 +144,7 @@ func (b *Broker) forgetPrefix(d *deletion, work int) int {
 		}
 	}
 	d.through, d.removing, d.visited, d.excused = d.released, true, 0, 0
-	vaguer[len(vaguer)-1].listed = b.format >= wire.Format6
+	vaguer[len(vaguer)-1].listed = b.entry.Format >= wire.Format6
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.forgotten = vaguer
@@ -168,7 +169,7 @@ func (b *Broker) excuse(ref flat.Ref, vaguer, changed forgottenList) bool {
 	if changed.widen(noRecords, []byte(c.prefix)).released <= c.position {
 		return false
 	}
-	if b.format < wire.Format5 {
+	if b.entry.Format < wire.Format5 {
 		b.waiveDeletion(ref, vaguer)
 		return true
 	}
@@ -192,13 +193,13 @@ func (b *Broker) excuseNewcomer(ref flat.Ref) {
 //
 //	| the first free topic | (prefix | discard | through | released | removing | visited | excused | loss, from format 5 on)... |
 var deletionsSection = section{
-	name: "deletions", since: wire.Format3,
-	capture: func(b *Broker) image {
-		free, list, format := b.topics.free, slices.Clone(b.deletions), b.format
+	Name: "deletions", Since: wire.Format3,
+	Capture: func(b *Broker) checkpoint.Image {
+		free, list, format := b.topics.free, slices.Clone(b.deletions), b.entry.Format
 		if free == 0 && len(list) == 0 {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			e.Uints(uint64(free), uint64(len(list)))
 			for _, d := range list {
 				e.Bytes([]byte(d.prefix))
@@ -210,7 +211,7 @@ var deletionsSection = section{
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		t := &b.topics
 		t.free = flat.Ref(d.AtMost("a topic number", uint64(t.slots)))
 		for ref, left := uint64(t.free), t.slots-t.count; ref != 0; ref, left = t.pool.At(flat.Ref(ref)).records, left-1 {
@@ -221,11 +222,11 @@ var deletionsSection = section{
 		}
 		for range d.List("deletions", maxDeletions) {
 			b.deletions = append(b.deletions, deletion{
-				prefix: string(text(d)), discard: d.Bool(), through: wire.Commit(d.Uint()), released: wire.Commit(d.Uint()),
+				prefix: string(checkpoint.Text(d)), discard: d.Bool(), through: wire.Commit(d.Uint()), released: wire.Commit(d.Uint()),
 				removing: d.Bool(), visited: int(d.AtMost("a topic number", uint64(t.slots))), excused: int(d.AtMost("a shelf", shelfCount)),
 			})
 			last := &b.deletions[len(b.deletions)-1]
-			last.loss = decodeLoss(d, b.format, last.released)
+			last.loss = decodeLoss(d, b.entry.Format, last.released)
 		}
 	},
 }

@@ -112,7 +112,7 @@ func BenchmarkLongestEntryOfADeletion(b *testing.B) {
 func (p *primary) overtaken() *consumer {
 	for _, c := range p.consumers.all() {
 		known := c.acceptance
-		if p.format < wire.Format5 {
+		if p.entry.Format < wire.Format5 {
 			known = c.waiverAsAcceptance()
 		}
 		if p.release.ledger.lacks(c.search(known)) != logread.LacksNone {
@@ -145,14 +145,14 @@ func testDeletionExcuses(t *testing.T, format wire.Format) {
 	const count = 5000
 	p := listeners(t, count)
 	p.head.Format = uint8(format)
-	backup, before := New(), p.commit-1
+	backup, before := New(), p.entry.Commit-1
 	for commands, late := p.operatorNow(AppendDropTopics(nil, "commands/", true)), 0; commands != nil || p.Deleting(); commands, late = nil, late+1 {
 		listed := len(p.release.ledger.positions)
 		p.commitEntry(commands)
 		if excused := len(p.release.ledger.positions) - listed; excused > 2*deletionStep/deletedTopicCost {
 			t.Fatalf("one entry excused %d positions", excused)
 		}
-		loaded, err := Load(bytes.NewReader(checkpoint(t, p.Broker)))
+		loaded, err := Load(bytes.NewReader(checkpointOf(t, p.Broker)))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/directory"
 )
 
@@ -74,7 +75,7 @@ func (b *Broker) Shared() Shared { return Shared{b.directory, b.revocations.sum}
 
 // directoryCommand runs one of the three commands above.
 func (b *Broker) directoryCommand() error {
-	cmd, at := &b.walk.command, b.walk.at
+	cmd, at := &b.entry.Command, b.entry.At
 	var facts []directory.Fact
 	var err error
 	switch cmd.Kind {
@@ -101,7 +102,7 @@ func (b *Broker) directoryCommand() error {
 		err = b.enact(facts)
 	}
 	if errors.Is(err, wire.ErrMalformed) {
-		b.malformed++
+		b.entry.Malformed++
 	}
 	return err
 }
@@ -131,20 +132,20 @@ func (b *Broker) enact(facts []directory.Fact) error {
 	}
 	if err == nil {
 		b.directory = next
-		b.fold(next.Sum(), uint64(b.walk.at))
+		b.entry.Fold(next.Sum(), uint64(b.entry.At))
 	}
 	return err
 }
 
 // | count | commit | fact |..., by key
 var directorySection = section{
-	name: "directory", since: wire.Format5,
-	capture: func(b *Broker) image {
+	Name: "directory", Since: wire.Format5,
+	Capture: func(b *Broker) checkpoint.Image {
 		facts := b.directory.Facts()
 		if len(facts) == 0 {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			e.Uint(uint64(len(facts)))
 			for _, f := range facts {
 				e.Uint(uint64(f.Commit))
@@ -152,10 +153,10 @@ var directorySection = section{
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		var facts []directory.Fact
 		for range d.List("facts", directory.MaxFacts) {
-			commit := wire.Commit(d.AtMost("the commit number of a fact", uint64(b.commit)))
+			commit := wire.Commit(d.AtMost("the commit number of a fact", uint64(b.entry.Commit)))
 			f, err := directory.DecodeFact(d.Bytes("a fact", 2*directory.MaxValue))
 			if f.Commit = commit; err != nil {
 				d.Fail("%v", err)

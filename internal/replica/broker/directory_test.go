@@ -88,7 +88,7 @@ func TestAChangeAfterGoingBackInTimeOutranksTheLostHistorys(t *testing.T) {
 	lost, restored := newPrimaryIn(wire.Format5), newPrimaryIn(wire.Format5)
 	lost.head.Clock += uint64(30 * 24 * time.Hour.Milliseconds())
 	lost.commitEntry(AppendDecide(nil, LimitChanges(Limits{MaxAge: time.Hour}, FieldMaxAge)))
-	for restored.commit <= lost.commit {
+	for restored.entry.Commit <= lost.entry.Commit {
 		restored.commitEntry(AppendFull(nil, false))
 	}
 	restored.commitEntry(AppendDecide(nil, LimitChanges(Limits{MaxAge: 720 * time.Hour}, FieldMaxAge)))

@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
 
@@ -24,13 +25,13 @@ var ErrTooManyDiscards = errors.New("the log still holds the records of too many
 
 // discard gives up the records of a prefix, but for those that came after the operator looked.
 func (b *Broker) discard(prefix string) error {
-	d := logread.Discard{Prefix: prefix, Through: b.walk.at, At: b.walk.at}
-	if heard := b.walk.command.Heard; heard != 0 {
+	d := logread.Discard{Prefix: prefix, Through: b.entry.At, At: b.entry.At}
+	if heard := b.entry.Command.Heard; heard != 0 {
 		d.Through = min(heard, d.Through)
 	}
 	// An earlier discard that this one takes in still says when its records were lost, so it stays while there is room.
 	others := slices.Clone(b.discards.List)
-	if b.format < wire.Format5 || len(others) == maxDiscards {
+	if b.entry.Format < wire.Format5 || len(others) == maxDiscards {
 		others = slices.DeleteFunc(others, func(old logread.Discard) bool {
 			return old.Through <= d.Through && hasPrefix([]byte(old.Prefix), prefix)
 		})
@@ -38,16 +39,16 @@ func (b *Broker) discard(prefix string) error {
 	if len(others) == maxDiscards {
 		return ErrTooManyDiscards
 	}
-	if d.Moment = d.At; b.format >= wire.Format5 {
-		d.Moment = b.release.ledger.noteDiscard(b.walk.at)
+	if d.Moment = d.At; b.entry.Format >= wire.Format5 {
+		d.Moment = b.release.ledger.noteDiscard(b.entry.At)
 	}
 	b.discards = logread.NewDiscards(append(others, d))
-	if b.format < wire.Format4 {
+	if b.entry.Format < wire.Format4 {
 		b.waiveDiscard(d)
 	}
 	b.fates.StartReview()
 	b.lastValues.Discard(prefix, d.Through)
-	b.fold(xxh3.HashString(prefix), uint64(d.Through))
+	b.entry.Fold(xxh3.HashString(prefix), uint64(d.Through))
 	return nil
 }
 
@@ -71,13 +72,13 @@ func (b *Broker) forgetDiscards() {
 
 // | (prefix | through | at | moment, from format 5 on)... |
 var discardsSection = section{
-	name: "discards", since: wire.Format3,
-	capture: func(b *Broker) image {
-		list, format := b.discards.List, b.format
+	Name: "discards", Since: wire.Format3,
+	Capture: func(b *Broker) checkpoint.Image {
+		list, format := b.discards.List, b.entry.Format
 		if len(list) == 0 {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			e.Uint(uint64(len(list)))
 			for _, d := range list {
 				e.Bytes([]byte(d.Prefix))
@@ -88,11 +89,11 @@ var discardsSection = section{
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		var list []logread.Discard
 		for range d.List("discards", maxDiscards) {
-			v := logread.Discard{Prefix: string(text(d)), Through: wire.Commit(d.Uint()), At: wire.Commit(d.Uint())}
-			if v.Moment = v.At; b.format >= wire.Format5 {
+			v := logread.Discard{Prefix: string(checkpoint.Text(d)), Through: wire.Commit(d.Uint()), At: wire.Commit(d.Uint())}
+			if v.Moment = v.At; b.entry.Format >= wire.Format5 {
 				v.Moment = wire.Commit(d.Uint())
 			}
 			list = append(list, v)

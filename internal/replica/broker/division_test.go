@@ -23,7 +23,7 @@ func claimOf(index, count uint16, holder uint64) wire.Claim {
 func (p *primary) shareNow(op wire.PositionOp, claim wire.Claim, commit wire.Commit) *wire.Command {
 	m := wire.Position{Op: op, Name: []byte("billing"), Commit: commit, Made: wire.MadeWhenever, Claim: claim}
 	cmd := command("reader", wire.KindPosition, m.Append(nil))
-	cmd.Heard = p.commit
+	cmd.Heard = p.entry.Commit
 	return cmd
 }
 
@@ -49,7 +49,7 @@ func TestTheFirstWorkerReleasesNoRecordOfAnotherShare(t *testing.T) {
 		p.answered(t, p.visitNow(fmt.Sprint("gw", i), newWrite("t", "reading")))
 	}
 	// This worker even brings a position of its own, past all the records.
-	p.expectPositioned(t, p.shareNow(wire.PositionOpen, claimOf(0, shares, 1), p.commit), wire.OK)
+	p.expectPositioned(t, p.shareNow(wire.PositionOpen, claimOf(0, shares, 1), p.entry.Commit), wire.OK)
 	read := 0
 	for index := range uint16(shares) {
 		p.sweepAll()
@@ -61,10 +61,10 @@ func TestTheFirstWorkerReleasesNoRecordOfAnotherShare(t *testing.T) {
 		if read += len(records); result != wire.OK || len(records) == 0 {
 			t.Fatalf("share %d has %d records: %v", index, len(records), result)
 		}
-		p.expectPositioned(t, p.shareNow(wire.PositionAdvance, claim, p.commit), wire.OK)
+		p.expectPositioned(t, p.shareNow(wire.PositionAdvance, claim, p.entry.Commit), wire.OK)
 	}
-	if p.sweepAll(); read != gateways || p.Floor() < p.lastRecord {
-		t.Errorf("the shares read %d of %d records, and then the floor is %d and the last record %d", read, gateways, p.Floor(), p.lastRecord)
+	if p.sweepAll(); read != gateways || p.Floor() < p.entry.LastRecord {
+		t.Errorf("the shares read %d of %d records, and then the floor is %d and the last record %d", read, gateways, p.Floor(), p.entry.LastRecord)
 	}
 }
 
@@ -73,7 +73,7 @@ func TestALateOpenDoesNotTakeAShareBack(t *testing.T) {
 	open := p.shareNow(wire.PositionOpen, first, 0)
 	p.expectPositioned(t, open, wire.OK)
 	p.expectPositioned(t, open, wire.OK)
-	commit := p.shareNow(wire.PositionAdvance, first, p.commit)
+	commit := p.shareNow(wire.PositionAdvance, first, p.entry.Commit)
 	p.expectPositioned(t, p.shareNow(wire.PositionOpen, second, 0), wire.OK)
 	p.requireRestartChangesNothing(t)
 
@@ -84,7 +84,7 @@ func TestALateOpenDoesNotTakeAShareBack(t *testing.T) {
 			t.Errorf("a read by %+v was answered %v, want %v", claim, got, want)
 		}
 	}
-	p.expectPositioned(t, p.shareNow(wire.PositionAdvance, second, p.commit), wire.OK)
+	p.expectPositioned(t, p.shareNow(wire.PositionAdvance, second, p.entry.Commit), wire.OK)
 
 	// An answer without the log must not tell the first reader that it has committed.
 	var a wire.Positioned
@@ -130,7 +130,7 @@ func TestAWorkerWithOneHolderForTwoNamesIsFenced(t *testing.T) {
 			operate := func(op wire.PositionOp, credential, name, prefix string, holder uint64, want wire.Result) {
 				m := wire.Position{Op: op, Name: []byte(name), Prefix: []byte(prefix), Made: wire.MadeWhenever, Claim: claimOf(1, 2, holder)}
 				cmd := command(credential, wire.KindPosition, m.Append(nil))
-				cmd.Heard = p.commit
+				cmd.Heard = p.entry.Commit
 				p.expectPositioned(t, cmd, want)
 			}
 			operate(wire.PositionOpen, "reader", "billing", "meters/", 7, wire.OK)
@@ -166,7 +166,7 @@ func TestALateOpenGivesWayToAFarLaterHolderIfItsSenderCanOutbidThat(t *testing.T
 		open := func(claim wire.Claim) (a wire.Positioned) {
 			m := wire.Position{Op: wire.PositionOpen, Name: []byte("billing"), Made: c.made, Claim: claim, Late: true}
 			cmd := command("reader", wire.KindPosition, m.Append(nil))
-			cmd.Heard = p.commit
+			cmd.Heard = p.entry.Commit
 			if err := a.Decode(wire.Frame(p.commitEntry(cmd.Append(nil)).Answers).Body()); err != nil {
 				t.Fatal(err)
 			}

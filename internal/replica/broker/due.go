@@ -33,7 +33,7 @@ func (b *Broker) Due() Due {
 		return Due{}
 	}
 	d := Due{In: math.MaxInt64}
-	if b.limits.MaxAge > 0 && b.Floor() < b.commit {
+	if b.limits.MaxAge > 0 && b.Floor() < b.entry.Commit {
 		d.Pending, d.In = true, b.untilAged()
 	}
 	if in, holds := b.untilOldEnough(); holds {
@@ -69,7 +69,7 @@ func AppendShutOut(dst []byte) []byte { return (&wire.Command{Kind: kindShutOut}
 
 func (b *Broker) shutOut() {
 	for _, owner := range b.mqttConsumers() {
-		b.mqtt.Excuse(mqttHost{b}, owner, b.elapsed)
+		b.mqtt.Excuse(mqttHost{b}, owner, b.entry.Elapsed)
 	}
 }
 
@@ -77,7 +77,7 @@ func (b *Broker) shutOut() {
 func (b *Broker) untilAged() time.Duration {
 	r := &b.retention
 	if next := sort.Search(len(r.marks), func(i int) bool { return r.marks[i].commit > b.release.cut.commit }); next < len(r.marks) {
-		return b.limits.MaxAge - (b.time - r.marks[next].time)
+		return b.limits.MaxAge - (b.entry.Time - r.marks[next].time)
 	}
-	return max(minMarkTime, (b.time-r.floor.time)/marksPerLog)
+	return max(minMarkTime, (b.entry.Time-r.floor.time)/marksPerLog)
 }

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/fates"
 )
 
@@ -21,24 +22,15 @@ const (
 
 // fleetCall returns the running command, if it is a fleet request.
 func (b *Broker) fleetCall() (call fates.Call, wellFormed bool) {
-	call = fates.Call{FleetRequest: new(wire.FleetRequest), Sender: b.walk.command.Name, At: b.walk.at, Format: b.format}
-	return call, call.Decode(b.walk.command.Body) == nil
-}
-
-// fleetNumbers returns how many commit numbers a command of wire.KindFleet uses.
-func fleetNumbers(cmd *wire.Command) uint64 {
-	var m wire.FleetRequest
-	if m.Decode(cmd.Body) != nil {
-		return 1
-	}
-	return uint64(m.Numbers())
+	call = fates.Call{FleetRequest: new(wire.FleetRequest), Sender: b.entry.Command.Name, At: b.entry.At, Format: b.entry.Format}
+	return call, call.Decode(b.entry.Command.Body) == nil
 }
 
 // fleetRequest runs a command of wire.KindFleet.
 func (b *Broker) fleetRequest(out *[]byte) {
 	call, wellFormed := b.fleetCall()
 	if !wellFormed {
-		b.skip(out)
+		b.entry.SkipMalformed(out)
 		return
 	}
 	b.fates.Advance(b.ExpiryClock(), call.At)
@@ -55,7 +47,7 @@ func (b *Broker) fleetRequest(out *[]byte) {
 	case call.Page == 0:
 		b.fates.ReviewCommand(call.ID, b.expectsConfirmation)
 	}
-	b.fold(uint64(result), uint64(call.At))
+	b.entry.Fold(uint64(result), uint64(call.At))
 	if out != nil {
 		*out = b.answerFleet(*out, call, result, reason)
 	}
@@ -110,11 +102,11 @@ func (b *Broker) storePart(p *wire.FleetPart) (refusal string) {
 		}
 	}
 	for i, ref := range refs[:p.Count] {
-		at, t := b.walk.at+wire.Commit(i), b.topics.pool.Edit(ref)
+		at, t := b.entry.At+wire.Commit(i), b.topics.pool.Edit(ref)
 		b.noteRecord(ref, t, at)
 		b.verdict.add(verdict{commit: at, offset: t.records})
-		b.fold(uint64(ref)<<40+t.records, uint64(at))
-		t.records, t.last, b.lastRecord = t.records+1, at, at
+		b.entry.Fold(uint64(ref)<<40+t.records, uint64(at))
+		t.records, t.last, b.entry.LastRecord = t.records+1, at, at
 	}
 	b.fleetSteps += int(p.Count)
 	return ""
@@ -124,7 +116,7 @@ func (b *Broker) storePart(p *wire.FleetPart) (refusal string) {
 // number for a session, which Judge fills in. Its request number is the recipient's place in the list.
 func (d *Decoder) decodePart(writes []wire.Record, time int64, want func([]byte) bool) []wire.Record {
 	var m wire.FleetRequest
-	if m.Decode(d.walk.command.Body) != nil {
+	if m.Decode(d.walk.Command.Body) != nil {
 		return writes
 	}
 	p, topics := &m.Part, make([]byte, 0, wire.MaxTopic)
@@ -142,23 +134,23 @@ func (d *Decoder) decodePart(writes []wire.Record, time int64, want func([]byte)
 		}
 		writes = append(writes, wire.Record{})
 		r := &writes[len(writes)-1]
-		r.Commit, r.Request, r.Time = d.walk.at+wire.Commit(i), wire.RequestNum(p.First)+wire.RequestNum(i+1), time
-		r.Topic, r.Credential, r.Payload, r.Expiry, r.Headers = topics[start:len(topics):len(topics)], d.walk.command.Name, p.Payload, p.Expiry, m.Headers
+		r.Commit, r.Request, r.Time = d.walk.At+wire.Commit(i), wire.RequestNum(p.First)+wire.RequestNum(i+1), time
+		r.Topic, r.Credential, r.Payload, r.Expiry, r.Headers = topics[start:len(topics):len(topics)], d.walk.Command.Name, p.Payload, p.Expiry, m.Headers
 	}
 	return writes
 }
 
 // handOver runs a command of wire.KindHandOver.
 func (b *Broker) handOver(out *[]byte) {
-	list := wire.HandOver(b.walk.command.Body)
+	list := wire.HandOver(b.entry.Command.Body)
 	a := wire.FleetAnswer{Result: wire.OK, Clock: b.ExpiryClock(), Data: make([]byte, list.Len())}
-	b.fates.Advance(a.Clock, b.walk.at)
-	if skipped, ok := list.Skipped(b.format); ok {
+	b.fates.Advance(a.Clock, b.entry.At)
+	if skipped, ok := list.Skipped(b.entry.Format); ok {
 		a.Data = nil
-		b.fold(uint64(b.fates.Skip(skipped)), skipped.Reader)
-	} else if note, ok := list.ListingNote(b.format); ok {
+		b.entry.Fold(uint64(b.fates.Skip(skipped)), skipped.Reader)
+	} else if note, ok := list.ListingNote(b.entry.Format); ok {
 		a.Data = nil
-		b.fold(uint64(b.fates.Note(note)), note.Reader)
+		b.entry.Fold(uint64(b.fates.Note(note)), note.Reader)
 	}
 	b.fleetSteps += len(a.Data)
 	for i := range a.Data {
@@ -166,7 +158,7 @@ func (b *Broker) handOver(out *[]byte) {
 			b.fates.PrefetchHandOvers(list, i, min(i+groupSize, len(a.Data)))
 		}
 		a.Data[i] = byte(b.fates.HandOver(list.At(i)))
-		b.fold(uint64(a.Data[i]), uint64(i))
+		b.entry.Fold(uint64(a.Data[i]), uint64(i))
 	}
 	if out != nil {
 		*out = a.Append(*out)
@@ -176,13 +168,13 @@ func (b *Broker) handOver(out *[]byte) {
 // appraiseFleet rates a command of either kind. Gateways must be able to read their commands
 // on a full disk, which that helps to empty, and an operator to call one off.
 func (b *Broker) appraiseFleet() Use {
-	if b.walk.command.Kind == wire.KindFleet {
+	if b.entry.Command.Kind == wire.KindFleet {
 		if call, wellFormed := b.fleetCall(); wellFormed && call.Op == wire.FleetCancel {
 			return Unblocks
 		}
 		return SomeUse
 	}
-	list := wire.HandOver(b.walk.command.Body)
+	list := wire.HandOver(b.entry.Command.Body)
 	if reports, changes := b.reportsRead(); changes {
 		return Frees
 	} else if reports {
@@ -198,14 +190,14 @@ func (b *Broker) appraiseFleet() Use {
 
 // reportsRead says whether the running command only reports a gateway's HTTPS read, and whether that would change anything.
 func (b *Broker) reportsRead() (reports, changes bool) {
-	if b.walk.command.Kind != wire.KindHandOver {
+	if b.entry.Command.Kind != wire.KindHandOver {
 		return false, false
 	}
-	list := wire.HandOver(b.walk.command.Body)
-	if skipped, ok := list.Skipped(b.format); ok {
+	list := wire.HandOver(b.entry.Command.Body)
+	if skipped, ok := list.Skipped(b.entry.Format); ok {
 		return true, b.fates.WouldSkip(skipped)
 	}
-	note, ok := list.ListingNote(b.format)
+	note, ok := list.ListingNote(b.entry.Format)
 	return ok, ok && b.fates.WouldNote(note)
 }
 
@@ -216,7 +208,7 @@ func (b *Broker) peekFleet(dst []byte) []byte {
 		return (&wire.FleetAnswer{Result: wire.OK}).Append(dst)
 	}
 	call, wellFormed := b.fleetCall()
-	if b.walk.command.Kind == wire.KindFleet && wellFormed && call.Op == wire.FleetStatus && b.table.Frozen() && b.fates.Has(call.ID) && !b.uncheckedRevocation() {
+	if b.entry.Command.Kind == wire.KindFleet && wellFormed && call.Op == wire.FleetStatus && b.table.Frozen() && b.fates.Has(call.ID) && !b.uncheckedRevocation() {
 		return b.answerFleet(dst, call, wire.OK, "")
 	}
 	return (&wire.FleetAnswer{Token: call.Token, Result: wire.RetryLater}).Append(dst)
@@ -227,8 +219,8 @@ func (b *Broker) confirmCommands(gateway string, over scope, from wire.Commit, p
 	if gateway == "" || !b.fates.Awaits() {
 		return
 	}
-	b.fates.Advance(b.ExpiryClock(), b.walk.at)
-	settled := b.fates.Confirm(b.format, []byte(gateway), from, p.Commit, p.Unhanded, func(topic []byte, commit wire.Commit) fates.Passage {
+	b.fates.Advance(b.ExpiryClock(), b.entry.At)
+	settled := b.fates.Confirm(b.entry.Format, []byte(gateway), from, p.Commit, p.Unhanded, func(topic []byte, commit wire.Commit) fates.Passage {
 		if !over.covers(topic) {
 			return fates.NotCovered
 		}
@@ -238,7 +230,7 @@ func (b *Broker) confirmCommands(gateway string, over scope, from wire.Commit, p
 		return fates.Read
 	})
 	b.fleetSteps += settled
-	b.fold(uint64(settled), uint64(p.Commit))
+	b.entry.Fold(uint64(settled), uint64(p.Commit))
 }
 
 // mayBeGone reports whether a gateway that comes to a record now may not be given it.
@@ -279,13 +271,13 @@ const reviewEvery, reviewsPerStep = 10 * time.Microsecond, 4
 // reviewFates tells the table an entry's time, and gives the entry's share of the work to a review of fleet commands' recipients.
 func (b *Broker) reviewFates(elapsed time.Duration, empty bool) {
 	steps := b.fleetSteps
-	if b.format < wire.Format6 {
+	if b.entry.Format < wire.Format6 {
 		steps = 0
 	}
 	if b.fleetSteps = 0; b.fates.Empty() {
 		return
 	}
-	if b.fates.Advance(b.ExpiryClock(), b.commit); !b.Reviewing() {
+	if b.fates.Advance(b.ExpiryClock(), b.entry.Commit); !b.Reviewing() {
 		return
 	}
 	n := fates.ReviewStep
@@ -296,12 +288,12 @@ func (b *Broker) reviewFates(elapsed time.Duration, empty bool) {
 }
 
 var fleetSection = section{
-	name: "fleet", since: wire.Format5, share: 1,
-	capture: func(b *Broker) image {
-		if s := b.fates.Snapshot(b.format); s != nil {
-			return image{write: s.Encode}
+	Name: "fleet", Since: wire.Format5, Share: 1,
+	Capture: func(b *Broker) checkpoint.Image {
+		if s := b.fates.Snapshot(b.entry.Format); s != nil {
+			return checkpoint.Image{Write: s.Encode}
 		}
-		return image{}
+		return checkpoint.Image{}
 	},
-	load: func(b *Broker, d *flat.Decoder) { b.fates.Decode(d, b.format) },
+	Load: func(b *Broker, d *flat.Decoder) { b.fates.Decode(d, b.entry.Format) },
 }

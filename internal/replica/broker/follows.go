@@ -12,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // A gateway that was issued the right to follow a prefix is a reader of that prefix
@@ -120,16 +121,16 @@ func (b *Broker) follow(body []byte) error {
 			f.Prefixes = append(f.Prefixes, string(c.Text()))
 		}
 		if c.Short() {
-			b.malformed++
+			b.entry.Malformed++
 			return fmt.Errorf("%w: a follower is cut short", wire.ErrMalformed)
 		}
 		if b.endsHold(f) {
 			f.Prefixes = nil
 		}
-		if err := b.setFollower(hold{f, b.walk.at}, b.limitOf(capacity.Holds)); err != nil {
+		if err := b.setFollower(hold{f, b.entry.At}, b.limitOf(capacity.Holds)); err != nil {
 			return err
 		}
-		b.fold(xxh3.HashString(f.Name), f.Issued)
+		b.entry.Fold(xxh3.HashString(f.Name), f.Issued)
 	}
 	if from <= b.follows.told.Size {
 		b.follows.told = to
@@ -163,7 +164,7 @@ func (b *Broker) setFollower(f hold, limit int) error {
 // beginHold notes that a gateway is owed nothing from before the running command.
 func (b *Broker) beginHold(gateway string) {
 	if ref := b.follows.find(gateway); ref != 0 {
-		b.follows.pool.Edit(ref).since = b.walk.at
+		b.follows.pool.Edit(ref).since = b.entry.At
 	}
 }
 
@@ -181,7 +182,7 @@ func (b *Broker) heldSince(gateway, prefix string) wire.Commit {
 	overlaps := func(position string) bool {
 		return strings.HasPrefix(prefix, position) || strings.HasPrefix(position, prefix)
 	}
-	if b.format < wire.Format4 || ref == 0 || slices.ContainsFunc(b.consumers.prefixesOf(gateway), overlaps) {
+	if b.entry.Format < wire.Format4 || ref == 0 || slices.ContainsFunc(b.consumers.prefixesOf(gateway), overlaps) {
 		return 0
 	}
 	for followed := range b.follows.prefixes(ref) {
@@ -340,21 +341,21 @@ func (s *follows) followed(gateway, prefix string) *string {
 
 // | told: size | hash 8 | holds: see holdStore.capture |
 var followsSection = section{
-	name: "follows", since: wire.Format3, share: 2,
-	capture: func(b *Broker) image {
+	Name: "follows", Since: wire.Format3, Share: 2,
+	Capture: func(b *Broker) checkpoint.Image {
 		if b.follows.len() == 0 && b.follows.told == (RegisterMark{}) {
-			return image{}
+			return checkpoint.Image{}
 		}
-		holds, told := b.follows.capture(b.format), b.follows.told
-		return image{release: holds.release, write: func(e *flat.Encoder) {
+		holds, told := b.follows.capture(b.entry.Format), b.follows.told
+		return checkpoint.Image{Release: holds.Release, Write: func(e *flat.Encoder) {
 			e.Uint(told.Size)
 			e.Word(told.Hash)
-			holds.write(e)
+			holds.Write(e)
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		b.follows.told = RegisterMark{d.Uint(), d.Word()}
-		b.follows.load(d, b.format)
+		b.follows.load(d, b.entry.Format)
 		if ref := b.follows.reindex(); ref != 0 {
 			d.Fail("follower %q appears twice", b.follows.at(ref).Name)
 		}

@@ -30,7 +30,7 @@ func (p *primary) put(t *testing.T, topic string) wire.Commit {
 func (p *primary) operate(t *testing.T, owner string, gateway bool, op wire.PositionOp, prefix string, commit wire.Commit) {
 	t.Helper()
 	cmd := command(owner, wire.KindPosition, (&wire.Position{Op: op, Name: []byte(owner), Prefix: []byte(prefix), Commit: commit}).Append(nil))
-	cmd.Heard, cmd.Gateway = p.commit, gateway
+	cmd.Heard, cmd.Gateway = p.entry.Commit, gateway
 	if result := p.positioned(t, cmd); result != wire.OK {
 		t.Fatalf("operation %d of %s gave %v", op, owner, result)
 	}
@@ -40,7 +40,7 @@ func (p *primary) operate(t *testing.T, owner string, gateway bool, op wire.Posi
 func (p *primary) readUp(t *testing.T, owner string, gateway bool, prefix string) {
 	t.Helper()
 	p.operate(t, owner, gateway, wire.PositionOpen, prefix, 0)
-	p.operate(t, owner, gateway, wire.PositionAdvance, prefix, p.commit)
+	p.operate(t, owner, gateway, wire.PositionAdvance, prefix, p.entry.Commit)
 	p.pass(2 * time.Second)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // A forgotten prefix had records released up to some number, and it is no longer
@@ -115,6 +116,6 @@ func (f *forgotten) decodeTopics(d *flat.Decoder, format wire.Format) {
 	}
 	f.listed = d.Bool()
 	for range d.List("deleted topics", maxListed) {
-		f.topics = append(f.topics, deletedTopic{string(text(d)), wire.Commit(d.Uint())})
+		f.topics = append(f.topics, deletedTopic{string(checkpoint.Text(d)), wire.Commit(d.Uint())})
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Format returns the format of the last entry applied.
-func (b *Broker) Format() wire.Format { return b.format }
+func (b *Broker) Format() wire.Format { return b.entry.Format }
 
 // Err returns why the broker has stopped, or nil. It stops at a command that it
 // does not know, since passing over one could make it differ from its peers.
@@ -17,28 +17,28 @@ func (b *Broker) Err() error { return b.err }
 
 // enterFormat takes the state through each format up to that of the entry being applied.
 func (b *Broker) enterFormat(format wire.Format) {
-	if (b.format == wire.Format2 || b.format == wire.Format3) && format >= wire.Format6 {
+	if (b.entry.Format == wire.Format2 || b.entry.Format == wire.Format3) && format >= wire.Format6 {
 		b.awaitRegister()
 	}
-	if b.format >= wire.Format2 && b.format < wire.Format5 && format >= wire.Format6 { // format 1 had no deadlines
+	if b.entry.Format >= wire.Format2 && b.entry.Format < wire.Format5 && format >= wire.Format6 { // format 1 had no deadlines
 		b.allowForUpgradeStop()
 	}
-	if b.format < wire.Format2 && format >= wire.Format2 {
+	if b.entry.Format < wire.Format2 && format >= wire.Format2 {
 		b.enterFormat2()
 	}
-	if b.format < wire.Format3 && format >= wire.Format3 {
+	if b.entry.Format < wire.Format3 && format >= wire.Format3 {
 		b.enterFormat3()
 	}
-	if b.format < wire.Format4 && format >= wire.Format4 {
+	if b.entry.Format < wire.Format4 && format >= wire.Format4 {
 		b.enterFormat4()
 	}
-	if b.format < wire.Format5 && format >= wire.Format5 {
+	if b.entry.Format < wire.Format5 && format >= wire.Format5 {
 		b.enterFormat5()
 	}
-	if b.format < wire.Format6 && format >= wire.Format6 {
+	if b.entry.Format < wire.Format6 && format >= wire.Format6 {
 		b.enterFormat6()
 	}
-	if b.format < wire.Format7 && format >= wire.Format7 {
+	if b.entry.Format < wire.Format7 && format >= wire.Format7 {
 		b.enterFormat7()
 	}
 }
@@ -46,37 +46,37 @@ func (b *Broker) enterFormat(format wire.Format) {
 // enterFormat2 runs once, before the commands of the first entry in format 2.
 // It carries the state of format 1 over to the new rules.
 func (b *Broker) enterFormat2() {
-	b.format = wire.Format2
-	b.tags.began = b.commit
+	b.entry.Format = wire.Format2
+	b.tags.began = b.entry.Commit
 	b.upgradeRevocations()
 	b.beginReleasing()
 	if b.limits.Topics == defaultTopics1 {
 		b.limits.Topics = DefaultLimits().Topics // half of it is now kept for first topics
 	}
 	tablehook.Of(b.table).Upgrade()
-	b.fold(uint64(b.format), uint64(b.commit))
+	b.entry.Fold(uint64(b.entry.Format), uint64(b.entry.Commit))
 }
 
 // enterFormat3 runs once, before the commands of the first entry in format 3.
 // It carries the state of format 2 over to the new rules.
 func (b *Broker) enterFormat3() {
-	b.format = wire.Format3
-	b.fold(uint64(b.format), uint64(b.commit))
+	b.entry.Format = wire.Format3
+	b.entry.Fold(uint64(b.entry.Format), uint64(b.entry.Commit))
 }
 
 // enterFormat4 runs once, before the commands of the first entry in format 4.
 // It carries the state of format 3 over to the new rules.
 func (b *Broker) enterFormat4() {
-	b.format = wire.Format4
+	b.entry.Format = wire.Format4
 	tablehook.Of(b.table).Revise()
-	b.follows.beginAll(b.commit)
-	b.fold(uint64(b.format), uint64(b.commit))
+	b.follows.beginAll(b.entry.Commit)
+	b.entry.Fold(uint64(b.entry.Format), uint64(b.entry.Commit))
 }
 
 // enterFormat5 runs once, before the commands of the first entry in format 5.
 // It carries the state of format 4 over to the new rules.
 func (b *Broker) enterFormat5() {
-	b.format = wire.Format5
+	b.entry.Format = wire.Format5
 	tablehook.Of(b.table).CompactSnapshots()
 	b.letBareTicketsRunOut()
 	b.doubtUncountedJumps()
@@ -84,28 +84,28 @@ func (b *Broker) enterFormat5() {
 	b.replaceWaivers()
 	b.adoptFilters()
 	b.beginDating()
-	b.anchors.since = b.commit
-	b.fold(uint64(b.format), uint64(b.commit))
+	b.anchors.since = b.entry.Commit
+	b.entry.Fold(uint64(b.entry.Format), uint64(b.entry.Commit))
 }
 
 // enterFormat6 runs once, before the commands of the first entry in format 6.
 // It carries the state of format 5 over to the new rules.
 func (b *Broker) enterFormat6() {
-	b.format = wire.Format6
+	b.entry.Format = wire.Format6
 	b.withdrawUndatedAcceptances()
 	tablehook.Of(b.table).KeepStranded()
-	b.fold(uint64(b.format), uint64(b.commit))
+	b.entry.Fold(uint64(b.entry.Format), uint64(b.entry.Commit))
 }
 
 // enterFormat7 runs once, before the commands of the first entry in format 7.
 // It carries the state of format 6 over to the new rules.
 func (b *Broker) enterFormat7() {
-	b.format = wire.Format7
-	b.fold(uint64(b.format), uint64(b.commit))
+	b.entry.Format = wire.Format7
+	b.entry.Fold(uint64(b.entry.Format), uint64(b.entry.Commit))
 }
 
-// stopAtUnknown stops at the command that b.walk is at.
+// stopAtUnknown stops at the command that b.entry.Step is at.
 func (b *Broker) stopAtUnknown() {
 	b.err = fmt.Errorf("op %d holds a command of kind %d, which this build does not know in format %d: upgrade this replica",
-		b.op, b.walk.command.Kind, b.format)
+		b.entry.Op, b.entry.Command.Kind, b.entry.Format)
 }

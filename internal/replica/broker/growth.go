@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // The commands that size the tables, from format 5 on. Package capacity decides what they say.
@@ -64,7 +65,7 @@ func readSizes(c *wire.Cursor) (sizes capacity.Sizes) {
 
 // growthCommand runs one of the two commands above.
 func (b *Broker) growthCommand() error {
-	c, first := wire.NewCursor(b.walk.command.Body), b.walk.command.Kind == kindFirstLimits
+	c, first := wire.NewCursor(b.entry.Command.Body), b.entry.Command.Kind == kindFirstLimits
 	var values limitValues
 	var g Growth
 	if first {
@@ -77,7 +78,7 @@ func (b *Broker) growthCommand() error {
 	err := c.Finish("a command that sizes the tables")
 	switch {
 	case err != nil:
-		b.malformed++
+		b.entry.Malformed++
 	case !first:
 		err = b.grow(g.Others)
 	case !b.configured:
@@ -103,7 +104,7 @@ func (b *Broker) grow(planned capacity.Sizes) error {
 			limits.Topics, b.growth.Automatic = limit, b.growth.Automatic|FieldTopics
 		default:
 			b.growth.Others[t] = limit
-			b.fold(uint64(t), uint64(limit))
+			b.entry.Fold(uint64(t), uint64(limit))
 		}
 	}
 	return b.configure(limits)
@@ -111,7 +112,7 @@ func (b *Broker) grow(planned capacity.Sizes) error {
 
 // setLimits is configure for an operator, who has set some of the fields.
 func (b *Broker) setLimits(limits Limits, fields Fields) error {
-	if b.format < wire.Format5 {
+	if b.entry.Format < wire.Format5 {
 		if limits.Receipts == Automatic || limits.Topics == Automatic {
 			return errors.New("a limit can grow by itself only once the cluster is in format 5; finish the upgrade first")
 		}
@@ -136,7 +137,7 @@ func (b *Broker) setLimits(limits Limits, fields Fields) error {
 
 // fixed reports whether a field of Limits may not grow by itself, given whether it has its default value.
 func (b *Broker) fixed(field Fields, isDefault bool) bool {
-	return b.format < wire.Format5 || b.growth.Fixed&field != 0 || b.growth.Automatic&field == 0 && !isDefault
+	return b.entry.Format < wire.Format5 || b.growth.Fixed&field != 0 || b.growth.Automatic&field == 0 && !isDefault
 }
 
 func (b *Broker) topicsFixed() bool {
@@ -173,7 +174,7 @@ func lessReserve(limit int) int { return limit - limit/8 }
 // Gauges says how full the tables are, in a few nanoseconds.
 func (b *Broker) Gauges() capacity.Gauges {
 	other := func(t capacity.Table, used int) capacity.Gauge {
-		return capacity.Gauge{Used: used, Limit: b.limitOf(t), Fixed: b.format < wire.Format5}
+		return capacity.Gauge{Used: used, Limit: b.limitOf(t), Fixed: b.entry.Format < wire.Format5}
 	}
 	return capacity.Gauges{
 		capacity.Receipts: {
@@ -189,20 +190,20 @@ func (b *Broker) Gauges() capacity.Gauges {
 
 // | fixed | automatic | a limit for each capacity.Table |
 var growthSection = section{
-	name: "capacity", since: wire.Format5,
-	capture: func(b *Broker) image {
+	Name: "capacity", Since: wire.Format5,
+	Capture: func(b *Broker) checkpoint.Image {
 		g := b.growth
 		if g == (Growth{}) {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			e.Uints(uint64(g.Fixed), uint64(g.Automatic))
 			for _, limit := range g.Others {
 				e.Uint(uint64(limit))
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		g := &b.growth
 		g.Fixed, g.Automatic = Fields(d.AtMost("a set of limits", uint64(growable))), Fields(d.AtMost("a set of limits", uint64(growable)))
 		for t, most := range capacity.Largest() {

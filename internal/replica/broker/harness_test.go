@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -66,9 +67,9 @@ func seal(previous vsr.Header, now time.Duration, numbers int, body []byte) vsr.
 }
 
 func numbersOf(commands []byte) (n int) {
-	var w walker
-	for w.over(commands, 1, 1<<62); w.next(); {
-		n += int(w.numbers)
+	var w apply.Walker
+	for w.Over(commands, 1, 1<<62); w.Next(); {
+		n += int(w.Numbers)
 	}
 	return n
 }
@@ -140,7 +141,7 @@ func readAll(t failer, r *logread.Reader, request wire.Fetch) (records []wire.Re
 	}
 }
 
-func checkpoint(t failer, b *Broker) []byte {
+func checkpointOf(t failer, b *Broker) []byte {
 	t.Helper()
 	var buf bytes.Buffer
 	if n, err := b.Snapshot().WriteTo(&buf); err != nil || n != int64(buf.Len()) {
@@ -152,7 +153,7 @@ func checkpoint(t failer, b *Broker) []byte {
 // restart passes b through a checkpoint.
 func restart(t failer, b *Broker) {
 	t.Helper()
-	loaded, err := Load(bytes.NewReader(checkpoint(t, b)))
+	loaded, err := Load(bytes.NewReader(checkpointOf(t, b)))
 	if err != nil {
 		t.Fatalf("%v", err)
 	}
@@ -161,7 +162,7 @@ func restart(t failer, b *Broker) {
 
 func requireSameState(t failer, a, b *Broker) {
 	t.Helper()
-	if a.Digest() != b.Digest() || !bytes.Equal(checkpoint(t, a), checkpoint(t, b)) {
+	if a.Digest() != b.Digest() || !bytes.Equal(checkpointOf(t, a), checkpointOf(t, b)) {
 		t.Fatalf("replicas differ:\n%+v\n%+v", a.Stats(), b.Stats())
 	}
 }

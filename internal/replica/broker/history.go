@@ -11,6 +11,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // A group goes back in time only by an operator's command, which begins a new history in its log.
@@ -111,7 +112,7 @@ func AppendConfirmDisks(dst []byte) []byte {
 
 // historyCommand runs one of those commands.
 func (b *Broker) historyCommand() (err error) {
-	cmd, at, l := &b.walk.command, b.walk.at, &b.lineage
+	cmd, at, l := &b.entry.Command, b.entry.At, &b.lineage
 	name, remakes := decodeRemake(cmd)
 	switch c := wire.NewCursor(cmd.Body); {
 	case cmd.Kind == kindBeginHistory && c.Len() == 40 && len(b.skips) > 0 && b.skips[len(b.skips)-1].To == at-1:
@@ -119,8 +120,8 @@ func (b *Broker) historyCommand() (err error) {
 	case remakes:
 		err = b.remakeName(name)
 	case cmd.Kind == kindFinishRestore && c.Len() >= 9 && c.Len() <= 9+wire.MaxReportsSize:
-		if l.Unfinished && b.format >= wire.Format6 {
-			l.finished = b.time
+		if l.Unfinished && b.entry.Format >= wire.Format6 {
+			l.finished = b.entry.Time
 		}
 		err = l.finish(c.Commit(), c.U8() != 0, wire.Prefixes(cmd.Body[9:]))
 		if err == nil && l.Cancelled == l.History.Began {
@@ -133,13 +134,13 @@ func (b *Broker) historyCommand() (err error) {
 	case cmd.Kind == kindConfirmDisks && c.Len() == 0:
 		l.PutBack, l.Confirmed = PutBack{}, at
 	default:
-		b.malformed++
+		b.entry.Malformed++
 		return fmt.Errorf("%w: a command of kind %d with a body of %d bytes", wire.ErrMalformed, cmd.Kind, len(cmd.Body))
 	}
 	if l.Lineage != (Lineage{}) {
 		l.doubted = max(l.doubted, uint64(max(0, b.date().UnixNano())))
 	}
-	b.fold(uint64(l.Undecided^l.Cancelled<<1), uint64(l.PutBack.Seen^l.Confirmed)+uint64(wire.Flag(l.Unfinished, 1)))
+	b.entry.Fold(uint64(l.Undecided^l.Cancelled<<1), uint64(l.PutBack.Seen^l.Confirmed)+uint64(wire.Flag(l.Unfinished, 1)))
 	return err
 }
 
@@ -156,9 +157,9 @@ func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit) {
 			l.lastWritten = append(l.lastWritten, lastWrite{t.Name, t.Last})
 		}
 	}
-	l.PutBack, l.Confirmed = PutBack{}, b.walk.at
+	l.PutBack, l.Confirmed = PutBack{}, b.entry.At
 	b.fates.Salvage(shared)
-	b.table.Disown(b.walk.at)
+	b.table.Disown(b.entry.At)
 	b.disownMQTT()
 	_ = b.lineups.CallOff(b.lineups.Given) // it fails if none is planned
 }
@@ -194,13 +195,13 @@ func (b *Broker) adoptOldRestore() {
 // | id 16 | parent 16 | unfinished | doubted | shared | end | began | undecided | cancelled | put back: shared, seen | confirmed | (shared | end) x 4 | deleted names |
 // | reports | (topic | last)... | finished, from format 6 on |
 var lineageSection = section{
-	name: "lineage", since: wire.Format5,
-	capture: func(b *Broker) image {
-		l, format := b.lineage, b.format
+	Name: "lineage", Since: wire.Format5,
+	Capture: func(b *Broker) checkpoint.Image {
+		l, format := b.lineage, b.entry.Format
 		if l.Lineage == (Lineage{}) {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			e.Raw(l.History.ID[:])
 			e.Raw(l.History.Parent[:])
 			e.Bool(l.Unfinished)
@@ -223,21 +224,21 @@ var lineageSection = section{
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		l := &b.lineage
 		l.History.ID, l.History.Parent, l.Unfinished, l.doubted = d.Key(), d.Key(), d.Bool(), d.Uint()
 		for _, n := range l.numbers() {
-			*n = wire.Commit(d.AtMost("a commit number of the lineage", uint64(b.commit)))
+			*n = wire.Commit(d.AtMost("a commit number of the lineage", uint64(b.entry.Commit)))
 		}
 		for range d.List("deleted names", maxDeletedNames) {
-			l.deleted = append(l.deleted, string(text(d)))
+			l.deleted = append(l.deleted, string(checkpoint.Text(d)))
 		}
 		l.Reports = wire.Prefixes(d.Bytes("the prefixes of reports", wire.MaxReportsSize))
-		for range d.List("topics of the last entries", uint64(b.commit)) {
-			l.lastWritten = append(l.lastWritten, lastWrite{string(text(d)), wire.Commit(d.Uint())})
+		for range d.List("topics of the last entries", uint64(b.entry.Commit)) {
+			l.lastWritten = append(l.lastWritten, lastWrite{string(checkpoint.Text(d)), wire.Commit(d.Uint())})
 		}
-		if b.format >= wire.Format6 {
-			l.finished = time.Duration(bounded(d))
+		if b.entry.Format >= wire.Format6 {
+			l.finished = time.Duration(checkpoint.Bounded(d))
 		}
 	},
 }

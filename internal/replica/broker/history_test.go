@@ -77,7 +77,7 @@ func TestADecisionOnCommandsIsFinalAndOutlastsTheNextRestore(t *testing.T) {
 func TestASecondSalvageLeavesTheFirstOnesLastEntriesUncertain(t *testing.T) {
 	p := releasingPrimary()
 	p.put(t, "commands/gw-7/valves")
-	shared := p.commit
+	shared := p.entry.Commit
 	last := p.put(t, "commands/gw-7/valves")
 	p.salvageAfter(shared)
 	p.goBack()

@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // holdStore keeps the holds packed, in about 65 bytes each and without pointers, since every gateway may have one. They
@@ -133,9 +134,9 @@ func (s *holdStore) set(ref flat.Ref, f *Follower) {
 //
 //	before format 5: | count | (name | issued | prefixes | since, from format 4 on)... |
 //	from then on:    | count | (text | issued | since)... |
-func (s *holdStore) capture(format wire.Format) image {
+func (s *holdStore) capture(format wire.Format) checkpoint.Image {
 	view, texts := s.pool.Freeze(), s.texts
-	return image{release: view.Release, write: func(e *flat.Encoder) {
+	return checkpoint.Image{Release: view.Release, Write: func(e *flat.Encoder) {
 		e.Uint(uint64(view.Last()))
 		var before packedHold
 		for _, p := range view.Drain() {
@@ -165,11 +166,11 @@ func (p *packedHold) encodeUnpacked(e *flat.Encoder, text holdText, format wire.
 
 // decodeUnpacked reads what encodeUnpacked wrote, and appends the text to dst.
 func (p *packedHold) decodeUnpacked(dst []byte, d *flat.Decoder, format wire.Format) []byte {
-	name := string(text(d))
+	name := string(checkpoint.Text(d))
 	p.issued = d.Uint()
 	var prefixes []string
 	for range d.List("followed prefixes", math.MaxUint8) {
-		prefixes = append(prefixes, string(text(d)))
+		prefixes = append(prefixes, string(checkpoint.Text(d)))
 	}
 	if format >= wire.Format4 {
 		p.since = wire.Commit(d.Uint())

@@ -5,6 +5,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/offsets"
 )
@@ -24,20 +25,20 @@ type kafkaCall struct {
 // newKafkaCall returns nil unless the running command is a whole one.
 func newKafkaCall(b *Broker) *kafkaCall {
 	k := &kafkaCall{b: b, answer: wire.KafkaAnswer{Result: wire.OK}}
-	if k.Decode(b.walk.command.Body) != nil || b.format < k.Format() || b.walk.command.Gateway {
+	if k.Decode(b.entry.Command.Body) != nil || b.entry.Format < k.Format() || b.entry.Command.Gateway {
 		return nil
 	}
 	if b.uncheckedRevocation() {
 		k.answer.Result = wire.RetryLater
 	}
-	k.source = offsets.Source{Owner: string(b.walk.command.Name), Prefix: k.Prefix, Count: k.Shares}
+	k.source = offsets.Source{Owner: string(b.entry.Command.Name), Prefix: k.Prefix, Count: k.Shares}
 	return k
 }
 
 func applyKafka(b *Broker, out *[]byte) {
 	k := newKafkaCall(b)
 	if k == nil {
-		b.skip(out)
+		b.entry.SkipMalformed(out)
 		return
 	}
 	if k.Take && k.answer.Result == wire.OK {
@@ -45,7 +46,7 @@ func applyKafka(b *Broker, out *[]byte) {
 	}
 	k.decide()
 	k.store()
-	b.fold(xxh3.HashString(k.Name), uint64(k.answer.Result)+uint64(len(k.changed))<<8)
+	b.entry.Fold(xxh3.HashString(k.Name), uint64(k.answer.Result)+uint64(len(k.changed))<<8)
 	if out != nil {
 		*out = k.answer.Append(*out)
 	}
@@ -53,7 +54,7 @@ func applyKafka(b *Broker, out *[]byte) {
 
 // peekKafka answers a command that is not being logged. A fetch that concerns no consumer group goes ahead without the log.
 func peekKafka(b *Broker, dst []byte) []byte {
-	if k := newKafkaCall(b); k != nil && !k.Take && b.walk.command.Heard <= b.commit {
+	if k := newKafkaCall(b); k != nil && !k.Take && b.entry.Command.Heard <= b.entry.Commit {
 		if k.decide(); len(k.changed) == 0 || k.changed[0].Name == "" {
 			return k.answer.Append(dst)
 		}
@@ -238,8 +239,8 @@ func (k *kafkaCall) commit() {
 			through = k.b.views.Shared(wire.Place{After: through}, k.b.skips)
 		}
 		through = max(through, 1) // a read after 0 would hide losses, and 1 is never a record
-		rewinds := k.b.format >= wire.Format6 && !k.made && s.Rewinds(max(through, k.origin()), k.Serial)
-		if gap, unfetched := s.Gap(through); through > k.b.commit || rewinds && !item.Lost && !k.canHold(max(through, k.origin())) {
+		rewinds := k.b.entry.Format >= wire.Format6 && !k.made && s.Rewinds(max(through, k.origin()), k.Serial)
+		if gap, unfetched := s.Gap(through); through > k.b.entry.Commit || rewinds && !item.Lost && !k.canHold(max(through, k.origin())) {
 			outcome.Result = wire.Invalid
 		} else if unfetched {
 			outcome = wire.KafkaPlace{Result: wire.Gap, Place: k.b.views.Place(gap.After), Bound: gap.Through}
@@ -264,12 +265,12 @@ func (k *kafkaCall) fetched() {
 		news := false
 		for _, item := range k.Items {
 			s, span := &g.Shares[item.Share], offsets.Span{After: item.After, Through: item.Through}
-			if item.Through > k.b.commit || k.b.isLost(wire.Place{View: item.View, After: item.Through}) {
+			if item.Through > k.b.entry.Commit || k.b.isLost(wire.Place{View: item.View, After: item.Through}) {
 				k.answer.Result, k.changed = wire.Invalid, nil
 				return
 			}
 			if item.Lost && g.Name != "" && item.Through > max(s.Position, s.Loss.Through) && k.mayHaveLost(g, item.Share) {
-				s.Loss, news = offsets.Loss{Through: item.Through, At: k.b.time}, true
+				s.Loss, news = offsets.Loss{Through: item.Through, At: k.b.entry.Time}, true
 			}
 			if !s.Covers(span) {
 				*s, news = s.Fetch(span, item.Last), true
@@ -311,7 +312,7 @@ func (k *kafkaCall) resume() {
 	whole := max(k.b.release.ledger.prefix([]byte(k.Prefix)).released, 1) // no record above here has been released
 	for _, item := range k.Items {
 		place := wire.Place{After: item.After}
-		if item.After <= k.b.commit && !k.b.isLost(place) {
+		if item.After <= k.b.entry.Commit && !k.b.isLost(place) {
 			place = k.b.views.Place(item.After)
 		}
 		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.NotFound, Place: place, Bound: whole})
@@ -337,7 +338,7 @@ func (k *kafkaCall) resume() {
 func (k *kafkaCall) store() {
 	b := k.b
 	for _, g := range k.changed {
-		g.Used = b.walk.at
+		g.Used = b.entry.At
 		b.kafka.Put(g)
 		for _, item := range k.Items {
 			ref, to := k.position(g.Name, item.Share), g.Shares[item.Share].Position
@@ -347,7 +348,7 @@ func (k *kafkaCall) store() {
 				}
 				b.advanceConsumer(ref, wire.Place{After: to})
 				b.showPosition(ref)
-				b.fold(uint64(item.Share), uint64(to))
+				b.entry.Fold(uint64(item.Share), uint64(to))
 			}
 		}
 	}
@@ -359,7 +360,7 @@ func (c *consumer) kafkaSource() offsets.Source {
 }
 
 var kafkaSection = section{
-	name: "kafka", since: wire.Format5,
-	capture: func(b *Broker) image { return image{write: b.kafka.Capture(b.format)} },
-	load:    func(b *Broker, d *flat.Decoder) { b.kafka = offsets.Decode(d, b.format, b.commit) },
+	Name: "kafka", Since: wire.Format5,
+	Capture: func(b *Broker) checkpoint.Image { return checkpoint.Image{Write: b.kafka.Capture(b.entry.Format)} },
+	Load:    func(b *Broker, d *flat.Decoder) { b.kafka = offsets.Decode(d, b.entry.Format, b.entry.Commit) },
 }

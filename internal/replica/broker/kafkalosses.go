@@ -74,7 +74,7 @@ func (k *kafkaCall) canHold(after wire.Commit) bool {
 // rewindConsumer lowers a position, which then counts as new.
 func (b *Broker) rewindConsumer(ref flat.Ref, to wire.Commit) {
 	b.consumers.change(ref, func(c *consumer) { c.position, c.acceptance = to, acceptance{} })
-	b.consumers.advance(ref, to, b.time) // which puts it in order among its prefix's positions
+	b.consumers.advance(ref, to, b.entry.Time) // which puts it in order among its prefix's positions
 	b.excuseNewcomer(ref)
 }
 
@@ -88,7 +88,7 @@ func (k *kafkaCall) listStragglers(g *offsets.Group) {
 		}
 		newest = max(newest, s.Newest)
 	}
-	if k.b.format < wire.Format6 || !slices.ContainsFunc(g.Shares, func(s offsets.Share) bool { return s.Reach() < newest }) {
+	if k.b.entry.Format < wire.Format6 || !slices.ContainsFunc(g.Shares, func(s offsets.Share) bool { return s.Reach() < newest }) {
 		return
 	}
 	for _, s := range g.Shares {
@@ -102,7 +102,7 @@ func (k *kafkaCall) listStragglers(g *offsets.Group) {
 
 // kafkaLosses returns a test of whether a position's consumer group has lately passed over a loss. Any goroutine may use it.
 func (b *Broker) kafkaLosses() func(*consumer) bool {
-	table, now := b.kafka.Clone(), b.time
+	table, now := b.kafka.Clone(), b.entry.Time
 	return func(c *consumer) bool {
 		loss := table.Loss(c.kafkaSource(), c.name, c.index)
 		return loss.Through != 0 && now-loss.At < kafkaLossShown

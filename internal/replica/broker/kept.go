@@ -82,11 +82,11 @@ func (b *Broker) keep(body []byte) error {
 	if after > k.through || through <= after || through > b.release.ledger.swept || splits(first, after) || splits(end, through) {
 		return ErrStaleKeep
 	}
-	p := logread.NewParcel(b.op, b.walk.at)
+	p := logread.NewParcel(b.entry.Op, b.entry.At)
 	for r, data := new(wire.Record), body[keepHeadSize:]; len(data) > 0; {
 		rest, err := r.NextStamped(data)
 		if err != nil || r.Commit <= max(after, p.Last) || r.Commit > through {
-			b.malformed++
+			b.entry.Malformed++
 			return fmt.Errorf("%w: a kept record is cut short or out of order", wire.ErrMalformed)
 		}
 		p.Count++
@@ -101,14 +101,14 @@ func (b *Broker) keep(body []byte) error {
 		k.set(slices.Concat(k.parcels[:first], k.parcels[end:]))
 	}
 	k.through = max(k.through, through)
-	b.fold(uint64(k.through), uint64(k.bytes))
+	b.entry.Fold(uint64(k.through), uint64(k.bytes))
 	return nil
 }
 
 // Parcel implements logread.Decoder.
 func (d *Decoder) Parcel(e *vsr.Entry, at wire.Commit) (records []byte, found bool) {
-	for d.walk.start(e); d.walk.next(); {
-		if cmd := &d.walk.command; d.walk.at == at && cmd.Kind == kindKeep && len(cmd.Body) >= keepHeadSize {
+	for d.walk.Start(e); d.walk.Next(); {
+		if cmd := &d.walk.Command; d.walk.At == at && cmd.Kind == kindKeep && len(cmd.Body) >= keepHeadSize {
 			return cmd.Body[keepHeadSize:], true
 		}
 	}
@@ -138,7 +138,7 @@ func (b *Broker) Keeping() Keeping {
 	}
 	return Keeping{
 		Through: k.through, Swept: b.release.ledger.swept, Parcels: k.parcels, Bytes: k.bytes, Oldest: k.oldest, Releases: k.releases,
-		log: b.retention, bytes: b.bytes,
+		log: b.retention, bytes: b.entry.Bytes,
 	}
 }
 

@@ -52,8 +52,8 @@ func TestKeepCommandThatDoesNotFitChangesNothing(t *testing.T) {
 	for name, stretch := range map[string]logread.Remains{
 		"begins in a parcel": {After: commits[0], Through: k.Through},
 		"ends in a parcel":   {After: commits[0] - 1, Through: commits[1]},
-		"is not yet swept":   {After: k.Through, Through: p.commit + 1000},
-		"leaves a gap":       {After: p.commit + 1000, Through: p.commit + 1001},
+		"is not yet swept":   {After: k.Through, Through: p.entry.Commit + 1000},
+		"leaves a gap":       {After: p.entry.Commit + 1000, Through: p.entry.Commit + 1001},
 	} {
 		if err := p.commitEntry(AppendKeep(nil, &stretch)).Err; !errors.Is(err, ErrStaleKeep) {
 			t.Errorf("a stretch that %s: %v", name, err)

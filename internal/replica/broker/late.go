@@ -6,6 +6,8 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
+	"corvale.example/harrowgate/internal/replica/apply"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // Any command may be delayed and repeated. So from format 2 on it says how much
@@ -44,10 +46,10 @@ func (c *changes) numbers() []*wire.Commit {
 }
 
 var changesSection = section{
-	name: "changes",
-	capture: func(b *Broker) image {
+	Name: "changes",
+	Capture: func(b *Broker) checkpoint.Image {
 		c := b.changes
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			for _, n := range c.numbers() {
 				e.Uint(uint64(*n))
 			}
@@ -55,9 +57,9 @@ var changesSection = section{
 			e.Uints(c.abandoned...)
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		for _, n := range b.changes.numbers() {
-			*n = wire.Commit(d.AtMost("the commit number of a change", uint64(b.commit)))
+			*n = wire.Commit(d.AtMost("the commit number of a change", uint64(b.entry.Commit)))
 		}
 		for range d.List("deleted positions", maxAbandoned) {
 			b.changes.abandoned = append(b.changes.abandoned, d.Uint())
@@ -69,25 +71,18 @@ var changesSection = section{
 // before its commands run again: a revocation, or a position made or deleted.
 func (b *Broker) News() wire.Commit { return max(b.changes.position, b.revocations.newest) }
 
-// unseen reports whether the operator whose command is running cannot have known
-// of the event with this commit number. Tools of format 1 do not say what they know.
-func (b *Broker) unseen(event wire.Commit) bool {
-	heard := b.walk.command.Heard
-	return heard != 0 && event > heard
-}
-
 // changeLimits sets the limits, unless that would undo a later change.
 func (b *Broker) changeLimits(limits Limits, fields Fields) error {
 	switch {
-	case !b.unseen(b.changes.limits):
+	case !b.entry.Unseen(b.changes.limits):
 	case limits == b.limits:
 		return nil // most likely a repeat
 	default:
 		return ErrOvertaken
 	}
 	err := b.setLimits(limits, fields)
-	if err == nil && b.walk.command.Heard != 0 {
-		b.changes.limits = b.walk.at
+	if err == nil && b.entry.Command.Heard != 0 {
+		b.changes.limits = b.entry.At
 	}
 	return err
 }
@@ -96,28 +91,28 @@ func (b *Broker) changeLimits(limits Limits, fields Fields) error {
 // revoked later than its edge knew of. Only an edge can tell which certificate
 // sent it, so it does not run. If its sender is still welcome, it tries again.
 func (b *Broker) uncheckedRevocation() bool {
-	cmd, r := &b.walk.command, &b.revocations
-	return cmd.Heard < r.newest && b.format >= wire.Format2 && r.latest[cmd.Key].commit > cmd.Heard
+	cmd, r := &b.entry.Command, &b.revocations
+	return cmd.Heard < r.newest && b.entry.Format >= wire.Format2 && r.latest[cmd.Key].commit > cmd.Heard
 }
 
 // putOff answers a client's command with retry_later, and does not run it.
 func (b *Broker) putOff(out *[]byte) {
-	w := b.walk
-	b.fold(flat.Hash(&w.command.Key), uint64(w.at))
-	b.verdict.needed = b.verdict.needed || w.wellFormed && len(w.submit.Writes) > 0
+	w := b.entry.Step
+	b.entry.Fold(flat.Hash(&w.Command.Key), uint64(w.At))
+	b.verdict.needed = b.verdict.needed || w.WellFormed && len(w.Submit.Writes) > 0
 	if out == nil {
 		return
 	}
 	var c wire.Close
 	var p wire.Position
-	switch kind := w.command.Kind; {
-	case w.wellFormed:
-		*out = answer.Later(*out, &w.command.Key, &w.submit, w.end())
-	case kind == wire.KindClose && c.Decode(w.command.Body) == nil && !c.Quiet:
-		*out = answer.Later(*out, &w.command.Key, &wire.Submit{Session: c.Session}, w.end())
+	switch kind := w.Command.Kind; {
+	case w.WellFormed:
+		*out = answer.Later(*out, &w.Command.Key, &w.Submit, w.End())
+	case kind == wire.KindClose && c.Decode(w.Command.Body) == nil && !c.Quiet:
+		*out = answer.Later(*out, &w.Command.Key, &wire.Submit{Session: c.Session}, w.End())
 	case kind == wire.KindPosition && b.decodePosition(&p) == nil:
 		*out = (&wire.Positioned{ID: p.ID, Result: wire.RetryLater}).Append(*out)
 	default:
-		noAnswer(out)
+		apply.NoAnswer(out)
 	}
 }

@@ -25,7 +25,7 @@ func newPrimary2(adjust func(*Limits)) *primary {
 // positionNow makes a command as an edge that has heard of every commit so far.
 func (p *primary) positionNow(who string, op wire.PositionOp, name string, commit wire.Commit) *wire.Command {
 	cmd := command(who, wire.KindPosition, (&wire.Position{Op: op, Name: []byte(name), Commit: commit}).Append(nil))
-	cmd.Heard = p.commit
+	cmd.Heard = p.entry.Commit
 	return cmd
 }
 
@@ -40,13 +40,13 @@ func (p *primary) positioned(t *testing.T, cmd *wire.Command) wire.Result {
 
 // visitNow makes a registration that brings writes and takes over from the last one.
 func (p *primary) visitNow(who string, writes ...wire.Write) *wire.Command {
-	s := wire.Submit{Since: p.commit, Window: wire.MaxWindow, First: min(1, wire.RequestNum(len(writes))), Writes: writes}
-	le.PutUint64(s.Nonce[:], uint64(p.commit))
+	s := wire.Submit{Since: p.entry.Commit, Window: wire.MaxWindow, First: min(1, wire.RequestNum(len(writes))), Writes: writes}
+	le.PutUint64(s.Nonce[:], uint64(p.entry.Commit))
 	if live := p.Inspect(who).Live; live != nil {
 		s.Finished = live.Nonce
 	}
 	cmd := command(who, wire.KindSubmit, s.Append(nil))
-	cmd.Heard, cmd.Gateway = p.commit, true
+	cmd.Heard, cmd.Gateway = p.entry.Commit, true
 	return cmd
 }
 
@@ -59,7 +59,7 @@ func (p *primary) answered(t *testing.T, cmd *wire.Command) (a wire.Answer) {
 }
 
 // operatorNow marks commands as those of an operator who has seen every commit so far.
-func (p *primary) operatorNow(commands []byte) []byte { return Knowing(p.commit, commands) }
+func (p *primary) operatorNow(commands []byte) []byte { return Knowing(p.entry.Commit, commands) }
 
 func (p *primary) requireRestartChangesNothing(t *testing.T) {
 	t.Helper()
@@ -168,7 +168,7 @@ func TestRotationsDoNotFillTheRevocations(t *testing.T) {
 		for g := range fleet {
 			commands = AppendRevoke(commands, fmt.Sprint("g", g), rotation+1)
 		}
-		heard := p.commit
+		heard := p.entry.Commit
 		if err := p.commitEntry(commands).Err; err != nil {
 			t.Fatal(err)
 		}

@@ -142,3 +142,16 @@ func inParts(count int, do func(from, to int)) {
 	}
 	running.Wait()
 }
+
+// together runs some steps of loading that share nothing that they change. It runs them at once if they are about many elements.
+func together(elements int, steps ...func()) {
+	var running sync.WaitGroup
+	for _, step := range steps {
+		if elements < goroutineTopics {
+			step()
+		} else {
+			running.Go(step)
+		}
+	}
+	running.Wait()
+}

@@ -105,7 +105,7 @@ func (b *Broker) configure(limits Limits) error {
 	}
 	b.limits, b.configured = limits, true
 	for _, v := range limits.values() {
-		b.digest = flat.Mix(b.digest, uint64(v))
+		b.entry.Digest = flat.Mix(b.entry.Digest, uint64(v))
 	}
 	return b.table.SetLimits(limits.table())
 }

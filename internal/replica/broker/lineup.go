@@ -5,6 +5,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -36,13 +37,13 @@ func (b *Broker) Lineups() lineup.State { return b.lineups }
 
 // lineupCommand runs one of the three commands above.
 func (b *Broker) lineupCommand() error {
-	err := b.changeLineups(&b.walk.command)
+	err := b.changeLineups(&b.entry.Command)
 	if errors.Is(err, wire.ErrMalformed) {
-		b.malformed++
+		b.entry.Malformed++
 	}
 	s := &b.lineups
 	b.splits.Follow(s)
-	b.fold(uint64(s.Given)<<32|uint64(s.Next.Number)<<16|uint64(s.Current.Number), uint64(s.Fork.Op+s.Branch.Op))
+	b.entry.Fold(uint64(s.Given)<<32|uint64(s.Next.Number)<<16|uint64(s.Current.Number), uint64(s.Fork.Op+s.Branch.Op))
 	return err
 }
 
@@ -59,7 +60,7 @@ func (b *Broker) changeLineups(cmd *wire.Command) error {
 		if err != nil {
 			return err
 		}
-		f.Op = b.op
+		f.Op = b.entry.Op
 		return b.lineups.Begin(number, f)
 	case len(cmd.Body) != 2:
 		return wire.ErrMalformed
@@ -70,15 +71,15 @@ func (b *Broker) changeLineups(cmd *wire.Command) error {
 }
 
 var lineupSection = section{
-	name: "lineups", since: wire.Format5,
-	capture: func(b *Broker) image {
+	Name: "lineups", Since: wire.Format5,
+	Capture: func(b *Broker) checkpoint.Image {
 		s := b.lineups
 		if s == (lineup.State{}) {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) { e.Bytes(s.Append(nil)) }}
+		return checkpoint.Image{Write: func(e *flat.Encoder) { e.Bytes(s.Append(nil)) }}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		var err error
 		if b.lineups, err = lineup.DecodeState(d.Bytes("the lineups", 3*lineup.MaxAddresses)); err != nil {
 			d.Fail("%v", err)

@@ -59,7 +59,7 @@ func (b *Broker) moment(commit wire.Commit) wire.Commit {
 
 // markRelease returns the mark of a topic's extent once the sweep has released it through a higher commit number.
 func (b *Broker) markRelease(topic []byte, e extent, through wire.Commit, exact bool, now wire.Commit) lossMark {
-	if b.format < wire.Format5 {
+	if b.entry.Format < wire.Format5 {
 		return 0
 	}
 	if discarded := b.discards.When(topic, through); discarded != 0 {
@@ -89,7 +89,7 @@ type search struct {
 
 // lacks runs a search for a logged command. Before format 6 that counts the group's copies of another group's commands.
 func (b *Broker) lacks(s search) logread.Lack {
-	if b.format >= wire.Format6 {
+	if b.entry.Format >= wire.Format6 {
 		s.ownership = b.splits.Ownership
 	}
 	return b.release.ledger.lacks(s)
@@ -164,10 +164,10 @@ func (l *ledger) accepted(said, now wire.Commit) wire.Commit {
 // accepted is ledger.accepted for the running command. In format 5 an acceptance without a date covers all losses of format 4.
 func (b *Broker) accepted(said wire.Commit) wire.Commit {
 	l := b.release.ledger
-	if said == wire.BeforeFormat5 && b.format == wire.Format5 {
+	if said == wire.BeforeFormat5 && b.entry.Format == wire.Format5 {
 		return l.undated
 	}
-	return l.accepted(said, b.moment(b.walk.at))
+	return l.accepted(said, b.moment(b.entry.At))
 }
 
 // Account implements logread.Ledger.

@@ -52,7 +52,7 @@ func (m *lossModel) change() {
 	case n < 40:
 		m.operate(m.t, "c"+name, false, wire.PositionOpen, name, 0)
 	case n < 52 && m.consumers.find(consumerName{name: "c" + name}) != 0:
-		m.operate(m.t, "c"+name, false, wire.PositionAdvance, name, m.commit-min(m.commit-1, wire.Commit(m.IntN(20))))
+		m.operate(m.t, "c"+name, false, wire.PositionAdvance, name, m.entry.Commit-min(m.entry.Commit-1, wire.Commit(m.IntN(20))))
 	case n < 54:
 		m.commitEntry(m.operatorNow(AppendDropTopics(nil, name, m.IntN(2) == 0)))
 	case n < 56:
@@ -68,15 +68,15 @@ func (m *lossModel) change() {
 	default:
 		m.commitEntry(nil) // which uses no commit number
 	}
-	remaining := m.RemainingThrough(m.commit)
+	remaining := m.RemainingThrough(m.entry.Commit)
 	for i := range m.records {
 		r := &m.records[i]
 		stays := slices.ContainsFunc(remaining, func(t Remaining) bool { return t.Topic == r.topic && t.First <= r.commit })
 		if r.discarded == 0 && r.commit > floor && r.commit <= m.discards.Of([]byte(r.topic)) {
-			r.discarded = m.op
+			r.discarded = m.entry.Op
 		}
 		if r.gone == 0 && (!stays || r.commit <= m.discards.Of([]byte(r.topic))) {
-			r.gone = m.op
+			r.gone = m.entry.Op
 		}
 	}
 }
@@ -85,7 +85,7 @@ func (m *lossModel) change() {
 func (m *lossModel) read(r *modelReader) error {
 	q := logread.Query{Fetch: wire.Fetch{Prefix: []byte(r.prefix), Limit: 1}}
 	if q.SetPlace(r.place); r.place.After == 0 {
-		r.agreed = m.op
+		r.agreed = m.entry.Op
 	}
 	if err := m.NewReader(&m.log).Serve(&q); err != nil {
 		return err
@@ -110,7 +110,7 @@ func (m *lossModel) read(r *modelReader) error {
 	}
 	if a.Result == wire.Truncated {
 		m.paths[fmt.Sprintf("truncated, sure %t, rightly %t, had accepted %t", a.Sure, goneSince, r.place.Accepted != 0)]++
-		r.agreed = m.op
+		r.agreed = m.entry.Op
 	}
 	r.place = a.Place()
 	return nil

@@ -27,7 +27,7 @@ func (p *primary) positionAt(t *testing.T, op wire.PositionOp, name string, at w
 	m := wire.Position{Op: op, Name: []byte(name), Made: wire.MadeWhenever}
 	m.SetPlace(at)
 	cmd := command("r", wire.KindPosition, m.Append(nil))
-	cmd.Heard = p.commit
+	cmd.Heard = p.entry.Commit
 	if err := answer.Decode(wire.Frame(p.commitEntry(cmd.Append(nil)).Answers).Body()); err != nil {
 		t.Fatal(err)
 	}
@@ -72,8 +72,8 @@ func TestALaterLossOfAnOlderRecordTruncates(t *testing.T) {
 	if first.Through != commits[0] || !first.Released {
 		t.Fatalf("a read from the oldest record gets %+v", first)
 	}
-	for idle := p.commit; p.Stats().KeptRecords > 0; p.now += 10 * time.Minute {
-		if p.commitEntry(nil); p.commit != idle || p.now > 100*time.Hour {
+	for idle := p.entry.Commit; p.Stats().KeptRecords > 0; p.now += 10 * time.Minute {
+		if p.commitEntry(nil); p.entry.Commit != idle || p.now > 100*time.Hour {
 			t.Fatal("the idle log has used a number, or releases nothing")
 		}
 	}
@@ -234,9 +234,9 @@ func TestAPlaceOfAnotherHistoryIsRefused(t *testing.T) {
 	p.put(t, "a/2")
 	p.put(t, "a/3")
 	for _, c := range []struct{ from, want wire.Place }{
-		{wire.Place{View: shared.View, After: p.commit}, shared},
-		{wire.Place{View: shared.View + 1, After: p.commit}, wire.Place{}},
-		{wire.Place{View: shared.View + 1, After: p.commit + 1<<40}, wire.Place{}},
+		{wire.Place{View: shared.View, After: p.entry.Commit}, shared},
+		{wire.Place{View: shared.View + 1, After: p.entry.Commit}, wire.Place{}},
+		{wire.Place{View: shared.View + 1, After: p.entry.Commit + 1<<40}, wire.Place{}},
 	} {
 		if got := p.readOne(t, "", c.from); !got.Foreign || got.Place() != c.want {
 			t.Errorf("a read after %+v gets %+v, want to go on after %+v", c.from, got, c.want)

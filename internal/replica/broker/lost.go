@@ -16,7 +16,7 @@ func (b *Broker) ReleaseRead(commit wire.Commit) (through wire.Commit) {
 	t, r := &b.retention, &b.release
 	at := slices.IndexFunc(t.marks, func(m mark) bool { return m.commit >= commit })
 	if at < 0 {
-		at, t.marks = len(t.marks), append(t.marks, mark{b.commit, b.lastRecord, b.bytes, b.time})
+		at, t.marks = len(t.marks), append(t.marks, mark{b.entry.Commit, b.entry.LastRecord, b.entry.Bytes, b.entry.Time})
 	}
 	end := t.marks[at]
 	if end.commit > r.bound.commit {
@@ -37,14 +37,14 @@ func (b *Broker) ReleaseRead(commit wire.Commit) (through wire.Commit) {
 // kept records at once, so if there are any, resume raises it by that size, in whole MiB. It returns the raised limit, or 0.
 func (b *Broker) SuspendMaxBytes() (resume func() (raised int64)) {
 	const unit = 1 << 20
-	limit, before := b.limits.MaxBytes, b.bytes
+	limit, before := b.limits.MaxBytes, b.entry.Bytes
 	b.limits.MaxBytes = 0
 	return func() int64 {
 		b.limits.MaxBytes = limit
 		if limit == 0 || len(b.release.kept.parcels) == 0 {
 			return 0
 		}
-		b.limits.MaxBytes = max(limit, limit+int64(b.bytes-before+unit-1)/unit*unit) // which may overflow
+		b.limits.MaxBytes = max(limit, limit+int64(b.entry.Bytes-before+unit-1)/unit*unit) // which may overflow
 		return b.limits.MaxBytes
 	}
 }
@@ -70,6 +70,6 @@ func (b *Broker) RemainingThrough(commit wire.Commit) (list []Remaining) {
 // reader from before it is told "truncated". One that skips what is released still gets the topic's other records.
 func (b *Broker) Lose(topic string, through wire.Commit) {
 	l := b.release.ledger
-	l.lastLoss = b.moment(b.commit) + 1
+	l.lastLoss = b.moment(b.entry.Commit) + 1
 	l.lastDiscard, l.forgotten = l.lastLoss, l.forgotten.with(forgotten{prefix: topic, released: through, loss: markLoss(l.lastLoss, false)})
 }

@@ -66,7 +66,7 @@ func (m *mixture) position() *wire.Command {
 	p := wire.Position{
 		Op:   pick(m, wire.PositionOpen, wire.PositionOpen, wire.PositionAdvance, wire.PositionAdvance, wire.PositionDelete, wire.PositionSettle),
 		Name: fmt.Append(nil, "name", n), Prefix: []byte(trialPrefixes[n]), Made: wire.MadeWhenever,
-		Commit: pick(m, 0, m.commit, m.commit, wire.Commit(m.Uint64N(uint64(m.commit)+2))),
+		Commit: pick(m, 0, m.entry.Commit, m.entry.Commit, wire.Commit(m.Uint64N(uint64(m.entry.Commit)+2))),
 	}
 	if m.IntN(4) == 0 {
 		p.Name = []byte(wire.MQTTPosition(new(wire.KeyOf(who)), 1, "#"))
@@ -76,7 +76,7 @@ func (m *mixture) position() *wire.Command {
 		p.Claim, p.Late = claimOf(uint16(m.IntN(int(count))), count, pick[uint64](m, 1, 1, 2)), m.IntN(8) == 0
 	}
 	cmd := command(who, wire.KindPosition, p.Append(nil))
-	cmd.Heard, cmd.Gateway = m.commit, who != "reader"
+	cmd.Heard, cmd.Gateway = m.entry.Commit, who != "reader"
 	return cmd
 }
 
@@ -101,7 +101,7 @@ func (m *mixture) mqttCommand() {
 }
 
 func (m *mixture) operatorCommand() []byte {
-	prefix, issued := pick(m, trialPrefixes...), uint64(m.commit)
+	prefix, issued := pick(m, trialPrefixes...), uint64(m.entry.Commit)
 	return m.operatorNow(pick(m,
 		AppendDropTopics(nil, prefix, false), AppendDropTopics(nil, prefix, m.discards),
 		AppendDropConsumer(nil, fmt.Sprint("name", m.IntN(len(trialPrefixes))), pick(m, "", m.gateway())),
@@ -140,7 +140,7 @@ func TestAnyMixtureOfCommandsLosesNothingInSilenceAndSurvivesARestart(t *testing
 				requireSameState(t, m.Broker, backup)
 				restart(t, backup)
 			}
-			prefix, after := pick(m, trialPrefixes...), 1+wire.Commit(m.Uint64N(uint64(m.commit)))
+			prefix, after := pick(m, trialPrefixes...), 1+wire.Commit(m.Uint64N(uint64(m.entry.Commit)))
 			if whole, warned := m.read(prefix, after); !whole && !warned {
 				t.Fatalf("seed %d, step %d: a read of %q after %d is wrong, and says nothing", seed, step, prefix, after)
 			}

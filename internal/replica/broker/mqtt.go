@@ -6,6 +6,8 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
+	"corvale.example/harrowgate/internal/replica/apply"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/mqttsessions"
 )
 
@@ -16,19 +18,19 @@ type mqttHost struct{ *Broker }
 
 func (b mqttHost) Now() mqttsessions.Moment {
 	now := mqttsessions.Moment{
-		Format: b.format, Commit: b.commit, Time: b.time, LeaseClock: b.table.Clock(), DiskFull: b.table.Frozen(), Receipts: b.limits.Receipts,
+		Format: b.entry.Format, Commit: b.entry.Commit, Time: b.entry.Time, LeaseClock: b.table.Clock(), DiskFull: b.table.Frozen(), Receipts: b.limits.Receipts,
 	}
-	if l := &b.lineage; l.History.Began != 0 && b.format >= wire.Format6 {
+	if l := &b.lineage; l.History.Began != 0 && b.entry.Format >= wire.Format6 {
 		now.Restored = wire.SessionID(l.History.Began + 1)
 		if !l.Unfinished {
-			now.SinceRestore = b.time - l.finished
+			now.SinceRestore = b.entry.Time - l.finished
 		}
 	}
 	return now
 }
 
 func (b mqttHost) Write(at wire.Commit, connection wire.SessionID, i int) (value uint64, refused bool) {
-	if b.walk.submit.Writes[i].Headers.IsMQTTRetained() && b.format >= wire.Format5 {
+	if b.entry.Submit.Writes[i].Headers.IsMQTTRetained() && b.entry.Format >= wire.Format5 {
 		return b.writeRetained(at, connection, i)
 	}
 	return b.write(at, connection, i)
@@ -60,15 +62,15 @@ func (b mqttHost) Disowns(owner string, gateway bool) bool {
 	return b.splits.Group != 0
 }
 
-func (b mqttHost) Fold(x, y uint64) { b.fold(x, y) }
+func (b mqttHost) Fold(x, y uint64) { b.entry.Fold(x, y) }
 
 // mqttSubmit runs a submit that has an MQTT part.
 func (b *Broker) mqttSubmit(out *[]byte) {
 	var a wire.Answer
-	w := b.walk
-	request := mqttsessions.Request{Command: &w.command, Submit: &w.submit, At: w.at, FirstWrite: w.firstWrite(), End: w.end()}
+	w := b.entry.Step
+	request := mqttsessions.Request{Command: &w.Command, Submit: &w.Submit, At: w.At, FirstWrite: w.FirstWrite(), End: w.End()}
 	if !b.mqtt.Apply(mqttHost{b}, request, &a) {
-		b.skip(out)
+		b.entry.SkipMalformed(out)
 	} else if out != nil {
 		*out = a.Append(*out)
 	}
@@ -76,23 +78,23 @@ func (b *Broker) mqttSubmit(out *[]byte) {
 
 // settleMQTT is mqttsessions.Table.Peek for such a submit.
 func (b *Broker) settleMQTT() (_ wire.Result, news []byte, settled bool) {
-	return b.mqtt.Peek(mqttHost{b}, mqttsessions.Request{Command: &b.walk.command, Submit: &b.walk.submit})
+	return b.mqtt.Peek(mqttHost{b}, mqttsessions.Request{Command: &b.entry.Command, Submit: &b.entry.Submit})
 }
 
 // peekMQTT answers such a submit without the log.
 func (b *Broker) peekMQTT(dst []byte) []byte {
-	w := b.walk
+	w := b.entry.Step
 	if result, news, _ := b.settleMQTT(); result != 0 {
-		return (&wire.Answer{Result: result, Session: w.submit.Session, Nonce: w.submit.Nonce, Commit: b.commit, MQTT: news}).Append(dst)
+		return (&wire.Answer{Result: result, Session: w.Submit.Session, Nonce: w.Submit.Nonce, Commit: b.entry.Commit, MQTT: news}).Append(dst)
 	}
-	return answer.Later(dst, &w.command.Key, &w.submit, b.commit)
+	return answer.Later(dst, &w.Command.Key, &w.Submit, b.entry.Commit)
 }
 
 // mqttExpired runs a wire.KindMQTTExpired.
 func (b *Broker) mqttExpired(out *[]byte) {
-	b.mqtt.Swept(mqttHost{b}, mqttsessions.Request{Command: &b.walk.command, At: b.walk.at})
+	b.mqtt.Swept(mqttHost{b}, mqttsessions.Request{Command: &b.entry.Command, At: b.entry.At})
 	if out != nil {
-		*out = (&wire.Answer{Result: wire.OK, Commit: b.walk.at, MQTT: b.mqtt.AnyExpired()}).Append(*out)
+		*out = (&wire.Answer{Result: wire.OK, Commit: b.entry.At, MQTT: b.mqtt.AnyExpired()}).Append(*out)
 	}
 }
 
@@ -102,8 +104,8 @@ func (b *Broker) finishMQTT(parts []Part, elapsed time.Duration) {
 		b.mqtt.Watch(mqttHost{b}, elapsed)
 	}
 	b.lastValues.Sweep(mqttHost{b})
-	if b.mqtt.IsDue(b.time) {
-		b.walk = &step{at: b.commit} // positions are deleted at the entry's last number
+	if b.mqtt.IsDue(b.entry.Time) {
+		b.entry.Step = &apply.Step{At: b.entry.Commit} // positions are deleted at the entry's last number
 		b.mqtt.Expire(mqttHost{b})
 	}
 	if summoned := b.mqtt.TakeSummons(); len(parts) > 0 {
@@ -111,7 +113,7 @@ func (b *Broker) finishMQTT(parts []Part, elapsed time.Duration) {
 	}
 }
 
-func (b *Broker) disownMQTT() { b.mqtt.Disown(b.format, b.walk.at) }
+func (b *Broker) disownMQTT() { b.mqtt.Disown(b.entry.Format, b.entry.At) }
 
 // Expiring reports whether some MQTT session, lease or delay of a will may run out, which it does only as entries move log time on.
 func (b *Broker) Expiring() bool { return b.mqtt.Expiring() || !b.mqtt.Presence.Idle() }
@@ -134,24 +136,24 @@ func (b *Broker) ForgetfulClients(most int) (count int, fullest []mqttsessions.F
 // of the running command's credential has. Nothing would ever advance or delete it.
 // A restore makes one all the same, for the client to find when it subscribes again.
 func (b *Broker) lacksSubscription(position string) bool {
-	cmd := &b.walk.command
-	return b.format >= wire.Format3 && !cmd.Gateway && cmd.Kind != kindRemakeMQTT && wire.IsMQTTPosition(position) && !b.mqtt.HasPosition(&cmd.Key, position)
+	cmd := &b.entry.Command
+	return b.entry.Format >= wire.Format3 && !cmd.Gateway && cmd.Kind != kindRemakeMQTT && wire.IsMQTTPosition(position) && !b.mqtt.HasPosition(&cmd.Key, position)
 }
 
 // lacksSessionPosition reports whether an operation would make the position of a gateway's MQTT session
 // on a full disk. Its edge is told so, and reads from the gateway's shared position meanwhile.
 func (b *Broker) lacksSessionPosition(p *wire.Position) bool {
-	name := positionName(&b.walk.command, p)
-	return b.format >= wire.Format4 && b.table.Frozen() && p.Op == wire.PositionOpen && name.ofSession() && b.consumers.find(name) == 0
+	name := positionName(&b.entry.Command, p)
+	return b.entry.Format >= wire.Format4 && b.table.Frozen() && p.Op == wire.PositionOpen && name.ofSession() && b.consumers.find(name) == 0
 }
 
 var mqttSection = section{
-	name: "mqtt", since: wire.Format3, share: 6,
-	capture: func(b *Broker) image {
-		write, release := b.mqtt.Capture(b.format)
-		return image{write: write, release: release}
+	Name: "mqtt", Since: wire.Format3, Share: 6,
+	Capture: func(b *Broker) checkpoint.Image {
+		write, release := b.mqtt.Capture(b.entry.Format)
+		return checkpoint.Image{Write: write, Release: release}
 	},
-	load: func(b *Broker, d *flat.Decoder) { b.mqtt.Load(d, b.format) },
+	Load: func(b *Broker, d *flat.Decoder) { b.mqtt.Load(d, b.entry.Format) },
 }
 
 // seatHasLeft is hasLeft for an MQTT session. Its key differs from its credential's in the first byte, and the anchors have only the latter.

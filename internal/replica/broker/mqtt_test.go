@@ -28,16 +28,16 @@ func mqttPrimary(receipts int) *primary {
 
 // dial samples since, and makes a CONNECT that is not yet logged.
 func (p *primary) dial(t *testing.T, name string, part wire.MQTTCommand) *mqttEdge {
-	p.commitEntry((&wire.Command{Kind: wire.KindBarrier, Heard: p.commit}).Append(nil))
+	p.commitEntry((&wire.Command{Kind: wire.KindBarrier, Heard: p.entry.Commit}).Append(nil))
 	e := &mqttEdge{primary: p, t: t, name: name}
-	s := wire.Submit{Since: p.commit, Window: wire.MaxWindow, Tenure: wire.Yield, MQTT: part.Append(nil)}
-	le.PutUint64(s.Nonce[:], uint64(p.commit))
+	s := wire.Submit{Since: p.entry.Commit, Window: wire.MaxWindow, Tenure: wire.Yield, MQTT: part.Append(nil)}
+	le.PutUint64(s.Nonce[:], uint64(p.entry.Commit))
 	e.connect = e.pack(&s)
 	return e
 }
 
 func (e *mqttEdge) pack(s *wire.Submit) *wire.Command {
-	cmd := &wire.Command{Name: []byte(e.name), Heard: e.commit, Gateway: e.name == "gateway"}
+	cmd := &wire.Command{Name: []byte(e.name), Heard: e.entry.Commit, Gateway: e.name == "gateway"}
 	cmd.Pack(s, nil)
 	return cmd
 }

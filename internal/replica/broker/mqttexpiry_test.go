@@ -91,7 +91,7 @@ func TestOnAFullDiskASubscribersSessionExpiresOnlyIfItHoldsARecord(t *testing.T)
 		e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: "a/#"}}}), wire.OK, 0)
 		open := wire.Position{Op: wire.PositionOpen, Name: []byte(wire.MQTTPosition(new(wire.KeyOf("billing")), 1, "a/#")), Prefix: []byte("a/")}
 		cmd := command("billing", wire.KindPosition, open.Append(nil))
-		cmd.Heard = p.commit
+		cmd.Heard = p.entry.Commit
 		p.expectPositioned(t, cmd, wire.OK)
 		e.run(e.next(wire.MQTTCommand{Expiry: 60}), wire.OK, 0)
 		p.put(t, topic)

@@ -52,13 +52,13 @@ func TestAnOpenUndoesOnlyThoseDeletionsOfASessionsPositionThatItsConnectionKnows
 	run := func(op wire.PositionOp, known wire.Commit) wire.Result {
 		m := wire.Position{Op: op, Name: []byte(wire.MQTTSessionPositionOf(1, "a/#").Name()), Prefix: []byte("a/"), Made: known}
 		cmd := command("gateway", wire.KindPosition, m.Append(nil))
-		cmd.Heard, cmd.Gateway = p.commit, true
+		cmd.Heard, cmd.Gateway = p.entry.Commit, true
 		return p.positioned(t, cmd)
 	}
-	connection := p.commit
+	connection := p.entry.Commit
 	run(wire.PositionOpen, connection)
 	run(wire.PositionDelete, 0)
-	deletion := p.commit
+	deletion := p.entry.Commit
 	if result := run(wire.PositionOpen, connection); result != wire.RetryLater || p.consumers.len() > 0 {
 		t.Errorf("the open of a connection from before the deletion gave %v", result)
 	}

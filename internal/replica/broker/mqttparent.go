@@ -16,7 +16,7 @@ import (
 // But a session's own position follows the shared one. The session has been away since that was widened, or it would have narrowed it again.
 // Only an open narrows a position, since an advance may be from a connection that began in format 5.
 func (b *Broker) changesParent(c *consumer, p *wire.Position) bool {
-	if b.format < wire.Format6 || c.prefix == string(p.Prefix) || !c.isSharedMQTT() && !c.ofSession() {
+	if b.entry.Format < wire.Format6 || c.prefix == string(p.Prefix) || !c.isSharedMQTT() && !c.ofSession() {
 		return false
 	}
 	if c.prefix != string(p.Prefix)+"/" {

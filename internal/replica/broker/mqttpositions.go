@@ -13,10 +13,10 @@ func (b *Broker) listMQTTPositions(out *[]byte) {
 		return
 	}
 	if b.lineage.Frozen() { // an edge would take a position that the restore has lost for one that has ended, and delete its branches
-		*out = (&wire.Answer{Result: wire.RetryLater, Commit: b.commit}).Append(*out)
+		*out = (&wire.Answer{Result: wire.RetryLater, Commit: b.entry.Commit}).Append(*out)
 		return
 	}
-	after := string(b.walk.command.Body)
+	after := string(b.entry.Command.Body)
 	names := func(yield func(string) bool) {
 		for name := range b.consumers.shared.first {
 			if _, _, isBranch := wire.ParseMQTTBranch(name); name > after && (isBranch || wire.IsMQTTPosition(name)) && !yield(name) {
@@ -24,7 +24,7 @@ func (b *Broker) listMQTTPositions(out *[]byte) {
 			}
 		}
 	}
-	a := wire.Answer{Result: wire.OK, Commit: b.commit}
+	a := wire.Answer{Result: wire.OK, Commit: b.entry.Commit}
 	for _, name := range least.Of(names, wire.MaxMQTTPositions, strings.Compare) {
 		c := b.consumers.at(b.consumers.shared.first[name])
 		a.MQTT = (&wire.MQTTListed{Made: c.created, Name: name, Owner: c.owner}).Append(a.MQTT)

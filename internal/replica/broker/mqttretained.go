@@ -3,6 +3,8 @@ package broker
 import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/apply"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // This file joins package retained to the rest of the state.
@@ -12,9 +14,9 @@ const expireWhenFull = 256
 
 // writeRetained is write for an MQTT message that was published with RETAIN.
 func (b mqttHost) writeRetained(at wire.Commit, connection wire.SessionID, i int) (value uint64, refused bool) {
-	name, w := b.walk.command.Name, &b.walk.submit.Writes[i]
-	isWill := b.walk.submit.First == wire.MQTTWillRequest
-	hasRoom := isWill && b.format >= wire.Format6 || b.lastValues.HasRoom(name, w, isWill) // see HasRoomFor
+	name, w := b.entry.Command.Name, &b.entry.Submit.Writes[i]
+	isWill := b.entry.Submit.First == wire.MQTTWillRequest
+	hasRoom := isWill && b.entry.Format >= wire.Format6 || b.lastValues.HasRoom(name, w, isWill) // see HasRoomFor
 	if len(w.Topic)+len(w.Headers)+len(w.Payload) > wire.MaxMQTTRetained || !hasRoom {
 		b.lastValues.Expire(b, expireWhenFull)
 		return wire.RefusedMQTTRetained, true
@@ -31,7 +33,7 @@ func (b mqttHost) HasRecord(topic string, commit wire.Commit) bool {
 }
 
 func (b mqttHost) Date() int64 {
-	if b.format < wire.Format6 {
+	if b.entry.Format < wire.Format6 {
 		return 0
 	}
 	return b.date().UnixNano()
@@ -40,16 +42,16 @@ func (b mqttHost) Date() int64 {
 // listRetained answers a wire.KindMQTTRetained.
 func (b *Broker) listRetained(out *[]byte) {
 	var q wire.MQTTRetainedQuery
-	if out == nil || q.Decode(b.walk.command.Body) != nil {
-		noAnswer(out)
+	if out == nil || q.Decode(b.entry.Command.Body) != nil {
+		apply.NoAnswer(out)
 		return
 	}
 	page := b.lastValues.Query(mqttHost{b}, &q)
-	*out = (&wire.Answer{Result: wire.OK, Commit: b.commit, MQTT: page.Append(nil)}).Append(*out)
+	*out = (&wire.Answer{Result: wire.OK, Commit: b.entry.Commit, MQTT: page.Append(nil)}).Append(*out)
 }
 
 var retainedSection = section{
-	name: "retained", since: wire.Format5,
-	capture: func(b *Broker) image { return image{write: b.lastValues.Capture(b.format)} },
-	load:    func(b *Broker, d *flat.Decoder) { b.lastValues.Load(d, b.format) },
+	Name: "retained", Since: wire.Format5,
+	Capture: func(b *Broker) checkpoint.Image { return checkpoint.Image{Write: b.lastValues.Capture(b.entry.Format)} },
+	Load:    func(b *Broker, d *flat.Decoder) { b.lastValues.Load(d, b.entry.Format) },
 }

@@ -206,7 +206,7 @@ func TestMadeUpMQTTIdentifiersAreLetInAndEndNoneOfAGatewaysFirstSessions(t *test
 		}
 		for range mqttsessions.Abandoned / time.Hour {
 			p.now += time.Hour
-			p.commitEntry((&wire.Command{Kind: wire.KindBarrier, Heard: p.commit}).Append(nil))
+			p.commitEntry((&wire.Command{Kind: wire.KindBarrier, Heard: p.entry.Commit}).Append(nil))
 		}
 	}
 }

@@ -80,8 +80,8 @@ func BenchmarkEndingADeadEdgesConnections(b *testing.B) {
 		p.head.Format = uint8(wire.Format5)
 		part := (&wire.MQTTCommand{Client: 1, Persistent: true, Expiry: 600, Lease: 1, Will: (&wire.MQTTWill{Topic: []byte("t")}).Append(nil)}).Append(nil)
 		for i := range 200_000 {
-			cmd := wire.Command{Name: fmt.Append(nil, i), Heard: p.commit, Gateway: true}
-			cmd.Pack(&wire.Submit{Nonce: wire.Nonce{1}, Since: p.commit, Window: wire.MaxWindow, Tenure: wire.Yield, MQTT: part}, nil)
+			cmd := wire.Command{Name: fmt.Append(nil, i), Heard: p.entry.Commit, Gateway: true}
+			cmd.Pack(&wire.Submit{Nonce: wire.Nonce{1}, Since: p.entry.Commit, Window: wire.MaxWindow, Tenure: wire.Yield, MQTT: part}, nil)
 			p.commitEntry(cmd.Append(nil))
 		}
 		began, entries := time.Now(), 1

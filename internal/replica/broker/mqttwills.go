@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/presence"
 )
 
@@ -18,11 +19,11 @@ func (b mqttHost) IsRevoked(key *wire.Key, will *wire.MQTTWill) bool {
 // renewMQTTLease runs a wire.KindMQTTLease.
 func (b *Broker) renewMQTTLease(out *[]byte) {
 	var m wire.MQTTRenewal
-	if m.Decode(b.walk.command.Body) != nil {
-		b.skip(out)
+	if m.Decode(b.entry.Command.Body) != nil {
+		b.entry.SkipMalformed(out)
 		return
 	}
-	a := b.mqtt.Renew(mqttHost{b}, b.walk.at, &m)
+	a := b.mqtt.Renew(mqttHost{b}, b.entry.At, &m)
 	if out != nil {
 		*out = a.Append(*out)
 	}
@@ -36,7 +37,7 @@ func (b *Broker) appraiseMQTTLease() Use {
 		return b.mqtt.Presence.Watches(client, e.Nonce) && slices.Contains(b.mqtt.Members(mqttHost{b}, e.Name), client)
 	}
 	var m wire.MQTTRenewal
-	switch err := m.Decode(b.walk.command.Body); {
+	switch err := m.Decode(b.entry.Command.Body); {
 	case err == nil && slices.ContainsFunc(m.Ended, endsMember):
 		return Unblocks
 	case err != nil || b.table.Frozen() || m.Lease == 0 && len(m.Ended) == 0 && !b.HasDueWills():
@@ -48,7 +49,7 @@ func (b *Broker) appraiseMQTTLease() Use {
 // peekMQTTLease answers a wire.KindMQTTLease without the log: see wire.MQTTRenewal.Calls.
 func peekMQTTLease(b *Broker, dst []byte) []byte {
 	var m, silent wire.MQTTRenewal
-	if m.Decode(b.walk.command.Body) != nil || !m.Calls {
+	if m.Decode(b.entry.Command.Body) != nil || !m.Calls {
 		return wire.AppendNoAnswer(dst)
 	}
 	b.mqtt.Presence.Call(m.Lease)
@@ -65,7 +66,7 @@ func peekMQTTLease(b *Broker, dst []byte) []byte {
 			}
 		}
 	}
-	return (&wire.Answer{Result: wire.RetryLater, Commit: b.commit, MQTT: silent.Append(nil)}).Append(dst)
+	return (&wire.Answer{Result: wire.RetryLater, Commit: b.entry.Commit, MQTT: silent.Append(nil)}).Append(dst)
 }
 
 // HasDueWills reports whether an edge that asked would be given wills to store.
@@ -75,17 +76,17 @@ func (b *Broker) HasDueWills() bool { return !b.table.Frozen() && b.mqtt.Presenc
 func (b *Broker) SweepingMQTT() bool { return b.mqtt.Presence.Busy() || b.lastValues.Sweeping() }
 
 var presenceSection = section{
-	name: "presence", since: wire.Format5,
-	capture: func(b *Broker) image { return image{write: b.mqtt.Presence.Capture()} },
-	load:    func(b *Broker, d *flat.Decoder) { b.mqtt.Presence.Load(d) },
+	Name: "presence", Since: wire.Format5,
+	Capture: func(b *Broker) checkpoint.Image { return checkpoint.Image{Write: b.mqtt.Presence.Capture()} },
+	Load:    func(b *Broker, d *flat.Decoder) { b.mqtt.Presence.Load(d) },
 }
 
 func (b mqttHost) HasRoomFor(will *wire.Write) bool {
-	return (b.topics.find(will.Topic) != 0 || b.mayMakeTopic()) && (!will.Headers.IsMQTTRetained() || b.lastValues.HasRoom(b.walk.command.Name, will, true))
+	return (b.topics.find(will.Topic) != 0 || b.mayMakeTopic()) && (!will.Headers.IsMQTTRetained() || b.lastValues.HasRoom(b.entry.Command.Name, will, true))
 }
 
 func (b mqttHost) ForceTopic(name []byte) {
 	if b.topics.find(name) == 0 && b.topics.len() < MaxTopics {
-		b.topics.add(name, topic{maker: makerOf(&b.walk.command.Key)})
+		b.topics.add(name, topic{maker: makerOf(&b.entry.Command.Key)})
 	}
 }

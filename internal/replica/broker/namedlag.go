@@ -31,10 +31,10 @@ func (b *Broker) Lags(date time.Time) func() []Lag {
 	if len(b.consumers.others) == 0 {
 		return func() []Lag { return nil }
 	}
-	view, count, h, r, past, truncated := b.consumers.freeze(), len(b.consumers.others), b.header, b.retention, b.release.past, b.truncation()
-	names, topics, end, own := b.topics.names, b.topics.pool.Freeze(), mark{commit: none, time: b.time}, b.splits.Ownership
-	if b.clock.Unix() > 0 { // log time moves only with entries
-		h.time += max(0, date.Sub(b.date()))
+	view, count, h, r, past, truncated := b.consumers.freeze(), len(b.consumers.others), *b.entry, b.retention, b.release.past, b.truncation()
+	names, topics, end, own := b.topics.names, b.topics.pool.Freeze(), mark{commit: none, time: b.entry.Time}, b.splits.Ownership
+	if b.entry.Clock.Unix() > 0 { // log time moves only with entries
+		h.Time += max(0, date.Sub(b.date()))
 	}
 	return func() []Lag {
 		positions := view.drainShared(count)
@@ -44,7 +44,7 @@ func (b *Broker) Lags(date time.Time) func() []Lag {
 			lag := Lag{Name: c.name, Truncated: truncated(c)}
 			if behind[c] {
 				next, _ := slices.BinarySearchFunc(marks, c.position+1, func(m mark, commit wire.Commit) int { return cmp.Compare(m.commit, commit) })
-				lag.Time, lag.Bytes = h.time-marks[next].time, r.unreadBytes(own, c, h.bytes)
+				lag.Time, lag.Bytes = h.Time-marks[next].time, r.unreadBytes(own, c, h.Bytes)
 			}
 			byName[c.name] = lag.Join(byName[c.name])
 		}

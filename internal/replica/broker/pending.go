@@ -92,7 +92,7 @@ func (b *Broker) logVerdicts(at wire.Commit, items []byte) error {
 	items = itemsAfter(items, p.logged)
 	if !bytes.HasPrefix(p.items, items) {
 		b.mismatches++
-		b.fold(uint64(at), b.mismatches)
+		b.entry.Fold(uint64(at), b.mismatches)
 		p.void(at, b.Floor())
 		return ErrVerdictsDiffer
 	}
@@ -104,7 +104,7 @@ func (b *Broker) logVerdicts(at wire.Commit, items []byte) error {
 		}
 		p.logged, accepted = op, accepted+itemHeadSize+len(verdicts)
 	}
-	p.items, p.carrier = p.items[:copy(p.items, p.items[accepted:])], b.op
+	p.items, p.carrier = p.items[:copy(p.items, p.items[accepted:])], b.entry.Op
 	return nil
 }
 

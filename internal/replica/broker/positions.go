@@ -20,28 +20,28 @@ const (
 
 func (b *Broker) position(out *[]byte) {
 	var p wire.Position
-	if b.decodePosition(&p) != nil || p.Made != 0 && b.format < wire.Format2 || b.format < p.Format() {
-		b.skip(out)
+	if b.decodePosition(&p) != nil || p.Made != 0 && b.entry.Format < wire.Format2 || b.entry.Format < p.Format() {
+		b.entry.SkipMalformed(out)
 		return
 	}
-	name := positionName(&b.walk.command, &p)
+	name := positionName(&b.entry.Command, &p)
 	a := wire.Positioned{ID: p.ID}
 	a.Result, a.Commit = b.movePosition(name, &p)
 	if a.Result == wire.OK && p.Op != wire.PositionDelete {
 		ref := b.consumers.find(name)
 		b.noteUse(ref, &p)
 		b.showPosition(ref)
-		b.describe(b.consumers.at(ref), &a, &p, b.walk.at)
+		b.describe(b.consumers.at(ref), &a, &p, b.entry.At)
 	}
 	if a.Result == wire.Fenced && p.Made == wire.MadeToOutbid {
 		a.Holder = b.consumers.at(b.consumers.find(name)).holder
 	}
-	b.fold(xxh3.Hash(p.Name)+uint64(a.Result), uint64(a.Commit))
+	b.entry.Fold(xxh3.Hash(p.Name)+uint64(a.Result), uint64(a.Commit))
 	if out != nil {
 		if a.Result == wire.Fenced && p.Made == wire.MadeToLook && p.Op == wire.PositionAdvance && p.Commit == 0 {
 			c := b.consumers.at(b.consumers.find(name))
 			a.Result, a.Commit = wire.OK, c.position
-			b.describe(c, &a, &p, b.walk.at)
+			b.describe(c, &a, &p, b.entry.At)
 		}
 		b.describeRefusal(&a, &p)
 		*out = a.Append(*out)
@@ -65,11 +65,11 @@ func (b *Broker) describeRefusal(a *wire.Positioned, p *wire.Position) {
 		a.Commit, a.Sure = b.views.Shared(p.Place(), b.skips), p.View != 0 || b.skips.Holds(p.Commit)
 	case a.Result == wire.Truncated:
 		_, lack := b.startFor(p.Prefix, p.Place())
-		a.Commit, a.Accepted, a.Sure = p.Commit, b.moment(b.walk.at), lack == logread.Lacks && p.Share.Count <= 1
+		a.Commit, a.Accepted, a.Sure = p.Commit, b.moment(b.entry.At), lack == logread.Lacks && p.Share.Count <= 1
 	default:
 		return
 	}
-	a.Made, a.View, a.Answered = wire.MadeInFormat1, b.views.At(a.Commit).ID, b.views.Place(b.walk.at)
+	a.Made, a.View, a.Answered = wire.MadeInFormat1, b.views.At(a.Commit).ID, b.views.Place(b.entry.At)
 }
 
 // isLost reports whether a place is of another history.
@@ -77,7 +77,7 @@ func (b *Broker) isLost(place wire.Place) bool { return b.views.Shared(place, b.
 
 func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result, wire.Commit) {
 	// A name's shares have all in common that is checked here, so the first stands for them.
-	cmd, ref := &b.walk.command, b.consumers.find(name.withIndex(0))
+	cmd, ref := &b.entry.Command, b.consumers.find(name.withIndex(0))
 	var c consumer
 	if ref != 0 {
 		c = *b.consumers.at(ref)
@@ -97,7 +97,7 @@ func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result,
 			b.dropConsumer(ref)
 		}
 		return wire.OK, 0
-	case p.Commit >= b.walk.at || b.isForeign(p.Commit) || b.isLost(p.Place()):
+	case p.Commit >= b.entry.At || b.isForeign(p.Commit) || b.isLost(p.Place()):
 		return wire.Invalid, 0
 	case (ref == 0 || c.created > p.Made) && b.deletedSinceRestore(name, p):
 		return wire.NotFound, 0
@@ -119,13 +119,13 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 	switch {
 	case c.fences(p) && p.Op != wire.PositionOpen:
 		return wire.Fenced, 0
-	case p.GivesWayTo(c.holder, b.format):
+	case p.GivesWayTo(c.holder, b.entry.Format):
 		return wire.Fenced, 0 // or else each of the two readers would end the other, in different groups
 	case c.fences(p) && b.takenSinceRestore(&c, p):
 		return wire.Fenced, 0
-	case c.fences(p) && c.heldAt > b.walk.command.Heard:
+	case c.fences(p) && c.heldAt > b.entry.Command.Heard:
 		return wire.RetryLater, 0 // it may be a late copy, from the reader that the holder replaced
-	case c.fences(p) && c.holder != 0 && c.created > b.walk.command.Heard && b.format >= wire.Format4:
+	case c.fences(p) && c.holder != 0 && c.created > b.entry.Command.Heard && b.entry.Format >= wire.Format4:
 		return wire.RetryLater, 0 // the same, where takeShare has dated the holder in a lost history
 	case p.Op == wire.PositionAdvance:
 		b.confirmCommands(c.gateway, c.scope(), c.position, p)
@@ -148,7 +148,7 @@ func (b *Broker) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 
 // addConsumer makes a position, and any other shares of its name. Those start at the oldest record.
 func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, wire.Commit) {
-	cmd, count := &b.walk.command, max(p.Share.Count, 1)
+	cmd, count := &b.entry.Command, max(p.Share.Count, 1)
 	start, lack := b.startFor(p.Prefix, p.Place())
 	if since := b.heldSince(name.gateway, string(p.Prefix)); since != 0 && p.Commit == 0 && b.lostSince(p.Prefix, since) {
 		start.After, start.Accepted = min(start.After, since), min(start.Accepted, since) // so that its reader meets the loss
@@ -156,7 +156,7 @@ func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 	switch {
 	case *b.changes.deletion(name) > cmd.Heard:
 		return wire.RetryLater, 0 // it might bring back a position that nobody will ever advance
-	case *b.changes.deletion(name) > p.Made && p.Made != 0 && name.ofSession() && b.format >= wire.Format6:
+	case *b.changes.deletion(name) > p.Made && p.Made != 0 && name.ofSession() && b.entry.Format >= wire.Format6:
 		return wire.RetryLater, *b.changes.deletion(name) // so might a connection that has lost its session, and this has it check
 	case b.lacksSubscription(name.name):
 		return wire.Forbidden, 0
@@ -179,12 +179,12 @@ func (b *Broker) addConsumer(name consumerName, p *wire.Position) (wire.Result, 
 }
 
 func (b *Broker) makePosition(name consumerName, p *wire.Position, start wire.Place) flat.Ref {
-	c := consumer{consumerName: name, prefix: string(p.Prefix), owner: string(b.walk.command.Name), position: start.After, updated: b.time}
+	c := consumer{consumerName: name, prefix: string(p.Prefix), owner: string(b.entry.Command.Name), position: start.After, updated: b.entry.Time}
 	c.shares, c.untold = p.Share.Count, p.Untold
-	if b.format >= wire.Format2 {
-		c.created, b.changes.position = b.walk.at, b.walk.at
+	if b.entry.Format >= wire.Format2 {
+		c.created, b.changes.position = b.entry.At, b.entry.At
 	}
-	if b.format < wire.Format5 {
+	if b.entry.Format < wire.Format5 {
 		c.waiver = b.firstWaiver(&c, start.Accepted)
 	} else {
 		c.accepted = start.Accepted
@@ -201,13 +201,13 @@ func (b *Broker) makePosition(name consumerName, p *wire.Position, start wire.Pl
 func (b *Broker) hasPositionRoom(cmd *wire.Command, name consumerName, count int) bool {
 	had, ofSessions := b.consumers.owned(string(cmd.Name))
 	all, owned, most := b.consumers.len()+count, had+count, MaxOwnedConsumers
-	if b.format < wire.Format2 {
+	if b.entry.Format < wire.Format2 {
 		return all <= MaxOwnedConsumers
 	}
 	if cmd.Gateway {
 		most = MaxGatewayConsumers
 	}
-	if name.gateway != "" && b.format >= wire.Format4 {
+	if name.gateway != "" && b.entry.Format >= wire.Format4 {
 		most += ofSessions
 		if name.ofSession() {
 			most = owned - count - ofSessions + maxSessionPositions
@@ -215,7 +215,7 @@ func (b *Broker) hasPositionRoom(cmd *wire.Command, name consumerName, count int
 	}
 	limit := min(b.limitOf(capacity.Positions), MaxConsumers)
 	shared := lessReserve(limit) // the rest is only for a credential's first
-	if b.format < wire.Format5 {
+	if b.entry.Format < wire.Format5 {
 		shared = limit / 2
 	}
 	return owned == 1 && all <= limit || owned <= most && all <= shared
@@ -223,15 +223,15 @@ func (b *Broker) hasPositionRoom(cmd *wire.Command, name consumerName, count int
 
 func (b *Broker) noteDeletion(name consumerName) {
 	b.lineage.noteDeletion(name)
-	if b.format >= wire.Format2 {
-		*b.changes.deletion(name), b.changes.position = b.walk.at, b.walk.at
+	if b.entry.Format >= wire.Format2 {
+		*b.changes.deletion(name), b.changes.position = b.entry.At, b.entry.At
 	}
 }
 
 // dropConsumer deletes the first position of a name, and any other shares.
 func (b *Broker) dropConsumer(ref flat.Ref) {
 	gone := *b.consumers.at(ref)
-	b.fold(xxh3.HashString(gone.name), uint64(b.walk.at))
+	b.entry.Fold(xxh3.HashString(gone.name), uint64(b.entry.At))
 	b.dropShares(&gone)
 	b.kafka.Drop(gone.kafkaSource(), gone.name)
 	b.listPosition(ref)
@@ -240,10 +240,10 @@ func (b *Broker) dropConsumer(ref flat.Ref) {
 	b.countWaiting(gone.gateway, +1)
 	b.beginHold(gone.gateway)
 	b.noteDeletion(gone.consumerName)
-	if b.format >= wire.Format2 {
+	if b.entry.Format >= wire.Format2 {
 		b.changes.abandon(&gone)
 	}
-	if b.format < wire.Format2 && b.consumers.slowestOf([]byte(gone.prefix)) == nil {
+	if b.entry.Format < wire.Format2 && b.consumers.slowestOf([]byte(gone.prefix)) == nil {
 		// Topics that the sweep took for covered may not be any longer.
 		b.retention.sweep = sweep{}
 	}
@@ -259,7 +259,7 @@ func (b *Broker) dropNamed(name, owner string) error {
 	if ref == 0 {
 		return ErrNoConsumer
 	}
-	if c := b.consumers.at(ref); owner != "" && c.owner != owner || b.unseen(c.created) {
+	if c := b.consumers.at(ref); owner != "" && c.owner != owner || b.entry.Unseen(c.created) {
 		return ErrNoConsumer
 	}
 	b.dropConsumer(ref)

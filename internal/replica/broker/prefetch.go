@@ -7,6 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -16,7 +17,7 @@ const groupSize, groupWrites = 32, 128
 // lookahead gives out commands, and before each group of them asks for the memory that they will need.
 type lookahead struct {
 	agenda
-	group, later []step // of the agenda: those that have been prefetched, and the rest
+	group, later []apply.Step // of the agenda: those that have been prefetched, and the rest
 
 	// guesses has the likely topic, or 0, of each of the group's writes. The first is the agenda's write guessed.
 	guesses []flat.Ref
@@ -30,7 +31,7 @@ type lookahead struct {
 func (a *lookahead) start(e *vsr.Entry, decoded *agenda) {
 	a.group, a.later = nil, nil
 	if decoded == nil {
-		a.walk.start(e)
+		a.walk.Start(e)
 		return
 	}
 	a.agenda, *decoded, a.later = *decoded, a.agenda, decoded.steps
@@ -39,16 +40,16 @@ func (a *lookahead) start(e *vsr.Entry, decoded *agenda) {
 
 // over is start for commands that are in no entry.
 func (a *lookahead) over(commands []byte) {
-	a.walk.over(commands, 1, math.MaxUint64)
+	a.walk.Over(commands, 1, math.MaxUint64)
 	a.group, a.later = nil, nil
 }
 
-// next moves b.walk to the next command, if there is one.
+// next moves b.entry.Step to the next command, if there is one.
 func (b *Broker) next() bool {
 	a := &b.ahead
 	if len(a.group) == 0 {
 		if len(a.later) == 0 {
-			if len(a.walk.rest) == 0 {
+			if len(a.walk.Rest()) == 0 {
 				return false
 			}
 			a.fill(groupWrites)
@@ -59,9 +60,9 @@ func (b *Broker) next() bool {
 		}
 		b.prefetchGroup()
 	}
-	b.walk, a.group = &a.group[0], a.group[1:]
+	b.entry.Step, a.group = &a.group[0], a.group[1:]
 	if b.scouting.on {
-		tablehook.Of(b.table).LikelyReceipt(b.walk.receipt)
+		tablehook.Of(b.table).LikelyReceipt(b.entry.ReceiptHint)
 	}
 	return true
 }
@@ -69,11 +70,11 @@ func (b *Broker) next() bool {
 // topicOfWrite is topicFor the running command's write i.
 func (b *Broker) topicOfWrite(i int) flat.Ref {
 	a := &b.ahead
-	guess := a.guesses[b.walk.firstTopic+i-a.guessed]
+	guess := a.guesses[b.entry.FirstTopic+i-a.guessed]
 	if guess != 0 && a.sure && a.renamings == b.scouting.renamings {
 		return guess
 	}
-	return b.topicFor(b.walk.submit.Writes[i].Topic, guess)
+	return b.topicFor(b.entry.Submit.Writes[i].Topic, guess)
 }
 
 // prefetchGroup takes the next group from the agenda.
@@ -81,30 +82,30 @@ func (b *Broker) prefetchGroup() {
 	a, table, steps, writes := &b.ahead, tablehook.Of(b.table), 0, 0
 	for ; steps < min(groupSize, len(a.later)) && writes < groupWrites; steps++ {
 		s := &a.later[steps]
-		key := &s.command.Key
+		key := &s.Command.Key
 		switch {
-		case s.command.Kind == wire.KindClose:
+		case s.Command.Kind == wire.KindClose:
 			table.Expect(tablehook.WillClose, key, 0)
-		case s.command.Kind == wire.KindPosition && s.command.Gateway:
-			a.readers = append(a.readers, topicHash(s.command.Name))
+		case s.Command.Kind == wire.KindPosition && s.Command.Gateway:
+			a.readers = append(a.readers, topicHash(s.Command.Name))
 			if b.fates.Awaits() {
 				b.fates.ExpectReader(wire.ReaderOf(*key))
 			}
-		case s.wellFormed && s.submit.Session == 0:
-			table.Expect(tablehook.WillRegister, key, s.receipt)
-		case s.wellFormed:
+		case s.WellFormed && s.Submit.Session == 0:
+			table.Expect(tablehook.WillRegister, key, s.ReceiptHint)
+		case s.WellFormed:
 			table.Expect(tablehook.WillRequest, key, 0)
 		}
-		writes += len(s.submit.Writes)
-		flat.FetchBytes(s.command.Name)
-		for i := range s.submit.Writes {
-			flat.FetchBytes(s.submit.Writes[i].Topic)
+		writes += len(s.Submit.Writes)
+		flat.FetchBytes(s.Command.Name)
+		for i := range s.Submit.Writes {
+			flat.FetchBytes(s.Submit.Writes[i].Topic)
 		}
-		if len(s.submit.Writes) > 0 {
-			a.tags.AddLikely(key, s.tag)
+		if len(s.Submit.Writes) > 0 {
+			a.tags.AddLikely(key, s.TagHint)
 		}
 	}
-	a.group, a.later, a.guessed = a.later[:steps], a.later[steps:], a.later[0].firstTopic
+	a.group, a.later, a.guessed = a.later[:steps], a.later[steps:], a.later[0].FirstTopic
 	if a.sure = a.guessed+writes <= len(a.found) && a.renamings == b.scouting.renamings; a.sure {
 		a.guesses = append(a.guesses[:0], a.found[a.guessed:][:writes]...)
 		b.topics.fetch(a.guesses)
@@ -112,14 +113,14 @@ func (b *Broker) prefetchGroup() {
 		a.guesses = b.topics.prefetch(a.guesses[:0], a.topics[a.guessed:][:writes])
 	}
 	b.topics.pool.FetchSaved(a.guesses)
-	if b.format >= wire.Format5 {
+	if b.entry.Format >= wire.Format5 {
 		b.tags.last.PrefetchInPlace(&a.tags)
 	} else {
 		b.tags.last.Prefetch(&a.tags)
 	}
 	if slices.Contains(a.guesses, 0) {
 		for i := range a.group {
-			b.topics.made.Fetch(makerOf(&a.group[i].command.Key))
+			b.topics.made.Fetch(makerOf(&a.group[i].Command.Key))
 		}
 	}
 	table.Prefetch()

@@ -178,7 +178,7 @@ func (x *trial) read(t *rapid.T) {
 				want, wantResult = nil, wire.Truncated
 				break
 			}
-			if r.Commit > max(request.After, b.Floor()) && r.Commit <= b.commit && hasPrefix(r.Topic, string(request.Prefix)) {
+			if r.Commit > max(request.After, b.Floor()) && r.Commit <= b.entry.Commit && hasPrefix(r.Topic, string(request.Prefix)) {
 				want = append(want, describeRecord(r))
 			}
 		}
@@ -197,7 +197,7 @@ func (x *trial) read(t *rapid.T) {
 }
 
 func (x *trial) catchUp(t *rapid.T) {
-	for _, e := range x.log.entries[x.backup.op:] {
+	for _, e := range x.log.entries[x.backup.entry.Op:] {
 		x.backup.Apply(e, nil)
 	}
 	requireSameState(t, x.Broker, x.backup)

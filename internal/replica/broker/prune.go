@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/fates"
 )
 
@@ -38,8 +39,8 @@ const pruneStep = 1024
 
 // beginPruning follows each change to what the group owns.
 func (b *Broker) beginPruning() {
-	next := pruning{stage: pruneTags, due: b.time + 2*b.limits.Lease}
-	if b.format >= wire.Format6 {
+	next := pruning{stage: pruneTags, due: b.entry.Time + 2*b.limits.Lease}
+	if b.entry.Format >= wire.Format6 {
 		next.explained = b.topics.further - max(0, b.excessTopics())
 	}
 	b.pruning = next
@@ -54,7 +55,7 @@ func (b *Broker) beginPruning() {
 // Pruning reports whether further entries would drop state that a split has left behind.
 func (b *Broker) Pruning() bool {
 	p := &b.pruning
-	return p.stage != pruned && (p.stage < pruneReceipts || b.time >= p.due)
+	return p.stage != pruned && (p.stage < pruneReceipts || b.entry.Time >= p.due)
 }
 
 // prune follows each entry's commands.
@@ -77,7 +78,7 @@ func (b *Broker) prune() {
 	if done {
 		p.stage = (p.stage + 1) % (pruneVouchers + 1)
 	}
-	b.fold(uint64(b.tags.last.Len())<<8|uint64(p.stage), uint64(b.mqtt.Len()))
+	b.entry.Fold(uint64(b.tags.last.Len())<<8|uint64(p.stage), uint64(b.mqtt.Len()))
 }
 
 // dropGatewaysPositions copies the other positions to a new store. They are few, and the gateways' may be ten million.
@@ -158,33 +159,33 @@ func (a *anchors) mayHave(key *wire.Key, used wire.Commit) bool {
 
 // noteAnchor is called for each submit.
 func (b *Broker) noteAnchor() {
-	w, a := b.walk, &b.anchors
-	if _, chosen := wire.ChosenGroup(w.command.Name); !chosen && (w.submit.MQTT == nil || w.command.Gateway) || b.format < wire.Format5 || a.keys.Find(&w.command.Key) != 0 {
+	w, a := b.entry.Step, &b.anchors
+	if _, chosen := wire.ChosenGroup(w.Command.Name); !chosen && (w.Submit.MQTT == nil || w.Command.Gateway) || b.entry.Format < wire.Format5 || a.keys.Find(&w.Command.Key) != 0 {
 		return
 	}
 	if a.keys.Len() == maxAnchors {
-		*a = anchors{since: w.at - 1}
+		*a = anchors{since: w.At - 1}
 	}
-	a.keys.Add(&w.command.Key)
+	a.keys.Add(&w.Command.Key)
 }
 
 // | since | key 16... |
 var anchorsSection = section{
-	name: "anchors", since: wire.Format5,
-	capture: func(b *Broker) image {
+	Name: "anchors", Since: wire.Format5,
+	Capture: func(b *Broker) checkpoint.Image {
 		if b.anchors.since == 0 && b.anchors.keys.Len() == 0 {
-			return image{}
+			return checkpoint.Image{}
 		}
 		view, since := b.anchors.keys.Freeze(), b.anchors.since
-		return image{release: view.Release, write: func(e *flat.Encoder) {
+		return checkpoint.Image{Release: view.Release, Write: func(e *flat.Encoder) {
 			e.Uints(uint64(since), uint64(view.Len()))
 			for key := range view.All() {
 				e.Raw(key[:])
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
-		b.anchors.since = wire.Commit(d.AtMost("a commit number", uint64(b.commit)))
+	Load: func(b *Broker, d *flat.Decoder) {
+		b.anchors.since = wire.Commit(d.AtMost("a commit number", uint64(b.entry.Commit)))
 		for range d.List("anchors", maxAnchors) {
 			b.anchors.keys.Load(new(d.Key()))
 		}

@@ -51,9 +51,9 @@ func (b *Broker) mayAnswer(group int, q *question.Question) error {
 	switch {
 	case b.err != nil:
 		return b.err
-	case b.commit < q.AtLeast || generation < q.Generation:
+	case b.entry.Commit < q.AtLeast || generation < q.Generation:
 		return question.ErrBehind
-	case b.format < wire.Format5:
+	case b.entry.Format < wire.Format5:
 		return question.ErrFormat
 	case generation > q.Generation:
 		return question.ErrSplit

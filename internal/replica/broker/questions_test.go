@@ -98,8 +98,8 @@ func TestAReplicaThatIsBehindOrHasSplitAnswersNoQuestion(t *testing.T) {
 			t.Errorf("%+v gives %v and %v, want %v", q, ofGateways, ofTopics, want)
 		}
 	}
-	refuses(question.Question{AtLeast: p.commit + 1}, question.ErrBehind)
+	refuses(question.Question{AtLeast: p.entry.Commit + 1}, question.ErrBehind)
 	refuses(question.Question{Generation: 2}, question.ErrBehind)
-	p.splits.Map = (&wire.Map{Roots: 1}).With(wire.GroupSplit{At: p.commit})
+	p.splits.Map = (&wire.Map{Roots: 1}).With(wire.GroupSplit{At: p.entry.Commit})
 	refuses(question.Question{}, question.ErrSplit)
 }

@@ -53,7 +53,7 @@ func TestReadersRunBesideApply(t *testing.T) {
 	transfers := map[vsr.Op][]byte{}
 	for range entries / 100 {
 		f.fill(source, 100, visits)
-		transfers[source.op] = checkpoint(t, source.Broker)
+		transfers[source.entry.Op] = checkpointOf(t, source.Broker)
 	}
 
 	b := New()

@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
 
@@ -60,10 +61,10 @@ func (t *topic) empty() bool { return t.first > t.last || t.last == 0 }
 func (b *Broker) releaseTopics(n, mostNew int) {
 	s, r := &b.retention.sweep, &b.release
 	if s.visited == 0 {
-		s.current = finding{through: b.commit}
+		s.current = finding{through: b.entry.Commit}
 		b.aim()
 	}
-	now := b.moment(b.commit) + 1
+	now := b.moment(b.entry.Commit) + 1
 	var buffer [updateBatch]flat.Ref
 	for end := min(s.visited+n, b.topics.slots); s.visited < end && r.ledger.updates.entering < mostNew; {
 		due := buffer[:0]
@@ -83,7 +84,7 @@ func (b *Broker) releaseTopics(n, mostNew int) {
 	if s.visited == b.topics.slots {
 		s.done, s.visited = s.current, 0
 		r.ledger.passed(r.bound.commit)
-		r.silences.ease(b.time)
+		r.silences.ease(b.entry.Time)
 		b.forgetDiscards()
 		r.kept.through = max(r.kept.through, min(s.done.through, r.bound.commit))
 		r.kept.dropBefore(r.ledger.prefix(nil).oldest)
@@ -110,22 +111,22 @@ func (b *Broker) aim() {
 	}
 	if limits.MaxAge > 0 && !b.lineage.Frozen() {
 		for _, list := range [][]mark{r.past, {b.retention.floor}, marks} {
-			raise(&r.cut, list, sort.Search(len(list), func(i int) bool { return b.time-list[i].time < limits.MaxAge }))
+			raise(&r.cut, list, sort.Search(len(list), func(i int) bool { return b.entry.Time-list[i].time < limits.MaxAge }))
 		}
 	}
 	if most := uint64(limits.MaxBytes); most > 0 && b.retained() > most && !b.lineage.Frozen() {
-		raise(&r.cut, marks, min(len(marks), 1+sort.Search(len(marks), func(i int) bool { return b.bytes-marks[i].bytes <= most })))
+		raise(&r.cut, marks, min(len(marks), 1+sort.Search(len(marks), func(i int) bool { return b.entry.Bytes-marks[i].bytes <= most })))
 	}
 	if r.cut.lastRecord != r.ledger.cut {
 		r.ledger.setCut(r.cut.lastRecord)
 	}
 	raise(&r.bound, []mark{r.cut}, 1)
 	least := b.Shared().MinAge()
-	if b.format >= wire.Format3 && b.table.Frozen() && least == 0 {
-		raise(&r.bound, []mark{{b.commit, b.lastRecord, b.bytes, b.time}}, 1) // the next mark may be minutes away
+	if b.entry.Format >= wire.Format3 && b.table.Frozen() && least == 0 {
+		raise(&r.bound, []mark{{b.entry.Commit, b.entry.LastRecord, b.entry.Bytes, b.entry.Time}}, 1) // the next mark may be minutes away
 	}
 	raise(&r.bound, marks, sort.Search(len(marks), func(i int) bool {
-		return !b.table.Frozen() && b.bytes-marks[i].bytes < uint64(limits.KeepBytes) || b.time-marks[i].time < least
+		return !b.table.Frozen() && b.entry.Bytes-marks[i].bytes < uint64(limits.KeepBytes) || b.entry.Time-marks[i].time < least
 	}))
 }
 
@@ -178,13 +179,13 @@ func (b *Broker) releaseTopic(ref flat.Ref, now wire.Commit) (unread wire.Commit
 // for has read it, or an operator has discarded it.
 func (b *Broker) readThrough(topic []byte) wire.Commit {
 	var read wire.Commit
-	unsure := b.follows.told == Unsure && b.format >= wire.Format4 || b.follows.told == Awaited || b.lineage.Frozen()
-	if ref := b.consumers.slowestOn(topic); ref != 0 && !unsure && b.follows.holding(topic, b.format) == nil {
+	unsure := b.follows.told == Unsure && b.entry.Format >= wire.Format4 || b.follows.told == Awaited || b.lineage.Frozen()
+	if ref := b.consumers.slowestOn(topic); ref != 0 && !unsure && b.follows.holding(topic, b.entry.Format) == nil {
 		if slowest := b.consumers.pool.At(ref); slowest.bits&unscopedFlag == 0 || b.consumers.hasReader(topic) {
 			read = slowest.position
 		}
 	} else if ref == 0 && b.splits.ServesNone(topic) {
-		read = b.commit
+		read = b.entry.Commit
 	}
 	return max(read, b.discards.Of(topic))
 }
@@ -203,7 +204,7 @@ func (b *Broker) passFloor() {
 	var thinned []mark
 	for i, m := range r.past {
 		if m.commit >= r.kept.parcels[0].First && (len(thinned) == 0 || i == len(r.past)-1 ||
-			r.past[i+1].time-thinned[len(thinned)-1].time > (b.time-r.past[i+1].time)/pastShare) {
+			r.past[i+1].time-thinned[len(thinned)-1].time > (b.entry.Time-r.past[i+1].time)/pastShare) {
 			thinned = append(thinned, m)
 		}
 	}
@@ -261,15 +262,15 @@ func (b *Broker) renumber(prefix string, left *topics, was []flat.Ref) {
 //	leaf: | 1 | released | began + 1 | oldest + 1 |
 //
 // From format 5 on a lossMark follows each leaf and each forgotten prefix, and the moments of the last loss and discard end the section.
-var releaseSection = section{name: "release", share: 2, capture: captureRelease, load: loadRelease}
+var releaseSection = section{Name: "release", Share: 2, Capture: captureRelease, Load: loadRelease}
 
-func captureRelease(b *Broker) image {
+func captureRelease(b *Broker) checkpoint.Image {
 	r, l := b.release, b.release.ledger
 	r.past, r.silences = slices.Clip(r.past), r.silences.clone()
 	l.await()
 	swept, forgotten, leaves := l.swept, l.forgotten, l.leaves.Freeze()
-	numbers, format, lastLoss, lastDiscard, undated := seriesOf(b.format), b.format, l.lastLoss, l.lastDiscard, l.undated
-	return image{release: leaves.Release, write: func(e *flat.Encoder) {
+	numbers, format, lastLoss, lastDiscard, undated := checkpoint.SeriesOf(b.entry.Format), b.entry.Format, l.lastLoss, l.lastDiscard, l.undated
+	return checkpoint.Image{Release: leaves.Release, Write: func(e *flat.Encoder) {
 		r.bound.encode(e)
 		r.cut.encode(e)
 		encodeMarks(e, r.past)
@@ -284,7 +285,7 @@ func captureRelease(b *Broker) image {
 		for _, n := range leaves.Drain() {
 			e.Bool(n.name != 0)
 			if n.name != 0 {
-				numbers.write(e, n.released, n.began+1, n.oldest+1)
+				numbers.Write(e, n.released, n.began+1, n.oldest+1)
 				n.loss.encode(e, format, n.released)
 			}
 		}
@@ -300,25 +301,25 @@ func captureRelease(b *Broker) image {
 func loadRelease(b *Broker, d *flat.Decoder) {
 	r := &b.release
 	r.bound, r.cut, r.past = decodeMark(d), decodeMark(d), decodeMarks(d)
-	l := &ledger{swept: wire.Commit(d.AtMost("the swept commit number", uint64(b.commit))), cut: r.cut.lastRecord}
+	l := &ledger{swept: wire.Commit(d.AtMost("the swept commit number", uint64(b.entry.Commit))), cut: r.cut.lastRecord}
 	for range d.List("forgotten prefixes", maxForgotten) {
-		f := forgotten{prefix: string(text(d)), released: wire.Commit(d.Uint())}
-		f.loss = decodeLoss(d, b.format, f.released)
-		f.decodeTopics(d, b.format)
+		f := forgotten{prefix: string(checkpoint.Text(d)), released: wire.Commit(d.Uint())}
+		f.loss = decodeLoss(d, b.entry.Format, f.released)
+		f.decodeTopics(d, b.entry.Format)
 		l.forgotten = l.forgotten.with(f)
 	}
-	numbers := series{steps: r.loadsSteps}
+	numbers := checkpoint.Series{Steps: r.loadsSteps}
 	for range d.List("leaves", MaxTopics) {
 		if n := l.leaves.Edit(l.leaves.Alloc()); d.Bool() {
-			n.name, n.released, n.began, n.oldest = 1, numbers.read(d), numbers.read(d)-1, numbers.read(d)-1
-			n.loss = decodeLoss(d, b.format, n.released)
+			n.name, n.released, n.began, n.oldest = 1, numbers.Read(d), numbers.Read(d)-1, numbers.Read(d)-1
+			n.loss = decodeLoss(d, b.entry.Format, n.released)
 		}
 	}
 	r.ledger = l
 	r.silences.decode(d, MaxTopics)
 	r.kept.decode(d)
-	if l.hasMoments = b.format >= wire.Format5; l.hasMoments {
-		l.lastLoss, l.lastDiscard, l.undated = wire.Commit(bounded(d)), wire.Commit(bounded(d)), wire.Commit(bounded(d))
+	if l.hasMoments = b.entry.Format >= wire.Format5; l.hasMoments {
+		l.lastLoss, l.lastDiscard, l.undated = wire.Commit(checkpoint.Bounded(d)), wire.Commit(checkpoint.Bounded(d)), wire.Commit(checkpoint.Bounded(d))
 	}
 }
 

@@ -93,7 +93,7 @@ func replayReleased(t *testing.T, steps *gob.Decoder) (compared int) {
 		if step.After == nil {
 			continue
 		}
-		if !bytes.Equal(checkpoint(t, b), step.After) {
+		if !bytes.Equal(checkpointOf(t, b), step.After) {
 			t.Fatalf("log %d, op %d: the checkpoint is not the release's", step.Log, e.Op)
 		}
 		if compared++; compared%2 == 0 {

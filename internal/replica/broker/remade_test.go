@@ -13,12 +13,12 @@ func TestAReaderOfADeletedPositionDoesNotMoveItsSuccessor(t *testing.T) {
 		p.put(t, "a/1")
 		p.put(t, "a/1")
 		p.operate(t, "r", false, wire.PositionOpen, "", 0)
-		first := p.commit
+		first := p.entry.Commit
 		p.operate(t, "r", false, wire.PositionDelete, "", 0)
 		p.operate(t, "r", false, wire.PositionOpen, "", 0)
-		for made, want := range map[wire.Commit]wire.Result{first: wire.NotFound, p.commit: wire.OK} {
+		for made, want := range map[wire.Commit]wire.Result{first: wire.NotFound, p.entry.Commit: wire.OK} {
 			advance := command("r", wire.KindPosition, (&wire.Position{Op: wire.PositionAdvance, Name: []byte("r"), Commit: first, Made: made}).Append(nil))
-			advance.Heard = p.commit
+			advance.Heard = p.entry.Commit
 			p.expectPositioned(t, advance, want)
 		}
 	})

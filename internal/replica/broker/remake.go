@@ -117,9 +117,9 @@ func (b *Broker) remakeName(n Name) error {
 	if n.Shares != 0 {
 		open.Claim = wire.Claim{Share: wire.Share{Count: n.Shares}, Holder: wire.Nobody}
 	}
-	b.walk.command.Heard = b.walk.at // lineage.deleted has said exactly whether this undoes a deletion
+	b.entry.Command.Heard = b.entry.At // lineage.deleted has said exactly whether this undoes a deletion
 	result, position := b.addConsumer(name, &open)
-	b.fold(xxh3.HashString(n.Name)+uint64(result), uint64(position))
+	b.entry.Fold(xxh3.HashString(n.Name)+uint64(result), uint64(position))
 	switch {
 	case result == wire.Refused:
 		return fmt.Errorf("consumer %q cannot be made: %w", n.Name, ErrNoRoomForName)
@@ -138,13 +138,13 @@ func (b *Broker) remakeSubscription(n Name) {
 		if n.Filter != "" {
 			b.rescope(ref, b.consumers.at(ref).narrowing(n.Filter), false, active)
 		}
-		if n.Root != 0 && n.Root < b.walk.at {
+		if n.Root != 0 && n.Root < b.entry.At {
 			b.consumers.change(ref, func(c *consumer) {
 				b.consumers.shared.note(c, 0)
 				c.created = n.Root
 				b.consumers.shared.note(c, ref)
 			})
-			b.fold(xxh3.HashString(n.Name), uint64(n.Root))
+			b.entry.Fold(xxh3.HashString(n.Name), uint64(n.Root))
 		}
 		b.showPosition(ref)
 	}

@@ -12,7 +12,7 @@ import (
 
 // reopens reports whether an operation is such an open. Before format 4 it is one like any other.
 func (b *Broker) reopens(p *wire.Position) bool {
-	return b.format >= wire.Format4 && p.Op == wire.PositionOpen && b.skips.Holds(p.Made)
+	return b.entry.Format >= wire.Format4 && p.Op == wire.PositionOpen && b.skips.Holds(p.Made)
 }
 
 // takenSinceRestore reports whether such an open is of a share that a reader has taken since.
@@ -23,6 +23,6 @@ func (b *Broker) takenSinceRestore(c *consumer, p *wire.Position) bool {
 // deletedSinceRestore reports whether such an open is of a name that has been deleted since. Names share
 // the elements of changes.deletions, so a position of its credential and prefix must have been deleted too.
 func (b *Broker) deletedSinceRestore(name consumerName, p *wire.Position) bool {
-	like := consumer{owner: string(b.walk.command.Name), prefix: string(p.Prefix)}
+	like := consumer{owner: string(b.entry.Command.Name), prefix: string(p.Prefix)}
 	return b.reopens(p) && *b.changes.deletion(name) > p.Made && slices.Contains(b.changes.abandoned, like.following())
 }

@@ -33,7 +33,7 @@ func TestAnOpenThatARestoreHasLostUndoesNothingThatCameSince(t *testing.T) {
 			if s.inCopy {
 				p.expectPositioned(t, p.shareNow(open, claimOf(0, 1, 5), 0), wire.OK)
 			}
-			lost := map[uint64]wire.Commit{7: p.commit + 700, 8: p.commit + 800}
+			lost := map[uint64]wire.Commit{7: p.entry.Commit + 700, 8: p.entry.Commit + 800}
 			p.head.Last += 6_000_000 // as after a cold start
 			p.commitEntry((&wire.Command{Kind: wire.KindBarrier}).Append(nil))
 			for _, step := range s.steps {
@@ -42,7 +42,7 @@ func TestAnOpenThatARestoreHasLostUndoesNothingThatCameSince(t *testing.T) {
 					m.Made = number
 				}
 				cmd := command("reader", wire.KindPosition, m.Append(nil))
-				cmd.Heard = p.commit
+				cmd.Heard = p.entry.Commit
 				p.expectPositioned(t, cmd, step.want)
 				p.requireRestartChangesNothing(t)
 			}
@@ -52,9 +52,9 @@ func TestAnOpenThatARestoreHasLostUndoesNothingThatCameSince(t *testing.T) {
 
 // goBack begins a history, and returns a number that only its parent has given out.
 func (p *primary) goBack() (lost wire.Commit) {
-	lost, p.head.Format = p.commit+700, uint8(wire.Format5)
+	lost, p.head.Format = p.entry.Commit+700, uint8(wire.Format5)
 	p.head.Last += 6_000_000
-	p.commitEntry(AppendBeginHistory(nil, [16]byte{2}, [16]byte{1}, p.commit))
+	p.commitEntry(AppendBeginHistory(nil, [16]byte{2}, [16]byte{1}, p.entry.Commit))
 	return lost
 }
 
@@ -66,7 +66,7 @@ func TestAnOperatorsLateOpenOfALostNameFencesNoWorker(t *testing.T) {
 
 	m := wire.Position{Op: wire.PositionOpen, Name: []byte("billing"), Made: lost, Claim: claimOf(0, 1, 7)}
 	cmd := command("reader", wire.KindPosition, m.Append(nil))
-	cmd.Heard = p.commit
+	cmd.Heard = p.entry.Commit
 	p.expectPositioned(t, cmd, wire.OK)
 	p.commitEntry(late)
 	p.expectPositioned(t, p.shareNow(wire.PositionAdvance, m.Claim, 0), wire.OK)
@@ -88,6 +88,6 @@ func TestAWorkerGoesOnThoughARestoreBroughtBackAnOlderFormOfItsName(t *testing.T
 
 	m := wire.Position{Op: wire.PositionOpen, Name: []byte("billing"), Made: lost, Claim: claimOf(0, 2, 7)}
 	cmd := command("reader", wire.KindPosition, m.Append(nil))
-	cmd.Heard = p.commit
+	cmd.Heard = p.entry.Commit
 	p.expectPositioned(t, cmd, wire.OK)
 }

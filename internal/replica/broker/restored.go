@@ -6,4 +6,4 @@ import "corvale.example/harrowgate/internal/proto/wire"
 // Only version 0.4.0 logs it, in format 4.
 const kindRestored = wire.KindBroker + 26 // | end 8 |
 
-func (b *Broker) restored(end wire.Commit) { b.fold(uint64(end), uint64(b.mqtt.Doubt(end))) }
+func (b *Broker) restored(end wire.Commit) { b.entry.Fold(uint64(end), uint64(b.mqtt.Doubt(end))) }

@@ -74,23 +74,23 @@ const (
 func (b *Broker) retain(elapsed time.Duration, size int, empty bool) {
 	b.reviewFates(elapsed, empty)
 	r := &b.retention
-	last := r.before(b.commit)
-	if b.commit > last.commit &&
-		(b.bytes-last.bytes >= max(minMarkBytes, b.retained()/marksPerLog) ||
-			b.time-last.time >= max(minMarkTime, (b.time-r.floor.time)/marksPerLog)) {
-		r.marks = append(r.marks, mark{b.commit, b.lastRecord, b.bytes, b.time})
+	last := r.before(b.entry.Commit)
+	if b.entry.Commit > last.commit &&
+		(b.entry.Bytes-last.bytes >= max(minMarkBytes, b.retained()/marksPerLog) ||
+			b.entry.Time-last.time >= max(minMarkTime, (b.entry.Time-r.floor.time)/marksPerLog)) {
+		r.marks = append(r.marks, mark{b.entry.Commit, b.entry.LastRecord, b.entry.Bytes, b.entry.Time})
 	}
 	share := func(every time.Duration) int { return int(min(sweepMost, sweepLeast+elapsed/every)) }
-	if b.format >= wire.Format2 {
+	if b.entry.Format >= wire.Format2 {
 		n := share(max(sweepEvery, sweepPass/time.Duration(b.topics.slots+1)))
 		if needed := int64(b.topics.slots) * int64(size) * sweepsPerKeep / max(1, b.limits.KeepBytes); !b.table.Frozen() {
 			n = min(n, share(sweepAtEase)+int(min(needed, sweepMost)))
 		}
-		if b.format >= wire.Format3 && (empty || n > sweepStep) {
+		if b.entry.Format >= wire.Format3 && (empty || n > sweepStep) {
 			n = sweepStep
 		}
 		mostNew := n
-		if b.format >= wire.Format6 && !empty && !b.table.Frozen() && b.retained() < 2*uint64(b.limits.KeepBytes) {
+		if b.entry.Format >= wire.Format6 && !empty && !b.table.Frozen() && b.retained() < 2*uint64(b.limits.KeepBytes) {
 			mostNew = share(sweepAtEase) + size/bytesPerNewLeaf
 		}
 		b.releaseTopics(n, mostNew)
@@ -102,17 +102,17 @@ func (b *Broker) retain(elapsed time.Duration, size int, empty bool) {
 	}
 }
 
-func (b *Broker) retained() uint64 { return b.bytes - b.retention.floor.bytes }
+func (b *Broker) retained() uint64 { return b.entry.Bytes - b.retention.floor.bytes }
 
 // overLimit reports whether the operator's limits release the log up to m.
 func (b *Broker) overLimit(m *mark) bool {
-	return b.limits.MaxAge > 0 && b.time-m.time >= b.limits.MaxAge ||
+	return b.limits.MaxAge > 0 && b.entry.Time-m.time >= b.limits.MaxAge ||
 		b.limits.MaxBytes > 0 && b.retained() > uint64(b.limits.MaxBytes)
 }
 
 // finishedWith reports whether the log up to m has been read and is not kept.
 func (b *Broker) finishedWith(m *mark) bool {
-	if m.commit > b.retention.sweep.done.through || !b.table.Frozen() && b.bytes-m.bytes < uint64(b.limits.KeepBytes) {
+	if m.commit > b.retention.sweep.done.through || !b.table.Frozen() && b.entry.Bytes-m.bytes < uint64(b.limits.KeepBytes) {
 		return false
 	}
 	slowest := b.consumers.slowest()
@@ -122,7 +122,7 @@ func (b *Broker) finishedWith(m *mark) bool {
 func (b *Broker) sweepTopics(n int) {
 	s, floor := &b.retention.sweep, b.retention.floor.commit
 	if s.visited == 0 {
-		s.current = finding{through: b.commit}
+		s.current = finding{through: b.entry.Commit}
 	}
 	for ; n > 0 && s.visited < b.topics.slots; n-- {
 		s.visited++
@@ -158,21 +158,21 @@ type Pin struct {
 }
 
 func (b *Broker) pin() Pin {
-	pin := Pin{Commit: b.commit}
+	pin := Pin{Commit: b.entry.Commit}
 	if f := b.retention.sweep.done; f.topic != 0 {
 		topic := b.topics.name(f.topic)
 		pin = Pin{Commit: f.through, Topic: string(topic)}
-		if c := b.consumers.slowestOf(topic); c != nil && b.format >= wire.Format2 {
+		if c := b.consumers.slowestOf(topic); c != nil && b.entry.Format >= wire.Format2 {
 			pin = Pin{Commit: f.through, Consumer: c.name}
 			if prefix := b.follows.followed(c.gateway, c.prefix); c.standing != active && prefix != nil {
 				pin = Pin{Commit: f.through, Followed: *prefix}
 			}
 		}
-		if prefix := b.follows.holding(topic, b.format); prefix != nil {
+		if prefix := b.follows.holding(topic, b.entry.Format); prefix != nil {
 			pin = Pin{Commit: f.through, Followed: string(prefix)}
 		}
 	}
-	if b.format < wire.Format2 {
+	if b.entry.Format < wire.Format2 {
 		if c := b.consumers.slowest(); c != nil && c.position < pin.Commit {
 			pin = Pin{Commit: c.position, Consumer: c.name}
 		}

@@ -79,7 +79,7 @@ func (b *Broker) awaitedByGateway(topic []byte, commands wire.Prefixes, first, l
 	if first > last || last <= max(b.lineage.Cancelled, b.discards.Of(topic)) {
 		return false
 	}
-	if b.follows.holding(topic, b.format) != nil {
+	if b.follows.holding(topic, b.entry.Format) != nil {
 		return true
 	}
 	var followed, awaited bool

@@ -12,6 +12,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -123,21 +124,21 @@ func (b *Broker) revoke(v wire.Revocation, name []byte) error {
 	switch before := r.latest[v.Key].before; {
 	case v.IssuedBefore == before && b.unnamed[v.Key]:
 		b.settleHold(v, name)
-		if b.format >= wire.Format6 && edgeName.Match(name) {
+		if b.entry.Format >= wire.Format6 && edgeName.Match(name) {
 			b.endTicketKeys(v, name) // its number was beyond those that NamesOf tries
-			b.fold(flat.Hash(&v.Key), uint64(r.edge))
+			b.entry.Fold(flat.Hash(&v.Key), uint64(r.edge))
 		}
-	case b.format >= wire.Format5 && before == ForGood && edgeName.Match(name):
-		r.edge = b.walk.at // it was removed, and has since turned out to be stolen
-		b.fold(flat.Hash(&v.Key), uint64(r.edge))
+	case b.entry.Format >= wire.Format5 && before == ForGood && edgeName.Match(name):
+		r.edge = b.entry.At // it was removed, and has since turned out to be stolen
+		b.entry.Fold(flat.Hash(&v.Key), uint64(r.edge))
 	case v.IssuedBefore <= before:
-	case b.format < wire.Format2:
+	case b.entry.Format < wire.Format2:
 		if len(r.list) == maxRevocations1 {
 			return ErrTooManyRevocations
 		}
 		r.add(Revocation{v, r.newest + 1, false})
 		r.names = append(r.names, string(name))
-		b.fold(flat.Hash(&v.Key), v.IssuedBefore)
+		b.entry.Fold(flat.Hash(&v.Key), v.IssuedBefore)
 	case v.IssuedBefore > uint64(b.date().Add(RevocationLead).UnixNano()):
 		return ErrFutureRevocation
 	default:
@@ -162,11 +163,11 @@ func (b *Broker) addRevocation(v wire.Revocation, name []byte) error {
 	if r.latest[v.Key].before == 0 && len(r.latest) == MaxRevokedNames {
 		return ErrTooManyRevocations
 	}
-	r.add(Revocation{v, b.walk.at, true})
+	r.add(Revocation{v, b.entry.At, true})
 	r.sift()
 	b.settleHold(v, name)
 	b.endTicketKeys(v, name)
-	b.fold(flat.Hash(&v.Key), v.IssuedBefore)
+	b.entry.Fold(flat.Hash(&v.Key), v.IssuedBefore)
 	return nil
 }
 
@@ -174,7 +175,7 @@ func (b *Broker) addRevocation(v wire.Revocation, name []byte) error {
 func (b *Broker) upgradeRevocations() {
 	var inForce revocations
 	for _, v := range b.revocations.list {
-		v.IssuedBefore = v.InForce(b.clock)
+		v.IssuedBefore = v.InForce(b.entry.Clock)
 		if v.IssuedBefore != 0 {
 			v.checked = true
 			inForce.add(v)
@@ -278,12 +279,12 @@ func (r *revocations) decode(d *flat.Decoder, format wire.Format) {
 		r.edge = wire.Commit(d.Uint())
 	}
 	if format >= wire.Format5 {
-		r.bareUntil = time.Duration(bounded(d))
+		r.bareUntil = time.Duration(checkpoint.Bounded(d))
 	}
 	for range d.List("revocations", MaxRevokedNames) {
 		v := Revocation{wire.Revocation{Key: d.Key(), IssuedBefore: d.Uint()}, r.newest + 1, format >= wire.Format2}
 		if format < wire.Format2 {
-			r.names = append(r.names, string(text(d)))
+			r.names = append(r.names, string(checkpoint.Text(d)))
 		} else {
 			v.Commit = wire.Commit(d.Uint())
 			if v.Commit <= r.newest {

@@ -258,7 +258,7 @@ func (b *Broker) rescope(ref flat.Ref, filter string, unscoped bool, to standing
 	b.consumers.edit(ref, c)
 	b.consumers.enlist(ref, true)
 	b.countWaiting(c.gateway, +1)
-	b.fold(xxh3.HashString(c.name)+uint64(to), xxh3.HashString(filter))
+	b.entry.Fold(xxh3.HashString(c.name)+uint64(to), xxh3.HashString(filter))
 }
 
 // noteUse follows an operation on a position that has succeeded. An unscoped position gets its filter here:
@@ -278,7 +278,7 @@ func (b *Broker) noteUse(ref flat.Ref, p *wire.Position) {
 // retireStale retires the MQTT positions that keep the sweep from releasing a topic through
 // a commit number, though their gateways do not need them for that.
 func (b *Broker) retireStale(topic []byte, through wire.Commit) {
-	if b.format < wire.Format5 || b.consumers.sharedMQTT == 0 {
+	if b.entry.Format < wire.Format5 || b.consumers.sharedMQTT == 0 {
 		return
 	}
 	for range retireStep {
@@ -315,7 +315,7 @@ func (b *Broker) makeRoom(gateway string) bool {
 	if len(ended) == 0 {
 		return false
 	}
-	worth := func(c *consumer) uint8 { return wire.Flag(b.format >= wire.Format6 && b.preventsRepeat(c), 1) }
+	worth := func(c *consumer) uint8 { return wire.Flag(b.entry.Format >= wire.Format6 && b.preventsRepeat(c), 1) }
 	least := slices.MinFunc(ended, func(x, y *consumer) int {
 		return cmp.Or(cmp.Compare(worth(x), worth(y)), cmp.Compare(x.updated, y.updated), strings.Compare(x.name, y.name))
 	})

@@ -26,14 +26,14 @@ func (p *primary) onFilter(t *testing.T, owner, filter string, m wire.Position) 
 		m.Filter = []byte(filter)
 	}
 	cmd := command(owner, wire.KindPosition, m.Append(nil))
-	cmd.Heard, cmd.Gateway = p.commit, owner != "audit"
+	cmd.Heard, cmd.Gateway = p.entry.Commit, owner != "audit"
 	return p.positioned(t, cmd)
 }
 
 // readFilter has a subscription acknowledge all that is committed, and lets the sweep go round.
 func (p *primary) readFilter(t *testing.T, owner, filter string, unsubscribes bool) {
 	t.Helper()
-	for _, m := range []wire.Position{{Op: wire.PositionOpen}, {Op: wire.PositionAdvance, Commit: p.commit, Unsubscribed: unsubscribes}} {
+	for _, m := range []wire.Position{{Op: wire.PositionOpen}, {Op: wire.PositionAdvance, Commit: p.entry.Commit, Unsubscribed: unsubscribes}} {
 		if result := p.onFilter(t, owner, filter, m); result != wire.OK {
 			t.Fatalf("operation %d of %s on %s gave %v", m.Op, owner, filter, result)
 		}
@@ -74,7 +74,7 @@ func TestAPositionOfFormat4GetsItsFilterWhenItIsNextUsed(t *testing.T) {
 	p.readFilter(t, "audit", "meters/+/energy", false)
 	p.head.Format = uint8(wire.Format5)
 	energy, voltage := p.put(t, "meters/7/energy"), p.put(t, "meters/7/voltage")
-	p.onFilter(t, "audit", "meters/+/energy", wire.Position{Op: wire.PositionAdvance, Commit: p.commit})
+	p.onFilter(t, "audit", "meters/+/energy", wire.Position{Op: wire.PositionAdvance, Commit: p.entry.Commit})
 	p.pass(2 * time.Second)
 	p.requireReleased(t, "meters/7/energy", energy, true)
 	p.requireReleased(t, "meters/7/voltage", voltage, false)
@@ -188,7 +188,7 @@ func TestAPositionOfFormat4ReleasesNothingThatItsFilterMayHaveLeftOut(t *testing
 				t.Helper()
 				m.Name, m.Prefix = []byte(tc.name), []byte("meters/")
 				cmd := command(tc.owner, wire.KindPosition, m.Append(nil))
-				cmd.Heard, cmd.Gateway = p.commit, tc.owner == "gw"
+				cmd.Heard, cmd.Gateway = p.entry.Commit, tc.owner == "gw"
 				if result := p.positioned(t, cmd); result != wire.OK {
 					t.Fatalf("operation %d gave %v", m.Op, result)
 				}
@@ -197,7 +197,7 @@ func TestAPositionOfFormat4ReleasesNothingThatItsFilterMayHaveLeftOut(t *testing
 			e.run(e.next(wire.MQTTCommand{Subscribes: true, Subscriptions: []wire.MQTTSubscription{{Filter: filter}}}), wire.OK, 0)
 			energy, voltage := p.put(t, "meters/7/energy"), p.put(t, "meters/7/voltage")
 			run(wire.Position{Op: wire.PositionOpen})
-			run(wire.Position{Op: wire.PositionAdvance, Commit: p.commit})
+			run(wire.Position{Op: wire.PositionAdvance, Commit: p.entry.Commit})
 
 			p.head.Format = uint8(wire.Format5)
 			p.onFilter(t, "other", "meters/#", wire.Position{Op: wire.PositionDelete})
@@ -223,7 +223,7 @@ func TestAPositionKeepsAnOwedNoticeUntilAnAdvanceSaysThatItWasGiven(t *testing.T
 		p.requireRestartChangesNothing(t)
 		var a wire.Positioned
 		for _, c := range p.consumers.all() {
-			p.describe(c, &a, &wire.Position{Made: wire.MadeWhenever}, p.commit)
+			p.describe(c, &a, &wire.Position{Made: wire.MadeWhenever}, p.entry.Commit)
 		}
 		if a.Untold != want {
 			t.Errorf("after the advance to %d, a notice is owed: %t", to, a.Untold)
@@ -251,8 +251,8 @@ func TestAFullDiskLetsARetiredPositionAdvanceIfAFilterThatWasGivenUpHoldsTheLog(
 	p.readFilter(t, "gw", "a/1", false) // that retires a/#
 	p.onFilter(t, "gw", "a/0", wire.Position{Op: wire.PositionOpen})
 	p.readUp(t, "audit", false, "a/0")
-	cmd := command("gw", wire.KindPosition, (&wire.Position{Op: wire.PositionAdvance, Commit: p.commit, Name: []byte("mqtt a/#"), Prefix: []byte("a/")}).Append(nil))
-	cmd.Heard, cmd.Gateway = p.commit, true
+	cmd := command("gw", wire.KindPosition, (&wire.Position{Op: wire.PositionAdvance, Commit: p.entry.Commit, Name: []byte("mqtt a/#"), Prefix: []byte("a/")}).Append(nil))
+	cmd.Heard, cmd.Gateway = p.entry.Commit, true
 	if use, pin := p.Appraise(cmd.Append(nil), 0)[0].Use, p.Stats().Pin; use != Frees || pin.Consumer != "mqtt a/0" {
 		t.Errorf("the advance has use %d, while the log is held by %+v", use, pin)
 	}

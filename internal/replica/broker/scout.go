@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/tablehook"
+	"corvale.example/harrowgate/internal/replica/apply"
 )
 
 // With millions of gateways, half of applying a write is waiting for memory, and one core can wait for only a few addresses
@@ -58,7 +59,7 @@ func (b *Broker) scout(a *agenda) {
 		if on {
 			b.scoutCredentials(group)
 			last := &group[len(group)-1]
-			a.found = b.topics.scout(a.found, group, a.topics[len(a.found):last.firstTopic+len(last.submit.Writes)])
+			a.found = b.topics.scout(a.found, group, a.topics[len(a.found):last.FirstTopic+len(last.Submit.Writes)])
 			a.scouted += len(group)
 		}
 		if s.latch.Leave(); !on {
@@ -67,36 +68,36 @@ func (b *Broker) scout(a *agenda) {
 	}
 }
 
-func (b *Broker) scoutCredentials(group []step) {
-	var registering, tagging [groupSize]*step
+func (b *Broker) scoutCredentials(group []apply.Step) {
+	var registering, tagging [groupSize]*apply.Step
 	receipts, tags, refs := &b.scouting.receipts, &b.scouting.tags, &b.scouting.refs
 	r, t := 0, 0
 	for i := range group {
 		s := &group[i]
-		hash := flat.Hash(&s.command.Key)
-		if s.wellFormed && s.submit.Session == 0 {
+		hash := flat.Hash(&s.Command.Key)
+		if s.WellFormed && s.Submit.Session == 0 {
 			registering[r], receipts[r], r = s, hash, r+1
 		}
-		if len(s.submit.Writes) > 0 {
+		if len(s.Submit.Writes) > 0 {
 			tagging[t], tags[t], t = s, hash, t+1
 		}
 	}
 	tablehook.Of(b.table).ScoutReceipts(refs[:], receipts[:r])
 	for i, ref := range refs[:r] {
-		registering[i].receipt = ref
+		registering[i].ReceiptHint = ref
 	}
 	b.tags.last.Scout(refs[:], tags[:t], false)
 	for i, ref := range refs[:t] {
-		tagging[i].tag = ref
+		tagging[i].TagHint = ref
 	}
 }
 
 // scout appends the topic of each of a group's writes, or 0. It is given the hashes of their names.
-func (t *topics) scout(found []flat.Ref, group []step, hashes []uint64) []flat.Ref {
+func (t *topics) scout(found []flat.Ref, group []apply.Step, hashes []uint64) []flat.Ref {
 	found = t.prefetch(found, hashes)
 	for i := range group {
-		for j := range group[i].submit.Writes {
-			if ref := &found[group[i].firstTopic+j]; *ref != 0 && !bytes.Equal(t.name(*ref), group[i].submit.Writes[j].Topic) {
+		for j := range group[i].Submit.Writes {
+			if ref := &found[group[i].FirstTopic+j]; *ref != 0 && !bytes.Equal(t.name(*ref), group[i].Submit.Writes[j].Topic) {
 				*ref = 0
 			}
 		}

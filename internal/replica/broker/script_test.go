@@ -68,7 +68,7 @@ func (s *script) step(line string) {
 	if !matches(strings.Fields(got), strings.Fields(want)) {
 		s.Fatalf("%s\n got: %s\nwant:%s", action, got, want)
 	}
-	for _, e := range s.log.entries[s.backup.op:] {
+	for _, e := range s.log.entries[s.backup.entry.Op:] {
 		s.backup.Apply(e, nil)
 	}
 	restart(s, s.backup)
@@ -122,12 +122,12 @@ func (s *script) run() string {
 		return ""
 	case "peek", "probe":
 		s.args = s.args[1:]
-		before, look := checkpoint(s, s.Broker), s.Peek
+		before, look := checkpointOf(s, s.Broker), s.Peek
 		if verb == "probe" {
 			look = s.Probe
 		}
 		answers := look(nil, s.command())
-		if !slices.Equal(before, checkpoint(s, s.Broker)) {
+		if !slices.Equal(before, checkpointOf(s, s.Broker)) {
 			s.Fatalf("%s changed the state", verb)
 		}
 		return s.describe(answers)

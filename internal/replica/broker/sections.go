@@ -4,33 +4,19 @@ import (
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
-	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
-// A section is one feature's part of a checkpoint, from format 2 on.
-//
-//	| name | what the feature writes |
-type section struct {
-	name string
-	// since is the format that added the section, if that was after format 2. Such
-	// a section is optional: a checkpoint that lacks it leaves its state zero.
-	since wire.Format
-	// share is above 0 for a section that grows with the fleet, and is about its bytes for each gateway, divided by 16. From
-	// format 5 on such a section is written and loaded beside the others, so its load may read only the header: see strands.go.
-	share int
-	// capture runs between two entries and must be quick. Its write runs later,
-	// on another goroutine, so it may use only what applying no longer changes.
-	capture func(*Broker) image
-	// load reads what write wrote, and reports bad bytes with Decoder.Fail. The
-	// state of format 1, the client table included, is loaded before it.
-	load func(*Broker, *flat.Decoder)
-}
+// A section is one feature's part of the broker's checkpoint.
+type section = checkpoint.Section[*Broker]
 
-// An image is a section's state at one moment.
-type image struct {
-	name    string              // set by captureSections
-	write   func(*flat.Encoder) // nil leaves an optional section out
-	release func()              // may be nil; called once, whether or not write was
+// sectionOf makes a table's section the broker's.
+func sectionOf[T any](table func(*Broker) T, s checkpoint.Section[T]) section {
+	return section{
+		Name: s.Name, Since: s.Since, Share: s.Share,
+		Capture: func(b *Broker) checkpoint.Image { return s.Capture(table(b)) },
+		Load:    func(b *Broker, d *flat.Decoder) { s.Load(table(b), d) },
+	}
 }
 
 // sections lists every section, in the checkpoint's order. What they load lives
@@ -65,33 +51,39 @@ var sections = []section{
 	bindingsSection,
 }
 
-func (b *Broker) captureSections() (images []image) {
+func (b *Broker) captureSections() (images []checkpoint.Image) {
 	for _, s := range sections {
-		if b.format < s.since || s.isStrand(b.format) {
+		if b.entry.Format < s.Since || isStrand(&s, b.entry.Format) {
 			continue
 		}
-		im := s.capture(b)
-		if im.write != nil {
-			im.name = s.name
-			images = append(images, im)
+		im := s.Capture(b)
+		if im.Write != nil {
+			images = append(images, withName(s.Name, im))
 		}
 	}
 	return images
 }
 
-func writeSections(e *flat.Encoder, images []image) {
+// withName returns an image that writes a section's name first.
+func withName(name string, im checkpoint.Image) checkpoint.Image {
+	return checkpoint.Image{Release: im.Release, Write: func(e *flat.Encoder) {
+		e.Bytes([]byte(name))
+		im.Write(e)
+	}}
+}
+
+func writeSections(e *flat.Encoder, images []checkpoint.Image) {
 	e.Uint(uint64(len(images)))
 	for _, im := range images {
-		e.Bytes([]byte(im.name))
-		im.write(e)
+		im.Write(e)
 	}
 }
 
 func (b *Broker) loadSections(d *flat.Decoder) {
-	awaited := slices.DeleteFunc(slices.Clone(sections), func(s section) bool { return s.isStrand(b.format) })
+	awaited := slices.DeleteFunc(slices.Clone(sections), func(s section) bool { return isStrand(&s, b.entry.Format) })
 	for range d.List("sections", uint64(len(sections))) {
-		name := string(text(d))
-		at := slices.IndexFunc(awaited, func(s section) bool { return s.name == name && s.since <= b.format })
+		name := string(checkpoint.Text(d))
+		at := slices.IndexFunc(awaited, func(s section) bool { return s.Name == name && s.Since <= b.entry.Format })
 		if at < 0 {
 			d.Fail("it has section %q, which this build does not read there", name)
 			return
@@ -100,7 +92,7 @@ func (b *Broker) loadSections(d *flat.Decoder) {
 		if d.Err() != nil {
 			return
 		}
-		awaited[at].load(b, d)
+		awaited[at].Load(b, d)
 		awaited = awaited[at+1:]
 	}
 	requireOptional(d, awaited)
@@ -109,8 +101,8 @@ func (b *Broker) loadSections(d *flat.Decoder) {
 // requireOptional fails unless a checkpoint may lack all of these sections.
 func requireOptional(d *flat.Decoder, absent []section) {
 	for _, s := range absent {
-		if s.since == 0 {
-			d.Fail("it lacks section %q", s.name)
+		if s.Since == 0 {
+			d.Fail("it lacks section %q", s.Name)
 		}
 	}
 }

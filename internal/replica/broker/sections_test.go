@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 func TestALaterSectionIsOptionalAndKeptOutOfEarlierFormats(t *testing.T) {
@@ -15,14 +16,14 @@ func TestALaterSectionIsOptionalAndKeptOutOfEarlierFormats(t *testing.T) {
 	t.Cleanup(func() { sections = known })
 	var held, loaded uint64
 	extended := append(slices.Clone(known), section{
-		name: "novelty", since: wire.Format3,
-		capture: func(*Broker) image {
+		Name: "novelty", Since: wire.Format3,
+		Capture: func(*Broker) checkpoint.Image {
 			if held == 0 {
-				return image{}
+				return checkpoint.Image{}
 			}
-			return image{write: func(e *flat.Encoder) { e.Uint(held) }}
+			return checkpoint.Image{Write: func(e *flat.Encoder) { e.Uint(held) }}
 		},
-		load: func(_ *Broker, d *flat.Decoder) { loaded = d.Uint() },
+		Load: func(_ *Broker, d *flat.Decoder) { loaded = d.Uint() },
 	})
 	for _, c := range []struct {
 		format     wire.Format

@@ -45,7 +45,7 @@ func TestLongCommitNumbersDoNotSwellACheckpoint(t *testing.T) {
 		t.Fatalf("it has %d topics, and has swept %d", b.topics.len(), b.release.ledger.leaves.Last())
 	}
 	// Marks and the like have whole numbers.
-	if more := len(checkpoint(t, b)) - len(checkpoint(t, sweptTopics(0, topics))); more > 6*topics {
+	if more := len(checkpointOf(t, b)) - len(checkpointOf(t, sweptTopics(0, topics))); more > 6*topics {
 		t.Fatalf("they take %d more bytes for %d topics", more, topics)
 	}
 }

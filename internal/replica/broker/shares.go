@@ -46,7 +46,7 @@ func (b *Broker) takeShare(ref flat.Ref, p *wire.Position) {
 	if b.reopens(p) {
 		b.consumers.change(ref, func(c *consumer) { c.heldAt = p.Made }) // so its successor in the lost history can still take it
 	}
-	b.fold(p.Holder, uint64(b.walk.at))
+	b.entry.Fold(p.Holder, uint64(b.entry.At))
 }
 
 // dropShares deletes the positions of a name's shares, but for the first, and fences all their readers.
@@ -65,7 +65,7 @@ func (b *Broker) dropShares(first *consumer) {
 func (b *Broker) fenceHolder(ref flat.Ref) {
 	c := *b.consumers.at(ref)
 	for _, h := range slices.Clone(b.consumers.holders[c.claim()]) {
-		if h.position == ref || b.format >= wire.Format4 && h.vouchesFor(c.reader(), []byte(c.prefix)) {
+		if h.position == ref || b.entry.Format >= wire.Format4 && h.vouchesFor(c.reader(), []byte(c.prefix)) {
 			b.setHolder(h.position, 0)
 		}
 	}
@@ -76,7 +76,7 @@ func (b *Broker) setHolder(ref flat.Ref, holder uint64) {
 	defer b.mu.Unlock()
 	b.consumers.unlistHolder(ref)
 	c := b.consumers.at(ref)
-	c.holder, c.heldAt, b.changes.position = holder, b.walk.at, b.walk.at
+	c.holder, c.heldAt, b.changes.position = holder, b.entry.At, b.entry.At
 	b.consumers.edit(ref, c)
 	b.consumers.listHolder(ref)
 }

@@ -75,9 +75,9 @@ func BenchmarkAdvanceAmongAFleetsPositions(b *testing.B) {
 	round := func(first int, op wire.PositionOp) (commands []byte) {
 		for g := range batch {
 			name := fmt.Sprint("gw-", (first+g)*7919%fleet)
-			m := wire.Position{Op: op, Name: []byte("commands"), Prefix: []byte("valves/" + name + "/"), Commit: p.commit}
+			m := wire.Position{Op: op, Name: []byte("commands"), Prefix: []byte("valves/" + name + "/"), Commit: p.entry.Commit}
 			cmd := command(name, wire.KindPosition, m.Append(nil))
-			cmd.Heard, cmd.Gateway = p.commit, true
+			cmd.Heard, cmd.Gateway = p.entry.Commit, true
 			commands = cmd.Append(commands)
 		}
 		return commands

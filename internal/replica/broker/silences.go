@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // silences remembers the longest stretches between two retained records of one
@@ -110,9 +111,9 @@ func (s *silences) encode(e *flat.Encoder) {
 }
 
 func (s *silences) decode(d *flat.Decoder, topics uint64) {
-	s.shift, s.eased = uint(d.AtMost("a shift", maxShift)), time.Duration(bounded(d))
+	s.shift, s.eased = uint(d.AtMost("a shift", maxShift)), time.Duration(checkpoint.Bounded(d))
 	for range d.List("silences", maxSilences-1) {
-		ref, from := flat.Ref(d.AtMost("a topic number", topics)), bounded(d)
-		s.add(ref, silence{wire.Commit(from), wire.Commit(from + bounded(d))}, 0)
+		ref, from := flat.Ref(d.AtMost("a topic number", topics)), checkpoint.Bounded(d)
+		s.add(ref, silence{wire.Commit(from), wire.Commit(from + checkpoint.Bounded(d))}, 0)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -16,15 +17,15 @@ const maxSkips = 1024
 // skipTo passes over the commit numbers that lie before an entry's first, which it may
 // have from format 3 on. Position From stays as good as any: it only has further to go.
 func (b *Broker) skipTo(e *vsr.Entry) {
-	if !b.unbroken.begun || e.First() > b.commit+1 {
-		b.unbroken = unbrokenRun{true, max(e.Time, b.time)}
+	if !b.unbroken.begun || e.First() > b.entry.Commit+1 {
+		b.unbroken = unbrokenRun{true, max(e.Time, b.entry.Time)}
 	}
-	if wire.Format(e.Format) < wire.Format3 || e.First() <= b.commit+1 {
+	if wire.Format(e.Format) < wire.Format3 || e.First() <= b.entry.Commit+1 {
 		return
 	}
-	skip := wire.Skip{From: b.commit, To: e.First() - 1, Unsure: min(e.Unsure(), b.commit)}
+	skip := wire.Skip{From: b.entry.Commit, To: e.First() - 1, Unsure: min(e.Unsure(), b.entry.Commit)}
 	b.skips = append(b.skips[max(0, len(b.skips)+1-maxSkips):], skip)
-	b.commit = skip.To
+	b.entry.Commit = skip.To
 }
 
 // kindBranch tells of a history that an earlier salvage or restore began. It needs format 4.
@@ -40,7 +41,7 @@ func AppendBranch(dst []byte, first, root wire.Commit) []byte {
 func (b *Broker) branch(first, root wire.Commit) {
 	if skips, at := b.skips.Branched(first, root); at >= 0 {
 		b.skips = skips
-		b.fold(uint64(skips[at].Branch), uint64(skips[at].Root))
+		b.entry.Fold(uint64(skips[at].Branch), uint64(skips[at].Root))
 	}
 }
 
@@ -81,7 +82,7 @@ func (b *Broker) isForeign(number wire.Commit) bool {
 // refuseForeign answers a submit whose since or session is of another history, and reports
 // whether it was one. Its writes may have run there, so their outcome is unknown.
 func (b *Broker) refuseForeign(out *[]byte, commit wire.Commit) bool {
-	s := &b.walk.submit
+	s := &b.entry.Submit
 	number := wire.Commit(s.Session)
 	if number == 0 {
 		number = s.Since
@@ -97,14 +98,14 @@ func (b *Broker) refuseForeign(out *[]byte, commit wire.Commit) bool {
 
 // | count | (from | to | branch and root, from format 4 on)... |
 var skipsSection = section{
-	name:  "skips",
-	since: wire.Format3,
-	capture: func(b *Broker) image {
-		skips, format := b.skips, b.format
+	Name:  "skips",
+	Since: wire.Format3,
+	Capture: func(b *Broker) checkpoint.Image {
+		skips, format := b.skips, b.entry.Format
 		if len(skips) == 0 {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			e.Uint(uint64(len(skips)))
 			for _, s := range skips {
 				e.Uints(uint64(s.From), uint64(s.To))
@@ -114,14 +115,14 @@ var skipsSection = section{
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		var last wire.Commit
 		for range d.List("skips", maxSkips) {
-			s := wire.Skip{From: wire.Commit(d.Uint()), To: wire.Commit(d.AtMost("the end of a skip", uint64(b.commit)))}
+			s := wire.Skip{From: wire.Commit(d.Uint()), To: wire.Commit(d.AtMost("the end of a skip", uint64(b.entry.Commit)))}
 			if s.From < last || s.To <= s.From {
 				d.Fail("the skip from commit %d to %d is out of order", s.From, s.To)
 			}
-			if b.format >= wire.Format4 {
+			if b.entry.Format >= wire.Format4 {
 				s.Branch, s.Root = wire.Commit(d.AtMost("a skip's branch", uint64(s.To))), wire.Commit(d.AtMost("a skip's root", uint64(s.From)))
 			}
 			b.skips, last = append(b.skips, s), s.To
@@ -131,20 +132,20 @@ var skipsSection = section{
 
 // | unsure, for each skip |
 var unsureSection = section{
-	name:  "unsure",
-	since: wire.Format4,
-	capture: func(b *Broker) image {
+	Name:  "unsure",
+	Since: wire.Format4,
+	Capture: func(b *Broker) checkpoint.Image {
 		skips := b.skips
 		if !slices.ContainsFunc(skips, func(s wire.Skip) bool { return s.Unsure != 0 }) {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			for _, s := range skips {
 				e.Uint(uint64(s.Unsure))
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		for i, s := range b.skips {
 			b.skips[i].Unsure = wire.Commit(d.AtMost("a skip's unsure numbers", uint64(s.From)))
 		}

@@ -21,7 +21,7 @@ func TestABranchInASkipOutlastsACheckpoint(t *testing.T) {
 	apply(1001, AppendBranch(nil, 500, 80))
 	apply(1002, AppendBranch(nil, 400, 200)) // from a better disk than this one
 	apply(1003, AppendBranch(nil, 99, 10))   // this log's own past
-	loaded, err := Load(bytes.NewReader(checkpoint(t, b)))
+	loaded, err := Load(bytes.NewReader(checkpointOf(t, b)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +40,7 @@ func TestTheUnsureNumbersOfASkipOutlastACheckpoint(t *testing.T) {
 	const rosterBytes = 25 * vsr.MaxReplicas
 	b.Apply(vsr.Seal(vsr.Header{Parent: first.Sum, Op: 2, Last: 1000, Kind: vsr.KindRoster, Format: first.Format},
 		le.AppendUint64(make([]byte, vsr.HeaderSize+rosterBytes), 1)), nil)
-	loaded, err := Load(bytes.NewReader(checkpoint(t, b)))
+	loaded, err := Load(bytes.NewReader(checkpointOf(t, b)))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -54,7 +55,7 @@ func (b *Broker) Ownership() wire.Ownership {
 // admit reports whether an entry of a view is to be applied.
 func (b *Broker) admit(v vsr.View) bool {
 	// Both sides apply the fork alike, so only the next entry shows which of them this log is.
-	if b.lineups.Branched() && b.lineups.Branch.Op == b.op {
+	if b.lineups.Branched() && b.lineups.Branch.Op == b.entry.Op {
 		b.splits.Enter(&b.lineups, v.Lineup())
 		b.beginPruning()
 	}
@@ -83,8 +84,8 @@ func (b *Broker) WouldSplit(e *vsr.Entry) bool {
 
 // finishSplit follows each entry's commands. A fork takes effect only then, so all of its entry is the parent's work.
 func (b *Broker) finishSplit() {
-	if b.lineups.Branch.Op == b.op && b.splits.Turn != nil {
-		b.splits.Fork(b.commit)
+	if b.lineups.Branch.Op == b.entry.Op && b.splits.Turn != nil {
+		b.splits.Fork(b.entry.Commit)
 	} else {
 		b.prune()
 	}
@@ -92,11 +93,11 @@ func (b *Broker) finishSplit() {
 
 // splitCommand runs one of the four commands above.
 func (b *Broker) splitCommand() error {
-	err := b.changeSplits(&b.walk.command)
+	err := b.changeSplits(&b.entry.Command)
 	if errors.Is(err, wire.ErrMalformed) {
-		b.malformed++
+		b.entry.Malformed++
 	}
-	b.fold(uint64(b.splits.Map.Version())<<32|uint64(b.splits.Turn.Version())<<16|uint64(b.splits.Group), uint64(b.lineups.Next.Number))
+	b.entry.Fold(uint64(b.splits.Map.Version())<<32|uint64(b.splits.Turn.Version())<<16|uint64(b.splits.Group), uint64(b.lineups.Next.Number))
 	return err
 }
 
@@ -109,7 +110,7 @@ func (b *Broker) changeSplits(cmd *wire.Command) error {
 		}
 		return nil
 	case cmd.Kind == kindSettle && c.Len() == 2:
-		if b.lineups.Branch.Op < b.op {
+		if b.lineups.Branch.Op < b.entry.Op {
 			b.lineups.Settle(vsr.Lineup(c.U16()))
 		}
 		return nil
@@ -138,20 +139,20 @@ func fitsPlan(l wire.Lineup) bool {
 // disowned reports whether the running command is about the session of a gateway that another group owns. It may have been taken
 // before a split and ordered after it. It gets no answer: its edge hears of the split first, and sends it to the owner.
 func (b *Broker) disowned() bool {
-	w := b.walk
-	cmd := &w.command
-	return b.splits.Map != nil && (cmd.Kind == wire.KindClose || w.wellFormed && (w.submit.MQTT == nil || cmd.Gateway)) && b.splits.Disowns(cmd.Name, &cmd.Key)
+	w := b.entry.Step
+	cmd := &w.Command
+	return b.splits.Map != nil && (cmd.Kind == wire.KindClose || w.WellFormed && (w.Submit.MQTT == nil || cmd.Gateway)) && b.splits.Disowns(cmd.Name, &cmd.Key)
 }
 
 // | group | map | turn | pruning |; a map is empty if there is none
 var splitsSection = section{
-	name: "splits", since: wire.Format5,
-	capture: func(b *Broker) image {
-		s, p, format := b.splits, b.pruning, b.format
+	Name: "splits", Since: wire.Format5,
+	Capture: func(b *Broker) checkpoint.Image {
+		s, p, format := b.splits, b.pruning, b.entry.Format
 		if s.Map == nil {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			var turn []byte
 			if s.Turn != nil {
 				turn = s.Turn.Append(nil)
@@ -162,7 +163,7 @@ var splitsSection = section{
 			p.encode(e, format)
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		read := func() *wire.Map {
 			c := wire.NewCursor(d.Bytes("a map of groups", maxMapBytes))
 			if c.Len() == 0 {
@@ -176,7 +177,7 @@ var splitsSection = section{
 		}
 		s := &b.splits
 		s.Group, s.Map, s.Turn = int(d.AtMost("a group", wire.MaxGroups-1)), read(), read()
-		if b.pruning = decodePruning(d, b.format); s.Map == nil || s.Turn != nil && s.Turn.Version() != s.Map.Version()+1 {
+		if b.pruning = decodePruning(d, b.entry.Format); s.Map == nil || s.Turn != nil && s.Turn.Version() != s.Map.Version()+1 {
 			d.Fail("the maps of groups do not fit each other")
 		}
 	},

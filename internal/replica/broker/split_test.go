@@ -24,7 +24,7 @@ var unsplit = &wire.Map{Roots: 1, Commands: []string{"commands/"}}
 func (p *primary) split(t *testing.T, before *wire.Map) *primary {
 	t.Helper()
 	planned, forked := p.commitEntry(AppendPlanSplit(nil, 0, plannedSplit(before, 0, 1), 0)), p.commitEntry(AppendFork(nil, 1, vsr.Fork{}))
-	state, err := Load(bytes.NewReader(checkpoint(t, p.Broker)))
+	state, err := Load(bytes.NewReader(checkpointOf(t, p.Broker)))
 	if err = errors.Join(err, planned.Err, forked.Err); err != nil {
 		t.Fatal(err)
 	}
@@ -58,7 +58,7 @@ func TestEachSideOfASplitDropsOnlyTheOthersGateways(t *testing.T) {
 		p.now += 2 * p.limits.Lease
 		for entries := 0; p.pruning.stage != pruned; entries++ {
 			// A replica that restarts in the middle must go on exactly as one that does not.
-			twin, err := Load(bytes.NewReader(checkpoint(t, p.Broker)))
+			twin, err := Load(bytes.NewReader(checkpointOf(t, p.Broker)))
 			if err != nil || entries > 20 {
 				t.Fatalf("after %d entries: %v", entries, err)
 			}
@@ -93,7 +93,7 @@ func TestOnlyTheOwnerAnswersAGateway(t *testing.T) {
 		for i := range 8 {
 			name := fmt.Sprint("meter-", i)
 			visit, own := p.visitNow(name, newWrite("t", "")).Append(nil), wire.Owner(p.splits.Map, name) == group
-			lease := command(name, wire.KindSubmit, (&wire.Submit{Nonce: wire.Nonce{1}, Since: p.commit, Window: 1}).Append(nil)).Append(nil)
+			lease := command(name, wire.KindSubmit, (&wire.Submit{Nonce: wire.Nonce{1}, Since: p.entry.Commit, Window: 1}).Append(nil)).Append(nil)
 			for way, answers := range [][]byte{p.Probe(nil, lease), p.Peek(nil, visit), p.commitEntry(visit).Answers} {
 				if frame, _, _ := wire.NextAnswer(answers); (frame != nil) != own {
 					t.Errorf("group %d, which owns %s: %v, answers %x in way %d", group, name, own, frame, way)

@@ -24,7 +24,7 @@ type Admission struct {
 // Admission returns the state that governs admission, in a few nanoseconds.
 func (b *Broker) Admission() Admission {
 	return Admission{
-		Format: b.format, Configured: b.configured, Limits: b.limits, Room: b.table.Room(), Sessions: b.table.Len(),
+		Format: b.entry.Format, Configured: b.configured, Limits: b.limits, Room: b.table.Room(), Sessions: b.table.Len(),
 		Protected: b.table.Protected(), Pressure: b.table.Pressure(), Full: b.table.Frozen(),
 	}
 }
@@ -67,12 +67,12 @@ func (b *Broker) Stats() Stats {
 	table := b.table.Stats()
 	table.Counts.Applied += b.mqtt.Records()
 	return Stats{
-		Format: b.format, Op: b.op, Commit: b.commit, Time: b.time, Digest: b.Digest(), Limits: b.limits,
+		Format: b.entry.Format, Op: b.entry.Op, Commit: b.entry.Commit, Time: b.entry.Time, Digest: b.Digest(), Limits: b.limits,
 		Full: b.table.Frozen(), Table: table, Tables: b.Gauges(), FewMakeManyTopics: b.fewMakeManyTopics(), MQTTSessions: b.mqtt.Len(),
 		Topics: b.topics.len(), Consumers: b.consumers.len(), Revocations: len(b.revocations.latest), Register: b.follows.told,
-		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.time - b.retention.floor.time, Pin: b.pin(),
+		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.entry.Time - b.retention.floor.time, Pin: b.pin(),
 		KeptRecords: b.release.kept.records, KeptBytes: b.release.kept.bytes,
-		PendingBytes: len(b.pending.items), Mismatches: b.mismatches, Malformed: b.malformed,
+		PendingBytes: len(b.pending.items), Mismatches: b.mismatches, Malformed: b.entry.Malformed,
 		TopicBytes: b.topics.bytes() + b.release.ledger.bytes(),
 	}
 }
@@ -90,6 +90,6 @@ type Credential struct {
 func (b *Broker) Inspect(name string) Credential {
 	key := wire.KeyOf(name)
 	return Credential{
-		Record: b.table.Inspect(key), Commit: b.commit, LastTag: b.lastTag(&key), RevokedBefore: b.revocations.latest[key].before, MQTT: b.mqtt.Remembers(&key),
+		Record: b.table.Inspect(key), Commit: b.entry.Commit, LastTag: b.lastTag(&key), RevokedBefore: b.revocations.latest[key].before, MQTT: b.mqtt.Remembers(&key),
 	}
 }

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"corvale.example/harrowgate/internal/base/braid"
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // From format 5 on, each part of a checkpoint that grows with the fleet is a strand of a braid, so that they are
@@ -20,33 +20,33 @@ import (
 // shareBytes is the block size of a strand whose section.share is 1.
 const shareBytes = 64 << 10
 
-func (s *section) isStrand(format wire.Format) bool {
-	return s.share > 0 && format >= max(s.since, wire.Format5)
+func isStrand(s *section, format wire.Format) bool {
+	return s.Share > 0 && format >= max(s.Since, wire.Format5)
 }
 
 func strandSections(format wire.Format) []section {
-	return slices.DeleteFunc(slices.Concat(fixedParts, sections), func(s section) bool { return !s.isStrand(format) })
+	return slices.DeleteFunc(slices.Concat(fixedParts, sections), func(s section) bool { return !isStrand(&s, format) })
 }
 
 // strands writes the images of some sections as a braid. It releases each as soon as it has been written.
 type strands struct {
 	sections []section
-	images   []image
+	images   []checkpoint.Image
 }
 
 func (s strands) WriteTo(w io.Writer) (int64, error) {
 	var list []braid.Strand
 	for i := range s.images {
 		im := &s.images[i]
-		list = append(list, braid.Strand{BlockSize: s.sections[i].share * shareBytes, Write: func(w io.Writer) error {
+		list = append(list, braid.Strand{BlockSize: s.sections[i].Share * shareBytes, Write: func(w io.Writer) error {
 			e := flat.NewEncoder(w)
-			if im.write != nil {
-				im.write(e)
+			if im.Write != nil {
+				im.Write(e)
 			}
-			if im.release != nil {
-				im.release()
+			if im.Release != nil {
+				im.Release()
 			}
-			*im = image{}
+			*im = checkpoint.Image{}
 			_, err := e.Flush()
 			return err
 		}})
@@ -66,10 +66,10 @@ func (b *Broker) loadStrands(d *flat.Decoder) {
 		return
 	}
 	var readers []func(io.Reader) error
-	for _, s := range strandSections(b.format) {
+	for _, s := range strandSections(b.entry.Format) {
 		readers = append(readers, func(strand io.Reader) error {
 			if err := b.loadStrand(&s, bufio.NewReaderSize(strand, 8<<10)); err != nil {
-				return fmt.Errorf("%s: %w", s.name, err)
+				return fmt.Errorf("%s: %w", s.Name, err)
 			}
 			return nil
 		})
@@ -85,26 +85,13 @@ func (b *Broker) loadStrands(d *flat.Decoder) {
 }
 
 func (b *Broker) loadStrand(s *section, r *bufio.Reader) error {
-	if _, err := r.Peek(1); err != nil && s.since != 0 {
+	if _, err := r.Peek(1); err != nil && s.Since != 0 {
 		return nil
 	}
 	d := flat.NewDecoder(r)
-	s.load(b, d)
+	s.Load(b, d)
 	if _, err := d.Rest().Peek(1); err == nil {
 		d.Fail("there are bytes after its end")
 	}
 	return d.Err()
-}
-
-// together runs some steps of loading that share nothing that they change. It runs them at once if they are about many elements.
-func together(elements int, steps ...func()) {
-	var running sync.WaitGroup
-	for _, step := range steps {
-		if elements < goroutineTopics {
-			step()
-		} else {
-			running.Go(step)
-		}
-	}
-	running.Wait()
 }

@@ -3,6 +3,7 @@ package broker
 import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
+	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/session"
 )
 
@@ -12,10 +13,10 @@ import (
 // field by field and then copies it in wider moves, and the processor cannot begin
 // those until every earlier store has reached the cache.
 func (b *Broker) submit(out *[]byte) {
-	w := b.walk
-	s, key := &w.submit, &w.command.Key
+	w := b.entry.Step
+	s, key := &w.Submit, &w.Command.Key
 	var o answer.Outcome
-	o.Commit = w.end()
+	o.Commit = w.End()
 	b.verdict.needed = b.verdict.needed || len(s.Writes) > 0
 	if b.refuseForeign(out, o.Commit) {
 		return
@@ -28,23 +29,23 @@ func (b *Broker) submit(out *[]byte) {
 	id, writes := s.Session, len(s.Writes)
 	switch {
 	case id == 0:
-		b.table.RegisterInto(&o.Admission, w.at, b.registration(new(session.Registration)))
+		b.table.RegisterInto(&o.Admission, w.At, b.registration(new(session.Registration)))
 		id = o.Admission.Session
 		if id == 0 {
 			writes, o.RefusedFor = 0, b.refusedFor()
 			if o.Admission.Barred {
-				o.RefusedFor = b.unbroken.age(b.time)
+				o.RefusedFor = b.unbroken.age(b.entry.Time)
 			}
 		} else if !o.Admission.Yielded && o.Admission.Decision != session.Passing {
-			b.table.NameHolder(*key, w.command.Name)
+			b.table.NameHolder(*key, w.Command.Name)
 		}
 	case writes == 0:
-		o.Ended = !b.table.KeepAlive(w.at, *key, id)
-		b.table.NameHolder(*key, w.command.Name) // its session may be older than format 2
+		o.Ended = !b.table.KeepAlive(w.At, *key, id)
+		b.table.NameHolder(*key, w.Command.Name) // its session may be older than format 2
 	}
 	for i := 0; i < writes && !o.Ended; i++ {
-		at, decided := w.firstWrite()+wire.Commit(i), &b.decided[i]
-		b.table.RequestInto(decided, at, w.request(new(session.Request), id, i), func() (uint64, bool) { return b.write(at, id, i) })
+		at, decided := w.FirstWrite()+wire.Commit(i), &b.decided[i]
+		b.table.RequestInto(decided, at, w.Request(new(session.Request), id, i), func() (uint64, bool) { return b.write(at, id, i) })
 		o.Ended = decided.Verdict == session.Ended
 		if !o.Ended {
 			o.Requests = b.decided[:i+1]
@@ -58,34 +59,18 @@ func (b *Broker) submit(out *[]byte) {
 	}
 }
 
-// registration fills in r with the submit's, and returns it.
-func (w *step) registration(r *session.Registration) *session.Registration {
-	s := &w.submit
-	r.Credential, r.Abridged, r.Priority = w.command.Key, w.command.Packed, w.command.Priority
-	r.Nonce, r.Since, r.Window, r.Tenure = s.Nonce, s.Since, int(s.Window), session.Tenure(s.Tenure)
-	r.Finished, r.First, r.Requests = s.Finished, s.First, len(s.Writes)
-	return r
-}
-
-// request fills in r with write i of the submit, in session id, and returns it.
-func (w *step) request(r *session.Request, id wire.SessionID, i int) *session.Request {
-	r.Credential, r.Session = w.command.Key, id
-	r.Number, r.Checksum = w.submit.First+wire.RequestNum(i), session.Checksum(w.submit.Writes[i].Checksum)
-	return r
-}
-
 // write makes a record of write i and returns its offset, or why it is refused.
 func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, refused bool) {
-	w := b.walk
-	if w.command.Denied>>i&1 == 1 {
+	w := b.entry.Step
+	if w.Command.Denied>>i&1 == 1 {
 		return wire.RefusedForbidden, true
 	}
-	write := &w.submit.Writes[i]
+	write := &w.Submit.Writes[i]
 	if refusal := b.judgeDeadline(write.Deadline); refusal != 0 {
 		return refusal, true
 	}
 	name := write.Topic
-	if wire.IsAudit(name) && b.format >= wire.Format5 {
+	if wire.IsAudit(name) && b.entry.Format >= wire.Format5 {
 		return wire.RefusedForbidden, true
 	}
 	ref := b.topicOfWrite(i)
@@ -95,43 +80,43 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 	t := b.topics.pool.Edit(ref)
 	b.noteRecord(ref, t, at)
 	offset := t.records
-	t.records, t.last, b.lastRecord = offset+1, at, at
+	t.records, t.last, b.entry.LastRecord = offset+1, at, at
 
 	b.noteWriter(write.Tag, at)
 	if write.Tag != 0 {
-		b.fold(write.Tag, uint64(at))
+		b.entry.Fold(write.Tag, uint64(at))
 	}
 
 	v := verdict{commit: at, offset: offset}
-	if w.submit.Session == 0 {
+	if w.Submit.Session == 0 {
 		v.session = id
 	}
 	b.verdict.add(v)
-	b.fold(b.topicMark(ref, name)+offset, uint64(at))
+	b.entry.Fold(b.topicMark(ref, name)+offset, uint64(at))
 	return offset, false
 }
 
 func (b *Broker) close(out *[]byte) {
-	w := b.walk
+	w := b.entry.Step
 	var c wire.Close
-	if c.Decode(w.command.Body) != nil {
-		b.skip(out)
+	if c.Decode(w.Command.Body) != nil {
+		b.entry.SkipMalformed(out)
 		return
 	}
 	if c.Last {
-		b.table.ReturnVoucher(w.command.Key, c.Session) // there is none before format 5
+		b.table.ReturnVoucher(w.Command.Key, c.Session) // there is none before format 5
 	}
-	b.table.Close(w.at, w.command.Key, c.Session)
+	b.table.Close(w.At, w.Command.Key, c.Session)
 	if c.Quiet {
-		noAnswer(out)
+		apply.NoAnswer(out)
 	} else if out != nil {
-		*out = answer.Closed(*out, b.table, &w.command.Key, c.Session, w.at)
+		*out = answer.Closed(*out, b.table, &w.Command.Key, c.Session, w.At)
 	}
 }
 
 // barrier does nothing but use a commit number.
 func (b *Broker) barrier(out *[]byte) {
 	if out != nil {
-		*out = answer.Barrier(*out, b.walk.at, 0)
+		*out = answer.Barrier(*out, b.entry.At, 0)
 	}
 }

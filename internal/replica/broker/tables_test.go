@@ -18,16 +18,16 @@ func (p *primary) randomReaders(random *rand.Rand) {
 		return []string{"", "c/", "c/" + gateway + "/", "c/" + gateway + "/x", "c/g0/", "d/"}[random.IntN(6)]
 	}
 	if random.IntN(5) == 0 {
-		p.issue(gateway, uint64(p.commit), []string{prefix(), prefix(), prefix()}[:random.IntN(4)]...)
+		p.issue(gateway, uint64(p.entry.Commit), []string{prefix(), prefix(), prefix()}[:random.IntN(4)]...)
 		return
 	}
 	op := []wire.PositionOp{wire.PositionOpen, wire.PositionAdvance, wire.PositionDelete}[random.IntN(3)]
 	position := wire.Position{Op: op, Name: fmt.Append(nil, "n", random.IntN(3)), Prefix: []byte(prefix())}
 	if op == wire.PositionAdvance {
-		position.Commit = p.commit / 8 * 8 // so that some are equal
+		position.Commit = p.entry.Commit / 8 * 8 // so that some are equal
 	}
 	cmd := command(gateway, wire.KindPosition, position.Append(nil))
-	cmd.Heard, cmd.Gateway = p.commit, random.IntN(6) > 0
+	cmd.Heard, cmd.Gateway = p.entry.Commit, random.IntN(6) > 0
 	p.commitEntry(cmd.Append(nil))
 }
 
@@ -57,7 +57,7 @@ func (b *Broker) requireIndexesAgree(t *testing.T, topic []byte) {
 	if got := b.consumers.slowestOn(topic); got != slowest {
 		t.Fatalf("the slowest position on %s is %d, want %d", topic, got, slowest)
 	}
-	got, exact := b.follows.holding(topic, b.format), b.format >= wire.Format5 // earlier formats may hold more
+	got, exact := b.follows.holding(topic, b.entry.Format), b.entry.Format >= wire.Format5 // earlier formats may hold more
 	if held != nil && got == nil || exact && got != nil && (held == nil || len(got) != slices.Min(held)) {
 		t.Fatalf("%s is held by %q, want the shortest of the lengths %v", topic, got, held)
 	}
@@ -136,7 +136,7 @@ func FuzzLoadStrands(f *testing.F) {
 		write.Tag = 7
 		p.commitEntry(p.visitNow(fmt.Sprint("g", i%3), write).Append(p.verdicts()))
 	}
-	image := checkpoint(f, p.Broker)
+	image := checkpointOf(f, p.Broker)
 	for place := range image {
 		f.Add(place, byte(1<<(place%8)))
 	}
@@ -146,7 +146,7 @@ func FuzzLoadStrands(f *testing.F) {
 		if b, err := Load(bytes.NewReader(changed)); err == nil {
 			b.Consumers()()
 			b.readThrough([]byte("c/g0/x"))
-			checkpoint(t, b)
+			checkpointOf(t, b)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/tagruns"
 	"corvale.example/harrowgate/session"
 )
@@ -37,17 +38,17 @@ const tagEraBits = 28
 
 // noteWriter notes a record of the running command's credential. Its tag may be 0.
 func (b *Broker) noteWriter(tag uint64, at wire.Commit) {
-	t, key, early := &b.tags, &b.walk.command.Key, b.format < wire.Format5
+	t, key, early := &b.tags, &b.entry.Command.Key, b.entry.Format < wire.Format5
 	if early && tag == 0 {
 		return
 	}
-	ref := t.last.FindLikely(key, b.walk.tag)
+	ref := t.last.FindLikely(key, b.entry.TagHint)
 	if ref == 0 {
 		if ref = b.addWriter(key, tag); ref == 0 {
 			return
 		}
 	}
-	b.walk.tag = ref // for the command's other writes
+	b.entry.TagHint = ref // for the command's other writes
 	w := t.last.Edit(ref)
 	if !early {
 		if w.stored == 0 {
@@ -55,12 +56,12 @@ func (b *Broker) noteWriter(tag uint64, at wire.Commit) {
 		}
 		if tag != 0 {
 			w.runs.Add(w.tag, tag)
-		} else if b.walk.submit.MQTT != nil {
+		} else if b.entry.Submit.MQTT != nil {
 			w.runs.Blur() // an MQTT message's tag is not its record's, but an operator may ask for it
 		}
 		w.stored = b.second()
 		head, rest := w.runs.Words()
-		b.digest ^= head<<32 ^ rest ^ uint64(w.stored) // the record's own fold mixes it
+		b.entry.Digest ^= head<<32 ^ rest ^ uint64(w.stored) // the record's own fold mixes it
 	}
 	if tag != 0 || w.tag == 0 {
 		if early || w.commit>>tagEraBits != at>>tagEraBits {
@@ -99,12 +100,12 @@ func (b *Broker) firstRuns(key *wire.Key, tag uint64) (runs tagruns.Set) {
 
 // second returns the date of the entry being applied, as a writer has it.
 func (b *Broker) second() uint32 {
-	return uint32(min(max(1, (b.clock.UnixMilli()-b.Lead().Milliseconds())/1000), math.MaxUint32))
+	return uint32(min(max(1, (b.entry.Clock.UnixMilli()-b.Lead().Milliseconds())/1000), math.MaxUint32))
 }
 
 // beginDating runs on entering format 5.
 func (b *Broker) beginDating() {
-	if b.lastRecord != 0 {
+	if b.entry.LastRecord != 0 {
 		b.tags.unlisted = b.second()
 	}
 }
@@ -130,20 +131,20 @@ func wroteBy(r session.Record, last session.ID) bool {
 // From format 5 on, each commit is followed by | stored | the two words of the runs |, and the list by | unlisted |.
 // The commits are then one series, and the dates another.
 var tagsSection = section{
-	name: "tags", share: 2,
-	capture: func(b *Broker) image {
+	Name: "tags", Share: 2,
+	Capture: func(b *Broker) checkpoint.Image {
 		view, forgotten, began, unlisted := b.tags.last.Freeze(), b.tags.forgotten, b.tags.began, b.tags.unlisted
-		dated := b.format >= wire.Format5
-		commits, dates := series{steps: dated}, series{steps: true}
-		return image{release: view.Release, write: func(e *flat.Encoder) {
+		dated := b.entry.Format >= wire.Format5
+		commits, dates := checkpoint.Series{Steps: dated}, checkpoint.Series{Steps: true}
+		return checkpoint.Image{Release: view.Release, Write: func(e *flat.Encoder) {
 			e.Bool(forgotten)
 			e.Uints(uint64(began), uint64(view.Len()))
 			for key, v := range view.All() {
 				e.Raw(key[:])
 				e.Uint(v.tag)
-				commits.write(e, v.commit)
+				commits.Write(e, v.commit)
 				if dated {
-					dates.write(e, wire.Commit(v.stored))
+					dates.Write(e, wire.Commit(v.stored))
 					e.Uints(v.runs.Words())
 				}
 			}
@@ -152,15 +153,15 @@ var tagsSection = section{
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
-		b.tags.forgotten, b.tags.began = d.Bool(), wire.Commit(d.AtMost("the end of format 1", uint64(b.commit)))
-		dated := b.format >= wire.Format5
-		commits, dates := series{steps: dated}, series{steps: true}
+	Load: func(b *Broker, d *flat.Decoder) {
+		b.tags.forgotten, b.tags.began = d.Bool(), wire.Commit(d.AtMost("the end of format 1", uint64(b.entry.Commit)))
+		dated := b.entry.Format >= wire.Format5
+		commits, dates := checkpoint.Series{Steps: dated}, checkpoint.Series{Steps: true}
 		for range d.List("tags", capacity.MaxGateways) {
 			_, v := b.tags.last.Load(new(d.Key()))
-			v.tag, v.commit = d.Uint(), commits.read(d)
+			v.tag, v.commit = d.Uint(), commits.Read(d)
 			if dated {
-				v.stored, v.runs = uint32(dates.read(d)), tagruns.FromWords(d.AtMost("a run of tags", tagruns.MaxHead), d.Uint())
+				v.stored, v.runs = uint32(dates.Read(d)), tagruns.FromWords(d.AtMost("a run of tags", tagruns.MaxHead), d.Uint())
 			}
 		}
 		if dated {

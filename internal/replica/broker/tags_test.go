@@ -46,7 +46,7 @@ func TestLastTagIsOfTheLatestRecordThatHasOne(t *testing.T) {
 	}
 
 	// The answer comes with a new session, so no straggler of the old one can make it untrue.
-	ask := wire.Submit{Nonce: wire.Nonce{15: 1}, Since: p.commit, Window: 1, AsksTag: true, Finished: old.Nonce}
+	ask := wire.Submit{Nonce: wire.Nonce{15: 1}, Since: p.entry.Commit, Window: 1, AsksTag: true, Finished: old.Nonce}
 	if a := p.answered(t, command("g", wire.KindSubmit, ask.Append(nil))); !a.HasLastTag || a.LastTag != want {
 		t.Errorf("the gateway is told %+v, want %+v", a, want)
 	}
@@ -60,7 +60,7 @@ func TestLastTagIsOfTheLatestRecordThatHasOne(t *testing.T) {
 func TestLastTagIsUnknownForAWriterOfFormat1(t *testing.T) {
 	p := newPrimary()
 	p.commitEntry(AppendInitialLimits(nil, DefaultLimits()))
-	visit := wire.Submit{Nonce: wire.Nonce{1}, Since: p.commit, Window: 1, First: 1, Writes: []wire.Write{newWrite("t", "")}}
+	visit := wire.Submit{Nonce: wire.Nonce{1}, Since: p.entry.Commit, Window: 1, First: 1, Writes: []wire.Write{newWrite("t", "")}}
 	p.commitEntry(command("old", wire.KindSubmit, visit.Append(nil)).Append(nil))
 
 	p.head.Format = uint8(wire.Format2)

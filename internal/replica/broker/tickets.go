@@ -18,9 +18,9 @@ type Tickets struct {
 // Tickets returns the present state.
 func (b *Broker) Tickets() Tickets {
 	switch r := &b.revocations; {
-	case b.format < wire.Format5:
+	case b.entry.Format < wire.Format5:
 		return Tickets{r.edge, tickets.SealBare}
-	case b.time < r.bareUntil:
+	case b.entry.Time < r.bareUntil:
 		return Tickets{r.edge, tickets.OpenBare}
 	default:
 		return Tickets{r.edge, tickets.MixedOnly}
@@ -29,8 +29,8 @@ func (b *Broker) Tickets() Tickets {
 
 // letBareTicketsRunOut keeps an upgrade to format 5 from ending the fleet's tickets.
 func (b *Broker) letBareTicketsRunOut() {
-	if b.lastRecord > 0 {
-		b.revocations.bareUntil = b.time + tickets.LongestTicket*time.Second
+	if b.entry.LastRecord > 0 {
+		b.revocations.bareUntil = b.entry.Time + tickets.LongestTicket*time.Second
 	}
 }
 
@@ -38,10 +38,10 @@ func (b *Broker) letBareTicketsRunOut() {
 func (b *Broker) endTicketKeys(v wire.Revocation, name []byte) {
 	switch r := &b.revocations; {
 	case edgeName.Match(name) && v.IssuedBefore != ForGood: // one that is merely removed has not been stolen
-		r.edge = b.walk.at
+		r.edge = b.entry.At
 	case !firstGroupName.Match(name):
-	case b.format == wire.Format4:
-		r.edge = b.walk.at
+	case b.entry.Format == wire.Format4:
+		r.edge = b.entry.At
 	default:
 		r.bareUntil = 0
 	}

@@ -5,6 +5,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // From format 5 on.
@@ -49,7 +50,7 @@ func (b *Broker) Timing() Timing {
 
 // ExpiryClock returns the time by which expiries are judged, in milliseconds, as of the entry being applied.
 func (b *Broker) ExpiryClock() uint64 {
-	clock := uint64(b.clock.UnixMilli())
+	clock := uint64(b.entry.Clock.UnixMilli())
 	return clock - min(clock, b.dates.timing.skipped)
 }
 
@@ -57,14 +58,14 @@ func (b *Broker) setTiming(kind wire.Kind, millis uint64) {
 	if t := &b.dates.timing; kind == kindMargin {
 		t.margin = millis
 	} else {
-		t.skipped, t.countedFrom = millis, uint64(b.clock.UnixMilli())
+		t.skipped, t.countedFrom = millis, uint64(b.entry.Clock.UnixMilli())
 	}
-	b.fold(millis, uint64(kind))
+	b.entry.Fold(millis, uint64(kind))
 }
 
 // doubtUncountedJumps keeps a deadline that a jump in format 4 may have ended from being called late.
 func (b *Broker) doubtUncountedJumps() {
-	b.dates.timing.countedFrom = uint64(max(0, b.clock.Add(wire.MaxDeadline+wire.MaxGrace-wire.ClockJump).UnixMilli()))
+	b.dates.timing.countedFrom = uint64(max(0, b.entry.Clock.Add(wire.MaxDeadline+wire.MaxGrace-wire.ClockJump).UnixMilli()))
 }
 
 // allowForUpgradeStop runs when a log goes to format 6 without serving in format 5. Every node has stopped for that, so the clock jumps once.
@@ -77,8 +78,8 @@ func (b *Broker) judgeDeadline(deadline uint64) (refusal uint64) {
 	if deadline == 0 {
 		return 0
 	}
-	now, t := uint64(b.clock.UnixMilli()), &b.dates.timing
-	if b.format >= wire.Format5 && deadline > wire.Overdue {
+	now, t := uint64(b.entry.Clock.UnixMilli()), &b.dates.timing
+	if b.entry.Format >= wire.Format5 && deadline > wire.Overdue {
 		if deadline < t.countedFrom || deadline > b.furthestDeadline(now) || now >= wire.LastJump {
 			return wire.RefusedTimeUnknown
 		}
@@ -96,7 +97,7 @@ func (b *Broker) judgeDeadline(deadline uint64) (refusal uint64) {
 // whose clock had jumped more often. A log that has neither jumped nor gone back can judge it, as outboxes of version 0.4.0 or earlier need.
 // The jump that the upgrade from those versions brings does not count here, like the jumps before it.
 func (b *Broker) furthestDeadline(now uint64) uint64 {
-	if t := &b.dates.timing; b.format >= wire.Format6 && t.skipped <= t.byUpgrade && b.lineage.History.Began == 0 && b.lineage.Confirmed == 0 {
+	if t := &b.dates.timing; b.entry.Format >= wire.Format6 && t.skipped <= t.byUpgrade && b.lineage.History.Began == 0 && b.lineage.Confirmed == 0 {
 		return wire.LastJump
 	}
 	return now + uint64((wire.MaxDeadline + wire.MaxGrace).Milliseconds())
@@ -106,15 +107,15 @@ func (b *Broker) furthestDeadline(now uint64) uint64 {
 //
 //	| skipped | counted from | margin |
 var timingSection = section{
-	name: "timing", since: wire.Format5,
-	capture: func(b *Broker) image {
+	Name: "timing", Since: wire.Format5,
+	Capture: func(b *Broker) checkpoint.Image {
 		t := b.dates.timing
 		if t == (timing{}) {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) { e.Uints(t.skipped, t.countedFrom, t.margin) }}
+		return checkpoint.Image{Write: func(e *flat.Encoder) { e.Uints(t.skipped, t.countedFrom, t.margin) }}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		b.dates.timing = timing{skipped: d.Uint(), countedFrom: d.Uint(), margin: d.Uint()}
 	},
 }
@@ -123,13 +124,13 @@ var timingSection = section{
 //
 //	| skipped by the upgrade |
 var upgradeJumpSection = section{
-	name: "upgrade jump", since: wire.Format6,
-	capture: func(b *Broker) image {
+	Name: "upgrade jump", Since: wire.Format6,
+	Capture: func(b *Broker) checkpoint.Image {
 		skipped := b.dates.timing.byUpgrade
 		if skipped == 0 {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) { e.Uint(skipped) }}
+		return checkpoint.Image{Write: func(e *flat.Encoder) { e.Uint(skipped) }}
 	},
-	load: func(b *Broker, d *flat.Decoder) { b.dates.timing.byUpgrade = d.Uint() },
+	Load: func(b *Broker, d *flat.Decoder) { b.dates.timing.byUpgrade = d.Uint() },
 }

@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // FirstTopics is how many topics a credential may make while any are left. Its
@@ -109,24 +110,24 @@ func (b *Broker) topicFor(name []byte, guess flat.Ref) flat.Ref {
 	if ref := t.find(name); ref != 0 || !b.mayMakeTopic() {
 		return ref
 	}
-	if b.format < wire.Format2 {
+	if b.entry.Format < wire.Format2 {
 		return t.add(name, topic{})
 	}
-	return t.add(name, topic{maker: makerOf(&b.walk.command.Key)})
+	return t.add(name, topic{maker: makerOf(&b.entry.Command.Key)})
 }
 
 // mayMakeTopic reports whether the cluster, and the running command's credential, have room for one more.
 func (b *Broker) mayMakeTopic() bool {
 	t := &b.topics
-	further := t.made.Get(makerOf(&b.walk.command.Key)) - FirstTopics
-	return t.len() < b.limits.Topics && (b.format < wire.Format2 || further < 0 || further < b.limits.Topics/2-t.further || b.fleetExplainsTopic())
+	further := t.made.Get(makerOf(&b.entry.Command.Key)) - FirstTopics
+	return t.len() < b.limits.Topics && (b.entry.Format < wire.Format2 || further < 0 || further < b.limits.Topics/2-t.further || b.fleetExplainsTopic())
 }
 
 func makerOf(credential *wire.Key) uint64 { return flat.Hash(credential) | 1 }
 
 // topicMark stands for a topic in the digest.
 func (b *Broker) topicMark(ref flat.Ref, name []byte) uint64 {
-	if b.format < wire.Format2 {
+	if b.entry.Format < wire.Format2 {
 		return xxh3.Hash(name)
 	}
 	return uint64(ref) << 40
@@ -139,7 +140,7 @@ func (b *Broker) dropTopics(prefix string, discard bool) {
 	var was []flat.Ref
 	for i := range b.topics.len() {
 		name, t := b.topics.name(flat.Ref(i+1)), b.topics.pool.At(flat.Ref(i+1))
-		if !hasPrefix(name, prefix) || b.unseen(t.last) || !discard && (t.last > b.Floor() || !t.empty()) {
+		if !hasPrefix(name, prefix) || b.entry.Unseen(t.last) || !discard && (t.last > b.Floor() || !t.empty()) {
 			left.add(name, *t)
 			was = append(was, flat.Ref(i+1))
 		}
@@ -147,7 +148,7 @@ func (b *Broker) dropTopics(prefix string, discard bool) {
 	b.scouting.willRename()
 	b.renumber(prefix, &left, was)
 	b.topics, b.retention.sweep = left, sweep{}
-	b.fold(uint64(left.len()), uint64(b.walk.at))
+	b.entry.Fold(uint64(left.len()), uint64(b.entry.At))
 }
 
 func (t *topics) bytes() int64 {
@@ -155,11 +156,11 @@ func (t *topics) bytes() int64 {
 }
 
 // capture returns the image of the topics. From format 5 on each name is written as its difference from the one before.
-func (t *topics) capture(format wire.Format) image {
+func (t *topics) capture(format wire.Format) checkpoint.Image {
 	names, view := t.names, t.pool.Freeze()
-	return image{release: view.Release, write: func(e *flat.Encoder) {
+	return checkpoint.Image{Release: view.Release, Write: func(e *flat.Encoder) {
 		e.Uint(uint64(view.Last()))
-		numbers, before := seriesOf(format), []byte(nil)
+		numbers, before := checkpoint.SeriesOf(format), []byte(nil)
 		for _, t := range view.Drain() {
 			if name := names.of(t.name); format >= wire.Format5 {
 				e.Like(name, before)
@@ -168,7 +169,7 @@ func (t *topics) capture(format wire.Format) image {
 				e.Bytes(name)
 			}
 			e.Uint(t.records)
-			numbers.write(e, t.first, t.last)
+			numbers.Write(e, t.first, t.last)
 			if format >= wire.Format2 {
 				e.Word(t.maker)
 			}
@@ -176,16 +177,16 @@ func (t *topics) capture(format wire.Format) image {
 	}}
 }
 
-func (t *topics) decode(d *flat.Decoder, format wire.Format, numbers series) {
+func (t *topics) decode(d *flat.Decoder, format wire.Format, numbers checkpoint.Series) {
 	var name []byte
 	var v topic
 	for range d.List("topics", MaxTopics) {
 		if format >= wire.Format5 {
 			name = d.Like(name, t.names.of(v.name), math.MaxUint8)
 		} else {
-			name = text(d)
+			name = checkpoint.Text(d)
 		}
-		v = topic{records: d.Uint(), first: numbers.read(d), last: numbers.read(d)}
+		v = topic{records: d.Uint(), first: numbers.Read(d), last: numbers.Read(d)}
 		if format >= wire.Format2 {
 			v.maker = d.Word()
 		}

@@ -44,10 +44,10 @@ func TestADiscardOfFormat4TruncatesAReaderThatBeganBeforeIt(t *testing.T) {
 	p.commitEntry(discard)
 	p.acrossTheSwitch(func() {
 		if next := p.readOne(t, "", place); next.Result != wire.Truncated {
-			t.Errorf("in format %d the reader that was to get b/1 next gets %+v", p.format, next)
+			t.Errorf("in format %d the reader that was to get b/1 next gets %+v", p.entry.Format, next)
 		}
 		if _, last := p.fetchAll(t, named); last.Result != wire.Truncated {
-			t.Errorf("in format %d the named reader gets %+v", p.format, last)
+			t.Errorf("in format %d the named reader gets %+v", p.entry.Format, last)
 		}
 	})
 }
@@ -62,17 +62,17 @@ func TestAReaderThatBeganInFormat4MayHaveMissedWhatWasReleasedThen(t *testing.T)
 	p.pass(time.Second)
 	p.acrossTheSwitch(func() {
 		if next := p.readOne(t, "", wire.Place{After: first.Through, Accepted: first.Head}); next.Result != wire.Truncated || next.Sure && next.View != 0 {
-			t.Errorf("in format %d the reader that was to get b/1 next gets %+v", p.format, next)
+			t.Errorf("in format %d the reader that was to get b/1 next gets %+v", p.entry.Format, next)
 		}
 		agreed := wire.Place{After: first.Through, Accepted: wire.BeforeFormat5}
-		if p.format >= wire.Format5 {
+		if p.entry.Format >= wire.Format5 {
 			refusal := p.readOne(t, "", agreed)
 			if agreed = refusal.Place(); refusal.Result != wire.Truncated {
 				t.Errorf("an agreement without a date gets %+v", refusal)
 			}
 		}
 		if next := p.readOne(t, "", agreed); next.Result != wire.OK || !next.Released {
-			t.Errorf("in format %d, once it agrees to skip, it gets %+v", p.format, next)
+			t.Errorf("in format %d, once it agrees to skip, it gets %+v", p.entry.Format, next)
 		}
 	})
 	if first = p.readOne(t, "", wire.Place{}); p.readOne(t, "", first.Place()).Result != wire.OK {

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // unnamed has the keys whose latest revocation came without its name, from format 4 on.
@@ -31,7 +32,7 @@ func (b *Broker) settleHold(v wire.Revocation, name []byte) {
 		delete(b.unnamed, v.Key)
 		b.revokeFollower(name, v.IssuedBefore)
 		b.fates.StartReview()
-	} else if b.format >= wire.Format4 {
+	} else if b.entry.Format >= wire.Format4 {
 		if b.unnamed == nil {
 			b.unnamed = unnamed{}
 		}
@@ -51,13 +52,13 @@ func (b *Broker) nameAdopted(v wire.Revocation) {
 
 // | count | key 16... |, in order
 var unnamedSection = section{
-	name: "unnamed", since: wire.Format4,
-	capture: func(b *Broker) image {
+	Name: "unnamed", Since: wire.Format4,
+	Capture: func(b *Broker) checkpoint.Image {
 		keys := slices.Collect(maps.Keys(b.unnamed))
 		if len(keys) == 0 {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			slices.SortFunc(keys, func(x, y wire.Key) int { return bytes.Compare(x[:], y[:]) })
 			e.Uint(uint64(len(keys)))
 			for _, key := range keys {
@@ -65,7 +66,7 @@ var unnamedSection = section{
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		b.unnamed = unnamed{}
 		for range d.List("unnamed revocations", MaxRevokedNames) {
 			b.unnamed[d.Key()] = true

@@ -3,6 +3,7 @@ package broker
 import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/views"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -16,24 +17,24 @@ func (b *Broker) Views() views.Table { return b.views }
 // The id is drawn from the entry's checksum. Through the chain of checksums that covers the view's opening, which
 // holds the numbers that the replicas drew at random when they started.
 func (b *Broker) followView(e *vsr.Entry) {
-	if wire.Format(e.Format) < wire.Format5 || e.Last == b.commit {
+	if wire.Format(e.Format) < wire.Format5 || e.Last == b.entry.Commit {
 		return
 	}
-	if e.First() > b.commit+1 {
-		b.views = b.views.BeginRun(e.Sum, uint64(e.View), b.commit, b.commit-min(e.Unsure(), b.commit))
+	if e.First() > b.entry.Commit+1 {
+		b.views = b.views.BeginRun(e.Sum, uint64(e.View), b.entry.Commit, b.entry.Commit-min(e.Unsure(), b.entry.Commit))
 	} else if !b.views.Continues(uint64(e.View)) {
-		b.views = b.views.Begin(e.Sum, uint64(e.View), b.commit)
+		b.views = b.views.Begin(e.Sum, uint64(e.View), b.entry.Commit)
 	}
 }
 
 var viewsSection = section{
-	name:  "views",
-	since: wire.Format5,
-	capture: func(b *Broker) image {
+	Name:  "views",
+	Since: wire.Format5,
+	Capture: func(b *Broker) checkpoint.Image {
 		if b.views.Len() == 0 {
-			return image{}
+			return checkpoint.Image{}
 		}
-		return image{write: b.views.Encode}
+		return checkpoint.Image{Write: b.views.Encode}
 	},
-	load: func(b *Broker, d *flat.Decoder) { b.views = views.Decode(d, b.commit) },
+	Load: func(b *Broker, d *flat.Decoder) { b.views = views.Decode(d, b.entry.Commit) },
 }

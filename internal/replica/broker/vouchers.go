@@ -9,16 +9,16 @@ import (
 
 // registration is the running submit's. From format 5 on, its nonce can ask for a voucher.
 func (b *Broker) registration(r *session.Registration) *session.Registration {
-	b.walk.registration(r).Voucher = b.voucherAsked()
-	r.Bars = b.format >= wire.Format6
+	b.entry.Registration(r).Voucher = b.voucherAsked()
+	r.Bars = b.entry.Format >= wire.Format6
 	return r
 }
 
 func (b *Broker) voucherAsked() time.Duration {
-	if b.format < wire.Format5 {
+	if b.entry.Format < wire.Format5 {
 		return 0
 	}
-	return wire.VoucherTerm(&b.walk.submit.Nonce)
+	return wire.VoucherTerm(&b.entry.Submit.Nonce)
 }
 
 // An unbrokenRun is the part of the log that this process has applied since the last skip of commit numbers,
@@ -31,11 +31,11 @@ type unbrokenRun struct {
 // refusedFor returns a time for which the running registration would always have been refused, because its since is
 // from before the cluster went back in time. It is 0 for any other, and for one that does not ask for a voucher.
 func (b *Broker) refusedFor() time.Duration {
-	since := b.walk.submit.Since
+	since := b.entry.Submit.Since
 	if b.voucherAsked() == 0 || since >= b.lineage.History.Began && !b.skips.Holds(since) {
 		return 0
 	}
-	return b.unbroken.age(b.time)
+	return b.unbroken.age(b.entry.Time)
 }
 
 func (r *unbrokenRun) age(logTime time.Duration) time.Duration {

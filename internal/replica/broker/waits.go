@@ -39,8 +39,8 @@ func (l *leaseWaits) note(now time.Duration, credential *wire.Key, s *wire.Submi
 
 // waited returns how long the registration that is being probed has waited for a lease.
 func (b *Broker) waited() time.Duration {
-	if b.format < wire.Format6 {
+	if b.entry.Format < wire.Format6 {
 		return 0 // an edge of an earlier version could not read it
 	}
-	return b.leaseWaits.note(b.time, &b.walk.command.Key, &b.walk.submit)
+	return b.leaseWaits.note(b.entry.Time, &b.entry.Command.Key, &b.entry.Submit)
 }

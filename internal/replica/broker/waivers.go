@@ -47,7 +47,7 @@ func (b *Broker) replaceWaivers() {
 	l := b.release.ledger
 	var undated wire.Commit
 	if l.prefix(nil).released != 0 || len(b.discards.List) > 0 {
-		undated = b.commit + 1
+		undated = b.entry.Commit + 1
 	}
 	for _, ref := range l.allPositions() {
 		c := b.consumers.at(ref)
@@ -118,7 +118,7 @@ func (l *ledger) misses(e extent, after, waived wire.Commit) bool {
 
 // reopened notes, before format 4, that an open has been answered with a position that was there already.
 func (b *Broker) reopened(ref flat.Ref) {
-	if c := b.consumers.at(ref); b.format < wire.Format4 && c.opened != 0 && c.waived != 0 {
+	if c := b.consumers.at(ref); b.entry.Format < wire.Format4 && c.opened != 0 && c.waived != 0 {
 		c.opened = c.position
 		b.consumers.edit(ref, c)
 	}
@@ -165,5 +165,5 @@ func (b *Broker) missesDiscarded(c *consumer) bool {
 		}
 	}
 	top := l.beneath([]byte(c.prefix))
-	return b.format >= wire.Format4 && reach > passed && top != 0 && within(top)
+	return b.entry.Format >= wire.Format4 && reach > passed && top != 0 && within(top)
 }

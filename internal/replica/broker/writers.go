@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
 // writers says whose commands fill the log, from format 3 on. It notes the sender
@@ -32,8 +33,8 @@ const (
 
 // sampleWriter counts the command that is running.
 func (b *Broker) sampleWriter() {
-	w, cmd := &b.writers, &b.walk.command
-	if b.format < wire.Format3 {
+	w, cmd := &b.writers, &b.entry.Command
+	if b.entry.Format < wire.Format3 {
 		return
 	}
 	w.due -= int64(len(cmd.Name) + len(cmd.Body))
@@ -41,10 +42,10 @@ func (b *Broker) sampleWriter() {
 		return
 	}
 	step := max(leastSampleStep, int64(b.retained()/samplesPerLog))
-	sample := Sample{Name: string(cmd.Name), Priority: cmd.Priority, commit: b.walk.at}
+	sample := Sample{Name: string(cmd.Name), Priority: cmd.Priority, commit: b.entry.At}
 	// Uneven steps keep gateways that write in a fixed order from being always hit, or always missed.
-	for random := uint64(b.walk.at); w.due < 0; sample.Bytes += step {
-		random = flat.Mix(random, b.digest)
+	for random := uint64(b.entry.At); w.due < 0; sample.Bytes += step {
+		random = flat.Mix(random, b.entry.Digest)
 		w.due += step/2 + int64(random%uint64(step))
 	}
 	w.samples = append(w.after(b.Floor()), sample)
@@ -63,10 +64,10 @@ func (b *Broker) heldFrom() wire.Commit { return max(b.Floor(), b.retention.swee
 
 // The section is: | due | samples (commit, bytes, priority, name) |
 var writersSection = section{
-	name: "writers", since: wire.Format3,
-	capture: func(b *Broker) image {
+	Name: "writers", Since: wire.Format3,
+	Capture: func(b *Broker) checkpoint.Image {
 		w := b.writers
-		return image{write: func(e *flat.Encoder) {
+		return checkpoint.Image{Write: func(e *flat.Encoder) {
 			e.Uints(uint64(w.due), uint64(len(w.samples)))
 			for _, s := range w.samples {
 				e.Uints(uint64(s.commit), uint64(s.Bytes))
@@ -75,11 +76,11 @@ var writersSection = section{
 			}
 		}}
 	},
-	load: func(b *Broker, d *flat.Decoder) {
+	Load: func(b *Broker, d *flat.Decoder) {
 		w := &b.writers
-		w.due = int64(bounded(d))
+		w.due = int64(checkpoint.Bounded(d))
 		for range d.List("samples", math.MaxInt32) {
-			w.samples = append(w.samples, Sample{commit: wire.Commit(d.Uint()), Bytes: int64(bounded(d)), Priority: d.Bool(), Name: string(text(d))})
+			w.samples = append(w.samples, Sample{commit: wire.Commit(d.Uint()), Bytes: int64(checkpoint.Bounded(d)), Priority: d.Bool(), Name: string(checkpoint.Text(d))})
 		}
 	},
 }
