@@ -93,7 +93,7 @@ func (b *Broker) appraiseSubmit(near int64) Appraisal {
 		if id == 0 {
 			id = b.table.PeekRegister(b.entry.Commit, *w.Registration(new(session.Registration))).Session
 		}
-		if used, leased := b.table.LeaseUsed(w.Command.Key, id); leased && used >= b.limits.Lease/3 {
+		if used, leased := b.table.LeaseUsed(w.Command.Key, id); leased && used >= b.limits.Current().Lease/3 {
 			a.Waning = id
 		}
 	case !b.table.Frozen() && b.mqtt.StoresWill(b.entry.Format, s):
@@ -361,5 +361,5 @@ func (b *Broker) Expired() bool {
 	}
 	marks := b.retention.marks
 	next := sort.Search(len(marks), func(i int) bool { return marks[i].commit > b.release.cut.commit })
-	return b.limits.MaxAge > 0 && next < len(marks) && b.entry.Time-marks[next].time >= b.limits.MaxAge
+	return b.limits.Current().MaxAge > 0 && next < len(marks) && b.entry.Time-marks[next].time >= b.limits.Current().MaxAge
 }

@@ -21,6 +21,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/fates"
+	"corvale.example/harrowgate/internal/replica/limits"
 	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/mqttsessions"
@@ -55,7 +56,9 @@ type Broker struct {
 
 // state is all that a checkpoint restores, but for the pending verdicts.
 type state struct {
-	header
+	entry       *apply.Entry
+	mismatches  uint64 // verdict commands voided
+	limits      *limits.Table
 	table       *session.Table
 	topics      topics
 	consumers   consumers
@@ -85,15 +88,6 @@ type state struct {
 	fates       fates.Table
 	fleetSteps  int // recipients that the running entry has stored, handed over or confirmed; 0 between entries
 	kafka       offsets.Table
-	growth      Growth
-}
-
-// header is the replicated state of fixed size.
-type header struct {
-	entry      *apply.Entry
-	limits     Limits
-	configured bool
-	mismatches uint64 // verdict commands voided
 }
 
 // visible is the state after the last whole entry, as other goroutines see it.
@@ -119,14 +113,15 @@ type visible struct {
 func empty() *Broker {
 	b := new(Broker)
 	b.entry = new(apply.Entry)
+	b.limits = limits.NewTable(b.entry)
 	return b
 }
 
 // New returns the state before the first entry.
 func New() *Broker {
 	b := empty()
-	b.entry.Format, b.limits = wire.Format1, DefaultLimits()
-	table, err := session.New(b.limits.table())
+	b.entry.Format = wire.Format1
+	table, err := session.New(b.limits.Current().ClientTable())
 	if err != nil {
 		panic(err)
 	}

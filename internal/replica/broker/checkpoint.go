@@ -12,6 +12,7 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
+	"corvale.example/harrowgate/internal/replica/limits"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
 )
@@ -39,7 +40,8 @@ const checkpointMagic = "HGBROKER"
 
 // A Snapshot is an unchanging image of the state. Any one goroutine may use it.
 type Snapshot struct {
-	header
+	format          wire.Format
+	header          checkpoint.Image
 	fixed, sections []checkpoint.Image // those that follow one another
 	strands         []checkpoint.Image // one for each of strandSections, from format 5 on
 	released        bool
@@ -47,8 +49,7 @@ type Snapshot struct {
 
 // Snapshot captures the state without copying any large table.
 func (b *Broker) Snapshot() *Snapshot {
-	s := &Snapshot{header: b.header}
-	s.entry = new(*b.entry)
+	s := &Snapshot{format: b.entry.Format, header: b.captureHeader()}
 	for _, part := range fixedParts {
 		if !isStrand(&part, b.entry.Format) {
 			s.fixed = append(s.fixed, part.Capture(b))
@@ -103,7 +104,7 @@ var fixedParts = []section{{
 		var err error
 		if b.table, err = session.Load(d.Rest()); err != nil {
 			d.Fail("%w", err)
-		} else if b.table.Limits() != b.limits.table() || b.table.Commit() > b.entry.Commit {
+		} else if b.table.Limits() != b.limits.Current().ClientTable() || b.table.Commit() > b.entry.Commit {
 			d.Fail("the client table belongs to another state")
 		}
 	},
@@ -127,13 +128,13 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	defer s.Release()
 	e := flat.NewEncoder(w)
 	e.Raw([]byte(checkpointMagic))
-	e.Uint(uint64(s.entry.Format) | uint64(wire.Flag(checkpoint.SeriesOf(s.entry.Format).Steps, stepsFlag)))
-	s.encode(e)
-	e.Embed(strands{strandSections(s.entry.Format), s.strands})
+	e.Uint(uint64(s.format) | uint64(wire.Flag(checkpoint.SeriesOf(s.format).Steps, stepsFlag)))
+	s.header.Write(e)
+	e.Embed(strands{strandSections(s.format), s.strands})
 	for _, im := range s.fixed {
 		im.Write(e)
 	}
-	if s.entry.Format >= wire.Format2 {
+	if s.format >= wire.Format2 {
 		writeSections(e, s.sections)
 	}
 	return e.Flush()
@@ -178,7 +179,7 @@ func (b *Broker) load(r *bufio.Reader) error {
 		d.Fail("format version %d is not supported; this build reads up to version %d", format, wire.LatestFormat)
 	}
 	b.entry.Format = wire.Format(format)
-	b.decode(d)
+	b.loadHeader(d)
 	b.loadStrands(d)
 	for _, part := range fixedParts {
 		if d.Err() == nil && !isStrand(&part, b.entry.Format) {
@@ -201,29 +202,6 @@ func (b *Broker) load(r *bufio.Reader) error {
 		return err
 	}
 	return nil
-}
-
-func (h *header) encode(e *flat.Encoder) {
-	e.Uints(uint64(h.entry.Op), uint64(h.entry.Commit), uint64(h.entry.Time))
-	e.Word(h.entry.Digest)
-	for _, v := range h.limits.values() {
-		e.Uint(uint64(v))
-	}
-	e.Bool(h.configured)
-	e.Uints(h.entry.Bytes, uint64(h.entry.LastRecord), h.entry.Malformed, h.mismatches)
-}
-
-func (h *header) decode(d *flat.Decoder) {
-	h.entry.Op, h.entry.Commit, h.entry.Time, h.entry.Digest = vsr.Op(checkpoint.Bounded(d)), wire.Commit(checkpoint.Bounded(d)), time.Duration(checkpoint.Bounded(d)), d.Word()
-	var v limitValues
-	for i := range v {
-		v[i] = int64(d.Uint())
-	}
-	h.limits, h.configured = v.limits(), d.Bool()
-	if err := h.limits.Validate(); err != nil {
-		d.Fail("%w", err)
-	}
-	h.entry.Bytes, h.entry.LastRecord, h.entry.Malformed, h.mismatches = d.Uint(), wire.Commit(d.Uint()), d.Uint(), d.Uint()
 }
 
 func (m *mark) encode(e *flat.Encoder) {
@@ -297,3 +275,20 @@ func (p *pending) decode(d *flat.Decoder, applied vsr.Op) {
 
 // stepsFlag in a checkpoint's format says that its series are written as steps. Early format 4 lacks it.
 const stepsFlag = 1 << 6
+
+func (b *Broker) captureHeader() checkpoint.Image {
+	h, inForce, mismatches := *b.entry, limits.HeaderSection.Capture(b.limits), b.mismatches
+	return checkpoint.Image{Write: func(e *flat.Encoder) {
+		e.Uints(uint64(h.Op), uint64(h.Commit), uint64(h.Time))
+		e.Word(h.Digest)
+		inForce.Write(e)
+		e.Uints(h.Bytes, uint64(h.LastRecord), h.Malformed, mismatches)
+	}}
+}
+
+func (b *Broker) loadHeader(d *flat.Decoder) {
+	h := b.entry
+	h.Op, h.Commit, h.Time, h.Digest = vsr.Op(checkpoint.Bounded(d)), wire.Commit(checkpoint.Bounded(d)), time.Duration(checkpoint.Bounded(d)), d.Word()
+	limits.HeaderSection.Load(b.limits, d)
+	h.Bytes, h.LastRecord, h.Malformed, b.mismatches = d.Uint(), wire.Commit(d.Uint()), d.Uint(), d.Uint()
+}

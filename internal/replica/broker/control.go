@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/limits"
 	"corvale.example/harrowgate/session"
 )
 
@@ -29,7 +30,6 @@ var (
 	ErrNoConsumer         = errors.New("no consumer has this name")
 	ErrTooManyRevocations = errors.New("the cluster holds as many revocations as it may")
 	ErrFutureRevocation   = errors.New("the revocation is dated in the future, and would refuse certificates that are yet to be issued")
-	ErrOvertaken          = errors.New("the limits were changed again while this change was under way, so it was not made")
 	ErrVerdictsDiffer     = errors.New("the verdicts in the log differ from this replica's")
 )
 
@@ -37,18 +37,18 @@ var le = binary.LittleEndian
 
 // AppendInitialLimits appends the command that gives a new cluster its limits.
 // It changes nothing once any limits have been committed.
-func AppendInitialLimits(dst []byte, limits Limits) []byte {
-	return appendLimits(dst, limits, AllFields, true)
+func AppendInitialLimits(dst []byte, l Limits) []byte {
+	return appendLimits(dst, l, limits.AllFields, true)
 }
 
 // AppendConfigure appends the command that sets the given fields of the limits.
-func AppendConfigure(dst []byte, limits Limits, fields Fields) []byte {
-	return appendLimits(dst, limits, fields, false)
+func AppendConfigure(dst []byte, l Limits, fields Fields) []byte {
+	return appendLimits(dst, l, fields, false)
 }
 
-func appendLimits(dst []byte, limits Limits, fields Fields, initial bool) []byte {
+func appendLimits(dst []byte, l Limits, fields Fields, initial bool) []byte {
 	body := []byte{byte(fields), wire.Flag(initial, 1)}
-	for _, v := range limits.values() {
+	for _, v := range l.Values() {
 		body = le.AppendUint64(body, uint64(v))
 	}
 	return (&wire.Command{Kind: kindConfigure, Body: body}).Append(dst)
@@ -113,20 +113,20 @@ func (b *Broker) control() error {
 	switch {
 	case cmd.Kind == kindVerdicts:
 		return b.logVerdicts(at, cmd.Body)
-	case cmd.Kind == kindConfigure && c.Len() == 2+8*len(limitValues{}):
+	case cmd.Kind == kindConfigure && c.Len() == 2+8*len(limits.Values{}):
 		fields, initial := Fields(c.U8()), c.U8() != 0
-		var v limitValues
+		var v limits.Values
 		for i := range v {
 			v[i] = int64(c.U64())
 		}
-		if initial && b.configured {
+		if initial && b.limits.Configured() {
 			return nil
 		}
-		limits := b.limits.With(v.limits(), fields)
+		changed := b.limits.Current().With(v.Limits(), fields)
 		if initial {
 			fields = 0 // they may be the defaults
 		}
-		return b.changeLimits(limits, fields)
+		return b.limits.Change(b.table, changed, fields)
 	case cmd.Kind == kindFull && c.Len() == 1:
 		b.table.SetFrozen(c.U8() != 0)
 		return nil

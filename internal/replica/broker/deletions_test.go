@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/limits"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
 
 // manyTopics returns a primary in whose ledger are so many topics under each prefix, each with one unread record.
 func manyTopics(count int, prefixes ...string) *primary {
-	p := newPrimary2(func(l *Limits) { l.KeepBytes, l.Topics = 0, MaxBeforeFormat5 })
+	p := newPrimary2(func(l *Limits) { l.KeepBytes, l.Topics = 0, limits.MaxBeforeFormat5 })
 	p.head.Format = uint8(wire.Format3)
 	for i := 0; i < count; i += wire.MaxWindow {
 		for _, prefix := range prefixes {

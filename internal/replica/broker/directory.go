@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
-	"strconv"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -22,19 +20,6 @@ const (
 
 // ForGood is the time of a revocation that refuses every certificate of a name, whenever it is issued.
 const ForGood = math.MaxUint64
-
-// limitNames has the directory's name for each field of Limits, in order.
-var limitNames = [len(limitValues{})]string{"sessions", "lease", "receipts", "topics", "keep-bytes", "max-age", "max-bytes"}
-
-// LimitChanges returns the changes to the directory that set some fields of the limits.
-func LimitChanges(limits Limits, fields Fields) (changes []directory.Change) {
-	for i, value := range limits.values() {
-		if fields>>i&1 == 1 {
-			changes = append(changes, directory.Change{Verb: directory.Set, Key: directory.Limit.Key(limitNames[i]), Value: strconv.FormatInt(value, 10)})
-		}
-	}
-	return changes
-}
 
 // AppendDecide appends the command that makes some changes to the directory, all or none. Only the first group may log it.
 func AppendDecide(dst []byte, changes []directory.Change) []byte {
@@ -113,18 +98,12 @@ func (b *Broker) enact(facts []directory.Fact) error {
 	if err != nil {
 		return err
 	}
-	values, set := b.limits.values(), Fields(0)
-	for _, f := range facts {
-		name, isLimit := directory.Limit.Name(f.Key)
-		if field := slices.Index(limitNames[:], name); isLimit && field >= 0 {
-			set |= 1 << field
-			if values[field], err = strconv.ParseInt(f.Value, 10, 64); err != nil {
-				return fmt.Errorf("%w: the limit %s is %.40q", wire.ErrMalformed, name, f.Value)
-			}
-		}
+	changed, set, err := b.limits.Current().WithFacts(facts)
+	if err != nil {
+		return err
 	}
 	if set != 0 {
-		err = b.setLimits(values.limits(), set)
+		err = b.limits.Set(b.table, changed, set)
 	}
 	if id, isEdge := directory.EdgeID(facts[0].Key); isEdge && facts[0].Retired() {
 		name := fmt.Sprint("edge-", id)
@@ -165,4 +144,13 @@ var directorySection = section{
 		}
 		b.directory, _ = b.directory.With(facts...) // a fact that it refuses has failed above
 	},
+}
+
+// InheritedLimits returns an inherited fact for each limit of an upgraded log that the directory lacks.
+// An unfinished restore has none, since its limits may have been changed in the lost time.
+func (b *Broker) InheritedLimits() []directory.Fact {
+	if upgraded := b.anchors.since != 0; !upgraded || b.lineage.Frozen() {
+		return nil
+	}
+	return b.limits.Inherited(b.directory)
 }

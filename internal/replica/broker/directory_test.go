@@ -29,10 +29,10 @@ func TestTheDirectoryNeedsFormat5(t *testing.T) {
 
 func TestADecisionOnLimitsIsMadeWholeOrNotAtAll(t *testing.T) {
 	p := newPrimaryIn(wire.Format5)
-	before := p.limits
+	before := p.limits.Current()
 	part := p.commitEntry(AppendDecide(nil, LimitChanges(Limits{Sessions: 7, Topics: -1}, FieldSessions|FieldTopics)))
-	if part.Err == nil || p.limits != before || len(p.Shared().Directory.Facts()) > 0 {
-		t.Errorf("after %v, the limits are %+v, and the facts %v", part.Err, p.limits, p.Shared().Directory.Facts())
+	if part.Err == nil || p.limits.Current() != before || len(p.Shared().Directory.Facts()) > 0 {
+		t.Errorf("after %v, the limits are %+v, and the facts %v", part.Err, p.limits.Current(), p.Shared().Directory.Facts())
 	}
 }
 
@@ -42,8 +42,8 @@ func TestSettingALimitAgainEndsWhatOneGroupHadOfItsOwn(t *testing.T) {
 		salvaged.commitEntry(AppendConfigure(nil, Limits{MaxBytes: 2 << 30}, FieldMaxBytes))
 		first.commitEntry(AppendDecide(nil, LimitChanges(Limits{MaxBytes: 1 << 30}, FieldMaxBytes)))
 		salvaged.commitEntry(AppendAdopt(nil, first.Shared().Directory.Facts(), nil))
-		if salvaged.limits.MaxBytes != 1<<30 {
-			t.Errorf("the size limit is %d", salvaged.limits.MaxBytes)
+		if salvaged.limits.Current().MaxBytes != 1<<30 {
+			t.Errorf("the size limit is %d", salvaged.limits.Current().MaxBytes)
 		}
 	}
 }
@@ -92,8 +92,8 @@ func TestAChangeAfterGoingBackInTimeOutranksTheLostHistorys(t *testing.T) {
 		restored.commitEntry(AppendFull(nil, false))
 	}
 	restored.commitEntry(AppendDecide(nil, LimitChanges(Limits{MaxAge: 720 * time.Hour}, FieldMaxAge)))
-	if restored.commitEntry(AppendAdopt(nil, lost.Shared().Directory.Facts(), nil)); restored.limits.MaxAge != 720*time.Hour {
-		t.Errorf("the age limit is back at %v", restored.limits.MaxAge)
+	if restored.commitEntry(AppendAdopt(nil, lost.Shared().Directory.Facts(), nil)); restored.limits.Current().MaxAge != 720*time.Hour {
+		t.Errorf("the age limit is back at %v", restored.limits.Current().MaxAge)
 	}
 }
 
@@ -137,7 +137,7 @@ func TestAChangeAfterASalvageOutranksTheLostHistorysWhateverItsNumber(t *testing
 	restored.commitEntry(AppendDecide(nil, LimitChanges(Limits{MaxAge: 720 * time.Hour}, FieldMaxAge)))
 	old := lost.Shared().Directory.Facts()
 	lost.commitEntry(AppendAdopt(nil, restored.Shared().Directory.Facts(), nil))
-	if restored.commitEntry(AppendAdopt(nil, old, nil)); restored.limits.MaxAge != 720*time.Hour || lost.limits != restored.limits {
-		t.Errorf("the age limit is %v in the salvaged group, and %v in the one that was away", restored.limits.MaxAge, lost.limits.MaxAge)
+	if restored.commitEntry(AppendAdopt(nil, old, nil)); restored.limits.Current().MaxAge != 720*time.Hour || lost.limits.Current() != restored.limits.Current() {
+		t.Errorf("the age limit is %v in the salvaged group, and %v in the one that was away", restored.limits.Current().MaxAge, lost.limits.Current().MaxAge)
 	}
 }

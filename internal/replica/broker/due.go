@@ -33,7 +33,7 @@ func (b *Broker) Due() Due {
 		return Due{}
 	}
 	d := Due{In: math.MaxInt64}
-	if b.limits.MaxAge > 0 && b.Floor() < b.entry.Commit {
+	if b.limits.Current().MaxAge > 0 && b.Floor() < b.entry.Commit {
 		d.Pending, d.In = true, b.untilAged()
 	}
 	if in, holds := b.untilOldEnough(); holds {
@@ -77,7 +77,7 @@ func (b *Broker) shutOut() {
 func (b *Broker) untilAged() time.Duration {
 	r := &b.retention
 	if next := sort.Search(len(r.marks), func(i int) bool { return r.marks[i].commit > b.release.cut.commit }); next < len(r.marks) {
-		return b.limits.MaxAge - (b.entry.Time - r.marks[next].time)
+		return b.limits.Current().MaxAge - (b.entry.Time - r.marks[next].time)
 	}
 	return max(minMarkTime, (b.entry.Time-r.floor.time)/marksPerLog)
 }

@@ -41,7 +41,7 @@ func (b *Broker) fleetRequest(out *[]byte) {
 		result = wire.RetryLater
 	case call.Op == wire.FleetSend:
 		b.sampleWriter()
-		result, reason = b.fates.Send(call, max(leastFleetBytes, b.limits.KeepBytes/4), func() string { return b.storePart(&call.Part) })
+		result, reason = b.fates.Send(call, max(leastFleetBytes, b.limits.Current().KeepBytes/4), func() string { return b.storePart(&call.Part) })
 	case call.Op == wire.FleetCancel:
 		result, reason = b.fates.Cancel(call)
 	case call.Page == 0:

@@ -127,7 +127,7 @@ func (b *Broker) follow(body []byte) error {
 		if b.endsHold(f) {
 			f.Prefixes = nil
 		}
-		if err := b.setFollower(hold{f, b.entry.At}, b.limitOf(capacity.Holds)); err != nil {
+		if err := b.setFollower(hold{f, b.entry.At}, b.limits.Of(capacity.Holds)); err != nil {
 			return err
 		}
 		b.entry.Fold(xxh3.HashString(f.Name), f.Issued)

@@ -50,9 +50,7 @@ func (b *Broker) enterFormat2() {
 	b.tags.began = b.entry.Commit
 	b.upgradeRevocations()
 	b.beginReleasing()
-	if b.limits.Topics == defaultTopics1 {
-		b.limits.Topics = DefaultLimits().Topics // half of it is now kept for first topics
-	}
+	b.limits.RaiseOldTopicDefault()
 	tablehook.Of(b.table).Upgrade()
 	b.entry.Fold(uint64(b.entry.Format), uint64(b.entry.Commit))
 }

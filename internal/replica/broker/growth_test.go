@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
+	"corvale.example/harrowgate/internal/replica/limits"
 )
 
 func newSizedPrimary(format wire.Format, limits Limits, g Growth) *primary {
@@ -33,7 +34,7 @@ func TestAnUpgradedClusterGrowsOnlyItsDefaultLimits(t *testing.T) {
 	limits := DefaultLimits()
 	limits.Topics = 5000
 	p := newSizedPrimary(wire.Format4, limits, Growth{})
-	for _, receipts := range []int{MaxBeforeFormat5 + 1, Automatic} {
+	for _, receipts := range []int{mostBefore + 1, Automatic} {
 		if p.run(AppendConfigure(nil, Limits{Receipts: receipts}, FieldReceipts)) == nil {
 			t.Fatalf("format 4 took %d receipts, which version 0.4.0 refuses", receipts)
 		}
@@ -53,8 +54,8 @@ func TestALimitThatAnOperatorSetStaysUntilItIsFreed(t *testing.T) {
 	p.commitEntry(AppendDecide(nil, LimitChanges(Limits{Receipts: Automatic}, FieldReceipts)))
 	p.commitEntry(AppendGrow(nil, allAt(many)))
 	p.requireLimits(t, allAt(many))
-	if p.limits.Sessions != DefaultLimits().Sessions {
-		t.Errorf("the slots became %d", p.limits.Sessions)
+	if p.limits.Current().Sessions != DefaultLimits().Sessions {
+		t.Errorf("the slots became %d", p.limits.Current().Sessions)
 	}
 
 	p.commitEntry(AppendFirstLimits(nil, DefaultLimits(), Growth{Fixed: FieldTopics})) // from a primary that had not applied the log
@@ -92,7 +93,7 @@ func TestTopicsThatASplitLeavesToAGroupDoNotCountAgainstItsSmallerFleet(t *testi
 	sides := []*primary{parent, parent.split(t, unsplit)}
 	p := sides[wire.Owner(plannedSplit(unsplit, 0, 1), "head-end")]
 	p.commitEntry(nil)
-	for p.now += 2 * p.limits.Lease; p.pruning.stage != pruned; {
+	for p.now += 2 * p.limits.Current().Lease; p.pruning.stage != pruned; {
 		p.commitEntry(nil)
 	}
 	p.requireRestartChangesNothing(t)
@@ -100,3 +101,5 @@ func TestTopicsThatASplitLeavesToAGroupDoNotCountAgainstItsSmallerFleet(t *testi
 		t.Errorf("it has made %d topics for %d gateways", made, gateways)
 	}
 }
+
+const mostBefore = limits.MaxBeforeFormat5

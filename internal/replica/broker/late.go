@@ -16,7 +16,6 @@ import (
 
 // changes holds the commit numbers of such events. They are 0 in format 1.
 type changes struct {
-	limits   wire.Commit // an operator last changed them
 	position wire.Commit // one was last made or deleted
 	// deletions says when a position was last deleted, by a hash of its name. Names
 	// that share an element can only cause each other a retry, but see deletedSinceRestore.
@@ -38,7 +37,7 @@ func (c *changes) deletion(n consumerName) *wire.Commit {
 
 // numbers lists the fields in the checkpoint's order.
 func (c *changes) numbers() []*wire.Commit {
-	list := []*wire.Commit{&c.limits, &c.position}
+	list := []*wire.Commit{&c.position}
 	for i := range c.deletions {
 		list = append(list, &c.deletions[i])
 	}
@@ -46,7 +45,6 @@ func (c *changes) numbers() []*wire.Commit {
 }
 
 var changesSection = section{
-	Name: "changes",
 	Capture: func(b *Broker) checkpoint.Image {
 		c := b.changes
 		return checkpoint.Image{Write: func(e *flat.Encoder) {
@@ -70,22 +68,6 @@ var changesSection = section{
 // News returns the commit number of the latest event that an edge must hear of
 // before its commands run again: a revocation, or a position made or deleted.
 func (b *Broker) News() wire.Commit { return max(b.changes.position, b.revocations.newest) }
-
-// changeLimits sets the limits, unless that would undo a later change.
-func (b *Broker) changeLimits(limits Limits, fields Fields) error {
-	switch {
-	case !b.entry.Unseen(b.changes.limits):
-	case limits == b.limits:
-		return nil // most likely a repeat
-	default:
-		return ErrOvertaken
-	}
-	err := b.setLimits(limits, fields)
-	if err == nil && b.entry.Command.Heard != 0 {
-		b.changes.limits = b.entry.At
-	}
-	return err
-}
 
 // uncheckedRevocation reports whether the running command's credential was
 // revoked later than its edge knew of. Only an edge can tell which certificate

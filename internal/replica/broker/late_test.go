@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/limits"
 )
 
 // newPrimary2 starts in format 2, an hour into 1970.
@@ -112,7 +113,7 @@ func TestLateOperatorsCommandsUndoNothing(t *testing.T) {
 	p.answered(t, p.visitNow("g", newWrite("t", "unread")))
 	p.requireRestartChangesNothing(t)
 
-	for i, want := range []error{ErrOvertaken, ErrNoConsumer, ErrNoSession, nil} {
+	for i, want := range []error{limits.ErrOvertaken, ErrNoConsumer, ErrNoSession, nil} {
 		if err := p.commitEntry(late[i]).Err; !errors.Is(err, want) {
 			t.Errorf("late command %d gave %v, want %v", i, err, want)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/limits"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
 
@@ -163,7 +164,7 @@ func TestAFiltersReaderLacksOnlyTheTopicsThatMatch(t *testing.T) {
 
 // Half of the topics had gone before the position was made, and the others go as it reads them.
 func TestAPositionVouchesForAReaderAmongTooManyTopicsToSearch(t *testing.T) {
-	p := newPrimary2(func(l *Limits) { l.KeepBytes, l.Topics = 0, MaxBeforeFormat5 })
+	p := newPrimary2(func(l *Limits) { l.KeepBytes, l.Topics = 0, limits.MaxBeforeFormat5 })
 	p.head.Format = uint8(wire.Format5)
 	l := new(ledger)
 	for i := range 2 * maxSearch {

@@ -37,15 +37,15 @@ func (b *Broker) ReleaseRead(commit wire.Commit) (through wire.Commit) {
 // kept records at once, so if there are any, resume raises it by that size, in whole MiB. It returns the raised limit, or 0.
 func (b *Broker) SuspendMaxBytes() (resume func() (raised int64)) {
 	const unit = 1 << 20
-	limit, before := b.limits.MaxBytes, b.entry.Bytes
-	b.limits.MaxBytes = 0
+	limit, before := b.limits.Current().MaxBytes, b.entry.Bytes
+	b.limits.OverrideMaxBytes(0)
 	return func() int64 {
-		b.limits.MaxBytes = limit
+		b.limits.OverrideMaxBytes(limit)
 		if limit == 0 || len(b.release.kept.parcels) == 0 {
 			return 0
 		}
-		b.limits.MaxBytes = max(limit, limit+int64(b.entry.Bytes-before+unit-1)/unit*unit) // which may overflow
-		return b.limits.MaxBytes
+		b.limits.OverrideMaxBytes(max(limit, limit+int64(b.entry.Bytes-before+unit-1)/unit*unit)) // which may overflow
+		return b.limits.Current().MaxBytes
 	}
 }
 

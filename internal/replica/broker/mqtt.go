@@ -18,7 +18,7 @@ type mqttHost struct{ *Broker }
 
 func (b mqttHost) Now() mqttsessions.Moment {
 	now := mqttsessions.Moment{
-		Format: b.entry.Format, Commit: b.entry.Commit, Time: b.entry.Time, LeaseClock: b.table.Clock(), DiskFull: b.table.Frozen(), Receipts: b.limits.Receipts,
+		Format: b.entry.Format, Commit: b.entry.Commit, Time: b.entry.Time, LeaseClock: b.table.Clock(), DiskFull: b.table.Frozen(), Receipts: b.limits.Current().Receipts,
 	}
 	if l := &b.lineage; l.History.Began != 0 && b.entry.Format >= wire.Format6 {
 		now.Restored = wire.SessionID(l.History.Began + 1)

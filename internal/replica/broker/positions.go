@@ -213,7 +213,7 @@ func (b *Broker) hasPositionRoom(cmd *wire.Command, name consumerName, count int
 			most = owned - count - ofSessions + maxSessionPositions
 		}
 	}
-	limit := min(b.limitOf(capacity.Positions), MaxConsumers)
+	limit := min(b.limits.Of(capacity.Positions), MaxConsumers)
 	shared := lessReserve(limit) // the rest is only for a credential's first
 	if b.entry.Format < wire.Format5 {
 		shared = limit / 2

@@ -39,7 +39,7 @@ const pruneStep = 1024
 
 // beginPruning follows each change to what the group owns.
 func (b *Broker) beginPruning() {
-	next := pruning{stage: pruneTags, due: b.entry.Time + 2*b.limits.Lease}
+	next := pruning{stage: pruneTags, due: b.entry.Time + 2*b.limits.Current().Lease}
 	if b.entry.Format >= wire.Format6 {
 		next.explained = b.topics.further - max(0, b.excessTopics())
 	}

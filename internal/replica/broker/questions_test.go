@@ -70,7 +70,10 @@ func TestAnUpgradeLeavesUnknownWhatFormat4DidNotKeep(t *testing.T) {
 
 func TestAFullTableOfTagsGivesNoWrongAnswer(t *testing.T) {
 	p := newPrimary2(nil)
-	p.head.Format, p.growth.Others[capacity.Tags] = uint8(wire.Format5), 2
+	p.head.Format = uint8(wire.Format5)
+	sizes := capacity.Defaults()
+	sizes[capacity.Tags] = 2
+	p.commitEntry(AppendGrow(nil, sizes))
 	p.storeTags(t, "first", 7)
 	p.storeTags(t, "plain", 0)
 	p.expectHourOf(t, map[string]string{"plain": "", "absent": question.Never})

@@ -103,7 +103,7 @@ func (b *Broker) concernsSweep(t *topic) bool {
 
 // aim sets the bound and the cut of a new pass. Neither ever falls.
 func (b *Broker) aim() {
-	r, marks, limits := &b.release, b.retention.marks, &b.limits
+	r, marks, limits := &b.release, b.retention.marks, b.limits.Current()
 	raise := func(m *mark, list []mark, count int) {
 		if count > 0 && list[count-1].commit > m.commit {
 			*m = list[count-1]

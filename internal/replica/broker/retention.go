@@ -83,14 +83,14 @@ func (b *Broker) retain(elapsed time.Duration, size int, empty bool) {
 	share := func(every time.Duration) int { return int(min(sweepMost, sweepLeast+elapsed/every)) }
 	if b.entry.Format >= wire.Format2 {
 		n := share(max(sweepEvery, sweepPass/time.Duration(b.topics.slots+1)))
-		if needed := int64(b.topics.slots) * int64(size) * sweepsPerKeep / max(1, b.limits.KeepBytes); !b.table.Frozen() {
+		if needed := int64(b.topics.slots) * int64(size) * sweepsPerKeep / max(1, b.limits.Current().KeepBytes); !b.table.Frozen() {
 			n = min(n, share(sweepAtEase)+int(min(needed, sweepMost)))
 		}
 		if b.entry.Format >= wire.Format3 && (empty || n > sweepStep) {
 			n = sweepStep
 		}
 		mostNew := n
-		if b.entry.Format >= wire.Format6 && !empty && !b.table.Frozen() && b.retained() < 2*uint64(b.limits.KeepBytes) {
+		if b.entry.Format >= wire.Format6 && !empty && !b.table.Frozen() && b.retained() < 2*uint64(b.limits.Current().KeepBytes) {
 			mostNew = share(sweepAtEase) + size/bytesPerNewLeaf
 		}
 		b.releaseTopics(n, mostNew)
@@ -106,13 +106,13 @@ func (b *Broker) retained() uint64 { return b.entry.Bytes - b.retention.floor.by
 
 // overLimit reports whether the operator's limits release the log up to m.
 func (b *Broker) overLimit(m *mark) bool {
-	return b.limits.MaxAge > 0 && b.entry.Time-m.time >= b.limits.MaxAge ||
-		b.limits.MaxBytes > 0 && b.retained() > uint64(b.limits.MaxBytes)
+	return b.limits.Current().MaxAge > 0 && b.entry.Time-m.time >= b.limits.Current().MaxAge ||
+		b.limits.Current().MaxBytes > 0 && b.retained() > uint64(b.limits.Current().MaxBytes)
 }
 
 // finishedWith reports whether the log up to m has been read and is not kept.
 func (b *Broker) finishedWith(m *mark) bool {
-	if m.commit > b.retention.sweep.done.through || !b.table.Frozen() && b.entry.Bytes-m.bytes < uint64(b.limits.KeepBytes) {
+	if m.commit > b.retention.sweep.done.through || !b.table.Frozen() && b.entry.Bytes-m.bytes < uint64(b.limits.Current().KeepBytes) {
 		return false
 	}
 	slowest := b.consumers.slowest()

@@ -5,6 +5,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
+	"corvale.example/harrowgate/internal/replica/limits"
 )
 
 // A section is one feature's part of the broker's checkpoint.
@@ -22,7 +23,7 @@ func sectionOf[T any](table func(*Broker) T, s checkpoint.Section[T]) section {
 // sections lists every section, in the checkpoint's order. What they load lives
 // in the state struct, which Replace swaps as a whole.
 var sections = []section{
-	changesSection,
+	joined("changes", sectionOf(limitsOf, limits.ChangeSection), changesSection),
 	tagsSection,
 	releaseSection,
 	datesSection,
@@ -42,7 +43,7 @@ var sections = []section{
 	auditSection,
 	lineupSection,
 	fleetSection,
-	growthSection,
+	sectionOf(limitsOf, limits.GrowthSection),
 	splitsSection,
 	anchorsSection,
 	kafkaSection,
@@ -106,3 +107,28 @@ func requireOptional(d *flat.Decoder, absent []section) {
 		}
 	}
 }
+
+// joined returns a section that several tables write in turn. None of its parts may be optional, or need a release.
+func joined(name string, parts ...section) section {
+	return section{
+		Name: name,
+		Capture: func(b *Broker) checkpoint.Image {
+			var images []checkpoint.Image
+			for _, part := range parts {
+				images = append(images, part.Capture(b))
+			}
+			return checkpoint.Image{Write: func(e *flat.Encoder) {
+				for _, im := range images {
+					im.Write(e)
+				}
+			}}
+		},
+		Load: func(b *Broker, d *flat.Decoder) {
+			for _, part := range parts {
+				part.Load(b, d)
+			}
+		},
+	}
+}
+
+func limitsOf(b *Broker) *limits.Table { return b.limits }

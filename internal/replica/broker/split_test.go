@@ -55,7 +55,7 @@ func TestEachSideOfASplitDropsOnlyTheOthersGateways(t *testing.T) {
 
 	for group, p := range []*primary{parent, parent.split(t, unsplit)} {
 		p.commitEntry(nil)
-		p.now += 2 * p.limits.Lease
+		p.now += 2 * p.limits.Current().Lease
 		for entries := 0; p.pruning.stage != pruned; entries++ {
 			// A replica that restarts in the middle must go on exactly as one that does not.
 			twin, err := Load(bytes.NewReader(checkpointOf(t, p.Broker)))

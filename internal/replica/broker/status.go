@@ -24,7 +24,7 @@ type Admission struct {
 // Admission returns the state that governs admission, in a few nanoseconds.
 func (b *Broker) Admission() Admission {
 	return Admission{
-		Format: b.entry.Format, Configured: b.configured, Limits: b.limits, Room: b.table.Room(), Sessions: b.table.Len(),
+		Format: b.entry.Format, Configured: b.limits.Configured(), Limits: b.limits.Current(), Room: b.table.Room(), Sessions: b.table.Len(),
 		Protected: b.table.Protected(), Pressure: b.table.Pressure(), Full: b.table.Frozen(),
 	}
 }
@@ -67,7 +67,7 @@ func (b *Broker) Stats() Stats {
 	table := b.table.Stats()
 	table.Counts.Applied += b.mqtt.Records()
 	return Stats{
-		Format: b.entry.Format, Op: b.entry.Op, Commit: b.entry.Commit, Time: b.entry.Time, Digest: b.Digest(), Limits: b.limits,
+		Format: b.entry.Format, Op: b.entry.Op, Commit: b.entry.Commit, Time: b.entry.Time, Digest: b.Digest(), Limits: b.limits.Current(),
 		Full: b.table.Frozen(), Table: table, Tables: b.Gauges(), FewMakeManyTopics: b.fewMakeManyTopics(), MQTTSessions: b.mqtt.Len(),
 		Topics: b.topics.len(), Consumers: b.consumers.len(), Revocations: len(b.revocations.latest), Register: b.follows.told,
 		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.entry.Time - b.retention.floor.time, Pin: b.pin(),

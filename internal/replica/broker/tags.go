@@ -74,7 +74,7 @@ func (b *Broker) noteWriter(tag uint64, at wire.Commit) {
 // addWriter adds a credential. At the limit, one with a tag displaces the oldest, and another is left out.
 func (b *Broker) addWriter(key *wire.Key, tag uint64) flat.Ref {
 	t := &b.tags
-	if t.last.Len() >= b.limitOf(capacity.Tags) {
+	if t.last.Len() >= b.limits.Of(capacity.Tags) {
 		if tag == 0 {
 			t.unlisted = max(t.unlisted, b.second())
 			return 0

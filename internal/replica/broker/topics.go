@@ -120,7 +120,7 @@ func (b *Broker) topicFor(name []byte, guess flat.Ref) flat.Ref {
 func (b *Broker) mayMakeTopic() bool {
 	t := &b.topics
 	further := t.made.Get(makerOf(&b.entry.Command.Key)) - FirstTopics
-	return t.len() < b.limits.Topics && (b.entry.Format < wire.Format2 || further < 0 || further < b.limits.Topics/2-t.further || b.fleetExplainsTopic())
+	return t.len() < b.limits.Current().Topics && (b.entry.Format < wire.Format2 || further < 0 || further < b.limits.Current().Topics/2-t.further || b.fleetExplainsTopic())
 }
 
 func makerOf(credential *wire.Key) uint64 { return flat.Hash(credential) | 1 }

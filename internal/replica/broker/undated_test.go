@@ -95,7 +95,7 @@ func TestAMarkedCursorPassesNoLossOnceLossesHaveDates(t *testing.T) {
 
 // forgetDiscards sweeps the log until the state no longer says when they were made.
 func (p *primary) forgetDiscards(t *testing.T) {
-	p.limits.KeepBytes = 0
+	p.commitEntry(AppendConfigure(nil, Limits{}, FieldKeepBytes))
 	for range 3 {
 		p.pass(time.Hour)
 		k := p.Keeping()

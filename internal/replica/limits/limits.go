@@ -1,11 +1,11 @@
-package broker
+// Package limits has the cluster's limits on its tables and its retention, and the rules by which operators and the primary change them.
+package limits
 
 import (
 	"fmt"
 	"math"
 	"time"
 
-	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/session"
 )
@@ -19,12 +19,12 @@ const MaxBeforeFormat5 = 1 << 24
 // defaultTopics1 was the default of Limits.Topics in format 1.
 const defaultTopics1 = 1 << 20
 
-// Limits are replicated state, changed by the command of AppendConfigure.
+// Limits are replicated state, and an operator can change them.
 type Limits struct {
 	Sessions int           // slots in the client table
 	Lease    time.Duration // how long a silent session is safe from eviction
 	Receipts int           // credentials whose ended sessions are remembered
-	Topics   int           // a write that would make one more is refused; see also FirstTopics
+	Topics   int           // a write that would make one more is refused; see also topiclog.FirstTopics
 
 	// KeepBytes of the newest log stay readable even when every named
 	// consumer has read them, unless the disk is full. It should be well below
@@ -36,13 +36,14 @@ type Limits struct {
 	MaxBytes int64
 }
 
-// DefaultLimits returns the limits before the first Configure command.
-func DefaultLimits() Limits {
+// Default returns the limits before the first Configure command.
+func Default() Limits {
 	l := session.DefaultLimits()
 	return Limits{Sessions: l.Slots, Lease: l.Lease, Receipts: l.Receipts, Topics: capacity.Defaults()[capacity.Topics], KeepBytes: 1 << 30}
 }
 
-func (l Limits) table() session.Limits {
+// ClientTable returns the limits that concern the client table.
+func (l Limits) ClientTable() session.Limits {
 	return session.Limits{Slots: l.Sessions, Lease: l.Lease, Receipts: l.Receipts}
 }
 
@@ -56,7 +57,7 @@ func (l Limits) Validate() error {
 	case l.KeepBytes < 0 || l.MaxBytes < 0:
 		return fmt.Errorf("a retention size must not be negative, and is %d", min(l.KeepBytes, l.MaxBytes))
 	}
-	return l.table().Validate()
+	return l.ClientTable().Validate()
 }
 
 // Fields selects some of the Limits.
@@ -75,14 +76,16 @@ const (
 	AllFields = FieldMaxBytes<<1 - 1
 )
 
-// limitValues is Limits as it is encoded.
-type limitValues [7]int64
+// Values is Limits as it is encoded.
+type Values [7]int64
 
-func (l Limits) values() limitValues {
-	return limitValues{int64(l.Sessions), int64(l.Lease), int64(l.Receipts), int64(l.Topics), l.KeepBytes, int64(l.MaxAge), l.MaxBytes}
+// Values returns the fields in order.
+func (l Limits) Values() Values {
+	return Values{int64(l.Sessions), int64(l.Lease), int64(l.Receipts), int64(l.Topics), l.KeepBytes, int64(l.MaxAge), l.MaxBytes}
 }
 
-func (v *limitValues) limits() Limits {
+// Limits is the reverse of Limits.Values.
+func (v *Values) Limits() Limits {
 	// Clamping keeps a count out of range, rather than wrapped, where int has 32 bits.
 	count := func(n int64) int { return int(min(max(n, math.MinInt32), math.MaxInt32)) }
 	return Limits{count(v[0]), time.Duration(v[1]), count(v[2]), count(v[3]), v[4], time.Duration(v[5]), v[6]}
@@ -90,22 +93,11 @@ func (v *limitValues) limits() Limits {
 
 // With returns l with the given fields taken from other.
 func (l Limits) With(other Limits, fields Fields) Limits {
-	v := l.values()
-	for i, value := range other.values() {
+	v := l.Values()
+	for i, value := range other.Values() {
 		if fields>>i&1 == 1 {
 			v[i] = value
 		}
 	}
-	return v.limits()
-}
-
-func (b *Broker) configure(limits Limits) error {
-	if err := limits.Validate(); err != nil {
-		return err
-	}
-	b.limits, b.configured = limits, true
-	for _, v := range limits.values() {
-		b.entry.Digest = flat.Mix(b.entry.Digest, uint64(v))
-	}
-	return b.table.SetLimits(limits.table())
+	return v.Limits()
 }
