@@ -250,7 +250,7 @@ func (b *Broker) bytesAt(commit wire.Commit) int64 {
 		next = marks[i]
 	}
 	last := b.retention.before(commit)
-	part := float64(b.skips.Between(last.commit, commit)) / float64(max(1, b.skips.Between(last.commit, next.commit)))
+	part := float64(b.lineage.Skips().Between(last.commit, commit)) / float64(max(1, b.lineage.Skips().Between(last.commit, next.commit)))
 	return int64(last.bytes) + int64(min(1, part)*float64(next.bytes-last.bytes))
 }
 
@@ -279,7 +279,7 @@ func (b *Broker) ownPosition(p *wire.Position) *consumer {
 	switch {
 	case c.owner != string(cmd.Name) || c.created > cmd.Heard:
 		return nil
-	case p.Op != wire.PositionDelete && (c.prefix != string(p.Prefix) || p.Commit > b.entry.Commit || b.isLost(p.Place())):
+	case p.Op != wire.PositionDelete && (c.prefix != string(p.Prefix) || p.Commit > b.entry.Commit || b.lineage.IsLost(p.Place())):
 		return nil
 	case p.Op == wire.PositionAdvance && p.Made != 0 && c.created > p.Made:
 		return nil
@@ -331,7 +331,7 @@ func (b *Broker) peekPosition(dst []byte, p *wire.Position, leads bool) []byte {
 // Nothing undoes that, and its reader must hear of it before it can open a new one and free space.
 func (b *Broker) advancesDeletedPosition(p *wire.Position) bool {
 	cmd := &b.entry.Command
-	isPast := func(number wire.Commit) bool { return number <= b.entry.Commit && !b.skips.Holds(number) }
+	isPast := func(number wire.Commit) bool { return number <= b.entry.Commit && !b.lineage.Skips().Holds(number) }
 	if p.Op != wire.PositionAdvance || p.Made <= wire.MadeInFormat1 || !isPast(p.Made) || !isPast(p.Commit) || cmd.Denied != 0 || b.uncheckedRevocation() {
 		return false
 	}

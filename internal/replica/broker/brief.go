@@ -16,7 +16,7 @@ func (b *Broker) decodePosition(p *wire.Position) error {
 	for ref := range b.consumers.ofGateway(string(cmd.Name)) {
 		c, whole := b.consumers.at(ref), brief
 		whole.Name, whole.Prefix, whole.Filter, whole.Made = []byte(c.name), []byte(c.prefix), []byte(c.filter), max(c.created, wire.MadeInFormat1)
-		if whole.View = b.views.At(brief.Commit).ID; whole.Check() != brief.ID {
+		if whole.View = b.lineage.Views().At(brief.Commit).ID; whole.Check() != brief.ID {
 			whole.View = 0 // a client of an earlier version knows no views
 		}
 		if whole.Check() == brief.ID {

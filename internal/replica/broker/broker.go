@@ -22,6 +22,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/fates"
 	"corvale.example/harrowgate/internal/replica/limits"
+	"corvale.example/harrowgate/internal/replica/lineage"
 	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/mqttsessions"
@@ -35,9 +36,7 @@ import (
 // Broker is the state machine. Make one with New or Load.
 type Broker struct {
 	state
-	err      error
-	foreign  wire.Commit // see Foreign
-	unbroken unbrokenRun
+	err error
 
 	leaseWaits leaseWaits
 
@@ -70,8 +69,6 @@ type state struct {
 	tags        tags
 	changes     changes
 	dates       dates
-	skips       wire.Skips
-	views       views.Table
 	follows     follows
 	unnamed     unnamed
 	mqtt        mqttsessions.Table
@@ -80,7 +77,7 @@ type state struct {
 	trail       auditTrail
 	deletions   []deletion
 	writers     writers
-	lineage     lineage
+	lineage     *lineage.Table
 	lineups     lineup.State
 	splits      lineup.Splits
 	pruning     pruning
@@ -114,6 +111,7 @@ func empty() *Broker {
 	b := new(Broker)
 	b.entry = new(apply.Entry)
 	b.limits = limits.NewTable(b.entry)
+	b.lineage = lineage.NewTable(b.entry)
 	return b
 }
 
@@ -152,8 +150,7 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	}
 	b.beginScouted()
 	defer b.scouting.latch.Open()
-	b.followView(&e)
-	b.skipTo(&e)
+	b.lineage.Follow(&e)
 	if e.Op != b.entry.Op+1 || e.First() != b.entry.Commit+1 {
 		panic(fmt.Sprintf("broker: apply op %d from number %d, after op %d and number %d", e.Op, e.First(), b.entry.Op, b.entry.Commit))
 	}
@@ -255,7 +252,7 @@ func (b *Broker) command(part *Part) {
 func (b *Broker) publish() {
 	b.visible = visible{
 		dates: b.dates, ownership: b.splits.Ownership,
-		op: b.entry.Op, commit: b.entry.Commit, floor: b.retention.floor, skips: b.skips, views: b.views,
+		op: b.entry.Op, commit: b.entry.Commit, floor: b.retention.floor, skips: b.lineage.Skips(), views: b.lineage.Views(),
 		gone: b.gone(), ledger: b.release.ledger, parcels: b.release.kept.parcels, discards: b.discards, trail: b.trail.Trail,
 	}
 }

@@ -158,6 +158,7 @@ func (b *Broker) Replace(loaded *Broker) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	loaded.entry.Clock = b.entry.Clock // a checkpoint has none
+	loaded.lineage.Succeed(b.lineage)
 	b.state, b.pending = loaded.state, loaded.pending
 	b.publish()
 }

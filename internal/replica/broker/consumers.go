@@ -478,7 +478,7 @@ func (b *Broker) Consumers() func() []Consumer {
 // may call its result, once, to list a page: shared names in order, then gateways'.
 func (b *Broker) ConsumersIn(page ConsumerPage) func() []Consumer {
 	view, h, r, truncated := b.consumers.freeze(), *b.entry, b.retention, b.truncation()
-	skips, topics, own := b.skips, b.Topics(""), b.splits.Ownership
+	skips, topics, own := b.lineage.Skips(), b.Topics(""), b.splits.Ownership
 	return func() []Consumer {
 		defer view.Release()
 		found := view.sorted(page)

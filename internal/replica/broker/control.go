@@ -168,7 +168,7 @@ func (b *Broker) control() error {
 		b.setLead(int64(c.U64()))
 		return nil
 	case cmd.Kind == kindBranch && b.entry.Format >= wire.Format4 && c.Len() == 16:
-		b.branch(wire.Commit(c.U64()), wire.Commit(c.U64()))
+		b.lineage.Branch(wire.Commit(c.U64()), wire.Commit(c.U64()))
 		return nil
 	case cmd.Kind == kindRestored && b.entry.Format >= wire.Format4 && c.Len() == 8:
 		b.restored(wire.Commit(c.U64()))

@@ -58,7 +58,7 @@ func (b *Broker) answerFleet(dst []byte, call fates.Call, result wire.Result, re
 		result = wire.RetryLater
 	}
 	a := b.fates.Describe(call, result, reason)
-	if a.Result == wire.NotFound && b.lineage.History.Began != 0 {
+	if a.Result == wire.NotFound && b.lineage.Began() != 0 {
 		a.Data = append(a.Data, "; if it was sent in the time that a salvage has lost, gateways may have had it"...)
 	}
 	if a.Result == wire.OK && call.Op == wire.FleetSend && len(dst) <= mostPageBytes {
@@ -235,7 +235,7 @@ func (b *Broker) confirmCommands(gateway string, over scope, from wire.Commit, p
 
 // mayBeGone reports whether a gateway that comes to a record now may not be given it.
 func (b *Broker) mayBeGone(topic []byte, commit wire.Commit) bool {
-	ref, l := b.topics.find(topic), &b.lineage
+	ref, l := b.topics.find(topic), b.lineage.Summary()
 	return ref == 0 || b.topics.pool.At(ref).first > commit || commit <= max(b.release.cut.commit, b.discards.Of(topic), l.Cancelled) || l.Uncertain.Have(commit)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/lineage"
 )
 
 // run commits one of the primary's own commands, and returns why it changed nothing.
@@ -61,11 +62,11 @@ func TestADecisionOnCommandsIsFinalAndOutlastsTheNextRestore(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := p.run(AppendFinishRestore(nil, first, false)); !errors.Is(err, ErrDecided) {
+	if err := p.run(AppendFinishRestore(nil, first, false)); !errors.Is(err, lineage.ErrDecided) {
 		t.Errorf("the other decision: %v", err)
 	}
 	p.goBack()
-	if err := p.run(AppendFinishRestore(nil, first, true)); !errors.Is(err, ErrOtherRestore) {
+	if err := p.run(AppendFinishRestore(nil, first, true)); !errors.Is(err, lineage.ErrOtherRestore) {
 		t.Errorf("a late copy of the first decision: %v", err)
 	}
 	p.requireRestartChangesNothing(t)

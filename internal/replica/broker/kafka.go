@@ -234,16 +234,16 @@ func (k *kafkaCall) commit() {
 	for _, item := range k.Items {
 		s, outcome := &g.Shares[item.Share], wire.KafkaPlace{Result: wire.OK}
 		through := item.Through
-		if through > s.Reach() || k.b.skips.Holds(through) {
+		if through > s.Reach() || k.b.lineage.Skips().Holds(through) {
 			// A client that read a history which has been lost has had the records through the last number that both share.
-			through = k.b.views.Shared(wire.Place{After: through}, k.b.skips)
+			through = k.b.lineage.LastShared(wire.Place{After: through})
 		}
 		through = max(through, 1) // a read after 0 would hide losses, and 1 is never a record
 		rewinds := k.b.entry.Format >= wire.Format6 && !k.made && s.Rewinds(max(through, k.origin()), k.Serial)
 		if gap, unfetched := s.Gap(through); through > k.b.entry.Commit || rewinds && !item.Lost && !k.canHold(max(through, k.origin())) {
 			outcome.Result = wire.Invalid
 		} else if unfetched {
-			outcome = wire.KafkaPlace{Result: wire.Gap, Place: k.b.views.Place(gap.After), Bound: gap.Through}
+			outcome = wire.KafkaPlace{Result: wire.Gap, Place: k.b.lineage.Views().Place(gap.After), Bound: gap.Through}
 		} else {
 			if rewinds {
 				*s = s.Rewind(max(through, k.origin()))
@@ -265,7 +265,7 @@ func (k *kafkaCall) fetched() {
 		news := false
 		for _, item := range k.Items {
 			s, span := &g.Shares[item.Share], offsets.Span{After: item.After, Through: item.Through}
-			if item.Through > k.b.entry.Commit || k.b.isLost(wire.Place{View: item.View, After: item.Through}) {
+			if item.Through > k.b.entry.Commit || k.b.lineage.IsLost(wire.Place{View: item.View, After: item.Through}) {
 				k.answer.Result, k.changed = wire.Invalid, nil
 				return
 			}
@@ -312,8 +312,8 @@ func (k *kafkaCall) resume() {
 	whole := max(k.b.release.ledger.prefix([]byte(k.Prefix)).released, 1) // no record above here has been released
 	for _, item := range k.Items {
 		place := wire.Place{After: item.After}
-		if item.After <= k.b.entry.Commit && !k.b.isLost(place) {
-			place = k.b.views.Place(item.After)
+		if item.After <= k.b.entry.Commit && !k.b.lineage.IsLost(place) {
+			place = k.b.lineage.Views().Place(item.After)
 		}
 		k.answer.Items = append(k.answer.Items, wire.KafkaPlace{Result: wire.NotFound, Place: place, Bound: whole})
 	}
@@ -322,7 +322,7 @@ func (k *kafkaCall) resume() {
 			s, found := g.Shares[item.Share], &k.answer.Items[i]
 			if after, own := s.Resume(item.After); own {
 				// If two groups stand there, the client is told of any loss that either has yet to hear of.
-				place := k.b.views.Place(after)
+				place := k.b.lineage.Views().Place(after)
 				place.Accepted = k.b.consumers.at(k.position(g.Name, item.Share)).accepted
 				if place = place.At(after); found.Result != wire.OK || place.After > found.After || place.After == found.After && place.Accepted < found.Accepted {
 					found.Result, found.Place = wire.OK, place

@@ -94,7 +94,7 @@ func (k *kafkaCall) listStragglers(g *offsets.Group) {
 	for _, s := range g.Shares {
 		place := wire.KafkaPlace{Result: wire.OK}
 		if s.Reach() < newest {
-			place = wire.KafkaPlace{Result: wire.Gap, Place: k.b.views.Place(s.Reach()), Bound: newest}
+			place = wire.KafkaPlace{Result: wire.Gap, Place: k.b.lineage.Views().Place(s.Reach()), Bound: newest}
 		}
 		k.answer.Items = append(k.answer.Items, place)
 	}

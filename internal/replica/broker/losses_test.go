@@ -230,7 +230,7 @@ func TestAPlaceOfAnotherHistoryIsRefused(t *testing.T) {
 	p := newPrimary2(nil)
 	p.head.Format = uint8(wire.Format5)
 	first := p.put(t, "a/1")
-	shared := p.views.Place(first)
+	shared := p.lineage.Views().Place(first)
 	p.head.View++ // a failover, whose numbers the lost history has used in the earlier view
 	p.put(t, "a/2")
 	p.put(t, "a/3")

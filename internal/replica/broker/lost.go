@@ -23,10 +23,9 @@ func (b *Broker) ReleaseRead(commit wire.Commit) (through wire.Commit) {
 		r.bound = end
 	}
 	// The log cannot begin before its hole, so this is the one release that does not wait for the restore to be finished.
-	unfinished := b.lineage.Unfinished
-	t.sweep.visited, b.lineage.Unfinished = 0, false
+	t.sweep.visited, r.salvaging = 0, true
 	b.releaseTopics(b.topics.slots, b.topics.slots)
-	b.lineage.Unfinished = unfinished
+	r.salvaging = false
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.publish()

@@ -20,11 +20,8 @@ func (b mqttHost) Now() mqttsessions.Moment {
 	now := mqttsessions.Moment{
 		Format: b.entry.Format, Commit: b.entry.Commit, Time: b.entry.Time, LeaseClock: b.table.Clock(), DiskFull: b.table.Frozen(), Receipts: b.limits.Current().Receipts,
 	}
-	if l := &b.lineage; l.History.Began != 0 && b.entry.Format >= wire.Format6 {
-		now.Restored = wire.SessionID(l.History.Began + 1)
-		if !l.Unfinished {
-			now.SinceRestore = b.entry.Time - l.finished
-		}
+	if began := b.lineage.Began(); began != 0 && b.entry.Format >= wire.Format6 {
+		now.Restored, now.SinceRestore = wire.SessionID(began+1), b.lineage.SinceRestore()
 	}
 	return now
 }

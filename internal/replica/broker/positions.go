@@ -52,28 +52,25 @@ func (b *Broker) position(out *[]byte) {
 func (b *Broker) describe(c *consumer, a *wire.Positioned, p *wire.Position, at wire.Commit) {
 	if p.Made != 0 {
 		a.Made, a.Everywhere, a.Untold = max(c.created, wire.MadeInFormat1), c.everywhere, c.untold
-		a.View, a.Accepted, a.Answered = b.views.At(c.position).ID, c.accepted, b.views.Place(at)
+		a.View, a.Accepted, a.Answered = b.lineage.Views().At(c.position).ID, c.accepted, b.lineage.Views().Place(at)
 	}
 }
 
 // describeRefusal gives a reader whose place is refused the one from which it can go on.
 func (b *Broker) describeRefusal(a *wire.Positioned, p *wire.Position) {
 	switch {
-	case p.Made == 0 || b.views.Len() == 0:
+	case p.Made == 0 || b.lineage.Views().Len() == 0:
 		return
-	case a.Result == wire.Invalid && b.isLost(p.Place()):
-		a.Commit, a.Sure = b.views.Shared(p.Place(), b.skips), p.View != 0 || b.skips.Holds(p.Commit)
+	case a.Result == wire.Invalid && b.lineage.IsLost(p.Place()):
+		a.Commit, a.Sure = b.lineage.LastShared(p.Place()), p.View != 0 || b.lineage.Skips().Holds(p.Commit)
 	case a.Result == wire.Truncated:
 		_, lack := b.startFor(p.Prefix, p.Place())
 		a.Commit, a.Accepted, a.Sure = p.Commit, b.moment(b.entry.At), lack == logread.Lacks && p.Share.Count <= 1
 	default:
 		return
 	}
-	a.Made, a.View, a.Answered = wire.MadeInFormat1, b.views.At(a.Commit).ID, b.views.Place(b.entry.At)
+	a.Made, a.View, a.Answered = wire.MadeInFormat1, b.lineage.Views().At(a.Commit).ID, b.lineage.Views().Place(b.entry.At)
 }
-
-// isLost reports whether a place is of another history.
-func (b *Broker) isLost(place wire.Place) bool { return b.views.Shared(place, b.skips) != place.After }
 
 func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result, wire.Commit) {
 	// A name's shares have all in common that is checked here, so the first stands for them.
@@ -97,7 +94,7 @@ func (b *Broker) movePosition(name consumerName, p *wire.Position) (wire.Result,
 			b.dropConsumer(ref)
 		}
 		return wire.OK, 0
-	case p.Commit >= b.entry.At || b.isForeign(p.Commit) || b.isLost(p.Place()):
+	case p.Commit >= b.entry.At || b.lineage.IsForeign(p.Commit) || b.lineage.IsLost(p.Place()):
 		return wire.Invalid, 0
 	case (ref == 0 || c.created > p.Made) && b.deletedSinceRestore(name, p):
 		return wire.NotFound, 0
@@ -222,23 +219,17 @@ func (b *Broker) hasPositionRoom(cmd *wire.Command, name consumerName, count int
 }
 
 func (b *Broker) noteDeletion(name consumerName) {
-	b.lineage.noteDeletion(name)
+	if name.gateway == "" {
+		b.lineage.NoteDeletion(name.name)
+	}
 	if b.entry.Format >= wire.Format2 {
 		*b.changes.deletion(name), b.changes.position = b.entry.At, b.entry.At
 	}
 }
 
-// dropConsumer deletes the first position of a name, and any other shares.
+// dropConsumer deletes the first position of a name, and any other shares, and notes that for commands which come late.
 func (b *Broker) dropConsumer(ref flat.Ref) {
-	gone := *b.consumers.at(ref)
-	b.entry.Fold(xxh3.HashString(gone.name), uint64(b.entry.At))
-	b.dropShares(&gone)
-	b.kafka.Drop(gone.kafkaSource(), gone.name)
-	b.listPosition(ref)
-	b.countWaiting(gone.gateway, -1)
-	b.consumers.remove(ref)
-	b.countWaiting(gone.gateway, +1)
-	b.beginHold(gone.gateway)
+	gone := b.removeConsumer(ref)
 	b.noteDeletion(gone.consumerName)
 	if b.entry.Format >= wire.Format2 {
 		b.changes.abandon(&gone)
@@ -247,6 +238,20 @@ func (b *Broker) dropConsumer(ref flat.Ref) {
 		// Topics that the sweep took for covered may not be any longer.
 		b.retention.sweep = sweep{}
 	}
+}
+
+// removeConsumer is dropConsumer without the notes.
+func (b *Broker) removeConsumer(ref flat.Ref) (gone consumer) {
+	gone = *b.consumers.at(ref)
+	b.entry.Fold(xxh3.HashString(gone.name), uint64(b.entry.At))
+	b.dropShares(&gone)
+	b.kafka.Drop(gone.kafkaSource(), gone.name)
+	b.listPosition(ref)
+	b.countWaiting(gone.gateway, -1)
+	b.consumers.remove(ref)
+	b.countWaiting(gone.gateway, +1)
+	b.beginHold(gone.gateway)
+	return gone
 }
 
 // dropNamed deletes the position that an operator names: a shared name, or with

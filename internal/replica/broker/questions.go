@@ -18,8 +18,8 @@ func (b *Broker) Answer(group int, q *question.Question, a *question.Answer) (co
 	if err := b.mayAnswer(group, q); err != nil {
 		return false, err
 	}
-	if l := &b.lineage; l.History.Began != 0 || l.Frozen() {
-		a.WentBack = new(time.Unix(0, int64(l.doubted)).UTC())
+	if l := b.lineage; l.Began() != 0 || l.Frozen() {
+		a.WentBack = new(time.Unix(0, int64(l.DoubtedUntil())).UTC())
 	}
 	if q.Tag != 0 {
 		a.Tag = b.hasTag(q.Key(0), q.Tag, a.WentBack != nil)

@@ -19,6 +19,7 @@ import (
 // old stretch, the primary copies them to the end of the log: see kept.go.
 type release struct {
 	loadsSteps bool // the checkpoint that it is loaded from has stepsFlag
+	salvaging  bool // ReleaseRead is running
 
 	ledger   *ledger // nil in format 1
 	bound    mark    // of the pass that is under way
@@ -109,12 +110,12 @@ func (b *Broker) aim() {
 			*m = list[count-1]
 		}
 	}
-	if limits.MaxAge > 0 && !b.lineage.Frozen() {
+	if limits.MaxAge > 0 && !b.releaseIsFrozen() {
 		for _, list := range [][]mark{r.past, {b.retention.floor}, marks} {
 			raise(&r.cut, list, sort.Search(len(list), func(i int) bool { return b.entry.Time-list[i].time < limits.MaxAge }))
 		}
 	}
-	if most := uint64(limits.MaxBytes); most > 0 && b.retained() > most && !b.lineage.Frozen() {
+	if most := uint64(limits.MaxBytes); most > 0 && b.retained() > most && !b.releaseIsFrozen() {
 		raise(&r.cut, marks, min(len(marks), 1+sort.Search(len(marks), func(i int) bool { return b.entry.Bytes-marks[i].bytes <= most })))
 	}
 	if r.cut.lastRecord != r.ledger.cut {
@@ -179,7 +180,7 @@ func (b *Broker) releaseTopic(ref flat.Ref, now wire.Commit) (unread wire.Commit
 // for has read it, or an operator has discarded it.
 func (b *Broker) readThrough(topic []byte) wire.Commit {
 	var read wire.Commit
-	unsure := b.follows.told == Unsure && b.entry.Format >= wire.Format4 || b.follows.told == Awaited || b.lineage.Frozen()
+	unsure := b.follows.told == Unsure && b.entry.Format >= wire.Format4 || b.follows.told == Awaited || b.releaseIsFrozen()
 	if ref := b.consumers.slowestOn(topic); ref != 0 && !unsure && b.follows.holding(topic, b.entry.Format) == nil {
 		if slowest := b.consumers.pool.At(ref); slowest.bits&unscopedFlag == 0 || b.consumers.hasReader(topic) {
 			read = slowest.position
@@ -342,3 +343,8 @@ func (b *Broker) linkRelease(d *flat.Decoder) {
 }
 
 var _ logread.Ledger = (*ledger)(nil)
+
+// releaseIsFrozen reports whether no record may be released, because the group has gone back in time.
+func (b *Broker) releaseIsFrozen() bool {
+	return b.lineage.Frozen() && (!b.release.salvaging || b.lineage.Summary().PutBack.Seen != 0)
+}

@@ -1,8 +1,8 @@
 package broker
 
 import (
+	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -94,30 +94,29 @@ func decodeRemake(cmd *wire.Command) (n Name, whole bool) {
 
 // remakeName runs that command.
 func (b *Broker) remakeName(n Name) error {
-	l, name := &b.lineage, consumerName{name: n.Name}
+	l, name := b.lineage, consumerName{name: n.Name}
 	_, valid := mqtt.Prefix(n.Filter)
 	if n.Name == "" || len(n.Prefix) > wire.MaxTopic || n.Shares > wire.MaxShares || n.Filter != "" && (!valid || !strings.HasPrefix(n.Filter, n.Prefix)) {
 		return fmt.Errorf("%w: no position has such a name, prefix or filter, or so many shares", wire.ErrMalformed)
 	}
-	if !l.Unfinished || slices.Contains(l.deleted, n.Name) {
+	if !l.Summary().Unfinished || l.WasDeleted(n.Name) {
 		return nil
 	}
 	if ref := b.consumers.find(name); ref != 0 {
 		c := b.consumers.at(ref)
 		sameForm := n.Prefix == c.prefix && n.Owner == c.owner && n.Shares == c.shares
-		if l.History.Began != 0 && c.created > l.History.Began || sameForm && c.created >= n.Root {
+		if l.Began() != 0 && c.created > l.Began() || sameForm && c.created >= n.Root {
 			return nil
 		}
 		// The name was not deleted in this history, and its workers must not be told that it was.
-		deletion, abandoned, deleted := *b.changes.deletion(name), b.changes.abandoned, l.deleted
-		b.dropConsumer(ref)
-		*b.changes.deletion(name), b.changes.abandoned, l.deleted = deletion, abandoned, deleted
+		b.removeConsumer(ref)
+		b.changes.position = b.entry.At
 	}
 	open := wire.Position{Op: wire.PositionOpen, Name: []byte(n.Name), Prefix: []byte(n.Prefix), Made: wire.MadeWhenever}
 	if n.Shares != 0 {
 		open.Claim = wire.Claim{Share: wire.Share{Count: n.Shares}, Holder: wire.Nobody}
 	}
-	b.entry.Command.Heard = b.entry.At // lineage.deleted has said exactly whether this undoes a deletion
+	b.entry.Command.Heard = b.entry.At // the lineage has said exactly whether this undoes a deletion
 	result, position := b.addConsumer(name, &open)
 	b.entry.Fold(xxh3.HashString(n.Name)+uint64(result), uint64(position))
 	switch {
@@ -196,7 +195,7 @@ func (b *Broker) Names() (names []MadeName, changed wire.Commit) {
 		c := b.consumers.at(ref)
 		names = append(names, MadeName{Name{Name: c.name, Prefix: c.prefix, Owner: c.owner, Shares: c.shares, Filter: c.filter}, c.created})
 	}
-	return names, max(b.changes.position, b.lineage.Confirmed)
+	return names, max(b.changes.position, b.lineage.Summary().Confirmed)
 }
 
 // ChangedAfter reports whether such a name was made after a commit number, or deleted during an unfinished restore.
@@ -204,5 +203,8 @@ func (b *Broker) ChangedAfter(name string, commit wire.Commit) bool {
 	if ref := b.consumers.shared.first[name]; ref != 0 {
 		return b.consumers.at(ref).created > commit
 	}
-	return slices.Contains(b.lineage.deleted, name)
+	return b.lineage.WasDeleted(name)
 }
+
+// ErrNoRoomForName is why a name was not made again.
+var ErrNoRoomForName = errors.New("its owner has as many positions as it may")

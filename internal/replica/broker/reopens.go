@@ -12,7 +12,7 @@ import (
 
 // reopens reports whether an operation is such an open. Before format 4 it is one like any other.
 func (b *Broker) reopens(p *wire.Position) bool {
-	return b.entry.Format >= wire.Format4 && p.Op == wire.PositionOpen && b.skips.Holds(p.Made)
+	return b.entry.Format >= wire.Format4 && p.Op == wire.PositionOpen && b.lineage.Skips().Holds(p.Made)
 }
 
 // takenSinceRestore reports whether such an open is of a share that a reader has taken since.

@@ -47,16 +47,16 @@ const (
 
 // ReviewRestore adds to a review. It is called with 0, and then with its result until that is 0 again.
 func (b *Broker) ReviewRestore(r *RestoreReview, from int) (next int) {
-	h, end, reports := &b.lineage.History, from+reviewStep, cmp.Or(r.Reports, b.lineage.Reports)
+	h, end, reports := b.lineage.Summary().History, from+reviewStep, cmp.Or(r.Reports, b.lineage.Summary().Reports)
 	for ref := flat.Ref(from + 1); int(ref) <= min(end, b.topics.slots); ref++ {
 		t := b.topics.pool.At(ref)
-		if name := b.topics.name(ref); !t.empty() && !reports.Cover(name) && b.awaitedByGateway(name, r.Commands, t.first, min(t.last, b.lineage.Undecided)) {
+		if name := b.topics.name(ref); !t.empty() && !reports.Cover(name) && b.awaitedByGateway(name, r.Commands, t.first, min(t.last, b.lineage.Summary().Undecided)) {
 			r.Waiting.add(name, r.Commands)
 		}
 	}
-	for i := from; i < min(end, len(b.lineage.lastWritten)); i++ {
-		t := b.lineage.lastWritten[i]
-		if name := []byte(t.name); !reports.Cover(name) && b.awaitedByGateway(name, r.Commands, t.last, t.last) {
+	for i := from; i < min(end, len(b.lineage.UncertainWrites())); i++ {
+		t := b.lineage.UncertainWrites()[i]
+		if name := []byte(t.Topic); !reports.Cover(name) && b.awaitedByGateway(name, r.Commands, t.Commit, t.Commit) {
 			r.Uncertain.add(name, r.Commands)
 		}
 	}
@@ -67,7 +67,7 @@ func (b *Broker) ReviewRestore(r *RestoreReview, from int) (next int) {
 			}
 		}
 	}
-	if end >= max(b.topics.slots, b.follows.len(), len(b.lineage.lastWritten)) {
+	if end >= max(b.topics.slots, b.follows.len(), len(b.lineage.UncertainWrites())) {
 		return 0
 	}
 	return end
@@ -76,7 +76,7 @@ func (b *Broker) ReviewRestore(r *RestoreReview, from int) (next int) {
 // awaitedByGateway reports whether a gateway may have yet to read a topic's records from first through last.
 // That includes any commands for which no gateway has a position: theirs may keep its own, or have made one in the lost time.
 func (b *Broker) awaitedByGateway(topic []byte, commands wire.Prefixes, first, last wire.Commit) bool {
-	if first > last || last <= max(b.lineage.Cancelled, b.discards.Of(topic)) {
+	if first > last || last <= max(b.lineage.Summary().Cancelled, b.discards.Of(topic)) {
 		return false
 	}
 	if b.follows.holding(topic, b.entry.Format) != nil {

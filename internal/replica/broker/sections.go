@@ -6,6 +6,7 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/limits"
+	"corvale.example/harrowgate/internal/replica/lineage"
 )
 
 // A section is one feature's part of the broker's checkpoint.
@@ -27,18 +28,18 @@ var sections = []section{
 	tagsSection,
 	releaseSection,
 	datesSection,
-	skipsSection,
+	sectionOf(lineageOf, lineage.SkipsSection),
 	followsSection,
 	mqttSection,
 	discardsSection,
 	writersSection,
 	deletionsSection,
 	unnamedSection,
-	unsureSection,
-	lineageSection,
+	sectionOf(lineageOf, lineage.UnsureSection),
+	sectionOf(lineageOf, lineage.RestoresSection),
 	timingSection,
 	upgradeJumpSection,
-	viewsSection,
+	sectionOf(lineageOf, lineage.ViewsSection),
 	directorySection,
 	auditSection,
 	lineupSection,
@@ -132,3 +133,5 @@ func joined(name string, parts ...section) section {
 }
 
 func limitsOf(b *Broker) *limits.Table { return b.limits }
+
+func lineageOf(b *Broker) *lineage.Table { return b.lineage }

@@ -34,7 +34,7 @@ func (b *Broker) submit(out *[]byte) {
 		if id == 0 {
 			writes, o.RefusedFor = 0, b.refusedFor()
 			if o.Admission.Barred {
-				o.RefusedFor = b.unbroken.age(b.entry.Time)
+				o.RefusedFor = b.lineage.UnbrokenFor()
 			}
 		} else if !o.Admission.Yielded && o.Admission.Decision != session.Passing {
 			b.table.NameHolder(*key, w.Command.Name)

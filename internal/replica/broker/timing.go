@@ -97,7 +97,7 @@ func (b *Broker) judgeDeadline(deadline uint64) (refusal uint64) {
 // whose clock had jumped more often. A log that has neither jumped nor gone back can judge it, as outboxes of version 0.4.0 or earlier need.
 // The jump that the upgrade from those versions brings does not count here, like the jumps before it.
 func (b *Broker) furthestDeadline(now uint64) uint64 {
-	if t := &b.dates.timing; b.entry.Format >= wire.Format6 && t.skipped <= t.byUpgrade && b.lineage.History.Began == 0 && b.lineage.Confirmed == 0 {
+	if t := &b.dates.timing; b.entry.Format >= wire.Format6 && t.skipped <= t.byUpgrade && b.lineage.Began() == 0 && b.lineage.Summary().Confirmed == 0 {
 		return wire.LastJump
 	}
 	return now + uint64((wire.MaxDeadline + wire.MaxGrace).Milliseconds())

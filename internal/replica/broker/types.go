@@ -3,6 +3,7 @@ package broker
 import (
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/limits"
+	"corvale.example/harrowgate/internal/replica/lineage"
 )
 
 // The broker's tables have packages of their own. The rest of the product knows
@@ -36,3 +37,10 @@ func LimitChanges(l Limits, fields Fields) []directory.Change { return limits.Ch
 
 // IsInherited is limits.IsInherited.
 func IsInherited(f directory.Fact) bool { return limits.IsInherited(f) }
+
+// From package lineage.
+type (
+	Lineage = lineage.Summary
+	History = lineage.History
+	PutBack = lineage.PutBack
+)

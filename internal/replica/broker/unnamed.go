@@ -44,8 +44,8 @@ func (b *Broker) settleHold(v wire.Revocation, name []byte) {
 // A certificate that outlives the revocation was issued after its time, and with this group's consent.
 // So the log has every such certificate, unless it has been in doubt since that time.
 func (b *Broker) nameAdopted(v wire.Revocation) {
-	ref, l := b.follows.findKey(v.Key), &b.lineage
-	if ref != 0 && !l.Frozen() && v.IssuedBefore > l.doubted && v.IssuedBefore == b.revocations.latest[v.Key].before {
+	ref, l := b.follows.findKey(v.Key), b.lineage
+	if ref != 0 && !l.Frozen() && v.IssuedBefore > l.DoubtedUntil() && v.IssuedBefore == b.revocations.latest[v.Key].before {
 		b.settleHold(v, []byte(b.follows.at(ref).Name))
 	}
 }

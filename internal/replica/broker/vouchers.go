@@ -21,26 +21,12 @@ func (b *Broker) voucherAsked() time.Duration {
 	return wire.VoucherTerm(&b.entry.Submit.Nonce)
 }
 
-// An unbrokenRun is the part of the log that this process has applied since the last skip of commit numbers,
-// and so since the cluster can last have gone back in time. It is not replicated, and bears only on answers.
-type unbrokenRun struct {
-	begun bool
-	since time.Duration // in log time, which never runs ahead of real time
-}
-
 // refusedFor returns a time for which the running registration would always have been refused, because its since is
 // from before the cluster went back in time. It is 0 for any other, and for one that does not ask for a voucher.
 func (b *Broker) refusedFor() time.Duration {
 	since := b.entry.Submit.Since
-	if b.voucherAsked() == 0 || since >= b.lineage.History.Began && !b.skips.Holds(since) {
+	if b.voucherAsked() == 0 || since >= b.lineage.Began() && !b.lineage.Skips().Holds(since) {
 		return 0
 	}
-	return b.unbroken.age(b.entry.Time)
-}
-
-func (r *unbrokenRun) age(logTime time.Duration) time.Duration {
-	if !r.begun {
-		return 0
-	}
-	return logTime - r.since
+	return b.lineage.UnbrokenFor()
 }
