@@ -117,7 +117,7 @@ func (g *goingBack) finish(cancel bool) {
 	restored := g.read(auditor)
 	g.checkIdentities(restored)
 	w.commit(broker.AppendConfigure(nil, broker.Limits{MaxAge: ms, MaxBytes: 1}, broker.FieldMaxAge|broker.FieldMaxBytes))
-	w.commit(broker.Name{Name: "newer", Owner: "auditor"}.AppendRemake(nil))
+	w.commit(broker.AppendRemake(nil, broker.Name{Name: "newer", Owner: "auditor"}))
 	w.churn(20)
 	g.disturb()
 	if still := g.read(auditor); len(still.records) != len(restored.records) {

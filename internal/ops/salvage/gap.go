@@ -149,7 +149,7 @@ func (s Seam) entries(head vsr.Header, skip wire.Commit, lead time.Duration, rev
 	for chunk := range slices.Chunk(s.lacking, commandsPerEntry) {
 		buf := make([]byte, vsr.HeaderSize)
 		for _, name := range chunk {
-			buf = name.AppendRemake(buf)
+			buf = broker.AppendRemake(buf, name)
 		}
 		add(0, len(chunk), buf)
 	}

@@ -21,7 +21,7 @@ func TestANewGatewayIsStoppedByTheLossOfACommandThatWasHeldForIt(t *testing.T) {
 }
 
 func testLossOfAHeldCommand(t *testing.T, format wire.Format) {
-	issue := func(p *primary) { p.issue("gw", p.follows.told.Size+1, "c/gw/") }
+	issue := func(p *primary) { p.issue("gw", p.Stats().Register.Size+1, "c/gw/") }
 	upgrade := func(p *primary) { p.head.Format = uint8(format); p.commitEntry(nil) }
 	send := func(p *primary) { p.put(t, "c/gw/1") }
 	expire := (*primary).expire
@@ -57,7 +57,7 @@ func testLossOfAHeldCommand(t *testing.T, format wire.Format) {
 		}
 		p.put(t, "c/gw/2")
 		p.operate(t, "gw", true, wire.PositionOpen, "c/gw/", 0)
-		if got, last := p.fetchAll(t, p.readFrom("gw", true)); last.Result != story.want || (got == "") != (story.want == wire.Truncated) {
+		if got, last := p.fetchAll(t, p.readFrom("gw")); last.Result != story.want || (got == "") != (story.want == wire.Truncated) {
 			t.Errorf("%s: the gateway gets %q and %v, want %v", name, got, last.Result, story.want)
 		}
 	}
@@ -74,7 +74,7 @@ func testEarlierReleases(t *testing.T, format wire.Format) {
 	p.expire()
 	p.put(t, "b/1")
 	p.operate(t, "r", false, wire.PositionOpen, "a/", 0)
-	read := p.readFrom("r", false)
+	read := p.readFrom("r")
 	if _, last := p.fetchAll(t, read); !last.Released {
 		t.Errorf("its first read gets %+v", last)
 	}
@@ -101,7 +101,7 @@ func testRaisingAndReopening(t *testing.T, format wire.Format) {
 	p.operate(t, "r", false, wire.PositionAdvance, "", commits[0])
 	p.operate(t, "r", false, wire.PositionOpen, "", 0)
 
-	read := p.readFrom("r", false)
+	read := p.readFrom("r")
 	if _, last := p.fetchAll(t, read); last.Result != wire.OK || !last.Released {
 		t.Errorf("a reader of the new position gets %+v", last)
 	}
@@ -141,13 +141,13 @@ func testAnotherName(t *testing.T, format wire.Format) {
 	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "m/2", true)))
 	do(wire.PositionOpen, "report", 0)
 
-	expect("the new name's reader", p.readFrom("report", false), wire.OK)
-	expect("the old name's reader", p.readFrom("billing", false), wire.Truncated)
+	expect("the new name's reader", p.readFrom("report"), wire.OK)
+	expect("the old name's reader", p.readFrom("billing"), wire.Truncated)
 	expect("the same without its name", nameless(read), wire.Truncated)
 	do(wire.PositionAdvance, "report", read)
 	expect("a reader that may be of either", nameless(read), wire.Truncated)
 	do(wire.PositionDelete, "billing", 0)
-	expect("the reader of the only name", p.readFrom("report", false), wire.OK)
+	expect("the reader of the only name", p.readFrom("report"), wire.OK)
 	expect("a reader at no position", nameless(read+1), wire.Truncated)
 }
 
@@ -172,7 +172,7 @@ func testLimitOvertakes(t *testing.T, format wire.Format) {
 	for range 10_000 {
 		p.now += time.Millisecond
 		p.commitEntry(append(p.verdicts(), (&wire.Command{Kind: wire.KindBarrier}).Append(nil)...))
-		q := logread.Query{Fetch: p.readFrom("r", false)}
+		q := logread.Query{Fetch: p.readFrom("r")}
 		if err := p.NewReader(&p.log).Serve(&q); err != nil || q.Answer.Result == wire.OK && !q.Answer.Released {
 			t.Fatalf("its first read gets %+v: %v", q.Answer, err)
 		}
@@ -191,7 +191,7 @@ func TestANewPositionThatIsCommittedBeforeItsFirstReadIsToldReleased(t *testing.
 	p.put(t, "a/1")
 	p.operate(t, "r", false, wire.PositionOpen, "a/", 0)
 	told := func() bool {
-		q := logread.Query{Fetch: p.readFrom("r", false)}
+		q := logread.Query{Fetch: p.readFrom("r")}
 		if err := p.NewReader(&p.log).Serve(&q); err != nil || q.Answer.Result != wire.OK {
 			t.Fatalf("its first read gets %+v: %v", q.Answer, err)
 		}

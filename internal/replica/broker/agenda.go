@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -18,12 +19,12 @@ type agenda struct {
 	walk   apply.Walker // goes on after the run
 	steps  []apply.Step
 	writes []wire.Write // of all the steps
-	topics []uint64     // the topicHash of each write
+	topics []uint64     // the topiclog.Hash of each write
 
-	// Its first steps may have been scouted. found then has the topic of each of their writes, or 0, while scouting.renamings stays the same.
+	// Its first steps may have been scouted. found then has the topic of each of their writes, or 0, while topiclog.Prefetcher.Numbering stays the same.
 	scouted   int
 	found     []flat.Ref
-	renamings uint64
+	numbering uint64
 }
 
 // fill replaces the run with the next one, of about so many commands and writes at most.
@@ -41,7 +42,7 @@ func (a *agenda) fill(most int) {
 		flat.FetchBytes(a.walk.Rest())
 		s.Command.FillKey()
 		for i := range s.Submit.Writes {
-			topics = append(topics, topicHash(s.Submit.Writes[i].Topic))
+			topics = append(topics, topiclog.Hash(s.Submit.Writes[i].Topic))
 		}
 		steps, writes = steps[:len(steps)+1], writes[:len(topics)]
 	}

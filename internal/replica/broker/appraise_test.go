@@ -27,7 +27,7 @@ func TestSkippedNumbersBringNoPositionNearToTheOldestRecord(t *testing.T) {
 	for name, want := range map[string]Use{"stopped": Frees, "busy": Advances} {
 		cmd := command(name, wire.KindPosition, (&wire.Position{Op: wire.PositionAdvance, Commit: half + 2, Name: []byte(name)}).Append(nil))
 		cmd.Heard = p.entry.Commit
-		if got := p.Appraise(cmd.Append(nil), int64(p.retained()/100))[0].Use; got != want {
+		if got := p.Appraise(cmd.Append(nil), int64(p.topicLog.RetainedBytes()/100))[0].Use; got != want {
 			t.Errorf("a commit of %s has use %d, not %d", name, got, want)
 		}
 	}

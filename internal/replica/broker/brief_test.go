@@ -12,13 +12,13 @@ func TestABriefAdvanceMovesOnlyThePositionThatItsWholeFormNames(t *testing.T) {
 	for _, filter := range []string{"own/+", "own/#"} {
 		p.onFilter(t, gateway, filter, wire.Position{Op: wire.PositionOpen})
 	}
-	position := func(filter string) *consumer {
-		return p.consumers.at(p.consumers.find(consumerName{gateway: gateway, name: wire.MQTTSharedPosition(filter)}))
+	position := func(filter string) Consumer {
+		return p.positionOf(wire.MQTTSharedPosition(filter))
 	}
 	record := p.put(t, "own/a")
 	advance := func(owner string, change func(*wire.Position)) wire.Result {
 		m := wire.Position{
-			Op: wire.PositionAdvance, Commit: record, Name: []byte(position("own/+").name), Prefix: []byte("own/"), Filter: []byte("own/+"), Made: position("own/+").created,
+			Op: wire.PositionAdvance, Commit: record, Name: []byte(position("own/+").Name), Prefix: []byte("own/"), Filter: []byte("own/+"), Made: position("own/+").Made,
 		}
 		change(&m)
 		cmd := wire.Command{Kind: wire.KindPosition, Gateway: true, Heard: p.entry.Commit, Name: []byte(owner)}
@@ -34,14 +34,14 @@ func TestABriefAdvanceMovesOnlyThePositionThatItsWholeFormNames(t *testing.T) {
 		"making": func(m *wire.Position) { m.Made-- },
 		"view":   func(m *wire.Position) { m.View = 77 },
 	} {
-		if result := advance(gateway, change); result != wire.Gap || position("own/+").position >= record {
+		if result := advance(gateway, change); result != wire.Gap || position("own/+").Position >= record {
 			t.Errorf("with another %s it is answered %v", what, result)
 		}
 	}
 	if result := advance("neighbour", func(*wire.Position) {}); result != wire.Gap {
 		t.Errorf("another gateway's is answered %v", result)
 	}
-	if result := advance(gateway, func(*wire.Position) {}); result != wire.OK || position("own/+").position != record || position("own/#").position >= record {
+	if result := advance(gateway, func(*wire.Position) {}); result != wire.OK || position("own/+").Position != record || position("own/#").Position >= record {
 		t.Errorf("it is answered %v, and the positions are %+v", result, p.Consumers()())
 	}
 }

@@ -26,9 +26,8 @@ import (
 	"corvale.example/harrowgate/internal/replica/lineup"
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/mqttsessions"
-	"corvale.example/harrowgate/internal/replica/offsets"
 	"corvale.example/harrowgate/internal/replica/retained"
-	"corvale.example/harrowgate/internal/replica/views"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
 )
@@ -59,23 +58,16 @@ type state struct {
 	mismatches  uint64 // verdict commands voided
 	limits      *limits.Table
 	table       *session.Table
-	topics      topics
-	consumers   consumers
-	retention   retention
-	release     release
+	topicLog    *topiclog.State
 	revocations revocations
 	bindings    bindings
 	directory   directory.Directory
 	tags        tags
-	changes     changes
 	dates       dates
-	follows     follows
 	unnamed     unnamed
 	mqtt        mqttsessions.Table
 	lastValues  retained.Table // MQTT's retained messages
-	discards    logread.Discards
 	trail       auditTrail
-	deletions   []deletion
 	writers     writers
 	lineage     *lineage.Table
 	lineups     lineup.State
@@ -84,26 +76,12 @@ type state struct {
 	anchors     anchors
 	fates       fates.Table
 	fleetSteps  int // recipients that the running entry has stored, handed over or confirmed; 0 between entries
-	kafka       offsets.Table
 }
 
 // visible is the state after the last whole entry, as other goroutines see it.
 type visible struct {
-	op     vsr.Op
-	commit wire.Commit
-	floor  mark
-
-	// From format 2 on.
-	gone    wire.Commit
-	ledger  *ledger
-	skips   wire.Skips
-	views   views.Table
-	parcels []logread.Parcel
-	dates   dates
-
-	discards  logread.Discards // from format 3 on
-	ownership wire.Ownership   // from format 5 on
-	trail     logread.Trail    // from format 5 on
+	view  logread.View // but for the fields that Decoder.View adds
+	dates dates
 }
 
 // empty returns a broker whose tables are joined to each other, and have nothing in them.
@@ -112,6 +90,7 @@ func empty() *Broker {
 	b.entry = new(apply.Entry)
 	b.limits = limits.NewTable(b.entry)
 	b.lineage = lineage.NewTable(b.entry)
+	b.topicLog = topiclog.New(b.entry, b.limits, b.lineage, topicsHost{b}, &b.scouting.latch)
 	return b
 }
 
@@ -179,15 +158,12 @@ func (b *Broker) Apply(e vsr.Entry, parts []Part) {
 	b.entry.Commit = e.Last
 	b.entry.Bytes += uint64(e.Size())
 	empty := len(e.Body()) == 0
-	if empty {
-		b.continueDeletions(deletionStep)
-	} else {
-		b.continueDeletions(deletionStep / 8)
-	}
+	b.topicLog.ContinueDeletions(empty)
 	b.finishMQTT(all, elapsed)
 	b.finishSplit()
-	b.retain(elapsed, e.Size(), empty)
-	b.entry.Fold(uint64(b.entry.Commit+wire.Commit(b.entry.Time)), uint64(b.retention.floor.commit))
+	b.reviewFates(elapsed, empty)
+	b.topicLog.Retain(e.Size(), empty)
+	b.entry.Fold(uint64(b.entry.Commit+wire.Commit(b.entry.Time)), uint64(b.Floor()))
 
 	b.mu.Lock()
 	if b.verdict.needed {
@@ -221,19 +197,19 @@ func (b *Broker) command(part *Part) {
 	case kind == wire.KindMQTTExpired && b.entry.Format >= wire.Format4:
 		b.mqttExpired(out)
 	case kind == wire.KindMQTTPositions && b.entry.Format >= wire.Format5:
-		b.listMQTTPositions(out)
+		b.topicLog.ListMQTTPositions(out)
 	case kind == wire.KindMQTTLease && b.entry.Format >= wire.Format5:
 		b.renewMQTTLease(out)
 	case kind == wire.KindMQTTRetained && b.entry.Format >= wire.Format5:
 		b.listRetained(out)
 	case kind == wire.KindPosition:
-		b.position(out)
+		b.topicLog.RunPosition(out)
 	case kind == wire.KindFleet && b.entry.Format >= wire.Format5:
 		b.fleetRequest(out)
 	case kind == wire.KindHandOver && b.entry.Format >= wire.Format5:
 		b.handOver(out)
 	case kind == wire.KindKafka && b.entry.Format >= wire.Format5:
-		applyKafka(b, out)
+		b.topicLog.RunKafka(out)
 	case kind >= wire.KindBroker:
 		if err := b.control(); err != nil {
 			b.trail.refusedAt = w.At
@@ -250,11 +226,10 @@ func (b *Broker) command(part *Part) {
 
 // publish shows the present state to other goroutines. The caller holds b.mu.
 func (b *Broker) publish() {
-	b.visible = visible{
-		dates: b.dates, ownership: b.splits.Ownership,
-		op: b.entry.Op, commit: b.entry.Commit, floor: b.retention.floor, skips: b.lineage.Skips(), views: b.lineage.Views(),
-		gone: b.gone(), ledger: b.release.ledger, parcels: b.release.kept.parcels, discards: b.discards, trail: b.trail.Trail,
-	}
+	v := &b.visible.view
+	*v, b.visible.dates = b.topicLog.View(), b.dates
+	v.Op, v.Commit, v.Ownership = b.entry.Op, b.entry.Commit, b.splits.Ownership
+	v.Skips, v.Views, v.Trail = b.lineage.Skips(), b.lineage.Views(), b.trail.Trail
 }
 
 // Applied returns the last entry applied and the highest commit number used.
@@ -262,7 +237,7 @@ func (b *Broker) publish() {
 func (b *Broker) Applied() (op vsr.Op, commit wire.Commit) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.visible.op, b.visible.commit
+	return b.visible.view.Op, b.visible.view.Commit
 }
 
 // Digest returns, in constant time, a running hash of every decision so far.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -149,10 +150,10 @@ func TestAnswersGoToTheirParts(t *testing.T) {
 
 func TestOneConsumerTooManyIsRefused(t *testing.T) {
 	p := newPrimary()
-	for i := range MaxOwnedConsumers + 1 {
+	for i := range topiclog.MaxOwnedConsumers + 1 {
 		var a wire.Positioned
 		err := a.Decode(wire.Frame(p.commitEntry(position(wire.PositionOpen, fmt.Sprint(i), "", 0)).Answers).Body())
-		if err != nil || (a.Result == wire.Refused) != (i == MaxOwnedConsumers) {
+		if err != nil || (a.Result == wire.Refused) != (i == topiclog.MaxOwnedConsumers) {
 			t.Fatalf("consumer %d: %+v, %v", i, a, err)
 		}
 	}
@@ -195,12 +196,12 @@ func TestMarksStayFewAndTheSizeLimitHolds(t *testing.T) {
 	for range 40_000 {
 		e := f.entry(buf, p.Broker, 1)
 		p.Apply(e, nil)
-		if buf = e.Bytes; p.retained() > 4<<20 || len(p.retention.marks) > 2000 {
-			t.Fatalf("%d bytes retained, under %d marks", p.retained(), len(p.retention.marks))
+		if buf = e.Bytes; p.topicLog.RetainedBytes() > 4<<20 || p.probe().Sizes().Marks > 2000 {
+			t.Fatalf("%d bytes retained, under %d marks", p.topicLog.RetainedBytes(), p.probe().Sizes().Marks)
 		}
 	}
-	if p.retained() < 4<<20*99/100 {
-		t.Errorf("only %d bytes retained", p.retained())
+	if p.topicLog.RetainedBytes() < 4<<20*99/100 {
+		t.Errorf("only %d bytes retained", p.topicLog.RetainedBytes())
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/limits"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
 )
@@ -30,7 +31,7 @@ import (
 //
 //	topic:      | name | records | first | last | maker 8, from format 2 on |; first and last are a series
 //	consumer:   | name | prefix | owner | position | updated | created, waived, opened and gateway, from format 2 on |
-//	            from format 5 on, see consumersView.encodePacked
+//	            from format 5 on, see package topiclog
 //	revocation: | key 16 | issued before | name, or from format 2 on its commit |
 //	            from format 2 on, the list follows the last revocation of an edge
 //	mark:       | commit | last record | bytes | time |
@@ -65,36 +66,30 @@ func (b *Broker) Snapshot() *Snapshot {
 }
 
 // fixedParts are those of format 1. Unlike sections they have no names in a checkpoint, and are never left out.
-var fixedParts = []section{{
-	Name: "topics", Share: 3,
-	Capture: func(b *Broker) checkpoint.Image { return b.topics.capture(b.entry.Format) },
-	Load: func(b *Broker, d *flat.Decoder) {
-		b.topics.decode(d, b.entry.Format, checkpoint.Series{Steps: b.release.loadsSteps})
-	},
-}, {
-	Name: "consumers", Share: 2,
+var fixedParts = []section{
+	sectionOf(topicLogOf, topiclog.TopicsSection),
+	sectionOf(topicLogOf, topiclog.PositionsSection),
+	joined("revocations, retention and verdicts", revocationsSection, sectionOf(topicLogOf, topiclog.RetentionSection), pendingSection),
+	clientsSection,
+}
+
+var revocationsSection = section{
 	Capture: func(b *Broker) checkpoint.Image {
-		view, format := b.consumers.freeze(), b.entry.Format
-		return checkpoint.Image{Release: view.Release, Write: func(e *flat.Encoder) { view.encode(e, format) }}
+		revocations, format := b.revocations, b.entry.Format
+		return checkpoint.Image{Write: func(e *flat.Encoder) { revocations.encode(e, format) }}
 	},
-	Load: func(b *Broker, d *flat.Decoder) { b.consumers.decode(d, b.entry.Format) },
-}, {
-	Name: "revocations, retention and verdicts",
+	Load: func(b *Broker, d *flat.Decoder) { b.revocations.decode(d, b.entry.Format) },
+}
+
+var pendingSection = section{
 	Capture: func(b *Broker) checkpoint.Image {
-		revocations, retention, format := b.revocations, b.retention, b.entry.Format
 		verdicts := pending{items: slices.Clone(b.pending.items), logged: b.pending.logged, voided: b.pending.voided}
-		return checkpoint.Image{Write: func(e *flat.Encoder) {
-			revocations.encode(e, format)
-			retention.encode(e)
-			verdicts.encode(e)
-		}}
+		return checkpoint.Image{Write: verdicts.encode}
 	},
-	Load: func(b *Broker, d *flat.Decoder) {
-		b.revocations.decode(d, b.entry.Format)
-		b.retention.decode(d, uint64(b.topics.slots))
-		b.pending.decode(d, b.entry.Op)
-	},
-}, {
+	Load: func(b *Broker, d *flat.Decoder) { b.pending.decode(d, b.entry.Op) },
+}
+
+var clientsSection = section{
 	Name: "client table", Share: 6,
 	Capture: func(b *Broker) checkpoint.Image {
 		table := b.table.Snapshot()
@@ -108,7 +103,7 @@ var fixedParts = []section{{
 			d.Fail("the client table belongs to another state")
 		}
 	},
-}}
+}
 
 // Release ends a snapshot that will not be written. Repeats do nothing.
 func (s *Snapshot) Release() {
@@ -153,7 +148,7 @@ func Load(r io.Reader) (*Broker, error) {
 // Replace gives b the state of loaded, which must not be used again. Readers of
 // b stay valid.
 func (b *Broker) Replace(loaded *Broker) {
-	b.scouting.willRename()
+	loaded.topicLog.Succeed(b.topicLog) // which closes the latch
 	defer b.scouting.latch.Open()
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -175,7 +170,7 @@ func (b *Broker) load(r *bufio.Reader) error {
 	if steps {
 		format &^= stepsFlag
 	}
-	b.release.loadsSteps = steps
+	b.topicLog.BeginLoad(steps)
 	if format == 0 || format > uint64(wire.LatestFormat) {
 		d.Fail("format version %d is not supported; this build reads up to version %d", format, wire.LatestFormat)
 	}
@@ -191,7 +186,7 @@ func (b *Broker) load(r *bufio.Reader) error {
 		b.loadSections(d)
 	}
 	if d.Err() == nil && b.entry.Format >= wire.Format2 {
-		together(b.follows.len(), b.countAllWaiting, func() { b.linkRelease(d) })
+		b.topicLog.FinishLoad(d)
 	}
 	if d.Err() != nil {
 		return d.Err()
@@ -203,41 +198,6 @@ func (b *Broker) load(r *bufio.Reader) error {
 		return err
 	}
 	return nil
-}
-
-func (m *mark) encode(e *flat.Encoder) {
-	e.Uints(uint64(m.commit), uint64(m.lastRecord), m.bytes, uint64(m.time))
-}
-
-func decodeMark(d *flat.Decoder) mark {
-	return mark{wire.Commit(d.Uint()), wire.Commit(d.Uint()), d.Uint(), time.Duration(checkpoint.Bounded(d))}
-}
-
-func encodeMarks(e *flat.Encoder, marks []mark) {
-	e.Uint(uint64(len(marks)))
-	for i := range marks {
-		marks[i].encode(e)
-	}
-}
-
-func decodeMarks(d *flat.Decoder) (marks []mark) {
-	for range d.List("marks", math.MaxInt32) {
-		marks = append(marks, decodeMark(d))
-	}
-	return marks
-}
-
-func (r *retention) encode(e *flat.Encoder) {
-	r.floor.encode(e)
-	encodeMarks(e, r.marks)
-	s := &r.sweep
-	e.Uints(uint64(s.done.through), uint64(s.done.topic), uint64(s.current.through), uint64(s.current.topic), uint64(s.visited))
-}
-
-func (r *retention) decode(d *flat.Decoder, topics uint64) {
-	r.floor, r.marks = decodeMark(d), decodeMarks(d)
-	topic := func() flat.Ref { return flat.Ref(d.AtMost("a topic number", topics)) }
-	r.sweep = sweep{done: finding{wire.Commit(d.Uint()), topic()}, current: finding{wire.Commit(d.Uint()), topic()}, visited: int(topic())}
 }
 
 func (p *pending) encode(e *flat.Encoder) {

@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/limits"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/session"
 )
 
@@ -27,7 +28,7 @@ const (
 // The reasons, beside an invalid limit, for which Part.Err is set.
 var (
 	ErrNoSession          = errors.New("the credential has no such live session")
-	ErrNoConsumer         = errors.New("no consumer has this name")
+	ErrNoConsumer         = topiclog.ErrNoConsumer
 	ErrTooManyRevocations = errors.New("the cluster holds as many revocations as it may")
 	ErrFutureRevocation   = errors.New("the revocation is dated in the future, and would refuse certificates that are yet to be issued")
 	ErrVerdictsDiffer     = errors.New("the verdicts in the log differ from this replica's")
@@ -149,18 +150,13 @@ func (b *Broker) control() error {
 		b.disownMQTT()
 		return nil
 	case cmd.Kind == kindDropConsumer:
-		return b.dropNamed(string(cmd.Name), string(cmd.Body))
+		return b.topicLog.DropPosition(string(cmd.Name), string(cmd.Body))
 	case cmd.Kind == kindDropTopics && b.entry.Format >= wire.Format2 && c.Len() > 0:
-		prefix, discard := string(cmd.Body[1:]), cmd.Body[0] != 0
-		if b.entry.Format >= wire.Format3 {
-			return b.beginDeletion(prefix, discard)
-		}
-		b.dropTopics(prefix, discard)
-		return nil
+		return b.topicLog.DropTopics(string(cmd.Body[1:]), cmd.Body[0] != 0)
 	case cmd.Kind == kindFollow && b.entry.Format >= wire.Format3 && c.Len() >= followHeadSize:
 		return b.follow(cmd.Body)
 	case cmd.Kind == kindKeep && b.entry.Format >= wire.Format2 && c.Len() >= keepHeadSize:
-		return b.keep(cmd.Body)
+		return b.topicLog.Keep(c.Commit(), c.Commit(), cmd.Body[keepHeadSize:])
 	case (cmd.Kind == kindSkipped || cmd.Kind == kindMargin) && b.entry.Format >= wire.Format5 && c.Len() == 8:
 		b.setTiming(cmd.Kind, c.U64())
 		return nil

@@ -32,15 +32,16 @@ func (b *Broker) NewReader(log logread.Log) *logread.Reader {
 func (d *Decoder) View() logread.View {
 	d.broker.mu.Lock()
 	defer d.broker.mu.Unlock()
-	v := &d.broker.visible
-	view := logread.View{Op: v.op, Commit: v.commit, Floor: v.floor.commit, Released: v.floor.lastRecord, Gone: v.gone, Parcels: v.parcels, Discards: v.discards, Trail: v.trail}
-	view.Skips, view.Views, view.Holds = v.skips, v.views, d.broker.holds
-	view.Falls, view.Ownership = v.dates.falls, v.ownership
-	view.Dated, view.Peak = v.dates.earliest(), v.dates.peak(v.gone)
-	if v.ledger != nil {
-		view.Ledger = v.ledger
-	}
+	view, dates := d.broker.visible.view, &d.broker.visible.dates
+	view.Holds, view.Falls, view.Dated, view.Peak = d.holdsShare, dates.falls, dates.earliest(), dates.peak(view.Gone)
 	return view
+}
+
+// holdsShare goes by the broker's present state, which may be newer than a view.
+func (d *Decoder) holdsShare(read *wire.Fetch) bool {
+	d.broker.mu.Lock()
+	defer d.broker.mu.Unlock()
+	return d.broker.topicLog.HoldsShare(read)
 }
 
 // Time implements logread.Decoder. Entries of format 1 have time 0.
@@ -91,7 +92,7 @@ func (d *Decoder) Pending(op vsr.Op) (verdicts []byte, found bool, applied vsr.O
 	defer b.mu.Unlock()
 	first, verdicts, _ := nextItem(itemsAfter(b.pending.items, op-1))
 	if first != op {
-		return nil, false, max(b.visible.op, b.pending.carrier)
+		return nil, false, max(b.visible.view.Op, b.pending.carrier)
 	}
 	d.copied = append(d.copied[:0], verdicts...)
 	return d.copied, true, 0

@@ -9,7 +9,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/limits"
-	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
 // manyTopics returns a primary in whose ledger are so many topics under each prefix, each with one unread record.
@@ -47,19 +47,19 @@ func TestTopicsAreDeletedAFewWithEachEntry(t *testing.T) {
 	good, before := p.topicNames("good/"), p.Topics("junk/")
 	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "junk/", true)))
 	p.put(t, "junk/7919") // it stays, since it is written to meanwhile
-	for left := 2 * count; p.Deleting(); left = p.topics.len() {
-		if p.commitEntry(nil); left-p.topics.len() > deletionStep/deletedTopicCost {
-			t.Fatalf("one entry deleted %d topics", left-p.topics.len())
+	for left := 2 * count; p.Deleting(); left = p.topicLog.TopicCount() {
+		if p.commitEntry(nil); left-p.topicLog.TopicCount() > topiclog.MaxDeletedPerEntry {
+			t.Fatalf("one entry deleted %d topics", left-p.topicLog.TopicCount())
 		}
 		p.requireRestartChangesNothing(t)
 	}
 	if junk := p.topicNames("junk/"); !slices.Equal(junk, []string{"junk/7919"}) || !slices.Equal(p.topicNames("good/"), good) {
-		t.Fatalf("%d junk topics are left, of %d topics", len(junk), p.topics.len())
+		t.Fatalf("%d junk topics are left, of %d topics", len(junk), p.topicLog.TopicCount())
 	}
 	if listed := len(slices.Collect(before)); listed != count {
 		t.Errorf("a list that was begun before has %d topics", listed)
 	}
-	ledger := p.release.ledger
+	ledger := p.topicLog.View().Ledger
 	if in := len(ledger.Topics([]byte("good/"), 2*count)); in != count || len(ledger.Topics([]byte("junk/"), 2*count)) != 1 {
 		t.Errorf("the ledger has %d good topics, or junk ones", in)
 	}
@@ -74,8 +74,8 @@ func TestTopicsAreDeletedAFewWithEachEntry(t *testing.T) {
 			t.Errorf("%+v, want %d records", topic, want)
 		}
 	}
-	if p.topics.slots != 2*count {
-		t.Errorf("%d topic numbers are in use", p.topics.slots)
+	if p.probe().Sizes().TopicNumbers != 2*count {
+		t.Errorf("%d topic numbers are in use", p.probe().Sizes().TopicNumbers)
 	}
 }
 
@@ -85,8 +85,8 @@ func TestDeletedTopicsGiveBackTheMemoryOfTheirNames(t *testing.T) {
 	for p.Deleting() {
 		p.commitEntry(nil)
 	}
-	if left := p.topics.names.bytes(); left > nameChunk || p.topics.len() != 0 || p.topics.made.Len() != 0 || p.topics.further != 0 {
-		t.Errorf("%d bytes of names are left, for %d topics of %d makers", left, p.topics.len(), p.topics.made.Len())
+	if left := p.probe().Sizes(); left.NameChunks > 1 || p.topicLog.TopicCount() != 0 || left.Makers != 0 || left.FurtherTopics != 0 {
+		t.Errorf("%+v are left, for %d topics", left, p.topicLog.TopicCount())
 	}
 }
 
@@ -109,28 +109,13 @@ func BenchmarkLongestEntryOfADeletion(b *testing.B) {
 	}
 }
 
-// overtaken returns a position whose reader would be told that records were released ahead of it, or nil.
-func (p *primary) overtaken() *consumer {
-	for _, c := range p.consumers.all() {
-		known := c.acceptance
-		if p.entry.Format < wire.Format5 {
-			known = c.waiverAsAcceptance()
-		}
-		if p.release.ledger.lacks(c.search(known)) != logread.LacksNone {
-			return c
-		}
-	}
-	return nil
-}
-
 // listeners returns a primary with so many gateways, each with a position that has missed nothing.
 // Beside them lies one topic that none of them reads.
 func listeners(t *testing.T, count int) *primary {
 	p := newPrimary2(nil)
 	p.head.Format = uint8(wire.Format3)
 	for i := range count {
-		name := consumerName{gateway: fmt.Sprint("gw", i), name: "commands"}
-		p.consumers.add(consumer{consumerName: name, owner: name.gateway, prefix: fmt.Sprintf("commands/%d/", i), position: 1})
+		p.operate(t, fmt.Sprint("gw", i), true, wire.PositionOpen, fmt.Sprintf("commands/%d/", i), 0)
 	}
 	p.put(t, "commands/retired")
 	return p
@@ -148,9 +133,9 @@ func testDeletionExcuses(t *testing.T, format wire.Format) {
 	p.head.Format = uint8(format)
 	backup, before := New(), p.entry.Commit-1
 	for commands, late := p.operatorNow(AppendDropTopics(nil, "commands/", true)), 0; commands != nil || p.Deleting(); commands, late = nil, late+1 {
-		listed := len(p.release.ledger.positions)
+		listed := p.probe().Sizes().LedgerPositions
 		p.commitEntry(commands)
-		if excused := len(p.release.ledger.positions) - listed; excused > 2*deletionStep/deletedTopicCost {
+		if excused := p.probe().Sizes().LedgerPositions - listed; excused > 2*topiclog.MaxDeletedPerEntry {
 			t.Fatalf("one entry excused %d positions", excused)
 		}
 		loaded, err := Load(bytes.NewReader(checkpointOf(t, p.Broker)))
@@ -164,8 +149,8 @@ func testDeletionExcuses(t *testing.T, format wire.Format) {
 			requireSameState(t, p.Broker, backup)
 		}
 	}
-	if c := p.overtaken(); c != nil {
-		t.Fatalf("%+v has missed nothing, and will be told that it has", c)
+	if err := p.probe().CheckNoneTruncated(); err != nil {
+		t.Fatal(err)
 	}
 	if topics := p.topicNames(""); len(topics) > 0 {
 		t.Errorf("%q are left", topics)

@@ -85,7 +85,7 @@ func TestAWiderConsumerIsToldOfADiscardOfFormat3(t *testing.T) {
 		p.head.Format = uint8(format)
 		p.pass(time.Second)
 		p.requireRestartChangesNothing(t)
-		read := p.readFrom("wide", false)
+		read := p.readFrom("wide")
 		if got, last := p.fetchAll(t, read); got != "" || last.Result != wire.Truncated {
 			t.Errorf("in format %d it gets %q and %v", format, got, last.Result)
 		}
@@ -106,20 +106,16 @@ func TestALimitThatTookNoRecordDoesNotTruncateANewConsumer(t *testing.T) {
 		p.commitEntry(p.operatorNow(AppendDropTopics(nil, "junk/", true)))
 		p.operate(t, "wide", false, wire.PositionOpen, "", 0)
 		p.pass(2 * time.Second)
-		if got, last := p.fetchAll(t, p.readFrom("wide", false)); got != "a/1 " || last.Result != wire.OK {
+		if got, last := p.fetchAll(t, p.readFrom("wide")); got != "a/1 " || last.Result != wire.OK {
 			t.Errorf("in format %d it gets %q and %v", format, got, last.Result)
 		}
 	}
 }
 
 // readFrom returns the first read of an owner that goes by its named position.
-func (p *primary) readFrom(owner string, gateway bool) wire.Fetch {
-	name := consumerName{name: owner}
-	if gateway {
-		name.gateway = owner
-	}
-	c := p.consumers.at(p.consumers.find(name))
-	return wire.Fetch{After: c.position, Made: c.created, Reader: wire.ReaderOf(wire.KeyOf(owner)), Prefix: []byte(c.prefix)}
+func (p *primary) readFrom(owner string) wire.Fetch {
+	c := p.positionOf(owner)
+	return wire.Fetch{After: c.Position, Made: c.Made, Reader: wire.ReaderOf(wire.KeyOf(owner)), Prefix: []byte(c.Prefix)}
 }
 
 // dropLog has the floor pass all that is committed.
@@ -133,7 +129,7 @@ func (p *primary) dropLog(t *testing.T) {
 	}
 	p.commitEntry(AppendKeep(nil, &remains))
 	p.pass(2 * time.Second)
-	if len(p.discards.List) > 0 {
+	if len(p.topicLog.View().Discards.List) > 0 {
 		t.Fatalf("the discard is remembered with the floor at %d", p.Floor())
 	}
 }
@@ -159,7 +155,7 @@ func testWiderConsumersOfADiscard(t *testing.T, format wire.Format) {
 
 	check := func(when string) {
 		p.requireRestartChangesNothing(t)
-		behind := p.readFrom("behind", false)
+		behind := p.readFrom("behind")
 		if got, last := p.fetchAll(t, behind); got != "" || last.Result != wire.Truncated {
 			t.Errorf("%s, the one that missed a record gets %q and %v", when, got, last.Result)
 		}
@@ -167,7 +163,7 @@ func testWiderConsumersOfADiscard(t *testing.T, format wire.Format) {
 		if got, last := p.fetchAll(t, behind); got != "a/1 " || last.Result != wire.OK || !last.Released {
 			t.Errorf("%s, one that skips gets %q and %+v", when, got, last)
 		}
-		if got, last := p.fetchAll(t, p.readFrom("ahead", false)); got != "a/1 " || last.Result != wire.OK || last.Released {
+		if got, last := p.fetchAll(t, p.readFrom("ahead")); got != "a/1 " || last.Result != wire.OK || last.Released {
 			t.Errorf("%s, the one that missed nothing gets %q and %+v", when, got, last)
 		}
 	}
@@ -189,7 +185,7 @@ func TestAReaderThatSkipsPassesADiscardBeyondItsWaiver(t *testing.T) {
 	discard := p.operatorNow(AppendDropTopics(nil, "junk/", true))
 	p.put(t, "junk/busy")
 	p.commitEntry(discard)
-	read := p.readFrom("r", false)
+	read := p.readFrom("r")
 	if got, last := p.fetchAll(t, read); got != "" || last.Result != wire.Truncated {
 		t.Errorf("a reader that does not skip gets %q and %v", got, last.Result)
 	}
@@ -254,15 +250,15 @@ func testDeletionBesideADiscard(t *testing.T, format wire.Format) {
 	p.commitEntry(discard)
 	for range 2 {
 		p.requireRestartChangesNothing(t)
-		if got, last := p.fetchAll(t, p.readFrom("behind", false)); got != "" || last.Result != wire.Truncated {
+		if got, last := p.fetchAll(t, p.readFrom("behind")); got != "" || last.Result != wire.Truncated {
 			t.Errorf("the one that missed a record gets %q and %v", got, last.Result)
 		}
-		if got, last := p.fetchAll(t, p.readFrom("ahead", false)); got != "c/busy " || last.Result != wire.OK {
+		if got, last := p.fetchAll(t, p.readFrom("ahead")); got != "c/busy " || last.Result != wire.OK {
 			t.Errorf("the one that missed nothing gets %q and %v", got, last.Result)
 		}
 		p.pass(2 * time.Second)
 	}
-	if c := p.consumers.at(p.consumers.find(consumerName{name: "ahead"})); c.waived == 0 && c.spared == 0 {
+	if c := p.positionOf("ahead"); !p.probe().IsMarkedNotTruncated(c.Name) {
 		t.Error("the one that missed nothing has no waiver for when the log has gone")
 	}
 }
@@ -277,7 +273,7 @@ func TestADiscardOfFormat3HidesNoLaterOneFromAWiderConsumer(t *testing.T) {
 		p.head.Format = uint8(format)
 		p.commitEntry(nil)
 		p.commitEntry(p.operatorNow(AppendDropTopics(nil, "a/", true)))
-		if _, last := p.fetchAll(t, p.readFrom("r", false)); last.Result != wire.Truncated {
+		if _, last := p.fetchAll(t, p.readFrom("r")); last.Result != wire.Truncated {
 			t.Errorf("its reader gets %v", last.Result)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
 func newPrimaryForShares() *primary {
@@ -95,14 +96,14 @@ func TestALateOpenDoesNotTakeAShareBack(t *testing.T) {
 
 func TestSharesAreMadeOnlyIfThereIsRoomForAll(t *testing.T) {
 	p := newPrimaryForShares()
-	for i := range MaxOwnedConsumers - 3 {
+	for i := range topiclog.MaxOwnedConsumers - 3 {
 		p.expectPositioned(t, p.positionNow("reader", wire.PositionOpen, fmt.Sprint(i), 0), wire.OK)
 	}
 	p.expectPositioned(t, p.shareNow(wire.PositionOpen, claimOf(0, 4, 1), 0), wire.Refused)
 	p.expectPositioned(t, p.shareNow(wire.PositionOpen, claimOf(0, 3, 1), 0), wire.OK)
 	p.expectPositioned(t, p.shareNow(wire.PositionDelete, wire.Claim{}, 0), wire.OK)
-	if left := p.Stats().Consumers; left != MaxOwnedConsumers-3 || len(p.consumers.holders) > 0 {
-		t.Errorf("%d positions and %d holders are left", left, len(p.consumers.holders))
+	if left := p.Stats().Consumers; left != topiclog.MaxOwnedConsumers-3 || p.probe().Sizes().ShareHolders > 0 {
+		t.Errorf("%d positions and %d holders are left", left, p.probe().Sizes().ShareHolders)
 	}
 }
 

@@ -1,9 +1,6 @@
 package broker
 
 import (
-	"math"
-	"slices"
-	"sort"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -32,34 +29,19 @@ func (b *Broker) Due() Due {
 	if !b.table.Frozen() {
 		return Due{}
 	}
-	d := Due{In: math.MaxInt64}
-	if b.limits.Current().MaxAge > 0 && b.Floor() < b.entry.Commit {
-		d.Pending, d.In = true, b.untilAged()
-	}
-	if in, holds := b.untilOldEnough(); holds {
-		d.Pending, d.In = true, min(d.In, in)
-	}
+	var d Due
+	d.In, d.Pending = b.topicLog.UntilAgeReleases()
 	d.Ages, d.AgesIn = d.Pending, d.In
 	if !b.Expiring() {
 		return d
 	}
-	for _, owner := range b.mqttConsumers() {
+	for _, owner := range b.topicLog.MQTTConsumers() {
 		if in, found := b.mqtt.UntilExpiry(mqttHost{b}, owner); found {
 			d.Pending, d.In = true, min(d.In, in)
-			d.Absent = append(d.Absent, AbsentConsumer{owner, b.holdsLog(owner)})
+			d.Absent = append(d.Absent, AbsentConsumer{owner, b.topicLog.HoldsLog(owner)})
 		}
 	}
 	return d
-}
-
-// mqttConsumers returns the consumers that have the position of an MQTT subscription, in no fixed order. They are few, and gateways' sessions are many.
-func (b *Broker) mqttConsumers() (owners []string) {
-	for name, position := range b.consumers.shared.first {
-		if owner := b.consumers.at(position).owner; wire.IsMQTTPosition(name) && !slices.Contains(owners, owner) {
-			owners = append(owners, owner)
-		}
-	}
-	return owners
 }
 
 const kindShutOut = wire.KindBroker + 37 // from format 6 on; empty
@@ -68,16 +50,7 @@ const kindShutOut = wire.KindBroker + 37 // from format 6 on; empty
 func AppendShutOut(dst []byte) []byte { return (&wire.Command{Kind: kindShutOut}).Append(dst) }
 
 func (b *Broker) shutOut() {
-	for _, owner := range b.mqttConsumers() {
+	for _, owner := range b.topicLog.MQTTConsumers() {
 		b.mqtt.Excuse(mqttHost{b}, owner, b.entry.Elapsed)
 	}
-}
-
-// untilAged returns the log time until the age limit passes the next mark, or until an entry would leave one.
-func (b *Broker) untilAged() time.Duration {
-	r := &b.retention
-	if next := sort.Search(len(r.marks), func(i int) bool { return r.marks[i].commit > b.release.cut.commit }); next < len(r.marks) {
-		return b.limits.Current().MaxAge - (b.entry.Time - r.marks[next].time)
-	}
-	return max(minMarkTime, (b.entry.Time-r.floor.time)/marksPerLog)
 }

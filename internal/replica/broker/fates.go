@@ -2,13 +2,13 @@ package broker
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/fates"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
 // This file joins package fates to the log, the topics and the positions.
@@ -45,7 +45,7 @@ func (b *Broker) fleetRequest(out *[]byte) {
 	case call.Op == wire.FleetCancel:
 		result, reason = b.fates.Cancel(call)
 	case call.Page == 0:
-		b.fates.ReviewCommand(call.ID, b.expectsConfirmation)
+		b.fates.ReviewCommand(call.ID, b.topicLog.ExpectsConfirmation)
 	}
 	b.entry.Fold(uint64(result), uint64(call.At))
 	if out != nil {
@@ -72,8 +72,7 @@ func (b *Broker) unknownRecipients(p *wire.FleetPart) *wire.UnknownRecipients {
 	var topic []byte
 	for _, name := range p.Names.All() {
 		topic = p.Topic.AppendTopic(topic[:0], name)
-		ref := b.follows.find(string(name))
-		if ref == 0 || !slices.ContainsFunc(b.follows.at(ref).Prefixes, func(prefix string) bool { return hasPrefix(topic, prefix) }) {
+		if !b.topicLog.Follows(string(name), topic) {
 			unknown.Add(1, string(name))
 		}
 	}
@@ -90,23 +89,22 @@ func (b *Broker) storePart(p *wire.FleetPart) (refusal string) {
 		if i%groupSize == 0 {
 			unfetched = b.prefetchRecipients(&p.Topic, unfetched)
 		}
-		topic, before := p.Topic.AppendTopic(space[:0], name), b.topics.len()
-		if refs[i] = b.topicFor(topic, 0); refs[i] == 0 {
+		topic, before := p.Topic.AppendTopic(space[:0], name), b.topicLog.TopicCount()
+		if refs[i] = b.topicLog.TopicFor(topic, 0); refs[i] == 0 {
 			for _, ref := range made {
-				b.topics.remove(ref)
+				b.topicLog.UnmakeTopic(ref)
 			}
 			return fmt.Sprintf("the topic %q is new, and the cluster or the credential has as many topics as it may", topic)
 		}
-		if b.topics.len() > before {
+		if b.topicLog.TopicCount() > before {
 			made = append(made, refs[i])
 		}
 	}
 	for i, ref := range refs[:p.Count] {
-		at, t := b.entry.At+wire.Commit(i), b.topics.pool.Edit(ref)
-		b.noteRecord(ref, t, at)
-		b.verdict.add(verdict{commit: at, offset: t.records})
-		b.entry.Fold(uint64(ref)<<40+t.records, uint64(at))
-		t.records, t.last, b.entry.LastRecord = t.records+1, at, at
+		at := b.entry.At + wire.Commit(i)
+		offset := b.topicLog.Append(ref, at)
+		b.verdict.add(verdict{commit: at, offset: offset})
+		b.entry.Fold(uint64(ref)<<40+offset, uint64(at))
 	}
 	b.fleetSteps += int(p.Count)
 	return ""
@@ -214,51 +212,24 @@ func (b *Broker) peekFleet(dst []byte) []byte {
 	return (&wire.FleetAnswer{Token: call.Token, Result: wire.RetryLater}).Append(dst)
 }
 
-// confirmCommands is called when a gateway's position is advanced from a commit number.
-func (b *Broker) confirmCommands(gateway string, over scope, from wire.Commit, p *wire.Position) {
-	if gateway == "" || !b.fates.Awaits() {
+// GatewayAdvanced confirms the fleet commands that the gateway's position passes.
+func (h topicsHost) GatewayAdvanced(gateway string, over topiclog.Scope, from, to wire.Commit, unhanded wire.Unhanded) {
+	b := h.b
+	if !b.fates.Awaits() {
 		return
 	}
 	b.fates.Advance(b.ExpiryClock(), b.entry.At)
-	settled := b.fates.Confirm(b.entry.Format, []byte(gateway), from, p.Commit, p.Unhanded, func(topic []byte, commit wire.Commit) fates.Passage {
-		if !over.covers(topic) {
+	settled := b.fates.Confirm(b.entry.Format, []byte(gateway), from, to, unhanded, func(topic []byte, commit wire.Commit) fates.Passage {
+		if !over.Covers(topic) {
 			return fates.NotCovered
 		}
-		if b.mayBeGone(topic, commit) {
+		if b.topicLog.MayBeGone(topic, commit) {
 			return fates.MayBeLost
 		}
 		return fates.Read
 	})
 	b.fleetSteps += settled
-	b.entry.Fold(uint64(settled), uint64(p.Commit))
-}
-
-// mayBeGone reports whether a gateway that comes to a record now may not be given it.
-func (b *Broker) mayBeGone(topic []byte, commit wire.Commit) bool {
-	ref, l := b.topics.find(topic), b.lineage.Summary()
-	return ref == 0 || b.topics.pool.At(ref).first > commit || commit <= max(b.release.cut.commit, b.discards.Of(topic), l.Cancelled) || l.Uncertain.Have(commit)
-}
-
-// expectsConfirmation is a fates.Prospect.
-func (b *Broker) expectsConfirmation(gateway, topic []byte, commit wire.Commit) bool {
-	name := string(gateway)
-	newest := Follower{Name: name}
-	if ref := b.follows.find(name); ref != 0 {
-		newest.Issued = b.follows.pool.At(ref).issued
-	}
-	if b.endsHold(newest) || b.mayBeGone(topic, commit) {
-		return false
-	}
-	passed := false
-	for ref := range b.consumers.ofGateway(name) {
-		if c := b.consumers.at(ref); c.scope().covers(topic) {
-			if c.position < commit {
-				return true
-			}
-			passed = true
-		}
-	}
-	return !passed
+	b.entry.Fold(uint64(settled), uint64(to))
 }
 
 // Reviewing reports whether a review of fleet commands' recipients is under way. It goes on only with further entries.
@@ -284,7 +255,7 @@ func (b *Broker) reviewFates(elapsed time.Duration, empty bool) {
 	if !empty {
 		n = max(1, int(min(fates.ReviewStep, 1+elapsed/reviewEvery))-steps*reviewsPerStep)
 	}
-	b.fates.ContinueReview(n, b.expectsConfirmation)
+	b.fates.ContinueReview(n, b.topicLog.ExpectsConfirmation)
 }
 
 var fleetSection = section{

@@ -45,13 +45,13 @@ func (p *primary) readUp(t *testing.T, owner string, gateway bool, prefix string
 }
 
 func (p *primary) issue(name string, issued uint64, prefixes ...string) {
-	p.commitEntry(AppendFollow(nil, 0, RegisterMark{Size: issued}, []Follower{{name, issued, prefixes}}))
+	p.commitEntry(AppendFollow(nil, 0, RegisterMark{Size: issued}, []Follower{{Name: name, Issued: issued, Prefixes: prefixes}}))
 }
 
 func (p *primary) requireReleased(t *testing.T, topic string, record wire.Commit, want bool) {
 	t.Helper()
 	p.requireRestartChangesNothing(t)
-	if got := p.release.ledger.Released([]byte(topic)) >= record; got != want {
+	if got := p.topicLog.View().Ledger.Released([]byte(topic)) >= record; got != want {
 		t.Fatalf("record %d of %s is released: %t", record, topic, got)
 	}
 }
@@ -91,7 +91,7 @@ func TestARestoredClusterReleasesNothingUntilItIsToldOfTheRegister(t *testing.T)
 	command, other := p.put(t, "commands/gw-7/valves"), p.put(t, "commands/nobody/valves")
 	p.readUp(t, "audit", false, "commands/")
 	p.requireRestartChangesNothing(t)
-	p.commitEntry(AppendFollow(nil, 1<<64-1, RegisterMark{Size: 9}, []Follower{{"gw-7", 1, []string{"commands/gw-7/"}}}))
+	p.commitEntry(AppendFollow(nil, 1<<64-1, RegisterMark{Size: 9}, []Follower{{Name: "gw-7", Issued: 1, Prefixes: []string{"commands/gw-7/"}}}))
 	p.pass(2 * time.Second)
 	p.requireReleased(t, "commands/nobody/valves", other, false)
 
@@ -136,7 +136,7 @@ func TestAHoldEndsWithTheRightToFollow(t *testing.T) {
 func TestAFollowCommandThatIsCutShortIsRefused(t *testing.T) {
 	p := releasingPrimary()
 	var cmd wire.Command
-	_, _ = cmd.Next(AppendFollow(nil, 0, RegisterMark{Size: 9}, []Follower{{"gw", 1, []string{"commands/"}}}))
+	_, _ = cmd.Next(AppendFollow(nil, 0, RegisterMark{Size: 9}, []Follower{{Name: "gw", Issued: 1, Prefixes: []string{"commands/"}}}))
 	cmd.Body = cmd.Body[:len(cmd.Body)-1]
 	if err := p.commitEntry(cmd.Append(nil)).Err; err == nil || p.Stats().Register.Size != 0 {
 		t.Errorf("it gave %v, and left %+v", err, p.Stats().Register)
@@ -170,7 +170,7 @@ func TestAnUpgradeWithAStopReleasesNothingUntilItIsToldOfTheRegister(t *testing.
 		p.readUp(t, "audit", false, "commands/")
 		p.requireReleased(t, "commands/gw-7/valves", command, false)
 
-		p.commitEntry(AppendFollow(nil, 1<<64-1, RegisterMark{Size: 9}, []Follower{{"gw-7", 1, []string{"commands/gw-7/"}}}))
+		p.commitEntry(AppendFollow(nil, 1<<64-1, RegisterMark{Size: 9}, []Follower{{Name: "gw-7", Issued: 1, Prefixes: []string{"commands/gw-7/"}}}))
 		p.pass(2 * time.Second)
 		p.requireReleased(t, "commands/nobody/valves", other, false)
 

@@ -18,7 +18,7 @@ func (b *Broker) Err() error { return b.err }
 // enterFormat takes the state through each format up to that of the entry being applied.
 func (b *Broker) enterFormat(format wire.Format) {
 	if (b.entry.Format == wire.Format2 || b.entry.Format == wire.Format3) && format >= wire.Format6 {
-		b.awaitRegister()
+		b.topicLog.AwaitRegister()
 	}
 	if b.entry.Format >= wire.Format2 && b.entry.Format < wire.Format5 && format >= wire.Format6 { // format 1 had no deadlines
 		b.allowForUpgradeStop()
@@ -49,7 +49,7 @@ func (b *Broker) enterFormat2() {
 	b.entry.Format = wire.Format2
 	b.tags.began = b.entry.Commit
 	b.upgradeRevocations()
-	b.beginReleasing()
+	b.topicLog.EnterFormat()
 	b.limits.RaiseOldTopicDefault()
 	tablehook.Of(b.table).Upgrade()
 	b.entry.Fold(uint64(b.entry.Format), uint64(b.entry.Commit))
@@ -67,7 +67,7 @@ func (b *Broker) enterFormat3() {
 func (b *Broker) enterFormat4() {
 	b.entry.Format = wire.Format4
 	tablehook.Of(b.table).Revise()
-	b.follows.beginAll(b.entry.Commit)
+	b.topicLog.EnterFormat()
 	b.entry.Fold(uint64(b.entry.Format), uint64(b.entry.Commit))
 }
 
@@ -78,9 +78,7 @@ func (b *Broker) enterFormat5() {
 	tablehook.Of(b.table).CompactSnapshots()
 	b.letBareTicketsRunOut()
 	b.doubtUncountedJumps()
-	b.adoptOldRestore()
-	b.replaceWaivers()
-	b.adoptFilters()
+	b.topicLog.EnterFormat()
 	b.beginDating()
 	b.anchors.since = b.entry.Commit
 	b.entry.Fold(uint64(b.entry.Format), uint64(b.entry.Commit))
@@ -90,7 +88,7 @@ func (b *Broker) enterFormat5() {
 // It carries the state of format 5 over to the new rules.
 func (b *Broker) enterFormat6() {
 	b.entry.Format = wire.Format6
-	b.withdrawUndatedAcceptances()
+	b.topicLog.EnterFormat()
 	tablehook.Of(b.table).KeepStranded()
 	b.entry.Fold(uint64(b.entry.Format), uint64(b.entry.Commit))
 }

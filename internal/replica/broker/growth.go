@@ -67,37 +67,16 @@ func (b *Broker) growthCommand() error {
 	return err
 }
 
-// furtherTopicsEach is how many topics beyond their makers' FirstTopics there may be for each gateway, whoever makes them.
-// A control room, for example, makes one for each gateway that it sends a command.
-const furtherTopicsEach = 8
-
-// excessTopics returns how far the topics exceed what the size of the fleet explains. It is negative while they do not.
-func (b *Broker) excessTopics() int {
-	return b.topics.further - b.pruning.explained - furtherTopicsEach*max(b.table.Remembered(), b.table.Len(), b.follows.len())
-}
-
-// fleetExplainsTopic reports whether a credential may make a topic beyond its share.
-func (b *Broker) fleetExplainsTopic() bool {
-	return !b.limits.IsFixed(capacity.Topics) && b.excessTopics() < 0 && b.topics.len() < lessReserve(b.limits.Current().Topics)
-}
-
-// fewMakeManyTopics reports whether one credential may have three quarters of its share, beyond what the fleet explains.
-func (b *Broker) fewMakeManyTopics() bool {
-	return !b.limits.IsFixed(capacity.Topics) && b.excessTopics() >= 0 && b.topics.further > b.limits.Current().Topics*3/16
-}
-
-// lessReserve returns a limit without the eighth that is kept for credentials' first topics or positions.
-func lessReserve(limit int) int { return limit - limit/8 }
-
 // Gauges says how full the tables are, in a few nanoseconds.
 func (b *Broker) Gauges() capacity.Gauges {
+	counts := b.topicLog.Counts()
 	gauges := capacity.Gauges{
 		capacity.Receipts:  b.limits.Gauge(capacity.Receipts, b.table.Remembered()),
-		capacity.Topics:    b.limits.Gauge(capacity.Topics, b.topics.len()),
+		capacity.Topics:    b.limits.Gauge(capacity.Topics, counts.Topics),
 		capacity.Tags:      b.limits.Gauge(capacity.Tags, b.tags.last.Len()),
-		capacity.Positions: b.limits.Gauge(capacity.Positions, b.consumers.len()),
-		capacity.Holds:     b.limits.Gauge(capacity.Holds, b.follows.len()),
+		capacity.Positions: b.limits.Gauge(capacity.Positions, counts.Positions),
+		capacity.Holds:     b.limits.Gauge(capacity.Holds, counts.Holds),
 	}
-	gauges[capacity.Topics].Excess = max(0, b.excessTopics())
+	gauges[capacity.Topics].Excess = counts.ExcessTopics
 	return gauges
 }

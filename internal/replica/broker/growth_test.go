@@ -7,6 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/internal/replica/limits"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
 func newSizedPrimary(format wire.Format, limits Limits, g Growth) *primary {
@@ -71,10 +72,10 @@ func TestOneCredentialMayMakeTopicsInProportionToTheFleet(t *testing.T) {
 		p.issue(fmt.Sprint("gw", i), 1, fmt.Sprint("commands/", i, "/"))
 	}
 	warned := p.Stats().FewMakeManyTopics
-	if made := p.makeTopics(t, "control", 1000); made != FirstTopics+furtherTopicsEach*gateways || warned || !p.Stats().FewMakeManyTopics {
+	if made := p.makeTopics(t, "control", 1000); made != topiclog.FirstTopics+topiclog.FurtherTopicsEach*gateways || warned || !p.Stats().FewMakeManyTopics {
 		t.Errorf("it made %d topics for %d gateways, or the warning did not begin with that", made, gateways)
 	}
-	if made := p.makeTopics(t, "gw0", 1000); made != FirstTopics {
+	if made := p.makeTopics(t, "gw0", 1000); made != topiclog.FirstTopics {
 		t.Errorf("a gateway then made %d", made)
 	}
 }
@@ -97,7 +98,7 @@ func TestTopicsThatASplitLeavesToAGroupDoNotCountAgainstItsSmallerFleet(t *testi
 		p.commitEntry(nil)
 	}
 	p.requireRestartChangesNothing(t)
-	if made := p.makeTopics(t, "head-end", 1000); made < furtherTopicsEach*gateways || made > 12*gateways {
+	if made := p.makeTopics(t, "head-end", 1000); made < topiclog.FurtherTopicsEach*gateways || made > 12*gateways {
 		t.Errorf("it has made %d topics for %d gateways", made, gateways)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -177,4 +178,12 @@ func newWrite(topic, payload string) wire.Write {
 
 func describeRecord(r wire.Record) string {
 	return fmt.Sprintf("commit %d: %s[%d] = %q from %s session %d request %d", r.Commit, r.Topic, r.Offset, r.Payload, r.Credential, r.Session, r.Request)
+}
+
+func (b *Broker) probe() topiclog.Probe { return topiclog.NewProbe(b.topicLog) }
+
+// positionOf returns the first position with a name, or the zero Consumer.
+func (b *Broker) positionOf(name string) Consumer {
+	page := ConsumerPage{Limit: 1, Ended: true, Wanted: func(n, _ string) bool { return n == name }}
+	return append(b.ConsumersIn(page)(), Consumer{})[0]
 }

@@ -53,7 +53,7 @@ func (b *Broker) historyCommand() (err error) {
 	case cmd.Kind == kindBeginHistory && c.Len() == 40 && b.lineage.MayBeginHistory():
 		b.beginHistory([16]byte(cmd.Body), [16]byte(cmd.Body[16:]), wire.Commit(le.Uint64(cmd.Body[32:])))
 	case remakes:
-		err = b.remakeName(name)
+		err = b.topicLog.Remake(name)
 	case cmd.Kind == kindFinishRestore && c.Len() >= 9 && c.Len() <= 9+wire.MaxReportsSize:
 		err = b.lineage.FinishRestore(c.Commit(), c.U8() != 0, wire.Prefixes(cmd.Body[9:]))
 		if err == nil && b.Lineage().Cancelled == b.lineage.Began() {
@@ -79,13 +79,4 @@ func (b *Broker) beginHistory(id, parent [16]byte, shared wire.Commit) {
 	b.table.Disown(b.entry.At)
 	b.disownMQTT()
 	_ = b.lineups.CallOff(b.lineups.Given) // it fails if none is planned
-}
-
-// adoptOldRestore runs on entering format 5. A group that 0.4.0 had found to be restored, and
-// that still releases nothing, now waits for the command that finishes any other restore.
-func (b *Broker) adoptOldRestore() {
-	if b.follows.told == Unsure {
-		b.follows.told = RegisterMark{}
-		b.lineage.AdoptOldRestore()
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
 // pass lets the sweep go round, and deletes the log below the floor.
@@ -55,7 +56,7 @@ func TestKeepCommandThatDoesNotFitChangesNothing(t *testing.T) {
 		"is not yet swept":   {After: k.Through, Through: p.entry.Commit + 1000},
 		"leaves a gap":       {After: p.entry.Commit + 1000, Through: p.entry.Commit + 1001},
 	} {
-		if err := p.commitEntry(AppendKeep(nil, &stretch)).Err; !errors.Is(err, ErrStaleKeep) {
+		if err := p.commitEntry(AppendKeep(nil, &stretch)).Err; !errors.Is(err, topiclog.ErrStaleKeep) {
 			t.Errorf("a stretch that %s: %v", name, err)
 		}
 	}

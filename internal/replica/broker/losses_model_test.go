@@ -51,7 +51,7 @@ func (m *lossModel) change() {
 		m.records = append(m.records, modelRecord{topic: topic, commit: m.put(m.t, topic)})
 	case n < 40:
 		m.operate(m.t, "c"+name, false, wire.PositionOpen, name, 0)
-	case n < 52 && m.consumers.find(consumerName{name: "c" + name}) != 0:
+	case n < 52 && m.positionOf("c"+name).Name != "":
 		m.operate(m.t, "c"+name, false, wire.PositionAdvance, name, m.entry.Commit-min(m.entry.Commit-1, wire.Commit(m.IntN(20))))
 	case n < 54:
 		m.commitEntry(m.operatorNow(AppendDropTopics(nil, name, m.IntN(2) == 0)))
@@ -68,14 +68,14 @@ func (m *lossModel) change() {
 	default:
 		m.commitEntry(nil) // which uses no commit number
 	}
-	remaining := m.RemainingThrough(m.entry.Commit)
+	remaining, discards := m.RemainingThrough(m.entry.Commit), m.topicLog.View().Discards
 	for i := range m.records {
 		r := &m.records[i]
 		stays := slices.ContainsFunc(remaining, func(t Remaining) bool { return t.Topic == r.topic && t.First <= r.commit })
-		if r.discarded == 0 && r.commit > floor && r.commit <= m.discards.Of([]byte(r.topic)) {
+		if r.discarded == 0 && r.commit > floor && r.commit <= discards.Of([]byte(r.topic)) {
 			r.discarded = m.entry.Op
 		}
-		if r.gone == 0 && (!stays || r.commit <= m.discards.Of([]byte(r.topic))) {
+		if r.gone == 0 && (!stays || r.commit <= discards.Of([]byte(r.topic))) {
 			r.gone = m.entry.Op
 		}
 	}
@@ -123,7 +123,7 @@ func TestAReaderPassesJustTheLossesThatItHasAccepted(t *testing.T) {
 		m := lossModel{primary: releasingPrimary(), Rand: rand.New(rand.NewPCG(seed, 0)), t: t, paths: paths}
 		m.head.Format = uint8(wire.Format5)
 		m.put(t, "other")
-		m.release.silences.shift = uint(seed%2) * maxShift // as on a busy cluster, which remembers few gaps between records
+		m.probe().ForgetShortGaps(uint(seed%2) * 64) // as on a busy cluster, which remembers few gaps between records
 		for step := range 300 {
 			if m.change(); m.IntN(15) == 0 {
 				m.readers = append(m.readers, &modelReader{prefix: m.pick(modelPrefixes[1:])})

@@ -1,12 +1,10 @@
 package broker
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/wire"
-	"corvale.example/harrowgate/internal/replica/limits"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
 
@@ -158,26 +156,6 @@ func TestAFiltersReaderLacksOnlyTheTopicsThatMatch(t *testing.T) {
 	for filter, want := range map[string]wire.Result{"+/2": wire.OK, "+/1": wire.Truncated} {
 		if _, last := p.fetchAll(t, wire.Fetch{After: commits[0], Filter: []byte(filter)}); last.Result != want || last.Released {
 			t.Errorf("a reader of %s gets %+v, want %v", filter, last, want)
-		}
-	}
-}
-
-// Half of the topics had gone before the position was made, and the others go as it reads them.
-func TestAPositionVouchesForAReaderAmongTooManyTopicsToSearch(t *testing.T) {
-	p := newPrimary2(func(l *Limits) { l.KeepBytes, l.Topics = 0, limits.MaxBeforeFormat5 })
-	p.head.Format = uint8(wire.Format5)
-	l := new(ledger)
-	for i := range 2 * maxSearch {
-		ref := p.topics.add(fmt.Appendf(nil, "m/%05d", i), topic{})
-		e := extent{began: 2, released: 900, oldest: none, loss: markLoss(950, true)}
-		if i%2 == 0 {
-			e.released, e.loss = 100, markLoss(2000, true)
-		}
-		l.set(&p.topics, ref, e)
-	}
-	for held, want := range map[bool]logread.Lack{true: logread.LacksNone, false: logread.MayLack} {
-		if got := l.lacks(search{after: 100, floor: 1000, accepted: 1000, held: held}); got != want {
-			t.Errorf("with a position %t, the reader's lack is %d, want %d", held, got, want)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"sort"
 	"strconv"
 	"time"
 
@@ -25,16 +24,4 @@ func (s Shared) MinAge() time.Duration {
 	}
 	age, _ := strconv.ParseInt(text, 10, 64)
 	return time.Duration(max(0, age))
-}
-
-// untilOldEnough returns the log time until the least age lets the sweep go further, if it holds anything.
-func (b *Broker) untilOldEnough() (_ time.Duration, holds bool) {
-	r, least := &b.retention, b.Shared().MinAge()
-	if least == 0 || b.release.bound.commit >= b.entry.LastRecord {
-		return 0, false
-	}
-	if next := sort.Search(len(r.marks), func(i int) bool { return r.marks[i].commit > b.release.bound.commit }); next < len(r.marks) {
-		return least - (b.entry.Time - r.marks[next].time), true
-	}
-	return max(minMarkTime, (b.entry.Time-r.floor.time)/marksPerLog), true // an entry then leaves a mark
 }

@@ -105,7 +105,7 @@ func (m *mixture) operatorCommand() []byte {
 	return m.operatorNow(pick(m,
 		AppendDropTopics(nil, prefix, false), AppendDropTopics(nil, prefix, m.discards),
 		AppendDropConsumer(nil, fmt.Sprint("name", m.IntN(len(trialPrefixes))), pick(m, "", m.gateway())),
-		AppendFollow(nil, 0, RegisterMark{}, []Follower{{m.gateway(), issued, []string{prefix}[:m.IntN(2)]}}),
+		AppendFollow(nil, 0, RegisterMark{}, []Follower{{Name: m.gateway(), Issued: issued, Prefixes: []string{prefix}[:m.IntN(2)]}}),
 		AppendRevoke(nil, m.gateway(), issued), AppendFull(nil, m.IntN(4) == 0),
 	))
 }
@@ -144,7 +144,7 @@ func TestAnyMixtureOfCommandsLosesNothingInSilenceAndSurvivesARestart(t *testing
 			if whole, warned := m.read(prefix, after); !whole && !warned {
 				t.Fatalf("seed %d, step %d: a read of %q after %d is wrong, and says nothing", seed, step, prefix, after)
 			}
-			if c := m.overtaken(); c != nil && !m.discards {
+			if c := m.probe().CheckNoneTruncated(); c != nil && !m.discards {
 				t.Fatalf("seed %d, step %d: nothing was discarded, and records were released ahead of %+v", seed, step, c)
 			}
 		}

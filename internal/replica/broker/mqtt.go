@@ -34,22 +34,10 @@ func (b mqttHost) Write(at wire.Commit, connection wire.SessionID, i int) (value
 }
 
 func (b mqttHost) DropPosition(owner string, gateway bool, name string) bool {
-	key := consumerName{name: name}
-	if gateway {
-		key.gateway = owner
-	}
-	ref := b.consumers.find(key)
-	found := ref != 0 && b.consumers.at(ref).owner == owner
-	if found {
-		b.dropConsumer(ref)
-	}
-	return found
+	return b.topicLog.DropOwnPosition(owner, gateway, name)
 }
 
-func (b mqttHost) HasUnread(name string) bool {
-	ref := b.consumers.find(consumerName{name: name})
-	return ref != 0 && b.holdsRecord(b.consumers.at(ref))
-}
+func (b mqttHost) HasUnread(name string) bool { return b.topicLog.HasUnread(name) }
 
 // Disowns leaves a consumer's sessions in the first group.
 func (b mqttHost) Disowns(owner string, gateway bool) bool {
@@ -127,21 +115,6 @@ func (b *Broker) Wills(yield func(credential string, will wire.MQTTWill) bool) {
 // ForgetfulClients is mqttsessions.Table.ForgetfulClients.
 func (b *Broker) ForgetfulClients(most int) (count int, fullest []mqttsessions.ForgetfulClient) {
 	return b.mqtt.ForgetfulClients(most)
-}
-
-// lacksSubscription reports whether a position is that of a consumer's subscription which no session
-// of the running command's credential has. Nothing would ever advance or delete it.
-// A restore makes one all the same, for the client to find when it subscribes again.
-func (b *Broker) lacksSubscription(position string) bool {
-	cmd := &b.entry.Command
-	return b.entry.Format >= wire.Format3 && !cmd.Gateway && cmd.Kind != kindRemakeMQTT && wire.IsMQTTPosition(position) && !b.mqtt.HasPosition(&cmd.Key, position)
-}
-
-// lacksSessionPosition reports whether an operation would make the position of a gateway's MQTT session
-// on a full disk. Its edge is told so, and reads from the gateway's shared position meanwhile.
-func (b *Broker) lacksSessionPosition(p *wire.Position) bool {
-	name := positionName(&b.entry.Command, p)
-	return b.entry.Format >= wire.Format4 && b.table.Frozen() && p.Op == wire.PositionOpen && name.ofSession() && b.consumers.find(name) == 0
 }
 
 var mqttSection = section{

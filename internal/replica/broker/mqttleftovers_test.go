@@ -59,7 +59,7 @@ func TestAnOpenUndoesOnlyThoseDeletionsOfASessionsPositionThatItsConnectionKnows
 	run(wire.PositionOpen, connection)
 	run(wire.PositionDelete, 0)
 	deletion := p.entry.Commit
-	if result := run(wire.PositionOpen, connection); result != wire.RetryLater || p.consumers.len() > 0 {
+	if result := run(wire.PositionOpen, connection); result != wire.RetryLater || p.Stats().Consumers > 0 {
 		t.Errorf("the open of a connection from before the deletion gave %v", result)
 	}
 	if result := run(wire.PositionOpen, deletion); result != wire.OK {

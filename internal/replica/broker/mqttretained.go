@@ -28,8 +28,7 @@ func (b mqttHost) writeRetained(at wire.Commit, connection wire.SessionID, i int
 }
 
 func (b mqttHost) HasRecord(topic string, commit wire.Commit) bool {
-	ref := b.topics.find([]byte(topic))
-	return ref != 0 && b.topics.pool.At(ref).first <= commit
+	return b.topicLog.Retains([]byte(topic), commit)
 }
 
 func (b mqttHost) Date() int64 {

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"maps"
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -53,13 +52,7 @@ func peekMQTTLease(b *Broker, dst []byte) []byte {
 		return wire.AppendNoAnswer(dst)
 	}
 	b.mqtt.Presence.Call(m.Lease)
-	consumers := map[string]bool{}
-	for name, position := range b.consumers.shared.first {
-		if wire.IsMQTTPosition(name) {
-			consumers[b.consumers.at(position).owner] = true
-		}
-	}
-	for _, consumer := range slices.Sorted(maps.Keys(consumers)) {
+	for _, consumer := range slices.Sorted(slices.Values(b.topicLog.MQTTConsumers())) {
 		for _, member := range b.mqtt.Members(mqttHost{b}, consumer) {
 			if nonce, gone := b.mqtt.Presence.Silent(member, m.Lease); gone && len(silent.Ended) < wire.MaxMQTTEndedWhenFull {
 				silent.Ended = append(silent.Ended, wire.MQTTEnded{Name: consumer, Client: member.ID, Nonce: nonce})
@@ -82,11 +75,7 @@ var presenceSection = section{
 }
 
 func (b mqttHost) HasRoomFor(will *wire.Write) bool {
-	return (b.topics.find(will.Topic) != 0 || b.mayMakeTopic()) && (!will.Headers.IsMQTTRetained() || b.lastValues.HasRoom(b.entry.Command.Name, will, true))
+	return b.topicLog.HasRoomFor(will.Topic) && (!will.Headers.IsMQTTRetained() || b.lastValues.HasRoom(b.entry.Command.Name, will, true))
 }
 
-func (b mqttHost) ForceTopic(name []byte) {
-	if b.topics.find(name) == 0 && b.topics.len() < MaxTopics {
-		b.topics.add(name, topic{maker: makerOf(&b.entry.Command.Key)})
-	}
-}
+func (b mqttHost) ForceTopic(name []byte) { b.topicLog.ForceTopic(name) }

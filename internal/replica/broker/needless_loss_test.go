@@ -8,17 +8,18 @@ import (
 
 	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
 func TestAReaderThatMissedNothingGoesOnAfterADeletion(t *testing.T) {
-	if got := readAfterDeleting(t, maxListed); got != wire.OK {
+	if got := readAfterDeleting(t, topiclog.MaxListed); got != wire.OK {
 		t.Errorf("a reader that has had every record of its topic is told %v", got)
 	}
 }
 
 func TestAReaderThatMissedNothingGoesOnAfterALargeDeletion(t *testing.T) {
 	var shown error
-	if readAfterDeleting(t, maxListed+1) == wire.Truncated {
+	if readAfterDeleting(t, topiclog.MaxListed+1) == wire.Truncated {
 		shown = errors.New("a reader that has had every record of its topic is truncated")
 	}
 	knownbug.Expect(t, shown)
@@ -30,11 +31,11 @@ func TestAReaderThatMissedNothingGoesOnAfterAnAgeLimit(t *testing.T) {
 	after := p.put(t, "mine")
 	p.put(t, "other")
 	p.pass(10 * time.Second)
-	p.release.silences.shift = 10 // as on a busy cluster, which forgets short gaps between a topic's records
+	p.probe().ForgetShortGaps(10) // as on a busy cluster, which forgets short gaps between a topic's records
 	next := p.put(t, "mine")
 	p.commitEntry(p.operatorNow(AppendConfigure(nil, Limits{MaxAge: 8 * time.Second}, FieldMaxAge)))
 	p.dropLog(t)
-	if gone := p.release.ledger.Released([]byte("mine")); gone < after || gone >= next {
+	if gone := p.topicLog.View().Ledger.Released([]byte("mine")); gone < after || gone >= next {
 		t.Fatalf("it is released through %d, and its records are %d and %d", gone, after, next)
 	}
 	var shown error

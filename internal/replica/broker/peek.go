@@ -69,19 +69,19 @@ func (b *Broker) peek(dst, commands []byte, leads bool, expiryClock uint64) []by
 		case kind == wire.KindFleet || kind == wire.KindHandOver:
 			dst = b.peekFleet(dst)
 		case kind == wire.KindKafka:
-			dst = peekKafka(b, dst)
+			dst = b.topicLog.PeekKafka(dst)
 		case kind == wire.KindMQTTLease:
 			dst = peekMQTTLease(b, dst)
 		case kind == wire.KindMQTTRetained:
 			b.listRetained(&dst)
 		case kind == wire.KindMQTTPositions:
-			b.listMQTTPositions(&dst)
+			b.topicLog.ListMQTTPositions(&dst)
 		case kind == wire.KindBarrier && leads:
 			dst = answer.Barrier(dst, b.entry.Commit, expiryClock)
 		case kind == wire.KindBarrier:
 			dst = answer.Later(dst, key, &wire.Submit{}, b.entry.Commit)
-		case kind == wire.KindPosition && b.decodePosition(&p) == nil:
-			dst = b.peekPosition(dst, &p, leads)
+		case kind == wire.KindPosition && b.topicLog.DecodePosition(&p) == nil:
+			dst = b.topicLog.PeekPosition(dst, &p, leads)
 		default:
 			dst = wire.AppendNoAnswer(dst)
 		}

@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
@@ -71,10 +72,10 @@ func (b *Broker) next() bool {
 func (b *Broker) topicOfWrite(i int) flat.Ref {
 	a := &b.ahead
 	guess := a.guesses[b.entry.FirstTopic+i-a.guessed]
-	if guess != 0 && a.sure && a.renamings == b.scouting.renamings {
+	if guess != 0 && a.sure && a.numbering == b.topicLog.Prefetcher().Numbering() {
 		return guess
 	}
-	return b.topicFor(b.entry.Submit.Writes[i].Topic, guess)
+	return b.topicLog.TopicFor(b.entry.Submit.Writes[i].Topic, guess)
 }
 
 // prefetchGroup takes the next group from the agenda.
@@ -87,7 +88,7 @@ func (b *Broker) prefetchGroup() {
 		case s.Command.Kind == wire.KindClose:
 			table.Expect(tablehook.WillClose, key, 0)
 		case s.Command.Kind == wire.KindPosition && s.Command.Gateway:
-			a.readers = append(a.readers, topicHash(s.Command.Name))
+			a.readers = append(a.readers, topiclog.Hash(s.Command.Name))
 			if b.fates.Awaits() {
 				b.fates.ExpectReader(wire.ReaderOf(*key))
 			}
@@ -106,13 +107,13 @@ func (b *Broker) prefetchGroup() {
 		}
 	}
 	a.group, a.later, a.guessed = a.later[:steps], a.later[steps:], a.later[0].FirstTopic
-	if a.sure = a.guessed+writes <= len(a.found) && a.renamings == b.scouting.renamings; a.sure {
+	if a.sure = a.guessed+writes <= len(a.found) && a.numbering == b.topicLog.Prefetcher().Numbering(); a.sure {
 		a.guesses = append(a.guesses[:0], a.found[a.guessed:][:writes]...)
-		b.topics.fetch(a.guesses)
+		b.topicLog.Prefetcher().Topics(a.guesses)
 	} else {
-		a.guesses = b.topics.prefetch(a.guesses[:0], a.topics[a.guessed:][:writes])
+		a.guesses = b.topicLog.Prefetcher().Guess(a.guesses[:0], a.topics[a.guessed:][:writes])
 	}
-	b.topics.pool.FetchSaved(a.guesses)
+	b.topicLog.Prefetcher().SavedTopics(a.guesses)
 	if b.entry.Format >= wire.Format5 {
 		b.tags.last.PrefetchInPlace(&a.tags)
 	} else {
@@ -120,12 +121,12 @@ func (b *Broker) prefetchGroup() {
 	}
 	if slices.Contains(a.guesses, 0) {
 		for i := range a.group {
-			b.topics.made.Fetch(makerOf(&a.group[i].Command.Key))
+			b.topicLog.Prefetcher().Maker(&a.group[i].Command.Key)
 		}
 	}
 	table.Prefetch()
 	if len(a.readers) > 0 {
-		b.consumers.fetch(&b.consumers.byGateway, a.readers)
+		b.topicLog.Prefetcher().Positions(a.readers)
 		a.readers = a.readers[:0]
 		b.prefetchConfirmations()
 	}
@@ -137,8 +138,8 @@ func (b *Broker) prefetchConfirmations() {
 		return
 	}
 	hashes := make([]uint64, 0, groupSize)
-	b.fates.PrefetchConfirmations(func(topic []byte) { hashes = append(hashes, topicHash(topic)) })
-	b.topics.prefetch(make([]flat.Ref, 0, groupSize), hashes)
+	b.fates.PrefetchConfirmations(func(topic []byte) { hashes = append(hashes, topiclog.Hash(topic)) })
+	b.topicLog.Prefetcher().Guess(make([]flat.Ref, 0, groupSize), hashes)
 }
 
 // prefetchRecipients asks for the topics of a fleet command's first groupSize names, and returns the other names.
@@ -149,73 +150,8 @@ func (b *Broker) prefetchRecipients(topic *wire.Template, names wire.Names) (res
 		if i == groupSize {
 			break
 		}
-		hashes, rest = append(hashes, topicHash(topic.AppendTopic(space[:0], name))), rest[1+len(name):]
+		hashes, rest = append(hashes, topiclog.Hash(topic.AppendTopic(space[:0], name))), rest[1+len(name):]
 	}
-	b.topics.prefetch(make([]flat.Ref, 0, groupSize), hashes)
+	b.topicLog.Prefetcher().Guess(make([]flat.Ref, 0, groupSize), hashes)
 	return rest
-}
-
-// prefetch asks for the topics with these hashes, and appends its guess at each, or 0.
-func (t *topics) prefetch(guesses []flat.Ref, hashes []uint64) []flat.Ref {
-	t.index.Fetch(hashes)
-	for _, hash := range hashes {
-		guesses = append(guesses, t.index.Guess(hash))
-	}
-	added := guesses[len(guesses)-len(hashes):]
-	t.fetch(added)
-	for _, ref := range added {
-		if ref != 0 {
-			flat.FetchBytes(t.name(ref))
-		}
-	}
-	return guesses
-}
-
-func (t *topics) fetch(refs []flat.Ref) {
-	for _, ref := range refs {
-		if ref != 0 {
-			flat.Fetch(t.pool.At(ref))
-		}
-	}
-}
-
-// fetch asks for what finding the positions with these hashes, in one of c's indexes, will read.
-func (c *consumers) fetch(index *flat.Index, hashes []uint64) {
-	index.Fetch(hashes)
-	var buffer [updateBatch]flat.Ref
-	refs := buffer[:0]
-	for _, hash := range hashes {
-		if ref := index.Guess(hash); ref != 0 {
-			refs = append(refs, ref)
-			flat.Fetch(c.pool.At(ref))
-		}
-	}
-	for _, ref := range refs {
-		flat.FetchBytes(c.texts.of(c.pool.At(ref).text))
-	}
-}
-
-// fetchReaders asks for the memory in which readThrough begins to look for the readers of some topics.
-func (b *Broker) fetchReaders(topics []flat.Ref) {
-	const fitsCache = 1 << 14
-	if b.consumers.len() > fitsCache {
-		b.fetchPrefixes(topics, &b.consumers.lengths, &b.consumers.lone)
-	}
-	if b.follows.len() > fitsCache {
-		b.fetchPrefixes(topics, &b.follows.lengths, &b.follows.lone)
-	}
-}
-
-func (b *Broker) fetchPrefixes(topics []flat.Ref, lengths *prefixLengths, index *flat.Index) {
-	const few = 256
-	var buffer [updateBatch]uint64
-	hashes := buffer[:0]
-	for _, ref := range topics {
-		for prefix := range lengths.prefixes(b.topics.name(ref)) {
-			if lengths.counts[len(prefix)] > few {
-				hashes = append(hashes, textHash(prefix))
-			}
-		}
-	}
-	index.Fetch(hashes)
 }

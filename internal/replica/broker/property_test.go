@@ -178,7 +178,7 @@ func (x *trial) read(t *rapid.T) {
 				want, wantResult = nil, wire.Truncated
 				break
 			}
-			if r.Commit > max(request.After, b.Floor()) && r.Commit <= b.entry.Commit && hasPrefix(r.Topic, string(request.Prefix)) {
+			if r.Commit > max(request.After, b.Floor()) && r.Commit <= b.entry.Commit && strings.HasPrefix(string(r.Topic), string(request.Prefix)) {
 				want = append(want, describeRecord(r))
 			}
 		}
@@ -218,7 +218,7 @@ func (x *trial) checkFloor(t *rapid.T) {
 		}
 		covered := false
 		for name, p := range x.positions {
-			if hasPrefix(r.Topic, p.prefix) {
+			if strings.HasPrefix(string(r.Topic), p.prefix) {
 				if covered = true; p.commit < r.Commit {
 					t.Fatalf("floor %d passed record %d, which %s has yet to read", floor, r.Commit, name)
 				}
@@ -250,7 +250,7 @@ func TestReadersSeeExactlyWhatWasApplied(t *testing.T) {
 				"consume": x.consume, "wait": x.wait, "read": x.read, "catch up": x.catchUp, "": x.checkFloor,
 			})
 		}
-		if x.retention.floor.lastRecord > 0 && !x.limited {
+		if x.topicLog.View().Released > 0 && !x.limited {
 			released++
 		}
 		voided += len(x.pending.voided)

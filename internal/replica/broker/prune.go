@@ -1,8 +1,6 @@
 package broker
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
@@ -41,12 +39,12 @@ const pruneStep = 1024
 func (b *Broker) beginPruning() {
 	next := pruning{stage: pruneTags, due: b.entry.Time + 2*b.limits.Current().Lease}
 	if b.entry.Format >= wire.Format6 {
-		next.explained = b.topics.further - max(0, b.excessTopics())
+		next.explained = b.topicLog.ExplainedTopics()
 	}
 	b.pruning = next
 	if b.splits.Group != 0 { // all that concerns commands stays in the first group
-		b.follows, b.fates = follows{}, fates.Table{}
-		b.dropGatewaysPositions()
+		b.fates = fates.Table{}
+		b.topicLog.DropGateways()
 	}
 	b.mqtt.Split(mqttHost{b})
 	b.lastValues.Discard("", 0)
@@ -79,41 +77,6 @@ func (b *Broker) prune() {
 		p.stage = (p.stage + 1) % (pruneVouchers + 1)
 	}
 	b.entry.Fold(uint64(b.tags.last.Len())<<8|uint64(p.stage), uint64(b.mqtt.Len()))
-}
-
-// dropGatewaysPositions copies the other positions to a new store. They are few, and the gateways' may be ten million.
-func (b *Broker) dropGatewaysPositions() {
-	old, l := &b.consumers, b.release.ledger
-	if old.len() == len(old.others) {
-		return
-	}
-	var kept consumers
-	renumbered, shown := map[flat.Ref]flat.Ref{}, map[readerKey][]shownPosition{}
-	for _, name := range slices.SortedFunc(maps.Keys(old.others), consumerName.compare) {
-		was := old.others[name]
-		c := old.at(was)
-		renumbered[was] = kept.add(*c)
-		key := readerKey{c.reader(), c.prefix}
-		for _, p := range l.positions[key] {
-			if p.consumer == was {
-				p.consumer = renumbered[was]
-				shown[key] = append(shown[key], p)
-			}
-		}
-	}
-	kept.holders = map[wire.Claim][]holding{}
-	for claim, held := range old.holders { // a gateway has no shares
-		for _, h := range held {
-			h.position = renumbered[h.position]
-			kept.holders[claim] = append(kept.holders[claim], h)
-		}
-	}
-	l.mu.Lock()
-	l.positions = shown
-	l.mu.Unlock()
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.consumers = kept
 }
 
 // hasLeft reports whether another group surely owns the credential with a key, which was used here at a commit number.

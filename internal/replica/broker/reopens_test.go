@@ -62,7 +62,7 @@ func TestAnOperatorsLateOpenOfALostNameFencesNoWorker(t *testing.T) {
 	p := newPrimaryForShares()
 	p.commitEntry((&wire.Command{Kind: wire.KindBarrier}).Append(nil))
 	lost := p.goBack()
-	late := Name{Name: "billing", Owner: "reader", Shares: 1}.AppendRemake(nil)
+	late := AppendRemake(nil, Name{Name: "billing", Owner: "reader", Shares: 1})
 
 	m := wire.Position{Op: wire.PositionOpen, Name: []byte("billing"), Made: lost, Claim: claimOf(0, 1, 7)}
 	cmd := command("reader", wire.KindPosition, m.Append(nil))
@@ -81,7 +81,7 @@ func TestAWorkerGoesOnThoughARestoreBroughtBackAnOlderFormOfItsName(t *testing.T
 	p.head.Format = uint8(wire.Format4)
 	p.expectPositioned(t, p.shareNow(wire.PositionOpen, claimOf(0, 1, 5), 0), wire.OK)
 	lost := p.goBack()
-	p.commitEntry(Name{Name: "billing", Owner: "reader", Shares: 2}.AppendRemake(nil))
+	p.commitEntry(AppendRemake(nil, Name{Name: "billing", Owner: "reader", Shares: 2}))
 	if names, _ := p.Names(); len(names) != 1 || names[0].Shares != 2 {
 		t.Fatalf("the names are %+v", names)
 	}

@@ -2,13 +2,13 @@ package broker
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
 func filteringPrimary() *primary {
@@ -131,41 +131,11 @@ func TestAfterAnUnsubscribeOnlyTheGatewaysHoldIsLeft(t *testing.T) {
 
 func TestOnlyEndedSubscriptionsGiveWayAtAGatewaysLimit(t *testing.T) {
 	p := filteringPrimary()
-	for i := range 3 * MaxGatewayConsumers {
-		p.readFilter(t, "gw", fmt.Sprint("replies/", i), i < 2*MaxGatewayConsumers)
+	for i := range 3 * topiclog.MaxGatewayConsumers {
+		p.readFilter(t, "gw", fmt.Sprint("replies/", i), i < 2*topiclog.MaxGatewayConsumers)
 	}
 	if result := p.onFilter(t, "gw", "replies/more", wire.Position{Op: wire.PositionOpen}); result != wire.Refused {
 		t.Errorf("one more is answered %v", result)
-	}
-}
-
-func TestTheFilterIndexFindsWhatMatchingEachFilterWould(t *testing.T) {
-	r := rand.New(rand.NewPCG(1, 2))
-	draw := func(levels ...string) string {
-		parts := make([]string, 1+r.IntN(3))
-		for i := range parts {
-			parts[i] = levels[r.IntN(len(levels))]
-		}
-		return strings.Join(parts, "/")
-	}
-	var c consumers
-	for i := range 3000 {
-		filter := draw("a", "b", "", "+", "#", "$")
-		if prefix, valid := mqtt.Prefix(filter); valid {
-			c.add(consumer{consumerName: consumerName{name: fmt.Sprint(i)}, prefix: prefix, filter: filter, position: wire.Commit(r.Uint32())})
-		}
-		topic := []byte(draw("a", "b", "", "+", "#", "$"))
-		var want *consumer
-		for ref, v := range c.all() {
-			if r.IntN(20) == 0 {
-				c.remove(ref)
-			} else if v.scope().covers(topic) && (want == nil || v.position < want.position || v.position == want.position && v.compare(want.consumerName) < 0) {
-				want = c.at(ref)
-			}
-		}
-		if got := c.slowestOf(topic); (got == nil) != (want == nil) || got != nil && got.name != want.name {
-			t.Fatalf("the slowest position of %q is %+v, not %+v", topic, got, want)
-		}
 	}
 }
 
@@ -222,8 +192,11 @@ func TestAPositionKeepsAnOwedNoticeUntilAnAdvanceSaysThatItWasGiven(t *testing.T
 		p.onFilter(t, "gw", "own/#", wire.Position{Op: wire.PositionAdvance, Commit: to, Untold: untold})
 		p.requireRestartChangesNothing(t)
 		var a wire.Positioned
-		for _, c := range p.consumers.all() {
-			p.describe(c, &a, &wire.Position{Made: wire.MadeWhenever}, p.entry.Commit)
+		ask := wire.Position{Op: wire.PositionAdvance, Name: []byte(wire.MQTTSharedPosition("own/#")), Prefix: []byte("own/"), Made: p.entry.Commit}
+		cmd := command("gw", wire.KindPosition, ask.Append(nil))
+		cmd.Gateway, cmd.Heard = true, p.entry.Commit
+		if err := a.Decode(wire.Frame(p.commitEntry(cmd.Append(nil)).Answers).Body()); err != nil || a.Result != wire.OK {
+			t.Fatalf("the position is %+v: %v", a, err)
 		}
 		if a.Untold != want {
 			t.Errorf("after the advance to %d, a notice is owed: %t", to, a.Untold)

@@ -1,12 +1,12 @@
 package broker
 
 import (
-	"bytes"
 	"slices"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/replica/apply"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
 // With millions of gateways, half of applying a write is waiting for memory, and one core can wait for only a few addresses
@@ -20,8 +20,6 @@ const scoutFrom = 1 << 19
 type scouting struct {
 	latch flat.Latch // guards what follows, and which receipts, tags and topics there are
 	on    bool
-	// renamings rises whenever a topic's number may come to stand for another name.
-	renamings uint64
 
 	// Scratch for scoutCredentials.
 	receipts, tags [groupSize]uint64
@@ -32,17 +30,11 @@ type scouting struct {
 func (b *Broker) beginScouted() {
 	s := &b.scouting
 	tablehook.Of(b.table).SetLatch(&s.latch)
-	b.tags.last.Latch, b.topics.scouting = &s.latch, s
-	if !s.on && b.table.Remembered()+b.topics.len() >= scoutFrom {
+	b.tags.last.Latch = &s.latch
+	if !s.on && b.table.Remembered()+b.topicLog.TopicCount() >= scoutFrom {
 		s.latch.Close()
 		s.on = true
 	}
-}
-
-// willRename comes before any topic is removed.
-func (s *scouting) willRename() {
-	s.latch.Close()
-	s.renamings++
 }
 
 // scout gives hints to the steps of an agenda, as far as Apply lets it.
@@ -53,13 +45,13 @@ func (b *Broker) scout(a *agenda) {
 			return
 		}
 		if a.scouted == 0 {
-			a.renamings = s.renamings
+			a.numbering = b.topicLog.Prefetcher().Numbering()
 		}
 		on := s.on
 		if on {
 			b.scoutCredentials(group)
 			last := &group[len(group)-1]
-			a.found = b.topics.scout(a.found, group, a.topics[len(a.found):last.FirstTopic+len(last.Submit.Writes)])
+			a.found = scoutTopics(b.topicLog.Prefetcher(), a.found, group, a.topics[len(a.found):last.FirstTopic+len(last.Submit.Writes)])
 			a.scouted += len(group)
 		}
 		if s.latch.Leave(); !on {
@@ -92,12 +84,12 @@ func (b *Broker) scoutCredentials(group []apply.Step) {
 	}
 }
 
-// scout appends the topic of each of a group's writes, or 0. It is given the hashes of their names.
-func (t *topics) scout(found []flat.Ref, group []apply.Step, hashes []uint64) []flat.Ref {
-	found = t.prefetch(found, hashes)
+// scoutTopics appends the topic of each of a group's writes, or 0. It is given the hashes of their names.
+func scoutTopics(topics topiclog.Prefetcher, found []flat.Ref, group []apply.Step, hashes []uint64) []flat.Ref {
+	found = topics.Guess(found, hashes)
 	for i := range group {
 		for j := range group[i].Submit.Writes {
-			if ref := &found[group[i].FirstTopic+j]; *ref != 0 && !bytes.Equal(t.name(*ref), group[i].Submit.Writes[j].Topic) {
+			if ref := &found[group[i].FirstTopic+j]; !topics.IsNamed(*ref, group[i].Submit.Writes[j].Topic) {
 				*ref = 0
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/limits"
 	"corvale.example/harrowgate/internal/replica/lineage"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
 // A section is one feature's part of the broker's checkpoint.
@@ -24,16 +25,16 @@ func sectionOf[T any](table func(*Broker) T, s checkpoint.Section[T]) section {
 // sections lists every section, in the checkpoint's order. What they load lives
 // in the state struct, which Replace swaps as a whole.
 var sections = []section{
-	joined("changes", sectionOf(limitsOf, limits.ChangeSection), changesSection),
+	joined("changes", sectionOf(limitsOf, limits.ChangeSection), sectionOf(topicLogOf, topiclog.ChangesSection)),
 	tagsSection,
-	releaseSection,
+	sectionOf(topicLogOf, topiclog.ReleaseSection),
 	datesSection,
 	sectionOf(lineageOf, lineage.SkipsSection),
-	followsSection,
+	sectionOf(topicLogOf, topiclog.FollowsSection),
 	mqttSection,
-	discardsSection,
+	sectionOf(topicLogOf, topiclog.DiscardsSection),
 	writersSection,
-	deletionsSection,
+	sectionOf(topicLogOf, topiclog.DeletionsSection),
 	unnamedSection,
 	sectionOf(lineageOf, lineage.UnsureSection),
 	sectionOf(lineageOf, lineage.RestoresSection),
@@ -47,7 +48,7 @@ var sections = []section{
 	sectionOf(limitsOf, limits.GrowthSection),
 	splitsSection,
 	anchorsSection,
-	kafkaSection,
+	sectionOf(topicLogOf, topiclog.KafkaSection),
 	presenceSection,
 	retainedSection,
 	bindingsSection,
@@ -135,3 +136,5 @@ func joined(name string, parts ...section) section {
 func limitsOf(b *Broker) *limits.Table { return b.limits }
 
 func lineageOf(b *Broker) *lineage.Table { return b.lineage }
+
+func topicLogOf(b *Broker) *topiclog.State { return b.topicLog }

@@ -41,8 +41,8 @@ const datedNumber = 450_000_000_000_000
 func TestLongCommitNumbersDoNotSwellACheckpoint(t *testing.T) {
 	const topics = 1000
 	b := sweptTopics(datedNumber, topics)
-	if b.topics.len() != topics || b.release.ledger.leaves.Last() != topics {
-		t.Fatalf("it has %d topics, and has swept %d", b.topics.len(), b.release.ledger.leaves.Last())
+	if b.topicLog.TopicCount() != topics || b.probe().Sizes().LedgerTopics != topics {
+		t.Fatalf("it has %d topics, and has swept %d", b.topicLog.TopicCount(), b.probe().Sizes().LedgerTopics)
 	}
 	// Marks and the like have whole numbers.
 	if more := len(checkpointOf(t, b)) - len(checkpointOf(t, sweptTopics(0, topics))); more > 6*topics {
@@ -62,9 +62,8 @@ func TestACheckpointOfFormat4WithWholeNumbersLoads(t *testing.T) {
 	want := sweptTopics(datedNumber, 20)
 	for i := range 20 {
 		name := fmt.Append(nil, "t/", i)
-		got, made := loaded.topics.pool.At(loaded.topics.find(name)), want.topics.pool.At(want.topics.find(name))
-		if *got != *made || loaded.release.ledger.prefix(name) != want.release.ledger.prefix(name) {
-			t.Errorf("%s is %+v, want %+v", name, got, made)
+		if got, made := loaded.probe().Describe(name), want.probe().Describe(name); got != made {
+			t.Errorf("%s is %s, want %s", name, got, made)
 		}
 	}
 }

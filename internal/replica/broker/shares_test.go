@@ -4,9 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/zeebo/xxh3"
-
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
 // makeTopics has a gateway write to new topics until one is refused, or it has made most.
@@ -25,7 +24,7 @@ func TestAFewGatewaysCannotUseUpTheTopics(t *testing.T) {
 		p.makeTopics(t, fmt.Sprint("greedy", g), limit)
 	}
 	p.requireRestartChangesNothing(t)
-	const fleet = limit/2 - greedy*FirstTopics
+	const fleet = limit/2 - greedy*topiclog.FirstTopics
 	for g := range fleet {
 		if p.makeTopics(t, fmt.Sprint("meter", g), 1) != 1 {
 			t.Fatalf("gateway %d got no topic, with %d in use", g, p.Stats().Topics)
@@ -38,7 +37,7 @@ func TestAFewGatewaysCannotUseUpTheTopics(t *testing.T) {
 	}
 	p.commitEntry(p.operatorNow(AppendDropTopics(nil, "greedy", true)))
 	p.requireRestartChangesNothing(t)
-	if left, made := p.Stats().Topics, p.makeTopics(t, "importer", limit); left != fleet || made != FirstTopics+limit/4 {
+	if left, made := p.Stats().Topics, p.makeTopics(t, "importer", limit); left != fleet || made != topiclog.FirstTopics+limit/4 {
 		t.Errorf("%d topics were left, and then one gateway could make %d", left, made)
 	}
 	if a := p.answered(t, p.visitNow("meter7", newWrite("meter7/0", ""))); a.Replies[0].Offset != 1 {
@@ -53,7 +52,7 @@ func TestEachCredentialHasItsOwnShareOfPositions(t *testing.T) {
 		cmd.Gateway = gateway
 		return p.positioned(t, cmd)
 	}
-	for who, share := range map[string]int{"consumer": MaxOwnedConsumers, "gateway": MaxGatewayConsumers} {
+	for who, share := range map[string]int{"consumer": topiclog.MaxOwnedConsumers, "gateway": topiclog.MaxGatewayConsumers} {
 		for i := range share + 1 {
 			if result := open(who, fmt.Sprint(i), who == "gateway"); (result == wire.Refused) != (i == share) || result == wire.Forbidden {
 				t.Fatalf("position %d of the %s: %v", i, who, result)
@@ -91,19 +90,5 @@ func BenchmarkAdvanceAmongAFleetsPositions(b *testing.B) {
 		commands := round(i, wire.PositionAdvance)
 		b.StartTimer()
 		p.commitEntry(commands)
-	}
-}
-
-// A gateway can compute any hash that has no seed, and so put all its topics in one place.
-func TestTopicsChosenToCollideDoNot(t *testing.T) {
-	const chosen, places = 200, 1 << 10
-	found := map[uint64]bool{}
-	for n, i := 0, 0; n < chosen; i++ {
-		if name := fmt.Append(nil, "meters/", i); xxh3.Hash(name)%places == 0 {
-			found[topicHash(name)%places], n = true, n+1
-		}
-	}
-	if len(found) < chosen/2 {
-		t.Errorf("%d names fall in %d places", chosen, len(found))
 	}
 }

@@ -49,7 +49,7 @@ func (b *Broker) Splits() lineup.Splits { return b.splits }
 func (b *Broker) Ownership() wire.Ownership {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.visible.ownership
+	return b.visible.view.Ownership
 }
 
 // admit reports whether an entry of a view is to be applied.

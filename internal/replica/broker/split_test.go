@@ -136,7 +136,7 @@ func TestCommandsAreHeldOnlyInTheFirstGroup(t *testing.T) {
 		for topic, record := range records {
 			p.requireReleased(t, topic, record, group == 1 && topic != "meters/1")
 		}
-		if got := p.consumers.len(); got != 2-group {
+		if got := p.Stats().Consumers; got != 2-group {
 			t.Errorf("group %d has %d positions", group, got)
 		}
 	}
@@ -197,8 +197,8 @@ func TestAChildDropsGatewaysPositionsAtOnceAndKeepsSharesAsTheyWere(t *testing.T
 	}
 	parent.expectPositioned(t, parent.shareNow(wire.PositionOpen, first, 0), wire.OK)
 	p := parent.split(t, unsplit)
-	if p.commitEntry(nil); p.consumers.len() != 2 || p.consumers.pool.Last() != 2 {
-		t.Fatalf("it has %d positions, and room for %d", p.consumers.len(), p.consumers.pool.Last())
+	if p.commitEntry(nil); p.Stats().Consumers != 2 || p.probe().Sizes().PositionNumbers != 2 {
+		t.Fatalf("it has %d positions, and room for %d", p.Stats().Consumers, p.probe().Sizes().PositionNumbers)
 	}
 	for _, want := range []wire.Result{wire.OK, wire.Fenced} {
 		if _, got := p.readShare(t, "reader", "", first); got != want {

@@ -64,16 +64,16 @@ type Stats struct {
 
 // Stats returns the state's figures, in about a microsecond.
 func (b *Broker) Stats() Stats {
-	table := b.table.Stats()
+	table, topics, counts := b.table.Stats(), b.topicLog.Stats(), b.topicLog.Counts()
 	table.Counts.Applied += b.mqtt.Records()
 	return Stats{
 		Format: b.entry.Format, Op: b.entry.Op, Commit: b.entry.Commit, Time: b.entry.Time, Digest: b.Digest(), Limits: b.limits.Current(),
-		Full: b.table.Frozen(), Table: table, Tables: b.Gauges(), FewMakeManyTopics: b.fewMakeManyTopics(), MQTTSessions: b.mqtt.Len(),
-		Topics: b.topics.len(), Consumers: b.consumers.len(), Revocations: len(b.revocations.latest), Register: b.follows.told,
-		Floor: b.Floor(), RetainedBytes: int64(b.retained()), RetainedAge: b.entry.Time - b.retention.floor.time, Pin: b.pin(),
-		KeptRecords: b.release.kept.records, KeptBytes: b.release.kept.bytes,
+		Full: b.table.Frozen(), Table: table, Tables: b.Gauges(), FewMakeManyTopics: topics.FewMakeManyTopics, MQTTSessions: b.mqtt.Len(),
+		Topics: counts.Topics, Consumers: counts.Positions, Revocations: len(b.revocations.latest), Register: topics.Register,
+		Floor: b.Floor(), RetainedBytes: int64(b.topicLog.RetainedBytes()), RetainedAge: topics.RetainedAge, Pin: topics.Pin,
+		KeptRecords: topics.KeptRecords, KeptBytes: topics.KeptBytes,
 		PendingBytes: len(b.pending.items), Mismatches: b.mismatches, Malformed: b.entry.Malformed,
-		TopicBytes: b.topics.bytes() + b.release.ledger.bytes(),
+		TopicBytes: topics.TopicBytes,
 	}
 }
 

@@ -77,10 +77,7 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 	if ref == 0 {
 		return wire.RefusedTopicLimit, true
 	}
-	t := b.topics.pool.Edit(ref)
-	b.noteRecord(ref, t, at)
-	offset := t.records
-	t.records, t.last, b.entry.LastRecord = offset+1, at, at
+	offset := b.topicLog.Append(ref, at)
 
 	b.noteWriter(write.Tag, at)
 	if write.Tag != 0 {
@@ -92,7 +89,7 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 		v.session = id
 	}
 	b.verdict.add(v)
-	b.entry.Fold(b.topicMark(ref, name)+offset, uint64(at))
+	b.entry.Fold(b.topicLog.DigestMark(ref, name)+offset, uint64(at))
 	return offset, false
 }
 

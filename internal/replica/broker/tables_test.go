@@ -2,12 +2,12 @@ package broker
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -31,38 +31,6 @@ func (p *primary) randomReaders(random *rand.Rand) {
 	p.commitEntry(cmd.Append(nil))
 }
 
-// requireIndexesAgree compares what the indexes say of a topic with a search of every hold and position.
-func (b *Broker) requireIndexesAgree(t *testing.T, topic []byte) {
-	var slowest flat.Ref
-	reads := map[string]bool{}
-	for ref, c := range b.consumers.all() {
-		if b.consumers.find(c.consumerName) != ref {
-			t.Fatalf("%+v is not found by its name", c)
-		}
-		if c.scope().covers(topic) {
-			if reads[c.gateway] = true; b.consumers.behind(ref, slowest) {
-				slowest = ref
-			}
-		}
-	}
-	var held []int
-	for i := range b.follows.len() {
-		h := b.follows.at(flat.Ref(i + 1))
-		for _, prefix := range h.Prefixes {
-			if hasPrefix(topic, prefix) && !reads[h.Name] {
-				held = append(held, len(prefix))
-			}
-		}
-	}
-	if got := b.consumers.slowestOn(topic); got != slowest {
-		t.Fatalf("the slowest position on %s is %d, want %d", topic, got, slowest)
-	}
-	got, exact := b.follows.holding(topic, b.entry.Format), b.entry.Format >= wire.Format5 // earlier formats may hold more
-	if held != nil && got == nil || exact && got != nil && (held == nil || len(got) != slices.Min(held)) {
-		t.Fatalf("%s is held by %q, want the shortest of the lengths %v", topic, got, held)
-	}
-}
-
 func TestPositionsAndHoldsAreIndexedAlikeWithAndWithoutRestarts(t *testing.T) {
 	for _, format := range []wire.Format{wire.Format4, wire.Format5} {
 		p, restarted, random := newSizedPrimary(format, DefaultLimits(), Growth{}), New(), rand.New(rand.NewPCG(1, uint64(format)))
@@ -74,54 +42,9 @@ func TestPositionsAndHoldsAreIndexedAlikeWithAndWithoutRestarts(t *testing.T) {
 				requireSameState(t, p.Broker, restarted)
 			}
 			topic := fmt.Appendf(nil, "%c/g%d/%c", 'c'+random.IntN(2), random.IntN(5), 'x'+random.IntN(2))
-			p.requireIndexesAgree(t, topic)
-			restarted.requireIndexesAgree(t, topic)
-		}
-	}
-}
-
-// describeTree lists a ledger's nodes in order, and checks each fork's sum.
-func describeTree(t *testing.T, l *ledger, to, parent link, list []node) []node {
-	n := *l.at(to)
-	if n.parent != parent {
-		t.Fatalf("node %x has the parent %x, want %x", to, n.parent, parent)
-	}
-	if to&leafLink != 0 {
-		return append(list, node{extent: n.extent, name: n.name})
-	}
-	if want := l.at(n.children[0]).join(l.at(n.children[1]).extent); n.extent != want {
-		t.Fatalf("fork %d has %+v, want %+v", to, n.extent, want)
-	}
-	list = append(describeTree(t, l, n.children[0], to, list), node{extent: n.extent, bit: n.bit})
-	return describeTree(t, l, n.children[1], to, list)
-}
-
-func TestALedgerThatIsBuiltAtOnceIsTheOneThatGrew(t *testing.T) {
-	t.Parallel()
-	for _, count := range []int{1, 2, 500, 5 * goroutineTopics / 2} {
-		var all topics
-		grown, built, random := new(ledger), new(ledger), rand.New(rand.NewPCG(1, 2))
-		for all.len() < count {
-			name := bytes.Repeat([]byte("x"), random.IntN(2)*230)
-			for range random.IntN(26) { // many are prefixes of others
-				name = append(name, []byte{0, 'a', 0xff}[random.IntN(3)])
+			if err := errors.Join(p.probe().CheckIndexes(topic), restarted.probe().CheckIndexes(topic)); err != nil {
+				t.Fatal(err)
 			}
-			if all.find(name) == 0 {
-				all.add(name, topic{last: 1000})
-			}
-		}
-		for i := range 2 * count {
-			n := func() wire.Commit { return wire.Commit(random.IntN(1000)) }
-			ref, e := flat.Ref(1+i%count), extent{n(), n(), n(), 1000, lossMark(n())}
-			if grown.stage(&all, ref, e); int(ref) == count {
-				grown.flush(&all)
-			}
-			built.leaves.Extend(ref)
-			*built.leaves.Edit(ref) = node{extent: e, name: 1}
-		}
-		built.build(&all)
-		if !slices.Equal(describeTree(t, grown, grown.root, 0, nil), describeTree(t, built, built.root, 0, nil)) {
-			t.Errorf("the trees of %d topics differ", count)
 		}
 	}
 }
@@ -145,7 +68,7 @@ func FuzzLoadStrands(f *testing.F) {
 		changed[uint(place)%uint(len(image))] ^= change
 		if b, err := Load(bytes.NewReader(changed)); err == nil {
 			b.Consumers()()
-			b.readThrough([]byte("c/g0/x"))
+			b.probe().ReadThrough([]byte("c/g0/x"))
 			checkpointOf(t, b)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/limits"
 	"corvale.example/harrowgate/internal/replica/lineage"
+	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
 // The broker's tables have packages of their own. The rest of the product knows
@@ -44,3 +45,44 @@ type (
 	History = lineage.History
 	PutBack = lineage.PutBack
 )
+
+// From package topiclog.
+type (
+	Appraisal     = topiclog.Appraisal
+	Consumer      = topiclog.Consumer
+	ConsumerPage  = topiclog.ConsumerPage
+	Follower      = topiclog.Follower
+	Keeping       = topiclog.Keeping
+	Lag           = topiclog.Lag
+	MadeName      = topiclog.MadeName
+	Name          = topiclog.Name
+	Pin           = topiclog.Pin
+	RegisterMark  = topiclog.RegisterMark
+	Remaining     = topiclog.Remaining
+	RestoreReview = topiclog.RestoreReview
+	Topic         = topiclog.Topic
+	Use           = topiclog.Use
+)
+
+// From package topiclog.
+const (
+	NoUse        = topiclog.NoUse
+	SomeUse      = topiclog.SomeUse
+	Advances     = topiclog.Advances
+	Begins       = topiclog.Begins
+	Delivers     = topiclog.Delivers
+	Acknowledges = topiclog.Acknowledges
+	Unblocks     = topiclog.Unblocks
+	Frees        = topiclog.Frees
+)
+
+// From package topiclog.
+var (
+	Unsure  = topiclog.Unsure
+	Awaited = topiclog.Awaited
+)
+
+// LackingNames is topiclog.LackingNames.
+func LackingNames(group int, has, wanted []Name) []Name {
+	return topiclog.LackingNames(group, has, wanted)
+}

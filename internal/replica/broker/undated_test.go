@@ -106,8 +106,8 @@ func (p *primary) forgetDiscards(t *testing.T) {
 		p.commitEntry(AppendKeep(nil, &remains))
 		p.put(t, "a/3")
 	}
-	if p.pass(time.Hour); len(p.discards.List) > 0 {
-		t.Fatalf("the state still has the dates of %+v", p.discards.List)
+	if p.pass(time.Hour); len(p.topicLog.View().Discards.List) > 0 {
+		t.Fatalf("the state still has the dates of %+v", p.topicLog.View().Discards.List)
 	}
 }
 

@@ -20,17 +20,11 @@ type unnamed map[wire.Key]bool
 // Unnamed reports whether a name's latest revocation is of that kind.
 func (b *Broker) Unnamed(name string) bool { return b.unnamed[wire.KeyOf(name)] }
 
-// endsHold reports whether a gateway's certificate is revoked, and no successor of it can be unknown.
-func (b *Broker) endsHold(f Follower) bool {
-	key := wire.KeyOf(f.Name)
-	return f.Issued < b.revocations.latest[key].before && !b.unnamed[key]
-}
-
 // settleHold follows a command that has made or repeated a key's latest revocation.
 func (b *Broker) settleHold(v wire.Revocation, name []byte) {
 	if len(name) > 0 {
 		delete(b.unnamed, v.Key)
-		b.revokeFollower(name, v.IssuedBefore)
+		b.topicLog.EndHold(name, v.IssuedBefore)
 		b.fates.StartReview()
 	} else if b.entry.Format >= wire.Format4 {
 		if b.unnamed == nil {
@@ -44,9 +38,9 @@ func (b *Broker) settleHold(v wire.Revocation, name []byte) {
 // A certificate that outlives the revocation was issued after its time, and with this group's consent.
 // So the log has every such certificate, unless it has been in doubt since that time.
 func (b *Broker) nameAdopted(v wire.Revocation) {
-	ref, l := b.follows.findKey(v.Key), b.lineage
-	if ref != 0 && !l.Frozen() && v.IssuedBefore > l.DoubtedUntil() && v.IssuedBefore == b.revocations.latest[v.Key].before {
-		b.settleHold(v, []byte(b.follows.at(ref).Name))
+	name, follows := b.topicLog.FollowerName(v.Key)
+	if l := b.lineage; follows && !l.Frozen() && v.IssuedBefore > l.DoubtedUntil() && v.IssuedBefore == b.revocations.latest[v.Key].before {
+		b.settleHold(v, []byte(name))
 	}
 }
 

@@ -41,7 +41,7 @@ func (b *Broker) sampleWriter() {
 	if w.due >= 0 {
 		return
 	}
-	step := max(leastSampleStep, int64(b.retained()/samplesPerLog))
+	step := max(leastSampleStep, int64(b.topicLog.RetainedBytes()/samplesPerLog))
 	sample := Sample{Name: string(cmd.Name), Priority: cmd.Priority, commit: b.entry.At}
 	// Uneven steps keep gateways that write in a fixed order from being always hit, or always missed.
 	for random := uint64(b.entry.At); w.due < 0; sample.Bytes += step {
@@ -57,10 +57,7 @@ func (w *writers) after(commit wire.Commit) []Sample {
 
 // Unreleased returns the samples of the log from the oldest record that holds it.
 // Any goroutine may read them.
-func (b *Broker) Unreleased() []Sample { return b.writers.after(b.heldFrom()) }
-
-// heldFrom returns a commit number through which no record holds the log.
-func (b *Broker) heldFrom() wire.Commit { return max(b.Floor(), b.retention.sweep.done.through) }
+func (b *Broker) Unreleased() []Sample { return b.writers.after(b.topicLog.HeldFrom()) }
 
 // The section is: | due | samples (commit, bytes, priority, name) |
 var writersSection = section{

@@ -252,7 +252,7 @@ func commandsOf(change admin.Change) (commands []byte, count int) {
 	case change.Followers != nil:
 		return followCommand(change.Followers), 1
 	case change.MakeName != nil:
-		return change.MakeName.InLog().AppendRemake(nil), 1
+		return broker.AppendRemake(nil, change.MakeName.InLog()), 1
 	case change.FinishRestore != nil:
 		return broker.AppendFinishRestore(nil, wire.Commit(change.FinishRestore.Began), change.FinishRestore.CancelCommands, change.FinishRestore.Reports...), 1
 	case change.Command != nil && change.Command.Register != nil:

@@ -1,0 +1,34 @@
+package broker
+
+import (
+	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/logread"
+	"corvale.example/harrowgate/internal/replica/vsr"
+)
+
+// A keep command holds a copy of every record above one commit number, and
+// through another, that has not been released. It may hold released ones too, so
+// it is right however late it runs. The copies are a parcel. The floor stays below
+// a parcel's command until another has replaced it, so all that protects the log
+// protects them.
+//
+//	| after 8 | through 8 | records, each as wire.Record.AppendStamped gives it |
+const kindKeep = wire.KindBroker + 22
+
+const keepHeadSize = 16
+
+// AppendKeep appends the command that keeps a stretch's records. It needs format 2.
+func AppendKeep(dst []byte, s *logread.Remains) []byte {
+	body := append(wire.AppendU64(wire.AppendU64(nil, s.After), s.Through), s.Records...)
+	return (&wire.Command{Kind: kindKeep, Body: body}).Append(dst)
+}
+
+// Parcel implements logread.Decoder.
+func (d *Decoder) Parcel(e *vsr.Entry, at wire.Commit) (records []byte, found bool) {
+	for d.walk.Start(e); d.walk.Next(); {
+		if cmd := &d.walk.Command; d.walk.At == at && cmd.Kind == kindKeep && len(cmd.Body) >= keepHeadSize {
+			return cmd.Body[keepHeadSize:], true
+		}
+	}
+	return nil, false
+}

@@ -1,0 +1,265 @@
+package topiclog
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"corvale.example/harrowgate/internal/proto/wire"
+)
+
+// A Use says what logging a command would achieve, apart from storing its writes. The
+// primary logs only what is of some use, and asks for more as its disk fills.
+//
+// A reader frees space, or gets a priority command, only after several steps: it connects,
+// opens its position and reads. So each of those is rated by what its sender has yet to read.
+type Use uint8
+
+// The uses, least first.
+const (
+	// NoUse means that Peek answers the command as well as it can be answered without storing a write.
+	NoUse Use = iota + 1
+	// SomeUse means that the command may change something.
+	SomeUse
+	// Advances means that a consumer commits a position that holds a record, though not the oldest part of the log.
+	Advances
+	// Begins means that a consumer cannot go on until it has the answer. It may be the one that would free kept records.
+	Begins
+	// Delivers means that a gateway that has an unread record cannot go on until it has the answer.
+	Delivers
+	// Acknowledges means that a gateway says that it has read a record.
+	Acknowledges
+	// Unblocks means that a reader that holds the oldest part of the log cannot go on until it has the answer.
+	Unblocks
+	// Frees means that the command lets the oldest part of the log go.
+	Frees
+)
+
+// An Appraisal is what one command is worth.
+type Appraisal struct {
+	Use Use
+	// Passes is about how many bytes of log a command that Frees lets go.
+	Passes int64
+	// Optional is wire.Position.Optional.
+	Optional bool
+	// Strides says that an advance passes the last record of its prefix, or a long stretch
+	// of log (the reach). Such advances are rare enough to be logged on a full disk.
+	Strides bool
+	// Behind is a position of its sender that holds a record, though not the oldest part of the log; or 0.
+	Behind wire.Commit
+	// Waning is the session of a submit that is no keep-alive, if a third of its lease has passed.
+	Waning wire.SessionID
+}
+
+// HoldsLog reports whether a credential owns the position that has yet to pass the oldest record that holds the log.
+func (st *State) HoldsLog(owner string) bool {
+	f := st.retention.sweep.done
+	if f.topic == 0 {
+		return false
+	}
+	c := st.consumers.slowestOf(st.topics.name(f.topic))
+	return c != nil && c.owner == owner
+}
+
+// holdsRecord reports whether a position has yet to pass a record that the sweep has seen.
+func (st *State) holdsRecord(c *consumer) bool {
+	return st.release.ledger.prefix([]byte(c.prefix)).newest > c.position
+}
+
+// An Appraiser rates the running command by what it would do for the readers that hold the log. It changes nothing.
+type Appraiser struct {
+	st *State
+	// A position holds the oldest part of the log if it lies within about reach bytes
+	// of the oldest record that holds it, and so within the first near bytes of the log.
+	near, reach int64
+}
+
+// Appraiser returns one that is valid until the next entry is applied.
+func (st *State) Appraiser(reach int64) Appraiser {
+	r := Appraiser{st: st, reach: reach}
+	r.near = r.bytesAt(st.HeldFrom()) + reach
+	return r
+}
+
+// Position rates an operation on a position.
+func (r Appraiser) Position(p *wire.Position) Appraisal {
+	a := r.position(p)
+	a.Optional = p.Optional && r.st.ownPosition(p) != nil // any other's sender must learn why it fails
+	return a
+}
+
+// Reader rates a step that the running command's credential must take before it can read.
+func (r Appraiser) Reader() Appraisal {
+	name := string(r.st.entry.Command.Name)
+	if !r.st.entry.Command.Gateway {
+		if r.st.HoldsLog(name) {
+			return Appraisal{Use: Unblocks}
+		}
+		return Appraisal{Use: Begins}
+	}
+	a := Appraisal{Use: r.hold(name)}
+	for ref := range r.st.consumers.ofGateway(name) {
+		switch c := r.st.consumers.at(ref); {
+		case !r.st.holdsRecord(c) || c.standing == retired:
+		case r.bytesAt(c.position) <= r.near:
+			return Appraisal{Use: Unblocks}
+		default:
+			a.Use, a.Behind = max(a.Use, Delivers), min(cmp.Or(a.Behind, c.position), c.position)
+		}
+	}
+	return a
+}
+
+// hold rates a gateway by the prefixes that it follows and has no position over.
+func (r Appraiser) hold(gateway string) Use {
+	ref, use := r.st.follows.find(gateway), SomeUse
+	if ref == 0 {
+		return use
+	}
+	positions := r.st.consumers.scopesOf(gateway)
+	for prefix := range r.st.follows.prefixes(ref) {
+		switch {
+		case slices.ContainsFunc(positions, func(position Scope) bool { return position.coversAll(prefix) }):
+		case prefix != "" && prefix == r.st.pin().Followed:
+			return Unblocks
+		case r.hasRecord([]byte(prefix)):
+			use = Delivers
+		}
+	}
+	return use
+}
+
+func (r Appraiser) position(p *wire.Position) Appraisal {
+	if r.st.entry.Format < wire.Format2 {
+		return Appraisal{Use: Frees, Passes: int64(r.st.RetainedBytes())} // any position holds the whole log
+	}
+	c := r.st.ownPosition(p)
+	switch {
+	case len(p.Name) == 0:
+		return Appraisal{Use: NoUse} // see decodePosition
+	case c == nil && r.namesPin(p):
+		return Appraisal{Use: Unblocks}
+	case c == nil:
+		a := r.Reader()
+		if cmd := &r.st.entry.Command; cmd.Gateway && cmd.Denied == 0 && p.Op == wire.PositionOpen && r.hasRecord(p.Prefix) {
+			a.Use = max(a.Use, Delivers)
+		}
+		return a
+	case p.Op == wire.PositionAdvance && p.Commit != 0 && r.st.isSettled(c, p):
+		return Appraisal{Use: NoUse}
+	}
+	a, isNear := Appraisal{Use: SomeUse}, r.bytesAt(c.position) <= r.near || r.mayUnblockTrimming(c)
+	// Only the log can say for certain where a position is.
+	asks := p.Op == wire.PositionOpen || p.Op == wire.PositionAdvance && p.Commit <= c.position
+	switch {
+	case asks && r.st.isSettled(c, p):
+	case asks && isNear:
+		return Appraisal{Use: Unblocks}
+	case asks:
+		a.Use = r.Reader().Use
+	case !r.st.holdsRecord(c):
+	case isNear:
+		return Appraisal{Use: Frees, Passes: r.bytesPassed(c, p), Strides: r.catchesUp(c, p)}
+	case c.gateway != "":
+		a.Use = Acknowledges
+	case p.Op == wire.PositionAdvance:
+		a.Use, a.Strides = Advances, r.catchesUp(c, p) || r.bytesPassed(c, p) >= r.reach
+	}
+	if r.st.holdsRecord(c) {
+		a.Behind = c.position
+	}
+	return a
+}
+
+// mayUnblockTrimming reports whether reviving a retired position could let the oldest log be deleted, by replacing
+// its gateway's hold or a slower position of that gateway. The sweep may have retired it for another topic, though it is in use.
+func (r Appraiser) mayUnblockTrimming(c *consumer) bool {
+	topic := r.st.retention.sweep.done.topic
+	return c.standing == retired && topic != 0 && c.scope().Covers(r.st.topics.name(topic)) && (r.st.HoldsLog(c.owner) || r.st.pin().Followed != "")
+}
+
+// bytesPassed returns about how many bytes of log a position would cease to hold.
+func (r Appraiser) bytesPassed(c *consumer, p *wire.Position) int64 {
+	to := p.Commit
+	if p.Op == wire.PositionDelete || r.catchesUp(c, p) {
+		to = r.st.entry.Commit
+	}
+	return max(0, r.bytesAt(to)-r.bytesAt(max(c.position, r.st.HeldFrom())))
+}
+
+// catchesUp reports whether an advance passes the last record of its prefix that the sweep has seen.
+func (r Appraiser) catchesUp(c *consumer, p *wire.Position) bool {
+	return p.Commit >= r.st.release.ledger.prefix([]byte(c.prefix)).newest
+}
+
+// bytesAt estimates the bytes of log up to a commit number, from the marks on either side of it.
+func (r Appraiser) bytesAt(commit wire.Commit) int64 {
+	marks, next := r.st.retention.marks, mark{commit: r.st.entry.Commit, bytes: r.st.entry.Bytes}
+	if i := sort.Search(len(marks), func(i int) bool { return marks[i].commit > commit }); i < len(marks) {
+		next = marks[i]
+	}
+	last := r.st.retention.before(commit)
+	part := float64(r.st.lineage.Skips().Between(last.commit, commit)) / float64(max(1, r.st.lineage.Skips().Between(last.commit, next.commit)))
+	return int64(last.bytes) + int64(min(1, part)*float64(next.bytes-last.bytes))
+}
+
+// namesPin reports whether an operation is on the position that holds the log, or would
+// make one for the topic that does. Its sender must learn its outcome in order to go on.
+func (r Appraiser) namesPin(p *wire.Position) bool {
+	pin := r.st.pin()
+	if pin.Followed != "" {
+		return p.Op == wire.PositionOpen && r.st.entry.Command.Gateway && hasPrefix(p.Prefix, pin.Followed)
+	}
+	return pin.Consumer == string(p.Name) || p.Op == wire.PositionOpen && pin.Topic != "" && hasPrefix([]byte(pin.Topic), string(p.Prefix))
+}
+
+// hasRecord reports whether a prefix has a record that the sweep has seen and not released.
+func (r Appraiser) hasRecord(prefix []byte) bool {
+	return r.st.release.ledger.prefix(prefix).oldest != none
+}
+
+// Kafka rates a fetch as it would the commit that the fetch makes possible.
+func (r Appraiser) Kafka() Appraisal {
+	k, best := newKafkaCall(r.st), Appraisal{Use: NoUse}
+	if k == nil {
+		return best
+	}
+	if k.Take && r.namesPin(k.open(0)) {
+		return Appraisal{Use: Unblocks}
+	} else if k.Take {
+		return r.Reader()
+	}
+	k.decide()
+	for _, g := range k.changed {
+		best.Use = max(best.Use, SomeUse)
+		if k.Op == wire.KafkaAssigned {
+			best.Use = max(best.Use, r.Reader().Use)
+		}
+		if g.Name == "" {
+			continue
+		}
+		before := k.group(g.Name)
+		if g.Readers&^before.Readers != 0 { // the client cannot begin without this
+			best.Use = max(best.Use, r.Reader().Use)
+		}
+		for _, item := range k.Items {
+			was, is, c := before.Shares[item.Share], g.Shares[item.Share], *r.st.consumers.at(k.position(g.Name, item.Share))
+			to, isNear := wire.Position{Commit: is.Position}, r.bytesAt(c.position) <= r.near
+			if item.Last != 0 {
+				best.Use = max(best.Use, r.Reader().Use)
+			}
+			if k.Op == wire.KafkaFetched && is.Position == was.Position {
+				c.position, to.Commit = was.Reach(), is.Reach()
+			}
+			if to.Commit <= c.position || !r.st.holdsRecord(&c) {
+				continue
+			}
+			passes := r.bytesPassed(&c, &to)
+			best.Use, best.Strides = max(best.Use, Advances), best.Strides || passes >= r.reach || r.catchesUp(&c, &to)
+			if isNear {
+				best.Use, best.Passes = Frees, max(best.Passes, passes)
+			}
+		}
+	}
+	return best
+}
