@@ -43,7 +43,7 @@ linters:
             - "**/internal/replica/clock/*.go"
             - "**/internal/replica/health/*.go"
             - "**/internal/replica/directory/*.go"
-            - "**/internal/replica/{broker,apply,checkpoint,limits,lineage,topiclog}/*.go"
+            - "**/internal/replica/{broker,apply,checkpoint,limits,lineage,topiclog,revocations,dates,tags}/*.go"
             - "**/internal/replica/fates/*.go"
             - "**/internal/replica/offsets/*.go"
             - "**/internal/replica/tagruns/*.go"

@@ -27,6 +27,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/logread"
 	"corvale.example/harrowgate/internal/replica/mqttsessions"
 	"corvale.example/harrowgate/internal/replica/retained"
+	"corvale.example/harrowgate/internal/replica/revocations"
 	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
@@ -59,12 +60,11 @@ type state struct {
 	limits      *limits.Table
 	table       *session.Table
 	topicLog    *topiclog.State
-	revocations revocations
+	revocations *revocations.Table
 	bindings    bindings
 	directory   directory.Directory
 	tags        tags
 	dates       dates
-	unnamed     unnamed
 	mqtt        mqttsessions.Table
 	lastValues  retained.Table // MQTT's retained messages
 	trail       auditTrail
@@ -90,6 +90,7 @@ func empty() *Broker {
 	b.entry = new(apply.Entry)
 	b.limits = limits.NewTable(b.entry)
 	b.lineage = lineage.NewTable(b.entry)
+	b.revocations = revocations.NewTable(b.entry)
 	b.topicLog = topiclog.New(b.entry, b.limits, b.lineage, topicsHost{b}, &b.scouting.latch)
 	return b
 }
@@ -184,7 +185,7 @@ func (b *Broker) command(part *Part) {
 	case b.disowned():
 		b.verdict.needed = true
 		apply.NoAnswer(out)
-	case kind >= wire.KindSubmit && kind <= wire.KindPosition && b.uncheckedRevocation():
+	case kind >= wire.KindSubmit && kind <= wire.KindPosition && b.revocations.SenderMayBeRevoked():
 		b.putOff(out)
 	case kind == wire.KindSubmit && w.WellFormed:
 		b.sampleWriter()

@@ -13,6 +13,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/limits"
+	"corvale.example/harrowgate/internal/replica/revocations"
 	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
@@ -69,16 +70,8 @@ func (b *Broker) Snapshot() *Snapshot {
 var fixedParts = []section{
 	sectionOf(topicLogOf, topiclog.TopicsSection),
 	sectionOf(topicLogOf, topiclog.PositionsSection),
-	joined("revocations, retention and verdicts", revocationsSection, sectionOf(topicLogOf, topiclog.RetentionSection), pendingSection),
+	joined("revocations, retention and verdicts", sectionOf(revocationsOf, revocations.ListSection), sectionOf(topicLogOf, topiclog.RetentionSection), pendingSection),
 	clientsSection,
-}
-
-var revocationsSection = section{
-	Capture: func(b *Broker) checkpoint.Image {
-		revocations, format := b.revocations, b.entry.Format
-		return checkpoint.Image{Write: func(e *flat.Encoder) { revocations.encode(e, format) }}
-	},
-	Load: func(b *Broker, d *flat.Decoder) { b.revocations.decode(d, b.entry.Format) },
 }
 
 var pendingSection = section{

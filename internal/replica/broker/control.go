@@ -7,6 +7,7 @@ import (
 
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/limits"
+	"corvale.example/harrowgate/internal/replica/revocations"
 	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/session"
 )
@@ -27,11 +28,10 @@ const (
 
 // The reasons, beside an invalid limit, for which Part.Err is set.
 var (
-	ErrNoSession          = errors.New("the credential has no such live session")
-	ErrNoConsumer         = topiclog.ErrNoConsumer
-	ErrTooManyRevocations = errors.New("the cluster holds as many revocations as it may")
-	ErrFutureRevocation   = errors.New("the revocation is dated in the future, and would refuse certificates that are yet to be issued")
-	ErrVerdictsDiffer     = errors.New("the verdicts in the log differ from this replica's")
+	ErrNoSession        = errors.New("the credential has no such live session")
+	ErrNoConsumer       = topiclog.ErrNoConsumer
+	ErrFutureRevocation = revocations.ErrFuture
+	ErrVerdictsDiffer   = errors.New("the verdicts in the log differ from this replica's")
 )
 
 var le = binary.LittleEndian

@@ -3,7 +3,6 @@ package broker
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -17,9 +16,6 @@ const (
 	kindAdoptFact                                     // | fact |
 	kindAdoptRevocation                               // key, and a name if one is known; | issued before 8 |
 )
-
-// ForGood is the time of a revocation that refuses every certificate of a name, whenever it is issued.
-const ForGood = math.MaxUint64
 
 // AppendDecide appends the command that makes some changes to the directory, all or none. Only the first group may log it.
 func AppendDecide(dst []byte, changes []directory.Change) []byte {
@@ -56,7 +52,7 @@ type Shared struct {
 }
 
 // Shared returns it, in constant time. Any goroutine may read the result.
-func (b *Broker) Shared() Shared { return Shared{b.directory, b.revocations.sum} }
+func (b *Broker) Shared() Shared { return Shared{b.directory, b.revocations.Sum()} }
 
 // directoryCommand runs one of the three commands above.
 func (b *Broker) directoryCommand() error {

@@ -37,7 +37,7 @@ func (b *Broker) fleetRequest(out *[]byte) {
 	b.verdict.needed = b.verdict.needed || call.Op == wire.FleetSend
 	result, reason := wire.OK, ""
 	switch {
-	case b.uncheckedRevocation():
+	case b.revocations.SenderMayBeRevoked():
 		result = wire.RetryLater
 	case call.Op == wire.FleetSend:
 		b.sampleWriter()
@@ -206,7 +206,7 @@ func (b *Broker) peekFleet(dst []byte) []byte {
 		return (&wire.FleetAnswer{Result: wire.OK}).Append(dst)
 	}
 	call, wellFormed := b.fleetCall()
-	if b.entry.Command.Kind == wire.KindFleet && wellFormed && call.Op == wire.FleetStatus && b.table.Frozen() && b.fates.Has(call.ID) && !b.uncheckedRevocation() {
+	if b.entry.Command.Kind == wire.KindFleet && wellFormed && call.Op == wire.FleetStatus && b.table.Frozen() && b.fates.Has(call.ID) && !b.revocations.SenderMayBeRevoked() {
 		return b.answerFleet(dst, call, wire.OK, "")
 	}
 	return (&wire.FleetAnswer{Token: call.Token, Result: wire.RetryLater}).Append(dst)

@@ -48,7 +48,7 @@ func (b *Broker) enterFormat(format wire.Format) {
 func (b *Broker) enterFormat2() {
 	b.entry.Format = wire.Format2
 	b.tags.began = b.entry.Commit
-	b.upgradeRevocations()
+	b.revocations.SettleOldDates()
 	b.topicLog.EnterFormat()
 	b.limits.RaiseOldTopicDefault()
 	tablehook.Of(b.table).Upgrade()
@@ -76,7 +76,7 @@ func (b *Broker) enterFormat4() {
 func (b *Broker) enterFormat5() {
 	b.entry.Format = wire.Format5
 	tablehook.Of(b.table).CompactSnapshots()
-	b.letBareTicketsRunOut()
+	b.revocations.LetBareTicketsRunOut()
 	b.doubtUncountedJumps()
 	b.topicLog.EnterFormat()
 	b.beginDating()

@@ -13,14 +13,8 @@ import (
 
 // News returns the commit number of the latest event that an edge must hear of
 // before its commands run again: a revocation, or a position made or deleted.
-func (b *Broker) News() wire.Commit { return max(b.topicLog.PositionsChanged(), b.revocations.newest) }
-
-// uncheckedRevocation reports whether the running command's credential was
-// revoked later than its edge knew of. Only an edge can tell which certificate
-// sent it, so it does not run. If its sender is still welcome, it tries again.
-func (b *Broker) uncheckedRevocation() bool {
-	cmd, r := &b.entry.Command, &b.revocations
-	return cmd.Heard < r.newest && b.entry.Format >= wire.Format2 && r.latest[cmd.Key].commit > cmd.Heard
+func (b *Broker) News() wire.Commit {
+	return max(b.topicLog.PositionsChanged(), b.revocations.Newest())
 }
 
 // putOff answers a client's command with retry_later, and does not run it.

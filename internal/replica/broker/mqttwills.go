@@ -12,7 +12,7 @@ import (
 // This file joins package presence to the rest of the state.
 
 func (b mqttHost) IsRevoked(key *wire.Key, will *wire.MQTTWill) bool {
-	return wire.IsRevoked(will.Issued, will.Precedents, b.revocations.latest[*key].before)
+	return wire.IsRevoked(will.Issued, will.Precedents, b.revocations.Before(key))
 }
 
 // renewMQTTLease runs a wire.KindMQTTLease.

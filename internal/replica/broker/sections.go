@@ -7,6 +7,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/limits"
 	"corvale.example/harrowgate/internal/replica/lineage"
+	"corvale.example/harrowgate/internal/replica/revocations"
 	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
@@ -35,7 +36,7 @@ var sections = []section{
 	sectionOf(topicLogOf, topiclog.DiscardsSection),
 	writersSection,
 	sectionOf(topicLogOf, topiclog.DeletionsSection),
-	unnamedSection,
+	sectionOf(revocationsOf, revocations.UnnamedSection),
 	sectionOf(lineageOf, lineage.UnsureSection),
 	sectionOf(lineageOf, lineage.RestoresSection),
 	timingSection,
@@ -138,3 +139,5 @@ func limitsOf(b *Broker) *limits.Table { return b.limits }
 func lineageOf(b *Broker) *lineage.Table { return b.lineage }
 
 func topicLogOf(b *Broker) *topiclog.State { return b.topicLog }
+
+func revocationsOf(b *Broker) *revocations.Table { return b.revocations }

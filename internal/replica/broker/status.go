@@ -69,7 +69,7 @@ func (b *Broker) Stats() Stats {
 	return Stats{
 		Format: b.entry.Format, Op: b.entry.Op, Commit: b.entry.Commit, Time: b.entry.Time, Digest: b.Digest(), Limits: b.limits.Current(),
 		Full: b.table.Frozen(), Table: table, Tables: b.Gauges(), FewMakeManyTopics: topics.FewMakeManyTopics, MQTTSessions: b.mqtt.Len(),
-		Topics: counts.Topics, Consumers: counts.Positions, Revocations: len(b.revocations.latest), Register: topics.Register,
+		Topics: counts.Topics, Consumers: counts.Positions, Revocations: b.revocations.Len(), Register: topics.Register,
 		Floor: b.Floor(), RetainedBytes: int64(b.topicLog.RetainedBytes()), RetainedAge: topics.RetainedAge, Pin: topics.Pin,
 		KeptRecords: topics.KeptRecords, KeptBytes: topics.KeptBytes,
 		PendingBytes: len(b.pending.items), Mismatches: b.mismatches, Malformed: b.entry.Malformed,
@@ -90,6 +90,6 @@ type Credential struct {
 func (b *Broker) Inspect(name string) Credential {
 	key := wire.KeyOf(name)
 	return Credential{
-		Record: b.table.Inspect(key), Commit: b.entry.Commit, LastTag: b.lastTag(&key), RevokedBefore: b.revocations.latest[key].before, MQTT: b.mqtt.Remembers(&key),
+		Record: b.table.Inspect(key), Commit: b.entry.Commit, LastTag: b.lastTag(&key), RevokedBefore: b.revocations.Before(&key), MQTT: b.mqtt.Remembers(&key),
 	}
 }

@@ -19,7 +19,7 @@ func (h topicsHost) Ownership() wire.Ownership   { return h.b.splits.Ownership }
 func (h topicsHost) KeepsLogForSplit() bool      { return h.b.lineups.Branched() }
 func (h topicsHost) Credentials() int            { return max(h.b.table.Remembered(), h.b.table.Len()) }
 func (h topicsHost) TopicsExplainedAtSplit() int { return h.b.pruning.explained }
-func (h topicsHost) SenderMayBeRevoked() bool    { return h.b.uncheckedRevocation() }
+func (h topicsHost) SenderMayBeRevoked() bool    { return h.b.revocations.SenderMayBeRevoked() }
 
 func (h topicsHost) Discarded(prefix string, through wire.Commit) {
 	h.b.fates.StartReview()
@@ -27,8 +27,7 @@ func (h topicsHost) Discarded(prefix string, through wire.Commit) {
 }
 
 func (h topicsHost) EndsHold(gateway string, issued uint64) bool {
-	key := wire.KeyOf(gateway)
-	return issued < h.b.revocations.latest[key].before && !h.b.unnamed[key]
+	return h.b.revocations.EndsHold(gateway, issued)
 }
 
 // LacksSubscription reports whether a position is that of a consumer's subscription which no session

@@ -1,9 +1,11 @@
 package broker
 
 import (
+	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/limits"
 	"corvale.example/harrowgate/internal/replica/lineage"
+	"corvale.example/harrowgate/internal/replica/revocations"
 	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
@@ -86,3 +88,18 @@ var (
 func LackingNames(group int, has, wanted []Name) []Name {
 	return topiclog.LackingNames(group, has, wanted)
 }
+
+// From package revocations.
+type (
+	Revocations = revocations.List
+	Tickets     = revocations.Tickets
+)
+
+// From package revocations.
+const (
+	ForGood        = revocations.ForGood
+	RevocationLead = revocations.MaxLead
+)
+
+// NamesOf is revocations.NamesOf.
+func NamesOf(list []wire.Revocation) map[wire.Key]string { return revocations.NamesOf(list) }

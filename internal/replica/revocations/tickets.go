@@ -1,4 +1,4 @@
-package broker
+package revocations
 
 import (
 	"time"
@@ -16,33 +16,33 @@ type Tickets struct {
 }
 
 // Tickets returns the present state.
-func (b *Broker) Tickets() Tickets {
-	switch r := &b.revocations; {
-	case b.entry.Format < wire.Format5:
-		return Tickets{r.edge, tickets.SealBare}
-	case b.entry.Time < r.bareUntil:
-		return Tickets{r.edge, tickets.OpenBare}
+func (t *Table) Tickets() Tickets {
+	switch {
+	case t.entry.Format < wire.Format5:
+		return Tickets{t.edge, tickets.SealBare}
+	case t.entry.Time < t.bareUntil:
+		return Tickets{t.edge, tickets.OpenBare}
 	default:
-		return Tickets{r.edge, tickets.MixedOnly}
+		return Tickets{t.edge, tickets.MixedOnly}
 	}
 }
 
-// letBareTicketsRunOut keeps an upgrade to format 5 from ending the fleet's tickets.
-func (b *Broker) letBareTicketsRunOut() {
-	if b.entry.LastRecord > 0 {
-		b.revocations.bareUntil = b.entry.Time + tickets.LongestTicket*time.Second
+// LetBareTicketsRunOut keeps an upgrade to format 5 from ending the fleet's tickets.
+func (t *Table) LetBareTicketsRunOut() {
+	if t.entry.LastRecord > 0 {
+		t.bareUntil = t.entry.Time + tickets.LongestTicket*time.Second
 	}
 }
 
 // endTicketKeys ends those that a node knew whose certificates have just been revoked.
-func (b *Broker) endTicketKeys(v wire.Revocation, name []byte) {
-	switch r := &b.revocations; {
+func (t *Table) endTicketKeys(v wire.Revocation, name []byte) {
+	switch {
 	case edgeName.Match(name) && v.IssuedBefore != ForGood: // one that is merely removed has not been stolen
-		r.edge = b.entry.At
+		t.edge = t.entry.At
 	case !firstGroupName.Match(name):
-	case b.entry.Format == wire.Format4:
-		r.edge = b.entry.At
+	case t.entry.Format == wire.Format4:
+		t.edge = t.entry.At
 	default:
-		r.bareUntil = 0
+		t.bareUntil = 0
 	}
 }
