@@ -52,7 +52,7 @@ func (b *Broker) audit() error {
 		b.entry.Malformed++
 		return fmt.Errorf("%w: an audit record of %d bytes, after %d commands", wire.ErrMalformed, len(description), count)
 	}
-	date := b.date().UTC()
+	date := b.dates.Date().UTC()
 	payload := fmt.Appendf(nil, `{"time":"%s","refused":%t,%s`, date.Format("2006-01-02T15:04:05.000Z"), t.refusedAt >= at-count, members)
 	t.add(auditRecord(at, t.next, date, bytes.Clone(cmd.Name), payload))
 	b.entry.Fold(xxh3.Hash(payload), uint64(at))

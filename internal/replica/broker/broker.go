@@ -19,6 +19,7 @@ import (
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/answer"
 	"corvale.example/harrowgate/internal/replica/apply"
+	"corvale.example/harrowgate/internal/replica/dates"
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/fates"
 	"corvale.example/harrowgate/internal/replica/limits"
@@ -28,6 +29,7 @@ import (
 	"corvale.example/harrowgate/internal/replica/mqttsessions"
 	"corvale.example/harrowgate/internal/replica/retained"
 	"corvale.example/harrowgate/internal/replica/revocations"
+	"corvale.example/harrowgate/internal/replica/tags"
 	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/internal/replica/vsr"
 	"corvale.example/harrowgate/session"
@@ -63,8 +65,8 @@ type state struct {
 	revocations *revocations.Table
 	bindings    bindings
 	directory   directory.Directory
-	tags        tags
-	dates       dates
+	tags        *tags.Table
+	dates       *dates.Clock
 	mqtt        mqttsessions.Table
 	lastValues  retained.Table // MQTT's retained messages
 	trail       auditTrail
@@ -81,7 +83,7 @@ type state struct {
 // visible is the state after the last whole entry, as other goroutines see it.
 type visible struct {
 	view  logread.View // but for the fields that Decoder.View adds
-	dates dates
+	dates dates.Calendar
 }
 
 // empty returns a broker whose tables are joined to each other, and have nothing in them.
@@ -91,6 +93,8 @@ func empty() *Broker {
 	b.limits = limits.NewTable(b.entry)
 	b.lineage = lineage.NewTable(b.entry)
 	b.revocations = revocations.NewTable(b.entry)
+	b.dates = dates.NewClock(b.entry, b.lineage)
+	b.tags = tags.NewTable(b.entry, b.limits, b.dates)
 	b.topicLog = topiclog.New(b.entry, b.limits, b.lineage, topicsHost{b}, &b.scouting.latch)
 	return b
 }
@@ -228,7 +232,7 @@ func (b *Broker) command(part *Part) {
 // publish shows the present state to other goroutines. The caller holds b.mu.
 func (b *Broker) publish() {
 	v := &b.visible.view
-	*v, b.visible.dates = b.topicLog.View(), b.dates
+	*v, b.visible.dates = b.topicLog.View(), b.dates.Calendar()
 	v.Op, v.Commit, v.Ownership = b.entry.Op, b.entry.Commit, b.splits.Ownership
 	v.Skips, v.Views, v.Trail = b.lineage.Skips(), b.lineage.Views(), b.trail.Trail
 }

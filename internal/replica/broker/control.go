@@ -161,7 +161,7 @@ func (b *Broker) control() error {
 		b.setTiming(cmd.Kind, c.U64())
 		return nil
 	case cmd.Kind == kindLead && b.entry.Format >= wire.Format3 && c.Len() == 8:
-		b.setLead(int64(c.U64()))
+		b.dates.SetLead(int64(c.U64()))
 		return nil
 	case cmd.Kind == kindBranch && b.entry.Format >= wire.Format4 && c.Len() == 16:
 		b.lineage.Branch(wire.Commit(c.U64()), wire.Commit(c.U64()))

@@ -33,7 +33,7 @@ func (d *Decoder) View() logread.View {
 	d.broker.mu.Lock()
 	defer d.broker.mu.Unlock()
 	view, dates := d.broker.visible.view, &d.broker.visible.dates
-	view.Holds, view.Falls, view.Dated, view.Peak = d.holdsShare, dates.falls, dates.earliest(), dates.peak(view.Gone)
+	view.Holds, view.Falls, view.Dated, view.Peak = d.holdsShare, dates.Falls(), dates.Earliest(), dates.Peak(view.Gone)
 	return view
 }
 
@@ -48,7 +48,7 @@ func (d *Decoder) holdsShare(read *wire.Fetch) bool {
 func (d *Decoder) Time(e *vsr.Entry) (int64, bool) {
 	d.broker.mu.Lock()
 	defer d.broker.mu.Unlock()
-	return d.broker.visible.dates.of(e), e.Kind == vsr.KindBatch
+	return d.broker.visible.dates.Of(e), e.Kind == vsr.KindBatch
 }
 
 // Decode implements logread.Decoder.

@@ -21,7 +21,7 @@ func (b *Broker) enterFormat(format wire.Format) {
 		b.topicLog.AwaitRegister()
 	}
 	if b.entry.Format >= wire.Format2 && b.entry.Format < wire.Format5 && format >= wire.Format6 { // format 1 had no deadlines
-		b.allowForUpgradeStop()
+		b.dates.AllowForUpgradeStop()
 	}
 	if b.entry.Format < wire.Format2 && format >= wire.Format2 {
 		b.enterFormat2()
@@ -47,7 +47,7 @@ func (b *Broker) enterFormat(format wire.Format) {
 // It carries the state of format 1 over to the new rules.
 func (b *Broker) enterFormat2() {
 	b.entry.Format = wire.Format2
-	b.tags.began = b.entry.Commit
+	b.tags.BeginKeeping()
 	b.revocations.SettleOldDates()
 	b.topicLog.EnterFormat()
 	b.limits.RaiseOldTopicDefault()
@@ -77,9 +77,9 @@ func (b *Broker) enterFormat5() {
 	b.entry.Format = wire.Format5
 	tablehook.Of(b.table).CompactSnapshots()
 	b.revocations.LetBareTicketsRunOut()
-	b.doubtUncountedJumps()
+	b.dates.DoubtUncountedJumps()
 	b.topicLog.EnterFormat()
-	b.beginDating()
+	b.tags.BeginDating()
 	b.anchors.since = b.entry.Commit
 	b.entry.Fold(uint64(b.entry.Format), uint64(b.entry.Commit))
 }

@@ -73,7 +73,7 @@ func (b *Broker) Gauges() capacity.Gauges {
 	gauges := capacity.Gauges{
 		capacity.Receipts:  b.limits.Gauge(capacity.Receipts, b.table.Remembered()),
 		capacity.Topics:    b.limits.Gauge(capacity.Topics, counts.Topics),
-		capacity.Tags:      b.limits.Gauge(capacity.Tags, b.tags.last.Len()),
+		capacity.Tags:      b.limits.Gauge(capacity.Tags, b.tags.Len()),
 		capacity.Positions: b.limits.Gauge(capacity.Positions, counts.Positions),
 		capacity.Holds:     b.limits.Gauge(capacity.Holds, counts.Holds),
 	}

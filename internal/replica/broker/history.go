@@ -67,7 +67,7 @@ func (b *Broker) historyCommand() (err error) {
 		b.entry.Malformed++
 		return fmt.Errorf("%w: a command of kind %d with a body of %d bytes", wire.ErrMalformed, cmd.Kind, len(cmd.Body))
 	}
-	b.lineage.EndCommand(b.date())
+	b.lineage.EndCommand(b.dates.Date())
 	return err
 }
 

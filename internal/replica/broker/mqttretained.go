@@ -35,7 +35,7 @@ func (b mqttHost) Date() int64 {
 	if b.entry.Format < wire.Format6 {
 		return 0
 	}
-	return b.date().UnixNano()
+	return b.dates.Date().UnixNano()
 }
 
 // listRetained answers a wire.KindMQTTRetained.

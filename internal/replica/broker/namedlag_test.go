@@ -19,7 +19,7 @@ func TestLagsAreOfConsumersWithUnreadRecords(t *testing.T) {
 		p.now += time.Minute
 		p.put(t, "meters/1")
 	}
-	lags := p.Lags(p.date().Add(time.Hour))() // in which nothing is logged
+	lags := p.Lags(p.dates.Date().Add(time.Hour))() // in which nothing is logged
 	if len(lags) != 2 || lags[0].Name != "billing" || lags[0].Time < 70*time.Minute || lags[0].Time > 73*time.Minute || lags[0].Bytes == 0 || lags[1] != (Lag{Name: "alarms"}) {
 		t.Errorf("the lags are %+v", lags)
 	}

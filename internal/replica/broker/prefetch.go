@@ -114,11 +114,7 @@ func (b *Broker) prefetchGroup() {
 		a.guesses = b.topicLog.Prefetcher().Guess(a.guesses[:0], a.topics[a.guessed:][:writes])
 	}
 	b.topicLog.Prefetcher().SavedTopics(a.guesses)
-	if b.entry.Format >= wire.Format5 {
-		b.tags.last.PrefetchInPlace(&a.tags)
-	} else {
-		b.tags.last.Prefetch(&a.tags)
-	}
+	b.tags.Prefetch(&a.tags)
 	if slices.Contains(a.guesses, 0) {
 		for i := range a.group {
 			b.topicLog.Prefetcher().Maker(&a.group[i].Command.Key)

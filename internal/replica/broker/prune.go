@@ -63,9 +63,9 @@ func (b *Broker) prune() {
 	}
 	var done bool
 	p := &b.pruning
-	switch last, hooks := &b.tags.last, tablehook.Of(b.table); p.stage {
+	switch hooks := tablehook.Of(b.table); p.stage {
 	case pruneTags:
-		done = flat.Sift(&p.sieve, last, pruneStep, func(r flat.Ref) bool { return b.hasLeft(last.KeyAt(r), uint64(last.At(r).commit)) }, last.Remove)
+		done = b.tags.Sift(&p.sieve, pruneStep, b.hasLeft)
 	case pruneMQTT:
 		done = b.mqtt.Sift(&p.sieve, pruneStep, b.seatHasLeft)
 	case pruneReceipts:
@@ -76,7 +76,7 @@ func (b *Broker) prune() {
 	if done {
 		p.stage = (p.stage + 1) % (pruneVouchers + 1)
 	}
-	b.entry.Fold(uint64(b.tags.last.Len())<<8|uint64(p.stage), uint64(b.mqtt.Len()))
+	b.entry.Fold(uint64(b.tags.Len())<<8|uint64(p.stage), uint64(b.mqtt.Len()))
 }
 
 // hasLeft reports whether another group surely owns the credential with a key, which was used here at a commit number.

@@ -6,7 +6,6 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/question"
 	"corvale.example/harrowgate/internal/proto/wire"
-	"corvale.example/harrowgate/internal/replica/tagruns"
 )
 
 // answerStep is how many gateways one call of Answer looks up, since applying waits for it.
@@ -22,26 +21,22 @@ func (b *Broker) Answer(group int, q *question.Question, a *question.Answer) (co
 		a.WentBack = new(time.Unix(0, int64(l.DoubtedUntil())).UTC())
 	}
 	if q.Tag != 0 {
-		a.Tag = b.hasTag(q.Key(0), q.Tag, a.WentBack != nil)
+		a.Tag = b.tags.Has(sessions{b}, q.Key(0), q.Tag, a.WentBack != nil)
 		return true, nil
 	}
 	var lookups flat.Lookups
-	t, from := &b.tags, len(a.Stored)/4
+	from := len(a.Stored) / 4
 	end := min(from+answerStep, q.Count())
 	for i := from; i < end; i++ {
 		if i%groupSize == 0 {
 			for ahead := i; ahead < min(i+groupSize, end); ahead++ {
 				lookups.Add(q.Key(ahead))
 			}
-			t.last.PrefetchInPlace(&lookups)
+			b.tags.Prefetch(&lookups)
 		}
-		var second uint32
-		if ref := t.last.Find(q.Key(i)); ref != 0 {
-			second = t.last.At(ref).stored
-		}
-		a.Stored = le.AppendUint32(a.Stored, second)
+		a.Stored = le.AppendUint32(a.Stored, b.tags.LastStored(q.Key(i)))
 	}
-	a.Unlisted, a.Date = t.unlisted, time.Unix(int64(b.second()), 0).UTC()
+	a.Unlisted, a.Date = b.tags.Unlisted(), time.Unix(int64(b.dates.Second()), 0).UTC()
 	return end == q.Count(), nil
 }
 
@@ -59,30 +54,6 @@ func (b *Broker) mayAnswer(group int, q *question.Question) error {
 		return question.ErrSplit
 	}
 	return nil
-}
-
-func (b *Broker) hasTag(key *wire.Key, tag uint64, wentBack bool) *question.TagAnswer {
-	var w writer
-	if ref := b.tags.last.Find(key); ref != 0 {
-		w = *b.tags.last.At(ref)
-	}
-	if w.stored == 0 {
-		w.runs = b.firstRuns(key, w.tag)
-	}
-	a := &question.TagAnswer{Tag: tag, Stored: question.Unknown, Unordered: w.runs.Unordered()}
-	switch has := w.runs.Has(w.tag, tag); {
-	case has == tagruns.Stored:
-		a.Stored = question.Yes
-	case has == tagruns.TooLow:
-		a.Why = question.TooOld
-	case has == tagruns.Blurred:
-		a.Why = question.Untracked
-	case wentBack:
-		a.Why = question.WentBack
-	default:
-		a.Stored = question.No
-	}
-	return a
 }
 
 // NewestRecords captures the topics for a question about a prefix. The capture is cheap, and
@@ -106,10 +77,6 @@ func (b *Broker) NewestRecords(group int, q *question.Question) (list func(*ques
 
 // LastFall returns the question.Answer.Fell for a question about a time.
 func (b *Broker) LastFall(group int, q *question.Question) (after wire.Commit, _ error) {
-	for _, e := range b.dates.eras {
-		if int64(e.clock-e.lead) < q.Before {
-			after = e.after
-		}
-	}
-	return after, b.mayAnswer(group, q)
+	calendar := b.dates.Calendar()
+	return calendar.LastEraBefore(q.Before), b.mayAnswer(group, q)
 }

@@ -18,7 +18,7 @@ func AppendRevokeKey(dst []byte, r wire.Revocation, name string) []byte {
 
 // revoke runs an operator's revocation.
 func (b *Broker) revoke(v wire.Revocation, name []byte) error {
-	named, err := b.revocations.Revoke(v, name, b.date())
+	named, err := b.revocations.Revoke(v, name, b.dates.Date())
 	if named {
 		b.endHold(v, name)
 	}

@@ -30,7 +30,7 @@ type scouting struct {
 func (b *Broker) beginScouted() {
 	s := &b.scouting
 	tablehook.Of(b.table).SetLatch(&s.latch)
-	b.tags.last.Latch = &s.latch
+	b.tags.SetLatch(&s.latch)
 	if !s.on && b.table.Remembered()+b.topicLog.TopicCount() >= scoutFrom {
 		s.latch.Close()
 		s.on = true
@@ -78,7 +78,7 @@ func (b *Broker) scoutCredentials(group []apply.Step) {
 	for i, ref := range refs[:r] {
 		registering[i].ReceiptHint = ref
 	}
-	b.tags.last.Scout(refs[:], tags[:t], false)
+	b.tags.Scout(refs[:], tags[:t])
 	for i, ref := range refs[:t] {
 		tagging[i].TagHint = ref
 	}

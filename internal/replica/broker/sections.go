@@ -5,9 +5,11 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
+	"corvale.example/harrowgate/internal/replica/dates"
 	"corvale.example/harrowgate/internal/replica/limits"
 	"corvale.example/harrowgate/internal/replica/lineage"
 	"corvale.example/harrowgate/internal/replica/revocations"
+	"corvale.example/harrowgate/internal/replica/tags"
 	"corvale.example/harrowgate/internal/replica/topiclog"
 )
 
@@ -27,9 +29,9 @@ func sectionOf[T any](table func(*Broker) T, s checkpoint.Section[T]) section {
 // in the state struct, which Replace swaps as a whole.
 var sections = []section{
 	joined("changes", sectionOf(limitsOf, limits.ChangeSection), sectionOf(topicLogOf, topiclog.ChangesSection)),
-	tagsSection,
+	sectionOf(tagsOf, tags.Section),
 	sectionOf(topicLogOf, topiclog.ReleaseSection),
-	datesSection,
+	sectionOf(datesOf, dates.ErasSection),
 	sectionOf(lineageOf, lineage.SkipsSection),
 	sectionOf(topicLogOf, topiclog.FollowsSection),
 	mqttSection,
@@ -39,8 +41,8 @@ var sections = []section{
 	sectionOf(revocationsOf, revocations.UnnamedSection),
 	sectionOf(lineageOf, lineage.UnsureSection),
 	sectionOf(lineageOf, lineage.RestoresSection),
-	timingSection,
-	upgradeJumpSection,
+	sectionOf(datesOf, dates.TimingSection),
+	sectionOf(datesOf, dates.UpgradeJumpSection),
 	sectionOf(lineageOf, lineage.ViewsSection),
 	directorySection,
 	auditSection,
@@ -141,3 +143,7 @@ func lineageOf(b *Broker) *lineage.Table { return b.lineage }
 func topicLogOf(b *Broker) *topiclog.State { return b.topicLog }
 
 func revocationsOf(b *Broker) *revocations.Table { return b.revocations }
+
+func datesOf(b *Broker) *dates.Clock { return b.dates }
+
+func tagsOf(b *Broker) *tags.Table { return b.tags }

@@ -62,11 +62,11 @@ func TestEachSideOfASplitDropsOnlyTheOthersGateways(t *testing.T) {
 			if err != nil || entries > 20 {
 				t.Fatalf("after %d entries: %v", entries, err)
 			}
-			before := p.tags.last.Len()
+			before := p.tags.Len()
 			p.commitEntry(nil)
 			twin.Apply(p.log.entries[len(p.log.entries)-1], nil)
 			requireSameState(t, p.Broker, twin)
-			if dropped := before - p.tags.last.Len(); dropped > pruneStep {
+			if dropped := before - p.tags.Len(); dropped > pruneStep {
 				t.Fatalf("one entry dropped %d tags", dropped)
 			}
 		}

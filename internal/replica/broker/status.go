@@ -90,6 +90,6 @@ type Credential struct {
 func (b *Broker) Inspect(name string) Credential {
 	key := wire.KeyOf(name)
 	return Credential{
-		Record: b.table.Inspect(key), Commit: b.entry.Commit, LastTag: b.lastTag(&key), RevokedBefore: b.revocations.Before(&key), MQTT: b.mqtt.Remembers(&key),
+		Record: b.table.Inspect(key), Commit: b.entry.Commit, LastTag: b.tags.Last(sessions{b}, &key), RevokedBefore: b.revocations.Before(&key), MQTT: b.mqtt.Remembers(&key),
 	}
 }

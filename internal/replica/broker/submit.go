@@ -53,7 +53,7 @@ func (b *Broker) submit(out *[]byte) {
 	}
 	if out != nil {
 		if s.AsksTag {
-			o.LastTag = new(b.lastTag(key))
+			o.LastTag = new(b.tags.Last(sessions{b}, key))
 		}
 		*out = b.answers.Submit(*out, b.table, key, s, &o)
 	}
@@ -66,7 +66,7 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 		return wire.RefusedForbidden, true
 	}
 	write := &w.Submit.Writes[i]
-	if refusal := b.judgeDeadline(write.Deadline); refusal != 0 {
+	if refusal := b.dates.JudgeDeadline(write.Deadline); refusal != 0 {
 		return refusal, true
 	}
 	name := write.Topic
@@ -79,7 +79,7 @@ func (b *Broker) write(at wire.Commit, id wire.SessionID, i int) (value uint64, 
 	}
 	offset := b.topicLog.Append(ref, at)
 
-	b.noteWriter(write.Tag, at)
+	b.tags.NoteWrite(sessions{b}, write.Tag, at)
 	if write.Tag != 0 {
 		b.entry.Fold(write.Tag, uint64(at))
 	}

@@ -122,7 +122,7 @@ func TestAFarDeadlineIsTakenAfterTheUpgradesJumpAlone(t *testing.T) {
 	if _, err := p.Snapshot().WriteTo(&saved); err != nil {
 		t.Fatal(err)
 	}
-	if loaded, err := Load(&saved); err != nil || loaded.dates.timing != p.dates.timing {
+	if loaded, err := Load(&saved); err != nil || loaded.Timing() != p.Timing() || !bytes.Equal(checkpointOf(t, loaded), checkpointOf(t, p.Broker)) {
 		t.Errorf("a checkpoint does not keep the timing: %v", err)
 	}
 	jump()

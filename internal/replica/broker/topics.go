@@ -87,5 +87,5 @@ func (b *Broker) Lags(date time.Time) func() []Lag {
 	if b.entry.Clock.Unix() <= 0 {
 		return b.topicLog.Lags(0)
 	}
-	return b.topicLog.Lags(max(0, date.Sub(b.date())))
+	return b.topicLog.Lags(max(0, date.Sub(b.dates.Date())))
 }

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/dates"
 	"corvale.example/harrowgate/internal/replica/directory"
 	"corvale.example/harrowgate/internal/replica/limits"
 	"corvale.example/harrowgate/internal/replica/lineage"
@@ -103,3 +104,12 @@ const (
 
 // NamesOf is revocations.NamesOf.
 func NamesOf(list []wire.Revocation) map[wire.Key]string { return revocations.NamesOf(list) }
+
+// From package dates.
+type (
+	Leads  = dates.Leads
+	Timing = dates.Timing
+)
+
+// LeadTolerance is dates.LeadTolerance.
+const LeadTolerance = dates.LeadTolerance

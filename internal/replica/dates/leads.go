@@ -1,4 +1,4 @@
-package broker
+package dates
 
 import (
 	"sort"
@@ -18,8 +18,8 @@ type LeadAfter struct {
 }
 
 // Leads returns those of the entries that have been applied.
-func (b *Broker) Leads() (leads Leads) {
-	for _, e := range b.dates.eras {
+func (c *Clock) Leads() (leads Leads) {
+	for _, e := range c.calendar.eras {
 		leads = append(leads, LeadAfter{e.after, e.lead.Milliseconds()})
 	}
 	return leads
