@@ -101,18 +101,18 @@ func fleetNumbers(cmd *wire.Command) uint64 {
 }
 
 // Registration fills in r with the submit's, and returns it.
-func (w *Step) Registration(r *session.Registration) *session.Registration {
-	s := &w.Submit
-	r.Credential, r.Abridged, r.Priority = w.Command.Key, w.Command.Packed, w.Command.Priority
-	r.Nonce, r.Since, r.Window, r.Tenure = s.Nonce, s.Since, int(s.Window), session.Tenure(s.Tenure)
-	r.Finished, r.First, r.Requests = s.Finished, s.First, len(s.Writes)
+func (s *Step) Registration(r *session.Registration) *session.Registration {
+	submit := &s.Submit
+	r.Credential, r.Abridged, r.Priority = s.Command.Key, s.Command.Packed, s.Command.Priority
+	r.Nonce, r.Since, r.Window, r.Tenure = submit.Nonce, submit.Since, int(submit.Window), session.Tenure(submit.Tenure)
+	r.Finished, r.First, r.Requests = submit.Finished, submit.First, len(submit.Writes)
 	return r
 }
 
 // Request fills in r with write i of the submit, in session id, and returns it.
-func (w *Step) Request(r *session.Request, id wire.SessionID, i int) *session.Request {
-	r.Credential, r.Session = w.Command.Key, id
-	r.Number, r.Checksum = w.Submit.First+wire.RequestNum(i), session.Checksum(w.Submit.Writes[i].Checksum)
+func (s *Step) Request(r *session.Request, id wire.SessionID, i int) *session.Request {
+	r.Credential, r.Session = s.Command.Key, id
+	r.Number, r.Checksum = s.Submit.First+wire.RequestNum(i), session.Checksum(s.Submit.Writes[i].Checksum)
 	return r
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/logread"
 )
@@ -42,20 +43,20 @@ type auditTrail struct {
 	refusedAt wire.Commit
 }
 
-// audit runs a command of kindAudit.
-func (b *Broker) audit() error {
-	cmd, at, t := &b.entry.Command, b.entry.At, &b.trail
+// record runs a command of kindAudit.
+func (t *auditTrail) record(entry *apply.Entry, date time.Time) error {
+	cmd, at := &entry.Command, entry.At
 	c := wire.NewCursor(cmd.Body)
 	count, description := wire.Commit(c.U16()), c.Rest()
 	members, isObject := bytes.CutPrefix(description, []byte("{"))
-	if !isObject || len(description) > MaxAuditText || count > at-b.entry.Commit-1 {
-		b.entry.Malformed++
+	if !isObject || len(description) > MaxAuditText || count > at-entry.Commit-1 {
+		entry.Malformed++
 		return fmt.Errorf("%w: an audit record of %d bytes, after %d commands", wire.ErrMalformed, len(description), count)
 	}
-	date := b.dates.Date().UTC()
+	date = date.UTC()
 	payload := fmt.Appendf(nil, `{"time":"%s","refused":%t,%s`, date.Format("2006-01-02T15:04:05.000Z"), t.refusedAt >= at-count, members)
 	t.add(auditRecord(at, t.next, date, bytes.Clone(cmd.Name), payload))
-	b.entry.Fold(xxh3.Hash(payload), uint64(at))
+	entry.Fold(xxh3.Hash(payload), uint64(at))
 	return nil
 }
 

@@ -3,6 +3,7 @@ package broker
 import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
@@ -55,10 +56,10 @@ func (b *Broker) Bound(n Binding) (own, taken bool) {
 }
 
 // bind runs a command of kindBind, whose body has bindSize bytes.
-func (b *Broker) bind() {
-	cmd, table := &b.entry.Command, &b.bindings.byName
+func (t *bindings) bind(entry *apply.Entry) {
+	cmd, table := &entry.Command, &t.byName
 	n := Binding{From: le.Uint64(cmd.Body), Issued: le.Uint64(cmd.Body[8:]), Device: [16]byte(cmd.Body[16:])}
-	if own, taken := b.bindings.judge(&cmd.Key, n); own || taken {
+	if own, taken := t.judge(&cmd.Key, n); own || taken {
 		return
 	}
 	ref := table.Find(&cmd.Key)
@@ -67,7 +68,7 @@ func (b *Broker) bind() {
 	}
 	if ref != 0 {
 		*table.Edit(ref) = bound{n.Device, n.Issued}
-		b.entry.Fold(flat.Hash(&cmd.Key), flat.Mix(flat.Hash(&n.Device), n.Issued))
+		entry.Fold(flat.Hash(&cmd.Key), flat.Mix(flat.Hash(&n.Device), n.Issued))
 	}
 }
 

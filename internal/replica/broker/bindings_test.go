@@ -25,7 +25,7 @@ func TestTheFirstDeviceKeepsANameUntilItIsReadmitted(t *testing.T) {
 		if _, err := b.entry.Command.Next(AppendBind(nil, c.Binding)); err != nil {
 			t.Fatal(err)
 		}
-		b.bind()
+		b.bindings.bind(b.entry)
 		b.entry.Step = nil
 		var saved bytes.Buffer
 		_, err := b.Snapshot().WriteTo(&saved)

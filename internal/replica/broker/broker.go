@@ -192,13 +192,13 @@ func (b *Broker) command(part *Part) {
 	case kind >= wire.KindSubmit && kind <= wire.KindPosition && b.revocations.SenderMayBeRevoked():
 		b.putOff(out)
 	case kind == wire.KindSubmit && w.WellFormed:
-		b.sampleWriter()
-		b.noteAnchor()
+		b.writers.sample(b.entry, b.topicLog.RetainedBytes(), b.Floor())
+		b.anchors.note(b.entry)
 		b.submit(out)
 	case kind == wire.KindClose:
 		b.close(out)
 	case kind == wire.KindBarrier && b.entry.Format >= wire.Format2:
-		b.barrier(out)
+		barrier(out, b.entry.At)
 	case kind == wire.KindMQTTExpired && b.entry.Format >= wire.Format4:
 		b.mqttExpired(out)
 	case kind == wire.KindMQTTPositions && b.entry.Format >= wire.Format5:

@@ -180,10 +180,10 @@ func (b *Broker) control() error {
 	case cmd.Kind >= kindPlanSplit && cmd.Kind <= kindAdoptMap && b.entry.Format >= wire.Format5:
 		return b.splitCommand()
 	case cmd.Kind == kindBind && b.entry.Format >= wire.Format6 && c.Len() == bindSize:
-		b.bind()
+		b.bindings.bind(b.entry)
 		return nil
 	case cmd.Kind == kindAudit && b.entry.Format >= wire.Format5:
-		return b.audit()
+		return b.trail.record(b.entry, b.dates.Date())
 	case cmd.Kind > kindDisown:
 		b.stopAtUnknown()
 		return b.err

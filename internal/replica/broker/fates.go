@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/fates"
 	"corvale.example/harrowgate/internal/replica/topiclog"
@@ -21,14 +22,14 @@ const (
 )
 
 // fleetCall returns the running command, if it is a fleet request.
-func (b *Broker) fleetCall() (call fates.Call, wellFormed bool) {
-	call = fates.Call{FleetRequest: new(wire.FleetRequest), Sender: b.entry.Command.Name, At: b.entry.At, Format: b.entry.Format}
-	return call, call.Decode(b.entry.Command.Body) == nil
+func fleetCall(entry *apply.Entry) (call fates.Call, wellFormed bool) {
+	call = fates.Call{FleetRequest: new(wire.FleetRequest), Sender: entry.Command.Name, At: entry.At, Format: entry.Format}
+	return call, call.Decode(entry.Command.Body) == nil
 }
 
 // fleetRequest runs a command of wire.KindFleet.
 func (b *Broker) fleetRequest(out *[]byte) {
-	call, wellFormed := b.fleetCall()
+	call, wellFormed := fleetCall(b.entry)
 	if !wellFormed {
 		b.entry.SkipMalformed(out)
 		return
@@ -40,7 +41,7 @@ func (b *Broker) fleetRequest(out *[]byte) {
 	case b.revocations.SenderMayBeRevoked():
 		result = wire.RetryLater
 	case call.Op == wire.FleetSend:
-		b.sampleWriter()
+		b.writers.sample(b.entry, b.topicLog.RetainedBytes(), b.Floor())
 		result, reason = b.fates.Send(call, max(leastFleetBytes, b.limits.Current().KeepBytes/4), func() string { return b.storePart(&call.Part) })
 	case call.Op == wire.FleetCancel:
 		result, reason = b.fates.Cancel(call)
@@ -62,17 +63,17 @@ func (b *Broker) answerFleet(dst []byte, call fates.Call, result wire.Result, re
 		a.Data = append(a.Data, "; if it was sent in the time that a salvage has lost, gateways may have had it"...)
 	}
 	if a.Result == wire.OK && call.Op == wire.FleetSend && len(dst) <= mostPageBytes {
-		a.Data = b.unknownRecipients(&call.Part).Data()
+		a.Data = unknownRecipients(&call.Part, b.topicLog.Follows).Data()
 	}
 	return a.Append(dst)
 }
 
-func (b *Broker) unknownRecipients(p *wire.FleetPart) *wire.UnknownRecipients {
+func unknownRecipients(p *wire.FleetPart, follows func(gateway string, topic []byte) bool) *wire.UnknownRecipients {
 	var unknown wire.UnknownRecipients
 	var topic []byte
 	for _, name := range p.Names.All() {
 		topic = p.Topic.AppendTopic(topic[:0], name)
-		if !b.topicLog.Follows(string(name), topic) {
+		if !follows(string(name), topic) {
 			unknown.Add(1, string(name))
 		}
 	}
@@ -87,7 +88,7 @@ func (b *Broker) storePart(p *wire.FleetPart) (refusal string) {
 	unfetched := p.Names
 	for i, name := range p.Names.All() {
 		if i%groupSize == 0 {
-			unfetched = b.prefetchRecipients(&p.Topic, unfetched)
+			unfetched = prefetchRecipients(b.topicLog.Prefetcher(), &p.Topic, unfetched)
 		}
 		topic, before := p.Topic.AppendTopic(space[:0], name), b.topicLog.TopicCount()
 		if refs[i] = b.topicLog.TopicFor(topic, 0); refs[i] == 0 {
@@ -167,13 +168,13 @@ func (b *Broker) handOver(out *[]byte) {
 // on a full disk, which that helps to empty, and an operator to call one off.
 func (b *Broker) appraiseFleet() Use {
 	if b.entry.Command.Kind == wire.KindFleet {
-		if call, wellFormed := b.fleetCall(); wellFormed && call.Op == wire.FleetCancel {
+		if call, wellFormed := fleetCall(b.entry); wellFormed && call.Op == wire.FleetCancel {
 			return Unblocks
 		}
 		return SomeUse
 	}
 	list := wire.HandOver(b.entry.Command.Body)
-	if reports, changes := b.reportsRead(); changes {
+	if reports, changes := reportsRead(b.entry, &b.fates); changes {
 		return Frees
 	} else if reports {
 		return NoUse
@@ -187,25 +188,25 @@ func (b *Broker) appraiseFleet() Use {
 }
 
 // reportsRead says whether the running command only reports a gateway's HTTPS read, and whether that would change anything.
-func (b *Broker) reportsRead() (reports, changes bool) {
-	if b.entry.Command.Kind != wire.KindHandOver {
+func reportsRead(entry *apply.Entry, commands *fates.Table) (reports, changes bool) {
+	if entry.Command.Kind != wire.KindHandOver {
 		return false, false
 	}
-	list := wire.HandOver(b.entry.Command.Body)
-	if skipped, ok := list.Skipped(b.entry.Format); ok {
-		return true, b.fates.WouldSkip(skipped)
+	list := wire.HandOver(entry.Command.Body)
+	if skipped, ok := list.Skipped(entry.Format); ok {
+		return true, commands.WouldSkip(skipped)
 	}
-	note, ok := list.ListingNote(b.entry.Format)
-	return ok, ok && b.fates.WouldNote(note)
+	note, ok := list.ListingNote(entry.Format)
+	return ok, ok && commands.WouldNote(note)
 }
 
 // peekFleet answers a command of either kind that is not being logged. Only a full disk has a status answered so,
 // since that is as of the table's last change. A sender must not take that time for the present, so it waits.
 func (b *Broker) peekFleet(dst []byte) []byte {
-	if reports, changes := b.reportsRead(); reports && !changes {
+	if reports, changes := reportsRead(b.entry, &b.fates); reports && !changes {
 		return (&wire.FleetAnswer{Result: wire.OK}).Append(dst)
 	}
-	call, wellFormed := b.fleetCall()
+	call, wellFormed := fleetCall(b.entry)
 	if b.entry.Command.Kind == wire.KindFleet && wellFormed && call.Op == wire.FleetStatus && b.table.Frozen() && b.fates.Has(call.ID) && !b.revocations.SenderMayBeRevoked() {
 		return b.answerFleet(dst, call, wire.OK, "")
 	}

@@ -37,7 +37,7 @@ func (b *Broker) Lineups() lineup.State { return b.lineups }
 
 // lineupCommand runs one of the three commands above.
 func (b *Broker) lineupCommand() error {
-	err := b.changeLineups(&b.entry.Command)
+	err := changeLineups(&b.lineups, &b.splits, b.entry.Op, &b.entry.Command)
 	if errors.Is(err, wire.ErrMalformed) {
 		b.entry.Malformed++
 	}
@@ -47,27 +47,27 @@ func (b *Broker) lineupCommand() error {
 	return err
 }
 
-func (b *Broker) changeLineups(cmd *wire.Command) error {
+func changeLineups(lineups *lineup.State, splits *lineup.Splits, op vsr.Op, cmd *wire.Command) error {
 	switch {
 	case cmd.Kind == kindPlan:
 		p, err := lineup.DecodePlan(cmd.Body)
 		if err != nil {
 			return err
 		}
-		return b.lineups.Propose(p)
+		return lineups.Propose(p)
 	case cmd.Kind == kindFork:
 		number, f, err := lineup.DecodeFork(cmd.Body)
 		if err != nil {
 			return err
 		}
-		f.Op = b.entry.Op
-		return b.lineups.Begin(number, f)
+		f.Op = op
+		return lineups.Begin(number, f)
 	case len(cmd.Body) != 2:
 		return wire.ErrMalformed
-	case b.splits.HasChild(vsr.Lineup(le.Uint16(cmd.Body))):
+	case splits.HasChild(vsr.Lineup(le.Uint16(cmd.Body))):
 		return lineup.ErrTooLate
 	}
-	return b.lineups.CallOff(vsr.Lineup(le.Uint16(cmd.Body)))
+	return lineups.CallOff(vsr.Lineup(le.Uint16(cmd.Body)))
 }
 
 var lineupSection = section{

@@ -125,14 +125,3 @@ var mqttSection = section{
 	},
 	Load: func(b *Broker, d *flat.Decoder) { b.mqtt.Load(d, b.entry.Format) },
 }
-
-// seatHasLeft is hasLeft for an MQTT session. Its key differs from its credential's in the first byte, and the anchors have only the latter.
-func (b *Broker) seatHasLeft(seat *wire.Key, used uint64) bool {
-	for i := range byte(wire.MaxMQTTSeats) {
-		credential := *seat
-		if credential[0] ^= i; b.anchors.keys.Find(&credential) != 0 {
-			return b.hasLeft(&credential, used)
-		}
-	}
-	return b.hasLeft(seat, used)
-}

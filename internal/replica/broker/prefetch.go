@@ -8,6 +8,7 @@ import (
 	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/proto/wire"
 	"corvale.example/harrowgate/internal/replica/apply"
+	"corvale.example/harrowgate/internal/replica/fates"
 	"corvale.example/harrowgate/internal/replica/topiclog"
 	"corvale.example/harrowgate/internal/replica/vsr"
 )
@@ -124,22 +125,22 @@ func (b *Broker) prefetchGroup() {
 	if len(a.readers) > 0 {
 		b.topicLog.Prefetcher().Positions(a.readers)
 		a.readers = a.readers[:0]
-		b.prefetchConfirmations()
+		prefetchConfirmations(&b.fates, b.topicLog.Prefetcher())
 	}
 }
 
 // prefetchConfirmations asks for the fleet commands that the group's gateways may confirm, and for their topics.
-func (b *Broker) prefetchConfirmations() {
-	if !b.fates.Awaits() {
+func prefetchConfirmations(commands *fates.Table, topics topiclog.Prefetcher) {
+	if !commands.Awaits() {
 		return
 	}
 	hashes := make([]uint64, 0, groupSize)
-	b.fates.PrefetchConfirmations(func(topic []byte) { hashes = append(hashes, topiclog.Hash(topic)) })
-	b.topicLog.Prefetcher().Guess(make([]flat.Ref, 0, groupSize), hashes)
+	commands.PrefetchConfirmations(func(topic []byte) { hashes = append(hashes, topiclog.Hash(topic)) })
+	topics.Guess(make([]flat.Ref, 0, groupSize), hashes)
 }
 
 // prefetchRecipients asks for the topics of a fleet command's first groupSize names, and returns the other names.
-func (b *Broker) prefetchRecipients(topic *wire.Template, names wire.Names) (rest wire.Names) {
+func prefetchRecipients(topics topiclog.Prefetcher, topic *wire.Template, names wire.Names) (rest wire.Names) {
 	var space [wire.MaxTopic]byte
 	hashes, rest := make([]uint64, 0, groupSize), names
 	for i, name := range names.All() {
@@ -148,6 +149,6 @@ func (b *Broker) prefetchRecipients(topic *wire.Template, names wire.Names) (res
 		}
 		hashes, rest = append(hashes, topiclog.Hash(topic.AppendTopic(space[:0], name))), rest[1+len(name):]
 	}
-	b.topicLog.Prefetcher().Guess(make([]flat.Ref, 0, groupSize), hashes)
+	topics.Guess(make([]flat.Ref, 0, groupSize), hashes)
 	return rest
 }

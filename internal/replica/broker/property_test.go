@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -178,7 +179,7 @@ func (x *trial) read(t *rapid.T) {
 				want, wantResult = nil, wire.Truncated
 				break
 			}
-			if r.Commit > max(request.After, b.Floor()) && r.Commit <= b.entry.Commit && strings.HasPrefix(string(r.Topic), string(request.Prefix)) {
+			if r.Commit > max(request.After, b.Floor()) && r.Commit <= b.entry.Commit && bytes.HasPrefix(r.Topic, request.Prefix) {
 				want = append(want, describeRecord(r))
 			}
 		}

@@ -6,9 +6,11 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/capacity"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 	"corvale.example/harrowgate/internal/replica/fates"
+	"corvale.example/harrowgate/internal/replica/lineup"
 )
 
 // pruning is how far a group has got with dropping what a split has left to the other side. It does a little with each
@@ -62,16 +64,16 @@ func (b *Broker) prune() {
 		return
 	}
 	var done bool
-	p := &b.pruning
+	p, owners := &b.pruning, ownerTest{&b.splits, &b.anchors}
 	switch hooks := tablehook.Of(b.table); p.stage {
 	case pruneTags:
-		done = b.tags.Sift(&p.sieve, pruneStep, b.hasLeft)
+		done = b.tags.Sift(&p.sieve, pruneStep, owners.hasLeft)
 	case pruneMQTT:
-		done = b.mqtt.Sift(&p.sieve, pruneStep, b.seatHasLeft)
+		done = b.mqtt.Sift(&p.sieve, pruneStep, owners.seatHasLeft)
 	case pruneReceipts:
-		done = hooks.SiftReceipts(&p.sieve, pruneStep, b.hasLeft)
+		done = hooks.SiftReceipts(&p.sieve, pruneStep, owners.hasLeft)
 	default:
-		done = hooks.SiftVouchers(&p.sieve, pruneStep, b.hasLeft)
+		done = hooks.SiftVouchers(&p.sieve, pruneStep, owners.hasLeft)
 	}
 	if done {
 		p.stage = (p.stage + 1) % (pruneVouchers + 1)
@@ -79,13 +81,19 @@ func (b *Broker) prune() {
 	b.entry.Fold(uint64(b.tags.Len())<<8|uint64(p.stage), uint64(b.mqtt.Len()))
 }
 
+// An ownerTest tells from a credential's key whether a split has moved it to another group.
+type ownerTest struct {
+	splits  *lineup.Splits
+	anchors *anchors
+}
+
 // hasLeft reports whether another group surely owns the credential with a key, which was used here at a commit number.
-func (b *Broker) hasLeft(key *wire.Key, used uint64) bool {
-	s := &b.splits
+func (o ownerTest) hasLeft(key *wire.Key, used uint64) bool {
+	s := o.splits
 	if s.Map.SplitOf(s.Group) != nil {
-		return !s.KeepsKey(key) || b.anchors.keys.Find(key) != 0
+		return !s.KeepsKey(key) || o.anchors.keys.Find(key) != 0
 	}
-	return !s.KeepsKey(key) && !b.anchors.mayHave(key, wire.Commit(used))
+	return !s.KeepsKey(key) && !o.anchors.mayHave(key, wire.Commit(used))
 }
 
 func (p pruning) encode(e *flat.Encoder, format wire.Format) {
@@ -120,10 +128,10 @@ func (a *anchors) mayHave(key *wire.Key, used wire.Commit) bool {
 	return used <= a.since || a.keys.Find(key) != 0
 }
 
-// noteAnchor is called for each submit.
-func (b *Broker) noteAnchor() {
-	w, a := b.entry.Step, &b.anchors
-	if _, chosen := wire.ChosenGroup(w.Command.Name); !chosen && (w.Submit.MQTT == nil || w.Command.Gateway) || b.entry.Format < wire.Format5 || a.keys.Find(&w.Command.Key) != 0 {
+// note is called for each submit.
+func (a *anchors) note(entry *apply.Entry) {
+	w := entry.Step
+	if _, chosen := wire.ChosenGroup(w.Command.Name); !chosen && (w.Submit.MQTT == nil || w.Command.Gateway) || entry.Format < wire.Format5 || a.keys.Find(&w.Command.Key) != 0 {
 		return
 	}
 	if a.keys.Len() == maxAnchors {
@@ -156,4 +164,15 @@ var anchorsSection = section{
 			d.Fail("an anchor appears twice")
 		}
 	},
+}
+
+// seatHasLeft is hasLeft for an MQTT session. Its key differs from its credential's in the first byte, and the anchors have only the latter.
+func (o ownerTest) seatHasLeft(seat *wire.Key, used uint64) bool {
+	for i := range byte(wire.MaxMQTTSeats) {
+		credential := *seat
+		if credential[0] ^= i; o.anchors.keys.Find(&credential) != 0 {
+			return o.hasLeft(&credential, used)
+		}
+	}
+	return o.hasLeft(seat, used)
 }

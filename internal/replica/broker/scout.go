@@ -6,7 +6,9 @@ import (
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/base/tablehook"
 	"corvale.example/harrowgate/internal/replica/apply"
+	"corvale.example/harrowgate/internal/replica/tags"
 	"corvale.example/harrowgate/internal/replica/topiclog"
+	"corvale.example/harrowgate/session"
 )
 
 // With millions of gateways, half of applying a write is waiting for memory, and one core can wait for only a few addresses
@@ -21,7 +23,7 @@ type scouting struct {
 	latch flat.Latch // guards what follows, and which receipts, tags and topics there are
 	on    bool
 
-	// Scratch for scoutCredentials.
+	// Scratch for findCredentials.
 	receipts, tags [groupSize]uint64
 	refs           [groupSize]flat.Ref
 }
@@ -49,7 +51,7 @@ func (b *Broker) scout(a *agenda) {
 		}
 		on := s.on
 		if on {
-			b.scoutCredentials(group)
+			s.findCredentials(b.table, b.tags, group)
 			last := &group[len(group)-1]
 			a.found = scoutTopics(b.topicLog.Prefetcher(), a.found, group, a.topics[len(a.found):last.FirstTopic+len(last.Submit.Writes)])
 			a.scouted += len(group)
@@ -60,9 +62,9 @@ func (b *Broker) scout(a *agenda) {
 	}
 }
 
-func (b *Broker) scoutCredentials(group []apply.Step) {
+func (c *scouting) findCredentials(clients *session.Table, writers *tags.Table, group []apply.Step) {
 	var registering, tagging [groupSize]*apply.Step
-	receipts, tags, refs := &b.scouting.receipts, &b.scouting.tags, &b.scouting.refs
+	receipts, tags, refs := &c.receipts, &c.tags, &c.refs
 	r, t := 0, 0
 	for i := range group {
 		s := &group[i]
@@ -74,11 +76,11 @@ func (b *Broker) scoutCredentials(group []apply.Step) {
 			tagging[t], tags[t], t = s, hash, t+1
 		}
 	}
-	tablehook.Of(b.table).ScoutReceipts(refs[:], receipts[:r])
+	tablehook.Of(clients).ScoutReceipts(refs[:], receipts[:r])
 	for i, ref := range refs[:r] {
 		registering[i].ReceiptHint = ref
 	}
-	b.tags.Scout(refs[:], tags[:t])
+	writers.Scout(refs[:], tags[:t])
 	for i, ref := range refs[:t] {
 		tagging[i].TagHint = ref
 	}

@@ -112,8 +112,8 @@ func (b *Broker) close(out *[]byte) {
 }
 
 // barrier does nothing but use a commit number.
-func (b *Broker) barrier(out *[]byte) {
+func barrier(out *[]byte, at wire.Commit) {
 	if out != nil {
-		*out = answer.Barrier(*out, b.entry.At, 0)
+		*out = answer.Barrier(*out, at, 0)
 	}
 }

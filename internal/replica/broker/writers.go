@@ -6,6 +6,7 @@ import (
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
+	"corvale.example/harrowgate/internal/replica/apply"
 	"corvale.example/harrowgate/internal/replica/checkpoint"
 )
 
@@ -31,24 +32,24 @@ const (
 	leastSampleStep = 4 << 10
 )
 
-// sampleWriter counts the command that is running.
-func (b *Broker) sampleWriter() {
-	w, cmd := &b.writers, &b.entry.Command
-	if b.entry.Format < wire.Format3 {
+// sample counts the command that is running.
+func (w *writers) sample(entry *apply.Entry, retained uint64, floor wire.Commit) {
+	cmd := &entry.Command
+	if entry.Format < wire.Format3 {
 		return
 	}
 	w.due -= int64(len(cmd.Name) + len(cmd.Body))
 	if w.due >= 0 {
 		return
 	}
-	step := max(leastSampleStep, int64(b.topicLog.RetainedBytes()/samplesPerLog))
-	sample := Sample{Name: string(cmd.Name), Priority: cmd.Priority, commit: b.entry.At}
+	step := max(leastSampleStep, int64(retained/samplesPerLog))
+	sample := Sample{Name: string(cmd.Name), Priority: cmd.Priority, commit: entry.At}
 	// Uneven steps keep gateways that write in a fixed order from being always hit, or always missed.
-	for random := uint64(b.entry.At); w.due < 0; sample.Bytes += step {
-		random = flat.Mix(random, b.entry.Digest)
+	for random := uint64(entry.At); w.due < 0; sample.Bytes += step {
+		random = flat.Mix(random, entry.Digest)
 		w.due += step/2 + int64(random%uint64(step))
 	}
-	w.samples = append(w.after(b.Floor()), sample)
+	w.samples = append(w.after(floor), sample)
 }
 
 func (w *writers) after(commit wire.Commit) []Sample {

@@ -50,12 +50,11 @@ func (st *State) startFor(prefix []byte, from wire.Place) (start wire.Place, lac
 // lostSince reports whether a record of a prefix above a commit number has been released, or
 // lies within a discard. The deletion of topics under a wider prefix
 // does not count, since it does not show which records were lost.
-func (st *State) lostSince(prefix []byte, since wire.Commit) bool {
-	l := st.release.ledger
+func (l *ledger) lostSince(prefix []byte, since wire.Commit, discards *logread.Discards) bool {
 	if to := l.beneath(prefix); to != 0 && l.at(to).released > since {
 		return true
 	}
-	return st.discards.Reach(prefix) > since || slices.ContainsFunc(l.forgotten, func(f forgotten) bool {
+	return discards.Reach(prefix) > since || slices.ContainsFunc(l.forgotten, func(f forgotten) bool {
 		return f.released > since && hasPrefix([]byte(f.prefix), string(prefix))
 	})
 }
@@ -145,7 +144,7 @@ func (st *State) publishPosition(ref flat.Ref) {
 	c := st.consumers.at(ref)
 	shown := listedPosition{ref, c.acceptance, c.position, max(c.created, wire.MadeInFormat1), c.filter, c.share(), c.gateway == "", c.accepted}
 	if st.entry.Format < wire.Format5 {
-		shown.acceptance, shown.discards = c.waiverAsAcceptance(), st.waivedDiscards(c)
+		shown.acceptance, shown.discards = c.waiverAsAcceptance(), c.waivedDiscards(&st.discards)
 	}
 	// The topics that a filter leaves out can be too many to search.
 	if shown.acceptance != (acceptance{}) || shown.filter != "" && shown.holds {

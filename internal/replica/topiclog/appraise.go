@@ -61,9 +61,9 @@ func (st *State) HoldsLog(owner string) bool {
 	return c != nil && c.owner == owner
 }
 
-// holdsRecord reports whether a position has yet to pass a record that the sweep has seen.
-func (st *State) holdsRecord(c *consumer) bool {
-	return st.release.ledger.prefix([]byte(c.prefix)).newest > c.position
+// hasRecordAhead reports whether a position has yet to pass a record that the sweep has seen.
+func (l *ledger) hasRecordAhead(c *consumer) bool {
+	return l.prefix([]byte(c.prefix)).newest > c.position
 }
 
 // An Appraiser rates the running command by what it would do for the readers that hold the log. It changes nothing.
@@ -100,7 +100,7 @@ func (r Appraiser) Reader() Appraisal {
 	a := Appraisal{Use: r.hold(name)}
 	for ref := range r.st.consumers.ofGateway(name) {
 		switch c := r.st.consumers.at(ref); {
-		case !r.st.holdsRecord(c) || c.standing == retired:
+		case !r.st.release.ledger.hasRecordAhead(c) || c.standing == retired:
 		case r.bytesAt(c.position) <= r.near:
 			return Appraisal{Use: Unblocks}
 		default:
@@ -157,7 +157,7 @@ func (r Appraiser) position(p *wire.Position) Appraisal {
 		return Appraisal{Use: Unblocks}
 	case asks:
 		a.Use = r.Reader().Use
-	case !r.st.holdsRecord(c):
+	case !r.st.release.ledger.hasRecordAhead(c):
 	case isNear:
 		return Appraisal{Use: Frees, Passes: r.bytesPassed(c, p), Strides: r.catchesUp(c, p)}
 	case c.gateway != "":
@@ -165,7 +165,7 @@ func (r Appraiser) position(p *wire.Position) Appraisal {
 	case p.Op == wire.PositionAdvance:
 		a.Use, a.Strides = Advances, r.catchesUp(c, p) || r.bytesPassed(c, p) >= r.reach
 	}
-	if r.st.holdsRecord(c) {
+	if r.st.release.ledger.hasRecordAhead(c) {
 		a.Behind = c.position
 	}
 	return a
@@ -251,7 +251,7 @@ func (r Appraiser) Kafka() Appraisal {
 			if k.Op == wire.KafkaFetched && is.Position == was.Position {
 				c.position, to.Commit = was.Reach(), is.Reach()
 			}
-			if to.Commit <= c.position || !r.st.holdsRecord(&c) {
+			if to.Commit <= c.position || !r.st.release.ledger.hasRecordAhead(&c) {
 				continue
 			}
 			passes := r.bytesPassed(&c, &to)

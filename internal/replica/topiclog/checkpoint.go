@@ -77,5 +77,5 @@ func (st *State) BeginLoad(steps bool) { st.release.loadsSteps = steps }
 
 // FinishLoad follows the loading of all sections, from format 2 on. It builds the indexes that depend on several.
 func (st *State) FinishLoad(d *flat.Decoder) {
-	together(st.follows.len(), st.countAllWaiting, func() { st.linkRelease(d) })
+	together(st.follows.len(), func() { st.follows.countAll(&st.consumers) }, func() { st.linkRelease(d) })
 }

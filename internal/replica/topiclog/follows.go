@@ -68,16 +68,15 @@ type follows struct {
 	lengths prefixLengths // of the prefixes in both
 }
 
-// setFollower records a certificate, unless a newer one of its name is known.
+// record records a certificate, unless a newer one of its name is known.
 // A hold goes on from when it began, unless the certificate adds a prefix.
-func (st *State) setFollower(f hold, limit int) error {
-	s := &st.follows
+func (s *follows) record(c *consumers, f hold, limit int) error {
 	ref := s.find(f.Name)
 	switch {
 	case ref != 0 && s.pool.At(ref).issued > f.Issued:
 		return nil
 	case ref != 0:
-		st.countHold(ref, -1)
+		s.count(c, ref, -1)
 		if had := s.at(ref).Prefixes; slices.ContainsFunc(f.Prefixes, func(prefix string) bool { return !slices.Contains(had, prefix) }) {
 			s.pool.Edit(ref).since = f.since
 		}
@@ -87,14 +86,14 @@ func (st *State) setFollower(f hold, limit int) error {
 		ref = s.add(f.Name, f.since)
 	}
 	s.set(ref, &f.Follower)
-	st.countHold(ref, +1)
+	s.count(c, ref, +1)
 	return nil
 }
 
-// beginHold notes that a gateway is owed nothing from before the running command.
-func (st *State) beginHold(gateway string) {
-	if ref := st.follows.find(gateway); ref != 0 {
-		st.follows.pool.Edit(ref).since = st.entry.At
+// begin notes that a gateway is owed nothing from before a commit number.
+func (s *follows) begin(gateway string, since wire.Commit) {
+	if ref := s.find(gateway); ref != 0 {
+		s.pool.Edit(ref).since = since
 	}
 }
 
@@ -127,22 +126,21 @@ func (st *State) heldSince(gateway, prefix string) wire.Commit {
 func (st *State) EndHold(name []byte, issuedBefore uint64) {
 	s := &st.follows
 	if ref := s.find(string(name)); ref != 0 && s.pool.At(ref).issued < issuedBefore {
-		st.countHold(ref, -1)
+		st.follows.count(&st.consumers, ref, -1)
 		s.set(ref, &Follower{Name: string(name), Issued: s.pool.At(ref).issued})
 	}
 }
 
-// countWaiting adds a gateway to the counts, or with -1 takes it out. It is taken
+// countGateway adds a gateway to the counts, or with -1 takes it out. It is taken
 // out before its prefixes or its positions change, and added again afterwards.
-func (st *State) countWaiting(gateway string, sign int) {
-	if ref := st.follows.find(gateway); ref != 0 {
-		st.countHold(ref, sign)
+func (s *follows) countGateway(c *consumers, gateway string, sign int) {
+	if ref := s.find(gateway); ref != 0 {
+		s.count(c, ref, sign)
 	}
 }
 
-func (st *State) countHold(ref flat.Ref, sign int) {
-	s := &st.follows
-	positions := st.consumers.scopesOf(s.text(ref).name())
+func (s *follows) count(c *consumers, ref flat.Ref, sign int) {
+	positions := c.scopesOf(s.text(ref).name())
 	place := -1
 	for prefix := range s.prefixes(ref) {
 		if place++; slices.ContainsFunc(positions, func(position Scope) bool { return position.coversAll(prefix) }) {
@@ -198,11 +196,10 @@ func (s *follows) loneOn(prefix string) flat.Ref {
 	return s.lone.Find(textHash(prefix), func(entry flat.Ref) bool { return s.lonePrefix(entry) == prefix })
 }
 
-// countAllWaiting follows the loading of the holds and the positions. It is countHold for each
+// countAll follows the loading of the holds and the positions. It is count for each
 // hold, but is quicker for the usual ones, which have one prefix and either no position or one over all of it.
-func (st *State) countAllWaiting() {
+func (s *follows) countAll(c *consumers) {
 	const unusual, covered, waits = 0, 1, 2
-	s, c := &st.follows, &st.consumers
 	kinds := make([]byte, s.len()+1)
 	inParts(s.len(), func(from, to int) {
 		for first := from + 1; first <= to; first += updateBatch {
@@ -240,7 +237,7 @@ func (st *State) countAllWaiting() {
 	})
 	for ref := flat.Ref(1); ref <= s.pool.Last(); ref++ {
 		if kinds[ref] == unusual {
-			st.countHold(ref, +1)
+			s.count(c, ref, +1)
 		}
 	}
 }
@@ -299,7 +296,7 @@ func (st *State) Follow(f Follower) error {
 	if st.host.EndsHold(f.Name, f.Issued) {
 		f.Prefixes = nil
 	}
-	err := st.setFollower(hold{f, st.entry.At}, st.limits.Of(capacity.Holds))
+	err := st.follows.record(&st.consumers, hold{f, st.entry.At}, st.limits.Of(capacity.Holds))
 	if err == nil {
 		st.entry.Fold(xxh3.HashString(f.Name), f.Issued)
 	}

@@ -22,26 +22,25 @@ func (st *State) changesParent(c *consumer, p *wire.Position) bool {
 	if c.prefix != string(p.Prefix)+"/" {
 		return p.Op == wire.PositionOpen && c.prefix+"/" == string(p.Prefix) && c.filter == c.prefix+"/#"
 	}
-	return c.filter == "" && string(p.Filter) == c.prefix+"#" && (st.topics.find(p.Prefix) == 0 || st.sharedHasParent(c, p))
+	return c.filter == "" && string(p.Filter) == c.prefix+"#" && (st.topics.find(p.Prefix) == 0 || st.consumers.sharedHasParent(c.consumerName, p))
 }
 
-func (st *State) sharedHasParent(c *consumer, p *wire.Position) bool {
-	name := c.consumerName
+func (c *consumers) sharedHasParent(name consumerName, p *wire.Position) bool {
 	name.name = wire.MQTTSharedPosition(string(p.Filter))
-	ref := st.consumers.find(name)
-	return ref != 0 && st.consumers.at(ref).prefix == string(p.Prefix)
+	ref := c.find(name)
+	return ref != 0 && c.at(ref).prefix == string(p.Prefix)
 }
 
 func (st *State) changePrefix(ref flat.Ref, p *wire.Position) {
 	c := *st.consumers.at(ref)
 	c.name, c.owner, c.gateway = strings.Clone(c.name), strings.Clone(c.owner), strings.Clone(c.gateway)
 	st.listPosition(ref)
-	st.countWaiting(c.gateway, -1)
+	st.follows.countGateway(&st.consumers, c.gateway, -1)
 	st.consumers.remove(ref)
 	c.prefix, c.filter, c.unscoped = string(p.Prefix), "", false
 	if len(p.Filter) > 0 {
 		c.filter = c.narrowing(string(p.Filter))
 	}
 	st.publishPosition(st.consumers.add(c))
-	st.countWaiting(c.gateway, +1)
+	st.follows.countGateway(&st.consumers, c.gateway, +1)
 }

@@ -67,5 +67,5 @@ func (st *State) DropOwnPosition(owner string, gateway bool, name string) bool {
 // HasUnread reports whether a consumer's position has yet to pass a record that the sweep has seen.
 func (st *State) HasUnread(name string) bool {
 	ref := st.consumers.find(consumerName{name: name})
-	return ref != 0 && st.holdsRecord(st.consumers.at(ref))
+	return ref != 0 && st.release.ledger.hasRecordAhead(st.consumers.at(ref))
 }

@@ -152,7 +152,7 @@ func (st *State) usePosition(ref flat.Ref, p *wire.Position) (wire.Result, wire.
 func (st *State) addConsumer(name consumerName, p *wire.Position) (wire.Result, wire.Commit) {
 	cmd, count := &st.entry.Command, max(p.Share.Count, 1)
 	start, lack := st.startFor(p.Prefix, p.Place())
-	if since := st.heldSince(name.gateway, string(p.Prefix)); since != 0 && p.Commit == 0 && st.lostSince(p.Prefix, since) {
+	if since := st.heldSince(name.gateway, string(p.Prefix)); since != 0 && p.Commit == 0 && st.release.ledger.lostSince(p.Prefix, since, &st.discards) {
 		start.After, start.Accepted = min(start.After, since), min(start.Accepted, since) // so that its reader meets the loss
 	}
 	switch {
@@ -187,15 +187,15 @@ func (st *State) makePosition(name consumerName, p *wire.Position, start wire.Pl
 		c.created, st.changes.position = st.entry.At, st.entry.At
 	}
 	if st.entry.Format < wire.Format5 {
-		c.waiver = st.firstWaiver(&c, start.Accepted)
+		c.waiver = st.changes.firstWaiver(&c, start.Accepted)
 	} else {
 		c.accepted = start.Accepted
 	}
-	st.countWaiting(c.gateway, -1)
+	st.follows.countGateway(&st.consumers, c.gateway, -1)
 	ref := st.consumers.add(c)
 	st.publishPosition(ref)
 	st.markNewNotTruncated(ref)
-	st.countWaiting(c.gateway, +1)
+	st.follows.countGateway(&st.consumers, c.gateway, +1)
 	return ref
 }
 
@@ -252,10 +252,10 @@ func (st *State) removeConsumer(ref flat.Ref) (gone consumer) {
 	st.dropShares(&gone)
 	st.kafka.Drop(gone.kafkaSource(), gone.name)
 	st.listPosition(ref)
-	st.countWaiting(gone.gateway, -1)
+	st.follows.countGateway(&st.consumers, gone.gateway, -1)
 	st.consumers.remove(ref)
-	st.countWaiting(gone.gateway, +1)
-	st.beginHold(gone.gateway)
+	st.follows.countGateway(&st.consumers, gone.gateway, +1)
+	st.follows.begin(gone.gateway, st.entry.At)
 	return gone
 }
 

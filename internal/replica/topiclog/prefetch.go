@@ -51,19 +51,19 @@ func (c *consumers) fetch(index *flat.Index, hashes []uint64) {
 func (st *State) fetchReaders(topics []flat.Ref) {
 	const fitsCache = 1 << 14
 	if st.consumers.len() > fitsCache {
-		st.fetchPrefixes(topics, &st.consumers.lengths, &st.consumers.lone)
+		st.topics.fetchPrefixes(topics, &st.consumers.lengths, &st.consumers.lone)
 	}
 	if st.follows.len() > fitsCache {
-		st.fetchPrefixes(topics, &st.follows.lengths, &st.follows.lone)
+		st.topics.fetchPrefixes(topics, &st.follows.lengths, &st.follows.lone)
 	}
 }
 
-func (st *State) fetchPrefixes(topics []flat.Ref, lengths *prefixLengths, index *flat.Index) {
+func (t *topics) fetchPrefixes(refs []flat.Ref, lengths *prefixLengths, index *flat.Index) {
 	const few = 256
 	var buffer [updateBatch]uint64
 	hashes := buffer[:0]
-	for _, ref := range topics {
-		for prefix := range lengths.prefixes(st.topics.name(ref)) {
+	for _, ref := range refs {
+		for prefix := range lengths.prefixes(t.name(ref)) {
 			if lengths.counts[len(prefix)] > few {
 				hashes = append(hashes, textHash(prefix))
 			}

@@ -3,6 +3,7 @@ package topiclog
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"corvale.example/harrowgate/internal/base/flat"
 	"corvale.example/harrowgate/internal/proto/wire"
@@ -79,7 +80,7 @@ func (st *State) releaseTopics(n, mostNew int) {
 	}
 	// A split's child may yet need to copy the log that it has to retain.
 	for t := &st.retention; len(t.marks) > 0 && t.marks[0].commit <= r.kept.limit() && !st.host.KeepsLogForSplit(); {
-		st.rememberFloor()
+		r.rememberFloor(t.floor, st.entry.Time)
 		t.floor, t.marks = t.marks[0], t.marks[1:]
 	}
 }
@@ -179,20 +180,19 @@ func (st *State) readThrough(topic []byte) wire.Commit {
 }
 
 // rememberFloor remembers the floor, which is about to rise, if records are kept.
-func (st *State) rememberFloor() {
-	r := &st.release
+func (r *release) rememberFloor(floor mark, now time.Duration) {
 	if len(r.kept.parcels) == 0 {
 		r.past = nil
 		return
 	}
-	r.past = append(r.past, st.retention.floor)
+	r.past = append(r.past, floor)
 	if len(r.past)%pastShare != 0 {
 		return
 	}
 	var thinned []mark
 	for i, m := range r.past {
 		if m.commit >= r.kept.parcels[0].First && (len(thinned) == 0 || i == len(r.past)-1 ||
-			r.past[i+1].time-thinned[len(thinned)-1].time > (st.entry.Time-r.past[i+1].time)/pastShare) {
+			r.past[i+1].time-thinned[len(thinned)-1].time > (now-r.past[i+1].time)/pastShare) {
 			thinned = append(thinned, m)
 		}
 	}

@@ -253,12 +253,12 @@ func (st *State) rescope(ref flat.Ref, filter string, unscoped bool, to standing
 	if c.filter == filter && c.unscoped == unscoped && c.standing == to {
 		return
 	}
-	st.countWaiting(c.gateway, -1)
+	st.follows.countGateway(&st.consumers, c.gateway, -1)
 	st.consumers.setCounted(ref, false)
 	c.filter, c.unscoped, c.standing = filter, unscoped, to
 	st.consumers.edit(ref, c)
 	st.consumers.setCounted(ref, true)
-	st.countWaiting(c.gateway, +1)
+	st.follows.countGateway(&st.consumers, c.gateway, +1)
 	st.entry.Fold(xxh3.HashString(c.name)+uint64(to), xxh3.HashString(filter))
 }
 
@@ -284,7 +284,7 @@ func (st *State) retireStale(topic []byte, through wire.Commit) {
 	}
 	for range retireStep {
 		c := st.consumers.slowestOf(topic)
-		if c == nil || c.position >= through || !c.isSharedMQTT() || !st.isStale(c, topic) {
+		if c == nil || c.position >= through || !c.isSharedMQTT() || !st.consumers.isStale(c, topic, st.follows.followed(c.gateway, c.prefix) != nil) {
 			return
 		}
 		st.rescope(st.consumers.find(c.consumerName), c.filter, c.unscoped, retired)
@@ -293,14 +293,14 @@ func (st *State) retireStale(topic []byte, through wire.Commit) {
 
 // isStale reports whether a position's gateway has acknowledged more of a topic under another position,
 // or is no longer owed the topic. The gateway's hold, or that other position, must keep whatever else this one held.
+// held says that the gateway has a hold on the position's prefix.
 //
 // The other position need not have caught up: a full disk lets it advance only once it is the one that holds the log.
-func (st *State) isStale(c *consumer, topic []byte) bool {
-	held := st.follows.followed(c.gateway, c.prefix) != nil
-	return !held && c.standing == unsubscribed || slices.ContainsFunc(slices.Collect(st.consumers.ofGateway(c.gateway)), func(ref flat.Ref) bool {
-		other := st.consumers.at(ref)
-		return other.standing != retired && !other.unscoped && other.position > c.position &&
-			other.scope().Covers(topic) && (held || other.scope().coversAll(c.prefix))
+func (c *consumers) isStale(v *consumer, topic []byte, held bool) bool {
+	return !held && v.standing == unsubscribed || slices.ContainsFunc(slices.Collect(c.ofGateway(v.gateway)), func(ref flat.Ref) bool {
+		other := c.at(ref)
+		return other.standing != retired && !other.unscoped && other.position > v.position &&
+			other.scope().Covers(topic) && (held || other.scope().coversAll(v.prefix))
 	})
 }
 
@@ -316,7 +316,9 @@ func (st *State) makeRoom(gateway string) bool {
 	if len(ended) == 0 {
 		return false
 	}
-	worth := func(c *consumer) uint8 { return wire.Flag(st.entry.Format >= wire.Format6 && st.preventsRepeat(c), 1) }
+	worth := func(c *consumer) uint8 {
+		return wire.Flag(st.entry.Format >= wire.Format6 && st.release.ledger.preventsRepeat(c), 1)
+	}
 	least := slices.MinFunc(ended, func(x, y *consumer) int {
 		return cmp.Or(cmp.Compare(worth(x), worth(y)), cmp.Compare(x.updated, y.updated), strings.Compare(x.name, y.name))
 	})
@@ -325,7 +327,6 @@ func (st *State) makeRoom(gateway string) bool {
 }
 
 // preventsRepeat reports whether a position may have passed a record that the log still has.
-func (st *State) preventsRepeat(c *consumer) bool {
-	l := st.release.ledger
+func (l *ledger) preventsRepeat(c *consumer) bool {
 	return c.position > max(min(l.prefix([]byte(c.prefix)).oldest-1, l.swept), 1)
 }

@@ -29,12 +29,12 @@ func (c *consumer) waiverAsAcceptance() acceptance {
 }
 
 // waivedDiscards returns a moment by which every discard that lies ahead of a position is one that its waiver was given for.
-func (st *State) waivedDiscards(c *consumer) wire.Commit {
+func (c *consumer) waivedDiscards(discards *logread.Discards) wire.Commit {
 	if c.waived == 0 {
 		return 0
 	}
 	moment := c.created
-	for _, d := range st.discards.List {
+	for _, d := range discards.List {
 		if lost := (forgotten{prefix: d.Prefix}); d.Through > c.waived && lost.overlaps(c.prefix) {
 			moment = min(moment, d.At-1)
 		}
@@ -52,7 +52,7 @@ func (st *State) replaceWaivers() {
 	for _, ref := range l.allPositions() {
 		c := st.consumers.at(ref)
 		if old := c.waiverAsAcceptance(); l.cut <= c.position {
-			c.acceptance = acceptance{st.waivedDiscards(c), old.spared}
+			c.acceptance = acceptance{c.waivedDiscards(&st.discards), old.spared}
 			if c.waived != 0 && l.lacks(c.search(old)) == logread.LacksNone && st.discards.ReachBetween([]byte(c.prefix), c.accepted, none) <= c.position {
 				c.accepted = undated
 			}
@@ -98,8 +98,8 @@ func (c *consumer) ownerAndPrefix() uint64 {
 }
 
 // firstWaiver returns that of a position which is being made.
-func (st *State) firstWaiver(c *consumer, through wire.Commit) waiver {
-	if through != 0 && slices.Contains(st.changes.abandoned, c.ownerAndPrefix()) {
+func (ch *changes) firstWaiver(c *consumer, through wire.Commit) waiver {
+	if through != 0 && slices.Contains(ch.abandoned, c.ownerAndPrefix()) {
 		return waiver{through, c.position}
 	}
 	return waiver{waived: through}

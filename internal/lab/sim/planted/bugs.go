@@ -187,16 +187,16 @@ var bugs = append(clockBugs, []bug{
 		"len(replicas)+edgeLinks > 0 {", "len(replicas)+edgeLinks > 1 {",
 	},
 	{
-		"a write that its edge took before a revocation runs after it", "internal/replica/broker/late.go",
-		"return cmd.Heard < r.newest && b.format", "return cmd.Heard == 0 && b.format",
+		"a write that its edge took before a revocation runs after it", "internal/replica/revocations/revocations.go",
+		"return cmd.Heard < t.newest && t.entry.Format >= wire.Format2 && t.latest[cmd.Key].commit > cmd.Heard", "return cmd.Heard == 0 && t.entry.Format >= wire.Format2 && t.latest[cmd.Key].commit > cmd.Heard",
 	},
 	{
 		"a late copy of a delete takes a position that was made anew", "internal/gateway/consumer/position.go",
 		"		op.Commit = askWhenMade\n", "",
 	},
 	{
-		"an age limit releases younger records", "internal/replica/broker/release.go",
-		"b.time-list[i].time < limits.MaxAge }", "b.time-list[i].time < limits.MaxAge/2 }",
+		"an age limit releases younger records", "internal/replica/topiclog/release.go",
+		"raise(&r.cut, list, sort.Search(len(list), func(i int) bool { return st.entry.Time-list[i].time < limits.MaxAge }))", "raise(&r.cut, list, sort.Search(len(list), func(i int) bool { return st.entry.Time-list[i].time < limits.MaxAge/2 }))",
 	},
 	{
 		"a deadline does not count a gateway's suspend", "internal/base/steady/steady.go",
@@ -247,20 +247,20 @@ var bugs = append(clockBugs, []bug{
 		"n.makeWayFor(a.Behind)", "_ = a.Behind",
 	},
 	{
-		"a wrong date is never put right", "internal/replica/broker/dates.go",
-		"if (lead - b.Lead()).Abs() <= LeadTolerance {", "if lead-b.Lead() >= -LeadTolerance {",
+		"a wrong date is never put right", "internal/replica/dates/dates.go",
+		"if (lead - c.Lead()).Abs() <= LeadTolerance {", "if lead-c.Lead() >= -LeadTolerance {",
 	},
 	{
 		"a deadline begins again when its write is first sent", "internal/gateway/deadline.go",
 		"(c.clock.originAt(now) + due)", "(c.clock.originAt(now) + max(due, now+time.Second))",
 	},
 	{
-		"the last tag is that of a credential's first record", "internal/replica/broker/tags.go",
+		"the last tag is that of a credential's first record", "internal/replica/tags/tags.go",
 		"if tag != 0 || w.tag == 0 {", "if w.tag == 0 {",
 	},
 	{
 		"the last tag is that of a refused write", "internal/replica/broker/submit.go",
-		"		return refusal, true\n", "		b.noteWriter(write.Tag, at)\n		return refusal, true\n",
+		"		return refusal, true\n", "		b.tags.NoteWrite(sessions{b}, write.Tag, at)\n		return refusal, true\n",
 	},
 	{
 		"a checkpoint is replaced while a peer fetches it", "internal/replica/vsr/checkpoint.go",
@@ -408,27 +408,27 @@ var bugs = append(clockBugs, []bug{
 		"appendOps(ops, c.run.from, c.ops,", "appendOps(ops[:0], c.run.from, c.ops,",
 	},
 	{
-		"unread: the floor passes the entry that keeps records", "internal/replica/broker/kept.go",
+		"unread: the floor passes the entry that keeps records", "internal/replica/topiclog/kept.go",
 		"return min(k.through, k.oldest-1)", "return k.through",
 	},
 	{
-		"unread: the floor passes records before they are kept", "internal/replica/broker/release.go",
-		"min(s.done.through, r.bound.commit)", "r.bound.commit",
+		"unread: the floor passes records before they are kept", "internal/replica/topiclog/release.go",
+		"r.kept.through = max(r.kept.through, min(s.done.through, r.bound.commit))", "r.kept.through = max(r.kept.through, r.bound.commit)",
 	},
 	{
-		"unread: a record that no consumer covers counts as read", "internal/replica/broker/release.go",
-		"\tvar read wire.Commit\n", "\tread := b.commit\n",
+		"unread: a record that no consumer covers counts as read", "internal/replica/topiclog/release.go",
+		"var read wire.Commit\n", "read := st.entry.Commit\n",
 	},
 	{
-		"unread: the fastest consumer of a topic releases it", "internal/replica/broker/consumers.go",
-		"c.behind(first, slowest) {", "(slowest == 0 || !c.behind(first, slowest)) {",
+		"unread: the fastest consumer of a topic releases it", "internal/replica/topiclog/consumers.go",
+		"if first != 0 && c.behind(first, slowest) {", "if first != 0 && (slowest == 0 || !c.behind(first, slowest)) {",
 	},
 	{
-		"unread: a checkpoint forgets the kept records", "internal/replica/broker/kept.go",
-		"\tk.set(parcels)\n}", "\tk.set(parcels[:0])\n}",
+		"unread: a checkpoint forgets the kept records", "internal/replica/topiclog/kept.go",
+		"k.set(parcels)\n}", "k.set(parcels[:0])\n}",
 	},
 	{
-		"unread: a parcel goes with its first record", "internal/replica/broker/kept.go",
+		"unread: a parcel goes with its first record", "internal/replica/topiclog/kept.go",
 		"if i := k.search(commit - 1); i > 0 {", "if i := min(len(k.parcels), k.search(commit-1)+1); i > 0 {",
 	},
 	{
@@ -440,17 +440,17 @@ var bugs = append(clockBugs, []bug{
 		"\tfor i := range parcels {\n\t\trecords, err", "\tfor i := range max(1, len(parcels)-1) {\n\t\trecords, err",
 	},
 	{
-		"unread: an auditor releases what a gateway was issued to follow", "internal/replica/broker/release.go",
-		" && b.follows.holding(topic, b.format) == nil {", " {",
+		"unread: an auditor releases what a gateway was issued to follow", "internal/replica/topiclog/release.go",
+		"if ref := st.consumers.slowestOn(topic); ref != 0 && !unsure && st.follows.holding(topic, st.entry.Format) == nil {", "if ref := st.consumers.slowestOn(topic); ref != 0 && !unsure {",
 	},
 	{
-		"unread: a checkpoint forgets what gateways follow", "internal/replica/broker/follows.go",
+		"unread: a checkpoint forgets what gateways follow", "internal/replica/topiclog/follows.go",
 		"kinds[ref] = waits", "kinds[ref] = covered",
 	},
 	{
-		"unread: a gateway that deletes its position is no longer waited for", "internal/replica/broker/positions.go",
-		"\tb.countWaiting(gone.gateway, -1)\n\tb.consumers.remove(ref)\n\tb.countWaiting(gone.gateway, +1)\n",
-		"\tb.consumers.remove(ref)\n",
+		"unread: a gateway that deletes its position is no longer waited for", "internal/replica/topiclog/positions.go",
+		"st.follows.countGateway(&st.consumers, gone.gateway, -1)\n\tst.consumers.remove(ref)\n\tst.follows.countGateway(&st.consumers, gone.gateway, +1)\n",
+		"st.consumers.remove(ref)\n",
 	},
 	{
 		"discard: its records are still read from the log", "internal/replica/logread/query.go",
@@ -477,11 +477,11 @@ var bugs = append(clockBugs, []bug{
 		"max(m.AtLeast, least,", "max(m.AtLeast, 0*least,",
 	},
 	{
-		"discard: a consumer of a wider prefix passes over its records", lossesFile,
-		"f.overlaps(s.prefix) &&", "hasPrefix([]byte(s.prefix), f.prefix) &&",
+		"discard: a consumer of a wider prefix passes over its records", "internal/replica/topiclog/losses.go",
+		"if f.overlaps(s.prefix) && moment > s.accepted && f.mayConcern(&s) && (within || moment > s.spared) && !s.ownership.ServesNone([]byte(f.prefix)) {", "if hasPrefix([]byte(s.prefix), f.prefix) && moment > s.accepted && f.mayConcern(&s) && (within || moment > s.spared) && !s.ownership.ServesNone([]byte(f.prefix)) {",
 	},
 	{
-		"discard: it takes records that the operator had not seen", "internal/replica/broker/discards.go",
+		"discard: it takes records that the operator had not seen", "internal/replica/topiclog/discards.go",
 		"d.Through = min(heard, d.Through)", "_ = heard",
 	},
 	{

@@ -19,6 +19,6 @@ var clockBugs = []bug{
 	{"clock: a lead that has yet to be applied is forgotten", stampFile, "AppendTiming(p.buf, t.timing, wanted)", "AppendTiming(p.buf, n.applied.timing, wanted)"},
 	{"clock: a deadline does not count the time without a quorum", stampFile, "now-t.delivered <= quorumSeen &&", "now >= 0 &&"},
 	{"clock: the grace has no bound", stampFile, "n.vsr.Grace()-wire.MaxGrace", "n.vsr.Grace()-time.Hour"},
-	{"clock: a write runs past its deadline", timingFile, "	now, t := uint64(b.clock.UnixMilli()), ", "	now, t := uint64(b.clock.UnixMilli())-100, "},
-	{"clock: a deadline that a jump has ended is called late", timingFile, "deadline < t.countedFrom ||", ""},
+	{"clock: a write runs past its deadline", "internal/replica/dates/timing.go", "now, t := uint64(c.entry.Clock.UnixMilli()), &c.timing", "now, t := uint64(c.entry.Clock.UnixMilli())-100, &c.timing"},
+	{"clock: a deadline that a jump has ended is called late", "internal/replica/dates/timing.go", "if deadline < t.countedFrom || deadline > c.furthestDeadline(now) || now >= wire.LastJump {", "if  deadline > c.furthestDeadline(now) || now >= wire.LastJump {"},
 }

@@ -7,12 +7,12 @@ const (
 
 // crewBugs loosen each of the rules of shares, and of reading several groups through one cursor.
 var crewBugs = []bug{
-	{"shares: an open makes only its own position", positions, "if index != name.index {", "if index == 0 && name.index != 0 {"},
+	{"shares: an open makes only its own position", "internal/replica/topiclog/positions.go", "if index != name.index {", "if index == 0 && name.index != 0 {"},
 	{
-		"shares: the other positions start where the first worker's does", positions,
-		"oldest, _ := b.startFor(p.Prefix, wire.Place{})", "oldest := wire.Place{After: b.walk.at - 1}",
+		"shares: the other positions start where the first worker's does", "internal/replica/topiclog/positions.go",
+		"oldest, _ := st.startFor(p.Prefix, wire.Place{})", "oldest := wire.Place{After: st.entry.At - 1}",
 	},
-	{"shares: a replaced worker may commit", positions, "case c.fences(p) && p.Op != wire.PositionOpen:", "case false:"},
+	{"shares: a replaced worker may commit", "internal/replica/topiclog/positions.go", "case c.fences(p) && p.Op != wire.PositionOpen:", "case false:"},
 	{"shares: a replaced worker may read", "internal/replica/logread/query.go", "q.Holder != 0 && !v.Holds(&q.Fetch)", "false"},
 	{"shares: a worker is given every share's records", "internal/replica/logread/query.go", " || !q.Share.Has(r.Credential)", ""},
 	{"shares: an edge serves a share from its feed", "internal/edge/reads/reader.go", " && r.Share.Count == 0", ""},

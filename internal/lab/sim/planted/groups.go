@@ -25,10 +25,10 @@ var groupBugs = []bug{
 	{"directory: only the first group is asked", carrier, "group != c.config.Group && now", "group == 0 && group != c.config.Group && now"},
 	{"directory: a late change undoes a newer", facts, "unseen := at.Heard != 0 && old.Commit > at.Heard", "unseen := false"},
 	{"directory: a removed edge comes back", facts, `f.Value, f.Era, f.Stamp = "", 0, Final`, `f.Value = ""`},
-	{"directory: a checkpoint lacks it", "internal/replica/broker/directory.go", "if len(facts) == 0 {\n\t\t\treturn image{}", "if true {\n\t\t\treturn image{}"},
+	{"directory: a checkpoint lacks it", "internal/replica/broker/directory.go", "if len(facts) == 0 {\n\t\t\treturn checkpoint.Image{}", "if true {\n\t\t\treturn checkpoint.Image{}"},
 	{"audit: a checkpoint lacks the trail", "internal/replica/broker/audit.go", "if len(records) == 0 {", "if true {"},
 	{"audit: a change that was refused is recorded as made", "internal/replica/broker/audit.go", "t.refusedAt >= at-count", "t.refusedAt >= at"},
-	{"directory: removing an edge ends the tickets", "internal/replica/broker/tickets.go", " && v.IssuedBefore != ForGood", ""},
+	{"directory: removing an edge ends the tickets", "internal/replica/revocations/tickets.go", "case edgeName.Match(name) && v.IssuedBefore != ForGood: // one that is merely removed has not been stolen", "case edgeName.Match(name): // one that is merely removed has not been stolen"},
 	{
 		"groups: a gateway takes its since from a position", "internal/gateway/receive.go", "\tcase wire.TypeCutOff:",
 		"\tcase wire.TypePositioned:\n\t\tvar p wire.Positioned\n\t\terr = p.Decode(f.Body())\n\t\tc.sawCommit(p.Commit)\n\tcase wire.TypeCutOff:",

@@ -44,7 +44,7 @@ var mqttBugs = []bug{
 	{"mqtt: the subscriber that holds a full disk cannot connect", "internal/replica/budget/ration.go", "Unblocks:\n\t\treturn allowed()", "Unblocks:\n\t\treturn cmd.Kind != wire.KindSubmit && allowed()"},
 	{"mqtt: a position passes a record that is not acknowledged", "internal/edge/mqttconn/position.go", "through = s.unacknowledged[0].after", "through = s.taken"},
 	{"mqtt: a position releases topics that its filter does not match", "internal/edge/mqttconn/position.go", "c.ask(s.group, &m)", "m.Filter = nil\nc.ask(s.group, &m)"},
-	{"mqtt: a filter that was given up holds the log", mqttScopes, "for range retireStep {", "for range 0 {"},
+	{"mqtt: a filter that was given up holds the log", "internal/replica/topiclog/scopes.go", "for range retireStep {", "for range 0 {"},
 	{"mqtt: overlapping filters each send a copy", mqttSend, ", c.share(s, &r):", ":"},
 	{"mqtt: a filter's position passes a record that another has only sent", mqttOverlap, "s.await(sent{id: other.unacknowledged[i].id, commit: r.Commit, shared: true})", "_ = i"},
 	{"mqtt: a repeat lacks DUP", mqttSend, "max(s.repeatsThrough, c.highestSent[s.group])", "c.highestSent[s.group]"},

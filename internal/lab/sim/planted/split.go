@@ -19,7 +19,7 @@ var splitBugs = []bug{
 }
 
 var splitUnitBugs = map[bug][]string{
-	{"split: a child's holders name the old positions", "internal/replica/broker/prune.go", "\t\t\th.position = renumbered[h.position]\n", ""}: {
+	{"split: a child's holders name the old positions", "internal/replica/topiclog/split.go", "\t\t\th.position = renumbered[h.position]\n", ""}: {
 		"./internal/replica/broker", "-run", "TestAChildDropsGatewaysPositionsAtOnceAndKeepsSharesAsTheyWere",
 	},
 	{"split: an MQTT client goes by the parent's clock", "internal/edge/mqttdoor/door.go", "group, m := c.core().Group().Index,", "group, m := 0,"}: {

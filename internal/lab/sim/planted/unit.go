@@ -33,7 +33,7 @@ var unitBugs = map[bug][]string{
 	{"asking again does not renew a receipt's protection", "session/register.go", "		t.askedAfter(&r.Credential, a.Receipt.Session)\n", ""}: {
 		"./session", "-run", "TestAgainstModel",
 	},
-	{"remade: a consumer follows a position that was made anew", "internal/replica/broker/positions.go", "p.Made != 0 && c.created > p.Made:", "false:"}: unitTest(
+	{"remade: a consumer follows a position that was made anew", "internal/replica/topiclog/positions.go", "case ref == 0 || p.Op != wire.PositionOpen && p.Made != 0 && c.created > p.Made:", "case ref == 0 || p.Op != wire.PositionOpen && false:"}: unitTest(
 		"replica/broker", "TestAReaderOfADeletedPositionDoesNotMoveItsSuccessor"),
 	{"health: one dip is a new trouble", "internal/replica/health/trial.go", "promiseMemory && m.steadyRate() <", "promiseMemory && m.own.rate <"}: unitTest(
 		"replica/health", "TestOneDipOfThePrimarysRateIsNoNewTrouble"),
@@ -48,7 +48,7 @@ var unitBugs = map[bug][]string{
 	{"orders: a checkpoint sees later stages", fatesTable, "if p.epoch != t.epoch {", "if false {"}: {
 		"./internal/replica/fates", "-run", "TestASnapshotDoesNotChange",
 	},
-	{"growth: a plan overrules the operator", "internal/replica/broker/growth.go", "\t\tif g.Fixed {\n", "\t\tif false {\n"}: {
+	{"growth: a plan overrules the operator", "internal/replica/limits/table.go", "if g.Fixed {\n", "if false {\n"}: {
 		"./internal/replica/broker", "-run", "TestALimitThatAnOperatorSetStaysUntilItIsFreed",
 	},
 }
