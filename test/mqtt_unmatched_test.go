@@ -1,10 +1,8 @@
 package test
 
 import (
-	"fmt"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 )
 
@@ -25,9 +23,5 @@ func TestACommandThatMatchedNoMQTTFilterCanBeCancelled(t *testing.T) {
 	c.awaitFates("config", 0, 1, 0, 0, 0)
 	_, _, err := c.control.Cancel(c.ctx(), "open")
 	c.must(err)
-	s, err := c.control.Status(c.ctx(), "open")
-	if c.must(err); s.Cancelled != 1 {
-		err = fmt.Errorf("the fates are %+v", s)
-	}
-	knownbug.Expect(t, err)
+	c.awaitFates("open", 0, 0, 0, 1, 0)
 }

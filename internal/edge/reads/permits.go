@@ -3,6 +3,7 @@ package reads
 import (
 	"time"
 
+	"corvale.example/harrowgate/internal/proto/mqtt"
 	"corvale.example/harrowgate/internal/proto/wire"
 )
 
@@ -38,6 +39,7 @@ type application struct {
 
 // applyForPermits reports whether a gateway's answer has fleet commands, and has it wait if so.
 func (c *Core) applyForPermits(r *reader, a *Answer) bool {
+	c.dropUnmatchedCommands(r, a)
 	p, needs := &c.permits, 0
 	eachRecord(a, func(record *wire.Record) { needs += int(wire.Flag(record.IsFleetCommand(), 1)) })
 	if needs > 0 {
@@ -46,6 +48,23 @@ func (c *Core) applyForPermits(r *reader, a *Answer) bool {
 		p.apply(own)
 	}
 	return needs > 0
+}
+
+// dropUnmatchedCommands takes out of an answer the fleet commands that its reader's MQTT filter does not match.
+// The gateway will not be sent those, and a permit would tell the log that it may have had them.
+func (c *Core) dropUnmatchedCommands(r *reader, a *Answer) {
+	if len(r.Filter) == 0 {
+		return
+	}
+	frame, count := make([]byte, wire.DeliveryHeadSize, wire.DeliveryHeadSize+a.bytes+wire.DeliveryTailSize), uint32(0)
+	whole := eachRecord(a, func(record *wire.Record) {
+		if !record.IsFleetCommand() || mqtt.Matches(string(r.Filter), record.Topic) {
+			frame, count = record.AppendStamped(frame), count+1
+		}
+	})
+	if whole && count < a.Count {
+		c.replaceRecords(a, frame, count)
+	}
 }
 
 func (p *permits) apply(own *applicant) {

@@ -85,3 +85,16 @@ func TestASlowPermitIsUsedUnlessItWouldEndACommandMuchTooEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestACommandThatMatchesNoFilterIsNeitherPermittedNorHandedOver(t *testing.T) {
+	for filter, want := range map[string]int{"commands/+": 1, "commands/+/config": 0} {
+		w := newWorld(t)
+		request := Request{Gateway: true}
+		request.After, request.Filter = w.head(), []byte(filter)
+		w.fleetCommand("a", 0)
+		l := w.listen(request)
+		if w.pass(5 * tick); w.handOver.Len() != want || l.String() != "" {
+			t.Errorf("under %s the edge asks for %d permits, and the gateway gets %q without any", filter, w.handOver.Len(), l)
+		}
+	}
+}
