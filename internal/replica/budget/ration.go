@@ -72,7 +72,7 @@ func (r *Ration) Admits(s *Standing, cmd *wire.Command, a *broker.Appraisal) boo
 	own := func() *allowance { return r.credentials.of(string(cmd.Name)) }
 	allowed := func() bool { return own().spend(s.Now, cost, allowanceSize(s.Reserve, cmd.Gateway)) }
 	if s.Full && cmd.Gateway && cmd.Kind == wire.KindPosition && (a.Use == broker.Frees || a.Use == broker.Acknowledges) {
-		*r.ofReader(wire.ReaderOf(cmd.Key)) = allowance{} // it is not stuck, though at QoS 2 each command is handed over twice
+		*r.ofReader(wire.ReaderOf(wire.KeyOf(string(cmd.Name)))) = allowance{} // it is not stuck, though at QoS 2 each command is handed over twice
 	}
 	switch {
 	case a.Use == broker.NoUse:

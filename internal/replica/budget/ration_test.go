@@ -30,3 +30,16 @@ func TestOnAFullDiskEachGatewayHasItsOwnAllowanceForNotices(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewaysAdvanceRenewsItsAllowanceForHandOvers(t *testing.T) {
+	var r Ration
+	s := &Standing{Full: true, Reserve: 1 << 30}
+	s.Overdraft = RoutineShare
+	handOver := &wire.Command{Kind: wire.KindHandOver, Body: wire.HandOver{}.Add(wire.Handing{Commit: 7, Reader: wire.ReaderOf(wire.KeyOf("valve"))})}
+	advance := &wire.Command{Kind: wire.KindPosition, Gateway: true, Packed: true, Name: []byte("valve")} // a packed command has no key
+	for i := range 1000 {
+		if !r.Admits(s, handOver, &broker.Appraisal{Use: broker.Unblocks}) || !r.Admits(s, advance, &broker.Appraisal{Use: broker.Acknowledges}) {
+			t.Fatalf("a gateway that acknowledges each command is refused after %d", i)
+		}
+	}
+}
