@@ -23,4 +23,6 @@ The habits are 62 bits for each credential, chosen by a hash of the client and i
 Behind a proxy that turns a reset into an orderly close, a client that reads the tracer, answers it and leaves sends the same bytes as `subscribe.simple`. One needs the command again, and the other must not get it for ever.
 That client must also be one that gets tracers: it has left before while it owed a PUBCOMP, or it has no identifier.
 
+This stays as a limit, with the fate `may_have_had`. Every way to end the loss repeats a command to `subscribe.simple`, which the manual has told programs to use at QoS 2 so as to get each once.
+
 **Checked independently, by a model:** By reading only. The two runs look alike, so no answer gives both their command exactly once. But the loss is a choice: not counting the goodbye loses nothing, and repeats the command for ever to `subscribe.simple`. That was built and failed. Left to try: presume no habit for a client without an identifier, so that its first goodbye loses nothing, or count only a second traced goodbye at the same command. The first doubles one command for `subscribe.simple`, and the second all. The loss in format 5 and the shared bits are outside the argument.

@@ -1,35 +1,25 @@
 package test
 
 import (
-	"fmt"
 	"testing"
 
-	"corvale.example/harrowgate/internal/lab/knownbug"
 	"corvale.example/harrowgate/internal/lab/local"
 	"corvale.example/harrowgate/internal/proto/mqtt"
 )
 
-// cutCleanBridge cuts a bridge's link while its window is full, and reports the first command that then fails to come.
-func cutCleanBridge(t *testing.T, setting string) error {
-	c, ids := startMQTTValve(t, local.Options{}), numerals(0, 50)
-	program := c.bridge("mqttv311", "cleansession true", setting)
-	c.greet(program, 0)
-	c.link.hold(mqtt.PubRec, 20, func() { c.tell(ids...) })
-	c.link.cut()
-	for _, id := range ids {
-		if got := program.next(); got != id {
-			return fmt.Errorf("the site gets command %s in place of %s", got, id)
-		}
+// A Mosquitto bridge counts its last connection's unreleased messages, even after a clean start. At 20, it acknowledges further ones and drops them.
+func TestACleanBridgeGetsEachCommandThoughManyWereLeftUnreleased(t *testing.T) {
+	for _, setting := range []string{"try_private true", "try_private false"} {
+		t.Run(setting, func(t *testing.T) {
+			c, backlog := startMQTTValve(t, local.Options{}), numerals(20, 50)
+			program := c.bridge("mqttv311", "cleansession true", setting)
+			for _, id := range numerals(0, 20) {
+				c.cancelOnItsWay(id)()
+			}
+			c.link.hold(mqtt.PubRec, 1, func() { c.tell(backlog...) })
+			c.link.cut()
+			program.expect(backlog...)
+			c.awaitFates(backlog[0], 0, 1, 0, 0, 0)
+		})
 	}
-	return nil
-}
-
-func TestACleanBridgeGetsEachCommandThoughItsLinkFails(t *testing.T) {
-	if err := cutCleanBridge(t, ""); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestACleanBridgeThatDoesNotSayItIsOneGetsEachCommand(t *testing.T) {
-	knownbug.Expect(t, cutCleanBridge(t, "try_private false"))
 }

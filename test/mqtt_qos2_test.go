@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,7 +36,7 @@ func (c mqttValve) tell(ids ...string) {
 	}
 }
 
-// greet finishes a delivery on the valve's connection, after which several go at once.
+// greet has a delivery finished on the link's present connection.
 func (c mqttValve) greet(program *stockProgram, number int) {
 	c.t.Helper()
 	id := fmt.Sprint("hello", number)
@@ -44,10 +45,13 @@ func (c mqttValve) greet(program *stockProgram, number int) {
 	c.awaitFates(id, 0, 1, 0, 0, 0)
 }
 
-// fillWindow lets the valve connect to a backlog. After the first message, which goes alone, its client must take 20 before any is released.
-func (c mqttValve) fillWindow(connect func()) {
+// cancelOnItsWay sends a command, and cancels it while its PUBREC is held back. It returns what passes that on.
+func (c mqttValve) cancelOnItsWay(id string) (pass func()) {
 	c.t.Helper()
-	c.link.hold(mqtt.PubRec, 20, c.link.hold(mqtt.PubRec, 1, connect))()
+	pass = c.link.hold(mqtt.PubRec, 1, func() { c.tell(id) })
+	_, _, err := c.control.Cancel(c.ctx(), id)
+	c.must(err)
+	return pass
 }
 
 // bridge starts a Mosquitto broker that takes the valve's commands through a bridge, and returns its subscriber.
@@ -137,20 +141,31 @@ var mosquittos = map[string]func(mqttValve) *stockProgram{
 	"bridge": func(c mqttValve) *stockProgram { return c.bridge("mqttv311") },
 }
 
+// audit puts a consumer of the valve's commands behind the link. Unlike a gateway, it is sent many at once at QoS 2.
+func (c mqttValve) audit() mqttValve {
+	credential, _ := c.issueByCommand("audit --role consumer --topics commands/")
+	return mqttValve{c.controlRoom, c.newMQTTLink(credential)}
+}
+
 func TestStockClientsGetEachCommandOnceThoughTheirLinkFailsWithAFullWindow(t *testing.T) {
 	for name, begin := range mosquittos {
-		t.Run(name, func(t *testing.T) {
-			c := startMQTTValve(t, local.Options{})
-			program := begin(c)
-			for i, lost := range []mqtt.Type{mqtt.PubRec, mqtt.PubRel, mqtt.PubComp, mqtt.PubRec} {
-				ids := numerals(50*i, 50)
-				c.greet(program, i)
-				c.link.hold(lost, 20, func() { c.tell(ids...) })
-				c.link.cut()
-				program.expect(ids...)
-				c.awaitFates(ids[49], 0, 1, 0, 0, 0)
-			}
-		})
+		for role, window := range map[string]int{"gateway": 1, "consumer": 20} {
+			t.Run(name+" "+role, func(t *testing.T) {
+				c := startMQTTValve(t, local.Options{})
+				if role == "consumer" {
+					c = c.audit()
+				}
+				program := begin(c)
+				for i, lost := range []mqtt.Type{mqtt.PubRec, mqtt.PubRel, mqtt.PubComp, mqtt.PubRec} {
+					ids := numerals(50*i, 50)
+					c.link.hold(lost, window, func() { c.tell(ids...) })
+					c.link.cut()
+					if program.expect(ids...); role == "gateway" {
+						c.awaitFates(ids[49], 0, 1, 0, 0, 0)
+					}
+				}
+			})
+		}
 	}
 }
 
@@ -163,17 +178,13 @@ func TestStockClientsGoOnAfterTwoHundredWithheldPubRels(t *testing.T) {
 			c := startMQTTValve(t, local.Options{})
 			program := begin(c)
 			for round := range 20 {
-				ids := numerals(10*round, 10)
 				c.greet(program, round)
-				pass := c.link.hold(mqtt.PubRec, len(ids), func() { c.tell(ids...) })
-				for _, id := range ids {
-					_, _, err := c.control.Cancel(c.ctx(), id)
-					c.must(err)
-				}
-				if round%8 == 1 {
-					c.link.cut()
-				} else {
-					pass()
+				for i, id := range numerals(10*round, 10) {
+					if pass := c.cancelOnItsWay(id); round%8 == 1 && i == 9 {
+						c.link.cut()
+					} else {
+						pass()
+					}
 				}
 			}
 			backlog := numerals(200, 50)
@@ -193,8 +204,7 @@ func TestAStockClientAtQoS2GetsItsCommandsFromAFullDisk(t *testing.T) {
 	c.tell(backlog...)
 	c.fillDisk()
 	var program *stockProgram
-	first := c.link.hold(mqtt.PubRel, 1, func() { program = c.link.subscriber("-c -t commands/valve/#") }) // which goes alone
-	c.link.hold(mqtt.PubRel, 20, first)()
+	c.link.hold(mqtt.PubRel, 1, func() { program = c.link.subscriber("-c -t commands/valve/#") })()
 	program.expect(backlog...)
 }
 
@@ -280,39 +290,40 @@ func TestAStockClientGetsACommandWhosePubRelWasInAProxyAtItsGoodbye(t *testing.T
 }
 
 func TestAStockMQTT5ClientTakesABurstAfterManyRepeats(t *testing.T) {
-	c, few, burst := startMQTTValve(t, local.Options{}), numerals(0, 5), numerals(5, 40)
+	c, few, burst := startMQTTValve(t, local.Options{}).audit(), numerals(0, 5), numerals(5, 40)
 	program := c.link.subscriber("-c -V 5 -t commands/valve/#")
-	c.greet(program, 0)
 	c.link.hold(mqtt.PubRec, len(few), func() { c.tell(few...) })
 	for range few {
-		c.link.hold(mqtt.PubRec, 1, c.link.cut)
+		c.link.hold(mqtt.PubRec, len(few), c.link.cut)
 	}
 	c.link.cut()
 	program.expect(few...)
-	c.awaitFates("4", 0, 1, 0, 0, 0)
+	c.eventually("the deliveries are finished", func() error {
+		if positions := c.positionsIn(0, ""); len(positions) != 1 || positions[0].Lag != 0 {
+			return fmt.Errorf("the positions are %+v", positions)
+		}
+		return nil
+	})
 	pass := c.link.hold(mqtt.Connect, 1, c.link.cut)
 	c.tell(burst...)
-	c.fillWindow(pass)
+	c.link.hold(mqtt.PubRec, 20, pass)()
 	program.expect(burst...)
 }
 
-func TestAStockMQTT5ClientWithoutASessionTakesABurstAfterItsLinkFails(t *testing.T) {
+// Its library keeps each unreleased message through a clean start, and counts it against its Receive Maximum.
+func TestAStockMQTT5ClientWithoutASessionGoesOnAfterItsLinkHasFilledItsWindow(t *testing.T) {
 	c, burst := startMQTTValve(t, local.Options{}), numerals(0, 40)
-	program := c.link.subscriber("-V 5 -t commands/valve/#")
-	c.greet(program, 0)
-	c.link.hold(mqtt.PubRec, 2, func() { c.tell(burst[:2]...) })
-	pass := c.link.hold(mqtt.Connect, 1, c.link.cut)
-	c.tell(burst[2:]...)
-	c.fillWindow(pass)
+	program := c.link.subscriber("-V 5 -D connect receive-maximum 2 -t commands/valve/#")
+	c.link.hold(mqtt.PubRec, 1, func() { c.tell(burst...) })
+	c.link.hold(mqtt.PubRec, 1, c.link.cut)
+	c.link.cut()
 	program.expect(burst...)
 }
 
 func TestAStockClientWithoutASessionNeverRunsACancelledCommandThatItHolds(t *testing.T) {
 	c := startMQTTValve(t, local.Options{})
 	program := c.startStock(argv("mosquitto_sub -h 127.0.0.1 -q 2 -t commands/valve/# -p " + c.link.port)...)
-	c.link.hold(mqtt.PubRec, 1, func() { c.tell("open") })
-	_, _, err := c.control.Cancel(c.ctx(), "open")
-	c.must(err)
+	c.cancelOnItsWay("open")
 	c.link.cut()
 	later := numerals(1, 30)
 	c.tell(later...)
@@ -350,4 +361,14 @@ print("left")`
 	c.startStock(pahoInterpreter(), "-c", visit, host, port, pem).expect("left")
 	c.tell("close")
 	c.link.subscriber("-t commands/valve/#").expect("open", "close")
+}
+
+func TestAStockClientThatExitsAfterThreeCommandsGetsTheOthersLater(t *testing.T) {
+	c, ids := startMQTTValve(t, local.Options{}), numerals(1, 12)
+	c.tell(ids...)
+	for taken := range slices.Chunk(ids, 3) {
+		program := c.link.subscriber("-c -C 3 -t commands/valve/#")
+		program.expect(taken...)
+		<-program.lines // it has exited
+	}
 }

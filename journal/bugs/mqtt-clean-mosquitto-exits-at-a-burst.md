@@ -5,4 +5,4 @@
 - **Cause:** Mosquitto's library keeps unfinished messages through a clean start, and counts them against its window. The edge gave those places back only to a session that remembered them.
 - **Fix:** A new session gets them back at its first SUBSCRIBE at QoS 2, if its credential has drawn packet ids before.
 - **Cost:** Such a client gets up to 256 PUBRELs for no message at each connection, if it gives a Receive Maximum.
-- **Test:** `TestAStockMQTT5ClientWithoutASessionTakesABurstAfterItsLinkFails`.
+- **Test:** `TestAStockMQTT5ClientWithoutASessionGoesOnAfterItsLinkHasFilledItsWindow`.

@@ -1,9 +1,10 @@
-# A program that exited at its first command lost the others
+# A program that exited in a backlog lost the commands behind its last
 
 - **Found by:** an independent test, by a model.
-- **How it showed:** Four commands waited. `mosquitto_sub -c -q 2 -C 1` printed the first, and its later runs printed nothing.
-- **Cause:** Its library had sent all four PUBRECs, and forgot those messages when it exited. After a PUBREC the edge may not publish again.
-- **Fix:** A gateway's connection has one delivery at a time until it has finished one.
-- **Test:** `TestAStockClientThatExitsAtEachCommandGetsThemAll` in `test`.
-- **Cost:** A backlog begins two round trips later. A program that exits after several commands [can still lose some](mqtt-pubrec-taken-for-delivery.md). Always sending one at a time would prevent that, but hold a bridge to one message in two round trips.
-- **Still open:** With a persistent session, Paho's `subscribe.simple(msg_count=2, qos=2)` got 2 of 12 waiting commands, as with 0.5.0. With a clean session it got all. `TestAProgramThatExitsAtItsSecondCommandGetsTheOthersLater` is expected to fail.
+- **How it showed:** Four commands waited. `mosquitto_sub -c -q 2 -C 1` printed the first, and its later runs printed nothing. Paho's `subscribe.simple(msg_count=2, qos=2)` got 2 of 12.
+- **Cause:** Its library had sent all the PUBRECs, and forgot those messages when it exited. After a PUBREC the edge may not publish again.
+- **First fix:** One delivery at a time until the connection had finished one. That saved only a program that exits at its first command.
+- **Fix:** A gateway always gets one delivery at a time, so an exit costs [at most one](mqtt-pubrec-taken-for-delivery.md).
+- **Not chosen:** A window for bridges. One that restarts without persistence forgets its messages as any other client does, and QoS 1 is there for a bridge that needs the speed.
+- **Test:** `TestAProgramThatExitsAtItsSecondCommandGetsTheOthersLater` in `internal/edge/mqttconn`; `TestAStockClientThatExitsAfterThreeCommandsGetsTheOthersLater` in `test`.
+- **Cost:** Two round trips for each command of a backlog: 100 commands took 1.1 s on loopback. Each also takes about 2 KiB of log, as a lone command always did. So the next id is stored with the last PUBREC, and a full disk stores the end of a delivery only with the next one's.

@@ -165,6 +165,8 @@ func (c *Conn) isInQueueOf(group int, o *outgoing) bool {
 	return c.groups.Writer(group, o.Commit) == int(o.Group)
 }
 
+func (o *outgoing) isUnderWay() bool { return published <= o.stage && o.stage < finished }
+
 func (o *outgoing) awaitsRelease() bool { return o.stage == published || o.stage == received }
 
 // isFinal reports whether no connection will publish a delivery again. In format 5 a fleet command is judged before that, since its position will call it delivered.
@@ -207,6 +209,7 @@ func (c *Conn) withhold(o *outgoing) {
 	c.withholdID(o.ID)
 	c.finishDelivery(o, &mqtt.Packet{ID: o.ID})
 	c.refund(1)
+	c.closeIfWindowFills()
 }
 
 // takeReceipt takes a PUBREC or a PUBCOMP. Any that is out of turn is a repeat.
@@ -216,10 +219,7 @@ func (c *Conn) takeReceipt(p *mqtt.Packet) {
 		c.emptyReceipts = min(c.emptyReceipts+1, c.emptyReleases)
 	case o == nil:
 	case p.Type == mqtt.PubComp && o.stage == released:
-		for _, other := range c.outgoing {
-			other.followed = other.stage == released
-		}
-		o.unproven, c.completed = o.unproven || p.Reason.Failed(), c.completed || !o.unproven && o.sender != nil
+		o.unproven = o.unproven || p.Reason.Failed()
 		c.finishDelivery(o, &mqtt.Packet{ID: p.ID})
 	case p.Type == mqtt.PubComp || o.stage != published || o.awaitsRecord():
 	case p.Reason == mqtt.OverQuota && !o.retried:
@@ -272,10 +272,13 @@ func (c *Conn) forgetDeliveries() (some bool) {
 			return false
 		}
 		c.returnID(o)
-		c.revise()
 		some = true
 		return true
 	})
+	// A full disk has little room for commits, so there this change is stored with a later delivery's, if one follows.
+	if some && (!c.config.ReadsFull() || c.ending || !slices.ContainsFunc(c.outgoing, (*outgoing).isUnderWay)) {
+		c.revise()
+	}
 	return some
 }
 

@@ -268,9 +268,9 @@ func TestTheIDOfARepeatedPublishIsNotUsedAgain(t *testing.T) {
 	}
 }
 
-func TestAClientThatGivesNoReceiveMaximumHasTwentyMessagesUnfinished(t *testing.T) {
-	r := listeningRig(t, 2, 10)
-	r.completed = true
+func TestAConsumerThatGivesNoReceiveMaximumHasTwentyMessagesUnfinished(t *testing.T) {
+	needFormat(t, wire.Format6)
+	r := exactRig(t)
 	if r.deliverTo(1, wire.Delivery{}, records(10, 50, "own/a")...); len(r.got) != 20 || len(r.run(true)) != 50 {
 		t.Errorf("it is sent %d at once, or not all in the end", len(r.got))
 	}
@@ -455,5 +455,24 @@ func TestACommandWhoseFilterEndsAfterItsPubRecIsStillJudged(t *testing.T) {
 		if r.send(r.Ack(nil, mqtt.PubComp, 12)); len(r.positions) == 0 || !r.positions[0].Unhanded.Has(11) {
 			t.Errorf("a PUBCOMP without its PUBLISH proves nothing, but the advances are %+v", r.positions)
 		}
+	}
+}
+
+func TestAProgramThatExitsAtItsSecondCommandGetsTheOthersLater(t *testing.T) {
+	needFormat(t, wire.Format6)
+	r, backlog := resumedRig(t, true, atQoS2("own/#"), 10), records(10, 4, "own/a")
+	r.deliverTo(1, wire.Delivery{}, backlog...)
+	for taken := 0; taken < 2; r.got = r.got[1:] {
+		if p := r.got[0]; p.Type == mqtt.Publish {
+			r.send(r.Ack(nil, mqtt.PubRec, p.ID))
+		} else {
+			r.send(r.Ack(nil, mqtt.PubComp, p.ID))
+			taken++
+		}
+	}
+	r.send(mqttclient.Goodbye)
+	later := resumedRig(t, true, r.kept, 12).readAll(backlog[2:]...)
+	if len(later) != 2 {
+		t.Errorf("its next run gets %d of the other two commands", len(later))
 	}
 }

@@ -52,7 +52,7 @@ func (c *Conn) trace(o *outgoing) {
 		if cmp.Or(c.habits, firstHabits)&bit != 0 && !c.isInUse(emptyID) {
 			c.releaseNothing()
 			o.traced, o.tracer = true, c.emptyReleases
-			c.out.Break = cmp.Or(c.out.Break, len(c.out.Write)) // a goodbye can answer only the first PUBREL of a write
+			c.out.Break = len(c.out.Write)
 		}
 	}
 }
@@ -69,7 +69,7 @@ func (c *Conn) finishAtGoodbye() {
 		return
 	}
 	o := c.outgoing[i]
-	answers := o.traced && o.tracer <= c.emptyReceipts && !o.followed
+	answers := o.traced && o.tracer <= c.emptyReceipts
 	c.justLeft = answers && !c.hungUp && !c.wakeAt(c.endedAt+farewellPatience)
 	if answers && c.hungUp && c.config.ReadAll() {
 		o.unproven = true

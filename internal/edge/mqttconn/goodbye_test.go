@@ -70,13 +70,13 @@ func TestAGoodbyeFinishesOnlyADeliveryWhosePubRelItAnswers(t *testing.T) {
 	for name, c := range map[string]struct {
 		read, completes bool
 		want            wire.Commit
-	}{"it answers the first": {true, false, 11}, "it leaves them unread": {false, false, 0}, "it follows the first's PUBCOMP": {true, true, 11}} {
+	}{"it answers the first": {true, false, 11}, "it leaves that unread": {false, false, 0}, "it follows the first's PUBCOMP": {true, true, 11}} {
 		r := listeningRig(t, 2, 10)
-		r.completed, r.habits, r.config.ReadAll = true, r.habitBit(r.list[0]), func() bool { return c.read }
+		r.habits, r.config.ReadAll = r.habitBit(r.list[0]), func() bool { return c.read }
 		r.deliver(wire.Delivery{Result: wire.OK}, "own/a", "own/b")
-		r.send(r.Ack(nil, mqtt.PubRec, 12), r.Ack(nil, mqtt.PubRec, 13))
+		r.send(r.Ack(nil, mqtt.PubRec, 12))
 		if r.send(r.Ack(nil, mqtt.PubComp, emptyID)); c.completes {
-			r.send(r.Ack(nil, mqtt.PubComp, 12), r.Ack(nil, mqtt.PubComp, emptyID))
+			r.send(r.Ack(nil, mqtt.PubComp, 12))
 		}
 		r.leave()
 		if to := r.advances()["mqtt own/#"]; to != c.want {
@@ -90,5 +90,17 @@ func TestAnOrdinaryVisitDoesNotEndAClientsTracers(t *testing.T) {
 	r.leave(emptyID, 12)
 	if !releasedRig(t, "", r.learnt).leave(emptyID) {
 		t.Error("a program that leaves only at some commands runs each of those twice")
+	}
+}
+
+// Behind a proxy, a client that leaves between a tracer and its PUBREL sends the same packets as Paho's subscribe.simple, which has read both.
+func TestAGoodbyeInPlaceOfAPubCompProvesNoDelivery(t *testing.T) {
+	r := listeningRig(t, 2, 10)
+	r.habits, r.config.ReadAll = r.habitBit(r.list[0]), func() bool { return true }
+	r.deliverTo(1, wire.Delivery{}, fleetCommand(11))
+	r.send(r.Ack(nil, mqtt.PubRec, 12))
+	r.deliverTo(r.review.reader, wire.Delivery{}, fleetCommand(11))
+	if !r.leave(emptyID) || !r.positions[0].Unhanded.Has(11) || !r.notes[len(r.notes)-1].Loss {
+		t.Errorf("the advances are %+v, and the edge logs %+v", r.positions, r.notes)
 	}
 }

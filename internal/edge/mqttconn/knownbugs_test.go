@@ -37,11 +37,6 @@ func TestASessionThatHasGivenUpEveryPacketIDUsesNoneAgain(t *testing.T) {
 	expectBug(t, again, "a client that still holds a message under the first id would hand that on")
 }
 
-// These are also the packets of Paho's subscribe.simple, which has read the PUBREL.
-func TestAClientBehindAProxyThatLeavesBetweenATracerAndItsPubRelLosesNothing(t *testing.T) {
-	expectBug(t, releasedRig(t, "", 0).leave(emptyID), "the position passes the command")
-}
-
 func TestABurstOfLargeMessagesAtQoS2IsNotCutOff(t *testing.T) {
 	r, payload := connectedRig(t, mqtt.V311, wire.MQTTSession{}), make([]byte, 100<<10)
 	for id := range uint16(1000) {
@@ -50,23 +45,6 @@ func TestABurstOfLargeMessagesAtQoS2IsNotCutOff(t *testing.T) {
 		}
 	}
 	expectBug(t, r.ending, "the connection is closed")
-}
-
-func TestAProgramThatExitsAtItsSecondCommandGetsTheOthersLater(t *testing.T) {
-	needFormat(t, wire.Format6)
-	r, backlog := resumedRig(t, true, atQoS2("own/#"), 10), records(10, 4, "own/a")
-	r.deliverTo(1, wire.Delivery{}, backlog...)
-	for taken := 0; taken < 2; r.got = r.got[1:] {
-		if p := r.got[0]; p.Type == mqtt.Publish {
-			r.send(r.Ack(nil, mqtt.PubRec, p.ID))
-		} else {
-			r.send(r.Ack(nil, mqtt.PubComp, p.ID))
-			taken++
-		}
-	}
-	r.send(mqttclient.Goodbye)
-	later := resumedRig(t, true, r.kept, 12).readAll(backlog[2:]...)
-	expectBug(t, len(later) == 0, "its next run gets neither of the other commands")
 }
 
 // One program waits for each acknowledgement before it sends more, and another takes its last for all. Both send these packets.

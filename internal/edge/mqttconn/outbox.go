@@ -17,7 +17,6 @@ type outbox struct {
 	former   []wire.MQTTFormer
 	packetIDs
 	goodbyes
-	completed bool // a delivery has gone from its PUBLISH to its PUBCOMP on this connection
 
 	// revision counts the changes, and the session has those through storedRevision.
 	revision, storedRevision uint64
@@ -40,7 +39,6 @@ type outgoing struct {
 	endsAt   time.Duration   // its PUBREL is withheld from then on
 	unjudged bool            // it is a fleet command, and the log has yet to permit its PUBREL: see review.go
 	sources  []*subscription // unless empty, it waits to be published again, and one of these may read its record: see review.go
-	followed bool            // another delivery's PUBCOMP has come since its PUBREL was sent
 	traced   bool            // a goodbye may stand for its PUBCOMP: see goodbye.go
 	tracer   int             // how many PUBRELs for no message the client must have answered for that
 	retried  bool            // the client has had no room for it before
@@ -183,6 +181,9 @@ func (c *Conn) hasRoomFor(s *subscription, r *wire.Record) bool {
 
 // mayTakeID reports whether a delivery should take an id, rather than wait for another's. A clean session gives up all that it draws, and a full disk may not let it draw any.
 func (c *Conn) mayTakeID() bool {
+	if c.config.Gateway && slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return o.stage == published }) {
+		return false // the commit that stores that delivery's PUBREC can store the id too
+	}
 	return c.persistent || !c.revisesOutbox() || len(c.spareIDs) > 0 || !c.config.ReadsFull() && len(c.outgoing) < c.windowAtQoS2()
 }
 

@@ -17,16 +17,21 @@ const assumedMaximum = 20
 func (c *Conn) sendRoom() int { return c.sendWindow - len(c.inFlight) }
 
 // hasRoomAtQoS2 reports whether a client that has sendRoom will take a message at QoS 2.
-//
-// A gateway's first goes alone. A program that takes one command and exits would lose any others for which its library had sent a PUBREC.
 func (c *Conn) hasRoomAtQoS2() bool {
-	if c.config.Gateway && !c.completed && slices.ContainsFunc(c.outgoing, func(o *outgoing) bool { return published <= o.stage && o.stage < finished }) {
-		return false
+	if c.config.Gateway {
+		return !slices.ContainsFunc(c.outgoing, (*outgoing).isUnderWay)
 	}
 	return c.receiveMaximum != 0 || len(c.inFlight)+min(len(c.withheld.ids), assumedMaximum/2) < assumedMaximum
 }
 
-func (c *Conn) windowAtQoS2() int { return cmp.Or(c.receiveMaximum, assumedMaximum) }
+// windowAtQoS2 returns how many deliveries may be under way. A gateway gets one at a time, because a
+// program that exits or restarts loses every message for which its library has sent a PUBREC and had no PUBREL.
+func (c *Conn) windowAtQoS2() int {
+	if c.config.Gateway {
+		return 1
+	}
+	return cmp.Or(c.receiveMaximum, assumedMaximum)
+}
 
 func (c *Conn) takeWindow(id uint16) {
 	if c.inFlight == nil {
@@ -76,5 +81,18 @@ func (c *Conn) refundEarlierSessions() {
 	// A bridge in MQTT 3.1.1 counts them too. Other clients in that version are spared, since some libraries fail at such a PUBREL.
 	for c.bridge && c.receiveMaximum == 0 && c.emptyReleases < assumedMaximum {
 		c.releaseNothing()
+	}
+}
+
+// maxCleanWithheld is how many PUBRELs closeIfWindowFills lets one connection withhold. What two connections leave
+// then fits into assumedMaximum, beside a message at QoS 1.
+const maxCleanWithheld = assumedMaximum/2 - 1
+
+// closeIfWindowFills follows a withheld PUBREL. A Mosquitto bridge with a clean session also counts the messages that its last
+// connection left unreleased, though none from before that. If its CONNECT does not show a bridge, refundEarlierSessions
+// cannot give it those places back, and it would acknowledge a command and drop it. So no connection may leave many.
+func (c *Conn) closeIfWindowFills() {
+	if !c.persistent && !c.bridge && c.receiveMaximum == 0 && len(c.withheld.ids) >= maxCleanWithheld {
+		c.dismiss(mqtt.Errorf(mqtt.Unavailable, "the client may hold %d commands that ended before their PUBREL, and connecting again gives it room", len(c.withheld.ids)))
 	}
 }
