@@ -151,7 +151,9 @@ func (s *Store) InstallCheckpoint() error {
 		}
 		s.mu.Lock()
 		s.head, s.cache = c.at, cache{}
+		// No segment so far has an entry after the checkpoint. Without this note, Open would suspect one behind any unreadable end.
+		s.meta.sealed, s.meta.left = c.at.Op, s.nextSeq-1
 		s.mu.Unlock()
-		return s.seal(c.at.Op)
+		return s.storeMeta(0)
 	})
 }

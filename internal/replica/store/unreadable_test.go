@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"corvale.example/harrowgate/internal/base/vfs"
+	"corvale.example/harrowgate/internal/replica/vsr"
 )
 
 func TestAnUnreadableSectorIsDamageLikeAnyOther(t *testing.T) {
@@ -93,5 +94,22 @@ func TestADeviceThatRefusesEveryReadKeepsItsSmallFilesToo(t *testing.T) {
 			t.Fatalf("opening gave %v, and left the checkpoints %q", err, r.files(checkpointPrefix))
 		}
 		r.crash(1, false)
+	}
+}
+
+// No later segment shows that the log had left the old one, since nothing has been appended after the checkpoint.
+func TestAnUnreadableEndHidesNothingAfterAnInstalledCheckpoint(t *testing.T) {
+	for _, at := range []vsr.Op{36, 50} {
+		options := Options{SegmentSize: 1 << 16, CacheSize: -1}
+		peer, r := newRig(t, vfs.NewMem(1), 1, options), newRig(t, vfs.NewMem(1), 1, options)
+		peer.add(50)
+		peer.checkpoint(at, "theirs")
+		r.add(36)
+		check(t, r.SaveMeta(vsr.Meta{Whole: true})) // which seals the log at its head
+		r.mem.LoseSector(r.files(segmentPrefix)[0], pageSize)
+		_, _, err := sendCheckpoint(peer.Store, r.Store, 100)
+		check(t, errors.Join(err, r.InstallCheckpoint()))
+		r.want = peer.want
+		r.crash(at, false)
 	}
 }
