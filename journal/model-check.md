@@ -116,3 +116,7 @@ Nothing ties the model to the Go code but reading both.
 A replica now [rejoins before it has read the log below its checkpoint](quick-restart.md), so it may vote with a damaged committed entry. With `-DUNCHECKED=1` a restart may damage one, and the disk then
 counts as bad until that is mended. The properties hold, and so does a third: every committed entry has a good copy somewhere. That took 298,778 states, with three replicas, three entries, one candidacy and two restarts.
 If the disk counts as good once its replica has rejoined, the third fails after 113,359 states. That is why `status --wait` waits for the check.
+
+## Unsaved votes and fences
+
+[Their own entry](fences-and-unsaved-votes.md) has the rules and the figures.

@@ -1,7 +1,7 @@
 /*
  * The rules by which replicas rejoin, elect a primary and start cold, on disks that
  * may come back empty or old. scripts/check-model runs it; docs/internals/replication.md
- * has the rules in prose, and deadlines.pml adds those that drop entries.
+ * has the rules in prose. deadlines.pml adds those that drop entries, and fences.pml those that excuse a replica.
  *
  * The property: a committed entry is in the log of every later view's primary, and no
  * view has two primaries. It is checked when a view opens and when an entry commits.
@@ -48,7 +48,12 @@
 #define UNCHECKED 0   /* whether a replica may start, rejoin and vote with a damaged committed entry that it has yet to check */
 #endif
 #ifndef UNREADABLE
-#define UNREADABLE 0  /* whether any number of replicas may start with passing read errors, in place of all other faults of disks: see vsr/unreadable.go */
+#define UNREADABLE 0  /* 1: any number of replicas may start with disks that are unreadable or too slow for a while, and no disk
+                         has another fault. 2: beside empty and old disks, such a disk is bad for that run. See vsr/unreadable.go */
+#endif
+#ifndef FENCE
+#define FENCE 0       /* 1: a primary may fence the last replica, and then excuse it. 2: it begins with that done.
+                         3: replica 0 has then restarted on an unreadable disk. See fences.pml */
 #endif
 #ifndef MISTAKE
 #define MISTAKE 0
@@ -70,6 +75,7 @@
 #define WHOLE_BEFORE_THE_CHECK  30
 #define GIVE_UP_AT_ONCE         31
 #define UNREADABLE_BUT_WHOLE    32
+#define UNREADABLE_IS_NOT_BAD   33
 #define ANY_RUN_IS_A_MEMBER     20
 #define ANY_FOLDER_IS_WHOLE     21
 #define BEGIN_AGAIN             22
@@ -109,7 +115,7 @@ byte unchecked;               /* bit r */
 byte damaged[N];              /* the entry, or 0 */
 byte restarts;
 
-/* A replica with provisional damage changes nothing on its disk, which still holds these. */
+/* A replica with provisional damage changes nothing on its disk, which still holds these. So does one that has yet to open its disk. */
 byte provisional;             /* bit r */
 #if UNREADABLE
 byte hiddenView[N], hiddenHead[N];
@@ -147,6 +153,17 @@ byte i, j, k, e, t, c, count, voters;
 #define withDeadlines(step) skip
 #endif
 
+#if FENCE
+#include "fences.pml"
+#define withFences(step) step
+#else
+#define withFences(step) skip
+#define isExcused(c, r)   false
+#define heedsExcuse(r)    true
+#define mayVoteUnsaved(c) true
+#define countsFenced(r)   false
+#endif
+
 inline stepDown(r) {
 	if
 	:: standing[r] != NONE ->
@@ -173,10 +190,11 @@ inline append(r) {
 	viewOf[made] = view[r]; chain[made] = chain[head[r]] | bitOf(made);
 	for (k : 0 .. N - 1) { runs[made * N + k] = runs[head[r] * N + k]; since[made * N + k] = since[head[r] * N + k] };
 	withDeadlines(madeBy[made] = boot[r]);
+	withFences(inheritExcuse(r));
 	head[r] = made; acked[r * N + r] = made
 }
 
-inline admit(r, itsRun) { runs[made * N + r] = itsRun; since[made * N + r] = made }
+inline admit(r, itsRun) { runs[made * N + r] = itsRun; since[made * N + r] = made; withFences(endExcuse(r)) }
 
 inline members(set) {
 	count = 0;
@@ -243,6 +261,7 @@ inline findGoodCopies() {
 
 inline vote(r) {
 	enterView(r, invitedView[c]);
+	withFences(recall(r));
 	if
 	:: standing[view[r] % N] == c ->
 		voteHead[c * N + r] = head[r]; voteWhole[c * N + r] = whole[r];
@@ -280,13 +299,13 @@ inline follow() {
 		:: ((committed | cold) & bitOf(j)) || MISTAKE == JOIN_BEFORE_THE_COMMIT -> join(i)
 		:: else
 		fi
-	:: viewOf[e] == view[i] && runs[head[i] * N + i] != boot[i] && member[i] ->
-		member[i] = false; boot[i]++ /* the cold start that admitted it did not last */
+	:: viewOf[e] == view[i] && runs[head[i] * N + i] != boot[i] && member[i] && !countsFenced(i) ->
+		member[i] = false; boot[i]++ /* the cold start that admitted it did not last, or it has been fenced */
 	:: else
 	fi;
 	j = view[i] % N;
 	if
-	:: member[i] && leading[j] && view[j] == view[i] && runs[head[j] * N + i] == boot[i] && viewOf[e] == view[i] && acked[j * N + i] < e && !c ->
+	:: member[i] && leading[j] && view[j] == view[i] && (runs[head[j] * N + i] == boot[i] || countsFenced(i)) && viewOf[e] == view[i] && acked[j * N + i] < e && !c ->
 		acked[j * N + i] = e;
 #if DEADLINES
 		vouched[i] = e
@@ -301,7 +320,7 @@ inline follow() {
 inline tally() {
 	c = standing[i]; count = 0; t = 0;
 	for (j : 0 .. N - 1) {
-		t = t + ((voters >> j & 1) && !voteWhole[c * N + j] || invitedRun[c * N + j] == 0 && MISTAKE != TRUST_THE_ABSENT)
+		t = t + ((voters >> j & 1) && !voteWhole[c * N + j] || invitedRun[c * N + j] == 0 && MISTAKE != TRUST_THE_ABSENT && !isExcused(c, j))
 	};
 	for (j : 0 .. N - 1) {
 		e = (voters >> j & 1);
@@ -352,34 +371,55 @@ inline openView() {
 }
 
 #if UNREADABLE
-inline endProvisional() { provisional = provisional & ~bitOf(i); hiddenView[i] = 0; hiddenHead[i] = 0; hiddenWhole[i] = false }
+inline endProvisional() {
+	provisional = provisional & ~bitOf(i); hiddenView[i] = 0; hiddenHead[i] = 0; hiddenWhole[i] = false;
+	withFences(hiddenRecall[i] = 0)
+}
 
-/* Replica i finds all that it had not given up. Or read errors hide its meta record, and the end of its log. */
-inline startUnderReadErrors() {
+/* Replica i finds all that it had not given up, and has forgotten any vote that it cast meanwhile. */
+inline readAgain() {
 	if
-	:: provisional & bitOf(i) -> view[i] = hiddenView[i]; head[i] = hiddenHead[i]; whole[i] = hiddenWhole[i]; endProvisional()
+	:: provisional & bitOf(i) ->
+		view[i] = hiddenView[i]; head[i] = hiddenHead[i]; whole[i] = hiddenWhole[i];
+		withFences(recalled[i] = hiddenRecall[i]);
+		endProvisional()
 	:: else
-	fi;
-	select (e : 0 .. made);
-	if
-	:: skip
-	:: e == 0 || holds(head[i], e) ->
-		provisional = provisional | bitOf(i); hiddenView[i] = view[i]; hiddenHead[i] = head[i]; hiddenWhole[i] = whole[i];
-		head[i] = e; view[i] = viewOf[e]; whole[i] = whole[i] && MISTAKE == UNREADABLE_BUT_WHOLE
 	fi
 }
 
-/* Replica i gives up what it cannot read, if a quorum of others is whole. A cold start must still be possible afterwards. */
+/* Replica i starts, and can vouch for nothing on its disk. It saves nothing either. */
+inline hide() {
+	provisional = provisional | bitOf(i); hiddenView[i] = view[i]; hiddenHead[i] = head[i]; hiddenWhole[i] = whole[i];
+	withFences(hiddenRecall[i] = recalled[i]; recalled[i] = 0);
+	head[i] = 0; view[i] = 0; whole[i] = whole[i] && MISTAKE == UNREADABLE_BUT_WHOLE
+}
+
+/* Replica i gives up its meta record and its log after any entry, if a quorum of others is whole. A cold start must still be possible afterwards. */
 inline giveUp() {
 	for (k : 0 .. N - 1) { count = count + whole[k] };
+	select (e : 0 .. made);
 	if
-	:: count >= QUORUM || MISTAKE == GIVE_UP_AT_ONCE ->
+	:: (count >= QUORUM || MISTAKE == GIVE_UP_AT_ONCE) && (e == 0 || holds(hiddenHead[i], e)) ->
+		head[i] = e; view[i] = (viewOf[e] > view[i] -> viewOf[e] : view[i]);
 		emptied = emptied | bitOf(i); endProvisional();
-		members(emptied); assert(count < QUORUM)
+		members(emptied); assert(count < QUORUM || UNREADABLE == 2)
 	:: else
 	fi
 }
 #endif
+
+/* Replica i answers invitation c, if that names this run. */
+inline answer() {
+	select (c : 0 .. candidacies - 1);
+	if
+	:: invitedView[c] > view[i] && invitedView[c] % N != i && voteHead[c * N + i] == NONE &&
+	   (invitedRun[c * N + i] == boot[i] || MISTAKE == INVITE_ANY_RUN) &&
+	   (invitedCold[c] || member[i] || MISTAKE == VOTE_BEFORE_REJOINING) &&
+	   heedsExcuse(i) && (!(provisional & bitOf(i)) || mayVoteUnsaved(c)) ->
+		d_step { withDeadlines(disown(i)); stepDown(i); vote(i); invitedRun[c * N + i] = boot[i] }
+	:: else
+	fi
+}
 
 /* Replica i starts again: on its own disk, an empty one, or an old copy. A minority of
    disks may be bad in any way. More may be, if all of those are empty. */
@@ -392,11 +432,20 @@ inline restart() {
 	:: else
 	fi;
 #if UNREADABLE
-	startUnderReadErrors();
-#else
-	members(emptied | aged | unchecked | bitOf(i));
+	readAgain();
+#endif
+#if UNREADABLE == 1
 	if
 	:: skip
+	:: hide()
+	fi;
+#else
+	members(emptied | aged | unchecked | (MISTAKE == UNREADABLE_IS_NOT_BAD -> 0 : provisional) | bitOf(i));
+	if
+	:: skip
+#if UNREADABLE
+	:: count < QUORUM || aged == 0 -> hide()
+#endif
 	:: UNCHECKED && count < QUORUM && damaged[i] == 0 ->
 		select (e : 1 .. made);
 		if
@@ -414,6 +463,7 @@ inline restart() {
 	:: TRANSFERS && ((emptied | aged) & bitOf(i)) -> lost = lost | bitOf(i); skipped[i] = 0; known[i] = 0
 	:: else
 	fi;
+	withFences(recalled[i] = (((emptied | aged) & bitOf(i)) -> 0 : recalled[i]));
 	proved[i] = known[i]; fetching[i] = false
 }
 
@@ -436,7 +486,7 @@ inline permit() {
 		:: skip
 		fi
 	};
-	members(voters | emptied | aged);
+	members(voters | emptied | aged | provisional);
 	if
 	:: voters != 0 && (aged == 0 || count < QUORUM) ->
 		permitted = true;
@@ -468,6 +518,12 @@ active proctype cluster() {
 		viewOf[1] = 0; opens = 0; cold = 0; leading[1] = false;
 		for (k : 0 .. N - 1) { view[k] = 0; head[k] = 0; member[k] = false; whole[k] = false; named[k] = true };
 #endif
+#if FENCE >= 2
+		beginExcused();
+#endif
+#if FENCE == 3
+		boot[0]++; member[0] = false; hide();
+#endif
 #if DEPOSED
 		/* Replica 2 has opened view 2, on the votes of all but replica 1. */
 		for (k : 0 .. N - 1) { view[k] = (k == 1 -> 1 : 2) };
@@ -479,8 +535,10 @@ active proctype cluster() {
 	:: atomic {
 		select (i : 0 .. N - 1);
 #if UNREADABLE
+		/* A replica that can save nothing neither stands nor acknowledges. It votes in a cold start, and only its memory has that view. */
 		if
 		:: provisional & bitOf(i) -> giveUp(); goto done
+		:: (provisional & bitOf(i)) && candidacies > 0 && made < ENTRIES -> answer(); goto done
 		:: (provisional & bitOf(i)) && restarts < RESTARTS -> restart(); goto done
 		:: else
 		fi;
@@ -493,9 +551,15 @@ active proctype cluster() {
 		:: leading[i] && made < ENTRIES ->
 			select (j : 0 .. N - 1);
 			if
-			:: runs[head[i] * N + j] != boot[j] -> d_step { append(i); admit(j, boot[j]); acked[i * N + j] = 0 }
+			:: runs[head[i] * N + j] != boot[j] -> d_step { withFences(renewIfFenced()); append(i); admit(j, boot[j]); acked[i * N + j] = 0 }
 			:: else
 			fi
+#if FENCE
+		/* It may fence the last replica at any time, though that is running, */
+		:: leading[i] && made < ENTRIES && i != LAST && !fencedIn(head[i]) -> d_step { fence(); skip }
+		/* and excuse it once the fence is committed. */
+		:: leading[i] && made < ENTRIES && mayExcuse(head[i]) -> d_step { append(i); excused = excused | bitOf(made) }
+#endif
 		/* A replica follows a primary, whether or not that still leads. */
 		:: select (t : 1 .. made); select (e : 1 .. t);
 			if
@@ -516,20 +580,14 @@ active proctype cluster() {
 			:: c > 0 && invitedView[c - 1] >= invitedView[c] -> invitedView[c] = invitedView[c] + N /* it has heard of the last */
 			:: skip
 			fi;
+			withFences(chooseExcuse());
 			d_step {
 				leaveOut();
+				withFences(noteInvitation());
 				withDeadlines(disown(i));
 				stepDown(i); standing[i] = c; vote(i); skip
 			};
-		:: candidacies > 0 && made < ENTRIES ->
-			select (c : 0 .. candidacies - 1);
-			if
-			:: invitedView[c] > view[i] && invitedView[c] % N != i && voteHead[c * N + i] == NONE &&
-			   (invitedRun[c * N + i] == boot[i] || MISTAKE == INVITE_ANY_RUN) &&
-			   (invitedCold[c] || member[i] || MISTAKE == VOTE_BEFORE_REJOINING) ->
-				d_step { withDeadlines(disown(i)); stepDown(i); vote(i); invitedRun[c * N + i] = boot[i] }
-			:: else
-			fi
+		:: candidacies > 0 && made < ENTRIES -> answer()
 		/* A candidate counts whichever votes have reached it. */
 		:: standing[i] != NONE && made < ENTRIES ->
 			for (j : 0 .. N - 1) {

@@ -1,0 +1,74 @@
+/*
+ * Fences, for rejoin.pml. They are designed, and not yet in package vsr: journal/fences-and-unsaved-votes.md has the rules.
+ *
+ * A primary fences a replica by logging a roster that names no run of it. Once that is committed, later entries excuse
+ * the replica, and a cold start need not wait for it. Only the last replica is ever fenced here.
+ */
+
+/* Each of these must make the check fail. */
+#define EXCUSE_AT_ONCE          40
+#define FORGET_THE_RECALL       41
+#define COUNT_THE_FENCED        42
+#define READMIT_THE_SAME_RUN    43
+#define RECALL_UNSAVED          44
+#define EXCUSE_UNSAVED          45
+
+#define LAST (N - 1)
+
+byte excused;                    /* bit e: entry e excuses the last replica */
+byte recalled[N];                /* on disk: the last view whose cold start named the last replica, and had this one's vote */
+byte hiddenRecall[N];
+byte invitedExcuse[CANDIDACIES]; /* the view of the candidate's last entry, if it goes without the last replica on that entry's excuse */
+bool invitedFenced[CANDIDACIES]; /* by the candidate's log, a fence may still stand */
+
+#define fencedIn(e)       (runs[(e) * N + LAST] == 0)
+#define mayExcuse(e)      (fencedIn(e) && !(excused & bitOf(e)) && (committed & bitOf(since[(e) * N + LAST])))
+#define isExcused(c, r)   ((r) == LAST && invitedExcuse[c] != 0)
+#define countsFenced(r)   (MISTAKE == COUNT_THE_FENCED && (r) == LAST)
+/* A voter refuses an excuse that is older than a cold start which may have ended it. */
+#define heedsExcuse(r)    (invitedExcuse[c] == 0 || recalled[r] <= invitedExcuse[c])
+/* While a fence may stand, any one of the other disks may have to speak for all in the next cold start. So each must remember this one. */
+#define mayVoteUnsaved(c) (!invitedFenced[c] || MISTAKE == (invitedExcuse[c] != 0 -> EXCUSE_UNSAVED : RECALL_UNSAVED))
+
+inline inheritExcuse(r) { excused = excused | (excused >> head[r] & 1) << made }
+
+inline endExcuse(r) { excused = (r == LAST && !fencedIn(made) -> excused & ~bitOf(made) : excused) }
+
+inline recall(r) {
+	recalled[r] = (r != LAST && invitedCold[c] && invitedRun[c * N + LAST] != 0 && MISTAKE != FORGET_THE_RECALL -> view[r] : recalled[r])
+}
+
+inline fence() {
+	append(i); admit(LAST, 0); acked[i * N + LAST] = 0;
+	excused = excused | (MISTAKE == EXCUSE_AT_ONCE) << made
+}
+
+/* The fenced replica j asks the primary i to admit it under a new boot id. Its old run could acknowledge its own admission. */
+inline renewIfFenced() {
+	if
+	:: runs[head[i] * N + j] == 0 && MISTAKE != READMIT_THE_SAME_RUN -> stepDown(j); boot[j]++; member[j] = false
+	:: else
+	fi
+}
+
+/* The candidate i may go without a replica that its log excuses. */
+inline chooseExcuse() {
+	if
+	:: invitedCold[c] && i != LAST && (excused & bitOf(head[i])) && recalled[i] <= viewOf[head[i]] -> invitedExcuse[c] = viewOf[head[i]]
+	:: skip
+	fi
+}
+
+/* A fence may stand if the candidate's log has it in force at its last committed entry, or at any later one. */
+inline noteInvitation() {
+	invitedRun[c * N + LAST] = (invitedExcuse[c] != 0 -> 0 : invitedRun[c * N + LAST]);
+	e = false;
+	for (k : 1 .. made) { e = (!holds(head[i], k) -> e : fencedIn(k) || e && !(committed & bitOf(k))) };
+	invitedFenced[c] = UNREADABLE && e && invitedCold[c]
+}
+
+/* Entry 2 stands for a committed fence and its excuse. The last replica runs on, and knows of neither. */
+inline beginExcused() {
+	append(1); admit(LAST, 0); excused = bitOf(2); committed = chain[2]; counted = committed;
+	for (k : 0 .. N - 2) { head[k] = 2 }
+}
