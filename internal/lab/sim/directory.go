@@ -160,8 +160,8 @@ func (c *cluster) revokeSomewhere() {
 }
 
 func (c *cluster) revokeIn(g *World, name string) {
-	before := uint64(g.wall().UnixNano())
-	g.instruct(broker.AppendRevoke(nil, name, before), func() { c.orders.revoked[name] = max(c.orders.revoked[name], before) })
+	command, before := g.revocationOf(name)
+	g.instruct(command, func() { c.orders.revoked[name] = max(c.orders.revoked[name], before) })
 }
 
 // unshared is empty once every group has logged the same facts and revocations.

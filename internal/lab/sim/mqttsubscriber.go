@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -182,8 +183,10 @@ func (w *World) finishMQTT() {
 		c.gotLast = map[wire.Commit]bool{}
 	}
 	var awaited mqttWait
-	since := w.now
+	since, looked := w.now, w.now
 	w.await(2*w.readLimit()-comebackLimit, func() string {
+		passed := w.now - looked
+		looked = w.now
 		for _, c := range w.mqtt {
 			wr := c.firstMissed()
 			switch {
@@ -193,6 +196,8 @@ func (w *World) finishMQTT() {
 				continue
 			case c.waitFor(wr) != awaited:
 				awaited, since = c.waitFor(wr), w.now
+			case c.once != nil && w.isFullForAnotherReader():
+				since += passed // a full disk puts off the commits of QoS 2, unless they would free it
 			case w.now-since > comebackLimit:
 				w.failf("%s has waited %v for record %d", c.identity.Name, w.now-since, wr.commit)
 			}
@@ -204,6 +209,16 @@ func (w *World) finishMQTT() {
 	for _, c := range w.mqtt {
 		c.closed()
 	}
+}
+
+// isFullForAnotherReader reports whether the log says that the disks are full, and no position of MQTT is the one that holds its oldest record.
+func (w *World) isFullForAnotherReader() bool {
+	positions := w.oracle.reference.Consumers()()
+	if len(positions) == 0 || !w.oracle.reference.Stats().Full {
+		return false
+	}
+	oldest := slices.MinFunc(positions, func(a, b broker.Consumer) int { return cmp.Compare(a.Position, b.Position) }).Position
+	return !slices.ContainsFunc(positions, func(p broker.Consumer) bool { return p.Position == oldest && isMQTTPosition(p.Name) })
 }
 
 // An mqttWait is how far a subscriber has come towards a record. Older ones rightly come first, even if it is not owed them

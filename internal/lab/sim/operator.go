@@ -21,9 +21,19 @@ func (w *World) command(command []byte) {
 func (w *World) revoke() { w.revokeNow(pick(w.rand, w.devices...).cred) }
 
 func (w *World) revokeNow(cred *credential) {
-	before := uint64(w.wall().UnixNano())
-	cred.revocations = append(cred.revocations, before)
-	w.command(broker.AppendRevoke(nil, cred.name, before))
+	command, _ := w.revocationOf(cred.name)
+	w.command(command)
+}
+
+// revocationOf returns the command that revokes a name's certificates from before now. Every group notes that it was asked for.
+func (w *World) revocationOf(name string) (command []byte, before uint64) {
+	before = uint64(w.wall().UnixNano())
+	for _, g := range w.cluster.groups {
+		if cred := g.oracle.credential(name); cred != nil {
+			cred.revocations = append(cred.revocations, before)
+		}
+	}
+	return broker.AppendRevoke(nil, name, before), before
 }
 
 // learnRevocations follows an entry.
@@ -42,12 +52,27 @@ func (o *oracle) learnRevocations() {
 func (o *oracle) learnRestoredRevocations(e vsr.Entry) {
 	for _, cred := range o.credentials {
 		for _, before := range cred.revocations {
-			if bytes.Contains(e.Body(), broker.AppendRevoke(nil, cred.name, before)) {
+			if holdsCommand(e, broker.AppendRevoke(nil, cred.name, before)) {
 				o.noteRevoked(cred, before)
 				o.revokedSinceRestore[cred.name] = max(o.revokedSinceRestore[cred.name], before)
 			}
 		}
 	}
+}
+
+// holdsCommand reports whether an entry has an operator's command, whatever broker.Knowing has added to that.
+func holdsCommand(e vsr.Entry, command []byte) bool {
+	var cmd wire.Command
+	for rest := e.Body(); e.Kind == vsr.KindBatch && len(rest) > 0; {
+		var err error
+		if rest, err = cmd.Next(rest); err != nil {
+			return false
+		}
+		if cmd.Heard = 0; bytes.Equal(cmd.Append(nil), command) {
+			return true
+		}
+	}
+	return false
 }
 
 // noteRevoked has the devices replaced that a new revocation shuts out.
